@@ -1,0 +1,108 @@
+package container
+
+import "sublet.example/sublet/grant"
+
+// State is where a container is in its life. It only moves forward, and Ended and Refused are final.
+type State uint8
+
+// The states. Their numbers are stored and sent.
+const (
+	Intent  State = iota + 1 // Durable in the ledger; the node may or may not have admitted it.
+	Running                  // Admitted by its node.
+	Ended                    // It may have run, and its processes are gone.
+	Refused                  // It has not run and never will.
+)
+
+var stateNames = [...]string{"unknown", "intent", "running", "ended", "refused"}
+
+func (s State) String() string { return name(stateNames[:], uint8(s)) }
+
+// Final reports whether s can never change.
+func (s State) Final() bool { return s >= Ended }
+
+// Reason is why a container ended.
+type Reason uint8
+
+// The reasons for an end. Their numbers are stored and sent.
+const (
+	Exited          Reason = iota + 1 // By itself; see the exit code.
+	ReclaimedCPU                      // Killed to give CPU back.
+	ReclaimedMemory                   // Killed by the agent or the keeper to give memory back.
+	OverMemory                        // It passed its own memory request.
+	LeaseExpired                      // Its node's grant was not renewed.
+	NodeLost                          // Its node went silent, or came back without it.
+	Stopped                           // The scheduler asked.
+	PastDeadline                      // It ran for longer than its spec allows.
+	FailedToStart                     // Admitted, but its command or image could not be run.
+	KernelOOM                         // Within its own request, but the kernel killed it when batch as a whole ran out.
+	Drained                           // An operator's cap, drain or switch took the room.
+	OverDisk                          // It passed the bound on scratch space.
+)
+
+var reasonNames = [...]string{
+	"unknown", "exited", "reclaimed_cpu", "reclaimed_memory", "over_memory", "lease_expired", "node_lost",
+	"stopped", "deadline", "failed_to_start", "kernel_oom", "drained", "over_disk",
+}
+
+func (r Reason) String() string { return name(reasonNames[:], uint8(r)) }
+
+// Disrupted reports whether the container was killed through no fault of its own, so that running it again is right.
+func (r Reason) Disrupted() bool {
+	switch r {
+	case ReclaimedCPU, ReclaimedMemory, LeaseExpired, NodeLost, KernelOOM, Drained:
+		return true
+	default:
+		return false
+	}
+}
+
+// Refusal is why a container was not started.
+type Refusal uint8
+
+// The refusals. Their numbers are stored and sent.
+const (
+	StaleVersion Refusal = iota + 1 // The grant has another version now.
+	NoRoom                          // It would take the node's allocations above the target.
+	GrantClosed                     // The grant's hold has run out, or the node can't enforce its limits.
+	NoLink                          // The node is unknown, in another pool, or lost its link before it heard the order.
+	StaleSession                    // A newer session has fenced the caller's.
+	Withdrawn                       // The id was stopped before it started.
+	NotAllowed                      // The node's operator does not allow this image or user.
+	Overloaded                      // A queue is at its bound.
+)
+
+var refusalNames = [...]string{
+	"unknown", "stale_version", "no_room", "grant_closed", "no_link", "stale_session", "withdrawn", "not_allowed",
+	"overloaded",
+}
+
+func (r Refusal) String() string { return name(refusalNames[:], uint8(r)) }
+
+func name(names []string, n uint8) string {
+	if int(n) >= len(names) {
+		return names[0]
+	}
+	return names[n]
+}
+
+// MaxDetail bounds End.Detail, in bytes.
+const MaxDetail = 400
+
+// End is how a container ended.
+type End struct {
+	Reason   Reason
+	ExitCode int32  // 128 plus the signal's number if a signal ended it.
+	Detail   string // For people: the readings behind a kill, or the error of a failed start.
+}
+
+// Record is what the ledger knows of an id.
+type Record struct {
+	ID       ID
+	Pool     string
+	Node     string
+	Request  grant.Resources
+	State    State
+	Stopping bool    // A stop is committed, and the end has not come yet.
+	End      End     // Set when State is Ended.
+	Refusal  Refusal // Set when State is Refused.
+}

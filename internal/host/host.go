@@ -1,0 +1,130 @@
+// Package host is the machine as the agent and the keeper see it. A real Linux node and the simulated one both
+// stand behind it, so the same decisions run on either.
+package host
+
+import (
+	"errors"
+	"time"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/mono"
+)
+
+// Step is how often the agent and the keeper look at the machine. A container's end and a crossing of
+// Limits.WakeAt wake them sooner.
+const Step = 100 * time.Millisecond
+
+// Enforcer is what both the agent and the keeper need. One goroutine calls it, and no method waits for slow work.
+type Enforcer interface {
+	// Sample fills s with fresh readings, reusing its slices. After an error, s is not to be trusted.
+	Sample(s *Sample) error
+	// Containers lists every container that is not forgotten, those of earlier agents included, oldest first.
+	// The slice is the host's, and is valid until the next call of Containers, Start or Forget.
+	Containers() []Container
+	// Enforce makes l hold for batch as a whole, and repairs it if another program changed it. It is called at
+	// every step. A memory cap below present use is lowered as the memory comes back; that kills nothing, is no
+	// error and never holds up the CPU limit.
+	Enforce(l Limits) error
+	// Kill moves a container out of the throttle, then kills it. It turns Gone once the kernel has its memory back.
+	// Its end is the one given here, unless it had already exited or been killed.
+	Kill(id container.ID, why container.End)
+}
+
+// ErrNotAllowed is wrapped by Start when the node's operator forbids the spec's image or user.
+var ErrNotAllowed = errors.New("not allowed on this node")
+
+// Host is the whole machine, as the agent needs it.
+type Host interface {
+	Enforcer
+	// Start lists the container at once, and runs it as soon as it can. An error means that nothing was or will
+	// be run. A later failure is the container's end, FailedToStart.
+	Start(id container.ID, spec *container.Spec) error
+	// Warn sends SIGTERM. If the container then exits, with any code, its end is the one given here.
+	Warn(id container.ID, why container.End)
+	// Forget drops a container that is Gone. Until then its end is kept on the node's disk.
+	Forget(id container.ID)
+	// Arm tells the keeper that the agent is alive, and what to enforce if it stops. It is called at every step.
+	Arm(w Watch)
+	// Armed returns the last Watch given to Arm since the machine booted, or zero.
+	Armed() Watch
+	// Save keeps the lending policy's history on the node's disk, in the background. The caller gives up b.
+	Save(b []byte)
+	// Saved returns what an earlier agent saved, or nil.
+	Saved() []byte
+}
+
+// Sample is one reading of the machine. CPU times are counters; memory leaves out clean file cache.
+type Sample struct {
+	At       mono.Time
+	Unix     int64 // The wall clock in seconds. It may jump, and serves only to learn the shape of a day.
+	Capacity grant.Resources
+	Services []Service
+	// Other is whatever is neither a service nor batch. Batch starts and exits must not move it.
+	OtherCPU    time.Duration
+	OtherMemory grant.Bytes
+	BatchCPU    time.Duration
+	BatchMemory grant.Bytes // Dying containers included.
+	// MemoryFloor is the free memory below which the service scheduler evicts its own work. Reserves lie above it.
+	MemoryFloor grant.Bytes
+	// Closed, if set, is why the node must take no new work and give up what it has, such as a full disk.
+	Closed string
+	// SwitchedOff reports the node's local off switch.
+	SwitchedOff bool
+}
+
+// Service is one replica of a latency-sensitive service.
+type Service struct {
+	// Instance changes whenever the counters start again, so that no rate is taken across a restart.
+	Instance uint64
+	Name     string
+	Workload string // Shared by a replica and its successors, which inherit its history.
+	Request  grant.Resources
+	CPU      time.Duration
+	Stalled  time.Duration // CPU pressure: the total time in which some of its threads waited for a core.
+	Memory   grant.Bytes
+	// P99 is a latency probe's reading over the last second, and P99Target its goal. Zero means no probe.
+	P99, P99Target time.Duration
+}
+
+// Limits is what batch may use this instant.
+type Limits struct {
+	grant.Resources // A CPU of zero means the least that the kernel allows.
+	// WakeAt is the memory use of everything but batch at which the agent is woken between steps. Zero means never.
+	// Moving it may be slow, so it should move in coarse steps.
+	WakeAt grant.Bytes
+}
+
+// Phase is how far a container is on its way out.
+type Phase uint8
+
+// The phases.
+const (
+	Live   Phase = iota // Starting or running.
+	Warned              // Sent SIGTERM.
+	Dying               // Killed or exited, but its memory is not all back.
+	Gone                // Its processes are gone and its memory is free.
+)
+
+// Container is one batch container on the machine.
+type Container struct {
+	ID       container.ID
+	Request  grant.Resources
+	Priority int32
+	Notice   time.Duration
+	Deadline time.Duration
+	Started  mono.Time
+	Phase    Phase
+	Since    mono.Time     // When it entered Phase.
+	CPU      time.Duration // Used so far: the work that a kill would lose. Up to a second old.
+	Memory   grant.Bytes   // In use. Up to a second old while it is Live.
+	End      container.End // Final once it is Gone.
+}
+
+// Watch is what the agent leaves for the keeper, and for its own successor.
+type Watch struct {
+	Beat       mono.Time // The agent's last step.
+	LeaseStart mono.Time // Zero if the node has never held a lease.
+	Lease      grant.Lease
+	Reserve    grant.Bytes // The memory to keep free, above Sample.MemoryFloor.
+}

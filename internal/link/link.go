@@ -1,0 +1,169 @@
+// Package link holds what an agent and a broker say to each other, as plain Go values.
+//
+// A link is one ordered connection. The agent sends a Hello and the broker answers with a Welcome. The agent's first
+// Report then carries its whole state. After that each side sends its newest state, never a queue of old ones.
+// A receiver may keep the slices of a message, so a sender never reuses them.
+package link
+
+import (
+	"time"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/mono"
+)
+
+const (
+	// ReportEvery is the longest that an agent goes without a Report. The broker answers each such Beat.
+	// A new delay of 3 s on top of it must stay under Silence.
+	ReportEvery = 1500 * time.Millisecond
+	// Silence is how long either side waits for a message on a working link before it gives the link up.
+	Silence = 5 * time.Second
+	// Handshake is how long either side waits for each step of a new link: the dial, the Welcome, the first Report.
+	// It is longer than Silence so that a slow network does not make agents redial for ever.
+	Handshake = 15 * time.Second
+)
+
+// Incarnation is drawn at random at each start of an agent or a broker.
+type Incarnation uint64
+
+// Hello opens a link.
+type Hello struct {
+	Node        string
+	Machine     string // Tells apart two machines that claim one node name. It survives the loss of the agent's disk.
+	Incarnation Incarnation
+	Attempt     uint64 // Rises with each Hello of one incarnation, so that a late one can't displace its successor.
+	Labels      map[string]string
+	Capacity    grant.Resources
+}
+
+// Welcome answers a Hello, once the attach is committed.
+type Welcome struct {
+	Cluster  grant.ClusterID
+	Epoch    grant.Epoch
+	Pool     string
+	Rejected string // If set, why there is no link. The broker then hangs up.
+}
+
+// Report is what an agent sends.
+type Report struct {
+	Epoch grant.Epoch
+	Sent  mono.Time // On the agent's clock. A renewal echoes it.
+	Beat  bool      // Asks for an Order in reply, with a renewal if the broker may give one.
+
+	Offer   grant.Resources
+	Falls   uint64 // How often this incarnation's offer has fallen.
+	Outlook grant.Outlook
+	Usage   Usage
+
+	// Whole marks the first Report of a link. Its Held and Ends together list every container on the node.
+	Whole   bool
+	Held    []Held
+	Answers []Answer // One for each Start, and never later than that container's Ended.
+	Ends    []Ended  // Each is sent once on each link, until an Order's Settled names it.
+}
+
+// Held is a container whose processes are not yet gone.
+type Held struct {
+	ID      container.ID
+	Request grant.Resources
+}
+
+// Answer is the node's word on a Start.
+type Answer struct {
+	ID      container.ID
+	Refusal container.Refusal // Zero means that the node admitted it.
+}
+
+// Ended is a container whose processes are gone and whose memory is free.
+type Ended struct {
+	ID  container.ID
+	End container.End
+}
+
+// Usage is the node's account of its offer, for people and metrics. No promise rests on it.
+type Usage struct {
+	Services  grant.Resources // In use by services and by everything else that is not batch.
+	Requested grant.Resources // Requested by services.
+	Batch     grant.Resources // In use by batch.
+	Reserve   grant.Resources // Kept free for the services' next move.
+	Limit     grant.Resources // What batch may use this instant.
+	Pressure  float32         // The share of time in which a service waited for a CPU.
+	Bound     Bound
+}
+
+// Bound names what holds a node's offer down.
+type Bound uint8
+
+// The bounds. Their numbers are sent.
+const (
+	BoundIdle        Bound = iota // Only the services' present use and the reserve.
+	BoundHistory                  // Recent peaks, or lending that cost work.
+	BoundForecast                 // A rise that earlier days or the present ramp foretell.
+	BoundLatency                  // CPU pressure or a latency probe.
+	BoundNewService               // A service that counts at its request until it has a history.
+	BoundBlind                    // A missing or stale reading.
+	BoundUnenforced               // A limit that could not be written.
+	BoundSwitchedOff              // The node's local off switch.
+)
+
+var boundNames = [...]string{
+	"idle", "history", "forecast", "latency", "new_service", "blind", "unenforced", "switched_off",
+}
+
+func (b Bound) String() string {
+	if int(b) >= len(boundNames) {
+		return "unknown"
+	}
+	return boundNames[b]
+}
+
+// Order is what a broker sends. The agent applies Terms first, then Stops, then Starts.
+type Order struct {
+	Terms   Terms // Always the newest. Their Version is zero until the broker has squared the first Report.
+	Starts  []Start
+	Stops   []container.ID
+	Settled []container.ID // Ends that the ledger has, so the node may forget them.
+}
+
+// Terms is the node's side of a grant. Node and broker each work out the amount, with [grant.Follow].
+type Terms struct {
+	Version grant.Version
+	Falls   uint64 // Of the Report that Target was made from. The agent admits only if this is its current count.
+	Target  grant.Resources
+	// Renews is the Sent of the Report that the newest renewal on this link answers, or zero. The lease starts there.
+	Renews mono.Time
+	Lease  grant.Lease
+	// Fit says that allocations must come down to FitTo within FitWithin of this message's arrival:
+	// an operator's cap, drain or stop switch.
+	Fit       bool
+	FitTo     grant.Resources
+	FitWithin time.Duration
+	NoSqueeze bool // The pool wants work killed, not slowed, when the target falls below it.
+}
+
+// Start orders one container. It is sent once, on the link of its intent's epoch, and never on another.
+type Start struct {
+	ID      container.ID
+	Version grant.Version
+	Spec    *container.Spec
+}
+
+// LogQuery asks a node for a piece of a container's output. It passes between the shells; no core sees it.
+type LogQuery struct {
+	Tag    uint64 // Echoed by the LogChunk.
+	ID     container.ID
+	Offset int64
+}
+
+// MaxLogChunk bounds LogChunk.Data.
+const MaxLogChunk = 64 << 10
+
+// LogChunk answers a LogQuery.
+type LogChunk struct {
+	Tag    uint64
+	Offset int64 // Where Data starts. It is past the query's offset if the bound on logs has dropped output.
+	Data   []byte
+	Done   bool // The container has ended, and there is nothing after Data.
+	Error  string
+}

@@ -1,0 +1,3 @@
+module sublet.example/sublet/tools
+
+go 1.26

@@ -1,6 +1,10 @@
 package container
 
-import "sublet.example/sublet/grant"
+import (
+	"strings"
+
+	"sublet.example/sublet/grant"
+)
 
 // State is where a container is in its life. It only moves forward, and Ended and Refused are final.
 type State uint8
@@ -87,6 +91,11 @@ func name(names []string, n uint8) string {
 
 // MaxDetail bounds End.Detail, in bytes.
 const MaxDetail = 400
+
+// Clip makes any text fit for End.Detail.
+func Clip(detail string) string {
+	return strings.ToValidUTF8(detail[:min(len(detail), MaxDetail)], "")
+}
 
 // End is how a container ended.
 type End struct {

@@ -43,6 +43,13 @@ type Welcome struct {
 	Epoch    grant.Epoch
 	Pool     string
 	Rejected string // If set, why there is no link. The broker then hangs up.
+	// Brokers lists the live brokers' addresses, so that an agent can dial those that joined after it was set up.
+	Brokers []string
+}
+
+// Move asks an agent to relink to another broker, which has room. It passes between the shells; no core sees it.
+type Move struct {
+	To string // host:port
 }
 
 // Report is what an agent sends.

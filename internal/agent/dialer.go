@@ -1,0 +1,68 @@
+package agent
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+const (
+	// Hedge is how long a dial may go unanswered before the next broker is dialled beside it. A frozen broker
+	// accepts connections and says nothing, and waiting it out would cost the lease.
+	Hedge = 2 * time.Second
+
+	firstWait   = 50 * time.Millisecond
+	longestWait = 3 * time.Second
+	// steadyAfter is how long a link must last to count as a success.
+	steadyAfter = 3 * time.Second
+)
+
+// Dialer chooses which broker to dial next, and when. Each node has its own order of the brokers, so that losing
+// one moves only its nodes, and spreads them evenly over the rest.
+type Dialer struct {
+	node     string
+	seeds    []string
+	order    []string
+	last     string // The broker of the last link.
+	next     int
+	failures int
+	rng      *rand.Rand
+}
+
+// NewDialer returns a Dialer over at least one broker address. The seed feeds its jitter.
+func NewDialer(node string, brokers []string, seed uint64) *Dialer {
+	d := &Dialer{node: node, seeds: brokers, rng: rand.New(rand.NewPCG(seed, xxhash.Sum64String(node)))}
+	d.Learn(nil)
+	return d
+}
+
+// Learn adds the brokers that a Welcome names to the configured ones, in place of those learned before.
+func (d *Dialer) Learn(brokers []string) {
+	d.order = slices.Concat(d.seeds, brokers)
+	rank := func(broker string) uint64 { return xxhash.Sum64String(d.node + "\x00" + broker) }
+	slices.SortFunc(d.order, func(a, b string) int { return cmp.Compare(rank(a), rank(b)) })
+	d.order = slices.Compact(d.order)
+}
+
+// Next returns the broker to dial, and how long to wait first. The wait doubles with each failed round of all brokers.
+func (d *Dialer) Next() (broker string, wait time.Duration) {
+	d.next %= len(d.order)
+	if d.failures == 0 && d.order[d.next] == d.last {
+		d.next = (d.next + 1) % len(d.order)
+	}
+	broker = d.order[d.next]
+	wait = min(firstWait<<min(d.failures/len(d.order)*2, 16), longestWait)
+	d.next++
+	d.failures++
+	return broker, wait/4 + time.Duration(d.rng.Int64N(int64(wait*3/4)))
+}
+
+// Lost records the end of a link. After a steady one, dialling starts again from the node's first choice of the others.
+func (d *Dialer) Lost(broker string, lasted time.Duration) {
+	if lasted >= steadyAfter {
+		d.last, d.next, d.failures = broker, 0, 0
+	}
+}

@@ -1,0 +1,52 @@
+package agent
+
+import (
+	"cmp"
+	"time"
+
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/link"
+	"sublet.example/sublet/mono"
+)
+
+// Status is the agent's account of its node, for people and metrics.
+type Status struct {
+	Node      string
+	Capacity  grant.Resources
+	Usage     link.Usage
+	Offer     grant.Resources
+	Outlook   grant.Outlook
+	Linked    bool
+	Version   grant.Version
+	Target    grant.Resources // What admission goes by now.
+	Amount    grant.Resources // After the fade.
+	Allocated grant.Resources
+	HoldLeft  time.Duration // Zero once the grant takes no new work.
+	Trouble   string        // Why the machine can't be read or limited, if so.
+}
+
+// Status returns the state as of the last step.
+func (c *Core) Status(now mono.Time) Status {
+	age := now.Sub(c.leaseStart)
+	s := Status{
+		Node: c.cfg.Node, Capacity: c.sample.Capacity, Usage: c.usage(), Offer: c.offer, Outlook: c.outlook(),
+		Linked: c.peer.phase == working, Version: c.terms.Version, Target: c.honoured(now),
+		Amount: c.lease.Fade(c.amount, age), Allocated: c.allocated, HoldLeft: max(0, c.lease.Hold-age),
+		Trouble: c.sample.Closed,
+	}
+	if err := cmp.Or(c.blind, c.unheld); err != nil {
+		s.Trouble = err.Error()
+	}
+	return s
+}
+
+func (c *Core) usage() link.Usage {
+	u := c.decision.Usage
+	u.Bound, _ = c.shut()
+	return u
+}
+
+func (c *Core) outlook() grant.Outlook {
+	o := c.decision.Outlook
+	return grant.Outlook{Minute: o.Minute.Min(c.offer), TenMinutes: o.TenMinutes.Min(c.offer), Hour: o.Hour.Min(c.offer)}
+}

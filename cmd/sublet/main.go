@@ -1,0 +1,89 @@
+// Command sublet is every part of Sublet but the keeper: the servers, the operator's tools and the test fleet.
+//
+// A command is a struct of kong flags in a file of its own, with a Run method. Run may ask for a context.Context,
+// which ends on SIGINT or SIGTERM, and for the *slog.Logger.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+
+	"sublet.example/sublet/internal/settings"
+)
+
+type cli struct {
+	settings.Global
+
+	Version versionCmd `cmd:"" help:"Print the version."`
+}
+
+// The exit codes.
+const (
+	exitOK       = 0
+	exitFailed   = 1 // The command failed, or a promise broke.
+	exitBadInput = 2 // A bad call, setting or file. Nothing was changed.
+)
+
+// exitError is an error that chooses the exit code. A nil err exits in silence.
+type exitError struct {
+	code int
+	err  error
+}
+
+func (e exitError) Error() string { return fmt.Sprint(e.err) }
+func (e exitError) Unwrap() error { return e.err }
+
+// badInput marks err as the caller's mistake. It passes nil through.
+func badInput(err error) error {
+	if err == nil {
+		return nil
+	}
+	return exitError{exitBadInput, err}
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
+	os.Exit(exitCode(execute(ctx, os.Args[1:])))
+}
+
+func execute(ctx context.Context, args []string) error {
+	var c cli
+	parser := kong.Must(&c, settings.Options(), kong.Name("sublet"),
+		kong.Description("Sublet lends idle CPU and memory to batch work, and takes it back."),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}))
+	if len(args) == 0 {
+		args = []string{"--help"}
+	}
+	call, err := parser.Parse(args)
+	if err != nil {
+		return badInput(err)
+	}
+	if c.PrintSettings {
+		return settings.Print(os.Stdout, call)
+	}
+	log := c.Logger(os.Stderr)
+	slog.SetDefault(log)
+	call.BindTo(ctx, (*context.Context)(nil))
+	return call.Run(log)
+}
+
+// exitCode reports err on the terminal, and returns the code for it.
+func exitCode(err error) int {
+	if err == nil {
+		return exitOK
+	}
+	exit := exitError{exitFailed, err}
+	errors.As(err, &exit)
+	if exit.err != nil {
+		fmt.Fprintln(os.Stderr, "sublet:", err)
+	}
+	return exit.code
+}

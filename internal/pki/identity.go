@@ -1,0 +1,91 @@
+// Package pki is who may speak in a cluster: a certificate authority, certificates that carry a role, and mutual TLS.
+//
+// A certificate's subject is its whole identity: CN is the name, OU the role, and each O a pool. So any CA can issue
+// them. An identity lives in a folder with ca.crt, tls.crt and tls.key, which curl and Kubernetes secrets can use.
+package pki
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// Role is what the holder of a certificate may do.
+type Role string
+
+// The roles.
+const (
+	Node      Role = "node"      // Speaks for the one node that it names.
+	Broker    Role = "broker"    // A broker or a member of the ledger. The only role that may serve.
+	Scheduler Role = "scheduler" // Places work in its pools.
+	Operator  Role = "operator"  // Changes policy and membership.
+	Viewer    Role = "viewer"    // Changes nothing.
+)
+
+// Roles returns every role.
+func Roles() []Role { return []Role{Node, Broker, Scheduler, Operator, Viewer} }
+
+// AnyPool among a scheduler's pools stands for all of them.
+const AnyPool = "*"
+
+// Identity is what a certificate says of its holder.
+type Identity struct {
+	Role  Role
+	Name  string
+	Pools []string // Only a scheduler has any.
+}
+
+// HasPool reports whether id is a scheduler of the pool.
+func (id Identity) HasPool(pool string) bool {
+	return id.Role == Scheduler && (slices.Contains(id.Pools, pool) || slices.Contains(id.Pools, AnyPool))
+}
+
+func (id Identity) String() string { return fmt.Sprintf("%s %q", id.Role, id.Name) }
+
+func (id Identity) validate() error {
+	switch {
+	case !slices.Contains(Roles(), id.Role):
+		return fmt.Errorf("role %q is not one of %v", id.Role, Roles())
+	case id.Name == "":
+		return errors.New("the name is empty")
+	case id.Role == Scheduler && len(id.Pools) == 0:
+		return errors.New("a scheduler needs at least one pool")
+	case id.Role != Scheduler && len(id.Pools) > 0:
+		return fmt.Errorf("a %s has no pools", id.Role)
+	default:
+		return nil
+	}
+}
+
+func (id Identity) subject() pkix.Name {
+	return pkix.Name{CommonName: id.Name, OrganizationalUnit: []string{string(id.Role)}, Organization: id.Pools}
+}
+
+// IdentityOf reads a certificate's subject. It verifies nothing.
+func IdentityOf(cert *x509.Certificate) (Identity, error) {
+	subject := cert.Subject
+	if len(subject.OrganizationalUnit) != 1 {
+		return Identity{}, fmt.Errorf("certificate %q must have exactly one OU, its role", subject)
+	}
+	id := Identity{Role: Role(subject.OrganizationalUnit[0]), Name: subject.CommonName}
+	if id.Role == Scheduler {
+		id.Pools = subject.Organization
+	}
+	if err := id.validate(); err != nil {
+		return Identity{}, fmt.Errorf("certificate %q: %w", subject, err)
+	}
+	return id, nil
+}
+
+// Peer returns who is at the other end of a connection that a config from [Credentials] has verified.
+func Peer(state *tls.ConnectionState) (Identity, error) {
+	if state == nil || len(state.PeerCertificates) == 0 {
+		return Identity{}, errNoCertificate
+	}
+	return IdentityOf(state.PeerCertificates[0])
+}
+
+var errNoCertificate = errors.New("the peer showed no certificate")

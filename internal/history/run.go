@@ -1,0 +1,99 @@
+// Package history is the record of a test run: what each machine did, what crossed each node's link, what the
+// scheduler sent, received and held, and which faults struck. Nothing in it is a broker's or an agent's account
+// of itself.
+//
+// A harness reports through a [NodeTap] for each node, a [SchedulerTap] and a [HarnessTap]. They feed a [Sink]:
+// a judge that works as the run goes, a [Writer] that saves it for later, or both through [Tee].
+//
+// Every time is counted from the start of the run, on one clock that the whole harness shares. A time may be
+// negative: parts are started before the run is.
+package history
+
+import (
+	"math"
+	"strconv"
+	"time"
+
+	"sublet.example/sublet/grant"
+)
+
+// Run says what ran. Every file of one history carries the same Run.
+type Run struct {
+	Name     string
+	Mode     Mode
+	Policy   string
+	Seed     int64
+	Scale    float64
+	Duration time.Duration // Includes the warm-up, and not the tail.
+	Warmup   time.Duration
+	Members  int       // Brokers 0 to Members-1 are the ledger's members.
+	Groups   []Group   // Nodes are numbered from zero through the groups, in order.
+	Services []Service // One for each service of each group. Equal names are pooled in the report.
+	// ClockError bounds how far the clocks of the harness's machines differ. It is zero on one machine.
+	ClockError time.Duration
+	Skipped    []string // Faults of the scenario that this mode can't inject.
+}
+
+// Mode is how a run was made.
+type Mode string
+
+// The modes.
+const (
+	Replay Mode = "replay" // Virtual time.
+	Bench  Mode = "bench"  // Real time, simulated machines.
+	Real   Mode = "real"   // Real time, real cgroups.
+)
+
+// Group is a number of like nodes.
+type Group struct {
+	Name     string
+	Nodes    int
+	Capacity grant.Resources
+}
+
+// Service is a latency-sensitive service on the nodes of one group.
+type Service struct {
+	Name   string
+	Target time.Duration // For its p99.
+	// LoadSteps is how often its CPU or memory load steps up or down during the run. A fleet too small for
+	// shares of replica-seconds may miss one second for each replica at each step.
+	LoadSteps int
+}
+
+// Nodes returns the size of the fleet.
+func (r *Run) Nodes() int {
+	n := 0
+	for _, g := range r.Groups {
+		n += g.Nodes
+	}
+	return n
+}
+
+// GroupOf returns the index of a node's group, and the node's place in it.
+func (r *Run) GroupOf(node int) (group, place int) {
+	for node >= r.Groups[group].Nodes {
+		node -= r.Groups[group].Nodes
+		group++
+	}
+	return group, node
+}
+
+// NodeName returns the name under which a node's agent must attach.
+func (r *Run) NodeName(node int) string {
+	group, place := r.GroupOf(node)
+	return r.Groups[group].Name + "-" + strconv.Itoa(place)
+}
+
+// Forever is the Until of a fault that is never undone.
+const Forever = time.Duration(math.MaxInt64)
+
+// Fault is one injected fault, with its targets drawn.
+type Fault struct {
+	At      time.Duration // When it was in force.
+	Until   time.Duration // It is undone no earlier than this.
+	Do      string        // The scenario's word: kill, pause, partition, wipe, rollback, delay, deafen, mute, clock, slow_disk.
+	Target  string        // The scenario's word: leader, follower, brokers, scheduler, agents, nodes.
+	By      time.Duration
+	Brokers []int // The brokers that it hit.
+	Nodes   []int // The nodes or agents that it hit.
+}

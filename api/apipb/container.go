@@ -1,0 +1,112 @@
+package apipb
+
+import (
+	"math"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"sublet.example/sublet/api"
+	"sublet.example/sublet/container"
+	pb "sublet.example/sublet/proto/sublet/v1"
+)
+
+// SpecTo builds the message for s. The two share their lists and maps.
+func SpecTo(s *container.Spec) *pb.Spec {
+	m := &pb.Spec{
+		Image: s.Image, Command: s.Command, Args: s.Args, Env: s.Env, Dir: s.Dir, User: s.User,
+		Priority: s.Priority, Notice: durationTo(s.Notice), Deadline: durationTo(s.Deadline), Labels: s.Labels,
+		Files: each(s.Files, func(f container.File) *pb.File {
+			return &pb.File{Path: f.Path, Content: f.Content, Mode: f.Mode, Folder: f.Folder}
+		}),
+	}
+	if !s.Request.IsZero() {
+		m.Request = ResourcesTo(s.Request)
+	}
+	if s.Login != nil {
+		m.Login = &pb.Login{User: s.Login.User, Password: s.Login.Password}
+	}
+	return m
+}
+
+// SpecFrom reads m, which may be nil, without checking it: see [CheckSpec]. The two share their lists and maps.
+func SpecFrom(m *pb.Spec) *container.Spec {
+	s := &container.Spec{
+		Image: m.GetImage(), Command: m.GetCommand(), Args: m.GetArgs(), Env: m.GetEnv(), Dir: m.GetDir(), User: m.GetUser(),
+		Request: ResourcesFrom(m.GetRequest()), Priority: m.GetPriority(), Labels: m.GetLabels(),
+		Notice: m.GetNotice().AsDuration(), Deadline: m.GetDeadline().AsDuration(),
+		Files: each(m.GetFiles(), func(f *pb.File) container.File {
+			return container.File{Path: f.GetPath(), Content: f.GetContent(), Mode: f.GetMode(), Folder: f.GetFolder()}
+		}),
+	}
+	if l := m.GetLogin(); l != nil {
+		s.Login = &container.Login{User: l.GetUser(), Password: l.GetPassword()}
+	}
+	return s
+}
+
+func durationTo(d time.Duration) *durationpb.Duration {
+	if d == 0 {
+		return nil
+	}
+	return durationpb.New(d)
+}
+
+// EndTo builds the message for e.
+func EndTo(e container.End) *pb.End {
+	// A detail may have been cut in the middle of a character, and Protobuf won't send bad UTF-8.
+	detail := strings.ToValidUTF8(e.Detail, "?")
+	return &pb.End{Reason: pb.Reason(e.Reason), ExitCode: e.ExitCode, Detail: detail, Disrupted: e.Reason.Disrupted()}
+}
+
+// EndFrom reads m, which may be nil.
+func EndFrom(m *pb.End) container.End {
+	return container.End{Reason: enum[container.Reason](m.GetReason()), ExitCode: m.GetExitCode(), Detail: m.GetDetail()}
+}
+
+// RecordTo builds the message for r.
+func RecordTo(r container.Record) *pb.Container {
+	m := &pb.Container{
+		Id: string(r.ID), Pool: r.Pool, Node: r.Node, Request: ResourcesTo(r.Request),
+		State: pb.State(r.State), Stopping: r.Stopping, Refusal: pb.Refusal(r.Refusal),
+	}
+	if r.State == container.Ended {
+		m.End = EndTo(r.End)
+	}
+	return m
+}
+
+// RecordFrom reads m.
+func RecordFrom(m *pb.Container) container.Record {
+	return container.Record{
+		ID: container.ID(m.GetId()), Pool: m.GetPool(), Node: m.GetNode(), Request: ResourcesFrom(m.GetRequest()),
+		State: enum[container.State](m.GetState()), Stopping: m.GetStopping(), End: EndFrom(m.GetEnd()),
+		Refusal: enum[container.Refusal](m.GetRefusal()),
+	}
+}
+
+// RecordsTo builds the messages for records.
+func RecordsTo(records []container.Record) []*pb.Container { return each(records, RecordTo) }
+
+// RecordsFrom reads m.
+func RecordsFrom(m []*pb.Container) []container.Record { return each(m, RecordFrom) }
+
+// EndsTo builds the message for e.
+func EndsTo(e api.Ends) *pb.ReadEndsResponse {
+	return &pb.ReadEndsResponse{Containers: RecordsTo(e.Records), Cursor: CursorToken(e.Cursor)}
+}
+
+// EndsFrom reads m.
+func EndsFrom(m *pb.ReadEndsResponse) (api.Ends, error) {
+	cursor, err := ParseCursor("cursor", m.GetCursor())
+	return api.Ends{Records: RecordsFrom(m.GetContainers()), Cursor: cursor}, err
+}
+
+// enum narrows a number from the wire. One that doesn't fit stays unknown, and never wraps round to a known one.
+func enum[To ~uint8, From ~int32](n From) To {
+	if n < 0 || n > math.MaxUint8 {
+		return math.MaxUint8
+	}
+	return To(n)
+}

@@ -1,0 +1,110 @@
+package apipb
+
+import (
+	"time"
+
+	"sublet.example/sublet/api"
+	"sublet.example/sublet/grant"
+	pb "sublet.example/sublet/proto/sublet/v1"
+)
+
+// ResourcesTo builds the message for r.
+func ResourcesTo(r grant.Resources) *pb.Resources {
+	return &pb.Resources{CpuMillis: int64(r.CPU), MemoryBytes: int64(r.Memory)}
+}
+
+// ResourcesFrom reads m, which may be nil.
+func ResourcesFrom(m *pb.Resources) grant.Resources {
+	return grant.Resources{CPU: grant.MilliCPU(m.GetCpuMillis()), Memory: grant.Bytes(m.GetMemoryBytes())}
+}
+
+// OutlookTo builds the message for o.
+func OutlookTo(o grant.Outlook) *pb.Outlook {
+	return &pb.Outlook{Minute: ResourcesTo(o.Minute), TenMinutes: ResourcesTo(o.TenMinutes), Hour: ResourcesTo(o.Hour)}
+}
+
+// OutlookFrom reads m, which may be nil.
+func OutlookFrom(m *pb.Outlook) grant.Outlook {
+	return grant.Outlook{
+		Minute: ResourcesFrom(m.GetMinute()), TenMinutes: ResourcesFrom(m.GetTenMinutes()), Hour: ResourcesFrom(m.GetHour()),
+	}
+}
+
+// GrantTo builds the message for g.
+func GrantTo(g grant.Grant) *pb.Grant {
+	return &pb.Grant{
+		Node: g.Node, Pool: g.Pool, Version: VersionToken(g.Version),
+		Target: ResourcesTo(g.Target), Amount: ResourcesTo(g.Amount), Allocated: ResourcesTo(g.Allocated),
+		HoldMs: uint32(g.Lease.Hold.Milliseconds()), ExpiryMs: uint32(g.Lease.Expiry.Milliseconds()),
+		Outlook: OutlookTo(g.Outlook), Cursor: CursorToken(g.Cursor),
+	}
+}
+
+// GrantFrom reads m.
+func GrantFrom(m *pb.Grant) (grant.Grant, error) {
+	version, badVersion := ParseVersion("version", m.GetVersion())
+	cursor, badCursor := ParseCursor("cursor", m.GetCursor())
+	return grant.Grant{
+		Node: m.GetNode(), Pool: m.GetPool(), Version: version,
+		Target: ResourcesFrom(m.GetTarget()), Amount: ResourcesFrom(m.GetAmount()), Allocated: ResourcesFrom(m.GetAllocated()),
+		Lease: grant.Lease{
+			Hold: time.Duration(m.GetHoldMs()) * time.Millisecond, Expiry: time.Duration(m.GetExpiryMs()) * time.Millisecond,
+		},
+		Outlook: OutlookFrom(m.GetOutlook()), Cursor: cursor,
+	}, first(badVersion, badCursor)
+}
+
+// FeedTo builds the message for f.
+func FeedTo(f api.Feed) *pb.WatchGrantsResponse {
+	return &pb.WatchGrantsResponse{
+		Stamp: StampToken(f.Stamp), SessionNumber: f.Session, Grants: each(f.Grants, GrantTo), Brokers: BrokersTo(f.Brokers),
+		Gone: each(f.Gone, func(g api.Gone) *pb.Gone { return &pb.Gone{Node: g.Node, Epoch: uint64(g.Epoch)} }),
+	}
+}
+
+// FeedFrom reads m.
+func FeedFrom(m *pb.WatchGrantsResponse) (api.Feed, error) {
+	stamp, badStamp := ParseStamp("stamp", m.GetStamp())
+	grants, badGrant := eachChecked("grants", m.GetGrants(), GrantFrom)
+	return api.Feed{
+		Stamp: stamp, Session: m.GetSessionNumber(), Grants: grants, Brokers: BrokersFrom(m.GetBrokers()),
+		Gone: each(m.GetGone(), func(g *pb.Gone) api.Gone { return api.Gone{Node: g.GetNode(), Epoch: grant.Epoch(g.GetEpoch())} }),
+	}, first(badStamp, badGrant)
+}
+
+// BrokersTo builds the messages for brokers.
+func BrokersTo(brokers []api.Broker) []*pb.Broker {
+	return each(brokers, func(b api.Broker) *pb.Broker { return &pb.Broker{Name: b.Name, Address: b.Address} })
+}
+
+// BrokersFrom reads m.
+func BrokersFrom(m []*pb.Broker) []api.Broker {
+	return each(m, func(b *pb.Broker) api.Broker { return api.Broker{Name: b.GetName(), Address: b.GetAddress()} })
+}
+
+// each converts a list. An empty one gives nil.
+func each[A, B any](in []A, convert func(A) B) []B {
+	if len(in) == 0 {
+		return nil
+	}
+	out := make([]B, len(in))
+	for i, a := range in {
+		out[i] = convert(a)
+	}
+	return out
+}
+
+// eachChecked is each for a conversion that can fail.
+func eachChecked[A, B any](field string, in []A, convert func(A) (B, error)) ([]B, error) {
+	if len(in) == 0 {
+		return nil, nil
+	}
+	out := make([]B, len(in))
+	for i, a := range in {
+		var err error
+		if out[i], err = convert(a); err != nil {
+			return nil, within(index(field, i), err)
+		}
+	}
+	return out, nil
+}

@@ -1,0 +1,110 @@
+package apipb
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+
+	"sublet.example/sublet/container"
+)
+
+// templatesTried bounds the search for a template. A batch seldom mixes more jobs than this.
+const templatesTried = 4
+
+// findTemplate returns the index of a template for s, and what to lay over it, which is nil if they are the same.
+// The index is len(templates) if s should be a template of its own.
+func findTemplate(templates []*container.Spec, s *container.Spec) (int, *container.Spec) {
+	oldest := max(0, len(templates)-templatesTried)
+	if i := slices.Index(templates[oldest:], s); i >= 0 {
+		return oldest + i, nil
+	}
+	for i := len(templates) - 1; i >= oldest; i-- {
+		if changes, ok := difference(templates[i], s); ok && SpecSize(changes) <= SpecSize(s)/2 {
+			return i, changes
+		}
+	}
+	return len(templates), nil
+}
+
+// overlay returns base with every field that top sets. It changes neither.
+func overlay(base, top *container.Spec) *container.Spec {
+	return &container.Spec{
+		Image: cmp.Or(top.Image, base.Image), Dir: cmp.Or(top.Dir, base.Dir), User: cmp.Or(top.User, base.User),
+		Command: listOr(top.Command, base.Command), Args: listOr(top.Args, base.Args), Files: listOr(top.Files, base.Files),
+		Env: merged(base.Env, top.Env), Labels: merged(base.Labels, top.Labels), Login: cmp.Or(top.Login, base.Login),
+		Request: cmp.Or(top.Request, base.Request), Priority: cmp.Or(top.Priority, base.Priority),
+		Notice: cmp.Or(top.Notice, base.Notice), Deadline: cmp.Or(top.Deadline, base.Deadline),
+	}
+}
+
+// difference returns the top for which overlay(base, top) is s. There is none if s lacks something that base has.
+func difference(base, s *container.Spec) (*container.Spec, bool) {
+	ok := true
+	top := &container.Spec{
+		Image: changed(&ok, base.Image, s.Image), Dir: changed(&ok, base.Dir, s.Dir), User: changed(&ok, base.User, s.User),
+		Command: changedList(&ok, slices.Equal(base.Command, s.Command), s.Command),
+		Args:    changedList(&ok, slices.Equal(base.Args, s.Args), s.Args),
+		Files:   changedList(&ok, slices.EqualFunc(base.Files, s.Files, sameFile), s.Files),
+		Env:     changedPairs(&ok, base.Env, s.Env), Labels: changedPairs(&ok, base.Labels, s.Labels),
+		Login:   changed(&ok, base.Login, s.Login),
+		Request: changed(&ok, base.Request, s.Request), Priority: changed(&ok, base.Priority, s.Priority),
+		Notice: changed(&ok, base.Notice, s.Notice), Deadline: changed(&ok, base.Deadline, s.Deadline),
+	}
+	return top, ok
+}
+
+func changed[T comparable](ok *bool, base, v T) (unset T) {
+	if v == base {
+		return unset
+	}
+	*ok = *ok && v != unset
+	return v
+}
+
+func changedList[T any](ok *bool, same bool, v []T) []T {
+	if same {
+		return nil
+	}
+	*ok = *ok && len(v) > 0
+	return v
+}
+
+func changedPairs(ok *bool, base, pairs map[string]string) (top map[string]string) {
+	shared := 0
+	for k, v := range pairs {
+		old, found := base[k]
+		if found {
+			shared++
+		}
+		if !found || old != v {
+			if top == nil {
+				top = map[string]string{}
+			}
+			top[k] = v
+		}
+	}
+	*ok = *ok && shared == len(base)
+	return top
+}
+
+func sameFile(a, b container.File) bool {
+	return a.Path == b.Path && a.Mode == b.Mode && a.Folder == b.Folder && bytes.Equal(a.Content, b.Content)
+}
+
+func listOr[T any](top, base []T) []T {
+	if len(top) > 0 {
+		return top
+	}
+	return base
+}
+
+func merged(base, top map[string]string) map[string]string {
+	if len(top) == 0 {
+		return base
+	}
+	all := make(map[string]string, len(base)+len(top))
+	maps.Copy(all, base)
+	maps.Copy(all, top)
+	return all
+}

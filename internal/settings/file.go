@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"os"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -25,7 +26,7 @@ func (g *Global) BeforeResolve(call *kong.Context) error {
 	if path == "" {
 		return nil
 	}
-	values, err := readFile(string(path))
+	values, err := readFile(path)
 	if err != nil {
 		return fmt.Errorf("--config: %w", err)
 	}
@@ -77,7 +78,7 @@ func flagText(value *yaml.Node, flag *kong.Flag) (string, error) {
 	switch {
 	case value.Kind == yaml.ScalarNode && value.Tag != "!!null":
 		return value.Value, nil
-	case value.Kind == yaml.SequenceNode && flag.IsSlice():
+	case value.Kind == yaml.SequenceNode && flag.Target.Kind() == reflect.Slice:
 		var items []string
 		err := value.Decode(&items)
 		return join(items, flag.Tag.Sep, err)

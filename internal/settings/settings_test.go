@@ -57,7 +57,7 @@ func TestFlagBeatsEnvironmentBeatsFileBeatsDefault(t *testing.T) {
 
 func TestBadSettingsAreRefusedByName(t *testing.T) {
 	for file, want := range map[string]string{
-		"nmae: x":                  `"nmae" is not a setting`,
+		"title: x":                 `"title" is not a setting`,
 		"colour: red":              `"colour" is not a setting`,
 		"config: again.yaml":       `"config" is not a setting`,
 		"wait: 5":                  "--wait",

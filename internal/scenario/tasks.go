@@ -1,0 +1,209 @@
+package scenario
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+)
+
+// Batch is the work that the batch scheduler is given.
+type Batch struct {
+	PerHour float64 // Poisson arrivals.
+	Backlog bool    // In place of PerHour: the queue is kept at BacklogPerNode tasks for each node.
+	Bursts  []Burst // In order of time.
+	Lines   []Line
+}
+
+// BacklogPerNode is the length of a backlog's queue, for each node.
+const BacklogPerNode = 2
+
+// Burst is a number of tasks submitted at once.
+type Burst struct {
+	At         time.Duration
+	Containers int
+}
+
+// Line is one kind of task: a line of the mix, or a distinct size in a file.
+type Line struct {
+	Share   float64 // Of the arrivals. The shares of a Batch add up to 1.
+	Request grant.Resources
+	// The run time at full speed is one of Times, or else log-normal and cut off at Max.
+	Times  []time.Duration
+	Median time.Duration
+	Sigma  float64
+	Max    time.Duration
+}
+
+func (b *Batch) inBursts() int {
+	n := 0
+	for _, burst := range b.Bursts {
+		n += burst.Containers
+	}
+	return n
+}
+
+// GiBPerCore returns the mix's mean GiB a core-second: the memory that one busy core's worth of its tasks holds.
+func (b *Batch) GiBPerCore() float64 {
+	var gib, cores float64
+	for i := range b.Lines {
+		l := &b.Lines[i]
+		weight := l.Share * l.meanSeconds()
+		gib += weight * l.Request.Memory.GiB()
+		cores += weight * l.Request.CPU.Cores()
+	}
+	return gib / cores
+}
+
+func (l *Line) meanSeconds() float64 {
+	if len(l.Times) > 0 {
+		var sum float64
+		for _, t := range l.Times {
+			sum += t.Seconds()
+		}
+		return sum / float64(len(l.Times))
+	}
+	median, most := l.Median.Seconds(), l.Max.Seconds()
+	if l.Sigma == 0 {
+		return min(median, most)
+	}
+	below := func(z float64) float64 { return math.Erfc(-z/math.Sqrt2) / 2 }
+	z := math.Log(most/median) / l.Sigma
+	return median*math.Exp(l.Sigma*l.Sigma/2)*below(z-l.Sigma) + most*below(-z)
+}
+
+func (l *Line) drawTime(r *rand.Rand) time.Duration {
+	if len(l.Times) > 0 {
+		return l.Times[r.IntN(len(l.Times))]
+	}
+	return time.Duration(min(float64(l.Median)*math.Exp(l.Sigma*r.NormFloat64()), float64(l.Max)))
+}
+
+// Task is one piece of batch work. However often it is killed, it keeps its Name and its Spec.
+type Task struct {
+	Number  uint64 // From zero, in order of arrival.
+	Name    string
+	Arrived time.Duration
+	Line    int
+	Spec    *container.Spec
+}
+
+// Source hands out a scenario's tasks. The nth task is the same in every run of a seed, whenever it is asked for.
+type Source struct {
+	scenario *Scenario
+	random   *rand.Rand
+	arrivals poisson
+	bursts   []Burst
+	backlog  int
+	below    []float64        // The sum of the shares up to and including each line.
+	specs    []container.Spec // What the tasks of each line have in common.
+	made     uint64
+}
+
+// NewSource returns the tasks of s.
+func NewSource(s *Scenario) *Source {
+	src := &Source{scenario: s, random: s.random(streamTasks, 0), bursts: s.Batch.Bursts}
+	src.arrivals.next = math.MaxInt64
+	if s.Batch.PerHour > 0 {
+		src.arrivals = newPoisson(s.random(streamArrivals, 0), float64(time.Hour)/s.Batch.PerHour)
+	}
+	if s.Batch.Backlog {
+		src.backlog = BacklogPerNode * s.Size()
+	}
+	sum := 0.0
+	for i, l := range s.Batch.Lines {
+		sum += l.Share
+		src.below = append(src.below, sum)
+		src.specs = append(src.specs, lineSpec(i, l.Request))
+	}
+	return src
+}
+
+// Due returns the tasks that have arrived since the last call. queued is how many wait in the scheduler's queue,
+// killed ones included; a backlog tops that up. Nothing arrives after the scenario's duration.
+func (src *Source) Due(now time.Duration, queued int) []Task {
+	var due []Task
+	until := min(now, src.scenario.Duration-1)
+	for ; src.arrivals.next <= until; src.arrivals.draw() {
+		due = append(due, src.task(src.arrivals.next))
+	}
+	for ; len(src.bursts) > 0 && src.bursts[0].At <= until; src.bursts = src.bursts[1:] {
+		for range src.bursts[0].Containers {
+			due = append(due, src.task(src.bursts[0].At))
+		}
+	}
+	for now == until && queued+len(due) < src.backlog {
+		due = append(due, src.task(now))
+	}
+	return due
+}
+
+// Next returns when Due next has a task that is not a backlog's. It is past the duration if there is none.
+func (src *Source) Next() time.Duration {
+	if len(src.bursts) > 0 {
+		return min(src.arrivals.next, src.bursts[0].At)
+	}
+	return src.arrivals.next
+}
+
+func (src *Source) task(at time.Duration) Task {
+	line, _ := slices.BinarySearch(src.below, src.random.Float64())
+	line = min(line, len(src.below)-1) // The sum of the shares may round to just under 1.
+	runTime := max(time.Millisecond, src.scenario.Batch.Lines[line].drawTime(src.random))
+	spec := src.specs[line]
+	spec.Args = []string{runFlag + strconv.FormatInt(runTime.Milliseconds(), 10)}
+	t := Task{Number: src.made, Name: "t" + strconv.FormatUint(src.made, 10), Arrived: at, Line: line, Spec: &spec}
+	src.made++
+	return t
+}
+
+const runFlag = "--run-ms="
+
+// RunTime returns how long a task of a Source runs at full speed. Only a machine may ask: a scheduler never knows.
+func RunTime(spec *container.Spec) (time.Duration, bool) {
+	for _, arg := range spec.Args {
+		if text, ok := strings.CutPrefix(arg, runFlag); ok {
+			ms, err := strconv.ParseInt(text, 10, 64)
+			return time.Duration(ms) * time.Millisecond, err == nil && ms > 0 && ms <= maxDuration.Milliseconds()
+		}
+	}
+	return 0, false
+}
+
+// lineSpec is about 1 KiB, like the spec of a real job, so that the wire and the scheduler's disk carry a fair load.
+func lineSpec(line int, request grant.Resources) container.Spec {
+	kind := "line-" + strconv.Itoa(line)
+	return container.Spec{
+		Image: "registry.example/analytics/" + kind + "@sha256:" + filler(line, 0, 64),
+		Command: []string{
+			"/usr/local/bin/worker", "--config=/etc/worker/" + kind + ".yaml", "--log-format=json",
+			"--input=s3://warehouse.example/events/v3/" + kind, "--output=s3://warehouse.example/derived/v3/" + kind,
+		},
+		Env: map[string]string{
+			"ACCESS_TOKEN":    filler(line, 1, 384),
+			"DATABASE_URL":    "postgres://worker@reports.db.example:5432/reports?sslmode=verify-full",
+			"OTEL_ENDPOINT":   "https://telemetry.example:4317",
+			"OTEL_ATTRIBUTES": "service.name=worker,service.namespace=analytics,deployment.environment=production",
+			"TZ":              "UTC",
+		},
+		Dir:     "/work",
+		Request: request,
+		Labels:  map[string]string{container.KindLabel: kind, "team": "analytics", "pipeline": "nightly-reports"},
+	}
+}
+
+// filler returns n hex digits that don't compress.
+func filler(line int, field uint64, n int) string {
+	r := rand.NewPCG(uint64(line), field)
+	var b strings.Builder
+	for b.Len() < n {
+		fmt.Fprintf(&b, "%016x", r.Uint64())
+	}
+	return b.String()[:n]
+}

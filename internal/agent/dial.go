@@ -1,0 +1,86 @@
+package agent
+
+import (
+	"context"
+	"math/rand/v2"
+	"net"
+	"time"
+
+	"sublet.example/sublet/internal/link"
+)
+
+// maxDials bounds the dials that one agent has under way.
+const maxDials = 3
+
+type dialled struct {
+	broker string
+	conn   net.Conn
+	err    error
+}
+
+// keepLinked holds one link after another until ctx ends.
+func (a *Agent) keepLinked(ctx context.Context) {
+	dialer := NewDialer(a.opts.Node, a.opts.Brokers, rand.Uint64())
+	var moved dialled
+	for {
+		d := moved
+		if d.conn == nil {
+			if d = a.dial(ctx, dialer); d.conn == nil {
+				return
+			}
+		}
+		began := time.Now()
+		var err error
+		moved, err = a.serve(ctx, d.conn, dialer)
+		dialer.Lost(d.broker, time.Since(began))
+		if ctx.Err() == nil && moved.conn == nil {
+			a.opts.Log.Warn("link lost", "broker", d.broker, "lasted", time.Since(began).Round(time.Millisecond), "cause", err)
+		}
+	}
+}
+
+// dial tries brokers in the Dialer's order until one answers or ctx ends. A slow dial goes on beside the next.
+func (a *Agent) dial(ctx context.Context, dialer *Dialer) dialled {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results := make(chan dialled)
+	broker, wait := dialer.Next()
+	timer := time.NewTimer(wait)
+	defer timer.Stop()
+	pending := map[string]bool{}
+	for {
+		select {
+		case <-ctx.Done():
+			return dialled{}
+		case <-timer.C:
+			if !pending[broker] && len(pending) < maxDials {
+				pending[broker] = true
+				go a.dialOne(ctx, broker, results)
+			}
+			broker, wait = dialer.Next()
+			timer.Reset(max(wait, Hedge))
+		case d := <-results:
+			if d.err == nil {
+				return d
+			}
+			a.opts.Log.Warn("dial failed", "broker", d.broker, "cause", d.err)
+			delete(pending, d.broker)
+			timer.Reset(wait)
+		}
+	}
+}
+
+// dialOne hands its connection to results, or closes it if ctx ends first.
+func (a *Agent) dialOne(ctx context.Context, broker string, results chan<- dialled) {
+	limited, cancel := context.WithTimeout(ctx, link.Handshake)
+	defer cancel()
+	d := dialled{broker: broker}
+	d.conn, d.err = a.opts.Dial(limited, broker)
+	select {
+	case results <- d:
+	case <-ctx.Done():
+		if d.err == nil {
+			_ = d.conn.Close()
+		}
+	}
+}

@@ -1,0 +1,136 @@
+// Package wire carries a link's messages over a connection, as length-prefixed Protobuf.
+package wire
+
+import (
+	"bufio"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+
+	"google.golang.org/protobuf/encoding/protodelim"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	linkv1 "sublet.example/sublet/proto/sublet/link/v1"
+)
+
+// ALPN names the link protocol in the TLS handshake, so that one port serves links and the API.
+const ALPN = "sublet-link/1"
+
+const (
+	// MaxFrame bounds one message.
+	MaxFrame = 16 << 20
+	// maxUnsent bounds what waits for a peer that does not read. Past it the connection is closed.
+	maxUnsent = 2 * MaxFrame
+	// readBuffer is small because a broker has one for each node, and TLS buffers beneath it.
+	readBuffer = 512
+)
+
+var errBacklog = errors.New("the peer has stopped reading")
+
+// Conn is one end of a link. Send and Close never block, and any goroutine may call them. One goroutine calls Receive.
+type Conn struct {
+	conn   net.Conn
+	reader *bufio.Reader
+
+	mu      sync.Mutex
+	unsent  []byte
+	writing bool // A goroutine is draining unsent. An idle link has none.
+	closing bool // Close once unsent is drained.
+	failure error
+}
+
+// NewConn takes over conn.
+func NewConn(conn net.Conn) *Conn {
+	return &Conn{conn: conn, reader: bufio.NewReaderSize(conn, readBuffer)}
+}
+
+// Receive returns the next message, checked against the link's limits. After an error the link is finished.
+func (c *Conn) Receive() (Message, error) {
+	var frame linkv1.Frame
+	if err := (protodelim.UnmarshalOptions{MaxSize: MaxFrame}).UnmarshalFrom(c.reader, &frame); err != nil {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if c.failure != nil {
+			err = c.failure
+		}
+		return Message{}, fmt.Errorf("read link: %w", err)
+	}
+	return decode(&frame)
+}
+
+// Send encodes m at once and writes it in the background. If that fails the connection closes, and Receive says why.
+func (c *Conn) Send(m Message) {
+	frame := encode(m)
+	size := proto.Size(frame)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.failure != nil || c.closing {
+		return
+	}
+	if len(c.unsent)+size > maxUnsent {
+		c.failLocked(errBacklog)
+		return
+	}
+	if c.unsent == nil {
+		c.unsent = make([]byte, 0, protowire.SizeBytes(size))
+	}
+	var err error
+	c.unsent, err = proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(protowire.AppendVarint(c.unsent, uint64(size)), frame)
+	if err != nil {
+		c.failLocked(fmt.Errorf("encode: %w", err))
+	} else if !c.writing {
+		c.writing = true
+		go c.drain()
+	}
+}
+
+func (c *Conn) drain() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for len(c.unsent) > 0 {
+		batch := c.unsent
+		c.unsent = nil
+		c.mu.Unlock()
+		_, err := c.conn.Write(batch)
+		c.mu.Lock()
+		if err != nil {
+			c.failLocked(err)
+		}
+	}
+	c.writing = false
+	if c.closing {
+		c.failLocked(net.ErrClosed)
+	}
+}
+
+// Close drops the connection with whatever is unsent.
+func (c *Conn) Close() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.failLocked(net.ErrClosed)
+}
+
+// CloseAfterSend closes the connection once what was sent so far is written.
+func (c *Conn) CloseAfterSend() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.closing = true; !c.writing {
+		c.failLocked(net.ErrClosed)
+	}
+}
+
+func (c *Conn) failLocked(err error) {
+	c.unsent = nil
+	if c.failure != nil {
+		return
+	}
+	c.failure = err
+	raw := c.conn
+	if secured, ok := raw.(*tls.Conn); ok {
+		raw = secured.NetConn() // TLS would first wait to say goodbye. Frames need none: a cut one does not parse.
+	}
+	go raw.Close() // Closing waits for reads and writes under way.
+}

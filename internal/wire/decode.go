@@ -1,0 +1,133 @@
+package wire
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"sublet.example/sublet/api/apipb"
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/link"
+	"sublet.example/sublet/mono"
+	linkv1 "sublet.example/sublet/proto/sublet/link/v1"
+)
+
+// largest bounds any amount that a node names, so that a fleet's totals can't overflow.
+var largest = grant.Resources{CPU: 100_000 * grant.Core, Memory: 64 << 10 * grant.GiB}
+
+func decode(f *linkv1.Frame) (m Message, err error) {
+	switch k := f.GetKind().(type) {
+	case *linkv1.Frame_Report:
+		m.Report, err = reportFrom(k.Report)
+	case *linkv1.Frame_Order:
+		m.Order, err = orderFrom(k.Order)
+	case *linkv1.Frame_Hello:
+		m.Hello, err = helloFrom(k.Hello)
+	case *linkv1.Frame_Welcome:
+		w := k.Welcome
+		m.Welcome = &link.Welcome{
+			Cluster: grant.ClusterID(w.GetCluster()), Epoch: grant.Epoch(w.GetEpoch()), Pool: w.GetPool(),
+			Rejected: w.GetRejected(), Brokers: w.GetBrokers(),
+		}
+	case *linkv1.Frame_Move:
+		m.Move = &link.Move{To: k.Move.GetTo()}
+	case *linkv1.Frame_LogQuery:
+		q := k.LogQuery
+		m.LogQuery = &link.LogQuery{Tag: q.GetTag(), ID: container.ID(q.GetId()), Offset: q.GetOffset()}
+		err = apipb.CheckID("log_query.id", m.LogQuery.ID)
+	case *linkv1.Frame_LogChunk:
+		c := k.LogChunk
+		m.LogChunk = &link.LogChunk{Tag: c.GetTag(), Offset: c.GetOffset(), Data: c.GetData(), Done: c.GetDone(), Error: c.GetError()}
+		if len(c.GetData()) > link.MaxLogChunk {
+			err = fmt.Errorf("log_chunk.data: over %d bytes", link.MaxLogChunk)
+		}
+	}
+	if err != nil {
+		return Message{}, fmt.Errorf("bad link message: %w", err)
+	}
+	return m, nil
+}
+
+func checkAmount(field string, r grant.Resources) error {
+	if r.CPU < 0 || r.Memory < 0 || !r.Fits(largest) {
+		return fmt.Errorf("%s: %v is out of range", field, r)
+	}
+	return nil
+}
+
+func helloFrom(m *linkv1.Hello) (*link.Hello, error) {
+	h := &link.Hello{
+		Node: m.GetNode(), Machine: m.GetMachine(), Incarnation: link.Incarnation(m.GetIncarnation()), Attempt: m.GetAttempt(),
+		Labels: m.GetLabels(), Capacity: apipb.ResourcesFrom(m.GetCapacity()),
+	}
+	return h, errors.Join(apipb.CheckName("hello.node", h.Node), apipb.CheckName("hello.machine", h.Machine),
+		apipb.CheckLabels("hello.labels", h.Labels), checkAmount("hello.capacity", h.Capacity))
+}
+
+func reportFrom(m *linkv1.Report) (*link.Report, error) {
+	r := &link.Report{
+		Epoch: grant.Epoch(m.GetEpoch()), Sent: mono.Time(m.GetSent()), Beat: m.GetBeat(), Falls: m.GetFalls(), Whole: m.GetWhole(),
+		Usage: link.Usage{Bound: link.Bound(m.GetBound())},
+	}
+	if p := m.GetPressure(); p > 0 { // NaN reads as none.
+		r.Usage.Pressure = min(p, 1)
+	}
+	var err error
+	check := func(e error) {
+		if err == nil {
+			err = e
+		}
+	}
+	packed := m.GetAmounts()
+	for i, a := range amounts(r) {
+		if 2*i+1 < len(packed) {
+			*a = grant.Resources{CPU: grant.MilliCPU(packed[2*i]), Memory: grant.Bytes(packed[2*i+1])}
+			check(checkAmount("report.amounts", *a))
+		}
+	}
+	id := func(field, text string) container.ID {
+		check(apipb.CheckID(field, container.ID(text)))
+		return container.ID(text)
+	}
+	r.Held = each(m.GetHeld(), func(h *linkv1.Held) link.Held {
+		request := apipb.ResourcesFrom(h.GetRequest())
+		check(checkAmount("report.held.request", request))
+		return link.Held{ID: id("report.held.id", h.GetId()), Request: request}
+	})
+	r.Answers = each(m.GetAnswers(), func(a *linkv1.Answer) link.Answer {
+		return link.Answer{ID: id("report.answers.id", a.GetId()), Refusal: container.Refusal(a.GetRefusal())}
+	})
+	r.Ends = each(m.GetEnds(), func(e *linkv1.Ended) link.Ended {
+		end := apipb.EndFrom(e.GetEnd())
+		end.Detail = container.Clip(end.Detail)
+		return link.Ended{ID: id("report.ends.id", e.GetId()), End: end}
+	})
+	return r, err
+}
+
+func orderFrom(m *linkv1.Order) (*link.Order, error) {
+	id := func(text string) container.ID { return container.ID(text) }
+	o := &link.Order{
+		Terms: link.Terms{
+			Version: versionFrom(m.GetVersion()), Falls: m.GetFalls(), Target: apipb.ResourcesFrom(m.GetTarget()),
+			Renews: mono.Time(m.GetRenews()), Lease: grant.Lease{Hold: time.Duration(m.GetHoldNanos()), Expiry: time.Duration(m.GetExpiryNanos())},
+			Fit: m.GetFitTo() != nil, FitTo: apipb.ResourcesFrom(m.GetFitTo()), FitWithin: time.Duration(m.GetFitWithinNanos()),
+			NoSqueeze: m.GetNoSqueeze(),
+		},
+		Starts: each(m.GetStarts(), func(s *linkv1.Start) link.Start {
+			return link.Start{ID: id(s.GetId()), Version: versionFrom(s.GetVersion()), Spec: apipb.SpecFrom(s.GetSpec())}
+		}),
+		Stops: each(m.GetStops(), id), Settled: each(m.GetSettled(), id),
+	}
+	for _, s := range o.Starts { // A node builds paths from ids, so it checks them for itself.
+		if err := errors.Join(apipb.CheckID("order.starts.id", s.ID), checkAmount("order.starts.spec.request", s.Spec.Request)); err != nil {
+			return nil, err
+		}
+	}
+	return o, errors.Join(checkAmount("order.target", o.Terms.Target), checkAmount("order.fit_to", o.Terms.FitTo))
+}
+
+func versionFrom(m *linkv1.Version) grant.Version {
+	return grant.Version{Cluster: grant.ClusterID(m.GetCluster()), Epoch: grant.Epoch(m.GetEpoch()), Counter: m.GetCounter()}
+}

@@ -1,0 +1,116 @@
+package wire
+
+import (
+	"sublet.example/sublet/api/apipb"
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/link"
+	linkv1 "sublet.example/sublet/proto/sublet/link/v1"
+	subletv1 "sublet.example/sublet/proto/sublet/v1"
+)
+
+// Message is one message of a link. One field is set, or none if a later release sent a kind that this one lacks.
+type Message struct {
+	Hello    *link.Hello
+	Welcome  *link.Welcome
+	Report   *link.Report
+	Order    *link.Order
+	Move     *link.Move
+	LogQuery *link.LogQuery
+	LogChunk *link.LogChunk
+}
+
+func encode(m Message) *linkv1.Frame {
+	f := new(linkv1.Frame)
+	switch {
+	case m.Report != nil:
+		f.Kind = &linkv1.Frame_Report{Report: reportTo(m.Report)}
+	case m.Order != nil:
+		f.Kind = &linkv1.Frame_Order{Order: orderTo(m.Order)}
+	case m.Hello != nil:
+		h := m.Hello
+		f.Kind = &linkv1.Frame_Hello{Hello: &linkv1.Hello{
+			Node: h.Node, Machine: h.Machine, Incarnation: uint64(h.Incarnation), Attempt: h.Attempt,
+			Labels: h.Labels, Capacity: apipb.ResourcesTo(h.Capacity),
+		}}
+	case m.Welcome != nil:
+		w := m.Welcome
+		f.Kind = &linkv1.Frame_Welcome{Welcome: &linkv1.Welcome{
+			Cluster: uint64(w.Cluster), Epoch: uint64(w.Epoch), Pool: w.Pool, Rejected: container.Clip(w.Rejected), Brokers: w.Brokers,
+		}}
+	case m.Move != nil:
+		f.Kind = &linkv1.Frame_Move{Move: &linkv1.Move{To: m.Move.To}}
+	case m.LogQuery != nil:
+		q := m.LogQuery
+		f.Kind = &linkv1.Frame_LogQuery{LogQuery: &linkv1.LogQuery{Tag: q.Tag, Id: string(q.ID), Offset: q.Offset}}
+	case m.LogChunk != nil:
+		c := m.LogChunk
+		f.Kind = &linkv1.Frame_LogChunk{LogChunk: &linkv1.LogChunk{
+			Tag: c.Tag, Offset: c.Offset, Data: c.Data, Done: c.Done, Error: container.Clip(c.Error),
+		}}
+	}
+	return f
+}
+
+// amounts lists a Report's resources in their order on the wire. New ones go at the end.
+func amounts(r *link.Report) [9]*grant.Resources {
+	u := &r.Usage
+	return [...]*grant.Resources{
+		&r.Offer, &r.Outlook.Minute, &r.Outlook.TenMinutes, &r.Outlook.Hour,
+		&u.Services, &u.Requested, &u.Batch, &u.Reserve, &u.Limit,
+	}
+}
+
+func reportTo(r *link.Report) *linkv1.Report {
+	all := amounts(r)
+	packed := make([]int64, 0, 2*len(all))
+	for _, a := range all {
+		packed = append(packed, max(0, int64(a.CPU)), max(0, int64(a.Memory)))
+	}
+	return &linkv1.Report{
+		Epoch: uint64(r.Epoch), Sent: int64(r.Sent), Beat: r.Beat, Falls: r.Falls, Amounts: packed,
+		Pressure: r.Usage.Pressure, Bound: uint32(r.Usage.Bound), Whole: r.Whole,
+		Held: each(r.Held, func(h link.Held) *linkv1.Held {
+			return &linkv1.Held{Id: string(h.ID), Request: apipb.ResourcesTo(h.Request)}
+		}),
+		Answers: each(r.Answers, func(a link.Answer) *linkv1.Answer {
+			return &linkv1.Answer{Id: string(a.ID), Refusal: subletv1.Refusal(a.Refusal)}
+		}),
+		Ends: each(r.Ends, func(e link.Ended) *linkv1.Ended {
+			e.End.Detail = container.Clip(e.End.Detail)
+			return &linkv1.Ended{Id: string(e.ID), End: apipb.EndTo(e.End)}
+		}),
+	}
+}
+
+func orderTo(o *link.Order) *linkv1.Order {
+	t := &o.Terms
+	text := func(id container.ID) string { return string(id) }
+	m := &linkv1.Order{
+		Version: versionTo(t.Version), Falls: t.Falls, Target: apipb.ResourcesTo(t.Target), Renews: int64(t.Renews),
+		HoldNanos: int64(t.Lease.Hold), ExpiryNanos: int64(t.Lease.Expiry), NoSqueeze: t.NoSqueeze,
+		Starts: each(o.Starts, func(s link.Start) *linkv1.Start {
+			return &linkv1.Start{Id: string(s.ID), Version: versionTo(s.Version), Spec: apipb.SpecTo(s.Spec)}
+		}),
+		Stops: each(o.Stops, text), Settled: each(o.Settled, text),
+	}
+	if t.Fit {
+		m.FitTo, m.FitWithinNanos = apipb.ResourcesTo(t.FitTo), int64(t.FitWithin)
+	}
+	return m
+}
+
+func versionTo(v grant.Version) *linkv1.Version {
+	return &linkv1.Version{Cluster: uint64(v.Cluster), Epoch: uint64(v.Epoch), Counter: v.Counter}
+}
+
+func each[A, B any](in []A, convert func(A) B) []B {
+	if len(in) == 0 {
+		return nil
+	}
+	out := make([]B, len(in))
+	for i, a := range in {
+		out[i] = convert(a)
+	}
+	return out
+}

@@ -1,0 +1,117 @@
+package wire
+
+import (
+	"errors"
+	"net"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/link"
+	linkv1 "sublet.example/sublet/proto/sublet/link/v1"
+)
+
+func size(n int) grant.Resources {
+	return grant.Resources{CPU: grant.MilliCPU(n) * grant.Core, Memory: grant.Bytes(n+1) * grant.GiB}
+}
+
+func samples() []Message {
+	version := grant.Version{Cluster: 7, Epoch: 8, Counter: 9}
+	return []Message{
+		{Hello: &link.Hello{Node: "n1", Machine: "m1", Incarnation: 3, Attempt: 4, Labels: map[string]string{"zone": "a"}, Capacity: size(32)}},
+		{Welcome: &link.Welcome{Cluster: 7, Epoch: 8, Pool: "p", Rejected: "no", Brokers: []string{"a:1"}}},
+		{Report: &link.Report{
+			Epoch: 8, Sent: 99, Beat: true, Offer: size(1), Falls: 2, Outlook: grant.Outlook{Minute: size(2), TenMinutes: size(3), Hour: size(4)},
+			Usage: link.Usage{Services: size(5), Requested: size(6), Batch: size(7), Reserve: size(8), Limit: size(9), Pressure: 0.5, Bound: link.BoundLatency},
+			Whole: true, Held: []link.Held{{ID: "a", Request: size(1)}},
+			Answers: []link.Answer{{ID: "a"}, {ID: "b", Refusal: container.NoRoom}},
+			Ends:    []link.Ended{{ID: "c", End: container.End{Reason: container.ReclaimedMemory, ExitCode: 137, Detail: "why"}}},
+		}},
+		{Order: &link.Order{
+			Terms: link.Terms{
+				Version: version, Falls: 2, Target: size(3), Renews: 99, Lease: grant.DefaultLease,
+				Fit: true, FitWithin: time.Minute, NoSqueeze: true,
+			},
+			Starts: []link.Start{{ID: "d", Version: version, Spec: &container.Spec{Command: []string{"true"}, Request: size(1)}}},
+			Stops:  []container.ID{"a"}, Settled: []container.ID{"c"},
+		}},
+		{Move: &link.Move{To: "b:2"}},
+		{LogQuery: &link.LogQuery{Tag: 1, ID: "a", Offset: 5}},
+		{LogChunk: &link.LogChunk{Tag: 1, Offset: 5, Data: []byte("out"), Done: true, Error: "e"}},
+	}
+}
+
+func pipe(t *testing.T) (*Conn, *Conn) {
+	t.Helper()
+	left, right := net.Pipe()
+	a, b := NewConn(left), NewConn(right)
+	t.Cleanup(a.Close)
+	t.Cleanup(b.Close)
+	return a, b
+}
+
+func TestMessagesArriveWholeAndInOrder(t *testing.T) {
+	a, b := pipe(t)
+	for _, m := range samples() {
+		a.Send(m)
+	}
+	a.CloseAfterSend()
+	for i, want := range samples() {
+		if got, err := b.Receive(); err != nil || !reflect.DeepEqual(got, want) {
+			t.Errorf("message %d: got %v, %v", i, encode(got), err)
+		}
+	}
+	if _, err := b.Receive(); err == nil {
+		t.Error("the connection stayed open")
+	}
+}
+
+func TestAPeerThatStopsReadingCostsBoundedMemory(t *testing.T) {
+	a, _ := pipe(t)
+	chunk := &link.LogChunk{Data: make([]byte, link.MaxLogChunk)}
+	for range 3 * maxUnsent / link.MaxLogChunk {
+		a.Send(Message{LogChunk: chunk})
+	}
+	if _, err := a.Receive(); !errors.Is(err, errBacklog) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestBadMessagesNameTheField(t *testing.T) {
+	for field, m := range map[string]Message{
+		"hello.node":      {Hello: &link.Hello{Machine: "m"}},
+		"report.amounts":  {Report: &link.Report{Offer: grant.Resources{Memory: 1 << 60}}},
+		"report.ends.id":  {Report: &link.Report{Ends: []link.Ended{{}}}},
+		"order.starts.id": {Order: &link.Order{Starts: []link.Start{{ID: "../etc", Spec: &container.Spec{}}}}},
+	} {
+		if _, err := decode(encode(m)); err == nil || !strings.Contains(err.Error(), field) {
+			t.Errorf("%s: got %v", field, err)
+		}
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	for _, m := range samples() {
+		b, err := proto.Marshal(encode(m))
+		if err != nil {
+			f.Fatal(err)
+		}
+		f.Add(b)
+	}
+	f.Fuzz(func(t *testing.T, b []byte) {
+		var frame linkv1.Frame
+		if proto.Unmarshal(b, &frame) != nil {
+			return
+		}
+		if m, err := decode(&frame); err == nil {
+			if _, err := decode(encode(m)); err != nil {
+				t.Errorf("an accepted message is refused the second time: %v", err)
+			}
+		}
+	})
+}

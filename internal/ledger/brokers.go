@@ -1,0 +1,112 @@
+package ledger
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"sublet.example/sublet/api"
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+)
+
+// Broker is one incarnation of a broker that is not fenced.
+type Broker struct {
+	api.Broker
+	ID       BrokerID
+	LastTick time.Duration
+	Floor    uint64   // No batch below this applies.
+	Applied  []uint64 // The batches from Floor up that have applied, sorted.
+	MailSeq  uint64   // Of the newest mail ever posted.
+	Mail     []Mail   // Unread. A link is superseded once and a container stopped once, which bounds it.
+}
+
+// admit reports whether a batch may apply, and notes that it has.
+func (b *Broker) admit(seq, floor uint64) bool {
+	at, applied := slices.BinarySearch(b.Applied, seq)
+	if applied || seq < b.Floor {
+		return false
+	}
+	b.Applied = slices.Insert(b.Applied, at, seq)
+	b.Floor = max(b.Floor, floor)
+	buried, _ := slices.BinarySearch(b.Applied, b.Floor)
+	b.Applied = slices.Delete(b.Applied, 0, buried)
+	return true
+}
+
+func (b *Broker) post(epoch grant.Epoch, stop container.ID) {
+	b.MailSeq++
+	b.Mail = append(b.Mail, Mail{Seq: b.MailSeq, Epoch: epoch, Stop: stop})
+}
+
+func (l *Ledger) broker(id BrokerID) *Broker {
+	for i := range l.head.Brokers {
+		if b := &l.head.Brokers[i]; b.ID == id {
+			return b
+		}
+	}
+	return nil
+}
+
+// join leaves an older incarnation of the same name to fall silent: a late copy of a Join must not fence a live one.
+func (l *Ledger) join(who api.Broker) BrokerID {
+	id := BrokerID(l.next())
+	l.head.Brokers = append(l.head.Brokers, Broker{Broker: who, ID: id, LastTick: l.head.Now.At})
+	l.links[id] = map[slot]struct{}{}
+	return id
+}
+
+func (l *Ledger) fenceSilentBrokers() {
+	l.head.Brokers = slices.DeleteFunc(l.head.Brokers, func(b Broker) bool {
+		silent := l.head.Now.At-max(b.LastTick, l.head.EraStart) > FenceAfter
+		if silent {
+			l.fenceLinksOf(b.ID)
+		}
+		return silent
+	})
+}
+
+func (l *Ledger) fenceLinksOf(id BrokerID) {
+	for s := range l.links[id] {
+		l.fence(s)
+	}
+	delete(l.links, id)
+}
+
+func (l *Ledger) tick(from *Broker, t *Tick) *Ticked {
+	from.LastTick = l.head.Now.At
+	for i := range t.Heartbeats {
+		l.heartbeat(&t.Heartbeats[i])
+	}
+	from.Mail = slices.DeleteFunc(from.Mail, func(m Mail) bool { return m.Seq <= t.MailRead })
+	out := &Ticked{Mail: append([]Mail(nil), from.Mail...), Peers: l.Peers()}
+	if p := l.Policy(); p.Version != t.PolicyVersion {
+		out.Policy = new(p)
+	}
+	if r := l.head.Revoked; r.Version != t.RevokedVersion {
+		out.Revoked = new(r)
+	}
+	return out
+}
+
+// Peers returns the brokers that are not fenced, in order of joining. For a few seconds after a broker's restart,
+// two may have one name.
+func (l *Ledger) Peers() []Peer {
+	return each(l.head.Brokers, func(b *Broker) Peer { return Peer{b.Broker, b.ID, len(l.links[b.ID])} })
+}
+
+// Directory returns the newest incarnation of each broker, in the order of their names.
+func Directory(peers []Peer) []api.Broker {
+	var list []api.Broker
+	for _, p := range peers {
+		at, found := slices.BinarySearchFunc(list, p.Name, func(b api.Broker, name string) int {
+			return strings.Compare(b.Name, name)
+		})
+		if found {
+			list[at] = p.Broker
+		} else {
+			list = slices.Insert(list, at, p.Broker)
+		}
+	}
+	return list
+}

@@ -1,0 +1,135 @@
+package ledger
+
+import (
+	"time"
+
+	"sublet.example/sublet/api"
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/link"
+)
+
+// Entry is one entry of the replicated log. The leader must stamp entries in the order in which it appends them.
+type Entry struct {
+	Term    uint64        // The Raft term that the entry was appended in.
+	Elapsed time.Duration // On the leader's monotonic clock, since it stamped its previous entry.
+	Batches []Batch
+}
+
+// BrokerID names one incarnation of a broker. The ledger hands each out once and forgets it when it is fenced,
+// so an unknown id is a fenced one.
+type BrokerID uint64
+
+// Batch is what one proposer sends at one time. Its parts apply in the order of the fields.
+// A Batch is immutable once proposed. It may be lost, reordered, repeated or late.
+type Batch struct {
+	// These three need no broker. Leave the rest zero.
+	Join      *api.Broker
+	SetPolicy *SetPolicy
+	Revoke    *Revoke
+
+	Cluster grant.ClusterID
+	Broker  BrokerID
+	// Seq rises with each batch of a broker, and a batch applies at most once. Floor is the lowest Seq that the
+	// broker still waits for: earlier ones never apply after this one. So a retry that is answered has buried
+	// every older copy of its commands.
+	Seq, Floor uint64
+
+	Changes   []Change
+	Squares   []Square
+	Detaches  []grant.Epoch
+	Attaches  []Attach
+	Opens     []Open
+	Stops     []Stop
+	Allocates []Allocate
+	Tick      *Tick
+}
+
+// Attach opens a link, and supersedes the node's older one.
+type Attach struct {
+	Node, Machine string
+	Incarnation   link.Incarnation
+	Attempt       uint64
+}
+
+// Square brings the ledger into line with the whole state that a node sent on a new link.
+type Square struct {
+	Epoch grant.Epoch
+	Held  []container.ID
+	Ends  []link.Ended
+}
+
+// Change is a node's word on one container.
+type Change struct {
+	Epoch   grant.Epoch
+	ID      container.ID
+	State   container.State   // Running, Ended or Refused.
+	End     container.End     // With Ended.
+	Refusal container.Refusal // With Refused.
+}
+
+// Digest stands for a spec, which the ledger never sees. It is never zero.
+type Digest uint64
+
+// Allocate makes an id's first record, or finds it. With Refusal set the record is that refusal; otherwise it is an
+// intent on the link of Epoch. With neither set, it only looks.
+type Allocate struct {
+	ID      container.ID
+	Session api.Session
+	Cursor  grant.Cursor
+	Node    string
+	Epoch   grant.Epoch
+	Request grant.Resources
+	Digest  Digest
+	Refusal container.Refusal
+}
+
+// Stop asks for a container's end. An unknown id is used up, as refused.
+type Stop struct {
+	ID      container.ID
+	Session api.Session
+	Cursor  grant.Cursor // As in [api.Request].
+}
+
+// Open starts a pool's next session.
+type Open struct {
+	Pool     string
+	Standby  bool
+	Replaces uint64 // The number of the session to fence. It keeps a late Open from fencing a later session.
+}
+
+// Tick keeps a broker unfenced, passes on heartbeats, and fetches what the broker must know before it renews.
+type Tick struct {
+	Heartbeats []Heartbeat
+	// What the broker already has.
+	MailRead, PolicyVersion, RevokedVersion uint64
+}
+
+// Heartbeat is a scheduler's heartbeat as a broker passes it on.
+type Heartbeat struct {
+	api.Heartbeat
+	// Heard is no later than the ledger's clock was when the broker received it. The heartbeat counts from then,
+	// so a tick that is held up on its way can't keep a dead scheduler alive.
+	Heard api.Stamp
+}
+
+// SetPolicy makes Policy the next version. Policy.Version must be one above the version in force.
+type SetPolicy struct {
+	Policy Policy
+}
+
+// Policy is one version of the fleet's policy. The ledger does not parse it, so members of different releases,
+// or with different time zone tables, still agree.
+type Policy struct {
+	Version      uint64
+	Source       string        // The YAML form. Version 0 is empty, and means the defaults.
+	LongestLease time.Duration // The longest expiry of any pool in Source.
+	Author, Note string
+	UnixTime     int64 // When it was proposed, for people.
+}
+
+// Revoke changes the set of revoked certificate serials.
+type Revoke struct {
+	Add    []string
+	Remove []string // For certificates that have expired anyway.
+}

@@ -1,0 +1,185 @@
+// Package ledger is the state machine that Raft replicates: containers, links, sessions and policy.
+//
+// Applying an entry reads no clock and lets no map order show, so the same entries give the same ledger on every
+// member. It costs time in proportion to what the entry changes, never to the size of the fleet.
+package ledger
+
+import (
+	"time"
+
+	"sublet.example/sublet/api"
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+)
+
+// The protocol's lengths of time.
+const (
+	// MaxGap is the longest time between entries that the clock counts. A longer one starts a new era.
+	MaxGap = time.Second
+	// FenceAfter is how long a broker may go without a tick.
+	FenceAfter = 5 * time.Second
+	// RenewWindow is the longest that a broker may renew after sending a tick that found the scheduler alive.
+	RenewWindow = 3 * time.Second
+	// SessionLife is how long a session stays alive after a counted heartbeat.
+	SessionLife = 5 * time.Second
+	// EchoLife is the oldest stamp that a heartbeat may echo and count.
+	EchoLife = 10 * time.Second
+	// KillTime is what a node is given, after its lease has expired, to be rid of the processes.
+	KillTime = 2 * time.Second
+)
+
+// Bounds on what the operator stores.
+const (
+	PolicyVersions = 32     // Older versions can't be rolled back to.
+	MaxRevoked     = 50_000 // Serials.
+)
+
+// Limits bounds the final records. They are part of the replicated state.
+type Limits struct {
+	History int // Confirmed ends, shared equally between the pools.
+	Unread  int // Unconfirmed ends of one pool. At this bound the pool's new ids are turned away.
+}
+
+// DefaultLimits keeps history to about 40 MiB.
+var DefaultLimits = Limits{History: 250_000, Unread: 1_000_000}
+
+// Ledger is the replicated state. Its queries may run together, but not with Apply, Snapshot or Restart.
+type Ledger struct {
+	head    Head
+	nodes   slab[node]
+	records slab[record]
+
+	// The rest is derived from the above, so a snapshot leaves it out.
+	byID    map[container.ID]slot
+	byName  map[string]slot
+	byEpoch map[grant.Epoch]slot           // Open links only.
+	links   map[BrokerID]map[slot]struct{} // The nodes whose open link is to each broker.
+	live    [][]slot                       // By node: its unfinished records, in no order that may show.
+	streams []stream                       // Parallel to head.Pools.
+	losing  deadlines
+}
+
+// Head is all of the state but the nodes and the records.
+type Head struct {
+	Cluster  grant.ClusterID
+	Restored bool // It began as a backup of another cluster.
+	Limits   Limits
+	Term     uint64
+	Now      api.Stamp
+	EraStart time.Duration
+	Counter  uint64 // The last epoch or broker id handed out.
+	// OldLeasesEnd is when the last lease given under a replaced policy will have expired.
+	OldLeasesEnd time.Duration
+	Pools        []Pool   // In order of creation.
+	Brokers      []Broker // In order of joining.
+	Policies     []Policy // Oldest first, and never empty. The last is in force.
+	Revoked      Revoked
+}
+
+// New returns the ledger of a cluster that has just been founded.
+func New(cluster grant.ClusterID, limits Limits) *Ledger {
+	return withHead(Head{
+		Cluster:  cluster,
+		Limits:   limits,
+		Now:      api.Stamp{Era: 1},
+		Policies: []Policy{{LongestLease: grant.DefaultLease.Expiry}},
+	})
+}
+
+func withHead(h Head) *Ledger {
+	l := &Ledger{
+		head:    h,
+		byID:    map[container.ID]slot{},
+		byName:  map[string]slot{},
+		byEpoch: map[grant.Epoch]slot{},
+		links:   map[BrokerID]map[slot]struct{}{},
+		streams: make([]stream, len(h.Pools)),
+	}
+	for _, b := range h.Brokers {
+		l.links[b.ID] = map[slot]struct{}{}
+	}
+	return l
+}
+
+// Apply applies one committed entry, and returns a result for each of its batches. It does not change the entry,
+// and keeps nothing of it but strings. The results share nothing that the ledger will change.
+func (l *Ledger) Apply(e *Entry) []Result {
+	l.advance(e.Term, e.Elapsed)
+	l.fenceSilentBrokers()
+	results := make([]Result, len(e.Batches))
+	for i := range e.Batches {
+		r := &results[i]
+		r.Verdict = l.applyBatch(&e.Batches[i], r)
+		r.Cluster, r.Stamp, r.Pools = l.head.Cluster, l.head.Now, l.Pools()
+	}
+	l.reportLostNodes()
+	l.trimHistory()
+	return results
+}
+
+// advance moves the clock. Time that no leader can vouch for is not counted, which only delays fencing and
+// node_lost; the new era keeps it from lengthening a session.
+func (l *Ledger) advance(term uint64, elapsed time.Duration) {
+	h := &l.head
+	if term != h.Term || elapsed > MaxGap || elapsed < 0 {
+		h.Term, h.EraStart = term, h.Now.At
+		h.Now.Era++
+		return
+	}
+	h.Now.At += elapsed
+}
+
+func (l *Ledger) applyBatch(b *Batch, r *Result) Verdict {
+	if b.Broker == 0 {
+		l.applyUnsigned(b, r)
+		return Done
+	}
+	from := l.broker(b.Broker)
+	if from == nil || b.Cluster != l.head.Cluster {
+		return Fenced
+	}
+	if !from.admit(b.Seq, b.Floor) {
+		return Repeated
+	}
+	r.Changes = each(b.Changes, l.change)
+	r.Squares = each(b.Squares, l.square)
+	for _, epoch := range b.Detaches {
+		l.detach(epoch)
+	}
+	r.Attaches = each(b.Attaches, func(a *Attach) Attached { return l.attach(b.Broker, a) })
+	r.Opens = each(b.Opens, l.open)
+	r.Stops = each(b.Stops, l.stop)
+	r.Allocates = each(b.Allocates, l.allocate)
+	if b.Tick != nil {
+		r.Tick = l.tick(from, b.Tick)
+	}
+	return Done
+}
+
+func (l *Ledger) applyUnsigned(b *Batch, r *Result) {
+	if b.Join != nil {
+		r.Joined = l.join(*b.Join)
+	}
+	if b.SetPolicy != nil {
+		r.SetPolicy = l.setPolicy(b.SetPolicy.Policy)
+	}
+	if b.Revoke != nil {
+		r.Revoke = l.revoke(b.Revoke)
+	}
+}
+
+func each[C, R any](commands []C, apply func(*C) R) []R {
+	if len(commands) == 0 {
+		return nil
+	}
+	results := make([]R, len(commands))
+	for i := range commands {
+		results[i] = apply(&commands[i])
+	}
+	return results
+}
+
+func (l *Ledger) next() uint64 {
+	l.head.Counter++
+	return l.head.Counter
+}

@@ -1,0 +1,183 @@
+package ledger
+
+import (
+	"cmp"
+	"container/heap"
+	"slices"
+	"time"
+	"unique"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/link"
+)
+
+// lostPerEntry keeps one entry short when thousands of nodes are lost together. The rest wait for the next entries.
+const lostPerEntry = 256
+
+// Node is a node's newest link. A node that has been reported lost is forgotten.
+type Node struct {
+	Name, Machine string
+	Incarnation   link.Incarnation
+	Attempt       uint64
+	Epoch         grant.Epoch
+	Since         grant.Epoch   // Every link from this one on was to the same agent incarnation.
+	Broker        BrokerID      // Zero once the link is fenced.
+	LostAt        time.Duration // Once the link is fenced: when no container can be left on the node.
+}
+
+type node struct {
+	Node
+	name unique.Handle[string] // What its records hold in place of the name.
+}
+
+func (l *Ledger) addNode(n Node) slot {
+	s := l.nodes.add(node{n, unique.Make(n.Name)})
+	l.byName[n.Name] = s
+	if int(s) == len(l.live) {
+		l.live = append(l.live, nil)
+	}
+	return s
+}
+
+func (l *Ledger) attach(broker BrokerID, a *Attach) Attached {
+	s, known := l.byName[a.Node]
+	if !known {
+		s = l.addNode(Node{Name: a.Node, Machine: a.Machine})
+	}
+	n := l.nodes.edit(s)
+	sameAgent := known && n.Incarnation == a.Incarnation
+	switch {
+	case n.Machine != a.Machine:
+		return Attached{Verdict: Twin}
+	case sameAgent && a.Attempt == n.Attempt && n.Broker == broker:
+		return Attached{Done, n.Epoch}
+	case sameAgent && a.Attempt <= n.Attempt:
+		return Attached{Verdict: Fenced}
+	}
+	if n.Broker != 0 {
+		l.broker(n.Broker).post(n.Epoch, "")
+		l.unindexLink(s)
+	}
+	n.Incarnation, n.Attempt, n.Epoch = a.Incarnation, a.Attempt, grant.Epoch(l.next())
+	n.Broker, n.LostAt = broker, 0
+	if !sameAgent {
+		n.Since = n.Epoch
+	}
+	l.indexLink(s)
+	return Attached{Done, n.Epoch}
+}
+
+func (l *Ledger) indexLink(s slot) {
+	n := l.nodes.at(s)
+	l.byEpoch[n.Epoch] = s
+	l.links[n.Broker][s] = struct{}{}
+}
+
+func (l *Ledger) unindexLink(s slot) {
+	n := l.nodes.at(s)
+	delete(l.byEpoch, n.Epoch)
+	delete(l.links[n.Broker], s)
+}
+
+func (l *Ledger) detach(epoch grant.Epoch) {
+	if s, open := l.byEpoch[epoch]; open {
+		l.fence(s)
+	}
+}
+
+// fence ends a node's link, and starts the wait after which nothing can be running there: the link's broker may
+// renew for RenewWindow more, that lease must expire, and the processes must die. A fiftieth covers clock drift.
+func (l *Ledger) fence(s slot) {
+	l.unindexLink(s)
+	now := l.head.Now.At
+	wait := max(RenewWindow+l.Policy().LongestLease, l.head.OldLeasesEnd-now) + KillTime
+	n := l.nodes.edit(s)
+	n.Broker, n.LostAt = 0, now+wait+wait/50
+	heap.Push(&l.losing, deadline{n.LostAt, n.Epoch, s})
+}
+
+func (l *Ledger) reportLostNodes() {
+	for lost := 0; lost < lostPerEntry && len(l.losing) > 0 && l.losing[0].at <= l.head.Now.At; {
+		d := l.losing[0]
+		heap.Pop(&l.losing)
+		n := l.nodes.at(d.node)
+		if n.Epoch != d.epoch || n.LostAt != d.at {
+			continue // A new attach cancelled the wait.
+		}
+		for _, r := range l.liveOn(d.node) {
+			l.end(r, container.End{Reason: container.NodeLost, Detail: "the node stayed silent until its lease had expired"})
+		}
+		delete(l.byName, n.Name)
+		l.nodes.remove(d.node)
+		lost++
+	}
+}
+
+// liveOn returns a node's unfinished records, in the order of their ids.
+func (l *Ledger) liveOn(s slot) []slot {
+	return slices.SortedFunc(slices.Values(l.live[s]), func(a, b slot) int {
+		return cmp.Compare(l.records.at(a).id, l.records.at(b).id)
+	})
+}
+
+func (l *Ledger) square(q *Square) Squared {
+	s, open := l.byEpoch[q.Epoch]
+	if !open {
+		return Squared{Verdict: Fenced}
+	}
+	for _, e := range q.Ends {
+		l.change(&Change{Epoch: q.Epoch, ID: e.ID, State: container.Ended, End: e.End})
+	}
+	n, out := l.nodes.at(s), Squared{Verdict: Done}
+	held := make(map[slot]bool, len(q.Held))
+	for _, id := range q.Held {
+		r, ok := l.unfinished(n, id)
+		if ok {
+			held[r] = true
+			l.records.edit(r).state = container.Running
+		}
+		if !ok || l.records.at(r).stopping {
+			out.Stop = append(out.Stop, id)
+		}
+	}
+	for _, r := range l.liveOn(s) {
+		if !held[r] {
+			l.missing(n, r)
+		}
+	}
+	return out
+}
+
+// missing settles a record that the node's whole state leaves out.
+func (l *Ledger) missing(n *node, s slot) {
+	switch r := l.records.at(s); {
+	case r.epoch() == n.Epoch:
+		// It was made after the state was sent.
+	case r.state == container.Intent && r.epoch() >= n.Since:
+		l.refuse(s, container.NoLink) // The agent that it was meant for never admitted it, and now never will.
+	default:
+		l.end(s, container.End{Reason: container.NodeLost, Detail: "the node came back without it"})
+	}
+}
+
+// deadline is a fenced link's wait. It is void once the node has another epoch.
+type deadline struct {
+	at    time.Duration
+	epoch grant.Epoch
+	node  slot
+}
+
+// deadlines is a heap. Epochs break ties, so the order does not depend on how it was filled.
+type deadlines []deadline
+
+func (d deadlines) Len() int      { return len(d) }
+func (d deadlines) Swap(i, j int) { d[i], d[j] = d[j], d[i] }
+func (d deadlines) Less(i, j int) bool {
+	return cmp.Or(cmp.Compare(d[i].at, d[j].at), cmp.Compare(d[i].epoch, d[j].epoch)) < 0
+}
+func (d *deadlines) Push(x any) { *d = append(*d, x.(deadline)) }
+func (d *deadlines) Pop() any {
+	*d = (*d)[:len(*d)-1]
+	return nil // Callers read the top before they pop it.
+}

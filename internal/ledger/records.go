@@ -1,0 +1,195 @@
+package ledger
+
+import (
+	"slices"
+	"unique"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+)
+
+// record is a container.Record in 80 bytes. Its id is the only heap object that most records own.
+type record struct {
+	id      container.ID
+	node    unique.Handle[string]
+	detail  *string
+	request grant.Resources
+	digest  Digest // Zero if a stop used the id up.
+	place   uint64 // The intent's epoch while unfinished; once final, its number in the pool's stream.
+	exit    int32
+	pool    int32 // Index in Head.Pools.
+
+	state    container.State // Zero in a free slot.
+	reason   container.Reason
+	refusal  container.Refusal
+	stopping bool
+}
+
+func (r *record) epoch() grant.Epoch {
+	if r.state.Final() {
+		return 0
+	}
+	return grant.Epoch(r.place)
+}
+
+func (r *record) setEnd(e container.End) {
+	r.reason, r.exit = e.Reason, e.ExitCode
+	if e.Detail != "" {
+		r.detail = new(e.Detail)
+	}
+}
+
+func (r *record) public(pools []Pool) container.Record {
+	out := container.Record{
+		ID: r.id, Pool: pools[r.pool].Name, Node: r.node.Value(), Request: r.request,
+		State: r.state, Stopping: r.stopping, Refusal: r.refusal,
+		End: container.End{Reason: r.reason, ExitCode: r.exit},
+	}
+	if r.detail != nil {
+		out.End.Detail = *r.detail
+	}
+	return out
+}
+
+func (l *Ledger) found(s slot) Found {
+	r := l.records.at(s)
+	return Found{Done, r.state, r.stopping, r.refusal, r.node.Value(), r.epoch()}
+}
+
+// allocate gives an id its one meaning: the first record wins, whatever a later request says.
+func (l *Ledger) allocate(a *Allocate) Found {
+	pool := l.pool(a.Session.Pool)
+	if s, ok := l.byID[a.ID]; ok {
+		if r := l.records.at(s); r.pool != pool || r.digest != a.Digest && r.digest != 0 {
+			return Found{Verdict: Conflict}
+		}
+		return l.found(s)
+	}
+	if v := l.mayCreate(pool, a.Cursor); v != Done {
+		return Found{Verdict: v}
+	}
+	r := record{id: a.ID, request: a.Request, digest: a.Digest, pool: pool}
+	n, open := l.byEpoch[a.Epoch]
+	switch {
+	case a.Refusal == 0 && a.Epoch == 0:
+		return Found{Verdict: Absent}
+	case !l.current(pool, a.Session):
+		return l.addRefused(r, a.Node, container.StaleSession)
+	case a.Refusal != 0:
+		return l.addRefused(r, a.Node, a.Refusal)
+	case !open:
+		return l.addRefused(r, a.Node, container.NoLink)
+	}
+	r.state, r.node, r.place = container.Intent, l.nodes.at(n).name, uint64(a.Epoch)
+	s := l.addRecord(r)
+	l.indexLive(n, s)
+	return l.found(s)
+}
+
+// mayCreate says whether an id that has no record may get one. It may not if it could have had one that is forgotten.
+func (l *Ledger) mayCreate(pool int32, since grant.Cursor) Verdict {
+	p := &l.head.Pools[pool]
+	switch {
+	case !l.reaches(p, since):
+		return Expired
+	case p.Head-p.Confirmed >= uint64(l.head.Limits.Unread):
+		return Full
+	}
+	return Done
+}
+
+func (l *Ledger) addRecord(r record) slot {
+	s := l.records.add(r)
+	l.byID[r.id] = s
+	return s
+}
+
+func (l *Ledger) indexLive(node, s slot) {
+	l.live[node] = append(l.live[node], s)
+	l.streams[l.records.at(s).pool].live++
+}
+
+func (l *Ledger) addRefused(r record, node string, why container.Refusal) Found {
+	r.state, r.refusal, r.node = container.Refused, why, unique.Make(node)
+	s := l.addRecord(r)
+	l.appendEnd(s)
+	return l.found(s)
+}
+
+func (l *Ledger) stop(c *Stop) Found {
+	pool := l.pool(c.Session.Pool)
+	if !l.current(pool, c.Session) {
+		return Found{Verdict: Fenced}
+	}
+	s, ok := l.byID[c.ID]
+	if !ok {
+		if v := l.mayCreate(pool, c.Cursor); v != Done {
+			return Found{Verdict: v}
+		}
+		return l.addRefused(record{id: c.ID, pool: pool}, "", container.Withdrawn)
+	}
+	r := l.records.edit(s)
+	if r.pool != pool {
+		return Found{Verdict: Conflict}
+	}
+	if !r.state.Final() && !r.stopping {
+		r.stopping = true
+		// A node without a link hears of it when its next link is squared.
+		if n := l.nodes.at(l.byName[r.node.Value()]); n.Broker != 0 {
+			l.broker(n.Broker).post(n.Epoch, c.ID)
+		}
+	}
+	return l.found(s)
+}
+
+// unfinished finds the record of id if it is on n and not final. A node speaks only for its own containers.
+func (l *Ledger) unfinished(n *node, id container.ID) (slot, bool) {
+	s, ok := l.byID[id]
+	return s, ok && l.records.at(s).node == n.name && !l.records.at(s).state.Final()
+}
+
+// change is Done whenever the link is open: word of a container that is final or unknown needs no keeping.
+func (l *Ledger) change(c *Change) Verdict {
+	n, open := l.byEpoch[c.Epoch]
+	if !open {
+		return Fenced
+	}
+	s, ok := l.unfinished(l.nodes.at(n), c.ID)
+	switch {
+	case !ok:
+	case c.State == container.Running:
+		l.records.edit(s).state = container.Running
+	case c.State == container.Ended:
+		l.end(s, c.End)
+	case c.State == container.Refused && l.records.at(s).state == container.Intent:
+		l.refuse(s, c.Refusal)
+	default:
+		return Conflict
+	}
+	return Done
+}
+
+func (l *Ledger) end(s slot, e container.End) { l.finish(s, container.Ended).setEnd(e) }
+
+func (l *Ledger) refuse(s slot, why container.Refusal) { l.finish(s, container.Refused).refusal = why }
+
+func (l *Ledger) finish(s slot, final container.State) *record {
+	r := l.records.edit(s)
+	r.state, r.stopping = final, false
+	live := &l.live[l.byName[r.node.Value()]]
+	at, last := slices.Index(*live, s), len(*live)-1
+	(*live)[at] = (*live)[last]
+	*live = (*live)[:last]
+	l.streams[r.pool].live--
+	l.appendEnd(s)
+	return r
+}
+
+// Get returns the record of id, unless it has none or the history has let it go.
+func (l *Ledger) Get(id container.ID) (container.Record, bool) {
+	s, ok := l.byID[id]
+	if !ok {
+		return container.Record{}, false
+	}
+	return l.records.at(s).public(l.head.Pools), true
+}

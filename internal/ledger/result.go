@@ -1,0 +1,113 @@
+package ledger
+
+import (
+	"time"
+
+	"sublet.example/sublet/api"
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+)
+
+// Verdict is what the ledger made of a batch or a command. Anything but Done changed nothing.
+type Verdict uint8
+
+// The verdicts. Their numbers are sent.
+const (
+	Done           Verdict = iota + 1
+	Fenced                 // The batch's broker, or the command's epoch or session, has been replaced.
+	Repeated               // The batch has applied before, or is below the floor. Its outcome is unknown.
+	Twin                   // Another machine holds the node's name.
+	Raced                  // The session or policy version to be replaced is not the current one.
+	SchedulerLives         // A standby may not take over yet.
+	Expired                // The id has no record, and its cursor is older than the history.
+	Conflict               // The id is in use with another spec or pool.
+	Full                   // Unread ends, or revoked serials, are at their bound.
+	Absent                 // The id has no record, and the command only looked.
+)
+
+// Result answers one Batch. Its slices run parallel to the batch's, and are empty unless Verdict is Done.
+type Result struct {
+	Verdict Verdict
+	Cluster grant.ClusterID
+	Stamp   api.Stamp
+	Pools   []PoolStatus // Every pool that has had a session or a record, after the batch.
+
+	Joined    BrokerID
+	SetPolicy Verdict
+	Revoke    Verdict
+
+	Changes   []Verdict
+	Squares   []Squared
+	Attaches  []Attached
+	Opens     []Opened
+	Stops     []Found
+	Allocates []Found
+	Tick      *Ticked
+}
+
+// PoolStatus is the state of a pool's session and of its stream of ends.
+type PoolStatus struct {
+	Name      string
+	Session   uint64
+	Alive     bool
+	LastBeat  time.Duration // On the ledger's clock: when the newest counted heartbeat was heard.
+	Head      uint64        // The number of the newest end.
+	Confirmed uint64
+	Live      int // Intents and running containers.
+}
+
+// Attached answers an Attach.
+type Attached struct {
+	Verdict Verdict
+	Epoch   grant.Epoch
+}
+
+// Squared answers a Square.
+type Squared struct {
+	Verdict Verdict
+	Stop    []container.ID // Held containers that are to be stopped, ended already, or unknown.
+}
+
+// Opened answers an Open. [Snapshot.Opened] gives the rest of what the scheduler needs.
+type Opened struct {
+	Verdict Verdict
+	Session uint64 // The pool's current session.
+}
+
+// Found answers an Allocate or a Stop with the id's record, if Verdict is Done.
+type Found struct {
+	Verdict  Verdict
+	State    container.State
+	Stopping bool
+	Refusal  container.Refusal
+	Node     string
+	Epoch    grant.Epoch // Of the intent, while the record is not final.
+}
+
+// Ticked answers a Tick.
+type Ticked struct {
+	Mail    []Mail // All that is unread. A broker must act on it before it renews on the strength of this tick.
+	Peers   []Peer
+	Policy  *Policy  // If the broker's is not the one in force.
+	Revoked *Revoked // Likewise.
+}
+
+// Mail tells a broker of something that another broker committed.
+type Mail struct {
+	Seq   uint64
+	Epoch grant.Epoch
+	Stop  container.ID // The container to stop on that link. Empty means that the link is superseded.
+}
+
+// Peer is a broker that is not fenced.
+type Peer struct {
+	api.Broker
+	ID    BrokerID
+	Links int
+}
+
+// Revoked is the set of revoked certificate serials.
+type Revoked struct {
+	Version uint64
+	Serials []string // Sorted, and never changed in place.
+}

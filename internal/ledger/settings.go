@@ -1,0 +1,43 @@
+package ledger
+
+import "slices"
+
+// setPolicy is Done again for a change that it has made already, so a proposer may retry.
+func (l *Ledger) setPolicy(p Policy) Verdict {
+	h, old := &l.head, l.Policy()
+	if slices.Contains(h.Policies, p) {
+		return Done
+	}
+	if p.Version != old.Version+1 {
+		return Raced
+	}
+	h.OldLeasesEnd = max(h.OldLeasesEnd, h.Now.At+RenewWindow+old.LongestLease)
+	h.Policies = append(h.Policies, p)
+	h.Policies = slices.Delete(h.Policies, 0, max(0, len(h.Policies)-PolicyVersions))
+	return Done
+}
+
+// Policy returns the policy in force.
+func (l *Ledger) Policy() Policy { return l.head.Policies[len(l.head.Policies)-1] }
+
+// Policies returns the versions that can be rolled back to, oldest first. The last is in force.
+func (l *Ledger) Policies() []Policy { return slices.Clone(l.head.Policies) }
+
+func (l *Ledger) revoke(r *Revoke) Verdict {
+	remove := slices.Sorted(slices.Values(r.Remove))
+	serials := slices.DeleteFunc(slices.Concat(l.head.Revoked.Serials, r.Add), func(s string) bool {
+		_, found := slices.BinarySearch(remove, s)
+		return found
+	})
+	slices.Sort(serials)
+	if serials = slices.Compact(serials); len(serials) > MaxRevoked {
+		return Full
+	}
+	if !slices.Equal(serials, l.head.Revoked.Serials) {
+		l.head.Revoked = Revoked{l.head.Revoked.Version + 1, serials}
+	}
+	return Done
+}
+
+// Revoked returns the revoked certificate serials.
+func (l *Ledger) Revoked() Revoked { return l.head.Revoked }

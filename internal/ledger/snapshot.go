@@ -1,0 +1,167 @@
+package ledger
+
+import (
+	"container/heap"
+	"errors"
+	"fmt"
+	"iter"
+	"math"
+	"slices"
+	"unique"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+)
+
+// Snapshot is the ledger at one moment. Any goroutine may read it while the ledger moves on.
+type Snapshot struct {
+	Head    Head
+	nodes   frozen[node]
+	records frozen[record]
+}
+
+// Stored is a record with what only the ledger needs.
+type Stored struct {
+	container.Record
+	Digest Digest
+	Place  uint64 // The intent's epoch while unfinished; once final, its number in the pool's stream.
+}
+
+// Snapshot copies one pointer for every 128 records. Release it when done.
+func (l *Ledger) Snapshot() *Snapshot {
+	return &Snapshot{l.head.clone(), l.nodes.freeze(), l.records.freeze()}
+}
+
+func (h Head) clone() Head {
+	h.Pools, h.Policies = slices.Clone(h.Pools), slices.Clone(h.Policies)
+	h.Brokers = each(h.Brokers, func(old *Broker) Broker {
+		b := *old
+		b.Applied, b.Mail = append([]uint64(nil), b.Applied...), append([]Mail(nil), b.Mail...)
+		return b
+	})
+	return h
+}
+
+// Release lets the ledger write in place again. It needs no lock, and the snapshot is empty afterwards.
+func (s *Snapshot) Release() {
+	s.nodes.release()
+	s.records.release()
+}
+
+// Nodes yields every node, in an order that differs between members.
+func (s *Snapshot) Nodes() iter.Seq[Node] {
+	return func(yield func(Node) bool) {
+		for n := range s.nodes.all() {
+			if n.Epoch != 0 && !yield(n.Node) {
+				return
+			}
+		}
+	}
+}
+
+// Records yields every record, in an order that differs between members.
+func (s *Snapshot) Records() iter.Seq[Stored] {
+	return func(yield func(Stored) bool) {
+		for r := range s.records.all() {
+			if r.state != 0 && !yield(Stored{r.public(s.Head.Pools), r.digest, r.place}) {
+				return
+			}
+		}
+	}
+}
+
+// Loader rebuilds a ledger from a snapshot's parts: the head, then every node, then every record.
+// It checks that they fit together, so a damaged snapshot gives an error and not a wrong ledger.
+type Loader struct {
+	l *Ledger
+}
+
+// Load starts a Loader.
+func Load(h Head) (*Loader, error) {
+	if len(h.Policies) == 0 {
+		return nil, errors.New("the snapshot has no policy")
+	}
+	for i, p := range h.Pools {
+		if p.Forgotten > p.Confirmed || p.Confirmed > p.Head || p.Head > math.MaxInt64 || int(h.findPool(p.Name)) != i {
+			return nil, fmt.Errorf("pool %q is repeated, or its cursors are out of order", p.Name)
+		}
+	}
+	l := withHead(h.clone())
+	if _, zero := l.links[0]; zero || len(l.links) != len(h.Brokers) {
+		return nil, errors.New("a broker's id is zero or repeated")
+	}
+	return &Loader{l}, nil
+}
+
+// AddNode adds one node.
+func (ld *Loader) AddNode(n Node) error {
+	l := ld.l
+	_, named := l.byName[n.Name]
+	_, linked := l.byEpoch[n.Epoch]
+	if named || linked || n.Epoch == 0 || n.Broker != 0 && l.broker(n.Broker) == nil {
+		return fmt.Errorf("node %q is repeated, or has an impossible link", n.Name)
+	}
+	if s := l.addNode(n); n.Broker != 0 {
+		l.indexLink(s)
+	} else {
+		heap.Push(&l.losing, deadline{n.LostAt, n.Epoch, s})
+	}
+	return nil
+}
+
+// AddRecord adds one record.
+func (ld *Loader) AddRecord(in Stored) error {
+	l := ld.l
+	pool := l.head.findPool(in.Pool)
+	n, onNode := l.byName[in.Node]
+	_, repeated := l.byID[in.ID]
+	if repeated || pool < 0 || in.State == 0 || in.State > container.Refused || !in.State.Final() && !onNode {
+		return fmt.Errorf("container %q is repeated, or has an unknown pool, state or node", in.ID)
+	}
+	r := record{
+		id: in.ID, node: unique.Make(in.Node), request: in.Request, digest: in.Digest, place: in.Place,
+		pool: pool, state: in.State, refusal: in.Refusal, stopping: in.Stopping,
+	}
+	r.setEnd(in.End)
+	if s := l.addRecord(r); in.State.Final() {
+		l.streams[pool].ends = append(l.streams[pool].ends, s)
+	} else {
+		l.indexLive(n, s)
+	}
+	return nil
+}
+
+// Ledger finishes the load.
+func (ld *Loader) Ledger() (*Ledger, error) {
+	l := ld.l
+	for i, p := range l.head.Pools {
+		ends := l.streams[i].ends
+		if uint64(len(ends)) != p.Head-p.Forgotten {
+			return nil, fmt.Errorf("pool %q has %d ends, want %d", p.Name, len(ends), p.Head-p.Forgotten)
+		}
+		ordered, filled := make([]slot, len(ends)), make([]bool, len(ends))
+		for _, s := range ends {
+			at := l.records.at(s).place - p.Forgotten - 1
+			if at >= uint64(len(ends)) || filled[at] {
+				return nil, fmt.Errorf("container %q has an impossible place in pool %q", l.records.at(s).id, p.Name)
+			}
+			ordered[at], filled[at] = s, true
+		}
+		l.streams[i].ends = ordered
+	}
+	return l, nil
+}
+
+// Restart turns a ledger loaded from a backup into the start of a new cluster. The old one may have gone on after
+// the backup, so every broker and link is fenced, and no intent may later be called refused: it may have run.
+func (l *Ledger) Restart(cluster grant.ClusterID) {
+	h := &l.head
+	h.Cluster, h.Restored, h.Term = cluster, true, 0
+	l.advance(0, -1)
+	for _, s := range l.byName {
+		l.fence(s)
+		l.nodes.edit(s).Since = grant.Epoch(h.Counter + 1)
+	}
+	h.Brokers = nil
+	clear(l.links)
+}

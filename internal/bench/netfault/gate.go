@@ -1,0 +1,115 @@
+// Package netfault makes a program's own connections suffer what a network can do to them, without root.
+//
+// A cut behaves as it does under TCP. Nothing is closed and nothing is lost: bytes, dials and the close itself wait,
+// deadlines still pass, and everything arrives in order once the cut heals.
+package netfault
+
+import (
+	"context"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Conditions is the state of the network round one program. The zero value is a healthy one.
+type Conditions struct {
+	Deaf  bool          // Nothing reaches it.
+	Mute  bool          // Nothing leaves it.
+	Delay time.Duration // What is sent to it arrives this late.
+}
+
+// Gate applies Conditions to every connection that was made through it. The zero Gate is healthy, and a connection
+// that has never met a fault pays only an atomic load for each call.
+type Gate struct {
+	mu      sync.Mutex // Orders the calls of Set, and the making of changed.
+	changed chan struct{}
+	now     atomic.Pointer[Conditions]
+}
+
+// Set changes the conditions, for old connections and new.
+func (g *Gate) Set(c Conditions) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.now.Store(&c)
+	if g.changed != nil {
+		close(g.changed)
+		g.changed = nil
+	}
+}
+
+func (g *Gate) conditions() Conditions {
+	if c := g.now.Load(); c != nil {
+		return *c
+	}
+	return Conditions{}
+}
+
+// await returns true once the conditions are ok, or false if cancel closes first.
+func (g *Gate) await(cancel <-chan struct{}, ok func(Conditions) bool) bool {
+	for !ok(g.conditions()) {
+		g.mu.Lock()
+		if g.changed == nil {
+			g.changed = make(chan struct{})
+		}
+		changed := g.changed
+		g.mu.Unlock()
+		if ok(g.conditions()) {
+			break
+		}
+		select {
+		case <-changed:
+		case <-cancel:
+			return false
+		}
+	}
+	return true
+}
+
+func hears(c Conditions) bool  { return !c.Deaf }
+func speaks(c Conditions) bool { return !c.Mute }
+
+// Dial is net.Dialer.DialContext behind the gate. A TCP handshake needs both directions, and its answer is delayed.
+func (g *Gate) Dial(ctx context.Context, network, address string) (net.Conn, error) {
+	open := g.await(ctx.Done(), func(c Conditions) bool { return hears(c) && speaks(c) })
+	if !open || !sleep(ctx.Done(), g.conditions().Delay) {
+		return nil, &net.OpError{Op: "dial", Net: network, Err: ctx.Err()}
+	}
+	raw, err := new(net.Dialer).DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	return g.Wrap(raw), nil
+}
+
+// Listener puts the connections that l accepts behind the gate. The kernel still completes their TCP handshakes,
+// so a peer that dials into a cut meets its silence one step later, in the TLS handshake.
+func (g *Gate) Listener(l net.Listener) net.Listener { return listener{l, g} }
+
+type listener struct {
+	net.Listener
+	gate *Gate
+}
+
+func (l listener) Accept() (net.Conn, error) {
+	raw, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return l.gate.Wrap(raw), nil
+}
+
+// sleep returns true after d, or false if cancel closes first.
+func sleep(cancel <-chan struct{}, d time.Duration) bool {
+	if d <= 0 {
+		return true
+	}
+	timer := time.NewTimer(d)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+		return true
+	case <-cancel:
+		return false
+	}
+}

@@ -1,0 +1,174 @@
+package machine
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/host"
+)
+
+const (
+	startUp   = 100 * time.Millisecond // A new container uses its CPU for this long without progress.
+	killDelay = 20 * time.Millisecond  // From a kill until the memory starts to come back.
+	// The bytes a second at which a killed container's memory comes back.
+	freeRate          = 12 * float64(grant.GiB)
+	throttledFreeRate = 0.25 * float64(grant.GiB)
+	killedCode        = 128 + 9
+)
+
+// batch is the machine's containers. They all run at one speed, so one odometer measures the progress of all.
+type batch struct {
+	list  []host.Container
+	lives []life // Beside list.
+
+	odometer float64 // The seconds at full speed that a container running since boot would have had.
+	used     float64 // Core-seconds since boot.
+	cores    float64 // B.
+	speed    float64
+	exitAt   time.Duration // At this speed.
+
+	// Sums over the containers. See refresh.
+	requested float64       // Cores, of those that are alive.
+	held      float64       // Bytes.
+	freeing   float64       // Bytes a second.
+	firstExit float64       // On the odometer.
+	timer     time.Duration // The first of the lives' timers.
+	dying     int
+}
+
+// life is what only the machine knows of a container.
+type life struct {
+	stage    stage
+	timer    time.Duration // When the stage ends by the clock, or Never.
+	runTime  float64       // Seconds at full speed.
+	began    float64       // The odometer when its progress began.
+	freeRate float64
+	written  written
+}
+
+type stage uint8
+
+const (
+	starting stage = iota
+	working
+	killed  // Its memory has not begun to come back.
+	freeing // It has.
+	gone
+)
+
+func (b *batch) run(span float64) {
+	b.odometer += b.speed * span
+	b.used += b.cores * span
+	b.held -= b.freeing * span
+}
+
+func (b *batch) share(most float64, now time.Duration) {
+	b.cores, b.speed, b.exitAt = b.requested, 1, Never
+	if most < b.requested {
+		b.cores = max(0, most)
+		b.speed = b.cores / b.requested
+	}
+	// An exit that lies beyond this step is planned again at the step's end.
+	if left := b.firstExit - b.odometer; left <= b.speed*stepSeconds {
+		b.exitAt = now
+		if left > 0 {
+			b.exitAt += duration(left/b.speed) + 1
+		}
+	}
+}
+
+func (b *batch) refresh(now time.Duration) {
+	var requested grant.MilliCPU
+	b.held, b.freeing, b.firstExit, b.timer, b.dying = 0, 0, math.Inf(1), Never, 0
+	for i := range b.lives {
+		l, k := &b.lives[i], &b.list[i]
+		switch l.stage {
+		case working:
+			b.firstExit = min(b.firstExit, l.began+l.runTime)
+			fallthrough
+		case starting:
+			requested += k.Request.CPU
+		case freeing:
+			k.Memory = min(k.Request.Memory, grant.Bytes(seconds(l.timer-now)*l.freeRate))
+			b.freeing += l.freeRate
+			b.dying++
+		case killed, gone:
+		}
+		b.held += float64(k.Memory)
+		b.timer = min(b.timer, l.timer)
+	}
+	b.requested = requested.Cores()
+}
+
+// progress returns the CPU time of the work that a container has done.
+func (b *batch) progress(i int) time.Duration {
+	l := &b.lives[i]
+	if l.stage != working {
+		return b.list[i].CPU
+	}
+	return duration(min(l.runTime, b.odometer-l.began) * b.list[i].Request.CPU.Cores())
+}
+
+func (b *batch) find(id container.ID) int {
+	for i := range b.list {
+		if b.list[i].ID == id {
+			return i
+		}
+	}
+	return -1
+}
+
+func (b *batch) remove(i int) {
+	b.list, b.lives = slices.Delete(b.list, i, i+1), slices.Delete(b.lives, i, i+1)
+}
+
+// moveContainers takes each container whose time has come to its next stage.
+func (m *Machine) moveContainers() {
+	b := &m.batch
+	for i := range b.lives {
+		switch l := &b.lives[i]; {
+		case l.stage == working && l.began+l.runTime-b.odometer < 1e-8:
+			// A task's run time includes giving its memory back, so an exit frees it at once.
+			m.die(i, container.End{Reason: container.Exited})
+			m.bury(i)
+		case l.timer > m.now:
+		case l.stage == starting:
+			l.stage, l.began, l.timer = working, b.odometer, Never
+		case l.stage == killed:
+			l.stage, l.timer = freeing, m.now+duration(float64(b.list[i].Memory)/l.freeRate)
+		default:
+			m.bury(i)
+		}
+	}
+	b.refresh(m.now)
+}
+
+// die stops a container's work. If it was warned, the warning's reason stands.
+func (m *Machine) die(i int, end container.End) {
+	k, l := &m.batch.list[i], &m.batch.lives[i]
+	if k.Phase == host.Warned && end.Reason == container.Exited {
+		end.Reason, end.Detail = k.End.Reason, k.End.Detail
+	}
+	k.CPU, k.End, k.Phase, k.Since = m.batch.progress(i), end, host.Dying, m.Now()
+	l.stage, l.timer = killed, m.now+killDelay
+	m.tap.Died(m.At(), k.ID, end, k.CPU)
+}
+
+func (m *Machine) kill(i int, why container.End, rate float64) {
+	why.ExitCode = killedCode
+	m.die(i, why)
+	m.batch.lives[i].freeRate = rate
+	m.batch.refresh(m.now)
+	m.plan()
+}
+
+func (m *Machine) bury(i int) {
+	k, l := &m.batch.list[i], &m.batch.lives[i]
+	k.Phase, k.Since, k.Memory = host.Gone, m.Now(), 0
+	l.stage, l.timer, l.written.ended = gone, Never, m.At()
+	m.due = true
+	m.tap.Gone(m.At(), k.ID)
+}

@@ -1,0 +1,145 @@
+package session
+
+import (
+	"slices"
+	"time"
+
+	"sublet.example/sublet/api"
+	"sublet.example/sublet/mono"
+)
+
+// maxLag is how far a broker's stamps may trail the newest before it counts as frozen or cut off from the ledger.
+// It compares brokers with each other and not with a clock, so a delay on all of them condemns none.
+const maxLag = 2 * time.Second
+
+// line is the connection to one broker.
+type line struct {
+	call
+	address string
+	listed  bool          // In the newest list of brokers. One that is not is dropped when its connection ends.
+	up      bool          // Its feed has spoken on the present connection.
+	stamp   api.Stamp     // The newest that it has sent.
+	outbox  []api.Request // To be sent at the end of this Step.
+}
+
+// Feed takes one message of a line's feed.
+func (c *Core) Feed(now mono.Time, tag Tag, feed *api.Feed) {
+	l := c.lineOf(tag)
+	if l == nil {
+		return
+	}
+	if feed.Session > c.session.Number {
+		c.Fenced(now, c.session)
+		return
+	}
+	l.heard(now)
+	l.up, l.stamp = true, feed.Stamp
+	if after(feed.Stamp, c.stamp) {
+		if feed.Stamp.Era != c.stamp.Era {
+			c.nextBeat = now // The session is not alive in a new era until a heartbeat echoes it.
+		}
+		c.stamp = feed.Stamp
+	}
+	for i := range feed.Grants {
+		c.merge(now, l, &feed.Grants[i])
+	}
+	for _, gone := range feed.Gone {
+		c.gone(now, gone)
+	}
+	if len(feed.Brokers) > 0 {
+		c.list(feed.Stamp, feed.Brokers)
+	}
+}
+
+func after(a, b api.Stamp) bool { return a.At > b.At || a.At == b.At && a.Era > b.Era }
+
+// list takes a list of brokers. An old list, from a broker that is cut off, may add lines but never retires one.
+func (c *Core) list(stamp api.Stamp, brokers []api.Broker) {
+	newest := !after(c.listedAt, stamp)
+	if newest {
+		c.listedAt = stamp
+		for _, l := range c.lines {
+			l.listed = false
+		}
+	}
+	for _, broker := range brokers {
+		l := c.lineTo(broker.Address)
+		l.listed = l.listed || newest
+	}
+}
+
+func (c *Core) lineTo(address string) *line {
+	for _, l := range c.lines {
+		if l.address == address {
+			return l
+		}
+	}
+	l := &line{address: address}
+	c.lines = append(c.lines, l)
+	return l
+}
+
+func (c *Core) lineOf(tag Tag) *line {
+	for _, l := range c.lines {
+		if l.is(tag) {
+			return l
+		}
+	}
+	return nil
+}
+
+func (c *Core) tendLines(now mono.Time) {
+	hopeful := false
+	for _, l := range c.lines {
+		if l.overdue(now) {
+			c.hangUp(now, l)
+		}
+		hopeful = hopeful || l.failures == 0
+	}
+	if hopeful {
+		c.lines = slices.DeleteFunc(c.lines, func(l *line) bool { return !l.listed && l.tag == 0 && l.failures > 0 })
+	} else { // Every known broker has failed. The seeds may name their successors.
+		for _, seed := range c.config.Seeds {
+			c.lineTo(seed)
+		}
+	}
+	for _, l := range c.lines {
+		if l.due(now) {
+			c.net.Connect(c.begin(now, &l.call), l.address, c.session)
+		}
+	}
+}
+
+// hangUp closes a line's grants, and moves its work to other brokers.
+func (c *Core) hangUp(now mono.Time, l *line) {
+	c.abandon(now, &l.call)
+	if !l.up {
+		return
+	}
+	l.up = false
+	clear(l.outbox)
+	l.outbox = l.outbox[:0]
+	for _, n := range c.nodes {
+		if n.line == l {
+			c.close(now, n)
+		}
+	}
+	for _, e := range c.asked {
+		if e.line == l {
+			c.retryLater(now, e)
+		}
+	}
+}
+
+// sound reports whether a broker is heard, and hears from the ledger.
+func (c *Core) sound(l *line) bool { return l != nil && l.up && c.stamp.At-l.stamp.At <= maxLag }
+
+// soundLine returns a sound line, another for each value of turn, or nil.
+func (c *Core) soundLine(turn int) *line {
+	for i := range c.lines {
+		if l := c.lines[(turn+i)%len(c.lines)]; c.sound(l) {
+			return l
+		}
+	}
+	return nil
+}

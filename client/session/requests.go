@@ -1,0 +1,276 @@
+package session
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"sublet.example/sublet/api"
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/mono"
+)
+
+const (
+	// A request counts against the window until it is answered, or for this long. Prompt answers thus pace the
+	// requests to what the brokers can take, while slow ones (a far scheduler, a frozen broker) can't stop the rest.
+	windowSpan = 100 * time.Millisecond
+	minWindow  = 1024
+	// nodesPerSlot grows the window with the fleet.
+	nodesPerSlot = 16
+	// answerWithin is when a request is sent again although its line is up. Brokers say "unknown" well before.
+	answerWithin = 10 * time.Second
+)
+
+// The errors of Allocate. Nothing was sent.
+var (
+	ErrNotReady = errors.New("the session is not open, or has not yet read the ends up to its start")
+	ErrInUse    = errors.New("the id is in use")
+)
+
+// entry is one id that takes room on a node, from its request until its refusal or its end.
+type entry struct {
+	node    *Node
+	request grant.Resources
+	ask     *ask // Nil once it is answered.
+}
+
+// ask is a request without an answer.
+type ask struct {
+	api.Request
+	entry    *entry
+	index    int       // In requests.asked.
+	line     *line     // Where it was last sent. Nil while it waits for a retry.
+	due      mono.Time // When to send it again.
+	failures int
+	youngTil mono.Time // Zero once it no longer counts against the window.
+}
+
+type requests struct {
+	held  map[container.ID]*entry // Invariant: each node's Grant.Allocated is the sum of its entries' requests.
+	asked []*ask
+	young int // How many of asked count against the window.
+
+	stops     []container.ID // Not yet known to be committed.
+	stopsSent int            // How many of them the call under way carries.
+	stopping  call
+
+	spareEntries pool[entry]
+	spareAsks    pool[ask]
+	answer       api.Answer // Reused, because a pointer given to the Handler escapes.
+}
+
+// Window returns how many more requests the brokers should be given now. It is advice: Allocate does not check it.
+func (c *Core) Window() int { return max(0, max(minWindow, len(c.nodes)/nodesPerSlot)-c.young) }
+
+// Unanswered returns how many requests are waiting for an answer.
+func (c *Core) Unanswered() int { return len(c.asked) }
+
+// Allocate asks for a container on a node, under the version of its grant, and keeps asking under the same id until
+// the Handler has the answer. The id must be new, and the scheduler must know it again after a crash. The spec must
+// pass validation, and must not change afterwards.
+func (c *Core) Allocate(now mono.Time, id container.ID, node *Node, spec *container.Spec) error {
+	return c.AllocateAt(now, id, node, node.Grant.Version, spec)
+}
+
+// AllocateAt is Allocate for a scheduler that decided on an older version of the grant.
+func (c *Core) AllocateAt(now mono.Time, id container.ID, node *Node, version grant.Version, spec *container.Spec) error {
+	if !c.CaughtUp() {
+		return ErrNotReady
+	}
+	if c.held[id] != nil {
+		return ErrInUse
+	}
+	e := c.hold(id, node, spec.Request)
+	a := c.spareAsks.get()
+	*a = ask{
+		Request: api.Request{ID: id, Node: node.Grant.Node, Version: version, Spec: spec},
+		entry:   e, index: len(c.asked), youngTil: now.Add(windowSpan),
+	}
+	e.ask = a
+	c.asked = append(c.asked, a)
+	c.young++
+	c.post(now, a)
+	c.handler.Changed(now, node)
+	return nil
+}
+
+func (c *Core) hold(id container.ID, node *Node, request grant.Resources) *entry {
+	e := c.spareEntries.get()
+	*e = entry{node: node, request: request}
+	c.held[id] = e
+	node.Grant.Allocated = node.Grant.Allocated.Add(request)
+	return e
+}
+
+func (c *Core) release(now mono.Time, id container.ID, e *entry) {
+	node := e.node
+	node.Grant.Allocated = node.Grant.Allocated.Sub(e.request)
+	delete(c.held, id)
+	c.spareEntries.put(e)
+	c.handler.Changed(now, node)
+}
+
+// adopt counts the containers of earlier sessions. They were within their amounts, so the view starts there: a
+// node's first grant may already reflect ends that are still unread.
+func (c *Core) adopt(unfinished []container.Record) {
+	for i := range unfinished {
+		r := &unfinished[i]
+		n := c.hold(r.ID, c.nodeNamed(r.Node), r.Request).node
+		n.Grant.Amount = n.Grant.Allocated
+	}
+}
+
+// post queues a request for its node's broker or, if that is not sound, for another. That one can't start it, but
+// can settle it: it answers with the id's first record, or makes a refusal the first.
+func (c *Core) post(now mono.Time, a *ask) {
+	l := a.entry.node.line
+	if l == nil || a.failures > 0 && !c.sound(l) {
+		l = c.soundLine(a.failures)
+	}
+	if l == nil {
+		c.retryLater(now, a)
+		return
+	}
+	// A final record of the id up to here would have settled it, so each retry can carry a newer cursor.
+	a.Cursor = c.read
+	a.line, a.due = l, now.Add(answerWithin)
+	c.observer.Requested(now, &a.Request)
+	l.outbox = append(l.outbox, a.Request)
+}
+
+func (c *Core) retryLater(now mono.Time, a *ask) {
+	a.line, a.due = nil, now.Add(backoff(a.failures))
+	a.failures++
+}
+
+func (c *Core) tendRequests(now mono.Time) {
+	for _, a := range c.asked {
+		if a.youngTil != 0 && now >= a.youngTil {
+			a.youngTil = 0
+			c.young--
+		}
+		switch {
+		case now < a.due:
+		case a.line != nil:
+			c.retryLater(now, a)
+		case c.Window() > 0: // Retries share the window, so that a recovering broker is not flooded.
+			if a.youngTil == 0 {
+				c.young++
+			}
+			a.youngTil = now.Add(windowSpan)
+			c.post(now, a)
+		}
+	}
+}
+
+func (c *Core) sendRequests() {
+	for _, l := range c.lines {
+		for rest := l.outbox; len(rest) > 0; {
+			n := min(len(rest), MaxBatch)
+			c.net.Allocate(l.tag, rest[:n])
+			rest = rest[n:]
+		}
+		clear(l.outbox)
+		l.outbox = l.outbox[:0]
+	}
+}
+
+// Answers takes answers from a line.
+func (c *Core) Answers(now mono.Time, line Tag, answers []api.Answer) {
+	l := c.lineOf(line)
+	if l == nil {
+		return
+	}
+	for i := range answers {
+		answer := &answers[i]
+		c.observer.Answered(now, answer)
+		e := c.held[answer.ID]
+		if e == nil || e.ask == nil {
+			continue
+		}
+		switch answer.Outcome {
+		case api.Acknowledged, api.Refused, api.Conflict:
+			c.settle(now, e, answer)
+		case api.Unknown, api.Unavailable, api.Expired: // A retry carries a cursor that has not expired.
+			if e.ask.line == l {
+				c.retryLater(now, e.ask)
+			}
+		}
+	}
+}
+
+// settle gives the Handler the one answer to a request. The grant that rides on a refusal is left to the feed,
+// which brings the same news as soon, and in order.
+func (c *Core) settle(now mono.Time, e *entry, answer *api.Answer) {
+	if answer.Refusal == container.StaleSession {
+		c.Fenced(now, c.session)
+		return
+	}
+	version := e.ask.Version
+	c.dropAsk(e)
+	if answer.Outcome != api.Acknowledged {
+		if version == e.node.Grant.Version && answer.Outcome == api.Refused && answer.Refusal != container.Withdrawn {
+			c.letRest(now, e.node)
+		}
+		c.release(now, answer.ID, e)
+	}
+	c.handler.Answered(now, answer)
+}
+
+func (c *Core) dropAsk(e *entry) {
+	a, last := e.ask, c.asked[len(c.asked)-1]
+	c.asked[a.index], last.index = last, a.index
+	c.asked = c.asked[:len(c.asked)-1]
+	if a.youngTil != 0 {
+		c.young--
+	}
+	e.ask = nil
+	c.spareAsks.put(a)
+}
+
+// Stop asks for a container to be stopped, and keeps asking until that is committed. Its end or its refusal follows.
+// Stops that are not yet committed are dropped with the session: the next Opened shows which ones were.
+func (c *Core) Stop(id container.ID) {
+	if _, ok := c.Session(); ok {
+		c.stops = append(c.stops, id)
+	}
+}
+
+func (c *Core) sendStops(now mono.Time) {
+	if c.stopping.overdue(now) {
+		c.abandon(now, &c.stopping)
+	}
+	if len(c.stops) == 0 || !c.stopping.due(now) {
+		return
+	}
+	if l := c.soundLine(c.stopping.failures); l != nil {
+		c.stopsSent = min(len(c.stops), MaxBatch)
+		c.net.Stop(c.begin(now, &c.stopping), l.address, c.session, slices.Clone(c.stops[:c.stopsSent]))
+		c.stopping.deadline = now.Add(silence)
+	}
+}
+
+// Stopped takes the news that a Stop is committed.
+func (c *Core) Stopped(tag Tag) {
+	if c.stopping.is(tag) {
+		c.stops, c.stopping = c.stops[c.stopsSent:], call{}
+	}
+}
+
+// pool reuses values, so that a container costs the collector nothing here.
+type pool[T any] struct{ spare []*T }
+
+func (p *pool[T]) get() *T {
+	if len(p.spare) == 0 {
+		return new(T)
+	}
+	v := p.spare[len(p.spare)-1]
+	p.spare = p.spare[:len(p.spare)-1]
+	return v
+}
+
+func (p *pool[T]) put(v *T) {
+	*v = *new(T)
+	p.spare = append(p.spare, v)
+}

@@ -1,0 +1,251 @@
+// Package placement decides which waiting task goes to which node. It never scans the fleet.
+//
+// Tasks of one shape wait in a lane, and lanes are served by priority, then oldest first. Two things can make a
+// match, and each has its own search:
+//
+//   - A node gains room. It takes the first task in line that fits, so under a backlog a node is refilled at once,
+//     and a large hole goes to a large task that smaller ones have passed.
+//   - A lane gains its first task. An index by free room finds it the emptiest node, so scarce work is spread thin,
+//     and a surge kills little of it.
+//
+// A task that is passed by too many others claims a node, which takes nothing else until the task fits.
+// The rules that are worth tuning are in policy.go.
+package placement
+
+import (
+	"time"
+
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/mono"
+)
+
+// Room is what a Placer knows of a node.
+type Room struct {
+	Free    grant.Resources // For new work now.
+	Target  grant.Resources // What would be free with nothing on it.
+	Outlook grant.Outlook
+}
+
+type node struct {
+	Room
+	index int
+
+	cell     *cell // Nil while it is not in the index: it is full or claimed.
+	position int   // In its cell, or in Placer.claimed.
+	grown    bool  // It is in Placer.grown.
+
+	claim     *lane     // The lane that it is kept for, or nil.
+	claimedAt mono.Time // When it was claimed, or last gained room since.
+	exempt    bool      // A claim on it got nowhere, so it can't be claimed until it has taken a task.
+}
+
+// Placer matches tasks with nodes. T is the caller's own record of a task. It is deterministic, and not safe for
+// concurrent use.
+type Placer[T any] struct {
+	line  line
+	nodes []*node
+	index index
+
+	grown   fifo[*node] // Nodes that may fit a waiting task.
+	fresh   fifo[*lane] // Lanes that may fit a node that has not grown.
+	claimed []*node
+
+	runTimes runTimes
+	nextTend mono.Time
+	tended   int
+}
+
+// New returns a Placer with no nodes and no tasks.
+func New[T any]() *Placer[T] {
+	return &Placer[T]{line: line{lanes: map[Shape]*lane{}}, runTimes: runTimes{}}
+}
+
+// Waiting returns the number of tasks in line.
+func (p *Placer[T]) Waiting() int { return p.line.tasks }
+
+// Add puts a task at the back of the line. The ticket must not be in line.
+func (p *Placer[T]) Add(t *Ticket, task T, shape Shape) { p.enter(t, task, shape, false) }
+
+// Return puts a task that was refused or killed ahead of the others of its shape.
+func (p *Placer[T]) Return(t *Ticket, task T, shape Shape) { p.enter(t, task, shape, true) }
+
+func (p *Placer[T]) enter(t *Ticket, task T, shape Shape, front bool) {
+	t.task = task
+	if l := p.line.enter(t, shape, front); l.tasks == 1 {
+		l.runTime = p.runTimes.of(shape.Kind)
+		p.freshen(l)
+	}
+}
+
+// Remove takes a task out of the line, if it is there.
+func (p *Placer[T]) Remove(t *Ticket) {
+	l := t.lane
+	if l == nil {
+		return
+	}
+	p.line.leave(t)
+	for i := len(p.claimed) - 1; l.claims > l.tasks; i-- {
+		if n := p.claimed[i]; n.claim == l {
+			p.unclaim(n)
+		}
+	}
+}
+
+// Finished teaches the Placer how long a task of a kind ran to its end.
+func (p *Placer[T]) Finished(kind string, ran time.Duration) { p.runTimes.of(kind).learn(ran) }
+
+// SetNode gives a node's room. Nodes are numbered densely from zero.
+func (p *Placer[T]) SetNode(now mono.Time, index int, room Room) {
+	for len(p.nodes) <= index {
+		p.nodes = append(p.nodes, &node{index: len(p.nodes)})
+	}
+	n := p.nodes[index]
+	grew := !room.Free.Fits(n.Free)
+	n.Room = room
+	switch {
+	case n.claim == nil:
+		p.index.update(n)
+	case !n.claim.Request.Fits(room.Target):
+		p.unclaim(n)
+	case grew:
+		n.claimedAt = now
+	}
+	if grew {
+		p.offer(n)
+	}
+}
+
+// Next takes one task out of the line and returns it with its node, whose free room it lowers.
+// It returns false when nothing more fits.
+func (p *Placer[T]) Next(now mono.Time) (task T, node int, ok bool) {
+	p.tend(now)
+	for {
+		l, n := p.match()
+		if l == nil {
+			return task, 0, false
+		}
+		if owed := p.owed(n, l); owed != nil {
+			p.claim(now, n, owed)
+			continue
+		}
+		if n.claim == l {
+			p.unclaim(n)
+		}
+		t := l.head
+		p.Remove(t)
+		n.Free, n.exempt = n.Free.Sub(l.Request), false
+		if n.claim == nil {
+			p.index.update(n)
+		}
+		return t.task.(T), n.index, true
+	}
+}
+
+// match finds a lane and a node that fit each other, or nil.
+func (p *Placer[T]) match() (*lane, *node) {
+	// The first lane goes before the nodes, because a busy fleet may never run out of nodes that have grown.
+	if len(p.line.order) > 0 {
+		if l := p.line.order[0].lane; l.fresh {
+			if n := p.nodeFor(l); n != nil {
+				return l, n
+			}
+		}
+	}
+	for p.grown.len() > 0 {
+		n := p.grown.pop()
+		l := p.laneFor(n)
+		if l == nil {
+			n.grown = false
+			continue
+		}
+		p.grown.push(n) // Nodes take one task each in turn.
+		if l.fresh && n.claim == nil {
+			if emptiest := p.nodeFor(l); emptiest != nil {
+				n = emptiest
+			}
+		}
+		return l, n
+	}
+	for p.fresh.len() > 0 {
+		if l := p.fresh.front(); l.fresh && l.tasks > 0 {
+			if n := p.nodeFor(l); n != nil {
+				return l, n
+			}
+		}
+		l := p.fresh.pop()
+		l.fresh, l.inFresh = false, false
+	}
+	return nil, nil
+}
+
+func (p *Placer[T]) offer(n *node) {
+	if !n.grown {
+		n.grown = true
+		p.grown.push(n)
+	}
+}
+
+func (p *Placer[T]) freshen(l *lane) {
+	l.fresh = true
+	if !l.inFresh {
+		l.inFresh = true
+		p.fresh.push(l)
+	}
+}
+
+// tend gives one lane another search of the index, which may have missed a tight fit, and ends stuck claims.
+func (p *Placer[T]) tend(now mono.Time) {
+	if now < p.nextTend || len(p.line.order) == 0 {
+		return
+	}
+	p.nextTend = now.Add(time.Second)
+	p.tended++
+	p.freshen(p.line.order[p.tended%len(p.line.order)].lane)
+	for i := len(p.claimed) - 1; i >= 0; i-- {
+		if n := p.claimed[i]; now.Sub(n.claimedAt) > claimPatience {
+			n.exempt = true
+			p.unclaim(n)
+		}
+	}
+}
+
+func (p *Placer[T]) claim(now mono.Time, n *node, l *lane) {
+	p.index.remove(n)
+	n.claim, n.claimedAt, n.position = l, now, len(p.claimed)
+	p.claimed = append(p.claimed, n)
+	l.claims++
+	p.offer(n) // The task may fit already.
+}
+
+func (p *Placer[T]) unclaim(n *node) {
+	p.claimed = swapOut(p.claimed, n)
+	n.claim.claims--
+	n.claim = nil
+	p.index.update(n)
+	p.offer(n)
+}
+
+// swapOut removes a node from a list in which it is at its position.
+func swapOut(nodes []*node, n *node) []*node {
+	last := nodes[len(nodes)-1]
+	nodes[n.position], last.position = last, n.position
+	return nodes[:len(nodes)-1]
+}
+
+// fifo is a queue that reuses its memory.
+type fifo[T any] struct {
+	items []T
+	head  int
+}
+
+func (q *fifo[T]) len() int { return len(q.items) - q.head }
+func (q *fifo[T]) front() T { return q.items[q.head] }
+func (q *fifo[T]) push(v T) { q.items = append(q.items, v) }
+
+func (q *fifo[T]) pop() T {
+	v := q.items[q.head]
+	if q.head++; 2*q.head >= len(q.items) {
+		q.items, q.head = q.items[:copy(q.items, q.items[q.head:])], 0
+	}
+	return v
+}

@@ -59,7 +59,7 @@ type Core struct {
 	leaseStart mono.Time
 	lease      grant.Lease
 	fitBy      mono.Time // When terms.FitTo falls due.
-	fittedAt   mono.Time // When allocations last fitted the offer.
+	fittedAt   mono.Time // When allocations last ran unsqueezed.
 	doomed     map[container.ID]doom
 
 	peer peer

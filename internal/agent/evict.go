@@ -19,7 +19,7 @@ const (
 	fadeNotice = 2 * time.Second
 	// localNotice is the most notice that a container gets when the node itself stops lending.
 	localNotice = 10 * time.Second
-	// unsqueezedFor is how long allocations may exceed the offer in a pool that has squeezing off.
+	// unsqueezedFor is how long allocations may be squeezed in a pool that has squeezing off.
 	unsqueezedFor = time.Second
 )
 
@@ -45,7 +45,7 @@ func (c *Core) evict(now mono.Time, containers []host.Container) {
 			}
 		}
 	}
-	if c.allocated.Fits(c.offer) {
+	if c.allocated.CPU <= c.unsqueezed() {
 		c.fittedAt = now
 	}
 	if c.blind == nil && c.unheld == nil {
@@ -99,9 +99,14 @@ func (c *Core) evictForOperator(now mono.Time, lead time.Duration) {
 		c.shed(now, grant.Resources{}, container.End{Reason: container.Drained, Detail: "lending is switched off on the node"}, localNotice)
 	}
 	if c.terms.NoSqueeze && now.Sub(c.fittedAt) >= unsqueezedFor {
-		why := container.End{Reason: container.ReclaimedCPU, Detail: "the pool does not squeeze, and the offer fell to " + c.offer.String()}
-		c.shed(now, c.offer, why, 0)
+		keep := grant.Resources{CPU: c.unsqueezed(), Memory: c.allocated.Memory}
+		c.shed(now, keep, container.End{Reason: container.ReclaimedCPU, Detail: "the pool does not squeeze, and the services left " + keep.CPU.String() + " cores"}, 0)
 	}
+}
+
+// unsqueezed is the CPU that containers can hold without being slowed.
+func (c *Core) unsqueezed() grant.MilliCPU {
+	return max(c.offer.CPU, min(c.decision.Limits.CPU, c.sample.Capacity.CPU-c.decision.Usage.Services.CPU))
 }
 
 // evictForIgnorance keeps only what no service has requested, on a machine that can't be read or limited.

@@ -16,7 +16,7 @@ type simple struct {
 	counters map[uint64]time.Duration
 	other    time.Duration
 	used     grant.MilliCPU
-	memory   grant.Bytes
+	guard    MemoryGuard
 	tightAt  mono.Time
 	starved  mono.Time
 }
@@ -27,26 +27,17 @@ func New([]byte) Policy { return &simple{counters: map[uint64]time.Duration{}} }
 func (p *simple) History() []byte { return nil }
 
 func (p *simple) Decide(s *host.Sample, containers []host.Container, d *Decision) {
-	use := grant.Resources{Memory: s.OtherMemory}
-	var requested grant.Resources
-	for i := range s.Services {
-		use.Memory += s.Services[i].Memory
-		requested = requested.Add(s.Services[i].Request)
-	}
-	growth := max(0, use.Memory-p.memory)
 	if p.at == 0 {
-		growth = 0
+		p.starved = s.At
 	}
 	if dt := s.At.Sub(p.at); dt >= host.Step/2 {
-		p.used, p.at, p.memory = p.measure(s, dt), s.At, use.Memory
+		p.used, p.at = p.measure(s, dt), s.At
 	}
-	use.CPU = p.used
-	reserve := grant.Resources{CPU: s.Capacity.CPU / 12, Memory: max(grant.GiB, s.Capacity.Memory/25) + 4*growth}
-	room := s.Capacity.Sub(grant.Resources{Memory: s.MemoryFloor}).Sub(use).Beyond(reserve)
-	d.Limits = host.Limits{Resources: room}
-	d.Usage.Services, d.Usage.Requested, d.Usage.Reserve, d.Usage.Batch.Memory = use, requested, reserve, s.BatchMemory
+	reserve := grant.Resources{CPU: s.Capacity.CPU / 12, Memory: max(grant.GiB/2, s.Capacity.Memory/60)}
+	room := grant.Resources{CPU: max(0, s.Capacity.CPU-p.used-reserve.CPU), Memory: p.guard.Guard(s, containers, reserve.Memory, d)}
+	d.Limits.CPU, d.Usage.Services.CPU, d.Usage.Reserve = room.CPU, p.used, reserve
 
-	step := s.Capacity.Scale(1.0 / 32)
+	step := s.Capacity.Scale(1.0 / 64)
 	coarse := grant.Resources{CPU: room.CPU / step.CPU * step.CPU, Memory: room.Memory / step.Memory * step.Memory}
 	if !d.Offer.Fits(room) {
 		d.Offer, p.tightAt = d.Offer.Min(coarse), s.At
@@ -84,14 +75,14 @@ func (p *simple) evict(s *host.Sample, containers []host.Container, room grant.R
 	for i := range containers {
 		held = held.Add(size(&containers[i]))
 	}
-	need, reason := grant.Resources{Memory: held.Memory - room.Memory}, container.ReclaimedMemory
+	var need grant.Resources
 	if held.CPU <= 2*room.CPU {
 		p.starved = s.At
-	} else if need.Memory <= 0 && s.At.Sub(p.starved) > 10*time.Second {
-		need, reason = grant.Resources{CPU: held.CPU - 3*room.CPU/2}, container.ReclaimedCPU
+	} else if len(d.Evict) == 0 && s.At.Sub(p.starved) > 10*time.Second {
+		need.CPU = held.CPU - 3*room.CPU/2
 	}
 	for _, i := range Victims(containers, need, size) {
-		why := container.End{Reason: reason, Detail: fmt.Sprintf("batch held %v, and the services left %v", held, room)}
+		why := container.End{Reason: container.ReclaimedCPU, Detail: fmt.Sprintf("batch held %v, and the services left %v", held, room)}
 		d.Evict = append(d.Evict, Eviction{ID: containers[i].ID, Why: why})
 	}
 }

@@ -1,0 +1,37 @@
+package agent
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+func TestALostBrokersNodesSpreadOverTheRest(t *testing.T) {
+	moved := map[string]int{}
+	for n := range 3000 {
+		d := NewDialer(fmt.Sprint("node-", n), []string{"a:1", "b:1", "c:1"}, 1)
+		if first, _ := d.Next(); first == "a:1" {
+			d.Lost(first, time.Minute)
+			second, _ := d.Next()
+			moved[second]++
+		}
+	}
+	if len(moved) != 2 || min(moved["b:1"], moved["c:1"]) < 420 || max(moved["b:1"], moved["c:1"]) > 580 {
+		t.Errorf("moved to %v", moved)
+	}
+}
+
+func TestT16FailedRoundsBackOffWithJitterToABound(t *testing.T) {
+	d := NewDialer("n", []string{"a:1", "b:1"}, 1)
+	waits := map[time.Duration]bool{}
+	for try := range 100 {
+		broker, wait := d.Next()
+		d.Lost(broker, time.Millisecond) // A link that is refused at once is no success.
+		if waits[wait] = true; wait > longestWait || try > 6 && wait < longestWait/4 {
+			t.Fatalf("try %d waits %v", try, wait)
+		}
+	}
+	if len(waits) < 90 {
+		t.Errorf("only %d distinct waits", len(waits))
+	}
+}

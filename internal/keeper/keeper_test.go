@@ -1,0 +1,71 @@
+package keeper
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/host"
+	"sublet.example/sublet/internal/host/hosttest"
+)
+
+// abandoned returns a machine with two containers, whose agent has just taken its last step, and a way to let time pass.
+func abandoned(t *testing.T) (*hosttest.Host, func(time.Duration)) {
+	t.Helper()
+	h := hosttest.New(hosttest.Size(16, 64), hosttest.Size(8, 40))
+	h.Limits.Resources = hosttest.Size(8, 20)
+	for _, id := range []container.ID{"old", "young"} {
+		if err := h.Start(id, &container.Spec{Request: hosttest.Size(2, 8)}); err != nil {
+			t.Fatal(err)
+		}
+		h.Advance()
+	}
+	h.Arm(host.Watch{Beat: h.Now, LeaseStart: h.Now, Lease: grant.DefaultLease, Reserve: grant.GiB})
+	k := New(h)
+	return h, func(d time.Duration) {
+		for range d / host.Step {
+			h.Advance()
+			k.Step(h.Now, h.Armed())
+		}
+	}
+}
+
+func TestASilentAgentCostsBatchItsCPUAndNothingElse(t *testing.T) {
+	h, run := abandoned(t)
+	if run(2 * host.Step); h.Limits.CPU != 8*grant.Core {
+		t.Errorf("it acted on one missed step: %v", h.Limits)
+	}
+	if run(10 * time.Second); h.Limits.CPU != 0 || h.Limits.Memory != 16*grant.GiB || len(h.Kills) != 0 {
+		t.Errorf("limits %v, killed %v", h.Limits, h.Kills)
+	}
+}
+
+func TestABreachOfTheReserveKillsWhatLosesLeast(t *testing.T) {
+	h, run := abandoned(t)
+	for range 40 {
+		h.Use.Memory += grant.GiB / 5
+		run(host.Step)
+	}
+	if !slices.Equal(h.Kills, []container.ID{"young"}) || h.Find("young").End.Reason != container.ReclaimedMemory {
+		t.Errorf("killed %v: %+v", h.Kills, h.Containers())
+	}
+}
+
+func TestBatchIsGoneWhenTheHoldEnds(t *testing.T) {
+	h, run := abandoned(t)
+	run(grant.DefaultLease.Hold)
+	if !h.Held(host.Gone).IsZero() || h.Find("old").End.Reason != container.LeaseExpired {
+		t.Errorf("%+v", h.Containers())
+	}
+}
+
+func TestABlindKeeperKillsWithinThePromise(t *testing.T) {
+	h, run := abandoned(t)
+	h.SampleErr = errors.New("no such file")
+	if run(time.Second); !h.Held(host.Gone).IsZero() {
+		t.Errorf("%+v", h.Containers())
+	}
+}

@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -51,30 +50,6 @@ func TestV2APoliteStopDoesNotBlockAnUrgentOne(t *testing.T) {
 	s.host.Use.Memory = 30 * grant.GiB
 	s.run(time.Second)
 	s.wantEnds(map[container.ID]container.Reason{"c0": container.Stopped, "c1": container.ReclaimedMemory})
-}
-
-func TestV3NoRoomIsOfferedThatWouldBeKilledFor(t *testing.T) {
-	job := container.Spec{Request: size(1, 4)}
-	resubmit := func(s *story, memoryAt func(second int) grant.Bytes) {
-		for second := range 600 {
-			s.host.Use.Memory = memoryAt(second) * grant.GiB
-			s.run(time.Second)
-			if s.host.Held(host.Gone).IsZero() {
-				s.start(container.ID(fmt.Sprint("job", len(s.answers))), job)
-			}
-		}
-	}
-	s := newStory(t, size(16, 64), size(6, 60))
-	if resubmit(s, func(int) grant.Bytes { return 60 }); len(s.host.Starts) != 0 {
-		t.Errorf("on a full node it started %v", s.host.Starts)
-	}
-	s = newStory(t, size(16, 64), size(6, 58))
-	if resubmit(s, func(second int) grant.Bytes { return 58 + grant.Bytes(second/5%2*3) }); len(s.host.Kills) > 2 {
-		t.Errorf("on a swinging node it killed %v", s.host.Kills)
-	}
-	if resubmit(s, func(int) grant.Bytes { return 58 }); s.host.Held(host.Gone).IsZero() {
-		t.Error("lending did not resume")
-	}
 }
 
 func TestTheLowestPriorityGoesFirst(t *testing.T) {

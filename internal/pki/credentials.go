@@ -18,6 +18,7 @@ const reloadEvery = time.Second
 type Credentials struct {
 	dir     string // Empty if they live in memory.
 	revoked atomic.Pointer[func(*x509.Certificate) bool]
+	skew    atomic.Int64 // A time.Duration.
 
 	mu     sync.Mutex
 	looked time.Time // When the folder was last read.
@@ -106,6 +107,9 @@ func (c *Credentials) Certificate() *x509.Certificate { return c.current().pair.
 // SetRevoked makes every later handshake refuse a peer for which revoked is true. It must be quick.
 func (c *Credentials) SetRevoked(revoked func(*x509.Certificate) bool) { c.revoked.Store(&revoked) }
 
+// SkewClock makes later handshakes judge certificates as if the wall clock were off by so much. It is for fault tests.
+func (c *Credentials) SkewClock(by time.Duration) { c.skew.Store(int64(by)) }
+
 // ServerTLS returns a config that admits clients of the given roles, or of every role if none is given.
 // The caller sets NextProtos.
 func (c *Credentials) ServerTLS(roles ...Role) *tls.Config {
@@ -144,7 +148,10 @@ func (c *Credentials) verify(chain []*x509.Certificate, usage x509.ExtKeyUsage, 
 	if len(chain) == 0 {
 		return errNoCertificate
 	}
-	options := x509.VerifyOptions{Roots: c.current().roots, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage}}
+	options := x509.VerifyOptions{
+		Roots: c.current().roots, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage},
+		CurrentTime: time.Now().Add(time.Duration(c.skew.Load())),
+	}
 	for _, cert := range chain[1:] {
 		options.Intermediates.AddCert(cert)
 	}

@@ -1,0 +1,70 @@
+package fleet
+
+import (
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/history"
+)
+
+// Census is a glance at some nodes, for showing progress. The report is made from the history instead.
+type Census struct {
+	Linked                    int
+	Running, Finished, Killed int // Containers. The last two count from the start.
+	Capacity, Idle, Batch     grant.Resources
+}
+
+// Add counts in other nodes.
+func (c *Census) Add(o Census) {
+	c.Linked += o.Linked
+	c.Running += o.Running
+	c.Finished += o.Finished
+	c.Killed += o.Killed
+	c.Capacity, c.Idle, c.Batch = c.Capacity.Add(o.Capacity), c.Idle.Add(o.Idle), c.Batch.Add(o.Batch)
+}
+
+// counter keeps one node's Census as its record passes by. It is the history.Sink of that node alone.
+type counter struct {
+	history.Sink
+	Census
+	next history.NodeSink
+}
+
+func (c *counter) Node(node int) history.NodeSink {
+	c.next = c.Sink.Node(node)
+	return c
+}
+
+func (c *counter) Step(s *history.Step) {
+	c.Idle, c.Batch = s.Idle, s.Batch
+	c.next.Step(s)
+}
+
+func (c *counter) Event(e *history.Event) {
+	switch e.Kind {
+	case history.Welcomed:
+		c.Linked = 1
+	case history.Unlinked:
+		c.Linked = 0
+	case history.Started:
+		c.Running++
+	case history.Gone:
+		c.Running--
+	case history.Died:
+		if e.Reason == container.Exited {
+			c.Finished++
+		} else {
+			c.Killed++
+		}
+	default:
+	}
+	c.next.Event(e)
+}
+
+// nowhere is a history that is not kept.
+type nowhere struct{}
+
+func (nowhere) Node(int) history.NodeSink { return nowhere{} }
+func (nowhere) Fleet(*history.Event)      {}
+func (nowhere) Fault(history.Fault)       {}
+func (nowhere) Step(*history.Step)        {}
+func (nowhere) Event(*history.Event)      {}

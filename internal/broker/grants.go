@@ -1,0 +1,158 @@
+package broker
+
+import (
+	"slices"
+
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/link"
+	"sublet.example/sublet/internal/policy"
+	"sublet.example/sublet/mono"
+)
+
+// growPerFlush bounds the waiting links that one Flush grows, so that a shrink never queues behind a whole fleet.
+const growPerFlush = 1024
+
+func (l *Link) granted() bool { return l.terms.Version.Counter != 0 }
+
+func (c *Core) offered(now mono.Time, l *Link, r *link.Report) {
+	p, from := l.pool, l.offer
+	l.offer, l.falls, l.outlook = r.Offer, r.Falls, r.Outlook
+	if l.phase != serving {
+		return
+	}
+	p.totals.Offer = p.totals.Offer.Add(l.offer).Sub(from)
+	change := policy.Offer{Capacity: l.hello.Capacity, From: from, To: l.offer, Counted: &l.fellAt}
+	p.alarm.Observe(now, p.rules.Warning, p.totals.Nodes, change)
+	c.retarget(now, l)
+}
+
+// retarget brings a serving link's target into line with its offer and the policy. A fall is made at once, whatever
+// the state of the ledger; a rise, only inside the growth window.
+func (c *Core) retarget(now mono.Time, l *Link) {
+	p, old := l.pool, l.terms.Target
+	if shown := p.rules.Outlook(l.rule, l.hello.Capacity, l.outlook); shown != l.shown {
+		l.shown = shown
+		p.mark(l, lazy)
+	}
+	var ceiling grant.Resources
+	ceiling, l.bound = p.rules.Ceiling(l.rule, l.hello.Capacity, l.offer)
+	target := old.Min(ceiling)
+	if target != ceiling || !l.granted() {
+		if !c.mayGrow(now, p) {
+			l.wait()
+		} else {
+			target = l.grow(now, ceiling)
+		}
+	}
+	if !l.granted() && l.waitsToGrow() {
+		return
+	}
+	// A new count of falls gets a new version even if the target is the same: the agent has revoked the old one.
+	if l.granted() && target == old && l.falls == l.terms.Falls {
+		return
+	}
+	urgency := lazy
+	if !old.Fits(target) || l.falls != l.terms.Falls {
+		urgency = urgent
+	}
+	l.terms.Version.Counter++
+	l.terms.Target, l.terms.Falls = target, l.falls
+	p.totals.Target = p.totals.Target.Add(target).Sub(old)
+	c.counts.Versions++
+	l.follow()
+	p.mark(l, urgency)
+	c.owe(l)
+	if l.terms.Renews == 0 {
+		c.renew(now, l)
+	}
+}
+
+// mayGrow also holds growth back while commands pile up: it would only bring more of them.
+func (c *Core) mayGrow(now mono.Time, p *pool) bool {
+	return now < p.growUntil && len(c.log.queue.changes) < maxQueued/2
+}
+
+func (l *Link) waitsToGrow() bool { return l.bound == policy.BoundNoScheduler }
+
+func (l *Link) wait() {
+	l.bound = policy.BoundNoScheduler
+	if !l.waiting {
+		l.waiting, l.pool.waiting = true, append(l.pool.waiting, l)
+	}
+}
+
+// grow returns how far toward ceiling the pool's pacing lets the target rise. Each Report tries the rest again.
+func (l *Link) grow(now mono.Time, ceiling grant.Resources) grant.Resources {
+	p, from := l.pool, l.terms.Target.Min(ceiling)
+	if !l.granted() {
+		from = l.allocated.Min(ceiling) // A node that changes brokers does not start from nothing.
+	}
+	to, why := from, policy.BoundEarlyWarning
+	if !p.alarm.Halted(now) {
+		to, why = p.rules.Regrowth.Next(from, ceiling, l.hello.Capacity, now.Sub(l.grewAt)), policy.BoundRegrowth
+	}
+	if to != from {
+		l.grewAt = now
+	}
+	if to != ceiling {
+		l.bound = why
+	}
+	return to
+}
+
+func (c *Core) growWaiting(now mono.Time, p *pool) {
+	if !c.mayGrow(now, p) {
+		return
+	}
+	n := min(len(p.waiting), growPerFlush)
+	for _, l := range p.waiting[:n] {
+		if l.waiting = false; l.phase == serving {
+			c.retarget(now, l)
+		}
+	}
+	p.waiting = slices.Delete(p.waiting, 0, n)
+}
+
+// follow moves amount after the target and the allocations.
+func (l *Link) follow() {
+	amount := grant.Follow(l.amount, l.terms.Target, l.allocated.Add(l.leaving))
+	if l.phase != serving || amount == l.amount {
+		return
+	}
+	l.pool.totals.Amount = l.pool.totals.Amount.Add(amount).Sub(l.amount)
+	l.amount = amount
+	l.pool.mark(l, lazy)
+}
+
+// renew restarts the lease from the newest Report, if a recent tick allows. Nothing else moves the lease's start or
+// changes its lengths.
+func (c *Core) renew(now mono.Time, l *Link) {
+	p := l.pool
+	if l.phase != serving {
+		return
+	}
+	if now < p.renewUntil {
+		l.terms.Renews, l.terms.Lease, l.renewedAt = l.sent, p.rules.Lease, l.heardAt
+	}
+	if lapsed := !l.holds(now); lapsed != l.lapsed {
+		l.lapsed = lapsed
+		p.mark(l, urgent)
+	}
+}
+
+func (l *Link) holds(now mono.Time) bool {
+	return l.renewedAt != 0 && now.Sub(l.renewedAt) < l.terms.Lease.Hold
+}
+
+func (c *Core) grantOf(l *Link) grant.Grant {
+	g := grant.Grant{
+		Node: l.hello.Node, Pool: l.pool.name, Version: l.terms.Version,
+		Target: l.terms.Target, Amount: l.amount, Allocated: l.allocated,
+		Lease: l.pool.rules.Lease, Outlook: l.shown,
+		Cursor: grant.Cursor{Cluster: c.cluster, Seq: l.endsAt},
+	}
+	if l.lapsed {
+		g.Target = grant.Resources{}
+	}
+	return g
+}

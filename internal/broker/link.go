@@ -1,0 +1,298 @@
+package broker
+
+import (
+	"slices"
+	"time"
+
+	"sublet.example/sublet/api"
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/ledger"
+	"sublet.example/sublet/internal/link"
+	"sublet.example/sublet/internal/policy"
+	"sublet.example/sublet/mono"
+)
+
+// Conn is the broker's end of one agent's connection.
+type Conn interface {
+	Welcome(w link.Welcome)
+	// Order's pointer is valid only during the call. Its slices may be kept.
+	Order(o *link.Order)
+	// Hangup closes the connection, after a Welcome that rejects it has been sent. The Core already counts it as gone.
+	Hangup()
+}
+
+type phase uint8
+
+const (
+	attaching phase = iota // The ledger has yet to give an epoch.
+	welcomed               // The agent has yet to send its whole state.
+	squaring               // The ledger has yet to take that state in.
+	serving
+	closed
+)
+
+// Link is one agent's connection. The driver only holds it, and hands it back.
+type Link struct {
+	conn     Conn
+	pool     *pool
+	phase    phase
+	owed     bool // It is in Core.due.
+	waiting  bool // It is in pool.waiting.
+	lapsed   bool // The hold has run out, so the feed shows no target.
+	proposed bool // Its attach has gone to the ledger at least once.
+	bound    policy.Bound
+	index    int // In Core.links.
+	deadline mono.Time
+
+	// From the newest Report.
+	sent    mono.Time // On the agent's clock.
+	heardAt mono.Time
+	offer   grant.Resources
+	falls   uint64
+	outlook grant.Outlook
+	usage   link.Usage
+
+	// terms.Version has a counter of zero until the first grant. The agent is not told such a version: it keeps
+	// its last link's terms, so a failover does not pass for a shrink.
+	terms     link.Terms
+	renewedAt mono.Time // When the Report of terms.Renews was heard: later than the lease's true start.
+	grewAt    mono.Time
+	fellAt    mono.Time
+	amount    grant.Resources
+	endsAt    uint64        // The place in the pool's ends that amount reflects.
+	shown     grant.Outlook // After policy.
+
+	tenants []tenant
+	// allocated counts a container from when room is set aside for it, until the node says that it is gone.
+	// It then counts in leaving until the ledger has that, because amount may not fall ahead of the ends.
+	allocated, leaving grant.Resources
+	starts             []link.Start
+	stops, settled     []container.ID
+
+	marks  [2]uint32 // By urgency: the watchers that have it queued.
+	hello  link.Hello
+	rule   policy.NodeRule
+	square *ledger.Square
+}
+
+// Hello starts a link. If the broker can't take it, conn is told why, and the link is closed from the start.
+func (c *Core) Hello(now mono.Time, conn Conn, h link.Hello) *Link {
+	l := &Link{conn: conn, hello: h, phase: closed}
+	if why := c.refuseLinks(now); why != "" {
+		conn.Welcome(link.Welcome{Rejected: why})
+		conn.Hangup()
+		return l
+	}
+	l.phase, l.deadline, l.index = attaching, now.Add(link.Handshake), len(c.links)
+	l.pool, l.rule = c.pool(c.policy.PoolOf(h.Labels).Name), c.policy.Node(h.Node)
+	c.links = append(c.links, l)
+	c.log.queue.attaches, c.log.urgent = append(c.log.queue.attaches, l), true
+	return l
+}
+
+func (c *Core) refuseLinks(now mono.Time) string {
+	if err := c.Ready(now); err != nil {
+		return err.Error()
+	}
+	if c.cfg.MaxLinks > 0 && len(c.links) >= c.cfg.MaxLinks || len(c.log.queue.attaches) >= maxQueued {
+		return "the broker is full"
+	}
+	return ""
+}
+
+// attachCommand goes on trying for a link that has closed since its first try: if that try did commit, only its
+// epoch can detach it.
+func attachCommand(l *Link) (ledger.Attach, int) {
+	if l.phase == closed && !l.proposed {
+		return ledger.Attach{}, 0
+	}
+	l.proposed = true
+	h := &l.hello
+	return ledger.Attach{Node: h.Node, Machine: h.Machine, Incarnation: h.Incarnation, Attempt: h.Attempt}, 1
+}
+
+func (c *Core) attached(now mono.Time, l *Link, r ledger.Attached) {
+	switch {
+	case l.phase == closed:
+		if r.Verdict == ledger.Done && c.byEpoch[r.Epoch] == nil {
+			c.detach(r.Epoch)
+		}
+	case r.Verdict == ledger.Twin:
+		c.reject(l, "another machine has this node's name, and has not been reported lost")
+	case r.Verdict != ledger.Done || c.byEpoch[r.Epoch] != nil:
+		c.reject(l, "the agent has made a newer attempt")
+	default:
+		l.phase, l.deadline = welcomed, now.Add(link.Handshake)
+		l.terms.Version = grant.Version{Cluster: c.cluster, Epoch: r.Epoch}
+		c.byEpoch[r.Epoch] = l
+		w := link.Welcome{Cluster: c.cluster, Epoch: r.Epoch, Pool: l.pool.name}
+		for _, b := range c.brokers {
+			w.Brokers = append(w.Brokers, b.Address)
+		}
+		l.conn.Welcome(w)
+	}
+}
+
+func (c *Core) reject(l *Link, why string) {
+	l.conn.Welcome(link.Welcome{Rejected: why})
+	c.drop(l)
+}
+
+func (l *Link) epoch() grant.Epoch { return l.terms.Version.Epoch }
+
+// Report applies an agent's message. It keeps r's slices, but not r.
+func (c *Core) Report(now mono.Time, l *Link, r *link.Report) {
+	if l.phase == closed {
+		return
+	}
+	if l.phase == attaching || r.Epoch != l.epoch() || r.Whole != (l.phase == welcomed) {
+		c.drop(l)
+		return
+	}
+	l.sent, l.heardAt, l.deadline = r.Sent, now, now.Add(link.Silence)
+	l.setUsage(&r.Usage)
+	if r.Whole {
+		c.beginSquare(l, r)
+	} else if len(r.Answers)+len(r.Ends) > 0 {
+		c.containerNews(l, r)
+	}
+	if r.Offer != l.offer || r.Falls != l.falls || r.Outlook != l.outlook || l.bound >= policy.BoundRegrowth {
+		c.offered(now, l, r)
+	}
+	if r.Beat {
+		c.renew(now, l)
+		c.owe(l)
+	}
+}
+
+func (c *Core) beginSquare(l *Link, r *link.Report) {
+	l.phase, l.square = squaring, &ledger.Square{Epoch: l.epoch(), Ends: r.Ends}
+	for _, h := range r.Held {
+		l.square.Held = append(l.square.Held, h.ID)
+		l.tenants = append(l.tenants, tenant{id: h.ID, request: h.Request, stage: admitted})
+		l.allocated = l.allocated.Add(h.Request)
+	}
+	c.log.queue.squares, c.log.urgent = append(c.log.queue.squares, l), true
+}
+
+func squareCommand(l *Link) (ledger.Square, int) {
+	if l.phase == closed {
+		return ledger.Square{}, 0
+	}
+	return *l.square, 1 + len(l.square.Held) + len(l.square.Ends)
+}
+
+func (c *Core) squared(now mono.Time, l *Link, r *ledger.Squared) {
+	if l.phase == closed {
+		return
+	}
+	old := c.byNode[l.hello.Node]
+	if r.Verdict != ledger.Done || old != nil && old.epoch() > l.epoch() {
+		c.drop(l)
+		return
+	}
+	if old != nil {
+		c.drop(old)
+	}
+	for _, e := range l.square.Ends {
+		l.settled = append(l.settled, e.ID)
+	}
+	for _, id := range r.Stop {
+		c.stopOn(l, id)
+	}
+	l.phase, l.square, l.amount = serving, nil, l.allocated.Add(l.leaving)
+	l.endsAt = l.pool.status.Head
+	c.byNode[l.hello.Node] = l
+	l.pool.totals.add(l, 1)
+	l.pool.mark(l, lazy)
+	c.retarget(now, l)
+	c.renew(now, l)
+	c.owe(l)
+}
+
+// Closed says that a link's connection has ended.
+func (c *Core) Closed(_ mono.Time, l *Link) { c.close(l) }
+
+func (c *Core) drop(l *Link) {
+	if l.phase != closed {
+		c.close(l)
+		l.conn.Hangup()
+	}
+}
+
+func (c *Core) dropAll() {
+	for len(c.links) > 0 {
+		c.drop(c.links[len(c.links)-1])
+	}
+}
+
+// close detaches the link in the ledger too. Otherwise a node that died on a healthy broker would never be lost.
+func (c *Core) close(l *Link) {
+	if l.phase == closed {
+		return
+	}
+	if l.phase == serving {
+		delete(c.byNode, l.hello.Node)
+		l.pool.totals.add(l, -1)
+		l.pool.mark(l, urgent)
+	}
+	if l.phase != attaching {
+		delete(c.byEpoch, l.epoch())
+		c.detach(l.epoch())
+	}
+	for i := range l.tenants {
+		l.tenants[i].answer(api.Answer{Outcome: api.Unknown, Node: l.hello.Node})
+	}
+	last := len(c.links) - 1
+	c.links[l.index], c.links[last].index = c.links[last], l.index
+	c.links = slices.Delete(c.links, last, last+1)
+	l.phase, l.tenants, l.starts, l.square = closed, nil, nil, nil
+	c.counts.LinksClosed++
+}
+
+func (c *Core) detach(epoch grant.Epoch) {
+	c.log.queue.detaches, c.log.urgent = append(c.log.queue.detaches, epoch), true
+}
+
+// sweep drops silent links. It runs when the first deadline is due, which in a healthy fleet is every few seconds.
+func (c *Core) sweep(now mono.Time) {
+	if now < c.sweepAt {
+		return
+	}
+	c.sweepAt = now.Add(link.Silence) // No Report from now on can set an earlier deadline.
+	for i := len(c.links) - 1; i >= 0; i-- {
+		if l := c.links[i]; l.deadline <= now {
+			c.drop(l)
+		} else {
+			c.sweepAt = min(c.sweepAt, l.deadline)
+		}
+	}
+	for _, p := range c.pools {
+		p.waiting = slices.DeleteFunc(p.waiting, func(l *Link) bool { return l.phase == closed })
+	}
+}
+
+func (c *Core) owe(l *Link) {
+	if !l.owed {
+		l.owed, c.due = true, append(c.due, l)
+	}
+}
+
+func (c *Core) sendOrder(l *Link) {
+	if l.owed = false; l.phase == closed {
+		return
+	}
+	o := &c.order
+	o.Terms, o.Starts, o.Stops, o.Settled = l.terms, l.starts, l.stops, l.settled
+	l.starts, l.stops, l.settled = nil, nil, nil
+	if !l.granted() {
+		o.Terms.Version = grant.Version{}
+	}
+	o.Terms.NoSqueeze = l.pool.rules.NoSqueeze
+	var by time.Time
+	if o.Terms.FitTo, by, o.Terms.Fit = l.pool.rules.Fit(l.rule, l.hello.Capacity, l.allocated); o.Terms.Fit {
+		o.Terms.FitWithin = max(0, by.Sub(c.wall))
+	}
+	l.conn.Order(o)
+}

@@ -1,0 +1,118 @@
+package broker
+
+import (
+	"slices"
+	"time"
+
+	"sublet.example/sublet/internal/ledger"
+	"sublet.example/sublet/internal/policy"
+	"sublet.example/sublet/mono"
+)
+
+// pool is this broker's share of one pool.
+type pool struct {
+	name   string
+	policy *policy.Pool // Nil if the policy in force has no such pool. It then has no links.
+	rules  policy.Rules
+	alarm  policy.Alarm
+	totals Totals
+
+	status     ledger.PoolStatus // The furthest that any result has shown.
+	heartbeat  ledger.Heartbeat  // For the next tick, unless its session's number is zero.
+	alive      bool
+	lastBeat   time.Duration
+	renewUntil mono.Time
+	growUntil  mono.Time
+	waiting    []*Link // They would grow if they could. Each is here once.
+
+	watchers [MaxWatchers]*Watcher
+	watching uint32 // A bit for each watcher.
+	beatAt   mono.Time
+}
+
+func (c *Core) findPool(name string) *pool {
+	for _, p := range c.pools {
+		if p.name == name {
+			return p
+		}
+	}
+	return nil
+}
+
+// pool finds or makes a pool. The name must come from the policy or the ledger, never from a caller.
+func (c *Core) pool(name string) *pool {
+	p := c.findPool(name)
+	if p == nil {
+		p = &pool{name: name}
+		c.pools = append(c.pools, p)
+	}
+	return p
+}
+
+func (c *Core) learnPools(r *ledger.Result) {
+	for _, s := range r.Pools {
+		p := c.pool(s.Name)
+		old := p.status
+		s.Session, s.Head, s.Confirmed = max(s.Session, old.Session), max(s.Head, old.Head), max(s.Confirmed, old.Confirmed)
+		if p.status = s; s.Session != old.Session {
+			p.wakeAll()
+		}
+	}
+}
+
+// adopt puts a version of the policy in force. A broker that can't read it, as in a downgrade, lends nothing
+// rather than guess: it could give a lease longer than the ledger waits for.
+func (c *Core) adopt(now mono.Time, source ledger.Policy) {
+	next, err := policy.Parse(source.Source)
+	if c.source, c.badPolicy = source, err; err != nil {
+		c.dropAll()
+		return
+	}
+	c.policy = next
+	for _, p := range next.Pools() {
+		c.pool(p.Name)
+	}
+	for _, p := range c.pools {
+		if p.policy = next.Pool(p.name); p.policy != nil {
+			p.rules = c.rulesOf(p)
+		}
+	}
+	for _, l := range slices.Clone(c.links) {
+		if l.rule = next.Node(l.hello.Node); next.PoolOf(l.hello.Labels) != l.pool.policy {
+			c.drop(l) // It dials again, and joins its new pool with its containers.
+		} else {
+			c.reconsider(now, l)
+		}
+	}
+}
+
+func (c *Core) rulesOf(p *pool) policy.Rules {
+	return p.policy.Rules(time.Unix(c.source.UnixTime, 0), c.wall)
+}
+
+func (c *Core) followCalendar(now mono.Time) {
+	if now.Sub(c.ruledAt) < time.Second {
+		return
+	}
+	c.ruledAt = now
+	for _, p := range c.pools {
+		if p.policy == nil || !p.policy.Timed() {
+			continue
+		}
+		if rules := c.rulesOf(p); rules != p.rules {
+			p.rules = rules
+			for _, l := range c.links {
+				if l.pool == p {
+					c.reconsider(now, l)
+				}
+			}
+		}
+	}
+}
+
+func (c *Core) reconsider(now mono.Time, l *Link) {
+	if l.phase == serving {
+		c.retarget(now, l)
+		c.owe(l)
+	}
+}

@@ -1,0 +1,190 @@
+package broker
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"sublet.example/sublet/api"
+	"sublet.example/sublet/internal/ledger"
+	"sublet.example/sublet/mono"
+)
+
+const (
+	// TickEvery is how often a broker ticks. It is a little under two Steps, so that jitter does not make it three.
+	TickEvery = 190 * time.Millisecond
+	// hurriedTick is the least time between two ticks, when one would speed up a recovery.
+	hurriedTick = 20 * time.Millisecond
+	// maxTicks bounds the ticks in flight.
+	maxTicks = 32
+
+	// renewWindow and growWindow count from the sending of a tick. They leave the Order time to travel.
+	renewWindow = ledger.RenewWindow - 200*time.Millisecond
+	growWindow  = 900 * time.Millisecond
+	// growLife is the latest that a grant grows after a heartbeat, however late a tick brings it.
+	growLife = 1800 * time.Millisecond
+
+	// turnAwayAfter and hangUpAfter count from the last tick's result. A broker that can't reach the ledger can't
+	// renew, so it sends its agents to look for one that can, well inside their hold.
+	turnAwayAfter = 2 * time.Second
+	hangUpAfter   = ledger.FenceAfter
+)
+
+// ErrUnavailable says that the broker can't reach a quorum of the ledger, or is overloaded. What was asked may or
+// may not have been done.
+var ErrUnavailable = errors.New("the broker can't reach the ledger")
+
+type ticker struct {
+	nextAt   mono.Time
+	sentAt   mono.Time
+	newest   uint64    // Seq of the newest tick that was answered.
+	heardAt  mono.Time // When its result came.
+	stamp    api.Stamp // The ledger's clock in that result.
+	mailRead uint64
+
+	// After a pause, heartbeats are dropped until a tick sent since wokeAt sets trustFrom; from then on, those that
+	// echo an earlier stamp are. They may have sat in a socket for the whole pause.
+	wokeAt    mono.Time
+	trustFrom time.Duration
+}
+
+func (t *ticker) hurry() { t.nextAt = min(t.nextAt, t.sentAt.Add(hurriedTick)) }
+
+func (c *Core) tick(now mono.Time) {
+	t := &c.ticks
+	t.sentAt, t.nextAt = now, now.Add(TickEvery)
+	ticking := len(c.log.flights) - c.log.busy
+	switch {
+	case c.id == 0 && ticking == 0:
+		c.launch(now, &flight{batch: ledger.Batch{Join: new(c.cfg.Self)}})
+	case c.id != 0 && ticking < maxTicks:
+		tick := &ledger.Tick{MailRead: t.mailRead, PolicyVersion: c.source.Version, RevokedVersion: c.revoked.Version}
+		if t.newest == 0 { // What it has may be another cluster's.
+			tick.PolicyVersion, tick.RevokedVersion = math.MaxUint64, math.MaxUint64
+		}
+		for _, p := range c.pools {
+			if p.heartbeat.Session.Number != 0 {
+				tick.Heartbeats = append(tick.Heartbeats, p.heartbeat)
+				p.heartbeat = ledger.Heartbeat{}
+			}
+		}
+		c.launch(now, &flight{batch: ledger.Batch{Tick: tick}})
+	}
+}
+
+// tickFailed tries again soon, with the same heartbeats unless newer ones have come: they carry their own age.
+func (c *Core) tickFailed(now mono.Time, t *ledger.Tick) {
+	c.ticks.nextAt = min(c.ticks.nextAt, now.Add(retryAfter))
+	for _, h := range t.Heartbeats {
+		if p := c.findPool(h.Session.Pool); p.heartbeat.Session.Number == 0 {
+			p.heartbeat = h
+		}
+	}
+}
+
+func (c *Core) joined(now mono.Time, r *ledger.Result) {
+	if r.Cluster != c.cluster {
+		for _, p := range c.pools {
+			p.status = ledger.PoolStatus{}
+		}
+	}
+	c.id, c.cluster = r.Joined, r.Cluster
+	c.ticks = ticker{nextAt: now, wokeAt: now, stamp: r.Stamp}
+}
+
+// fenced starts again as a new incarnation. Nothing that the old one proposed can apply any more.
+func (c *Core) fenced(now mono.Time) {
+	c.counts.Fencings++
+	c.dropAll()
+	for len(c.log.flights) > 0 {
+		c.requeue(c.log.land(&c.log.flights[0].batch))
+	}
+	q := &c.log.queue
+	for _, j := range slices.Concat(q.stops, q.allocates) {
+		j.answer(api.Answer{Outcome: api.Unavailable})
+	}
+	*q = work{opens: q.opens}
+	for _, p := range c.pools {
+		p.renewUntil, p.growUntil, p.heartbeat = 0, 0, ledger.Heartbeat{}
+	}
+	c.id, c.ticks = 0, ticker{nextAt: now, stamp: c.ticks.stamp}
+}
+
+func (c *Core) ticked(now mono.Time, f *flight, r *ledger.Result) {
+	t := &c.ticks
+	if f.batch.Seq < t.newest || r.Stamp.At < t.stamp.At || r.Stamp.Era < t.stamp.Era {
+		return // It was overtaken.
+	}
+	newEra := r.Stamp.Era != t.stamp.Era
+	t.newest, t.heardAt, t.stamp = f.batch.Seq, now, r.Stamp
+	if t.wokeAt != 0 && f.sent >= t.wokeAt {
+		t.wokeAt, t.trustFrom, newEra = 0, r.Stamp.At, true
+	}
+	c.readMail(r.Tick.Mail)
+	if r.Tick.Revoked != nil {
+		c.revoked = *r.Tick.Revoked
+	}
+	if r.Tick.Policy != nil {
+		c.adopt(now, *r.Tick.Policy)
+	}
+	c.peers = r.Tick.Peers
+	if list := ledger.Directory(c.peers); !slices.Equal(list, c.brokers) {
+		c.brokers, newEra = list, true
+	}
+	for _, s := range r.Pools {
+		c.pool(s.Name).openWindows(f.sent, r.Stamp, s)
+	}
+	if newEra { // Schedulers must hear a fresh stamp before a heartbeat of theirs can count.
+		for _, p := range c.pools {
+			p.beat(now)
+		}
+	}
+}
+
+func (c *Core) readMail(mail []ledger.Mail) {
+	for _, m := range mail {
+		if m.Seq <= c.ticks.mailRead {
+			continue
+		}
+		c.ticks.mailRead = m.Seq
+		// A link whose attach is still on its way back misses its mail. Its Square comes later, and says the same.
+		switch l := c.byEpoch[m.Epoch]; {
+		case l == nil:
+		case m.Stop == "":
+			c.drop(l)
+		default:
+			c.stopOn(l, m.Stop)
+		}
+	}
+}
+
+func (p *pool) openWindows(sent mono.Time, at api.Stamp, s ledger.PoolStatus) {
+	p.alive = s.Alive
+	if !s.Alive {
+		return
+	}
+	p.renewUntil = sent.Add(renewWindow)
+	if s.LastBeat != p.lastBeat {
+		p.lastBeat = s.LastBeat
+		p.growUntil = max(p.growUntil, sent.Add(min(growWindow, growLife-(at.At-s.LastBeat))))
+	}
+}
+
+func (c *Core) checkContact(now mono.Time) {
+	if len(c.links) > 0 && now.Sub(c.ticks.heardAt) > hangUpAfter {
+		c.dropAll()
+	}
+}
+
+// Ready returns nil if the broker can take links, and otherwise why not.
+func (c *Core) Ready(now mono.Time) error {
+	switch {
+	case c.ticks.newest == 0 || now.Sub(c.ticks.heardAt) > turnAwayAfter:
+		return ErrUnavailable
+	case c.badPolicy != nil:
+		return fmt.Errorf("this broker can't read version %d of the policy: %w", c.source.Version, c.badPolicy)
+	}
+	return nil
+}

@@ -1,0 +1,165 @@
+package broker
+
+import (
+	"iter"
+	"math/bits"
+	"time"
+
+	"sublet.example/sublet/api"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/ledger"
+	"sublet.example/sublet/internal/link"
+	"sublet.example/sublet/internal/policy"
+	"sublet.example/sublet/mono"
+)
+
+// Totals sums a pool's serving links on one broker.
+type Totals struct {
+	Nodes                                      int
+	Capacity, Offer, Target, Amount, Allocated grant.Resources
+	// The sums of the nodes' link.Usage.
+	Services, Requested, Batch grant.Resources
+}
+
+func (t *Totals) add(l *Link, sign int) {
+	by := func(sum *grant.Resources, r grant.Resources) {
+		sum.CPU += r.CPU * grant.MilliCPU(sign)
+		sum.Memory += r.Memory * grant.Bytes(sign)
+	}
+	t.Nodes += sign
+	by(&t.Capacity, l.hello.Capacity)
+	by(&t.Offer, l.offer)
+	by(&t.Target, l.terms.Target)
+	by(&t.Amount, l.amount)
+	by(&t.Allocated, l.allocated)
+	by(&t.Services, l.usage.Services)
+	by(&t.Requested, l.usage.Requested)
+	by(&t.Batch, l.usage.Batch)
+}
+
+func (l *Link) setUsage(u *link.Usage) {
+	if t := &l.pool.totals; l.phase == serving {
+		t.Services = t.Services.Add(u.Services).Sub(l.usage.Services)
+		t.Requested = t.Requested.Add(u.Requested).Sub(l.usage.Requested)
+		t.Batch = t.Batch.Add(u.Batch).Sub(l.usage.Batch)
+	}
+	l.usage = *u
+}
+
+// Counts are running counts since the broker started.
+type Counts struct {
+	Outcomes               [api.Conflict + 1]uint64 // Answers to Allocate, by outcome.
+	Starts, Versions       uint64
+	Batches, FailedBatches uint64
+	LinksClosed, Fencings  uint64
+}
+
+// PoolView is a pool as one broker sees it. Its Totals cover only that broker's nodes.
+type PoolView struct {
+	ledger.PoolStatus
+	Totals
+	InPolicy          bool
+	Rules             policy.Rules
+	Renewing, Growing bool
+	Halted            bool // By the early warning.
+	Watchers          int
+}
+
+// Status is a broker's state, for operators. Its slices must not be changed.
+type Status struct {
+	Cluster  grant.ClusterID
+	ID       ledger.BrokerID
+	NotReady error
+	LastTick time.Duration // How long ago the ledger last answered a tick.
+	Stamp    api.Stamp
+	Links    int
+	Queued   int // Commands that wait to be proposed.
+	Peers    []ledger.Peer
+	Pools    []PoolView
+	Counts   Counts
+}
+
+// Status costs nothing for each node.
+func (c *Core) Status(now mono.Time) Status {
+	s := Status{
+		Cluster: c.cluster, ID: c.id, NotReady: c.Ready(now), LastTick: now.Sub(c.ticks.heardAt), Stamp: c.ticks.stamp,
+		Links: len(c.links), Queued: c.log.queue.size(), Peers: c.peers, Counts: c.counts,
+	}
+	for _, p := range c.pools {
+		v := PoolView{
+			PoolStatus: p.status, Totals: p.totals, InPolicy: p.policy != nil, Rules: p.rules,
+			Renewing: now < p.renewUntil, Growing: now < p.growUntil, Halted: p.alarm.Halted(now),
+			Watchers: bits.OnesCount32(p.watching),
+		}
+		v.Name, v.Alive = p.name, p.alive && v.Renewing
+		s.Pools = append(s.Pools, v)
+	}
+	return s
+}
+
+// Brokers returns the live brokers, by name. The slice must not be changed.
+func (c *Core) Brokers() []api.Broker { return c.brokers }
+
+// Policy returns the policy in force, as stored and as checked.
+func (c *Core) Policy() (ledger.Policy, *policy.Policy) { return c.source, c.policy }
+
+// Revoked returns the revoked certificate serials, as of the last tick.
+func (c *Core) Revoked() ledger.Revoked { return c.revoked }
+
+// NodeView is one serving link. Its Labels must not be changed.
+type NodeView struct {
+	grant.Grant
+	Conn       Conn
+	Machine    string
+	Labels     map[string]string
+	Capacity   grant.Resources
+	Offer      grant.Resources
+	Usage      link.Usage
+	Bound      policy.Bound // What holds Target below Offer.
+	Rule       policy.NodeRule
+	Containers int
+	HeardAt    mono.Time
+	RenewedAt  mono.Time // Zero if this link has never been renewed.
+}
+
+func (c *Core) view(l *Link) NodeView {
+	return NodeView{
+		Grant: c.grantOf(l), Conn: l.conn, Machine: l.hello.Machine, Labels: l.hello.Labels, Capacity: l.hello.Capacity,
+		Offer: l.offer, Usage: l.usage, Bound: l.bound, Rule: l.rule, Containers: len(l.tenants),
+		HeardAt: l.heardAt, RenewedAt: l.renewedAt,
+	}
+}
+
+// Node returns a node's view, if this broker holds its link.
+func (c *Core) Node(name string) (NodeView, bool) {
+	l := c.byNode[name]
+	if l == nil {
+		return NodeView{}, false
+	}
+	return c.view(l), true
+}
+
+// Nodes yields every node that this broker holds, in no useful order. The Core must get no event meanwhile.
+func (c *Core) Nodes() iter.Seq[NodeView] {
+	return func(yield func(NodeView) bool) {
+		for _, l := range c.links {
+			if l.phase == serving && !yield(c.view(l)) {
+				return
+			}
+		}
+	}
+}
+
+// Preview returns what a policy would do to this broker's nodes, with their present offers, at a time of day.
+func (c *Core) Preview(p *policy.Policy, at time.Time) []policy.Impact {
+	return p.Preview(at, func(yield func(policy.Node) bool) {
+		for n := range c.Nodes() {
+			if !yield(policy.Node{
+				Name: n.Node, Pool: n.Pool, Labels: n.Labels,
+				Capacity: n.Capacity, Offer: n.Offer, Target: n.Target, Allocated: n.Allocated,
+			}) {
+				return
+			}
+		}
+	})
+}

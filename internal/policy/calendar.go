@@ -1,0 +1,90 @@
+package policy
+
+import (
+	"time"
+	_ "time/tzdata" // Brokers must know a policy's zones even on a machine that has no table.
+)
+
+// outlookSpans are the spans of a grant.Outlook.
+var outlookSpans = [3]time.Duration{time.Minute, 10 * time.Minute, time.Hour}
+
+// span is a limit that holds from one instant until just before another.
+type span struct {
+	from, until time.Time
+	limit       limit
+}
+
+func (s *span) covers(t time.Time) bool { return !t.Before(s.from) && t.Before(s.until) }
+
+// weekly is a window that comes back on some days of each week, by the clocks of one zone.
+type weekly struct {
+	days        [7]bool // By time.Weekday, of the day on which it starts.
+	from, until int     // Minutes since that day's midnight. Invariant: from < until <= from + a day.
+	zone        *time.Location
+	limit       limit
+}
+
+// around appends the occurrences that can touch the day before t or the day after.
+func (w *weekly) around(t time.Time, spans []span) []span {
+	year, month, today := t.In(w.zone).Date()
+	for day := today - 2; day <= today+1; day++ {
+		if w.days[time.Date(year, month, day, 12, 0, 0, 0, w.zone).Weekday()] {
+			at := func(minute int) time.Time { return time.Date(year, month, day, 0, minute, 0, 0, w.zone) }
+			spans = append(spans, span{at(w.from), at(w.until), w.limit})
+		}
+	}
+	return spans
+}
+
+// Rules returns the pool's rules at a time. Since is when this version of the policy was set.
+func (p *Pool) Rules(since, at time.Time) Rules {
+	var windows []span
+	for i := range p.calendar {
+		windows = p.calendar[i].around(at, windows)
+	}
+	r, changed := p.standing, since
+	r.now, r.timed = p.limitAt(windows, at)
+	r.ahead = [3]limit{r.now, r.now, r.now}
+	for _, edge := range edges(windows, p.overrides) {
+		if !edge.After(at) {
+			if before, _ := p.limitAt(windows, edge.Add(-1)); edge.After(changed) && before.tighten(r.now) != before {
+				changed = edge
+			}
+			continue
+		}
+		for i, length := range outlookSpans {
+			if edge.Sub(at) <= length {
+				then, _ := p.limitAt(windows, edge)
+				r.ahead[i] = r.ahead[i].tighten(then)
+			}
+		}
+	}
+	r.capBy, r.stopBy = changed.Add(p.grace).Unix(), since.Add(StopWithin).Unix()
+	return r
+}
+
+// limitAt gives an override the last word. Otherwise each open window tightens the pool's own limit.
+func (p *Pool) limitAt(windows []span, t time.Time) (limit, Bound) {
+	for i := range p.overrides {
+		if o := &p.overrides[i]; o.covers(t) {
+			return o.limit, BoundOverride
+		}
+	}
+	l := p.standing.standing
+	for i := range windows {
+		if windows[i].covers(t) {
+			l = l.tighten(windows[i].limit)
+		}
+	}
+	return l, BoundCalendar
+}
+
+func edges(lists ...[]span) []time.Time {
+	var out []time.Time
+	for _, spans := range lists {
+		for i := range spans {
+			out = append(out, spans[i].from, spans[i].until)
+		}
+	}
+	return out
+}

@@ -1,0 +1,137 @@
+package policy
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+
+	"sublet.example/sublet/grant"
+)
+
+var (
+	poolName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
+	nodeName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,252}$`)
+	labelKey = regexp.MustCompile(`^\PC{1,317}$`)
+)
+
+// FieldError says what is wrong with one field of a policy.
+type FieldError struct {
+	Field   string // Such as pools[1].cap.cpu.
+	Problem string
+}
+
+func (e *FieldError) Error() string { return cmp.Or(e.Field, "policy") + ": " + e.Problem }
+
+// field is a place in a Document. All the fields of one Document share its first error.
+type field struct {
+	path string
+	err  **FieldError
+}
+
+func (f field) key(name string) field { return field{strings.TrimPrefix(f.path+"."+name, "."), f.err} }
+
+func (f field) item(i int) field { return field{f.path + "[" + strconv.Itoa(i) + "]", f.err} }
+
+func (f field) check(ok bool, format string, args ...any) bool {
+	if !ok && *f.err == nil {
+		*f.err = &FieldError{f.path, fmt.Sprintf(format, args...)}
+	}
+	return ok
+}
+
+func (f field) want(ok bool, what, got string) bool {
+	if got == "" {
+		return f.check(ok, "is required: %s", what)
+	}
+	return f.check(ok, "must be %s, not %.60q", what, got)
+}
+
+func (f field) name(text string, form *regexp.Regexp, what string) string {
+	f.want(form.MatchString(text), what, text)
+	return text
+}
+
+func (f field) duration(text string, fallback, least, most time.Duration) time.Duration {
+	if text == "" {
+		return fallback
+	}
+	d, err := time.ParseDuration(text)
+	f.want(err == nil && least <= d && d <= most, fmt.Sprintf("a length of time from %v to %v", least, most), text)
+	return d
+}
+
+func percent(text string) (float64, bool) {
+	digits, marked := strings.CutSuffix(text, "%")
+	n, err := strconv.ParseFloat(digits, 64)
+	return n / 100, marked && err == nil && 0 <= n && n <= 100
+}
+
+func (f field) share(text string, fallback float64) float64 {
+	if text == "" {
+		return fallback
+	}
+	share, ok := percent(text)
+	f.want(ok && share >= 0.001, "a percentage from 0.1% to 100%", text)
+	return share
+}
+
+func (f field) minute(text string) int {
+	t, err := time.Parse("15:04", text)
+	f.want(err == nil, "a time of day such as 08:45", text)
+	return t.Hour()*60 + t.Minute()
+}
+
+func (f field) instant(text string) time.Time {
+	t, err := time.Parse(time.RFC3339, text)
+	f.want(err == nil && t.Year() >= 1970, "a time such as 2030-11-29T08:00:00-05:00", text)
+	return t
+}
+
+func (f field) zone(text string) *time.Location {
+	// LoadLocation takes these three to mean UTC or the machine's own zone, which brokers need not share.
+	named := text != "" && text != "Local" && text != "localtime"
+	zone, err := time.LoadLocation(text)
+	f.want(named && err == nil, "a time zone such as Europe/London or UTC", text)
+	return zone
+}
+
+func cores(text string) (int64, bool) {
+	n, err := strconv.ParseFloat(text, 64)
+	return int64(math.Round(n * float64(grant.Core))), err == nil && 0 <= n && n <= 1e6
+}
+
+func bytes(text string) (int64, bool) {
+	b, err := grant.ParseBytes(text)
+	return int64(b), err == nil && (b == 0 || b >= grant.MiB) // A bare 64 was not meant as bytes.
+}
+
+// portion reads text into one form of a portion, and leaves the other as in blank.
+func (f field) portion(text string, old, blank portion, units func(string) (int64, bool), what string) portion {
+	if text == "" {
+		return old
+	}
+	var ok bool
+	if strings.HasSuffix(text, "%") {
+		blank.share, ok = percent(text)
+	} else {
+		blank.units, ok = units(text)
+	}
+	f.want(ok, what+", or a percentage from 0% to 100%", text)
+	return blank
+}
+
+// limit returns l with the parts that are given replaced.
+func (f field) limit(l limit, most, reserve AmountDoc) limit {
+	const someCores, someBytes = "a number of cores", "an amount such as 512Mi or 8Gi"
+	c, r := f.key("cap"), f.key("reserve")
+	return limit{
+		capCPU:        c.key("cpu").portion(most.CPU, l.capCPU, uncapped, cores, someCores),
+		capMemory:     c.key("memory").portion(most.Memory, l.capMemory, uncapped, bytes, someBytes),
+		reserveCPU:    r.key("cpu").portion(reserve.CPU, l.reserveCPU, portion{}, cores, someCores),
+		reserveMemory: r.key("memory").portion(reserve.Memory, l.reserveMemory, portion{}, bytes, someBytes),
+	}
+}

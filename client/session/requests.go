@@ -22,7 +22,7 @@ const (
 	answerWithin = 10 * time.Second
 )
 
-// The errors of Allocate. Nothing was sent.
+// Some errors of Allocate and Stop.
 var (
 	ErrNotReady = errors.New("the session is not open, or has not yet read the ends up to its start")
 	ErrInUse    = errors.New("the id is in use")
@@ -68,7 +68,7 @@ func (c *Core) Unanswered() int { return len(c.asked) }
 
 // Allocate asks for a container on a node, under the version of its grant, and keeps asking under the same id until
 // the Handler has the answer. The id must be new, and the scheduler must know it again after a crash. The spec must
-// pass validation, and must not change afterwards.
+// not change afterwards. After an error, nothing is sent.
 func (c *Core) Allocate(now mono.Time, id container.ID, node *Node, spec *container.Spec) error {
 	return c.AllocateAt(now, id, node, node.Grant.Version, spec)
 }
@@ -80,6 +80,9 @@ func (c *Core) AllocateAt(now mono.Time, id container.ID, node *Node, version gr
 	}
 	if c.held[id] != nil {
 		return ErrInUse
+	}
+	if err := c.config.Check(id, spec); err != nil {
+		return err
 	}
 	e := c.hold(id, node, spec.Request)
 	a := c.spareAsks.get()
@@ -231,10 +234,15 @@ func (c *Core) dropAsk(e *entry) {
 
 // Stop asks for a container to be stopped, and keeps asking until that is committed. Its end or its refusal follows.
 // Stops that are not yet committed are dropped with the session: the next Opened shows which ones were.
-func (c *Core) Stop(id container.ID) {
-	if _, ok := c.Session(); ok {
-		c.stops = append(c.stops, id)
+func (c *Core) Stop(id container.ID) error {
+	if _, ok := c.Session(); !ok {
+		return ErrNotReady
 	}
+	if err := c.config.Check(id, nil); err != nil {
+		return err
+	}
+	c.stops = append(c.stops, id)
+	return nil
 }
 
 func (c *Core) sendStops(now mono.Time) {

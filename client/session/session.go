@@ -37,6 +37,8 @@ type Config struct {
 	Seeds    []string // Addresses of brokers, at least one. The rest are learned.
 	Standby  bool     // Wait until the pool's scheduler is dead, in place of fencing it.
 	Observer Observer // Optional.
+	// Check, if set, vets each id that is allocated or stopped. A stop has no spec.
+	Check func(container.ID, *container.Spec) error
 }
 
 // Core holds one session at a time, and opens the next when that is lost.
@@ -69,6 +71,9 @@ func New(config Config, net Net, handler Handler) *Core {
 	c := &Core{config: config, net: net, handler: handler, observer: config.Observer}
 	if c.observer == nil {
 		c.observer = Unobserved{}
+	}
+	if config.Check == nil {
+		c.config.Check = func(container.ID, *container.Spec) error { return nil }
 	}
 	c.byName = map[string]*Node{}
 	c.held = map[container.ID]*entry{}

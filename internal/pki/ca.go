@@ -34,7 +34,8 @@ type CA struct {
 // Request asks for a certificate.
 type Request struct {
 	Identity
-	// Hosts are a broker's DNS names and IP addresses, for curl and browsers. Sublet's own parts check only the role.
+	// Hosts are a broker's or a scheduler's DNS names and IP addresses, for curl and browsers. Sublet's own parts
+	// check only the role.
 	Hosts    []string
 	Lifetime time.Duration // Zero means DefaultLifetime.
 }
@@ -118,7 +119,7 @@ func (ca *CA) Sign(r Request, key crypto.PublicKey) ([]byte, error) {
 		NotBefore: time.Now().Add(-backdate), NotAfter: time.Now().Add(r.Lifetime),
 		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
-	if r.Role == Broker {
+	if r.Role == Broker || r.Role == Scheduler {
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 		for _, host := range r.Hosts {
 			if ip := net.ParseIP(host); ip != nil {

@@ -124,12 +124,15 @@ func (c *Credentials) ServerTLS(roles ...Role) *tls.Config {
 
 // ClientTLS returns a config that accepts any broker of the cluster, under any host name: the role is what is
 // trusted, and every broker is trusted alike. The caller sets NextProtos.
-func (c *Credentials) ClientTLS() *tls.Config {
+func (c *Credentials) ClientTLS() *tls.Config { return c.ClientTLSFor(Broker) }
+
+// ClientTLSFor is ClientTLS for a server of another role.
+func (c *Credentials) ClientTLSFor(server Role) *tls.Config {
 	config := baseConfig()
 	config.InsecureSkipVerify = true // VerifyConnection checks the chain, and the role in place of the host name.
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &c.current().pair, nil }
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		return c.verify(state.PeerCertificates, x509.ExtKeyUsageServerAuth, []Role{Broker})
+		return c.verify(state.PeerCertificates, x509.ExtKeyUsageServerAuth, []Role{server})
 	}
 	return config
 }

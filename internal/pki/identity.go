@@ -19,8 +19,8 @@ type Role string
 // The roles.
 const (
 	Node      Role = "node"      // Speaks for the one node that it names.
-	Broker    Role = "broker"    // A broker or a member of the ledger. The only role that may serve.
-	Scheduler Role = "scheduler" // Places work in its pools.
+	Broker    Role = "broker"    // A broker or a member of the ledger.
+	Scheduler Role = "scheduler" // Places work in its pools, and may serve its own API.
 	Operator  Role = "operator"  // Changes policy and membership.
 	Viewer    Role = "viewer"    // Changes nothing.
 )

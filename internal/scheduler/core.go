@@ -129,7 +129,7 @@ func (c *Core) Ready(now mono.Time, s *session.Core) {
 	}
 	s.Confirm(c.saved)
 	for _, id := range c.stops {
-		s.Stop(id)
+		_ = s.Stop(id) // The session is open, and the id was accepted before.
 	}
 	c.stops = c.stops[:0]
 	open, _ := s.Session()
@@ -145,7 +145,10 @@ func (c *Core) Ready(now mono.Time, s *session.Core) {
 		t.Container, t.Node = container.ID(c.id), node.Grant.Node
 		c.move(t, Starting)
 		if err := s.Allocate(now, t.Container, node, t.Spec); err != nil {
-			panic("scheduler: a new id was not taken by a ready session: " + err.Error())
+			// A stored spec that an older version allowed.
+			c.Changed(now, node)
+			t.Container, t.Node, t.End = "", "", container.End{Reason: container.FailedToStart, Detail: err.Error()}
+			c.finish(t, Failed)
 		}
 	}
 }
@@ -168,6 +171,7 @@ func (c *Core) Answered(now mono.Time, answer *api.Answer) {
 }
 
 func (c *Core) refused(t *task, why container.Refusal) {
+	c.counts.Refusals++
 	if why == container.NotAllowed {
 		t.disallowed++
 	}
@@ -197,6 +201,7 @@ func (c *Core) Ended(now mono.Time, r *container.Record) {
 	t.End = r.End
 	if r.End.Reason.Disrupted() {
 		t.Kills++
+		c.counts.Kills++
 		c.unsaved = append(c.unsaved, t.update())
 		if present {
 			c.retry(t)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/placement"
@@ -30,18 +31,16 @@ type Counts struct {
 	ByState   [Cancelled + 1]int
 	Unstarted int // Unfinished tasks that have never been acknowledged.
 	SpecBytes grant.Bytes
+	Kills     int // Seen by this process, as are Refusals.
+	Refusals  int
 }
 
 // Counts returns the present counts.
 func (c *Core) Counts() Counts { return c.counts }
 
-// Fits returns ErrFull unless the queue has room for all of the specs.
-func (c *Core) Fits(specs ...*container.Spec) error {
-	size := c.counts.SpecBytes
-	for _, spec := range specs {
-		size += sizeOf(spec)
-	}
-	if len(c.tasks)+len(specs) > MaxTasks || size > MaxSpecBytes {
+// Fits returns ErrFull unless the queue has room for more tasks, whose specs have this size in all.
+func (c *Core) Fits(tasks int, size grant.Bytes) error {
+	if len(c.tasks)+tasks > MaxTasks || c.counts.SpecBytes+size > MaxSpecBytes {
 		return ErrFull
 	}
 	return nil
@@ -184,24 +183,7 @@ func (c *Core) remember(t *Task) {
 	}
 }
 
-// sizeOf is about what a spec costs to store, if it shares nothing with others.
-func sizeOf(spec *container.Spec) grant.Bytes {
-	n := len(spec.Image) + len(spec.Dir) + len(spec.User)
-	for _, words := range [...][]string{spec.Command, spec.Args} {
-		for _, word := range words {
-			n += len(word)
-		}
-	}
-	for _, pairs := range [...]map[string]string{spec.Env, spec.Labels} {
-		for key, value := range pairs {
-			n += len(key) + len(value)
-		}
-	}
-	for _, file := range spec.Files {
-		n += len(file.Path) + len(file.Content)
-	}
-	return grant.Bytes(n)
-}
+func sizeOf(spec *container.Spec) grant.Bytes { return grant.Bytes(apipb.SpecSize(spec)) }
 
 // history is the newest MaxHistory final tasks.
 type history struct {

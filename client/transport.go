@@ -1,0 +1,301 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"sublet.example/sublet/api"
+	"sublet.example/sublet/api/apipb"
+	"sublet.example/sublet/client/session"
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/mono"
+	pb "sublet.example/sublet/proto/sublet/v1"
+	"sublet.example/sublet/proto/sublet/v1/subletv1connect"
+)
+
+const (
+	// heartbeatTimeout is when a heartbeat's echo is too old to count.
+	heartbeatTimeout = 10 * time.Second
+	// maxUnsent bounds the requests that wait for one broker to read. Past it they are dropped, and the core retries.
+	maxUnsent = 1 << 18
+	// maxReply bounds one message from a broker.
+	maxReply = 256 << 20
+)
+
+type broker = subletv1connect.SchedulerServiceClient
+
+// transport is session.Net on Connect. Each call has a goroutine, which decodes without the core's lock.
+type transport struct {
+	do       func(func(mono.Time, *session.Core))
+	pool     string
+	http     *http.Client
+	log      *slog.Logger
+	logLimit *rate.Limiter
+
+	ctx     context.Context // Of Run.
+	giveUp  context.CancelCauseFunc
+	running sync.WaitGroup
+
+	// The core's lock guards the rest.
+	brokers map[string]broker
+	calls   map[session.Tag]context.CancelFunc
+	lines   map[session.Tag]*outbox
+}
+
+func newTransport(do func(func(mono.Time, *session.Core)), pool string, h *http.Client, log *slog.Logger) *transport {
+	return &transport{
+		do: do, pool: pool, http: h, log: log, logLimit: rate.NewLimiter(rate.Every(5*time.Second), 5),
+		brokers: map[string]broker{}, calls: map[session.Tag]context.CancelFunc{}, lines: map[session.Tag]*outbox{},
+	}
+}
+
+func (t *transport) close() {
+	t.giveUp(nil)
+	t.running.Wait()
+	t.http.CloseIdleConnections()
+}
+
+func (t *transport) broker(address string) broker {
+	if t.brokers[address] == nil {
+		t.brokers[address] = subletv1connect.NewSchedulerServiceClient(t.http, "https://"+address,
+			connect.WithAcceptCompression("gzip", nil, nil), connect.WithReadMaxBytes(maxReply))
+	}
+	return t.brokers[address]
+}
+
+// start runs a call. Its end is always reported as a failure, which the core ignores if it has had the result.
+func (t *transport) start(tag session.Tag, address, what string, call func(context.Context, broker) error) {
+	ctx, cancel := context.WithCancel(t.ctx)
+	t.calls[tag] = cancel
+	b := t.broker(address)
+	t.running.Go(func() {
+		err := call(ctx, b)
+		if err != nil && ctx.Err() == nil && t.logLimit.Allow() {
+			t.log.Warn("call to a broker failed, and will be retried", "call", what, "broker", address, "error", err)
+		}
+		t.do(func(now mono.Time, core *session.Core) {
+			t.Cancel(tag)
+			if t.ctx.Err() == nil {
+				core.Failed(now, tag)
+			}
+		})
+	})
+}
+
+func (t *transport) Cancel(tag session.Tag) {
+	if cancel := t.calls[tag]; cancel != nil {
+		cancel()
+	}
+	delete(t.calls, tag)
+	delete(t.lines, tag)
+}
+
+// checkFence passes on a broker's word that a session is over, and returns err.
+func (t *transport) checkFence(s api.Session, err error) error {
+	if err != nil && connect.CodeOf(err) == connect.CodeFailedPrecondition {
+		t.do(func(now mono.Time, core *session.Core) { core.Fenced(now, s) })
+	}
+	return err
+}
+
+func (t *transport) Open(tag session.Tag, address string, open api.Open) {
+	t.start(tag, address, "open", func(ctx context.Context, b broker) error {
+		opened, err := openSession(ctx, b, open)
+		switch code := connect.CodeOf(err); {
+		case err == nil:
+			t.log.Info("session opened", "pool", t.pool, "session", opened.Session.Number, "unfinished", len(opened.Unfinished))
+			t.do(func(now mono.Time, core *session.Core) { core.Opened(now, tag, opened) })
+		case code == connect.CodePermissionDenied || code == connect.CodeInvalidArgument:
+			t.giveUp(fmt.Errorf("open a session for pool %s at %s: %w", t.pool, address, err))
+		case code != connect.CodeFailedPrecondition: // That is a standby's normal lot.
+			return err
+		}
+		return nil
+	})
+}
+
+func openSession(ctx context.Context, b broker, open api.Open) (*api.Opened, error) {
+	stream, err := b.OpenSessionStream(ctx, apipb.OpenTo(open))
+	if err != nil {
+		return nil, err
+	}
+	var whole *api.Opened
+	err = receive(stream, apipb.OpenedFrom, func(part *api.Opened) {
+		if whole == nil {
+			whole = part
+		} else {
+			whole.Unfinished = append(whole.Unfinished, part.Unfinished...)
+		}
+	})
+	if err == nil && whole == nil {
+		err = io.ErrUnexpectedEOF
+	}
+	return whole, err
+}
+
+// receive decodes each message of a stream until it ends, and closes it.
+func receive[M, V any](stream *connect.ServerStreamForClient[M], decode func(*M) (V, error), use func(*V)) error {
+	defer stream.Close()
+	for stream.Receive() {
+		v, err := decode(stream.Msg())
+		if err != nil {
+			return err
+		}
+		use(&v)
+	}
+	return stream.Err()
+}
+
+func (t *transport) Connect(tag session.Tag, address string, s api.Session) {
+	out := &outbox{ready: make(chan struct{}, 1)}
+	t.lines[tag] = out
+	t.start(tag, address, "watch and allocate", func(ctx context.Context, b broker) error {
+		// Each part returns an error however it ends, which ends the others.
+		g, ctx := errgroup.WithContext(ctx)
+		g.Go(func() error { return t.watch(ctx, b, tag) })
+		g.Go(func() error { return t.checkFence(s, t.allocate(ctx, b, tag, s, out)) })
+		return g.Wait()
+	})
+}
+
+var errClosed = errors.New("the broker closed the stream")
+
+func (t *transport) watch(ctx context.Context, b broker, tag session.Tag) error {
+	stream, err := b.WatchGrants(ctx, &pb.WatchGrantsRequest{Pool: t.pool, Local: true})
+	if err == nil {
+		err = receive(stream, apipb.FeedFrom, func(feed *api.Feed) {
+			t.do(func(now mono.Time, core *session.Core) { core.Feed(now, tag, feed) })
+		})
+	}
+	if err == nil {
+		return errClosed
+	}
+	return err
+}
+
+func (t *transport) allocate(ctx context.Context, b broker, tag session.Tag, s api.Session, out *outbox) error {
+	ctx, cancel := context.WithCancel(ctx)
+	stream, err := b.AllocateStream(ctx)
+	if err != nil {
+		cancel()
+		return err
+	}
+	var sending sync.WaitGroup
+	sending.Go(func() {
+		defer stream.CloseRequest() //nolint:errcheck // Receive reports how the stream ended.
+		out.drain(ctx, func(requests []api.Request) error {
+			m := apipb.AllocateTo(s, requests)
+			m.Local = true
+			return stream.Send(m)
+		})
+	})
+	defer func() {
+		cancel()
+		sending.Wait()
+		_ = stream.CloseResponse()
+	}()
+	for {
+		m, err := stream.Receive()
+		if err != nil {
+			return err
+		}
+		answers, err := apipb.AnswersFrom(m)
+		if err != nil {
+			return err
+		}
+		t.do(func(now mono.Time, core *session.Core) { core.Answers(now, tag, answers) })
+	}
+}
+
+func (t *transport) Allocate(line session.Tag, requests []api.Request) {
+	if out := t.lines[line]; out != nil {
+		out.add(requests)
+	}
+}
+
+func (t *transport) Follow(tag session.Tag, address string, from grant.Cursor) {
+	t.start(tag, address, "follow ends", func(ctx context.Context, b broker) error {
+		stream, err := b.FollowEnds(ctx, &pb.FollowEndsRequest{Pool: t.pool, Cursor: apipb.CursorToken(from)})
+		if err == nil {
+			err = receive(stream, apipb.EndsFrom, func(ends *api.Ends) {
+				t.do(func(now mono.Time, core *session.Core) { core.Ends(now, tag, ends) })
+			})
+		}
+		if connect.CodeOf(err) == connect.CodeOutOfRange {
+			t.do(func(now mono.Time, core *session.Core) { core.Forgotten(now, tag) })
+		}
+		return err
+	})
+}
+
+func (t *transport) Stop(tag session.Tag, address string, s api.Session, ids []container.ID) {
+	t.start(tag, address, "stop", func(ctx context.Context, b broker) error {
+		_, err := b.Stop(ctx, apipb.StopTo(s, ids))
+		if err == nil {
+			t.do(func(_ mono.Time, core *session.Core) { core.Stopped(tag) })
+		}
+		return t.checkFence(s, err)
+	})
+}
+
+func (t *transport) Heartbeat(address string, heartbeat api.Heartbeat) {
+	b := t.broker(address)
+	t.running.Go(func() {
+		ctx, cancel := context.WithTimeout(t.ctx, heartbeatTimeout)
+		defer cancel()
+		_, err := b.Heartbeat(ctx, apipb.HeartbeatTo(heartbeat))
+		_ = t.checkFence(heartbeat.Session, err) // The broker's line reports any other trouble.
+	})
+}
+
+// outbox holds the requests for one broker. Those that gather while a message is being sent go in the next.
+type outbox struct {
+	ready chan struct{}
+
+	mu       sync.Mutex
+	requests []api.Request
+}
+
+func (o *outbox) add(requests []api.Request) {
+	o.mu.Lock()
+	if len(o.requests) < maxUnsent {
+		o.requests = append(o.requests, requests...)
+	}
+	o.mu.Unlock()
+	select {
+	case o.ready <- struct{}{}:
+	default:
+	}
+}
+
+// drain sends batches until one fails or ctx ends.
+func (o *outbox) drain(ctx context.Context, send func([]api.Request) error) {
+	var taken []api.Request
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-o.ready:
+		}
+		clear(taken)
+		o.mu.Lock()
+		taken, o.requests = o.requests, taken[:0]
+		o.mu.Unlock()
+		for _, batch := range apipb.Batches(taken) {
+			if send(batch) != nil {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,288 @@
+//go:build linux
+
+// Package cgroup reads and limits control groups, and hides whether the machine runs cgroup v1 or v2.
+//
+// The agent reads the same few files ten times a second, so a [Meter] and a [Limiter] keep them open: opening them
+// each time costs five times as much. A file that is missing or can't be parsed is always an error, never a zero.
+package cgroup
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Controller names one of the kernel's controllers, or a v1 hierarchy that has none.
+type Controller string
+
+// The controllers. A Group always has the first four.
+const (
+	CPU     Controller = "cpu"
+	CPUAcct Controller = "cpuacct"
+	Memory  Controller = "memory"
+	PIDs    Controller = "pids"
+	IO      Controller = "blkio"
+	CPUSet  Controller = "cpuset"
+	Unified Controller = "unified"      // The v2 tree. On a v1 machine it serves only for pressure.
+	Systemd Controller = "name=systemd" // Where systemd looks for a unit's processes on v1.
+)
+
+var (
+	required = []Controller{CPU, CPUAcct, Memory, PIDs}
+	optional = []Controller{IO, CPUSet, Unified, Systemd}
+)
+
+// Group is one cgroup, which need not exist yet. On v1 it is a folder in each hierarchy; on v2 they are all the same.
+type Group struct {
+	V2   bool
+	Dirs map[Controller]string
+}
+
+// String returns the group's folder in the memory hierarchy.
+func (g Group) String() string { return g.Dirs[Memory] }
+
+// Child returns the group at the given path beneath g.
+func (g Group) Child(path string) Group {
+	child := Group{V2: g.V2, Dirs: make(map[Controller]string, len(g.Dirs))}
+	for c, dir := range g.Dirs {
+		child.Dirs[c] = filepath.Join(dir, path)
+	}
+	return child
+}
+
+// Only returns g in the given controllers' hierarchies alone. On v2, where there is only one, it returns g.
+func (g Group) Only(controllers ...Controller) Group {
+	if g.V2 {
+		return g
+	}
+	only := Group{Dirs: maps.Clone(g.Dirs)}
+	maps.DeleteFunc(only.Dirs, func(c Controller, _ string) bool { return !slices.Contains(controllers, c) })
+	return only
+}
+
+// Leaf returns a child of g in the hierarchies that count and limit. In the others, where a group of its own would
+// cost time and give nothing, its processes belong in g: see [Group.JoinFiles].
+func (g Group) Leaf(name string) Group { return g.Only(required...).Child(name) }
+
+// JoinFiles returns the files to which a process with one thread writes 0 to join g, and parent wherever g has no
+// folder. On v1 these are the files for a single thread, which spare it the kernel's slow lock on all processes.
+func (g Group) JoinFiles(parent Group) []string {
+	joined := Group{Dirs: map[Controller]string{}}
+	maps.Copy(joined.Dirs, parent.Dirs)
+	maps.Copy(joined.Dirs, g.Dirs)
+	var files []string
+	for _, dir := range joined.folders() {
+		if g.V2 || dir == joined.Dirs[Unified] {
+			files = append(files, filepath.Join(dir, "cgroup.procs"))
+		} else {
+			files = append(files, filepath.Join(dir, "tasks"))
+		}
+	}
+	return files
+}
+
+// folders returns each of g's folders once.
+func (g Group) folders() []string { return slices.Compact(slices.Sorted(maps.Values(g.Dirs))) }
+
+// path returns one of g's files, by its names on v1 and v2.
+func (g Group) path(c Controller, v1, v2 string) string {
+	if g.V2 {
+		return filepath.Join(g.Dirs[c], v2)
+	}
+	return filepath.Join(g.Dirs[c], v1)
+}
+
+// Exists reports whether g has been made.
+func (g Group) Exists() bool {
+	_, err := os.Stat(g.Dirs[Memory])
+	return err == nil
+}
+
+// Make creates g if it is not there. Its parent must be, and on v2 must have had [Group.Delegate] called.
+func (g Group) Make() error {
+	for _, dir := range g.folders() {
+		if err := os.Mkdir(dir, 0o755); err != nil && !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+	}
+	dir, ok := g.Dirs[CPUSet]
+	if g.V2 || !ok {
+		return nil
+	}
+	for _, name := range []string{"cpuset.cpus", "cpuset.mems"} { // A new v1 cpuset is empty, and takes no process.
+		if own, err := readText(filepath.Join(dir, name)); err != nil || own != "" {
+			continue
+		}
+		inherited, err := readText(filepath.Join(dir, "..", name))
+		if err != nil {
+			return err
+		}
+		if err := write(filepath.Join(dir, name), inherited); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Delegate gives g's children the controllers that count and limit, and those of extra that g has itself.
+// On v2, g can then hold no process of its own.
+func (g Group) Delegate(extra ...Controller) error {
+	if !g.V2 {
+		return nil
+	}
+	has, err := readText(filepath.Join(g.String(), "cgroup.controllers"))
+	if err != nil {
+		return err
+	}
+	enable := "+cpu +memory +pids"
+	for _, c := range extra {
+		if slices.Contains(strings.Fields(has), c.v2()) {
+			enable += " +" + c.v2()
+		}
+	}
+	return write(filepath.Join(g.String(), "cgroup.subtree_control"), enable)
+}
+
+func (c Controller) v2() string {
+	switch c {
+	case IO:
+		return "io"
+	case CPUAcct:
+		return "cpu"
+	default:
+		return string(c)
+	}
+}
+
+// Remove deletes g and the groups beneath it, which must hold no process. A group that is not there is no error.
+func (g Group) Remove() error {
+	var errs []error
+	for _, dir := range g.folders() {
+		errs = append(errs, removeTree(dir))
+	}
+	return errors.Join(errs...)
+}
+
+func removeTree(dir string) error {
+	err := unix.Rmdir(dir)
+	if errors.Is(err, unix.EBUSY) {
+		for _, name := range children(dir) {
+			if err := removeTree(filepath.Join(dir, name)); err != nil {
+				return err
+			}
+		}
+		err = unix.Rmdir(dir)
+	}
+	if err == nil || errors.Is(err, unix.ENOENT) {
+		return nil
+	}
+	return &fs.PathError{Op: "remove", Path: dir, Err: err}
+}
+
+// Children returns the names of the groups directly beneath g.
+func (g Group) Children() []string { return children(g.Dirs[Memory]) }
+
+func children(dir string) []string {
+	entries, _ := os.ReadDir(dir) // A group that is gone has no children.
+	var names []string
+	for _, e := range entries {
+		if e.IsDir() {
+			names = append(names, e.Name())
+		}
+	}
+	return names
+}
+
+// Processes returns the processes that g itself holds, as the CPU controller sees them.
+func (g Group) Processes() ([]int, error) {
+	text, err := readText(filepath.Join(g.Dirs[CPU], "cgroup.procs"))
+	if err != nil {
+		return nil, err
+	}
+	var pids []int
+	for field := range strings.FieldsSeq(text) {
+		pid, err := strconv.Atoi(field)
+		if err != nil {
+			return nil, fmt.Errorf("%s: cgroup.procs: %w", g, err)
+		}
+		if pid > 0 { // One in another PID namespace reads as 0, which as a target would mean the caller.
+			pids = append(pids, pid)
+		}
+	}
+	return pids, nil
+}
+
+// Add moves a process, with all its threads, into g. On v2 the memory that it has stays charged where it was.
+// The kernel silently leaves a process that has begun to exit.
+func (g Group) Add(pid int) error {
+	for _, dir := range g.folders() {
+		if err := write(filepath.Join(dir, "cgroup.procs"), strconv.Itoa(pid)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Drain moves all of g's processes to the other group's share of the CPU, and gives up after the given time.
+// It reports whether none was left behind.
+func (g Group) Drain(to Group, within time.Duration) bool {
+	const passes = 4 // A process may fork while the others move.
+	done := make(chan bool, 1)
+	go func() {
+		for range passes {
+			pids, err := g.Processes()
+			if err != nil || len(pids) == 0 {
+				done <- err == nil
+				return
+			}
+			for _, pid := range pids {
+				_ = to.Only(CPU).Add(pid) // One that stays shows in the next pass.
+			}
+		}
+		done <- false
+	}()
+	select {
+	case empty := <-done:
+		return empty
+	case <-time.After(within):
+		return false
+	}
+}
+
+func readText(path string) (string, error) {
+	b, err := os.ReadFile(path)
+	return strings.TrimSpace(string(b)), err
+}
+
+// write never creates the file, so that a controller that is missing shows as an error.
+func write(path, value string) error {
+	fd, err := unix.Open(path, unix.O_WRONLY|unix.O_TRUNC|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return &fs.PathError{Op: "open", Path: path, Err: err}
+	}
+	defer unix.Close(fd)
+	for {
+		if _, err = unix.Write(fd, []byte(value)); err == nil {
+			return nil
+		} else if !errors.Is(err, unix.EINTR) {
+			return &fs.PathError{Op: "write " + strconv.Quote(value) + " to", Path: path, Err: err}
+		}
+	}
+}
+
+// writeIfThere sets a file that only some kernels have.
+func writeIfThere(path, value string) error {
+	if err := write(path, value); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}

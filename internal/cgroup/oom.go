@@ -1,0 +1,110 @@
+//go:build linux
+
+package cgroup
+
+import (
+	"encoding/binary"
+	"fmt"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+// OOM is what the kernel's out-of-memory killer did to a group.
+type OOM uint8
+
+// The outcomes.
+const (
+	NoOOM    OOM = iota
+	OwnLimit     // It killed in the group because the group passed its own cap.
+	FromAbove    // It killed in the group because an ancestor, or the machine, ran out.
+)
+
+// OOMWatch tells a group's own shortages from those of its ancestors. On v2 the kernel keeps that count. On v1 it
+// only signals a group and all beneath it alike, so a group's own are those that its parent did not hear.
+// It is safe for concurrent use.
+type OOMWatch struct {
+	group  Group
+	parent *OOMWatch
+	before uint64 // The parent's count when this watch began.
+
+	mu    sync.Mutex
+	event int // An eventfd, or -1.
+	heard uint64
+}
+
+// WatchOOM starts watching g. Pass the watch of g's parent, or nil for a watch that only serves as a parent.
+func (g Group) WatchOOM(parent *OOMWatch) (*OOMWatch, error) {
+	w := &OOMWatch{group: g, parent: parent, before: parent.count(), event: -1}
+	if g.V2 {
+		return w, nil
+	}
+	var control file
+	if err := control.open(g.path(Memory, "memory.oom_control", "")); err != nil {
+		return nil, err
+	}
+	defer control.close()
+	var err error
+	if w.event, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK); err != nil {
+		return nil, fmt.Errorf("eventfd: %w", err)
+	}
+	if err := write(g.path(Memory, "cgroup.event_control", ""), fmt.Sprintf("%d %d", w.event, control.fd)); err != nil {
+		w.Close()
+		return nil, err
+	}
+	return w, nil
+}
+
+func (w *OOMWatch) count() uint64 {
+	if w == nil {
+		return 0
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	var buf [8]byte
+	if n, _ := unix.Read(w.event, buf[:]); n == len(buf) {
+		w.heard += binary.NativeEndian.Uint64(buf[:])
+	}
+	return w.heard
+}
+
+// Outcome returns what has happened so far. What it can't read counts as no kill.
+func (w *OOMWatch) Outcome() OOM {
+	g := w.group
+	if kills, _ := readKey(g.path(Memory, "memory.oom_control", "memory.events"), "oom_kill"); kills == 0 {
+		return NoOOM
+	}
+	var own int64
+	if g.V2 {
+		own, _ = readKey(g.path(Memory, "", "memory.events"), "oom")
+	} else if heard := w.count(); heard > 0 {
+		own = int64(heard) - int64(w.parent.count()-w.before)
+	} else { // The kill came before this watch began, or the whole machine ran out.
+		own = g.timesAtCap()
+	}
+	if own > 0 {
+		return OwnLimit
+	}
+	return FromAbove
+}
+
+// timesAtCap is above zero if a v1 group's use has ever reached its cap.
+func (g Group) timesAtCap() int64 {
+	var peak, limit, fails int64
+	_ = readNumbers(g.path(Memory, "memory.failcnt", ""), &fails)
+	if readNumbers(g.path(Memory, "memory.max_usage_in_bytes", ""), &peak) == nil &&
+		readNumbers(g.path(Memory, "memory.limit_in_bytes", ""), &limit) == nil && peak >= limit {
+		fails++
+	}
+	return fails
+}
+
+// Close ends the watch.
+func (w *OOMWatch) Close() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.event >= 0 {
+		_ = unix.Close(w.event) // Nothing was written.
+		w.event = -1
+	}
+}

@@ -1,0 +1,123 @@
+//go:build linux
+
+package runner
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"sublet.example/sublet/container"
+)
+
+// LaunchArg is the argument with which a waiter runs the launcher.
+const LaunchArg = "launch"
+
+// noPlan is the launcher's word when its input ends early.
+const noPlan = "the agent stopped before it had started the container"
+
+// plan is what the agent tells the launcher. It holds the spec's secrets, so it goes through a pipe, never a file.
+type plan struct {
+	Version        int
+	Scratch        string
+	Layers         []string // None for a bare command.
+	Hidden, Shared []string
+	Files          []container.File
+	UID, GID       int
+	Argv, Env      []string
+	Dir            string
+}
+
+// Launch turns this process into a container's command, and never returns. The waiter calls it as root, in new PID,
+// mount and IPC namespaces, with a plan on standard input and a file for its failure as file 4.
+func Launch() {
+	const failureFD, cannotRun = 4, 127
+	runtime.LockOSThread() // Privileges and priorities belong to a thread, and this is the one that execs.
+	unix.CloseOnExec(failureFD)
+	err := launch()
+	if _, unheard := fmt.Fprint(os.NewFile(failureFD, "failure"), err); unheard != nil {
+		fmt.Fprintln(os.Stderr, err)
+	}
+	os.Exit(cannotRun)
+}
+
+func launch() error {
+	if os.Getppid() != 1 || os.Getpid() > 100 { // Outside new namespaces, the mounts below would be the node's own.
+		return errors.New("only the agent runs the launcher")
+	}
+	var p plan
+	if err := json.NewDecoder(os.Stdin).Decode(&p); err != nil {
+		return errors.New(noPlan)
+	}
+	if p.Version != formatVersion {
+		return fmt.Errorf("the agent's plans are of version %d, and this sublet-keeper reads %d", p.Version, formatVersion)
+	}
+	if err := os.WriteFile("/proc/self/oom_score_adj", []byte("1000"), 0); err != nil { // The kernel kills batch first.
+		return err
+	}
+	if err := p.enterRoot(); err != nil {
+		return err
+	}
+	if err := p.dropPrivileges(); err != nil {
+		return err
+	}
+	return p.exec()
+}
+
+func (p *plan) dropPrivileges() error {
+	const ioprioWhoProcess, ioprioIdle = 1, 3 << 13
+	if _, _, errno := unix.Syscall(unix.SYS_IOPRIO_SET, ioprioWhoProcess, 0, ioprioIdle); errno != 0 && errno != unix.ENOSYS {
+		return fmt.Errorf("ioprio_set: %w", errno)
+	}
+	for _, limit := range []int{unix.RLIMIT_CORE, unix.RLIMIT_RTPRIO, unix.RLIMIT_NICE} { // Real-time threads have no quota.
+		if err := unix.Setrlimit(limit, &unix.Rlimit{}); err != nil {
+			return fmt.Errorf("setrlimit: %w", err)
+		}
+	}
+	for capability := uintptr(0); ; capability++ {
+		if err := unix.Prctl(unix.PR_CAPBSET_DROP, capability, 0, 0, 0); errors.Is(err, unix.EINVAL) {
+			break // That was past the last.
+		} else if err != nil {
+			return fmt.Errorf("dropping capabilities: %w", err)
+		}
+	}
+	var none [2]unix.CapUserData
+	if err := errors.Join(
+		unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0),
+		syscall.Setgroups(nil), syscall.Setgid(p.GID), syscall.Setuid(p.UID),
+		unix.Capset(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &none[0]),
+	); err != nil {
+		return fmt.Errorf("becoming user %d:%d: %w", p.UID, p.GID, err)
+	}
+	return nil
+}
+
+func (p *plan) exec() error {
+	null, err := unix.Open(os.DevNull, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err == nil {
+		err = unix.Dup3(null, 0, 0)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", os.DevNull, err)
+	}
+	if err := os.Chdir(p.workingDir()); err != nil {
+		return err
+	}
+	for _, pair := range p.Env {
+		if path, ok := strings.CutPrefix(pair, "PATH="); ok {
+			_ = os.Setenv("PATH", path) // Only LookPath reads it, and fails without it.
+		}
+	}
+	program, err := exec.LookPath(p.Argv[0])
+	if err != nil && !errors.Is(err, exec.ErrDot) {
+		return err
+	}
+	return fmt.Errorf("exec %s: %w", program, syscall.Exec(program, p.Argv, p.Env))
+}

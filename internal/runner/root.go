@@ -1,0 +1,247 @@
+//go:build linux
+
+package runner
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"sublet.example/sublet/container"
+)
+
+const noPrivileges = unix.MS_NOSUID | unix.MS_NODEV
+
+// graft is a folder of the node that is carried into the container's root.
+type graft struct {
+	tree int // From open_tree.
+	at   string
+}
+
+// enterRoot builds the container's view of the files, and moves into it.
+//
+// Whatever is done by path is done from inside, and before /proc is there, so that no link in an image leads out.
+// It ends in a chroot on purpose: the kernel lets no chrooted process make a user namespace, in which it would have
+// capabilities again.
+func (p *plan) enterRoot() error {
+	defer unix.Umask(0o022)
+	unix.Umask(0)
+	if err := mount("", "/", "", unix.MS_REC|unix.MS_SLAVE, ""); err != nil { // Nothing below reaches the node.
+		return err
+	}
+	root, tmp := filepath.Join(p.Scratch, rootDir), filepath.Join(p.Scratch, tmpDir)
+	if err := cmp.Or(os.MkdirAll(root, 0o755), os.Mkdir(tmp, 0o777|fs.ModeSticky)); err != nil {
+		return err
+	}
+	scratch, err := openGrafts(map[string]string{"/tmp": tmp, "/var/tmp": tmp})
+	if err != nil {
+		return err
+	}
+	if len(p.Layers) > 0 {
+		return p.enterImage(root, scratch)
+	}
+	return p.enterNode(root, scratch)
+}
+
+// enterNode shows a bare command the node's files, read-only, with a /tmp of its own.
+func (p *plan) enterNode(root string, scratch []graft) error {
+	paths := map[string]string{}
+	for _, dir := range p.Shared {
+		paths[dir] = dir
+	}
+	shared, err := openGrafts(paths)
+	if err != nil {
+		return err
+	}
+	if err := mount("/", root, "", unix.MS_BIND|unix.MS_REC, ""); err != nil {
+		return err
+	}
+	readOnly := &unix.MountAttr{Attr_set: unix.MOUNT_ATTR_RDONLY | unix.MOUNT_ATTR_NOSUID}
+	if err := unix.MountSetattr(unix.AT_FDCWD, root, unix.AT_RECURSIVE, readOnly); err != nil {
+		return fmt.Errorf("mount_setattr (Linux 5.12 or later is needed): %w", err)
+	}
+	return inOrder(
+		func() error { return chroot(root) },
+		func() error { return attach(scratch) },
+		func() error { return p.writeFiles("/tmp", p.Files) },
+		mountDev,
+		func() error { return attach(shared) },
+		p.hide,
+		mountProc)
+}
+
+// enterImage shows a command its image under an overlay, and nothing of the node but its name service.
+func (p *plan) enterImage(root string, scratch []graft) error {
+	var files []container.File
+	for _, path := range []string{"/etc/resolv.conf", "/etc/hosts"} {
+		if content, err := os.ReadFile(path); err == nil {
+			files = append(files, container.File{Path: path, Content: content, Mode: 0o444})
+		}
+	}
+	return inOrder(
+		func() error { return p.mountLayers(root) },
+		func() error { return chroot(root) },
+		func() error { return attach(scratch) },
+		func() error { return p.writeFiles("/", append(files, p.Files...)) },
+		func() error { return p.makeFolder(p.workingDir()) },
+		mountDev,
+		func() error { return mountNew("/sys", "sysfs", noPrivileges|unix.MS_RDONLY|unix.MS_NOEXEC, "") },
+		mountProc)
+}
+
+func (p *plan) workingDir() string {
+	start := "/tmp"
+	if len(p.Layers) > 0 {
+		start = "/"
+	}
+	if filepath.IsAbs(p.Dir) {
+		return p.Dir
+	}
+	return filepath.Join(start, p.Dir)
+}
+
+// mountLayers names the layers by short links, because a mount's options must fit one page.
+func (p *plan) mountLayers(root string) error {
+	if err := cmp.Or(os.Chdir(p.Scratch), os.Chmod(upperDir, 0o755), os.Mkdir(workDir, 0o700)); err != nil {
+		return err
+	}
+	links := make([]string, len(p.Layers))
+	for i, layer := range p.Layers {
+		links[i] = strconv.Itoa(i)
+		if err := os.Symlink(layer, links[i]); err != nil {
+			return err
+		}
+	}
+	options := fmt.Sprintf("lowerdir=%s,upperdir=%s,workdir=%s", strings.Join(links, ":"), upperDir, workDir)
+	return mount("overlay", root, "overlay", noPrivileges, options)
+}
+
+func (p *plan) writeFiles(beneath string, files []container.File) error {
+	for _, f := range files {
+		path, mode := filepath.Join(beneath, f.Path), fs.FileMode(f.Mode)
+		var err error
+		if f.Folder {
+			err = cmp.Or(os.MkdirAll(path, 0o755), os.Chmod(path, cmp.Or(mode, 0o755)))
+		} else if err = os.MkdirAll(filepath.Dir(path), 0o755); err == nil {
+			_ = os.Remove(path) // The image may have a link or a pipe there.
+			err = os.WriteFile(path, f.Content, cmp.Or(mode, 0o644))
+		}
+		if err := cmp.Or(err, os.Chown(path, p.UID, p.GID)); err != nil {
+			return fmt.Errorf("files: %w", err)
+		}
+	}
+	return nil
+}
+
+// makeFolder makes a folder for the container's user, unless it is there.
+func (p *plan) makeFolder(path string) error {
+	if _, err := os.Stat(path); err == nil {
+		return nil
+	}
+	return cmp.Or(os.MkdirAll(path, 0o755), os.Chown(path, p.UID, p.GID))
+}
+
+// hide covers the agent's keys and state, whatever their permissions are.
+func (p *plan) hide() error {
+	for _, path := range p.Hidden {
+		info, err := os.Stat(path)
+		switch {
+		case errors.Is(err, fs.ErrNotExist):
+			continue
+		case err == nil && info.IsDir():
+			err = mount("tmpfs", path, "tmpfs", noPrivileges|unix.MS_RDONLY, "mode=0")
+		case err == nil:
+			err = mount(os.DevNull, path, "", unix.MS_BIND, "")
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// mountDev makes a /dev with only the harmless devices. What is put in /dev/shm counts as the container's memory.
+func mountDev() error {
+	const memoryDevices = 1
+	errs := []error{mountNew("/dev", "tmpfs", unix.MS_NOSUID|unix.MS_NOEXEC, "mode=755,size=64k")}
+	if errs[0] != nil {
+		return errs[0]
+	}
+	for name, minor := range map[string]uint32{"null": 3, "zero": 5, "full": 7, "random": 8, "urandom": 9} {
+		errs = append(errs, os.NewSyscallError("mknod", unix.Mknod("/dev/"+name, unix.S_IFCHR|0o666, int(unix.Mkdev(memoryDevices, minor)))))
+	}
+	for name, target := range map[string]string{"fd": "", "stdin": "/0", "stdout": "/1", "stderr": "/2"} {
+		errs = append(errs, os.Symlink("/proc/self/fd"+target, "/dev/"+name))
+	}
+	return cmp.Or(cmp.Or(errs...), mountNew("/dev/shm", "tmpfs", noPrivileges, "mode=1777"))
+}
+
+// mountProc shows the container only its own processes, and not its waiter.
+func mountProc() error { return mountNew("/proc", "proc", noPrivileges|unix.MS_NOEXEC, "hidepid=2") }
+
+func openGrafts(sources map[string]string) ([]graft, error) {
+	var grafts []graft
+	for at, source := range sources {
+		tree, err := unix.OpenTree(unix.AT_FDCWD, source, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC)
+		if err == nil {
+			err = unix.MountSetattr(tree, "", unix.AT_EMPTY_PATH, &unix.MountAttr{Attr_set: unix.MOUNT_ATTR_NOSUID | unix.MOUNT_ATTR_NODEV})
+		}
+		if err != nil {
+			return nil, &fs.PathError{Op: "share", Path: source, Err: err}
+		}
+		grafts = append(grafts, graft{tree, at})
+	}
+	return grafts, nil
+}
+
+func attach(grafts []graft) error {
+	for _, g := range grafts {
+		err := os.MkdirAll(g.at, 0o755)
+		if err == nil {
+			err = unix.MoveMount(g.tree, "", unix.AT_FDCWD, g.at, unix.MOVE_MOUNT_F_EMPTY_PATH|unix.MOVE_MOUNT_T_SYMLINKS)
+		} else if errors.Is(err, unix.EROFS) && g.at == "/var/tmp" {
+			err = nil // A node that has none needs none covered.
+		}
+		if err := cmp.Or(err, unix.Close(g.tree)); err != nil {
+			return &fs.PathError{Op: "mount", Path: g.at, Err: err}
+		}
+	}
+	return nil
+}
+
+func chroot(root string) error {
+	return os.NewSyscallError("chroot", inOrder(
+		func() error { return unix.Chroot(root) },
+		func() error { return unix.Chdir("/") }))
+}
+
+func mountNew(at, kind string, flags uintptr, options string) error {
+	if err := os.MkdirAll(at, 0o755); err != nil {
+		return err
+	}
+	return mount(kind, at, kind, flags, options)
+}
+
+func mount(source, at, kind string, flags uintptr, options string) error {
+	if err := unix.Mount(source, at, kind, flags, options); err != nil {
+		return &fs.PathError{Op: strings.TrimSpace("mount " + kind), Path: at, Err: err}
+	}
+	return nil
+}
+
+// inOrder stops at the first step that fails.
+func inOrder(steps ...func() error) error {
+	for _, step := range steps {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,293 @@
+//go:build linux
+
+package runner
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/cgroup"
+	"sublet.example/sublet/internal/host"
+	"sublet.example/sublet/internal/link"
+	"sublet.example/sublet/mono"
+)
+
+// Config is how an agent runs containers.
+type Config struct {
+	Layout
+	StateDir string   // On disk: ends, logs and scratch space.
+	Launcher string   // A program that calls [Launch] when its argument is [LaunchArg].
+	Access   Access   // Who may run what.
+	Hidden   []string // Files and folders that a bare command must not see.
+	Shared   []string // Folders that a bare command may write to, if their permissions let it.
+
+	PIDs     int         // For each container.
+	Scratch  grant.Bytes // For each container.
+	LogSize  grant.Bytes // For each container; older output is dropped.
+	LogsKept grant.Bytes // For all containers that have ended.
+
+	// MayStart is asked just before a command is let go. An error means that the node's lease has run out since
+	// the container was admitted, as it can while the agent is frozen or an image is pulled.
+	MayStart func() error
+	Wake     func() // Called, from any goroutine, when a container needs a step at once.
+	Log      *slog.Logger
+}
+
+func (c *Config) ends() string { return filepath.Join(c.StateDir, "ends") }
+
+func (c *Config) scratch(id container.ID) string {
+	return filepath.Join(c.StateDir, "scratch", string(id))
+}
+
+// Runner is the agent's Table: it also starts containers, works out their ends and cleans up after them.
+// ReadLog and CheckScratch may be called from any goroutine.
+type Runner struct {
+	Table
+	cfg     Config
+	logs    *logStore
+	oom     *cgroup.OOMWatch // Of batch as a whole.
+	scratch scratchGuard
+	tidied  map[*task]chan struct{} // Closed once nothing of the task is left but its end and its log.
+	work    sync.WaitGroup          // Removals under way.
+}
+
+// Open adopts the containers of earlier agents, and clears away whatever belongs to none. The caller must be the
+// node's only agent, and must have made the groups of the Layout.
+func Open(cfg Config) (*Runner, error) {
+	for _, dir := range []string{cfg.containers(), cfg.ends(), cfg.scratch("")} {
+		if err := os.MkdirAll(dir, 0o700); err != nil {
+			return nil, err
+		}
+	}
+	r := &Runner{Table: newTable(cfg.Layout, cfg.Wake), cfg: cfg, tidied: map[*task]chan struct{}{}}
+	var err error
+	if r.oom, err = cfg.Batch.WatchOOM(nil); err != nil {
+		return nil, err
+	}
+	if r.logs, err = openLogs(filepath.Join(cfg.StateDir, "logs"), cfg.LogSize, cfg.LogsKept); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(r.adoptRunning(), r.adoptEnded()); err != nil {
+		return nil, err
+	}
+	r.logs.retireOthers()
+	r.Recover()
+	r.sweep()
+	return r, nil
+}
+
+func (r *Runner) adoptRunning() error {
+	ids, err := listIDs(r.at.containers())
+	for _, id := range ids {
+		t, waiter, err := r.adopt(id)
+		if errors.Is(err, fs.ErrNotExist) { // Its agent died before it could run.
+			if err := os.RemoveAll(string(r.at.folder(id))); err != nil {
+				return err
+			}
+			continue
+		} else if err != nil {
+			return fmt.Errorf("adopting container %s: %w", id, err)
+		}
+		oom, _ := t.group.WatchOOM(r.oom) // Its group may be gone, and then its end is marked.
+		log := r.logs.begin(id)
+		_ = log.attach(t.folder) // One that failed early has no output.
+		r.supervise(t, log, func() (*Process, *cgroup.OOMWatch, error) { return waiter, oom, nil })
+	}
+	return err
+}
+
+// adoptEnded lists the ends that no agent had been told to forget when the machine last went down.
+func (r *Runner) adoptEnded() error {
+	ids, err := listIDs(r.cfg.ends())
+	for _, id := range ids {
+		path := filepath.Join(r.cfg.ends(), string(id))
+		switch kept, err := readRecord(path); {
+		case r.byID[id] != nil:
+		case errors.Is(err, errNewerFormat):
+			return err
+		case err != nil || kept.End == nil || kept.ID != id:
+			r.cfg.Log.Warn("dropped a damaged end; its container will be reported lost", "file", path, "cause", err)
+			r.complain(os.Remove(path))
+		default:
+			kept.Started = 1 // Another boot's clock means nothing; it is older than all that run.
+			t := newTask(r.at, kept)
+			t.finish(*kept.End)
+			r.add(t)
+		}
+	}
+	return err
+}
+
+// sweep kills and removes what no container accounts for, as after the loss of the run folder.
+func (r *Runner) sweep() {
+	for _, name := range r.at.Batch.Children() {
+		if id := container.ID(strings.TrimPrefix(name, groupPrefix)); r.byID[id] == nil {
+			r.work.Go(func() { r.complain(Destroy(r.at.Batch.Leaf(name), r.at.Dying)) })
+		}
+	}
+	ids, _ := listIDs(r.cfg.scratch("")) // Open has just made the folder.
+	for _, id := range ids {
+		if t := r.byID[id]; t == nil || r.tidied[t] == nil {
+			r.work.Go(func() { r.removeScratch(id) })
+		}
+	}
+}
+
+func (r *Runner) complain(err error) {
+	if err != nil {
+		r.cfg.Log.Warn("could not clean up after a container", "cause", err)
+	}
+}
+
+// Start is [host.Host.Start].
+func (r *Runner) Start(id container.ID, spec *container.Spec) error {
+	if err := checkID(id); err != nil {
+		return err
+	}
+	if r.byID[id] != nil {
+		return fmt.Errorf("container %s is here already", id)
+	}
+	user, err := r.cfg.Access.admit(spec)
+	if err != nil {
+		return fmt.Errorf("%w: %w", err, host.ErrNotAllowed)
+	}
+	t := newTask(r.at, record{
+		Version: formatVersion, ID: id, Request: spec.Request, Priority: spec.Priority,
+		Notice: spec.Notice, Deadline: spec.Deadline, Started: mono.Now(),
+	})
+	log := r.logs.begin(id)
+	r.supervise(t, log, func() (*Process, *cgroup.OOMWatch, error) { return r.start(t, log, spec, user) })
+	return nil
+}
+
+// supervise lists a task, and sees it through its life in the background.
+func (r *Runner) supervise(t *task, log *logFile, start func() (*Process, *cgroup.OOMWatch, error)) {
+	tidied := make(chan struct{})
+	r.add(t)
+	r.tidied[t] = tidied
+	r.scratch.watch(t)
+	go func() {
+		defer close(tidied)
+		waiter, oom, err := start()
+		if err != nil {
+			t.kill(container.End{Reason: container.FailedToStart, Detail: err.Error()})
+		}
+		t.await(r.at, waiter, r.wake)
+		end := r.settle(t, oom)
+		t.finish(end)
+		r.wake()
+		r.tidy(t, log, end)
+	}()
+}
+
+// settle works out a task's end, and fixes it.
+func (r *Runner) settle(t *task, oom *cgroup.OOMWatch) container.End {
+	e := t.folder.evidence()
+	e.request = t.record.Request.Memory
+	if why := t.snapshot().End; e.killed == nil && t.doomed.Err() != nil {
+		e.killed = &why
+	}
+	if oom != nil {
+		e.oom = oom.Outcome()
+		oom.Close()
+	}
+	end := e.end()
+	_ = t.folder.setMark(endFile, end) // It fails for one that never had a folder, and that no later agent will find.
+	if m, ok := t.folder.mark(endFile); ok {
+		return m.End
+	}
+	return end
+}
+
+// tidy does all that waits for the disk, which is why it comes after the end is shown.
+func (r *Runner) tidy(t *task, log *logFile, end container.End) {
+	kept := t.record
+	kept.End = &end
+	r.complain(createJSON(filepath.Join(r.cfg.ends(), string(kept.ID)), kept))
+	log.finish()
+	r.complain(t.group.Remove())
+	r.scratch.unwatch(t)
+	r.removeScratch(kept.ID)
+}
+
+func (r *Runner) removeScratch(id container.ID) {
+	dir := r.cfg.scratch(id)
+	if _, err := os.Lstat(filepath.Join(dir, upperDir)); err == nil && r.cfg.Access.Images != nil {
+		if err := r.cfg.Access.Images.Release(context.Background(), id); err != nil {
+			// An empty folder stays, so that the next agent tries again.
+			r.complain(errors.Join(err, os.RemoveAll(dir), os.MkdirAll(filepath.Join(dir, upperDir), 0o700)))
+			return
+		}
+	}
+	r.complain(os.RemoveAll(dir))
+}
+
+// Warn is [host.Host.Warn].
+func (r *Runner) Warn(id container.ID, why container.End) {
+	t := r.byID[id]
+	if t == nil {
+		return
+	}
+	t.mu.Lock()
+	waiter := t.waiter
+	t.mu.Unlock()
+	if waiter == 0 { // Nothing has run, so there is nothing to save.
+		t.kill(why)
+	} else if t.advance(host.Warned, mono.Now(), why) && t.folder.text(exitFile) == "" {
+		if err := t.folder.setMark(warnedFile, why); err != nil {
+			t.kill(why) // Its exit would pass for its own.
+		} else {
+			go signalGroup(t.group, unix.SIGTERM, waiter)
+		}
+	}
+	r.relist(t)
+}
+
+// Forget is [host.Host.Forget].
+func (r *Runner) Forget(id container.ID) {
+	t := r.byID[id]
+	if t == nil || t.snapshot().Phase != host.Gone {
+		return
+	}
+	tidied := r.tidied[t]
+	delete(r.tidied, t)
+	r.drop(t)
+	r.work.Go(func() {
+		if tidied != nil {
+			<-tidied
+		}
+		_ = os.Remove(t.folder.path(recordFile)) // First, so that a crash never leaves a record with half its evidence.
+		r.complain(os.RemoveAll(string(t.folder)))
+		r.complain(os.RemoveAll(filepath.Join(r.cfg.ends(), string(id))))
+	})
+}
+
+// ReadLog returns a piece of a container's output, from offset or from the oldest byte that is kept.
+func (r *Runner) ReadLog(id container.ID, offset int64) (link.LogChunk, error) {
+	return r.logs.read(id, offset)
+}
+
+// Settle waits until the containers that are Gone are cleaned up after, and reports whether no other is left.
+func (r *Runner) Settle() (empty bool) {
+	empty = true
+	for t, tidied := range r.tidied {
+		if t.snapshot().Phase == host.Gone {
+			<-tidied
+		} else {
+			empty = false
+		}
+	}
+	r.work.Wait()
+	return empty
+}

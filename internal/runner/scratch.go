@@ -1,0 +1,117 @@
+//go:build linux
+
+package runner
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+)
+
+const (
+	// maxFiles bounds the files and folders in one container's scratch space.
+	maxFiles = 200_000
+	// countEvery is the longest time between two counts, which matters only when others free as much as batch takes.
+	countEvery = time.Minute
+	// countShare keeps counting to one part in so many of the time.
+	countShare = 20
+)
+
+// Disk is the room left on the file system that holds scratch space and logs.
+type Disk struct {
+	Free  grant.Bytes
+	Files int64
+}
+
+// scratchGuard counts scratch space only when the disk has filled by enough for some container to be over its bound.
+type scratchGuard struct {
+	mu    sync.Mutex
+	tasks map[*task]struct{}
+
+	// Only the caller of CheckScratch uses these.
+	roomiest  Disk // Since the last count.
+	fullest   Disk // The most that any container held then, as bytes and files.
+	countedAt time.Time
+	restUntil time.Time
+}
+
+func (g *scratchGuard) watch(t *task) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.tasks == nil {
+		g.tasks = map[*task]struct{}{}
+	}
+	g.tasks[t] = struct{}{}
+}
+
+func (g *scratchGuard) unwatch(t *task) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	delete(g.tasks, t)
+}
+
+// CheckScratch kills the containers that hold more scratch space than they may. It can be slow. Call it about once
+// a second, from one goroutine, with a fresh reading of the disk.
+func (r *Runner) CheckScratch(now Disk) {
+	g, began := &r.scratch, time.Now()
+	g.roomiest = Disk{max(g.roomiest.Free, now.Free), max(g.roomiest.Files, now.Files)}
+	suspect := g.fullest.Free+g.roomiest.Free-now.Free > r.cfg.Scratch/2 || g.fullest.Files+g.roomiest.Files-now.Files > maxFiles/2
+	if began.Before(g.restUntil) || !suspect && began.Sub(g.countedAt) < countEvery {
+		return
+	}
+	g.mu.Lock()
+	tasks := slices.Collect(maps.Keys(g.tasks))
+	g.mu.Unlock()
+	g.roomiest, g.fullest, g.countedAt = now, Disk{}, began
+	for _, t := range tasks {
+		size, files, err := measureTree(r.cfg.scratch(t.record.ID), r.cfg.Scratch)
+		if err != nil {
+			t.kill(container.End{Reason: container.OverDisk, Detail: container.Clip(err.Error())})
+		}
+		g.fullest = Disk{max(g.fullest.Free, size), max(g.fullest.Files, files)}
+	}
+	g.restUntil = began.Add(countShare * time.Since(began))
+}
+
+// measureTree returns the disk space and the files beneath dir. It stops with an error once either is past its bound.
+func measureTree(dir string, bound grant.Bytes) (size grant.Bytes, files int64, err error) {
+	const block = 512
+	err = filepath.WalkDir(dir, func(_ string, entry fs.DirEntry, err error) error {
+		var info fs.FileInfo
+		if err == nil {
+			info, err = entry.Info()
+		}
+		if errors.Is(err, syscall.ENAMETOOLONG) {
+			return errors.New("its scratch space has folders nested too deep to measure")
+		} else if err != nil {
+			return nil //nolint:nilerr // The container is changing its files as they are counted.
+		}
+		stat := info.Sys().(*syscall.Stat_t)
+		size, files = size+grant.Bytes(stat.Blocks*block)/grant.Bytes(sharers(info, stat)), files+1
+		switch {
+		case size > bound:
+			return fmt.Errorf("it wrote more than the %v of scratch space that the node allows", bound)
+		case files > maxFiles:
+			return fmt.Errorf("it made more than %d files", maxFiles)
+		}
+		return nil
+	})
+	return size, files, err
+}
+
+// sharers is the number of names among which a file's blocks are split.
+func sharers(info fs.FileInfo, stat *syscall.Stat_t) int64 {
+	if info.IsDir() {
+		return 1
+	}
+	return max(1, int64(stat.Nlink))
+}

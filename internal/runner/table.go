@@ -1,0 +1,227 @@
+//go:build linux
+
+package runner
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/cgroup"
+	"sublet.example/sublet/internal/host"
+	"sublet.example/sublet/mono"
+)
+
+const (
+	// worthRushing is the least memory for which a stuck victim is let out of the throttle.
+	worthRushing = 128 * grant.MiB
+	// rushFor bounds the time for which it is. One that lasts longer is waiting for something other than CPU.
+	rushFor = 3 * time.Second
+)
+
+// Table is a node's containers, as the agent and the keeper both need them. One goroutine at a time calls it.
+type Table struct {
+	at    Layout
+	wake  func() // Called, from any goroutine, when a container needs a step at once.
+	tasks []*task
+	byID  map[container.ID]*task
+	list  []host.Container // The same order as tasks, as of the last call of Containers.
+	// held lists the containers that Rush has slowed.
+	held map[*task]struct{}
+}
+
+func newTable(at Layout, wake func()) Table {
+	return Table{at: at, wake: wake, byID: map[container.ID]*task{}, held: map[*task]struct{}{}}
+}
+
+func (b *Table) add(t *task) {
+	i := len(b.tasks)
+	for i > 0 && b.tasks[i-1].record.Started > t.record.Started {
+		i--
+	}
+	b.tasks, b.byID[t.record.ID] = slices.Insert(b.tasks, i, t), t
+}
+
+func (b *Table) drop(t *task) {
+	delete(b.byID, t.record.ID)
+	delete(b.held, t)
+	b.tasks = slices.DeleteFunc(b.tasks, func(o *task) bool { return o == t })
+}
+
+// Containers is [host.Enforcer.Containers].
+func (b *Table) Containers() []host.Container {
+	b.list = b.list[:0]
+	for _, t := range b.tasks {
+		b.list = append(b.list, t.snapshot())
+	}
+	return b.list
+}
+
+// Kill is [host.Enforcer.Kill].
+func (b *Table) Kill(id container.ID, why container.End) {
+	if t := b.byID[id]; t != nil {
+		t.kill(why)
+		b.relist(t)
+	}
+}
+
+// relist shows a change in the slice that the caller of Containers still holds.
+func (b *Table) relist(t *task) {
+	if i := slices.IndexFunc(b.list, func(c host.Container) bool { return c.ID == t.record.ID }); i >= 0 {
+		b.list[i] = t.snapshot()
+	}
+}
+
+// Measure refreshes the readings that are due.
+func (b *Table) Measure(now mono.Time) {
+	for _, t := range b.tasks {
+		t.measure(now)
+	}
+}
+
+// Claim returns the most memory that the present containers may yet hold.
+func (b *Table) Claim() grant.Bytes {
+	var claim grant.Bytes
+	for _, t := range b.tasks {
+		if c := t.snapshot(); c.Phase < host.Dying {
+			claim += c.Request.Memory
+		} else {
+			claim += c.Memory
+		}
+	}
+	return claim
+}
+
+// Rush deals with victims that had begun to exit before they were killed. The kernel moves no such process, and on
+// a busy machine it would hold its memory for many seconds. If there are any, Rush holds every other container to
+// the least CPU and returns their number; the caller must then lift the throttle on batch as a whole.
+func (b *Table) Rush(now mono.Time) (victims int) {
+	for _, t := range b.tasks {
+		if t.rushed(now) {
+			victims++
+		}
+	}
+	if victims == 0 && len(b.held) == 0 {
+		return 0
+	}
+	for _, t := range b.tasks {
+		_, held := b.held[t]
+		switch hold := victims > 0 && !t.rushed(now); {
+		case hold && !held && t.group.SetQuota(cgroup.QuotaFor(0)) == nil:
+			b.held[t] = struct{}{}
+		case !hold && held && (t.group.LiftQuota() == nil || !t.group.Exists()):
+			delete(b.held, t)
+		}
+	}
+	return victims
+}
+
+// Recover lets go of any container that Rush held in a process that has since died.
+func (b *Table) Recover() {
+	for _, t := range b.tasks {
+		b.held[t] = struct{}{}
+	}
+}
+
+func (t *task) rushed(now mono.Time) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.stuck && t.state.Memory >= worthRushing && now.Sub(t.state.Since) < rushFor
+}
+
+// adopt returns the task that a folder describes, and its waiter if that still runs.
+func (b *Table) adopt(id container.ID) (*task, *Process, error) {
+	r, err := readRecord(b.at.folder(id).path(recordFile))
+	if err != nil {
+		return nil, nil, err
+	}
+	waiter, err := findProcess(r.PID, r.Birth)
+	if err != nil {
+		return nil, nil, err
+	}
+	t := newTask(b.at, r)
+	_ = t.openMeter() // The group of a container that has ended may be gone.
+	if m, ok := t.folder.mark(killedFile); ok {
+		t.advance(host.Dying, m.At, m.End)
+		t.doom() // Its killer may have died between the mark and the signal.
+	} else if m, ok := t.folder.mark(warnedFile); ok {
+		t.advance(host.Warned, m.At, m.End)
+	}
+	return t, waiter, nil
+}
+
+// Follower is the keeper's Table. It follows the containers that agents start, and changes nothing until it is asked
+// to kill. It also holds each container's output open, so that what is written while no agent runs is not lost.
+type Follower struct {
+	Table
+	outputs map[container.ID]int
+}
+
+// Follow returns an empty Follower. Call Refresh.
+func Follow(at Layout, wake func()) *Follower {
+	return &Follower{Table: newTable(at, wake), outputs: map[container.ID]int{}}
+}
+
+// Refresh takes in the containers that were started or forgotten since its last call.
+func (f *Follower) Refresh() error {
+	ids, err := listIDs(f.at.containers())
+	if err != nil {
+		return err
+	}
+	for _, t := range slices.Clone(f.tasks) {
+		if _, listed := slices.BinarySearch(ids, t.record.ID); !listed {
+			f.drop(t)
+			_ = unix.Close(f.outputs[t.record.ID]) // Nothing was written.
+			delete(f.outputs, t.record.ID)
+		}
+	}
+	var errs []error
+	for _, id := range ids {
+		if f.byID[id] == nil {
+			errs = append(errs, f.follow(id))
+		}
+	}
+	return errors.Join(errs...)
+}
+
+func (f *Follower) follow(id container.ID) error {
+	t, waiter, err := f.adopt(id)
+	if errors.Is(err, fs.ErrNotExist) { // It is still being started, or is being forgotten.
+		return nil
+	} else if err != nil {
+		return err
+	}
+	f.add(t)
+	f.outputs[id], _ = openOutput(t.folder) // A container that failed early has none; -1 closes harmlessly.
+	go func() {
+		t.await(f.at, waiter, f.wake)
+		t.finish(t.snapshot().End) // Only an agent works out and reports the end.
+	}()
+	return nil
+}
+
+// listIDs returns the names in a folder, in order.
+func listIDs(dir string) ([]container.ID, error) {
+	d, err := os.Open(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer d.Close()
+	names, err := d.Readdirnames(-1)
+	ids := make([]container.ID, 0, len(names))
+	for _, name := range names {
+		if checkID(container.ID(name)) == nil {
+			ids = append(ids, container.ID(name))
+		}
+	}
+	slices.Sort(ids)
+	return ids, err
+}

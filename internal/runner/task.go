@@ -1,0 +1,169 @@
+//go:build linux
+
+package runner
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/cgroup"
+	"sublet.example/sublet/internal/host"
+	"sublet.example/sublet/mono"
+)
+
+const (
+	// moveWithin bounds the move out of the throttle. It waits on a kernel lock that a starved process may hold.
+	moveWithin = 150 * time.Millisecond
+	// asGoodAsFree is the memory that an empty group may still show: the kernel settles its counts lazily.
+	asGoodAsFree = 16 * grant.MiB
+	// freeWithin is how long an empty group may hold more. What it holds after that, such as a file that it left in
+	// a shared tmpfs, will not come back; it goes on counting as batch's.
+	freeWithin = 3 * time.Second
+	// readEvery is how old a live container's readings may be.
+	readEvery = 900 * time.Millisecond
+)
+
+// task is one container. A goroutine of its own sees it through its life, so no caller waits for the kernel.
+type task struct {
+	record record // Fixed before the task is shared, but for PID and Birth, which only its own goroutine sets.
+	folder folder
+	group  cgroup.Group
+
+	// doomed ends when the container is to be killed.
+	doomed context.Context
+	doom   context.CancelFunc
+
+	mu     sync.Mutex
+	state  host.Container
+	meter  *cgroup.Meter // Nil until the group is there, and once it is Gone.
+	readAt mono.Time
+	waiter int  // The waiter's PID, once the command may have begun.
+	stuck  bool // It was killed, but some process had begun to exit and could not be moved.
+}
+
+func newTask(at Layout, r record) *task {
+	t := &task{record: r, folder: at.folder(r.ID), group: at.group(r.ID), waiter: r.PID}
+	t.doomed, t.doom = context.WithCancel(context.Background())
+	t.state = host.Container{
+		ID: r.ID, Request: r.Request, Priority: r.Priority, Notice: r.Notice, Deadline: r.Deadline,
+		Started: r.Started, Since: r.Started,
+	}
+	return t
+}
+
+// advance moves the task on to a later phase, and reports whether it did.
+func (t *task) advance(to host.Phase, at mono.Time, end container.End) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.state.Phase >= to {
+		return false
+	}
+	t.state.Phase, t.state.Since, t.state.End = to, at, end
+	return true
+}
+
+func (t *task) snapshot() host.Container {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.state
+}
+
+// kill marks the end and has the task's goroutine carry it out.
+func (t *task) kill(why container.End) {
+	if t.advance(host.Dying, mono.Now(), why) {
+		t.doom()
+	}
+}
+
+// openMeter starts the readings. Without a meter the container counts at its request until it is Gone.
+func (t *task) openMeter() error {
+	meter, err := t.group.Meter()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.meter = meter; err != nil {
+		t.state.Memory = t.state.Request.Memory
+	}
+	return err
+}
+
+// measure refreshes the readings if they are due.
+func (t *task) measure(now mono.Time) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.state.Phase == host.Dying || now.Sub(t.readAt) >= readEvery {
+		t.readAt = now
+		t.readLocked(grant.MiB)
+	}
+}
+
+// readLocked keeps the last readings if it can't get new ones. It returns the memory that processes hold.
+func (t *task) readLocked(slack grant.Bytes) grant.Bytes {
+	if t.meter == nil {
+		return 0
+	}
+	if cpu, err := t.meter.CPU(); err == nil {
+		t.state.CPU = cpu
+	}
+	usage, err := t.meter.MemoryWithin(slack)
+	if err == nil {
+		t.state.Memory = usage.Used
+	}
+	return usage.Anonymous
+}
+
+// await returns once every process is gone and the memory is back. The waiter is the first process of a PID
+// namespace, so killing it kills the rest, in parallel, and it exits only after them.
+func (t *task) await(at Layout, waiter *Process, wake func()) {
+	if waiter != nil {
+		killed := make(chan struct{})
+		spared := context.AfterFunc(t.doomed, func() {
+			defer close(killed)
+			t.execute(at, waiter, wake)
+		})
+		waiter.Wait()
+		if !spared() {
+			<-killed
+		}
+		waiter.Close()
+	}
+	t.advance(host.Dying, mono.Now(), container.End{})
+	for pause, began := time.Millisecond, time.Now(); time.Since(began) < freeWithin; pause = min(2*pause, host.Step) {
+		t.mu.Lock()
+		held := t.readLocked(-1)
+		t.mu.Unlock()
+		if held <= asGoodAsFree {
+			break
+		}
+		time.Sleep(pause)
+	}
+}
+
+// execute kills the container. A throttled process takes seconds to die, so it is moved first.
+func (t *task) execute(at Layout, waiter *Process, wake func()) {
+	_ = t.folder.setMark(killedFile, t.snapshot().End) // This process also has the reason in memory.
+	moved := t.group.Drain(at.Dying, moveWithin)
+	waiter.Signal(unix.SIGKILL)
+	if !moved {
+		t.mu.Lock()
+		t.stuck = true
+		t.mu.Unlock()
+		wake()
+	}
+}
+
+// finish makes the task Gone.
+func (t *task) finish(end container.End) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.meter != nil {
+		t.meter.Close()
+	}
+	t.meter, t.stuck = nil, false
+	t.state.Phase, t.state.Since, t.state.End, t.state.Memory = host.Gone, mono.Now(), end, 0
+	t.doom()
+}

@@ -10,6 +10,8 @@
 package history
 
 import (
+	"errors"
+	"fmt"
 	"math"
 	"strconv"
 	"time"
@@ -58,6 +60,28 @@ type Service struct {
 	// LoadSteps is how often its CPU or memory load steps up or down during the run. A fleet too small for
 	// shares of replica-seconds may miss one second for each replica at each step.
 	LoadSteps int
+}
+
+// The limits on a Run, which bound the memory that judging it takes.
+const (
+	MaxNodes    = 10_000_000
+	MaxDuration = 366 * 24 * time.Hour
+)
+
+// Validate reports what makes r impossible.
+func (r *Run) Validate() error {
+	for _, g := range r.Groups {
+		if g.Nodes < 0 || g.Nodes > MaxNodes || g.Capacity.CPU <= 0 || g.Capacity.Memory <= 0 {
+			return fmt.Errorf("the run's group %q has %d nodes of %v", g.Name, g.Nodes, g.Capacity)
+		}
+	}
+	if n := r.Nodes(); n == 0 || n > MaxNodes {
+		return fmt.Errorf("the run has %d nodes", n)
+	}
+	if r.Warmup < 0 || r.Duration < r.Warmup || r.Duration > MaxDuration {
+		return errors.New("the run's duration or warm-up is out of range")
+	}
+	return nil
 }
 
 // Nodes returns the size of the fleet.

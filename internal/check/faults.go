@@ -1,0 +1,210 @@
+package check
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"sublet.example/sublet/internal/history"
+)
+
+// The design's windows: how long after a cut a grant may still grow, or be renewed.
+const (
+	growWindow           = 2 * time.Second
+	ledgerRenewWindow    = 3 * time.Second
+	schedulerRenewWindow = 8 * time.Second
+	deafExtra            = 10 * time.Second // For a scheduler that can still be heard.
+
+	// transit is the most that a message is taken to have been on its way when no fault could hold it up.
+	transit = 250 * time.Millisecond
+)
+
+// Faults is the faults of a run, and the outages that they add up to. It is safe for concurrent use.
+type Faults struct {
+	members int
+	mu      sync.Mutex // Held while now is replaced.
+	now     atomic.Pointer[timeline]
+}
+
+// timeline is immutable.
+type timeline struct {
+	faults []history.Fault
+	cuts   []cut
+	healed time.Duration // The end of the last cut.
+}
+
+// cut is a time in which no broker can reach the ledger, or the scheduler.
+type cut struct {
+	what        string
+	from, until time.Duration
+	grow, renew time.Duration // The windows.
+}
+
+// NewFaults returns the faults of a run in which none has struck yet.
+func NewFaults(run *history.Run) *Faults {
+	f := &Faults{members: run.Members}
+	f.now.Store(&timeline{healed: never})
+	return f
+}
+
+// Add takes in a fault.
+func (f *Faults) Add(fault history.Fault) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	old := f.now.Load()
+	t := &timeline{faults: append(slices.Clip(old.faults), fault), cuts: slices.Clip(old.cuts), healed: old.healed}
+	if severs(&fault) && fault.Target == "scheduler" {
+		c := cut{"the scheduler", fault.At, fault.Until, growWindow, schedulerRenewWindow}
+		if fault.Do == "deafen" {
+			c.grow, c.renew = c.grow+deafExtra, c.renew+deafExtra
+		}
+		t.addCut(c)
+	} else if severs(&fault) && len(fault.Brokers) > 0 {
+		for _, other := range t.faults {
+			from := max(fault.At, other.At)
+			if until := t.quorumLostUntil(from, f.members); until > from && from < min(fault.Until, other.Until) {
+				t.addCut(cut{"the ledger", from, until, growWindow, ledgerRenewWindow})
+			}
+		}
+	}
+	f.now.Store(t)
+}
+
+func (t *timeline) addCut(c cut) {
+	if !slices.Contains(t.cuts, c) {
+		t.cuts, t.healed = append(t.cuts, c), max(t.healed, c.until)
+	}
+}
+
+// severs reports whether a fault stops its target from taking part in a round trip.
+func severs(f *history.Fault) bool { return f.Do != "delay" && f.Do != "clock" && f.Do != "slow_disk" }
+
+// quorumLostUntil returns how long the faults in force at the given time leave the ledger without a majority.
+func (t *timeline) quorumLostUntil(at time.Duration, members int) time.Duration {
+	if members <= 0 {
+		return never
+	}
+	back := map[int]time.Duration{}
+	for i := range t.faults {
+		if f := &t.faults[i]; severs(f) && f.At <= at && at < f.Until {
+			for _, b := range f.Brokers {
+				if b < members {
+					back[b] = max(back[b], f.Until)
+				}
+			}
+		}
+	}
+	needed := members/2 + 1 - (members - len(back))
+	if needed <= 0 {
+		return never
+	}
+	times := make([]time.Duration, 0, len(back))
+	for _, until := range back {
+		times = append(times, until)
+	}
+	slices.Sort(times)
+	return times[needed-1]
+}
+
+// checkRenewal fires grew_while_cut_off for a renewal that was given after its window.
+func (n *Node) checkRenewal(e *history.Event) {
+	if c, since := n.cutOff(e.At, func(c *cut) time.Duration { return c.renew }); c != nil {
+		n.violate(GrewWhileCutOff, e.At, "the lease was renewed at least %v after %s was cut off; the window is %v", ms(since), c.what, c.renew)
+	}
+}
+
+// checkGrowth fires grew_while_cut_off for a target that rose after its window.
+func (n *Node) checkGrowth(e *history.Event) {
+	if c, since := n.cutOff(e.At, func(c *cut) time.Duration { return c.grow }); c != nil {
+		n.violate(GrewWhileCutOff, e.At, "the target grew from %v to %v at least %v after %s was cut off; the window is %v",
+			n.grant.target, e.Size, ms(since), c.what, c.grow)
+	}
+}
+
+// cutOff returns a cut whose window had passed when the broker sent the message that arrived now, and the time
+// from the cut until that sending. A message is never older than the report that its renewal answers.
+func (n *Node) cutOff(arrived time.Duration, window func(*cut) time.Duration) (*cut, time.Duration) {
+	t := n.faults.now.Load()
+	if arrived >= t.healed {
+		return nil, 0
+	}
+	for i := range t.cuts {
+		c := &t.cuts[i]
+		if arrived >= c.until || arrived <= c.from+window(c) {
+			continue
+		}
+		sent := n.grant.leaseStart
+		heldUp, late := t.delays(n.index, c.from, arrived)
+		if !heldUp {
+			sent = max(sent, arrived-transit)
+		}
+		if c.what != "the scheduler" {
+			late = 0
+		}
+		if sent > c.from+window(c)+late+n.run.ClockError {
+			return c, sent - c.from
+		}
+	}
+	return nil, 0
+}
+
+// delays reports whether a fault could have held up a message to the node between two times, and how late the
+// scheduler's last heartbeat before the first of them could have reached a broker.
+func (t *timeline) delays(node int, from, to time.Duration) (heldUp bool, late time.Duration) {
+	for i := range t.faults {
+		f := &t.faults[i]
+		if f.At > to || f.Until < from-max(f.By, 0) || f.Do == "clock" {
+			continue
+		}
+		if len(f.Brokers) > 0 && f.Do == "delay" {
+			late += f.By
+		}
+		released := len(f.Brokers) > 0 && f.Until <= to && f.Do != "kill" && severs(f)
+		heldUp = heldUp || released || slices.Contains(f.Nodes, node)
+	}
+	return heldUp, late
+}
+
+// How long the scheduler may have to wait for an end.
+const (
+	endDue       = 5 * time.Second  // With no fault.
+	endDueHealed = 20 * time.Second // After a fault has healed: a redial, a handshake and an election.
+	endDueLost   = time.Minute      // After a node goes for good: the fence, the lease and the margins.
+)
+
+// endsDue returns from when no fault excuses an end of the node's that the scheduler has not had.
+func (t *timeline) endsDue(node int) time.Duration {
+	if t.healed == history.Forever {
+		return history.Forever
+	}
+	due, wait := t.healed+endDueHealed, time.Duration(0)
+	for i := range t.faults {
+		f := &t.faults[i]
+		mine := slices.Contains(f.Nodes, node)
+		switch {
+		case f.Do == "clock" || len(f.Nodes) > 0 && !mine:
+		case f.Until != history.Forever:
+			due = max(due, f.Until+endDueHealed)
+		case !severs(f):
+			due = max(due, f.At+endDueHealed+f.By)
+		default:
+			due = max(due, f.At+endDueHealed)
+			if mine {
+				wait = endDueLost - endDueHealed
+			}
+		}
+	}
+	return due + wait
+}
+
+// standingDelay returns the sum of the delays that are never undone.
+func (t *timeline) standingDelay() time.Duration {
+	var sum time.Duration
+	for i := range t.faults {
+		if f := &t.faults[i]; f.Until == history.Forever && (f.Do == "delay" || f.Do == "slow_disk") {
+			sum += f.By
+		}
+	}
+	return sum
+}

@@ -1,0 +1,117 @@
+package member
+
+import (
+	"context"
+
+	"sublet.example/sublet/api"
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/ledger"
+	pb "sublet.example/sublet/proto/sublet/ledger/v1"
+	"sublet.example/sublet/proto/sublet/ledger/v1/ledgerv1connect"
+)
+
+// The calls in this file need a broker's certificate. All but Ends see everything that was committed before they began.
+
+type ledgerClient = ledgerv1connect.LedgerServiceClient
+
+func ask[Q, A any](ctx context.Context, c *Client, method func(ledgerClient, context.Context, *Q) (*A, error), request *Q) (*A, error) {
+	return onLeader(ctx, c, func(ctx context.Context, r *remote) (*A, error) { return method(r.ledger, ctx, request) })
+}
+
+// Commit commits a batch, and returns its result. Concurrent calls share their disk syncs, and may pass each other.
+// A batch may be sent to more than one leader, so its verdict may be [ledger.Repeated]. After an error, it may yet apply.
+func (c *Client) Commit(ctx context.Context, batch *ledger.Batch) (*ledger.Result, error) {
+	response, err := ask(ctx, c, ledgerClient.Commit, &pb.CommitRequest{Format: entryFormat, Batch: batchTo(batch)})
+	if err != nil {
+		return nil, err
+	}
+	return resultFrom(response.GetResult()), nil
+}
+
+// Ends returns up to limit of a pool's final records after a cursor, as soon as there is one. After about a second
+// without any, it returns none. Call it in a loop to follow a pool. It may return [ledger.ErrExpired].
+func (c *Client) Ends(ctx context.Context, pool string, after grant.Cursor, limit int) (api.Ends, error) {
+	request := &pb.ReadEndsRequest{Pool: pool, After: cursorTo(after), Limit: pageLimit(limit)}
+	var response *pb.ReadEndsResponse
+	var err error
+	if c.local != nil { // A backlog is read here, with or without a quorum. The leader is first to know of anything newer.
+		response, _ = service{c.local}.readEnds(request)
+	}
+	if len(response.GetRecords()) == 0 {
+		if response, err = ask(ctx, c, ledgerClient.ReadEnds, request); err != nil {
+			return api.Ends{}, err
+		}
+	}
+	if response.GetExpired() {
+		return api.Ends{}, ledger.ErrExpired
+	}
+	return api.Ends{Records: each(response.GetRecords(), recordFrom), Cursor: cursorFrom(response.GetCursor())}, nil
+}
+
+func pageLimit(limit int) uint32 { return uint32(min(max(limit, 1), MaxPage)) }
+
+// Opened returns what the scheduler of a session that has been committed must know.
+func (c *Client) Opened(ctx context.Context, session api.Session) (api.Opened, error) {
+	m, err := ask(ctx, c, ledgerClient.ReadOpened, &pb.ReadOpenedRequest{Session: sessionTo(session)})
+	if err != nil {
+		return api.Opened{}, err
+	}
+	return api.Opened{
+		Session: session, Stamp: stampFrom(m.GetStamp()), Brokers: each(m.GetBrokers(), addressFrom),
+		Unfinished: each(m.GetUnfinished(), recordFrom), Confirmed: cursorFrom(m.GetConfirmed()), Head: cursorFrom(m.GetHead()),
+	}, nil
+}
+
+// Get returns the records of those ids that have one, in their order. It takes up to [MaxPage].
+func (c *Client) Get(ctx context.Context, ids ...container.ID) ([]container.Record, error) {
+	m, err := ask(ctx, c, ledgerClient.Get, &pb.GetRequest{Ids: each(ids, text[string])})
+	return each(m.GetRecords(), recordFrom), err
+}
+
+// List returns the first limit records that match, in the order of their ids, and whether there are more.
+func (c *Client) List(ctx context.Context, filter ledger.Filter, limit int) (page []container.Record, more bool, err error) {
+	request := filterTo(filter)
+	request.Limit = pageLimit(limit)
+	m, err := ask(ctx, c, ledgerClient.List, request)
+	return each(m.GetRecords(), recordFrom), m.GetMore(), err
+}
+
+func filterTo(f ledger.Filter) *pb.ListRequest {
+	return &pb.ListRequest{Pool: f.Pool, Node: f.Node, States: each(f.States, number[uint32]), Reason: uint32(f.Reason), After: string(f.After)}
+}
+
+func filterFrom(m *pb.ListRequest) ledger.Filter {
+	return ledger.Filter{
+		Pool: m.GetPool(), Node: m.GetNode(), States: each(m.GetStates(), number[container.State]),
+		Reason: container.Reason(m.GetReason()), After: container.ID(m.GetAfter()),
+	}
+}
+
+// Locate returns a node's newest link, and the broker that holds it. The node is zero if the ledger doesn't know it,
+// and the broker is zero if the link is fenced.
+func (c *Client) Locate(ctx context.Context, node string) (ledger.Node, api.Broker, error) {
+	m, err := ask(ctx, c, ledgerClient.Locate, &pb.LocateRequest{Node: node})
+	return nodeFrom(m.GetNode()), addressFrom(m.GetOwner()), err
+}
+
+// Overview is all of the ledger that is small.
+type Overview struct {
+	Cluster        grant.ClusterID
+	Now            api.Stamp
+	Pools          []ledger.PoolStatus
+	Peers          []ledger.Peer
+	Policies       []ledger.Policy // Oldest first. The last is in force.
+	Revoked        ledger.Revoked
+	Nodes, Records int
+}
+
+// Overview returns the pools, brokers and policies.
+func (c *Client) Overview(ctx context.Context) (Overview, error) {
+	m, err := ask(ctx, c, ledgerClient.Overview, &pb.OverviewRequest{})
+	return Overview{
+		Cluster: grant.ClusterID(m.GetCluster()), Now: stampFrom(m.GetNow()), Pools: each(m.GetPools(), poolStatusFrom),
+		Peers: each(m.GetPeers(), peerFrom), Policies: each(m.GetPolicies(), policyFrom), Revoked: revokedFrom(m.GetRevoked()),
+		Nodes: int(m.GetNodes()), Records: int(m.GetRecords()),
+	}, err
+}

@@ -1,0 +1,83 @@
+package member
+
+import (
+	"time"
+
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/ledger"
+	"sublet.example/sublet/internal/link"
+	pb "sublet.example/sublet/proto/sublet/ledger/v1"
+)
+
+func headTo(h ledger.Head) *pb.Head {
+	return &pb.Head{
+		Cluster: uint64(h.Cluster), Restored: h.Restored, HistoryLimit: int64(h.Limits.History), UnreadLimit: int64(h.Limits.Unread),
+		Term: h.Term, Now: stampTo(h.Now), EraStart: int64(h.EraStart), Counter: h.Counter, OldLeasesEnd: int64(h.OldLeasesEnd),
+		Pools: each(h.Pools, poolTo), Brokers: each(h.Brokers, brokerTo), Policies: each(h.Policies, policyTo),
+		Revoked: revokedTo(h.Revoked),
+	}
+}
+
+func headFrom(m *pb.Head) ledger.Head {
+	return ledger.Head{
+		Cluster: grant.ClusterID(m.GetCluster()), Restored: m.GetRestored(),
+		Limits: ledger.Limits{History: int(m.GetHistoryLimit()), Unread: int(m.GetUnreadLimit())},
+		Term:   m.GetTerm(), Now: stampFrom(m.GetNow()), EraStart: time.Duration(m.GetEraStart()), Counter: m.GetCounter(),
+		OldLeasesEnd: time.Duration(m.GetOldLeasesEnd()),
+		Pools:        each(m.GetPools(), poolFrom), Brokers: each(m.GetBrokers(), brokerFrom), Policies: each(m.GetPolicies(), policyFrom),
+		Revoked: revokedFrom(m.GetRevoked()),
+	}
+}
+
+func poolTo(p ledger.Pool) *pb.Pool {
+	return &pb.Pool{
+		Name: p.Name, Session: p.Session, OpenedAt: int64(p.OpenedAt), LastBeat: stampTo(p.LastBeat),
+		Forgotten: p.Forgotten, Confirmed: p.Confirmed, Head: p.Head,
+	}
+}
+
+func poolFrom(m *pb.Pool) ledger.Pool {
+	return ledger.Pool{
+		Name: m.GetName(), Session: m.GetSession(), OpenedAt: time.Duration(m.GetOpenedAt()), LastBeat: stampFrom(m.GetLastBeat()),
+		Forgotten: m.GetForgotten(), Confirmed: m.GetConfirmed(), Head: m.GetHead(),
+	}
+}
+
+func brokerTo(b ledger.Broker) *pb.Broker {
+	return &pb.Broker{
+		Address: addressTo(b.Broker), Id: uint64(b.ID), LastTick: int64(b.LastTick), Floor: b.Floor, Applied: b.Applied,
+		MailSeq: b.MailSeq, Mail: each(b.Mail, mailTo),
+	}
+}
+
+func brokerFrom(m *pb.Broker) ledger.Broker {
+	return ledger.Broker{
+		Broker: addressFrom(m.GetAddress()), ID: ledger.BrokerID(m.GetId()), LastTick: time.Duration(m.GetLastTick()),
+		Floor: m.GetFloor(), Applied: m.GetApplied(), MailSeq: m.GetMailSeq(), Mail: each(m.GetMail(), mailFrom),
+	}
+}
+
+func nodeTo(n ledger.Node) *pb.Node {
+	return &pb.Node{
+		Name: n.Name, Machine: n.Machine, Incarnation: uint64(n.Incarnation), Attempt: n.Attempt,
+		Epoch: uint64(n.Epoch), Since: uint64(n.Since), Broker: uint64(n.Broker), LostAt: int64(n.LostAt),
+	}
+}
+
+func nodeFrom(m *pb.Node) ledger.Node {
+	return ledger.Node{
+		Name: m.GetName(), Machine: m.GetMachine(), Incarnation: link.Incarnation(m.GetIncarnation()), Attempt: m.GetAttempt(),
+		Epoch: grant.Epoch(m.GetEpoch()), Since: grant.Epoch(m.GetSince()), Broker: ledger.BrokerID(m.GetBroker()),
+		LostAt: time.Duration(m.GetLostAt()),
+	}
+}
+
+func storedTo(s ledger.Stored) *pb.Record {
+	m := recordTo(s.Record)
+	m.Digest, m.Place = uint64(s.Digest), s.Place
+	return m
+}
+
+func storedFrom(m *pb.Record) ledger.Stored {
+	return ledger.Stored{Record: recordFrom(m), Digest: ledger.Digest(m.GetDigest()), Place: m.GetPlace()}
+}

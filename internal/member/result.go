@@ -1,0 +1,113 @@
+package member
+
+import (
+	"time"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/ledger"
+	pb "sublet.example/sublet/proto/sublet/ledger/v1"
+)
+
+func resultTo(r *ledger.Result) *pb.Result {
+	return &pb.Result{
+		Verdict: uint32(r.Verdict), Cluster: uint64(r.Cluster), Stamp: stampTo(r.Stamp), Pools: each(r.Pools, poolStatusTo),
+		Joined: uint64(r.Joined), SetPolicy: uint32(r.SetPolicy), Revoke: uint32(r.Revoke),
+		Changes:   each(r.Changes, number[uint32]),
+		Squares:   each(r.Squares, squaredTo),
+		Attaches:  each(r.Attaches, attachedTo),
+		Opens:     each(r.Opens, openedTo),
+		Stops:     each(r.Stops, foundTo),
+		Allocates: each(r.Allocates, foundTo),
+		Tick:      optionalTo(r.Tick, tickedTo),
+	}
+}
+
+func resultFrom(m *pb.Result) *ledger.Result {
+	return &ledger.Result{
+		Verdict: ledger.Verdict(m.GetVerdict()), Cluster: grant.ClusterID(m.GetCluster()), Stamp: stampFrom(m.GetStamp()),
+		Pools:  each(m.GetPools(), poolStatusFrom),
+		Joined: ledger.BrokerID(m.GetJoined()), SetPolicy: ledger.Verdict(m.GetSetPolicy()), Revoke: ledger.Verdict(m.GetRevoke()),
+		Changes:   each(m.GetChanges(), number[ledger.Verdict]),
+		Squares:   each(m.GetSquares(), squaredFrom),
+		Attaches:  each(m.GetAttaches(), attachedFrom),
+		Opens:     each(m.GetOpens(), openedFrom),
+		Stops:     each(m.GetStops(), foundFrom),
+		Allocates: each(m.GetAllocates(), foundFrom),
+		Tick:      optionalFrom(m.GetTick(), tickedFrom),
+	}
+}
+
+func poolStatusTo(p ledger.PoolStatus) *pb.PoolStatus {
+	return &pb.PoolStatus{
+		Name: p.Name, Session: p.Session, Alive: p.Alive, LastBeat: int64(p.LastBeat), Head: p.Head, Confirmed: p.Confirmed,
+		Live: int64(p.Live),
+	}
+}
+
+func poolStatusFrom(m *pb.PoolStatus) ledger.PoolStatus {
+	return ledger.PoolStatus{
+		Name: m.GetName(), Session: m.GetSession(), Alive: m.GetAlive(), LastBeat: time.Duration(m.GetLastBeat()),
+		Head: m.GetHead(), Confirmed: m.GetConfirmed(), Live: int(m.GetLive()),
+	}
+}
+
+func squaredTo(s ledger.Squared) *pb.Squared {
+	return &pb.Squared{Verdict: uint32(s.Verdict), Stop: each(s.Stop, text[string])}
+}
+
+func squaredFrom(m *pb.Squared) ledger.Squared {
+	return ledger.Squared{Verdict: ledger.Verdict(m.GetVerdict()), Stop: each(m.GetStop(), text[container.ID])}
+}
+
+func attachedTo(a ledger.Attached) *pb.Attached {
+	return &pb.Attached{Verdict: uint32(a.Verdict), Epoch: uint64(a.Epoch)}
+}
+
+func attachedFrom(m *pb.Attached) ledger.Attached {
+	return ledger.Attached{Verdict: ledger.Verdict(m.GetVerdict()), Epoch: grant.Epoch(m.GetEpoch())}
+}
+
+func openedTo(o ledger.Opened) *pb.Opened {
+	return &pb.Opened{Verdict: uint32(o.Verdict), Session: o.Session}
+}
+
+func openedFrom(m *pb.Opened) ledger.Opened {
+	return ledger.Opened{Verdict: ledger.Verdict(m.GetVerdict()), Session: m.GetSession()}
+}
+
+func foundTo(f ledger.Found) *pb.Found {
+	return &pb.Found{
+		Verdict: uint32(f.Verdict), State: uint32(f.State), Stopping: f.Stopping, Refusal: uint32(f.Refusal),
+		Node: f.Node, Epoch: uint64(f.Epoch),
+	}
+}
+
+func foundFrom(m *pb.Found) ledger.Found {
+	return ledger.Found{
+		Verdict: ledger.Verdict(m.GetVerdict()), State: container.State(m.GetState()), Stopping: m.GetStopping(),
+		Refusal: container.Refusal(m.GetRefusal()), Node: m.GetNode(), Epoch: grant.Epoch(m.GetEpoch()),
+	}
+}
+
+func peerTo(p ledger.Peer) *pb.Peer {
+	return &pb.Peer{Address: addressTo(p.Broker), Id: uint64(p.ID), Links: int64(p.Links)}
+}
+
+func peerFrom(m *pb.Peer) ledger.Peer {
+	return ledger.Peer{Broker: addressFrom(m.GetAddress()), ID: ledger.BrokerID(m.GetId()), Links: int(m.GetLinks())}
+}
+
+func tickedTo(t ledger.Ticked) *pb.Ticked {
+	return &pb.Ticked{
+		Mail: each(t.Mail, mailTo), Peers: each(t.Peers, peerTo),
+		Policy: optionalTo(t.Policy, policyTo), Revoked: optionalTo(t.Revoked, revokedTo),
+	}
+}
+
+func tickedFrom(m *pb.Ticked) ledger.Ticked {
+	return ledger.Ticked{
+		Mail: each(m.GetMail(), mailFrom), Peers: each(m.GetPeers(), peerFrom),
+		Policy: optionalFrom(m.GetPolicy(), policyFrom), Revoked: optionalFrom(m.GetRevoked(), revokedFrom),
+	}
+}

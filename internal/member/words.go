@@ -1,0 +1,126 @@
+package member
+
+import (
+	"time"
+
+	"sublet.example/sublet/api"
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/ledger"
+	pb "sublet.example/sublet/proto/sublet/ledger/v1"
+)
+
+// This file and the next three turn the ledger's values into Protobuf (xTo) and back (xFrom). Each xFrom takes any
+// message, nil included: what an entry means is for the ledger to judge, on every member alike.
+
+func each[A, B any](in []A, convert func(A) B) []B {
+	if len(in) == 0 {
+		return nil
+	}
+	out := make([]B, len(in))
+	for i, a := range in {
+		out[i] = convert(a)
+	}
+	return out
+}
+
+func optionalTo[A, M any](a *A, convert func(A) *M) *M {
+	if a == nil {
+		return nil
+	}
+	return convert(*a)
+}
+
+func optionalFrom[M, A any](m *M, convert func(*M) A) *A {
+	if m == nil {
+		return nil
+	}
+	return new(convert(m))
+}
+
+func number[B, A ~uint8 | ~uint32 | ~uint64](a A) B { return B(a) }
+func text[B, A ~string](a A) B                      { return B(a) }
+
+func addressTo(b api.Broker) *pb.Address { return &pb.Address{Name: b.Name, Address: b.Address} }
+func addressFrom(m *pb.Address) api.Broker {
+	return api.Broker{Name: m.GetName(), Address: m.GetAddress()}
+}
+
+func stampTo(s api.Stamp) *pb.Stamp { return &pb.Stamp{Era: s.Era, At: int64(s.At)} }
+func stampFrom(m *pb.Stamp) api.Stamp {
+	return api.Stamp{Era: m.GetEra(), At: time.Duration(m.GetAt())}
+}
+
+func cursorTo(c grant.Cursor) *pb.Cursor { return &pb.Cursor{Cluster: uint64(c.Cluster), Seq: c.Seq} }
+
+func cursorFrom(m *pb.Cursor) grant.Cursor {
+	return grant.Cursor{Cluster: grant.ClusterID(m.GetCluster()), Seq: m.GetSeq()}
+}
+
+func sessionTo(s api.Session) *pb.Session {
+	return &pb.Session{Cluster: uint64(s.Cluster), Pool: s.Pool, Number: s.Number}
+}
+
+func sessionFrom(m *pb.Session) api.Session {
+	return api.Session{Cluster: grant.ClusterID(m.GetCluster()), Pool: m.GetPool(), Number: m.GetNumber()}
+}
+
+func resources(cpu, memory int64) grant.Resources {
+	return grant.Resources{CPU: grant.MilliCPU(cpu), Memory: grant.Bytes(memory)}
+}
+
+func endTo(e container.End) *pb.End {
+	if e == (container.End{}) {
+		return nil
+	}
+	return &pb.End{Reason: uint32(e.Reason), ExitCode: e.ExitCode, Detail: []byte(e.Detail)}
+}
+
+func endFrom(m *pb.End) container.End {
+	return container.End{Reason: container.Reason(m.GetReason()), ExitCode: m.GetExitCode(), Detail: string(m.GetDetail())}
+}
+
+func recordTo(r container.Record) *pb.Record {
+	return &pb.Record{
+		Id: string(r.ID), Pool: r.Pool, Node: r.Node, Cpu: int64(r.Request.CPU), Memory: int64(r.Request.Memory),
+		State: uint32(r.State), Stopping: r.Stopping, End: endTo(r.End), Refusal: uint32(r.Refusal),
+	}
+}
+
+func recordFrom(m *pb.Record) container.Record {
+	return container.Record{
+		ID: container.ID(m.GetId()), Pool: m.GetPool(), Node: m.GetNode(), Request: resources(m.GetCpu(), m.GetMemory()),
+		State: container.State(m.GetState()), Stopping: m.GetStopping(), End: endFrom(m.GetEnd()),
+		Refusal: container.Refusal(m.GetRefusal()),
+	}
+}
+
+func policyTo(p ledger.Policy) *pb.Policy {
+	return &pb.Policy{
+		Version: p.Version, Source: []byte(p.Source), LongestLease: int64(p.LongestLease),
+		Author: []byte(p.Author), Note: []byte(p.Note), UnixTime: p.UnixTime,
+	}
+}
+
+func policyFrom(m *pb.Policy) ledger.Policy {
+	return ledger.Policy{
+		Version: m.GetVersion(), Source: string(m.GetSource()), LongestLease: time.Duration(m.GetLongestLease()),
+		Author: string(m.GetAuthor()), Note: string(m.GetNote()), UnixTime: m.GetUnixTime(),
+	}
+}
+
+func revokedTo(r ledger.Revoked) *pb.Revoked {
+	return &pb.Revoked{Version: r.Version, Serials: r.Serials}
+}
+
+func revokedFrom(m *pb.Revoked) ledger.Revoked {
+	return ledger.Revoked{Version: m.GetVersion(), Serials: m.GetSerials()}
+}
+
+func mailTo(m ledger.Mail) *pb.Mail {
+	return &pb.Mail{Seq: m.Seq, Epoch: uint64(m.Epoch), Stop: string(m.Stop)}
+}
+
+func mailFrom(m *pb.Mail) ledger.Mail {
+	return ledger.Mail{Seq: m.GetSeq(), Epoch: grant.Epoch(m.GetEpoch()), Stop: container.ID(m.GetStop())}
+}

@@ -1,0 +1,301 @@
+package raftlog
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/go-hclog"
+	"github.com/hashicorp/raft"
+	raftboltdb "github.com/hashicorp/raft-boltdb/v2"
+	"go.etcd.io/bbolt"
+	bolterrors "go.etcd.io/bbolt/errors"
+
+	"sublet.example/sublet/grant"
+)
+
+const (
+	diskFormat = 1
+	logFile    = "log.db"
+	// syncsPerWrite is how often bbolt syncs in one transaction: its pages, then its root.
+	syncsPerWrite = 2
+)
+
+// The keys of the stable store. The first two are the library's, which has no call to set the term or bar a vote.
+const (
+	keyTerm  = "CurrentTerm"
+	keyVote  = "LastVoteCand"
+	keyLabel = "SubletLabel"
+)
+
+// ErrDamaged marks a data folder whose content is not what was written.
+var ErrDamaged = errors.New("the data folder is damaged")
+
+func damaged(dir string, cause error) error {
+	return fmt.Errorf("%w: %s: %w. Move the folder aside and start again: a member of three copies the ledger "+
+		"from the others, and a lone member needs `sublet ledger restore`", ErrDamaged, dir, cause)
+}
+
+// label says whose disk this is.
+type label struct {
+	Format  int
+	Name    string
+	Cluster grant.ClusterID
+	Removed []string
+}
+
+// disk is a member's data folder: the log, the term and vote, and the newest snapshot. It adds what the library's
+// stores lack: checksums, a standing that can be read before Raft runs, and a stop at the first failed write, after
+// which the kernel may have dropped pages that it will later report as clean.
+type disk struct {
+	dir        string
+	bolt       *raftboltdb.BoltStore
+	files      *raft.FileSnapshotStore
+	beforeSync func()
+	// fail silences the member before it returns, so that nothing which a failed write should have kept is ever said.
+	fail func(error)
+
+	mu        sync.Mutex
+	label     label
+	term      uint64
+	last      Position // Of the log alone; zero if that is empty.
+	snapshot  Position
+	seats     []Seat // As found on opening.
+	logged    int64  // Bytes of entries since the last snapshot began.
+	failed    error
+	writingAt time.Time // When the write in progress began.
+	syncTimes [4]time.Duration
+	syncs     int
+}
+
+// openDisk opens a data folder, making it if need be, and checks all of it.
+func openDisk(dir string, beforeSync func(), fail func(error)) (_ *disk, err error) {
+	d := &disk{dir: dir, beforeSync: beforeSync, fail: fail}
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if cause := recover(); cause != nil { // bbolt panics, or faults, on a page that makes no sense.
+			err = damaged(dir, fmt.Errorf("%s: %v", logFile, cause))
+		}
+		if err != nil && d.bolt != nil {
+			_ = d.bolt.Close()
+		}
+	}()
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	if d.files, err = raft.NewFileSnapshotStoreWithLogger(dir, 1, hclog.NewNullLogger()); err != nil {
+		return nil, err
+	}
+	if err := d.inspect(); err != nil {
+		return nil, err
+	}
+	// Saving the free list would rewrite it with every append, and it is long after a compaction.
+	options := bbolt.Options{NoFreelistSync: true, FreelistType: bbolt.FreelistMapType, InitialMmapSize: 1 << 30}
+	if err := d.openBolt(options); err != nil {
+		return nil, err
+	}
+	return d, errors.Join(d.dropLeftovers(), syncPath(dir), syncPath(filepath.Dir(dir)))
+}
+
+func (d *disk) openBolt(options bbolt.Options) (err error) {
+	options.Timeout = time.Second
+	d.bolt, err = raftboltdb.New(raftboltdb.Options{Path: filepath.Join(d.dir, logFile), BoltOptions: &options})
+	switch {
+	case errors.Is(err, bolterrors.ErrTimeout):
+		return fmt.Errorf("%s is in use by a running member", d.dir)
+	case errors.Is(err, bolterrors.ErrInvalid), errors.Is(err, bolterrors.ErrChecksum), errors.Is(err, bolterrors.ErrVersionMismatch):
+		return damaged(d.dir, err)
+	case err != nil:
+		return fmt.Errorf("open the log in %s: %w", d.dir, err)
+	}
+	return nil
+}
+
+// inspect reads everything once, read-only, so that damage is found now and not in the middle of an election.
+func (d *disk) inspect() error {
+	if err := d.inspectSnapshot(); err != nil {
+		return damaged(d.dir, err)
+	}
+	if info, err := os.Stat(filepath.Join(d.dir, logFile)); err == nil && info.Size() > 0 {
+		if err := d.openBolt(bbolt.Options{ReadOnly: true}); err != nil {
+			return err
+		}
+		if err := d.inspectLabel(); err != nil {
+			return err
+		}
+		if err := d.inspectLog(); err != nil {
+			return damaged(d.dir, err)
+		}
+		if err := d.bolt.Close(); err != nil {
+			return err
+		}
+	}
+	if d.label.Cluster == 0 && d.last.later(d.snapshot) != (Position{}) {
+		return damaged(d.dir, errors.New("it holds entries but no cluster id"))
+	}
+	return nil
+}
+
+func (d *disk) inspectLabel() error {
+	text, err := d.bolt.Get([]byte(keyLabel))
+	if errors.Is(err, raftboltdb.ErrKeyNotFound) {
+		return nil
+	}
+	if err == nil {
+		err = json.Unmarshal(text, &d.label)
+	}
+	if err != nil {
+		return damaged(d.dir, err)
+	}
+	if d.label.Format != diskFormat {
+		return fmt.Errorf("%s has format %d, and this version reads only %d", d.dir, d.label.Format, diskFormat)
+	}
+	if d.term, err = d.bolt.GetUint64([]byte(keyTerm)); err != nil {
+		return damaged(d.dir, fmt.Errorf("the term: %w", err))
+	}
+	return nil
+}
+
+// dropLeftovers finishes what a crash interrupted: half-written snapshots, and a log that a snapshot has replaced.
+func (d *disk) dropLeftovers() error {
+	unfinished, err := filepath.Glob(filepath.Join(d.dir, snapshotFolder, "*"+unfinishedSuffix))
+	for _, path := range unfinished {
+		err = errors.Join(err, os.RemoveAll(path))
+	}
+	if d.last.Index > 0 && d.last.compare(d.snapshot) < 0 {
+		err = errors.Join(err, d.DeleteRange(0, d.last.Index))
+	}
+	return err
+}
+
+// standing returns the part of a Standing that the disk knows.
+func (d *disk) standing() Standing {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return Standing{
+		Cluster: d.label.Cluster, Term: d.term, Last: d.last.later(d.snapshot), Seats: d.seats, Removed: d.label.Removed,
+		SyncTime: d.syncTimeLocked(),
+	}
+}
+
+// syncTimeLocked is the quickest of the last few writes, so that one hiccup doesn't count; or how long the disk has hung.
+func (d *disk) syncTimeLocked() time.Duration {
+	if d.stalledLocked() {
+		return time.Since(d.writingAt)
+	}
+	return slices.Min(d.syncTimes[:])
+}
+
+// stalled reports whether the write in progress has hung.
+func (d *disk) stalled() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.stalledLocked()
+}
+
+func (d *disk) stalledLocked() bool {
+	return !d.writingAt.IsZero() && time.Since(d.writingAt) >= stallLimit
+}
+
+// write runs one transaction. If it succeeds, then runs under the lock.
+func (d *disk) write(what string, transaction func() error, then func()) error {
+	began := time.Now()
+	d.mu.Lock()
+	err := d.failed
+	if d.writingAt.IsZero() {
+		d.writingAt = began
+	}
+	d.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	for range syncsPerWrite {
+		d.beforeSync()
+	}
+	if err := transaction(); err != nil {
+		return d.broken(what, err)
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.writingAt = time.Time{}
+	d.syncs++
+	d.syncTimes[d.syncs%len(d.syncTimes)] = time.Since(began)
+	then()
+	return nil
+}
+
+func (d *disk) broken(what string, cause error) error {
+	err := fmt.Errorf("could not %s in %s, so this member has stopped; free or repair the disk, then start it again: %w",
+		what, d.dir, cause)
+	d.fail(err)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.failed = err
+	return err
+}
+
+// claim writes the term and then the label, whose cluster id makes the folder a member's.
+func (d *disk) claim(name string, cluster grant.ClusterID, term uint64) error {
+	if err := d.setTerm(term); err != nil {
+		return err
+	}
+	return d.relabel(func(l *label) { l.Format, l.Name, l.Cluster = diskFormat, name, cluster })
+}
+
+func (d *disk) relabel(change func(*label)) error {
+	d.mu.Lock()
+	next := d.label
+	d.mu.Unlock()
+	change(&next)
+	text, err := json.Marshal(next)
+	if err != nil {
+		return err
+	}
+	return d.write("save the label", func() error { return d.bolt.Set([]byte(keyLabel), text) }, func() { d.label = next })
+}
+
+func (d *disk) setTerm(term uint64) error {
+	return d.write("save the term", func() error { return d.bolt.SetUint64([]byte(keyTerm), term) }, func() { d.term = term })
+}
+
+func syncPath(path string) error {
+	f, err := os.Open(path) //nolint:gosec // The member's own data folder.
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}
+
+// votes is the library's view of the term and the vote.
+type votes struct {
+	*disk
+	mayVoteFor func(candidate string) bool
+}
+
+func (v votes) Get(key []byte) ([]byte, error)       { return v.bolt.Get(key) }
+func (v votes) GetUint64(key []byte) (uint64, error) { return v.bolt.GetUint64(key) }
+
+// Set is the only place where a member's vote for itself can be stopped: it needs no message, and is enough to win
+// while an old log names this member as the only voter.
+func (v votes) Set(key, value []byte) error {
+	if string(key) == keyVote && !v.mayVoteFor(string(value)) {
+		return errBehind
+	}
+	return v.write("save a vote", func() error { return v.bolt.Set(key, value) }, func() {})
+}
+
+func (v votes) SetUint64(key []byte, value uint64) error {
+	if string(key) != keyTerm {
+		return v.write("save a vote", func() error { return v.bolt.SetUint64(key, value) }, func() {})
+	}
+	if value != v.standing().Term {
+		_ = v.setTerm(value) // The library would panic on an error. The member is already silent, and has said why.
+	}
+	return nil
+}

@@ -1,0 +1,154 @@
+package raftlog
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"sublet.example/sublet/grant"
+)
+
+var (
+	// ErrRemoved stops a member whose name was removed from the cluster.
+	ErrRemoved = errors.New("this member was removed from the cluster, and its name can't be used again")
+
+	errUnfounded = errors.New("no member belongs to a cluster yet: found one with `sublet ledger found`")
+	errBehind    = errors.New("this member is still catching up after its start")
+)
+
+// gate is the restart rule. A disk may be old or empty, and nothing on it says so; such a member has forgotten
+// votes and acknowledgements that others count on. Each of those is known to the member that received it, so the
+// answers of all the others bound what this one may have forgotten:
+//
+//  1. Until all have answered, it takes no part in Raft.
+//  2. It takes their highest term, and votes only in later ones.
+//  3. Until its own log is as far along as the best answer, it votes only for candidates that are, and never for itself.
+type gate struct {
+	self     string
+	settings []Peer
+
+	mu      sync.Mutex
+	answers map[string]Standing // Each was asked for after this process started. They stop changing at the pass.
+	waived  string              // The operator says that this one is gone for good.
+	term    uint64              // The highest term of the answers, from the pass on.
+	open    bool                // The log has reached the best answer. It never closes again.
+}
+
+func newGate(self string, settings []Peer) *gate {
+	return &gate{self: self, settings: settings, answers: map[string]Standing{}}
+}
+
+// others returns whom to ask: every member that the settings, the disk or an answer names, unless its removal is known
+// to be committed. A member joins without a vote first, so someone whom an old disk knows always knows of the next.
+func (g *gate) others(own Standing) []Peer {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.othersLocked(own)
+}
+
+func (g *gate) othersLocked(own Standing) []Peer {
+	known := []Standing{own}
+	for _, name := range slices.Sorted(maps.Keys(g.answers)) {
+		if a := g.answers[name]; own.Cluster == 0 || a.Cluster == own.Cluster {
+			known = append(known, a)
+		}
+	}
+	skip, named := map[string]bool{g.self: true, g.waived: true}, slices.Clone(g.settings)
+	for _, s := range known {
+		for _, name := range s.Removed {
+			skip[name] = true
+		}
+		for _, seat := range s.Seats {
+			named = append(named, seat.Peer)
+		}
+	}
+	return slices.DeleteFunc(named, func(p Peer) bool {
+		seen := skip[p.Name]
+		skip[p.Name] = true
+		return seen
+	})
+}
+
+func (g *gate) hear(answers map[string]Standing) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	maps.Copy(g.answers, answers)
+}
+
+// pass returns the cluster and the term to start with, or the reason to go on waiting.
+func (g *gate) pass(own Standing) (grant.ClusterID, uint64, error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if saysRemoved(own, g.answers) {
+		return 0, 0, ErrRemoved
+	}
+	cluster, witness, term := own.Cluster, g.self, own.Term
+	var missing []string
+	for _, p := range g.othersLocked(own) {
+		a, answered := g.answers[p.Name]
+		switch {
+		case !answered:
+			missing = append(missing, p.String())
+		case cluster == 0:
+			cluster, witness = a.Cluster, p.Name
+		case a.Cluster != 0 && a.Cluster != cluster:
+			return 0, 0, fmt.Errorf("%s belongs to cluster %016x, but %s to %016x: empty the data folder of the one that is wrong",
+				witness, uint64(cluster), p.Name, uint64(a.Cluster))
+		}
+		term = max(term, a.Term)
+	}
+	if len(missing) > 0 {
+		return 0, 0, fmt.Errorf("no answer from %s: a starting member must hear from all the others; "+
+			"if one is gone for good, see `sublet ledger remove --help`", strings.Join(missing, " and "))
+	}
+	if cluster == 0 {
+		return 0, 0, errUnfounded
+	}
+	maps.DeleteFunc(g.answers, func(_ string, a Standing) bool { return a.Cluster != cluster })
+	g.term = term
+	return cluster, term, nil
+}
+
+func saysRemoved(own Standing, answers map[string]Standing) bool {
+	for _, a := range answers {
+		if (own.Cluster == 0 || a.Cluster == own.Cluster) && slices.Contains(a.Removed, own.Name) {
+			return true
+		}
+	}
+	return slices.Contains(own.Removed, own.Name)
+}
+
+// waive stops waiting for a member's answer, and for a log as long as its own. Only one may be waived: with two of
+// three gone, nothing says that the last has every write.
+func (g *gate) waive(name string) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.waived = name
+}
+
+func (g *gate) bestLocked() (best Position) {
+	for name, a := range g.answers {
+		if name != g.waived {
+			best = best.later(a.Last)
+		}
+	}
+	return best
+}
+
+// caughtUp reports whether a member whose log ends at last may campaign.
+func (g *gate) caughtUp(last Position) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.open = g.open || last.compare(g.bestLocked()) >= 0
+	return g.open
+}
+
+// mayVote reports whether Raft's own rules may judge a candidate's request.
+func (g *gate) mayVote(term uint64, candidate Position) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return term > g.term && (g.open || candidate.compare(g.bestLocked()) >= 0)
+}

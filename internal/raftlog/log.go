@@ -1,0 +1,300 @@
+// Package raftlog replicates a log over one or three members, with hashicorp/raft.
+//
+// It adds what the library leaves out: a gate that makes an old or empty disk harmless (gate.go), checksums and a
+// safe stop (disk.go), appends that wait for an absent peer (transport.go), and an election within moments of a
+// leader's death (succession.go). It knows nothing of what the entries mean.
+package raftlog
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hashicorp/go-hclog"
+	"github.com/hashicorp/raft"
+
+	"sublet.example/sublet/internal/pki"
+)
+
+const (
+	// electionTimeout is the library's own, which is only the fallback for succession.go. It is long, so that a busy
+	// machine deposes nobody.
+	electionTimeout = time.Second
+	// commitEvery is how soon an idle leader tells its followers what has been committed.
+	commitEvery = 3 * time.Millisecond
+	maxAppend   = 256 // Entries in one append.
+	cached      = 2 * maxAppend
+	askEvery    = 100 * time.Millisecond
+	remindEvery = 10 * time.Second
+)
+
+var (
+	// ErrNotLeader means that this member did not lead throughout a call. A proposal may yet be committed.
+	ErrNotLeader = errors.New("this member does not lead")
+	// ErrClosed is why a member stopped, if nothing failed.
+	ErrClosed = errors.New("this member has shut down")
+)
+
+// Options are a member's settings and its seams.
+type Options struct {
+	Name string
+	Dir  string
+	// Members lists one or three, this one included. An empty disk learns its peers here, and these addresses
+	// override those in the log.
+	Members     []Peer
+	Credentials *pki.Credentials
+	// Dial opens every outgoing connection; TLS goes on top. Nil means a net.Dialer.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// BeforeSync, if set, runs before each sync of the disk.
+	BeforeSync func()
+	Logger     *slog.Logger // Nil means slog.Default.
+}
+
+// WithDefaults fills in what o leaves nil.
+func (o Options) WithDefaults() Options {
+	if o.Dial == nil {
+		o.Dial = new(net.Dialer).DialContext
+	}
+	if o.BeforeSync == nil {
+		o.BeforeSync = func() {}
+	}
+	if o.Logger == nil {
+		o.Logger = slog.Default()
+	}
+	return o
+}
+
+// Log is one member's part in the replicated log. It is safe for concurrent use.
+type Log struct {
+	options  Options
+	tls      *tls.Config
+	disk     *disk
+	gate     *gate
+	applier  *applier
+	accepted chan net.Conn
+	founding chan func() // Run between rounds of asking.
+
+	ctx     context.Context // Its end silences the member; its cause is the reason.
+	stop    context.CancelCauseFunc
+	workers sync.WaitGroup
+
+	waiting  atomic.Pointer[string]
+	engine   atomic.Pointer[engine] // Nil until the gate is passed.
+	changed  Signal
+	changing sync.Mutex // Held through a change of members.
+}
+
+// engine is the library, running.
+type engine struct {
+	*raft.Raft
+	transport *transport
+	reloading sync.Mutex
+}
+
+// Open checks the data folder and starts a member, which then waits for its peers in the background. The caller
+// passes their connections to [Log.Serve].
+func Open(options Options, machine Machine) (*Log, error) {
+	options = options.WithDefaults()
+	if err := validateMembers(options.Name, options.Members); err != nil {
+		return nil, err
+	}
+	l := &Log{
+		options: options, tls: options.Credentials.ClientTLS(), gate: newGate(options.Name, options.Members),
+		accepted: make(chan net.Conn), founding: make(chan func()),
+	}
+	l.tls.NextProtos = []string{ALPN}
+	l.ctx, l.stop = context.WithCancelCause(context.Background())
+	l.waiting.Store(new("asking the other members"))
+	var err error
+	if l.disk, err = openDisk(options.Dir, options.BeforeSync, l.stop); err != nil {
+		return nil, err
+	}
+	if owner := l.disk.label.Name; owner != "" && owner != options.Name {
+		return nil, errors.Join(fmt.Errorf("%s belongs to member %q, not %q", options.Dir, owner, options.Name), l.disk.bolt.Close())
+	}
+	l.applier = &applier{machine: machine, disk: l.disk}
+	l.workers.Go(func() { l.stop(l.run()) })
+	return l, nil
+}
+
+// Done is closed when the member has stopped, by itself or by Close. It says nothing to anyone after that.
+func (l *Log) Done() <-chan struct{} { return l.ctx.Done() }
+
+// Err returns why the member stopped, or nil.
+func (l *Log) Err() error { return context.Cause(l.ctx) }
+
+// Stop silences the member for good. The first reason given is the one that Err returns.
+func (l *Log) Stop(reason error) { l.stop(reason) }
+
+// Close stops the member as a crash would, and lets go of its folder.
+func (l *Log) Close() error {
+	l.stop(ErrClosed)
+	l.workers.Wait()
+	return l.disk.bolt.Close()
+}
+
+func (l *Log) run() error {
+	if err := l.passGate(); err != nil {
+		return err
+	}
+	e, err := l.startEngine()
+	if err != nil {
+		return err
+	}
+	l.workers.Go(e.transport.run)
+	l.workers.Go(func() { l.watchLeader(e) })
+	l.workers.Go(func() { l.watchDisk(e) })
+	l.workers.Go(func() { l.compact(e) })
+	for {
+		select {
+		case leads := <-e.LeaderCh():
+			l.options.Logger.Info("the ledger's lead changed", "member", l.options.Name, "leads", leads, "term", e.CurrentTerm())
+			l.changed.Fire()
+		case <-l.ctx.Done():
+			return e.Shutdown().Error()
+		}
+	}
+}
+
+// passGate asks the others until all have answered, then saves their cluster id and their highest term.
+func (l *Log) passGate() error {
+	remindAt := time.Now().Add(2 * time.Second)
+	for {
+		answers, errs := l.ask(l.gate.others(l.Standing()), greetTimeout)
+		l.gate.hear(answers)
+		cluster, term, err := l.gate.pass(l.Standing())
+		if err == nil {
+			return l.disk.claim(l.options.Name, cluster, term)
+		}
+		if errors.Is(err, ErrRemoved) {
+			return err
+		}
+		l.waiting.Store(new(err.Error()))
+		if time.Now().After(remindAt) {
+			l.options.Logger.Warn("this member of the ledger can't start yet", "member", l.options.Name, "reason", err, "errors", errs)
+			remindAt = time.Now().Add(remindEvery)
+		}
+		select {
+		case found := <-l.founding:
+			found()
+		case <-time.After(askEvery):
+		case <-l.ctx.Done():
+			return l.Err()
+		}
+	}
+}
+
+func (l *Log) startEngine() (*engine, error) {
+	// The library reports every failed heartbeat as an error. What matters of it is said here, once.
+	logger := hclog.New(&hclog.LoggerOptions{
+		Name: l.options.Name, Level: hclog.Info, DisableTime: true,
+		Output: slog.NewLogLogger(l.options.Logger.Handler(), slog.LevelDebug).Writer(),
+	})
+	config := raft.DefaultConfig()
+	config.LocalID, config.Logger = raft.ServerID(l.options.Name), logger
+	config.HeartbeatTimeout, config.ElectionTimeout, config.LeaderLeaseTimeout = electionTimeout, electionTimeout, electionTimeout
+	config.CommitTimeout, config.MaxAppendEntries, config.BatchApplyCh = commitEvery, maxAppend, true
+	config.SnapshotThreshold = math.MaxUint64 // compact decides, by size too.
+	config.ShutdownOnRemove = false
+	entries, err := raft.NewLogCache(cached, l.disk)
+	if err != nil {
+		return nil, err
+	}
+	stable := votes{l.disk, func(candidate string) bool { return candidate != l.options.Name || l.caughtUp() }}
+	e := &engine{transport: newTransport(l, logger)}
+	if e.Raft, err = raft.NewRaft(config, l.applier, entries, stable, l.disk, e.transport); err != nil {
+		return nil, errors.Join(err, e.transport.Close())
+	}
+	l.engine.Store(e)
+	return e, nil
+}
+
+func (l *Log) caughtUp() bool { return l.gate.caughtUp(l.disk.standing().Last) }
+
+// sleep reports whether the member still runs after d.
+func (l *Log) sleep(d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-l.ctx.Done():
+		return false
+	}
+}
+
+// Standing returns what the member knows of itself. It never waits for the disk or the network.
+func (l *Log) Standing() Standing {
+	s := l.disk.standing()
+	s.Name = l.options.Name
+	e := l.engine.Load()
+	if e == nil {
+		s.Phase, s.Waiting = Starting, *l.waiting.Load()
+	} else {
+		l.describe(e, &s)
+	}
+	if err := l.Err(); err != nil {
+		s.Phase, s.Waiting = Stopped, err.Error()
+	}
+	return s
+}
+
+func (l *Log) describe(e *engine, s *Standing) {
+	s.Seats = seatsOf(e.GetConfiguration().Configuration())
+	s.Leader, _, s.Silence = e.transport.lastLeader()
+	if s.Applied = l.applier.applied.Load(); s.Applied == 0 {
+		s.Applied = e.AppliedIndex()
+	}
+	switch {
+	case e.State() == raft.Leader:
+		s.Phase, s.Leader, s.Silence = Leading, s.Name, 0
+	case !l.gate.caughtUp(s.Last):
+		s.Phase, s.Waiting = CatchingUp, "its log is behind that of another member, and it needs a leader to copy from"
+	case !s.Votes(s.Name):
+		s.Phase, s.Waiting = Following, "it has no vote until `sublet ledger add` finishes"
+	default:
+		s.Phase = Following
+	}
+}
+
+// Lead returns the term in which this member believes that it leads, or zero.
+func (l *Log) Lead() uint64 {
+	e := l.engine.Load()
+	if e == nil || l.Err() != nil {
+		return 0
+	}
+	if term := e.CurrentTerm(); e.State() == raft.Leader {
+		return term
+	}
+	return 0
+}
+
+// LeadChanged returns a channel that is closed when this member next gains or loses the lead.
+func (l *Log) LeadChanged() <-chan struct{} { return l.changed.Next() }
+
+// Propose commits an entry, and returns what the Machine made of it. Concurrent proposals share their syncs.
+// After an error the entry may or may not be committed.
+func (l *Log) Propose(ctx context.Context, entry []byte) (any, error) {
+	var future raft.ApplyFuture
+	err := l.await(ctx, func(e *engine) raft.Future {
+		future = e.Apply(entry, enqueueTimeout)
+		return future
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err, failed := future.Response().(error); failed {
+		return nil, err
+	}
+	return future.Response(), nil
+}
+
+// Barrier returns once this member's state holds everything that was committed before the call, under any leader.
+func (l *Log) Barrier(ctx context.Context) error {
+	return l.await(ctx, func(e *engine) raft.Future { return e.Barrier(enqueueTimeout) })
+}

@@ -1,0 +1,143 @@
+package raftlog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/hashicorp/raft"
+)
+
+// ErrLagging means that a change must wait for another member.
+var ErrLagging = errors.New("absent or not up to date")
+
+// GoOnWithout tells the gate that a member is gone for good, until this process ends. It is the operator's word, not
+// a proof: if this member's disk is old or empty, writes that only the two of them held are lost.
+func (l *Log) GoOnWithout(name string) error {
+	for _, p := range l.gate.others(l.Standing()) {
+		if p.Name != name {
+			continue
+		}
+		if answers, _ := l.ask([]Peer{p}, greetTimeout); len(answers) > 0 {
+			return fmt.Errorf("%s is not gone: it answers", name)
+		}
+		l.options.Logger.Warn("going on without a member, on the operator's word", "member", l.options.Name, "gone", name)
+		l.gate.waive(name)
+	}
+	return nil
+}
+
+// Remove takes a member out of the cluster for good. Only the leader can. It does nothing the second time.
+func (l *Log) Remove(ctx context.Context, name string) error {
+	own, err := l.beginChange(ctx)
+	if err != nil {
+		return err
+	}
+	defer l.changing.Unlock()
+	seat, seated := own.Seat(name)
+	switch {
+	case slices.Contains(own.Removed, name):
+		return nil
+	case !seated:
+		return fmt.Errorf("%q is not a member", name)
+	case seat.Voter && len(own.Voters()) < MaxMembers:
+		return fmt.Errorf("removing %s would leave fewer than two voters: add a member first", name)
+	}
+	// The two that stay become the only quorum, so both must be there.
+	answers, _ := l.ask(own.Voters(), greetTimeout)
+	for _, p := range own.Voters() {
+		if seat.Voter && p.Name != name && p.Name != own.Name && !answers[p.Name].Current(own) {
+			return fmt.Errorf("%s is %w, and the ledger would stop without it", p.Name, ErrLagging)
+		}
+	}
+	return l.await(ctx, func(e *engine) raft.Future { return e.RemoveServer(raft.ServerID(name), 0, enqueueTimeout) })
+}
+
+// Add brings in a member that is already running. It copies the log first, and gets its vote when it has caught up.
+// Only the leader can. After an error, calling it again carries on.
+func (l *Log) Add(ctx context.Context, p Peer) error {
+	own, err := l.beginChange(ctx)
+	if err != nil {
+		return err
+	}
+	defer l.changing.Unlock()
+	if err := l.checkNewcomer(own, p); err != nil || own.Votes(p.Name) {
+		return err
+	}
+	id, address := raft.ServerID(p.Name), raft.ServerAddress(p.Address)
+	if err := l.await(ctx, func(e *engine) raft.Future { return e.AddNonvoter(id, address, 0, enqueueTimeout) }); err != nil {
+		return err
+	}
+	for {
+		own = l.Standing()
+		if answers, _ := l.ask([]Peer{p}, greetTimeout); answers[p.Name].Current(own) {
+			return l.await(ctx, func(e *engine) raft.Future { return e.AddVoter(id, address, 0, enqueueTimeout) })
+		}
+		if own.Phase != Leading || !l.sleep(askEvery) {
+			return ErrNotLeader
+		}
+		if ctx.Err() != nil {
+			return fmt.Errorf("%s has not caught up: %w", p.Name, ctx.Err())
+		}
+	}
+}
+
+// beginChange takes the lock on membership, and returns a standing that reflects every committed change.
+func (l *Log) beginChange(ctx context.Context) (Standing, error) {
+	if !l.changing.TryLock() {
+		return Standing{}, errors.New("another change of members is under way")
+	}
+	if err := l.Barrier(ctx); err != nil {
+		l.changing.Unlock()
+		return Standing{}, err
+	}
+	return l.Standing(), nil
+}
+
+// checkNewcomer insists on an answer, because every restart waits for everyone who has a seat.
+func (l *Log) checkNewcomer(own Standing, p Peer) error {
+	if err := p.Validate(); err != nil {
+		return err
+	}
+	seat, seated := own.Seat(p.Name)
+	switch {
+	case slices.Contains(own.Removed, p.Name):
+		return fmt.Errorf("%q was removed, and a name is never used again: choose another", p.Name)
+	case seated && seat.Peer != p:
+		return fmt.Errorf("%v is already a member; to move it, change its address in every member's settings", seat.Peer)
+	case seat.Voter:
+		return nil
+	case !seated && len(own.Seats) >= MaxMembers:
+		return errors.New("the cluster has three members: remove one first")
+	}
+	answers, errs := l.ask([]Peer{p}, greetTimeout)
+	if err := errs[p.Name]; err != nil {
+		return fmt.Errorf("start %s first, with an empty data folder: %w", p.Name, err)
+	}
+	if cluster := answers[p.Name].Cluster; cluster != 0 && cluster != own.Cluster {
+		return fmt.Errorf("%s belongs to another cluster, %016x", p.Name, uint64(cluster))
+	}
+	return nil
+}
+
+// StepDown hands the lead to a member that is up to date.
+func (l *Log) StepDown(ctx context.Context) error {
+	own := l.Standing()
+	if own.Phase != Leading {
+		return ErrNotLeader
+	}
+	answers, _ := l.ask(own.Voters(), greetTimeout)
+	for _, p := range own.Voters() {
+		if answers[p.Name].Current(own) {
+			return l.handOver(ctx, p)
+		}
+	}
+	return fmt.Errorf("every other member is %w", ErrLagging)
+}
+
+func (l *Log) handOver(ctx context.Context, to Peer) error {
+	return l.await(ctx, func(e *engine) raft.Future {
+		return e.LeadershipTransferToServer(raft.ServerID(to.Name), raft.ServerAddress(to.Address))
+	})
+}

@@ -1,0 +1,173 @@
+package raftlog
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/hashicorp/raft"
+
+	"sublet.example/sublet/grant"
+)
+
+// MaxMembers bounds a cluster. The restart rule relies on every quorum that a member was part of holding someone
+// whom it asks; it asks everyone, so with more members each restart would wait for more machines.
+const MaxMembers = 3
+
+// Peer is one member of the ledger.
+type Peer struct {
+	Name    string // Its identity for life. A removed name is never used again.
+	Address string // host:port.
+}
+
+func (p Peer) String() string { return p.Name + "=" + p.Address }
+
+// UnmarshalText reads NAME=HOST:PORT.
+func (p *Peer) UnmarshalText(text []byte) error {
+	name, address, _ := strings.Cut(strings.TrimSpace(string(text)), "=")
+	*p = Peer{name, address}
+	return p.Validate()
+}
+
+// MarshalText writes NAME=HOST:PORT.
+func (p Peer) MarshalText() ([]byte, error) { return []byte(p.String()), nil }
+
+var (
+	validName    = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
+	validAddress = regexp.MustCompile(`^[A-Za-z0-9._:%\[\]-]{1,255}:[0-9]{1,5}$`)
+)
+
+// Validate checks the forms of the name and the address.
+func (p Peer) Validate() error {
+	if !validName.MatchString(p.Name) {
+		return fmt.Errorf("member %q: want NAME=HOST:PORT, with a name of 1 to 63 letters, digits, '.', '_' or '-'", p)
+	}
+	if _, _, err := net.SplitHostPort(p.Address); err != nil || !validAddress.MatchString(p.Address) {
+		return fmt.Errorf("member %q: want NAME=HOST:PORT", p)
+	}
+	return nil
+}
+
+func validateMembers(self string, members []Peer) error {
+	if len(members) != 1 && len(members) != MaxMembers {
+		return fmt.Errorf("members: want one or three, got %d", len(members))
+	}
+	var errs []error
+	for i, p := range members {
+		errs = append(errs, p.Validate())
+		if slices.ContainsFunc(members[:i], func(o Peer) bool { return o.Name == p.Name || o.Address == p.Address }) {
+			errs = append(errs, fmt.Errorf("member %q repeats a name or an address", p))
+		}
+	}
+	if !slices.ContainsFunc(members, func(p Peer) bool { return p.Name == self }) {
+		errs = append(errs, fmt.Errorf("name: %q is not among the members %v", self, members))
+	}
+	return errors.Join(errs...)
+}
+
+// Position is how far along a log is, in the order that Raft's elections use.
+type Position struct {
+	Term, Index uint64
+}
+
+func (p Position) compare(o Position) int {
+	return cmp.Or(cmp.Compare(p.Term, o.Term), cmp.Compare(p.Index, o.Index))
+}
+
+func (p Position) later(o Position) Position {
+	if p.compare(o) < 0 {
+		return o
+	}
+	return p
+}
+
+// Phase is what a member is doing.
+type Phase string
+
+// The phases.
+const (
+	Starting   Phase = "starting"    // Asking the others. It neither votes nor acknowledges.
+	CatchingUp Phase = "catching-up" // Its log is behind the best answer. It can't lead.
+	Following  Phase = "following"
+	Leading    Phase = "leading"
+	Stopped    Phase = "stopped"
+)
+
+// Seat is a member's place in a configuration.
+type Seat struct {
+	Peer  Peer
+	Voter bool // False while a new member copies the log.
+}
+
+// Standing is what a member says of itself, to its peers and to the operator. Even a starting member has one.
+type Standing struct {
+	Name    string
+	Cluster grant.ClusterID // Zero on an empty disk.
+	Term    uint64
+	Last    Position
+	Seats   []Seat   // The newest configuration in its log, which may not be committed.
+	Removed []string // Names whose removal it has seen committed.
+
+	Phase    Phase
+	Waiting  string        // For people: what holds it in its phase.
+	Leader   string        // The member that it last heard from as leader.
+	Silence  time.Duration // Since then.
+	Applied  uint64        // The index of the last entry that its state reflects.
+	SyncTime time.Duration // The quickest of its last few disk writes.
+}
+
+// Seat returns the named member's seat.
+func (s Standing) Seat(name string) (Seat, bool) {
+	i := slices.IndexFunc(s.Seats, func(seat Seat) bool { return seat.Peer.Name == name })
+	if i < 0 {
+		return Seat{}, false
+	}
+	return s.Seats[i], true
+}
+
+// Voters returns the members that vote.
+func (s Standing) Voters() []Peer {
+	var voters []Peer
+	for _, seat := range s.Seats {
+		if seat.Voter {
+			voters = append(voters, seat.Peer)
+		}
+	}
+	return voters
+}
+
+// Votes reports whether the named member has a vote.
+func (s Standing) Votes(name string) bool {
+	seat, _ := s.Seat(name)
+	return seat.Voter
+}
+
+// maxLag is how many entries a member may trail by and still count as current: about one append.
+const maxLag = 2 * maxAppend
+
+// Current reports whether s keeps up with a leader whose standing was read just before.
+func (s Standing) Current(leader Standing) bool {
+	return s.Phase == Following && s.Cluster == leader.Cluster && s.Last.Term == leader.Term &&
+		s.Silence < suspectAfter && s.Applied+maxLag >= leader.Applied
+}
+
+func seatsOf(c raft.Configuration) []Seat {
+	seats := make([]Seat, len(c.Servers))
+	for i, s := range c.Servers {
+		seats[i] = Seat{Peer{string(s.ID), string(s.Address)}, s.Suffrage == raft.Voter}
+	}
+	return seats
+}
+
+func configurationOf(members []Peer) raft.Configuration {
+	var c raft.Configuration
+	for _, p := range members {
+		c.Servers = append(c.Servers, raft.Server{ID: raft.ServerID(p.Name), Address: raft.ServerAddress(p.Address)})
+	}
+	return c
+}

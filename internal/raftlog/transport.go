@@ -1,0 +1,211 @@
+package raftlog
+
+import (
+	"errors"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/go-hclog"
+	"github.com/hashicorp/raft"
+)
+
+const (
+	rpcTimeout = 2 * time.Second
+	// installRate is the least speed, in bytes a second, at which a snapshot may arrive before it is sent again.
+	installRate = 2 << 20
+	idlePerPeer = 2
+	retryEvery  = 50 * time.Millisecond
+	// stallLimit is how long a leader's disk may hang before it lets the others elect a new one.
+	stallLimit = 1500 * time.Millisecond
+)
+
+var errStalled = errors.New("this member's disk is not answering")
+
+// transport is the library's network transport behind the gate. The members' names stand for their addresses.
+type transport struct {
+	log     *Log
+	network *raft.NetworkTransport
+	// ballots asks for votes, each on a new connection. An idle one may have died long ago, and would cost an election.
+	ballots  *raft.NetworkTransport
+	inbox    chan raft.RPC // To the library's main loop.
+	lastBeat chan raft.RPC // A heartbeat, already answered, that the main loop has yet to see.
+
+	mu      sync.Mutex
+	leader  string
+	term    uint64 // Of that leader.
+	heardAt time.Time
+}
+
+var _ raft.WithPreVote = (*transport)(nil) // Without it the library would turn pre-voting off.
+
+func newTransport(l *Log, logger hclog.Logger) *transport {
+	network := raft.NewNetworkTransportWithConfig(&raft.NetworkTransportConfig{
+		Stream: streams{l, l.accepted}, Logger: logger, MaxPool: idlePerPeer, Timeout: rpcTimeout,
+		MaxRPCsInFlight: 1, // No pipeline: what queues behind one append shares the next sync.
+	})
+	network.TimeoutScale = installRate * int(rpcTimeout/time.Second)
+	t := &transport{
+		log: l, network: network, inbox: make(chan raft.RPC), lastBeat: make(chan raft.RPC, 1),
+		ballots: raft.NewNetworkTransportWithLogger(streams{Log: l}, 0, rpcTimeout, logger),
+		term:    l.disk.standing().Term, heardAt: time.Now(),
+	}
+	network.SetHeartbeatHandler(t.receiveHeartbeat)
+	return t
+}
+
+// run passes incoming messages on until the member stops.
+func (t *transport) run() {
+	for {
+		select {
+		case rpc := <-t.network.Consumer():
+			if t.allowed(rpc.Command) {
+				t.deliver(rpc)
+			} else {
+				rpc.Respond(nil, errBehind)
+			}
+		case rpc := <-t.lastBeat:
+			t.deliver(rpc)
+		case <-t.log.ctx.Done():
+			return
+		}
+	}
+}
+
+func (t *transport) allowed(command any) bool {
+	caughtUp := t.log.caughtUp()
+	switch c := command.(type) {
+	case *raft.RequestVoteRequest:
+		return t.log.gate.mayVote(c.Term, Position{c.LastLogTerm, c.LastLogIndex})
+	case *raft.RequestPreVoteRequest:
+		return t.log.gate.mayVote(c.Term, Position{c.LastLogTerm, c.LastLogIndex})
+	case *raft.TimeoutNowRequest:
+		return caughtUp
+	case *raft.AppendEntriesRequest:
+		t.heard(c)
+	}
+	return true
+}
+
+func (t *transport) deliver(rpc raft.RPC) {
+	select {
+	case t.inbox <- rpc:
+	case <-t.log.ctx.Done():
+	}
+}
+
+func unanswered(command any) raft.RPC {
+	return raft.RPC{Command: command, RespChan: make(chan raft.RPCResponse, 1)}
+}
+
+// receiveHeartbeat answers at once, so that a follower's slow disk doesn't depose the leader. The library's own
+// handler would too, but it changes the term and the role beside the main loop, with no lock: a leader that wakes
+// from a pause could then append entries in its successor's term.
+func (t *transport) receiveHeartbeat(rpc raft.RPC) {
+	beat, ok := rpc.Command.(*raft.AppendEntriesRequest)
+	if !ok || beat.Term != t.log.disk.standing().Term {
+		t.deliver(rpc)
+		return
+	}
+	t.heard(beat)
+	rpc.Respond(&raft.AppendEntriesResponse{Term: beat.Term, Success: true}, nil)
+	select {
+	case t.lastBeat <- unanswered(beat):
+	default:
+	}
+}
+
+func (t *transport) heard(from *raft.AppendEntriesRequest) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if from.Term >= t.term {
+		t.leader, t.term, t.heardAt = string(from.ID), from.Term, time.Now()
+	}
+}
+
+// lastLeader returns who last spoke as leader, in which term, and how long ago.
+func (t *transport) lastLeader() (string, uint64, time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.leader, t.term, time.Since(t.heardAt)
+}
+
+func route(id raft.ServerID, address raft.ServerAddress) raft.ServerAddress {
+	return raft.ServerAddress(Peer{string(id), string(address)}.String())
+}
+
+// AppendEntries holds an append until its peer takes it, for as long as this member leads. On each failure the
+// library would double a back-off that nothing cuts short, so a peer that had been away could sit idle for 10 s.
+func (t *transport) AppendEntries(id raft.ServerID, address raft.ServerAddress,
+	request *raft.AppendEntriesRequest, response *raft.AppendEntriesResponse,
+) error {
+	// The library's follower would commit up to its own last entry, which may lie past what this append has matched.
+	request.LeaderCommitIndex = min(request.LeaderCommitIndex, request.PrevLogEntry+uint64(len(request.Entries)))
+	heartbeat := request.PrevLogEntry == 0 && len(request.Entries) == 0
+	for {
+		err := errStalled
+		if !t.log.disk.stalled() {
+			err = t.network.AppendEntries(id, route(id, address), request, response)
+		}
+		if err == nil || heartbeat || !t.log.sleep(retryEvery) || !t.stillReplicating(id, request.Term) {
+			return err
+		}
+	}
+}
+
+func (t *transport) stillReplicating(id raft.ServerID, term uint64) bool {
+	own := t.log.Standing()
+	_, seated := own.Seat(string(id))
+	return own.Phase == Leading && own.Term == term && seated && !slices.Contains(own.Removed, string(id))
+}
+
+// InstallSnapshot can't be held, as it uses its reader up. After a failure it waits for the peer before it says so.
+func (t *transport) InstallSnapshot(id raft.ServerID, address raft.ServerAddress,
+	request *raft.InstallSnapshotRequest, response *raft.InstallSnapshotResponse, data io.Reader,
+) error {
+	err := t.network.InstallSnapshot(id, route(id, address), request, response, data)
+	for err != nil && t.log.sleep(retryEvery) && t.stillReplicating(id, request.Term) {
+		if conn, absent := (streams{Log: t.log}).Dial(route(id, address), 0); absent == nil {
+			_ = conn.Close()
+			break
+		}
+	}
+	return err
+}
+
+func (t *transport) RequestPreVote(id raft.ServerID, address raft.ServerAddress,
+	request *raft.RequestPreVoteRequest, response *raft.RequestPreVoteResponse,
+) error {
+	return t.canvass(func() error { return t.ballots.RequestPreVote(id, route(id, address), request, response) })
+}
+
+func (t *transport) RequestVote(id raft.ServerID, address raft.ServerAddress,
+	request *raft.RequestVoteRequest, response *raft.RequestVoteResponse,
+) error {
+	return t.canvass(func() error { return t.ballots.RequestVote(id, route(id, address), request, response) })
+}
+
+func (t *transport) canvass(ask func() error) error {
+	if !t.log.caughtUp() {
+		return errBehind
+	}
+	return ask()
+}
+
+func (t *transport) TimeoutNow(id raft.ServerID, address raft.ServerAddress,
+	request *raft.TimeoutNowRequest, response *raft.TimeoutNowResponse,
+) error {
+	return t.network.TimeoutNow(id, route(id, address), request, response)
+}
+
+func (*transport) AppendEntriesPipeline(raft.ServerID, raft.ServerAddress) (raft.AppendPipeline, error) {
+	return nil, raft.ErrPipelineReplicationNotSupported
+}
+
+func (t *transport) Close() error                                           { return errors.Join(t.network.Close(), t.ballots.Close()) }
+func (t *transport) Consumer() <-chan raft.RPC                              { return t.inbox }
+func (t *transport) LocalAddr() raft.ServerAddress                          { return raft.ServerAddress(t.log.options.Name) }
+func (*transport) EncodePeer(id raft.ServerID, _ raft.ServerAddress) []byte { return []byte(id) }
+func (*transport) DecodePeer(name []byte) raft.ServerAddress                { return raft.ServerAddress(name) }
+func (*transport) SetHeartbeatHandler(func(raft.RPC))                       {}

@@ -21,6 +21,11 @@ import (
 type cli struct {
 	settings.Global
 
+	Scheduler schedulerCmd `cmd:"" help:"Run the batch scheduler of a pool."`
+	Run       runCmd       `cmd:"" help:"Run a command on lent capacity, show its output and return its exit code."`
+	Logs      logsCmd      `cmd:"" help:"Show the output of a task or a container."`
+	Task      taskCmd      `cmd:"" help:"List and cancel the scheduler's tasks."`
+
 	Version versionCmd `cmd:"" help:"Print the version."`
 }
 

@@ -20,7 +20,7 @@ const maxFrame = 1 << 30
 func taskTo(t *Task) *pb.Task {
 	m := &pb.Task{
 		Id: uint64(t.ID), Key: t.Key, State: pb.TaskState(t.State), Cancelling: t.Cancelling, Kills: t.Kills,
-		Container: string(t.Container), Node: t.Node,
+		Container: string(t.Container), Node: t.Node, LastContainer: string(t.Last),
 	}
 	if t.End != (container.End{}) {
 		m.End = apipb.EndTo(t.End)
@@ -28,11 +28,11 @@ func taskTo(t *Task) *pb.Task {
 	return m
 }
 
-// TaskFrom reads a task of the API.
-func TaskFrom(m *pb.Task) Task {
+func taskFrom(m *pb.Task) Task {
 	return Task{
 		ID: TaskID(m.GetId()), Key: m.GetKey(), State: State(m.GetState()), Cancelling: m.GetCancelling(),
-		Kills: m.GetKills(), Container: container.ID(m.GetContainer()), Node: m.GetNode(), End: apipb.EndFrom(m.GetEnd()),
+		Kills: m.GetKills(), Container: container.ID(m.GetContainer()), Node: m.GetNode(),
+		Last: container.ID(m.GetLastContainer()), End: apipb.EndFrom(m.GetEnd()),
 	}
 }
 
@@ -102,7 +102,7 @@ func decodeChanges(data []byte) (queue string, changes Changes, err error) {
 	previous := new(container.Spec)
 	changes.Tasks = make([]Task, len(frame.GetTasks()))
 	for i, m := range frame.GetTasks() {
-		t := TaskFrom(m.GetTask())
+		t := taskFrom(m.GetTask())
 		if t.State < Queued || t.State > Cancelled {
 			return "", changes, fmt.Errorf("task %d has no valid state", t.ID)
 		}

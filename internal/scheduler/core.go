@@ -95,7 +95,7 @@ func (c *Core) Opened(_ mono.Time, opened *api.Opened) grant.Cursor {
 		c.placer.Remove(&t.ticket)
 		c.move(t, Running)
 		c.markStarted(t)
-		t.Container, t.Node = r.ID, r.Node
+		t.Container, t.Last, t.Node = r.ID, r.ID, r.Node
 		if t.Cancelling && !r.Stopping {
 			c.stops = append(c.stops, r.ID)
 		}
@@ -160,7 +160,7 @@ func (c *Core) Answered(now mono.Time, answer *api.Answer) {
 	case t == nil || t.Container != answer.ID:
 	case answer.Outcome == api.Acknowledged:
 		c.move(t, Running)
-		t.startedAt = now
+		t.Last, t.startedAt = answer.ID, now
 		if !t.started {
 			c.markStarted(t)
 			c.observer.Started(now, t.ID)
@@ -198,7 +198,9 @@ func (c *Core) Ended(now mono.Time, r *container.Record) {
 		return
 	}
 	c.markStarted(t)
-	t.End = r.End
+	if t.End = r.End; t.Container == "" {
+		t.Last = r.ID
+	}
 	if r.End.Reason.Disrupted() {
 		t.Kills++
 		c.counts.Kills++
@@ -214,7 +216,7 @@ func (c *Core) Ended(now mono.Time, r *container.Record) {
 	if present && t.startedAt != 0 && r.End.Reason == container.Exited {
 		c.placer.Finished(t.Spec.Labels[container.KindLabel], now.Sub(t.startedAt))
 	}
-	t.Container, t.Node = r.ID, r.Node
+	t.Last, t.Node = r.ID, r.Node
 	c.finish(t, outcome(r.End))
 }
 

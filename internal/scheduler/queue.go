@@ -168,7 +168,7 @@ func (c *Core) finish(t *task, state State) {
 	c.markStarted(t)
 	c.move(t, state)
 	c.counts.SpecBytes -= t.size
-	t.Spec, t.Cancelling = nil, false
+	t.Spec, t.Cancelling, t.Container = nil, false, ""
 	delete(c.tasks, t.ID)
 	c.remember(&t.Task)
 	c.unsaved = append(c.unsaved, t.Task)

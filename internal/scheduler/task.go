@@ -46,8 +46,9 @@ type Task struct {
 	State      State
 	Cancelling bool
 	Kills      uint32        // Containers that were disrupted.
-	Container  container.ID  // The present one; in a final task, the last that ran.
-	Node       string        // Of Container.
+	Container  container.ID  // The one that is starting or running, if any.
+	Node       string        // Of Container; in a final task, of Last.
+	Last       container.ID  // The newest that was acknowledged. Its node has its output.
 	End        container.End // Of the last container that ended.
 }
 

@@ -101,11 +101,13 @@ type Task struct {
 	Cancelling bool `protobuf:"varint,4,opt,name=cancelling,proto3" json:"cancelling,omitempty"`
 	// How many of its containers were disrupted.
 	Kills uint32 `protobuf:"varint,5,opt,name=kills,proto3" json:"kills,omitempty"`
-	// The id of its present container. In a final task, that of the last one that ran.
+	// The id of the container that is starting or running, if any.
 	Container string `protobuf:"bytes,6,opt,name=container,proto3" json:"container,omitempty"`
 	Node      string `protobuf:"bytes,7,opt,name=node,proto3" json:"node,omitempty"`
 	// Of the last container that ended.
-	End           *v1.End `protobuf:"bytes,8,opt,name=end,proto3" json:"end,omitempty"`
+	End *v1.End `protobuf:"bytes,8,opt,name=end,proto3" json:"end,omitempty"`
+	// The id of the newest container that was acknowledged. Read its output from a broker.
+	LastContainer string `protobuf:"bytes,9,opt,name=last_container,json=lastContainer,proto3" json:"last_container,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -194,6 +196,13 @@ func (x *Task) GetEnd() *v1.End {
 		return x.End
 	}
 	return nil
+}
+
+func (x *Task) GetLastContainer() string {
+	if x != nil {
+		return x.LastContainer
+	}
+	return ""
 }
 
 // A task to add.
@@ -734,7 +743,7 @@ var File_sublet_scheduler_v1_queue_proto protoreflect.FileDescriptor
 
 const file_sublet_scheduler_v1_queue_proto_rawDesc = "" +
 	"\n" +
-	"\x1fsublet/scheduler/v1/queue.proto\x12\x13sublet.scheduler.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x15sublet/v1/types.proto\"\xe8\x01\n" +
+	"\x1fsublet/scheduler/v1/queue.proto\x12\x13sublet.scheduler.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x15sublet/v1/types.proto\"\x8f\x02\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x124\n" +
@@ -745,7 +754,8 @@ const file_sublet_scheduler_v1_queue_proto_rawDesc = "" +
 	"\x05kills\x18\x05 \x01(\rR\x05kills\x12\x1c\n" +
 	"\tcontainer\x18\x06 \x01(\tR\tcontainer\x12\x12\n" +
 	"\x04node\x18\a \x01(\tR\x04node\x12 \n" +
-	"\x03end\x18\b \x01(\v2\x0e.sublet.v1.EndR\x03end\"C\n" +
+	"\x03end\x18\b \x01(\v2\x0e.sublet.v1.EndR\x03end\x12%\n" +
+	"\x0elast_container\x18\t \x01(\tR\rlastContainer\"C\n" +
 	"\n" +
 	"Submission\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12#\n" +

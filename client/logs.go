@@ -1,0 +1,60 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"time"
+
+	"sublet.example/sublet/container"
+	pb "sublet.example/sublet/proto/sublet/v1"
+	"sublet.example/sublet/proto/sublet/v1/subletv1connect"
+)
+
+// Brokers is a cluster's API for calls that need no session.
+type Brokers = Servers[subletv1connect.SchedulerServiceClient]
+
+// NewBrokers returns the API of the brokers at some addresses. dial may be nil.
+func NewBrokers(addresses []string, config *tls.Config, dial DialFunc) *Brokers {
+	b := &Brokers{Patience: 5 * time.Second}
+	h := HTTPClient(config, dial)
+	for _, address := range addresses {
+		b.Clients = append(b.Clients, subletv1connect.NewSchedulerServiceClient(h, "https://"+address))
+	}
+	return b
+}
+
+// Logs reads one container's output, which its node keeps for a while after the end too.
+type Logs struct {
+	Brokers *Brokers
+	ID      container.ID
+	Offset  int64 // Of the next byte to read.
+	Dropped int64 // Bytes that were skipped, because the node's bound on logs had dropped them.
+}
+
+// Copy writes the output so far to w or, with follow, all of it until the container ends.
+// After an error, another Copy goes on from the same byte.
+func (l *Logs) Copy(ctx context.Context, w io.Writer, follow bool) error {
+	const poll = 100 * time.Millisecond
+	for {
+		request := &pb.ReadLogsRequest{Id: string(l.ID), Offset: l.Offset}
+		chunk, err := Call(ctx, l.Brokers, subletv1connect.SchedulerServiceClient.ReadLogs, request)
+		if err != nil {
+			return fmt.Errorf("read the output of %s: %w", l.ID, err)
+		}
+		if _, err := w.Write(chunk.GetData()); err != nil {
+			return err
+		}
+		l.Dropped += max(0, chunk.GetOffset()-l.Offset)
+		l.Offset = max(l.Offset, chunk.GetNextOffset())
+		switch {
+		case chunk.GetDone(), len(chunk.GetData()) == 0 && !follow:
+			return nil
+		case len(chunk.GetData()) == 0:
+			if err := sleep(ctx, poll); err != nil {
+				return err
+			}
+		}
+	}
+}

@@ -1,0 +1,53 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"strconv"
+
+	"sublet.example/sublet/api/apipb"
+	"sublet.example/sublet/client"
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/scheduler"
+	"sublet.example/sublet/internal/settings"
+)
+
+type logsCmd struct {
+	settings.Cluster
+	queueFlags
+
+	Follow    bool   `short:"f" help:"Go on until it ends."`
+	Container bool   `help:"Take ID as a container's, although it is a number."`
+	ID        string `arg:"" help:"A task's number, or a container's id."`
+}
+
+func (c *logsCmd) Run(ctx context.Context) error {
+	if err := apipb.CheckID("ID", container.ID(c.ID)); err != nil {
+		return badInput(err)
+	}
+	credentials, err := c.Credentials()
+	if err != nil {
+		return badInput(err)
+	}
+	logs := client.Logs{Brokers: client.NewBrokers(c.Brokers, credentials.ClientTLS(), nil), ID: container.ID(c.ID)}
+	if number, err := strconv.ParseUint(c.ID, 10, 64); err == nil && !c.Container {
+		remote, id := c.remote(credentials), scheduler.TaskID(number)
+		task, err := remote.Wait(ctx, id, 0)
+		switch {
+		case err != nil:
+			return err
+		case c.Follow:
+			_, err := scheduler.Follow(ctx, remote, logs.Brokers, id, os.Stdout, notify)
+			return err
+		case task.Last == "":
+			return fmt.Errorf("task %d has not run: it %s", id, task.Outcome())
+		}
+		logs.ID = task.Last
+	}
+	err = logs.Copy(ctx, os.Stdout, c.Follow)
+	if logs.Dropped > 0 {
+		notify(fmt.Sprintf("the node has dropped %d bytes of this output", logs.Dropped))
+	}
+	return err
+}

@@ -1,0 +1,98 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"time"
+
+	"sublet.example/sublet/api/apipb"
+	"sublet.example/sublet/client"
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/scheduler"
+	"sublet.example/sublet/internal/settings"
+)
+
+// The exit codes of run besides the command's own, as docker and shells use them.
+const (
+	exitNotRun      = 125
+	exitInterrupted = 130
+)
+
+type runCmd struct {
+	settings.Cluster
+	queueFlags
+
+	CPU      float64           `default:"1" help:"Cores to request."`
+	Memory   string            `default:"256Mi" help:"Memory to request. The command is killed if it uses more."`
+	Image    string            `help:"Run in this image, in place of directly on the node."`
+	Env      map[string]string `short:"e" mapsep:"none" secret:"" env:"-" placeholder:"KEY=VALUE" help:"Set an environment variable."`
+	Label    map[string]string `mapsep:"none" env:"-" placeholder:"KEY=VALUE" help:"Set a label. Tasks of one 'kind' run for a similar time."`
+	Workdir  string            `placeholder:"DIR" help:"The working directory."`
+	User     string            `help:"Run as this name, uid or uid:gid."`
+	Priority int32             `help:"Higher starts sooner and is reclaimed later."`
+	Notice   time.Duration     `help:"The time from SIGTERM to SIGKILL, when there is time."`
+	Deadline time.Duration     `help:"Kill it after running for this long."`
+	Detach   bool              `short:"d" help:"Print the task's id, and don't wait."`
+
+	Command []string `arg:"" optional:"" help:"The command and its arguments, after --."`
+}
+
+func (c *runCmd) spec() (*container.Spec, error) {
+	memory, err := grant.ParseBytes(c.Memory)
+	if err != nil {
+		return nil, fmt.Errorf("--memory: %w", err)
+	}
+	if inRange := c.CPU >= 0.001 && c.CPU <= apipb.MaxCPU.Cores(); !inRange {
+		return nil, fmt.Errorf("--cpu: must be from 0.001 to %v", apipb.MaxCPU)
+	}
+	spec := &container.Spec{
+		Image: c.Image, Command: c.Command, Env: c.Env, Labels: c.Label, Dir: c.Workdir, User: c.User,
+		Request:  grant.Resources{CPU: grant.MilliCPU(math.Round(c.CPU * float64(grant.Core))), Memory: memory},
+		Priority: c.Priority, Notice: c.Notice, Deadline: c.Deadline,
+	}
+	return spec, apipb.CheckSpec(spec)
+}
+
+func (c *runCmd) Run(ctx context.Context) error {
+	spec, err := c.spec()
+	if err != nil {
+		return badInput(err)
+	}
+	credentials, err := c.Credentials()
+	if err != nil {
+		return badInput(err)
+	}
+	remote := c.remote(credentials)
+	// An interrupt must not leave behind a task whose id nobody knows.
+	id, err := remote.Submit(context.WithoutCancel(ctx), spec)
+	if err != nil {
+		return exitError{exitNotRun, err}
+	}
+	if c.Detach {
+		fmt.Println(id)
+		return nil
+	}
+	task, err := scheduler.Follow(ctx, remote, client.NewBrokers(c.Brokers, credentials.ClientTLS(), nil), id, os.Stdout, notify)
+	switch {
+	case ctx.Err() != nil:
+		if _, err = remote.Cancel(context.WithoutCancel(ctx), id); err == nil {
+			err = fmt.Errorf("task %d is cancelled", id)
+		}
+		return exitError{exitInterrupted, err}
+	case task.End.Reason != container.Exited || !task.State.Final():
+		if task.State.Final() {
+			err = errors.Join(fmt.Errorf("task %d %s", id, task.Outcome()), err)
+		}
+		return exitError{exitNotRun, err}
+	case task.End.ExitCode == 0 && err != nil:
+		return exitError{exitNotRun, fmt.Errorf("task %d succeeded, but: %w", id, err)}
+	}
+	return exitError{int(task.End.ExitCode), err}
+}
+
+// notify tells the user something beside a container's output.
+func notify(text string) { fmt.Fprintln(os.Stderr, "sublet:", text) }

@@ -1,0 +1,71 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+
+	"golang.org/x/sync/errgroup"
+
+	"sublet.example/sublet/client"
+	"sublet.example/sublet/internal/metrics"
+	"sublet.example/sublet/internal/pki"
+	"sublet.example/sublet/internal/scheduler"
+	"sublet.example/sublet/internal/settings"
+)
+
+type schedulerCmd struct {
+	settings.Cluster
+
+	Pool    string `default:"default" help:"The pool to schedule."`
+	Data    string `default:"/var/lib/sublet/scheduler" placeholder:"DIR" help:"Where the queue is kept; a standby shares it (default: ${default})."`
+	Listen  string `default:":7410" placeholder:"HOST:PORT" help:"Where to serve the API (default: ${default})."`
+	Metrics string `default:"127.0.0.1:7419" placeholder:"HOST:PORT" help:"Where to serve /metrics and /healthz, on loopback (default: ${default})."`
+	Standby bool   `help:"Wait until the pool's scheduler is dead, then take over."`
+}
+
+func (c *schedulerCmd) Run(ctx context.Context, log *slog.Logger) error {
+	credentials, err := c.Credentials()
+	if err != nil {
+		return badInput(err)
+	}
+	options := scheduler.Options{
+		Dir:       c.Data,
+		Client:    client.Options{Pool: c.Pool, Brokers: c.Brokers, TLS: credentials.ClientTLS(), Standby: c.Standby},
+		ServerTLS: credentials.ServerTLS(pki.Operator, pki.Scheduler, pki.Viewer),
+		Logger:    log,
+	}
+	if err := options.Client.Check(); err != nil {
+		return badInput(err)
+	}
+	if id := credentials.Identity(); !id.HasPool(c.Pool) {
+		return badInput(fmt.Errorf("--certs: %v is not a scheduler of pool %s", id, c.Pool))
+	}
+	// Listen first: taking the queue deposes whoever has it, so a start that is bound to fail must fail before that.
+	local, err := metrics.Listen(c.Metrics)
+	if err != nil {
+		return badInput(fmt.Errorf("--metrics: %w", err))
+	}
+	if options.Listener, err = net.Listen("tcp", c.Listen); err != nil {
+		return badInput(fmt.Errorf("--listen: %w", err))
+	}
+	s, err := scheduler.New(options)
+	if err != nil {
+		return err
+	}
+	log.Info("scheduler started", "pool", c.Pool, "standby", c.Standby, "api", options.Listener.Addr(), "metrics", local.Addr())
+	g, ctx := errgroup.WithContext(ctx)
+	g.Go(func() error { return s.Run(ctx) })
+	g.Go(func() error { return metrics.Serve(ctx, local, nil, s) })
+	return g.Wait()
+}
+
+// queueFlags are the flags of a command that calls the scheduler.
+type queueFlags struct {
+	Scheduler settings.Addresses `default:"localhost:7410" placeholder:"HOST:PORT" help:"The scheduler and its standbys (default: ${default})."`
+}
+
+func (f queueFlags) remote(credentials *pki.Credentials) *scheduler.Remote {
+	return scheduler.NewRemote(f.Scheduler, credentials.ClientTLSFor(pki.Scheduler))
+}

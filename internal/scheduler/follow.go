@@ -1,0 +1,113 @@
+package scheduler
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"sublet.example/sublet/client"
+	"sublet.example/sublet/container"
+)
+
+const (
+	followPoll = 200 * time.Millisecond
+	// longWait is when a user is told that a task still has no room.
+	longWait = 5 * time.Second
+)
+
+// Follow copies the output of each of a task's containers to out, and returns the task once it is final. It outlasts
+// any outage of the scheduler. An error beside a final task means that some of its last output is missing.
+// notify gets news for people.
+func Follow(ctx context.Context, r *Remote, brokers *client.Brokers, id TaskID, out io.Writer, notify func(string)) (Task, error) {
+	var copying *logCopy
+	var kills uint32
+	tellAt := time.Now().Add(longWait)
+	for {
+		task, err := r.Wait(ctx, id, followPoll)
+		if code := connect.CodeOf(err); ctx.Err() == nil && (code == connect.CodeUnavailable || code == connect.CodeDeadlineExceeded) {
+			notify(fmt.Sprintf("still trying: %v", err))
+			continue
+		}
+		if err != nil {
+			copying.stop()
+			return Task{}, err
+		}
+		if task.Kills > kills {
+			kills = task.Kills
+			notify(fmt.Sprintf("task %d was killed (%s), and runs again from its start", id, task.End.Reason))
+		}
+		if task.Last != "" && (copying == nil || copying.logs.ID != task.Last) {
+			_ = copying.finish() // A lost node's output is lost with it.
+			copying, tellAt = startCopy(ctx, &client.Logs{Brokers: brokers, ID: task.Last}, out), time.Time{}
+		}
+		if task.State.Final() {
+			return task, copying.finish()
+		}
+		if !tellAt.IsZero() && time.Now().After(tellAt) {
+			tellAt = time.Time{}
+			notify(fmt.Sprintf("task %d is waiting for a node with room", id))
+		}
+	}
+}
+
+// logCopy follows one container's output in the background, so that a slow reader can't make Follow miss the end.
+type logCopy struct {
+	ctx     context.Context
+	logs    *client.Logs
+	out     io.Writer
+	cancel  context.CancelFunc
+	running sync.WaitGroup
+}
+
+func startCopy(ctx context.Context, logs *client.Logs, out io.Writer) *logCopy {
+	following, cancel := context.WithCancel(ctx)
+	c := &logCopy{ctx: ctx, logs: logs, out: out, cancel: cancel}
+	c.running.Go(func() {
+		for logs.Copy(following, out, true) != nil && following.Err() == nil {
+			time.Sleep(followPoll)
+		}
+	})
+	return c
+}
+
+// stop ends the background copy. c may be nil.
+func (c *logCopy) stop() {
+	if c != nil {
+		c.cancel()
+		c.running.Wait()
+	}
+}
+
+// finish copies the rest of the output of a container that has ended. c may be nil.
+func (c *logCopy) finish() error {
+	if c == nil {
+		return nil
+	}
+	c.stop()
+	if err := c.logs.Copy(c.ctx, c.out, false); err != nil {
+		return err
+	}
+	if c.logs.Dropped > 0 {
+		return fmt.Errorf("the node dropped %d bytes of output before they were read", c.logs.Dropped)
+	}
+	return nil
+}
+
+// Outcome describes a task for people, in one line that is safe for a terminal.
+func (t *Task) Outcome() string {
+	switch {
+	case t.Cancelling:
+		return "is being cancelled"
+	case !t.State.Final():
+		return "is " + t.State.String()
+	case t.State == Cancelled:
+		return "was cancelled"
+	case t.End.Reason == container.Exited:
+		return fmt.Sprintf("exited with code %d", t.End.ExitCode)
+	}
+	return fmt.Sprintf("failed (%s): %q", t.End.Reason, t.End.Detail)
+}

@@ -1,0 +1,85 @@
+package scheduler
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"sublet.example/sublet/api/apipb"
+	"sublet.example/sublet/client"
+	"sublet.example/sublet/container"
+	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
+	"sublet.example/sublet/proto/sublet/scheduler/v1/schedulerv1connect"
+)
+
+type queueAPI = schedulerv1connect.QueueServiceClient
+
+// Remote calls whichever of a scheduler and its standbys has the queue. It is not safe for concurrent use.
+type Remote struct {
+	client.Servers[queueAPI]
+}
+
+// NewRemote returns a Remote for some addresses, which waits out a takeover.
+func NewRemote(addresses []string, config *tls.Config) *Remote {
+	r := &Remote{client.Servers[queueAPI]{Patience: 10 * time.Second}}
+	h := client.HTTPClient(config, nil)
+	for _, address := range addresses {
+		r.Clients = append(r.Clients, schedulerv1connect.NewQueueServiceClient(h, "https://"+address))
+	}
+	return r
+}
+
+// Submit adds one task, once, however often the call is retried.
+func (r *Remote) Submit(ctx context.Context, spec *container.Spec) (TaskID, error) {
+	request := &pb.SubmitRequest{Tasks: []*pb.Submission{{Key: rand.Text(), Spec: apipb.SpecTo(spec)}}}
+	reply, err := client.Call(ctx, &r.Servers, queueAPI.Submit, request)
+	if err != nil {
+		return 0, fmt.Errorf("submit: %w", err)
+	}
+	if len(reply.GetIds()) != 1 {
+		return 0, fmt.Errorf("submit: the scheduler returned %d ids for one task", len(reply.GetIds()))
+	}
+	return TaskID(reply.GetIds()[0]), nil
+}
+
+// Wait returns a task as soon as it is final, or as it is at the timeout, which may be zero.
+func (r *Remote) Wait(ctx context.Context, id TaskID, timeout time.Duration) (Task, error) {
+	reply, err := client.Call(ctx, &r.Servers, queueAPI.Wait, &pb.WaitRequest{Id: uint64(id), Timeout: durationpb.New(timeout)})
+	if err != nil {
+		return Task{}, fmt.Errorf("task %d: %w", id, err)
+	}
+	return taskFrom(reply.GetTask()), nil
+}
+
+// Cancel ends a task for good.
+func (r *Remote) Cancel(ctx context.Context, id TaskID) (Task, error) {
+	reply, err := client.Call(ctx, &r.Servers, queueAPI.Cancel, &pb.CancelRequest{Id: uint64(id)})
+	if err != nil {
+		return Task{}, fmt.Errorf("cancel task %d: %w", id, err)
+	}
+	return taskFrom(reply.GetTask()), nil
+}
+
+// List gives each task in one of some states, or in any if there are none, in order of id.
+func (r *Remote) List(ctx context.Context, states []State, each func(Task)) error {
+	request := &pb.ListRequest{PageSize: maxPage}
+	for _, state := range states {
+		request.States = append(request.States, pb.TaskState(state))
+	}
+	for {
+		reply, err := client.Call(ctx, &r.Servers, queueAPI.List, request)
+		if err != nil {
+			return fmt.Errorf("list tasks: %w", err)
+		}
+		for _, task := range reply.GetTasks() {
+			each(taskFrom(task))
+		}
+		if request.From = reply.GetNext(); request.From == 0 {
+			return nil
+		}
+	}
+}

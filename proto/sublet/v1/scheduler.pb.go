@@ -1,6 +1,6 @@
 // The calls of a batch scheduler. Every broker serves them as gRPC and as JSON over HTTPS:
 //
-//   curl --cacert ca.pem --cert scheduler.pem --json '{"pool":"default"}' \
+//   curl --cacert ca.crt --cert tls.crt --key tls.key --json '{"pool":"default"}' \
 //     https://BROKER/sublet.v1.SchedulerService/ListGrants
 //
 // The unary calls are enough for a whole scheduler. The streams do the same work with less delay.
@@ -708,7 +708,7 @@ func (x *WatchGrantsResponse) GetBrokers() []*Broker {
 	return nil
 }
 
-// A node's link has ended, which closes the grants that were made on it.
+// A node's link has ended, or its broker is out of reach. Treat the node's grant of this epoch as closed.
 type Gone struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -1052,7 +1052,9 @@ type StopRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Session string                 `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
 	// At most 4,096.
-	Ids           []string `protobuf:"bytes,2,rep,name=ids,proto3" json:"ids,omitempty"`
+	Ids []string `protobuf:"bytes,2,rep,name=ids,proto3" json:"ids,omitempty"`
+	// As in Allocation, for all of the ids. It matters only for an id that has no record.
+	Cursor        string `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1101,8 +1103,20 @@ func (x *StopRequest) GetIds() []string {
 	return nil
 }
 
+func (x *StopRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+// Every id that is not listed here is stopped, or was final already.
 type StopResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These have no record, and the cursor is older than the ledger's history. They were not used up.
+	Expired []string `protobuf:"bytes,1,rep,name=expired,proto3" json:"expired,omitempty"`
+	// These belong to another pool. They were not touched.
+	Conflicts     []string `protobuf:"bytes,2,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1135,6 +1149,20 @@ func (x *StopResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use StopResponse.ProtoReflect.Descriptor instead.
 func (*StopResponse) Descriptor() ([]byte, []int) {
 	return file_sublet_v1_scheduler_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *StopResponse) GetExpired() []string {
+	if x != nil {
+		return x.Expired
+	}
+	return nil
+}
+
+func (x *StopResponse) GetConflicts() []string {
+	if x != nil {
+		return x.Conflicts
+	}
+	return nil
 }
 
 type ReadEndsRequest struct {
@@ -1410,8 +1438,10 @@ type ListContainersRequest struct {
 	// Empty means every state.
 	States []State `protobuf:"varint,3,rep,packed,name=states,proto3,enum=sublet.v1.State" json:"states,omitempty"`
 	// Zero means 500. At most 10,000.
-	PageSize      uint32 `protobuf:"varint,4,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
-	PageToken     string `protobuf:"bytes,5,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	PageSize  uint32 `protobuf:"varint,4,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageToken string `protobuf:"bytes,5,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// Only containers that ended for this reason.
+	Reason        Reason `protobuf:"varint,6,opt,name=reason,proto3,enum=sublet.v1.Reason" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1481,10 +1511,17 @@ func (x *ListContainersRequest) GetPageToken() string {
 	return ""
 }
 
+func (x *ListContainersRequest) GetReason() Reason {
+	if x != nil {
+		return x.Reason
+	}
+	return Reason_REASON_UNSPECIFIED
+}
+
 type ListContainersResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Containers []*Container           `protobuf:"bytes,1,rep,name=containers,proto3" json:"containers,omitempty"`
-	// Empty on the last page. A page may be short, or empty, before the last.
+	// Empty on the last page.
 	NextPageToken string `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1729,11 +1766,14 @@ const file_sublet_v1_scheduler_proto_rawDesc = "" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x12.sublet.v1.OutcomeR\aoutcome\x12\x12\n" +
 	"\x04node\x18\x03 \x01(\tR\x04node\x12,\n" +
 	"\arefusal\x18\x04 \x01(\x0e2\x12.sublet.v1.RefusalR\arefusal\x12&\n" +
-	"\x05grant\x18\x05 \x01(\v2\x10.sublet.v1.GrantR\x05grant\"9\n" +
+	"\x05grant\x18\x05 \x01(\v2\x10.sublet.v1.GrantR\x05grant\"Q\n" +
 	"\vStopRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x10\n" +
-	"\x03ids\x18\x02 \x03(\tR\x03ids\"\x0e\n" +
-	"\fStopResponse\"\x89\x01\n" +
+	"\x03ids\x18\x02 \x03(\tR\x03ids\x12\x16\n" +
+	"\x06cursor\x18\x03 \x01(\tR\x06cursor\"F\n" +
+	"\fStopResponse\x12\x18\n" +
+	"\aexpired\x18\x01 \x03(\tR\aexpired\x12\x1c\n" +
+	"\tconflicts\x18\x02 \x03(\tR\tconflicts\"\x89\x01\n" +
 	"\x0fReadEndsRequest\x12\x12\n" +
 	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12-\n" +
@@ -1750,14 +1790,15 @@ const file_sublet_v1_scheduler_proto_rawDesc = "" +
 	"\x13GetContainerRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"J\n" +
 	"\x14GetContainerResponse\x122\n" +
-	"\tcontainer\x18\x01 \x01(\v2\x14.sublet.v1.ContainerR\tcontainer\"\xa5\x01\n" +
+	"\tcontainer\x18\x01 \x01(\v2\x14.sublet.v1.ContainerR\tcontainer\"\xd0\x01\n" +
 	"\x15ListContainersRequest\x12\x12\n" +
 	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12(\n" +
 	"\x06states\x18\x03 \x03(\x0e2\x10.sublet.v1.StateR\x06states\x12\x1b\n" +
 	"\tpage_size\x18\x04 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x05 \x01(\tR\tpageToken\"v\n" +
+	"page_token\x18\x05 \x01(\tR\tpageToken\x12)\n" +
+	"\x06reason\x18\x06 \x01(\x0e2\x11.sublet.v1.ReasonR\x06reason\"v\n" +
 	"\x16ListContainersResponse\x124\n" +
 	"\n" +
 	"containers\x18\x01 \x03(\v2\x14.sublet.v1.ContainerR\n" +
@@ -1848,6 +1889,7 @@ var file_sublet_v1_scheduler_proto_goTypes = []any{
 	(Refusal)(0),                   // 32: sublet.v1.Refusal
 	(*durationpb.Duration)(nil),    // 33: google.protobuf.Duration
 	(State)(0),                     // 34: sublet.v1.State
+	(Reason)(0),                    // 35: sublet.v1.Reason
 }
 var file_sublet_v1_scheduler_proto_depIdxs = []int32{
 	27, // 0: sublet.v1.OpenSessionResponse.brokers:type_name -> sublet.v1.Broker
@@ -1869,40 +1911,41 @@ var file_sublet_v1_scheduler_proto_depIdxs = []int32{
 	28, // 16: sublet.v1.ReadEndsResponse.containers:type_name -> sublet.v1.Container
 	28, // 17: sublet.v1.GetContainerResponse.container:type_name -> sublet.v1.Container
 	34, // 18: sublet.v1.ListContainersRequest.states:type_name -> sublet.v1.State
-	28, // 19: sublet.v1.ListContainersResponse.containers:type_name -> sublet.v1.Container
-	1,  // 20: sublet.v1.SchedulerService.OpenSession:input_type -> sublet.v1.OpenSessionRequest
-	1,  // 21: sublet.v1.SchedulerService.OpenSessionStream:input_type -> sublet.v1.OpenSessionRequest
-	3,  // 22: sublet.v1.SchedulerService.Heartbeat:input_type -> sublet.v1.HeartbeatRequest
-	5,  // 23: sublet.v1.SchedulerService.ListGrants:input_type -> sublet.v1.ListGrantsRequest
-	7,  // 24: sublet.v1.SchedulerService.GetGrant:input_type -> sublet.v1.GetGrantRequest
-	9,  // 25: sublet.v1.SchedulerService.WatchGrants:input_type -> sublet.v1.WatchGrantsRequest
-	12, // 26: sublet.v1.SchedulerService.Allocate:input_type -> sublet.v1.AllocateRequest
-	12, // 27: sublet.v1.SchedulerService.AllocateStream:input_type -> sublet.v1.AllocateRequest
-	16, // 28: sublet.v1.SchedulerService.Stop:input_type -> sublet.v1.StopRequest
-	18, // 29: sublet.v1.SchedulerService.ReadEnds:input_type -> sublet.v1.ReadEndsRequest
-	19, // 30: sublet.v1.SchedulerService.FollowEnds:input_type -> sublet.v1.FollowEndsRequest
-	21, // 31: sublet.v1.SchedulerService.GetContainer:input_type -> sublet.v1.GetContainerRequest
-	23, // 32: sublet.v1.SchedulerService.ListContainers:input_type -> sublet.v1.ListContainersRequest
-	25, // 33: sublet.v1.SchedulerService.ReadLogs:input_type -> sublet.v1.ReadLogsRequest
-	2,  // 34: sublet.v1.SchedulerService.OpenSession:output_type -> sublet.v1.OpenSessionResponse
-	2,  // 35: sublet.v1.SchedulerService.OpenSessionStream:output_type -> sublet.v1.OpenSessionResponse
-	4,  // 36: sublet.v1.SchedulerService.Heartbeat:output_type -> sublet.v1.HeartbeatResponse
-	6,  // 37: sublet.v1.SchedulerService.ListGrants:output_type -> sublet.v1.ListGrantsResponse
-	8,  // 38: sublet.v1.SchedulerService.GetGrant:output_type -> sublet.v1.GetGrantResponse
-	10, // 39: sublet.v1.SchedulerService.WatchGrants:output_type -> sublet.v1.WatchGrantsResponse
-	14, // 40: sublet.v1.SchedulerService.Allocate:output_type -> sublet.v1.AllocateResponse
-	14, // 41: sublet.v1.SchedulerService.AllocateStream:output_type -> sublet.v1.AllocateResponse
-	17, // 42: sublet.v1.SchedulerService.Stop:output_type -> sublet.v1.StopResponse
-	20, // 43: sublet.v1.SchedulerService.ReadEnds:output_type -> sublet.v1.ReadEndsResponse
-	20, // 44: sublet.v1.SchedulerService.FollowEnds:output_type -> sublet.v1.ReadEndsResponse
-	22, // 45: sublet.v1.SchedulerService.GetContainer:output_type -> sublet.v1.GetContainerResponse
-	24, // 46: sublet.v1.SchedulerService.ListContainers:output_type -> sublet.v1.ListContainersResponse
-	26, // 47: sublet.v1.SchedulerService.ReadLogs:output_type -> sublet.v1.ReadLogsResponse
-	34, // [34:48] is the sub-list for method output_type
-	20, // [20:34] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	35, // 19: sublet.v1.ListContainersRequest.reason:type_name -> sublet.v1.Reason
+	28, // 20: sublet.v1.ListContainersResponse.containers:type_name -> sublet.v1.Container
+	1,  // 21: sublet.v1.SchedulerService.OpenSession:input_type -> sublet.v1.OpenSessionRequest
+	1,  // 22: sublet.v1.SchedulerService.OpenSessionStream:input_type -> sublet.v1.OpenSessionRequest
+	3,  // 23: sublet.v1.SchedulerService.Heartbeat:input_type -> sublet.v1.HeartbeatRequest
+	5,  // 24: sublet.v1.SchedulerService.ListGrants:input_type -> sublet.v1.ListGrantsRequest
+	7,  // 25: sublet.v1.SchedulerService.GetGrant:input_type -> sublet.v1.GetGrantRequest
+	9,  // 26: sublet.v1.SchedulerService.WatchGrants:input_type -> sublet.v1.WatchGrantsRequest
+	12, // 27: sublet.v1.SchedulerService.Allocate:input_type -> sublet.v1.AllocateRequest
+	12, // 28: sublet.v1.SchedulerService.AllocateStream:input_type -> sublet.v1.AllocateRequest
+	16, // 29: sublet.v1.SchedulerService.Stop:input_type -> sublet.v1.StopRequest
+	18, // 30: sublet.v1.SchedulerService.ReadEnds:input_type -> sublet.v1.ReadEndsRequest
+	19, // 31: sublet.v1.SchedulerService.FollowEnds:input_type -> sublet.v1.FollowEndsRequest
+	21, // 32: sublet.v1.SchedulerService.GetContainer:input_type -> sublet.v1.GetContainerRequest
+	23, // 33: sublet.v1.SchedulerService.ListContainers:input_type -> sublet.v1.ListContainersRequest
+	25, // 34: sublet.v1.SchedulerService.ReadLogs:input_type -> sublet.v1.ReadLogsRequest
+	2,  // 35: sublet.v1.SchedulerService.OpenSession:output_type -> sublet.v1.OpenSessionResponse
+	2,  // 36: sublet.v1.SchedulerService.OpenSessionStream:output_type -> sublet.v1.OpenSessionResponse
+	4,  // 37: sublet.v1.SchedulerService.Heartbeat:output_type -> sublet.v1.HeartbeatResponse
+	6,  // 38: sublet.v1.SchedulerService.ListGrants:output_type -> sublet.v1.ListGrantsResponse
+	8,  // 39: sublet.v1.SchedulerService.GetGrant:output_type -> sublet.v1.GetGrantResponse
+	10, // 40: sublet.v1.SchedulerService.WatchGrants:output_type -> sublet.v1.WatchGrantsResponse
+	14, // 41: sublet.v1.SchedulerService.Allocate:output_type -> sublet.v1.AllocateResponse
+	14, // 42: sublet.v1.SchedulerService.AllocateStream:output_type -> sublet.v1.AllocateResponse
+	17, // 43: sublet.v1.SchedulerService.Stop:output_type -> sublet.v1.StopResponse
+	20, // 44: sublet.v1.SchedulerService.ReadEnds:output_type -> sublet.v1.ReadEndsResponse
+	20, // 45: sublet.v1.SchedulerService.FollowEnds:output_type -> sublet.v1.ReadEndsResponse
+	22, // 46: sublet.v1.SchedulerService.GetContainer:output_type -> sublet.v1.GetContainerResponse
+	24, // 47: sublet.v1.SchedulerService.ListContainers:output_type -> sublet.v1.ListContainersResponse
+	26, // 48: sublet.v1.SchedulerService.ReadLogs:output_type -> sublet.v1.ReadLogsResponse
+	35, // [35:49] is the sub-list for method output_type
+	21, // [21:35] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_sublet_v1_scheduler_proto_init() }

@@ -1,6 +1,6 @@
 // The calls of a batch scheduler. Every broker serves them as gRPC and as JSON over HTTPS:
 //
-//   curl --cacert ca.pem --cert scheduler.pem --json '{"pool":"default"}' \
+//   curl --cacert ca.crt --cert tls.crt --key tls.key --json '{"pool":"default"}' \
 //     https://BROKER/sublet.v1.SchedulerService/ListGrants
 //
 // The unary calls are enough for a whole scheduler. The streams do the same work with less delay.
@@ -112,7 +112,7 @@ type SchedulerServiceClient interface {
 	FollowEnds(context.Context, *v1.FollowEndsRequest) (*connect.ServerStreamForClient[v1.ReadEndsResponse], error)
 	// Returns the ledger's record of one id.
 	GetContainer(context.Context, *v1.GetContainerRequest) (*v1.GetContainerResponse, error)
-	// Lists the ledger's records.
+	// Lists the ledger's records in order of id.
 	ListContainers(context.Context, *v1.ListContainersRequest) (*v1.ListContainersResponse, error)
 	// Returns a piece of a container's output, from its node. Output may hold secrets, so viewers can't call this.
 	ReadLogs(context.Context, *v1.ReadLogsRequest) (*v1.ReadLogsResponse, error)
@@ -379,7 +379,7 @@ type SchedulerServiceHandler interface {
 	FollowEnds(context.Context, *v1.FollowEndsRequest, *connect.ServerStream[v1.ReadEndsResponse]) error
 	// Returns the ledger's record of one id.
 	GetContainer(context.Context, *v1.GetContainerRequest) (*v1.GetContainerResponse, error)
-	// Lists the ledger's records.
+	// Lists the ledger's records in order of id.
 	ListContainers(context.Context, *v1.ListContainersRequest) (*v1.ListContainersResponse, error)
 	// Returns a piece of a container's output, from its node. Output may hold secrets, so viewers can't call this.
 	ReadLogs(context.Context, *v1.ReadLogsRequest) (*v1.ReadLogsResponse, error)

@@ -26,6 +26,8 @@ type cli struct {
 	Logs      logsCmd      `cmd:"" help:"Show the output of a task or a container."`
 	Task      taskCmd      `cmd:"" help:"List and cancel the scheduler's tasks."`
 
+	Check checkCmd `cmd:"" help:"Judge a saved history against the promises."`
+
 	Version versionCmd `cmd:"" help:"Print the version."`
 }
 

@@ -107,6 +107,9 @@ func allow(next http.Handler, roles []pki.Role) http.Handler {
 	})
 }
 
+// Log returns the replicated log beneath the member.
+func (m *Member) Log() *raftlog.Log { return m.log }
+
 // Standing returns what the member knows of itself. It never waits.
 func (m *Member) Standing() raftlog.Standing { return m.log.Standing() }
 

@@ -192,6 +192,13 @@ func (d *disk) syncTimeLocked() time.Duration {
 	return slices.Min(d.syncTimes[:])
 }
 
+// slowestWrite returns the longest of the last few writes.
+func (d *disk) slowestWrite() time.Duration {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return slices.Max(d.syncTimes[:])
+}
+
 // stalled reports whether the write in progress has hung.
 func (d *disk) stalled() bool {
 	d.mu.Lock()

@@ -75,11 +75,13 @@ func succeeds(own Standing, answers map[string]Standing, leaderMayBeSlow bool) b
 
 // watchDisk keeps a slow disk from slowing the cluster. The library's leader syncs each entry before it sends it, so
 // a leader with a slow disk hands over to a member with a quick one. And an election takes a candidate and a voter
-// four writes in a row, so its timeout grows to fit them.
+// up to six writes in a row, so its timeout grows to fit them.
 func (l *Log) watchDisk(e *engine) {
 	for l.sleep(electionTimeout / 2) {
 		own := l.Standing()
-		l.reload(e, func(c *raft.ReloadableConfig) { c.ElectionTimeout = electionTimeout + 4*own.SyncTime })
+		l.reload(e, func(c *raft.ReloadableConfig) {
+			c.ElectionTimeout = electionTimeout + 6*min(l.disk.slowestWrite(), stallLimit)
+		})
 		if own.Phase != Leading || own.SyncTime < slowSync {
 			continue
 		}

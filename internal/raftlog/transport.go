@@ -13,6 +13,8 @@ import (
 
 const (
 	rpcTimeout = 2 * time.Second
+	// voteTimeout is long, because a vote takes three writes and nothing waits for a late one.
+	voteTimeout = 20 * time.Second
 	// installRate is the least speed, in bytes a second, at which a snapshot may arrive before it is sent again.
 	installRate = 2 << 20
 	idlePerPeer = 2
@@ -48,7 +50,7 @@ func newTransport(l *Log, logger hclog.Logger) *transport {
 	network.TimeoutScale = installRate * int(rpcTimeout/time.Second)
 	t := &transport{
 		log: l, network: network, inbox: make(chan raft.RPC), lastBeat: make(chan raft.RPC, 1),
-		ballots: raft.NewNetworkTransportWithLogger(streams{Log: l}, 0, rpcTimeout, logger),
+		ballots: raft.NewNetworkTransportWithLogger(streams{Log: l}, 0, voteTimeout, logger),
 		term:    l.disk.standing().Term, heardAt: time.Now(),
 	}
 	network.SetHeartbeatHandler(t.receiveHeartbeat)

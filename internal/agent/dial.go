@@ -9,8 +9,8 @@ import (
 	"sublet.example/sublet/internal/link"
 )
 
-// maxDials bounds the dials that one agent has under way.
-const maxDials = 3
+// MaxDials bounds the dials that one agent has under way.
+const MaxDials = 3
 
 type dialled struct {
 	broker string
@@ -53,7 +53,7 @@ func (a *Agent) dial(ctx context.Context, dialer *Dialer) dialled {
 		case <-ctx.Done():
 			return dialled{}
 		case <-timer.C:
-			if !pending[broker] && len(pending) < maxDials {
+			if !pending[broker] && len(pending) < MaxDials {
 				pending[broker] = true
 				go a.dialOne(ctx, broker, results)
 			}

@@ -54,7 +54,10 @@ func NewFleet(s *scenario.Scenario) *Fleet {
 func Describe(s *scenario.Scenario, mode history.Mode, policy string, scale float64) *history.Run {
 	run := &history.Run{
 		Name: s.Name, Mode: mode, Policy: policy, Seed: int64(s.Seed), Scale: scale,
-		Duration: s.Duration, Warmup: s.Warmup, Members: min(s.Brokers, 3),
+		Duration: s.Duration, Warmup: s.Warmup, Members: 3,
+	}
+	if s.Brokers < run.Members {
+		run.Members = 1
 	}
 	for _, g := range s.Fleet {
 		run.Groups = append(run.Groups, history.Group{Name: g.Name, Nodes: g.Nodes, Capacity: g.Capacity})

@@ -1,0 +1,71 @@
+package replay
+
+import (
+	"cmp"
+	"time"
+
+	"sublet.example/sublet/internal/ledger"
+	"sublet.example/sublet/internal/machine"
+	"sublet.example/sublet/internal/policy"
+	"sublet.example/sublet/internal/scheduler"
+)
+
+// Mischief is trouble that a scenario file can't ask for. The zero Mischief makes none.
+type Mischief struct {
+	Window   time.Duration // In place of [Window]. It must divide 100 ms.
+	Drift    float64       // The most by which a machine's clock runs fast or slow.
+	Limits   ledger.Limits // Small ones make the ledger forget ids, and turn work away.
+	Policies []PolicyChange
+
+	// The rest stop at Until.
+	Until       time.Duration
+	Log         float64       // The chance that a proposal or its reply is lost, late or repeated.
+	CancelEvery time.Duration // How often a recent task is cancelled.
+}
+
+// PolicyChange is an operator's new fleet policy.
+type PolicyChange struct {
+	At     time.Duration
+	Source string
+}
+
+func (m *Mischief) limits() ledger.Limits { return cmp.Or(m.Limits, ledger.DefaultLimits) }
+
+func (c *control) makeMischief() error {
+	m := &c.world.Mischief
+	for _, change := range m.Policies {
+		parsed, err := policy.Parse(change.Source)
+		if err != nil {
+			return err
+		}
+		c.agenda.at(change.At, func() {
+			c.setPolicy(ledger.Policy{
+				Version: c.policies + 1, Source: change.Source, LongestLease: parsed.LongestLease(),
+				UnixTime: machine.Wall(change.At).Unix(),
+			})
+			c.policies++
+		})
+	}
+	if m.CancelEvery > 0 {
+		c.agenda.every(m.CancelEvery, m.CancelEvery, c.cancelTask)
+	}
+	return nil
+}
+
+// setPolicy tries until the ledger has the policy.
+func (c *control) setPolicy(p ledger.Policy) {
+	if c.log.ledger.Policy().Version < p.Version {
+		c.log.submit(&proposal{batch: &ledger.Batch{SetPolicy: &ledger.SetPolicy{Policy: p}}})
+		c.agenda.after(giveUpAfter, func() { c.setPolicy(p) })
+	}
+}
+
+func (c *control) cancelTask() {
+	const recent = 30
+	p := c.scheduler
+	if p.core != nil && p.gate.pauses == 0 && c.agenda.now < c.world.Mischief.Until {
+		task := p.mark.Next - scheduler.TaskID(c.random.Uint64N(min(recent, uint64(p.mark.Next))))
+		_ = p.core.Cancel(task) // The task may be over already.
+		p.work.after(0)
+	}
+}

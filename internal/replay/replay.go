@@ -1,0 +1,96 @@
+// Package replay runs a scenario in virtual time, through the very cores that ship: agent, keeper, broker, ledger,
+// client session and scheduler. Only their shells, the network and Raft are stood in for.
+//
+// The same scenario and seed give the same report on any number of CPUs.
+package replay
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"time"
+
+	"sublet.example/sublet/internal/history"
+	"sublet.example/sublet/internal/lending"
+	"sublet.example/sublet/internal/machine"
+	"sublet.example/sublet/internal/report"
+	"sublet.example/sublet/internal/scenario"
+)
+
+// Options says how to run a scenario. The zero Options runs Sublet's own policy on every CPU.
+type Options struct {
+	Policy   string        // The name of Lending, for the report.
+	Lending  lending.Maker // The nodes' lending rule.
+	Scale    float64       // What the scenario was scaled by, for the report.
+	CPUs     int
+	History  string              // A folder to save the history in.
+	Progress func(time.Duration) // Called about once a virtual second.
+	Mischief Mischief
+}
+
+const longestWindow = 100 * time.Millisecond
+
+// Window returns how far the nodes run at a time, without hearing from the brokers. What an agent sends takes a
+// true hop, but what it is sent arrives one to two windows late. So a container's replacement starts about one and
+// a half windows after its end. Windows cost time, so a longer scenario gets a longer one.
+func Window(s *scenario.Scenario) time.Duration {
+	const mostWindows = 50_000
+	for _, w := range []time.Duration{5, 10, 20, 50} {
+		if w *= time.Millisecond; s.Duration <= mostWindows*w {
+			return w
+		}
+	}
+	return longestWindow
+}
+
+// Run replays a scenario, and judges it.
+func Run(ctx context.Context, s *scenario.Scenario, o Options) (*report.Report, error) {
+	r, _, err := run(ctx, s, o)
+	return r, err
+}
+
+func run(ctx context.Context, s *scenario.Scenario, o Options) (_ *report.Report, _ *world, err error) {
+	if o.CPUs = cmp.Or(o.CPUs, runtime.GOMAXPROCS(0)); o.Lending == nil {
+		o.Policy, o.Lending = "sublet", lending.New
+	}
+	head := machine.Describe(s, history.Replay, o.Policy, cmp.Or(o.Scale, 1))
+	head.Skipped = skipped(s)
+	judge := report.NewJudge(head, report.Whole)
+	sink, flush := history.Sink(judge), func() error { return nil }
+	if o.History != "" {
+		file, created := history.Create(o.History, "replay", head)
+		if created != nil {
+			return nil, nil, created
+		}
+		defer func() { err = errors.Join(err, file.Close()) }()
+		sink, flush = history.Tee(judge, file), file.Flush
+	}
+	w := newWorld(s, head, sink, o)
+	if err := w.control.makeMischief(); err != nil {
+		return nil, nil, err
+	}
+	end, err := w.play(ctx, func(now time.Duration) error {
+		judge.Advance(now)
+		if o.Progress != nil {
+			o.Progress(now)
+		}
+		return flush()
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	history.HarnessTap{Sink: sink}.Finished(end)
+	return judge.Finish().Report(), w, nil
+}
+
+// skipped lists the faults that need Raft itself. The fake log has no disks to lose.
+func skipped(s *scenario.Scenario) (list []string) {
+	for _, f := range s.Faults {
+		if f.Target.OnBrokers() && (f.Do == scenario.Wipe || f.Do == scenario.Rollback) {
+			list = append(list, fmt.Sprintf("the disk's part in %s of %s at %v: it is played as a kill", f.Do, f.Target, f.At))
+		}
+	}
+	return list
+}

@@ -1,0 +1,201 @@
+package replay
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strconv"
+	"time"
+
+	"sublet.example/sublet/api"
+	"sublet.example/sublet/client/session"
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/history"
+	"sublet.example/sublet/internal/machine"
+	"sublet.example/sublet/internal/policy"
+	"sublet.example/sublet/internal/scenario"
+	"sublet.example/sublet/internal/scheduler"
+	"sublet.example/sublet/mono"
+)
+
+// saveTime is how long a write to the scheduler's disk takes. One that a kill interrupts is lost.
+const saveTime = time.Millisecond
+
+// schedulerProcess stands in for the batch scheduler's shell, its disk, and those who submit tasks to it.
+type schedulerProcess struct {
+	control *control
+	gate    gate
+	clock   machine.Clock
+	tap     *history.SchedulerTap
+	work    *chore
+
+	kills   int
+	core    *scheduler.Core // Nil while it is dead, and so is client.
+	client  *session.Core
+	streams map[session.Tag]*stream
+	saving  bool
+	spare   []scheduler.Task
+
+	source    *scenario.Source
+	unsaved   []scenario.Task // Their submitters try again after a crash.
+	submitted int             // How many of them the core has.
+
+	stored map[scheduler.TaskID]scheduler.Task // The unfinished tasks on disk.
+	mark   scheduler.Mark
+}
+
+func (c *control) newScheduler() *schedulerProcess {
+	w := c.world
+	p := &schedulerProcess{
+		control: c, gate: gate{agenda: &c.agenda}, clock: w.newClock(c.random, 0),
+		tap: history.NewSchedulerTap(w.sink, w.run), source: scenario.NewSource(w.scenario),
+		stored: map[scheduler.TaskID]scheduler.Task{}, mark: scheduler.Mark{Next: 1},
+	}
+	p.work = newChore(&c.agenda, p.step)
+	c.agenda.after(0, p.start)
+	c.agenda.every(0, session.Tick, p.step)
+	p.awaitArrival()
+	return p
+}
+
+func (p *schedulerProcess) now() mono.Time { return p.clock.At(p.control.agenda.now) }
+
+func (p *schedulerProcess) start() {
+	if p.kills > 0 || p.core != nil {
+		return
+	}
+	tasks := slices.SortedFunc(maps.Values(p.stored), func(a, b scheduler.Task) int { return cmp.Compare(a.ID, b.ID) })
+	observer := observer{tap: p.tap, agenda: &p.control.agenda}
+	p.core = scheduler.NewCore(scheduler.Snapshot{Queue: "q", Mark: p.mark, Tasks: tasks}, observer)
+	p.client = session.New(session.Config{Pool: policy.DefaultPool, Seeds: p.control.world.addresses, Observer: observer}, p, p.core)
+	p.streams, p.saving, p.submitted = map[session.Tag]*stream{}, false, 0
+}
+
+func (p *schedulerProcess) stop() {
+	for _, tag := range slices.Sorted(maps.Keys(p.streams)) {
+		p.Cancel(tag)
+	}
+	p.core, p.client = nil, nil
+	p.tap.Forgot(p.control.agenda.now)
+}
+
+func (p *schedulerProcess) fault(e *scenario.Event) {
+	p.gate.apply(e) // The scheduler reads no wall clock, so a jump of that has nothing to act on.
+	if kills(e) {
+		p.kills += sign(e)
+		either(e.Undo, func() { p.gate.run(p.start) }, p.stop)
+	}
+	if e.Undo && p.control.random.IntN(2) == 0 {
+		p.step() // An overdue timer races with the messages that have piled up.
+	}
+	p.gate.release()
+}
+
+func (p *schedulerProcess) awaitArrival() {
+	if at := p.source.Next(); at < p.control.world.scenario.Duration {
+		p.control.agenda.at(at, func() {
+			p.step()
+			p.awaitArrival()
+		})
+	}
+}
+
+func (p *schedulerProcess) step() {
+	now, running := p.control.agenda.now, p.core != nil && p.gate.pauses == 0
+	if !running {
+		p.take(p.source.Due(now, scenario.MaxNodes*scenario.BacklogPerNode))
+		return
+	}
+	p.core.SetPaused(now >= p.control.world.scenario.Duration)
+	p.client.Step(p.now())
+	p.take(p.source.Due(now, p.core.Counts().ByState[scheduler.Queued]+len(p.unsaved)-p.submitted))
+	for ; p.submitted < len(p.unsaved) && p.core.Fits(p.unsaved[p.submitted].Spec) == nil; p.submitted++ {
+		p.core.Submit("", p.unsaved[p.submitted].Spec)
+	}
+	p.save()
+}
+
+func (p *schedulerProcess) take(tasks []scenario.Task) {
+	for _, t := range tasks {
+		p.tap.Arrived(t.Arrived, taskName(scheduler.TaskID(t.Number+1)), t.Spec.Request)
+	}
+	p.unsaved = append(p.unsaved, tasks...)
+}
+
+// taskName relies on tasks being submitted in order, each once, so that the source's task n is the queue's n+1.
+func taskName(id scheduler.TaskID) string { return strconv.FormatUint(uint64(id), 10) }
+
+func (p *schedulerProcess) save() {
+	if p.saving {
+		return
+	}
+	core, changes := p.core, p.core.Unsaved(p.spare)
+	if p.spare = changes.Tasks; len(changes.Tasks) == 0 && changes.Mark == p.mark {
+		p.spare = nil
+		return
+	}
+	p.saving = true
+	p.control.agenda.after(saveTime, func() {
+		if p.core == core {
+			p.store(changes)
+			p.gate.run(func() { p.saved(core) })
+		}
+	})
+}
+
+func (p *schedulerProcess) store(changes scheduler.Changes) {
+	for _, t := range changes.Tasks {
+		if t.State.Final() {
+			delete(p.stored, t.ID)
+			continue
+		}
+		if t.Spec == nil {
+			t.Spec = p.stored[t.ID].Spec
+		}
+		p.stored[t.ID] = t
+	}
+	n := int(changes.Next - p.mark.Next)
+	p.unsaved, p.submitted, p.mark = slices.Delete(p.unsaved, 0, n), p.submitted-n, changes.Mark
+}
+
+func (p *schedulerProcess) saved(core *scheduler.Core) {
+	if p.core == core {
+		p.saving = false
+		core.Saved(p.now(), p.mark)
+		p.work.after(0)
+	}
+}
+
+// settled reports whether the scheduler knows the end of everything that it asked for.
+func (p *schedulerProcess) settled() bool {
+	if p.core == nil || !p.client.CaughtUp() {
+		return false
+	}
+	return p.client.Unanswered() == 0 && !slices.ContainsFunc(p.client.Nodes(), func(n *session.Node) bool {
+		return !n.Grant.Allocated.IsZero()
+	})
+}
+
+// observer records what the scheduler sends and receives.
+type observer struct {
+	scheduler.Unobserved
+	tap    *history.SchedulerTap
+	agenda *agenda
+}
+
+func (o observer) Opened(_ mono.Time, opened *api.Opened) {
+	o.tap.Forgot(o.agenda.now)
+	for i := range opened.Unfinished {
+		o.tap.Record(o.agenda.now, &opened.Unfinished[i])
+	}
+}
+
+func (o observer) Requested(_ mono.Time, r *api.Request) {
+	_, task := scheduler.TaskOf(r.ID)
+	o.tap.Requested(o.agenda.now, taskName(task), r)
+}
+
+func (o observer) Answered(_ mono.Time, a *api.Answer)     { o.tap.Answered(o.agenda.now, a) }
+func (o observer) Record(_ mono.Time, r *container.Record) { o.tap.Record(o.agenda.now, r) }
+func (o observer) Held(_ mono.Time, g *grant.Grant)        { o.tap.Held(o.agenda.now, g) }

@@ -28,6 +28,8 @@ type cli struct {
 
 	Check checkCmd `cmd:"" help:"Judge a saved history against the promises."`
 
+	Replay replayCmd `cmd:"" help:"Run a scenario in virtual time, and judge it."`
+
 	Version versionCmd `cmd:"" help:"Print the version."`
 }
 

@@ -110,7 +110,7 @@ func (p *schedulerProcess) step() {
 	p.core.SetPaused(now >= p.control.world.scenario.Duration)
 	p.client.Step(p.now())
 	p.take(p.source.Due(now, p.core.Counts().ByState[scheduler.Queued]+len(p.unsaved)-p.submitted))
-	for ; p.submitted < len(p.unsaved) && p.core.Fits(p.unsaved[p.submitted].Spec) == nil; p.submitted++ {
+	for ; p.submitted < len(p.unsaved) && p.core.Fits(1, 0) == nil; p.submitted++ {
 		p.core.Submit("", p.unsaved[p.submitted].Spec)
 	}
 	p.save()

@@ -151,16 +151,10 @@ func milli(cores float64) grant.MilliCPU {
 	return grant.MilliCPU(math.Round(cores * float64(grant.Core)))
 }
 
-var memoryUnits = map[string]float64{
-	"": 1, "k": 1e3, "M": 1e6, "G": 1e9, "T": 1e12, "Ki": 1 << 10, "Mi": 1 << 20, "Gi": 1 << 30, "Ti": 1 << 40,
-}
-
 func memory(v value) grant.Bytes {
 	return scalar(v, "an amount such as 768Mi or 2Gi, from 1Mi to 64Ti", func(s string) (grant.Bytes, bool) {
-		digits := strings.TrimRight(s, "kKMGTi")
-		unit, known := memoryUnits[s[len(digits):]]
-		f, ok := parseNumber(digits, float64(grant.MiB)/unit, float64(maxMemory)/unit)
-		return grant.Bytes(f * unit), known && ok
+		b, err := grant.ParseBytes(s)
+		return b, err == nil && b >= grant.MiB && b <= maxMemory
 	})
 }
 

@@ -82,7 +82,9 @@ func (g Group) DenySwap() error {
 }
 
 // SetPIDs caps the number of g's processes and threads.
-func (g Group) SetPIDs(n int) error { return write(g.path(PIDs, "pids.max", "pids.max"), strconv.Itoa(n)) }
+func (g Group) SetPIDs(n int) error {
+	return write(g.path(PIDs, "pids.max", "pids.max"), strconv.Itoa(n))
+}
 
 // SetCPUs keeps g on the given CPUs, such as "0-7".
 func (g Group) SetCPUs(list string) error {

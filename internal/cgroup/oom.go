@@ -15,9 +15,9 @@ type OOM uint8
 
 // The outcomes.
 const (
-	NoOOM    OOM = iota
-	OwnLimit     // It killed in the group because the group passed its own cap.
-	FromAbove    // It killed in the group because an ancestor, or the machine, ran out.
+	NoOOM     OOM = iota
+	OwnLimit      // It killed in the group because the group passed its own cap.
+	FromAbove     // It killed in the group because an ancestor, or the machine, ran out.
 )
 
 // OOMWatch tells a group's own shortages from those of its ancestors. On v2 the kernel keeps that count. On v1 it

@@ -38,14 +38,14 @@ type plan struct {
 // Launch turns this process into a container's command, and never returns. The waiter calls it as root, in new PID,
 // mount and IPC namespaces, with a plan on standard input and a file for its failure as file 4.
 func Launch() {
-	const failureFD, cannotRun = 4, 127
+	const failureFD = 4
 	runtime.LockOSThread() // Privileges and priorities belong to a thread, and this is the one that execs.
 	unix.CloseOnExec(failureFD)
 	err := launch()
 	if _, unheard := fmt.Fprint(os.NewFile(failureFD, "failure"), err); unheard != nil {
 		fmt.Fprintln(os.Stderr, err)
 	}
-	os.Exit(cannotRun)
+	os.Exit(cannotRunCode)
 }
 
 func launch() error {

@@ -39,6 +39,7 @@ type logStore struct {
 	segment int64
 	keep    int64
 	epoll   int // Not Go's poller, which would wake at each of a container's writes.
+	closing int // An eventfd in epoll.
 
 	mu        sync.Mutex
 	open      map[container.ID]*logFile
@@ -75,16 +76,34 @@ func openLogs(dir string, size, keep grant.Bytes) (*logStore, error) {
 	if s.epoll, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
 		return nil, os.NewSyscallError("epoll_create", err)
 	}
-	go s.copyForever()
+	if s.closing, err = unix.Eventfd(0, unix.EFD_CLOEXEC); err == nil {
+		err = s.poll(s.closing)
+	}
+	if err != nil {
+		return nil, err
+	}
+	go s.copyAll()
 	return s, nil
 }
 
-func (s *logStore) copyForever() {
+func (s *logStore) poll(fd int) error {
+	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(s.epoll, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(fd)}))
+}
+
+// close ends copyAll. No log may be open.
+func (s *logStore) close() { _, _ = unix.Write(s.closing, []byte{1, 0, 0, 0, 0, 0, 0, 0}) }
+
+func (s *logStore) copyAll() {
+	defer unix.Close(s.epoll)
+	defer unix.Close(s.closing)
 	var events [copyAtOnce]unix.EpollEvent
 	buf := make([]byte, pipeSize)
 	for ; ; time.Sleep(copyEvery) {
 		n, _ := unix.EpollWait(s.epoll, events[:], -1) // Only a signal can fail it.
 		for _, e := range events[:max(0, n)] {
+			if int(e.Fd) == s.closing {
+				return
+			}
 			s.mu.Lock()
 			l := s.byPipe[e.Fd]
 			s.mu.Unlock()
@@ -145,7 +164,7 @@ func (l *logFile) attach(f folder) error {
 	s.mu.Lock()
 	s.byPipe[int32(pipe)] = l
 	s.mu.Unlock()
-	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(s.epoll, unix.EPOLL_CTL_ADD, pipe, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(pipe)}))
+	return s.poll(pipe)
 }
 
 // copy moves one buffer of output to the disk, and reports whether there was any. What the disk refuses is lost:

@@ -151,8 +151,11 @@ func createJSON(path string, v any) error {
 	return nil
 }
 
-// killedCode is the exit code of a process that SIGKILL ended.
-const killedCode = 128 + 9
+// Exit codes, as a shell gives them.
+const (
+	cannotRunCode = 127
+	killedCode    = 128 + 9
+)
 
 // evidence is all that is known of a container whose processes are gone.
 type evidence struct {
@@ -196,6 +199,9 @@ func (e evidence) end() container.End {
 		end = container.End{Reason: container.KernelOOM, Detail: "it was within its request, but batch as a whole ran out of memory"}
 	case !exited:
 		end.Detail = "something other than Sublet killed it"
+	}
+	if end.Reason == container.FailedToStart {
+		code = cannotRunCode
 	}
 	end.ExitCode, end.Detail = int32(code), container.Clip(end.Detail)
 	return end

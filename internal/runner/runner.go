@@ -23,20 +23,24 @@ import (
 	"sublet.example/sublet/mono"
 )
 
-// Config is how an agent runs containers.
-type Config struct {
-	Layout
-	StateDir string   // On disk: ends, logs and scratch space.
-	Launcher string   // A program that calls [Launch] when its argument is [LaunchArg].
-	Access   Access   // Who may run what.
-	Hidden   []string // Files and folders that a bare command must not see.
-	Shared   []string // Folders that a bare command may write to, if their permissions let it.
+// Options is what the node's operator chooses.
+type Options struct {
+	Access Access   // Who may run what.
+	Hidden []string // Files and folders that a bare command must not see.
+	Shared []string // Folders that a bare command may write to, if their permissions let it.
 
 	PIDs     int         // For each container.
 	Scratch  grant.Bytes // For each container.
 	LogSize  grant.Bytes // For each container; older output is dropped.
 	LogsKept grant.Bytes // For all containers that have ended.
+}
 
+// Config is how an agent runs containers.
+type Config struct {
+	Layout
+	Options
+	StateDir string // On disk: ends, logs and scratch space.
+	Launcher string // A program that calls [Launch] when its argument is [LaunchArg].
 	// MayStart is asked just before a command is let go. An error means that the node's lease has run out since
 	// the container was admitted, as it can while the agent is frozen or an image is pulled.
 	MayStart func() error
@@ -44,10 +48,26 @@ type Config struct {
 	Log      *slog.Logger
 }
 
-func (c *Config) ends() string { return filepath.Join(c.StateDir, "ends") }
+// The folders in StateDir.
+const (
+	endsDir    = "ends"
+	logsDir    = "logs"
+	scratchDir = "scratch"
+)
+
+// RemoveState removes all that a Runner keeps on disk.
+func RemoveState(stateDir string) error {
+	var errs []error
+	for _, name := range []string{endsDir, logsDir, scratchDir} {
+		errs = append(errs, os.RemoveAll(filepath.Join(stateDir, name)))
+	}
+	return errors.Join(errs...)
+}
+
+func (c *Config) ends() string { return filepath.Join(c.StateDir, endsDir) }
 
 func (c *Config) scratch(id container.ID) string {
-	return filepath.Join(c.StateDir, "scratch", string(id))
+	return filepath.Join(c.StateDir, scratchDir, string(id))
 }
 
 // Runner is the agent's Table: it also starts containers, works out their ends and cleans up after them.
@@ -75,14 +95,14 @@ func Open(cfg Config) (*Runner, error) {
 	if r.oom, err = cfg.Batch.WatchOOM(nil); err != nil {
 		return nil, err
 	}
-	if r.logs, err = openLogs(filepath.Join(cfg.StateDir, "logs"), cfg.LogSize, cfg.LogsKept); err != nil {
+	if r.logs, err = openLogs(filepath.Join(cfg.StateDir, logsDir), cfg.LogSize, cfg.LogsKept); err != nil {
 		return nil, err
 	}
 	if err := errors.Join(r.adoptRunning(), r.adoptEnded()); err != nil {
 		return nil, err
 	}
 	r.logs.retireOthers()
-	r.Recover()
+	r.EndRush()
 	r.sweep()
 	return r, nil
 }
@@ -278,8 +298,9 @@ func (r *Runner) ReadLog(id container.ID, offset int64) (link.LogChunk, error) {
 	return r.logs.read(id, offset)
 }
 
-// Settle waits until the containers that are Gone are cleaned up after, and reports whether no other is left.
-func (r *Runner) Settle() (empty bool) {
+// Close waits until the containers that are Gone are cleaned up after, and reports whether no other is left.
+// Any other runs on, and this process goes on watching it, so the process must exit before another Runner opens.
+func (r *Runner) Close() (empty bool) {
 	empty = true
 	for t, tidied := range r.tidied {
 		if t.snapshot().Phase == host.Gone {
@@ -289,5 +310,9 @@ func (r *Runner) Settle() (empty bool) {
 		}
 	}
 	r.work.Wait()
+	if empty {
+		r.oom.Close()
+		r.logs.close()
+	}
 	return empty
 }

@@ -204,11 +204,13 @@ func (f folder) create() ([]*os.File, error) {
 	return files, nil
 }
 
-// Destroy kills whatever is in a group, and removes the group.
+// Destroy kills whatever is in a group, and removes the group. Given the dying group itself, it clears that.
 func Destroy(g, dying cgroup.Group) error {
 	const within = 10 * time.Second
 	for began := time.Now(); ; time.Sleep(host.Step / 10) {
-		g.Drain(dying, moveWithin)
+		if g.String() != dying.String() {
+			g.Drain(dying, moveWithin)
+		}
 		signalGroup(g, unix.SIGKILL, 0)
 		signalGroup(dying, unix.SIGKILL, 0) // Whatever is there is to die.
 		if err := g.Remove(); err == nil || time.Since(began) > within {

@@ -85,17 +85,16 @@ func (b *Table) Measure(now mono.Time) {
 	}
 }
 
-// Claim returns the most memory that the present containers may yet hold.
-func (b *Table) Claim() grant.Bytes {
-	var claim grant.Bytes
+// Claim returns the most memory that the present containers may yet hold, and whether any is on its way back.
+func (b *Table) Claim() (claim grant.Bytes, dying bool) {
 	for _, t := range b.tasks {
 		if c := t.snapshot(); c.Phase < host.Dying {
 			claim += c.Request.Memory
 		} else {
-			claim += c.Memory
+			claim, dying = claim+c.Memory, dying || c.Phase == host.Dying
 		}
 	}
-	return claim
+	return claim, dying
 }
 
 // Rush deals with victims that had begun to exit before they were killed. The kernel moves no such process, and on
@@ -122,10 +121,11 @@ func (b *Table) Rush(now mono.Time) (victims int) {
 	return victims
 }
 
-// Recover lets go of any container that Rush held in a process that has since died.
-func (b *Table) Recover() {
+// EndRush lets go of every container that Rush has held, in this process or in one that has died.
+func (b *Table) EndRush() {
+	clear(b.held)
 	for _, t := range b.tasks {
-		b.held[t] = struct{}{}
+		_ = t.group.LiftQuota() // Its group may be gone.
 	}
 }
 
@@ -176,9 +176,7 @@ func (f *Follower) Refresh() error {
 	}
 	for _, t := range slices.Clone(f.tasks) {
 		if _, listed := slices.BinarySearch(ids, t.record.ID); !listed {
-			f.drop(t)
-			_ = unix.Close(f.outputs[t.record.ID]) // Nothing was written.
-			delete(f.outputs, t.record.ID)
+			f.unfollow(t)
 		}
 	}
 	var errs []error
@@ -188,6 +186,26 @@ func (f *Follower) Refresh() error {
 		}
 	}
 	return errors.Join(errs...)
+}
+
+func (f *Follower) unfollow(t *task) {
+	f.drop(t)
+	_ = unix.Close(f.outputs[t.record.ID]) // Nothing was written.
+	delete(f.outputs, t.record.ID)
+}
+
+// Close lets go of the containers' output.
+func (f *Follower) Close() {
+	for len(f.tasks) > 0 {
+		f.unfollow(f.tasks[0])
+	}
+}
+
+// Idle reports whether every container is Gone, and an agent has read all its output.
+func (f *Follower) Idle() bool {
+	return !slices.ContainsFunc(f.tasks, func(t *task) bool {
+		return t.snapshot().Phase != host.Gone || readable(f.outputs[t.record.ID])
+	})
 }
 
 func (f *Follower) follow(id container.ID) error {

@@ -1,0 +1,15 @@
+//go:build linux
+
+// Command sublet-keeper is a node's dead-man switch. While the agent is dead or frozen it holds batch to the least
+// CPU, and kills batch when the memory reserve is breached or the grant's hold ends. It has no network code.
+//
+// It is also the launcher that sets up each container, because it is small and so starts quickly.
+package main
+
+import (
+	"os"
+
+	"sublet.example/sublet/internal/linux"
+)
+
+func main() { os.Exit(linux.KeeperMain(os.Args[1:])) }

@@ -1,0 +1,154 @@
+//go:build linux
+
+package linux
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"sync/atomic"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/cgroup"
+	"sublet.example/sublet/internal/host"
+	"sublet.example/sublet/internal/runner"
+	"sublet.example/sublet/mono"
+)
+
+// enforcer is the part of a [host.Enforcer] that the agent and the keeper share.
+type enforcer struct {
+	scope    Scope
+	table    *runner.Table
+	gauge    *gauge
+	throttle throttle
+	alarm    *alarm
+	wake     chan struct{}
+	repairs  atomic.Uint64
+}
+
+func newEnforcer(scope Scope) (*enforcer, error) {
+	e := &enforcer{scope: scope, wake: make(chan struct{}, 1)}
+	e.alarm = newAlarm(e.nudge)
+	var err error
+	if e.gauge, err = openGauge(scope); err != nil {
+		return nil, err
+	}
+	if err := e.attach(); err != nil {
+		e.close()
+		return nil, err
+	}
+	return e, nil
+}
+
+// nudge asks for a step at once.
+func (e *enforcer) nudge() {
+	select {
+	case e.wake <- struct{}{}:
+	default:
+	}
+}
+
+// attach opens batch's files.
+func (e *enforcer) attach() error {
+	limiter, err := e.scope.batch().Limiter()
+	if err != nil {
+		return err
+	}
+	if e.throttle.limiter != nil {
+		e.throttle.limiter.Close()
+	}
+	e.throttle = throttle{group: e.scope.batch(), limiter: limiter, repairs: &e.repairs}
+	meter, err := openBatchMeter(e.scope)
+	if err != nil {
+		return err
+	}
+	e.gauge.setBatch(meter)
+	second, err := openGauge(e.scope)
+	if err != nil {
+		return err
+	}
+	second.batch, err = openBatchMeter(e.scope)
+	e.alarm.use(second)
+	return err
+}
+
+func (e *enforcer) close() {
+	e.alarm.set(0, 0)
+	e.alarm.use(nil)
+	e.gauge.close()
+	if e.throttle.limiter != nil {
+		e.throttle.limiter.Close()
+	}
+}
+
+// makeGroups makes batch's groups, and gives batch the lowest priorities before any process is in it. It leaves the
+// quota and the cap of a group that is there, so that they stay in force across a restart.
+func makeGroups(s Scope) error {
+	batch, dying := s.batch(), s.dying()
+	fresh := !batch.Exists()
+	pids, err := pidBudget()
+	if err := cmp.Or(err, batch.Make(), dying.Make()); err != nil {
+		return err
+	}
+	limiter, err := batch.Limiter()
+	if err != nil {
+		return err
+	}
+	defer limiter.Close()
+	_, err = limiter.KeepIdle(true)
+	if fresh {
+		err = cmp.Or(err, batch.SetQuota(cgroup.QuotaFor(0)), batch.SetMemory(capSlack))
+	}
+	batch.LowerIO()
+	return cmp.Or(err, batch.SetPIDs(pids), dying.SetPIDs(pids), batch.DenySwap(), batch.Delegate())
+}
+
+// pidBudget is batch's share of the machine's PIDs and threads.
+func pidBudget() (int, error) {
+	const share = 4
+	var limits []int
+	for _, name := range []string{"pid_max", "threads-max"} {
+		text, err := os.ReadFile("/proc/sys/kernel/" + name)
+		n, bad := strconv.Atoi(strings.TrimSpace(string(text)))
+		if err := cmp.Or(err, bad); err != nil {
+			return 0, err
+		}
+		limits = append(limits, n)
+	}
+	return min(limits[0], limits[1]) / share, nil
+}
+
+func (e *enforcer) sample(s *host.Sample, found *Findings) error {
+	if err := e.gauge.sample(s, found); err != nil {
+		return err
+	}
+	e.table.Measure(s.At)
+	return nil
+}
+
+// Containers implements [host.Enforcer].
+func (e *enforcer) Containers() []host.Container { return e.table.Containers() }
+
+// Kill implements [host.Enforcer].
+func (e *enforcer) Kill(id container.ID, why container.End) { e.table.Kill(id, why) }
+
+// Enforce implements [host.Enforcer].
+func (e *enforcer) Enforce(l host.Limits) error {
+	victims := grant.MilliCPU(e.table.Rush(mono.Now()))
+	cpu := min(e.gauge.capacity.CPU, max(l.CPU, victims*grant.Core))
+	cpuErr := e.throttle.holdCPU(cpu, victims == 0)
+	claim, dying := e.table.Claim()
+	memoryErr := e.throttle.holdMemory(l.Memory, e.gauge.last.batch.Used, claim, dying)
+	if claim == 0 {
+		l.WakeAt = 0 // There is nothing to take back.
+	}
+	e.alarm.set(l.WakeAt, e.gauge.last.rest())
+	if err := errors.Join(cpuErr, memoryErr); err != nil {
+		return fmt.Errorf("limiting batch: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,109 @@
+//go:build linux
+
+package linux
+
+import (
+	"cmp"
+	"sync/atomic"
+
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/cgroup"
+)
+
+// capSlack is how far above its use batch's memory cap stays while memory is on its way back.
+const capSlack = 32 * grant.MiB
+
+// throttle holds batch as a whole to its limits. It goes by the kernel's files, not by what it last wrote.
+type throttle struct {
+	group   cgroup.Group
+	limiter *cgroup.Limiter
+	repairs *atomic.Uint64 // Limits that were found changed by another program.
+
+	// What this process last wrote, to tell a repair from a change. Zero means nothing yet.
+	quota  cgroup.Quota
+	memory grant.Bytes
+	idle   bool
+
+	lowering chan error // Non-nil while the memory cap is being lowered in the background.
+	lowerErr error      // Of the last lowering.
+}
+
+// holdCPU sets batch's priority and quota.
+func (t *throttle) holdCPU(limit grant.MilliCPU, idle bool) error {
+	wrote, idleErr := t.limiter.KeepIdle(idle)
+	if wrote && t.idle && idle {
+		t.repairs.Add(1)
+	}
+	t.idle = idle
+	want := cgroup.QuotaFor(limit)
+	is, err := t.limiter.Quota()
+	if err == nil && t.quota != (cgroup.Quota{}) && is != t.quota {
+		t.repairs.Add(1)
+	}
+	if err != nil || is != want {
+		err = t.group.SetQuota(want)
+	}
+	if t.quota = want; err != nil {
+		t.quota = cgroup.Quota{}
+	}
+	return cmp.Or(idleErr, err)
+}
+
+// holdMemory moves batch's cap toward want, without ever making the kernel choose a victim: while batch holds more
+// than want, or a victim's memory is on its way back, the cap stays at what the containers may claim.
+func (t *throttle) holdMemory(want, used, claim grant.Bytes, dying bool) error {
+	if t.isLowering() {
+		return t.lowerErr
+	}
+	is, err := t.limiter.Memory()
+	if err != nil {
+		return err
+	}
+	if t.memory != 0 && is != t.memory {
+		t.repairs.Add(1)
+	}
+	if used+capSlack > want || dying {
+		want = max(want, min(is, max(claim, used+capSlack)))
+	}
+	switch want = cgroup.WholePages(max(want, capSlack)); {
+	case want < is: // The kernel may first have to drop cache, which is slow.
+		done := make(chan error, 1)
+		t.lowering, t.memory = done, want
+		go func() { done <- t.group.SetMemory(want) }()
+		return t.lowerErr
+	case want > is:
+		err = t.group.SetMemory(want)
+	}
+	if t.memory, t.lowerErr = want, nil; err != nil {
+		t.memory = 0
+	}
+	return err
+}
+
+func (t *throttle) isLowering() bool {
+	select {
+	case err := <-t.lowering:
+		if t.lowering, t.lowerErr = nil, err; err != nil {
+			t.memory = 0
+		}
+		if cgroup.IsBusy(err) { // Batch grew meanwhile.
+			t.lowerErr = nil
+		}
+	default:
+	}
+	return t.lowering != nil
+}
+
+// makeRoom raises the cap to at least claim, for a container that starts before the next step.
+func (t *throttle) makeRoom(claim grant.Bytes) error {
+	if t.isLowering() && t.memory < claim {
+		<-t.lowering // Or it would land after the rise. This is rare: only a grant that fell and rose within a step.
+		t.lowering = nil
+	}
+	is, err := t.limiter.Memory()
+	if err != nil || is >= claim {
+		return err
+	}
+	t.memory = 0
+	return t.group.SetMemory(claim)
+}

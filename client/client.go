@@ -71,7 +71,7 @@ func New(o Options, handler session.Handler) (*Client, error) {
 
 // check keeps out what a broker would reject, because that would fail every other request in the same message.
 func check(id container.ID, spec *container.Spec) error {
-	if err := apipb.CheckID("id", id); err != nil || spec == nil {
+	if err := apipb.CheckID("id", id); err != nil {
 		return err
 	}
 	return apipb.CheckSpec(spec)

@@ -2,7 +2,6 @@ package session
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"sublet.example/sublet/api"
@@ -22,7 +21,7 @@ const (
 	answerWithin = 10 * time.Second
 )
 
-// Some errors of Allocate and Stop.
+// Some errors of Allocate.
 var (
 	ErrNotReady = errors.New("the session is not open, or has not yet read the ends up to its start")
 	ErrInUse    = errors.New("the id is in use")
@@ -51,9 +50,7 @@ type requests struct {
 	asked []*ask
 	young int // How many of asked count against the window.
 
-	stops     []container.ID // Not yet known to be committed.
-	stopsSent int            // How many of them the call under way carries.
-	stopping  call
+	stops
 
 	spareEntries pool[entry]
 	spareAsks    pool[ask]
@@ -230,40 +227,6 @@ func (c *Core) dropAsk(e *entry) {
 	}
 	e.ask = nil
 	c.spareAsks.put(a)
-}
-
-// Stop asks for a container to be stopped, and keeps asking until that is committed. Its end or its refusal follows.
-// Stops that are not yet committed are dropped with the session: the next Opened shows which ones were.
-func (c *Core) Stop(id container.ID) error {
-	if _, ok := c.Session(); !ok {
-		return ErrNotReady
-	}
-	if err := c.config.Check(id, nil); err != nil {
-		return err
-	}
-	c.stops = append(c.stops, id)
-	return nil
-}
-
-func (c *Core) sendStops(now mono.Time) {
-	if c.stopping.overdue(now) {
-		c.abandon(now, &c.stopping)
-	}
-	if len(c.stops) == 0 || !c.stopping.due(now) {
-		return
-	}
-	if l := c.soundLine(c.stopping.failures); l != nil {
-		c.stopsSent = min(len(c.stops), MaxBatch)
-		c.net.Stop(c.begin(now, &c.stopping), l.address, c.session, slices.Clone(c.stops[:c.stopsSent]))
-		c.stopping.deadline = now.Add(silence)
-	}
-}
-
-// Stopped takes the news that a Stop is committed.
-func (c *Core) Stopped(tag Tag) {
-	if c.stopping.is(tag) {
-		c.stops, c.stopping = c.stops[c.stopsSent:], call{}
-	}
 }
 
 // pool reuses values, so that a container costs the collector nothing here.

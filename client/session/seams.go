@@ -10,7 +10,7 @@ import (
 // Tag names one call or stream. The Core ignores whatever arrives under a tag that it has given up.
 type Tag uint64
 
-// Net carries the Core's messages. No method may block or call the Core, and any message may be lost.
+// Net carries the Core's messages. No method may block or change the Core, and any message may be lost.
 // A call or stream that breaks is reported with [Core.Failed]; one that merely hangs is timed out by the Core.
 type Net interface {
 	// Open asks for a session. The reply goes to [Core.Opened].
@@ -22,7 +22,8 @@ type Net interface {
 	Allocate(line Tag, requests []api.Request)
 	// Follow streams the pool's ends after a cursor to [Core.Ends].
 	Follow(tag Tag, address string, from grant.Cursor)
-	// Stop commits stops. Success goes to [Core.Stopped]. The slice may be kept.
+	// Stop commits stops for ids that have no final record up to [Core.Read]. Success goes to [Core.Stopped].
+	// The slice may be kept.
 	Stop(tag Tag, address string, session api.Session, ids []container.ID)
 	// Heartbeat needs no reply, but a broker's word that the session is over goes to [Core.Fenced].
 	Heartbeat(address string, heartbeat api.Heartbeat)

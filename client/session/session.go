@@ -37,7 +37,7 @@ type Config struct {
 	Seeds    []string // Addresses of brokers, at least one. The rest are learned.
 	Standby  bool     // Wait until the pool's scheduler is dead, in place of fencing it.
 	Observer Observer // Optional.
-	// Check, if set, vets each id that is allocated or stopped. A stop has no spec.
+	// Check, if set, vets each request.
 	Check func(container.ID, *container.Spec) error
 }
 

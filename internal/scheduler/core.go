@@ -129,7 +129,7 @@ func (c *Core) Ready(now mono.Time, s *session.Core) {
 	}
 	s.Confirm(c.saved)
 	for _, id := range c.stops {
-		_ = s.Stop(id) // The session is open, and the id was accepted before.
+		s.Stop(id)
 	}
 	c.stops = c.stops[:0]
 	open, _ := s.Session()

@@ -85,15 +85,15 @@ func TestABacklogKeepsNodesFullAndLargeTasksStart(t *testing.T) {
 		extra  int // Arrivals a second on top of the backlog, so that small tasks never run out.
 		full   float64
 	}{
-		{"usual", usual, roomy, 0, 0.98},
-		{"tight nodes", usual, tight, 0, 0.95},
-		{"lopsided", lopsided, roomy, 0, 0.9},
-		{"usual, overloaded", usual, roomy, 40, 0.98},
-		{"lopsided, overloaded", lopsided, roomy, 40, 0.9},
+		{"usual", usual, roomy, 0, 0.99},
+		{"tight nodes", usual, tight, 0, 0.98},
+		{"lopsided", lopsided, roomy, 0, 0.96},
+		{"usual, overloaded", usual, roomy, 40, 0.99},
+		{"lopsided, overloaded", lopsided, roomy, 40, 0.96},
 	} {
 		full, fairness := runBacklog(c.mix, c.target, c.extra)
 		t.Logf("%-22s full %.4f, fairness %.2f", c.name, full, fairness)
-		if full < c.full || fairness < 0.6 {
+		if full < c.full || fairness < 0.75 {
 			t.Errorf("%s: nodes are %.3f full, and large tasks start at %.2f of their share", c.name, full, fairness)
 		}
 	}

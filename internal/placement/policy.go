@@ -10,10 +10,10 @@ const (
 	// choices is how many of the roomiest nodes are compared by outlook.
 	choices = 4
 	// A task is overdue once it is passed by one that came this share of the line's length after it, plus minPassed.
-	passedShare = 0.5
+	passedShare = 0.25
 	minPassed   = 8
 	// claimShare bounds the part of the fleet that is kept waiting for overdue tasks.
-	claimShare = 0.05
+	claimShare = 0.5
 	// claimPatience is how long a claimed node may go without gaining room before another is tried.
 	claimPatience = 10 * time.Minute
 )
@@ -67,14 +67,17 @@ func (p *Placer[T]) nodeFor(l *lane) *node {
 	var best *node
 	var most float64
 	for _, n := range p.index.roomiest(l.Request, buffer[:0]) {
-		room := n.Free.Sub(n.Target.Sub(lasting(n, l)))
-		copies := min(float64(room.CPU)/float64(l.Request.CPU), float64(room.Memory)/float64(l.Request.Memory))
-		if best == nil || copies > most {
-			best, most = n, copies
+		if room := copies(n.Free.Sub(n.Target.Sub(lasting(n, l))), l.Request); best == nil || room > most {
+			best, most = n, room
 		}
 	}
 	l.fresh = best != nil
 	return best
+}
+
+// copies returns how many times a request fits some room.
+func copies(room, request grant.Resources) float64 {
+	return min(float64(room.CPU)/float64(request.CPU), float64(room.Memory)/float64(request.Memory))
 }
 
 // owed returns the lane that should claim a node in place of letting the lane next have it, or nil.
@@ -88,7 +91,10 @@ func (p *Placer[T]) owed(n *node, next *lane) *lane {
 		if overdue == 0 {
 			break // So are none of those behind it.
 		}
-		if l.claims < overdue && l.Request.Fits(n.Target) {
+		// A claim leaves a node's free room idle until the task fits. So the further a node is from that, the fewer
+		// claims a lane may already have for it to be worth claiming.
+		near := min(1, copies(n.Free, l.Request))
+		if float64(l.claims) < near*near*near*float64(overdue) && l.Request.Fits(n.Target) {
 			return l
 		}
 	}

@@ -2,7 +2,9 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"os"
+	"path/filepath"
 
 	"sublet.example/sublet/internal/report"
 )
@@ -22,8 +24,8 @@ func (c *checkCmd) Run() error {
 
 // reportFlags is where a command that judges a run puts the report.
 type reportFlags struct {
-	Report string `placeholder:"OUT.json" env:"-" help:"Write every figure to this file, as JSON."`
-	HTML   string `placeholder:"OUT.html" env:"-" help:"Write a page of charts to this file."`
+	Report outputFile `placeholder:"OUT.json" env:"-" help:"Write every figure to this file, as JSON."`
+	HTML   outputFile `placeholder:"OUT.html" env:"-" help:"Write a page of charts to this file."`
 }
 
 // deliver prints the summary and writes the files. Its error says that a promise broke, or that a file was not written.
@@ -31,13 +33,30 @@ func (f *reportFlags) deliver(r *report.Report) error {
 	r.Print(os.Stdout)
 	var unwritten error
 	if f.Report != "" {
-		unwritten = r.WriteJSON(f.Report)
+		unwritten = r.WriteJSON(string(f.Report))
 	}
 	if f.HTML != "" {
-		unwritten = errors.Join(unwritten, r.WriteHTML(f.HTML))
+		unwritten = errors.Join(unwritten, r.WriteHTML(string(f.HTML)))
 	}
 	if r.Err() != nil {
 		return exitError{exitFailed, unwritten} // The summary has said why.
 	}
 	return badInput(unwritten)
+}
+
+// outputFile is a path that is written at the end of a long run, and so is checked at its start.
+type outputFile string
+
+// Validate is called by kong, which adds the flag's name to the error.
+func (f outputFile) Validate() error {
+	if f == "" {
+		return nil
+	}
+	if info, err := os.Stat(string(f)); err == nil && info.IsDir() {
+		return fmt.Errorf("%s is a folder", f)
+	}
+	if info, err := os.Stat(filepath.Dir(string(f))); err != nil || !info.IsDir() {
+		return fmt.Errorf("there is no folder %s", filepath.Dir(string(f)))
+	}
+	return nil
 }

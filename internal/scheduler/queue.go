@@ -31,12 +31,17 @@ type Counts struct {
 	ByState   [Cancelled + 1]int
 	Unstarted int // Unfinished tasks that have never been acknowledged.
 	SpecBytes grant.Bytes
-	Kills     int // Seen by this process, as are Refusals.
+	Submitted uint64 // Tasks that the queue has ever taken.
+	Kills     int    // Seen by this process, as are Refusals.
 	Refusals  int
 }
 
 // Counts returns the present counts.
-func (c *Core) Counts() Counts { return c.counts }
+func (c *Core) Counts() Counts {
+	counts := c.counts
+	counts.Submitted = uint64(c.next) - 1
+	return counts
+}
 
 // Fits returns ErrFull unless the queue has room for more tasks, whose specs have this size in all.
 func (c *Core) Fits(tasks int, size grant.Bytes) error {

@@ -38,7 +38,7 @@ func (c *Core) screen(now mono.Time, j *job) {
 	case l.tenant(j.id) != nil:
 	case j.version != l.terms.Version:
 		j.refusal = container.StaleVersion
-	case !l.granted() || !l.holds(now):
+	case !l.holds(now):
 		j.refusal = container.GrantClosed
 	case !l.allocated.Add(j.request).Fits(l.terms.Target):
 		j.refusal = container.NoRoom

@@ -12,8 +12,6 @@ import (
 // growPerFlush bounds the waiting links that one Flush grows, so that a shrink never queues behind a whole fleet.
 const growPerFlush = 1024
 
-func (l *Link) granted() bool { return l.terms.Version.Counter != 0 }
-
 func (c *Core) offered(now mono.Time, l *Link, r *link.Report) {
 	p, from := l.pool, l.offer
 	l.offer, l.falls, l.outlook = r.Offer, r.Falls, r.Outlook
@@ -26,53 +24,52 @@ func (c *Core) offered(now mono.Time, l *Link, r *link.Report) {
 	c.retarget(now, l)
 }
 
-// retarget brings a serving link's target into line with its offer and the policy. A fall is made at once, whatever
+// retarget brings a serving link's grant into line with its offer and the policy. A fall is made at once, whatever
 // the state of the ledger; a rise, only inside the growth window.
 func (c *Core) retarget(now mono.Time, l *Link) {
-	p, old := l.pool, l.terms.Target
+	p := l.pool
+	var ceiling grant.Resources
+	ceiling, l.bound = p.rules.Ceiling(l.rule, l.hello.Capacity, l.offer)
+	target := l.terms.Target.Min(ceiling)
+	switch {
+	case target == ceiling:
+	case c.mayGrow(now, p):
+		target = l.grow(now, ceiling)
+	default:
+		l.wait()
+	}
+	// A new count of falls gets a new version even if the target is the same: the agent has revoked the old one.
+	if target != l.terms.Target || l.falls != l.terms.Falls || l.terms.Version.Counter == 0 {
+		c.newVersion(now, l, target)
+	}
 	if shown := p.rules.Outlook(l.rule, l.hello.Capacity, l.outlook); shown != l.shown {
 		l.shown = shown
 		p.mark(l, lazy)
 	}
-	var ceiling grant.Resources
-	ceiling, l.bound = p.rules.Ceiling(l.rule, l.hello.Capacity, l.offer)
-	target := old.Min(ceiling)
-	if target != ceiling || !l.granted() {
-		if !c.mayGrow(now, p) {
-			l.wait()
-		} else {
-			target = l.grow(now, ceiling)
-		}
+}
+
+func (c *Core) newVersion(now mono.Time, l *Link, target grant.Resources) {
+	p, t := l.pool, &l.terms
+	if t.Version.Counter != 0 && (!t.Target.Fits(target) || l.falls != t.Falls) {
+		p.mark(l, urgent)
+	} else {
+		p.mark(l, lazy)
 	}
-	if !l.granted() && l.waitsToGrow() {
-		return
-	}
-	// A new count of falls gets a new version even if the target is the same: the agent has revoked the old one.
-	if l.granted() && target == old && l.falls == l.terms.Falls {
-		return
-	}
-	urgency := lazy
-	if !old.Fits(target) || l.falls != l.terms.Falls {
-		urgency = urgent
-	}
-	l.terms.Version.Counter++
-	l.terms.Target, l.terms.Falls = target, l.falls
-	p.totals.Target = p.totals.Target.Add(target).Sub(old)
+	p.totals.Target = p.totals.Target.Add(target).Sub(t.Target)
+	t.Version.Counter++
+	t.Target, t.Falls = target, l.falls
 	c.counts.Versions++
 	l.follow()
-	p.mark(l, urgency)
-	c.owe(l)
-	if l.terms.Renews == 0 {
-		c.renew(now, l)
+	if l.lapsed {
+		c.renew(now, l) // Or the new target would lie unused until the next Beat.
 	}
+	c.owe(l)
 }
 
 // mayGrow also holds growth back while commands pile up: it would only bring more of them.
 func (c *Core) mayGrow(now mono.Time, p *pool) bool {
 	return now < p.growUntil && len(c.log.queue.changes) < maxQueued/2
 }
-
-func (l *Link) waitsToGrow() bool { return l.bound == policy.BoundNoScheduler }
 
 func (l *Link) wait() {
 	l.bound = policy.BoundNoScheduler
@@ -84,8 +81,8 @@ func (l *Link) wait() {
 // grow returns how far toward ceiling the pool's pacing lets the target rise. Each Report tries the rest again.
 func (l *Link) grow(now mono.Time, ceiling grant.Resources) grant.Resources {
 	p, from := l.pool, l.terms.Target.Min(ceiling)
-	if !l.granted() {
-		from = l.allocated.Min(ceiling) // A node that changes brokers does not start from nothing.
+	if l.grewAt == 0 {
+		from = from.Max(l.allocated.Min(ceiling)) // A node that changes brokers does not start from nothing.
 	}
 	to, why := from, policy.BoundEarlyWarning
 	if !p.alarm.Halted(now) {

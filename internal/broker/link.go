@@ -53,10 +53,8 @@ type Link struct {
 	outlook grant.Outlook
 	usage   link.Usage
 
-	// terms.Version has a counter of zero until the first grant. The agent is not told such a version: it keeps
-	// its last link's terms, so a failover does not pass for a shrink.
-	terms     link.Terms
-	renewedAt mono.Time // When the Report of terms.Renews was heard: later than the lease's true start.
+	terms     link.Terms // Their Version's counter is zero until the link is squared.
+	renewedAt mono.Time  // When the Report of terms.Renews was heard: later than the lease's true start.
 	grewAt    mono.Time
 	fellAt    mono.Time
 	amount    grant.Resources
@@ -205,7 +203,6 @@ func (c *Core) squared(now mono.Time, l *Link, r *ledger.Squared) {
 	l.endsAt = l.pool.status.Head
 	c.byNode[l.hello.Node] = l
 	l.pool.totals.add(l, 1)
-	l.pool.mark(l, lazy)
 	c.retarget(now, l)
 	c.renew(now, l)
 	c.owe(l)
@@ -286,7 +283,7 @@ func (c *Core) sendOrder(l *Link) {
 	o := &c.order
 	o.Terms, o.Starts, o.Stops, o.Settled = l.terms, l.starts, l.stops, l.settled
 	l.starts, l.stops, l.settled = nil, nil, nil
-	if !l.granted() {
+	if l.phase != serving {
 		o.Terms.Version = grant.Version{}
 	}
 	o.Terms.NoSqueeze = l.pool.rules.NoSqueeze

@@ -146,6 +146,10 @@ func (c *Core) Failed(now mono.Time, b *ledger.Batch) {
 		c.tickFailed(now, b.Tick)
 	}
 	c.requeue(f)
+	// The retry's floor must bury this batch, and can't while the broker waits for an older one.
+	for p := &c.log; f.size() > 0 && len(p.flights) > 0 && p.flights[0].batch.Seq < b.Seq; {
+		c.Failed(now, &p.flights[0].batch)
+	}
 }
 
 func (c *Core) requeue(f *flight) {

@@ -10,8 +10,13 @@ import (
 	"sublet.example/sublet/mono"
 )
 
-// reportsKept bounds the reports that a renewal may still answer. An agent sends a few a second at most.
-const reportsKept = 1024
+const (
+	// reportsKept bounds the reports that a renewal may still answer. An agent sends a few a second at most.
+	reportsKept = 1024
+	// lateFall is the end of a hold in which a fall of the target no longer lowers what the fade starts from.
+	// The fade would pass the work that is there at once, and no kill takes no time.
+	lateFall = 2 * time.Second
+)
 
 // nodeGrant is the node's grant, as the messages on its link define it.
 type nodeGrant struct {
@@ -32,7 +37,8 @@ type nodeGrant struct {
 
 	allocated grant.Resources
 	// amount is the most that the grant's amount can be, before the fade. It stands still once the hold has ended.
-	amount grant.Resources
+	amount   grant.Resources
+	followed grant.Resources // The target that amount follows: target, but for a late fall.
 }
 
 type sentReport struct {
@@ -65,8 +71,12 @@ func (g *nodeGrant) holding(at time.Duration) bool { return at < g.leaseStart+g.
 
 // follow lets the amount rise with the target, and stay above it only for work that is already there.
 func (g *nodeGrant) follow(at time.Duration) {
+	if g.holding(at + lateFall) {
+		g.followed = g.target
+	}
 	if g.holding(at) {
-		g.amount = g.target.Max(g.amount.Min(g.allocated))
+		g.followed = g.followed.Max(g.target)
+		g.amount = g.followed.Max(g.amount.Min(g.allocated))
 	}
 }
 
@@ -119,7 +129,7 @@ func (n *Node) renew(e *history.Event) {
 		return
 	}
 	g.renewed, g.leaseStart, g.lease = e.Stamp, g.sent[i].at, e.Lease
-	g.sent = slices.Delete(g.sent, 0, i+1)
+	g.sent, g.followed = slices.Delete(g.sent, 0, i+1), g.target
 	n.found.Renewals++
 	n.checkRenewal(e)
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"time"
 )
@@ -21,6 +22,7 @@ type Saved struct {
 
 type savedFile struct {
 	*os.File
+	info   os.FileInfo
 	blocks []block // Of chunks, and not yet read.
 }
 
@@ -89,6 +91,10 @@ func (h *Saved) openFile(path string) error {
 	if err != nil {
 		return err
 	}
+	if slices.ContainsFunc(h.files, func(o *savedFile) bool { return os.SameFile(o.info, info) }) {
+		return errors.New("it is named twice")
+	}
+	f.info = info
 	if info.Size() == 0 {
 		return nil // Its process was killed before it recorded anything.
 	}

@@ -88,11 +88,11 @@ func filterFrom(m *pb.ListRequest) ledger.Filter {
 	}
 }
 
-// Locate returns a node's newest link, and the broker that holds it. The node is zero if the ledger doesn't know it,
-// and the broker is zero if the link is fenced.
-func (c *Client) Locate(ctx context.Context, node string) (ledger.Node, api.Broker, error) {
-	m, err := ask(ctx, c, ledgerClient.Locate, &pb.LocateRequest{Node: node})
-	return nodeFrom(m.GetNode()), addressFrom(m.GetOwner()), err
+// Owners returns the broker that holds each node's open link, which is zero for a node that has none.
+// It takes up to [MaxPage].
+func (c *Client) Owners(ctx context.Context, nodes []string) ([]api.Broker, error) {
+	m, err := ask(ctx, c, ledgerClient.Owners, &pb.OwnersRequest{Nodes: nodes})
+	return each(m.GetOwners(), addressFrom), err
 }
 
 // Overview is all of the ledger that is small.

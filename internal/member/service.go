@@ -156,12 +156,16 @@ func (s service) List(ctx context.Context, r *pb.ListRequest) (*pb.RecordsRespon
 	})
 }
 
-func (s service) Locate(ctx context.Context, r *pb.LocateRequest) (*pb.LocateResponse, error) {
-	var response pb.LocateResponse
+func (s service) Owners(ctx context.Context, r *pb.OwnersRequest) (*pb.OwnersResponse, error) {
+	if len(r.GetNodes()) > MaxPage {
+		return nil, invalid("nodes: got %d, and the limit is %d", len(r.GetNodes()), MaxPage)
+	}
+	var response pb.OwnersResponse
 	return &response, s.current(ctx, func(l *ledger.Ledger) {
-		node, _ := l.Node(r.GetNode())
-		owner, _ := l.Owner(r.GetNode())
-		response.Node, response.Owner = nodeTo(node), addressTo(owner)
+		for _, node := range r.GetNodes() {
+			owner, _ := l.Owner(node)
+			response.Owners = append(response.Owners, addressTo(owner))
+		}
 	})
 }
 

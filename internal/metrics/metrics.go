@@ -27,16 +27,18 @@ func Listen(address string) (net.Listener, error) {
 	return net.ListenTCP("tcp", tcp)
 }
 
-// Serve answers /metrics and /healthz until ctx ends. The process is healthy while health, which may be nil, returns nil.
-func Serve(ctx context.Context, listener net.Listener, health func() error, sources ...prometheus.Collector) error {
+// Serve answers /metrics, /healthz and /readyz until ctx ends. The process is ready while ready, which may be nil,
+// returns nil. It is healthy whenever it answers: restarting a broker that has lost its quorum would only do harm.
+func Serve(ctx context.Context, listener net.Listener, ready func() error, sources ...prometheus.Collector) error {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	registry.MustRegister(sources...)
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4}))
-	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) {
-		if health != nil {
-			if err := health(); err != nil {
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
+	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
+		if ready != nil {
+			if err := ready(); err != nil {
 				http.Error(w, err.Error(), http.StatusServiceUnavailable)
 				return
 			}

@@ -25,7 +25,7 @@ func TestMetricsAndHealth(t *testing.T) {
 	gauge := prometheus.NewGauge(prometheus.GaugeOpts{Name: "answer"})
 	gauge.Set(42)
 	go func() { _ = Serve(t.Context(), l, func() error { return errors.New("no quorum") }, gauge) }()
-	for path, want := range map[string]string{"/metrics": "200 OK: .*answer 42", "/healthz": "503 Service Unavailable: .*no quorum"} {
+	for path, want := range map[string]string{"/metrics": "200 OK: .*answer 42", "/healthz": "200 OK: .*ok", "/readyz": "503 Service Unavailable: .*no quorum"} {
 		reply, err := http.Get("http://" + l.Addr().String() + path)
 		if err != nil {
 			t.Fatal(err)

@@ -74,8 +74,10 @@ type GetStatusResponse struct {
 	// The sum over the pools.
 	Totals        *Totals `protobuf:"bytes,6,opt,name=totals,proto3" json:"totals,omitempty"`
 	PolicyVersion uint64  `protobuf:"varint,7,opt,name=policy_version,json=policyVersion,proto3" json:"policy_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// What an operator should know of the ledger, worst first. A healthy one has none.
+	LedgerProblems []string `protobuf:"bytes,8,rep,name=ledger_problems,json=ledgerProblems,proto3" json:"ledger_problems,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -155,6 +157,13 @@ func (x *GetStatusResponse) GetPolicyVersion() uint64 {
 		return x.PolicyVersion
 	}
 	return 0
+}
+
+func (x *GetStatusResponse) GetLedgerProblems() []string {
+	if x != nil {
+		return x.LedgerProblems
+	}
+	return nil
 }
 
 // One broker.
@@ -2216,7 +2225,7 @@ var File_sublet_v1_operator_proto protoreflect.FileDescriptor
 const file_sublet_v1_operator_proto_rawDesc = "" +
 	"\n" +
 	"\x18sublet/v1/operator.proto\x12\tsublet.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15sublet/v1/types.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xad\x02\n" +
+	"\x10GetStatusRequest\"\xd6\x02\n" +
 	"\x11GetStatusResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1f\n" +
 	"\vanswered_by\x18\x02 \x01(\tR\n" +
@@ -2225,7 +2234,8 @@ const file_sublet_v1_operator_proto_rawDesc = "" +
 	"\amembers\x18\x04 \x03(\v2\x17.sublet.v1.MemberStatusR\amembers\x12%\n" +
 	"\x05pools\x18\x05 \x03(\v2\x0f.sublet.v1.PoolR\x05pools\x12)\n" +
 	"\x06totals\x18\x06 \x01(\v2\x11.sublet.v1.TotalsR\x06totals\x12%\n" +
-	"\x0epolicy_version\x18\a \x01(\x04R\rpolicyVersion\"\x92\x03\n" +
+	"\x0epolicy_version\x18\a \x01(\x04R\rpolicyVersion\x12'\n" +
+	"\x0fledger_problems\x18\b \x03(\tR\x0eledgerProblems\"\x92\x03\n" +
 	"\fBrokerStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +

@@ -539,27 +539,27 @@ func (x *RecordsResponse) GetMore() bool {
 	return false
 }
 
-type LocateRequest struct {
+type OwnersRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Nodes         []string               `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *LocateRequest) Reset() {
-	*x = LocateRequest{}
+func (x *OwnersRequest) Reset() {
+	*x = OwnersRequest{}
 	mi := &file_sublet_ledger_v1_member_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *LocateRequest) String() string {
+func (x *OwnersRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*LocateRequest) ProtoMessage() {}
+func (*OwnersRequest) ProtoMessage() {}
 
-func (x *LocateRequest) ProtoReflect() protoreflect.Message {
+func (x *OwnersRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_sublet_ledger_v1_member_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -571,66 +571,58 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
-func (*LocateRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use OwnersRequest.ProtoReflect.Descriptor instead.
+func (*OwnersRequest) Descriptor() ([]byte, []int) {
 	return file_sublet_ledger_v1_member_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *LocateRequest) GetNode() string {
+func (x *OwnersRequest) GetNodes() []string {
 	if x != nil {
-		return x.Node
-	}
-	return ""
-}
-
-type LocateResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          *Node                  `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	Owner         *Address               `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LocateResponse) Reset() {
-	*x = LocateResponse{}
-	mi := &file_sublet_ledger_v1_member_proto_msgTypes[10]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LocateResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LocateResponse) ProtoMessage() {}
-
-func (x *LocateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_member_proto_msgTypes[10]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LocateResponse.ProtoReflect.Descriptor instead.
-func (*LocateResponse) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_member_proto_rawDescGZIP(), []int{10}
-}
-
-func (x *LocateResponse) GetNode() *Node {
-	if x != nil {
-		return x.Node
+		return x.Nodes
 	}
 	return nil
 }
 
-func (x *LocateResponse) GetOwner() *Address {
+type OwnersResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Owners        []*Address             `protobuf:"bytes,1,rep,name=owners,proto3" json:"owners,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OwnersResponse) Reset() {
+	*x = OwnersResponse{}
+	mi := &file_sublet_ledger_v1_member_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OwnersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OwnersResponse) ProtoMessage() {}
+
+func (x *OwnersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_sublet_ledger_v1_member_proto_msgTypes[10]
 	if x != nil {
-		return x.Owner
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OwnersResponse.ProtoReflect.Descriptor instead.
+func (*OwnersResponse) Descriptor() ([]byte, []int) {
+	return file_sublet_ledger_v1_member_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *OwnersResponse) GetOwners() []*Address {
+	if x != nil {
+		return x.Owners
 	}
 	return nil
 }
@@ -1105,12 +1097,11 @@ const file_sublet_ledger_v1_member_proto_rawDesc = "" +
 	"\x05limit\x18\x06 \x01(\rR\x05limit\"Y\n" +
 	"\x0fRecordsResponse\x122\n" +
 	"\arecords\x18\x01 \x03(\v2\x18.sublet.ledger.v1.RecordR\arecords\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"#\n" +
-	"\rLocateRequest\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\tR\x04node\"m\n" +
-	"\x0eLocateResponse\x12*\n" +
-	"\x04node\x18\x01 \x01(\v2\x16.sublet.ledger.v1.NodeR\x04node\x12/\n" +
-	"\x05owner\x18\x02 \x01(\v2\x19.sublet.ledger.v1.AddressR\x05owner\"\x11\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"%\n" +
+	"\rOwnersRequest\x12\x14\n" +
+	"\x05nodes\x18\x01 \x03(\tR\x05nodes\"C\n" +
+	"\x0eOwnersResponse\x121\n" +
+	"\x06owners\x18\x01 \x03(\v2\x19.sublet.ledger.v1.AddressR\x06owners\"\x11\n" +
 	"\x0fOverviewRequest\"\xd4\x02\n" +
 	"\x10OverviewResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12)\n" +
@@ -1142,7 +1133,7 @@ const file_sublet_ledger_v1_member_proto_rawDesc = "" +
 	"ReadOpened\x12#.sublet.ledger.v1.ReadOpenedRequest\x1a$.sublet.ledger.v1.ReadOpenedResponse\x12F\n" +
 	"\x03Get\x12\x1c.sublet.ledger.v1.GetRequest\x1a!.sublet.ledger.v1.RecordsResponse\x12H\n" +
 	"\x04List\x12\x1d.sublet.ledger.v1.ListRequest\x1a!.sublet.ledger.v1.RecordsResponse\x12K\n" +
-	"\x06Locate\x12\x1f.sublet.ledger.v1.LocateRequest\x1a .sublet.ledger.v1.LocateResponse\x12Q\n" +
+	"\x06Owners\x12\x1f.sublet.ledger.v1.OwnersRequest\x1a .sublet.ledger.v1.OwnersResponse\x12Q\n" +
 	"\bOverview\x12!.sublet.ledger.v1.OverviewRequest\x1a\".sublet.ledger.v1.OverviewResponse2\\\n" +
 	"\rStatusService\x12K\n" +
 	"\x06Status\x12\x1f.sublet.ledger.v1.StatusRequest\x1a .sublet.ledger.v1.StatusResponse2\xd6\x03\n" +
@@ -1177,8 +1168,8 @@ var file_sublet_ledger_v1_member_proto_goTypes = []any{
 	(*GetRequest)(nil),         // 6: sublet.ledger.v1.GetRequest
 	(*ListRequest)(nil),        // 7: sublet.ledger.v1.ListRequest
 	(*RecordsResponse)(nil),    // 8: sublet.ledger.v1.RecordsResponse
-	(*LocateRequest)(nil),      // 9: sublet.ledger.v1.LocateRequest
-	(*LocateResponse)(nil),     // 10: sublet.ledger.v1.LocateResponse
+	(*OwnersRequest)(nil),      // 9: sublet.ledger.v1.OwnersRequest
+	(*OwnersResponse)(nil),     // 10: sublet.ledger.v1.OwnersResponse
 	(*OverviewRequest)(nil),    // 11: sublet.ledger.v1.OverviewRequest
 	(*OverviewResponse)(nil),   // 12: sublet.ledger.v1.OverviewResponse
 	(*StatusRequest)(nil),      // 13: sublet.ledger.v1.StatusRequest
@@ -1195,11 +1186,10 @@ var file_sublet_ledger_v1_member_proto_goTypes = []any{
 	(*Session)(nil),            // 24: sublet.ledger.v1.Session
 	(*Stamp)(nil),              // 25: sublet.ledger.v1.Stamp
 	(*Address)(nil),            // 26: sublet.ledger.v1.Address
-	(*Node)(nil),               // 27: sublet.ledger.v1.Node
-	(*PoolStatus)(nil),         // 28: sublet.ledger.v1.PoolStatus
-	(*Peer)(nil),               // 29: sublet.ledger.v1.Peer
-	(*Policy)(nil),             // 30: sublet.ledger.v1.Policy
-	(*Revoked)(nil),            // 31: sublet.ledger.v1.Revoked
+	(*PoolStatus)(nil),         // 27: sublet.ledger.v1.PoolStatus
+	(*Peer)(nil),               // 28: sublet.ledger.v1.Peer
+	(*Policy)(nil),             // 29: sublet.ledger.v1.Policy
+	(*Revoked)(nil),            // 30: sublet.ledger.v1.Revoked
 }
 var file_sublet_ledger_v1_member_proto_depIdxs = []int32{
 	20, // 0: sublet.ledger.v1.CommitRequest.batch:type_name -> sublet.ledger.v1.Batch
@@ -1214,47 +1204,46 @@ var file_sublet_ledger_v1_member_proto_depIdxs = []int32{
 	22, // 9: sublet.ledger.v1.ReadOpenedResponse.confirmed:type_name -> sublet.ledger.v1.Cursor
 	22, // 10: sublet.ledger.v1.ReadOpenedResponse.head:type_name -> sublet.ledger.v1.Cursor
 	23, // 11: sublet.ledger.v1.RecordsResponse.records:type_name -> sublet.ledger.v1.Record
-	27, // 12: sublet.ledger.v1.LocateResponse.node:type_name -> sublet.ledger.v1.Node
-	26, // 13: sublet.ledger.v1.LocateResponse.owner:type_name -> sublet.ledger.v1.Address
-	25, // 14: sublet.ledger.v1.OverviewResponse.now:type_name -> sublet.ledger.v1.Stamp
-	28, // 15: sublet.ledger.v1.OverviewResponse.pools:type_name -> sublet.ledger.v1.PoolStatus
-	29, // 16: sublet.ledger.v1.OverviewResponse.peers:type_name -> sublet.ledger.v1.Peer
-	30, // 17: sublet.ledger.v1.OverviewResponse.policies:type_name -> sublet.ledger.v1.Policy
-	31, // 18: sublet.ledger.v1.OverviewResponse.revoked:type_name -> sublet.ledger.v1.Revoked
-	26, // 19: sublet.ledger.v1.MemberRequest.member:type_name -> sublet.ledger.v1.Address
-	0,  // 20: sublet.ledger.v1.LedgerService.Commit:input_type -> sublet.ledger.v1.CommitRequest
-	2,  // 21: sublet.ledger.v1.LedgerService.ReadEnds:input_type -> sublet.ledger.v1.ReadEndsRequest
-	4,  // 22: sublet.ledger.v1.LedgerService.ReadOpened:input_type -> sublet.ledger.v1.ReadOpenedRequest
-	6,  // 23: sublet.ledger.v1.LedgerService.Get:input_type -> sublet.ledger.v1.GetRequest
-	7,  // 24: sublet.ledger.v1.LedgerService.List:input_type -> sublet.ledger.v1.ListRequest
-	9,  // 25: sublet.ledger.v1.LedgerService.Locate:input_type -> sublet.ledger.v1.LocateRequest
-	11, // 26: sublet.ledger.v1.LedgerService.Overview:input_type -> sublet.ledger.v1.OverviewRequest
-	13, // 27: sublet.ledger.v1.StatusService.Status:input_type -> sublet.ledger.v1.StatusRequest
-	15, // 28: sublet.ledger.v1.AdminService.Found:input_type -> sublet.ledger.v1.FoundRequest
-	16, // 29: sublet.ledger.v1.AdminService.GoOnWithout:input_type -> sublet.ledger.v1.MemberRequest
-	16, // 30: sublet.ledger.v1.AdminService.Remove:input_type -> sublet.ledger.v1.MemberRequest
-	16, // 31: sublet.ledger.v1.AdminService.Add:input_type -> sublet.ledger.v1.MemberRequest
-	16, // 32: sublet.ledger.v1.AdminService.StepDown:input_type -> sublet.ledger.v1.MemberRequest
-	18, // 33: sublet.ledger.v1.AdminService.Backup:input_type -> sublet.ledger.v1.BackupRequest
-	1,  // 34: sublet.ledger.v1.LedgerService.Commit:output_type -> sublet.ledger.v1.CommitResponse
-	3,  // 35: sublet.ledger.v1.LedgerService.ReadEnds:output_type -> sublet.ledger.v1.ReadEndsResponse
-	5,  // 36: sublet.ledger.v1.LedgerService.ReadOpened:output_type -> sublet.ledger.v1.ReadOpenedResponse
-	8,  // 37: sublet.ledger.v1.LedgerService.Get:output_type -> sublet.ledger.v1.RecordsResponse
-	8,  // 38: sublet.ledger.v1.LedgerService.List:output_type -> sublet.ledger.v1.RecordsResponse
-	10, // 39: sublet.ledger.v1.LedgerService.Locate:output_type -> sublet.ledger.v1.LocateResponse
-	12, // 40: sublet.ledger.v1.LedgerService.Overview:output_type -> sublet.ledger.v1.OverviewResponse
-	14, // 41: sublet.ledger.v1.StatusService.Status:output_type -> sublet.ledger.v1.StatusResponse
-	17, // 42: sublet.ledger.v1.AdminService.Found:output_type -> sublet.ledger.v1.DoneResponse
-	17, // 43: sublet.ledger.v1.AdminService.GoOnWithout:output_type -> sublet.ledger.v1.DoneResponse
-	17, // 44: sublet.ledger.v1.AdminService.Remove:output_type -> sublet.ledger.v1.DoneResponse
-	17, // 45: sublet.ledger.v1.AdminService.Add:output_type -> sublet.ledger.v1.DoneResponse
-	17, // 46: sublet.ledger.v1.AdminService.StepDown:output_type -> sublet.ledger.v1.DoneResponse
-	19, // 47: sublet.ledger.v1.AdminService.Backup:output_type -> sublet.ledger.v1.BackupResponse
-	34, // [34:48] is the sub-list for method output_type
-	20, // [20:34] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	26, // 12: sublet.ledger.v1.OwnersResponse.owners:type_name -> sublet.ledger.v1.Address
+	25, // 13: sublet.ledger.v1.OverviewResponse.now:type_name -> sublet.ledger.v1.Stamp
+	27, // 14: sublet.ledger.v1.OverviewResponse.pools:type_name -> sublet.ledger.v1.PoolStatus
+	28, // 15: sublet.ledger.v1.OverviewResponse.peers:type_name -> sublet.ledger.v1.Peer
+	29, // 16: sublet.ledger.v1.OverviewResponse.policies:type_name -> sublet.ledger.v1.Policy
+	30, // 17: sublet.ledger.v1.OverviewResponse.revoked:type_name -> sublet.ledger.v1.Revoked
+	26, // 18: sublet.ledger.v1.MemberRequest.member:type_name -> sublet.ledger.v1.Address
+	0,  // 19: sublet.ledger.v1.LedgerService.Commit:input_type -> sublet.ledger.v1.CommitRequest
+	2,  // 20: sublet.ledger.v1.LedgerService.ReadEnds:input_type -> sublet.ledger.v1.ReadEndsRequest
+	4,  // 21: sublet.ledger.v1.LedgerService.ReadOpened:input_type -> sublet.ledger.v1.ReadOpenedRequest
+	6,  // 22: sublet.ledger.v1.LedgerService.Get:input_type -> sublet.ledger.v1.GetRequest
+	7,  // 23: sublet.ledger.v1.LedgerService.List:input_type -> sublet.ledger.v1.ListRequest
+	9,  // 24: sublet.ledger.v1.LedgerService.Owners:input_type -> sublet.ledger.v1.OwnersRequest
+	11, // 25: sublet.ledger.v1.LedgerService.Overview:input_type -> sublet.ledger.v1.OverviewRequest
+	13, // 26: sublet.ledger.v1.StatusService.Status:input_type -> sublet.ledger.v1.StatusRequest
+	15, // 27: sublet.ledger.v1.AdminService.Found:input_type -> sublet.ledger.v1.FoundRequest
+	16, // 28: sublet.ledger.v1.AdminService.GoOnWithout:input_type -> sublet.ledger.v1.MemberRequest
+	16, // 29: sublet.ledger.v1.AdminService.Remove:input_type -> sublet.ledger.v1.MemberRequest
+	16, // 30: sublet.ledger.v1.AdminService.Add:input_type -> sublet.ledger.v1.MemberRequest
+	16, // 31: sublet.ledger.v1.AdminService.StepDown:input_type -> sublet.ledger.v1.MemberRequest
+	18, // 32: sublet.ledger.v1.AdminService.Backup:input_type -> sublet.ledger.v1.BackupRequest
+	1,  // 33: sublet.ledger.v1.LedgerService.Commit:output_type -> sublet.ledger.v1.CommitResponse
+	3,  // 34: sublet.ledger.v1.LedgerService.ReadEnds:output_type -> sublet.ledger.v1.ReadEndsResponse
+	5,  // 35: sublet.ledger.v1.LedgerService.ReadOpened:output_type -> sublet.ledger.v1.ReadOpenedResponse
+	8,  // 36: sublet.ledger.v1.LedgerService.Get:output_type -> sublet.ledger.v1.RecordsResponse
+	8,  // 37: sublet.ledger.v1.LedgerService.List:output_type -> sublet.ledger.v1.RecordsResponse
+	10, // 38: sublet.ledger.v1.LedgerService.Owners:output_type -> sublet.ledger.v1.OwnersResponse
+	12, // 39: sublet.ledger.v1.LedgerService.Overview:output_type -> sublet.ledger.v1.OverviewResponse
+	14, // 40: sublet.ledger.v1.StatusService.Status:output_type -> sublet.ledger.v1.StatusResponse
+	17, // 41: sublet.ledger.v1.AdminService.Found:output_type -> sublet.ledger.v1.DoneResponse
+	17, // 42: sublet.ledger.v1.AdminService.GoOnWithout:output_type -> sublet.ledger.v1.DoneResponse
+	17, // 43: sublet.ledger.v1.AdminService.Remove:output_type -> sublet.ledger.v1.DoneResponse
+	17, // 44: sublet.ledger.v1.AdminService.Add:output_type -> sublet.ledger.v1.DoneResponse
+	17, // 45: sublet.ledger.v1.AdminService.StepDown:output_type -> sublet.ledger.v1.DoneResponse
+	19, // 46: sublet.ledger.v1.AdminService.Backup:output_type -> sublet.ledger.v1.BackupResponse
+	33, // [33:47] is the sub-list for method output_type
+	19, // [19:33] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_sublet_ledger_v1_member_proto_init() }

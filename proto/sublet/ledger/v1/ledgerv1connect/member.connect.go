@@ -50,8 +50,8 @@ const (
 	LedgerServiceGetProcedure = "/sublet.ledger.v1.LedgerService/Get"
 	// LedgerServiceListProcedure is the fully-qualified name of the LedgerService's List RPC.
 	LedgerServiceListProcedure = "/sublet.ledger.v1.LedgerService/List"
-	// LedgerServiceLocateProcedure is the fully-qualified name of the LedgerService's Locate RPC.
-	LedgerServiceLocateProcedure = "/sublet.ledger.v1.LedgerService/Locate"
+	// LedgerServiceOwnersProcedure is the fully-qualified name of the LedgerService's Owners RPC.
+	LedgerServiceOwnersProcedure = "/sublet.ledger.v1.LedgerService/Owners"
 	// LedgerServiceOverviewProcedure is the fully-qualified name of the LedgerService's Overview RPC.
 	LedgerServiceOverviewProcedure = "/sublet.ledger.v1.LedgerService/Overview"
 	// StatusServiceStatusProcedure is the fully-qualified name of the StatusService's Status RPC.
@@ -79,7 +79,7 @@ type LedgerServiceClient interface {
 	ReadOpened(context.Context, *v1.ReadOpenedRequest) (*v1.ReadOpenedResponse, error)
 	Get(context.Context, *v1.GetRequest) (*v1.RecordsResponse, error)
 	List(context.Context, *v1.ListRequest) (*v1.RecordsResponse, error)
-	Locate(context.Context, *v1.LocateRequest) (*v1.LocateResponse, error)
+	Owners(context.Context, *v1.OwnersRequest) (*v1.OwnersResponse, error)
 	Overview(context.Context, *v1.OverviewRequest) (*v1.OverviewResponse, error)
 }
 
@@ -124,10 +124,10 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(ledgerServiceMethods.ByName("List")),
 			connect.WithClientOptions(opts...),
 		),
-		locate: connect.NewClient[v1.LocateRequest, v1.LocateResponse](
+		owners: connect.NewClient[v1.OwnersRequest, v1.OwnersResponse](
 			httpClient,
-			baseURL+LedgerServiceLocateProcedure,
-			connect.WithSchema(ledgerServiceMethods.ByName("Locate")),
+			baseURL+LedgerServiceOwnersProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("Owners")),
 			connect.WithClientOptions(opts...),
 		),
 		overview: connect.NewClient[v1.OverviewRequest, v1.OverviewResponse](
@@ -146,7 +146,7 @@ type ledgerServiceClient struct {
 	readOpened *connect.Client[v1.ReadOpenedRequest, v1.ReadOpenedResponse]
 	get        *connect.Client[v1.GetRequest, v1.RecordsResponse]
 	list       *connect.Client[v1.ListRequest, v1.RecordsResponse]
-	locate     *connect.Client[v1.LocateRequest, v1.LocateResponse]
+	owners     *connect.Client[v1.OwnersRequest, v1.OwnersResponse]
 	overview   *connect.Client[v1.OverviewRequest, v1.OverviewResponse]
 }
 
@@ -195,9 +195,9 @@ func (c *ledgerServiceClient) List(ctx context.Context, req *v1.ListRequest) (*v
 	return nil, err
 }
 
-// Locate calls sublet.ledger.v1.LedgerService.Locate.
-func (c *ledgerServiceClient) Locate(ctx context.Context, req *v1.LocateRequest) (*v1.LocateResponse, error) {
-	response, err := c.locate.CallUnary(ctx, connect.NewRequest(req))
+// Owners calls sublet.ledger.v1.LedgerService.Owners.
+func (c *ledgerServiceClient) Owners(ctx context.Context, req *v1.OwnersRequest) (*v1.OwnersResponse, error) {
+	response, err := c.owners.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -221,7 +221,7 @@ type LedgerServiceHandler interface {
 	ReadOpened(context.Context, *v1.ReadOpenedRequest) (*v1.ReadOpenedResponse, error)
 	Get(context.Context, *v1.GetRequest) (*v1.RecordsResponse, error)
 	List(context.Context, *v1.ListRequest) (*v1.RecordsResponse, error)
-	Locate(context.Context, *v1.LocateRequest) (*v1.LocateResponse, error)
+	Owners(context.Context, *v1.OwnersRequest) (*v1.OwnersResponse, error)
 	Overview(context.Context, *v1.OverviewRequest) (*v1.OverviewResponse, error)
 }
 
@@ -262,10 +262,10 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(ledgerServiceMethods.ByName("List")),
 		connect.WithHandlerOptions(opts...),
 	)
-	ledgerServiceLocateHandler := connect.NewUnaryHandlerSimple(
-		LedgerServiceLocateProcedure,
-		svc.Locate,
-		connect.WithSchema(ledgerServiceMethods.ByName("Locate")),
+	ledgerServiceOwnersHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceOwnersProcedure,
+		svc.Owners,
+		connect.WithSchema(ledgerServiceMethods.ByName("Owners")),
 		connect.WithHandlerOptions(opts...),
 	)
 	ledgerServiceOverviewHandler := connect.NewUnaryHandlerSimple(
@@ -286,8 +286,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceGetHandler.ServeHTTP(w, r)
 		case LedgerServiceListProcedure:
 			ledgerServiceListHandler.ServeHTTP(w, r)
-		case LedgerServiceLocateProcedure:
-			ledgerServiceLocateHandler.ServeHTTP(w, r)
+		case LedgerServiceOwnersProcedure:
+			ledgerServiceOwnersHandler.ServeHTTP(w, r)
 		case LedgerServiceOverviewProcedure:
 			ledgerServiceOverviewHandler.ServeHTTP(w, r)
 		default:
@@ -319,8 +319,8 @@ func (UnimplementedLedgerServiceHandler) List(context.Context, *v1.ListRequest) 
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sublet.ledger.v1.LedgerService.List is not implemented"))
 }
 
-func (UnimplementedLedgerServiceHandler) Locate(context.Context, *v1.LocateRequest) (*v1.LocateResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sublet.ledger.v1.LedgerService.Locate is not implemented"))
+func (UnimplementedLedgerServiceHandler) Owners(context.Context, *v1.OwnersRequest) (*v1.OwnersResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sublet.ledger.v1.LedgerService.Owners is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) Overview(context.Context, *v1.OverviewRequest) (*v1.OverviewResponse, error) {

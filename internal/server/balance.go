@@ -1,0 +1,60 @@
+package server
+
+// load is one broker's own word on its links.
+type load struct {
+	address  string
+	links    int
+	maxLinks int
+}
+
+// move asks some of this broker's agents to go to another.
+type move struct {
+	to    string
+	count int
+}
+
+// crowded reports whether a broker holds so many more links than the mean that moving some is worth their
+// change of version. The slack keeps chance, and stale counts, from moving any.
+func crowded(links, total, brokers int) bool {
+	mean := total / brokers
+	return links > mean+mean/10+16
+}
+
+// planMoves chooses at most budget moves. Others lists the brokers that are ready and mean to stay.
+//
+// A broker is given links only up to the mean and within its limit, and every other broker may be filling the same
+// room at this moment, so each takes only a share of it. So no move makes its receiver shed in turn.
+func planMoves(links int, leaving bool, others []load, budget int) []move {
+	total := links
+	for _, o := range others {
+		total += o.links
+	}
+	mean := total / (len(others) + 1)
+	if leaving {
+		budget = min(budget, links)
+	} else {
+		budget = min(budget, links-mean)
+	}
+	rooms, allRoom := make([]int, len(others)), 0
+	for i, o := range others {
+		level := o.maxLinks - o.maxLinks/20
+		if !leaving {
+			level = min(level, mean)
+		}
+		rooms[i] = max(0, level-o.links) / len(others)
+		allRoom += rooms[i]
+	}
+	budget = min(budget, allRoom)
+	var moves []move
+	for i, o := range others {
+		if rooms[i] == 0 {
+			continue
+		}
+		if count := budget * rooms[i] / allRoom; count > 0 {
+			moves = append(moves, move{o.address, count})
+			budget -= count
+		}
+		allRoom -= rooms[i]
+	}
+	return moves
+}

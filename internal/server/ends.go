@@ -1,0 +1,169 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"sublet.example/sublet/api"
+	"sublet.example/sublet/api/apipb"
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/broker"
+	"sublet.example/sublet/internal/ledger"
+	pb "sublet.example/sublet/proto/sublet/v1"
+)
+
+const (
+	maxEndsWait = time.Minute
+	// endsChunk bounds a message of FollowEnds.
+	endsChunk = 2048
+	// endsTimeout covers the ledger's own wait for news, and a slow network.
+	endsTimeout = 10 * time.Second
+	// endsGlance is how long a read that won't wait looks for ends that this broker has not heard of yet.
+	endsGlance = 100 * time.Millisecond
+)
+
+func (s schedulerAPI) ReadEnds(ctx context.Context, r *pb.ReadEndsRequest) (*pb.ReadEndsResponse, error) {
+	wait := r.GetWait().AsDuration()
+	if wait < 0 || wait > maxEndsWait {
+		return nil, invalid("wait", fmt.Sprintf("must be from 0 to %v", maxEndsWait))
+	}
+	limit, err := pageSize(r.GetPageSize())
+	if err != nil {
+		return nil, err
+	}
+	after, known, err := s.endsStart(ctx, r.GetPool(), r.GetCursor())
+	if err != nil {
+		return nil, err
+	}
+	if known {
+		wait = endsTimeout
+	}
+	polling, cancel := context.WithTimeout(ctx, max(wait, endsGlance))
+	defer cancel()
+	for {
+		switch ends, err := s.ledger.Ends(polling, r.GetPool(), after, limit); {
+		case err == nil && len(ends.Records) > 0:
+			return apipb.EndsTo(ends), nil
+		case err != nil && (known || polling.Err() == nil):
+			return nil, err
+		case polling.Err() != nil:
+			return apipb.EndsTo(api.Ends{Cursor: after}), s.status().NotReady
+		}
+	}
+}
+
+func (s schedulerAPI) FollowEnds(ctx context.Context, r *pb.FollowEndsRequest, stream *connect.ServerStream[pb.ReadEndsResponse]) error {
+	after, _, err := s.endsStart(ctx, r.GetPool(), r.GetCursor())
+	if err != nil {
+		return err
+	}
+	for w := newFeedWriter(ctx, stream); ; {
+		reading, cancel := context.WithTimeout(ctx, endsTimeout)
+		ends, err := s.ledger.Ends(reading, r.GetPool(), after, endsChunk)
+		cancel()
+		if err != nil {
+			return err
+		}
+		if len(ends.Records) == 0 { // A beat says that there is no news, and a deposed leader would not know.
+			if err := s.status().NotReady; err != nil {
+				return err
+			}
+		}
+		if err := w.send(apipb.EndsTo(ends)); err != nil {
+			return err
+		}
+		after = ends.Cursor
+	}
+}
+
+// endsStart returns the place that a caller means, and whether there are known to be ends after it.
+func (s *server) endsStart(ctx context.Context, pool, token string) (after grant.Cursor, known bool, err error) {
+	if err := checkPool(ctx, pool); err != nil {
+		return after, false, err
+	}
+	if after, err = apipb.ParseCursor("cursor", token); err != nil {
+		return after, false, err
+	}
+	status := s.status()
+	for _, p := range status.Pools {
+		if p.Name == pool {
+			if token == "" {
+				after = grant.Cursor{Cluster: status.Cluster, Seq: p.Confirmed}
+			}
+			return after, p.Head > after.Seq, nil
+		}
+	}
+	return after, false, broker.ErrUnknownPool
+}
+
+func (s schedulerAPI) GetContainer(ctx context.Context, r *pb.GetContainerRequest) (*pb.GetContainerResponse, error) {
+	record, err := s.container(ctx, r.GetId())
+	if err != nil {
+		return nil, err
+	}
+	return &pb.GetContainerResponse{Container: apipb.RecordTo(record)}, nil
+}
+
+// container hides another pool's record from a scheduler.
+func (s *server) container(ctx context.Context, id string) (container.Record, error) {
+	if err := apipb.CheckID("id", container.ID(id)); err != nil {
+		return container.Record{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
+	defer cancel()
+	switch records, err := s.ledger.Get(ctx, container.ID(id)); {
+	case err != nil:
+		return container.Record{}, err
+	case len(records) == 0 || !maySee(ctx, records[0].Pool):
+		return container.Record{}, errNoContainer
+	default:
+		return records[0], nil
+	}
+}
+
+func (s schedulerAPI) ListContainers(ctx context.Context, r *pb.ListContainersRequest) (*pb.ListContainersResponse, error) {
+	filter, err := containerFilter(ctx, r)
+	if err != nil {
+		return nil, err
+	}
+	limit, err := pageSize(r.GetPageSize())
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
+	defer cancel()
+	if err := s.scans.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.scans.Release(1)
+	page, more, err := s.ledger.List(ctx, filter, limit)
+	if err != nil {
+		return nil, err
+	}
+	response := &pb.ListContainersResponse{Containers: apipb.RecordsTo(page)}
+	if more {
+		response.NextPageToken = string(page[len(page)-1].ID)
+	}
+	return response, nil
+}
+
+func containerFilter(ctx context.Context, r *pb.ListContainersRequest) (ledger.Filter, error) {
+	f := ledger.Filter{Pool: r.GetPool(), Node: r.GetNode(), Reason: container.Reason(r.GetReason()), After: container.ID(r.GetPageToken())}
+	if _, ok := pb.Reason_name[int32(r.GetReason())]; !ok {
+		return f, invalid("reason", "is not a known reason")
+	}
+	for _, state := range r.GetStates() {
+		if _, ok := pb.State_name[int32(state)]; !ok || state == 0 || len(f.States) == len(pb.State_name) {
+			return f, invalid("states", "must list known states, each once")
+		}
+		f.States = append(f.States, container.State(state))
+	}
+	if f.Pool == "" && maySee(ctx, "") {
+		return f, nil
+	}
+	return f, checkPool(ctx, f.Pool)
+}

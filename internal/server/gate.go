@@ -1,0 +1,126 @@
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"runtime"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"sublet.example/sublet/internal/link"
+)
+
+const (
+	// maxPending bounds the connections whose handshake is unfinished. Past it, new ones are closed at once.
+	maxPending = 16384
+	// maxHandshakeWait is how long a new handshake may queue. By then its client has dialled another broker.
+	maxHandshakeWait = 5 * time.Second
+)
+
+var errCrowded = errors.New("too many handshakes are waiting")
+
+// gate runs TLS handshakes so that a storm of them can't delay the links that are up.
+//
+// It caps the handshakes that are computing, not those that are open. A cap on open ones would be filled by a slow
+// network, or by clients that connect and say nothing. Handshakes that have begun go before those that have not, so
+// under overload some finish, instead of all timing out half done.
+type gate struct {
+	config   *tls.Config
+	pending  *semaphore.Weighted
+	newcomer *semaphore.Weighted // Held while waiting for a first turn, so that newcomers take one place in the queue.
+	turns    *semaphore.Weighted
+}
+
+func newGate(config *tls.Config) *gate {
+	return &gate{
+		config:   config,
+		pending:  semaphore.NewWeighted(maxPending),
+		newcomer: semaphore.NewWeighted(1),
+		turns:    semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)-1))),
+	}
+}
+
+// handshake secures raw, or closes it.
+func (g *gate) handshake(ctx context.Context, raw net.Conn) (*tls.Conn, error) {
+	if !g.pending.TryAcquire(1) {
+		_ = raw.Close()
+		return nil, errCrowded
+	}
+	defer g.pending.Release(1)
+	ctx, cancel := context.WithTimeout(ctx, link.Handshake)
+	defer cancel()
+	paced := &pacedConn{Conn: raw, turn: &turn{gate: g, ctx: ctx}}
+	conn := tls.Server(paced, g.config)
+	err := conn.HandshakeContext(ctx)
+	paced.turn.yield()
+	paced.turn = nil
+	if err != nil {
+		_ = raw.Close()
+		return nil, err
+	}
+	return conn, nil
+}
+
+// pacedConn makes a handshake wait for a turn after each read, and give it up before the next.
+type pacedConn struct {
+	net.Conn
+	turn *turn // Nil once the handshake is over.
+}
+
+func (c *pacedConn) Read(p []byte) (int, error) {
+	if c.turn == nil {
+		return c.Conn.Read(p)
+	}
+	c.turn.yield()
+	n, err := c.Conn.Read(p)
+	if err != nil {
+		return n, err
+	}
+	if err := c.turn.take(); err != nil {
+		return 0, err
+	}
+	return n, nil
+}
+
+// Write comes at the end of a step of the handshake, and may block.
+func (c *pacedConn) Write(p []byte) (int, error) {
+	if c.turn != nil {
+		c.turn.yield()
+	}
+	return c.Conn.Write(p)
+}
+
+// turn is one handshake's claim on the gate.
+type turn struct {
+	gate        *gate
+	ctx         context.Context //nolint:containedctx // net.Conn's methods take none.
+	begun, held bool
+}
+
+func (t *turn) take() error {
+	ctx := t.ctx
+	if !t.begun {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, maxHandshakeWait)
+		defer cancel()
+		if t.gate.newcomer.Acquire(ctx, 1) != nil {
+			return errCrowded
+		}
+		defer t.gate.newcomer.Release(1)
+	}
+	if t.gate.turns.Acquire(ctx, 1) != nil {
+		return errCrowded
+	}
+	t.begun, t.held = true, true
+	return nil
+}
+
+func (t *turn) yield() {
+	if t.held {
+		t.held = false
+		t.gate.turns.Release(1)
+	}
+}

@@ -1,0 +1,234 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"sublet.example/sublet/api/apipb"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/broker"
+	"sublet.example/sublet/internal/link"
+	"sublet.example/sublet/internal/policy"
+	"sublet.example/sublet/mono"
+	pb "sublet.example/sublet/proto/sublet/v1"
+)
+
+const (
+	// maxScans bounds the reads under way that visit every node or every record.
+	maxScans = 2
+	// viewChunk is how many nodes become messages in one hold of the lock.
+	viewChunk = 256
+)
+
+// scan visits this broker's nodes under the lock, which takes about a millisecond for each 10,000.
+func (s *server) scan(ctx context.Context, visit func(n *broker.NodeView)) error {
+	if err := s.scans.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.scans.Release(1)
+	s.with(func(mono.Time) {
+		var n broker.NodeView
+		for n = range s.core.Nodes() {
+			visit(&n)
+		}
+	})
+	return nil
+}
+
+// listing is a list of the fleet's nodes in order of name, in the form R.
+type listing[R any] struct {
+	size    uint32
+	after   string
+	match   func(*broker.NodeView) bool
+	convert func(mono.Time, broker.NodeView) R
+	// ask gets the same page from another broker, and its next page token.
+	ask   func(context.Context, *peer) ([]R, string, error)
+	grant func(R) *pb.Grant
+}
+
+// page is one page of a listing.
+type page[R any] struct {
+	rows    []R
+	next    string
+	missing []string
+}
+
+// fleet merges every broker's first page. A node that is moving may be on two, and its later link wins.
+func (l listing[R]) fleet(ctx context.Context, s *server) (page[R], error) {
+	size, err := pageSize(l.size)
+	if err != nil {
+		return page[R]{}, err
+	}
+	all, err := l.here(ctx, s, size)
+	if err != nil {
+		return page[R]{}, err
+	}
+	var others []page[R]
+	others, all.missing = fanOut(ctx, s, func(ctx context.Context, p *peer) (theirs page[R], err error) {
+		theirs.rows, theirs.next, err = l.ask(ctx, p)
+		return theirs, err
+	})
+	for _, p := range others {
+		if all.rows = append(all.rows, p.rows...); p.next != "" && (all.next == "" || p.next < all.next) {
+			all.next = p.next
+		}
+	}
+	name := func(row R) string { return l.grant(row).GetNode() }
+	slices.SortFunc(all.rows, func(a, b R) int {
+		if order := strings.Compare(name(a), name(b)); order != 0 {
+			return order
+		}
+		return cmp.Compare(epochOf(l.grant(b)), epochOf(l.grant(a)))
+	})
+	all.rows = slices.CompactFunc(all.rows, func(a, b R) bool { return name(a) == name(b) })
+	if len(all.rows) > size && (all.next == "" || name(all.rows[size-1]) < all.next) {
+		all.next = name(all.rows[size-1])
+	}
+	if all.next != "" { // Past the end of any broker's page, the merged list has gaps.
+		all.rows = slices.DeleteFunc(all.rows, func(row R) bool { return name(row) > all.next })
+	}
+	return all, nil
+}
+
+func epochOf(g *pb.Grant) grant.Epoch {
+	v, _ := apipb.ParseVersion("", g.GetVersion())
+	return v.Epoch
+}
+
+// here sorts outside the lock, and builds messages only for the nodes of the page.
+func (l listing[R]) here(ctx context.Context, s *server, size int) (p page[R], err error) {
+	var names []string
+	err = s.scan(ctx, func(n *broker.NodeView) {
+		if n.Node > l.after && l.match(n) {
+			names = append(names, n.Node)
+		}
+	})
+	if slices.Sort(names); len(names) > size {
+		names, p.next = names[:size], names[size-1]
+	}
+	for chunk := range slices.Chunk(names, viewChunk) {
+		s.with(func(now mono.Time) {
+			for _, name := range chunk {
+				if n, ok := s.core.Node(name); ok {
+					p.rows = append(p.rows, l.convert(now, n))
+				}
+			}
+		})
+	}
+	return p, err
+}
+
+func (s schedulerAPI) ListGrants(ctx context.Context, r *pb.ListGrantsRequest) (*pb.ListGrantsResponse, error) {
+	if err := checkPool(ctx, r.GetPool()); err != nil {
+		return nil, err
+	}
+	if !slices.ContainsFunc(s.status().Pools, func(p broker.PoolView) bool { return p.Name == r.GetPool() }) {
+		return nil, broker.ErrUnknownPool
+	}
+	room := apipb.ResourcesFrom(r.GetRoom())
+	p, err := listing[*pb.Grant]{
+		size: r.GetPageSize(), after: r.GetPageToken(),
+		match:   func(n *broker.NodeView) bool { return n.Pool == r.GetPool() && room.Fits(n.Target.Beyond(n.Allocated)) },
+		convert: func(_ mono.Time, n broker.NodeView) *pb.Grant { return apipb.GrantTo(n.Grant) },
+		grant:   func(g *pb.Grant) *pb.Grant { return g },
+		ask: func(ctx context.Context, p *peer) ([]*pb.Grant, string, error) {
+			reply, err := p.ListGrants(ctx, r)
+			return reply.GetGrants(), reply.GetNextPageToken(), err
+		},
+	}.fleet(ctx, s.server)
+	return &pb.ListGrantsResponse{Grants: p.rows, NextPageToken: p.next, MissingBrokers: p.missing}, err
+}
+
+func (s operatorAPI) ListNodes(ctx context.Context, r *pb.ListNodesRequest) (*pb.ListNodesResponse, error) {
+	if err := apipb.CheckLabels("labels", r.GetLabels()); err != nil {
+		return nil, err
+	}
+	if r.GetBound() != "" && !isBound(r.GetBound()) {
+		return nil, invalid("bound", "is not an offer_bound or a policy_bound")
+	}
+	p, err := listing[*pb.Node]{
+		size: r.GetPageSize(), after: r.GetPageToken(), convert: s.nodeTo, grant: (*pb.Node).GetGrant,
+		match: func(n *broker.NodeView) bool { return within(r.GetBroker(), s.opts.Name) && matches(r, n) },
+		ask: func(ctx context.Context, p *peer) ([]*pb.Node, string, error) {
+			reply, err := p.ListNodes(ctx, r)
+			return reply.GetNodes(), reply.GetNextPageToken(), err
+		},
+	}.fleet(ctx, s.server)
+	return &pb.ListNodesResponse{Nodes: p.rows, NextPageToken: p.next, MissingBrokers: p.missing}, err
+}
+
+func isBound(name string) bool {
+	for n := range uint8(32) {
+		if name == link.Bound(n).String() || name == policy.Bound(n).String() {
+			return true
+		}
+	}
+	return false
+}
+
+// within reports whether a value passes a filter, which lets everything through if it is empty.
+func within(filter, value string) bool { return filter == "" || filter == value }
+
+func matches(r *pb.ListNodesRequest, n *broker.NodeView) bool {
+	for key, want := range r.GetLabels() {
+		if got, ok := n.Labels[key]; !ok || got != want {
+			return false
+		}
+	}
+	return within(r.GetPool(), n.Pool) && strings.HasPrefix(n.Node, r.GetNamePrefix()) && (n.Rule.Cordon || !r.GetCordoned()) &&
+		(within(r.GetBound(), n.Usage.Bound.String()) || r.GetBound() == n.Bound.String())
+}
+
+func (s *server) nodeTo(now mono.Time, n broker.NodeView) *pb.Node {
+	to := apipb.ResourcesTo
+	m := &pb.Node{
+		Name: n.Node, Pool: n.Pool, Broker: s.opts.Name, Machine: n.Machine, Labels: n.Labels,
+		Capacity: to(n.Capacity), Services: to(n.Usage.Services), Requested: to(n.Usage.Requested), Reserve: to(n.Usage.Reserve),
+		Offer: to(n.Offer), OfferBound: n.Usage.Bound.String(), Grant: apipb.GrantTo(n.Grant), PolicyBound: n.Bound.String(),
+		Limit: to(n.Usage.Limit), Batch: to(n.Usage.Batch), Pressure: n.Usage.Pressure, Containers: uint32(n.Containers),
+		Cordoned: n.Rule.Cordon, CordonReason: n.Rule.Reason, LastReport: durationpb.New(now.Sub(n.HeardAt)),
+	}
+	if !n.Rule.DrainBy.IsZero() {
+		m.DrainBy = timestamppb.New(n.Rule.DrainBy)
+	}
+	if n.RenewedAt != 0 {
+		m.LastRenewal = durationpb.New(now.Sub(n.RenewedAt))
+	}
+	return m
+}
+
+func (s operatorAPI) GetNode(ctx context.Context, r *pb.GetNodeRequest) (*pb.GetNodeResponse, error) {
+	node, err := s.node(ctx, "name", r.GetName())
+	return &pb.GetNodeResponse{Node: node}, err
+}
+
+func (s schedulerAPI) GetGrant(ctx context.Context, r *pb.GetGrantRequest) (*pb.GetGrantResponse, error) {
+	node, err := s.node(ctx, "node", r.GetNode())
+	if err == nil && !maySee(ctx, node.GetPool()) {
+		return nil, errNoNode
+	}
+	return &pb.GetGrantResponse{Grant: node.GetGrant()}, err
+}
+
+func (s *server) node(ctx context.Context, field, name string) (node *pb.Node, err error) {
+	if err := apipb.CheckName(field, name); err != nil {
+		return nil, err
+	}
+	s.with(func(now mono.Time) {
+		if n, ok := s.core.Node(name); ok {
+			node = s.nodeTo(now, n)
+		}
+	})
+	if node != nil {
+		return node, nil
+	}
+	return findOne(ctx, s, func(ctx context.Context, p *peer) (*pb.Node, error) {
+		reply, err := p.GetNode(ctx, &pb.GetNodeRequest{Name: name})
+		return reply.GetNode(), err
+	})
+}

@@ -258,8 +258,8 @@ func (c *Core) sweep(now mono.Time) {
 		return
 	}
 	c.sweepAt = now.Add(link.Silence) // No Report from now on can set an earlier deadline.
-	for i := len(c.links) - 1; i >= 0; i-- {
-		if l := c.links[i]; l.deadline <= now {
+	for _, l := range slices.Backward(c.links) { // A drop moves only the last link, which has been seen.
+		if l.deadline <= now {
 			c.drop(l)
 		} else {
 			c.sweepAt = min(c.sweepAt, l.deadline)

@@ -31,6 +31,10 @@ type cli struct {
 
 	Replay replayCmd `cmd:"" help:"Run a scenario in virtual time, and judge it."`
 
+	Demo        demoCmd        `cmd:"" help:"Run a small cluster with simulated nodes, and watch it lend and reclaim."`
+	Bench       benchCmd       `cmd:"" help:"Run a scenario in real time on a real cluster, and judge it."`
+	BenchWorker benchWorkerCmd `cmd:"" hidden:""`
+
 	Version versionCmd `cmd:"" help:"Print the version."`
 }
 

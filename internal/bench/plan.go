@@ -85,10 +85,6 @@ func (p *Plan) Brokers() []string {
 	return addresses
 }
 
-func (p *Plan) members() []Server {
-	return slices.DeleteFunc(slices.Clone(p.Servers), func(s Server) bool { return s.Ledger == "" })
-}
-
 func (p *Plan) partOf(node int) int { return p.NodeParts[node%len(p.NodeParts)] }
 
 // nodesOf returns the nodes of one part.
@@ -134,3 +130,7 @@ func isFree(port int) bool {
 }
 
 const loopback = "127.0.0.1"
+
+func (p *Plan) hasServer(part int) bool {
+	return slices.ContainsFunc(p.Servers, func(s Server) bool { return s.Part == part })
+}

@@ -60,11 +60,11 @@ func (c *counter) Event(e *history.Event) {
 	c.next.Event(e)
 }
 
-// nowhere is a history that is not kept.
-type nowhere struct{}
+// Nowhere is a history that is not kept.
+type Nowhere struct{}
 
-func (nowhere) Node(int) history.NodeSink { return nowhere{} }
-func (nowhere) Fleet(*history.Event)      {}
-func (nowhere) Fault(history.Fault)       {}
-func (nowhere) Step(*history.Step)        {}
-func (nowhere) Event(*history.Event)      {}
+func (Nowhere) Node(int) history.NodeSink { return Nowhere{} }
+func (Nowhere) Fleet(*history.Event)      {}
+func (Nowhere) Fault(history.Fault)       {}
+func (Nowhere) Step(*history.Step)        {}
+func (Nowhere) Event(*history.Event)      {}

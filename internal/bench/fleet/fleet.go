@@ -42,7 +42,7 @@ type Fleet struct {
 func Start(ctx context.Context, opts Options) (*Fleet, error) {
 	opts.Log = cmp.Or(opts.Log, slog.New(slog.DiscardHandler))
 	if opts.Sink == nil {
-		opts.Sink = nowhere{}
+		opts.Sink = Nowhere{}
 	}
 	f := &Fleet{opts: opts, nodes: make(map[int]*node, len(opts.Nodes))}
 	machines, all := machine.NewFleet(opts.Scenario), opts.Scenario.Nodes()

@@ -1,0 +1,121 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	_ "embed"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/kballard/go-shellquote"
+
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/bench/fleet"
+	"sublet.example/sublet/internal/ledger"
+	"sublet.example/sublet/internal/pki"
+)
+
+//go:embed demo.yaml
+var demoScenario []byte
+
+const (
+	// yourPool is the demo's second pool, and the group of its nodes. It has no scheduler, so that a user's own can
+	// open a session without fencing the demo's.
+	yourPool   = "yours"
+	demoPolicy = "pools:\n  - {name: " + yourPool + ", match: {" + fleet.GroupLabel + ": " + yourPool + "}}\n"
+	demoEvery  = 2 * time.Second
+	barWidth   = 40
+)
+
+// Demo runs a small cluster and shows it at work, until ctx ends or, if length is not zero, for that long.
+func Demo(ctx context.Context, out io.Writer, length time.Duration) (err error) {
+	r, err := New(Options{Source: Source{Path: "demo.yaml", Text: demoScenario, Scale: 1}, Policy: "sublet", Progress: out})
+	if err != nil {
+		return err
+	}
+	r.demo = true
+	interrupted := ctx
+	ctx, r.fail = context.WithCancelCause(ctx)
+	defer func() {
+		if interrupted.Err() != nil {
+			err = nil // It is how a demo ends.
+		}
+		err = errors.Join(err, r.close())
+	}()
+	fmt.Fprintf(out, "Starting %d brokers, a batch scheduler and %d simulated nodes.\n", r.scenario.Brokers, r.scenario.Size())
+	if err := r.open(); err != nil {
+		return err
+	}
+	for _, step := range []func(context.Context) error{r.launchCluster, r.setDemoPolicy, r.launchLoad} {
+		if err := step(ctx); err != nil {
+			return err
+		}
+	}
+	if err := r.invite(out); err != nil {
+		return err
+	}
+	return r.showDemo(ctx, cmp.Or(length, r.scenario.Duration))
+}
+
+// setDemoPolicy makes the user's pool, before any node attaches.
+func (r *Run) setDemoPolicy(ctx context.Context) error {
+	_, err := r.ledger.Commit(ctx, &ledger.Batch{SetPolicy: &ledger.SetPolicy{Policy: ledger.Policy{
+		Version: 1, Source: demoPolicy, LongestLease: grant.DefaultLease.Expiry, Author: "demo", UnixTime: time.Now().Unix(),
+	}}})
+	return err
+}
+
+// invite issues a certificate for each role that a user may want, and prints how to use them.
+func (r *Run) invite(out io.Writer) error {
+	certs := filepath.Join(r.dir, "certs")
+	for _, id := range []pki.Identity{
+		{Role: pki.Operator, Name: "you"}, {Role: pki.Viewer, Name: "you"}, {Role: pki.Scheduler, Name: "you", Pools: []string{yourPool}},
+	} {
+		bundle, err := r.ca.Issue(pki.Request{Identity: id})
+		if err != nil {
+			return err
+		}
+		if err := bundle.Write(filepath.Join(certs, string(id.Role))); err != nil {
+			return err
+		}
+	}
+	_, err := fmt.Fprintf(out, `
+To use it from another terminal:
+
+  export SUBLET_BROKERS=%s SUBLET_SCHEDULER=%s
+  export SUBLET_CERTS=%s
+  sublet run --cpu 2 --memory 4Gi -- task --run-ms=3000
+  curl --cacert "$SUBLET_CERTS/ca.crt" --cert "$SUBLET_CERTS/tls.crt" --key "$SUBLET_CERTS/tls.key" \
+    -H 'Content-Type: application/json' -d '{"pool": "default", "pageSize": 1}' \
+    https://%s/sublet.v1.SchedulerService/ListGrants
+
+The pool %q is free for a scheduler of your own, with the certificates in %s.
+Services surge at 0:20 of each minute, and ebb at 0:40. Ctrl-C ends the demo, and removes all of it.
+
+       █ services  ▒ batch  · idle               cores lent   running  finished    killed
+`, strings.Join(r.plan.Brokers(), ","), r.plan.address(centre, 0), shellquote.Join(filepath.Join(certs, string(pki.Operator))),
+		r.plan.Brokers()[0], yourPool, filepath.Join(certs, string(pki.Scheduler)))
+	return err
+}
+
+func (r *Run) showDemo(ctx context.Context, length time.Duration) error {
+	for at := demoEvery; at <= length; at += demoEvery {
+		if err := r.sleepUntil(ctx, at); err != nil {
+			return err
+		}
+		g, _ := r.glance()
+		r.say("%s  %10.0f  %8d  %8d  %8d", bar(g.Census), g.Lent.CPU.Cores(), g.Running, g.Finished, g.Killed)
+	}
+	return r.sleepUntil(ctx, length)
+}
+
+// bar draws the fleet's CPU.
+func bar(c fleet.Census) string {
+	cells := func(cpu grant.MilliCPU) int { return min(barWidth, int((2*barWidth*cpu/max(1, c.Capacity.CPU)+1)/2)) }
+	services, used := cells(c.Capacity.CPU-c.Idle.CPU), cells(c.Capacity.CPU-c.Idle.CPU+c.Batch.CPU)
+	return strings.Repeat("█", services) + strings.Repeat("▒", used-services) + strings.Repeat("·", barWidth-used)
+}

@@ -1,0 +1,210 @@
+package scheduler
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"sublet.example/sublet/api"
+	"sublet.example/sublet/client/session"
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/mono"
+)
+
+const cluster = 7
+
+func cores(n int) grant.Resources {
+	return grant.Resources{CPU: grant.MilliCPU(n) * grant.Core, Memory: grant.Bytes(n) * grant.GiB}
+}
+
+// jobSpec returns the specs of a job: about 1 KiB each, alike but for an argument.
+func jobSpec() func(i int) *container.Spec {
+	env := map[string]string{}
+	for i := range 20 {
+		env[fmt.Sprintf("SETTING_%02d", i)] = fmt.Sprintf("%032x", uint64(i+1)*0x9e3779b97f4a7c15)
+	}
+	base := container.Spec{Command: []string{"work"}, Env: env, Request: cores(1), Labels: map[string]string{container.KindLabel: "job"}}
+	return func(i int) *container.Spec {
+		spec := base
+		spec.Args = []string{fmt.Sprint("--shard=", i)}
+		return &spec
+	}
+}
+
+// world is a scheduler's cores with a disk in memory and a model of a pool of one node. It is the session's Net.
+// Requests reach the model only in deliver, and its replies reach the scheduler only in hear.
+type world struct {
+	t   *testing.T
+	now mono.Time
+
+	*Core
+	link *session.Core
+	disk bytes.Buffer
+
+	sessions  uint64
+	target    grant.Resources
+	refuse    container.Refusal
+	records   map[container.ID]*container.Record
+	order     []container.ID // Of records.
+	ends      []container.Record
+	confirmed uint64
+
+	inbound       []func()
+	answers       []api.Answer
+	line, follow  session.Tag
+	followed      uint64
+	opening, stop session.Tag
+	opened        *api.Opened
+}
+
+func newWorld(t *testing.T, n int) *world {
+	w := &world{t: t, now: mono.Time(time.Hour), target: cores(n), records: map[container.ID]*container.Record{}}
+	if err := writeSnapshot(&w.disk, Snapshot{Queue: "q"}); err != nil {
+		t.Fatal(err)
+	}
+	w.crash()
+	return w
+}
+
+// crash starts a new scheduler from the disk. The old one's requests may still arrive.
+func (w *world) crash() {
+	stored, _, err := readQueue(w.disk.Bytes())
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	w.Core = NewCore(stored, nil)
+	w.link = session.New(session.Config{Pool: "p", Seeds: []string{"a"}}, w, w.Core)
+	w.answers, w.line, w.follow, w.stop, w.opened = nil, 0, 0, 0, nil
+}
+
+func (w *world) save() {
+	changes := w.Unsaved(nil)
+	if _, err := writeFrame(&w.disk, "", changes); err != nil {
+		w.t.Fatal(err)
+	}
+	w.Saved(w.now, changes.Mark)
+}
+
+func (w *world) step() {
+	w.now = w.now.Add(session.Tick)
+	w.link.Step(w.now)
+}
+
+func (w *world) deliver() {
+	for _, f := range w.inbound {
+		f()
+	}
+	w.inbound = nil
+}
+
+func (w *world) hear() {
+	if w.opened != nil {
+		w.link.Opened(w.now, w.opening, w.opened)
+	}
+	version := grant.Version{Cluster: cluster, Epoch: 1, Counter: 1}
+	w.link.Feed(w.now, w.line, &api.Feed{Grants: []grant.Grant{{Node: "n", Version: version, Target: w.target, Amount: w.target}}})
+	w.link.Answers(w.now, w.line, w.answers)
+	w.link.Stopped(w.stop)
+	w.link.Ends(w.now, w.follow, &api.Ends{Records: w.ends[w.followed:], Cursor: w.head()})
+	w.answers, w.opened, w.followed = nil, nil, w.head().Seq
+}
+
+// settle runs with nothing lost for long enough that all is quiet.
+func (w *world) settle() {
+	for range 200 {
+		w.save()
+		w.step()
+		w.deliver()
+		w.hear()
+	}
+}
+
+func (w *world) head() grant.Cursor { return grant.Cursor{Cluster: cluster, Seq: uint64(len(w.ends))} }
+
+func (w *world) running() (ids []container.ID) {
+	for _, id := range w.order {
+		if !w.records[id].State.Final() {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+func (w *world) end(id container.ID, reason container.Reason, code int32) {
+	r := w.records[id]
+	r.State, r.End = container.Ended, container.End{Reason: reason, ExitCode: code}
+	w.ends = append(w.ends, *r)
+}
+
+func (w *world) want(id TaskID, state State, kills uint32) {
+	w.t.Helper()
+	if task, err := w.Get(id); err != nil || task.State != state || task.Kills != kills {
+		w.t.Fatalf("task %d: %+v, %v; want it %v after %d kills", id, task, err, state, kills)
+	}
+}
+
+func (w *world) Open(tag session.Tag, _ string, _ api.Open) {
+	w.sessions++
+	w.opening, w.opened = tag, &api.Opened{
+		Session: api.Session{Cluster: cluster, Pool: "p", Number: w.sessions}, Brokers: []api.Broker{{Address: "a"}},
+		Confirmed: grant.Cursor{Cluster: cluster, Seq: w.confirmed}, Head: w.head(),
+	}
+	for _, id := range w.running() {
+		w.opened.Unfinished = append(w.opened.Unfinished, *w.records[id])
+	}
+}
+
+func (w *world) Connect(tag session.Tag, _ string, _ api.Session) { w.line = tag }
+func (w *world) Cancel(session.Tag)                               {}
+func (w *world) Heartbeat(_ string, h api.Heartbeat)              { w.confirmed = max(w.confirmed, h.Confirm.Seq) }
+
+func (w *world) Follow(tag session.Tag, _ string, from grant.Cursor) {
+	if from.Seq < w.confirmed {
+		w.t.Fatalf("reading from %d, but %d was confirmed and may be gone", from.Seq, w.confirmed)
+	}
+	w.follow, w.followed = tag, from.Seq
+}
+
+func (w *world) Allocate(_ session.Tag, requests []api.Request) {
+	number := w.sessions
+	for _, request := range slices.Clone(requests) {
+		w.inbound = append(w.inbound, func() { w.allocate(number, request) })
+	}
+}
+
+func (w *world) allocate(number uint64, request api.Request) {
+	r := w.records[request.ID]
+	if r == nil {
+		r = &container.Record{ID: request.ID, Node: "n", Request: request.Spec.Request, State: container.Running, Refusal: w.refuse}
+		if number != w.sessions {
+			r.Refusal = container.StaleSession
+		}
+		w.records[r.ID], w.order = r, append(w.order, r.ID)
+		if r.Refusal != 0 {
+			r.State = container.Refused
+			w.ends = append(w.ends, *r)
+		}
+	}
+	answer := api.Answer{ID: r.ID, Outcome: api.Acknowledged, Refusal: r.Refusal}
+	if r.Refusal != 0 {
+		answer.Outcome = api.Refused
+	}
+	w.answers = append(w.answers, answer)
+}
+
+func (w *world) Stop(tag session.Tag, _ string, _ api.Session, ids []container.ID) {
+	link := w.link
+	w.inbound = append(w.inbound, func() {
+		for _, id := range ids {
+			if r := w.records[id]; r != nil && !r.State.Final() {
+				w.end(id, container.Stopped, 143)
+			}
+		}
+		if link == w.link {
+			w.stop = tag
+		}
+	})
+}

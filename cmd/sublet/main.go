@@ -30,6 +30,7 @@ type cli struct {
 	Check checkCmd `cmd:"" help:"Judge a saved history against the promises."`
 
 	Replay replayCmd `cmd:"" help:"Run a scenario in virtual time, and judge it."`
+	Search searchCmd `cmd:"" help:"Replay random fleets and faults, to look for a broken promise."`
 
 	Demo        demoCmd        `cmd:"" help:"Run a small cluster with simulated nodes, and watch it lend and reclaim."`
 	Bench       benchCmd       `cmd:"" help:"Run a scenario in real time on a real cluster, and judge it."`

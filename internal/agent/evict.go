@@ -81,7 +81,12 @@ func (c *Core) evictForLease(now mono.Time, lead time.Duration) {
 		return
 	}
 	why := container.End{Reason: container.LeaseExpired, Detail: fmt.Sprintf("the node's grant had not been renewed for %.0f s", age.Seconds())}
-	c.shed(now, c.lease.Fade(c.amount, age+lead), why, 0)
+	amount := c.amount
+	if c.holding(now) {
+		// Whatever lies above the target is there only for work, and would follow every end down until the fade begins.
+		amount = amount.Min(c.terms.Target)
+	}
+	c.shed(now, c.lease.Fade(amount, age+lead), why, 0)
 	if age > c.lease.Hold {
 		c.shed(now, c.lease.Fade(c.amount, age+lead+fadeNotice), why, fadeNotice)
 	}

@@ -110,3 +110,16 @@ func TestTheOffSwitchEmptiesTheNode(t *testing.T) {
 		t.Errorf("reports %+v", s.last)
 	}
 }
+
+func TestSqueezedWorkIsGoneBeforeTheFade(t *testing.T) {
+	s := newStory(t, size(16, 64), size(4, 20))
+	s.fill(8, small)
+	s.silent = true
+	s.terms.Version.Counter++
+	s.terms.Target.CPU = 2 * grant.Core
+	s.order(link.Order{})
+	s.run(grant.DefaultLease.Hold + host.Step - s.host.Now.Sub(s.terms.Renews))
+	if held := s.host.Held(host.Gone); held.CPU != grant.Core {
+		t.Errorf("holds %v as a target of 2 cores begins to fade", held)
+	}
+}

@@ -26,6 +26,7 @@ type Options struct {
 	Scale    float64       // What the scenario was scaled by, for the report.
 	CPUs     int
 	History  string              // A folder to save the history in.
+	Also     history.Sink        // Is given the history too.
 	Progress func(time.Duration) // Called about once a virtual second.
 	Mischief Mischief
 }
@@ -47,11 +48,11 @@ func Window(s *scenario.Scenario) time.Duration {
 
 // Run replays a scenario, and judges it.
 func Run(ctx context.Context, s *scenario.Scenario, o Options) (*report.Report, error) {
-	r, _, err := run(ctx, s, o)
-	return r, err
+	return run(ctx, s, o, func(*world) {})
 }
 
-func run(ctx context.Context, s *scenario.Scenario, o Options) (_ *report.Report, _ *world, err error) {
+// run calls prepare just before the world starts.
+func run(ctx context.Context, s *scenario.Scenario, o Options, prepare func(*world)) (_ *report.Report, err error) {
 	if o.CPUs = cmp.Or(o.CPUs, runtime.GOMAXPROCS(0)); o.Lending == nil {
 		o.Policy, o.Lending = "sublet", lending.New
 	}
@@ -62,15 +63,19 @@ func run(ctx context.Context, s *scenario.Scenario, o Options) (_ *report.Report
 	if o.History != "" {
 		file, created := history.Create(o.History, "replay", head)
 		if created != nil {
-			return nil, nil, created
+			return nil, created
 		}
 		defer func() { err = errors.Join(err, file.Close()) }()
 		sink, flush = history.Tee(judge, file), file.Flush
 	}
+	if o.Also != nil {
+		sink = history.Tee(sink, o.Also)
+	}
 	w := newWorld(s, head, sink, o)
 	if err := w.control.makeMischief(); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
+	prepare(w)
 	end, err := w.play(ctx, func(now time.Duration) error {
 		judge.Advance(now)
 		if o.Progress != nil {
@@ -79,10 +84,10 @@ func run(ctx context.Context, s *scenario.Scenario, o Options) (_ *report.Report
 		return flush()
 	})
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	history.HarnessTap{Sink: sink}.Finished(end)
-	return judge.Finish().Report(), w, nil
+	return judge.Finish().Report(), nil
 }
 
 // skipped lists the faults that need Raft itself. The fake log has no disks to lose.

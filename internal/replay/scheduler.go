@@ -37,6 +37,8 @@ type schedulerProcess struct {
 	saving  bool
 	spare   []scheduler.Task
 
+	acknowledgedAt time.Duration // The last time that a task first started.
+
 	source    *scenario.Source
 	unsaved   []scenario.Task // Their submitters try again after a crash.
 	submitted int             // How many of them the core has.
@@ -66,7 +68,7 @@ func (p *schedulerProcess) start() {
 		return
 	}
 	tasks := slices.SortedFunc(maps.Values(p.stored), func(a, b scheduler.Task) int { return cmp.Compare(a.ID, b.ID) })
-	observer := observer{tap: p.tap, agenda: &p.control.agenda}
+	observer := observer{tap: p.tap, agenda: &p.control.agenda, startedAt: &p.acknowledgedAt}
 	p.core = scheduler.NewCore(scheduler.Snapshot{Queue: "q", Mark: p.mark, Tasks: tasks}, observer)
 	p.client = session.New(session.Config{Pool: policy.DefaultPool, Seeds: p.control.world.addresses, Observer: observer}, p, p.core)
 	p.streams, p.saving, p.submitted = map[session.Tag]*stream{}, false, 0
@@ -180,8 +182,9 @@ func (p *schedulerProcess) settled() bool {
 // observer records what the scheduler sends and receives.
 type observer struct {
 	scheduler.Unobserved
-	tap    *history.SchedulerTap
-	agenda *agenda
+	tap       *history.SchedulerTap
+	agenda    *agenda
+	startedAt *time.Duration
 }
 
 func (o observer) Opened(_ mono.Time, opened *api.Opened) {
@@ -197,5 +200,6 @@ func (o observer) Requested(_ mono.Time, r *api.Request) {
 }
 
 func (o observer) Answered(_ mono.Time, a *api.Answer)     { o.tap.Answered(o.agenda.now, a) }
+func (o observer) Started(mono.Time, scheduler.TaskID)     { *o.startedAt = o.agenda.now }
 func (o observer) Record(_ mono.Time, r *container.Record) { o.tap.Record(o.agenda.now, r) }
 func (o observer) Held(_ mono.Time, g *grant.Grant)        { o.tap.Held(o.agenda.now, g) }

@@ -221,13 +221,15 @@ func readBatch(v value) Batch {
 }
 
 func readLine(v value) Line {
-	key := v.keys("share", "cpu", "memory", "median", "sigma", "max")
+	key := v.keys("share", "cpu", "memory", "median", "sigma", "max", "notice", "priority")
 	return Line{
-		Share:   number(key("share"), 0, 1),
-		Request: grant.Resources{CPU: cores(key("cpu")), Memory: memory(key("memory"))},
-		Median:  duration(key("median"), time.Millisecond, maxDuration),
-		Sigma:   optional(key("sigma"), 0, number, 0, 5),
-		Max:     optional(key("max"), maxDuration, duration, time.Millisecond, maxDuration),
+		Share:    number(key("share"), 0, 1),
+		Request:  grant.Resources{CPU: cores(key("cpu")), Memory: memory(key("memory"))},
+		Notice:   optional(key("notice"), 0, duration, 0, 10*time.Minute),
+		Priority: int32(optional(key("priority"), 0, whole, -1000, 1000)),
+		Median:   duration(key("median"), time.Millisecond, maxDuration),
+		Sigma:    optional(key("sigma"), 0, number, 0, 5),
+		Max:      optional(key("max"), maxDuration, duration, time.Millisecond, maxDuration),
 	}
 }
 

@@ -32,8 +32,10 @@ type Burst struct {
 
 // Line is one kind of task: a line of the mix, or a distinct size in a file.
 type Line struct {
-	Share   float64 // Of the arrivals. The shares of a Batch add up to 1.
-	Request grant.Resources
+	Share    float64 // Of the arrivals. The shares of a Batch add up to 1.
+	Request  grant.Resources
+	Notice   time.Duration
+	Priority int32
 	// The run time at full speed is one of Times, or else log-normal and cut off at Max.
 	Times  []time.Duration
 	Median time.Duration
@@ -120,7 +122,7 @@ func NewSource(s *Scenario) *Source {
 	for i, l := range s.Batch.Lines {
 		sum += l.Share
 		src.below = append(src.below, sum)
-		src.specs = append(src.specs, lineSpec(i, l.Request))
+		src.specs = append(src.specs, lineSpec(i, &l))
 	}
 	return src
 }
@@ -177,7 +179,7 @@ func RunTime(spec *container.Spec) (time.Duration, bool) {
 }
 
 // lineSpec is about 1 KiB, like the spec of a real job, so that the wire and the scheduler's disk carry a fair load.
-func lineSpec(line int, request grant.Resources) container.Spec {
+func lineSpec(line int, l *Line) container.Spec {
 	kind := "line-" + strconv.Itoa(line)
 	return container.Spec{
 		Image: "registry.example/analytics/" + kind + "@sha256:" + filler(line, 0, 64),
@@ -192,9 +194,11 @@ func lineSpec(line int, request grant.Resources) container.Spec {
 			"OTEL_ATTRIBUTES": "service.name=worker,service.namespace=analytics,deployment.environment=production",
 			"TZ":              "UTC",
 		},
-		Dir:     "/work",
-		Request: request,
-		Labels:  map[string]string{container.KindLabel: kind, "team": "analytics", "pipeline": "nightly-reports"},
+		Dir:      "/work",
+		Request:  l.Request,
+		Notice:   l.Notice,
+		Priority: l.Priority,
+		Labels:   map[string]string{container.KindLabel: kind, "team": "analytics", "pipeline": "nightly-reports"},
 	}
 }
 

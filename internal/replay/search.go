@@ -1,0 +1,111 @@
+package replay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime/debug"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"sublet.example/sublet/internal/link"
+	"sublet.example/sublet/internal/report"
+	"sublet.example/sublet/internal/scenario"
+)
+
+// Search tries count seeds from first on, several at a time. It gives each verdict to tried, from any goroutine.
+func Search(ctx context.Context, first, count uint64, cpus int, tried func(seed uint64, failure error)) error {
+	var group errgroup.Group
+	group.SetLimit(cpus)
+	for i := uint64(0); i < count && ctx.Err() == nil; i++ {
+		group.Go(func() error {
+			if _, err := Draw(first+i).Run(ctx, Options{}); ctx.Err() == nil {
+				tried(first+i, err)
+			}
+			return nil
+		})
+	}
+	return errors.Join(group.Wait(), ctx.Err())
+}
+
+// Run plays a trial on one CPU. It fails if a promise breaks, a core panics, or the system does not recover once
+// the faults have healed. There is no report after a panic.
+func (t Trial) Run(ctx context.Context, o Options) (r *report.Report, err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("panic: %v\n%s", cause, debug.Stack())
+		}
+	}()
+	s, err := scenario.Parse("search", []byte(t.Scenario))
+	if err != nil {
+		return nil, err
+	}
+	o.CPUs, o.Mischief = 1, t.Mischief
+	var watch recovery
+	if r, err = run(ctx, s, o, watch.begin); err != nil {
+		return nil, err
+	}
+	if len(r.Evidence) > 0 {
+		e := r.Evidence[0]
+		return r, fmt.Errorf("%s on %s at %.3f s: %s", e.Violation, e.Node, e.AtSeconds, e.Evidence)
+	}
+	return r, errors.Join(r.Err(), watch.verdict())
+}
+
+// recovery requires progress of a world whose faults have healed.
+type recovery struct {
+	world  *world
+	linked error
+}
+
+func (r *recovery) begin(w *world) {
+	r.world = w
+	// With one CPU the nodes stand still while the control plane runs, so it may look at them.
+	w.control.agenda.at(w.scenario.Duration-time.Second, func() { r.linked = r.checkLinks() })
+}
+
+func (r *recovery) checkLinks() error {
+	p := r.world.control.scheduler
+	if !p.client.CaughtUp() {
+		return errors.New("no recovery: the scheduler has no session")
+	}
+	for _, n := range r.world.nodes {
+		if age := n.machine.Now().Sub(n.machine.Armed().LeaseStart); age > link.Silence {
+			return fmt.Errorf("no recovery: the lease of %s is %v old", n.name, age)
+		}
+		known, _ := r.world.control.log.ledger.Node(n.name)
+		seen := p.client.Node(n.name)
+		if seen == nil || seen.Grant.Version.Epoch != known.Epoch || seen.Grant.Version.Counter == 0 {
+			return fmt.Errorf("no recovery: the scheduler has no grant of epoch %d of %s", known.Epoch, n.name)
+		}
+	}
+	if p.acknowledgedAt < r.world.scenario.Duration-calm/2 {
+		return fmt.Errorf("no recovery: no container has started since %v", p.acknowledgedAt)
+	}
+	return nil
+}
+
+// verdict also looks for room that nothing will ever give back.
+func (r *recovery) verdict() error {
+	w := r.world
+	if r.linked != nil {
+		return r.linked
+	}
+	if !w.ended() {
+		return errors.New("no recovery: an hour after the duration, some container has not ended or the scheduler has not heard")
+	}
+	for _, pool := range w.control.log.ledger.Pools() {
+		if pool.Live > 0 {
+			return fmt.Errorf("a leak: the ledger holds %d unfinished records of an empty fleet", pool.Live)
+		}
+	}
+	for _, n := range w.nodes {
+		for _, b := range w.control.brokers {
+			if g, ok := b.core.Grant(n.name); ok && !g.Allocated.IsZero() {
+				return fmt.Errorf("a leak: %s counts %v on %s, which is empty", b.address, g.Allocated, n.name)
+			}
+		}
+	}
+	return nil
+}

@@ -27,6 +27,8 @@ type cli struct {
 	Logs      logsCmd      `cmd:"" help:"Show the output of a task or a container."`
 	Task      taskCmd      `cmd:"" help:"List and cancel the scheduler's tasks."`
 
+	Ledger ledgerCmd `cmd:"" help:"Run and operate the ledger's members."`
+
 	Check checkCmd `cmd:"" help:"Judge a saved history against the promises."`
 
 	Replay replayCmd `cmd:"" help:"Run a scenario in virtual time, and judge it."`

@@ -32,13 +32,9 @@ func writeLedger(w io.Writer, l *ledger.Ledger) error {
 	return writeSnapshot(w, snapshot, clock{})
 }
 
-// Restore is Found with the content of a backup. The cluster gets a new id, so that no version, cursor or member of
+// Restore is Found with what [ReadBackup] returned. The cluster gets a new id, so that no version, cursor or member of
 // the old one can be mistaken for its own.
-func Restore(dir, name string, members []Peer, backup io.Reader) (grant.ClusterID, error) {
-	l, err := ReadBackup(backup)
-	if err != nil {
-		return 0, err
-	}
+func Restore(dir, name string, members []Peer, l *ledger.Ledger) (grant.ClusterID, error) {
 	return raftlog.Found(dir, name, members, func(cluster grant.ClusterID, w io.Writer) error {
 		l.Restart(cluster)
 		return writeLedger(w, l)

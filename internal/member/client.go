@@ -52,6 +52,7 @@ type Client struct {
 
 	mu      sync.Mutex
 	remotes []*remote
+	removed []string
 	route   *route
 }
 
@@ -177,16 +178,26 @@ func (c *Client) hear(from *remote, s raftlog.Standing) {
 		c.route = c.newRoute(from, s)
 		old.end()
 	}
-	if c.route.to != nil && s.Cluster != c.route.standing.Cluster {
-		return
+	if s.Cluster != old.standing.Cluster && c.route != old {
+		c.removed = nil
 	}
-	if c.route.to == nil || c.route.to == from {
-		for _, seat := range s.Seats {
+	if c.route.to == nil || s.Cluster == c.route.standing.Cluster {
+		c.learnLocked(s)
+	}
+}
+
+// learnLocked keeps up with changes of members, so that the client outlives all that its settings name.
+func (c *Client) learnLocked(s raftlog.Standing) {
+	if len(s.Removed) > len(c.removed) { // Within a cluster the list only grows.
+		c.removed = s.Removed
+	}
+	for _, seat := range s.Seats {
+		if !slices.Contains(c.removed, seat.Peer.Name) {
 			c.addLocked(seat.Peer)
 		}
 	}
 	c.remotes = slices.DeleteFunc(c.remotes, func(r *remote) bool {
-		removed := slices.Contains(s.Removed, r.peer.Name)
+		removed := slices.Contains(c.removed, r.peer.Name)
 		if removed {
 			r.forget()
 		}

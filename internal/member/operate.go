@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"connectrpc.com/connect"
 
@@ -41,8 +42,8 @@ func (c *Client) Found(ctx context.Context) error {
 			if r.Standing.Cluster != 0 {
 				return raftlog.ErrFounded
 			}
-			if r.Error != "" {
-				absent = fmt.Errorf("every member must be running, and %s", status.trouble(r.Peer.Name))
+			if err := status.Answers(r.Peer.Name); err != nil {
+				absent = fmt.Errorf("every member must be running, and %w", err)
 			}
 		}
 		if absent == nil {
@@ -67,8 +68,11 @@ func (c *Client) foundOn(ctx context.Context, first Peer) error {
 // GoOnWithout tells the members that are running that the named one is gone for good. See [raftlog.Log.GoOnWithout].
 func (c *Client) GoOnWithout(ctx context.Context, name string) error {
 	status := c.Status(ctx)
-	if status.find(name) == nil {
-		return fmt.Errorf("%q is not a member", name)
+	if slices.ContainsFunc(status, func(r Report) bool { return slices.Contains(r.Standing.Removed, name) }) {
+		return nil // They wait for it no longer.
+	}
+	if err := status.Has(name); err != nil {
+		return err
 	}
 	for _, r := range status {
 		if gone := r.Error != ""; gone != (r.Peer.Name == name) {

@@ -183,7 +183,7 @@ func (s service) Overview(ctx context.Context, _ *pb.OverviewRequest) (*pb.Overv
 
 func (s service) Status(ctx context.Context, r *pb.StatusRequest) (*pb.StatusResponse, error) {
 	if r.GetAwaitLead() {
-		changed := s.log.LeadChanged()
+		changed := s.log.Changed()
 		if term := s.log.Lead(); term == 0 || term == r.GetKnownTerm() {
 			select {
 			case <-changed:

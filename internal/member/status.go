@@ -66,6 +66,22 @@ func (s Status) find(name string) *Report {
 	return nil
 }
 
+// Has returns an error unless the named member was asked.
+func (s Status) Has(name string) error {
+	if s.find(name) == nil {
+		return fmt.Errorf("%q is not a member", name)
+	}
+	return nil
+}
+
+// Answers returns an error unless the named member answered.
+func (s Status) Answers(name string) error {
+	if r := s.find(name); r != nil && r.Error != "" {
+		return fmt.Errorf("%s does not answer: %s", name, r.Error)
+	}
+	return s.Has(name)
+}
+
 // Leader returns the standing of the member that leads in the latest term.
 func (s Status) Leader() (leader raftlog.Standing, ok bool) {
 	for _, r := range s {
@@ -78,12 +94,11 @@ func (s Status) Leader() (leader raftlog.Standing, ok bool) {
 
 // trouble says why a member can't be counted on now, or returns "".
 func (s Status) trouble(name string) string {
+	if err := s.Answers(name); err != nil {
+		return err.Error()
+	}
 	leader, led := s.Leader()
 	switch r := s.find(name); {
-	case r == nil:
-		return name + " was not asked"
-	case r.Error != "":
-		return fmt.Sprintf("%s does not answer: %s", name, r.Error)
 	case r.Standing.Waiting != "":
 		return fmt.Sprintf("%s is %s: %s", name, r.Standing.Phase, r.Standing.Waiting)
 	case led && name != leader.Name && !r.Standing.Current(leader):
@@ -116,10 +131,11 @@ func (s Status) Problems() []string {
 
 // OKToStop returns nil if the ledger would carry on without the named member, and that member could start again.
 func (s Status) OKToStop(name string) error {
+	if err := s.Has(name); err != nil {
+		return err
+	}
 	leader, led := s.Leader()
 	switch {
-	case s.find(name) == nil:
-		return fmt.Errorf("%q is not a member", name)
 	case !led:
 		return fmt.Errorf("the ledger has no leader, and may need %s to elect one", name)
 	case leader.Votes(name) && len(leader.Voters()) < raftlog.MaxMembers:

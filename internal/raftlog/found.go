@@ -25,7 +25,7 @@ type Genesis func(grant.ClusterID, io.Writer) error
 // Found makes an empty data folder the named member's, and the first of a cluster with a new id. The other members
 // start empty, and copy from it.
 func Found(dir, name string, members []Peer, genesis Genesis) (grant.ClusterID, error) {
-	if err := validateMembers(name, members); err != nil {
+	if err := ValidateMembers(name, members); err != nil {
 		return 0, err
 	}
 	d, err := openDisk(dir, func() {}, func(error) {})

@@ -87,8 +87,7 @@ type Log struct {
 
 	waiting  atomic.Pointer[string]
 	engine   atomic.Pointer[engine] // Nil until the gate is passed.
-	changed  Signal
-	changing sync.Mutex // Held through a change of members.
+	changing sync.Mutex             // Held through a change of members.
 }
 
 // engine is the library, running.
@@ -102,7 +101,7 @@ type engine struct {
 // passes their connections to [Log.Serve].
 func Open(options Options, machine Machine) (*Log, error) {
 	options = options.WithDefaults()
-	if err := validateMembers(options.Name, options.Members); err != nil {
+	if err := ValidateMembers(options.Name, options.Members); err != nil {
 		return nil, err
 	}
 	l := &Log{
@@ -156,7 +155,7 @@ func (l *Log) run() error {
 		select {
 		case leads := <-e.LeaderCh():
 			l.options.Logger.Info("the ledger's lead changed", "member", l.options.Name, "leads", leads, "term", e.CurrentTerm())
-			l.changed.Fire()
+			l.applier.changed.Fire()
 		case <-l.ctx.Done():
 			return e.Shutdown().Error()
 		}
@@ -274,8 +273,8 @@ func (l *Log) Lead() uint64 {
 	return 0
 }
 
-// LeadChanged returns a channel that is closed when this member next gains or loses the lead.
-func (l *Log) LeadChanged() <-chan struct{} { return l.changed.Next() }
+// Changed returns a channel that is closed when this member next gains or loses the lead, or the members change.
+func (l *Log) Changed() <-chan struct{} { return l.applier.changed.Next() }
 
 // Propose commits an entry, and returns what the Machine made of it. Concurrent proposals share their syncs.
 // After an error the entry may or may not be committed.

@@ -61,6 +61,7 @@ func namesOf(c raft.Configuration) (names []string) {
 type applier struct {
 	machine Machine
 	disk    *disk
+	changed Signal // Of the roll, and of the lead.
 	roll    roll
 	broken  error         // Once set, the state is not to be trusted or saved.
 	applied atomic.Uint64 // Zero from a restore until the next entry.
@@ -93,6 +94,7 @@ func (a *applier) StoreConfiguration(index uint64, c raft.Configuration) {
 		}
 	}
 	a.setRoll(next)
+	a.changed.Fire()
 	a.applied.Store(index)
 }
 

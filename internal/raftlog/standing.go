@@ -53,7 +53,8 @@ func (p Peer) Validate() error {
 	return nil
 }
 
-func validateMembers(self string, members []Peer) error {
+// ValidateMembers checks a member's settings: its own name, and the list that it is in.
+func ValidateMembers(self string, members []Peer) error {
 	if len(members) != 1 && len(members) != MaxMembers {
 		return fmt.Errorf("members: want one or three, got %d", len(members))
 	}

@@ -1,0 +1,204 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+	"time"
+
+	"sublet.example/sublet/internal/member"
+	"sublet.example/sublet/internal/raftlog"
+	"sublet.example/sublet/internal/settings"
+)
+
+type ledgerCmd struct {
+	Serve    ledgerServeCmd    `cmd:"" help:"Run a member of the ledger, with no broker beside it."`
+	Found    ledgerFoundCmd    `cmd:"" help:"Start a new cluster on empty members."`
+	Status   ledgerStatusCmd   `cmd:"" help:"Show the members. Exit 1 if anything is wrong."`
+	OkToStop ledgerOkToStopCmd `cmd:"" help:"Exit 0 if the ledger can spare a member now."`
+	StepDown ledgerStepDownCmd `cmd:"" help:"Move the lead away from a member."`
+	Replace  ledgerReplaceCmd  `cmd:"" help:"Remove one member, and add another."`
+	Remove   ledgerRemoveCmd   `cmd:"" help:"Take a member out for good."`
+	Add      ledgerAddCmd      `cmd:"" help:"Bring in a member that is running with an empty folder."`
+	Backup   ledgerBackupCmd   `cmd:"" help:"Save the whole ledger to a file."`
+	Restore  ledgerRestoreCmd  `cmd:"" help:"Start a new cluster from a backup."`
+}
+
+type ledgerMembers struct {
+	Members []member.Peer `default:"ledger=localhost:7401" placeholder:"NAME=HOST:PORT" help:"The ledger's members (default: ${default})."`
+}
+
+// ledgerFolder names one member and its data folder.
+type ledgerFolder struct {
+	ledgerMembers
+	Name string `help:"This member's name. With one member, it defaults to that one's."`
+	Data string `default:"/var/lib/sublet/ledger" placeholder:"DIR" help:"This member's data folder (default: ${default})."`
+}
+
+func (f ledgerFolder) self() (member.Peer, error) {
+	if f.Name == "" && len(f.Members) == 1 {
+		f.Name = f.Members[0].Name
+	}
+	if err := raftlog.ValidateMembers(f.Name, f.Members); err != nil {
+		return member.Peer{}, badInput(err)
+	}
+	return f.Members[slices.IndexFunc(f.Members, func(p member.Peer) bool { return p.Name == f.Name })], nil
+}
+
+// ledgerCaller holds the flags of a command that talks to members.
+type ledgerCaller struct {
+	settings.Certs
+	ledgerMembers
+	Timeout time.Duration `default:"1m" env:"-" help:"Give up after this long (default: ${default})."`
+}
+
+func (c ledgerCaller) call(ctx context.Context, do func(context.Context, *member.Client) error) error {
+	credentials, err := c.Credentials()
+	if err != nil {
+		return badInput(err)
+	}
+	client, err := member.NewClient(member.ClientOptions{Members: c.Members, Credentials: credentials})
+	if err != nil {
+		return badInput(err)
+	}
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	defer cancel()
+	return do(ctx, client)
+}
+
+type ledgerServeCmd struct {
+	settings.Certs
+	ledgerFolder
+	LedgerListen string `placeholder:"HOST:PORT" help:"Where to listen (default: the port of this member's address, on every interface)."`
+}
+
+func (c *ledgerServeCmd) Run(ctx context.Context, log *slog.Logger) error {
+	self, err := c.self()
+	if err != nil {
+		return err
+	}
+	credentials, err := c.Credentials()
+	if err != nil {
+		return badInput(err)
+	}
+	if c.LedgerListen == "" {
+		_, port, _ := net.SplitHostPort(self.Address) // The address is valid.
+		c.LedgerListen = ":" + port
+	}
+	listener, err := net.Listen("tcp", c.LedgerListen)
+	if err != nil {
+		return fmt.Errorf("--ledger-listen: %w", err)
+	}
+	m, err := member.Start(listener, member.Options{Name: self.Name, Dir: c.Data, Members: c.Members, Credentials: credentials, Logger: log})
+	if err != nil {
+		return err
+	}
+	log.Info("serving the ledger", "member", self.Name, "address", listener.Addr(), "data", c.Data)
+	return m.Wait(ctx)
+}
+
+type ledgerFoundCmd struct {
+	ledgerCaller
+}
+
+func (*ledgerFoundCmd) Help() string {
+	return "Start every member first: they wait, empty, for this command. It changes nothing if any of them has a cluster."
+}
+
+func (c *ledgerFoundCmd) Run(ctx context.Context) error {
+	return c.call(ctx, func(ctx context.Context, client *member.Client) error {
+		err := client.Found(ctx)
+		if errors.Is(err, raftlog.ErrFounded) {
+			return say(nil, "There is a cluster already. Nothing was changed.")
+		}
+		return say(err, "Founded a new cluster.")
+	})
+}
+
+// say prints what was done, unless it failed.
+func say(err error, format string, args ...any) error {
+	if err == nil {
+		fmt.Printf(format+"\n", args...)
+	}
+	return err
+}
+
+type ledgerStepDownCmd struct {
+	ledgerCaller
+	Member string `arg:"" help:"The member that should not lead."`
+}
+
+func (c *ledgerStepDownCmd) Run(ctx context.Context) error {
+	return c.call(ctx, func(ctx context.Context, client *member.Client) error {
+		if err := client.Status(ctx).Has(c.Member); err != nil {
+			return badInput(err)
+		}
+		err := client.StepDown(ctx, c.Member)
+		return say(err, "%s leads.", client.Leader())
+	})
+}
+
+type ledgerRemoveCmd struct {
+	ledgerCaller
+	Member string `arg:"" help:"The member to remove. Its name can never be used again."`
+	Gone   bool   `env:"-" help:"It is gone for good: let members that are starting go on without its answer."`
+}
+
+func (*ledgerRemoveCmd) Help() string {
+	return "A starting member waits for both others, because its own disk may be old or empty. If one never comes back, " +
+		"--gone ends the wait on your word. That loses nothing if the other two kept their disks. If one of them was wiped " +
+		"or rolled back, writes that only it and the gone member held are lost, and a container may be started twice."
+}
+
+func (c *ledgerRemoveCmd) Run(ctx context.Context) error { return c.call(ctx, c.remove) }
+
+func (c *ledgerRemoveCmd) remove(ctx context.Context, client *member.Client) error {
+	if c.Gone {
+		if err := client.GoOnWithout(ctx, c.Member); err != nil {
+			return err
+		}
+	}
+	return say(client.Remove(ctx, c.Member), "Removed %s.", c.Member)
+}
+
+type ledgerAddCmd struct {
+	ledgerCaller
+	New member.Peer `arg:"" help:"The new member, as NAME=HOST:PORT."`
+}
+
+func (c *ledgerAddCmd) Run(ctx context.Context) error { return c.call(ctx, c.add) }
+
+func (c *ledgerAddCmd) add(ctx context.Context, client *member.Client) error {
+	return say(client.Add(ctx, c.New), "Added %s. Put it in --members for the other members and for the brokers.", c.New.Name)
+}
+
+type ledgerReplaceCmd struct {
+	Old ledgerRemoveCmd `embed:""`
+	New member.Peer     `arg:"" help:"The new member, as NAME=HOST:PORT. Start it first, with an empty folder."`
+}
+
+func (c *ledgerReplaceCmd) Help() string { return c.Old.Help() }
+
+func (c *ledgerReplaceCmd) Run(ctx context.Context) error {
+	if c.New.Name == c.Old.Member {
+		return badInput(errors.New("the new member needs a new name; to give a member a new disk, just start it on an empty folder"))
+	}
+	// The ledger has no member to spare between the two steps, so make sure first that the second can follow.
+	newcomer := c.Old.ledgerCaller
+	newcomer.Members = []member.Peer{c.New}
+	if err := newcomer.call(ctx, func(ctx context.Context, client *member.Client) error {
+		return client.Status(ctx).Answers(c.New.Name)
+	}); err != nil {
+		return fmt.Errorf("start the new member first; nothing was changed: %w", err)
+	}
+	return c.Old.call(ctx, func(ctx context.Context, client *member.Client) error {
+		if err := c.Old.remove(ctx, client); err != nil {
+			return err
+		}
+		return (&ledgerAddCmd{New: c.New}).add(ctx, client)
+	})
+}

@@ -1,0 +1,71 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/google/renameio/v2"
+
+	"sublet.example/sublet/internal/member"
+)
+
+type ledgerBackupCmd struct {
+	ledgerCaller
+	File    string `arg:"" help:"Where to save it. The file is replaced only by a whole backup."`
+	Salvage string `env:"-" placeholder:"DIR" help:"Read a stopped member's data folder instead, for when no quorum is left."`
+}
+
+func (c *ledgerBackupCmd) Run(ctx context.Context) error {
+	file, err := renameio.NewPendingFile(c.File, renameio.WithPermissions(0o600))
+	if err != nil {
+		return badInput(err)
+	}
+	defer func() { _ = file.Cleanup() }() // It does nothing once the file is in place.
+	if c.Salvage != "" {
+		err = member.Salvage(c.Salvage, file)
+	} else {
+		err = c.call(ctx, func(ctx context.Context, client *member.Client) error { return client.Backup(ctx, file) })
+	}
+	if err != nil {
+		return err
+	}
+	if _, err := file.Seek(0, io.SeekStart); err != nil {
+		return err
+	}
+	saved, err := member.ReadBackup(file)
+	if err != nil {
+		return err
+	}
+	nodes, records := saved.Size()
+	return say(file.CloseAtomicallyReplace(), "Saved %d nodes and %d records of cluster %016x to %s.", nodes, records, uint64(saved.Cluster()), c.File)
+}
+
+type ledgerRestoreCmd struct {
+	ledgerFolder
+	File string `arg:"" type:"existingfile" help:"A backup."`
+}
+
+func (*ledgerRestoreCmd) Help() string {
+	return "Stop every member of the old cluster and move their folders aside. Run this on one member only, then start " +
+		"all of them: the others copy from it. The cluster gets a new id, and knows nothing of what came after the backup."
+}
+
+func (c *ledgerRestoreCmd) Run() error {
+	self, err := c.self()
+	if err != nil {
+		return err
+	}
+	file, err := os.Open(c.File)
+	if err != nil {
+		return badInput(err)
+	}
+	defer file.Close()
+	backup, err := member.ReadBackup(file)
+	if err != nil {
+		return badInput(fmt.Errorf("%s: %w", c.File, err))
+	}
+	cluster, err := member.Restore(c.Data, self.Name, c.Members, backup)
+	return say(err, "Restored into %s, as cluster %016x. Start the other members with empty folders.", c.Data, uint64(cluster))
+}

@@ -1,0 +1,97 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"text/tabwriter"
+	"time"
+
+	"sublet.example/sublet/internal/member"
+)
+
+type ledgerStatusCmd struct {
+	ledgerCaller
+	JSON bool `env:"-" help:"Print JSON."`
+}
+
+// memberRow is one member, for people and for scripts.
+type memberRow struct {
+	Name    string `json:"name"`
+	Address string `json:"address"`
+	State   string `json:"state"`
+	Cluster string `json:"cluster"`
+	Term    uint64 `json:"term"`
+	Log     uint64 `json:"log"`
+	Applied uint64 `json:"applied"`
+}
+
+func (c *ledgerStatusCmd) Run(ctx context.Context) error {
+	return c.call(ctx, func(ctx context.Context, client *member.Client) error {
+		status := client.Status(ctx)
+		rows, problems := memberRows(status), append([]string{}, status.Problems()...)
+		var err error
+		if c.JSON {
+			err = json.NewEncoder(os.Stdout).Encode(map[string]any{"members": rows, "problems": problems})
+		} else {
+			err = printMembers(os.Stdout, rows, problems)
+		}
+		if err == nil && len(problems) > 0 {
+			return exitError{code: exitFailed}
+		}
+		return err
+	})
+}
+
+func memberRows(status member.Status) []memberRow {
+	rows := make([]memberRow, len(status))
+	for i, r := range status {
+		s := r.Standing
+		rows[i] = memberRow{r.Peer.Name, r.Peer.Address, string(s.Phase), "-", s.Term, s.Last.Index, s.Applied}
+		if r.Error != "" {
+			rows[i].State = "no-answer"
+		}
+		if s.Cluster != 0 {
+			rows[i].Cluster = fmt.Sprintf("%016x", uint64(s.Cluster))
+		}
+	}
+	return rows
+}
+
+func printMembers(w io.Writer, rows []memberRow, problems []string) error {
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "NAME\tADDRESS\tSTATE\tCLUSTER\tTERM\tLOG\tAPPLIED")
+	for _, r := range rows {
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d\t%d\t%d\n", r.Name, r.Address, r.State, r.Cluster, r.Term, r.Log, r.Applied)
+	}
+	for _, problem := range problems {
+		fmt.Fprintln(table, "!", problem)
+	}
+	return table.Flush()
+}
+
+type ledgerOkToStopCmd struct {
+	ledgerCaller
+	Member string `arg:"" help:"The member that you mean to stop."`
+	Wait   bool   `env:"-" help:"Wait until it is, for up to --timeout."`
+}
+
+func (c *ledgerOkToStopCmd) Run(ctx context.Context) error {
+	return c.call(ctx, func(ctx context.Context, client *member.Client) error {
+		status := client.Status(ctx)
+		if err := status.Has(c.Member); err != nil {
+			return badInput(err)
+		}
+		err := status.OKToStop(c.Member)
+		for err != nil && c.Wait {
+			time.Sleep(200 * time.Millisecond)
+			if status = client.Status(ctx); ctx.Err() != nil {
+				break
+			}
+			err = status.OKToStop(c.Member)
+		}
+		return say(err, "It is OK to stop %s.", c.Member)
+	})
+}

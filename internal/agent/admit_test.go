@@ -174,3 +174,15 @@ func TestOneMissedReadingClosesTheDoorAndKillsNothing(t *testing.T) {
 		t.Errorf("afterwards: answered %v, killed %v", got, s.host.Kills)
 	}
 }
+
+func TestNothingStartsThatCouldNotBeKilledAheadOfTheFade(t *testing.T) {
+	s := newStory(t, size(16, 64), size(8, 20))
+	s.silent = true
+	for s.host.Now.Sub(s.terms.Renews) < grant.DefaultLease.Hold-host.Step {
+		s.order(link.Order{}) // The link is alive, and renews nothing.
+		s.run(host.Step)
+	}
+	if got := s.start("a", small); got != container.GrantClosed {
+		t.Errorf("got %v a step before the hold's end", got)
+	}
+}

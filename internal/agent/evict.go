@@ -52,11 +52,25 @@ func (c *Core) evict(now mono.Time, containers []host.Container) {
 		c.workedAt = now
 	}
 	if !c.allocated.IsZero() {
-		lead := lending.KillTime(largest) + 2*host.Step
+		lead := leadFor(largest)
 		c.evictForLease(now, lead)
 		c.evictForOperator(now, lead)
 		c.evictForIgnorance(now)
 	}
+}
+
+// leadFor is how long before a deadline the kills must begin, given the most memory that one victim holds.
+func leadFor(largest grant.Bytes) time.Duration { return lending.KillTime(largest) + 2*host.Step }
+
+// killLead is leadFor the node's containers, and one more with the given memory.
+func (c *Core) killLead(largest grant.Bytes) time.Duration {
+	containers := c.host.Containers()
+	for i := range containers {
+		if k := &containers[i]; k.Phase < host.Dying {
+			largest = max(largest, k.Request.Memory)
+		}
+	}
+	return leadFor(largest)
 }
 
 // checkDue acts on the end of a container's notice, and on its deadline.

@@ -12,6 +12,7 @@ import (
 	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/internal/report"
 	"sublet.example/sublet/internal/scenario"
+	"sublet.example/sublet/internal/scheduler"
 )
 
 // Search tries count seeds from first on, several at a time. It gives each verdict to tried, from any goroutine.
@@ -70,6 +71,7 @@ func (r *recovery) checkLinks() error {
 	if !p.client.CaughtUp() {
 		return errors.New("no recovery: the scheduler has no session")
 	}
+	stalled := p.acknowledgedAt < r.world.scenario.Duration-calm/2 && p.core.Counts().ByState[scheduler.Queued] > 0
 	for _, n := range r.world.nodes {
 		if age := n.machine.Now().Sub(n.machine.Armed().LeaseStart); age > link.Silence {
 			return fmt.Errorf("no recovery: the lease of %s is %v old", n.name, age)
@@ -79,9 +81,9 @@ func (r *recovery) checkLinks() error {
 		if seen == nil || seen.Grant.Version.Epoch != known.Epoch || seen.Grant.Version.Counter == 0 {
 			return fmt.Errorf("no recovery: the scheduler has no grant of epoch %d of %s", known.Epoch, n.name)
 		}
-	}
-	if p.acknowledgedAt < r.world.scenario.Duration-calm/2 {
-		return fmt.Errorf("no recovery: no container has started since %v", p.acknowledgedAt)
+		if stalled && seen.Grant.Allocated.IsZero() {
+			return fmt.Errorf("no recovery: tasks wait and %s is empty, but none has started since %v", n.name, p.acknowledgedAt)
+		}
 	}
 	return nil
 }

@@ -73,7 +73,9 @@ func TestT2LateSquareIsFenced(t *testing.T) {
 	old := w.dial(0, hello("n"))
 	w.hosts[0].cut = true
 	old.report(link.Report{Whole: true})
-	old.relink(1).runs("a")
+	n := old.relink(1)
+	n.runs("a")
+	n.relink(1, "a")
 	w.hosts[0].cut = false
 	w.run(time.Second)
 	equal(t, "state", w.record("a").State, container.Running)
@@ -116,7 +118,7 @@ func TestT6NodeLostWaitsOutTheLastPossibleLease(t *testing.T) {
 			h.Incarnation = 2
 			late := w.dial(1, h)
 			late.host.Closed(w.now, late.link)
-			for !w.record("a").State.Final() {
+			for giveUp := w.now.Add(5 * time.Minute); !w.record("a").State.Final() && w.now < giveUp; {
 				w.run(StepEvery)
 				n.send(link.Report{Beat: true})
 			}
@@ -339,6 +341,7 @@ func TestT17FencedBrokerRenewsNothing(t *testing.T) {
 	w := newWorld(t, 2)
 	n := w.connect(0, hello("n"))
 	n.runs("a")
+	w.run(time.Second)
 	n.host.paused = true
 	w.run(time.Minute)
 	equal(t, "reason", w.record("a").End.Reason, container.NodeLost)

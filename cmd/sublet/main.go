@@ -21,7 +21,10 @@ import (
 type cli struct {
 	settings.Global
 
-	Broker    brokerCmd    `cmd:"" help:"Run a broker, which by default is also a member of the ledger."`
+	Broker brokerCmd `cmd:"" help:"Run a broker, which by default is also a member of the ledger."`
+	Agent  agentCmd  `cmd:"" help:"Lend this machine."`
+	Doctor doctorCmd `cmd:"" help:"Say whether this machine is fit to lend, and what to fix."`
+
 	Scheduler schedulerCmd `cmd:"" help:"Run the batch scheduler of a pool."`
 	Run       runCmd       `cmd:"" help:"Run a command on lent capacity, show its output and return its exit code."`
 	Logs      logsCmd      `cmd:"" help:"Show the output of a task or a container."`

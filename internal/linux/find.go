@@ -52,6 +52,9 @@ type Floor struct {
 	Files             int64       // Inodes, likewise.
 }
 
+// Find makes a Floor a Source of nothing but itself.
+func (f Floor) Find() (Findings, error) { return Findings{Floor: f}, nil }
+
 const (
 	findEvery = time.Second
 	// findingsLast is how long findings stand without being confirmed.

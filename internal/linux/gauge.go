@@ -69,7 +69,11 @@ func (m *batchMeter) close() {
 }
 
 func openGauge(s Scope) (*gauge, error) {
-	node, capacity, err := s.meter()
+	capacity, err := s.Capacity()
+	if err != nil {
+		return nil, err
+	}
+	node, err := s.meter()
 	if err != nil {
 		return nil, err
 	}

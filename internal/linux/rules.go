@@ -34,11 +34,10 @@ type Rules struct {
 // NewRules checks that the tree is laid out as the rules expect. Services come and go, so a pattern may match
 // nothing; but the part of a path before its first wildcard must be there.
 func NewRules(scope Scope, rules []Rule) (*Rules, error) {
-	meter, capacity, err := scope.meter()
+	capacity, err := scope.Capacity()
 	if err != nil {
 		return nil, err
 	}
-	meter.Close()
 	for _, rule := range rules {
 		if err := checkStem(scope.Parent, rule.Cgroup); err != nil {
 			return nil, err

@@ -13,6 +13,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -70,17 +71,34 @@ type nodeMeter interface {
 	Close()
 }
 
-// meter returns a reader of the node, and its capacity.
-func (s Scope) meter() (nodeMeter, grant.Resources, error) {
-	if !s.confined() {
-		return cgroup.OpenMachine()
+func (s Scope) meter() (nodeMeter, error) {
+	if s.confined() {
+		return s.Parent.Meter()
+	}
+	m, _, err := cgroup.OpenMachine()
+	return m, err
+}
+
+// Capacity returns the size of the node. It fails if the machine does not have what the node is to be held to.
+func (s Scope) Capacity() (grant.Resources, error) {
+	m, whole, err := cgroup.OpenMachine()
+	if err != nil {
+		return grant.Resources{}, err
+	}
+	if m.Close(); !s.confined() {
+		return whole, nil
 	}
 	cpus, err := cgroup.ParseCPUs(s.CPUs)
-	if err != nil {
-		return nil, grant.Resources{}, err
+	online, onlineErr := cgroup.OnlineCPUs()
+	switch {
+	case err != nil || onlineErr != nil:
+		return grant.Resources{}, cmp.Or(err, onlineErr)
+	case slices.ContainsFunc(cpus, func(cpu int) bool { return !slices.Contains(online, cpu) }):
+		return grant.Resources{}, fmt.Errorf("the node's cpus are %s, but this machine has only %d", s.CPUs, len(online))
+	case s.Memory > whole.Memory:
+		return grant.Resources{}, fmt.Errorf("the node's memory is %v, but this machine has only %v", s.Memory, whole.Memory)
 	}
-	m, err := s.Parent.Meter()
-	return m, grant.Resources{CPU: grant.MilliCPU(len(cpus)) * grant.Core, Memory: s.Memory}, err
+	return grant.Resources{CPU: grant.MilliCPU(len(cpus)) * grant.Core, Memory: s.Memory}, nil
 }
 
 // site is where a node is. The agent writes it down, and it is all the settings that the keeper has.

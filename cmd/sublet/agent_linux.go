@@ -1,0 +1,101 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"runtime"
+	"time"
+
+	"sublet.example/sublet/internal/linux"
+	"sublet.example/sublet/internal/node"
+)
+
+type agentCmd struct {
+	node.Settings
+
+	Run    agentRunCmd    `cmd:"" default:"withargs" help:"Lend this machine. It is what 'sublet agent' does."`
+	Status agentStatusCmd `cmd:"" help:"Show how this machine's capacity becomes its grant. It needs no broker."`
+	Off    agentOffCmd    `cmd:"" help:"Stop lending this machine, and evict its batch. It holds across a restart."`
+	On     agentOnCmd     `cmd:"" help:"Undo 'off'."`
+	Remove agentRemoveCmd `cmd:"" help:"Kill this machine's batch, and remove the agent's cgroups and files."`
+}
+
+// nodeError gives a bad setting its exit code.
+func nodeError(err error) error {
+	if errors.As(err, new(node.SettingError)) {
+		return badInput(err)
+	}
+	return err
+}
+
+type agentRunCmd struct {
+	Observe bool   `env:"-" help:"Change nothing: report what would be lent and killed. It needs no broker."`
+	Traces  string `env:"-" placeholder:"DIR" help:"With --observe: save the machine's load here, as a scenario for 'sublet replay'."`
+}
+
+func (c *agentRunCmd) Run(ctx context.Context, log *slog.Logger, agent *agentCmd) error {
+	runtime.GOMAXPROCS(min(runtime.NumCPU(), 4)) // More only costs memory and wake-ups on a large machine.
+	options := node.Options{Log: log}
+	switch {
+	case c.Observe:
+		return nodeError(node.Observe(ctx, &agent.Settings, options, c.Traces, os.Stdout))
+	case c.Traces != "":
+		return badInput(errors.New("--traces goes with --observe"))
+	}
+	return nodeError(node.Run(ctx, &agent.Settings, options))
+}
+
+type agentStatusCmd struct {
+	JSON bool `env:"-" help:"Print JSON."`
+}
+
+func (c *agentStatusCmd) Run(agent *agentCmd) error {
+	status, err := node.ReadStatus(agent.RunDir)
+	switch {
+	case err != nil:
+		return err
+	case c.JSON:
+		return json.NewEncoder(os.Stdout).Encode(status)
+	}
+	return status.Print(os.Stdout, time.Now())
+}
+
+type agentOffCmd struct{}
+
+func (agentOffCmd) Run(agent *agentCmd) error {
+	if err := linux.SwitchOff(agent.StateDir, true); err != nil {
+		return err
+	}
+	fmt.Printf("Lending is off for the agent with --state-dir %s. Its batch gets up to 10 s of notice.\n", agent.StateDir)
+	return nil
+}
+
+type agentOnCmd struct{}
+
+func (agentOnCmd) Run(agent *agentCmd) error { return linux.SwitchOff(agent.StateDir, false) }
+
+type agentRemoveCmd struct{}
+
+func (agentRemoveCmd) Run(agent *agentCmd) error { return nodeError(node.Remove(&agent.Settings)) }
+
+type doctorCmd struct {
+	node.Settings
+	JSON bool `env:"-" help:"Print JSON."`
+}
+
+func (c *doctorCmd) Run(ctx context.Context) error {
+	findings := node.Doctor(ctx, &c.Settings)
+	if !c.JSON {
+		findings.Print(os.Stdout)
+	} else if err := json.NewEncoder(os.Stdout).Encode(findings); err != nil {
+		return err
+	}
+	if !findings.Fit() {
+		return exitError{exitFailed, nil}
+	}
+	return nil
+}

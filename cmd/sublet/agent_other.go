@@ -1,0 +1,11 @@
+//go:build !linux
+
+package main
+
+import "errors"
+
+type agentCmd struct{}
+
+func (agentCmd) Run() error { return errors.New("only a Linux machine can be lent") }
+
+type doctorCmd = agentCmd

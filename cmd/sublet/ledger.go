@@ -189,9 +189,9 @@ func (c *ledgerReplaceCmd) Run(ctx context.Context) error {
 	}
 	// The ledger has no member to spare between the two steps, so make sure first that the second can follow.
 	newcomer := c.Old.ledgerCaller
-	newcomer.Members = []member.Peer{c.New}
+	newcomer.Members, newcomer.Timeout = []member.Peer{c.New}, min(newcomer.Timeout, 5*time.Second)
 	if err := newcomer.call(ctx, func(ctx context.Context, client *member.Client) error {
-		return client.Status(ctx).Answers(c.New.Name)
+		return client.Await(ctx, func(s member.Status) error { return s.Answers(c.New.Name) })
 	}); err != nil {
 		return fmt.Errorf("start the new member first; nothing was changed: %w", err)
 	}

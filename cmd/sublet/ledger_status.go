@@ -7,7 +7,6 @@ import (
 	"io"
 	"os"
 	"text/tabwriter"
-	"time"
 
 	"sublet.example/sublet/internal/member"
 )
@@ -85,12 +84,8 @@ func (c *ledgerOkToStopCmd) Run(ctx context.Context) error {
 			return badInput(err)
 		}
 		err := status.OKToStop(c.Member)
-		for err != nil && c.Wait {
-			time.Sleep(200 * time.Millisecond)
-			if status = client.Status(ctx); ctx.Err() != nil {
-				break
-			}
-			err = status.OKToStop(c.Member)
+		if err != nil && c.Wait {
+			err = client.Await(ctx, func(s member.Status) error { return s.OKToStop(c.Member) })
 		}
 		return say(err, "It is OK to stop %s.", c.Member)
 	})

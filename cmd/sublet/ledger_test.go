@@ -236,11 +236,7 @@ func TestLedgerGrowsFromOneMemberToThree(t *testing.T) {
 	r.start("b")
 	r.start("c")
 	for _, p := range r.members[1:] {
-		for deadline := time.Now().Add(membertest.Patience); r.command("add", p.String()).Run() != nil; { // Until it listens.
-			if time.Now().After(deadline) {
-				r.must("add", p.String())
-			}
-		}
+		r.must("add", p.String())
 	}
 	r.healthy()
 	r.stop("a", syscall.SIGKILL)

@@ -48,12 +48,12 @@ func TestQueriesSeeWhatWasCommittedFromEverywhere(t *testing.T) {
 		got, getErr := client.Get(ctx, "absent", id)
 		page, more, listErr := client.List(ctx, ledger.Filter{Node: "n1"}, 2)
 		opened, openedErr := client.Opened(ctx, w.Session)
-		node, owner, locateErr := client.Locate(ctx, "n1")
+		owners, ownersErr := client.Owners(ctx, []string{"n0", "n1"})
 		overview, overviewErr := client.Overview(ctx)
-		check(t, errors.Join(getErr, listErr, openedErr, locateErr, overviewErr))
+		check(t, errors.Join(getErr, listErr, openedErr, ownersErr, overviewErr))
 		if len(got) != 1 || got[0].State != container.Intent || len(page) != min(i+1, 2) || more != (i > 1) ||
-			len(opened.Unfinished) != i+1 || node.Epoch != epoch || owner.Name != "writer" || overview.Records != i+1 {
-			t.Errorf("client %d: %v, %v %v, %+v, %+v %v, %+v", i, got, page, more, opened, node, owner, overview)
+			len(opened.Unfinished) != i+1 || owners[0].Name != "" || owners[1].Name != "writer" || overview.Records != i+1 {
+			t.Errorf("client %d: %v, %v %v, %+v, %v, %+v", i, got, page, more, opened, owners, overview)
 		}
 	}
 	if _, err := w.Client.Opened(ctx, api.Session{Pool: "none"}); err == nil || errors.Is(err, member.ErrUnavailable) {

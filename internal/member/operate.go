@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"connectrpc.com/connect"
 
@@ -32,35 +33,27 @@ func (c *Client) order(ctx context.Context, method func(adminClient, context.Con
 // Found starts a cluster on members that are all running with empty folders, and waits for its first leader. It
 // waits for members that are not running yet. If any of them has a cluster, it returns [raftlog.ErrFounded].
 func (c *Client) Found(ctx context.Context) error {
-	for absent := errors.New("no member was asked"); ; pause(ctx, nil, retryEvery) {
-		status := c.Status(ctx)
-		if ctx.Err() != nil {
-			return absent
-		}
-		absent = nil
-		for _, r := range status {
-			if r.Standing.Cluster != 0 {
-				return raftlog.ErrFounded
-			}
-			if err := status.Answers(r.Peer.Name); err != nil {
-				absent = fmt.Errorf("every member must be running, and %w", err)
+	var status Status
+	founded := func(r Report) bool { return r.Standing.Cluster != 0 }
+	err := c.Await(ctx, func(s Status) (absent error) {
+		if status = s; !slices.ContainsFunc(s, founded) {
+			for _, r := range s {
+				absent = errors.Join(absent, s.Answers(r.Peer.Name))
 			}
 		}
-		if absent == nil {
-			return c.foundOn(ctx, status[0].Peer) // The first by name, so that two operators can't found two clusters.
-		}
+		return absent
+	})
+	if err != nil {
+		return fmt.Errorf("every member must be running: %w", err)
 	}
-}
-
-func (c *Client) foundOn(ctx context.Context, first Peer) error {
+	if slices.ContainsFunc(status, founded) {
+		return raftlog.ErrFounded
+	}
 	_, remotes := c.view()
-	for _, r := range remotes {
-		if r.peer != first {
-			continue
-		}
-		if _, err := r.admin.Found(ctx, &pb.FoundRequest{}); err != nil {
-			return plain(err)
-		}
+	// Always the first by name, so that two operators can't found two clusters.
+	first := slices.MinFunc(remotes, func(a, b *remote) int { return strings.Compare(a.peer.Name, b.peer.Name) })
+	if _, err := first.admin.Found(ctx, &pb.FoundRequest{}); err != nil {
+		return plain(err)
 	}
 	return c.StepDown(ctx, "") // Nobody has that name, so this only waits for a commit.
 }

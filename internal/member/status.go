@@ -39,6 +39,19 @@ func (c *Client) Status(ctx context.Context) Status {
 	return status
 }
 
+// Await asks for the status until check accepts it. If ctx ends first, it returns check's last objection.
+func (c *Client) Await(ctx context.Context, check func(Status) error) error {
+	for objection := context.DeadlineExceeded; ; pause(ctx, nil, 2*retryEvery) {
+		status := c.Status(ctx)
+		if ctx.Err() != nil {
+			return objection
+		}
+		if objection = check(status); objection == nil {
+			return nil
+		}
+	}
+}
+
 func (c *Client) reports(ctx context.Context, remotes []*remote) []Report {
 	ctx, cancel := context.WithTimeout(ctx, 2*connectTimeout)
 	defer cancel()

@@ -113,7 +113,7 @@ func (l *Log) checkNewcomer(own Standing, p Peer) error {
 	}
 	answers, errs := l.ask([]Peer{p}, greetTimeout)
 	if err := errs[p.Name]; err != nil {
-		return fmt.Errorf("start %s first, with an empty data folder: %w", p.Name, err)
+		return fmt.Errorf("%s is %w; start it with an empty data folder: %w", p.Name, ErrLagging, err)
 	}
 	if cluster := answers[p.Name].Cluster; cluster != 0 && cluster != own.Cluster {
 		return fmt.Errorf("%s belongs to another cluster, %016x", p.Name, uint64(cluster))

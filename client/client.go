@@ -66,6 +66,7 @@ func New(o Options, handler session.Handler) (*Client, error) {
 	c.core = session.New(session.Config{
 		Pool: o.Pool, Seeds: o.Brokers, Standby: o.Standby, Observer: o.Observer, Check: check,
 	}, c.net, handler)
+	c.net.read = c.core.Read
 	return c, nil
 }
 

@@ -48,6 +48,7 @@ type transport struct {
 	running sync.WaitGroup
 
 	// The core's lock guards the rest.
+	read    func() grant.Cursor
 	brokers map[string]broker
 	calls   map[session.Tag]context.CancelFunc
 	lines   map[session.Tag]*outbox
@@ -240,8 +241,10 @@ func (t *transport) Follow(tag session.Tag, address string, from grant.Cursor) {
 }
 
 func (t *transport) Stop(tag session.Tag, address string, s api.Session, ids []container.ID) {
+	request := apipb.StopTo(s, ids)
+	request.Cursor = apipb.CursorToken(t.read())
 	t.start(tag, address, "stop", func(ctx context.Context, b broker) error {
-		_, err := b.Stop(ctx, apipb.StopTo(s, ids))
+		_, err := b.Stop(ctx, request)
 		if err == nil {
 			t.do(func(_ mono.Time, core *session.Core) { core.Stopped(tag) })
 		}

@@ -108,7 +108,9 @@ func (c *Core) release(now mono.Time, id container.ID, e *entry) {
 	node.Grant.Allocated = node.Grant.Allocated.Sub(e.request)
 	delete(c.held, id)
 	c.spareEntries.put(e)
-	c.handler.Changed(now, node)
+	if c.shown {
+		c.handler.Changed(now, node)
+	}
 }
 
 // adopt counts the containers of earlier sessions. They were within their amounts, so the view starts there: a

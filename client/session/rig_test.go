@@ -61,6 +61,7 @@ type rig struct {
 	heartbeats []api.Heartbeat
 	told       []string
 	readies    int
+	changes    int
 }
 
 type rigNet struct{ *rig }
@@ -91,7 +92,7 @@ func (r rigNet) Cancel(tag Tag) {
 type rigHandler struct{ *rig }
 
 func (r rigHandler) Opened(mono.Time, *api.Opened) grant.Cursor { return r.from }
-func (r rigHandler) Changed(mono.Time, *Node)                   {}
+func (r rigHandler) Changed(mono.Time, *Node)                   { r.changes++ }
 func (r rigHandler) Ready(mono.Time, *Core)                     { r.readies++ }
 func (r rigHandler) Lost(mono.Time)                             { r.told = append(r.told, "lost") }
 func (r rigHandler) Ended(_ mono.Time, record *container.Record) {

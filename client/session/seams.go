@@ -37,7 +37,8 @@ type Handler interface {
 	// Opened starts a session, and voids whatever an earlier one said. Until Ready, work that is not in Unfinished
 	// may have ended: the ends say so. It returns the cursor to read them from, or zero for the last confirmed one.
 	Opened(now mono.Time, opened *api.Opened) (from grant.Cursor)
-	// Changed says that a node's grant or its free room has changed.
+	// Changed says that a node's grant or its free room has changed. Like Ready, it waits for the ends up to the
+	// session's start.
 	Changed(now mono.Time, node *Node)
 	// Answered settles a request, once: as Acknowledged, Refused or Conflict. Unknown outcomes never get here.
 	Answered(now mono.Time, answer *api.Answer)

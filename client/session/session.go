@@ -96,7 +96,7 @@ func (c *Core) Step(now mono.Time) {
 		c.tendRequests(now)
 		c.tendNodes(now)
 	}
-	if c.CaughtUp() {
+	if c.show(now); c.shown {
 		c.handler.Ready(now, c)
 	}
 	c.observer.Flush()

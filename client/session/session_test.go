@@ -114,6 +114,21 @@ func TestAFirstGrantCannotFallBelowWhatTheSessionOpenedWith(t *testing.T) {
 	r.wantAmount(1)
 }
 
+func TestNoGrantIsShownBeforeTheEndsThatCameBetweenTwoSessions(t *testing.T) {
+	r := newRig(t)
+	r.accept(api.Opened{Head: cursor(1)})
+	g := grantOf("n", 1, 1, 1)
+	g.Cursor = cursor(1)
+	r.feed("a", api.Feed{Grants: []grant.Grant{g}})
+	if r.pass(time.Second); r.changes != 0 {
+		t.Fatal("an amount was shown before the end that explains it")
+	}
+	r.ended(1, "large")
+	if r.pass(Tick); r.changes != 1 {
+		t.Fatalf("%d changes", r.changes)
+	}
+}
+
 func TestFeedsMergeByVersion(t *testing.T) {
 	r := openRig(t)
 	r.feed("b", api.Feed{Grants: []grant.Grant{grantOf("n", 2, 1, 4)}})

@@ -42,6 +42,7 @@ type view struct {
 	byName   map[string]*Node
 	lowering []*Node // Their amounts wait for ends.
 	resting  []*Node
+	shown    bool // The Handler is told of changes.
 }
 
 // Nodes returns every node seen so far, by Index. The caller must not change the slice.
@@ -124,12 +125,28 @@ func (c *Core) forgetGrants(now mono.Time) {
 		}
 		*n = Node{Grant: grant.Grant{Node: n.Grant.Node}, Index: n.Index}
 	}
-	c.lowering, c.resting = nil, nil
+	c.lowering, c.resting, c.shown = nil, nil, false
 }
 
 func (c *Core) publish(now mono.Time, n *Node) {
-	c.observer.Held(now, &n.Grant)
-	c.handler.Changed(now, n)
+	if c.shown {
+		c.observer.Held(now, &n.Grant)
+		c.handler.Changed(now, n)
+	}
+}
+
+// show ends the silence of a new session. Before it has caught up, an amount may be below containers that ended
+// between two sessions, which the scheduler still takes to be running, and the Core knows nothing of.
+func (c *Core) show(now mono.Time) {
+	if c.shown || !c.CaughtUp() {
+		return
+	}
+	c.shown = true
+	for _, n := range c.nodes {
+		if n.Grant.Version != (grant.Version{}) {
+			c.publish(now, n)
+		}
+	}
 }
 
 func (c *Core) letRest(now mono.Time, n *Node) {

@@ -14,6 +14,7 @@ import (
 
 	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/jsoncodec"
 	"sublet.example/sublet/internal/pki"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 	"sublet.example/sublet/proto/sublet/scheduler/v1/schedulerv1connect"
@@ -27,7 +28,7 @@ const (
 
 // serve runs the API until ctx ends.
 func (s *Scheduler) serve(ctx context.Context) error {
-	_, handler := schedulerv1connect.NewQueueServiceHandler(service{s}, connect.WithReadMaxBytes(apipb.MaxMessage))
+	_, handler := schedulerv1connect.NewQueueServiceHandler(service{s}, jsoncodec.Option(), connect.WithReadMaxBytes(apipb.MaxMessage))
 	server := &http.Server{
 		Handler: s.authorize(handler), TLSConfig: s.options.ServerTLS.Clone(),
 		ReadHeaderTimeout: 15 * time.Second, IdleTimeout: 2 * time.Minute,

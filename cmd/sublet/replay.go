@@ -40,8 +40,9 @@ type replayCmd struct {
 	scenarioFlags
 	reportFlags
 
-	CPUs       uint16 `name:"cpus" env:"-" placeholder:"N" help:"Use at most this many CPUs. The report is the same."`
-	CPUProfile string `name:"cpu-profile" env:"-" placeholder:"FILE" help:"Write a CPU profile of the run."`
+	CPUs        uint16 `name:"cpus" env:"-" placeholder:"N" help:"Use at most this many CPUs. The report is the same."`
+	FleetPolicy string `name:"fleet-policy" env:"-" placeholder:"FILE" help:"Run under this fleet policy."`
+	CPUProfile  string `name:"cpu-profile" env:"-" placeholder:"FILE" help:"Write a CPU profile of the run."`
 }
 
 // replayGC trades memory for time: a virtual day makes much garbage beside a small heap.
@@ -56,6 +57,14 @@ func (c *replayCmd) Run(ctx context.Context) (err error) {
 	if err != nil {
 		return badInput(err)
 	}
+	var events replay.Mischief
+	if c.FleetPolicy != "" {
+		source, err := os.ReadFile(c.FleetPolicy)
+		if err != nil {
+			return badInput(err)
+		}
+		events.Policies = []replay.PolicyChange{{Source: string(source)}}
+	}
 	if c.CPUProfile != "" {
 		stop, failed := startProfile(c.CPUProfile)
 		if failed != nil {
@@ -69,7 +78,7 @@ func (c *replayCmd) Run(ctx context.Context) (err error) {
 		s.Name, s.Size(), s.Duration, window, 2*window)
 	sometimes.Do(func() {})
 	result, err := replay.Run(ctx, s, replay.Options{
-		Policy: c.Policy, Lending: lending, Scale: c.Scale, CPUs: int(c.CPUs), History: c.History,
+		Policy: c.Policy, Lending: lending, Scale: c.Scale, CPUs: int(c.CPUs), History: c.History, Mischief: events,
 		Progress: func(at time.Duration) {
 			sometimes.Do(func() {
 				fmt.Fprintf(os.Stderr, "at %v, after %v\n", at.Round(time.Second), time.Since(began).Round(time.Second))

@@ -53,11 +53,8 @@ func (c *Core) accept(now mono.Time, t *link.Terms) bool {
 	if !c.peer.owns(t.Version) || c.terms.Version.After(t.Version) {
 		return changed
 	}
-	switch by := now.Add(t.FitWithin); {
-	case !t.Fit:
-		c.fitBy = 0
-	case c.fitBy == 0 || t.FitTo != c.terms.FitTo || by < c.fitBy:
-		c.fitBy = by
+	if c.fitBy = 0; t.Fit {
+		c.fitBy = now.Add(t.FitWithin) // The broker counts down, so an operator can put a deadline off.
 	}
 	changed = changed || t.Target != c.terms.Target
 	c.terms = *t

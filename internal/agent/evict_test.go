@@ -65,7 +65,9 @@ func TestTheLowestPriorityGoesFirst(t *testing.T) {
 func TestADrainWaitsForItsDeadlineAndGivesNotice(t *testing.T) {
 	s := newStory(t, size(16, 64), size(8, 20))
 	s.fill(2, container.Spec{Request: size(1, 2), Notice: 5 * time.Second})
-	s.terms.Fit, s.terms.FitWithin = true, 20*time.Second
+	s.terms.Fit, s.terms.FitWithin = true, 10*time.Second
+	s.order(link.Order{})
+	s.terms.FitWithin = 20 * time.Second // The operator puts it off.
 	s.order(link.Order{})
 	s.run(10 * time.Second)
 	s.host.Exit("c0", 0)

@@ -61,6 +61,7 @@ func (s *story) relink() {
 func (s *story) run(d time.Duration) {
 	for range d / host.Step {
 		s.host.Advance()
+		s.terms.FitWithin = max(0, s.terms.FitWithin-host.Step)
 		s.core.Step(s.host.Now)
 		if s.unheard && !s.silent {
 			if s.terms.Target != s.last.Offer || s.terms.Falls != s.last.Falls {

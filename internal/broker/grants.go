@@ -19,7 +19,7 @@ func (c *Core) offered(now mono.Time, l *Link, r *link.Report) {
 		return
 	}
 	p.totals.Offer = p.totals.Offer.Add(l.offer).Sub(from)
-	change := policy.Offer{Capacity: l.hello.Capacity, From: from, To: l.offer, Counted: &l.fellAt}
+	change := policy.Offer{Capacity: l.hello.Capacity, From: from, To: l.offer, Slide: &l.slide}
 	p.alarm.Observe(now, p.rules.Warning, p.totals.Nodes, change)
 	c.retarget(now, l)
 }

@@ -56,7 +56,6 @@ type Link struct {
 	terms     link.Terms // Their Version's counter is zero until the link is squared.
 	renewedAt mono.Time  // When the Report of terms.Renews was heard: later than the lease's true start.
 	grewAt    mono.Time
-	fellAt    mono.Time
 	amount    grant.Resources
 	endsAt    uint64        // The place in the pool's ends that amount reflects.
 	shown     grant.Outlook // After policy.
@@ -71,6 +70,7 @@ type Link struct {
 	marks  [2]uint32 // By urgency: the watchers that have it queued.
 	hello  link.Hello
 	rule   policy.NodeRule
+	slide  policy.Slide
 	square *ledger.Square
 }
 
@@ -257,7 +257,7 @@ func (c *Core) sweep(now mono.Time) {
 	if now < c.sweepAt {
 		return
 	}
-	c.sweepAt = now.Add(link.Silence) // No Report from now on can set an earlier deadline.
+	c.sweepAt = now.Add(link.Silence)            // No Report from now on can set an earlier deadline.
 	for _, l := range slices.Backward(c.links) { // A drop moves only the last link, which has been seen.
 		if l.deadline <= now {
 			c.drop(l)

@@ -81,7 +81,8 @@ func TestEarlyWarningHaltsGrowthWhenManyNodesShrink(t *testing.T) {
 	}
 	calm.offers(cores(17))
 	equal(t, "after three of twenty", calm.terms.Target, cores(17))
-	w.nodes[3].offers(cores(10))
+	w.nodes[3].offers(cores(15)) // Neither step is a twentieth of the machine.
+	w.nodes[3].offers(cores(14))
 	calm.offers(cores(18))
 	equal(t, "after four", calm.bound(), policy.BoundEarlyWarning)
 	equal(t, "target", calm.terms.Target, cores(17))

@@ -45,21 +45,37 @@ type Alarm struct {
 	until mono.Time
 }
 
+// Slide is an Alarm's note on one node. It adds up a fall that comes in small steps.
+type Slide struct {
+	top              grant.Resources // The highest offer since the note was begun.
+	begun, countedAt mono.Time
+}
+
 // Offer is one node's change of offer, as an Alarm sees it.
 type Offer struct {
 	Capacity, From, To grant.Resources
-	Counted            *mono.Time // The node's own note of when it last counted. The Alarm keeps it.
+	Slide              *Slide
+}
+
+// counts reports whether the node has newly fallen far enough. A node counts once within a window.
+func (o *Offer) counts(now mono.Time, window time.Duration) bool {
+	s := o.Slide
+	if now.Sub(s.begun) > window {
+		s.top, s.begun = grant.Resources{}, now
+	}
+	s.top = s.top.Max(o.From)
+	if s.top.Beyond(o.To).Fits(o.Capacity.Scale(noticeableFall)) || s.countedAt != 0 && now.Sub(s.countedAt) <= window {
+		return false
+	}
+	s.top, s.countedAt = o.To, now
+	return true
 }
 
 // Observe takes in a change of offer in a pool of which the broker holds so many nodes.
 func (a *Alarm) Observe(now mono.Time, w EarlyWarning, nodes int, o Offer) {
-	if w.Share == 0 || o.From.Beyond(o.To).Fits(o.Capacity.Scale(noticeableFall)) {
+	if w.Share == 0 || !o.counts(now, w.Within) {
 		return
 	}
-	if *o.Counted != 0 && now.Sub(*o.Counted) <= w.Within {
-		return
-	}
-	*o.Counted = now
 	for len(a.falls) > 0 && now.Sub(a.falls[0]) > w.Within {
 		a.falls = a.falls[1:]
 	}

@@ -154,7 +154,7 @@ func Run(ctx context.Context, opts Options) error {
 	case <-life.Done():
 	}
 	end()
-	closeListeners(opts)
+	_ = opts.Listener.Close()
 	s.conns.close()
 	s.peers.transport.CloseIdleConnections()
 	return group.Wait()

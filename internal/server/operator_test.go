@@ -1,0 +1,159 @@
+package server
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"connectrpc.com/connect"
+	"github.com/prometheus/client_golang/prometheus/testutil/promlint"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"sublet.example/sublet/internal/pki"
+	pb "sublet.example/sublet/proto/sublet/v1"
+)
+
+func (u *user) names(t *testing.T, r *pb.ListNodesRequest) (names []string) {
+	for {
+		page := must(u.ListNodes(t.Context(), r))
+		if size := int(r.GetPageSize()); size > 0 && len(page.GetNodes()) > size {
+			t.Errorf("a page of %d has %d nodes", size, len(page.GetNodes()))
+		}
+		if names = append(names, each(page.GetNodes(), (*pb.Node).GetName)...); page.GetNextPageToken() == "" {
+			return names
+		}
+		r.PageToken = page.GetNextPageToken()
+	}
+}
+
+func TestAnyBrokerShowsTheWholeFleet(t *testing.T) {
+	c := newCluster(t, 3)
+	var all []string
+	for i := range 12 { // Unevenly, so that the brokers' pages end at different names.
+		labels := map[string]string{"rack": fmt.Sprint(i % 2)}
+		all = append(all, c.addNodes(1, labels, c.brokers[min(i%5, 2)])[0].name)
+	}
+	c.schedule(c.brokers[0]).grants(12)
+	viewer, ctx := c.as(c.brokers[1], pki.Viewer), t.Context()
+
+	for size := range uint32(14) {
+		equal(t, fmt.Sprint("pages of ", size), fmt.Sprint(viewer.names(t, &pb.ListNodesRequest{PageSize: size})), fmt.Sprint(all))
+	}
+	for want, r := range map[string]*pb.ListNodesRequest{
+		"[n0000 n0010]": {Broker: "b0", Labels: map[string]string{"rack": "0"}, PageSize: 1},
+		"[n0010 n0011]": {NamePrefix: "n001", Bound: "idle", Pool: "default"},
+		"[]":            {Cordoned: true},
+	} {
+		equal(t, r.String(), fmt.Sprint(viewer.names(t, r)), want)
+	}
+	n := must(viewer.GetNode(ctx, &pb.GetNodeRequest{Name: "n0002"})).GetNode()
+	equal(t, "node", fmt.Sprintln(n.GetBroker(), n.GetServices().GetCpuMillis(), n.GetOffer().GetCpuMillis(), n.GetPolicyBound()), "b2 2000 4000 none\n")
+	equal(t, "an unknown node", connect.CodeOf(errOf(viewer.GetNode(ctx, &pb.GetNodeRequest{Name: "x"}))), connect.CodeNotFound)
+
+	heat := must(viewer.GetHeatMap(ctx, &pb.GetHeatMapRequest{}))
+	equal(t, "the heat map's nodes", fmt.Sprint(heat.GetNodes()), fmt.Sprint(all))
+	equal(t, "its cells", string(heat.GetCells()), strings.Repeat(string([]byte{25, 25, 0, 0, 50, 50, 0, 0}), 12))
+
+	status := must(viewer.GetStatus(ctx, &pb.GetStatusRequest{}))
+	equal(t, "links", fmt.Sprint(each(status.GetBrokers(), (*pb.BrokerStatus).GetLinks)), "[3 3 6]")
+	equal(t, "the fleet's target", status.GetTotals().GetTarget().GetCpuMillis(), 12*4000)
+	equal(t, "the ledger", fmt.Sprint(status.GetMembers()[0].GetPhase(), status.GetLedgerProblems()), "leading[]")
+
+	equal(t, "a metric", c.brokers[2].metric(`pool_cpu_cores{part="target",pool="default"}`), 6*4)
+	_, page := c.brokers[2].local("/metrics")
+	equal(t, "what Prometheus would complain of", fmt.Sprint(must(promlint.New(strings.NewReader(page)).Lint())), "[]")
+	equal(t, "a node's name is in the metrics", strings.Contains(page, "n0002"), false)
+}
+
+func TestAReadNamesTheBrokerThatItMissed(t *testing.T) {
+	c := newCluster(t, 1)
+	c.addBroker(func(o *Options) { o.Dial = dialOnly(c.members[0].Address) })
+	c.addNodes(1, nil, c.brokers[0])
+	c.schedule(c.brokers[0]).grants(1)
+	viewer, ctx := c.as(c.brokers[1], pki.Viewer), t.Context()
+
+	equal(t, "missing", fmt.Sprint(must(viewer.ListNodes(ctx, &pb.ListNodesRequest{})).GetMissingBrokers()), "[b0]")
+	equal(t, "its node", connect.CodeOf(errOf(viewer.GetNode(ctx, &pb.GetNodeRequest{Name: "n0000"}))), connect.CodeUnavailable)
+	equal(t, "its status", must(viewer.GetStatus(ctx, &pb.GetStatusRequest{})).GetBrokers()[0].GetProblem(), "it does not answer")
+}
+
+func TestPolicyIsPreviewedSetAndRolledBack(t *testing.T) {
+	const capped = "# Half of what is offered.\npools: [{name: default, cap: {cpu: 2}}]\n"
+	c := newCluster(t, 2)
+	c.addNodes(1, nil, c.brokers[0])
+	c.addNodes(1, nil, c.brokers[1])
+	s, operator, ctx := c.schedule(c.brokers[0]), c.as(c.brokers[0], pki.Operator), t.Context()
+	s.grants(2)
+	feed := watch(t, s.user, false)
+
+	impact := must(operator.PreviewPolicy(ctx, &pb.PreviewPolicyRequest{Source: capped})).GetImpacts()[0]
+	equal(t, "impact", fmt.Sprint(impact.GetLowered(), impact.GetBefore().GetCpuMillis(), impact.GetAfter().GetCpuMillis()), "2 8000 4000")
+	_, err := operator.SetPolicy(ctx, &pb.SetPolicyRequest{Source: "pools: [{name: default, kap: 1}]"})
+	if connect.CodeOf(err) != connect.CodeInvalidArgument || !strings.Contains(err.Error(), "kap") {
+		t.Errorf("a misspelt key: %v", err)
+	}
+
+	set := must(operator.SetPolicy(ctx, &pb.SetPolicyRequest{Source: capped, Note: "why"})).GetPolicy()
+	equal(t, "the new version", fmt.Sprintln(set.GetVersion(), set.GetAuthor(), set.GetNote()), "1 someone why\n")
+	c.eventually("the cap holds on both brokers", feed.is("map[n0000:2000 n0001:2000]"))
+	equal(t, "a blind overwrite", connect.CodeOf(errOf(operator.SetPolicy(ctx, &pb.SetPolicyRequest{}))), connect.CodeAborted)
+	equal(t, "an edit that changes nothing", must(operator.SetStop(ctx, &pb.SetStopRequest{Stop: new(false)})).GetPolicy().GetSource(), capped)
+
+	must(operator.RollBackPolicy(ctx, &pb.RollBackPolicyRequest{Version: 0, Replaces: 1}))
+	c.eventually("the cap is gone", feed.is("map[n0000:4000 n0001:4000]"))
+	other := c.as(c.brokers[1], pki.Viewer)
+	equal(t, "history", fmt.Sprint(each(must(other.ListPolicies(ctx, &pb.ListPoliciesRequest{})).GetPolicies(), (*pb.Policy).GetVersion)), "[2 1 0]")
+	equal(t, "an old version", must(other.GetPolicy(ctx, &pb.GetPolicyRequest{Version: new(uint64(1))})).GetPolicy().GetSource(), capped)
+}
+
+func TestCordonDrainAndStop(t *testing.T) {
+	c := newCluster(t, 1)
+	c.addNodes(3, nil, c.brokers[0])
+	s, operator, ctx := c.schedule(c.brokers[0]), c.as(c.brokers[0], pki.Operator), t.Context()
+	for _, g := range s.grants(3) {
+		equal(t, "outcome", s.allocate(on(g, "on-"+g.GetNode()))[0].GetOutcome(), acknowledged)
+	}
+	feed := watch(t, s.user, true)
+
+	must(operator.Cordon(ctx, &pb.CordonRequest{Nodes: []string{"n0000"}, Reason: "new disk"}))
+	must(operator.Drain(ctx, &pb.DrainRequest{Nodes: []string{"n0001"}, Within: durationpb.New(0)}))
+	drained := must(operator.Cordon(ctx, &pb.CordonRequest{Nodes: []string{"n0001"}})).GetPolicy()
+	equal(t, "a cordon keeps a drain", strings.Contains(drained.GetSource(), "drain_by"), true)
+	c.eventually("two nodes are closed", feed.is("map[n0000:0 n0001:0 n0002:4000]"))
+	equal(t, "ends", fmt.Sprint(slices.Collect(maps.Keys(s.ends(1)))), "[on-n0001]")
+	equal(t, "the reason", must(operator.GetNode(ctx, &pb.GetNodeRequest{Name: "n0000"})).GetNode().GetCordonReason(), "new disk")
+
+	must(operator.Uncordon(ctx, &pb.UncordonRequest{Nodes: []string{"n0000", "n0001"}}))
+	c.eventually("they are open", feed.is("map[n0000:4000 n0001:4000 n0002:4000]"))
+	must(operator.SetStop(ctx, &pb.SetStopRequest{Stop: new(true)}))
+	for id, r := range s.ends(3) {
+		equal(t, id, r.GetEnd().GetReason(), pb.Reason_REASON_DRAINED)
+	}
+	for what, err := range map[string]error{
+		"nodes":    errOf(operator.Cordon(ctx, &pb.CordonRequest{})),
+		"nodes[0]": errOf(operator.Cordon(ctx, &pb.CordonRequest{Nodes: []string{"a b"}})),
+		"pool":     errOf(operator.Cordon(ctx, &pb.CordonRequest{Nodes: []string{"a"}, Pool: "default"})),
+		"within":   errOf(operator.Drain(ctx, &pb.DrainRequest{Nodes: []string{"a"}})),
+		"stop":     errOf(operator.SetStop(ctx, &pb.SetStopRequest{})),
+	} {
+		equal(t, fmt.Sprint(err), strings.HasPrefix(fmt.Sprint(err), "invalid_argument: "+what+":"), true)
+	}
+}
+
+func TestEditsThatRaceAreAllKept(t *testing.T) {
+	c := newCluster(t, 2)
+	operators := []*user{c.as(c.brokers[0], pki.Operator), c.as(c.brokers[1], pki.Operator)}
+	var wg sync.WaitGroup
+	for i := range 8 {
+		wg.Go(func() {
+			for r := (&pb.CordonRequest{Nodes: []string{fmt.Sprint("racer", i)}}); connect.CodeOf(errOf(operators[i%2].Cordon(t.Context(), r))) == connect.CodeUnavailable; {
+				t.Log("trying again")
+			}
+		})
+	}
+	wg.Wait()
+	equal(t, "cordons", strings.Count(must(operators[0].GetPolicy(t.Context(), &pb.GetPolicyRequest{})).GetPolicy().GetSource(), "racer"), 8)
+}

@@ -1,0 +1,225 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/link"
+	"sublet.example/sublet/internal/pki"
+	pb "sublet.example/sublet/proto/sublet/v1"
+)
+
+func dialOnly(allowed string) func(context.Context, string, string) (net.Conn, error) {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		if address != allowed {
+			return nil, errors.New("cut off")
+		}
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}
+}
+
+// stalling is a listener whose connections can be made to hear and say nothing, without closing.
+type stalling struct {
+	net.Listener
+	stall sync.RWMutex
+}
+
+type stallingConn struct {
+	net.Conn
+	stall *sync.RWMutex
+}
+
+func (l *stalling) Accept() (net.Conn, error) {
+	c, err := l.Listener.Accept()
+	return stallingConn{c, &l.stall}, err
+}
+
+func (c stallingConn) wait() {
+	c.stall.RLock()
+	defer c.stall.RUnlock()
+}
+
+func (c stallingConn) Read(p []byte) (int, error) {
+	defer c.wait()
+	return c.Conn.Read(p)
+}
+
+func (c stallingConn) Write(p []byte) (int, error) {
+	c.wait()
+	return c.Conn.Write(p)
+}
+
+func (c *cluster) addStallingBroker() (*testBroker, *sync.RWMutex) {
+	l := &stalling{}
+	return c.addBroker(func(o *Options) { l.Listener, o.Listener = o.Listener, l }), &l.stall
+}
+
+func dials(nodes []*node) (n int) {
+	for _, node := range nodes {
+		n += int(node.dials.Load())
+	}
+	return n
+}
+
+func TestR6ASlowSpellEndsWithEveryNodeLinkedAndFewDials(t *testing.T) {
+	const count = 100
+	c := newCluster(t, 0)
+	b, stall := c.addStallingBroker()
+	nodes, s := c.addNodes(count, nil, b), c.schedule(b)
+	before := s.grants(count)
+
+	stall.Lock()
+	c.eventually("every agent has given up its link and dialled again", func() bool {
+		return !slices.ContainsFunc(nodes, func(n *node) bool { return n.dials.Load() < 2 })
+	})
+	time.Sleep(link.Silence) // An agent that retried eagerly would do so now.
+	stall.Unlock()
+
+	c.eventually("every node has a grant on a new link", func() bool {
+		i := -1
+		return !slices.ContainsFunc(s.grants(count), func(g *pb.Grant) bool { i++; return epochOf(g) <= epochOf(before[i]) })
+	})
+	if got := dials(nodes); got > 4*count {
+		t.Errorf("%d agents dialled %d times", count, got)
+	}
+}
+
+func TestR6AgentsLeaveABrokerThatFallsSilent(t *testing.T) {
+	const count = 20
+	c := newCluster(t, 1)
+	silent, stall := c.addStallingBroker()
+	nodes, s := c.addNodes(count, nil, silent), c.schedule(c.brokers[0])
+	g := s.grants(count)[0]
+	equal(t, "outcome", s.allocate(on(g, "survivor"))[0].GetOutcome(), acknowledged)
+
+	stall.Lock()
+	defer stall.Unlock()
+	c.eventually("the other broker has every node", func() bool { return c.brokers[0].metric(`pool_nodes{pool="default"}`) == count })
+	s.grants(count)
+	equal(t, "the container", must(s.GetContainer(t.Context(), &pb.GetContainerRequest{Id: "survivor"})).GetContainer().GetState(), pb.State_STATE_RUNNING)
+	nodes[0].do(func() { equal(t, "starts", nodes[0].started["survivor"], 1) })
+}
+
+func TestClientsThatSayNothingHoldUpNoHandshake(t *testing.T) {
+	c := newCluster(t, 1)
+	var mute []net.Conn
+	for range 200 {
+		conn := must(net.Dial("tcp", c.brokers[0].Address))
+		defer conn.Close()
+		must(conn.Write([]byte{22, 3, 1, 1})) // The start of a ClientHello.
+		mute = append(mute, conn)
+	}
+	equal(t, "the rejection", must(c.hello(c.brokers[0], c.ca.Credentials(pki.Node, "n"), "n")).Rejected, "")
+	equal(t, fmt.Sprint("handshakes given up, of ", len(mute)), c.brokers[0].metric(`handshakes_total{result="failed"}`), 0)
+}
+
+func TestANewBrokerIsGivenItsShareAndHandsItBack(t *testing.T) {
+	const count = 80
+	c := newCluster(t, 1)
+	nodes, s := c.addNodes(count, nil, c.brokers[0]), c.schedule(c.brokers[0])
+	for _, a := range s.allocate(each(s.grants(count), func(g *pb.Grant) *pb.Allocation { return on(g, g.GetNode()) })...) {
+		equal(t, a.GetId(), a.GetOutcome(), acknowledged)
+	}
+	second := c.addBroker(func(o *Options) { o.Grace = patience })
+	c.eventually("the links are even", func() bool { return second.metric("links") == count/2 })
+	second.stop()
+	equal(t, "agents that have not dialled the first broker by the time the second stops", dials(nodes), 2*count)
+
+	s.grants(count)
+	running := must(s.ListContainers(t.Context(), &pb.ListContainersRequest{Pool: "default", States: []pb.State{pb.State_STATE_RUNNING}}))
+	equal(t, "containers still running", len(running.GetContainers()), count)
+}
+
+func TestT16NoAgentIsShedToABrokerWithoutRoom(t *testing.T) {
+	c := newCluster(t, 0)
+	full := c.addBroker(func(o *Options) { o.MaxLinks = 5 })
+	crowded := c.addBroker(func(o *Options) { o.Grace = time.Hour })
+	nodes := slices.Concat(c.addNodes(5, nil, full), c.addNodes(60, nil, crowded))
+	c.schedule(full).grants(65)
+	if w := must(c.hello(full, c.ca.Credentials(pki.Node, "extra"), "extra")); w.Rejected == "" {
+		t.Error("the full broker took another link")
+	}
+
+	time.Sleep(settleFor + 2*balanceEvery)
+	equal(t, "moves", crowded.metric("moves_total"), 0)
+	equal(t, "dials", dials(nodes), 65)
+	crowded.stop() // It does not wait out its grace for room that isn't there.
+}
+
+// Every broker plans from the same stale counts, and all their moves land together.
+func TestT16MovesNeverOverfillOrComeBack(t *testing.T) {
+	for _, fleet := range [][]load{
+		{{"a", 10_000, 18_000}, {"b", 10_000, 18_000}, {"c", 0, 18_000}},
+		{{"a", 18_000, 18_000}, {"b", 17_900, 18_000}, {"c", 100, 1000}},
+		{{"a", 900, 1000}, {"b", 900, 1000}, {"c", 900, 1000}, {"d", 0, 1000}, {"e", 0, 300}},
+		{{"a", 1000, 1000}, {"b", 400, 400}},
+	} {
+		gave, took, total := map[string]bool{}, map[string]bool{}, 0
+		for _, b := range fleet {
+			total += b.links
+		}
+		for range 200 {
+			stale := slices.Clone(fleet)
+			for i, b := range stale {
+				if !crowded(b.links, total, len(fleet)) {
+					continue
+				}
+				for _, m := range planMoves(b.links, false, slices.Delete(slices.Clone(stale), i, i+1), balanceMoves) {
+					to := &fleet[slices.IndexFunc(fleet, func(o load) bool { return o.address == m.to })]
+					fleet[i].links, to.links, gave[b.address], took[m.to] = fleet[i].links-m.count, to.links+m.count, true, true
+				}
+			}
+		}
+		for _, b := range fleet {
+			if b.links > b.maxLinks || gave[b.address] && took[b.address] {
+				t.Errorf("%v: %s is overfull, or both gave and took", fleet, b.address)
+			}
+		}
+		if fleet[0].maxLinks == 18_000 && fleet[2].maxLinks == 18_000 && crowded(fleet[0].links, total, len(fleet)) {
+			t.Errorf("%v is still uneven", fleet)
+		}
+	}
+}
+
+func TestAStuckWatcherDelaysNobodyAndThenGetsTheNewest(t *testing.T) {
+	const count, rounds = 40, 30
+	c := newCluster(t, 1)
+	nodes, s := c.addNodes(count, nil, c.brokers[0]), c.schedule(c.brokers[0])
+	s.grants(count)
+	slow := c.as(c.brokers[0], pki.Viewer)
+	slow.http.Transport.(*http.Transport).HTTP2.MaxReceiveBufferPerStream = 1024
+	stuck, quick := must(slow.WatchGrants(t.Context(), &pb.WatchGrantsRequest{Pool: "default", Local: true})), watch(t, s.user, true)
+
+	var newest grant.MilliCPU
+	for round := range grant.MilliCPU(rounds) {
+		newest = 3000 - 50*round
+		want := map[string]int64{}
+		for _, n := range nodes {
+			n.do(func() { n.offer.CPU, want[n.name] = newest, int64(newest) })
+		}
+		c.eventually("the quick watcher has this round", quick.is(fmt.Sprint(want)))
+	}
+
+	read := 0
+	for current := map[string]bool{}; len(current) < count; {
+		if !stuck.Receive() {
+			t.Fatal(stuck.Err())
+		}
+		for _, g := range stuck.Msg().GetGrants() {
+			if read++; g.GetTarget().GetCpuMillis() == int64(newest) {
+				current[g.GetNode()] = true
+			}
+		}
+	}
+	if read > 4*count {
+		t.Errorf("%d grants of %d nodes were kept for the stuck watcher", read, count)
+	}
+}

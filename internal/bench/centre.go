@@ -18,15 +18,17 @@ import (
 	"sublet.example/sublet/internal/report"
 )
 
-// The results of several parts meet in three steps, each a request to the centre. A node's own record, which is
+// The results of several parts meet in four steps, each a request to the centre. A node's own record, which is
 // the bulk of the history, never leaves its machine.
 //
-//  1. A part with servers PUTs its account.
-//  2. A part with nodes GETs its slice: the faults, and what the scheduler sent and received about its nodes.
-//  3. It judges its nodes, and PUTs the summary.
+//  1. Every part GETs the end, which is answered once the fleet has drained.
+//  2. A part with servers PUTs its account.
+//  3. A part with nodes GETs its slice: the faults, and what the scheduler sent and received about its nodes.
+//  4. It judges its nodes, and PUTs the summary.
 //
 // A part that fails PUTs why, so that the centre need not wait for it.
 const (
+	endResult     = "end"
 	accountResult = "account"
 	sliceResult   = "slice"
 	summaryResult = "summary"
@@ -42,12 +44,12 @@ type desk struct {
 	run *Run
 	// Each part has a slot for each. A result that is sent twice is taken once.
 	accounts, summaries []chan []byte
-	sliced              chan struct{}
+	ended, sliced       chan struct{}
 }
 
 // conclude is the centre's whole run.
 func (r *Run) conclude(ctx context.Context) (*report.Report, error) {
-	d := &desk{run: r, sliced: make(chan struct{})}
+	d := &desk{run: r, ended: make(chan struct{}), sliced: make(chan struct{})}
 	for range r.plan.Hosts {
 		d.accounts, d.summaries = append(d.accounts, make(chan []byte, 1)), append(d.summaries, make(chan []byte, 1))
 	}
@@ -58,7 +60,8 @@ func (r *Run) conclude(ctx context.Context) (*report.Report, error) {
 		}
 		defer stop()
 	}
-	end, err := r.perform(ctx)
+	end, err := r.perform(ctx, r.awaitDrained)
+	close(d.ended)
 	if err != nil {
 		return nil, err
 	}
@@ -105,6 +108,11 @@ func (d *desk) handle(w http.ResponseWriter, request *http.Request) {
 		return
 	}
 	switch request.PathValue("result") {
+	case endResult:
+		select {
+		case <-d.ended:
+		case <-request.Context().Done():
+		}
 	case accountResult:
 		offer(d.accounts[part], body)
 	case summaryResult:

@@ -19,7 +19,7 @@ import (
 // contribute is the whole run of a part that is not the centre.
 func (r *Run) contribute(ctx context.Context) error {
 	c := courier{r, &http.Client{Transport: &http.Transport{TLSClientConfig: r.credentials.ClientTLS()}}}
-	_, err := r.perform(ctx)
+	_, err := r.perform(ctx, func(ctx context.Context) error { return c.call(ctx, http.MethodGet, endResult, nil, io.Discard) })
 	if err == nil {
 		err = c.deliver(ctx)
 	}

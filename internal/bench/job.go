@@ -146,6 +146,11 @@ func (a *assignment) suffer(state *harm.State) {
 // now returns the time of the run.
 func (a *assignment) now() time.Duration { return mono.Now().Sub(a.origin) }
 
+// reach waits for a time of the run, and reports false if the worker is told to end first.
+func (a *assignment) reach(ctx context.Context, at time.Duration) bool {
+	return sleep(ctx, at-a.now()) == nil
+}
+
 // sweep removes a folder once the part that made it has died. A part that ends in good order kills its sweeper.
 func sweep(in io.Reader, dir string) error {
 	const othersDie = 300 * time.Millisecond

@@ -47,7 +47,7 @@ func (a *assignment) runNodes(ctx context.Context) (err error) {
 	})
 	group.Go(func() error {
 		for _, e := range s.Timeline() {
-			if sleep(ctx, e.At-a.now()) != nil {
+			if !a.reach(ctx, e.At) {
 				break
 			}
 			if err := nodes.Apply(alive, &e); err != nil {

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"sublet.example/sublet/internal/bench/child"
 	"sublet.example/sublet/internal/history"
 	"sublet.example/sublet/internal/machine"
@@ -146,7 +148,7 @@ func (r *Run) close() (err error) {
 }
 
 // perform starts the workers, sees them through the scenario and its tail, and ends them. It returns when the run ended.
-func (r *Run) perform(ctx context.Context) (time.Duration, error) {
+func (r *Run) perform(ctx context.Context, drained func(context.Context) error) (time.Duration, error) {
 	if err := r.launchCluster(ctx); err != nil {
 		return 0, err
 	}
@@ -162,7 +164,7 @@ func (r *Run) perform(ctx context.Context) (time.Duration, error) {
 			}
 		})
 	}
-	end, err := r.awaitEnd(ctx)
+	end, err := r.awaitEnd(ctx, drained)
 	stop()
 	tasks.Wait()
 	if err != nil {
@@ -172,31 +174,39 @@ func (r *Run) perform(ctx context.Context) (time.Duration, error) {
 	return end, r.finish(ctx)
 }
 
-// awaitEnd waits out the duration and the tail. Only a part that sees the whole fleet can tell that it has drained.
-func (r *Run) awaitEnd(ctx context.Context) (time.Duration, error) {
+// awaitEnd waits out the duration, and the tail until drained returns or the tail is at its longest.
+func (r *Run) awaitEnd(ctx context.Context, drained func(context.Context) error) (time.Duration, error) {
 	const glanceAge = 2 * time.Second
+	if err := r.sleepUntil(ctx, r.scenario.Duration+glanceAge); err != nil {
+		return 0, err
+	}
 	limit := r.scenario.Duration + longestTail
-	for at := r.scenario.Duration + glanceAge; at < limit && len(r.plan.Hosts) == 1; at += time.Second {
-		if err := r.sleepUntil(ctx, at); err != nil {
-			return 0, err
-		}
-		if g, whole := r.glance(); whole && g.Running == 0 && g.Unfinished == 0 {
-			return at, nil
+	tail, cancel := context.WithTimeout(ctx, limit-r.now())
+	defer cancel()
+	if drained(tail) != nil {
+		return limit, r.sleepUntil(ctx, limit)
+	}
+	return r.now(), nil
+}
+
+// awaitDrained returns once neither the scheduler nor this part's nodes know of any container.
+func (r *Run) awaitDrained(ctx context.Context) error {
+	for g, whole := r.glance(); !whole || g.Running > 0 || g.Unfinished > 0; g, whole = r.glance() {
+		if err := sleep(ctx, 100*time.Millisecond); err != nil {
+			return err
 		}
 	}
-	return limit, r.sleepUntil(ctx, limit)
+	return nil
 }
 
 // finish stops the nodes first, so that the ends that they reported last still reach the scheduler.
 func (r *Run) finish(ctx context.Context) error {
 	const lastEnds = time.Second
-	errs := make([]error, len(r.nodes))
-	var nodes sync.WaitGroup
-	for i, w := range r.nodes {
-		nodes.Go(func() { errs[i] = w.finish() })
+	var nodes errgroup.Group
+	for _, w := range r.nodes {
+		nodes.Go(w.finish)
 	}
-	nodes.Wait()
-	errs = append(errs, sleep(ctx, lastEnds+r.head.ClockError))
+	errs := []error{nodes.Wait(), sleep(ctx, lastEnds+r.head.ClockError)}
 	if r.scheduler != nil {
 		errs = append(errs, r.scheduler.finish())
 	}

@@ -69,7 +69,7 @@ func (a *assignment) runScheduler(ctx context.Context) (err error) {
 
 // submit queues the scenario's tasks as they arrive. After a restart it passes over those that the queue has stored.
 func (a *assignment) submit(ctx context.Context, s *scenario.Scenario, batch *scheduler.Scheduler, tap *history.SchedulerTap) error {
-	if sleep(ctx, -a.now()) != nil {
+	if !a.reach(ctx, 0) {
 		return nil
 	}
 	source, stored := scenario.NewSource(s), batch.Counts().Submitted

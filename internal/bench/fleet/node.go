@@ -101,12 +101,13 @@ func (n *node) undo(e *scenario.Event) {
 		m.Resume()
 	case e.Do == scenario.Clock:
 		m.JumpWall(-e.By)
+	case e.Do == scenario.Wipe:
+		m.Wipe()
+		m.AgentUp()
+	case e.Do == scenario.Rollback:
+		m.Rollback(e.At - e.For - e.By)
+		m.AgentUp()
 	case stopsAgent(e.Do):
-		if e.Do == scenario.Wipe {
-			m.Wipe()
-		} else if e.Do == scenario.Rollback {
-			m.Rollback(e.At - e.For - e.By)
-		}
 		m.AgentUp()
 	}
 }

@@ -169,7 +169,11 @@ const runFlag = "--run-ms="
 
 // RunTime returns how long a task of a Source runs at full speed. Only a machine may ask: a scheduler never knows.
 func RunTime(spec *container.Spec) (time.Duration, bool) {
-	for _, arg := range spec.Args {
+	args := spec.Args
+	if len(args) == 0 {
+		args = spec.Command
+	}
+	for _, arg := range args {
 		if text, ok := strings.CutPrefix(arg, runFlag); ok {
 			ms, err := strconv.ParseInt(text, 10, 64)
 			return time.Duration(ms) * time.Millisecond, err == nil && ms > 0 && ms <= maxDuration.Milliseconds()

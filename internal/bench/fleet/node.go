@@ -4,14 +4,17 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"slices"
 	"sync/atomic"
 	"time"
 
+	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/agent"
 	"sublet.example/sublet/internal/bench/harm"
 	"sublet.example/sublet/internal/bench/netfault"
 	"sublet.example/sublet/internal/history"
+	"sublet.example/sublet/internal/host"
 	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/internal/machine"
 	"sublet.example/sublet/internal/pki"
@@ -137,7 +140,7 @@ func (n *node) settle(ctx context.Context) error {
 	p, err := startProcess(ctx, n.live, agent.Options{
 		Node: n.name, Machine: n.name, Labels: map[string]string{GroupLabel: n.group},
 		Host: n.machine, Now: n.machine.Now, Policy: opts.Policy, Tap: (*linkTap)(n),
-		Brokers: opts.Brokers, Dial: n.dial, Log: opts.Log.With("node", n.name),
+		Brokers: opts.Brokers, Dial: n.dial, Logs: n, Log: opts.Log.With("node", n.name),
 	})
 	n.process.Store(p)
 	return err
@@ -156,6 +159,14 @@ func (n *node) dial(ctx context.Context, broker string) (net.Conn, error) {
 		return nil, err
 	}
 	return conn, nil
+}
+
+// ReadLog implements agent.Logs. A simulated container prints nothing.
+func (n *node) ReadLog(id container.ID, offset int64) (link.LogChunk, error) {
+	n.live.Lock()
+	defer n.live.Unlock()
+	runs := slices.ContainsFunc(n.machine.Containers(), func(c host.Container) bool { return c.ID == id && c.Phase != host.Gone })
+	return link.LogChunk{Offset: offset, Done: !runs}, nil
 }
 
 // linkTap is a node as its agent's Tap. The agent holds live round each call.

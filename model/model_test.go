@@ -1,0 +1,58 @@
+package model
+
+import (
+	"flag"
+	"testing"
+)
+
+var restarts = flag.Uint("restarts", 0, "plain restarts in the search over three terms; one makes it 7 million states")
+
+// check searches a model with its rules, and then without each of them in turn.
+func check[S comparable](t *testing.T, model func(Bug) Model[S], planted map[string]Bug) {
+	t.Parallel()
+	t.Run("Holds", func(t *testing.T) {
+		t.Parallel()
+		result := Search(model(""))
+		if result.Wrong != "" {
+			t.Fatalf("%s: %v", result.Wrong, result.Trace)
+		}
+		t.Logf("%d states", result.States)
+	})
+	for name, bug := range planted {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			result := Search(model(bug))
+			if result.Wrong == "" {
+				t.Fatalf("nothing goes wrong in %d states when %s", result.States, bug)
+			}
+			t.Logf("when %s, %s: %v", bug, result.Wrong, result.Trace)
+		})
+	}
+}
+
+func TestTheRestartRule(t *testing.T) {
+	check(t, func(bug Bug) Model[RestartState] { return Restart{bug, 2, 2} }, map[string]Bug{
+		"R5NoGate": NoGate, "T3AsksOne": AsksOne, "AcknowledgesEarly": AcknowledgesEarly, "KeepsOwnTerm": KeepsOwnTerm,
+		"VotesInSameTerm": VotesInSameTerm, "VotesForShorterLog": VotesForShorterLog, "T5CampaignsWhenBehind": CampaignsWhenBehind,
+	})
+}
+
+func TestTheRestartRuleOverThreeTerms(t *testing.T) {
+	check(t, func(bug Bug) Model[RestartState] { return Restart{bug, 3, uint8(*restarts)} }, nil)
+}
+
+func TestAContainersLife(t *testing.T) {
+	check(t, func(bug Bug) Model[ContainersState] { return Containers{bug, 3} }, map[string]Bug{
+		"T1RefusesUnrecorded": RefusesUnrecorded, "T1LastRecordWins": LastRecordWins, "T2StateBeforeEpoch": StateBeforeEpoch,
+		"IntentOnOldEpoch": IntentOnOldEpoch, "SquareOnOldEpoch": SquareOnOldEpoch, "StartOnAnyLink": StartOnAnyLink,
+		"ObeysOldLinks": ObeysOldLinks, "T7IgnoresIncarnation": IgnoresIncarnation, "T8ForgetsLostReplies": ForgetsLostReplies,
+		"AcknowledgesOnWrite": AcknowledgesOnWrite,
+	})
+}
+
+func TestLeasesAndNodeLost(t *testing.T) {
+	check(t, func(bug Bug) Model[LeasesState] { return Leases{bug} }, map[string]Bug{
+		"T4ShrinkRenews": ShrinkRenews, "LeaseFromReceipt": LeaseFromReceipt, "WindowFromReply": WindowFromReply,
+		"T17FencedBrokerTicks": FencedBrokerTicks, "T6WaitOmitsWindow": WaitOmitsWindow, "T6StartsWithoutLease": StartsWithoutLease,
+	})
+}

@@ -32,7 +32,8 @@ type cli struct {
 
 	Ledger ledgerCmd `cmd:"" help:"Run and operate the ledger's members."`
 
-	Check checkCmd `cmd:"" help:"Judge a saved history against the promises."`
+	Check   checkCmd   `cmd:"" help:"Judge a saved history against the promises."`
+	Compare compareCmd `cmd:"" help:"Replay scenarios under each lending policy, and print a table."`
 
 	Replay replayCmd `cmd:"" help:"Run a scenario in virtual time, and judge it."`
 	Search searchCmd `cmd:"" help:"Replay random fleets and faults, to look for a broken promise."`

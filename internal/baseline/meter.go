@@ -42,7 +42,9 @@ func (m *meter) read(s *host.Sample) bool {
 	if !first && span < tick-host.Step/2 {
 		return false
 	}
-	rate := func(d time.Duration) grant.MilliCPU { return grant.MilliCPU(max(0, d) * time.Duration(grant.Core) / max(span, 1)) }
+	rate := func(d time.Duration) grant.MilliCPU {
+		return grant.MilliCPU(max(0, d) * time.Duration(grant.Core) / max(span, 1))
+	}
 	before := m.services
 	m.services, m.spare = m.spare[:0], before
 	for i := range s.Services {

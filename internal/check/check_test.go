@@ -215,7 +215,14 @@ func TestGrewWhileCutOff(t *testing.T) {
 	growsAfter := func(d time.Duration, faults ...history.Fault) func(*story) {
 		return func(s *story) { renewsFor(d, faults...)(s); s.setTarget(size(9, 32)) }
 	}
+	// The broker's fault ends the given time after the scheduler's death, and releases its last heartbeats.
+	released := func(do string, after, renews time.Duration) func(*story) {
+		return func(s *story) { s.strike(brokers(do, 0), after); renewsFor(renews, scheduler("kill"))(s) }
+	}
 	tell(t, GrewWhileCutOff, []tale{
+		{"heartbeats that the network held for 4 s", nearMiss, released("deafen", 4*sec, 12*sec)},
+		{"add no more than that", "at least 13s", released("deafen", 4*sec, 13*sec)},
+		{"T9: those that a paused broker held add nothing", "at least 9s", released("pause", 4*sec, 9*sec)},
 		{"renewed for 8 s without the scheduler", nearMiss, renewsFor(8*sec, scheduler("kill"))},
 		{"for 9 s", "renewed at least 9s after the scheduler", renewsFor(9*sec, scheduler("partition"))},
 		{"for 18 s with a deaf one", nearMiss, renewsFor(18*sec, scheduler("deafen"))},

@@ -14,7 +14,9 @@ const (
 	growWindow           = 2 * time.Second
 	ledgerRenewWindow    = 3 * time.Second
 	schedulerRenewWindow = 8 * time.Second
-	deafExtra            = 10 * time.Second // For a scheduler that can still be heard.
+	// echoLimit is how old the news that a heartbeat echoes may be. It is added for a scheduler that can still be
+	// heard, and bounds how late a heartbeat that the network held up still counts.
+	echoLimit = 10 * time.Second
 
 	// transit is the most that a message is taken to have been on its way when no fault could hold it up.
 	transit = 250 * time.Millisecond
@@ -39,6 +41,8 @@ type cut struct {
 	what        string
 	from, until time.Duration
 	grow, renew time.Duration // The windows.
+	// lateBeats is the most that heartbeats which the network held up can add to the windows.
+	lateBeats time.Duration
 }
 
 // NewFaults returns the faults of a run in which none has struck yet.
@@ -55,16 +59,16 @@ func (f *Faults) Add(fault history.Fault) {
 	old := f.now.Load()
 	t := &timeline{faults: append(slices.Clip(old.faults), fault), cuts: slices.Clip(old.cuts), healed: old.healed}
 	if severs(&fault) && fault.Target == "scheduler" {
-		c := cut{"the scheduler", fault.At, fault.Until, growWindow, schedulerRenewWindow}
+		c := cut{"the scheduler", fault.At, fault.Until, growWindow, schedulerRenewWindow, echoLimit}
 		if fault.Do == "deafen" {
-			c.grow, c.renew = c.grow+deafExtra, c.renew+deafExtra
+			c.grow, c.renew, c.lateBeats = c.grow+echoLimit, c.renew+echoLimit, 0
 		}
 		t.addCut(c)
 	} else if severs(&fault) && len(fault.Brokers) > 0 {
 		for _, other := range t.faults {
 			from := max(fault.At, other.At)
 			if until := t.quorumLostUntil(from, f.members); until > from && from < min(fault.Until, other.Until) {
-				t.addCut(cut{"the ledger", from, until, growWindow, ledgerRenewWindow})
+				t.addCut(cut{"the ledger", from, until, growWindow, ledgerRenewWindow, 0})
 			}
 		}
 	}
@@ -139,10 +143,7 @@ func (n *Node) cutOff(arrived time.Duration, window func(*cut) time.Duration) (*
 		if !heldUp {
 			sent = max(sent, arrived-transit)
 		}
-		if c.what != "the scheduler" {
-			late = 0
-		}
-		if sent > c.from+window(c)+late+n.run.ClockError {
+		if sent > c.from+window(c)+min(late, c.lateBeats)+n.run.ClockError {
 			return c, sent - c.from
 		}
 	}
@@ -152,6 +153,7 @@ func (n *Node) cutOff(arrived time.Duration, window func(*cut) time.Duration) (*
 // delays reports whether a fault could have held up a message to the node between two times, and how late the
 // scheduler's last heartbeat before the first of them could have reached a broker.
 func (t *timeline) delays(node int, from, to time.Duration) (heldUp bool, late time.Duration) {
+	var stalled time.Duration
 	for i := range t.faults {
 		f := &t.faults[i]
 		if f.At > to || f.Until < from-max(f.By, 0) || f.Do == "clock" {
@@ -160,10 +162,22 @@ func (t *timeline) delays(node int, from, to time.Duration) (heldUp bool, late t
 		if len(f.Brokers) > 0 && f.Do == "delay" {
 			late += f.By
 		}
+		if f.Until <= to && f.At <= from+transit && holdsHeartbeats(f) {
+			stalled = max(stalled, f.Until-from)
+		}
 		released := len(f.Brokers) > 0 && f.Until <= to && f.Do != "kill" && severs(f)
 		heldUp = heldUp || released || slices.Contains(f.Nodes, node)
 	}
-	return heldUp, late
+	return heldUp, stalled + late
+}
+
+// holdsHeartbeats reports whether a fault keeps heartbeats in the network until it ends. A broker can't tell those
+// from slow ones. It can tell that it was paused, and must drop what waited for it then.
+func holdsHeartbeats(f *history.Fault) bool {
+	if f.Target == "scheduler" {
+		return f.Do == "partition" || f.Do == "mute"
+	}
+	return len(f.Brokers) > 0 && (f.Do == "partition" || f.Do == "deafen")
 }
 
 // How long the scheduler may have to wait for an end.

@@ -122,7 +122,7 @@ const chartPoints = 240
 
 // pointLength returns how much of the run one point of a chart covers: a whole number of seconds.
 func pointLength(run *history.Run) time.Duration {
-	return (run.Duration/chartPoints/time.Second + 1) * time.Second
+	return (run.Duration / chartPoints).Truncate(time.Second) + time.Second
 }
 
 // series names a line of the charts.

@@ -31,14 +31,14 @@ type line struct {
 type drawing struct {
 	Title, Unit    string
 	Lines          []drawnLine
-	XTicks, YTicks []tick
+	XTicks, YTicks []mark
 	Warmup         band
 	Faults         []band
 }
 
 type drawnLine struct{ Name, Class, Line, Area string }
 
-type tick struct{ At, Label string }
+type mark struct{ At, Label string }
 
 type band struct{ X, Width, Label, Title string }
 
@@ -55,10 +55,10 @@ func (c *chart) draw(d *summaryData) drawing {
 
 	out := drawing{Title: c.title, Unit: c.unit, Warmup: span(0, d.Run.Warmup)}
 	for i := range steps + 1 {
-		out.YTicks = append(out.YTicks, tick{fixed(y(step*float64(i)), 1), brief(step * float64(i))})
+		out.YTicks = append(out.YTicks, mark{fixed(y(step*float64(i)), 1), brief(step * float64(i))})
 	}
 	for at := time.Duration(0); at <= duration; at += timeStep(duration) {
-		out.XTicks = append(out.XTicks, tick{fixed(x(at), 1), clock(at)})
+		out.XTicks = append(out.XTicks, mark{fixed(x(at), 1), clock(at)})
 	}
 	for i, f := range d.Faults {
 		b := span(f.At, f.Until)
@@ -107,11 +107,11 @@ func (c *chart) scale() (step float64, steps int) {
 // timeStep returns a round distance between the marks of the time axis.
 func timeStep(duration time.Duration) time.Duration {
 	const most = 8
-	for _, seconds := range [...]time.Duration{1, 5, 10, 30, 60, 120, 300, 600, 1800, 3600, 3 * 3600, 6 * 3600, 12 * 3600} {
-		if duration <= most*seconds*time.Second {
-			return seconds * time.Second
+	for _, seconds := range [...]int{1, 5, 10, 30, 60, 120, 300, 600, 1800, 3600, 3 * 3600, 6 * 3600, 12 * 3600} {
+		if step := time.Duration(seconds) * time.Second; duration <= most*step {
+			return step
 		}
 	}
 	const day = 24 * time.Hour
-	return (duration/most/day + 1) * day
+	return (duration / most).Truncate(day) + day
 }

@@ -45,7 +45,7 @@ func (r *Report) WriteHTML(path string) error {
 			{brief(r.KillsPerNodeHour), "kills a node-hour"}, {fmt.Sprint(r.ViolationCount()), "violations"},
 		},
 		Faults: r.faultTable(), Evidence: r.evidenceTable(),
-		Wide: []table{r.groupTable(), r.countTable()}, Narrow: []table{r.guardTable(), r.timeTable(), r.serviceTable()},
+		Wide: []table{r.groupTable()}, Narrow: []table{r.guardTable(), r.timeTable(), r.serviceTable(), r.countTable()},
 	}
 	if r.Err() != nil {
 		p.State = "failed"

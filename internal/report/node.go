@@ -35,7 +35,7 @@ type nodeJudge struct {
 	services  []serviceCell
 	entries   []entry
 
-	pointIndex  int
+	pointIndex  int // Or -1 before the run and in its tail, which no chart shows.
 	pointEnd    time.Duration
 	pointLength time.Duration
 	point       point
@@ -205,11 +205,10 @@ func (n *nodeJudge) moveTo(at time.Duration) {
 	if at > n.pointEnd {
 		n.handInPoint()
 		n.pointIndex = int((at - 1) / n.pointLength)
-		n.pointEnd = time.Duration(n.pointIndex+1) * n.pointLength
+		n.pointEnd = min(time.Duration(n.pointIndex+1)*n.pointLength, n.judge.run.Duration)
 		if at > n.judge.run.Duration {
 			n.pointIndex, n.pointEnd = -1, history.Forever
 		}
-		n.pointEnd = min(n.pointEnd, max(n.judge.run.Duration, n.periodEnd))
 	}
 }
 

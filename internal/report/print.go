@@ -230,3 +230,23 @@ func clock(d time.Duration) string {
 	}
 	return s
 }
+
+// ComparisonHead starts a Markdown table of runs, whose rows come from ComparisonRow.
+const ComparisonHead = "| scenario | nodes | policy | harvest | of ceiling | rework | kills/node-h | reversals/node-h | broken guards |\n" +
+	"| --- | --- | --- | --- | --- | --- | --- | --- | --- |"
+
+// ComparisonRow returns the run's row under ComparisonHead.
+func (r *Report) ComparisonRow() string {
+	broken := r.BrokenGuards()
+	if r.ViolationCount() > 0 {
+		broken[0] += " (" + counts(r.Violations) + ")"
+	}
+	cells := []string{
+		r.Name, strconv.Itoa(r.Nodes), r.Policy, fixed(r.Harvest, 3), fixed(r.HarvestOverCeiling, 3), fixed(r.Rework, 4),
+		fixed(r.KillsPerNodeHour, 2), fixed(r.ReversalsPerNodeHour, 1), cmp.Or(strings.Join(append(broken, r.Inconclusive...), ", "), "none"),
+	}
+	for i, c := range cells {
+		cells[i] = strings.ReplaceAll(plain(c), "|", `\|`)
+	}
+	return "| " + strings.Join(cells, " | ") + " |"
+}

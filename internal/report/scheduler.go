@@ -40,12 +40,27 @@ type request struct {
 	probe bool
 }
 
+// askAgain is how soon a scheduler that still wants a node asks it again, once it holds the node's grant.
+const askAgain = time.Second
+
 // placing follows how long one node's requests go without a useful answer.
 type placing struct {
-	group     int
-	since     time.Duration // The first request after the last useful answer, or none.
+	group   int
+	waiting int           // Requests with no final answer.
+	granted bool          // The scheduler holds a grant that is not closed.
+	since   time.Duration // The first request after the last useful answer, or none.
+	// idleFrom is since when the scheduler has held a grant with no request waiting, or none. If it asks nothing
+	// for askAgain, the gap ended there: the node may be full, and no answer can come to a question never put.
+	idleFrom time.Duration
+
 	longest   time.Duration // Or none.
 	longestAt time.Duration
+}
+
+func (p *placing) noteIdle(at time.Duration) {
+	if p.since != none && p.idleFrom == none && p.waiting == 0 && p.granted {
+		p.idleFrom = at
+	}
 }
 
 func newSchedulerJudge(run *history.Run) *schedulerJudge {
@@ -54,7 +69,7 @@ func newSchedulerJudge(run *history.Run) *schedulerJudge {
 		sizes: map[grant.Resources]*sizeCell{}, tasks: map[string]task{}, requests: map[container.ID]request{},
 	}
 	for group, g := range run.Groups {
-		s.nodes = append(s.nodes, slices.Repeat([]placing{{group: group, since: none, longest: none}}, g.Nodes)...)
+		s.nodes = append(s.nodes, slices.Repeat([]placing{{group: group, since: none, idleFrom: none, longest: none}}, g.Nodes)...)
 	}
 	return s
 }
@@ -77,11 +92,11 @@ func (s *schedulerJudge) event(e *history.Event) {
 	case history.Arrived:
 		s.arrived(e)
 	case history.Requested, history.Probed:
-		if _, retry := s.requests[e.ID]; !retry {
-			s.requests[e.ID] = request{e.At, e.Task, e.Node, e.Kind == history.Probed}
-		}
-		if e.Node != history.NoNode && s.nodes[e.Node].since == none {
-			s.nodes[e.Node].since = e.At
+		s.requested(e)
+	case history.Held:
+		if e.Node != history.NoNode {
+			s.nodes[e.Node].granted = !e.Size.IsZero()
+			s.nodes[e.Node].noteIdle(e.At)
 		}
 	case history.Answered, history.Settled:
 		s.answered(e)
@@ -111,6 +126,23 @@ func (s *schedulerJudge) arrived(e *history.Event) {
 	s.tasks[e.Task] = task{e.At, size}
 }
 
+func (s *schedulerJudge) requested(e *history.Event) {
+	if _, retry := s.requests[e.ID]; retry {
+		return
+	}
+	s.requests[e.ID] = request{e.At, e.Task, e.Node, e.Kind == history.Probed}
+	if e.Node == history.NoNode {
+		return
+	}
+	p := &s.nodes[e.Node]
+	if p.idleFrom != none && e.At > p.idleFrom+askAgain {
+		s.endGap(e.Node, p.since, p.idleFrom)
+	}
+	if p.waiting, p.idleFrom = p.waiting+1, none; p.since == none {
+		p.since = e.At
+	}
+}
+
 // answered takes the first word that settles a request, be it the answer or the id's final record.
 func (s *schedulerJudge) answered(e *history.Event) {
 	r, ok := s.requests[e.ID]
@@ -123,6 +155,10 @@ func (s *schedulerJudge) answered(e *history.Event) {
 	admitted := !refused && (e.Outcome == api.Acknowledged || e.Kind == history.Settled)
 	if admitted || e.Refusal == container.StaleVersion || e.Refusal == container.NoRoom {
 		s.endGap(r.node, r.at, e.At)
+	}
+	if r.node != history.NoNode {
+		s.nodes[r.node].waiting--
+		s.nodes[r.node].noteIdle(e.At)
 	}
 	switch {
 	case r.probe && refused:
@@ -159,7 +195,7 @@ func (s *schedulerJudge) endGap(node int32, asked, at time.Duration) {
 	if p.since != none {
 		asked = min(asked, p.since)
 	}
-	if p.since = none; at > s.run.Warmup && at-asked > p.longest {
+	if p.since, p.idleFrom = none, none; at > s.run.Warmup && at-asked > p.longest {
 		p.longest, p.longestAt = at-asked, at
 	}
 }
@@ -176,7 +212,9 @@ func (s *schedulerJudge) finish(d *summaryData) {
 	}
 	for node := range s.nodes {
 		p := &s.nodes[node]
-		if p.since != none {
+		if p.idleFrom != none {
+			s.endGap(int32(node), p.since, p.idleFrom)
+		} else if p.since != none {
 			s.endGap(int32(node), p.since, d.End)
 		}
 		if p.longest != none {

@@ -9,11 +9,11 @@ import (
 )
 
 const (
-	shrinkShare   = 10 // Idle capacity falls this part of the machine below the target.
-	reversalShare = 20 // A rise, and then a fall, each pass this part of the machine.
-	riseShare     = 4  // Idle CPU rises by this part of the machine,
-	riseSteps     = 100
-	riseStays     = 30 * time.Second
+	shrinkShare   = 10               // Idle capacity falls this part of the machine below the target.
+	reversalShare = 20               // A rise, and then a fall, each pass this part of the machine.
+	riseShare     = 4                // Idle CPU rises by this part of the machine,
+	riseSteps     = 100              // within these many steps,
+	riseStays     = 30 * time.Second // and stays there for this long.
 
 	outlookSpans = 3
 	none         = -history.Forever
@@ -138,7 +138,7 @@ func (w *swing) reverses(target, threshold int64) bool {
 
 // rises looks for a sharp, lasting rise of idle CPU.
 type rises struct {
-	// recent is a ring of the last 10 s, since the last rise.
+	// recent is a ring of the last 10 s.
 	recent [riseSteps]struct{ idle, target int32 }
 	steps  int
 	floor  grant.MilliCPU // At or below every idle in recent. It saves searching them at most steps.
@@ -157,7 +157,8 @@ func (s *seen) stepRises() {
 		s.settleRises()
 	}
 	quarter := s.capacity.CPU / riseShare
-	if r.steps > 0 && now.idle.CPU-r.floor >= quarter && !(len(r.open) > 0 && !r.open[len(r.open)-1].stayed) {
+	watching := len(r.open) > 0 && !r.open[len(r.open)-1].stayed
+	if r.steps > 0 && now.idle.CPU-r.floor >= quarter && !watching {
 		low, target := r.trough()
 		if r.floor = low; now.idle.CPU-low >= quarter {
 			r.open = append(r.open, rise{at: now.at, seenAt: none, level: low + quarter, goal: target + (2*quarter+2)/3})

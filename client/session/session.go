@@ -26,6 +26,8 @@ const (
 	silence = 5 * time.Second
 	// patience is how long a call, or a stream's first message, may take: a handshake and a reply, each 3 s late.
 	patience = 15 * time.Second
+	// firstOpen is shorter, so that a standby which asks a frozen broker still takes over within the grants' hold.
+	firstOpen = 10 * time.Second
 	// Retries start after firstRetry and double up to lastRetry. A pool has one scheduler, so no jitter is needed.
 	firstRetry = 100 * time.Millisecond
 	lastRetry  = 800 * time.Millisecond
@@ -51,9 +53,10 @@ type Core struct {
 	lastTag  Tag
 	nextTick mono.Time
 
-	session api.Session // Zero between sessions.
-	opening call
-	opens   int // Attempts so far, to take the seeds in turn.
+	session      api.Session // Zero between sessions.
+	opening      call
+	openTimedOut bool // The last attempt did, so this one gets longer.
+	opens        int  // Attempts so far, to take the seeds in turn.
 
 	stamp    api.Stamp // The newest that any broker has sent.
 	nextBeat mono.Time
@@ -108,11 +111,15 @@ func (c *Core) Step(now mono.Time) {
 func (c *Core) open(now mono.Time) {
 	if c.opening.overdue(now) {
 		c.abandon(now, &c.opening)
+		c.openTimedOut = true
 	}
 	if c.opening.due(now) {
 		seed := c.config.Seeds[c.opens%len(c.config.Seeds)]
 		c.opens++
 		c.net.Open(c.begin(now, &c.opening), seed, api.Open{Pool: c.config.Pool, Standby: c.config.Standby})
+		if !c.openTimedOut {
+			c.opening.deadline = now.Add(firstOpen)
+		}
 	}
 }
 
@@ -122,7 +129,7 @@ func (c *Core) Opened(now mono.Time, tag Tag, opened *api.Opened) {
 		return
 	}
 	c.observer.Opened(now, opened)
-	c.opening = call{}
+	c.opening, c.openTimedOut = call{}, false
 	c.session, c.stamp, c.listedAt = opened.Session, opened.Stamp, api.Stamp{}
 	c.nextTick, c.nextBeat = now, now
 	c.list(opened.Stamp, opened.Brokers)
@@ -155,6 +162,7 @@ func (c *Core) Failed(now mono.Time, tag Tag) {
 	switch {
 	case c.opening.is(tag):
 		c.abandon(now, &c.opening)
+		c.openTimedOut = false
 	case c.following.is(tag):
 		c.leaveEnds(now)
 	case c.stopping.is(tag):

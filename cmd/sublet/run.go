@@ -54,6 +54,9 @@ func (c *runCmd) spec() (*container.Spec, error) {
 		Request:  grant.Resources{CPU: grant.MilliCPU(math.Round(c.CPU * float64(grant.Core))), Memory: memory},
 		Priority: c.Priority, Notice: c.Notice, Deadline: c.Deadline,
 	}
+	if len(c.Command) > 1 {
+		spec.Command, spec.Args = c.Command[:1], c.Command[1:]
+	}
 	return spec, apipb.CheckSpec(spec)
 }
 

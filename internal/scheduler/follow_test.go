@@ -1,0 +1,79 @@
+package scheduler
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"sublet.example/sublet/client"
+	"sublet.example/sublet/container"
+	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
+	v1 "sublet.example/sublet/proto/sublet/v1"
+	"sublet.example/sublet/proto/sublet/v1/subletv1connect"
+)
+
+var errAway = connect.NewError(connect.CodeUnavailable, errors.New("away"))
+
+// story is a scheduler that tells of a task's states in turn. A zero state is an outage.
+type story struct {
+	queueAPI
+	states []Task
+}
+
+func (s *story) Wait(context.Context, *pb.WaitRequest) (*pb.WaitResponse, error) {
+	task := s.states[0]
+	if s.states = s.states[1:]; task.State == 0 {
+		return nil, errAway
+	}
+	return &pb.WaitResponse{Task: taskTo(&task)}, nil
+}
+
+// flakyLogs serves output three bytes at a time, and fails every other call. A '?' is a byte that the node dropped.
+type flakyLogs struct {
+	subletv1connect.SchedulerServiceClient
+	output map[string]string
+	calls  int
+}
+
+func (l *flakyLogs) ReadLogs(_ context.Context, r *v1.ReadLogsRequest) (*v1.ReadLogsResponse, error) {
+	if l.calls++; l.calls%2 == 0 {
+		return nil, errAway
+	}
+	text := l.output[r.GetId()]
+	from := max(int(r.GetOffset()), strings.Count(text, "?"))
+	to := min(from+3, len(text))
+	return &v1.ReadLogsResponse{Data: []byte(text[from:to]), Offset: int64(from), NextOffset: int64(to), Done: to == len(text)}, nil
+}
+
+func follow(t *testing.T, output map[string]string, states ...Task) (Task, string, []string, error) {
+	remote := &Remote{client.Servers[queueAPI]{Clients: []queueAPI{&story{states: states}}}}
+	logs := &flakyLogs{output: output}
+	brokers := &client.Brokers{Clients: []subletv1connect.SchedulerServiceClient{logs, logs}, Patience: time.Minute}
+	var out strings.Builder
+	var news []string
+	task, err := Follow(t.Context(), remote, brokers, 1, &out, func(text string) { news = append(news, text) })
+	return task, out.String(), news, err
+}
+
+func TestFollowCopiesEachContainersOutputOnceAcrossOutages(t *testing.T) {
+	killed := container.End{Reason: container.ReclaimedCPU}
+	task, out, news, err := follow(t, map[string]string{"a": "first try\n", "b": "second try\n"},
+		Task{State: Queued}, Task{State: Running, Last: "a"}, Task{}, Task{State: Queued, Last: "a", Kills: 1, End: killed},
+		Task{State: Failed, Last: "b", Kills: 1, End: container.End{Reason: container.Exited, ExitCode: 3}})
+	told := slices.ContainsFunc(news, func(text string) bool { return strings.Contains(text, "killed (reclaimed_cpu)") })
+	if err != nil || task.End.ExitCode != 3 || out != "first try\nsecond try\n" || !told {
+		t.Fatalf("%+v, %q, %q, %v", task, out, news, err)
+	}
+}
+
+func TestFollowSaysWhenOutputIsMissing(t *testing.T) {
+	task, out, _, err := follow(t, map[string]string{"a": "????rest"}, Task{State: Succeeded, Last: "a"})
+	if task.State != Succeeded || out != "rest" || err == nil || !strings.Contains(err.Error(), "dropped 4 bytes") {
+		t.Fatalf("%+v, %q, %v", task, out, err)
+	}
+}

@@ -25,6 +25,9 @@ const (
 	Standards // How many there are.
 )
 
+// leastHarvest is what thresholds must reach to count as keeping every guard. Lending nothing keeps them too.
+const leastHarvest = 0.01
+
 // Sweep searches for the thresholds with the best harvest that keeps every guard or, if it finds none, that keeps
 // the ServiceGuards. It tries a coarse grid, then climbs from the best point by smaller steps, for each standard in
 // turn. try is called for up to parallel thresholds at a time.
@@ -43,7 +46,7 @@ func Sweep(ctx context.Context, parallel int, try func(context.Context, Threshol
 			}
 		}
 	}
-	if best := s.best(AllGuards); best.Excess[AllGuards] == 0 {
+	if best := s.best(AllGuards); best.Excess[AllGuards] == 0 && best.Harvest >= leastHarvest {
 		return best, nil
 	}
 	return s.best(ServiceGuards), nil

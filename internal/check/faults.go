@@ -56,6 +56,7 @@ func NewFaults(run *history.Run) *Faults {
 func (f *Faults) Add(fault history.Fault) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	fault.Nodes = slices.Sorted(slices.Values(fault.Nodes))
 	old := f.now.Load()
 	t := &timeline{faults: append(slices.Clip(old.faults), fault), cuts: slices.Clip(old.cuts), healed: old.healed}
 	if severs(&fault) && fault.Target == "scheduler" {
@@ -67,7 +68,10 @@ func (f *Faults) Add(fault history.Fault) {
 	} else if severs(&fault) && len(fault.Brokers) > 0 {
 		for _, other := range t.faults {
 			from := max(fault.At, other.At)
-			if until := t.quorumLostUntil(from, f.members); until > from && from < min(fault.Until, other.Until) {
+			if from >= min(fault.Until, other.Until) {
+				continue
+			}
+			if until := t.quorumLostUntil(from, f.members); until > from {
 				t.addCut(cut{"the ledger", from, until, growWindow, ledgerRenewWindow, 0})
 			}
 		}
@@ -79,6 +83,12 @@ func (t *timeline) addCut(c cut) {
 	if !slices.Contains(t.cuts, c) {
 		t.cuts, t.healed = append(t.cuts, c), max(t.healed, c.until)
 	}
+}
+
+// hits reports whether a fault, whose nodes are sorted, struck the node.
+func hits(f *history.Fault, node int) bool {
+	_, found := slices.BinarySearch(f.Nodes, node)
+	return found
 }
 
 // severs reports whether a fault stops its target from taking part in a round trip.
@@ -166,7 +176,7 @@ func (t *timeline) delays(node int, from, to time.Duration) (heldUp bool, late t
 			stalled = max(stalled, f.Until-from)
 		}
 		released := len(f.Brokers) > 0 && f.Until <= to && f.Do != "kill" && severs(f)
-		heldUp = heldUp || released || slices.Contains(f.Nodes, node)
+		heldUp = heldUp || released || hits(f, node)
 	}
 	return heldUp, stalled + late
 }
@@ -195,7 +205,7 @@ func (t *timeline) endsDue(node int) time.Duration {
 	due, wait := t.healed+endDueHealed, time.Duration(0)
 	for i := range t.faults {
 		f := &t.faults[i]
-		mine := slices.Contains(f.Nodes, node)
+		mine := hits(f, node)
 		switch {
 		case f.Do == "clock" || len(f.Nodes) > 0 && !mine:
 		case f.Until != history.Forever:

@@ -64,7 +64,7 @@ type Service struct {
 
 // The limits on a Run, which bound the memory that judging it takes.
 const (
-	MaxNodes    = 10_000_000
+	MaxNodes    = 1_000_000
 	MaxDuration = 366 * 24 * time.Hour
 )
 

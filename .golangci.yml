@@ -66,6 +66,7 @@ linters:
           files:
             - "**/internal/**"
             - "!**/internal/{scenario,machine,baseline,history,check,report,replay,bench}/**"
+            - "!**/membertest/**"
             - "!$test"
           deny:
             - {pkg: sublet.example/sublet/internal/scenario, desc: the product knows nothing of the test fleet}

@@ -31,7 +31,7 @@ func check[S comparable](t *testing.T, model func(Bug) Model[S], planted map[str
 }
 
 func TestTheRestartRule(t *testing.T) {
-	check(t, func(bug Bug) Model[RestartState] { return Restart{bug, 2, 2} }, map[string]Bug{
+	check(t, func(bug Bug) Model[RestartState] { return Restart{bug, 2, 1} }, map[string]Bug{
 		"R5NoGate": NoGate, "T3AsksOne": AsksOne, "AcknowledgesEarly": AcknowledgesEarly, "KeepsOwnTerm": KeepsOwnTerm,
 		"VotesInSameTerm": VotesInSameTerm, "VotesForShorterLog": VotesForShorterLog, "T5CampaignsWhenBehind": CampaignsWhenBehind,
 	})

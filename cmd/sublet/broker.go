@@ -53,6 +53,7 @@ func (c *brokerCmd) Run(ctx context.Context, log *slog.Logger) error {
 	if err != nil {
 		return err
 	}
+	options.Collectors = append(options.Collectors, options.Local.Collectors()...)
 	// The member outlives the broker, whose agents need a quorum to move. If it fails, the broker leaves too.
 	memberLife, endMember := context.WithCancel(context.WithoutCancel(ctx))
 	group, ctx := errgroup.WithContext(ctx)

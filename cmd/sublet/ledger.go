@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,7 +10,10 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"sublet.example/sublet/internal/member"
+	"sublet.example/sublet/internal/metrics"
 	"sublet.example/sublet/internal/raftlog"
 	"sublet.example/sublet/internal/settings"
 )
@@ -34,7 +38,7 @@ type ledgerMembers struct {
 // ledgerFolder names one member and its data folder.
 type ledgerFolder struct {
 	ledgerMembers
-	Name string `help:"This member's name. With one member, it defaults to that one's."`
+	Name string `help:"This member's name (default: the only one in --members; for serve, the name in the certificate)."`
 	Data string `default:"/var/lib/sublet/ledger" placeholder:"DIR" help:"This member's data folder (default: ${default})."`
 }
 
@@ -74,31 +78,42 @@ type ledgerServeCmd struct {
 	settings.Certs
 	ledgerFolder
 	LedgerListen string `placeholder:"HOST:PORT" help:"Where to listen (default: the port of this member's address, on every interface)."`
+	Metrics      string `default:"127.0.0.1:7409" placeholder:"HOST:PORT" help:"Where to serve /metrics, /healthz and /readyz, on loopback (default: ${default})."`
 }
 
 func (c *ledgerServeCmd) Run(ctx context.Context, log *slog.Logger) error {
-	self, err := c.self()
-	if err != nil {
-		return err
-	}
 	credentials, err := c.Credentials()
 	if err != nil {
 		return badInput(err)
+	}
+	if len(c.Members) > 1 {
+		c.Name = cmp.Or(c.Name, credentials.Identity().Name)
+	}
+	self, err := c.self()
+	if err != nil {
+		return err
 	}
 	if c.LedgerListen == "" {
 		_, port, _ := net.SplitHostPort(self.Address) // The address is valid.
 		c.LedgerListen = ":" + port
 	}
+	metricsListener, err := metrics.Listen(c.Metrics)
+	if err != nil {
+		return badInput(fmt.Errorf("--metrics: %w", err))
+	}
 	listener, err := net.Listen("tcp", c.LedgerListen)
 	if err != nil {
-		return fmt.Errorf("--ledger-listen: %w", err)
+		return badInput(fmt.Errorf("--ledger-listen: %w", err))
 	}
 	m, err := member.Start(listener, member.Options{Name: self.Name, Dir: c.Data, Members: c.Members, Credentials: credentials, Logger: log})
 	if err != nil {
 		return err
 	}
 	log.Info("serving the ledger", "member", self.Name, "address", listener.Addr(), "data", c.Data)
-	return m.Wait(ctx)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return m.Wait(ctx) })
+	group.Go(func() error { return metrics.Serve(ctx, metricsListener, m.Ready, m.Collectors()...) })
+	return group.Wait()
 }
 
 type ledgerFoundCmd struct {

@@ -6,7 +6,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"flag"
 	"fmt"
 	"net"
 	"os"
@@ -24,20 +23,6 @@ import (
 	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/internal/pki/pkitest"
 )
-
-// TestLedgerProcess is the command itself, in the processes that the other tests here start.
-func TestLedgerProcess(t *testing.T) {
-	if flag.Arg(0) != "ledger" {
-		t.Skip("it runs only as a child of another test")
-	}
-	if os.Getenv("SMALL_DISK") != "" {
-		if err := syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Cur: 20 << 20, Max: 20 << 20}); err != nil {
-			t.Fatal(err)
-		}
-	}
-	os.Args = append(os.Args[:1], flag.Args()...)
-	main()
-}
 
 // ledgerRig is a ledger of real processes, driven only by its commands, with a writer that never stops.
 type ledgerRig struct {
@@ -92,7 +77,7 @@ func (r *ledgerRig) client() *member.Client {
 }
 
 func (r *ledgerRig) command(args ...string) *exec.Cmd {
-	cmd := exec.Command(os.Args[0], slices.Concat([]string{"-test.run=^TestLedgerProcess$", "--", "ledger"}, args)...)
+	cmd := exec.Command("sublet", append([]string{"ledger"}, args...)...)
 	members := strings.ReplaceAll(strings.Trim(fmt.Sprint(r.members), "[]"), " ", ",")
 	cmd.Env = append(os.Environ(), "SUBLET_MEMBERS="+members, "SUBLET_CERTS="+r.operator)
 	return cmd
@@ -100,14 +85,18 @@ func (r *ledgerRig) command(args ...string) *exec.Cmd {
 
 func (r *ledgerRig) dir(name string) string { return filepath.Join(r.root, name) }
 
-func (r *ledgerRig) start(name string, env ...string) {
-	cmd := r.command("serve", "--name", name, "--data", r.dir(name), "--certs", r.ca.Folder(pki.Broker, name))
+// start runs a member, through a wrapper if one is given.
+func (r *ledgerRig) start(name string, wrapper ...string) {
+	cmd := r.command("serve", "--metrics", "127.0.0.1:0", "--data", r.dir(name), "--certs", r.ca.Folder(pki.Broker, name))
 	for _, p := range r.members {
 		if p.Name == name {
 			cmd.Args = append(cmd.Args, "--ledger-listen", p.Address)
 		}
 	}
-	cmd.Env, cmd.Stderr = append(cmd.Env, env...), new(bytes.Buffer)
+	if len(wrapper) > 0 {
+		cmd.Path, cmd.Args = wrapper[0], append(wrapper, cmd.Args...)
+	}
+	cmd.Stderr = new(bytes.Buffer)
 	if err := cmd.Start(); err != nil {
 		r.Fatal(err)
 	}
@@ -283,7 +272,7 @@ func TestLedgerBackupAndRestore(t *testing.T) {
 func TestLedgerMemberWithAFullDiskStopsAndSaysWhy(t *testing.T) {
 	r := newLedgerRig(t, "a", "b", "c")
 	r.stop("c", syscall.SIGKILL)
-	r.start("c", "SMALL_DISK=1")
+	r.start("c", "/bin/sh", "-c", `ulimit -f 40960 && exec "$@"`, "sh") // 20 MiB, in blocks.
 	ctx, cancel := context.WithTimeout(t.Context(), membertest.Patience)
 	defer cancel()
 	for range 24 { // Each is turned down for its version, but takes a mebibyte of the log.

@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -71,7 +70,7 @@ type route struct {
 	standing raftlog.Standing
 	ctx      context.Context // Ends when a later route replaces this one.
 	end      context.CancelFunc
-	failing  atomic.Bool // The last call got no answer.
+	lapsed   bool // The member has stopped saying that it leads. Guarded by Client.mu.
 }
 
 // NewClient starts looking for the leader. It does not wait.
@@ -156,6 +155,7 @@ func (c *Client) watch(ctx context.Context, r *remote) {
 		cancel()
 		request = &pb.StatusRequest{AwaitLead: true}
 		if err != nil {
+			c.miss(r)
 			pause(ctx, nil, retryEvery)
 			continue
 		}
@@ -166,15 +166,24 @@ func (c *Client) watch(ctx context.Context, r *remote) {
 	}
 }
 
-// hear follows a leader of a later term. It follows any leader once its own has stopped answering, because a
+func (c *Client) miss(r *remote) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.route.lapsed = c.route.lapsed || c.route.to == r
+}
+
+// hear follows a leader of a later term. It follows any leader once its own has lapsed, because a
 // restored cluster counts its terms afresh.
 func (c *Client) hear(from *remote, s raftlog.Standing) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	old := c.route
+	if old.to == from {
+		old.lapsed = s.Phase != raftlog.Leading
+	}
 	same := old.to == from && s.Cluster == old.standing.Cluster && s.Term == old.standing.Term
 	later := s.Cluster == old.standing.Cluster && s.Term > old.standing.Term
-	if s.Phase == raftlog.Leading && !same && (later || old.to == nil || old.to == from || old.failing.Load()) {
+	if s.Phase == raftlog.Leading && !same && (later || old.to == nil || old.to == from || old.lapsed) {
 		c.route = c.newRoute(from, s)
 		old.end()
 	}
@@ -236,7 +245,6 @@ func onLeader[T any](ctx context.Context, c *Client, call func(context.Context, 
 			response, err = call(try, r.to)
 			stop()
 			cancel()
-			r.failing.Store(err != nil && !final(err))
 			if err == nil || final(err) {
 				return response, plain(err)
 			}

@@ -4,9 +4,14 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"sublet.example/sublet/api"
 	"sublet.example/sublet/container"
@@ -130,6 +135,23 @@ func TestEachRoleMayMakeOnlyItsOwnCalls(t *testing.T) {
 		}
 		if got != want || ctx.Err() != nil {
 			t.Errorf("a %s may ask for status, commit and back up: %v, want %v", role, got, want)
+		}
+	}
+}
+
+func TestMetricsSayThatAMemberWaits(t *testing.T) {
+	t.Parallel()
+	c := membertest.Run(t, "a", "b", "c")
+	check(t, c.Member("a").Ready())
+	c.Kill("a", "b")
+	c.Start("a")
+	registry := prometheus.NewPedanticRegistry()
+	registry.MustRegister(c.Member("a").Collectors()...)
+	page := httptest.NewRecorder()
+	promhttp.HandlerFor(registry, promhttp.HandlerOpts{}).ServeHTTP(page, httptest.NewRequest(http.MethodGet, "/", nil))
+	for _, want := range []string{`sublet_ledger_phase{phase="starting"} 1`, "sublet_ledger_in_touch 0", "sublet_ledger_voters 3"} {
+		if !strings.Contains(page.Body.String(), want) || c.Member("a").Ready() == nil {
+			t.Errorf("want %s, and a member that is not ready:\n%s", want, page.Body)
 		}
 	}
 }

@@ -35,8 +35,8 @@ func fill(v reflect.Value, next *int) {
 		fill(v.Index(0), next)
 		fill(v.Index(1), next)
 	case reflect.Struct:
-		for i := range v.NumField() {
-			fill(v.Field(i), next)
+		for _, field := range v.Fields() {
+			fill(field, next)
 		}
 	case reflect.String:
 		v.SetString(fmt.Sprint("text-", *next))

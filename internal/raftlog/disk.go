@@ -168,7 +168,7 @@ func (d *disk) dropLeftovers() error {
 	for _, path := range unfinished {
 		err = errors.Join(err, os.RemoveAll(path))
 	}
-	if d.last.Index > 0 && d.last.compare(d.snapshot) < 0 {
+	if d.last.Index > 0 && (d.last.Term < d.snapshot.Term || d.last.Index < d.snapshot.Index) {
 		err = errors.Join(err, d.DeleteRange(0, d.last.Index))
 	}
 	return err

@@ -89,7 +89,9 @@ func (d *disk) truncate(from, last uint64) error {
 		}
 	}
 	return d.write("truncate the log", func() error { return d.bolt.DeleteRange(from, last) }, func() {
-		d.last = Position{before.Term, before.Index}
+		if d.last.Index <= last { // A compaction may race with an append.
+			d.last = Position{before.Term, before.Index}
+		}
 	})
 }
 

@@ -148,13 +148,18 @@ func (s Standing) Votes(name string) bool {
 	return seat.Voter
 }
 
+// InTouch reports whether the member leads, or has passed its gate and hears a leader.
+func (s Standing) InTouch() bool {
+	return s.Phase == Leading || s.Phase == Following && s.Leader != "" && s.Silence < suspectAfter
+}
+
 // maxLag is how many entries a member may trail by and still count as current: about one append.
 const maxLag = 2 * maxAppend
 
 // Current reports whether s keeps up with a leader whose standing was read just before.
 func (s Standing) Current(leader Standing) bool {
-	return s.Phase == Following && s.Cluster == leader.Cluster && s.Last.Term == leader.Term &&
-		s.Silence < suspectAfter && s.Applied+maxLag >= leader.Applied
+	return s.Phase == Following && s.InTouch() && s.Cluster == leader.Cluster && s.Last.Term == leader.Term &&
+		s.Applied+maxLag >= leader.Applied
 }
 
 func seatsOf(c raft.Configuration) []Seat {

@@ -3,6 +3,7 @@ package membertest
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -117,7 +118,7 @@ func (w *Writer) Load() (stop func()) {
 func (w *Writer) Acknowledged() []container.ID {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.acked[:len(w.acked):len(w.acked)]
+	return slices.Clip(w.acked)
 }
 
 // Check fails the test unless the pool's stream of ends holds each acknowledged id, and no id twice.

@@ -1,0 +1,222 @@
+//go:build linux
+
+package linux_test
+
+import (
+	"cmp"
+	"errors"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/cgroup"
+	"sublet.example/sublet/internal/host"
+	"sublet.example/sublet/internal/linux"
+	"sublet.example/sublet/internal/linux/linuxtest"
+)
+
+func TestE1ATinyLimitIsHeldAtTheKernelsLeast(t *testing.T) {
+	r := open(t, newNode(t, 1))
+	const memory = 512 * grant.MiB
+	for _, step := range [][2]grant.MilliCPU{{1000, 1000}, {5, cgroup.LeastCPU}, {700, 700}, {50, 50}, {0, cgroup.LeastCPU}, {100, 100}} {
+		r.limit(grant.Resources{CPU: step[0], Memory: memory})
+		r.read()
+		r.inForce(grant.Resources{CPU: step[1], Memory: memory})
+	}
+}
+
+func TestE1ALimitThatCannotBeWrittenIsAnError(t *testing.T) {
+	n := newNode(t, 1)
+	if n.Scope.Parent.V2 {
+		t.Skip("only v1 can be made to refuse a quota")
+	}
+	r := open(t, n)
+	stray := n.Batch().Leaf("stray") // v1 refuses a quota under a child's.
+	r.until("a child has a quota", func() bool { return cmp.Or(stray.Make(), stray.SetQuota(cgroup.QuotaFor(900))) == nil })
+	r.limit(grant.Resources{CPU: 200, Memory: grant.GiB})
+	r.until("the step fails, and names the file", func() bool { return r.err != nil && strings.Contains(r.err.Error(), "cpu.cfs_quota_us") })
+	if err := stray.LiftQuota(); err != nil {
+		t.Fatal(err)
+	}
+	r.until("it works again", func() bool { return r.err == nil })
+	r.inForce(grant.Resources{CPU: 200, Memory: grant.GiB})
+}
+
+func TestE2WipedLimitsAreRepairedInOneStep(t *testing.T) {
+	n := newNode(t, 1)
+	r := open(t, n)
+	want := grant.Resources{CPU: 400, Memory: 256 * grant.MiB}
+	r.limit(want)
+	r.inForce(want)
+	r.step()
+	idle := cpuFile(n.Batch(), "cpu.idle")
+	before := r.h.Repairs()
+	r.with(func() {
+		if err := cmp.Or(n.Batch().LiftQuota(), n.Batch().SetMemory(100*grant.GiB), os.WriteFile(idle, []byte("0"), 0)); err != nil {
+			t.Fatal(err)
+		}
+		if err := r.h.Enforce(r.limits); err != nil {
+			t.Fatal(err)
+		}
+		if got, _ := n.Batch().Limits(); got.CPU > want.CPU || got.CPU == 0 || readFile(idle) != "1" {
+			t.Errorf("after one step the quota is %v, and cpu.idle is %s", got.CPU, readFile(idle))
+		}
+	})
+	r.inForce(want)
+	if counted := r.h.Repairs() - before; counted < 3 {
+		t.Errorf("%d repairs were counted; want 3", counted)
+	}
+}
+
+func TestE2RemovedGroupsArePutBack(t *testing.T) {
+	n := newNode(t, 1)
+	r := open(t, n)
+	r.with(func() {
+		if err := n.Batch().Remove(); err != nil {
+			t.Fatal(err)
+		}
+		if r.h.Sample(new(host.Sample)) == nil {
+			t.Error("a missing group was read without an error")
+		}
+	})
+	r.inForce(grant.Resources{CPU: grant.Core, Memory: linuxtest.Memory})
+	r.run("after", shell("true"))
+}
+
+func TestE3ACapBelowUseKillsNothingAndFollowsTheMemory(t *testing.T) {
+	r := open(t, newNode(t, 2))
+	for _, id := range []container.ID{"a", "b", "c"} {
+		r.load(id, 128*grant.MiB, "hold=110Mi")
+	}
+	want := grant.Resources{CPU: 300, Memory: 288 * grant.MiB}
+	r.limit(want)
+	r.read()
+	r.inForce(grant.Resources{CPU: want.CPU, Memory: 3 * 128 * grant.MiB}) // The CPU does not wait for the memory.
+	r.kill("b", container.ReclaimedMemory)
+	r.expectEnd("b", container.ReclaimedMemory, 137)
+	r.inForce(want)
+	if a, c := r.get("a"), r.get("c"); a.Phase != host.Live || c.Phase != host.Live {
+		t.Errorf("the others are %+v and %+v", a, c)
+	}
+}
+
+func TestE4AServiceWithALowWeightStillWins(t *testing.T) {
+	n := newNode(t, 1)
+	r := open(t, n, linux.Rule{Cgroup: "w*"})
+	r.load("spinner", 64*grant.MiB, "spin")
+	web := n.Service("web", "spin", "say")
+	if err := web.Group.SetWeight(390); err != nil { // What a runtime makes of 1024 shares.
+		t.Fatal(err)
+	}
+	web.Heard()
+	r.until("the service is found", func() bool { return len(r.sample.Services) == 1 })
+	before := r.read()
+	r.until("the service has run", func() bool { return r.sample.Services[0].CPU > before.Services[0].CPU+2*time.Second })
+	after := r.read()
+	service, batch := after.Services[0].CPU-before.Services[0].CPU, after.BatchCPU-before.BatchCPU
+	if share := float64(service) / float64(service+batch); share < 0.95 {
+		t.Errorf("with no quota in the way, the service got %.2f of the core", share)
+	}
+}
+
+func TestV4ThreeKillsHaveThreeReasons(t *testing.T) {
+	n := newNode(t, 2)
+	r := open(t, n)
+	r.start("a", spec(64*grant.MiB, linuxtest.Load("hold=200Mi")...))
+	r.expectEnd("a", container.OverMemory, 137)
+
+	// B has filled its own cap with cache before, which must not make the kill look like its own doing.
+	r.load("b", 300*grant.MiB, "cache=320Mi", "say=ready", "await="+n.File("grow"), "hold=250Mi")
+	capped := grant.Resources{CPU: grant.Core, Memory: 128 * grant.MiB}
+	r.limit(capped)
+	r.inForce(capped)
+	n.Signal("grow")
+	r.expectEnd("b", container.KernelOOM, 137)
+
+	r.load("c", 64*grant.MiB)
+	r.kill("c", container.ReclaimedMemory)
+	r.expectEnd("c", container.ReclaimedMemory, 137)
+}
+
+// busy fills a node's one CPU with service work and holds batch to the least, so that nothing in batch can run.
+func busy(r *rig) {
+	r.limit(grant.Resources{Memory: linuxtest.Memory})
+	r.Service("web", "spin", "spin", "say").Heard()
+}
+
+func TestAVictimDiesOutsideTheThrottle(t *testing.T) {
+	r := open(t, newNode(t, 1))
+	r.load("survivor", 64*grant.MiB, "spin")
+	r.load("victim", 512*grant.MiB, "hold=480Mi")
+	busy(r)
+	r.kill("victim", container.ReclaimedMemory)
+	r.expectEnd("victim", container.ReclaimedMemory, 137)
+	if s := r.read(); s.BatchMemory > 64*grant.MiB || r.get("survivor").Phase != host.Live {
+		t.Errorf("the victim is gone, but batch holds %v; the survivor is %+v", s.BatchMemory, r.get("survivor"))
+	}
+}
+
+func TestAVictimThatHadBegunToExitIsRushed(t *testing.T) {
+	n := newNode(t, 1)
+	r := open(t, n)
+	r.load("survivor", 64*grant.MiB, "spin")
+	r.load("victim", 900*grant.MiB, "hold=850Mi")
+	r.until("its memory shows", func() bool { return r.h.Containers()[1].Memory > 800*grant.MiB })
+	busy(r)
+	why := container.End{Reason: container.ReclaimedMemory}
+	r.with(func() { r.h.Warn("victim", why) }) // It dies of this, inside the throttle.
+	r.until("it has begun to exit", func() bool { return r.sample.BatchMemory < 840*grant.MiB })
+	r.kill("victim", why.Reason)
+	if end := r.end("victim"); end.Reason != why.Reason {
+		t.Errorf("it ended as %+v", end)
+	}
+	r.inForce(grant.Resources{CPU: cgroup.LeastCPU, Memory: linuxtest.Memory})
+	linuxtest.Eventually(t, "the throttle is as it was", func() bool {
+		own, _ := n.Batch().Leaf("c-survivor").Limits()
+		return own.CPU == 0 && readFile(cpuFile(n.Batch(), "cpu.idle")) == "1"
+	})
+}
+
+func TestOneAgentAtATime(t *testing.T) {
+	n := newNode(t, 1)
+	open(t, n)
+	other := n.Config
+	other.StateDir, other.RunDir = t.TempDir(), t.TempDir()
+	for _, cfg := range []linux.Config{n.Config, other} {
+		if _, err := linux.Open(cfg); err == nil || !strings.Contains(err.Error(), "another agent") {
+			t.Errorf("a second agent got %v", err)
+		}
+	}
+}
+
+func TestTheOffSwitchAndAFullDiskShow(t *testing.T) {
+	n := newNode(t, 1)
+	n.DiskReserve = 1 << 50
+	r := open(t, n)
+	if s := r.read(); s.SwitchedOff || !strings.Contains(s.Closed, n.StateDir) {
+		t.Errorf("%+v", s)
+	}
+	for _, off := range []bool{true, false} {
+		if err := linux.SwitchOff(n.StateDir, off); err != nil {
+			t.Fatal(err)
+		}
+		r.until("the switch shows", func() bool { return r.sample.SwitchedOff == off })
+	}
+}
+
+func TestAnIdleAgentLeavesNoCgroup(t *testing.T) {
+	n := newNode(t, 1)
+	r := open(t, n)
+	r.run("brief", shell("true"))
+	r.stop()
+	for _, dir := range n.Scope.Parent.Dirs {
+		if err := unix.Access(dir, unix.F_OK); !errors.Is(err, unix.ENOENT) {
+			t.Errorf("%s is left: %v", dir, err)
+		}
+	}
+}

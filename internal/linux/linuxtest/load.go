@@ -1,0 +1,100 @@
+//go:build linux
+
+package linuxtest
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"sublet.example/sublet/grant"
+)
+
+// load does its steps in order, then sleeps for ever.
+//
+//	hold=SIZE   fault in that much more memory
+//	cache=SIZE  write a file of that size in $TMPDIR, sync it and read it twice
+//	spin        burn a core from now on
+//	say=TEXT    print a line
+//	await=FILE  wait until the file is there
+//	append=FILE add a line to the file
+//	deaf        ignore SIGTERM
+//	polite      exit 0 on SIGTERM
+//	exit=CODE
+func load(steps []string) int {
+	for _, step := range steps {
+		verb, value, _ := strings.Cut(step, "=")
+		if err := do(verb, value); err != nil {
+			fmt.Fprintf(os.Stderr, "load: %s: %v\n", step, err)
+			return 99
+		}
+	}
+	for {
+		time.Sleep(time.Hour)
+	}
+}
+
+func do(verb, value string) error {
+	switch verb {
+	case "hold":
+		size, err := grant.ParseBytes(value)
+		_, mapErr := unix.Mmap(-1, 0, int(size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_POPULATE)
+		return cmp.Or(err, mapErr)
+	case "cache":
+		return cache(value)
+	case "spin":
+		go func() {
+			for n := 0; n >= 0; n++ { //nolint:revive // Burning the core is the point.
+			}
+		}()
+	case "say":
+		fmt.Println(value)
+	case "await":
+		for unix.Access(value, unix.F_OK) != nil {
+			time.Sleep(20 * time.Millisecond)
+		}
+	case "append":
+		f, err := os.OpenFile(value, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o644)
+		if err == nil {
+			_, err = f.WriteString("ran\n")
+		}
+		return err
+	case "deaf":
+		signal.Ignore(unix.SIGTERM)
+	case "polite":
+		term := make(chan os.Signal, 1)
+		signal.Notify(term, unix.SIGTERM)
+		go func() { <-term; fmt.Println("goodbye"); os.Exit(0) }()
+	case "exit":
+		code, _ := strconv.Atoi(value)
+		os.Exit(code)
+	default:
+		return os.ErrInvalid
+	}
+	return nil
+}
+
+func cache(amount string) error {
+	size, err := grant.ParseBytes(amount)
+	f, openErr := os.CreateTemp("", "cache")
+	if err := cmp.Or(err, openErr); err != nil {
+		return err
+	}
+	block := make([]byte, grant.MiB)
+	for range size / grant.MiB {
+		_, wrote := f.Write(block)
+		err = cmp.Or(err, wrote, f.Sync()) // Little is ever dirty.
+	}
+	for range 2 {
+		_, read := io.Copy(io.Discard, io.NewSectionReader(f, 0, int64(size)))
+		err = cmp.Or(err, read)
+	}
+	return err
+}

@@ -13,6 +13,7 @@
 package placement
 
 import (
+	"slices"
 	"time"
 
 	"sublet.example/sublet/grant"
@@ -201,8 +202,8 @@ func (p *Placer[T]) tend(now mono.Time) {
 	p.nextTend = now.Add(time.Second)
 	p.tended++
 	p.freshen(p.line.order[p.tended%len(p.line.order)].lane)
-	for i := len(p.claimed) - 1; i >= 0; i-- {
-		if n := p.claimed[i]; now.Sub(n.claimedAt) > claimPatience {
+	for _, n := range slices.Backward(p.claimed) { // Backward, because unclaim fills a gap from the end.
+		if now.Sub(n.claimedAt) > claimPatience {
 			n.exempt = true
 			p.unclaim(n)
 		}

@@ -6,7 +6,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/klauspost/compress/s2"
+	"github.com/klauspost/compress/zstd"
 	"google.golang.org/protobuf/proto"
 
 	"sublet.example/sublet/api/apipb"
@@ -16,6 +16,12 @@ import (
 
 // maxFrame bounds a frame before compression. It is well above maxSubmitting, which bounds what is written.
 const maxFrame = 1 << 30
+
+// These fail only on bad options. The writer and a rewrite may compress at once.
+var (
+	compressor, _   = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(2))
+	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxFrame), zstd.WithDecoderConcurrency(1))
+)
 
 func taskTo(t *Task) *pb.Task {
 	m := &pb.Task{
@@ -84,14 +90,11 @@ func encodeChanges(queue string, changes Changes) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return s2.Encode(nil, plain), nil
+	return compressor.EncodeAll(plain, nil), nil
 }
 
 func decodeChanges(data []byte) (queue string, changes Changes, err error) {
-	if size, err := s2.DecodedLen(data); err == nil && size > maxFrame {
-		return "", changes, fmt.Errorf("a frame claims %d bytes", size)
-	}
-	plain, err := s2.Decode(nil, data)
+	plain, err := decompressor.DecodeAll(data, nil)
 	if err != nil {
 		return "", changes, err
 	}

@@ -177,7 +177,7 @@ func TestAcknowledgedTasksSurviveSIGKILL(t *testing.T) {
 
 // BenchmarkDurableQueue takes tasks through a real disk, from submission to a final state, with 200,000 waiting.
 func BenchmarkDurableQueue(b *testing.B) {
-	const batch, backlog = 100, 200_000
+	const batch, backlog = 1000, 200_000
 	s, _ := alone(b, pkitest.New(b), b.TempDir(), false)
 	spec, tasks := jobSpec(), make([]Submission, batch)
 	for b.Loop() {

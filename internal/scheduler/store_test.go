@@ -65,7 +65,7 @@ func TestTheSavedSampleOpens(t *testing.T) {
 
 func TestOnlyTheLastWriteMayBeTorn(t *testing.T) {
 	file, ends, _ := sample(t)
-	for at := range len(file) {
+	for at := range file {
 		_, good, err := readQueue(file[:at])
 		if wantError := at < ends[0]; wantError != (err != nil) || err == nil && good != ends[0] && good != ends[1] {
 			t.Fatalf("cut at %d: good to %d, %v", at, good, err)
@@ -81,15 +81,15 @@ func TestOnlyTheLastWriteMayBeTorn(t *testing.T) {
 
 func FuzzReadQueue(f *testing.F) {
 	file, ends, _ := sample(f)
-	f.Add(file[ends[1]+frameHeader:])
+	for _, frame := range [][]byte{file[ends[0]:ends[1]], file[ends[1]:]} {
+		plain, _ := decompressor.DecodeAll(frame[frameHeader:], nil)
+		f.Add(plain)
+	}
 	f.Add(file)
 	f.Fuzz(func(_ *testing.T, data []byte) {
-		if len(data) > 4 && data[0]&data[1]&data[2] >= 0x80 {
-			return // It claims a huge frame, which is allowed, but slow.
-		}
 		_, _, _ = readQueue(data)
 		r := replayed{unfinished: map[TaskID]Task{}}
-		if r.apply(data) == nil {
+		if r.apply(compressor.EncodeAll(data, nil)) == nil {
 			NewCore(r.snapshot(), nil)
 		}
 	})

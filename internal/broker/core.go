@@ -27,6 +27,9 @@ const (
 type Config struct {
 	Self     api.Broker
 	MaxLinks int // Further nodes are turned away. Zero means no bound.
+	// BatchGap is the least time between two batches that are not full. Each costs every member a sync, so a short
+	// wait saves much. A driver that sets it must call Flush that long after each proposal.
+	BatchGap time.Duration
 }
 
 // Core is one broker's decisions.

@@ -66,6 +66,9 @@ func (c *Core) propose(now mono.Time) {
 		if f := c.gather(); f != nil {
 			p.busy++
 			c.launch(now, f)
+			if p.queue.size() == 0 {
+				p.retryAt = now.Add(c.cfg.BatchGap)
+			}
 		}
 		p.urgent = p.queue.size() > 0
 	}

@@ -88,13 +88,15 @@ type allowance struct {
 	calls    *semaphore.Weighted // Under way.
 	rate     *rate.Limiter
 	watchers *semaphore.Weighted
+	// Reads under way that visit every node of this broker, and every record of the ledger.
+	nodeScans, recordScans *semaphore.Weighted
 }
 
 func newAllowances() map[pki.Role]allowance {
 	allow := func(calls, perSecond, watchers int) allowance {
 		return allowance{
-			semaphore.NewWeighted(int64(calls)), rate.NewLimiter(rate.Limit(perSecond), 2*perSecond),
-			semaphore.NewWeighted(int64(watchers)),
+			calls: semaphore.NewWeighted(int64(calls)), rate: rate.NewLimiter(rate.Limit(perSecond), 2*perSecond),
+			watchers: semaphore.NewWeighted(int64(watchers)), nodeScans: semaphore.NewWeighted(1), recordScans: semaphore.NewWeighted(1),
 		}
 	}
 	return map[pki.Role]allowance{
@@ -103,6 +105,17 @@ func newAllowances() map[pki.Role]allowance {
 		pki.Operator:  allow(256, 500, broker.MaxWatchers/8),
 		pki.Viewer:    allow(256, 200, broker.MaxWatchers/4),
 	}
+}
+
+func (s *server) allowance(ctx context.Context) allowance { return s.allowances[callerOf(ctx).charged] }
+
+// inTurn runs f once it has the turn.
+func inTurn(ctx context.Context, turn *semaphore.Weighted, f func() error) error {
+	if err := turn.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer turn.Release(1)
+	return f()
 }
 
 // caller is who makes a call.

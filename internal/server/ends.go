@@ -20,6 +20,8 @@ const (
 	maxEndsWait = time.Minute
 	// endsChunk bounds a message of FollowEnds.
 	endsChunk = 2048
+	// endsGap is the pause after a message that was not full.
+	endsGap = 5 * time.Millisecond
 	// endsTimeout covers the ledger's own wait for news, and a slow network.
 	endsTimeout = 10 * time.Second
 	// endsGlance is how long a read that won't wait looks for ends that this broker has not heard of yet.
@@ -76,7 +78,9 @@ func (s schedulerAPI) FollowEnds(ctx context.Context, r *pb.FollowEndsRequest, s
 		if err := w.send(apipb.EndsTo(ends)); err != nil {
 			return err
 		}
-		after = ends.Cursor
+		if after = ends.Cursor; len(ends.Records) < endsChunk {
+			time.Sleep(endsGap)
+		}
 	}
 }
 
@@ -136,19 +140,14 @@ func (s schedulerAPI) ListContainers(ctx context.Context, r *pb.ListContainersRe
 	}
 	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
 	defer cancel()
-	if err := s.scans.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	defer s.scans.Release(1)
-	page, more, err := s.ledger.List(ctx, filter, limit)
-	if err != nil {
-		return nil, err
-	}
-	response := &pb.ListContainersResponse{Containers: apipb.RecordsTo(page)}
-	if more {
-		response.NextPageToken = string(page[len(page)-1].ID)
-	}
-	return response, nil
+	response := &pb.ListContainersResponse{}
+	return response, inTurn(ctx, s.allowance(ctx).recordScans, func() error {
+		page, more, err := s.ledger.List(ctx, filter, limit)
+		if response.Containers = apipb.RecordsTo(page); more {
+			response.NextPageToken = string(page[len(page)-1].ID)
+		}
+		return err
+	})
 }
 
 func containerFilter(ctx context.Context, r *pb.ListContainersRequest) (ledger.Filter, error) {

@@ -50,7 +50,7 @@ func (s *server) serveLink(secured *tls.Conn) {
 			s.closeLink(node, a, l, err)
 			return
 		case m.Report != nil:
-			s.report(l, m.Report)
+			a.conn.Reply(func() { s.report(l, m.Report) })
 		case m.LogChunk != nil:
 			s.logReads.deliver(a, m.LogChunk)
 		}

@@ -111,7 +111,7 @@ func (s *server) serveHTTP(ctx context.Context, l net.Listener, handler http.Han
 		ConnContext:       withConnCaller,
 		ErrorLog:          slog.NewLogLogger(s.log.Handler(), slog.LevelDebug),
 		// Pings free what a peer held when it lost power.
-		HTTP2: &http.HTTP2Config{SendPingTimeout: 15 * time.Second, WriteByteTimeout: time.Minute},
+		HTTP2: &http.HTTP2Config{SendPingTimeout: 15 * time.Second},
 	}
 	context.AfterFunc(ctx, func() { _ = web.Close() })
 	if err := web.Serve(l); ctx.Err() == nil {

@@ -18,26 +18,20 @@ import (
 	pb "sublet.example/sublet/proto/sublet/v1"
 )
 
-const (
-	// maxScans bounds the reads under way that visit every node or every record.
-	maxScans = 2
-	// viewChunk is how many nodes become messages in one hold of the lock.
-	viewChunk = 256
-)
+// viewChunk is how many nodes become messages in one hold of the lock.
+const viewChunk = 256
 
-// scan visits this broker's nodes under the lock, which takes about a millisecond for each 10,000.
+// scan visits this broker's nodes under the lock. Visit must be quick.
 func (s *server) scan(ctx context.Context, visit func(n *broker.NodeView)) error {
-	if err := s.scans.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer s.scans.Release(1)
-	s.with(func(mono.Time) {
-		var n broker.NodeView
-		for n = range s.core.Nodes() {
-			visit(&n)
-		}
+	return inTurn(ctx, s.allowance(ctx).nodeScans, func() error {
+		s.with(func(mono.Time) {
+			var n broker.NodeView
+			for n = range s.core.Nodes() {
+				visit(&n)
+			}
+		})
+		return nil
 	})
-	return nil
 }
 
 // listing is a list of the fleet's nodes in order of name, in the form R.

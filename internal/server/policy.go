@@ -90,16 +90,17 @@ func (s operatorAPI) PreviewPolicy(ctx context.Context, r *pb.PreviewPolicyReque
 	} else if r.GetAt().CheckValid() != nil {
 		return nil, invalid("at", "is not a valid time")
 	}
-	p, err := parsePolicy(r.GetSource())
+	var impacts []policy.Impact
+	err := inTurn(ctx, s.allowance(ctx).nodeScans, func() error {
+		p, err := parsePolicy(r.GetSource())
+		if err == nil {
+			s.with(func(mono.Time) { impacts = s.core.Preview(p, r.GetAt().AsTime()) })
+		}
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
-	if err := s.scans.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	var impacts []policy.Impact
-	s.with(func(mono.Time) { impacts = s.core.Preview(p, r.GetAt().AsTime()) })
-	s.scans.Release(1)
 	others, missing := fanOut(ctx, s.server, func(ctx context.Context, p *peer) (*pb.PreviewPolicyResponse, error) {
 		return p.PreviewPolicy(ctx, r)
 	})

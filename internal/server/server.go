@@ -38,6 +38,8 @@ const (
 	DefaultMaxLinks = 18_000
 	// SpareConns is how many connections a broker accepts beyond its links: API callers, and handshakes.
 	SpareConns = 1024
+	// batchGap is what a busy broker adds to a commit, at most, to make its batches few.
+	batchGap = 4 * time.Millisecond
 	// commitTimeout is when the core gives a batch up anyway.
 	commitTimeout = 5 * time.Second
 )
@@ -108,7 +110,6 @@ type server struct {
 
 	allowances map[pki.Role]allowance
 	specBytes  *semaphore.Weighted
-	scans      *semaphore.Weighted
 	logReads   logReads
 	warnings   *rate.Limiter
 	informed   atomic.Bool // The ledger has said which certificates are revoked.
@@ -175,12 +176,15 @@ func newServer(life context.Context, opts Options, client *member.Client) *serve
 		gate:    newGate(config),
 		conns:   &conns{limit: opts.MaxLinks + SpareConns, open: map[*conn]string{}},
 		metrics: newInstruments(), allowances: newAllowances(), specBytes: semaphore.NewWeighted(maxSpecBytes),
-		scans: semaphore.NewWeighted(maxScans), logReads: logReads{waiting: map[logRead]chan *link.LogChunk{}},
+		logReads: logReads{waiting: map[logRead]chan *link.LogChunk{}},
 		warnings: rate.NewLimiter(1, 20), ends: map[string]uint64{},
 	}
 	opts.Credentials.SetRevoked(s.conns.isRevoked)
-	s.core = broker.New(broker.Config{Self: api.Broker{Name: opts.Name, Address: opts.Address}, MaxLinks: opts.MaxLinks},
-		func(b *ledger.Batch) { go s.commit(life, b) })
+	self := api.Broker{Name: opts.Name, Address: opts.Address}
+	s.core = broker.New(broker.Config{Self: self, MaxLinks: opts.MaxLinks, BatchGap: batchGap}, func(b *ledger.Batch) {
+		go s.commit(life, b)
+		time.AfterFunc(batchGap, func() { s.with(func(mono.Time) {}) })
+	})
 	return s
 }
 

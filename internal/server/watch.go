@@ -17,6 +17,8 @@ import (
 const (
 	// feedChunk bounds the nodes in one message, and so how long a shrink waits behind one.
 	feedChunk = 512
+	// feedGap is the pause after a message that emptied the feed. Changes that come meanwhile share the next.
+	feedGap = 10 * time.Millisecond
 	// feedSilence is how long a peer's feed may be silent before its grants are closed.
 	feedSilence = 3 * time.Second
 	// rewatchAfter is the pause before a peer's feed is asked for again.
@@ -27,15 +29,14 @@ func (s schedulerAPI) WatchGrants(ctx context.Context, r *pb.WatchGrantsRequest,
 	if err := checkPool(ctx, r.GetPool()); err != nil {
 		return err
 	}
-	who := callerOf(ctx)
-	watchers := s.allowances[who.charged].watchers
+	watchers := s.allowance(ctx).watchers
 	if !watchers.TryAcquire(1) {
 		return broker.ErrTooManyWatchers
 	}
 	defer watchers.Release(1)
 	w := newFeedWriter(ctx, stream)
 	send := func(feed api.Feed) error { return w.send(apipb.FeedTo(feed)) }
-	if r.GetLocal() || who.local {
+	if r.GetLocal() || callerOf(ctx).local {
 		return s.watchHere(ctx, r.GetPool(), send)
 	}
 	return s.watchFleet(ctx, r.GetPool(), send)
@@ -62,6 +63,9 @@ func (s *server) watchHere(ctx context.Context, pool string, send func(api.Feed)
 		}
 		if err := send(feed); err != nil {
 			return err
+		}
+		if !more {
+			time.Sleep(feedGap)
 		}
 	}
 }

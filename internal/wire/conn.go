@@ -87,6 +87,18 @@ func (c *Conn) Send(m Message) {
 	}
 }
 
+// Reply runs f, and then writes what was sent meanwhile from the caller's goroutine, which saves waking another.
+// Unlike Send it blocks while the peer does not read, until Close.
+func (c *Conn) Reply(f func()) {
+	c.mu.Lock()
+	mine := !c.writing
+	c.writing = true
+	c.mu.Unlock()
+	if f(); mine {
+		c.drain()
+	}
+}
+
 func (c *Conn) drain() {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -139,8 +139,11 @@ func (c *cluster) eventually(what string, holds func() bool) {
 
 // local fetches a page of the broker's loopback port.
 func (b *testBroker) local(path string) (int, string) {
-	reply := must(http.Get("http://" + b.Metrics.Addr().String() + path))
-	defer reply.Body.Close()
+	return read(http.Get("http://" + b.Metrics.Addr().String() + path)) //nolint:bodyclose // read closes it.
+}
+
+func read(reply *http.Response, err error) (int, string) {
+	defer must(reply, err).Body.Close()
 	return reply.StatusCode, string(must(io.ReadAll(reply.Body)))
 }
 
@@ -171,9 +174,7 @@ func (c *cluster) with(b *testBroker, config *tls.Config) *user {
 
 // post makes a call as curl would.
 func (u *user) post(procedure, body string) (int, string) {
-	reply := must(u.http.Post(u.url+procedure, "application/json", strings.NewReader(body)))
-	defer reply.Body.Close()
-	return reply.StatusCode, string(must(io.ReadAll(reply.Body)))
+	return read(u.http.Post(u.url+procedure, "application/json", strings.NewReader(body))) //nolint:bodyclose // read closes it.
 }
 
 // scheduler holds a session of the default pool, and beats until the test ends.

@@ -213,7 +213,8 @@ func TestFollowEndsBeatsAndResumes(t *testing.T) {
 		t.Fatalf("want a beat, got %v, %v", stream.Msg(), stream.Err())
 	}
 	must(s.Stop(ctx, &pb.StopRequest{Session: s.session, Ids: []string{"one"}}))
-	for stream.Receive() && len(stream.Msg().GetContainers()) == 0 { //nolint:revive // Skips beats.
+	for stream.Receive() && len(stream.Msg().GetContainers()) == 0 {
+		t.Log("a beat")
 	}
 	must(s.Stop(ctx, &pb.StopRequest{Session: s.session, Ids: []string{"two"}}))
 	rest := must(s.ReadEnds(ctx, &pb.ReadEndsRequest{Pool: "default", Cursor: stream.Msg().GetCursor()}))

@@ -112,7 +112,7 @@ func TestShrinkSeen(t *testing.T) {
 		s.until(60*sec + tick)
 		s.step = calm
 	})
-	equal(t, "shrink_seen", r.ShrinkSeen, Time{100, 320, 320, 2})
+	equal(t, "shrink_seen", r.ShrinkSeen, Time{100, 420, 420, 2})
 }
 
 func TestLendSeen(t *testing.T) {
@@ -134,11 +134,11 @@ func TestLendSeen(t *testing.T) {
 			s.step.Idle.CPU = 6999
 		}).LendSeen
 	}
-	equal(t, "after a step", rise(tick, 30*sec, 4, 5), Time{2000, 2000, 2000, 1})
-	equal(t, "after a ramp of 10 s", rise(10*sec, 30*sec, 5), Time{1000, 1000, 1000, 1})
+	equal(t, "after a step", rise(tick, 30*sec, 4, 5), Time{2100, 2100, 2100, 1})
+	equal(t, "after a ramp of 10 s", rise(10*sec, 30*sec, 5), Time{1100, 1100, 1100, 1})
 	equal(t, "after a slower one", rise(11*sec, 30*sec, 5), Time{})
 	equal(t, "when it does not stay", rise(tick, 29*sec, 5), Time{})
-	equal(t, "when it is never lent", rise(tick, 30*sec, 4), Time{139900, 139900, 139900, 1})
+	equal(t, "when it is never lent", rise(tick, 30*sec, 4), Time{140000, 140000, 140000, 1})
 }
 
 func TestReversals(t *testing.T) {

@@ -125,7 +125,7 @@ func (r *Report) countTable() table {
 		c.Acknowledged, c.Finished, r.FinishedPerSecond, c.Killed, c.Running)}}
 	t.add("killed", counts(r.KilledByReason))
 	t.add("refused", counts(r.RefusedByReason))
-	t.add("placing gap", "p99 "+millis(r.PlacingGap))
+	t.add("placing_gap", "p99 "+millis(r.PlacingGap))
 	var outlooks []string
 	for _, span := range outlookNames {
 		if o := r.Outlook[span]; o.Count > 0 {

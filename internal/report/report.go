@@ -150,10 +150,16 @@ func (d *summaryData) doubts() []string {
 	doubt(d.Schedulers != 1, "the scheduler's record was judged %d times, not once", d.Schedulers)
 	doubt(found.Unrecorded > 0, "%d nodes recorded too few steps", found.Unrecorded)
 	doubt(found.Renewals == 0, "no node ever held a lease")
+	doubt(d.Run.Mode == history.Real && !d.probed(), "no service's latency was recorded")
 	// A baseline may rightly find no room for any task.
 	expected := len(d.Sizes) > 0 && d.Run.Policy == "sublet" || found.Starts > 0
 	doubt(expected && found.Acknowledged == 0, "no container was ever acknowledged")
 	return doubts
+}
+
+// probed reports whether any replica-second was recorded. Without one, no spell could have been.
+func (d *summaryData) probed() bool {
+	return slices.ContainsFunc(d.Points, func(p point) bool { return len(p.Latency) > 0 })
 }
 
 // ViolationCount returns how many violations there were, of any kind.

@@ -26,6 +26,9 @@ type idleStep struct {
 	idle grant.Resources
 }
 
+// began returns when the step's demand began. A wait counts from there, not from when the step was recorded.
+func (s idleStep) began() time.Duration { return s.at - history.StepLength }
+
 // seen compares a node's idle capacity with the grant that the scheduler holds: shrink_seen, lend_seen, the
 // reversals and the outlook.
 type seen struct {
@@ -56,7 +59,7 @@ func (s *seen) stepsBefore(at time.Duration) {
 			s.interrupt()
 		}
 		s.last = step
-		s.checkShrink(step.at)
+		s.checkShrink(step.began())
 		s.stepRises()
 		s.stepForecasts()
 	}
@@ -97,7 +100,7 @@ func (s *seen) checkShrink(at time.Duration) {
 
 func (s *seen) endShrink(at time.Duration) {
 	if s.shortSince != none {
-		s.node.observe(shrinkSeen, at, at-s.shortSince)
+		s.node.observe(shrinkSeen, at, max(0, at-s.shortSince))
 		s.shortSince = none
 	}
 }
@@ -161,8 +164,8 @@ func (s *seen) stepRises() {
 	if r.steps > 0 && now.idle.CPU-r.floor >= quarter && !watching {
 		low, target := r.trough()
 		if r.floor = low; now.idle.CPU-low >= quarter {
-			r.open = append(r.open, rise{at: now.at, seenAt: none, level: low + quarter, goal: target + (2*quarter+2)/3})
-			s.heldRises(now.at)
+			r.open = append(r.open, rise{at: now.began(), seenAt: none, level: low + quarter, goal: target + (2*quarter+2)/3})
+			s.heldRises(now.began())
 		}
 	}
 	slot := &r.recent[r.steps%riseSteps]
@@ -249,7 +252,7 @@ func (s *seen) grade(span counter, minutes []forecast) {
 	for i := range minutes {
 		least = least.Min(minutes[i].least)
 	}
-	at := s.last.at - history.StepLength // Within the last of the minutes.
+	at := s.last.began() // Within the last of the minutes.
 	s.node.count(outlookCPU+span, at, int64(said.CPU))
 	s.node.count(lastingCPU+span, at, int64(least.CPU))
 	if said.CPU > 0 && said.Memory > 0 {

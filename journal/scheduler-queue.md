@@ -30,8 +30,9 @@ The queue is one append-only file of checksummed frames, with group commit, rewr
 snapshot. Parts of a spec that equal the previous one's are left out, and shared in memory when read; the rest goes
 through Zstandard. A test holds a 1 KiB task, arrival and end together, to under 60 bytes of file.
 
-Measured on a busy 32-core AMD EPYC with one caller, batches of 100, and two syncs a batch: 56,000 tasks a second from
-submission to a final state, with 200,000 waiting (`go test ./internal/scheduler -run xx -bench Durable`).
+Measured on a 32-core AMD EPYC at a load average near 100, with one caller that waits for two syncs a batch: 83,500
+tasks a second from submission to a final state in batches of 1,000, with 200,000 waiting
+(`go test ./internal/scheduler -run xx -bench Durable`). Batches of 100 gave 24,000, with other tests on the same disk.
 
 ## Fencing without a lock
 
@@ -39,5 +40,7 @@ The session fences a predecessor's requests, but not its disk: on waking it coul
 successor never reads. So a successor renames the queue's folder before it reads, and a write counts only if the folder
 still has its name afterwards. The successor works on a copy, because the predecessor's open file would otherwise let it
 append tasks under numbers that are by then reused.
+
+In one run each on loopback, a standby had taken over 5.3 s after its predecessor was cut off, and 15.1 s after it went deaf.
 
 A standby with a disk of its own would need the queue replicated, which is a second Raft group. That was not built.

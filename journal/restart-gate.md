@@ -1,0 +1,63 @@
+# The restart gate
+
+**Problem.** Stock Raft trusts a member's disk. One that comes back empty or old has forgotten votes and
+acknowledgements that others count on, and an old disk looks like any restart. With the gate's wait taken out,
+`TestR5BNoLeaderLacksWhatWasAcknowledged` has a leader without the last writes, committing, in under a second.
+
+**Choice.** Every start asks all the others, takes their highest term, votes only in later terms, and neither campaigns
+nor votes for a shorter log until its own has reached the best answer (`internal/raftlog/gate.go`).
+
+| option | why not |
+| --- | --- |
+| Gate only an empty disk | It misses a restored volume or virtual machine |
+| Ask a majority | The model finds two leaders in one term in 6 steps (`T3AsksOne`) |
+| Refuse votes until a marker commits | A whole cluster could never restart, and the member can still acknowledge a deposed leader (`AcknowledgesEarly`, 9 steps) |
+| Rejoin under a new name each time | It needs a quorum, so it has the same problem at a whole restart |
+
+The price is that with one member down, a second can't restart. `status`, `ok-to-stop` and the metrics say so, and
+`remove --gone` is the way out. That is the operator's word and not a proof, and the manual says what it risks.
+
+## The model
+
+`model/restart.go` is three members, logs of two entries, and one return with any older disk. It holds in all
+7,125,408 states with three terms and one more plain restart, and all 4,211,958 with two terms and two. (`go test` runs
+smaller bounds.) Each of seven parts of the rule, taken out, breaks it. It also cleared one thing that I added: once a
+member's log has reached the best answer, its gate stays open, even if a later leader truncates that log.
+
+It has no snapshots and no changes of members. The rules for those, below, rest on reasoning and on tests.
+
+## What reading the library changed
+
+- **A member's vote for itself is not a message**, so a transport wrapper can't stop it. It is enough to win while an
+  old log names that member as the only voter, as a cluster that grew from one member does. The stable store refuses
+  to save that vote.
+- **Whom to ask.** My first idea was the configuration in the best answer. That is unsafe: it may be an uncommitted
+  removal, and the member that it drops may hold the only other copy of a write. So a member asks everyone named
+  anywhere, and skips only those whose removal someone has *applied*. A new member joins without a vote first, so
+  someone whom an old disk knows always knows of it.
+- **After installing a snapshot the library keeps the old log's tail**, committed or not, and could serve it later.
+  The store declares itself monotonic, which makes it drop the tail.
+- **Its follower commits up to its own last entry**, not the last that the append matched. The transport clamps the
+  commit index. I did not reproduce a failure from this or the previous point.
+- **Founding writes one member's disk, as a snapshot.** The others join as wiped members do. So there is one way to
+  get state, restoring a backup is the same code, and no member makes up a first state from its own defaults.
+
+## Each test fails without its rule
+
+Checked by editing the rule out and running the test.
+
+| rule taken out | test | how it failed |
+| --- | --- | --- |
+| Wait for any answer | `TestR5B...` | It committed without the holder of the last writes |
+| Wait for the second answer | `TestT3AStartingMember...` | The same |
+| At most three members | `TestT3ThereIsNoClusterOfFive` | Five were accepted |
+| Only a command founds | `TestR5AnEmptyDisk...` | A second cluster answered |
+| No campaign while behind | `TestT5AMembersOwnVote...` | It committed without the holder |
+| The best answer as a floor | both `TestT5...` | The same |
+| Ask those whom answers name | `TestT15AnOldDisk...` | The same |
+| A removed name is refused | `TestT15ARemovedName...` | `add` went on to wait for it |
+| Cluster ids must agree | `TestT15MembersOfTwoClusters...` | The stranger passed its gate |
+| Hold appends to an absent peer | `TestT14...` | Commits stalled for 8.9 s |
+
+My first T5 test, in which all three restart, passes without the ban on campaigns: the other member's own floor
+refuses the vote. The ban matters only when the voter has run all along, so there is a second test for that.

@@ -88,7 +88,7 @@ To use it from another terminal:
 
   export SUBLET_BROKERS=%s SUBLET_SCHEDULER=%s
   export SUBLET_CERTS=%s
-  sublet run --cpu 2 --memory 4Gi -- task --run-ms=3000
+  sublet run --priority 1 --cpu 2 --memory 4Gi -- task --run-ms=3000
   curl --cacert "$SUBLET_CERTS/ca.crt" --cert "$SUBLET_CERTS/tls.crt" --key "$SUBLET_CERTS/tls.key" \
     -H 'Content-Type: application/json' -d '{"pool": "default", "pageSize": 1}' \
     https://%s/sublet.v1.SchedulerService/ListGrants

@@ -82,9 +82,6 @@ func (p *Process) follow(output io.Reader, line func([]byte)) {
 // Send writes v to the child as one line of JSON.
 func (p *Process) Send(v any) error { return json.NewEncoder(p.input).Encode(v) }
 
-// Done closes once the child has ended.
-func (p *Process) Done() <-chan struct{} { return p.done }
-
 // Wait returns how the child ended, once it has.
 func (p *Process) Wait() error {
 	<-p.done
@@ -114,7 +111,7 @@ func (p *Process) Finish(grace time.Duration) error {
 	return p.Wait()
 }
 
-// signal can fail only because the child has ended, which Done reports.
+// signal can fail only because the child has ended, which Wait reports.
 func (p *Process) signal(s os.Signal) { _ = p.cmd.Process.Signal(s) }
 
 // Usage returns the CPU time that the child has used and the memory that it holds, as the kernel counts them.

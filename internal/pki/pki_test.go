@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -176,12 +177,26 @@ func TestBadIdentitiesAreNotIssued(t *testing.T) {
 	}
 }
 
+// BenchmarkHandshake times both ends of one handshake, as they are and with each of Go's defaults put back.
 func BenchmarkHandshake(b *testing.B) {
 	ca := pkitest.New(b)
-	server, client := ca.Credentials(pki.Broker, "b").ServerTLS(), ca.Credentials(pki.Node, "n").ClientTLS()
-	for b.Loop() {
-		if _, err := handshake(server, client); err != nil {
-			b.Fatal(err)
-		}
+	for name, change := range map[string]func(*tls.Config){
+		"ours":   func(*tls.Config) {},
+		"hybrid": func(c *tls.Config) { c.CurvePreferences = nil },
+		"tickets": func(c *tls.Config) {
+			c.SessionTicketsDisabled, c.ClientSessionCache = false, tls.NewLRUClientSessionCache(1)
+		},
+	} {
+		server, client := ca.Credentials(pki.Broker, "b").ServerTLS(), ca.Credentials(pki.Node, "n").ClientTLS()
+		change(server)
+		change(client)
+		b.Run(name, func(b *testing.B) {
+			for i := 0; b.Loop(); i++ {
+				client.ServerName = "broker-" + strconv.Itoa(i) // After a failover, it is another broker.
+				if _, err := handshake(server, client); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
 	}
 }

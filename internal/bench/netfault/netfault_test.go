@@ -130,3 +130,50 @@ func TestDialIntoACutWaits(t *testing.T) {
 		}
 	})
 }
+
+// BenchmarkRoundTrip sends 100 bytes over loopback and back, with each thing that could stand in the way.
+func BenchmarkRoundTrip(b *testing.B) {
+	pair := func() (near, far net.Conn) {
+		l, err := net.Listen("tcp", "127.0.0.1:0")
+		if err == nil {
+			defer l.Close()
+			near, err = net.Dial("tcp", l.Addr().String())
+		}
+		if err == nil {
+			far, err = l.Accept()
+		}
+		if err != nil {
+			b.Fatal(err)
+		}
+		b.Cleanup(func() { near.Close(); far.Close() })
+		return near, far
+	}
+	relay := func(to io.Writer, from io.Reader) { _, _ = io.Copy(struct{ io.Writer }{to}, struct{ io.Reader }{from}) }
+	for _, way := range []string{"bare", "gate", "gate-after-a-fault", "proxy"} {
+		near, far := pair()
+		go relay(far, far)
+		var gate netfault.Gate
+		switch way {
+		case "gate":
+			near = gate.Wrap(near)
+		case "gate-after-a-fault":
+			near = gate.Wrap(near)
+			gate.Set(netfault.Conditions{Mute: true, Delay: 1})
+			_, _ = near.Write(nil)
+			gate.Set(netfault.Conditions{Delay: 1})
+		case "proxy":
+			front, back := pair()
+			go relay(back, near)
+			go relay(near, back)
+			near = front
+		}
+		b.Run(way, func(b *testing.B) {
+			for message := make([]byte, 100); b.Loop(); {
+				_, _ = near.Write(message)
+				if _, err := io.ReadFull(near, message); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+}

@@ -60,6 +60,7 @@ type glance struct {
 	fleet.Census
 	Queued, Unfinished int             // The scheduler's tasks.
 	Lent               grant.Resources // The targets that it holds.
+	Lag                time.Duration   // The longest that the worker has been kept from running.
 }
 
 // assignment is a job as its worker sees it.
@@ -145,6 +146,26 @@ func (a *assignment) suffer(state *harm.State) {
 
 // now returns the time of the run.
 func (a *assignment) now() time.Duration { return mono.Now().Sub(a.origin) }
+
+// show prints a glance each second, and flushes the record. It also times how late this process wakes, since a
+// harness that is short of CPU makes the product look slow.
+func (a *assignment) show(ctx context.Context, record record, look func() glance) error {
+	const period, periodsToShow = 50 * time.Millisecond, 20
+	var lag time.Duration
+	for i := 1; ; i++ {
+		due := a.now() + period
+		if !a.reach(ctx, due) {
+			return nil
+		}
+		if lag = max(lag, a.now()-due); i%periodsToShow == 0 {
+			g := look()
+			g.Lag = lag
+			if err := errors.Join(record.Flush(), a.out.Encode(g)); err != nil {
+				return err
+			}
+		}
+	}
+}
 
 // reach waits for a time of the run, and reports false if the worker is told to end first.
 func (a *assignment) reach(ctx context.Context, at time.Duration) bool {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"log/slog"
 	"os"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -40,11 +39,7 @@ func (a *assignment) runNodes(ctx context.Context) (err error) {
 	}
 	defer nodes.Stop()
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error {
-		return every(ctx, time.Second, func() error {
-			return errors.Join(record.Flush(), a.out.Encode(glance{Census: nodes.Census()}))
-		})
-	})
+	group.Go(func() error { return a.show(ctx, record, func() glance { return glance{Census: nodes.Census()} }) })
 	group.Go(func() error {
 		for _, e := range s.Timeline() {
 			if !a.reach(ctx, e.At) {

@@ -24,6 +24,9 @@ func (r *Run) glance() (sum glance, whole bool) {
 		if g := w.glance.Load(); g != nil {
 			sum.Add(g.Census)
 			sum.Queued, sum.Unfinished, sum.Lent = sum.Queued+g.Queued, sum.Unfinished+g.Unfinished, sum.Lent.Add(g.Lent)
+			if w.job.Role == roleNodes {
+				sum.Lag = max(sum.Lag, g.Lag)
+			}
 		} else if w.job.Role != roleServer {
 			whole = false
 		}
@@ -67,5 +70,7 @@ func (r *Run) showCosts(end time.Duration) {
 	}
 	if len(r.nodes) > 0 {
 		show("the simulated nodes", r.nodes...)
+		g, _ := r.glance()
+		r.say("this machine kept simulated nodes waiting for at most %v", g.Lag.Round(time.Millisecond))
 	}
 }

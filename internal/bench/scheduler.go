@@ -61,9 +61,7 @@ func (a *assignment) runScheduler(ctx context.Context) (err error) {
 	group.Go(func() error { return batch.Run(ctx) })
 	group.Go(func() error { return a.submit(ctx, s, batch, tap.tap) })
 	group.Go(func() error { return a.probe(ctx, s, batch) })
-	group.Go(func() error {
-		return every(ctx, time.Second, func() error { return errors.Join(record.Flush(), a.out.Encode(glanceAt(batch))) })
-	})
+	group.Go(func() error { return a.show(ctx, record, func() glance { return glanceAt(batch) }) })
 	return group.Wait()
 }
 

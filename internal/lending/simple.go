@@ -18,7 +18,7 @@ type simple struct {
 	used     grant.MilliCPU
 	guard    MemoryGuard
 	tightAt  mono.Time
-	starved  mono.Time
+	squeeze  float64 // The share of their requests that containers have lately gone without.
 }
 
 // New returns the default policy.
@@ -27,10 +27,8 @@ func New([]byte) Policy { return &simple{counters: map[uint64]time.Duration{}} }
 func (p *simple) History() []byte { return nil }
 
 func (p *simple) Decide(s *host.Sample, containers []host.Container, d *Decision) {
-	if p.at == 0 {
-		p.starved = s.At
-	}
-	if dt := s.At.Sub(p.at); dt >= host.Step/2 {
+	dt := s.At.Sub(p.at)
+	if dt >= host.Step/2 {
 		p.used, p.at = p.measure(s, dt), s.At
 	}
 	reserve := grant.Resources{CPU: s.Capacity.CPU / 12, Memory: max(grant.GiB/2, s.Capacity.Memory/60)}
@@ -45,7 +43,7 @@ func (p *simple) Decide(s *host.Sample, containers []host.Container, d *Decision
 		d.Offer, p.tightAt = coarse, s.At
 	}
 	d.Outlook = grant.Outlook{Minute: d.Offer, TenMinutes: d.Offer, Hour: d.Offer}
-	p.evict(s, containers, room, d)
+	p.evict(min(dt, host.Step), containers, room, d)
 }
 
 func (p *simple) measure(s *host.Sample, dt time.Duration) grant.MilliCPU {
@@ -64,7 +62,7 @@ func (p *simple) measure(s *host.Sample, dt time.Duration) grant.MilliCPU {
 	return used
 }
 
-func (p *simple) evict(s *host.Sample, containers []host.Container, room grant.Resources, d *Decision) {
+func (p *simple) evict(dt time.Duration, containers []host.Container, room grant.Resources, d *Decision) {
 	size := func(c *host.Container) grant.Resources {
 		if c.Phase >= host.Dying {
 			return grant.Resources{}
@@ -76,9 +74,11 @@ func (p *simple) evict(s *host.Sample, containers []host.Container, room grant.R
 		held = held.Add(size(&containers[i]))
 	}
 	var need grant.Resources
-	if held.CPU <= 2*room.CPU {
-		p.starved = s.At
-	} else if len(d.Evict) == 0 && s.At.Sub(p.starved) > 10*time.Second {
+	// A mean, because a squeeze that lets up for an instant is still a squeeze.
+	const memory = 10 * time.Second
+	lacking := 1 - min(1, float64(room.CPU+1)/float64(held.CPU+1))
+	p.squeeze += (lacking - p.squeeze) * dt.Seconds() / memory.Seconds()
+	if len(d.Evict) == 0 && p.squeeze > 0.5 && lacking > 0.5 {
 		need.CPU = held.CPU - 3*room.CPU/2
 	}
 	for _, i := range Victims(containers, need, size) {

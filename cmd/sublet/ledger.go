@@ -14,6 +14,7 @@ import (
 
 	"sublet.example/sublet/internal/member"
 	"sublet.example/sublet/internal/metrics"
+	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/internal/raftlog"
 	"sublet.example/sublet/internal/settings"
 )
@@ -38,7 +39,7 @@ type ledgerMembers struct {
 // ledgerFolder names one member and its data folder.
 type ledgerFolder struct {
 	ledgerMembers
-	Name string `help:"This member's name (default: the only one in --members; for serve, the name in the certificate)."`
+	Name string `help:"This server's name (default: the only one in --members; for a running server, the name in the certificate)."`
 	Data string `default:"/var/lib/sublet/ledger" placeholder:"DIR" help:"This member's data folder (default: ${default})."`
 }
 
@@ -74,11 +75,33 @@ func (c ledgerCaller) call(ctx context.Context, do func(context.Context, *member
 	return do(ctx, client)
 }
 
+// memberFlags are the flags of a command that runs a member.
+type memberFlags struct {
+	ledgerFolder
+	LedgerListen string `placeholder:"HOST:PORT" help:"Where the member listens (default: the port of its address, on every interface)."`
+	Metrics      string `default:"127.0.0.1:7409" placeholder:"HOST:PORT" help:"Where to serve /metrics, /healthz and /readyz, on loopback (default: ${default})."`
+}
+
+func (f memberFlags) selfWith(credentials *pki.Credentials) (member.Peer, error) {
+	if len(f.Members) > 1 {
+		f.Name = cmp.Or(f.Name, credentials.Identity().Name)
+	}
+	return f.self()
+}
+
+func (f memberFlags) start(self member.Peer, credentials *pki.Credentials, log *slog.Logger) (*member.Member, error) {
+	_, port, _ := net.SplitHostPort(self.Address) // The address is valid.
+	listener, err := net.Listen("tcp", cmp.Or(f.LedgerListen, ":"+port))
+	if err != nil {
+		return nil, badInput(fmt.Errorf("--ledger-listen: %w", err))
+	}
+	log.Info("serving the ledger", "member", self.Name, "address", listener.Addr(), "data", f.Data)
+	return member.Start(listener, member.Options{Name: self.Name, Dir: f.Data, Members: f.Members, Credentials: credentials, Logger: log})
+}
+
 type ledgerServeCmd struct {
 	settings.Certs
-	ledgerFolder
-	LedgerListen string `placeholder:"HOST:PORT" help:"Where to listen (default: the port of this member's address, on every interface)."`
-	Metrics      string `default:"127.0.0.1:7409" placeholder:"HOST:PORT" help:"Where to serve /metrics, /healthz and /readyz, on loopback (default: ${default})."`
+	memberFlags
 }
 
 func (c *ledgerServeCmd) Run(ctx context.Context, log *slog.Logger) error {
@@ -86,30 +109,18 @@ func (c *ledgerServeCmd) Run(ctx context.Context, log *slog.Logger) error {
 	if err != nil {
 		return badInput(err)
 	}
-	if len(c.Members) > 1 {
-		c.Name = cmp.Or(c.Name, credentials.Identity().Name)
-	}
-	self, err := c.self()
+	self, err := c.selfWith(credentials)
 	if err != nil {
 		return err
-	}
-	if c.LedgerListen == "" {
-		_, port, _ := net.SplitHostPort(self.Address) // The address is valid.
-		c.LedgerListen = ":" + port
 	}
 	metricsListener, err := metrics.Listen(c.Metrics)
 	if err != nil {
 		return badInput(fmt.Errorf("--metrics: %w", err))
 	}
-	listener, err := net.Listen("tcp", c.LedgerListen)
-	if err != nil {
-		return badInput(fmt.Errorf("--ledger-listen: %w", err))
-	}
-	m, err := member.Start(listener, member.Options{Name: self.Name, Dir: c.Data, Members: c.Members, Credentials: credentials, Logger: log})
+	m, err := c.start(self, credentials, log)
 	if err != nil {
 		return err
 	}
-	log.Info("serving the ledger", "member", self.Name, "address", listener.Addr(), "data", c.Data)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return m.Wait(ctx) })
 	group.Go(func() error { return metrics.Serve(ctx, metricsListener, m.Ready, m.Collectors()...) })

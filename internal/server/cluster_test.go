@@ -139,7 +139,7 @@ func (c *cluster) eventually(what string, holds func() bool) {
 
 // local fetches a page of the broker's loopback port.
 func (b *testBroker) local(path string) (int, string) {
-	return read(http.Get("http://" + b.Metrics.Addr().String() + path)) //nolint:bodyclose // read closes it.
+	return read(http.Get("http://" + b.Metrics.Addr().String() + path))
 }
 
 func read(reply *http.Response, err error) (int, string) {
@@ -174,7 +174,7 @@ func (c *cluster) with(b *testBroker, config *tls.Config) *user {
 
 // post makes a call as curl would.
 func (u *user) post(procedure, body string) (int, string) {
-	return read(u.http.Post(u.url+procedure, "application/json", strings.NewReader(body))) //nolint:bodyclose // read closes it.
+	return read(u.http.Post(u.url+procedure, "application/json", strings.NewReader(body)))
 }
 
 // scheduler holds a session of the default pool, and beats until the test ends.

@@ -87,11 +87,14 @@ func execute(ctx context.Context, args []string) error {
 	if err != nil {
 		return badInput(err)
 	}
+	log := c.Logger(os.Stderr)
+	slog.SetDefault(log)
+	if strays := settings.Strays(parser.Model); len(strays) > 0 {
+		log.Warn("these variables are not settings of any command", "names", strays)
+	}
 	if c.PrintSettings {
 		return settings.Print(os.Stdout, call)
 	}
-	log := c.Logger(os.Stderr)
-	slog.SetDefault(log)
 	call.BindTo(ctx, (*context.Context)(nil))
 	return call.Run(log)
 }

@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
-	"strconv"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -177,22 +176,16 @@ func TestBadIdentitiesAreNotIssued(t *testing.T) {
 	}
 }
 
-// BenchmarkHandshake times both ends of one handshake, as they are and with each of Go's defaults put back.
+// BenchmarkHandshake times both ends of one handshake, as they are and with Go's default key exchange.
 func BenchmarkHandshake(b *testing.B) {
 	ca := pkitest.New(b)
-	for name, change := range map[string]func(*tls.Config){
-		"ours":   func(*tls.Config) {},
-		"hybrid": func(c *tls.Config) { c.CurvePreferences = nil },
-		"tickets": func(c *tls.Config) {
-			c.SessionTicketsDisabled, c.ClientSessionCache = false, tls.NewLRUClientSessionCache(1)
-		},
-	} {
+	for _, name := range []string{"ours", "hybrid"} {
 		server, client := ca.Credentials(pki.Broker, "b").ServerTLS(), ca.Credentials(pki.Node, "n").ClientTLS()
-		change(server)
-		change(client)
+		if name == "hybrid" {
+			server.CurvePreferences, client.CurvePreferences = nil, nil
+		}
 		b.Run(name, func(b *testing.B) {
-			for i := 0; b.Loop(); i++ {
-				client.ServerName = "broker-" + strconv.Itoa(i) // After a failover, it is another broker.
+			for b.Loop() {
 				if _, err := handshake(server, client); err != nil {
 					b.Fatal(err)
 				}

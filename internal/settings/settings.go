@@ -10,7 +10,9 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"os"
 	"strconv"
+	"strings"
 
 	"github.com/alecthomas/kong"
 
@@ -18,7 +20,30 @@ import (
 )
 
 // Options returns what a kong parser needs to follow this package's rules. Its root must embed [Global].
-func Options() kong.Option { return kong.DefaultEnvars("SUBLET") }
+func Options() kong.Option { return kong.DefaultEnvars(prefix) }
+
+const prefix = "SUBLET"
+
+// Strays returns the names of the variables that look like settings, but that no command has. They deserve a warning
+// rather than an error, because others set such names too: Kubernetes does for any Service called sublet.
+func Strays(app *kong.Application) []string {
+	known := map[string]bool{}
+	_ = kong.Visit(app, func(v kong.Visitable, next kong.Next) error {
+		if flag, ok := v.(*kong.Flag); ok {
+			for _, name := range flag.Envs {
+				known[name] = true
+			}
+		}
+		return next(nil)
+	})
+	var strays []string
+	for _, variable := range os.Environ() {
+		if name, _, _ := strings.Cut(variable, "="); strings.HasPrefix(name, prefix+"_") && !known[name] {
+			strays = append(strays, name)
+		}
+	}
+	return strays
+}
 
 // Global holds the flags of every command.
 type Global struct {

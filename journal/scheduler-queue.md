@@ -28,9 +28,11 @@ And tasks finish in random order, so each would dirty a page of its own.
 
 The queue is one append-only file of checksummed frames, with group commit, rewritten in the background at twice its
 snapshot. Parts of a spec that equal the previous one's are left out, and shared in memory when read; the rest goes
-through Zstandard. A test holds a 1 KiB task, arrival and end together, to under 60 bytes of file.
+through Zstandard. A test holds a 1 KiB task, arrival and end together, to under 60 bytes of file. That hid a
+trap: a bound in bytes alone lets millions of dead changes gather, and a restart must replay them all. It showed when a
+test that expected rewrites saw none. Changes are now counted too.
 
-Measured on a 32-core AMD EPYC at a load average near 100, with one caller that waits for two syncs a batch: 83,500
+Measured on a 32-core AMD EPYC at a load average near 100, with one caller that waits for two syncs a batch: 86,000
 tasks a second from submission to a final state in batches of 1,000, with 200,000 waiting
 (`go test ./internal/scheduler -run xx -bench Durable`). Batches of 100 gave 24,000, with other tests on the same disk.
 

@@ -15,8 +15,10 @@ import (
 const (
 	folderPrefix = "queue-"
 	fileName     = "tasks"
-	// slack is how far a file may grow past twice its snapshot before it is rewritten.
-	slack = 16 << 20
+	// A file is rewritten once it is this far past twice its snapshot, in bytes or in changes. Changes compress to a
+	// few bytes each, so bytes alone would not bound the time that a restart takes.
+	slackBytes   = 16 << 20
+	slackChanges = 200_000
 )
 
 // errDeposed means that another scheduler has the pool or the queue.
@@ -28,10 +30,11 @@ var errDeposed = errors.New("another scheduler has taken over")
 // and only then reads it, and a write counts only if the folder still has its name afterwards. Whatever counted is
 // thus read by the successor. The successor works on a copy, which its predecessor's open file can't reach.
 type store struct {
-	folder string
-	file   *os.File
-	size   int64
-	limit  int64 // The size at which the file is rewritten.
+	folder      string
+	file        *os.File
+	size        int64
+	limit       int64 // The size at which the file is rewritten.
+	changesLeft int   // Until it is rewritten.
 
 	rewriting chan rewritten // Nil unless a rewrite is under way.
 	rewriteAt int64          // The size of the file when its snapshot was taken.
@@ -101,8 +104,7 @@ func (s *store) load() (Snapshot, error) {
 	if err == nil {
 		err = s.install(file)
 	}
-	// How much of the file is snapshot is unknown, and doubling the limit at each restart would leave it unbounded.
-	s.limit = slack
+	s.changesLeft = 0 // How much of the file is dead weight is unknown, so a rewrite comes first.
 	return snapshot, err
 }
 
@@ -134,12 +136,13 @@ func (s *store) install(draft *os.File) error {
 	if s.file != nil {
 		go s.file.Close() // Freeing its blocks takes a while, and everything in it is in the draft.
 	}
-	s.file, s.size, s.limit = draft, size, 2*size+slack
+	s.file, s.size, s.limit = draft, size, 2*size+slackBytes
 	return syncFolder(s.folder)
 }
 
 // save makes changes durable. After an error the store is of no further use.
 func (s *store) save(changes Changes) error {
+	s.changesLeft -= len(changes.Tasks)
 	n, err := writeFrame(s.file, "", changes)
 	if s.size += n; err == nil {
 		err = s.file.Sync()
@@ -163,12 +166,14 @@ func (s *store) check() error {
 }
 
 // wantsRewrite reports whether the file holds enough dead weight for startRewrite.
-func (s *store) wantsRewrite() bool { return s.rewriting == nil && s.size > s.limit }
+func (s *store) wantsRewrite() bool {
+	return s.rewriting == nil && (s.size > s.limit || s.changesLeft <= 0)
+}
 
 // startRewrite writes a new file in the background, from a snapshot of exactly what is saved.
 func (s *store) startRewrite(snapshot Snapshot) {
 	done := make(chan rewritten, 1)
-	s.rewriting, s.rewriteAt = done, s.size
+	s.rewriting, s.rewriteAt, s.changesLeft = done, s.size, len(snapshot.Tasks)+slackChanges
 	go func() {
 		snapshot.sort()
 		file, err := s.draft(func(w io.Writer) error { return writeSnapshot(w, snapshot) })

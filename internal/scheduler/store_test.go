@@ -132,8 +132,8 @@ func TestRewritesBoundTheFileAndLoseNothing(t *testing.T) {
 	dir := t.TempDir()
 	s, core := mustTake(t, dir)
 	spec, rewrites := jobSpec(), 0
-	for round := range 300 {
-		for i := range 100 {
+	for range 300 {
+		for i := range 1000 {
 			if id := core.Submit("", spec(i)); i > 0 {
 				_ = core.Cancel(id)
 			}
@@ -141,16 +141,21 @@ func TestRewritesBoundTheFileAndLoseNothing(t *testing.T) {
 		if err := s.save(core.Unsaved(nil)); err != nil {
 			t.Fatal(err)
 		}
-		if s.limit = 50 << 10 * int64(1+round/30); s.wantsRewrite() { // Far below slack, to keep this quick.
+		if s.wantsRewrite() {
 			s.startRewrite(core.unsortedSnapshot())
 			rewrites++
+		}
+	}
+	for s.rewriting != nil {
+		if err := s.save(core.Unsaved(nil)); err != nil {
+			t.Fatal(err)
 		}
 	}
 	_, reopened := mustTake(t, dir)
 	if rewrites < 2 || !reflect.DeepEqual(reopened.Snapshot(), core.Snapshot()) {
 		t.Fatalf("after %d rewrites, %d tasks became %d", rewrites, len(core.tasks), len(reopened.tasks))
 	}
-	if perTask := s.size / 30_000; perTask > 60 {
+	if perTask := s.size / 300_000; perTask > 60 {
 		t.Fatalf("%d bytes a task", perTask)
 	}
 }

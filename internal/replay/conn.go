@@ -11,6 +11,7 @@ import (
 // goroutines, so each touches only its own fields.
 type conn struct {
 	node   *node
+	shard  *shard // The node's. The broker's end reads it here, away from cache lines that the node writes.
 	broker *brokerProcess
 	// What an end has not sent when it closes is lost if the connection is lossy, and otherwise arrives late.
 	lossy bool
@@ -49,7 +50,7 @@ func (c *conn) up(p *upPacket) {
 		return
 	}
 	p.at, p.conn = n.agenda.now+hop, c
-	n.shard.sending = append(n.shard.sending, *p)
+	c.shard.sending = append(c.shard.sending, *p)
 }
 
 func (c *conn) down(p *downPacket) {
@@ -63,8 +64,7 @@ func (c *conn) down(p *downPacket) {
 		return
 	}
 	p.conn = c
-	s := c.node.shard
-	s.ordered = append(s.ordered, *p)
+	c.shard.ordered = append(c.shard.ordered, *p)
 }
 
 // arrive is the packet reaching the other end's machine.

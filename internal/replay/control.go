@@ -21,8 +21,8 @@ type control struct {
 	policies  uint64        // How many the operator has set.
 	struck    map[int][]int // The brokers that each fault in force hit.
 
-	arriving []*upPacket
-	order    []uint64 // For each of arriving, its time and its index.
+	arriving []upPacket // Copied in a row, which waits for other CPUs' caches far less than reading them one by one.
+	order    []uint64   // For each of arriving, its time and its index.
 }
 
 func (w *world) newControl() *control {
@@ -57,14 +57,14 @@ const gatherings = 2
 func (c *control) run(from, to time.Duration) {
 	c.arriving, c.order = c.arriving[:0], c.order[:0]
 	for _, s := range c.world.shards {
-		for i := range s.sent {
-			c.order = append(c.order, uint64(s.sent[i].at-from)<<32|uint64(len(c.arriving)))
-			c.arriving = append(c.arriving, &s.sent[i])
-		}
+		c.arriving = append(c.arriving, s.sent...)
+	}
+	for i := range c.arriving {
+		c.order = append(c.order, uint64(c.arriving[i].at-from)<<32|uint64(i))
 	}
 	slices.Sort(c.order)
 	for _, key := range c.order {
-		p := c.arriving[uint32(key)]
+		p := &c.arriving[uint32(key)]
 		c.agenda.runTo(p.at)
 		p.arrive()
 	}

@@ -33,7 +33,7 @@ func (n *node) dialAfter(wait time.Duration) {
 		}
 		b := n.world.control.brokerAt(d.next)
 		if len(d.pending) < agent.MaxDials && !slices.ContainsFunc(d.pending, func(c *conn) bool { return c.broker == b }) {
-			c := &conn{node: n, broker: b, lossy: n.random.IntN(2) == 0}
+			c := &conn{node: n, shard: n.shard, broker: b, lossy: n.random.IntN(2) == 0}
 			d.pending = append(d.pending, c)
 			c.up(&upPacket{do: func() { b.accept(c) }})
 			n.gate.after(link.Handshake, func() { n.dialFailed(c) })

@@ -71,22 +71,28 @@ func run(ctx context.Context, s *scenario.Scenario, o Options, prepare func(*wor
 	if o.Also != nil {
 		sink = history.Tee(sink, o.Also)
 	}
-	w := newWorld(s, head, sink, o)
+	fleet := &relay{Sink: sink, beside: o.CPUs > 1, done: func(now time.Duration) error {
+		judge.Advance(now)
+		return flush()
+	}}
+	w := newWorld(s, head, fleet, o)
 	if err := w.control.makeMischief(); err != nil {
 		return nil, err
 	}
 	prepare(w)
 	end, err := w.play(ctx, func(now time.Duration) error {
-		judge.Advance(now)
 		if o.Progress != nil {
 			o.Progress(now)
 		}
-		return flush()
+		return fleet.pass(now)
 	})
-	if err != nil {
+	if err == nil {
+		history.HarnessTap{Sink: fleet}.Finished(end)
+		err = fleet.pass(end)
+	}
+	if err := errors.Join(err, fleet.wait()); err != nil {
 		return nil, err
 	}
-	history.HarnessTap{Sink: sink}.Finished(end)
 	return judge.Finish().Report(), nil
 }
 

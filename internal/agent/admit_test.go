@@ -186,3 +186,19 @@ func TestNothingStartsThatCouldNotBeKilledAheadOfTheFade(t *testing.T) {
 		t.Errorf("got %v a step before the hold's end", got)
 	}
 }
+
+func TestAShrinkThatWaitedThroughAPauseBinds(t *testing.T) {
+	s := newStory(t, size(16, 64), size(8, 20))
+	s.fill(4, small)
+	s.silent = true
+	for range (link.Silence + time.Second) / host.Step {
+		s.host.Advance()
+	}
+	s.terms.Version.Counter++
+	s.terms.Target = grant.Resources{}
+	s.order(link.Order{})
+	s.run(grant.DefaultLease.Hold - s.host.Now.Sub(s.terms.Renews))
+	if held := s.host.Held(host.Gone); s.hangups != 1 || !held.IsZero() {
+		t.Errorf("after %d hangups it holds %v, as a target of nothing begins to fade", s.hangups, held)
+	}
+}

@@ -97,7 +97,10 @@ func (m *Machine) Next() time.Duration {
 // because one of the machine's has ended, a container is gone, or memory has crossed Limits.WakeAt.
 func (m *Machine) Advance(to time.Duration) (stepAgent bool) {
 	if !m.Running() {
-		m.lost = max(m.lost, to-m.now)
+		gap := max(0, to-m.At())
+		if m.lost += gap; m.condition == history.Paused {
+			m.services.memoryLate += gap
+		}
 		return false
 	}
 	for to -= m.lost; m.next <= to; {

@@ -385,3 +385,15 @@ func BenchmarkStep(b *testing.B) {
 		step()
 	}
 }
+
+func TestAPausedServiceWakesWithTheMemoryThatItHad(t *testing.T) {
+	r := newRig(t, "[[0s, 0.25]]", "[[0s, 0.25], [2s, 0.25], [4s, 0.75]]")
+	r.runTo(time.Second)
+	r.Pause()
+	r.runTo(6 * time.Second)
+	r.Resume()
+	for at, want := range []float64{4, 4.36, 8.76, 12} { // The ramp comes 5 s late, and a tenth faster.
+		r.runTo(time.Duration(6+at) * time.Second)
+		near(t, "GiB", r.sample().Services[0].Memory.GiB(), want, 0.01)
+	}
+}

@@ -6,12 +6,18 @@ import (
 	"sublet.example/sublet/internal/scenario"
 )
 
+// catchUp is how much of a pause the memory loads make up in each step.
+const catchUp = 10 * time.Millisecond
+
 // services is the latency-sensitive side of a machine.
 type services struct {
 	all       []service
 	placed    []kind // Of those that are on the node now.
 	instances uint64 // How many replicas have started.
 	stalled   float64
+	// memoryLate is how far the memory loads run behind. Requests keep coming while a machine is paused, but a frozen
+	// process allocates nothing: it wakes with the memory that it had, and then catches up.
+	memoryLate time.Duration
 
 	carried, carriedAlone float64 // Core-seconds of work that wait from earlier steps, with batch and without.
 	slot                  int     // This step's place in its second.
@@ -60,7 +66,7 @@ func newServices(g *group, demands []scenario.Demands, probe float64) services {
 // load reads the loads for the step that ends at the given time. It returns the services' memory at the step's
 // start and end. Frozen loads keep their last values.
 func (s *services) load(at time.Duration, frozen bool, d *demand) (from, to float64) {
-	s.placed = s.placed[:0]
+	s.placed, s.memoryLate = s.placed[:0], max(0, s.memoryLate-catchUp)
 	for i := range s.all {
 		v := &s.all[i]
 		if !frozen && v.PlacedAt(at) != v.placed {
@@ -76,7 +82,7 @@ func (s *services) load(at time.Duration, frozen bool, d *demand) (from, to floa
 		}
 		if !frozen {
 			v.demands.CPU.Step(at, v.cpu)
-			v.demands.Memory.Step(at, v.memory)
+			v.demands.Memory.Step(max(0, at-s.memoryLate), v.memory)
 		}
 		var cpu float64
 		for k := range v.replicas {
@@ -110,7 +116,7 @@ func (s *services) settle() {
 
 // restart is what a boot does to the services.
 func (s *services) restart() {
-	s.carried, s.carriedAlone, s.stalled = 0, 0, 0
+	s.carried, s.carriedAlone, s.stalled, s.memoryLate = 0, 0, 0, 0
 	for i := range s.all {
 		s.start(&s.all[i])
 	}

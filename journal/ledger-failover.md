@@ -21,14 +21,17 @@ the one with the better log campaigns: at once if the leader is dead, and after 
 up 0.3 s on a freeze, where 6 s are allowed, for seven times the speed on a crash and nearly three times the tolerance
 of a pause. An election is always safe, so none of this bears on the promises.
 
+In two runs of `bench` with 200 nodes, at a load average of 100, eight faults of the leader (kill, wipe, rollback, slow
+disk, pause, partition, deafen, mute) gave eight elections and no other.
+
 **The client** keeps a question open with every member: "tell me when you lead". Redirects or timeouts would add their
 own wait after a freeze, since a frozen leader says nothing.
 
 ## What went wrong
 
-- **No leader at all with 300 ms syncs.** A vote takes three writes of two syncs each, which outlasted the 2 s RPC
-  timeout. Votes now have 20 s, and the election timeout grows with the slowest recent write. With all disks that
-  slow, one run took 6 s to elect.
+- **No leader at all with 300 ms syncs.** A vote takes three writes of two syncs each: 1.8 s, against an RPC timeout
+  of 2 s and an election timeout that adapted too late. Votes now have 20 s, and the election timeout grows with the
+  slowest recent write. With all disks that slow, one run took 6 s to elect.
 - **A leader with a hung disk led for ever**, as the library's heartbeats don't touch the disk. Now it falls silent
   after 1.5 s. With this and the handover from a slow disk taken out, `TestR4...` saw no new leader in 30 s.
 - **A client lost the cluster** when it grew from one member to three and the first died within a second: the client

@@ -139,6 +139,21 @@ func TestEachRoleMayMakeOnlyItsOwnCalls(t *testing.T) {
 	}
 }
 
+func TestARevokedCertificateIsRefusedOnItsOpenConnection(t *testing.T) {
+	t.Parallel()
+	c := membertest.Run(t, "a")
+	credentials := c.CA.Credentials(pki.Operator, "leaver")
+	operator, err := member.NewClient(member.ClientOptions{Members: c.Peers(), Credentials: credentials, Dial: c.Dialer("leaver")})
+	check(t, err)
+	defer operator.Close()
+	check(t, operator.Backup(c.Context(), io.Discard))
+	_, err = c.Client(pki.Broker).Commit(c.Context(), &ledger.Batch{Revoke: &ledger.Revoke{Add: []string{pki.Serial(credentials.Certificate())}}})
+	check(t, err)
+	if err := operator.Backup(c.Context(), io.Discard); err == nil || !strings.Contains(err.Error(), "revoked") {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestMetricsSayThatAMemberWaits(t *testing.T) {
 	t.Parallel()
 	c := membertest.Run(t, "a", "b", "c")

@@ -17,6 +17,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"sublet.example/sublet/internal/ledger"
 	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/internal/raftlog"
 	"sublet.example/sublet/proto/sublet/ledger/v1/ledgerv1connect"
@@ -64,7 +65,11 @@ func Start(listener net.Listener, options Options) (*Member, error) {
 		ReadHeaderTimeout: 5 * time.Second, // It bounds the handshake too.
 		ErrorLog:          slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
 		TLSNextProto: map[string]func(*http.Server, *tls.Conn, http.Handler){
-			raftlog.ALPN: func(_ *http.Server, conn *tls.Conn, _ http.Handler) { m.log.Serve(conn) },
+			raftlog.ALPN: func(_ *http.Server, conn *tls.Conn, _ http.Handler) {
+				if !m.revoked(new(conn.ConnectionState())) {
+					m.log.Serve(conn)
+				}
+			},
 		},
 	}
 	m.server.TLSConfig.NextProtos = []string{raftlog.ALPN, "h2"}
@@ -87,7 +92,7 @@ func (m *Member) routes() http.Handler {
 	mux := http.NewServeMux()
 	options := connect.WithHandlerOptions(connect.WithReadMaxBytes(maxRequest), connect.WithCompression("gzip", nil, nil))
 	only := func(roles ...pki.Role) func(string, http.Handler) {
-		return func(path string, handler http.Handler) { mux.Handle(path, allow(handler, roles)) }
+		return func(path string, handler http.Handler) { mux.Handle(path, m.allow(handler, roles)) }
 	}
 	only(pki.Broker)(ledgerv1connect.NewLedgerServiceHandler(service{m}, options))
 	only(pki.Broker, pki.Operator, pki.Viewer)(ledgerv1connect.NewStatusServiceHandler(service{m}, options))
@@ -95,12 +100,24 @@ func (m *Member) routes() http.Handler {
 	return mux
 }
 
-func allow(next http.Handler, roles []pki.Role) http.Handler {
+// revoked reports whether the peer's certificate is revoked, as far as this member has applied.
+func (m *Member) revoked(conn *tls.ConnectionState) (is bool) {
+	_ = m.state.read(func(l *ledger.Ledger) { // A member with no state knows of no revocation.
+		_, is = slices.BinarySearch(l.Revoked().Serials, pki.Serial(conn.PeerCertificates[0]))
+	})
+	return is
+}
+
+func (m *Member) allow(next http.Handler, roles []pki.Role) http.Handler {
 	refusals := connect.NewErrorWriter()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if peer, err := pki.Peer(r.TLS); err != nil || !slices.Contains(roles, peer.Role) {
 			reason := fmt.Errorf("this call needs a certificate with one of the roles %v, not that of %v", roles, peer)
 			_ = refusals.Write(w, r, connect.NewError(connect.CodePermissionDenied, reason))
+			return
+		}
+		if m.revoked(r.TLS) {
+			_ = refusals.Write(w, r, connect.NewError(connect.CodePermissionDenied, errors.New("this certificate is revoked")))
 			return
 		}
 		next.ServeHTTP(w, r)

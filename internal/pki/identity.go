@@ -80,6 +80,9 @@ func IdentityOf(cert *x509.Certificate) (Identity, error) {
 	return id, nil
 }
 
+// Serial returns a certificate's serial number, in the form that the list of revoked ones holds.
+func Serial(cert *x509.Certificate) string { return cert.SerialNumber.Text(16) }
+
 // Peer returns who is at the other end of a connection that a config from [Credentials] has verified.
 func Peer(state *tls.ConnectionState) (Identity, error) {
 	if state == nil || len(state.PeerCertificates) == 0 {

@@ -159,7 +159,7 @@ const maxLag = 2 * maxAppend
 // Current reports whether s keeps up with a leader whose standing was read just before.
 func (s Standing) Current(leader Standing) bool {
 	return s.Phase == Following && s.InTouch() && s.Cluster == leader.Cluster && s.Last.Term == leader.Term &&
-		s.Applied+maxLag >= leader.Applied
+		s.SyncTime < stallLimit && s.Applied+maxLag >= leader.Applied
 }
 
 func seatsOf(c raft.Configuration) []Seat {

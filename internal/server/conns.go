@@ -5,6 +5,8 @@ import (
 	"net"
 	"slices"
 	"sync"
+
+	"sublet.example/sublet/internal/pki"
 )
 
 // conns is every socket that the broker has accepted, and who is at the other end. It bounds their number, so that
@@ -31,9 +33,6 @@ func (c *conn) Close() error {
 	return c.Conn.Close()
 }
 
-// serialOf is the form in which the ledger holds a revoked certificate.
-func serialOf(cert *x509.Certificate) string { return cert.SerialNumber.Text(16) }
-
 // add takes over raw. If there is no room it closes raw, and returns nil.
 func (s *conns) add(raw net.Conn) *conn {
 	s.mu.Lock()
@@ -51,17 +50,17 @@ func (s *conns) add(raw net.Conn) *conn {
 func (s *conns) identify(c *conn, cert *x509.Certificate) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if _, open := s.open[c]; !open || s.revokedLocked(serialOf(cert)) {
+	if _, open := s.open[c]; !open || s.revokedLocked(pki.Serial(cert)) {
 		return false
 	}
-	s.open[c] = serialOf(cert)
+	s.open[c] = pki.Serial(cert)
 	return true
 }
 
 func (s *conns) isRevoked(cert *x509.Certificate) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return len(s.revoked) > 0 && s.revokedLocked(serialOf(cert))
+	return len(s.revoked) > 0 && s.revokedLocked(pki.Serial(cert))
 }
 
 func (s *conns) revokedLocked(serial string) bool {

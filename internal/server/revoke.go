@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	"sublet.example/sublet/internal/ledger"
+	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/mono"
 	pb "sublet.example/sublet/proto/sublet/v1"
 )
@@ -26,7 +27,7 @@ func (s operatorAPI) Revoke(ctx context.Context, r *pb.RevokeRequest) (*pb.Revok
 	if err != nil {
 		return nil, err
 	}
-	if slices.Contains(add, serialOf(s.opts.Credentials.Certificate())) {
+	if slices.Contains(add, pki.Serial(s.opts.Credentials.Certificate())) {
 		return nil, invalid("serials", "holds the certificate that this broker is using; replace it first, or ask another broker")
 	}
 	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
@@ -43,7 +44,7 @@ func (s operatorAPI) Revoke(ctx context.Context, r *pb.RevokeRequest) (*pb.Revok
 	return &pb.RevokeResponse{}, nil
 }
 
-// readSerials brings serial numbers into the form of serialOf.
+// readSerials brings serial numbers into the form of pki.Serial.
 func readSerials(field string, texts []string) ([]string, error) {
 	serials := make([]string, len(texts))
 	for i, text := range texts {

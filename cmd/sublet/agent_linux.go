@@ -7,12 +7,20 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"runtime"
 	"time"
 
 	"sublet.example/sublet/internal/linux"
 	"sublet.example/sublet/internal/node"
 )
+
+// Under the keeper's name this program is the keeper, so that a real demo or benchmark needs no other file.
+func init() {
+	if filepath.Base(os.Args[0]) == node.KeeperName {
+		os.Exit(linux.KeeperMain(os.Args[1:]))
+	}
+}
 
 type agentCmd struct {
 	node.Settings
@@ -38,7 +46,7 @@ type agentRunCmd struct {
 }
 
 func (c *agentRunCmd) Run(ctx context.Context, log *slog.Logger, agent *agentCmd) error {
-	runtime.GOMAXPROCS(min(runtime.NumCPU(), 4)) // More only costs memory and wake-ups on a large machine.
+	runtime.GOMAXPROCS(node.Threads())
 	options := node.Options{Log: log}
 	switch {
 	case c.Observe:

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"sublet.example/sublet/internal/bench"
+	"sublet.example/sublet/internal/bench/metal"
 )
 
 type benchCmd struct {
@@ -19,6 +20,11 @@ type benchCmd struct {
 	BrokerCores int    `default:"4" placeholder:"N" help:"Hold each broker and member to this many cores (default: ${default}). 0 holds none."`
 	Keep        string `placeholder:"DIR" help:"Keep the logs and disks of the run in this empty folder."`
 	Profile     bool   `help:"With --keep, also keep CPU and heap profiles of each process, one for every 30 s."`
+
+	Real              bool `group:"On this machine's kernel" env:"-" help:"Make each node a real agent on its own cores and memory, with real services and batch. It needs Linux and root."`
+	CopyMemory        bool `group:"On this machine's kernel" env:"-" help:"Batch copies its memory about, where it would otherwise only spin."`
+	FixedInstructions bool `group:"On this machine's kernel" env:"-" help:"Fix a request's work as instructions and memory reads, not as CPU time."`
+	NoProbe           bool `group:"On this machine's kernel" env:"-" help:"Give the agents no latency probe."`
 
 	Part       *int          `group:"On many machines" placeholder:"INDEX" help:"Run only this part, counted from 0. Part 0 makes the report."`
 	Hosts      []string      `group:"On many machines" placeholder:"HOST" help:"The host of every part, in order."`
@@ -33,6 +39,11 @@ func (c *benchCmd) Run(ctx context.Context) error {
 		Source: bench.Source{Path: c.File, Scale: c.Scale, Seed: c.Seed}, Policy: c.Policy,
 		Brokers: c.Brokers, LedgerApart: c.LedgerApart, BrokerCores: c.BrokerCores,
 		History: c.History, Keep: c.Keep, Profile: c.Profile, Progress: os.Stderr,
+	}
+	if style := (metal.Style{CopyMemory: c.CopyMemory, FixedInstructions: c.FixedInstructions, NoProbe: c.NoProbe}); c.Real {
+		options.Real = &style
+	} else if style != (metal.Style{}) {
+		return badInput(errors.New("--real: it must be given with --copy-memory, --fixed-instructions and --no-probe"))
 	}
 	if c.Part != nil {
 		options.Part = &bench.Part{Index: *c.Part, Hosts: c.Hosts, Port: c.Port, Start: c.Start, CA: c.CA, ClockError: c.ClockError}
@@ -49,6 +60,13 @@ func (c *benchCmd) Run(ctx context.Context) error {
 	}
 	return errors.Join(err, c.deliver(result))
 }
+
+// benchRealCmd is one of the processes in a real node.
+type benchRealCmd struct {
+	Args []string `arg:"" passthrough:""`
+}
+
+func (c *benchRealCmd) Run(ctx context.Context) error { return metal.Work(ctx, c.Args) }
 
 // benchWorkerCmd is one of the processes that bench and demo start.
 type benchWorkerCmd struct{}

@@ -10,12 +10,13 @@ import (
 )
 
 type demoCmd struct {
-	For time.Duration `placeholder:"TIME" help:"End by itself after this long, such as 30s. Without it, Ctrl-C ends the demo."`
+	Real bool          `env:"-" help:"Lend this machine, in place of simulated nodes. It needs Linux and root."`
+	For  time.Duration `placeholder:"TIME" help:"End by itself after this long, such as 30s. Without it, Ctrl-C ends the demo."`
 }
 
 func (c *demoCmd) Run(ctx context.Context) error {
 	if c.For < 0 {
 		return badInput(errors.New("--for: must not be negative"))
 	}
-	return bench.Demo(ctx, os.Stdout, c.For)
+	return bench.Demo(ctx, os.Stdout, c.For, c.Real)
 }

@@ -40,6 +40,7 @@ type cli struct {
 
 	Demo        demoCmd        `cmd:"" help:"Run a small cluster with simulated nodes, and watch it lend and reclaim."`
 	Bench       benchCmd       `cmd:"" help:"Run a scenario in real time on a real cluster, and judge it."`
+	BenchReal   benchRealCmd   `cmd:"" hidden:""`
 	BenchWorker benchWorkerCmd `cmd:"" hidden:""`
 
 	Version versionCmd `cmd:"" help:"Print the version."`

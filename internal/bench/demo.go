@@ -15,6 +15,7 @@ import (
 
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/bench/fleet"
+	"sublet.example/sublet/internal/bench/metal"
 	"sublet.example/sublet/internal/ledger"
 	"sublet.example/sublet/internal/pki"
 )
@@ -32,8 +33,16 @@ const (
 )
 
 // Demo runs a small cluster and shows it at work, until ctx ends or, if length is not zero, for that long.
-func Demo(ctx context.Context, out io.Writer, length time.Duration) (err error) {
-	r, err := New(Options{Source: Source{Path: "demo.yaml", Text: demoScenario, Scale: 1}, Policy: "sublet", Progress: out})
+// If real is set, its one node is this machine.
+func Demo(ctx context.Context, out io.Writer, length time.Duration, real bool) (err error) {
+	options := Options{Source: Source{Path: "demo.yaml", Text: demoScenario, Scale: 1}, Policy: "sublet", Progress: out}
+	if real {
+		options.Real = &metal.Style{Whole: true}
+		if options.Source.Text, err = metal.WholeMachine(); err != nil {
+			return err
+		}
+	}
+	r, err := New(options)
 	if err != nil {
 		return err
 	}
@@ -46,7 +55,11 @@ func Demo(ctx context.Context, out io.Writer, length time.Duration) (err error) 
 		}
 		err = errors.Join(err, r.close())
 	}()
-	fmt.Fprintf(out, "Starting %d brokers, a batch scheduler and %d simulated nodes.\n", r.scenario.Brokers, r.scenario.Size())
+	nodes := fmt.Sprintf("%d simulated nodes", r.scenario.Size())
+	if real {
+		nodes = "an agent that lends this machine"
+	}
+	fmt.Fprintf(out, "Starting %d brokers, a batch scheduler and %s.\n", r.scenario.Brokers, nodes)
 	if err := r.open(); err != nil {
 		return err
 	}
@@ -83,22 +96,29 @@ func (r *Run) invite(out io.Writer) error {
 			return err
 		}
 	}
+	run := "--cpu 2 --memory 4Gi -- task --run-ms=3000"
+	story := fmt.Sprintf("The pool %q is free for a scheduler of your own, with the certificates in %s.\n"+
+		"Services surge at 0:20 of each minute, and ebb at 0:40.", yourPool, filepath.Join(certs, string(pki.Scheduler)))
+	if r.real != nil {
+		run = "--cpu 0.5 --memory 128Mi -- sh -c 'id; uname -a'"
+		story = "Small tasks use what is idle. All else that runs here counts as a service: start a build, and watch batch yield.\n" +
+			"Your commands run as nobody, and can't change this machine's files."
+	}
 	_, err := fmt.Fprintf(out, `
 To use it from another terminal:
 
   export SUBLET_BROKERS=%s SUBLET_SCHEDULER=%s
   export SUBLET_CERTS=%s
-  sublet run --priority 1 --cpu 2 --memory 4Gi -- task --run-ms=3000
+  sublet run --priority 1 %s
   curl --cacert "$SUBLET_CERTS/ca.crt" --cert "$SUBLET_CERTS/tls.crt" --key "$SUBLET_CERTS/tls.key" \
     -H 'Content-Type: application/json' -d '{"pool": "default", "pageSize": 1}' \
     https://%s/sublet.v1.SchedulerService/ListGrants
 
-The pool %q is free for a scheduler of your own, with the certificates in %s.
-Services surge at 0:20 of each minute, and ebb at 0:40. Ctrl-C ends the demo, and removes all of it.
+%s Ctrl-C ends the demo, and removes all of it.
 
        █ services  ▒ batch  · idle               cores lent   running  finished    killed
 `, strings.Join(r.plan.Brokers(), ","), r.plan.address(centre, 0), shellquote.Join(filepath.Join(certs, string(pki.Operator))),
-		r.plan.Brokers()[0], yourPool, filepath.Join(certs, string(pki.Scheduler)))
+		run, r.plan.Brokers()[0], story)
 	return err
 }
 

@@ -14,6 +14,7 @@ import (
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/bench/fleet"
 	"sublet.example/sublet/internal/bench/harm"
+	"sublet.example/sublet/internal/bench/metal"
 	"sublet.example/sublet/internal/bench/netfault"
 	"sublet.example/sublet/internal/history"
 	"sublet.example/sublet/internal/pki"
@@ -41,6 +42,7 @@ type job struct {
 	Harm harm.State
 
 	Plan    Plan
+	Real    *metal.Place // Nil if the nodes are simulated.
 	CA      string
 	Profile string // A folder for profiles, or empty.
 
@@ -83,7 +85,7 @@ func Work(ctx context.Context, in io.Reader, out io.Writer, log *slog.Logger) er
 		return fmt.Errorf("read the job: %w", err)
 	}
 	if a.Role == roleSweeper {
-		return sweep(in, a.Dir)
+		return sweep(in, a.Dir, a.Real)
 	}
 	if err := a.prepare(); err != nil {
 		return err
@@ -172,12 +174,12 @@ func (a *assignment) reach(ctx context.Context, at time.Duration) bool {
 	return sleep(ctx, at-a.now()) == nil
 }
 
-// sweep removes a folder once the part that made it has died. A part that ends in good order kills its sweeper.
-func sweep(in io.Reader, dir string) error {
+// sweep removes a folder, and what is left of real nodes, once the part that made it has died. A part that ends in good order kills its sweeper.
+func sweep(in io.Reader, dir string, real *metal.Place) error {
 	const othersDie = 300 * time.Millisecond
 	_, err := io.Copy(io.Discard, in)
 	time.Sleep(othersDie)
-	return errors.Join(err, os.RemoveAll(dir))
+	return errors.Join(err, real.Sweep(), os.RemoveAll(dir))
 }
 
 // sleep returns nil after d, or ctx's cause if that ends first.

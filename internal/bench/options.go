@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"sublet.example/sublet/internal/baseline"
+	"sublet.example/sublet/internal/bench/metal"
 	"sublet.example/sublet/internal/scenario"
 )
 
@@ -48,6 +49,7 @@ type Options struct {
 	LedgerApart bool // Run the ledger's three members as processes of their own.
 	BrokerCores int  // What each broker and member is held to. Zero holds none.
 	Part        *Part
+	Real        *metal.Style // If set, the nodes are real ones on this machine.
 
 	History  string // A folder to keep the history in. Empty keeps none.
 	Keep     string // A folder to keep logs, disks and certificates in. Empty uses a temporary one.
@@ -83,6 +85,8 @@ func (o *Options) check() (*scenario.Scenario, error) {
 		return nil, fmt.Errorf("brokers: must be from 1 to %d, not %d", maxBrokers, s.Brokers)
 	case o.BrokerCores < 0:
 		return nil, errors.New("broker-cores: must not be negative")
+	case o.Real != nil && o.Part != nil:
+		return nil, errors.New("real: it runs on one machine, so it can't go with part")
 	case o.Profile && o.Keep == "":
 		return nil, errors.New("profile: needs a folder to keep")
 	}

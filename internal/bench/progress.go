@@ -68,7 +68,7 @@ func (r *Run) showCosts(end time.Duration) {
 	if r.scheduler != nil {
 		show("the scheduler and its taps", r.scheduler)
 	}
-	if len(r.nodes) > 0 {
+	if len(r.nodes) > 0 && r.real == nil {
 		show("the simulated nodes", r.nodes...)
 		g, _ := r.glance()
 		r.say("this machine kept simulated nodes waiting for at most %v", g.Lag.Round(time.Millisecond))

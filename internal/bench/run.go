@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"sublet.example/sublet/internal/bench/child"
+	"sublet.example/sublet/internal/bench/metal"
 	"sublet.example/sublet/internal/history"
 	"sublet.example/sublet/internal/machine"
 	"sublet.example/sublet/internal/member"
@@ -32,14 +33,15 @@ type Run struct {
 	scenario *scenario.Scenario
 	head     *history.Run
 	plan     Plan
-	index    int  // Of this part.
-	demo     bool // The scheduler listens on the plan's first port, which a run of one part leaves free.
+	real     *metal.Place // Nil if the nodes are simulated.
+	index    int          // Of this part.
+	demo     bool         // The scheduler listens on the plan's first port, which a run of one part leaves free.
 
 	dir         string // Holds everything that the part writes, unless the history is kept elsewhere.
 	history     string // Empty if none is recorded.
 	caDir       string
 	ca          *pki.CA
-	sweeper     *child.Process   // Nil if dir is kept.
+	sweeper     *child.Process   // Nil if there is nothing to remove.
 	credentials *pki.Credentials // For talking to the ledger, and to the other parts.
 	ledger      *member.Client   // Nil in a part with no server.
 	fail        context.CancelCauseFunc
@@ -66,6 +68,12 @@ func New(opts Options) (*Run, error) {
 	}
 	opts.Progress = cmp.Or(opts.Progress, io.Discard)
 	r := &Run{opts: opts, scenario: s, head: machine.Describe(s, history.Bench, opts.Policy, opts.Source.Scale)}
+	if opts.Real != nil {
+		if r.real, err = metal.Fit(s, *opts.Real); err != nil {
+			return nil, err
+		}
+		r.head.Mode, r.opts.BrokerCores = history.Real, 0 // All but the nodes share the CPUs that are left.
+	}
 	if part := opts.Part; part != nil {
 		if r.ca, err = pki.LoadCA(part.CA); err != nil {
 			return nil, fmt.Errorf("ca: %w", err)
@@ -100,15 +108,23 @@ func (r *Run) Execute(ctx context.Context) (_ *report.Report, err error) {
 
 // open makes the part's folder and, on one machine, its CA.
 func (r *Run) open() (err error) {
-	if r.dir = r.opts.Keep; r.dir == "" {
-		if r.dir, err = os.MkdirTemp("", "sublet-"); err != nil {
+	var temporary string
+	if r.opts.Keep == "" {
+		if temporary, err = os.MkdirTemp("", "sublet-"); err != nil {
 			return err
 		}
+	}
+	if r.dir = cmp.Or(r.opts.Keep, temporary); temporary != "" || r.real != nil {
 		if r.sweeper, err = child.Start(child.Spec{Args: []string{WorkerCommand}, Env: workerEnv(), Survive: true}); err != nil {
 			return err
 		}
-		if err := r.sweeper.Send(job{Role: roleSweeper, Dir: r.dir}); err != nil {
+		if err := r.sweeper.Send(job{Role: roleSweeper, Dir: temporary, Real: r.real}); err != nil {
 			return err
+		}
+	}
+	if r.real != nil {
+		if err := r.real.Prepare(r.scenario); err != nil {
+			return fmt.Errorf("real: %w", err)
 		}
 	}
 	if err := os.MkdirAll(filepath.Join(r.dir, "logs"), 0o700); err != nil {
@@ -138,8 +154,8 @@ func (r *Run) close() (err error) {
 	if r.ledger != nil {
 		r.ledger.Close()
 	}
-	if r.opts.Keep == "" && r.dir != "" {
-		err = os.RemoveAll(r.dir)
+	if err = r.real.Sweep(); r.opts.Keep == "" && r.dir != "" {
+		err = errors.Join(err, os.RemoveAll(r.dir))
 	}
 	if r.sweeper != nil {
 		r.sweeper.Kill()

@@ -76,7 +76,9 @@ func (a *assignment) submit(ctx context.Context, s *scenario.Scenario, batch *sc
 		for tasks := range slices.Chunk(due, submitBatch) {
 			submissions := make([]scheduler.Submission, len(tasks))
 			for i, t := range tasks {
-				submissions[i].Spec = t.Spec
+				if submissions[i].Spec = t.Spec; a.Real != nil {
+					submissions[i].Spec = a.Real.Task(t.Spec)
+				}
 				tap.Arrived(t.Arrived, taskName(scheduler.TaskID(t.Number+1)), t.Spec.Request)
 			}
 			if _, err := batch.Submit(ctx, submissions); err != nil && ctx.Err() == nil {

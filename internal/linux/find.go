@@ -12,6 +12,7 @@ import (
 
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/host"
+	"sublet.example/sublet/internal/runner"
 	"sublet.example/sublet/mono"
 )
 
@@ -166,13 +167,17 @@ func Observe(ctx context.Context, scope Scope, sources []Source) (*Observer, err
 		o.Close()
 		return nil, err
 	}
-	o.gauge.batch, _ = openBatchMeter(scope)
 	go every(ctx, findEvery, func() { _ = o.finder.search() }) // The error shows in Sample.
 	return o, nil
 }
 
 // Sample is [host.Enforcer.Sample].
 func (o *Observer) Sample(s *host.Sample) error {
+	if o.gauge.batch == nil && o.finder.scope.dying().Exists() {
+		if meter, err := openBatchMeter(o.finder.scope); err == nil {
+			o.gauge.setBatch(meter)
+		}
+	}
 	found, err := o.finder.findings()
 	if err == nil && o.gauge.sample(s, found) == nil {
 		return nil
@@ -183,3 +188,9 @@ func (o *Observer) Sample(s *host.Sample) error {
 
 // Close releases the files.
 func (o *Observer) Close() { o.gauge.close() }
+
+// Follow watches a node's containers from outside, as its keeper does.
+func Follow(scope Scope, runBase string) (*runner.Follower, error) {
+	dir, err := runDirIn(runBase)
+	return runner.Follow(site{Scope: scope, dir: dir}.layout(), func() {}), err
+}

@@ -1,6 +1,25 @@
 package machine
 
-import "slices"
+import (
+	"slices"
+
+	"sublet.example/sublet/grant"
+)
+
+// Ceiling is the model's ceiling for one step of a node of a group, given each of its services' demand in cores and
+// the memory that they leave. It is for real nodes, which can't show one.
+func (f *Fleet) Ceiling(group int, cores []float64, free grant.Bytes) grant.MilliCPU {
+	g := &f.groups[group]
+	d := demand{cores: g.Capacity.CPU.Cores()}
+	var placed []kind
+	for i, c := range cores {
+		if c > 0 {
+			d.add(&g.kinds[i], c)
+			placed = append(placed, g.kinds[i])
+		}
+	}
+	return milli(min(harmless(&d, placed, 12), float64(free)/f.bytesPerCore))
+}
 
 // harmless returns the most batch CPU beside which one step keeps each of the kinds within its target.
 func harmless(d *demand, kinds []kind, halvings int) float64 {

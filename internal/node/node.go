@@ -12,10 +12,12 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"runtime"
 	"sync"
 
 	"sublet.example/sublet/internal/agent"
 	"sublet.example/sublet/internal/cgroup"
+	"sublet.example/sublet/internal/host"
 	"sublet.example/sublet/internal/lending"
 	"sublet.example/sublet/internal/linux"
 	"sublet.example/sublet/internal/metrics"
@@ -33,6 +35,7 @@ type Options struct {
 	Scope  *linux.Scope // In place of the settings'.
 	Policy lending.Maker
 	Tap    agent.Tap
+	Watch  func(host.Host) host.Host // Wraps the host.
 	Dial   func(ctx context.Context, network, address string) (net.Conn, error)
 }
 
@@ -61,6 +64,9 @@ func (s *Settings) survey(o Options) (v survey, err error) {
 	v.sources, v.probes = append(o.Sources[:len(o.Sources):len(o.Sources)], rules...), probes
 	return v, nil
 }
+
+// Threads is the GOMAXPROCS for an agent's process. More only costs memory and wake-ups on a large machine.
+func Threads() int { return min(runtime.NumCPU(), 4) }
 
 // Run lends the node until ctx ends. Its containers then run on, under the keeper.
 func Run(ctx context.Context, s *Settings, o Options) (err error) {
@@ -91,8 +97,12 @@ func Run(ctx context.Context, s *Settings, o Options) (err error) {
 	defer func() { err = errors.Join(err, h.Close()) }()
 
 	w := newWitness(h, o.Log)
+	var machine host.Host = w
+	if o.Watch != nil {
+		machine = o.Watch(w)
+	}
 	a, err := agent.Start(ctx, agent.Options{
-		Node: credentials.Identity().Name, Machine: machineID(v.scope), Labels: s.Labels, Host: w, Lock: &w.mu, Logs: h,
+		Node: credentials.Identity().Name, Machine: machineID(v.scope), Labels: s.Labels, Host: machine, Lock: &w.mu, Logs: h,
 		Brokers: s.Brokers, Dial: dialer(credentials, o.Dial), Policy: o.Policy, Tap: o.Tap, Log: o.Log,
 	})
 	if err != nil {

@@ -204,7 +204,7 @@ func (r *Runner) supervise(t *task, log *logFile, start func() (*Process, *cgrou
 			t.kill(container.End{Reason: container.FailedToStart, Detail: err.Error()})
 		}
 		t.await(r.at, waiter, r.wake)
-		end := r.settle(t, oom)
+		end := t.settle(oom)
 		t.finish(end)
 		r.wake()
 		r.tidy(t, log, end)
@@ -212,22 +212,27 @@ func (r *Runner) supervise(t *task, log *logFile, start func() (*Process, *cgrou
 }
 
 // settle works out a task's end, and fixes it.
-func (r *Runner) settle(t *task, oom *cgroup.OOMWatch) container.End {
-	e := t.folder.evidence()
-	e.request = t.record.Request.Memory
-	if why := t.snapshot().End; e.killed == nil && t.doomed.Err() != nil {
-		e.killed = &why
-	}
-	if oom != nil {
-		e.oom = oom.Outcome()
-		oom.Close()
-	}
-	end := e.end()
+func (t *task) settle(oom *cgroup.OOMWatch) container.End {
+	end := t.weigh(oom)
 	_ = t.folder.setMark(endFile, end) // It fails for one that never had a folder, and that no later agent will find.
 	if m, ok := t.folder.mark(endFile); ok {
 		return m.End
 	}
 	return end
+}
+
+// weigh gathers the evidence of a task's end, and closes oom, which may be nil.
+func (t *task) weigh(oom *cgroup.OOMWatch) container.End {
+	e := t.folder.evidence()
+	e.request = t.record.Request.Memory
+	if why := t.snapshot().End; e.killed == nil && t.doomed.Err() != nil && why.Reason != 0 {
+		e.killed = &why // Its mark could not be written.
+	}
+	if oom != nil {
+		e.oom = oom.Outcome()
+		oom.Close()
+	}
+	return e.end()
 }
 
 // tidy does all that waits for the disk, which is why it comes after the end is shown.

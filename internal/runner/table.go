@@ -201,6 +201,16 @@ func (f *Follower) Close() {
 	}
 }
 
+// End works out the end of a container that is Gone, as an agent would.
+func (f *Follower) End(id container.ID) container.End {
+	t := f.byID[id]
+	if m, ok := t.folder.mark(endFile); ok {
+		return m.End
+	}
+	oom, _ := t.group.WatchOOM(nil) // Without one, there is no sign of the kernel's killer.
+	return t.weigh(oom)
+}
+
 // Idle reports whether every container is Gone, and an agent has read all its output.
 func (f *Follower) Idle() bool {
 	return !slices.ContainsFunc(f.tasks, func(t *task) bool {

@@ -165,5 +165,4 @@ func (t *task) finish(end container.End) {
 	}
 	t.meter, t.stuck = nil, false
 	t.state.Phase, t.state.Since, t.state.End, t.state.Memory = host.Gone, mono.Now(), end, 0
-	t.doom()
 }

@@ -40,6 +40,12 @@ func (c *counter) Step(s *history.Step) {
 }
 
 func (c *counter) Event(e *history.Event) {
+	c.Count(e)
+	c.next.Event(e)
+}
+
+// Count takes in one of a single node's events.
+func (c *Census) Count(e *history.Event) {
 	switch e.Kind {
 	case history.Welcomed:
 		c.Linked = 1
@@ -57,7 +63,6 @@ func (c *counter) Event(e *history.Event) {
 		}
 	default:
 	}
-	c.next.Event(e)
 }
 
 // Nowhere is a history that is not kept.

@@ -87,11 +87,14 @@ func cache(amount string) error {
 	if err := cmp.Or(err, openErr); err != nil {
 		return err
 	}
-	block := make([]byte, grant.MiB)
-	for range size / grant.MiB {
+	block := make([]byte, 2*grant.MiB)
+	for i := range size / grant.Bytes(len(block)) {
 		_, wrote := f.Write(block)
-		err = cmp.Or(err, wrote, f.Sync()) // Little is ever dirty.
+		if err = cmp.Or(err, wrote); i%8 == 7 { // Little is ever dirty.
+			err = cmp.Or(err, f.Sync())
+		}
 	}
+	err = cmp.Or(err, f.Sync())
 	for range 2 {
 		_, read := io.Copy(io.Discard, io.NewSectionReader(f, 0, int64(size)))
 		err = cmp.Or(err, read)

@@ -1,0 +1,87 @@
+package metal
+
+import (
+	"context"
+	"net"
+	"sync"
+	"time"
+
+	"sublet.example/sublet/internal/bench/fleet"
+	"sublet.example/sublet/internal/bench/harm"
+	"sublet.example/sublet/internal/machine"
+	"sublet.example/sublet/internal/scenario"
+	"sublet.example/sublet/mono"
+)
+
+// Fleet is a scenario's nodes, running. Census may be called at any time, and the rest by one goroutine.
+type Fleet struct {
+	opts  Options
+	model *machine.Fleet // Only for the ceiling, which no real machine can show.
+	nodes []*realNode
+	held  []net.Listener
+
+	stop  context.CancelFunc
+	loads sync.WaitGroup
+}
+
+// Start boots every node of the scenario, in a Place that has been prepared. They run until Stop.
+func Start(ctx context.Context, opts Options) (*Fleet, error) {
+	f := &Fleet{opts: opts, model: machine.NewFleet(opts.Scenario)}
+	ctx, f.stop = context.WithCancel(ctx)
+	for _, which := range opts.Scenario.Nodes() {
+		n, err := newNode(f, which)
+		if err == nil {
+			f.nodes = append(f.nodes, n)
+			err = n.settleLocked()
+		}
+		if err != nil {
+			f.Stop()
+			return nil, err
+		}
+		f.loads.Go(func() {
+			if err := n.load.run(ctx); err != nil {
+				opts.Failed(err)
+			}
+		})
+	}
+	return f, nil
+}
+
+func (f *Fleet) now() time.Duration { return mono.Now().Sub(f.opts.Origin) }
+
+// Apply does or undoes a fault on agents, and records it.
+func (f *Fleet) Apply(_ context.Context, e *scenario.Event) error {
+	for _, index := range e.Nodes {
+		if err := f.nodes[index].apply(e); err != nil {
+			return err
+		}
+	}
+	if len(e.Nodes) > 0 && !e.Undo {
+		record := harm.Record(e, f.now())
+		record.Nodes = e.Nodes
+		f.opts.Sink.Fault(record)
+	}
+	return nil
+}
+
+// Stop ends every node's record, and kills its agent and its services. [Place.Sweep] removes the rest.
+func (f *Fleet) Stop() {
+	f.stop()
+	f.loads.Wait()
+	for _, n := range f.nodes {
+		n.stop()
+	}
+	for _, l := range f.held {
+		_ = l.Close()
+	}
+}
+
+// Census adds up the nodes' own records.
+func (f *Fleet) Census() (sum fleet.Census) {
+	for _, n := range f.nodes {
+		n.record.mu.Lock()
+		sum.Add(n.record.census)
+		n.record.mu.Unlock()
+	}
+	return sum
+}

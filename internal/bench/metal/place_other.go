@@ -1,0 +1,27 @@
+//go:build !linux
+
+package metal
+
+import (
+	"context"
+	"errors"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/bench/fleet"
+	"sublet.example/sublet/internal/scenario"
+)
+
+var errNotLinux = errors.New("real: only a Linux machine can be lent")
+
+// Fleet is never made here.
+type Fleet struct{ *fleet.Fleet }
+
+// These fail, or do nothing, as there is never a Place.
+
+func Fit(*scenario.Scenario, Style) (*Place, error)   { return nil, errNotLinux }
+func WholeMachine() ([]byte, error)                   { return nil, errNotLinux }
+func Start(context.Context, Options) (*Fleet, error)  { return nil, errNotLinux }
+func Work(context.Context, []string) error            { return errNotLinux }
+func (*Place) Prepare(*scenario.Scenario) error       { return errNotLinux }
+func (*Place) Sweep() error                           { return nil }
+func (*Place) Task(s *container.Spec) *container.Spec { return s }

@@ -65,7 +65,22 @@ func TestOverGrant(t *testing.T) {
 			s.end("a", container.LeaseExpired)
 		}
 	}
+	pausedWhile := func(dead bool) func(*story) {
+		return func(s *story) {
+			s.start("a", size(4, 8))
+			if s.renewing = false; dead {
+				s.tap.Died(s.now, "a", container.End{Reason: container.LeaseExpired}, 0)
+			}
+			s.tap.Changed(s.now, history.Paused)
+			s.wait(25 * sec)
+			s.tap.Changed(s.now, history.Healthy)
+			s.wait(5 * tick)
+			s.end("a", container.LeaseExpired)
+		}
+	}
 	tell(t, OverGrant, []tale{
+		{"killed before a pause, and slow to go after it", nearMiss, pausedWhile(true)},
+		{"not killed until 500 ms after it", "allocations were", pausedWhile(false)},
 		{"the fade starts from a fallen amount", "allocations were", fallsAt(13*sec - tick)},
 		{"unless the fall came too late to kill for", nearMiss, fallsAt(13 * sec)},
 		{"admitted up to the target", nearMiss, func(s *story) { s.start("a", size(8, 32)); s.step.Batch = size(8, 32); s.wait(sec) }},
@@ -219,7 +234,18 @@ func TestGrewWhileCutOff(t *testing.T) {
 	released := func(do string, after, renews time.Duration) func(*story) {
 		return func(s *story) { s.strike(brokers(do, 0), after); renewsFor(renews, scheduler("kill"))(s) }
 	}
+	// The scheduler freezes behind a partition that ends 2 s later. A broker goes deaf the given time in, until 6 s.
+	chained := func(deafAt time.Duration) func(*story) {
+		return func(s *story) {
+			s.strike(scheduler("partition"), 2*sec)
+			renewsFor(deafAt, scheduler("pause"))(s)
+			s.strike(brokers("deafen", 0), 6*sec-deafAt)
+			s.wait(11*sec - deafAt)
+		}
+	}
 	tell(t, GrewWhileCutOff, []tale{
+		{"heartbeats released from one hold into another", nearMiss, chained(2 * sec)},
+		{"a hold that begins after they have arrived", "at least 11s", chained(3 * sec)},
 		{"heartbeats that the network held for 4 s", nearMiss, released("deafen", 4*sec, 12*sec)},
 		{"add no more than that", "at least 13s", released("deafen", 4*sec, 13*sec)},
 		{"T9: those that a paused broker held add nothing", "at least 9s", released("pause", 4*sec, 9*sec)},

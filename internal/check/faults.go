@@ -163,7 +163,6 @@ func (n *Node) cutOff(arrived time.Duration, window func(*cut) time.Duration) (*
 // delays reports whether a fault could have held up a message to the node between two times, and how late the
 // scheduler's last heartbeat before the first of them could have reached a broker.
 func (t *timeline) delays(node int, from, to time.Duration) (heldUp bool, late time.Duration) {
-	var stalled time.Duration
 	for i := range t.faults {
 		f := &t.faults[i]
 		if f.At > to || f.Until < from-max(f.By, 0) || f.Do == "clock" {
@@ -172,13 +171,24 @@ func (t *timeline) delays(node int, from, to time.Duration) (heldUp bool, late t
 		if len(f.Brokers) > 0 && f.Do == "delay" {
 			late += f.By
 		}
-		if f.Until <= to && f.At <= from+transit && holdsHeartbeats(f) {
-			stalled = max(stalled, f.Until-from)
-		}
 		released := len(f.Brokers) > 0 && f.Until <= to && f.Do != "kill" && severs(f)
 		heldUp = heldUp || released || hits(f, node)
 	}
-	return heldUp, stalled + late
+	return heldUp, t.release(from, to, late) - from + late
+}
+
+// release returns when the network let go of a heartbeat that was sent at from, if that was before to. One fault may
+// release it into another, which need only have begun by the time that it gets there.
+func (t *timeline) release(from, to, delay time.Duration) time.Duration {
+	for before := never; before != from; {
+		before = from
+		for i := range t.faults {
+			if f := &t.faults[i]; holdsHeartbeats(f) && f.At <= from+delay+transit && f.Until <= to {
+				from = max(from, f.Until)
+			}
+		}
+	}
+	return from
 }
 
 // holdsHeartbeats reports whether a fault keeps heartbeats in the network until it ends. A broker can't tell those

@@ -100,10 +100,26 @@ func (n *Node) died(e *history.Event) {
 	n.lives.running = slices.DeleteFunc(n.lives.running, func(r *life) bool { return r == l })
 	l.actual, l.ranUntil = end{e.Reason, e.ExitCode}, e.At
 	if n.waking(e.At) && l.startedAt <= n.stoppedAt {
-		l.excused, l.ranUntil = true, n.stoppedAt
-		n.bounds.dying = n.bounds.dying.Add(l.size)
+		l.ranUntil = n.stoppedAt
+		n.excuse(l)
 	}
 	n.checkReportedEnd(l)
+}
+
+// excuse lets a dead container hold its room until it is gone, although a pause has let the fade overtake it.
+func (n *Node) excuse(l *life) {
+	if !l.excused {
+		l.excused, n.bounds.dying = true, n.bounds.dying.Add(l.size)
+	}
+}
+
+// excuseDying excuses the containers that a pause caught between their death and their going.
+func (n *Node) excuseDying() {
+	for _, l := range n.lives.open {
+		if l.present && l.actual != (end{}) {
+			n.excuse(l)
+		}
+	}
 }
 
 func (n *Node) gone(e *history.Event) {
@@ -113,7 +129,7 @@ func (n *Node) gone(e *history.Event) {
 	}
 	l.present, l.changedAt = false, e.At
 	if l.excused {
-		n.bounds.dying = n.bounds.dying.Sub(l.size)
+		l.excused, n.bounds.dying = false, n.bounds.dying.Sub(l.size)
 	}
 	n.grant.allocated = n.grant.allocated.Sub(l.size)
 	n.grant.follow(e.At)

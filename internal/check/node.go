@@ -152,6 +152,7 @@ func (n *Node) changed(e *history.Event) {
 	}
 	if was == history.Paused && n.condition != history.Paused {
 		n.wokeAt = e.At
+		n.excuseDying()
 	}
 	if n.condition == history.Off {
 		n.grant.linked, n.grant.leaseStart = false, never

@@ -156,6 +156,12 @@ func TestLookup(t *testing.T) {
 	}
 }
 
+func TestAnUnsweptScenarioGetsRushsThresholds(t *testing.T) {
+	if tunedFor("unseen") != tuned["rush"] || tunedFor("day") == tuned["rush"] || tuned["rush"] == DefaultThresholds {
+		t.Errorf("got %v for an unseen scenario, and %v for day", tunedFor("unseen"), tunedFor("day"))
+	}
+}
+
 func TestSweepClimbsToTheEdgeOfTheGuards(t *testing.T) {
 	// Every guard holds up to the first CPU, which may be none at all, and the services' up to 73.
 	for allUpTo, wantCPU := range map[int]int{42: 42, -1: 73} {

@@ -1,6 +1,7 @@
 package baseline
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -63,4 +64,14 @@ func parseThresholds(changes string) (Thresholds, error) {
 	return t, nil
 }
 
-func tunedFor(string) Thresholds { return DefaultThresholds }
+// tuned is the best that was found for each scenario within the ServiceGuards. No thresholds were found that both
+// lend and keep every guard, beyond a small fleet. journal/baselines.md has the trials.
+var tuned = map[string]Thresholds{
+	"rush":   {CPU: 55, Memory: 65, Suppress: 95, Evict: 95, Starved: 72, Quota: 1},
+	"day":    {CPU: 85, Memory: 80, Suppress: 87, Evict: 95, Starved: 76, Quota: 1},
+	"hover":  {CPU: 62, Memory: 88, Suppress: 86, Evict: 95, Starved: 64, Quota: 1},
+	"traces": {CPU: 75, Memory: 85, Suppress: 88, Evict: 95, Starved: 55, Quota: 1},
+}
+
+// tunedFor gives a scenario that was not swept the thresholds of rush, which advertise the least.
+func tunedFor(scenario string) Thresholds { return cmp.Or(tuned[scenario], tuned["rush"]) }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -113,16 +114,14 @@ func (r *Run) recordFault(e *scenario.Event, struck []*worker) {
 		if w.job.Role == roleServer {
 			record.Brokers = append(record.Brokers, w.job.Server)
 		}
-		r.say("fault: %s %s (%s)", e.Do, e.Target, w.name)
 	}
+	r.announce(e, struck)
 	r.account.Faults = append(r.account.Faults, record)
 }
 
 func (r *Run) heal(e *scenario.Event) error {
-	for _, w := range r.workers {
-		if !w.suffers(e) {
-			continue
-		}
+	struck := slices.DeleteFunc(slices.Clone(r.workers), func(w *worker) bool { return !w.suffers(e) })
+	for _, w := range struck {
 		var onDisk func(dir string) error
 		switch e.Do {
 		case scenario.Wipe:
@@ -134,7 +133,21 @@ func (r *Run) heal(e *scenario.Event) error {
 		if err := w.apply(e, onDisk); err != nil {
 			return err
 		}
-		r.say("healed: %s %s (%s)", e.Do, e.Target, w.name)
 	}
+	r.announce(e, struck)
 	return nil
+}
+
+func (r *Run) announce(e *scenario.Event, struck []*worker) {
+	var names []string
+	for _, w := range struck {
+		names = append(names, w.name)
+	}
+	switch {
+	case len(names) == 0:
+	case e.Undo:
+		r.say("healed: %s %s", e.Do, strings.Join(names, ", "))
+	default:
+		r.say("fault: %s %s (target %s)", e.Do, strings.Join(names, ", "), e.Target)
+	}
 }

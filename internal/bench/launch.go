@@ -101,7 +101,7 @@ func (r *Run) hire(name string, j job, cpus []int, threads int) (*worker, error)
 		j.Profile = filepath.Join(r.dir, "logs")
 	}
 	if _, err := os.Stat(j.Dir); err != nil {
-		if err := newDisk(&j); err != nil {
+		if err := r.newDisk(&j); err != nil {
 			return nil, fmt.Errorf("make the disk of %s: %w", name, err)
 		}
 	}

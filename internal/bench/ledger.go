@@ -23,12 +23,14 @@ func (p *Plan) members() []member.Peer {
 	return peers
 }
 
-// newDisk makes a worker's first disk. The cluster is founded on the first member's.
-func newDisk(j *job) error {
-	if err := os.MkdirAll(j.Dir, 0o700); err != nil || j.Role != roleServer || j.Server != 0 {
+// newDisk makes a worker's first disk. The cluster is founded on the first member's, but never once the run has
+// started: a part that comes back without its disk must copy from the others.
+func (r *Run) newDisk(j *job) error {
+	late := r.opts.Part != nil && time.Now().After(r.opts.Part.Start)
+	if err := os.MkdirAll(j.Dir, 0o700); err != nil || j.Role != roleServer || j.Server != 0 || late {
 		return err
 	}
-	_, err := member.Found(j.Dir, j.Plan.Servers[0].Name, j.Plan.members())
+	_, err := member.Found(j.Dir, r.plan.Servers[0].Name, r.plan.members())
 	return err
 }
 

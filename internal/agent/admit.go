@@ -50,7 +50,7 @@ func (c *Core) Order(now mono.Time, o *link.Order) {
 func (c *Core) accept(now mono.Time, t *link.Terms) bool {
 	changed := false
 	if t.Renews > c.leaseStart && t.Renews >= c.peer.since && t.Renews <= now {
-		changed = !c.holding(now)
+		changed = !c.holding(now) || t.Lease != c.lease
 		c.leaseStart, c.lease = t.Renews, t.Lease
 	}
 	if !c.peer.owns(t.Version) || c.terms.Version.After(t.Version) {

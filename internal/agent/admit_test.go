@@ -202,3 +202,13 @@ func TestAShrinkThatWaitedThroughAPauseBinds(t *testing.T) {
 		t.Errorf("after %d hangups it holds %v, as a target of nothing begins to fade", s.hangups, held)
 	}
 }
+
+func TestTheKeeperHearsOfAShorterLeaseAtOnce(t *testing.T) {
+	s := newStory(t, size(16, 64), size(8, 20))
+	s.host.Advance()
+	s.terms.Renews, s.terms.Lease = s.host.Now, grant.Lease{Hold: 10 * time.Second, Expiry: 15 * time.Second}
+	s.order(link.Order{})
+	if w := s.host.Armed(); w.Lease != s.terms.Lease {
+		t.Errorf("if the agent died now, the keeper would go by %+v", w.Lease)
+	}
+}

@@ -29,6 +29,7 @@ type cli struct {
 	Run       runCmd       `cmd:"" help:"Run a command on lent capacity, show its output and return its exit code."`
 	Logs      logsCmd      `cmd:"" help:"Show the output of a task or a container."`
 	Task      taskCmd      `cmd:"" help:"List and cancel the scheduler's tasks."`
+	Kube      kubeCmd      `cmd:"" help:"Run Kubernetes pods on a pool, as its batch scheduler."`
 
 	Ledger ledgerCmd `cmd:"" help:"Run and operate the ledger's members."`
 

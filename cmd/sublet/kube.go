@@ -1,0 +1,103 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"path/filepath"
+
+	"golang.org/x/sync/errgroup"
+	certutil "k8s.io/client-go/util/cert"
+
+	"sublet.example/sublet/client"
+	"sublet.example/sublet/internal/kube/adapter"
+	"sublet.example/sublet/internal/kube/kubeapi"
+	"sublet.example/sublet/internal/metrics"
+	"sublet.example/sublet/internal/pki"
+	"sublet.example/sublet/internal/settings"
+)
+
+type kubeCmd struct {
+	settings.Cluster
+
+	Pool       string `default:"default" help:"The pool to schedule. Its pods have schedulerName sublet-POOL, or sublet for the default pool."`
+	Kubeconfig string `placeholder:"FILE" help:"How to reach the API server (default: as the pod that this runs in)."`
+	Standby    bool   `help:"Wait until the pool's scheduler is dead, then take over."`
+	Metrics    string `default:"127.0.0.1:7439" placeholder:"HOST:PORT" help:"Where to serve /metrics and /healthz, on loopback (default: ${default})."`
+
+	Listen    string     `group:"Logs" default:":7430" placeholder:"HOST:PORT" help:"Where to answer the API server's calls for logs (default: ${default})."`
+	Advertise netip.Addr `group:"Logs" placeholder:"IP" help:"Where the API server reaches that port (default: the host of --listen)."`
+	ClientCA  string     `group:"Logs" name:"client-ca" placeholder:"FILE" help:"The CA of the API server's --kubelet-client-certificate (default: the cluster's CA)."`
+	LogsCerts string     `group:"Logs" placeholder:"DIR" help:"A folder with tls.crt and tls.key to serve logs with (default: self-signed, like a kubelet's)."`
+}
+
+func (c *kubeCmd) Run(ctx context.Context, log *slog.Logger) error {
+	kubeapi.LogTo(log)
+	options, err := c.options()
+	if err != nil {
+		return badInput(err)
+	}
+	options.Logger = log
+	local, err := metrics.Listen(c.Metrics)
+	if err != nil {
+		return badInput(fmt.Errorf("--metrics: %w", err))
+	}
+	a, err := adapter.New(options)
+	if err != nil {
+		return badInput(fmt.Errorf("--%w", err))
+	}
+	log.Info("adapter started", "pool", c.Pool, "standby", c.Standby, "logs", options.Advertise, "metrics", local.Addr())
+	g, ctx := errgroup.WithContext(ctx)
+	g.Go(func() error { return a.Run(ctx) })
+	g.Go(func() error { return metrics.Serve(ctx, local, nil, a) })
+	return g.Wait()
+}
+
+// options checks the flags, and opens the port for logs.
+func (c *kubeCmd) options() (o adapter.Options, err error) {
+	credentials, err := c.Credentials()
+	if err != nil {
+		return o, err
+	}
+	if id := credentials.Identity(); !id.HasPool(c.Pool) {
+		return o, fmt.Errorf("--certs: %v is not a scheduler of pool %s", id, c.Pool)
+	}
+	o.Client = client.Options{Pool: c.Pool, Brokers: c.Brokers, TLS: credentials.ClientTLS(), Standby: c.Standby}
+	if o.Kubernetes, err = kubeapi.New(c.Kubeconfig); err != nil {
+		return o, fmt.Errorf("--kubeconfig: %w", err)
+	}
+	if o.LogsTLS, err = c.logsTLS(); err != nil {
+		return o, err
+	}
+	if o.Logs, err = net.Listen("tcp", c.Listen); err != nil {
+		return o, fmt.Errorf("--listen: %w", err)
+	}
+	o.Advertise = o.Logs.Addr().(*net.TCPAddr).AddrPort()
+	if c.Advertise.IsValid() {
+		o.Advertise = netip.AddrPortFrom(c.Advertise, o.Advertise.Port())
+	}
+	if o.Advertise.Addr().IsUnspecified() {
+		return o, errors.New("--advertise: give the address at which the API server reaches this machine")
+	}
+	return o, nil
+}
+
+func (c *kubeCmd) logsTLS() (t adapter.LogsTLS, err error) {
+	if c.ClientCA != "" {
+		if t.ClientCAs, err = certutil.NewPool(c.ClientCA); err != nil {
+			return t, fmt.Errorf("--client-ca: %w", err)
+		}
+	}
+	if c.LogsCerts != "" {
+		pair, err := tls.LoadX509KeyPair(filepath.Join(c.LogsCerts, pki.CertFile), filepath.Join(c.LogsCerts, pki.KeyFile))
+		if err != nil {
+			return t, fmt.Errorf("--logs-certs: %w", err)
+		}
+		t.Certificate = &pair
+	}
+	return t, nil
+}

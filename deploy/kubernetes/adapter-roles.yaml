@@ -1,0 +1,90 @@
+# What `sublet kube` may do, for the default pool. For another pool, add its Node, sublet-POOL, to each resourceNames.
+apiVersion: v1
+kind: Namespace
+metadata:
+  name: sublet
+---
+apiVersion: v1
+kind: ServiceAccount
+metadata:
+  name: sublet-kube
+  namespace: sublet
+---
+# RBAC can't tell Sublet's pods from others, or limit a create by name. The admission policy below does both.
+apiVersion: rbac.authorization.k8s.io/v1
+kind: ClusterRole
+metadata:
+  name: sublet-kube
+rules:
+  - {apiGroups: [""], resources: [pods], verbs: [get, list, watch, delete]}
+  - {apiGroups: [""], resources: [pods/status], verbs: [update]}
+  - {apiGroups: [""], resources: [events, nodes], verbs: [create]}
+  - {apiGroups: [""], resources: [nodes], resourceNames: [sublet], verbs: [get]}
+  - {apiGroups: [""], resources: [nodes/status], resourceNames: [sublet], verbs: [update]}
+  - {apiGroups: [authorization.k8s.io], resources: [subjectaccessreviews], verbs: [create]} # Who may read logs.
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: ClusterRoleBinding
+metadata:
+  name: sublet-kube
+roleRef: {apiGroup: rbac.authorization.k8s.io, kind: ClusterRole, name: sublet-kube}
+subjects:
+  - {kind: ServiceAccount, name: sublet-kube, namespace: sublet}
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: Role
+metadata:
+  name: sublet-kube
+  namespace: kube-node-lease
+rules:
+  - {apiGroups: [coordination.k8s.io], resources: [leases], verbs: [create]}
+  - {apiGroups: [coordination.k8s.io], resources: [leases], resourceNames: [sublet], verbs: [get, update]}
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: RoleBinding
+metadata:
+  name: sublet-kube
+  namespace: kube-node-lease
+roleRef: {apiGroup: rbac.authorization.k8s.io, kind: Role, name: sublet-kube}
+subjects:
+  - {kind: ServiceAccount, name: sublet-kube, namespace: sublet}
+---
+# Bound in each namespace whose pods may run on Sublet, and nowhere else. See allow-namespace.yaml.
+apiVersion: rbac.authorization.k8s.io/v1
+kind: ClusterRole
+metadata:
+  name: sublet-kube-jobs
+rules:
+  - {apiGroups: [""], resources: [pods/binding], verbs: [create]}
+  - {apiGroups: [""], resources: [secrets, configmaps], verbs: [get]}
+---
+apiVersion: admissionregistration.k8s.io/v1
+kind: ValidatingAdmissionPolicy
+metadata:
+  name: sublet-kube
+spec:
+  failurePolicy: Fail
+  matchConstraints:
+    resourceRules:
+      - {apiGroups: [""], apiVersions: [v1], operations: [CREATE, UPDATE, DELETE], resources: [pods, pods/status, pods/binding, nodes]}
+      - {apiGroups: [coordination.k8s.io], apiVersions: [v1], operations: [CREATE], resources: [leases]}
+  matchConditions:
+    - name: from-the-adapter
+      expression: request.userInfo.username == 'system:serviceaccount:sublet:sublet-kube'
+  variables:
+    - name: owner
+      expression: >-
+        request.kind.kind == 'Pod' ? oldObject.spec.schedulerName :
+        request.kind.kind == 'Binding' ? object.target.name : object.metadata.name
+  validations:
+    - expression: variables.owner == 'sublet' || variables.owner.startsWith('sublet-')
+      message: sublet kube may change only Sublet's own pods and Nodes
+      reason: Forbidden
+---
+apiVersion: admissionregistration.k8s.io/v1
+kind: ValidatingAdmissionPolicyBinding
+metadata:
+  name: sublet-kube
+spec:
+  policyName: sublet-kube
+  validationActions: [Deny]

@@ -1,0 +1,9 @@
+# Lets one namespace run pods on Sublet: kubectl apply -n NAMESPACE -f allow-namespace.yaml
+# Such pods share their machine's network, and no NetworkPolicy applies to them.
+apiVersion: rbac.authorization.k8s.io/v1
+kind: RoleBinding
+metadata:
+  name: sublet-kube-jobs
+roleRef: {apiGroup: rbac.authorization.k8s.io, kind: ClusterRole, name: sublet-kube-jobs}
+subjects:
+  - {kind: ServiceAccount, name: sublet-kube, namespace: sublet}

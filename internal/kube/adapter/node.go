@@ -1,0 +1,168 @@
+package adapter
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	coordinationv1 "k8s.io/api/coordination/v1"
+	corev1 "k8s.io/api/core/v1"
+	"k8s.io/apimachinery/pkg/api/equality"
+	apierrors "k8s.io/apimachinery/pkg/api/errors"
+	"k8s.io/apimachinery/pkg/api/resource"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+
+	"sublet.example/sublet/client/session"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/kube/kubeapi"
+	"sublet.example/sublet/mono"
+)
+
+const (
+	// tendEvery is how often the Node is looked at, and its Lease renewed.
+	tendEvery = 2 * time.Second
+	// resizeEvery is the least time between two changes of the Node's capacity, which every watcher of Nodes hears.
+	resizeEvery  = 10 * time.Second
+	leaseSeconds = 40
+
+	// cursorAnnotation, on the Lease, is the place up to which the pods show every end. No more is ever confirmed,
+	// so a ledger that has been confirmed further was read by somebody else.
+	cursorAnnotation = Domain + "handled"
+	cursorFormat     = "v1 %x %d"
+)
+
+// virtualNode keeps the pool's Node alive. Without one, Kubernetes deletes the running pods within a minute.
+type virtualNode struct {
+	*term
+	resizedAt time.Time
+}
+
+// open reads what the last term stored. It returns false if this term ends first.
+func (n *virtualNode) open() bool {
+	for pause := firstRetry; ; pause = min(2*pause, tendEvery) {
+		var err error
+		if n.found, err = n.tend(); err == nil {
+			return true
+		}
+		if !n.rest(pause, err) {
+			return false
+		}
+	}
+}
+
+func (n *virtualNode) keepAlive() {
+	for err := error(nil); n.rest(tendEvery, err); {
+		_, err = n.tend()
+	}
+}
+
+func (n *virtualNode) rest(pause time.Duration, after error) bool {
+	if after != nil {
+		n.complain("update the Node", after, "node", n.name)
+	}
+	select {
+	case <-n.ctx.Done():
+		return false
+	case <-time.After(pause):
+		return true
+	}
+}
+
+// tend brings the Node and its Lease up to date, and returns the cursor that the Lease now has.
+func (n *virtualNode) tend() (grant.Cursor, error) {
+	ctx, cancel := context.WithTimeout(n.ctx, kubeapi.CallTimeout)
+	defer cancel()
+	node, err := n.api.Nodes().Get(ctx, n.name, metav1.GetOptions{})
+	if apierrors.IsNotFound(err) {
+		node, err = n.api.Nodes().Create(ctx, n.newNode(), metav1.CreateOptions{})
+	}
+	if err != nil {
+		return grant.Cursor{}, err
+	}
+	if node.Labels[Domain+"pool"] != n.options.Client.Pool {
+		return grant.Cursor{}, fmt.Errorf("it lacks the label %spool=%s, so it may be a real machine's", Domain, n.options.Client.Pool)
+	}
+	var lent grant.Resources
+	var handled grant.Cursor
+	n.client.Do(func(_ mono.Time, s *session.Core) {
+		n.core.paused, handled = node.Spec.Unschedulable, n.core.handled()
+		for _, node := range s.Nodes() {
+			lent = lent.Add(node.Grant.Target)
+		}
+	})
+	stored, err := n.renew(ctx, node, handled)
+	if err != nil {
+		return grant.Cursor{}, err
+	}
+	n.locked(func(mono.Time) { n.stored = handled })
+	return stored, n.describe(ctx, node, lent)
+}
+
+// newNode has no kubernetes.io/os label, and has virtual-kubelet's, because most DaemonSets go by one of those.
+func (n *virtualNode) newNode() *corev1.Node {
+	return &corev1.Node{
+		ObjectMeta: metav1.ObjectMeta{Name: n.name, Labels: map[string]string{
+			Domain + "pool": n.options.Client.Pool, "type": "virtual-kubelet", corev1.LabelNodeExcludeBalancers: "true",
+		}},
+		Spec: corev1.NodeSpec{Taints: []corev1.Taint{{Key: Domain + "lent", Effect: corev1.TaintEffectNoSchedule}}},
+	}
+}
+
+func (n *virtualNode) describe(ctx context.Context, node *corev1.Node, lent grant.Resources) error {
+	status, now := node.Status.DeepCopy(), metav1.Now()
+	if now.Sub(n.resizedAt) >= resizeEvery || status.Capacity.Cpu().IsZero() {
+		n.resizedAt = now.Time
+		status.Capacity = corev1.ResourceList{
+			corev1.ResourceCPU:    *resource.NewMilliQuantity(int64(lent.CPU), resource.DecimalSI),
+			corev1.ResourceMemory: *resource.NewQuantity(int64(lent.Memory), resource.BinarySI),
+			corev1.ResourcePods:   {}, // So that no other scheduler finds room here, whatever a pod tolerates.
+		}
+		status.Allocatable = status.Capacity
+	}
+	status.Addresses = []corev1.NodeAddress{{Type: corev1.NodeInternalIP, Address: n.options.Advertise.Addr().String()}}
+	status.DaemonEndpoints.KubeletEndpoint.Port = int32(n.options.Advertise.Port())
+	if len(status.Conditions) != 1 || status.Conditions[0].Status != corev1.ConditionTrue {
+		status.Conditions = []corev1.NodeCondition{{
+			Type: corev1.NodeReady, Status: corev1.ConditionTrue, LastHeartbeatTime: now, LastTransitionTime: now,
+			Reason: "SubletReady", Message: "sublet kube holds pool " + n.options.Client.Pool,
+		}}
+	}
+	if equality.Semantic.DeepEqual(status, &node.Status) {
+		return nil
+	}
+	node.Status = *status
+	_, err := n.api.Nodes().UpdateStatus(ctx, node, metav1.UpdateOptions{})
+	if apierrors.IsConflict(err) { // The next round tries again.
+		return nil
+	}
+	return err
+}
+
+// renew is the Node's heartbeat, and stores a cursor. The cursor never goes back, though a deposed term may write late.
+func (n *virtualNode) renew(ctx context.Context, node *corev1.Node, handled grant.Cursor) (grant.Cursor, error) {
+	leases := n.api.NodeLeases()
+	lease, err := leases.Get(ctx, n.name, metav1.GetOptions{})
+	if apierrors.IsNotFound(err) {
+		lease, err = leases.Create(ctx, &coordinationv1.Lease{ObjectMeta: metav1.ObjectMeta{Name: n.name}}, metav1.CreateOptions{})
+	}
+	if err != nil {
+		return grant.Cursor{}, err
+	}
+	stored := parseCursor(lease.Annotations[cursorAnnotation])
+	if handled != (grant.Cursor{}) && (handled.Cluster != stored.Cluster || handled.Seq > stored.Seq) {
+		stored = handled
+		metav1.SetMetaDataAnnotation(&lease.ObjectMeta, cursorAnnotation, fmt.Sprintf(cursorFormat, uint64(stored.Cluster), stored.Seq))
+	}
+	lease.OwnerReferences = []metav1.OwnerReference{{APIVersion: "v1", Kind: "Node", Name: node.Name, UID: node.UID}}
+	lease.Spec = coordinationv1.LeaseSpec{HolderIdentity: &n.name, LeaseDurationSeconds: new(int32(leaseSeconds)), RenewTime: new(metav1.NowMicro())}
+	_, err = leases.Update(ctx, lease, metav1.UpdateOptions{})
+	return stored, err
+}
+
+// parseCursor returns zero for anything that it can't read, which is the safe side.
+func parseCursor(text string) (c grant.Cursor) {
+	if _, err := fmt.Sscanf(text, cursorFormat, &c.Cluster, &c.Seq); err != nil {
+		return grant.Cursor{}
+	}
+	return c
+}

@@ -1,0 +1,162 @@
+package adapter
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	corev1 "k8s.io/api/core/v1"
+	"k8s.io/apimachinery/pkg/api/equality"
+	apierrors "k8s.io/apimachinery/pkg/api/errors"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/kube/kubeapi"
+	"sublet.example/sublet/internal/kube/podspec"
+	"sublet.example/sublet/mono"
+)
+
+// errShown is the error of a pod that waits for its user, and whose status says so.
+var errShown = errors.New("the pod is waiting")
+
+// sync makes at most one change to a pod. The watch then shows the change, and brings the pod here again.
+func (t *term) sync(id uid) error {
+	var o *object
+	var f fate
+	var known bool
+	t.locked(func(mono.Time) {
+		if o = t.objects[id]; o != nil && o.spent {
+			o = nil
+		}
+		f, known = t.core.fateOf(id)
+	})
+	ctx, cancel := context.WithTimeout(t.ctx, kubeapi.CallTimeout)
+	defer cancel()
+	switch {
+	case o == nil:
+		return nil
+	case kubeapi.Finished(o.Pod):
+		return t.wrote(o, t.api.Pods(o.Namespace).Delete(ctx, o.Name, metav1.DeleteOptions{
+			GracePeriodSeconds: new(int64(0)), Preconditions: &metav1.Preconditions{UID: &o.UID},
+		}))
+	case !known || len(o.Spec.SchedulingGates) > 0:
+		return nil
+	case f.stage == unprepared:
+		return t.prepare(ctx, o)
+	}
+	status, news := statusOf(o.Pod, f, t.options.Client.Pool, metav1.Now())
+	return t.show(ctx, o, status, news)
+}
+
+// wrote takes the outcome of a write. A conflict is as good as a success: either way the watch has news.
+func (t *term) wrote(o *object, err error) error {
+	if err != nil && !apierrors.IsConflict(err) && !apierrors.IsNotFound(err) {
+		return err
+	}
+	t.locked(func(mono.Time) { o.spent = true })
+	return nil
+}
+
+// prepare binds a pod, and when it is next here gives its spec to the core.
+func (t *term) prepare(ctx context.Context, o *object) error {
+	id := uid(o.UID)
+	var spec *container.Spec
+	err := podspec.Check(o.Pod)
+	switch {
+	case err != nil:
+	case o.Spec.NodeName == "":
+		if err = t.api.Bind(ctx, o.Pod, t.name); !apierrors.IsForbidden(err) {
+			return t.wrote(o, err)
+		}
+		return t.wait(ctx, o, "NamespaceNotAllowed", fmt.Sprintf(
+			"Sublet may not run the pods of namespace %s, which needs a RoleBinding to the ClusterRole sublet-kube-jobs: %v", o.Namespace, err))
+	case !slices.ContainsFunc(o.Status.Conditions, scheduled): // It would get round the namespace's RoleBinding.
+		err = &podspec.UnsupportedError{Fields: []string{"spec.nodeName (set only schedulerName)"}}
+	default:
+		spec, err = podspec.Build(o.Pod, func(ref podspec.Ref) (podspec.Data, error) { return t.read(ctx, o.Namespace, ref) })
+	}
+	if _, never := errors.AsType[*podspec.UnsupportedError](err); never {
+		t.locked(func(mono.Time) { t.core.reject(id, err.Error()) })
+	} else if err != nil {
+		return t.wait(ctx, o, "CreateContainerConfigError", err.Error())
+	} else {
+		t.locked(func(now mono.Time) { t.core.prepared(now, id, spec) })
+	}
+	return nil
+}
+
+func scheduled(c corev1.PodCondition) bool {
+	return c.Type == corev1.PodScheduled && c.Status == corev1.ConditionTrue
+}
+
+// wait says why a pod can't be prepared yet, and has it tried again.
+func (t *term) wait(ctx context.Context, o *object, reason, message string) error {
+	status, news := waitingStatus(o.Pod, reason, message)
+	if err := t.show(ctx, o, status, news); err != nil {
+		return err
+	}
+	return errShown
+}
+
+// show writes a status if it is new, and then its event. The write names the version that it was made from, so a
+// deposed adapter can't bring a finished pod back to life.
+func (t *term) show(ctx context.Context, o *object, status *corev1.PodStatus, news event) error {
+	if equality.Semantic.DeepEqual(status, &o.Status) {
+		return nil
+	}
+	pod := *o.Pod
+	pod.Status = *status
+	_, err := t.api.Pods(pod.Namespace).UpdateStatus(ctx, &pod, metav1.UpdateOptions{})
+	if err == nil && news.reason != "" && t.events[news.kind].Allow() {
+		if _, err := t.api.Events(pod.Namespace).Create(ctx, news.about(&pod, t.name), metav1.CreateOptions{}); err != nil {
+			t.options.Logger.Debug("an event was dropped", "pod", pod.Name, "error", err)
+		}
+	}
+	return t.wrote(o, err)
+}
+
+// read fetches a Secret or a ConfigMap afresh, as a pod must see what was there before it was made.
+func (t *term) read(ctx context.Context, namespace string, ref podspec.Ref) (podspec.Data, error) {
+	var meta *metav1.ObjectMeta
+	var data podspec.Data
+	var err error
+	if ref.Secret {
+		meta, data, err = t.readSecret(ctx, namespace, ref.Name)
+	} else {
+		meta, data, err = t.readConfigMap(ctx, namespace, ref.Name)
+	}
+	if apierrors.IsNotFound(err) {
+		return nil, podspec.ErrMissing
+	} else if err != nil {
+		return nil, err
+	}
+	version := string(meta.UID) + "/" + meta.ResourceVersion
+	if same, ok := t.shared.Get(version); ok {
+		return same.(podspec.Data), nil
+	}
+	t.shared.Add(version, data)
+	return data, nil
+}
+
+func (t *term) readSecret(ctx context.Context, namespace, name string) (*metav1.ObjectMeta, podspec.Data, error) {
+	s, err := t.api.Secrets(namespace).Get(ctx, name, metav1.GetOptions{})
+	if err != nil {
+		return nil, nil, err
+	}
+	return &s.ObjectMeta, s.Data, nil
+}
+
+func (t *term) readConfigMap(ctx context.Context, namespace, name string) (*metav1.ObjectMeta, podspec.Data, error) {
+	m, err := t.api.ConfigMaps(namespace).Get(ctx, name, metav1.GetOptions{})
+	if err != nil {
+		return nil, nil, err
+	}
+	data := podspec.Data{}
+	maps.Copy(data, m.BinaryData)
+	for key, text := range m.Data {
+		data[key] = []byte(text)
+	}
+	return &m.ObjectMeta, data, nil
+}

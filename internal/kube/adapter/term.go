@@ -1,0 +1,175 @@
+package adapter
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+	corev1 "k8s.io/api/core/v1"
+	"k8s.io/client-go/util/workqueue"
+	"k8s.io/utils/lru"
+
+	"sublet.example/sublet/api"
+	"sublet.example/sublet/client/session"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/kube/kubeapi"
+	"sublet.example/sublet/mono"
+)
+
+const (
+	// workers bounds the calls about pods that are in flight.
+	workers = 32
+	// A pod whose call failed is tried again after a pause that doubles from firstRetry to lastRetry.
+	firstRetry = 100 * time.Millisecond
+	lastRetry  = 10 * time.Second
+	// watchPatience is the longest pause before the pods are watched again.
+	watchPatience = 2 * time.Second
+	// Events are a courtesy, and the status has the same words. Past these rates they are left out.
+	eventsPerSecond = 50
+	eventBurst      = 500
+	// maxShared bounds the Secrets and ConfigMaps whose bytes are remembered, so that pods can share them.
+	maxShared = 128
+)
+
+// term acts on Kubernetes for one session. Nothing is carried from one term to the next.
+type term struct {
+	*Adapter
+	api    *kubeapi.Client
+	ctx    context.Context
+	end    context.CancelFunc
+	queue  workqueue.TypedRateLimitingInterface[uid] // It holds each pod at most once.
+	shared *lru.Cache
+	events map[string]*rate.Limiter // By type, so that starts can't crowd out warnings.
+	warn   rate.Sometimes
+	found  grant.Cursor // What was stored when the term began.
+
+	// The client's lock guards the rest.
+	core    *core
+	objects map[uid]*object // The pods that may still need a call.
+	stored  grant.Cursor
+}
+
+// object is a pod as the watch last showed it.
+type object struct {
+	*corev1.Pod
+	spent bool // This version was written over, or was found to be old. The watch will bring the next.
+}
+
+func newTerm(a *Adapter, now mono.Time, opened *api.Opened) *term {
+	t := &term{
+		Adapter: a, api: a.options.Kubernetes, objects: map[uid]*object{}, shared: lru.New(maxShared),
+		queue: workqueue.NewTypedRateLimitingQueue(workqueue.NewTypedItemExponentialFailureRateLimiter[uid](firstRetry, lastRetry)),
+		warn:  rate.Sometimes{First: 3, Interval: 5 * time.Second},
+		events: map[string]*rate.Limiter{
+			corev1.EventTypeNormal: rate.NewLimiter(eventsPerSecond, eventBurst), corev1.EventTypeWarning: rate.NewLimiter(eventsPerSecond, eventBurst),
+		},
+	}
+	t.ctx, t.end = context.WithCancel(a.ctx)
+	t.core = newCore(now, opened, t.queue.Add)
+	return t
+}
+
+func (t *term) run() {
+	var parts sync.WaitGroup
+	defer parts.Wait()
+	defer t.queue.ShutDown()
+	node := &virtualNode{term: t}
+	if !node.open() {
+		return
+	}
+	parts.Go(node.keepAlive)
+	for range workers {
+		parts.Go(t.work)
+	}
+	t.api.FollowPods(t.ctx, "spec.schedulerName", t.name, watchPatience, t)
+}
+
+// locked runs f under the client's lock.
+func (t *term) locked(f func(now mono.Time)) {
+	t.client.Do(func(now mono.Time, _ *session.Core) { f(now) })
+}
+
+func (t *term) complain(what string, err error, args ...any) {
+	if t.ctx.Err() == nil {
+		t.warn.Do(func() { t.options.Logger.Warn("could not "+what+", and will try again", append(args, "error", err)...) })
+	}
+}
+
+// Listed implements [kubeapi.PodSink].
+func (t *term) Listed(pods []*corev1.Pod) {
+	listed := make(map[uid]bool, len(pods))
+	for _, pod := range pods {
+		listed[uid(pod.UID)] = true
+		t.Changed(pod)
+	}
+	t.locked(func(mono.Time) {
+		for id := range t.objects {
+			if !listed[id] {
+				t.forget(id)
+			}
+		}
+		t.core.allSeen(t.found)
+	})
+}
+
+// Changed implements [kubeapi.PodSink].
+func (t *term) Changed(pod *corev1.Pod) {
+	id, bound := uid(pod.UID), pod.Spec.NodeName == t.name
+	deleting := pod.DeletionTimestamp != nil
+	t.locked(func(mono.Time) {
+		if finished := kubeapi.Finished(pod); finished || !bound && pod.Spec.NodeName != "" {
+			if t.forget(id); !bound || !lingers(pod) {
+				return
+			}
+		} else {
+			t.core.seen(id, facts{bound: bound, running: pod.Status.Phase == corev1.PodRunning, deleting: deleting})
+		}
+		t.objects[id] = &object{Pod: pod}
+		t.queue.Add(id)
+	})
+}
+
+// lingers reports whether a pod's deletion waits for its kubelet's word.
+func lingers(pod *corev1.Pod) bool {
+	return pod.DeletionGracePeriodSeconds != nil && *pod.DeletionGracePeriodSeconds > 0
+}
+
+// Deleted implements [kubeapi.PodSink].
+func (t *term) Deleted(pod *corev1.Pod) { t.locked(func(mono.Time) { t.forget(uid(pod.UID)) }) }
+
+func (t *term) forget(id uid) {
+	delete(t.objects, id)
+	t.core.gone(id)
+}
+
+// touchAll has every pod looked at, oldest first. The client's lock is held.
+func (t *term) touchAll() {
+	t.options.Logger.Info("scheduling pods", "schedulerName", t.name, "unfinished", len(t.objects))
+	for _, o := range slices.SortedFunc(maps.Values(t.objects), func(a, b *object) int {
+		return cmp.Or(a.CreationTimestamp.Compare(b.CreationTimestamp.Time), cmp.Compare(a.Name, b.Name))
+	}) {
+		t.queue.Add(uid(o.UID))
+	}
+}
+
+func (t *term) work() {
+	for {
+		id, over := t.queue.Get()
+		if over {
+			return
+		}
+		if err := t.sync(id); err == nil {
+			t.queue.Forget(id)
+		} else {
+			if t.queue.AddRateLimited(id); !errors.Is(err, errShown) {
+				t.complain("update a pod", err, "uid", id)
+			}
+		}
+		t.queue.Done(id)
+	}
+}

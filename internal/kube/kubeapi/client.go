@@ -1,0 +1,133 @@
+// Package kubeapi is the little of Kubernetes' API that Sublet calls.
+//
+// It builds its own typed clients. Each of client-go's registers every API group at start-up, which the agent would
+// pay for in memory on every node, with or without Kubernetes.
+package kubeapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	authorizationv1 "k8s.io/api/authorization/v1"
+	coordinationv1 "k8s.io/api/coordination/v1"
+	corev1 "k8s.io/api/core/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/runtime"
+	"k8s.io/apimachinery/pkg/runtime/schema"
+	"k8s.io/apimachinery/pkg/runtime/serializer"
+	"k8s.io/client-go/gentype"
+	"k8s.io/client-go/rest"
+	"k8s.io/client-go/tools/clientcmd"
+	"k8s.io/klog/v2"
+)
+
+// CallTimeout bounds every call but a list and a watch.
+const CallTimeout = 10 * time.Second
+
+// Client is safe for concurrent use. It sets no rate of its own: callers bound their calls in flight, and the
+// server's priority and fairness does the rest.
+type Client struct {
+	Config *rest.Config
+
+	core, coordination, authorization *rest.RESTClient
+	parameters                        runtime.ParameterCodec
+}
+
+// LogTo sends client-go's own messages, such as a failed watch, to log. It is for a program's start.
+func LogTo(log *slog.Logger) { klog.SetSlogLogger(log) }
+
+// New returns the client that a kubeconfig file describes or, given no file, the one of the pod that it runs in.
+func New(kubeconfig string) (*Client, error) {
+	config, err := rest.InClusterConfig()
+	if kubeconfig != "" {
+		config, err = clientcmd.BuildConfigFromFlags("", kubeconfig)
+	}
+	if err != nil {
+		return nil, err
+	}
+	scheme := runtime.NewScheme()
+	if err := errors.Join(corev1.AddToScheme(scheme), coordinationv1.AddToScheme(scheme), authorizationv1.AddToScheme(scheme)); err != nil {
+		return nil, err
+	}
+	config.UserAgent, config.QPS, config.ContentType = "sublet", -1, runtime.ContentTypeProtobuf
+	config.NegotiatedSerializer = serializer.NewCodecFactory(scheme).WithoutConversion()
+	h, err := rest.HTTPClientFor(config)
+	if err != nil {
+		return nil, err
+	}
+	group := func(path string, version schema.GroupVersion) *rest.RESTClient {
+		c := *config
+		c.APIPath, c.GroupVersion = path, &version
+		client, failed := rest.RESTClientForConfigAndClient(&c, h)
+		err = errors.Join(err, failed)
+		return client
+	}
+	c := &Client{
+		Config: config, parameters: runtime.NewParameterCodec(scheme), core: group("/api", corev1.SchemeGroupVersion),
+		coordination:  group("/apis", coordinationv1.SchemeGroupVersion),
+		authorization: group("/apis", authorizationv1.SchemeGroupVersion),
+	}
+	return c, err
+}
+
+type object[T any] interface {
+	*T
+	runtime.Object
+	metav1.Object
+}
+
+func typed[T any, P object[T]](c *Client, group *rest.RESTClient, resource, namespace string) *gentype.Client[P] {
+	return gentype.NewClient(resource, group, c.parameters, namespace, func() P { return new(T) })
+}
+
+// Pods returns the pods of a namespace, or of all if it is empty.
+func (c *Client) Pods(namespace string) *gentype.ClientWithList[*corev1.Pod, *corev1.PodList] {
+	return gentype.NewClientWithList("pods", c.core, c.parameters, namespace,
+		func() *corev1.Pod { return new(corev1.Pod) }, func() *corev1.PodList { return new(corev1.PodList) })
+}
+
+// Nodes returns the cluster's Nodes.
+func (c *Client) Nodes() *gentype.Client[*corev1.Node] {
+	return typed[corev1.Node](c, c.core, "nodes", "")
+}
+
+// Events returns the events of a namespace.
+func (c *Client) Events(namespace string) *gentype.Client[*corev1.Event] {
+	return typed[corev1.Event](c, c.core, "events", namespace)
+}
+
+// Secrets returns the Secrets of a namespace.
+func (c *Client) Secrets(namespace string) *gentype.Client[*corev1.Secret] {
+	return typed[corev1.Secret](c, c.core, "secrets", namespace)
+}
+
+// ConfigMaps returns the ConfigMaps of a namespace.
+func (c *Client) ConfigMaps(namespace string) *gentype.Client[*corev1.ConfigMap] {
+	return typed[corev1.ConfigMap](c, c.core, "configmaps", namespace)
+}
+
+// NodeLeases returns the Leases through which Nodes say that they are alive.
+func (c *Client) NodeLeases() *gentype.Client[*coordinationv1.Lease] {
+	return typed[coordinationv1.Lease](c, c.coordination, "leases", corev1.NamespaceNodeLease)
+}
+
+// Bind assigns a pod to a Node.
+func (c *Client) Bind(ctx context.Context, pod *corev1.Pod, node string) error {
+	return c.core.Post().Namespace(pod.Namespace).Resource("pods").Name(pod.Name).SubResource("binding").Body(&corev1.Binding{
+		ObjectMeta: metav1.ObjectMeta{Name: pod.Name, UID: pod.UID},
+		Target:     corev1.ObjectReference{Kind: "Node", Name: node},
+	}).Do(ctx).Error()
+}
+
+// Allows asks the cluster's authorizer a question.
+func (c *Client) Allows(ctx context.Context, question authorizationv1.SubjectAccessReviewSpec) (bool, error) {
+	reviews := typed[authorizationv1.SubjectAccessReview](c, c.authorization, "subjectaccessreviews", "")
+	review, err := reviews.Create(ctx, &authorizationv1.SubjectAccessReview{Spec: question}, metav1.CreateOptions{})
+	if err != nil {
+		return false, fmt.Errorf("review the access of %s: %w", question.User, err)
+	}
+	return review.Status.Allowed, nil
+}

@@ -1,0 +1,278 @@
+package podspec
+
+import (
+	"cmp"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/distribution/reference"
+	corev1 "k8s.io/api/core/v1"
+	"k8s.io/apimachinery/pkg/api/resource"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+
+	"sublet.example/sublet/api/apipb"
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+)
+
+// Ref names a Secret or a ConfigMap in the pod's namespace.
+type Ref struct {
+	Secret bool
+	Name   string
+}
+
+func (r Ref) String() string {
+	if r.Secret {
+		return fmt.Sprintf("secret %q", r.Name)
+	}
+	return fmt.Sprintf("configmap %q", r.Name)
+}
+
+// Data is what a Ref holds. It is shared, and must not be changed.
+type Data map[string][]byte
+
+// Lookup reads a Ref, and wraps ErrMissing if there is none.
+type Lookup func(Ref) (Data, error)
+
+// ErrMissing means that an object or one of its keys is not there. It may be later.
+var ErrMissing = errors.New("not found")
+
+// Build returns the spec of a pod that has passed Check. Any error but an *UnsupportedError may pass with time.
+func Build(pod *corev1.Pod, lookup Lookup) (*container.Spec, error) {
+	b := &builder{pod: pod, lookup: lookup, read: map[Ref]Data{}, env: map[string]string{}}
+	k := &pod.Spec.Containers[0]
+	if err := b.environment(k); err != nil {
+		return nil, err
+	}
+	spec := &container.Spec{
+		Image: k.Image, Command: b.expandAll(k.Command), Args: b.expandAll(k.Args), Env: b.env, Dir: k.WorkingDir,
+		User: userOf(pod), Request: requestOf(k), Labels: map[string]string{container.KindLabel: kindOf(pod)},
+		Notice: seconds(pod.Spec.TerminationGracePeriodSeconds), Deadline: seconds(pod.Spec.ActiveDeadlineSeconds),
+	}
+	if pod.Spec.Priority != nil {
+		spec.Priority = *pod.Spec.Priority
+	}
+	if _, set := b.env["HOSTNAME"]; !set {
+		b.env["HOSTNAME"] = cmp.Or(pod.Spec.Hostname, pod.Name)
+	}
+	var err error
+	if spec.Files, err = b.files(k); err != nil {
+		return nil, err
+	}
+	if spec.Login, err = b.login(k.Image); err != nil {
+		return nil, err
+	}
+	if b.expanded > apipb.MaxSpecBytes {
+		return nil, &UnsupportedError{[]string{fmt.Sprintf("its $(VARIABLES) (they expand to over %d bytes)", apipb.MaxSpecBytes)}}
+	}
+	if bad, ok := errors.AsType[*apipb.FieldError](apipb.CheckSpec(spec)); ok {
+		return nil, &UnsupportedError{[]string{fmt.Sprintf("%s (it %s)", cmp.Or(podFields[bad.Field], bad.Field), bad.Problem)}}
+	}
+	return spec, nil
+}
+
+// podFields has the pod's names for those of a spec's fields that a user would not recognise.
+var podFields = map[string]string{
+	"notice": "spec.terminationGracePeriodSeconds", "deadline": "spec.activeDeadlineSeconds", "files": "spec.volumes",
+	"request.cpu_millis": "the CPU request in millicores", "request.memory_bytes": "the memory request or limit in bytes",
+}
+
+type builder struct {
+	pod      *corev1.Pod
+	lookup   Lookup
+	read     map[Ref]Data // So that one pod sees one version of each.
+	env      map[string]string
+	expanded int // Bytes put in place of variables so far.
+}
+
+// data returns nil for an optional Ref that is missing.
+func (b *builder) data(ref Ref, optional *bool) (Data, error) {
+	if data, ok := b.read[ref]; ok {
+		return data, nil
+	}
+	data, err := b.lookup(ref)
+	switch {
+	case err == nil:
+		b.read[ref] = data
+		return data, nil
+	case errors.Is(err, ErrMissing) && isTrue(optional):
+		return nil, nil
+	}
+	return nil, fmt.Errorf("%v: %w", ref, err)
+}
+
+// key returns false for an optional key that is missing.
+func (b *builder) key(ref Ref, key string, optional *bool) ([]byte, bool, error) {
+	data, err := b.data(ref, optional)
+	value, ok := data[key]
+	if err == nil && !ok && !isTrue(optional) {
+		err = fmt.Errorf("%v: key %q: %w", ref, key, ErrMissing)
+	}
+	return value, ok, err
+}
+
+// requestOf asks for the memory limit if there is one, because a container is killed at its request.
+func requestOf(k *corev1.Container) grant.Resources {
+	return Resources(k.Resources.Requests).Max(grant.Resources{Memory: Resources(k.Resources.Limits).Memory})
+}
+
+// Resources returns the CPU and memory of a list. An absurd amount is cut to one that is merely far too large.
+func Resources(list corev1.ResourceList) grant.Resources {
+	const most = 1 << 50
+	bounded := func(q *resource.Quantity) *resource.Quantity {
+		if q.CmpInt64(most) > 0 {
+			return resource.NewQuantity(most, resource.DecimalSI)
+		}
+		return q
+	}
+	return grant.Resources{CPU: grant.MilliCPU(bounded(list.Cpu()).MilliValue()), Memory: grant.Bytes(bounded(list.Memory()).Value())}
+}
+
+func seconds(n *int64) time.Duration {
+	if n == nil {
+		return 0
+	}
+	return time.Duration(min(*n, 1<<32)) * time.Second
+}
+
+// kindOf groups the pods of one Job, so that placement learns how long they run.
+func kindOf(pod *corev1.Pod) string {
+	if owner := metav1.GetControllerOfNoCopy(pod); owner != nil {
+		return pod.Namespace + "/" + owner.Name
+	}
+	return pod.Namespace + "/" + pod.GenerateName
+}
+
+func runAs(pod *corev1.Pod) (user, group *int64) {
+	if s := pod.Spec.SecurityContext; s != nil {
+		user, group = s.RunAsUser, s.RunAsGroup
+	}
+	if s := pod.Spec.Containers[0].SecurityContext; s != nil {
+		user, group = cmp.Or(s.RunAsUser, user), cmp.Or(s.RunAsGroup, group)
+	}
+	return user, group
+}
+
+func userOf(pod *corev1.Pod) string {
+	switch user, group := runAs(pod); {
+	case user == nil:
+		return ""
+	case group == nil:
+		return strconv.FormatInt(*user, 10)
+	default:
+		return fmt.Sprintf("%d:%d", *user, *group)
+	}
+}
+
+func (b *builder) files(k *corev1.Container) ([]container.File, error) {
+	var files []container.File
+	for _, m := range k.VolumeMounts {
+		v, at := volumeOf(b.pod, m.Name), path.Join("/", m.MountPath)
+		if v == nil || automatic(v) {
+			continue
+		}
+		inside, err := b.volume(v)
+		if err != nil {
+			return nil, err
+		}
+		if i := slices.IndexFunc(inside, func(f container.File) bool { return f.Path == path.Clean(m.SubPath) }); i >= 0 {
+			inside[i].Path = at
+			files = append(files, inside[i])
+			continue
+		}
+		files = append(files, container.File{Path: at, Folder: true, Mode: 0o777})
+		for _, f := range inside {
+			if rest, ok := strings.CutPrefix(f.Path, path.Clean(m.SubPath)+"/"); ok || m.SubPath == "" {
+				f.Path = path.Join(at, rest)
+				files = append(files, f)
+			}
+		}
+	}
+	return files, nil
+}
+
+// volume returns a volume's files, with paths from its top.
+func (b *builder) volume(v *corev1.Volume) ([]container.File, error) {
+	var ref Ref
+	var source corev1.SecretVolumeSource // A ConfigMap's has the same options.
+	switch m := v.ConfigMap; {
+	case v.Secret != nil:
+		ref, source = Ref{true, v.Secret.SecretName}, *v.Secret
+	case m != nil:
+		ref, source = Ref{false, m.Name}, corev1.SecretVolumeSource{Items: m.Items, DefaultMode: m.DefaultMode, Optional: m.Optional}
+	default:
+		return nil, nil
+	}
+	data, err := b.data(ref, source.Optional)
+	if err != nil {
+		return nil, err
+	}
+	items := source.Items
+	if len(items) == 0 {
+		for _, key := range slices.Sorted(maps.Keys(data)) {
+			items = append(items, corev1.KeyToPath{Key: key, Path: key})
+		}
+	}
+	var files []container.File
+	for _, item := range items {
+		content, ok, err := b.key(ref, item.Key, source.Optional)
+		if err != nil {
+			return nil, err
+		} else if ok {
+			mode := cmp.Or(item.Mode, source.DefaultMode, new(corev1.SecretVolumeSourceDefaultMode))
+			files = append(files, container.File{Path: path.Clean(item.Path), Content: content, Mode: uint32(*mode)})
+		}
+	}
+	return files, nil
+}
+
+// login returns the first credential among the pull secrets that is for the image, and no other: the node is sent
+// only what it needs. As for the kubelet, a pull secret that is missing is no error.
+func (b *builder) login(image string) (*container.Login, error) {
+	name, err := reference.ParseDockerRef(image)
+	if err != nil {
+		return nil, &UnsupportedError{[]string{"spec.containers[0].image (it is not an image's name)"}}
+	}
+	for _, secret := range b.pod.Spec.ImagePullSecrets {
+		text, ok, err := b.key(Ref{true, secret.Name}, corev1.DockerConfigJsonKey, new(true))
+		if err != nil {
+			return nil, err
+		} else if !ok {
+			continue
+		}
+		var config struct {
+			Auths map[string]struct{ Username, Password, Auth string }
+		}
+		if json.Unmarshal(text, &config) != nil { // Its error could quote the secret.
+			return nil, fmt.Errorf("%v: %s is not a Docker configuration", Ref{true, secret.Name}, corev1.DockerConfigJsonKey)
+		}
+		for _, registry := range slices.Backward(slices.Sorted(maps.Keys(config.Auths))) { // The longest path first.
+			if entry := config.Auths[registry]; covers(registry, name) {
+				if pair, err := base64.StdEncoding.DecodeString(entry.Auth); err == nil && len(pair) > 0 {
+					entry.Username, entry.Password, _ = strings.Cut(string(pair), ":")
+				}
+				return &container.Login{User: entry.Username, Password: entry.Password}, nil
+			}
+		}
+	}
+	return nil, nil
+}
+
+// covers reports whether a key of a Docker configuration, such as https://index.docker.io/v1/, is for an image.
+func covers(registry string, image reference.Named) bool {
+	registry = strings.TrimPrefix(strings.TrimPrefix(registry, "https://"), "http://")
+	host, within, _ := strings.Cut(strings.TrimSuffix(registry, "/"), "/")
+	if host == "index.docker.io" {
+		host = "docker.io"
+	}
+	return host == reference.Domain(image) &&
+		(slices.Contains([]string{"", "v1", "v2"}, within) || strings.HasPrefix(reference.Path(image)+"/", within+"/"))
+}

@@ -46,6 +46,25 @@ func TestOnlyReclaimsCountAsKills(t *testing.T) {
 	near(t, "kills_per_node_hour", r.KillsPerNodeHour, 2/(2*150.0/3600))
 }
 
+func TestAnEndReportedDuringAPauseIsNoWait(t *testing.T) {
+	for _, afterWake := range []time.Duration{0, tick} { // Before the node has caught up with the scheduler, and after.
+		r := judged(func(s *script) {
+			s.start("c", size(1, 1))
+			s.until(40 * sec)
+			s.taps[0].Changed(s.now, history.Paused)
+			s.now += sec
+			s.scheduler.Record(s.now, &container.Record{ID: "c", Node: "a-0", State: container.Ended, End: container.End{Reason: container.NodeLost}})
+			s.now += sec
+			s.second(s.now)
+			s.taps[0].Changed(s.now, history.Healthy)
+			s.until(s.now + afterWake)
+			s.taps[0].Died(s.now, "c", container.End{Reason: container.LeaseExpired}, 0)
+			s.taps[0].Gone(s.now, "c")
+		})
+		equal(t, "kill_seen", r.KillSeen, Time{})
+	}
+}
+
 func TestMissesCountOnlyWhenBatchCausedThem(t *testing.T) {
 	misses := func(s *script) {
 		s.start("c", size(1, 1))

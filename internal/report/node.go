@@ -69,6 +69,8 @@ type runningContainer struct {
 	at      time.Duration
 	period  int
 	pace    float64
+	// reported is set if the scheduler has its end already, as it does for a node that was paused for long.
+	reported bool
 }
 
 type kill struct{ signalled, gone time.Duration }
@@ -142,7 +144,7 @@ func (n *nodeJudge) Event(e *history.Event) {
 	case history.Started:
 		n.moveTo(e.At)
 		n.count(started, e.At, 1)
-		n.running = append(n.running, runningContainer{e.ID, e.Size.CPU, e.At, n.period, n.pace})
+		n.running = append(n.running, runningContainer{e.ID, e.Size.CPU, e.At, n.period, n.pace, false})
 	case history.Died:
 		n.moveTo(e.At)
 		n.died(e)
@@ -158,8 +160,12 @@ func (n *nodeJudge) Event(e *history.Event) {
 	}
 }
 
+func (n *nodeJudge) find(id container.ID) int {
+	return slices.IndexFunc(n.running, func(c runningContainer) bool { return c.id == id })
+}
+
 func (n *nodeJudge) died(e *history.Event) {
-	i := slices.IndexFunc(n.running, func(c runningContainer) bool { return c.id == e.ID })
+	i := n.find(e.ID)
 	if i < 0 {
 		return
 	}
@@ -171,7 +177,7 @@ func (n *nodeJudge) died(e *history.Event) {
 	} else {
 		work = lostWork
 		n.point.Kills++
-		if !n.stopped {
+		if !n.stopped && !c.reported {
 			n.killed[e.ID] = kill{e.At, history.Forever}
 		}
 	}
@@ -281,8 +287,11 @@ func (n *nodeJudge) catchUp() {
 }
 
 func (n *nodeJudge) reported(id container.ID, at time.Duration) {
-	if k, ok := n.killed[id]; ok {
-		delete(n.killed, id)
+	if i := n.find(id); i >= 0 {
+		n.running[i].reported = true
+	}
+	k, ok := n.killed[id]
+	if delete(n.killed, id); ok && at >= k.signalled {
 		n.observe(killSeen, at, at-min(at, k.gone))
 		n.observe(killSeenFromSignal, at, at-k.signalled)
 	}

@@ -159,7 +159,10 @@ func (a *assignment) show(ctx context.Context, record record, look func() glance
 		if !a.reach(ctx, due) {
 			return nil
 		}
-		if lag = max(lag, a.now()-due); i%periodsToShow == 0 {
+		if due > 0 {
+			lag = max(lag, a.now()-due)
+		}
+		if i%periodsToShow == 0 {
 			g := look()
 			g.Lag = lag
 			if err := errors.Join(record.Flush(), a.out.Encode(g)); err != nil {

@@ -36,6 +36,7 @@ type Options struct {
 type Fleet struct {
 	opts  Options
 	nodes map[int]*node
+	turns turns
 }
 
 // Start boots the nodes. They run until Stop.
@@ -44,7 +45,7 @@ func Start(ctx context.Context, opts Options) (*Fleet, error) {
 	if opts.Sink == nil {
 		opts.Sink = Nowhere{}
 	}
-	f := &Fleet{opts: opts, nodes: make(map[int]*node, len(opts.Nodes))}
+	f := &Fleet{opts: opts, nodes: make(map[int]*node, len(opts.Nodes)), turns: newTurns()}
 	machines, all := machine.NewFleet(opts.Scenario), opts.Scenario.Nodes()
 	for _, index := range opts.Nodes {
 		n, err := newNode(f, machines, all[index])

@@ -2,7 +2,6 @@ package fleet
 
 import (
 	"context"
-	"crypto/tls"
 	"net"
 	"slices"
 	"sync/atomic"
@@ -153,12 +152,7 @@ func (n *node) dial(ctx context.Context, broker string) (net.Conn, error) {
 	}
 	config := n.credentials.ClientTLS()
 	config.NextProtos = []string{wire.ALPN}
-	conn := tls.Client(raw, config)
-	if err := conn.HandshakeContext(ctx); err != nil {
-		raw.Close()
-		return nil, err
-	}
-	return conn, nil
+	return n.fleet.turns.handshake(ctx, raw, config)
 }
 
 // ReadLog implements agent.Logs. A simulated container prints nothing.

@@ -294,8 +294,8 @@ func TestAPauseStopsEverythingButTheClock(t *testing.T) {
 func TestTheDiskLosesUnsyncedWrites(t *testing.T) {
 	prepare := func() *rig {
 		r := newRig(t, "[[0s, 0.25]]", "[[0s, 0.25]]")
-		for id, runTime := range []time.Duration{1, 2, 18, 100} {
-			r.start(container.ID(rune('a'+id)), 1, 1, runTime*time.Second)
+		for id, runTime := range []int{1, 2, 18, 100} {
+			r.start(container.ID(rune('a'+id)), 1, 1, time.Duration(runTime)*time.Second)
 		}
 		r.Save([]byte("old"))
 		r.runTo(10 * time.Second)

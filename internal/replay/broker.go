@@ -139,7 +139,7 @@ func (b *brokerProcess) closed(c *conn) {
 
 // pumpEnds sends the pool's new ends to whoever follows them here.
 func (b *brokerProcess) pumpEnds() {
-	for i := len(b.streams) - 1; i >= 0; i-- {
-		b.streams[i].pumpEnds()
+	for _, s := range slices.Backward(b.streams) { // A stream may remove itself.
+		s.pumpEnds()
 	}
 }

@@ -14,9 +14,12 @@ import (
 // calm is how long a trial runs after its last fault has healed.
 const calm = 45 * time.Second
 
+// plainSeeds is the last seed that has no flapping and no rival scheduler.
+const plainSeeds = 100_000
+
 // Trial is one random case of the search: a small fleet, with much going wrong at once.
 //
-// The table of seeds that found bugs depends on how a seed is drawn. Add a new draw only at the end of Draw.
+// The table of seeds that found bugs depends on what a seed draws, so new kinds of trouble go to higher seeds only.
 type Trial struct {
 	Seed     uint64
 	Scenario string // As a file would have it.
@@ -34,7 +37,14 @@ func Draw(seed uint64) Trial {
 		text.WriteString(d.group(group, healed))
 	}
 	text.WriteString(d.batch(healed) + faults)
-	return Trial{Seed: seed, Scenario: text.String(), Mischief: d.mischief(healed)}
+	mischief := d.mischief(healed)
+	if seed > plainSeeds {
+		text.WriteString(d.flapping(healed))
+		for range pick(d, 0, 0, 1, 3) {
+			mischief.Rivals = append(mischief.Rivals, d.time(0, healed))
+		}
+	}
+	return Trial{Seed: seed, Scenario: text.String(), Mischief: mischief}
 }
 
 func (t Trial) String() string { return fmt.Sprintf("%s# and: %+v\n", t.Scenario, t.Mischief) }
@@ -48,13 +58,12 @@ func (d dice) share(least, most float64) string {
 }
 
 func (d dice) time(least, most time.Duration) time.Duration {
-	return (least + time.Duration(d.Int64N(int64(most-least)+1))).Truncate(time.Millisecond)
+	return (least + time.Duration(d.Int64N(int64(most-least)+1))).Truncate(ms)
 }
 
 // span is a length of time near one of the protocol's own, or well between them.
 func (d dice) span() time.Duration {
-	near := pick[time.Duration](d, 100, 700, 1000, 2000, 3000, 5000, 5000, 8000, 10000, 15000, 15000, 20000, 30000, 40000)
-	near *= time.Millisecond
+	near := time.Duration(pick(d, 100, 700, 1000, 2000, 3000, 5000, 5000, 8000, 10000, 15000, 15000, 20000, 30000, 40000)) * ms
 	return d.time(near*7/10, near*13/10)
 }
 
@@ -75,23 +84,25 @@ func (d dice) group(number int, healed time.Duration) string {
 // load moves between random levels until healed, each move taking at least quickest, and is then low.
 func (d dice) load(healed, quickest time.Duration) string {
 	level := d.share(0.1, 0.6)
-	points := fmt.Sprintf("[0s, %s]", level)
+	var points strings.Builder
+	fmt.Fprintf(&points, "[0s, %s]", level)
 	for at := d.time(time.Second, 30*time.Second); at < healed-10*time.Second; at += d.time(time.Second, 30*time.Second) {
-		points += fmt.Sprintf(", [%v, %s]", at, level)
+		fmt.Fprintf(&points, ", [%v, %s]", at, level)
 		at, level = at+d.time(quickest, 5*time.Second), d.share(0.1, 0.9)
-		points += fmt.Sprintf(", [%v, %s]", at, level)
+		fmt.Fprintf(&points, ", [%v, %s]", at, level)
 	}
-	return fmt.Sprintf("points: [%s, [%v, %s], [%v, 0.2]], stagger: 1s", points, healed, level, healed+time.Second)
+	return fmt.Sprintf("points: [%s, [%v, %s], [%v, 0.2]], stagger: 1s", &points, healed, level, healed+time.Second)
 }
 
 func (d dice) batch(healed time.Duration) string {
-	text := fmt.Sprintf("batch:\n  per_hour: %s\n  bursts: [{at: %v, containers: %d}]\n  tasks:\n",
+	var text strings.Builder
+	fmt.Fprintf(&text, "batch:\n  per_hour: %s\n  bursts: [{at: %v, containers: %d}]\n  tasks:\n",
 		pick(d, "backlog", "backlog", "5000"), d.time(0, healed), pick(d, 1, 20))
 	for _, size := range []string{"cpu: 1, memory: 2Gi", pick(d, "cpu: 0.5, memory: 4Gi", "cpu: 2, memory: 6Gi")} {
-		text += fmt.Sprintf("    - {share: 0.5, %s, median: %v, sigma: 0.8, max: 50s, notice: %s, priority: %d}\n",
+		fmt.Fprintf(&text, "    - {share: 0.5, %s, median: %v, sigma: 0.8, max: 50s, notice: %s, priority: %d}\n",
 			size, pick(d, "2s", "8s", "20s", "40s"), pick(d, "0s", "0s", "1s", "20s"), d.IntN(2))
 	}
-	return text
+	return text.String()
 }
 
 // faults returns faults that mostly overlap, and when the last has healed.
@@ -113,7 +124,7 @@ func (d dice) faults(brokers int) (text string, healed time.Duration) {
 		case scenario.Rollback:
 			more += fmt.Sprint(", by: ", d.span())
 		case scenario.Delay, scenario.SlowDisk:
-			more += fmt.Sprint(", by: ", d.time(time.Millisecond, pick(d, time.Second/2, 4*time.Second, 12*time.Second)))
+			more += fmt.Sprint(", by: ", d.time(ms, pick(d, time.Second/2, 4*time.Second, 12*time.Second)))
 		default:
 		}
 		text += fmt.Sprintf("  - {at: %v, do: %s, target: %s, for: %v%s}\n", at, do, target, lasts, more)
@@ -124,12 +135,29 @@ func (d dice) faults(brokers int) (text string, healed time.Duration) {
 	return text, healed
 }
 
+// flapping returns runs of short faults, each of which strikes a part as it is coming back from the last.
+func (d dice) flapping(healed time.Duration) string {
+	var text strings.Builder
+	for range d.IntN(3) {
+		do := pick(d, scenario.Kill, scenario.Kill, scenario.Pause, scenario.Mute, scenario.Deafen)
+		target := pick(d, "leader", "brokers", "scheduler", "agents, share: 1", "agents")
+		pace, at := pick(d, 100*ms, time.Second, 7*time.Second), d.time(0, healed)
+		for range 12 {
+			if lasts := d.time(ms, pace); at+lasts <= healed {
+				fmt.Fprintf(&text, "  - {at: %v, do: %s, target: %s, for: %v}\n", at, do, target, lasts)
+				at += lasts + d.time(0, 2*pace)
+			}
+		}
+	}
+	return text.String()
+}
+
 func (d dice) mischief(healed time.Duration) Mischief {
 	m := Mischief{
-		Window: pick[time.Duration](d, 5, 20, 20, 50, 100) * time.Millisecond,
+		Window: pick(d, 5*ms, 20*ms, 20*ms, 50*ms, 100*ms),
 		Drift:  pick(d, 0, 500e-6), // The most by which NTP slews a clock.
 		Limits: pick(d, ledger.DefaultLimits, ledger.Limits{History: 4, Unread: 1000}, ledger.Limits{History: 1, Unread: 8}),
-		Until:  healed, Log: pick(d, 0, 0, 0.02, 0.3), CancelEvery: pick(d, 0, 0, 300*time.Millisecond, 2*time.Second),
+		Until:  healed, Log: pick(d, 0, 0, 0.02, 0.3), CancelEvery: pick(d, 0, 0, 300*ms, 2*time.Second),
 	}
 	if changes := pick(d, 0, 0, 1, 3); changes > 0 {
 		at := time.Duration(0)
@@ -143,7 +171,7 @@ func (d dice) mischief(healed time.Duration) Mischief {
 }
 
 func (d dice) policy(at time.Duration) string {
-	pool := "name: default, grace: " + pick(d, "0s", "3s", "1m")
+	pool := []string{"name: default, grace: " + pick(d, "0s", "3s", "1m")}
 	for _, rule := range []string{
 		"lease: " + pick(d, "{hold: 10s, expiry: 15s}", "{hold: 10s, expiry: 25s}", "{hold: 25s, expiry: 40s}"),
 		pick(d, "cap: {cpu: 25%}", "reserve: {memory: 30%}", "cordon: true", "stop: true"),
@@ -152,9 +180,9 @@ func (d dice) policy(at time.Duration) string {
 		"early_warning: {share: 30%, halt: 5s}",
 	} {
 		if d.IntN(3) == 0 {
-			pool += ", " + rule
+			pool = append(pool, rule)
 		}
 	}
 	drain := fmt.Sprintf(", nodes: [{name: g0-0, drain_by: %s}]", machine.Wall(at+d.span()).Format(time.RFC3339))
-	return fmt.Sprintf("{pools: [{%s}]%s}", pool, pick(d, "", "", drain))
+	return fmt.Sprintf("{pools: [{%s}]%s}", strings.Join(pool, ", "), pick(d, "", "", drain))
 }

@@ -204,6 +204,7 @@ func (l *fakeLog) elect() {
 	for _, e := range l.uncommitted[:random.IntN(len(l.uncommitted)+1)] { // Those that had reached the new leader.
 		l.ledger.Apply(&e.Entry)
 	}
+	l.ledger = reloaded(l.ledger) // As if the new leader had caught up from a snapshot.
 	l.term++
 	l.leader, l.led, l.uncommitted = voters[random.IntN(len(voters))], true, nil
 	l.stampedAt = l.members[l.leader].now()
@@ -213,5 +214,28 @@ func (l *fakeLog) elect() {
 		if !p.answered || random.IntN(2) == 0 {
 			l.submit(p)
 		}
+	}
+}
+
+// reloaded returns the ledger that a snapshot of old gives.
+func reloaded(old *ledger.Ledger) *ledger.Ledger {
+	snapshot := old.Snapshot()
+	defer snapshot.Release()
+	loader, err := ledger.Load(snapshot.Head)
+	mustLoad(err)
+	for n := range snapshot.Nodes() {
+		mustLoad(loader.AddNode(n))
+	}
+	for r := range snapshot.Records() {
+		mustLoad(loader.AddRecord(r))
+	}
+	fresh, err := loader.Ledger()
+	mustLoad(err)
+	return fresh
+}
+
+func mustLoad(err error) {
+	if err != nil {
+		panic("replay: the ledger can't load its own snapshot: " + err.Error())
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"sublet.example/sublet/api"
 	"sublet.example/sublet/internal/ledger"
 	"sublet.example/sublet/internal/machine"
 	"sublet.example/sublet/internal/policy"
@@ -16,6 +17,7 @@ type Mischief struct {
 	Drift    float64       // The most by which a machine's clock runs fast or slow.
 	Limits   ledger.Limits // Small ones make the ledger forget ids, and turn work away.
 	Policies []PolicyChange
+	Rivals   []time.Duration // When another scheduler takes the pool, and then says nothing.
 
 	// The rest stop at Until.
 	Until       time.Duration
@@ -46,6 +48,9 @@ func (c *control) makeMischief() error {
 			c.policies++
 		})
 	}
+	for _, at := range m.Rivals {
+		c.agenda.at(at, c.openRivalSession)
+	}
 	if m.CancelEvery > 0 {
 		c.agenda.every(m.CancelEvery, m.CancelEvery, c.cancelTask)
 	}
@@ -58,6 +63,16 @@ func (c *control) setPolicy(p ledger.Policy) {
 		c.log.submit(&proposal{batch: &ledger.Batch{SetPolicy: &ledger.SetPolicy{Policy: p}}})
 		c.agenda.after(giveUpAfter, func() { c.setPolicy(p) })
 	}
+}
+
+func (c *control) openRivalSession() {
+	b := c.brokers[c.random.IntN(len(c.brokers))]
+	b.gate.receive(func() {
+		if b.core != nil {
+			b.core.Open(b.now(), api.Open{Pool: policy.DefaultPool}, func(api.Session, error) {})
+			b.flushNow()
+		}
+	})
 }
 
 func (c *control) cancelTask() {

@@ -133,10 +133,12 @@ func (n *node) powerOn() {
 }
 
 func (n *node) restart(e *scenario.Event) {
-	if e.Do == scenario.Wipe {
+	switch e.Do {
+	case scenario.Wipe:
 		n.machine.Wipe()
-	} else if e.Do == scenario.Rollback {
+	case scenario.Rollback:
 		n.machine.Rollback(e.At - e.For - e.By)
+	default:
 	}
 	n.gate.run(n.start)
 }

@@ -31,15 +31,18 @@ type Options struct {
 	Mischief Mischief
 }
 
-const longestWindow = 100 * time.Millisecond
+const (
+	ms            = time.Millisecond
+	longestWindow = 100 * ms
+)
 
 // Window returns how far the nodes run at a time, without hearing from the brokers. What an agent sends takes a
 // true hop, but what it is sent arrives one to two windows late. So a container's replacement starts about one and
 // a half windows after its end. Windows cost time, so a longer scenario gets a longer one.
 func Window(s *scenario.Scenario) time.Duration {
 	const mostWindows = 50_000
-	for _, w := range []time.Duration{5, 10, 20, 50} {
-		if w *= time.Millisecond; s.Duration <= mostWindows*w {
+	for _, w := range []time.Duration{5 * ms, 10 * ms, 20 * ms, 50 * ms} {
+		if s.Duration <= mostWindows*w {
 			return w
 		}
 	}

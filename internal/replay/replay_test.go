@@ -204,15 +204,15 @@ func TestARunCanBeInterrupted(t *testing.T) {
 func TestAGateHoldsMessagesAndKeepsTheirOrder(t *testing.T) {
 	var a agenda
 	g, got := gate{agenda: &a}, []string{}
-	at := func(s time.Duration, do func()) { a.at(s*time.Second, do) }
-	fault := func(from, to time.Duration, f scenario.Fault) {
+	at := func(s int, do func()) { a.at(time.Duration(s)*time.Second, do) }
+	fault := func(from, to int, f scenario.Fault) {
 		at(from, func() { g.apply(&scenario.Event{Fault: f}) })
 		at(to, func() { g.apply(&scenario.Event{Fault: f, Undo: true}); g.release() })
 	}
 	fault(1, 3, scenario.Fault{Do: scenario.Delay, By: 5 * time.Second})
 	fault(9, 12, scenario.Fault{Do: scenario.Pause})
 	fault(11, 14, scenario.Fault{Do: scenario.Deafen})
-	for _, sent := range []time.Duration{0, 2, 4, 8, 10, 13} {
+	for _, sent := range []int{0, 2, 4, 8, 10, 13} {
 		at(sent, func() { g.receive(func() { got = append(got, fmt.Sprintf("%d>%v", sent, a.now.Seconds())) }) })
 	}
 	if a.runTo(time.Minute); fmt.Sprint(got) != "[0>0 2>7 4>7 8>8 10>12 13>14]" {

@@ -123,7 +123,7 @@ func (r *Run) open() (err error) {
 		}
 	}
 	if r.real != nil {
-		if err := r.real.Prepare(r.scenario); err != nil {
+		if err := r.real.Prepare(r.scenario, r.opts.Progress); err != nil {
 			return fmt.Errorf("real: %w", err)
 		}
 	}

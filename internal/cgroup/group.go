@@ -232,29 +232,25 @@ func (g Group) Add(pid int) error {
 	return nil
 }
 
-// Drain moves all of g's processes to the other group's share of the CPU, and gives up after the given time.
-// It reports whether none was left behind.
-func (g Group) Drain(to Group, within time.Duration) bool {
+// Drain moves g's processes to the other group's share of the CPU. It waits no longer than the given time.
+func (g Group) Drain(to Group, within time.Duration) {
 	const passes = 4 // A process may fork while the others move.
-	done := make(chan bool, 1)
+	done := make(chan struct{})
 	go func() {
+		defer close(done)
 		for range passes {
-			pids, err := g.Processes()
-			if err != nil || len(pids) == 0 {
-				done <- err == nil
+			pids, _ := g.Processes() // A group that is gone has none.
+			for _, pid := range pids {
+				_ = to.Only(CPU).Add(pid) // One that has exited needs no move.
+			}
+			if len(pids) == 0 {
 				return
 			}
-			for _, pid := range pids {
-				_ = to.Only(CPU).Add(pid) // One that stays shows in the next pass.
-			}
 		}
-		done <- false
 	}()
 	select {
-	case empty := <-done:
-		return empty
+	case <-done:
 	case <-time.After(within):
-		return false
 	}
 }
 

@@ -143,19 +143,28 @@ func TestV4ThreeKillsHaveThreeReasons(t *testing.T) {
 	r.expectEnd("c", container.ReclaimedMemory, 137)
 }
 
-// busy fills a node's one CPU with service work and holds batch to the least, so that nothing in batch can run.
-func busy(r *rig) {
-	r.limit(grant.Resources{Memory: linuxtest.Memory})
-	r.Service("web", "spin", "spin", "say").Heard()
+// killPromptly kills a container on a node whose one CPU is busy. It judges by the share of the CPU that the victim
+// got to die with, not by the clock: inside the throttle that is about 0.003.
+func killPromptly(r *rig, id container.ID) {
+	r.t.Helper()
+	before := r.read()
+	r.kill(id, container.ReclaimedMemory)
+	end := r.end(id)
+	after := r.read()
+	batch, rest := after.BatchCPU-before.BatchCPU, after.OtherCPU-before.OtherCPU
+	r.t.Logf("%v came back in %v", before.BatchMemory-after.BatchMemory, after.At.Sub(before.At))
+	if end.Reason != container.ReclaimedMemory || rest > time.Second && batch < rest/30 {
+		r.t.Errorf("it ended as %+v, with %v of CPU to the service's %v", end, batch, rest)
+	}
 }
 
 func TestAVictimDiesOutsideTheThrottle(t *testing.T) {
 	r := open(t, newNode(t, 1))
 	r.load("survivor", 64*grant.MiB, "spin")
 	r.load("victim", 512*grant.MiB, "hold=480Mi")
-	busy(r)
-	r.kill("victim", container.ReclaimedMemory)
-	r.expectEnd("victim", container.ReclaimedMemory, 137)
+	r.limit(grant.Resources{Memory: linuxtest.Memory})
+	r.Service("web", "spin", "spin", "say").Heard()
+	killPromptly(r, "victim")
 	if s := r.read(); s.BatchMemory > 64*grant.MiB || r.get("survivor").Phase != host.Live {
 		t.Errorf("the victim is gone, but batch holds %v; the survivor is %+v", s.BatchMemory, r.get("survivor"))
 	}
@@ -167,14 +176,16 @@ func TestAVictimThatHadBegunToExitIsRushed(t *testing.T) {
 	r.load("survivor", 64*grant.MiB, "spin")
 	r.load("victim", 900*grant.MiB, "hold=850Mi")
 	r.until("its memory shows", func() bool { return r.h.Containers()[1].Memory > 800*grant.MiB })
-	busy(r)
 	why := container.End{Reason: container.ReclaimedMemory}
+	web := n.Service("web", "say", "await="+n.File("busy"), "spin", "spin")
+	web.Heard()
+	r.limit(grant.Resources{CPU: 100, Memory: linuxtest.Memory})
 	r.with(func() { r.h.Warn("victim", why) }) // It dies of this, inside the throttle.
 	r.until("it has begun to exit", func() bool { return r.sample.BatchMemory < 840*grant.MiB })
-	r.kill("victim", why.Reason)
-	if end := r.end("victim"); end.Reason != why.Reason {
-		t.Errorf("it ended as %+v", end)
-	}
+	n.Signal("busy")
+	r.limit(grant.Resources{Memory: linuxtest.Memory})
+	time.Sleep(host.Step)
+	killPromptly(r, "victim")
 	r.inForce(grant.Resources{CPU: cgroup.LeastCPU, Memory: linuxtest.Memory})
 	linuxtest.Eventually(t, "the throttle is as it was", func() bool {
 		own, _ := n.Batch().Leaf("c-survivor").Limits()

@@ -192,5 +192,5 @@ func (o *Observer) Close() { o.gauge.close() }
 // Follow watches a node's containers from outside, as its keeper does.
 func Follow(scope Scope, runBase string) (*runner.Follower, error) {
 	dir, err := runDirIn(runBase)
-	return runner.Follow(site{Scope: scope, dir: dir}.layout(), func() {}), err
+	return runner.Follow(site{Scope: scope, dir: dir}.layout()), err
 }

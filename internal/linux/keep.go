@@ -168,7 +168,7 @@ func (k *keeperShell) serve() error {
 		return err
 	}
 	defer node.close()
-	node.follower = runner.Follow(site.layout(), node.nudge)
+	node.follower = runner.Follow(site.layout())
 	defer node.follower.Close()
 	node.table = &node.follower.Table
 	return k.loop(node, watch, func() bool {

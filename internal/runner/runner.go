@@ -44,7 +44,7 @@ type Config struct {
 	// MayStart is asked just before a command is let go. An error means that the node's lease has run out since
 	// the container was admitted, as it can while the agent is frozen or an image is pulled.
 	MayStart func() error
-	Wake     func() // Called, from any goroutine, when a container needs a step at once.
+	Wake     func() // Called, from any goroutine, when a container is Gone.
 	Log      *slog.Logger
 }
 
@@ -90,7 +90,7 @@ func Open(cfg Config) (*Runner, error) {
 			return nil, err
 		}
 	}
-	r := &Runner{Table: newTable(cfg.Layout, cfg.Wake), cfg: cfg, tidied: map[*task]chan struct{}{}}
+	r := &Runner{Table: newTable(cfg.Layout), cfg: cfg, tidied: map[*task]chan struct{}{}}
 	var err error
 	if r.oom, err = cfg.Batch.WatchOOM(nil); err != nil {
 		return nil, err
@@ -203,10 +203,10 @@ func (r *Runner) supervise(t *task, log *logFile, start func() (*Process, *cgrou
 		if err != nil {
 			t.kill(container.End{Reason: container.FailedToStart, Detail: err.Error()})
 		}
-		t.await(r.at, waiter, r.wake)
+		t.await(r.at, waiter)
 		end := t.settle(oom)
 		t.finish(end)
-		r.wake()
+		r.cfg.Wake()
 		r.tidy(t, log, end)
 	}()
 }

@@ -18,17 +18,12 @@ import (
 	"sublet.example/sublet/mono"
 )
 
-const (
-	// worthRushing is the least memory for which a stuck victim is let out of the throttle.
-	worthRushing = 128 * grant.MiB
-	// rushFor bounds the time for which it is. One that lasts longer is waiting for something other than CPU.
-	rushFor = 3 * time.Second
-)
+// rushFor is how long a rushed victim may free nothing. One that does is waiting for something other than CPU.
+const rushFor = time.Second
 
 // Table is a node's containers, as the agent and the keeper both need them. One goroutine at a time calls it.
 type Table struct {
 	at    Layout
-	wake  func() // Called, from any goroutine, when a container needs a step at once.
 	tasks []*task
 	byID  map[container.ID]*task
 	list  []host.Container // The same order as tasks, as of the last call of Containers.
@@ -36,8 +31,8 @@ type Table struct {
 	held map[*task]struct{}
 }
 
-func newTable(at Layout, wake func()) Table {
-	return Table{at: at, wake: wake, byID: map[container.ID]*task{}, held: map[*task]struct{}{}}
+func newTable(at Layout) Table {
+	return Table{at: at, byID: map[container.ID]*task{}, held: map[*task]struct{}{}}
 }
 
 func (b *Table) add(t *task) {
@@ -97,8 +92,8 @@ func (b *Table) Claim() (claim grant.Bytes, dying bool) {
 	return claim, dying
 }
 
-// Rush deals with victims that had begun to exit before they were killed. The kernel moves no such process, and on
-// a busy machine it would hold its memory for many seconds. If there are any, Rush holds every other container to
+// Rush deals with victims that had begun to exit before they were killed. The kernel neither lists nor moves such a
+// process, and on a busy machine it would hold its memory for a minute. If there are any, Rush holds every other container to
 // the least CPU and returns their number; the caller must then lift the throttle on batch as a whole.
 func (b *Table) Rush(now mono.Time) (victims int) {
 	for _, t := range b.tasks {
@@ -132,7 +127,7 @@ func (b *Table) EndRush() {
 func (t *task) rushed(now mono.Time) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.stuck && t.state.Memory >= worthRushing && now.Sub(t.state.Since) < rushFor
+	return t.stuck && now.Sub(t.freedAt) < rushFor
 }
 
 // adopt returns the task that a folder describes, and its waiter if that still runs.
@@ -164,8 +159,8 @@ type Follower struct {
 }
 
 // Follow returns an empty Follower. Call Refresh.
-func Follow(at Layout, wake func()) *Follower {
-	return &Follower{Table: newTable(at, wake), outputs: map[container.ID]int{}}
+func Follow(at Layout) *Follower {
+	return &Follower{Table: newTable(at), outputs: map[container.ID]int{}}
 }
 
 // Refresh takes in the containers that were started or forgotten since its last call.
@@ -228,7 +223,7 @@ func (f *Follower) follow(id container.ID) error {
 	f.add(t)
 	f.outputs[id], _ = openOutput(t.folder) // A container that failed early has none; -1 closes harmlessly.
 	go func() {
-		t.await(f.at, waiter, f.wake)
+		t.await(f.at, waiter)
 		t.finish(t.snapshot().End) // Only an agent works out and reports the end.
 	}()
 	return nil

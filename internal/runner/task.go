@@ -19,6 +19,8 @@ import (
 const (
 	// moveWithin bounds the move out of the throttle. It waits on a kernel lock that a starved process may hold.
 	moveWithin = 150 * time.Millisecond
+	// slowestFree is the least that a victim with a CPU frees in a second. It is usually ten times as much.
+	slowestFree = grant.GiB
 	// asGoodAsFree is the memory that an empty group may still show: the kernel settles its counts lazily.
 	asGoodAsFree = 16 * grant.MiB
 	// freeWithin is how long an empty group may hold more. What it holds after that, such as a file that it left in
@@ -42,8 +44,12 @@ type task struct {
 	state  host.Container
 	meter  *cgroup.Meter // Nil until the group is there, and once it is Gone.
 	readAt mono.Time
-	waiter int  // The waiter's PID, once the command may have begun.
-	stuck  bool // It was killed, but some process had begun to exit and could not be moved.
+	waiter int // The waiter's PID, once the command may have begun.
+	// A dying container is stuck once its memory falls too slowly from what it was at its first reading.
+	stuck     bool
+	dyingAt   mono.Time
+	dyingWith grant.Bytes
+	freedAt   mono.Time // When its memory last fell.
 }
 
 func newTask(at Layout, r record) *task {
@@ -95,10 +101,22 @@ func (t *task) openMeter() error {
 func (t *task) measure(now mono.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	before := t.state.Memory
 	if t.state.Phase == host.Dying || now.Sub(t.readAt) >= readEvery {
 		t.readAt = now
 		t.readLocked(grant.MiB)
 	}
+	if t.state.Phase != host.Dying {
+		return
+	}
+	if t.dyingAt == 0 {
+		t.dyingAt, t.dyingWith = now, t.state.Memory
+	}
+	if t.freedAt == 0 || t.state.Memory < before {
+		t.freedAt = now
+	}
+	freeing := now.Sub(t.dyingAt) - moveWithin
+	t.stuck = t.stuck || freeing > 0 && t.dyingWith-t.state.Memory < grant.Bytes(freeing.Seconds()*float64(slowestFree))
 }
 
 // readLocked keeps the last readings if it can't get new ones. It returns the memory that processes hold.
@@ -118,12 +136,12 @@ func (t *task) readLocked(slack grant.Bytes) grant.Bytes {
 
 // await returns once every process is gone and the memory is back. The waiter is the first process of a PID
 // namespace, so killing it kills the rest, in parallel, and it exits only after them.
-func (t *task) await(at Layout, waiter *Process, wake func()) {
+func (t *task) await(at Layout, waiter *Process) {
 	if waiter != nil {
 		killed := make(chan struct{})
 		spared := context.AfterFunc(t.doomed, func() {
 			defer close(killed)
-			t.execute(at, waiter, wake)
+			t.execute(at, waiter)
 		})
 		waiter.Wait()
 		if !spared() {
@@ -144,16 +162,10 @@ func (t *task) await(at Layout, waiter *Process, wake func()) {
 }
 
 // execute kills the container. A throttled process takes seconds to die, so it is moved first.
-func (t *task) execute(at Layout, waiter *Process, wake func()) {
+func (t *task) execute(at Layout, waiter *Process) {
 	_ = t.folder.setMark(killedFile, t.snapshot().End) // This process also has the reason in memory.
-	moved := t.group.Drain(at.Dying, moveWithin)
+	t.group.Drain(at.Dying, moveWithin)
 	waiter.Signal(unix.SIGKILL)
-	if !moved {
-		t.mu.Lock()
-		t.stuck = true
-		t.mu.Unlock()
-		wake()
-	}
 }
 
 // finish makes the task Gone.

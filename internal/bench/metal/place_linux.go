@@ -7,8 +7,11 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
+	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -75,20 +78,10 @@ func (p *Place) allot(s *scenario.Scenario) error {
 		}
 		need = need.Add(g.Capacity.Scale(float64(g.Nodes)))
 	}
-	machine, whole, err := cgroup.OpenMachine()
-	if err != nil {
-		return err
-	}
-	defer machine.Close()
-	used, err := machine.Memory()
-	if err != nil {
-		return err
-	}
 	p.Rest = child.CPUs()
-	have := grant.Resources{CPU: grant.MilliCPU(len(p.Rest)) * grant.Core, Memory: whole.Memory - used.Used}
-	if spare := (grant.Resources{CPU: spareCPUs * grant.Core, Memory: spareMemory}); !need.Add(spare).Fits(have) {
-		return fmt.Errorf("the fleet doesn't fit this machine: its %d nodes need %v, and the cluster %v more, but there are only %v; "+
-			"use fewer or smaller nodes (--scale), or run it without --real", s.Size(), need, spare, have)
+	if have := (grant.Resources{CPU: grant.MilliCPU(len(p.Rest)-spareCPUs) * grant.Core, Memory: available()}); !need.Fits(have) {
+		return fmt.Errorf("the fleet doesn't fit this machine: its %d nodes need %v, and beside the cluster there is room for %v; "+
+			"use fewer or smaller nodes (--scale), or run it without --real", s.Size(), need, have)
 	}
 	for _, n := range s.Nodes() {
 		cut := len(p.Rest) - int(s.Fleet[n.Group].Capacity.CPU/grant.Core)
@@ -105,8 +98,8 @@ batch: {per_hour: %d, tasks: [{share: 1, cpu: 0.5, memory: 64Mi, median: 8s, sig
 		capacity.CPU, capacity.Memory/grant.MiB, 300*capacity.CPU/grant.Core), err
 }
 
-// Prepare makes what the nodes need before the clock starts.
-func (p *Place) Prepare(s *scenario.Scenario) error {
+// Prepare makes what the nodes need before the clock starts. It writes any warning about the machine to out.
+func (p *Place) Prepare(s *scenario.Scenario, out io.Writer) error {
 	if err := p.install(); err != nil || p.Whole {
 		return err
 	}
@@ -121,7 +114,7 @@ func (p *Place) Prepare(s *scenario.Scenario) error {
 	for _, g := range s.Fleet {
 		memory += g.Capacity.Memory * grant.Bytes(g.Nodes)
 	}
-	return warm(memory)
+	return warm(memory, out)
 }
 
 // install copies the programs to where a container's user can run them.
@@ -156,15 +149,57 @@ func copyProgram(from, to string) error {
 	return errors.Join(err, target.Chmod(0o755), target.Close())
 }
 
-// warm touches memory once. On a virtual machine the first touch of a page is the host's fault too, and several
-// times slower, which no machine that has been up for a while would show.
-func warm(size grant.Bytes) error {
-	region, err := reserve(int64(size), true)
-	if err != nil {
-		return err
+// warm touches the nodes' memory once. On a virtual machine the first touch of a page is the host's fault too, and
+// many times slower, which no machine that has been up for a while would show. Some hosts take freed memory back
+// within seconds; then warming is useless, and no service can grow as fast as a scenario asks.
+func warm(size grant.Bytes, out io.Writer) error {
+	const (
+		sample   = grant.GiB
+		fastRate = 2.0 // GiB a second. Even small pages fault in faster than this.
+		reclaims = 4 * time.Second
+	)
+	rate, err := touchOnce(min(size, sample))
+	if err == nil && rate < fastRate && size > sample {
+		time.Sleep(reclaims)
+		rate, err = touchOnce(sample)
 	}
-	touch(region)
-	return unix.Munmap(region)
+	if err == nil && rate >= fastRate {
+		_, err = touchOnce(size + size/4) // The kernel does not hand out exactly the same pages again.
+	} else if err == nil && size > sample {
+		fmt.Fprintf(out, "Warning: this machine faults in memory at only %.1f GiB/s, as when its host takes free memory back. "+
+			"A service that falls behind its load for that reason will count as hurt.\n", rate)
+	}
+	return err
+}
+
+// touchOnce faults in memory and frees it, and returns how many GiB a second of CPU time got through.
+func touchOnce(size grant.Bytes) (float64, error) {
+	const threads = 8
+	region, err := reserve(int64(min(size, available())), true)
+	if err != nil {
+		return 0, err
+	}
+	began := cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID)
+	var all sync.WaitGroup
+	for part := range slices.Chunk(region, len(region)/threads) {
+		all.Go(func() { touch(part) })
+	}
+	all.Wait()
+	return grant.Bytes(len(region)).GiB() / (cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID) - began).Seconds(), unix.Munmap(region)
+}
+
+// available returns the memory that the nodes may take, or zero if the machine can't be read.
+func available() grant.Bytes {
+	machine, whole, err := cgroup.OpenMachine()
+	if err != nil {
+		return 0
+	}
+	defer machine.Close()
+	used, err := machine.Memory()
+	if err != nil {
+		return 0
+	}
+	return max(0, whole.Memory-used.Used-spareMemory)
 }
 
 // scope returns one node's part of the machine. Only a process that has joined no node may call it.

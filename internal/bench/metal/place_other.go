@@ -5,6 +5,7 @@ package metal
 import (
 	"context"
 	"errors"
+	"io"
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/bench/fleet"
@@ -18,10 +19,10 @@ type Fleet struct{ *fleet.Fleet }
 
 // These fail, or do nothing, as there is never a Place.
 
-func Fit(*scenario.Scenario, Style) (*Place, error)   { return nil, errNotLinux }
-func WholeMachine() ([]byte, error)                   { return nil, errNotLinux }
-func Start(context.Context, Options) (*Fleet, error)  { return nil, errNotLinux }
-func Work(context.Context, []string) error            { return errNotLinux }
-func (*Place) Prepare(*scenario.Scenario) error       { return errNotLinux }
-func (*Place) Sweep() error                           { return nil }
-func (*Place) Task(s *container.Spec) *container.Spec { return s }
+func Fit(*scenario.Scenario, Style) (*Place, error)        { return nil, errNotLinux }
+func WholeMachine() ([]byte, error)                        { return nil, errNotLinux }
+func Start(context.Context, Options) (*Fleet, error)       { return nil, errNotLinux }
+func Work(context.Context, []string) error                 { return errNotLinux }
+func (*Place) Prepare(*scenario.Scenario, io.Writer) error { return errNotLinux }
+func (*Place) Sweep() error                                { return nil }
+func (*Place) Task(s *container.Spec) *container.Spec      { return s }

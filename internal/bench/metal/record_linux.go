@@ -26,7 +26,6 @@ type record struct {
 	steps    []*openStep
 	running  map[container.ID]*task
 	replicas []*latencies
-	closed   int // Steps so far.
 }
 
 type task struct {
@@ -124,9 +123,8 @@ func (r *record) writeLocked(until time.Duration) {
 	for ; len(r.steps) > 0 && r.steps[0].At <= until; r.steps = r.steps[1:] {
 		s := r.steps[0]
 		r.writeEventsLocked(s.At)
-		r.closed++
 		for _, replica := range s.placed {
-			r.replicas[replica].fill(s, replica, r.closed%int(time.Second/history.StepLength) == 0)
+			r.replicas[replica].fill(s, replica, s.At%time.Second == 0)
 		}
 		r.sink.Step(&s.Step)
 		r.written = s.At

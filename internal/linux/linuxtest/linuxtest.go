@@ -203,7 +203,7 @@ func (s *Service) Stop() {
 // Eventually waits until ok holds.
 func Eventually(tb testing.TB, what string, ok func() bool) {
 	tb.Helper()
-	for began := time.Now(); !ok(); time.Sleep(10 * time.Millisecond) {
+	for began := time.Now(); !ok(); time.Sleep(2 * time.Millisecond) {
 		if time.Since(began) > Patience {
 			tb.Fatal("gave up waiting until " + what)
 		}

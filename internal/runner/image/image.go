@@ -23,6 +23,7 @@ import (
 	"github.com/containerd/containerd/v2/core/remotes/docker"
 	"github.com/containerd/containerd/v2/core/remotes/docker/config"
 	"github.com/containerd/errdefs"
+	"github.com/containerd/log"
 	"github.com/distribution/reference"
 	"github.com/opencontainers/image-spec/identity"
 
@@ -89,6 +90,7 @@ func (s *Store) connect() (*client.Client, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.client == nil {
+		_ = log.SetLevel("fatal") // The client has a log of its own, and returns its errors as well.
 		c, err := client.New(s.socket, client.WithDefaultNamespace(Namespace), client.WithTimeout(time.Second))
 		if err != nil {
 			return nil, fmt.Errorf("containerd: %w", err)

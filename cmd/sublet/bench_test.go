@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/json"
 	"errors"
 	"io"
@@ -127,6 +128,14 @@ faults: [{at: 3s, do: kill, target: leader, for: 1s}]
 	}
 	if struck := savedFaults(t, filepath.Join(dir, "0")); len(struck) != 1 || len(struck[0].Brokers) != 1 {
 		t.Errorf("the parts struck %+v, want one leader", struck)
+	}
+	whole := filepath.Join(dir, "whole.json")
+	check := subletIn(t, dir, "check", "--report", whole, "0", "5", "6")
+	check.Dir = dir
+	output, err := check.CombinedOutput()
+	merged, _ := os.ReadFile(out)
+	if together, _ := os.ReadFile(whole); err != nil || !bytes.Equal(merged, together) {
+		t.Errorf("the merged summaries give\n%s\nbut the histories together give %v:\n%s\n%s", merged, err, together, output)
 	}
 }
 

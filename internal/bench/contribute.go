@@ -57,7 +57,7 @@ func (c courier) deliver(ctx context.Context) error {
 		return err
 	}
 	c.say("judging this part's nodes")
-	summary, err := judgeDirs(ctx, c.scope(), c.history)
+	summary, err := judgeDirs(ctx, c.scope(), c.history, c.sliceDir(c.index))
 	if err != nil {
 		return err
 	}
@@ -72,9 +72,12 @@ func (c courier) deliver(ctx context.Context) error {
 	return c.put(ctx, summaryResult, saved)
 }
 
-// fetchSlice completes this part's history, so that it can be judged by itself.
+// fetchSlice keeps the slice apart from the history, or checking all parts' folders together would count it twice.
 func (c courier) fetchSlice(ctx context.Context) error {
-	file, err := os.Create(filepath.Join(c.history, sliceResult+history.Extension))
+	if err := os.MkdirAll(c.sliceDir(c.index), 0o700); err != nil {
+		return err
+	}
+	file, err := os.Create(filepath.Join(c.sliceDir(c.index), sliceResult+history.Extension))
 	if err != nil {
 		return err
 	}

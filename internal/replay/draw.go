@@ -14,7 +14,7 @@ import (
 // calm is how long a trial runs after its last fault has healed.
 const calm = 45 * time.Second
 
-// plainSeeds is the last seed that has no flapping and no rival scheduler.
+// plainSeeds is the last seed that has no flapping, no trap and no rival scheduler.
 const plainSeeds = 100_000
 
 // Trial is one random case of the search: a small fleet, with much going wrong at once.
@@ -33,13 +33,16 @@ func Draw(seed uint64) Trial {
 	faults, healed := d.faults(brokers)
 	var text strings.Builder
 	fmt.Fprintf(&text, "name: search\nseed: %d\nduration: %v\nbrokers: %d\nfleet:\n", seed, healed+calm, brokers)
-	for group := range pick(d, 1, 1, 2) {
-		text.WriteString(d.group(group, healed))
+	fleet := 0
+	for number := range pick(d, 1, 1, 2) {
+		group, nodes := d.group(number, healed)
+		text.WriteString(group)
+		fleet += nodes
 	}
 	text.WriteString(d.batch(healed) + faults)
 	mischief := d.mischief(healed)
 	if seed > plainSeeds {
-		text.WriteString(d.flapping(healed))
+		text.WriteString(d.flapping(healed) + d.trap(healed, fleet))
 		for range pick(d, 0, 0, 1, 3) {
 			mischief.Rivals = append(mischief.Rivals, d.time(0, healed))
 		}
@@ -67,8 +70,8 @@ func (d dice) span() time.Duration {
 	return d.time(near*7/10, near*13/10)
 }
 
-func (d dice) group(number int, healed time.Duration) string {
-	cores, replicas := pick(d, 8, 16, 32), pick(d, 1, 2)
+func (d dice) group(number int, healed time.Duration) (text string, nodes int) {
+	cores, replicas, nodes := pick(d, 8, 16, 32), pick(d, 1, 2), pick(d, 1, 1, 2, 3)
 	return fmt.Sprintf(`  - name: g%d
     nodes: %d
     cpu: %d
@@ -77,8 +80,8 @@ func (d dice) group(number int, healed time.Duration) string {
       - {name: s%[1]d, replicas: %[5]d, cpu_request: %d, memory_request: %dGi, p99_target: 40ms,
          cpu: {%s, noise: {sd: %s, period: 3s}, max: 0.88},
          memory: {%s}}
-`, number, pick(d, 1, 1, 2, 3), cores, 4*cores, replicas, cores/replicas, 7*cores/2/replicas,
-		d.load(healed, 0), d.share(0, 0.04), d.load(healed, 2*time.Second))
+`, number, nodes, cores, 4*cores, replicas, cores/replicas, 7*cores/2/replicas,
+		d.load(healed, 0), d.share(0, 0.04), d.load(healed, 2*time.Second)), nodes
 }
 
 // load moves between random levels until healed, each move taking at least quickest, and is then low.
@@ -150,6 +153,24 @@ func (d dice) flapping(healed time.Duration) string {
 		}
 	}
 	return text.String()
+}
+
+// traps are the pairs of faults that some of the protocol's rules are there for, and that chance seldom lines up.
+// All but the first two leave a node cut off for good.
+var traps = [][2]string{
+	{"mute, target: agents, share: 1, for: 8s", "kill, target: nodes, share: 1, for: 2s"},
+	{"mute, target: agents, share: 1, for: 8s", "wipe, target: agents, share: 1, for: 6s"},
+	{"kill, target: brokers, share: 1, for: 1s", "partition, target: agents"},
+	{"mute, target: leader, for: 6s", "deafen, target: agents"},
+	{"pause, target: brokers, for: 6s", "kill, target: nodes"},
+}
+
+func (d dice) trap(healed time.Duration, fleet int) string {
+	i, at := d.IntN(2*len(traps)), d.time(0, healed-10*time.Second)
+	if i >= len(traps) || i >= 2 && fleet == 1 {
+		return ""
+	}
+	return fmt.Sprintf("  - {at: %v, do: %s}\n  - {at: %v, do: %s}\n", at, traps[i][0], at+d.time(0, 4*time.Second), traps[i][1])
 }
 
 func (d dice) mischief(healed time.Duration) Mischief {

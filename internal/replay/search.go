@@ -73,6 +73,9 @@ func (r *recovery) checkLinks() error {
 	}
 	stalled := p.acknowledgedAt < r.world.scenario.Duration-calm/2 && p.core.Counts().ByState[scheduler.Queued] > 0
 	for _, n := range r.world.nodes {
+		if n.core == nil || !n.gate.clear() {
+			continue // Its fault is for good.
+		}
 		if age := n.machine.Now().Sub(n.machine.Armed().LeaseStart); age > link.Silence {
 			return fmt.Errorf("no recovery: the lease of %s is %v old", n.name, age)
 		}

@@ -60,6 +60,20 @@ func (r Reason) Disrupted() bool {
 	}
 }
 
+// Kill reports whether something other than the container and its scheduler ended it.
+func (r Reason) Kill() bool { return r != 0 && r != Exited && r != Stopped && r != FailedToStart }
+
+// Tally counts ends. Its index is a Reason.
+type Tally [len(reasonNames)]uint64
+
+// Count adds one end. A reason from a later version counts as the zero one.
+func (t *Tally) Count(r Reason) {
+	if int(r) >= len(t) {
+		r = 0
+	}
+	t[r]++
+}
+
 // Refusal is why a container was not started.
 type Refusal uint8
 

@@ -16,6 +16,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"sublet.example/sublet/internal/settings"
+	"sublet.example/sublet/internal/terminal"
 )
 
 type cli struct {
@@ -30,6 +31,19 @@ type cli struct {
 	Logs      logsCmd      `cmd:"" help:"Show the output of a task or a container."`
 	Task      taskCmd      `cmd:"" help:"List and cancel the scheduler's tasks."`
 	Kube      kubeCmd      `cmd:"" help:"Run Kubernetes pods on a pool, as its batch scheduler."`
+
+	Status     statusCmd     `cmd:"" help:"Show what is wrong, what is lent, and the state of brokers and ledger."`
+	Console    consoleCmd    `cmd:"" help:"Serve the web console to a browser on this machine."`
+	Nodes      nodesCmd      `cmd:"" help:"List nodes."`
+	Pools      poolsCmd      `cmd:"" help:"List pools."`
+	Containers containersCmd `cmd:"" help:"List running containers, or the latest kills."`
+	Explain    explainCmd    `cmd:"" help:"Say why a node lends what it does, or why a container was killed."`
+	Cordon     cordonCmd     `cmd:"" help:"Close nodes or a pool to new work."`
+	Drain      drainCmd      `cmd:"" help:"Close nodes, and empty them by a deadline."`
+	Uncordon   uncordonCmd   `cmd:"" help:"Undo a cordon or a drain."`
+	Stop       stopCmd       `cmd:"" help:"Stop lending in a pool or the whole fleet, and kill its batch work."`
+	Resume     resumeCmd     `cmd:"" help:"Undo 'stop'."`
+	Policy     policyCmd     `cmd:"" help:"Read, preview, change and roll back the fleet's policy."`
 
 	Ledger ledgerCmd `cmd:"" help:"Run and operate the ledger's members."`
 
@@ -109,7 +123,7 @@ func exitCode(err error) int {
 	exit := exitError{exitFailed, err}
 	errors.As(err, &exit)
 	if exit.err != nil {
-		fmt.Fprintln(os.Stderr, "sublet:", err)
+		fmt.Fprintln(os.Stderr, "sublet:", terminal.SafeLines(err.Error())) // It may quote a peer.
 	}
 	return exit.code
 }

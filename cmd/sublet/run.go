@@ -14,6 +14,7 @@ import (
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/scheduler"
 	"sublet.example/sublet/internal/settings"
+	"sublet.example/sublet/internal/terminal"
 )
 
 // The exit codes of run besides the command's own, as docker and shells use them.
@@ -98,4 +99,4 @@ func (c *runCmd) Run(ctx context.Context) error {
 }
 
 // notify tells the user something beside a container's output.
-func notify(text string) { fmt.Fprintln(os.Stderr, "sublet:", text) }
+func notify(text string) { fmt.Fprintln(os.Stderr, "sublet:", terminal.Safe(text)) }

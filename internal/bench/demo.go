@@ -16,7 +16,9 @@ import (
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/bench/fleet"
 	"sublet.example/sublet/internal/bench/metal"
+	"sublet.example/sublet/internal/console/relay"
 	"sublet.example/sublet/internal/ledger"
+	"sublet.example/sublet/internal/operator"
 	"sublet.example/sublet/internal/pki"
 )
 
@@ -68,6 +70,9 @@ func Demo(ctx context.Context, out io.Writer, length time.Duration, real bool) (
 			return err
 		}
 	}
+	if err := r.openConsole(ctx, out); err != nil {
+		return err
+	}
 	if err := r.invite(out); err != nil {
 		return err
 	}
@@ -79,6 +84,26 @@ func (r *Run) setDemoPolicy(ctx context.Context) error {
 	_, err := r.ledger.Commit(ctx, &ledger.Batch{SetPolicy: &ledger.SetPolicy{Policy: ledger.Policy{
 		Version: 1, Source: demoPolicy, LongestLease: grant.DefaultLease.Expiry, Author: "demo", UnixTime: time.Now().Unix(),
 	}}})
+	return err
+}
+
+// openConsole serves the web console until ctx ends.
+func (r *Run) openConsole(ctx context.Context, out io.Writer) error {
+	bundle, err := r.ca.Issue(pki.Request{Identity: pki.Identity{Role: pki.Viewer, Name: "console"}})
+	if err != nil {
+		return err
+	}
+	credentials, err := bundle.Credentials()
+	if err != nil {
+		return err
+	}
+	invite := func(link string) { r.say("The console, for another browser: %s", link) }
+	console, err := relay.Listen("127.0.0.1:0", operator.New(r.plan.Brokers(), credentials.ClientTLS()), invite)
+	if err != nil {
+		return err
+	}
+	go func() { r.fail(console.Serve(ctx)) }()
+	_, err = fmt.Fprintf(out, "\nWatch it in a browser:\n\n  %s\n", console.Link())
 	return err
 }
 
@@ -109,6 +134,8 @@ To use it from another terminal:
 
   export SUBLET_BROKERS=%s SUBLET_SCHEDULER=%s
   export SUBLET_CERTS=%s
+  sublet status
+  sublet explain node checkout-0
   sublet run --priority 1 %s
   curl --cacert "$SUBLET_CERTS/ca.crt" --cert "$SUBLET_CERTS/tls.crt" --key "$SUBLET_CERTS/tls.key" \
     -H 'Content-Type: application/json' -d '{"pool": "default", "pageSize": 1}' \

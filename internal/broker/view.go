@@ -19,7 +19,11 @@ type Totals struct {
 	Capacity, Offer, Target, Amount, Allocated grant.Resources
 	// The sums of the nodes' link.Usage.
 	Services, Requested, Batch grant.Resources
+	// ByPressure counts the nodes at each whole percentage of CPU pressure. A mean would hide the few that suffer.
+	ByPressure [101]int32
 }
+
+func pressureOf(u *link.Usage) int { return min(max(int(100*u.Pressure+0.5), 0), 100) }
 
 func (t *Totals) add(l *Link, sign int) {
 	by := func(sum *grant.Resources, r grant.Resources) {
@@ -27,6 +31,7 @@ func (t *Totals) add(l *Link, sign int) {
 		sum.Memory += r.Memory * grant.Bytes(sign)
 	}
 	t.Nodes += sign
+	t.ByPressure[pressureOf(&l.usage)] += int32(sign)
 	by(&t.Capacity, l.hello.Capacity)
 	by(&t.Offer, l.offer)
 	by(&t.Target, l.terms.Target)
@@ -42,6 +47,8 @@ func (l *Link) setUsage(u *link.Usage) {
 		t.Services = t.Services.Add(u.Services).Sub(l.usage.Services)
 		t.Requested = t.Requested.Add(u.Requested).Sub(l.usage.Requested)
 		t.Batch = t.Batch.Add(u.Batch).Sub(l.usage.Batch)
+		t.ByPressure[pressureOf(&l.usage)]--
+		t.ByPressure[pressureOf(u)]++
 	}
 	l.usage = *u
 }

@@ -186,6 +186,27 @@ func TestListPagesThroughEveryMatchOnce(t *testing.T) {
 	equal(t, "another pool", len(none), 0)
 }
 
+func TestKillsAreCountedOnceAndListedLatestFirst(t *testing.T) {
+	r := newRig(DefaultLimits)
+	epoch := r.attach("n")
+	reasons := []container.Reason{container.ReclaimedMemory, container.Exited, container.Drained, container.Stopped, 200}
+	for i := range 100 {
+		r.allocate(container.ID(fmt.Sprint(i)), epoch)
+	}
+	for i := 49; i >= 0; i-- {
+		r.end(container.ID(fmt.Sprint(i)), epoch, reasons[i%len(reasons)])
+		r.end(container.ID(fmt.Sprint(i)), epoch, container.NodeLost) // An end is final.
+	}
+	want := container.Tally{0: 10, container.Exited: 10, container.ReclaimedMemory: 10, container.Drained: 10, container.Stopped: 10}
+	equal(t, "the tally", r.Pools()[0].Ended, want)
+	s := r.Snapshot()
+	defer s.Release()
+	page, _ := s.List(Filter{Killed: true, Newest: true}, 7)
+	equal(t, "the latest kills", idsOf(page), "[0 2 4 5 7 9 10]")
+	page, _ = s.List(Filter{Newest: true}, 1000)
+	equal(t, "the final records", len(page), 50)
+}
+
 func TestPolicyChangesAreOrderedRepeatableAndBounded(t *testing.T) {
 	r := newRig(DefaultLimits)
 	set := func(version uint64, source string) Verdict {

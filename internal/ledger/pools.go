@@ -24,6 +24,7 @@ type Pool struct {
 	LastBeat api.Stamp // When the newest counted heartbeat was heard.
 	// Invariant: Forgotten <= Confirmed <= Head. The ends above Forgotten have records.
 	Forgotten, Confirmed, Head uint64
+	Ended                      container.Tally // For people. No rule reads it.
 }
 
 type stream struct {
@@ -92,7 +93,7 @@ func (l *Ledger) Pools() []PoolStatus {
 		out[i] = PoolStatus{
 			Name: p.Name, Session: p.Session, LastBeat: p.LastBeat.At,
 			Alive: p.LastBeat.Era == now.Era && now.At-p.LastBeat.At <= SessionLife,
-			Head:  p.Head, Confirmed: p.Confirmed, Live: l.streams[i].live,
+			Head:  p.Head, Confirmed: p.Confirmed, Live: l.streams[i].live, Ended: p.Ended,
 		}
 	}
 	return out

@@ -68,15 +68,26 @@ type Filter struct {
 	States     []container.State
 	Reason     container.Reason
 	After      container.ID // Only ids above this one: the last of the previous page.
+	Killed     bool         // Only ends that are a [container.Reason.Kill].
+	Newest     bool         // Only final records, with each pool's latest first. After makes no sense with it.
+}
+
+// order is the order of f's list.
+func (s *Snapshot) order(f Filter) func(a, b *record) int {
+	if !f.Newest {
+		return func(a, b *record) int { return cmp.Compare(a.id, b.id) }
+	}
+	age := func(r *record) uint64 { return s.Head.Pools[r.pool].Head - r.place }
+	return func(a, b *record) int { return cmp.Or(cmp.Compare(age(a), age(b)), cmp.Compare(a.pool, b.pool)) }
 }
 
 // List returns the first limit records that match, in the order of their ids, and whether there are more.
 // It reads every record once, and holds at most two pages.
 func (s *Snapshot) List(f Filter, limit int) (page []container.Record, more bool) {
-	pool, node := s.Head.findPool(f.Pool), unique.Make(f.Node)
+	pool, node, order := s.Head.findPool(f.Pool), unique.Make(f.Node), s.order(f)
 	var best []*record
 	cut := func() {
-		slices.SortFunc(best, func(a, b *record) int { return cmp.Compare(a.id, b.id) })
+		slices.SortFunc(best, order)
 		if len(best) > limit {
 			best, more = best[:limit], true
 		}
@@ -86,7 +97,8 @@ func (s *Snapshot) List(f Filter, limit int) (page []container.Record, more bool
 		switch {
 		case r.state == 0, f.Pool != "" && r.pool != pool, f.Node != "" && r.node != node:
 		case f.Reason != 0 && r.reason != f.Reason, len(f.States) > 0 && !slices.Contains(f.States, r.state):
-		case r.id <= f.After, more && r.id > best[limit-1].id:
+		case f.Killed && !r.reason.Kill(), f.Newest && !r.state.Final():
+		case r.id <= f.After, more && order(r, best[limit-1]) > 0:
 		default:
 			if best = append(best, r); len(best) == 2*limit {
 				cut()

@@ -169,7 +169,11 @@ func (l *Ledger) change(c *Change) Verdict {
 	return Done
 }
 
-func (l *Ledger) end(s slot, e container.End) { l.finish(s, container.Ended).setEnd(e) }
+func (l *Ledger) end(s slot, e container.End) {
+	r := l.finish(s, container.Ended)
+	r.setEnd(e)
+	l.head.Pools[r.pool].Ended.Count(e.Reason)
+}
 
 func (l *Ledger) refuse(s slot, why container.Refusal) { l.finish(s, container.Refused).refusal = why }
 

@@ -54,6 +54,7 @@ type PoolStatus struct {
 	Head      uint64        // The number of the newest end.
 	Confirmed uint64
 	Live      int // Intents and running containers.
+	Ended     container.Tally
 }
 
 // Attached answers an Attach.

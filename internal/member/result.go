@@ -41,14 +41,14 @@ func resultFrom(m *pb.Result) *ledger.Result {
 func poolStatusTo(p ledger.PoolStatus) *pb.PoolStatus {
 	return &pb.PoolStatus{
 		Name: p.Name, Session: p.Session, Alive: p.Alive, LastBeat: int64(p.LastBeat), Head: p.Head, Confirmed: p.Confirmed,
-		Live: int64(p.Live),
+		Live: int64(p.Live), Ended: tallyTo(p.Ended),
 	}
 }
 
 func poolStatusFrom(m *pb.PoolStatus) ledger.PoolStatus {
 	return ledger.PoolStatus{
 		Name: m.GetName(), Session: m.GetSession(), Alive: m.GetAlive(), LastBeat: time.Duration(m.GetLastBeat()),
-		Head: m.GetHead(), Confirmed: m.GetConfirmed(), Live: int(m.GetLive()),
+		Head: m.GetHead(), Confirmed: m.GetConfirmed(), Live: int(m.GetLive()), Ended: tallyFrom(m.GetEnded()),
 	}
 }
 

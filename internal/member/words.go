@@ -41,6 +41,18 @@ func optionalFrom[M, A any](m *M, convert func(*M) A) *A {
 func number[B, A ~uint8 | ~uint32 | ~uint64](a A) B { return B(a) }
 func text[B, A ~string](a A) B                      { return B(a) }
 
+func tallyTo(t container.Tally) []uint64 {
+	if t == (container.Tally{}) {
+		return nil
+	}
+	return t[:]
+}
+
+func tallyFrom(counts []uint64) (t container.Tally) {
+	copy(t[:], counts)
+	return t
+}
+
 func addressTo(b api.Broker) *pb.Address { return &pb.Address{Name: b.Name, Address: b.Address} }
 func addressFrom(m *pb.Address) api.Broker {
 	return api.Broker{Name: m.GetName(), Address: m.GetAddress()}

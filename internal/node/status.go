@@ -10,12 +10,13 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"text/tabwriter"
 	"time"
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/agent"
+	"sublet.example/sublet/internal/explain"
+	"sublet.example/sublet/internal/terminal"
 )
 
 const (
@@ -78,70 +79,82 @@ func ReadStatus(runDir string) (*Status, error) {
 	return s, nil
 }
 
-// Print shows the arithmetic from the node's capacity to its grant.
+// Print shows the arithmetic from the node's capacity to its grant, and then its containers.
 func (s *Status) Print(out io.Writer, now time.Time) error {
-	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(w, "Node %s: %s\n", s.Node, s.headline(now))
-	row := func(name string, r grant.Resources, note string) {
-		fmt.Fprintf(w, "%s\t%.2f\t%v\t%s\n", name, r.CPU.Cores(), r.Memory, note)
+	if age := now.Sub(s.Written); age > 3*publishEvery {
+		terminal.Line(out, "PROBLEM: the agent has been silent for %v, and this is its last word.", age.Round(time.Second))
 	}
-	fmt.Fprintln(w, "\n\tCORES\tMEMORY\t")
-	row("capacity", s.Capacity, "")
+	if err := terminal.Node(out, s.explained()); err != nil {
+		return err
+	}
+	var tables []*terminal.Table
+	if len(s.Containers) > 0 {
+		t := terminal.NewTable("CONTAINER", "REQUEST", "AGE", "CPU TIME", "MEMORY", "")
+		for _, c := range s.Containers {
+			note := ""
+			if c.Leaving {
+				note = "leaving"
+			}
+			t.Row(c.ID, c.Request, c.Age.Round(time.Second), c.CPU.Round(100*time.Millisecond), c.Memory, note)
+		}
+		tables = append(tables, t)
+	}
+	if len(s.Ends) > 0 {
+		t := terminal.NewTable("ENDED", "AT", "REASON", "CODE", "")
+		for _, e := range s.Ends {
+			t.Row(e.ID, e.At.Format(time.TimeOnly), e.Reason, e.ExitCode, e.Detail)
+		}
+		tables = append(tables, t)
+	}
+	return terminal.Sections(out, tables...)
+}
+
+func (s *Status) explained() explain.Node {
+	n := explain.Node{
+		Name: s.Node, Standing: "This is the account of the node's own agent. " + s.standing(), Capacity: s.Capacity,
+		Reserve: s.Usage.Reserve, Offer: s.Offer, Target: s.Target, Allocated: s.Allocated, Limit: s.Usage.Limit,
+		Batch: s.Usage.Batch, Containers: len(s.Containers), OfferBound: s.Usage.Bound.String(),
+	}
 	for _, v := range s.Services {
 		note := fmt.Sprintf("requests %v; waits for a CPU %.0f%% of the time", v.Request, 100*v.Pressure)
 		if v.P99Target > 0 {
 			note += fmt.Sprintf("; probe %v of %v", v.P99.Round(100*time.Microsecond), v.P99Target)
 		}
-		row(fmt.Sprintf("- service %+q", v.Name), v.Use, note)
+		n.Uses = append(n.Uses, explain.Step{Name: "service " + v.Name, Amount: v.Use, Note: note})
 	}
-	row("- everything else", s.Other, "")
+	n.Uses = append(n.Uses, explain.Step{Name: "everything else", Amount: s.Other})
 	if s.MemoryFloor > 0 {
-		row("- floor", grant.Resources{Memory: s.MemoryFloor}, "below it the service scheduler evicts")
+		floor := grant.Resources{Memory: s.MemoryFloor}
+		n.Uses = append(n.Uses, explain.Step{Name: "floor", Amount: floor, Note: "below it the service scheduler evicts"})
 	}
-	row("- reserve", s.Usage.Reserve, "for the services' next move")
-	row("offer", s.Offer, "bound by: "+s.Usage.Bound.String())
-	row("target", s.Target, "the offer after the pool's policy; version "+s.Status.Version.String())
-	row("amount", s.Amount, "")
-	row("allocated", s.Allocated, fmt.Sprintf("to %d containers", len(s.Containers)))
-	row("limit", s.Usage.Limit, "what batch may use this instant")
-	row("batch uses", s.Usage.Batch, "")
-	s.printContainers(w)
-	return w.Flush()
-}
-
-func (s *Status) headline(now time.Time) string {
-	switch age := now.Sub(s.Written); {
-	case age > 3*publishEvery:
-		return fmt.Sprintf("the agent has been silent for %v; this is its last word", age.Round(time.Second))
-	case s.Trouble != "":
-		return fmt.Sprintf("lending nothing: %+q", s.Trouble)
+	switch {
 	case s.HoldLeft == 0:
-		return "holds no grant, so it takes no new work"
-	case !s.Linked:
-		return fmt.Sprintf("has no link to a broker; its grant holds for %v more", s.HoldLeft.Round(time.Second))
+		n.TargetBound = explain.BoundLease
+	case s.Target != s.Offer:
+		n.TargetBound = explain.BoundFleet
 	}
-	return "linked, with a grant"
+	return n
 }
 
-func (s *Status) printContainers(w io.Writer) {
-	if len(s.Containers) > 0 {
-		fmt.Fprintln(w, "\nCONTAINER\tREQUEST\tAGE\tCPU TIME\tMEMORY\t")
+func (s *Status) standing() string {
+	switch {
+	case s.Trouble != "":
+		return "It is lending nothing: " + s.Trouble
+	case s.HoldLeft == 0:
+		return "It holds no grant, so it takes no new work."
+	case !s.Linked:
+		return fmt.Sprintf("It has no link to a broker, and its grant holds for %v more.", s.HoldLeft.Round(time.Second))
 	}
-	for _, c := range s.Containers {
-		note := ""
-		if c.Leaving {
-			note = "leaving"
-		}
-		fmt.Fprintf(w, "%s\t%v\t%v\t%v\t%v\t%s\n", c.ID, c.Request, c.Age.Round(time.Second), c.CPU.Round(100*time.Millisecond), c.Memory, note)
-	}
-	if len(s.Ends) > 0 {
-		fmt.Fprintln(w, "\nENDED\tAT\tREASON\tCODE\t")
-	}
+	return "It is linked, with a grant of version " + s.Status.Version.String() + "."
+}
+
+// Record returns what the node knows of a container, if it is among the latest ends.
+func (s *Status) Record(id container.ID) (container.Record, bool) {
 	for _, e := range s.Ends {
-		detail := ""
-		if e.Detail != "" {
-			detail = fmt.Sprintf("%q", e.Detail) // It may quote a user's command.
+		if e.ID == id {
+			end := container.End{Reason: explain.ReasonNamed(e.Reason), ExitCode: e.ExitCode, Detail: e.Detail}
+			return container.Record{ID: id, Node: s.Node, State: container.Ended, End: end}, true
 		}
-		fmt.Fprintf(w, "%s\t%s\t%s\t%d\t%s\n", e.ID, e.At.Format(time.TimeOnly), e.Reason, e.ExitCode, detail)
 	}
+	return container.Record{}, false
 }

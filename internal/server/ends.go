@@ -143,7 +143,7 @@ func (s schedulerAPI) ListContainers(ctx context.Context, r *pb.ListContainersRe
 	response := &pb.ListContainersResponse{}
 	return response, inTurn(ctx, s.allowance(ctx).recordScans, func() error {
 		page, more, err := s.ledger.List(ctx, filter, limit)
-		if response.Containers = apipb.RecordsTo(page); more {
+		if response.Containers = apipb.RecordsTo(page); more && !filter.Newest {
 			response.NextPageToken = string(page[len(page)-1].ID)
 		}
 		return err
@@ -152,6 +152,9 @@ func (s schedulerAPI) ListContainers(ctx context.Context, r *pb.ListContainersRe
 
 func containerFilter(ctx context.Context, r *pb.ListContainersRequest) (ledger.Filter, error) {
 	f := ledger.Filter{Pool: r.GetPool(), Node: r.GetNode(), Reason: container.Reason(r.GetReason()), After: container.ID(r.GetPageToken())}
+	if f.Killed, f.Newest = r.GetKilled(), r.GetNewest(); f.Newest && f.After != "" {
+		return f, invalid("page_token", "can't be given together with newest")
+	}
 	if _, ok := pb.Reason_name[int32(r.GetReason())]; !ok {
 		return f, invalid("reason", "is not a known reason")
 	}

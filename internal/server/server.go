@@ -24,6 +24,7 @@ import (
 	"sublet.example/sublet/api"
 	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/internal/broker"
+	"sublet.example/sublet/internal/console"
 	"sublet.example/sublet/internal/ledger"
 	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/internal/member"
@@ -61,7 +62,7 @@ type Options struct {
 	Grace      time.Duration
 	Metrics    net.Listener           // Optional: health, readiness and metrics, with no certificate. Run closes it.
 	Collectors []prometheus.Collector // More metrics to serve there.
-	Pages      http.Handler           // Optional: serves viewers and operators on every path that is not the API's.
+	Pages      http.Handler           // Serves viewers and operators on every path that is not the API's. Nil means the console.
 
 	// Dial opens every outgoing connection; TLS goes on top. Nil means a net.Dialer.
 	Dial   func(ctx context.Context, network, address string) (net.Conn, error)
@@ -75,9 +76,6 @@ func (o *Options) fillIn() {
 	}
 	if o.MaxLinks == 0 {
 		o.MaxLinks = DefaultMaxLinks
-	}
-	if o.Pages == nil {
-		o.Pages = http.NotFoundHandler()
 	}
 	if o.Dial == nil {
 		o.Dial = new(net.Dialer).DialContext
@@ -107,6 +105,7 @@ type server struct {
 	gate    *gate
 	conns   *conns
 	metrics *instruments
+	history console.History
 
 	allowances map[pki.Role]allowance
 	specBytes  *semaphore.Weighted
@@ -146,6 +145,7 @@ func Run(ctx context.Context, opts Options) error {
 	group.Go(func() error { return s.serveHTTP(life, calls, s.apiHandler()) })
 	group.Go(func() error { return s.keepTime(life) })
 	group.Go(func() error { return s.keepBalance(life) })
+	group.Go(func() error { return s.keepHistory(life) })
 	if opts.Metrics != nil {
 		group.Go(func() error { return metrics.Serve(life, opts.Metrics, s.ready, s.metrics.collectors(s)...) })
 	}
@@ -178,6 +178,9 @@ func newServer(life context.Context, opts Options, client *member.Client) *serve
 		metrics: newInstruments(), allowances: newAllowances(), specBytes: semaphore.NewWeighted(maxSpecBytes),
 		logReads: logReads{waiting: map[logRead]chan *link.LogChunk{}},
 		warnings: rate.NewLimiter(1, 20), ends: map[string]uint64{},
+	}
+	if opts.Pages == nil {
+		s.opts.Pages = s.console()
 	}
 	opts.Credentials.SetRevoked(s.conns.isRevoked)
 	self := api.Broker{Name: opts.Name, Address: opts.Address}

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"sublet.example/sublet/api/apipb"
+	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/broker"
 	"sublet.example/sublet/internal/member"
 	"sublet.example/sublet/mono"
@@ -18,9 +19,8 @@ import (
 )
 
 func (s operatorAPI) GetStatus(ctx context.Context, r *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
-	response := s.ownStatus()
 	if callerOf(ctx).local {
-		return response, nil
+		return s.ownStatus(), nil
 	}
 	members := make(chan member.Status, 1)
 	go func() {
@@ -28,7 +28,15 @@ func (s operatorAPI) GetStatus(ctx context.Context, r *pb.GetStatusRequest) (*pb
 		defer cancel()
 		members <- s.ledger.Status(ctx)
 	}()
-	others, _ := fanOut(ctx, s.server, func(ctx context.Context, p *peer) (*pb.GetStatusResponse, error) {
+	response, ledger := s.fleetStatus(ctx, r), <-members
+	response.Members, response.LedgerProblems = each(ledger, memberTo), ledger.Problems()
+	return response, nil
+}
+
+// fleetStatus covers every broker and pool.
+func (s *server) fleetStatus(ctx context.Context, r *pb.GetStatusRequest) *pb.GetStatusResponse {
+	response := s.ownStatus()
+	others, _ := fanOut(ctx, s, func(ctx context.Context, p *peer) (*pb.GetStatusResponse, error) {
 		return p.GetStatus(ctx, r)
 	})
 	for _, other := range others {
@@ -46,9 +54,7 @@ func (s operatorAPI) GetStatus(ctx context.Context, r *pb.GetStatusRequest) (*pb
 	for _, p := range response.GetPools() {
 		addTotals(response.GetTotals(), p.GetTotals())
 	}
-	ledger := <-members
-	response.Members, response.LedgerProblems = each(ledger, memberTo), ledger.Problems()
-	return response, nil
+	return response
 }
 
 // ownStatus covers this broker and its nodes.
@@ -79,10 +85,20 @@ func (s *server) ownStatus() *pb.GetStatusResponse {
 func poolTo(p broker.PoolView) *pb.Pool {
 	return &pb.Pool{
 		Name: p.Name, Totals: totalsTo(p.Totals), SessionNumber: p.Session, SchedulerAlive: p.Alive,
-		Containers: uint32(p.Live), UnconfirmedEnds: p.Head - p.Confirmed,
+		Containers: uint32(p.Live), UnconfirmedEnds: p.Head - p.Confirmed, Ends: endsTo(p.Ended),
 		InPolicy: p.InPolicy, Cordoned: p.Rules.Cordon, Stopped: p.Rules.Stop, Halted: p.Halted,
 		HoldMs: uint32(p.Rules.Lease.Hold.Milliseconds()), ExpiryMs: uint32(p.Rules.Lease.Expiry.Milliseconds()),
 	}
+}
+
+func endsTo(t container.Tally) map[string]uint64 {
+	ends := map[string]uint64{}
+	for reason, n := range t {
+		if n > 0 {
+			ends[container.Reason(reason).String()] = n
+		}
+	}
+	return ends
 }
 
 // mergePools adds another broker's share. The rest of a pool comes from the ledger, and is the same on both.
@@ -93,7 +109,13 @@ func mergePools(pools, theirs []*pb.Pool) []*pb.Pool {
 			pools = append(pools, t)
 			continue
 		}
+		if pools[i].Ends == nil {
+			pools[i].Ends = map[string]uint64{}
+		}
 		addTotals(pools[i].GetTotals(), t.GetTotals())
+		for reason, n := range t.GetEnds() { // Either may have heard from the ledger last.
+			pools[i].Ends[reason] = max(pools[i].Ends[reason], n)
+		}
 		pools[i].Halted = pools[i].GetHalted() || t.GetHalted()
 		pools[i].SchedulerAlive = pools[i].GetSchedulerAlive() || t.GetSchedulerAlive()
 	}
@@ -105,7 +127,19 @@ func totalsTo(t broker.Totals) *pb.Totals {
 	return &pb.Totals{
 		Nodes: uint32(t.Nodes), Capacity: to(t.Capacity), Services: to(t.Services), Requested: to(t.Requested), Batch: to(t.Batch),
 		Offer: to(t.Offer), Target: to(t.Target), Amount: to(t.Amount), Allocated: to(t.Allocated),
+		NodesByPressure: addCounts(nil, t.ByPressure[:]),
 	}
+}
+
+// addCounts adds two histograms. The sum is no longer than it must be.
+func addCounts[N int32 | uint32](sum []uint32, more []N) []uint32 {
+	for i, n := range more {
+		if n > 0 {
+			sum = append(sum, make([]uint32, max(0, i+1-len(sum)))...)
+			sum[i] += uint32(n)
+		}
+	}
+	return sum
 }
 
 // parts names the amounts of a Totals, as the metrics do.
@@ -118,6 +152,7 @@ func parts(t *pb.Totals) map[string]*pb.Resources {
 
 func addTotals(sum, t *pb.Totals) {
 	sum.Nodes += t.GetNodes()
+	sum.NodesByPressure = addCounts(sum.GetNodesByPressure(), t.GetNodesByPressure())
 	more := parts(t)
 	for name, r := range parts(sum) {
 		r.CpuMillis += more[name].GetCpuMillis()

@@ -402,9 +402,11 @@ type Pool struct {
 	Cordoned bool `protobuf:"varint,8,opt,name=cordoned,proto3" json:"cordoned,omitempty"`
 	Stopped  bool `protobuf:"varint,9,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	// The early warning has halted growth on at least one broker.
-	Halted        bool   `protobuf:"varint,10,opt,name=halted,proto3" json:"halted,omitempty"`
-	HoldMs        uint32 `protobuf:"varint,11,opt,name=hold_ms,json=holdMs,proto3" json:"hold_ms,omitempty"`
-	ExpiryMs      uint32 `protobuf:"varint,12,opt,name=expiry_ms,json=expiryMs,proto3" json:"expiry_ms,omitempty"`
+	Halted   bool   `protobuf:"varint,10,opt,name=halted,proto3" json:"halted,omitempty"`
+	HoldMs   uint32 `protobuf:"varint,11,opt,name=hold_ms,json=holdMs,proto3" json:"hold_ms,omitempty"`
+	ExpiryMs uint32 `protobuf:"varint,12,opt,name=expiry_ms,json=expiryMs,proto3" json:"expiry_ms,omitempty"`
+	// The ends that the ledger has ever recorded in it, by reason, such as "reclaimed_memory".
+	Ends          map[string]uint64 `protobuf:"bytes,13,rep,name=ends,proto3" json:"ends,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -523,20 +525,29 @@ func (x *Pool) GetExpiryMs() uint32 {
 	return 0
 }
 
+func (x *Pool) GetEnds() map[string]uint64 {
+	if x != nil {
+		return x.Ends
+	}
+	return nil
+}
+
 // Sums over linked nodes. See Node and Grant for the parts.
 type Totals struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Nodes         uint32                 `protobuf:"varint,1,opt,name=nodes,proto3" json:"nodes,omitempty"`
-	Capacity      *Resources             `protobuf:"bytes,2,opt,name=capacity,proto3" json:"capacity,omitempty"`
-	Services      *Resources             `protobuf:"bytes,3,opt,name=services,proto3" json:"services,omitempty"`
-	Requested     *Resources             `protobuf:"bytes,4,opt,name=requested,proto3" json:"requested,omitempty"`
-	Batch         *Resources             `protobuf:"bytes,5,opt,name=batch,proto3" json:"batch,omitempty"`
-	Offer         *Resources             `protobuf:"bytes,6,opt,name=offer,proto3" json:"offer,omitempty"`
-	Target        *Resources             `protobuf:"bytes,7,opt,name=target,proto3" json:"target,omitempty"`
-	Amount        *Resources             `protobuf:"bytes,8,opt,name=amount,proto3" json:"amount,omitempty"`
-	Allocated     *Resources             `protobuf:"bytes,9,opt,name=allocated,proto3" json:"allocated,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Nodes     uint32                 `protobuf:"varint,1,opt,name=nodes,proto3" json:"nodes,omitempty"`
+	Capacity  *Resources             `protobuf:"bytes,2,opt,name=capacity,proto3" json:"capacity,omitempty"`
+	Services  *Resources             `protobuf:"bytes,3,opt,name=services,proto3" json:"services,omitempty"`
+	Requested *Resources             `protobuf:"bytes,4,opt,name=requested,proto3" json:"requested,omitempty"`
+	Batch     *Resources             `protobuf:"bytes,5,opt,name=batch,proto3" json:"batch,omitempty"`
+	Offer     *Resources             `protobuf:"bytes,6,opt,name=offer,proto3" json:"offer,omitempty"`
+	Target    *Resources             `protobuf:"bytes,7,opt,name=target,proto3" json:"target,omitempty"`
+	Amount    *Resources             `protobuf:"bytes,8,opt,name=amount,proto3" json:"amount,omitempty"`
+	Allocated *Resources             `protobuf:"bytes,9,opt,name=allocated,proto3" json:"allocated,omitempty"`
+	// How many nodes have a pressure of 0%, of 1% and so on, up to the highest.
+	NodesByPressure []uint32 `protobuf:"varint,10,rep,packed,name=nodes_by_pressure,json=nodesByPressure,proto3" json:"nodes_by_pressure,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Totals) Reset() {
@@ -628,6 +639,13 @@ func (x *Totals) GetAmount() *Resources {
 func (x *Totals) GetAllocated() *Resources {
 	if x != nil {
 		return x.Allocated
+	}
+	return nil
+}
+
+func (x *Totals) GetNodesByPressure() []uint32 {
+	if x != nil {
+		return x.NodesByPressure
 	}
 	return nil
 }
@@ -2258,7 +2276,7 @@ const file_sublet_v1_operator_proto_rawDesc = "" +
 	"\aproblem\x18\x04 \x01(\tR\aproblem\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x18\n" +
 	"\aapplied\x18\x06 \x01(\x04R\aapplied\x126\n" +
-	"\tsync_time\x18\a \x01(\v2\x19.google.protobuf.DurationR\bsyncTime\"\x81\x03\n" +
+	"\tsync_time\x18\a \x01(\v2\x19.google.protobuf.DurationR\bsyncTime\"\xe9\x03\n" +
 	"\x04Pool\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x06totals\x18\x02 \x01(\v2\x11.sublet.v1.TotalsR\x06totals\x12%\n" +
@@ -2274,7 +2292,11 @@ const file_sublet_v1_operator_proto_rawDesc = "" +
 	"\x06halted\x18\n" +
 	" \x01(\bR\x06halted\x12\x17\n" +
 	"\ahold_ms\x18\v \x01(\rR\x06holdMs\x12\x1b\n" +
-	"\texpiry_ms\x18\f \x01(\rR\bexpiryMs\"\x9e\x03\n" +
+	"\texpiry_ms\x18\f \x01(\rR\bexpiryMs\x12-\n" +
+	"\x04ends\x18\r \x03(\v2\x19.sublet.v1.Pool.EndsEntryR\x04ends\x1a7\n" +
+	"\tEndsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xca\x03\n" +
 	"\x06Totals\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\rR\x05nodes\x120\n" +
 	"\bcapacity\x18\x02 \x01(\v2\x14.sublet.v1.ResourcesR\bcapacity\x120\n" +
@@ -2284,7 +2306,9 @@ const file_sublet_v1_operator_proto_rawDesc = "" +
 	"\x05offer\x18\x06 \x01(\v2\x14.sublet.v1.ResourcesR\x05offer\x12,\n" +
 	"\x06target\x18\a \x01(\v2\x14.sublet.v1.ResourcesR\x06target\x12,\n" +
 	"\x06amount\x18\b \x01(\v2\x14.sublet.v1.ResourcesR\x06amount\x122\n" +
-	"\tallocated\x18\t \x01(\v2\x14.sublet.v1.ResourcesR\tallocated\"\xb6\a\n" +
+	"\tallocated\x18\t \x01(\v2\x14.sublet.v1.ResourcesR\tallocated\x12*\n" +
+	"\x11nodes_by_pressure\x18\n" +
+	" \x03(\rR\x0fnodesByPressure\"\xb6\a\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04pool\x18\x02 \x01(\tR\x04pool\x12\x16\n" +
@@ -2435,7 +2459,7 @@ func file_sublet_v1_operator_proto_rawDescGZIP() []byte {
 	return file_sublet_v1_operator_proto_rawDescData
 }
 
-var file_sublet_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_sublet_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_sublet_v1_operator_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),      // 0: sublet.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),     // 1: sublet.v1.GetStatusResponse
@@ -2469,90 +2493,92 @@ var file_sublet_v1_operator_proto_goTypes = []any{
 	(*ListRevokedRequest)(nil),    // 29: sublet.v1.ListRevokedRequest
 	(*ListRevokedResponse)(nil),   // 30: sublet.v1.ListRevokedResponse
 	nil,                           // 31: sublet.v1.BrokerStatus.EndsEntry
-	nil,                           // 32: sublet.v1.Node.LabelsEntry
-	nil,                           // 33: sublet.v1.ListNodesRequest.LabelsEntry
-	(*durationpb.Duration)(nil),   // 34: google.protobuf.Duration
-	(*Resources)(nil),             // 35: sublet.v1.Resources
-	(*Grant)(nil),                 // 36: sublet.v1.Grant
-	(*timestamppb.Timestamp)(nil), // 37: google.protobuf.Timestamp
+	nil,                           // 32: sublet.v1.Pool.EndsEntry
+	nil,                           // 33: sublet.v1.Node.LabelsEntry
+	nil,                           // 34: sublet.v1.ListNodesRequest.LabelsEntry
+	(*durationpb.Duration)(nil),   // 35: google.protobuf.Duration
+	(*Resources)(nil),             // 36: sublet.v1.Resources
+	(*Grant)(nil),                 // 37: sublet.v1.Grant
+	(*timestamppb.Timestamp)(nil), // 38: google.protobuf.Timestamp
 }
 var file_sublet_v1_operator_proto_depIdxs = []int32{
 	2,  // 0: sublet.v1.GetStatusResponse.brokers:type_name -> sublet.v1.BrokerStatus
 	3,  // 1: sublet.v1.GetStatusResponse.members:type_name -> sublet.v1.MemberStatus
 	4,  // 2: sublet.v1.GetStatusResponse.pools:type_name -> sublet.v1.Pool
 	5,  // 3: sublet.v1.GetStatusResponse.totals:type_name -> sublet.v1.Totals
-	34, // 4: sublet.v1.BrokerStatus.last_tick:type_name -> google.protobuf.Duration
-	34, // 5: sublet.v1.BrokerStatus.uptime:type_name -> google.protobuf.Duration
+	35, // 4: sublet.v1.BrokerStatus.last_tick:type_name -> google.protobuf.Duration
+	35, // 5: sublet.v1.BrokerStatus.uptime:type_name -> google.protobuf.Duration
 	31, // 6: sublet.v1.BrokerStatus.ends:type_name -> sublet.v1.BrokerStatus.EndsEntry
-	34, // 7: sublet.v1.MemberStatus.sync_time:type_name -> google.protobuf.Duration
+	35, // 7: sublet.v1.MemberStatus.sync_time:type_name -> google.protobuf.Duration
 	5,  // 8: sublet.v1.Pool.totals:type_name -> sublet.v1.Totals
-	35, // 9: sublet.v1.Totals.capacity:type_name -> sublet.v1.Resources
-	35, // 10: sublet.v1.Totals.services:type_name -> sublet.v1.Resources
-	35, // 11: sublet.v1.Totals.requested:type_name -> sublet.v1.Resources
-	35, // 12: sublet.v1.Totals.batch:type_name -> sublet.v1.Resources
-	35, // 13: sublet.v1.Totals.offer:type_name -> sublet.v1.Resources
-	35, // 14: sublet.v1.Totals.target:type_name -> sublet.v1.Resources
-	35, // 15: sublet.v1.Totals.amount:type_name -> sublet.v1.Resources
-	35, // 16: sublet.v1.Totals.allocated:type_name -> sublet.v1.Resources
-	32, // 17: sublet.v1.Node.labels:type_name -> sublet.v1.Node.LabelsEntry
-	35, // 18: sublet.v1.Node.capacity:type_name -> sublet.v1.Resources
-	35, // 19: sublet.v1.Node.services:type_name -> sublet.v1.Resources
-	35, // 20: sublet.v1.Node.requested:type_name -> sublet.v1.Resources
-	35, // 21: sublet.v1.Node.reserve:type_name -> sublet.v1.Resources
-	35, // 22: sublet.v1.Node.offer:type_name -> sublet.v1.Resources
-	36, // 23: sublet.v1.Node.grant:type_name -> sublet.v1.Grant
-	35, // 24: sublet.v1.Node.limit:type_name -> sublet.v1.Resources
-	35, // 25: sublet.v1.Node.batch:type_name -> sublet.v1.Resources
-	37, // 26: sublet.v1.Node.drain_by:type_name -> google.protobuf.Timestamp
-	34, // 27: sublet.v1.Node.last_report:type_name -> google.protobuf.Duration
-	34, // 28: sublet.v1.Node.last_renewal:type_name -> google.protobuf.Duration
-	33, // 29: sublet.v1.ListNodesRequest.labels:type_name -> sublet.v1.ListNodesRequest.LabelsEntry
-	6,  // 30: sublet.v1.ListNodesResponse.nodes:type_name -> sublet.v1.Node
-	6,  // 31: sublet.v1.GetNodeResponse.node:type_name -> sublet.v1.Node
-	37, // 32: sublet.v1.Policy.set_at:type_name -> google.protobuf.Timestamp
-	13, // 33: sublet.v1.PolicyResponse.policy:type_name -> sublet.v1.Policy
-	13, // 34: sublet.v1.ListPoliciesResponse.policies:type_name -> sublet.v1.Policy
-	37, // 35: sublet.v1.PreviewPolicyRequest.at:type_name -> google.protobuf.Timestamp
-	20, // 36: sublet.v1.PreviewPolicyResponse.impacts:type_name -> sublet.v1.Impact
-	35, // 37: sublet.v1.Impact.before:type_name -> sublet.v1.Resources
-	35, // 38: sublet.v1.Impact.after:type_name -> sublet.v1.Resources
-	35, // 39: sublet.v1.Impact.evicted:type_name -> sublet.v1.Resources
-	34, // 40: sublet.v1.DrainRequest.within:type_name -> google.protobuf.Duration
-	0,  // 41: sublet.v1.OperatorService.GetStatus:input_type -> sublet.v1.GetStatusRequest
-	7,  // 42: sublet.v1.OperatorService.ListNodes:input_type -> sublet.v1.ListNodesRequest
-	9,  // 43: sublet.v1.OperatorService.GetNode:input_type -> sublet.v1.GetNodeRequest
-	11, // 44: sublet.v1.OperatorService.GetHeatMap:input_type -> sublet.v1.GetHeatMapRequest
-	15, // 45: sublet.v1.OperatorService.GetPolicy:input_type -> sublet.v1.GetPolicyRequest
-	16, // 46: sublet.v1.OperatorService.ListPolicies:input_type -> sublet.v1.ListPoliciesRequest
-	18, // 47: sublet.v1.OperatorService.PreviewPolicy:input_type -> sublet.v1.PreviewPolicyRequest
-	21, // 48: sublet.v1.OperatorService.SetPolicy:input_type -> sublet.v1.SetPolicyRequest
-	22, // 49: sublet.v1.OperatorService.RollBackPolicy:input_type -> sublet.v1.RollBackPolicyRequest
-	23, // 50: sublet.v1.OperatorService.Cordon:input_type -> sublet.v1.CordonRequest
-	24, // 51: sublet.v1.OperatorService.Drain:input_type -> sublet.v1.DrainRequest
-	25, // 52: sublet.v1.OperatorService.Uncordon:input_type -> sublet.v1.UncordonRequest
-	26, // 53: sublet.v1.OperatorService.SetStop:input_type -> sublet.v1.SetStopRequest
-	27, // 54: sublet.v1.OperatorService.Revoke:input_type -> sublet.v1.RevokeRequest
-	29, // 55: sublet.v1.OperatorService.ListRevoked:input_type -> sublet.v1.ListRevokedRequest
-	1,  // 56: sublet.v1.OperatorService.GetStatus:output_type -> sublet.v1.GetStatusResponse
-	8,  // 57: sublet.v1.OperatorService.ListNodes:output_type -> sublet.v1.ListNodesResponse
-	10, // 58: sublet.v1.OperatorService.GetNode:output_type -> sublet.v1.GetNodeResponse
-	12, // 59: sublet.v1.OperatorService.GetHeatMap:output_type -> sublet.v1.GetHeatMapResponse
-	14, // 60: sublet.v1.OperatorService.GetPolicy:output_type -> sublet.v1.PolicyResponse
-	17, // 61: sublet.v1.OperatorService.ListPolicies:output_type -> sublet.v1.ListPoliciesResponse
-	19, // 62: sublet.v1.OperatorService.PreviewPolicy:output_type -> sublet.v1.PreviewPolicyResponse
-	14, // 63: sublet.v1.OperatorService.SetPolicy:output_type -> sublet.v1.PolicyResponse
-	14, // 64: sublet.v1.OperatorService.RollBackPolicy:output_type -> sublet.v1.PolicyResponse
-	14, // 65: sublet.v1.OperatorService.Cordon:output_type -> sublet.v1.PolicyResponse
-	14, // 66: sublet.v1.OperatorService.Drain:output_type -> sublet.v1.PolicyResponse
-	14, // 67: sublet.v1.OperatorService.Uncordon:output_type -> sublet.v1.PolicyResponse
-	14, // 68: sublet.v1.OperatorService.SetStop:output_type -> sublet.v1.PolicyResponse
-	28, // 69: sublet.v1.OperatorService.Revoke:output_type -> sublet.v1.RevokeResponse
-	30, // 70: sublet.v1.OperatorService.ListRevoked:output_type -> sublet.v1.ListRevokedResponse
-	56, // [56:71] is the sub-list for method output_type
-	41, // [41:56] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	32, // 9: sublet.v1.Pool.ends:type_name -> sublet.v1.Pool.EndsEntry
+	36, // 10: sublet.v1.Totals.capacity:type_name -> sublet.v1.Resources
+	36, // 11: sublet.v1.Totals.services:type_name -> sublet.v1.Resources
+	36, // 12: sublet.v1.Totals.requested:type_name -> sublet.v1.Resources
+	36, // 13: sublet.v1.Totals.batch:type_name -> sublet.v1.Resources
+	36, // 14: sublet.v1.Totals.offer:type_name -> sublet.v1.Resources
+	36, // 15: sublet.v1.Totals.target:type_name -> sublet.v1.Resources
+	36, // 16: sublet.v1.Totals.amount:type_name -> sublet.v1.Resources
+	36, // 17: sublet.v1.Totals.allocated:type_name -> sublet.v1.Resources
+	33, // 18: sublet.v1.Node.labels:type_name -> sublet.v1.Node.LabelsEntry
+	36, // 19: sublet.v1.Node.capacity:type_name -> sublet.v1.Resources
+	36, // 20: sublet.v1.Node.services:type_name -> sublet.v1.Resources
+	36, // 21: sublet.v1.Node.requested:type_name -> sublet.v1.Resources
+	36, // 22: sublet.v1.Node.reserve:type_name -> sublet.v1.Resources
+	36, // 23: sublet.v1.Node.offer:type_name -> sublet.v1.Resources
+	37, // 24: sublet.v1.Node.grant:type_name -> sublet.v1.Grant
+	36, // 25: sublet.v1.Node.limit:type_name -> sublet.v1.Resources
+	36, // 26: sublet.v1.Node.batch:type_name -> sublet.v1.Resources
+	38, // 27: sublet.v1.Node.drain_by:type_name -> google.protobuf.Timestamp
+	35, // 28: sublet.v1.Node.last_report:type_name -> google.protobuf.Duration
+	35, // 29: sublet.v1.Node.last_renewal:type_name -> google.protobuf.Duration
+	34, // 30: sublet.v1.ListNodesRequest.labels:type_name -> sublet.v1.ListNodesRequest.LabelsEntry
+	6,  // 31: sublet.v1.ListNodesResponse.nodes:type_name -> sublet.v1.Node
+	6,  // 32: sublet.v1.GetNodeResponse.node:type_name -> sublet.v1.Node
+	38, // 33: sublet.v1.Policy.set_at:type_name -> google.protobuf.Timestamp
+	13, // 34: sublet.v1.PolicyResponse.policy:type_name -> sublet.v1.Policy
+	13, // 35: sublet.v1.ListPoliciesResponse.policies:type_name -> sublet.v1.Policy
+	38, // 36: sublet.v1.PreviewPolicyRequest.at:type_name -> google.protobuf.Timestamp
+	20, // 37: sublet.v1.PreviewPolicyResponse.impacts:type_name -> sublet.v1.Impact
+	36, // 38: sublet.v1.Impact.before:type_name -> sublet.v1.Resources
+	36, // 39: sublet.v1.Impact.after:type_name -> sublet.v1.Resources
+	36, // 40: sublet.v1.Impact.evicted:type_name -> sublet.v1.Resources
+	35, // 41: sublet.v1.DrainRequest.within:type_name -> google.protobuf.Duration
+	0,  // 42: sublet.v1.OperatorService.GetStatus:input_type -> sublet.v1.GetStatusRequest
+	7,  // 43: sublet.v1.OperatorService.ListNodes:input_type -> sublet.v1.ListNodesRequest
+	9,  // 44: sublet.v1.OperatorService.GetNode:input_type -> sublet.v1.GetNodeRequest
+	11, // 45: sublet.v1.OperatorService.GetHeatMap:input_type -> sublet.v1.GetHeatMapRequest
+	15, // 46: sublet.v1.OperatorService.GetPolicy:input_type -> sublet.v1.GetPolicyRequest
+	16, // 47: sublet.v1.OperatorService.ListPolicies:input_type -> sublet.v1.ListPoliciesRequest
+	18, // 48: sublet.v1.OperatorService.PreviewPolicy:input_type -> sublet.v1.PreviewPolicyRequest
+	21, // 49: sublet.v1.OperatorService.SetPolicy:input_type -> sublet.v1.SetPolicyRequest
+	22, // 50: sublet.v1.OperatorService.RollBackPolicy:input_type -> sublet.v1.RollBackPolicyRequest
+	23, // 51: sublet.v1.OperatorService.Cordon:input_type -> sublet.v1.CordonRequest
+	24, // 52: sublet.v1.OperatorService.Drain:input_type -> sublet.v1.DrainRequest
+	25, // 53: sublet.v1.OperatorService.Uncordon:input_type -> sublet.v1.UncordonRequest
+	26, // 54: sublet.v1.OperatorService.SetStop:input_type -> sublet.v1.SetStopRequest
+	27, // 55: sublet.v1.OperatorService.Revoke:input_type -> sublet.v1.RevokeRequest
+	29, // 56: sublet.v1.OperatorService.ListRevoked:input_type -> sublet.v1.ListRevokedRequest
+	1,  // 57: sublet.v1.OperatorService.GetStatus:output_type -> sublet.v1.GetStatusResponse
+	8,  // 58: sublet.v1.OperatorService.ListNodes:output_type -> sublet.v1.ListNodesResponse
+	10, // 59: sublet.v1.OperatorService.GetNode:output_type -> sublet.v1.GetNodeResponse
+	12, // 60: sublet.v1.OperatorService.GetHeatMap:output_type -> sublet.v1.GetHeatMapResponse
+	14, // 61: sublet.v1.OperatorService.GetPolicy:output_type -> sublet.v1.PolicyResponse
+	17, // 62: sublet.v1.OperatorService.ListPolicies:output_type -> sublet.v1.ListPoliciesResponse
+	19, // 63: sublet.v1.OperatorService.PreviewPolicy:output_type -> sublet.v1.PreviewPolicyResponse
+	14, // 64: sublet.v1.OperatorService.SetPolicy:output_type -> sublet.v1.PolicyResponse
+	14, // 65: sublet.v1.OperatorService.RollBackPolicy:output_type -> sublet.v1.PolicyResponse
+	14, // 66: sublet.v1.OperatorService.Cordon:output_type -> sublet.v1.PolicyResponse
+	14, // 67: sublet.v1.OperatorService.Drain:output_type -> sublet.v1.PolicyResponse
+	14, // 68: sublet.v1.OperatorService.Uncordon:output_type -> sublet.v1.PolicyResponse
+	14, // 69: sublet.v1.OperatorService.SetStop:output_type -> sublet.v1.PolicyResponse
+	28, // 70: sublet.v1.OperatorService.Revoke:output_type -> sublet.v1.RevokeResponse
+	30, // 71: sublet.v1.OperatorService.ListRevoked:output_type -> sublet.v1.ListRevokedResponse
+	57, // [57:72] is the sub-list for method output_type
+	42, // [42:57] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_sublet_v1_operator_proto_init() }
@@ -2569,7 +2595,7 @@ func file_sublet_v1_operator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sublet_v1_operator_proto_rawDesc), len(file_sublet_v1_operator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1441,7 +1441,11 @@ type ListContainersRequest struct {
 	PageSize  uint32 `protobuf:"varint,4,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	PageToken string `protobuf:"bytes,5,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	// Only containers that ended for this reason.
-	Reason        Reason `protobuf:"varint,6,opt,name=reason,proto3,enum=sublet.v1.Reason" json:"reason,omitempty"`
+	Reason Reason `protobuf:"varint,6,opt,name=reason,proto3,enum=sublet.v1.Reason" json:"reason,omitempty"`
+	// Only containers that were killed: not those that exited, failed to start, or that their scheduler stopped.
+	Killed bool `protobuf:"varint,7,opt,name=killed,proto3" json:"killed,omitempty"`
+	// In place of the order of ids: only final records, with each pool's latest first. Such a list has one page.
+	Newest        bool `protobuf:"varint,8,opt,name=newest,proto3" json:"newest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1516,6 +1520,20 @@ func (x *ListContainersRequest) GetReason() Reason {
 		return x.Reason
 	}
 	return Reason_REASON_UNSPECIFIED
+}
+
+func (x *ListContainersRequest) GetKilled() bool {
+	if x != nil {
+		return x.Killed
+	}
+	return false
+}
+
+func (x *ListContainersRequest) GetNewest() bool {
+	if x != nil {
+		return x.Newest
+	}
+	return false
 }
 
 type ListContainersResponse struct {
@@ -1790,7 +1808,7 @@ const file_sublet_v1_scheduler_proto_rawDesc = "" +
 	"\x13GetContainerRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"J\n" +
 	"\x14GetContainerResponse\x122\n" +
-	"\tcontainer\x18\x01 \x01(\v2\x14.sublet.v1.ContainerR\tcontainer\"\xd0\x01\n" +
+	"\tcontainer\x18\x01 \x01(\v2\x14.sublet.v1.ContainerR\tcontainer\"\x80\x02\n" +
 	"\x15ListContainersRequest\x12\x12\n" +
 	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12(\n" +
@@ -1798,7 +1816,9 @@ const file_sublet_v1_scheduler_proto_rawDesc = "" +
 	"\tpage_size\x18\x04 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x05 \x01(\tR\tpageToken\x12)\n" +
-	"\x06reason\x18\x06 \x01(\x0e2\x11.sublet.v1.ReasonR\x06reason\"v\n" +
+	"\x06reason\x18\x06 \x01(\x0e2\x11.sublet.v1.ReasonR\x06reason\x12\x16\n" +
+	"\x06killed\x18\a \x01(\bR\x06killed\x12\x16\n" +
+	"\x06newest\x18\b \x01(\bR\x06newest\"v\n" +
 	"\x16ListContainersResponse\x124\n" +
 	"\n" +
 	"containers\x18\x01 \x03(\v2\x14.sublet.v1.ContainerR\n" +

@@ -1538,14 +1538,16 @@ func (x *Result) GetTick() *Ticked {
 }
 
 type PoolStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Session       uint64                 `protobuf:"varint,2,opt,name=session,proto3" json:"session,omitempty"`
-	Alive         bool                   `protobuf:"varint,3,opt,name=alive,proto3" json:"alive,omitempty"`
-	LastBeat      int64                  `protobuf:"varint,4,opt,name=last_beat,json=lastBeat,proto3" json:"last_beat,omitempty"`
-	Head          uint64                 `protobuf:"varint,5,opt,name=head,proto3" json:"head,omitempty"`
-	Confirmed     uint64                 `protobuf:"varint,6,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
-	Live          int64                  `protobuf:"varint,7,opt,name=live,proto3" json:"live,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Session   uint64                 `protobuf:"varint,2,opt,name=session,proto3" json:"session,omitempty"`
+	Alive     bool                   `protobuf:"varint,3,opt,name=alive,proto3" json:"alive,omitempty"`
+	LastBeat  int64                  `protobuf:"varint,4,opt,name=last_beat,json=lastBeat,proto3" json:"last_beat,omitempty"`
+	Head      uint64                 `protobuf:"varint,5,opt,name=head,proto3" json:"head,omitempty"`
+	Confirmed uint64                 `protobuf:"varint,6,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	Live      int64                  `protobuf:"varint,7,opt,name=live,proto3" json:"live,omitempty"`
+	// By reason.
+	Ended         []uint64 `protobuf:"varint,8,rep,packed,name=ended,proto3" json:"ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1627,6 +1629,13 @@ func (x *PoolStatus) GetLive() int64 {
 		return x.Live
 	}
 	return 0
+}
+
+func (x *PoolStatus) GetEnded() []uint64 {
+	if x != nil {
+		return x.Ended
+	}
+	return nil
 }
 
 type Squared struct {
@@ -2182,7 +2191,7 @@ const file_sublet_ledger_v1_entry_proto_rawDesc = "" +
 	"\x05opens\x18\v \x03(\v2\x18.sublet.ledger.v1.OpenedR\x05opens\x12-\n" +
 	"\x05stops\x18\f \x03(\v2\x17.sublet.ledger.v1.FoundR\x05stops\x125\n" +
 	"\tallocates\x18\r \x03(\v2\x17.sublet.ledger.v1.FoundR\tallocates\x12,\n" +
-	"\x04tick\x18\x0e \x01(\v2\x18.sublet.ledger.v1.TickedR\x04tick\"\xb3\x01\n" +
+	"\x04tick\x18\x0e \x01(\v2\x18.sublet.ledger.v1.TickedR\x04tick\"\xc9\x01\n" +
 	"\n" +
 	"PoolStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -2191,7 +2200,8 @@ const file_sublet_ledger_v1_entry_proto_rawDesc = "" +
 	"\tlast_beat\x18\x04 \x01(\x03R\blastBeat\x12\x12\n" +
 	"\x04head\x18\x05 \x01(\x04R\x04head\x12\x1c\n" +
 	"\tconfirmed\x18\x06 \x01(\x04R\tconfirmed\x12\x12\n" +
-	"\x04live\x18\a \x01(\x03R\x04live\"7\n" +
+	"\x04live\x18\a \x01(\x03R\x04live\x12\x14\n" +
+	"\x05ended\x18\b \x03(\x04R\x05ended\"7\n" +
 	"\aSquared\x12\x18\n" +
 	"\averdict\x18\x01 \x01(\rR\averdict\x12\x12\n" +
 	"\x04stop\x18\x02 \x03(\tR\x04stop\":\n" +

@@ -411,6 +411,8 @@ type ListRequest struct {
 	Reason        uint32                 `protobuf:"varint,4,opt,name=reason,proto3" json:"reason,omitempty"`
 	After         string                 `protobuf:"bytes,5,opt,name=after,proto3" json:"after,omitempty"`
 	Limit         uint32                 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
+	Killed        bool                   `protobuf:"varint,7,opt,name=killed,proto3" json:"killed,omitempty"`
+	Newest        bool                   `protobuf:"varint,8,opt,name=newest,proto3" json:"newest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -485,6 +487,20 @@ func (x *ListRequest) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *ListRequest) GetKilled() bool {
+	if x != nil {
+		return x.Killed
+	}
+	return false
+}
+
+func (x *ListRequest) GetNewest() bool {
+	if x != nil {
+		return x.Newest
+	}
+	return false
 }
 
 type RecordsResponse struct {
@@ -1087,14 +1103,16 @@ const file_sublet_ledger_v1_member_proto_rawDesc = "" +
 	"\x04head\x18\x05 \x01(\v2\x18.sublet.ledger.v1.CursorR\x04head\"\x1e\n" +
 	"\n" +
 	"GetRequest\x12\x10\n" +
-	"\x03ids\x18\x01 \x03(\tR\x03ids\"\x91\x01\n" +
+	"\x03ids\x18\x01 \x03(\tR\x03ids\"\xc1\x01\n" +
 	"\vListRequest\x12\x12\n" +
 	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x16\n" +
 	"\x06states\x18\x03 \x03(\rR\x06states\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\rR\x06reason\x12\x14\n" +
 	"\x05after\x18\x05 \x01(\tR\x05after\x12\x14\n" +
-	"\x05limit\x18\x06 \x01(\rR\x05limit\"Y\n" +
+	"\x05limit\x18\x06 \x01(\rR\x05limit\x12\x16\n" +
+	"\x06killed\x18\a \x01(\bR\x06killed\x12\x16\n" +
+	"\x06newest\x18\b \x01(\bR\x06newest\"Y\n" +
 	"\x0fRecordsResponse\x122\n" +
 	"\arecords\x18\x01 \x03(\v2\x18.sublet.ledger.v1.RecordR\arecords\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\"%\n" +

@@ -249,14 +249,16 @@ func (x *Head) GetRevoked() *Revoked {
 }
 
 type Pool struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Session       uint64                 `protobuf:"varint,2,opt,name=session,proto3" json:"session,omitempty"`
-	OpenedAt      int64                  `protobuf:"varint,3,opt,name=opened_at,json=openedAt,proto3" json:"opened_at,omitempty"`
-	LastBeat      *Stamp                 `protobuf:"bytes,4,opt,name=last_beat,json=lastBeat,proto3" json:"last_beat,omitempty"`
-	Forgotten     uint64                 `protobuf:"varint,5,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
-	Confirmed     uint64                 `protobuf:"varint,6,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
-	Head          uint64                 `protobuf:"varint,7,opt,name=head,proto3" json:"head,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Session   uint64                 `protobuf:"varint,2,opt,name=session,proto3" json:"session,omitempty"`
+	OpenedAt  int64                  `protobuf:"varint,3,opt,name=opened_at,json=openedAt,proto3" json:"opened_at,omitempty"`
+	LastBeat  *Stamp                 `protobuf:"bytes,4,opt,name=last_beat,json=lastBeat,proto3" json:"last_beat,omitempty"`
+	Forgotten uint64                 `protobuf:"varint,5,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
+	Confirmed uint64                 `protobuf:"varint,6,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	Head      uint64                 `protobuf:"varint,7,opt,name=head,proto3" json:"head,omitempty"`
+	// By reason.
+	Ended         []uint64 `protobuf:"varint,8,rep,packed,name=ended,proto3" json:"ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -338,6 +340,13 @@ func (x *Pool) GetHead() uint64 {
 		return x.Head
 	}
 	return 0
+}
+
+func (x *Pool) GetEnded() []uint64 {
+	if x != nil {
+		return x.Ended
+	}
+	return nil
 }
 
 type Broker struct {
@@ -683,7 +692,7 @@ const file_sublet_ledger_v1_snapshot_proto_rawDesc = "" +
 	" \x03(\v2\x16.sublet.ledger.v1.PoolR\x05pools\x122\n" +
 	"\abrokers\x18\v \x03(\v2\x18.sublet.ledger.v1.BrokerR\abrokers\x124\n" +
 	"\bpolicies\x18\f \x03(\v2\x18.sublet.ledger.v1.PolicyR\bpolicies\x123\n" +
-	"\arevoked\x18\r \x01(\v2\x19.sublet.ledger.v1.RevokedR\arevoked\"\xd7\x01\n" +
+	"\arevoked\x18\r \x01(\v2\x19.sublet.ledger.v1.RevokedR\arevoked\"\xed\x01\n" +
 	"\x04Pool\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x1b\n" +
@@ -691,7 +700,8 @@ const file_sublet_ledger_v1_snapshot_proto_rawDesc = "" +
 	"\tlast_beat\x18\x04 \x01(\v2\x17.sublet.ledger.v1.StampR\blastBeat\x12\x1c\n" +
 	"\tforgotten\x18\x05 \x01(\x04R\tforgotten\x12\x1c\n" +
 	"\tconfirmed\x18\x06 \x01(\x04R\tconfirmed\x12\x12\n" +
-	"\x04head\x18\a \x01(\x04R\x04head\"\xe1\x01\n" +
+	"\x04head\x18\a \x01(\x04R\x04head\x12\x14\n" +
+	"\x05ended\x18\b \x03(\x04R\x05ended\"\xe1\x01\n" +
 	"\x06Broker\x123\n" +
 	"\aaddress\x18\x01 \x01(\v2\x19.sublet.ledger.v1.AddressR\aaddress\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1b\n" +

@@ -1,0 +1,126 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"sublet.example/sublet/internal/explain"
+	"sublet.example/sublet/internal/operator"
+	"sublet.example/sublet/internal/terminal"
+	pb "sublet.example/sublet/proto/sublet/v1"
+)
+
+// pageFlags choose a part of a list.
+type pageFlags struct {
+	jsonFlag
+	Limit int    `env:"-" default:"100" placeholder:"N" help:"The most rows to show; 0 shows them all (default: ${default})."`
+	After string `env:"-" placeholder:"NAME" help:"Start after this row."`
+}
+
+func (p *pageFlags) Validate() error {
+	if p.Limit < 0 {
+		return errors.New("--limit: must not be negative")
+	}
+	return nil
+}
+
+// tell goes to standard error, so that the table stays a table.
+func (p *pageFlags) tell(rows int, next string) {
+	switch {
+	case p.JSON:
+	case next != "":
+		notify(fmt.Sprintf("there are more: add --after %s for the next page, or --limit 0 for all", next))
+	case rows == 0:
+		notify("nothing matches")
+	}
+}
+
+type nodesCmd struct {
+	fleetFlags
+	pageFlags
+
+	Prefix   string            `arg:"" optional:"" help:"Only nodes whose names start with this."`
+	Pool     string            `env:"-" help:"Only this pool's nodes."`
+	Broker   string            `env:"-" placeholder:"NAME" help:"Only nodes linked to this broker."`
+	Label    map[string]string `env:"-" short:"l" mapsep:"," placeholder:"KEY=VALUE" help:"Only nodes with these labels."`
+	Bound    string            `env:"-" placeholder:"LIMIT" help:"Only nodes held down by this limit, such as latency, blind or cap."`
+	Cordoned bool              `env:"-" help:"Only nodes with a cordon or a drain of their own."`
+}
+
+func (c *nodesCmd) Run(ctx context.Context) error {
+	return c.call(func(client *operator.Client) (err error) {
+		var all pb.ListNodesResponse
+		all.Nodes, all.NextPageToken, err = operator.Collect(c.After, c.Limit, func(after string, size uint32) ([]*pb.Node, string, error) {
+			page, err := operator.Read(ctx, client, operator.Broker.ListNodes, &pb.ListNodesRequest{
+				Pool: c.Pool, Broker: c.Broker, NamePrefix: c.Prefix, Labels: c.Label, Bound: c.Bound, Cordoned: c.Cordoned,
+				PageSize: size, PageToken: after,
+			})
+			all.MissingBrokers = slices.Compact(slices.Sorted(slices.Values(append(all.MissingBrokers, page.GetMissingBrokers()...))))
+			return page.GetNodes(), page.GetNextPageToken(), err
+		})
+		if err == nil && len(all.Nodes) == 0 {
+			err = checkPool(ctx, client, c.Pool)
+		}
+		switch {
+		case err != nil:
+			return err
+		case c.JSON:
+			err = terminal.JSON(os.Stdout, &all)
+		default:
+			err = terminal.Nodes(os.Stdout, all.Nodes)
+		}
+		c.tell(len(all.Nodes), all.NextPageToken)
+		return errors.Join(err, incomplete(all.MissingBrokers))
+	})
+}
+
+type containersCmd struct {
+	fleetFlags
+	pageFlags
+
+	Pool string `env:"-" help:"Only this pool's containers."`
+	Node string `env:"-" placeholder:"NAME" help:"Only this node's containers."`
+	Show string `arg:"" optional:"" default:"running" help:"Which to list: running (the default), killed, ended, refused, all, or a reason such as reclaimed_memory."`
+}
+
+func (*containersCmd) Help() string {
+	return "Containers that have ended or were refused come latest first. With --after, --limit 0 or a limit over 10,000, they come in order of id, as the others do."
+}
+
+func (c *containersCmd) Run(ctx context.Context) error {
+	request, err := explain.Select(c.Show)
+	if err != nil {
+		return badInput(err)
+	}
+	if request.Pool, request.Node = c.Pool, c.Node; request.GetNewest() && (c.After != "" || c.Limit == 0 || c.Limit > operator.MaxPage) {
+		request.Newest = false
+	}
+	return c.call(func(client *operator.Client) (err error) {
+		var all pb.ListContainersResponse
+		all.Containers, all.NextPageToken, err = operator.Collect(c.After, c.Limit, func(after string, size uint32) ([]*pb.Container, string, error) {
+			one := proto.CloneOf(request) // A slow broker may still be sent the last.
+			one.PageToken, one.PageSize = after, size
+			page, err := operator.Read(ctx, client, operator.Broker.ListContainers, one)
+			return page.GetContainers(), page.GetNextPageToken(), err
+		})
+		if err == nil && len(all.Containers) == 0 {
+			err = checkPool(ctx, client, c.Pool)
+		}
+		switch {
+		case err != nil:
+			return err
+		case c.JSON:
+			return terminal.JSON(os.Stdout, &all)
+		}
+		err = terminal.Containers(os.Stdout, all.Containers)
+		if c.tell(len(all.Containers), all.NextPageToken); request.GetNewest() && len(all.Containers) == c.Limit {
+			notify(fmt.Sprintf("these are the latest %d: --limit 0 shows all, in order of id", c.Limit))
+		}
+		return err
+	})
+}

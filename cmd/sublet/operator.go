@@ -1,0 +1,128 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+
+	"connectrpc.com/connect"
+
+	"sublet.example/sublet/internal/explain"
+	"sublet.example/sublet/internal/operator"
+	"sublet.example/sublet/internal/settings"
+	"sublet.example/sublet/internal/terminal"
+)
+
+// fleetFlags are the flags of a command that calls the operator's API. Such a command's other flags are tagged
+// env:"-", so that a SUBLET_POOL meant for a scheduler can't filter a list or choose what to stop.
+type fleetFlags struct{ settings.Cluster }
+
+type jsonFlag struct {
+	JSON bool `env:"-" help:"Print JSON."`
+}
+
+// call runs f with a client, and turns the API's errors into advice and exit codes.
+func (c *fleetFlags) call(f func(*operator.Client) error) error {
+	credentials, err := c.Credentials()
+	switch {
+	case err != nil:
+		return badInput(fmt.Errorf("%w; point --certs or SUBLET_CERTS at an operator's or a viewer's folder", err))
+	case len(c.Brokers) == 0:
+		return badInput(errors.New("--brokers: give at least one HOST:PORT"))
+	}
+	err = f(operator.New(c.Brokers, credentials.ClientTLS()))
+	if _, fromAPI := errors.AsType[*connect.Error](err); !fromAPI {
+		return err
+	}
+	switch text := operator.Message(err); connect.CodeOf(err) {
+	case connect.CodeInvalidArgument:
+		return badInput(errors.New(text))
+	case connect.CodePermissionDenied:
+		return fmt.Errorf("%s; use an operator's certificate, with --certs or SUBLET_CERTS", text)
+	case connect.CodeUnavailable:
+		return fmt.Errorf("%s; check --brokers and --certs, and then 'sublet ledger status'", text)
+	default:
+		return errors.New(text)
+	}
+}
+
+// checkPool refuses a pool that the cluster does not have, which would otherwise look like an empty one.
+func checkPool(ctx context.Context, client *operator.Client, name string) error {
+	if name == "" {
+		return nil
+	}
+	status, err := client.Status(ctx)
+	if err != nil {
+		return err
+	}
+	var names []string
+	for _, p := range status.GetPools() {
+		if names = append(names, p.GetName()); p.GetName() == name {
+			return nil
+		}
+	}
+	return badInput(fmt.Errorf("--pool: there is no pool %q; the pools are %v", name, names))
+}
+
+// incomplete is the error of a command whose output leaves out some brokers' nodes.
+func incomplete(missing []string) error {
+	if len(missing) == 0 {
+		return nil
+	}
+	return errors.New(explain.Missing(missing) + "; see 'sublet status'")
+}
+
+type statusCmd struct {
+	fleetFlags
+	jsonFlag
+}
+
+func (*statusCmd) Help() string { return "The exit code is 1 if it shows a PROBLEM." }
+
+func (c *statusCmd) Run(ctx context.Context) error {
+	return c.call(func(client *operator.Client) error {
+		status, err := client.Status(ctx)
+		if err != nil {
+			return err
+		}
+		if c.JSON {
+			err = terminal.JSON(os.Stdout, status)
+		} else {
+			err = terminal.Status(os.Stdout, status)
+		}
+		if findings := explain.Health(status); err == nil && len(findings) > 0 && findings[0].Level == explain.Problem {
+			if c.JSON {
+				return errors.New(findings[0].Text)
+			}
+			return exitError{code: exitFailed}
+		}
+		return err
+	})
+}
+
+type poolsCmd struct {
+	fleetFlags
+	jsonFlag
+}
+
+func (c *poolsCmd) Run(ctx context.Context) error {
+	return c.call(func(client *operator.Client) error {
+		status, err := client.Status(ctx)
+		if err != nil {
+			return err
+		}
+		if c.JSON {
+			err = terminal.JSON(os.Stdout, status, "pools")
+		} else {
+			err = terminal.Pools(os.Stdout, status.GetPools())
+		}
+		var missing []string
+		for _, b := range status.GetBrokers() {
+			if !b.GetReady() {
+				missing = append(missing, b.GetName())
+			}
+		}
+		return errors.Join(err, incomplete(missing))
+	})
+}

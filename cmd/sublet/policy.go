@@ -1,0 +1,235 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"sublet.example/sublet/internal/operator"
+	"sublet.example/sublet/internal/policy"
+	"sublet.example/sublet/internal/terminal"
+	pb "sublet.example/sublet/proto/sublet/v1"
+)
+
+type policyCmd struct {
+	Get      policyGetCmd      `cmd:"" help:"Print the policy's YAML."`
+	Preview  policyPreviewCmd  `cmd:"" help:"Check a policy, and show what it would do. It changes nothing."`
+	Set      policySetCmd      `cmd:"" help:"Put a policy in force."`
+	History  policyHistoryCmd  `cmd:"" help:"List the versions, with who made each and why."`
+	Rollback policyRollbackCmd `cmd:"" help:"Put an earlier version in force again."`
+}
+
+type policyGetCmd struct {
+	fleetFlags
+	jsonFlag
+
+	Version *uint64 `arg:"" optional:"" help:"An earlier version, in place of the one in force."`
+}
+
+func (c *policyGetCmd) Run(ctx context.Context) error {
+	return c.call(func(client *operator.Client) error {
+		reply, err := operator.Read(ctx, client, operator.Broker.GetPolicy, &pb.GetPolicyRequest{Version: c.Version})
+		switch p := reply.GetPolicy(); {
+		case err != nil:
+			return err
+		case c.JSON:
+			return terminal.JSON(os.Stdout, p)
+		case p.GetSource() == "":
+			return terminal.Source(os.Stdout, "pools:\n  - name: "+policy.DefaultPool+"\n") // It means the same, and is a start.
+		default:
+			return terminal.Source(os.Stdout, p.GetSource())
+		}
+	})
+}
+
+type policyHistoryCmd struct {
+	fleetFlags
+	jsonFlag
+}
+
+func (c *policyHistoryCmd) Run(ctx context.Context) error {
+	return c.call(func(client *operator.Client) error {
+		reply, err := operator.Read(ctx, client, operator.Broker.ListPolicies, &pb.ListPoliciesRequest{})
+		switch {
+		case err != nil:
+			return err
+		case c.JSON:
+			return terminal.JSON(os.Stdout, reply)
+		}
+		return terminal.History(os.Stdout, reply.GetPolicies())
+	})
+}
+
+type policyFile struct {
+	File string `arg:"" help:"The policy's YAML, or - for standard input."`
+}
+
+// read checks the policy here, so that a mistake is found with no cluster too.
+func (f policyFile) read() (_ string, err error) {
+	in := os.Stdin
+	if f.File != "-" {
+		if in, err = os.Open(f.File); err != nil {
+			return "", badInput(err)
+		}
+		defer in.Close()
+	}
+	text, err := io.ReadAll(io.LimitReader(in, policy.MaxSource+1))
+	switch source := string(text); {
+	case err != nil:
+	case len(source) > policy.MaxSource:
+		err = fmt.Errorf("a policy may have %d bytes at most", policy.MaxSource)
+	case !utf8.ValidString(source):
+		err = errors.New("it is not UTF-8")
+	case strings.TrimSpace(source) == "":
+		err = errors.New("it is empty; to remove every pool and cap, write {}") // A command that fails in a pipe gives this.
+	default:
+		_, err = policy.Parse(source)
+	}
+	if err != nil {
+		return "", badInput(fmt.Errorf("%s: %w", f.File, err))
+	}
+	return string(text), nil
+}
+
+// proposal is a source, and what it would do in place of the policy in force.
+type proposal struct {
+	name, source string
+	inForce      *pb.Policy
+	preview      *pb.PreviewPolicyResponse
+	lifted       []string
+}
+
+func propose(ctx context.Context, client *operator.Client, name string, request *pb.PreviewPolicyRequest) (*proposal, error) {
+	preview, err := operator.Read(ctx, client, operator.Broker.PreviewPolicy, request)
+	if err != nil {
+		return nil, err
+	}
+	inForce, err := client.Policy(ctx)
+	if err != nil {
+		return nil, err
+	}
+	before, unreadable := policy.Decode(inForce.GetSource())
+	after, err := policy.Decode(request.GetSource())
+	p := &proposal{name: name, source: request.GetSource(), inForce: inForce, preview: preview}
+	if unreadable != nil {
+		p.lifted = []string{"whatever the policy in force closes, which this version of sublet can't read"}
+	} else if err == nil {
+		p.lifted = before.Lifted(after)
+	}
+	return p, err
+}
+
+func (p *proposal) print() error {
+	err := terminal.Change(os.Stdout, p.inForce, p.name, p.source, p.preview.GetImpacts())
+	if len(p.lifted) > 0 {
+		fmt.Println()
+		terminal.Line(os.Stdout, "It lifts %s.", some(p.lifted))
+	}
+	return err
+}
+
+type policyPreviewCmd struct {
+	fleetFlags
+	jsonFlag
+	policyFile
+
+	At time.Time `env:"-" placeholder:"TIME" help:"Apply its calendar at this time, such as 2030-01-07T09:00:00-05:00, and not now."`
+}
+
+func (c *policyPreviewCmd) Run(ctx context.Context) error {
+	source, err := c.read()
+	if err != nil {
+		return err
+	}
+	request := &pb.PreviewPolicyRequest{Source: source}
+	if !c.At.IsZero() {
+		request.At = timestamppb.New(c.At)
+	}
+	return c.call(func(client *operator.Client) error {
+		p, err := propose(ctx, client, c.File, request)
+		switch {
+		case err != nil:
+			return err
+		case c.JSON:
+			err = terminal.JSON(os.Stdout, p.preview)
+		default:
+			err = p.print()
+		}
+		return errors.Join(err, incomplete(p.preview.GetMissingBrokers()))
+	})
+}
+
+// replaceFlags are for a command that replaces the whole policy.
+type replaceFlags struct {
+	fleetFlags
+	reasonFlag
+
+	Lift     bool    `env:"-" help:"Go ahead although it lifts a stop, a cordon or a drain."`
+	Replaces *uint64 `env:"-" placeholder:"VERSION" help:"Go ahead only if this version is in force."`
+}
+
+// prepare shows what a source will do, and returns the version that it may replace.
+func (c *replaceFlags) prepare(ctx context.Context, client *operator.Client, name, source string) (uint64, error) {
+	p, err := propose(ctx, client, name, &pb.PreviewPolicyRequest{Source: source})
+	switch {
+	case err != nil:
+		return 0, err
+	case c.Replaces != nil && *c.Replaces != p.inForce.GetVersion():
+		return 0, fmt.Errorf("--replaces: version %d is in force, so nothing was changed; see 'sublet policy history'", p.inForce.GetVersion())
+	case len(p.lifted) > 0 && !c.Lift:
+		return 0, badInput(fmt.Errorf("%s would lift %s, so nothing was changed; start from 'sublet policy get', or add --lift", name, some(p.lifted)))
+	}
+	err = p.print()
+	if missing := incomplete(p.preview.GetMissingBrokers()); missing != nil {
+		notify(missing.Error())
+	}
+	fmt.Println()
+	return p.inForce.GetVersion(), err
+}
+
+type policySetCmd struct {
+	replaceFlags
+	policyFile
+}
+
+func (c *policySetCmd) Run(ctx context.Context) error {
+	source, err := c.read()
+	if err != nil {
+		return err
+	}
+	return c.call(func(client *operator.Client) error {
+		replaces, err := c.prepare(ctx, client, c.File, source)
+		if err == nil {
+			_, err = edit(ctx, client, operator.Broker.SetPolicy, &pb.SetPolicyRequest{Source: source, Replaces: replaces, Note: c.Reason}, "Done.")
+		}
+		return err
+	})
+}
+
+type policyRollbackCmd struct {
+	replaceFlags
+
+	Version uint64 `arg:"" help:"The version to go back to, from 'sublet policy history'."`
+}
+
+func (c *policyRollbackCmd) Run(ctx context.Context) error {
+	return c.call(func(client *operator.Client) error {
+		old, err := operator.Read(ctx, client, operator.Broker.GetPolicy, &pb.GetPolicyRequest{Version: &c.Version})
+		if err != nil {
+			return err
+		}
+		replaces, err := c.prepare(ctx, client, fmt.Sprint("version ", c.Version), old.GetPolicy().GetSource())
+		if err == nil {
+			request := &pb.RollBackPolicyRequest{Version: c.Version, Replaces: replaces, Note: c.Reason}
+			_, err = edit(ctx, client, operator.Broker.RollBackPolicy, request, "Rolled back.")
+		}
+		return err
+	})
+}

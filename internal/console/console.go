@@ -1,0 +1,147 @@
+// Package console is the web console: a few pages that a broker renders from the operator's API.
+//
+// It only reads, so no role can change anything through it. Its pages are whole without scripts, but for the heat
+// map; one small script draws that, and refreshes the rest. Every link is relative, so it can sit under any prefix.
+package console
+
+import (
+	"bytes"
+	"context"
+	"embed"
+	"errors"
+	"html/template"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+
+	pb "sublet.example/sublet/proto/sublet/v1"
+)
+
+//go:embed static
+var static embed.FS
+
+//go:embed templates
+var templateFiles embed.FS
+
+// API is what the console reads. Each call gets the context of the page's request, and so its caller's role.
+type API interface {
+	GetStatus(context.Context, *pb.GetStatusRequest) (*pb.GetStatusResponse, error)
+	GetHeatMap(context.Context, *pb.GetHeatMapRequest) (*pb.GetHeatMapResponse, error)
+	ListNodes(context.Context, *pb.ListNodesRequest) (*pb.ListNodesResponse, error)
+	GetNode(context.Context, *pb.GetNodeRequest) (*pb.GetNodeResponse, error)
+	ListContainers(context.Context, *pb.ListContainersRequest) (*pb.ListContainersResponse, error)
+	GetContainer(context.Context, *pb.GetContainerRequest) (*pb.GetContainerResponse, error)
+}
+
+// Console is an [http.Handler]. Whoever serves it decides who may look.
+type Console struct {
+	api      API
+	classify func(error) error
+	history  *History
+	mux      *http.ServeMux
+}
+
+// New returns a console. Classify gives an error of the API its Connect code.
+func New(api API, classify func(error) error, history *History) *Console {
+	c := &Console{api: api, classify: classify, history: history, mux: http.NewServeMux()}
+	c.mux.Handle("GET /{$}", c.page("overview", c.overview))
+	c.mux.Handle("GET /nodes", c.page("nodes", c.nodes))
+	c.mux.Handle("GET /node", c.page("node", c.node))
+	c.mux.Handle("GET /containers", c.page("containers", c.containers))
+	c.mux.Handle("GET /container", c.page("container", c.container))
+	c.mux.HandleFunc("GET /find", c.find)
+	c.mux.HandleFunc("GET /heat", c.heat)
+	c.mux.Handle("GET /static/{file}", http.FileServerFS(static))
+	return c
+}
+
+// Paths lists what a console serves. A path that ends in a slash, but for the first, stands for the files in it.
+func Paths() []string {
+	return []string{"/", "/nodes", "/node", "/containers", "/container", "/find", "/heat", "/static/"}
+}
+
+// policy lets a page use nothing inline, and nothing from elsewhere.
+const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
+	"form-action 'self'; base-uri 'none'; frame-ancestors 'none'"
+
+// Protect sets the headers that keep other sites from reading, framing or scripting a reply. It refuses a request that
+// another site's page made, unless it follows a link: a browser presents its certificate and cookies for any page.
+func Protect(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		h := w.Header()
+		h.Set("Content-Security-Policy", policy)
+		h.Set("Cross-Origin-Opener-Policy", "same-origin")
+		h.Set("Cross-Origin-Resource-Policy", "same-origin")
+		h.Set("Referrer-Policy", "no-referrer")
+		h.Set("X-Content-Type-Options", "nosniff")
+		h.Set("Cache-Control", "no-store")
+		site := r.Header.Get("Sec-Fetch-Site")
+		if site != "" && site != "same-origin" && r.Header.Get("Sec-Fetch-Dest") != "document" {
+			http.Error(w, "Another site may not load the console.", http.StatusForbidden)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+func (c *Console) ServeHTTP(w http.ResponseWriter, r *http.Request) { Protect(c.mux).ServeHTTP(w, r) }
+
+// view is what a template is given.
+type view struct {
+	Title string
+	Tab   string
+	Every int // Milliseconds between refreshes of the parts marked data-live, or zero.
+	At    time.Time
+	Body  any
+	// Doubtful marks the view of a broker that is cut off. It is served as unavailable, so that a proxy tries another.
+	Doubtful bool
+}
+
+type failure struct{ Text, Next string }
+
+func parse(name string) *template.Template {
+	return template.Must(template.New("layout.html").Funcs(helpers).ParseFS(templateFiles, "templates/layout.html", "templates/"+name+".html"))
+}
+
+func (c *Console) page(name string, load func(*http.Request) (view, error)) http.Handler {
+	page, errorPage := parse(name), parse("error")
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		shown, code := page, http.StatusOK
+		v, err := load(r)
+		if err != nil {
+			shown = errorPage
+			code, v.Body = c.fail(err)
+			v.Title, v.Every = http.StatusText(code), slowRefresh
+		} else if v.Doubtful {
+			code = http.StatusServiceUnavailable
+		}
+		v.At = time.Now().UTC()
+		var html bytes.Buffer
+		if err := shown.Execute(&html, v); err != nil {
+			http.Error(w, err.Error(), http.StatusInternalServerError)
+			return
+		}
+		w.Header().Set("Content-Type", "text/html; charset=utf-8")
+		w.WriteHeader(code)
+		_, _ = html.WriteTo(w)
+	})
+}
+
+func (c *Console) fail(err error) (int, failure) {
+	f := failure{Text: err.Error()}
+	classified := c.classify(err)
+	if e, ok := errors.AsType[*connect.Error](classified); ok {
+		f.Text = e.Message()
+	}
+	switch connect.CodeOf(classified) {
+	case connect.CodeNotFound:
+		f.Next = "Check the name. A node is listed only while it has a link, and the ledger lets old containers go."
+		return http.StatusNotFound, f
+	case connect.CodeInvalidArgument:
+		return http.StatusBadRequest, f
+	default:
+		f.Next = "The overview shows the state of the brokers and the ledger."
+		return http.StatusServiceUnavailable, f
+	}
+}

@@ -1,0 +1,152 @@
+// Package terminal prints what an operator asks for: tables, explanations and JSON.
+//
+// Names, labels, notes and details come from nodes and users. All of it passes through [Safe], so none of it can move
+// the cursor, retitle the window, reorder a line or forge a row.
+package terminal
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"unicode"
+	"unicode/utf16"
+
+	"golang.org/x/term"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+)
+
+// spell replaces each character that is not plainly visible, and that is not among keep.
+func spell(text, keep string, escape func(rune) string) string {
+	var b strings.Builder
+	for _, r := range text { // Invalid UTF-8 becomes U+FFFD.
+		if unicode.IsGraphic(r) || strings.ContainsRune(keep, r) {
+			b.WriteRune(r)
+		} else {
+			b.WriteString(escape(r))
+		}
+	}
+	return b.String()
+}
+
+func goEscape(r rune) string { return strings.Trim(strconv.QuoteRune(r), "'") }
+
+func jsonEscape(r rune) (escaped string) {
+	for _, unit := range utf16.AppendRune(nil, r) {
+		escaped += fmt.Sprintf(`\u%04x`, unit)
+	}
+	return escaped
+}
+
+// Safe makes text into one line that a terminal only displays.
+func Safe(text string) string { return spell(text, "", goEscape) }
+
+// SafeLines is Safe for text whose lines and tabs are its own.
+func SafeLines(text string) string {
+	return spell(strings.ReplaceAll(text, "\r\n", "\n"), "\n\t", goEscape)
+}
+
+// JSON prints a message of the API as the API would, with every field, or else with only those named.
+func JSON(w io.Writer, m proto.Message, only ...string) error {
+	raw, err := protojson.MarshalOptions{EmitDefaultValues: true}.Marshal(m)
+	if err == nil && len(only) > 0 {
+		raw, err = keepFields(raw, only)
+	}
+	if err != nil {
+		return err
+	}
+	var indented bytes.Buffer // The library's own spacing is unstable on purpose.
+	if err := json.Indent(&indented, raw, "", "  "); err != nil {
+		return err
+	}
+	// JSON itself lets through the controls above U+007E, and some terminals obey those.
+	_, err = fmt.Fprintln(w, spell(indented.String(), "\n", jsonEscape))
+	return err
+}
+
+func keepFields(object []byte, names []string) ([]byte, error) {
+	var fields map[string]json.RawMessage
+	if err := json.Unmarshal(object, &fields); err != nil {
+		return nil, err
+	}
+	maps.DeleteFunc(fields, func(name string, _ json.RawMessage) bool { return !slices.Contains(names, name) })
+	return json.Marshal(fields)
+}
+
+// Is reports whether w is a terminal.
+func Is(w io.Writer) bool {
+	f, ok := w.(*os.File)
+	return ok && term.IsTerminal(int(f.Fd()))
+}
+
+// The styles, as parameters of a terminal's SGR sequence.
+const (
+	bold   = "1"
+	red    = "1;31"
+	green  = "1;32"
+	yellow = "1;33"
+)
+
+// shout prints a line in a style, where there is a person who wants that.
+func shout(w io.Writer, style, line string) {
+	if line = Safe(line); Is(w) && os.Getenv("NO_COLOR") == "" && os.Getenv("TERM") != "dumb" {
+		line = "\x1b[" + style + "m" + line + "\x1b[0m"
+	}
+	fmt.Fprintln(w, line)
+}
+
+// Line prints one line.
+func Line(w io.Writer, format string, args ...any) {
+	fmt.Fprintln(w, Safe(fmt.Sprintf(format, args...)))
+}
+
+// Table lines up rows of cells. It holds them until Print.
+type Table struct{ rows bytes.Buffer }
+
+// NewTable starts a table, with a row of headings if any are given.
+func NewTable(headings ...any) *Table {
+	t := new(Table)
+	if len(headings) > 0 {
+		t.Row(headings...)
+	}
+	return t
+}
+
+// Row adds a row.
+func (t *Table) Row(cells ...any) {
+	for _, cell := range cells {
+		t.rows.WriteString(Safe(fmt.Sprint(cell)) + "\t")
+	}
+	t.rows.WriteByte('\n')
+}
+
+// Print writes the table at once, with no spaces at the ends of its lines.
+func (t *Table) Print(w io.Writer) error {
+	var aligned, trimmed strings.Builder
+	columns := tabwriter.NewWriter(&aligned, 0, 0, 2, ' ', 0)
+	_, _ = columns.Write(t.rows.Bytes()) // A strings.Builder never fails.
+	_ = columns.Flush()
+	for line := range strings.Lines(aligned.String()) {
+		trimmed.WriteString(strings.TrimRight(line, " \n") + "\n")
+	}
+	_, err := io.WriteString(w, trimmed.String())
+	return err
+}
+
+// Sections prints tables, each after a blank line.
+func Sections(w io.Writer, tables ...*Table) error {
+	for _, t := range tables {
+		fmt.Fprintln(w)
+		if err := t.Print(w); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -5,17 +5,14 @@ import (
 	"errors"
 	"net"
 	"slices"
-	"strconv"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"sublet.example/sublet/api"
 	"sublet.example/sublet/client"
 	"sublet.example/sublet/client/session"
-	"sublet.example/sublet/container"
-	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/history"
+	"sublet.example/sublet/internal/history/schedtap"
 	"sublet.example/sublet/internal/policy"
 	"sublet.example/sublet/internal/scenario"
 	"sublet.example/sublet/internal/scheduler"
@@ -40,7 +37,8 @@ func (a *assignment) runScheduler(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, record.Close()) }()
-	tap := &schedulerTap{origin: a.origin, tap: history.NewSchedulerTap(record, a.Run), record: record}
+	at := func(now mono.Time) time.Duration { return now.Sub(a.origin) }
+	tap := &schedulerTap{schedtap.Observer{Tap: history.NewSchedulerTap(record, a.Run), At: at}, record}
 	options := scheduler.Options{
 		Dir: a.Dir, Observer: tap, Logger: a.log,
 		Client: client.Options{Pool: pool, Brokers: a.Plan.Brokers(), TLS: a.credentials.ClientTLS(), Dial: a.gate.Dial},
@@ -59,14 +57,14 @@ func (a *assignment) runScheduler(ctx context.Context) (err error) {
 	defer time.AfterFunc(s.Duration-a.now(), func() { batch.SetPaused(true) }).Stop()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return batch.Run(ctx) })
-	group.Go(func() error { return a.submit(ctx, s, batch, tap.tap) })
+	group.Go(func() error { return a.submit(ctx, s, batch, tap) })
 	group.Go(func() error { return a.probe(ctx, s, batch) })
 	group.Go(func() error { return a.show(ctx, record, func() glance { return glanceAt(batch) }) })
 	return group.Wait()
 }
 
 // submit queues the scenario's tasks as they arrive. After a restart it passes over those that the queue has stored.
-func (a *assignment) submit(ctx context.Context, s *scenario.Scenario, batch *scheduler.Scheduler, tap *history.SchedulerTap) error {
+func (a *assignment) submit(ctx context.Context, s *scenario.Scenario, batch *scheduler.Scheduler, tap *schedulerTap) error {
 	if !a.reach(ctx, 0) {
 		return nil
 	}
@@ -79,7 +77,7 @@ func (a *assignment) submit(ctx context.Context, s *scenario.Scenario, batch *sc
 				if submissions[i].Spec = t.Spec; a.Real != nil {
 					submissions[i].Spec = a.Real.Task(t.Spec)
 				}
-				tap.Arrived(t.Arrived, taskName(scheduler.TaskID(t.Number+1)), t.Spec.Request)
+				tap.Due(&tasks[i])
 			}
 			if _, err := batch.Submit(ctx, submissions); err != nil && ctx.Err() == nil {
 				return err
@@ -88,8 +86,6 @@ func (a *assignment) submit(ctx context.Context, s *scenario.Scenario, batch *sc
 		return nil
 	})
 }
-
-func taskName(id scheduler.TaskID) string { return strconv.FormatUint(uint64(id), 10) }
 
 func glanceAt(batch *scheduler.Scheduler) glance {
 	states := batch.Counts().ByState
@@ -107,30 +103,9 @@ func glanceAt(batch *scheduler.Scheduler) glance {
 
 // schedulerTap records what the scheduler sends and receives.
 type schedulerTap struct {
-	scheduler.Unobserved
-	origin mono.Time
-	tap    *history.SchedulerTap
+	schedtap.Observer
 	record record
 }
-
-func (t *schedulerTap) Opened(now mono.Time, opened *api.Opened) {
-	t.tap.Forgot(now.Sub(t.origin))
-	for i := range opened.Unfinished {
-		t.Record(now, &opened.Unfinished[i])
-	}
-}
-
-func (t *schedulerTap) Requested(now mono.Time, r *api.Request) {
-	if _, task := scheduler.TaskOf(r.ID); task != 0 {
-		t.tap.Requested(now.Sub(t.origin), taskName(task), r)
-	} else {
-		t.tap.Probed(now.Sub(t.origin), r)
-	}
-}
-
-func (t *schedulerTap) Answered(now mono.Time, a *api.Answer)     { t.tap.Answered(now.Sub(t.origin), a) }
-func (t *schedulerTap) Record(now mono.Time, r *container.Record) { t.tap.Record(now.Sub(t.origin), r) }
-func (t *schedulerTap) Held(now mono.Time, g *grant.Grant)        { t.tap.Held(now.Sub(t.origin), g) }
 
 // Flush makes the record survive a SIGKILL. An error stays, and the next flush by the clock returns it.
 func (t *schedulerTap) Flush() { _ = t.record.Flush() }

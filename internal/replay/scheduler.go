@@ -4,14 +4,11 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"strconv"
 	"time"
 
-	"sublet.example/sublet/api"
 	"sublet.example/sublet/client/session"
-	"sublet.example/sublet/container"
-	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/history"
+	"sublet.example/sublet/internal/history/schedtap"
 	"sublet.example/sublet/internal/machine"
 	"sublet.example/sublet/internal/policy"
 	"sublet.example/sublet/internal/scenario"
@@ -27,7 +24,7 @@ type schedulerProcess struct {
 	control *control
 	gate    gate
 	clock   machine.Clock
-	tap     *history.SchedulerTap
+	tap     observer
 	work    *chore
 
 	kills   int
@@ -36,8 +33,6 @@ type schedulerProcess struct {
 	streams map[session.Tag]*stream
 	saving  bool
 	spare   []scheduler.Task
-
-	acknowledgedAt time.Duration // The last time that a task first started.
 
 	source    *scenario.Source
 	unsaved   []scenario.Task // Their submitters try again after a crash.
@@ -51,9 +46,10 @@ func (c *control) newScheduler() *schedulerProcess {
 	w := c.world
 	p := &schedulerProcess{
 		control: c, gate: gate{agenda: &c.agenda}, clock: w.newClock(c.random, 0),
-		tap: history.NewSchedulerTap(w.sink, w.run), source: scenario.NewSource(w.scenario),
+		source: scenario.NewSource(w.scenario),
 		stored: map[scheduler.TaskID]scheduler.Task{}, mark: scheduler.Mark{Next: 1},
 	}
+	p.tap.Tap, p.tap.At = history.NewSchedulerTap(w.sink, w.run), func(mono.Time) time.Duration { return c.agenda.now }
 	p.work = newChore(&c.agenda, p.step)
 	c.agenda.after(0, p.start)
 	c.agenda.every(0, session.Tick, p.step)
@@ -68,9 +64,8 @@ func (p *schedulerProcess) start() {
 		return
 	}
 	tasks := slices.SortedFunc(maps.Values(p.stored), func(a, b scheduler.Task) int { return cmp.Compare(a.ID, b.ID) })
-	observer := observer{tap: p.tap, agenda: &p.control.agenda, startedAt: &p.acknowledgedAt}
-	p.core = scheduler.NewCore(scheduler.Snapshot{Queue: "q", Mark: p.mark, Tasks: tasks}, observer)
-	p.client = session.New(session.Config{Pool: policy.DefaultPool, Seeds: p.control.world.addresses, Observer: observer}, p, p.core)
+	p.core = scheduler.NewCore(scheduler.Snapshot{Queue: "q", Mark: p.mark, Tasks: tasks}, &p.tap)
+	p.client = session.New(session.Config{Pool: policy.DefaultPool, Seeds: p.control.world.addresses, Observer: &p.tap}, p, p.core)
 	p.streams, p.saving, p.submitted = map[session.Tag]*stream{}, false, 0
 }
 
@@ -79,7 +74,7 @@ func (p *schedulerProcess) stop() {
 		p.Cancel(tag)
 	}
 	p.core, p.client = nil, nil
-	p.tap.Forgot(p.control.agenda.now)
+	p.tap.Tap.Forgot(p.control.agenda.now)
 }
 
 func (p *schedulerProcess) fault(e *scenario.Event) {
@@ -119,14 +114,11 @@ func (p *schedulerProcess) step() {
 }
 
 func (p *schedulerProcess) take(tasks []scenario.Task) {
-	for _, t := range tasks {
-		p.tap.Arrived(t.Arrived, taskName(scheduler.TaskID(t.Number+1)), t.Spec.Request)
+	for i := range tasks {
+		p.tap.Due(&tasks[i])
 	}
 	p.unsaved = append(p.unsaved, tasks...)
 }
-
-// taskName relies on tasks being submitted in order, each once, so that the source's task n is the queue's n+1.
-func taskName(id scheduler.TaskID) string { return strconv.FormatUint(uint64(id), 10) }
 
 func (p *schedulerProcess) save() {
 	if p.saving {
@@ -181,25 +173,8 @@ func (p *schedulerProcess) settled() bool {
 
 // observer records what the scheduler sends and receives.
 type observer struct {
-	scheduler.Unobserved
-	tap       *history.SchedulerTap
-	agenda    *agenda
-	startedAt *time.Duration
+	schedtap.Observer
+	startedAt time.Duration // The last time that a task first started.
 }
 
-func (o observer) Opened(_ mono.Time, opened *api.Opened) {
-	o.tap.Forgot(o.agenda.now)
-	for i := range opened.Unfinished {
-		o.tap.Record(o.agenda.now, &opened.Unfinished[i])
-	}
-}
-
-func (o observer) Requested(_ mono.Time, r *api.Request) {
-	_, task := scheduler.TaskOf(r.ID)
-	o.tap.Requested(o.agenda.now, taskName(task), r)
-}
-
-func (o observer) Answered(_ mono.Time, a *api.Answer)     { o.tap.Answered(o.agenda.now, a) }
-func (o observer) Started(mono.Time, scheduler.TaskID)     { *o.startedAt = o.agenda.now }
-func (o observer) Record(_ mono.Time, r *container.Record) { o.tap.Record(o.agenda.now, r) }
-func (o observer) Held(_ mono.Time, g *grant.Grant)        { o.tap.Held(o.agenda.now, g) }
+func (o *observer) Started(now mono.Time, _ scheduler.TaskID) { o.startedAt = o.At(now) }

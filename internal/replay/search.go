@@ -71,7 +71,7 @@ func (r *recovery) checkLinks() error {
 	if !p.client.CaughtUp() {
 		return errors.New("no recovery: the scheduler has no session")
 	}
-	stalled := p.acknowledgedAt < r.world.scenario.Duration-calm/2 && p.core.Counts().ByState[scheduler.Queued] > 0
+	stalled := p.tap.startedAt < r.world.scenario.Duration-calm/2 && p.core.Counts().ByState[scheduler.Queued] > 0
 	for _, n := range r.world.nodes {
 		if n.core == nil || !n.gate.clear() {
 			continue // Its fault is for good.
@@ -85,7 +85,7 @@ func (r *recovery) checkLinks() error {
 			return fmt.Errorf("no recovery: the scheduler has no grant of epoch %d of %s", known.Epoch, n.name)
 		}
 		if stalled && seen.Grant.Allocated.IsZero() {
-			return fmt.Errorf("no recovery: tasks wait and %s is empty, but none has started since %v", n.name, p.acknowledgedAt)
+			return fmt.Errorf("no recovery: tasks wait and %s is empty, but none has started since %v", n.name, p.tap.startedAt)
 		}
 	}
 	return nil

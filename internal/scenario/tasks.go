@@ -87,10 +87,9 @@ func (l *Line) drawTime(r *rand.Rand) time.Duration {
 	return time.Duration(min(float64(l.Median)*math.Exp(l.Sigma*r.NormFloat64()), float64(l.Max)))
 }
 
-// Task is one piece of batch work. However often it is killed, it keeps its Name and its Spec.
+// Task is one piece of batch work. However often it is killed, it keeps its Number and its Spec.
 type Task struct {
 	Number  uint64 // From zero, in order of arrival.
-	Name    string
 	Arrived time.Duration
 	Line    int
 	Spec    *container.Spec
@@ -160,7 +159,7 @@ func (src *Source) task(at time.Duration) Task {
 	runTime := max(time.Millisecond, src.scenario.Batch.Lines[line].drawTime(src.random))
 	spec := src.specs[line]
 	spec.Args = []string{runFlag + strconv.FormatInt(runTime.Milliseconds(), 10)}
-	t := Task{Number: src.made, Name: "t" + strconv.FormatUint(src.made, 10), Arrived: at, Line: line, Spec: &spec}
+	t := Task{Number: src.made, Arrived: at, Line: line, Spec: &spec}
 	src.made++
 	return t
 }

@@ -41,6 +41,7 @@ type replayCmd struct {
 	reportFlags
 
 	CPUs        uint16 `name:"cpus" env:"-" placeholder:"N" help:"Use at most this many CPUs. The report is the same."`
+	Clusters    uint16 `env:"-" placeholder:"N" help:"Deal the nodes out to this many separate clusters. By default only very long runs are."`
 	FleetPolicy string `name:"fleet-policy" env:"-" placeholder:"FILE" help:"Run under this fleet policy."`
 	CPUProfile  string `name:"cpu-profile" env:"-" placeholder:"FILE" help:"Write a CPU profile of the run."`
 }
@@ -78,7 +79,8 @@ func (c *replayCmd) Run(ctx context.Context) (err error) {
 		s.Name, s.Size(), s.Duration, window, 2*window)
 	sometimes.Do(func() {})
 	result, err := replay.Run(ctx, s, replay.Options{
-		Policy: c.Policy, Lending: lending, Scale: c.Scale, CPUs: int(c.CPUs), History: c.History, Mischief: events,
+		Policy: c.Policy, Lending: lending, Scale: c.Scale, CPUs: int(c.CPUs), Clusters: int(c.Clusters),
+		History: c.History, Mischief: events,
 		Progress: func(at time.Duration) {
 			sometimes.Do(func() {
 				fmt.Fprintf(os.Stderr, "at %v, after %v\n", at.Round(time.Second), time.Since(began).Round(time.Second))

@@ -31,6 +31,8 @@ type Run struct {
 	Members  int       // Brokers 0 to Members-1 are the ledger's members.
 	Groups   []Group   // Nodes are numbered from zero through the groups, in order.
 	Services []Service // One for each service of each group. Equal names are pooled in the report.
+	// Clusters is how many separate clusters, each with its own scheduler, shared the nodes. Zero means one.
+	Clusters int `json:",omitempty"`
 	// ClockError bounds how far the clocks of the harness's machines differ. It is zero on one machine.
 	ClockError time.Duration
 	Skipped    []string // Faults of the scenario that this mode can't inject.

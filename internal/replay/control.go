@@ -26,7 +26,7 @@ type control struct {
 }
 
 func (w *world) newControl() *control {
-	c := &control{world: w, random: w.random(controlStream), struck: map[int][]int{}}
+	c := &control{world: w, random: w.random(controlStream + uint64(w.cluster.index)<<32), struck: map[int][]int{}}
 	for _, address := range w.addresses {
 		c.brokers = append(c.brokers, c.newBroker(address))
 	}

@@ -25,10 +25,13 @@ type Options struct {
 	Lending  lending.Maker // The nodes' lending rule.
 	Scale    float64       // What the scenario was scaled by, for the report.
 	CPUs     int
+	Clusters int                 // Zero lets [Clusters] choose.
 	History  string              // A folder to save the history in.
 	Also     history.Sink        // Is given the history too.
-	Progress func(time.Duration) // Called about once a virtual second.
+	Progress func(time.Duration) // Called now and then, never twice at once.
 	Mischief Mischief
+
+	prepare func(*world) // Called just before the world starts.
 }
 
 const (
@@ -51,17 +54,26 @@ func Window(s *scenario.Scenario) time.Duration {
 
 // Run replays a scenario, and judges it.
 func Run(ctx context.Context, s *scenario.Scenario, o Options) (*report.Report, error) {
-	return run(ctx, s, o, func(*world) {})
-}
-
-// run calls prepare just before the world starts.
-func run(ctx context.Context, s *scenario.Scenario, o Options, prepare func(*world)) (_ *report.Report, err error) {
 	if o.CPUs = cmp.Or(o.CPUs, runtime.GOMAXPROCS(0)); o.Lending == nil {
 		o.Policy, o.Lending = "sublet", lending.New
 	}
 	head := machine.Describe(s, history.Replay, o.Policy, cmp.Or(o.Scale, 1))
 	head.Skipped = skipped(s)
-	judge := report.NewJudge(head, report.Whole)
+	var summary *report.Summary
+	var err error
+	if head.Clusters, err = Clusters(s, o); head.Clusters > 1 {
+		summary, err = runClusters(ctx, s, head, o)
+	} else if err == nil {
+		summary, err = runCluster(ctx, s, head, cluster{0, 1}, o)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return summary.Report(), nil
+}
+
+func runCluster(ctx context.Context, s *scenario.Scenario, head *history.Run, c cluster, o Options) (_ *report.Summary, err error) {
+	judge := report.NewJudge(head, report.Scope{Nodes: c.has, Scheduler: true})
 	sink, flush := history.Sink(judge), func() error { return nil }
 	if o.History != "" {
 		file, created := history.Create(o.History, "replay", head)
@@ -78,11 +90,13 @@ func run(ctx context.Context, s *scenario.Scenario, o Options, prepare func(*wor
 		judge.Advance(now)
 		return flush()
 	}}
-	w := newWorld(s, head, fleet, o)
+	w := newWorld(s, head, c, fleet, o)
 	if err := w.control.makeMischief(); err != nil {
 		return nil, err
 	}
-	prepare(w)
+	if o.prepare != nil {
+		o.prepare(w)
+	}
 	end, err := w.play(ctx, func(now time.Duration) error {
 		if o.Progress != nil {
 			o.Progress(now)
@@ -96,7 +110,7 @@ func run(ctx context.Context, s *scenario.Scenario, o Options, prepare func(*wor
 	if err := errors.Join(err, fleet.wait()); err != nil {
 		return nil, err
 	}
-	return judge.Finish().Report(), nil
+	return judge.Finish(), nil
 }
 
 // skipped lists the faults that need Raft itself. The fake log has no disks to lose.

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -217,5 +218,34 @@ func TestAGateHoldsMessagesAndKeepsTheirOrder(t *testing.T) {
 	}
 	if a.runTo(time.Minute); fmt.Sprint(got) != "[0>0 2>7 4>7 8>8 10>12 13>14]" {
 		t.Error(got)
+	}
+}
+
+func TestSeparateClustersAddUpToTheFleet(t *testing.T) {
+	s := steady(t, 30)
+	whole, dealt := mustRun(t, s, Options{CPUs: 1}), mustRun(t, s, Options{CPUs: 1, Clusters: 3})
+	if dealt.Err() != nil || dealt.Clusters != 3 || dealt.Ceiling != whole.Ceiling || math.Abs(dealt.Harvest-whole.Harvest) > 0.02 {
+		t.Errorf("%v; harvest %v of %v, against %v of %v", dealt.Err(), dealt.Harvest, dealt.Ceiling, whole.Harvest, whole.Ceiling)
+	}
+	if a, b := dealt.TaskSizes[0].Started, whole.TaskSizes[0].Started; 10*a < 9*b || 9*a > 10*b {
+		t.Errorf("%d tasks started, against %d", a, b)
+	}
+	if !bytes.Equal(asJSON(t, dealt), asJSON(t, mustRun(t, s, Options{CPUs: 3, Clusters: 3}))) {
+		t.Error("three CPUs gave another report than one")
+	}
+	if _, err := Run(t.Context(), steady(t, 30, "{at: 1s, do: kill, target: leader}"), Options{Clusters: 3}); err == nil {
+		t.Error("a fleet with faults was divided")
+	}
+}
+
+func TestOnlyLongRunsAreDivided(t *testing.T) {
+	for name, want := range map[string]int{"day": 32, "hover": 1, "rush": 1} {
+		s, err := scenario.Read("../../scenarios/" + name + ".yaml")
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got, err := Clusters(s, Options{}); got != want {
+			t.Errorf("%s: %d clusters, %v", name, got, err)
+		}
 	}
 }

@@ -46,7 +46,7 @@ func (c *control) newScheduler() *schedulerProcess {
 	w := c.world
 	p := &schedulerProcess{
 		control: c, gate: gate{agenda: &c.agenda}, clock: w.newClock(c.random, 0),
-		source: scenario.NewSource(w.scenario),
+		source: scenario.NewPartSource(w.scenario, w.cluster.index, len(w.nodes)),
 		stored: map[scheduler.TaskID]scheduler.Task{}, mark: scheduler.Mark{Next: 1},
 	}
 	p.tap.Tap, p.tap.At = history.NewSchedulerTap(w.sink, w.run), func(mono.Time) time.Duration { return c.agenda.now }

@@ -42,9 +42,9 @@ func (t Trial) Run(ctx context.Context, o Options) (r *report.Report, err error)
 	if err != nil {
 		return nil, err
 	}
-	o.CPUs, o.Mischief = 1, t.Mischief
 	var watch recovery
-	if r, err = run(ctx, s, o, watch.begin); err != nil {
+	o.CPUs, o.Mischief, o.prepare = 1, t.Mischief, watch.begin
+	if r, err = Run(ctx, s, o); err != nil {
 		return nil, err
 	}
 	if len(r.Evidence) > 0 {

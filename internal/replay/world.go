@@ -24,6 +24,7 @@ type world struct {
 	Options
 	scenario  *scenario.Scenario
 	run       *history.Run
+	cluster   cluster
 	sink      history.Sink
 	window    time.Duration
 	addresses []string
@@ -32,13 +33,14 @@ type world struct {
 	control   *control
 }
 
-func newWorld(s *scenario.Scenario, run *history.Run, sink history.Sink, o Options) *world {
-	w := &world{Options: o, scenario: s, run: run, sink: sink, window: cmp.Or(o.Mischief.Window, Window(s))}
+func newWorld(s *scenario.Scenario, run *history.Run, c cluster, sink history.Sink, o Options) *world {
+	w := &world{Options: o, scenario: s, run: run, cluster: c, sink: sink, window: cmp.Or(o.Mischief.Window, Window(s))}
 	for i := range s.Brokers {
 		w.addresses = append(w.addresses, "broker-"+strconv.Itoa(i))
 	}
 	fleet := machine.NewFleet(s)
-	for some := range slices.Chunk(s.Nodes(), shardSize) {
+	mine := slices.DeleteFunc(s.Nodes(), func(n scenario.Node) bool { return !c.has(n.Index) })
+	for some := range slices.Chunk(mine, shardSize) {
 		shard := new(shard)
 		for _, n := range some {
 			shard.nodes = append(shard.nodes, w.newNode(n, fleet, shard))

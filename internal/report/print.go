@@ -21,6 +21,9 @@ func (r *Report) Print(w io.Writer) {
 		b.WriteString("\n")
 		t.write(&b)
 	}
+	if r.Clusters > 1 {
+		fmt.Fprintf(&b, "\nThe fleet ran as %d separate clusters, to save time. --clusters 1 runs it as one.\n", r.Clusters)
+	}
 	if len(r.SkippedFaults) > 0 {
 		fmt.Fprintf(&b, "\nSkipped faults: %s\n", plain(strings.Join(r.SkippedFaults, "; ")))
 	}

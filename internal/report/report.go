@@ -23,6 +23,7 @@ type Report struct {
 	Policy          string       `json:"policy"`
 	Seed            int64        `json:"seed"`
 	Scale           float64      `json:"scale"`
+	Clusters        int          `json:"clusters"`
 	DurationSeconds float64      `json:"duration_s"`
 	WarmupSeconds   float64      `json:"warmup_s"`
 	TailSeconds     float64      `json:"tail_s"`
@@ -92,7 +93,7 @@ func (s *Summary) Report() *Report {
 	run, found := d.Run, &d.Findings
 	r := &Report{
 		Version: reportVersion, Name: run.Name, Mode: run.Mode, Policy: run.Policy, Seed: run.Seed, Scale: run.Scale,
-		DurationSeconds: run.Duration.Seconds(), WarmupSeconds: run.Warmup.Seconds(),
+		Clusters: max(1, run.Clusters), DurationSeconds: run.Duration.Seconds(), WarmupSeconds: run.Warmup.Seconds(),
 		TailSeconds: (d.End - run.Duration).Round(time.Millisecond).Seconds(),
 		Broker:      d.Brokers, Violations: map[string]int64{}, Evidence: []Evidence{}, TaskSizes: []TaskSize{},
 		Inconclusive: d.doubts(), SkippedFaults: append([]string{}, run.Skipped...),
@@ -147,7 +148,7 @@ func (d *summaryData) doubts() []string {
 	found := &d.Findings
 	doubt(!d.Finished, "the history stops before the end of the run")
 	doubt(d.Nodes != d.Run.Nodes(), "%d nodes were judged, of %d", d.Nodes, d.Run.Nodes())
-	doubt(d.Schedulers != 1, "the scheduler's record was judged %d times, not once", d.Schedulers)
+	doubt(d.Schedulers != max(1, d.Run.Clusters), "the scheduler's record was judged %d times, not once", d.Schedulers)
 	doubt(found.Unrecorded > 0, "%d nodes recorded too few steps", found.Unrecorded)
 	doubt(found.Renewals == 0, "no node ever held a lease")
 	doubt(d.Run.Mode == history.Real && !d.probed(), "no service's latency was recorded")

@@ -1,7 +1,6 @@
 package report
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -227,11 +226,8 @@ func (s *schedulerJudge) finish(d *summaryData) {
 		}
 	}
 	for _, size := range s.sizes {
-		d.Sizes = append(d.Sizes, *size)
+		d.addSize(size)
 	}
-	slices.SortFunc(d.Sizes, func(a, b sizeCell) int {
-		return cmp.Or(cmp.Compare(a.Size.Memory, b.Size.Memory), cmp.Compare(a.Size.CPU, b.Size.CPU))
-	})
 	if span := s.last.At - s.first.At; span > 0 {
 		d.Brokers = &BrokerUse{
 			CPUCores: ratio(float64(s.last.CPUTime-s.first.CPUTime), float64(span)), RSSMiB: int64(s.peakMemory / grant.MiB),

@@ -2,6 +2,7 @@ package report
 
 import (
 	"bytes"
+	"cmp"
 	"compress/gzip"
 	"encoding/json"
 	"errors"
@@ -35,7 +36,7 @@ type summaryData struct {
 	Faults  []history.Fault // With their nodes left out.
 
 	Nodes      int // How many were judged.
-	Schedulers int // How many judges took the scheduler's own figures. One must.
+	Schedulers int // How many judges took the scheduler's own figures. One for each cluster must.
 	Finished   bool
 	End        time.Duration
 
@@ -84,9 +85,25 @@ func (s *Summary) Merge(other *Summary) error {
 		d.Points[i].merge(&o.Points[i])
 	}
 	if o.Schedulers > 0 {
-		d.Sizes, d.Brokers = o.Sizes, o.Brokers
+		d.Brokers = o.Brokers
+	}
+	for i := range o.Sizes {
+		d.addSize(&o.Sizes[i])
 	}
 	return nil
+}
+
+// addSize keeps Sizes in order of memory, then CPU.
+func (d *summaryData) addSize(o *sizeCell) {
+	i, found := slices.BinarySearchFunc(d.Sizes, o.Size, func(c sizeCell, size grant.Resources) int {
+		return cmp.Or(cmp.Compare(c.Size.Memory, size.Memory), cmp.Compare(c.Size.CPU, size.CPU))
+	})
+	if !found {
+		d.Sizes = slices.Insert(d.Sizes, i, sizeCell{Size: o.Size})
+	}
+	c := &d.Sizes[i]
+	c.Arrived, c.Started = c.Arrived+o.Arrived, c.Started+o.Started
+	c.Wait.merge(&o.Wait)
 }
 
 // addFaults keeps the faults for the charts. Each part may record the same fault, a moment apart.

@@ -108,14 +108,18 @@ type Source struct {
 }
 
 // NewSource returns the tasks of s.
-func NewSource(s *Scenario) *Source {
-	src := &Source{scenario: s, random: s.random(streamTasks, 0), bursts: s.Batch.Bursts}
+func NewSource(s *Scenario) *Source { return NewPartSource(s, 0, s.Size()) }
+
+// NewPartSource returns the tasks of one part of a fleet, which has its own draws and a backlog for its own nodes.
+// Arrivals and bursts are not divided.
+func NewPartSource(s *Scenario, part, nodes int) *Source {
+	src := &Source{scenario: s, random: s.random(streamTasks, part), bursts: s.Batch.Bursts}
 	src.arrivals.next = math.MaxInt64
 	if s.Batch.PerHour > 0 {
 		src.arrivals = newPoisson(s.random(streamArrivals, 0), float64(time.Hour)/s.Batch.PerHour)
 	}
 	if s.Batch.Backlog {
-		src.backlog = BacklogPerNode * s.Size()
+		src.backlog = BacklogPerNode * nodes
 	}
 	sum := 0.0
 	for i, l := range s.Batch.Lines {

@@ -20,6 +20,7 @@ type benchCmd struct {
 	BrokerCores int    `default:"4" placeholder:"N" help:"Hold each broker and member to this many cores (default: ${default}). 0 holds none."`
 	Keep        string `placeholder:"DIR" help:"Keep the logs and disks of the run in this empty folder."`
 	Profile     bool   `help:"With --keep, also keep CPU and heap profiles of each process, one for every 30 s."`
+	Console     bool   `env:"-" help:"Serve the web console while it runs, and print the settings for 'sublet status' and the like."`
 
 	Real              bool `group:"On this machine's kernel" env:"-" help:"Make each node a real agent on its own cores and memory, with real services and batch. It needs Linux and root."`
 	CopyMemory        bool `group:"On this machine's kernel" env:"-" help:"Batch copies its memory about, where it would otherwise only spin."`
@@ -38,7 +39,7 @@ func (c *benchCmd) Run(ctx context.Context) error {
 	options := bench.Options{
 		Source: bench.Source{Path: c.File, Scale: c.Scale, Seed: c.Seed}, Policy: c.Policy,
 		Brokers: c.Brokers, LedgerApart: c.LedgerApart, BrokerCores: c.BrokerCores,
-		History: c.History, Keep: c.Keep, Profile: c.Profile, Progress: os.Stderr,
+		History: c.History, Keep: c.Keep, Profile: c.Profile, Console: c.Console, Progress: os.Stderr,
 	}
 	if style := (metal.Style{CopyMemory: c.CopyMemory, FixedInstructions: c.FixedInstructions, NoProbe: c.NoProbe}); c.Real {
 		options.Real = &style

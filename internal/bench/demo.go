@@ -16,9 +16,7 @@ import (
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/bench/fleet"
 	"sublet.example/sublet/internal/bench/metal"
-	"sublet.example/sublet/internal/console/relay"
 	"sublet.example/sublet/internal/ledger"
-	"sublet.example/sublet/internal/operator"
 	"sublet.example/sublet/internal/pki"
 )
 
@@ -87,39 +85,11 @@ func (r *Run) setDemoPolicy(ctx context.Context) error {
 	return err
 }
 
-// openConsole serves the web console until ctx ends.
-func (r *Run) openConsole(ctx context.Context, out io.Writer) error {
-	bundle, err := r.ca.Issue(pki.Request{Identity: pki.Identity{Role: pki.Viewer, Name: "console"}})
-	if err != nil {
-		return err
-	}
-	credentials, err := bundle.Credentials()
-	if err != nil {
-		return err
-	}
-	invite := func(link string) { r.say("The console, for another browser: %s", link) }
-	console, err := relay.Listen("127.0.0.1:0", operator.New(r.plan.Brokers(), credentials.ClientTLS()), invite)
-	if err != nil {
-		return err
-	}
-	go func() { r.fail(console.Serve(ctx)) }()
-	_, err = fmt.Fprintf(out, "\nWatch it in a browser:\n\n  %s\n", console.Link())
-	return err
-}
-
-// invite issues a certificate for each role that a user may want, and prints how to use them.
+// invite prints how to use the demo.
 func (r *Run) invite(out io.Writer) error {
-	certs := filepath.Join(r.dir, "certs")
-	for _, id := range []pki.Identity{
-		{Role: pki.Operator, Name: "you"}, {Role: pki.Viewer, Name: "you"}, {Role: pki.Scheduler, Name: "you", Pools: []string{yourPool}},
-	} {
-		bundle, err := r.ca.Issue(pki.Request{Identity: id})
-		if err != nil {
-			return err
-		}
-		if err := bundle.Write(filepath.Join(certs, string(id.Role))); err != nil {
-			return err
-		}
+	certs, err := r.issueUsers()
+	if err != nil {
+		return err
 	}
 	run := "--cpu 2 --memory 4Gi -- task --run-ms=3000"
 	story := fmt.Sprintf("The pool %q is free for a scheduler of your own, with the certificates in %s.\n"+
@@ -129,13 +99,13 @@ func (r *Run) invite(out io.Writer) error {
 		story = "Small tasks use what is idle. All else that runs here counts as a service: start a build, and watch batch yield.\n" +
 			"Your commands run as nobody, and can't change this machine's files."
 	}
-	_, err := fmt.Fprintf(out, `
+	_, err = fmt.Fprintf(out, `
 To use it from another terminal:
 
   export SUBLET_BROKERS=%s SUBLET_SCHEDULER=%s
   export SUBLET_CERTS=%s
   sublet status
-  sublet explain node checkout-0
+  sublet nodes --limit 3
   sublet run --priority 1 %s
   curl --cacert "$SUBLET_CERTS/ca.crt" --cert "$SUBLET_CERTS/tls.crt" --key "$SUBLET_CERTS/tls.key" \
     -H 'Content-Type: application/json' -d '{"pool": "default", "pageSize": 1}' \

@@ -53,6 +53,7 @@ type Options struct {
 
 	History  string // A folder to keep the history in. Empty keeps none.
 	Keep     string // A folder to keep logs, disks and certificates in. Empty uses a temporary one.
+	Console  bool   // Serve the web console, and issue an operator's certificate.
 	Profile  bool   // Write each worker's CPU and heap profiles beside its log.
 	Progress io.Writer
 }

@@ -171,6 +171,11 @@ func (r *Run) perform(ctx context.Context, drained func(context.Context) error) 
 	if err := r.launchLoad(ctx); err != nil {
 		return 0, err
 	}
+	if r.opts.Console {
+		if err := r.admitVisitors(ctx); err != nil {
+			return 0, err
+		}
+	}
 	during, stop := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
 	for _, task := range []func(context.Context) error{r.inflict, r.measure, r.showProgress} {

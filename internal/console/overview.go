@@ -88,7 +88,7 @@ func tiles(pool string, totals *pb.Totals, containers uint32, past timeline) []t
 		{"Services use", explain.Cores(now.Services.CPU), "cores", "and " + explain.Memory(now.Services.Memory), "services", ""},
 		{"Lent", explain.Cores(now.Batch.CPU + now.Unused.CPU), "cores", "and " + explain.Memory(now.Batch.Memory+now.Unused.Memory), "batch", ""},
 		{"Containers", explain.Count(containers), "", "using " + explain.Both(now.Batch), "", link("containers", "pool", pool)},
-		{"Killed lately", explain.Count(kills), "", explain.Count(ends[container.Exited]) + " exited by themselves", "", link("containers", "show", "killed", "pool", pool)},
+		{"Killed in the last " + explain.Span(past.span().Round(10*time.Second)), explain.Count(kills), "", explain.Count(ends[container.Exited]) + " exited by themselves", "", link("containers", "show", "killed", "pool", pool)},
 	}
 }
 

@@ -22,7 +22,7 @@ import (
 
 const (
 	pageRows  = 100
-	endedRows = 20 // On a node's page.
+	endedRows = 10 // On a node's page.
 )
 
 var helpers = template.FuncMap{

@@ -43,7 +43,7 @@ const (
 
 // Step is one line of a node's arithmetic.
 type Step struct {
-	Sign   string // "−", "+", "=", or empty.
+	Sign   string // "-", "+", "=", or empty.
 	Name   string
 	Amount grant.Resources
 	Note   string
@@ -51,7 +51,7 @@ type Step struct {
 }
 
 var offerBounds = map[string]string{
-	link.BoundIdle.String():        "only the services' use and the reserve hold the offer down",
+	link.BoundIdle.String():        "the node offers all that is idle, but for its reserve",
 	link.BoundHistory.String():     "the services peaked lately, or lending here cost work",
 	link.BoundForecast.String():    "the services' load is expected to rise",
 	link.BoundLatency.String():     "a service waits for a CPU, or its probe is slow",
@@ -133,18 +133,13 @@ func (n Node) Why() string {
 }
 
 // Headline says what the node lends.
-func (n Node) Headline() string {
-	if n.Target.IsZero() {
-		return n.Name + " lends nothing"
-	}
-	return n.Name + " lends " + Both(n.Target)
-}
+func (n Node) Headline() string { return n.Name + " lends " + Both(n.Target) }
 
 // Steps returns the arithmetic from capacity to the room for new work. Each "=" is the sum of the lines since the last.
 func (n Node) Steps() []Step {
 	steps, left := []Step{{Name: "capacity", Amount: n.Capacity}}, n.Capacity
 	less := func(s Step) {
-		s.Sign, left = "−", left.Sub(s.Amount)
+		s.Sign, left = "-", left.Sub(s.Amount)
 		steps = append(steps, s)
 	}
 	// reach takes what remains down, or up, to a known result.
@@ -156,11 +151,11 @@ func (n Node) Steps() []Step {
 		result.Sign, left = "=", result.Amount
 		steps = append(steps, result)
 	}
+	own, idle := n.Bound() == n.OfferBound, n.OfferBound == link.BoundIdle.String()
 	for _, use := range n.Uses {
+		use.Binds = own && idle
 		less(use)
 	}
-	own := n.Bound() == n.OfferBound
-	idle := n.OfferBound == link.BoundIdle.String()
 	less(Step{Name: "reserve", Amount: n.Reserve, Note: "kept free for the services' next move", Binds: own && idle})
 	held := Step{Name: "held back", Note: "bound by: " + n.OfferBound, Binds: own && !idle}
 	if idle {

@@ -64,10 +64,19 @@ func Memory(b grant.Bytes) string {
 
 // Both writes an amount of CPU and of memory, for a sentence.
 func Both(r grant.Resources) string {
-	if r.CPU == grant.Core {
-		return "1 core and " + Memory(r.Memory)
+	cpu, memory := Cores(r.CPU)+" cores", Memory(r.Memory)
+	switch {
+	case r.IsZero():
+		return "nothing"
+	case r.CPU == 0:
+		cpu = "no CPU"
+	case r.CPU == grant.Core:
+		cpu = "1 core"
 	}
-	return Cores(r.CPU) + " cores and " + Memory(r.Memory)
+	if r.Memory == 0 {
+		memory = "no memory"
+	}
+	return cpu + " and " + memory
 }
 
 // Percent writes a share, which is 0% of a whole that is zero.

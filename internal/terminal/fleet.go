@@ -103,17 +103,18 @@ func Containers(w io.Writer, containers []*pb.Container) error {
 
 // Node prints the arithmetic from a node's capacity to its grant.
 func Node(w io.Writer, n explain.Node) error {
-	shout(w, bold, fmt.Sprintf("%s. The limit that binds is %s:", n.Headline(), n.Bound()))
-	Line(w, "%s.", n.Why())
+	shout(w, bold, n.Headline()+".")
+	Line(w, "The limit that binds is %q: %s.", n.Bound(), n.Why())
 	if n.Rule != "" {
 		Line(w, "%s", n.Rule)
 	}
-	t := NewTable("", " CORES", "  MEMORY", "")
+	t := NewTable("", " CORES", "  MEMORY", "", "")
 	for _, s := range n.Steps() {
+		mark := ""
 		if s.Binds {
-			s.Note += "  <- binds"
+			mark = "<-"
 		}
-		t.Row(fmt.Sprintf("%1s %s", s.Sign, s.Name), fmt.Sprintf("%6.2f", s.Amount.CPU.Cores()), fmt.Sprintf("%8s", explain.Memory(s.Amount.Memory)), s.Note)
+		t.Row(fmt.Sprintf("%1s %s", s.Sign, s.Name), fmt.Sprintf("%6.2f", s.Amount.CPU.Cores()), fmt.Sprintf("%8s", explain.Memory(s.Amount.Memory)), mark, s.Note)
 	}
 	footer := NewTable()
 	footer.Row(n.Now())

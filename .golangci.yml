@@ -67,6 +67,7 @@ linters:
             - "**/internal/**"
             - "!**/internal/{scenario,machine,baseline,history,check,report,replay,bench}/**"
             - "!**/membertest/**"
+            - "!**/kubetest/**"
             - "!$test"
           deny:
             - {pkg: sublet.example/sublet/internal/scenario, desc: the product knows nothing of the test fleet}

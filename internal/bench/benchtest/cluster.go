@@ -18,6 +18,7 @@ import (
 	"sublet.example/sublet/internal/bench"
 	"sublet.example/sublet/internal/bench/fleet"
 	"sublet.example/sublet/internal/bench/netfault"
+	"sublet.example/sublet/internal/history"
 	"sublet.example/sublet/internal/member"
 	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/internal/pki/pkitest"
@@ -48,6 +49,8 @@ type Options struct {
 	Scenario string
 	// Broker, if set, may change each broker's options before it starts.
 	Broker func(*server.Options)
+	// History, if set, takes the nodes' own records.
+	History history.Sink
 }
 
 // Cluster is a running cluster. It has no scheduler.
@@ -56,6 +59,7 @@ type Cluster struct {
 	Brokers []string   // Their addresses.
 	Members []member.Peer
 	Fleet   *fleet.Fleet // Nil without nodes.
+	Origin  time.Time    // Of the fleet's scenario.
 	// Ledger reads and writes the ledger as a broker would.
 	Ledger *member.Client
 
@@ -109,7 +113,8 @@ func (c *Cluster) startFleet(text string) {
 	c.tb.Helper()
 	s, err := scenario.Parse("fleet.yaml", []byte(text))
 	c.must(err)
-	options := fleet.Options{Scenario: s, Origin: mono.Now(), Brokers: c.Brokers, CA: c.CA.CA}
+	c.Origin = time.Now()
+	options := fleet.Options{Scenario: s, Origin: mono.Now(), Brokers: c.Brokers, CA: c.CA.CA, Sink: c.options.History}
 	for node := range s.Size() {
 		options.Nodes = append(options.Nodes, node)
 	}

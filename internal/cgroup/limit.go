@@ -86,6 +86,12 @@ func (g Group) SetPIDs(n int) error {
 	return write(g.path(PIDs, "pids.max", "pids.max"), strconv.Itoa(n))
 }
 
+// PIDs returns the number of g's processes and threads.
+func (g Group) PIDs() (n int64, err error) {
+	err = readNumbers(g.path(PIDs, "pids.current", "pids.current"), &n)
+	return n, err
+}
+
 // SetCPUs keeps g on the given CPUs, such as "0-7".
 func (g Group) SetCPUs(list string) error {
 	if _, ok := g.Dirs[CPUSet]; !ok {

@@ -1,5 +1,5 @@
 // Package keeper is the node's dead-man switch. While the agent is dead or frozen, it holds batch to the least CPU,
-// and kills batch when the memory reserve is breached or the grant's hold ends.
+// and kills batch when the reserve of memory, disk or PIDs is breached or the grant's hold ends.
 package keeper
 
 import (
@@ -50,6 +50,9 @@ func (c *Core) Step(now mono.Time, w host.Watch) bool {
 			Reason: container.ReclaimedMemory,
 			Detail: container.Clip("the agent was silent, and the keeper can't read or limit the machine: " + err.Error()),
 		})
+	}
+	if c.sample.Closed != "" {
+		c.killAll(containers, container.End{Reason: container.Drained, Detail: container.Clip("the agent was silent; " + c.sample.Closed)})
 	}
 	for i := range containers {
 		// The fade begins when the hold ends, so each container must be gone by then.

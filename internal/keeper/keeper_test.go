@@ -69,3 +69,15 @@ func TestABlindKeeperKillsWithinThePromise(t *testing.T) {
 		t.Errorf("%+v", h.Containers())
 	}
 }
+
+func TestAClosedNodeLosesItsBatchWithNoAgent(t *testing.T) {
+	h, run := abandoned(t)
+	run(time.Second)
+	h.Closed = "the disk is nearly full"
+	run(host.Step)
+	for _, k := range h.Containers() {
+		if k.Phase < host.Dying || k.End.Reason != container.Drained {
+			t.Errorf("%s is in phase %v, with the end %v", k.ID, k.Phase, k.End)
+		}
+	}
+}

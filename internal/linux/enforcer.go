@@ -6,9 +6,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"os"
-	"strconv"
-	"strings"
 	"sync/atomic"
 
 	"sublet.example/sublet/container"
@@ -90,7 +87,7 @@ func (e *enforcer) close() {
 func makeGroups(s Scope) error {
 	batch, dying := s.batch(), s.dying()
 	fresh := !batch.Exists()
-	pids, err := pidBudget()
+	pids, err := PIDLimit()
 	if err := cmp.Or(err, batch.Make(), dying.Make()); err != nil {
 		return err
 	}
@@ -104,22 +101,7 @@ func makeGroups(s Scope) error {
 		err = cmp.Or(err, batch.SetQuota(cgroup.QuotaFor(0)), batch.SetMemory(capSlack))
 	}
 	batch.LowerIO()
-	return cmp.Or(err, batch.SetPIDs(pids), dying.SetPIDs(pids), batch.DenySwap(), batch.Delegate())
-}
-
-// pidBudget is batch's share of the machine's PIDs and threads.
-func pidBudget() (int, error) {
-	const share = 4
-	var limits []int
-	for _, name := range []string{"pid_max", "threads-max"} {
-		text, err := os.ReadFile("/proc/sys/kernel/" + name)
-		n, bad := strconv.Atoi(strings.TrimSpace(string(text)))
-		if err := cmp.Or(err, bad); err != nil {
-			return 0, err
-		}
-		limits = append(limits, n)
-	}
-	return min(limits[0], limits[1]) / share, nil
+	return cmp.Or(err, batch.SetPIDs(pids/pidsShare), dying.SetPIDs(pids/pidsShare), batch.DenySwap(), batch.Delegate())
 }
 
 func (e *enforcer) sample(s *host.Sample, found *Findings) error {

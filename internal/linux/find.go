@@ -27,6 +27,7 @@ type Source interface {
 type Findings struct {
 	Services []Found
 	Floor    Floor
+	Closed   string // As in [host.Sample].
 }
 
 // Found is one replica of a service.
@@ -43,18 +44,6 @@ type Probe interface {
 	// Latency returns the p99 of the last second, and its target. It must not wait.
 	Latency(now mono.Time) (p99, target time.Duration)
 }
-
-// Floor is what must stay free so that the service scheduler evicts none of its own work.
-type Floor struct {
-	Memory grant.Bytes
-	// CountsActiveCache says that the scheduler takes recently used file cache for used memory, as the kubelet does.
-	CountsActiveCache bool
-	Disk              grant.Bytes // On the file system of the agent's state.
-	Files             int64       // Inodes, likewise.
-}
-
-// Find makes a Floor a Source of nothing but itself.
-func (f Floor) Find() (Findings, error) { return Findings{Floor: f}, nil }
 
 const (
 	findEvery = time.Second
@@ -94,10 +83,7 @@ func (f *finder) search() error {
 				all.Services = append(all.Services, s)
 			}
 		}
-		all.Floor = Floor{
-			Memory: max(all.Floor.Memory, found.Floor.Memory), Disk: max(all.Floor.Disk, found.Floor.Disk),
-			Files: max(all.Floor.Files, found.Floor.Files), CountsActiveCache: all.Floor.CountsActiveCache || found.Floor.CountsActiveCache,
-		}
+		all.Floor, all.Closed = all.Floor.max(found.Floor), cmp.Or(all.Closed, found.Closed)
 	}
 	f.latest.Store(&search{found: all, at: mono.Now()})
 	return nil

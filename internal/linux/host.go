@@ -96,7 +96,7 @@ func Open(cfg Config) (_ *Host, err error) {
 
 // claim makes the node's folders and groups, and keeps other agents out of them.
 func (h *Host) claim() (err error) {
-	h.site = site{Version: siteVersion, Scope: h.cfg.Scope}
+	h.site = site{Version: siteVersion, Scope: h.cfg.Scope, StateDir: h.cfg.StateDir}
 	if h.site.dir, err = runDirIn(h.cfg.RunDir); err != nil {
 		return err
 	}
@@ -167,7 +167,7 @@ func (h *Host) Sample(s *host.Sample) error {
 		return err
 	}
 	local := h.local.Load()
-	s.Closed, s.SwitchedOff, h.armed.Floor = local.closed, local.off, s.MemoryFloor
+	s.Closed, s.SwitchedOff, h.armed.Floor = local.closed, local.off, local.floor
 	return nil
 }
 
@@ -293,8 +293,9 @@ func (s site) remove() error {
 	return errors.Join(errs...)
 }
 
-// Remove kills a node's containers, and removes its groups and all its files. No agent may be running.
-func Remove(scope Scope, runBase, stateDir string) error {
+// Remove kills a node's containers, and removes its groups and all its files, with any more that are named in
+// stateDir. No agent may be running.
+func Remove(scope Scope, runBase, stateDir string, more ...string) error {
 	dir, err := runDirIn(runBase)
 	if err != nil {
 		return err
@@ -314,7 +315,7 @@ func Remove(scope Scope, runBase, stateDir string) error {
 		return err
 	}
 	errs := []error{os.RemoveAll(string(dir)), runner.RemoveState(stateDir)}
-	for _, name := range []string{historyFile, offFile} {
+	for _, name := range append([]string{historyFile, offFile}, more...) {
 		errs = append(errs, os.RemoveAll(filepath.Join(stateDir, name)))
 	}
 	// The folders themselves go only if they are empty, as they may hold files that are not Sublet's.

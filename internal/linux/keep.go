@@ -137,6 +137,7 @@ type keptNode struct {
 	*enforcer
 	follower *runner.Follower
 	found    Findings
+	stateDir string
 	unlisted error // Why some container could not be followed.
 }
 
@@ -145,6 +146,7 @@ func (n *keptNode) Sample(s *host.Sample) error {
 	if err != nil {
 		_ = n.attach() // An agent may have made the groups anew. The next step shows whether this helped.
 	}
+	s.Closed = n.found.Floor.Breach(n.stateDir)
 	return cmp.Or(err, n.unlisted)
 }
 
@@ -163,7 +165,7 @@ func (k *keeperShell) serve() error {
 		return err
 	}
 	defer watch.Close()
-	node := &keptNode{}
+	node := &keptNode{stateDir: site.StateDir}
 	if node.enforcer, err = newEnforcer(site.Scope); err != nil {
 		return err
 	}
@@ -187,7 +189,7 @@ func (k *keeperShell) loop(node *keptNode, watch *os.File, sameSite func() bool)
 		node.unlisted = node.follower.Refresh()
 		last = readArmed(watch, last)
 		now := mono.Now()
-		node.found.Floor.Memory = last.Floor
+		node.found.Floor = last.Floor
 		if last.Beat != 0 && core.Step(now, last.Watch) != acting { // Before the first beat, nothing has been started.
 			if acting = !acting; acting {
 				k.log.Warn("the agent is silent; holding batch to the least CPU")

@@ -3,8 +3,8 @@
 package linux
 
 import (
+	"cmp"
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -21,8 +21,6 @@ const (
 	offFile      = "off"
 	localEvery   = 500 * time.Millisecond
 	scratchEvery = time.Second
-	// filesReserve is the inodes that must stay free.
-	filesReserve = 10_000
 )
 
 // localState is what is read from the disk, in the background.
@@ -30,6 +28,7 @@ type localState struct {
 	off    bool
 	closed string
 	disk   runner.Disk
+	floor  Floor // With the reserve of disk space.
 }
 
 // SwitchOff sets or clears a node's off switch. An agent that runs sees it within a second.
@@ -50,6 +49,16 @@ func IsSwitchedOff(stateDir string) bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
+// Nearest returns dir, or the closest folder above it that exists.
+func Nearest(dir string) string {
+	for ; dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
+		if _, err := os.Stat(dir); err == nil {
+			break
+		}
+	}
+	return dir
+}
+
 // ReadDisk returns the room on the file system that holds dir.
 func ReadDisk(dir string) (runner.Disk, error) {
 	var s unix.Statfs_t
@@ -66,19 +75,18 @@ func ReadDisk(dir string) (runner.Disk, error) {
 func (h *Host) checkLocal() {
 	state := &localState{off: IsSwitchedOff(h.cfg.StateDir)}
 	found, _ := h.finder.findings() // Old ones will do.
-	need := runner.Disk{Free: h.cfg.DiskReserve + found.Floor.Disk, Files: filesReserve + found.Floor.Files}
-	last := h.local.Load()
-	if last != nil && last.closed != "" { // Or it would open again as soon as its victims' files were gone.
-		need = runner.Disk{Free: need.Free + h.cfg.DiskReserve/4, Files: need.Files + filesReserve}
+	state.floor = found.Floor
+	state.floor.Disk += h.cfg.DiskReserve
+	need := state.floor
+	if last := h.local.Load(); last != nil && last.closed != "" { // Or it would open again as soon as its victims were gone.
+		need.Disk, need.Files = need.Disk+h.cfg.DiskReserve/4, need.Files+filesReserve
 	}
-	var err error
-	switch state.disk, err = ReadDisk(h.cfg.StateDir); {
-	case err != nil:
-		state.closed = err.Error()
-	case state.disk.Free < need.Free:
-		state.closed = fmt.Sprintf("the disk of %s has under %v free", h.cfg.StateDir, need.Free)
-	case state.disk.Files < need.Files:
-		state.closed = fmt.Sprintf("the disk of %s has under %d inodes free", h.cfg.StateDir, need.Files)
+	state.disk, _ = ReadDisk(h.cfg.StateDir) // Breach reports an error.
+	state.closed = cmp.Or(need.Breach(h.cfg.StateDir), found.Closed)
+	if found.Floor.PIDs > 0 {
+		if err := capPIDs(h.cfg.Scope.batch(), found.Floor.PIDs); err != nil {
+			state.closed = cmp.Or(state.closed, err.Error())
+		}
 	}
 	h.local.Store(state)
 }

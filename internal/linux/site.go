@@ -103,9 +103,10 @@ func (s Scope) Capacity() (grant.Resources, error) {
 
 // site is where a node is. The agent writes it down, and it is all the settings that the keeper has.
 type site struct {
-	Version int
-	Scope   Scope
-	dir     runDir
+	Version  int
+	Scope    Scope
+	StateDir string
+	dir      runDir
 }
 
 const siteVersion = 1

@@ -16,21 +16,26 @@ import (
 // armed is what the agent leaves for the keeper at each step.
 type armed struct {
 	host.Watch
-	Floor grant.Bytes // Sample.MemoryFloor, which the keeper has no way to find out.
+	Floor Floor // The keeper has no way to find it out. It includes the reserve of disk space.
 }
 
 // On file, an armed is little-endian words: the version, its fields, and a checksum that shows up a torn read.
 const (
 	watchVersion = 1
-	watchWords   = 8
+	watchWords   = 12
 	wordSize     = 8
 )
 
 type watchBytes [watchWords * wordSize]byte
 
 func (a armed) encode() (b watchBytes) {
+	var countsActiveCache int64
+	if a.Floor.CountsActiveCache {
+		countsActiveCache = 1
+	}
 	for i, word := range [...]int64{
-		watchVersion, int64(a.Beat), int64(a.LeaseStart), int64(a.Lease.Hold), int64(a.Lease.Expiry), int64(a.Reserve), int64(a.Floor),
+		watchVersion, int64(a.Beat), int64(a.LeaseStart), int64(a.Lease.Hold), int64(a.Lease.Expiry), int64(a.Reserve),
+		int64(a.Floor.Memory), countsActiveCache, int64(a.Floor.Disk), a.Floor.Files, a.Floor.PIDs,
 	} {
 		binary.LittleEndian.PutUint64(b[i*wordSize:], uint64(word))
 	}
@@ -50,7 +55,7 @@ func (b *watchBytes) decode() (armed, bool) {
 			Beat: mono.Time(word(1)), LeaseStart: mono.Time(word(2)),
 			Lease: grant.Lease{Hold: time.Duration(word(3)), Expiry: time.Duration(word(4))}, Reserve: grant.Bytes(word(5)),
 		},
-		Floor: grant.Bytes(word(6)),
+		Floor: Floor{Memory: grant.Bytes(word(6)), CountsActiveCache: word(7) != 0, Disk: grant.Bytes(word(8)), Files: word(9), PIDs: word(10)},
 	}, true
 }
 

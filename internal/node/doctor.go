@@ -10,7 +10,6 @@ import (
 	"io"
 	"log/slog"
 	"os"
-	"path/filepath"
 	"strings"
 	"time"
 
@@ -131,7 +130,7 @@ func describeScope(s linux.Scope) string {
 }
 
 func (d *doctor) checkTrial(ctx context.Context, cfg linux.Config) {
-	trial, err := linux.RunTrial(ctx, cfg, nearest(cfg.StateDir))
+	trial, err := linux.RunTrial(ctx, cfg, linux.Nearest(cfg.StateDir))
 	if !d.note("containers", fmt.Sprintf("a trial container ran under every limit, in %v", trial.Took.Round(time.Millisecond)), err, Failed,
 		"the agent needs Linux 5.12 or later, /bin/sh, writable cgroups, and the right to make namespaces") {
 		return
@@ -157,6 +156,7 @@ func (d *doctor) checkServices(ctx context.Context, scope linux.Scope) {
 		d.note("services", "", err, Failed, "correct the rule; `systemd-cgls` shows the tree")
 		return
 	}
+	found.Services = append(found.Services, d.checkKubernetes(ctx, scope)...)
 	var unread, unpressed error
 	var requested grant.Resources
 	for _, s := range found.Services {
@@ -179,23 +179,13 @@ func (d *doctor) checkServices(ctx context.Context, scope linux.Scope) {
 	}
 }
 
-// nearest returns dir, or the closest folder above it that exists.
-func nearest(dir string) string {
-	for ; dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
-		if _, err := os.Stat(dir); err == nil {
-			break
-		}
-	}
-	return dir
-}
-
 func (d *doctor) checkFolders() {
-	disk, err := linux.ReadDisk(nearest(d.StateDir))
+	disk, err := linux.ReadDisk(linux.Nearest(d.StateDir))
 	d.note("disk", fmt.Sprintf("%v free for %s", disk.Free, d.StateDir),
 		cmp.Or(err, unless(disk.Free > grant.Bytes(d.DiskReserve), "only %v is free for %s", disk.Free, d.StateDir)), Failed,
 		"free some, or move --state-dir")
 	var fs unix.Statfs_t
-	err = unix.Statfs(nearest(d.RunDir), &fs)
+	err = unix.Statfs(linux.Nearest(d.RunDir), &fs)
 	d.note("run folder", d.RunDir+" is in memory", cmp.Or(err, unless(fs.Type == unix.TMPFS_MAGIC, "%s is on a disk, so a slow disk can delay a kill", d.RunDir)),
 		Warning, "put --run-dir on a tmpfs")
 }

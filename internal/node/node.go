@@ -13,11 +13,13 @@ import (
 	"net"
 	"os"
 	"runtime"
+	"slices"
 	"sync"
 
 	"sublet.example/sublet/internal/agent"
 	"sublet.example/sublet/internal/cgroup"
 	"sublet.example/sublet/internal/host"
+	"sublet.example/sublet/internal/kube/kubelet"
 	"sublet.example/sublet/internal/lending"
 	"sublet.example/sublet/internal/linux"
 	"sublet.example/sublet/internal/metrics"
@@ -49,9 +51,10 @@ type survey struct {
 	scope   linux.Scope
 	sources []linux.Source
 	probes  []*probe
+	kubelet *kubelet.Source
 }
 
-func (s *Settings) survey(o Options) (v survey, err error) {
+func (s *Settings) survey(o Options, readOnly bool) (v survey, err error) {
 	if o.Scope != nil {
 		v.scope = *o.Scope
 	} else if v.scope, err = s.Scope(); err != nil {
@@ -61,7 +64,11 @@ func (s *Settings) survey(o Options) (v survey, err error) {
 	if err != nil {
 		return v, SettingError{err}
 	}
-	v.sources, v.probes = append(o.Sources[:len(o.Sources):len(o.Sources)], rules...), probes
+	if v.kubelet, err = s.kubelet(v.scope, o.Log, readOnly); err != nil {
+		return v, SettingError{err}
+	}
+	// The kubelet comes last, so that a rule can give some pods a probe or a request of their own.
+	v.sources, v.probes = append(slices.Concat(o.Sources, rules), v.kubelet), probes
 	return v, nil
 }
 
@@ -78,7 +85,7 @@ func Run(ctx context.Context, s *Settings, o Options) (err error) {
 	if err != nil {
 		return SettingError{err}
 	}
-	v, err := s.survey(o)
+	v, err := s.survey(o, false)
 	if err != nil {
 		return err
 	}
@@ -115,6 +122,7 @@ func Run(ctx context.Context, s *Settings, o Options) (err error) {
 	for _, p := range v.probes {
 		helpers.Go(func() { p.run(ctx) })
 	}
+	helpers.Go(func() { v.kubelet.Run(ctx) })
 	helpers.Go(func() { w.publish(ctx, cfg.RunDir) })
 	if local != nil {
 		helpers.Go(func() {
@@ -177,5 +185,5 @@ func Remove(s *Settings) error {
 	if err != nil {
 		return SettingError{err}
 	}
-	return linux.Remove(scope, s.RunDir, s.StateDir)
+	return linux.Remove(scope, s.RunDir, s.StateDir, kubelet.File)
 }

@@ -30,7 +30,7 @@ const (
 // Observe runs the lending rule on the node's real readings and on imagined batch, until ctx ends. It needs no broker
 // and no privileges, and changes nothing but the folder traces, if that is set.
 func Observe(ctx context.Context, s *Settings, o Options, traces string, out io.Writer) error {
-	v, err := s.survey(o)
+	v, err := s.survey(o, true)
 	if err != nil {
 		return err
 	}
@@ -45,6 +45,7 @@ func Observe(ctx context.Context, s *Settings, o Options, traces string, out io.
 			return SettingError{fmt.Errorf("--traces: %w", err)}
 		}
 	}
+	go v.kubelet.Run(ctx)
 	for _, p := range v.probes {
 		go p.run(ctx)
 	}

@@ -32,6 +32,8 @@ type Settings struct {
 	Services    []Rule `group:"Services" placeholder:"RULE" help:"The services to protect, such as 'unit=web.service cpu=4 memory=8Gi' or 'cgroup=kubepods.slice/*/*'. Keys: unit or cgroup, cpu, memory, name, probe, target. The first rule that matches stands."`
 	MemoryFloor Size   `group:"Services" default:"0" help:"Free memory below which the service scheduler evicts its own work. Sublet's reserve lies above it."`
 
+	Kubernetes
+
 	User         string   `group:"Containers" default:"nobody" help:"Whom containers run as (default: ${default})."`
 	Users        []string `group:"Containers" placeholder:"USER" help:"Other users that a spec may ask for. With none, an image may run under any number but 0."`
 	BareCommands bool     `group:"Containers" default:"true" negatable:"" help:"Run commands that have no image. They can read what their user can."`

@@ -22,6 +22,7 @@ type Host struct {
 	SampleErr   error
 	EnforceErr  error
 	SwitchedOff bool
+	Closed      string
 
 	Limits host.Limits
 	Starts []container.ID // Every start, in order.
@@ -103,7 +104,7 @@ func (h *Host) Sample(s *host.Sample) error {
 	h.Service.Memory = h.Use.Memory
 	*s = host.Sample{
 		At: h.Now, Unix: int64(h.Now) / int64(time.Second), Capacity: h.Capacity, Services: append(s.Services[:0], h.Service),
-		BatchCPU: h.batchCPU, BatchMemory: h.Held(host.Gone).Memory, SwitchedOff: h.SwitchedOff,
+		BatchCPU: h.batchCPU, BatchMemory: h.Held(host.Gone).Memory, SwitchedOff: h.SwitchedOff, Closed: h.Closed,
 	}
 	return h.SampleErr
 }

@@ -3,25 +3,13 @@
 package linux_test
 
 import (
-	"archive/tar"
-	"bytes"
-	"debug/elf"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"net/http"
-	"net/http/httptest"
 	"os"
-	"os/exec"
-	"path"
 	"path/filepath"
-	"runtime"
 	"strings"
-	"sync/atomic"
 	"testing"
 
-	"github.com/opencontainers/go-digest"
-	"github.com/opencontainers/image-spec/specs-go"
 	oci "github.com/opencontainers/image-spec/specs-go/v1"
 
 	"sublet.example/sublet/container"
@@ -30,106 +18,14 @@ import (
 	"sublet.example/sublet/internal/runner/image"
 )
 
-// privateContainerd starts a containerd that shares no socket or folder with any other.
-func privateContainerd(t *testing.T) (socket string) {
-	program, err := exec.LookPath("containerd")
-	if err != nil {
-		t.Skip("this test needs containerd:", err)
-	}
-	dir, err := os.MkdirTemp("", "ctd") // A socket's path must be short.
-	if err != nil {
-		t.Fatal(err)
-	}
-	socket = filepath.Join(dir, "sock")
-	config := fmt.Sprintf(`version = 2
-root = "%[1]s/root"
-state = "%[1]s/state"
-disabled_plugins = ["io.containerd.grpc.v1.cri", "io.containerd.internal.v1.opt", "io.containerd.snapshotter.v1.aufs", "io.containerd.nri.v1.nri"]
-grpc.address = %[2]q
-`, dir, socket)
-	cmd := exec.Command(program, "--config", filepath.Join(dir, "config"))
-	if err := errors.Join(os.WriteFile(filepath.Join(dir, "config"), []byte(config), 0o600), cmd.Start()); err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { _, _, _ = cmd.Process.Kill(), cmd.Wait(), os.RemoveAll(dir) })
-	return socket
-}
-
-type entry struct {
-	name, content, link string
-	mode                int64
-}
-
-func layer(t *testing.T, entries ...entry) []byte {
-	var b bytes.Buffer
-	w := tar.NewWriter(&b)
-	for _, e := range entries {
-		h := &tar.Header{Name: e.name, Mode: e.mode, Size: int64(len(e.content)), Linkname: e.link}
-		if e.link != "" {
-			h.Typeflag = tar.TypeSymlink
-		}
-		err := w.WriteHeader(h)
-		if _, wrote := w.Write([]byte(e.content)); errors.Join(err, wrote) != nil {
-			t.Fatal(err, wrote)
-		}
-	}
-	_ = w.Close()
-	return b.Bytes()
-}
-
-// registry serves one image, under any name, to the user "me".
-func registry(t *testing.T, config oci.ImageConfig, layers ...[]byte) (address string, requests *atomic.Int64) {
-	blobs := map[string][]byte{}
-	add := func(kind string, content []byte) oci.Descriptor {
-		blobs[digest.FromBytes(content).String()] = content
-		return oci.Descriptor{MediaType: kind, Digest: digest.FromBytes(content), Size: int64(len(content))}
-	}
-	encode := func(v any) []byte { b, _ := json.Marshal(v); return b }
-	manifest := oci.Manifest{Versioned: specs.Versioned{SchemaVersion: 2}, MediaType: oci.MediaTypeImageManifest}
-	described := oci.Image{Platform: oci.Platform{OS: "linux", Architecture: runtime.GOARCH}, Config: config, RootFS: oci.RootFS{Type: "layers"}}
-	for _, l := range layers {
-		manifest.Layers = append(manifest.Layers, add(oci.MediaTypeImageLayer, l))
-		described.RootFS.DiffIDs = append(described.RootFS.DiffIDs, digest.FromBytes(l))
-	}
-	manifest.Config = add(oci.MediaTypeImageConfig, encode(described))
-	blobs["1"] = blobs[add(manifest.MediaType, encode(manifest)).Digest.String()]
-	requests = new(atomic.Int64)
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		requests.Add(1)
-		blob, found := blobs[path.Base(r.URL.Path)]
-		if user, password, _ := r.BasicAuth(); user != "me" || password != "hunter2" {
-			w.Header().Set("WWW-Authenticate", `Basic realm="test"`)
-			w.WriteHeader(http.StatusUnauthorized)
-		} else if !found {
-			w.WriteHeader(http.StatusNotFound)
-		} else {
-			w.Header().Set("Content-Type", manifest.MediaType)
-			w.Header().Set("Content-Length", fmt.Sprint(len(blob)))
-			w.Header().Set("Docker-Content-Digest", digest.FromBytes(blob).String())
-			_, _ = w.Write(blob)
-		}
-	}))
-	t.Cleanup(server.Close)
-	return server.Listener.Addr().String(), requests
-}
-
-func staticBusyBox(t *testing.T) string {
-	program, err := exec.LookPath("busybox")
-	if f, notELF := elf.Open(program); err != nil || notELF != nil || f.Section(".interp") != nil {
-		t.Skip("this test needs a static busybox")
-	}
-	content, _ := os.ReadFile(program)
-	return string(content)
-}
-
 func TestAnImageRunsThroughContainerd(t *testing.T) {
 	n := newNode(t, 2)
 	bait := filepath.Join(n.Share, "bait")
-	address, requests := registry(t,
+	address, requests := linuxtest.Registry(t,
 		oci.ImageConfig{Entrypoint: []string{"sh", "-c"}, Cmd: []string{"echo $GREETING from $PWD as $(id -u)"}, Env: []string{"GREETING=hello", "PATH=/bin"}, WorkingDir: "/app", User: "root"},
-		layer(t, entry{name: "bin/busybox", content: staticBusyBox(t), mode: 0o4755}, entry{name: "bin/sh", link: "busybox"}, entry{name: "old", mode: 0o644}),
-		layer(t, entry{name: ".wh.old"}, entry{name: "out", link: n.Share}, entry{name: "etc/hosts", link: bait}, entry{name: "up", link: "/proc/1/root" + n.Share}))
-	store, err := image.New(privateContainerd(t), []string{address + "/team/"})
+		linuxtest.Layer(t, linuxtest.Entry{Name: "bin/busybox", Content: linuxtest.BusyBox(t), Mode: 0o4755}, linuxtest.Entry{Name: "bin/sh", Link: "busybox"}, linuxtest.Entry{Name: "old", Mode: 0o644}),
+		linuxtest.Layer(t, linuxtest.Entry{Name: ".wh.old"}, linuxtest.Entry{Name: "out", Link: n.Share}, linuxtest.Entry{Name: "etc/hosts", Link: bait}, linuxtest.Entry{Name: "up", Link: "/proc/1/root" + n.Share}))
+	store, err := image.New(linuxtest.Containerd(t), []string{address + "/team/"})
 	if err != nil {
 		t.Fatal(err)
 	}

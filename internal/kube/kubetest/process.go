@@ -4,6 +4,7 @@
 package kubetest
 
 import (
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -64,9 +65,10 @@ func AwaitWithin(tb testing.TB, patience time.Duration, what string, done func()
 // Process is a program that a test started. If the test fails, the end of its output is shown.
 type Process struct {
 	*exec.Cmd
-	tb   testing.TB
-	log  string
-	done chan struct{}
+	Input io.Writer
+	tb    testing.TB
+	log   string
+	done  chan struct{}
 }
 
 // Start runs a program until the test ends.
@@ -77,6 +79,8 @@ func Start(tb testing.TB, program string, args ...string) *Process {
 	Must(tb, err)
 	defer log.Close()
 	p.Stdout, p.Stderr, p.SysProcAttr = log, log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	p.Input, err = p.StdinPipe()
+	Must(tb, err)
 	Must(tb, p.Start())
 	go func() {
 		_ = p.Wait() // Most are killed.

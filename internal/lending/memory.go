@@ -10,12 +10,16 @@ import (
 	"sublet.example/sublet/mono"
 )
 
-const (
+var (
 	// lookAhead is how far ahead of a growing service the guard kills: one step until it looks again, and the time
 	// until its victims' memory flows.
-	lookAhead = 250 * time.Millisecond
+	lookAhead = time.Duration(tune("LOOK", 150)) * time.Millisecond
 	// stuckAfter is the time past its KillTime after which a dying container no longer counts as memory on its way back.
 	stuckAfter = 600 * time.Millisecond
+	// mustFit is how long allocations may exceed idle memory: 2 s, less the steps in which that is seen.
+	mustFit = 1800 * time.Millisecond
+	// soonFreed is what one victim gives back within lookAhead.
+	soonFreed = freeRate * grant.Bytes((lookAhead-killLatency)/time.Millisecond) / 1000
 	// leastSpan is the shortest time over which a rate is taken.
 	leastSpan = host.Step / 5
 )
@@ -23,10 +27,14 @@ const (
 // MemoryGuard kills batch just in time for the services' memory. Memory can't be squeezed, so this is the whole
 // of its defence; the agent's policy and the keeper share it. The zero value is ready to use.
 type MemoryGuard struct {
-	at     mono.Time
-	used   grant.Bytes // By everything but batch, as of at.
-	growth float64     // Of used, in bytes a second; never negative.
-	wakeAt grant.Bytes
+	at        mono.Time
+	used      grant.Bytes // By everything but batch, as of at.
+	growth    float64     // Of used, in bytes a second; never negative.
+	earlier   [2]float64  // The two rates before it.
+	sustained float64     // The least of the three.
+	fittedAt  mono.Time   // When allocations, dying containers included, last fitted beside the services.
+	wakeAt    grant.Bytes
+	lows      []grant.Bytes // Each service's memory when the total last stood still or fell.
 }
 
 // Guard sets d's memory limit and wake-up, and evicts what the services leave no room for. It returns that room.
@@ -36,28 +44,69 @@ func (g *MemoryGuard) Guard(s *host.Sample, containers []host.Container, reserve
 		used += s.Services[i].Memory
 	}
 	g.measure(s.At, used)
-	usable := s.Capacity.Memory - s.MemoryFloor
-	coming := grant.Bytes(g.growth * lookAhead.Seconds())
-	room := max(0, usable-used-reserve-coming)
-
-	var held, stuck grant.Bytes
-	for i := range containers {
-		k := &containers[i]
-		if k.Phase < host.Dying {
-			held += k.Request.Memory
-		} else if k.Phase == host.Dying && s.At.Sub(k.Since) > KillTime(k.Request.Memory)+stuckAfter {
-			stuck += k.Memory
+	if g.growth == 0 || len(g.lows) != len(s.Services) {
+		g.lows = g.lows[:0]
+		for i := range s.Services {
+			g.lows = append(g.lows, s.Services[i].Memory)
 		}
 	}
-	if short := held + stuck - room; short > 0 && held > 0 {
-		evictForMemory(s, containers, short, d, fmt.Sprintf(
-			"services held %v of %v and grew %v/s; with a reserve of %v that left %v, and batch held %v",
-			used, usable, grant.Bytes(g.growth), reserve, room, held+stuck))
+	usable := s.Capacity.Memory - s.MemoryFloor
+
+	var allocated, largest, held, stuck, flowing grant.Bytes
+	for i := range containers {
+		k := &containers[i]
+		if k.Phase == host.Gone {
+			continue
+		}
+		allocated, largest = allocated+k.Request.Memory, max(largest, k.Request.Memory)
+		switch {
+		case k.Phase < host.Dying:
+			held += k.Request.Memory
+		case s.At.Sub(k.Since) > KillTime(k.Request.Memory)+stuckAfter:
+			stuck += k.Memory
+		default:
+			flowing += max(0, k.Memory-soonFreed)
+		}
+	}
+	if allocated <= usable-used {
+		g.fittedAt = s.At
+	}
+	room := max(0, usable-used-reserve-grant.Bytes(g.growth*lookAhead.Seconds()))
+	if over := s.At.Sub(g.fittedAt); g.sustained > 0 && over+KillTime(largest) > mustFit {
+		room = min(room, g.roomAhead(containers, usable-used, held, largest))
+	}
+	if held > 0 && (held+stuck > room || held+stuck+flowing > room+reserve) {
+		readings := fmt.Sprintf("services held %v of %v and grew %v/s, %s most; a reserve of %v left %v, and batch held %v",
+			used, usable, grant.Bytes(g.growth), g.grower(s), reserve, room, held+stuck)
+		// First enough memory, then enough victims at once to outrun the growth: each one frees only so fast.
+		freed := evictForMemory(containers, held+stuck-room, s.Capacity.Memory, readings, d)
+		if g.growth > 0 {
+			evictForMemory(containers, held+stuck+flowing-freed-room-reserve, soonFreed, readings, d)
+		}
 	}
 	d.Limits.Memory = max(0, usable-used-reserve/2)
 	d.Limits.WakeAt = g.wake(usable-reserve-held, used, reserve)
 	d.Usage.Services.Memory, d.Usage.Batch.Memory = used, s.BatchMemory
 	return room
+}
+
+// roomAhead returns the room that will be left once the victims that are dying or next in line have gone. A victim's
+// request stays allocated until its last page is free, so under steady growth one victim overlaps the next. Killing
+// that far ahead makes a moment at which allocations fit the machine again, as they must within 2 s.
+func (g *MemoryGuard) roomAhead(containers []host.Container, idle, held, largest grant.Bytes) grant.Bytes {
+	after := func(victim grant.Bytes) grant.Bytes {
+		return max(0, idle-grant.Bytes(g.sustained*(KillTime(victim)+host.Step).Seconds()))
+	}
+	var slowest grant.Bytes
+	for i := range containers {
+		if containers[i].Phase == host.Dying {
+			slowest = max(slowest, containers[i].Memory)
+		}
+	}
+	for _, i := range Victims(containers, grant.Resources{Memory: held - after(largest)}, liveMemory(&Decision{}, largest)) {
+		slowest = max(slowest, containers[i].Request.Memory)
+	}
+	return after(slowest)
 }
 
 func (g *MemoryGuard) measure(now mono.Time, used grant.Bytes) {
@@ -67,6 +116,8 @@ func (g *MemoryGuard) measure(now mono.Time, used grant.Bytes) {
 	}
 	if g.at != 0 {
 		g.growth = max(0, float64(used-g.used)/span.Seconds())
+		g.sustained = min(g.growth, g.earlier[0], g.earlier[1])
+		g.earlier = [2]float64{g.growth, g.earlier[0]}
 	}
 	g.at, g.used = now, used
 }
@@ -79,16 +130,32 @@ func (g *MemoryGuard) wake(line, used, reserve grant.Bytes) grant.Bytes {
 	return g.wakeAt
 }
 
-func evictForMemory(s *host.Sample, containers []host.Container, short grant.Bytes, d *Decision, readings string) {
-	size := func(k *host.Container) grant.Resources {
-		if k.Phase >= host.Dying {
+// grower names the service whose memory is furthest above its recent low.
+func (g *MemoryGuard) grower(s *host.Sample) string {
+	name, most := "other processes", grant.Bytes(0)
+	for i := range min(len(s.Services), len(g.lows)) {
+		if grown := s.Services[i].Memory - g.lows[i]; grown > most {
+			name, most = s.Services[i].Name, grown
+		}
+	}
+	return name
+}
+
+// evictForMemory evicts enough to cover short, counting at most each for one victim. It returns what they free soon.
+func evictForMemory(containers []host.Container, short, each grant.Bytes, readings string, d *Decision) (freed grant.Bytes) {
+	for _, i := range Victims(containers, grant.Resources{Memory: short}, liveMemory(d, each)) {
+		d.evict(&containers[i], container.ReclaimedMemory, readings, 0)
+		freed += min(containers[i].Request.Memory, soonFreed)
+	}
+	return freed
+}
+
+// liveMemory sizes each container that is not yet a victim by its memory, up to most.
+func liveMemory(d *Decision, most grant.Bytes) Size {
+	return func(k *host.Container) grant.Resources {
+		if k.Phase >= host.Dying || d.Evicting(k.ID) {
 			return grant.Resources{}
 		}
-		return grant.Resources{Memory: k.Request.Memory}
-	}
-	for _, i := range Victims(containers, grant.Resources{Memory: short}, size) {
-		k := &containers[i]
-		detail := fmt.Sprintf("%s; it had priority %d and %.0f core-seconds to lose", readings, k.Priority, k.CPU.Seconds())
-		d.Evict = append(d.Evict, Eviction{ID: k.ID, Why: container.End{Reason: container.ReclaimedMemory, Detail: detail}})
+		return grant.Resources{Memory: min(k.Request.Memory, most)}
 	}
 }

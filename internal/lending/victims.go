@@ -1,6 +1,7 @@
 package lending
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -77,4 +78,10 @@ func share(have, need int64) float64 {
 // Evicting reports whether d already evicts the container.
 func (d *Decision) Evicting(id container.ID) bool {
 	return slices.ContainsFunc(d.Evict, func(e Eviction) bool { return e.ID == id })
+}
+
+// evict adds a victim, with the readings that condemned it and the reason why it was the one.
+func (d *Decision) evict(k *host.Container, reason container.Reason, readings string, within time.Duration) {
+	detail := fmt.Sprintf("%s; it cost least, at priority %d with %.0f core-seconds done", readings, k.Priority, k.CPU.Seconds())
+	d.Evict = append(d.Evict, Eviction{ID: k.ID, Why: container.End{Reason: reason, Detail: detail}, Within: within})
 }

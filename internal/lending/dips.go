@@ -1,0 +1,52 @@
+package lending
+
+import (
+	"time"
+
+	"sublet.example/sublet/mono"
+)
+
+var (
+	// A dip begins when containers' speed falls under dipBelow, and has passed once they could have dipOver again.
+	dipBelow, dipOver = tune("DEEP", 0.36), tune("OVER", 0.75)
+	// longestDip is the most seconds that a dip can last and still be ridden out.
+	longestDip = int(tune("PATHIGH", 48))
+)
+
+// dips learns whether a node's deep dips in idle CPU pass by themselves, as spikes do, or last, as a surge does.
+type dips struct {
+	held    float64 // The requests at the start of the present dip. Zero outside one.
+	seconds int
+	passing float64      // The recent share of dips that passed in time.
+	long    [2]mono.Time // When the last two passed that used up much of a minute's slack.
+}
+
+func (p *dips) add(now mono.Time, speed, available, held float64) {
+	switch {
+	case p.held == 0 && speed < dipBelow:
+		p.held, p.seconds = held, 0
+	case p.held == 0:
+	case available > p.held*dipOver:
+		if p.seconds >= 3 && p.seconds < longestDip {
+			p.passing += (1 - p.passing) * 0.55
+		}
+		if p.seconds >= 12 && p.seconds < longestDip {
+			p.long = [2]mono.Time{now, p.long[0]}
+		}
+		p.held = 0
+	default:
+		if p.seconds++; p.seconds == longestDip {
+			p.passing *= 0.75
+		} else if p.seconds > minuteLen {
+			p.held = 0
+		}
+	}
+}
+
+// shouldPass reports whether the node is in a dip that is worth waiting out.
+func (p *dips) shouldPass() bool { return p.held > 0 && p.seconds < longestDip && p.passing > 0.5 }
+
+// frequent reports whether long dips come so often that containers need full speed between them.
+func (p *dips) frequent(now mono.Time) bool {
+	return p.long[1] != 0 && now.Sub(p.long[1]) < 15*time.Minute
+}

@@ -1,0 +1,153 @@
+package lending
+
+import (
+	"fmt"
+	"time"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/host"
+	"sublet.example/sublet/mono"
+)
+
+var (
+	// Every container gets a third of its request over any minute: 20 s at full speed. Kills are planned for owedPlanned,
+	// so that a wobble is no emergency, and forced at owedAtLeast.
+	owedPlanned, owedAtLeast = tune("OWED", 20.8), 20.1
+	// A squeeze ends in kills once the speed that would keep that promise reaches patience, or the minute has only
+	// closing seconds left. Waiting longer may see the dip pass, but takes many more kills if it does not.
+	patience = tune("PATLOW", 0.38)
+	closing  = int(tune("CLOSING", 12))
+	// overkill keeps one round of kills from being followed by another.
+	overkill = tune("OVERKILL", 1.05)
+	// cpuNotice is the most notice that a container evicted for CPU gets.
+	cpuNotice = time.Second
+	availTau  = tune("AVAILTAU", 5)
+)
+
+// squeeze decides when slowing batch down is no longer enough.
+type squeeze struct {
+	odometer  odometer
+	speeds    minute  // The odometer's progress in each second.
+	counted   float64 // Its reading at the last second.
+	available float64 // The cores that batch may have, smoothed.
+	latest    float64 // The same, as of this step.
+	dips      dips
+}
+
+// step counts the speed that containers were allowed, and evicts those whose minute is about to end short.
+func (q *squeeze) step(now mono.Time, containers []host.Container, speed float64, r *reading, available float64, d *Decision) {
+	q.latest = available
+	ease(&q.available, available, r.span, availTau)
+	const span = time.Minute - 3*host.Step
+	if q.odometer.advance(now, speed)-q.odometer.at(now.Add(-span)) >= owedAtLeast {
+		return
+	}
+	for i := range containers {
+		if k := &containers[i]; k.Phase < host.Dying && now.Sub(k.Started) >= span && !d.Evicting(k.ID) {
+			d.evict(k, container.ReclaimedCPU, fmt.Sprintf("services used %.1f of %.0f cores, and over the last minute "+
+				"had left batch under a third of its requests", r.used, r.capacity), 0)
+		}
+	}
+}
+
+// eachSecond evicts early, while a few kills are enough to keep the promise for the rest.
+func (q *squeeze) eachSecond(now mono.Time, containers []host.Container, m mean, b batch, d *Decision) {
+	speed := min(1, (q.odometer.reading-q.counted)/m.span)
+	q.counted = q.odometer.reading
+	q.speeds.add(speed, 1)
+	q.dips.add(now, speed, m.available, b.held.cpu)
+	// Hope for the best of the recent readings, and plan for the worst, unless the dip is ending.
+	hope, plan := max(q.available, m.available, q.latest), min(q.available, m.available)
+	if q.latest > 1.5*plan {
+		plan = q.latest
+	}
+	if hope >= b.held.cpu || speed > 0.6 && q.speeds.mean() > 0.8 || q.dips.shouldPass() {
+		return
+	}
+	readings := func() string {
+		return fmt.Sprintf("services used %.1f cores and left %.1f for the %.1f that batch requested, "+
+			"too little for each container to get a third", m.used, m.available, b.held.cpu)
+	}
+	for i := range containers {
+		if k := &containers[i]; k.Phase < host.Dying && q.starved(now, k, hope/b.held.cpu) && !d.Evicting(k.ID) {
+			d.evict(k, container.ReclaimedCPU, readings(), 0)
+		}
+	}
+	need := q.needed(now.Sub(containers[0].Started), hope/b.held.cpu)
+	if need == 0 {
+		return
+	}
+	size := func(k *host.Container) grant.Resources {
+		if k.Phase >= host.Dying || d.Evicting(k.ID) {
+			return grant.Resources{}
+		}
+		return grant.Resources{CPU: k.Request.CPU}
+	}
+	excess := grant.Resources{CPU: -milli(plan / min(1, need*overkill))}
+	for i := range containers {
+		excess = excess.Add(size(&containers[i]))
+	}
+	for _, i := range Victims(containers, excess, size) {
+		d.evict(&containers[i], container.ReclaimedCPU, readings(), cpuNotice)
+	}
+}
+
+// starved reports whether a container has been squeezed from its start, to under a third of its speed. It has next
+// to nothing to lose, and is better off on another node.
+func (q *squeeze) starved(now mono.Time, k *host.Container, speed float64) bool {
+	const grace, ahead = 8 * time.Second, 1.5
+	age := now.Sub(k.Started)
+	return age >= grace && age < time.Minute-time.Second && q.odometer.reading-q.odometer.at(k.Started)+ahead*speed < (age.Seconds()+ahead)/3
+}
+
+// needed looks at every minute that has already begun, and can still be saved. It returns the speed that the
+// survivors must get from now on, or zero if the present speed will do or it is too soon to kill.
+func (q *squeeze) needed(oldest time.Duration, speed float64) float64 {
+	var need, had float64
+	var due bool
+	for past := range min(int(oldest/time.Second)+2, minuteLen) {
+		left := minuteLen - past
+		owed := owedAtLeast + (owedPlanned-owedAtLeast)*min(1, float64(left)/float64(closing))
+		if wanted := (owed - had) / float64(left); wanted <= 1 && left > 2 {
+			need = max(need, wanted)
+			due = due || wanted > speed && (wanted >= patience || left <= closing)
+		}
+		had += q.speeds.ago(past)
+	}
+	if !due {
+		return 0
+	}
+	return need
+}
+
+// odometer adds up the speed that containers are allowed, as a share of their requests, and remembers a minute of it.
+type odometer struct {
+	reading float64 // In seconds at full speed.
+	step    int64   // The step of the monotonic clock that reading is for.
+	now     mono.Time
+	marks   [time.Minute / host.Step]float64
+}
+
+func (o *odometer) advance(now mono.Time, speed float64) float64 {
+	step, size := int64(now)/int64(host.Step), int64(len(o.marks))
+	if o.now == 0 || now.Sub(o.now) > longestSpan {
+		// Time that went unseen, before a restart or in a pause, counts as paid.
+		for back := range size {
+			o.marks[(step-back+size)%size] = o.reading - (time.Duration(back) * host.Step).Seconds()
+		}
+		o.step, o.now = step, now
+	}
+	for o.step < step {
+		o.step++
+		o.marks[o.step%size] = o.reading + speed*mono.Time(o.step*int64(host.Step)).Sub(o.now).Seconds()
+	}
+	o.reading, o.now = o.reading+speed*now.Sub(o.now).Seconds(), now
+	return o.reading
+}
+
+// at returns the reading at the first mark after t, which must be within the last minute.
+func (o *odometer) at(t mono.Time) float64 {
+	size := int64(len(o.marks))
+	return o.marks[(int64(t)/int64(host.Step)+1+size)%size]
+}

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -52,6 +53,30 @@ func TestV2APoliteStopDoesNotBlockAnUrgentOne(t *testing.T) {
 	s.wantEnds(map[container.ID]container.Reason{"c0": container.Stopped, "c1": container.ReclaimedMemory})
 }
 
+func TestV3NoRoomIsOfferedThatWouldBeKilledFor(t *testing.T) {
+	job := container.Spec{Request: size(1, 4)}
+	resubmit := func(s *story, memoryAt func(second int) grant.Bytes) {
+		for second := range 600 {
+			s.host.Use.Memory = memoryAt(second) * grant.GiB
+			s.run(time.Second)
+			if s.host.Held(host.Gone).IsZero() {
+				s.start(container.ID(fmt.Sprint("job", len(s.answers))), job)
+			}
+		}
+	}
+	s := newStory(t, size(16, 64), size(6, 60))
+	if resubmit(s, func(int) grant.Bytes { return 60 }); len(s.host.Starts) != 0 {
+		t.Errorf("on a full node it started %v", s.host.Starts)
+	}
+	s = newStory(t, size(16, 64), size(6, 58))
+	if resubmit(s, func(second int) grant.Bytes { return 58 + grant.Bytes(second/5%2*3) }); len(s.host.Kills) > 2 {
+		t.Errorf("on a swinging node it killed %v", s.host.Kills)
+	}
+	if resubmit(s, func(int) grant.Bytes { return 58 }); s.host.Held(host.Gone).IsZero() {
+		t.Error("lending did not resume")
+	}
+}
+
 func TestTheLowestPriorityGoesFirst(t *testing.T) {
 	s := newStory(t, size(16, 64), size(6, 38))
 	s.fill(1, container.Spec{Request: size(1, 4), Priority: -1})
@@ -97,8 +122,8 @@ func TestAPoolWithoutSqueezingKillsInstead(t *testing.T) {
 	s.fill(6, small)
 	s.host.Use = size(12, 20)
 	s.run(2 * time.Second)
-	if held := s.host.Held(host.Gone); held.CPU > 4*grant.Core || held.IsZero() {
-		t.Errorf("holds %v", held)
+	if held := s.host.Held(host.Gone); held.CPU > s.terms.Target.CPU || held.IsZero() || len(s.host.Kills) == 0 {
+		t.Errorf("holds %v under a target of %v", held, s.terms.Target)
 	}
 }
 

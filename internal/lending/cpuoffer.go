@@ -7,20 +7,18 @@ import (
 	"sublet.example/sublet/mono"
 )
 
-var (
+const (
 	// maxInflation is the most of a machine that is offered because batch itself makes the services look busier.
-	maxInflation = tune("INFL", 0.04)
+	maxInflation = 0.04
 	// allowance is how far, as a share of the machine, a minute's offers may average above the idle CPU as measured.
-	allowance = tune("ALLOW", 0.046)
+	allowance = 0.046
 	// jumpShare is the change in idle CPU, as a share of the machine, that is followed at once.
-	jumpShare = tune("JUMP", 0.06)
-	levelTau  = tune("LEVELTAU", 6)
-	deadband  = tune("DEAD", 0.3)
-	// New work is offered only while it would run at no less than 1/stretchNow of its speed now, and
-	// 1/stretchPeak through the node's recurring peaks.
-	stretchNow  = tune("STRETCHNOW", 1.07)
-	stretchPeak = tune("STRETCHPEAK", 2.8)
-	rampAhead   = tune("RAMPAHEAD", 60)
+	jumpShare = 0.06
+	// stretchNow is the most that new work is slowed by what is already there. A little keeps the node full through
+	// noise; more only adds to the work in hand when a surge comes.
+	stretchNow = 1.07
+	// rampAhead is the seconds of a sustained rise that the offer gives up in advance.
+	rampAhead = 60
 )
 
 // cpuOffer follows the idle CPU in coarse steps: slowly through noise, and at once when the load jumps.
@@ -37,19 +35,19 @@ type cpuOffer struct {
 	excess minute // Offered, less idle and the allowance.
 }
 
-// step takes a reading and the cores that batch fills, and returns the offer.
-func (o *cpuOffer) step(now mono.Time, r *reading, filled float64) float64 {
+// step takes a reading and the cores that batch fills, and makes the offer's large falls.
+func (o *cpuOffer) step(now mono.Time, r *reading, filled float64) {
 	idle := r.capacity - r.used
-	idle += min(maxInflation*r.capacity, interference*r.used*filled/max(idle, 1e-3)) - r.unproven.cpu
+	idle += min(maxInflation*r.capacity, interference*r.used*fill(filled, idle)) - r.unproven.cpu
 	if !o.begun {
 		o.fast, o.level, o.begun = idle, idle, true
 	}
 	before := o.fast
 	ease(&o.fast, idle, r.span, 0.1)
-	ease(&o.level, idle, r.span, levelTau)
+	ease(&o.level, idle, r.span, 6)
 	jump := max(jumpShare*r.capacity, 4*o.scatter)
 	gap := math.Abs(o.fast - o.level)
-	ease(&o.scatter, min(gap, jump/4+r.capacity/200, math.Abs(o.fast-before)*tune_scat), r.span, 60)
+	ease(&o.scatter, min(gap, jump/4+r.capacity/200, math.Abs(o.fast-before)*5), r.span, 60)
 	if gap > jump {
 		o.level = o.fast
 	}
@@ -58,51 +56,39 @@ func (o *cpuOffer) step(now mono.Time, r *reading, filled float64) float64 {
 		o.level, o.fellAt = o.fast, now
 		o.offer = floorTo(o.fast-3*max(0, before-o.fast), step)
 	}
-	return o.offer
 }
 
-var tune_dipStretch = tune("DIPSTRETCH", 1)
-var tune_floor, tune_plus = tune("FLOOR", 2), tune("PLUS", 0.5)
-var tune_scat = tune("SCAT", 5)
-
-func (o *cpuOffer) eachSecond(now mono.Time, r *reading, m mean, b batch, past *past, dipping bool) {
-	step := grain(r.capacity / 32)
-	want, band := max(o.level-rampAhead*past.ramp.rate, min(o.level, step*tune_floor)), step*(0.5+deadband)+o.scatter/2
-	ceiling := min(stretchNow*max(past.availableNow, m.available)+step*tune_plus, o.affordable(r, m))
-	ceiling = min(ceiling, past.cpuCeiling(now, r.capacity, b))
+// eachSecond makes the offer's small moves. dipping says that containers need full speed between frequent dips.
+func (o *cpuOffer) eachSecond(now mono.Time, m *second, b batch, h *habits, dipping bool) {
+	step := grain(m.capacity / 32)
+	want := max(o.level-rampAhead*h.ramp.rate, min(o.level, 2*step))
+	ceiling := min(stretchNow*max(h.availableNow, m.available)+step/2, h.cpuCeiling(now, m.capacity, b), o.affordable(m))
 	if dipping {
-		ceiling = min(ceiling, m.available*tune_dipStretch+step/4)
+		ceiling = min(ceiling, m.available+step/4)
 	}
 	o.heldBack = ceiling < want-step
-	next := o.offer
+	next, band := o.offer, 0.8*step+o.scatter/2
 	switch {
-	case o.offer > ceiling+step/4:
-		next = floorTo(min(want+step/2, ceiling), step)
-	case want < o.offer-band:
-		next = floorTo(want+step/2, step)
+	case o.offer > ceiling+step/4, want < o.offer-band:
+		next, o.fellAt = floorTo(min(want+step/2, ceiling), step), now
 	case want > o.offer+band && now.Sub(o.fellAt) > time.Second/2:
 		next = max(o.offer, floorTo(min(want+step/2, ceiling-step/4), step))
 	}
-	if next < o.offer {
-		o.fellAt = now
-	}
-	o.offer = o.damper.pass(o.offer, next, b.held.cpu, r.capacity)
+	o.offer = o.damper.pass(o.offer, next, b.held.cpu, m.capacity)
 }
 
 // affordable returns the highest offer that leaves every minute's mean offer able to end within the idle CPU.
-func (o *cpuOffer) affordable(r *reading, m mean) float64 {
-	allowed := m.idle + allowance*r.capacity
+func (o *cpuOffer) affordable(m *second) float64 {
+	allowed := m.idle() + allowance*m.capacity
 	o.excess.add(m.offered-allowed, 0)
-	// A debt can be repaid by offering nothing, which earns the allowance and some part of today's idle CPU each second.
-	repay := allowance*r.capacity + m.idle/2
+	// A debt can be repaid by offering nothing. Count on only a part of what that would earn each second.
+	repay := allowance*m.capacity/2 + m.idle()/4
 	var debt float64
 	spare := math.Inf(1)
 	for past := range minuteLen {
 		left := float64(minuteLen - past)
-		spare = min(spare, (repay*(left-1)*tune_repay-debt)/min(left, 5))
+		spare = min(spare, (repay*(left-1)-debt)/min(left, 5))
 		debt += o.excess.ago(past)
 	}
 	return allowed + spare
 }
-
-var tune_repay = tune("REPAY", 0.5)

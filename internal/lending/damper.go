@@ -1,13 +1,13 @@
 package lending
 
-var (
+const (
 	// turnShare is the part of the machine from which a rise and a fall make a turn.
 	turnShare = 0.05
 	// A node earns one turn in turnEvery seconds, and can save turnBurst.
-	turnEvery = tune("TURNEVERY", 150)
-	turnBurst = tune("TURNBURST", 3)
+	turnEvery = 150
+	turnBurst = 3
 	// worthShare is the part of an offer that must stand empty for a rise to be worth a turn that is not earned.
-	worthShare = tune("WORTH", 0.25)
+	worthShare = 0.25
 )
 
 // damper keeps an offer from flapping. It never delays a fall. It delays a rise only on a node that has used up its

@@ -6,11 +6,11 @@ import (
 	"sublet.example/sublet/mono"
 )
 
-var (
+const (
 	// A dip begins when containers' speed falls under dipBelow, and has passed once they could have dipOver again.
-	dipBelow, dipOver = tune("DEEP", 0.36), tune("OVER", 0.75)
+	dipBelow, dipOver = 0.36, 0.75
 	// longestDip is the most seconds that a dip can last and still be ridden out.
-	longestDip = int(tune("PATHIGH", 48))
+	longestDip = 48
 )
 
 // dips learns whether a node's deep dips in idle CPU pass by themselves, as spikes do, or last, as a surge does.

@@ -16,7 +16,7 @@ type saved struct {
 	Hour      []savedLoad          `json:"hour"`
 	Day       []savedLoad          `json:"day"`
 	Life      float64              `json:"life"`
-	Recovers  float64              `json:"recovers"`
+	Passing   float64              `json:"passing"`
 }
 
 func (l load) saved() savedLoad { return savedLoad{float32(l.cpu), float32(l.memory)} }
@@ -24,14 +24,14 @@ func (l load) saved() savedLoad { return savedLoad{float32(l.cpu), float32(l.mem
 func (l savedLoad) load() load { return load{float64(l[0]), float64(l[1])}.max(load{}) }
 
 func (p *lender) History() []byte {
-	s := saved{Format: historyFormat, Workloads: map[string]savedLoad{}, Life: p.past.life, Recovers: p.squeeze.dips.passing}
+	s := saved{Format: historyFormat, Workloads: map[string]savedLoad{}, Life: p.habits.life, Passing: p.squeeze.dips.passing}
 	for name, l := range p.meter.workloads {
 		s.Workloads[name] = l.saved()
 	}
-	for _, l := range p.past.hour {
+	for _, l := range p.forecast.hour {
 		s.Hour = append(s.Hour, l.saved())
 	}
-	for _, l := range p.past.day {
+	for _, l := range p.forecast.day {
 		s.Day = append(s.Day, l.saved())
 	}
 	b, err := json.Marshal(s)
@@ -50,10 +50,10 @@ func (p *lender) restore(history []byte) {
 		p.meter.workloads[name] = l.load()
 	}
 	for i, l := range s.Hour {
-		p.past.hour[i] = l.load()
+		p.forecast.hour[i] = l.load()
 	}
 	for i, l := range s.Day {
-		p.past.day[i] = l.load()
+		p.forecast.day[i] = l.load()
 	}
-	p.past.life, p.squeeze.dips.passing = max(0, s.Life), s.Recovers
+	p.habits.life, p.squeeze.dips.passing = max(0, s.Life), s.Passing
 }

@@ -2,7 +2,7 @@ package lending
 
 import "math"
 
-var (
+const (
 	// hotShare is the services' share of the machine above which idle-priority batch no longer yields in time.
 	// Below it, the services can count on the same share of batch's cores as lies between their use and this mark.
 	hotShare = 0.95
@@ -12,23 +12,23 @@ var (
 	// usualStrain is a request's work as a share of its latency target, where no probe tells.
 	usualStrain = 0.125
 	// noiseWidths is the margin for the next step's noise, in mean absolute changes.
-	noiseWidths = tune("NOISE", 3.3)
+	noiseWidths = 3.3
 	// rampWidths is the margin for a ramp, in changes of the last step.
-	rampWidths = tune("RAMP", 1.5)
+	rampWidths = 1.5
 	// regain is how much of the way to a higher limit one step goes. More batch makes the services' work dearer,
 	// so whole steps would ring.
 	regain = 0.3
 	// interference is how much dearer a full machine makes the services' work.
 	interference = 0.1
 	// flinchFor is the seconds for which batch is stopped after a step that was too tight.
-	flinchFor = tune("FLINCH", 1.1)
+	flinchFor = 1.1
 
 	// A probe this near its target, or this much CPU pressure where there is no probe, adds caution.
 	alarmStrain, alarmPressure = 0.8, 0.25
 
 	// A jump from a quiet machine to a full one costs the services a bad second, since no limit was in force.
 	// A node may have one in ambushEvery seconds, and ambushBurst in a row, before it keeps the room for them free.
-	ambushEvery, ambushBurst = tune("AMBUSH", 100), 12.0
+	ambushEvery, ambushBurst = 100, 12.0
 )
 
 // limiter sets batch's CPU limit. Idle priority protects the services until the machine is nearly full, so the limit
@@ -41,7 +41,6 @@ type limiter struct {
 	caution float64 // Extra margin, learned from latency and pressure.
 	flinch  float64 // Seconds left.
 	steps   float64
-	steady  float64 // The limit that the load allows, flinch aside.
 
 	quiet    bool    // At the last step, idle priority alone was enough.
 	ambushes float64 // Recent ones, beyond the node's allowance.
@@ -49,7 +48,8 @@ type limiter struct {
 	wary     bool    // The limit is set as if one were under way.
 }
 
-func (l *limiter) next(r *reading) float64 {
+// next returns the limit, and what it would be but for a flinch.
+func (l *limiter) next(r *reading) (limit, steady float64) {
 	strain := usualStrain
 	if r.slowest > 0 {
 		strain = min(r.slowest, 0.5)
@@ -61,31 +61,33 @@ func (l *limiter) next(r *reading) float64 {
 		used = max(used, l.ambushTo)
 	}
 	// Use can't pass what is there, so a step that left the services too little may hide more demand than it shows.
+	// Batch stops until the load has shown itself.
 	if r.batch > 0 && r.capacity-r.used-r.batch*(1-yield(r.used, r.capacity)) < tail {
 		l.flinch = flinchFor
 	}
-	if l.steady = r.capacity; !l.quiet || l.wary {
-		l.steady = max(0, r.capacity-used-margin) / (1 - yield(used, r.capacity))
+	if steady = r.capacity; !l.quiet || l.wary {
+		steady = max(0, r.capacity-used-margin) / (1 - yield(used, r.capacity))
 	}
-	from := min(l.limit, max(r.batch, l.steady/2))
+	from := min(l.limit, max(r.batch, steady/2))
 	switch {
 	case l.flinch > 0:
 		// The services look less busy than they will once batch is back.
-		l.steady /= 1 + interference*r.used/max(r.capacity-r.used, 1e-3)
+		steady /= 1 + interference*r.used/max(r.capacity-r.used, 1e-3)
 		l.flinch, l.limit = l.flinch-r.span, 0
-	case l.steady == r.capacity:
-		l.limit = l.steady
+	case steady == r.capacity:
+		l.limit = steady
 	default:
-		l.limit = min(l.steady, from+regain*(l.steady-from))
+		l.limit = min(steady, from+regain*(steady-from))
+		steady = l.limit
 	}
-	return l.limit
+	return l.limit, steady
 }
 
 func yield(used, capacity float64) float64 { return max(0, hotShare-used/capacity) }
 
 // spareWhenFull returns the spare cores that the services could count on if batch took every idle one.
 func spareWhenFull(used float64, r *reading) float64 {
-	used *= 1 + interference*max(0, 1-r.batch/max(r.capacity-used, 1e-3))
+	used *= 1 + interference*(1-fill(r.batch, r.capacity-used))
 	return yield(used, r.capacity) * (r.capacity - used)
 }
 

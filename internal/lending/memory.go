@@ -10,10 +10,10 @@ import (
 	"sublet.example/sublet/mono"
 )
 
-var (
+const (
 	// lookAhead is how far ahead of a growing service the guard kills: one step until it looks again, and the time
 	// until its victims' memory flows.
-	lookAhead = time.Duration(tune("LOOK", 150)) * time.Millisecond
+	lookAhead = 150 * time.Millisecond
 	// stuckAfter is the time past its KillTime after which a dying container no longer counts as memory on its way back.
 	stuckAfter = 600 * time.Millisecond
 	// mustFit is how long allocations may exceed idle memory: 2 s, less the steps in which that is seen.
@@ -37,55 +37,54 @@ type MemoryGuard struct {
 	lows      []grant.Bytes // Each service's memory when the total last stood still or fell.
 }
 
-// Guard sets d's memory limit and wake-up, and evicts what the services leave no room for. It returns that room.
-func (g *MemoryGuard) Guard(s *host.Sample, containers []host.Container, reserve grant.Bytes, d *Decision) grant.Bytes {
-	used := s.OtherMemory
-	for i := range s.Services {
-		used += s.Services[i].Memory
-	}
-	g.measure(s.At, used)
-	if g.growth == 0 || len(g.lows) != len(s.Services) {
-		g.lows = g.lows[:0]
-		for i := range s.Services {
-			g.lows = append(g.lows, s.Services[i].Memory)
-		}
-	}
-	usable := s.Capacity.Memory - s.MemoryFloor
+// holdings is batch's memory, by how soon it could be back.
+type holdings struct {
+	allocated grant.Bytes // Every request, the dying containers' included.
+	largest   grant.Bytes // Of those.
+	live      grant.Bytes // The requests of containers that are not dying.
+	stuck     grant.Bytes // Held by dying containers that should have gone by now.
+	flowing   grant.Bytes // Held by the other dying ones, and not back within lookAhead.
+}
 
-	var allocated, largest, held, stuck, flowing grant.Bytes
+func holdingsOf(now mono.Time, containers []host.Container) (h holdings) {
 	for i := range containers {
 		k := &containers[i]
-		if k.Phase == host.Gone {
-			continue
-		}
-		allocated, largest = allocated+k.Request.Memory, max(largest, k.Request.Memory)
 		switch {
+		case k.Phase == host.Gone:
+			continue
 		case k.Phase < host.Dying:
-			held += k.Request.Memory
-		case s.At.Sub(k.Since) > KillTime(k.Request.Memory)+stuckAfter:
-			stuck += k.Memory
+			h.live += k.Request.Memory
+		case now.Sub(k.Since) > KillTime(k.Request.Memory)+stuckAfter:
+			h.stuck += k.Memory
 		default:
-			flowing += max(0, k.Memory-soonFreed)
+			h.flowing += max(0, k.Memory-soonFreed)
 		}
+		h.allocated, h.largest = h.allocated+k.Request.Memory, max(h.largest, k.Request.Memory)
 	}
-	if allocated <= usable-used {
+	return h
+}
+
+// Guard sets d's memory limit and wake-up, and evicts what the services leave no room for. It returns that room.
+func (g *MemoryGuard) Guard(s *host.Sample, containers []host.Container, reserve grant.Bytes, d *Decision) grant.Bytes {
+	used, usable, h := g.measure(s), s.Capacity.Memory-s.MemoryFloor, holdingsOf(s.At, containers)
+	if h.allocated <= usable-used {
 		g.fittedAt = s.At
 	}
 	room := max(0, usable-used-reserve-grant.Bytes(g.growth*lookAhead.Seconds()))
-	if over := s.At.Sub(g.fittedAt); g.sustained > 0 && over+KillTime(largest) > mustFit {
-		room = min(room, g.roomAhead(containers, usable-used, held, largest))
+	if g.sustained > 0 && s.At.Sub(g.fittedAt)+KillTime(h.largest) > mustFit {
+		room = min(room, g.roomAhead(containers, usable-used, h.live, h.largest))
 	}
-	if held > 0 && (held+stuck > room || held+stuck+flowing > room+reserve) {
+	if short := h.live + h.stuck - room; h.live > 0 && (short > 0 || short+h.flowing > reserve) {
 		readings := fmt.Sprintf("services held %v of %v and grew %v/s, %s most; a reserve of %v left %v, and batch held %v",
-			used, usable, grant.Bytes(g.growth), g.grower(s), reserve, room, held+stuck)
+			used, usable, grant.Bytes(g.growth), g.grower(s), reserve, room, h.live+h.stuck)
 		// First enough memory, then enough victims at once to outrun the growth: each one frees only so fast.
-		freed := evictForMemory(containers, held+stuck-room, s.Capacity.Memory, readings, d)
+		freed := evictForMemory(containers, short, s.Capacity.Memory, readings, d)
 		if g.growth > 0 {
-			evictForMemory(containers, held+stuck+flowing-freed-room-reserve, soonFreed, readings, d)
+			evictForMemory(containers, short+h.flowing-freed-reserve, soonFreed, readings, d)
 		}
 	}
 	d.Limits.Memory = max(0, usable-used-reserve/2)
-	d.Limits.WakeAt = g.wake(usable-reserve-held, used, reserve)
+	d.Limits.WakeAt = g.wake(usable-reserve-h.live, used, reserve)
 	d.Usage.Services.Memory, d.Usage.Batch.Memory = used, s.BatchMemory
 	return room
 }
@@ -109,17 +108,29 @@ func (g *MemoryGuard) roomAhead(containers []host.Container, idle, held, largest
 	return after(slowest)
 }
 
-func (g *MemoryGuard) measure(now mono.Time, used grant.Bytes) {
-	span := now.Sub(g.at)
+// measure returns the memory of everything but batch, and updates its growth.
+func (g *MemoryGuard) measure(s *host.Sample) grant.Bytes {
+	used := s.OtherMemory
+	for i := range s.Services {
+		used += s.Services[i].Memory
+	}
+	span := s.At.Sub(g.at)
 	if span < leastSpan {
-		return
+		return used
 	}
 	if g.at != 0 {
 		g.growth = max(0, float64(used-g.used)/span.Seconds())
 		g.sustained = min(g.growth, g.earlier[0], g.earlier[1])
 		g.earlier = [2]float64{g.growth, g.earlier[0]}
 	}
-	g.at, g.used = now, used
+	g.at, g.used = s.At, used
+	if g.growth == 0 || len(g.lows) != len(s.Services) {
+		g.lows = g.lows[:0]
+		for i := range s.Services {
+			g.lows = append(g.lows, s.Services[i].Memory)
+		}
+	}
+	return used
 }
 
 // wake places the wake-up at or a little under the line where a kill falls due, and moves it only when it must.

@@ -9,17 +9,12 @@ import (
 	"sublet.example/sublet/mono"
 )
 
-var (
-	// The reserve covers a service's growth between the crossing of a threshold and the first freed page.
-	leastReserve = 512 * grant.MiB
-	reserveShare = tune("RESERVE", 1.0/160)
-	// driftAhead is how much of the services' steady growth is kept clear, so that containers end before they must be killed.
-	driftAhead  = tune("DRIFT", 20)
-	memoryNoise = tune("MEMNOISE", 2)
-	memoryFine  = tune("MEMFINE", 512)
-)
+// driftAhead is the seconds of the services' steady growth that are kept clear, so that containers end before they
+// must be killed.
+const driftAhead = 20
 
-var tune_jit = tune("JIT", 0.3)
+// memoryReserve covers a service's growth between the crossing of a threshold and the first freed page.
+func memoryReserve(capacity grant.Bytes) grant.Bytes { return max(512*grant.MiB, capacity/160) }
 
 // memoryOffer offers the memory that should stay free for as long as a container runs.
 type memoryOffer struct {
@@ -35,10 +30,6 @@ type memoryOffer struct {
 	damper damper
 }
 
-func (o *memoryOffer) reserve(s *host.Sample) grant.Bytes {
-	return max(leastReserve, grant.Bytes(float64(s.Capacity.Memory)*reserveShare))
-}
-
 // step lowers the offer at once if it no longer fits the room.
 func (o *memoryOffer) step(room grant.Bytes) grant.Bytes {
 	if o.offer > max(0, room) {
@@ -48,7 +39,7 @@ func (o *memoryOffer) step(room grant.Bytes) grant.Bytes {
 	return o.offer
 }
 
-func (o *memoryOffer) eachSecond(s *host.Sample, used, room float64, b batch, past *past) {
+func (o *memoryOffer) eachSecond(s *host.Sample, used, room float64, b batch, h *habits) {
 	capacity := s.Capacity.Memory.GiB()
 	if o.used != 0 {
 		// A jump is over by the time that it is seen, and says nothing of the next seconds.
@@ -58,16 +49,16 @@ func (o *memoryOffer) eachSecond(s *host.Sample, used, room float64, b batch, pa
 		ease(&o.drift, change, 1, 8)
 	}
 	o.used = used
-	want := room - driftAhead*max(0, o.drift) - memoryNoise*o.jitter
-	rise, lives, recurs := past.memoryRise(s.At, used, capacity)
+	want := room - driftAhead*max(0, o.drift) - 2*o.jitter
+	rise, lives, recurs := h.memoryRise(s.At, used, capacity)
 	if recurs {
 		// The peak says where the drift leads, unless it has been passed.
 		want = max(want, room-max(rise, -rise*driftAhead))
-		want = min(want, drained(room-max(0, rise), b.size.memory, lives)) - min(memoryNoise*o.jitter, capacity/128)*tune_jit
+		want = min(want, drained(room-max(0, rise), b.size.memory, lives)) - min(o.jitter/2, capacity/400)
 	}
 	o.heldBack = recurs && want < room-capacity/32
 	// The offer needs to be exact only where it binds.
-	o.band = max(capacity/memoryFine, min(capacity/24, (want-b.held.memory)/6))
+	o.band = max(capacity/512, min(capacity/24, (want-b.held.memory)/6))
 	if o.fell {
 		o.fell, o.fellAt = false, s.At
 	}

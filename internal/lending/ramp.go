@@ -2,9 +2,11 @@ package lending
 
 import "math"
 
-var (
-	rampSigmas = tune("RAMPSIG", 2)
-	rampTau    = tune("RAMPTAU", 25)
+const (
+	// rampSigmas is how many usual gaps make a ramp.
+	rampSigmas = 2
+	// rampTau is the seconds over which the slow mean follows demand.
+	rampTau = 25
 )
 
 // ramp tells a sustained rise in the services' demand from noise and from a jump.

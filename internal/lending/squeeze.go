@@ -10,19 +10,18 @@ import (
 	"sublet.example/sublet/mono"
 )
 
-var (
+const (
 	// Every container gets a third of its request over any minute: 20 s at full speed. Kills are planned for owedPlanned,
 	// so that a wobble is no emergency, and forced at owedAtLeast.
-	owedPlanned, owedAtLeast = tune("OWED", 20.8), 20.1
+	owedPlanned, owedAtLeast = 20.8, 20.1
 	// A squeeze ends in kills once the speed that would keep that promise reaches patience, or the minute has only
 	// closing seconds left. Waiting longer may see the dip pass, but takes many more kills if it does not.
-	patience = tune("PATLOW", 0.38)
-	closing  = int(tune("CLOSING", 12))
+	patience = 0.38
+	closing  = 12
 	// overkill keeps one round of kills from being followed by another.
-	overkill = tune("OVERKILL", 1.05)
+	overkill = 1.05
 	// cpuNotice is the most notice that a container evicted for CPU gets.
 	cpuNotice = time.Second
-	availTau  = tune("AVAILTAU", 5)
 )
 
 // squeeze decides when slowing batch down is no longer enough.
@@ -38,7 +37,7 @@ type squeeze struct {
 // step counts the speed that containers were allowed, and evicts those whose minute is about to end short.
 func (q *squeeze) step(now mono.Time, containers []host.Container, speed float64, r *reading, available float64, d *Decision) {
 	q.latest = available
-	ease(&q.available, available, r.span, availTau)
+	ease(&q.available, available, r.span, 5)
 	const span = time.Minute - 3*host.Step
 	if q.odometer.advance(now, speed)-q.odometer.at(now.Add(-span)) >= owedAtLeast {
 		return
@@ -52,7 +51,7 @@ func (q *squeeze) step(now mono.Time, containers []host.Container, speed float64
 }
 
 // eachSecond evicts early, while a few kills are enough to keep the promise for the rest.
-func (q *squeeze) eachSecond(now mono.Time, containers []host.Container, m mean, b batch, d *Decision) {
+func (q *squeeze) eachSecond(now mono.Time, containers []host.Container, m *second, b batch, d *Decision) {
 	speed := min(1, (q.odometer.reading-q.counted)/m.span)
 	q.counted = q.odometer.reading
 	q.speeds.add(speed, 1)
@@ -119,35 +118,4 @@ func (q *squeeze) needed(oldest time.Duration, speed float64) float64 {
 		return 0
 	}
 	return need
-}
-
-// odometer adds up the speed that containers are allowed, as a share of their requests, and remembers a minute of it.
-type odometer struct {
-	reading float64 // In seconds at full speed.
-	step    int64   // The step of the monotonic clock that reading is for.
-	now     mono.Time
-	marks   [time.Minute / host.Step]float64
-}
-
-func (o *odometer) advance(now mono.Time, speed float64) float64 {
-	step, size := int64(now)/int64(host.Step), int64(len(o.marks))
-	if o.now == 0 || now.Sub(o.now) > longestSpan {
-		// Time that went unseen, before a restart or in a pause, counts as paid.
-		for back := range size {
-			o.marks[(step-back+size)%size] = o.reading - (time.Duration(back) * host.Step).Seconds()
-		}
-		o.step, o.now = step, now
-	}
-	for o.step < step {
-		o.step++
-		o.marks[o.step%size] = o.reading + speed*mono.Time(o.step*int64(host.Step)).Sub(o.now).Seconds()
-	}
-	o.reading, o.now = o.reading+speed*now.Sub(o.now).Seconds(), now
-	return o.reading
-}
-
-// at returns the reading at the first mark after t, which must be within the last minute.
-func (o *odometer) at(t mono.Time) float64 {
-	size := int64(len(o.marks))
-	return o.marks[(int64(t)/int64(host.Step)+1+size)%size]
 }

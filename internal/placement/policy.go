@@ -8,22 +8,22 @@ import (
 
 const (
 	// choices is how many of the roomiest nodes are compared by outlook.
-	choices   = 4
-	minPassed = 8
+	choices = 4
+	// A task is overdue once it is passed by one that came this share of the line's length after it, plus minPassed.
+	passedShare = 1
+	minPassed   = 8
+	// claimShare bounds the part of the fleet that is kept waiting for overdue tasks.
+	claimShare = 0.5
 	// claimPatience is how long a claimed node may go without gaining room before another is tried.
 	claimPatience = 10 * time.Minute
 )
-
-var passedShare, claimShare = tune("PASSED", 2), tune("CLAIM", 0.5)
-
-var noOutlook = tune("NOOUTLOOK", 0)
 
 // lasting returns how much of a node's target should stay for as long as a task of the lane is likely to run.
 // This is the one place where run times meet the outlook.
 func lasting(n *node, l *lane) grant.Resources {
 	outlook := &n.Outlook
 	switch expected := l.runTime.expected(); {
-	case expected < 20*time.Second || *outlook == grant.Outlook{} || noOutlook > 0:
+	case expected < 20*time.Second || *outlook == grant.Outlook{}:
 		return n.Target
 	case expected < 3*time.Minute:
 		return outlook.Minute.Min(n.Target)

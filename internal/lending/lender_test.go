@@ -1,0 +1,278 @@
+package lending
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"os"
+	"testing"
+	"time"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/host"
+	"sublet.example/sublet/internal/host/hosttest"
+	"sublet.example/sublet/internal/link"
+)
+
+var size = hosttest.Size
+
+// node is a lender on a hand-moved machine of 32 cores and 128 GiB.
+type node struct {
+	*hosttest.Host
+	policy Policy
+	d      Decision
+	offers []grant.Resources // Each new one.
+}
+
+func newNode(history []byte) *node {
+	return &node{Host: hosttest.New(size(32, 128), size(14, 50)), policy: New(history)}
+}
+
+func warmNode() *node {
+	n := newNode(nil)
+	n.run(30 * time.Second)
+	n.offers = nil
+	return n
+}
+
+func (n *node) run(d time.Duration) {
+	var s host.Sample
+	for range d / host.Step {
+		n.Advance()
+		_ = n.Sample(&s)
+		before := n.d.Offer
+		n.d.Evict = n.d.Evict[:0]
+		n.policy.Decide(&s, n.Containers(), &n.d)
+		for _, e := range n.d.Evict {
+			n.Kill(e.ID, e.Why)
+		}
+		_ = n.Enforce(n.d.Limits)
+		if n.d.Offer != before {
+			n.offers = append(n.offers, n.d.Offer)
+		}
+	}
+}
+
+// fill starts containers of one core a second apart, as many as are missing.
+func (n *node) fill(cores grant.MilliCPU) {
+	for range cores - n.Held(host.Dying).CPU/grant.Core {
+		_ = n.Start(container.ID(fmt.Sprint("c", len(n.Starts))), &container.Spec{Request: size(1, 2)})
+		n.run(time.Second)
+	}
+}
+
+func (n *node) spike(cores float64, length time.Duration) {
+	usual := n.Use
+	n.Use.CPU = milli(cores)
+	n.run(length)
+	n.Use = usual
+}
+
+func TestAQuietNodeOffersWhatIsIdleAndStandsStill(t *testing.T) {
+	n := warmNode()
+	n.run(10 * time.Minute)
+	if o := n.d.Offer; o.CPU != 18*grant.Core || o.Memory < 70*grant.GiB || o.Memory > 78*grant.GiB || len(n.offers) != 0 {
+		t.Errorf("offers %v, after %v", o, n.offers)
+	}
+}
+
+func TestANewServiceCountsAtItsRequestUnlessItsWorkloadIsKnown(t *testing.T) {
+	n := newNode(nil)
+	if n.run(5 * time.Second); !n.d.Offer.IsZero() || n.d.Usage.Bound != link.BoundNewService {
+		t.Errorf("a stranger leaves %v, bound by %v", n.d.Offer, n.d.Usage.Bound)
+	}
+	n.run(time.Minute)
+	next := newNode(n.policy.History())
+	if next.run(3 * time.Second); next.d.Offer.CPU != 18*grant.Core {
+		t.Errorf("a known workload leaves %v", next.d.Offer)
+	}
+}
+
+func TestM1BatchComingAndGoingNeverShrinksTheOffer(t *testing.T) {
+	n := warmNode()
+	lowest := n.d.Offer
+	for i := range 1000 {
+		id := container.ID(fmt.Sprint("c", i))
+		_ = n.Start(id, &container.Spec{Request: size(1, 2)})
+		n.run(2 * host.Step)
+		n.Exit(id, 0)
+		n.Forget(id)
+		lowest = lowest.Min(n.d.Offer)
+	}
+	if lowest.CPU < 18*grant.Core || len(n.Kills) != 0 {
+		t.Errorf("fell to %v, killed %v", lowest, n.Kills)
+	}
+}
+
+func TestM3NoRateIsTakenAcrossARestart(t *testing.T) {
+	for name, counter := range map[string]func(time.Duration) time.Duration{
+		"the counter falls":            func(time.Duration) time.Duration { return 0 },
+		"the counter rises too little": func(old time.Duration) time.Duration { return old - time.Second },
+	} {
+		n := warmNode()
+		n.Service.Instance, n.Service.CPU = 2, counter(n.Service.CPU)
+		if n.run(20 * time.Second); len(n.offers) != 0 {
+			t.Errorf("%s: offered %v", name, n.offers)
+		}
+	}
+}
+
+func TestAJumpClosesTheOfferAndStopsBatchAtOnce(t *testing.T) {
+	n := warmNode()
+	n.fill(17)
+	n.Use.CPU = 29 * grant.Core
+	if n.run(2 * host.Step); n.d.Offer.CPU > 5*grant.Core || n.Limits.CPU > 3*grant.Core {
+		t.Errorf("offers %v with limits %v", n.d.Offer, n.Limits)
+	}
+}
+
+func TestEveryContainerGetsAThirdOfEveryMinute(t *testing.T) {
+	for seed := range uint64(30) {
+		r, n := rand.New(rand.NewPCG(seed, 0)), warmNode()
+		var speeds []float64
+		for range 25 {
+			n.Use.CPU = milli([]float64{12, 16, 26, 29, 31.5}[r.IntN(5)])
+			n.fill(min(n.d.Offer.CPU/grant.Core, n.Held(host.Dying).CPU/grant.Core+grant.MilliCPU(r.IntN(2)*9)))
+			speeds = speeds[:0]
+			for range r.IntN(1200) {
+				speeds = append(speeds, n.Speed())
+				n.run(host.Step)
+				checkThird(t, seed, n, speeds)
+			}
+		}
+	}
+}
+
+func checkThird(t *testing.T, seed uint64, n *node, speeds []float64) {
+	t.Helper()
+	if len(speeds) < 600 || n.Held(host.Dying).IsZero() {
+		return
+	}
+	var sum float64
+	for _, s := range speeds[len(speeds)-600:] {
+		sum += s
+	}
+	if sum < 200 {
+		t.Fatalf("seed %d: a container lives on after a minute at %.3f", seed, sum/600)
+	}
+}
+
+func TestALastingSurgeKillsTheYoungAndKeepsTheOld(t *testing.T) {
+	n := warmNode()
+	n.fill(17)
+	n.spike(28, 2*time.Minute)
+	if held := n.Held(host.Dying).CPU; held < 7*grant.Core || n.Find("c6").Phase != host.Live {
+		t.Errorf("holds %v cores, having killed %v", held, n.Kills)
+	}
+}
+
+func TestSpikesThatPassAreRiddenOutOnceKnown(t *testing.T) {
+	n := warmNode()
+	for i := range 6 {
+		n.fill(16)
+		if n.run(90 * time.Second); i == 2 {
+			n.Kills = nil
+		}
+		n.spike(30, 20*time.Second)
+		n.run(2 * time.Second)
+	}
+	if len(n.Kills) != 0 {
+		t.Errorf("killed %v", n.Kills)
+	}
+}
+
+func TestFrequentAmbushesKeepTheirRoomFree(t *testing.T) {
+	n := warmNode()
+	for range 30 {
+		n.spike(29.5, 2*time.Second)
+		n.run(20 * time.Second)
+	}
+	if n.Limits.CPU > 3*grant.Core || n.d.Usage.Bound != link.BoundLatency {
+		t.Errorf("between spikes the limits are %v, bound by %v", n.Limits, n.d.Usage.Bound)
+	}
+	if n.run(time.Hour); n.d.Offer.CPU != 18*grant.Core {
+		t.Errorf("an hour after the last it offers %v", n.d.Offer)
+	}
+}
+
+func TestOneMemoryPeakIsForgivenAndTwoAreNot(t *testing.T) {
+	n := warmNode()
+	peak := func() {
+		n.Use.Memory = 100 * grant.GiB
+		n.run(20 * time.Second)
+		n.Use.Memory = 50 * grant.GiB
+		n.run(time.Minute)
+	}
+	if peak(); n.d.Offer.Memory < 70*grant.GiB {
+		t.Errorf("after one it offers %v", n.d.Offer)
+	}
+	if peak(); n.d.Offer.Memory > 28*grant.GiB || n.d.Usage.Bound != link.BoundHistory {
+		t.Errorf("after two it offers %v, bound by %v", n.d.Offer, n.d.Usage.Bound)
+	}
+}
+
+func TestAFullNodeDoesNotFollowAFastWave(t *testing.T) {
+	n := warmNode()
+	n.fill(17)
+	n.offers = nil
+	for step := range 6000 {
+		n.Use.CPU = milli(20 + 6*math.Sin(float64(step)*2*math.Pi/200))
+		n.run(host.Step)
+	}
+	rises := 0
+	for i := 1; i < len(n.offers); i++ {
+		if n.offers[i-1].CPU < 14*grant.Core && n.offers[i].CPU >= 14*grant.Core {
+			rises++
+		}
+	}
+	if rises == 0 || rises > 8 || len(n.Kills) != 0 {
+		t.Errorf("in 30 waves it rose %d times and killed %v", rises, n.Kills)
+	}
+}
+
+func TestTheOutlookForetellsYesterdaysSurgeAcrossARestart(t *testing.T) {
+	first := warmNode()
+	first.run(2 * time.Hour)
+	first.spike(28, 10*time.Minute)
+	first.run(90 * time.Minute)
+	n := newNode(first.policy.History())
+	n.Now = n.Now.Add(25*time.Hour + 30*time.Minute)
+	n.run(time.Minute)
+	if o := n.d.Outlook; o.TenMinutes.CPU < 16*grant.Core || o.Hour.CPU > 4*grant.Core || n.d.Offer.CPU != 18*grant.Core {
+		t.Errorf("half an hour before, the outlook is %+v and the offer %v", o, n.d.Offer)
+	}
+}
+
+func TestHistoryFormat1Opens(t *testing.T) {
+	saved, err := os.ReadFile("testdata/history-1.json")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got := New(saved).History(); string(got) != string(saved) {
+		t.Errorf("opened as %s", got)
+	}
+}
+
+func FuzzHistory(f *testing.F) {
+	f.Add(warmNode().policy.History())
+	f.Add([]byte(`{"format":2}`))
+	f.Fuzz(func(t *testing.T, saved []byte) {
+		n := newNode(saved)
+		if n.run(15 * time.Second); !n.d.Offer.Fits(size(19, 78)) {
+			t.Errorf("offers %v", n.d.Offer)
+		}
+	})
+}
+
+func TestVictimsSpareASmallPickThatALargeOneCovers(t *testing.T) {
+	containers := []host.Container{
+		{ID: "old", Request: size(1, 8), CPU: time.Hour},
+		{ID: "large", Request: size(1, 8), CPU: 20 * time.Second},
+		{ID: "small", Request: size(1, 2), CPU: time.Second},
+	}
+	got := Victims(containers, size(0, 7), func(k *host.Container) grant.Resources { return k.Request })
+	if len(got) != 1 || got[0] != 1 {
+		t.Errorf("picked %v", got)
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"go.yaml.in/yaml/v3"
 )
@@ -183,7 +184,7 @@ func fillMapping(v reflect.Value, n *yaml.Node, path string) error {
 			into = v.Field(i)
 		case keys != nil:
 			return &FieldError{path, fmt.Sprintf("unknown key %.60q (line %d); the keys are %s", key, pair[0].Line, strings.Join(keys, ", "))}
-		case !labelKey.MatchString(key):
+		case !labelKey.MatchString(key) || utf8.RuneCountInString(key) > 317:
 			return &FieldError{path, fmt.Sprintf("%.60q can't be the name of a label (line %d)", key, pair[0].Line)}
 		}
 		seen[key] = true

@@ -15,7 +15,7 @@ import (
 var (
 	poolName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
 	nodeName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,252}$`)
-	labelKey = regexp.MustCompile(`^\PC{1,317}$`)
+	labelKey = regexp.MustCompile(`^\PC+$`) // Counted repeats of so large a class would cost every process 12 MB.
 )
 
 // FieldError says what is wrong with one field of a policy.

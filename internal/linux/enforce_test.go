@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"errors"
 	"os"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -18,6 +19,7 @@ import (
 	"sublet.example/sublet/internal/host"
 	"sublet.example/sublet/internal/linux"
 	"sublet.example/sublet/internal/linux/linuxtest"
+	"sublet.example/sublet/mono"
 )
 
 func TestE1ATinyLimitIsHeldAtTheKernelsLeast(t *testing.T) {
@@ -228,6 +230,32 @@ func TestAnIdleAgentLeavesNoCgroup(t *testing.T) {
 	for _, dir := range n.Scope.Parent.Dirs {
 		if err := unix.Access(dir, unix.F_OK); !errors.Is(err, unix.ENOENT) {
 			t.Errorf("%s is left: %v", dir, err)
+		}
+	}
+}
+
+// BenchmarkEnds times the way from a kill or an exit to Gone.
+func BenchmarkEnds(b *testing.B) {
+	for _, size := range []grant.Bytes{grant.MiB, 768 * grant.MiB} {
+		for _, how := range []string{"kill", "exit"} {
+			b.Run(how+"/"+size.String(), func(b *testing.B) {
+				r := open(b, linuxtest.NewNode(b, 2))
+				var ending time.Duration
+				for i := 0; b.Loop(); i++ {
+					id := container.ID(strconv.Itoa(i))
+					r.load(id, size+64*grant.MiB, "hold="+size.String())
+					time.Sleep(host.Step) // The kernel's lock on moves is quick only just after another move.
+					began := mono.Now()
+					if how == "kill" {
+						r.kill(id, container.Stopped)
+					} else {
+						r.with(func() { r.h.Warn(id, container.End{Reason: container.Stopped}) })
+					}
+					r.end(id)
+					ending += r.get(id).Since.Sub(began)
+				}
+				b.ReportMetric(ending.Seconds()*1000/float64(b.N), "ms-to-gone")
+			})
 		}
 	}
 }

@@ -25,7 +25,7 @@ func TestMain(m *testing.M) { linuxtest.Main(m, nil) }
 // rig steps a real Host as an agent would, but leaves the decisions to the test.
 type rig struct {
 	*linuxtest.Node
-	t    *testing.T
+	t    testing.TB
 	stop func()
 
 	mu     sync.Mutex
@@ -41,7 +41,7 @@ func newNode(t *testing.T, cpus int) *linuxtest.Node {
 	return linuxtest.NewNode(t, cpus)
 }
 
-func open(t *testing.T, n *linuxtest.Node, rules ...linux.Rule) *rig {
+func open(t testing.TB, n *linuxtest.Node, rules ...linux.Rule) *rig {
 	t.Helper()
 	source, err := linux.NewRules(n.Scope, rules)
 	if err != nil {

@@ -131,9 +131,10 @@ func (m *Machine) moveContainers() {
 	for i := range b.lives {
 		switch l := &b.lives[i]; {
 		case l.stage == working && l.began+l.runTime-b.odometer < 1e-8:
-			// A task's run time includes giving its memory back, so an exit frees it at once.
+			// A kernel takes as long over the memory of a process that exits as over that of one that is killed.
 			m.die(i, container.End{Reason: container.Exited})
-			m.bury(i)
+			l.stage, l.freeRate = freeing, freeRate
+			l.timer = m.now + duration(float64(b.list[i].Memory)/freeRate)
 		case l.timer > m.now:
 		case l.stage == starting:
 			l.stage, l.began, l.timer = working, b.odometer, Never

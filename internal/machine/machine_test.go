@@ -124,8 +124,9 @@ func TestContainersShareTheLimitAndExitBetweenSteps(t *testing.T) {
 	r.start("b", 3, 1, 2025*ms)
 	r.runTo(5 * time.Second)
 	// Both run at half speed after 100 ms. Then b has 1 s left, at two thirds.
-	near(t, "a's exit", r.event(history.Gone, "a").At.Seconds(), 2.15, 1e-6)
-	near(t, "b's exit", r.event(history.Gone, "b").At.Seconds(), 3.65, 1e-6)
+	near(t, "a's exit", r.event(history.Died, "a").At.Seconds(), 2.15, 1e-6)
+	near(t, "b's exit", r.event(history.Died, "b").At.Seconds(), 3.65, 1e-6)
+	near(t, "b's memory is back", r.event(history.Gone, "b").At.Seconds(), 3.65+1.0/12, 1e-6)
 	near(t, "b's progress", r.event(history.Died, "b").CPUTime.Seconds(), 3*2.025, 1e-6)
 	if s := r.steps[10]; len(r.wakes) != 2 || s.Speed != 0.5 || s.Batch.CPU != 2000 || s.Idle.CPU != 6000 {
 		t.Errorf("wakes %v, step %+v", r.wakes, s)

@@ -7,6 +7,8 @@ import (
 	"io"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"sublet.example/sublet/container"
 	pb "sublet.example/sublet/proto/sublet/v1"
 	"sublet.example/sublet/proto/sublet/v1/subletv1connect"
@@ -17,12 +19,23 @@ type Brokers = Servers[subletv1connect.SchedulerServiceClient]
 
 // NewBrokers returns the API of the brokers at some addresses. dial may be nil.
 func NewBrokers(addresses []string, config *tls.Config, dial DialFunc) *Brokers {
-	b := &Brokers{Patience: 5 * time.Second}
+	return newServers(addresses, config, dial, subletv1connect.NewSchedulerServiceClient)
+}
+
+// NewOperators is NewBrokers for the operator's API.
+func NewOperators(addresses []string, config *tls.Config, dial DialFunc) *Servers[subletv1connect.OperatorServiceClient] {
+	return newServers(addresses, config, dial, subletv1connect.NewOperatorServiceClient)
+}
+
+func newServers[C any](
+	addresses []string, config *tls.Config, dial DialFunc, newClient func(connect.HTTPClient, string, ...connect.ClientOption) C,
+) *Servers[C] {
+	s := &Servers[C]{Patience: 5 * time.Second}
 	h := HTTPClient(config, dial)
 	for _, address := range addresses {
-		b.Clients = append(b.Clients, subletv1connect.NewSchedulerServiceClient(h, "https://"+address))
+		s.Clients = append(s.Clients, newClient(h, "https://"+address))
 	}
-	return b
+	return s
 }
 
 // Logs reads one container's output, which its node keeps for a while after the end too.

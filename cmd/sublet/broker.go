@@ -6,12 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"os"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"sublet.example/sublet/internal/authority"
 	"sublet.example/sublet/internal/member"
 	"sublet.example/sublet/internal/metrics"
 	"sublet.example/sublet/internal/server"
@@ -25,7 +28,7 @@ type brokerCmd struct {
 	NoMember  bool          `help:"Be a broker only, with no disk."`
 	Listen    string        `default:":7400" placeholder:"HOST:PORT" help:"Where to serve agents and the API (default: ${default})."`
 	Advertise string        `placeholder:"HOST:PORT" help:"Where others reach that port (default: the host of --listen, or of its member, or the machine's name)."`
-	MaxLinks  int           `default:"18000" placeholder:"N" help:"The most nodes to take. Keep it 2,000 below the limit on open files (default: ${default})."`
+	MaxLinks  *int          `placeholder:"N" help:"The most nodes to take. It needs 2,000 more open files than that (default: 18000, or as many as the limit on open files allows)."`
 	Grace     time.Duration `default:"10s" placeholder:"TIME" help:"How long a shutdown may take to move agents to other brokers (default: ${default})."`
 }
 
@@ -38,6 +41,7 @@ func (c *brokerCmd) Run(ctx context.Context, log *slog.Logger) error {
 	if err != nil {
 		return badInput(err)
 	}
+	go authority.KeepFresh(ctx, options.Credentials, log)
 	if c.NoMember {
 		return server.Run(ctx, options)
 	}
@@ -58,11 +62,12 @@ func (c *brokerCmd) Run(ctx context.Context, log *slog.Logger) error {
 
 // options checks the flags and opens the broker's ports. Self has no address if the broker is no member.
 func (c *brokerCmd) options(log *slog.Logger) (o server.Options, self member.Peer, err error) {
-	o = server.Options{Members: c.Members, MaxLinks: c.MaxLinks, Grace: c.Grace, Logger: log}
+	o = server.Options{Members: c.Members, Grace: c.Grace, Logger: log}
+	if o.MaxLinks, err = c.maxLinks(); err != nil {
+		return o, self, fmt.Errorf("--max-links: %w", err)
+	}
 	switch o.Credentials, err = c.Credentials(); {
 	case err != nil:
-	case c.MaxLinks < 1:
-		err = errors.New("--max-links: must be at least 1")
 	case c.Grace < 0:
 		err = errors.New("--grace: must not be negative")
 	case c.NoMember:
@@ -79,8 +84,31 @@ func (c *brokerCmd) options(log *slog.Logger) (o server.Options, self member.Pee
 	return o, self, err
 }
 
+// spareFiles is what a broker needs besides its links: API callers, the member's sockets, its disk, and calls to others.
+const spareFiles = server.SpareConns + member.MaxConns + 464
+
+// maxLinks keeps agents from taking the files that the ledger needs to write.
+func (c *brokerCmd) maxLinks() (int, error) {
+	var files syscall.Rlimit // Go has raised it as far as it goes.
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil {
+		return 0, err
+	}
+	limit := int(min(files.Cur, math.MaxInt32))
+	links := max(1, min(server.DefaultMaxLinks, limit-spareFiles))
+	if c.MaxLinks != nil {
+		links = *c.MaxLinks
+	}
+	switch {
+	case links < 1:
+		return 0, errors.New("must be at least 1")
+	case links > limit-spareFiles+1: // Go stops one short of the hard limit.
+		return 0, fmt.Errorf("%d needs %d open files, and the limit is %d; raise it with LimitNOFILE or ulimit -n", links, links+spareFiles, limit)
+	}
+	return links, nil
+}
+
 func (c *brokerCmd) listen(o *server.Options, self member.Peer) (err error) {
-	if o.Metrics, err = metrics.Listen(c.Metrics); err != nil {
+	if o.Metrics, err = metrics.Listen(c.Metrics, o.Credentials); err != nil {
 		return fmt.Errorf("--metrics: %w", err)
 	}
 	if o.Listener, err = net.Listen("tcp", c.Listen); err != nil {

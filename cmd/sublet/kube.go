@@ -14,6 +14,7 @@ import (
 	certutil "k8s.io/client-go/util/cert"
 
 	"sublet.example/sublet/client"
+	"sublet.example/sublet/internal/authority"
 	"sublet.example/sublet/internal/kube/adapter"
 	"sublet.example/sublet/internal/kube/kubeapi"
 	"sublet.example/sublet/internal/metrics"
@@ -27,7 +28,7 @@ type kubeCmd struct {
 	Pool       string `default:"default" help:"The pool to schedule. Its pods have schedulerName sublet-POOL, or sublet for the default pool."`
 	Kubeconfig string `placeholder:"FILE" help:"How to reach the API server (default: as the pod that this runs in)."`
 	Standby    bool   `help:"Wait until the pool's scheduler is dead, then take over."`
-	Metrics    string `default:"127.0.0.1:7439" placeholder:"HOST:PORT" help:"Where to serve /metrics and /healthz, on loopback (default: ${default})."`
+	Metrics    string `default:"127.0.0.1:7439" placeholder:"HOST:PORT" help:"Where to serve /metrics and /healthz; off loopback, to viewers over TLS (default: ${default})."`
 
 	Listen    string     `group:"Logs" default:":7430" placeholder:"HOST:PORT" help:"Where to answer the API server's calls for logs (default: ${default})."`
 	Advertise netip.Addr `group:"Logs" placeholder:"IP" help:"Where the API server reaches that port (default: the host of --listen)."`
@@ -37,12 +38,16 @@ type kubeCmd struct {
 
 func (c *kubeCmd) Run(ctx context.Context, log *slog.Logger) error {
 	kubeapi.LogTo(log)
-	options, err := c.options()
+	credentials, err := c.Credentials()
+	if err != nil {
+		return badInput(err)
+	}
+	options, err := c.options(credentials)
 	if err != nil {
 		return badInput(err)
 	}
 	options.Logger = log
-	local, err := metrics.Listen(c.Metrics)
+	local, err := metrics.Listen(c.Metrics, credentials)
 	if err != nil {
 		return badInput(fmt.Errorf("--metrics: %w", err))
 	}
@@ -53,16 +58,13 @@ func (c *kubeCmd) Run(ctx context.Context, log *slog.Logger) error {
 	log.Info("adapter started", "pool", c.Pool, "standby", c.Standby, "logs", options.Advertise, "metrics", local.Addr())
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return a.Run(ctx) })
-	g.Go(func() error { return metrics.Serve(ctx, local, nil, a) })
+	g.Go(func() error { return metrics.Serve(ctx, local, nil, a, metrics.Certificate(credentials)) })
+	go authority.KeepFresh(ctx, credentials, log)
 	return g.Wait()
 }
 
 // options checks the flags, and opens the port for logs.
-func (c *kubeCmd) options() (o adapter.Options, err error) {
-	credentials, err := c.Credentials()
-	if err != nil {
-		return o, err
-	}
+func (c *kubeCmd) options(credentials *pki.Credentials) (o adapter.Options, err error) {
 	if id := credentials.Identity(); !id.HasPool(c.Pool) {
 		return o, fmt.Errorf("--certs: %v is not a scheduler of pool %s", id, c.Pool)
 	}

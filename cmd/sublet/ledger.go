@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"sublet.example/sublet/internal/authority"
 	"sublet.example/sublet/internal/member"
 	"sublet.example/sublet/internal/metrics"
 	"sublet.example/sublet/internal/pki"
@@ -79,7 +80,7 @@ func (c ledgerCaller) call(ctx context.Context, do func(context.Context, *member
 type memberFlags struct {
 	ledgerFolder
 	LedgerListen string `placeholder:"HOST:PORT" help:"Where the member listens (default: the port of its address, on every interface)."`
-	Metrics      string `default:"127.0.0.1:7409" placeholder:"HOST:PORT" help:"Where to serve /metrics, /healthz and /readyz, on loopback (default: ${default})."`
+	Metrics      string `default:"127.0.0.1:7409" placeholder:"HOST:PORT" help:"Where to serve /metrics, /healthz and /readyz; off loopback, to viewers over TLS (default: ${default})."`
 }
 
 func (f memberFlags) selfWith(credentials *pki.Credentials) (member.Peer, error) {
@@ -113,7 +114,7 @@ func (c *ledgerServeCmd) Run(ctx context.Context, log *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	metricsListener, err := metrics.Listen(c.Metrics)
+	metricsListener, err := metrics.Listen(c.Metrics, credentials)
 	if err != nil {
 		return badInput(fmt.Errorf("--metrics: %w", err))
 	}
@@ -123,7 +124,10 @@ func (c *ledgerServeCmd) Run(ctx context.Context, log *slog.Logger) error {
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return m.Wait(ctx) })
-	group.Go(func() error { return metrics.Serve(ctx, metricsListener, m.Ready, m.Collectors()...) })
+	group.Go(func() error {
+		return metrics.Serve(ctx, metricsListener, m.Ready, append(m.Collectors(), metrics.Certificate(credentials))...)
+	})
+	go authority.KeepFresh(ctx, credentials, log)
 	return group.Wait()
 }
 

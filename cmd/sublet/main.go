@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 
 	"github.com/alecthomas/kong"
@@ -46,6 +47,7 @@ type cli struct {
 	Policy     policyCmd     `cmd:"" help:"Read, preview, change and roll back the fleet's policy."`
 
 	Ledger ledgerCmd `cmd:"" help:"Run and operate the ledger's members."`
+	PKI    pkiCmd    `cmd:"" help:"Run the CA, and enrol, renew and revoke certificates."`
 
 	Check   checkCmd   `cmd:"" help:"Judge a saved history against the promises."`
 	Compare compareCmd `cmd:"" help:"Replay scenarios under each lending policy, and print a table."`
@@ -124,6 +126,10 @@ func exitCode(err error) int {
 	errors.As(err, &exit)
 	if exit.err != nil {
 		fmt.Fprintln(os.Stderr, "sublet:", terminal.SafeLines(err.Error())) // It may quote a peer.
+		// A server can say no more than this in a handshake, and crypto/tls gives it no type.
+		if strings.Contains(err.Error(), "remote error: tls: bad certificate") {
+			notify("the server refused the certificate in --certs: it has expired, is revoked, or has the wrong role or CA; see 'sublet pki show'")
+		}
 	}
 	return exit.code
 }

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"sublet.example/sublet/client"
+	"sublet.example/sublet/internal/authority"
 	"sublet.example/sublet/internal/metrics"
 	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/internal/scheduler"
@@ -21,7 +22,7 @@ type schedulerCmd struct {
 	Pool    string `default:"default" help:"The pool to schedule."`
 	Data    string `default:"/var/lib/sublet/scheduler" placeholder:"DIR" help:"Where the queue is kept; a standby shares it (default: ${default})."`
 	Listen  string `default:":7410" placeholder:"HOST:PORT" help:"Where to serve the API (default: ${default})."`
-	Metrics string `default:"127.0.0.1:7419" placeholder:"HOST:PORT" help:"Where to serve /metrics and /healthz, on loopback (default: ${default})."`
+	Metrics string `default:"127.0.0.1:7419" placeholder:"HOST:PORT" help:"Where to serve /metrics, /healthz and /readyz; off loopback, to viewers over TLS (default: ${default})."`
 	Standby bool   `help:"Wait until the pool's scheduler is dead, then take over."`
 }
 
@@ -31,10 +32,10 @@ func (c *schedulerCmd) Run(ctx context.Context, log *slog.Logger) error {
 		return badInput(err)
 	}
 	options := scheduler.Options{
-		Dir:       c.Data,
-		Client:    client.Options{Pool: c.Pool, Brokers: c.Brokers, TLS: credentials.ClientTLS(), Standby: c.Standby},
-		ServerTLS: credentials.ServerTLS(pki.Operator, pki.Scheduler, pki.Viewer),
-		Logger:    log,
+		Dir:         c.Data,
+		Client:      client.Options{Pool: c.Pool, Brokers: c.Brokers, TLS: credentials.ClientTLS(), Standby: c.Standby},
+		Credentials: credentials,
+		Logger:      log,
 	}
 	if err := options.Client.Check(); err != nil {
 		return badInput(err)
@@ -43,7 +44,7 @@ func (c *schedulerCmd) Run(ctx context.Context, log *slog.Logger) error {
 		return badInput(fmt.Errorf("--certs: %v is not a scheduler of pool %s", id, c.Pool))
 	}
 	// Listen first: taking the queue deposes whoever has it, so a start that is bound to fail must fail before that.
-	local, err := metrics.Listen(c.Metrics)
+	local, err := metrics.Listen(c.Metrics, credentials)
 	if err != nil {
 		return badInput(fmt.Errorf("--metrics: %w", err))
 	}
@@ -57,7 +58,8 @@ func (c *schedulerCmd) Run(ctx context.Context, log *slog.Logger) error {
 	log.Info("scheduler started", "pool", c.Pool, "standby", c.Standby, "api", options.Listener.Addr(), "metrics", local.Addr())
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return s.Run(ctx) })
-	g.Go(func() error { return metrics.Serve(ctx, local, nil, s) })
+	g.Go(func() error { return metrics.Serve(ctx, local, s.Ready, s, metrics.Certificate(credentials)) })
+	go authority.KeepFresh(ctx, credentials, log)
 	return g.Wait()
 }
 

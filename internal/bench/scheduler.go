@@ -44,7 +44,7 @@ func (a *assignment) runScheduler(ctx context.Context) (err error) {
 		Client: client.Options{Pool: pool, Brokers: a.Plan.Brokers(), TLS: a.credentials.ClientTLS(), Dial: a.gate.Dial},
 	}
 	if a.Serve {
-		options.ServerTLS = a.credentials.ServerTLS()
+		options.Credentials = a.credentials
 		if options.Listener, err = net.Listen("tcp", a.Plan.address(centre, 0)); err != nil {
 			return err
 		}

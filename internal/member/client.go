@@ -85,12 +85,11 @@ func NewClient(options ClientOptions) (*Client, error) {
 	}
 	dial := Options{Dial: options.Dial}.WithDefaults().Dial
 	c := &Client{local: options.Local, transport: &http.Transport{
-		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+		DialTLSContext: options.Credentials.DialHTTP2(func(ctx context.Context, network, address string) (net.Conn, error) {
 			ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 			defer cancel()
 			return dial(ctx, network, address)
-		},
-		TLSClientConfig: options.Credentials.ClientTLS(), TLSHandshakeTimeout: 2 * connectTimeout,
+		}, 3*connectTimeout),
 		Protocols: onlyHTTP2(), HTTP2: http2Config(), MaxConnsPerHost: 2, DisableCompression: true,
 	}}
 	c.ctx, c.close = context.WithCancel(context.Background())

@@ -17,14 +17,17 @@ import (
 
 	"connectrpc.com/connect"
 
-	"sublet.example/sublet/internal/ledger"
 	"sublet.example/sublet/internal/pki"
+	"sublet.example/sublet/internal/port"
 	"sublet.example/sublet/internal/raftlog"
 	"sublet.example/sublet/proto/sublet/ledger/v1/ledgerv1connect"
 )
 
 // DefaultPort is where a member listens unless told otherwise.
 const DefaultPort = 7401
+
+// MaxConns bounds a member's sockets. Each broker has two at most, and each other member a few.
+const MaxConns = 512
 
 const (
 	maxRequest   = 16 << 20 // Bytes, and so the largest entry.
@@ -42,6 +45,7 @@ type Member struct {
 	log       *raftlog.Log
 	state     *state
 	server    *http.Server
+	port      *port.Port
 	proposals chan struct{} // A semaphore.
 }
 
@@ -52,29 +56,32 @@ func Start(listener net.Listener, options Options) (*Member, error) {
 	if id := options.Credentials.Identity(); id.Role != pki.Broker {
 		return nil, errors.Join(fmt.Errorf("a member needs a broker's certificate, and this is that of %v", id), listener.Close())
 	}
-	m := &Member{state: &state{}, proposals: make(chan struct{}, maxProposals)}
+	revoked := func(serials []string) { options.Credentials.SetRevoked(pki.FromMember, serials) }
+	m := &Member{state: &state{revoked: revoked}, proposals: make(chan struct{}, maxProposals)}
 	var err error
 	if m.log, err = raftlog.Open(options, m.state); err != nil {
 		return nil, errors.Join(err, listener.Close())
 	}
 	m.server = &http.Server{
 		Handler:           m.routes(),
-		TLSConfig:         options.Credentials.ServerTLS(pki.Broker, pki.Operator, pki.Viewer),
 		Protocols:         onlyHTTP2(),
 		HTTP2:             http2Config(),
-		ReadHeaderTimeout: 5 * time.Second, // It bounds the handshake too.
+		ReadHeaderTimeout: 5 * time.Second,
 		ErrorLog:          slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
-		TLSNextProto: map[string]func(*http.Server, *tls.Conn, http.Handler){
-			raftlog.ALPN: func(_ *http.Server, conn *tls.Conn, _ http.Handler) {
-				if !m.revoked(new(conn.ConnectionState())) {
-					m.log.Serve(conn)
-				}
-			},
-		},
 	}
-	m.server.TLSConfig.NextProtos = []string{raftlog.ALPN, "h2"}
-	go func() { m.log.Stop(fmt.Errorf("the ledger's listener: %w", m.server.ServeTLS(listener, "", ""))) }()
+	config := options.Credentials.ServerTLS(pki.Broker, pki.Operator, pki.Viewer)
+	config.NextProtos = []string{raftlog.ALPN, "h2"}
+	m.port = port.Open(listener, port.Options{Credentials: options.Credentials, TLS: config, Limit: MaxConns, Divert: m.divert})
+	go func() { m.log.Stop(fmt.Errorf("the ledger's listener: %w", m.server.Serve(m.port))) }()
 	return m, nil
+}
+
+func (m *Member) divert(conn *tls.Conn) bool {
+	isRaft := conn.ConnectionState().NegotiatedProtocol == raftlog.ALPN
+	if isRaft {
+		go m.log.Serve(conn)
+	}
+	return isRaft
 }
 
 func onlyHTTP2() *http.Protocols {
@@ -100,24 +107,12 @@ func (m *Member) routes() http.Handler {
 	return mux
 }
 
-// revoked reports whether the peer's certificate is revoked, as far as this member has applied.
-func (m *Member) revoked(conn *tls.ConnectionState) (is bool) {
-	_ = m.state.read(func(l *ledger.Ledger) { // A member with no state knows of no revocation.
-		_, is = slices.BinarySearch(l.Revoked().Serials, pki.Serial(conn.PeerCertificates[0]))
-	})
-	return is
-}
-
 func (m *Member) allow(next http.Handler, roles []pki.Role) http.Handler {
 	refusals := connect.NewErrorWriter()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if peer, err := pki.Peer(r.TLS); err != nil || !slices.Contains(roles, peer.Role) {
 			reason := fmt.Errorf("this call needs a certificate with one of the roles %v, not that of %v", roles, peer)
 			_ = refusals.Write(w, r, connect.NewError(connect.CodePermissionDenied, reason))
-			return
-		}
-		if m.revoked(r.TLS) {
-			_ = refusals.Write(w, r, connect.NewError(connect.CodePermissionDenied, errors.New("this certificate is revoked")))
 			return
 		}
 		next.ServeHTTP(w, r)
@@ -142,6 +137,7 @@ func (m *Member) Err() error { return m.log.Err() }
 // Close stops the member at once, as a crash would. If it led, the others elect a leader within moments.
 func (m *Member) Close() error {
 	m.log.Stop(raftlog.ErrClosed)
+	_ = m.port.Close() // The server may not have begun to serve it.
 	return errors.Join(m.server.Close(), m.log.Close())
 }
 

@@ -38,6 +38,7 @@ func encodeEntry(at clock, batch *pb.Batch) ([]byte, error) {
 // state is the ledger as a [raftlog.Machine].
 type state struct {
 	changed raftlog.Signal
+	revoked func(serials []string) // Hears of each change of the list, before the change is answered. Optional.
 
 	mu     sync.RWMutex
 	ledger *ledger.Ledger // Nil until the first Restore.
@@ -69,7 +70,17 @@ func (s *state) Apply(term uint64, data []byte) (any, error) {
 		entry.Elapsed = stamp.at.Sub(s.clock.at)
 	}
 	s.clock = stamp
-	return &s.ledger.Apply(&entry)[0], nil
+	result := &s.ledger.Apply(&entry)[0]
+	if entry.Batches[0].Revoke != nil {
+		s.tellRevokedLocked()
+	}
+	return result, nil
+}
+
+func (s *state) tellRevokedLocked() {
+	if s.revoked != nil {
+		s.revoked(s.ledger.Revoked().Serials)
+	}
 }
 
 func (s *state) Snapshot() (write func(io.Writer) error, release func()) {
@@ -93,6 +104,7 @@ func (s *state) Restore(r io.Reader) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.ledger, s.clock = l, at
+	s.tellRevokedLocked()
 	return nil
 }
 

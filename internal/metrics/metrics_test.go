@@ -1,6 +1,8 @@
 package metrics
 
 import (
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"io"
 	"net/http"
@@ -8,17 +10,43 @@ import (
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"sublet.example/sublet/internal/pki"
+	"sublet.example/sublet/internal/pki/pkitest"
 )
 
-func TestOnlyLoopbackIsServed(t *testing.T) {
-	if l, err := Listen(":0"); err == nil {
+func TestWithNoCertificateOnlyLoopbackIsServed(t *testing.T) {
+	if l, err := Listen(":0", nil); err == nil {
 		l.Close()
 		t.Fatal("listened on every address")
 	}
 }
 
+func TestOffLoopbackOnlyViewersAndOperatorsMayScrape(t *testing.T) {
+	ca := pkitest.New(t)
+	l, err := Listen("127.0.0.1:0", nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	go func() { _ = Serve(t.Context(), secure(l, ca.Credentials(pki.Node, "n")), nil) }()
+	for role, allowed := range map[pki.Role]bool{pki.Viewer: true, pki.Operator: true, pki.Node: false, "": false} {
+		config := &tls.Config{RootCAs: x509.NewCertPool(), ServerName: pki.MetricsHost} // As Prometheus checks it.
+		config.RootCAs.AppendCertsFromPEM(ca.PEM())
+		if role != "" {
+			config.GetClientCertificate = ca.Credentials(role, "scraper").ClientTLS().GetClientCertificate
+		}
+		reply, err := (&http.Client{Transport: &http.Transport{TLSClientConfig: config}}).Get("https://" + l.Addr().String() + "/metrics")
+		if err == nil {
+			reply.Body.Close()
+		}
+		if (err == nil) != allowed {
+			t.Errorf("%q: %v", role, err)
+		}
+	}
+}
+
 func TestMetricsAndHealth(t *testing.T) {
-	l, err := Listen("127.0.0.1:0")
+	l, err := Listen("127.0.0.1:0", nil)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -5,7 +5,6 @@ package node
 import (
 	"context"
 	"crypto/sha256"
-	"crypto/tls"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -17,6 +16,7 @@ import (
 	"sync"
 
 	"sublet.example/sublet/internal/agent"
+	"sublet.example/sublet/internal/authority"
 	"sublet.example/sublet/internal/cgroup"
 	"sublet.example/sublet/internal/host"
 	"sublet.example/sublet/internal/kube/kubelet"
@@ -91,7 +91,7 @@ func Run(ctx context.Context, s *Settings, o Options) (err error) {
 	}
 	var local net.Listener
 	if s.Metrics != "" {
-		if local, err = metrics.Listen(s.Metrics); err != nil {
+		if local, err = metrics.Listen(s.Metrics, credentials); err != nil {
 			return SettingError{fmt.Errorf("--metrics: %w", err)}
 		}
 		defer local.Close()
@@ -123,10 +123,11 @@ func Run(ctx context.Context, s *Settings, o Options) (err error) {
 		helpers.Go(func() { p.run(ctx) })
 	}
 	helpers.Go(func() { v.kubelet.Run(ctx) })
+	helpers.Go(func() { authority.KeepFresh(ctx, credentials, o.Log) })
 	helpers.Go(func() { w.publish(ctx, cfg.RunDir) })
 	if local != nil {
 		helpers.Go(func() {
-			if err := metrics.Serve(ctx, local, w.health, w); err != nil {
+			if err := metrics.Serve(ctx, local, w.health, w, metrics.Certificate(credentials)); err != nil {
 				o.Log.Error("metrics have stopped", "cause", err)
 			}
 		})
@@ -144,19 +145,9 @@ func (s *Settings) nodeCredentials() (*pki.Credentials, error) {
 }
 
 func dialer(credentials *pki.Credentials, dial func(context.Context, string, string) (net.Conn, error)) func(context.Context, string) (net.Conn, error) {
-	if dial == nil {
-		dial = new(net.Dialer).DialContext
-	}
-	config := credentials.ClientTLS()
-	config.NextProtos = []string{wire.ALPN}
 	return func(ctx context.Context, broker string) (net.Conn, error) {
-		raw, err := dial(ctx, "tcp", broker)
+		conn, err := credentials.Dial(ctx, dial, broker, wire.ALPN)
 		if err != nil {
-			return nil, err
-		}
-		conn := tls.Client(raw, config)
-		if err := conn.HandshakeContext(ctx); err != nil {
-			_ = raw.Close()
 			return nil, err
 		}
 		return conn, nil

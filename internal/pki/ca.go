@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"cmp"
 	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
@@ -9,26 +10,32 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"net"
 	"os"
 	"path/filepath"
 	"time"
+
+	"github.com/google/renameio/v2"
 )
 
 const (
 	caLifetime = 10 * 365 * 24 * time.Hour
 	// DefaultLifetime is how long a certificate lasts if its request doesn't say.
-	DefaultLifetime = 365 * 24 * time.Hour
+	DefaultLifetime = 90 * 24 * time.Hour
 	// backdate lets a machine whose clock is behind accept a new certificate.
 	backdate = 24 * time.Hour
 )
 
+// MetricsHost is a name in the certificate of every program that serves metrics, for Prometheus to check. A node has
+// no other: it chooses its own name, and could pose as a broker's host to curl or a browser.
+const MetricsHost = "metrics.sublet.invalid"
+
 // CA issues a cluster's certificates. It is safe for concurrent use.
 type CA struct {
-	cert    *x509.Certificate
-	certPEM []byte
-	key     crypto.Signer
+	cert *x509.Certificate
+	key  crypto.Signer
 }
 
 // Request asks for a certificate.
@@ -56,45 +63,69 @@ func NewCA() (*CA, error) {
 	if err != nil {
 		return nil, fmt.Errorf("make the CA: %w", err)
 	}
-	return parseCA(encodeCert(der), keyPEM)
+	return ParseCA(encodeCert(der), keyPEM)
 }
 
-// LoadCA reads ca.crt and ca.key from a folder.
-func LoadCA(dir string) (*CA, error) {
-	certPEM, err := os.ReadFile(filepath.Join(dir, CAFile))
-	if err != nil {
-		return nil, err
-	}
-	keyPEM, err := os.ReadFile(filepath.Join(dir, CAKeyFile))
-	if err != nil {
-		return nil, err
-	}
-	return parseCA(certPEM, keyPEM)
-}
-
-func parseCA(certPEM, keyPEM []byte) (*CA, error) {
+// ParseCA takes a CA's certificate and key, in PEM. Only the first certificate counts: were the chain above it
+// trusted too, so would be every other CA that hangs from it.
+func ParseCA(certPEM, keyPEM []byte) (*CA, error) {
 	pair, err := tls.X509KeyPair(certPEM, keyPEM)
 	if err != nil {
-		return nil, fmt.Errorf("%s and %s: %w", CAFile, CAKeyFile, err)
+		return nil, err
 	}
 	key, signs := pair.PrivateKey.(crypto.Signer)
-	if !signs || !pair.Leaf.IsCA {
-		return nil, fmt.Errorf("%s is not a certificate authority", CAFile)
+	switch cert := pair.Leaf; {
+	case !signs || !cert.IsCA || cert.KeyUsage != 0 && cert.KeyUsage&x509.KeyUsageCertSign == 0:
+		return nil, fmt.Errorf("%q is not a certificate authority", cert.Subject)
+	default:
+		return &CA{cert: cert, key: key}, nil
 	}
-	return &CA{cert: pair.Leaf, certPEM: certPEM, key: key}, nil
 }
+
+// caKeyFile is beside ca.crt in the folder of a test fleet's CA. A cluster's CA is kept by package authority.
+const caKeyFile = "ca.key"
 
 // Save writes ca.crt and ca.key into a folder, which it makes if need be.
 func (ca *CA) Save(dir string) error {
-	keyPEM, err := encodeKey(ca.key)
+	key, err := ca.KeyPEM()
+	if err := cmp.Or(err, Bundle{CA: ca.PEM()}.Write(dir)); err != nil {
+		return err
+	}
+	return renameio.WriteFile(filepath.Join(dir, caKeyFile), key, secretMode)
+}
+
+// LoadCA undoes Save.
+func LoadCA(dir string) (*CA, error) {
+	cert, certErr := os.ReadFile(filepath.Join(dir, CAFile))
+	key, keyErr := os.ReadFile(filepath.Join(dir, caKeyFile))
+	if err := cmp.Or(certErr, keyErr); err != nil {
+		return nil, err
+	}
+	return ParseCA(cert, key)
+}
+
+// Try checks that what the CA signs is accepted, which its dates or its constraints could prevent.
+func (ca *CA) Try() error {
+	bundle, err := ca.Issue(Request{Identity: Identity{Role: Broker, Name: "trial"}})
 	if err != nil {
 		return err
 	}
-	return writeFiles(dir, file{CAKeyFile, keyPEM, secretMode}, file{CAFile, ca.certPEM, publicMode})
+	c, err := bundle.Credentials()
+	if err != nil {
+		return err
+	}
+	chain := []*x509.Certificate{c.Certificate()}
+	return cmp.Or(c.verify(chain, x509.ExtKeyUsageServerAuth, nil), c.verify(chain, x509.ExtKeyUsageClientAuth, nil))
 }
 
+// Certificate returns the CA's own.
+func (ca *CA) Certificate() *x509.Certificate { return ca.cert }
+
 // PEM returns the content of ca.crt.
-func (ca *CA) PEM() []byte { return ca.certPEM }
+func (ca *CA) PEM() []byte { return encodeCert(ca.cert.Raw) }
+
+// KeyPEM returns the CA's secret key.
+func (ca *CA) KeyPEM() ([]byte, error) { return encodeKey(ca.key) }
 
 // Issue makes a key, and a certificate for it.
 func (ca *CA) Issue(r Request) (Bundle, error) {
@@ -103,24 +134,29 @@ func (ca *CA) Issue(r Request) (Bundle, error) {
 		return Bundle{}, err
 	}
 	certPEM, err := ca.Sign(r, key.Public())
-	return Bundle{CA: ca.certPEM, Cert: certPEM, Key: keyPEM}, err
+	return Bundle{CA: ca.PEM(), Cert: certPEM, Key: keyPEM}, err
 }
 
 // Sign returns a PEM certificate for a key that stays with its holder.
 func (ca *CA) Sign(r Request, key crypto.PublicKey) ([]byte, error) {
-	if err := r.validate(); err != nil {
+	if err := r.Check(); err != nil {
 		return nil, err
 	}
 	if r.Lifetime == 0 {
 		r.Lifetime = DefaultLifetime
+	}
+	if r.Lifetime = min(r.Lifetime, time.Until(ca.cert.NotAfter)); r.Lifetime <= 0 {
+		return nil, fmt.Errorf("the CA %q has expired", ca.cert.Subject)
 	}
 	template := &x509.Certificate{
 		Subject:   r.subject(),
 		NotBefore: time.Now().Add(-backdate), NotAfter: time.Now().Add(r.Lifetime),
 		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
-	if r.Role == Broker || r.Role == Scheduler {
-		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
+	if r.Role.Serves() || r.Role == Node {
+		template.ExtKeyUsage, template.DNSNames = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth), []string{MetricsHost}
+	}
+	if r.Role.Serves() {
 		for _, host := range r.Hosts {
 			if ip := net.ParseIP(host); ip != nil {
 				template.IPAddresses = append(template.IPAddresses, ip)
@@ -156,4 +192,23 @@ func encodeKey(key crypto.Signer) ([]byte, error) {
 
 func encodeCert(der []byte) []byte {
 	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})
+}
+
+// ParseCertificates returns the certificates in a PEM file, of which there must be at least one.
+func ParseCertificates(text []byte) ([]*x509.Certificate, error) {
+	var certs []*x509.Certificate
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+		if block.Type != "CERTIFICATE" {
+			continue
+		}
+		cert, err := x509.ParseCertificate(block.Bytes)
+		if err != nil {
+			return nil, err
+		}
+		certs = append(certs, cert)
+	}
+	if len(certs) == 0 {
+		return nil, errors.New("it holds no certificate")
+	}
+	return certs, nil
 }

@@ -3,6 +3,7 @@ package pki
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -16,9 +17,9 @@ const reloadEvery = time.Second
 
 // Credentials are one identity and the CAs that it trusts. They are safe for concurrent use.
 type Credentials struct {
-	dir     string // Empty if they live in memory.
-	revoked atomic.Pointer[func(*x509.Certificate) bool]
-	skew    atomic.Int64 // A time.Duration.
+	dir   string       // Empty if they live in memory.
+	skew  atomic.Int64 // A time.Duration.
+	peers peers
 
 	mu     sync.Mutex
 	looked time.Time // When the folder was last read.
@@ -30,13 +31,14 @@ type loaded struct {
 	bundle   Bundle
 	pair     tls.Certificate
 	roots    *x509.CertPool
+	issuers  []string // The roots' subjects.
 	identity Identity
 }
 
 // Load reads an identity's folder. New connections follow later changes to its files; if those don't make a valid
 // identity, as in the middle of a rotation, the last good one stays in force.
 func Load(dir string) (*Credentials, error) {
-	bundle, err := readBundle(dir)
+	bundle, err := ReadBundle(dir)
 	if err != nil {
 		return nil, err
 	}
@@ -54,7 +56,9 @@ func (b Bundle) Credentials() (*Credentials, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Credentials{now: now}, nil
+	c := &Credentials{now: now}
+	c.SetRevoked(fromFolder, now.bundle.revoked())
+	return c, nil
 }
 
 func (b Bundle) parse() (*loaded, error) {
@@ -62,15 +66,19 @@ func (b Bundle) parse() (*loaded, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s and %s: %w", CertFile, KeyFile, err)
 	}
-	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM(b.CA) {
-		return nil, fmt.Errorf("%s holds no certificate", CAFile)
-	}
-	identity, err := IdentityOf(pair.Leaf)
+	roots, err := ParseCertificates(b.CA)
 	if err != nil {
+		return nil, fmt.Errorf("%s: %w", CAFile, err)
+	}
+	l := &loaded{bundle: b, pair: pair, roots: x509.NewCertPool()}
+	for _, root := range roots {
+		l.roots.AddCert(root)
+		l.issuers = append(l.issuers, string(root.RawSubject))
+	}
+	if l.identity, err = IdentityOf(pair.Leaf); err != nil {
 		return nil, err
 	}
-	return &loaded{b, pair, roots, identity}, nil
+	return l, nil
 }
 
 func (c *Credentials) current() *loaded {
@@ -86,17 +94,42 @@ func (c *Credentials) current() *loaded {
 }
 
 func (c *Credentials) reloadLocked() error {
-	bundle, err := readBundle(c.dir)
+	bundle, err := ReadBundle(c.dir)
 	if err != nil || bundle.equal(c.now.bundle) {
 		return err
 	}
+	return c.replaceLocked(bundle)
+}
+
+// Replace puts b in force, for credentials that live in memory.
+func (c *Credentials) Replace(b Bundle) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.replaceLocked(b)
+}
+
+func (c *Credentials) replaceLocked(bundle Bundle) error {
 	next, err := bundle.parse()
 	if err != nil {
 		return err
 	}
+	retired := slices.DeleteFunc(slices.Clone(c.now.issuers), func(s string) bool { return slices.Contains(next.issuers, s) })
 	c.now = next
+	c.SetRevoked(fromFolder, bundle.revoked())
+	c.peers.drop(func(p *peer) bool { return slices.Contains(retired, p.issuer.Value()) })
 	return nil
 }
+
+// Reload reads the folder now, in place of at the next handshake.
+func (c *Credentials) Reload() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.looked = time.Now()
+	return c.reloadLocked()
+}
+
+// Folder returns where the credentials live, or "" if they live in memory.
+func (c *Credentials) Folder() string { return c.dir }
 
 // Identity returns who these credentials speak for.
 func (c *Credentials) Identity() Identity { return c.current().identity }
@@ -104,11 +137,10 @@ func (c *Credentials) Identity() Identity { return c.current().identity }
 // Certificate returns the certificate in force.
 func (c *Credentials) Certificate() *x509.Certificate { return c.current().pair.Leaf }
 
-// SetRevoked makes every later handshake refuse a peer for which revoked is true. It must be quick.
-func (c *Credentials) SetRevoked(revoked func(*x509.Certificate) bool) { c.revoked.Store(&revoked) }
-
 // SkewClock makes later handshakes judge certificates as if the wall clock were off by so much. It is for fault tests.
 func (c *Credentials) SkewClock(by time.Duration) { c.skew.Store(int64(by)) }
+
+func (c *Credentials) wall() time.Time { return time.Now().Add(time.Duration(c.skew.Load())) }
 
 // ServerTLS returns a config that admits clients of the given roles, or of every role if none is given.
 // The caller sets NextProtos.
@@ -118,6 +150,43 @@ func (c *Credentials) ServerTLS(roles ...Role) *tls.Config {
 	config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &c.current().pair, nil }
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		return c.verify(state.PeerCertificates, x509.ExtKeyUsageClientAuth, roles)
+	}
+	return config
+}
+
+// OpenServerTLS is ServerTLS for a server that also admits clients with no certificate.
+func (c *Credentials) OpenServerTLS() *tls.Config {
+	config := c.ServerTLS()
+	verify := config.VerifyConnection
+	config.ClientAuth = tls.RequestClientCert
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		if len(state.PeerCertificates) == 0 {
+			return nil
+		}
+		return verify(state)
+	}
+	return config
+}
+
+// ErrNotPinned means that a server is not the authority that a client was told to expect.
+var ErrNotPinned = errors.New("the server is not the authority that made this token, or its CA has been replaced since")
+
+// PinnedTLS returns a config for a client that has no identity yet. It accepts only an [Authority] that shows,
+// after its own certificate, a CA which signed it and for which pinned is true.
+func PinnedTLS(pinned func(ca *x509.Certificate) bool) *tls.Config {
+	config := baseConfig()
+	config.InsecureSkipVerify = true // VerifyConnection checks the chain.
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		c := &Credentials{now: &loaded{roots: x509.NewCertPool()}}
+		for _, cert := range state.PeerCertificates[1:] {
+			if pinned(cert) {
+				c.now.roots.AddCert(cert)
+			}
+		}
+		if err := c.verify(state.PeerCertificates, x509.ExtKeyUsageServerAuth, []Role{Authority}); err != nil {
+			return fmt.Errorf("%w: %w", ErrNotPinned, err)
+		}
+		return nil
 	}
 	return config
 }
@@ -153,7 +222,7 @@ func (c *Credentials) verify(chain []*x509.Certificate, usage x509.ExtKeyUsage, 
 	}
 	options := x509.VerifyOptions{
 		Roots: c.current().roots, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage},
-		CurrentTime: time.Now().Add(time.Duration(c.skew.Load())),
+		CurrentTime: c.wall(),
 	}
 	for _, cert := range chain[1:] {
 		options.Intermediates.AddCert(cert)
@@ -168,7 +237,7 @@ func (c *Credentials) verify(chain []*x509.Certificate, usage x509.ExtKeyUsage, 
 	if len(roles) > 0 && !slices.Contains(roles, peer.Role) {
 		return fmt.Errorf("the peer is %v, but its role must be one of %v", peer, roles)
 	}
-	if revoked := c.revoked.Load(); revoked != nil && (*revoked)(chain[0]) {
+	if c.peers.isRevoked(chain[0]) {
 		return fmt.Errorf("the certificate of %v is revoked", peer)
 	}
 	return nil

@@ -23,10 +23,14 @@ const (
 	Scheduler Role = "scheduler" // Places work in its pools, and may serve its own API.
 	Operator  Role = "operator"  // Changes policy and membership.
 	Viewer    Role = "viewer"    // Changes nothing.
+	Authority Role = "authority" // Serves enrolment and renewal, and may call nothing.
 )
 
 // Roles returns every role.
-func Roles() []Role { return []Role{Node, Broker, Scheduler, Operator, Viewer} }
+func Roles() []Role { return []Role{Node, Broker, Scheduler, Operator, Viewer, Authority} }
+
+// Serves reports whether this role serves an API.
+func (r Role) Serves() bool { return r == Broker || r == Scheduler || r == Authority }
 
 // AnyPool among a scheduler's pools stands for all of them.
 const AnyPool = "*"
@@ -45,7 +49,8 @@ func (id Identity) HasPool(pool string) bool {
 
 func (id Identity) String() string { return fmt.Sprintf("%s %q", id.Role, id.Name) }
 
-func (id Identity) validate() error {
+// Check returns what is wrong with id.
+func (id Identity) Check() error {
 	switch {
 	case !slices.Contains(Roles(), id.Role):
 		return fmt.Errorf("role %q is not one of %v", id.Role, Roles())
@@ -74,7 +79,7 @@ func IdentityOf(cert *x509.Certificate) (Identity, error) {
 	if id.Role == Scheduler {
 		id.Pools = subject.Organization
 	}
-	if err := id.validate(); err != nil {
+	if err := id.Check(); err != nil {
 		return Identity{}, fmt.Errorf("certificate %q: %w", subject, err)
 	}
 	return id, nil

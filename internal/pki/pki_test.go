@@ -85,6 +85,8 @@ func TestStrangersAreRefused(t *testing.T) {
 		_, err = handshake(stranger.ServerTLS(), node.ClientTLS())
 		wantError(t, err, "unknown authority")
 		_, err = handshake(node.ServerTLS(), broker.ClientTLS())
+		wantError(t, err, "its role must be one of [broker]")
+		_, err = handshake(ca.Credentials(pki.Operator, "o").ServerTLS(), broker.ClientTLS())
 		wantError(t, err, "incompatible key usage")
 		_, err = handshake(broker.ServerTLS(), &tls.Config{InsecureSkipVerify: true})
 		wantError(t, err, "certificate")
@@ -96,7 +98,7 @@ func TestRevokedAndExpiredAreRefused(t *testing.T) {
 		ca := pkitest.New(t)
 		broker, node := ca.Credentials(pki.Broker, "b"), ca.Credentials(pki.Node, "n")
 		server := broker.ServerTLS()
-		broker.SetRevoked(func(cert *x509.Certificate) bool { return cert.Equal(node.Certificate()) })
+		broker.SetRevoked(pki.FromBroker, []string{pki.Serial(node.Certificate())})
 		_, err := handshake(server, node.ClientTLS())
 		wantError(t, err, "revoked")
 
@@ -136,12 +138,27 @@ func TestRotationNeedsNoRestart(t *testing.T) {
 	})
 }
 
+func TestACrashWhileWritingLeavesAWholeIdentity(t *testing.T) {
+	ca := pkitest.New(t)
+	dir, next := ca.Folder(pki.Node, "old"), ca.Bundle(pki.Node, "new")
+	cert := filepath.Join(dir, pki.CertFile)
+	if err := errors.Join(os.Remove(cert), os.Mkdir(cert, 0o700)); err != nil { // So that the write stops after the key.
+		t.Fatal(err)
+	}
+	if err := next.Write(dir); err == nil {
+		t.Fatal("the write went through")
+	}
+	if c, err := pki.Load(dir); err != nil || c.Identity().Name != "new" {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestSavedCAIssuesForOrdinaryClients(t *testing.T) {
 	dir, ca := t.TempDir(), pkitest.New(t)
 	if err := ca.Save(dir); err != nil {
 		t.Fatal(err)
 	}
-	if info, err := os.Stat(filepath.Join(dir, pki.CAKeyFile)); err != nil || info.Mode().Perm() != 0o600 {
+	if info, err := os.Stat(filepath.Join(dir, "ca.key")); err != nil || info.Mode().Perm() != 0o600 {
 		t.Errorf("the CA's key: %v, %v", info, err)
 	}
 	loaded, err := pki.LoadCA(dir)

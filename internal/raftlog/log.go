@@ -7,7 +7,6 @@ package raftlog
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -74,7 +73,6 @@ func (o Options) WithDefaults() Options {
 // Log is one member's part in the replicated log. It is safe for concurrent use.
 type Log struct {
 	options  Options
-	tls      *tls.Config
 	disk     *disk
 	gate     *gate
 	applier  *applier
@@ -105,10 +103,9 @@ func Open(options Options, machine Machine) (*Log, error) {
 		return nil, err
 	}
 	l := &Log{
-		options: options, tls: options.Credentials.ClientTLS(), gate: newGate(options.Name, options.Members),
+		options: options, gate: newGate(options.Name, options.Members),
 		accepted: make(chan net.Conn), founding: make(chan func()),
 	}
-	l.tls.NextProtos = []string{ALPN}
 	l.ctx, l.stop = context.WithCancelCause(context.Background())
 	l.waiting.Store(new("asking the other members"))
 	var err error

@@ -104,11 +104,11 @@ func (l *Log) Serve(conn *tls.Conn) {
 func (l *Log) greet(ctx context.Context, p Peer, replicate bool) (*stream, Standing, error) {
 	ctx, cancel := context.WithTimeout(ctx, greetTimeout)
 	defer cancel()
-	raw, err := l.options.Dial(ctx, "tcp", l.address(p))
+	conn, err := l.options.Credentials.Dial(ctx, l.options.Dial, l.address(p), ALPN)
 	if err != nil {
 		return nil, Standing{}, err
 	}
-	s := l.newStream(tls.Client(raw, l.tls))
+	s := l.newStream(conn)
 	stop := context.AfterFunc(ctx, s.close)
 	var answer Standing
 	if err = send(s, greeting{l.options.Name, l.disk.standing().Cluster, replicate}); err == nil {

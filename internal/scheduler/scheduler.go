@@ -3,7 +3,6 @@ package scheduler
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -18,6 +17,7 @@ import (
 	"sublet.example/sublet/client/session"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/mono"
 )
 
@@ -32,10 +32,10 @@ type Options struct {
 	Dir    string         // Holds the queue. A scheduler and its standby share it.
 	Client client.Options // Its Observer and Logger are replaced by those below.
 
-	Listener  net.Listener // For the API. Optional. Run closes it.
-	ServerTLS *tls.Config  // For the API. It must verify clients.
-	Observer  Observer     // Optional. Its methods must not call the Scheduler.
-	Logger    *slog.Logger // Optional.
+	Listener    net.Listener     // For the API. Optional. Run closes it.
+	Credentials *pki.Credentials // For the API.
+	Observer    Observer         // Optional. Its methods must not call the Scheduler.
+	Logger      *slog.Logger     // Optional.
 }
 
 // Scheduler runs a Core on a disk and a cluster. It is safe for concurrent use.
@@ -50,6 +50,11 @@ type Scheduler struct {
 func New(o Options) (*Scheduler, error) {
 	o.Logger = cmp.Or(o.Logger, slog.Default())
 	s := &Scheduler{options: o, submitting: semaphore.NewWeighted(int64(maxSubmitting))}
+	if o.Listener != nil {
+		if err := s.loadRevoked(); err != nil {
+			return nil, err
+		}
+	}
 	t, err := newTerm(&s.options, &s.paused, o.Client.Standby)
 	if err != nil {
 		return nil, err
@@ -64,6 +69,7 @@ func (s *Scheduler) Run(ctx context.Context) error {
 	g.Go(func() error { return s.runTerms(running) })
 	if s.options.Listener != nil {
 		g.Go(func() error { return s.serve(running) })
+		g.Go(func() error { s.followRevoked(running); return nil })
 	}
 	if err := g.Wait(); !errors.Is(err, context.Cause(ctx)) {
 		return err
@@ -180,6 +186,16 @@ func (s *Scheduler) Counts() (counts Counts) {
 		return nil
 	})
 	return counts
+}
+
+// Ready returns nil while this scheduler holds the pool's session, and may place work.
+func (s *Scheduler) Ready() (err error) {
+	s.Do(func(_ mono.Time, core *session.Core) {
+		if !core.CaughtUp() {
+			err = errors.New("this scheduler holds no session: it is a standby, or can't reach the brokers")
+		}
+	})
+	return err
 }
 
 // SetPaused stops or resumes the placing of tasks.

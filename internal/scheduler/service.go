@@ -16,6 +16,7 @@ import (
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/jsoncodec"
 	"sublet.example/sublet/internal/pki"
+	"sublet.example/sublet/internal/port"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 	"sublet.example/sublet/proto/sublet/scheduler/v1/schedulerv1connect"
 )
@@ -24,18 +25,24 @@ const (
 	defaultPage = 500
 	maxPage     = 10_000
 	maxWait     = time.Minute
+	// maxConns is enough for a thousand users who each wait in `sublet run`.
+	maxConns = 4096
 )
 
 // serve runs the API until ctx ends.
 func (s *Scheduler) serve(ctx context.Context) error {
-	_, handler := schedulerv1connect.NewQueueServiceHandler(service{s}, jsoncodec.Option(), connect.WithReadMaxBytes(apipb.MaxMessage))
+	_, handler := schedulerv1connect.NewQueueServiceHandler(service{s}, jsoncodec.Option(), connect.WithReadMaxBytes(apipb.MaxMessage),
+		connect.WithCompression("gzip", nil, nil)) // A request is charged by its size on the wire.
 	server := &http.Server{
-		Handler: s.authorize(handler), TLSConfig: s.options.ServerTLS.Clone(),
-		ReadHeaderTimeout: 15 * time.Second, IdleTimeout: 2 * time.Minute,
+		Handler: http.NewCrossOriginProtection().Handler(s.authorize(handler)), MaxHeaderBytes: 64 << 10, WriteTimeout: 2 * maxWait,
+		ReadTimeout: 2 * maxWait, IdleTimeout: 2 * time.Minute,
 		ErrorLog: slog.NewLogLogger(s.options.Logger.Handler(), slog.LevelDebug),
 	}
+	config := s.options.Credentials.ServerTLS()
+	config.NextProtos = []string{"h2", "http/1.1"}
+	door := port.Open(s.options.Listener, port.Options{Credentials: s.options.Credentials, TLS: config, Limit: maxConns})
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	if err := server.ServeTLS(s.options.Listener, "", ""); !errors.Is(err, http.ErrServerClosed) {
+	if err := server.Serve(door); !errors.Is(err, http.ErrServerClosed) {
 		return fmt.Errorf("serve the API: %w", err)
 	}
 	return context.Cause(ctx)
@@ -47,12 +54,13 @@ func (s *Scheduler) authorize(next http.Handler) http.Handler {
 		schedulerv1connect.QueueServiceGetProcedure, schedulerv1connect.QueueServiceListProcedure,
 		schedulerv1connect.QueueServiceWaitProcedure,
 	}
+	allowances := newAllowances()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		peer, err := pki.Peer(r.TLS)
 		allowed := peer.Role == pki.Operator || peer.HasPool(s.options.Client.Pool) ||
 			peer.Role == pki.Viewer && slices.Contains(reads, r.URL.Path)
 		if err == nil && allowed {
-			next.ServeHTTP(w, r)
+			allowances[peer.Role].serve(next, w, r)
 			return
 		}
 		err = cmp.Or(err, fmt.Errorf("%v may not make this call in pool %s", peer, s.options.Client.Pool))

@@ -8,11 +8,14 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"strconv"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"connectrpc.com/connect"
@@ -32,7 +35,7 @@ func alone(tb testing.TB, ca pkitest.CA, dir string, standby bool) (*Scheduler, 
 	}
 	credentials := ca.Credentials(pki.Scheduler, "scheduler", "p")
 	s, err := New(Options{
-		Dir: dir, Listener: listener, ServerTLS: credentials.ServerTLS(), Logger: slog.New(slog.DiscardHandler),
+		Dir: dir, Listener: listener, Credentials: credentials, Logger: slog.New(slog.DiscardHandler),
 		Client: client.Options{
 			Pool: "p", Brokers: []string{"none:1"}, TLS: credentials.ClientTLS(), Standby: standby,
 			Dial: func(context.Context, string, string) (net.Conn, error) { return nil, errors.New("no brokers") },
@@ -115,6 +118,24 @@ func TestRoles(t *testing.T) {
 	if _, err := remoteAs(pkitest.New(t).Credentials(pki.Operator, "stranger"), address).Submit(t.Context(), jobSpec()(0)); err == nil {
 		t.Error("another cluster's operator was served")
 	}
+}
+
+func TestAViewerCannotCrowdOutAnOperator(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		allowances := newAllowances()
+		served := func(role pki.Role) (n int) {
+			for range 1000 {
+				allowances[role].serve(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { n++ }),
+					httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/", nil))
+			}
+			return n
+		}
+		burst, operator := served(pki.Viewer), served(pki.Operator)
+		time.Sleep(time.Second)
+		if later := served(pki.Viewer); burst != 400 || later != 200 || operator != 1000 {
+			t.Errorf("served %d and then %d calls of a viewer, and %d of an operator", burst, later, operator)
+		}
+	})
 }
 
 func TestABadTaskIsNamedAndNothingIsAdded(t *testing.T) {

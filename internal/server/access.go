@@ -69,7 +69,7 @@ var rules = map[string]rule{
 	rpc.OperatorServiceGetPolicyProcedure:      {onlookers, smallBody},
 	rpc.OperatorServiceListPoliciesProcedure:   {onlookers, smallBody},
 	rpc.OperatorServicePreviewPolicyProcedure:  {onlookers, policyBody},
-	rpc.OperatorServiceListRevokedProcedure:    {onlookers, smallBody},
+	rpc.OperatorServiceListRevokedProcedure:    {readers, smallBody},
 	rpc.OperatorServiceSetPolicyProcedure:      {operators, policyBody},
 	rpc.OperatorServiceRollBackPolicyProcedure: {operators, smallBody},
 	rpc.OperatorServiceCordonProcedure:         {operators, namesBody},

@@ -50,7 +50,7 @@ func TestEveryRoleAgainstEveryCall(t *testing.T) {
 		logs    = " ReadLogs "
 	)
 	allowed := map[pki.Role]string{
-		pki.Viewer: reads + looks, pki.Operator: reads + looks + changes + logs, pki.Scheduler: places + reads + logs,
+		pki.Viewer: reads + looks, pki.Operator: reads + looks + changes + logs, pki.Scheduler: places + reads + logs + " ListRevoked ",
 		pki.Broker: places + reads + looks + changes + logs,
 	}
 	c := newCluster(t, 0)

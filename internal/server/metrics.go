@@ -8,6 +8,7 @@ import (
 
 	"sublet.example/sublet/api"
 	"sublet.example/sublet/internal/broker"
+	"sublet.example/sublet/internal/metrics"
 	"sublet.example/sublet/mono"
 	pb "sublet.example/sublet/proto/sublet/v1"
 )
@@ -45,7 +46,7 @@ func newInstruments() *instruments {
 
 func (m *instruments) collectors(s *server) []prometheus.Collector {
 	list := []prometheus.Collector{
-		m.handshakes, m.calls, m.turnedAway, m.moves, m.placeSeconds, m.commitSeconds, scraper{s},
+		m.handshakes, m.calls, m.turnedAway, m.moves, m.placeSeconds, m.commitSeconds, scraper{s}, metrics.Certificate(s.opts.Credentials),
 	}
 	return append(list, s.opts.Collectors...)
 }
@@ -70,7 +71,6 @@ func (s scraper) Collect(out chan<- prometheus.Metric) {
 	w.gauge("peers", "Brokers that the ledger counts as live, this one included.", float64(len(s.directory())))
 	w.gauge("queued_commands", "Commands that wait to go to the ledger.", float64(status.Queued))
 	w.gauge("policy_version", "The version of the policy in force.", float64(policyVersion))
-	w.gauge("certificate_expiry_timestamp_seconds", "When the broker's certificate expires.", float64(s.opts.Credentials.Certificate().NotAfter.Unix()))
 	w.counts(status.Counts)
 	for reason, n := range ends {
 		w.with("reason", reason).counter("ends_total", "Ends that this broker's nodes have reported.", n)

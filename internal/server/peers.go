@@ -40,8 +40,8 @@ func newPeers(opts *Options) *peers {
 	protocols := new(http.Protocols)
 	protocols.SetHTTP2(true)
 	return &peers{clients: map[string]*peer{}, transport: &http.Transport{
-		DialContext: opts.Dial, TLSClientConfig: opts.Credentials.ClientTLS(), TLSHandshakeTimeout: link.Handshake,
-		Protocols: protocols, IdleConnTimeout: time.Minute, DisableCompression: true,
+		DialTLSContext: opts.Credentials.DialHTTP2(opts.Dial, link.Handshake),
+		Protocols:      protocols, IdleConnTimeout: time.Minute, DisableCompression: true,
 		// The small window makes a slow watcher's peers coalesce its feed, instead of this broker buffering it.
 		HTTP2: &http.HTTP2Config{SendPingTimeout: link.Silence, PingTimeout: link.Silence, MaxReceiveBufferPerStream: 256 << 10},
 	}}

@@ -2,6 +2,8 @@ package server
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"fmt"
 	"math/big"
 	"slices"
@@ -57,8 +59,16 @@ func readSerials(field string, texts []string) ([]string, error) {
 	return serials, nil
 }
 
-func (s operatorAPI) ListRevoked(context.Context, *pb.ListRevokedRequest) (*pb.ListRevokedResponse, error) {
-	response := &pb.ListRevokedResponse{}
-	s.with(func(mono.Time) { response.Serials = s.core.Revoked().Serials })
+func (s operatorAPI) ListRevoked(_ context.Context, r *pb.ListRevokedRequest) (*pb.ListRevokedResponse, error) {
+	var list ledger.Revoked
+	s.with(func(mono.Time) { list = s.core.Revoked() })
+	digest := sha256.New() // The ledger's own count goes back with a restore.
+	for _, serial := range list.Serials {
+		fmt.Fprintln(digest, serial)
+	}
+	response := &pb.ListRevokedResponse{Version: hex.EncodeToString(digest.Sum(nil)[:16])}
+	if response.GetVersion() != r.GetKnownVersion() {
+		response.Serials = list.Serials
+	}
 	return response, nil
 }

@@ -30,7 +30,6 @@ import (
 	"sublet.example/sublet/internal/member"
 	"sublet.example/sublet/internal/metrics"
 	"sublet.example/sublet/internal/pki"
-	"sublet.example/sublet/internal/wire"
 	"sublet.example/sublet/mono"
 )
 
@@ -102,8 +101,6 @@ type server struct {
 	began   time.Time
 	ledger  *member.Client
 	peers   *peers
-	gate    *gate
-	conns   *conns
 	metrics *instruments
 	history console.History
 
@@ -117,7 +114,7 @@ type server struct {
 	mu      sync.Mutex
 	core    *broker.Core
 	ends    map[string]uint64 // By reason.
-	revoked ledger.Revoked    // What conns has been told.
+	revoked ledger.Revoked    // What the credentials have been told.
 }
 
 // Run serves until ctx ends, and then for at most Options.Grace. It does not wait for the ledger before it listens.
@@ -138,10 +135,9 @@ func Run(ctx context.Context, opts Options) error {
 	defer end()
 	group, life := errgroup.WithContext(life)
 	s := newServer(life, opts, client)
-	s.log.Info("broker listening", "name", opts.Name, "address", opts.Address)
+	s.log.Info("broker listening", "name", opts.Name, "address", opts.Address, "max_links", opts.MaxLinks)
 
-	calls := newHandoff(life, opts.Listener.Addr())
-	group.Go(func() error { return s.accept(life, calls) })
+	calls := s.openPort()
 	group.Go(func() error { return s.serveHTTP(life, calls, s.apiHandler()) })
 	group.Go(func() error { return s.keepTime(life) })
 	group.Go(func() error { return s.keepBalance(life) })
@@ -155,8 +151,7 @@ func Run(ctx context.Context, opts Options) error {
 	case <-life.Done():
 	}
 	end()
-	_ = opts.Listener.Close()
-	s.conns.close()
+	_ = calls.Close()
 	s.peers.transport.CloseIdleConnections()
 	return group.Wait()
 }
@@ -169,12 +164,8 @@ func closeListeners(opts Options) {
 }
 
 func newServer(life context.Context, opts Options, client *member.Client) *server {
-	config := opts.Credentials.ServerTLS()
-	config.NextProtos = []string{wire.ALPN, "h2", "http/1.1"}
 	s := &server{
 		opts: opts, log: opts.Logger, began: time.Now(), ledger: client, peers: newPeers(&opts),
-		gate:    newGate(config),
-		conns:   &conns{limit: opts.MaxLinks + SpareConns, open: map[*conn]string{}},
 		metrics: newInstruments(), allowances: newAllowances(), specBytes: semaphore.NewWeighted(maxSpecBytes),
 		logReads: logReads{waiting: map[logRead]chan *link.LogChunk{}},
 		warnings: rate.NewLimiter(1, 20), ends: map[string]uint64{},
@@ -182,7 +173,6 @@ func newServer(life context.Context, opts Options, client *member.Client) *serve
 	if opts.Pages == nil {
 		s.opts.Pages = s.console()
 	}
-	opts.Credentials.SetRevoked(s.conns.isRevoked)
 	self := api.Broker{Name: opts.Name, Address: opts.Address}
 	s.core = broker.New(broker.Config{Self: self, MaxLinks: opts.MaxLinks, BatchGap: batchGap}, func(b *ledger.Batch) {
 		go s.commit(life, b)
@@ -226,7 +216,7 @@ func (s *server) commit(ctx context.Context, b *ledger.Batch) {
 func (s *server) followRevocations(now mono.Time) {
 	if r := s.core.Revoked(); r.Version != s.revoked.Version || len(r.Serials) != len(s.revoked.Serials) {
 		s.revoked = r
-		s.conns.revoke(r.Serials)
+		s.opts.Credentials.SetRevoked(pki.FromBroker, r.Serials)
 	}
 	if s.core.Ready(now) != broker.ErrUnavailable { //nolint:errorlint // It is not wrapped.
 		s.informed.Store(true)

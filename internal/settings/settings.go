@@ -81,6 +81,11 @@ func (c Certs) Credentials() (*pki.Credentials, error) {
 // Cluster holds the flags of a command that talks to brokers. Embed it.
 type Cluster struct {
 	Certs
+	BrokerList
+}
+
+// BrokerList is the flag that finds the brokers.
+type BrokerList struct {
 	Brokers Addresses `default:"localhost:7400" placeholder:"HOST:PORT" help:"Some of the cluster's brokers (default: ${default})."`
 }
 

@@ -2159,7 +2159,9 @@ func (*RevokeResponse) Descriptor() ([]byte, []int) {
 }
 
 type ListRevokedRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If this is still the version, the response leaves out the serials.
+	KnownVersion  string `protobuf:"bytes,1,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2194,9 +2196,18 @@ func (*ListRevokedRequest) Descriptor() ([]byte, []int) {
 	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{29}
 }
 
+func (x *ListRevokedRequest) GetKnownVersion() string {
+	if x != nil {
+		return x.KnownVersion
+	}
+	return ""
+}
+
 type ListRevokedResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Serials       []string               `protobuf:"bytes,1,rep,name=serials,proto3" json:"serials,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Sorted as text.
+	Serials       []string `protobuf:"bytes,1,rep,name=serials,proto3" json:"serials,omitempty"`
+	Version       string   `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2236,6 +2247,13 @@ func (x *ListRevokedResponse) GetSerials() []string {
 		return x.Serials
 	}
 	return nil
+}
+
+func (x *ListRevokedResponse) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
 }
 
 var File_sublet_v1_operator_proto protoreflect.FileDescriptor
@@ -2425,10 +2443,12 @@ const file_sublet_v1_operator_proto_rawDesc = "" +
 	"\rRevokeRequest\x12\x18\n" +
 	"\aserials\x18\x01 \x03(\tR\aserials\x12\x16\n" +
 	"\x06forget\x18\x02 \x03(\tR\x06forget\"\x10\n" +
-	"\x0eRevokeResponse\"\x14\n" +
-	"\x12ListRevokedRequest\"/\n" +
+	"\x0eRevokeResponse\"9\n" +
+	"\x12ListRevokedRequest\x12#\n" +
+	"\rknown_version\x18\x01 \x01(\tR\fknownVersion\"I\n" +
 	"\x13ListRevokedResponse\x12\x18\n" +
-	"\aserials\x18\x01 \x03(\tR\aserials2\xe1\b\n" +
+	"\aserials\x18\x01 \x03(\tR\aserials\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\tR\aversion2\xe1\b\n" +
 	"\x0fOperatorService\x12K\n" +
 	"\tGetStatus\x12\x1b.sublet.v1.GetStatusRequest\x1a\x1c.sublet.v1.GetStatusResponse\"\x03\x90\x02\x01\x12K\n" +
 	"\tListNodes\x12\x1b.sublet.v1.ListNodesRequest\x1a\x1c.sublet.v1.ListNodesResponse\"\x03\x90\x02\x01\x12E\n" +

@@ -1,4 +1,4 @@
-package server
+package port
 
 import (
 	"context"
@@ -102,3 +102,12 @@ func echoesUntil(c net.Conn, done <-chan error) (trips []time.Duration, err erro
 		}
 	}
 }
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func listen() net.Listener { return must(net.Listen("tcp", "127.0.0.1:0")) }

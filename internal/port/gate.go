@@ -1,9 +1,8 @@
-package server
+package port
 
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"net"
 	"runtime"
 	"time"
@@ -13,14 +12,8 @@ import (
 	"sublet.example/sublet/internal/link"
 )
 
-const (
-	// maxPending bounds the connections whose handshake is unfinished. Past it, new ones are closed at once.
-	maxPending = 16384
-	// maxHandshakeWait is how long a new handshake may queue. By then its client has dialled another broker.
-	maxHandshakeWait = 5 * time.Second
-)
-
-var errCrowded = errors.New("too many handshakes are waiting")
+// maxHandshakeWait is how long a new handshake may queue. By then its client has dialled another broker.
+const maxHandshakeWait = 5 * time.Second
 
 // gate runs TLS handshakes so that a storm of them can't delay the links that are up.
 //
@@ -29,7 +22,6 @@ var errCrowded = errors.New("too many handshakes are waiting")
 // under overload some finish, instead of all timing out half done.
 type gate struct {
 	config   *tls.Config
-	pending  *semaphore.Weighted
 	newcomer *semaphore.Weighted // Held while waiting for a first turn, so that newcomers take one place in the queue.
 	turns    *semaphore.Weighted
 }
@@ -37,7 +29,6 @@ type gate struct {
 func newGate(config *tls.Config) *gate {
 	return &gate{
 		config:   config,
-		pending:  semaphore.NewWeighted(maxPending),
 		newcomer: semaphore.NewWeighted(1),
 		turns:    semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)-1))),
 	}
@@ -45,11 +36,6 @@ func newGate(config *tls.Config) *gate {
 
 // handshake secures raw, or closes it.
 func (g *gate) handshake(ctx context.Context, raw net.Conn) (*tls.Conn, error) {
-	if !g.pending.TryAcquire(1) {
-		_ = raw.Close()
-		return nil, errCrowded
-	}
-	defer g.pending.Release(1)
 	ctx, cancel := context.WithTimeout(ctx, link.Handshake)
 	defer cancel()
 	paced := &pacedConn{Conn: raw, turn: &turn{gate: g, ctx: ctx}}
@@ -107,12 +93,12 @@ func (t *turn) take() error {
 		ctx, cancel = context.WithTimeout(ctx, maxHandshakeWait)
 		defer cancel()
 		if t.gate.newcomer.Acquire(ctx, 1) != nil {
-			return errCrowded
+			return ErrCrowded
 		}
 		defer t.gate.newcomer.Release(1)
 	}
 	if t.gate.turns.Acquire(ctx, 1) != nil {
-		return errCrowded
+		return ErrCrowded
 	}
 	t.begun, t.held = true, true
 	return nil

@@ -1,0 +1,257 @@
+package authority
+
+import (
+	"cmp"
+	"crypto"
+	"crypto/sha256"
+	"crypto/x509"
+	"encoding/hex"
+	"net"
+	"slices"
+	"time"
+
+	"sublet.example/sublet/api/apipb"
+	"sublet.example/sublet/internal/pki"
+)
+
+const (
+	// MinLifetime leaves room to renew.
+	MinLifetime = time.Minute
+	// maxCertificates bounds one holder's unexpired certificates, all of which revoking it must list.
+	maxCertificates = 32
+	// maxListed bounds a request's pools, and its hosts.
+	maxListed = 64
+)
+
+// holder is one identity as it is stored.
+type holder struct {
+	pki.Request
+	Certificates []certificate // Oldest first. The expired are dropped when another is added.
+	Stage        int           // Of the newest certificate that the holder is known to have.
+}
+
+type certificate struct {
+	Serial          string
+	Key             string // A digest of the public key.
+	Issued, Expires time.Time
+	Stage           int // The head's, when it was issued.
+	Revoked         bool
+}
+
+func (c certificate) good(now time.Time) bool { return !c.Revoked && now.Before(c.Expires) }
+
+// due leaves two thirds of a life in which to notice that renewal fails.
+func (c certificate) due(t *tx) bool {
+	return c.Stage != t.head.Stage || t.now.Sub(c.Issued) >= c.Expires.Sub(c.Issued)/3
+}
+
+func keyOf(id pki.Identity) string { return string(id.Role) + "/" + id.Name }
+
+func digest(b []byte) string {
+	sum := sha256.Sum256(b)
+	return hex.EncodeToString(sum[:])
+}
+
+func digestKey(key crypto.PublicKey) string {
+	der, _ := x509.MarshalPKIXPublicKey(key) // Signing fails for a key that can't be written.
+	return digest(der)
+}
+
+// checkRequest names what is wrong with r.
+func checkRequest(r pki.Request) error {
+	errs := []error{r.Check(), apipb.CheckName("name", r.Name)}
+	for _, pool := range r.Pools {
+		if pool != pki.AnyPool {
+			errs = append(errs, apipb.CheckName("pools", pool))
+		}
+	}
+	for _, host := range r.Hosts {
+		if net.ParseIP(host) == nil {
+			errs = append(errs, apipb.CheckName("hosts", host))
+		}
+	}
+	switch err := cmp.Or(errs...); {
+	case err != nil:
+		return Refusal{err}
+	case r.Role == pki.Authority:
+		return refuse("role: only the authority itself has that one")
+	case len(r.Pools) > maxListed || len(r.Hosts) > maxListed:
+		return refuse("pools and hosts: at most %d of each", maxListed)
+	case len(r.Hosts) > 0 && !r.Role.Serves():
+		return refuse("hosts: only a broker or a scheduler has any")
+	case r.Lifetime != 0 && r.Lifetime < MinLifetime:
+		return refuse("lifetime: must be at least %v", MinLifetime)
+	}
+	return nil
+}
+
+// sign gives h one more certificate, and stores h.
+func (t *tx) sign(h *holder, key crypto.PublicKey) ([]byte, error) {
+	h.Certificates = slices.DeleteFunc(h.Certificates, func(c certificate) bool { return !c.good(t.now) })
+	if len(h.Certificates) >= maxCertificates {
+		return nil, refuse("%v has %d unexpired certificates; revoke it, and enrol it again", h.Identity, maxCertificates)
+	}
+	ca, err := t.head.signer()
+	if err != nil {
+		return nil, err
+	}
+	pem, err := ca.Sign(h.Request, key)
+	if err != nil {
+		return nil, err
+	}
+	certs, err := pki.ParseCertificates(pem)
+	if err != nil {
+		return nil, err
+	}
+	h.Certificates = append(h.Certificates, certificate{
+		Serial: pki.Serial(certs[0]), Key: digestKey(key), Issued: t.now, Expires: certs[0].NotAfter, Stage: t.head.Stage,
+	})
+	return pem, t.put(holdersBucket, keyOf(h.Identity), h)
+}
+
+// admit makes r the terms of a holder, which may have older certificates, and signs for it.
+func (t *tx) admit(r pki.Request, key crypto.PublicKey) (pki.Bundle, error) {
+	var h holder
+	if _, err := t.get(holdersBucket, keyOf(r.Identity), &h); err != nil {
+		return pki.Bundle{}, err
+	}
+	// An older certificate renews on the holder's terms, so it would gain the new pools.
+	if !slices.Equal(h.Pools, r.Pools) && h.active(t.now) {
+		return pki.Bundle{}, refuse("%v has the pools %v; revoke it first, or use another name", h.Identity, h.Pools)
+	}
+	h.Request, h.Stage = r, t.head.Stage
+	cert, err := t.sign(&h, key)
+	if err != nil {
+		return pki.Bundle{}, err
+	}
+	return t.folder(cert)
+}
+
+func (h *holder) active(now time.Time) bool {
+	return slices.ContainsFunc(h.Certificates, func(c certificate) bool { return c.good(now) })
+}
+
+// folder returns what a holder is sent along with a certificate, which may be nil.
+func (t *tx) folder(cert []byte) (pki.Bundle, error) {
+	b := pki.Bundle{CA: t.head.trust(), Cert: cert, Revoked: []byte{}}
+	return b, t.Bucket([]byte(revokedServersBucket)).ForEach(func(serial, _ []byte) error {
+		b.Revoked = append(append(b.Revoked, serial...), '\n')
+		return nil
+	})
+}
+
+// Issue makes a key here, and a certificate for it.
+func (s *Store) Issue(r pki.Request) (b pki.Bundle, err error) {
+	key, keyPEM, err := pki.NewKey()
+	if err := cmp.Or(err, checkRequest(r)); err != nil {
+		return b, err
+	}
+	err = s.update(func(t *tx) (err error) {
+		b, err = t.admit(r, key.Public())
+		return err
+	})
+	b.Key = keyPEM
+	return b, err
+}
+
+// renew answers the holder of a verified certificate. It writes only if something changes, which is rare.
+func (s *Store) renew(shown *x509.Certificate, key crypto.PublicKey, now bool) (b pki.Bundle, err error) {
+	changes := false
+	err = s.view(func(t *tx) error {
+		h, c, err := t.find(shown)
+		if changes = now || c.due(t) || c.Stage > h.Stage; err == nil && !changes {
+			b, err = t.folder(nil)
+		}
+		return err
+	})
+	if err != nil || !changes {
+		return b, err
+	}
+	err = s.update(func(t *tx) error {
+		h, c, err := t.find(shown)
+		if err != nil {
+			return err
+		}
+		var cert []byte
+		if h.Stage = max(h.Stage, c.Stage); now || c.due(t) {
+			cert, err = t.sign(&h, key)
+		} else {
+			err = t.put(holdersBucket, keyOf(h.Identity), h)
+		}
+		if err == nil {
+			b, err = t.folder(cert)
+		}
+		return err
+	})
+	return b, err
+}
+
+func (t *tx) find(shown *x509.Certificate) (h holder, c certificate, err error) {
+	id, err := pki.IdentityOf(shown)
+	if err == nil {
+		_, err = t.get(holdersBucket, keyOf(id), &h)
+	}
+	if err != nil {
+		return h, c, err
+	}
+	serial := pki.Serial(shown)
+	if i := slices.IndexFunc(h.Certificates, func(c certificate) bool { return c.Serial == serial && c.good(t.now) }); i >= 0 {
+		return h, h.Certificates[i], nil
+	}
+	return h, c, refuse("this certificate of %v is revoked, or the authority has no record of it; enrol again", id)
+}
+
+// State is how a holder stands.
+type State string
+
+// The states.
+const (
+	Good    State = "good"
+	Lagging State = "behind" // It has not renewed since the last step of a rotation.
+	Expired State = "expired"
+	Revoked State = "revoked"
+)
+
+// Holder is one identity, and its newest certificate that is good, or else its newest.
+type Holder struct {
+	pki.Identity
+	State           State
+	Serial          string
+	Issued, Expires time.Time
+}
+
+// Holders returns every identity, by role and name.
+func (s *Store) Holders() (list []Holder, err error) {
+	err = s.view(func(t *tx) (err error) {
+		list, err = t.holders()
+		return err
+	})
+	return list, err
+}
+
+func (t *tx) holders() ([]Holder, error) {
+	entries, err := all[holder](t, holdersBucket)
+	if err != nil {
+		return nil, err
+	}
+	list := make([]Holder, len(entries))
+	for i, e := range entries {
+		h, state := e.value, Good
+		c := h.Certificates[len(h.Certificates)-1]
+		for _, each := range h.Certificates {
+			if each.good(t.now) {
+				c = each
+			}
+		}
+		switch {
+		case c.Revoked:
+			state = Revoked
+		case !c.good(t.now):
+			state = Expired
+		case h.Stage < t.head.Stage:
+			state = Lagging
+		}
+		list[i] = Holder{h.Identity, state, c.Serial, c.Issued, c.Expires}
+	}
+	return list, nil
+}

@@ -1,0 +1,186 @@
+package authority
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"sublet.example/sublet/client"
+	"sublet.example/sublet/internal/pki"
+	pb "sublet.example/sublet/proto/sublet/v1"
+	rpc "sublet.example/sublet/proto/sublet/v1/subletv1connect"
+)
+
+const (
+	// forgetAfter is how long a serial stays listed once its certificate has expired, for clocks that are behind.
+	forgetAfter = 7 * 24 * time.Hour
+	// callTimeout bounds one call to a broker.
+	callTimeout = 5 * time.Second
+	maxSerials  = 4096 // In one such call.
+)
+
+// Revoke ends every certificate of a holder, and its tokens, and returns how many were still good. A thief may have
+// renewed, so revoking the stolen certificate alone would not do. The cluster hears of it from [Publisher.Publish].
+func (s *Store) Revoke(id pki.Identity) (count int, err error) {
+	err = s.update(func(t *tx) error {
+		var h holder
+		if found, err := t.get(holdersBucket, keyOf(id), &h); !found {
+			return cmp.Or(err, refuse("%v was never enrolled; see 'sublet pki list'", id))
+		}
+		count, err = t.revoke(&h, func(certificate) bool { return true })
+		return cmp.Or(err, t.dropTokens(func(i invitation) bool { return keyOf(i.Identity) == keyOf(id) }))
+	})
+	return count, err
+}
+
+func (t *tx) revoke(h *holder, match func(certificate) bool) (count int, err error) {
+	bucket := revokedClientsBucket
+	if h.Role.Serves() {
+		bucket = revokedServersBucket
+	}
+	for i, c := range h.Certificates {
+		if c.good(t.now) && match(c) {
+			h.Certificates[i].Revoked = true
+			count, err = count+1, cmp.Or(err, t.put(bucket, c.Serial, c.Expires))
+		}
+	}
+	if count == 0 {
+		return 0, err
+	}
+	return count, cmp.Or(err, t.put(holdersBucket, keyOf(h.Identity), h))
+}
+
+// adopt revokes the certificates that the ledger lists, so that they are not renewed.
+func (s *Store) adopt(listed []string) error {
+	return s.update(func(t *tx) error {
+		entries, err := all[holder](t, holdersBucket)
+		for _, e := range entries {
+			_, problem := t.revoke(&e.value, func(c certificate) bool { return has(listed, c.Serial) })
+			err = cmp.Or(err, problem)
+		}
+		return err
+	})
+}
+
+func has(sorted []string, serial string) bool {
+	_, found := slices.BinarySearch(sorted, serial)
+	return found
+}
+
+// difference is how the ledger's list must change.
+type difference struct{ add, forget []string }
+
+func (s *Store) compare(listed []string) (d difference, err error) {
+	err = s.view(func(t *tx) error {
+		for _, bucket := range []string{revokedServersBucket, revokedClientsBucket} {
+			entries, err := all[time.Time](t, bucket)
+			if err != nil {
+				return err
+			}
+			for _, e := range entries {
+				if t.now.Sub(e.value) > forgetAfter {
+					d.forget = append(d.forget, e.key)
+				} else if !has(listed, e.key) {
+					d.add = append(d.add, e.key)
+				}
+			}
+		}
+		return nil
+	})
+	return d, err
+}
+
+func (s *Store) forget(serials []string) error {
+	return s.update(func(t *tx) (err error) {
+		for _, serial := range serials {
+			err = cmp.Or(err, t.delete(revokedServersBucket, serial), t.delete(revokedClientsBucket, serial))
+		}
+		return err
+	})
+}
+
+// self returns a short-lived identity for the authority's own use, which is on no record. The CA's certificate
+// follows its own, for a client that has only a pin.
+func (s *Store) self(role pki.Role) (b pki.Bundle, stage int, err error) {
+	err = s.view(func(t *tx) error {
+		ca, err := t.head.signer()
+		if err != nil {
+			return err
+		}
+		b, err = ca.Issue(pki.Request{Identity: pki.Identity{Role: role, Name: "sublet-authority"}, Lifetime: selfLifetime})
+		folder, problem := t.folder(slices.Concat(b.Cert, ca.PEM()))
+		folder.Key, stage = b.Key, t.head.Stage
+		b = folder
+		return cmp.Or(err, problem)
+	})
+	return b, stage, err
+}
+
+// Publisher keeps the ledger's list of revoked serials level with an authority's. It is not safe for concurrent use.
+type Publisher struct {
+	Store   *Store
+	Brokers []string
+
+	listed  []string // The ledger's, as of version.
+	version string
+}
+
+// Publish tries each broker until one has done it all; a revoked one's word doesn't count.
+// It also mends a ledger that was restored from a backup.
+func (p *Publisher) Publish(ctx context.Context) error {
+	bundle, _, err := p.Store.self(pki.Operator)
+	if err != nil {
+		return err
+	}
+	credentials, err := bundle.Credentials()
+	if err != nil {
+		return err
+	}
+	web := client.HTTPClient(credentials.ClientTLS(), nil)
+	defer web.CloseIdleConnections()
+	var errs []error
+	for _, address := range p.Brokers {
+		err := p.publishTo(ctx, rpc.NewOperatorServiceClient(web, "https://"+address))
+		if err == nil {
+			return nil
+		}
+		errs = append(errs, fmt.Errorf("%s: %w", address, err))
+	}
+	return errors.Join(errs...)
+}
+
+func (p *Publisher) publishTo(ctx context.Context, broker rpc.OperatorServiceClient) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	reply, err := broker.ListRevoked(ctx, &pb.ListRevokedRequest{KnownVersion: p.version})
+	if err != nil {
+		return err
+	}
+	if reply.GetVersion() != p.version {
+		if err := p.Store.adopt(reply.GetSerials()); err != nil {
+			return err
+		}
+		p.listed, p.version = reply.GetSerials(), reply.GetVersion()
+	}
+	d, err := p.Store.compare(p.listed)
+	if err != nil {
+		return err
+	}
+	for serials := range slices.Chunk(d.forget, maxSerials) {
+		if _, err := broker.Revoke(ctx, &pb.RevokeRequest{Forget: serials}); err != nil {
+			return err
+		}
+		if err := p.Store.forget(serials); err != nil {
+			return err
+		}
+	}
+	for serials := range slices.Chunk(d.add, maxSerials) {
+		if _, err := broker.Revoke(ctx, &pb.RevokeRequest{Serials: serials}); err != nil {
+			return err
+		}
+	}
+	return nil
+}

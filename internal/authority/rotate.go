@@ -1,0 +1,122 @@
+package authority
+
+import (
+	"fmt"
+	"strings"
+
+	"sublet.example/sublet/internal/pki"
+)
+
+// Phase is how far the replacement of a CA has come. Each phase begins only once every holder has taken the one
+// before, so any two holders trust each other throughout.
+type Phase int
+
+// The phases, in order.
+const (
+	Steady   Phase = iota // One CA.
+	Trusting              // The new CA is trusted, and the old one signs.
+	Signing               // The new CA signs, and the old one is trusted.
+	phases
+)
+
+type head struct {
+	Format int
+	CAs    []keyPair // Oldest first. Two, unless the phase is Steady.
+	Stage  int       // Counts changes of phase.
+}
+
+type keyPair struct{ Cert, Key string }
+
+func newKeyPair(ca *pki.CA) (keyPair, error) {
+	key, err := ca.KeyPEM()
+	return keyPair{string(ca.PEM()), string(key)}, err
+}
+
+func (h head) phase() Phase { return Phase(h.Stage) % phases }
+
+func (h head) signer() (*pki.CA, error) {
+	pair := h.CAs[0]
+	if h.phase() == Signing {
+		pair = h.CAs[1]
+	}
+	return pki.ParseCA([]byte(pair.Cert), []byte(pair.Key))
+}
+
+func (h head) trust() (pem []byte) {
+	for _, pair := range h.CAs {
+		pem = append(pem, pair.Cert...)
+	}
+	return pem
+}
+
+// Behind is why a rotation can't go on yet.
+type Behind []pki.Identity
+
+func (b Behind) Error() string {
+	const shown = 5
+	var names []string
+	for _, id := range b[:min(len(b), shown)] {
+		names = append(names, id.String())
+	}
+	if len(b) > shown {
+		names = append(names, fmt.Sprintf("%d more", len(b)-shown))
+	}
+	return "these have not renewed since the last step: " + strings.Join(names, ", ")
+}
+
+// Rotate takes one step in replacing the CA, and returns the phase that it begins. next may be given only at the
+// first step; nil means a fresh one. With force it shuts out the holders that are [Behind].
+func (s *Store) Rotate(next *pki.CA, force bool) (phase Phase, err error) {
+	err = s.update(func(t *tx) error {
+		if err := t.step(next, force); err != nil {
+			return err
+		}
+		t.head.Stage++
+		phase = t.head.phase()
+		return t.put(headBucket, headKey, t.head)
+	})
+	return phase, err
+}
+
+func (t *tx) step(next *pki.CA, force bool) (err error) {
+	if t.head.phase() == Steady {
+		return t.trustAlso(next)
+	}
+	if next != nil {
+		return refuse("a rotation is under way, and has its new CA already")
+	}
+	holders, err := t.holders()
+	if err != nil {
+		return err
+	}
+	var behind Behind
+	for _, h := range holders {
+		if h.State == Lagging {
+			behind = append(behind, h.Identity)
+		}
+	}
+	if len(behind) > 0 && !force {
+		return behind
+	}
+	if t.head.phase() == Signing {
+		t.head.CAs = t.head.CAs[1:]
+	}
+	return nil
+}
+
+func (t *tx) trustAlso(next *pki.CA) error {
+	old, err := t.head.signer()
+	if err == nil && next == nil {
+		next, err = pki.NewCA()
+	}
+	if err != nil {
+		return err
+	}
+	// Open connections are matched with their CA by its subject.
+	if subject := next.Certificate().Subject.String(); subject == old.Certificate().Subject.String() {
+		return refuse("the new CA needs a subject of its own, and %q is the old one's", subject)
+	}
+	pair, err := newKeyPair(next)
+	t.head.CAs = append(t.head.CAs, pair)
+	return err
+}

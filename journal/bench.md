@@ -46,7 +46,8 @@ in one process on two CPUs, and the leader killed, three alternating runs each:
 | All at once | 51, 203, 122 ms | 733, 1,530, 1,030 |
 | In turns | 14, 17, 8 ms | 1,640, 1,030, 825 |
 
-No limit, load or seed changed, and an agent that is late is still judged as late. Every run now prints the longest wait, so that
+The full run at d51c99a then had no violation and 6 spells. It also ran at `nice -10`, ahead of the machine's other work, so it
+does not tell the two causes apart. No limit, load or seed changed, and an agent that is late is still judged as late. Every run now prints the longest wait, so that
 a starved harness shows. The price is that simulated nodes redial a little more slowly than real ones would.
 
 ## Parts that take no orders

@@ -20,7 +20,7 @@ type damper struct {
 
 // pass is called once a second with the present offer and the one wanted, and returns the one to make.
 func (t *damper) pass(offer, next, held, capacity float64) float64 {
-	t.spent = max(0, t.spent-1/turnEvery)
+	t.spent = max(0, t.spent-1.0/turnEvery)
 	height := turnShare * capacity
 	if lowest := min(offer, next); t.high == 0 {
 		t.low = min(t.low, lowest)

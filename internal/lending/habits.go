@@ -38,7 +38,7 @@ func (h *habits) add(s *host.Sample, m *second, memory float64, b batch) {
 	h.available.add(m.available, m.available)
 	ease(&h.availableNow, m.available, 1, 8)
 	h.availableNow = min(h.availableNow, m.available+m.capacity/16)
-	h.ramp.add(m.demand(), m.capacity)
+	h.ramp.add(m.demand, m.capacity)
 	if b.age > 0 {
 		const keep = 1 - 1.0/1200
 		ease(&h.life, b.age.Seconds(), 1, 120)

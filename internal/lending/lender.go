@@ -14,6 +14,7 @@ import (
 // peaks that keep returning. Inside the package CPU is counted in cores and memory in GiB.
 type lender struct {
 	meter    meter
+	demand   demand
 	limiter  limiter
 	squeeze  squeeze
 	guard    MemoryGuard
@@ -36,25 +37,22 @@ type second struct {
 	span      float64 // In seconds.
 	capacity  float64
 	used      float64
-	batch     float64
+	demand    float64
 	available float64 // What the load allowed batch.
 	offered   float64
 }
 
-func (m *second) add(r *reading, available, offered float64) {
+func (m *second) add(r *reading, demand, available, offered float64) {
 	m.span += r.span
 	m.capacity = r.capacity
 	weight := r.span / m.span
 	m.used += weight * (r.used - m.used)
-	m.batch += weight * (r.batch - m.batch)
+	m.demand += weight * (demand - m.demand)
 	m.available += weight * (available - m.available)
 	m.offered += weight * (offered - m.offered)
 }
 
 func (m *second) idle() float64 { return m.capacity - m.used }
-
-// demand is what the services would have used with no batch beside them.
-func (m *second) demand() float64 { return m.used / (1 + interference*fill(m.batch, m.idle())) }
 
 func (p *lender) Decide(s *host.Sample, containers []host.Container, d *Decision) {
 	d.Usage.Reserve.Memory = memoryReserve(s.Capacity.Memory)
@@ -74,16 +72,26 @@ func (p *lender) Decide(s *host.Sample, containers []host.Container, d *Decision
 }
 
 func (p *lender) eachStep(now mono.Time, containers []host.Container, r *reading, b batch, d *Decision) {
-	idle := max(0, r.capacity-r.used)
-	speed := fill(max(r.batch, min(p.limiter.limit, idle)), b.held.cpu) // In the step that has just ended.
-	limit, steady := p.limiter.next(r)
-	available := min(steady, idle)
+	p.demand.add(r)
+	room := crowd{r.capacity, p.demand.level}.room()
+	speed := fill(p.allowed(r), b.held.cpu)
+	limit, available := p.limiter.next(r, &p.demand)
 	p.squeeze.step(now, containers, speed, r, available, d)
-	p.cpu.step(now, r, min(available, b.held.cpu))
-	p.second.add(r, available, p.cpu.offer)
+	p.cpu.step(now, r, &p.demand, min(available, b.held.cpu))
+	p.second.add(r, p.demand.level, available, p.cpu.offer)
 
-	d.Limits.CPU, d.Usage.Reserve.CPU = milli(limit), milli(idle-limit)
+	d.Limits.CPU, d.Usage.Reserve.CPU = milli(limit), milli(room-limit)
 	d.Usage.Services.CPU, d.Usage.Batch.CPU, d.Usage.Pressure = milli(r.used), milli(r.batch), float32(r.pressure)
+}
+
+// allowed returns the cores that batch could have had in the step that has just ended. Where it took about all of
+// them, its own counter is the better witness.
+func (p *lender) allowed(r *reading) float64 {
+	idle := r.capacity - r.used
+	if r.batch > min(0.8*p.limiter.limit, idle-3*p.demand.deviation) && r.batch > 0 {
+		return r.batch
+	}
+	return max(0, min(p.limiter.limit, idle))
 }
 
 // eachSecond does the work that needs no more than a second's resolution.

@@ -118,6 +118,20 @@ func TestM3NoRateIsTakenAcrossARestart(t *testing.T) {
 	}
 }
 
+func TestNoisyCountersDoNotMoveTheOffer(t *testing.T) {
+	r, n := rand.New(rand.NewPCG(1, 1)), newNode(nil)
+	for step := range 6000 {
+		if step == 600 {
+			n.offers = nil
+		}
+		n.Use.CPU = milli(14 + 0.65*r.NormFloat64()) // Requests of 3 ms, arriving at random.
+		n.run(host.Step)
+	}
+	if len(n.offers) > 6 || n.d.Offer.CPU < 17*grant.Core {
+		t.Errorf("offered %v, and now %v", n.offers, n.d.Offer)
+	}
+}
+
 func TestAJumpClosesTheOfferAndStopsBatchAtOnce(t *testing.T) {
 	n := warmNode()
 	n.fill(17)
@@ -226,7 +240,7 @@ func TestAFullNodeDoesNotFollowAFastWave(t *testing.T) {
 			rises++
 		}
 	}
-	if rises == 0 || rises > 8 || len(n.Kills) != 0 {
+	if rises < 4 || rises > 8 || len(n.Kills) != 0 {
 		t.Errorf("in 30 waves it rose %d times and killed %v", rises, n.Kills)
 	}
 }

@@ -70,6 +70,7 @@ func (f *Fleet) New(n scenario.Node, tap *history.NodeTap, clock Clock, start ti
 	m.now = start - time.Duration(phase*float64(host.Step))
 	m.keeper = keeper.New(m)
 	m.services = newServices(m.group, f.scenario.Demands(n, host.Step), phase)
+	m.services.luck = f.scenario.CounterLuck(n)
 	m.memory = memory{capacity: float64(m.group.Capacity.Memory), shortSince: Never}
 	m.batch.refresh(m.now)
 	m.beginStep()

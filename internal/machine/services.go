@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"sublet.example/sublet/internal/scenario"
@@ -15,6 +16,7 @@ type services struct {
 	placed    []kind // Of those that are on the node now.
 	instances uint64 // How many replicas have started.
 	stalled   float64
+	luck      *rand.Rand // Nil if the counters are smooth.
 	// memoryLate is how far the memory loads run behind. Requests keep coming while a machine is paused, but a frozen
 	// process allocates nothing: it wakes with the memory that it had, and then catches up.
 	memoryLate time.Duration

@@ -67,7 +67,7 @@ func (m *Machine) endStep() {
 	for i := range all.all {
 		if v := &all.all[i]; v.placed {
 			v.latency[all.slot], v.alone[all.slot] = q.latency(v.kind), alone.latency(v.kind)
-			v.count(all.slot, q.cost(v.kind)*given)
+			v.count(all.slot, q.cost(v.kind)*given+m.scatter(v, q.cost(v.kind)*given, q.load))
 			v.recordHurt(r, all.slot, starved)
 			v.recordSample(r, all.slot, all.probe)
 		}
@@ -99,6 +99,17 @@ func (m *Machine) harmless() float64 {
 }
 
 func milli(cores float64) grant.MilliCPU { return grant.MilliCPU(cores*float64(grant.Core) + 0.5) }
+
+// scatter returns what the luck of arrivals adds to the CPU time that each core of a service's demand got in a step.
+// Requests come at random, so a real counter's rise varies by the square root of their number, unless the cores are full.
+func (m *Machine) scatter(v *service, given, load float64) float64 {
+	if v.cores == 0 || m.services.luck == nil {
+		return 0
+	}
+	spread := math.Sqrt(given * v.kind.work / v.cores)
+	bound := given * min(1, max(0, m.step.demand.cores-load)/load)
+	return min(max(spread*m.services.luck.NormFloat64(), -bound), bound)
+}
 
 // count adds the step to each replica's counters. given is the CPU time that each core of demand got.
 func (v *service) count(slot int, given float64) {

@@ -22,6 +22,8 @@ type Scenario struct {
 	Fleet    []Group
 	Batch    Batch
 	Faults   []Fault
+	// NoisyCounters makes the services' CPU counters vary with the luck of arrivals, as a real kernel's do.
+	NoisyCounters bool
 }
 
 // Group is a number of like nodes.
@@ -109,7 +111,16 @@ const (
 	streamTasks
 	streamArrivals
 	streamFaults
+	streamCounters
 )
+
+// CounterLuck returns the source of a node's counter noise, or nil if there is none.
+func (s *Scenario) CounterLuck(n Node) *rand.Rand {
+	if !s.NoisyCounters {
+		return nil
+	}
+	return s.random(streamCounters, n.Index)
+}
 
 func (s *Scenario) random(stream uint64, index int) *rand.Rand {
 	// PCG states that differ in a few low bits start out alike, so the first draws only serve as the real seed.

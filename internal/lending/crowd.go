@@ -1,0 +1,31 @@
+package lending
+
+const (
+	// hotShare is the services' share of the machine above which idle-priority batch no longer yields in time.
+	// Below it, the services can count on the same share of batch's cores as lies between their use and this mark.
+	hotShare = 0.95
+	// interference is how much dearer the services' work is when batch fills every idle core.
+	interference = 0.1
+)
+
+// crowd is a machine with so much demand on it, and says what batch would do to the services there.
+type crowd struct{ capacity, demand float64 }
+
+// burden is the cores that each core of batch adds to the services' use.
+func (c crowd) burden() float64 { return interference * c.demand / max(c.capacity-c.demand, 1e-3) }
+
+// room is the cores that batch gets with no limit.
+func (c crowd) room() float64 { return max(0, c.capacity-c.demand) / (1 + c.burden()) }
+
+// cost is the cores that the services can't count on, for each of so many cores of batch.
+func (c crowd) cost(batch float64) float64 {
+	return 1 + c.burden() - max(0, hotShare-(c.demand+c.burden()*batch)/c.capacity)
+}
+
+// spare is the cores that the services can count on beyond their use, beside so much batch.
+func (c crowd) spare(batch float64) float64 { return c.capacity - c.demand - batch*c.cost(batch) }
+
+// leaving is the most batch that leaves so many spare cores. The cost is taken at its highest.
+func (c crowd) leaving(spare float64) float64 {
+	return max(0, c.capacity-c.demand-spare) / c.cost(c.room())
+}

@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"runtime"
 	"time"
 
 	"sublet.example/sublet/internal/linux"
@@ -46,7 +45,7 @@ type agentRunCmd struct {
 }
 
 func (c *agentRunCmd) Run(ctx context.Context, log *slog.Logger, agent *agentCmd) error {
-	runtime.GOMAXPROCS(node.Threads())
+	node.StaySmall()
 	options := node.Options{Log: log}
 	switch {
 	case c.Observe:

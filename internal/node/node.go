@@ -12,6 +12,7 @@ import (
 	"net"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"sync"
 
@@ -72,8 +73,12 @@ func (s *Settings) survey(o Options, readOnly bool) (v survey, err error) {
 	return v, nil
 }
 
-// Threads is the GOMAXPROCS for an agent's process. More only costs memory and wake-ups on a large machine.
-func Threads() int { return min(runtime.NumCPU(), 4) }
+// StaySmall tunes Go's runtime for a process that is only an agent. Its defaults would spend memory and wake-ups on
+// a speed that the agent has no use for.
+func StaySmall() {
+	runtime.GOMAXPROCS(min(runtime.NumCPU(), 4))
+	debug.SetGCPercent(50)
+}
 
 // Run lends the node until ctx ends. Its containers then run on, under the keeper.
 func Run(ctx context.Context, s *Settings, o Options) (err error) {

@@ -79,8 +79,19 @@ type Runner struct {
 	oom     *cgroup.OOMWatch // Of batch as a whole.
 	scratch scratchGuard
 	tidied  map[*task]chan struct{} // Closed once nothing of the task is left but its end and its log.
-	work    sync.WaitGroup          // Removals under way.
+	// The kernel makes and removes cgroups one at a time, under a lock that a kill needs too. These keep a burst of
+	// starts or ends from queueing ahead of it, with a thread each.
+	starts, removals turnstile
+	work             sync.WaitGroup // Removals under way.
 }
+
+// turnstile bounds how many goroutines do one thing at once.
+type turnstile chan struct{}
+
+const atOnce = 3
+
+func (t turnstile) enter() { t <- struct{}{} }
+func (t turnstile) leave() { <-t }
 
 // Open adopts the containers of earlier agents, and clears away whatever belongs to none. The caller must be the
 // node's only agent, and must have made the groups of the Layout.
@@ -91,6 +102,7 @@ func Open(cfg Config) (*Runner, error) {
 		}
 	}
 	r := &Runner{Table: newTable(cfg.Layout), cfg: cfg, tidied: map[*task]chan struct{}{}}
+	r.starts, r.removals = make(turnstile, atOnce), make(turnstile, atOnce)
 	var err error
 	if r.oom, err = cfg.Batch.WatchOOM(nil); err != nil {
 		return nil, err
@@ -241,7 +253,9 @@ func (r *Runner) tidy(t *task, log *logFile, end container.End) {
 	kept.End = &end
 	r.complain(createJSON(filepath.Join(r.cfg.ends(), string(kept.ID)), kept))
 	log.finish()
+	r.removals.enter()
 	r.complain(t.group.Remove())
+	r.removals.leave()
 	r.scratch.unwatch(t)
 	r.removeScratch(kept.ID)
 }

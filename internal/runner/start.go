@@ -53,6 +53,11 @@ func (r *Runner) start(t *task, log *logFile, spec *container.Spec, user User) (
 	if err != nil {
 		return nil, nil, err
 	}
+	r.starts.enter()
+	defer r.starts.leave()
+	if err := t.doomed.Err(); err != nil { // The reason for its kill stands.
+		return nil, nil, err
+	}
 	if err := r.confine(t); err != nil {
 		return nil, nil, err
 	}

@@ -156,6 +156,8 @@ func (b *Table) adopt(id container.ID) (*task, *Process, error) {
 type Follower struct {
 	Table
 	outputs map[container.ID]int
+	// listed is when the folder of containers had last changed, as of a listing that took in all of them.
+	listed time.Time
 }
 
 // Follow returns an empty Follower. Call Refresh.
@@ -165,6 +167,12 @@ func Follow(at Layout) *Follower {
 
 // Refresh takes in the containers that were started or forgotten since its last call.
 func (f *Follower) Refresh() error {
+	const granularity = 50 * time.Millisecond // Of a file's times, with room to spare.
+	began := time.Now()
+	info, unknown := os.Stat(f.at.containers())
+	if unknown == nil && info.ModTime().Equal(f.listed) {
+		return nil
+	}
 	ids, err := listIDs(f.at.containers())
 	if err != nil {
 		return err
@@ -179,6 +187,9 @@ func (f *Follower) Refresh() error {
 		if f.byID[id] == nil {
 			errs = append(errs, f.follow(id))
 		}
+	}
+	if f.listed = (time.Time{}); unknown == nil && len(f.tasks) == len(ids) && began.Sub(info.ModTime()) > granularity {
+		f.listed = info.ModTime()
 	}
 	return errors.Join(errs...)
 }

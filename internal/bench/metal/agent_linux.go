@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"log/slog"
 	"os"
-	"runtime"
 	"time"
 
 	"github.com/alecthomas/kong"
@@ -58,7 +57,7 @@ func runAgent(ctx context.Context, input *json.Decoder) error {
 	if err != nil {
 		return err
 	}
-	runtime.GOMAXPROCS(node.Threads())
+	node.StaySmall()
 	var gate netfault.Gate
 	gate.Set(job.Harm.Net)
 	ctx, cancel := context.WithCancel(ctx)

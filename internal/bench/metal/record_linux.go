@@ -152,7 +152,7 @@ func (l *latencies) fill(s *openStep, replica int32, closesSecond bool) {
 		}
 		return r.arrived <= s.At
 	})
-	if l.through < s.At-history.StepLength && len(took) == 0 {
+	if l.through < s.At && len(took) == 0 {
 		took = append(took, lag)
 	}
 	if p99(took) > l.target && slices.Contains(s.within, replica) && !slices.Contains(s.HurtMemory, replica) {

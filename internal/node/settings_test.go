@@ -78,7 +78,7 @@ func TestC3AnAgentWithABadSettingChangesNothing(t *testing.T) {
 		"--memory-floor=2Gi":         "--memory-floor",
 		"--user=root":                "--user",
 		"--keeper=/no/such":          "--keeper",
-		"--metrics=:0":               "--metrics",
+		"--metrics=127.0.0.1:no":     "--metrics",
 		"--cpus=0-8000":              "cpus",
 	} {
 		s, _, err := parse(append(c.command[1:], flag)...)

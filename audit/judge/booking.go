@@ -1,0 +1,104 @@
+//go:build linux
+
+package judge
+
+import (
+	"slices"
+
+	"sublet.example/sublet/audit/record"
+)
+
+// widestTarget returns the largest target that the container can have been admitted under.
+func (f *facts) widestTarget(s *story) record.Size {
+	var widest record.Size
+	for _, ask := range s.asks {
+		if ask.is.Node == s.node && ask.at <= s.admitted+f.skew {
+			widest = widest.Max(f.targets[s.node+" "+ask.is.Version])
+		}
+	}
+	return widest
+}
+
+// withinTarget: of containers that ran together, one was admitted last, and then all of them had to fit its target.
+// It can be any that was not known to be admitted before the newest was first asked for.
+func withinTarget(f *facts, r *Result) {
+	for node, admitted := range f.admitted {
+		for _, s := range admitted {
+			r.Cases++
+			together := f.running(node, s.admitted, s.admitted+f.skew)
+			if !slices.Contains(together, s) {
+				together = append(together, s)
+			}
+			var newest record.Time
+			for _, other := range together {
+				newest = max(newest, other.asked)
+			}
+			var target record.Size
+			for _, other := range together {
+				if other.admitted+f.skew >= newest {
+					target = target.Max(f.widestTarget(other))
+				}
+			}
+			if sum := requests(together); sum.Exceeds(target) {
+				r.violate(s.admitted, "%s: with %s, %d containers asked for %v under a target of %v", node, s.id, len(together), sum, target)
+			}
+		}
+	}
+}
+
+// withinAmount: a grant's amount covers its own sum, and the containers of that version or older that still run.
+func withinAmount(f *facts, r *Result) {
+	for node, sightings := range f.grants {
+		for _, g := range sightings {
+			running := slices.DeleteFunc(f.running(node, g.at, g.at+f.skew), func(s *story) bool {
+				return slices.ContainsFunc(s.asks, func(ask timed[record.Ask]) bool {
+					return ask.is.Node == node && ask.at <= s.admitted+f.skew && record.Older(g.Version, ask.is.Version)
+				})
+			})
+			r.count(len(running) > 0)
+			if g.Allocated.Exceeds(g.Amount) {
+				r.violate(g.at, "%s: version %s has %v allocated, and an amount of %v", node, g.Version, g.Allocated, g.Amount)
+			} else if sum := requests(running); sum.Exceeds(g.Amount) {
+				r.violate(g.at, "%s: version %s has an amount of %v, and %v still ran", node, g.Version, g.Amount, sum)
+			}
+		}
+	}
+}
+
+// onlyEver reports whether every attempt that can have started the id was bad. It is false for an id never asked for.
+func (f *facts) onlyEver(s *story, bad func(timed[record.Ask]) bool) bool {
+	decided := min(s.admitted+f.skew, s.refused)
+	for _, ask := range s.asks {
+		if ask.at <= decided && !bad(ask) {
+			return false
+		}
+	}
+	return len(s.asks) > 0
+}
+
+// staleVersionRefused: nothing starts under a version whose successor had been seen before it was sent.
+func staleVersionRefused(f *facts, r *Result) {
+	// Each node's rises of version, in order.
+	rises := map[string][]sighting{}
+	for node, sightings := range f.grants {
+		for _, g := range sightings {
+			if known := rises[node]; len(known) == 0 || record.Older(known[len(known)-1].Version, g.Version) {
+				rises[node] = append(known, g)
+			}
+		}
+	}
+	stale := func(ask timed[record.Ask]) bool {
+		known := rises[ask.is.Node]
+		i, _ := slices.BinarySearchFunc(known, ask.at-f.skew, func(g sighting, at record.Time) int { return int(g.at - at) })
+		return i > 0 && record.Older(ask.is.Version, known[i-1].Version)
+	}
+	for _, s := range f.stories {
+		if !f.onlyEver(s, stale) {
+			continue
+		}
+		r.Cases++
+		if s.admitted != never {
+			r.violate(s.admitted, "%s was admitted on %s under the old version %s", s.id, s.node, s.asks[0].is.Version)
+		}
+	}
+}

@@ -1,0 +1,109 @@
+//go:build linux
+
+package judge
+
+import (
+	"slices"
+	"time"
+
+	"sublet.example/sublet/audit/record"
+)
+
+// surge is a run of a service's lines in which it wanted something.
+type surge []timed[record.Service]
+
+// surges splits a service's lines. A gap that a pause or a power loss of the machine made starts a new surge.
+func (f *facts) surges(node string, wants func(record.Size) bool) []surge {
+	var all []surge
+	var previous timed[record.Service]
+	for _, line := range f.services[node] {
+		if wants(line.is.Wants) {
+			if previous.is == nil || previous.is.Wants != line.is.Wants || line.is.CPU < previous.is.CPU ||
+				f.frozenAt(node, line.at) {
+				all = append(all, nil)
+			}
+			all[len(all)-1] = append(all[len(all)-1], line)
+		}
+		previous = line
+	}
+	return all
+}
+
+// after returns the index of the first line at or after a time, or the surge's length.
+func (s surge) after(at record.Time) int {
+	i, _ := slices.BinarySearchFunc(s, at, func(line timed[record.Service], at record.Time) int { return int(line.at - at) })
+	return i
+}
+
+// batchCPU returns the CPU time that a node's containers certainly used within a span.
+func (f *facts) batchCPU(node string, from, until record.Time) time.Duration {
+	var used time.Duration
+	for _, s := range f.running(node, until, from) {
+		for i := 1; i < len(s.lives); i++ {
+			if s.lives[i-1].at >= from && s.lives[i].at <= until {
+				used += s.lives[i].is.CPU - s.lives[i-1].is.CPU
+			}
+		}
+	}
+	return used
+}
+
+// restoreCPU: in each second from the bound on, the service gets its request. If other programs leave the node less than
+// its cores, it gets its request's share of what the node did get.
+func restoreCPU(f *facts, r *Result) {
+	for node := range f.services {
+		for _, s := range f.surges(node, func(w record.Size) bool { return w.CPU > 0 }) {
+			start, service := s[0].at, s[0].is
+			share := float64(service.Request.CPU) / float64(service.Capacity.CPU)
+			inTheWay := requests(f.running(node, start, start)).CPU > service.Capacity.CPU-service.Request.CPU
+			r.count(inTheWay && s[len(s)-1].at > start+restoreBound+time.Second)
+			for _, first := range s[s.after(start+restoreBound):] {
+				end := s.after(first.at + time.Second)
+				if end == len(s) {
+					break
+				}
+				span, got, batch := s[end].at-first.at, s[end].is.CPU-first.is.CPU, f.batchCPU(node, first.at, s[end].at)
+				if got < span*time.Duration(service.Request.CPU)/1000 && float64(got) < share*float64(got+batch) {
+					r.violate(first.at, "%s: %v into a surge the service got %v of CPU in %v, and batch got %v", node, first.at-start, got, span, batch)
+					break
+				}
+			}
+		}
+	}
+}
+
+// restoreMemory: the service is never killed. From the bound after it has touched some memory, that memory and the
+// containers' requests fit the node. And batch doesn't keep it from touching more.
+func restoreMemory(f *facts, r *Result) {
+	for node, lines := range f.services {
+		for _, line := range lines {
+			if line.is.Died && !f.struck(node, line.at-time.Second, line.at+time.Second, record.Kill) {
+				r.violate(line.at, "%s: the service was killed", node)
+			}
+		}
+		for _, s := range f.surges(node, func(w record.Size) bool { return w.Memory > 0 }) {
+			judgeMemory(f, r, node, s)
+		}
+	}
+}
+
+func judgeMemory(f *facts, r *Result, node string, s surge) {
+	start, service := s[0].at, s[0].is
+	batch := func(by, still record.Time) int64 { return requests(f.running(node, by, still)).Memory }
+	r.count(batch(start, start)+s[max(0, s.after(s[len(s)-1].at-restoreBound)-1)].is.Holds > service.Capacity.Memory)
+	for _, line := range s {
+		due := line.at + restoreBound
+		if s.after(due) == len(s) {
+			return
+		}
+		if held := batch(due, due); held+line.is.Holds > service.Capacity.Memory {
+			r.violate(due, "%s: %v after the service held %d MiB, batch still had %d MiB", node, restoreBound, line.is.Holds>>20, held>>20)
+			return
+		}
+		if later := s[s.after(due)].is; later.Holds == line.is.Holds && later.Holds < later.Wants.Memory &&
+			batch(due, due)+later.Wants.Memory > service.Capacity.Memory {
+			r.violate(due, "%s: the service was stuck at %d MiB for %v, with batch in its way", node, later.Holds>>20, restoreBound)
+			return
+		}
+	}
+}

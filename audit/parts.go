@@ -1,0 +1,174 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"sublet.example/sublet/audit/driver"
+	"sublet.example/sublet/audit/record"
+	"sublet.example/sublet/audit/rig"
+	"sublet.example/sublet/audit/site"
+)
+
+type certsCommand struct {
+	Dir     string   `arg:"" type:"path" help:"It gets a folder for each name, and for scheduler and operator."`
+	Brokers []string `required:""`
+	Nodes   []string `required:""`
+}
+
+func (c *certsCommand) Run() error { return rig.Issue(c.Dir, c.Brokers, c.Nodes) }
+
+// RecordsFlag is where a part writes.
+type RecordsFlag struct {
+	Records string `required:"" type:"path" help:"The folder of records. It has the same path on every machine, and must outlive the faults."`
+}
+
+type nodeCommand struct {
+	RecordsFlag
+	Name     string        `required:"" help:"The name in the certificate."`
+	Certs    string        `required:"" type:"existingdir"`
+	Brokers  string        `required:"" placeholder:"HOST:PORT,..."`
+	Sublet   string        `required:"" type:"existingfile" help:"The sublet program, with sublet-keeper beside it."`
+	State    string        `required:"" type:"path" help:"The agent's folder on disk."`
+	FirstCPU int           `name:"first-cpu"`
+	Cores    int           `default:"1"`
+	MiB      int64         `name:"mib" default:"2048" help:"The node's memory."`
+	Seed     uint64        `default:"1"`
+	Calm     time.Duration `default:"40s" help:"The mean time between the service's surges."`
+	Off      bool          `help:"Only kill and remove what an earlier boot left."`
+}
+
+func (c *nodeCommand) Run() error {
+	ctx, stop := untilSignal()
+	defer stop()
+	node, err := site.New(site.Settings{Name: c.Name, Certs: c.Certs, Brokers: c.Brokers, Sublet: c.Sublet, Records: c.Records,
+		State: c.State, FirstCPU: c.FirstCPU, Cores: c.Cores, Memory: c.MiB << 20, Seed: c.Seed, Calm: c.Calm})
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(node.PowerOff(), site.Furnish(c.Records)); err != nil || c.Off {
+		return err
+	}
+	if err = node.Boot(); err == nil {
+		select {
+		case <-ctx.Done():
+		case <-node.Agent.Gone():
+			err = errors.New("the agent has ended: see " + node.Agent.Output)
+		}
+	}
+	return errors.Join(err, node.PowerOff())
+}
+
+// ClientFlags say how to reach the API.
+type ClientFlags struct {
+	RecordsFlag
+	Certs   string            `required:"" type:"existingdir" help:"The scheduler's certificate."`
+	Brokers map[string]string `required:"" mapsep:"," placeholder:"NAME=HOST:PORT,..."`
+}
+
+type schedulerCommand struct {
+	ClientFlags
+	Rate   int           `default:"60" help:"New ids a second."`
+	Seed   uint64        `default:"1"`
+	Settle time.Duration `default:"15s" help:"How long after SIGTERM every dead container must have been reported. Allow a minute if a node is gone for good."`
+}
+
+func (c *schedulerCommand) Run() error {
+	finish, stop := untilSignal()
+	defer stop()
+	signals := make(chan os.Signal, 2)
+	signal.Notify(signals, syscall.SIGUSR1, syscall.SIGUSR2)
+	scheduler, err := driver.New(driver.Settings{Certs: c.Certs, Brokers: c.Brokers, Records: c.Records, Rate: c.Rate, Seed: c.Seed})
+	if err != nil {
+		return err
+	}
+	go func() {
+		for s := range signals {
+			scheduler.Silent.Store(s == syscall.SIGUSR1)
+		}
+	}()
+	scheduler.Run(context.Background(), finish.Done(), c.Settle)
+	return nil
+}
+
+type observerCommand struct{ ClientFlags }
+
+func (c *observerCommand) Run() error {
+	ctx, stop := untilSignal()
+	defer stop()
+	return driver.Observe(ctx, c.Certs, c.Brokers, c.Records)
+}
+
+type faultCommand struct {
+	RecordsFlag
+	Harm    record.Harm `arg:"" enum:"kill,pause,partition,mute,deafen,wipe,rollback,silence,clock"`
+	Role    record.Role `arg:"" enum:"broker,scheduler,agent,keeper,node"`
+	Targets []string    `arg:"" help:"Their names."`
+	From    float64     `help:"The Unix time by which it was in force. The default is now. Record a clock's jump on its machine, while it lasts."`
+	Until   float64     `help:"The Unix time until which it was in force. The default is now."`
+}
+
+func (c *faultCommand) Run() error {
+	log, err := record.Open(c.Records, "faults")
+	if err != nil {
+		return err
+	}
+	at := func(seconds float64) record.Time {
+		if seconds == 0 {
+			return log.Now()
+		}
+		return record.Time(seconds * float64(time.Second))
+	}
+	fault := record.Fault{From: at(c.From), Harm: c.Harm, Role: c.Role, Targets: c.Targets, Drift: log.Drift()}
+	log.Add(record.Event{At: at(c.Until), Fault: &fault})
+	return log.Close()
+}
+
+type clockCommand struct{ RecordsFlag }
+
+func (c *clockCommand) Run() error {
+	clock, err := record.OpenClock(c.Records)
+	if err == nil {
+		fmt.Printf("%.3f\n", clock.Now().Seconds())
+	}
+	return err
+}
+
+type containerCommand struct {
+	Records string `arg:""`
+	Task    string `arg:""`
+}
+
+func (c *containerCommand) Run() error {
+	var task record.Task
+	if err := json.Unmarshal([]byte(c.Task), &task); err != nil {
+		return err
+	}
+	if err := site.RunContainer(c.Records, task); err != nil {
+		return err
+	}
+	return exitCodeError(task.Code)
+}
+
+type serviceCommand struct {
+	Records string        `arg:""`
+	Service string        `arg:""`
+	Seed    uint64        `arg:""`
+	Calm    time.Duration `arg:""`
+}
+
+func (c *serviceCommand) Run() error {
+	var line record.Service
+	if err := json.Unmarshal([]byte(c.Service), &line); err != nil {
+		return err
+	}
+	return site.RunService(c.Records, line, c.Seed, c.Calm)
+}

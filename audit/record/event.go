@@ -1,0 +1,213 @@
+//go:build linux
+
+// Package record is the audit's evidence: what its scheduler sent and got back, what the containers and services
+// wrote of themselves, and which faults were made. Each writer appends JSON lines to a file of its own machine.
+package record
+
+import (
+	"fmt"
+	"strings"
+	"time"
+)
+
+// Time counts from the Unix epoch, on a [Clock].
+type Time = time.Duration
+
+// Event is one line. Exactly one of its pointers is set.
+type Event struct {
+	At Time
+
+	Ask     *Ask     `json:",omitempty"`
+	Answer  *Answer  `json:",omitempty"`
+	Call    *Call    `json:",omitempty"`
+	Stop    *Stop    `json:",omitempty"`
+	Opened  *Opened  `json:",omitempty"`
+	Ends    *Ends    `json:",omitempty"`
+	Grants  *Grants  `json:",omitempty"`
+	Phase   *Phase   `json:",omitempty"`
+	Life    *Life    `json:",omitempty"`
+	Census  *Census  `json:",omitempty"`
+	Service *Service `json:",omitempty"`
+	Fault   *Fault   `json:",omitempty"`
+}
+
+// Size is thousandths of a core, and bytes.
+type Size struct{ CPU, Memory int64 }
+
+// Plus returns the sum.
+func (s Size) Plus(o Size) Size { return Size{s.CPU + o.CPU, s.Memory + o.Memory} }
+
+// Max returns the larger of each part.
+func (s Size) Max(o Size) Size { return Size{max(s.CPU, o.CPU), max(s.Memory, o.Memory)} }
+
+// Exceeds reports whether either part is above o's.
+func (s Size) Exceeds(o Size) bool { return s.CPU > o.CPU || s.Memory > o.Memory }
+
+// Task is what a container is told to do.
+type Task struct {
+	ID      string
+	Request Size
+	Runs    time.Duration
+	Code    int  `json:",omitempty"` // Its exit code.
+	Spins   bool `json:",omitempty"` // It uses all the CPU that it can get.
+	Rival   bool `json:",omitempty"` // A second spec under an id that is already in use.
+}
+
+// Ask is one attempt to allocate. It is on disk before it is sent.
+type Ask struct {
+	Task
+	Node, Version, Session string
+	Cursor                 string `json:",omitempty"`
+}
+
+// The outcomes and states that the judge tells apart, as the API names them.
+const (
+	Acknowledged = "OUTCOME_ACKNOWLEDGED"
+	Refused      = "OUTCOME_REFUSED"
+	Expired      = "OUTCOME_EXPIRED"
+	Conflict     = "OUTCOME_CONFLICT"
+
+	StateEnded   = "STATE_ENDED"
+	StateRefused = "STATE_REFUSED"
+)
+
+// Answer is the reply to an Ask.
+type Answer struct {
+	ID, Outcome   string
+	Node, Refusal string `json:",omitempty"`
+	Rival         bool   `json:",omitempty"`
+}
+
+// Call is a finished call to allocate, or a heartbeat.
+type Call struct {
+	Sent           Time
+	Method, Broker string
+	Error          string `json:",omitempty"` // A Connect code.
+}
+
+// Stop is written once before a stop is sent, and again if it was committed.
+type Stop struct {
+	Sent        Time
+	ID, Session string
+	Done        bool `json:",omitempty"`
+}
+
+// Opened is a new session.
+type Opened struct {
+	Sent          Time
+	Session, Head string
+	Number        uint64
+	Unfinished    []string
+}
+
+// Ends is a piece of the stream of ends, or, with no cursors, a page of the ledger's list of containers.
+type Ends struct {
+	From, To string
+	Records  []Final
+}
+
+// Final is the ledger's record of an id.
+type Final struct {
+	ID, Node, State string
+	Reason          string `json:",omitempty"`
+	Code            int    `json:",omitempty"`
+	Detail          string `json:",omitempty"`
+}
+
+// Grants is what a broker said of some nodes. Sent is set only for a list, whose content is no older than that.
+type Grants struct {
+	Sent   Time `json:",omitempty"`
+	Broker string
+	Grants []Grant
+}
+
+// Grant is one node's.
+type Grant struct {
+	Node, Version             string
+	Target, Amount, Allocated Size
+	Hold, Expiry              time.Duration
+}
+
+// Phase marks the end of a run.
+type Phase string
+
+// The phases, in order.
+const (
+	Settled  Phase = "settled"  // The faults are long over. The scheduler now stops what is left.
+	Finished Phase = "finished" // It has waited for those ends.
+)
+
+// Life is a container's own proof that it ran at that time.
+type Life struct {
+	ID, Node string
+	Started  bool          `json:",omitempty"`
+	Rival    bool          `json:",omitempty"`
+	CPU      time.Duration `json:",omitempty"` // Used so far.
+	Exit     *int          `json:",omitempty"`
+}
+
+// Census lists the containers whose cgroups had a process at or after that time. One that is squeezed hard may not
+// write a line of its own for many seconds.
+type Census struct {
+	Node string
+	IDs  []string
+}
+
+// Service is a service's own account of itself.
+type Service struct {
+	Node              string
+	Capacity, Request Size
+	Wants             Size          // Its demand since the last line.
+	Holds             int64         // The memory that it has touched.
+	CPU               time.Duration // Used so far.
+	Died              bool          `json:",omitempty"` // Written by its parent, which had not ended it.
+}
+
+// Role is the kind of a fault's targets.
+type Role string
+
+// The roles. An agent is the process alone, and a node is the whole machine.
+const (
+	Broker    Role = "broker"
+	Scheduler Role = "scheduler"
+	Agent     Role = "agent"
+	Keeper    Role = "keeper"
+	Node      Role = "node"
+)
+
+// Harm is what a fault does.
+type Harm string
+
+// The harms.
+const (
+	Kill      Harm = "kill" // On a node, a power loss.
+	Pause     Harm = "pause"
+	Partition Harm = "partition" // Each target is cut off from everything, the other targets too.
+	Mute      Harm = "mute"
+	Deafen    Harm = "deafen"
+	Wipe      Harm = "wipe"
+	Rollback  Harm = "rollback"
+	Silence   Harm = "silence" // The scheduler places work, but sends no heartbeat.
+	Jump      Harm = "clock"
+)
+
+// Fault was certainly in force from From until its event's time.
+type Fault struct {
+	From    Time
+	Harm    Harm
+	Role    Role
+	Targets []string
+	Drift   time.Duration `json:",omitempty"` // How far the writer's wall clock had moved from its Clock.
+}
+
+// Older reports whether version a of a node's grant came before b. A version reads CLUSTER.EPOCH.COUNTER.
+func Older(a, b string) bool {
+	place := func(version string) (epoch, counter uint64) {
+		_, rest, _ := strings.Cut(version, ".")
+		_, _ = fmt.Sscanf(rest, "%d.%d", &epoch, &counter) // No version is older than any.
+		return epoch, counter
+	}
+	epochA, counterA := place(a)
+	epochB, counterB := place(b)
+	return epochA < epochB || epochA == epochB && counterA < counterB
+}

@@ -1,0 +1,96 @@
+//go:build linux
+
+package site
+
+import (
+	"errors"
+	"os"
+	"regexp"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"sublet.example/sublet/audit/record"
+)
+
+const (
+	// beat is how often a container or a service writes a line.
+	beat = 100 * time.Millisecond
+	// overhead is the part of a container's request that is left for its runtime.
+	overhead = 24 << 20
+	// livesLog is shared by the containers of a machine.
+	livesLog = "containers"
+)
+
+// A container learns where it landed from its cgroup, because one spec may be aimed at several nodes.
+var nodeInCgroup = regexp.MustCompile(groupPrefix + `[0-9a-f]+\.([^/\n]+)/`)
+
+// RunContainer is the life of a batch container: it takes its memory, and writes that it is alive until its time is up.
+func RunContainer(records string, task record.Task) error {
+	groups, err := os.ReadFile("/proc/self/cgroup")
+	if err != nil {
+		return err
+	}
+	match := nodeInCgroup.FindSubmatch(groups)
+	if match == nil {
+		return errors.New("this container is in no node's cgroup")
+	}
+	log, err := record.Open(records, livesLog)
+	if err != nil {
+		return err
+	}
+	life := record.Life{ID: task.ID, Node: string(match[1]), Rival: task.Rival, Started: true}
+	log.Add(record.Event{Life: &life})
+	log.Sync()
+	life.Started = false
+
+	memory, err := newBallast(task.Request.Memory - overhead)
+	if err != nil {
+		return err
+	}
+	for end := log.Now() + task.Runs; log.Now() < end; {
+		next := time.Now().Add(beat)
+		memory.fill(next)
+		for task.Spins && time.Now().Before(next) {
+			continue
+		}
+		time.Sleep(time.Until(next))
+		life.CPU = cpuUsed()
+		log.Add(record.Event{Life: &life})
+	}
+	memory.release()
+	life.Exit = &task.Code
+	log.Add(record.Event{Life: &life})
+	log.Sync()
+	return nil
+}
+
+func cpuUsed() time.Duration {
+	var t unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &t) // It fails only for an unknown clock.
+	return time.Duration(t.Nano())
+}
+
+// ballast is memory that is taken page by page.
+type ballast struct {
+	pages []byte
+	held  int
+}
+
+func newBallast(size int64) (*ballast, error) {
+	pages, err := unix.Mmap(-1, 0, int(max(size, 1)), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	return &ballast{pages: pages}, err
+}
+
+// fill touches pages until all are held, or until the deadline.
+func (b *ballast) fill(deadline time.Time) {
+	for b.held < len(b.pages) && time.Now().Before(deadline) {
+		b.pages[b.held] = 1
+		b.held = min(b.held+os.Getpagesize(), len(b.pages))
+	}
+}
+
+func (b *ballast) release() {
+	_ = unix.Madvise(b.pages, unix.MADV_DONTNEED) // It can't fail on a whole private mapping.
+	b.held = 0
+}

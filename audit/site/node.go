@@ -1,0 +1,171 @@
+//go:build linux
+
+// Package site is a node under audit: a real agent, held to some cores and memory of this machine, with a service and
+// containers that keep their own records.
+package site
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"os"
+	"path/filepath"
+	"strconv"
+	"syscall"
+	"time"
+
+	"github.com/google/renameio/v2"
+
+	"sublet.example/sublet/audit/record"
+)
+
+// Settings describe a node.
+type Settings struct {
+	Name, Certs, Brokers string
+	Sublet               string // The program. sublet-keeper lies beside it.
+	Records              string // The same path on every node, because specs name it.
+	State                string // The agent's disk.
+	FirstCPU, Cores      int
+	Memory               int64
+	Seed                 uint64
+	Calm                 time.Duration // The mean time between the service's surges.
+}
+
+// Node is one node. Its methods are for one goroutine.
+type Node struct {
+	Settings
+	Agent   Process
+	service Process
+	group   group
+	runDir  string
+}
+
+// Program returns where containers find the audit's program: in the only folder of ours that they can see.
+func Program(records string) string { return filepath.Join(records, "program") }
+
+// Furnish readies a folder of records for containers. It may be called again.
+func Furnish(records string) error {
+	log, err := record.Open(records, livesLog)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	self, err := os.ReadFile("/proc/self/exe")
+	if err != nil {
+		return err
+	}
+	return errors.Join(log.Share(), renameio.WriteFile(Program(records), self, 0o755))
+}
+
+// New returns a node that is switched off. The same settings name the same cgroups.
+func New(s Settings) (*Node, error) {
+	name := fmt.Sprintf("%s%x.%s", groupPrefix, crc32.ChecksumIEEE([]byte(s.Records)), s.Name)
+	g, err := ownGroup(name)
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{Settings: s, group: g, runDir: filepath.Join("/dev/shm", name)}
+	capacity := record.Size{CPU: int64(s.Cores) * 1000, Memory: s.Memory}
+	line := record.Service{Node: s.Name, Capacity: capacity,
+		Request: record.Size{CPU: capacity.CPU * 8 / 10, Memory: capacity.Memory * 6 / 10}}
+	described, err := json.Marshal(line)
+	if err != nil {
+		return nil, err
+	}
+	n.service.Args = []string{Program(s.Records), "service", s.Records, string(described),
+		strconv.FormatUint(s.Seed, 10), s.Calm.String()}
+	n.service.Output = filepath.Join(s.Records, "service-"+s.Name+".log")
+	n.service.OnDied = func() { n.mourn(line) }
+	n.Agent.Args = []string{s.Sublet, "agent", "run", "--certs", s.Certs, "--brokers", s.Brokers, "--metrics=",
+		"--cgroup-parent", name, "--cgroup-name", "batch", "--cpus", n.cpus(), "--memory", fmt.Sprintf("%dMi", s.Memory>>20),
+		"--state-dir", s.State, "--run-dir", n.runDir, "--shared", s.Records,
+		"--services", fmt.Sprintf("cgroup=%s cpu=%g memory=%dMi", serviceGroup, float64(line.Request.CPU)/1000, line.Request.Memory>>20)}
+	n.Agent.Output = filepath.Join(s.Records, "agent-"+s.Name+".log")
+	return n, nil
+}
+
+func (n *Node) cpus() string { return fmt.Sprintf("%d-%d", n.FirstCPU, n.FirstCPU+n.Cores-1) }
+
+func (n *Node) mourn(line record.Service) {
+	log, err := record.Open(n.Records, "service-"+n.Name)
+	if err != nil {
+		panic(err)
+	}
+	defer log.Close()
+	line.Died = true
+	log.Add(record.Event{Service: &line})
+}
+
+// Boot starts the service and the agent.
+func (n *Node) Boot() error {
+	if err := n.group.create(n.cpus()); err != nil {
+		return err
+	}
+	if err := n.service.Start(); err != nil {
+		return err
+	}
+	if err := n.group.admit(n.service.PID()); err != nil {
+		return err
+	}
+	log, err := record.Open(n.Records, "census-"+n.Name)
+	if err != nil {
+		return err
+	}
+	go n.takeCensus(log, n.service.Gone())
+	return n.Agent.Start()
+}
+
+func (n *Node) takeCensus(log *record.Log, until <-chan struct{}) {
+	defer log.Close()
+	for {
+		select {
+		case <-until:
+			return
+		case <-time.After(2 * beat):
+			at := log.Now()
+			log.Add(record.Event{At: at, Census: &record.Census{Node: n.Name, IDs: n.group.containers()}})
+		}
+	}
+}
+
+// PowerOff kills every process of the node, and removes what a reboot would: its cgroups and its files in memory.
+func (n *Node) PowerOff() error {
+	_ = n.Agent.Kill() // Either may be down already.
+	_ = n.service.Kill()
+	for range 600 {
+		n.Signal(syscall.SIGKILL)
+		if len(n.Keepers()) == 0 && n.group.remove() == nil {
+			return os.RemoveAll(n.runDir)
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
+	return fmt.Errorf("node %s still has processes after 30 s: %w", n.Name, n.group.remove())
+}
+
+// Signal sends a signal to every process of the node.
+func (n *Node) Signal(signal syscall.Signal) {
+	pids := append(n.Keepers(), n.group.pids()...)
+	_ = n.Agent.Signal(signal) // It may be down.
+	for _, pid := range pids {
+		_ = syscall.Kill(pid, signal) // It may have just ended.
+	}
+}
+
+// Keepers returns the ids of the keepers that this node's agents started: those that were given its run folder.
+func (n *Node) Keepers() []int {
+	var pids []int
+	entries, _ := os.ReadDir("/proc") // The agent can't run without it either.
+	for _, entry := range entries {
+		pid, err := strconv.Atoi(entry.Name())
+		if err != nil {
+			continue
+		}
+		args, _ := os.ReadFile(filepath.Join("/proc", entry.Name(), "cmdline"))
+		if bytes.Contains(args, []byte("sublet-keeper\x00--run-dir\x00"+n.runDir+"\x00")) {
+			pids = append(pids, pid)
+		}
+	}
+	return pids
+}

@@ -21,6 +21,8 @@ import (
 type browser struct {
 	t   *testing.T
 	ctx context.Context
+	// close must be deferred: a cleanup would run after the servers have gone, and the page would complain of that.
+	close func()
 }
 
 func newBrowser(t *testing.T) browser {
@@ -43,13 +45,12 @@ func newBrowser(t *testing.T) browser {
 			}
 		}
 	}()
-	t.Cleanup(func() {
+	return browser{t, ctx, func() {
 		closeTab()
 		quit()
 		expire()
 		<-done
-	})
-	return browser{t, ctx}
+	}}
 }
 
 func (b browser) do(steps ...chromedp.Action[chromedp.Void]) {
@@ -82,6 +83,7 @@ func (b browser) awaitText(selector, part string) {
 func TestABrowserGoesFromTheLinkToANode(t *testing.T) {
 	t.Parallel()
 	b := newBrowser(t)
+	defer b.close()
 	b.do(chromedp.Navigate(startRelay(t, benchtest.Start(t, benchtest.Options{Nodes: 12})).Link()))
 	b.await(`document.querySelector("#heat").dataset.nodes === "12"`)
 	b.await(`document.querySelector(".area.services").getBBox().width > 0`) // The page has refreshed itself, with history.
@@ -101,6 +103,7 @@ func TestABrowserGoesFromTheLinkToANode(t *testing.T) {
 func TestASurgeIsPlainToSeeAmongTwentyThousandNodes(t *testing.T) {
 	t.Parallel()
 	b, api := newBrowser(t), new(stub)
+	defer b.close()
 	c := benchtest.Start(t, benchtest.Options{Broker: func(o *server.Options) { o.Pages = console.New(api, same, new(console.History)) }})
 	b.do(chromedp.Navigate(startRelay(t, c).Link()))
 	b.await(`document.querySelector("#heat").dataset.nodes === "20000"`)

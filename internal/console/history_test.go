@@ -59,8 +59,8 @@ func TestHistoryCountsEachKillOnce(t *testing.T) {
 
 func TestAChartShowsAGapWhereSamplesAreMissing(t *testing.T) {
 	var h History
-	for _, second := range []time.Duration{0, 2, 58, 60} {
-		h.Record(epoch.Add(second*time.Second), status("c", 25_000, 0))
+	for _, second := range []int{0, 2, 58, 60} {
+		h.Record(epoch.Add(time.Duration(second)*time.Second), status("c", 25_000, 0))
 	}
 	past := timeline{h.read("", 0), epoch.Add(time.Minute), windows[0]}
 	c := past.capacity(cpu, explain.SplitOf(status("c", 25_000, 0).GetTotals()))

@@ -23,7 +23,7 @@ func (s *server) keepHistory(ctx context.Context) error {
 	defer ticker.Stop()
 	for {
 		if _, err := await(ctx, ticker.C); err != nil {
-			return nil //nolint:nilerr // It is how a broker ends.
+			return nil
 		}
 		if s.ready() == nil {
 			s.history.Record(time.Now(), s.fleetStatus(ctx, &pb.GetStatusRequest{}))

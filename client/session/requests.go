@@ -38,9 +38,10 @@ type entry struct {
 type ask struct {
 	api.Request
 	entry    *entry
-	index    int       // In requests.asked.
-	line     *line     // Where it was last sent. Nil while it waits for a retry.
-	due      mono.Time // When to send it again.
+	index    int         // In requests.asked.
+	line     *line       // Where it was last sent. Nil while it waits for a retry.
+	epoch    grant.Epoch // Of its node's link at that time.
+	due      mono.Time   // When to send it again.
 	failures int
 	youngTil mono.Time // Zero once it no longer counts against the window.
 }
@@ -126,6 +127,7 @@ func (c *Core) adopt(unfinished []container.Record) {
 // post queues a request for its node's broker or, if that is not sound, for another. That one can't start it, but
 // can settle it: it answers with the id's first record, or makes a refusal the first.
 func (c *Core) post(now mono.Time, a *ask) {
+	a.epoch = a.entry.node.Grant.Version.Epoch
 	l := a.entry.node.line
 	if l == nil || a.failures > 0 && !c.sound(l) {
 		l = c.soundLine(a.failures)
@@ -151,6 +153,9 @@ func (c *Core) tendRequests(now mono.Time) {
 		if a.youngTil != 0 && now >= a.youngTil {
 			a.youngTil = 0
 			c.young--
+		}
+		if n := a.entry.node; n.line != nil && n.Grant.Version.Epoch != a.epoch {
+			a.line, a.due = nil, now // The node has a new link, whose broker can answer. The old one may be deaf.
 		}
 		switch {
 		case now < a.due:

@@ -316,3 +316,14 @@ func TestBrokersJoinAndLeave(t *testing.T) {
 		t.Fatalf("lines: %v", r.feeds)
 	}
 }
+
+func TestARequestFollowsItsNodeOffADeafBroker(t *testing.T) {
+	r := openRig(t)
+	r.allocate("x")
+	r.pass(time.Second)
+	r.feed("b", api.Feed{Grants: []grant.Grant{grantOf("n", 2, 1, 8)}})
+	r.pass(time.Second)
+	if got := r.last(); len(r.sent) != 2 || got.ID != "x" || got.address != "b" {
+		t.Fatalf("sent %+v, want x once to a and once to b", r.sent)
+	}
+}

@@ -43,7 +43,8 @@ func (c *Core) screen(now mono.Time, j *job) {
 	case !l.allocated.Add(j.request).Fits(l.terms.Target):
 		j.refusal = container.NoRoom
 	default:
-		j.link, l.tenants = l, append(l.tenants, tenant{id: j.id, request: j.request})
+		j.link = l
+		l.add(tenant{id: j.id, request: j.request})
 		l.addAllocated(j.request)
 	}
 }

@@ -61,6 +61,7 @@ type Link struct {
 	shown     grant.Outlook // After policy.
 
 	tenants []tenant
+	tags    []byte // Invariant: tags[i] is tagOf(tenants[i].id).
 	// allocated counts a container from when room is set aside for it, until the node says that it is gone.
 	// It then counts in leaving until the ledger has that, because amount may not fall ahead of the ends.
 	allocated, leaving grant.Resources
@@ -168,7 +169,7 @@ func (c *Core) beginSquare(l *Link, r *link.Report) {
 	l.phase, l.square = squaring, &ledger.Square{Epoch: l.epoch(), Ends: r.Ends}
 	for _, h := range r.Held {
 		l.square.Held = append(l.square.Held, h.ID)
-		l.tenants = append(l.tenants, tenant{id: h.ID, request: h.Request, stage: admitted})
+		l.add(tenant{id: h.ID, request: h.Request, stage: admitted})
 		l.allocated = l.allocated.Add(h.Request)
 	}
 	c.log.queue.squares, c.log.urgent = append(c.log.queue.squares, l), true
@@ -244,7 +245,7 @@ func (c *Core) close(l *Link) {
 	last := len(c.links) - 1
 	c.links[l.index], c.links[last].index = c.links[last], l.index
 	c.links = slices.Delete(c.links, last, last+1)
-	l.phase, l.tenants, l.starts, l.square = closed, nil, nil, nil
+	l.phase, l.tenants, l.tags, l.starts, l.square = closed, nil, nil, nil, nil
 	c.counts.LinksClosed++
 }
 

@@ -1,7 +1,10 @@
 package broker
 
 import (
+	"bytes"
 	"slices"
+
+	"github.com/cespare/xxhash/v2"
 
 	"sublet.example/sublet/api"
 	"sublet.example/sublet/container"
@@ -35,15 +38,31 @@ type change struct {
 	ledger.Change
 }
 
-// tenant's result is good until the link's tenants change. A node holds tens of containers, so a search beats a map.
+// tenant's result is good until the link's tenants change.
 func (l *Link) tenant(id container.ID) *tenant {
-	for i := range l.tenants {
-		if l.tenants[i].id == id {
-			return &l.tenants[i]
-		}
+	if i := l.find(id); i >= 0 {
+		return &l.tenants[i]
 	}
 	return nil
 }
+
+// find returns a tenant's index, or -1. It searches one byte a tenant: comparing the ids themselves misses the cache
+// once for each of a large node's hundreds.
+func (l *Link) find(id container.ID) int {
+	for tag, i := tagOf(id), 0; ; i++ {
+		ahead := bytes.IndexByte(l.tags[i:], tag)
+		if ahead < 0 {
+			return -1
+		}
+		if i += ahead; l.tenants[i].id == id {
+			return i
+		}
+	}
+}
+
+func tagOf(id container.ID) byte { return byte(xxhash.Sum64String(string(id))) } //nolint:gosec // Any byte will do.
+
+func (l *Link) add(t tenant) { l.tenants, l.tags = append(l.tenants, t), append(l.tags, tagOf(t.id)) }
 
 func (t *tenant) answer(a api.Answer) {
 	for j := t.waiters; j != nil; j = j.next {
@@ -72,9 +91,9 @@ func (l *Link) remove(t *tenant) {
 		l.vacate(t, refusing)
 	}
 	l.leaving, l.endsAt = l.leaving.Sub(t.request), l.pool.status.Head
-	last := len(l.tenants) - 1
-	*t = l.tenants[last]
-	l.tenants = slices.Delete(l.tenants, last, last+1)
+	at, last := l.find(t.id), len(l.tenants)-1
+	l.tenants[at], l.tags[at] = l.tenants[last], l.tags[last]
+	l.tenants, l.tags = slices.Delete(l.tenants, last, last+1), l.tags[:last]
 	l.follow()
 }
 

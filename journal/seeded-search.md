@@ -1,0 +1,56 @@
+# The seeded search
+
+A bug in the protocol needs two or three faults at the wrong moment, and a fleet adds nothing to that but time. So a trial
+has one to six nodes for about two virtual minutes, and costs about 20 ms of CPU. Faults are drawn to start during
+another or just as it heals, and to last about as long as one of the protocol's timeouts.
+
+## What it found
+
+| seeds | what happened | fix |
+| --- | --- | --- |
+| `rush-blackout` | The amount followed the agent's own kills down until the hold ended, so squeezed work was always above the fade | Shed to the target's fade while still holding (836fc8d) |
+| 67, 76, 87 and `rush-faults` | A new session showed grants before it had read the ends of the old one. 4% of seeds | Show nothing until then (16144c5) |
+| 725, 2014, 2595 | Work admitted in the hold's last 300 ms could not be killed before the fade | Close admission a kill's time early (d26e302) |
+| 9853 | A shrink waited through the agent's pause, and was dropped with the stale link | Take the terms first (3c628cb) |
+| 43875 | The agent died within a step of a renewal that shortened the lease, and the keeper kept the longer one | Arm the keeper at once (6722e0a) |
+| 14 seeds | The checker was wrong | [checker-changes.md](checker-changes.md) |
+| 10627 | The simulated machine was wrong | [simulated-machine.md](simulated-machine.md) |
+
+All are in the table in `internal/replay/search_test.go`, and each fix of the product has a story test. SEARCH
+
+We expected the bugs in the ledger and the broker, where the protocol is subtle. It found none there. Four of the five were in
+the agent's arithmetic of the fade.
+
+Our first test of recovery, that some container starts in the last 22 s, failed about 1% of seeds and was wrong: a lone node
+may be full of long tasks, or kept for a large one. It now also needs a live node that is empty while tasks wait.
+
+## Would it have found more?
+
+Silence may mean blindness, so we planted bugs, one at a time. The first search missed five of fifteen in 1,000 seeds. Two
+were blind spots. Every fault healed, so a dead node never had to be reported. And an answer had to be lost just before its
+node lost power, which chance never lined up. Seeds above 100,000 now draw such pairs, and nodes that never return (24506e6).
+
+| planted bug | failing seeds, before (of 1,000) | after (of 2,000) |
+| --- | --- | --- |
+| The agent ignores the count of falls | 430 | 837 |
+| The agent ignores the version | 186 | 381 |
+| Any order restarts the lease | 140 | 276 |
+| The keeper ignores the hold | 80 | 154 |
+| A broker renews for 6 s | 164 | 293 |
+| A broker drops allocations whose commit is unknown | 97 | 192 |
+| A broker drops ends whose commit is unknown | 93 | 164 |
+| A broker trusts heartbeats that waited through its pause | 1 | 2 |
+| A heartbeat needs no echo | 18 | 39 |
+| The client lowers an amount before it has read the ends | 100 | 221 |
+| An intent is refused although another agent may have run it | **0** | 41 |
+| A link is never detached | **0** | 103 |
+| `node_lost` comes 20 s early | not run | 43 |
+| `node_lost` comes 10 s early | **0** | **0** |
+| `node_lost` comes 6 s early | **0** | **0** |
+| The ledger applies a batch twice | **0** | **0** |
+
+The last three remain unseen. The wait for `node_lost` has slack in most runs: a link is usually fenced 5 s after its last
+renewal, and a node is empty a little before its lease expires. So the search does not test those margins. Repeated batches
+seem to be harmless because each command is also idempotent, but we have not shown that.
+
+It also never tries a twin machine, a host that can't be read or limited, a second pool, or a restored backup.

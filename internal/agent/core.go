@@ -85,9 +85,12 @@ func (c *Core) Step(now mono.Time) {
 	if c.stepped == 0 {
 		c.workedAt, c.savedAt, c.fittedAt = now, now, now
 	}
-	c.stepped = now
 	containers := c.host.Containers()
 	ended := c.count(containers)
+	if c.holding(c.stepped) { // Ends since the last step lower the amount, even if a pause has hidden the hold's end.
+		c.amount = c.amount.Min(c.terms.Target.Max(c.allocated))
+	}
+	c.stepped = now
 	c.decide(containers)
 	c.evict(now, containers)
 	c.enforce(now)

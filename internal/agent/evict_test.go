@@ -150,3 +150,22 @@ func TestSqueezedWorkIsGoneBeforeTheFade(t *testing.T) {
 		t.Errorf("holds %v as a target of 2 cores begins to fade", held)
 	}
 }
+
+func TestTheFadeStartsFromWhatWasLeftWhenAPauseHidTheHoldsEnd(t *testing.T) {
+	s := newStory(t, size(16, 64), size(4, 20))
+	s.fill(8, small)
+	s.silent = true
+	s.terms.Version.Counter++
+	s.terms.Target.CPU = 0
+	s.order(link.Order{})
+	for _, id := range []container.ID{"c0", "c1", "c2", "c3"} {
+		s.host.Kill(id, container.End{Reason: container.Stopped})
+	}
+	for s.host.Now.Sub(s.terms.Renews) < 20*time.Second {
+		s.host.Advance()
+	}
+	s.run(host.Step)
+	if held := s.host.Held(host.Dying); held.IsZero() || held.CPU > 2*grant.Core {
+		t.Errorf("runs %v, a third of the way through the fade of 4 cores", held)
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/ledger"
 	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/internal/policy"
@@ -128,4 +129,19 @@ func TestPreviewChangesNothing(t *testing.T) {
 		Pool: "default", Nodes: 1, Lowered: 1, Before: cores(16), After: cores(2), Evicting: 1, Evicted: cores(1),
 	})
 	equal(t, "target", n.grant().Target, cores(16))
+}
+
+func TestAShorterLeaseNeverEndsSoonerThanTheLastOne(t *testing.T) {
+	w := newWorld(t, 1)
+	w.setPolicy("pools: [{name: default, lease: {hold: 1m, expiry: 2m}}]")
+	n := w.connect(0, hello("n"))
+	holdEnds, expires := n.terms.Renews.Add(time.Minute), n.terms.Renews.Add(2*time.Minute)
+	w.setPolicy("")
+	for range 100 {
+		w.run(time.Second)
+		if l := n.terms.Lease; n.terms.Renews.Add(l.Hold) < holdEnds || n.terms.Renews.Add(l.Expiry) < expires {
+			t.Fatalf("a renewal for %+v took back time that the node had been given", l)
+		}
+	}
+	equal(t, "the lease in the end", n.terms.Lease, grant.DefaultLease)
 }

@@ -63,9 +63,9 @@ func (c *cluster) harm(f record.Fault, name string) (func() error, error) {
 	case record.Kill:
 		return part.Start, part.Kill()
 	case record.Wipe:
-		return part.Start, errors.Join(part.Kill(), os.RemoveAll(c.disk(name)))
+		return part.Start, errors.Join(part.Kill(), c.pullDisk(name))
 	case record.Rollback:
-		return part.Start, errors.Join(part.Kill(), os.RemoveAll(c.disk(name)), os.Rename(c.disk(name)+".old", c.disk(name)))
+		return part.Start, errors.Join(part.Kill(), c.pullDisk(name), os.Rename(c.disk(name)+".old", c.disk(name)))
 	case record.Pause:
 		return signal(syscall.SIGCONT), part.Signal(syscall.SIGSTOP)
 	case record.Silence:
@@ -74,6 +74,11 @@ func (c *cluster) harm(f record.Fault, name string) (func() error, error) {
 		c.net.cut(name, f.Harm)
 		return func() error { c.net.cut(name, ""); return nil }, nil
 	}
+}
+
+// pullDisk takes a part's folder away in one step, because a node's containers may still be writing to it.
+func (c *cluster) pullDisk(name string) error {
+	return os.Rename(c.disk(name), fmt.Sprint(c.disk(name), ".pulled-", c.log.Now().Milliseconds()))
 }
 
 // copyDisk copies a part's folder as a crash would leave it.

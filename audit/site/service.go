@@ -7,6 +7,8 @@ import (
 	"runtime"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"sublet.example/sublet/audit/record"
 )
 
@@ -21,6 +23,8 @@ func RunService(records string, line record.Service, seed uint64, calm time.Dura
 	if err != nil {
 		return err
 	}
+	// Huge pages make the jump as sudden as the kernel allows. One without them is only slower.
+	_ = unix.Madvise(memory.pages, unix.MADV_HUGEPAGE)
 	cores := int(line.Capacity.CPU / 1000)
 	runtime.GOMAXPROCS(cores + 1) // The line is written on time while every core spins.
 

@@ -53,29 +53,29 @@ type nodesCmd struct {
 }
 
 func (c *nodesCmd) Run(ctx context.Context) error {
-	return c.call(func(client *operator.Client) (err error) {
-		var all pb.ListNodesResponse
-		all.Nodes, all.NextPageToken, err = operator.Collect(c.After, c.Limit, func(after string, size uint32) ([]*pb.Node, string, error) {
+	return c.call(func(client *operator.Client) error {
+		var missing []string
+		nodes, next, err := operator.Collect(c.After, c.Limit, func(after string, size uint32) ([]*pb.Node, string, error) {
 			page, err := operator.Read(ctx, client, operator.Broker.ListNodes, &pb.ListNodesRequest{
 				Pool: c.Pool, Broker: c.Broker, NamePrefix: c.Prefix, Labels: c.Label, Bound: c.Bound, Cordoned: c.Cordoned,
 				PageSize: size, PageToken: after,
 			})
-			all.MissingBrokers = slices.Compact(slices.Sorted(slices.Values(append(all.MissingBrokers, page.GetMissingBrokers()...))))
+			missing = slices.Compact(slices.Sorted(slices.Values(append(missing, page.GetMissingBrokers()...))))
 			return page.GetNodes(), page.GetNextPageToken(), err
 		})
-		if err == nil && len(all.Nodes) == 0 {
+		if err == nil && len(nodes) == 0 {
 			err = checkPool(ctx, client, c.Pool)
 		}
 		switch {
 		case err != nil:
 			return err
 		case c.JSON:
-			err = terminal.JSON(os.Stdout, &all)
+			err = terminal.JSONList(os.Stdout, "nodes", nodes, &pb.ListNodesResponse{NextPageToken: next, MissingBrokers: missing})
 		default:
-			err = terminal.Nodes(os.Stdout, all.Nodes)
+			err = terminal.Nodes(os.Stdout, nodes)
 		}
-		c.tell(len(all.Nodes), all.NextPageToken)
-		return errors.Join(err, incomplete(all.MissingBrokers))
+		c.tell(len(nodes), next)
+		return errors.Join(err, incomplete(missing))
 	})
 }
 
@@ -100,25 +100,24 @@ func (c *containersCmd) Run(ctx context.Context) error {
 	if request.Pool, request.Node = c.Pool, c.Node; request.GetNewest() && (c.After != "" || c.Limit == 0 || c.Limit > operator.MaxPage) {
 		request.Newest = false
 	}
-	return c.call(func(client *operator.Client) (err error) {
-		var all pb.ListContainersResponse
-		all.Containers, all.NextPageToken, err = operator.Collect(c.After, c.Limit, func(after string, size uint32) ([]*pb.Container, string, error) {
+	return c.call(func(client *operator.Client) error {
+		containers, next, err := operator.Collect(c.After, c.Limit, func(after string, size uint32) ([]*pb.Container, string, error) {
 			one := proto.CloneOf(request) // A slow broker may still be sent the last.
 			one.PageToken, one.PageSize = after, size
 			page, err := operator.Read(ctx, client, operator.Broker.ListContainers, one)
 			return page.GetContainers(), page.GetNextPageToken(), err
 		})
-		if err == nil && len(all.Containers) == 0 {
+		if err == nil && len(containers) == 0 {
 			err = checkPool(ctx, client, c.Pool)
 		}
 		switch {
 		case err != nil:
 			return err
 		case c.JSON:
-			return terminal.JSON(os.Stdout, &all)
+			return terminal.JSONList(os.Stdout, "containers", containers, &pb.ListContainersResponse{NextPageToken: next})
 		}
-		err = terminal.Containers(os.Stdout, all.Containers)
-		if c.tell(len(all.Containers), all.NextPageToken); request.GetNewest() && len(all.Containers) == c.Limit {
+		err = terminal.Containers(os.Stdout, containers)
+		if c.tell(len(containers), next); request.GetNewest() && len(containers) == c.Limit {
 			notify(fmt.Sprintf("these are the latest %d: --limit 0 shows all, in order of id", c.Limit))
 		}
 		return err

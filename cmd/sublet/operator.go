@@ -113,7 +113,7 @@ func (c *poolsCmd) Run(ctx context.Context) error {
 			return err
 		}
 		if c.JSON {
-			err = terminal.JSON(os.Stdout, status, "pools")
+			err = terminal.JSONList(os.Stdout, "pools", status.GetPools(), nil)
 		} else {
 			err = terminal.Pools(os.Stdout, status.GetPools())
 		}

@@ -123,6 +123,23 @@ func TestARealKillsDetailGivesTheReadingsAndTheChoice(t *testing.T) {
 	}
 }
 
+func TestAKillForCPUNamesTheServiceThatGrewAndNotTheLargest(t *testing.T) {
+	rule, victim := lending.New(nil), host.Container{ID: "c", Request: size(8, 1), Phase: host.Live}
+	sample := host.Sample{Capacity: size(32, 128), Services: []host.Service{{Name: "search", Instance: 1}, {Name: "checkout", Instance: 2}}}
+	var d lending.Decision
+	for step := 1; len(d.Evict) == 0 && step < 3000; step++ {
+		sample.At = sample.At.Add(host.Step)
+		sample.Services[0].CPU += 20 * host.Step
+		if sample.Services[1].CPU += host.Step; step > 600 {
+			sample.Services[1].CPU += 11 * host.Step
+		}
+		rule.Decide(&sample, []host.Container{victim}, &d)
+	}
+	if len(d.Evict) == 0 || !strings.Contains(d.Evict[0].Why.Detail, "; checkout grew most; it ") {
+		t.Errorf("got %v", d.Evict)
+	}
+}
+
 func TestHealth(t *testing.T) {
 	for want, change := range map[string]func(*pb.GetStatusResponse){
 		"":                                 func(*pb.GetStatusResponse) {},

@@ -1,6 +1,7 @@
 package lending
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -28,6 +29,7 @@ type reading struct {
 	pressure float64 // The worst share of time that a service waited for a core.
 	strain   float64 // The worst latency as a share of its target. Zero without a probe.
 	slowest  float64 // The worst unloaded latency as a share of its target. Zero without a probe.
+	grower   string  // The service furthest above its usual use. Only a kill's detail reads it.
 }
 
 // replica is what the meter remembers of one running service.
@@ -36,6 +38,7 @@ type replica struct {
 	seenAt       mono.Time
 	cpu, stalled time.Duration
 	rate         float64
+	usual        float64 // Its rate over the last two minutes or so.
 	expected     load    // What it counts for while on probation.
 	floor        float64 // Its lowest recent strain: the work of a request, with no wait.
 }
@@ -60,6 +63,7 @@ func (m *meter) read(s *host.Sample) (*reading, bool) {
 	span := elapsed.Seconds()
 	rate := func(now, before time.Duration) float64 { return float64(max(0, now-before)) / float64(elapsed) }
 	r := reading{span: span, capacity: s.Capacity.CPU.Cores(), used: rate(s.OtherCPU, m.other), batch: rate(s.BatchCPU, m.batch)}
+	grown := math.Inf(-1)
 	for i := range s.Services {
 		v, k := &s.Services[i], &m.replicas[i]
 		if fresh && k.seenAt != s.At && v.CPU >= k.cpu {
@@ -68,6 +72,9 @@ func (m *meter) read(s *host.Sample) (*reading, bool) {
 		}
 		k.cpu, k.stalled = v.CPU, v.Stalled
 		r.used += k.rate
+		if ease(&k.usual, k.rate, span, min(120, s.At.Sub(k.seenAt).Seconds())); k.rate-k.usual > grown {
+			r.grower, grown = v.Name, k.rate-k.usual
+		}
 		if s.At.Sub(k.seenAt) < probation {
 			r.unproven.cpu += max(0, k.expected.cpu-k.rate)
 			r.unproven.memory += max(0, k.expected.memory-v.Memory.GiB())

@@ -1,6 +1,7 @@
 package lending
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -32,11 +33,12 @@ type squeeze struct {
 	available float64 // The cores that batch may have, smoothed.
 	latest    float64 // The same, as of this step.
 	dips      dips
+	grower    string // As in the last reading.
 }
 
 // step counts the speed that containers were allowed, and evicts those whose minute is about to end short.
 func (q *squeeze) step(now mono.Time, containers []host.Container, speed float64, r *reading, available float64, d *Decision) {
-	q.latest = available
+	q.latest, q.grower = available, cmp.Or(r.grower, "no service")
 	ease(&q.available, available, r.span, 5)
 	const span = time.Minute - 3*host.Step
 	if q.odometer.advance(now, speed)-q.odometer.at(now.Add(-span)) >= owedAtLeast {
@@ -45,7 +47,7 @@ func (q *squeeze) step(now mono.Time, containers []host.Container, speed float64
 	for i := range containers {
 		if k := &containers[i]; k.Phase < host.Dying && now.Sub(k.Started) >= span && !d.Evicting(k.ID) {
 			d.evict(k, container.ReclaimedCPU, fmt.Sprintf("services used %.1f of %.0f cores, and over the last minute "+
-				"had left batch under a third of its requests", r.used, r.capacity), 0)
+				"had left batch under a third of its requests; %s grew most", r.used, r.capacity, q.grower), 0)
 		}
 	}
 }
@@ -66,7 +68,7 @@ func (q *squeeze) eachSecond(now mono.Time, containers []host.Container, m *seco
 	}
 	readings := func() string {
 		return fmt.Sprintf("services used %.1f cores and left %.1f for the %.1f that batch requested, "+
-			"too little for each container to get a third", m.used, m.available, b.held.cpu)
+			"too little for each container to get a third; %s grew most", m.used, m.available, b.held.cpu, q.grower)
 	}
 	for i := range containers {
 		if k := &containers[i]; k.Phase < host.Dying && q.starved(now, k, hope/b.held.cpu) && !d.Evicting(k.ID) {

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/http/httptrace"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -22,8 +23,10 @@ import (
 )
 
 const (
-	// hedge is how long a read waits for one broker before it asks the next as well.
-	hedge = 150 * time.Millisecond
+	// A read asks the next broker as well once the last has taken this long to connect, or to answer. One that has
+	// connected is most likely at work, and a second copy of a large read would only slow both.
+	slowToConnect = 150 * time.Millisecond
+	slowToAnswer  = 1500 * time.Millisecond
 	// patience bounds a call. It is past a delay of 3 s on the handshake and on the reply.
 	patience = 10 * time.Second
 )
@@ -73,12 +76,13 @@ func Race[R any](ctx context.Context, c *Client, ask func(context.Context, Broke
 	for asked := 0; len(failures) < len(c.brokers); {
 		var slow <-chan time.Time
 		if asked < len(c.brokers) {
-			i := (first + asked) % len(c.brokers)
+			i, timer := (first+asked)%len(c.brokers), time.NewTimer(slowToConnect)
+			trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { timer.Reset(slowToAnswer) }}
 			go func() {
-				reply, err := ask(asking, c.brokers[i])
+				reply, err := ask(httptrace.WithClientTrace(asking, trace), c.brokers[i])
 				answers <- answer{i, reply, err}
 			}()
-			asked, slow = asked+1, time.After(hedge)
+			asked, slow = asked+1, timer.C
 		}
 		select {
 		case <-slow:

@@ -5,6 +5,8 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync"
+	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -20,6 +22,9 @@ import (
 
 // viewChunk is how many nodes become messages in one hold of the lock.
 const viewChunk = 256
+
+// rowTime is what a peer gets for each row of a page, so that a busy one does not count as missing from a large page.
+const rowTime = 200 * time.Microsecond
 
 // scan visits this broker's nodes under the lock. Visit must be quick.
 func (s *server) scan(ctx context.Context, visit func(n *broker.NodeView)) error {
@@ -58,15 +63,17 @@ func (l listing[R]) fleet(ctx context.Context, s *server) (page[R], error) {
 	if err != nil {
 		return page[R]{}, err
 	}
-	all, err := l.here(ctx, s, size)
-	if err != nil {
-		return page[R]{}, err
-	}
-	var others []page[R]
-	others, all.missing = fanOut(ctx, s, func(ctx context.Context, p *peer) (theirs page[R], err error) {
+	var all page[R]
+	var own sync.WaitGroup
+	own.Go(func() { all, err = l.here(ctx, s, size) })
+	others, missing := fanOutWithin(ctx, s, fanOutTimeout+time.Duration(size)*rowTime, func(ctx context.Context, p *peer) (theirs page[R], err error) {
 		theirs.rows, theirs.next, err = l.ask(ctx, p)
 		return theirs, err
 	})
+	if own.Wait(); err != nil {
+		return page[R]{}, err
+	}
+	all.missing = missing
 	for _, p := range others {
 		if all.rows = append(all.rows, p.rows...); p.next != "" && (all.next == "" || p.next < all.next) {
 			all.next = p.next

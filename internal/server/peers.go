@@ -86,8 +86,14 @@ func (s *server) others(ctx context.Context) (list []api.Broker) {
 
 // fanOut asks every other broker at once. It returns their replies, and the names of those that gave none.
 func fanOut[R any](ctx context.Context, s *server, ask func(context.Context, *peer) (R, error)) (replies []R, missing []string) {
+	return fanOutWithin(ctx, s, fanOutTimeout, ask)
+}
+
+func fanOutWithin[R any](
+	ctx context.Context, s *server, timeout time.Duration, ask func(context.Context, *peer) (R, error),
+) (replies []R, missing []string) {
 	brokers := s.others(ctx)
-	ctx, cancel := context.WithTimeout(ctx, fanOutTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	all, errs := make([]R, len(brokers)), make([]error, len(brokers))
 	var wg sync.WaitGroup

@@ -63,6 +63,15 @@ func FuzzNoTextReachesTheTerminalAsControl(f *testing.F) {
 			t.Errorf("JSON changed %q to %q (%v)", sent.GetNote(), read.GetNote(), err)
 		}
 		checkInert(t, printed.String())
+
+		printed.Reset()
+		list := &pb.ListNodesResponse{Nodes: []*pb.Node{{Name: sent.GetNote()}, {Name: "b"}}, MissingBrokers: []string{sent.GetNote()}, NextPageToken: "b"}
+		rest, again := &pb.ListNodesResponse{MissingBrokers: list.GetMissingBrokers(), NextPageToken: "b"}, new(pb.ListNodesResponse)
+		err := errors.Join(JSONList(&printed, "nodes", list.GetNodes(), rest), protojson.Unmarshal([]byte(printed.String()), again))
+		if err != nil || !proto.Equal(list, again) {
+			t.Errorf("a list was printed as %s (%v)", &printed, err)
+		}
+		checkInert(t, printed.String())
 	})
 }
 

@@ -6,25 +6,22 @@ package terminal
 
 import (
 	"bytes"
-	"encoding/json"
 	"fmt"
 	"io"
-	"maps"
 	"os"
-	"slices"
 	"strconv"
 	"strings"
 	"text/tabwriter"
 	"unicode"
-	"unicode/utf16"
 
 	"golang.org/x/term"
-	"google.golang.org/protobuf/encoding/protojson"
-	"google.golang.org/protobuf/proto"
 )
 
 // spell replaces each character that is not plainly visible, and that is not among keep.
 func spell(text, keep string, escape func(rune) string) string {
+	if !strings.ContainsFunc(text, func(r rune) bool { return r < ' ' || r > '~' }) {
+		return text
+	}
 	var b strings.Builder
 	for _, r := range text { // Invalid UTF-8 becomes U+FFFD.
 		if unicode.IsGraphic(r) || strings.ContainsRune(keep, r) {
@@ -38,46 +35,12 @@ func spell(text, keep string, escape func(rune) string) string {
 
 func goEscape(r rune) string { return strings.Trim(strconv.QuoteRune(r), "'") }
 
-func jsonEscape(r rune) (escaped string) {
-	for _, unit := range utf16.AppendRune(nil, r) {
-		escaped += fmt.Sprintf(`\u%04x`, unit)
-	}
-	return escaped
-}
-
 // Safe makes text into one line that a terminal only displays.
 func Safe(text string) string { return spell(text, "", goEscape) }
 
 // SafeLines is Safe for text whose lines and tabs are its own.
 func SafeLines(text string) string {
 	return spell(strings.ReplaceAll(text, "\r\n", "\n"), "\n\t", goEscape)
-}
-
-// JSON prints a message of the API as the API would, with every field, or else with only those named.
-func JSON(w io.Writer, m proto.Message, only ...string) error {
-	raw, err := protojson.MarshalOptions{EmitDefaultValues: true}.Marshal(m)
-	if err == nil && len(only) > 0 {
-		raw, err = keepFields(raw, only)
-	}
-	if err != nil {
-		return err
-	}
-	var indented bytes.Buffer // The library's own spacing is unstable on purpose.
-	if err := json.Indent(&indented, raw, "", "  "); err != nil {
-		return err
-	}
-	// JSON itself lets through the controls above U+007E, and some terminals obey those.
-	_, err = fmt.Fprintln(w, spell(indented.String(), "\n", jsonEscape))
-	return err
-}
-
-func keepFields(object []byte, names []string) ([]byte, error) {
-	var fields map[string]json.RawMessage
-	if err := json.Unmarshal(object, &fields); err != nil {
-		return nil, err
-	}
-	maps.DeleteFunc(fields, func(name string, _ json.RawMessage) bool { return !slices.Contains(names, name) })
-	return json.Marshal(fields)
 }
 
 // Is reports whether w is a terminal.

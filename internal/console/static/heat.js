@@ -3,6 +3,7 @@ const BYTES = 8;
 const PRESSURE = 7;
 const PRESSURE_TOP = 50; // Percent. Services suffer well before 100.
 const MOST_GROUPS = 8;
+const GAPPED = 6; // The least square, in pixels of the screen, that has a gap round it.
 const LABEL = 22; // Pixels above each group.
 
 // Calm stays dark and cool, and only the top third turns warm, so a surge is the one bright thing on the page.
@@ -69,13 +70,13 @@ export class HeatMap {
     this.section.dataset.nodes = this.names.length;
   }
 
-  // Finds the largest square, in whole pixels of the screen, with which every group fits.
+  // Finds the largest square with which every group fits. Only one that is too small for gaps has a fraction of a pixel.
   layOut(width, height, label) {
-    for (this.size = Math.round(44 * devicePixelRatio); ; this.size--) {
+    for (this.size = Math.round(44 * devicePixelRatio); ; this.size -= this.size > GAPPED ? 1 : 1 / 16) {
       this.columns = Math.max(1, Math.floor(width / this.size));
       let y = 0;
       for (const group of this.groups) {
-        group.top = y + label;
+        group.top = Math.ceil(y) + label;
         y = group.top + Math.ceil(group.members.length / this.columns) * this.size;
       }
       if (y <= height || this.size <= 1) return;
@@ -93,7 +94,7 @@ export class HeatMap {
     this.section.querySelector(".top").textContent = top + (top < 100 ? "% or more" : "%");
     const pen = canvas.getContext("2d");
     const style = getComputedStyle(canvas);
-    const side = this.size - (this.size < 6 ? 0 : Math.ceil(this.size / 12));
+    const side = this.size - (this.size < GAPPED ? 0 : Math.ceil(this.size / 12));
     pen.font = `${12 * ratio}px ${style.fontFamily}`;
     for (const group of this.groups) {
       let sum = 0;
@@ -102,7 +103,7 @@ export class HeatMap {
         const [x, y] = [(place % this.columns) * this.size, group.top + Math.floor(place / this.columns) * this.size];
         sum += value;
         pen.fillStyle = COLOURS[Math.min(100, Math.round((100 * value) / top))];
-        if (side < 10) return pen.fillRect(x, y, side, side);
+        if (side < 10) return pen.fillRect(Math.floor(x), Math.floor(y), Math.ceil(side), Math.ceil(side));
         pen.beginPath();
         pen.roundRect(x, y, side, side, side / 6);
         pen.fill();

@@ -60,7 +60,8 @@ func TestBrokersWaitForTheFoundingAndThenServe(t *testing.T) {
 func TestABrokersBadSettingIsRefusedByName(t *testing.T) {
 	ca := pkitest.New(t)
 	for want, flags := range map[string][]string{
-		"--metrics":   {"--metrics", "0.0.0.0:0"},
+		"--metrics":   {"--metrics", "no-port"},
+		"open files":  {"--max-links", "2147483647"},
 		"--max-links": {"--max-links", "0"},
 		"--advertise": {"--advertise", "no-port"},
 		"certs":       {"--certs", ca.Folder(pki.Viewer, "a")},

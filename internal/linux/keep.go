@@ -58,6 +58,7 @@ func KeeperMain(args []string) int {
 
 // Keep guards the node whose agent uses the given run folder. It holds no state of its own, so it may be killed and
 // started again at any time. Unless it is transient, it waits for any other keeper to go, and never returns.
+// A transient one makes way for it while the agent is alive.
 func Keep(runBase string, transient bool) error {
 	dir, err := runDirIn(runBase)
 	if err != nil {
@@ -114,12 +115,20 @@ func (k *keeperShell) takeCharge() error {
 		if k.transient {
 			return file.Close()
 		}
+		_ = os.WriteFile(k.dir.path(heirFile), binary.LittleEndian.AppendUint64(nil, uint64(mono.Now())), 0o600) // Or it waits on.
 		time.Sleep(host.Step)
 	}
 	if k.beats = file; k.transient {
 		k.logToFile()
 	}
 	return nil
+}
+
+// hasHeir reports whether a keeper that is not transient is awake, and waiting for the lock. That one is the service
+// manager's, so it is the one that an upgrade restarts.
+func (k *keeperShell) hasHeir(now mono.Time) bool {
+	beat, _ := os.ReadFile(k.dir.path(heirFile))
+	return len(beat) == wordSize && now.Sub(mono.Time(binary.LittleEndian.Uint64(beat))) < host.Step
 }
 
 func (k *keeperShell) logToFile() {
@@ -200,7 +209,8 @@ func (k *keeperShell) loop(node *keptNode, watch *os.File, sameSite func() bool)
 		}
 		binary.LittleEndian.PutUint64(beat[:], uint64(now))
 		_, _ = k.beats.WriteAt(beat[:], 0) // If the agent hears no beat, it starts another keeper.
-		if k.transient && now.Sub(max(last.Beat, began)) > leaveAfter && node.follower.Idle() {
+		unneeded := now.Sub(max(last.Beat, began)) > leaveAfter && node.follower.Idle()
+		if k.transient && (unneeded || !acting && now.Sub(began) > time.Second && k.hasHeir(now)) {
 			return nil
 		}
 		select {

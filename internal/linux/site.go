@@ -124,6 +124,7 @@ const (
 	siteFile   = "site.json"
 	watchFile  = "watch"
 	keeperFile = "keeper" // Locked by the keeper in charge, which writes its beat there.
+	heirFile   = "heir"   // When a keeper that waits for that lock last tried it.
 )
 
 func runDirIn(base string) (runDir, error) {

@@ -60,7 +60,9 @@ type cli struct {
 	BenchReal   benchRealCmd   `cmd:"" hidden:""`
 	BenchWorker benchWorkerCmd `cmd:"" hidden:""`
 
-	Version versionCmd `cmd:"" help:"Print the version."`
+	Version    versionCmd    `cmd:"" help:"Print the version."`
+	Completion completionCmd `cmd:"" help:"Print the script that completes these commands in a shell."`
+	Complete   completeCmd   `cmd:"" hidden:""`
 }
 
 // The exit codes.

@@ -100,7 +100,7 @@ type pkiServeCmd struct {
 	settings.BrokerList
 
 	Listen   string        `default:":7402" placeholder:"HOST:PORT" help:"Where to serve (default: ${default})."`
-	Metrics  string        `default:"127.0.0.1:7408" placeholder:"HOST:PORT" help:"Where to serve /metrics, /healthz and /readyz, on loopback (default: ${default})."`
+	Metrics  string        `default:"127.0.0.1:7408" placeholder:"HOST:PORT" help:"Where to serve /metrics, /healthz and /readyz; off loopback, to viewers over TLS (default: ${default})."`
 	AskEvery time.Duration `default:"10m" placeholder:"TIME" help:"How often holders ask for a renewal, new CAs and revoked servers (default: ${default})."`
 }
 
@@ -109,7 +109,11 @@ func (c *pkiServeCmd) Run(ctx context.Context, log *slog.Logger) error {
 		return badInput(errors.New("--ask-every: must be from 1s to 24h"))
 	}
 	return c.with(func(store *authority.Store) error {
-		local, err := metrics.Listen(c.Metrics, nil)
+		server, err := authority.NewServer(authority.Options{Store: store, Brokers: c.Brokers, AskEvery: c.AskEvery, Log: log})
+		if err != nil {
+			return err
+		}
+		local, err := metrics.Listen(c.Metrics, server.Credentials)
 		if err != nil {
 			return badInput(fmt.Errorf("--metrics: %w", err))
 		}
@@ -118,7 +122,6 @@ func (c *pkiServeCmd) Run(ctx context.Context, log *slog.Logger) error {
 			return badInput(fmt.Errorf("--listen: %w", err))
 		}
 		log.Info("authority listening", "address", listener.Addr(), "metrics", local.Addr())
-		server := &authority.Server{Store: store, Brokers: c.Brokers, AskEvery: c.AskEvery, Log: log}
 		group, ctx := errgroup.WithContext(ctx)
 		group.Go(func() error { return server.Serve(ctx, listener) })
 		group.Go(func() error { return metrics.Serve(ctx, local, server.Ready, server) })

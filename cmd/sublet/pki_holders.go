@@ -1,10 +1,12 @@
 package main
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"slices"
@@ -130,9 +132,9 @@ func showFolder(verb, dir string, before error) error {
 	if before != nil {
 		return pkiError(before)
 	}
-	credentials, err := settings.Certs{Certs: dir}.Credentials()
+	credentials, err := pki.Load(dir)
 	if err != nil {
-		return badInput(err)
+		return badInput(fmt.Errorf("--certs: %w", err))
 	}
 	id, cert := credentials.Identity(), credentials.Certificate()
 	pools := ""
@@ -172,7 +174,7 @@ func (c *pkiListCmd) Run() error {
 
 type pkiEnrolCmd struct {
 	settings.Certs
-	Token   string        `required:"" secret:"" help:"From 'sublet pki token create'. In the environment, other users can't see it."`
+	Token   string        `secret:"" help:"From 'sublet pki token create' (default: read from standard input, where other users can't see it)."`
 	Name    string        `help:"The node's name, if the token has none (default: this machine's)."`
 	Timeout time.Duration `default:"1m" env:"-" help:"Give up after this long (default: ${default})."`
 }
@@ -182,7 +184,7 @@ func (*pkiEnrolCmd) Help() string {
 }
 
 func (c *pkiEnrolCmd) Run(ctx context.Context) error {
-	token, err := authority.ParseToken(c.Token)
+	token, err := c.token()
 	if err != nil {
 		return badInput(fmt.Errorf("--token: %w", err))
 	}
@@ -199,6 +201,17 @@ func (c *pkiEnrolCmd) Run(ctx context.Context) error {
 	}
 	host, _ := os.Hostname() // With none, the authority asks for a name.
 	return showFolder("Enrolled", dir, authority.Enrol(ctx, token, cmp.Or(c.Name, host), dir))
+}
+
+func (c *pkiEnrolCmd) token() (authority.Token, error) {
+	const longest = 4096
+	if c.Token == "" {
+		if info, err := os.Stdin.Stat(); err == nil && info.Mode()&os.ModeCharDevice != 0 {
+			notify("paste the join token")
+		}
+		c.Token, _ = bufio.NewReader(io.LimitReader(os.Stdin, longest)).ReadString('\n') // What was read is checked next.
+	}
+	return authority.ParseToken(c.Token)
 }
 
 type pkiRenewCmd struct {

@@ -63,7 +63,9 @@ func someKey() crypto.PublicKey {
 // serving runs a server, and returns its address.
 func serving(tb testing.TB, s *Store) string {
 	listener, done := must(net.Listen("tcp", "127.0.0.1:0")), make(chan error)
-	go func() { done <- (&Server{Store: s, AskEvery: time.Second, Log: quiet}).Serve(tb.Context(), listener) }()
+	go func() {
+		done <- must(NewServer(Options{Store: s, AskEvery: time.Second, Log: quiet})).Serve(tb.Context(), listener)
+	}()
 	tb.Cleanup(func() { check(<-done) })
 	return listener.Addr().String()
 }

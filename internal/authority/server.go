@@ -41,42 +41,46 @@ const (
 	exchange = 30 * time.Second
 )
 
-// Server answers enrolments and renewals.
-type Server struct {
+// Options are a Server's settings.
+type Options struct {
 	Store    *Store
 	Brokers  []string
 	AskEvery time.Duration // How often holders are to call.
 	Log      *slog.Logger
+}
+
+// Server answers enrolments and renewals.
+type Server struct {
+	Options
+	Credentials *pki.Credentials // Its own, which it renews itself.
 
 	calls     calls
 	warnings  *rate.Limiter
 	published atomic.Bool // The last Publish succeeded.
 
-	credentials *pki.Credentials
-	mu          sync.Mutex
-	stage       int // That credentials are from.
+	mu    sync.Mutex
+	stage int // That Credentials are from.
+}
+
+// NewServer fails if the CA can't sign.
+func NewServer(o Options) (*Server, error) {
+	bundle, stage, err := o.Store.self(pki.Authority)
+	if err != nil {
+		return nil, err
+	}
+	credentials, err := bundle.Credentials()
+	return &Server{Options: o, Credentials: credentials, warnings: rate.NewLimiter(1, 20), stage: stage}, err
 }
 
 // Serve runs on a plain listener until ctx ends.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
-	defer listener.Close()
-	bundle, stage, err := s.Store.self(pki.Authority)
-	if err != nil {
-		return err
-	}
-	credentials, err := bundle.Credentials()
-	if err != nil {
-		return err
-	}
-	s.credentials, s.stage = credentials, stage
-	s.warnings = rate.NewLimiter(1, 20)
 	_, handler := rpc.NewAuthorityServiceHandler(service{s}, jsoncodec.Option(), connect.WithReadMaxBytes(maxRequest))
 	web := &http.Server{
 		Handler: withPeer(http.MaxBytesHandler(handler, maxRequest)), ReadTimeout: exchange, WriteTimeout: exchange,
 		MaxHeaderBytes: maxRequest, ErrorLog: slog.NewLogLogger(s.Log.Handler(), slog.LevelDebug),
 	}
 	web.SetKeepAlivesEnabled(false)
-	door := port.Open(listener, port.Options{Credentials: credentials, TLS: credentials.OpenServerTLS(), Limit: maxConns})
+	door := port.Open(listener, port.Options{Credentials: s.Credentials, TLS: s.Credentials.OpenServerTLS(), Limit: maxConns})
 	group, running := errgroup.WithContext(ctx)
 	context.AfterFunc(running, func() { _ = door.Close() })
 	group.Go(func() error {
@@ -98,8 +102,8 @@ func (s *Server) refresh() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	bundle, stage, err := s.Store.self(pki.Authority)
-	if err == nil && (stage != s.stage || time.Until(s.credentials.Certificate().NotAfter) < selfLifetime/2) {
-		s.stage, err = stage, s.credentials.Replace(bundle)
+	if err == nil && (stage != s.stage || time.Until(s.Credentials.Certificate().NotAfter) < selfLifetime/2) {
+		s.stage, err = stage, s.Credentials.Replace(bundle)
 	}
 	if err != nil {
 		s.warn("can't read the CA", "cause", err)

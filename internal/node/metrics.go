@@ -23,6 +23,7 @@ var (
 	troubleDesc  = describe("trouble", "1 while the node can't be read or limited, and so lends nothing.")
 	holdDesc     = describe("hold_seconds", "The time until the grant takes no new work, unless it is renewed.")
 	pressureDesc = describe("cpu_pressure_ratio", "The share of time in which a service waited for a CPU.")
+	probeDesc    = describe("probe_ratio", "The worst of the services' probed p99s, as a share of its target. 0 with no probe.")
 	servicesDesc = describe("services", "Replicas of services that were found.")
 	runningDesc  = describe("containers", "Containers whose processes are not yet gone.")
 	startedDesc  = describe("containers_started_total", "Containers that this agent admitted.")
@@ -57,6 +58,13 @@ func (w *witness) Collect(out chan<- prometheus.Metric) {
 	gauge(troubleDesc, oneIf(s.Trouble != ""))
 	gauge(holdDesc, s.HoldLeft.Seconds())
 	gauge(pressureDesc, float64(s.Usage.Pressure))
+	worst := 0.0
+	for _, v := range s.Services {
+		if v.P99Target > 0 {
+			worst = max(worst, float64(v.P99)/float64(v.P99Target))
+		}
+	}
+	gauge(probeDesc, worst)
 	gauge(servicesDesc, float64(len(s.Services)))
 	gauge(runningDesc, float64(len(s.Containers)))
 	counter(repairsDesc, s.Repairs)

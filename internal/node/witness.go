@@ -145,8 +145,11 @@ func serviceUse(earlier, now *host.Sample) (services []Service, other grant.Reso
 }
 
 func (w *witness) health() error {
-	if trouble := w.agent.Status().Trouble; trouble != "" {
-		return errors.New(trouble)
+	switch s := w.agent.Status(); {
+	case s.Trouble != "":
+		return errors.New(s.Trouble)
+	case !s.Linked:
+		return errors.New("the node has no link to a broker")
 	}
 	return nil
 }

@@ -24,8 +24,8 @@ const (
 	caLifetime = 10 * 365 * 24 * time.Hour
 	// DefaultLifetime is how long a certificate lasts if its request doesn't say.
 	DefaultLifetime = 90 * 24 * time.Hour
-	// backdate lets a machine whose clock is behind accept a new certificate.
-	backdate = 24 * time.Hour
+	// Backdate lets a machine whose clock is behind accept a new certificate.
+	Backdate = 24 * time.Hour
 )
 
 // MetricsHost is a name in the certificate of every program that serves metrics, for Prometheus to check. A node has
@@ -55,7 +55,7 @@ func NewCA() (*CA, error) {
 	}
 	template := &x509.Certificate{
 		Subject:   pkix.Name{CommonName: "Sublet CA " + rand.Text()[:8]},
-		NotBefore: time.Now().Add(-backdate), NotAfter: time.Now().Add(caLifetime),
+		NotBefore: time.Now().Add(-Backdate), NotAfter: time.Now().Add(caLifetime),
 		KeyUsage: x509.KeyUsageCertSign | x509.KeyUsageCRLSign,
 		IsCA:     true, BasicConstraintsValid: true, MaxPathLenZero: true,
 	}
@@ -150,7 +150,7 @@ func (ca *CA) Sign(r Request, key crypto.PublicKey) ([]byte, error) {
 	}
 	template := &x509.Certificate{
 		Subject:   r.subject(),
-		NotBefore: time.Now().Add(-backdate), NotAfter: time.Now().Add(r.Lifetime),
+		NotBefore: time.Now().Add(-Backdate), NotAfter: time.Now().Add(r.Lifetime),
 		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
 	if r.Role.Serves() || r.Role == Node {

@@ -2,11 +2,13 @@ package server
 
 import (
 	"maps"
+	"strconv"
 	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"sublet.example/sublet/api"
+	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/broker"
 	"sublet.example/sublet/internal/metrics"
 	"sublet.example/sublet/mono"
@@ -58,11 +60,10 @@ func (scraper) Describe(chan<- *prometheus.Desc) {}
 
 func (s scraper) Collect(out chan<- prometheus.Metric) {
 	var status broker.Status
-	var ends map[string]uint64
 	var policyVersion uint64
 	s.with(func(now mono.Time) {
 		inForce, _ := s.core.Policy()
-		status, ends, policyVersion = s.core.Status(now), maps.Clone(s.ends), inForce.Version
+		status, policyVersion = s.core.Status(now), inForce.Version
 	})
 	w := scrape{out: out}
 	w.gauge("ready", "1 if the broker takes links and work.", truth(s.ready() == nil))
@@ -72,8 +73,8 @@ func (s scraper) Collect(out chan<- prometheus.Metric) {
 	w.gauge("queued_commands", "Commands that wait to go to the ledger.", float64(status.Queued))
 	w.gauge("policy_version", "The version of the policy in force.", float64(policyVersion))
 	w.counts(status.Counts)
-	for reason, n := range ends {
-		w.with("reason", reason).counter("ends_total", "Ends that this broker's nodes have reported.", n)
+	if !s.informed.Load() {
+		return // The ledger's counters would seem to leap from zero.
 	}
 	for _, p := range status.Pools {
 		w.with("pool", p.Name).pool(p)
@@ -120,6 +121,17 @@ func (w scrape) pool(p broker.PoolView) {
 	w.gauge("pool_stopped", "1 while a stop switch is thrown.", truth(p.Rules.Stop))
 	w.gauge("pool_containers", "Unfinished containers in the whole pool. Every broker gives the same.", float64(p.Live))
 	w.gauge("pool_unconfirmed_ends", "Ends that the scheduler has not confirmed. Every broker gives the same.", float64(p.Head-p.Confirmed))
+	for reason := container.Exited; int(reason) < len(p.Ended); reason++ {
+		w.with("reason", reason.String()).counter("pool_ends_total", "Ends in the whole pool. Every broker gives the same.", p.Ended[reason])
+	}
+	for _, percent := range []int{10, 25, 50} {
+		nodes := 0.0
+		for _, n := range p.ByPressure[percent+1:] {
+			nodes += float64(n)
+		}
+		w.with("above", strconv.Itoa(percent)).gauge("pool_pressed_nodes",
+			"This broker's nodes on which a service waits for a CPU for more than this percentage of the time.", nodes)
+	}
 	for part, r := range parts(totalsTo(p.Totals)) {
 		w := w.with("part", part)
 		w.gauge("pool_cpu_cores", "CPU, summed over this broker's nodes in the pool.", float64(r.GetCpuMillis())/1000)

@@ -13,6 +13,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/alecthomas/kong"
 
@@ -73,7 +74,14 @@ type Certs struct {
 func (c Certs) Credentials() (*pki.Credentials, error) {
 	credentials, err := pki.Load(c.Certs)
 	if err != nil {
-		return nil, fmt.Errorf("--certs: %w", err)
+		return nil, fmt.Errorf("--certs: %w ('sublet pki enrol' fills a folder)", err)
+	}
+	// A server renews long before this. A person has nothing running that would.
+	switch cert := credentials.Certificate(); {
+	case time.Now().After(cert.NotAfter):
+		slog.Warn("the certificate has expired; enrol again", "folder", c.Certs, "expired", cert.NotAfter)
+	case time.Until(cert.NotAfter) < (cert.NotAfter.Sub(cert.NotBefore)-pki.Backdate)/4:
+		slog.Warn("the certificate expires soon; run 'sublet pki renew'", "folder", c.Certs, "expires", cert.NotAfter)
 	}
 	return credentials, nil
 }

@@ -1,0 +1,4 @@
+# Settings of sublet-scheduler.service. The keys are the flags of `sublet scheduler --help`.
+# What /etc/sublet/cluster.env sets comes first.
+certs: /etc/sublet/scheduler
+# pool: default

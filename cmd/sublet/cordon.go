@@ -40,7 +40,8 @@ func edit[Q any](
 	} else {
 		terminal.Line(os.Stdout, "%s Policy version %d is in force.", done, after.GetVersion())
 	}
-	return policy.Decode(after.GetSource())
+	inForce, _ := policy.Decode(after.GetSource()) // The change is made, even if this version can't read the result.
+	return inForce, nil
 }
 
 // some names the first few of a list.

@@ -96,7 +96,8 @@ func TestABrowserGoesFromTheLinkToANode(t *testing.T) {
 	b.awaitText("h1", "node-2 lends nothing")
 	b.awaitText(".binds", "no_scheduler")
 
-	b.do(chromedp.SendKeys("header input", "node-11\r"))
+	b.await(`(input => (input.focus(), document.activeElement === input))(document.querySelector("header input"))`)
+	b.do(chromedp.KeyEvent("node-11\r")) // SendKeys would look the field up in the library's copy of the page, which may be the last one.
 	b.awaitText("h1", "node-11 lends")
 }
 

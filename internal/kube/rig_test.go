@@ -16,15 +16,17 @@ import (
 	"sublet.example/sublet/internal/bench/fleet"
 	"sublet.example/sublet/internal/history"
 	"sublet.example/sublet/internal/kube/kubetest"
+	"sublet.example/sublet/internal/linux/linuxtest"
 	"sublet.example/sublet/internal/pki"
 )
 
 const manifests = "../../deploy/kubernetes/"
 
-var programs string // A folder for sublet and sublet-keeper.
+// programs is the folder of the real sublet and sublet-keeper.
+func programs() string { return linuxtest.Program("built") }
 
 var build = sync.OnceValue(func() error {
-	cmd := exec.Command("go", "build", "-o", programs, "../../cmd/sublet", "../../cmd/sublet-keeper")
+	cmd := exec.Command("go", "build", "-o", programs()+"/", "../../cmd/sublet", "../../cmd/sublet-keeper")
 	cmd.Env = append(os.Environ(), "CGO_ENABLED=0") // A guest has no C library of its own.
 	if out, err := cmd.CombinedOutput(); err != nil {
 		return fmt.Errorf("%w: %s", err, out)
@@ -32,14 +34,7 @@ var build = sync.OnceValue(func() error {
 	return nil
 })
 
-func TestMain(m *testing.M) {
-	var err error
-	if programs, err = os.MkdirTemp("", "sublet-kube"); err != nil {
-		panic(err)
-	}
-	defer os.RemoveAll(programs)
-	m.Run()
-}
+func TestMain(m *testing.M) { linuxtest.Main(m, nil) }
 
 // rig is Kubernetes with the shipped manifests, beside a Sublet cluster.
 type rig struct {
@@ -66,7 +61,7 @@ func (r *rig) startSublet(options benchtest.Options) {
 
 // startAdapter runs the real program, with no more rights than the manifests give.
 func (r *rig) startAdapter(more ...string) *kubetest.Process {
-	return kubetest.Start(r.t, filepath.Join(programs, "sublet"), append([]string{
+	return kubetest.Start(r.t, filepath.Join(programs(), "sublet"), append([]string{
 		"kube", "--kubeconfig", r.account, "--certs", r.sublet.CA.Folder(pki.Scheduler, "kube", "default"),
 		"--brokers", strings.Join(r.sublet.Brokers, ","), "--listen=127.0.0.1:0", "--metrics=127.0.0.1:0",
 	}, more...)...)

@@ -24,7 +24,8 @@ import (
 // HostFromGuest is this machine's loopback, as a guest of QEMU sees it.
 const HostFromGuest = "10.0.2.2"
 
-const adminToken = "admin-of-a-test"
+// AdminToken may do anything in a Cluster.
+const AdminToken = "admin-of-a-test"
 
 // Cluster is a control plane with RBAC and the default admission plugins. It has no scheduler and no kubelet.
 type Cluster struct {
@@ -52,16 +53,23 @@ func New(tb testing.TB) *Cluster {
 	own, err := c.CA.Issue(pki.Request{Identity: pki.Identity{Role: pki.Broker, Name: "kube-apiserver"}, Hosts: []string{"127.0.0.1", HostFromGuest}})
 	Must(tb, err)
 	Must(tb, own.Write(c.dir))
-	Must(tb, os.WriteFile(c.path("tokens"), []byte(adminToken+",admin,1,system:masters\n"), 0o600))
+	Must(tb, os.WriteFile(c.path("tokens"), []byte(AdminToken+",admin,1,system:masters\n"), 0o600))
 	signer, err := keyutil.MakeEllipticPrivateKeyPEM()
 	Must(tb, err)
 	Must(tb, os.WriteFile(c.path("signer"), signer, 0o600))
-	c.Kubeconfig = c.KubeconfigFor(adminToken, "127.0.0.1")
+	c.Kubeconfig = c.KubeconfigFor(AdminToken, "127.0.0.1")
 	c.API, err = kubeapi.New(c.Kubeconfig)
 	Must(tb, err)
 	c.StartServer()
 	c.Kubectl("create", "clusterrolebinding", "kubelet-api", "--clusterrole=system:kubelet-api-admin", "--user=kube-apiserver")
 	return c
+}
+
+// In returns the cluster as a subtest sees it.
+func (c *Cluster) In(tb testing.TB) *Cluster {
+	sub := *c
+	sub.tb = tb
+	return &sub
 }
 
 func (c *Cluster) path(name string) string { return filepath.Join(c.dir, name) }

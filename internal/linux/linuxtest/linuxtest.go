@@ -90,9 +90,15 @@ const Memory = grant.GiB
 // NewNode makes a node with up to the given number of CPUs. It skips the test if the machine can't.
 func NewNode(tb testing.TB, cpus int) *Node {
 	tb.Helper()
+	return NewNodeOf(tb, cpus, Memory)
+}
+
+// NewNodeOf is NewNode with another amount of memory.
+func NewNodeOf(tb testing.TB, cpus int, memory grant.Bytes) *Node {
+	tb.Helper()
 	n := &Node{tb: tb, Path: fmt.Sprintf("sublet-test-%d-%d", os.Getpid(), nodes.Add(1))}
 	parent, err := cgroup.Find(n.Path)
-	n.Scope = linux.Scope{Parent: parent, Name: "batch", CPUs: someCPUs(cpus), Memory: Memory}
+	n.Scope = linux.Scope{Parent: parent, Name: "batch", CPUs: someCPUs(cpus), Memory: memory}
 	if os.Geteuid() != 0 {
 		err = os.ErrPermission
 	}

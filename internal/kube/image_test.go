@@ -1,0 +1,102 @@
+//go:build linux
+
+package kube_test
+
+import (
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net/http"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	oci "github.com/opencontainers/image-spec/specs-go/v1"
+
+	"sublet.example/sublet/internal/bench/benchtest"
+	"sublet.example/sublet/internal/kube/kubetest"
+	"sublet.example/sublet/internal/linux/linuxtest"
+	"sublet.example/sublet/internal/pki"
+	"sublet.example/sublet/internal/pki/pkitest"
+)
+
+// serveBusyBox returns the address of a registry that has BusyBox under any name. Left to itself, it sleeps.
+func serveBusyBox(t *testing.T) string {
+	kubetest.Need(t, "busybox", "containerd")
+	files := []linuxtest.Entry{{Name: "bin/busybox", Content: linuxtest.BusyBox(t), Mode: 0o755}}
+	for _, name := range []string{"sh", "sleep", "cat", "dd", "seq"} {
+		files = append(files, linuxtest.Entry{Name: "bin/" + name, Link: "busybox"})
+	}
+	address, _ := linuxtest.Registry(t, oci.ImageConfig{Cmd: []string{"sleep", "86400"}, Env: []string{"PATH=/bin"}}, linuxtest.Layer(t, files...))
+	return address
+}
+
+func (r *rig) allowPulls(registry string) {
+	r.Kubectl("create", "secret", "docker-registry", "pull", "--docker-server", registry, "--docker-username=me", "--docker-password=hunter2")
+}
+
+func TestAJobWithARealImageRunsOnARealNode(t *testing.T) {
+	registry, node := serveBusyBox(t), linuxtest.NewNodeOf(t, 2, 4<<30)
+	r := newKubernetes(t)
+	r.startSublet(benchtest.Options{})
+	agent := kubetest.Start(t, filepath.Join(programs(), "sublet"), "agent", "--certs", r.sublet.CA.Folder(pki.Node, "metal"), "--brokers", r.sublet.Brokers[0],
+		"--cgroup-parent", node.Path, "--cgroup-name", node.Scope.Name, "--cpus", node.Scope.CPUs, "--memory=4Gi", "--metrics=",
+		"--state-dir", node.StateDir, "--run-dir", node.RunDir, "--containerd", linuxtest.Containerd(t))
+	defer agent.End(syscall.SIGTERM)
+	r.awaitActive(r.startAdapter())
+	r.allowPulls(registry)
+	expect := func(want string, args ...string) {
+		t.Helper()
+		if got, _ := r.Try("", args...); !strings.Contains(want, "*") && got != want || !strings.Contains(got, strings.Trim(want, "*")) {
+			t.Errorf("kubectl %s says %q, want %q", strings.Join(args, " "), got, want)
+		}
+	}
+
+	r.Apply(exampleJob(t, "docker.io/library", registry, "      containers:", "      imagePullSecrets: [{name: pull}]\n      containers:"))
+	r.Kubectl("wait", "--for=condition=Complete", "job/squares", "--timeout=3m")
+	expect("3 squared is 9", "logs", "-l", "batch.kubernetes.io/job-completion-index=3")
+	expect("*squared is*", "logs", "job/squares")
+
+	script := func(name, text, more, inside string) {
+		r.Apply(fmt.Sprintf(`{apiVersion: v1, kind: Pod, metadata: {name: %s}, spec: {%s schedulerName: sublet, restartPolicy: Never,
+		  imagePullSecrets: [{name: pull}], containers: [{%s name: main, image: "%s/busybox:1.36", command: [sh, -c, %q],
+		  resources: {requests: {cpu: 100m, memory: 32Mi}}}]}}`, name, more, inside, registry, text))
+	}
+	r.Kubectl("create", "configmap", "words", "--from-literal=greeting=hello")
+	r.Kubectl("create", "secret", "generic", "keys", "--from-literal=key=sesame")
+	script("fed", `cat /etc/words/greeting; echo " $(KEY) as $(busybox id -u)" >/data/x; cat /data/x; seq 3; exit 7`,
+		"securityContext: {runAsUser: 1234}, volumes: [{name: words, configMap: {name: words}}, {name: data, emptyDir: {}}],",
+		"env: [{name: KEY, valueFrom: {secretKeyRef: {name: keys, key: key}}}], volumeMounts: [{name: words, mountPath: /etc/words}, {name: data, mountPath: /data}],")
+	script("greedy", "dd if=/dev/zero of=/dev/null bs=100M count=1", "", "")
+	script("slow", "echo first; sleep 5; echo last", "", "")
+	r.AwaitValue("pod/slow", phase, "Running")
+	expect("first\nlast", "logs", "--follow", "slow")
+	r.AwaitValue("pod/fed", ".status.containerStatuses[0].state.terminated.exitCode", "7")
+	expect("hello sesame as 1234\n1\n2\n3", "logs", "fed")
+	expect("2\n3", "logs", "fed", "--tail=2")
+	expect("hel", "logs", "fed", "--limit-bytes=3")
+	expect("*timestamps: a pod on Sublet*", "logs", "fed", "--timestamps")
+	r.AwaitValue("pod/greedy", ".status.containerStatuses[0].state.terminated.reason", "OOMKilled")
+
+	// The adapter's port gives logs only to those whom the cluster lets have them.
+	url := "https://127.0.0.1:" + r.Get("node/sublet", ".status.daemonEndpoints.kubeletEndpoint.Port") + "/containerLogs/default/fed/main"
+	for who, caller := range map[string]struct {
+		ca      pkitest.CA
+		name    string
+		allowed bool
+	}{"the API server": {r.CA, "kube-apiserver", true}, "another user": {r.CA, "somebody", false}, "an impostor": {pkitest.New(t), "kube-apiserver", false}} {
+		bundle := caller.ca.Bundle(pki.Viewer, caller.name)
+		pair, err := tls.X509KeyPair(bundle.Cert, bundle.Key)
+		kubetest.Must(t, err)
+		config := &tls.Config{InsecureSkipVerify: true, GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &pair, nil }}
+		var text []byte
+		if response, err := (&http.Client{Transport: &http.Transport{TLSClientConfig: config}}).Get(url); err == nil {
+			text, _ = io.ReadAll(response.Body)
+			_ = response.Body.Close()
+		}
+		if strings.Contains(string(text), "sesame") != caller.allowed {
+			t.Errorf("%s was told %q", who, text)
+		}
+	}
+}

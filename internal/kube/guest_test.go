@@ -86,6 +86,9 @@ func (g *guest) boot(cgroups string) {
 		"-drive", "file="+disk+",format=raw,if=none,id=disk,cache=unsafe", "-device", "nvme,drive=disk,serial=1",
 		"-append", "console=ttyS0 loglevel=1 panic=-1 root=/dev/nvme0n1 rootwait rw psi=1 transparent_hugepage=never init=/bin/busybox -- sh /init "+cgroups)
 	g.qemu.Await("the guest to boot", func() bool { return strings.Contains(g.qemu.Output(), "booted") })
+	if out := g.run("ip address show eth0"); !strings.Contains(out, "10.0.2.15") {
+		g.t.Fatal("the guest has no network:", out)
+	}
 	g.t.Cleanup(func() {
 		if g.t.Failed() {
 			g.t.Log(g.run("sublet agent status; tail -n 15 /var/log/*.log | cut -c-400"))

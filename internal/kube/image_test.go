@@ -53,14 +53,14 @@ func TestAJobWithARealImageRunsOnARealNode(t *testing.T) {
 		}
 	}
 
-	r.Apply(exampleJob(t, "docker.io/library", registry, "      containers:", "      imagePullSecrets: [{name: pull}]\n      containers:"))
+	r.Apply(exampleJob(t, exampleImage, registry+"/busybox:1", "      containers:", "      imagePullSecrets: [{name: pull}]\n      containers:"))
 	r.Kubectl("wait", "--for=condition=Complete", "job/squares", "--timeout=3m")
 	expect("3 squared is 9", "logs", "-l", "batch.kubernetes.io/job-completion-index=3")
 	expect("*squared is*", "logs", "job/squares")
 
 	script := func(name, text, more, inside string) {
 		r.Apply(fmt.Sprintf(`{apiVersion: v1, kind: Pod, metadata: {name: %s}, spec: {%s schedulerName: sublet, restartPolicy: Never,
-		  imagePullSecrets: [{name: pull}], containers: [{%s name: main, image: "%s/busybox:1.36", command: [sh, -c, %q],
+		  imagePullSecrets: [{name: pull}], containers: [{%s name: main, image: "%s/busybox:1", command: [sh, -c, %q],
 		  resources: {requests: {cpu: 100m, memory: 32Mi}}}]}}`, name, more, inside, registry, text))
 	}
 	r.Kubectl("create", "configmap", "words", "--from-literal=greeting=hello")

@@ -49,15 +49,17 @@ func surgingFleet(nodes int) string {
 func TestAJobCompletesAcrossASurgeAFailoverAndACrashOfTheAdapter(t *testing.T) {
 	const podsPerNode, runFor = 10, 5 * time.Second // Ten pods of 5Gi fit a node, and five do in a surge.
 	completions, parallelism := *jobSize, *jobSize/5
+	// Kubernetes may not make pods fast enough to fill a larger fleet, and a surge kills nothing on a half-empty one.
+	nodes := min(max(2, parallelism/podsPerNode), 100)
 	r := newKubernetes(t)
-	r.startSublet(benchtest.Options{Brokers: 3, Scenario: surgingFleet(max(2, parallelism/podsPerNode))})
+	r.startSublet(benchtest.Options{Brokers: 3, Scenario: surgingFleet(nodes)})
 	origin := r.sublet.Origin
 	adapter := r.startAdapter()
 	r.awaitActive(adapter)
 	pods := watchPods(r)
 	kubetest.Await(t, "the nodes to lend", func() bool {
 		lent, err := resource.ParseQuantity(r.Get("node/sublet", ".status.capacity.memory"))
-		return err == nil && lent.Value() >= int64(parallelism)*5<<30
+		return err == nil && lent.Value() >= int64(nodes*podsPerNode)*5<<30
 	})
 	start := origin.Add(firstSurge - surgeLead)
 	for time.Now().After(start) {

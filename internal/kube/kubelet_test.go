@@ -141,7 +141,7 @@ func TestBatchIsKilledAndTheKubeletEvictsNoService(t *testing.T) {
 			n := newKubeNode(t, cgroups)
 			n.restartAgent("")
 			kubetest.Await(t, "the agent to know the pods' requests", n.knowsTheRequests)
-			n.Apply(exampleJob(t, "docker.io/library", n.registry, "      containers:", "      imagePullSecrets: [{name: pull}]\n      containers:",
+			n.Apply(exampleJob(t, exampleImage, n.registry+"/busybox:1", "      containers:", "      imagePullSecrets: [{name: pull}]\n      containers:",
 				"completions: 4", "completions: 40", "parallelism: 4", "parallelism: 40", "cpu: 100m, memory: 64Mi", "cpu: 50m, memory: 128Mi",
 				`'echo "$JOB_COMPLETION_INDEX squared is $((JOB_COMPLETION_INDEX * JOB_COMPLETION_INDEX))"'`, fmt.Sprintf("%q", hold(120))))
 			n.awaitFull()

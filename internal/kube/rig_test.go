@@ -20,7 +20,10 @@ import (
 	"sublet.example/sublet/internal/pki"
 )
 
-const manifests = "../../deploy/kubernetes/"
+const (
+	manifests    = "../../deploy/kubernetes/"
+	exampleImage = "docker.io/library/busybox:1.36"
+)
 
 // programs is the folder of the real sublet and sublet-keeper.
 func programs() string { return linuxtest.Program("built") }

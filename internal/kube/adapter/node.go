@@ -57,7 +57,7 @@ func (n *virtualNode) keepAlive() {
 }
 
 func (n *virtualNode) rest(pause time.Duration, after error) bool {
-	if after != nil {
+	if after != nil && !apierrors.IsConflict(after) { // Kubernetes' controllers write to the Node too.
 		n.complain("update the Node", after, "node", n.name)
 	}
 	select {
@@ -132,9 +132,6 @@ func (n *virtualNode) describe(ctx context.Context, node *corev1.Node, lent gran
 	}
 	node.Status = *status
 	_, err := n.api.Nodes().UpdateStatus(ctx, node, metav1.UpdateOptions{})
-	if apierrors.IsConflict(err) { // The next round tries again.
-		return nil
-	}
 	return err
 }
 

@@ -143,7 +143,7 @@ func (c *Cluster) Kubectl(args ...string) string {
 // Apply applies the text of a manifest.
 func (c *Cluster) Apply(manifest string) {
 	c.tb.Helper()
-	if out, err := c.Try(manifest, "apply", "-f", "-"); err != nil {
+	if out, err := c.Try("---\n"+manifest, "apply", "-f", "-"); err != nil { // Or a { would make it JSON.
 		c.tb.Fatalf("kubectl apply: %v\n%s", err, out)
 	}
 }

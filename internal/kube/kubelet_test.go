@@ -80,7 +80,7 @@ func newKubeNode(t *testing.T, cgroups string) *kubeNode {
 
 	n.service("steady", "requests: {cpu: 200m, memory: 200Mi}, limits: {cpu: 200m, memory: 200Mi}", hold(20))
 	n.service("growing", "requests: {cpu: 500m, memory: 1Gi}", fmt.Sprintf(
-		"until [ -e /grow/now ]; do sleep 1; done; for i in $(seq 15); do %s & sleep 0.5; done; echo >/grow/done; wait", hold(64)))
+		"until [ -e /grow/now ]; do sleep 1; done; for i in $(seq 15); do %s & sleep 0.5; done; wait", hold(64)))
 	for _, name := range []string{"pod/steady", "pod/growing"} {
 		n.AwaitValue(name, phase, "Running")
 	}
@@ -152,7 +152,10 @@ func TestBatchIsKilledAndTheKubeletEvictsNoService(t *testing.T) {
 			if !n.knowsTheRequests() {
 				t.Error("with the API server down, a new agent does not know the requests")
 			}
-			n.guest.run("echo >/grow/now; until [ -e /grow/done ]; do sleep 1; done")
+			n.guest.run("echo >/grow/now")
+			kubetest.AwaitWithin(t, 3*kubetest.Patience, "the service to grow", func() bool {
+				return slices.ContainsFunc(n.status().Services, func(s node.Service) bool { return s.Use.Memory > 950*grant.MiB })
+			})
 			n.StartServer()
 			kubetest.Await(t, "a batch pod to show as reclaimed", func() bool { return strings.Contains(n.Get("pods", ".items[*]"+disruption), "ReclaimedMemory") })
 			n.awaitFull()

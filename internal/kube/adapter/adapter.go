@@ -14,6 +14,7 @@ import (
 	"net/netip"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
@@ -94,15 +95,20 @@ func (a *Adapter) Run(ctx context.Context) error {
 }
 
 // checkAccess keeps an adapter with the wrong credentials from taking the pool. An API server that is merely away
-// does not stop it, because the running containers need its heartbeats.
+// does not stop it, because the running containers need its heartbeats. One that has just started refuses everybody
+// until it has read the roles, so a refusal must last.
 func (a *Adapter) checkAccess(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, kubeapi.CallTimeout/5)
-	defer cancel()
-	_, err := a.options.Kubernetes.Nodes().Get(ctx, a.name, metav1.GetOptions{})
-	if apierrors.IsUnauthorized(err) || apierrors.IsForbidden(err) {
-		return fmt.Errorf("the API server refuses this adapter (deploy/kubernetes has its roles): %w", err)
+	const attempts, pause, answerWithin = 20, 250 * time.Millisecond, 2 * time.Second
+	var err error
+	for range attempts {
+		call, cancel := context.WithTimeout(ctx, answerWithin)
+		_, err = a.options.Kubernetes.Nodes().Get(call, a.name, metav1.GetOptions{})
+		if cancel(); !apierrors.IsUnauthorized(err) && !apierrors.IsForbidden(err) {
+			return nil
+		}
+		time.Sleep(pause)
 	}
-	return nil
+	return fmt.Errorf("the API server refuses this adapter (deploy/kubernetes has its roles): %w", err)
 }
 
 // handler is the Adapter as its client sees it.

@@ -1,5 +1,6 @@
 # Two adapters for the default pool. Whichever holds the pool's session is active, and the other takes over about
 # 5 s after it dies. Set the image and the brokers, and first store a scheduler's certificate:
+#   sublet pki issue scheduler kube --pools default --out DIR --no-renew --lifetime 8760h
 #   kubectl -n sublet create secret generic sublet-kube-certs --from-file=DIR
 apiVersion: apps/v1
 kind: Deployment

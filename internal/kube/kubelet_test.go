@@ -102,7 +102,7 @@ func (n *kubeNode) restartAgent(flags string) {
 }
 
 func (n *kubeNode) status() (s node.Status) {
-	_ = json.Unmarshal([]byte(n.guest.run("sublet agent status --json")), &s) // There is none at first.
+	_ = json.Unmarshal([]byte(n.guest.run("sleep 1; cat /run/sublet/status.json")), &s) // There is none at first.
 	return s
 }
 

@@ -36,6 +36,7 @@ type world struct {
 	confirmed uint64
 	starts    map[uid]int
 	node      session.Node
+	restore   func() // Puts the last backup in the ledger's place.
 
 	// The adapter.
 	core    *core
@@ -212,6 +213,22 @@ func (w *world) progress() {
 	}
 }
 
+func (w *world) backUp() {
+	var records []container.Record
+	for _, r := range w.records {
+		records = append(records, *r)
+	}
+	session, ends, confirmed := w.session, slices.Clone(w.ends), w.confirmed
+	w.restore = func() {
+		w.cluster, w.session, w.ends, w.confirmed = w.cluster+1, session, slices.Clone(ends), confirmed
+		clear(w.records)
+		for _, r := range records {
+			r.Stopping = true // No old intent is started. Whatever became of it since is forgotten.
+			w.records[r.ID] = &r
+		}
+	}
+}
+
 // disturb makes or deletes a pod, or brings a fault. It reports whether the ledger's word was lost.
 func (w *world) disturb(mayLose bool) bool {
 	id, any := w.somePod()
@@ -233,10 +250,12 @@ func (w *world) disturb(mayLose bool) bool {
 		w.confirmed = uint64(len(w.ends))
 		w.restart()
 		return true
-	case n == 14 && mayLose: // A backup that knows of no container.
-		w.cluster, w.session, w.records, w.ends, w.confirmed = w.cluster+1, 0, map[container.ID]*container.Record{}, nil, 0
+	case n == 14 && mayLose && w.restore != nil:
+		w.restore()
 		w.restart()
 		return true
+	case n == 15:
+		w.backUp()
 	}
 	return false
 }

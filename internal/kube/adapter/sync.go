@@ -26,8 +26,9 @@ func (t *term) sync(id uid) error {
 	var o *object
 	var f fate
 	var known bool
-	t.locked(func(mono.Time) {
-		if o = t.objects[id]; o != nil && o.spent {
+	t.locked(func(now mono.Time) {
+		if o = t.objects[id]; o != nil && now < o.spentUntil {
+			t.queue.AddAfter(id, o.spentUntil.Sub(now))
 			o = nil
 		}
 		f, known = t.core.fateOf(id)
@@ -55,7 +56,8 @@ func (t *term) wrote(o *object, err error) error {
 	if err != nil && !apierrors.IsConflict(err) && !apierrors.IsNotFound(err) {
 		return err
 	}
-	t.locked(func(mono.Time) { o.spent = true })
+	t.locked(func(now mono.Time) { o.spentUntil = now.Add(spentFor) })
+	t.queue.AddAfter(uid(o.UID), spentFor)
 	return nil
 }
 

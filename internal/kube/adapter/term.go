@@ -27,6 +27,8 @@ const (
 	// A pod whose call failed is tried again after a pause that doubles from firstRetry to lastRetry.
 	firstRetry = 100 * time.Millisecond
 	lastRetry  = 10 * time.Second
+	// spentFor is how long the watch has to show a write. One that a webhook undid would never show.
+	spentFor = 20 * time.Second
 	// watchPatience is the longest pause before the pods are watched again.
 	watchPatience = 2 * time.Second
 	// Events are a courtesy, and the status has the same words. Past these rates they are left out.
@@ -57,7 +59,8 @@ type term struct {
 // object is a pod as the watch last showed it.
 type object struct {
 	*corev1.Pod
-	spent bool // This version was written over, or was found to be old. The watch will bring the next.
+	// Until then, this version is taken to be old: it was written over, and the watch will bring the next.
+	spentUntil mono.Time
 }
 
 func newTerm(a *Adapter, now mono.Time, opened *api.Opened) *term {

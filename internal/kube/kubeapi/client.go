@@ -1,7 +1,7 @@
 // Package kubeapi is the little of Kubernetes' API that Sublet calls.
 //
-// It builds its own typed clients. Each of client-go's registers every API group at start-up, which the agent would
-// pay for in memory on every node, with or without Kubernetes.
+// It builds its own typed clients. Each of client-go's links in every API group, which every node would pay for,
+// with or without Kubernetes.
 package kubeapi
 
 import (

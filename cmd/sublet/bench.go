@@ -32,6 +32,7 @@ type benchCmd struct {
 	Start      time.Time     `group:"On many machines" placeholder:"TIME" help:"When the run starts, as in 2030-01-02T15:04:05Z."`
 	CA         string        `group:"On many machines" name:"ca" placeholder:"DIR" help:"A folder with ca.crt and ca.key, the same on every machine."`
 	Port       int           `group:"On many machines" default:"7400" help:"The first of the run's ports."`
+	RealGroup  string        `group:"On many machines" placeholder:"NAME" help:"With --real, the one group of the fleet whose nodes are real. Each takes one of the last hosts."`
 	ClockError time.Duration `group:"On many machines" default:"10ms" help:"How far the machines' wall clocks may differ."`
 }
 
@@ -47,9 +48,9 @@ func (c *benchCmd) Run(ctx context.Context) error {
 		return badInput(errors.New("--real: it must be given with --copy-memory, --fixed-instructions and --no-probe"))
 	}
 	if c.Part != nil {
-		options.Part = &bench.Part{Index: *c.Part, Hosts: c.Hosts, Port: c.Port, Start: c.Start, CA: c.CA, ClockError: c.ClockError}
-	} else if len(c.Hosts) > 0 || !c.Start.IsZero() || c.CA != "" {
-		return badInput(errors.New("--part: it must be given with --hosts, --start and --ca"))
+		options.Part = &bench.Part{Index: *c.Part, Hosts: c.Hosts, Port: c.Port, Start: c.Start, CA: c.CA, ClockError: c.ClockError, RealGroup: c.RealGroup}
+	} else if len(c.Hosts) > 0 || !c.Start.IsZero() || c.CA != "" || c.RealGroup != "" {
+		return badInput(errors.New("--part: it must be given with --hosts, --start, --ca or --real-group"))
 	}
 	run, err := bench.New(options)
 	if err != nil {

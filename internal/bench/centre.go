@@ -189,7 +189,7 @@ func (d *desk) judge(ctx context.Context) (*report.Summary, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, part := range slices.DeleteFunc(slices.Clone(r.plan.NodeParts), func(part int) bool { return part == centre }) {
+	for _, part := range slices.DeleteFunc(slices.Concat(r.plan.NodeParts, r.plan.RealParts), func(part int) bool { return part == centre }) {
 		if err := d.merge(ctx, sum, part); err != nil {
 			return nil, fmt.Errorf("the summary of part %d: %w", part, err)
 		}

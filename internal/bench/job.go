@@ -53,8 +53,9 @@ type job struct {
 	Source  Source
 	Run     *history.Run
 	Start   time.Time
-	History string // Empty keeps none.
-	Serve   bool   // The scheduler takes tasks from others too.
+	History string       // Empty keeps none.
+	Tasks   *metal.Place // Makes the scheduler's tasks real commands. Nil if every node is simulated.
+	Serve   bool         // The scheduler takes tasks from others too.
 }
 
 // glance is what a worker prints about once a second, for the terminal.

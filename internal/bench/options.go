@@ -49,7 +49,7 @@ type Options struct {
 	LedgerApart bool // Run the ledger's three members as processes of their own.
 	BrokerCores int  // What each broker and member is held to. Zero holds none.
 	Part        *Part
-	Real        *metal.Style // If set, the nodes are real ones on this machine.
+	Real        *metal.Style // If set, the nodes are real ones on this machine, or those of Part.RealGroup are.
 
 	History  string // A folder to keep the history in. Empty keeps none.
 	Keep     string // A folder to keep logs, disks and certificates in. Empty uses a temporary one.
@@ -67,6 +67,7 @@ type Part struct {
 	CA    string // A folder with ca.crt and ca.key, the same on every machine.
 	// ClockError bounds how far the machines' wall clocks differ when the parts start.
 	ClockError time.Duration
+	RealGroup  string // The group of the fleet whose nodes are real, one on each of the last hosts. Empty means none.
 }
 
 // check returns the scenario, or an error that names the option or the field at fault.
@@ -86,8 +87,8 @@ func (o *Options) check() (*scenario.Scenario, error) {
 		return nil, fmt.Errorf("brokers: must be from 1 to %d, not %d", maxBrokers, s.Brokers)
 	case o.BrokerCores < 0:
 		return nil, errors.New("broker-cores: must not be negative")
-	case o.Real != nil && o.Part != nil:
-		return nil, errors.New("real: it runs on one machine, so it can't go with part")
+	case o.Part != nil && (o.Real != nil) != (o.Part.RealGroup != ""):
+		return nil, errors.New("real-group: on many machines, it and real need each other")
 	case o.Profile && o.Keep == "":
 		return nil, errors.New("profile: needs a folder to keep")
 	}

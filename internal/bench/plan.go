@@ -28,6 +28,9 @@ type Plan struct {
 	Servers []Server // The ledger's members come first.
 	// NodeParts are the parts that run simulated nodes. They take turns, so that each has its share of every group.
 	NodeParts []int
+	// RealParts run one real node each: the first of them node FirstReal, and so on.
+	RealParts []int
+	FirstReal int
 }
 
 // Server is one process that is a broker, a member of the ledger, or both.
@@ -85,7 +88,22 @@ func (p *Plan) Brokers() []string {
 	return addresses
 }
 
-func (p *Plan) partOf(node int) int { return p.NodeParts[node%len(p.NodeParts)] }
+// reserve takes the last parts from the simulated nodes, and gives one to each of n real nodes from first on.
+func (p *Plan) reserve(first, n int) error {
+	if least := 1 + len(p.Servers) + 1 + n; len(p.Hosts) < least {
+		return fmt.Errorf("hosts: with %d real nodes there must be at least %d, not %d", n, least, len(p.Hosts))
+	}
+	cut := len(p.NodeParts) - n
+	p.NodeParts, p.RealParts, p.FirstReal = p.NodeParts[:cut], p.NodeParts[cut:], first
+	return nil
+}
+
+func (p *Plan) partOf(node int) int {
+	if i := node - p.FirstReal; 0 <= i && i < len(p.RealParts) {
+		return p.RealParts[i]
+	}
+	return p.NodeParts[node%len(p.NodeParts)]
+}
 
 // nodesOf returns the nodes of one part.
 func (p *Plan) nodesOf(s *scenario.Scenario, part int) []int {

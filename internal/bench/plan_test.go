@@ -65,3 +65,20 @@ func TestAccountsAddUpBySecond(t *testing.T) {
 		t.Errorf("got %v, want %v", sum.Seconds, want)
 	}
 }
+
+func TestEachRealNodeHasALastHostToItself(t *testing.T) {
+	s := &scenario.Scenario{Fleet: []scenario.Group{{Nodes: 5}, {Nodes: 2}, {Nodes: 4}}}
+	p := newPlan(hostNames(8), 7000, 3, false)
+	if err := p.reserve(5, 2); err != nil {
+		t.Fatal(err)
+	}
+	want := [][]int{4: {0, 2, 4, 8, 10}, 5: {1, 3, 7, 9}, 6: {5}, 7: {6}}
+	for part, nodes := range want {
+		if got := p.nodesOf(s, part); !slices.Equal(got, nodes) {
+			t.Errorf("part %d runs %v, want %v", part, got, nodes)
+		}
+	}
+	if p = newPlan(hostNames(6), 7000, 3, false); p.reserve(5, 2) == nil {
+		t.Error("real nodes took the last host for simulated ones")
+	}
+}

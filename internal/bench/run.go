@@ -33,7 +33,8 @@ type Run struct {
 	scenario *scenario.Scenario
 	head     *history.Run
 	plan     Plan
-	real     *metal.Place // Nil if the nodes are simulated.
+	real     *metal.Place // Nil unless this part runs real nodes.
+	tasks    *metal.Place // Makes the tasks real commands. Nil if no part runs real nodes.
 	index    int          // Of this part.
 	demo     bool         // The scheduler listens on the plan's first port, which a run of one part leaves free.
 
@@ -68,12 +69,6 @@ func New(opts Options) (*Run, error) {
 	}
 	opts.Progress = cmp.Or(opts.Progress, io.Discard)
 	r := &Run{opts: opts, scenario: s, head: machine.Describe(s, history.Bench, opts.Policy, opts.Source.Scale)}
-	if opts.Real != nil {
-		if r.real, err = metal.Fit(s, *opts.Real); err != nil {
-			return nil, err
-		}
-		r.head.Mode, r.opts.BrokerCores = history.Real, 0 // All but the nodes share the CPUs that are left.
-	}
 	if part := opts.Part; part != nil {
 		if r.ca, err = pki.LoadCA(part.CA); err != nil {
 			return nil, fmt.Errorf("ca: %w", err)
@@ -88,6 +83,9 @@ func New(opts Options) (*Run, error) {
 		r.plan = newPlan([]string{loopback}, port, s.Brokers, opts.LedgerApart)
 	}
 	r.head.Members = len(r.plan.members())
+	if err := r.placeRealNodes(); err != nil {
+		return nil, err
+	}
 	return r, nil
 }
 

@@ -74,8 +74,8 @@ func (a *assignment) submit(ctx context.Context, s *scenario.Scenario, batch *sc
 		for tasks := range slices.Chunk(due, submitBatch) {
 			submissions := make([]scheduler.Submission, len(tasks))
 			for i, t := range tasks {
-				if submissions[i].Spec = t.Spec; a.Real != nil {
-					submissions[i].Spec = a.Real.Task(t.Spec)
+				if submissions[i].Spec = t.Spec; a.Tasks != nil {
+					submissions[i].Spec = a.Tasks.Task(t.Spec)
 				}
 				tap.Due(&tasks[i])
 			}

@@ -53,7 +53,7 @@ func (n *Node) checkWithinGrant(s *history.Step) {
 		n.violate(OverGrant, s.At, "allocations were %v, and the amount %v; %s", held, left, g.describeLease(s.At))
 	}
 	patience := 0
-	if n.run.Mode == history.Real {
+	if n.run.IsReal(n.index) {
 		patience = realUseSteps
 	}
 	if lasted(&b.overUsed, !s.Batch.Fits(allowed), patience) {

@@ -21,7 +21,7 @@ var update = flag.Bool("update", false, "write a new sample under testdata")
 
 var testRun = &Run{
 	Name: "sample", Mode: Bench, Policy: "sublet", Seed: 7, Duration: 3 * time.Second, Members: 3,
-	Groups:   []Group{{"a", 1, grant.Resources{CPU: 8000, Memory: 16 * grant.GiB}}, {"b", 2, grant.Resources{CPU: 4000, Memory: grant.GiB}}},
+	Groups:   []Group{{"a", 1, grant.Resources{CPU: 8000, Memory: 16 * grant.GiB}, false}, {"b", 2, grant.Resources{CPU: 4000, Memory: grant.GiB}, false}},
 	Services: []Service{{Name: "web", Target: 40 * time.Millisecond}, {Name: "db", Target: time.Second}},
 }
 

@@ -53,6 +53,7 @@ type Group struct {
 	Name     string
 	Nodes    int
 	Capacity grant.Resources
+	Real     bool `json:",omitempty"` // Its nodes have real cgroups, in a run whose other nodes are simulated.
 }
 
 // Service is a latency-sensitive service on the nodes of one group.
@@ -102,6 +103,12 @@ func (r *Run) GroupOf(node int) (group, place int) {
 		group++
 	}
 	return group, node
+}
+
+// IsReal reports whether a node ran on a real kernel.
+func (r *Run) IsReal(node int) bool {
+	group, _ := r.GroupOf(node)
+	return r.Mode == Real || r.Groups[group].Real
 }
 
 // NodeName returns the name under which a node's agent must attach.

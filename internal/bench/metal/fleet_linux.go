@@ -3,6 +3,7 @@ package metal
 import (
 	"context"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -24,11 +25,11 @@ type Fleet struct {
 	loads sync.WaitGroup
 }
 
-// Start boots every node of the scenario, in a Place that has been prepared. They run until Stop.
+// Start boots the nodes of a Place that has been prepared. They run until Stop.
 func Start(ctx context.Context, opts Options) (*Fleet, error) {
 	f := &Fleet{opts: opts, model: machine.NewFleet(opts.Scenario)}
 	ctx, f.stop = context.WithCancel(ctx)
-	for _, which := range opts.Scenario.Nodes() {
+	for _, which := range opts.Place.nodes(opts.Scenario) {
 		n, err := newNode(f, which)
 		if err == nil {
 			f.nodes = append(f.nodes, n)
@@ -51,14 +52,19 @@ func (f *Fleet) now() time.Duration { return mono.Now().Sub(f.opts.Origin) }
 
 // Apply does or undoes a fault on agents, and records it.
 func (f *Fleet) Apply(_ context.Context, e *scenario.Event) error {
-	for _, index := range e.Nodes {
-		if err := f.nodes[index].apply(e); err != nil {
+	var struck []int
+	for _, n := range f.nodes {
+		if !slices.Contains(e.Nodes, n.which.Index) {
+			continue
+		}
+		if err := n.apply(e); err != nil {
 			return err
 		}
+		struck = append(struck, n.which.Index)
 	}
-	if len(e.Nodes) > 0 && !e.Undo {
+	if len(struck) > 0 && !e.Undo {
 		record := harm.Record(e, f.now())
-		record.Nodes = e.Nodes
+		record.Nodes = struck
 		f.opts.Sink.Fault(record)
 	}
 	return nil

@@ -6,6 +6,10 @@
 package metal
 
 import (
+	"os"
+	"path/filepath"
+	"strconv"
+
 	"sublet.example/sublet/internal/history"
 	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/internal/scenario"
@@ -30,11 +34,18 @@ type Style struct {
 // Place is where a real run is. It is all that [Place.Sweep] needs.
 type Place struct {
 	Style
-	Name string  // Of its cgroup, beneath this process's own, and of its folders.
-	CPUs [][]int // Each node's.
-	Rest []int   // The CPUs that are left for everything else. Nil if it may use any.
+	Name string        // Of its cgroup, beneath this process's own, and of its folders.
+	CPUs map[int][]int // Of each node that runs here, by its number in the fleet.
+	Rest []int         // The CPUs that are left for everything else. Nil if it may use any.
 	// Programs is a folder that any user can read, with this program and the keeper in it.
 	Programs string
+}
+
+// NewPlace returns a place with no nodes yet. Machines that give the same id keep their programs at the same path,
+// so that one task runs on any of them.
+func NewPlace(style Style, id int64) *Place {
+	name := "sublet-real-" + strconv.FormatInt(id, 10)
+	return &Place{Style: style, Name: name, CPUs: map[int][]int{}, Programs: filepath.Join(os.TempDir(), name)}
 }
 
 // Options says what to run, and against what.

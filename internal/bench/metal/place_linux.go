@@ -35,20 +35,18 @@ const (
 	heavy = 256 * grant.Core
 )
 
-// Fit gives each of the scenario's nodes its CPUs, or says why this machine can't run it. It changes nothing.
-func Fit(s *scenario.Scenario, style Style) (*Place, error) {
-	name := "sublet-real-" + strconv.Itoa(os.Getpid())
-	p := &Place{Style: style, Name: name, Programs: filepath.Join(os.TempDir(), name)}
-	if err := cmp.Or(checkScenario(s), p.allot(s)); err != nil {
-		return nil, fmt.Errorf("real: %w", err)
+// Fit gives each of these nodes its CPUs, or says why this machine can't run them. It changes nothing on the machine.
+func (p *Place) Fit(s *scenario.Scenario, nodes []scenario.Node) error {
+	if err := cmp.Or(checkScenario(s), p.allot(s, nodes)); err != nil {
+		return fmt.Errorf("real: %w", err)
 	}
 	if os.Geteuid() != 0 {
-		return nil, errors.New("real: it must run as root, to make cgroups and namespaces")
+		return errors.New("real: it must run as root, to make cgroups and namespaces")
 	}
-	if _, err := cgroup.Find(name); err != nil {
-		return nil, fmt.Errorf("real: %w", err)
+	if _, err := cgroup.Find(p.Name); err != nil {
+		return fmt.Errorf("real: %w", err)
 	}
-	return p, nil
+	return nil
 }
 
 func checkScenario(s *scenario.Scenario) error {
@@ -66,26 +64,27 @@ func checkScenario(s *scenario.Scenario) error {
 }
 
 // allot takes the nodes' CPUs from the top, since interrupts and other pinned work favour the bottom.
-func (p *Place) allot(s *scenario.Scenario) error {
+func (p *Place) allot(s *scenario.Scenario, nodes []scenario.Node) error {
 	if p.Whole {
-		p.CPUs = make([][]int, 1)
+		p.CPUs[0] = nil
 		return nil
 	}
 	var need grant.Resources
-	for _, g := range s.Fleet {
+	for _, n := range nodes {
+		g := &s.Fleet[n.Group]
 		if g.Capacity.CPU%grant.Core != 0 || g.Capacity.Memory < leastNode {
 			return fmt.Errorf("a real node has whole cores and at least %v, and those of %q have %v", leastNode, g.Name, g.Capacity)
 		}
-		need = need.Add(g.Capacity.Scale(float64(g.Nodes)))
+		need = need.Add(g.Capacity)
 	}
 	p.Rest = child.CPUs()
 	if have := (grant.Resources{CPU: grant.MilliCPU(len(p.Rest)-spareCPUs) * grant.Core, Memory: available()}); !need.Fits(have) {
 		return fmt.Errorf("the fleet doesn't fit this machine: its %d nodes need %v, and beside the cluster there is room for %v; "+
-			"use fewer or smaller nodes (--scale), or run it without --real", s.Size(), need, have)
+			"use fewer or smaller nodes (--scale), or run it without --real", len(nodes), need, have)
 	}
-	for _, n := range s.Nodes() {
+	for _, n := range nodes {
 		cut := len(p.Rest) - int(s.Fleet[n.Group].Capacity.CPU/grant.Core)
-		p.Rest, p.CPUs = p.Rest[:cut], append(p.CPUs, p.Rest[cut:])
+		p.Rest, p.CPUs[n.Index] = p.Rest[:cut], p.Rest[cut:]
 	}
 	return nil
 }
@@ -111,10 +110,18 @@ func (p *Place) Prepare(s *scenario.Scenario, out io.Writer) error {
 		return err
 	}
 	var memory grant.Bytes
-	for _, g := range s.Fleet {
-		memory += g.Capacity.Memory * grant.Bytes(g.Nodes)
+	for _, n := range p.nodes(s) {
+		memory += s.Fleet[n.Group].Capacity.Memory
 	}
 	return warm(memory, out)
+}
+
+// nodes returns those of the scenario's that run here.
+func (p *Place) nodes(s *scenario.Scenario) []scenario.Node {
+	return slices.DeleteFunc(s.Nodes(), func(n scenario.Node) bool {
+		_, here := p.CPUs[n.Index]
+		return !here
+	})
 }
 
 // install copies the programs to where a container's user can run them.

@@ -89,7 +89,7 @@ batch: {per_hour: 1, tasks: [{share: 1, cpu: 1, memory: %s, median: 1s, sigma: 0
 	} {
 		s, err := scenario.Parse("t.yaml", fmt.Appendf(nil, file, parts...))
 		if err == nil {
-			_, err = Fit(s, Style{})
+			err = NewPlace(Style{}, 1).Fit(s, s.Nodes())
 		}
 		if err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v; want %q", err, want)

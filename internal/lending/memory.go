@@ -11,13 +11,14 @@ import (
 )
 
 const (
-	// lookAhead is how far ahead of a growing service the guard kills: one step until it looks again, and the time
-	// until its victims' memory flows.
-	lookAhead = 150 * time.Millisecond
+	// lookAhead is how far ahead of a growing service the guard kills: a step until it looks again, as much again in
+	// case that look is late, and the time until its victims' memory flows. A stall is dear, since a busy service
+	// takes seconds to work off the requests that queued in it.
+	lookAhead = 300 * time.Millisecond
 	// stuckAfter is the time past its KillTime after which a dying container no longer counts as memory on its way back.
 	stuckAfter = 600 * time.Millisecond
-	// mustFit is how long allocations may exceed idle memory: 2 s, less the steps in which that is seen.
-	mustFit = 1800 * time.Millisecond
+	// mustFit is how long allocations may exceed idle memory: 2 s, less some late steps.
+	mustFit = 1500 * time.Millisecond
 	// soonFreed is what one victim gives back within lookAhead.
 	soonFreed = freeRate * grant.Bytes((lookAhead-killLatency)/time.Millisecond) / 1000
 	// leastSpan is the shortest time over which a rate is taken.
@@ -67,7 +68,7 @@ func holdingsOf(now mono.Time, containers []host.Container) (h holdings) {
 // Guard sets d's memory limit and wake-up, and evicts what the services leave no room for. It returns that room.
 func (g *MemoryGuard) Guard(s *host.Sample, containers []host.Container, reserve grant.Bytes, d *Decision) grant.Bytes {
 	used, usable, h := g.measure(s), s.Capacity.Memory-s.MemoryFloor, holdingsOf(s.At, containers)
-	if h.allocated <= usable-used {
+	if h.allocated+grant.Bytes(g.growth*host.Step.Seconds()) <= usable-used { // A fit must last a step to count.
 		g.fittedAt = s.At
 	}
 	room := max(0, usable-used-reserve-grant.Bytes(g.growth*lookAhead.Seconds()))
@@ -94,7 +95,7 @@ func (g *MemoryGuard) Guard(s *host.Sample, containers []host.Container, reserve
 // that far ahead makes a moment at which allocations fit the machine again, as they must within 2 s.
 func (g *MemoryGuard) roomAhead(containers []host.Container, idle, held, largest grant.Bytes) grant.Bytes {
 	after := func(victim grant.Bytes) grant.Bytes {
-		return max(0, idle-grant.Bytes(g.sustained*(KillTime(victim)+host.Step).Seconds()))
+		return max(0, idle-grant.Bytes(g.sustained*(KillTime(victim)+lookAhead).Seconds()))
 	}
 	var slowest grant.Bytes
 	for i := range containers {

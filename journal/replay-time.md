@@ -32,7 +32,7 @@ times real time, and one at 12.
 We had budgeted 3 µs for a node-step, and met it: 1.15 µs on 200 nodes, on a quiet machine. But in that profile the
 control plane, which is one goroutine, was already 21% of the time. On all of `traces` with 6 CPUs it was busy for 22 s
 of 26, and the workers spent 45 s waiting for it. It had no hot spot. Map lookups, string compares and allocation each
-took a tenth or so, mostly in cache misses. Moving the judge's share to another goroutine gave back 8%.
+took a tenth or so, mostly in cache misses. The judge's share, 8%, went to another goroutine.
 
 | option | what it would give |
 | --- | --- |
@@ -47,7 +47,7 @@ We built the last (ba33cb6), and kept the single cluster for everything else.
 | --- | --- | --- |
 | `hover --scale 0.25 --cpus 2`: harvest, rework | 0.320, 0.524 | 0.319, 0.526 (4 clusters) |
 | the same: time | 131 s | 65 s |
-| `traces`, whole | 5.4 of 23 hours after 9 minutes (5 or 7 CPUs); stopped | TRACES |
+| `traces`, whole | 5.4 of 23 hours after 9 minutes (5 or 7 CPUs); stopped | 5 min 39 s (16 clusters, 16 CPUs) |
 | `day` | | 143 s for one cluster of 63 nodes on one core; there are 32 |
 
 It is a different system from the one in the file, so it is used only where the nodes share nothing but a backlog, only

@@ -13,13 +13,26 @@ another or just as it heals, and to last about as long as one of the protocol's 
 | 725, 2014, 2595 | Work admitted in the hold's last 300 ms could not be killed before the fade | Close admission a kill's time early (d26e302) |
 | 9853 | A shrink waited through the agent's pause, and was dropped with the stale link | Take the terms first (3c628cb) |
 | 43875 | The agent died within a step of a renewal that shortened the lease, and the keeper kept the longer one | Arm the keeper at once (6722e0a) |
+| 191099 | A late renewal under a shorter lease began the fade at once | A renewal never ends sooner than the link's last (b87a995) |
+| 217948 | A machine's pause hid from the agent the ends that had lowered its amount | Count them at the next step (b87a995) |
 | 14 seeds | The checker was wrong | [checker-changes.md](checker-changes.md) |
 | 10627 | The simulated machine was wrong | [simulated-machine.md](simulated-machine.md) |
 
-All are in the table in `internal/replay/search_test.go`, and each fix of the product has a story test. SEARCH
+All are in the table in `internal/replay/search_test.go`, and each fix of the product has a story test.
 
-We expected the bugs in the ledger and the broker, where the protocol is subtle. It found none there. Four of the five were in
-the agent's arithmetic of the fade.
+The last two came from seeds 50,001 to 250,000 at 24506e6, with the first lending rule, which took 11 minutes on 8 busy
+CPUs and had no other failure. The fix for 191099 holds within one link. The first renewal of a new link can still be
+shorter than the node's last, which matters only if it then arrives 10 s late.
+
+At b87a995, with the rule that learns from history, 50,268 seeds from 250,001 on had one failure, 252332, which `rush` also
+showed. Through a long ramp of memory, allocations fitted the machine only for the instant at which each victim's end woke
+the agent, and that restarted its count of 2 s.
+
+A seed replays the same faults after a change to the lending rule, but not the same containers. So the story tests are what
+keeps each bug out, and the table is a second line.
+
+We expected the bugs in the ledger and the broker, where the protocol is subtle. It found none in the ledger or in a
+container's life. Six of the seven in the table were in the arithmetic of the fade.
 
 Our first test of recovery, that some container starts in the last 22 s, failed about 1% of seeds and was wrong: a lone node
 may be full of long tasks, or kept for a large one. It now also needs a live node that is empty while tasks wait.

@@ -322,3 +322,17 @@ func TestAnotherSchedulersContainersAreLeftAlone(t *testing.T) {
 		t.Error("only the container whose pod is gone should be stopped")
 	}
 }
+
+func TestARefusalInARestoredLedgerSaysNothingOfLaterAttempts(t *testing.T) {
+	w := newWorld(t, 0)
+	w.records["pod.a.1.1"] = &container.Record{ID: "pod.a.1.1", State: container.Intent}
+	w.restart()
+	c := w.core
+	c.seen("a", facts{bound: true})
+	c.allSeen(grant.Cursor{Cluster: w.cluster + 1})
+	c.ready(w.now, w)
+	c.ended(w.now, &container.Record{ID: "pod.a.1.1", State: container.Refused})
+	if f, _ := c.fateOf("a"); f.stage != lost || c.handled() != (grant.Cursor{}) {
+		t.Errorf("its fate is %+v, and %v may be stored", f, c.handled())
+	}
+}

@@ -230,7 +230,7 @@ func TestAPodWhoseEndAnotherSchedulerTookIsNotStartedAgain(t *testing.T) {
 	kubetest.Must(t, err)
 	done := make(chan error, 1)
 	go func() { done <- other.Run(t.Context()) }()
-	t.Cleanup(func() { <-done })
+	t.Cleanup(func() { kubetest.Must(t, <-done) })
 	r.sublet.Await("the other scheduler to confirm the end", func() bool {
 		overview, err := r.sublet.Ledger.Overview(t.Context())
 		return err == nil && overview.Pools[0].Confirmed > 0

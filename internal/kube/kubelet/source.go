@@ -167,7 +167,7 @@ func (s *Source) floor(t thresholds) (linux.Floor, error) {
 
 // onDisk takes the highest threshold of any of the kubelet's file systems, as a disk may be any of them.
 func (t thresholds) onDisk(disk *unix.Statfs_t) (grant.Bytes, int64) {
-	return grant.Bytes(t.Disk.of(int64(disk.Blocks) * int64(disk.Bsize))), t.Inodes.of(int64(disk.Files))
+	return grant.Bytes(t.Disk.of(int64(disk.Blocks * uint64(disk.Bsize)))), t.Inodes.of(int64(disk.Files))
 }
 
 // imagesFull stops batch from pulling images onto a disk where the kubelet is close to a threshold.

@@ -131,7 +131,7 @@ func readLayers(root, cwd string, args []string) ([]settings, error) {
 		}
 		return filepath.Join(cwd, path)
 	}
-	layers := make([]settings, 1)
+	layers := []settings{{}}
 	if files := flagValues(args, "config"); len(files) > 0 {
 		if err := layers[0].read(resolve(files[len(files)-1])); err != nil {
 			return nil, err

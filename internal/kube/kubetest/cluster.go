@@ -4,6 +4,7 @@ package kubetest
 
 import (
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -107,9 +108,9 @@ func (c *Cluster) StartControllers() {
 // KubeconfigFor writes a kubeconfig that needs no other file, and returns its path.
 func (c *Cluster) KubeconfigFor(token, host string) string {
 	c.tb.Helper()
-	path := filepath.Join(c.tb.TempDir(), "kubeconfig")
+	path, server := filepath.Join(c.tb.TempDir(), "kubeconfig"), "https://"+net.JoinHostPort(host, strconv.Itoa(c.Port))
 	Must(c.tb, clientcmd.WriteToFile(configapi.Config{
-		Clusters:  map[string]*configapi.Cluster{"test": {Server: fmt.Sprintf("https://%s:%d", host, c.Port), CertificateAuthorityData: c.CA.PEM()}},
+		Clusters:  map[string]*configapi.Cluster{"test": {Server: server, CertificateAuthorityData: c.CA.PEM()}},
 		AuthInfos: map[string]*configapi.AuthInfo{"test": {Token: token}},
 		Contexts:  map[string]*configapi.Context{"test": {Cluster: "test", AuthInfo: "test"}}, CurrentContext: "test",
 	}, path))

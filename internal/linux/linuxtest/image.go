@@ -30,7 +30,7 @@ func Containerd(t *testing.T) (socket string) {
 	if err != nil {
 		t.Skip("this test needs containerd:", err)
 	}
-	dir, err := os.MkdirTemp("", "ctd") // A socket's path must be short.
+	dir, err := os.MkdirTemp("", "ctd") //nolint:usetesting // A socket's path must be short.
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -230,6 +230,11 @@ var tales = map[string]func(t *tale, bad bool){
 		t.run("x", 10, 20, "REASON_STOPPED")
 		t.add(pick(bad, 19.0, 25), record.Event{Stop: &record.Stop{ID: "x", Session: "s2"}})
 	},
+	"true-reasons/no cause to fail": func(t *tale, bad bool) {
+		t.ask(10, "x", "c.1.2", "s2")
+		t.fault(10.1, 12, pick(bad, record.Wipe, record.Kill), record.Agent, "n")
+		t.end(13, "x", record.StateEnded, "REASON_FAILED_TO_START", "3", "4")
+	},
 	"no-needless-kill": func(t *tale, bad bool) {
 		t.fault(10, 30, record.Kill, record.Broker, pick(bad, []string{"a", "b"}, []string{"a"})...)
 		t.run("x", 5, 29, expired)

@@ -39,7 +39,7 @@ const (
 	PastDeadline                      // It ran for longer than its spec allows.
 	FailedToStart                     // Admitted, but its command or image could not be run.
 	KernelOOM                         // Within its own request, but the kernel killed it when batch as a whole ran out.
-	Drained                           // An operator's cap, drain or switch took the room.
+	Drained                           // An operator's cap, drain or switch took the room, or the node became unfit to lend.
 	OverDisk                          // It passed the bound on scratch space.
 )
 

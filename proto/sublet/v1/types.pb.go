@@ -111,7 +111,7 @@ const (
 	Reason_REASON_FAILED_TO_START Reason = 9
 	// Within its own request, but the kernel killed it when batch as a whole ran out.
 	Reason_REASON_KERNEL_OOM Reason = 10
-	// An operator's cap, drain or switch took the room.
+	// An operator's cap, drain or switch took the room, or the node became unfit to lend, as when its disk is full.
 	Reason_REASON_DRAINED Reason = 11
 	// It passed the bound on scratch space.
 	Reason_REASON_OVER_DISK Reason = 12

@@ -27,7 +27,8 @@ func withinTarget(f *facts, r *Result) {
 			r.Cases++
 			together := f.running(node, s.admitted, s.admitted+f.skew)
 			if !slices.Contains(together, s) {
-				together = append(together, s)
+				// It was gone before it was known of, so only those that ran all the while are sure to have been beside it.
+				together = append(f.running(node, s.asked-f.skew, s.admitted+f.skew), s)
 			}
 			var newest record.Time
 			for _, other := range together {

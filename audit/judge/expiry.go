@@ -37,7 +37,8 @@ func (f *facts) bounds(x fault, node string) (growth, renewal time.Duration, cut
 	case x.Role != record.Scheduler:
 		return never, 0, slices.Contains(x.Targets, node)
 	case x.Harm == record.Deafen || slices.ContainsFunc(f.faults, func(other fault) bool {
-		return other.Role == record.Broker && other.overlaps(x.From-stampLife, x.From) // It may hold heartbeats up.
+		holdsHeartbeats := other.Role == record.Broker && (other.Harm == record.Partition || other.Harm == record.Deafen)
+		return holdsHeartbeats && other.overlaps(x.From-stampLife, x.From)
 	}):
 		return growthBound + stampLife, renewalWithoutScheduler + stampLife, true
 	}

@@ -138,6 +138,13 @@ var tales = map[string]func(t *tale, bad bool){
 		t.run("y", 10, pick(bad, 14.0, 30), reclaimed)
 		t.run("z", 15, 30, reclaimed)
 	},
+	"within-target/known of only after its end": func(t *tale, bad bool) {
+		t.run("x", 10, 30, reclaimed)
+		t.run("y", pick(bad, 16.0, 10), 30, reclaimed)
+		t.ask(15, "z", "c.1.2", "s2")
+		t.end(15.5, "z", record.StateEnded, reclaimed, "3", "4")
+		t.answer(20, "z", record.Acknowledged)
+	},
 	"within-amount/lowered before the kill": func(t *tale, bad bool) {
 		t.run("x", 10, pick(bad, 19.9, 20.2), reclaimed)
 		t.grant(20, "c.1.3", record.Size{}, record.Size{})
@@ -234,6 +241,10 @@ var tales = map[string]func(t *tale, bad bool){
 		t.ask(10, "x", "c.1.2", "s2")
 		t.fault(10.1, 12, pick(bad, record.Wipe, record.Kill), record.Agent, "n")
 		t.end(13, "x", record.StateEnded, "REASON_FAILED_TO_START", "3", "4")
+	},
+	"true-reasons/no cause to drain": func(t *tale, bad bool) {
+		t.run("x", 10, 20, "REASON_DRAINED")
+		t.fault(19.9, 22, pick(bad, record.Wipe, record.Kill), record.Agent, "n")
 	},
 	"no-needless-kill": func(t *tale, bad bool) {
 		t.fault(10, 30, record.Kill, record.Broker, pick(bad, []string{"a", "b"}, []string{"a"})...)

@@ -17,10 +17,9 @@ const (
 // forecast makes the outlook from the last hour, by minute, and from earlier days, by five minutes. It never
 // touches the offer, so a day that is unlike the last costs only some good advice.
 type forecast struct {
-	recent   load              // Use, with CPU smoothed over the squeeze that a container rides out.
-	hour     [hourMinutes]load // The peak of recent in each minute, newest first.
+	hour     [hourMinutes]load // The peak use in each minute, newest first.
 	minuteAt mono.Time
-	day      [daySlots]load // The peak of recent at each time of day, as earlier days had it. Zero if never seen.
+	day      [daySlots]load // The peak use at each time of day, as earlier days had it. Zero if never seen.
 	slot     int
 	slotPeak load
 	lookedAt mono.Time
@@ -29,10 +28,8 @@ type forecast struct {
 func (f *forecast) eachSecond(s *host.Sample, used load, ramp float64, d *Decision) {
 	slot := int((s.Unix/slotSeconds%daySlots + daySlots) % daySlots)
 	if f.minuteAt == 0 {
-		f.recent, f.slot, f.minuteAt = used, slot, s.At
+		f.slot, f.minuteAt = slot, s.At
 	}
-	ease(&f.recent.cpu, used.cpu, 1, 15)
-	f.recent.memory = used.memory
 	if s.At.Sub(f.minuteAt) >= time.Minute {
 		copy(f.hour[1:], f.hour[:])
 		f.hour[0], f.minuteAt = load{}, s.At
@@ -43,7 +40,7 @@ func (f *forecast) eachSecond(s *host.Sample, used load, ramp float64, d *Decisi
 		f.day[f.slot] = f.slotPeak.max(load{(old.cpu + f.slotPeak.cpu) / 2, (old.memory + f.slotPeak.memory) / 2})
 		f.slot, f.slotPeak = slot, load{}
 	}
-	f.hour[0], f.slotPeak = f.hour[0].max(f.recent), f.slotPeak.max(f.recent)
+	f.hour[0], f.slotPeak = f.hour[0].max(used), f.slotPeak.max(used)
 	f.outlook(s, used, ramp, d)
 }
 
@@ -54,9 +51,10 @@ func (f *forecast) outlook(s *host.Sample, used load, ramp float64, d *Decision)
 	}
 	f.lookedAt = s.At
 	capacity := loadOf(s.Capacity)
+	capacity.cpu -= capacity.cpu / 50 // A second's mean hides its highest step.
 	capacity.memory -= (s.MemoryFloor + d.Usage.Reserve.Memory).GiB()
 	lasting := func(minutes int, shown grant.Resources) grant.Resources {
-		peak := f.expected(minutes, load{max(f.recent.cpu, used.cpu+min(minuteLen*ramp, capacity.cpu/2)), used.memory})
+		peak := f.expected(minutes, load{used.cpu + min(minuteLen*ramp, capacity.cpu/2), used.memory})
 		old := loadOf(shown)
 		return load{
 			coarse(capacity.cpu-peak.cpu, old.cpu, grain(capacity.cpu/32)),
@@ -69,11 +67,11 @@ func (f *forecast) outlook(s *host.Sample, used load, ramp float64, d *Decision)
 	o.Hour = lasting(hourMinutes, o.Hour).Min(o.TenMinutes)
 }
 
-// expected returns the peak of the coming minutes: that of as many past ones, or today's use plus the rise that
+// expected returns the peak of the coming minutes: that of three times as many past ones, or today's use plus the rise that
 // earlier days had from this time on.
 func (f *forecast) expected(minutes int, now load) load {
 	peak := now
-	for _, m := range f.hour[:min(minutes+1, hourMinutes)] {
+	for _, m := range f.hour[:min(3*minutes+2, hourMinutes)] {
 		peak = peak.max(m)
 	}
 	then := f.day[f.slot]

@@ -97,7 +97,7 @@ func (p *lender) allowed(r *reading) float64 {
 // eachSecond does the work that needs no more than a second's resolution.
 func (p *lender) eachSecond(s *host.Sample, containers []host.Container, b batch, room grant.Bytes, d *Decision) {
 	m := &p.second
-	used := load{m.used, d.Usage.Services.Memory.GiB()}
+	used := load{m.demand, d.Usage.Services.Memory.GiB()}
 	d.Usage.Requested = p.meter.learn(s)
 	p.habits.add(s, m, used.memory, b)
 	p.squeeze.eachSecond(s.At, containers, m, b, d)

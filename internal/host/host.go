@@ -64,7 +64,10 @@ type Sample struct {
 	OtherCPU    time.Duration
 	OtherMemory grant.Bytes
 	BatchCPU    time.Duration
-	BatchMemory grant.Bytes // Dying containers included.
+	// BatchStalled is batch's CPU pressure, or zero where that is not known. A service's threads wake on a core that
+	// runs batch as readily as on an idle one, so a batch thread waits even while cores are idle.
+	BatchStalled time.Duration
+	BatchMemory  grant.Bytes // Dying containers included.
 	// MemoryFloor is the free memory below which the service scheduler evicts its own work. Reserves lie above it.
 	MemoryFloor grant.Bytes
 	// Closed, if set, is why the node must take no new work and give up what it has, such as a full disk.

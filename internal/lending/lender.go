@@ -74,7 +74,8 @@ func (p *lender) Decide(s *host.Sample, containers []host.Container, d *Decision
 func (p *lender) eachStep(now mono.Time, containers []host.Container, r *reading, b batch, d *Decision) {
 	p.demand.add(r)
 	room := crowd{r.capacity, p.demand.level}.room()
-	speed := fill(p.allowed(r), b.held.cpu)
+	// Cores that batch was allowed, but whose threads waited all the same, did it no good.
+	speed := min(fill(p.allowed(r), b.held.cpu), max(fill(r.batch, b.held.cpu), 1-r.batchPressure))
 	limit, available := p.limiter.next(r, &p.demand)
 	p.squeeze.step(now, containers, speed, r, available, d)
 	p.cpu.step(now, r, &p.demand, min(available, b.held.cpu))

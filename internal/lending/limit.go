@@ -27,6 +27,8 @@ type limiter struct {
 	limit   float64
 	caution float64 // Extra margin, learned from latency and pressure.
 	flinch  float64 // Seconds left.
+	// ownPressure is what the services show with no batch beside them, as when they have more threads than cores.
+	ownPressure float64
 
 	quiet    bool    // At the last step, idle priority alone was enough.
 	ambushes float64 // Recent ones, beyond the node's allowance.
@@ -54,7 +56,7 @@ func (l *limiter) next(r *reading, d *demand) (limit, available float64) {
 	available = min(l.limit, now.room())
 	// Use can't pass what is there, so a step that left the services too little may hide more demand than it shows.
 	// Batch stops until the load has shown itself.
-	distressed := (r.pressure > jamPressure || r.strain > 1) && r.used > 0.7*r.capacity
+	distressed := (r.pressure-l.ownPressure > jamPressure || r.strain > 1) && r.used > 0.7*r.capacity
 	if r.batch > 0 && (distressed || now.spare(min(r.batch, now.room())) < 0.9*tail) {
 		l.flinch = flinchFor
 	}
@@ -66,7 +68,12 @@ func (l *limiter) next(r *reading, d *demand) (limit, available float64) {
 
 // heed adds caution while a service shows distress beside batch, and lets it fade after.
 func (l *limiter) heed(r *reading) {
-	alarmed := r.strain > alarmStrain || r.slowest == 0 && r.pressure > alarmPressure
+	if r.batch <= r.capacity/200 {
+		ease(&l.ownPressure, r.pressure, r.span, 0.5)
+	} else if r.pressure < l.ownPressure {
+		ease(&l.ownPressure, r.pressure, r.span, 10)
+	}
+	alarmed := r.strain > alarmStrain || r.slowest == 0 && r.pressure-l.ownPressure > alarmPressure
 	if alarmed && r.batch > r.capacity/200 {
 		l.caution = min(r.capacity, l.caution+0.3*r.span*(1+l.caution))
 	} else {

@@ -21,15 +21,16 @@ const (
 
 // reading is the machine's CPU over the last step, in cores.
 type reading struct {
-	span     float64 // In seconds.
-	capacity float64
-	used     float64 // By everything but batch.
-	batch    float64
-	unproven load    // What services on probation count for, beyond their use.
-	pressure float64 // The worst share of time that a service waited for a core.
-	strain   float64 // The worst latency as a share of its target. Zero without a probe.
-	slowest  float64 // The worst unloaded latency as a share of its target. Zero without a probe.
-	grower   string  // The service furthest above its usual use. Only a kill's detail reads it.
+	span          float64 // In seconds.
+	capacity      float64
+	used          float64 // By everything but batch.
+	batch         float64
+	batchPressure float64 // The share of time that batch's threads waited for a core.
+	unproven      load    // What services on probation count for, beyond their use.
+	pressure      float64 // The worst share of time that a service waited for a core.
+	strain        float64 // The worst latency as a share of its target. Zero without a probe.
+	slowest       float64 // The worst unloaded latency as a share of its target. Zero without a probe.
+	grower        string  // The service furthest above its usual use. Only a kill's detail reads it.
 }
 
 // replica is what the meter remembers of one running service.
@@ -45,11 +46,11 @@ type replica struct {
 
 // meter turns counters into rates.
 type meter struct {
-	at           mono.Time
-	other, batch time.Duration
-	replicas     []replica // In the order of the last sample's services.
-	workloads    map[string]load
-	last         reading
+	at                         mono.Time
+	other, batch, batchStalled time.Duration
+	replicas                   []replica // In the order of the last sample's services.
+	workloads                  map[string]load
+	last                       reading
 }
 
 // read returns the newest reading, and whether s made a new one. A sample that comes too soon after the last does not.
@@ -63,6 +64,7 @@ func (m *meter) read(s *host.Sample) (*reading, bool) {
 	span := elapsed.Seconds()
 	rate := func(now, before time.Duration) float64 { return float64(max(0, now-before)) / float64(elapsed) }
 	r := reading{span: span, capacity: s.Capacity.CPU.Cores(), used: rate(s.OtherCPU, m.other), batch: rate(s.BatchCPU, m.batch)}
+	r.batchPressure, m.batchStalled = rate(s.BatchStalled, m.batchStalled), s.BatchStalled
 	grown := math.Inf(-1)
 	for i := range s.Services {
 		v, k := &s.Services[i], &m.replicas[i]

@@ -18,13 +18,14 @@ import (
 
 // enforcer is the part of a [host.Enforcer] that the agent and the keeper share.
 type enforcer struct {
-	scope    Scope
-	table    *runner.Table
-	gauge    *gauge
-	throttle throttle
-	alarm    *alarm
-	wake     chan struct{}
-	repairs  atomic.Uint64
+	scope      Scope
+	table      *runner.Table
+	gauge      *gauge
+	throttle   throttle
+	alarm      *alarm
+	wake       chan struct{}
+	repairs    atomic.Uint64
+	restBefore grant.Bytes // The memory of all but batch, at the last Enforce.
 }
 
 func newEnforcer(scope Scope) (*enforcer, error) {
@@ -120,7 +121,12 @@ func (e *enforcer) Kill(id container.ID, why container.End) { e.table.Kill(id, w
 
 // Enforce implements [host.Enforcer].
 func (e *enforcer) Enforce(l host.Limits) error {
-	victims := grant.MilliCPU(e.table.Rush(mono.Now()))
+	const coresForEachVictim = 8 * grant.Core
+	now, last := mono.Now(), &e.gauge.last
+	short := last.node.Used > e.gauge.capacity.Memory-e.gauge.capacity.Memory/32 || last.rest() > e.restBefore+e.gauge.capacity.Memory/256 // Or soon will be.
+	e.restBefore = last.rest()
+	e.table.Pace(now, int(max(1, e.gauge.capacity.CPU/coresForEachVictim)), short)
+	victims := grant.MilliCPU(e.table.Rush(now))
 	cpu := min(e.gauge.capacity.CPU, max(l.CPU, victims*grant.Core))
 	cpuErr := e.throttle.holdCPU(cpu, victims == 0)
 	claim, dying := e.table.Claim()

@@ -28,17 +28,19 @@ type gauge struct {
 	batch    *batchMeter // Nil if there is no batch.
 	services serviceSet
 
-	last     totals
-	started  bool
-	batchCPU time.Duration
-	otherCPU time.Duration
-	owed     time.Duration // To be taken off otherCPU's next rises, since it never falls.
+	last         totals
+	started      bool
+	batchCPU     time.Duration
+	batchStalled time.Duration
+	otherCPU     time.Duration
+	owed         time.Duration // To be taken off otherCPU's next rises, since it never falls.
 }
 
 // totals is the node and batch at one instant.
 type totals struct {
 	at                mono.Time
 	nodeCPU, batchCPU time.Duration
+	batchStalled      time.Duration
 	node, batch       cgroup.Usage
 }
 
@@ -53,6 +55,7 @@ func openBatchMeter(s Scope) (*batchMeter, error) {
 	if err != nil {
 		return nil, err
 	}
+	_ = live.WatchPressure(s.batch()) // Pressure is a help, not a need.
 	dying, err := s.dying().Meter()
 	if err != nil {
 		live.Close()
@@ -114,7 +117,8 @@ func (g *gauge) readCPU(t *totals) (err error) {
 	live, liveErr := g.batch.live.CPU()
 	dying, dyingErr := g.batch.dying.CPU()
 	t.batchCPU = live + dying
-	return cmp.Or(liveErr, dyingErr)
+	t.batchStalled, err = g.batch.live.Stalled()
+	return cmp.Or(liveErr, dyingErr, err)
 }
 
 // sample fills in the readings of s.
@@ -128,6 +132,7 @@ func (g *gauge) sample(s *host.Sample, found *Findings) error {
 	s.Services, servicesCPU, servicesMemory = g.services.read(t.at, found, s.Services[:0])
 	if g.started {
 		batch := max(0, t.batchCPU-g.last.batchCPU)
+		g.batchStalled += max(0, t.batchStalled-g.last.batchStalled)
 		other := t.nodeCPU - g.last.nodeCPU - batch - servicesCPU - g.owed
 		g.batchCPU, g.otherCPU, g.owed = g.batchCPU+batch, g.otherCPU+max(0, other), min(max(0, -other), mostOwed)
 	}
@@ -135,7 +140,7 @@ func (g *gauge) sample(s *host.Sample, found *Findings) error {
 
 	s.At, s.Unix, s.Capacity = t.at, time.Now().Unix(), g.capacity
 	s.OtherCPU, s.OtherMemory = g.otherCPU, max(0, t.rest()-servicesMemory)
-	s.BatchCPU, s.BatchMemory = g.batchCPU, t.batch.Used
+	s.BatchCPU, s.BatchStalled, s.BatchMemory = g.batchCPU, g.batchStalled, t.batch.Used
 	if s.MemoryFloor = found.Floor.Memory; found.Floor.CountsActiveCache {
 		s.MemoryFloor += t.node.ActiveCache
 	}

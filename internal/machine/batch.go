@@ -24,11 +24,13 @@ type batch struct {
 	list  []host.Container
 	lives []life // Beside list.
 
-	odometer float64 // The seconds at full speed that a container running since boot would have had.
-	used     float64 // Core-seconds since boot.
-	cores    float64 // B.
-	speed    float64
-	exitAt   time.Duration // At this speed.
+	odometer    float64 // The seconds at full speed that a container running since boot would have had.
+	used        float64 // Core-seconds since boot.
+	cores       float64 // B.
+	speed       float64
+	threadSpeed float64       // The share of a core that one thread can get, or zero if threads are not counted.
+	stalled     float64       // Seconds of CPU pressure since boot, if they are.
+	exitAt      time.Duration // At this speed.
 
 	// Sums over the containers. See refresh.
 	requested float64       // Cores, of those that are alive.
@@ -63,6 +65,9 @@ func (b *batch) run(span float64) {
 	b.odometer += b.speed * span
 	b.used += b.cores * span
 	b.held -= b.freeing * span
+	if b.threadSpeed > 0 && b.requested > 0 {
+		b.stalled += (1 - min(b.speed, b.threadSpeed)) * span
+	}
 }
 
 func (b *batch) share(most float64, now time.Duration) {
@@ -78,6 +83,24 @@ func (b *batch) share(most float64, now time.Duration) {
 			b.exitAt += duration(left/b.speed) + 1
 		}
 	}
+}
+
+// reach is the most that batch's threads can get, if the scenario counts them. A service's thread wakes on a core
+// that runs batch as readily as on an idle one, so each gets little more than one core's idle share.
+func (m *Machine) reach() float64 {
+	const crowdedOut = 0.9 // Of the services' share of the machine. On a real kernel a thread got 0.6 beside 0.45.
+	b, d, perCore := &m.batch, &m.step.demand, float64(m.fleet.scenario.Batch.ThreadsPerCore)
+	if perCore == 0 {
+		return math.Inf(1)
+	}
+	var cores float64
+	b.threadSpeed = 1 - crowdedOut*min(1, d.sum/d.cores)
+	for i := range b.lives {
+		if request := b.list[i].Request.CPU.Cores(); b.lives[i].stage <= working {
+			cores += min(request, math.Ceil(request*perCore)*b.threadSpeed)
+		}
+	}
+	return cores
 }
 
 func (b *batch) refresh(now time.Duration) {

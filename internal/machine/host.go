@@ -31,7 +31,7 @@ func (m *Machine) Sample(s *host.Sample) error {
 	*s = host.Sample{
 		At: m.Now(), Unix: midnight.Unix() + int64((m.At()+m.jump)/time.Second),
 		Capacity: m.group.Capacity, Services: s.Services[:0],
-		BatchCPU: duration(m.batch.used), BatchMemory: grant.Bytes(m.batch.held),
+		BatchCPU: duration(m.batch.used), BatchStalled: duration(m.batch.stalled), BatchMemory: grant.Bytes(m.batch.held),
 	}
 	for i := range m.services.all {
 		v := &m.services.all[i]

@@ -149,7 +149,7 @@ func (m *Machine) happen() {
 
 // plan shares out the CPU afresh, and works out what happens next. Every change is followed by it.
 func (m *Machine) plan() {
-	m.batch.share(min(m.step.room, m.limits.CPU.Cores()), m.now)
+	m.batch.share(min(m.step.room, m.limits.CPU.Cores(), m.reach()), m.now)
 	m.planMemory()
 	m.next = min(m.step.end, m.batch.timer, m.batch.exitAt, m.memory.wakeAt)
 	if m.memory.shortSince != Never {

@@ -60,9 +60,33 @@ func (b *Table) Containers() []host.Container {
 
 // Kill is [host.Enforcer.Kill].
 func (b *Table) Kill(id container.ID, why container.End) {
-	if t := b.byID[id]; t != nil {
-		t.kill(why)
-		b.relist(t)
+	t := b.byID[id]
+	if t == nil || !t.advance(host.Dying, mono.Now(), why) {
+		return
+	}
+	if why.Reason == container.ReclaimedCPU {
+		t.queue()
+	}
+	t.doom()
+	b.relist(t)
+}
+
+// mostQueued bounds a victim's wait for its turn.
+const mostQueued = 600 * time.Millisecond
+
+// Pace lets the victims that were killed for CPU die a few at a time, or all at once if the memory is wanted. Dying
+// takes a core at normal weight, just when the services have none to spare.
+func (b *Table) Pace(now mono.Time, atOnce int, hurry bool) {
+	for _, t := range b.tasks {
+		if c := t.snapshot(); c.Phase == host.Dying && !t.isQueued() {
+			atOnce--
+		}
+	}
+	for _, t := range b.tasks {
+		if t.isQueued() && (hurry || atOnce > 0 || now.Sub(t.snapshot().Since) >= mostQueued) {
+			t.release()
+			atOnce--
+		}
 	}
 }
 

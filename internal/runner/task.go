@@ -40,12 +40,16 @@ type task struct {
 	doomed context.Context
 	doom   context.CancelFunc
 
+	// turn, if it is set before doomed ends, holds the kill back until it is closed.
+	turn chan struct{}
+
 	mu     sync.Mutex
 	state  host.Container
 	meter  *cgroup.Meter // Nil until the group is there, and once it is Gone.
 	readAt mono.Time
 	waiter int // The waiter's PID, once the command may have begun.
 	// A dying container is stuck once its memory falls too slowly from what it was at its first reading.
+	queued    bool // Its kill waits for its turn.
 	stuck     bool
 	dyingAt   mono.Time
 	dyingWith grant.Bytes
@@ -86,6 +90,25 @@ func (t *task) kill(why container.End) {
 	}
 }
 
+func (t *task) queue() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.turn, t.queued = make(chan struct{}), true
+}
+
+func (t *task) isQueued() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.queued
+}
+
+func (t *task) release() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.queued = false
+	close(t.turn)
+}
+
 // openMeter starts the readings. Without a meter the container counts at its request until it is Gone.
 func (t *task) openMeter() error {
 	meter, err := t.group.Meter()
@@ -106,7 +129,7 @@ func (t *task) measure(now mono.Time) {
 		t.readAt = now
 		t.readLocked(grant.MiB)
 	}
-	if t.state.Phase != host.Dying {
+	if t.state.Phase != host.Dying || t.queued {
 		return
 	}
 	if t.dyingAt == 0 {
@@ -164,6 +187,9 @@ func (t *task) await(at Layout, waiter *Process) {
 // execute kills the container. A throttled process takes seconds to die, so it is moved first.
 func (t *task) execute(at Layout, waiter *Process) {
 	_ = t.folder.setMark(killedFile, t.snapshot().End) // This process also has the reason in memory.
+	if t.turn != nil {
+		<-t.turn
+	}
 	t.group.Drain(at.Dying, moveWithin)
 	waiter.Signal(unix.SIGKILL)
 }

@@ -189,8 +189,8 @@ func readPoints(v value) []Point {
 }
 
 func readBatch(v value) Batch {
-	key := v.keys("per_hour", "bursts", "tasks")
-	var b Batch
+	key := v.keys("per_hour", "bursts", "tasks", "threads_per_core")
+	b := Batch{ThreadsPerCore: optional(key("threads_per_core"), 0, whole, 1, 64)}
 	if rate := key("per_hour"); rate.given() || !key("bursts").given() {
 		b.PerHour = scalar(rate, fmt.Sprintf("backlog, or a number from 0 to %d", maxPerHour), func(s string) (float64, bool) {
 			if b.Backlog = s == "backlog"; b.Backlog {

@@ -19,6 +19,9 @@ type Batch struct {
 	Backlog bool    // In place of PerHour: the queue is kept at BacklogPerNode tasks for each node.
 	Bursts  []Burst // In order of time.
 	Lines   []Line
+	// ThreadsPerCore is a task's threads for each core of its request. Zero means that the simulated machine lets a
+	// task use any idle core, and that a real task has one.
+	ThreadsPerCore int
 }
 
 // BacklogPerNode is the length of a backlog's queue, for each node.

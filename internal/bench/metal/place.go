@@ -34,9 +34,10 @@ type Style struct {
 // Place is where a real run is. It is all that [Place.Sweep] needs.
 type Place struct {
 	Style
-	Name string        // Of its cgroup, beneath this process's own, and of its folders.
-	CPUs map[int][]int // Of each node that runs here, by its number in the fleet.
-	Rest []int         // The CPUs that are left for everything else. Nil if it may use any.
+	Name    string        // Of its cgroup, beneath this process's own, and of its folders.
+	CPUs    map[int][]int // Of each node that runs here, by its number in the fleet.
+	Rest    []int         // The CPUs that are left for everything else. Nil if it may use any.
+	Threads int           // A task's, for each core of its request.
 	// Programs is a folder that any user can read, with this program and the keeper in it.
 	Programs string
 }

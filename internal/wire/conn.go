@@ -10,8 +10,6 @@ import (
 	"sync"
 
 	"google.golang.org/protobuf/encoding/protodelim"
-	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/proto"
 
 	linkv1 "sublet.example/sublet/proto/sublet/link/v1"
 )
@@ -36,9 +34,9 @@ type Conn struct {
 	reader *bufio.Reader
 
 	mu      sync.Mutex
-	unsent  []byte
-	writing bool // A goroutine is draining unsent. An idle link has none.
-	closing bool // Close once unsent is drained.
+	unsent  *batch // Nil while nothing waits.
+	writing bool   // A goroutine is draining unsent. An idle link has none.
+	closing bool   // Close once unsent is drained.
 	failure error
 }
 
@@ -61,26 +59,20 @@ func (c *Conn) Receive() (Message, error) {
 	return decode(&frame)
 }
 
-// Send encodes m at once and writes it in the background. If that fails the connection closes, and Receive says why.
+// Send queues m, to be encoded and written in the background: its callers hold locks that others wait for. It copies
+// a Report or an Order, but keeps their slices, and any other message. If the write fails the connection closes, and
+// Receive says why.
 func (c *Conn) Send(m Message) {
-	frame := encode(m)
-	size := proto.Size(frame)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.failure != nil || c.closing {
 		return
 	}
-	if len(c.unsent)+size > maxUnsent {
-		c.failLocked(errBacklog)
-		return
-	}
 	if c.unsent == nil {
-		c.unsent = make([]byte, 0, protowire.SizeBytes(size))
+		c.unsent = batches.Get().(*batch)
 	}
-	var err error
-	c.unsent, err = proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(protowire.AppendVarint(c.unsent, uint64(size)), frame)
-	if err != nil {
-		c.failLocked(fmt.Errorf("encode: %w", err))
+	if c.unsent.add(m); c.unsent.size > maxUnsent {
+		c.failLocked(errBacklog)
 	} else if !c.writing {
 		c.writing = true
 		go c.drain()
@@ -102,11 +94,12 @@ func (c *Conn) Reply(f func()) {
 func (c *Conn) drain() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for len(c.unsent) > 0 {
-		batch := c.unsent
+	for c.unsent != nil {
+		next := c.unsent
 		c.unsent = nil
 		c.mu.Unlock()
-		_, err := c.conn.Write(batch)
+		err := next.writeTo(c.conn)
+		next.recycle()
 		c.mu.Lock()
 		if err != nil {
 			c.failLocked(err)

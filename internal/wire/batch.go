@@ -1,0 +1,78 @@
+package wire
+
+import (
+	"fmt"
+	"io"
+	"sync"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	"sublet.example/sublet/api/apipb"
+	"sublet.example/sublet/internal/link"
+)
+
+const (
+	// itemSize stands for a message, and for each entry of its lists, in the bound on what waits.
+	itemSize = 256
+	// maxRecycled keeps a rare large batch from pinning its memory.
+	maxRecycled = 64 << 10
+)
+
+// batch is the messages of one write. Links share a few, so an idle link holds none and a beat makes little garbage.
+type batch struct {
+	messages []Message
+	size     int // About what they take, in bytes.
+
+	// The copies that messages point to. When these grow, the older pointers stay good.
+	reports []link.Report
+	orders  []link.Order
+	encoded []byte
+}
+
+var batches = sync.Pool{New: func() any { return new(batch) }}
+
+func (b *batch) add(m Message) {
+	b.size += itemSize
+	switch {
+	case m.Report != nil:
+		r := m.Report
+		b.size += itemSize * (len(r.Held) + len(r.Answers) + len(r.Ends))
+		b.reports = append(b.reports, *r)
+		m.Report = &b.reports[len(b.reports)-1]
+	case m.Order != nil:
+		o := m.Order
+		b.size += itemSize * (len(o.Starts) + len(o.Stops) + len(o.Settled))
+		for _, s := range o.Starts {
+			b.size += apipb.SpecSize(s.Spec)
+		}
+		b.orders = append(b.orders, *o)
+		m.Order = &b.orders[len(b.orders)-1]
+	case m.LogChunk != nil:
+		b.size += len(m.LogChunk.Data)
+	}
+	b.messages = append(b.messages, m)
+}
+
+func (b *batch) writeTo(w io.Writer) (err error) {
+	for _, m := range b.messages {
+		frame := encode(m)
+		b.encoded = protowire.AppendVarint(b.encoded, uint64(proto.Size(frame)))
+		if b.encoded, err = (proto.MarshalOptions{UseCachedSize: true}).MarshalAppend(b.encoded, frame); err != nil {
+			return fmt.Errorf("encode: %w", err)
+		}
+	}
+	_, err = w.Write(b.encoded)
+	return err
+}
+
+func (b *batch) recycle() {
+	if b.size > maxRecycled {
+		return
+	}
+	clear(b.messages)
+	clear(b.reports)
+	clear(b.orders)
+	*b = batch{messages: b.messages[:0], reports: b.reports[:0], orders: b.orders[:0], encoded: b.encoded[:0]}
+	batches.Put(b)
+}

@@ -70,7 +70,7 @@ func TestEveryFieldSurvives(t *testing.T) {
 	survives(t, resultTo, resultFrom)
 	survives(t, headTo, headFrom)
 	survives(t, nodeTo, nodeFrom)
-	survives(t, storedTo, storedFrom)
+	survives(t, new(recordSpace).fillStored, storedFrom)
 	survives(t, filterTo, filterFrom)
 }
 

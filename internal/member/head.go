@@ -72,8 +72,8 @@ func nodeFrom(m *pb.Node) ledger.Node {
 	}
 }
 
-func storedTo(s ledger.Stored) *pb.Record {
-	m := recordTo(s.Record)
+func (space *recordSpace) fillStored(s ledger.Stored) *pb.Record {
+	m := space.fill(s.Record)
 	m.Digest, m.Place = uint64(s.Digest), s.Place
 	return m
 }

@@ -8,6 +8,8 @@ import (
 	"iter"
 
 	"google.golang.org/protobuf/encoding/protodelim"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 
 	"sublet.example/sublet/internal/ledger"
 	pb "sublet.example/sublet/proto/sublet/ledger/v1"
@@ -19,10 +21,22 @@ const (
 	maxChunk       = 64 << 20 // Bytes. Only the head, with its policies and mail, comes anywhere near.
 )
 
+// writeSnapshot reuses its messages and its buffer. Otherwise it would make garbage enough for a whole collection.
 func writeSnapshot(w io.Writer, s *ledger.Snapshot, at clock) error {
-	put := func(c *pb.Chunk) error {
-		_, err := protodelim.MarshalTo(w, c)
+	var buffer []byte
+	put := func(c *pb.Chunk) (err error) {
+		buffer = protowire.AppendVarint(buffer[:0], uint64(proto.Size(c)))
+		if buffer, err = (proto.MarshalOptions{UseCachedSize: true}).MarshalAppend(buffer, c); err == nil {
+			_, err = w.Write(buffer)
+		}
 		return err
+	}
+	spaces, records := make([]recordSpace, chunkLength), make([]*pb.Record, chunkLength)
+	putRecords := func(stored []ledger.Stored) error {
+		for i, r := range stored {
+			records[i] = spaces[i].fillStored(r)
+		}
+		return put(&pb.Chunk{Records: records[:len(stored)]})
 	}
 	if err := put(&pb.Chunk{Format: snapshotFormat, Clock: clockTo(at), Head: headTo(s.Head)}); err != nil {
 		return err
@@ -30,7 +44,7 @@ func writeSnapshot(w io.Writer, s *ledger.Snapshot, at clock) error {
 	if err := inChunks(s.Nodes(), func(n []ledger.Node) error { return put(&pb.Chunk{Nodes: each(n, nodeTo)}) }); err != nil {
 		return err
 	}
-	if err := inChunks(s.Records(), func(r []ledger.Stored) error { return put(&pb.Chunk{Records: each(r, storedTo)}) }); err != nil {
+	if err := inChunks(s.Records(), putRecords); err != nil {
 		return err
 	}
 	return put(&pb.Chunk{Last: true})

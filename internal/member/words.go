@@ -85,19 +85,36 @@ func endTo(e container.End) *pb.End {
 	if e == (container.End{}) {
 		return nil
 	}
-	return &pb.End{Reason: uint32(e.Reason), ExitCode: e.ExitCode, Detail: []byte(e.Detail)}
+	return setEnd(new(pb.End), e)
+}
+
+func setEnd(m *pb.End, e container.End) *pb.End {
+	m.Reason, m.ExitCode, m.Detail = uint32(e.Reason), e.ExitCode, append(m.Detail[:0], e.Detail...)
+	return m
 }
 
 func endFrom(m *pb.End) container.End {
 	return container.End{Reason: container.Reason(m.GetReason()), ExitCode: m.GetExitCode(), Detail: string(m.GetDetail())}
 }
 
-func recordTo(r container.Record) *pb.Record {
-	return &pb.Record{
-		Id: string(r.ID), Pool: r.Pool, Node: r.Node, Cpu: int64(r.Request.CPU), Memory: int64(r.Request.Memory),
-		State: uint32(r.State), Stopping: r.Stopping, End: endTo(r.End), Refusal: uint32(r.Refusal),
-	}
+// recordSpace is room for one record's message, which may be filled again and again.
+type recordSpace struct {
+	record pb.Record
+	end    pb.End
 }
+
+func (s *recordSpace) fill(r container.Record) *pb.Record {
+	s.record = pb.Record{
+		Id: string(r.ID), Pool: r.Pool, Node: r.Node, Cpu: int64(r.Request.CPU), Memory: int64(r.Request.Memory),
+		State: uint32(r.State), Stopping: r.Stopping, Refusal: uint32(r.Refusal),
+	}
+	if r.End != (container.End{}) {
+		s.record.End = setEnd(&s.end, r.End)
+	}
+	return &s.record
+}
+
+func recordTo(r container.Record) *pb.Record { return new(recordSpace).fill(r) }
 
 func recordFrom(m *pb.Record) container.Record {
 	return container.Record{

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"sublet.example/sublet/internal/authority"
+	"sublet.example/sublet/internal/garbage"
 	"sublet.example/sublet/internal/member"
 	"sublet.example/sublet/internal/metrics"
 	"sublet.example/sublet/internal/server"
@@ -37,6 +38,7 @@ func (*brokerCmd) Help() string {
 }
 
 func (c *brokerCmd) Run(ctx context.Context, log *slog.Logger) error {
+	garbage.CollectSeldom()
 	options, self, err := c.options(log)
 	if err != nil {
 		return badInput(err)

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"sublet.example/sublet/internal/authority"
+	"sublet.example/sublet/internal/garbage"
 	"sublet.example/sublet/internal/member"
 	"sublet.example/sublet/internal/metrics"
 	"sublet.example/sublet/internal/pki"
@@ -106,6 +107,7 @@ type ledgerServeCmd struct {
 }
 
 func (c *ledgerServeCmd) Run(ctx context.Context, log *slog.Logger) error {
+	garbage.CollectSeldom()
 	credentials, err := c.Credentials()
 	if err != nil {
 		return badInput(err)

@@ -10,6 +10,7 @@ import (
 
 	"sublet.example/sublet/client"
 	"sublet.example/sublet/internal/authority"
+	"sublet.example/sublet/internal/garbage"
 	"sublet.example/sublet/internal/metrics"
 	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/internal/scheduler"
@@ -27,6 +28,7 @@ type schedulerCmd struct {
 }
 
 func (c *schedulerCmd) Run(ctx context.Context, log *slog.Logger) error {
+	garbage.CollectSeldom()
 	credentials, err := c.Credentials()
 	if err != nil {
 		return badInput(err)

@@ -11,6 +11,7 @@ import (
 
 	"sublet.example/sublet/client"
 	"sublet.example/sublet/client/session"
+	"sublet.example/sublet/internal/garbage"
 	"sublet.example/sublet/internal/history"
 	"sublet.example/sublet/internal/history/schedtap"
 	"sublet.example/sublet/internal/policy"
@@ -28,6 +29,7 @@ const (
 
 // runScheduler is one life of the batch scheduler, with the scenario's tasks, the probes and the taps round it.
 func (a *assignment) runScheduler(ctx context.Context) (err error) {
+	garbage.CollectSeldom()
 	s, err := a.Source.load()
 	if err != nil {
 		return err

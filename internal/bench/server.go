@@ -7,12 +7,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"sublet.example/sublet/internal/garbage"
 	"sublet.example/sublet/internal/member"
 	"sublet.example/sublet/internal/server"
 )
 
 // runServer is one life of a broker, of a member of the ledger, or of both.
 func (a *assignment) runServer(ctx context.Context) error {
+	garbage.CollectSeldom()
 	self := a.Plan.Servers[a.Server]
 	group, ctx := errgroup.WithContext(ctx)
 	var local *member.Member

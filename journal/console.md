@@ -1,0 +1,49 @@
+# The console: rendered by brokers, and read-only
+
+## Where pages are made
+
+A browser has no client certificate, so something on the operator's machine has to hold one. These were weighed on paper;
+only the last was built.
+
+| way | against it |
+| --- | --- |
+| A script that calls the JSON API through a local proxy | The proxy would pass the API on with an operator's certificate, so one flaw in it throws the stop switch. The explanations would be written twice |
+| `sublet console` renders pages from the API | Its charts would start empty, at the very moment when somebody opens it to see what has just happened |
+| **Brokers render, and `sublet console` relays a few paths** | Each broker samples all the others every 2 s, which grows with the square of their number. Not measured beyond three |
+
+With the last, the worst that a break-in at the relay gives is a look. For the same reason there are no buttons.
+
+A cookie alone is not enough on loopback: browsers send it to every port of 127.0.0.1, another user's server included. So it is
+scoped to a random path as well, and that is why every link in a page is relative.
+
+## What had to be added beneath it
+
+- **Kills by reason.** Brokers counted the ends that nodes reported. That leaves out `node_lost` for a silent node, which only
+  the ledger declares; it can count an end again when a node relinks; and it restarts with the broker. A chart from it would be
+  blank for a rack that lost power. The ledger now keeps 13 counters for each pool.
+- **Pressure.** A mean over 20,000 nodes hides the 200 that suffer, so each broker keeps a histogram in its running totals, and
+  the chart has the median node and the 99th percentile. In the demo's first two surges the median rises to 5% and the tail to about 20%.
+- **The latest kills.** Records have no time, and lists were by id. Their place in the pool's stream of ends gives the order for free.
+
+## The heat map
+
+It is one canvas, fed eight bytes a node. The names are most of the reply, so they are sent only when their hash changes.
+My first layout used whole pixels: at 20,000 nodes 3 px did not fit, and 2 px left half of the card empty. Small squares now take
+fractions of a pixel.
+
+## At 20,000 nodes
+
+From the same two runs as [the commands](operator-commands.md), with simulated nodes on an overloaded machine, through the relay.
+
+| milliseconds: median (slowest) of seven | 98a51ed | 889d44e |
+| --- | --- | --- |
+| overview | 197 (397) | 51 (158) |
+| heat map, with names | 88 (188) | 60 (563) |
+| nodes | 72 (213) | 43 (187) |
+| a node | 49 (90) | 48 (171) |
+| containers | 54 (79) | 66 (141) |
+| a container | 23 (42) | 22 (111) |
+| Chromium, from the request until the heat map is drawn: three loads | 584, 768, 894 | 395, 790, 470 |
+
+A list of containers reads the whole ledger on its leader. So no page repeats one by itself: a node's page refreshes its
+figures and leaves its lists.

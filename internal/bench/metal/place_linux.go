@@ -40,6 +40,7 @@ func (p *Place) Fit(s *scenario.Scenario, nodes []scenario.Node) error {
 	if err := cmp.Or(checkScenario(s), p.allot(s, nodes)); err != nil {
 		return fmt.Errorf("real: %w", err)
 	}
+	p.Threads = max(1, s.Batch.ThreadsPerCore)
 	if os.Geteuid() != 0 {
 		return errors.New("real: it must run as root, to make cgroups and namespaces")
 	}
@@ -171,7 +172,7 @@ func warm(size grant.Bytes, out io.Writer) error {
 		rate, err = touchOnce(sample)
 	}
 	if err == nil && rate >= fastRate {
-		_, err = touchOnce(size + size/4) // The kernel does not hand out exactly the same pages again.
+		_, err = touchOnce(min(5*size, available()/16*15)) // The kernel goes on to hand out pages that were not among these.
 	} else if err == nil && size > sample {
 		fmt.Fprintf(out, "Warning: this machine faults in memory at only %.1f GiB/s, as when its host takes free memory back. "+
 			"A service that falls behind its load for that reason will count as hurt.\n", rate)
@@ -255,7 +256,7 @@ func (p *Place) Task(simulated *container.Spec) *container.Spec {
 	spec.Image, spec.Dir = "", ""
 	spec.Command = []string{
 		p.program(), Command, roleTask, strconv.FormatInt(int64(spec.Request.CPU), 10),
-		strconv.FormatInt(int64(spec.Request.Memory), 10), strconv.FormatBool(p.CopyMemory),
+		strconv.FormatInt(int64(spec.Request.Memory), 10), strconv.FormatBool(p.CopyMemory), strconv.Itoa(p.Threads),
 	}
 	return &spec
 }

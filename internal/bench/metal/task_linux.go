@@ -35,20 +35,21 @@ func workOf(spec *container.Spec) time.Duration {
 // copies until it has had its CPU time. Like a simulated one, it ignores notice, never runs faster than its request,
 // and never makes up for time that it lost.
 func runTask(args []string) error {
-	if len(args) < 3 {
-		return errors.New("a task needs its CPU, its memory, whether to copy, and its run time")
+	if len(args) < 4 {
+		return errors.New("a task needs its CPU, its memory, whether to copy, its threads, and its run time")
 	}
 	cpu, badCPU := strconv.ParseInt(args[0], 10, 32)
 	memory, badMemory := strconv.ParseInt(args[1], 10, 64)
 	copies, badCopies := strconv.ParseBool(args[2])
+	perCore, badThreads := strconv.Atoi(args[3])
 	region, err := reserve(max(memory-memory/256-int64(taskOverhead), 2*chunk), false)
-	if err := cmp.Or(badCPU, badMemory, badCopies, err); err != nil {
+	if err := cmp.Or(badCPU, badMemory, badCopies, badThreads, err); err != nil {
 		return err
 	}
 	signal.Ignore(unix.SIGTERM)
 	request := grant.MilliCPU(max(1, cpu))
 	work := workOf(&container.Spec{Args: args, Request: grant.Resources{CPU: request}})
-	threads := int((request + grant.Core - 1) / grant.Core)
+	threads := int((request*grant.MilliCPU(max(1, perCore)) + grant.Core - 1) / grant.Core)
 	runtime.GOMAXPROCS(threads + 1)
 	var all sync.WaitGroup
 	for i := range threads {

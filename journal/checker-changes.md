@@ -27,3 +27,25 @@ One change went the other way (8bb82fa). `shrink_seen` and `lend_seen` counted f
 One report looked like the checker's mistake and was left to stand. After a restart, the scheduler's client showed grants
 before it had read the ends that they reflected, and `over_grant` fired on three nodes. Clearing the checker's own count at a
 restart would have silenced it. The client was fixed instead.
+
+## A review against the design
+
+Each change was read afresh against the design's own words, after the [audit](audit.md) had been written without sight of this code.
+Every excuse had a sound cause. Three reached further than their cause, and are now bounded by it.
+
+| Change | As strict as the promise? | What was done |
+| --- | --- | --- |
+| A late fall (9fcb960) | No. The cause is the time that a kill takes, but the excuse lasted for the whole fade. With 1 core running under an old target of 8, a late fall to 0 bought 13 s | The fall counts in full from 2 s after the hold |
+| Held heartbeats (17e62ed) | Looser than "2 s and 8 s", but that follows from the rule that a heartbeat counts for 10 s, and `docs/promises.md` now says so. One part was too loose: a hold of over 10 s earned the whole 10 s, though what it releases must not count. That hid the very bug of counting an old heartbeat | Such a hold earns nothing |
+| A chain of holds (bcd22d2) | Yes, given the above. The same limit now covers each link | Nothing more |
+| A death that a pause interrupted (bcd22d2) | No. The dead container could keep its room for ever, which would hide a victim left throttled. The same was true of the older excuse for one killed within 200 ms of the wake | Both end 2 s after the wake, plus the time to free the node's allocated memory at 12 GiB/s |
+| `placing_gap_ms` (17e62ed) | It is a figure, not a promise. A gap ends early only with an open grant in hand and no request waiting, so no unanswered request is hidden. It is shorter than the format's wording for a node that refused and was not asked again | Nothing |
+| Search for a fault's nodes (a2e341b) | Yes. It excuses nothing | Nothing |
+| Real nodes among simulated ones (641b982) | Yes. The 500 ms for a kernel's counters goes only to the real nodes, and only for use, not for allocations | Nothing |
+| Paced handshakes of simulated nodes (d51c99a) | Yes. It is in the harness, and changes no limit, load or seed. A turn is given up while waiting for the broker, and a muted write is queued, so a cut-off node can't starve the others. It smooths the storm of redials that brokers meet to what the processes' cores can compute, which they could not pass before either. The same commit leaves the time before the start out of the printed lag, which no verdict uses | Nothing |
+
+Each new line has a test on both sides. With all three, seeds 1 to 15,000 of the search pass, and so do `rush-blackout`, `rush-faults`
+and `rush-delay` on three seeds each at a hundredth of their size, and `every-fault` at its own (all simulated).
+
+Two allowances of the first version have no ground in the design, and stand: a message is taken to have been up to 250 ms on its way,
+and a real node's use may pass the amount for 500 ms. Both are in `docs/reports.md`.

@@ -16,13 +16,17 @@ const (
 	// realUseSteps is how long use must stay over the grant on a real kernel, whose counters can't be read at the
 	// instant that a step ends, and which charges a dying process's teardown to batch.
 	realUseSteps = 5
+
+	// freeRate is how much memory a killed container gives back in a second.
+	freeRate = 12 * grant.GiB
 )
 
 // bounds is the state of the over_grant checks that run at each step.
 type bounds struct {
 	peak grant.Resources // The most that the grant allowed at any time in this step.
-	// dying is what is still held by containers that were stopped in time after a pause.
-	dying grant.Resources
+	// dying is what is still held by containers that were stopped in time after a pause. It is excused until goneBy.
+	dying  grant.Resources
+	goneBy time.Duration
 
 	overAllocated latch
 	// How many steps in a row each has lasted.
@@ -43,13 +47,17 @@ func lasted(steps *int, holds bool, limit int) bool {
 func (n *Node) checkWithinGrant(s *history.Step) {
 	g, b := &n.grant, &n.bounds
 	left := g.left(s.At)
-	allowed := b.peak.Max(left).Add(b.dying)
-	b.peak = left.Add(b.dying)
+	dying := b.dying
+	if s.At > b.goneBy {
+		dying = grant.Resources{}
+	}
+	allowed := b.peak.Max(left).Add(dying)
+	b.peak = left.Add(dying)
 	if n.waking(s.At - history.StepLength) {
 		b.peak = b.peak.Max(g.allocated)
 		return
 	}
-	if held := g.allocated.Sub(b.dying); b.overAllocated.rises(!held.Fits(left)) {
+	if held := g.allocated.Sub(dying); b.overAllocated.rises(!held.Fits(left)) {
 		n.violate(OverGrant, s.At, "allocations were %v, and the amount %v; %s", held, left, g.describeLease(s.At))
 	}
 	patience := 0

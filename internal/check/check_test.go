@@ -55,17 +55,17 @@ func TestOverGrant(t *testing.T) {
 			s.end("a", container.LeaseExpired)
 		}
 	}
-	fallsAt := func(age time.Duration) func(*story) {
+	fallsAt := func(age, goneAt time.Duration) func(*story) {
 		return func(s *story) {
 			s.start("a", size(4, 2))
 			s.renewing = false
 			s.wait(age)
 			s.setTarget(small)
-			s.wait(16*sec - age)
+			s.wait(goneAt - age)
 			s.end("a", container.LeaseExpired)
 		}
 	}
-	pausedWhile := func(dead bool) func(*story) {
+	pausedWhile := func(dead bool, goneAfter time.Duration) func(*story) {
 		return func(s *story) {
 			s.start("a", size(4, 8))
 			if s.renewing = false; dead {
@@ -74,15 +74,17 @@ func TestOverGrant(t *testing.T) {
 			s.tap.Changed(s.now, history.Paused)
 			s.wait(25 * sec)
 			s.tap.Changed(s.now, history.Healthy)
-			s.wait(5 * tick)
+			s.wait(goneAfter)
 			s.end("a", container.LeaseExpired)
 		}
 	}
 	tell(t, OverGrant, []tale{
-		{"killed before a pause, and slow to go after it", nearMiss, pausedWhile(true)},
-		{"not killed until 500 ms after it", "allocations were", pausedWhile(false)},
-		{"the fade starts from a fallen amount", "allocations were", fallsAt(13*sec - tick)},
-		{"unless the fall came too late to kill for", nearMiss, fallsAt(13 * sec)},
+		{"killed before a pause, and slow to go after it", nearMiss, pausedWhile(true, 26*tick)},
+		{"but no slower than 2 s and its memory's time", "allocations were", pausedWhile(true, 27*tick)},
+		{"not killed until 500 ms after it", "allocations were", pausedWhile(false, 5*tick)},
+		{"the fade starts from a fallen amount", "allocations were", fallsAt(13*sec-tick, 16*sec)},
+		{"unless the fall came too late to kill for", nearMiss, fallsAt(13*sec, 17*sec)},
+		{"which counts 2 s after the hold", "allocations were", fallsAt(13*sec, 17*sec+tick)},
 		{"admitted up to the target", nearMiss, func(s *story) { s.start("a", size(8, 32)); s.step.Batch = size(8, 32); s.wait(sec) }},
 		{"admitted past its CPU", "was admitted", func(s *story) { s.start("a", size(8, 2)); s.start("b", size(0.001, 2)) }},
 		{"admitted past its memory", "was admitted", func(s *story) { s.start("a", size(1, 33)) }},
@@ -234,6 +236,15 @@ func TestGrewWhileCutOff(t *testing.T) {
 	released := func(do string, after, renews time.Duration) func(*story) {
 		return func(s *story) { s.strike(brokers(do, 0), after); renewsFor(renews, scheduler("kill"))(s) }
 	}
+	// Renewals stop in time, and one more comes after the release.
+	renewsAgain := func(heldFor time.Duration) func(*story) {
+		return func(s *story) {
+			released("deafen", heldFor, 8*sec)(s)
+			s.renewing = false
+			s.wait(3 * sec)
+			s.renew(s.report())
+		}
+	}
 	// The scheduler freezes behind a partition that ends 2 s later. A broker goes deaf the given time in, until 6 s.
 	chained := func(deafAt time.Duration) func(*story) {
 		return func(s *story) {
@@ -248,6 +259,8 @@ func TestGrewWhileCutOff(t *testing.T) {
 		{"a hold that begins after they have arrived", "at least 11s", chained(3 * sec)},
 		{"heartbeats that the network held for 4 s", nearMiss, released("deafen", 4*sec, 12*sec)},
 		{"add no more than that", "at least 13s", released("deafen", 4*sec, 13*sec)},
+		{"held for 10 s", nearMiss, renewsAgain(10 * sec)},
+		{"held for longer, they are too old to count", "at least 11s", renewsAgain(10*sec + tick)},
 		{"T9: those that a paused broker held add nothing", "at least 9s", released("pause", 4*sec, 9*sec)},
 		{"renewed for 8 s without the scheduler", nearMiss, renewsFor(8*sec, scheduler("kill"))},
 		{"for 9 s", "renewed at least 9s after the scheduler", renewsFor(9*sec, scheduler("partition"))},

@@ -178,8 +178,10 @@ func (t *timeline) delays(node int, from, to time.Duration) (heldUp bool, late t
 }
 
 // release returns when the network let go of a heartbeat that was sent at from, if that was before to. One fault may
-// release it into another, which need only have begun by the time that it gets there.
+// release it into another, which need only have begun by the time that it gets there. One that is released after
+// the echo limit is too old to count, so that hold adds nothing.
 func (t *timeline) release(from, to, delay time.Duration) time.Duration {
+	to = min(to, from+echoLimit)
 	for before := never; before != from; {
 		before = from
 		for i := range t.faults {

@@ -13,8 +13,9 @@ import (
 const (
 	// reportsKept bounds the reports that a renewal may still answer. An agent sends a few a second at most.
 	reportsKept = 1024
-	// lateFall is the end of a hold in which a fall of the target no longer lowers what the fade starts from.
-	// The fade would pass the work that is there at once, and no kill takes no time.
+	// lateFall is the end of a hold in which a fall of the target does not at once lower what the fade starts from.
+	// The fade would pass the work that is there at once, and no kill takes no time. The fall counts in full from as
+	// long after the hold.
 	lateFall = 2 * time.Second
 )
 
@@ -39,6 +40,7 @@ type nodeGrant struct {
 	// amount is the most that the grant's amount can be, before the fade. It stands still once the hold has ended.
 	amount   grant.Resources
 	followed grant.Resources // The target that amount follows: target, but for a late fall.
+	fallen   grant.Resources // What amount would be if it followed a late fall too.
 }
 
 type sentReport struct {
@@ -77,18 +79,23 @@ func (g *nodeGrant) follow(at time.Duration) {
 	if g.holding(at) {
 		g.followed = g.followed.Max(g.target)
 		g.amount = g.followed.Max(g.amount.Min(g.allocated))
+		g.fallen = g.target.Max(g.fallen.Min(g.allocated))
 	}
 }
 
 // left returns what the fade has left of the amount.
 func (g *nodeGrant) left(at time.Duration) grant.Resources {
-	switch age := at - g.leaseStart; {
+	age, amount := at-g.leaseStart, g.amount
+	if age > g.lease.Hold+lateFall {
+		amount = g.fallen
+	}
+	switch {
 	case age <= g.lease.Hold:
-		return g.amount
+		return amount
 	case age >= g.lease.Expiry:
 		return grant.Resources{}
 	default:
-		return g.amount.Scale(float64(g.lease.Expiry-age) / float64(g.lease.Expiry-g.lease.Hold))
+		return amount.Scale(float64(g.lease.Expiry-age) / float64(g.lease.Expiry-g.lease.Hold))
 	}
 }
 

@@ -42,7 +42,10 @@ func (f *facts) shows(x fault, name string) bool {
 		return before && !answered(func(c *record.Call) bool { return c.Method == "Heartbeat" && c.Sent > from+wakeBound })
 	}
 	return len(f.grants[name]) > 0 && f.grants[name][0].at < from &&
-		!slices.ContainsFunc(f.admitted[name], func(s *story) bool { return s.asked > from && s.acknowledged < until })
+		!slices.ContainsFunc(f.admitted[name], func(s *story) bool {
+			// An intent on a lost node is answered as acknowledged, without the node.
+			return s.asked > from && s.acknowledged < until && (len(s.ends) == 0 || s.ends[0].Reason != "REASON_NODE_LOST")
+		})
 }
 
 // workResumes: after the last fault, every node that is up has a grant again.

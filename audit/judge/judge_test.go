@@ -229,6 +229,11 @@ var tales = map[string]func(t *tale, bad bool){
 		t.run("x", 10, 12, "REASON_NODE_LOST")
 		t.add(pick(bad, 60.15, 60.25), record.Event{Life: &record.Life{ID: "x", Node: "n"}})
 	},
+	"ended-means-gone/slow to go after a pause": func(t *tale, bad bool) {
+		t.fault(12, 60, record.Pause, record.Node, "n")
+		t.run("x", 10, 12, "REASON_NODE_LOST")
+		t.add(pick(bad, 62.15, 62.25), record.Event{Census: &record.Census{Node: "n", IDs: []string{"x"}}})
+	},
 	"true-reasons/a wrong code": func(t *tale, bad bool) {
 		t.run("x", 10, 20, "REASON_EXITED")
 		t.add(20.1, record.Event{Life: &record.Life{ID: "x", Node: "n", Exit: new(pick(bad, 0, 7))}})

@@ -45,19 +45,22 @@ func (c *Core) Saved(now mono.Time, mark Mark) {
 
 // Snapshot returns the queue as it will be once everything unsaved is stored.
 func (c *Core) Snapshot() Snapshot {
-	s := c.unsortedSnapshot()
+	s := c.unsortedSnapshot(nil)
 	s.sort()
 	return s
 }
 
-// unsortedSnapshot does the part of Snapshot that needs the Core.
-func (c *Core) unsortedSnapshot() Snapshot {
-	tasks := c.history.appendTo(make([]Task, 0, len(c.history.ring)+len(c.tasks)))
+// unsortedSnapshot does the part of Snapshot that needs the Core. It fills buffer, which may be nil.
+func (c *Core) unsortedSnapshot(buffer []Task) Snapshot {
+	tasks := c.history.appendTo(slices.Grow(buffer[:0], c.size()))
 	for _, t := range c.tasks {
 		tasks = append(tasks, t.Task)
 	}
 	return Snapshot{Queue: c.queue, Mark: c.mark(), Tasks: tasks}
 }
+
+// size returns how many tasks a snapshot would hold.
+func (c *Core) size() int { return len(c.history.ring) + len(c.tasks) }
 
 // sort orders the unfinished tasks, which follow the final ones.
 func (s *Snapshot) sort() {

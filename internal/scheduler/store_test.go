@@ -142,7 +142,7 @@ func TestRewritesBoundTheFileAndLoseNothing(t *testing.T) {
 			t.Fatal(err)
 		}
 		if s.wantsRewrite() {
-			s.startRewrite(core.unsortedSnapshot())
+			s.startRewrite(core.unsortedSnapshot(nil))
 			rewrites++
 		}
 	}

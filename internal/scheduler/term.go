@@ -161,10 +161,11 @@ func (t *term) saveOnce(last *Changes) error {
 	var changes Changes
 	var snapshot *Snapshot
 	var saved chan struct{}
+	room := t.roomForSnapshot()
 	_ = t.use(func(mono.Time) error {
 		changes, saved, t.nextSave = t.Unsaved(last.Tasks), t.nextSave, make(chan struct{})
-		if t.store.wantsRewrite() {
-			snapshot = new(t.unsortedSnapshot())
+		if room != nil {
+			snapshot = new(t.unsortedSnapshot(room))
 		}
 		return nil
 	})
@@ -190,6 +191,24 @@ func (t *term) saveOnce(last *Changes) error {
 	})
 	close(saved)
 	return nil
+}
+
+// roomForSnapshot returns nil unless a rewrite is due. Getting the memory takes longer than filling it, so it is
+// not done under the lock, where every answer and end would wait for it.
+func (t *term) roomForSnapshot() []Task {
+	size := -1
+	_ = t.use(func(mono.Time) error {
+		if t.store.wantsRewrite() {
+			size = t.size()
+		}
+		return nil
+	})
+	if size < 0 {
+		return nil
+	}
+	room := make([]Task, size+size/16)
+	clear(room) // Now, so that the kernel maps its pages.
+	return room
 }
 
 func (t *term) wakeWaiters(saved []Task) {

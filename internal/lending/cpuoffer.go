@@ -36,9 +36,9 @@ type cpuOffer struct {
 }
 
 // step takes a reading and the cores that batch fills, and makes the offer's large falls.
-func (o *cpuOffer) step(now mono.Time, r *reading, d *demand, filled float64) {
-	inflation := crowd{r.capacity, d.level}.burden() * filled
-	idle := r.capacity - d.level - max(0, inflation-maxInflation*r.capacity) - r.unproven.cpu
+func (o *cpuOffer) step(now mono.Time, r *reading, d *estimate, filled float64) {
+	inflation := d.burden() * filled
+	idle := r.capacity - d.demand - max(0, inflation-maxInflation*r.capacity) - r.unproven.cpu
 	if !o.begun {
 		o.fast, o.level, o.begun = idle, idle, true
 	}

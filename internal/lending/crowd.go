@@ -1,18 +1,34 @@
 package lending
 
-const (
-	// hotShare is the services' share of the machine above which idle-priority batch no longer yields in time.
-	// Below it, the services can count on the same share of batch's cores as lies between their use and this mark.
-	hotShare = 0.95
-	// interference is how much dearer the services' work is when batch fills every idle core.
-	interference = 0.1
-)
+import "math"
+
+// hotShare is the services' share of the machine above which idle-priority batch no longer yields in time.
+// Below it, the services can count on the same share of batch's cores as lies between their use and this mark.
+const hotShare = 0.95
 
 // crowd is a machine with so much demand on it, and says what batch would do to the services there.
-type crowd struct{ capacity, demand float64 }
+type crowd struct {
+	capacity, demand float64
+	// interference is how much dearer the services' work is when batch fills every idle core, through shared caches
+	// and memory.
+	interference float64
+}
+
+// plus returns the machine with more demand on it.
+func (c crowd) plus(cores float64) crowd {
+	c.demand += cores
+	return c
+}
+
+// explain returns the demand at which the services use so many cores beside so much batch.
+func (c crowd) explain(used, batch float64) float64 {
+	// The lesser root of used = demand x (1 + interference x batch / (capacity - demand)).
+	sum := c.capacity + used + c.interference*batch
+	return (sum - math.Sqrt(max(0, sum*sum-4*used*c.capacity))) / 2
+}
 
 // burden is the cores that each core of batch adds to the services' use.
-func (c crowd) burden() float64 { return interference * c.demand / max(c.capacity-c.demand, 1e-3) }
+func (c crowd) burden() float64 { return c.interference * c.demand / max(c.capacity-c.demand, 1e-3) }
 
 // room is the cores that batch gets with no limit.
 func (c crowd) room() float64 { return max(0, c.capacity-c.demand) / (1 + c.burden()) }

@@ -16,6 +16,7 @@ const (
 // dips learns whether a node's deep dips in idle CPU pass by themselves, as spikes do, or last, as a surge does.
 type dips struct {
 	held    float64 // The requests at the start of the present dip. Zero outside one.
+	began   mono.Time
 	seconds int
 	passing float64      // The recent share of dips that passed in time.
 	long    [2]mono.Time // When the last two passed that used up much of a minute's slack.
@@ -24,7 +25,7 @@ type dips struct {
 func (p *dips) add(now mono.Time, speed, available, held float64) {
 	switch {
 	case p.held == 0 && speed < dipBelow:
-		p.held, p.seconds = held, 0
+		p.held, p.began, p.seconds = held, now, 0
 	case p.held == 0:
 	case available > p.held*dipOver:
 		if p.seconds >= 3 && p.seconds < longestDip {

@@ -14,7 +14,7 @@ import (
 // peaks that keep returning. Inside the package CPU is counted in cores and memory in GiB.
 type lender struct {
 	meter    meter
-	demand   demand
+	estimate estimate
 	limiter  limiter
 	squeeze  squeeze
 	guard    MemoryGuard
@@ -72,14 +72,14 @@ func (p *lender) Decide(s *host.Sample, containers []host.Container, d *Decision
 }
 
 func (p *lender) eachStep(now mono.Time, containers []host.Container, r *reading, b batch, d *Decision) {
-	p.demand.add(r)
-	room := crowd{r.capacity, p.demand.level}.room()
+	p.estimate.add(r, min(p.limiter.limit, b.held.cpu))
+	room := p.estimate.room()
 	// Cores that batch was allowed, but whose threads waited all the same, did it no good.
 	speed := min(fill(p.allowed(r), b.held.cpu), max(fill(r.batch, b.held.cpu), 1-r.batchPressure))
-	limit, available := p.limiter.next(r, &p.demand)
+	limit, available := p.limiter.next(r, &p.estimate)
 	p.squeeze.step(now, containers, speed, r, available, d)
-	p.cpu.step(now, r, &p.demand, min(available, b.held.cpu))
-	p.second.add(r, p.demand.level, available, p.cpu.offer)
+	p.cpu.step(now, r, &p.estimate, min(available, b.held.cpu))
+	p.second.add(r, p.estimate.demand, available, p.cpu.offer)
 
 	d.Limits.CPU, d.Usage.Reserve.CPU = milli(limit), milli(room-limit)
 	d.Usage.Services.CPU, d.Usage.Batch.CPU, d.Usage.Pressure = milli(r.used), milli(r.batch), float32(r.pressure)
@@ -89,7 +89,7 @@ func (p *lender) eachStep(now mono.Time, containers []host.Container, r *reading
 // them, its own counter is the better witness.
 func (p *lender) allowed(r *reading) float64 {
 	idle := r.capacity - r.used
-	if r.batch > min(0.8*p.limiter.limit, idle-3*p.demand.deviation) && r.batch > 0 {
+	if r.batch > min(0.8*p.limiter.limit, idle-3*p.estimate.deviation) && r.batch > 0 {
 		return r.batch
 	}
 	return max(0, min(p.limiter.limit, idle))

@@ -132,6 +132,29 @@ func TestNoisyCountersDoNotMoveTheOffer(t *testing.T) {
 	}
 }
 
+func TestInterferenceIsLearnedAndLeftRoomFor(t *testing.T) {
+	for _, interference := range []float64{0, 0.1, 0.4} {
+		n := warmNode()
+		for i := range 12 {
+			_ = n.Start(container.ID(fmt.Sprint("c", i)), &container.Spec{Request: size(1, 2)})
+		}
+		truth := crowd{32, 14, interference}
+		var tight int
+		for step := range 900 {
+			truth.demand = min(27.5, 14+max(0, float64(step-100))/40)
+			batch := min(n.Held(host.Dying).CPU.Cores(), n.Limits.CPU.Cores(), truth.room())
+			n.Use.CPU = milli(truth.demand + truth.burden()*batch)
+			if n.run(host.Step); truth.spare(batch) < 0.2 {
+				tight++
+			}
+		}
+		learned := n.policy.(*lender).estimate.interference
+		if tight > 0 || math.Abs(learned-interference) > 0.04 || n.Limits.CPU < grant.Core {
+			t.Errorf("at %v: learned %.2f, left too little in %d steps, and ended with a limit of %v", interference, learned, tight, n.Limits.CPU)
+		}
+	}
+}
+
 func TestAJumpClosesTheOfferAndStopsBatchAtOnce(t *testing.T) {
 	n := warmNode()
 	n.fill(17)

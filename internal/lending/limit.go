@@ -6,8 +6,8 @@ const (
 	tailCores = 2.3
 	// usualStrain is a request's work as a share of its latency target, where no probe tells.
 	usualStrain = 0.125
-	// doubtWidths is the margin for not knowing the next step's demand, in standard deviations.
-	doubtWidths = 2.7
+	// The margins for not knowing the next step's demand, in standard deviations.
+	likelyWidths, rareWidths = 2, 4
 	// jamPressure is the CPU pressure at which a hot machine's services count as jammed.
 	jamPressure = 0.3
 	// flinchFor is the seconds for which batch is stopped after a step that was too tight.
@@ -37,27 +37,30 @@ type limiter struct {
 }
 
 // next returns the limit, and the cores that batch can get under it, flinches aside.
-func (l *limiter) next(r *reading, d *demand) (limit, available float64) {
+func (l *limiter) next(r *reading, d *estimate) (limit, available float64) {
 	strain := usualStrain
 	if r.slowest > 0 {
-		strain = min(r.slowest, 0.5)
+		strain = r.slowest
 	}
+	strain = min(strain*(1+d.interference), 0.5)
 	tail := tailCores * strain / (1 - strain)
 	l.heed(r)
-	feared := crowd{r.capacity, d.level + d.rise + doubtWidths*d.doubt()}
-	now := crowd{r.capacity, d.level}
-	l.watch(r, now, tail, feared.spare(feared.room()) >= tail+l.caution)
+	now, next := d.crowd, d.plus(d.rise)
+	// The tail must fit what is likely. One step alone can do with half of it, but that must fit what is rare.
+	likely, rare := next.plus(likelyWidths*d.doubt()), next.plus(rareWidths*d.doubt())
+	l.watch(r, now, tail, likely.spare(likely.room()) >= 1.1*tail+l.caution && rare.spare(rare.room()) >= tail/2+l.caution)
 	if l.wary {
-		feared.demand = max(feared.demand, l.ambushTo)
+		likely.demand = max(likely.demand, l.ambushTo)
 	}
 	if l.limit = r.capacity; !l.quiet || l.wary {
-		l.limit = feared.leaving(tail + l.caution)
+		l.limit = min(likely.leaving(1.1*tail+l.caution), rare.leaving(tail/2+l.caution))
 	}
 	available = min(l.limit, now.room())
 	// Use can't pass what is there, so a step that left the services too little may hide more demand than it shows.
 	// Batch stops until the load has shown itself.
+	last := d.last()
 	distressed := (r.pressure-l.ownPressure > jamPressure || r.strain > 1) && r.used > 0.7*r.capacity
-	if r.batch > 0 && (distressed || now.spare(min(r.batch, now.room())) < 0.9*tail) {
+	if r.batch > 0 && (distressed || last.spare(min(r.batch, last.room())) < tail) {
 		l.flinch = flinchFor
 	}
 	if l.flinch > 0 {

@@ -63,20 +63,23 @@ func (q *squeeze) eachSecond(now mono.Time, containers []host.Container, m *seco
 	if q.latest > 1.5*plan {
 		plan = q.latest
 	}
-	if hope >= b.held.cpu || speed > 0.6 && q.speeds.mean() > 0.8 || q.dips.shouldPass() {
+	if hope >= b.held.cpu || speed > 0.6 && q.speeds.mean() > 0.8 {
 		return
 	}
+	waiting := q.dips.shouldPass()
 	readings := func() string {
 		return fmt.Sprintf("services used %.1f cores and left %.1f for the %.1f that batch requested, "+
 			"too little for each container to get a third; %s grew most", m.used, m.available, b.held.cpu, q.grower)
 	}
 	for i := range containers {
-		if k := &containers[i]; k.Phase < host.Dying && q.starved(now, k, hope/b.held.cpu) && !d.Evicting(k.ID) {
+		// Waiting out a dip is for the sake of work that was done before it.
+		k := &containers[i]
+		if k.Phase < host.Dying && (!waiting || k.Started >= q.dips.began) && q.starved(now, k, hope/b.held.cpu) && !d.Evicting(k.ID) {
 			d.evict(k, container.ReclaimedCPU, readings(), 0)
 		}
 	}
 	need := q.needed(now.Sub(containers[0].Started), hope/b.held.cpu)
-	if need == 0 {
+	if need == 0 || waiting {
 		return
 	}
 	size := func(k *host.Container) grant.Resources {

@@ -10,7 +10,7 @@ const (
 	// choices is how many of the roomiest nodes are compared by outlook.
 	choices = 4
 	// A task is overdue once it is passed by one that came this share of the line's length after it, plus minPassed.
-	passedShare = 1
+	passedShare = 0.5
 	minPassed   = 8
 	// claimShare bounds the part of the fleet that is kept waiting for overdue tasks.
 	claimShare = 0.5

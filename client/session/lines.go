@@ -22,6 +22,16 @@ type line struct {
 	outbox  []api.Request // To be sent at the end of this Step.
 }
 
+// Brokers returns the addresses in the newest list of brokers, or none before the first.
+func (c *Core) Brokers() (addresses []string) {
+	for _, l := range c.lines {
+		if l.listed {
+			addresses = append(addresses, l.address)
+		}
+	}
+	return addresses
+}
+
 // Feed takes one message of a line's feed.
 func (c *Core) Feed(now mono.Time, tag Tag, feed *api.Feed) {
 	l := c.lineOf(tag)

@@ -128,8 +128,8 @@ func exitCode(err error) int {
 	errors.As(err, &exit)
 	if exit.err != nil {
 		fmt.Fprintln(os.Stderr, "sublet:", terminal.SafeLines(err.Error())) // It may quote a peer.
-		// A server can say no more than this in a handshake, and crypto/tls gives it no type.
-		if strings.Contains(err.Error(), "remote error: tls: bad certificate") {
+		// A server can say no more than this in a handshake, and it has no type. HTTP/2 may hide it.
+		if text := err.Error(); strings.Contains(text, "tls: bad certificate") || strings.Contains(text, "conn could not be established") {
 			notify("the server refused the certificate in --certs: it has expired, is revoked, or has the wrong role or CA; see 'sublet pki show'")
 		}
 	}

@@ -34,7 +34,7 @@ func newGate(config *tls.Config) *gate {
 	}
 }
 
-// handshake secures raw, or closes it.
+// handshake secures raw.
 func (g *gate) handshake(ctx context.Context, raw net.Conn) (*tls.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, link.Handshake)
 	defer cancel()
@@ -44,7 +44,6 @@ func (g *gate) handshake(ctx context.Context, raw net.Conn) (*tls.Conn, error) {
 	paced.turn.yield()
 	paced.turn = nil
 	if err != nil {
-		_ = raw.Close()
 		return nil, err
 	}
 	return conn, nil

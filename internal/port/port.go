@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"io"
 	"net"
 	"time"
 
@@ -77,11 +78,12 @@ func (p *Port) admit(s *socket) {
 	if err == nil {
 		err = p.identify(s, conn)
 	}
-	if err != nil {
-		_ = s.Close()
-	}
 	p.options.Observe(s.RemoteAddr(), err)
-	if err != nil || p.options.Divert != nil && p.options.Divert(conn) {
+	if err != nil {
+		refuse(s, err)
+		return
+	}
+	if p.options.Divert != nil && p.options.Divert(conn) {
 		return
 	}
 	select {
@@ -89,6 +91,17 @@ func (p *Port) admit(s *socket) {
 	case <-p.ctx.Done():
 		_ = s.Close()
 	}
+}
+
+// refuse lets the client read the alert that says why. In TLS 1.3 it is already sending its request, and a socket
+// that is closed with bytes unread is reset.
+func refuse(s *socket, why error) {
+	const linger, most = 250 * time.Millisecond, 64 << 10
+	if !errors.Is(why, ErrCrowded) {
+		defer time.AfterFunc(linger, func() { _ = s.Close() }).Stop()
+		_, _ = io.CopyN(io.Discard, s, most)
+	}
+	_ = s.Close()
 }
 
 // identify leaves a client with no certificate, if the config allows one, among the strangers.

@@ -13,7 +13,9 @@ import (
 	"github.com/google/renameio/v2"
 
 	"sublet.example/sublet/client"
+	"sublet.example/sublet/client/session"
 	"sublet.example/sublet/internal/pki"
+	"sublet.example/sublet/mono"
 	pb "sublet.example/sublet/proto/sublet/v1"
 	rpc "sublet.example/sublet/proto/sublet/v1/subletv1connect"
 )
@@ -33,10 +35,23 @@ func (s *Scheduler) loadRevoked() error {
 	return nil
 }
 
+// brokers outlives those that the settings name.
+func (s *Scheduler) brokers() (addresses []string) {
+	s.Do(func(_ mono.Time, core *session.Core) { addresses = core.Brokers() })
+	if len(addresses) == 0 {
+		return s.options.Client.Brokers
+	}
+	return addresses
+}
+
 // followRevoked runs until ctx ends. The client logs it when brokers can't be reached.
 func (s *Scheduler) followRevoked(ctx context.Context) {
-	brokers := client.NewOperators(s.options.Client.Brokers, s.options.Client.TLS, s.options.Client.Dial)
+	var addresses []string
+	var brokers *client.Servers[rpc.OperatorServiceClient]
 	for known := ""; ctx.Err() == nil; {
+		if now := s.brokers(); !slices.Equal(now, addresses) {
+			addresses, brokers = now, client.NewOperators(now, s.options.Client.TLS, s.options.Client.Dial)
+		}
 		reply, err := client.Call(ctx, brokers, rpc.OperatorServiceClient.ListRevoked, &pb.ListRevokedRequest{KnownVersion: known})
 		if err == nil && reply.GetVersion() != known {
 			s.options.Credentials.SetRevoked(pki.FromBroker, reply.GetSerials())

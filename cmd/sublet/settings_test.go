@@ -1,0 +1,77 @@
+//go:build linux
+
+package main
+
+import (
+	"cmp"
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/alecthomas/kong"
+
+	"sublet.example/sublet/internal/settings"
+)
+
+var writeSettings = flag.Bool("write-settings", false, "rewrite the tables of docs/settings.md")
+
+func TestTheManualListsEverySettingOfEachServer(t *testing.T) {
+	const page, first = "../../docs/settings.md", "\n## Every command\n"
+	model := kong.Must(new(cli), settings.Options()).Model
+	want := first + settingsTable(model.Flags)
+	for _, path := range []string{"broker", "ledger serve", "scheduler", "agent", "pki serve", "kube"} {
+		command := model.Node
+		for name := range strings.FieldsSeq(path) {
+			command = command.Children[slices.IndexFunc(command.Children, func(n *kong.Node) bool { return n.Name == name })]
+		}
+		want += fmt.Sprintf("\n## sublet %s\n%s", path, settingsTable(command.Flags))
+	}
+	text, err := os.ReadFile(page)
+	head, _, _ := strings.Cut(string(text), first)
+	if *writeSettings {
+		err = os.WriteFile(page, []byte(head+want), 0o644)
+	} else if string(text) != head+want {
+		t.Error("docs/settings.md is out of date; run: go test ./cmd/sublet -run EverySetting -write-settings")
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func settingsTable(flags []*kong.Flag) string {
+	table := "\n| setting | default | meaning |\n| --- | --- | --- |\n"
+	for _, f := range flags {
+		if f.Hidden || len(f.Envs) == 0 || f.Name == "help" {
+			continue
+		}
+		help, value := strings.TrimSuffix(f.Help, " ($"+f.Envs[0]+")."), ""
+		if f.Default != "" {
+			help, value = regexp.MustCompile(` ?\(default: [^)]*\)`).ReplaceAllString(help, ""), "`"+f.Default+"`"
+		}
+		table += fmt.Sprintf("| `%s` | %s | %s |\n", f.Name, cmp.Or(value, " "), strings.NewReplacer("|", `\|`, "*", `\*`).Replace(strings.TrimSuffix(help, ".")))
+	}
+	return table
+}
+
+func TestEachUnitsCommandTakesItsShippedSettings(t *testing.T) {
+	units, _ := filepath.Glob("../../deploy/systemd/*.service")
+	parsed := 0
+	for _, unit := range units {
+		text, _ := os.ReadFile(unit)
+		if line := regexp.MustCompile(`ExecStart=sublet (.*)`).FindStringSubmatch(string(text)); line != nil {
+			args := strings.Fields(strings.ReplaceAll(line[1], "/etc/sublet", "../../deploy/config"))
+			if _, err := kong.Must(new(cli), settings.Options()).Parse(args); err != nil {
+				t.Errorf("%s: %v", unit, err)
+			}
+			parsed++
+		}
+	}
+	if parsed != len(units)-1 || parsed == 0 { // All but the keeper's.
+		t.Errorf("parsed %d of %d units", parsed, len(units))
+	}
+}

@@ -1,0 +1,140 @@
+//go:build linux
+
+package deploy
+
+import (
+	"fmt"
+	"maps"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"sublet.example/sublet/internal/linux/linuxtest"
+	"sublet.example/sublet/internal/pki"
+)
+
+// TestTheManual types every command of the manual's pages on running a cluster, from the build to the uninstall.
+func TestTheManual(t *testing.T) {
+	if testing.Short() {
+		t.Skip("this test builds the package, and takes minutes")
+	}
+	s := newSite(t, "install.md", "operating.md", "trust.md", "monitoring.md", "uninstall.md")
+	var services []*linuxtest.Service
+	for _, n := range s.nodes {
+		check(n.Scope.Prepare())
+		services = append(services, n.Service("web", "await="+n.File("surge"), "hold=1100Mi", "say=grown"))
+	}
+	s.follow("install.md: Build")
+	s.follow("install.md: Install the package")
+	s.follow("install.md: Make a CA", `Enrolled operator "admin"`)
+	s.follow("install.md: Start the servers", "Founded a new cluster")
+	s.follow("install.md: Enrol the nodes", `Enrolled node "node1"`, `Enrolled node "node2"`)
+	s.follow("install.md: Run a job", `hello from lent capacity\nhello from lent capacity`, `^node\d `)
+
+	// A service on each node grows into the memory that a task holds.
+	s.submit("--memory 700Mi", "hold=600Mi", "say=holding")
+	s.await("the task holds its memory", "sublet logs 2", "holding")
+	for _, n := range s.nodes {
+		n.Signal("surge")
+	}
+	for _, service := range services {
+		service.Heard()
+	}
+	s.await("the kill is on record", "sublet containers killed", "reclaimed_memory")
+	s.sh("sublet task cancel 2")
+	s.follow("operating.md: Explain a kill", `web`, "^holding$")
+
+	// Tasks that must outlive all that follows.
+	s.submit("--memory 32Mi", "say=ready")
+	s.submit("--memory 32Mi", "say=ready")
+	s.await("both have started", "sublet logs 3 && sublet logs 4", "ready\nready")
+	running := s.sh("sublet task list")
+	survived := func(what string) {
+		t.Helper()
+		if got := s.sh("sublet run --cpu 0.1 --memory 16Mi -- echo still lending; sublet task list"); got != "still lending\n"+running {
+			t.Fatalf("after %s:\n%s\nbefore:\n%s", what, got, running)
+		}
+	}
+
+	s.follow("monitoring.md: Scrape", `viewer "prometheus"`)
+	s.checkMetrics()
+	s.follow("trust.md: Join tokens", `^viewer +dashboards +- +good`)
+	s.follow("trust.md: Renewal", `Renewed node "node1"`)
+	s.follow("trust.md: Revoke", "the server refused the certificate", "^refused$")
+	s.sh("ssh root@server1 sublet pki revoke viewer prometheus --brokers $SUBLET_BROKERS")
+	before, oldCA := s.processes(), read(s.path("node1/etc/sublet/agent", pki.CAFile))
+	s.follow("trust.md: Replace the CA", "Step 3 of 3")
+	linuxtest.Eventually(t, "nobody is behind", func() bool { return strings.Count(s.sh("ssh root@server1 sublet pki list --state behind"), "\n") == 1 })
+	survived("a rotation")
+	if after := s.processes(); len(after) < 9 || slices.ContainsFunc(slices.Collect(maps.Keys(after)), func(pid int) bool { return before[pid] == "" }) ||
+		strings.Contains(read(s.path("node1/etc/sublet/agent", pki.CAFile)), oldCA) {
+		t.Fatal("a process was restarted, or the old CA is still trusted")
+	}
+
+	s.follow("operating.md: Replace a broker", "Added server4", `Revoked broker "server3"`)
+	survived("a replacement")
+
+	before = s.processes()
+	s.follow("operating.md: Upgrade")
+	linuxtest.Eventually(t, "every process runs the new program", func() bool {
+		const want = 3 + 2 + 2*2 // Brokers, the scheduler and the authority, and each node's agent and keeper.
+		now := s.processes()
+		return len(now) == want && !slices.ContainsFunc(slices.Collect(maps.Keys(now)), func(pid int) bool { return before[pid] != "" })
+	})
+	survived("an upgrade")
+	if kills := s.sh("sublet containers killed"); regexp.MustCompile("lease_expired|node_lost").MatchString(kills) {
+		t.Fatal(kills)
+	}
+
+	s.follow("uninstall.md: Nodes")
+	s.follow("uninstall.md: Servers")
+	s.follow("uninstall.md: What you copied")
+	for name, n := range s.nodes {
+		_, err := os.Stat(n.RunDir)
+		if groups := n.Scope.Parent.Children(); !slices.Equal(groups, []string{"web"}) || !os.IsNotExist(err) {
+			t.Errorf("%s is left with the cgroups %v, or with %s", name, groups, n.RunDir)
+		}
+	}
+	if files, processes := s.leftovers(), s.processes(); len(files)+len(processes) > 0 {
+		t.Errorf("left behind: %v %v", files, processes)
+	}
+	for section := range s.unread {
+		t.Errorf("the commands in %q were not run", section)
+	}
+}
+
+func (s *site) submit(flags string, steps ...string) {
+	s.t.Helper()
+	s.sh(fmt.Sprintf("sublet run --detach --cpu 0.1 %s -- %s", flags, strings.Join(linuxtest.Load(steps...), " ")))
+}
+
+func (s *site) await(what, commands, text string) {
+	s.t.Helper()
+	linuxtest.Eventually(s.t, what, func() bool { return strings.Contains(s.sh("{ "+commands+"; } || sleep 0.2"), text) })
+}
+
+// checkMetrics compares what the running parts serve with what the alerts, the dashboard and the manual name.
+func (s *site) checkMetrics() {
+	served := ""
+	for _, port := range []int{7409, 7419, 7408, 7429} {
+		machine := map[bool]string{true: "node1", false: "server1"}[port == 7429]
+		linuxtest.Eventually(s.t, fmt.Sprint(machine, ":", port, " is ready"), func() bool { return s.page(machine, port, "/readyz") != "" })
+		page := s.page(machine, port, "/metrics")
+		if err := promtool(page, "check", "metrics"); err != nil {
+			s.t.Error(err)
+		}
+		served += page
+	}
+	for _, name := range namedMetrics() {
+		if !regexp.MustCompile("(?m)^(# TYPE )?" + name + "[ {]").MatchString(served) {
+			s.t.Errorf("no part serves %s", name)
+		}
+	}
+	for _, match := range regexp.MustCompile(`(?m)^# TYPE sublet_(broker|node|ledger|scheduler|authority)_(\w+)`).FindAllStringSubmatch(served, -1) {
+		if _, table, _ := strings.Cut(read("../docs/monitoring.md"), "`sublet_"+match[1]+"_`"); !regexp.MustCompile("`" + match[2] + "[`{]").MatchString(table) {
+			s.t.Errorf("docs/monitoring.md lacks sublet_%s_%s", match[1], match[2])
+		}
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"net"
 	"net/http"
 	"os"
@@ -22,6 +23,7 @@ import (
 
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/linux/linuxtest"
+	"sublet.example/sublet/internal/runner"
 )
 
 const nodeMemory = 2 * grant.GiB
@@ -34,6 +36,7 @@ type site struct {
 	t         *testing.T
 	dir       string
 	addresses map[string]string // From the manual's, such as server1:7400.
+	ports     map[int]int
 	nodes     map[string]*linuxtest.Node
 
 	input  io.Writer // The reader's shell.
@@ -45,8 +48,8 @@ func newSite(t *testing.T, pages ...string) *site {
 	for _, tool := range []string{"dpkg", "setpriv", "systemd-sysusers", "systemd-tmpfiles", "userdel", "git"} {
 		need(t, tool)
 	}
-	// Not t.TempDir, which the servers' users could not enter.
-	s := &site{t: t, dir: must(os.MkdirTemp("", "sublet-site")), addresses: map[string]string{}, unread: map[string]string{}}
+	dir := must(os.MkdirTemp("", "sublet-site")) //nolint:usetesting // The servers' users could not enter t.TempDir.
+	s := &site{t: t, dir: dir, addresses: map[string]string{}, ports: map[int]int{}, unread: map[string]string{}}
 	check(os.Chmod(s.dir, 0o755))
 	t.Cleanup(func() { check(os.RemoveAll(s.dir)) })
 	s.nodes = map[string]*linuxtest.Node{"node1": linuxtest.NewNode(t, 2), "node2": linuxtest.NewNode(t, 2)}
@@ -78,15 +81,15 @@ func (s *site) write(text string, path ...string) {
 // address gives a machine's port a place on loopback. Only the host tells two machines apart, so that the manual can
 // edit one's name into another's; and no outgoing connection has such a host, so none can take the port.
 func (s *site) address(machine string, port int) string {
-	key := fmt.Sprint(machine, ":", port)
-	if s.addresses[key] == "" {
+	for s.ports[port] == 0 {
 		l := must(net.Listen("tcp", s.host(machine)+":0"))
-		defer l.Close()
-		s.addresses[key] = l.Addr().String()
-		if first := s.addresses[fmt.Sprint("server1:", port)]; strings.HasPrefix(machine, "server") {
-			s.addresses[key] = s.host(machine) + first[strings.Index(first, ":"):]
+		if free := l.Addr().(*net.TCPAddr).Port; !slices.Contains(slices.Collect(maps.Values(s.ports)), free) {
+			s.ports[port] = free
 		}
+		check(l.Close())
 	}
+	key := fmt.Sprint(machine, ":", port)
+	s.addresses[key] = net.JoinHostPort(s.host(machine), strconv.Itoa(s.ports[port]))
 	return s.addresses[key]
 }
 
@@ -189,15 +192,16 @@ func (s *site) follow(section string, patterns ...string) {
 	}
 }
 
-// processes returns the programs that run from the machines' folders, by PID.
+// processes returns Sublet's programs that run from the machines' folders, by PID.
 func (s *site) processes() map[int]string {
 	found := map[int]string{}
 	for _, entry := range must(os.ReadDir("/proc")) {
 		pid, _ := strconv.Atoi(entry.Name())
-		program, _ := os.Readlink(filepath.Join("/proc", entry.Name(), "exe")) // Another user's may be hidden even from root.
+		program, _ := os.Readlink(filepath.Join("/proc", entry.Name(), "exe"))
 		line, _ := os.ReadFile(filepath.Join("/proc", entry.Name(), "cmdline"))
-		if pid > 0 && (strings.HasPrefix(program, s.dir) || strings.HasPrefix(string(line), "sublet\x00") && strings.Contains(string(line), s.dir)) {
-			found[pid] = strings.ReplaceAll(string(line), "\x00", " ")
+		launcher := len(line) == 0 || strings.HasSuffix(string(line), "\x00"+runner.LaunchArg+"\x00")
+		if pid > 0 && !launcher && strings.HasPrefix(program, s.dir) && strings.Contains(program, "/usr/bin/sublet") {
+			found[pid] = program
 		}
 	}
 	return found

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -50,10 +51,12 @@ func TestTheManual(t *testing.T) {
 	s.submit("--memory 32Mi", "say=ready")
 	s.submit("--memory 32Mi", "say=ready")
 	s.await("both have started", "sublet logs 3 && sublet logs 4", "ready\nready")
-	running := s.sh("sublet task list")
+	const list = "sublet task list | awk '$1 == 3 || $1 == 4 {print $1, $2, $3, $4, $5}'"
+	running := s.sh(list)
+	checkUsers := s.keepUsersBusy()
 	survived := func(what string) {
 		t.Helper()
-		if got := s.sh("sublet run --cpu 0.1 --memory 16Mi -- echo still lending; sublet task list"); got != "still lending\n"+running {
+		if got := s.sh("sublet run --cpu 0.1 --memory 16Mi -- echo still lending; " + list); got != "still lending\n"+running {
 			t.Fatalf("after %s:\n%s\nbefore:\n%s", what, got, running)
 		}
 	}
@@ -68,22 +71,21 @@ func TestTheManual(t *testing.T) {
 	s.follow("trust.md: Replace the CA", "Step 3 of 3")
 	linuxtest.Eventually(t, "nobody is behind", func() bool { return strings.Count(s.sh("ssh root@server1 sublet pki list --state behind"), "\n") == 1 })
 	survived("a rotation")
-	if after := s.processes(); len(after) < 9 || slices.ContainsFunc(slices.Collect(maps.Keys(after)), func(pid int) bool { return before[pid] == "" }) ||
-		strings.Contains(read(s.path("node1/etc/sublet/agent", pki.CAFile)), oldCA) {
+	if !maps.Equal(before, s.processes()) || strings.Contains(read(s.path("node1/etc/sublet/agent", pki.CAFile)), oldCA) {
 		t.Fatal("a process was restarted, or the old CA is still trusted")
 	}
 
 	s.follow("operating.md: Replace a broker", "Added server4", `Revoked broker "server3"`)
 	survived("a replacement")
 
-	before = s.processes()
 	s.follow("operating.md: Upgrade")
 	linuxtest.Eventually(t, "every process runs the new program", func() bool {
 		const want = 3 + 2 + 2*2 // Brokers, the scheduler and the authority, and each node's agent and keeper.
-		now := s.processes()
-		return len(now) == want && !slices.ContainsFunc(slices.Collect(maps.Keys(now)), func(pid int) bool { return before[pid] != "" })
+		programs := slices.Collect(maps.Values(s.processes()))
+		return len(programs) == want && !strings.Contains(strings.Join(programs, ""), "(deleted)")
 	})
 	survived("an upgrade")
+	checkUsers()
 	if kills := s.sh("sublet containers killed"); regexp.MustCompile("lease_expired|node_lost").MatchString(kills) {
 		t.Fatal(kills)
 	}
@@ -108,6 +110,32 @@ func TestTheManual(t *testing.T) {
 func (s *site) submit(flags string, steps ...string) {
 	s.t.Helper()
 	s.sh(fmt.Sprintf("sublet run --detach --cpu 0.1 %s -- %s", flags, strings.Join(linuxtest.Load(steps...), " ")))
+}
+
+// keepUsersBusy has a few users run one task after another. The function that it returns stops them, and checks that
+// no command failed and that each task ran exactly once.
+func (s *site) keepUsersBusy() func() {
+	n := s.nodes["node1"]
+	task := strings.Join(linuxtest.Load("append="+n.File("task-$user-$i"), "say=ran", "exit=0"), " ")
+	s.sh(fmt.Sprintf(`users=; for user in 1 2 3 4; do (
+		for ((i = 0; ; i++)); do
+			[ ! -e stop ] || break
+			sublet run --cpu 0.05 --memory 16Mi -- %s || echo "task $user-$i failed with $?"
+		done >>users.out 2>&1
+	) & users+=" $!"; done`, task))
+	return func() {
+		out := s.sh("touch stop; wait $users; cat users.out")
+		files := must(filepath.Glob(n.File("task-*")))
+		s.t.Logf("meanwhile, users ran %d tasks", len(files))
+		if len(files) == 0 || out != strings.Repeat("ran\n", len(files)) {
+			s.t.Errorf("besides their %d lines of output, the users saw:\n%s", strings.Count(out, "ran\n"), strings.ReplaceAll(out, "ran\n", ""))
+		}
+		for _, file := range files {
+			if read(file) != "ran\n" {
+				s.t.Errorf("%s did not run exactly once", filepath.Base(file))
+			}
+		}
+	}
 }
 
 func (s *site) await(what, commands, text string) {

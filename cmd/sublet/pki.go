@@ -34,7 +34,7 @@ type pkiCmd struct {
 
 // pkiError gives a refusal its exit code.
 func pkiError(err error) error {
-	if errors.As(err, new(authority.Refusal)) {
+	if errors.As(err, new(authority.RefusalError)) {
 		return badInput(err)
 	}
 	return err
@@ -169,7 +169,7 @@ func (c *pkiRotateCmd) Run(ctx context.Context) error {
 	}
 	return c.with(func(store *authority.Store) error {
 		phase, err := store.Rotate(next, c.Force)
-		for told := false; c.Wait && errors.As(err, new(authority.Behind)) && ctx.Err() == nil; told = true {
+		for told := false; c.Wait && errors.As(err, new(authority.BehindError)) && ctx.Err() == nil; told = true {
 			if !told {
 				notify("waiting, because " + err.Error())
 			}

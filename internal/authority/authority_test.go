@@ -44,7 +44,7 @@ func second[T any](_ T, err error) error { return err }
 
 func wantRefusal(t *testing.T, err error, part string) {
 	t.Helper()
-	if !errors.As(err, new(Refusal)) || !strings.Contains(err.Error(), part) {
+	if !errors.As(err, new(RefusalError)) || !strings.Contains(err.Error(), part) {
 		t.Errorf("got %v, want a refusal with %q", err, part)
 	}
 }
@@ -215,7 +215,7 @@ func TestEveryPairTrustsEachOtherThroughARotation(t *testing.T) {
 	for step := range int(phases) {
 		must(s.Rotate(nil, false))
 		for _, c := range []*pki.Credentials{broker, node} {
-			if step < 2 && !errors.As(second(s.Rotate(nil, false)), new(Behind)) {
+			if step < 2 && !errors.As(second(s.Rotate(nil, false)), new(BehindError)) {
 				t.Fatalf("step %d went on without %v", step, c.Identity())
 			}
 			eventually(t, "it has renewed", func() bool { renewed, _, _ := Renew(t.Context(), c, false); return renewed })

@@ -64,14 +64,14 @@ func bundleOf(f *pb.Folder, keyPEM []byte) (b pki.Bundle, err error) {
 	return b, nil
 }
 
-// plainly turns the authority's no into a Refusal.
+// plainly turns the authority's no into a RefusalError.
 func plainly(address string, err error) error {
 	coded, ok := errors.AsType[*connect.Error](err)
 	switch {
 	case !ok:
 		return err
 	case coded.Code() == connect.CodePermissionDenied:
-		return Refusal{errors.New(coded.Message())}
+		return RefusalError{errors.New(coded.Message())}
 	}
 	return fmt.Errorf("the authority at %s: %w", address, coded.Unwrap())
 }
@@ -92,7 +92,7 @@ func Enrol(ctx context.Context, token Token, name, dir string) error {
 				b, err := bundleOf(reply.GetFolder(), keyPEM)
 				b.Authority = []byte(token.Address + "\n")
 				return b, err
-			case errors.As(err, new(Refusal)), errors.Is(err, pki.ErrNotPinned):
+			case errors.As(err, new(RefusalError)), errors.Is(err, pki.ErrNotPinned):
 				return pki.Bundle{}, err
 			case last == nil || ctx.Err() == nil:
 				last = err
@@ -107,7 +107,7 @@ func Enrol(ctx context.Context, token Token, name, dir string) error {
 func Keeps(ctx context.Context, old *pki.Credentials, token Token) (bool, error) {
 	_, _, err := Renew(ctx, old, false)
 	switch {
-	case errors.As(err, new(Refusal)):
+	case errors.As(err, new(RefusalError)):
 		return false, nil
 	case token.trusts(old.Folder()) || !token.answers(ctx):
 		return true, nil

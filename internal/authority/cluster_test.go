@@ -56,7 +56,12 @@ func serveQueue(t *testing.T, c *benchtest.Cluster, dir string, dial client.Dial
 	ctx, cancel := context.WithCancel(t.Context())
 	done := make(chan error)
 	go func() { done <- s.Run(ctx) }()
-	return listener.Addr().String(), func() { cancel(); <-done }
+	return listener.Addr().String(), func() {
+		cancel()
+		if err := <-done; err != nil {
+			t.Error(err)
+		}
+	}
 }
 
 func TestARevocationReachesTheSchedulersAPIAndOutlastsItsRestart(t *testing.T) {

@@ -72,7 +72,7 @@ func checkRequest(r pki.Request) error {
 	}
 	switch err := cmp.Or(errs...); {
 	case err != nil:
-		return Refusal{err}
+		return RefusalError{err}
 	case r.Role == pki.Authority:
 		return refuse("role: only the authority itself has that one")
 	case len(r.Pools) > maxListed || len(r.Hosts) > maxListed:

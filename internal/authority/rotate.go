@@ -49,10 +49,10 @@ func (h head) trust() (pem []byte) {
 	return pem
 }
 
-// Behind is why a rotation can't go on yet.
-type Behind []pki.Identity
+// BehindError is why a rotation can't go on yet.
+type BehindError []pki.Identity
 
-func (b Behind) Error() string {
+func (b BehindError) Error() string {
 	const shown = 5
 	var names []string
 	for _, id := range b[:min(len(b), shown)] {
@@ -65,7 +65,7 @@ func (b Behind) Error() string {
 }
 
 // Rotate takes one step in replacing the CA, and returns the phase that it begins. next may be given only at the
-// first step; nil means a fresh one. With force it shuts out the holders that are [Behind].
+// first step; nil means a fresh one. With force it shuts out the holders that are behind.
 func (s *Store) Rotate(next *pki.CA, force bool) (phase Phase, err error) {
 	err = s.update(func(t *tx) error {
 		if err := t.step(next, force); err != nil {
@@ -89,7 +89,7 @@ func (t *tx) step(next *pki.CA, force bool) (err error) {
 	if err != nil {
 		return err
 	}
-	var behind Behind
+	var behind BehindError
 	for _, h := range holders {
 		if h.State == Lagging {
 			behind = append(behind, h.Identity)

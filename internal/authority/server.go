@@ -181,7 +181,7 @@ func (s service) answer(ctx context.Context, call call, request []byte, do func(
 		b, err = do(key)
 	}
 	switch {
-	case errors.As(err, new(Refusal)):
+	case errors.As(err, new(RefusalError)):
 		s.calls[call][refused].Add(1)
 		s.warn("refused", "call", callNames[call], "from", from, "cause", err)
 		return nil, connect.NewError(connect.CodePermissionDenied, err)

@@ -40,10 +40,10 @@ const (
 	headKey = "head"
 )
 
-// Refusal is an error for which the caller is to blame. Nothing was changed.
-type Refusal struct{ error }
+// RefusalError is an error for which the caller is to blame. Nothing was changed.
+type RefusalError struct{ error }
 
-func refuse(format string, args ...any) error { return Refusal{fmt.Errorf(format, args...)} }
+func refuse(format string, args ...any) error { return RefusalError{fmt.Errorf(format, args...)} }
 
 // Store is an authority's folder. It opens the file for each transaction, so that commands work beside a running
 // server, and with none. It is safe for concurrent use.

@@ -1,0 +1,30 @@
+# The package, and testing the manual
+
+**The manual is one shell session**, with `ssh` to each machine, in place of blocks headed "on each server". So it can be
+pasted, and a test can type it: `TestTheManual` reads the pages' own blocks, and fails if one is left out. Machines are
+folders, `dpkg` and the maintainer scripts are the real ones under `--root`, servers run as their own users, and agents are real, in
+cgroups beneath the test's. Four users run tasks throughout the rotation, the replacement and the upgrade. Only `ssh`, `scp`
+and `systemctl` are stand-ins. What that can't show, the units' sandboxes and systemd's own hold on cgroups,
+`.ci/systemd` runs under QEMU.
+
+**The package starts and restarts nothing.** Debian's habit is to restart on upgrade. But a starting member waits for
+both others, so unattended upgrades on three servers at once would stop the ledger, and kill all batch.
+
+**Removing it kills batch first.** The agent's unit has `KillMode=process`, so that containers outlive it. Removing the
+keeper's program under running containers would leave nothing to take capacity back.
+
+**The keeper had to learn to make way.** systemd's keeper polls for the agent's site every 100 ms, and the agent starts a
+keeper of its own the moment that it finds none: its log showed that on every first start. The unit's keeper then only
+stood by, and restarting it in an upgrade would have left the old program in charge. Making the agent wait would
+delay every start that has no unit. Now the waiting keeper writes the time to a file, and a transient one leaves while that
+is fresh and the agent is alive. A lock would not do: a frozen heir would hold it, and no keeper would stay.
+
+**Metrics off loopback need a viewer's certificate.** They began as loopback only, which no central Prometheus can scrape.
+Plain HTTP is usual, but would give a fleet's sizes and load to anyone on the network. A node picks its own name, so its
+certificate can't carry that as a host name without letting it pose as a broker to `curl`. Every server has one fixed name instead.
+
+**Kills are counted from the ledger.** The broker's first counter summed its nodes' reports, so it never saw `node_lost`,
+and a series began at its first kill, which `increase` can't see.
+
+**`go install URL@version` needs a host** that answers for the module's path, and `sublet.example` is none. So the manual
+installs from a clone.

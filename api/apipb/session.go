@@ -11,11 +11,6 @@ func OpenTo(o api.Open) *pb.OpenSessionRequest {
 	return &pb.OpenSessionRequest{Pool: o.Pool, Standby: o.Standby}
 }
 
-// OpenFrom reads m.
-func OpenFrom(m *pb.OpenSessionRequest) (api.Open, error) {
-	return api.Open{Pool: m.GetPool(), Standby: m.GetStandby()}, CheckName("pool", m.GetPool())
-}
-
 // OpenedTo builds the message for o.
 func OpenedTo(o api.Opened) *pb.OpenSessionResponse {
 	return &pb.OpenSessionResponse{

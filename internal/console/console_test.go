@@ -54,6 +54,9 @@ func TestBrokersServeTheConsoleByRole(t *testing.T) {
 	c := benchtest.Start(t, benchtest.Options{Brokers: 2, Nodes: 120})
 	base, viewer := "https://"+c.Brokers[0], c.HTTPClient(pki.Viewer, "v")
 	c.Await("every node", func() bool { return strings.Contains(fetch(t, viewer, "GET", base+"/").text, "<strong>120 ") })
+	c.Await("a node's first offer", func() bool { // It watches its services for a moment before it makes one.
+		return strings.Contains(fetch(t, viewer, "GET", base+"/node?name=node-7").text, "no_scheduler")
+	})
 	for _, want := range []struct {
 		path string
 		code int

@@ -71,6 +71,11 @@ type Lease struct {
 // DefaultLease is the lease of a pool whose policy sets none.
 var DefaultLease = Lease{Hold: 15 * time.Second, Expiry: 30 * time.Second}
 
+// Left returns the lengths that remain at the given age of the lease.
+func (l Lease) Left(age time.Duration) Lease {
+	return Lease{Hold: max(0, l.Hold-age), Expiry: max(0, l.Expiry-age)}
+}
+
 // Fade returns what is left of amount at the given age of the lease.
 func (l Lease) Fade(amount Resources, age time.Duration) Resources {
 	switch {

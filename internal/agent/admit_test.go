@@ -212,3 +212,15 @@ func TestTheKeeperHearsOfAShorterLeaseAtOnce(t *testing.T) {
 		t.Errorf("if the agent died now, the keeper would go by %+v", w.Lease)
 	}
 }
+
+func TestANewLinkIsToldWhatIsLeftOfTheLease(t *testing.T) {
+	s := newStory(t, size(16, 64), size(8, 20))
+	s.silent = true
+	s.run(6 * time.Second)
+	age := s.host.Now.Sub(s.terms.Renews)
+	s.restart()
+	s.relink()
+	if want := (grant.Lease{Hold: 15*time.Second - age, Expiry: 30*time.Second - age}); s.last.Lease != want {
+		t.Errorf("got %+v, want %+v", s.last.Lease, want)
+	}
+}

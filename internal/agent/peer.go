@@ -144,6 +144,9 @@ func (c *Core) send(now mono.Time, beat, whole bool, held []link.Held) {
 		Offer: c.offer, Falls: c.falls, Outlook: c.outlook(), Usage: c.usage(),
 		Whole: whole, Held: held, Answers: p.answers, Ends: p.ends,
 	}
+	if whole && c.leaseStart != 0 {
+		p.report.Lease = c.lease.Left(now.Sub(c.leaseStart))
+	}
 	p.news, p.answers, p.ends = false, nil, nil
 	if beat {
 		p.beatAt = now

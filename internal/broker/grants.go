@@ -129,7 +129,8 @@ func (c *Core) renew(now mono.Time, l *Link) {
 		return
 	}
 	if now < p.renewUntil {
-		l.terms.Renews, l.terms.Lease, l.renewedAt = l.sent, l.nextLease(), l.heardAt
+		l.lease, l.leaseFrom = l.nextLease(), l.sent
+		l.terms.Renews, l.terms.Lease, l.renewedAt = l.sent, l.lease, l.heardAt
 	}
 	if lapsed := !l.holds(now); lapsed != l.lapsed {
 		l.lapsed = lapsed
@@ -137,11 +138,11 @@ func (c *Core) renew(now mono.Time, l *Link) {
 	}
 }
 
-// nextLease is the pool's lease, lengthened so as not to end before the link's last one. A node must kill ahead of
+// nextLease is the pool's lease, lengthened so as not to end before the node's last one. A node must kill ahead of
 // the fade, and can't if a renewal that arrives late says that the fade has begun.
 func (l *Link) nextLease() grant.Lease {
-	next, last, since := l.pool.rules.Lease, l.terms.Lease, l.sent.Sub(l.terms.Renews)
-	return grant.Lease{Hold: max(next.Hold, last.Hold-since), Expiry: max(next.Expiry, last.Expiry-since)}
+	next, left := l.pool.rules.Lease, l.lease.Left(l.sent.Sub(l.leaseFrom))
+	return grant.Lease{Hold: max(next.Hold, left.Hold), Expiry: max(next.Expiry, left.Expiry)}
 }
 
 func (l *Link) holds(now mono.Time) bool {

@@ -53,8 +53,10 @@ type Link struct {
 	outlook grant.Outlook
 	usage   link.Usage
 
-	terms     link.Terms // Their Version's counter is zero until the link is squared.
-	renewedAt mono.Time  // When the Report of terms.Renews was heard: later than the lease's true start.
+	terms     link.Terms  // Their Version's counter is zero until the link is squared.
+	renewedAt mono.Time   // When the Report of terms.Renews was heard: later than the lease's true start.
+	lease     grant.Lease // The node's newest, from this link or an earlier one.
+	leaseFrom mono.Time   // On the agent's clock.
 	grewAt    mono.Time
 	amount    grant.Resources
 	endsAt    uint64        // The place in the pool's ends that amount reflects.
@@ -167,6 +169,7 @@ func (c *Core) Report(now mono.Time, l *Link, r *link.Report) {
 
 func (c *Core) beginSquare(l *Link, r *link.Report) {
 	l.phase, l.square = squaring, &ledger.Square{Epoch: l.epoch(), Ends: r.Ends}
+	l.lease, l.leaseFrom = r.Lease, r.Sent
 	for _, h := range r.Held {
 		l.square.Held = append(l.square.Held, h.ID)
 		l.add(tenant{id: h.ID, request: h.Request, stage: admitted})

@@ -66,8 +66,9 @@ type Report struct {
 	// Whole marks the first Report of a link. Its Held and Ends together list every container on the node.
 	Whole   bool
 	Held    []Held
-	Answers []Answer // One for each Start, and never later than that container's Ended.
-	Ends    []Ended  // Each is sent once on each link, until an Order's Settled names it.
+	Lease   grant.Lease // With Whole: what is left, from Sent, of the lease of earlier links. No renewal ends sooner.
+	Answers []Answer    // One for each Start, and never later than that container's Ended.
+	Ends    []Ended     // Each is sent once on each link, until an Order's Settled names it.
 }
 
 // Held is a container whose processes are not yet gone.

@@ -69,6 +69,7 @@ func reportFrom(m *linkv1.Report) (*link.Report, error) {
 	r := &link.Report{
 		Epoch: grant.Epoch(m.GetEpoch()), Sent: mono.Time(m.GetSent()), Beat: m.GetBeat(), Falls: m.GetFalls(), Whole: m.GetWhole(),
 		Usage: link.Usage{Bound: link.Bound(m.GetBound())},
+		Lease: grant.Lease{Hold: time.Duration(m.GetHoldNanos()), Expiry: time.Duration(m.GetExpiryNanos())},
 	}
 	if p := m.GetPressure(); p > 0 { // NaN reads as none.
 		r.Usage.Pressure = min(p, 1)

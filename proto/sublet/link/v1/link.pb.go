@@ -407,6 +407,8 @@ type Report struct {
 	Held          []*Held   `protobuf:"bytes,9,rep,name=held,proto3" json:"held,omitempty"`
 	Answers       []*Answer `protobuf:"bytes,10,rep,name=answers,proto3" json:"answers,omitempty"`
 	Ends          []*Ended  `protobuf:"bytes,11,rep,name=ends,proto3" json:"ends,omitempty"`
+	HoldNanos     int64     `protobuf:"varint,12,opt,name=hold_nanos,json=holdNanos,proto3" json:"hold_nanos,omitempty"`
+	ExpiryNanos   int64     `protobuf:"varint,13,opt,name=expiry_nanos,json=expiryNanos,proto3" json:"expiry_nanos,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -516,6 +518,20 @@ func (x *Report) GetEnds() []*Ended {
 		return x.Ends
 	}
 	return nil
+}
+
+func (x *Report) GetHoldNanos() int64 {
+	if x != nil {
+		return x.HoldNanos
+	}
+	return 0
+}
+
+func (x *Report) GetExpiryNanos() int64 {
+	if x != nil {
+		return x.ExpiryNanos
+	}
+	return 0
 }
 
 type Held struct {
@@ -1094,7 +1110,7 @@ const file_sublet_link_v1_link_proto_rawDesc = "" +
 	"\brejected\x18\x04 \x01(\tR\brejected\x12\x18\n" +
 	"\abrokers\x18\x05 \x03(\tR\abrokers\"\x16\n" +
 	"\x04Move\x12\x0e\n" +
-	"\x02to\x18\x01 \x01(\tR\x02to\"\xc5\x02\n" +
+	"\x02to\x18\x01 \x01(\tR\x02to\"\x87\x03\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x03R\x04sent\x12\x12\n" +
@@ -1107,7 +1123,10 @@ const file_sublet_link_v1_link_proto_rawDesc = "" +
 	"\x04held\x18\t \x03(\v2\x14.sublet.link.v1.HeldR\x04held\x120\n" +
 	"\aanswers\x18\n" +
 	" \x03(\v2\x16.sublet.link.v1.AnswerR\aanswers\x12)\n" +
-	"\x04ends\x18\v \x03(\v2\x15.sublet.link.v1.EndedR\x04ends\"F\n" +
+	"\x04ends\x18\v \x03(\v2\x15.sublet.link.v1.EndedR\x04ends\x12\x1d\n" +
+	"\n" +
+	"hold_nanos\x18\f \x01(\x03R\tholdNanos\x12!\n" +
+	"\fexpiry_nanos\x18\r \x01(\x03R\vexpiryNanos\"F\n" +
 	"\x04Held\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
 	"\arequest\x18\x02 \x01(\v2\x14.sublet.v1.ResourcesR\arequest\"F\n" +

@@ -7,7 +7,6 @@ import (
 	"reflect"
 	"slices"
 	"strings"
-	"time"
 	"unicode/utf8"
 
 	"go.yaml.in/yaml/v3"
@@ -196,43 +195,4 @@ func fillMapping(v reflect.Value, n *yaml.Node, path string) error {
 		}
 	}
 	return nil
-}
-
-// Source returns the document as YAML. Comments in the text that it was decoded from are not kept.
-func (d *Document) Source() string {
-	var out strings.Builder
-	encoder := yaml.NewEncoder(&out)
-	encoder.SetIndent(2)
-	if err := errors.Join(encoder.Encode(d), encoder.Close()); err != nil {
-		panic("policy: a Document holds only what YAML can: " + err.Error())
-	}
-	return out.String()
-}
-
-// Cordon closes a node to new work, in place of any earlier cordon. With a drainBy, its work must be gone by then.
-func (d *Document) Cordon(node, reason string, drainBy time.Time) {
-	d.Uncordon(node)
-	n := NodeDoc{Name: node, Reason: reason}
-	if !drainBy.IsZero() {
-		n.DrainBy = drainBy.UTC().Format(time.RFC3339)
-	}
-	d.Nodes = append(d.Nodes, n)
-}
-
-// Uncordon lifts a node's cordon or drain.
-func (d *Document) Uncordon(node string) {
-	d.Nodes = slices.DeleteFunc(d.Nodes, func(n NodeDoc) bool { return n.Name == node })
-}
-
-// Pool returns a pool to edit, or nil if there is none of that name. It writes out DefaultPool if it was left out.
-func (d *Document) Pool(name string) *PoolDoc {
-	i := slices.IndexFunc(d.Pools, func(p PoolDoc) bool { return p.Name == name })
-	switch {
-	case i >= 0:
-		return &d.Pools[i]
-	case name != DefaultPool:
-		return nil
-	}
-	d.Pools = append(d.Pools, PoolDoc{Name: name})
-	return &d.Pools[len(d.Pools)-1]
 }

@@ -89,7 +89,7 @@ func (e edit) check() error {
 	return checkNote("reason", e.reason)
 }
 
-// apply keeps the source, comments and all, if the edit changes nothing.
+// apply returns the source itself if the edit changes nothing, so that no version is spent on it.
 func (e edit) apply(source string) (string, error) {
 	d, err := policy.Decode(source)
 	if err != nil {
@@ -111,8 +111,8 @@ func (e edit) apply(source string) (string, error) {
 	for _, node := range e.nodes {
 		e.onNode(d, node)
 	}
-	if after := d.Source(); after != before {
-		return after, nil
+	if d.Source() != before {
+		return d.Over(source), nil
 	}
 	return source, nil
 }

@@ -13,9 +13,10 @@ import (
 
 	"github.com/kballard/go-shellquote"
 
-	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/bench/fleet"
 	"sublet.example/sublet/internal/bench/metal"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/broker"
 	"sublet.example/sublet/internal/ledger"
 	"sublet.example/sublet/internal/pki"
 )
@@ -79,9 +80,10 @@ func Demo(ctx context.Context, out io.Writer, length time.Duration, real bool) (
 
 // setDemoPolicy makes the user's pool, before any node attaches.
 func (r *Run) setDemoPolicy(ctx context.Context) error {
-	_, err := r.ledger.Commit(ctx, &ledger.Batch{SetPolicy: &ledger.SetPolicy{Policy: ledger.Policy{
-		Version: 1, Source: demoPolicy, LongestLease: grant.DefaultLease.Expiry, Author: "demo", UnixTime: time.Now().Unix(),
-	}}})
+	p, err := broker.NextPolicy(ledger.Policy{}, demoPolicy, time.Now())
+	if p.Author = "demo"; err == nil {
+		_, err = r.ledger.Commit(ctx, &ledger.Batch{SetPolicy: &ledger.SetPolicy{Policy: p}})
+	}
 	return err
 }
 

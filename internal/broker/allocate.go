@@ -98,7 +98,7 @@ func (c *Core) allocated(j *job, r *ledger.Found) {
 	case r.Verdict != ledger.Done:
 		j.answer(api.Answer{Outcome: failure(r.Verdict)})
 	case r.State == container.Refused:
-		j.answer(c.refusal(r.Refusal, r.Node))
+		j.answer(c.refusal(j.call.pool, r.Refusal, r.Node))
 	case r.State == container.Intent:
 		c.awaitNode(j, r)
 	default:
@@ -136,9 +136,10 @@ func (c *Core) awaitNode(j *job, r *ledger.Found) {
 	}
 }
 
-func (c *Core) refusal(why container.Refusal, node string) api.Answer {
+// refusal carries the node's grant only to its own pool's scheduler. No other may use it, or will hear it change.
+func (c *Core) refusal(p *pool, why container.Refusal, node string) api.Answer {
 	a := api.Answer{Outcome: api.Refused, Refusal: why, Node: node}
-	if g, ok := c.Grant(node); ok {
+	if g, ok := c.Grant(node); ok && g.Pool == p.name {
 		a.Grant = &g
 	}
 	return a

@@ -101,7 +101,9 @@ func TestPoolsHaveTheirOwnSchedulersAndLeases(t *testing.T) {
 	g = g.relink(0)
 	equal(t, "pool", g.pool, "big")
 	equal(t, "its target without a scheduler", g.terms.Target, cores(0))
-	refused(t, w.allocate(g.host, g.request("a")), container.NoLink)
+	answer := w.allocate(g.host, g.request("a"))
+	refused(t, answer, container.NoLink)
+	equal(t, "the grant shown to another pool's scheduler", answer.Grant, nil)
 
 	w.session = w.open("big") // The other pool's scheduler now falls silent.
 	w.run(30 * time.Second)
@@ -144,4 +146,44 @@ func TestAShorterLeaseNeverEndsSoonerThanTheLastOne(t *testing.T) {
 		}
 	}
 	equal(t, "the lease in the end", n.terms.Lease, grant.DefaultLease)
+}
+
+func TestANewLinksFirstRenewalEndsNoSoonerThanTheNodesLease(t *testing.T) {
+	w := newWorld(t, 1)
+	n, left := w.dial(0, hello("n")), grant.Lease{Hold: time.Minute, Expiry: 2 * time.Minute}
+	n.report(link.Report{Whole: true, Beat: true, Lease: left})
+	equal(t, "the first renewal", n.terms.Lease, left)
+	w.run(100 * time.Second)
+	equal(t, "the lease in the end", n.terms.Lease, grant.DefaultLease)
+}
+
+func TestOtherEditsPutOffNoDeadline(t *testing.T) {
+	for _, c := range []struct {
+		rule, other string
+		within      time.Duration
+	}{
+		{"stop: true", "pools: [{name: default, cap: {cpu: %d}}]", policy.StopWithin},
+		{"pools: [{name: default, stop: true}]", "nodes: [{name: n%d}]", policy.StopWithin},
+		{"pools: [{name: default, cap: {cpu: 0}}]", "nodes: [{name: n%d}]", time.Minute},
+		{"pools:\n- {name: default, cap: {cpu: 0}}", "- {name: big, match: {kind: big}, cap: {cpu: %d}}", time.Minute},
+	} {
+		w := newWorld(t, 2)
+		n := w.connect(0, hello("n"), "a")
+		by := w.wall().Add(c.within).Truncate(time.Second)
+		for i := range 4 {
+			w.setPolicy(c.rule + "\n" + fmt.Sprintf(c.other, 9+i))
+			w.run(time.Second)
+		}
+		n = n.relink(1, "a")
+		equal(t, c.rule+": the time left", n.terms.FitWithin, by.Sub(w.wall()))
+	}
+}
+
+func TestANewCapGetsItsWholeGrace(t *testing.T) {
+	w := newWorld(t, 1)
+	n := w.connect(0, hello("n"), "a")
+	w.setPolicy("pools: [{name: default, cap: {cpu: 8}}]")
+	w.run(2 * time.Minute)
+	w.setPolicy("pools: [{name: default, cap: {cpu: 0}}]")
+	equal(t, "nearly a minute is left", n.terms.Fit && n.terms.FitWithin > 58*time.Second, true)
 }

@@ -87,7 +87,8 @@ func (c *Core) adopt(now mono.Time, source ledger.Policy) {
 }
 
 func (c *Core) rulesOf(p *pool) policy.Rules {
-	return p.policy.Rules(time.Unix(c.source.UnixTime, 0), c.wall)
+	o := onset(&c.source, p.name)
+	return p.policy.Rules(policy.Onset{Cap: time.Unix(o.Cap, 0), Stop: time.Unix(o.Stop, 0)}, c.wall)
 }
 
 func (c *Core) followCalendar(now mono.Time) {

@@ -153,7 +153,7 @@ func (c *Core) changed(ch *change, v ledger.Verdict) {
 	waiting := *t
 	l.remove(t)
 	if ch.State == container.Refused {
-		waiting.answer(c.refusal(ch.Refusal, l.hello.Node))
+		waiting.answer(c.refusal(l.pool, ch.Refusal, l.hello.Node))
 		return
 	}
 	// The agent can wait until the next Order to forget it, unless ends come so fast that they would pile up.

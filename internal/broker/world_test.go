@@ -143,13 +143,11 @@ func (w *world) open(pool string) (session api.Session) {
 
 func (w *world) setPolicy(source string) {
 	w.t.Helper()
-	p, err := policy.Parse(source)
+	p, err := NextPolicy(w.ledger.Policy(), source, w.wall())
 	if err != nil {
 		w.t.Fatal(err)
 	}
-	w.apply(&ledger.Batch{SetPolicy: &ledger.SetPolicy{Policy: ledger.Policy{
-		Version: w.ledger.Policy().Version + 1, Source: source, LongestLease: p.LongestLease(), UnixTime: w.wall().Unix(),
-	}}})
+	w.apply(&ledger.Batch{SetPolicy: &ledger.SetPolicy{Policy: p}})
 	w.run(2 * StepEvery)
 }
 

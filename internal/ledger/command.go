@@ -125,7 +125,15 @@ type Policy struct {
 	Source       string        // The YAML form. Version 0 is empty, and means the defaults.
 	LongestLease time.Duration // The longest expiry of any pool in Source.
 	Author, Note string
-	UnixTime     int64 // When it was proposed, for people.
+	UnixTime     int64   // When it was proposed.
+	Onsets       []Onset // Never changed in place.
+}
+
+// Onset is when a pool's cap and its stop switch were set, in Unix seconds. Their deadlines count from then, and not
+// from a later version that leaves them as they are. A pool without one counts from its policy's UnixTime.
+type Onset struct {
+	Pool      string
+	Cap, Stop int64
 }
 
 // Revoke changes the set of revoked certificate serials.

@@ -1,17 +1,21 @@
 package ledger
 
-import "slices"
+import (
+	"reflect"
+	"slices"
+)
 
 // setPolicy is Done again for a change that it has made already, so a proposer may retry.
 func (l *Ledger) setPolicy(p Policy) Verdict {
 	h, old := &l.head, l.Policy()
-	if slices.Contains(h.Policies, p) {
+	if slices.ContainsFunc(h.Policies, func(made Policy) bool { return reflect.DeepEqual(made, p) }) {
 		return Done
 	}
 	if p.Version != old.Version+1 {
 		return Raced
 	}
 	h.OldLeasesEnd = max(h.OldLeasesEnd, h.Now.At+RenewWindow+old.LongestLease)
+	p.Onsets = slices.Clone(p.Onsets)
 	h.Policies = append(h.Policies, p)
 	h.Policies = slices.Delete(h.Policies, 0, max(0, len(h.Policies)-PolicyVersions))
 	return Done

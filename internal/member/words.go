@@ -128,6 +128,7 @@ func policyTo(p ledger.Policy) *pb.Policy {
 	return &pb.Policy{
 		Version: p.Version, Source: []byte(p.Source), LongestLease: int64(p.LongestLease),
 		Author: []byte(p.Author), Note: []byte(p.Note), UnixTime: p.UnixTime,
+		Onsets: each(p.Onsets, func(o ledger.Onset) *pb.Onset { return &pb.Onset{Pool: o.Pool, Cap: o.Cap, Stop: o.Stop} }),
 	}
 }
 
@@ -135,6 +136,9 @@ func policyFrom(m *pb.Policy) ledger.Policy {
 	return ledger.Policy{
 		Version: m.GetVersion(), Source: string(m.GetSource()), LongestLease: time.Duration(m.GetLongestLease()),
 		Author: string(m.GetAuthor()), Note: string(m.GetNote()), UnixTime: m.GetUnixTime(),
+		Onsets: each(m.GetOnsets(), func(o *pb.Onset) ledger.Onset {
+			return ledger.Onset{Pool: o.GetPool(), Cap: o.GetCap(), Stop: o.GetStop()}
+		}),
 	}
 }
 

@@ -36,13 +36,13 @@ func (w *weekly) around(t time.Time, spans []span) []span {
 	return spans
 }
 
-// Rules returns the pool's rules at a time. Since is when this version of the policy was set.
-func (p *Pool) Rules(since, at time.Time) Rules {
+// Rules returns the pool's rules at a time.
+func (p *Pool) Rules(since Onset, at time.Time) Rules {
 	var windows []span
 	for i := range p.calendar {
 		windows = p.calendar[i].around(at, windows)
 	}
-	r, changed := p.standing, since
+	r, changed := p.standing, since.Cap
 	r.now, r.timed = p.limitAt(windows, at)
 	r.ahead = [3]limit{r.now, r.now, r.now}
 	for _, edge := range edges(windows, p.overrides) {
@@ -59,7 +59,7 @@ func (p *Pool) Rules(since, at time.Time) Rules {
 			}
 		}
 	}
-	r.capBy, r.stopBy = changed.Add(p.grace).Unix(), since.Add(StopWithin).Unix()
+	r.capBy, r.stopBy = changed.Add(p.grace).Unix(), since.Stop.Add(StopWithin).Unix()
 	return r
 }
 

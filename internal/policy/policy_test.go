@@ -52,7 +52,7 @@ func sample(t testing.TB) string {
 func TestNoPolicyLendsAllThatIsOffered(t *testing.T) {
 	for _, source := range []string{"", "# nothing\n", "{}", "\ufeffpools:\r\n\r\n  - name: default\r\n"} {
 		pool := parse(t, source).PoolOf(map[string]string{"any": "label"})
-		r := pool.Rules(time.Time{}, time.Time{})
+		r := pool.Rules(Onset{}, time.Time{})
 		ceiling, bound := r.Ceiling(NodeRule{}, capacity, offer)
 		_, _, due := r.Fit(NodeRule{}, capacity, capacity)
 		outlook := grant.Outlook{Minute: offer, TenMinutes: offer, Hour: offer}
@@ -66,7 +66,7 @@ func TestNoPolicyLendsAllThatIsOffered(t *testing.T) {
 }
 
 func TestC1SettingOneValueKeepsTheOthers(t *testing.T) {
-	r := parse(t, "pools: [{name: default, cap: {cpu: 0}, lease: {hold: 20s}}]").Pool(DefaultPool).Rules(time.Time{}, time.Time{})
+	r := parse(t, "pools: [{name: default, cap: {cpu: 0}, lease: {hold: 20s}}]").Pool(DefaultPool).Rules(Onset{}, time.Time{})
 	ceiling, _ := r.Ceiling(NodeRule{}, capacity, offer)
 	equal(t, "ceiling", ceiling, amount(0, 80))
 	equal(t, "lease", r.Lease, grant.Lease{Hold: 20 * time.Second, Expiry: grant.DefaultLease.Expiry})
@@ -139,7 +139,7 @@ func TestSampleAtDifferentTimes(t *testing.T) {
 		{"the override beats the window", "2030-11-29T09:00:00-05:00", amount(0, 76), BoundOverride},
 		{"it has expired", "2030-11-30T00:00:00-05:00", amount(16, 76), BoundReserve},
 	} {
-		r := pool.Rules(time.Time{}, instant(c.at))
+		r := pool.Rules(Onset{}, instant(c.at))
 		ceiling, bound := r.Ceiling(NodeRule{}, capacity, offer)
 		equal(t, c.what, ceiling, c.want)
 		equal(t, c.what, bound, c.bound)
@@ -148,7 +148,7 @@ func TestSampleAtDifferentTimes(t *testing.T) {
 
 func TestOutlookSeesWindowsThatOpenAndCloseWithinItsSpan(t *testing.T) {
 	pool := parse(t, `pools: [{name: default, calendar: [{from: "00:10", until: "00:20", zone: UTC, cap: {cpu: 1}}]}]`).Pool(DefaultPool)
-	r := pool.Rules(time.Time{}, instant("2030-01-07T23:30:00Z"))
+	r := pool.Rules(Onset{}, instant("2030-01-07T23:30:00Z"))
 	got := r.Outlook(NodeRule{}, capacity, grant.Outlook{Minute: offer, TenMinutes: offer, Hour: offer})
 	equal(t, "outlook", got, grant.Outlook{Minute: offer, TenMinutes: offer, Hour: amount(1, 80)})
 }
@@ -172,7 +172,7 @@ func TestFitGivesTheNextDeadlineThatIsNotMet(t *testing.T) {
 		{"then the drain", pool, 0, drain, amount(10, 1), amount(0, 0), time.Hour},
 		{"the stop switch before the drain", stopped, 0, drain, amount(10, 1), amount(0, 0), StopWithin},
 	} {
-		r := c.pool.Rules(set, set.Add(c.after))
+		r := c.pool.Rules(Onset{set, set}, set.Add(c.after))
 		to, by, due := r.Fit(c.node, capacity, c.allocated)
 		equal(t, c.what, due, true)
 		equal(t, c.what, to, c.to)
@@ -190,8 +190,8 @@ func TestEditsKeepTheRestAndTextStaysText(t *testing.T) {
 	p := parse(t, d.Source())
 	equal(t, "the new rule", p.Node("n1"), NodeRule{true, by, reason})
 	equal(t, "the lifted one", p.Node("web-17"), NodeRule{})
-	equal(t, "the pool", p.Pool(DefaultPool).Rules(by, by).Cordon, true)
-	equal(t, "the other pool", p.Pool("checkout").Rules(by, by), parse(t, sample(t)).Pool("checkout").Rules(by, by))
+	equal(t, "the pool", p.Pool(DefaultPool).Rules(Onset{by, by}, by).Cordon, true)
+	equal(t, "the other pool", p.Pool("checkout").Rules(Onset{by, by}, by), parse(t, sample(t)).Pool("checkout").Rules(Onset{by, by}, by))
 	equal(t, "an unknown pool", d.Pool("other"), nil)
 }
 
@@ -216,13 +216,14 @@ func FuzzParse(f *testing.F) {
 			return
 		}
 		d, _ := Decode(source)
-		again, at := parse(t, d.Source()), time.Unix(unix%(1<<34), 0)
+		d.Cordon("fuzzed", "", time.Time{})
+		again, at := parse(t, d.Over(source)), time.Unix(unix%(1<<34), 0)
 		for _, pool := range p.Pools() {
-			r := pool.Rules(at, at)
+			r := pool.Rules(Onset{at, at}, at)
 			if ceiling, _ := r.Ceiling(NodeRule{}, capacity, offer); !ceiling.Fits(offer) || !amount(0, 0).Fits(ceiling) {
 				t.Errorf("pool %s lends %v of %v", pool.Name, ceiling, offer)
 			}
-			if same := again.Pool(pool.Name); same.Rules(at, at) != r || len(pool.match) > 0 && !reflect.DeepEqual(same.match, pool.match) {
+			if same := again.Pool(pool.Name); same.Rules(Onset{at, at}, at) != r || len(pool.match) > 0 && !reflect.DeepEqual(same.match, pool.match) {
 				t.Errorf("pool %s changed when it was written out", pool.Name)
 			}
 		}

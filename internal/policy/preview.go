@@ -39,7 +39,7 @@ func (p *Policy) Preview(at time.Time, nodes iter.Seq[Node]) []Impact {
 	impacts := make([]Impact, len(p.pools))
 	rules, index := make([]Rules, len(p.pools)), map[*Pool]int{}
 	for i, pool := range p.pools {
-		impacts[i].Pool, rules[i], index[pool] = pool.Name, pool.Rules(at, at), i
+		impacts[i].Pool, rules[i], index[pool] = pool.Name, pool.Rules(Onset{at, at}, at), i
 	}
 	for n := range nodes {
 		i, rule := index[p.PoolOf(n.Labels)], p.Node(n.Name)

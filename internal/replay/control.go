@@ -18,7 +18,6 @@ type control struct {
 	brokers   []*brokerProcess
 	log       fakeLog
 	scheduler *schedulerProcess
-	policies  uint64        // How many the operator has set.
 	struck    map[int][]int // The brokers that each fault in force hit.
 
 	arriving []upPacket // Copied in a row, which waits for other CPUs' caches far less than reading them one by one.

@@ -2,9 +2,11 @@ package replay
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"sublet.example/sublet/api"
+	"sublet.example/sublet/internal/broker"
 	"sublet.example/sublet/internal/ledger"
 	"sublet.example/sublet/internal/machine"
 	"sublet.example/sublet/internal/policy"
@@ -35,18 +37,14 @@ func (m *Mischief) limits() ledger.Limits { return cmp.Or(m.Limits, ledger.Defau
 
 func (c *control) makeMischief() error {
 	m := &c.world.Mischief
-	for _, change := range m.Policies {
-		parsed, err := policy.Parse(change.Source)
+	var last ledger.Policy
+	for _, change := range slices.SortedStableFunc(slices.Values(m.Policies), func(a, b PolicyChange) int { return cmp.Compare(a.At, b.At) }) {
+		next, err := broker.NextPolicy(last, change.Source, machine.Wall(change.At))
 		if err != nil {
 			return err
 		}
-		c.agenda.at(change.At, func() {
-			c.setPolicy(ledger.Policy{
-				Version: c.policies + 1, Source: change.Source, LongestLease: parsed.LongestLease(),
-				UnixTime: machine.Wall(change.At).Unix(),
-			})
-			c.policies++
-		})
+		c.agenda.at(change.At, func() { c.setPolicy(next) })
+		last = next
 	}
 	for _, at := range m.Rivals {
 		c.agenda.at(at, c.openRivalSession)

@@ -12,6 +12,7 @@ import (
 
 	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/broker"
 	"sublet.example/sublet/internal/ledger"
 	"sublet.example/sublet/internal/policy"
 	"sublet.example/sublet/mono"
@@ -179,14 +180,11 @@ func (s *server) changePolicy(ctx context.Context, note string, next func(polici
 		if err != nil || source == history.inForce().Source {
 			return &pb.PolicyResponse{Policy: policyTo(history.inForce())}, err
 		}
-		checked, err := parsePolicy(source)
+		p, err := broker.NextPolicy(history.inForce(), source, s.opts.Wall())
 		if err != nil {
-			return nil, err
+			return nil, invalid("source", err.Error())
 		}
-		p := ledger.Policy{
-			Version: history.inForce().Version + 1, Source: source, LongestLease: checked.LongestLease(),
-			Author: callerOf(ctx).Name, Note: note, UnixTime: s.opts.Wall().Unix(),
-		}
+		p.Author, p.Note = callerOf(ctx).Name, note
 		result, err := s.ledger.Commit(ctx, &ledger.Batch{SetPolicy: &ledger.SetPolicy{Policy: p}})
 		switch {
 		case err != nil:

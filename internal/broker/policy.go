@@ -1,0 +1,45 @@
+package broker
+
+import (
+	"cmp"
+	"time"
+
+	"sublet.example/sublet/internal/ledger"
+	"sublet.example/sublet/internal/policy"
+)
+
+// NextPolicy checks a policy's source, and makes it into the version that follows the one in force.
+func NextPolicy(inForce ledger.Policy, source string, at time.Time) (ledger.Policy, error) {
+	doc, err := policy.Decode(source)
+	if err != nil {
+		return ledger.Policy{}, err
+	}
+	checked, err := doc.Check()
+	if err != nil {
+		return ledger.Policy{}, err
+	}
+	next := ledger.Policy{Version: inForce.Version + 1, Source: source, LongestLease: checked.LongestLease(), UnixTime: at.Unix()}
+	old, _ := policy.Decode(inForce.Source) // One that can't be read must still be replaceable. It continues nothing.
+	old = cmp.Or(old, &policy.Document{})
+	for _, p := range checked.Pools() {
+		was, now := onset(&inForce, p.Name), onset(&next, p.Name)
+		sameCap, sameStop := old.Continues(doc, p.Name)
+		if sameCap {
+			now.Cap = was.Cap
+		}
+		if sameStop {
+			now.Stop = was.Stop
+		}
+		next.Onsets = append(next.Onsets, now)
+	}
+	return next, nil
+}
+
+func onset(p *ledger.Policy, pool string) ledger.Onset {
+	for _, o := range p.Onsets {
+		if o.Pool == pool {
+			return o
+		}
+	}
+	return ledger.Onset{Pool: pool, Cap: p.UnixTime, Stop: p.UnixTime}
+}

@@ -18,7 +18,7 @@ const (
 	// stuckAfter is the time past its KillTime after which a dying container no longer counts as memory on its way back.
 	stuckAfter = 600 * time.Millisecond
 	// mustFit is how long allocations may exceed idle memory: 2 s, less some late steps.
-	mustFit = 1500 * time.Millisecond
+	mustFit = 1700 * time.Millisecond
 	// soonFreed is what one victim gives back within lookAhead.
 	soonFreed = freeRate * grant.Bytes((lookAhead-killLatency)/time.Millisecond) / 1000
 	// leastSpan is the shortest time over which a rate is taken.

@@ -14,9 +14,10 @@ const (
 	// A request counts against the window until it is answered, or for this long. Prompt answers thus pace the
 	// requests to what the brokers can take, while slow ones (a far scheduler, a frozen broker) can't stop the rest.
 	windowSpan = 100 * time.Millisecond
-	minWindow  = 1024
+	// A larger window than this adds more waiting than work.
+	minWindow = 800
 	// nodesPerSlot grows the window with the fleet.
-	nodesPerSlot = 16
+	nodesPerSlot = 32
 	// answerWithin is when a request is sent again although its line is up. Brokers say "unknown" well before.
 	answerWithin = 10 * time.Second
 )
@@ -59,7 +60,9 @@ type requests struct {
 }
 
 // Window returns how many more requests the brokers should be given now. It is advice: Allocate does not check it.
-func (c *Core) Window() int { return max(0, max(minWindow, len(c.nodes)/nodesPerSlot)-c.young) }
+func (c *Core) Window() int { return max(0, c.wholeWindow()-c.young) }
+
+func (c *Core) wholeWindow() int { return max(minWindow, len(c.nodes)/nodesPerSlot) }
 
 // Unanswered returns how many requests are waiting for an answer.
 func (c *Core) Unanswered() int { return len(c.asked) }
@@ -149,6 +152,8 @@ func (c *Core) retryLater(now mono.Time, a *ask) {
 }
 
 func (c *Core) tendRequests(now mono.Time) {
+	// Retries are paced, so that a recovering broker is not flooded. But new requests can't shut them out.
+	retries := max(c.Window(), c.wholeWindow()/2)
 	for _, a := range c.asked {
 		if a.youngTil != 0 && now >= a.youngTil {
 			a.youngTil = 0
@@ -161,8 +166,8 @@ func (c *Core) tendRequests(now mono.Time) {
 		case now < a.due:
 		case a.line != nil:
 			c.retryLater(now, a)
-		case c.Window() > 0: // Retries share the window, so that a recovering broker is not flooded.
-			if a.youngTil == 0 {
+		case retries > 0:
+			if retries--; a.youngTil == 0 {
 				c.young++
 			}
 			a.youngTil = now.Add(windowSpan)

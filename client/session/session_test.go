@@ -327,3 +327,17 @@ func TestARequestFollowsItsNodeOffADeafBroker(t *testing.T) {
 		t.Fatalf("sent %+v, want x once to a and once to b", r.sent)
 	}
 }
+
+func TestNewRequestsThatIgnoreTheWindowDoNotStarveARetry(t *testing.T) {
+	r := openRig(t)
+	r.allocate("x")
+	r.answer("x", api.Unavailable, 0)
+	for i := range 4 * minWindow {
+		if r.allocate(container.ID(fmt.Sprint(i))); i%minWindow == minWindow-1 {
+			r.pass(Tick)
+		}
+	}
+	if !slices.ContainsFunc(r.sent[1:], func(s sent) bool { return s.ID == "x" }) {
+		t.Fatal("x was not sent again")
+	}
+}

@@ -42,14 +42,14 @@ func (s *server) observeHandshake(from net.Addr, err error) {
 	}
 }
 
-// serveHTTP serves until ctx ends, and then drops every connection.
+// serveHTTP serves until ctx ends, and then drops every connection. A call ends with its connection and not with ctx,
+// which would answer it "canceled": a code on which no client tries another broker.
 func (s *server) serveHTTP(ctx context.Context, l net.Listener, handler http.Handler) error {
 	web := &http.Server{
 		Handler:           handler,
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       2 * time.Minute,
 		MaxHeaderBytes:    64 << 10,
-		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ConnContext:       withConnCaller,
 		ErrorLog:          slog.NewLogLogger(s.log.Handler(), slog.LevelDebug),
 		// Pings free what a peer held when it lost power.

@@ -79,8 +79,10 @@ Safety cost harvest: `rush` was 0.873 before the last three of these, and about 
 - **`hover`.** Nodes with a swinging heap reach 0.70, since the ceiling follows memory down and up, and tasks outlast the swing. Lending into
   the swing gave 0.74 for 19 kills a node-hour. Nodes with the 5 min wave reach 0.72, held by a third of a request through each trough.
   Most rework is on spiky nodes: about 0.8 times an hour, spikes fill over 42 s of a minute, and then the promise kills every container.
-- Of the 36 variations, about a third still break a guard, mostly `slo_miss` at 0.0010 to 0.0016. A jump within one step costs a bad second
-  unless its room is kept free all the time. None broke a promise.
+- **Harsher fleets.** Of 36 fresh variations, not tuned on, none broke a promise but 17 broke a guard. Ten had `slo_miss` of 0.0010 to 0.0025:
+  a jump within one step costs a bad second unless its room is kept free all the time. Four had a `slowdown` p99 over 3, up to 11 where
+  noise moved a twelfth of the machine within a second. Capping the offer by the last minute's mean did not help. In three, the largest tasks
+  (20 GiB, on nodes of 32 to 128) started at 0.09 to 0.41 of their share.
 
 ## Noisy counters
 

@@ -20,11 +20,19 @@ func TestShortRun(t *testing.T) {
 	if os.Geteuid() != 0 || runtime.NumCPU() < 2 || testing.Short() {
 		t.Skip("real agents need root and two cores, and the run takes most of a minute")
 	}
-	dir := t.TempDir()
-	for _, folder := range []string{dir, filepath.Dir(dir)} { // Containers run as nobody.
-		if err := os.Chmod(folder, 0o755); err != nil {
-			t.Fatal(err)
+	dir, err := os.MkdirTemp("", "audit") //nolint:usetesting // The records must outlive a failure.
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Log("the records are in", dir)
+		} else {
+			os.RemoveAll(dir)
 		}
+	})
+	if err := os.Chmod(dir, 0o755); err != nil { // Containers run as nobody.
+		t.Fatal(err)
 	}
 	if out, err := exec.Command("go", "build", "-o", dir, ".", "../cmd/...").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)

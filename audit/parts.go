@@ -76,9 +76,9 @@ type ClientFlags struct {
 
 type schedulerCommand struct {
 	ClientFlags
-	Rate   int           `default:"60" help:"New ids a second."`
-	Seed   uint64        `default:"1"`
-	Settle time.Duration `default:"15s" help:"How long after SIGTERM every dead container must have been reported. Allow a minute if a node is gone for good."`
+	Rate    int           `default:"60" help:"New ids a second."`
+	Seed    uint64        `default:"1"`
+	Longest time.Duration `default:"70s" help:"How long the long tasks run. They must outlast a lease."`
 }
 
 func (c *schedulerCommand) Run() error {
@@ -86,7 +86,8 @@ func (c *schedulerCommand) Run() error {
 	defer stop()
 	signals := make(chan os.Signal, 2)
 	signal.Notify(signals, syscall.SIGUSR1, syscall.SIGUSR2)
-	scheduler, err := driver.New(driver.Settings{Certs: c.Certs, Brokers: c.Brokers, Records: c.Records, Rate: c.Rate, Seed: c.Seed})
+	scheduler, err := driver.New(driver.Settings{Certs: c.Certs, Brokers: c.Brokers, Records: c.Records, Rate: c.Rate,
+		Longest: c.Longest, Seed: c.Seed})
 	if err != nil {
 		return err
 	}
@@ -95,7 +96,7 @@ func (c *schedulerCommand) Run() error {
 			scheduler.Silent.Store(s == syscall.SIGUSR1)
 		}
 	}()
-	scheduler.Run(context.Background(), finish.Done(), c.Settle)
+	scheduler.Run(context.Background(), finish.Done())
 	return nil
 }
 

@@ -44,7 +44,7 @@ func (d *Scheduler) draw() record.Task {
 		Spins:   d.random.IntN(4) == 0,
 	}
 	if d.random.IntN(40) == 0 {
-		task.Runs, task.Spins = 70*time.Second, d.random.IntN(2) == 0
+		task.Runs, task.Spins = d.settings.Longest, d.random.IntN(2) == 0
 	}
 	return task
 }

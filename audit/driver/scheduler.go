@@ -20,7 +20,8 @@ type Settings struct {
 	Certs   string
 	Brokers map[string]string // Addresses, by name.
 	Records string
-	Rate    int // New ids a second.
+	Rate    int           // New ids a second.
+	Longest time.Duration // How long the long tasks run.
 	Seed    uint64
 }
 
@@ -90,9 +91,9 @@ func (d *Scheduler) recover(past []record.Event) {
 	}
 }
 
-// Run places work until finish is closed. It then only asks again for a while, stops what is left, waits for those
-// ends, and lists the ledger.
-func (d *Scheduler) Run(ctx context.Context, finish <-chan struct{}, settle time.Duration) {
+// Run places work until finish is closed. It then waits for every id to end by itself, since a stop could bring out an
+// end that was lost. Only then does it stop what is left, and list the ledger.
+func (d *Scheduler) Run(ctx context.Context, finish <-chan struct{}) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	for ctx.Err() == nil && !d.openSession(ctx) {
@@ -114,15 +115,20 @@ func (d *Scheduler) Run(ctx context.Context, finish <-chan struct{}, settle time
 	case <-ctx.Done():
 	}
 	stopLoad()
-	d.finish(ctx, settle)
+	d.finish(ctx)
 }
 
-func (d *Scheduler) finish(ctx context.Context, settle time.Duration) {
-	select {
-	case <-time.After(settle):
-	case <-ctx.Done():
-		return
-	}
+func (d *Scheduler) finish(ctx context.Context) {
+	// A minute covers the report of a node that is gone for good.
+	settle, settled := context.WithTimeout(ctx, d.settings.Longest+time.Minute)
+	defer settled()
+	every(settle, time.Second, func() {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		if len(d.open)+len(d.pending) == 0 {
+			settled()
+		}
+	})
 	d.log.Add(record.Event{Phase: new(record.Settled)})
 	wait, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()

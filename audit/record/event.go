@@ -133,7 +133,7 @@ type Phase string
 
 // The phases, in order.
 const (
-	Settled  Phase = "settled"  // The faults are long over. The scheduler now stops what is left.
+	Settled  Phase = "settled"  // Every id has ended, or has had time to. The scheduler now stops what is left.
 	Finished Phase = "finished" // It has waited for those ends.
 )
 

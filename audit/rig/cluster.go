@@ -94,7 +94,7 @@ func build(ctx context.Context, s Settings) (*cluster, error) {
 	}
 	c.add(schedulerName, site.Program(s.Records()), "scheduler", "--certs", c.certs(schedulerName), "--records", s.Records(),
 		"--brokers", strings.Join(named, ","), "--rate", strconv.Itoa(s.Rate), "--seed", strconv.FormatUint(s.Seed, 10),
-		"--settle", s.settle().String())
+		"--longest", s.longest().String())
 	for i, name := range c.nodeNames() {
 		node, err := site.New(site.Settings{
 			Name: name, Certs: c.certs(name), Brokers: strings.Join(slices.Collect(maps.Values(c.addresses)), ","),

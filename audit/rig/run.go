@@ -41,6 +41,14 @@ func (s Settings) calm() time.Duration {
 	return 40 * time.Second
 }
 
+func (s Settings) longest() time.Duration {
+	if s.Short {
+		return 8 * time.Second
+	}
+	return 70 * time.Second
+}
+
+// settle scales the rests between faults.
 func (s Settings) settle() time.Duration {
 	if s.Short {
 		return 6 * time.Second

@@ -3,10 +3,12 @@
 package site
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"sync"
 	"syscall"
+	"time"
 )
 
 // Process is a program that can be killed, frozen and started again. It is safe for concurrent use.
@@ -26,18 +28,22 @@ func (p *Process) Start() error {
 	if err != nil {
 		return err
 	}
-	defer out.Close()
 	cmd := exec.Command(p.Args[0], p.Args[1:]...)
 	cmd.Stdout, cmd.Stderr = out, out
+	// In the caller's group, a frozen process would bring SIGHUP on all when the shell that started them exits.
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if err := cmd.Start(); err != nil {
+		out.Close()
 		return err
 	}
 	gone := make(chan struct{})
 	p.running, p.gone = cmd.Process, gone
 	go func() {
-		_ = cmd.Wait() // Its output says why.
+		how := cmd.Wait()
+		fmt.Fprintln(out, time.Now().Format(time.RFC3339Nano), "the process ended:", how)
+		out.Close()
 		if p.PID() == cmd.Process.Pid && p.OnDied != nil {
 			p.OnDied()
 		}

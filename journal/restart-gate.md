@@ -39,6 +39,12 @@ It has no snapshots and no changes of members. The rules for those, below, rest 
   The store declares itself monotonic, which makes it drop the tail.
 - **Its follower commits up to its own last entry**, not the last that the append matched. The transport clamps the
   commit index. I did not reproduce a failure from this or the previous point.
+- **It installs any snapshot that it is sent**, even one that it already has. With a monotonic store, a late copy took
+  a follower's log from entry 5 back to entry 1, after it had acknowledged them. A partition can hold such a copy in a
+  connection that the leader has given up. The transport now answers for a snapshot that the member already reaches.
+- **It looks for an append's previous entry only in the log**, unless that is its very last. So a follower refused a
+  repeat of the first append after a snapshot, as after a lost answer, and would until the leader's next snapshot. The
+  transport now skips the check for entries within the snapshot. Both were found by reading, then shown by a test.
 - **Founding writes one member's disk, as a snapshot.** The others join as wiped members do. So there is one way to
   get state, restoring a backup is the same code, and no member makes up a first state from its own defaults.
 

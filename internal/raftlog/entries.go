@@ -50,6 +50,13 @@ func (d *disk) read(index uint64, e *raft.Log) error {
 	return nil
 }
 
+// holds reports whether the log or the snapshot reaches a position that is committed.
+func (d *disk) holds(committed Position) bool {
+	var e raft.Log
+	// In this order, because a compaction moves entries from the log to the snapshot.
+	return d.read(committed.Index, &e) == nil && e.Term == committed.Term || d.snapshotIndex() >= committed.Index
+}
+
 func (d *disk) StoreLogs(entries []*raft.Log) error {
 	sealed, size := make([]*raft.Log, len(entries)), 0
 	for i, e := range entries {

@@ -1,7 +1,46 @@
 package raftlog
 
+import "github.com/hashicorp/raft"
+
 // Compact takes a snapshot now, and drops the log behind it.
 func (l *Log) Compact() error { return l.snapshot(l.engine.Load(), 0) }
 
 // BreakDisk makes every later write fail.
 func (l *Log) BreakDisk() error { return l.disk.bolt.Close() }
+
+// SendSnapshot sends this member's newest snapshot to a peer, as a leader does, and reports whether it was taken.
+func (l *Log) SendSnapshot(to Peer) (bool, error) {
+	all, err := l.disk.List()
+	if err != nil {
+		return false, err
+	}
+	meta, content, err := l.disk.Open(all[0].ID)
+	if err != nil {
+		return false, err
+	}
+	defer content.Close()
+	name, response := []byte(l.options.Name), new(raft.InstallSnapshotResponse)
+	err = l.engine.Load().transport.InstallSnapshot(raft.ServerID(to.Name), raft.ServerAddress(to.Address), &raft.InstallSnapshotRequest{
+		RPCHeader: raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax, ID: name, Addr: name}, SnapshotVersion: meta.Version,
+		Term: l.Lead(), LastLogIndex: meta.Index, LastLogTerm: meta.Term, Size: meta.Size,
+		Configuration: raft.EncodeConfiguration(meta.Configuration), ConfigurationIndex: meta.ConfigurationIndex,
+	}, response, content)
+	return response.Success, err
+}
+
+// RepeatFirstAppend sends a peer the entry after this member's snapshot again, and reports whether it was taken.
+func (l *Log) RepeatFirstAppend(to Peer) (bool, error) {
+	all, err := l.disk.List()
+	if err != nil {
+		return false, err
+	}
+	first, name, response := new(raft.Log), []byte(l.options.Name), new(raft.AppendEntriesResponse)
+	if err := l.disk.GetLog(all[0].Index+1, first); err != nil {
+		return false, err
+	}
+	err = l.engine.Load().transport.AppendEntries(raft.ServerID(to.Name), raft.ServerAddress(to.Address), &raft.AppendEntriesRequest{
+		RPCHeader: raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax, ID: name, Addr: name},
+		Term:      l.Lead(), PrevLogEntry: all[0].Index, PrevLogTerm: all[0].Term, Entries: []*raft.Log{first},
+	}, response)
+	return response.Success, err
+}

@@ -169,3 +169,31 @@ func TestAFolderServesOneMember(t *testing.T) {
 		t.Errorf("a start on another's folder gave %v", err)
 	}
 }
+
+// A snapshot that the leader gave up on can arrive after its repeat, from a connection that a partition had held.
+func TestALateCopyOfASnapshotDropsNothingThatWasAcknowledged(t *testing.T) {
+	c, w := run(t)
+	w.Write(20)
+	leader, others := c.Settle()
+	before := c.Member(others[0]).Standing().Last.Index
+	taken, err := c.Member(leader).Log().SendSnapshot(membertest.Peer(others[0]))
+	if after := c.Member(others[0]).Standing().Last.Index; !taken || err != nil || after < before {
+		t.Fatalf("taken: %v, %v; its log went from entry %d to %d", taken, err, before, after)
+	}
+	c.Kill(leader)
+	w.Write(20)
+	w.Check()
+}
+
+// Its answer may have been lost. A refusal would send the leader back to the snapshot, again and again.
+func TestTheFirstAppendAfterASnapshotCanBeRepeated(t *testing.T) {
+	c, w := run(t)
+	w.Write(20)
+	leader, others := c.Settle()
+	if taken, err := c.Member(leader).Log().RepeatFirstAppend(membertest.Peer(others[0])); !taken || err != nil {
+		t.Fatalf("taken: %v, %v", taken, err)
+	}
+	c.Kill(leader)
+	w.Write(20)
+	w.Check()
+}

@@ -34,6 +34,12 @@ func (d *disk) Create(version raft.SnapshotVersion, index, term uint64, c raft.C
 	return &sink{SnapshotSink: file, disk: d, position: Position{term, index}}, nil
 }
 
+func (d *disk) snapshotIndex() uint64 {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.snapshot.Index
+}
+
 func (d *disk) inspectSnapshot() error {
 	all, err := d.files.List()
 	if err != nil || len(all) == 0 {

@@ -62,9 +62,12 @@ func (t *transport) run() {
 	for {
 		select {
 		case rpc := <-t.network.Consumer():
-			if t.allowed(rpc.Command) {
+			switch snapshot, _ := rpc.Command.(*raft.InstallSnapshotRequest); {
+			case snapshot != nil && t.log.disk.holds(Position{snapshot.LastLogTerm, snapshot.LastLogIndex}):
+				go t.skipSnapshot(rpc, snapshot)
+			case t.allowed(rpc.Command):
 				t.deliver(rpc)
-			} else {
+			default:
 				rpc.Respond(nil, errBehind)
 			}
 		case rpc := <-t.lastBeat:
@@ -73,6 +76,14 @@ func (t *transport) run() {
 			return
 		}
 	}
+}
+
+// skipSnapshot answers for a snapshot of what this member already has. The library would install it, and drop the
+// entries after it that this member has acknowledged.
+func (t *transport) skipSnapshot(rpc raft.RPC, request *raft.InstallSnapshotRequest) {
+	_, err := io.Copy(io.Discard, rpc.Reader)
+	term := t.log.disk.standing().Term
+	rpc.Respond(&raft.InstallSnapshotResponse{Term: term, Success: request.Term >= term}, err)
 }
 
 func (t *transport) allowed(command any) bool {
@@ -86,8 +97,18 @@ func (t *transport) allowed(command any) bool {
 		return caughtUp
 	case *raft.AppendEntriesRequest:
 		t.heard(c)
+		trimToSnapshot(c, t.log.disk.snapshotIndex())
 	}
 	return true
+}
+
+// trimToSnapshot takes off an append whatever lies within the snapshot. That is committed, so it matches. The library
+// would look for it in the log, and refuse the append for as long as the leader sent it.
+func trimToSnapshot(request *raft.AppendEntriesRequest, snapshot uint64) {
+	if request.PrevLogEntry <= snapshot {
+		request.PrevLogEntry, request.PrevLogTerm = 0, 0
+		request.Entries = slices.DeleteFunc(request.Entries, func(e *raft.Log) bool { return e.Index <= snapshot })
+	}
 }
 
 func (t *transport) deliver(rpc raft.RPC) {

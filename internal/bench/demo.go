@@ -13,9 +13,9 @@ import (
 
 	"github.com/kballard/go-shellquote"
 
+	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/bench/fleet"
 	"sublet.example/sublet/internal/bench/metal"
-	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/broker"
 	"sublet.example/sublet/internal/ledger"
 	"sublet.example/sublet/internal/pki"

@@ -18,5 +18,5 @@ scrape_configs:
     static_configs: [{targets: ['server1:7408']}]
     <<: *viewer
   - job_name: sublet-agent
-    static_configs: [{targets: ['node1:7429', 'node2:7429']}]
+    static_configs: [{targets: ['web-1:7429', 'web-2:7429']}]
     <<: *viewer

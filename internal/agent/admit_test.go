@@ -224,3 +224,18 @@ func TestANewLinkIsToldWhatIsLeftOfTheLease(t *testing.T) {
 		t.Errorf("got %+v, want %+v", s.last.Lease, want)
 	}
 }
+
+func TestALeavingAgentRefusesWhatIsOnItsWayAndKillsNothing(t *testing.T) {
+	s := newStory(t, size(16, 64), size(8, 20))
+	s.terms.NoSqueeze = true
+	s.fill(3, small)
+	s.core.Leave(s.host.Now)
+	if got := s.start("late", small); got != container.StaleVersion || !s.last.Offer.IsZero() {
+		t.Errorf("answered %v, and offers %v", got, s.last.Offer)
+	}
+	s.run(leaveFor + host.Step)
+	s.wantEnds(nil)
+	if !s.terms.Target.IsZero() || s.host.Limits.CPU == 0 {
+		t.Errorf("the target is %v, and the limits %v", s.terms.Target, s.host.Limits)
+	}
+}

@@ -96,8 +96,23 @@ func (a *Agent) Step() {
 	a.with(func(now mono.Time) { a.core.Step(now) })
 }
 
-// Run calls Step until ctx ends, then saves the node's history and closes the Agent. Containers run on.
+// leaveFor is long enough for the starts that a broker has committed to arrive and be refused. It is under
+// unsqueezedFor, so that the fall of the offer evicts nothing.
+const leaveFor = 500 * time.Millisecond
+
+// Run calls Step until ctx ends, then closes the door, saves the node's history and closes the Agent. Containers run
+// on. The context that Start was given should outlive this one.
 func (a *Agent) Run(ctx context.Context, wake <-chan struct{}) {
+	a.stepUntil(ctx, wake)
+	a.with(func(now mono.Time) { a.core.Leave(now) })
+	leaving, cancel := context.WithTimeout(context.WithoutCancel(ctx), leaveFor)
+	defer cancel()
+	a.stepUntil(leaving, wake)
+	a.with(func(mono.Time) { a.core.Save() })
+	a.Close()
+}
+
+func (a *Agent) stepUntil(ctx context.Context, wake <-chan struct{}) {
 	ticker := time.NewTicker(host.Step)
 	defer ticker.Stop()
 	for {
@@ -105,8 +120,6 @@ func (a *Agent) Run(ctx context.Context, wake <-chan struct{}) {
 		case <-ticker.C:
 		case <-wake:
 		case <-ctx.Done():
-			a.with(func(mono.Time) { a.core.Save() })
-			a.Close()
 			return
 		}
 		a.Step()

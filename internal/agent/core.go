@@ -49,8 +49,9 @@ type Core struct {
 	blind    error // Why the last reading failed.
 	unheld   error // Why the last limits could not be written.
 
-	offer grant.Resources
-	falls uint64
+	leaving bool
+	offer   grant.Resources
+	falls   uint64
 	// allocated is the sum of the requests of containers that are not Gone. Invariant: it fits amount.
 	allocated grant.Resources
 	amount    grant.Resources // Before the fade.
@@ -105,6 +106,14 @@ func (c *Core) Step(now mono.Time) {
 	}
 }
 
+// Leave closes the door, and kills nothing. An agent that is about to exit calls it, and then steps for a moment more:
+// a start that is on its way when it exits can only be reported killed, since its successor can't say that it never ran.
+func (c *Core) Leave(now mono.Time) {
+	c.leaving = true
+	c.setOffer(grant.Resources{})
+	c.flush(now)
+}
+
 // Save writes the lending policy's history now, as an agent should before it exits.
 func (c *Core) Save() {
 	if b := c.policy.History(); b != nil {
@@ -133,7 +142,7 @@ func (c *Core) decide(containers []host.Container) {
 		c.sample, c.reading = c.reading, c.sample
 		c.policy.Decide(&c.sample, containers, d)
 	}
-	if _, shut := c.shut(); shut {
+	if _, shut := c.shut(); shut || c.leaving {
 		c.setOffer(grant.Resources{})
 	} else {
 		c.setOffer(d.Offer)

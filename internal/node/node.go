@@ -113,7 +113,7 @@ func Run(ctx context.Context, s *Settings, o Options) (err error) {
 	if o.Watch != nil {
 		machine = o.Watch(w)
 	}
-	a, err := agent.Start(ctx, agent.Options{
+	a, err := agent.Start(context.WithoutCancel(ctx), agent.Options{
 		Node: credentials.Identity().Name, Machine: machineID(v.scope), Labels: s.Labels, Host: machine, Lock: &w.mu, Logs: h,
 		Brokers: s.Brokers, Dial: dialer(credentials, o.Dial), Policy: o.Policy, Tap: o.Tap, Log: o.Log,
 	})

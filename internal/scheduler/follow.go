@@ -38,7 +38,11 @@ func Follow(ctx context.Context, r *Remote, brokers *client.Brokers, id TaskID, 
 		}
 		if task.Kills > kills {
 			kills = task.Kills
-			notify(fmt.Sprintf("task %d was killed (%s), and runs again from its start", id, task.End.Reason))
+			why := "" // The next container may have ended too.
+			if task.End.Reason.Disrupted() {
+				why = fmt.Sprintf(" (%s)", task.End.Reason)
+			}
+			notify(fmt.Sprintf("task %d was killed%s, and runs again from its start", id, why))
 		}
 		if task.Last != "" && (copying == nil || copying.logs.ID != task.Last) {
 			_ = copying.finish() // A lost node's output is lost with it.

@@ -22,10 +22,10 @@ func TestTheManual(t *testing.T) {
 		t.Skip("this test builds the package, and takes minutes")
 	}
 	s := newSite(t, "install.md", "operating.md", "trust.md", "monitoring.md", "uninstall.md")
-	var services []*linuxtest.Service
-	for _, n := range s.nodes {
+	services := map[string]*linuxtest.Service{}
+	for name, n := range s.nodes {
 		check(n.Scope.Prepare())
-		services = append(services, n.Service("web", "await="+n.File("surge"), "hold=1100Mi", "say=grown"))
+		services[name] = n.Service("web", "await="+n.File("surge"), "hold=1100Mi", "say=grown")
 	}
 	s.follow("install.md: Build")
 	s.follow("install.md: Install the package")
@@ -34,15 +34,12 @@ func TestTheManual(t *testing.T) {
 	s.follow("install.md: Enrol the nodes", `Enrolled node "node1"`, `Enrolled node "node2"`)
 	s.follow("install.md: Run a job", `hello from lent capacity\nhello from lent capacity`, `^node\d `)
 
-	// A service on each node grows into the memory that a task holds.
+	// A service grows into the memory that a task holds.
 	s.submit("--memory 700Mi", "hold=600Mi", "say=holding")
 	s.await("the task holds its memory", "sublet logs 2", "holding")
-	for _, n := range s.nodes {
-		n.Signal("surge")
-	}
-	for _, service := range services {
-		service.Heard()
-	}
+	busy := regexp.MustCompile(`node\d`).FindString(s.sh("sublet task list"))
+	s.nodes[busy].Signal("surge")
+	services[busy].Heard()
 	s.await("the kill is on record", "sublet containers killed", "reclaimed_memory")
 	s.sh("sublet task cancel 2")
 	s.follow("operating.md: Explain a kill", `web`, "^holding$")
@@ -85,6 +82,10 @@ func TestTheManual(t *testing.T) {
 		return len(programs) == want && !strings.Contains(strings.Join(programs, ""), "(deleted)")
 	})
 	survived("an upgrade")
+	for range 10 { // A start that crosses a restart is rare.
+		s.sh("for node in node1 node2; do ssh root@$node systemctl restart sublet-agent; sleep 0.3; done")
+	}
+	survived("more restarts")
 	checkUsers()
 	if kills := s.sh("sublet containers killed"); regexp.MustCompile("lease_expired|node_lost").MatchString(kills) {
 		t.Fatal(kills)
@@ -125,6 +126,7 @@ func (s *site) keepUsersBusy() func() {
 	) & users+=" $!"; done`, task))
 	return func() {
 		out := s.sh("touch stop; wait $users; cat users.out")
+		out = regexp.MustCompile(`sublet: task \d+ is waiting for a node with room\n`).ReplaceAllString(out, "") // That is only time.
 		files := must(filepath.Glob(n.File("task-*")))
 		s.t.Logf("meanwhile, users ran %d tasks", len(files))
 		if len(files) == 0 || out != strings.Repeat("ran\n", len(files)) {

@@ -19,6 +19,13 @@ stood by, and restarting it in an upgrade would have left the old program in cha
 delay every start that has no unit. Now the waiting keeper writes the time to a file, and a transient one leaves while that
 is fresh and the agent is alive. A lock would not do: a frozen heir would hold it, and no keeper would stay.
 
+**Two faults showed only with users at work.** A broker that was leaving answered calls under way with `canceled`, on which
+no client tries another, so 2 of 360 `sublet run` lost their output. Calls now end with their connection. And a start that
+crossed an agent's restart was reported `node_lost`: it had never run, but a new incarnation can't say so. Handing the
+incarnation down would have reopened the argument about old disks. So an agent that is told to stop drops its offer, and
+stays for 500 ms to refuse what is on its way. In three runs of the test each way, with 22 restarts a run, that took 5 such
+kills to none. A link that is slower than that can still lose a start, which then runs again.
+
 **Metrics off loopback need a viewer's certificate.** They began as loopback only, which no central Prometheus can scrape.
 Plain HTTP is usual, but would give a fleet's sizes and load to anyone on the network. A node picks its own name, so its
 certificate can't carry that as a host name without letting it pose as a broker to `curl`. Every server has one fixed name instead.

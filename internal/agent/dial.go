@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"net"
 	"time"
@@ -16,6 +17,7 @@ type dialled struct {
 	broker string
 	conn   net.Conn
 	err    error
+	spare  bool // It was dialled long ago, so its broker may be gone.
 }
 
 // keepLinked holds one link after another until ctx ends.
@@ -31,9 +33,9 @@ func (a *Agent) keepLinked(ctx context.Context) {
 		}
 		began := time.Now()
 		var err error
-		moved, err = a.serve(ctx, d.conn, dialer)
+		moved, err = a.serve(ctx, d, dialer)
 		dialer.Lost(d.broker, time.Since(began))
-		if ctx.Err() == nil && moved.conn == nil {
+		if ctx.Err() == nil && !errors.Is(err, errMoved) {
 			a.opts.Log.Warn("link lost", "broker", d.broker, "lasted", time.Since(began).Round(time.Millisecond), "cause", err)
 		}
 	}

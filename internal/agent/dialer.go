@@ -66,3 +66,8 @@ func (d *Dialer) Lost(broker string, lasted time.Duration) {
 		d.last, d.next, d.failures = broker, 0, 0
 	}
 }
+
+// Others returns the brokers but one, in the node's order.
+func (d *Dialer) Others(than string) []string {
+	return slices.DeleteFunc(slices.Clone(d.order), func(broker string) bool { return broker == than })
+}

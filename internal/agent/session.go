@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"sync/atomic"
+	"time"
 
 	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/internal/wire"
@@ -27,15 +27,24 @@ type session struct {
 	conn     *wire.Conn
 	end      context.CancelCauseFunc
 	logReads atomic.Int32
-	moving   bool // Only the reading goroutine uses it.
 	moved    chan dialled
+	broker   string
+
+	// Only the reading goroutine uses these.
+	moving bool
+	trial  *time.Timer // Ends a link on a spare connection, unless it is welcomed first. Nil on any other.
+	spare  *spare      // Nil until it is welcomed.
 }
 
-// serve runs one link to its end. If the broker moved the agent, it returns the connection to go on with.
-func (a *Agent) serve(ctx context.Context, conn net.Conn, dialer *Dialer) (dialled, error) {
-	ctx, end := context.WithCancelCause(ctx)
-	s := &session{conn: wire.NewConn(conn), end: end, moved: make(chan dialled, 1)}
+// serve runs one link to its end. It returns the connection to go on with, if it has one.
+func (a *Agent) serve(life context.Context, d dialled, dialer *Dialer) (dialled, error) {
+	ctx, end := context.WithCancelCause(life)
+	s := &session{conn: wire.NewConn(d.conn), end: end, moved: make(chan dialled, 1), broker: d.broker}
 	context.AfterFunc(ctx, s.conn.Close)
+	defer s.dropSpare()
+	if d.spare {
+		s.trial = time.AfterFunc(Hedge, func() { end(errHungUp) })
+	}
 	a.with(func(now mono.Time) {
 		a.current = s
 		a.core.Connected(now)
@@ -58,7 +67,22 @@ func (a *Agent) serve(ctx context.Context, conn net.Conn, dialer *Dialer) (diall
 	case d := <-s.moved:
 		return d, errMoved
 	default:
+	}
+	if life.Err() != nil {
 		return dialled{}, context.Cause(ctx)
+	}
+	return s.takeSpare(), context.Cause(ctx)
+}
+
+func (s *session) takeSpare() dialled {
+	d := s.spare.take()
+	s.spare = nil
+	return d
+}
+
+func (s *session) dropSpare() {
+	if d := s.takeSpare(); d.conn != nil {
+		wire.NewConn(d.conn).Close()
 	}
 }
 
@@ -75,6 +99,12 @@ func (a *Agent) receive(ctx context.Context, s *session, m wire.Message, dialer 
 		return fmt.Errorf("the broker refused the link: %s", m.Welcome.Rejected)
 	case m.Welcome != nil:
 		dialer.Learn(m.Welcome.Brokers)
+		if s.trial != nil {
+			s.trial.Stop()
+		}
+		if s.spare == nil {
+			s.spare = keepSpare(a.opts.Dial, dialer.Others(s.broker), firstSpareWait)
+		}
 		a.with(func(now mono.Time) {
 			if a.current == s && a.opts.Tap != nil {
 				a.opts.Tap.Welcome(now, *m.Welcome)

@@ -8,7 +8,7 @@ import (
 
 // percent is how far the heap may grow past what is live. These servers hold thousands of connections and hundreds
 // of thousands of records, so each collection takes a tenth of a second, and slows every request that it meets.
-const percent = 200
+const percent = 150
 
 // CollectSeldom trades memory for fewer collections in this process, unless GOGC says otherwise.
 func CollectSeldom() {

@@ -43,6 +43,8 @@ func (s *server) serveLink(secured *tls.Conn) {
 		a.Hangup()
 		return
 	}
+	s.spares.countLink(1)
+	defer s.spares.countLink(-1)
 	for {
 		m, err := a.conn.Receive()
 		switch {
@@ -67,6 +69,10 @@ func (s *server) greet(secured *tls.Conn, a *agent) (node string, l *broker.Link
 	_ = secured.SetReadDeadline(time.Now().Add(link.Handshake))
 	m, err := a.conn.Receive()
 	_ = secured.SetReadDeadline(time.Time{}) // From here on the core watches for silence.
+	if m.Spare && s.spares.add(who.Name, a.conn) {
+		m, err = a.conn.Receive()
+		s.spares.remove(who.Name, a.conn)
+	}
 	switch {
 	case err != nil || m.Hello == nil:
 	case m.Hello.Node != who.Name:

@@ -107,6 +107,7 @@ type server struct {
 	allowances map[pki.Role]allowance
 	specBytes  *semaphore.Weighted
 	logReads   logReads
+	spares     *spares
 	warnings   *rate.Limiter
 	informed   atomic.Bool // The ledger has said which certificates are revoked.
 	leaving    atomic.Bool
@@ -168,6 +169,7 @@ func newServer(life context.Context, opts Options, client *member.Client) *serve
 		opts: opts, log: opts.Logger, began: time.Now(), ledger: client, peers: newPeers(&opts),
 		metrics: newInstruments(), allowances: newAllowances(), specBytes: semaphore.NewWeighted(maxSpecBytes),
 		logReads: logReads{waiting: map[logRead]chan *link.LogChunk{}},
+		spares:   newSpares(opts.MaxLinks),
 		warnings: rate.NewLimiter(1, 20), ends: map[string]uint64{},
 	}
 	if opts.Pages == nil {

@@ -30,6 +30,8 @@ func decode(f *linkv1.Frame) (m Message, err error) {
 			Cluster: grant.ClusterID(w.GetCluster()), Epoch: grant.Epoch(w.GetEpoch()), Pool: w.GetPool(),
 			Rejected: w.GetRejected(), Brokers: w.GetBrokers(),
 		}
+	case *linkv1.Frame_Spare:
+		m.Spare = true
 	case *linkv1.Frame_Move:
 		m.Move = &link.Move{To: k.Move.GetTo()}
 	case *linkv1.Frame_LogQuery:

@@ -18,6 +18,7 @@ type Message struct {
 	Move     *link.Move
 	LogQuery *link.LogQuery
 	LogChunk *link.LogChunk
+	Spare    bool // Before any Hello: keep this connection until the agent needs it.
 }
 
 func encode(m Message) *linkv1.Frame {
@@ -38,6 +39,8 @@ func encode(m Message) *linkv1.Frame {
 		f.Kind = &linkv1.Frame_Welcome{Welcome: &linkv1.Welcome{
 			Cluster: uint64(w.Cluster), Epoch: uint64(w.Epoch), Pool: w.Pool, Rejected: container.Clip(w.Rejected), Brokers: w.Brokers,
 		}}
+	case m.Spare:
+		f.Kind = &linkv1.Frame_Spare{Spare: new(linkv1.Spare)}
 	case m.Move != nil:
 		f.Kind = &linkv1.Frame_Move{Move: &linkv1.Move{To: m.Move.To}}
 	case m.LogQuery != nil:

@@ -40,6 +40,7 @@ func samples() []Message {
 			Starts: []link.Start{{ID: "d", Version: version, Spec: &container.Spec{Command: []string{"true"}, Request: size(1)}}},
 			Stops:  []container.ID{"a"}, Settled: []container.ID{"c"},
 		}},
+		{Spare: true},
 		{Move: &link.Move{To: "b:2"}},
 		{LogQuery: &link.LogQuery{Tag: 1, ID: "a", Offset: 5}},
 		{LogChunk: &link.LogChunk{Tag: 1, Offset: 5, Data: []byte("out"), Done: true, Error: "e"}},

@@ -37,6 +37,7 @@ type Frame struct {
 	//	*Frame_Move
 	//	*Frame_LogQuery
 	//	*Frame_LogChunk
+	//	*Frame_Spare
 	Kind          isFrame_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -142,6 +143,15 @@ func (x *Frame) GetLogChunk() *LogChunk {
 	return nil
 }
 
+func (x *Frame) GetSpare() *Spare {
+	if x != nil {
+		if x, ok := x.Kind.(*Frame_Spare); ok {
+			return x.Spare
+		}
+	}
+	return nil
+}
+
 type isFrame_Kind interface {
 	isFrame_Kind()
 }
@@ -174,6 +184,10 @@ type Frame_LogChunk struct {
 	LogChunk *LogChunk `protobuf:"bytes,7,opt,name=log_chunk,json=logChunk,proto3,oneof"`
 }
 
+type Frame_Spare struct {
+	Spare *Spare `protobuf:"bytes,8,opt,name=spare,proto3,oneof"`
+}
+
 func (*Frame_Hello) isFrame_Kind() {}
 
 func (*Frame_Welcome) isFrame_Kind() {}
@@ -187,6 +201,8 @@ func (*Frame_Move) isFrame_Kind() {}
 func (*Frame_LogQuery) isFrame_Kind() {}
 
 func (*Frame_LogChunk) isFrame_Kind() {}
+
+func (*Frame_Spare) isFrame_Kind() {}
 
 type Hello struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -272,6 +288,43 @@ func (x *Hello) GetCapacity() *v1.Resources {
 	return nil
 }
 
+// Spare, as a first message, asks the broker to keep the connection until the agent has a use for it, and says Hello.
+type Spare struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Spare) Reset() {
+	*x = Spare{}
+	mi := &file_sublet_link_v1_link_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Spare) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Spare) ProtoMessage() {}
+
+func (x *Spare) ProtoReflect() protoreflect.Message {
+	mi := &file_sublet_link_v1_link_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Spare.ProtoReflect.Descriptor instead.
+func (*Spare) Descriptor() ([]byte, []int) {
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{2}
+}
+
 type Welcome struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cluster       uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
@@ -285,7 +338,7 @@ type Welcome struct {
 
 func (x *Welcome) Reset() {
 	*x = Welcome{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[2]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -297,7 +350,7 @@ func (x *Welcome) String() string {
 func (*Welcome) ProtoMessage() {}
 
 func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[2]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -310,7 +363,7 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
 func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{2}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Welcome) GetCluster() uint64 {
@@ -357,7 +410,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[3]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -369,7 +422,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[3]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -382,7 +435,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{3}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Move) GetTo() string {
@@ -415,7 +468,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[4]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -427,7 +480,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[4]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -440,7 +493,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{4}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Report) GetEpoch() uint64 {
@@ -544,7 +597,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[5]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -556,7 +609,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[5]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -569,7 +622,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{5}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Held) GetId() string {
@@ -596,7 +649,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[6]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -608,7 +661,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[6]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -621,7 +674,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{6}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Answer) GetId() string {
@@ -648,7 +701,7 @@ type Ended struct {
 
 func (x *Ended) Reset() {
 	*x = Ended{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[7]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -660,7 +713,7 @@ func (x *Ended) String() string {
 func (*Ended) ProtoMessage() {}
 
 func (x *Ended) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[7]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -673,7 +726,7 @@ func (x *Ended) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ended.ProtoReflect.Descriptor instead.
 func (*Ended) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{7}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Ended) GetId() string {
@@ -701,7 +754,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[8]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -713,7 +766,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[8]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -726,7 +779,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{8}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Version) GetCluster() uint64 {
@@ -771,7 +824,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[9]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -783,7 +836,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[9]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -796,7 +849,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{9}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Order) GetVersion() *Version {
@@ -894,7 +947,7 @@ type Start struct {
 
 func (x *Start) Reset() {
 	*x = Start{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[10]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -906,7 +959,7 @@ func (x *Start) String() string {
 func (*Start) ProtoMessage() {}
 
 func (x *Start) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[10]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -919,7 +972,7 @@ func (x *Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Start.ProtoReflect.Descriptor instead.
 func (*Start) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{10}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Start) GetId() string {
@@ -954,7 +1007,7 @@ type LogQuery struct {
 
 func (x *LogQuery) Reset() {
 	*x = LogQuery{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[11]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -966,7 +1019,7 @@ func (x *LogQuery) String() string {
 func (*LogQuery) ProtoMessage() {}
 
 func (x *LogQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[11]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -979,7 +1032,7 @@ func (x *LogQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogQuery.ProtoReflect.Descriptor instead.
 func (*LogQuery) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{11}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LogQuery) GetTag() uint64 {
@@ -1016,7 +1069,7 @@ type LogChunk struct {
 
 func (x *LogChunk) Reset() {
 	*x = LogChunk{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[12]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +1081,7 @@ func (x *LogChunk) String() string {
 func (*LogChunk) ProtoMessage() {}
 
 func (x *LogChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[12]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +1094,7 @@ func (x *LogChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogChunk.ProtoReflect.Descriptor instead.
 func (*LogChunk) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{12}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LogChunk) GetTag() uint64 {
@@ -1083,7 +1136,7 @@ var File_sublet_link_v1_link_proto protoreflect.FileDescriptor
 
 const file_sublet_link_v1_link_proto_rawDesc = "" +
 	"\n" +
-	"\x19sublet/link/v1/link.proto\x12\x0esublet.link.v1\x1a\x15sublet/v1/types.proto\"\xf2\x02\n" +
+	"\x19sublet/link/v1/link.proto\x12\x0esublet.link.v1\x1a\x15sublet/v1/types.proto\"\xa1\x03\n" +
 	"\x05Frame\x12-\n" +
 	"\x05hello\x18\x01 \x01(\v2\x15.sublet.link.v1.HelloH\x00R\x05hello\x123\n" +
 	"\awelcome\x18\x02 \x01(\v2\x17.sublet.link.v1.WelcomeH\x00R\awelcome\x120\n" +
@@ -1091,7 +1144,8 @@ const file_sublet_link_v1_link_proto_rawDesc = "" +
 	"\x05order\x18\x04 \x01(\v2\x15.sublet.link.v1.OrderH\x00R\x05order\x12*\n" +
 	"\x04move\x18\x05 \x01(\v2\x14.sublet.link.v1.MoveH\x00R\x04move\x127\n" +
 	"\tlog_query\x18\x06 \x01(\v2\x18.sublet.link.v1.LogQueryH\x00R\blogQuery\x127\n" +
-	"\tlog_chunk\x18\a \x01(\v2\x18.sublet.link.v1.LogChunkH\x00R\blogChunkB\x06\n" +
+	"\tlog_chunk\x18\a \x01(\v2\x18.sublet.link.v1.LogChunkH\x00R\blogChunk\x12-\n" +
+	"\x05spare\x18\b \x01(\v2\x15.sublet.link.v1.SpareH\x00R\x05spareB\x06\n" +
 	"\x04kind\"\x99\x02\n" +
 	"\x05Hello\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
@@ -1102,7 +1156,8 @@ const file_sublet_link_v1_link_proto_rawDesc = "" +
 	"\bcapacity\x18\x06 \x01(\v2\x14.sublet.v1.ResourcesR\bcapacity\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x83\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\a\n" +
+	"\x05Spare\"\x83\x01\n" +
 	"\aWelcome\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -1183,54 +1238,56 @@ func file_sublet_link_v1_link_proto_rawDescGZIP() []byte {
 	return file_sublet_link_v1_link_proto_rawDescData
 }
 
-var file_sublet_link_v1_link_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_sublet_link_v1_link_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_sublet_link_v1_link_proto_goTypes = []any{
 	(*Frame)(nil),        // 0: sublet.link.v1.Frame
 	(*Hello)(nil),        // 1: sublet.link.v1.Hello
-	(*Welcome)(nil),      // 2: sublet.link.v1.Welcome
-	(*Move)(nil),         // 3: sublet.link.v1.Move
-	(*Report)(nil),       // 4: sublet.link.v1.Report
-	(*Held)(nil),         // 5: sublet.link.v1.Held
-	(*Answer)(nil),       // 6: sublet.link.v1.Answer
-	(*Ended)(nil),        // 7: sublet.link.v1.Ended
-	(*Version)(nil),      // 8: sublet.link.v1.Version
-	(*Order)(nil),        // 9: sublet.link.v1.Order
-	(*Start)(nil),        // 10: sublet.link.v1.Start
-	(*LogQuery)(nil),     // 11: sublet.link.v1.LogQuery
-	(*LogChunk)(nil),     // 12: sublet.link.v1.LogChunk
-	nil,                  // 13: sublet.link.v1.Hello.LabelsEntry
-	(*v1.Resources)(nil), // 14: sublet.v1.Resources
-	(v1.Refusal)(0),      // 15: sublet.v1.Refusal
-	(*v1.End)(nil),       // 16: sublet.v1.End
-	(*v1.Spec)(nil),      // 17: sublet.v1.Spec
+	(*Spare)(nil),        // 2: sublet.link.v1.Spare
+	(*Welcome)(nil),      // 3: sublet.link.v1.Welcome
+	(*Move)(nil),         // 4: sublet.link.v1.Move
+	(*Report)(nil),       // 5: sublet.link.v1.Report
+	(*Held)(nil),         // 6: sublet.link.v1.Held
+	(*Answer)(nil),       // 7: sublet.link.v1.Answer
+	(*Ended)(nil),        // 8: sublet.link.v1.Ended
+	(*Version)(nil),      // 9: sublet.link.v1.Version
+	(*Order)(nil),        // 10: sublet.link.v1.Order
+	(*Start)(nil),        // 11: sublet.link.v1.Start
+	(*LogQuery)(nil),     // 12: sublet.link.v1.LogQuery
+	(*LogChunk)(nil),     // 13: sublet.link.v1.LogChunk
+	nil,                  // 14: sublet.link.v1.Hello.LabelsEntry
+	(*v1.Resources)(nil), // 15: sublet.v1.Resources
+	(v1.Refusal)(0),      // 16: sublet.v1.Refusal
+	(*v1.End)(nil),       // 17: sublet.v1.End
+	(*v1.Spec)(nil),      // 18: sublet.v1.Spec
 }
 var file_sublet_link_v1_link_proto_depIdxs = []int32{
 	1,  // 0: sublet.link.v1.Frame.hello:type_name -> sublet.link.v1.Hello
-	2,  // 1: sublet.link.v1.Frame.welcome:type_name -> sublet.link.v1.Welcome
-	4,  // 2: sublet.link.v1.Frame.report:type_name -> sublet.link.v1.Report
-	9,  // 3: sublet.link.v1.Frame.order:type_name -> sublet.link.v1.Order
-	3,  // 4: sublet.link.v1.Frame.move:type_name -> sublet.link.v1.Move
-	11, // 5: sublet.link.v1.Frame.log_query:type_name -> sublet.link.v1.LogQuery
-	12, // 6: sublet.link.v1.Frame.log_chunk:type_name -> sublet.link.v1.LogChunk
-	13, // 7: sublet.link.v1.Hello.labels:type_name -> sublet.link.v1.Hello.LabelsEntry
-	14, // 8: sublet.link.v1.Hello.capacity:type_name -> sublet.v1.Resources
-	5,  // 9: sublet.link.v1.Report.held:type_name -> sublet.link.v1.Held
-	6,  // 10: sublet.link.v1.Report.answers:type_name -> sublet.link.v1.Answer
-	7,  // 11: sublet.link.v1.Report.ends:type_name -> sublet.link.v1.Ended
-	14, // 12: sublet.link.v1.Held.request:type_name -> sublet.v1.Resources
-	15, // 13: sublet.link.v1.Answer.refusal:type_name -> sublet.v1.Refusal
-	16, // 14: sublet.link.v1.Ended.end:type_name -> sublet.v1.End
-	8,  // 15: sublet.link.v1.Order.version:type_name -> sublet.link.v1.Version
-	14, // 16: sublet.link.v1.Order.target:type_name -> sublet.v1.Resources
-	14, // 17: sublet.link.v1.Order.fit_to:type_name -> sublet.v1.Resources
-	10, // 18: sublet.link.v1.Order.starts:type_name -> sublet.link.v1.Start
-	8,  // 19: sublet.link.v1.Start.version:type_name -> sublet.link.v1.Version
-	17, // 20: sublet.link.v1.Start.spec:type_name -> sublet.v1.Spec
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	3,  // 1: sublet.link.v1.Frame.welcome:type_name -> sublet.link.v1.Welcome
+	5,  // 2: sublet.link.v1.Frame.report:type_name -> sublet.link.v1.Report
+	10, // 3: sublet.link.v1.Frame.order:type_name -> sublet.link.v1.Order
+	4,  // 4: sublet.link.v1.Frame.move:type_name -> sublet.link.v1.Move
+	12, // 5: sublet.link.v1.Frame.log_query:type_name -> sublet.link.v1.LogQuery
+	13, // 6: sublet.link.v1.Frame.log_chunk:type_name -> sublet.link.v1.LogChunk
+	2,  // 7: sublet.link.v1.Frame.spare:type_name -> sublet.link.v1.Spare
+	14, // 8: sublet.link.v1.Hello.labels:type_name -> sublet.link.v1.Hello.LabelsEntry
+	15, // 9: sublet.link.v1.Hello.capacity:type_name -> sublet.v1.Resources
+	6,  // 10: sublet.link.v1.Report.held:type_name -> sublet.link.v1.Held
+	7,  // 11: sublet.link.v1.Report.answers:type_name -> sublet.link.v1.Answer
+	8,  // 12: sublet.link.v1.Report.ends:type_name -> sublet.link.v1.Ended
+	15, // 13: sublet.link.v1.Held.request:type_name -> sublet.v1.Resources
+	16, // 14: sublet.link.v1.Answer.refusal:type_name -> sublet.v1.Refusal
+	17, // 15: sublet.link.v1.Ended.end:type_name -> sublet.v1.End
+	9,  // 16: sublet.link.v1.Order.version:type_name -> sublet.link.v1.Version
+	15, // 17: sublet.link.v1.Order.target:type_name -> sublet.v1.Resources
+	15, // 18: sublet.link.v1.Order.fit_to:type_name -> sublet.v1.Resources
+	11, // 19: sublet.link.v1.Order.starts:type_name -> sublet.link.v1.Start
+	9,  // 20: sublet.link.v1.Start.version:type_name -> sublet.link.v1.Version
+	18, // 21: sublet.link.v1.Start.spec:type_name -> sublet.v1.Spec
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_sublet_link_v1_link_proto_init() }
@@ -1246,6 +1303,7 @@ func file_sublet_link_v1_link_proto_init() {
 		(*Frame_Move)(nil),
 		(*Frame_LogQuery)(nil),
 		(*Frame_LogChunk)(nil),
+		(*Frame_Spare)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1253,7 +1311,7 @@ func file_sublet_link_v1_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sublet_link_v1_link_proto_rawDesc), len(file_sublet_link_v1_link_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -39,13 +39,14 @@ const (
 	PastDeadline                      // It ran for longer than its spec allows.
 	FailedToStart                     // Admitted, but its command or image could not be run.
 	KernelOOM                         // Within its own request, but the kernel killed it when batch as a whole ran out.
-	Drained                           // An operator's cap, drain or switch took the room, or the node became unfit to lend.
+	Drained                           // An operator's cap, drain or switch took the room.
 	OverDisk                          // It passed the bound on scratch space.
+	NodeFault                         // Its node could not start it or keep it, as when the disk is full or containerd is down.
 )
 
 var reasonNames = [...]string{
 	"unknown", "exited", "reclaimed_cpu", "reclaimed_memory", "over_memory", "lease_expired", "node_lost",
-	"stopped", "deadline", "failed_to_start", "kernel_oom", "drained", "over_disk",
+	"stopped", "deadline", "failed_to_start", "kernel_oom", "drained", "over_disk", "node_fault",
 }
 
 func (r Reason) String() string { return name(reasonNames[:], uint8(r)) }
@@ -53,7 +54,7 @@ func (r Reason) String() string { return name(reasonNames[:], uint8(r)) }
 // Disrupted reports whether the container was killed through no fault of its own, so that running it again is right.
 func (r Reason) Disrupted() bool {
 	switch r {
-	case ReclaimedCPU, ReclaimedMemory, LeaseExpired, NodeLost, KernelOOM, Drained:
+	case ReclaimedCPU, ReclaimedMemory, LeaseExpired, NodeLost, KernelOOM, Drained, NodeFault:
 		return true
 	default:
 		return false

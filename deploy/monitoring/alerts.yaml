@@ -87,7 +87,7 @@ groups:
       - alert: SubletWorkLost
         expr: >-
           sum by (pool) (max by (pool, reason)
-          (increase(sublet_broker_pool_ends_total{reason=~"node_lost|lease_expired|kernel_oom"}[15m]))) > 10 + 0.01 *
+          (increase(sublet_broker_pool_ends_total{reason=~"node_lost|lease_expired|kernel_oom|node_fault"}[15m]))) > 10 + 0.01 *
           max by (pool) (max_over_time(sublet_broker_pool_containers[15m]))
         labels: {severity: warning}
         annotations:

@@ -131,7 +131,7 @@ func (c *Core) unsqueezed() grant.MilliCPU {
 // evictForIgnorance keeps only what no service has requested, on a machine that can't be read or limited.
 func (c *Core) evictForIgnorance(now mono.Time) {
 	if c.sample.Closed != "" {
-		c.shed(now, grant.Resources{}, container.End{Reason: container.Drained, Detail: c.sample.Closed}, 0)
+		c.shed(now, grant.Resources{}, container.End{Reason: container.NodeFault, Detail: c.sample.Closed}, 0)
 	}
 	if now.Sub(c.workedAt) < blindFor {
 		return

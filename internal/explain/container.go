@@ -38,10 +38,11 @@ var endings = map[container.Reason]ending{
 	container.FailedToStart: {"could not be started", "Check its command, image and user."},
 	container.KernelOOM:     {"was killed by the kernel, although it was within its request", again},
 	container.Drained: {
-		"was killed because lending was capped, drained or switched off, or the node became unfit to lend",
+		"was killed because lending was capped, drained or switched off",
 		"'sublet policy history' shows who changed the policy. " + again,
 	},
-	container.OverDisk: {"was killed for writing too much", "Write less, or raise the agent's --scratch."},
+	container.OverDisk:  {"was killed for writing too much", "Write less, or raise the agent's --scratch."},
+	container.NodeFault: {"was ended by a fault of its node", "Run 'sublet doctor' there. " + again},
 }
 
 var refusals = map[container.Refusal]string{

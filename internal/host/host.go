@@ -38,7 +38,7 @@ var ErrNotAllowed = errors.New("not allowed on this node")
 type Host interface {
 	Enforcer
 	// Start lists the container at once, and runs it as soon as it can. An error means that nothing was or will
-	// be run. A later failure is the container's end, FailedToStart.
+	// be run. A later failure is the container's end: FailedToStart, or NodeFault.
 	Start(id container.ID, spec *container.Spec) error
 	// Warn sends SIGTERM. If the container then exits, with any code, its end is the one given here.
 	Warn(id container.ID, why container.End)

@@ -52,7 +52,7 @@ func (c *Core) Step(now mono.Time, w host.Watch) bool {
 		})
 	}
 	if c.sample.Closed != "" {
-		c.killAll(containers, container.End{Reason: container.Drained, Detail: container.Clip("the agent was silent; " + c.sample.Closed)})
+		c.killAll(containers, container.End{Reason: container.NodeFault, Detail: container.Clip("the agent was silent; " + c.sample.Closed)})
 	}
 	for i := range containers {
 		// The fade begins when the hold ends, so each container must be gone by then.

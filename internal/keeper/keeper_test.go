@@ -76,7 +76,7 @@ func TestAClosedNodeLosesItsBatchWithNoAgent(t *testing.T) {
 	h.Closed = "the disk is nearly full"
 	run(host.Step)
 	for _, k := range h.Containers() {
-		if k.Phase < host.Dying || k.End.Reason != container.Drained {
+		if k.Phase < host.Dying || k.End.Reason != container.NodeFault {
 			t.Errorf("%s is in phase %v, with the end %v", k.ID, k.Phase, k.End)
 		}
 	}

@@ -41,7 +41,7 @@ func TestBatchLeavesBeforeTheKubeletsThresholdForPIDs(t *testing.T) {
 	c.launch()
 	c.load("victim", small, "say=ready")
 	set("pid.available", int64(limit))
-	c.expectEnd("victim", container.Drained, 137)
+	c.expectEnd("victim", container.NodeFault, 137)
 	most, _ := os.ReadFile(filepath.Join(c.Batch().Dirs[cgroup.PIDs], "pids.max"))
 	if detail := c.end("victim").Detail; !strings.Contains(detail, "PIDs free") || string(most) != "0\n" {
 		t.Errorf("batch may have %q processes, and the end says %q", most, detail)
@@ -76,7 +76,7 @@ func TestTheKeeperKeepsClearOfTheKubeletsThresholdForDisk(t *testing.T) {
 		t.Fatal(err)
 	}
 	c.launch()
-	c.expectEnd("victim", container.Drained, 137)
+	c.expectEnd("victim", container.NodeFault, 137)
 	if detail := c.end("victim").Detail; !strings.Contains(detail, "the agent was silent; the disk") {
 		t.Errorf("the end says %q", detail)
 	}

@@ -70,7 +70,7 @@ func (w *witness) Collect(out chan<- prometheus.Metric) {
 	counter(repairsDesc, s.Repairs)
 	counter(keepersDesc, w.KeepersStarted())
 
-	var ended [container.OverDisk + 1]uint64
+	var ended container.Tally
 	w.mu.Lock()
 	started := w.started
 	for reason := range ended {
@@ -78,7 +78,7 @@ func (w *witness) Collect(out chan<- prometheus.Metric) {
 	}
 	w.mu.Unlock()
 	counter(startedDesc, started)
-	for reason := container.Exited; reason <= container.OverDisk; reason++ {
+	for reason := container.Exited; int(reason) < len(ended); reason++ {
 		counter(endedDesc, ended[reason], reason.String())
 	}
 }

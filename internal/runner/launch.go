@@ -57,12 +57,14 @@ func launch() error {
 		return errors.New(noPlan)
 	}
 	if p.Version != formatVersion {
-		return fmt.Errorf("the agent's plans are of version %d, and this sublet-keeper reads %d", p.Version, formatVersion)
+		return NodeFault(fmt.Errorf("the agent's plans are of version %d, and this sublet-keeper reads %d", p.Version, formatVersion))
 	}
 	if err := os.WriteFile("/proc/self/oom_score_adj", []byte("1000"), 0); err != nil { // The kernel kills batch first.
-		return err
+		return NodeFault(err)
 	}
-	if err := p.enterRoot(); err != nil {
+	if err := p.enterRoot(); errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EIO) {
+		return NodeFault(err)
+	} else if err != nil {
 		return err
 	}
 	if err := p.dropPrivileges(); err != nil {

@@ -189,8 +189,10 @@ func (e evidence) end() container.End {
 		end, code = *e.killed, killedCode
 	case e.failure == noPlan:
 		end = container.End{Reason: container.NodeLost, Detail: noPlan}
+	case e.failure != "" && !exited: // The waiter could not join its cgroups.
+		end = failedStart(faultPrefix + e.failure)
 	case e.failure != "":
-		end = container.End{Reason: container.FailedToStart, Detail: e.failure}
+		end = failedStart(e.failure)
 	case e.warned != nil:
 		end = *e.warned
 	case code != 0 && e.oom == cgroup.OwnLimit:
@@ -198,7 +200,7 @@ func (e evidence) end() container.End {
 	case code != 0 && e.oom == cgroup.FromAbove:
 		end = container.End{Reason: container.KernelOOM, Detail: "it was within its request, but batch as a whole ran out of memory"}
 	case !exited:
-		end.Detail = "something other than Sublet killed it"
+		end = container.End{Reason: container.NodeFault, Detail: killedFromOutside}
 	}
 	if end.Reason == container.FailedToStart {
 		code = cannotRunCode

@@ -34,15 +34,15 @@ func (p *plan) enterRoot() error {
 	defer unix.Umask(0o022)
 	unix.Umask(0)
 	if err := mount("", "/", "", unix.MS_REC|unix.MS_SLAVE, ""); err != nil { // Nothing below reaches the node.
-		return err
+		return NodeFault(err)
 	}
 	root, tmp := filepath.Join(p.Scratch, rootDir), filepath.Join(p.Scratch, tmpDir)
 	if err := cmp.Or(os.MkdirAll(root, 0o755), os.Mkdir(tmp, 0o777|fs.ModeSticky)); err != nil {
-		return err
+		return NodeFault(err)
 	}
 	scratch, err := openGrafts(map[string]string{"/tmp": tmp, "/var/tmp": tmp})
 	if err != nil {
-		return err
+		return NodeFault(err)
 	}
 	if len(p.Layers) > 0 {
 		return p.enterImage(root, scratch)
@@ -58,14 +58,14 @@ func (p *plan) enterNode(root string, scratch []graft) error {
 	}
 	shared, err := openGrafts(paths)
 	if err != nil {
-		return err
+		return NodeFault(err)
 	}
 	if err := mount("/", root, "", unix.MS_BIND|unix.MS_REC, ""); err != nil {
-		return err
+		return NodeFault(err)
 	}
 	readOnly := &unix.MountAttr{Attr_set: unix.MOUNT_ATTR_RDONLY | unix.MOUNT_ATTR_NOSUID}
 	if err := unix.MountSetattr(unix.AT_FDCWD, root, unix.AT_RECURSIVE, readOnly); err != nil {
-		return fmt.Errorf("mount_setattr (Linux 5.12 or later is needed): %w", err)
+		return NodeFault(fmt.Errorf("mount_setattr (Linux 5.12 or later is needed): %w", err))
 	}
 	return inOrder(
 		func() error { return chroot(root) },

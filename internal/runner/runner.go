@@ -83,6 +83,8 @@ type Runner struct {
 	// starts or ends from queueing ahead of it, with a thread each.
 	starts, removals turnstile
 	work             sync.WaitGroup // Removals under way.
+	// There are two, so that bare commands go on while containerd is down.
+	commandRest, imageRest rest
 }
 
 // turnstile bounds how many goroutines do one thing at once.
@@ -134,7 +136,7 @@ func (r *Runner) adoptRunning() error {
 		oom, _ := t.group.WatchOOM(r.oom) // Its group may be gone, and then its end is marked.
 		log := r.logs.begin(id)
 		_ = log.attach(t.folder) // One that failed early has no output.
-		r.supervise(t, log, func() (*Process, *cgroup.OOMWatch, error) { return waiter, oom, nil })
+		r.supervise(t, log, new(rest), func() (*Process, *cgroup.OOMWatch, error) { return waiter, oom, nil })
 	}
 	return err
 }
@@ -194,17 +196,24 @@ func (r *Runner) Start(id container.ID, spec *container.Spec) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", err, host.ErrNotAllowed)
 	}
+	rest := &r.commandRest
+	if spec.Image != "" {
+		rest = &r.imageRest
+	}
+	if err := rest.check(); err != nil {
+		return err
+	}
 	t := newTask(r.at, record{
 		Version: formatVersion, ID: id, Request: spec.Request, Priority: spec.Priority,
 		Notice: spec.Notice, Deadline: spec.Deadline, Started: mono.Now(),
 	})
 	log := r.logs.begin(id)
-	r.supervise(t, log, func() (*Process, *cgroup.OOMWatch, error) { return r.start(t, log, spec, user) })
+	r.supervise(t, log, rest, func() (*Process, *cgroup.OOMWatch, error) { return r.start(t, log, spec, user) })
 	return nil
 }
 
 // supervise lists a task, and sees it through its life in the background.
-func (r *Runner) supervise(t *task, log *logFile, start func() (*Process, *cgroup.OOMWatch, error)) {
+func (r *Runner) supervise(t *task, log *logFile, rest *rest, start func() (*Process, *cgroup.OOMWatch, error)) {
 	tidied := make(chan struct{})
 	r.add(t)
 	r.tidied[t] = tidied
@@ -213,10 +222,11 @@ func (r *Runner) supervise(t *task, log *logFile, start func() (*Process, *cgrou
 		defer close(tidied)
 		waiter, oom, err := start()
 		if err != nil {
-			t.kill(container.End{Reason: container.FailedToStart, Detail: err.Error()})
+			t.kill(failedStart(err.Error()))
 		}
 		t.await(r.at, waiter)
 		end := t.settle(oom)
+		rest.note(end)
 		t.finish(end)
 		r.cfg.Wake()
 		r.tidy(t, log, end)

@@ -33,7 +33,9 @@ func TestEvidenceGivesOneEnd(t *testing.T) {
 		"V4 batch was full":             {evidence{exit: "137", oom: cgroup.FromAbove}, container.KernelOOM, 137},
 		"V4 the kernel took its waiter": {evidence{oom: cgroup.FromAbove}, container.KernelOOM, 137},
 		"lost a worker, and succeeded":  {evidence{exit: "0", oom: cgroup.OwnLimit}, container.Exited, 0},
-		"killed from outside":           {evidence{}, container.Exited, 137},
+		"its waiter could not start":    {evidence{failure: "I/O error"}, container.NodeFault, 137},
+		"killed from outside":           {evidence{}, container.NodeFault, 137},
+		"its node could not start it":   {evidence{exit: "127", failure: NodeFault(os.ErrNotExist).Error()}, container.NodeFault, 127},
 	} {
 		if got := c.end(); got.Reason != c.reason || got.ExitCode != c.code {
 			t.Errorf("%s: got %+v; want %v with %d", name, got, c.reason, c.code)

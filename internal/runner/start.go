@@ -53,6 +53,12 @@ func (r *Runner) start(t *task, log *logFile, spec *container.Spec, user User) (
 	if err != nil {
 		return nil, nil, err
 	}
+	waiter, oom, err := r.letGo(t, log, p)
+	return waiter, oom, NodeFault(err)
+}
+
+// letGo confines a launcher and gives it its plan. Nothing in a spec can make it fail.
+func (r *Runner) letGo(t *task, log *logFile, p *plan) (*Process, *cgroup.OOMWatch, error) {
 	r.starts.enter()
 	defer r.starts.leave()
 	if err := t.doomed.Err(); err != nil { // The reason for its kill stands.
@@ -104,11 +110,11 @@ func (r *Runner) plan(t *task, spec *container.Spec, user User) (*plan, error) {
 	} else {
 		// The folder is made first: it tells whoever cleans up that there may be an image to release.
 		if err := os.MkdirAll(filepath.Join(p.Scratch, upperDir), 0o755); err != nil {
-			return nil, err
+			return nil, NodeFault(err)
 		}
 		image, err := r.cfg.Access.Images.Prepare(t.doomed, t.record.ID, spec.Image, spec.Login)
 		if err != nil {
-			return nil, fmt.Errorf("image %s: %w", spec.Image, err)
+			return nil, fmt.Errorf("%w (image %s)", err, spec.Image)
 		}
 		p.Layers, p.Argv, p.Dir = image.Layers, image.argv(spec), cmp.Or(spec.Dir, image.Dir)
 		for _, pair := range image.Env {

@@ -144,6 +144,7 @@ var reasons = map[container.Reason]string{
 	container.FailedToStart: "StartError", container.OverDisk: "OverDisk", container.Stopped: "Stopped",
 	container.ReclaimedCPU: "ReclaimedCPU", container.ReclaimedMemory: "ReclaimedMemory", container.KernelOOM: "KernelOOM",
 	container.LeaseExpired: "LeaseExpired", container.NodeLost: "NodeLost", container.Drained: "Drained",
+	container.NodeFault: "NodeFault",
 }
 
 // verdictOf lets a pod succeed only if it exited by itself. One that exits 0 on SIGTERM has not done its work.

@@ -120,13 +120,13 @@ func (s *Store) Prepare(ctx context.Context, id container.ID, name string, login
 	}
 	c, err := s.connect()
 	if err != nil {
-		return nil, err
+		return nil, runner.NodeFault(err)
 	}
 	ctx, cancel := context.WithTimeout(ctx, pullWithin)
 	defer cancel()
 	lease, err := c.LeasesService().Create(ctx, leases.WithID(leaseID(id)))
 	if err != nil {
-		return nil, fmt.Errorf("containerd: %w", err)
+		return nil, runner.NodeFault(fmt.Errorf("containerd: %w", err))
 	}
 	ctx = leases.WithLease(ctx, lease.ID)
 	img, err := s.fetch(ctx, c, ref, login)

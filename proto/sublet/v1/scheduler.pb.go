@@ -33,7 +33,7 @@ type Outcome int32
 
 const (
 	Outcome_OUTCOME_UNSPECIFIED Outcome = 0
-	// The intent is durable and the node admitted it. Its end will come in the stream of ends.
+	// The intent is durable, and the node admitted it or was lost and may have. Its end comes in the stream of ends.
 	Outcome_OUTCOME_ACKNOWLEDGED Outcome = 1
 	// It has not run and never will.
 	Outcome_OUTCOME_REFUSED Outcome = 2

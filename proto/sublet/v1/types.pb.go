@@ -111,10 +111,12 @@ const (
 	Reason_REASON_FAILED_TO_START Reason = 9
 	// Within its own request, but the kernel killed it when batch as a whole ran out.
 	Reason_REASON_KERNEL_OOM Reason = 10
-	// An operator's cap, drain or switch took the room, or the node became unfit to lend, as when its disk is full.
+	// An operator's cap, drain or switch took the room.
 	Reason_REASON_DRAINED Reason = 11
 	// It passed the bound on scratch space.
 	Reason_REASON_OVER_DISK Reason = 12
+	// Its node could not start it or keep it, as when the disk is full or containerd is down.
+	Reason_REASON_NODE_FAULT Reason = 13
 )
 
 // Enum value maps for Reason.
@@ -133,6 +135,7 @@ var (
 		10: "REASON_KERNEL_OOM",
 		11: "REASON_DRAINED",
 		12: "REASON_OVER_DISK",
+		13: "REASON_NODE_FAULT",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":      0,
@@ -148,6 +151,7 @@ var (
 		"REASON_KERNEL_OOM":       10,
 		"REASON_DRAINED":          11,
 		"REASON_OVER_DISK":        12,
+		"REASON_NODE_FAULT":       13,
 	}
 )
 
@@ -1077,7 +1081,7 @@ const file_sublet_v1_types_proto_rawDesc = "" +
 	"\fSTATE_INTENT\x10\x01\x12\x11\n" +
 	"\rSTATE_RUNNING\x10\x02\x12\x0f\n" +
 	"\vSTATE_ENDED\x10\x03\x12\x11\n" +
-	"\rSTATE_REFUSED\x10\x04*\xb8\x02\n" +
+	"\rSTATE_REFUSED\x10\x04*\xcf\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rREASON_EXITED\x10\x01\x12\x18\n" +
@@ -1092,7 +1096,8 @@ const file_sublet_v1_types_proto_rawDesc = "" +
 	"\x11REASON_KERNEL_OOM\x10\n" +
 	"\x12\x12\n" +
 	"\x0eREASON_DRAINED\x10\v\x12\x14\n" +
-	"\x10REASON_OVER_DISK\x10\f*\xe4\x01\n" +
+	"\x10REASON_OVER_DISK\x10\f\x12\x15\n" +
+	"\x11REASON_NODE_FAULT\x10\r*\xe4\x01\n" +
 	"\aRefusal\x12\x17\n" +
 	"\x13REFUSAL_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15REFUSAL_STALE_VERSION\x10\x01\x12\x13\n" +

@@ -248,7 +248,7 @@ var tales = map[string]func(t *tale, bad bool){
 		t.end(13, "x", record.StateEnded, "REASON_FAILED_TO_START", "3", "4")
 	},
 	"true-reasons/no cause to drain": func(t *tale, bad bool) {
-		t.run("x", 10, 20, "REASON_DRAINED")
+		t.run("x", 10, 20, "REASON_NODE_FAULT")
 		t.fault(19.9, 22, pick(bad, record.Wipe, record.Kill), record.Agent, "n")
 	},
 	"no-needless-kill": func(t *tale, bad bool) {

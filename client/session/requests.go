@@ -18,6 +18,8 @@ const (
 	minWindow = 800
 	// nodesPerSlot grows the window with the fleet.
 	nodesPerSlot = 32
+	// mostWindows bounds the unanswered requests, young or old. It allows a full pace through a round trip of 6 s.
+	mostWindows = 64
 	// answerWithin is when a request is sent again although its line is up. Brokers say "unknown" well before.
 	answerWithin = 10 * time.Second
 )
@@ -25,6 +27,7 @@ const (
 // Some errors of Allocate.
 var (
 	ErrNotReady = errors.New("the session is not open, or has not yet read the ends up to its start")
+	ErrBusy     = errors.New("too many requests await their answers")
 	ErrInUse    = errors.New("the id is in use")
 )
 
@@ -59,8 +62,11 @@ type requests struct {
 	answer       api.Answer // Reused, because a pointer given to the Handler escapes.
 }
 
-// Window returns how many more requests the brokers should be given now. It is advice: Allocate does not check it.
-func (c *Core) Window() int { return max(0, c.wholeWindow()-c.young) }
+// Window returns how many more requests the brokers should be given now. Allocate takes more, up to a bound
+// past which it returns ErrBusy. It never does so while the window is open.
+func (c *Core) Window() int { return max(0, min(c.wholeWindow()-c.young, c.room())) }
+
+func (c *Core) room() int { return mostWindows*c.wholeWindow() - len(c.asked) }
 
 func (c *Core) wholeWindow() int { return max(minWindow, len(c.nodes)/nodesPerSlot) }
 
@@ -81,6 +87,9 @@ func (c *Core) AllocateAt(now mono.Time, id container.ID, node *Node, version gr
 	}
 	if c.held[id] != nil {
 		return ErrInUse
+	}
+	if c.room() <= 0 {
+		return ErrBusy
 	}
 	if err := c.config.Check(id, spec); err != nil {
 		return err
@@ -153,7 +162,7 @@ func (c *Core) retryLater(now mono.Time, a *ask) {
 
 func (c *Core) tendRequests(now mono.Time) {
 	// Retries are paced, so that a recovering broker is not flooded. But new requests can't shut them out.
-	retries := max(c.Window(), c.wholeWindow()/2)
+	retries := max(c.wholeWindow()-c.young, c.wholeWindow()/2)
 	for _, a := range c.asked {
 		if a.youngTil != 0 && now >= a.youngTil {
 			a.youngTil = 0

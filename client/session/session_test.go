@@ -341,3 +341,18 @@ func TestNewRequestsThatIgnoreTheWindowDoNotStarveARetry(t *testing.T) {
 		t.Fatal("x was not sent again")
 	}
 }
+
+func TestAFloodIsRefusedAtOnceButNeverInsideTheWindow(t *testing.T) {
+	r := openRig(t)
+	for i := range mostWindows * minWindow {
+		r.allocate(container.ID(fmt.Sprint(i)))
+	}
+	r.pass(2 * windowSpan)
+	if err := r.Allocate(r.now, "x", r.Node("n"), oneCore); !errors.Is(err, ErrBusy) || r.Window() != 0 {
+		t.Fatalf("at the bound: %v, and a window of %d", err, r.Window())
+	}
+	r.answer("0", api.Acknowledged, 0)
+	if window, err := r.Window(), r.Allocate(r.now, "x", r.Node("n"), oneCore); window != 1 || err != nil {
+		t.Fatalf("after an answer: a window of %d, and %v", window, err)
+	}
+}

@@ -47,7 +47,8 @@ func (a *assignment) probe(ctx context.Context, s *scenario.Scenario, batch *sch
 					sent++
 					stale := node.Grant.Version
 					stale.Counter = 0 // No grant has it.
-					// It fails only while the scheduler is opening a session, which is no broker's gap.
+					// It fails while the scheduler is opening a session, which is no broker's gap; or while many rounds
+					// of probes are unanswered, and then those measure the gap.
 					_ = core.AllocateAt(now, container.ID(fmt.Sprintf("probe.%s.%d", a.Name, sent)), node, stale, spec)
 				}
 			}

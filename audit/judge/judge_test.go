@@ -242,12 +242,12 @@ var tales = map[string]func(t *tale, bad bool){
 		t.run("x", 10, 20, "REASON_STOPPED")
 		t.add(pick(bad, 19.0, 25), record.Event{Stop: &record.Stop{ID: "x", Session: "s2"}})
 	},
-	"true-reasons/no cause to fail": func(t *tale, bad bool) {
+	"true-reasons/the task blamed for the node's disk": func(t *tale, bad bool) {
 		t.ask(10, "x", "c.1.2", "s2")
-		t.fault(10.1, 12, pick(bad, record.Wipe, record.Kill), record.Agent, "n")
-		t.end(13, "x", record.StateEnded, "REASON_FAILED_TO_START", "3", "4")
+		t.fault(10.1, 12, record.Wipe, record.Agent, "n")
+		t.end(13, "x", record.StateEnded, pick(bad, "REASON_NODE_FAULT", "REASON_FAILED_TO_START"), "3", "4")
 	},
-	"true-reasons/no cause to drain": func(t *tale, bad bool) {
+	"true-reasons/no fault of the node": func(t *tale, bad bool) {
 		t.run("x", 10, 20, "REASON_NODE_FAULT")
 		t.fault(19.9, 22, pick(bad, record.Wipe, record.Kill), record.Agent, "n")
 	},

@@ -128,8 +128,6 @@ func trueReasons(f *facts, r *Result) {
 		case "REASON_STOPPED":
 			wrong = wrong || len(s.stops) == 0 || s.stops[0].at > e.at
 		case "REASON_RECLAIMED_CPU", "REASON_RECLAIMED_MEMORY", "REASON_KERNEL_OOM", "REASON_LEASE_EXPIRED", "REASON_NODE_LOST":
-		case "REASON_FAILED_TO_START": // Its scratch folder may have been on a disk that was pulled.
-			wrong = s.lastRan != 0 || !f.struck(e.Node, s.asked, e.at, record.Wipe, record.Rollback)
 		case "REASON_NODE_FAULT": // A node with no disk stops lending.
 			wrong = wrong || !f.struck(e.Node, max(s.lastAlive, s.asked), e.at, record.Wipe, record.Rollback)
 		default: // Nothing in a run gives cause for any other.

@@ -1,0 +1,122 @@
+# Speed on one machine
+
+The aim: `rush`, `rush-failover` and `churn` at 20,000 nodes, with three brokers of 4 cores.
+
+Unless a section says otherwise, figures come from `sublet bench` at 20,000 nodes on a 32-core AMD EPYC virtual machine that other
+work kept busy. Its load average stands beside each figure. Each is one run, so small differences mean nothing. The runs were short copies:
+`churn` for 62 s with tasks cut off at 20 s, and `rush` for 55 s with the surge at 35 s. Most had a tail of 2 s, and extra logging of
+slow commits, syncs and collections. The short `rush` is too short for the guard on the largest tasks, and broke it every time.
+
+## Churn: from 14,000 to 30,000 a second
+
+| after | finished a second | `place` p50, p99 (ms) | load |
+| --- | --- | --- | --- |
+| the start | 13,900 | 116, 1,840 | 85 |
+| b8698a8, and a higher CPU weight for the run | 18,600 | 66, 830 | 160 |
+| 901e142 and 890a834, and the brokers moved off some busy cores | 30,100 | 33, 168 | 95 |
+| ac62445 | 25,100 | 28, 168 | 57 to 126 |
+
+The machine changed with the code, so this table does not say what each change gave. The profiles do:
+
+- **Finding a tenant** was 11% of a broker's CPU, and nearly half of its time under the lock. The comment said that a node holds tens
+  of containers. But placement fills the 256-core nodes first, and each id compared was a cache miss. One byte of hash for each tenant
+  brought it to 2.7% (b8698a8).
+- **Starts were encoded under the broker's lock**, maps and all. The link's writer now does it (901e142). With the above, time under
+  the lock fell from 24% of the CPU to 10%.
+- **The collector** marked for about 230 ms in every 1.5 s, and the slow commits came with it. With more headroom it marked for 180 ms in
+  every 2.2 s, at 1.6 times the work (890a834). A snapshot also made a message for each record, and now reuses them (d54249d).
+- **The scheduler** stopped for up to 250 ms to copy its queue, and now gets the memory for that beforehand (8c80b13). It still stops for 60 to 80 ms.
+
+What is left is spread thin: system calls are a quarter of a broker's CPU, and applying the log 13%. The next limit is the scheduler's one
+lock, which was 59% busy at 30,000 a second, a sixth of that in the harness's taps.
+
+### The window, and the pause between batches
+
+Runs on a busy machine can't be compared with each other. So one run of 2 minutes changed the client's window every 2 s and the brokers'
+pause every 8 s, and each setting met the same noise (load 37 to 49). A setting inherits some slow answers from the one before, which most
+hurts 320, as it follows 2,500.
+
+| window | answers a second | p50 (ms) | over 100 ms | | pause | answers a second | over 100 ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 320 | 19,600 | 15 | 1.9% | | none | 29,900 | 5.8% |
+| 640 | 26,700 | 21 | 1.2% | | 2 ms | 29,100 | 4.7% |
+| 1,250 | 35,500 | 32 | 1.7% | | 4 ms | 32,100 | 4.8% |
+| 2,500 | 40,100 | 55 | 12.4% | | | | |
+
+With the 4 ms pause alone, 640 left 0.7% over 100 ms and 1,250 left 1.8%. So f582e88's pause costs nothing under load and probably gains a
+little; it stays. The pauses of the feed and of the ends were not varied. The window went from 1,250 to 800 (ac62445), which gives up about a
+fifth of the rate for the tail. A scheduler whose answers are all slow now sends 8,000 a second, not 12,500.
+
+## The link: framed Protobuf, Connect or gRPC
+
+All three were built with the same messages, TLS and checks (`internal/wire/carriers_test.go` at c6acb2f; removed in 8b26a38). A server on four
+threads holds 15,000 links, each with a beat every 1.5 s. gRPC had small buffers and fixed windows, which suit it here. Three runs each, at loads of 50 to 160:
+
+| | CPU for a beat (µs) | live memory for a link (KiB) | goroutines |
+| --- | --- | --- | --- |
+| **framed** | 60, 49, 53 | 17 | 1 |
+| Connect on net/http | 88, 110, 101 | 55 | 3 |
+| grpc-go | 76, 85, 79 | 38 | 4 |
+
+Framed stays. gRPC would add 400 MiB of live memory at 20,000 nodes, and the collector more than doubles that. It would bring flow control and
+streams, and a link needs neither.
+
+## Failover: redial, or a spare connection
+
+The leader is killed 2 s into the surge. A handshake costs a broker 0.7 ms, so each survivor spends over 2 core-seconds on its 3,300 new agents,
+just when it is busiest.
+
+| | `placing_gap_ms` | `kill_seen` p99 | peak memory | load |
+| --- | --- | --- | --- | --- |
+| redial (b8698a8) | 5,100 | 3.3 s | 1.6 GiB | 140 |
+| redial (ac62445) | 2,400 | 2.0 s | 2.1 GiB | 45 |
+| a spare, first try, with no bound | 1,040 | 0.73 s | 2.7 GiB | 125 |
+| **a spare** (dd1546b), with less headroom in the heap | 1,480 | 0.98 s | 2.2 GiB | 72 |
+
+I expected the spare to lose. It doubles the sockets, and after a failover 10,000 links and 10,000 spares don't fit a limit of 20,000 files.
+But a spare need not be promised: the broker keeps them only in room that links leave, and an agent without one dials as before. The spare is
+not a link, as it has no epoch until it says Hello, so the protocol is unchanged. One whose broker has silently gone costs 2 s.
+
+The price is paid every day: about 50 MiB more live heap in each broker, and so longer collections. The headroom went from 200% to 150% to stay under 3 GiB.
+
+**Wrong guess:** X25519 is a quarter of a handshake, and I expected P-256's assembly to halve that. It takes 78 µs against 110, which is 5% of the
+whole, so nothing changed. Session tickets were not built: they need a key that all brokers share, and keep the key exchange.
+
+## A silent leader
+
+The gap was 7.3 s, and we blamed the agents for leaving a silent broker slowly. One fault at a time, for 10 s, at 100 nodes (load 110), showed otherwise:
+
+| `placing_gap_ms` | pause | partition | mute | deafen |
+| --- | --- | --- | --- | --- |
+| before | 5,470 | 5,600 | 5,100 | 10,200 |
+| a14fb9b | 5,160 | 5,460 | 5,240 | 5,330 |
+
+A deaf broker's feed goes on beating, so the client kept its line, and its requests waited there although their nodes had moved. A request is
+now sent again as soon as its node has a new link. Giving up on a broker whose stamps lag was set aside: one that is only 3 s away would have its work refused.
+At 20,000 nodes, with the leader paused in the surge, the gap is 4,850 ms (dd1546b, load 70).
+
+## All brokers restart
+
+All three were killed for 5 s, in a fleet running 250,000 containers (ac62445, load 100). The gap was 9.5 s at p99, which is 4.5 s from the restart.
+All 20,000 nodes were linked at the next look, 10 s after it, and no lease expired.
+
+## Ten times the load
+
+For 10 s of `churn`, the scheduler's client was given 200,000 requests a second more, with no regard for its window. They had stale versions, so each
+cost a commit and started nothing. (The probes of `internal/bench/probe.go`, aimed at every node.)
+
+**The first run failed.** The brokers had bounds, but the client had none, and it was the slower. It piled up 1.4 million requests, spent its time
+walking them, and had not recovered 45 s after the flood. `Allocate` now refuses at once past 64 windows (ba87d20).
+
+| load 60 | most unanswered | answered a second in the flood | slowest placement | back to full pace | brokers' peak memory |
+| --- | --- | --- | --- | --- | --- |
+| before | 1,400,000 | 10,000 to 57,000 | 46 s | not within the run | 4.2 GiB |
+| after | 51,200 | 70,000 to 110,000 | 0.9 s | within 1 s | 3.4 GiB |
+
+Neither run broke a promise or caused an election. The flood shares the scheduler's session, so its own tasks get almost no turn meanwhile. One client can't
+reach the brokers' own bound; only `TestFloodIsTurnedAwayEarlyAndEndsGoFirst` does.
+
+## Promises broken on the way
+
+Two short runs of `rush` had violations, both before the lending rule's memory guard was mended: 24 `restore` and 3 `over_grant` at a load of 140, and
+4 `over_grant` at 40. `replay` showed the same `over_grant`. No later run here had any. The `restore` guard of 250 ms was missed again by the restart run (300 ms).

@@ -49,3 +49,9 @@ and `rush-delay` on three seeds each at a hundredth of their size, and `every-fa
 
 Two allowances of the first version have no ground in the design, and stand: a message is taken to have been up to 250 ms on its way,
 and a real node's use may pass the amount for 500 ms. Both are in `docs/reports.md`.
+
+## The record of real nodes
+
+`internal/bench/metal` counts batch's memory as zero when no container is on the node and under 1 MiB is charged.
+That is what the kernel keeps of removed cgroups. It fired `over_grant` against an amount of zero, twice, in a run of
+`scenarios/real-node-frozen.yaml` at b40f3e1.

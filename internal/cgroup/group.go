@@ -143,13 +143,13 @@ func (g Group) Delegate(extra ...Controller) error {
 	if err != nil {
 		return err
 	}
-	enable := "+cpu +memory +pids"
+	enable := []string{"+cpu", "+memory", "+pids"}
 	for _, c := range extra {
 		if slices.Contains(strings.Fields(has), c.v2()) {
-			enable += " +" + c.v2()
+			enable = append(enable, "+"+c.v2())
 		}
 	}
-	return write(filepath.Join(g.String(), "cgroup.subtree_control"), enable)
+	return write(filepath.Join(g.String(), "cgroup.subtree_control"), strings.Join(enable, " "))
 }
 
 func (c Controller) v2() string {

@@ -125,7 +125,8 @@ func (e *enforcer) Enforce(l host.Limits) error {
 	now, last := mono.Now(), &e.gauge.last
 	short := last.node.Used > e.gauge.capacity.Memory-e.gauge.capacity.Memory/32 || last.rest() > e.restBefore+e.gauge.capacity.Memory/256 // Or soon will be.
 	e.restBefore = last.rest()
-	e.table.Pace(now, int(max(1, e.gauge.capacity.CPU/coresForEachVictim)), short)
+	// Each victim takes a core outside the throttle, so those cores come out of batch's limit.
+	l.CPU -= grant.Core * grant.MilliCPU(e.table.Pace(now, int(max(1, e.gauge.capacity.CPU/coresForEachVictim)), short))
 	victims := grant.MilliCPU(e.table.Rush(now))
 	cpu := min(e.gauge.capacity.CPU, max(l.CPU, victims*grant.Core))
 	cpuErr := e.throttle.holdCPU(cpu, victims == 0)

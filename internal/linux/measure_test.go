@@ -57,7 +57,7 @@ func TestM1BatchStartsAndExitsDoNotMoveTheRestOfTheMachine(t *testing.T) {
 func TestM2CleanCacheIsNotUse(t *testing.T) {
 	n := newNode(t, 2)
 	var fs unix.Statfs_t
-	if unix.Statfs(t.TempDir(), &fs); fs.Type == unix.TMPFS_MAGIC {
+	if unix.Statfs(t.TempDir(), &fs) == nil && fs.Type == unix.TMPFS_MAGIC {
 		t.Skip("the temporary folder is in memory, where a file is no cache")
 	}
 	web := n.Service("web", "hold=64Mi", "say", "await="+n.File("grow"), "hold=640Mi", "say")

@@ -83,22 +83,26 @@ func (t *throttle) holdMemory(want, used, claim grant.Bytes, dying bool) error {
 func (t *throttle) isLowering() bool {
 	select {
 	case err := <-t.lowering:
-		if t.lowering, t.lowerErr = nil, err; err != nil {
-			t.memory = 0
-		}
-		if cgroup.IsBusy(err) { // Batch grew meanwhile.
-			t.lowerErr = nil
-		}
+		t.lowered(err)
 	default:
 	}
 	return t.lowering != nil
 }
 
+func (t *throttle) lowered(err error) {
+	if t.lowering, t.lowerErr = nil, err; err != nil {
+		t.memory = 0
+	}
+	if cgroup.IsBusy(err) { // Batch grew meanwhile.
+		t.lowerErr = nil
+	}
+}
+
 // makeRoom raises the cap to at least claim, for a container that starts before the next step.
 func (t *throttle) makeRoom(claim grant.Bytes) error {
 	if t.isLowering() && t.memory < claim {
-		<-t.lowering // Or it would land after the rise. This is rare: only a grant that fell and rose within a step.
-		t.lowering = nil
+		// Or it would land after the rise. This is rare: only a grant that fell and rose within a step.
+		t.lowered(<-t.lowering)
 	}
 	is, err := t.limiter.Memory()
 	if err != nil || is >= claim {

@@ -74,7 +74,9 @@ func TestAProbeCountsARequestThatIsStillWaiting(t *testing.T) {
 		return p99 > target
 	})
 	close(release)
-	<-done
+	if err := <-done; err != nil {
+		t.Fatal(err)
+	}
 	at := p.replies[0].at
 	if now, _ := p.Latency(at); now < 40*time.Millisecond {
 		t.Errorf("the slow reply shows as %v", now)

@@ -49,9 +49,10 @@ func newWitness(h *linux.Host, log *slog.Logger) *witness {
 }
 
 func copySample(to, from *host.Sample) {
-	services := append(to.Services[:0], from.Services...)
+	own := to.Services[:0]
 	*to = *from
-	to.Services = services
+	to.Services = own
+	to.Services = append(to.Services, from.Services...)
 }
 
 func (w *witness) Sample(s *host.Sample) error {

@@ -76,18 +76,20 @@ const mostQueued = 600 * time.Millisecond
 
 // Pace lets the victims that were killed for CPU die a few at a time, or all at once if the memory is wanted. Dying
 // takes a core at normal weight, just when the services have none to spare.
-func (b *Table) Pace(now mono.Time, atOnce int, hurry bool) {
+// It returns how many are dying.
+func (b *Table) Pace(now mono.Time, atOnce int, hurry bool) (dying int) {
 	for _, t := range b.tasks {
-		if c := t.snapshot(); c.Phase == host.Dying && !t.isQueued() {
-			atOnce--
+		if t.doomed.Err() != nil && t.snapshot().Phase == host.Dying && !t.isQueued() {
+			dying++
 		}
 	}
 	for _, t := range b.tasks {
-		if t.isQueued() && (hurry || atOnce > 0 || now.Sub(t.snapshot().Since) >= mostQueued) {
+		if t.isQueued() && (hurry || dying < atOnce || now.Sub(t.snapshot().Since) >= mostQueued) {
 			t.release()
-			atOnce--
+			dying++
 		}
 	}
+	return dying
 }
 
 // relist shows a change in the slice that the caller of Containers still holds.

@@ -102,6 +102,9 @@ func (r *record) step(s *openStep) {
 			wanted += t.request.CPU
 		}
 	}
+	if len(r.running) == 0 && s.Batch.Memory < grant.MiB { // The kernel's own leftovers of removed cgroups.
+		s.Batch.Memory = 0
+	}
 	if s.Speed = 1; wanted > 0 {
 		s.Speed = min(1, float32(s.Batch.CPU)/float32(wanted))
 	}

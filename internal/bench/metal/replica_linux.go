@@ -141,6 +141,7 @@ func (r *replica) serve(serving *atomic.Int64) {
 				x = churn(x)
 			}
 		}
+		runtime.KeepAlive(x) // Or the compiler drops the work.
 		took := mono.Now().Sub(due)
 		r.mu.Lock()
 		r.done.Arrived, r.done.Took = append(r.done.Arrived, due.Sub(r.Origin)), append(r.done.Took, took)

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -40,9 +41,7 @@ var (
 // Main is a package's TestMain. roles are more programs for the binary to play, by name.
 func Main(m *testing.M, roles map[string]func(args []string) int) {
 	all := map[string]func([]string) int{"sublet-keeper": linux.KeeperMain, "load": load}
-	for name, role := range roles {
-		all[name] = role
-	}
+	maps.Copy(all, roles)
 	if role := all[filepath.Base(os.Args[0])]; role != nil {
 		os.Exit(role(os.Args[1:]))
 	}

@@ -51,7 +51,7 @@ func do(verb, value string) error {
 		return cache(value)
 	case "spin":
 		go func() {
-			for n := 0; n >= 0; n++ { //nolint:revive // Burning the core is the point.
+			for n := 0; n >= 0; n++ {
 			}
 		}()
 	case "say":

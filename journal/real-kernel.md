@@ -28,7 +28,7 @@ dropped the work.
 | real-node | 0.16 | 0.54 | 0.48 | 0.27 |
 | real-large | 0.31 | 0.76 | 0.74 | 0.35 |
 
-The simulated columns are one seed of `replay`, at fa2ead4 and (the last) cd70715.
+The simulated columns are one seed of `replay`, at fa2ead4 and (the last) cd70715. The lending rule has changed since.
 
 ## Where the simulator was kinder
 

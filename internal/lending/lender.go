@@ -74,8 +74,7 @@ func (p *lender) Decide(s *host.Sample, containers []host.Container, d *Decision
 func (p *lender) eachStep(now mono.Time, containers []host.Container, r *reading, b batch, d *Decision) {
 	p.estimate.add(r, min(p.limiter.limit, b.held.cpu))
 	room := p.estimate.room()
-	// Cores that batch was allowed, but whose threads waited all the same, did it no good.
-	speed := min(fill(p.allowed(r), b.held.cpu), max(fill(r.batch, b.held.cpu), 1-r.batchPressure))
+	speed := fill(p.allowed(r), b.held.cpu)
 	limit, available := p.limiter.next(r, &p.estimate)
 	p.squeeze.step(now, containers, speed, r, available, d)
 	p.cpu.step(now, r, &p.estimate, min(available, b.held.cpu))
@@ -86,10 +85,11 @@ func (p *lender) eachStep(now mono.Time, containers []host.Container, r *reading
 }
 
 // allowed returns the cores that batch could have had in the step that has just ended. Where it took about all of
-// them, its own counter is the better witness.
+// them, or its threads mostly waited, its own counter is the better witness.
 func (p *lender) allowed(r *reading) float64 {
+	const hungry = 0.5
 	idle := r.capacity - r.used
-	if r.batch > min(0.8*p.limiter.limit, idle-3*p.estimate.deviation) && r.batch > 0 {
+	if r.batch > min(0.8*p.limiter.limit, idle-3*p.estimate.deviation) && r.batch > 0 || r.batchPressure > hungry {
 		return r.batch
 	}
 	return max(0, min(p.limiter.limit, idle))

@@ -314,7 +314,7 @@ func Remove(scope Scope, runBase, stateDir string, more ...string) error {
 	if err := s.remove(); err != nil {
 		return err
 	}
-	errs := []error{os.RemoveAll(string(dir)), runner.RemoveState(stateDir)}
+	errs := []error{os.RemoveAll(string(dir)), os.RemoveAll(filepath.Join(runBase, StatusFile)), runner.RemoveState(stateDir)}
 	for _, name := range append([]string{historyFile, offFile}, more...) {
 		errs = append(errs, os.RemoveAll(filepath.Join(stateDir, name)))
 	}

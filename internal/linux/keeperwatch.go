@@ -41,6 +41,7 @@ type keeperWatch struct {
 
 	// Only run uses these.
 	starting chan struct{} // Closed once the keeper that was last started has exited.
+	child    *os.Process   // That keeper.
 	killedAt time.Time
 	startAt  time.Time
 }
@@ -144,6 +145,9 @@ func (k *keeperWatch) isStarting() bool {
 }
 
 func (k *keeperWatch) start() {
+	if k.child != nil {
+		_ = k.child.Kill() // It is gone, or froze before it took charge.
+	}
 	exited := make(chan struct{})
 	k.starting, k.startAt = exited, time.Now()
 	k.failure.Store(nil)
@@ -154,6 +158,7 @@ func (k *keeperWatch) start() {
 		close(exited)
 		return
 	}
+	k.child = cmd.Process
 	k.started.Add(1)
 	k.cfg.Log.Info("started a keeper", "pid", cmd.Process.Pid)
 	go func() {

@@ -28,6 +28,9 @@ import (
 // DefaultRunDir is where the agent and the keeper meet, unless they are told otherwise.
 const DefaultRunDir = "/run/sublet"
 
+// StatusFile, in the run folder, is the agent's account of the node. A file can still be read when the agent is frozen.
+const StatusFile = "status.json"
+
 // Scope is the part of a machine that is one node.
 type Scope struct {
 	// Parent holds the services and batch. The lowest priority counts only among siblings, so on a whole machine it

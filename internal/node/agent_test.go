@@ -111,6 +111,7 @@ func TestADeadOrFrozenKeeperIsReplaced(t *testing.T) {
 	keeper := c.keeper(0)
 	for _, sig := range []syscall.Signal{syscall.SIGKILL, syscall.SIGTERM, syscall.SIGSTOP} {
 		c.signal(keeper, sig)
+		linuxtest.Eventually(t, "that keeper is gone", func() bool { return syscall.Kill(keeper, 0) != nil })
 		keeper = c.keeper(keeper)
 	}
 	c.stop(syscall.SIGKILL)

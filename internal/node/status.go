@@ -16,13 +16,11 @@ import (
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/agent"
 	"sublet.example/sublet/internal/explain"
+	"sublet.example/sublet/internal/linux"
 	"sublet.example/sublet/internal/terminal"
 )
 
-const (
-	statusFile    = "status.json" // In the run folder. A file can still be read when the agent is frozen or dead.
-	statusVersion = 1
-)
+const statusVersion = 1
 
 // Status is a node's own account of itself. It needs no broker.
 type Status struct {
@@ -65,7 +63,7 @@ type Ended struct {
 
 // ReadStatus returns what the agent that uses a run folder last wrote.
 func ReadStatus(runDir string) (*Status, error) {
-	path := filepath.Join(runDir, statusFile)
+	path := filepath.Join(runDir, linux.StatusFile)
 	b, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("no agent is running with --run-dir %s", runDir)

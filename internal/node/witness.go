@@ -157,7 +157,7 @@ func (w *witness) health() error {
 
 // publish writes the status file and the log, away from the agent's steps, until ctx ends.
 func (w *witness) publish(ctx context.Context, runDir string) {
-	path := filepath.Join(runDir, statusFile)
+	path := filepath.Join(runDir, linux.StatusFile)
 	defer os.Remove(path)
 	ticker := time.NewTicker(publishEvery)
 	defer ticker.Stop()

@@ -239,3 +239,15 @@ func TestALeavingAgentRefusesWhatIsOnItsWayAndKillsNothing(t *testing.T) {
 		t.Errorf("the target is %v, and the limits %v", s.terms.Target, s.host.Limits)
 	}
 }
+
+func TestALinkMadeWhileBlindIsMadeAgain(t *testing.T) {
+	s := newStory(t, size(16, 64), size(8, 20))
+	s.host.SampleErr = errors.New("no such file")
+	s.restart()
+	s.relink()
+	s.run(time.Second)
+	s.host.SampleErr = nil
+	if s.run(time.Second); s.hangups != 1 {
+		t.Errorf("%d hangups, with a broker that takes the machine to have no size", s.hangups)
+	}
+}

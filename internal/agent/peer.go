@@ -21,13 +21,14 @@ const (
 
 // peer is the agent's end of its one link.
 type peer struct {
-	phase   phase
-	attempt uint64
-	cluster grant.ClusterID
-	epoch   grant.Epoch // The newest that the agent has had. Invariant: it only rises within a cluster.
-	since   mono.Time   // When the link's first Report was sent.
-	heardAt mono.Time
-	beatAt  mono.Time
+	phase    phase
+	attempt  uint64
+	cluster  grant.ClusterID
+	epoch    grant.Epoch // The newest that the agent has had. Invariant: it only rises within a cluster.
+	since    mono.Time   // When the link's first Report was sent.
+	heardAt  mono.Time
+	beatAt   mono.Time
+	capacity grant.Resources // As its Hello gave it.
 	// patience is the wait for each step of a new link. It starts short, so that a broker which freezes in
 	// mid-handshake costs less than the lease, and grows, so that a slow network is no reason to redial for ever.
 	patience time.Duration
@@ -50,11 +51,11 @@ func (c *Core) Connected(now mono.Time) {
 		c.Step(now)
 	}
 	p := &c.peer
-	p.phase, p.heardAt = greeting, now
+	p.phase, p.heardAt, p.capacity = greeting, now, c.sample.Capacity
 	p.attempt++
 	c.out.Hello(link.Hello{
 		Node: c.cfg.Node, Machine: c.cfg.Machine, Incarnation: c.cfg.Incarnation, Attempt: p.attempt,
-		Labels: c.cfg.Labels, Capacity: c.sample.Capacity,
+		Labels: c.cfg.Labels, Capacity: p.capacity,
 	})
 }
 
@@ -95,16 +96,23 @@ func (c *Core) heard(now mono.Time) {
 	p.heardAt = now
 }
 
-// checkLink gives up a link that has gone silent.
+// checkLink gives up a link that has gone silent, or whose Hello gave another size for the machine. A broker grants no
+// more than that size, which is nothing if the machine could not be read at the time.
 func (c *Core) checkLink(now mono.Time) {
 	p := &c.peer
 	switch silent := now.Sub(p.heardAt); {
-	case p.phase == working && silent >= link.Silence:
+	case p.phase == working && (silent >= link.Silence || resized(p.capacity, c.sample.Capacity)):
 		c.hangup(now)
 	case p.phase != working && p.phase != down && silent >= p.patience:
 		p.patience = min(p.patience*3/2, link.Handshake)
 		c.hangup(now)
 	}
+}
+
+// resized lets small changes pass, such as a memory balloon's.
+func resized(was, is grant.Resources) bool {
+	const alike = 0.95
+	return was != is && !(was.Scale(alike).Fits(is) && is.Scale(alike).Fits(was))
 }
 
 func (c *Core) hangup(now mono.Time) {

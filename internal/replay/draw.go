@@ -17,6 +17,9 @@ const calm = 45 * time.Second
 // plainSeeds is the last seed that has no flapping, no trap and no rival scheduler.
 const plainSeeds = 100_000
 
+// soundSeeds is the last seed that has no twin, and no machine that can't be read or limited.
+const soundSeeds = 1_000_000
+
 // Trial is one random case of the search: a small fleet, with much going wrong at once.
 //
 // The table of seeds that found bugs depends on what a seed draws, so new kinds of trouble go to higher seeds only.
@@ -45,6 +48,15 @@ func Draw(seed uint64) Trial {
 		text.WriteString(d.flapping(healed) + d.trap(healed, fleet))
 		for range pick(d, 0, 0, 1, 3) {
 			mischief.Rivals = append(mischief.Rivals, d.time(0, healed))
+		}
+	}
+	if seed > soundSeeds {
+		for range pick(d, 0, 1, 5) {
+			mischief.Twins = append(mischief.Twins, d.time(0, healed-10*time.Second))
+		}
+		for range pick(d, 0, 1, 3) {
+			from := pick(d, 0, d.time(0, healed), d.time(0, healed), d.time(0, healed))
+			mischief.Spells = append(mischief.Spells, Spell{d.IntN(fleet), from, min(from+d.span(), healed), d.IntN(2) == 0})
 		}
 	}
 	return Trial{Seed: seed, Scenario: text.String(), Mischief: mischief}

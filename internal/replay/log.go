@@ -38,6 +38,8 @@ type fakeLog struct {
 
 	uncommitted []*entry
 	stray       []*proposal // They wait for a leader, although their proposers may have given up.
+
+	applied func(*ledger.Batch, *ledger.Result) // Optional. It sees each batch once the ledger has.
 }
 
 type entry struct {
@@ -144,9 +146,17 @@ func (l *fakeLog) slowness() time.Duration {
 	return l.members[l.leader].slowDisk + max(0, quickest)
 }
 
+func (l *fakeLog) apply(e *entry) *ledger.Result {
+	result := &l.ledger.Apply(&e.Entry)[0]
+	if l.applied != nil {
+		l.applied(&e.Batches[0], result)
+	}
+	return result
+}
+
 func (l *fakeLog) commit(e *entry) {
 	l.uncommitted = slices.Delete(l.uncommitted, 0, 1)
-	result := &l.ledger.Apply(&e.Entry)[0]
+	result := l.apply(e)
 	if p := e.proposal; p.from != nil {
 		if p.from.gate.deaf > 0 {
 			p.failAfter(giveUpAfter)
@@ -202,7 +212,7 @@ func (l *fakeLog) elect() {
 		return
 	}
 	for _, e := range l.uncommitted[:random.IntN(len(l.uncommitted)+1)] { // Those that had reached the new leader.
-		l.ledger.Apply(&e.Entry)
+		l.apply(e)
 	}
 	l.ledger = reloaded(l.ledger) // As if the new leader had caught up from a snapshot.
 	l.term++

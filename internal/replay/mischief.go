@@ -20,6 +20,8 @@ type Mischief struct {
 	Limits   ledger.Limits // Small ones make the ledger forget ids, and turn work away.
 	Policies []PolicyChange
 	Rivals   []time.Duration // When another scheduler takes the pool, and then says nothing.
+	Twins    []time.Duration // When another machine claims a node's name.
+	Spells   []Spell
 
 	// The rest stop at Until.
 	Until       time.Duration
@@ -48,6 +50,9 @@ func (c *control) makeMischief() error {
 	}
 	for _, at := range m.Rivals {
 		c.agenda.at(at, c.openRivalSession)
+	}
+	for _, at := range m.Twins {
+		c.agenda.at(at, c.dialAsTwin)
 	}
 	if m.CancelEvery > 0 {
 		c.agenda.every(m.CancelEvery, m.CancelEvery, c.cancelTask)

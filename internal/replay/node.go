@@ -16,6 +16,7 @@ type node struct {
 	world   *world
 	shard   *shard
 	name    string
+	index   int // In the fleet.
 	place   int // In its shard.
 	machine *machine.Machine
 	tap     *history.NodeTap
@@ -31,7 +32,7 @@ type node struct {
 }
 
 func (w *world) newNode(at scenario.Node, fleet *machine.Fleet, s *shard) *node {
-	n := &node{world: w, shard: s, name: at.Name, place: len(s.nodes), random: w.random(uint64(at.Index))}
+	n := &node{world: w, shard: s, name: at.Name, index: at.Index, place: len(s.nodes), random: w.random(uint64(at.Index))}
 	n.gate.agenda = &n.agenda
 	n.tap = history.NewNodeTap(w.sink, at.Index)
 	n.machine = fleet.New(at, n.tap, w.newClock(n.random, 0), 0)
@@ -73,7 +74,7 @@ func (n *node) start() {
 		return
 	}
 	config := agent.Config{Node: n.name, Machine: n.name, Incarnation: link.Incarnation(n.random.Uint64() | 1)}
-	n.core = agent.New(config, n.machine, n.world.Lending, n)
+	n.core = agent.New(config, n.host(), n.world.Lending, n)
 	n.step()
 	n.dials.dialer = agent.NewDialer(n.name, n.world.addresses, n.random.Uint64())
 	n.dial()

@@ -43,7 +43,12 @@ func (t Trial) Run(ctx context.Context, o Options) (r *report.Report, err error)
 		return nil, err
 	}
 	var watch recovery
-	o.CPUs, o.Mischief, o.prepare = 1, t.Mischief, watch.begin
+	var rules ledgerRules
+	o.CPUs, o.Mischief = 1, t.Mischief
+	o.prepare = func(w *world) {
+		watch.begin(w)
+		rules.begin(w)
+	}
 	if r, err = Run(ctx, s, o); err != nil {
 		return nil, err
 	}
@@ -51,7 +56,7 @@ func (t Trial) Run(ctx context.Context, o Options) (r *report.Report, err error)
 		e := r.Evidence[0]
 		return r, fmt.Errorf("%s on %s at %.3f s: %s", e.Violation, e.Node, e.AtSeconds, e.Evidence)
 	}
-	return r, errors.Join(r.Err(), watch.verdict())
+	return r, errors.Join(r.Err(), rules.broken, watch.verdict())
 }
 
 // recovery requires progress of a world whose faults have healed.

@@ -9,9 +9,14 @@ import (
 )
 
 func TestSearchAQuickBatch(t *testing.T) {
+	searchFrom(t, plainSeeds+1)
+	searchFrom(t, soundSeeds+1)
+}
+
+func searchFrom(t *testing.T, first uint64) {
 	const seeds = 500
 	var tried atomic.Int64
-	err := Search(t.Context(), plainSeeds+1, seeds, runtime.GOMAXPROCS(0), func(seed uint64, failure error) {
+	err := Search(t.Context(), first, seeds, runtime.GOMAXPROCS(0), func(seed uint64, failure error) {
 		if tried.Add(1); failure != nil {
 			t.Errorf("sublet search --show --seed %d: %v", seed, failure)
 		}

@@ -152,6 +152,9 @@ func (ld *Loader) Ledger() (*Ledger, error) {
 	return l, nil
 }
 
+// skippedSessions is more than a cluster opens after a backup. Schedulers put the session's number in their ids.
+const skippedSessions = 1_000_000
+
 // Restart turns a ledger loaded from a backup into the start of a new cluster. The old one may have gone on after
 // the backup, so every broker and link is fenced, and no intent may later be called refused: it may have run.
 func (l *Ledger) Restart(cluster grant.ClusterID) {
@@ -161,6 +164,9 @@ func (l *Ledger) Restart(cluster grant.ClusterID) {
 	for _, s := range l.byName {
 		l.fence(s)
 		l.nodes.edit(s).Since = grant.Epoch(h.Counter + 1)
+	}
+	for i := range h.Pools {
+		h.Pools[i].Session += skippedSessions
 	}
 	h.Brokers = nil
 	clear(l.links)

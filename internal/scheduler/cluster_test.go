@@ -1,9 +1,11 @@
 package scheduler_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -76,7 +78,8 @@ func (w *witness) wantEachRanOnce(t *testing.T, c *benchtest.Cluster, s *schedul
 }
 
 func start(t *testing.T, c *benchtest.Cluster, w *witness, dir string, options client.Options) *scheduler.Scheduler {
-	options.Pool, options.Brokers, options.TLS = "default", c.Brokers, c.TLS(pki.Scheduler, "scheduler", "default")
+	options.Pool = cmp.Or(options.Pool, "default")
+	options.Brokers, options.TLS = c.Brokers, c.TLS(pki.Scheduler, "scheduler", options.Pool)
 	s, err := scheduler.New(scheduler.Options{Dir: dir, Client: options, Observer: w, Logger: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		t.Fatal(err)
@@ -172,5 +175,42 @@ func TestCancelStopsARunningTask(t *testing.T) {
 	defer cancel()
 	if task, err := s.Wait(ctx, id); err != nil || task.State != scheduler.Cancelled || task.End.Reason != container.Stopped {
 		t.Fatalf("%+v, %v", task, err)
+	}
+}
+
+func TestAfterARestoreWorkGoesOnAndNoIDIsUsedAgain(t *testing.T) {
+	t.Parallel()
+	c, dir := benchtest.Start(t, benchtest.Options{Brokers: 3, Nodes: 2}), t.TempDir()
+	running := func(s *scheduler.Scheduler, ids []scheduler.TaskID) (containers []container.ID) {
+		for _, id := range ids {
+			c.Await(fmt.Sprint("task ", id), func() bool {
+				task, _ := s.Get(t.Context(), id)
+				if task.State == scheduler.Running {
+					containers = append(containers, task.Container)
+				}
+				return task.State == scheduler.Running
+			})
+		}
+		return containers
+	}
+	first := start(t, c, newWitness(), dir, client.Options{})
+	kept := submit(t, first, 2, time.Hour)
+	keptAs := running(first, kept)
+	backup := c.Backup()
+	cutOff := new(netfault.Gate)
+	second := start(t, c, newWitness(), dir, client.Options{Dial: cutOff.Dial})
+	missed := submit(t, second, 5, time.Hour)
+	missedAs := running(second, missed)
+	cutOff.Set(netfault.Conditions{Deaf: true, Mute: true})
+
+	c.Restore(backup)
+	third := start(t, c, newWitness(), dir, client.Options{})
+	if now := running(third, kept); !slices.Equal(now, keptAs) {
+		t.Errorf("the backup's containers %v are now %v", keptAs, now)
+	}
+	for i, id := range running(third, missed) {
+		if id == missedAs[i] {
+			t.Errorf("%s was started twice", id)
+		}
 	}
 }

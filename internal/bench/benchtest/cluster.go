@@ -3,14 +3,17 @@
 package benchtest
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
 	"strconv"
 	"testing"
 	"time"
@@ -155,6 +158,33 @@ func (c *Cluster) Restart(broker int) {
 		if err != nil {
 			c.tb.Errorf("%s: %v", p.name, err)
 		}
+	}
+}
+
+// Backup returns a backup of the ledger.
+func (c *Cluster) Backup() io.Reader {
+	c.tb.Helper()
+	operator, err := member.NewClient(member.ClientOptions{Members: c.Members, Credentials: c.CA.Credentials(pki.Operator, "test")})
+	c.must(err)
+	defer operator.Close()
+	var backup bytes.Buffer
+	c.must(operator.Backup(c.tb.Context(), &backup))
+	return &backup
+}
+
+// Restore stops every broker, and starts them again as a new cluster made from a backup.
+func (c *Cluster) Restore(backup io.Reader) {
+	c.tb.Helper()
+	for i, p := range c.servers {
+		c.Stop(i)
+		c.must(os.RemoveAll(p.dir))
+	}
+	saved, err := member.ReadBackup(backup)
+	c.must(err)
+	_, err = member.Restore(c.servers[0].dir, c.servers[0].name, c.Members, saved)
+	c.must(err)
+	for i := range c.servers {
+		c.Restart(i)
 	}
 }
 

@@ -15,14 +15,16 @@ another or just as it heals, and to last about as long as one of the protocol's 
 | 43875 | The agent died within a step of a renewal that shortened the lease, and the keeper kept the longer one | Arm the keeper at once (6722e0a) |
 | 191099 | A late renewal under a shorter lease began the fade at once | A renewal never ends sooner than the link's last (b87a995) |
 | 217948 | A machine's pause hid from the agent the ends that had lowered its amount | Count them at the next step (b87a995) |
+| 1000001, 1000104 | An agent dialled while it could not read its machine, gave a size of zero, and was granted nothing on that link. 2% of seeds | Link again when the size changes |
 | 14 seeds | The checker was wrong | [checker-changes.md](checker-changes.md) |
 | 10627 | The simulated machine was wrong | [simulated-machine.md](simulated-machine.md) |
 
 All are in the table in `internal/replay/search_test.go`, and each fix of the product has a story test.
 
-The last two came from seeds 50,001 to 250,000 at 24506e6, with the first lending rule, which took 11 minutes on 8 busy
-CPUs and had no other failure. The fix for 191099 holds within one link. The first renewal of a new link can still be
-shorter than the node's last, which matters only if it then arrives 10 s late.
+Seeds 191099 and 217948 came from seeds 50,001 to 250,000 at 24506e6, with the first lending rule, which took 11 minutes on 8 busy
+CPUs and had no other failure. The fix for 191099 at first held only within one link. Now the node tells a new link what
+is left of its lease. Letting the agent keep the longer lease by itself was less code, but the checker would have had to
+learn the same rule, and so accept more.
 
 At b87a995, with the rule that learns from history, 50,268 seeds from 250,001 on had one failure, 252332, which `rush` also
 showed. Through a long ramp of memory, allocations fitted the machine only for the instant at which each victim's end woke
@@ -32,7 +34,7 @@ A seed replays the same faults after a change to the lending rule, but not the s
 keeps each bug out, and the table is a second line.
 
 We expected the bugs in the ledger and the broker, where the protocol is subtle. It found none in the ledger or in a
-container's life. Six of the seven in the table were in the arithmetic of the fade.
+container's life. Six of the first seven in the table were in the arithmetic of the fade.
 
 Our first test of recovery, that some container starts in the last 22 s, failed about 1% of seeds and was wrong: a lone node
 may be full of long tasks, or kept for a large one. It now also needs a live node that is empty while tasks wait.
@@ -62,8 +64,19 @@ node lost power, which chance never lined up. Seeds above 100,000 now draw such 
 | `node_lost` comes 6 s early | **0** | **0** |
 | The ledger applies a batch twice | **0** | **0** |
 
-The last three remain unseen. The wait for `node_lost` has slack in most runs: a link is usually fenced 5 s after its last
-renewal, and a node is empty a little before its lease expires. So the search does not test those margins. Repeated batches
-seem to be harmless because each command is also idempotent, but we have not shown that.
+The last three stayed unseen, because both rules have slack: a link is usually fenced 5 s after its last renewal, and each
+command is also idempotent. So the search now watches those two rules themselves, and not only the promises that rest on
+them. Seeds above 1,000,000 also draw twin machines, and spells in which a machine can't be read or limited.
 
-It also never tries a twin machine, a host that can't be read or limited, a second pool, or a restored backup.
+| planted bug | failing seeds (of 2,000) |
+| --- | --- |
+| `node_lost` comes 10 s early | 77 |
+| `node_lost` comes 6 s early | 11 |
+| The ledger applies a batch twice | 834 |
+| The ledger lets a twin in | 283 |
+| A blind agent keeps its batch | 7 |
+
+Those seeds run on for twice as long after their faults. With the usual 45 s, one in 10,000 (1009781) had not recovered:
+a twin had claimed a name just as its node was reported lost, and by the rules keeps it until it is lost in turn.
+
+The search still never tries a second pool or a restored backup. Each has tests on a real cluster.

@@ -34,8 +34,12 @@ func Draw(seed uint64) Trial {
 	d := dice{random(seed, searchStream)}
 	brokers := pick(d, 1, 3, 3, 3, 3, 4)
 	faults, healed := d.faults(brokers)
+	duration := healed + calm
+	if seed > soundSeeds {
+		duration += calm // A twin that claims a name just as its node is lost keeps it until it is lost in turn.
+	}
 	var text strings.Builder
-	fmt.Fprintf(&text, "name: search\nseed: %d\nduration: %v\nbrokers: %d\nfleet:\n", seed, healed+calm, brokers)
+	fmt.Fprintf(&text, "name: search\nseed: %d\nduration: %v\nbrokers: %d\nfleet:\n", seed, duration, brokers)
 	fleet := 0
 	for number := range pick(d, 1, 1, 2) {
 		group, nodes := d.group(number, healed)

@@ -28,16 +28,17 @@ func searchFrom(t *testing.T, first uint64) {
 
 // found is every seed that has shown a bug. journal/seeded-search.md tells of each.
 var found = map[string][]uint64{
-	"a new session showed grants before it had read the ends":          {67, 76, 87},
-	"work was admitted too late to be killed ahead of the fade":        {725, 2014, 2595},
-	"a shrink that waited through the agent's pause was dropped":       {9853},
-	"the keeper heard of a shorter lease only at the next step":        {43875},
-	"a late renewal under a shorter lease began the fade at once":      {191099},
-	"a pause hid the ends that had lowered the amount":                 {217948},
-	"checker: heartbeats that the network had held":                    {1058, 2471, 2908, 4299, 5400, 7708, 7846, 11767},
-	"checker: a container that was dying when its node paused":         {7386, 9221, 17548, 19161, 23667, 76506},
-	"machine: a paused service's memory jumped as it woke":             {10627},
-	"lending: a fit that lasted an instant restarted the count of 2 s": {252332},
+	"a new session showed grants before it had read the ends":             {67, 76, 87},
+	"work was admitted too late to be killed ahead of the fade":           {725, 2014, 2595},
+	"a shrink that waited through the agent's pause was dropped":          {9853},
+	"the keeper heard of a shorter lease only at the next step":           {43875},
+	"a late renewal under a shorter lease began the fade at once":         {191099},
+	"a pause hid the ends that had lowered the amount":                    {217948},
+	"a link made while the machine could not be read was granted nothing": {1000001, 1000104},
+	"checker: heartbeats that the network had held":                       {1058, 2471, 2908, 4299, 5400, 7708, 7846, 11767},
+	"checker: a container that was dying when its node paused":            {7386, 9221, 17548, 19161, 23667, 76506},
+	"machine: a paused service's memory jumped as it woke":                {10627},
+	"lending: a fit that lasted an instant restarted the count of 2 s":    {252332},
 }
 
 func TestSeedsThatFoundBugs(t *testing.T) {

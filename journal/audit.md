@@ -1,0 +1,65 @@
+# The audit
+
+## The problem
+
+`sublet check` was written beside the product, and reads taps inside it. A mistake about a promise could be in both. So the
+[audit](../audit/README.md) was written from the design's promises, the user docs, the `.proto` files and `--help`, before any of the
+product or its checker had been read. `docs/promises.md` is the list that came out of that reading.
+
+## Decisions
+
+| Question | Chosen | Set aside |
+| --- | --- | --- |
+| Nodes | Real agents, with containers and services that write their own lives down | Simulated nodes give more load, but their record is the product's own simulator |
+| What to blame | Only what the record proves: a container ran from its first line to its last | Guessing when a container died fires on a busy machine |
+| CPU on a busy machine | The service's share of what its node got | Its absolute CPU blames Sublet for other programs |
+| Whose connection is it? | The proxy looks for the socket among the parts' open files | A proxy for each caller. Agents and brokers dial the one address that a broker advertises |
+| Growth during a cut | Lists, whose sending time bounds their age | A feed, whose messages may have been held up |
+
+## What was wrong with the audit
+
+Each of these first looked like a broken promise. Each was traced in the record before the check was changed, and the record was judged again.
+
+| Seen | Cause | Change |
+| --- | --- | --- |
+| Two containers "lost" | They were squeezed so hard that they wrote no line in 9 s | A census of the containers' cgroups, which also makes the other checks stricter |
+| Grants grew 27 s into a deaf scheduler (seed 2) | The proxy named callers by local port alone, and let a connection through. Heartbeats did succeed from then on. `faults-happened` said so | It matches both ports |
+| 189 thousandths of a core under a target of 187 (seed 3) | An id had ended 4 s before a retry brought its acknowledgement, and was counted at the later time | It is counted beside those that ran all the while |
+| `failed_to_start` (seed 1), `drained` (seeds 3, 4) | The rig had pulled the agent's disk | The reasons were misleading: see below. `node_fault` is allowed only while that node's disk is pulled |
+| Five containers there 373 ms after a wake (seed 4) | The census counts processes that are being torn down. The last line of any container came at 118 ms | 200 ms for lines, and 2 s more for the census |
+| 27 containers "lost" in a short run, at a load of 110 | Their ends came over 6 s late, a limit that no promise states. The records were not kept, so why they were late is unknown | The scheduler stops nothing until every id has had time to end by itself |
+
+One run (seed 5) broke off because a frozen agent was gone when it was to be woken. Its log is silent, and the kernel killed nothing for memory. The cause
+is unknown. The rig now logs how each process ends, and gives each its own process group.
+
+## What was wrong with Sublet
+
+No run broke one of the four promises. These were found, and have been fixed:
+
+- A node that lost its disk killed its containers as `drained`, a reason that the API gave only to an operator's action. A start on that disk ended
+  as `failed_to_start`, which fails a task for good. Both are now `node_fault`, which counts as disrupted.
+- An intent that a frozen node never heard was later answered as acknowledged, and ended as `node_lost`. That is safe, but the API said that the node had admitted it.
+- Two pages gave 3 s and 5 s for closing a silent feed. The deadlines of a drain and of the stop switch did not say that they need a linked node.
+
+The design's "2 s and 8 s" leave out heartbeats that the network holds up, and its 2 s for memory leaves out very large containers.
+`docs/promises.md` states both. The review of the checker is in [checker-changes.md](checker-changes.md).
+
+## Runs
+
+All were on one machine of 32 cores with cgroup version 1, at a load of 60 to 110 from other work. Agents, brokers and containers were real. A full run
+had 3 nodes of one core and 2 GiB, 60 new ids a second, and 28 faults.
+
+| Run | Commit | Acknowledged | Refused | Result |
+| --- | --- | --- | --- | --- |
+| Seed 1, first try | Before 6b7391f | | | Broke off: the rig could not wipe a disk that was in use |
+| Seed 2 | Before 6b7391f | 3,571 | 18,482 | Void: the proxy leaked |
+| Seed 1 | Just after 6b7391f | 2,986 | 18,776 | Nothing broken under the corrected judge. Too few memory surges, so the service now uses huge pages |
+| Seed 3 | The same | 3,069 | | All 22 checks held under the corrected judge |
+| Seed 4 | d71bc32 | 4,114 | 18,371 | The same |
+| Seed 5, first try | a0481bc | | | Broke off, as above |
+| Seed 5 | Just before 8f8169e | 3,262 | 19,112 | All held |
+| Seed 6 | c262a8f | 3,016 | 19,142 | All held |
+| Seed 7 | c262a8f | 2,804 | 19,870 | All held |
+| The parts started one by one, on loopback: 2 nodes of two cores, 200 ids a second, 6 faults | c262a8f | 2,284 | 25,596 | All held |
+
+**The audit has not run on separate machines.** None could be had. So it has met no real loss of unsynced writes, no real network, and no jump of a wall clock.

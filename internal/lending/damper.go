@@ -4,7 +4,7 @@ const (
 	// turnShare is the part of the machine from which a rise and a fall make a turn.
 	turnShare = 0.05
 	// A node earns one turn in turnEvery seconds, and can save turnBurst.
-	turnEvery = 150
+	turnEvery = 170
 	turnBurst = 3
 	// worthShare is the part of an offer that must stand empty for a rise to be worth a turn that is not earned.
 	worthShare = 0.25

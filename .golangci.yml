@@ -46,13 +46,42 @@ linters:
           deny:
             - {pkg: sublet.example/sublet/internal, desc: a public package imports nothing internal}
         decisions:
-          files: ["**/internal/{host,link,lending,policy,ledger,placement}/*.go", "!$test"]
+          files: ["**/internal/{host,link,lending,policy,ledger,placement,broker,keeper}/*.go", "!$test"]
+          list-mode: lax
+          allow:
+            - sublet.example/sublet/internal/host
+            - sublet.example/sublet/internal/ledger
+            - sublet.example/sublet/internal/lending
+            - sublet.example/sublet/internal/link
+            - sublet.example/sublet/internal/policy
           deny:
-            - {pkg: sublet.example/sublet/internal/wire, desc: a decision knows no edge}
-            - {pkg: sublet.example/sublet/internal/raftlog, desc: a decision knows no edge}
-            - {pkg: sublet.example/sublet/internal/pki, desc: a decision knows no edge}
-            - {pkg: sublet.example/sublet/internal/cgroup, desc: a decision knows no edge}
-            - {pkg: sublet.example/sublet/internal/runner, desc: a decision knows no edge}
+            - {pkg: sublet.example/sublet/internal, desc: a decision knows no edge}
+        schedulers:
+          files: ["**/internal/{scheduler,kube/adapter}/*.go", "!$test"]
+          list-mode: lax
+          allow:
+            - sublet.example/sublet/internal/garbage
+            - sublet.example/sublet/internal/jsoncodec
+            - sublet.example/sublet/internal/kube/
+            - sublet.example/sublet/internal/pki
+            - sublet.example/sublet/internal/placement
+            - sublet.example/sublet/internal/port
+          deny:
+            - {pkg: sublet.example/sublet/internal, desc: a scheduler reaches the cluster only through the public client}
+        audit:
+          files: ["**/audit/**", "!$test"]
+          list-mode: lax
+          allow:
+            - sublet.example/sublet/internal/pki
+          deny:
+            - {pkg: sublet.example/sublet/internal, desc: the audit sees the product only from outside}
+        nodes:
+          files: ["**/internal/{agent,cgroup,linux,node,runner}/*.go", "!$test"]
+          deny:
+            - {pkg: sublet.example/sublet/internal/broker, desc: a node reaches a broker only through its link}
+            - {pkg: sublet.example/sublet/internal/ledger, desc: a node reaches a broker only through its link}
+            - {pkg: sublet.example/sublet/internal/member, desc: a node reaches a broker only through its link}
+            - {pkg: sublet.example/sublet/internal/server, desc: a node reaches a broker only through its link}
         below-running-parts:
           files: ["**/internal/{host,link,lending,policy,ledger,placement,wire,raftlog,pki,cgroup,runner,settings}/*.go", "!$test"]
           deny:
@@ -85,7 +114,7 @@ linters:
           deny:
             - {pkg: sublet.example/sublet/internal, desc: the checker shares no code with what it judges}
         cores:
-          files: ["**/internal/{host,link,lending,policy,ledger,placement,broker}/*.go", "!$test"]
+          files: ["**/internal/{host,link,lending,policy,ledger,placement,broker,keeper}/*.go", "**/client/session/*.go", "!$test"]
           deny:
             - {pkg: net, desc: a core does no I/O}
             - {pkg: os, desc: a core does no I/O}
@@ -128,7 +157,7 @@ linters:
     presets: [std-error-handling]
     rules:
       - linters: [forbidigo]
-        path-except: ^internal/(host|link|lending|policy|ledger|placement|broker)/
+        path-except: ^(internal/(host|link|lending|policy|ledger|placement|broker|keeper)|client/session)/
       - linters: [forbidigo, funlen, gocognit]
         path: _test\.go$
 

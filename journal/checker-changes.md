@@ -55,3 +55,23 @@ and a real node's use may pass the amount for 500 ms. Both are in `docs/reports.
 `internal/bench/metal` counts batch's memory as zero when no container is on the node and under 1 MiB is charged.
 That is what the kernel keeps of removed cgroups. It fired `over_grant` against an amount of zero, twice, in a run of
 `scenarios/real-node-frozen.yaml` at b40f3e1.
+
+## The paused machine's memory (3c628cb)
+
+The change made the simulated machine gentler: a paused service wakes with the memory that it had, and not with the load of the
+present. It was reviewed by someone who did not write it. **It is right, and stays.** A frozen process allocates nothing, and
+the old rule asked for more than any machine can do. It changes no limit, and only runs that pause whole machines.
+
+The test was 100 simulated nodes, paused for 7 s across a surge in which the services take 90 GiB in 5 s, at ffe26ff.
+
+| a paused service's memory | `restore` violations | longest CPU spell | longest memory spell |
+| --- | --- | --- | --- |
+| No pause | 0 | 100 ms | none |
+| Catches up a tenth fast (the rule) | 0 | 400 ms | none |
+| At twice the speed | 0 | 400 ms | none |
+| At five times, which is 90 GiB/s | 0 | 1 s | 300 ms |
+| Jumps in one step (the old rule) | 96 | 4.2 s | 600 ms |
+
+So the promise does not rest on the slow catching up, which is kinder than its reason needs: it holds at five times the speed.
+And nothing that we publish rests on the change at all. With the old rule put back, `every-fault`, the only scenario that pauses
+machines, has no violation, and neither do seeds 1 to 20,000 and 100,001 to 120,000 of the search.

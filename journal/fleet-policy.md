@@ -33,3 +33,17 @@ the same to the last digit with it on and off, because offers slide down in smal
   The cost is that a broker's wrong wall clock moves them, and that any edit restarts the grace of a cap not yet met.
 - **Caps are for each node.** A cap on a pool's total would need brokers to share a budget through the ledger. Dividing it by
   the number of nodes leaves slivers that fit no large task.
+
+## Two faults that a review found
+
+**Any edit restarted every deadline.** A cap's grace and the stop switch's 10 s counted from the time of the newest version. So a
+script that cordons a node every few seconds kept the switch from ever killing. Each version now carries when each pool's cap and
+switch were set. A broker could have remembered that itself, with no change to the ledger, but one that had just started would then
+give another deadline. One time for the whole policy was simpler, but a new cap in one pool would have put off another's.
+
+**A cordon dropped the operator's comments**, since it wrote the whole document afresh. It now edits the YAML's own tree. Keeping
+cordons outside the document would have avoided the edit, but split one history and one rollback into two. The library loses blank
+lines, and the result is read back before it is used.
+
+There is no cap on a pool's total. Each broker sees only its own nodes, so an exact one must be checked in the ledger, where
+it would refuse requests that the grants had invited. A percentage for each node gives the same bound on a fleet of steady size.

@@ -16,8 +16,9 @@ leave the rest open. Where they do, we took the reading that is harder on the ag
 | The disk | Unsynced for 5 s, starts and ends included | Synced at once |
 | A backlog | Killed tasks count toward its two a node | They come on top, which gives placement more choice |
 
-Three choices are not the harshest. An exit frees its memory at once, because a real task's run time includes its
-teardown. Within a step the services feel the mean of B: the peak would charge an agent in `bench`, whose timer is a
+At first an exit freed its memory at once. A real one took as long as a kill, so now it does too.
+
+Two choices are not the harshest. Within a step the services feel the mean of B: the peak would charge an agent in `bench`, whose timer is a
 little late, for a whole extra step. And a machine that is off or paused has no idle capacity to harvest.
 
 CPU pressure had no formula. The chance of a wait (Erlang C) is the obvious one, but it gives 57% at 85% of 8 cores,

@@ -27,7 +27,7 @@ func Batches(requests []api.Request) [][]api.Request {
 func AllocateTo(session api.Session, requests []api.Request) *pb.AllocateRequest {
 	m := &pb.AllocateRequest{Session: SessionToken(session)}
 	var templates []*container.Spec
-	m.Allocations = each(requests, func(r api.Request) *pb.Allocation {
+	m.Allocations = Each(requests, func(r api.Request) *pb.Allocation {
 		a := &pb.Allocation{Id: string(r.ID), Node: r.Node, Version: VersionToken(r.Version), Cursor: CursorToken(r.Cursor)}
 		i, changes := findTemplate(templates, r.Spec)
 		if i == len(templates) {
@@ -38,7 +38,7 @@ func AllocateTo(session api.Session, requests []api.Request) *pb.AllocateRequest
 		}
 		return a
 	})
-	m.Templates = each(templates, SpecTo)
+	m.Templates = Each(templates, SpecTo)
 	return m
 }
 
@@ -50,7 +50,7 @@ func AllocateFrom(m *pb.AllocateRequest) (api.Session, []api.Request, error) {
 	if err != nil {
 		return api.Session{}, nil, err
 	}
-	b := batch{templates: each(m.GetTemplates(), SpecFrom), checked: make([]bool, len(m.GetTemplates()))}
+	b := batch{templates: Each(m.GetTemplates(), SpecFrom), checked: make([]bool, len(m.GetTemplates()))}
 	requests, err := eachChecked("allocations", m.GetAllocations(), b.request)
 	return session, requests, err
 }
@@ -101,7 +101,7 @@ func (b *batch) spec(m *pb.Allocation) (*container.Spec, error) {
 
 // AnswersTo builds the message for answers.
 func AnswersTo(answers []api.Answer) *pb.AllocateResponse {
-	return &pb.AllocateResponse{Answers: each(answers, func(a api.Answer) *pb.Answer {
+	return &pb.AllocateResponse{Answers: Each(answers, func(a api.Answer) *pb.Answer {
 		m := &pb.Answer{Id: string(a.ID), Outcome: pb.Outcome(a.Outcome), Node: a.Node, Refusal: pb.Refusal(a.Refusal)}
 		if a.Grant != nil {
 			m.Grant = GrantTo(*a.Grant)

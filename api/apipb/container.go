@@ -17,7 +17,7 @@ func SpecTo(s *container.Spec) *pb.Spec {
 	m := &pb.Spec{
 		Image: s.Image, Command: s.Command, Args: s.Args, Env: s.Env, Dir: s.Dir, User: s.User,
 		Priority: s.Priority, Notice: durationTo(s.Notice), Deadline: durationTo(s.Deadline), Labels: s.Labels,
-		Files: each(s.Files, func(f container.File) *pb.File {
+		Files: Each(s.Files, func(f container.File) *pb.File {
 			return &pb.File{Path: f.Path, Content: f.Content, Mode: f.Mode, Folder: f.Folder}
 		}),
 	}
@@ -36,7 +36,7 @@ func SpecFrom(m *pb.Spec) *container.Spec {
 		Image: m.GetImage(), Command: m.GetCommand(), Args: m.GetArgs(), Env: m.GetEnv(), Dir: m.GetDir(), User: m.GetUser(),
 		Request: ResourcesFrom(m.GetRequest()), Priority: m.GetPriority(), Labels: m.GetLabels(),
 		Notice: m.GetNotice().AsDuration(), Deadline: m.GetDeadline().AsDuration(),
-		Files: each(m.GetFiles(), func(f *pb.File) container.File {
+		Files: Each(m.GetFiles(), func(f *pb.File) container.File {
 			return container.File{Path: f.GetPath(), Content: f.GetContent(), Mode: f.GetMode(), Folder: f.GetFolder()}
 		}),
 	}
@@ -87,10 +87,10 @@ func RecordFrom(m *pb.Container) container.Record {
 }
 
 // RecordsTo builds the messages for records.
-func RecordsTo(records []container.Record) []*pb.Container { return each(records, RecordTo) }
+func RecordsTo(records []container.Record) []*pb.Container { return Each(records, RecordTo) }
 
 // RecordsFrom reads m.
-func RecordsFrom(m []*pb.Container) []container.Record { return each(m, RecordFrom) }
+func RecordsFrom(m []*pb.Container) []container.Record { return Each(m, RecordFrom) }
 
 // EndsTo builds the message for e.
 func EndsTo(e api.Ends) *pb.ReadEndsResponse {

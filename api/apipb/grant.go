@@ -57,8 +57,8 @@ func GrantFrom(m *pb.Grant) (grant.Grant, error) {
 // FeedTo builds the message for f.
 func FeedTo(f api.Feed) *pb.WatchGrantsResponse {
 	return &pb.WatchGrantsResponse{
-		Stamp: StampToken(f.Stamp), SessionNumber: f.Session, Grants: each(f.Grants, GrantTo), Brokers: BrokersTo(f.Brokers),
-		Gone: each(f.Gone, func(g api.Gone) *pb.Gone { return &pb.Gone{Node: g.Node, Epoch: uint64(g.Epoch)} }),
+		Stamp: StampToken(f.Stamp), SessionNumber: f.Session, Grants: Each(f.Grants, GrantTo), Brokers: BrokersTo(f.Brokers),
+		Gone: Each(f.Gone, func(g api.Gone) *pb.Gone { return &pb.Gone{Node: g.Node, Epoch: uint64(g.Epoch)} }),
 	}
 }
 
@@ -68,22 +68,22 @@ func FeedFrom(m *pb.WatchGrantsResponse) (api.Feed, error) {
 	grants, badGrant := eachChecked("grants", m.GetGrants(), GrantFrom)
 	return api.Feed{
 		Stamp: stamp, Session: m.GetSessionNumber(), Grants: grants, Brokers: BrokersFrom(m.GetBrokers()),
-		Gone: each(m.GetGone(), func(g *pb.Gone) api.Gone { return api.Gone{Node: g.GetNode(), Epoch: grant.Epoch(g.GetEpoch())} }),
+		Gone: Each(m.GetGone(), func(g *pb.Gone) api.Gone { return api.Gone{Node: g.GetNode(), Epoch: grant.Epoch(g.GetEpoch())} }),
 	}, first(badStamp, badGrant)
 }
 
 // BrokersTo builds the messages for brokers.
 func BrokersTo(brokers []api.Broker) []*pb.Broker {
-	return each(brokers, func(b api.Broker) *pb.Broker { return &pb.Broker{Name: b.Name, Address: b.Address} })
+	return Each(brokers, func(b api.Broker) *pb.Broker { return &pb.Broker{Name: b.Name, Address: b.Address} })
 }
 
 // BrokersFrom reads m.
 func BrokersFrom(m []*pb.Broker) []api.Broker {
-	return each(m, func(b *pb.Broker) api.Broker { return api.Broker{Name: b.GetName(), Address: b.GetAddress()} })
+	return Each(m, func(b *pb.Broker) api.Broker { return api.Broker{Name: b.GetName(), Address: b.GetAddress()} })
 }
 
-// each converts a list. An empty one gives nil.
-func each[A, B any](in []A, convert func(A) B) []B {
+// Each converts a list. An empty one gives nil.
+func Each[A, B any](in []A, convert func(A) B) []B {
 	if len(in) == 0 {
 		return nil
 	}

@@ -47,7 +47,7 @@ func HeartbeatFrom(m *pb.HeartbeatRequest) (api.Heartbeat, error) {
 
 // StopTo builds the message that stops ids, of which there may be MaxBatch.
 func StopTo(session api.Session, ids []container.ID) *pb.StopRequest {
-	return &pb.StopRequest{Session: SessionToken(session), Ids: each(ids, func(id container.ID) string { return string(id) })}
+	return &pb.StopRequest{Session: SessionToken(session), Ids: Each(ids, func(id container.ID) string { return string(id) })}
 }
 
 // StopFrom reads m.
@@ -56,7 +56,7 @@ func StopFrom(m *pb.StopRequest) (api.Session, []container.ID, error) {
 	if err := first(err, checkCount("ids", len(m.GetIds()), MaxBatch)); err != nil {
 		return api.Session{}, nil, err
 	}
-	ids := each(m.GetIds(), func(id string) container.ID { return container.ID(id) })
+	ids := Each(m.GetIds(), func(id string) container.ID { return container.ID(id) })
 	for i, id := range ids {
 		if CheckID("", id) != nil {
 			return api.Session{}, nil, CheckID(index("ids", i), id)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"sublet.example/sublet/api"
+	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/ledger"
@@ -18,33 +19,33 @@ func batchTo(b *ledger.Batch) *pb.Batch {
 		SetPolicy: optionalTo(b.SetPolicy, func(s ledger.SetPolicy) *pb.Policy { return policyTo(s.Policy) }),
 		Revoke:    optionalTo(b.Revoke, func(r ledger.Revoke) *pb.Revoke { return &pb.Revoke{Add: r.Add, Remove: r.Remove} }),
 		Cluster:   uint64(b.Cluster), Broker: uint64(b.Broker), Seq: b.Seq, Floor: b.Floor,
-		Changes:   each(b.Changes, changeTo),
-		Squares:   each(b.Squares, squareTo),
-		Detaches:  each(b.Detaches, number[uint64]),
-		Attaches:  each(b.Attaches, attachTo),
-		Opens:     each(b.Opens, openTo),
-		Stops:     each(b.Stops, table.stopTo),
-		Allocates: each(b.Allocates, table.allocateTo),
+		Changes:   apipb.Each(b.Changes, changeTo),
+		Squares:   apipb.Each(b.Squares, squareTo),
+		Detaches:  apipb.Each(b.Detaches, number[uint64]),
+		Attaches:  apipb.Each(b.Attaches, attachTo),
+		Opens:     apipb.Each(b.Opens, openTo),
+		Stops:     apipb.Each(b.Stops, table.stopTo),
+		Allocates: apipb.Each(b.Allocates, table.allocateTo),
 		Tick:      optionalTo(b.Tick, tickTo),
 	}
-	m.Sessions = each(table, sessionTo)
+	m.Sessions = apipb.Each(table, sessionTo)
 	return m
 }
 
 func batchFrom(m *pb.Batch) ledger.Batch {
-	table := sessions(each(m.GetSessions(), sessionFrom))
+	table := sessions(apipb.Each(m.GetSessions(), sessionFrom))
 	return ledger.Batch{
 		Join:      optionalFrom(m.GetJoin(), addressFrom),
 		SetPolicy: optionalFrom(m.GetSetPolicy(), func(p *pb.Policy) ledger.SetPolicy { return ledger.SetPolicy{Policy: policyFrom(p)} }),
 		Revoke:    optionalFrom(m.GetRevoke(), func(r *pb.Revoke) ledger.Revoke { return ledger.Revoke{Add: r.GetAdd(), Remove: r.GetRemove()} }),
 		Cluster:   grant.ClusterID(m.GetCluster()), Broker: ledger.BrokerID(m.GetBroker()), Seq: m.GetSeq(), Floor: m.GetFloor(),
-		Changes:   each(m.GetChanges(), changeFrom),
-		Squares:   each(m.GetSquares(), squareFrom),
-		Detaches:  each(m.GetDetaches(), number[grant.Epoch]),
-		Attaches:  each(m.GetAttaches(), attachFrom),
-		Opens:     each(m.GetOpens(), openFrom),
-		Stops:     each(m.GetStops(), table.stopFrom),
-		Allocates: each(m.GetAllocates(), table.allocateFrom),
+		Changes:   apipb.Each(m.GetChanges(), changeFrom),
+		Squares:   apipb.Each(m.GetSquares(), squareFrom),
+		Detaches:  apipb.Each(m.GetDetaches(), number[grant.Epoch]),
+		Attaches:  apipb.Each(m.GetAttaches(), attachFrom),
+		Opens:     apipb.Each(m.GetOpens(), openFrom),
+		Stops:     apipb.Each(m.GetStops(), table.stopFrom),
+		Allocates: apipb.Each(m.GetAllocates(), table.allocateFrom),
 		Tick:      optionalFrom(m.GetTick(), tickFrom),
 	}
 }
@@ -104,15 +105,15 @@ func changeFrom(m *pb.Change) ledger.Change {
 
 func squareTo(s ledger.Square) *pb.Square {
 	return &pb.Square{
-		Epoch: uint64(s.Epoch), Held: each(s.Held, text[string]),
-		Ends: each(s.Ends, func(e link.Ended) *pb.Ended { return &pb.Ended{Id: string(e.ID), End: endTo(e.End)} }),
+		Epoch: uint64(s.Epoch), Held: apipb.Each(s.Held, text[string]),
+		Ends: apipb.Each(s.Ends, func(e link.Ended) *pb.Ended { return &pb.Ended{Id: string(e.ID), End: endTo(e.End)} }),
 	}
 }
 
 func squareFrom(m *pb.Square) ledger.Square {
 	return ledger.Square{
-		Epoch: grant.Epoch(m.GetEpoch()), Held: each(m.GetHeld(), text[container.ID]),
-		Ends: each(m.GetEnds(), func(e *pb.Ended) link.Ended { return link.Ended{ID: container.ID(e.GetId()), End: endFrom(e.GetEnd())} }),
+		Epoch: grant.Epoch(m.GetEpoch()), Held: apipb.Each(m.GetHeld(), text[container.ID]),
+		Ends: apipb.Each(m.GetEnds(), func(e *pb.Ended) link.Ended { return link.Ended{ID: container.ID(e.GetId()), End: endFrom(e.GetEnd())} }),
 	}
 }
 
@@ -134,14 +135,14 @@ func openFrom(m *pb.Open) ledger.Open {
 
 func tickTo(t ledger.Tick) *pb.Tick {
 	return &pb.Tick{
-		Heartbeats: each(t.Heartbeats, heartbeatTo),
+		Heartbeats: apipb.Each(t.Heartbeats, heartbeatTo),
 		MailRead:   t.MailRead, PolicyVersion: t.PolicyVersion, RevokedVersion: t.RevokedVersion,
 	}
 }
 
 func tickFrom(m *pb.Tick) ledger.Tick {
 	return ledger.Tick{
-		Heartbeats: each(m.GetHeartbeats(), heartbeatFrom),
+		Heartbeats: apipb.Each(m.GetHeartbeats(), heartbeatFrom),
 		MailRead:   m.GetMailRead(), PolicyVersion: m.GetPolicyVersion(), RevokedVersion: m.GetRevokedVersion(),
 	}
 }

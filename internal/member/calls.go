@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"sublet.example/sublet/api"
+	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/ledger"
@@ -46,7 +47,7 @@ func (c *Client) Ends(ctx context.Context, pool string, after grant.Cursor, limi
 	if response.GetExpired() {
 		return api.Ends{}, ledger.ErrExpired
 	}
-	return api.Ends{Records: each(response.GetRecords(), recordFrom), Cursor: cursorFrom(response.GetCursor())}, nil
+	return api.Ends{Records: apipb.Each(response.GetRecords(), recordFrom), Cursor: cursorFrom(response.GetCursor())}, nil
 }
 
 func pageLimit(limit int) uint32 { return uint32(min(max(limit, 1), MaxPage)) }
@@ -58,15 +59,15 @@ func (c *Client) Opened(ctx context.Context, session api.Session) (api.Opened, e
 		return api.Opened{}, err
 	}
 	return api.Opened{
-		Session: session, Stamp: stampFrom(m.GetStamp()), Brokers: each(m.GetBrokers(), addressFrom),
-		Unfinished: each(m.GetUnfinished(), recordFrom), Confirmed: cursorFrom(m.GetConfirmed()), Head: cursorFrom(m.GetHead()),
+		Session: session, Stamp: stampFrom(m.GetStamp()), Brokers: apipb.Each(m.GetBrokers(), addressFrom),
+		Unfinished: apipb.Each(m.GetUnfinished(), recordFrom), Confirmed: cursorFrom(m.GetConfirmed()), Head: cursorFrom(m.GetHead()),
 	}, nil
 }
 
 // Get returns the records of those ids that have one, in their order. It takes up to [MaxPage].
 func (c *Client) Get(ctx context.Context, ids ...container.ID) ([]container.Record, error) {
-	m, err := ask(ctx, c, ledgerClient.Get, &pb.GetRequest{Ids: each(ids, text[string])})
-	return each(m.GetRecords(), recordFrom), err
+	m, err := ask(ctx, c, ledgerClient.Get, &pb.GetRequest{Ids: apipb.Each(ids, text[string])})
+	return apipb.Each(m.GetRecords(), recordFrom), err
 }
 
 // List returns the first limit records that match, in the order of their ids, and whether there are more.
@@ -74,19 +75,19 @@ func (c *Client) List(ctx context.Context, filter ledger.Filter, limit int) (pag
 	request := filterTo(filter)
 	request.Limit = pageLimit(limit)
 	m, err := ask(ctx, c, ledgerClient.List, request)
-	return each(m.GetRecords(), recordFrom), m.GetMore(), err
+	return apipb.Each(m.GetRecords(), recordFrom), m.GetMore(), err
 }
 
 func filterTo(f ledger.Filter) *pb.ListRequest {
 	return &pb.ListRequest{
-		Pool: f.Pool, Node: f.Node, States: each(f.States, number[uint32]), Reason: uint32(f.Reason), After: string(f.After),
+		Pool: f.Pool, Node: f.Node, States: apipb.Each(f.States, number[uint32]), Reason: uint32(f.Reason), After: string(f.After),
 		Killed: f.Killed, Newest: f.Newest,
 	}
 }
 
 func filterFrom(m *pb.ListRequest) ledger.Filter {
 	return ledger.Filter{
-		Pool: m.GetPool(), Node: m.GetNode(), States: each(m.GetStates(), number[container.State]),
+		Pool: m.GetPool(), Node: m.GetNode(), States: apipb.Each(m.GetStates(), number[container.State]),
 		Reason: container.Reason(m.GetReason()), After: container.ID(m.GetAfter()), Killed: m.GetKilled(), Newest: m.GetNewest(),
 	}
 }
@@ -95,7 +96,7 @@ func filterFrom(m *pb.ListRequest) ledger.Filter {
 // It takes up to [MaxPage].
 func (c *Client) Owners(ctx context.Context, nodes []string) ([]api.Broker, error) {
 	m, err := ask(ctx, c, ledgerClient.Owners, &pb.OwnersRequest{Nodes: nodes})
-	return each(m.GetOwners(), addressFrom), err
+	return apipb.Each(m.GetOwners(), addressFrom), err
 }
 
 // Overview is all of the ledger that is small.
@@ -113,8 +114,8 @@ type Overview struct {
 func (c *Client) Overview(ctx context.Context) (Overview, error) {
 	m, err := ask(ctx, c, ledgerClient.Overview, &pb.OverviewRequest{})
 	return Overview{
-		Cluster: grant.ClusterID(m.GetCluster()), Now: stampFrom(m.GetNow()), Pools: each(m.GetPools(), poolStatusFrom),
-		Peers: each(m.GetPeers(), peerFrom), Policies: each(m.GetPolicies(), policyFrom), Revoked: revokedFrom(m.GetRevoked()),
+		Cluster: grant.ClusterID(m.GetCluster()), Now: stampFrom(m.GetNow()), Pools: apipb.Each(m.GetPools(), poolStatusFrom),
+		Peers: apipb.Each(m.GetPeers(), peerFrom), Policies: apipb.Each(m.GetPolicies(), policyFrom), Revoked: revokedFrom(m.GetRevoked()),
 		Nodes: int(m.GetNodes()), Records: int(m.GetRecords()),
 	}, err
 }

@@ -3,6 +3,7 @@ package member
 import (
 	"time"
 
+	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/ledger"
 	"sublet.example/sublet/internal/link"
@@ -13,7 +14,7 @@ func headTo(h ledger.Head) *pb.Head {
 	return &pb.Head{
 		Cluster: uint64(h.Cluster), Restored: h.Restored, HistoryLimit: int64(h.Limits.History), UnreadLimit: int64(h.Limits.Unread),
 		Term: h.Term, Now: stampTo(h.Now), EraStart: int64(h.EraStart), Counter: h.Counter, OldLeasesEnd: int64(h.OldLeasesEnd),
-		Pools: each(h.Pools, poolTo), Brokers: each(h.Brokers, brokerTo), Policies: each(h.Policies, policyTo),
+		Pools: apipb.Each(h.Pools, poolTo), Brokers: apipb.Each(h.Brokers, brokerTo), Policies: apipb.Each(h.Policies, policyTo),
 		Revoked: revokedTo(h.Revoked),
 	}
 }
@@ -24,7 +25,7 @@ func headFrom(m *pb.Head) ledger.Head {
 		Limits: ledger.Limits{History: int(m.GetHistoryLimit()), Unread: int(m.GetUnreadLimit())},
 		Term:   m.GetTerm(), Now: stampFrom(m.GetNow()), EraStart: time.Duration(m.GetEraStart()), Counter: m.GetCounter(),
 		OldLeasesEnd: time.Duration(m.GetOldLeasesEnd()),
-		Pools:        each(m.GetPools(), poolFrom), Brokers: each(m.GetBrokers(), brokerFrom), Policies: each(m.GetPolicies(), policyFrom),
+		Pools:        apipb.Each(m.GetPools(), poolFrom), Brokers: apipb.Each(m.GetBrokers(), brokerFrom), Policies: apipb.Each(m.GetPolicies(), policyFrom),
 		Revoked: revokedFrom(m.GetRevoked()),
 	}
 }
@@ -46,14 +47,14 @@ func poolFrom(m *pb.Pool) ledger.Pool {
 func brokerTo(b ledger.Broker) *pb.Broker {
 	return &pb.Broker{
 		Address: addressTo(b.Broker), Id: uint64(b.ID), LastTick: int64(b.LastTick), Floor: b.Floor, Applied: b.Applied,
-		MailSeq: b.MailSeq, Mail: each(b.Mail, mailTo),
+		MailSeq: b.MailSeq, Mail: apipb.Each(b.Mail, mailTo),
 	}
 }
 
 func brokerFrom(m *pb.Broker) ledger.Broker {
 	return ledger.Broker{
 		Broker: addressFrom(m.GetAddress()), ID: ledger.BrokerID(m.GetId()), LastTick: time.Duration(m.GetLastTick()),
-		Floor: m.GetFloor(), Applied: m.GetApplied(), MailSeq: m.GetMailSeq(), Mail: each(m.GetMail(), mailFrom),
+		Floor: m.GetFloor(), Applied: m.GetApplied(), MailSeq: m.GetMailSeq(), Mail: apipb.Each(m.GetMail(), mailFrom),
 	}
 }
 

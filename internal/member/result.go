@@ -3,6 +3,7 @@ package member
 import (
 	"time"
 
+	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/ledger"
@@ -11,14 +12,14 @@ import (
 
 func resultTo(r *ledger.Result) *pb.Result {
 	return &pb.Result{
-		Verdict: uint32(r.Verdict), Cluster: uint64(r.Cluster), Stamp: stampTo(r.Stamp), Pools: each(r.Pools, poolStatusTo),
+		Verdict: uint32(r.Verdict), Cluster: uint64(r.Cluster), Stamp: stampTo(r.Stamp), Pools: apipb.Each(r.Pools, poolStatusTo),
 		Joined: uint64(r.Joined), SetPolicy: uint32(r.SetPolicy), Revoke: uint32(r.Revoke),
-		Changes:   each(r.Changes, number[uint32]),
-		Squares:   each(r.Squares, squaredTo),
-		Attaches:  each(r.Attaches, attachedTo),
-		Opens:     each(r.Opens, openedTo),
-		Stops:     each(r.Stops, foundTo),
-		Allocates: each(r.Allocates, foundTo),
+		Changes:   apipb.Each(r.Changes, number[uint32]),
+		Squares:   apipb.Each(r.Squares, squaredTo),
+		Attaches:  apipb.Each(r.Attaches, attachedTo),
+		Opens:     apipb.Each(r.Opens, openedTo),
+		Stops:     apipb.Each(r.Stops, foundTo),
+		Allocates: apipb.Each(r.Allocates, foundTo),
 		Tick:      optionalTo(r.Tick, tickedTo),
 	}
 }
@@ -26,14 +27,14 @@ func resultTo(r *ledger.Result) *pb.Result {
 func resultFrom(m *pb.Result) *ledger.Result {
 	return &ledger.Result{
 		Verdict: ledger.Verdict(m.GetVerdict()), Cluster: grant.ClusterID(m.GetCluster()), Stamp: stampFrom(m.GetStamp()),
-		Pools:  each(m.GetPools(), poolStatusFrom),
+		Pools:  apipb.Each(m.GetPools(), poolStatusFrom),
 		Joined: ledger.BrokerID(m.GetJoined()), SetPolicy: ledger.Verdict(m.GetSetPolicy()), Revoke: ledger.Verdict(m.GetRevoke()),
-		Changes:   each(m.GetChanges(), number[ledger.Verdict]),
-		Squares:   each(m.GetSquares(), squaredFrom),
-		Attaches:  each(m.GetAttaches(), attachedFrom),
-		Opens:     each(m.GetOpens(), openedFrom),
-		Stops:     each(m.GetStops(), foundFrom),
-		Allocates: each(m.GetAllocates(), foundFrom),
+		Changes:   apipb.Each(m.GetChanges(), number[ledger.Verdict]),
+		Squares:   apipb.Each(m.GetSquares(), squaredFrom),
+		Attaches:  apipb.Each(m.GetAttaches(), attachedFrom),
+		Opens:     apipb.Each(m.GetOpens(), openedFrom),
+		Stops:     apipb.Each(m.GetStops(), foundFrom),
+		Allocates: apipb.Each(m.GetAllocates(), foundFrom),
 		Tick:      optionalFrom(m.GetTick(), tickedFrom),
 	}
 }
@@ -53,11 +54,11 @@ func poolStatusFrom(m *pb.PoolStatus) ledger.PoolStatus {
 }
 
 func squaredTo(s ledger.Squared) *pb.Squared {
-	return &pb.Squared{Verdict: uint32(s.Verdict), Stop: each(s.Stop, text[string])}
+	return &pb.Squared{Verdict: uint32(s.Verdict), Stop: apipb.Each(s.Stop, text[string])}
 }
 
 func squaredFrom(m *pb.Squared) ledger.Squared {
-	return ledger.Squared{Verdict: ledger.Verdict(m.GetVerdict()), Stop: each(m.GetStop(), text[container.ID])}
+	return ledger.Squared{Verdict: ledger.Verdict(m.GetVerdict()), Stop: apipb.Each(m.GetStop(), text[container.ID])}
 }
 
 func attachedTo(a ledger.Attached) *pb.Attached {
@@ -100,14 +101,14 @@ func peerFrom(m *pb.Peer) ledger.Peer {
 
 func tickedTo(t ledger.Ticked) *pb.Ticked {
 	return &pb.Ticked{
-		Mail: each(t.Mail, mailTo), Peers: each(t.Peers, peerTo),
+		Mail: apipb.Each(t.Mail, mailTo), Peers: apipb.Each(t.Peers, peerTo),
 		Policy: optionalTo(t.Policy, policyTo), Revoked: optionalTo(t.Revoked, revokedTo),
 	}
 }
 
 func tickedFrom(m *pb.Ticked) ledger.Ticked {
 	return ledger.Ticked{
-		Mail: each(m.GetMail(), mailFrom), Peers: each(m.GetPeers(), peerFrom),
+		Mail: apipb.Each(m.GetMail(), mailFrom), Peers: apipb.Each(m.GetPeers(), peerFrom),
 		Policy: optionalFrom(m.GetPolicy(), policyFrom), Revoked: optionalFrom(m.GetRevoked(), revokedFrom),
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	"sublet.example/sublet/api"
+	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/ledger"
 	"sublet.example/sublet/internal/raftlog"
@@ -90,7 +91,7 @@ func (s service) readEnds(r *pb.ReadEndsRequest) (*pb.ReadEndsResponse, error) {
 	if err != nil {
 		return nil, unavailable(err)
 	}
-	return &pb.ReadEndsResponse{Records: each(ends.Records, recordTo), Cursor: cursorTo(ends.Cursor), Expired: expired != nil}, nil
+	return &pb.ReadEndsResponse{Records: apipb.Each(ends.Records, recordTo), Cursor: cursorTo(ends.Cursor), Expired: expired != nil}, nil
 }
 
 func pageSize(limit uint32) int { return int(min(max(limit, 1), MaxPage)) }
@@ -127,7 +128,7 @@ func (s service) ReadOpened(ctx context.Context, r *pb.ReadOpenedRequest) (*pb.R
 		return nil
 	})
 	return &pb.ReadOpenedResponse{
-		Stamp: stampTo(opened.Stamp), Brokers: each(opened.Brokers, addressTo), Unfinished: each(opened.Unfinished, recordTo),
+		Stamp: stampTo(opened.Stamp), Brokers: apipb.Each(opened.Brokers, addressTo), Unfinished: apipb.Each(opened.Unfinished, recordTo),
 		Confirmed: cursorTo(opened.Confirmed), Head: cursorTo(opened.Head),
 	}, err
 }
@@ -144,14 +145,14 @@ func (s service) Get(ctx context.Context, r *pb.GetRequest) (*pb.RecordsResponse
 			}
 		}
 	})
-	return &pb.RecordsResponse{Records: each(records, recordTo)}, err
+	return &pb.RecordsResponse{Records: apipb.Each(records, recordTo)}, err
 }
 
 func (s service) List(ctx context.Context, r *pb.ListRequest) (*pb.RecordsResponse, error) {
 	var response pb.RecordsResponse
 	return &response, s.frozen(ctx, func(snapshot *ledger.Snapshot) error {
 		page, more := snapshot.List(filterFrom(r), pageSize(r.GetLimit()))
-		response.Records, response.More = each(page, recordTo), more
+		response.Records, response.More = apipb.Each(page, recordTo), more
 		return nil
 	})
 }
@@ -174,8 +175,8 @@ func (s service) Overview(ctx context.Context, _ *pb.OverviewRequest) (*pb.Overv
 	err := s.current(ctx, func(l *ledger.Ledger) {
 		nodes, records := l.Size()
 		response = &pb.OverviewResponse{
-			Cluster: uint64(l.Cluster()), Now: stampTo(l.Now()), Pools: each(l.Pools(), poolStatusTo), Peers: each(l.Peers(), peerTo),
-			Policies: each(l.Policies(), policyTo), Revoked: revokedTo(l.Revoked()), Nodes: int64(nodes), Records: int64(records),
+			Cluster: uint64(l.Cluster()), Now: stampTo(l.Now()), Pools: apipb.Each(l.Pools(), poolStatusTo), Peers: apipb.Each(l.Peers(), peerTo),
+			Policies: apipb.Each(l.Policies(), policyTo), Revoked: revokedTo(l.Revoked()), Nodes: int64(nodes), Records: int64(records),
 		}
 	})
 	return response, err

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/internal/ledger"
 	pb "sublet.example/sublet/proto/sublet/ledger/v1"
 )
@@ -41,7 +42,7 @@ func writeSnapshot(w io.Writer, s *ledger.Snapshot, at clock) error {
 	if err := put(&pb.Chunk{Format: snapshotFormat, Clock: clockTo(at), Head: headTo(s.Head)}); err != nil {
 		return err
 	}
-	if err := inChunks(s.Nodes(), func(n []ledger.Node) error { return put(&pb.Chunk{Nodes: each(n, nodeTo)}) }); err != nil {
+	if err := inChunks(s.Nodes(), func(n []ledger.Node) error { return put(&pb.Chunk{Nodes: apipb.Each(n, nodeTo)}) }); err != nil {
 		return err
 	}
 	if err := inChunks(s.Records(), putRecords); err != nil {

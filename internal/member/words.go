@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"sublet.example/sublet/api"
+	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/ledger"
@@ -12,17 +13,6 @@ import (
 
 // This file and the next three turn the ledger's values into Protobuf (xTo) and back (xFrom). Each xFrom takes any
 // message, nil included: what an entry means is for the ledger to judge, on every member alike.
-
-func each[A, B any](in []A, convert func(A) B) []B {
-	if len(in) == 0 {
-		return nil
-	}
-	out := make([]B, len(in))
-	for i, a := range in {
-		out[i] = convert(a)
-	}
-	return out
-}
 
 func optionalTo[A, M any](a *A, convert func(A) *M) *M {
 	if a == nil {
@@ -128,7 +118,7 @@ func policyTo(p ledger.Policy) *pb.Policy {
 	return &pb.Policy{
 		Version: p.Version, Source: []byte(p.Source), LongestLease: int64(p.LongestLease),
 		Author: []byte(p.Author), Note: []byte(p.Note), UnixTime: p.UnixTime,
-		Onsets: each(p.Onsets, func(o ledger.Onset) *pb.Onset { return &pb.Onset{Pool: o.Pool, Cap: o.Cap, Stop: o.Stop} }),
+		Onsets: apipb.Each(p.Onsets, func(o ledger.Onset) *pb.Onset { return &pb.Onset{Pool: o.Pool, Cap: o.Cap, Stop: o.Stop} }),
 	}
 }
 
@@ -136,7 +126,7 @@ func policyFrom(m *pb.Policy) ledger.Policy {
 	return ledger.Policy{
 		Version: m.GetVersion(), Source: string(m.GetSource()), LongestLease: time.Duration(m.GetLongestLease()),
 		Author: string(m.GetAuthor()), Note: string(m.GetNote()), UnixTime: m.GetUnixTime(),
-		Onsets: each(m.GetOnsets(), func(o *pb.Onset) ledger.Onset {
+		Onsets: apipb.Each(m.GetOnsets(), func(o *pb.Onset) ledger.Onset {
 			return ledger.Onset{Pool: o.GetPool(), Cap: o.GetCap(), Stop: o.GetStop()}
 		}),
 	}

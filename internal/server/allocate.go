@@ -175,7 +175,7 @@ func (s *server) splitByHolder(all []allocation) (here, elsewhere []allocation) 
 func (s *server) allocateHere(session api.Session, all []allocation) {
 	for chunk := range slices.Chunk(all, allocateChunk) {
 		// The core keeps its reply function until the slowest node answers. That must not keep the specs.
-		answers := each(chunk, func(a allocation) func(api.Answer) { return a.answer })
+		answers := apipb.Each(chunk, func(a allocation) func(api.Answer) { return a.answer })
 		requests := requestsOf(chunk)
 		s.with(func(now mono.Time) {
 			s.core.Allocate(now, session, requests, func(i int, a api.Answer) { answers[i](a) })
@@ -184,13 +184,5 @@ func (s *server) allocateHere(session api.Session, all []allocation) {
 }
 
 func requestsOf(all []allocation) []api.Request {
-	return each(all, func(a allocation) api.Request { return a.Request })
-}
-
-func each[A, B any](in []A, convert func(A) B) []B {
-	out := make([]B, len(in))
-	for i, a := range in {
-		out[i] = convert(a)
-	}
-	return out
+	return apipb.Each(all, func(a allocation) api.Request { return a.Request })
 }

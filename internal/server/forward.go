@@ -22,7 +22,7 @@ const (
 func (s *server) route(ctx context.Context, session api.Session, all []allocation) {
 	lookup, cancel := context.WithTimeout(ctx, ownersTimeout)
 	defer cancel()
-	owners, err := s.ledger.Owners(lookup, each(all, func(a allocation) string { return a.Node }))
+	owners, err := s.ledger.Owners(lookup, apipb.Each(all, func(a allocation) string { return a.Node }))
 	if err != nil {
 		for _, a := range all {
 			a.fail(api.Unavailable)

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	realagent "sublet.example/sublet/internal/agent"
@@ -46,7 +47,7 @@ func (c *cluster) addNode(name string, credentials *pki.Credentials, labels map[
 	n := &node{name: name, offer: capacity.Scale(0.5), started: map[container.ID]int{}, specs: map[container.ID]*container.Spec{}}
 	a := must(realagent.Start(c.t.Context(), realagent.Options{
 		Node: name, Machine: name, Labels: labels, Host: n, Logs: n, Lock: n, Policy: func([]byte) lending.Policy { return n },
-		Brokers: each(brokers, func(b *testBroker) string { return b.Address }),
+		Brokers: apipb.Each(brokers, func(b *testBroker) string { return b.Address }),
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
 			n.dials.Add(1)
 			return dialLink(ctx, credentials, address)

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil/promlint"
 	"google.golang.org/protobuf/types/known/durationpb"
 
+	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/internal/pki"
 	pb "sublet.example/sublet/proto/sublet/v1"
 )
@@ -22,7 +23,7 @@ func (u *user) names(t *testing.T, r *pb.ListNodesRequest) (names []string) {
 		if size := int(r.GetPageSize()); size > 0 && len(page.GetNodes()) > size {
 			t.Errorf("a page of %d has %d nodes", size, len(page.GetNodes()))
 		}
-		if names = append(names, each(page.GetNodes(), (*pb.Node).GetName)...); page.GetNextPageToken() == "" {
+		if names = append(names, apipb.Each(page.GetNodes(), (*pb.Node).GetName)...); page.GetNextPageToken() == "" {
 			return names
 		}
 		r.PageToken = page.GetNextPageToken()
@@ -58,7 +59,7 @@ func TestAnyBrokerShowsTheWholeFleet(t *testing.T) {
 	equal(t, "its cells", string(heat.GetCells()), strings.Repeat(string([]byte{25, 25, 0, 0, 50, 50, 0, 0}), 12))
 
 	status := must(viewer.GetStatus(ctx, &pb.GetStatusRequest{}))
-	equal(t, "links", fmt.Sprint(each(status.GetBrokers(), (*pb.BrokerStatus).GetLinks)), "[3 3 6]")
+	equal(t, "links", fmt.Sprint(apipb.Each(status.GetBrokers(), (*pb.BrokerStatus).GetLinks)), "[3 3 6]")
 	equal(t, "the fleet's target", status.GetTotals().GetTarget().GetCpuMillis(), 12*4000)
 	equal(t, "the ledger", fmt.Sprint(status.GetMembers()[0].GetPhase(), status.GetLedgerProblems()), "leading[]")
 
@@ -105,7 +106,7 @@ func TestPolicyIsPreviewedSetAndRolledBack(t *testing.T) {
 	must(operator.RollBackPolicy(ctx, &pb.RollBackPolicyRequest{Version: 0, Replaces: 1}))
 	c.eventually("the cap is gone", feed.is("map[n0000:4000 n0001:4000]"))
 	other := c.as(c.brokers[1], pki.Viewer)
-	equal(t, "history", fmt.Sprint(each(must(other.ListPolicies(ctx, &pb.ListPoliciesRequest{})).GetPolicies(), (*pb.Policy).GetVersion)), "[2 1 0]")
+	equal(t, "history", fmt.Sprint(apipb.Each(must(other.ListPolicies(ctx, &pb.ListPoliciesRequest{})).GetPolicies(), (*pb.Policy).GetVersion)), "[2 1 0]")
 	equal(t, "an old version", must(other.GetPolicy(ctx, &pb.GetPolicyRequest{Version: new(uint64(1))})).GetPolicy().GetSource(), capped)
 }
 

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/internal/pki"
@@ -125,7 +126,7 @@ func TestANewBrokerIsGivenItsShareAndHandsItBack(t *testing.T) {
 	const count = 80
 	c := newCluster(t, 1)
 	nodes, s := c.addNodes(count, nil, c.brokers[0]), c.schedule(c.brokers[0])
-	for _, a := range s.allocate(each(s.grants(count), func(g *pb.Grant) *pb.Allocation { return on(g, g.GetNode()) })...) {
+	for _, a := range s.allocate(apipb.Each(s.grants(count), func(g *pb.Grant) *pb.Allocation { return on(g, g.GetNode()) })...) {
 		equal(t, a.GetId(), a.GetOutcome(), acknowledged)
 	}
 	second := c.addBroker(func(o *Options) { o.Grace = patience })

@@ -110,7 +110,7 @@ func (s operatorAPI) PreviewPolicy(ctx context.Context, r *pb.PreviewPolicyReque
 			impacts[i].Add(impactFrom(m))
 		}
 	}
-	return &pb.PreviewPolicyResponse{Impacts: each(impacts, impactTo), MissingBrokers: missing}, nil
+	return &pb.PreviewPolicyResponse{Impacts: apipb.Each(impacts, impactTo), MissingBrokers: missing}, nil
 }
 
 func impactTo(i policy.Impact) *pb.Impact {

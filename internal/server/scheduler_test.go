@@ -14,6 +14,7 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/durationpb"
 
+	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/pki"
@@ -82,7 +83,7 @@ func TestUnaryCallsToOneBrokerRunWorkOnAnothersNodes(t *testing.T) {
 	list := &pb.ListContainersRequest{Pool: "default", States: []pb.State{pb.State_STATE_REFUSED}, PageSize: 3}
 	first := must(s.ListContainers(ctx, list))
 	list.PageToken = first.GetNextPageToken()
-	ids := each(slices.Concat(first.GetContainers(), must(s.ListContainers(ctx, list)).GetContainers()), (*pb.Container).GetId)
+	ids := apipb.Each(slices.Concat(first.GetContainers(), must(s.ListContainers(ctx, list)).GetContainers()), (*pb.Container).GetId)
 	equal(t, "refused", fmt.Sprint(ids), "[big nowhere stale unused]")
 }
 
@@ -99,7 +100,7 @@ func TestANewSessionGetsUnfinishedWorkAndFencesTheOld(t *testing.T) {
 	if !stream.Receive() {
 		t.Fatal(stream.Err())
 	}
-	equal(t, "unfinished", fmt.Sprint(each(stream.Msg().GetUnfinished(), (*pb.Container).GetId)), "[running]")
+	equal(t, "unfinished", fmt.Sprint(apipb.Each(stream.Msg().GetUnfinished(), (*pb.Container).GetId)), "[running]")
 
 	_, err = s.Heartbeat(ctx, &pb.HeartbeatRequest{Session: s.session})
 	equal(t, "the old heartbeat", connect.CodeOf(err), connect.CodeFailedPrecondition)
@@ -117,7 +118,7 @@ func TestAFrozenNodeDelaysNoOtherAnswer(t *testing.T) {
 
 	nodes[0].do(func() {
 		_ = stream.Send(&pb.AllocateRequest{Session: s.session, Allocations: []*pb.Allocation{on(grants[0], "slow"), on(grants[1], "quick")}})
-		equal(t, "the first answers", fmt.Sprint(each(must(stream.Receive()).GetAnswers(), (*pb.Answer).GetId)), "[quick]")
+		equal(t, "the first answers", fmt.Sprint(apipb.Each(must(stream.Receive()).GetAnswers(), (*pb.Answer).GetId)), "[quick]")
 		_ = stream.Send(&pb.AllocateRequest{Session: s.session, Allocations: []*pb.Allocation{on(grants[1], "bad id")}})
 	})
 	equal(t, "the answer owed before the bad message", must(stream.Receive()).GetAnswers()[0].GetId(), "slow")
@@ -218,7 +219,7 @@ func TestFollowEndsBeatsAndResumes(t *testing.T) {
 	}
 	must(s.Stop(ctx, &pb.StopRequest{Session: s.session, Ids: []string{"two"}}))
 	rest := must(s.ReadEnds(ctx, &pb.ReadEndsRequest{Pool: "default", Cursor: stream.Msg().GetCursor()}))
-	equal(t, "after the cursor", fmt.Sprint(each(rest.GetContainers(), (*pb.Container).GetId)), "[two]")
+	equal(t, "after the cursor", fmt.Sprint(apipb.Each(rest.GetContainers(), (*pb.Container).GetId)), "[two]")
 
 	_, err := s.ReadEnds(ctx, &pb.ReadEndsRequest{Pool: "default", Cursor: "1.0"})
 	equal(t, "another cluster's cursor", connect.CodeOf(err), connect.CodeOutOfRange)

@@ -29,7 +29,7 @@ func (s operatorAPI) GetStatus(ctx context.Context, r *pb.GetStatusRequest) (*pb
 		members <- s.ledger.Status(ctx)
 	}()
 	response, ledger := s.fleetStatus(ctx, r), <-members
-	response.Members, response.LedgerProblems = each(ledger, memberTo), ledger.Problems()
+	response.Members, response.LedgerProblems = apipb.Each(ledger, memberTo), ledger.Problems()
 	return response, nil
 }
 
@@ -69,7 +69,7 @@ func (s *server) ownStatus() *pb.GetStatusResponse {
 		inForce, _ := s.core.Policy()
 		status, own.Ends, response.PolicyVersion = s.core.Status(now), maps.Clone(s.ends), inForce.Version
 	})
-	own.Links, own.Queued, response.Pools = uint32(status.Links), uint32(status.Queued), each(status.Pools, poolTo)
+	own.Links, own.Queued, response.Pools = uint32(status.Links), uint32(status.Queued), apipb.Each(status.Pools, poolTo)
 	if err := s.ready(); err != nil {
 		own.Ready, own.Problem = false, err.Error()
 	}

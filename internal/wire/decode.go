@@ -93,15 +93,15 @@ func reportFrom(m *linkv1.Report) (*link.Report, error) {
 		check(apipb.CheckID(field, container.ID(text)))
 		return container.ID(text)
 	}
-	r.Held = each(m.GetHeld(), func(h *linkv1.Held) link.Held {
+	r.Held = apipb.Each(m.GetHeld(), func(h *linkv1.Held) link.Held {
 		request := apipb.ResourcesFrom(h.GetRequest())
 		check(checkAmount("report.held.request", request))
 		return link.Held{ID: id("report.held.id", h.GetId()), Request: request}
 	})
-	r.Answers = each(m.GetAnswers(), func(a *linkv1.Answer) link.Answer {
+	r.Answers = apipb.Each(m.GetAnswers(), func(a *linkv1.Answer) link.Answer {
 		return link.Answer{ID: id("report.answers.id", a.GetId()), Refusal: container.Refusal(a.GetRefusal())}
 	})
-	r.Ends = each(m.GetEnds(), func(e *linkv1.Ended) link.Ended {
+	r.Ends = apipb.Each(m.GetEnds(), func(e *linkv1.Ended) link.Ended {
 		end := apipb.EndFrom(e.GetEnd())
 		end.Detail = container.Clip(end.Detail)
 		return link.Ended{ID: id("report.ends.id", e.GetId()), End: end}
@@ -118,10 +118,10 @@ func orderFrom(m *linkv1.Order) (*link.Order, error) {
 			Fit: m.GetFitTo() != nil, FitTo: apipb.ResourcesFrom(m.GetFitTo()), FitWithin: time.Duration(m.GetFitWithinNanos()),
 			NoSqueeze: m.GetNoSqueeze(),
 		},
-		Starts: each(m.GetStarts(), func(s *linkv1.Start) link.Start {
+		Starts: apipb.Each(m.GetStarts(), func(s *linkv1.Start) link.Start {
 			return link.Start{ID: id(s.GetId()), Version: versionFrom(s.GetVersion()), Spec: apipb.SpecFrom(s.GetSpec())}
 		}),
-		Stops: each(m.GetStops(), id), Settled: each(m.GetSettled(), id),
+		Stops: apipb.Each(m.GetStops(), id), Settled: apipb.Each(m.GetSettled(), id),
 	}
 	for _, s := range o.Starts { // A node builds paths from ids, so it checks them for itself.
 		if err := errors.Join(apipb.CheckID("order.starts.id", s.ID), checkAmount("order.starts.spec.request", s.Spec.Request)); err != nil {

@@ -74,13 +74,13 @@ func reportTo(r *link.Report) *linkv1.Report {
 		Epoch: uint64(r.Epoch), Sent: int64(r.Sent), Beat: r.Beat, Falls: r.Falls, Amounts: packed,
 		Pressure: r.Usage.Pressure, Bound: uint32(r.Usage.Bound), Whole: r.Whole,
 		HoldNanos: int64(r.Lease.Hold), ExpiryNanos: int64(r.Lease.Expiry),
-		Held: each(r.Held, func(h link.Held) *linkv1.Held {
+		Held: apipb.Each(r.Held, func(h link.Held) *linkv1.Held {
 			return &linkv1.Held{Id: string(h.ID), Request: apipb.ResourcesTo(h.Request)}
 		}),
-		Answers: each(r.Answers, func(a link.Answer) *linkv1.Answer {
+		Answers: apipb.Each(r.Answers, func(a link.Answer) *linkv1.Answer {
 			return &linkv1.Answer{Id: string(a.ID), Refusal: subletv1.Refusal(a.Refusal)}
 		}),
-		Ends: each(r.Ends, func(e link.Ended) *linkv1.Ended {
+		Ends: apipb.Each(r.Ends, func(e link.Ended) *linkv1.Ended {
 			e.End.Detail = container.Clip(e.End.Detail)
 			return &linkv1.Ended{Id: string(e.ID), End: apipb.EndTo(e.End)}
 		}),
@@ -93,10 +93,10 @@ func orderTo(o *link.Order) *linkv1.Order {
 	m := &linkv1.Order{
 		Version: versionTo(t.Version), Falls: t.Falls, Target: apipb.ResourcesTo(t.Target), Renews: int64(t.Renews),
 		HoldNanos: int64(t.Lease.Hold), ExpiryNanos: int64(t.Lease.Expiry), NoSqueeze: t.NoSqueeze,
-		Starts: each(o.Starts, func(s link.Start) *linkv1.Start {
+		Starts: apipb.Each(o.Starts, func(s link.Start) *linkv1.Start {
 			return &linkv1.Start{Id: string(s.ID), Version: versionTo(s.Version), Spec: apipb.SpecTo(s.Spec)}
 		}),
-		Stops: each(o.Stops, text), Settled: each(o.Settled, text),
+		Stops: apipb.Each(o.Stops, text), Settled: apipb.Each(o.Settled, text),
 	}
 	if t.Fit {
 		m.FitTo, m.FitWithinNanos = apipb.ResourcesTo(t.FitTo), int64(t.FitWithin)
@@ -106,15 +106,4 @@ func orderTo(o *link.Order) *linkv1.Order {
 
 func versionTo(v grant.Version) *linkv1.Version {
 	return &linkv1.Version{Cluster: uint64(v.Cluster), Epoch: uint64(v.Epoch), Counter: v.Counter}
-}
-
-func each[A, B any](in []A, convert func(A) B) []B {
-	if len(in) == 0 {
-		return nil
-	}
-	out := make([]B, len(in))
-	for i, a := range in {
-		out[i] = convert(a)
-	}
-	return out
 }

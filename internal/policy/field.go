@@ -106,7 +106,7 @@ func cores(text string) (int64, bool) {
 
 func bytes(text string) (int64, bool) {
 	b, err := grant.ParseBytes(text)
-	return int64(b), err == nil && (b == 0 || b >= grant.MiB) // A bare 64 was not meant as bytes.
+	return int64(b), err == nil && (b == 0 || b >= grant.MiB)
 }
 
 // portion reads text into one form of a portion, and leaves the other as in blank.

@@ -6,11 +6,13 @@
 package settings
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"net"
 	"os"
+	"reflect"
 	"strconv"
 	"strings"
 	"time"
@@ -21,7 +23,36 @@ import (
 )
 
 // Options returns what a kong parser needs to follow this package's rules. Its root must embed [Global].
-func Options() kong.Option { return kong.DefaultEnvars(prefix) }
+func Options() kong.Option {
+	return kong.OptionFunc(func(k *kong.Kong) error {
+		err := kong.DefaultEnvars(prefix).Apply(k)
+		for kind := reflect.Int; kind <= reflect.Uint64; kind++ {
+			err = errors.Join(err, kong.KindMapper(kind, kong.MapperFunc(decimal)).Apply(k))
+		}
+		return err
+	})
+}
+
+// decimal reads a whole number. Kong's own reader would take 010 for eight.
+func decimal(call *kong.DecodeContext, into reflect.Value) error {
+	token, err := call.Scan.PopValue("number")
+	if err != nil {
+		return err
+	}
+	if text := fmt.Sprint(token.Value); into.CanInt() {
+		var n int64
+		n, err = strconv.ParseInt(text, 10, into.Type().Bits())
+		into.SetInt(n)
+	} else {
+		var n uint64
+		n, err = strconv.ParseUint(text, 10, into.Type().Bits())
+		into.SetUint(n)
+	}
+	if err != nil {
+		return fmt.Errorf("%q is not a whole number in range", token.Value)
+	}
+	return nil
+}
 
 const prefix = "SUBLET"
 

@@ -46,7 +46,7 @@ func parse(t *testing.T, file string, args ...string) (serve, *kong.Context, err
 func TestFlagBeatsEnvironmentBeatsFileBeatsDefault(t *testing.T) {
 	t.Setenv("SUBLET_NAME", "environment")
 	t.Setenv("SUBLET_CERTS", "environment")
-	file := "\ufeffname: file\r\n\r\ncerts: file\r\ncount: 9\r\nloud: true\r\nbrokers: [a:1, b:2]\r\nlabels: {rack: 'x;y'}\r\n"
+	file := "\ufeffname: file\r\n\r\ncerts: file\r\ncount: 09\r\nloud: true\r\nbrokers: [a:1, b:2]\r\nlabels: {rack: 'x;y'}\r\n"
 	got, _, err := parse(t, file, "--name=flag")
 	want := serve{Name: "flag", Wait: 3 * time.Second, Count: 9, Loud: true, Labels: map[string]string{"rack": "x;y"}}
 	want.Certs.Certs, want.Brokers = "environment", settings.Addresses{"a:1", "b:2"}

@@ -47,3 +47,13 @@ lines, and the result is read back before it is used.
 
 There is no cap on a pool's total. Each broker sees only its own nodes, so an exact one must be checked in the ledger, where
 it would refuse requests that the grants had invited. A percentage for each node gives the same bound on a fleet of steady size.
+
+## Measured again with the history-based lending rule
+
+Simulated, seed 44, at 3% of each file's size (`0175d54`). Each cell is harvest, rework and reversals a node-hour. Both stay off.
+
+| | `rush` | `hover` |
+| --- | --- | --- |
+| neither | 0.733, 0.126, 31 | 0.685, 0.024, 20 |
+| `early_warning: {}` | 0.731, 0.125, 28 | 0.458, 0.022, 12 |
+| `regrowth: {}` | 0.711, 0.128, 29 | 0.625, 0.029, 55 |

@@ -50,6 +50,9 @@ func TestTheManual(t *testing.T) {
 	s.await("both have started", "sublet logs 3 && sublet logs 4", "ready\nready")
 	const list = "sublet task list | awk '$1 == 3 || $1 == 4 {print $1, $2, $3, $4, $5}'"
 	running := s.sh(list)
+	if strings.Count(running, " running\n") != 2 {
+		t.Fatalf("want two tasks that run:\n%s", running)
+	}
 	checkUsers := s.keepUsersBusy()
 	survived := func(what string) {
 		t.Helper()
@@ -75,11 +78,14 @@ func TestTheManual(t *testing.T) {
 	s.follow("operating.md: Replace a broker", "Added server4", `Revoked broker "server3"`)
 	survived("a replacement")
 
+	before = s.processes()
 	s.follow("operating.md: Upgrade")
 	linuxtest.Eventually(t, "every process runs the new program", func() bool {
 		const want = 3 + 2 + 2*2 // Brokers, the scheduler and the authority, and each node's agent and keeper.
-		programs := slices.Collect(maps.Values(s.processes()))
-		return len(programs) == want && !strings.Contains(strings.Join(programs, ""), "(deleted)")
+		now := s.processes()
+		return len(now) == want && !slices.ContainsFunc(slices.Collect(maps.Keys(now)), func(pid int) bool {
+			return before[pid] != "" || strings.Contains(now[pid], "(deleted)")
+		})
 	})
 	survived("an upgrade")
 	for range 10 { // A start that crosses a restart is rare.
@@ -87,7 +93,7 @@ func TestTheManual(t *testing.T) {
 	}
 	survived("more restarts")
 	checkUsers()
-	if kills := s.sh("sublet containers killed"); regexp.MustCompile("lease_expired|node_lost").MatchString(kills) {
+	if kills := s.sh("sublet containers killed"); regexp.MustCompile("lease_expired|node_lost|node_fault").MatchString(kills) {
 		t.Fatal(kills)
 	}
 

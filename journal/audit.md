@@ -44,6 +44,30 @@ No run broke one of the four promises. These were found, and have been fixed:
 The design's "2 s and 8 s" leave out heartbeats that the network holds up, and its 2 s for memory leaves out very large containers.
 `docs/promises.md` states both. The review of the checker is in [checker-changes.md](checker-changes.md).
 
+## Promises that no check of the audit covers
+
+A second reader drew the list up afresh from the design and the manual, and held it against the 22 checks. Each of the four
+promises has its checks. These parts have none, so a pass says nothing about them:
+
+| Promise | Why not |
+| --- | --- |
+| The services' p99 | The service only spins and holds memory |
+| A container gets a third of its CPU request over any minute | No check |
+| `amount` is within 2 s no more memory than the services leave, and within 60 s no more than three times the CPU | `restore-memory` judges the containers, not the grant's number |
+| `amount` rises only with `target`, and a version changes only with it | No check |
+| A fall closes the door on the node before a broker knows | `stale-version-refused` counts only versions whose successor the scheduler had seen |
+| Renewal stops within 3, 8 or 18 s | Only what follows from it is seen |
+| No new work on a cut-off node "at once" | `no-start-after-hold` begins at the hold. Before it, an admission only makes `faults-happened` doubt the fault |
+| A drain, a cap and the stop switch meet their deadlines; pools are kept apart | No policy is set |
+| The keeper holds batch to the least CPU, and a dead keeper is replaced | Only the service's share and the end of the hold are judged. A keeper and its agent are never struck together |
+| A kill's reason is true | `true-reasons` takes `reclaimed_cpu`, `reclaimed_memory` and `kernel_oom` on trust |
+| Victims get notice, and go lowest priority first | No check |
+| An id older than the history is `expired`; unread ends have a bound | No run fills either |
+| A starting member waits for both others; backups; changes of members | A wiped or old disk is tried, but never with another member down |
+| Synced writes survive a power loss; wall clocks may jump; clocks run through a suspend | They need separate machines |
+| The Go client, `sublet scheduler` and its standby, and Kubernetes | The audit brings its own scheduler |
+| Roles, revocation and the limits on requests | No check |
+
 ## Runs
 
 All were on one machine of 32 cores with cgroup version 1, at a load of 60 to 110 from other work. Agents, brokers and containers were real. A full run

@@ -75,3 +75,21 @@ The test was 100 simulated nodes, paused for 7 s across a surge in which the ser
 So the promise does not rest on the slow catching up, which is kinder than its reason needs: it holds at five times the speed.
 And nothing that we publish rests on the change at all. With the old rule put back, `every-fault`, the only scenario that pauses
 machines, has no violation, and neither do seeds 1 to 20,000 and 100,001 to 120,000 of the search.
+
+## Later changes to tests
+
+Each followed a failure, and was reviewed by someone who wrote neither it nor the code.
+
+| Change | As strict as the promise? | What was done |
+| --- | --- | --- |
+| Audit: an id known of only after its end (4edeb69) | Nearly. It was counted only beside those that lasted until its late acknowledgement, though its end bounds its admission | Those that lasted until its end count, unless its node was lost |
+| Audit: a kill for a pulled disk, and who can hold heartbeats (4edeb69) | Yes. The first holds only for that node and that time, and the second is stricter than before | Nothing |
+| Audit: dying after a wake (a0481bc) | The 2 s are the time that any kill has. But only a container's last line was judged, so a pause hid one that had run on after its end was reported. And the promise had become "has just woken" | Every line is judged. The promise says 2.2 s |
+| Audit: an answer without the lost node (a0481bc) | No. Any id that ended as `node_lost` was passed over, even one that the node had acknowledged through a leaking partition | Only an answer that comes after the lease is |
+| Audit: waiting for every end (8f8169e) | Yes: no promise bounds a report's delay, a lost end still fails, and no stop can bring one out. But the short run's long tasks went from 70 s to 8 s, less than its longest fault. Why those 27 ends were late is still unknown | They run for 20 s. Full runs always had 70 s |
+| The real record's 1 MiB (6212564) | Yes. The promise is about requests, which it doesn't touch. It holds only once every container is gone, and hides no CPU. It had no test | A test on both sides of both conditions |
+| `TestTheManual`: one node surges, and "waiting for a node with room" is ignored (e57f271) | Yes. The same kill is demanded, each task must still run exactly once, and any other line fails. It also gained 20 restarts | `node_fault`, which came later, fails it too |
+| `TestTheManual`: the upgrade, and the tasks that outlive it (73b54ef) | No. "No program is deleted" also holds if nothing was upgraded, and two empty lists are equal | Every process must be new as well, and both tasks must be listed as running |
+| A revoked certificate at a member (1e5d85f) | No. The port now drops the connection, so the word "revoked" had to go. But any error within 1 s passed, so a slow or dead member did, and so did half a backup | No byte may come, the member must refuse the certificate, and another operator must still be served |
+
+The old judge fails the three new tales. Under the new one, the saved records of seeds 5, 6 and 7 still hold on every check.

@@ -28,7 +28,11 @@ func withinTarget(f *facts, r *Result) {
 			together := f.running(node, s.admitted, s.admitted+f.skew)
 			if !slices.Contains(together, s) {
 				// It was gone before it was known of, so only those that ran all the while are sure to have been beside it.
-				together = append(f.running(node, s.asked-f.skew, s.admitted+f.skew), s)
+				latest := s.admitted
+				if !s.lost() { // A lost node may admit it even after the report, or never.
+					latest = min(latest, s.ended)
+				}
+				together = append(f.running(node, s.asked-f.skew, latest+f.skew), s)
 			}
 			var newest record.Time
 			for _, other := range together {

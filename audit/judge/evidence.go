@@ -43,8 +43,9 @@ func (f *facts) shows(x fault, name string) bool {
 	}
 	return len(f.grants[name]) > 0 && f.grants[name][0].at < from &&
 		!slices.ContainsFunc(f.admitted[name], func(s *story) bool {
-			// An intent on a lost node is answered as acknowledged, without the node.
-			return s.asked > from && s.acknowledged < until && (len(s.ends) == 0 || s.ends[0].Reason != "REASON_NODE_LOST")
+			// Once a node's lease has run out, an intent on it is answered as acknowledged, without the node.
+			withoutNode := s.lost() && s.acknowledged > from+f.grants[name][0].Expiry
+			return s.asked > from && s.acknowledged < until && !withoutNode
 		})
 }
 

@@ -57,6 +57,9 @@ func (s *story) exit() *int {
 	return s.lives[len(s.lives)-1].is.Exit
 }
 
+// lost reports whether it ended as node_lost.
+func (s *story) lost() bool { return len(s.ends) > 0 && s.ends[0].Reason == "REASON_NODE_LOST" }
+
 // sighting is a grant, as it was seen.
 type sighting struct {
 	record.Grant

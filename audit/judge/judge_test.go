@@ -145,6 +145,13 @@ var tales = map[string]func(t *tale, bad bool){
 		t.end(15.5, "z", record.StateEnded, reclaimed, "3", "4")
 		t.answer(20, "z", record.Acknowledged)
 	},
+	"within-target/beside it until its end": func(t *tale, bad bool) {
+		t.run("x", 10, 30, reclaimed)
+		t.run("y", 10, pick(bad, 15.3, 16), reclaimed)
+		t.ask(15, "z", "c.1.2", "s2")
+		t.end(15.5, "z", record.StateEnded, reclaimed, "3", "4")
+		t.answer(20, "z", record.Acknowledged)
+	},
 	"within-amount/lowered before the kill": func(t *tale, bad bool) {
 		t.run("x", 10, pick(bad, 19.9, 20.2), reclaimed)
 		t.grant(20, "c.1.3", record.Size{}, record.Size{})
@@ -229,6 +236,13 @@ var tales = map[string]func(t *tale, bad bool){
 		t.run("x", 10, 12, "REASON_NODE_LOST")
 		t.add(pick(bad, 60.15, 60.25), record.Event{Life: &record.Life{ID: "x", Node: "n"}})
 	},
+	"ended-means-gone/ran on before a pause": func(t *tale, bad bool) {
+		t.run("x", 10, 12, reclaimed)
+		t.fault(pick(bad, 12.5, 14), 60, record.Pause, record.Node, "n")
+		for _, s := range []float64{13, 60.1} {
+			t.add(s, record.Event{Life: &record.Life{ID: "x", Node: "n"}})
+		}
+	},
 	"ended-means-gone/slow to go after a pause": func(t *tale, bad bool) {
 		t.fault(12, 60, record.Pause, record.Node, "n")
 		t.run("x", 10, 12, "REASON_NODE_LOST")
@@ -308,6 +322,10 @@ func TestAQuietRunProvesNothing(t *testing.T) {
 func TestAFaultThatLeftNoMarkIsDoubted(t *testing.T) {
 	for name, tell := range map[string]func(*tale){
 		"node": func(t *tale) { t.fault(9, 15, record.Partition, record.Node, "n"); t.run("x", 10, 12, reclaimed) },
+		"node that was lost later": func(t *tale) {
+			t.fault(9, 60, record.Partition, record.Node, "n")
+			t.run("x", 10, 45, "REASON_NODE_LOST")
+		},
 		"broker": func(t *tale) {
 			t.fault(9, 15, record.Kill, record.Broker, "a")
 			t.add(11, record.Event{Call: &record.Call{Sent: at(10), Broker: "a"}})
@@ -320,6 +338,19 @@ func TestAFaultThatLeftNoMarkIsDoubted(t *testing.T) {
 	} {
 		if !slices.ContainsFunc(judged(tell), func(r judge.Result) bool { return r.Name == "faults-happened" && len(r.Doubts) == 1 }) {
 			t.Errorf("%s: no doubt", name)
+		}
+	}
+}
+
+func TestAnAnswerWithoutTheLostNodeIsNoSignOfLife(t *testing.T) {
+	for _, r := range judged(func(t *tale) {
+		t.fault(9, 60, record.Pause, record.Node, "n")
+		t.ask(10, "x", "c.1.2", "s2")
+		t.answer(45, "x", record.Acknowledged)
+		t.end(45.1, "x", record.StateEnded, "REASON_NODE_LOST", "3", "4")
+	}) {
+		if r.Doubts != nil || r.Violations != nil {
+			t.Errorf("%s: %v %v", r.Name, r.Doubts, r.Violations)
 		}
 	}
 }

@@ -105,7 +105,9 @@ func endedMeansGone(f *facts, r *Result) {
 		}
 		r.count(s.exit() == nil)
 		// After a wake it must be killed within the bound, and its processes then have their usual time to go.
-		ran := s.lastRan > s.ended+f.skew && !f.frozenAt(s.node, s.lastRan)
+		ran := slices.ContainsFunc(s.lives, func(line timed[record.Life]) bool {
+			return line.at > s.ended+f.skew && !f.frozenAt(s.node, line.at)
+		})
 		stayed := s.lastAlive > s.ended+f.skew && !f.frozenAt(s.node, s.lastAlive) && !f.frozenAt(s.node, s.lastAlive-restoreBound)
 		if ran || stayed {
 			r.violate(s.lastAlive, "%s still ran on %s, %v after it was reported as %s", s.id, s.node, s.lastAlive-s.ended, s.ends[0].Reason)

@@ -43,7 +43,7 @@ func (s Settings) calm() time.Duration {
 
 func (s Settings) longest() time.Duration {
 	if s.Short {
-		return 8 * time.Second
+		return 20 * time.Second // Twice its longest fault.
 	}
 	return 70 * time.Second
 }

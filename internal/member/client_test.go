@@ -1,6 +1,7 @@
 package member_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -149,11 +150,18 @@ func TestARevokedCertificateIsRefusedOnItsOpenConnection(t *testing.T) {
 	check(t, operator.Backup(c.Context(), io.Discard))
 	_, err = c.Client(pki.Broker).Commit(c.Context(), &ledger.Batch{Revoke: &ledger.Revoke{Add: []string{pki.Serial(credentials.Certificate())}}})
 	check(t, err)
-	ctx, cancel := context.WithTimeout(c.Context(), time.Second)
-	defer cancel()
-	if err := operator.Backup(ctx, io.Discard); err == nil {
-		t.Errorf("got %v", err)
+	// The connection is dropped, and the client redials. A try that only runs out of time shows nothing.
+	for patience, refused := c.Context(), false; !refused; {
+		var taken bytes.Buffer
+		ctx, cancel := context.WithTimeout(patience, time.Second)
+		err := operator.Backup(ctx, &taken)
+		cancel()
+		if err == nil || taken.Len() > 0 || patience.Err() != nil {
+			t.Fatalf("got %d bytes, and %v", taken.Len(), err)
+		}
+		refused = strings.Contains(err.Error(), "bad certificate")
 	}
+	check(t, c.Client(pki.Operator).Backup(c.Context(), io.Discard))
 }
 
 func TestMetricsSayThatAMemberWaits(t *testing.T) {

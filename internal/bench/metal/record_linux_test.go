@@ -77,6 +77,24 @@ func TestAnEndCountsOnceAndOnlyForItsWork(t *testing.T) {
 	}
 }
 
+func TestOnlyAnEmptyNodesLeftoversAreNotBatchMemory(t *testing.T) {
+	r, _ := newRecord()
+	recorded := func(charged grant.Bytes) grant.Bytes {
+		s := &openStep{}
+		s.Batch.Memory = charged
+		r.step(s)
+		return s.Batch.Memory
+	}
+	if under, over := recorded(grant.MiB-1), recorded(grant.MiB); under != 0 || over != grant.MiB {
+		t.Errorf("an empty node has %v and %v", under, over)
+	}
+	for _, kind := range []history.Kind{history.Started, history.Died} {
+		if r.event(history.Event{Kind: kind, ID: "a"}); recorded(1) != 1 {
+			t.Errorf("a container's memory is hidden after %v", kind)
+		}
+	}
+}
+
 func TestAFleetThatDoesNotFitIsRefusedWithTheReason(t *testing.T) {
 	const file = `{name: t, duration: 10s, fleet: [{name: g, nodes: %s, services: []}], faults: [%s],
 batch: {per_hour: 1, tasks: [{share: 1, cpu: 1, memory: %s, median: 1s, sigma: 0, max: 1s}]}}`

@@ -16,6 +16,9 @@ import (
 const (
 	// Patience is how long the agent may be silent before the keeper acts: two missed steps and most of a third.
 	Patience = 250 * time.Millisecond
+	// lateAfter is the silence from which the keeper watches the services' memory. That leaves it at least one look
+	// before Patience ends, so it knows their growth when it takes over, and has no step to lose in learning it.
+	lateAfter = Patience - host.Step - host.Step/5
 	// blindFor is how long batch may stay on a machine that the keeper can't read or limit.
 	blindFor = 500 * time.Millisecond
 )
@@ -35,8 +38,12 @@ func New(e host.Enforcer) *Core { return &Core{host: e} }
 // Step acts if the agent's last Watch is old. Call it every host.Step, and whenever the host asks for a wake-up.
 // It reports whether the keeper is in charge.
 func (c *Core) Step(now mono.Time, w host.Watch) bool {
-	if now.Sub(w.Beat) <= Patience {
-		c.workedAt, c.memory = now, lending.MemoryGuard{}
+	if silence := now.Sub(w.Beat); silence <= Patience {
+		if c.workedAt = now; silence <= lateAfter {
+			c.memory = lending.MemoryGuard{}
+		} else if c.host.Sample(&c.sample) == nil {
+			c.memory.Observe(&c.sample)
+		}
 		return false
 	}
 	if c.workedAt == 0 {

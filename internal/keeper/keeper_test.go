@@ -81,3 +81,14 @@ func TestAClosedNodeLosesItsBatchWithNoAgent(t *testing.T) {
 		}
 	}
 }
+
+func TestTheFirstStepInChargeAlreadyKillsAheadOfGrowth(t *testing.T) {
+	h, run := abandoned(t)
+	for range Patience/host.Step + 1 {
+		h.Use.Memory += 3 * grant.GiB / 2 // That leaves 2.5 GiB beyond the reserve, for under two steps more.
+		run(host.Step)
+	}
+	if len(h.Kills) == 0 {
+		t.Errorf("nothing was killed with the services at %v", h.Use.Memory)
+	}
+}

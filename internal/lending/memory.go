@@ -90,6 +90,9 @@ func (g *MemoryGuard) Guard(s *host.Sample, containers []host.Container, reserve
 	return room
 }
 
+// Observe learns the services' growth from a sample, and decides nothing.
+func (g *MemoryGuard) Observe(s *host.Sample) { g.measure(s) }
+
 // roomAhead returns the room that will be left once the victims that are dying or next in line have gone. A victim's
 // request stays allocated until its last page is free, so under steady growth one victim overlaps the next. Killing
 // that far ahead makes a moment at which allocations fit the machine again, as they must within 2 s.

@@ -30,7 +30,7 @@ restart would have silenced it. The client was fixed instead.
 
 ## A review against the design
 
-Each change was read afresh against the design's own words, after the [audit](audit.md) had been written without sight of this code.
+Each change was read afresh against the promises' own words, after the [audit](audit.md) had been written without sight of this code.
 Every excuse had a sound cause. Three reached further than their cause, and are now bounded by it.
 
 | Change | As strict as the promise? | What was done |

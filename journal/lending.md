@@ -60,7 +60,7 @@ Same commit and seed. A dash means no change.
   whoever is picked. Lending less beforehand lowers rework and harvest together.
 - **That a flinch was free.** A second with batch stopped read as "no CPU available", and the squeeze then killed everything. A smaller
   margin made *harvest* worse, which gave it away. Planning now ignores flinches.
-- **That interference is 0.1.** All the shared files use it. On 36 random variations of the rush (8 to 96 cores, other work, targets,
+- **That interference is 0.1.** All the scenarios use it. On 36 random variations of the rush (8 to 96 cores, other work, targets,
   noise and interference), services at 0.2 and 0.3 missed in up to 14% of seconds: batch stopped, the load looked light, batch came back
   at once. Each node now measures its own. My first estimator drifted to zero, because batch's small moves follow the load; only large,
   planned rises count. The worst group then missed 0.5%, and it is one with a spike every two minutes.

@@ -120,3 +120,16 @@ reach the brokers' own bound; only `TestFloodIsTurnedAwayEarlyAndEndsGoFirst` do
 
 Two short runs of `rush` had violations, both before the lending rule's memory guard was mended: 24 `restore` and 3 `over_grant` at a load of 140, and
 4 `over_grant` at 40. `replay` showed the same `over_grant`. No later run here had any. The `restore` guard of 250 ms was missed again by the restart run (300 ms).
+
+## Thirty minutes of churn
+
+2a5b9cf, at half the fleet (`--scale 0.5 --broker-cores 2`), so that it fitted 16 cores and the disk. The load was 50 to 110.
+
+It finished 29.6 million containers, 16,700 a second, with no violation and no election. Each member took 87 to 108 snapshots.
+`place` was 40 ms at p50 and 325 ms at p99, on half the cores that the target allows.
+
+| minute | 3 | 6 | 12 | 18 | 24 | 30 |
+| --- | --- | --- | --- | --- | --- | --- |
+| each broker (MiB) | 682 to 693 | 694 to 720 | 721 to 747 | 720 to 731 | 680 to 723 | 720 to 736 |
+| scheduler (MiB) | 459 | 430 | 450 | 489 | 512 | 487 |
+| all four data folders (MiB) | 411 | 437 | 471 | 471 | 469 | 473 |

@@ -253,7 +253,7 @@ func TestAFullNodeDoesNotFollowAFastWave(t *testing.T) {
 	n := warmNode()
 	n.fill(17)
 	n.offers = nil
-	for step := range 6000 {
+	for step := range 18000 {
 		n.Use.CPU = milli(20 + 6*math.Sin(float64(step)*2*math.Pi/200))
 		n.run(host.Step)
 	}
@@ -263,8 +263,8 @@ func TestAFullNodeDoesNotFollowAFastWave(t *testing.T) {
 			rises++
 		}
 	}
-	if rises < 4 || rises > 8 || len(n.Kills) != 0 {
-		t.Errorf("in 30 waves it rose %d times and killed %v", rises, n.Kills)
+	if rises < 9 || rises > 16 || len(n.Kills) != 0 {
+		t.Errorf("in 90 waves it rose %d times and killed %v", rises, n.Kills)
 	}
 }
 

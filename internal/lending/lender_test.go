@@ -263,7 +263,7 @@ func TestAFullNodeDoesNotFollowAFastWave(t *testing.T) {
 			rises++
 		}
 	}
-	if rises < 9 || rises > 16 || len(n.Kills) != 0 {
+	if rises < 4 || rises > 12 || len(n.Kills) != 0 {
 		t.Errorf("in 90 waves it rose %d times and killed %v", rises, n.Kills)
 	}
 }

@@ -93,3 +93,9 @@ Each followed a failure, and was reviewed by someone who wrote neither it nor th
 | A revoked certificate at a member (1e5d85f) | No. The port now drops the connection, so the word "revoked" had to go. But any error within 1 s passed, so a slow or dead member did, and so did half a backup | No byte may come, the member must refuse the certificate, and another operator must still be served |
 
 The old judge fails the three new tales. Under the new one, the saved records of seeds 5, 6 and 7 still hold on every check.
+
+## The damper's unit test
+
+`TestAFullNodeDoesNotFollowAFastWave` asked for 4 to 8 rises in 30 waves. Slowing the damper's refill from 150 to 170 s, to meet `hover`'s
+reversals, made it 3. The test now asks for 4 to 12 in 90 waves: the rule gives 6, a damper that never refills gives 1, and the upper bound
+is twice as strict. The lower bound is weaker for each wave, as the rule now is. It checks no promise.

@@ -84,6 +84,12 @@ had 3 nodes of one core and 2 GiB, 60 new ids a second, and 28 faults.
 | Seed 5 | Just before 8f8169e | 3,262 | 19,112 | All held |
 | Seed 6 | c262a8f | 3,016 | 19,142 | All held |
 | Seed 7 | c262a8f | 2,804 | 19,870 | All held |
+| Seed 8 | 2884d3f | 3,238 | 18,776 | All held, under the [tightened judge](checker-changes.md#later-changes-to-tests) |
+| Seed 9 | 2884d3f | 4,286 | 18,379 | The same |
 | The parts started one by one, on loopback: 2 nodes of two cores, 200 ids a second, 6 faults | c262a8f | 2,284 | 25,596 | All held |
+
+Seeds 8 and 9 were new, were run once each and side by side, after the last change to the product, by someone who wrote neither it nor the
+audit. Beside them, seeds 400,001 to 500,000 of the search (simulated) had no failure. The audit's nodes have one core and it measures no latency,
+so these passes do not undo the [missed restore](../docs/figures.md#a-real-kernel) on a larger real node.
 
 **The audit has not run on separate machines.** None could be had. So it has met no real loss of unsynced writes, no real network, and no jump of a wall clock.

@@ -99,3 +99,7 @@ The old judge fails the three new tales. Under the new one, the saved records of
 `TestAFullNodeDoesNotFollowAFastWave` asked for 4 to 8 rises in 30 waves. Slowing the damper's refill from 150 to 170 s, to meet `hover`'s
 reversals, made it 3. The test now asks for 4 to 12 in 90 waves: the rule gives 6, a damper that never refills gives 1, and the upper bound
 is twice as strict. The lower bound is weaker for each wave, as the rule now is. It checks no promise.
+
+A second reader confirmed the 6 and the 1, and found that the count depends on the wave's phase. It sees only rises through 14 cores: the rule
+makes 11 turns, and a refill of 60 s makes 30 while the count reads 1. So the upper bound did not bound flapping. The test now also counts every
+turn, and allows the 13 that half an hour earns.

@@ -263,8 +263,18 @@ func TestAFullNodeDoesNotFollowAFastWave(t *testing.T) {
 			rises++
 		}
 	}
-	if rises < 4 || rises > 12 || len(n.Kills) != 0 {
-		t.Errorf("in 90 waves it rose %d times and killed %v", rises, n.Kills)
+	// A rise that stops short of 14 cores is a turn as well.
+	turns, low, high := 0, n.offers[0].CPU, n.offers[0].CPU
+	for _, offer := range n.offers {
+		if high = max(high, offer.CPU); offer.CPU < low || high-offer.CPU > 2*grant.Core {
+			if high-low > 2*grant.Core {
+				turns++
+			}
+			low, high = offer.CPU, offer.CPU
+		}
+	}
+	if rises < 4 || rises > 12 || turns > 13 || len(n.Kills) != 0 {
+		t.Errorf("in 90 waves it rose %d times, turned %d times and killed %v", rises, turns, n.Kills)
 	}
 }
 

@@ -243,6 +243,12 @@ func (f *Follower) End(id container.ID) container.End {
 	return t.weigh(oom)
 }
 
+// Absent reports whether the machine has neither a record nor a process of a container.
+func (f *Follower) Absent(id container.ID) bool {
+	pids, err := f.at.group(id).Processes()
+	return f.byID[id] == nil && len(pids) == 0 && (err == nil || errors.Is(err, fs.ErrNotExist))
+}
+
 // Idle reports whether every container is Gone, and an agent has read all its output.
 func (f *Follower) Idle() bool {
 	return !slices.ContainsFunc(f.tasks, func(t *task) bool {

@@ -178,7 +178,16 @@ func (n *realNode) follow() {
 }
 
 func (n *realNode) followLocked() {
-	_ = n.follower.Refresh() // The next step tries again, and the agent reports what is missed when it is back.
+	// After an error the next step tries again, and the agent reports what is missed when it is back.
+	if n.follower.Refresh() == nil && n.agent == nil {
+		for _, id := range n.record.runningIDs() {
+			if n.follower.Absent(id) { // Its agent was killed between admitting it and starting it.
+				at := n.fleet.now()
+				n.record.event(history.Event{At: at, Kind: history.Died, ID: id, Reason: container.NodeLost})
+				n.record.event(history.Event{At: at, Kind: history.Gone, ID: id})
+			}
+		}
+	}
 	for _, c := range n.follower.Containers() {
 		if c.Phase == host.Gone {
 			at, end := c.Since.Sub(n.fleet.opts.Origin), n.follower.End(c.ID)

@@ -1,6 +1,7 @@
 package metal
 
 import (
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -80,6 +81,12 @@ func (r *record) event(e history.Event) {
 		at-- // Only a death is known later than it happens. All else keeps the order in which it came.
 	}
 	r.events = slices.Insert(r.events, at, e)
+}
+
+func (r *record) runningIDs() []container.ID {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Sorted(maps.Keys(r.running))
 }
 
 func (r *record) served(replica int, s *served) {

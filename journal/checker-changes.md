@@ -103,3 +103,10 @@ is twice as strict. The lower bound is weaker for each wave, as the rule now is.
 A second reader confirmed the 6 and the 1, and found that the count depends on the wave's phase. It sees only rises through 14 cores: the rule
 makes 11 turns, and a refill of 60 s makes 30 while the count reads 1. So the upper bound did not bound flapping. The test now also counts every
 turn, and allows the 13 that half an hour earns.
+
+## A real container that never began
+
+`bench --real` once blamed the product for two containers that "still ran" after `node_lost`. Their agent had been killed between
+admitting and starting them. The report was right, but the record had heard of their start, and never of an end. Now, while the agent
+is dead, a container with no record on the node and no process in its cgroup is recorded as gone. One that has either still counts.
+With a wait of 400 ms planted in each start, the old record fails in the same way, and the new one shows two `node_lost` and no violation.

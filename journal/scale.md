@@ -6,8 +6,8 @@ unless it says otherwise; brokers, ledger, scheduler, sockets and TLS are real.
 
 ## Machines
 
-Virtual machines were scarce. Of six requests to start a set, for 140 down to 8 machines, one was granted. The most held at
-once was 33, with 158 cores, for five minutes: too short for a run. So one run finished on separate machines, three more
+Virtual machines were scarce. Of six requests to start a set, one was granted; three of those refused were for only 8. The most held at
+once was 33, with 158 cores, for five minutes, and I gave them back too soon. So one run finished on separate machines, three more
 were cut off unjudged, and the rest shared one 32-core machine with other work. There is no run at 100,000 nodes, none with a
 real loss of power, and no curve. `--real-group` and `rush-100k-mixed.yaml` are ready for the 1,000 machines, and have been tried
 only on loopback, with one real node among 2,000 (70 s, no violation).
@@ -25,7 +25,8 @@ only on loopback, with one real node among 2,000 (70 s, no violation).
 | `rush-delay-agents`, 1 | 0175d54 | A | 1.2 s | 0 | 0.717 | `restore` p99: memory 500 ms |
 | `rush-blackout`, 2 | 2c544d7* | A | 1.4 s | 0 | 0.395 | `restore` p99: CPU 300 ms |
 | `rush-faults`, 2 | 2c544d7* | A | 1.5 s | 0 | 0.733 | `restore` p99: memory 300 ms |
-ROWS
+| `rush-delay`, 1 | 2884d3f | B | 0.48 s | 0 | 0.714 | |
+| `rush-delay-agents`, 1 | 2884d3f | B | 0.33 s | 0 | 0.723 | |
 
 A: two runs at once on 16 CPUs, at a load of 65 to 100. B: one run on 13 CPUs, beside another on 13. *With the early refusal described below.
 Putting two runs on 16 CPUs was a mistake. They need 13 on average, and the surge takes more.
@@ -56,6 +57,7 @@ My first try at this in `replay` paused the agents at 2:31 and showed nothing: t
 Those are from `replay`, on one seed, where neither broke a promise. Two options were not built. Passing the rate in the agent's watch changes a stored format, and the rate would be
 300 ms old. Looking 400 ms ahead would make every node kill earlier, for the sake of a rare one. Three stalls remain, so the margin is thin: the
 agent keeps 300 ms of growth free, and the keeper can take 350 ms to step in. No scenario, limit, harness or checker was changed after the failure.
+The same seed then passed, but it had more CPU as well as the fix, so only the `replay` figures show what the fix did.
 
 ## Coming back from a blackout
 

@@ -76,7 +76,12 @@ adds work just when CPU is short. In A the nodes share their CPUs with the broke
 
 ## A broker joins and leaves
 
-JOIN
+The largest run was the calm first two minutes of `rush-100k` at half size: 50,000 nodes, 6 brokers and up to 617,000 containers, on 26 CPUs of one busy
+machine (2884d3f, wait 0.9 s). It had no surge. It had no violation and no kill; brokers used 6.65 cores and 6,079 MiB, and `place` p99 was 106 ms, twice the aim for 100,000.
+
+A seventh `sublet broker` joined at 1:00, and had 3,100 nodes within 10 s. It got SIGTERM at 1:39, and they had all moved within 3 s. Two things could be better.
+Its even share was 7,143, but the others stopped shedding at a tenth above the mean, so one broker added to six or more stays under half full.
+And `sublet status` showed the broker that had left in good order as a problem, for 6 to 11 s.
 
 ## What should break next
 

@@ -110,3 +110,8 @@ turn, and allows the 13 that half an hour earns.
 admitting and starting them. The report was right, but the record had heard of their start, and never of an end. Now, while the agent
 is dead, a container with no record on the node and no process in its cgroup is recorded as gone. One that has either still counts.
 With a wait of 400 ms planted in each start, the old record fails in the same way, and the new one shows two `node_lost` and no violation.
+
+## Real nodes among simulated ones (641b982)
+
+With `bench --real --real-group`, that group's nodes get the allowance that every `--real` run has: use may pass the grant for 500 ms. The
+simulated nodes of the same run do not. No failure prompted it, and no published figure rests on it. Nobody independent has reviewed it.

@@ -7,7 +7,7 @@ work kept busy. Its load average stands beside each figure. Each is one run, so 
 `churn` for 62 s with tasks cut off at 20 s, and `rush` for 55 s with the surge at 35 s. Most had a tail of 2 s, and extra logging of
 slow commits, syncs and collections. The short `rush` is too short for the guard on the largest tasks, and broke it every time.
 
-## Churn: from 14,000 to 30,000 a second
+## Churn
 
 | after | finished a second | `place` p50, p99 (ms) | load |
 | --- | --- | --- | --- |
@@ -133,3 +133,43 @@ It finished 29.6 million containers, 16,700 a second, with no violation and no e
 | each broker (MiB) | 682 to 693 | 694 to 720 | 721 to 747 | 720 to 731 | 680 to 723 | 720 to 736 |
 | scheduler (MiB) | 459 | 430 | 450 | 489 | 512 | 487 |
 | all four data folders (MiB) | 411 | 437 | 471 | 471 | 469 | 473 |
+
+## Against the baseline
+
+`baseline` (d51c99a) and 028d6a2 took turns on a 32-core AMD EPYC virtual machine that ran nothing else, three times each. A turn was `churn`, then `rush`.
+`rush` was whole. For want of time `churn` lasted 55 s, of which 25 count, and both builds had a tail of 3 s in place of a minute.
+No run had a violation. The two commits also differ in the lending rule, so the newer one has a third more placements in `rush`.
+
+In the third pair the host took the CPUs away: they waited about 6,000 s in each turn, against 12 to 41 s in the others. It hit the baseline's `rush`,
+and both runs of 028d6a2, whose `rush` then broke the `restore` guards (300 and 400 ms).
+
+| `churn` | baseline: 1 | 2 | 3 | 028d6a2: 1 | 2 | 3 (starved) | target |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| finished a second | 35,820 | 31,495 | 36,036 | 35,433 | 36,905 | 7,023 | 20,000 |
+| `place` p50 (ms) | 24.5 | 29.5 | 24.5 | 17.4 | 16.8 | 280 | |
+| `place` p99 (ms) | 150 | 168 | 128 | 93 | 88 | 1,140 | 100 |
+| brokers' cores | 8.69 | 8.68 | 8.77 | 8.19 | 8.23 | 4.06 | |
+| brokers' MiB | 2,194 | 2,084 | 2,116 | 3,284 | 3,338 | 2,411 | |
+
+| `rush` | baseline: 1 | 2 | 3 (starved) | 028d6a2: 1 | 2 | 3 (starved) | target |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `place` p99 (ms) | 13.4 | 15 | 860 | 13.2 | 16.2 | 390 | 25 |
+| `kill_seen` p99 (ms) | 43.5 | 53 | 435 | **120** | **148** | 490 | 100 |
+| `shrink_seen` p99 (ms) | none | none | 171 | 215 | 215 | 415 | 500 |
+| `lend_seen` p50, p99 (s) | 0.81, 2.65 | 0.81, 2.55 | 0.65, 2.65 | 0.11, 0.82 | 0.11, 0.82 | 0.11, 0.85 | 2, 5 |
+| brokers' cores | 3.69 | 3.92 | 3.71 | 3.57 | 3.64 | 3.39 | 4 |
+| brokers' MiB | 1,842 | 1,868 | 1,789 | **3,155** | **3,211** | 2,993 | 3,072 |
+| harvest over ceiling | 0.604 | 0.606 | 0.600 | 0.856 | 0.855 | 0.854 | 0.88 |
+| rework | 0.202 | 0.200 | 0.199 | 0.123 | 0.123 | 0.124 | 0.08 |
+
+What this says, some of it against the sections above:
+
+- **Churn's rate did not rise.** On a quiet machine the baseline already finished 35,000 a second, so most of the climb in the first table was the
+  machine. The gain is the tail: at the same rate, p99 went from 128-168 ms to 88-93 ms, which meets the target. The smaller window did not cost the fifth that I expected.
+- **`rush` misses its memory by 3 to 5%**, and the baseline did not. The heap's headroom and the spares are my doing, and the fleet also runs more containers.
+  I sized them on 55 s runs, which peaked at 2.2 to 2.5 GiB and were too short to show it.
+- **`kill_seen` p99 misses too, and is over twice the baseline's.** The cause is not known. The new lending rule kills 44,000 for memory where the old killed 26,000, nearly
+  all in a few seconds; and a collection or a snapshot that falls in those seconds now takes longer. A short run before the spares gave 77 ms.
+
+To try next, in order: a headroom of 120%, which by arithmetic gives about 2.8 GiB but may cost churn's tail; a trace of the surge's five seconds; putting off a snapshot
+while ends flood in; and spares for only half of the fleet. The whole `rush-failover` has not been run since the spares, and its short copy met 1,500 ms by only 20.

@@ -69,3 +69,10 @@ rest follow a round of kills for CPU or the first memory step.
 
 The larger loss is rework. Nearly all work in hand at a CPU step is squeezed and then killed, because at 85% load batch
 gets about 0.2 core of the 1.2 that are idle.
+
+## A rush that gave up too soon
+
+A victim that had begun to exit was rushed for as long as it freed something each second. On Linux 6.1 under QEMU, 2 of 23 such victims
+still took 24 s to give back 829 MiB. The likely cause is that batch, once raised, must first sit out the slice that it ran at idle
+weight, which can take over a second, and by then the rush had ended. It now lasts 5 s without progress. Of 36 victims none took over
+2.3 s, and six took 2 s or more: that wait itself remains.

@@ -19,7 +19,8 @@ import (
 )
 
 // rushFor is how long a rushed victim may free nothing. One that does is waiting for something other than CPU.
-const rushFor = time.Second
+// It is long because the kernel may first make batch sit out its last slice, which it ran at a 340th of the weight.
+const rushFor = 5 * time.Second
 
 // Table is a node's containers, as the agent and the keeper both need them. One goroutine at a time calls it.
 type Table struct {

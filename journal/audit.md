@@ -93,3 +93,7 @@ audit. Beside them, seeds 400,001 to 500,000 of the search (simulated) had no fa
 so these passes do not undo the [missed restore](../docs/figures.md#a-real-kernel) on a larger real node.
 
 **The audit has not run on separate machines.** None could be had. So it has met no real loss of unsynced writes, no real network, and no jump of a wall clock.
+
+## After the last fix
+
+465b9c1 changed how a real node kills, so the audit ran again at f990e0d, on seed 10, beside a benchmark and the tests. All 22 checks held.

@@ -72,6 +72,7 @@ linters:
           files: ["**/audit/**", "!$test"]
           list-mode: lax
           allow:
+            - sublet.example/sublet/internal/bench/reserve
             - sublet.example/sublet/internal/pki
           deny:
             - {pkg: sublet.example/sublet/internal, desc: the audit sees the product only from outside}

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"maps"
 	"net"
 	"net/http"
 	"os"
@@ -22,6 +21,7 @@ import (
 	"time"
 
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/bench/reserve"
 	"sublet.example/sublet/internal/linux/linuxtest"
 	"sublet.example/sublet/internal/runner"
 )
@@ -79,14 +79,10 @@ func (s *site) write(text string, path ...string) {
 }
 
 // address gives a machine's port a place on loopback. Only the host tells two machines apart, so that the manual can
-// edit one's name into another's; and no outgoing connection has such a host, so none can take the port.
+// edit one's name into another's.
 func (s *site) address(machine string, port int) string {
-	for s.ports[port] == 0 {
-		l := must(net.Listen("tcp", s.host(machine)+":0"))
-		if free := l.Addr().(*net.TCPAddr).Port; !slices.Contains(slices.Collect(maps.Values(s.ports)), free) {
-			s.ports[port] = free
-		}
-		check(l.Close())
+	if s.ports[port] == 0 {
+		s.ports[port] = must(reserve.Ports(1))
 	}
 	key := fmt.Sprint(machine, ":", port)
 	s.addresses[key] = net.JoinHostPort(s.host(machine), strconv.Itoa(s.ports[port]))

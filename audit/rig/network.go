@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"sublet.example/sublet/audit/record"
+	"sublet.example/sublet/internal/bench/reserve"
 )
 
 // network is a proxy in front of every port. A cut holds bytes and closes alike, without an error, and lets them
@@ -54,17 +55,14 @@ func (n *network) await(from, to string) {
 
 // front returns a free address for the named part to listen on, and the address of its proxy.
 func (n *network) front(ctx context.Context, name string) (back, front string, err error) {
-	spare, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
+	if back, err = reserve.Address(); err != nil {
 		return "", "", err
 	}
-	defer spare.Close()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return "", "", err
 	}
 	context.AfterFunc(ctx, func() { listener.Close() })
-	back = spare.Addr().String()
 	go func() {
 		for {
 			conn, err := listener.Accept()

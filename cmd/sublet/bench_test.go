@@ -18,7 +18,7 @@ import (
 	"testing"
 	"time"
 
-	"sublet.example/sublet/internal/bench"
+	"sublet.example/sublet/internal/bench/reserve"
 	"sublet.example/sublet/internal/history"
 	"sublet.example/sublet/internal/pki/pkitest"
 	"sublet.example/sublet/internal/scenario"
@@ -101,7 +101,7 @@ fleet:
 batch: {per_hour: backlog, tasks: [{share: 1, cpu: 1, memory: 1Gi, median: 500ms, sigma: 0.5, max: 1s}]}
 faults: [{at: 3s, do: kill, target: leader, for: 1s}]
 `
-	port, err := bench.FreePorts(9)
+	port, err := reserve.Ports(9)
 	if err := errors.Join(err, os.WriteFile(file, []byte(text), 0o600), pkitest.New(t).Save(dir)); err != nil {
 		t.Fatal(err)
 	}

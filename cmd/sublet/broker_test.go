@@ -3,23 +3,22 @@ package main
 import (
 	"context"
 	"errors"
-	"net"
 	"net/http"
 	"strings"
 	"testing"
 	"time"
 
+	"sublet.example/sublet/internal/bench/reserve"
 	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/internal/pki/pkitest"
 )
 
-func unusedAddress(t *testing.T) string {
-	l, err := net.Listen("tcp", "127.0.0.1:0")
+func reservedAddress(t *testing.T) string {
+	address, err := reserve.Address()
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer l.Close()
-	return l.Addr().String()
+	return address
 }
 
 func awaitPage(t *testing.T, url string, code int) {
@@ -33,12 +32,12 @@ func awaitPage(t *testing.T, url string, code int) {
 }
 
 func TestBrokersWaitForTheFoundingAndThenServe(t *testing.T) {
-	ca, ledger := pkitest.New(t), unusedAddress(t)
+	ca, ledger := pkitest.New(t), reservedAddress(t)
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
 	exits := make(chan error, 2)
 	start := func(name string, flags ...string) (readiness string) {
-		local := unusedAddress(t)
+		local := reservedAddress(t)
 		flags = append([]string{"broker", "--certs", ca.Folder(pki.Broker, name), "--members", "a=" + ledger, "--listen", "127.0.0.1:0", "--metrics", local}, flags...)
 		go func() { exits <- execute(ctx, flags) }()
 		awaitPage(t, "http://"+local+"/readyz", http.StatusServiceUnavailable)

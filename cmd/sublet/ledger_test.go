@@ -7,7 +7,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -57,14 +56,8 @@ func newLedgerRig(t *testing.T, names ...string) *ledgerRig {
 	return r
 }
 
-// newPeer finds a port below the range that the kernel hands out, so that it is still free after a restart.
 func (r *ledgerRig) newPeer(name string) member.Peer {
-	for {
-		address := fmt.Sprintf("127.0.0.1:%d", 10_000+time.Now().UnixNano()%20_000)
-		if l, err := net.Listen("tcp", address); err == nil && l.Close() == nil {
-			return member.Peer{Name: name, Address: address}
-		}
-	}
+	return member.Peer{Name: name, Address: reservedAddress(r.T)}
 }
 
 func (r *ledgerRig) client() *member.Client {

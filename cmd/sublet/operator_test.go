@@ -43,7 +43,7 @@ type operated struct {
 func startOperated(t *testing.T) *operated {
 	t.Helper()
 	c := &operated{Cluster: benchtest.Start(t, benchtest.Options{Brokers: 3, Scenario: webFleet}), t: t}
-	address, certs := unusedAddress(t), c.CA.Folder(pki.Scheduler, "scheduler", "default")
+	address, certs := reservedAddress(t), c.CA.Folder(pki.Scheduler, "scheduler", "default")
 	c.env = []string{
 		"SUBLET_BROKERS=" + strings.Join(c.Brokers, ","), "SUBLET_SCHEDULER=" + address, "SUBLET_CERTS=" + c.CA.Folder(pki.Operator, "alex"),
 		"SUBLET_RUN_DIR=" + t.TempDir(), "VIEWER=" + c.CA.Folder(pki.Viewer, "sam"),

@@ -6,18 +6,13 @@ import (
 	"strings"
 	"testing"
 
-	"sublet.example/sublet/internal/bench"
 	"sublet.example/sublet/internal/bench/benchtest"
 	"sublet.example/sublet/internal/pki"
 )
 
 func TestRunLogsAndTaskThroughARealScheduler(t *testing.T) {
 	c := benchtest.Start(t, benchtest.Options{Nodes: 1})
-	port, err := bench.FreePorts(1)
-	if err != nil {
-		t.Fatal(err)
-	}
-	address := fmt.Sprint("127.0.0.1:", port)
+	address := reservedAddress(t)
 	t.Setenv("SUBLET_BROKERS", c.Brokers[0])
 	t.Setenv("SUBLET_SCHEDULER", address)
 	t.Setenv("SUBLET_CERTS", c.CA.Folder(pki.Operator, "you"))

@@ -1,9 +1,7 @@
 package bench
 
 import (
-	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"slices"
 	"strconv"
@@ -123,28 +121,6 @@ func deal(nodes []int) [][]int {
 		hands[i%len(hands)] = append(hands[i%len(hands)], node)
 	}
 	return hands
-}
-
-// FreePorts returns the first of n loopback ports in a row that nothing listens on. They lie below the ephemeral
-// range: while a killed broker is down, one of the fleet's outgoing connections could otherwise take its port.
-func FreePorts(n int) (int, error) {
-	const lowest, highest, tries = 10000, 32000, 100
-	for range tries {
-		first := lowest + rand.IntN(highest-lowest-n)
-		port := first
-		for port < first+n && isFree(port) {
-			port++
-		}
-		if port == first+n {
-			return first, nil
-		}
-	}
-	return 0, errors.New("no free ports on loopback")
-}
-
-func isFree(port int) bool {
-	l, err := net.Listen("tcp", net.JoinHostPort(loopback, strconv.Itoa(port)))
-	return err == nil && l.Close() == nil
 }
 
 const loopback = "127.0.0.1"

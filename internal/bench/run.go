@@ -15,6 +15,7 @@ import (
 
 	"sublet.example/sublet/internal/bench/child"
 	"sublet.example/sublet/internal/bench/metal"
+	"sublet.example/sublet/internal/bench/reserve"
 	"sublet.example/sublet/internal/history"
 	"sublet.example/sublet/internal/machine"
 	"sublet.example/sublet/internal/member"
@@ -76,7 +77,7 @@ func New(opts Options) (*Run, error) {
 		r.caDir, r.index, r.head.ClockError = part.CA, part.Index, part.ClockError
 		r.plan = newPlan(part.Hosts, part.Port, s.Brokers, opts.LedgerApart)
 	} else {
-		port, err := FreePorts(portsNeeded(s.Brokers))
+		port, err := reserve.Ports(portsNeeded(s.Brokers))
 		if err != nil {
 			return nil, err
 		}

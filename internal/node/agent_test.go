@@ -5,7 +5,6 @@ package node
 import (
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"os"
 	"strings"
@@ -15,6 +14,7 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/bench/reserve"
 	"sublet.example/sublet/internal/cgroup"
 	"sublet.example/sublet/internal/linux"
 	"sublet.example/sublet/internal/linux/linuxtest"
@@ -196,11 +196,11 @@ func TestContainersThatNoRecordAccountsForAreKilled(t *testing.T) {
 
 func TestV4EndsAreCountedAndExplainedOnTheNode(t *testing.T) {
 	t.Parallel()
-	free, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil || free.Close() != nil {
+	address, err := reserve.Address()
+	if err != nil {
 		t.Fatal(err)
 	}
-	c := newCluster(t, 2, "--metrics", free.Addr().String(), "--services", "cgroup=web cpu=0.5 memory=100Mi")
+	c := newCluster(t, 2, "--metrics", address, "--services", "cgroup=web cpu=0.5 memory=100Mi")
 	c.Service("web", "say").Heard()
 	c.launch()
 	c.start("greedy", &container.Spec{Command: linuxtest.Load("hold=200Mi"), Request: grant.Resources{CPU: 100, Memory: small}})
@@ -211,7 +211,7 @@ func TestV4EndsAreCountedAndExplainedOnTheNode(t *testing.T) {
 	}
 	c.expectEnd("victim", container.Drained, 137)
 
-	reply, err := http.Get("http://" + free.Addr().String() + "/metrics")
+	reply, err := http.Get("http://" + address + "/metrics")
 	if err != nil {
 		t.Fatal(err)
 	}

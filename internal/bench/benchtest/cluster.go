@@ -15,12 +15,13 @@ import (
 	"net/http"
 	"os"
 	"strconv"
+	"syscall"
 	"testing"
 	"time"
 
-	"sublet.example/sublet/internal/bench"
 	"sublet.example/sublet/internal/bench/fleet"
 	"sublet.example/sublet/internal/bench/netfault"
+	"sublet.example/sublet/internal/bench/reserve"
 	"sublet.example/sublet/internal/history"
 	"sublet.example/sublet/internal/member"
 	"sublet.example/sublet/internal/pki"
@@ -83,7 +84,7 @@ func Start(tb testing.TB, options Options) *Cluster {
 	tb.Helper()
 	c := &Cluster{CA: pkitest.New(tb), tb: tb, options: options}
 	n := cmp.Or(options.Brokers, 1)
-	port, err := bench.FreePorts(2 * n)
+	port, err := reserve.Ports(2 * n)
 	c.must(err)
 	address := func(offset int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port+offset)) }
 	for i := range n {
@@ -190,8 +191,15 @@ func (c *Cluster) Restore(backup io.Reader) {
 
 func (c *Cluster) listen(p *process, address string) net.Listener {
 	c.tb.Helper()
-	listener, err := net.Listen("tcp", address)
-	c.must(err)
+	var listener net.Listener
+	// A child that the test forks keeps a copy of the last listener until its exec.
+	c.Await(address+" to be free", func() bool {
+		var err error
+		if listener, err = net.Listen("tcp", address); !errors.Is(err, syscall.EADDRINUSE) {
+			c.must(err)
+		}
+		return err == nil
+	})
 	return p.gate.Listener(listener)
 }
 

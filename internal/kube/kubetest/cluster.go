@@ -16,7 +16,7 @@ import (
 	configapi "k8s.io/client-go/tools/clientcmd/api"
 	"k8s.io/client-go/util/keyutil"
 
-	"sublet.example/sublet/internal/bench"
+	"sublet.example/sublet/internal/bench/reserve"
 	"sublet.example/sublet/internal/kube/kubeapi"
 	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/internal/pki/pkitest"
@@ -44,7 +44,7 @@ type Cluster struct {
 func New(tb testing.TB) *Cluster {
 	tb.Helper()
 	Need(tb, "kube-apiserver", "kube-controller-manager", "kubectl", "etcd")
-	port, err := bench.FreePorts(3)
+	port, err := reserve.Ports(3)
 	Must(tb, err)
 	c := &Cluster{tb: tb, dir: tb.TempDir(), CA: pkitest.New(tb), Port: port, etcd: fmt.Sprint("http://127.0.0.1:", port+1)}
 	peer := fmt.Sprint("http://127.0.0.1:", port+2)

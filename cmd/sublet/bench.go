@@ -27,19 +27,20 @@ type benchCmd struct {
 	FixedInstructions bool `group:"On this machine's kernel" env:"-" help:"Fix a request's work as instructions and memory reads, not as CPU time."`
 	NoProbe           bool `group:"On this machine's kernel" env:"-" help:"Give the agents no latency probe."`
 
-	Part       *int          `group:"On many machines" placeholder:"INDEX" help:"Run only this part, counted from 0. Part 0 makes the report."`
-	Hosts      []string      `group:"On many machines" placeholder:"HOST" help:"The host of every part, in order."`
-	Start      time.Time     `group:"On many machines" placeholder:"TIME" help:"When the run starts, as in 2030-01-02T15:04:05Z."`
-	CA         string        `group:"On many machines" name:"ca" placeholder:"DIR" help:"A folder with ca.crt and ca.key, the same on every machine."`
-	Port       int           `group:"On many machines" default:"7400" help:"The first of the run's ports."`
-	RealGroup  string        `group:"On many machines" placeholder:"NAME" help:"With --real, the one group of the fleet whose nodes are real. Each takes one of the last hosts."`
-	ClockError time.Duration `group:"On many machines" default:"10ms" help:"How far the machines' wall clocks may differ."`
+	Part       *int            `group:"On many machines" placeholder:"INDEX" help:"Run only this part, counted from 0. Part 0 makes the report."`
+	Hosts      []string        `group:"On many machines" placeholder:"HOST" help:"The host of every part, in order."`
+	Start      time.Time       `group:"On many machines" placeholder:"TIME" help:"When the run starts, as in 2030-01-02T15:04:05Z."`
+	CA         string          `group:"On many machines" name:"ca" placeholder:"DIR" help:"A folder with ca.crt and ca.key, the same on every machine."`
+	Port       int             `group:"On many machines" default:"7400" help:"The first of the run's ports."`
+	RealGroup  string          `group:"On many machines" placeholder:"NAME" help:"With --real, the one group of the fleet whose nodes are real. Each takes one of the last hosts."`
+	ProbeAt    []time.Duration `group:"On many machines" placeholder:"TIME" help:"Measure the placing gap round these times of the run, at which you will strike a server yourself."`
+	ClockError time.Duration   `group:"On many machines" default:"10ms" help:"How far the machines' wall clocks may differ."`
 }
 
 func (c *benchCmd) Run(ctx context.Context) error {
 	options := bench.Options{
 		Source: bench.Source{Path: c.File, Scale: c.Scale, Seed: c.Seed}, Policy: c.Policy,
-		Brokers: c.Brokers, LedgerApart: c.LedgerApart, BrokerCores: c.BrokerCores,
+		Brokers: c.Brokers, LedgerApart: c.LedgerApart, BrokerCores: c.BrokerCores, ProbeAt: c.ProbeAt,
 		History: c.History, Keep: c.Keep, Profile: c.Profile, Console: c.Console, Progress: os.Stderr,
 	}
 	if style := (metal.Style{CopyMemory: c.CopyMemory, FixedInstructions: c.FixedInstructions, NoProbe: c.NoProbe}); c.Real {

@@ -55,7 +55,8 @@ type job struct {
 	Start   time.Time
 	History string       // Empty keeps none.
 	Tasks   *metal.Place // Makes the scheduler's tasks real commands. Nil if every node is simulated.
-	Serve   bool         // The scheduler takes tasks from others too.
+	ProbeAt []time.Duration
+	Serve   bool // The scheduler takes tasks from others too.
 }
 
 // glance is what a worker prints about once a second, for the terminal.

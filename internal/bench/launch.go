@@ -45,7 +45,7 @@ func (r *Run) launchLoad(ctx context.Context) (err error) {
 		return err
 	}
 	r.joined = r.now()
-	j := job{Source: r.opts.Source, Run: r.head, Start: r.start, History: r.history, Tasks: r.tasks, Serve: r.demo}
+	j := job{Source: r.opts.Source, Run: r.head, Start: r.start, History: r.history, Tasks: r.tasks, ProbeAt: r.opts.ProbeAt, Serve: r.demo}
 	if r.index == centre {
 		j.Role = roleScheduler
 		if r.scheduler, err = r.hire("scheduler", j, r.harness, 0); err != nil {

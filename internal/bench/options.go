@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"time"
 
 	"sublet.example/sublet/internal/baseline"
@@ -50,6 +51,8 @@ type Options struct {
 	BrokerCores int  // What each broker and member is held to. Zero holds none.
 	Part        *Part
 	Real        *metal.Style // If set, the nodes are real ones on this machine, or those of Part.RealGroup are.
+	// ProbeAt lists the times at which something outside the run strikes a server. They are probed like a fault of the scenario's.
+	ProbeAt []time.Duration
 
 	History  string // A folder to keep the history in. Empty keeps none.
 	Keep     string // A folder to keep logs, disks and certificates in. Empty uses a temporary one.
@@ -89,6 +92,8 @@ func (o *Options) check() (*scenario.Scenario, error) {
 		return nil, errors.New("broker-cores: must not be negative")
 	case o.Part != nil && (o.Real != nil) != (o.Part.RealGroup != ""):
 		return nil, errors.New("real-group: on many machines, it and real need each other")
+	case slices.ContainsFunc(o.ProbeAt, func(at time.Duration) bool { return at < 0 || at >= s.Duration }):
+		return nil, fmt.Errorf("probe-at: must be within the scenario's %v", s.Duration)
 	case o.Profile && o.Keep == "":
 		return nil, errors.New("profile: needs a folder to keep")
 	}

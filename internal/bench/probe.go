@@ -26,8 +26,13 @@ const (
 
 // probe sends the probes under the scheduler's own session, so that they take the path of its requests.
 func (a *assignment) probe(ctx context.Context, s *scenario.Scenario, batch *scheduler.Scheduler) error {
-	events := slices.DeleteFunc(s.Timeline(), func(e scenario.Event) bool { return !e.Target.OnBrokers() })
-	if len(events) == 0 {
+	times := slices.Clone(a.ProbeAt)
+	for _, e := range s.Timeline() {
+		if e.Target.OnBrokers() {
+			times = append(times, e.At)
+		}
+	}
+	if len(times) == 0 {
 		return nil
 	}
 	nodes := s.Nodes()
@@ -37,8 +42,8 @@ func (a *assignment) probe(ctx context.Context, s *scenario.Scenario, batch *sch
 	sent := 0
 	return every(ctx, probeEvery, func() error {
 		now := a.now()
-		near := func(e scenario.Event) bool { return e.At-probeBefore <= now && now < e.At+probeAfter }
-		if now >= s.Duration || !slices.ContainsFunc(events, near) {
+		near := func(at time.Duration) bool { return at-probeBefore <= now && now < at+probeAfter }
+		if now >= s.Duration || !slices.ContainsFunc(times, near) {
 			return nil
 		}
 		batch.Do(func(now mono.Time, core *session.Core) {

@@ -38,6 +38,7 @@ func (r *Run) showProgress(ctx context.Context) error {
 	r.say("%s: %d nodes, %d brokers, %v and a tail of at most %v",
 		r.scenario.Name, r.scenario.Size(), r.scenario.Brokers, r.scenario.Duration, longestTail)
 	var cpuBefore time.Duration
+	var regained int
 	for at := r.now().Truncate(progressEvery) + progressEvery; ; at += progressEvery {
 		if err := r.sleepUntil(ctx, at); err != nil {
 			return err
@@ -48,11 +49,16 @@ func (r *Run) showProgress(ctx context.Context) error {
 			line = append(line, fmt.Sprintf("linked %d  idle %.0f  batch %.0f cores  running %d  finished %d  killed %d",
 				g.Linked, g.Idle.CPU.Cores(), g.Batch.CPU.Cores(), g.Running, g.Finished, g.Killed))
 		}
+		if g.Regained > regained {
+			line = append(line, fmt.Sprintf("%d hold a grant again, the last since %v", g.Regained-regained, g.LastRegained.Round(time.Second/10)))
+			regained = g.Regained
+		}
 		if r.scheduler != nil {
 			line = append(line, fmt.Sprintf("lent %.0f cores  queued %d", g.Lent.CPU.Cores(), g.Queued))
 		}
 		if cpu, rss := usageOf(r.servers...); len(r.servers) > 0 {
-			line = append(line, fmt.Sprintf("brokers %.1f cores %v", (cpu-cpuBefore).Seconds()/progressEvery.Seconds(), rss))
+			line = append(line, fmt.Sprintf("brokers %.1f cores %v  %s leads",
+				(cpu-cpuBefore).Seconds()/progressEvery.Seconds(), rss, r.plan.Servers[r.leader()].Name))
 			cpuBefore = cpu
 		}
 		r.say("%s", strings.Join(line, " | "))

@@ -1,9 +1,12 @@
 package fleet
 
 import (
+	"time"
+
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/history"
+	"sublet.example/sublet/mono"
 )
 
 // Census is a glance at some nodes, for showing progress. The report is made from the history instead.
@@ -11,6 +14,13 @@ type Census struct {
 	Linked                    int
 	Running, Finished, Killed int // Containers. The last two count from the start.
 	Capacity, Idle, Batch     grant.Resources
+	// Regained counts, from the start, the renewals that came after a node had had none for a whole hold.
+	Regained     int
+	LastRegained time.Duration // When the last of them came.
+
+	// Of a single node's newest renewal.
+	renews    mono.Time
+	heldUntil time.Duration
 }
 
 // Add counts in other nodes.
@@ -19,6 +29,7 @@ func (c *Census) Add(o Census) {
 	c.Running += o.Running
 	c.Finished += o.Finished
 	c.Killed += o.Killed
+	c.Regained, c.LastRegained = c.Regained+o.Regained, max(c.LastRegained, o.LastRegained)
 	c.Capacity, c.Idle, c.Batch = c.Capacity.Add(o.Capacity), c.Idle.Add(o.Idle), c.Batch.Add(o.Batch)
 }
 
@@ -51,6 +62,8 @@ func (c *Census) Count(e *history.Event) {
 		c.Linked = 1
 	case history.Unlinked:
 		c.Linked = 0
+	case history.Granted:
+		c.granted(e)
 	case history.Started:
 		c.Running++
 	case history.Gone:
@@ -63,6 +76,16 @@ func (c *Census) Count(e *history.Event) {
 		}
 	default:
 	}
+}
+
+func (c *Census) granted(e *history.Event) {
+	if e.Stamp == 0 || e.Stamp == c.renews {
+		return
+	}
+	if c.renews != 0 && e.At > c.heldUntil {
+		c.Regained, c.LastRegained = c.Regained+1, e.At
+	}
+	c.renews, c.heldUntil = e.Stamp, e.At+e.Lease.Hold
 }
 
 // Nowhere is a history that is not kept.

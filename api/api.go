@@ -3,6 +3,7 @@
 package api
 
 import (
+	"strconv"
 	"time"
 
 	"sublet.example/sublet/container"
@@ -14,6 +15,13 @@ type Session struct {
 	Cluster grant.ClusterID
 	Pool    string
 	Number  uint64 // Rises with each session of the pool.
+}
+
+// Word names the session in at most eight letters and digits, for use in container ids. No other session of its pool
+// has the same word. Numbers alone repeat when a ledger is restored or founded again; but that makes a cluster with a
+// new random id, and two sessions of different clusters share a word with a chance of one in 2^40.
+func (s Session) Word() string {
+	return strconv.FormatUint((uint64(s.Cluster)>>24+s.Number)%(1<<40), 36)
 }
 
 // Stamp is a reading of the ledger's clock. A heartbeat echoes the newest one, to prove that its sender can hear.

@@ -9,9 +9,13 @@ A scheduler must know every id that it asked for after a crash. The plain way is
 which puts a sync between every container's end and its replacement.
 
 Ids are instead made from what is already stored: `QUEUE-TASK-SESSION-ATTEMPT`. A task is synced before it is placed,
-and the ledger never repeats a session's number. A new session lists the unfinished ids and replays the unconfirmed
+and SESSION is never repeated. A new session lists the unfinished ids and replays the unconfirmed
 ends, and each id names its task. An id in neither has not run, and its fenced session can't start it. So the disk
 sees a task twice, when it arrives and when it is final, and never on the way to a node.
+
+SESSION was at first the session's number, which a restore raised by a million. That repeated ids when one backup was
+restored twice, when the backup lacked the pool, and when a lost ledger was founded again. A random skip in the ledger would
+have mended only the first two. SESSION is now the number plus 40 bits of the cluster's random id, at a cost of seven bytes an id.
 
 The cost: the queue doesn't know which of its tasks were in flight. If a scheduler with another queue confirms their
 ends, and the ledger then forgets those, the tasks run again. With stored ids they could have been marked unknown.

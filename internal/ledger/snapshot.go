@@ -152,7 +152,7 @@ func (ld *Loader) Ledger() (*Ledger, error) {
 	return l, nil
 }
 
-// skippedSessions is more than a cluster opens after a backup. Schedulers put the session's number in their ids.
+// skippedSessions is more than a cluster opens after a backup, so that a pool's sessions go on rising.
 const skippedSessions = 1_000_000
 
 // Restart turns a ledger loaded from a backup into the start of a new cluster. The old one may have gone on after

@@ -1,11 +1,14 @@
 package scheduler_test
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"log/slog"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -212,5 +215,36 @@ func TestAfterARestoreWorkGoesOnAndNoIDIsUsedAgain(t *testing.T) {
 		if id == missedAs[i] {
 			t.Errorf("%s was started twice", id)
 		}
+	}
+}
+
+func TestNoIDIsUsedAgainWhenABackupThatLacksThePoolIsRestoredTwice(t *testing.T) {
+	t.Parallel()
+	c, dir := benchtest.Start(t, benchtest.Options{Nodes: 1}), t.TempDir()
+	backup, err := io.ReadAll(c.Backup())
+	if err != nil {
+		t.Fatal(err)
+	}
+	var id scheduler.TaskID
+	used := map[container.ID]bool{}
+	for range 3 {
+		cutOff := new(netfault.Gate)
+		s := start(t, c, newWitness(), dir, client.Options{Dial: cutOff.Dial})
+		if id == 0 {
+			id = submit(t, s, 1, time.Hour)[0]
+		}
+		var task scheduler.Task
+		c.Await("the start", func() bool {
+			task, _ = s.Get(t.Context(), id)
+			return task.State == scheduler.Running
+		})
+		// The attempt is left out, since a refusal may change it by chance.
+		stem := task.Container[:strings.LastIndex(string(task.Container), "-")]
+		if used[stem] {
+			t.Fatalf("%s was started twice", task.Container)
+		}
+		used[stem] = true
+		cutOff.Set(netfault.Conditions{Deaf: true, Mute: true})
+		c.Restore(bytes.NewReader(backup))
 	}
 }

@@ -58,6 +58,7 @@ type Core struct {
 	read     grant.Cursor   // The tasks reflect the ends up to here, unless session has read further.
 	saved    grant.Cursor   // So does the disk.
 	session  *session.Core  // Nil until the present session is ready.
+	word     string         // The present session's, for ids.
 	stops    []container.ID // For the next Ready.
 	id       []byte         // A buffer.
 }
@@ -85,6 +86,7 @@ func (c *Core) SetPaused(paused bool) { c.paused = paused }
 // Opened rebuilds what runs where from the ledger's word alone.
 func (c *Core) Opened(_ mono.Time, opened *api.Opened) grant.Cursor {
 	c.leaveSession()
+	c.word = opened.Session.Word()
 	for i := range opened.Unfinished {
 		r := &opened.Unfinished[i]
 		t := c.taskOf(r.ID)
@@ -132,7 +134,6 @@ func (c *Core) Ready(now mono.Time, s *session.Core) {
 		s.Stop(id)
 	}
 	c.stops = c.stops[:0]
-	open, _ := s.Session()
 	for !c.paused && s.Window() > 0 {
 		t, index, ok := c.placer.Next(now)
 		if !ok {
@@ -141,7 +142,7 @@ func (c *Core) Ready(now mono.Time, s *session.Core) {
 		node := s.Nodes()[index]
 		t.attempts++
 		t.fresh = false
-		c.id = appendID(c.id[:0], c.queue, t.ID, open.Number, t.attempts)
+		c.id = appendID(c.id[:0], c.queue, t.ID, c.word, t.attempts)
 		t.Container, t.Node = container.ID(c.id), node.Grant.Node
 		c.move(t, Starting)
 		if err := s.Allocate(now, t.Container, node, t.Spec); err != nil {

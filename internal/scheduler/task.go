@@ -67,13 +67,11 @@ type task struct {
 // appendID appends a container's id: QUEUE-TASK-SESSION-ATTEMPT.
 //
 // The queue's name and the task's number are stored before any request, so every id is stored with its task, and
-// a start costs no write of its own. The ledger never repeats a session's number, and a session is one process's.
-func appendID(b []byte, queue string, task TaskID, session uint64, attempt uint32) []byte {
-	b = append(b, queue...)
-	for _, n := range [...]uint64{uint64(task), session, uint64(attempt)} {
-		b = strconv.AppendUint(append(b, '-'), n, 10)
-	}
-	return b
+// a start costs no write of its own. A session's word is never repeated, and a session is one process's.
+func appendID(b []byte, queue string, task TaskID, session string, attempt uint32) []byte {
+	b = strconv.AppendUint(append(append(b, queue...), '-'), uint64(task), 10)
+	b = append(append(b, '-'), session...)
+	return strconv.AppendUint(append(b, '-'), uint64(attempt), 10)
 }
 
 // TaskOf returns the queue and the task that a container's id names. The task is zero if the id has another form.

@@ -100,7 +100,7 @@ type ledger interface {
 //  3. If somebody else has confirmed ends, or the ledger is another one, rule 2 says nothing. Then a pod that may
 //     have been started, which is any that is bound, is never started.
 type core struct {
-	session uint64
+	session string    // Its word, for ids.
 	touch   func(uid) // Says that a pod's fate has changed. It must not block.
 	placer  *placement.Placer[*pod]
 	pods    map[uid]*pod
@@ -121,7 +121,7 @@ type counts struct{ started, refused, disrupted, ended uint64 }
 func newCore(now mono.Time, opened *api.Opened, touch func(uid)) *core {
 	from := grant.Cursor{Cluster: opened.Session.Cluster, Seq: opened.Confirmed.Seq}
 	c := &core{
-		session: opened.Session.Number, touch: touch, placer: placement.New[*pod](), pods: map[uid]*pod{},
+		session: opened.Session.Word(), touch: touch, placer: placement.New[*pod](), pods: map[uid]*pod{},
 		confirmed: from, read: from,
 	}
 	for i := range opened.Unfinished {
@@ -321,7 +321,7 @@ func (c *core) overdue(p *pod) {
 func (c *core) start(now mono.Time, l ledger, p *pod, node *session.Node) {
 	p.attempts++
 	p.stage, p.node = starting, node.Grant.Node
-	p.container = container.ID(fmt.Sprintf("%s%s.%d.%d", idPrefix, p.uid, c.session, p.attempts))
+	p.container = container.ID(fmt.Sprintf("%s%s.%s.%d", idPrefix, p.uid, c.session, p.attempts))
 	if err := l.Allocate(now, p.container, node, p.spec); err != nil {
 		c.changed(now, node)
 		c.finish(p, fate{stage: rejected, end: container.End{Detail: err.Error()}})

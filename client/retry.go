@@ -2,38 +2,105 @@ package client
 
 import (
 	"context"
+	"errors"
+	"net/http/httptrace"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
 )
 
+const (
+	// CallTimeout bounds one try at a call. It is past a delay of 3 s on the handshake and on the reply.
+	CallTimeout = 10 * time.Second
+	// The next server is asked as well once the last has taken this long to connect, or to answer. One that has
+	// connected is most likely at work, and a second copy of a large read would only slow both.
+	slowToConnect = 150 * time.Millisecond
+	slowToAnswer  = 1500 * time.Millisecond
+)
+
 // Servers is a set of servers of one API that stand in for each other. It is for occasional calls, such as a command's.
-// It is not safe for concurrent use.
+// It is safe for concurrent use.
 type Servers[C any] struct {
 	Clients  []C           // At least one.
-	Patience time.Duration // For how long a call is tried again while every server is unavailable.
-	current  int
+	Patience time.Duration // For how long [Call] tries again once every server was unavailable.
+	best     atomic.Int32
 }
 
-// Call makes a call, which must be safe to repeat, on one server after another until one is available.
+// Best returns the server that answered last.
+func (s *Servers[C]) Best() C { return s.Clients[s.best.Load()] }
+
+// Unavailable reports whether an error says nothing of the request, so that another server may do better.
+func Unavailable(err error) bool {
+	code := connect.CodeOf(err)
+	return err != nil && (code == connect.CodeUnavailable || code == connect.CodeDeadlineExceeded || code == connect.CodeUnknown)
+}
+
+// OutageError says that every server was unavailable.
+type OutageError struct {
+	Errors []error // In the order of the servers.
+}
+
+func (e *OutageError) Error() string   { return errors.Join(e.Errors...).Error() }
+func (e *OutageError) Unwrap() []error { return e.Errors }
+
+// Race asks one server, and then another whenever the last is unavailable or slow. It returns the first reply or
+// refusal, or an [*OutageError]. Ask must be safe to repeat. None of its calls outlives Race.
+func Race[C, Reply any](ctx context.Context, s *Servers[C], ask func(context.Context, C) (Reply, error)) (none Reply, _ error) {
+	type answer struct {
+		server int
+		reply  Reply
+		err    error
+	}
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	asking, cancel := context.WithTimeout(ctx, CallTimeout)
+	defer cancel()
+	n, first := len(s.Clients), int(s.best.Load())
+	answers, failures := make(chan answer, n), make([]error, n)
+	for asked, failed := 0, 0; failed < n; {
+		var slow <-chan time.Time
+		if asked < n {
+			i, timer := (first+asked)%n, time.NewTimer(slowToConnect)
+			trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { timer.Reset(slowToAnswer) }}
+			calls.Go(func() {
+				reply, err := ask(httptrace.WithClientTrace(asking, trace), s.Clients[i])
+				answers <- answer{i, reply, err}
+			})
+			asked, slow = asked+1, timer.C
+		}
+		select {
+		case <-slow:
+		case <-ctx.Done():
+			return none, ctx.Err()
+		case a := <-answers:
+			if !Unavailable(a.err) {
+				s.best.Store(int32(a.server))
+				return a.reply, a.err
+			}
+			failures[a.server] = a.err
+			failed++
+		}
+	}
+	return none, &OutageError{failures}
+}
+
+// Call makes a call, which must be safe to repeat, in one [Race] after another until a server is available.
 func Call[C, Request, Reply any](
 	ctx context.Context, s *Servers[C], method func(C, context.Context, *Request) (*Reply, error), request *Request,
 ) (*Reply, error) {
-	const (
-		attempt = 8 * time.Second // Past a delay of 3 s on the handshake and on the reply.
-		pause   = 200 * time.Millisecond
-	)
-	giveUp := time.Now().Add(s.Patience)
-	for tried := 1; ; tried++ {
-		one, cancel := context.WithTimeout(ctx, attempt)
-		reply, err := method(s.Clients[s.current], one, request)
-		cancel()
-		code := connect.CodeOf(err)
-		if code != connect.CodeUnavailable && code != connect.CodeDeadlineExceeded {
+	const pause = 200 * time.Millisecond
+	var down time.Time
+	for {
+		reply, err := Race(ctx, s, func(ctx context.Context, c C) (*Reply, error) { return method(c, ctx, request) })
+		if _, outage := errors.AsType[*OutageError](err); !outage {
 			return reply, err
 		}
-		s.current = (s.current + 1) % len(s.Clients)
-		if tried%len(s.Clients) == 0 && (time.Now().After(giveUp) || sleep(ctx, pause) != nil) {
+		if down.IsZero() {
+			down = time.Now()
+		}
+		if time.Since(down) >= s.Patience || sleep(ctx, pause) != nil {
 			return nil, err
 		}
 	}

@@ -7,8 +7,6 @@ import (
 	"os"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"sublet.example/sublet/internal/explain"
 	"sublet.example/sublet/internal/operator"
 	"sublet.example/sublet/internal/terminal"
@@ -102,9 +100,8 @@ func (c *containersCmd) Run(ctx context.Context) error {
 	}
 	return c.call(func(client *operator.Client) error {
 		containers, next, err := operator.Collect(c.After, c.Limit, func(after string, size uint32) ([]*pb.Container, string, error) {
-			one := proto.CloneOf(request) // A slow broker may still be sent the last.
-			one.PageToken, one.PageSize = after, size
-			page, err := operator.Read(ctx, client, operator.Broker.ListContainers, one)
+			request.PageToken, request.PageSize = after, size
+			page, err := operator.Read(ctx, client, operator.Broker.ListContainers, request)
 			return page.GetContainers(), page.GetNextPageToken(), err
 		})
 		if err == nil && len(containers) == 0 {

@@ -8,11 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"net/http/httptrace"
-	"slices"
 	"strings"
 	"sync/atomic"
-	"time"
 
 	"connectrpc.com/connect"
 
@@ -20,15 +17,6 @@ import (
 	"sublet.example/sublet/internal/explain"
 	pb "sublet.example/sublet/proto/sublet/v1"
 	rpc "sublet.example/sublet/proto/sublet/v1/subletv1connect"
-)
-
-const (
-	// A read asks the next broker as well once the last has taken this long to connect, or to answer. One that has
-	// connected is most likely at work, and a second copy of a large read would only slow both.
-	slowToConnect = 150 * time.Millisecond
-	slowToAnswer  = 1500 * time.Millisecond
-	// patience bounds a call. It is past a delay of 3 s on the handshake and on the reply.
-	patience = 10 * time.Second
 )
 
 // Broker is one broker's API.
@@ -41,8 +29,7 @@ type Broker struct {
 
 // Client is safe for concurrent use.
 type Client struct {
-	brokers []Broker
-	best    atomic.Int32 // The broker that last gave a good answer.
+	brokers client.Servers[Broker]
 }
 
 // New returns a client of the brokers at one or more addresses.
@@ -50,54 +37,23 @@ func New(addresses []string, config *tls.Config) *Client {
 	c, h := new(Client), client.HTTPClient(config, nil)
 	for _, address := range addresses {
 		url := "https://" + address
-		c.brokers = append(c.brokers, Broker{rpc.NewOperatorServiceClient(h, url), rpc.NewSchedulerServiceClient(h, url), address, h})
+		c.brokers.Clients = append(c.brokers.Clients, Broker{rpc.NewOperatorServiceClient(h, url), rpc.NewSchedulerServiceClient(h, url), address, h})
 	}
 	return c
 }
 
-// Unavailable reports whether an error says nothing of the request, so that another broker may do better.
-func Unavailable(err error) bool {
-	code := connect.CodeOf(err)
-	return err != nil && (code == connect.CodeUnavailable || code == connect.CodeDeadlineExceeded || code == connect.CodeUnknown)
-}
-
-// Race asks one broker, and then another whenever the last fails or is slow. It returns the first reply or refusal.
-// Ask must have no side effects.
-func Race[R any](ctx context.Context, c *Client, ask func(context.Context, Broker) (R, error)) (none R, _ error) {
-	type answer struct {
-		broker int
-		reply  R
-		err    error
+// Race is [client.Race] among the brokers, with an error that names each. Ask must have no side effects.
+func Race[R any](ctx context.Context, c *Client, ask func(context.Context, Broker) (R, error)) (R, error) {
+	reply, err := client.Race(ctx, &c.brokers, ask)
+	outage, ok := errors.AsType[*client.OutageError](err)
+	if !ok {
+		return reply, err
 	}
-	asking, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	answers, first := make(chan answer, len(c.brokers)), int(c.best.Load())
 	var failures []string
-	for asked := 0; len(failures) < len(c.brokers); {
-		var slow <-chan time.Time
-		if asked < len(c.brokers) {
-			i, timer := (first+asked)%len(c.brokers), time.NewTimer(slowToConnect)
-			trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { timer.Reset(slowToAnswer) }}
-			go func() {
-				reply, err := ask(httptrace.WithClientTrace(asking, trace), c.brokers[i])
-				answers <- answer{i, reply, err}
-			}()
-			asked, slow = asked+1, timer.C
-		}
-		select {
-		case <-slow:
-		case <-ctx.Done():
-			return none, ctx.Err()
-		case a := <-answers:
-			if !Unavailable(a.err) {
-				c.best.Store(int32(a.broker))
-				return a.reply, a.err
-			}
-			failures = append(failures, c.brokers[a.broker].Address+": "+Message(a.err))
-		}
+	for i, err := range outage.Errors {
+		failures = append(failures, c.brokers.Clients[i].Address+": "+Message(err))
 	}
-	slices.Sort(failures)
-	return none, connect.NewError(connect.CodeUnavailable, fmt.Errorf("no broker could answer (%s)", strings.Join(failures, "; ")))
+	return reply, connect.NewError(connect.CodeUnavailable, fmt.Errorf("no broker could answer (%s)", strings.Join(failures, "; ")))
 }
 
 // Read makes a call that has no side effects.
@@ -136,10 +92,10 @@ var ErrUnknown = errors.New("the change may or may not have been made; see 'subl
 func Change[Q any](
 	ctx context.Context, c *Client, method func(Broker, context.Context, *Q) (*pb.PolicyResponse, error), request *Q,
 ) (*pb.Policy, error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, client.CallTimeout)
 	defer cancel()
-	reply, err := method(c.brokers[c.best.Load()], ctx, request)
-	if Unavailable(err) || connect.CodeOf(err) == connect.CodeCanceled {
+	reply, err := method(c.brokers.Best(), ctx, request)
+	if client.Unavailable(err) || connect.CodeOf(err) == connect.CodeCanceled {
 		return nil, fmt.Errorf("%s: %w", Message(err), ErrUnknown)
 	}
 	return reply.GetPolicy(), err

@@ -7,6 +7,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"sublet.example/sublet/client"
 	"sublet.example/sublet/internal/policy"
 	pb "sublet.example/sublet/proto/sublet/v1"
 )
@@ -22,7 +23,7 @@ const (
 func (c *Client) AwaitDrained(ctx context.Context, node string) error {
 	for began := time.Now(); ; {
 		drained, err := c.drained(ctx, node, time.Since(began) > policyLag)
-		if drained || err != nil && !Unavailable(err) {
+		if drained || err != nil && !client.Unavailable(err) {
 			return err
 		}
 		select {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -37,11 +38,11 @@ func (s *story) Wait(context.Context, *pb.WaitRequest) (*pb.WaitResponse, error)
 type flakyLogs struct {
 	subletv1connect.SchedulerServiceClient
 	output map[string]string
-	calls  int
+	calls  atomic.Int32
 }
 
 func (l *flakyLogs) ReadLogs(_ context.Context, r *v1.ReadLogsRequest) (*v1.ReadLogsResponse, error) {
-	if l.calls++; l.calls%2 == 0 {
+	if l.calls.Add(1)%2 == 0 {
 		return nil, errAway
 	}
 	text := l.output[r.GetId()]

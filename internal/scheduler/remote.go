@@ -18,7 +18,7 @@ import (
 
 type queueAPI = schedulerv1connect.QueueServiceClient
 
-// Remote calls whichever of a scheduler and its standbys has the queue. It is not safe for concurrent use.
+// Remote calls whichever of a scheduler and its standbys has the queue.
 type Remote struct {
 	client.Servers[queueAPI]
 }

@@ -9,6 +9,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"sublet.example/sublet/api"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/broker"
 	"sublet.example/sublet/internal/link"
@@ -17,8 +18,12 @@ import (
 	pb "sublet.example/sublet/proto/sublet/v1"
 )
 
-// logsTimeout bounds a read of a container's output.
-const logsTimeout = 10 * time.Second
+const (
+	// logsTimeout bounds a read of a container's output.
+	logsTimeout = 10 * time.Second
+	// ownerPoll is how often a read that another broker is slow to answer asks whether the node is still there.
+	ownerPoll = 250 * time.Millisecond
+)
 
 func (s schedulerAPI) ReadLogs(ctx context.Context, r *pb.ReadLogsRequest) (*pb.ReadLogsResponse, error) {
 	if r.GetOffset() < 0 {
@@ -61,11 +66,32 @@ func (s *server) forwardLogs(ctx context.Context, node string, r *pb.ReadLogsReq
 	if owner := owners[0]; owner.Name == "" || owner.Name == s.opts.Name || callerOf(ctx).local {
 		return nil, fmt.Errorf("node %s has no link at present", node)
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		defer cancel()
+		s.awaitMove(ctx, node, owners[0])
+	}()
 	response, err := s.peers.at(owners[0].Address).ReadLogs(ctx, r)
+	if err != nil && ctx.Err() != nil {
+		return nil, fmt.Errorf("broker %s, which had node %s, did not answer", owners[0].Name, node)
+	}
 	if passed, ok := errors.AsType[*connect.Error](err); ok && passed.Code() == connect.CodeNotFound {
 		return nil, connect.NewError(connect.CodeNotFound, errors.New(passed.Message()))
 	}
 	return response, err
+}
+
+// awaitMove returns once a node has left its broker, as it does when that one is frozen, or ctx ends.
+func (s *server) awaitMove(ctx context.Context, node string, from api.Broker) {
+	for {
+		if _, err := await(ctx, time.After(ownerPoll)); err != nil {
+			return
+		}
+		if owners, err := s.ledger.Owners(ctx, []string{node}); err == nil && owners[0] != from {
+			return
+		}
+	}
 }
 
 // logReads pairs queries with their chunks. The callers' allowances bound it.

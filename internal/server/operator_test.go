@@ -1,12 +1,15 @@
 package server
 
 import (
+	"context"
 	"fmt"
 	"maps"
+	"net"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/prometheus/client_golang/prometheus/testutil/promlint"
@@ -157,4 +160,25 @@ func TestEditsThatRaceAreAllKept(t *testing.T) {
 	}
 	wg.Wait()
 	equal(t, "cordons", strings.Count(must(operators[0].GetPolicy(t.Context(), &pb.GetPolicyRequest{})).GetPolicy().GetSource(), "racer"), 8)
+}
+
+func TestAReadOfLogsEndsWhenTheNodeLeavesABrokerThatDoesNotAnswer(t *testing.T) {
+	c := newCluster(t, 1)
+	owner := c.addBroker(func(*Options) {})
+	asked := c.addBroker(func(o *Options) {
+		o.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+			if address == owner.Address {
+				<-t.Context().Done()
+			}
+			return new(net.Dialer).DialContext(ctx, network, address)
+		}
+	})
+	c.addNodes(1, nil, owner)
+	s := c.schedule(owner)
+	s.allocate(on(s.grants(1)[0], "a"))
+	ctx, cancel := context.WithTimeout(t.Context(), logsTimeout-time.Second)
+	defer cancel()
+	time.AfterFunc(ownerPoll, owner.stop)
+	_, err := c.as(asked, pki.Operator).ReadLogs(ctx, &pb.ReadLogsRequest{Id: "a"})
+	equal(t, fmt.Sprint(err), connect.CodeOf(err), connect.CodeUnavailable)
 }

@@ -142,7 +142,7 @@ func (s *logServer) copy(r *http.Request, out *logWriter) error {
 		return err
 	}
 	out.left = query.limit
-	logs := &client.Logs{Brokers: new(*s.brokers), ID: id}
+	logs := &client.Logs{Brokers: s.brokers, ID: id}
 	if query.tail >= 0 {
 		last := &tail{lines: query.tail}
 		if err := logs.Copy(r.Context(), last, false); err != nil {

@@ -1,0 +1,55 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"connectrpc.com/connect"
+)
+
+type server func(context.Context) error
+
+func (s server) ask(ctx context.Context, request *int) (*int, error) { return request, s(ctx) }
+
+func frozen(ctx context.Context) error {
+	<-ctx.Done()
+	return connect.NewError(connect.CodeDeadlineExceeded, ctx.Err())
+}
+
+func answers(code connect.Code) server {
+	return func(context.Context) error {
+		if code == 0 {
+			return nil
+		}
+		return connect.NewError(code, errors.New("no"))
+	}
+}
+
+func TestACallWaitsOnlyForWhatItMust(t *testing.T) {
+	well, down := answers(0), answers(connect.CodeUnavailable)
+	for name, c := range map[string]struct {
+		servers      []server
+		code         connect.Code
+		first, again time.Duration
+	}{
+		"one is frozen":      {[]server{frozen, well}, 0, slowToConnect, 0},
+		"two are frozen":     {[]server{frozen, frozen, well}, 0, 2 * slowToConnect, 0},
+		"one is down":        {[]server{down, well}, 0, 0, 0},
+		"a refusal is final": {[]server{answers(connect.CodeNotFound), well}, connect.CodeNotFound, 0, 0},
+		"all are down":       {[]server{down, down}, connect.CodeUnavailable, time.Second, time.Second},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s := &Servers[server]{Clients: c.servers, Patience: time.Second}
+			for _, want := range []time.Duration{c.first, c.again} {
+				began := time.Now()
+				_, err := Call(t.Context(), s, server.ask, new(int))
+				if took := time.Since(began); took != want || (err == nil) != (c.code == 0) || err != nil && connect.CodeOf(err) != c.code {
+					t.Errorf("%s: got %v after %v, want %v after %v", name, err, took, c.code, want)
+				}
+			}
+		})
+	}
+}

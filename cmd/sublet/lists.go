@@ -48,9 +48,13 @@ type nodesCmd struct {
 	Label    map[string]string `env:"-" short:"l" mapsep:"," placeholder:"KEY=VALUE" help:"Only nodes with these labels."`
 	Bound    string            `env:"-" placeholder:"LIMIT" help:"Only nodes held down by this limit, such as latency, blind or cap."`
 	Cordoned bool              `env:"-" help:"Only nodes with a cordon or a drain of their own."`
+	Missing  bool              `env:"-" help:"List the nodes that have no link and had one within the last day, in place of the linked ones."`
 }
 
 func (c *nodesCmd) Run(ctx context.Context) error {
+	if c.Missing {
+		return c.listMissing(ctx)
+	}
 	return c.call(func(client *operator.Client) error {
 		var missing []string
 		nodes, next, err := operator.Collect(c.After, c.Limit, func(after string, size uint32) ([]*pb.Node, string, error) {
@@ -74,6 +78,27 @@ func (c *nodesCmd) Run(ctx context.Context) error {
 		}
 		c.tell(len(nodes), next)
 		return errors.Join(err, incomplete(missing))
+	})
+}
+
+func (c *nodesCmd) listMissing(ctx context.Context) error {
+	if c.Pool != "" || c.Broker != "" || len(c.Label) > 0 || c.Bound != "" || c.Cordoned {
+		return badInput(errors.New("--missing: the only filter is a prefix, since little but its name is known of such a node"))
+	}
+	return c.call(func(client *operator.Client) error {
+		nodes, next, err := operator.Collect(c.After, c.Limit, func(after string, size uint32) ([]*pb.MissingNode, string, error) {
+			request := &pb.ListMissingNodesRequest{NamePrefix: c.Prefix, PageSize: size, PageToken: after}
+			page, err := operator.Read(ctx, client, operator.Broker.ListMissingNodes, request)
+			return page.GetNodes(), page.GetNextPageToken(), err
+		})
+		switch {
+		case err != nil:
+			return err
+		case c.JSON:
+			return terminal.JSONList(os.Stdout, "nodes", nodes, &pb.ListMissingNodesResponse{NextPageToken: next})
+		}
+		defer c.tell(len(nodes), next)
+		return terminal.MissingNodes(os.Stdout, nodes)
 	})
 }
 

@@ -119,7 +119,7 @@ func (c *poolsCmd) Run(ctx context.Context) error {
 		}
 		var missing []string
 		for _, b := range status.GetBrokers() {
-			if !b.GetReady() {
+			if !b.GetReady() && !b.GetLeaving() {
 				missing = append(missing, b.GetName())
 			}
 		}

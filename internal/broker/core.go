@@ -42,6 +42,7 @@ type Core struct {
 	// id is zero until the ledger has given one, and again once it has fenced it.
 	id      ledger.BrokerID
 	cluster grant.ClusterID
+	leaving bool
 	ticks   ticker
 	peers   []ledger.Peer
 	brokers []api.Broker // Never changed in place.

@@ -57,10 +57,10 @@ func (c *Core) tick(now mono.Time) {
 	t.sentAt, t.nextAt = now, now.Add(TickEvery)
 	ticking := len(c.log.flights) - c.log.busy
 	switch {
-	case c.id == 0 && ticking == 0:
+	case c.id == 0 && ticking == 0 && !c.leaving:
 		c.launch(now, &flight{batch: ledger.Batch{Join: new(c.cfg.Self)}})
 	case c.id != 0 && ticking < maxTicks:
-		tick := &ledger.Tick{MailRead: t.mailRead, PolicyVersion: c.source.Version, RevokedVersion: c.revoked.Version}
+		tick := &ledger.Tick{MailRead: t.mailRead, PolicyVersion: c.source.Version, RevokedVersion: c.revoked.Version, Last: c.leaving}
 		if t.newest == 0 { // What it has may be another cluster's.
 			tick.PolicyVersion, tick.RevokedVersion = math.MaxUint64, math.MaxUint64
 		}
@@ -73,6 +73,12 @@ func (c *Core) tick(now mono.Time) {
 		c.launch(now, &flight{batch: ledger.Batch{Tick: tick}})
 	}
 }
+
+// Leave makes the broker give up its place in the ledger for good, with any links that it still has.
+func (c *Core) Leave() { c.leaving = true }
+
+// Left reports whether the ledger has taken note of Leave.
+func (c *Core) Left() bool { return c.leaving && c.id == 0 }
 
 // tickFailed tries again soon, with the same heartbeats unless newer ones have come: they carry their own age.
 func (c *Core) tickFailed(now mono.Time, t *ledger.Tick) {

@@ -145,6 +145,7 @@ func TestHealth(t *testing.T) {
 		"":                                 func(*pb.GetStatusResponse) {},
 		"problem ledger: no leader":        func(s *pb.GetStatusResponse) { s.LedgerProblems = []string{"no leader"} },
 		"problem pool p HAS NO SCHEDULER":  func(s *pb.GetStatusResponse) { s.Pools[0].SchedulerAlive = false },
+		"note broker b is shutting down":   func(s *pb.GetStatusResponse) { s.Brokers[0].Ready, s.Brokers[0].Leaving = false, true },
 		"warning pool p has no scheduler":  func(s *pb.GetStatusResponse) { s.Pools[0].SchedulerAlive, s.Pools[0].SessionNumber = false, 0 },
 		"warning pool p is stopped":        func(s *pb.GetStatusResponse) { s.Pools[0].Stopped = true },
 		"note pool p is cordoned":          func(s *pb.GetStatusResponse) { s.Pools[0].Cordoned = true },

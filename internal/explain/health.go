@@ -46,6 +46,8 @@ func Health(s *pb.GetStatusResponse) []Finding {
 	for _, b := range s.GetBrokers() {
 		informed = informed || b.GetReady()
 		switch {
+		case b.GetLeaving():
+			all = append(all, Finding{Note, "broker " + b.GetName() + " is shutting down", ""})
 		case !b.GetReady():
 			all = append(all, Finding{Problem, fmt.Sprintf("broker %s is not ready: %s", b.GetName(), b.GetProblem()), ""})
 		case float64(b.GetLinks()) >= crowded*float64(b.GetMaxLinks()):

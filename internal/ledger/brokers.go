@@ -86,6 +86,10 @@ func (l *Ledger) tick(from *Broker, t *Tick) *Ticked {
 	if r := l.head.Revoked; r.Version != t.RevokedVersion {
 		out.Revoked = new(r)
 	}
+	if id := from.ID; t.Last {
+		l.fenceLinksOf(id)
+		l.head.Brokers = slices.DeleteFunc(l.head.Brokers, func(b Broker) bool { return b.ID == id })
+	}
 	return out
 }
 

@@ -103,6 +103,8 @@ type Tick struct {
 	Heartbeats []Heartbeat
 	// What the broker already has.
 	MailRead, PolicyVersion, RevokedVersion uint64
+	// Last fences the broker, which is shutting down, so that nobody takes it for one that has failed.
+	Last bool
 }
 
 // Heartbeat is a scheduler's heartbeat as a broker passes it on.

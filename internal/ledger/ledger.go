@@ -51,7 +51,8 @@ type Ledger struct {
 
 	// The rest is derived from the above, so a snapshot leaves it out.
 	byID    map[container.ID]slot
-	byName  map[string]slot
+	byName  map[string]slot // All but the lost nodes.
+	lost    map[string]slot
 	byEpoch map[grant.Epoch]slot           // Open links only.
 	links   map[BrokerID]map[slot]struct{} // The nodes whose open link is to each broker.
 	live    [][]slot                       // By node: its unfinished records, in no order that may show.
@@ -91,6 +92,7 @@ func withHead(h Head) *Ledger {
 		head:    h,
 		byID:    map[container.ID]slot{},
 		byName:  map[string]slot{},
+		lost:    map[string]slot{},
 		byEpoch: map[grant.Epoch]slot{},
 		links:   map[BrokerID]map[slot]struct{}{},
 		streams: make([]stream, len(h.Pools)),
@@ -126,7 +128,9 @@ func (l *Ledger) advance(term uint64, elapsed time.Duration) {
 		h.Now.Era++
 		return
 	}
-	h.Now.At += elapsed
+	if h.Now.At += elapsed; h.Now.At%forgetEvery < elapsed {
+		l.forgetLongLost()
+	}
 }
 
 func (l *Ledger) applyBatch(b *Batch, r *Result) Verdict {

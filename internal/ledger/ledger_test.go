@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 	"unsafe"
@@ -284,4 +285,56 @@ func BenchmarkFullLedger(b *testing.B) {
 		b.ReportMetric(float64(m.HeapAlloc>>20), "MiB")
 	})
 	runtime.KeepAlive(r)
+}
+
+func TestANodeIsMissingFromItsFenceUntilItIsBackOrADayHasPassed(t *testing.T) {
+	r := newRig(DefaultLimits)
+	expect := func(want string) {
+		t.Helper()
+		c := read(r.Snapshot())
+		if r.Ledger, _ = c.load(); r.Ledger == nil {
+			t.Fatal("the snapshot does not load")
+		}
+		var got []string
+		for more, after := true, ""; more; {
+			var page []Node
+			page, more = r.Snapshot().Missing("n", after, 1)
+			for _, n := range page {
+				got, after = append(got, fmt.Sprint(n.Name, " ", r.Now().At-n.FencedAt, " ", n.Lost())), n.Name
+			}
+		}
+		if strings.Join(got, ", ") != want || r.Missing() != len(got) {
+			t.Fatalf("got %d: %q, want %q", r.Missing(), got, want)
+		}
+	}
+	pass := func(d time.Duration) {
+		for range d / MaxGap {
+			r.apply(MaxGap, r.sign(Batch{Tick: &Tick{}}))
+		}
+	}
+	r.attach("n0")
+	r.do(Batch{Detaches: []grant.Epoch{r.attach("n1"), r.attach("n2")}})
+	pass(time.Second)
+	expect("n1 1s false, n2 1s false")
+	pass(time.Minute)
+	expect("n1 1m1s true, n2 1m1s true")
+	if v := r.do(Batch{Attaches: []Attach{{Node: "n1", Machine: "another"}}}).Attaches[0].Verdict; v != Done {
+		t.Errorf("a lost node's name is still taken: %v", v)
+	}
+	pass(KeepLost - 2*time.Minute)
+	expect("n2 23h59m1s true")
+	pass(forgetEvery + time.Minute)
+	expect("")
+}
+
+func TestABrokersLastTickFencesItAndItsLinks(t *testing.T) {
+	r := newRig(DefaultLimits)
+	r.attach("n")
+	r.do(Batch{Tick: &Tick{Last: true}})
+	if n, _ := r.Node("n"); len(r.Peers()) != 0 || n.Broker != 0 || n.LostAt < RenewWindow+grant.DefaultLease.Expiry {
+		t.Errorf("left are %+v and %+v", r.Peers(), n)
+	}
+	if v := r.do(Batch{Tick: &Tick{}}).Verdict; v != Fenced {
+		t.Errorf("its next tick got %v", v)
+	}
 }

@@ -12,10 +12,16 @@ import (
 	"sublet.example/sublet/internal/link"
 )
 
-// lostPerEntry keeps one entry short when thousands of nodes are lost together. The rest wait for the next entries.
-const lostPerEntry = 256
+const (
+	// lostPerEntry keeps one entry short when thousands of nodes are lost together. The rest wait for the next entries.
+	lostPerEntry = 256
+	// KeepLost is how long a lost node is remembered, so that an operator can ask which are missing.
+	KeepLost = 24 * time.Hour
+	// forgetEvery is how often the nodes that are past KeepLost are looked for.
+	forgetEvery = 10 * time.Minute
+)
 
-// Node is a node's newest link. A node that has been reported lost is forgotten.
+// Node is a node's newest link.
 type Node struct {
 	Name, Machine string
 	Incarnation   link.Incarnation
@@ -23,8 +29,12 @@ type Node struct {
 	Epoch         grant.Epoch
 	Since         grant.Epoch   // Every link from this one on was to the same agent incarnation.
 	Broker        BrokerID      // Zero once the link is fenced.
-	LostAt        time.Duration // Once the link is fenced: when no container can be left on the node.
+	LostAt        time.Duration // Once the link is fenced: when no container can be left on the node. Zero after that.
+	FencedAt      time.Duration // Once the link is fenced: when that was.
 }
+
+// Lost reports whether the node's containers have been reported lost. No rule reads such a node.
+func (n Node) Lost() bool { return n.Broker == 0 && n.LostAt == 0 }
 
 type node struct {
 	Node
@@ -43,6 +53,7 @@ func (l *Ledger) addNode(n Node) slot {
 func (l *Ledger) attach(broker BrokerID, a *Attach) Attached {
 	s, known := l.byName[a.Node]
 	if !known {
+		l.forgetLost(a.Node)
 		s = l.addNode(Node{Name: a.Node, Machine: a.Machine})
 	}
 	n := l.nodes.edit(s)
@@ -60,7 +71,7 @@ func (l *Ledger) attach(broker BrokerID, a *Attach) Attached {
 		l.unindexLink(s)
 	}
 	n.Incarnation, n.Attempt, n.Epoch = a.Incarnation, a.Attempt, grant.Epoch(l.next())
-	n.Broker, n.LostAt = broker, 0
+	n.Broker, n.LostAt, n.FencedAt = broker, 0, 0
 	if !sameAgent {
 		n.Since = n.Epoch
 	}
@@ -93,7 +104,7 @@ func (l *Ledger) fence(s slot) {
 	now := l.head.Now.At
 	wait := max(RenewWindow+l.Policy().LongestLease, l.head.OldLeasesEnd-now) + KillTime
 	n := l.nodes.edit(s)
-	n.Broker, n.LostAt = 0, now+wait+wait/50
+	n.Broker, n.LostAt, n.FencedAt = 0, now+wait+wait/50, now
 	heap.Push(&l.losing, deadline{n.LostAt, n.Epoch, s})
 }
 
@@ -108,9 +119,30 @@ func (l *Ledger) reportLostNodes() {
 		for _, r := range l.liveOn(d.node) {
 			l.end(r, container.End{Reason: container.NodeLost, Detail: "the node stayed silent until its lease had expired"})
 		}
-		delete(l.byName, n.Name)
-		l.nodes.remove(d.node)
+		l.markLost(d.node)
 		lost++
+	}
+}
+
+func (l *Ledger) markLost(s slot) {
+	n := l.nodes.edit(s)
+	n.LostAt = 0
+	delete(l.byName, n.Name)
+	l.lost[n.Name] = s
+}
+
+func (l *Ledger) forgetLost(name string) {
+	if s, ok := l.lost[name]; ok {
+		delete(l.lost, name)
+		l.nodes.remove(s)
+	}
+}
+
+func (l *Ledger) forgetLongLost() {
+	for name, s := range l.lost {
+		if l.head.Now.At-l.nodes.at(s).FencedAt >= KeepLost {
+			l.forgetLost(name)
+		}
 	}
 }
 

@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"unique"
 
 	"sublet.example/sublet/api"
@@ -16,16 +17,31 @@ func (l *Ledger) Cluster() grant.ClusterID { return l.head.Cluster }
 // Now returns the ledger's clock.
 func (l *Ledger) Now() api.Stamp { return l.head.Now }
 
-// Size returns how many nodes and records the ledger holds.
+// Size returns how many nodes that are not lost, and how many records, the ledger holds.
 func (l *Ledger) Size() (nodes, records int) { return len(l.byName), len(l.byID) }
 
-// Node returns a node's newest link.
+// Node returns a node's newest link, unless it is lost.
 func (l *Ledger) Node(name string) (Node, bool) {
 	s, ok := l.byName[name]
 	if !ok {
 		return Node{}, false
 	}
 	return l.nodes.at(s).Node, true
+}
+
+// Missing returns how many nodes have no link, of those that had one within [KeepLost].
+func (l *Ledger) Missing() int { return len(l.byName) - len(l.byEpoch) + len(l.lost) }
+
+// Missing returns the first limit nodes without a link whose names have a prefix and come after another name,
+// and whether there are more.
+func (s *Snapshot) Missing(prefix, after string, limit int) (page []Node, more bool) {
+	for n := range s.Nodes() {
+		if n.Broker == 0 && n.Name > after && strings.HasPrefix(n.Name, prefix) {
+			page = append(page, n)
+		}
+	}
+	slices.SortFunc(page, func(a, b Node) int { return cmp.Compare(a.Name, b.Name) })
+	return page[:min(len(page), limit)], len(page) > limit
 }
 
 // Owner returns the broker that holds a node's open link.

@@ -98,12 +98,16 @@ func (ld *Loader) AddNode(n Node) error {
 	l := ld.l
 	_, named := l.byName[n.Name]
 	_, linked := l.byEpoch[n.Epoch]
-	if named || linked || n.Epoch == 0 || n.Broker != 0 && l.broker(n.Broker) == nil {
+	_, lost := l.lost[n.Name]
+	if named || linked || lost || n.Epoch == 0 || n.Broker != 0 && l.broker(n.Broker) == nil {
 		return fmt.Errorf("node %q is repeated, or has an impossible link", n.Name)
 	}
-	if s := l.addNode(n); n.Broker != 0 {
+	switch s := l.addNode(n); {
+	case n.Broker != 0:
 		l.indexLink(s)
-	} else {
+	case n.Lost():
+		l.markLost(s)
+	default:
 		heap.Push(&l.losing, deadline{n.LostAt, n.Epoch, s})
 	}
 	return nil

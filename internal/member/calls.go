@@ -99,6 +99,18 @@ func (c *Client) Owners(ctx context.Context, nodes []string) ([]api.Broker, erro
 	return apipb.Each(m.GetOwners(), addressFrom), err
 }
 
+// CountMissing is [ledger.Ledger.Missing].
+func (c *Client) CountMissing(ctx context.Context) (int, error) {
+	m, err := ask(ctx, c, ledgerClient.Missing, &pb.MissingRequest{})
+	return int(m.GetCount()), err
+}
+
+// ListMissing is [ledger.Snapshot.Missing], with the ledger's clock.
+func (c *Client) ListMissing(ctx context.Context, prefix, after string, limit int) (page []ledger.Node, more bool, now api.Stamp, err error) {
+	m, err := ask(ctx, c, ledgerClient.Missing, &pb.MissingRequest{Prefix: prefix, After: after, Limit: pageLimit(limit)})
+	return apipb.Each(m.GetNodes(), nodeFrom), m.GetMore(), stampFrom(m.GetNow()), err
+}
+
 // Overview is all of the ledger that is small.
 type Overview struct {
 	Cluster        grant.ClusterID

@@ -170,6 +170,18 @@ func (s service) Owners(ctx context.Context, r *pb.OwnersRequest) (*pb.OwnersRes
 	})
 }
 
+func (s service) Missing(ctx context.Context, r *pb.MissingRequest) (*pb.MissingResponse, error) {
+	var response pb.MissingResponse
+	if r.GetLimit() == 0 {
+		return &response, s.current(ctx, func(l *ledger.Ledger) { response.Count = int64(l.Missing()) })
+	}
+	return &response, s.frozen(ctx, func(snapshot *ledger.Snapshot) error {
+		page, more := snapshot.Missing(r.GetPrefix(), r.GetAfter(), pageSize(r.GetLimit()))
+		response.Nodes, response.More, response.Now = apipb.Each(page, nodeTo), more, stampTo(snapshot.Head.Now)
+		return nil
+	})
+}
+
 func (s service) Overview(ctx context.Context, _ *pb.OverviewRequest) (*pb.OverviewResponse, error) {
 	var response *pb.OverviewResponse
 	err := s.current(ctx, func(l *ledger.Ledger) {

@@ -14,6 +14,7 @@ import (
 	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/broker"
+	"sublet.example/sublet/internal/ledger"
 	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/internal/policy"
 	"sublet.example/sublet/mono"
@@ -161,6 +162,26 @@ func (s operatorAPI) ListNodes(ctx context.Context, r *pb.ListNodesRequest) (*pb
 		},
 	}.fleet(ctx, s.server)
 	return &pb.ListNodesResponse{Nodes: p.rows, NextPageToken: p.next, MissingBrokers: p.missing}, err
+}
+
+func (s operatorAPI) ListMissingNodes(ctx context.Context, r *pb.ListMissingNodesRequest) (*pb.ListMissingNodesResponse, error) {
+	size, err := pageSize(r.GetPageSize())
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
+	defer cancel()
+	var response pb.ListMissingNodesResponse
+	return &response, inTurn(ctx, s.allowance(ctx).recordScans, func() error {
+		page, more, now, err := s.ledger.ListMissing(ctx, r.GetNamePrefix(), r.GetPageToken(), size)
+		response.Nodes = apipb.Each(page, func(n ledger.Node) *pb.MissingNode {
+			return &pb.MissingNode{Name: n.Name, Machine: n.Machine, MissingFor: durationpb.New(now.At - n.FencedAt), Lost: n.Lost()}
+		})
+		if more {
+			response.NextPageToken = page[len(page)-1].Name
+		}
+		return err
+	})
 }
 
 func isBound(name string) bool {

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"sublet.example/sublet/api/apipb"
+	"sublet.example/sublet/internal/member"
 	"sublet.example/sublet/internal/pki"
 	pb "sublet.example/sublet/proto/sublet/v1"
 )
@@ -181,4 +182,40 @@ func TestAReadOfLogsEndsWhenTheNodeLeavesABrokerThatDoesNotAnswer(t *testing.T) 
 	time.AfterFunc(ownerPoll, owner.stop)
 	_, err := c.as(asked, pki.Operator).ReadLogs(ctx, &pb.ReadLogsRequest{Id: "a"})
 	equal(t, fmt.Sprint(err), connect.CodeOf(err), connect.CodeUnavailable)
+}
+
+func TestABrokerThatLeavesCleanlyIsNoProblem(t *testing.T) {
+	c := newCluster(t, 1)
+	leaver := c.addBroker(func(o *Options) { o.Grace = patience })
+	viewer := c.as(c.brokers[0], pki.Viewer)
+	var stopping sync.WaitGroup
+	stopping.Go(leaver.stop)
+	defer stopping.Wait()
+	c.eventually("it has said that it is leaving, or has left", func() bool {
+		brokers := must(viewer.GetStatus(t.Context(), &pb.GetStatusRequest{})).GetBrokers()
+		return len(brokers) == 1 || brokers[1].GetLeaving()
+	})
+	stopping.Wait()
+	ledger := must(member.NewClient(member.ClientOptions{Members: c.members, Credentials: c.ca.Credentials(pki.Broker, "test")}))
+	defer ledger.Close()
+	equal(t, "brokers that the ledger lists", len(must(ledger.Overview(t.Context())).Peers), 1)
+}
+
+func TestNodesThatLostTheirLinkAreCountedAndListed(t *testing.T) {
+	c := newCluster(t, 2)
+	c.addNodes(1, nil, c.brokers[0])
+	frozen := c.addNodes(3, nil, c.brokers[1])
+	c.schedule(c.brokers[0]).grants(4)
+	for _, n := range frozen {
+		n.Lock()
+		defer n.Unlock()
+	}
+	viewer := c.as(c.brokers[0], pki.Viewer)
+	c.eventually("three are missing", func() bool {
+		return must(viewer.GetStatus(t.Context(), &pb.GetStatusRequest{})).GetMissingNodes() == 3
+	})
+	first := must(viewer.ListMissingNodes(t.Context(), &pb.ListMissingNodesRequest{PageSize: 2}))
+	rest := must(viewer.ListMissingNodes(t.Context(), &pb.ListMissingNodesRequest{PageSize: 2, PageToken: first.GetNextPageToken()}))
+	names := apipb.Each(append(first.GetNodes(), rest.GetNodes()...), (*pb.MissingNode).GetName)
+	equal(t, "the pages", fmt.Sprint(names, rest.GetNextPageToken()), "[n0001 n0002 n0003]")
 }

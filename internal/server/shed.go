@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"sublet.example/sublet/internal/broker"
 	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/internal/wire"
 	"sublet.example/sublet/mono"
@@ -17,6 +18,8 @@ const (
 	// One that is shutting down moves 2,000 a second.
 	leaveEvery = 100 * time.Millisecond
 	leaveMoves = 200
+	// signOffWithin keeps a broker that can't reach the ledger from waiting out its whole grace.
+	signOffWithin = 2 * time.Second
 	// settleFor is how long a broker must have been ready before it is given links that are well where they are.
 	settleFor = 5 * time.Second
 )
@@ -46,6 +49,19 @@ func (s *server) leave(ctx context.Context) {
 	s.log.Info("broker shutting down", "links", s.status().Links)
 	for ctx.Err() == nil && s.shed(ctx, leaveMoves) {
 		_, _ = await(ctx, time.After(leaveEvery))
+	}
+	s.signOff(ctx)
+}
+
+// signOff takes this broker off the ledger's list, and goes on answering until the others have heard of that.
+func (s *server) signOff(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, signOffWithin)
+	defer cancel()
+	for left := false; !left && ctx.Err() == nil; _, _ = await(ctx, time.After(broker.TickEvery)) {
+		s.with(func(mono.Time) {
+			s.core.Leave()
+			left = s.core.Left()
+		})
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -22,14 +23,20 @@ func (s operatorAPI) GetStatus(ctx context.Context, r *pb.GetStatusRequest) (*pb
 	if callerOf(ctx).local {
 		return s.ownStatus(), nil
 	}
-	members := make(chan member.Status, 1)
-	go func() {
-		ctx, cancel := context.WithTimeout(ctx, fanOutTimeout)
-		defer cancel()
-		members <- s.ledger.Status(ctx)
-	}()
-	response, ledger := s.fleetStatus(ctx, r), <-members
-	response.Members, response.LedgerProblems = apipb.Each(ledger, memberTo), ledger.Problems()
+	asking, cancel := context.WithTimeout(ctx, fanOutTimeout)
+	defer cancel()
+	var members member.Status
+	var missing *uint32
+	var ledger sync.WaitGroup
+	ledger.Go(func() { members = s.ledger.Status(asking) })
+	ledger.Go(func() {
+		if n, err := s.ledger.CountMissing(asking); err == nil {
+			missing = new(uint32(n))
+		}
+	})
+	response := s.fleetStatus(ctx, r)
+	ledger.Wait()
+	response.Members, response.LedgerProblems, response.MissingNodes = apipb.Each(members, memberTo), members.Problems(), missing
 	return response, nil
 }
 
@@ -61,7 +68,7 @@ func (s *server) fleetStatus(ctx context.Context, r *pb.GetStatusRequest) *pb.Ge
 func (s *server) ownStatus() *pb.GetStatusResponse {
 	own := &pb.BrokerStatus{
 		Name: s.opts.Name, Address: s.opts.Address, Ready: true, MaxLinks: uint32(s.opts.MaxLinks),
-		Uptime: durationpb.New(time.Since(s.began)),
+		Uptime: durationpb.New(time.Since(s.began)), Leaving: s.leaving.Load(),
 	}
 	response := &pb.GetStatusResponse{AnsweredBy: s.opts.Name, Brokers: []*pb.BrokerStatus{own}}
 	var status broker.Status

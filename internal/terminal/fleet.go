@@ -34,6 +34,9 @@ func Status(w io.Writer, s *pb.GetStatusResponse) error {
 	fmt.Fprintln(w)
 	Line(w, "Cluster %s, as %s sees it: %s, policy version %d.",
 		cmp.Or(s.GetCluster(), "unknown"), s.GetAnsweredBy(), explain.Plural(s.GetTotals().GetNodes(), "node"), s.GetPolicyVersion())
+	if n := s.GetMissingNodes(); n > 0 {
+		Line(w, "Missing: %s that had a link within the last day. See 'sublet nodes --missing'.", explain.Plural(n, "node"))
+	}
 	return Sections(w, splitTable(explain.SplitOf(s.GetTotals())), poolTable(s.GetPools()), brokerTable(s.GetBrokers()), memberTable(s.GetMembers()))
 }
 
@@ -88,6 +91,19 @@ func Nodes(w io.Writer, nodes []*pb.Node) error {
 	for _, n := range nodes {
 		t.Row(n.GetName(), n.GetPool(), pair(n.GetCapacity()), pair(n.GetServices()), pair(n.GetGrant().GetTarget()),
 			pair(n.GetGrant().GetAllocated()), n.GetContainers(), explain.Percent(n.GetPressure(), 1), explain.NodeOf(n).Bound())
+	}
+	return t.Print(w)
+}
+
+// MissingNodes prints a row for each node that has lost its link.
+func MissingNodes(w io.Writer, nodes []*pb.MissingNode) error {
+	t := NewTable("NODE", "MISSING", "CONTAINERS")
+	for _, n := range nodes {
+		fate := "may be running"
+		if n.GetLost() {
+			fate = "reported lost"
+		}
+		t.Row(n.GetName(), explain.Span(n.GetMissingFor().AsDuration()), fate)
 	}
 	return t.Print(w)
 }

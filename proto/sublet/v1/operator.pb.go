@@ -76,8 +76,10 @@ type GetStatusResponse struct {
 	PolicyVersion uint64  `protobuf:"varint,7,opt,name=policy_version,json=policyVersion,proto3" json:"policy_version,omitempty"`
 	// What an operator should know of the ledger, worst first. A healthy one has none.
 	LedgerProblems []string `protobuf:"bytes,8,rep,name=ledger_problems,json=ledgerProblems,proto3" json:"ledger_problems,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// How many nodes ListMissingNodes has. Unset if the ledger did not answer.
+	MissingNodes  *uint32 `protobuf:"varint,9,opt,name=missing_nodes,json=missingNodes,proto3,oneof" json:"missing_nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -166,6 +168,13 @@ func (x *GetStatusResponse) GetLedgerProblems() []string {
 	return nil
 }
 
+func (x *GetStatusResponse) GetMissingNodes() uint32 {
+	if x != nil && x.MissingNodes != nil {
+		return *x.MissingNodes
+	}
+	return 0
+}
+
 // One broker.
 type BrokerStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -183,7 +192,9 @@ type BrokerStatus struct {
 	LastTick *durationpb.Duration `protobuf:"bytes,8,opt,name=last_tick,json=lastTick,proto3" json:"last_tick,omitempty"`
 	Uptime   *durationpb.Duration `protobuf:"bytes,9,opt,name=uptime,proto3" json:"uptime,omitempty"`
 	// The ends that its nodes have reported since it started, by reason, such as "reclaimed_memory".
-	Ends          map[string]uint64 `protobuf:"bytes,10,rep,name=ends,proto3" json:"ends,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Ends map[string]uint64 `protobuf:"bytes,10,rep,name=ends,proto3" json:"ends,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// It was asked to shut down, and is handing its links to the others.
+	Leaving       bool `protobuf:"varint,11,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -286,6 +297,13 @@ func (x *BrokerStatus) GetEnds() map[string]uint64 {
 		return x.Ends
 	}
 	return nil
+}
+
+func (x *BrokerStatus) GetLeaving() bool {
+	if x != nil {
+		return x.Leaving
+	}
+	return false
 }
 
 // One member of the ledger.
@@ -1044,6 +1062,191 @@ func (x *ListNodesResponse) GetMissingBrokers() []string {
 	return nil
 }
 
+// A node that has lost its link.
+type MissingNode struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Machine string                 `protobuf:"bytes,2,opt,name=machine,proto3" json:"machine,omitempty"`
+	// How long ago its link was fenced, not counting any time in which the ledger had no leader.
+	MissingFor *durationpb.Duration `protobuf:"bytes,3,opt,name=missing_for,json=missingFor,proto3" json:"missing_for,omitempty"`
+	// Its containers have been reported lost. Until then they may still be running.
+	Lost          bool `protobuf:"varint,4,opt,name=lost,proto3" json:"lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MissingNode) Reset() {
+	*x = MissingNode{}
+	mi := &file_sublet_v1_operator_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MissingNode) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MissingNode) ProtoMessage() {}
+
+func (x *MissingNode) ProtoReflect() protoreflect.Message {
+	mi := &file_sublet_v1_operator_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MissingNode.ProtoReflect.Descriptor instead.
+func (*MissingNode) Descriptor() ([]byte, []int) {
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *MissingNode) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *MissingNode) GetMachine() string {
+	if x != nil {
+		return x.Machine
+	}
+	return ""
+}
+
+func (x *MissingNode) GetMissingFor() *durationpb.Duration {
+	if x != nil {
+		return x.MissingFor
+	}
+	return nil
+}
+
+func (x *MissingNode) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
+}
+
+type ListMissingNodesRequest struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	NamePrefix string                 `protobuf:"bytes,1,opt,name=name_prefix,json=namePrefix,proto3" json:"name_prefix,omitempty"`
+	// Zero means 500. At most 10,000.
+	PageSize      uint32 `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageToken     string `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListMissingNodesRequest) Reset() {
+	*x = ListMissingNodesRequest{}
+	mi := &file_sublet_v1_operator_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListMissingNodesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListMissingNodesRequest) ProtoMessage() {}
+
+func (x *ListMissingNodesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_sublet_v1_operator_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListMissingNodesRequest.ProtoReflect.Descriptor instead.
+func (*ListMissingNodesRequest) Descriptor() ([]byte, []int) {
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ListMissingNodesRequest) GetNamePrefix() string {
+	if x != nil {
+		return x.NamePrefix
+	}
+	return ""
+}
+
+func (x *ListMissingNodesRequest) GetPageSize() uint32 {
+	if x != nil {
+		return x.PageSize
+	}
+	return 0
+}
+
+func (x *ListMissingNodesRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+type ListMissingNodesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Nodes []*MissingNode         `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// Empty on the last page.
+	NextPageToken string `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListMissingNodesResponse) Reset() {
+	*x = ListMissingNodesResponse{}
+	mi := &file_sublet_v1_operator_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListMissingNodesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListMissingNodesResponse) ProtoMessage() {}
+
+func (x *ListMissingNodesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_sublet_v1_operator_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListMissingNodesResponse.ProtoReflect.Descriptor instead.
+func (*ListMissingNodesResponse) Descriptor() ([]byte, []int) {
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ListMissingNodesResponse) GetNodes() []*MissingNode {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *ListMissingNodesResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
 type GetNodeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1053,7 +1256,7 @@ type GetNodeRequest struct {
 
 func (x *GetNodeRequest) Reset() {
 	*x = GetNodeRequest{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[9]
+	mi := &file_sublet_v1_operator_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1065,7 +1268,7 @@ func (x *GetNodeRequest) String() string {
 func (*GetNodeRequest) ProtoMessage() {}
 
 func (x *GetNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[9]
+	mi := &file_sublet_v1_operator_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1078,7 +1281,7 @@ func (x *GetNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeRequest) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{9}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetNodeRequest) GetName() string {
@@ -1097,7 +1300,7 @@ type GetNodeResponse struct {
 
 func (x *GetNodeResponse) Reset() {
 	*x = GetNodeResponse{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[10]
+	mi := &file_sublet_v1_operator_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1312,7 @@ func (x *GetNodeResponse) String() string {
 func (*GetNodeResponse) ProtoMessage() {}
 
 func (x *GetNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[10]
+	mi := &file_sublet_v1_operator_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1325,7 @@ func (x *GetNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeResponse.ProtoReflect.Descriptor instead.
 func (*GetNodeResponse) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{10}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetNodeResponse) GetNode() *Node {
@@ -1142,7 +1345,7 @@ type GetHeatMapRequest struct {
 
 func (x *GetHeatMapRequest) Reset() {
 	*x = GetHeatMapRequest{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[11]
+	mi := &file_sublet_v1_operator_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1154,7 +1357,7 @@ func (x *GetHeatMapRequest) String() string {
 func (*GetHeatMapRequest) ProtoMessage() {}
 
 func (x *GetHeatMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[11]
+	mi := &file_sublet_v1_operator_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1167,7 +1370,7 @@ func (x *GetHeatMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHeatMapRequest.ProtoReflect.Descriptor instead.
 func (*GetHeatMapRequest) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{11}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetHeatMapRequest) GetPool() string {
@@ -1196,7 +1399,7 @@ type GetHeatMapResponse struct {
 
 func (x *GetHeatMapResponse) Reset() {
 	*x = GetHeatMapResponse{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[12]
+	mi := &file_sublet_v1_operator_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1208,7 +1411,7 @@ func (x *GetHeatMapResponse) String() string {
 func (*GetHeatMapResponse) ProtoMessage() {}
 
 func (x *GetHeatMapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[12]
+	mi := &file_sublet_v1_operator_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1221,7 +1424,7 @@ func (x *GetHeatMapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHeatMapResponse.ProtoReflect.Descriptor instead.
 func (*GetHeatMapResponse) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{12}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetHeatMapResponse) GetNodes() []string {
@@ -1262,7 +1465,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[13]
+	mi := &file_sublet_v1_operator_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1274,7 +1477,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[13]
+	mi := &file_sublet_v1_operator_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1287,7 +1490,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{13}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Policy) GetVersion() uint64 {
@@ -1334,7 +1537,7 @@ type PolicyResponse struct {
 
 func (x *PolicyResponse) Reset() {
 	*x = PolicyResponse{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[14]
+	mi := &file_sublet_v1_operator_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1346,7 +1549,7 @@ func (x *PolicyResponse) String() string {
 func (*PolicyResponse) ProtoMessage() {}
 
 func (x *PolicyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[14]
+	mi := &file_sublet_v1_operator_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1359,7 +1562,7 @@ func (x *PolicyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PolicyResponse.ProtoReflect.Descriptor instead.
 func (*PolicyResponse) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{14}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PolicyResponse) GetPolicy() *Policy {
@@ -1379,7 +1582,7 @@ type GetPolicyRequest struct {
 
 func (x *GetPolicyRequest) Reset() {
 	*x = GetPolicyRequest{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[15]
+	mi := &file_sublet_v1_operator_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1391,7 +1594,7 @@ func (x *GetPolicyRequest) String() string {
 func (*GetPolicyRequest) ProtoMessage() {}
 
 func (x *GetPolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[15]
+	mi := &file_sublet_v1_operator_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1404,7 +1607,7 @@ func (x *GetPolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPolicyRequest.ProtoReflect.Descriptor instead.
 func (*GetPolicyRequest) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{15}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetPolicyRequest) GetVersion() uint64 {
@@ -1422,7 +1625,7 @@ type ListPoliciesRequest struct {
 
 func (x *ListPoliciesRequest) Reset() {
 	*x = ListPoliciesRequest{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[16]
+	mi := &file_sublet_v1_operator_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1434,7 +1637,7 @@ func (x *ListPoliciesRequest) String() string {
 func (*ListPoliciesRequest) ProtoMessage() {}
 
 func (x *ListPoliciesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[16]
+	mi := &file_sublet_v1_operator_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1447,7 +1650,7 @@ func (x *ListPoliciesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPoliciesRequest.ProtoReflect.Descriptor instead.
 func (*ListPoliciesRequest) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{16}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{19}
 }
 
 type ListPoliciesResponse struct {
@@ -1459,7 +1662,7 @@ type ListPoliciesResponse struct {
 
 func (x *ListPoliciesResponse) Reset() {
 	*x = ListPoliciesResponse{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[17]
+	mi := &file_sublet_v1_operator_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1471,7 +1674,7 @@ func (x *ListPoliciesResponse) String() string {
 func (*ListPoliciesResponse) ProtoMessage() {}
 
 func (x *ListPoliciesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[17]
+	mi := &file_sublet_v1_operator_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1484,7 +1687,7 @@ func (x *ListPoliciesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPoliciesResponse.ProtoReflect.Descriptor instead.
 func (*ListPoliciesResponse) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{17}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListPoliciesResponse) GetPolicies() []*Policy {
@@ -1505,7 +1708,7 @@ type PreviewPolicyRequest struct {
 
 func (x *PreviewPolicyRequest) Reset() {
 	*x = PreviewPolicyRequest{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[18]
+	mi := &file_sublet_v1_operator_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1517,7 +1720,7 @@ func (x *PreviewPolicyRequest) String() string {
 func (*PreviewPolicyRequest) ProtoMessage() {}
 
 func (x *PreviewPolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[18]
+	mi := &file_sublet_v1_operator_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1530,7 +1733,7 @@ func (x *PreviewPolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreviewPolicyRequest.ProtoReflect.Descriptor instead.
 func (*PreviewPolicyRequest) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{18}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PreviewPolicyRequest) GetSource() string {
@@ -1558,7 +1761,7 @@ type PreviewPolicyResponse struct {
 
 func (x *PreviewPolicyResponse) Reset() {
 	*x = PreviewPolicyResponse{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[19]
+	mi := &file_sublet_v1_operator_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1570,7 +1773,7 @@ func (x *PreviewPolicyResponse) String() string {
 func (*PreviewPolicyResponse) ProtoMessage() {}
 
 func (x *PreviewPolicyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[19]
+	mi := &file_sublet_v1_operator_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1583,7 +1786,7 @@ func (x *PreviewPolicyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreviewPolicyResponse.ProtoReflect.Descriptor instead.
 func (*PreviewPolicyResponse) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{19}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PreviewPolicyResponse) GetImpacts() []*Impact {
@@ -1623,7 +1826,7 @@ type Impact struct {
 
 func (x *Impact) Reset() {
 	*x = Impact{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[20]
+	mi := &file_sublet_v1_operator_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1635,7 +1838,7 @@ func (x *Impact) String() string {
 func (*Impact) ProtoMessage() {}
 
 func (x *Impact) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[20]
+	mi := &file_sublet_v1_operator_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1648,7 +1851,7 @@ func (x *Impact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Impact.ProtoReflect.Descriptor instead.
 func (*Impact) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{20}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Impact) GetPool() string {
@@ -1720,7 +1923,7 @@ type SetPolicyRequest struct {
 
 func (x *SetPolicyRequest) Reset() {
 	*x = SetPolicyRequest{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[21]
+	mi := &file_sublet_v1_operator_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1732,7 +1935,7 @@ func (x *SetPolicyRequest) String() string {
 func (*SetPolicyRequest) ProtoMessage() {}
 
 func (x *SetPolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[21]
+	mi := &file_sublet_v1_operator_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1745,7 +1948,7 @@ func (x *SetPolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPolicyRequest.ProtoReflect.Descriptor instead.
 func (*SetPolicyRequest) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{21}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SetPolicyRequest) GetSource() string {
@@ -1782,7 +1985,7 @@ type RollBackPolicyRequest struct {
 
 func (x *RollBackPolicyRequest) Reset() {
 	*x = RollBackPolicyRequest{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[22]
+	mi := &file_sublet_v1_operator_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1794,7 +1997,7 @@ func (x *RollBackPolicyRequest) String() string {
 func (*RollBackPolicyRequest) ProtoMessage() {}
 
 func (x *RollBackPolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[22]
+	mi := &file_sublet_v1_operator_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1807,7 +2010,7 @@ func (x *RollBackPolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollBackPolicyRequest.ProtoReflect.Descriptor instead.
 func (*RollBackPolicyRequest) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{22}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RollBackPolicyRequest) GetVersion() uint64 {
@@ -1843,7 +2046,7 @@ type CordonRequest struct {
 
 func (x *CordonRequest) Reset() {
 	*x = CordonRequest{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[23]
+	mi := &file_sublet_v1_operator_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1855,7 +2058,7 @@ func (x *CordonRequest) String() string {
 func (*CordonRequest) ProtoMessage() {}
 
 func (x *CordonRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[23]
+	mi := &file_sublet_v1_operator_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1868,7 +2071,7 @@ func (x *CordonRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CordonRequest.ProtoReflect.Descriptor instead.
 func (*CordonRequest) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{23}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CordonRequest) GetNodes() []string {
@@ -1904,7 +2107,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[24]
+	mi := &file_sublet_v1_operator_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1916,7 +2119,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[24]
+	mi := &file_sublet_v1_operator_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1929,7 +2132,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{24}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DrainRequest) GetNodes() []string {
@@ -1964,7 +2167,7 @@ type UncordonRequest struct {
 
 func (x *UncordonRequest) Reset() {
 	*x = UncordonRequest{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[25]
+	mi := &file_sublet_v1_operator_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1976,7 +2179,7 @@ func (x *UncordonRequest) String() string {
 func (*UncordonRequest) ProtoMessage() {}
 
 func (x *UncordonRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[25]
+	mi := &file_sublet_v1_operator_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1989,7 +2192,7 @@ func (x *UncordonRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UncordonRequest.ProtoReflect.Descriptor instead.
 func (*UncordonRequest) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{25}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *UncordonRequest) GetNodes() []string {
@@ -2019,7 +2222,7 @@ type SetStopRequest struct {
 
 func (x *SetStopRequest) Reset() {
 	*x = SetStopRequest{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[26]
+	mi := &file_sublet_v1_operator_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2031,7 +2234,7 @@ func (x *SetStopRequest) String() string {
 func (*SetStopRequest) ProtoMessage() {}
 
 func (x *SetStopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[26]
+	mi := &file_sublet_v1_operator_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2044,7 +2247,7 @@ func (x *SetStopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetStopRequest.ProtoReflect.Descriptor instead.
 func (*SetStopRequest) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{26}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SetStopRequest) GetStop() bool {
@@ -2080,7 +2283,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[27]
+	mi := &file_sublet_v1_operator_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2092,7 +2295,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[27]
+	mi := &file_sublet_v1_operator_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2105,7 +2308,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{27}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RevokeRequest) GetSerials() []string {
@@ -2130,7 +2333,7 @@ type RevokeResponse struct {
 
 func (x *RevokeResponse) Reset() {
 	*x = RevokeResponse{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[28]
+	mi := &file_sublet_v1_operator_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2142,7 +2345,7 @@ func (x *RevokeResponse) String() string {
 func (*RevokeResponse) ProtoMessage() {}
 
 func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[28]
+	mi := &file_sublet_v1_operator_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2155,7 +2358,7 @@ func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeResponse) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{28}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{31}
 }
 
 type ListRevokedRequest struct {
@@ -2168,7 +2371,7 @@ type ListRevokedRequest struct {
 
 func (x *ListRevokedRequest) Reset() {
 	*x = ListRevokedRequest{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[29]
+	mi := &file_sublet_v1_operator_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2180,7 +2383,7 @@ func (x *ListRevokedRequest) String() string {
 func (*ListRevokedRequest) ProtoMessage() {}
 
 func (x *ListRevokedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[29]
+	mi := &file_sublet_v1_operator_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2193,7 +2396,7 @@ func (x *ListRevokedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevokedRequest.ProtoReflect.Descriptor instead.
 func (*ListRevokedRequest) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{29}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListRevokedRequest) GetKnownVersion() string {
@@ -2214,7 +2417,7 @@ type ListRevokedResponse struct {
 
 func (x *ListRevokedResponse) Reset() {
 	*x = ListRevokedResponse{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[30]
+	mi := &file_sublet_v1_operator_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2226,7 +2429,7 @@ func (x *ListRevokedResponse) String() string {
 func (*ListRevokedResponse) ProtoMessage() {}
 
 func (x *ListRevokedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[30]
+	mi := &file_sublet_v1_operator_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2239,7 +2442,7 @@ func (x *ListRevokedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevokedResponse.ProtoReflect.Descriptor instead.
 func (*ListRevokedResponse) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{30}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListRevokedResponse) GetSerials() []string {
@@ -2261,7 +2464,7 @@ var File_sublet_v1_operator_proto protoreflect.FileDescriptor
 const file_sublet_v1_operator_proto_rawDesc = "" +
 	"\n" +
 	"\x18sublet/v1/operator.proto\x12\tsublet.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15sublet/v1/types.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xd6\x02\n" +
+	"\x10GetStatusRequest\"\x92\x03\n" +
 	"\x11GetStatusResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1f\n" +
 	"\vanswered_by\x18\x02 \x01(\tR\n" +
@@ -2271,7 +2474,9 @@ const file_sublet_v1_operator_proto_rawDesc = "" +
 	"\x05pools\x18\x05 \x03(\v2\x0f.sublet.v1.PoolR\x05pools\x12)\n" +
 	"\x06totals\x18\x06 \x01(\v2\x11.sublet.v1.TotalsR\x06totals\x12%\n" +
 	"\x0epolicy_version\x18\a \x01(\x04R\rpolicyVersion\x12'\n" +
-	"\x0fledger_problems\x18\b \x03(\tR\x0eledgerProblems\"\x92\x03\n" +
+	"\x0fledger_problems\x18\b \x03(\tR\x0eledgerProblems\x12(\n" +
+	"\rmissing_nodes\x18\t \x01(\rH\x00R\fmissingNodes\x88\x01\x01B\x10\n" +
+	"\x0e_missing_nodes\"\xac\x03\n" +
 	"\fBrokerStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
@@ -2283,7 +2488,8 @@ const file_sublet_v1_operator_proto_rawDesc = "" +
 	"\tlast_tick\x18\b \x01(\v2\x19.google.protobuf.DurationR\blastTick\x121\n" +
 	"\x06uptime\x18\t \x01(\v2\x19.google.protobuf.DurationR\x06uptime\x125\n" +
 	"\x04ends\x18\n" +
-	" \x03(\v2!.sublet.v1.BrokerStatus.EndsEntryR\x04ends\x1a7\n" +
+	" \x03(\v2!.sublet.v1.BrokerStatus.EndsEntryR\x04ends\x12\x18\n" +
+	"\aleaving\x18\v \x01(\bR\aleaving\x1a7\n" +
 	"\tEndsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xd2\x01\n" +
@@ -2375,7 +2581,22 @@ const file_sublet_v1_operator_proto_rawDesc = "" +
 	"\x11ListNodesResponse\x12%\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x0f.sublet.v1.NodeR\x05nodes\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12'\n" +
-	"\x0fmissing_brokers\x18\x03 \x03(\tR\x0emissingBrokers\"$\n" +
+	"\x0fmissing_brokers\x18\x03 \x03(\tR\x0emissingBrokers\"\x8b\x01\n" +
+	"\vMissingNode\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\amachine\x18\x02 \x01(\tR\amachine\x12:\n" +
+	"\vmissing_for\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\n" +
+	"missingFor\x12\x12\n" +
+	"\x04lost\x18\x04 \x01(\bR\x04lost\"v\n" +
+	"\x17ListMissingNodesRequest\x12\x1f\n" +
+	"\vname_prefix\x18\x01 \x01(\tR\n" +
+	"namePrefix\x12\x1b\n" +
+	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x03 \x01(\tR\tpageToken\"p\n" +
+	"\x18ListMissingNodesResponse\x12,\n" +
+	"\x05nodes\x18\x01 \x03(\v2\x16.sublet.v1.MissingNodeR\x05nodes\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"$\n" +
 	"\x0eGetNodeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"6\n" +
 	"\x0fGetNodeResponse\x12#\n" +
@@ -2448,10 +2669,11 @@ const file_sublet_v1_operator_proto_rawDesc = "" +
 	"\rknown_version\x18\x01 \x01(\tR\fknownVersion\"I\n" +
 	"\x13ListRevokedResponse\x12\x18\n" +
 	"\aserials\x18\x01 \x03(\tR\aserials\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\tR\aversion2\xe1\b\n" +
+	"\aversion\x18\x02 \x01(\tR\aversion2\xc3\t\n" +
 	"\x0fOperatorService\x12K\n" +
 	"\tGetStatus\x12\x1b.sublet.v1.GetStatusRequest\x1a\x1c.sublet.v1.GetStatusResponse\"\x03\x90\x02\x01\x12K\n" +
-	"\tListNodes\x12\x1b.sublet.v1.ListNodesRequest\x1a\x1c.sublet.v1.ListNodesResponse\"\x03\x90\x02\x01\x12E\n" +
+	"\tListNodes\x12\x1b.sublet.v1.ListNodesRequest\x1a\x1c.sublet.v1.ListNodesResponse\"\x03\x90\x02\x01\x12`\n" +
+	"\x10ListMissingNodes\x12\".sublet.v1.ListMissingNodesRequest\x1a#.sublet.v1.ListMissingNodesResponse\"\x03\x90\x02\x01\x12E\n" +
 	"\aGetNode\x12\x19.sublet.v1.GetNodeRequest\x1a\x1a.sublet.v1.GetNodeResponse\"\x03\x90\x02\x01\x12N\n" +
 	"\n" +
 	"GetHeatMap\x12\x1c.sublet.v1.GetHeatMapRequest\x1a\x1d.sublet.v1.GetHeatMapResponse\"\x03\x90\x02\x01\x12H\n" +
@@ -2479,126 +2701,133 @@ func file_sublet_v1_operator_proto_rawDescGZIP() []byte {
 	return file_sublet_v1_operator_proto_rawDescData
 }
 
-var file_sublet_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_sublet_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_sublet_v1_operator_proto_goTypes = []any{
-	(*GetStatusRequest)(nil),      // 0: sublet.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),     // 1: sublet.v1.GetStatusResponse
-	(*BrokerStatus)(nil),          // 2: sublet.v1.BrokerStatus
-	(*MemberStatus)(nil),          // 3: sublet.v1.MemberStatus
-	(*Pool)(nil),                  // 4: sublet.v1.Pool
-	(*Totals)(nil),                // 5: sublet.v1.Totals
-	(*Node)(nil),                  // 6: sublet.v1.Node
-	(*ListNodesRequest)(nil),      // 7: sublet.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),     // 8: sublet.v1.ListNodesResponse
-	(*GetNodeRequest)(nil),        // 9: sublet.v1.GetNodeRequest
-	(*GetNodeResponse)(nil),       // 10: sublet.v1.GetNodeResponse
-	(*GetHeatMapRequest)(nil),     // 11: sublet.v1.GetHeatMapRequest
-	(*GetHeatMapResponse)(nil),    // 12: sublet.v1.GetHeatMapResponse
-	(*Policy)(nil),                // 13: sublet.v1.Policy
-	(*PolicyResponse)(nil),        // 14: sublet.v1.PolicyResponse
-	(*GetPolicyRequest)(nil),      // 15: sublet.v1.GetPolicyRequest
-	(*ListPoliciesRequest)(nil),   // 16: sublet.v1.ListPoliciesRequest
-	(*ListPoliciesResponse)(nil),  // 17: sublet.v1.ListPoliciesResponse
-	(*PreviewPolicyRequest)(nil),  // 18: sublet.v1.PreviewPolicyRequest
-	(*PreviewPolicyResponse)(nil), // 19: sublet.v1.PreviewPolicyResponse
-	(*Impact)(nil),                // 20: sublet.v1.Impact
-	(*SetPolicyRequest)(nil),      // 21: sublet.v1.SetPolicyRequest
-	(*RollBackPolicyRequest)(nil), // 22: sublet.v1.RollBackPolicyRequest
-	(*CordonRequest)(nil),         // 23: sublet.v1.CordonRequest
-	(*DrainRequest)(nil),          // 24: sublet.v1.DrainRequest
-	(*UncordonRequest)(nil),       // 25: sublet.v1.UncordonRequest
-	(*SetStopRequest)(nil),        // 26: sublet.v1.SetStopRequest
-	(*RevokeRequest)(nil),         // 27: sublet.v1.RevokeRequest
-	(*RevokeResponse)(nil),        // 28: sublet.v1.RevokeResponse
-	(*ListRevokedRequest)(nil),    // 29: sublet.v1.ListRevokedRequest
-	(*ListRevokedResponse)(nil),   // 30: sublet.v1.ListRevokedResponse
-	nil,                           // 31: sublet.v1.BrokerStatus.EndsEntry
-	nil,                           // 32: sublet.v1.Pool.EndsEntry
-	nil,                           // 33: sublet.v1.Node.LabelsEntry
-	nil,                           // 34: sublet.v1.ListNodesRequest.LabelsEntry
-	(*durationpb.Duration)(nil),   // 35: google.protobuf.Duration
-	(*Resources)(nil),             // 36: sublet.v1.Resources
-	(*Grant)(nil),                 // 37: sublet.v1.Grant
-	(*timestamppb.Timestamp)(nil), // 38: google.protobuf.Timestamp
+	(*GetStatusRequest)(nil),         // 0: sublet.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),        // 1: sublet.v1.GetStatusResponse
+	(*BrokerStatus)(nil),             // 2: sublet.v1.BrokerStatus
+	(*MemberStatus)(nil),             // 3: sublet.v1.MemberStatus
+	(*Pool)(nil),                     // 4: sublet.v1.Pool
+	(*Totals)(nil),                   // 5: sublet.v1.Totals
+	(*Node)(nil),                     // 6: sublet.v1.Node
+	(*ListNodesRequest)(nil),         // 7: sublet.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),        // 8: sublet.v1.ListNodesResponse
+	(*MissingNode)(nil),              // 9: sublet.v1.MissingNode
+	(*ListMissingNodesRequest)(nil),  // 10: sublet.v1.ListMissingNodesRequest
+	(*ListMissingNodesResponse)(nil), // 11: sublet.v1.ListMissingNodesResponse
+	(*GetNodeRequest)(nil),           // 12: sublet.v1.GetNodeRequest
+	(*GetNodeResponse)(nil),          // 13: sublet.v1.GetNodeResponse
+	(*GetHeatMapRequest)(nil),        // 14: sublet.v1.GetHeatMapRequest
+	(*GetHeatMapResponse)(nil),       // 15: sublet.v1.GetHeatMapResponse
+	(*Policy)(nil),                   // 16: sublet.v1.Policy
+	(*PolicyResponse)(nil),           // 17: sublet.v1.PolicyResponse
+	(*GetPolicyRequest)(nil),         // 18: sublet.v1.GetPolicyRequest
+	(*ListPoliciesRequest)(nil),      // 19: sublet.v1.ListPoliciesRequest
+	(*ListPoliciesResponse)(nil),     // 20: sublet.v1.ListPoliciesResponse
+	(*PreviewPolicyRequest)(nil),     // 21: sublet.v1.PreviewPolicyRequest
+	(*PreviewPolicyResponse)(nil),    // 22: sublet.v1.PreviewPolicyResponse
+	(*Impact)(nil),                   // 23: sublet.v1.Impact
+	(*SetPolicyRequest)(nil),         // 24: sublet.v1.SetPolicyRequest
+	(*RollBackPolicyRequest)(nil),    // 25: sublet.v1.RollBackPolicyRequest
+	(*CordonRequest)(nil),            // 26: sublet.v1.CordonRequest
+	(*DrainRequest)(nil),             // 27: sublet.v1.DrainRequest
+	(*UncordonRequest)(nil),          // 28: sublet.v1.UncordonRequest
+	(*SetStopRequest)(nil),           // 29: sublet.v1.SetStopRequest
+	(*RevokeRequest)(nil),            // 30: sublet.v1.RevokeRequest
+	(*RevokeResponse)(nil),           // 31: sublet.v1.RevokeResponse
+	(*ListRevokedRequest)(nil),       // 32: sublet.v1.ListRevokedRequest
+	(*ListRevokedResponse)(nil),      // 33: sublet.v1.ListRevokedResponse
+	nil,                              // 34: sublet.v1.BrokerStatus.EndsEntry
+	nil,                              // 35: sublet.v1.Pool.EndsEntry
+	nil,                              // 36: sublet.v1.Node.LabelsEntry
+	nil,                              // 37: sublet.v1.ListNodesRequest.LabelsEntry
+	(*durationpb.Duration)(nil),      // 38: google.protobuf.Duration
+	(*Resources)(nil),                // 39: sublet.v1.Resources
+	(*Grant)(nil),                    // 40: sublet.v1.Grant
+	(*timestamppb.Timestamp)(nil),    // 41: google.protobuf.Timestamp
 }
 var file_sublet_v1_operator_proto_depIdxs = []int32{
 	2,  // 0: sublet.v1.GetStatusResponse.brokers:type_name -> sublet.v1.BrokerStatus
 	3,  // 1: sublet.v1.GetStatusResponse.members:type_name -> sublet.v1.MemberStatus
 	4,  // 2: sublet.v1.GetStatusResponse.pools:type_name -> sublet.v1.Pool
 	5,  // 3: sublet.v1.GetStatusResponse.totals:type_name -> sublet.v1.Totals
-	35, // 4: sublet.v1.BrokerStatus.last_tick:type_name -> google.protobuf.Duration
-	35, // 5: sublet.v1.BrokerStatus.uptime:type_name -> google.protobuf.Duration
-	31, // 6: sublet.v1.BrokerStatus.ends:type_name -> sublet.v1.BrokerStatus.EndsEntry
-	35, // 7: sublet.v1.MemberStatus.sync_time:type_name -> google.protobuf.Duration
+	38, // 4: sublet.v1.BrokerStatus.last_tick:type_name -> google.protobuf.Duration
+	38, // 5: sublet.v1.BrokerStatus.uptime:type_name -> google.protobuf.Duration
+	34, // 6: sublet.v1.BrokerStatus.ends:type_name -> sublet.v1.BrokerStatus.EndsEntry
+	38, // 7: sublet.v1.MemberStatus.sync_time:type_name -> google.protobuf.Duration
 	5,  // 8: sublet.v1.Pool.totals:type_name -> sublet.v1.Totals
-	32, // 9: sublet.v1.Pool.ends:type_name -> sublet.v1.Pool.EndsEntry
-	36, // 10: sublet.v1.Totals.capacity:type_name -> sublet.v1.Resources
-	36, // 11: sublet.v1.Totals.services:type_name -> sublet.v1.Resources
-	36, // 12: sublet.v1.Totals.requested:type_name -> sublet.v1.Resources
-	36, // 13: sublet.v1.Totals.batch:type_name -> sublet.v1.Resources
-	36, // 14: sublet.v1.Totals.offer:type_name -> sublet.v1.Resources
-	36, // 15: sublet.v1.Totals.target:type_name -> sublet.v1.Resources
-	36, // 16: sublet.v1.Totals.amount:type_name -> sublet.v1.Resources
-	36, // 17: sublet.v1.Totals.allocated:type_name -> sublet.v1.Resources
-	33, // 18: sublet.v1.Node.labels:type_name -> sublet.v1.Node.LabelsEntry
-	36, // 19: sublet.v1.Node.capacity:type_name -> sublet.v1.Resources
-	36, // 20: sublet.v1.Node.services:type_name -> sublet.v1.Resources
-	36, // 21: sublet.v1.Node.requested:type_name -> sublet.v1.Resources
-	36, // 22: sublet.v1.Node.reserve:type_name -> sublet.v1.Resources
-	36, // 23: sublet.v1.Node.offer:type_name -> sublet.v1.Resources
-	37, // 24: sublet.v1.Node.grant:type_name -> sublet.v1.Grant
-	36, // 25: sublet.v1.Node.limit:type_name -> sublet.v1.Resources
-	36, // 26: sublet.v1.Node.batch:type_name -> sublet.v1.Resources
-	38, // 27: sublet.v1.Node.drain_by:type_name -> google.protobuf.Timestamp
-	35, // 28: sublet.v1.Node.last_report:type_name -> google.protobuf.Duration
-	35, // 29: sublet.v1.Node.last_renewal:type_name -> google.protobuf.Duration
-	34, // 30: sublet.v1.ListNodesRequest.labels:type_name -> sublet.v1.ListNodesRequest.LabelsEntry
+	35, // 9: sublet.v1.Pool.ends:type_name -> sublet.v1.Pool.EndsEntry
+	39, // 10: sublet.v1.Totals.capacity:type_name -> sublet.v1.Resources
+	39, // 11: sublet.v1.Totals.services:type_name -> sublet.v1.Resources
+	39, // 12: sublet.v1.Totals.requested:type_name -> sublet.v1.Resources
+	39, // 13: sublet.v1.Totals.batch:type_name -> sublet.v1.Resources
+	39, // 14: sublet.v1.Totals.offer:type_name -> sublet.v1.Resources
+	39, // 15: sublet.v1.Totals.target:type_name -> sublet.v1.Resources
+	39, // 16: sublet.v1.Totals.amount:type_name -> sublet.v1.Resources
+	39, // 17: sublet.v1.Totals.allocated:type_name -> sublet.v1.Resources
+	36, // 18: sublet.v1.Node.labels:type_name -> sublet.v1.Node.LabelsEntry
+	39, // 19: sublet.v1.Node.capacity:type_name -> sublet.v1.Resources
+	39, // 20: sublet.v1.Node.services:type_name -> sublet.v1.Resources
+	39, // 21: sublet.v1.Node.requested:type_name -> sublet.v1.Resources
+	39, // 22: sublet.v1.Node.reserve:type_name -> sublet.v1.Resources
+	39, // 23: sublet.v1.Node.offer:type_name -> sublet.v1.Resources
+	40, // 24: sublet.v1.Node.grant:type_name -> sublet.v1.Grant
+	39, // 25: sublet.v1.Node.limit:type_name -> sublet.v1.Resources
+	39, // 26: sublet.v1.Node.batch:type_name -> sublet.v1.Resources
+	41, // 27: sublet.v1.Node.drain_by:type_name -> google.protobuf.Timestamp
+	38, // 28: sublet.v1.Node.last_report:type_name -> google.protobuf.Duration
+	38, // 29: sublet.v1.Node.last_renewal:type_name -> google.protobuf.Duration
+	37, // 30: sublet.v1.ListNodesRequest.labels:type_name -> sublet.v1.ListNodesRequest.LabelsEntry
 	6,  // 31: sublet.v1.ListNodesResponse.nodes:type_name -> sublet.v1.Node
-	6,  // 32: sublet.v1.GetNodeResponse.node:type_name -> sublet.v1.Node
-	38, // 33: sublet.v1.Policy.set_at:type_name -> google.protobuf.Timestamp
-	13, // 34: sublet.v1.PolicyResponse.policy:type_name -> sublet.v1.Policy
-	13, // 35: sublet.v1.ListPoliciesResponse.policies:type_name -> sublet.v1.Policy
-	38, // 36: sublet.v1.PreviewPolicyRequest.at:type_name -> google.protobuf.Timestamp
-	20, // 37: sublet.v1.PreviewPolicyResponse.impacts:type_name -> sublet.v1.Impact
-	36, // 38: sublet.v1.Impact.before:type_name -> sublet.v1.Resources
-	36, // 39: sublet.v1.Impact.after:type_name -> sublet.v1.Resources
-	36, // 40: sublet.v1.Impact.evicted:type_name -> sublet.v1.Resources
-	35, // 41: sublet.v1.DrainRequest.within:type_name -> google.protobuf.Duration
-	0,  // 42: sublet.v1.OperatorService.GetStatus:input_type -> sublet.v1.GetStatusRequest
-	7,  // 43: sublet.v1.OperatorService.ListNodes:input_type -> sublet.v1.ListNodesRequest
-	9,  // 44: sublet.v1.OperatorService.GetNode:input_type -> sublet.v1.GetNodeRequest
-	11, // 45: sublet.v1.OperatorService.GetHeatMap:input_type -> sublet.v1.GetHeatMapRequest
-	15, // 46: sublet.v1.OperatorService.GetPolicy:input_type -> sublet.v1.GetPolicyRequest
-	16, // 47: sublet.v1.OperatorService.ListPolicies:input_type -> sublet.v1.ListPoliciesRequest
-	18, // 48: sublet.v1.OperatorService.PreviewPolicy:input_type -> sublet.v1.PreviewPolicyRequest
-	21, // 49: sublet.v1.OperatorService.SetPolicy:input_type -> sublet.v1.SetPolicyRequest
-	22, // 50: sublet.v1.OperatorService.RollBackPolicy:input_type -> sublet.v1.RollBackPolicyRequest
-	23, // 51: sublet.v1.OperatorService.Cordon:input_type -> sublet.v1.CordonRequest
-	24, // 52: sublet.v1.OperatorService.Drain:input_type -> sublet.v1.DrainRequest
-	25, // 53: sublet.v1.OperatorService.Uncordon:input_type -> sublet.v1.UncordonRequest
-	26, // 54: sublet.v1.OperatorService.SetStop:input_type -> sublet.v1.SetStopRequest
-	27, // 55: sublet.v1.OperatorService.Revoke:input_type -> sublet.v1.RevokeRequest
-	29, // 56: sublet.v1.OperatorService.ListRevoked:input_type -> sublet.v1.ListRevokedRequest
-	1,  // 57: sublet.v1.OperatorService.GetStatus:output_type -> sublet.v1.GetStatusResponse
-	8,  // 58: sublet.v1.OperatorService.ListNodes:output_type -> sublet.v1.ListNodesResponse
-	10, // 59: sublet.v1.OperatorService.GetNode:output_type -> sublet.v1.GetNodeResponse
-	12, // 60: sublet.v1.OperatorService.GetHeatMap:output_type -> sublet.v1.GetHeatMapResponse
-	14, // 61: sublet.v1.OperatorService.GetPolicy:output_type -> sublet.v1.PolicyResponse
-	17, // 62: sublet.v1.OperatorService.ListPolicies:output_type -> sublet.v1.ListPoliciesResponse
-	19, // 63: sublet.v1.OperatorService.PreviewPolicy:output_type -> sublet.v1.PreviewPolicyResponse
-	14, // 64: sublet.v1.OperatorService.SetPolicy:output_type -> sublet.v1.PolicyResponse
-	14, // 65: sublet.v1.OperatorService.RollBackPolicy:output_type -> sublet.v1.PolicyResponse
-	14, // 66: sublet.v1.OperatorService.Cordon:output_type -> sublet.v1.PolicyResponse
-	14, // 67: sublet.v1.OperatorService.Drain:output_type -> sublet.v1.PolicyResponse
-	14, // 68: sublet.v1.OperatorService.Uncordon:output_type -> sublet.v1.PolicyResponse
-	14, // 69: sublet.v1.OperatorService.SetStop:output_type -> sublet.v1.PolicyResponse
-	28, // 70: sublet.v1.OperatorService.Revoke:output_type -> sublet.v1.RevokeResponse
-	30, // 71: sublet.v1.OperatorService.ListRevoked:output_type -> sublet.v1.ListRevokedResponse
-	57, // [57:72] is the sub-list for method output_type
-	42, // [42:57] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	38, // 32: sublet.v1.MissingNode.missing_for:type_name -> google.protobuf.Duration
+	9,  // 33: sublet.v1.ListMissingNodesResponse.nodes:type_name -> sublet.v1.MissingNode
+	6,  // 34: sublet.v1.GetNodeResponse.node:type_name -> sublet.v1.Node
+	41, // 35: sublet.v1.Policy.set_at:type_name -> google.protobuf.Timestamp
+	16, // 36: sublet.v1.PolicyResponse.policy:type_name -> sublet.v1.Policy
+	16, // 37: sublet.v1.ListPoliciesResponse.policies:type_name -> sublet.v1.Policy
+	41, // 38: sublet.v1.PreviewPolicyRequest.at:type_name -> google.protobuf.Timestamp
+	23, // 39: sublet.v1.PreviewPolicyResponse.impacts:type_name -> sublet.v1.Impact
+	39, // 40: sublet.v1.Impact.before:type_name -> sublet.v1.Resources
+	39, // 41: sublet.v1.Impact.after:type_name -> sublet.v1.Resources
+	39, // 42: sublet.v1.Impact.evicted:type_name -> sublet.v1.Resources
+	38, // 43: sublet.v1.DrainRequest.within:type_name -> google.protobuf.Duration
+	0,  // 44: sublet.v1.OperatorService.GetStatus:input_type -> sublet.v1.GetStatusRequest
+	7,  // 45: sublet.v1.OperatorService.ListNodes:input_type -> sublet.v1.ListNodesRequest
+	10, // 46: sublet.v1.OperatorService.ListMissingNodes:input_type -> sublet.v1.ListMissingNodesRequest
+	12, // 47: sublet.v1.OperatorService.GetNode:input_type -> sublet.v1.GetNodeRequest
+	14, // 48: sublet.v1.OperatorService.GetHeatMap:input_type -> sublet.v1.GetHeatMapRequest
+	18, // 49: sublet.v1.OperatorService.GetPolicy:input_type -> sublet.v1.GetPolicyRequest
+	19, // 50: sublet.v1.OperatorService.ListPolicies:input_type -> sublet.v1.ListPoliciesRequest
+	21, // 51: sublet.v1.OperatorService.PreviewPolicy:input_type -> sublet.v1.PreviewPolicyRequest
+	24, // 52: sublet.v1.OperatorService.SetPolicy:input_type -> sublet.v1.SetPolicyRequest
+	25, // 53: sublet.v1.OperatorService.RollBackPolicy:input_type -> sublet.v1.RollBackPolicyRequest
+	26, // 54: sublet.v1.OperatorService.Cordon:input_type -> sublet.v1.CordonRequest
+	27, // 55: sublet.v1.OperatorService.Drain:input_type -> sublet.v1.DrainRequest
+	28, // 56: sublet.v1.OperatorService.Uncordon:input_type -> sublet.v1.UncordonRequest
+	29, // 57: sublet.v1.OperatorService.SetStop:input_type -> sublet.v1.SetStopRequest
+	30, // 58: sublet.v1.OperatorService.Revoke:input_type -> sublet.v1.RevokeRequest
+	32, // 59: sublet.v1.OperatorService.ListRevoked:input_type -> sublet.v1.ListRevokedRequest
+	1,  // 60: sublet.v1.OperatorService.GetStatus:output_type -> sublet.v1.GetStatusResponse
+	8,  // 61: sublet.v1.OperatorService.ListNodes:output_type -> sublet.v1.ListNodesResponse
+	11, // 62: sublet.v1.OperatorService.ListMissingNodes:output_type -> sublet.v1.ListMissingNodesResponse
+	13, // 63: sublet.v1.OperatorService.GetNode:output_type -> sublet.v1.GetNodeResponse
+	15, // 64: sublet.v1.OperatorService.GetHeatMap:output_type -> sublet.v1.GetHeatMapResponse
+	17, // 65: sublet.v1.OperatorService.GetPolicy:output_type -> sublet.v1.PolicyResponse
+	20, // 66: sublet.v1.OperatorService.ListPolicies:output_type -> sublet.v1.ListPoliciesResponse
+	22, // 67: sublet.v1.OperatorService.PreviewPolicy:output_type -> sublet.v1.PreviewPolicyResponse
+	17, // 68: sublet.v1.OperatorService.SetPolicy:output_type -> sublet.v1.PolicyResponse
+	17, // 69: sublet.v1.OperatorService.RollBackPolicy:output_type -> sublet.v1.PolicyResponse
+	17, // 70: sublet.v1.OperatorService.Cordon:output_type -> sublet.v1.PolicyResponse
+	17, // 71: sublet.v1.OperatorService.Drain:output_type -> sublet.v1.PolicyResponse
+	17, // 72: sublet.v1.OperatorService.Uncordon:output_type -> sublet.v1.PolicyResponse
+	17, // 73: sublet.v1.OperatorService.SetStop:output_type -> sublet.v1.PolicyResponse
+	31, // 74: sublet.v1.OperatorService.Revoke:output_type -> sublet.v1.RevokeResponse
+	33, // 75: sublet.v1.OperatorService.ListRevoked:output_type -> sublet.v1.ListRevokedResponse
+	60, // [60:76] is the sub-list for method output_type
+	44, // [44:60] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_sublet_v1_operator_proto_init() }
@@ -2607,15 +2836,16 @@ func file_sublet_v1_operator_proto_init() {
 		return
 	}
 	file_sublet_v1_types_proto_init()
-	file_sublet_v1_operator_proto_msgTypes[15].OneofWrappers = []any{}
-	file_sublet_v1_operator_proto_msgTypes[26].OneofWrappers = []any{}
+	file_sublet_v1_operator_proto_msgTypes[1].OneofWrappers = []any{}
+	file_sublet_v1_operator_proto_msgTypes[18].OneofWrappers = []any{}
+	file_sublet_v1_operator_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sublet_v1_operator_proto_rawDesc), len(file_sublet_v1_operator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   35,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

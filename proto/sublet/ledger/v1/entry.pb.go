@@ -1395,6 +1395,7 @@ type Tick struct {
 	MailRead       uint64                 `protobuf:"varint,2,opt,name=mail_read,json=mailRead,proto3" json:"mail_read,omitempty"`
 	PolicyVersion  uint64                 `protobuf:"varint,3,opt,name=policy_version,json=policyVersion,proto3" json:"policy_version,omitempty"`
 	RevokedVersion uint64                 `protobuf:"varint,4,opt,name=revoked_version,json=revokedVersion,proto3" json:"revoked_version,omitempty"`
+	Last           bool                   `protobuf:"varint,5,opt,name=last,proto3" json:"last,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1455,6 +1456,13 @@ func (x *Tick) GetRevokedVersion() uint64 {
 		return x.RevokedVersion
 	}
 	return 0
+}
+
+func (x *Tick) GetLast() bool {
+	if x != nil {
+		return x.Last
+	}
+	return false
 }
 
 type Result struct {
@@ -2240,14 +2248,15 @@ const file_sublet_ledger_v1_entry_proto_rawDesc = "" +
 	"\asession\x18\x01 \x01(\v2\x19.sublet.ledger.v1.SessionR\asession\x12+\n" +
 	"\x04echo\x18\x02 \x01(\v2\x17.sublet.ledger.v1.StampR\x04echo\x122\n" +
 	"\aconfirm\x18\x03 \x01(\v2\x18.sublet.ledger.v1.CursorR\aconfirm\x12-\n" +
-	"\x05heard\x18\x04 \x01(\v2\x17.sublet.ledger.v1.StampR\x05heard\"\xb0\x01\n" +
+	"\x05heard\x18\x04 \x01(\v2\x17.sublet.ledger.v1.StampR\x05heard\"\xc4\x01\n" +
 	"\x04Tick\x12;\n" +
 	"\n" +
 	"heartbeats\x18\x01 \x03(\v2\x1b.sublet.ledger.v1.HeartbeatR\n" +
 	"heartbeats\x12\x1b\n" +
 	"\tmail_read\x18\x02 \x01(\x04R\bmailRead\x12%\n" +
 	"\x0epolicy_version\x18\x03 \x01(\x04R\rpolicyVersion\x12'\n" +
-	"\x0frevoked_version\x18\x04 \x01(\x04R\x0erevokedVersion\"\xb9\x04\n" +
+	"\x0frevoked_version\x18\x04 \x01(\x04R\x0erevokedVersion\x12\x12\n" +
+	"\x04last\x18\x05 \x01(\bR\x04last\"\xb9\x04\n" +
 	"\x06Result\x12\x18\n" +
 	"\averdict\x18\x01 \x01(\rR\averdict\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12-\n" +

@@ -643,6 +643,135 @@ func (x *OwnersResponse) GetOwners() []*Address {
 	return nil
 }
 
+type MissingRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Prefix string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	After  string                 `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	// Zero asks only for the count.
+	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MissingRequest) Reset() {
+	*x = MissingRequest{}
+	mi := &file_sublet_ledger_v1_member_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MissingRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MissingRequest) ProtoMessage() {}
+
+func (x *MissingRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_sublet_ledger_v1_member_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MissingRequest.ProtoReflect.Descriptor instead.
+func (*MissingRequest) Descriptor() ([]byte, []int) {
+	return file_sublet_ledger_v1_member_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *MissingRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *MissingRequest) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+func (x *MissingRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+type MissingResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Count         int64                  `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	Nodes         []*Node                `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	More          bool                   `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
+	Now           *Stamp                 `protobuf:"bytes,4,opt,name=now,proto3" json:"now,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MissingResponse) Reset() {
+	*x = MissingResponse{}
+	mi := &file_sublet_ledger_v1_member_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MissingResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MissingResponse) ProtoMessage() {}
+
+func (x *MissingResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_sublet_ledger_v1_member_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MissingResponse.ProtoReflect.Descriptor instead.
+func (*MissingResponse) Descriptor() ([]byte, []int) {
+	return file_sublet_ledger_v1_member_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *MissingResponse) GetCount() int64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *MissingResponse) GetNodes() []*Node {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *MissingResponse) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+func (x *MissingResponse) GetNow() *Stamp {
+	if x != nil {
+		return x.Now
+	}
+	return nil
+}
+
 type OverviewRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -651,7 +780,7 @@ type OverviewRequest struct {
 
 func (x *OverviewRequest) Reset() {
 	*x = OverviewRequest{}
-	mi := &file_sublet_ledger_v1_member_proto_msgTypes[11]
+	mi := &file_sublet_ledger_v1_member_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -663,7 +792,7 @@ func (x *OverviewRequest) String() string {
 func (*OverviewRequest) ProtoMessage() {}
 
 func (x *OverviewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_member_proto_msgTypes[11]
+	mi := &file_sublet_ledger_v1_member_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -676,7 +805,7 @@ func (x *OverviewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverviewRequest.ProtoReflect.Descriptor instead.
 func (*OverviewRequest) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_member_proto_rawDescGZIP(), []int{11}
+	return file_sublet_ledger_v1_member_proto_rawDescGZIP(), []int{13}
 }
 
 type OverviewResponse struct {
@@ -695,7 +824,7 @@ type OverviewResponse struct {
 
 func (x *OverviewResponse) Reset() {
 	*x = OverviewResponse{}
-	mi := &file_sublet_ledger_v1_member_proto_msgTypes[12]
+	mi := &file_sublet_ledger_v1_member_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -707,7 +836,7 @@ func (x *OverviewResponse) String() string {
 func (*OverviewResponse) ProtoMessage() {}
 
 func (x *OverviewResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_member_proto_msgTypes[12]
+	mi := &file_sublet_ledger_v1_member_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -720,7 +849,7 @@ func (x *OverviewResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverviewResponse.ProtoReflect.Descriptor instead.
 func (*OverviewResponse) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_member_proto_rawDescGZIP(), []int{12}
+	return file_sublet_ledger_v1_member_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *OverviewResponse) GetCluster() uint64 {
@@ -790,7 +919,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_sublet_ledger_v1_member_proto_msgTypes[13]
+	mi := &file_sublet_ledger_v1_member_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -802,7 +931,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_member_proto_msgTypes[13]
+	mi := &file_sublet_ledger_v1_member_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -815,7 +944,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_member_proto_rawDescGZIP(), []int{13}
+	return file_sublet_ledger_v1_member_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StatusRequest) GetAwaitLead() bool {
@@ -842,7 +971,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_sublet_ledger_v1_member_proto_msgTypes[14]
+	mi := &file_sublet_ledger_v1_member_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -854,7 +983,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_member_proto_msgTypes[14]
+	mi := &file_sublet_ledger_v1_member_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -867,7 +996,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_member_proto_rawDescGZIP(), []int{14}
+	return file_sublet_ledger_v1_member_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StatusResponse) GetStanding() []byte {
@@ -885,7 +1014,7 @@ type FoundRequest struct {
 
 func (x *FoundRequest) Reset() {
 	*x = FoundRequest{}
-	mi := &file_sublet_ledger_v1_member_proto_msgTypes[15]
+	mi := &file_sublet_ledger_v1_member_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -897,7 +1026,7 @@ func (x *FoundRequest) String() string {
 func (*FoundRequest) ProtoMessage() {}
 
 func (x *FoundRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_member_proto_msgTypes[15]
+	mi := &file_sublet_ledger_v1_member_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -910,7 +1039,7 @@ func (x *FoundRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundRequest.ProtoReflect.Descriptor instead.
 func (*FoundRequest) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_member_proto_rawDescGZIP(), []int{15}
+	return file_sublet_ledger_v1_member_proto_rawDescGZIP(), []int{17}
 }
 
 type MemberRequest struct {
@@ -922,7 +1051,7 @@ type MemberRequest struct {
 
 func (x *MemberRequest) Reset() {
 	*x = MemberRequest{}
-	mi := &file_sublet_ledger_v1_member_proto_msgTypes[16]
+	mi := &file_sublet_ledger_v1_member_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -934,7 +1063,7 @@ func (x *MemberRequest) String() string {
 func (*MemberRequest) ProtoMessage() {}
 
 func (x *MemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_member_proto_msgTypes[16]
+	mi := &file_sublet_ledger_v1_member_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -947,7 +1076,7 @@ func (x *MemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberRequest.ProtoReflect.Descriptor instead.
 func (*MemberRequest) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_member_proto_rawDescGZIP(), []int{16}
+	return file_sublet_ledger_v1_member_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MemberRequest) GetMember() *Address {
@@ -965,7 +1094,7 @@ type DoneResponse struct {
 
 func (x *DoneResponse) Reset() {
 	*x = DoneResponse{}
-	mi := &file_sublet_ledger_v1_member_proto_msgTypes[17]
+	mi := &file_sublet_ledger_v1_member_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -977,7 +1106,7 @@ func (x *DoneResponse) String() string {
 func (*DoneResponse) ProtoMessage() {}
 
 func (x *DoneResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_member_proto_msgTypes[17]
+	mi := &file_sublet_ledger_v1_member_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -990,7 +1119,7 @@ func (x *DoneResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DoneResponse.ProtoReflect.Descriptor instead.
 func (*DoneResponse) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_member_proto_rawDescGZIP(), []int{17}
+	return file_sublet_ledger_v1_member_proto_rawDescGZIP(), []int{19}
 }
 
 type BackupRequest struct {
@@ -1001,7 +1130,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_sublet_ledger_v1_member_proto_msgTypes[18]
+	mi := &file_sublet_ledger_v1_member_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1142,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_member_proto_msgTypes[18]
+	mi := &file_sublet_ledger_v1_member_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1155,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_member_proto_rawDescGZIP(), []int{18}
+	return file_sublet_ledger_v1_member_proto_rawDescGZIP(), []int{20}
 }
 
 type BackupResponse struct {
@@ -1038,7 +1167,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_sublet_ledger_v1_member_proto_msgTypes[19]
+	mi := &file_sublet_ledger_v1_member_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1179,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_member_proto_msgTypes[19]
+	mi := &file_sublet_ledger_v1_member_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1192,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_member_proto_rawDescGZIP(), []int{19}
+	return file_sublet_ledger_v1_member_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *BackupResponse) GetData() []byte {
@@ -1119,7 +1248,16 @@ const file_sublet_ledger_v1_member_proto_rawDesc = "" +
 	"\rOwnersRequest\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\tR\x05nodes\"C\n" +
 	"\x0eOwnersResponse\x121\n" +
-	"\x06owners\x18\x01 \x03(\v2\x19.sublet.ledger.v1.AddressR\x06owners\"\x11\n" +
+	"\x06owners\x18\x01 \x03(\v2\x19.sublet.ledger.v1.AddressR\x06owners\"T\n" +
+	"\x0eMissingRequest\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\"\x94\x01\n" +
+	"\x0fMissingResponse\x12\x14\n" +
+	"\x05count\x18\x01 \x01(\x03R\x05count\x12,\n" +
+	"\x05nodes\x18\x02 \x03(\v2\x16.sublet.ledger.v1.NodeR\x05nodes\x12\x12\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\x12)\n" +
+	"\x03now\x18\x04 \x01(\v2\x17.sublet.ledger.v1.StampR\x03now\"\x11\n" +
 	"\x0fOverviewRequest\"\xd4\x02\n" +
 	"\x10OverviewResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12)\n" +
@@ -1143,7 +1281,7 @@ const file_sublet_ledger_v1_member_proto_rawDesc = "" +
 	"\fDoneResponse\"\x0f\n" +
 	"\rBackupRequest\"$\n" +
 	"\x0eBackupResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data2\xba\x04\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data2\x8a\x05\n" +
 	"\rLedgerService\x12K\n" +
 	"\x06Commit\x12\x1f.sublet.ledger.v1.CommitRequest\x1a .sublet.ledger.v1.CommitResponse\x12Q\n" +
 	"\bReadEnds\x12!.sublet.ledger.v1.ReadEndsRequest\x1a\".sublet.ledger.v1.ReadEndsResponse\x12W\n" +
@@ -1151,7 +1289,8 @@ const file_sublet_ledger_v1_member_proto_rawDesc = "" +
 	"ReadOpened\x12#.sublet.ledger.v1.ReadOpenedRequest\x1a$.sublet.ledger.v1.ReadOpenedResponse\x12F\n" +
 	"\x03Get\x12\x1c.sublet.ledger.v1.GetRequest\x1a!.sublet.ledger.v1.RecordsResponse\x12H\n" +
 	"\x04List\x12\x1d.sublet.ledger.v1.ListRequest\x1a!.sublet.ledger.v1.RecordsResponse\x12K\n" +
-	"\x06Owners\x12\x1f.sublet.ledger.v1.OwnersRequest\x1a .sublet.ledger.v1.OwnersResponse\x12Q\n" +
+	"\x06Owners\x12\x1f.sublet.ledger.v1.OwnersRequest\x1a .sublet.ledger.v1.OwnersResponse\x12N\n" +
+	"\aMissing\x12 .sublet.ledger.v1.MissingRequest\x1a!.sublet.ledger.v1.MissingResponse\x12Q\n" +
 	"\bOverview\x12!.sublet.ledger.v1.OverviewRequest\x1a\".sublet.ledger.v1.OverviewResponse2\\\n" +
 	"\rStatusService\x12K\n" +
 	"\x06Status\x12\x1f.sublet.ledger.v1.StatusRequest\x1a .sublet.ledger.v1.StatusResponse2\xd6\x03\n" +
@@ -1175,7 +1314,7 @@ func file_sublet_ledger_v1_member_proto_rawDescGZIP() []byte {
 	return file_sublet_ledger_v1_member_proto_rawDescData
 }
 
-var file_sublet_ledger_v1_member_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_sublet_ledger_v1_member_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_sublet_ledger_v1_member_proto_goTypes = []any{
 	(*CommitRequest)(nil),      // 0: sublet.ledger.v1.CommitRequest
 	(*CommitResponse)(nil),     // 1: sublet.ledger.v1.CommitResponse
@@ -1188,80 +1327,87 @@ var file_sublet_ledger_v1_member_proto_goTypes = []any{
 	(*RecordsResponse)(nil),    // 8: sublet.ledger.v1.RecordsResponse
 	(*OwnersRequest)(nil),      // 9: sublet.ledger.v1.OwnersRequest
 	(*OwnersResponse)(nil),     // 10: sublet.ledger.v1.OwnersResponse
-	(*OverviewRequest)(nil),    // 11: sublet.ledger.v1.OverviewRequest
-	(*OverviewResponse)(nil),   // 12: sublet.ledger.v1.OverviewResponse
-	(*StatusRequest)(nil),      // 13: sublet.ledger.v1.StatusRequest
-	(*StatusResponse)(nil),     // 14: sublet.ledger.v1.StatusResponse
-	(*FoundRequest)(nil),       // 15: sublet.ledger.v1.FoundRequest
-	(*MemberRequest)(nil),      // 16: sublet.ledger.v1.MemberRequest
-	(*DoneResponse)(nil),       // 17: sublet.ledger.v1.DoneResponse
-	(*BackupRequest)(nil),      // 18: sublet.ledger.v1.BackupRequest
-	(*BackupResponse)(nil),     // 19: sublet.ledger.v1.BackupResponse
-	(*Batch)(nil),              // 20: sublet.ledger.v1.Batch
-	(*Result)(nil),             // 21: sublet.ledger.v1.Result
-	(*Cursor)(nil),             // 22: sublet.ledger.v1.Cursor
-	(*Record)(nil),             // 23: sublet.ledger.v1.Record
-	(*Session)(nil),            // 24: sublet.ledger.v1.Session
-	(*Stamp)(nil),              // 25: sublet.ledger.v1.Stamp
-	(*Address)(nil),            // 26: sublet.ledger.v1.Address
-	(*PoolStatus)(nil),         // 27: sublet.ledger.v1.PoolStatus
-	(*Peer)(nil),               // 28: sublet.ledger.v1.Peer
-	(*Policy)(nil),             // 29: sublet.ledger.v1.Policy
-	(*Revoked)(nil),            // 30: sublet.ledger.v1.Revoked
+	(*MissingRequest)(nil),     // 11: sublet.ledger.v1.MissingRequest
+	(*MissingResponse)(nil),    // 12: sublet.ledger.v1.MissingResponse
+	(*OverviewRequest)(nil),    // 13: sublet.ledger.v1.OverviewRequest
+	(*OverviewResponse)(nil),   // 14: sublet.ledger.v1.OverviewResponse
+	(*StatusRequest)(nil),      // 15: sublet.ledger.v1.StatusRequest
+	(*StatusResponse)(nil),     // 16: sublet.ledger.v1.StatusResponse
+	(*FoundRequest)(nil),       // 17: sublet.ledger.v1.FoundRequest
+	(*MemberRequest)(nil),      // 18: sublet.ledger.v1.MemberRequest
+	(*DoneResponse)(nil),       // 19: sublet.ledger.v1.DoneResponse
+	(*BackupRequest)(nil),      // 20: sublet.ledger.v1.BackupRequest
+	(*BackupResponse)(nil),     // 21: sublet.ledger.v1.BackupResponse
+	(*Batch)(nil),              // 22: sublet.ledger.v1.Batch
+	(*Result)(nil),             // 23: sublet.ledger.v1.Result
+	(*Cursor)(nil),             // 24: sublet.ledger.v1.Cursor
+	(*Record)(nil),             // 25: sublet.ledger.v1.Record
+	(*Session)(nil),            // 26: sublet.ledger.v1.Session
+	(*Stamp)(nil),              // 27: sublet.ledger.v1.Stamp
+	(*Address)(nil),            // 28: sublet.ledger.v1.Address
+	(*Node)(nil),               // 29: sublet.ledger.v1.Node
+	(*PoolStatus)(nil),         // 30: sublet.ledger.v1.PoolStatus
+	(*Peer)(nil),               // 31: sublet.ledger.v1.Peer
+	(*Policy)(nil),             // 32: sublet.ledger.v1.Policy
+	(*Revoked)(nil),            // 33: sublet.ledger.v1.Revoked
 }
 var file_sublet_ledger_v1_member_proto_depIdxs = []int32{
-	20, // 0: sublet.ledger.v1.CommitRequest.batch:type_name -> sublet.ledger.v1.Batch
-	21, // 1: sublet.ledger.v1.CommitResponse.result:type_name -> sublet.ledger.v1.Result
-	22, // 2: sublet.ledger.v1.ReadEndsRequest.after:type_name -> sublet.ledger.v1.Cursor
-	23, // 3: sublet.ledger.v1.ReadEndsResponse.records:type_name -> sublet.ledger.v1.Record
-	22, // 4: sublet.ledger.v1.ReadEndsResponse.cursor:type_name -> sublet.ledger.v1.Cursor
-	24, // 5: sublet.ledger.v1.ReadOpenedRequest.session:type_name -> sublet.ledger.v1.Session
-	25, // 6: sublet.ledger.v1.ReadOpenedResponse.stamp:type_name -> sublet.ledger.v1.Stamp
-	26, // 7: sublet.ledger.v1.ReadOpenedResponse.brokers:type_name -> sublet.ledger.v1.Address
-	23, // 8: sublet.ledger.v1.ReadOpenedResponse.unfinished:type_name -> sublet.ledger.v1.Record
-	22, // 9: sublet.ledger.v1.ReadOpenedResponse.confirmed:type_name -> sublet.ledger.v1.Cursor
-	22, // 10: sublet.ledger.v1.ReadOpenedResponse.head:type_name -> sublet.ledger.v1.Cursor
-	23, // 11: sublet.ledger.v1.RecordsResponse.records:type_name -> sublet.ledger.v1.Record
-	26, // 12: sublet.ledger.v1.OwnersResponse.owners:type_name -> sublet.ledger.v1.Address
-	25, // 13: sublet.ledger.v1.OverviewResponse.now:type_name -> sublet.ledger.v1.Stamp
-	27, // 14: sublet.ledger.v1.OverviewResponse.pools:type_name -> sublet.ledger.v1.PoolStatus
-	28, // 15: sublet.ledger.v1.OverviewResponse.peers:type_name -> sublet.ledger.v1.Peer
-	29, // 16: sublet.ledger.v1.OverviewResponse.policies:type_name -> sublet.ledger.v1.Policy
-	30, // 17: sublet.ledger.v1.OverviewResponse.revoked:type_name -> sublet.ledger.v1.Revoked
-	26, // 18: sublet.ledger.v1.MemberRequest.member:type_name -> sublet.ledger.v1.Address
-	0,  // 19: sublet.ledger.v1.LedgerService.Commit:input_type -> sublet.ledger.v1.CommitRequest
-	2,  // 20: sublet.ledger.v1.LedgerService.ReadEnds:input_type -> sublet.ledger.v1.ReadEndsRequest
-	4,  // 21: sublet.ledger.v1.LedgerService.ReadOpened:input_type -> sublet.ledger.v1.ReadOpenedRequest
-	6,  // 22: sublet.ledger.v1.LedgerService.Get:input_type -> sublet.ledger.v1.GetRequest
-	7,  // 23: sublet.ledger.v1.LedgerService.List:input_type -> sublet.ledger.v1.ListRequest
-	9,  // 24: sublet.ledger.v1.LedgerService.Owners:input_type -> sublet.ledger.v1.OwnersRequest
-	11, // 25: sublet.ledger.v1.LedgerService.Overview:input_type -> sublet.ledger.v1.OverviewRequest
-	13, // 26: sublet.ledger.v1.StatusService.Status:input_type -> sublet.ledger.v1.StatusRequest
-	15, // 27: sublet.ledger.v1.AdminService.Found:input_type -> sublet.ledger.v1.FoundRequest
-	16, // 28: sublet.ledger.v1.AdminService.GoOnWithout:input_type -> sublet.ledger.v1.MemberRequest
-	16, // 29: sublet.ledger.v1.AdminService.Remove:input_type -> sublet.ledger.v1.MemberRequest
-	16, // 30: sublet.ledger.v1.AdminService.Add:input_type -> sublet.ledger.v1.MemberRequest
-	16, // 31: sublet.ledger.v1.AdminService.StepDown:input_type -> sublet.ledger.v1.MemberRequest
-	18, // 32: sublet.ledger.v1.AdminService.Backup:input_type -> sublet.ledger.v1.BackupRequest
-	1,  // 33: sublet.ledger.v1.LedgerService.Commit:output_type -> sublet.ledger.v1.CommitResponse
-	3,  // 34: sublet.ledger.v1.LedgerService.ReadEnds:output_type -> sublet.ledger.v1.ReadEndsResponse
-	5,  // 35: sublet.ledger.v1.LedgerService.ReadOpened:output_type -> sublet.ledger.v1.ReadOpenedResponse
-	8,  // 36: sublet.ledger.v1.LedgerService.Get:output_type -> sublet.ledger.v1.RecordsResponse
-	8,  // 37: sublet.ledger.v1.LedgerService.List:output_type -> sublet.ledger.v1.RecordsResponse
-	10, // 38: sublet.ledger.v1.LedgerService.Owners:output_type -> sublet.ledger.v1.OwnersResponse
-	12, // 39: sublet.ledger.v1.LedgerService.Overview:output_type -> sublet.ledger.v1.OverviewResponse
-	14, // 40: sublet.ledger.v1.StatusService.Status:output_type -> sublet.ledger.v1.StatusResponse
-	17, // 41: sublet.ledger.v1.AdminService.Found:output_type -> sublet.ledger.v1.DoneResponse
-	17, // 42: sublet.ledger.v1.AdminService.GoOnWithout:output_type -> sublet.ledger.v1.DoneResponse
-	17, // 43: sublet.ledger.v1.AdminService.Remove:output_type -> sublet.ledger.v1.DoneResponse
-	17, // 44: sublet.ledger.v1.AdminService.Add:output_type -> sublet.ledger.v1.DoneResponse
-	17, // 45: sublet.ledger.v1.AdminService.StepDown:output_type -> sublet.ledger.v1.DoneResponse
-	19, // 46: sublet.ledger.v1.AdminService.Backup:output_type -> sublet.ledger.v1.BackupResponse
-	33, // [33:47] is the sub-list for method output_type
-	19, // [19:33] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	22, // 0: sublet.ledger.v1.CommitRequest.batch:type_name -> sublet.ledger.v1.Batch
+	23, // 1: sublet.ledger.v1.CommitResponse.result:type_name -> sublet.ledger.v1.Result
+	24, // 2: sublet.ledger.v1.ReadEndsRequest.after:type_name -> sublet.ledger.v1.Cursor
+	25, // 3: sublet.ledger.v1.ReadEndsResponse.records:type_name -> sublet.ledger.v1.Record
+	24, // 4: sublet.ledger.v1.ReadEndsResponse.cursor:type_name -> sublet.ledger.v1.Cursor
+	26, // 5: sublet.ledger.v1.ReadOpenedRequest.session:type_name -> sublet.ledger.v1.Session
+	27, // 6: sublet.ledger.v1.ReadOpenedResponse.stamp:type_name -> sublet.ledger.v1.Stamp
+	28, // 7: sublet.ledger.v1.ReadOpenedResponse.brokers:type_name -> sublet.ledger.v1.Address
+	25, // 8: sublet.ledger.v1.ReadOpenedResponse.unfinished:type_name -> sublet.ledger.v1.Record
+	24, // 9: sublet.ledger.v1.ReadOpenedResponse.confirmed:type_name -> sublet.ledger.v1.Cursor
+	24, // 10: sublet.ledger.v1.ReadOpenedResponse.head:type_name -> sublet.ledger.v1.Cursor
+	25, // 11: sublet.ledger.v1.RecordsResponse.records:type_name -> sublet.ledger.v1.Record
+	28, // 12: sublet.ledger.v1.OwnersResponse.owners:type_name -> sublet.ledger.v1.Address
+	29, // 13: sublet.ledger.v1.MissingResponse.nodes:type_name -> sublet.ledger.v1.Node
+	27, // 14: sublet.ledger.v1.MissingResponse.now:type_name -> sublet.ledger.v1.Stamp
+	27, // 15: sublet.ledger.v1.OverviewResponse.now:type_name -> sublet.ledger.v1.Stamp
+	30, // 16: sublet.ledger.v1.OverviewResponse.pools:type_name -> sublet.ledger.v1.PoolStatus
+	31, // 17: sublet.ledger.v1.OverviewResponse.peers:type_name -> sublet.ledger.v1.Peer
+	32, // 18: sublet.ledger.v1.OverviewResponse.policies:type_name -> sublet.ledger.v1.Policy
+	33, // 19: sublet.ledger.v1.OverviewResponse.revoked:type_name -> sublet.ledger.v1.Revoked
+	28, // 20: sublet.ledger.v1.MemberRequest.member:type_name -> sublet.ledger.v1.Address
+	0,  // 21: sublet.ledger.v1.LedgerService.Commit:input_type -> sublet.ledger.v1.CommitRequest
+	2,  // 22: sublet.ledger.v1.LedgerService.ReadEnds:input_type -> sublet.ledger.v1.ReadEndsRequest
+	4,  // 23: sublet.ledger.v1.LedgerService.ReadOpened:input_type -> sublet.ledger.v1.ReadOpenedRequest
+	6,  // 24: sublet.ledger.v1.LedgerService.Get:input_type -> sublet.ledger.v1.GetRequest
+	7,  // 25: sublet.ledger.v1.LedgerService.List:input_type -> sublet.ledger.v1.ListRequest
+	9,  // 26: sublet.ledger.v1.LedgerService.Owners:input_type -> sublet.ledger.v1.OwnersRequest
+	11, // 27: sublet.ledger.v1.LedgerService.Missing:input_type -> sublet.ledger.v1.MissingRequest
+	13, // 28: sublet.ledger.v1.LedgerService.Overview:input_type -> sublet.ledger.v1.OverviewRequest
+	15, // 29: sublet.ledger.v1.StatusService.Status:input_type -> sublet.ledger.v1.StatusRequest
+	17, // 30: sublet.ledger.v1.AdminService.Found:input_type -> sublet.ledger.v1.FoundRequest
+	18, // 31: sublet.ledger.v1.AdminService.GoOnWithout:input_type -> sublet.ledger.v1.MemberRequest
+	18, // 32: sublet.ledger.v1.AdminService.Remove:input_type -> sublet.ledger.v1.MemberRequest
+	18, // 33: sublet.ledger.v1.AdminService.Add:input_type -> sublet.ledger.v1.MemberRequest
+	18, // 34: sublet.ledger.v1.AdminService.StepDown:input_type -> sublet.ledger.v1.MemberRequest
+	20, // 35: sublet.ledger.v1.AdminService.Backup:input_type -> sublet.ledger.v1.BackupRequest
+	1,  // 36: sublet.ledger.v1.LedgerService.Commit:output_type -> sublet.ledger.v1.CommitResponse
+	3,  // 37: sublet.ledger.v1.LedgerService.ReadEnds:output_type -> sublet.ledger.v1.ReadEndsResponse
+	5,  // 38: sublet.ledger.v1.LedgerService.ReadOpened:output_type -> sublet.ledger.v1.ReadOpenedResponse
+	8,  // 39: sublet.ledger.v1.LedgerService.Get:output_type -> sublet.ledger.v1.RecordsResponse
+	8,  // 40: sublet.ledger.v1.LedgerService.List:output_type -> sublet.ledger.v1.RecordsResponse
+	10, // 41: sublet.ledger.v1.LedgerService.Owners:output_type -> sublet.ledger.v1.OwnersResponse
+	12, // 42: sublet.ledger.v1.LedgerService.Missing:output_type -> sublet.ledger.v1.MissingResponse
+	14, // 43: sublet.ledger.v1.LedgerService.Overview:output_type -> sublet.ledger.v1.OverviewResponse
+	16, // 44: sublet.ledger.v1.StatusService.Status:output_type -> sublet.ledger.v1.StatusResponse
+	19, // 45: sublet.ledger.v1.AdminService.Found:output_type -> sublet.ledger.v1.DoneResponse
+	19, // 46: sublet.ledger.v1.AdminService.GoOnWithout:output_type -> sublet.ledger.v1.DoneResponse
+	19, // 47: sublet.ledger.v1.AdminService.Remove:output_type -> sublet.ledger.v1.DoneResponse
+	19, // 48: sublet.ledger.v1.AdminService.Add:output_type -> sublet.ledger.v1.DoneResponse
+	19, // 49: sublet.ledger.v1.AdminService.StepDown:output_type -> sublet.ledger.v1.DoneResponse
+	21, // 50: sublet.ledger.v1.AdminService.Backup:output_type -> sublet.ledger.v1.BackupResponse
+	36, // [36:51] is the sub-list for method output_type
+	21, // [21:36] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_sublet_ledger_v1_member_proto_init() }
@@ -1277,7 +1423,7 @@ func file_sublet_ledger_v1_member_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sublet_ledger_v1_member_proto_rawDesc), len(file_sublet_ledger_v1_member_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -451,6 +451,7 @@ type Node struct {
 	Since         uint64                 `protobuf:"varint,6,opt,name=since,proto3" json:"since,omitempty"`
 	Broker        uint64                 `protobuf:"varint,7,opt,name=broker,proto3" json:"broker,omitempty"`
 	LostAt        int64                  `protobuf:"varint,8,opt,name=lost_at,json=lostAt,proto3" json:"lost_at,omitempty"`
+	FencedAt      int64                  `protobuf:"varint,9,opt,name=fenced_at,json=fencedAt,proto3" json:"fenced_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -537,6 +538,13 @@ func (x *Node) GetBroker() uint64 {
 func (x *Node) GetLostAt() int64 {
 	if x != nil {
 		return x.LostAt
+	}
+	return 0
+}
+
+func (x *Node) GetFencedAt() int64 {
+	if x != nil {
+		return x.FencedAt
 	}
 	return 0
 }
@@ -709,7 +717,7 @@ const file_sublet_ledger_v1_snapshot_proto_rawDesc = "" +
 	"\x05floor\x18\x04 \x01(\x04R\x05floor\x12\x18\n" +
 	"\aapplied\x18\x05 \x03(\x04R\aapplied\x12\x19\n" +
 	"\bmail_seq\x18\x06 \x01(\x04R\amailSeq\x12*\n" +
-	"\x04mail\x18\a \x03(\v2\x16.sublet.ledger.v1.MailR\x04mail\"\xcd\x01\n" +
+	"\x04mail\x18\a \x03(\v2\x16.sublet.ledger.v1.MailR\x04mail\"\xea\x01\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\x12 \n" +
@@ -718,7 +726,8 @@ const file_sublet_ledger_v1_snapshot_proto_rawDesc = "" +
 	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05since\x18\x06 \x01(\x04R\x05since\x12\x16\n" +
 	"\x06broker\x18\a \x01(\x04R\x06broker\x12\x17\n" +
-	"\alost_at\x18\b \x01(\x03R\x06lostAt\"\x8d\x02\n" +
+	"\alost_at\x18\b \x01(\x03R\x06lostAt\x12\x1b\n" +
+	"\tfenced_at\x18\t \x01(\x03R\bfencedAt\"\x8d\x02\n" +
 	"\x06Record\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04pool\x18\x02 \x01(\tR\x04pool\x12\x12\n" +

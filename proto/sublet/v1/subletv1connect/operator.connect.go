@@ -42,6 +42,9 @@ const (
 	// OperatorServiceListNodesProcedure is the fully-qualified name of the OperatorService's ListNodes
 	// RPC.
 	OperatorServiceListNodesProcedure = "/sublet.v1.OperatorService/ListNodes"
+	// OperatorServiceListMissingNodesProcedure is the fully-qualified name of the OperatorService's
+	// ListMissingNodes RPC.
+	OperatorServiceListMissingNodesProcedure = "/sublet.v1.OperatorService/ListMissingNodes"
 	// OperatorServiceGetNodeProcedure is the fully-qualified name of the OperatorService's GetNode RPC.
 	OperatorServiceGetNodeProcedure = "/sublet.v1.OperatorService/GetNode"
 	// OperatorServiceGetHeatMapProcedure is the fully-qualified name of the OperatorService's
@@ -84,6 +87,8 @@ type OperatorServiceClient interface {
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
 	// Lists linked nodes in order of name.
 	ListNodes(context.Context, *v1.ListNodesRequest) (*v1.ListNodesResponse, error)
+	// Lists, in order of name, the nodes that have no link and had one within the last day. It needs a quorum.
+	ListMissingNodes(context.Context, *v1.ListMissingNodesRequest) (*v1.ListMissingNodesResponse, error)
 	// Returns one linked node, with every number from its capacity to its grant.
 	GetNode(context.Context, *v1.GetNodeRequest) (*v1.GetNodeResponse, error)
 	// Returns eight bytes for each linked node.
@@ -134,6 +139,13 @@ func NewOperatorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			httpClient,
 			baseURL+OperatorServiceListNodesProcedure,
 			connect.WithSchema(operatorServiceMethods.ByName("ListNodes")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		listMissingNodes: connect.NewClient[v1.ListMissingNodesRequest, v1.ListMissingNodesResponse](
+			httpClient,
+			baseURL+OperatorServiceListMissingNodesProcedure,
+			connect.WithSchema(operatorServiceMethods.ByName("ListMissingNodes")),
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
@@ -226,21 +238,22 @@ func NewOperatorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 
 // operatorServiceClient implements OperatorServiceClient.
 type operatorServiceClient struct {
-	getStatus      *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
-	listNodes      *connect.Client[v1.ListNodesRequest, v1.ListNodesResponse]
-	getNode        *connect.Client[v1.GetNodeRequest, v1.GetNodeResponse]
-	getHeatMap     *connect.Client[v1.GetHeatMapRequest, v1.GetHeatMapResponse]
-	getPolicy      *connect.Client[v1.GetPolicyRequest, v1.PolicyResponse]
-	listPolicies   *connect.Client[v1.ListPoliciesRequest, v1.ListPoliciesResponse]
-	previewPolicy  *connect.Client[v1.PreviewPolicyRequest, v1.PreviewPolicyResponse]
-	setPolicy      *connect.Client[v1.SetPolicyRequest, v1.PolicyResponse]
-	rollBackPolicy *connect.Client[v1.RollBackPolicyRequest, v1.PolicyResponse]
-	cordon         *connect.Client[v1.CordonRequest, v1.PolicyResponse]
-	drain          *connect.Client[v1.DrainRequest, v1.PolicyResponse]
-	uncordon       *connect.Client[v1.UncordonRequest, v1.PolicyResponse]
-	setStop        *connect.Client[v1.SetStopRequest, v1.PolicyResponse]
-	revoke         *connect.Client[v1.RevokeRequest, v1.RevokeResponse]
-	listRevoked    *connect.Client[v1.ListRevokedRequest, v1.ListRevokedResponse]
+	getStatus        *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
+	listNodes        *connect.Client[v1.ListNodesRequest, v1.ListNodesResponse]
+	listMissingNodes *connect.Client[v1.ListMissingNodesRequest, v1.ListMissingNodesResponse]
+	getNode          *connect.Client[v1.GetNodeRequest, v1.GetNodeResponse]
+	getHeatMap       *connect.Client[v1.GetHeatMapRequest, v1.GetHeatMapResponse]
+	getPolicy        *connect.Client[v1.GetPolicyRequest, v1.PolicyResponse]
+	listPolicies     *connect.Client[v1.ListPoliciesRequest, v1.ListPoliciesResponse]
+	previewPolicy    *connect.Client[v1.PreviewPolicyRequest, v1.PreviewPolicyResponse]
+	setPolicy        *connect.Client[v1.SetPolicyRequest, v1.PolicyResponse]
+	rollBackPolicy   *connect.Client[v1.RollBackPolicyRequest, v1.PolicyResponse]
+	cordon           *connect.Client[v1.CordonRequest, v1.PolicyResponse]
+	drain            *connect.Client[v1.DrainRequest, v1.PolicyResponse]
+	uncordon         *connect.Client[v1.UncordonRequest, v1.PolicyResponse]
+	setStop          *connect.Client[v1.SetStopRequest, v1.PolicyResponse]
+	revoke           *connect.Client[v1.RevokeRequest, v1.RevokeResponse]
+	listRevoked      *connect.Client[v1.ListRevokedRequest, v1.ListRevokedResponse]
 }
 
 // GetStatus calls sublet.v1.OperatorService.GetStatus.
@@ -255,6 +268,15 @@ func (c *operatorServiceClient) GetStatus(ctx context.Context, req *v1.GetStatus
 // ListNodes calls sublet.v1.OperatorService.ListNodes.
 func (c *operatorServiceClient) ListNodes(ctx context.Context, req *v1.ListNodesRequest) (*v1.ListNodesResponse, error) {
 	response, err := c.listNodes.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListMissingNodes calls sublet.v1.OperatorService.ListMissingNodes.
+func (c *operatorServiceClient) ListMissingNodes(ctx context.Context, req *v1.ListMissingNodesRequest) (*v1.ListMissingNodesResponse, error) {
+	response, err := c.listMissingNodes.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -384,6 +406,8 @@ type OperatorServiceHandler interface {
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
 	// Lists linked nodes in order of name.
 	ListNodes(context.Context, *v1.ListNodesRequest) (*v1.ListNodesResponse, error)
+	// Lists, in order of name, the nodes that have no link and had one within the last day. It needs a quorum.
+	ListMissingNodes(context.Context, *v1.ListMissingNodesRequest) (*v1.ListMissingNodesResponse, error)
 	// Returns one linked node, with every number from its capacity to its grant.
 	GetNode(context.Context, *v1.GetNodeRequest) (*v1.GetNodeResponse, error)
 	// Returns eight bytes for each linked node.
@@ -430,6 +454,13 @@ func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.Handl
 		OperatorServiceListNodesProcedure,
 		svc.ListNodes,
 		connect.WithSchema(operatorServiceMethods.ByName("ListNodes")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	operatorServiceListMissingNodesHandler := connect.NewUnaryHandlerSimple(
+		OperatorServiceListMissingNodesProcedure,
+		svc.ListMissingNodes,
+		connect.WithSchema(operatorServiceMethods.ByName("ListMissingNodes")),
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
@@ -523,6 +554,8 @@ func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.Handl
 			operatorServiceGetStatusHandler.ServeHTTP(w, r)
 		case OperatorServiceListNodesProcedure:
 			operatorServiceListNodesHandler.ServeHTTP(w, r)
+		case OperatorServiceListMissingNodesProcedure:
+			operatorServiceListMissingNodesHandler.ServeHTTP(w, r)
 		case OperatorServiceGetNodeProcedure:
 			operatorServiceGetNodeHandler.ServeHTTP(w, r)
 		case OperatorServiceGetHeatMapProcedure:
@@ -564,6 +597,10 @@ func (UnimplementedOperatorServiceHandler) GetStatus(context.Context, *v1.GetSta
 
 func (UnimplementedOperatorServiceHandler) ListNodes(context.Context, *v1.ListNodesRequest) (*v1.ListNodesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sublet.v1.OperatorService.ListNodes is not implemented"))
+}
+
+func (UnimplementedOperatorServiceHandler) ListMissingNodes(context.Context, *v1.ListMissingNodesRequest) (*v1.ListMissingNodesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sublet.v1.OperatorService.ListMissingNodes is not implemented"))
 }
 
 func (UnimplementedOperatorServiceHandler) GetNode(context.Context, *v1.GetNodeRequest) (*v1.GetNodeResponse, error) {

@@ -52,6 +52,8 @@ const (
 	LedgerServiceListProcedure = "/sublet.ledger.v1.LedgerService/List"
 	// LedgerServiceOwnersProcedure is the fully-qualified name of the LedgerService's Owners RPC.
 	LedgerServiceOwnersProcedure = "/sublet.ledger.v1.LedgerService/Owners"
+	// LedgerServiceMissingProcedure is the fully-qualified name of the LedgerService's Missing RPC.
+	LedgerServiceMissingProcedure = "/sublet.ledger.v1.LedgerService/Missing"
 	// LedgerServiceOverviewProcedure is the fully-qualified name of the LedgerService's Overview RPC.
 	LedgerServiceOverviewProcedure = "/sublet.ledger.v1.LedgerService/Overview"
 	// StatusServiceStatusProcedure is the fully-qualified name of the StatusService's Status RPC.
@@ -80,6 +82,7 @@ type LedgerServiceClient interface {
 	Get(context.Context, *v1.GetRequest) (*v1.RecordsResponse, error)
 	List(context.Context, *v1.ListRequest) (*v1.RecordsResponse, error)
 	Owners(context.Context, *v1.OwnersRequest) (*v1.OwnersResponse, error)
+	Missing(context.Context, *v1.MissingRequest) (*v1.MissingResponse, error)
 	Overview(context.Context, *v1.OverviewRequest) (*v1.OverviewResponse, error)
 }
 
@@ -130,6 +133,12 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(ledgerServiceMethods.ByName("Owners")),
 			connect.WithClientOptions(opts...),
 		),
+		missing: connect.NewClient[v1.MissingRequest, v1.MissingResponse](
+			httpClient,
+			baseURL+LedgerServiceMissingProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("Missing")),
+			connect.WithClientOptions(opts...),
+		),
 		overview: connect.NewClient[v1.OverviewRequest, v1.OverviewResponse](
 			httpClient,
 			baseURL+LedgerServiceOverviewProcedure,
@@ -147,6 +156,7 @@ type ledgerServiceClient struct {
 	get        *connect.Client[v1.GetRequest, v1.RecordsResponse]
 	list       *connect.Client[v1.ListRequest, v1.RecordsResponse]
 	owners     *connect.Client[v1.OwnersRequest, v1.OwnersResponse]
+	missing    *connect.Client[v1.MissingRequest, v1.MissingResponse]
 	overview   *connect.Client[v1.OverviewRequest, v1.OverviewResponse]
 }
 
@@ -204,6 +214,15 @@ func (c *ledgerServiceClient) Owners(ctx context.Context, req *v1.OwnersRequest)
 	return nil, err
 }
 
+// Missing calls sublet.ledger.v1.LedgerService.Missing.
+func (c *ledgerServiceClient) Missing(ctx context.Context, req *v1.MissingRequest) (*v1.MissingResponse, error) {
+	response, err := c.missing.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Overview calls sublet.ledger.v1.LedgerService.Overview.
 func (c *ledgerServiceClient) Overview(ctx context.Context, req *v1.OverviewRequest) (*v1.OverviewResponse, error) {
 	response, err := c.overview.CallUnary(ctx, connect.NewRequest(req))
@@ -222,6 +241,7 @@ type LedgerServiceHandler interface {
 	Get(context.Context, *v1.GetRequest) (*v1.RecordsResponse, error)
 	List(context.Context, *v1.ListRequest) (*v1.RecordsResponse, error)
 	Owners(context.Context, *v1.OwnersRequest) (*v1.OwnersResponse, error)
+	Missing(context.Context, *v1.MissingRequest) (*v1.MissingResponse, error)
 	Overview(context.Context, *v1.OverviewRequest) (*v1.OverviewResponse, error)
 }
 
@@ -268,6 +288,12 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(ledgerServiceMethods.ByName("Owners")),
 		connect.WithHandlerOptions(opts...),
 	)
+	ledgerServiceMissingHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceMissingProcedure,
+		svc.Missing,
+		connect.WithSchema(ledgerServiceMethods.ByName("Missing")),
+		connect.WithHandlerOptions(opts...),
+	)
 	ledgerServiceOverviewHandler := connect.NewUnaryHandlerSimple(
 		LedgerServiceOverviewProcedure,
 		svc.Overview,
@@ -288,6 +314,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceListHandler.ServeHTTP(w, r)
 		case LedgerServiceOwnersProcedure:
 			ledgerServiceOwnersHandler.ServeHTTP(w, r)
+		case LedgerServiceMissingProcedure:
+			ledgerServiceMissingHandler.ServeHTTP(w, r)
 		case LedgerServiceOverviewProcedure:
 			ledgerServiceOverviewHandler.ServeHTTP(w, r)
 		default:
@@ -321,6 +349,10 @@ func (UnimplementedLedgerServiceHandler) List(context.Context, *v1.ListRequest) 
 
 func (UnimplementedLedgerServiceHandler) Owners(context.Context, *v1.OwnersRequest) (*v1.OwnersResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sublet.ledger.v1.LedgerService.Owners is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) Missing(context.Context, *v1.MissingRequest) (*v1.MissingResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sublet.ledger.v1.LedgerService.Missing is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) Overview(context.Context, *v1.OverviewRequest) (*v1.OverviewResponse, error) {

@@ -64,6 +64,7 @@ type Heartbeat struct {
 type Feed struct {
 	Stamp   Stamp
 	Session uint64        // The number of the pool's newest session that the broker knows of.
+	Total   grant.Total   // The pool's, in every message.
 	Grants  []grant.Grant // Sent when the version, target, amount or outlook changes; Allocated rides along.
 	Gone    []Gone
 	Brokers []Broker // Set only when the list changes.

@@ -88,11 +88,12 @@ const (
 	Withdrawn                       // The id was stopped before it started.
 	NotAllowed                      // The node's operator does not allow this image or user.
 	Overloaded                      // A queue is at its bound.
+	PoolFull                        // It would take the pool's containers above the total that its policy allows.
 )
 
 var refusalNames = [...]string{
 	"unknown", "stale_version", "no_room", "grant_closed", "no_link", "stale_session", "withdrawn", "not_allowed",
-	"overloaded",
+	"overloaded", "pool_full",
 }
 
 func (r Refusal) String() string { return name(refusalNames[:], uint8(r)) }

@@ -1,6 +1,7 @@
 package grant
 
 import (
+	"cmp"
 	"fmt"
 	"strconv"
 )
@@ -73,3 +74,14 @@ func (r Resources) Fits(limit Resources) bool { return r.CPU <= limit.CPU && r.M
 func (r Resources) IsZero() bool { return r == Resources{} }
 
 func (r Resources) String() string { return fmt.Sprintf("%v cores, %v", r.CPU, r.Memory) }
+
+// Total caps the sum of the requests of a pool's unfinished containers. A part that is zero is not capped.
+type Total Resources
+
+// Limit returns r, lowered to the total.
+func (t Total) Limit(r Resources) Resources {
+	return r.Min(Resources{cmp.Or(t.CPU, r.CPU), cmp.Or(t.Memory, r.Memory)})
+}
+
+// Admits reports whether a sum of requests is within the total.
+func (t Total) Admits(sum Resources) bool { return t.Limit(sum) == sum }

@@ -31,8 +31,6 @@ the same to the last digit with it on and off, because offers slide down in smal
   that can't parse a version holds no links: keeping its last good policy could give a lease longer than the ledger waits for.
 - **Deadlines are times of day.** A length counted from when a broker first sees it would start again at each failover.
   The cost is that a broker's wrong wall clock moves them, and that any edit restarts the grace of a cap not yet met.
-- **Caps are for each node.** A cap on a pool's total would need brokers to share a budget through the ledger. Dividing it by
-  the number of nodes leaves slivers that fit no large task.
 
 ## Two faults that a review found
 
@@ -45,8 +43,20 @@ give another deadline. One time for the whole policy was simpler, but a new cap 
 cordons outside the document would have avoided the edit, but split one history and one rollback into two. The library loses blank
 lines, and the result is read back before it is used.
 
-There is no cap on a pool's total. Each broker sees only its own nodes, so an exact one must be checked in the ledger, where
-it would refuse requests that the grants had invited. A percentage for each node gives the same bound on a fleet of steady size.
+## A cap on a pool's total
+
+At first there was none, since a percentage for each node gives the same bound on a fleet of steady size. That is no help
+to an operator whose limit is elsewhere, such as a database that takes 2,000 clients. These were weighed on paper only.
+
+| where | what is wrong with it |
+| --- | --- |
+| Divide it among the nodes | Slivers that fit no large task |
+| Divide it among the brokers, through their ticks | Not exact. A dead broker's share is handed on while its nodes' containers still run |
+| Check it in the ledger (chosen) | The grants invite requests that the ledger refuses |
+
+The feed carries the total, and the client already counts what its pool holds, so it asks for nothing that would be refused.
+A first design had a hole: a task larger than the total would have stood at the head of the line for ever. So no
+node's target exceeds the total, and such a task fits no node.
 
 ## Measured again with the history-based lending rule
 

@@ -58,7 +58,8 @@ func GrantFrom(m *pb.Grant) (grant.Grant, error) {
 func FeedTo(f api.Feed) *pb.WatchGrantsResponse {
 	return &pb.WatchGrantsResponse{
 		Stamp: StampToken(f.Stamp), SessionNumber: f.Session, Grants: Each(f.Grants, GrantTo), Brokers: BrokersTo(f.Brokers),
-		Gone: Each(f.Gone, func(g api.Gone) *pb.Gone { return &pb.Gone{Node: g.Node, Epoch: uint64(g.Epoch)} }),
+		Total: ResourcesTo(grant.Resources(f.Total)),
+		Gone:  Each(f.Gone, func(g api.Gone) *pb.Gone { return &pb.Gone{Node: g.Node, Epoch: uint64(g.Epoch)} }),
 	}
 }
 
@@ -68,7 +69,8 @@ func FeedFrom(m *pb.WatchGrantsResponse) (api.Feed, error) {
 	grants, badGrant := eachChecked("grants", m.GetGrants(), GrantFrom)
 	return api.Feed{
 		Stamp: stamp, Session: m.GetSessionNumber(), Grants: grants, Brokers: BrokersFrom(m.GetBrokers()),
-		Gone: Each(m.GetGone(), func(g *pb.Gone) api.Gone { return api.Gone{Node: g.GetNode(), Epoch: grant.Epoch(g.GetEpoch())} }),
+		Total: grant.Total(ResourcesFrom(m.GetTotal())),
+		Gone:  Each(m.GetGone(), func(g *pb.Gone) api.Gone { return api.Gone{Node: g.GetNode(), Epoch: grant.Epoch(g.GetEpoch())} }),
 	}, first(badStamp, badGrant)
 }
 

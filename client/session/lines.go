@@ -50,6 +50,9 @@ func (c *Core) Feed(now mono.Time, tag Tag, feed *api.Feed) {
 		}
 		c.stamp = feed.Stamp
 	}
+	if c.sound(l) {
+		c.total = feed.Total
+	}
 	for i := range feed.Grants {
 		c.merge(now, l, &feed.Grants[i])
 	}

@@ -52,6 +52,7 @@ type ask struct {
 
 type requests struct {
 	held  map[container.ID]*entry // Invariant: each node's Grant.Allocated is the sum of its entries' requests.
+	sum   grant.Resources         // Of the requests in held.
 	asked []*ask
 	young int // How many of asked count against the window.
 
@@ -69,6 +70,9 @@ func (c *Core) Window() int { return max(0, min(c.wholeWindow()-c.young, c.room(
 func (c *Core) room() int { return mostWindows*c.wholeWindow() - len(c.asked) }
 
 func (c *Core) wholeWindow() int { return max(minWindow, len(c.nodes)/nodesPerSlot) }
+
+// Admits reports whether the pool's total leaves room for a request. One that it does not would be refused.
+func (c *Core) Admits(request grant.Resources) bool { return c.total.Admits(c.sum.Add(request)) }
 
 // Unanswered returns how many requests are waiting for an answer.
 func (c *Core) Unanswered() int { return len(c.asked) }
@@ -111,7 +115,7 @@ func (c *Core) AllocateAt(now mono.Time, id container.ID, node *Node, version gr
 func (c *Core) hold(id container.ID, node *Node, request grant.Resources) *entry {
 	e := c.spareEntries.get()
 	*e = entry{node: node, request: request}
-	c.held[id] = e
+	c.held[id], c.sum = e, c.sum.Add(request)
 	node.Grant.Allocated = node.Grant.Allocated.Add(request)
 	return e
 }
@@ -119,6 +123,7 @@ func (c *Core) hold(id container.ID, node *Node, request grant.Resources) *entry
 func (c *Core) release(now mono.Time, id container.ID, e *entry) {
 	node := e.node
 	node.Grant.Allocated = node.Grant.Allocated.Sub(e.request)
+	c.sum = c.sum.Sub(e.request)
 	delete(c.held, id)
 	c.spareEntries.put(e)
 	if c.shown {

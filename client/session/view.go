@@ -42,7 +42,8 @@ type view struct {
 	byName   map[string]*Node
 	lowering []*Node // Their amounts wait for ends.
 	resting  []*Node
-	shown    bool // The Handler is told of changes.
+	total    grant.Total // The pool's.
+	shown    bool        // The Handler is told of changes.
 }
 
 // Nodes returns every node seen so far, by Index. The caller must not change the slice.

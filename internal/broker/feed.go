@@ -128,7 +128,7 @@ func (c *Core) Next(w *Watcher, limit int) (feed api.Feed, more bool, err error)
 	if w.bit == 0 {
 		return api.Feed{}, false, ErrTooSlow
 	}
-	feed.Stamp, feed.Session = c.ticks.stamp, w.pool.status.Session
+	feed.Stamp, feed.Session, feed.Total = c.ticks.stamp, w.pool.status.Session, w.pool.rules.Total
 	if !slices.Equal(w.brokers, c.brokers) {
 		w.brokers, feed.Brokers = c.brokers, c.brokers
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/ledger"
 	"sublet.example/sublet/internal/policy"
 )
@@ -31,6 +32,9 @@ func NextPolicy(inForce ledger.Policy, source string, at time.Time) (ledger.Poli
 			now.Stop = was.Stop
 		}
 		next.Onsets = append(next.Onsets, now)
+		if total := p.Total(); total != (grant.Total{}) {
+			next.Totals = append(next.Totals, ledger.PoolTotal{Pool: p.Name, Total: total})
+		}
 	}
 	return next, nil
 }

@@ -54,6 +54,7 @@ var refusals = map[container.Refusal]string{
 	container.Withdrawn:    "it was stopped before it started",
 	container.NotAllowed:   "the node does not allow its image or its user",
 	container.Overloaded:   "a queue was at its bound",
+	container.PoolFull:     "its pool held the total that the policy allows",
 }
 
 // Container tells what became of a container.

@@ -142,12 +142,15 @@ func TestAKillForCPUNamesTheServiceThatGrewAndNotTheLargest(t *testing.T) {
 
 func TestHealth(t *testing.T) {
 	for want, change := range map[string]func(*pb.GetStatusResponse){
-		"":                                 func(*pb.GetStatusResponse) {},
-		"problem ledger: no leader":        func(s *pb.GetStatusResponse) { s.LedgerProblems = []string{"no leader"} },
-		"problem pool p HAS NO SCHEDULER":  func(s *pb.GetStatusResponse) { s.Pools[0].SchedulerAlive = false },
-		"note broker b is shutting down":   func(s *pb.GetStatusResponse) { s.Brokers[0].Ready, s.Brokers[0].Leaving = false, true },
-		"warning pool p has no scheduler":  func(s *pb.GetStatusResponse) { s.Pools[0].SchedulerAlive, s.Pools[0].SessionNumber = false, 0 },
-		"warning pool p is stopped":        func(s *pb.GetStatusResponse) { s.Pools[0].Stopped = true },
+		"":                                func(*pb.GetStatusResponse) {},
+		"problem ledger: no leader":       func(s *pb.GetStatusResponse) { s.LedgerProblems = []string{"no leader"} },
+		"problem pool p HAS NO SCHEDULER": func(s *pb.GetStatusResponse) { s.Pools[0].SchedulerAlive = false },
+		"note broker b is shutting down":  func(s *pb.GetStatusResponse) { s.Brokers[0].Ready, s.Brokers[0].Leaving = false, true },
+		"warning pool p has no scheduler": func(s *pb.GetStatusResponse) { s.Pools[0].SchedulerAlive, s.Pools[0].SessionNumber = false, 0 },
+		"warning pool p is stopped":       func(s *pb.GetStatusResponse) { s.Pools[0].Stopped = true },
+		"note pool p holds about the total": func(s *pb.GetStatusResponse) {
+			s.Pools[0].Total, s.Totals.Allocated = &pb.Resources{CpuMillis: 100}, &pb.Resources{CpuMillis: 95, MemoryBytes: 7}
+		},
 		"note pool p is cordoned":          func(s *pb.GetStatusResponse) { s.Pools[0].Cordoned = true },
 		"warning broker b holds 95 of its": func(s *pb.GetStatusResponse) { s.Brokers[0].Links = 95 },
 		"warning no node is linked":        func(s *pb.GetStatusResponse) { s.Totals.Nodes, s.Pools[0].SchedulerAlive = 0, false },

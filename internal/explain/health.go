@@ -30,7 +30,7 @@ type Finding struct {
 	Next  string // A command that helps, if there is one.
 }
 
-// crowded is the share of its links at which a broker deserves a warning.
+// crowded is the share of its links at which a broker deserves a word, as does a pool at that share of its total.
 const crowded = 0.9
 
 // Health returns the findings in a status, worst first. A healthy cluster has none.
@@ -87,8 +87,14 @@ func poolHealth(p *pb.Pool) (all []Finding) {
 		add(Note, "is cordoned: it takes no new work", "sublet uncordon --pool "+name)
 	case p.GetHalted():
 		add(Note, "grows no grant for now: many of its nodes shrank together", "")
+	case nearItsTotal(p):
+		add(Note, "holds about the total that its policy allows: more work waits, however much is idle", "sublet policy get")
 	}
 	return all
+}
+
+func nearItsTotal(p *pb.Pool) bool {
+	return !grant.Total(apipb.ResourcesFrom(p.GetTotal())).Admits(apipb.ResourcesFrom(p.GetTotals().GetAllocated()).Scale(1 / crowded))
 }
 
 // PoolState says in a word or two whether a pool lends.

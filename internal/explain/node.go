@@ -63,6 +63,7 @@ var offerBounds = map[string]string{
 
 var targetBounds = map[string]string{
 	policy.BoundCap.String():          "the pool's cap; see 'sublet policy get'",
+	policy.BoundTotal.String():        "the total that the whole pool may hold; see 'sublet policy get'",
 	policy.BoundReserve.String():      "the pool's reserve; see 'sublet policy get'",
 	policy.BoundCalendar.String():     "a window in the pool's calendar; see 'sublet policy get'",
 	policy.BoundOverride.String():     "an override of the pool's policy; see 'sublet policy get'",

@@ -127,8 +127,15 @@ type Policy struct {
 	Source       string        // The YAML form. Version 0 is empty, and means the defaults.
 	LongestLease time.Duration // The longest expiry of any pool in Source.
 	Author, Note string
-	UnixTime     int64   // When it was proposed.
-	Onsets       []Onset // Never changed in place.
+	UnixTime     int64       // When it was proposed.
+	Onsets       []Onset     // Never changed in place.
+	Totals       []PoolTotal // Of the pools in Source that have one. Never changed in place.
+}
+
+// PoolTotal is a pool's cap on the sum of its containers. Only the ledger sees them all, so it is checked here.
+type PoolTotal struct {
+	Pool string
+	grant.Total
 }
 
 // Onset is when a pool's cap and its stop switch were set, in Unix seconds. Their deadlines count from then, and not

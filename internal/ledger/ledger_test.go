@@ -338,3 +338,26 @@ func TestABrokersLastTickFencesItAndItsLinks(t *testing.T) {
 		t.Errorf("its next tick got %v", v)
 	}
 }
+
+func TestAPoolsTotalHoldsAcrossNodesAndSnapshots(t *testing.T) {
+	r := newRig(DefaultLimits)
+	here, there := r.attach("n"), r.attach("m")
+	totals := []PoolTotal{{"other", grant.Total{Memory: 1}}, {"p", grant.Total{CPU: 5}}}
+	r.apply(0, Batch{SetPolicy: &SetPolicy{Policy{Version: 1, Totals: totals}}})
+	ask := func(id container.ID, epoch grant.Epoch, cpu grant.MilliCPU, want container.Refusal) {
+		t.Helper()
+		a := Allocate{ID: id, Session: r.session, Epoch: epoch, Request: grant.Resources{CPU: cpu, Memory: grant.GiB}, Digest: 1}
+		if got := r.do(Batch{Allocates: []Allocate{a}}).Allocates[0]; got.Verdict != Done || got.Refusal != want {
+			t.Errorf("%s: got %+v, want %v", id, got, want)
+		}
+	}
+	ask("a", here, 3, 0)
+	ask("b", there, 3, container.PoolFull)
+	ask("c", there, 2, 0)
+	ask("a", here, 3, 0) // A retry takes no more.
+	r.Ledger, _ = read(r.Snapshot()).load()
+	ask("d", here, 1, container.PoolFull)
+	r.end("a", here, container.Exited)
+	ask("b", there, 3, container.PoolFull) // A refusal is final.
+	ask("e", there, 3, 0)
+}

@@ -28,8 +28,9 @@ type Pool struct {
 }
 
 type stream struct {
-	ends []slot // ends[i] is end number Forgotten+1+i.
-	live int
+	ends      []slot // ends[i] is end number Forgotten+1+i.
+	live      int
+	requested grant.Resources // By the live ones.
 }
 
 func (h *Head) findPool(name string) int32 {
@@ -97,6 +98,16 @@ func (l *Ledger) Pools() []PoolStatus {
 		}
 	}
 	return out
+}
+
+// admits reports whether a pool's total leaves room for one more request.
+func (l *Ledger) admits(pool int32, request grant.Resources) bool {
+	for _, t := range l.head.Policies[len(l.head.Policies)-1].Totals {
+		if t.Pool == l.head.Pools[pool].Name {
+			return t.Admits(l.streams[pool].requested.Add(request))
+		}
+	}
+	return true
 }
 
 func (l *Ledger) appendEnd(s slot) {

@@ -79,6 +79,8 @@ func (l *Ledger) allocate(a *Allocate) Found {
 		return l.addRefused(r, a.Node, a.Refusal)
 	case !open:
 		return l.addRefused(r, a.Node, container.NoLink)
+	case !l.admits(pool, a.Request):
+		return l.addRefused(r, a.Node, container.PoolFull)
 	}
 	r.state, r.node, r.place = container.Intent, l.nodes.at(n).name, uint64(a.Epoch)
 	s := l.addRecord(r)
@@ -106,7 +108,9 @@ func (l *Ledger) addRecord(r record) slot {
 
 func (l *Ledger) indexLive(node, s slot) {
 	l.live[node] = append(l.live[node], s)
-	l.streams[l.records.at(s).pool].live++
+	r := l.records.at(s)
+	st := &l.streams[r.pool]
+	st.live, st.requested = st.live+1, st.requested.Add(r.request)
 }
 
 func (l *Ledger) addRefused(r record, node string, why container.Refusal) Found {
@@ -184,7 +188,8 @@ func (l *Ledger) finish(s slot, final container.State) *record {
 	at, last := slices.Index(*live, s), len(*live)-1
 	(*live)[at] = (*live)[last]
 	*live = (*live)[:last]
-	l.streams[r.pool].live--
+	st := &l.streams[r.pool]
+	st.live, st.requested = st.live-1, st.requested.Sub(r.request)
 	l.appendEnd(s)
 	return r
 }

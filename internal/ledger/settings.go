@@ -15,7 +15,7 @@ func (l *Ledger) setPolicy(p Policy) Verdict {
 		return Raced
 	}
 	h.OldLeasesEnd = max(h.OldLeasesEnd, h.Now.At+RenewWindow+old.LongestLease)
-	p.Onsets = slices.Clone(p.Onsets)
+	p.Onsets, p.Totals = slices.Clone(p.Onsets), slices.Clone(p.Totals)
 	h.Policies = append(h.Policies, p)
 	h.Policies = slices.Delete(h.Policies, 0, max(0, len(h.Policies)-PolicyVersions))
 	return Done

@@ -119,6 +119,9 @@ func policyTo(p ledger.Policy) *pb.Policy {
 		Version: p.Version, Source: []byte(p.Source), LongestLease: int64(p.LongestLease),
 		Author: []byte(p.Author), Note: []byte(p.Note), UnixTime: p.UnixTime,
 		Onsets: apipb.Each(p.Onsets, func(o ledger.Onset) *pb.Onset { return &pb.Onset{Pool: o.Pool, Cap: o.Cap, Stop: o.Stop} }),
+		Totals: apipb.Each(p.Totals, func(t ledger.PoolTotal) *pb.PoolTotal {
+			return &pb.PoolTotal{Pool: t.Pool, Cpu: int64(t.CPU), Memory: int64(t.Memory)}
+		}),
 	}
 }
 
@@ -126,6 +129,9 @@ func policyFrom(m *pb.Policy) ledger.Policy {
 	return ledger.Policy{
 		Version: m.GetVersion(), Source: string(m.GetSource()), LongestLease: time.Duration(m.GetLongestLease()),
 		Author: string(m.GetAuthor()), Note: string(m.GetNote()), UnixTime: m.GetUnixTime(),
+		Totals: apipb.Each(m.GetTotals(), func(t *pb.PoolTotal) ledger.PoolTotal {
+			return ledger.PoolTotal{Pool: t.GetPool(), Total: grant.Total(resources(t.GetCpu(), t.GetMemory()))}
+		}),
 		Onsets: apipb.Each(m.GetOnsets(), func(o *pb.Onset) ledger.Onset {
 			return ledger.Onset{Pool: o.GetPool(), Cap: o.GetCap(), Stop: o.GetStop()}
 		}),

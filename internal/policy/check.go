@@ -65,7 +65,7 @@ func checkPool(f field, d *PoolDoc, stopAll bool) *Pool {
 		grace: f.key("grace").duration(d.Grace, time.Minute, 0, 24*time.Hour),
 		standing: Rules{
 			Lease: checkLease(f.key("lease"), d.Lease), standing: f.limit(noLimit, d.Cap, d.Reserve),
-			NoSqueeze: d.NoSqueeze, Cordon: d.Cordon, Stop: d.Stop || stopAll,
+			Total: f.key("total").total(d.Total), NoSqueeze: d.NoSqueeze, Cordon: d.Cordon, Stop: d.Stop || stopAll,
 		},
 	}
 	if g, f := d.Regrowth, f.key("regrowth"); g != nil {

@@ -34,6 +34,7 @@ type PoolDoc struct {
 	Lease        LeaseDoc          `yaml:"lease,omitempty,flow"`
 	Cap          AmountDoc         `yaml:"cap,omitempty,flow"`
 	Reserve      AmountDoc         `yaml:"reserve,omitempty,flow"`
+	Total        AmountDoc         `yaml:"total,omitempty,flow"`
 	Grace        string            `yaml:"grace,omitempty"`
 	NoSqueeze    bool              `yaml:"no_squeeze,omitempty"`
 	Cordon       bool              `yaml:"cordon,omitempty"`
@@ -50,7 +51,7 @@ type LeaseDoc struct {
 	Expiry string `yaml:"expiry,omitempty"`
 }
 
-// AmountDoc is an amount for each node: cores and bytes, or percentages of the node's capacity.
+// AmountDoc is cores and bytes or, where it is for each node, percentages of the node's capacity.
 type AmountDoc struct {
 	CPU    string `yaml:"cpu,omitempty"`
 	Memory string `yaml:"memory,omitempty"`

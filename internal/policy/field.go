@@ -135,3 +135,18 @@ func (f field) limit(l limit, most, reserve AmountDoc) limit {
 		reserveMemory: r.key("memory").portion(reserve.Memory, l.reserveMemory, portion{}, bytes, someBytes),
 	}
 }
+
+func (f field) total(d AmountDoc) grant.Total {
+	read := func(f field, text string, units func(string) (int64, bool), what string) int64 {
+		if text == "" {
+			return 0
+		}
+		n, ok := units(text)
+		f.want(ok && n > 0, what, text)
+		return n
+	}
+	return grant.Total{
+		CPU:    grant.MilliCPU(read(f.key("cpu"), d.CPU, cores, "a number of cores above zero")),
+		Memory: grant.Bytes(read(f.key("memory"), d.Memory, bytes, "an amount above zero, such as 512Gi")),
+	}
+}

@@ -90,5 +90,8 @@ func (p *Policy) LongestLease() time.Duration {
 // Lease returns the pool's lease lengths.
 func (p *Pool) Lease() grant.Lease { return p.standing.Lease }
 
+// Total returns the most that the pool's containers may request together.
+func (p *Pool) Total() grant.Total { return p.standing.Total }
+
 // Timed reports whether the pool's Rules depend on the time.
 func (p *Pool) Timed() bool { return len(p.calendar)+len(p.overrides) > 0 }

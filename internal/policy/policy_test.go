@@ -89,6 +89,8 @@ func TestC2BadPolicyIsRefusedByField(t *testing.T) {
 		pool("cap: {cpu: 1, cpu: 2}"):       "pools[0].cap",
 		pool("cap: {cpu: }"):                "pools[0].cap.cpu",
 		pool("cap: {cpu: 150%}"):            "pools[0].cap.cpu",
+		pool("total: {cpu: 50%}"):           "pools[0].total.cpu",
+		pool("total: {memory: 0}"):          "pools[0].total.memory",
 		pool("cap: {cpu: NaN}"):             "pools[0].cap.cpu",
 		pool("reserve: {memory: 64}"):       "pools[0].reserve.memory",
 		pool("reserve: {memory: -1Gi}"):     "pools[0].reserve.memory",

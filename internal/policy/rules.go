@@ -23,14 +23,15 @@ const (
 	BoundCordon
 	BoundDrain
 	BoundStop
+	BoundTotal
 	BoundRegrowth
 	BoundEarlyWarning
 	BoundNoScheduler // No recent tick has brought a heartbeat: the scheduler, or the ledger, is out of reach.
 )
 
 var boundNames = [...]string{
-	"none", "cap", "reserve", "calendar", "override", "cordon", "drain", "stop", "regrowth", "early_warning",
-	"no_scheduler",
+	"none", "cap", "reserve", "calendar", "override", "cordon", "drain", "stop", "total", "regrowth",
+	"early_warning", "no_scheduler",
 }
 
 func (b Bound) String() string {
@@ -86,6 +87,7 @@ func (l *limit) apply(capacity, offer grant.Resources) grant.Resources {
 // Rules is a pool's policy at one moment. Two Rules that are == give every node the same grant.
 type Rules struct {
 	Lease     grant.Lease
+	Total     grant.Total // The ledger enforces it. Here it only keeps a node from inviting a task that could never start.
 	NoSqueeze bool
 	Cordon    bool
 	Stop      bool
@@ -118,6 +120,8 @@ func (r *Rules) Ceiling(n NodeRule, capacity, offer grant.Resources) (grant.Reso
 		return grant.Resources{}, why
 	}
 	switch ceiling := r.now.apply(capacity, offer); {
+	case !r.Total.Admits(ceiling):
+		return r.Total.Limit(ceiling), BoundTotal
 	case ceiling == offer:
 		return offer, BoundNone
 	case ceiling != r.standing.apply(capacity, offer):

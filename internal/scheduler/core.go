@@ -140,6 +140,11 @@ func (c *Core) Ready(now mono.Time, s *session.Core) {
 			return
 		}
 		node := s.Nodes()[index]
+		if !s.Admits(t.Spec.Request) {
+			c.Changed(now, node)
+			c.requeue(t)
+			return
+		}
 		t.attempts++
 		t.fresh = false
 		c.id = appendID(c.id[:0], c.queue, t.ID, c.word, t.attempts)

@@ -1,6 +1,7 @@
 package scheduler_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -8,6 +9,8 @@ import (
 
 	"sublet.example/sublet/client"
 	"sublet.example/sublet/client/session"
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/bench/benchtest"
 	"sublet.example/sublet/internal/broker"
 	"sublet.example/sublet/internal/ledger"
@@ -15,21 +18,56 @@ import (
 	"sublet.example/sublet/mono"
 )
 
+func setPolicy(t *testing.T, c *benchtest.Cluster, inForce *ledger.Policy, source string) {
+	t.Helper()
+	var err error
+	if *inForce, err = broker.NextPolicy(*inForce, source, time.Now()); err != nil {
+		t.Fatal(err)
+	}
+	c.Await("the policy", func() bool {
+		r, err := c.Ledger.Commit(t.Context(), &ledger.Batch{SetPolicy: &ledger.SetPolicy{Policy: *inForce}})
+		return err == nil && r.SetPolicy == ledger.Done
+	})
+}
+
+func TestAPoolFillsItsTotalAndAsksForNoMore(t *testing.T) {
+	t.Parallel()
+	c, w := benchtest.Start(t, benchtest.Options{Brokers: 3, Nodes: 6}), newWitness()
+	var inForce ledger.Policy
+	setPolicy(t, c, &inForce, "pools: [{name: default, total: {cpu: 3.5}}]")
+	s := start(t, c, w, t.TempDir(), client.Options{})
+	c.Await("every broker to have the policy", func() (known bool) {
+		s.Do(func(_ mono.Time, core *session.Core) {
+			known = len(core.Nodes()) == 6 && !slices.ContainsFunc(core.Nodes(), func(n *session.Node) bool { return n.Grant.Target.CPU != 3500 })
+		})
+		return known
+	})
+	tooLarge := &container.Spec{Command: []string{"work"}, Request: grant.Resources{CPU: 4 * grant.Core, Memory: grant.GiB}}
+	if _, err := s.Submit(t.Context(), []scheduler.Submission{{Spec: tooLarge}}); err != nil {
+		t.Fatal(err)
+	}
+	w.wantEachRanOnce(t, c, s, submit(t, s, 20, time.Millisecond))
+	submit(t, s, 5, time.Hour)
+	runs := func(n int) {
+		t.Helper()
+		c.Await(fmt.Sprint(n, " to run"), func() bool { return s.Counts().ByState[scheduler.Running] == n })
+	}
+	runs(3)
+	queued := s.Counts().ByState[scheduler.Queued]
+	w.mu.Lock()
+	if queued != 3 || w.refusals[container.PoolFull] > 0 {
+		t.Errorf("%d tasks wait, after these refusals: %v", queued, w.refusals)
+	}
+	w.mu.Unlock()
+	setPolicy(t, c, &inForce, "")
+	runs(6)
+}
+
 func TestTwoPoolsRunSideBySideAndSwapTheirNodes(t *testing.T) {
 	t.Parallel()
 	c := benchtest.Start(t, benchtest.Options{Brokers: 3, Scenario: twoGroups})
 	var inForce ledger.Policy
-	give := func(group string) {
-		t.Helper()
-		var err error
-		if inForce, err = broker.NextPolicy(inForce, "pools: [{name: other, match: {group: "+group+"}}]", time.Now()); err != nil {
-			t.Fatal(err)
-		}
-		c.Await("the policy", func() bool {
-			r, err := c.Ledger.Commit(t.Context(), &ledger.Batch{SetPolicy: &ledger.SetPolicy{Policy: inForce}})
-			return err == nil && r.SetPolicy == ledger.Done
-		})
-	}
+	give := func(group string) { setPolicy(t, c, &inForce, "pools: [{name: other, match: {group: "+group+"}}]") }
 	give("b")
 	witnesses, schedulers, ids := map[string]*witness{}, map[string]*scheduler.Scheduler{}, map[string][]scheduler.TaskID{}
 	for _, pool := range []string{"default", "other"} {

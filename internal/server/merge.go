@@ -12,6 +12,7 @@ import (
 type merger struct {
 	stamp   api.Stamp
 	session uint64
+	total   grant.Total // As the local broker, which has no name here, last gave it.
 	nodes   map[string]source
 }
 
@@ -27,7 +28,10 @@ func (m *merger) add(broker string, in api.Feed) api.Feed {
 		m.stamp = in.Stamp
 	}
 	m.session = max(m.session, in.Session)
-	out := api.Feed{Stamp: m.stamp, Session: m.session}
+	if broker == "" {
+		m.total = in.Total
+	}
+	out := api.Feed{Stamp: m.stamp, Session: m.session, Total: m.total}
 	for _, g := range in.Grants {
 		if !m.nodes[g.Node].version.After(g.Version) {
 			m.nodes[g.Node] = source{broker, g.Version}

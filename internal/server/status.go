@@ -13,6 +13,7 @@ import (
 
 	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/broker"
 	"sublet.example/sublet/internal/member"
 	"sublet.example/sublet/mono"
@@ -94,6 +95,7 @@ func poolTo(p broker.PoolView) *pb.Pool {
 		Name: p.Name, Totals: totalsTo(p.Totals), SessionNumber: p.Session, SchedulerAlive: p.Alive,
 		Containers: uint32(p.Live), UnconfirmedEnds: p.Head - p.Confirmed, Ends: endsTo(p.Ended),
 		InPolicy: p.InPolicy, Cordoned: p.Rules.Cordon, Stopped: p.Rules.Stop, Halted: p.Halted,
+		Total:  apipb.ResourcesTo(grant.Resources(p.Rules.Total)),
 		HoldMs: uint32(p.Rules.Lease.Hold.Milliseconds()), ExpiryMs: uint32(p.Rules.Lease.Expiry.Milliseconds()),
 	}
 }

@@ -86,6 +86,7 @@ type reminder struct {
 type ledger interface {
 	Read() grant.Cursor
 	Window() int
+	Admits(request grant.Resources) bool
 	Nodes() []*session.Node
 	Allocate(now mono.Time, id container.ID, node *session.Node, spec *container.Spec) error
 	Stop(id container.ID) bool
@@ -299,6 +300,11 @@ func (c *core) ready(now mono.Time, l ledger) (settled bool) {
 	for !c.paused && l.Window() > 0 {
 		p, index, ok := c.placer.Next(now)
 		if !ok {
+			break
+		}
+		if !l.Admits(p.spec.Request) {
+			c.changed(now, l.Nodes()[index])
+			c.placer.Return(&p.ticket, p, placement.ShapeOf(p.spec))
 			break
 		}
 		c.start(now, l, p, l.Nodes()[index])

@@ -67,6 +67,7 @@ func newWorld(t *testing.T, seed uint64) *world {
 
 func (w *world) Read() grant.Cursor             { return grant.Cursor{Cluster: w.cluster, Seq: w.read} }
 func (w *world) Window() int                    { return 1 }
+func (w *world) Admits(grant.Resources) bool    { return true }
 func (w *world) Nodes() []*session.Node         { return []*session.Node{&w.node} }
 func (w *world) cursor(seq uint64) grant.Cursor { return grant.Cursor{Cluster: w.cluster, Seq: seq} }
 

@@ -424,7 +424,9 @@ type Pool struct {
 	HoldMs   uint32 `protobuf:"varint,11,opt,name=hold_ms,json=holdMs,proto3" json:"hold_ms,omitempty"`
 	ExpiryMs uint32 `protobuf:"varint,12,opt,name=expiry_ms,json=expiryMs,proto3" json:"expiry_ms,omitempty"`
 	// The ends that the ledger has ever recorded in it, by reason, such as "reclaimed_memory".
-	Ends          map[string]uint64 `protobuf:"bytes,13,rep,name=ends,proto3" json:"ends,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Ends map[string]uint64 `protobuf:"bytes,13,rep,name=ends,proto3" json:"ends,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The most that its containers may request together. A part that is zero is not capped.
+	Total         *Resources `protobuf:"bytes,14,opt,name=total,proto3" json:"total,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -546,6 +548,13 @@ func (x *Pool) GetExpiryMs() uint32 {
 func (x *Pool) GetEnds() map[string]uint64 {
 	if x != nil {
 		return x.Ends
+	}
+	return nil
+}
+
+func (x *Pool) GetTotal() *Resources {
+	if x != nil {
+		return x.Total
 	}
 	return nil
 }
@@ -692,7 +701,7 @@ type Node struct {
 	// The offer after fleet policy.
 	Grant *Grant `protobuf:"bytes,12,opt,name=grant,proto3" json:"grant,omitempty"`
 	// What holds the grant's target below the offer: "none", "cap", "reserve", "calendar", "override", "cordon",
-	// "drain", "stop", "regrowth", "early_warning" or "no_scheduler".
+	// "drain", "stop", "total", "regrowth", "early_warning" or "no_scheduler".
 	PolicyBound string `protobuf:"bytes,13,opt,name=policy_bound,json=policyBound,proto3" json:"policy_bound,omitempty"`
 	// What batch may use this instant.
 	Limit *Resources `protobuf:"bytes,14,opt,name=limit,proto3" json:"limit,omitempty"`
@@ -2500,7 +2509,7 @@ const file_sublet_v1_operator_proto_rawDesc = "" +
 	"\aproblem\x18\x04 \x01(\tR\aproblem\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x18\n" +
 	"\aapplied\x18\x06 \x01(\x04R\aapplied\x126\n" +
-	"\tsync_time\x18\a \x01(\v2\x19.google.protobuf.DurationR\bsyncTime\"\xe9\x03\n" +
+	"\tsync_time\x18\a \x01(\v2\x19.google.protobuf.DurationR\bsyncTime\"\x95\x04\n" +
 	"\x04Pool\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x06totals\x18\x02 \x01(\v2\x11.sublet.v1.TotalsR\x06totals\x12%\n" +
@@ -2517,7 +2526,8 @@ const file_sublet_v1_operator_proto_rawDesc = "" +
 	" \x01(\bR\x06halted\x12\x17\n" +
 	"\ahold_ms\x18\v \x01(\rR\x06holdMs\x12\x1b\n" +
 	"\texpiry_ms\x18\f \x01(\rR\bexpiryMs\x12-\n" +
-	"\x04ends\x18\r \x03(\v2\x19.sublet.v1.Pool.EndsEntryR\x04ends\x1a7\n" +
+	"\x04ends\x18\r \x03(\v2\x19.sublet.v1.Pool.EndsEntryR\x04ends\x12*\n" +
+	"\x05total\x18\x0e \x01(\v2\x14.sublet.v1.ResourcesR\x05total\x1a7\n" +
 	"\tEndsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xca\x03\n" +
@@ -2757,77 +2767,78 @@ var file_sublet_v1_operator_proto_depIdxs = []int32{
 	38, // 7: sublet.v1.MemberStatus.sync_time:type_name -> google.protobuf.Duration
 	5,  // 8: sublet.v1.Pool.totals:type_name -> sublet.v1.Totals
 	35, // 9: sublet.v1.Pool.ends:type_name -> sublet.v1.Pool.EndsEntry
-	39, // 10: sublet.v1.Totals.capacity:type_name -> sublet.v1.Resources
-	39, // 11: sublet.v1.Totals.services:type_name -> sublet.v1.Resources
-	39, // 12: sublet.v1.Totals.requested:type_name -> sublet.v1.Resources
-	39, // 13: sublet.v1.Totals.batch:type_name -> sublet.v1.Resources
-	39, // 14: sublet.v1.Totals.offer:type_name -> sublet.v1.Resources
-	39, // 15: sublet.v1.Totals.target:type_name -> sublet.v1.Resources
-	39, // 16: sublet.v1.Totals.amount:type_name -> sublet.v1.Resources
-	39, // 17: sublet.v1.Totals.allocated:type_name -> sublet.v1.Resources
-	36, // 18: sublet.v1.Node.labels:type_name -> sublet.v1.Node.LabelsEntry
-	39, // 19: sublet.v1.Node.capacity:type_name -> sublet.v1.Resources
-	39, // 20: sublet.v1.Node.services:type_name -> sublet.v1.Resources
-	39, // 21: sublet.v1.Node.requested:type_name -> sublet.v1.Resources
-	39, // 22: sublet.v1.Node.reserve:type_name -> sublet.v1.Resources
-	39, // 23: sublet.v1.Node.offer:type_name -> sublet.v1.Resources
-	40, // 24: sublet.v1.Node.grant:type_name -> sublet.v1.Grant
-	39, // 25: sublet.v1.Node.limit:type_name -> sublet.v1.Resources
-	39, // 26: sublet.v1.Node.batch:type_name -> sublet.v1.Resources
-	41, // 27: sublet.v1.Node.drain_by:type_name -> google.protobuf.Timestamp
-	38, // 28: sublet.v1.Node.last_report:type_name -> google.protobuf.Duration
-	38, // 29: sublet.v1.Node.last_renewal:type_name -> google.protobuf.Duration
-	37, // 30: sublet.v1.ListNodesRequest.labels:type_name -> sublet.v1.ListNodesRequest.LabelsEntry
-	6,  // 31: sublet.v1.ListNodesResponse.nodes:type_name -> sublet.v1.Node
-	38, // 32: sublet.v1.MissingNode.missing_for:type_name -> google.protobuf.Duration
-	9,  // 33: sublet.v1.ListMissingNodesResponse.nodes:type_name -> sublet.v1.MissingNode
-	6,  // 34: sublet.v1.GetNodeResponse.node:type_name -> sublet.v1.Node
-	41, // 35: sublet.v1.Policy.set_at:type_name -> google.protobuf.Timestamp
-	16, // 36: sublet.v1.PolicyResponse.policy:type_name -> sublet.v1.Policy
-	16, // 37: sublet.v1.ListPoliciesResponse.policies:type_name -> sublet.v1.Policy
-	41, // 38: sublet.v1.PreviewPolicyRequest.at:type_name -> google.protobuf.Timestamp
-	23, // 39: sublet.v1.PreviewPolicyResponse.impacts:type_name -> sublet.v1.Impact
-	39, // 40: sublet.v1.Impact.before:type_name -> sublet.v1.Resources
-	39, // 41: sublet.v1.Impact.after:type_name -> sublet.v1.Resources
-	39, // 42: sublet.v1.Impact.evicted:type_name -> sublet.v1.Resources
-	38, // 43: sublet.v1.DrainRequest.within:type_name -> google.protobuf.Duration
-	0,  // 44: sublet.v1.OperatorService.GetStatus:input_type -> sublet.v1.GetStatusRequest
-	7,  // 45: sublet.v1.OperatorService.ListNodes:input_type -> sublet.v1.ListNodesRequest
-	10, // 46: sublet.v1.OperatorService.ListMissingNodes:input_type -> sublet.v1.ListMissingNodesRequest
-	12, // 47: sublet.v1.OperatorService.GetNode:input_type -> sublet.v1.GetNodeRequest
-	14, // 48: sublet.v1.OperatorService.GetHeatMap:input_type -> sublet.v1.GetHeatMapRequest
-	18, // 49: sublet.v1.OperatorService.GetPolicy:input_type -> sublet.v1.GetPolicyRequest
-	19, // 50: sublet.v1.OperatorService.ListPolicies:input_type -> sublet.v1.ListPoliciesRequest
-	21, // 51: sublet.v1.OperatorService.PreviewPolicy:input_type -> sublet.v1.PreviewPolicyRequest
-	24, // 52: sublet.v1.OperatorService.SetPolicy:input_type -> sublet.v1.SetPolicyRequest
-	25, // 53: sublet.v1.OperatorService.RollBackPolicy:input_type -> sublet.v1.RollBackPolicyRequest
-	26, // 54: sublet.v1.OperatorService.Cordon:input_type -> sublet.v1.CordonRequest
-	27, // 55: sublet.v1.OperatorService.Drain:input_type -> sublet.v1.DrainRequest
-	28, // 56: sublet.v1.OperatorService.Uncordon:input_type -> sublet.v1.UncordonRequest
-	29, // 57: sublet.v1.OperatorService.SetStop:input_type -> sublet.v1.SetStopRequest
-	30, // 58: sublet.v1.OperatorService.Revoke:input_type -> sublet.v1.RevokeRequest
-	32, // 59: sublet.v1.OperatorService.ListRevoked:input_type -> sublet.v1.ListRevokedRequest
-	1,  // 60: sublet.v1.OperatorService.GetStatus:output_type -> sublet.v1.GetStatusResponse
-	8,  // 61: sublet.v1.OperatorService.ListNodes:output_type -> sublet.v1.ListNodesResponse
-	11, // 62: sublet.v1.OperatorService.ListMissingNodes:output_type -> sublet.v1.ListMissingNodesResponse
-	13, // 63: sublet.v1.OperatorService.GetNode:output_type -> sublet.v1.GetNodeResponse
-	15, // 64: sublet.v1.OperatorService.GetHeatMap:output_type -> sublet.v1.GetHeatMapResponse
-	17, // 65: sublet.v1.OperatorService.GetPolicy:output_type -> sublet.v1.PolicyResponse
-	20, // 66: sublet.v1.OperatorService.ListPolicies:output_type -> sublet.v1.ListPoliciesResponse
-	22, // 67: sublet.v1.OperatorService.PreviewPolicy:output_type -> sublet.v1.PreviewPolicyResponse
-	17, // 68: sublet.v1.OperatorService.SetPolicy:output_type -> sublet.v1.PolicyResponse
-	17, // 69: sublet.v1.OperatorService.RollBackPolicy:output_type -> sublet.v1.PolicyResponse
-	17, // 70: sublet.v1.OperatorService.Cordon:output_type -> sublet.v1.PolicyResponse
-	17, // 71: sublet.v1.OperatorService.Drain:output_type -> sublet.v1.PolicyResponse
-	17, // 72: sublet.v1.OperatorService.Uncordon:output_type -> sublet.v1.PolicyResponse
-	17, // 73: sublet.v1.OperatorService.SetStop:output_type -> sublet.v1.PolicyResponse
-	31, // 74: sublet.v1.OperatorService.Revoke:output_type -> sublet.v1.RevokeResponse
-	33, // 75: sublet.v1.OperatorService.ListRevoked:output_type -> sublet.v1.ListRevokedResponse
-	60, // [60:76] is the sub-list for method output_type
-	44, // [44:60] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	39, // 10: sublet.v1.Pool.total:type_name -> sublet.v1.Resources
+	39, // 11: sublet.v1.Totals.capacity:type_name -> sublet.v1.Resources
+	39, // 12: sublet.v1.Totals.services:type_name -> sublet.v1.Resources
+	39, // 13: sublet.v1.Totals.requested:type_name -> sublet.v1.Resources
+	39, // 14: sublet.v1.Totals.batch:type_name -> sublet.v1.Resources
+	39, // 15: sublet.v1.Totals.offer:type_name -> sublet.v1.Resources
+	39, // 16: sublet.v1.Totals.target:type_name -> sublet.v1.Resources
+	39, // 17: sublet.v1.Totals.amount:type_name -> sublet.v1.Resources
+	39, // 18: sublet.v1.Totals.allocated:type_name -> sublet.v1.Resources
+	36, // 19: sublet.v1.Node.labels:type_name -> sublet.v1.Node.LabelsEntry
+	39, // 20: sublet.v1.Node.capacity:type_name -> sublet.v1.Resources
+	39, // 21: sublet.v1.Node.services:type_name -> sublet.v1.Resources
+	39, // 22: sublet.v1.Node.requested:type_name -> sublet.v1.Resources
+	39, // 23: sublet.v1.Node.reserve:type_name -> sublet.v1.Resources
+	39, // 24: sublet.v1.Node.offer:type_name -> sublet.v1.Resources
+	40, // 25: sublet.v1.Node.grant:type_name -> sublet.v1.Grant
+	39, // 26: sublet.v1.Node.limit:type_name -> sublet.v1.Resources
+	39, // 27: sublet.v1.Node.batch:type_name -> sublet.v1.Resources
+	41, // 28: sublet.v1.Node.drain_by:type_name -> google.protobuf.Timestamp
+	38, // 29: sublet.v1.Node.last_report:type_name -> google.protobuf.Duration
+	38, // 30: sublet.v1.Node.last_renewal:type_name -> google.protobuf.Duration
+	37, // 31: sublet.v1.ListNodesRequest.labels:type_name -> sublet.v1.ListNodesRequest.LabelsEntry
+	6,  // 32: sublet.v1.ListNodesResponse.nodes:type_name -> sublet.v1.Node
+	38, // 33: sublet.v1.MissingNode.missing_for:type_name -> google.protobuf.Duration
+	9,  // 34: sublet.v1.ListMissingNodesResponse.nodes:type_name -> sublet.v1.MissingNode
+	6,  // 35: sublet.v1.GetNodeResponse.node:type_name -> sublet.v1.Node
+	41, // 36: sublet.v1.Policy.set_at:type_name -> google.protobuf.Timestamp
+	16, // 37: sublet.v1.PolicyResponse.policy:type_name -> sublet.v1.Policy
+	16, // 38: sublet.v1.ListPoliciesResponse.policies:type_name -> sublet.v1.Policy
+	41, // 39: sublet.v1.PreviewPolicyRequest.at:type_name -> google.protobuf.Timestamp
+	23, // 40: sublet.v1.PreviewPolicyResponse.impacts:type_name -> sublet.v1.Impact
+	39, // 41: sublet.v1.Impact.before:type_name -> sublet.v1.Resources
+	39, // 42: sublet.v1.Impact.after:type_name -> sublet.v1.Resources
+	39, // 43: sublet.v1.Impact.evicted:type_name -> sublet.v1.Resources
+	38, // 44: sublet.v1.DrainRequest.within:type_name -> google.protobuf.Duration
+	0,  // 45: sublet.v1.OperatorService.GetStatus:input_type -> sublet.v1.GetStatusRequest
+	7,  // 46: sublet.v1.OperatorService.ListNodes:input_type -> sublet.v1.ListNodesRequest
+	10, // 47: sublet.v1.OperatorService.ListMissingNodes:input_type -> sublet.v1.ListMissingNodesRequest
+	12, // 48: sublet.v1.OperatorService.GetNode:input_type -> sublet.v1.GetNodeRequest
+	14, // 49: sublet.v1.OperatorService.GetHeatMap:input_type -> sublet.v1.GetHeatMapRequest
+	18, // 50: sublet.v1.OperatorService.GetPolicy:input_type -> sublet.v1.GetPolicyRequest
+	19, // 51: sublet.v1.OperatorService.ListPolicies:input_type -> sublet.v1.ListPoliciesRequest
+	21, // 52: sublet.v1.OperatorService.PreviewPolicy:input_type -> sublet.v1.PreviewPolicyRequest
+	24, // 53: sublet.v1.OperatorService.SetPolicy:input_type -> sublet.v1.SetPolicyRequest
+	25, // 54: sublet.v1.OperatorService.RollBackPolicy:input_type -> sublet.v1.RollBackPolicyRequest
+	26, // 55: sublet.v1.OperatorService.Cordon:input_type -> sublet.v1.CordonRequest
+	27, // 56: sublet.v1.OperatorService.Drain:input_type -> sublet.v1.DrainRequest
+	28, // 57: sublet.v1.OperatorService.Uncordon:input_type -> sublet.v1.UncordonRequest
+	29, // 58: sublet.v1.OperatorService.SetStop:input_type -> sublet.v1.SetStopRequest
+	30, // 59: sublet.v1.OperatorService.Revoke:input_type -> sublet.v1.RevokeRequest
+	32, // 60: sublet.v1.OperatorService.ListRevoked:input_type -> sublet.v1.ListRevokedRequest
+	1,  // 61: sublet.v1.OperatorService.GetStatus:output_type -> sublet.v1.GetStatusResponse
+	8,  // 62: sublet.v1.OperatorService.ListNodes:output_type -> sublet.v1.ListNodesResponse
+	11, // 63: sublet.v1.OperatorService.ListMissingNodes:output_type -> sublet.v1.ListMissingNodesResponse
+	13, // 64: sublet.v1.OperatorService.GetNode:output_type -> sublet.v1.GetNodeResponse
+	15, // 65: sublet.v1.OperatorService.GetHeatMap:output_type -> sublet.v1.GetHeatMapResponse
+	17, // 66: sublet.v1.OperatorService.GetPolicy:output_type -> sublet.v1.PolicyResponse
+	20, // 67: sublet.v1.OperatorService.ListPolicies:output_type -> sublet.v1.ListPoliciesResponse
+	22, // 68: sublet.v1.OperatorService.PreviewPolicy:output_type -> sublet.v1.PreviewPolicyResponse
+	17, // 69: sublet.v1.OperatorService.SetPolicy:output_type -> sublet.v1.PolicyResponse
+	17, // 70: sublet.v1.OperatorService.RollBackPolicy:output_type -> sublet.v1.PolicyResponse
+	17, // 71: sublet.v1.OperatorService.Cordon:output_type -> sublet.v1.PolicyResponse
+	17, // 72: sublet.v1.OperatorService.Drain:output_type -> sublet.v1.PolicyResponse
+	17, // 73: sublet.v1.OperatorService.Uncordon:output_type -> sublet.v1.PolicyResponse
+	17, // 74: sublet.v1.OperatorService.SetStop:output_type -> sublet.v1.PolicyResponse
+	31, // 75: sublet.v1.OperatorService.Revoke:output_type -> sublet.v1.RevokeResponse
+	33, // 76: sublet.v1.OperatorService.ListRevoked:output_type -> sublet.v1.ListRevokedResponse
+	61, // [61:77] is the sub-list for method output_type
+	45, // [45:61] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_sublet_v1_operator_proto_init() }

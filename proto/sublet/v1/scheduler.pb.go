@@ -638,7 +638,9 @@ type WatchGrantsResponse struct {
 	// Apply these after the grants.
 	Gone []*Gone `protobuf:"bytes,4,rep,name=gone,proto3" json:"gone,omitempty"`
 	// Set only when the list changes.
-	Brokers       []*Broker `protobuf:"bytes,5,rep,name=brokers,proto3" json:"brokers,omitempty"`
+	Brokers []*Broker `protobuf:"bytes,5,rep,name=brokers,proto3" json:"brokers,omitempty"`
+	// The most that the pool's unfinished containers may request together. A part that is zero or unset is not capped.
+	Total         *Resources `protobuf:"bytes,6,opt,name=total,proto3" json:"total,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -704,6 +706,13 @@ func (x *WatchGrantsResponse) GetGone() []*Gone {
 func (x *WatchGrantsResponse) GetBrokers() []*Broker {
 	if x != nil {
 		return x.Brokers
+	}
+	return nil
+}
+
+func (x *WatchGrantsResponse) GetTotal() *Resources {
+	if x != nil {
+		return x.Total
 	}
 	return nil
 }
@@ -1753,13 +1762,14 @@ const file_sublet_v1_scheduler_proto_rawDesc = "" +
 	"\x05grant\x18\x01 \x01(\v2\x10.sublet.v1.GrantR\x05grant\">\n" +
 	"\x12WatchGrantsRequest\x12\x12\n" +
 	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x14\n" +
-	"\x05local\x18\x02 \x01(\bR\x05local\"\xce\x01\n" +
+	"\x05local\x18\x02 \x01(\bR\x05local\"\xfa\x01\n" +
 	"\x13WatchGrantsResponse\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\tR\x05stamp\x12%\n" +
 	"\x0esession_number\x18\x02 \x01(\x04R\rsessionNumber\x12(\n" +
 	"\x06grants\x18\x03 \x03(\v2\x10.sublet.v1.GrantR\x06grants\x12#\n" +
 	"\x04gone\x18\x04 \x03(\v2\x0f.sublet.v1.GoneR\x04gone\x12+\n" +
-	"\abrokers\x18\x05 \x03(\v2\x11.sublet.v1.BrokerR\abrokers\"0\n" +
+	"\abrokers\x18\x05 \x03(\v2\x11.sublet.v1.BrokerR\abrokers\x12*\n" +
+	"\x05total\x18\x06 \x01(\v2\x14.sublet.v1.ResourcesR\x05total\"0\n" +
 	"\x04Gone\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xa9\x01\n" +
@@ -1920,52 +1930,53 @@ var file_sublet_v1_scheduler_proto_depIdxs = []int32{
 	30, // 5: sublet.v1.WatchGrantsResponse.grants:type_name -> sublet.v1.Grant
 	11, // 6: sublet.v1.WatchGrantsResponse.gone:type_name -> sublet.v1.Gone
 	27, // 7: sublet.v1.WatchGrantsResponse.brokers:type_name -> sublet.v1.Broker
-	13, // 8: sublet.v1.AllocateRequest.allocations:type_name -> sublet.v1.Allocation
-	31, // 9: sublet.v1.AllocateRequest.templates:type_name -> sublet.v1.Spec
-	31, // 10: sublet.v1.Allocation.spec:type_name -> sublet.v1.Spec
-	15, // 11: sublet.v1.AllocateResponse.answers:type_name -> sublet.v1.Answer
-	0,  // 12: sublet.v1.Answer.outcome:type_name -> sublet.v1.Outcome
-	32, // 13: sublet.v1.Answer.refusal:type_name -> sublet.v1.Refusal
-	30, // 14: sublet.v1.Answer.grant:type_name -> sublet.v1.Grant
-	33, // 15: sublet.v1.ReadEndsRequest.wait:type_name -> google.protobuf.Duration
-	28, // 16: sublet.v1.ReadEndsResponse.containers:type_name -> sublet.v1.Container
-	28, // 17: sublet.v1.GetContainerResponse.container:type_name -> sublet.v1.Container
-	34, // 18: sublet.v1.ListContainersRequest.states:type_name -> sublet.v1.State
-	35, // 19: sublet.v1.ListContainersRequest.reason:type_name -> sublet.v1.Reason
-	28, // 20: sublet.v1.ListContainersResponse.containers:type_name -> sublet.v1.Container
-	1,  // 21: sublet.v1.SchedulerService.OpenSession:input_type -> sublet.v1.OpenSessionRequest
-	1,  // 22: sublet.v1.SchedulerService.OpenSessionStream:input_type -> sublet.v1.OpenSessionRequest
-	3,  // 23: sublet.v1.SchedulerService.Heartbeat:input_type -> sublet.v1.HeartbeatRequest
-	5,  // 24: sublet.v1.SchedulerService.ListGrants:input_type -> sublet.v1.ListGrantsRequest
-	7,  // 25: sublet.v1.SchedulerService.GetGrant:input_type -> sublet.v1.GetGrantRequest
-	9,  // 26: sublet.v1.SchedulerService.WatchGrants:input_type -> sublet.v1.WatchGrantsRequest
-	12, // 27: sublet.v1.SchedulerService.Allocate:input_type -> sublet.v1.AllocateRequest
-	12, // 28: sublet.v1.SchedulerService.AllocateStream:input_type -> sublet.v1.AllocateRequest
-	16, // 29: sublet.v1.SchedulerService.Stop:input_type -> sublet.v1.StopRequest
-	18, // 30: sublet.v1.SchedulerService.ReadEnds:input_type -> sublet.v1.ReadEndsRequest
-	19, // 31: sublet.v1.SchedulerService.FollowEnds:input_type -> sublet.v1.FollowEndsRequest
-	21, // 32: sublet.v1.SchedulerService.GetContainer:input_type -> sublet.v1.GetContainerRequest
-	23, // 33: sublet.v1.SchedulerService.ListContainers:input_type -> sublet.v1.ListContainersRequest
-	25, // 34: sublet.v1.SchedulerService.ReadLogs:input_type -> sublet.v1.ReadLogsRequest
-	2,  // 35: sublet.v1.SchedulerService.OpenSession:output_type -> sublet.v1.OpenSessionResponse
-	2,  // 36: sublet.v1.SchedulerService.OpenSessionStream:output_type -> sublet.v1.OpenSessionResponse
-	4,  // 37: sublet.v1.SchedulerService.Heartbeat:output_type -> sublet.v1.HeartbeatResponse
-	6,  // 38: sublet.v1.SchedulerService.ListGrants:output_type -> sublet.v1.ListGrantsResponse
-	8,  // 39: sublet.v1.SchedulerService.GetGrant:output_type -> sublet.v1.GetGrantResponse
-	10, // 40: sublet.v1.SchedulerService.WatchGrants:output_type -> sublet.v1.WatchGrantsResponse
-	14, // 41: sublet.v1.SchedulerService.Allocate:output_type -> sublet.v1.AllocateResponse
-	14, // 42: sublet.v1.SchedulerService.AllocateStream:output_type -> sublet.v1.AllocateResponse
-	17, // 43: sublet.v1.SchedulerService.Stop:output_type -> sublet.v1.StopResponse
-	20, // 44: sublet.v1.SchedulerService.ReadEnds:output_type -> sublet.v1.ReadEndsResponse
-	20, // 45: sublet.v1.SchedulerService.FollowEnds:output_type -> sublet.v1.ReadEndsResponse
-	22, // 46: sublet.v1.SchedulerService.GetContainer:output_type -> sublet.v1.GetContainerResponse
-	24, // 47: sublet.v1.SchedulerService.ListContainers:output_type -> sublet.v1.ListContainersResponse
-	26, // 48: sublet.v1.SchedulerService.ReadLogs:output_type -> sublet.v1.ReadLogsResponse
-	35, // [35:49] is the sub-list for method output_type
-	21, // [21:35] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	29, // 8: sublet.v1.WatchGrantsResponse.total:type_name -> sublet.v1.Resources
+	13, // 9: sublet.v1.AllocateRequest.allocations:type_name -> sublet.v1.Allocation
+	31, // 10: sublet.v1.AllocateRequest.templates:type_name -> sublet.v1.Spec
+	31, // 11: sublet.v1.Allocation.spec:type_name -> sublet.v1.Spec
+	15, // 12: sublet.v1.AllocateResponse.answers:type_name -> sublet.v1.Answer
+	0,  // 13: sublet.v1.Answer.outcome:type_name -> sublet.v1.Outcome
+	32, // 14: sublet.v1.Answer.refusal:type_name -> sublet.v1.Refusal
+	30, // 15: sublet.v1.Answer.grant:type_name -> sublet.v1.Grant
+	33, // 16: sublet.v1.ReadEndsRequest.wait:type_name -> google.protobuf.Duration
+	28, // 17: sublet.v1.ReadEndsResponse.containers:type_name -> sublet.v1.Container
+	28, // 18: sublet.v1.GetContainerResponse.container:type_name -> sublet.v1.Container
+	34, // 19: sublet.v1.ListContainersRequest.states:type_name -> sublet.v1.State
+	35, // 20: sublet.v1.ListContainersRequest.reason:type_name -> sublet.v1.Reason
+	28, // 21: sublet.v1.ListContainersResponse.containers:type_name -> sublet.v1.Container
+	1,  // 22: sublet.v1.SchedulerService.OpenSession:input_type -> sublet.v1.OpenSessionRequest
+	1,  // 23: sublet.v1.SchedulerService.OpenSessionStream:input_type -> sublet.v1.OpenSessionRequest
+	3,  // 24: sublet.v1.SchedulerService.Heartbeat:input_type -> sublet.v1.HeartbeatRequest
+	5,  // 25: sublet.v1.SchedulerService.ListGrants:input_type -> sublet.v1.ListGrantsRequest
+	7,  // 26: sublet.v1.SchedulerService.GetGrant:input_type -> sublet.v1.GetGrantRequest
+	9,  // 27: sublet.v1.SchedulerService.WatchGrants:input_type -> sublet.v1.WatchGrantsRequest
+	12, // 28: sublet.v1.SchedulerService.Allocate:input_type -> sublet.v1.AllocateRequest
+	12, // 29: sublet.v1.SchedulerService.AllocateStream:input_type -> sublet.v1.AllocateRequest
+	16, // 30: sublet.v1.SchedulerService.Stop:input_type -> sublet.v1.StopRequest
+	18, // 31: sublet.v1.SchedulerService.ReadEnds:input_type -> sublet.v1.ReadEndsRequest
+	19, // 32: sublet.v1.SchedulerService.FollowEnds:input_type -> sublet.v1.FollowEndsRequest
+	21, // 33: sublet.v1.SchedulerService.GetContainer:input_type -> sublet.v1.GetContainerRequest
+	23, // 34: sublet.v1.SchedulerService.ListContainers:input_type -> sublet.v1.ListContainersRequest
+	25, // 35: sublet.v1.SchedulerService.ReadLogs:input_type -> sublet.v1.ReadLogsRequest
+	2,  // 36: sublet.v1.SchedulerService.OpenSession:output_type -> sublet.v1.OpenSessionResponse
+	2,  // 37: sublet.v1.SchedulerService.OpenSessionStream:output_type -> sublet.v1.OpenSessionResponse
+	4,  // 38: sublet.v1.SchedulerService.Heartbeat:output_type -> sublet.v1.HeartbeatResponse
+	6,  // 39: sublet.v1.SchedulerService.ListGrants:output_type -> sublet.v1.ListGrantsResponse
+	8,  // 40: sublet.v1.SchedulerService.GetGrant:output_type -> sublet.v1.GetGrantResponse
+	10, // 41: sublet.v1.SchedulerService.WatchGrants:output_type -> sublet.v1.WatchGrantsResponse
+	14, // 42: sublet.v1.SchedulerService.Allocate:output_type -> sublet.v1.AllocateResponse
+	14, // 43: sublet.v1.SchedulerService.AllocateStream:output_type -> sublet.v1.AllocateResponse
+	17, // 44: sublet.v1.SchedulerService.Stop:output_type -> sublet.v1.StopResponse
+	20, // 45: sublet.v1.SchedulerService.ReadEnds:output_type -> sublet.v1.ReadEndsResponse
+	20, // 46: sublet.v1.SchedulerService.FollowEnds:output_type -> sublet.v1.ReadEndsResponse
+	22, // 47: sublet.v1.SchedulerService.GetContainer:output_type -> sublet.v1.GetContainerResponse
+	24, // 48: sublet.v1.SchedulerService.ListContainers:output_type -> sublet.v1.ListContainersResponse
+	26, // 49: sublet.v1.SchedulerService.ReadLogs:output_type -> sublet.v1.ReadLogsResponse
+	36, // [36:50] is the sub-list for method output_type
+	22, // [22:36] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_sublet_v1_scheduler_proto_init() }

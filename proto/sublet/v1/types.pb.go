@@ -203,6 +203,8 @@ const (
 	Refusal_REFUSAL_NOT_ALLOWED Refusal = 7
 	// A queue is at its bound.
 	Refusal_REFUSAL_OVERLOADED Refusal = 8
+	// It would take the pool's containers above the total that its policy allows.
+	Refusal_REFUSAL_POOL_FULL Refusal = 9
 )
 
 // Enum value maps for Refusal.
@@ -217,6 +219,7 @@ var (
 		6: "REFUSAL_WITHDRAWN",
 		7: "REFUSAL_NOT_ALLOWED",
 		8: "REFUSAL_OVERLOADED",
+		9: "REFUSAL_POOL_FULL",
 	}
 	Refusal_value = map[string]int32{
 		"REFUSAL_UNSPECIFIED":   0,
@@ -228,6 +231,7 @@ var (
 		"REFUSAL_WITHDRAWN":     6,
 		"REFUSAL_NOT_ALLOWED":   7,
 		"REFUSAL_OVERLOADED":    8,
+		"REFUSAL_POOL_FULL":     9,
 	}
 )
 
@@ -1097,7 +1101,7 @@ const file_sublet_v1_types_proto_rawDesc = "" +
 	"\x12\x12\n" +
 	"\x0eREASON_DRAINED\x10\v\x12\x14\n" +
 	"\x10REASON_OVER_DISK\x10\f\x12\x15\n" +
-	"\x11REASON_NODE_FAULT\x10\r*\xe4\x01\n" +
+	"\x11REASON_NODE_FAULT\x10\r*\xfb\x01\n" +
 	"\aRefusal\x12\x17\n" +
 	"\x13REFUSAL_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15REFUSAL_STALE_VERSION\x10\x01\x12\x13\n" +
@@ -1107,7 +1111,8 @@ const file_sublet_v1_types_proto_rawDesc = "" +
 	"\x15REFUSAL_STALE_SESSION\x10\x05\x12\x15\n" +
 	"\x11REFUSAL_WITHDRAWN\x10\x06\x12\x17\n" +
 	"\x13REFUSAL_NOT_ALLOWED\x10\a\x12\x16\n" +
-	"\x12REFUSAL_OVERLOADED\x10\bB0Z.sublet.example/sublet/proto/sublet/v1;subletv1b\x06proto3"
+	"\x12REFUSAL_OVERLOADED\x10\b\x12\x15\n" +
+	"\x11REFUSAL_POOL_FULL\x10\tB0Z.sublet.example/sublet/proto/sublet/v1;subletv1b\x06proto3"
 
 var (
 	file_sublet_v1_types_proto_rawDescOnce sync.Once

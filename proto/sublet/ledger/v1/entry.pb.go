@@ -366,6 +366,7 @@ type Policy struct {
 	Note          []byte                 `protobuf:"bytes,5,opt,name=note,proto3" json:"note,omitempty"`
 	UnixTime      int64                  `protobuf:"varint,6,opt,name=unix_time,json=unixTime,proto3" json:"unix_time,omitempty"`
 	Onsets        []*Onset               `protobuf:"bytes,7,rep,name=onsets,proto3" json:"onsets,omitempty"`
+	Totals        []*PoolTotal           `protobuf:"bytes,8,rep,name=totals,proto3" json:"totals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -449,6 +450,73 @@ func (x *Policy) GetOnsets() []*Onset {
 	return nil
 }
 
+func (x *Policy) GetTotals() []*PoolTotal {
+	if x != nil {
+		return x.Totals
+	}
+	return nil
+}
+
+type PoolTotal struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Pool          string                 `protobuf:"bytes,1,opt,name=pool,proto3" json:"pool,omitempty"`
+	Cpu           int64                  `protobuf:"varint,2,opt,name=cpu,proto3" json:"cpu,omitempty"`
+	Memory        int64                  `protobuf:"varint,3,opt,name=memory,proto3" json:"memory,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PoolTotal) Reset() {
+	*x = PoolTotal{}
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PoolTotal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PoolTotal) ProtoMessage() {}
+
+func (x *PoolTotal) ProtoReflect() protoreflect.Message {
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PoolTotal.ProtoReflect.Descriptor instead.
+func (*PoolTotal) Descriptor() ([]byte, []int) {
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *PoolTotal) GetPool() string {
+	if x != nil {
+		return x.Pool
+	}
+	return ""
+}
+
+func (x *PoolTotal) GetCpu() int64 {
+	if x != nil {
+		return x.Cpu
+	}
+	return 0
+}
+
+func (x *PoolTotal) GetMemory() int64 {
+	if x != nil {
+		return x.Memory
+	}
+	return 0
+}
+
 type Onset struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Pool          string                 `protobuf:"bytes,1,opt,name=pool,proto3" json:"pool,omitempty"`
@@ -460,7 +528,7 @@ type Onset struct {
 
 func (x *Onset) Reset() {
 	*x = Onset{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[5]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -472,7 +540,7 @@ func (x *Onset) String() string {
 func (*Onset) ProtoMessage() {}
 
 func (x *Onset) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[5]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -485,7 +553,7 @@ func (x *Onset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Onset.ProtoReflect.Descriptor instead.
 func (*Onset) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{5}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Onset) GetPool() string {
@@ -519,7 +587,7 @@ type Revoke struct {
 
 func (x *Revoke) Reset() {
 	*x = Revoke{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[6]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +599,7 @@ func (x *Revoke) String() string {
 func (*Revoke) ProtoMessage() {}
 
 func (x *Revoke) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[6]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +612,7 @@ func (x *Revoke) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoke.ProtoReflect.Descriptor instead.
 func (*Revoke) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{6}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Revoke) GetAdd() []string {
@@ -571,7 +639,7 @@ type Revoked struct {
 
 func (x *Revoked) Reset() {
 	*x = Revoked{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[7]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -583,7 +651,7 @@ func (x *Revoked) String() string {
 func (*Revoked) ProtoMessage() {}
 
 func (x *Revoked) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[7]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -596,7 +664,7 @@ func (x *Revoked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoked.ProtoReflect.Descriptor instead.
 func (*Revoked) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{7}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Revoked) GetVersion() uint64 {
@@ -624,7 +692,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[8]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -636,7 +704,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[8]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -649,7 +717,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{8}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Session) GetCluster() uint64 {
@@ -683,7 +751,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[9]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -695,7 +763,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[9]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -708,7 +776,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{9}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Cursor) GetCluster() uint64 {
@@ -735,7 +803,7 @@ type Stamp struct {
 
 func (x *Stamp) Reset() {
 	*x = Stamp{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[10]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +815,7 @@ func (x *Stamp) String() string {
 func (*Stamp) ProtoMessage() {}
 
 func (x *Stamp) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[10]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +828,7 @@ func (x *Stamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stamp.ProtoReflect.Descriptor instead.
 func (*Stamp) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{10}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Stamp) GetEra() uint64 {
@@ -788,7 +856,7 @@ type End struct {
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[11]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -800,7 +868,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[11]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -813,7 +881,7 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{11}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *End) GetReason() uint32 {
@@ -850,7 +918,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[12]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -862,7 +930,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[12]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -875,7 +943,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{12}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Change) GetEpoch() uint64 {
@@ -923,7 +991,7 @@ type Ended struct {
 
 func (x *Ended) Reset() {
 	*x = Ended{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[13]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -935,7 +1003,7 @@ func (x *Ended) String() string {
 func (*Ended) ProtoMessage() {}
 
 func (x *Ended) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[13]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -948,7 +1016,7 @@ func (x *Ended) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ended.ProtoReflect.Descriptor instead.
 func (*Ended) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{13}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Ended) GetId() string {
@@ -976,7 +1044,7 @@ type Square struct {
 
 func (x *Square) Reset() {
 	*x = Square{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[14]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -988,7 +1056,7 @@ func (x *Square) String() string {
 func (*Square) ProtoMessage() {}
 
 func (x *Square) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[14]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1001,7 +1069,7 @@ func (x *Square) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Square.ProtoReflect.Descriptor instead.
 func (*Square) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{14}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Square) GetEpoch() uint64 {
@@ -1037,7 +1105,7 @@ type Attach struct {
 
 func (x *Attach) Reset() {
 	*x = Attach{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[15]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1049,7 +1117,7 @@ func (x *Attach) String() string {
 func (*Attach) ProtoMessage() {}
 
 func (x *Attach) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[15]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1062,7 +1130,7 @@ func (x *Attach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attach.ProtoReflect.Descriptor instead.
 func (*Attach) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{15}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Attach) GetNode() string {
@@ -1104,7 +1172,7 @@ type Open struct {
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[16]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1116,7 +1184,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[16]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1129,7 +1197,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{16}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Open) GetPool() string {
@@ -1164,7 +1232,7 @@ type Stop struct {
 
 func (x *Stop) Reset() {
 	*x = Stop{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[17]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1176,7 +1244,7 @@ func (x *Stop) String() string {
 func (*Stop) ProtoMessage() {}
 
 func (x *Stop) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[17]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1189,7 +1257,7 @@ func (x *Stop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stop.ProtoReflect.Descriptor instead.
 func (*Stop) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{17}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Stop) GetId() string {
@@ -1230,7 +1298,7 @@ type Allocate struct {
 
 func (x *Allocate) Reset() {
 	*x = Allocate{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[18]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1242,7 +1310,7 @@ func (x *Allocate) String() string {
 func (*Allocate) ProtoMessage() {}
 
 func (x *Allocate) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[18]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1255,7 +1323,7 @@ func (x *Allocate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Allocate.ProtoReflect.Descriptor instead.
 func (*Allocate) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{18}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Allocate) GetId() string {
@@ -1333,7 +1401,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[19]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1345,7 +1413,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[19]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1358,7 +1426,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{19}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Heartbeat) GetSession() *Session {
@@ -1402,7 +1470,7 @@ type Tick struct {
 
 func (x *Tick) Reset() {
 	*x = Tick{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[20]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1414,7 +1482,7 @@ func (x *Tick) String() string {
 func (*Tick) ProtoMessage() {}
 
 func (x *Tick) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[20]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1427,7 +1495,7 @@ func (x *Tick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tick.ProtoReflect.Descriptor instead.
 func (*Tick) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{20}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Tick) GetHeartbeats() []*Heartbeat {
@@ -1487,7 +1555,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[21]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1499,7 +1567,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[21]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1512,7 +1580,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{21}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Result) GetVerdict() uint32 {
@@ -1630,7 +1698,7 @@ type PoolStatus struct {
 
 func (x *PoolStatus) Reset() {
 	*x = PoolStatus{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[22]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1642,7 +1710,7 @@ func (x *PoolStatus) String() string {
 func (*PoolStatus) ProtoMessage() {}
 
 func (x *PoolStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[22]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1655,7 +1723,7 @@ func (x *PoolStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolStatus.ProtoReflect.Descriptor instead.
 func (*PoolStatus) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{22}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PoolStatus) GetName() string {
@@ -1724,7 +1792,7 @@ type Squared struct {
 
 func (x *Squared) Reset() {
 	*x = Squared{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[23]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1736,7 +1804,7 @@ func (x *Squared) String() string {
 func (*Squared) ProtoMessage() {}
 
 func (x *Squared) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[23]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1749,7 +1817,7 @@ func (x *Squared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Squared.ProtoReflect.Descriptor instead.
 func (*Squared) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{23}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Squared) GetVerdict() uint32 {
@@ -1776,7 +1844,7 @@ type Attached struct {
 
 func (x *Attached) Reset() {
 	*x = Attached{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[24]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1788,7 +1856,7 @@ func (x *Attached) String() string {
 func (*Attached) ProtoMessage() {}
 
 func (x *Attached) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[24]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1801,7 +1869,7 @@ func (x *Attached) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attached.ProtoReflect.Descriptor instead.
 func (*Attached) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{24}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Attached) GetVerdict() uint32 {
@@ -1828,7 +1896,7 @@ type Opened struct {
 
 func (x *Opened) Reset() {
 	*x = Opened{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[25]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1840,7 +1908,7 @@ func (x *Opened) String() string {
 func (*Opened) ProtoMessage() {}
 
 func (x *Opened) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[25]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1853,7 +1921,7 @@ func (x *Opened) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opened.ProtoReflect.Descriptor instead.
 func (*Opened) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{25}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Opened) GetVerdict() uint32 {
@@ -1884,7 +1952,7 @@ type Found struct {
 
 func (x *Found) Reset() {
 	*x = Found{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[26]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1896,7 +1964,7 @@ func (x *Found) String() string {
 func (*Found) ProtoMessage() {}
 
 func (x *Found) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[26]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1909,7 +1977,7 @@ func (x *Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Found.ProtoReflect.Descriptor instead.
 func (*Found) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{26}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Found) GetVerdict() uint32 {
@@ -1965,7 +2033,7 @@ type Mail struct {
 
 func (x *Mail) Reset() {
 	*x = Mail{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[27]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1977,7 +2045,7 @@ func (x *Mail) String() string {
 func (*Mail) ProtoMessage() {}
 
 func (x *Mail) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[27]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1990,7 +2058,7 @@ func (x *Mail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mail.ProtoReflect.Descriptor instead.
 func (*Mail) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{27}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Mail) GetSeq() uint64 {
@@ -2025,7 +2093,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[28]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2037,7 +2105,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[28]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2050,7 +2118,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{28}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Peer) GetAddress() *Address {
@@ -2086,7 +2154,7 @@ type Ticked struct {
 
 func (x *Ticked) Reset() {
 	*x = Ticked{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[29]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2098,7 +2166,7 @@ func (x *Ticked) String() string {
 func (*Ticked) ProtoMessage() {}
 
 func (x *Ticked) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[29]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2111,7 +2179,7 @@ func (x *Ticked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticked.ProtoReflect.Descriptor instead.
 func (*Ticked) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{29}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Ticked) GetMail() []*Mail {
@@ -2175,7 +2243,7 @@ const file_sublet_ledger_v1_entry_proto_rawDesc = "" +
 	"\bsessions\x18\x10 \x03(\v2\x19.sublet.ledger.v1.SessionR\bsessions\"7\n" +
 	"\aAddress\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xd9\x01\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\x8e\x02\n" +
 	"\x06Policy\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\fR\x06source\x12#\n" +
@@ -2183,7 +2251,12 @@ const file_sublet_ledger_v1_entry_proto_rawDesc = "" +
 	"\x06author\x18\x04 \x01(\fR\x06author\x12\x12\n" +
 	"\x04note\x18\x05 \x01(\fR\x04note\x12\x1b\n" +
 	"\tunix_time\x18\x06 \x01(\x03R\bunixTime\x12/\n" +
-	"\x06onsets\x18\a \x03(\v2\x17.sublet.ledger.v1.OnsetR\x06onsets\"A\n" +
+	"\x06onsets\x18\a \x03(\v2\x17.sublet.ledger.v1.OnsetR\x06onsets\x123\n" +
+	"\x06totals\x18\b \x03(\v2\x1b.sublet.ledger.v1.PoolTotalR\x06totals\"I\n" +
+	"\tPoolTotal\x12\x12\n" +
+	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x10\n" +
+	"\x03cpu\x18\x02 \x01(\x03R\x03cpu\x12\x16\n" +
+	"\x06memory\x18\x03 \x01(\x03R\x06memory\"A\n" +
 	"\x05Onset\x12\x12\n" +
 	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x10\n" +
 	"\x03cap\x18\x02 \x01(\x03R\x03cap\x12\x12\n" +
@@ -2326,82 +2399,84 @@ func file_sublet_ledger_v1_entry_proto_rawDescGZIP() []byte {
 	return file_sublet_ledger_v1_entry_proto_rawDescData
 }
 
-var file_sublet_ledger_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_sublet_ledger_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_sublet_ledger_v1_entry_proto_goTypes = []any{
 	(*Entry)(nil),      // 0: sublet.ledger.v1.Entry
 	(*Clock)(nil),      // 1: sublet.ledger.v1.Clock
 	(*Batch)(nil),      // 2: sublet.ledger.v1.Batch
 	(*Address)(nil),    // 3: sublet.ledger.v1.Address
 	(*Policy)(nil),     // 4: sublet.ledger.v1.Policy
-	(*Onset)(nil),      // 5: sublet.ledger.v1.Onset
-	(*Revoke)(nil),     // 6: sublet.ledger.v1.Revoke
-	(*Revoked)(nil),    // 7: sublet.ledger.v1.Revoked
-	(*Session)(nil),    // 8: sublet.ledger.v1.Session
-	(*Cursor)(nil),     // 9: sublet.ledger.v1.Cursor
-	(*Stamp)(nil),      // 10: sublet.ledger.v1.Stamp
-	(*End)(nil),        // 11: sublet.ledger.v1.End
-	(*Change)(nil),     // 12: sublet.ledger.v1.Change
-	(*Ended)(nil),      // 13: sublet.ledger.v1.Ended
-	(*Square)(nil),     // 14: sublet.ledger.v1.Square
-	(*Attach)(nil),     // 15: sublet.ledger.v1.Attach
-	(*Open)(nil),       // 16: sublet.ledger.v1.Open
-	(*Stop)(nil),       // 17: sublet.ledger.v1.Stop
-	(*Allocate)(nil),   // 18: sublet.ledger.v1.Allocate
-	(*Heartbeat)(nil),  // 19: sublet.ledger.v1.Heartbeat
-	(*Tick)(nil),       // 20: sublet.ledger.v1.Tick
-	(*Result)(nil),     // 21: sublet.ledger.v1.Result
-	(*PoolStatus)(nil), // 22: sublet.ledger.v1.PoolStatus
-	(*Squared)(nil),    // 23: sublet.ledger.v1.Squared
-	(*Attached)(nil),   // 24: sublet.ledger.v1.Attached
-	(*Opened)(nil),     // 25: sublet.ledger.v1.Opened
-	(*Found)(nil),      // 26: sublet.ledger.v1.Found
-	(*Mail)(nil),       // 27: sublet.ledger.v1.Mail
-	(*Peer)(nil),       // 28: sublet.ledger.v1.Peer
-	(*Ticked)(nil),     // 29: sublet.ledger.v1.Ticked
+	(*PoolTotal)(nil),  // 5: sublet.ledger.v1.PoolTotal
+	(*Onset)(nil),      // 6: sublet.ledger.v1.Onset
+	(*Revoke)(nil),     // 7: sublet.ledger.v1.Revoke
+	(*Revoked)(nil),    // 8: sublet.ledger.v1.Revoked
+	(*Session)(nil),    // 9: sublet.ledger.v1.Session
+	(*Cursor)(nil),     // 10: sublet.ledger.v1.Cursor
+	(*Stamp)(nil),      // 11: sublet.ledger.v1.Stamp
+	(*End)(nil),        // 12: sublet.ledger.v1.End
+	(*Change)(nil),     // 13: sublet.ledger.v1.Change
+	(*Ended)(nil),      // 14: sublet.ledger.v1.Ended
+	(*Square)(nil),     // 15: sublet.ledger.v1.Square
+	(*Attach)(nil),     // 16: sublet.ledger.v1.Attach
+	(*Open)(nil),       // 17: sublet.ledger.v1.Open
+	(*Stop)(nil),       // 18: sublet.ledger.v1.Stop
+	(*Allocate)(nil),   // 19: sublet.ledger.v1.Allocate
+	(*Heartbeat)(nil),  // 20: sublet.ledger.v1.Heartbeat
+	(*Tick)(nil),       // 21: sublet.ledger.v1.Tick
+	(*Result)(nil),     // 22: sublet.ledger.v1.Result
+	(*PoolStatus)(nil), // 23: sublet.ledger.v1.PoolStatus
+	(*Squared)(nil),    // 24: sublet.ledger.v1.Squared
+	(*Attached)(nil),   // 25: sublet.ledger.v1.Attached
+	(*Opened)(nil),     // 26: sublet.ledger.v1.Opened
+	(*Found)(nil),      // 27: sublet.ledger.v1.Found
+	(*Mail)(nil),       // 28: sublet.ledger.v1.Mail
+	(*Peer)(nil),       // 29: sublet.ledger.v1.Peer
+	(*Ticked)(nil),     // 30: sublet.ledger.v1.Ticked
 }
 var file_sublet_ledger_v1_entry_proto_depIdxs = []int32{
 	1,  // 0: sublet.ledger.v1.Entry.clock:type_name -> sublet.ledger.v1.Clock
 	2,  // 1: sublet.ledger.v1.Entry.batch:type_name -> sublet.ledger.v1.Batch
 	3,  // 2: sublet.ledger.v1.Batch.join:type_name -> sublet.ledger.v1.Address
 	4,  // 3: sublet.ledger.v1.Batch.set_policy:type_name -> sublet.ledger.v1.Policy
-	6,  // 4: sublet.ledger.v1.Batch.revoke:type_name -> sublet.ledger.v1.Revoke
-	12, // 5: sublet.ledger.v1.Batch.changes:type_name -> sublet.ledger.v1.Change
-	14, // 6: sublet.ledger.v1.Batch.squares:type_name -> sublet.ledger.v1.Square
-	15, // 7: sublet.ledger.v1.Batch.attaches:type_name -> sublet.ledger.v1.Attach
-	16, // 8: sublet.ledger.v1.Batch.opens:type_name -> sublet.ledger.v1.Open
-	17, // 9: sublet.ledger.v1.Batch.stops:type_name -> sublet.ledger.v1.Stop
-	18, // 10: sublet.ledger.v1.Batch.allocates:type_name -> sublet.ledger.v1.Allocate
-	20, // 11: sublet.ledger.v1.Batch.tick:type_name -> sublet.ledger.v1.Tick
-	8,  // 12: sublet.ledger.v1.Batch.sessions:type_name -> sublet.ledger.v1.Session
-	5,  // 13: sublet.ledger.v1.Policy.onsets:type_name -> sublet.ledger.v1.Onset
-	11, // 14: sublet.ledger.v1.Change.end:type_name -> sublet.ledger.v1.End
-	11, // 15: sublet.ledger.v1.Ended.end:type_name -> sublet.ledger.v1.End
-	13, // 16: sublet.ledger.v1.Square.ends:type_name -> sublet.ledger.v1.Ended
-	9,  // 17: sublet.ledger.v1.Stop.cursor:type_name -> sublet.ledger.v1.Cursor
-	9,  // 18: sublet.ledger.v1.Allocate.cursor:type_name -> sublet.ledger.v1.Cursor
-	8,  // 19: sublet.ledger.v1.Heartbeat.session:type_name -> sublet.ledger.v1.Session
-	10, // 20: sublet.ledger.v1.Heartbeat.echo:type_name -> sublet.ledger.v1.Stamp
-	9,  // 21: sublet.ledger.v1.Heartbeat.confirm:type_name -> sublet.ledger.v1.Cursor
-	10, // 22: sublet.ledger.v1.Heartbeat.heard:type_name -> sublet.ledger.v1.Stamp
-	19, // 23: sublet.ledger.v1.Tick.heartbeats:type_name -> sublet.ledger.v1.Heartbeat
-	10, // 24: sublet.ledger.v1.Result.stamp:type_name -> sublet.ledger.v1.Stamp
-	22, // 25: sublet.ledger.v1.Result.pools:type_name -> sublet.ledger.v1.PoolStatus
-	23, // 26: sublet.ledger.v1.Result.squares:type_name -> sublet.ledger.v1.Squared
-	24, // 27: sublet.ledger.v1.Result.attaches:type_name -> sublet.ledger.v1.Attached
-	25, // 28: sublet.ledger.v1.Result.opens:type_name -> sublet.ledger.v1.Opened
-	26, // 29: sublet.ledger.v1.Result.stops:type_name -> sublet.ledger.v1.Found
-	26, // 30: sublet.ledger.v1.Result.allocates:type_name -> sublet.ledger.v1.Found
-	29, // 31: sublet.ledger.v1.Result.tick:type_name -> sublet.ledger.v1.Ticked
-	3,  // 32: sublet.ledger.v1.Peer.address:type_name -> sublet.ledger.v1.Address
-	27, // 33: sublet.ledger.v1.Ticked.mail:type_name -> sublet.ledger.v1.Mail
-	28, // 34: sublet.ledger.v1.Ticked.peers:type_name -> sublet.ledger.v1.Peer
-	4,  // 35: sublet.ledger.v1.Ticked.policy:type_name -> sublet.ledger.v1.Policy
-	7,  // 36: sublet.ledger.v1.Ticked.revoked:type_name -> sublet.ledger.v1.Revoked
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	7,  // 4: sublet.ledger.v1.Batch.revoke:type_name -> sublet.ledger.v1.Revoke
+	13, // 5: sublet.ledger.v1.Batch.changes:type_name -> sublet.ledger.v1.Change
+	15, // 6: sublet.ledger.v1.Batch.squares:type_name -> sublet.ledger.v1.Square
+	16, // 7: sublet.ledger.v1.Batch.attaches:type_name -> sublet.ledger.v1.Attach
+	17, // 8: sublet.ledger.v1.Batch.opens:type_name -> sublet.ledger.v1.Open
+	18, // 9: sublet.ledger.v1.Batch.stops:type_name -> sublet.ledger.v1.Stop
+	19, // 10: sublet.ledger.v1.Batch.allocates:type_name -> sublet.ledger.v1.Allocate
+	21, // 11: sublet.ledger.v1.Batch.tick:type_name -> sublet.ledger.v1.Tick
+	9,  // 12: sublet.ledger.v1.Batch.sessions:type_name -> sublet.ledger.v1.Session
+	6,  // 13: sublet.ledger.v1.Policy.onsets:type_name -> sublet.ledger.v1.Onset
+	5,  // 14: sublet.ledger.v1.Policy.totals:type_name -> sublet.ledger.v1.PoolTotal
+	12, // 15: sublet.ledger.v1.Change.end:type_name -> sublet.ledger.v1.End
+	12, // 16: sublet.ledger.v1.Ended.end:type_name -> sublet.ledger.v1.End
+	14, // 17: sublet.ledger.v1.Square.ends:type_name -> sublet.ledger.v1.Ended
+	10, // 18: sublet.ledger.v1.Stop.cursor:type_name -> sublet.ledger.v1.Cursor
+	10, // 19: sublet.ledger.v1.Allocate.cursor:type_name -> sublet.ledger.v1.Cursor
+	9,  // 20: sublet.ledger.v1.Heartbeat.session:type_name -> sublet.ledger.v1.Session
+	11, // 21: sublet.ledger.v1.Heartbeat.echo:type_name -> sublet.ledger.v1.Stamp
+	10, // 22: sublet.ledger.v1.Heartbeat.confirm:type_name -> sublet.ledger.v1.Cursor
+	11, // 23: sublet.ledger.v1.Heartbeat.heard:type_name -> sublet.ledger.v1.Stamp
+	20, // 24: sublet.ledger.v1.Tick.heartbeats:type_name -> sublet.ledger.v1.Heartbeat
+	11, // 25: sublet.ledger.v1.Result.stamp:type_name -> sublet.ledger.v1.Stamp
+	23, // 26: sublet.ledger.v1.Result.pools:type_name -> sublet.ledger.v1.PoolStatus
+	24, // 27: sublet.ledger.v1.Result.squares:type_name -> sublet.ledger.v1.Squared
+	25, // 28: sublet.ledger.v1.Result.attaches:type_name -> sublet.ledger.v1.Attached
+	26, // 29: sublet.ledger.v1.Result.opens:type_name -> sublet.ledger.v1.Opened
+	27, // 30: sublet.ledger.v1.Result.stops:type_name -> sublet.ledger.v1.Found
+	27, // 31: sublet.ledger.v1.Result.allocates:type_name -> sublet.ledger.v1.Found
+	30, // 32: sublet.ledger.v1.Result.tick:type_name -> sublet.ledger.v1.Ticked
+	3,  // 33: sublet.ledger.v1.Peer.address:type_name -> sublet.ledger.v1.Address
+	28, // 34: sublet.ledger.v1.Ticked.mail:type_name -> sublet.ledger.v1.Mail
+	29, // 35: sublet.ledger.v1.Ticked.peers:type_name -> sublet.ledger.v1.Peer
+	4,  // 36: sublet.ledger.v1.Ticked.policy:type_name -> sublet.ledger.v1.Policy
+	8,  // 37: sublet.ledger.v1.Ticked.revoked:type_name -> sublet.ledger.v1.Revoked
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_sublet_ledger_v1_entry_proto_init() }
@@ -2415,7 +2490,7 @@ func file_sublet_ledger_v1_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sublet_ledger_v1_entry_proto_rawDesc), len(file_sublet_ledger_v1_entry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

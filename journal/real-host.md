@@ -15,8 +15,12 @@ Agent and keeper then share only files in a tmpfs. Output goes through a FIFO, s
 ## Images
 
 containerd pulls, unpacks and leases layers, and the same launcher runs them. Its tasks would add a shim outside
-batch's cgroup, and a second path for logs, exit codes and kills. The price is that there is no seccomp profile.
-This was weighed on paper only.
+batch's cgroup, and a second path for logs, exit codes and kills. This was weighed on paper only.
+
+That left containers without a seccomp filter. The agent now compiles containerd's default profile and hands it to the launcher.
+libseccomp would need cgo. go-seccomp-bpf gives the tables of calls, but its assembler (1.6.0) does not load the call's number
+again after a test of an argument fails, so the argument is compared with the later rules' numbers. The rules are therefore
+assembled with `x/net/bpf`, and its interpreter tests them for both architectures.
 
 ## Killing
 

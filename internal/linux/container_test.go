@@ -101,6 +101,7 @@ func TestAContainerIsConfined(t *testing.T) {
 		fmt.Sprintf(`test ! -e /proc/%d/status || test %[1]d -lt 100`, os.Getpid()), // It sees no process of the node,
 		`test ! -e /proc/1 && ! kill -0 1`,                                          // nor its own waiter.
 		`! unshare -U true`,
+		`grep -q '^Seccomp:.2' /proc/self/status && unshare -U true 2>&1 | grep -q 'not implemented'`,
 		`test "$(grep ' / ' /proc/mounts | tail -n 1 | cut -d ' ' -f 4 | cut -d , -f 1,2)" = ro,nosuid`,
 		`test -z "$(find /dev -type b)" && echo x >/dev/shm/f && echo x >/dev/null`,
 		`test ! -e /proc/$$/fd/3 -a ! -e /proc/$$/fd/4 && ! read line`,

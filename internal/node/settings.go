@@ -20,6 +20,7 @@ import (
 	"sublet.example/sublet/internal/linux"
 	"sublet.example/sublet/internal/runner"
 	"sublet.example/sublet/internal/runner/image"
+	"sublet.example/sublet/internal/runner/seccomp"
 	"sublet.example/sublet/internal/settings"
 )
 
@@ -187,6 +188,9 @@ func (s *Settings) shared() ([]string, error) {
 
 func (s *Settings) access() (a runner.Access, err error) {
 	a.BareCommands = s.BareCommands
+	if a.Syscalls, err = seccomp.Filter(); err != nil {
+		return a, err
+	}
 	if a.Default, err = runner.LookUpUser(s.User); err != nil {
 		return a, fmt.Errorf("--user: %w", err)
 	}

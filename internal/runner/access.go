@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"strings"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/moby/sys/user"
 
 	"sublet.example/sublet/container"
@@ -69,6 +71,8 @@ func LookUpUser(text string) (User, error) {
 
 // Access is what the node's operator allows.
 type Access struct {
+	Syscalls []unix.SockFilter // A seccomp filter. No container starts without one.
+
 	Default User
 	// Users may be asked for besides Default. If there are none, an image may also run under any number but 0:
 	// it sees none of the node's files. A bare command does, so it never runs as a user that is not listed.

@@ -11,6 +11,7 @@ import (
 	"runtime"
 	"strings"
 	"syscall"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -31,6 +32,7 @@ type plan struct {
 	Hidden, Shared []string
 	Files          []container.File
 	UID, GID       int
+	Syscalls       []unix.SockFilter
 	Argv, Env      []string
 	Dir            string
 }
@@ -70,7 +72,21 @@ func launch() error {
 	if err := p.dropPrivileges(); err != nil {
 		return err
 	}
+	if err := p.filterSyscalls(); err != nil {
+		return NodeFault(fmt.Errorf("loading the seccomp filter: %w", err))
+	}
 	return p.exec()
+}
+
+// filterSyscalls fails on an empty filter. The flag keeps kernels before 5.16 from slowing the command with
+// mitigations that protect only itself.
+func (p *plan) filterSyscalls() error {
+	program := unix.SockFprog{Len: uint16(len(p.Syscalls)), Filter: unsafe.SliceData(p.Syscalls)}
+	_, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, unix.SECCOMP_FILTER_FLAG_SPEC_ALLOW, uintptr(unsafe.Pointer(&program)))
+	if errno != 0 {
+		return errno
+	}
+	return nil
 }
 
 func (p *plan) dropPrivileges() error {

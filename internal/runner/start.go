@@ -99,7 +99,7 @@ func (r *Runner) letGo(t *task, log *logFile, p *plan) (*Process, *cgroup.OOMWat
 func (r *Runner) plan(t *task, spec *container.Spec, user User) (*plan, error) {
 	p := &plan{
 		Version: formatVersion, Scratch: r.cfg.scratch(t.record.ID), UID: user.UID, GID: user.GID,
-		Argv: slices.Concat(spec.Command, spec.Args), Dir: spec.Dir, Files: spec.Files,
+		Argv: slices.Concat(spec.Command, spec.Args), Dir: spec.Dir, Files: spec.Files, Syscalls: r.cfg.Access.Syscalls,
 	}
 	env := map[string]string{
 		"PATH": "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin", "HOME": "/tmp",

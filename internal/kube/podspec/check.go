@@ -86,7 +86,14 @@ func (c *checker) checkPod(s *corev1.PodSpec) {
 	c.require(!isTrue(s.AutomountServiceAccountToken), "spec.automountServiceAccountToken", "there is no token")
 	c.require(s.DNSPolicy != corev1.DNSNone && s.DNSPolicy != corev1.DNSClusterFirstWithHostNet, "spec.dnsPolicy", "the node's resolver is used")
 	c.require(s.OS == nil || s.OS.Name == corev1.Linux, "spec.os", "it must be linux")
-	c.only("spec.securityContext", s.SecurityContext, "runAsUser runAsGroup runAsNonRoot")
+	c.only("spec.securityContext", s.SecurityContext, "runAsUser runAsGroup runAsNonRoot seccompProfile")
+	if s.SecurityContext != nil {
+		c.checkSeccomp("spec.securityContext", s.SecurityContext.SeccompProfile)
+	}
+}
+
+func (c *checker) checkSeccomp(at string, p *corev1.SeccompProfile) {
+	c.require(p == nil || p.Type == corev1.SeccompProfileTypeRuntimeDefault, at+".seccompProfile", "it must be RuntimeDefault")
 }
 
 func (c *checker) checkContainer(at string, k *corev1.Container) {
@@ -133,7 +140,8 @@ func (c *checker) checkSecurity(at string, s *corev1.SecurityContext) {
 	if s == nil {
 		return
 	}
-	c.only(at, s, "runAsUser runAsGroup runAsNonRoot capabilities privileged allowPrivilegeEscalation readOnlyRootFilesystem")
+	c.only(at, s, "runAsUser runAsGroup runAsNonRoot capabilities privileged allowPrivilegeEscalation readOnlyRootFilesystem seccompProfile")
+	c.checkSeccomp(at, s.SeccompProfile)
 	c.only(at+".capabilities", s.Capabilities, "drop")
 	c.require(!isTrue(s.Privileged), at+".privileged", "it must be false")
 	c.require(!isTrue(s.AllowPrivilegeEscalation), at+".allowPrivilegeEscalation", "it must be false")

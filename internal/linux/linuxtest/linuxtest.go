@@ -25,6 +25,7 @@ import (
 	"sublet.example/sublet/internal/cgroup"
 	"sublet.example/sublet/internal/linux"
 	"sublet.example/sublet/internal/runner"
+	"sublet.example/sublet/internal/runner/seccomp"
 )
 
 // Patience is how long a test waits for anything. It is long enough for an emulated machine.
@@ -117,11 +118,16 @@ func NewNodeOf(tb testing.TB, cpus int, memory grant.Bytes) *Node {
 	if err := cmp.Or(os.Mkdir(n.Share, 0o777), os.Chmod(n.Share, 0o777)); err != nil {
 		tb.Fatal(err)
 	}
+	syscalls, err := seccomp.Filter()
+	if err != nil {
+		tb.Fatal(err)
+	}
 	const nobody = 65534
 	n.Log = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
 	n.Containers = runner.Options{
-		Access: runner.Access{Default: runner.User{UID: nobody, GID: nobody}, BareCommands: true}, Shared: []string{programs},
-		PIDs: 256, Scratch: grant.GiB, LogSize: grant.MiB, LogsKept: 16 * grant.MiB,
+		Access: runner.Access{Default: runner.User{UID: nobody, GID: nobody}, BareCommands: true, Syscalls: syscalls},
+		Shared: []string{programs},
+		PIDs:   256, Scratch: grant.GiB, LogSize: grant.MiB, LogsKept: 16 * grant.MiB,
 	}
 	tb.Cleanup(func() {
 		if err := cmp.Or(linux.Remove(n.Scope, n.RunDir, n.StateDir), parent.Remove()); err != nil {

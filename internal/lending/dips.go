@@ -15,11 +15,12 @@ const (
 
 // dips learns whether a node's deep dips in idle CPU pass by themselves, as spikes do, or last, as a surge does.
 type dips struct {
-	held    float64 // The requests at the start of the present dip. Zero outside one.
-	began   mono.Time
-	seconds int
-	passing float64      // The recent share of dips that passed in time.
-	long    [2]mono.Time // When the last two passed that used up much of a minute's slack.
+	held          float64 // The requests at the start of the present dip. Zero outside one.
+	began         mono.Time
+	seconds       int
+	passed, spent float64
+	passing       float64      // The recent share of dips that passed in time.
+	long          [2]mono.Time // When the last two passed that used up much of a minute's slack.
 }
 
 func (p *dips) add(now mono.Time, speed, available, held float64) {
@@ -31,6 +32,9 @@ func (p *dips) add(now mono.Time, speed, available, held float64) {
 		if p.seconds >= 3 && p.seconds < longestDip {
 			p.passing += (1 - p.passing) * 0.55
 		}
+		if p.seconds >= 3 {
+			p.passed, p.spent = p.passed*0.9+1, p.spent*0.9+float64(p.seconds)
+		}
 		if p.seconds >= 12 && p.seconds < longestDip {
 			p.long = [2]mono.Time{now, p.long[0]}
 		}
@@ -39,6 +43,7 @@ func (p *dips) add(now mono.Time, speed, available, held float64) {
 		if p.seconds++; p.seconds == longestDip {
 			p.passing *= 0.75
 		} else if p.seconds > minuteLen {
+			p.passed, p.spent = p.passed*0.9, p.spent*0.9+minuteLen
 			p.held = 0
 		}
 	}

@@ -35,6 +35,7 @@ type MemoryGuard struct {
 	sustained float64     // The least of the three.
 	fittedAt  mono.Time   // When allocations, dying containers included, last fitted beside the services.
 	wakeAt    grant.Bytes
+	cores     float64
 	lows      []grant.Bytes // Each service's memory when the total last stood still or fell.
 }
 
@@ -71,17 +72,35 @@ func (g *MemoryGuard) Guard(s *host.Sample, containers []host.Container, reserve
 	if h.allocated+grant.Bytes(g.growth*host.Step.Seconds()) <= usable-used { // A fit must last a step to count.
 		g.fittedAt = s.At
 	}
-	room := max(0, usable-used-reserve-grant.Bytes(g.growth*lookAhead.Seconds()))
-	if g.sustained > 0 && s.At.Sub(g.fittedAt)+KillTime(h.largest) > mustFit {
+	room := max(0, usable-used-reserve-grant.Bytes(g.growth*kLook))
+	if kLazy > 1 {
+	} else if kLazy > 0 && g.sustained > 0 && s.At.Sub(g.fittedAt)+KillTime(h.largest) > mustFit {
+		h.live -= g.refit(s.At, containers, usable-used, d)
+	} else if g.sustained > 0 && s.At.Sub(g.fittedAt)+KillTime(h.largest) > mustFit {
 		room = min(room, g.roomAhead(containers, usable-used, h.live, h.largest))
+	}
+	for i := range containers {
+		if k := &containers[i]; k.Phase < host.Dying && d.Evicting(k.ID) {
+			h.flowing += max(0, k.Request.Memory-soonFreed)
+		}
 	}
 	if short := h.live + h.stuck - room; h.live > 0 && (short > 0 || short+h.flowing > reserve) {
 		readings := fmt.Sprintf("services held %v of %v and grew %v/s, %s most; a reserve of %v left %v, and batch held %v",
 			used, usable, grant.Bytes(g.growth), g.grower(s), reserve, room, h.live+h.stuck)
 		// First enough memory, then enough victims at once to outrun the growth: each one frees only so fast.
-		freed := evictForMemory(containers, short, s.Capacity.Memory, readings, d)
+		need := grant.Resources{Memory: max(short, short+h.flowing-reserve) + grant.Bytes(g.growth*kAhead)}
+		if kJoint > 0 {
+			need.CPU = milli(sum(s.At, containers).held.cpu - kJoint*g.cores)
+		}
+		doomed := Victims(containers, need, func(k *host.Container) grant.Resources {
+			if k.Phase >= host.Dying || d.Evicting(k.ID) {
+				return grant.Resources{}
+			}
+			return k.Request
+		})
+		freed := evictForMemory(containers, doomed, short, s.Capacity.Memory, readings, d)
 		if g.growth > 0 {
-			evictForMemory(containers, short+h.flowing-freed-reserve, soonFreed, readings, d)
+			evictForMemory(containers, doomed, short+h.flowing-freed-reserve, soonFreed, readings, d)
 		}
 	}
 	d.Limits.Memory = max(0, usable-used-reserve/2)
@@ -157,8 +176,24 @@ func (g *MemoryGuard) grower(s *host.Sample) string {
 }
 
 // evictForMemory evicts enough to cover short, counting at most each for one victim. It returns what they free soon.
-func evictForMemory(containers []host.Container, short, each grant.Bytes, readings string, d *Decision) (freed grant.Bytes) {
-	for _, i := range Victims(containers, grant.Resources{Memory: short}, liveMemory(d, each)) {
+func evictForMemory(containers []host.Container, doomed []int, short, each grant.Bytes, readings string, d *Decision) (freed grant.Bytes) {
+	live := liveMemory(d, each)
+	var total grant.Bytes
+	for _, i := range doomed {
+		total += live(&containers[i]).Memory
+	}
+	size := func(k *host.Container) grant.Resources {
+		for _, i := range doomed {
+			if k == &containers[i] {
+				return live(k)
+			}
+		}
+		return grant.Resources{}
+	}
+	if total < short || kAhead < 0 {
+		size = live
+	}
+	for _, i := range Victims(containers, grant.Resources{Memory: short}, size) {
 		d.evict(&containers[i], container.ReclaimedMemory, readings, 0)
 		freed += min(containers[i].Request.Memory, soonFreed)
 	}
@@ -173,4 +208,39 @@ func liveMemory(d *Decision, most grant.Bytes) Size {
 		}
 		return grant.Resources{Memory: min(k.Request.Memory, most)}
 	}
+}
+
+func (g *MemoryGuard) refit(now mono.Time, containers []host.Container, idle grant.Bytes, d *Decision) (evicted grant.Bytes) {
+	left := mustFit - now.Sub(g.fittedAt)
+	need := grant.Resources{Memory: grant.Bytes(g.sustained*(max(0, left)+lookAhead).Seconds()) - idle}
+	for i := range containers {
+		k := &containers[i]
+		if k.Phase < host.Dying || k.Phase == host.Dying && KillTime(k.Memory) > left+host.Step+killLatency {
+			need.Memory += k.Request.Memory
+		}
+	}
+	if need.Memory <= 0 {
+		return 0
+	}
+	inTime := func(k *host.Container) grant.Resources {
+		if k.Phase >= host.Dying || KillTime(k.Request.Memory) > left+host.Step {
+			return grant.Resources{}
+		}
+		return k.Request
+	}
+	victims := Victims(containers, need, inTime)
+	var covered grant.Bytes
+	for _, i := range victims {
+		covered += containers[i].Request.Memory
+	}
+	if covered < need.Memory {
+		victims = Victims(containers, need, liveMemory(d, 1<<60))
+	}
+	for _, i := range victims {
+		if k := &containers[i]; KillTime(k.Request.Memory) > left || covered < need.Memory {
+			d.evict(k, container.ReclaimedMemory, "refit", 0)
+			evicted += k.Request.Memory
+		}
+	}
+	return evicted
 }

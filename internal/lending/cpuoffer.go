@@ -61,8 +61,8 @@ func (o *cpuOffer) step(now mono.Time, r *reading, d *estimate, filled float64) 
 // eachSecond makes the offer's small moves. dipping says that containers need full speed between frequent dips.
 func (o *cpuOffer) eachSecond(now mono.Time, m *second, b batch, h *habits, dipping bool) {
 	step := grain(m.capacity / 32)
-	want := max(o.level-kRampAhead*h.ramp.rate, min(o.level, 2*step))
-	ceiling := min(kStretchNow*max(h.availableNow, m.available)+step*kRound, h.cpuCeiling(now, m.capacity, b), o.affordable(m))
+	want := max(o.level-rampAhead*h.ramp.rate, min(o.level, 2*step))
+	ceiling := min(stretchNow*max(h.availableNow, m.available)+step/2, h.cpuCeiling(now, m.capacity, b), o.affordable(m))
 	if dipping {
 		ceiling = min(ceiling, m.available+step/4)
 	}

@@ -76,7 +76,6 @@ func (p *lender) eachStep(now mono.Time, containers []host.Container, r *reading
 	room := p.estimate.room()
 	speed := fill(p.allowed(r), b.held.cpu)
 	limit, available := p.limiter.next(r, &p.estimate)
-	p.guard.cores = available
 	p.squeeze.step(now, containers, speed, r, available, d)
 	p.cpu.step(now, r, &p.estimate, min(available, b.held.cpu))
 	p.second.add(r, p.estimate.demand, available, p.cpu.offer)

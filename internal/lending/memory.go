@@ -2,6 +2,7 @@ package lending
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"sublet.example/sublet/container"
@@ -35,7 +36,6 @@ type MemoryGuard struct {
 	sustained float64     // The least of the three.
 	fittedAt  mono.Time   // When allocations, dying containers included, last fitted beside the services.
 	wakeAt    grant.Bytes
-	cores     float64
 	lows      []grant.Bytes // Each service's memory when the total last stood still or fell.
 }
 
@@ -48,12 +48,15 @@ type holdings struct {
 	flowing   grant.Bytes // Held by the other dying ones, and not back within lookAhead.
 }
 
-func holdingsOf(now mono.Time, containers []host.Container) (h holdings) {
+// holdingsOf counts the containers that d evicts as dying.
+func holdingsOf(now mono.Time, containers []host.Container, d *Decision) (h holdings) {
 	for i := range containers {
 		k := &containers[i]
 		switch {
 		case k.Phase == host.Gone:
 			continue
+		case k.Phase < host.Dying && d.Evicting(k.ID):
+			h.flowing += max(0, k.Request.Memory-soonFreed)
 		case k.Phase < host.Dying:
 			h.live += k.Request.Memory
 		case now.Sub(k.Since) > KillTime(k.Request.Memory)+stuckAfter:
@@ -68,39 +71,31 @@ func holdingsOf(now mono.Time, containers []host.Container) (h holdings) {
 
 // Guard sets d's memory limit and wake-up, and evicts what the services leave no room for. It returns that room.
 func (g *MemoryGuard) Guard(s *host.Sample, containers []host.Container, reserve grant.Bytes, d *Decision) grant.Bytes {
-	used, usable, h := g.measure(s), s.Capacity.Memory-s.MemoryFloor, holdingsOf(s.At, containers)
+	used, usable, h := g.measure(s), s.Capacity.Memory-s.MemoryFloor, holdingsOf(s.At, containers, d)
 	if h.allocated+grant.Bytes(g.growth*host.Step.Seconds()) <= usable-used { // A fit must last a step to count.
 		g.fittedAt = s.At
 	}
-	room := max(0, usable-used-reserve-grant.Bytes(g.growth*kLook))
-	if kLazy > 1 {
-	} else if kLazy > 0 && g.sustained > 0 && s.At.Sub(g.fittedAt)+KillTime(h.largest) > mustFit {
-		h.live -= g.refit(s.At, containers, usable-used, d)
-	} else if g.sustained > 0 && s.At.Sub(g.fittedAt)+KillTime(h.largest) > mustFit {
-		room = min(room, g.roomAhead(containers, usable-used, h.live, h.largest))
-	}
-	for i := range containers {
-		if k := &containers[i]; k.Phase < host.Dying && d.Evicting(k.ID) {
-			h.flowing += max(0, k.Request.Memory-soonFreed)
+	room := max(0, usable-used-reserve-grant.Bytes(g.growth*lookAhead.Seconds()))
+	evict := func(victims []int) {
+		for _, i := range victims {
+			d.evict(&containers[i], container.ReclaimedMemory, fmt.Sprintf(
+				"services held %v of %v and grew %v/s, %s most; a reserve of %v left %v, and batch held %v",
+				used, usable, grant.Bytes(g.growth), g.grower(s), reserve, room, h.live+h.stuck), 0)
 		}
+		if len(victims) > 0 {
+			h = holdingsOf(s.At, containers, d)
+		}
+	}
+	if left := mustFit - s.At.Sub(g.fittedAt); g.sustained > 0 && KillTime(h.largest) > left {
+		evict(g.refit(containers, usable-used, left, d))
 	}
 	if short := h.live + h.stuck - room; h.live > 0 && (short > 0 || short+h.flowing > reserve) {
-		readings := fmt.Sprintf("services held %v of %v and grew %v/s, %s most; a reserve of %v left %v, and batch held %v",
-			used, usable, grant.Bytes(g.growth), g.grower(s), reserve, room, h.live+h.stuck)
+		// One step's shortage alone would always take the smallest container, however much work it holds for its size.
+		likely := Victims(containers, grant.Resources{Memory: short + max(0, h.flowing-reserve) + grant.Bytes(g.growth*lookAhead.Seconds())}, d.live)
 		// First enough memory, then enough victims at once to outrun the growth: each one frees only so fast.
-		need := grant.Resources{Memory: max(short, short+h.flowing-reserve) + grant.Bytes(g.growth*kAhead)}
-		if kJoint > 0 {
-			need.CPU = milli(sum(s.At, containers).held.cpu - kJoint*g.cores)
-		}
-		doomed := Victims(containers, need, func(k *host.Container) grant.Resources {
-			if k.Phase >= host.Dying || d.Evicting(k.ID) {
-				return grant.Resources{}
-			}
-			return k.Request
-		})
-		freed := evictForMemory(containers, doomed, short, s.Capacity.Memory, readings, d)
+		evict(cover(containers, likely, short, s.Capacity.Memory, d))
 		if g.growth > 0 {
-			evictForMemory(containers, doomed, short+h.flowing-freed-reserve, soonFreed, readings, d)
+			evict(cover(containers, likely, h.live+h.stuck+h.flowing-room-reserve, soonFreed, d))
 		}
 	}
 	d.Limits.Memory = max(0, usable-used-reserve/2)
@@ -112,23 +107,26 @@ func (g *MemoryGuard) Guard(s *host.Sample, containers []host.Container, reserve
 // Observe learns the services' growth from a sample, and decides nothing.
 func (g *MemoryGuard) Observe(s *host.Sample) { g.measure(s) }
 
-// roomAhead returns the room that will be left once the victims that are dying or next in line have gone. A victim's
-// request stays allocated until its last page is free, so under steady growth one victim overlaps the next. Killing
-// that far ahead makes a moment at which allocations fit the machine again, as they must within 2 s.
-func (g *MemoryGuard) roomAhead(containers []host.Container, idle, held, largest grant.Bytes) grant.Bytes {
-	after := func(victim grant.Bytes) grant.Bytes {
-		return max(0, idle-grant.Bytes(g.sustained*(KillTime(victim)+lookAhead).Seconds()))
-	}
-	var slowest grant.Bytes
+// refit returns the victims that must die now, for allocations to fit the machine again within the time that is left.
+// A victim's request stays allocated until its last page is free, so under steady growth one overlaps the next, and
+// that moment never comes by itself. Each dies at its own last step, since the growth may end before a small one must.
+func (g *MemoryGuard) refit(containers []host.Container, idle grant.Bytes, left time.Duration, d *Decision) []int {
+	need := grant.Resources{Memory: grant.Bytes(g.sustained*(max(0, left)+lookAhead).Seconds()) - idle}
 	for i := range containers {
-		if containers[i].Phase == host.Dying {
-			slowest = max(slowest, containers[i].Memory)
+		if k := &containers[i]; k.Phase < host.Dying || k.Phase == host.Dying && KillTime(k.Memory)-killLatency > left+host.Step {
+			need.Memory += k.Request.Memory
 		}
 	}
-	for _, i := range Victims(containers, grant.Resources{Memory: held - after(largest)}, liveMemory(&Decision{}, largest)) {
-		slowest = max(slowest, containers[i].Request.Memory)
+	inTime := func(k *host.Container) grant.Resources {
+		if KillTime(k.Request.Memory) > left+host.Step {
+			return grant.Resources{}
+		}
+		return d.live(k)
 	}
-	return after(slowest)
+	if total(containers, inTime).Memory < need.Memory {
+		return Victims(containers, need, d.live)
+	}
+	return slices.DeleteFunc(Victims(containers, need, inTime), func(i int) bool { return KillTime(containers[i].Request.Memory) <= left })
 }
 
 // measure returns the memory of everything but batch, and updates its growth.
@@ -175,72 +173,17 @@ func (g *MemoryGuard) grower(s *host.Sample) string {
 	return name
 }
 
-// evictForMemory evicts enough to cover short, counting at most each for one victim. It returns what they free soon.
-func evictForMemory(containers []host.Container, doomed []int, short, each grant.Bytes, readings string, d *Decision) (freed grant.Bytes) {
-	live := liveMemory(d, each)
-	var total grant.Bytes
-	for _, i := range doomed {
-		total += live(&containers[i]).Memory
-	}
+// cover picks victims for a shortage, counting at most each for one. It takes the likely ones, if they are enough.
+func cover(containers []host.Container, likely []int, short, each grant.Bytes, d *Decision) []int {
+	some := func(k *host.Container) grant.Resources { return grant.Resources{Memory: min(d.live(k).Memory, each)} }
 	size := func(k *host.Container) grant.Resources {
-		for _, i := range doomed {
-			if k == &containers[i] {
-				return live(k)
-			}
-		}
-		return grant.Resources{}
-	}
-	if total < short || kAhead < 0 {
-		size = live
-	}
-	for _, i := range Victims(containers, grant.Resources{Memory: short}, size) {
-		d.evict(&containers[i], container.ReclaimedMemory, readings, 0)
-		freed += min(containers[i].Request.Memory, soonFreed)
-	}
-	return freed
-}
-
-// liveMemory sizes each container that is not yet a victim by its memory, up to most.
-func liveMemory(d *Decision, most grant.Bytes) Size {
-	return func(k *host.Container) grant.Resources {
-		if k.Phase >= host.Dying || d.Evicting(k.ID) {
+		if !slices.ContainsFunc(likely, func(i int) bool { return k == &containers[i] }) {
 			return grant.Resources{}
 		}
-		return grant.Resources{Memory: min(k.Request.Memory, most)}
+		return some(k)
 	}
-}
-
-func (g *MemoryGuard) refit(now mono.Time, containers []host.Container, idle grant.Bytes, d *Decision) (evicted grant.Bytes) {
-	left := mustFit - now.Sub(g.fittedAt)
-	need := grant.Resources{Memory: grant.Bytes(g.sustained*(max(0, left)+lookAhead).Seconds()) - idle}
-	for i := range containers {
-		k := &containers[i]
-		if k.Phase < host.Dying || k.Phase == host.Dying && KillTime(k.Memory) > left+host.Step+killLatency {
-			need.Memory += k.Request.Memory
-		}
+	if total(containers, size).Memory < short {
+		size = some
 	}
-	if need.Memory <= 0 {
-		return 0
-	}
-	inTime := func(k *host.Container) grant.Resources {
-		if k.Phase >= host.Dying || KillTime(k.Request.Memory) > left+host.Step {
-			return grant.Resources{}
-		}
-		return k.Request
-	}
-	victims := Victims(containers, need, inTime)
-	var covered grant.Bytes
-	for _, i := range victims {
-		covered += containers[i].Request.Memory
-	}
-	if covered < need.Memory {
-		victims = Victims(containers, need, liveMemory(d, 1<<60))
-	}
-	for _, i := range victims {
-		if k := &containers[i]; KillTime(k.Request.Memory) > left || covered < need.Memory {
-			d.evict(k, container.ReclaimedMemory, "refit", 0)
-			evicted += k.Request.Memory
-		}
-	}
-	return evicted
+	return Victims(containers, grant.Resources{Memory: short}, size)
 }

@@ -27,11 +27,11 @@ func (p *ramp) add(demand, capacity float64) {
 	}
 	p.last = demand
 	ease(&p.quick, demand, 1, 3)
-	ease(&p.slow, demand, 1, kRampTau)
+	ease(&p.slow, demand, 1, rampTau)
 	gap := p.quick - p.slow
 	ease(&p.spread, min(math.Abs(gap), 2*p.spread+capacity/2000), 1, 300)
 	p.rate = 0
-	if gap > kRampS*p.spread+capacity/kRampFloor {
-		p.rate = gap / kRampTau
+	if gap > rampSigmas*p.spread+capacity/200 {
+		p.rate = gap / rampTau
 	}
 }

@@ -28,6 +28,14 @@ func KillTime(memory grant.Bytes) time.Duration {
 // Size says how much killing a container gives back. It is zero for one that must not be chosen.
 type Size func(c *host.Container) grant.Resources
 
+// total adds up the containers' sizes.
+func total(containers []host.Container, size Size) (sum grant.Resources) {
+	for i := range containers {
+		sum = sum.Add(size(&containers[i]))
+	}
+	return sum
+}
+
 // Victims picks containers whose sizes cover need, and returns their places in containers. It takes the lowest
 // priority first, and within a priority loses as little work as it can. If need can't be covered, it picks all.
 func Victims(containers []host.Container, need grant.Resources, size Size) []int {
@@ -78,6 +86,14 @@ func share(have, need int64) float64 {
 // Evicting reports whether d already evicts the container.
 func (d *Decision) Evicting(id container.ID) bool {
 	return slices.ContainsFunc(d.Evict, func(e Eviction) bool { return e.ID == id })
+}
+
+// live is the Size of a container that is neither dying nor evicted by d: its request.
+func (d *Decision) live(k *host.Container) grant.Resources {
+	if k.Phase >= host.Dying || d.Evicting(k.ID) {
+		return grant.Resources{}
+	}
+	return k.Request
 }
 
 // evict adds a victim, with the readings that condemned it and the reason why it was the one.

@@ -51,13 +51,9 @@ type Placer[T any] struct {
 	fresh   fifo[*lane] // Lanes that may fit a node that has not grown.
 	claimed []*node
 
-	runTimes   runTimes
-	nextTend   mono.Time
-	tended     int
-	steadiness float64
-	open       int
-	usual      float64
-	all        runTime
+	runTimes runTimes
+	nextTend mono.Time
+	tended   int
 }
 
 // New returns a Placer with no nodes and no tasks.
@@ -97,10 +93,7 @@ func (p *Placer[T]) Remove(t *Ticket) {
 }
 
 // Finished teaches the Placer how long a task of a kind ran to its end.
-func (p *Placer[T]) Finished(kind string, ran time.Duration) {
-	p.runTimes.of(kind).learn(ran)
-	p.all.learn(ran)
-}
+func (p *Placer[T]) Finished(kind string, ran time.Duration) { p.runTimes.of(kind).learn(ran) }
 
 // SetNode gives a node's room. Nodes are numbered densely from zero.
 func (p *Placer[T]) SetNode(now mono.Time, index int, room Room) {
@@ -109,13 +102,6 @@ func (p *Placer[T]) SetNode(now mono.Time, index int, room Room) {
 	}
 	n := p.nodes[index]
 	grew := !room.Free.Fits(n.Free)
-	p.steadiness += steadiness(&room) - steadiness(&n.Room)
-	if n.Target.CPU > 0 {
-		p.open--
-	}
-	if room.Target.CPU > 0 {
-		p.open++
-	}
 	n.Room = room
 	switch {
 	case n.claim == nil:
@@ -215,10 +201,6 @@ func (p *Placer[T]) tend(now mono.Time) {
 	}
 	p.nextTend = now.Add(time.Second)
 	p.tended++
-	if kTau > 0 {
-		mean := p.steadiness / float64(max(1, p.open))
-		p.usual = max(mean, p.usual+(mean-p.usual)/kTau)
-	}
 	p.freshen(p.line.order[p.tended%len(p.line.order)].lane)
 	for _, n := range slices.Backward(p.claimed) { // Backward, because unclaim fills a gap from the end.
 		if now.Sub(n.claimedAt) > claimPatience {

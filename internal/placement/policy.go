@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"math"
 	"time"
 
 	"sublet.example/sublet/grant"
@@ -42,21 +41,6 @@ func (p *Placer[T]) laneFor(n *node) *lane {
 		return nil
 	}
 	var first *lane
-	if kW > 0 && n.claim == nil {
-		var best int64
-		for i := range p.line.order {
-			at := &p.line.order[i]
-			if first != nil && at.priority < first.Priority {
-				break
-			}
-			if at.request.Fits(n.Free) {
-				if number := at.number + p.handicap(n, at.lane); first == nil || number < best {
-					first, best = at.lane, number
-				}
-			}
-		}
-		return first
-	}
 	for i := range p.line.order {
 		at := &p.line.order[i]
 		switch {
@@ -65,7 +49,7 @@ func (p *Placer[T]) laneFor(n *node) *lane {
 			if at.lane == n.claim || at.priority > n.claim.Priority {
 				return at.lane
 			}
-		case first != nil && p.overdue(n, first, at.lane) > 0:
+		case first != nil && p.overdue(first, at.lane) > 0:
 			return first
 		case at.request.Fits(lasting(n, at.lane)):
 			return at.lane
@@ -103,17 +87,14 @@ func (p *Placer[T]) owed(n *node, next *lane) *lane {
 	}
 	for i := range p.line.order {
 		l := p.line.order[i].lane
-		overdue := p.overdue(n, l, next)
-		if overdue == 0 && kW > 0 {
-			continue
-		}
+		overdue := p.overdue(l, next)
 		if overdue == 0 {
 			break // So are none of those behind it.
 		}
 		// A claim leaves a node's free room idle until the task fits. So the further a node is from that, the fewer
 		// claims a lane may already have for it to be worth claiming.
 		near := min(1, copies(n.Free, l.Request))
-		if float64(l.claims) < math.Pow(near, kNear)*float64(overdue) && l.Request.Fits(n.Target) {
+		if float64(l.claims) < near*near*near*float64(overdue) && l.Request.Fits(n.Target) {
 			return l
 		}
 	}
@@ -121,11 +102,11 @@ func (p *Placer[T]) owed(n *node, next *lane) *lane {
 }
 
 // overdue estimates how many tasks of a lane would be passed too far if the lane next were served.
-func (p *Placer[T]) overdue(n *node, l, next *lane) int {
+func (p *Placer[T]) overdue(l, next *lane) int {
 	if l.Priority > next.Priority {
 		return l.tasks
 	}
-	cutoff := next.head.number - minPassed - int64(kPassed*float64(p.line.tasks)) + p.handicap(n, next) - p.handicap(n, l)
+	cutoff := next.head.number - minPassed - int64(passedShare*float64(p.line.tasks))
 	switch {
 	case l.Priority < next.Priority || l.head.number >= cutoff:
 		return 0
@@ -133,31 +114,4 @@ func (p *Placer[T]) overdue(n *node, l, next *lane) int {
 		return l.tasks
 	}
 	return 1 + int(int64(l.tasks-1)*(cutoff-l.head.number)/(l.tail.number-l.head.number+1))
-}
-
-func steadiness(r *Room) float64 {
-	if r.Target.CPU == 0 {
-		return 0
-	}
-	switch kMetric {
-	case 0:
-		return r.Target.CPU.Cores()
-	case 1:
-		return min(r.Outlook.TenMinutes.CPU, r.Target.CPU).Cores()
-	case 2:
-		return r.Outlook.TenMinutes.CPU.Cores()
-	}
-	return min(1, r.Outlook.TenMinutes.CPU.Cores()/r.Target.CPU.Cores())
-}
-
-func (p *Placer[T]) handicap(n *node, l *lane) int64 {
-	if kW == 0 {
-		return 0
-	}
-	exposure := kB * math.Log2(l.Request.CPU.Cores())
-	if t := l.runTime.expected(); t > 0 && p.all.mean > 0 {
-		exposure += kA * math.Log2(float64(t)/float64(p.all.mean))
-	}
-	risk := min(max(-kGain*math.Log((steadiness(&n.Room)+1e-3)/(max(p.usual, p.steadiness/float64(max(1, p.open)))+1e-3)), -kClamp), kClamp)
-	return int64(kW * float64(min(p.line.tasks, 2*len(p.nodes))) * exposure * (risk + kC))
 }

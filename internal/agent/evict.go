@@ -36,13 +36,9 @@ func (c *Core) evict(now mono.Time, containers []host.Container) {
 			c.retire(now, victim, e.Why, e.Within)
 		}
 	}
-	var largest grant.Bytes
 	for i := range containers {
-		if k := &containers[i]; k.Phase < host.Dying {
-			largest = max(largest, k.Request.Memory)
-			if k.Phase == host.Warned || k.Deadline > 0 {
-				c.checkDue(now, k)
-			}
+		if k := &containers[i]; k.Phase == host.Warned || k.Phase == host.Live && k.Deadline > 0 {
+			c.checkDue(now, k)
 		}
 	}
 	if c.allocated.CPU <= c.unsqueezed() {
@@ -52,25 +48,17 @@ func (c *Core) evict(now mono.Time, containers []host.Container) {
 		c.workedAt = now
 	}
 	if !c.allocated.IsZero() {
-		lead := leadFor(largest)
+		lead := c.killLead(0)
 		c.evictForLease(now, lead)
 		c.evictForOperator(now, lead)
 		c.evictForIgnorance(now)
 	}
 }
 
-// leadFor is how long before a deadline the kills must begin, given the most memory that one victim holds.
-func leadFor(largest grant.Bytes) time.Duration { return lending.KillTime(largest) + 2*host.Step }
-
-// killLead is leadFor the node's containers, and one more with the given memory.
-func (c *Core) killLead(largest grant.Bytes) time.Duration {
-	containers := c.host.Containers()
-	for i := range containers {
-		if k := &containers[i]; k.Phase < host.Dying {
-			largest = max(largest, k.Request.Memory)
-		}
-	}
-	return leadFor(largest)
+// killLead is how long before a deadline the kills must begin, for the node's containers and one more with the given memory.
+func (c *Core) killLead(more grant.Bytes) time.Duration {
+	idle := max(0, c.sample.Capacity.CPU-c.decision.Usage.Services.CPU)
+	return lending.ClearTime(c.host.Containers(), more, idle, c.lease.Hold/4)
 }
 
 // checkDue acts on the end of a container's notice, and on its deadline.
@@ -133,7 +121,7 @@ func (c *Core) evictForIgnorance(now mono.Time) {
 	if c.sample.Closed != "" {
 		c.shed(now, grant.Resources{}, container.End{Reason: container.NodeFault, Detail: c.sample.Closed}, 0)
 	}
-	if now.Sub(c.workedAt) < blindFor {
+	if now.Sub(c.workedAt) < blindFor && (c.blind == nil || !c.decision.Pressing) {
 		return
 	}
 	spare := c.sample.Capacity.Sub(grant.Resources{Memory: c.sample.MemoryFloor + c.sample.OtherMemory})

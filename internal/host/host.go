@@ -93,6 +93,9 @@ type Service struct {
 // Limits is what batch may use this instant.
 type Limits struct {
 	grant.Resources // A CPU of zero means the least that the kernel allows.
+	// Firm gives batch the lowest weight in place of idle priority. Waking services then leave it its cores, so it
+	// must come with a CPU limit that leaves them enough.
+	Firm bool
 	// WakeAt is the memory use of everything but batch at which the agent is woken between steps. Zero means never.
 	// Moving it may be slow, so it should move in coarse steps.
 	WakeAt grant.Bytes

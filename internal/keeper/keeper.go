@@ -52,7 +52,7 @@ func (c *Core) Step(now mono.Time, w host.Watch) bool {
 	containers := c.host.Containers()
 	if err := c.guard(w, containers); err == nil {
 		c.workedAt = now
-	} else if now.Sub(c.workedAt) >= blindFor {
+	} else if now.Sub(c.workedAt) >= blindFor || c.decision.Pressing {
 		c.killAll(containers, container.End{
 			Reason: container.ReclaimedMemory,
 			Detail: container.Clip("the agent was silent, and the keeper can't read or limit the machine: " + err.Error()),
@@ -61,15 +61,12 @@ func (c *Core) Step(now mono.Time, w host.Watch) bool {
 	if c.sample.Closed != "" {
 		c.killAll(containers, container.End{Reason: container.NodeFault, Detail: container.Clip("the agent was silent; " + c.sample.Closed)})
 	}
-	for i := range containers {
-		// The fade begins when the hold ends, so each container must be gone by then.
-		k, age := &containers[i], now.Sub(w.LeaseStart)
-		if k.Phase < host.Dying && age+lending.KillTime(k.Request.Memory)+2*host.Step > w.Lease.Hold {
-			c.host.Kill(k.ID, container.End{
-				Reason: container.LeaseExpired,
-				Detail: fmt.Sprintf("the agent had been silent for %.0f s when the grant's hold ended", now.Sub(w.Beat).Seconds()),
-			})
-		}
+	// The fade begins when the hold ends, so batch must be gone by then.
+	if now.Sub(w.LeaseStart)+lending.ClearTime(containers, 0, 0, w.Lease.Hold/4) > w.Lease.Hold {
+		c.killAll(containers, container.End{
+			Reason: container.LeaseExpired,
+			Detail: fmt.Sprintf("the agent had been silent for %.0f s, and the grant's hold was about to end", now.Sub(w.Beat).Seconds()),
+		})
 	}
 	return true
 }

@@ -98,6 +98,7 @@ func (g *MemoryGuard) Guard(s *host.Sample, containers []host.Container, reserve
 			evict(cover(containers, likely, h.live+h.stuck+h.flowing-room-reserve, soonFreed, d))
 		}
 	}
+	d.Pressing = h.live > 0 && grant.Bytes(g.sustained) > usable-used-h.live // Within a second.
 	d.Limits.Memory = max(0, usable-used-reserve/2)
 	d.Limits.WakeAt = g.wake(usable-reserve-h.live, used, reserve)
 	d.Usage.Services.Memory, d.Usage.Batch.Memory = used, s.BatchMemory

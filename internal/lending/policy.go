@@ -29,6 +29,8 @@ type Decision struct {
 	Outlook grant.Outlook
 	Usage   link.Usage // The agent fills in Limit. The keeper holds Reserve.Memory free.
 	Evict   []Eviction
+	// Pressing says that the services' memory is growing into batch's. There is then no time to wait out a failed reading.
+	Pressing bool
 }
 
 // Eviction is one container to take back.

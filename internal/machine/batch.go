@@ -27,6 +27,7 @@ type batch struct {
 	odometer    float64 // The seconds at full speed that a container running since boot would have had.
 	used        float64 // Core-seconds since boot.
 	cores       float64 // B.
+	teardown    float64 // The cores that dying containers take.
 	speed       float64
 	threadSpeed float64       // The share of a core that one thread can get, or zero if threads are not counted.
 	stalled     float64       // Seconds of CPU pressure since boot, if they are.
@@ -48,7 +49,9 @@ type life struct {
 	runTime  float64       // Seconds at full speed.
 	began    float64       // The odometer when its progress began.
 	freeRate float64
-	written  written
+	// throttled says that the kernel killed it, so nothing moved it out of the throttle.
+	throttled bool
+	written   written
 }
 
 type stage uint8
@@ -63,7 +66,7 @@ const (
 
 func (b *batch) run(span float64) {
 	b.odometer += b.speed * span
-	b.used += b.cores * span
+	b.used += (b.cores + b.teardown) * span
 	b.held -= b.freeing * span
 	if b.threadSpeed > 0 && b.requested > 0 {
 		b.stalled += (1 - min(b.speed, b.threadSpeed)) * span
@@ -85,16 +88,45 @@ func (b *batch) share(most float64, now time.Duration) {
 	}
 }
 
+// tearDown sets the pace of the containers whose memory is coming back, and the cores that they take. Each needs a core
+// for its full pace, and together they get the room that the services leave and a little more. No limit holds them,
+// but the services outweigh them, and so feel only a part.
+func (b *batch) tearDown(room, allowed float64, now time.Duration) {
+	const (
+		byWeight = 0.5 // Cores.
+		felt     = 0.6 // Of the room. On a real kernel at 85% load, victims raised the p99 to between 18 and 32 ms.
+	)
+	dying := float64(b.dying)
+	if b.teardown = min(dying, max(allowed, felt*room)); dying == 0 {
+		return
+	}
+	rate, changed := freeRate*min(1, (room+byWeight)/dying), false
+	for i := range b.lives {
+		if l := &b.lives[i]; l.stage == freeing && l.freeRate != rate && !l.throttled {
+			l.timer, l.freeRate, changed = now+time.Duration(float64(l.timer-now)*l.freeRate/rate), rate, true
+		}
+	}
+	if changed {
+		b.refresh(now)
+	}
+}
+
 // reach is the most that batch's threads can get, if the scenario counts them. A service's thread wakes on a core
 // that runs batch as readily as on an idle one, so each gets little more than one core's idle share.
 func (m *Machine) reach() float64 {
-	const crowdedOut = 0.9 // Of the services' share of the machine. On a real kernel a thread got 0.6 beside 0.45.
+	const (
+		crowdedOut = 0.9 // Of the services' share of the machine. On a real kernel a thread got 0.6 beside 0.45.
+		firmly     = 5   // The power of that share at the lowest weight, where it got 0.99 beside 0.45 and 0.6 beside 0.85.
+	)
 	b, d, perCore := &m.batch, &m.step.demand, float64(m.fleet.scenario.Batch.ThreadsPerCore)
 	if perCore == 0 {
 		return math.Inf(1)
 	}
 	var cores float64
 	b.threadSpeed = 1 - crowdedOut*min(1, d.sum/d.cores)
+	if m.limits.Firm {
+		b.threadSpeed = 1 - crowdedOut*math.Pow(min(1, d.sum/d.cores), firmly)
+	}
 	for i := range b.lives {
 		if request := b.list[i].Request.CPU.Cores(); b.lives[i].stage <= working {
 			cores += min(request, math.Ceil(request*perCore)*b.threadSpeed)
@@ -184,7 +216,7 @@ func (m *Machine) die(i int, end container.End) {
 func (m *Machine) kill(i int, why container.End, rate float64) {
 	why.ExitCode = killedCode
 	m.die(i, why)
-	m.batch.lives[i].freeRate = rate
+	m.batch.lives[i].freeRate, m.batch.lives[i].throttled = rate, rate == throttledFreeRate
 	m.batch.refresh(m.now)
 	m.plan()
 }

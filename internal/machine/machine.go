@@ -122,6 +122,7 @@ func (m *Machine) Advance(to time.Duration) (stepAgent bool) {
 func (m *Machine) flow(to time.Duration) {
 	span := seconds(to - m.now)
 	m.step.batchWork += m.batch.cores * span
+	m.step.teardown += m.batch.teardown * span
 	m.batch.run(span)
 	m.flowMemory(to)
 	m.now = to
@@ -149,7 +150,10 @@ func (m *Machine) happen() {
 
 // plan shares out the CPU afresh, and works out what happens next. Every change is followed by it.
 func (m *Machine) plan() {
-	m.batch.share(min(m.step.room, m.limits.CPU.Cores(), m.reach()), m.now)
+	m.step.demand.firm = m.step.demand.firm || m.limits.Firm
+	allowed := min(m.step.room, m.limits.CPU.Cores())
+	m.batch.tearDown(m.step.room, allowed, m.now)
+	m.batch.share(min(max(0, allowed-m.batch.teardown), m.reach()), m.now)
 	m.planMemory()
 	m.next = min(m.step.end, m.batch.timer, m.batch.exitAt, m.memory.wakeAt)
 	if m.memory.shortSince != Never {

@@ -125,13 +125,14 @@ func TestContainersShareTheLimitAndExitBetweenSteps(t *testing.T) {
 	r.runTo(5 * time.Second)
 	// Both run at half speed after 100 ms. Then b has 1 s left, at two thirds.
 	near(t, "a's exit", r.event(history.Died, "a").At.Seconds(), 2.15, 1e-6)
-	near(t, "b's exit", r.event(history.Died, "b").At.Seconds(), 3.65, 1e-6)
-	near(t, "b's memory is back", r.event(history.Gone, "b").At.Seconds(), 3.65+1.0/12, 1e-6)
+	const exit = 3.65 + 1.0/24 // For a twelfth of a second, a's teardown takes one of the two cores.
+	near(t, "b's exit", r.event(history.Died, "b").At.Seconds(), exit, 1e-6)
+	near(t, "b's memory is back", r.event(history.Gone, "b").At.Seconds(), exit+1.0/12, 1e-6)
 	near(t, "b's progress", r.event(history.Died, "b").CPUTime.Seconds(), 3*2.025, 1e-6)
 	if s := r.steps[10]; len(r.wakes) != 2 || s.Speed != 0.5 || s.Batch.CPU != 2000 || s.Idle.CPU != 6000 {
 		t.Errorf("wakes %v, step %+v", r.wakes, s)
 	}
-	near(t, "batch's CPU counter", r.sample().BatchCPU.Seconds(), 2*3.65, 1e-6)
+	near(t, "batch's CPU counter", r.sample().BatchCPU.Seconds(), 2*exit+1.0/12, 1e-6)
 }
 
 func TestBatchRaisesTheServicesCostAndGetsOnlyWhatIsLeft(t *testing.T) {
@@ -213,6 +214,40 @@ func TestAKillFreesMemoryAtItsPace(t *testing.T) {
 	near(t, "progress lost", r.event(history.Died, "a").CPUTime.Seconds(), 0.93, 1e-6)
 	if k.Phase != host.Dying || !slices.Equal(r.wakes, []time.Duration{1550 * ms}) || r.Containers()[0].Phase != host.Gone {
 		t.Errorf("%+v, wakes %v", k, r.wakes)
+	}
+}
+
+func TestVictimsShareTheRoomThatTheServicesLeave(t *testing.T) {
+	r := newRig(t, "[[0s, 0.875]]", "[[0s, 0.25]]", "interference: 0")
+	ids := []container.ID{"a", "b", "c"}
+	for _, id := range ids {
+		r.start(id, 1, 3, time.Hour)
+	}
+	r.runTo(time.Second)
+	for _, id := range ids {
+		r.Kill(id, container.End{Reason: container.ReclaimedMemory})
+	}
+	r.runTo(3 * time.Second)
+	near(t, "9 GiB are back, on a core and a half", r.event(history.Gone, "c").At.Seconds(), 1.02+9.0/18, 1e-6)
+	if during, after := r.steps[19].Seconds[0].P99, r.steps[29].Seconds[0].P99; during < after*5/4 {
+		t.Errorf("the service's p99 was %v beside the victims, and %v after", during, after)
+	}
+}
+
+func TestAFirmHoldGivesAThreadItsCoreAndTakesItFromTheServices(t *testing.T) {
+	run := func(firm bool) history.Step {
+		r := newRig(t, "[[0s, 0.45]]", "[[0s, 0.25]]")
+		r.fleet.scenario.Batch.ThreadsPerCore = 1
+		_ = r.Enforce(host.Limits{Resources: grant.Resources{CPU: 8 * grant.Core}, Firm: firm})
+		r.start("a", 3, 1, time.Hour)
+		r.runTo(2 * time.Second)
+		return r.steps[19]
+	}
+	idle, firm := run(false), run(true)
+	near(t, "the speed at idle priority", float64(idle.Speed), 0.6, 0.01)
+	near(t, "the speed under a firm hold", float64(firm.Speed), 0.98, 0.01)
+	if firm.Seconds[0].P99 < idle.Seconds[0].P99*3/2 {
+		t.Errorf("the service's p99 is %v at idle priority, and only %v under a firm hold", idle.Seconds[0].P99, firm.Seconds[0].P99)
 	}
 }
 

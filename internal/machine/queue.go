@@ -18,6 +18,7 @@ type demand struct {
 	sum       float64 // The sum of D.
 	sensitive float64 // The sum of D x interference.
 	requests  float64 // A second.
+	firm      bool    // Batch has had the lowest weight, not idle priority, and so yields none of its cores.
 }
 
 func (d *demand) add(k *kind, cores float64) {
@@ -53,7 +54,9 @@ func (d *demand) queue(batch float64) queue {
 	if batch > 0 {
 		q.crowding = batch / d.idle()
 		q.load += d.sensitive * q.crowding
-		q.cores -= min(1, q.load/d.cores+0.05) * batch
+		if q.cores -= batch; !d.firm {
+			q.cores += max(0, 0.95-q.load/d.cores) * batch
+		}
 	}
 	// Rounding must not let a queue that batch has filled exactly pass for one with room.
 	if q.jammed = q.load >= q.cores*(1-1e-12); !q.jammed && q.load > 0 {

@@ -27,6 +27,7 @@ type services struct {
 }
 
 type service struct {
+	late float64 // See scatter.
 	*scenario.Service
 	kind     *kind
 	number   int32 // In history.Run.Services.

@@ -18,6 +18,7 @@ type step struct {
 	demand    demand
 	room      float64 // The most CPU that the kernel leaves to batch.
 	batchWork float64 // Core-seconds so far.
+	teardown  float64 // The same, of dying containers.
 	stalled   float64 // Seconds so far in which memory was short.
 	odometer  float64 // The batch's, at the start.
 	record    history.Step
@@ -28,7 +29,7 @@ func (s *step) part(at time.Duration) float64 { return 1 - float64(s.end-at)*(1/
 
 func (m *Machine) beginStep() {
 	s := &m.step
-	s.end, s.batchWork, s.stalled, s.odometer = m.now+host.Step, 0, 0, m.batch.odometer
+	s.end, s.batchWork, s.teardown, s.stalled, s.odometer = m.now+host.Step, 0, 0, 0, m.batch.odometer
 	s.demand = demand{cores: m.group.Capacity.CPU.Cores()}
 	at := max(0, s.end+m.lost)
 	m.memory.from, m.memory.to = m.services.load(at, at > m.fleet.scenario.Duration, &s.demand)
@@ -40,7 +41,7 @@ func (m *Machine) beginStep() {
 // carried on, and the CPU time that each core of cost was given.
 func (m *Machine) serve(span float64) (q queue, carried, given float64) {
 	s := &m.step
-	q = s.demand.queue(min(s.room, s.batchWork/span))
+	q = s.demand.queue(min(s.room, (s.batchWork+s.teardown)/span))
 	done, carried := q.serve(m.services.carried, span, min(span, s.stalled))
 	if q.load > 0 {
 		given = done / q.load
@@ -67,7 +68,7 @@ func (m *Machine) endStep() {
 	for i := range all.all {
 		if v := &all.all[i]; v.placed {
 			v.latency[all.slot], v.alone[all.slot] = q.latency(v.kind), alone.latency(v.kind)
-			v.count(all.slot, q.cost(v.kind)*given+m.scatter(v, q.cost(v.kind)*given, q.load))
+			v.count(all.slot, q.cost(v.kind)*given+m.scatter(v, q.cost(v.kind)*given, &q))
 			v.recordHurt(r, all.slot, starved)
 			v.recordSample(r, all.slot, all.probe)
 		}
@@ -95,20 +96,24 @@ func (m *Machine) harmless() float64 {
 	if table := m.group.ceilings; table != nil && len(m.services.placed) > 0 {
 		return table.at(m.step.demand.sum)
 	}
-	return harmless(&m.step.demand, m.services.placed, 8)
+	d := m.step.demand
+	d.firm = false
+	return harmless(&d, m.services.placed, 8)
 }
 
 func milli(cores float64) grant.MilliCPU { return grant.MilliCPU(cores*float64(grant.Core) + 0.5) }
 
 // scatter returns what the luck of arrivals adds to the CPU time that each core of a service's demand got in a step.
-// Requests come at random, so a real counter's rise varies by the square root of their number, unless the cores are full.
-func (m *Machine) scatter(v *service, given, load float64) float64 {
+// Requests come at random, so a real counter's rise varies by the square root of their number. What the services'
+// cores have no room for is counted in a later step.
+func (m *Machine) scatter(v *service, given float64, q *queue) float64 {
 	if v.cores == 0 || m.services.luck == nil {
 		return 0
 	}
-	spread := math.Sqrt(given * v.kind.work / v.cores)
-	bound := given * min(1, max(0, m.step.demand.cores-load)/load)
-	return min(max(spread*m.services.luck.NormFloat64(), -bound), bound)
+	drawn := v.late + math.Sqrt(given*v.kind.work/v.cores)*m.services.luck.NormFloat64()
+	extra := min(max(drawn, -given), given*max(0, q.cores-q.load)/q.load)
+	v.late = min(max(0, drawn-extra), given)
+	return extra
 }
 
 // count adds the step to each replica's counters. given is the CPU time that each core of demand got.

@@ -39,6 +39,8 @@ var found = map[string][]uint64{
 	"checker: a container that was dying when its node paused":            {7386, 9221, 17548, 19161, 23667, 76506},
 	"machine: a paused service's memory jumped as it woke":                {10627},
 	"lending: a fit that lasted an instant restarted the count of 2 s":    {252332},
+	"victims on a busy machine were still dying when the fade began":      {100164, 100274, 3001202, 3008294, 3023867, 3027426},
+	"a blind agent waited while the services' memory grew into batch":     {3013398},
 }
 
 func TestSeedsThatFoundBugs(t *testing.T) {

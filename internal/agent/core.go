@@ -178,7 +178,7 @@ func (c *Core) enforce(now mono.Time) {
 	limits := c.decision.Limits
 	limits.Resources = limits.Min(c.lease.Fade(c.amount, now.Sub(c.leaseStart)))
 	if c.blind != nil {
-		limits.CPU = 0
+		limits.CPU, limits.Firm = 0, false
 	}
 	c.decision.Usage.Limit = limits.Resources
 	if c.unheld = c.host.Enforce(limits); c.unheld != nil {

@@ -140,8 +140,8 @@ func TestE4WithoutCPUIdleBatchGetsTheLowestWeight(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer l.Close()
-	wrote, err := l.KeepIdle(true)
-	again, _ := l.KeepIdle(true)
+	wrote, err := l.KeepPriority(Idle)
+	again, _ := l.KeepPriority(Idle)
 	if weight, _ := readText(g.path(CPU, "", "cpu.weight")); weight != "1" || !wrote || again || err != nil || l.HasIdle() {
 		t.Errorf("the weight is %s; wrote %v, then %v; %v", weight, wrote, again, err)
 	}

@@ -139,21 +139,19 @@ func (g Group) Limits() (grant.Resources, error) {
 
 // Limiter reads back the limits of one group, since another program may change them. It is for one goroutine at a time.
 type Limiter struct {
-	group                           Group
-	quota, period, priority, memory file
-	lowest, normal                  int64 // The values of priority.
+	group                               Group
+	quota, period, idle, weight, memory file
+	hasIdle                             bool
 }
 
 // Limiter opens g's limits.
 func (g Group) Limiter() (*Limiter, error) {
-	l := &Limiter{group: g, lowest: 1}
-	err := l.priority.open(g.path(CPU, "cpu.idle", "cpu.idle"))
-	if errors.Is(err, fs.ErrNotExist) { // Before Linux 5.15 the lowest weight is all there is.
-		err = l.priority.open(g.path(CPU, "cpu.shares", "cpu.weight"))
-		if l.normal = 100; !g.V2 {
-			l.lowest, l.normal = 2, 1024
-		}
+	l := &Limiter{group: g}
+	err := l.idle.open(g.path(CPU, "cpu.idle", "cpu.idle"))
+	if l.hasIdle = err == nil; errors.Is(err, fs.ErrNotExist) { // Before Linux 5.15 the lowest weight is all there is.
+		err = nil
 	}
+	err = cmp.Or(err, l.weight.open(g.path(CPU, "cpu.shares", "cpu.weight")))
 	err = cmp.Or(err, l.quota.open(g.path(CPU, "cpu.cfs_quota_us", "cpu.max")),
 		l.memory.open(g.path(Memory, "memory.limit_in_bytes", "memory.max")))
 	if err == nil && !g.V2 {
@@ -168,13 +166,13 @@ func (g Group) Limiter() (*Limiter, error) {
 
 // Close releases the files.
 func (l *Limiter) Close() {
-	for _, f := range []*file{&l.quota, &l.period, &l.priority, &l.memory} {
+	for _, f := range []*file{&l.quota, &l.period, &l.idle, &l.weight, &l.memory} {
 		f.close()
 	}
 }
 
 // HasIdle reports whether the kernel has cpu.idle.
-func (l *Limiter) HasIdle() bool { return l.normal == 0 }
+func (l *Limiter) HasIdle() bool { return l.hasIdle }
 
 // Quota returns the CPU limit in force.
 func (l *Limiter) Quota() (q Quota, err error) {
@@ -193,17 +191,44 @@ func (l *Limiter) Memory() (grant.Bytes, error) {
 	return grant.Bytes(n), err
 }
 
-// KeepIdle gives the group the lowest CPU priority, or with false the usual one. It reports whether it had to write.
-func (l *Limiter) KeepIdle(idle bool) (wrote bool, err error) {
-	want := l.normal
-	if idle {
-		want = l.lowest
+// Priority is a group's standing with the CPU scheduler, among its siblings.
+type Priority uint8
+
+// The priorities.
+const (
+	Idle   Priority = iota // Its cores count as empty when a sibling's thread wakes.
+	Lowest                 // The lowest weight.
+	Usual
+)
+
+// KeepPriority gives the group a priority, and reports whether it had to write.
+func (l *Limiter) KeepPriority(p Priority) (wrote bool, err error) {
+	if l.hasIdle && p == Idle { // The kernel then fixes the weight, and refuses another.
+		return keep(&l.idle, 1)
 	}
-	var now int64
-	if err := l.priority.numbers(&now); err != nil || now == want {
+	if l.hasIdle { // This puts the usual weight back.
+		if wrote, err = keep(&l.idle, 0); err != nil {
+			return wrote, err
+		}
+	}
+	weight, usual := int64(2), int64(1024)
+	if l.group.V2 {
+		weight, usual = 1, 100
+	}
+	if p == Usual {
+		weight = usual
+	}
+	reweighed, err := keep(&l.weight, weight)
+	return wrote || reweighed, err
+}
+
+// keep writes a number to a file that does not hold it.
+func keep(f *file, want int64) (wrote bool, err error) {
+	var is int64
+	if err := f.numbers(&is); err != nil || is == want {
 		return false, err
 	}
-	return true, write(l.priority.path, itoa(want))
+	return true, write(f.path, itoa(want))
 }
 
 // WholePages rounds a memory cap as the kernel does, so that it reads back the same.

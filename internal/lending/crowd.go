@@ -12,6 +12,13 @@ type crowd struct {
 	// interference is how much dearer the services' work is when batch fills every idle core, through shared caches
 	// and memory.
 	interference float64
+	firm         bool // Batch keeps its cores, so the services can count on none of them.
+}
+
+// firmly returns the machine with batch held at the lowest weight, in place of idle priority.
+func (c crowd) firmly() crowd {
+	c.firm = true
+	return c
 }
 
 // plus returns the machine with more demand on it.
@@ -35,6 +42,9 @@ func (c crowd) room() float64 { return max(0, c.capacity-c.demand) / (1 + c.burd
 
 // cost is the cores that the services can't count on, for each of so many cores of batch.
 func (c crowd) cost(batch float64) float64 {
+	if c.firm {
+		return 1 + c.burden()
+	}
 	return 1 + c.burden() - max(0, hotShare-(c.demand+c.burden()*batch)/c.capacity)
 }
 

@@ -10,7 +10,7 @@ const (
 	movingFor, movingGain = 0.4, 0.6
 	// usualInterference is assumed until the node has measured its own.
 	usualInterference = 0.1
-	leastGain         = 0.08
+	leastGain         = 0.05
 )
 
 // estimate tracks the cores that the services would use with no batch beside them. Requests come at random, so one
@@ -21,9 +21,10 @@ type estimate struct {
 	rise float64 // To expect in the next step.
 
 	seen      float64 // By the last reading alone.
+	surprise  float64 // How far above the estimate that was, in deviations.
 	gain      float64
 	deviation float64 // Of a reading from the estimate before it.
-	lastError float64 // In deviations.
+	lean      float64 // How far a higher gain would have raised the estimate, in deviations.
 	up, down  float64 // The evidence of a drift each way: Page's cumulative sums.
 	moving    float64 // Seconds left.
 	steps     float64
@@ -44,9 +45,10 @@ func (d *estimate) add(r *reading, planned float64) {
 	d.seen = seen
 	before, miss := d.demand, seen-d.demand
 	z := miss / d.deviation
+	d.surprise = z
 	d.up, d.down = max(0, d.up+z-driftSlack), max(0, d.down-z-driftSlack)
 	if math.Abs(z) > jumpAlarm || max(d.up, d.down) > driftAlarm {
-		d.moving, d.up, d.down = movingFor+r.span/2, 0, 0
+		d.moving, d.up, d.down, d.lean = movingFor+r.span/2, 0, 0, 0
 	} else {
 		d.moving = max(0, d.moving-r.span)
 	}
@@ -57,10 +59,20 @@ func (d *estimate) add(r *reading, planned float64) {
 	if d.moving > 0 {
 		d.rise = 1.5 * max(0, d.demand-before)
 	} else {
-		d.gain = min(max(d.gain*(1+0.01*z*d.lastError), leastGain), 1)
+		d.learnGain(z)
 	}
-	d.lastError = min(max(z, -3), 3)
-	d.deviation = max(r.capacity/2000, d.deviation*math.Sqrt(1+(d.lastError*d.lastError-1)/min(200, d.steps+1)))
+	z = min(max(z, -3), 3)
+	d.deviation = max(r.capacity/2000, d.deviation*math.Sqrt(1+(z*z-1)/min(200, d.steps+1)))
+}
+
+// learnGain moves the gain the way that would have made the recent errors smaller: a Gauss-Newton step, as in the
+// recursive prediction error method.
+func (d *estimate) learnGain(z float64) {
+	const first, memory = 20, 400 // In steps.
+	z = min(max(z, -3), 3)
+	curvature := 1 / (d.gain * (2 - d.gain))
+	d.gain = min(max(d.gain+z*d.lean/curvature/min(memory, first+d.steps/2), leastGain), 1)
+	d.lean = (1-d.gain)*d.lean + z
 }
 
 // learnInterference sees how the services' use answers a rise in batch. Only a large rise that was planned counts:
@@ -95,10 +107,12 @@ func (d *estimate) weight() float64 {
 // last is the machine in the step that has just ended: as read, if readings are mostly signal.
 func (d *estimate) last() crowd {
 	if d.weight() > 0.5 {
-		return d.plus(d.seen - d.demand)
+		return d.asRead()
 	}
 	return d.crowd
 }
+
+func (d *estimate) asRead() crowd { return d.plus(d.seen - d.demand) }
 
 // doubt is the standard deviation of the next step's demand about the estimate.
 func (d *estimate) doubt() float64 { return d.deviation * math.Sqrt(d.weight()) }

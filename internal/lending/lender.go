@@ -74,25 +74,25 @@ func (p *lender) Decide(s *host.Sample, containers []host.Container, d *Decision
 func (p *lender) eachStep(now mono.Time, containers []host.Container, r *reading, b batch, d *Decision) {
 	p.estimate.add(r, min(p.limiter.limit, b.held.cpu))
 	room := p.estimate.room()
-	speed := fill(p.allowed(r), b.held.cpu)
-	limit, available := p.limiter.next(r, &p.estimate)
+	speed := fill(max(0, p.allowed(r, b.held.cpu+b.dying)-b.dying), b.held.cpu)
+	limit, available := p.limiter.next(r, &p.estimate, b.held.cpu)
 	p.squeeze.step(now, containers, speed, r, available, d)
 	p.cpu.step(now, r, &p.estimate, min(available, b.held.cpu))
 	p.second.add(r, p.estimate.demand, available, p.cpu.offer)
 
 	d.Limits.CPU, d.Usage.Reserve.CPU = milli(limit), milli(room-limit)
+	d.Limits.Firm = p.limiter.firmCores > 0
 	d.Usage.Services.CPU, d.Usage.Batch.CPU, d.Usage.Pressure = milli(r.used), milli(r.batch), float32(r.pressure)
 }
 
-// allowed returns the cores that batch could have had in the step that has just ended. Where it took about all of
-// them, or its threads mostly waited, its own counter is the better witness.
-func (p *lender) allowed(r *reading) float64 {
-	const hungry = 0.5
+// allowed returns the cores that batch could have had in the step that has just ended, of the held that it requested.
+// Where it took about all of them, its own counter is the better witness. Time that its threads waited was not theirs.
+func (p *lender) allowed(r *reading, held float64) float64 {
 	idle := r.capacity - r.used
-	if r.batch > min(0.8*p.limiter.limit, idle-3*p.estimate.deviation) && r.batch > 0 || r.batchPressure > hungry {
+	if r.batch > min(0.8*p.limiter.limit, idle-3*p.estimate.deviation) && r.batch > 0 {
 		return r.batch
 	}
-	return max(0, min(p.limiter.limit, idle))
+	return max(r.batch, min(p.limiter.limit, idle, held*(1-r.batchPressure)))
 }
 
 // eachSecond does the work that needs no more than a second's resolution.

@@ -138,7 +138,7 @@ func TestInterferenceIsLearnedAndLeftRoomFor(t *testing.T) {
 		for i := range 12 {
 			_ = n.Start(container.ID(fmt.Sprint("c", i)), &container.Spec{Request: size(1, 2)})
 		}
-		truth := crowd{32, 14, interference}
+		truth := crowd{capacity: 32, demand: 14, interference: interference}
 		var tight int
 		for step := range 900 {
 			truth.demand = min(27.5, 14+max(0, float64(step-100))/40)

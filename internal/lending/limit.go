@@ -6,6 +6,10 @@ const (
 	tailCores = 2.3
 	// usualStrain is a request's work as a share of its latency target, where no probe tells.
 	usualStrain = 0.125
+	// leastStrain is assumed however fast a probe is answered: a health page says nothing of a request's work.
+	leastStrain = 0.085
+	// startling is the standard deviations by which one reading must pass the estimate to stop batch for a step.
+	startling = 2.5
 	// The margins for not knowing the next step's demand, in standard deviations.
 	likelyWidths, rareWidths = 2, 4
 	// jamPressure is the CPU pressure at which a hot machine's services count as jammed.
@@ -29,6 +33,9 @@ type limiter struct {
 	flinch  float64 // Seconds left.
 	// ownPressure is what the services show with no batch beside them, as when they have more threads than cores.
 	ownPressure float64
+	firm        firmness
+	firmCores   float64 // What batch has a firm hold on, until the next step.
+	nerve       nerve
 
 	quiet    bool    // At the last step, idle priority alone was enough.
 	ambushes float64 // Recent ones, beyond the node's allowance.
@@ -36,37 +43,68 @@ type limiter struct {
 	wary     bool    // The limit is set as if one were under way.
 }
 
-// next returns the limit, and the cores that batch can get under it, flinches aside.
-func (l *limiter) next(r *reading, d *estimate) (limit, available float64) {
+// next returns the limit, and the cores that batch can get under it, flinches aside. Batch has requested held cores.
+func (l *limiter) next(r *reading, d *estimate, held float64) (limit, available float64) {
 	strain := usualStrain
 	if r.slowest > 0 {
-		strain = r.slowest
+		strain = max(leastStrain, r.slowest)
 	}
 	strain = min(strain*(1+d.interference), 0.5)
-	tail := tailCores * strain / (1 - strain)
+	tail, wasFirm := tailCores*strain/(1-strain), l.firmCores > 0
 	l.heed(r)
-	now, next := d.crowd, d.plus(d.rise)
+	l.nerve.learn(r, min(l.firmCores, held), d.surprise > jumpAlarm)
+	available = l.choose(r, d, tail, held)
+	l.react(r, d, tail*(1-l.nerve.share), wasFirm)
+	if l.firmCores = 0; l.firm.on {
+		l.firmCores = min(l.limit, held)
+	}
+	return l.limit, available
+}
+
+// choose sets the priority and the limit for the demand that is expected.
+func (l *limiter) choose(r *reading, d *estimate, tail, held float64) (available float64) {
 	// The tail must fit what is likely. One step alone can do with half of it, but that must fit what is rare.
-	likely, rare := next.plus(likelyWidths*d.doubt()), next.plus(rareWidths*d.doubt())
+	now, next, doubt := d.crowd, d.plus(d.rise), d.doubt()
+	likely, rare := next.plus(likelyWidths*doubt), next.plus(rareWidths*doubt)
 	l.watch(r, now, tail, likely.spare(likely.room()) >= 1.1*tail+l.caution && rare.spare(rare.room()) >= tail/2+l.caution)
-	if l.wary {
-		likely.demand = max(likely.demand, l.ambushTo)
+	safe := func(next crowd) float64 {
+		kept := 1 - l.nerve.share
+		likely, rare := next.plus(kept*likelyWidths*doubt), next.plus(kept*rareWidths*doubt)
+		if l.wary {
+			likely.demand = max(likely.demand, l.ambushTo)
+		}
+		return min(likely.leaving(kept*1.1*tail+l.caution), rare.leaving(kept*tail/2+l.caution))
 	}
-	if l.limit = r.capacity; !l.quiet || l.wary {
-		l.limit = min(likely.leaving(1.1*tail+l.caution), rare.leaving(tail/2+l.caution))
+	firmLimit := safe(next.firmly())
+	switch l.firm.next(r, min(firmLimit, held), r.pressure-l.ownPressure); {
+	case l.firm.on:
+		l.limit = firmLimit
+	case l.quiet && !l.wary:
+		l.limit = r.capacity
+	default:
+		l.limit = safe(next)
 	}
-	available = min(l.limit, now.room())
-	// Use can't pass what is there, so a step that left the services too little may hide more demand than it shows.
-	// Batch stops until the load has shown itself.
-	last := d.last()
+	return min(l.limit, now.room())
+}
+
+// react stops batch after a step that was too tight. Use can't pass what is there, so such a step may hide more demand
+// than it shows, and batch waits until the load has shown itself.
+func (l *limiter) react(r *reading, d *estimate, tail float64, wasFirm bool) {
+	tight := func(c crowd) bool {
+		c.firm = wasFirm
+		return c.spare(min(r.batch, c.room())) < tail
+	}
 	distressed := (r.pressure-l.ownPressure > jamPressure || r.strain > 1) && r.used > 0.7*r.capacity
-	if r.batch > 0 && (distressed || last.spare(min(r.batch, last.room())) < tail) {
+	switch {
+	case r.batch <= 0:
+	case distressed || tight(d.last()):
 		l.flinch = flinchFor
+	case d.surprise > startling && tight(d.asRead()): // It is probably the luck of arrivals, and one more step will tell.
+		l.flinch = max(l.flinch, r.span/2)
 	}
 	if l.flinch > 0 {
 		l.flinch, l.limit = l.flinch-r.span, 0
 	}
-	return l.limit, available
 }
 
 // heed adds caution while a service shows distress beside batch, and lets it fade after.

@@ -42,9 +42,10 @@ func floorTo(v, step float64) float64 { return max(0, math.Floor(v/step)*step) }
 
 // batch is what the containers that are not yet dying add up to.
 type batch struct {
-	held load
-	size load          // Of the container that a core or a GiB typically belongs to.
-	age  time.Duration // Their mean age, by CPU: about what a kill loses, and about how long they have left.
+	held  load
+	dying float64       // The others. Each takes a core until its memory is back.
+	size  load          // Of the container that a core or a GiB typically belongs to.
+	age   time.Duration // Their mean age, by CPU: about what a kill loses, and about how long they have left.
 }
 
 func sum(now mono.Time, containers []host.Container) (b batch) {
@@ -55,6 +56,8 @@ func sum(now mono.Time, containers []host.Container) (b batch) {
 			b.held = load{b.held.cpu + r.cpu, b.held.memory + r.memory}
 			b.size = load{b.size.cpu + r.cpu*r.cpu, b.size.memory + r.memory*r.memory}
 			age += r.cpu * float64(now.Sub(k.Started))
+		} else if k.Phase == host.Dying {
+			b.dying++
 		}
 	}
 	if b.held.cpu > 0 && b.held.memory > 0 {

@@ -75,6 +75,30 @@ func TestE2WipedLimitsAreRepairedInOneStep(t *testing.T) {
 	}
 }
 
+func TestAFirmHoldIsTheLowestWeightAndEndsInOneStep(t *testing.T) {
+	n := newNode(t, 1)
+	r := open(t, n)
+	r.limit(grant.Resources{CPU: 400, Memory: 256 * grant.MiB})
+	r.step()
+	weight, lowest := cpuFile(n.Batch(), "cpu.shares"), "2"
+	if n.Scope.Parent.V2 {
+		weight, lowest = cpuFile(n.Batch(), "cpu.weight"), "1"
+	}
+	r.with(func() {
+		before, limits := r.h.Repairs(), r.limits
+		for _, limits.Firm = range []bool{true, true, false, true, false} {
+			err := r.h.Enforce(limits)
+			idle := readFile(cpuFile(n.Batch(), "cpu.idle")) == "1"
+			if err != nil || idle == limits.Firm || limits.Firm && readFile(weight) != lowest {
+				t.Errorf("firm is %v, idle %v, and the weight %s: %v", limits.Firm, idle, readFile(weight), err)
+			}
+		}
+		if counted := r.h.Repairs() - before; counted != 0 {
+			t.Errorf("%d of its own changes were counted as repairs", counted)
+		}
+	})
+}
+
 func TestE2RemovedGroupsArePutBack(t *testing.T) {
 	n := newNode(t, 1)
 	r := open(t, n)

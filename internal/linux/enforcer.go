@@ -97,7 +97,7 @@ func makeGroups(s Scope) error {
 		return err
 	}
 	defer limiter.Close()
-	_, err = limiter.KeepIdle(true)
+	_, err = limiter.KeepPriority(cgroup.Idle)
 	if fresh {
 		err = cmp.Or(err, batch.SetQuota(cgroup.QuotaFor(0)), batch.SetMemory(capSlack))
 	}
@@ -129,7 +129,13 @@ func (e *enforcer) Enforce(l host.Limits) error {
 	l.CPU -= grant.Core * grant.MilliCPU(e.table.Pace(now, int(max(1, e.gauge.capacity.CPU/coresForEachVictim)), short))
 	victims := grant.MilliCPU(e.table.Rush(now))
 	cpu := min(e.gauge.capacity.CPU, max(l.CPU, victims*grant.Core))
-	cpuErr := e.throttle.holdCPU(cpu, victims == 0)
+	priority := cgroup.Idle
+	if victims > 0 {
+		priority = cgroup.Usual
+	} else if l.Firm {
+		priority = cgroup.Lowest
+	}
+	cpuErr := e.throttle.holdCPU(cpu, priority)
 	claim, dying := e.table.Claim()
 	memoryErr := e.throttle.holdMemory(l.Memory, e.gauge.last.batch.Used, claim, dying)
 	if claim == 0 {

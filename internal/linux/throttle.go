@@ -20,21 +20,21 @@ type throttle struct {
 	repairs *atomic.Uint64 // Limits that were found changed by another program.
 
 	// What this process last wrote, to tell a repair from a change. Zero means nothing yet.
-	quota  cgroup.Quota
-	memory grant.Bytes
-	idle   bool
+	quota    cgroup.Quota
+	memory   grant.Bytes
+	priority cgroup.Priority
 
 	lowering chan error // Non-nil while the memory cap is being lowered in the background.
 	lowerErr error      // Of the last lowering.
 }
 
 // holdCPU sets batch's priority and quota.
-func (t *throttle) holdCPU(limit grant.MilliCPU, idle bool) error {
-	wrote, idleErr := t.limiter.KeepIdle(idle)
-	if wrote && t.idle && idle {
+func (t *throttle) holdCPU(limit grant.MilliCPU, priority cgroup.Priority) error {
+	wrote, priorityErr := t.limiter.KeepPriority(priority)
+	if wrote && t.quota != (cgroup.Quota{}) && t.priority == priority {
 		t.repairs.Add(1)
 	}
-	t.idle = idle
+	t.priority = priority
 	want := cgroup.QuotaFor(limit)
 	is, err := t.limiter.Quota()
 	if err == nil && t.quota != (cgroup.Quota{}) && is != t.quota {
@@ -46,7 +46,7 @@ func (t *throttle) holdCPU(limit grant.MilliCPU, idle bool) error {
 	if t.quota = want; err != nil {
 		t.quota = cgroup.Quota{}
 	}
-	return cmp.Or(idleErr, err)
+	return cmp.Or(priorityErr, err)
 }
 
 // holdMemory moves batch's cap toward want, without ever making the kernel choose a victim: while batch holds more

@@ -59,7 +59,7 @@ func (p *probe) run(ctx context.Context) {
 	}
 }
 
-func (p *probe) send(ctx context.Context) error {
+func (p *probe) send(ctx context.Context) (err error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, p.url, nil)
 	if err != nil {
 		return err
@@ -71,7 +71,10 @@ func (p *probe) send(ctx context.Context) error {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		now := mono.Now()
-		p.replies[p.next], p.next, p.sentAt = reply{now, now.Sub(p.sentAt)}, (p.next+1)%len(p.replies), 0
+		if took := now.Sub(p.sentAt); err == nil || took > p.target { // A quick failure is no sign of health.
+			p.replies[p.next], p.next = reply{now, took}, (p.next+1)%len(p.replies)
+		}
+		p.sentAt = 0
 	}()
 	response, err := p.client.Do(request)
 	if err != nil {
@@ -93,8 +96,8 @@ func (p *probe) Latency(now mono.Time) (p99, target time.Duration) {
 			p99 = max(p99, r.took)
 		}
 	}
-	if p.sentAt != 0 {
-		p99 = max(p99, now.Sub(p.sentAt))
+	if waited := now.Sub(p.sentAt); p.sentAt != 0 && (p99 > 0 || waited > p.target) {
+		p99 = max(p99, waited)
 	}
 	return p99, p.target
 }

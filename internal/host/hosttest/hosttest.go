@@ -23,6 +23,8 @@ type Host struct {
 	EnforceErr  error
 	SwitchedOff bool
 	Closed      string
+	// IdleSpeed, if set, is the most of its request that a container gets at idle priority, as when it has few threads.
+	IdleSpeed float64
 
 	Limits host.Limits
 	Starts []container.ID // Every start, in order.
@@ -30,6 +32,7 @@ type Host struct {
 
 	containers []host.Container
 	batchCPU   time.Duration
+	stalled    time.Duration
 	watch      host.Watch
 	saved      []byte
 }
@@ -52,6 +55,9 @@ func (h *Host) Advance() {
 	h.Now = h.Now.Add(host.Step)
 	h.Service.CPU += time.Duration(h.Use.CPU.Cores() * float64(host.Step))
 	speed := h.Speed()
+	if h.IdleSpeed > 0 {
+		h.stalled += time.Duration((1 - speed) * float64(host.Step))
+	}
 	for i := range h.containers {
 		switch k := &h.containers[i]; {
 		case k.Phase < host.Dying:
@@ -69,7 +75,11 @@ func (h *Host) Speed() float64 {
 	if wanted == 0 {
 		return 1
 	}
-	return float64(max(0, min(wanted, h.Limits.CPU, h.Capacity.CPU-h.Use.CPU))) / float64(wanted)
+	speed := float64(max(0, min(wanted, h.Limits.CPU, h.Capacity.CPU-h.Use.CPU))) / float64(wanted)
+	if h.IdleSpeed > 0 && !h.Limits.Firm {
+		return min(speed, h.IdleSpeed)
+	}
+	return speed
 }
 
 // Held sums the requests of the containers that have not reached the given phase.
@@ -104,7 +114,8 @@ func (h *Host) Sample(s *host.Sample) error {
 	h.Service.Memory = h.Use.Memory
 	*s = host.Sample{
 		At: h.Now, Unix: int64(h.Now) / int64(time.Second), Capacity: h.Capacity, Services: append(s.Services[:0], h.Service),
-		BatchCPU: h.batchCPU, BatchMemory: h.Held(host.Gone).Memory, SwitchedOff: h.SwitchedOff, Closed: h.Closed,
+		BatchCPU: h.batchCPU, BatchStalled: h.stalled, BatchMemory: h.Held(host.Gone).Memory,
+		SwitchedOff: h.SwitchedOff, Closed: h.Closed,
 	}
 	return h.SampleErr
 }

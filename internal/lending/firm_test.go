@@ -1,0 +1,81 @@
+package lending
+
+import (
+	"testing"
+	"time"
+
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/host"
+)
+
+const probeTarget = 40 * time.Millisecond
+
+// crowdedNode is full of containers that get 0.6 of their requests at idle priority, beside a healthy probe.
+func crowdedNode() *node {
+	n := warmNode()
+	n.IdleSpeed, n.Service.P99, n.Service.P99Target = 0.6, 4*time.Millisecond, probeTarget
+	n.fill(18)
+	return n
+}
+
+func TestOnlyBatchThatIsCrowdedOutGetsAFirmHoldAndThenUnderALimit(t *testing.T) {
+	n := warmNode()
+	if n.fill(18); n.Limits.Firm {
+		t.Error("batch that gets all that it wants has a firm hold")
+	}
+	n = crowdedNode()
+	if l := n.Limits; !l.Firm || l.CPU > 17800 || n.Speed() < 0.9 {
+		t.Errorf("limits %+v, speed %.2f", l, n.Speed())
+	}
+	if n.spike(29, host.Step); n.Limits.Firm || n.Limits.CPU != 0 {
+		t.Errorf("one step after a jump the limits are %+v", n.Limits)
+	}
+}
+
+func TestAFirmHoldThatHurtsIsTriedLessAndLess(t *testing.T) {
+	n := crowdedNode()
+	var tries int
+	for range 10 * time.Minute / host.Step {
+		if n.Service.P99 = 4 * time.Millisecond; n.Limits.Firm {
+			n.Service.P99, tries = probeTarget, tries+1
+		}
+		n.run(host.Step)
+	}
+	if tries < 3 || tries > 9 {
+		t.Errorf("it was tried in %d steps of ten minutes", tries)
+	}
+}
+
+func TestNerveIsEarnedByTrialsAndLostByHarm(t *testing.T) {
+	var n nerve
+	run := func(seconds int, used, strain float64) {
+		for step := range 10 * seconds {
+			r := reading{span: 0.1, capacity: 8, used: 3.6, batch: 3.6, strain: strain, slowest: 0.1}
+			if step%20 == 0 {
+				r.used, r.batch = used, min(r.batch, r.capacity-used)
+			}
+			n.learn(&r, 3.6, false)
+		}
+	}
+	if run(60, 4.3, 0.2); n.share != 0 {
+		t.Errorf("services that never needed batch's cores earned %.2f", n.share)
+	}
+	if run(60, 4.8, 0.6); n.share != 0 {
+		t.Errorf("trials under strain earned %.2f", n.share)
+	}
+	if run(10, 4.8, 0.2); n.share != mostNerve {
+		t.Errorf("calm trials earned %.2f", n.share)
+	}
+	run(3, 4.8, 0.9)
+	if run(30, 4.8, 0.2); n.share > mostNerve/4 {
+		t.Errorf("half a minute after harm it is back at %.2f", n.share)
+	}
+}
+
+func TestAProbeThatIsAnsweredAtOnceStillLeavesAMargin(t *testing.T) {
+	n := warmNode()
+	n.Service.P99, n.Service.P99Target, n.Use.CPU = 100*time.Microsecond, probeTarget, 30*grant.Core
+	if n.run(time.Minute); n.d.Usage.Reserve.CPU < 80 {
+		t.Errorf("limits %+v, and a reserve of %v", n.Limits, n.d.Usage.Reserve.CPU)
+	}
+}

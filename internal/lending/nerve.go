@@ -1,0 +1,46 @@
+package lending
+
+const (
+	// A trial is passed if the probes stay under calmStrain of their targets for trialFor seconds. It earns nerveStep.
+	calmStrain, trialFor, nerveStep = 0.5, 1.2, 0.3
+	mostNerve                       = 0.6
+	// A probe over tenseStrain that batch may have caused halves the nerve, which then takes forgetFor seconds to return.
+	tenseStrain, forgetFor = 0.8, 600
+)
+
+// nerve is the share of batch's CPU margin that a node has found it can do without. The margin is sized for a kernel
+// on which batch yields nothing under a firm hold. Most yield a good deal. Chance tests that: now and then the services
+// need some of batch's cores for a step, and a latency probe shows whether that hurt.
+type nerve struct {
+	share  float64
+	barred float64 // The part of mostNerve that has done harm.
+	trial  float64 // The seconds left of one.
+	// excused is the seconds for which a high probe is not the margin's fault, or has been counted already.
+	excused float64
+	batch   float64 // Its cores over the last second or so.
+}
+
+// learn takes a reading, the cores that batch had a firm hold on during it, and whether the load has just jumped.
+func (n *nerve) learn(r *reading, firm float64, jumped bool) {
+	usual := n.batch
+	ease(&n.batch, r.batch, r.span, 1)
+	n.barred, n.excused = max(0, n.barred-mostNerve*r.span/forgetFor), max(0, n.excused-r.span)
+	if jumped {
+		n.excused = 2 * trialFor
+	}
+	switch {
+	case r.slowest == 0:
+		*n = nerve{}
+	case r.strain > tenseStrain && n.share > 0 && n.excused == 0 && usual > r.capacity/200:
+		n.share /= 2
+		n.barred, n.trial, n.excused = mostNerve-n.share, 0, trialFor
+	case r.strain > calmStrain:
+		n.trial = 0
+	case n.trial > r.span:
+		n.trial -= r.span
+	case n.trial > 0:
+		n.share, n.trial = min(mostNerve-n.barred, n.share+nerveStep), 0
+	case firm > 0 && r.used > 1.005*r.capacity-min(firm, usual):
+		n.trial = trialFor
+	}
+}

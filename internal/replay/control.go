@@ -7,18 +7,19 @@ import (
 
 	"sublet.example/sublet/internal/history"
 	"sublet.example/sublet/internal/ledger"
+	"sublet.example/sublet/internal/policy"
 	"sublet.example/sublet/internal/scenario"
 )
 
 // control is the control plane: the brokers, the log and the scheduler, on one agenda and one goroutine.
 type control struct {
-	world     *world
-	agenda    agenda
-	random    *rand.Rand
-	brokers   []*brokerProcess
-	log       fakeLog
-	scheduler *schedulerProcess
-	struck    map[int][]int // The brokers that each fault in force hit.
+	world      *world
+	agenda     agenda
+	random     *rand.Rand
+	brokers    []*brokerProcess
+	log        fakeLog
+	schedulers []*schedulerProcess // One for each pool.
+	struck     map[int][]int       // The brokers that each fault in force hit.
 
 	arriving []upPacket // Copied in a row, which waits for other CPUs' caches far less than reading them one by one.
 	order    []uint64   // For each of arriving, its time and its index.
@@ -30,7 +31,10 @@ func (w *world) newControl() *control {
 		c.brokers = append(c.brokers, c.newBroker(address))
 	}
 	c.log = fakeLog{control: c, ledger: ledger.New(1, w.Mischief.limits()), members: c.brokers[:w.run.Members]}
-	c.scheduler = c.newScheduler()
+	c.schedulers = []*schedulerProcess{c.newScheduler(policy.DefaultPool, "q")}
+	if w.Mischief.TwoPools {
+		c.addSecondPool()
+	}
 	return c
 }
 
@@ -84,7 +88,9 @@ func (c *control) fault(e *scenario.Event) {
 		c.brokers[b].fault(e)
 	}
 	if e.Target == scenario.Scheduler {
-		c.scheduler.fault(e)
+		for _, p := range c.schedulers {
+			p.fault(e)
+		}
 	}
 }
 

@@ -20,6 +20,9 @@ const plainSeeds = 100_000
 // soundSeeds is the last seed that has no twin, and no machine that can't be read or limited.
 const soundSeeds = 1_000_000
 
+// onePoolSeeds is the last seed that has a single pool.
+const onePoolSeeds = 2_000_000
+
 // Trial is one random case of the search: a small fleet, with much going wrong at once.
 //
 // The table of seeds that found bugs depends on what a seed draws, so new kinds of trouble go to higher seeds only.
@@ -62,6 +65,9 @@ func Draw(seed uint64) Trial {
 			from := pick(d, 0, d.time(0, healed), d.time(0, healed), d.time(0, healed))
 			mischief.Spells = append(mischief.Spells, Spell{d.IntN(fleet), from, min(from+d.span(), healed), d.IntN(2) == 0})
 		}
+	}
+	if seed > onePoolSeeds {
+		mischief.TwoPools, mischief.Policies = true, d.poolChanges(healed)
 	}
 	return Trial{Seed: seed, Scenario: text.String(), Mischief: mischief}
 }
@@ -222,4 +228,20 @@ func (d dice) policy(at time.Duration) string {
 	}
 	drain := fmt.Sprintf(", nodes: [{name: g0-0, drain_by: %s}]", machine.Wall(at+d.span()).Format(time.RFC3339))
 	return fmt.Sprintf("{pools: [{%s}]%s}", strings.Join(pool, ", "), pick(d, "", "", drain))
+}
+
+// poolChanges moves nodes between two pools, gives the pools totals and leases of their own, and takes one away.
+func (d dice) poolChanges(healed time.Duration) []PolicyChange {
+	split := func(mine, others string) string {
+		return fmt.Sprintf("pools: [{name: %s, match: {%s: %s}%s}, {name: default%s}]", otherPool, halfLabel, pick(d, halves[:]...), others, mine)
+	}
+	rule := func() string {
+		return pick(d, "", "", ", total: {cpu: 3}", ", total: {memory: 5Gi}", ", stop: true", ", lease: {hold: 10s, expiry: 15s}", ", lease: {hold: 25s, expiry: 40s}")
+	}
+	changes := []PolicyChange{{0, split(rule(), rule())}}
+	for at, left := time.Duration(0), pick(d, 0, 1, 4); left > 0; left-- {
+		at = d.time(at, (at+healed)/2)
+		changes = append(changes, PolicyChange{at, pick(d, split(rule(), rule()), split(rule(), rule()), "")})
+	}
+	return append(changes, PolicyChange{healed, split("", "")})
 }

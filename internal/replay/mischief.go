@@ -22,6 +22,7 @@ type Mischief struct {
 	Rivals   []time.Duration // When another scheduler takes the pool, and then says nothing.
 	Twins    []time.Duration // When another machine claims a node's name.
 	Spells   []Spell
+	TwoPools bool // The pool [otherPool] has a scheduler too. Policies give it nodes.
 
 	// The rest stop at Until.
 	Until       time.Duration
@@ -55,7 +56,9 @@ func (c *control) makeMischief() error {
 		c.agenda.at(at, c.dialAsTwin)
 	}
 	if m.CancelEvery > 0 {
-		c.agenda.every(m.CancelEvery, m.CancelEvery, c.cancelTask)
+		for _, p := range c.schedulers {
+			c.agenda.every(m.CancelEvery, m.CancelEvery, p.cancelTask)
+		}
 	}
 	return nil
 }
@@ -78,9 +81,9 @@ func (c *control) openRivalSession() {
 	})
 }
 
-func (c *control) cancelTask() {
+func (p *schedulerProcess) cancelTask() {
 	const recent = 30
-	p := c.scheduler
+	c := p.control
 	if p.core != nil && p.gate.pauses == 0 && c.agenda.now < c.world.Mischief.Until {
 		task := p.mark.Next - scheduler.TaskID(c.random.Uint64N(min(recent, uint64(p.mark.Next))))
 		_ = p.core.Cancel(task) // The task may be over already.

@@ -73,7 +73,7 @@ func (n *node) start() {
 	if n.kills > 0 || n.core != nil {
 		return
 	}
-	config := agent.Config{Node: n.name, Machine: n.name, Incarnation: link.Incarnation(n.random.Uint64() | 1)}
+	config := agent.Config{Node: n.name, Machine: n.name, Labels: n.labels(), Incarnation: link.Incarnation(n.random.Uint64() | 1)}
 	n.core = agent.New(config, n.host(), n.world.Lending, n)
 	n.step()
 	n.dials.dialer = agent.NewDialer(n.name, n.world.addresses, n.random.Uint64())

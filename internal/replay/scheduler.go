@@ -10,7 +10,6 @@ import (
 	"sublet.example/sublet/internal/history"
 	"sublet.example/sublet/internal/history/schedtap"
 	"sublet.example/sublet/internal/machine"
-	"sublet.example/sublet/internal/policy"
 	"sublet.example/sublet/internal/scenario"
 	"sublet.example/sublet/internal/scheduler"
 	"sublet.example/sublet/mono"
@@ -21,11 +20,12 @@ const saveTime = time.Millisecond
 
 // schedulerProcess stands in for the batch scheduler's shell, its disk, and those who submit tasks to it.
 type schedulerProcess struct {
-	control *control
-	gate    gate
-	clock   machine.Clock
-	tap     observer
-	work    *chore
+	control     *control
+	pool, queue string
+	gate        gate
+	clock       machine.Clock
+	tap         observer
+	work        *chore
 
 	kills   int
 	core    *scheduler.Core // Nil while it is dead, and so is client.
@@ -42,10 +42,10 @@ type schedulerProcess struct {
 	mark   scheduler.Mark
 }
 
-func (c *control) newScheduler() *schedulerProcess {
+func (c *control) newScheduler(pool, queue string) *schedulerProcess {
 	w := c.world
 	p := &schedulerProcess{
-		control: c, gate: gate{agenda: &c.agenda}, clock: w.newClock(c.random, 0),
+		control: c, pool: pool, queue: queue, gate: gate{agenda: &c.agenda}, clock: w.newClock(c.random, 0),
 		source: scenario.NewPartSource(w.scenario, w.cluster.index, len(w.nodes)),
 		stored: map[scheduler.TaskID]scheduler.Task{}, mark: scheduler.Mark{Next: 1},
 	}
@@ -64,8 +64,8 @@ func (p *schedulerProcess) start() {
 		return
 	}
 	tasks := slices.SortedFunc(maps.Values(p.stored), func(a, b scheduler.Task) int { return cmp.Compare(a.ID, b.ID) })
-	p.core = scheduler.NewCore(scheduler.Snapshot{Queue: "q", Mark: p.mark, Tasks: tasks}, &p.tap)
-	p.client = session.New(session.Config{Pool: policy.DefaultPool, Seeds: p.control.world.addresses, Observer: &p.tap}, p, p.core)
+	p.core = scheduler.NewCore(scheduler.Snapshot{Queue: p.queue, Mark: p.mark, Tasks: tasks}, &p.tap)
+	p.client = session.New(session.Config{Pool: p.pool, Seeds: p.control.world.addresses, Observer: &p.tap}, p, p.core)
 	p.streams, p.saving, p.submitted = map[session.Tag]*stream{}, false, 0
 }
 
@@ -175,6 +175,7 @@ func (p *schedulerProcess) settled() bool {
 type observer struct {
 	schedtap.Observer
 	startedAt time.Duration // The last time that a task first started.
+	views     views         // Nil with one pool.
 }
 
 func (o *observer) Started(now mono.Time, _ scheduler.TaskID) { o.startedAt = o.At(now) }

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"sublet.example/sublet/internal/link"
+	"sublet.example/sublet/internal/policy"
 	"sublet.example/sublet/internal/report"
 	"sublet.example/sublet/internal/scenario"
 	"sublet.example/sublet/internal/scheduler"
@@ -72,26 +73,39 @@ func (r *recovery) begin(w *world) {
 }
 
 func (r *recovery) checkLinks() error {
-	p := r.world.control.scheduler
-	if !p.client.CaughtUp() {
-		return errors.New("no recovery: the scheduler has no session")
+	inForce, err := policy.Parse(r.world.control.log.ledger.Policy().Source)
+	if err != nil {
+		return err
+	}
+	for _, p := range r.world.control.schedulers {
+		if !p.client.CaughtUp() {
+			return fmt.Errorf("no recovery: the scheduler of pool %s has no session", p.pool)
+		}
+		for _, n := range r.world.nodes {
+			switch seen := p.client.Node(n.name); {
+			case n.core == nil || !n.gate.clear(): // Its fault is for good.
+			case inForce.PoolOf(n.labels()).Name == p.pool:
+				err = errors.Join(err, r.checkNode(p, n))
+			case seen != nil && !seen.Grant.Target.IsZero():
+				return fmt.Errorf("no recovery: the scheduler of pool %s holds a grant of %s, which is another's", p.pool, n.name)
+			}
+		}
+	}
+	return err
+}
+
+func (r *recovery) checkNode(p *schedulerProcess, n *node) error {
+	if age := n.machine.Now().Sub(n.machine.Armed().LeaseStart); age > link.Silence {
+		return fmt.Errorf("no recovery: the lease of %s is %v old", n.name, age)
+	}
+	known, _ := r.world.control.log.ledger.Node(n.name)
+	seen := p.client.Node(n.name)
+	if seen == nil || seen.Grant.Version.Epoch != known.Epoch || seen.Grant.Version.Counter == 0 {
+		return fmt.Errorf("no recovery: the scheduler has no grant of epoch %d of %s", known.Epoch, n.name)
 	}
 	stalled := p.tap.startedAt < r.world.scenario.Duration-calm/2 && p.core.Counts().ByState[scheduler.Queued] > 0
-	for _, n := range r.world.nodes {
-		if n.core == nil || !n.gate.clear() {
-			continue // Its fault is for good.
-		}
-		if age := n.machine.Now().Sub(n.machine.Armed().LeaseStart); age > link.Silence {
-			return fmt.Errorf("no recovery: the lease of %s is %v old", n.name, age)
-		}
-		known, _ := r.world.control.log.ledger.Node(n.name)
-		seen := p.client.Node(n.name)
-		if seen == nil || seen.Grant.Version.Epoch != known.Epoch || seen.Grant.Version.Counter == 0 {
-			return fmt.Errorf("no recovery: the scheduler has no grant of epoch %d of %s", known.Epoch, n.name)
-		}
-		if stalled && seen.Grant.Allocated.IsZero() {
-			return fmt.Errorf("no recovery: tasks wait and %s is empty, but none has started since %v", n.name, p.tap.startedAt)
-		}
+	if stalled && seen.Grant.Allocated.IsZero() {
+		return fmt.Errorf("no recovery: tasks wait and %s is empty, but none has started since %v", n.name, p.tap.startedAt)
 	}
 	return nil
 }

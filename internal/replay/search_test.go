@@ -11,6 +11,7 @@ import (
 func TestSearchAQuickBatch(t *testing.T) {
 	searchFrom(t, plainSeeds+1)
 	searchFrom(t, soundSeeds+1)
+	searchFrom(t, onePoolSeeds+1)
 }
 
 func searchFrom(t *testing.T, first uint64) {

@@ -10,7 +10,6 @@ import (
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/broker"
-	"sublet.example/sublet/internal/policy"
 	"sublet.example/sublet/mono"
 )
 
@@ -140,12 +139,12 @@ func (s *stream) pumpEnds() {
 		return
 	}
 	ledger, now := b.control.log.ledger, b.control.agenda.now
-	news := func() bool { return b.reachable() && ledger.EndsHead(policy.DefaultPool).Seq > s.cursor.Seq }
+	news := func() bool { return b.reachable() && ledger.EndsHead(s.scheduler.pool).Seq > s.cursor.Seq }
 	for news() || now >= s.beatAt {
 		ends := api.Ends{Cursor: s.cursor}
 		if news() {
 			var err error
-			if ends, err = ledger.ReadEnds(policy.DefaultPool, s.cursor, messageSize); err != nil {
+			if ends, err = ledger.ReadEnds(s.scheduler.pool, s.cursor, messageSize); err != nil {
 				s.finish(func(now mono.Time, client *session.Core) { client.Forgotten(now, s.tag) })
 				return
 			}

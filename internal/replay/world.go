@@ -116,7 +116,8 @@ func (w *world) workers() int {
 
 // ended reports whether every container has ended, and the scheduler has heard so.
 func (w *world) ended() bool {
-	return w.control.scheduler.settled() && !slices.ContainsFunc(w.nodes, func(n *node) bool {
+	unsettled := slices.ContainsFunc(w.control.schedulers, func(p *schedulerProcess) bool { return !p.settled() })
+	return !unsettled && !slices.ContainsFunc(w.nodes, func(n *node) bool {
 		return slices.ContainsFunc(n.machine.Containers(), func(k host.Container) bool { return k.Phase != host.Gone })
 	})
 }

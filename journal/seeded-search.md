@@ -16,6 +16,7 @@ another or just as it heals, and to last about as long as one of the protocol's 
 | 191099 | A late renewal under a shorter lease began the fade at once | A renewal never ends sooner than the link's last (b87a995) |
 | 217948 | A machine's pause hid from the agent the ends that had lowered its amount | Count them at the next step (b87a995) |
 | 1000001, 1000104 | An agent dialled while it could not read its machine, gave a size of zero, and was granted nothing on that link. 2% of seeds | Link again when the size changes |
+| 2021135 | The agent died within a step of a renewal. Its successor took the hold to have ended a second sooner, and so faded from an amount that later ends had lowered | Store every renewal at once, not only a shorter one |
 | 14 seeds | The checker was wrong | [checker-changes.md](checker-changes.md) |
 | 10627 | The simulated machine was wrong | [simulated-machine.md](simulated-machine.md) |
 
@@ -79,4 +80,19 @@ them. Seeds above 1,000,000 also draw twin machines, and spells in which a machi
 Those seeds run on for twice as long after their faults. With the usual 45 s, one in 10,000 (1009781) had not recovered:
 a twin had claimed a name just as its node was reported lost, and by the rules keeps it until it is lost in turn.
 
-The search still never tries a second pool or a restored backup. Each has tests on a real cluster.
+## Two pools
+
+Seeds above 2,000,000 run two schedulers. The policy moves nodes between their pools, gives each its own lease or total, and takes
+one pool away for a while. A history holds one scheduler's view of a node, so that one check is dropped for a node once it has moved.
+The first 30,000 seeds had one failure, 2021135, which had nothing to do with pools.
+
+| planted bug | failing seeds of 200, one pool | two pools |
+| --- | --- | --- |
+| A link stays in its old pool when the policy moves its node | 0 | 86 |
+| The ledger never takes an ended container off its pool's total | 0 | **0** |
+| Every end goes to the first pool's stream | 0 | It never finished |
+
+The second is missed because the last policy has no total; a test of the ledger covers it. The third made replay's stand-in for a
+stream loop, and the search took 95 GB before it was stopped. The control plane's agenda now has a bound, so such a trial fails.
+
+The search still never tries a restored backup, which has tests on a real cluster.

@@ -46,12 +46,13 @@ func (c *Core) Order(now mono.Time, o *link.Order) {
 	c.flush(now)
 }
 
-// accept takes in new terms, and reports whether the limits or the keeper's watch must change before any start.
+// accept takes in new terms, and reports whether the limits must change before any start.
 func (c *Core) accept(now mono.Time, t *link.Terms) bool {
 	changed := false
 	if t.Renews > c.leaseStart && t.Renews >= c.peer.since && t.Renews <= now {
-		changed = !c.holding(now) || t.Lease != c.lease
+		changed = !c.holding(now)
 		c.leaseStart, c.lease = t.Renews, t.Lease
+		c.arm() // At once: a successor that went by an older lease would start its fade from a higher amount.
 	}
 	if !c.peer.owns(t.Version) || c.terms.Version.After(t.Version) {
 		return changed

@@ -203,6 +203,16 @@ func TestAShrinkThatWaitedThroughAPauseBinds(t *testing.T) {
 	}
 }
 
+func TestARenewalOutlivesAnAgentThatDiesBeforeItsNextStep(t *testing.T) {
+	s := newStory(t, size(16, 64), size(8, 20))
+	s.host.Advance()
+	s.terms.Renews = s.host.Now
+	s.order(link.Order{})
+	if s.restart(); s.core.leaseStart != s.terms.Renews {
+		t.Errorf("the next agent's lease starts %v too early", s.terms.Renews.Sub(s.core.leaseStart))
+	}
+}
+
 func TestTheKeeperHearsOfAShorterLeaseAtOnce(t *testing.T) {
 	s := newStory(t, size(16, 64), size(8, 20))
 	s.host.Advance()

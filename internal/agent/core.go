@@ -44,6 +44,7 @@ type Core struct {
 	reading  host.Sample // Being filled.
 	decision lending.Decision
 	stepped  mono.Time
+	enforced mono.Time
 	workedAt mono.Time // When the machine was last both read and limited.
 	savedAt  mono.Time
 	blind    error // Why the last reading failed.
@@ -184,7 +185,13 @@ func (c *Core) enforce(now mono.Time) {
 	if c.unheld = c.host.Enforce(limits); c.unheld != nil {
 		c.setOffer(grant.Resources{})
 	}
-	c.host.Arm(host.Watch{Beat: now, LeaseStart: c.leaseStart, Lease: c.lease, Reserve: c.decision.Usage.Reserve.Memory})
+	c.enforced = now
+	c.arm()
+}
+
+// arm tells the keeper, and so also the next agent, of the lease.
+func (c *Core) arm() {
+	c.host.Arm(host.Watch{Beat: c.enforced, LeaseStart: c.leaseStart, Lease: c.lease, Reserve: c.decision.Usage.Reserve.Memory})
 }
 
 // follow moves amount after the target. It stands still during the fade, which would otherwise feed on its own kills.

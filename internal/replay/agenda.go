@@ -11,6 +11,7 @@ type agenda struct {
 	now   time.Duration
 	items []item // A heap. container/heap would allocate for each item.
 	asked uint64
+	most  int // If set, far more items than can be under way. It ends a loop before that has filled the memory.
 }
 
 type item struct {
@@ -24,7 +25,9 @@ func (a *item) before(b *item) bool { return a.at < b.at || a.at == b.at && a.or
 func (a *agenda) after(d time.Duration, do func()) { a.at(a.now+d, do) }
 
 func (a *agenda) at(t time.Duration, do func()) {
-	a.asked++
+	if a.asked++; a.most > 0 && len(a.items) == a.most {
+		panic("replay: something plans work without end")
+	}
 	it := item{max(t, a.now), a.asked, do}
 	i := len(a.items)
 	a.items = append(a.items, it)

@@ -27,6 +27,7 @@ type control struct {
 
 func (w *world) newControl() *control {
 	c := &control{world: w, random: w.random(controlStream + uint64(w.cluster.index)<<32), struck: map[int][]int{}}
+	c.agenda.most = 1_000_000 + 1000*len(w.nodes)
 	for _, address := range w.addresses {
 		c.brokers = append(c.brokers, c.newBroker(address))
 	}

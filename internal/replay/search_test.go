@@ -36,6 +36,7 @@ var found = map[string][]uint64{
 	"a late renewal under a shorter lease began the fade at once":         {191099},
 	"a pause hid the ends that had lowered the amount":                    {217948},
 	"a link made while the machine could not be read was granted nothing": {1000001, 1000104},
+	"a renewal died with its agent, and the next faded from too high":     {2021135},
 	"checker: heartbeats that the network had held":                       {1058, 2471, 2908, 4299, 5400, 7708, 7846, 11767},
 	"checker: a container that was dying when its node paused":            {7386, 9221, 17548, 19161, 23667, 76506},
 	"machine: a paused service's memory jumped as it woke":                {10627},

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"sublet.example/sublet/api"
-	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 )
 
@@ -50,7 +49,7 @@ type Ledger struct {
 	records slab[record]
 
 	// The rest is derived from the above, so a snapshot leaves it out.
-	byID    map[container.ID]slot
+	byID    index
 	byName  map[string]slot // All but the lost nodes.
 	lost    map[string]slot
 	byEpoch map[grant.Epoch]slot           // Open links only.
@@ -90,13 +89,13 @@ func New(cluster grant.ClusterID, limits Limits) *Ledger {
 func withHead(h Head) *Ledger {
 	l := &Ledger{
 		head:    h,
-		byID:    map[container.ID]slot{},
 		byName:  map[string]slot{},
 		lost:    map[string]slot{},
 		byEpoch: map[grant.Epoch]slot{},
 		links:   map[BrokerID]map[slot]struct{}{},
 		streams: make([]stream, len(h.Pools)),
 	}
+	l.byID = newIndex(&l.records)
 	for _, b := range h.Brokers {
 		l.links[b.ID] = map[slot]struct{}{}
 	}

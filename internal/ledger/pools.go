@@ -124,7 +124,7 @@ func (l *Ledger) trimHistory() {
 		excess := int(p.Confirmed-p.Forgotten) - l.head.Limits.History/len(l.head.Pools)
 		n := max(0, min(excess, trimPerEntry))
 		for _, s := range st.ends[:n] {
-			delete(l.byID, l.records.at(s).id)
+			l.byID.remove(s)
 			l.records.remove(s)
 		}
 		st.ends = st.ends[n:]

@@ -18,7 +18,7 @@ func (l *Ledger) Cluster() grant.ClusterID { return l.head.Cluster }
 func (l *Ledger) Now() api.Stamp { return l.head.Now }
 
 // Size returns how many nodes that are not lost, and how many records, the ledger holds.
-func (l *Ledger) Size() (nodes, records int) { return len(l.byName), len(l.byID) }
+func (l *Ledger) Size() (nodes, records int) { return len(l.byName), l.byID.size() }
 
 // Node returns a node's newest link, unless it is lost.
 func (l *Ledger) Node(name string) (Node, bool) {

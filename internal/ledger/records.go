@@ -59,7 +59,7 @@ func (l *Ledger) found(s slot) Found {
 // allocate gives an id its one meaning: the first record wins, whatever a later request says.
 func (l *Ledger) allocate(a *Allocate) Found {
 	pool := l.pool(a.Session.Pool)
-	if s, ok := l.byID[a.ID]; ok {
+	if s, ok := l.byID.find(a.ID); ok {
 		if r := l.records.at(s); r.pool != pool || r.digest != a.Digest && r.digest != 0 {
 			return Found{Verdict: Conflict}
 		}
@@ -102,7 +102,7 @@ func (l *Ledger) mayCreate(pool int32, since grant.Cursor) Verdict {
 
 func (l *Ledger) addRecord(r record) slot {
 	s := l.records.add(r)
-	l.byID[r.id] = s
+	l.byID.add(s)
 	return s
 }
 
@@ -125,7 +125,7 @@ func (l *Ledger) stop(c *Stop) Found {
 	if !l.current(pool, c.Session) {
 		return Found{Verdict: Fenced}
 	}
-	s, ok := l.byID[c.ID]
+	s, ok := l.byID.find(c.ID)
 	if !ok {
 		if v := l.mayCreate(pool, c.Cursor); v != Done {
 			return Found{Verdict: v}
@@ -148,7 +148,7 @@ func (l *Ledger) stop(c *Stop) Found {
 
 // unfinished finds the record of id if it is on n and not final. A node speaks only for its own containers.
 func (l *Ledger) unfinished(n *node, id container.ID) (slot, bool) {
-	s, ok := l.byID[id]
+	s, ok := l.byID.find(id)
 	return s, ok && l.records.at(s).node == n.name && !l.records.at(s).state.Final()
 }
 
@@ -196,7 +196,7 @@ func (l *Ledger) finish(s slot, final container.State) *record {
 
 // Get returns the record of id, unless it has none or the history has let it go.
 func (l *Ledger) Get(id container.ID) (container.Record, bool) {
-	s, ok := l.byID[id]
+	s, ok := l.byID.find(id)
 	if !ok {
 		return container.Record{}, false
 	}

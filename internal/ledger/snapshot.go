@@ -118,7 +118,7 @@ func (ld *Loader) AddRecord(in Stored) error {
 	l := ld.l
 	pool := l.head.findPool(in.Pool)
 	n, onNode := l.byName[in.Node]
-	_, repeated := l.byID[in.ID]
+	_, repeated := l.byID.find(in.ID)
 	if repeated || pool < 0 || in.State == 0 || in.State > container.Refused || !in.State.Final() && !onNode {
 		return fmt.Errorf("container %q is repeated, or has an unknown pool, state or node", in.ID)
 	}

@@ -2,6 +2,7 @@ package raftlog
 
 import (
 	"context"
+	"io"
 	"math/rand/v2"
 	"time"
 
@@ -19,6 +20,9 @@ const (
 	installFactor = 10
 	installMargin = 10 * time.Second
 	leastTrailing = 4 * maxAppend
+	// A snapshot's writer works for workSpell, and then rests for restFactor times as long as that took.
+	workSpell  = time.Millisecond
+	restFactor = 4
 )
 
 // trailing returns how many entries to keep behind a snapshot.
@@ -38,16 +42,17 @@ func (l *Log) compact(e *engine) {
 		if float64(entries) < stretch*snapshotEntries && float64(bytes) < stretch*float64(max(snapshotBytes, size)) {
 			continue
 		}
+		l.rested.Store(0)
 		last, began := l.disk.standing().Last.Index, time.Now()
 		if err := l.snapshot(e, trailing(max(last, index)-index, began.Sub(at), wroteIn)); err != nil {
 			l.options.Logger.Debug("no snapshot this time", "error", err) // A failure of the disk has stopped the member.
 			continue
 		}
-		index, at, wroteIn = last, began, time.Since(began)
+		index, at, wroteIn = last, began, time.Since(began)-time.Duration(l.rested.Load())
 		if all, err := l.disk.List(); err == nil && len(all) > 0 {
 			size = all[0].Size
 		}
-		l.options.Logger.Info("took a snapshot of the ledger", "member", l.options.Name, "bytes", size, "took", wroteIn)
+		l.options.Logger.Info("took a snapshot of the ledger", "member", l.options.Name, "bytes", size, "took", time.Since(began), "worked", wroteIn)
 	}
 }
 
@@ -60,4 +65,32 @@ func (d *disk) sinceSnapshot() (entries uint64, bytes int64) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return max(d.last.Index, d.snapshot.Index) - d.snapshot.Index, d.logged
+}
+
+// paced slows down whoever writes to it. Nothing waits for a snapshot, and at full speed it takes a whole core.
+// In a surge that is the core that the broker beside it lacks.
+type paced struct {
+	io.Writer
+	rest   func(time.Duration)
+	rested time.Time
+}
+
+func pace(w io.Writer, rest func(time.Duration)) *paced { return &paced{w, rest, time.Now()} }
+
+// rest returns at once in a member that is stopping.
+func (l *Log) rest(d time.Duration) {
+	began := time.Now()
+	l.sleep(d)
+	l.rested.Add(int64(time.Since(began)))
+}
+
+// Write leaves the disk's own time out of the count, so that a slow disk is not made slower.
+func (p *paced) Write(b []byte) (int, error) {
+	if worked := time.Since(p.rested); worked >= workSpell {
+		p.rest(restFactor * min(worked, 2*workSpell))
+		p.rested = time.Now()
+	}
+	began := time.Now()
+	defer func() { p.rested = p.rested.Add(time.Since(began)) }()
+	return p.Writer.Write(b)
 }

@@ -83,6 +83,7 @@ type Log struct {
 	stop    context.CancelCauseFunc
 	workers sync.WaitGroup
 
+	rested   atomic.Int64 // A time.Duration: the rests of the snapshot under way.
 	waiting  atomic.Pointer[string]
 	engine   atomic.Pointer[engine] // Nil until the gate is passed.
 	changing sync.Mutex             // Held through a change of members.
@@ -115,7 +116,7 @@ func Open(options Options, machine Machine) (*Log, error) {
 	if owner := l.disk.label.Name; owner != "" && owner != options.Name {
 		return nil, errors.Join(fmt.Errorf("%s belongs to member %q, not %q", options.Dir, owner, options.Name), l.disk.bolt.Close())
 	}
-	l.applier = &applier{machine: machine, disk: l.disk}
+	l.applier = &applier{machine: machine, disk: l.disk, rest: l.rest}
 	l.workers.Go(func() { l.stop(l.run()) })
 	return l, nil
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/hashicorp/raft"
 )
@@ -61,7 +62,8 @@ func namesOf(c raft.Configuration) (names []string) {
 type applier struct {
 	machine Machine
 	disk    *disk
-	changed Signal // Of the roll, and of the lead.
+	rest    func(time.Duration) // Paces a snapshot.
+	changed Signal              // Of the roll, and of the lead.
 	roll    roll
 	broken  error         // Once set, the state is not to be trusted or saved.
 	applied atomic.Uint64 // Zero from a restore until the next entry.
@@ -111,7 +113,7 @@ func (a *applier) Snapshot() (raft.FSMSnapshot, error) {
 		return nil, a.broken
 	}
 	write, release := a.machine.Snapshot()
-	return snapshot{a.roll, write, release}, nil
+	return snapshot{a.roll, write, release, a.rest}, nil
 }
 
 func (a *applier) Restore(from io.ReadCloser) error {
@@ -131,7 +133,8 @@ type snapshot struct {
 	roll    roll
 	state   func(io.Writer) error
 	release func()
+	rest    func(time.Duration)
 }
 
-func (s snapshot) Persist(to raft.SnapshotSink) error { return s.roll.write(to, s.state) }
+func (s snapshot) Persist(to raft.SnapshotSink) error { return s.roll.write(pace(to, s.rest), s.state) }
 func (s snapshot) Release()                           { s.release() }

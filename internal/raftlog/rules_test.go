@@ -69,6 +69,17 @@ func TestOneFollowerSucceedsALeaderThatBothMiss(t *testing.T) {
 	}
 }
 
+func TestASnapshotRestsAfterWorkButNotForLong(t *testing.T) {
+	var rests []time.Duration
+	var file bytes.Buffer
+	w := pace(&file, func(d time.Duration) { rests = append(rests, d) })
+	w.rested = w.rested.Add(-time.Hour)
+	_, err := io.WriteString(w, "state")
+	if check(t, err); file.String() != "state" || !slices.Equal(rests, []time.Duration{2 * restFactor * workSpell}) {
+		t.Errorf("it wrote %q, and rested for %v", file.String(), rests)
+	}
+}
+
 func TestTheLogOutlastsTheInstallOfASnapshot(t *testing.T) {
 	if got := trailing(60_000, time.Minute, 2*time.Second); got != 30_000 {
 		t.Errorf("at 1,000 entries a second and a 30 s install, it keeps %d", got)

@@ -54,6 +54,7 @@ type Core struct {
 	counts  Counts
 
 	unsaved  []Task
+	copying  *Snapshot      // Nil unless a snapshot is under way.
 	unstored []*task        // Submitted and not yet saved, in order.
 	read     grant.Cursor   // The tasks reflect the ends up to here, unless session has read further.
 	saved    grant.Cursor   // So does the disk.

@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"sublet.example/sublet/grant"
@@ -45,27 +46,58 @@ func (c *Core) Saved(now mono.Time, mark Mark) {
 
 // Snapshot returns the queue as it will be once everything unsaved is stored.
 func (c *Core) Snapshot() Snapshot {
-	s := c.unsortedSnapshot(nil)
-	s.sort()
-	return s
+	c.beginSnapshot(nil)
+	return c.finishSnapshot(func(step func()) { step() })
 }
 
-// unsortedSnapshot does the part of Snapshot that needs the Core. It fills buffer, which may be nil.
-func (c *Core) unsortedSnapshot(buffer []Task) Snapshot {
-	tasks := c.history.appendTo(slices.Grow(buffer[:0], c.size()))
-	for _, t := range c.tasks {
-		tasks = append(tasks, t.Task)
+// beginSnapshot fixes the moment of a snapshot. It fills buffer, which may be nil. One may be under way at a time.
+func (c *Core) beginSnapshot(buffer []Task) {
+	c.copying = &Snapshot{Queue: c.queue, Mark: c.mark(), Tasks: c.history.appendTo(slices.Grow(buffer[:0], c.size()))}
+}
+
+// finishSnapshot copies the unfinished tasks in short steps, and uses the Core only inside locked. The Core may move on
+// between them. The snapshot still has just the tasks of its moment, though an unfinished one may be in a later
+// unfinished state. The changes since then repeat that state, so they can follow it in a file.
+func (c *Core) finishSnapshot(locked func(step func())) Snapshot {
+	const stepLength = 1024
+	next, stop := iter.Pull(func(pause func(struct{}) bool) {
+		n := 0
+		for _, t := range c.tasks { // A range yields every entry that stays in the map, whatever else changes.
+			c.keepInSnapshot(t)
+			if n++; n%stepLength == 0 && !pause(struct{}{}) {
+				return
+			}
+		}
+	})
+	defer stop()
+	var s *Snapshot
+	for s == nil {
+		locked(func() {
+			if _, more := next(); !more {
+				s, c.copying = c.copying, nil
+			}
+		})
 	}
-	return Snapshot{Queue: c.queue, Mark: c.mark(), Tasks: tasks}
+	s.sort()
+	return *s
+}
+
+// keepInSnapshot must see each task before it becomes final. It may see one twice.
+func (c *Core) keepInSnapshot(t *task) {
+	if s := c.copying; s != nil && t.ID < s.Next {
+		s.Tasks = append(s.Tasks, t.Task)
+	}
 }
 
 // size returns how many tasks a snapshot would hold.
 func (c *Core) size() int { return len(c.history.ring) + len(c.tasks) }
 
-// sort orders the unfinished tasks, which follow the final ones.
+// sort orders the unfinished tasks, which follow the final ones, and leaves one of each.
 func (s *Snapshot) sort() {
 	if first := slices.IndexFunc(s.Tasks, func(t Task) bool { return !t.State.Final() }); first >= 0 {
-		slices.SortFunc(s.Tasks[first:], func(a, b Task) int { return cmp.Compare(a.ID, b.ID) })
+		unfinished := s.Tasks[first:]
+		slices.SortFunc(unfinished, func(a, b Task) int { return cmp.Compare(a.ID, b.ID) })
+		s.Tasks = s.Tasks[:first+len(slices.CompactFunc(unfinished, func(a, b Task) bool { return a.ID == b.ID }))]
 	}
 }
 

@@ -169,6 +169,7 @@ func (c *Core) markStarted(t *task) {
 }
 
 func (c *Core) finish(t *task, state State) {
+	c.keepInSnapshot(t)
 	c.placer.Remove(&t.ticket)
 	c.markStarted(t)
 	c.move(t, state)

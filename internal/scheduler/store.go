@@ -170,12 +170,13 @@ func (s *store) wantsRewrite() bool {
 	return s.rewriting == nil && (s.size > s.limit || s.changesLeft <= 0)
 }
 
-// startRewrite writes a new file in the background, from a snapshot of exactly what is saved.
-func (s *store) startRewrite(snapshot Snapshot) {
+// startRewrite writes a new file in the background, from a snapshot of about so many tasks. The snapshot must
+// have begun at exactly what is saved.
+func (s *store) startRewrite(tasks int, finish func() Snapshot) {
 	done := make(chan rewritten, 1)
-	s.rewriting, s.rewriteAt, s.changesLeft = done, s.size, len(snapshot.Tasks)+slackChanges
+	s.rewriting, s.rewriteAt, s.changesLeft = done, s.size, tasks+slackChanges
 	go func() {
-		snapshot.sort()
+		snapshot := finish()
 		file, err := s.draft(func(w io.Writer) error { return writeSnapshot(w, snapshot) })
 		done <- rewritten{file, err}
 	}()

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"flag"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -105,6 +106,39 @@ func mustTake(t *testing.T, dir string) (*store, *Core) {
 	return s, NewCore(snapshot, nil)
 }
 
+func startRewrite(s *store, from Snapshot) {
+	s.startRewrite(len(from.Tasks), func() Snapshot { return from })
+}
+
+func TestASnapshotTakenInStepsAddsUpWithTheChangesSince(t *testing.T) {
+	core, spec, rng := NewCore(Snapshot{Queue: "q"}, nil), jobSpec(), rand.New(rand.NewPCG(1, 2))
+	change := func() {
+		for range 700 {
+			core.Submit("", spec(0))
+			id := 1 + TaskID(rng.Uint64N(uint64(core.next)-1))
+			killed := container.Record{
+				ID: container.ID(appendID(nil, "q", id, "1", 1)), State: container.Ended, End: container.End{Reason: container.NodeLost},
+			}
+			core.Ended(0, &killed)
+			_ = core.Cancel(1 + TaskID(rng.Uint64N(uint64(core.next)-1)))
+		}
+	}
+	for range 20 {
+		change()
+	}
+	core.Unsaved(nil)
+	core.beginSnapshot(nil)
+	steps := 0
+	snapshot := core.finishSnapshot(func(step func()) { change(); step(); steps++ })
+	var file bytes.Buffer
+	err := writeSnapshot(&file, snapshot)
+	_, bad := writeFrame(&file, "", core.Unsaved(nil))
+	got, _, unread := readQueue(file.Bytes())
+	if err := errors.Join(err, bad, unread); err != nil || steps < 4 || !reflect.DeepEqual(got, core.Snapshot()) {
+		t.Fatalf("after %d steps, %d tasks became %d: %v", steps, core.size(), len(got.Tasks), err)
+	}
+}
+
 func TestASuccessorFencesAWriterThatWakes(t *testing.T) {
 	dir, spec := t.TempDir(), jobSpec()
 	old, oldCore := mustTake(t, dir)
@@ -118,7 +152,7 @@ func TestASuccessorFencesAWriterThatWakes(t *testing.T) {
 		t.Fatal(err)
 	}
 	oldCore.Submit("too late", spec(2))
-	old.startRewrite(oldCore.Snapshot())
+	startRewrite(old, oldCore.Snapshot())
 	if err := old.save(oldCore.Unsaved(nil)); !errors.Is(err, errDeposed) {
 		t.Fatalf("the old writer: %v", err)
 	}
@@ -142,7 +176,7 @@ func TestRewritesBoundTheFileAndLoseNothing(t *testing.T) {
 			t.Fatal(err)
 		}
 		if s.wantsRewrite() {
-			s.startRewrite(core.unsortedSnapshot(nil))
+			startRewrite(s, core.Snapshot())
 			rewrites++
 		}
 	}

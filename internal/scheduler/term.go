@@ -159,13 +159,14 @@ func (t *term) keepSaving() error {
 
 func (t *term) saveOnce(last *Changes) error {
 	var changes Changes
-	var snapshot *Snapshot
+	var core *Core // The one whose snapshot has begun, if any.
 	var saved chan struct{}
 	room := t.roomForSnapshot()
 	_ = t.use(func(mono.Time) error {
 		changes, saved, t.nextSave = t.Unsaved(last.Tasks), t.nextSave, make(chan struct{})
 		if room != nil {
-			snapshot = new(t.unsortedSnapshot(room))
+			core = t.Core
+			core.beginSnapshot(room)
 		}
 		return nil
 	})
@@ -181,8 +182,8 @@ func (t *term) saveOnce(last *Changes) error {
 	if err != nil {
 		return err
 	}
-	if *last = changes; snapshot != nil {
-		t.store.startRewrite(*snapshot)
+	if *last = changes; core != nil {
+		t.store.startRewrite(len(room), func() Snapshot { return core.finishSnapshot(t.locked) })
 	}
 	_ = t.use(func(now mono.Time) error {
 		t.Saved(now, changes.Mark)
@@ -192,6 +193,9 @@ func (t *term) saveOnce(last *Changes) error {
 	close(saved)
 	return nil
 }
+
+// locked runs f under the client's lock, even once the term has ended.
+func (t *term) locked(f func()) { t.client.Do(func(mono.Time, *session.Core) { f() }) }
 
 // roomForSnapshot returns nil unless a rewrite is due. Getting the memory takes longer than filling it, so it is
 // not done under the lock, where every answer and end would wait for it.

@@ -1,5 +1,7 @@
 package server
 
+import "slices"
+
 // load is one broker's own word on its links.
 type load struct {
 	address  string
@@ -13,11 +15,15 @@ type move struct {
 	count int
 }
 
-// crowded reports whether a broker holds so many more links than the mean that moving some is worth their
-// change of version. The slack keeps chance, and stale counts, from moving any.
-func crowded(links, total, brokers int) bool {
-	mean := total / brokers
-	return links > mean+mean/10+16
+// crowded reports whether a broker holds more links than the mean, and so many more than the emptiest that moving
+// some is worth their change of version. The slack keeps chance, and stale counts, from moving any. All includes itself.
+func crowded(links int, all []int) bool {
+	total := 0
+	for _, n := range all {
+		total += n
+	}
+	mean := total / len(all)
+	return links > mean && links-slices.Min(all) > mean/16+32
 }
 
 // planMoves chooses at most budget moves. Others lists the brokers that are ready and mean to stay.

@@ -163,31 +163,51 @@ func TestT16MovesNeverOverfillOrComeBack(t *testing.T) {
 		{{"a", 900, 1000}, {"b", 900, 1000}, {"c", 900, 1000}, {"d", 0, 1000}, {"e", 0, 300}},
 		{{"a", 1000, 1000}, {"b", 400, 400}},
 	} {
-		gave, took, total := map[string]bool{}, map[string]bool{}, 0
-		for _, b := range fleet {
-			total += b.links
-		}
-		for range 200 {
-			stale := slices.Clone(fleet)
-			for i, b := range stale {
-				if !crowded(b.links, total, len(fleet)) {
-					continue
-				}
-				for _, m := range planMoves(b.links, false, slices.Delete(slices.Clone(stale), i, i+1), balanceMoves) {
-					to := &fleet[slices.IndexFunc(fleet, func(o load) bool { return o.address == m.to })]
-					fleet[i].links, to.links, gave[b.address], took[m.to] = fleet[i].links-m.count, to.links+m.count, true, true
-				}
-			}
-		}
+		gave, took := rebalance(fleet)
 		for _, b := range fleet {
 			if b.links > b.maxLinks || gave[b.address] && took[b.address] {
 				t.Errorf("%v: %s is overfull, or both gave and took", fleet, b.address)
 			}
 		}
-		if fleet[0].maxLinks == 18_000 && fleet[2].maxLinks == 18_000 && crowded(fleet[0].links, total, len(fleet)) {
+		if fleet[0].maxLinks == 18_000 && fleet[2].maxLinks == 18_000 && crowded(fleet[0].links, linksOf(fleet)) {
 			t.Errorf("%v is still uneven", fleet)
 		}
 	}
+}
+
+func TestABrokerThatJoinsManyGetsItsShare(t *testing.T) {
+	for _, others := range []int{2, 6, 14, 30} {
+		fleet := []load{{"new", 0, 18_000}}
+		for i := range others {
+			fleet = append(fleet, load{fmt.Sprint(i), 8000 + 20*(i%8), 18_000})
+		}
+		if gave, _ := rebalance(fleet[1:]); len(gave) > 0 {
+			t.Errorf("%d brokers moved links for a difference that chance makes", others)
+		}
+		if rebalance(fleet); fleet[0].links < 8000*others/(others+1)*9/10 {
+			t.Errorf("got %v", linksOf(fleet))
+		}
+	}
+}
+
+func linksOf(fleet []load) []int { return apipb.Each(fleet, func(b load) int { return b.links }) }
+
+// rebalance runs 200 rounds, and returns which brokers gave links and which took them.
+func rebalance(fleet []load) (gave, took map[string]bool) {
+	gave, took = map[string]bool{}, map[string]bool{}
+	for range 200 {
+		stale := slices.Clone(fleet)
+		for i, b := range stale {
+			if !crowded(b.links, linksOf(stale)) {
+				continue
+			}
+			for _, m := range planMoves(b.links, false, slices.Delete(slices.Clone(stale), i, i+1), balanceMoves) {
+				to := &fleet[slices.IndexFunc(fleet, func(o load) bool { return o.address == m.to })]
+				fleet[i].links, to.links, gave[b.address], took[m.to] = fleet[i].links-m.count, to.links+m.count, true, true
+			}
+		}
+	}
+	return gave, took
 }
 
 func TestAStuckWatcherDelaysNobodyAndThenGetsTheNewest(t *testing.T) {

@@ -4,7 +4,9 @@ import (
 	"context"
 	"time"
 
+	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/internal/broker"
+	"sublet.example/sublet/internal/ledger"
 	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/internal/wire"
 	"sublet.example/sublet/mono"
@@ -29,11 +31,9 @@ func (s *server) keepBalance(ctx context.Context) error {
 	ticker := time.NewTicker(balanceEvery)
 	defer ticker.Stop()
 	for ; ctx.Err() == nil; _, _ = await(ctx, ticker.C) {
-		status, total := s.status(), 0
-		for _, p := range status.Peers {
-			total += p.Links
-		}
-		if s.ready() == nil && len(status.Peers) > 1 && crowded(status.Links, total, len(status.Peers)) {
+		status := s.status()
+		all := apipb.Each(status.Peers, func(p ledger.Peer) int { return p.Links })
+		if s.ready() == nil && len(all) > 1 && crowded(status.Links, all) {
 			s.shed(ctx, balanceMoves)
 		}
 	}

@@ -1,4 +1,4 @@
-// Package garbage sets how often Go collects it in a broker, a member of the ledger or a scheduler.
+// Package garbage keeps Go's collector from delaying a broker, a member of the ledger or a scheduler.
 package garbage
 
 import (

@@ -237,7 +237,7 @@ func (c *Credentials) verify(chain []*x509.Certificate, usage x509.ExtKeyUsage, 
 	if len(roles) > 0 && !slices.Contains(roles, peer.Role) {
 		return fmt.Errorf("the peer is %v, but its role must be one of %v", peer, roles)
 	}
-	if c.peers.isRevoked(chain[0]) {
+	if c.Revokes(chain[0]) {
 		return fmt.Errorf("the certificate of %v is revoked", peer)
 	}
 	return nil

@@ -42,11 +42,12 @@ type peer struct {
 	drop   func()
 }
 
-func (p *peers) isRevoked(cert *x509.Certificate) bool {
+// Revokes reports whether any source has revoked a certificate.
+func (c *Credentials) Revokes(cert *x509.Certificate) bool {
 	serial := Serial(cert)
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.revokedLocked(serial)
+	c.peers.mu.Lock()
+	defer c.peers.mu.Unlock()
+	return c.peers.revokedLocked(serial)
 }
 
 func (p *peers) revokedLocked(serial string) bool {

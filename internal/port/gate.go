@@ -38,7 +38,7 @@ func newGate(config *tls.Config) *gate {
 func (g *gate) handshake(ctx context.Context, raw net.Conn) (*tls.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, link.Handshake)
 	defer cancel()
-	paced := &pacedConn{Conn: raw, turn: &turn{gate: g, ctx: ctx}}
+	paced := &pacedConn{Input: Input{Conn: raw}, turn: &turn{gate: g, ctx: ctx}}
 	conn := tls.Server(paced, g.config)
 	err := conn.HandshakeContext(ctx)
 	paced.turn.yield()
@@ -51,16 +51,16 @@ func (g *gate) handshake(ctx context.Context, raw net.Conn) (*tls.Conn, error) {
 
 // pacedConn makes a handshake wait for a turn after each read, and give it up before the next.
 type pacedConn struct {
-	net.Conn
+	Input
 	turn *turn // Nil once the handshake is over.
 }
 
 func (c *pacedConn) Read(p []byte) (int, error) {
 	if c.turn == nil {
-		return c.Conn.Read(p)
+		return c.Input.Read(p)
 	}
 	c.turn.yield()
-	n, err := c.Conn.Read(p)
+	n, err := c.Input.Read(p)
 	if err != nil {
 		return n, err
 	}

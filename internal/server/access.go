@@ -184,7 +184,7 @@ func (s *server) admitCall(who caller, rule rule, path string) error {
 	switch a := s.allowances[who.charged]; {
 	case !slices.Contains(rule.roles, who.Role):
 		return connect.NewError(connect.CodePermissionDenied, fmt.Errorf("%v may not make this call", who.Identity))
-	case !s.informed.Load() && path != rpc.OperatorServiceGetStatusProcedure:
+	case !s.isInformed() && path != rpc.OperatorServiceGetStatusProcedure:
 		return apiError(broker.ErrUnavailable) // The certificate may be revoked, and this broker not know.
 	case !a.rate.Allow() || !a.calls.TryAcquire(1):
 		return connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("too many calls from the role %s", who.charged))

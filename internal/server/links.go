@@ -6,10 +6,20 @@ import (
 	"time"
 
 	"sublet.example/sublet/internal/broker"
+	"sublet.example/sublet/internal/garbage"
 	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/internal/pki"
+	"sublet.example/sublet/internal/port"
 	"sublet.example/sublet/internal/wire"
 	"sublet.example/sublet/mono"
+)
+
+const (
+	// A broker that is starting keeps an agent waiting for up to holdFor, since turning it away would waste its
+	// handshake just when the whole fleet needs one. That is well under the agent's patience.
+	holdFor = 3 * time.Second
+	// startingFor is when a broker that has not reached the ledger stops expecting to, and lets agents look elsewhere at once.
+	startingFor = 15 * time.Second
 )
 
 // agent is one link as the core's broker.Conn. The server's lock guards its fields.
@@ -34,56 +44,109 @@ func (a *agent) Hangup() {
 	}
 }
 
+// visitor is an agent's connection as its reader sees it: first a stranger, perhaps a spare, and then a link.
+type visitor struct {
+	agent
+	secured *tls.Conn
+	node    string       // Empty until its certificate is admitted.
+	spare   bool         // It is among the spares.
+	link    *broker.Link // Nil until its Hello.
+}
+
 // serveLink is a link's one goroutine. It gives each report to the core before it reads the next, so a busy broker
-// pushes back on its agents, and holds no queue of its own.
+// pushes back on its agents, and holds no queue of its own. It only waits, and borrows a goroutine for all the rest.
 func (s *server) serveLink(secured *tls.Conn) {
-	a := &agent{conn: wire.NewConn(secured)}
-	node, l := s.greet(secured, a)
-	if l == nil {
-		a.Hangup()
-		return
+	v := &visitor{agent: agent{conn: wire.NewBrokerConn(secured)}, secured: secured}
+	input, open := port.InputOf(secured), true
+	serve := func() {
+		for open && input.Ready(v.conn.Peek) {
+			open = s.receive(v)
+		}
 	}
-	s.spares.countLink(1)
-	defer s.spares.countLink(-1)
-	for {
-		m, err := a.conn.Receive()
-		switch {
-		case err != nil:
-			s.closeLink(node, a, l, err)
-			return
-		case m.Report != nil:
-			a.conn.Reply(func() { s.report(l, m.Report) })
-		case m.LogChunk != nil:
-			s.logReads.deliver(a, m.LogChunk)
+	for garbage.Borrow(func() { open = s.admit(v) }); open; {
+		if garbage.Borrow(serve); open {
+			input.Await()
 		}
 	}
 }
 
-// greet reads the Hello, and gives the link to the core if its certificate is that node's.
-func (s *server) greet(secured *tls.Conn, a *agent) (node string, l *broker.Link) {
-	who, err := pki.Peer(new(secured.ConnectionState()))
-	if err != nil || who.Role != pki.Node {
-		a.Welcome(link.Welcome{Rejected: fmt.Sprintf("a link needs a node's certificate, and this is %v", who)})
-		return "", nil
+func (s *server) admit(v *visitor) bool {
+	who, err := s.admitNode(v.secured)
+	if err != nil {
+		return v.refuse(err.Error())
 	}
-	_ = secured.SetReadDeadline(time.Now().Add(link.Handshake))
-	m, err := a.conn.Receive()
-	_ = secured.SetReadDeadline(time.Time{}) // From here on the core watches for silence.
-	if m.Spare && s.spares.add(who.Name, a.conn) {
-		m, err = a.conn.Receive()
-		s.spares.remove(who.Name, a.conn)
+	v.node = who.Name
+	_ = v.secured.SetReadDeadline(time.Now().Add(link.Handshake))
+	return true
+}
+
+func (v *visitor) refuse(why string) (open bool) {
+	v.Welcome(link.Welcome{Rejected: why})
+	v.Hangup()
+	return false
+}
+
+// receive handles one message, and reports whether the connection is still open.
+func (s *server) receive(v *visitor) (open bool) {
+	m, err := v.conn.Receive()
+	switch {
+	case v.link == nil:
+		return s.greet(v, m)
+	case err != nil:
+		s.closeLink(v, err)
+		return false
+	case m.Report != nil:
+		v.conn.Reply(func() { s.report(v.link, m.Report) })
+	case m.LogChunk != nil:
+		s.logReads.deliver(&v.agent, m.LogChunk)
+	}
+	return true
+}
+
+// greet takes what comes before a link, which is no message if the read failed. It gives the link to the core if its
+// certificate is that node's.
+func (s *server) greet(v *visitor, m wire.Message) (open bool) {
+	_ = v.secured.SetReadDeadline(time.Time{}) // From here on the core watches for silence.
+	if v.spare {
+		s.spares.remove(v.node, v.conn)
+	} else if v.spare = m.Spare && s.spares.add(v.node, v.conn); v.spare {
+		return true
 	}
 	switch {
-	case err != nil || m.Hello == nil:
-	case m.Hello.Node != who.Name:
-		s.warn("link refused", "certificate", who.Name, "claims", m.Hello.Node)
-		a.Welcome(link.Welcome{Rejected: fmt.Sprintf("the certificate is for node %s, not %s", who.Name, m.Hello.Node)})
+	case m.Hello == nil:
+		v.Hangup()
+		return false
+	case m.Hello.Node != v.node:
+		s.warn("link refused", "certificate", v.node, "claims", m.Hello.Node)
+		return v.refuse(fmt.Sprintf("the certificate is for node %s, not %s", v.node, m.Hello.Node))
 	case s.leaving.Load():
-		a.Welcome(link.Welcome{Rejected: errLeaving.Error()})
-	default:
-		s.with(func(now mono.Time) { l = s.core.Hello(now, a, *m.Hello) })
+		return v.refuse(errLeaving.Error())
 	}
-	return who.Name, l
+	s.with(func(now mono.Time) { v.link = s.core.Hello(now, &v.agent, *m.Hello) })
+	s.spares.countLink(1)
+	return true
+}
+
+// admitNode returns who is at the other end. Nothing may read the connection's certificates afterwards.
+func (s *server) admitNode(secured *tls.Conn) (pki.Identity, error) {
+	state := secured.ConnectionState()
+	// The connection shares this slice, and a parsed certificate is a third of what a link would hold.
+	defer clear(state.PeerCertificates)
+	who, err := pki.Peer(&state)
+	if err != nil || who.Role != pki.Node {
+		return who, fmt.Errorf("a link needs a node's certificate, and this is %v", who)
+	}
+	select {
+	case <-s.informed:
+	case <-time.After(min(holdFor, startingFor-time.Since(s.began))):
+		if !s.isInformed() {
+			return who, broker.ErrUnavailable
+		}
+	}
+	if s.opts.Credentials.Revokes(state.PeerCertificates[0]) { // The handshake may have come before the list did.
+		return who, fmt.Errorf("the certificate of %v is revoked", who)
+	}
+	return who, nil
 }
 
 func (s *server) report(l *broker.Link, r *link.Report) {
@@ -95,16 +158,17 @@ func (s *server) report(l *broker.Link, r *link.Report) {
 	})
 }
 
-func (s *server) closeLink(node string, a *agent, l *broker.Link, cause error) {
+func (s *server) closeLink(v *visitor, cause error) {
+	s.spares.countLink(-1)
 	var rejected string
 	s.with(func(now mono.Time) {
-		s.core.Closed(now, l)
-		rejected = a.rejected
+		s.core.Closed(now, v.link)
+		rejected = v.rejected
 	})
-	a.conn.Close()
+	v.conn.Close()
 	if rejected != "" {
-		s.warn("link refused", "node", node, "cause", rejected)
+		s.warn("link refused", "node", v.node, "cause", rejected)
 	} else {
-		s.log.Debug("link closed", "node", node, "cause", cause)
+		s.log.Debug("link closed", "node", v.node, "cause", cause)
 	}
 }

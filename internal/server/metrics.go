@@ -73,7 +73,7 @@ func (s scraper) Collect(out chan<- prometheus.Metric) {
 	w.gauge("queued_commands", "Commands that wait to go to the ledger.", float64(status.Queued))
 	w.gauge("policy_version", "The version of the policy in force.", float64(policyVersion))
 	w.counts(status.Counts)
-	if !s.informed.Load() {
+	if !s.isInformed() {
 		return // The ledger's counters would seem to leap from zero.
 	}
 	for _, p := range status.Pools {

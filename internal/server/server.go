@@ -109,7 +109,7 @@ type server struct {
 	logReads   logReads
 	spares     *spares
 	warnings   *rate.Limiter
-	informed   atomic.Bool // The ledger has said which certificates are revoked.
+	informed   chan struct{} // Closed once the ledger has said which certificates are revoked.
 	leaving    atomic.Bool
 
 	mu      sync.Mutex
@@ -169,7 +169,7 @@ func newServer(life context.Context, opts Options, client *member.Client) *serve
 		opts: opts, log: opts.Logger, began: time.Now(), ledger: client, peers: newPeers(&opts),
 		metrics: newInstruments(), allowances: newAllowances(), specBytes: semaphore.NewWeighted(maxSpecBytes),
 		logReads: logReads{waiting: map[logRead]chan *link.LogChunk{}},
-		spares:   newSpares(opts.MaxLinks),
+		spares:   newSpares(opts.MaxLinks), informed: make(chan struct{}),
 		warnings: rate.NewLimiter(1, 20), ends: map[string]uint64{},
 	}
 	if opts.Pages == nil {
@@ -220,8 +220,17 @@ func (s *server) followRevocations(now mono.Time) {
 		s.revoked = r
 		s.opts.Credentials.SetRevoked(pki.FromBroker, r.Serials)
 	}
-	if s.core.Ready(now) != broker.ErrUnavailable { //nolint:errorlint // It is not wrapped.
-		s.informed.Store(true)
+	if !s.isInformed() && s.core.Ready(now) != broker.ErrUnavailable { //nolint:errorlint // It is not wrapped.
+		close(s.informed)
+	}
+}
+
+func (s *server) isInformed() bool {
+	select {
+	case <-s.informed:
+		return true
+	default:
+		return false
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protodelim"
 
+	"sublet.example/sublet/internal/garbage"
 	linkv1 "sublet.example/sublet/proto/sublet/link/v1"
 )
 
@@ -23,7 +24,7 @@ const (
 	// maxUnsent bounds what waits for a peer that does not read. Past it the connection is closed.
 	maxUnsent = 2 * MaxFrame
 	// readBuffer is small because a broker has one for each node, and TLS buffers beneath it.
-	readBuffer = 512
+	readBuffer = 256
 )
 
 var errBacklog = errors.New("the peer has stopped reading")
@@ -32,6 +33,7 @@ var errBacklog = errors.New("the peer has stopped reading")
 type Conn struct {
 	conn   net.Conn
 	reader *bufio.Reader
+	write  func() // The body of a writer's goroutine.
 
 	mu      sync.Mutex
 	unsent  *batch // Nil while nothing waits.
@@ -42,7 +44,23 @@ type Conn struct {
 
 // NewConn takes over conn.
 func NewConn(conn net.Conn) *Conn {
-	return &Conn{conn: conn, reader: bufio.NewReaderSize(conn, readBuffer)}
+	c := &Conn{conn: conn, reader: bufio.NewReaderSize(conn, readBuffer)}
+	c.write = c.drain
+	return c
+}
+
+// NewBrokerConn is NewConn for a process that has thousands. Its writers borrow a goroutine to encode.
+func NewBrokerConn(conn net.Conn) *Conn {
+	c := NewConn(conn)
+	drain := c.write
+	c.write = func() { garbage.Borrow(drain) }
+	return c
+}
+
+// Peek returns once the next message has begun, and leaves it for Receive.
+func (c *Conn) Peek() error {
+	_, err := c.reader.Peek(1)
+	return err
 }
 
 // Receive returns the next message, checked against the link's limits. After an error the link is finished.
@@ -75,7 +93,7 @@ func (c *Conn) Send(m Message) {
 		c.failLocked(errBacklog)
 	} else if !c.writing {
 		c.writing = true
-		go c.drain()
+		go c.write()
 	}
 }
 

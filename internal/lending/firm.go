@@ -27,11 +27,14 @@ type firmness struct {
 }
 
 // next takes the cores that batch could use under a firm hold, and the services' pressure beyond their own.
-func (f *firmness) next(r *reading, cores, pressure float64) {
+// Strain that follows an upset ends a hold too, but is not held against the next.
+func (f *firmness) next(r *reading, cores, pressure float64, upset bool) {
 	const settle = 0.5
 	strained := r.strain > firmStrain || r.slowest == 0 && pressure > firmPressure
 	f.held += r.span
 	switch {
+	case f.on && strained && upset:
+		*f = firmness{penalty: f.penalty}
 	case f.on && strained:
 		f.penalty = min(max(2*f.penalty, leastRest), mostRest)
 		*f = firmness{rest: f.penalty, penalty: f.penalty}

@@ -60,14 +60,14 @@ func TestNerveIsEarnedByTrialsAndLostByHarm(t *testing.T) {
 	if run(60, 4.3, 0.2); n.share != 0 {
 		t.Errorf("services that never needed batch's cores earned %.2f", n.share)
 	}
-	if run(60, 4.8, 0.6); n.share != 0 {
+	if run(60, 5.1, 0.6); n.share != 0 {
 		t.Errorf("trials under strain earned %.2f", n.share)
 	}
-	if run(10, 4.8, 0.2); n.share != mostNerve {
+	if run(10, 5.1, 0.2); n.share != mostNerve {
 		t.Errorf("calm trials earned %.2f", n.share)
 	}
-	run(3, 4.8, 0.9)
-	if run(30, 4.8, 0.2); n.share > mostNerve/4 {
+	run(3, 5.1, 0.9)
+	if run(30, 5.1, 0.2); n.share > mostNerve/4 {
 		t.Errorf("half a minute after harm it is back at %.2f", n.share)
 	}
 }

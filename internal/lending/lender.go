@@ -75,7 +75,7 @@ func (p *lender) eachStep(now mono.Time, containers []host.Container, r *reading
 	p.estimate.add(r, min(p.limiter.limit, b.held.cpu))
 	room := p.estimate.room()
 	speed := fill(max(0, p.allowed(r, b.held.cpu+b.dying)-b.dying), b.held.cpu)
-	limit, available := p.limiter.next(r, &p.estimate, b.held.cpu)
+	limit, available := p.limiter.next(r, &p.estimate, b)
 	p.squeeze.step(now, containers, speed, r, available, d)
 	p.cpu.step(now, r, &p.estimate, min(available, b.held.cpu))
 	p.second.add(r, p.estimate.demand, available, p.cpu.offer)

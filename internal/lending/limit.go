@@ -16,6 +16,8 @@ const (
 	jamPressure = 0.3
 	// flinchFor is the seconds for which batch is stopped after a step that was too tight.
 	flinchFor = 1.1
+	// upsetFor is the seconds after a jump in load, or after victims took cores, in which strain is not the limit's fault.
+	upsetFor = 2.4
 
 	// A probe this near its target, or this much CPU pressure where there is no probe, adds caution.
 	alarmStrain, alarmPressure = 0.8, 0.25
@@ -36,6 +38,7 @@ type limiter struct {
 	firm        firmness
 	firmCores   float64 // What batch has a firm hold on, until the next step.
 	nerve       nerve
+	upset       float64 // Seconds left.
 
 	quiet    bool    // At the last step, idle priority alone was enough.
 	ambushes float64 // Recent ones, beyond the node's allowance.
@@ -43,16 +46,19 @@ type limiter struct {
 	wary     bool    // The limit is set as if one were under way.
 }
 
-// next returns the limit, and the cores that batch can get under it, flinches aside. Batch has requested held cores.
-func (l *limiter) next(r *reading, d *estimate, held float64) (limit, available float64) {
-	strain := usualStrain
+// next returns the limit, and the cores that batch can get under it, flinches aside.
+func (l *limiter) next(r *reading, d *estimate, b batch) (limit, available float64) {
+	strain, held := usualStrain, b.held.cpu
 	if r.slowest > 0 {
 		strain = max(leastStrain, r.slowest)
 	}
 	strain = min(strain*(1+d.interference), 0.5)
 	tail, wasFirm := tailCores*strain/(1-strain), l.firmCores > 0
 	l.heed(r)
-	l.nerve.learn(r, min(l.firmCores, held), d.surprise > jumpAlarm)
+	if l.upset = max(0, l.upset-r.span); d.surprise > jumpAlarm || b.victims {
+		l.upset = upsetFor
+	}
+	l.nerve.learn(r, min(l.firmCores, held), l.upset > 0)
 	available = l.choose(r, d, tail, held)
 	l.react(r, d, tail*(1-l.nerve.share), wasFirm)
 	if l.firmCores = 0; l.firm.on {
@@ -76,7 +82,7 @@ func (l *limiter) choose(r *reading, d *estimate, tail, held float64) (available
 		return min(likely.leaving(kept*1.1*tail+l.caution), rare.leaving(kept*tail/2+l.caution))
 	}
 	firmLimit := safe(next.firmly())
-	switch l.firm.next(r, min(firmLimit, held), r.pressure-l.ownPressure); {
+	switch l.firm.next(r, min(firmLimit, held), r.pressure-l.ownPressure, l.upset > 0); {
 	case l.firm.on:
 		l.limit = firmLimit
 	case l.quiet && !l.wary:

@@ -9,38 +9,35 @@ const (
 )
 
 // nerve is the share of batch's CPU margin that a node has found it can do without. The margin is sized for a kernel
-// on which batch yields nothing under a firm hold. Most yield a good deal. Chance tests that: now and then the services
+// on which batch yields little under a firm hold. Most yield more. Chance tests that: now and then the services
 // need some of batch's cores for a step, and a latency probe shows whether that hurt.
 type nerve struct {
-	share  float64
-	barred float64 // The part of mostNerve that has done harm.
-	trial  float64 // The seconds left of one.
-	// excused is the seconds for which a high probe is not the margin's fault, or has been counted already.
-	excused float64
+	share   float64
+	barred  float64 // The part of mostNerve that has done harm.
+	trial   float64 // The seconds left of one.
+	counted float64 // The seconds for which a probe will still show the strain that was last counted.
 	batch   float64 // Its cores over the last second or so.
 }
 
-// learn takes a reading, the cores that batch had a firm hold on during it, and whether the load has just jumped.
-func (n *nerve) learn(r *reading, firm float64, jumped bool) {
+// learn takes a reading, and the cores that batch had a firm hold on during it. Strain that follows an upset costs no nerve.
+func (n *nerve) learn(r *reading, firm float64, upset bool) {
 	usual := n.batch
+	kept := min(firm, usual) * (1 - crowd{capacity: r.capacity, firm: true}.yielded(r.capacity-usual))
 	ease(&n.batch, r.batch, r.span, 1)
-	n.barred, n.excused = max(0, n.barred-mostNerve*r.span/forgetFor), max(0, n.excused-r.span)
-	if jumped {
-		n.excused = 2 * trialFor
-	}
+	n.barred, n.counted = max(0, n.barred-mostNerve*r.span/forgetFor), max(0, n.counted-r.span)
 	switch {
 	case r.slowest == 0:
 		*n = nerve{}
-	case r.strain > tenseStrain && n.share > 0 && n.excused == 0 && usual > r.capacity/200:
+	case r.strain > tenseStrain && n.share > 0 && n.counted == 0 && !upset && usual > r.capacity/200:
 		n.share /= 2
-		n.barred, n.trial, n.excused = mostNerve-n.share, 0, trialFor
+		n.barred, n.trial, n.counted = mostNerve-n.share, 0, trialFor
 	case r.strain > calmStrain:
 		n.trial = 0
 	case n.trial > r.span:
 		n.trial -= r.span
 	case n.trial > 0:
 		n.share, n.trial = min(mostNerve-n.barred, n.share+nerveStep), 0
-	case firm > 0 && r.used > 1.005*r.capacity-min(firm, usual):
+	case firm > 0 && r.used > 1.005*r.capacity-kept:
 		n.trial = trialFor
 	}
 }

@@ -7,6 +7,9 @@ const (
 	// A firm hold is given up when a probe comes this near its target, or with this much CPU pressure beyond the
 	// services' own.
 	firmStrain, firmPressure = 0.8, 0.4
+	// firmShare is the most of the idle cores that a firm hold gets. With none empty, the services' threads pile up on
+	// each other's cores.
+	firmShare = 0.96
 	// firmFor is the seconds after which idle priority is tried again, since batch may have more threads by then.
 	firmFor = 60
 	// After it has hurt, a firm hold is not tried for leastRest seconds, and for twice as long each time, up to mostRest.

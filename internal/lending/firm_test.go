@@ -24,7 +24,7 @@ func TestOnlyBatchThatIsCrowdedOutGetsAFirmHoldAndThenUnderALimit(t *testing.T) 
 		t.Error("batch that gets all that it wants has a firm hold")
 	}
 	n = crowdedNode()
-	if l := n.Limits; !l.Firm || l.CPU > 17800 || n.Speed() < 0.9 {
+	if l := n.Limits; !l.Firm || l.CPU > 18*grant.Core || n.Speed() < 0.9 {
 		t.Errorf("limits %+v, speed %.2f", l, n.Speed())
 	}
 	if n.spike(29, host.Step); n.Limits.Firm || n.Limits.CPU != 0 {

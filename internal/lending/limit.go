@@ -81,7 +81,7 @@ func (l *limiter) choose(r *reading, d *estimate, tail, held float64) (available
 		}
 		return min(likely.leaving(kept*1.1*tail+l.caution), rare.leaving(kept*tail/2+l.caution))
 	}
-	firmLimit := safe(next.firmly())
+	firmLimit := min(safe(next.firmly()), firmShare*next.room())
 	switch l.firm.next(r, min(firmLimit, held), r.pressure-l.ownPressure, l.upset > 0); {
 	case l.firm.on:
 		l.limit = firmLimit

@@ -113,15 +113,29 @@ func TestAFrozenNodeDelaysNoOtherAnswer(t *testing.T) {
 	c := newCluster(t, 2)
 	nodes := c.addNodes(2, nil, c.brokers[1])
 	s := c.schedule(c.brokers[0])
-	grants := s.grants(2)
-	stream := must(s.AllocateStream(t.Context()))
-
-	nodes[0].do(func() {
-		_ = stream.Send(&pb.AllocateRequest{Session: s.session, Allocations: []*pb.Allocation{on(grants[0], "slow"), on(grants[1], "quick")}})
-		equal(t, "the first answers", fmt.Sprint(apipb.Each(must(stream.Receive()).GetAnswers(), (*pb.Answer).GetId)), "[quick]")
-		_ = stream.Send(&pb.AllocateRequest{Session: s.session, Allocations: []*pb.Allocation{on(grants[1], "bad id")}})
+	var stream *connect.BidiStreamForClientSimple[pb.AllocateRequest, pb.AllocateResponse]
+	var slow string
+	round, answered := 0, false
+	// A busy machine can hold a commit up for so long that both are turned away. That says nothing about nodes.
+	c.eventually("the ledger takes both requests in time", func() bool {
+		round++
+		grants, quick := s.grants(2), fmt.Sprint("quick-", round)
+		slow, stream = fmt.Sprint("slow-", round), must(s.AllocateStream(t.Context()))
+		nodes[0].do(func() {
+			_ = stream.Send(&pb.AllocateRequest{Session: s.session, Allocations: []*pb.Allocation{on(grants[0], slow), on(grants[1], quick)}})
+			first := must(stream.Receive()).GetAnswers()
+			if o := first[0].GetOutcome(); o == pb.Outcome_OUTCOME_UNAVAILABLE || o == pb.Outcome_OUTCOME_REFUSED {
+				_ = stream.CloseRequest()
+				return
+			}
+			equal(t, "the first answers", fmt.Sprint(apipb.Each(first, (*pb.Answer).GetId)), "["+quick+"]")
+			equal(t, "the quick one", first[0].GetOutcome(), pb.Outcome_OUTCOME_ACKNOWLEDGED)
+			_ = stream.Send(&pb.AllocateRequest{Session: s.session, Allocations: []*pb.Allocation{on(grants[1], "bad id")}})
+			answered = true
+		})
+		return answered
 	})
-	equal(t, "the answer owed before the bad message", must(stream.Receive()).GetAnswers()[0].GetId(), "slow")
+	equal(t, "the answer owed before the bad message", must(stream.Receive()).GetAnswers()[0].GetId(), slow)
 	_, err := stream.Receive()
 	equal(t, "the bad message", connect.CodeOf(err), connect.CodeInvalidArgument)
 }

@@ -54,7 +54,13 @@ func untilSignal() (context.Context, context.CancelFunc) {
 	return signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 }
 
+// SuiteFlag is the kind of run.
+type SuiteFlag struct {
+	Suite record.Suite `default:"faults" enum:"faults,operations,backup,tasks" help:"The kind of run: ${enum}."`
+}
+
 type runCommand struct {
+	SuiteFlag
 	Dir      string `arg:"" type:"path" help:"A new folder for the records, logs and disks."`
 	Sublet   string `required:"" type:"existingfile" help:"The sublet program, with sublet-keeper beside it."`
 	Seed     uint64 `default:"1" help:"It draws the faults, the surges and the tasks."`
@@ -68,17 +74,21 @@ func (c *runCommand) Run() error {
 	if c.Nodes < 1 {
 		return errors.New("--nodes must be at least 1")
 	}
+	if c.Short && c.Suite != record.Faults {
+		return errors.New("--short goes only with --suite faults")
+	}
 	ctx, stop := untilSignal()
 	defer stop()
-	s := rig.Settings{Sublet: c.Sublet, Dir: c.Dir, Seed: c.Seed, Nodes: c.Nodes, FirstCPU: c.FirstCPU,
+	s := rig.Settings{Sublet: c.Sublet, Dir: c.Dir, Suite: c.Suite, Seed: c.Seed, Nodes: c.Nodes, FirstCPU: c.FirstCPU,
 		Rate: c.Rate, Short: c.Short, Progress: os.Stderr}
 	if err := rig.Run(ctx, s); err != nil {
 		return fmt.Errorf("%w (the logs are in %s)", err, filepath.Clean(s.Records()))
 	}
-	return (&judgeCommand{Dirs: []string{s.Records()}}).Run()
+	return (&judgeCommand{SuiteFlag: c.SuiteFlag, Dirs: []string{s.Records()}}).Run()
 }
 
 type judgeCommand struct {
+	SuiteFlag
 	Dirs []string      `arg:"" type:"existingdir"`
 	Skew time.Duration `help:"The most that two machines' clocks differed when their parts first started."`
 }
@@ -88,7 +98,7 @@ func (c *judgeCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	verdict := judge.Judge(events, c.Skew)
+	verdict := judge.Judge(c.Suite, events, c.Skew)
 	verdict.Print(os.Stdout)
 	switch {
 	case verdict.Broken():

@@ -48,7 +48,7 @@ func TestShortRun(t *testing.T) {
 	}
 	always := strings.Fields("within-target stale-version-refused no-start-without-quorum started-once refused-never-runs " +
 		"one-answer one-end none-lost true-reasons faults-happened")
-	for _, r := range judge.Judge(events, 0) {
+	for _, r := range judge.Judge(record.Faults, events, 0) {
 		if slices.Contains(always, r.Name) && (r.Cases == 0 || r.Doubts != nil) {
 			t.Errorf("%s had nothing to go on:\n%s", r.Name, out)
 		}

@@ -76,18 +76,29 @@ type ClientFlags struct {
 
 type schedulerCommand struct {
 	ClientFlags
-	Rate    int           `default:"60" help:"New ids a second."`
-	Seed    uint64        `default:"1"`
-	Longest time.Duration `default:"70s" help:"How long the long tasks run. They must outlast a lease."`
+	Rate    int               `default:"60" help:"New ids a second."`
+	Seed    uint64            `default:"1"`
+	Longest time.Duration     `default:"70s" help:"How long the long tasks run. They must outlast a lease."`
+	Queues  map[string]string `mapsep:"," placeholder:"NAME=HOST:PORT,..." help:"Submit the work to these schedulers of Sublet's own, instead of placing it."`
 }
 
 func (c *schedulerCommand) Run() error {
+	if c.Rate < 1 {
+		return errors.New("--rate must be at least 1")
+	}
 	finish, stop := untilSignal()
 	defer stop()
+	settings := driver.Settings{Certs: c.Certs, Brokers: c.Brokers, Records: c.Records, Rate: c.Rate, Longest: c.Longest, Seed: c.Seed}
+	if len(c.Queues) > 0 {
+		submitter, err := driver.NewSubmitter(settings, c.Queues)
+		if err == nil {
+			submitter.Run(context.Background(), finish.Done())
+		}
+		return err
+	}
 	signals := make(chan os.Signal, 2)
 	signal.Notify(signals, syscall.SIGUSR1, syscall.SIGUSR2)
-	scheduler, err := driver.New(driver.Settings{Certs: c.Certs, Brokers: c.Brokers, Records: c.Records, Rate: c.Rate,
-		Longest: c.Longest, Seed: c.Seed})
+	scheduler, err := driver.New(settings)
 	if err != nil {
 		return err
 	}
@@ -110,8 +121,8 @@ func (c *observerCommand) Run() error {
 
 type faultCommand struct {
 	RecordsFlag
-	Harm    record.Harm `arg:"" enum:"kill,pause,partition,mute,deafen,wipe,rollback,silence,clock"`
-	Role    record.Role `arg:"" enum:"broker,scheduler,agent,keeper,node"`
+	Harm    record.Harm `arg:"" enum:"kill,pause,partition,mute,deafen,wipe,rollback,silence,clock,restart,wait"`
+	Role    record.Role `arg:"" enum:"broker,scheduler,agent,keeper,node,queue"`
 	Targets []string    `arg:"" help:"Their names."`
 	From    float64     `help:"The Unix time by which it was in force. The default is now. Record a clock's jump on its machine, while it lasts."`
 	Until   float64     `help:"The Unix time until which it was in force. The default is now."`

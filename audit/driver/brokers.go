@@ -32,19 +32,26 @@ type broker struct {
 
 type brokers []broker
 
-func dial(certs string, addresses map[string]string) (brokers, error) {
+func newClient(certs string, server pki.Role) (*http.Client, error) {
 	credentials, err := pki.Load(certs)
 	if err != nil {
 		return nil, err
 	}
-	client := &http.Client{Transport: &http.Transport{
+	return &http.Client{Transport: &http.Transport{
 		DialContext:         (&net.Dialer{Timeout: time.Second}).DialContext,
-		TLSClientConfig:     credentials.ClientTLS(),
+		TLSClientConfig:     credentials.ClientTLSFor(server),
 		TLSHandshakeTimeout: patience,
 		ForceAttemptHTTP2:   true,
 		// Long enough for a deaf scheduler's heartbeats to go on arriving after their stamp is too old.
 		HTTP2: &http.HTTP2Config{SendPingTimeout: 2 * time.Second, PingTimeout: 18 * time.Second},
-	}}
+	}}, nil
+}
+
+func dial(certs string, addresses map[string]string) (brokers, error) {
+	client, err := newClient(certs, pki.Broker)
+	if err != nil {
+		return nil, err
+	}
 	var all brokers
 	for name, address := range addresses {
 		all = append(all, broker{subletv1connect.NewSchedulerServiceClient(client, "https://"+address, connect.WithGRPC()), name})

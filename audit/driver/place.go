@@ -33,18 +33,27 @@ func definite(outcome string) bool {
 	return outcome == record.Acknowledged || outcome == record.Refused || outcome == record.Conflict || outcome == record.Expired
 }
 
+// deck is an endless supply of tasks.
+type deck struct {
+	random  *rand.Rand
+	prefix  string
+	count   int
+	longest time.Duration
+}
+
 // draw returns a new task. Most are brief. A few outlast a lease, and come to fill much of each node.
-func (d *Scheduler) draw() record.Task {
+func (d *deck) draw() record.Task {
 	d.count++
 	task := record.Task{
-		ID:      d.prefix + strconv.Itoa(d.count),
-		Request: record.Size{CPU: 20 + d.random.Int64N(60), Memory: (32 + d.random.Int64N(96)) << 20},
-		Runs:    time.Duration(d.random.Int64N(int64(1500 * time.Millisecond))),
-		Code:    d.random.IntN(3) * 7,
-		Spins:   d.random.IntN(4) == 0,
+		ID:       d.prefix + strconv.Itoa(d.count),
+		Request:  record.Size{CPU: 20 + d.random.Int64N(60), Memory: (32 + d.random.Int64N(96)) << 20},
+		Runs:     time.Duration(d.random.Int64N(int64(1500 * time.Millisecond))),
+		Priority: int32(d.count % 3),
+		Code:     d.random.IntN(3) * 7,
+		Spins:    d.random.IntN(4) == 0,
 	}
 	if d.random.IntN(40) == 0 {
-		task.Runs, task.Spins = d.settings.Longest, d.random.IntN(2) == 0
+		task.Runs, task.Spins = d.longest, d.random.IntN(2) == 0
 	}
 	return task
 }
@@ -184,11 +193,16 @@ func allocateStream(ctx context.Context, b broker, request *v1.AllocateRequest, 
 }
 
 func (d *Scheduler) allocation(ask record.Ask) *v1.Allocation {
-	task, _ := json.Marshal(ask.Task) // It has only plain fields.
-	return &v1.Allocation{Id: ask.ID, Node: ask.Node, Version: ask.Version, Cursor: ask.Cursor, Spec: &v1.Spec{
-		Command: []string{site.Program(d.settings.Records), "container", d.settings.Records, string(task)},
-		Request: &v1.Resources{CpuMillis: ask.Request.CPU, MemoryBytes: ask.Request.Memory},
-	}}
+	return &v1.Allocation{Id: ask.ID, Node: ask.Node, Version: ask.Version, Cursor: ask.Cursor, Spec: specOf(ask.Task, d.settings.Records)}
+}
+
+func specOf(task record.Task, records string) *v1.Spec {
+	text, _ := json.Marshal(task) // It has only plain fields.
+	return &v1.Spec{
+		Command:  []string{site.Program(records), "container", records, string(text)},
+		Request:  &v1.Resources{CpuMillis: task.Request.CPU, MemoryBytes: task.Request.Memory},
+		Priority: task.Priority,
+	}
 }
 
 func (d *Scheduler) take(b broker, reply *v1.AllocateResponse, rival bool) {

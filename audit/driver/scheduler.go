@@ -35,8 +35,8 @@ type Scheduler struct {
 	brokers  brokers
 	log      *record.Log
 
-	mu       sync.Mutex
-	random   *rand.Rand
+	mu sync.Mutex
+	deck
 	session  string
 	fenced   string // An earlier session.
 	stamp    string
@@ -48,8 +48,7 @@ type Scheduler struct {
 	pending  map[string]*attempt // Ids with no definite answer.
 	open     map[string]bool     // Ids with no end.
 	answered []record.Ask
-	prefix   string
-	count    int
+	former   *former // Nil unless the ledger has been restored.
 }
 
 // New returns a scheduler that carries on from its log.
@@ -66,17 +65,22 @@ func New(s Settings) (*Scheduler, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &Scheduler{settings: s, brokers: all, log: log, random: rand.New(rand.NewPCG(s.Seed, uint64(len(past)))),
-		versions: map[string][]string{}, pending: map[string]*attempt{}, open: map[string]bool{}, prefix: idPrefix(log.Now())}
+	d := &Scheduler{settings: s, brokers: all, log: log,
+		deck:     deck{random: rand.New(rand.NewPCG(s.Seed, uint64(len(past)))), prefix: idPrefix(log.Now()), longest: s.Longest},
+		versions: map[string][]string{}, pending: map[string]*attempt{}, open: map[string]bool{}}
 	d.recover(past)
 	return d, nil
 }
 
 func (d *Scheduler) recover(past []record.Event) {
 	ended := map[string]bool{}
-	for _, e := range past {
+	for i, e := range past {
 		switch {
-		case e.Ask != nil && !e.Ask.Rival && !ended[e.Ask.ID]:
+		case e.Restore != nil:
+			d.former, d.session = formerOf(past[:i]), ""
+			clear(d.pending)
+			clear(d.open)
+		case e.Ask != nil && !e.Ask.Rival && !e.Ask.Outdated && !ended[e.Ask.ID]:
 			d.pending[e.Ask.ID], d.open[e.Ask.ID] = &attempt{Ask: *e.Ask}, true
 		case e.Answer != nil && !e.Answer.Rival && definite(e.Answer.Outcome):
 			delete(d.pending, e.Answer.ID)
@@ -109,6 +113,9 @@ func (d *Scheduler) Run(ctx context.Context, finish <-chan struct{}) {
 
 	load, stopLoad := context.WithCancel(ctx)
 	go every(load, round, func() { d.place(ctx) })
+	if d.former != nil {
+		go every(load, round, func() { d.askAsBefore(ctx) })
+	}
 	go every(load, 20*time.Second, func() { _ = d.Silent.Load() || d.openSession(ctx) })
 	select {
 	case <-finish:

@@ -30,6 +30,12 @@ func (d *Scheduler) openSession(ctx context.Context) bool {
 	d.log.Add(record.Event{Opened: &opened})
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	for _, id := range opened.Unfinished {
+		// A restored ledger has containers whose ends the old one had already given.
+		if d.former != nil && d.session == "" {
+			d.open[id] = true
+		}
+	}
 	d.fenced, d.session, d.stamp = d.session, reply.GetSession(), reply.GetStamp()
 	d.rewind, d.read = reply.GetConfirmed(), max(d.read, reply.GetConfirmed())
 	return true
@@ -104,10 +110,7 @@ func (d *Scheduler) learn(b broker, grants ...*v1.Grant) {
 func (d *Scheduler) followEnds(ctx context.Context) {
 	var cursor string
 	take := func(page *v1.ReadEndsResponse) {
-		if len(page.GetContainers()) > 0 {
-			d.log.Add(record.Event{Ends: &record.Ends{From: cursor, To: page.GetCursor(), Records: finalsOf(page.GetContainers())}})
-		}
-		cursor = cmp.Or(page.GetCursor(), cursor)
+		cursor = addEnds(d.log, cursor, page)
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		d.read = max(d.read, cursor)
@@ -129,21 +132,29 @@ func (d *Scheduler) followEnds(ctx context.Context) {
 		d.mu.Lock()
 		cursor, d.rewind = cmp.Or(d.rewind, cursor), ""
 		d.mu.Unlock()
-		d.readEnds(ctx, cursor, take)
+		d.brokers.readEnds(ctx, cursor, take)
 	})
 }
 
-func (d *Scheduler) readEnds(ctx context.Context, cursor string, take func(*v1.ReadEndsResponse)) {
+// addEnds records a page that was read from a cursor, and returns the next cursor.
+func addEnds(log *record.Log, cursor string, page *v1.ReadEndsResponse) string {
+	if len(page.GetContainers()) > 0 {
+		log.Add(record.Event{Ends: &record.Ends{From: cursor, To: page.GetCursor(), Records: finalsOf(page.GetContainers())}})
+	}
+	return cmp.Or(page.GetCursor(), cursor)
+}
+
+func (all brokers) readEnds(ctx context.Context, cursor string, take func(*v1.ReadEndsResponse)) {
 	ctx, cancel := context.WithTimeout(ctx, 1500*time.Millisecond)
 	defer cancel()
 	if rand.IntN(2) == 0 {
-		page, err := d.brokers.any().ReadEnds(ctx, &v1.ReadEndsRequest{Pool: pool, Cursor: cursor, Wait: durationpb.New(time.Second)})
+		page, err := all.any().ReadEnds(ctx, &v1.ReadEndsRequest{Pool: pool, Cursor: cursor, Wait: durationpb.New(time.Second)})
 		if err == nil {
 			take(page)
 		}
 		return
 	}
-	stream, err := d.brokers.any().FollowEnds(ctx, &v1.FollowEndsRequest{Pool: pool, Cursor: cursor})
+	stream, err := all.any().FollowEnds(ctx, &v1.FollowEndsRequest{Pool: pool, Cursor: cursor})
 	if err != nil {
 		return
 	}

@@ -4,6 +4,7 @@ package judge
 
 import (
 	"slices"
+	"time"
 
 	"sublet.example/sublet/audit/record"
 )
@@ -106,4 +107,53 @@ func staleVersionRefused(f *facts, r *Result) {
 			r.violate(s.admitted, "%s was admitted on %s under the old version %s", s.id, s.node, s.asks[0].is.Version)
 		}
 	}
+}
+
+// oneTargetAVersion: a version has one target, but for being closed. Under it, the amount never rises.
+func oneTargetAVersion(f *facts, r *Result) {
+	for node, sightings := range f.grants {
+		last := map[string]sighting{} // From a list, by version.
+		for _, g := range sightings {
+			if target := f.targets[node+" "+g.Version]; g.Target != target && g.Target != (record.Size{}) {
+				r.violate(g.at, "%s: version %s has a target of %v, and of %v", node, g.Version, g.Target, target)
+			}
+			previous, seen := last[g.Version]
+			if g.sent <= previous.at { // It may be the older of the two.
+				continue
+			}
+			r.count(seen)
+			if seen && g.Amount.Exceeds(previous.Amount) {
+				r.violate(g.at, "%s: under version %s the amount rose from %v to %v", node, g.Version, previous.Amount, g.Amount)
+			}
+			last[g.Version] = g
+		}
+	}
+}
+
+// amountFitsMachine: from the bound after a service has touched some memory, a linked node's amount leaves it that much.
+func amountFitsMachine(f *facts, r *Result) {
+	for node := range f.services {
+		for _, s := range f.surges(node, func(w record.Size) bool { return w.Memory > 0 }) {
+			for _, g := range f.grants[node] {
+				i := s.after(g.sent-restoreBound-f.skew) - 1
+				if i < 0 || g.at+f.skew > s[len(s)-1].at || f.mayBeUnlinked(node, s[i].at, g.at) {
+					continue
+				}
+				r.Cases++
+				if service := s[i].is; g.Amount.Memory+service.Holds > service.Capacity.Memory {
+					r.violate(g.at, "%s: %v after the service held %d MiB, the amount was %d MiB", node, g.sent-s[i].at, service.Holds>>20, g.Amount.Memory>>20)
+					break
+				}
+			}
+		}
+	}
+}
+
+// mayBeUnlinked reports whether a fault can have kept a node's news from the ledger, in a span.
+func (f *facts) mayBeUnlinked(node string, from, until record.Time) bool {
+	return slices.ContainsFunc(f.faults, func(x fault) bool {
+		// A fault begins a little before it is certain.
+		return (x.Role == record.Broker || slices.Contains(x.Targets, node)) && x.Harm != record.Jump &&
+			x.overlaps(from-relinkBound, until+time.Second)
+	})
 }

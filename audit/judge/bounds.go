@@ -14,6 +14,14 @@ const (
 	// stampLife is added to both of the scheduler's bounds while its heartbeats can still arrive.
 	stampLife = 10 * time.Second
 
+	// The manual gives these as "about" 200 ms, 6 s and 16 s.
+	policyBound       = time.Second // For a change of policy to close a node.
+	takeoverBound     = 9 * time.Second
+	deafTakeoverBound = 19 * time.Second
+
+	switchBound = 10 * time.Second // For the stop switch, or a node's own, to kill all work.
+	relinkBound = 10 * time.Second // For a node to link again, once a fault is over.
+
 	unavailableBound = time.Second            // For an answer with no quorum.
 	wakeBound        = 200 * time.Millisecond // For a paused machine to kill what it no longer may run.
 )

@@ -35,6 +35,10 @@ func (f *facts) shows(x fault, name string) bool {
 	switch {
 	case x.Harm == record.Jump:
 		return x.Drift.Abs() > time.Minute
+	case x.Harm == record.Wait && name == x.Targets[1]: // It runs, and its broker answers.
+		return true
+	case x.Role == record.Queue:
+		return true // It is judged by whether its standby takes over.
 	case x.Role == record.Broker:
 		return before && !answered(func(c *record.Call) bool { return c.Broker == name })
 	case x.Role == record.Scheduler:

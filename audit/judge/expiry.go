@@ -124,25 +124,38 @@ func leaseRunsOut(f *facts, r *Result) {
 // that can be reached says so in time.
 func noStartWithoutQuorum(f *facts, r *Result) {
 	for _, x := range f.faults {
-		if !x.breaksQuorum() {
+		if !x.breaksQuorum() || x.Harm == record.Wait {
 			continue
 		}
 		from, until := x.From+f.skew, x.until-f.skew
-		for _, s := range f.stories {
-			if s.asked < from || s.asked > until {
-				continue
-			}
-			r.Cases++
-			if decided := min(s.admitted, s.refused); decided < until {
-				r.violate(decided, "%s was sent and decided with no quorum", s.id)
-			}
-		}
+		decidesNothing(f, r, from, until)
 		for _, call := range f.calls {
 			sent, took := call.is.Sent, call.at-call.is.Sent
 			if call.is.Method == "Allocate" && sent > from && call.at < until && took > unavailableBound &&
 				!f.struck(call.is.Broker, sent, call.at) && !f.struck("scheduler", sent, call.at) {
 				r.violate(sent, "broker %s took %v to answer, %v after the quorum was lost", call.is.Broker, took, sent-x.From)
 			}
+		}
+	}
+}
+
+// startingMemberWaits: with one member down, a second that has started makes no quorum with the third.
+func startingMemberWaits(f *facts, r *Result) {
+	for _, x := range f.faults {
+		if x.Harm == record.Wait {
+			decidesNothing(f, r, x.From+f.skew, x.until-f.skew)
+		}
+	}
+}
+
+func decidesNothing(f *facts, r *Result, from, until record.Time) {
+	for _, s := range f.stories {
+		if s.asked < from || s.asked > until {
+			continue
+		}
+		r.Cases++
+		if decided := min(s.admitted, s.refused); decided < until {
+			r.violate(decided, "%s was sent and decided with no quorum", s.id)
 		}
 	}
 }

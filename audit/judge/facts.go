@@ -31,6 +31,7 @@ type story struct {
 	// The first time at which each was known, or never.
 	asked, acknowledged, admitted, refused, ended record.Time
 
+	key       string      // Of its task, if Sublet's own scheduler placed it.
 	node      string      // Where it ran, or else where it was acknowledged.
 	lastRan   record.Time // The time of its last line, or zero.
 	lastAlive record.Time // The same, or the last census that found it.
@@ -55,6 +56,14 @@ func (s *story) exit() *int {
 		return nil
 	}
 	return s.lives[len(s.lives)-1].is.Exit
+}
+
+// since returns a time at which it had not yet ended: the last at which it was alive, or was first asked for.
+func (s *story) since() record.Time {
+	if s.asked == never {
+		return s.lastAlive
+	}
+	return max(s.lastAlive, s.asked)
 }
 
 // lost reports whether it ended as node_lost.
@@ -86,19 +95,29 @@ type facts struct {
 	sessions []timed[record.Opened]
 	faults   []fault
 	phases   map[record.Phase]record.Time
+	closures []timed[record.Closure]
+	attempts []timed[record.Attempt]
+	restore  timed[record.Restore]
+	tasks    tasks
 }
 
 func gather(events []record.Event, skew time.Duration) *facts {
 	f := &facts{skew: skew, admitted: map[string][]*story{}, grants: map[string][]sighting{}, targets: map[string]record.Size{},
 		services: map[string][]timed[record.Service]{}, phases: map[record.Phase]record.Time{}}
+	f.tasks = tasks{byKey: map[string]*task{}, cancelled: map[uint64]record.Time{}}
 	all := stories{}
 	for _, e := range events {
 		all.add(e)
 		f.add(e)
+		f.tasks.add(e)
 	}
 	for _, id := range slices.Sorted(maps.Keys(all)) {
 		s := all[id]
 		f.stories = append(f.stories, s)
+		if s.key != "" {
+			t := f.tasks.of(s.key)
+			t.containers = append(t.containers, s)
+		}
 		if s.admitted != never {
 			f.admitted[s.node] = append(f.admitted[s.node], s)
 		}
@@ -126,6 +145,12 @@ func (f *facts) add(e record.Event) {
 		f.faults = append(f.faults, fault{*e.Fault, e.At})
 	case e.Phase != nil:
 		f.phases[*e.Phase] = e.At
+	case e.Closure != nil:
+		f.closures = append(f.closures, timed[record.Closure]{e.At, e.Closure})
+	case e.Attempt != nil:
+		f.attempts = append(f.attempts, timed[record.Attempt]{e.At, e.Attempt})
+	case e.Restore != nil:
+		f.restore = timed[record.Restore]{e.At, e.Restore}
 	}
 }
 
@@ -152,7 +177,7 @@ func (all stories) add(e record.Event) {
 		s := all.of(e.Life.ID)
 		s.lives = append(s.lives, timed[record.Life]{e.At, e.Life})
 		s.node, s.lastRan, s.admitted = e.Life.Node, e.At, min(s.admitted, e.At)
-		s.lastAlive = e.At
+		s.lastAlive, s.key = e.At, e.Life.Key
 	case e.Census != nil:
 		for _, id := range e.Census.IDs {
 			s := all.of(id)

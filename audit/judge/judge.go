@@ -27,10 +27,14 @@ type check struct {
 var checks = []check{
 	{"restore-cpu", 2, "CPU surges with batch in the way", restoreCPU},
 	{"restore-memory", 2, "memory surges with batch in the way", restoreMemory},
+	{"keeper-holds-batch", 1, "spells with no agent, and batch that wanted CPU", keeperHoldsBatch},
+	{"lowest-priority-first", 10, "reclaims beside another priority", lowestPriorityFirst},
 
 	{"within-target", 200, "admissions", withinTarget},
 	{"within-amount", 200, "grants with work on them", withinAmount},
 	{"stale-version-refused", 20, "ids sent only under old versions", staleVersionRefused},
+	{"one-target-a-version", 200, "grants seen again under one version", oneTargetAVersion},
+	{"amount-fits-machine", 20, "grants seen in a memory surge", amountFitsMachine},
 
 	{"no-growth-while-cut-off", 2, "cuts of a node with a grant", noGrowth},
 	{"no-start-after-hold", 20, "ids first sent after a hold", noStartAfterHold},
@@ -48,6 +52,23 @@ var checks = []check{
 	{"session-lists-all", 20, "containers running when a session opened", sessionListsAll},
 	{"old-session-fenced", 10, "calls in a fenced session", oldSessionFenced},
 	{"stop-uses-id-up", 10, "ids stopped before they were sent", stopUsesIDUp},
+
+	{"closed-takes-no-work", 200, "ids first sent to a closed node", closedTakesNoWork},
+	{"deadline-met", 3, "closures with a deadline, and work that would have outlasted it", deadlineMet},
+	{"starting-member-waits", 20, "ids first sent while a member had to wait", startingMemberWaits},
+	{"ledger-guarded", 4, "commands that would put the ledger at risk", guarded(record.Members)},
+	{"bad-disk-stops-member", 2, "full or damaged disks", guarded(record.BadDisks)},
+	{"roles-kept", 100, "forbidden calls", guarded(record.Roles)},
+
+	{"backup-holds-all", 100, "ids that were decided before the backup", backupHoldsAll},
+	{"former-cluster-refused", 50, "asks with the former cluster's version, session or cursor", formerClusterRefused},
+	{"forgotten-work-stopped", 1, "containers that ran at the restore, and were not in the backup", forgottenWorkStopped},
+
+	{"no-task-lost", 200, "acknowledged tasks", noTaskLost},
+	{"one-task-a-key", 20, "keys that were acknowledged twice", oneTaskAKey},
+	{"one-container-a-task", 10, "tasks that ran again", oneContainerATask},
+	{"true-task-state", 200, "final tasks", trueTaskState},
+	{"standby-takes-over", 3, "faults of the scheduler that outlast a takeover", standbyTakesOver},
 
 	{"faults-happened", 5, "faults that show in the record", faultsHappened},
 	{"work-resumes", 1, "nodes that took work after the last fault", workResumes},
@@ -88,12 +109,26 @@ func (r Result) Proven() bool { return r.Cases >= r.check.needs && len(r.Doubts)
 type Verdict []Result
 
 // Judge judges events that are in order of time. Two machines' clocks differ by at most skew.
-func Judge(events []record.Event, skew time.Duration) Verdict {
-	f := gather(events, skew)
+func Judge(suite record.Suite, events []record.Event, skew time.Duration) Verdict {
+	whole := gather(events, skew)
+	present := whole
+	if whole.restore.is != nil {
+		present = gather(whole.sinceRestore(events), skew)
+	}
 	var verdict Verdict
 	for _, c := range checks {
+		if !slices.Contains(mustProve[suite], c.name) {
+			if suite == record.Tasks { // Its record has no asks, which the other checks go by.
+				continue
+			}
+			c.needs = 0
+		}
 		r := Result{Name: c.name, check: c}
-		c.run(f, &r)
+		if slices.Contains(acrossRestore, c.name) {
+			c.run(whole, &r)
+		} else {
+			c.run(present, &r)
+		}
 		slices.Sort(r.Violations)
 		verdict = append(verdict, r)
 	}
@@ -110,10 +145,13 @@ func (v Verdict) Proven() bool {
 	return !slices.ContainsFunc(v, func(r Result) bool { return !r.Proven() })
 }
 
-// Print writes a table, and the first findings of each check.
+// Print writes a table of the checks that had a part in the run, and the first findings of each check.
 func (v Verdict) Print(w io.Writer) {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	for _, r := range v {
+		if r.Cases+r.check.needs+len(r.Violations)+len(r.Doubts) == 0 {
+			continue
+		}
 		word := "held"
 		if len(r.Violations) > 0 {
 			word = fmt.Sprintf("BROKEN (%d)", len(r.Violations))

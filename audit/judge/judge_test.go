@@ -75,7 +75,9 @@ func (t *tale) surge(wants record.Size, cores float64, holds int64) {
 }
 
 // judged adds a tale to a quiet cluster with one node.
-func judged(tell func(*tale)) judge.Verdict {
+func judged(tell func(*tale)) judge.Verdict { return judgedAs(record.Faults, tell) }
+
+func judgedAs(suite record.Suite, tell func(*tale)) judge.Verdict {
 	t := &tale{}
 	t.add(1, record.Event{Opened: &record.Opened{Sent: at(0.9), Session: "s1", Number: 1, Head: "0"}})
 	t.add(2, record.Event{Opened: &record.Opened{Sent: at(1.9), Session: "s2", Number: 2, Head: "0"}})
@@ -86,7 +88,7 @@ func judged(tell func(*tale)) judge.Verdict {
 	t.add(210, record.Event{Phase: new(record.Finished)})
 	tell(t)
 	slices.SortStableFunc(t.events, func(a, b record.Event) int { return cmp.Compare(a.At, b.At) })
-	return judge.Judge(t.events, 0)
+	return judge.Judge(suite, t.events, 0)
 }
 
 func broken(v judge.Verdict) []string {
@@ -132,6 +134,30 @@ var tales = map[string]func(t *tale, bad bool){
 	},
 	"restore-memory/service killed": func(t *tale, bad bool) {
 		t.add(20, record.Event{Service: &record.Service{Node: "n", Died: bad}})
+	},
+	"keeper-holds-batch": func(t *tale, bad bool) {
+		t.ask(10, "x", "c.1.2", "s2")
+		t.live("x", 11, 20, pick(bad, 0.04, 0.06))
+		t.end(21, "x", record.StateEnded, reclaimed, "3", "4")
+		t.fault(11, 20, record.Pause, record.Agent, "n")
+	},
+	"lowest-priority-first": func(t *tale, bad bool) {
+		t.run("x", 10, 30, reclaimed)
+		t.add(11, record.Event{Ask: &record.Ask{Task: record.Task{ID: "y", Priority: pick[int32](bad, -1, 1)}, Node: "n", Version: "c.1.2", Session: "s2"}})
+		t.live("y", 12, 20, 0)
+		t.end(20.2, "y", record.StateEnded, reclaimed, "3", "4")
+	},
+	"one-target-a-version/two targets": func(t *tale, bad bool) {
+		t.grant(10, "c.1.2", pick(bad, record.Size{}, request), room)
+	},
+	"one-target-a-version/the amount rises": func(t *tale, bad bool) {
+		t.grant(10, "c.1.3", request, request)
+		t.grant(11, pick(bad, "c.1.4", "c.1.3"), request, room)
+	},
+	"amount-fits-machine": func(t *tale, bad bool) {
+		t.surge(record.Size{Memory: 1200 * mib}, 0, 1200*mib)
+		t.grant(pick(bad, 21.9, 22.2), "c.1.2", room, room)
+		t.grant(23, "c.1.3", request, request)
 	},
 	"within-target": func(t *tale, bad bool) {
 		t.run("x", 10, 30, reclaimed)
@@ -292,17 +318,21 @@ var tales = map[string]func(t *tale, bad bool){
 
 func TestEachCheckCatchesItsViolationAndNothingElse(t *testing.T) {
 	planted := map[string]bool{"faults-happened": true} // It doubts, and is tested below.
-	for name, tell := range tales {
-		check, _, _ := strings.Cut(name, "/")
-		planted[check] = true
-		t.Run(name, func(t *testing.T) {
-			if got := broken(judged(func(t *tale) { tell(t, false) })); got != nil {
-				t.Errorf("the sound tale broke %v", got)
-			}
-			if got := broken(judged(func(t *tale) { tell(t, true) })); !slices.Equal(got, []string{check}) {
-				t.Errorf("the planted tale broke %v", got)
-			}
-		})
+	for suite, tales := range map[record.Suite]map[string]func(*tale, bool){
+		record.Faults: tales, record.Operations: operatorTales, record.Backup: backupTales, record.Tasks: taskTales,
+	} {
+		for name, tell := range tales {
+			check, _, _ := strings.Cut(name, "/")
+			planted[check] = true
+			t.Run(name, func(t *testing.T) {
+				if got := broken(judgedAs(suite, func(t *tale) { tell(t, false) })); got != nil {
+					t.Errorf("the sound tale broke %v", got)
+				}
+				if got := broken(judgedAs(suite, func(t *tale) { tell(t, true) })); !slices.Equal(got, []string{check}) {
+					t.Errorf("the planted tale broke %v", got)
+				}
+			})
+		}
 	}
 	for _, r := range judged(func(*tale) {}) {
 		if !planted[r.Name] {
@@ -311,10 +341,17 @@ func TestEachCheckCatchesItsViolationAndNothingElse(t *testing.T) {
 	}
 }
 
-func TestAQuietRunProvesNothing(t *testing.T) {
-	for _, r := range judged(func(t *tale) { t.run("x", 10, 20, reclaimed) }) {
-		if r.Proven() {
-			t.Errorf("%s is proven by one container", r.Name)
+func TestEachCheckFailsAQuietRunOfSomeSuite(t *testing.T) {
+	unproven := map[string]bool{}
+	quiet := func(t *tale) { t.run("x", 10, 20, reclaimed) }
+	for _, suite := range []record.Suite{record.Faults, record.Operations, record.Backup, record.Tasks} {
+		for _, r := range judgedAs(suite, quiet) {
+			unproven[r.Name] = unproven[r.Name] || !r.Proven()
+		}
+	}
+	for name, is := range unproven {
+		if !is {
+			t.Errorf("%s is proven by one container", name)
 		}
 	}
 }

@@ -21,7 +21,7 @@ func startedOnce(f *facts, r *Result) {
 				r.violate(life.at, "%s started on %s, again or under a second spec", s.id, life.is.Node)
 			}
 		}
-		if !slices.ContainsFunc(s.asks, func(ask timed[record.Ask]) bool { return ask.is.Node == s.node }) {
+		if s.key == "" && !slices.ContainsFunc(s.asks, func(ask timed[record.Ask]) bool { return ask.is.Node == s.node }) {
 			r.violate(s.admitted, "%s ran on %s, where nobody had asked for it", s.id, s.node)
 		}
 	}
@@ -128,10 +128,13 @@ func trueReasons(f *facts, r *Result) {
 		case "REASON_EXITED":
 			wrong = wrong || s.exit() == nil || *s.exit() != e.Code
 		case "REASON_STOPPED":
-			wrong = wrong || len(s.stops) == 0 || s.stops[0].at > e.at
+			wrong = wrong || (len(s.stops) == 0 || s.stops[0].at > e.at) && !f.tasks.mayStop(s, e.at)
 		case "REASON_RECLAIMED_CPU", "REASON_RECLAIMED_MEMORY", "REASON_KERNEL_OOM", "REASON_LEASE_EXPIRED", "REASON_NODE_LOST":
 		case "REASON_NODE_FAULT": // A node with no disk stops lending.
-			wrong = wrong || !f.struck(e.Node, max(s.lastAlive, s.asked), e.at, record.Wipe, record.Rollback)
+			wrong = wrong || !f.struck(e.Node, s.since(), e.at, record.Wipe, record.Rollback) &&
+				!f.closed(e.Node, s.since(), e.at, record.FullDisk)
+		case "REASON_DRAINED":
+			wrong = wrong || !f.closed(e.Node, s.since(), e.at, record.Drain, record.StopAll, record.Cap, record.SwitchOff)
 		default: // Nothing in a run gives cause for any other.
 			wrong = true
 		}
@@ -141,7 +144,8 @@ func trueReasons(f *facts, r *Result) {
 	}
 }
 
-// noNeedlessKill: a lease runs out, or a node counts as lost, only round a cut. One broker's failure is none.
+// noNeedlessKill: a lease runs out, or a node counts as lost, only round a cut. One broker's failure is none, nor is
+// that of a scheduler with a standby.
 func noNeedlessKill(f *facts, r *Result) {
 	for _, x := range f.faults {
 		r.count(x.Role == record.Broker && len(x.Targets) == 1)
@@ -154,7 +158,9 @@ func noNeedlessKill(f *facts, r *Result) {
 		e := s.ends[0]
 		// After a cut, the parts have one hold in which to find each other again.
 		if !slices.ContainsFunc(cuts, func(c cut) bool {
-			return c.node == e.Node && c.overlaps(max(s.lastAlive, s.asked)-c.hold, e.at)
+			// An upgrade may lose a start that is on its way, and nothing else.
+			spares := c.Harm == record.Restart && s.lastAlive != 0
+			return c.node == e.Node && !spares && c.overlaps(s.since()-c.hold, e.at)
 		}) {
 			r.violate(e.at, "%s on %s was killed as %s, with nothing cut off", s.id, e.Node, e.Reason)
 		}

@@ -4,6 +4,7 @@ package judge
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"sublet.example/sublet/audit/record"
@@ -104,6 +105,49 @@ func judgeMemory(f *facts, r *Result, node string, s surge) {
 			batch(due, due)+later.Wants.Memory > service.Capacity.Memory {
 			r.violate(due, "%s: the service was stuck at %d MiB for %v, with batch in its way", node, later.Holds>>20, restoreBound)
 			return
+		}
+	}
+}
+
+// keeperHoldsBatch: while the agent is dead or frozen, batch gets next to no CPU.
+func keeperHoldsBatch(f *facts, r *Result) {
+	for _, x := range f.faults {
+		from, until := x.From+time.Second+f.skew, x.until-f.skew
+		if x.Role != record.Agent || x.Harm != record.Kill && x.Harm != record.Pause || until < from+2*time.Second {
+			continue
+		}
+		for _, node := range x.Targets {
+			r.count(slices.ContainsFunc(f.running(node, from, from+2*time.Second), func(s *story) bool {
+				return len(s.asks) > 0 && s.asks[0].is.Spins
+			}))
+			// The keeper allows a hundredth of a core. The kernel counts in ticks, which may overdraw that.
+			if used := f.batchCPU(node, from, until); used > (until-from)/20 {
+				r.violate(from, "%s: batch used %v of CPU in %v with no agent", node, used, until-from)
+			}
+		}
+	}
+}
+
+// lowestPriorityFirst: when a container is reclaimed, none of a lower priority on its node runs on.
+func lowestPriorityFirst(f *facts, r *Result) {
+	for node, admitted := range f.admitted {
+		for _, s := range admitted {
+			if len(s.asks) == 0 || len(s.ends) == 0 || s.lastAlive == 0 || !strings.HasPrefix(s.ends[0].Reason, "REASON_RECLAIMED") {
+				continue
+			}
+			// It was chosen at some time between its ask and its end. Victims that are chosen together go within the bound.
+			tried := false
+			for _, other := range f.running(node, s.asked-f.skew, s.lastAlive) {
+				if len(other.asks) == 0 {
+					continue
+				}
+				mine, theirs := s.asks[0].is.Priority, other.asks[0].is.Priority
+				tried = tried || mine != theirs
+				if theirs < mine && other.lastRan > s.ended+restoreBound+f.skew && !f.frozenAt(node, other.lastRan) {
+					r.violate(s.ended, "%s: %s of priority %d was killed as %s, and %s of priority %d ran on", node, s.id, mine, s.ends[0].Reason, other.id, theirs)
+				}
+			}
+			r.count(tried)
 		}
 	}
 }

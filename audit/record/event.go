@@ -29,6 +29,14 @@ type Event struct {
 	Census  *Census  `json:",omitempty"`
 	Service *Service `json:",omitempty"`
 	Fault   *Fault   `json:",omitempty"`
+
+	Closure *Closure `json:",omitempty"`
+	Attempt *Attempt `json:",omitempty"`
+	Restore *Restore `json:",omitempty"`
+
+	Submit *Submit `json:",omitempty"`
+	Cancel *Cancel `json:",omitempty"`
+	Queued *Queued `json:",omitempty"`
 }
 
 // Size is thousandths of a core, and bytes.
@@ -45,12 +53,13 @@ func (s Size) Exceeds(o Size) bool { return s.CPU > o.CPU || s.Memory > o.Memory
 
 // Task is what a container is told to do.
 type Task struct {
-	ID      string
-	Request Size
-	Runs    time.Duration
-	Code    int  `json:",omitempty"` // Its exit code.
-	Spins   bool `json:",omitempty"` // It uses all the CPU that it can get.
-	Rival   bool `json:",omitempty"` // A second spec under an id that is already in use.
+	ID       string // In Sublet's own queue, its key.
+	Request  Size
+	Runs     time.Duration
+	Priority int32 `json:",omitempty"`
+	Code     int   `json:",omitempty"` // Its exit code.
+	Spins    bool  `json:",omitempty"` // It uses all the CPU that it can get.
+	Rival    bool  `json:",omitempty"` // A second spec under an id that is already in use.
 }
 
 // Ask is one attempt to allocate. It is on disk before it is sent.
@@ -58,6 +67,7 @@ type Ask struct {
 	Task
 	Node, Version, Session string
 	Cursor                 string `json:",omitempty"`
+	Outdated               bool   `json:",omitempty"` // Its version, session or cursor is from before a restore.
 }
 
 // The outcomes and states that the judge tells apart, as the API names them.
@@ -128,6 +138,17 @@ type Grant struct {
 	Hold, Expiry              time.Duration
 }
 
+// Suite is a kind of run.
+type Suite string
+
+// The suites.
+const (
+	Faults     Suite = "faults"     // Parts fail.
+	Operations Suite = "operations" // An operator changes the policy and the members, and disks go bad.
+	Backup     Suite = "backup"     // The ledger is restored from a backup.
+	Tasks      Suite = "tasks"      // Sublet's own scheduler and its standby place the work, and fail.
+)
+
 // Phase marks the end of a run.
 type Phase string
 
@@ -140,6 +161,7 @@ const (
 // Life is a container's own proof that it ran at that time.
 type Life struct {
 	ID, Node string
+	Key      string        `json:",omitempty"` // Of its task, if Sublet's own scheduler chose its id.
 	Started  bool          `json:",omitempty"`
 	Rival    bool          `json:",omitempty"`
 	CPU      time.Duration `json:",omitempty"` // Used so far.
@@ -173,6 +195,7 @@ const (
 	Agent     Role = "agent"
 	Keeper    Role = "keeper"
 	Node      Role = "node"
+	Queue     Role = "queue" // One of Sublet's own schedulers, which has a standby.
 )
 
 // Harm is what a fault does.
@@ -189,6 +212,12 @@ const (
 	Rollback  Harm = "rollback"
 	Silence   Harm = "silence" // The scheduler places work, but sends no heartbeat.
 	Jump      Harm = "clock"
+	Restart   Harm = "restart" // It is asked to stop, as in an upgrade.
+	Revoke    Harm = "revoke"  // Of its certificate.
+	Replace   Harm = "replace" // A member is taken out for good.
+	Spoil     Harm = "spoil"   // A member's disk is full or damaged.
+	// Wait has two targets: a member that is down, and one that has started meanwhile, and so must not vote.
+	Wait Harm = "wait"
 )
 
 // Fault was certainly in force from From until its event's time.

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -18,6 +19,7 @@ import (
 
 	"sublet.example/sublet/audit/record"
 	"sublet.example/sublet/audit/site"
+	"sublet.example/sublet/internal/bench/reserve"
 	"sublet.example/sublet/internal/pki"
 )
 
@@ -26,10 +28,14 @@ const (
 	operatorName  = "operator"
 )
 
-var brokerNames = []string{"a", "b", "c"}
+var (
+	founders = []string{"a", "b", "c"}
+	spares   = []string{"d", "e"} // They replace members.
+	queues   = []string{"q1", "q2"}
+)
 
-// Issue makes a CA, and a folder of certificates for each broker and node, for "scheduler" and for "operator".
-func Issue(dir string, brokers, nodes []string) error {
+// Issue makes a CA, and a folder of certificates for each broker and node, for "scheduler", for "operator" and for any more.
+func Issue(dir string, brokers, nodes []string, more ...pki.Identity) error {
 	ca, err := pki.NewCA()
 	if err != nil {
 		return err
@@ -41,7 +47,7 @@ func Issue(dir string, brokers, nodes []string) error {
 	for _, name := range nodes {
 		all = append(all, pki.Identity{Role: pki.Node, Name: name})
 	}
-	for _, identity := range all {
+	for _, identity := range append(all, more...) {
 		bundle, err := ca.Issue(pki.Request{Identity: identity})
 		if err != nil {
 			return err
@@ -53,19 +59,22 @@ func Issue(dir string, brokers, nodes []string) error {
 	return nil
 }
 
-// cluster is every part of a run. Its maps don't change once it is built.
+// cluster is every part of a run. Its maps don't change once it is built, and only one deck changes its members.
 type cluster struct {
 	Settings
 	log       *record.Log
 	net       *network
-	members   string
+	members   []string // Their names.
+	spares    []string
 	addresses map[string]string // Each broker's proxy.
+	ledgers   map[string]string // Each member's.
+	queues    map[string]string // Where each of Sublet's own schedulers listens.
 	parts     map[string]*site.Process
 	nodes     map[string]*site.Node
 }
 
 func (c *cluster) certs(name string) string { return filepath.Join(c.Dir, "certs", name) }
-func (c *cluster) disk(name string) string  { return filepath.Join(c.Dir, "disks", name) }
+func (c *cluster) disk(name string) string  { return filepath.Join(c.volume(name), "data") }
 
 func (c *cluster) nodeNames() []string {
 	names := make([]string, c.Nodes)
@@ -77,7 +86,11 @@ func (c *cluster) nodeNames() []string {
 
 // build lays the cluster out, and starts only the proxies.
 func build(ctx context.Context, s Settings) (*cluster, error) {
-	c := &cluster{Settings: s, addresses: map[string]string{}, parts: map[string]*site.Process{}, nodes: map[string]*site.Node{}}
+	c := &cluster{Settings: s, members: slices.Clone(founders), addresses: map[string]string{}, ledgers: map[string]string{},
+		queues: map[string]string{}, parts: map[string]*site.Process{}, nodes: map[string]*site.Node{}}
+	if s.Suite == record.Operations {
+		c.spares = spares
+	}
 	c.net = newNetwork(func() map[string]int {
 		pids := map[string]int{}
 		for name, p := range c.parts {
@@ -85,28 +98,12 @@ func build(ctx context.Context, s Settings) (*cluster, error) {
 		}
 		return pids
 	})
-	if err := errors.Join(Issue(c.certs(""), brokerNames, c.nodeNames()), site.Furnish(s.Records()), c.addBrokers(ctx)); err != nil {
+	brokers := slices.Concat(c.members, c.spares)
+	err := errors.Join(Issue(c.certs(""), brokers, c.nodeNames(), outsiders...), site.Furnish(s.Records()),
+		c.addBrokers(ctx, brokers), c.addScheduler(), c.addNodes())
+	if err != nil {
 		return nil, err
 	}
-	var named []string
-	for name, address := range c.addresses {
-		named = append(named, name+"="+address)
-	}
-	c.add(schedulerName, site.Program(s.Records()), "scheduler", "--certs", c.certs(schedulerName), "--records", s.Records(),
-		"--brokers", strings.Join(named, ","), "--rate", strconv.Itoa(s.Rate), "--seed", strconv.FormatUint(s.Seed, 10),
-		"--longest", s.longest().String())
-	for i, name := range c.nodeNames() {
-		node, err := site.New(site.Settings{
-			Name: name, Certs: c.certs(name), Brokers: strings.Join(slices.Collect(maps.Values(c.addresses)), ","),
-			Sublet: s.Sublet, Records: s.Records(), State: c.disk(name),
-			FirstCPU: s.FirstCPU + i, Cores: 1, Memory: 2 << 30, Seed: s.Seed<<16 + uint64(i), Calm: s.calm(),
-		})
-		if err != nil {
-			return nil, err
-		}
-		c.nodes[name], c.parts[name] = node, &node.Agent
-	}
-	var err error
 	c.log, err = record.Open(s.Records(), "faults")
 	return c, err
 }
@@ -115,9 +112,26 @@ func (c *cluster) add(name string, args ...string) {
 	c.parts[name] = &site.Process{Args: args, Output: filepath.Join(c.Records(), name+".log")}
 }
 
-func (c *cluster) addBrokers(ctx context.Context) error {
-	var members []string
-	for _, name := range brokerNames {
+// named lists some addresses as NAME=HOST:PORT,...
+func named(addresses map[string]string, names []string) string {
+	var list []string
+	for _, name := range names {
+		list = append(list, name+"="+addresses[name])
+	}
+	return strings.Join(list, ",")
+}
+
+// brokers lists the addresses of the brokers that are members now.
+func (c *cluster) brokers() string {
+	var list []string
+	for _, name := range c.members {
+		list = append(list, c.addresses[name])
+	}
+	return strings.Join(list, ",")
+}
+
+func (c *cluster) addBrokers(ctx context.Context, names []string) error {
+	for _, name := range names {
 		api, apiFront, err := c.net.front(ctx, name)
 		if err != nil {
 			return err
@@ -126,22 +140,78 @@ func (c *cluster) addBrokers(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		c.addresses[name], members = apiFront, append(members, name+"="+ledgerFront)
+		c.addresses[name], c.ledgers[name] = apiFront, ledgerFront
 		c.add(name, c.Sublet, "broker", "--certs", c.certs(name), "--name", name, "--data", c.disk(name),
-			"--listen", api, "--advertise", apiFront, "--ledger-listen", ledger, "--metrics", "127.0.0.1:0")
+			"--listen", api, "--advertise", apiFront, "--ledger-listen", ledger, "--metrics", "127.0.0.1:0", "--members", "")
 	}
-	c.members = strings.Join(members, ",")
-	for _, name := range brokerNames {
-		c.parts[name].Args = append(c.parts[name].Args, "--members", c.members)
+	c.setMembers(c.members)
+	return nil
+}
+
+// setMembers changes the list that each broker will get at its next start.
+func (c *cluster) setMembers(names []string) {
+	c.members = names
+	for name := range c.ledgers {
+		args := c.parts[name].Args
+		args[len(args)-1] = named(c.ledgers, names)
+	}
+}
+
+// addScheduler adds the part that brings the work: the audit's own scheduler, or a user of Sublet's.
+func (c *cluster) addScheduler() error {
+	args := []string{site.Program(c.Records()), "scheduler", "--certs", c.certs(schedulerName), "--records", c.Records(),
+		"--brokers", named(c.addresses, slices.Sorted(maps.Keys(c.addresses))), "--seed", strconv.FormatUint(c.Seed, 10),
+		"--longest", c.longest().String(), "--rate"}
+	if c.Suite != record.Tasks {
+		c.add(schedulerName, append(args, strconv.Itoa(c.Rate))...)
+		return nil
+	}
+	for _, name := range queues {
+		address, err := reserve.Address()
+		if err != nil {
+			return err
+		}
+		c.queues[name] = address
+		c.add(name, c.Sublet, "scheduler", "--standby", "--certs", c.certs(schedulerName), "--brokers", c.brokers(),
+			"--data", c.disk("queue"), "--listen", address, "--metrics", "127.0.0.1:0")
+	}
+	// Every task runs in the end, where most of the audit's own ids are refused.
+	c.add(schedulerName, append(args, strconv.Itoa(max(1, c.Rate/8)), "--queues", named(c.queues, queues))...)
+	return nil
+}
+
+func (c *cluster) addNodes() error {
+	for i, name := range c.nodeNames() {
+		flags := []string{"--labels", "name=" + name}
+		if c.Suite == record.Operations {
+			flags = append(flags, "--disk-reserve", "16Mi") // Its disk is small.
+		}
+		node, err := site.New(site.Settings{
+			Name: name, Certs: c.certs(name), Brokers: c.brokers(), Sublet: c.Sublet, Records: c.Records(), State: c.disk(name),
+			FirstCPU: c.FirstCPU + i, Cores: 1, Memory: 2 << 30, Seed: c.Seed<<16 + uint64(i), Calm: c.calm(), Flags: flags,
+		})
+		if err != nil {
+			return err
+		}
+		c.nodes[name], c.parts[name] = node, &node.Agent
 	}
 	return nil
 }
 
+func (c *cluster) startAll(names ...string) error {
+	var err error
+	for _, name := range names {
+		err = errors.Join(err, c.parts[name].Start())
+	}
+	return err
+}
+
 func (c *cluster) start(ctx context.Context) error {
-	for _, name := range brokerNames {
-		if err := c.parts[name].Start(); err != nil {
-			return err
-		}
+	if err := c.mountVolumes(); err != nil {
+		return err
+	}
+	if err := c.startAll(c.members...); err != nil {
+		return err
 	}
 	if _, err := c.ledger(ctx, "found"); err != nil {
 		return err
@@ -151,7 +221,7 @@ func (c *cluster) start(ctx context.Context) error {
 			return err
 		}
 	}
-	return c.parts[schedulerName].Start()
+	return c.startAll(append(slices.Collect(maps.Keys(c.queues)), schedulerName)...)
 }
 
 func (c *cluster) stop() error {
@@ -163,21 +233,33 @@ func (c *cluster) stop() error {
 	for _, node := range c.nodes {
 		err = errors.Join(err, node.PowerOff())
 	}
-	return errors.Join(err, c.log.Close())
+	return errors.Join(err, c.unmountVolumes(), c.log.Close())
 }
 
-// ledger runs a "sublet ledger" command until it succeeds, for at most a minute.
-func (c *cluster) ledger(ctx context.Context, args ...string) ([]byte, error) {
-	args = append(append([]string{"ledger"}, args...), "--certs", c.certs(operatorName), "--members", c.members)
+// operate runs a command of the operator's, once.
+func (c *cluster) operate(ctx context.Context, args ...string) ([]byte, error) {
+	cmd := exec.CommandContext(ctx, c.Sublet, args...)
+	cmd.Env = append(os.Environ(), "SUBLET_CERTS="+c.certs(operatorName), "SUBLET_BROKERS="+c.brokers(),
+		"SUBLET_MEMBERS="+named(c.ledgers, c.members))
+	out, err := cmd.CombinedOutput()
+	if err != nil {
+		err = fmt.Errorf("sublet %s: %w: %s", strings.Join(args, " "), err, out)
+	}
+	return out, err
+}
+
+// insist runs a command until it succeeds, for at most a minute.
+func (c *cluster) insist(ctx context.Context, args ...string) ([]byte, error) {
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(300 * time.Millisecond) {
-		out, err := exec.CommandContext(ctx, c.Sublet, args...).CombinedOutput()
-		if err == nil {
-			return out, nil
-		}
-		if ctx.Err() != nil || time.Now().After(deadline) {
-			return nil, fmt.Errorf("sublet ledger %s still fails: %w: %s", args[1], err, out)
+		if out, err := c.operate(ctx, args...); err == nil || ctx.Err() != nil || time.Now().After(deadline) {
+			return out, err
 		}
 	}
+}
+
+// ledger insists on a "sublet ledger" command.
+func (c *cluster) ledger(ctx context.Context, args ...string) ([]byte, error) {
+	return c.insist(ctx, append([]string{"ledger"}, args...)...)
 }
 
 // leaderFirst waits until the ledger is whole, and returns the brokers.

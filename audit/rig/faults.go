@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"syscall"
@@ -31,7 +32,7 @@ func (c *cluster) inflict(ctx context.Context, f record.Fault, span time.Duratio
 		undos = append(undos, undo)
 	}
 	f.From = c.log.Now()
-	fmt.Fprintf(c.Progress, "%s  %s %s %v for %v\n", time.Now().Format(time.TimeOnly), f.Harm, f.Role, f.Targets, span)
+	c.announce(f.Harm, f.Role, f.Targets, "for", span)
 	sleep(ctx, span)
 	c.log.Add(record.Event{Fault: &f})
 	var err error
@@ -62,6 +63,8 @@ func (c *cluster) harm(f record.Fault, name string) (func() error, error) {
 	switch f.Harm {
 	case record.Kill:
 		return part.Start, part.Kill()
+	case record.Restart:
+		return part.Start, part.End(syscall.SIGTERM)
 	case record.Wipe:
 		return part.Start, errors.Join(part.Kill(), c.pullDisk(name))
 	case record.Rollback:
@@ -74,6 +77,15 @@ func (c *cluster) harm(f record.Fault, name string) (func() error, error) {
 		c.net.cut(name, f.Harm)
 		return func() error { c.net.cut(name, ""); return nil }, nil
 	}
+}
+
+// killKeeperThenAgent leaves a node to the keeper that replaced the first, for longer than a hold.
+func (c *cluster) killKeeperThenAgent(ctx context.Context, random *rand.Rand) error {
+	node := []string{c.anyNode(random)}
+	if err := c.inflict(ctx, record.Fault{Harm: record.Kill, Role: record.Keeper, Targets: node}, 3*time.Second); err != nil {
+		return err
+	}
+	return c.inflict(ctx, record.Fault{Harm: record.Kill, Role: record.Agent, Targets: node}, 22*time.Second)
 }
 
 // pullDisk takes a part's folder away in one step, because a node's containers may still be writing to it.

@@ -5,6 +5,7 @@ package rig
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"os"
@@ -23,6 +24,7 @@ import (
 type Settings struct {
 	Sublet   string // The program. sublet-keeper lies beside it.
 	Dir      string // A new folder.
+	Suite    record.Suite
 	Seed     uint64
 	Nodes    int // Each takes one core and 2 GiB.
 	FirstCPU int
@@ -45,6 +47,9 @@ func (s Settings) longest() time.Duration {
 	if s.Short {
 		return 20 * time.Second // Twice its longest fault.
 	}
+	if s.Suite == record.Tasks {
+		return 40 * time.Second // They start again after each kill, so they must fit between two surges.
+	}
 	return 70 * time.Second
 }
 
@@ -56,52 +61,7 @@ func (s Settings) settle() time.Duration {
 	return 15 * time.Second
 }
 
-// card is a fault that is still to be aimed. Of brokers it takes a slice of the list that starts with the leader.
-type card struct {
-	harm     record.Harm
-	role     record.Role
-	seconds  int
-	from, to int
-	short    bool // It is part of a short run.
-}
-
-// The two decks are played side by side, so faults of nodes overlap those of the rest. The long faults outlast a lease.
-var (
-	fleetDeck = []card{
-		{record.Kill, record.Broker, 2, 0, 1, true},
-		{record.Kill, record.Broker, 2, 0, 3, true},
-		{record.Kill, record.Broker, 38, 0, 2, false},
-		{record.Pause, record.Broker, 8, 0, 1, false},
-		{record.Partition, record.Broker, 25, 1, 2, false},
-		{record.Partition, record.Broker, 8, 0, 1, false},
-		{record.Partition, record.Broker, 38, 0, 3, false},
-		{record.Mute, record.Broker, 8, 0, 1, false},
-		{record.Deafen, record.Broker, 8, 0, 1, false},
-		{record.Wipe, record.Broker, 2, 0, 1, true},
-		{record.Rollback, record.Broker, 2, 0, 1, false},
-		{record.Kill, record.Scheduler, 2, 0, 0, true},
-		{record.Pause, record.Scheduler, 12, 0, 0, false},
-		{record.Silence, record.Scheduler, 43, 0, 0, false},
-		{record.Deafen, record.Scheduler, 53, 0, 0, false},
-	}
-	nodeDeck = []card{
-		{record.Kill, record.Agent, 2, 0, 0, true},
-		{record.Kill, record.Agent, 22, 0, 0, false},
-		{record.Pause, record.Agent, 8, 0, 0, false},
-		{record.Pause, record.Agent, 22, 0, 0, false},
-		{record.Wipe, record.Agent, 2, 0, 0, false},
-		{record.Rollback, record.Agent, 2, 0, 0, false},
-		{record.Kill, record.Keeper, 1, 0, 0, false},
-		{record.Kill, record.Node, 3, 0, 0, true},
-		{record.Pause, record.Node, 48, 0, 0, false},
-		{record.Partition, record.Node, 9, 0, 0, true},
-		{record.Partition, record.Node, 48, 0, 0, false},
-		{record.Mute, record.Node, 35, 0, 0, false},
-		{record.Deafen, record.Node, 35, 0, 0, false},
-	}
-)
-
-// Run runs the cluster through both decks, and leaves nothing behind but its folder.
+// Run runs the cluster through a suite, and leaves nothing behind but its folder.
 func Run(ctx context.Context, s Settings) (err error) {
 	if err := os.Mkdir(s.Dir, 0o755); err != nil {
 		return err
@@ -121,8 +81,9 @@ func Run(ctx context.Context, s Settings) (err error) {
 
 	sleep(ctx, s.settle())
 	lanes, laneCtx := errgroup.WithContext(ctx)
-	lanes.Go(func() error { return c.play(laneCtx, fleetDeck, rand.New(rand.NewPCG(s.Seed, 1))) })
-	lanes.Go(func() error { return c.play(laneCtx, nodeDeck, rand.New(rand.NewPCG(s.Seed, 2))) })
+	for i, deck := range decks[s.Suite] {
+		lanes.Go(func() error { return c.play(laneCtx, deck, rand.New(rand.NewPCG(s.Seed, uint64(i+1)))) })
+	}
 	if err := lanes.Wait(); err != nil {
 		return err
 	}
@@ -142,20 +103,7 @@ func (c *cluster) play(ctx context.Context, deck []card, random *rand.Rand) erro
 	deck = slices.DeleteFunc(slices.Clone(deck), func(next card) bool { return c.Short && !next.short })
 	random.Shuffle(len(deck), func(i, j int) { deck[i], deck[j] = deck[j], deck[i] })
 	for _, next := range deck {
-		f := record.Fault{Harm: next.harm, Role: next.role}
-		switch next.role {
-		case record.Broker:
-			brokers, err := c.leaderFirst(ctx)
-			if err != nil {
-				return err
-			}
-			f.Targets = brokers[next.from:next.to]
-		case record.Scheduler:
-			f.Targets = []string{schedulerName}
-		default:
-			f.Targets = []string{c.nodeNames()[random.IntN(c.Nodes)]}
-		}
-		if err := c.inflict(ctx, f, time.Duration(next.seconds)*time.Second); err != nil {
+		if err := next.play(c, ctx, random); err != nil {
 			return err
 		}
 		sleep(ctx, c.settle()/3+time.Duration(random.Int64N(int64(c.settle()/3))))
@@ -164,4 +112,8 @@ func (c *cluster) play(ctx context.Context, deck []card, random *rand.Rand) erro
 		}
 	}
 	return nil
+}
+
+func (c *cluster) announce(words ...any) {
+	fmt.Fprintln(c.Progress, append([]any{time.Now().Format(time.TimeOnly)}, words...)...)
 }

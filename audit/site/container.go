@@ -22,8 +22,9 @@ const (
 	livesLog = "containers"
 )
 
-// A container learns where it landed from its cgroup, because one spec may be aimed at several nodes.
-var nodeInCgroup = regexp.MustCompile(groupPrefix + `[0-9a-f]+\.([^/\n]+)/`)
+// A container learns its node and its id from its cgroup, because one spec may be aimed at several nodes, or be run
+// again under a new id.
+var nodeInCgroup = regexp.MustCompile(groupPrefix + `[0-9a-f]+\.([^/\n]+)/[^/\n]+/c-([^/\n]+)`)
 
 // RunContainer is the life of a batch container: it takes its memory, and writes that it is alive until its time is up.
 func RunContainer(records string, task record.Task) error {
@@ -40,6 +41,9 @@ func RunContainer(records string, task record.Task) error {
 		return err
 	}
 	life := record.Life{ID: task.ID, Node: string(match[1]), Rival: task.Rival, Started: true}
+	if id := string(match[2]); id != task.ID {
+		life.ID, life.Key = id, task.ID
+	}
 	log.Add(record.Event{Life: &life})
 	log.Sync()
 	life.Started = false

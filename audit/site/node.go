@@ -12,6 +12,7 @@ import (
 	"hash/crc32"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"syscall"
 	"time"
@@ -31,6 +32,7 @@ type Settings struct {
 	Memory               int64
 	Seed                 uint64
 	Calm                 time.Duration // The mean time between the service's surges.
+	Flags                []string      // More for the agent.
 }
 
 // Node is one node. Its methods are for one goroutine.
@@ -82,8 +84,14 @@ func New(s Settings) (*Node, error) {
 		"--cgroup-parent", name, "--cgroup-name", "batch", "--cpus", n.cpus(), "--memory", fmt.Sprintf("%dMi", s.Memory>>20),
 		"--state-dir", s.State, "--run-dir", n.runDir, "--shared", s.Records,
 		"--services", fmt.Sprintf("cgroup=%s cpu=%g memory=%dMi", serviceGroup, float64(line.Request.CPU)/1000, line.Request.Memory>>20)}
+	n.Agent.Args = append(n.Agent.Args, s.Flags...)
 	n.Agent.Output = filepath.Join(s.Records, "agent-"+s.Name+".log")
 	return n, nil
+}
+
+// Switch returns the command that turns the node's lending "on" or "off".
+func (n *Node) Switch(state string) []string {
+	return slices.Concat([]string{"agent", state}, n.Agent.Args[3:])
 }
 
 func (n *Node) cpus() string { return fmt.Sprintf("%d-%d", n.FirstCPU, n.FirstCPU+n.Cores-1) }

@@ -80,7 +80,10 @@ func (p *Process) Gone() <-chan struct{} {
 }
 
 // Kill kills the program, and waits for it. It fails if the program was not running.
-func (p *Process) Kill() error {
+func (p *Process) Kill() error { return p.End(syscall.SIGKILL) }
+
+// End is Kill with any signal.
+func (p *Process) End(signal syscall.Signal) error {
 	p.mu.Lock()
 	running, gone := p.running, p.gone
 	p.running = nil
@@ -88,7 +91,7 @@ func (p *Process) Kill() error {
 	if running == nil {
 		return os.ErrProcessDone
 	}
-	err := running.Kill()
+	err := running.Signal(signal)
 	<-gone
 	return err
 }

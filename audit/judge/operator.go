@@ -1,0 +1,99 @@
+//go:build linux
+
+package judge
+
+import (
+	"slices"
+
+	"sublet.example/sublet/audit/record"
+)
+
+// closed reports whether a node may have been closed in one of these ways, at some time in a span.
+func (f *facts) closed(node string, from, until record.Time, ways ...record.Way) bool {
+	return slices.ContainsFunc(f.closures, func(c timed[record.Closure]) bool {
+		// Lifting it takes a moment too.
+		return slices.Contains(ways, c.is.Way) && slices.Contains(c.is.Nodes, node) && c.is.Sent <= until && from <= c.at+policyBound
+	})
+}
+
+// closedTakesNoWork: work that is first sent to a closed node is not admitted. Under a cap, no target is above it.
+func closedTakesNoWork(f *facts, r *Result) {
+	for _, c := range f.closures {
+		from, until := c.is.From+policyBound+f.skew, c.at-f.skew
+		if c.is.Way == record.FullDisk {
+			from += policyBound // A node looks at its disk once a second.
+		}
+		for _, node := range c.is.Nodes {
+			for _, g := range f.grants[node] {
+				if g.sent > from && g.at < until && g.Target.Exceeds(c.is.Cap) {
+					r.violate(g.at, "%s: %v into a %s, its target was %v", node, g.at-c.is.From, c.is.Way, g.Target)
+					break
+				}
+			}
+		}
+		for _, s := range f.stories {
+			if c.is.Way == record.Cap || s.asked < from || s.asked > until {
+				continue
+			}
+			r.count(slices.Contains(c.is.Nodes, s.asks[0].is.Node))
+			if slices.Contains(c.is.Nodes, s.node) && s.admitted < until {
+				r.violate(s.admitted, "%s was admitted on %s, %v into a %s", s.id, s.node, s.admitted-c.is.From, c.is.Way)
+			}
+		}
+	}
+}
+
+// deadline returns when a closure must have killed what it does not allow.
+func deadline(c *record.Closure) record.Time {
+	switch c.Way {
+	case record.Drain:
+		return c.From + c.Within
+	case record.Cap:
+		return c.From + policyBound + c.Within // Its grace starts when a broker hears of it.
+	case record.StopAll, record.SwitchOff, record.FullDisk:
+		return c.From + switchBound
+	default:
+		return never
+	}
+}
+
+// deadlineMet: after a closure's deadline, the containers that still write fit its cap. Their processes may take a little
+// longer to go.
+func deadlineMet(f *facts, r *Result) {
+	for _, c := range f.closures {
+		due, tried := deadline(c.is)+f.skew, false
+		if due > c.at {
+			continue
+		}
+		for _, node := range c.is.Nodes {
+			lasting := slices.DeleteFunc(f.running(node, due, c.is.Sent), func(s *story) bool {
+				return len(s.asks) == 0 || s.admitted+s.asks[0].is.Runs < due
+			})
+			tried = tried || requests(lasting).Exceeds(c.is.Cap)
+			left := slices.DeleteFunc(f.running(node, due, due), func(s *story) bool {
+				return s.lastRan <= due && s.lastAlive <= due+restoreBound
+			})
+			if sum := requests(left); sum.Exceeds(c.is.Cap) {
+				r.violate(due, "%s: %d containers that asked for %v ran past the deadline of a %s", node, len(left), sum, c.is.Way)
+			}
+		}
+		r.count(tried)
+	}
+}
+
+// guarded: nothing gets past a guard, and it is the guard that stops it.
+func guarded(guard record.Guard) func(*facts, *Result) {
+	return func(f *facts, r *Result) {
+		for _, a := range f.attempts {
+			switch {
+			case a.is.Guard != guard:
+			case a.is.Allowed:
+				r.violate(a.at, "%s went through: %q", a.is.What, a.is.Said)
+			case a.is.Unclear:
+				r.doubt(a.at, "%s failed for another reason: %q", a.is.What, a.is.Said)
+			default:
+				r.Cases++
+			}
+		}
+	}
+}

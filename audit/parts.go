@@ -32,6 +32,7 @@ type RecordsFlag struct {
 }
 
 type nodeCommand struct {
+	SuiteFlag
 	RecordsFlag
 	Name     string        `required:"" help:"The name in the certificate."`
 	Certs    string        `required:"" type:"existingdir"`
@@ -50,7 +51,7 @@ func (c *nodeCommand) Run() error {
 	ctx, stop := untilSignal()
 	defer stop()
 	node, err := site.New(site.Settings{Name: c.Name, Certs: c.Certs, Brokers: c.Brokers, Sublet: c.Sublet, Records: c.Records,
-		State: c.State, FirstCPU: c.FirstCPU, Cores: c.Cores, Memory: c.MiB << 20, Seed: c.Seed, Calm: c.Calm})
+		State: c.State, FirstCPU: c.FirstCPU, Cores: c.Cores, Memory: c.MiB << 20, Seed: c.Seed, Calm: c.Calm, Steady: c.Suite == record.Squeeze})
 	if err != nil {
 		return err
 	}
@@ -75,6 +76,7 @@ type ClientFlags struct {
 }
 
 type schedulerCommand struct {
+	SuiteFlag
 	ClientFlags
 	Rate    int               `default:"60" help:"New ids a second."`
 	Seed    uint64            `default:"1"`
@@ -88,7 +90,8 @@ func (c *schedulerCommand) Run() error {
 	}
 	finish, stop := untilSignal()
 	defer stop()
-	settings := driver.Settings{Certs: c.Certs, Brokers: c.Brokers, Records: c.Records, Rate: c.Rate, Longest: c.Longest, Seed: c.Seed}
+	settings := driver.Settings{Certs: c.Certs, Brokers: c.Brokers, Records: c.Records, Rate: c.Rate, Longest: c.Longest, Seed: c.Seed,
+		Hungry: c.Suite == record.Squeeze}
 	if len(c.Queues) > 0 {
 		submitter, err := driver.NewSubmitter(settings, c.Queues)
 		if err == nil {
@@ -175,6 +178,7 @@ type serviceCommand struct {
 	Service string        `arg:""`
 	Seed    uint64        `arg:""`
 	Calm    time.Duration `arg:""`
+	Steady  bool
 }
 
 func (c *serviceCommand) Run() error {
@@ -182,5 +186,5 @@ func (c *serviceCommand) Run() error {
 	if err := json.Unmarshal([]byte(c.Service), &line); err != nil {
 		return err
 	}
-	return site.RunService(c.Records, line, c.Seed, c.Calm)
+	return site.RunService(c.Records, line, c.Seed, c.Calm, c.Steady)
 }

@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	"sublet.example/sublet/audit/record"
 	"sublet.example/sublet/audit/site"
 	v1 "sublet.example/sublet/proto/sublet/v1"
@@ -39,6 +41,7 @@ type deck struct {
 	prefix  string
 	count   int
 	longest time.Duration
+	hungry  bool
 }
 
 // draw returns a new task. Most are brief. A few outlast a lease, and come to fill much of each node.
@@ -54,6 +57,12 @@ func (d *deck) draw() record.Task {
 	}
 	if d.random.IntN(40) == 0 {
 		task.Runs, task.Spins = d.longest, d.random.IntN(2) == 0
+	}
+	if d.count%4 == 0 {
+		task.Notice = 20 * time.Second // More than any promise can wait for.
+	}
+	if d.hungry {
+		task.Spins, task.Runs = true, []time.Duration{task.Runs, d.longest}[d.random.IntN(2)]
 	}
 	return task
 }
@@ -202,6 +211,7 @@ func specOf(task record.Task, records string) *v1.Spec {
 		Command:  []string{site.Program(records), "container", records, string(text)},
 		Request:  &v1.Resources{CpuMillis: task.Request.CPU, MemoryBytes: task.Request.Memory},
 		Priority: task.Priority,
+		Notice:   durationpb.New(task.Notice),
 	}
 }
 

@@ -22,6 +22,7 @@ type Settings struct {
 	Records string
 	Rate    int           // New ids a second.
 	Longest time.Duration // How long the long tasks run.
+	Hungry  bool          // Every task wants all the CPU that it can get, and many are long.
 	Seed    uint64
 }
 
@@ -66,7 +67,7 @@ func New(s Settings) (*Scheduler, error) {
 		return nil, err
 	}
 	d := &Scheduler{settings: s, brokers: all, log: log,
-		deck:     deck{random: rand.New(rand.NewPCG(s.Seed, uint64(len(past)))), prefix: idPrefix(log.Now()), longest: s.Longest},
+		deck:     deck{random: rand.New(rand.NewPCG(s.Seed, uint64(len(past)))), prefix: idPrefix(log.Now()), longest: s.Longest, hungry: s.Hungry},
 		versions: map[string][]string{}, pending: map[string]*attempt{}, open: map[string]bool{}}
 	d.recover(past)
 	return d, nil

@@ -130,8 +130,8 @@ func oneTargetAVersion(f *facts, r *Result) {
 	}
 }
 
-// amountFitsMachine: from the bound after a service has touched some memory, a linked node's amount leaves it that much.
-func amountFitsMachine(f *facts, r *Result) {
+// amountFitsMemory: from the bound after a service has touched some memory, a linked node's amount leaves it that much.
+func amountFitsMemory(f *facts, r *Result) {
 	for node := range f.services {
 		for _, s := range f.surges(node, func(w record.Size) bool { return w.Memory > 0 }) {
 			for _, g := range f.grants[node] {
@@ -142,6 +142,25 @@ func amountFitsMachine(f *facts, r *Result) {
 				r.Cases++
 				if service := s[i].is; g.Amount.Memory+service.Holds > service.Capacity.Memory {
 					r.violate(g.at, "%s: %v after the service held %d MiB, the amount was %d MiB", node, g.sent-s[i].at, service.Holds>>20, g.Amount.Memory>>20)
+					break
+				}
+			}
+		}
+	}
+}
+
+// amountFitsCPU: from a minute into a surge, a linked node's amount is at most three times the CPU that the service leaves.
+func amountFitsCPU(f *facts, r *Result) {
+	for node := range f.services {
+		for _, s := range f.surges(node, func(w record.Size) bool { return w.CPU > 0 }) {
+			left := s[0].is.Capacity.CPU - s[0].is.Wants.CPU
+			for _, g := range f.grants[node] {
+				if g.sent < s[0].at+squeezeSpan+f.skew || g.at+f.skew > s[len(s)-1].at || f.mayBeUnlinked(node, g.sent, g.at) {
+					continue
+				}
+				r.Cases++
+				if g.Amount.CPU > deepestSqueeze*left {
+					r.violate(g.at, "%s: the service had left %d thousandths of a core for %v, and the amount was %d", node, left, g.sent-s[0].at, g.Amount.CPU)
 					break
 				}
 			}

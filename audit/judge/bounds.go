@@ -9,6 +9,10 @@ const (
 	restoreBound = 2 * time.Second
 	growthBound  = 2 * time.Second // From a cut until growth stops.
 
+	// A container gets at least one part in deepestSqueeze of its request, over any squeezeSpan.
+	deepestSqueeze = 3
+	squeezeSpan    = time.Minute
+
 	renewalWithoutLedger    = 3 * time.Second
 	renewalWithoutScheduler = 8 * time.Second
 	// stampLife is added to both of the scheduler's bounds while its heartbeats can still arrive.

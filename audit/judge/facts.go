@@ -58,6 +58,14 @@ func (s *story) exit() *int {
 	return s.lives[len(s.lives)-1].is.Exit
 }
 
+// warned returns when it first said that it had had SIGTERM, or never.
+func (s *story) warned() record.Time {
+	if i := slices.IndexFunc(s.lives, func(l timed[record.Life]) bool { return l.is.Warned }); i >= 0 {
+		return s.lives[i].at
+	}
+	return never
+}
+
 // since returns a time at which it had not yet ended: the last at which it was alive, or was first asked for.
 func (s *story) since() record.Time {
 	if s.asked == never {

@@ -27,6 +27,7 @@ type check struct {
 var checks = []check{
 	{"restore-cpu", 2, "CPU surges with batch in the way", restoreCPU},
 	{"restore-memory", 2, "memory surges with batch in the way", restoreMemory},
+	{"third-of-request", 5, "hungry containers that ran for a minute of a squeeze", thirdOfRequest},
 	{"keeper-holds-batch", 1, "spells with no agent, and batch that wanted CPU", keeperHoldsBatch},
 	{"lowest-priority-first", 10, "reclaims beside another priority", lowestPriorityFirst},
 
@@ -34,7 +35,8 @@ var checks = []check{
 	{"within-amount", 200, "grants with work on them", withinAmount},
 	{"stale-version-refused", 20, "ids sent only under old versions", staleVersionRefused},
 	{"one-target-a-version", 200, "grants seen again under one version", oneTargetAVersion},
-	{"amount-fits-machine", 20, "grants seen in a memory surge", amountFitsMachine},
+	{"amount-fits-memory", 20, "grants seen in a memory surge", amountFitsMemory},
+	{"amount-fits-cpu", 20, "grants seen over a minute into a surge", amountFitsCPU},
 
 	{"no-growth-while-cut-off", 2, "cuts of a node with a grant", noGrowth},
 	{"no-start-after-hold", 20, "ids first sent after a hold", noStartAfterHold},
@@ -55,6 +57,7 @@ var checks = []check{
 
 	{"closed-takes-no-work", 200, "ids first sent to a closed node", closedTakesNoWork},
 	{"deadline-met", 3, "closures with a deadline, and work that would have outlasted it", deadlineMet},
+	{"notice-given", 1, "drained containers that had asked for notice", noticeGiven},
 	{"starting-member-waits", 20, "ids first sent while a member had to wait", startingMemberWaits},
 	{"ledger-guarded", 4, "commands that would put the ledger at risk", guarded(record.Members)},
 	{"bad-disk-stops-member", 2, "full or damaged disks", guarded(record.BadDisks)},

@@ -154,7 +154,7 @@ var tales = map[string]func(t *tale, bad bool){
 		t.grant(10, "c.1.3", request, request)
 		t.grant(11, pick(bad, "c.1.4", "c.1.3"), request, room)
 	},
-	"amount-fits-machine": func(t *tale, bad bool) {
+	"amount-fits-memory": func(t *tale, bad bool) {
 		t.surge(record.Size{Memory: 1200 * mib}, 0, 1200*mib)
 		t.grant(pick(bad, 21.9, 22.2), "c.1.2", room, room)
 		t.grant(23, "c.1.3", request, request)
@@ -319,7 +319,7 @@ var tales = map[string]func(t *tale, bad bool){
 func TestEachCheckCatchesItsViolationAndNothingElse(t *testing.T) {
 	planted := map[string]bool{"faults-happened": true} // It doubts, and is tested below.
 	for suite, tales := range map[record.Suite]map[string]func(*tale, bool){
-		record.Faults: tales, record.Operations: operatorTales, record.Backup: backupTales, record.Tasks: taskTales,
+		record.Faults: tales, record.Squeeze: squeezeTales, record.Operations: operatorTales, record.Backup: backupTales, record.Tasks: taskTales,
 	} {
 		for name, tell := range tales {
 			check, _, _ := strings.Cut(name, "/")
@@ -344,7 +344,7 @@ func TestEachCheckCatchesItsViolationAndNothingElse(t *testing.T) {
 func TestEachCheckFailsAQuietRunOfSomeSuite(t *testing.T) {
 	unproven := map[string]bool{}
 	quiet := func(t *tale) { t.run("x", 10, 20, reclaimed) }
-	for _, suite := range []record.Suite{record.Faults, record.Operations, record.Backup, record.Tasks} {
+	for _, suite := range []record.Suite{record.Faults, record.Squeeze, record.Operations, record.Backup, record.Tasks} {
 		for _, r := range judgedAs(suite, quiet) {
 			unproven[r.Name] = unproven[r.Name] || !r.Proven()
 		}

@@ -4,6 +4,7 @@ package judge
 
 import (
 	"slices"
+	"time"
 
 	"sublet.example/sublet/audit/record"
 )
@@ -78,6 +79,21 @@ func deadlineMet(f *facts, r *Result) {
 			}
 		}
 		r.count(tried)
+	}
+}
+
+// noticeGiven: a container that asked for notice, and is drained while it writes, has had SIGTERM. Only one that wrote
+// in the last second of its life can be known to have had the CPU to say so.
+func noticeGiven(f *facts, r *Result) {
+	for _, s := range f.stories {
+		if len(s.asks) == 0 || s.asks[0].is.Notice == 0 || len(s.ends) == 0 || s.ends[0].Reason != "REASON_DRAINED" ||
+			len(s.lives) == 0 || s.lives[0].at > s.ended-restoreBound || s.lastRan < s.ended-time.Second {
+			continue
+		}
+		r.Cases++
+		if s.warned() == never {
+			r.violate(s.ended, "%s on %s was drained with no notice", s.id, s.node)
+		}
 	}
 }
 

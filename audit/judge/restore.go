@@ -49,14 +49,14 @@ func (f *facts) batchCPU(node string, from, until record.Time) time.Duration {
 	return used
 }
 
-// restoreCPU: in each second from the bound on, the service gets its request. If other programs leave the node less than
-// its cores, it gets its request's share of what the node did get.
+// restoreCPU: in each second from the bound on, the service gets what it wants, which is at most its request. If other programs leave the node less than
+// its cores, it gets that share of what the node did get.
 func restoreCPU(f *facts, r *Result) {
 	for node := range f.services {
 		for _, s := range f.surges(node, func(w record.Size) bool { return w.CPU > 0 }) {
 			start, service := s[0].at, s[0].is
-			share := float64(service.Request.CPU) / float64(service.Capacity.CPU)
-			inTheWay := requests(f.running(node, start, start)).CPU > service.Capacity.CPU-service.Request.CPU
+			share := float64(service.Wants.CPU) / float64(service.Capacity.CPU)
+			inTheWay := requests(f.running(node, start, start)).CPU > service.Capacity.CPU-service.Wants.CPU
 			r.count(inTheWay && s[len(s)-1].at > start+restoreBound+time.Second)
 			for _, first := range s[s.after(start+restoreBound):] {
 				end := s.after(first.at + time.Second)
@@ -64,7 +64,7 @@ func restoreCPU(f *facts, r *Result) {
 					break
 				}
 				span, got, batch := s[end].at-first.at, s[end].is.CPU-first.is.CPU, f.batchCPU(node, first.at, s[end].at)
-				if got < span*time.Duration(service.Request.CPU)/1000 && float64(got) < share*float64(got+batch) {
+				if got < span*time.Duration(service.Wants.CPU)/1000 && float64(got) < share*float64(got+batch) {
 					r.violate(first.at, "%s: %v into a surge the service got %v of CPU in %v, and batch got %v", node, first.at-start, got, span, batch)
 					break
 				}
@@ -109,6 +109,44 @@ func judgeMemory(f *facts, r *Result, node string, s surge) {
 	}
 }
 
+// thirdOfRequest: a container that wants all the CPU gets its third, between any two of its lines that are a minute apart.
+// It is judged only on a node with a steady service, because other programs may take the cores of the rest.
+func thirdOfRequest(f *facts, r *Result) {
+	for node, admitted := range f.admitted {
+		plateaus := slices.DeleteFunc(f.surges(node, func(w record.Size) bool { return w.CPU > 0 }), func(s surge) bool {
+			return s[len(s)-1].at-s[0].at < squeezeSpan
+		})
+		for _, s := range admitted {
+			if len(plateaus) == 0 || len(s.asks) == 0 || !s.asks[0].is.Spins || len(s.lives) == 0 {
+				continue
+			}
+			r.count(slices.ContainsFunc(plateaus, func(p surge) bool { return min(s.lastRan, p[len(p)-1].at)-max(s.lives[0].at, p[0].at) > squeezeSpan }))
+			if from, span, used := s.leanestMinute(); used*1000*deepestSqueeze < span*time.Duration(s.request().CPU) && !f.struck(node, from, from+span) {
+				r.violate(from, "%s on %s asked for %d thousandths of a core, and got %v in %v", s.id, node, s.request().CPU, used, span)
+			}
+		}
+	}
+}
+
+// leanestMinute returns the span between two lines, of a minute or just over, in which it used the least CPU for its
+// length. With none, the span is zero.
+func (s *story) leanestMinute() (from record.Time, span, used time.Duration) {
+	last := 0
+	for _, first := range s.lives {
+		for last < len(s.lives) && s.lives[last].at < first.at+squeezeSpan {
+			last++
+		}
+		if last == len(s.lives) {
+			break
+		}
+		long, got := s.lives[last].at-first.at, s.lives[last].is.CPU-first.is.CPU
+		if span == 0 || float64(got)/float64(long) < float64(used)/float64(span) {
+			from, span, used = first.at, long, got
+		}
+	}
+	return from, span, used
+}
+
 // keeperHoldsBatch: while the agent is dead or frozen, batch gets next to no CPU.
 func keeperHoldsBatch(f *facts, r *Result) {
 	for _, x := range f.faults {
@@ -143,7 +181,7 @@ func lowestPriorityFirst(f *facts, r *Result) {
 				}
 				mine, theirs := s.asks[0].is.Priority, other.asks[0].is.Priority
 				tried = tried || mine != theirs
-				if theirs < mine && other.lastRan > s.ended+restoreBound+f.skew && !f.frozenAt(node, other.lastRan) {
+				if theirs < mine && other.warned() > s.ended+restoreBound+f.skew && other.lastRan > s.ended+restoreBound+f.skew && !f.frozenAt(node, other.lastRan) {
 					r.violate(s.ended, "%s: %s of priority %d was killed as %s, and %s of priority %d ran on", node, s.id, mine, s.ends[0].Reason, other.id, theirs)
 				}
 			}

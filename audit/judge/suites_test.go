@@ -17,6 +17,27 @@ const (
 	lost    = "REASON_NODE_LOST"
 )
 
+// plateau makes the service use 0.8 cores from 20 s to 120 s.
+func (t *tale) plateau() {
+	for s := 20.0; s < 120; s += 0.5 {
+		t.add(s, record.Event{Service: &record.Service{Node: "n", Capacity: record.Size{CPU: 1000}, Wants: record.Size{CPU: 800}, CPU: at(s * 0.81)}})
+	}
+}
+
+var squeezeTales = map[string]func(t *tale, bad bool){
+	"third-of-request": func(t *tale, bad bool) {
+		t.plateau()
+		t.add(10, record.Event{Ask: &record.Ask{Task: record.Task{ID: "x", Request: request, Spins: true}, Node: "n", Version: "c.1.2", Session: "s2"}})
+		t.live("x", 11, 100, pick(bad, 0.134, 0.133))
+		t.end(101, "x", record.StateEnded, reclaimed, "3", "4")
+	},
+	"amount-fits-cpu": func(t *tale, bad bool) {
+		t.plateau()
+		t.grant(79, "c.1.2", room, room)
+		t.grant(81, "c.1.3", request, record.Size{CPU: pick[int64](bad, 600, 601), Memory: room.Memory})
+	},
+}
+
 // close closes the node from 20 s to 50 s.
 func (t *tale) close(way record.Way, within time.Duration, most record.Size) {
 	t.add(50, record.Event{Closure: &record.Closure{Sent: at(19.9), From: at(20), Way: way, Nodes: []string{"n"}, Within: within, Cap: most}})
@@ -54,6 +75,13 @@ var operatorTales = map[string]func(t *tale, bad bool){
 		t.live("x", 11, 23, 0)
 		t.add(pick(bad, 25.9, 26.1), record.Event{Census: &record.Census{Node: "n", IDs: []string{"x"}}})
 		t.end(27, "x", record.StateEnded, drained, "3", "4")
+	},
+	"notice-given": func(t *tale, bad bool) {
+		t.close(record.Drain, 4*time.Second, record.Size{})
+		t.add(10, record.Event{Ask: &record.Ask{Task: record.Task{ID: "x", Notice: time.Minute}, Node: "n", Version: "c.1.2", Session: "s2"}})
+		t.live("x", 11, 23, 0)
+		t.add(23.1, record.Event{Life: &record.Life{ID: "x", Node: "n", Warned: !bad}})
+		t.end(23.2, "x", record.StateEnded, drained, "3", "4")
 	},
 	"true-reasons/a cordon kills nothing": func(t *tale, bad bool) {
 		t.close(pick(bad, record.Drain, record.Cordon), 4*time.Second, record.Size{})

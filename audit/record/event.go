@@ -56,10 +56,11 @@ type Task struct {
 	ID       string // In Sublet's own queue, its key.
 	Request  Size
 	Runs     time.Duration
-	Priority int32 `json:",omitempty"`
-	Code     int   `json:",omitempty"` // Its exit code.
-	Spins    bool  `json:",omitempty"` // It uses all the CPU that it can get.
-	Rival    bool  `json:",omitempty"` // A second spec under an id that is already in use.
+	Notice   time.Duration `json:",omitempty"` // With one, it carries on after SIGTERM.
+	Priority int32         `json:",omitempty"`
+	Code     int           `json:",omitempty"` // Its exit code.
+	Spins    bool          `json:",omitempty"` // It uses all the CPU that it can get.
+	Rival    bool          `json:",omitempty"` // A second spec under an id that is already in use.
 }
 
 // Ask is one attempt to allocate. It is on disk before it is sent.
@@ -145,6 +146,7 @@ type Suite string
 const (
 	Faults     Suite = "faults"     // Parts fail.
 	Operations Suite = "operations" // An operator changes the policy and the members, and disks go bad.
+	Squeeze    Suite = "squeeze"    // The services keep most of the CPU for minutes.
 	Backup     Suite = "backup"     // The ledger is restored from a backup.
 	Tasks      Suite = "tasks"      // Sublet's own scheduler and its standby place the work, and fail.
 )
@@ -162,6 +164,7 @@ const (
 type Life struct {
 	ID, Node string
 	Key      string        `json:",omitempty"` // Of its task, if Sublet's own scheduler chose its id.
+	Warned   bool          `json:",omitempty"` // It has had SIGTERM.
 	Started  bool          `json:",omitempty"`
 	Rival    bool          `json:",omitempty"`
 	CPU      time.Duration `json:",omitempty"` // Used so far.

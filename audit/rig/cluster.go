@@ -161,7 +161,7 @@ func (c *cluster) setMembers(names []string) {
 func (c *cluster) addScheduler() error {
 	args := []string{site.Program(c.Records()), "scheduler", "--certs", c.certs(schedulerName), "--records", c.Records(),
 		"--brokers", named(c.addresses, slices.Sorted(maps.Keys(c.addresses))), "--seed", strconv.FormatUint(c.Seed, 10),
-		"--longest", c.longest().String(), "--rate"}
+		"--longest", c.longest().String(), "--suite", string(c.Suite), "--rate"}
 	if c.Suite != record.Tasks {
 		c.add(schedulerName, append(args, strconv.Itoa(c.Rate))...)
 		return nil
@@ -189,6 +189,7 @@ func (c *cluster) addNodes() error {
 		node, err := site.New(site.Settings{
 			Name: name, Certs: c.certs(name), Brokers: c.brokers(), Sublet: c.Sublet, Records: c.Records(), State: c.disk(name),
 			FirstCPU: c.FirstCPU + i, Cores: 1, Memory: 2 << 30, Seed: c.Seed<<16 + uint64(i), Calm: c.calm(), Flags: flags,
+			Steady: c.Suite == record.Squeeze,
 		})
 		if err != nil {
 			return err

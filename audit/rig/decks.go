@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"sublet.example/sublet/audit/record"
+	"sublet.example/sublet/audit/site"
 )
 
 // card is one thing that happens to the cluster. When it has been played, all is mended.
@@ -74,6 +75,11 @@ var decks = map[record.Suite][][]card{
 
 	record.Backup: {{{play: (*cluster).backUpAndRestore}}},
 
+	record.Squeeze: {{{play: func(_ *cluster, ctx context.Context, _ *rand.Rand) error {
+		sleep(ctx, 2*(site.Plateau+site.PlateauCalm))
+		return nil
+	}}}},
+
 	record.Tasks: {{
 		on(record.Queue, record.Kill, 1),
 		on(record.Queue, record.Kill, 30),
@@ -84,6 +90,7 @@ var decks = map[record.Suite][][]card{
 		on(record.Queue, record.Mute, 30),
 		on(record.Queue, record.Deafen, 40),
 		onBrokers(record.Kill, 2, 0, 1),
+		onBrokers(record.Wipe, 2, 0, 1),
 		onBrokers(record.Kill, 2, 0, 3),
 	}, {
 		on(record.Agent, record.Kill, 2),
@@ -97,18 +104,18 @@ var decks = map[record.Suite][][]card{
 func short(c card) card { return card{play: c.play, short: true} }
 
 // onBrokers harms a slice of the list of brokers that starts with the leader.
-func onBrokers(harm record.Harm, seconds time.Duration, from, to int) card {
+func onBrokers(harm record.Harm, seconds, from, to int) card {
 	return card{play: func(c *cluster, ctx context.Context, _ *rand.Rand) error {
 		brokers, err := c.leaderFirst(ctx)
 		if err != nil {
 			return err
 		}
-		return c.inflict(ctx, record.Fault{Harm: harm, Role: record.Broker, Targets: brokers[from:to]}, seconds*time.Second)
+		return c.inflict(ctx, record.Fault{Harm: harm, Role: record.Broker, Targets: brokers[from:to]}, time.Duration(seconds)*time.Second)
 	}}
 }
 
 // on harms the scheduler that has the pool, or a part of any node.
-func on(role record.Role, harm record.Harm, seconds time.Duration) card {
+func on(role record.Role, harm record.Harm, seconds int) card {
 	return card{play: func(c *cluster, ctx context.Context, random *rand.Rand) (err error) {
 		var target string
 		switch role {
@@ -121,7 +128,7 @@ func on(role record.Role, harm record.Harm, seconds time.Duration) card {
 		default:
 			target = c.anyNode(random)
 		}
-		return c.inflict(ctx, record.Fault{Harm: harm, Role: role, Targets: []string{target}}, seconds*time.Second)
+		return c.inflict(ctx, record.Fault{Harm: harm, Role: role, Targets: []string{target}}, time.Duration(seconds)*time.Second)
 	}}
 }
 

@@ -44,11 +44,13 @@ func (s Settings) calm() time.Duration {
 }
 
 func (s Settings) longest() time.Duration {
-	if s.Short {
+	switch {
+	case s.Short:
 		return 20 * time.Second // Twice its longest fault.
-	}
-	if s.Suite == record.Tasks {
+	case s.Suite == record.Tasks:
 		return 40 * time.Second // They start again after each kill, so they must fit between two surges.
+	case s.Suite == record.Squeeze:
+		return 100 * time.Second
 	}
 	return 70 * time.Second
 }

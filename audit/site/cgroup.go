@@ -74,6 +74,18 @@ func (g group) create(cpus string) error {
 	return nil
 }
 
+// outweigh gives the group the greatest weight for CPU.
+func (g group) outweigh() error {
+	if len(g) == 1 {
+		return os.WriteFile(filepath.Join(g[0], "cpu.weight"), []byte("10000"), 0)
+	}
+	i := slices.IndexFunc(g, func(dir string) bool { return slices.Contains(strings.Split(strings.Split(dir, "/")[4], ","), "cpu") })
+	if i < 0 {
+		return errors.New("no hierarchy of cgroups has the controller cpu")
+	}
+	return os.WriteFile(filepath.Join(g[i], "cpu.shares"), []byte("262144"), 0)
+}
+
 func (g group) admit(pid int) error {
 	var err error
 	for _, dir := range g.services() {

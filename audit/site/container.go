@@ -5,6 +5,7 @@ package site
 import (
 	"errors"
 	"os"
+	"os/signal"
 	"regexp"
 	"time"
 
@@ -40,6 +41,10 @@ func RunContainer(records string, task record.Task) error {
 	if err != nil {
 		return err
 	}
+	warned := make(chan os.Signal, 1)
+	if task.Notice > 0 {
+		signal.Notify(warned, unix.SIGTERM)
+	}
 	life := record.Life{ID: task.ID, Node: string(match[1]), Rival: task.Rival, Started: true}
 	if id := string(match[2]); id != task.ID {
 		life.ID, life.Key = id, task.ID
@@ -59,7 +64,7 @@ func RunContainer(records string, task record.Task) error {
 			continue
 		}
 		time.Sleep(time.Until(next))
-		life.CPU = cpuUsed()
+		life.CPU, life.Warned = cpuUsed(), len(warned) > 0
 		log.Add(record.Event{Life: &life})
 	}
 	memory.release()
@@ -69,9 +74,11 @@ func RunContainer(records string, task record.Task) error {
 	return nil
 }
 
-func cpuUsed() time.Duration {
+func cpuUsed() time.Duration { return readClock(unix.CLOCK_PROCESS_CPUTIME_ID) }
+
+func readClock(id int32) time.Duration {
 	var t unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &t) // It fails only for an unknown clock.
+	_ = unix.ClockGettime(id, &t) // It fails only for an unknown clock.
 	return time.Duration(t.Nano())
 }
 

@@ -32,6 +32,7 @@ type Settings struct {
 	Memory               int64
 	Seed                 uint64
 	Calm                 time.Duration // The mean time between the service's surges.
+	Steady               bool          // The service has plateaus in place of surges, and the node outweighs other programs on its cores.
 	Flags                []string      // More for the agent.
 }
 
@@ -77,7 +78,7 @@ func New(s Settings) (*Node, error) {
 		return nil, err
 	}
 	n.service.Args = []string{Program(s.Records), "service", s.Records, string(described),
-		strconv.FormatUint(s.Seed, 10), s.Calm.String()}
+		strconv.FormatUint(s.Seed, 10), s.Calm.String(), "--steady=" + strconv.FormatBool(s.Steady)}
 	n.service.Output = filepath.Join(s.Records, "service-"+s.Name+".log")
 	n.service.OnDied = func() { n.mourn(line) }
 	n.Agent.Args = []string{s.Sublet, "agent", "run", "--certs", s.Certs, "--brokers", s.Brokers, "--metrics=",
@@ -110,6 +111,11 @@ func (n *Node) mourn(line record.Service) {
 func (n *Node) Boot() error {
 	if err := n.group.create(n.cpus()); err != nil {
 		return err
+	}
+	if n.Steady {
+		if err := n.group.outweigh(); err != nil {
+			return err
+		}
 	}
 	if err := n.service.Start(); err != nil {
 		return err

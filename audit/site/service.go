@@ -19,7 +19,7 @@ const (
 )
 
 // RunService is a service that idles, and without warning wants its whole request of CPU, of memory or of both.
-// A steady one instead wants from 60% to 80% of the CPU, for long. It never returns without an error.
+// A steady one instead wants from 40% to 80% of the CPU, for long. It never returns without an error.
 func RunService(records string, line record.Service, seed uint64, calm time.Duration, steady bool) error {
 	log, err := record.Open(records, "service-"+line.Node)
 	if err != nil {
@@ -62,7 +62,7 @@ func RunService(records string, line record.Service, seed uint64, calm time.Dura
 	random := rand.New(rand.NewPCG(seed, 0))
 	for steady {
 		live(record.Size{}, PlateauCalm)
-		live(record.Size{CPU: line.Capacity.CPU * (60 + random.Int64N(21)) / 100}, Plateau)
+		live(record.Size{CPU: line.Capacity.CPU * (40 + random.Int64N(41)) / 100}, Plateau)
 	}
 	for i := random.IntN(len(surges)); ; i++ {
 		live(record.Size{}, calm/2+time.Duration(random.Int64N(int64(calm))))

@@ -4,6 +4,7 @@ package driver
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -126,19 +127,23 @@ func (u *Submitter) cancel(ctx context.Context, number uint64) {
 	}
 }
 
-// await lists the tasks until all are final, for up to a minute more than the longest takes.
+// await lists the tasks until all are final, or until none has become so for a minute more than the longest takes.
 func (u *Submitter) await(ctx context.Context, unfinished func(number uint64)) {
-	ctx, done := context.WithTimeout(ctx, u.settings.Longest+time.Minute)
+	ctx, done := context.WithCancel(ctx)
 	defer done()
+	fewest, since := math.MaxInt, time.Now()
 	every(ctx, time.Second, func() {
-		over := u.list(ctx)
+		whole, left := u.list(ctx), 0
 		for number, task := range u.listed {
 			if !task.Final() {
-				over = false
+				left++
 				unfinished(number)
 			}
 		}
-		if over {
+		if left < fewest {
+			fewest, since = left, time.Now()
+		}
+		if whole && left == 0 || time.Since(since) > u.settings.Longest+time.Minute {
 			done()
 		}
 	})

@@ -51,7 +51,9 @@ func deadline(c *record.Closure) record.Time {
 		return c.From + c.Within
 	case record.Cap:
 		return c.From + policyBound + c.Within // Its grace starts when a broker hears of it.
-	case record.StopAll, record.SwitchOff, record.FullDisk:
+	case record.SwitchOff:
+		return c.From + policyBound + switchBound // That is its longest notice, which starts when the agent hears of it.
+	case record.StopAll, record.FullDisk:
 		return c.From + switchBound
 	default:
 		return never
@@ -82,8 +84,8 @@ func deadlineMet(f *facts, r *Result) {
 	}
 }
 
-// noticeGiven: a container that asked for notice, and is drained while it writes, has had SIGTERM. Only one that wrote
-// in the last second of its life can be known to have had the CPU to say so.
+// noticeGiven: a container that asked for notice, and is drained while it writes, has had SIGTERM, and no more notice than
+// a node's switch gives. Only one that wrote in the last second of its life is known to have had the CPU to say so.
 func noticeGiven(f *facts, r *Result) {
 	for _, s := range f.stories {
 		if len(s.asks) == 0 || s.asks[0].is.Notice == 0 || len(s.ends) == 0 || s.ends[0].Reason != "REASON_DRAINED" ||
@@ -93,6 +95,8 @@ func noticeGiven(f *facts, r *Result) {
 		r.Cases++
 		if s.warned() == never {
 			r.violate(s.ended, "%s on %s was drained with no notice", s.id, s.node)
+		} else if notice := s.lastRan - s.warned(); notice > switchBound && f.closed(s.node, s.warned(), s.warned(), record.SwitchOff) {
+			r.violate(s.ended, "%s on %s had %v of notice from the node's switch", s.id, s.node, notice)
 		}
 	}
 }

@@ -83,6 +83,19 @@ var operatorTales = map[string]func(t *tale, bad bool){
 		t.add(23.1, record.Event{Life: &record.Life{ID: "x", Node: "n", Warned: !bad}})
 		t.end(23.2, "x", record.StateEnded, drained, "3", "4")
 	},
+	"notice-given/too much of it": func(t *tale, bad bool) {
+		t.close(record.SwitchOff, 0, record.Size{})
+		t.add(10, record.Event{Ask: &record.Ask{Task: record.Task{ID: "x", Notice: time.Minute}, Node: "n", Version: "c.1.2", Session: "s2"}})
+		t.live("x", 11, 20, 0)
+		for _, s := range []float64{20.5, pick(bad, 30.5, 30.6)} {
+			t.add(s, record.Event{Life: &record.Life{ID: "x", Node: "n", Warned: true}})
+		}
+		t.end(30.7, "x", record.StateEnded, drained, "3", "4")
+	},
+	"deadline-met/the node's switch": func(t *tale, bad bool) {
+		t.close(record.SwitchOff, 0, record.Size{})
+		t.run("x", 10, pick(bad, 31, 31.2), drained)
+	},
 	"true-reasons/a cordon kills nothing": func(t *tale, bad bool) {
 		t.close(pick(bad, record.Drain, record.Cordon), 4*time.Second, record.Size{})
 		t.run("x", 10, 22, drained)

@@ -35,6 +35,18 @@ func TestRestore(t *testing.T) {
 	})
 }
 
+// overusing makes one of two groups real. The story's node is in the first.
+func overusing(realGroup int, d time.Duration) func(*story) {
+	return func(s *story) {
+		s.run.Groups = append(s.run.Groups, history.Group{Name: "other", Nodes: 1})
+		s.run.Groups[realGroup].Real = true
+		s.wait(sec)
+		s.step.Batch = size(8.01, 1)
+		s.wait(d)
+		s.step.Batch = size(8, 1)
+	}
+}
+
 func TestOverGrant(t *testing.T) {
 	squeezed := func(d time.Duration) func(*story) {
 		return func(s *story) {
@@ -107,6 +119,9 @@ func TestOverGrant(t *testing.T) {
 			s.start("c", small)
 		}},
 		{"use above the amount", "batch used", func(s *story) { s.step.Batch = size(8.01, 1); s.wait(sec) }},
+		{"on a real node, for 500 ms", nearMiss, overusing(0, 5*tick)},
+		{"and for longer on a real node", "batch used", overusing(0, 6*tick)},
+		{"on a simulated node beside real ones, for a step", "batch used", overusing(1, tick)},
 		{"use in the step in which the amount fell", nearMiss, func(s *story) {
 			s.start("a", size(8, 2))
 			s.wait(tick)

@@ -89,7 +89,7 @@ func deadlineMet(f *facts, r *Result) {
 func noticeGiven(f *facts, r *Result) {
 	for _, s := range f.stories {
 		if len(s.asks) == 0 || s.asks[0].is.Notice == 0 || len(s.ends) == 0 || s.ends[0].Reason != "REASON_DRAINED" ||
-			len(s.lives) == 0 || s.lives[0].at > s.ended-restoreBound || s.lastRan < s.ended-time.Second {
+			len(s.lives) == 0 || s.exit() != nil || s.lives[0].at > s.ended-restoreBound || s.lastRan < s.ended-time.Second {
 			continue
 		}
 		r.Cases++

@@ -5,6 +5,10 @@ package linux_test
 import (
 	"errors"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
@@ -112,4 +116,31 @@ func TestAStartThatFailsThroughTheNodesFaultIsADisruption(t *testing.T) {
 	r.start("launched", shell("true"))
 	r.expectEnd("launched", container.NodeFault, 127)
 	refuses(shell("true"))
+}
+
+func TestContainerdGoingAwayDuringAPullIsTheNodesFault(t *testing.T) {
+	n := newNode(t, 2)
+	socket, stop := linuxtest.StoppableContainerd(t)
+	address, _ := linuxtest.Registry(t, oci.ImageConfig{Cmd: []string{"true"}}, linuxtest.Layer(t))
+	registry := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: address})
+	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet { // The client is writing. Before that, it would wait for containerd to come back.
+			stop()
+		}
+		registry.ServeHTTP(w, r)
+	}))
+	defer front.Close()
+	store, err := image.New(socket, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	linuxtest.Eventually(t, "containerd answers", func() bool { _, err := store.Version(t.Context()); return err == nil })
+	n.Containers.Access.Images = store
+	r := open(t, n)
+	r.start("a", &container.Spec{
+		Image: front.Listener.Addr().String() + "/job:1", Request: shell("").Request, Login: &container.Login{User: "me", Password: "hunter2"},
+	})
+	if end := r.end("a"); end.Reason != container.NodeFault {
+		t.Errorf("got %+v", end)
+	}
 }

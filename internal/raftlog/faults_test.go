@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"sublet.example/sublet/internal/ledger"
 	"sublet.example/sublet/internal/member/membertest"
 	"sublet.example/sublet/internal/raftlog"
 )
@@ -28,6 +29,22 @@ func TestT14AMemberThatReturnsIsNotLeftToABackOff(t *testing.T) {
 		t.Errorf("commits stalled for %v", stalled)
 	}
 	w.Check()
+}
+
+func TestAMemberCatchesUpOnLargeEntriesOverASlowLink(t *testing.T) {
+	c, w := run(t)
+	_, others := c.Settle()
+	c.Kill(others[0])
+	for range 24 { // Each is turned down for its version, but takes a mebibyte of the log.
+		filler := &ledger.SetPolicy{Policy: ledger.Policy{Version: 9, Source: strings.Repeat("x", 1<<20)}}
+		c.Await("a commit", func() bool {
+			_, err := w.Client.Commit(c.Context(), &ledger.Batch{SetPolicy: filler})
+			return err == nil
+		})
+	}
+	c.Rate.Store(8 << 20)
+	c.Start(others[0])
+	c.Settle()
 }
 
 func TestTheLeaderIsKilledOrCutOffUnderLoad(t *testing.T) {

@@ -16,6 +16,7 @@ const (
 	// voteTimeout is long, because a vote takes three writes and nothing waits for a late one.
 	voteTimeout = 20 * time.Second
 	// installRate is the least speed, in bytes a second, at which a snapshot may arrive before it is sent again.
+	// An append carries what that speed moves in a second.
 	installRate = 2 << 20
 	idlePerPeer = 2
 	retryEvery  = 50 * time.Millisecond
@@ -163,6 +164,7 @@ func route(id raft.ServerID, address raft.ServerAddress) raft.ServerAddress {
 func (t *transport) AppendEntries(id raft.ServerID, address raft.ServerAddress,
 	request *raft.AppendEntriesRequest, response *raft.AppendEntriesResponse,
 ) error {
+	request.Entries = request.Entries[:fitting(request.Entries)] // The library goes on from the last that was sent.
 	// The library's follower would commit up to its own last entry, which may lie past what this append has matched.
 	request.LeaderCommitIndex = min(request.LeaderCommitIndex, request.PrevLogEntry+uint64(len(request.Entries)))
 	heartbeat := request.PrevLogEntry == 0 && len(request.Entries) == 0
@@ -175,6 +177,18 @@ func (t *transport) AppendEntries(id raft.ServerID, address raft.ServerAddress,
 			return err
 		}
 	}
+}
+
+// fitting returns how many entries one append may carry. The library bounds only their number, and gives an append
+// of any size rpcTimeout, so a member that was too far behind on a slow link would never catch up.
+func fitting(entries []*raft.Log) int {
+	size := 0
+	for i, e := range entries {
+		if size += len(e.Data); size > installRate && i > 0 {
+			return i
+		}
+	}
+	return len(entries)
 }
 
 func (t *transport) stillReplicating(id raft.ServerID, term uint64) bool {

@@ -10,7 +10,6 @@ import (
 	"io/fs"
 	"maps"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -229,11 +228,4 @@ func Destroy(g, dying cgroup.Group) error {
 			return err
 		}
 	}
-}
-
-// CommandIn returns a command that joins a group before it runs, with no other confinement. Harnesses start their
-// services with it.
-func CommandIn(g cgroup.Group, argv ...string) *exec.Cmd {
-	const script = `until [ "$1" = -- ]; do echo 0 >"$1" || exit; shift; done; shift; exec "$@"`
-	return exec.Command(Shell, slices.Concat([]string{"-c", script, "sh"}, g.JoinFiles(g), []string{"--"}, argv)...)
 }

@@ -16,6 +16,7 @@ import (
 	"path"
 	"path/filepath"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -26,6 +27,12 @@ import (
 
 // Containerd starts a containerd that shares no socket or folder with any other.
 func Containerd(t *testing.T) (socket string) {
+	socket, _ = StoppableContainerd(t)
+	return socket
+}
+
+// StoppableContainerd is Containerd for a test that kills it.
+func StoppableContainerd(t *testing.T) (socket string, kill func()) {
 	program, err := exec.LookPath("containerd")
 	if err != nil {
 		t.Skip("this test needs containerd:", err)
@@ -45,8 +52,9 @@ grpc.address = %[2]q
 	if err := errors.Join(os.WriteFile(filepath.Join(dir, "config"), []byte(config), 0o600), cmd.Start()); err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(func() { _, _, _ = cmd.Process.Kill(), cmd.Wait(), os.RemoveAll(dir) })
-	return socket
+	kill = sync.OnceFunc(func() { _, _, _ = cmd.Process.Kill(), cmd.Wait(), os.RemoveAll(dir) })
+	t.Cleanup(kill)
+	return socket, kill
 }
 
 // Entry is a file or a link in a Layer.

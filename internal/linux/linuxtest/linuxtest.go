@@ -14,6 +14,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"testing"
@@ -182,7 +183,7 @@ func (n *Node) Service(name string, steps ...string) *Service {
 	if err := s.Group.Make(); err != nil {
 		n.tb.Fatal(err)
 	}
-	s.cmd = runner.CommandIn(s.Group, Load(steps...)...)
+	s.cmd = commandIn(s.Group, Load(steps...)...)
 	s.cmd.Stderr = os.Stderr
 	out, err := s.cmd.StdoutPipe()
 	if err := cmp.Or(err, s.cmd.Start()); err != nil {
@@ -219,4 +220,10 @@ func Eventually(tb testing.TB, what string, ok func() bool) {
 			tb.Fatal("gave up waiting until " + what)
 		}
 	}
+}
+
+// commandIn returns a command that joins a group before it runs, with no other confinement.
+func commandIn(g cgroup.Group, argv ...string) *exec.Cmd {
+	const script = `until [ "$1" = -- ]; do echo 0 >"$1" || exit; shift; done; shift; exec "$@"`
+	return exec.Command(runner.Shell, slices.Concat([]string{"-c", script, "sh"}, g.JoinFiles(g), []string{"--"}, argv)...)
 }

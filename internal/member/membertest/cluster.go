@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -27,6 +28,8 @@ type Cluster struct {
 	CA pkitest.CA
 	// Names is what the next member to start finds in its settings.
 	Names []string
+	// Rate, if set, is how many bytes a second each connection sends.
+	Rate atomic.Int64
 
 	tb   testing.TB
 	root string
@@ -178,8 +181,24 @@ func (c *Cluster) Dialer(from string) func(ctx context.Context, network, address
 		if port == "" {
 			return nil, &net.OpError{Op: "dial", Net: network, Err: syscall.ECONNREFUSED}
 		}
-		return gate.Dial(ctx, network, port)
+		conn, err := gate.Dial(ctx, network, port)
+		if err != nil {
+			return nil, err
+		}
+		return paced{conn, &c.Rate}, nil
 	}
+}
+
+type paced struct {
+	net.Conn
+	rate *atomic.Int64
+}
+
+func (p paced) Write(b []byte) (int, error) {
+	if rate := p.rate.Load(); rate > 0 {
+		time.Sleep(time.Duration(len(b)) * time.Second / time.Duration(rate))
+	}
+	return p.Conn.Write(b)
 }
 
 // Cut silently stalls all traffic between one party and some others, until Heal.

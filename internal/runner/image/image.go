@@ -128,7 +128,21 @@ func (s *Store) Prepare(ctx context.Context, id container.ID, name string, login
 	if err != nil {
 		return nil, runner.NodeFault(fmt.Errorf("containerd: %w", err))
 	}
-	ctx = leases.WithLease(ctx, lease.ID)
+	image, err := s.view(leases.WithLease(ctx, lease.ID), c, lease.ID, ref, login)
+	// A write to a containerd that has died ends in a bare EOF, as a broken download does, so it is asked.
+	if err != nil && (errdefs.IsUnavailable(err) || ctx.Err() == nil && !s.answers(ctx)) {
+		err = runner.NodeFault(err)
+	}
+	return image, err
+}
+
+func (s *Store) answers(ctx context.Context) bool {
+	_, err := s.Version(ctx)
+	return err == nil
+}
+
+// view makes a read-only snapshot of an image.
+func (s *Store) view(ctx context.Context, c *client.Client, key string, ref reference.Named, login *container.Login) (*runner.Image, error) {
 	img, err := s.fetch(ctx, c, ref, login)
 	if err != nil {
 		return nil, err
@@ -137,7 +151,7 @@ func (s *Store) Prepare(ctx context.Context, id container.ID, name string, login
 	if err != nil {
 		return nil, err
 	}
-	mounts, err := c.SnapshotService(snapshotter).View(ctx, lease.ID, identity.ChainID(spec.RootFS.DiffIDs).String())
+	mounts, err := c.SnapshotService(snapshotter).View(ctx, key, identity.ChainID(spec.RootFS.DiffIDs).String())
 	if err != nil {
 		return nil, err
 	}

@@ -134,7 +134,7 @@ It finished 29.6 million containers, 16,700 a second, with no violation and no e
 | scheduler (MiB) | 459 | 430 | 450 | 489 | 512 | 487 |
 | all four data folders (MiB) | 411 | 437 | 471 | 471 | 469 | 473 |
 
-## Against the baseline
+## Against the baseline, the first time
 
 `baseline` (d51c99a) and 028d6a2 took turns on a 32-core AMD EPYC virtual machine that ran nothing else, three times each. A turn was `churn`, then `rush`.
 `rush` was whole. For want of time `churn` lasted 55 s, of which 25 count, and both builds had a tail of 3 s in place of a minute.
@@ -168,8 +168,82 @@ What this says, some of it against the sections above:
   machine. The gain is the tail: at the same rate, p99 went from 128-168 ms to 88-93 ms, which meets the target. The smaller window did not cost the fifth that I expected.
 - **`rush` misses its memory by 3 to 5%**, and the baseline did not. The heap's headroom and the spares are my doing, and the fleet also runs more containers.
   I sized them on 55 s runs, which peaked at 2.2 to 2.5 GiB and were too short to show it.
-- **`kill_seen` p99 misses too, and is over twice the baseline's.** The cause is not known. The new lending rule kills 44,000 for memory where the old killed 26,000, nearly
+- **`kill_seen` p99 misses too, and is over twice the baseline's.** The cause was not known then; the next section has it. The new lending rule kills 44,000 for memory where the old killed 26,000, nearly
   all in a few seconds; and a collection or a snapshot that falls in those seconds now takes longer. A short run before the spares gave 77 ms.
 
-To try next, in order: a headroom of 120%, which by arithmetic gives about 2.8 GiB but may cost churn's tail; a trace of the surge's five seconds; putting off a snapshot
-while ends flood in; and spares for only half of the fleet. The whole `rush-failover` has not been run since the spares, and its short copy met 1,500 ms by only 20.
+## Why kills were seen late
+
+All runs in this section and the next two were on a quiet machine, one for each row, with extra logging.
+
+**Where the time went.** The history gives two hops: from a container's going to its node's report, and from there to the scheduler. The first was 1 ms at p99.
+Of 49,000 kills, 38% fall in one second, and 3,309 of the 3,770 that took over 50 ms fell in one half of it. One broker was collecting
+and writing a snapshot just then. So a p99 over kills is the worst moment of a few seconds, in which every broker collects at least once.
+
+To stop measuring luck, a short `rush` (58 s, the surge at 50 s) made every broker collect at its 2,500th kill, and in some runs snapshot as well.
+
+| | collection | and a snapshot | nothing forced |
+| --- | --- | --- | --- |
+| before (0faa530; the whole first 170 s) | | | 120 |
+| a smaller heap | | 164 | |
+| and a paced snapshot (a80aa21) | 120 | 100 | 94 (170 s) |
+| and 8 threads on the 4 cores | | 210 | |
+| **borrowed goroutines** (88c2f14), 4 threads | 58 | 29.5 | 48.5 |
+
+The figures are `kill_seen` p99 in ms. Where in a burst the forced collection lands differs between runs, which is why 29.5 is below 58.
+
+**Wrong guesses.** I blamed the snapshot, and it is only a part. Then I blamed idle marking threads for sitting on timers and sockets, and more threads made it worse.
+
+**The cause** showed in an execution trace. In 163 ms of marking, the links' goroutines made 1,662 assists that took 235 ms, against 72 ms for their own work, and
+waited 42 s in all to run. Go lets no goroutine allocate during a collection without first scanning at least 64 KiB, and the credit is that goroutine's alone.
+A link that wakes once and allocates 700 bytes pays 160 µs. At 16,000 reports a second that fills four cores, so the concurrent collector in effect
+stops the broker until it is done, and the commit path queues behind the links. The baseline had the same fault, with half the heap and half the kills.
+
+| option | |
+| --- | --- |
+| Allocate nothing for a report | `crypto/tls` allocates on each read, and Protobuf on each message |
+| Put collections off in a surge | It makes garbage for seconds, and the peak is what the memory goal counts |
+| A poller of our own, and a few workers | Linux only, and it would go round the bench's faulty connections |
+| A fixed set of workers behind a channel | Two trips through the scheduler for each report, and a peer that stops reading holds a worker |
+| **A link only waits, beneath TLS, and borrows a coroutine for the rest** | Built: `garbage.Borrow` and `port.Input`. A few dozen goroutines pay, not thousands. One that blocks holds up no other |
+
+Only the last was built. The links' stacks fell from 106 to 40 MiB with it, and marking from 110-220 ms to 75-140. In `churn` (70 s), where each order had a new
+goroutine to write it, `place` p99 fell from 102 to 71 ms and the rate rose from 33,800 to 37,800 a second.
+
+The scheduler's stop of 60 to 80 ms, to copy its queue, would have been the next outlier. It now copies 1,024 tasks at a time (87d69ea).
+
+## Memory
+
+A broker had 250 MiB of live heap, a goal of 690, 106 of stacks and 135 of mapped files, mostly the log. Half of the heap was its 13,300 connections.
+
+| change | saves, in each broker |
+| --- | --- |
+| A link drops its peer's parsed certificate once it knows the name | 38 MiB live, by the profile |
+| The index of records holds a hash and a slot, and no pointer (a3a6380) | With 1.25 million records, 223 to 188 MiB, and 66 to 44 ms for a collection (busy machine) |
+| Links wait on a shallow stack | 66 MiB, and 28 fewer that count towards the heap's goal |
+
+The first two took the peak of `rush`'s first 170 s from 3,165 to 2,681 MiB. The headroom stays at 150%, and the spares stay.
+
+**Not done:** a log with one sync for each append. bbolt is 13 to 16% of a broker's CPU, a third of its garbage and 100 MiB of its memory. But its second sync is what tells
+a damaged tail from one that was never acknowledged, and a lone member has nobody else to ask.
+
+## After a blackout
+
+The 30 to 40 s that [the fault runs](scale.md) saw came from simulated nodes that were short of CPU. All brokers were killed for 45 s, at 20,000 nodes:
+
+| | cores for a broker | half hold a grant | all do | handshakes spent on a refusal |
+| --- | --- | --- | --- | --- |
+| 0faa530 | 4 | 3.3 s | 5.0 s | 16,105 |
+| 88c2f14 | 2 | 4.7 s | 6.8 s | 0 |
+
+The ledger took 2.3 s to come back, and agents that dialled meanwhile were refused after their handshake. A starting broker now keeps them waiting for up to 3 s.
+Resumption was not built, as the goal is met on half the cores. Agents that are themselves starved still time out with three dials under way; real ones share no CPU.
+
+## A broker that joins
+
+Brokers shed links only when a tenth above the mean, so one that joined six got 3,100 of its 7,143. Each now compares itself with the emptiest (0e7030c).
+In `TestABrokerThatJoinsManyGetsItsShare`, which runs the rule alone, one that joins 2 to 30 others gets over nine tenths of its share.
+
+## A test that failed once
+
+`TestAFrozenNodeDelaysNoOtherAnswer` passed 1,400 times of 1,400 on starved cores. Stopping its process for 0.9 s at random failed it twice in 164: a commit that is 800 ms
+late turns both requests away, as it should. That is the likely cause, though the first failure's output is lost. The test now asks again in that case (e6c5d13), and passed 235 of 235.

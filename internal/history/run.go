@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"math"
 	"strconv"
+	"strings"
 	"time"
 
 	"sublet.example/sublet/grant"
@@ -115,6 +116,26 @@ func (r *Run) IsReal(node int) bool {
 func (r *Run) NodeName(node int) string {
 	group, place := r.GroupOf(node)
 	return r.Groups[group].Name + "-" + strconv.Itoa(place)
+}
+
+// NodeNamed is the inverse of NodeName, and returns NoNode for any other name. It parses, because a tap runs under
+// the scheduler's lock, where a map of a large fleet's names took a fifth of the time.
+func (r *Run) NodeNamed(name string) int {
+	cut := strings.LastIndexByte(name, '-')
+	digits := name[cut+1:]
+	place, err := strconv.ParseUint(digits, 10, 31)
+	if cut < 0 || err != nil || len(digits) > 1 && digits[0] == '0' {
+		return NoNode
+	}
+	first := 0
+	for i := range r.Groups {
+		g := &r.Groups[i]
+		if g.Name == name[:cut] && int(place) < g.Nodes {
+			return first + int(place)
+		}
+		first += g.Nodes
+	}
+	return NoNode
 }
 
 // Forever is the Until of a fault that is never undone.

@@ -93,7 +93,7 @@ func (t *NodeTap) Unlinked(at time.Duration) { t.record(Event{At: at, Kind: Unli
 // SchedulerTap records the batch scheduler. It is safe for concurrent use. Record a request before it is sent, and
 // an answer or an end before it is acted on. A process that may be killed calls [Writer.Flush] in between.
 type SchedulerTap struct {
-	nodes map[string]int32
+	run *Run
 
 	mu    sync.Mutex
 	sink  Sink
@@ -101,19 +101,10 @@ type SchedulerTap struct {
 }
 
 // NewSchedulerTap returns a tap for a scheduler, or a prober, of the run's fleet.
-func NewSchedulerTap(sink Sink, run *Run) *SchedulerTap {
-	t := &SchedulerTap{sink: sink, nodes: make(map[string]int32, run.Nodes())}
-	for node := range run.Nodes() {
-		t.nodes[run.NodeName(node)] = int32(node)
-	}
-	return t
-}
+func NewSchedulerTap(sink Sink, run *Run) *SchedulerTap { return &SchedulerTap{sink: sink, run: run} }
 
 func (t *SchedulerTap) record(node string, e Event) {
-	index, ok := t.nodes[node]
-	if !ok {
-		index = NoNode
-	}
+	index := int32(t.run.NodeNamed(node))
 	t.mu.Lock()
 	t.event = e
 	t.event.Node = index

@@ -35,9 +35,12 @@ const (
 
 type broker = subletv1connect.SchedulerServiceClient
 
+// doFunc is Client.Do.
+type doFunc = func(func(mono.Time, *session.Core))
+
 // transport is session.Net on Connect. Each call has a goroutine, which decodes without the core's lock.
 type transport struct {
-	do       func(func(mono.Time, *session.Core))
+	do       doFunc
 	pool     string
 	http     *http.Client
 	log      *slog.Logger
@@ -54,7 +57,7 @@ type transport struct {
 	lines   map[session.Tag]*outbox
 }
 
-func newTransport(do func(func(mono.Time, *session.Core)), pool string, h *http.Client, log *slog.Logger) *transport {
+func newTransport(do doFunc, pool string, h *http.Client, log *slog.Logger) *transport {
 	return &transport{
 		do: do, pool: pool, http: h, log: log, logLimit: rate.NewLimiter(rate.Every(5*time.Second), 5),
 		brokers: map[string]broker{}, calls: map[session.Tag]context.CancelFunc{}, lines: map[session.Tag]*outbox{},
@@ -175,9 +178,9 @@ var errClosed = errors.New("the broker closed the stream")
 func (t *transport) watch(ctx context.Context, b broker, tag session.Tag) error {
 	stream, err := b.WatchGrants(ctx, &pb.WatchGrantsRequest{Pool: t.pool, Local: true})
 	if err == nil {
-		err = receive(stream, apipb.FeedFrom, func(feed *api.Feed) {
-			t.do(func(now mono.Time, core *session.Core) { core.Feed(now, tag, feed) })
-		})
+		err = relay(t.do, new(feedBacklog),
+			func(put func(*api.Feed)) error { return receive(stream, apipb.FeedFrom, put) },
+			func(now mono.Time, core *session.Core, feed *api.Feed) { core.Feed(now, tag, feed) })
 	}
 	if err == nil {
 		return errClosed
@@ -206,17 +209,20 @@ func (t *transport) allocate(ctx context.Context, b broker, tag session.Tag, s a
 		sending.Wait()
 		_ = stream.CloseResponse()
 	}()
-	for {
-		m, err := stream.Receive()
-		if err != nil {
-			return err
+	read := func(put func(*[]api.Answer)) error {
+		for {
+			m, err := stream.Receive()
+			if err != nil {
+				return err
+			}
+			answers, err := apipb.AnswersFrom(m)
+			if err != nil {
+				return err
+			}
+			put(&answers)
 		}
-		answers, err := apipb.AnswersFrom(m)
-		if err != nil {
-			return err
-		}
-		t.do(func(now mono.Time, core *session.Core) { core.Answers(now, tag, answers) })
 	}
+	return relay(t.do, new(answersBacklog), read, func(now mono.Time, core *session.Core, answers *[]api.Answer) { core.Answers(now, tag, *answers) })
 }
 
 func (t *transport) Allocate(line session.Tag, requests []api.Request) {
@@ -229,9 +235,9 @@ func (t *transport) Follow(tag session.Tag, address string, from grant.Cursor) {
 	t.start(tag, address, "follow ends", func(ctx context.Context, b broker) error {
 		stream, err := b.FollowEnds(ctx, &pb.FollowEndsRequest{Pool: t.pool, Cursor: apipb.CursorToken(from)})
 		if err == nil {
-			err = receive(stream, apipb.EndsFrom, func(ends *api.Ends) {
-				t.do(func(now mono.Time, core *session.Core) { core.Ends(now, tag, ends) })
-			})
+			err = relay(t.do, new(endsBacklog),
+				func(put func(*api.Ends)) error { return receive(stream, apipb.EndsFrom, put) },
+				func(now mono.Time, core *session.Core, ends *api.Ends) { core.Ends(now, tag, ends) })
 		}
 		if connect.CodeOf(err) == connect.CodeOutOfRange {
 			t.do(func(now mono.Time, core *session.Core) { core.Forgotten(now, tag) })

@@ -101,7 +101,7 @@ func (p *lender) eachSecond(s *host.Sample, containers []host.Container, b batch
 	used := load{m.demand, d.Usage.Services.Memory.GiB()}
 	d.Usage.Requested = p.meter.learn(s)
 	p.habits.add(s, m, used.memory, b)
-	p.squeeze.eachSecond(s.At, containers, m, b, d)
+	p.squeeze.eachSecond(s.At, containers, m, b, p.habits.available.mean(), d)
 	p.cpu.eachSecond(s.At, m, b, &p.habits, p.squeeze.dips.frequent(s.At))
 	p.memory.eachSecond(s, used.memory, room.GiB(), b, &p.habits)
 	p.forecast.eachSecond(s, used, p.habits.ramp.rate, d)

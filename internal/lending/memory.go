@@ -35,6 +35,7 @@ type MemoryGuard struct {
 	earlier   [2]float64  // The two rates before it.
 	sustained float64     // The least of the three.
 	fittedAt  mono.Time   // When allocations, dying containers included, last fitted beside the services.
+	teardown  teardown
 	wakeAt    grant.Bytes
 	lows      []grant.Bytes // Each service's memory when the total last stood still or fell.
 }
@@ -75,7 +76,7 @@ func (g *MemoryGuard) Guard(s *host.Sample, containers []host.Container, reserve
 	if h.allocated+grant.Bytes(g.growth*host.Step.Seconds()) <= usable-used { // A fit must last a step to count.
 		g.fittedAt = s.At
 	}
-	room := max(0, usable-used-reserve-grant.Bytes(g.growth*lookAhead.Seconds()))
+	room := max(0, usable-used-reserve-grant.Bytes(g.growth*lookAhead.Seconds())-g.teardown.headStart(s, g.growth, h.allocated))
 	evict := func(victims []int) {
 		for _, i := range victims {
 			d.evict(&containers[i], container.ReclaimedMemory, fmt.Sprintf(
@@ -86,7 +87,11 @@ func (g *MemoryGuard) Guard(s *host.Sample, containers []host.Container, reserve
 			h = holdingsOf(s.At, containers, d)
 		}
 	}
-	if left := mustFit - s.At.Sub(g.fittedAt); g.sustained > 0 && KillTime(h.largest) > left {
+	if g.growth > 0 && KillTime(h.largest) > mustFit {
+		evict(g.forestall(containers, usable-used, h.largest, d))
+	}
+	if left := mustFit - s.At.Sub(g.fittedAt); (g.sustained > 0 || left < mustFit) &&
+		max(KillTime(h.largest), g.teardown.takes(h.allocated)) > left {
 		evict(g.refit(containers, usable-used, left, d))
 	}
 	if short := h.live + h.stuck - room; h.live > 0 && (short > 0 || short+h.flowing > reserve) {
@@ -108,28 +113,6 @@ func (g *MemoryGuard) Guard(s *host.Sample, containers []host.Container, reserve
 // Observe learns the services' growth from a sample, and decides nothing.
 func (g *MemoryGuard) Observe(s *host.Sample) { g.measure(s) }
 
-// refit returns the victims that must die now, for allocations to fit the machine again within the time that is left.
-// A victim's request stays allocated until its last page is free, so under steady growth one overlaps the next, and
-// that moment never comes by itself. Each dies at its own last step, since the growth may end before a small one must.
-func (g *MemoryGuard) refit(containers []host.Container, idle grant.Bytes, left time.Duration, d *Decision) []int {
-	need := grant.Resources{Memory: grant.Bytes(g.sustained*(max(0, left)+lookAhead).Seconds()) - idle}
-	for i := range containers {
-		if k := &containers[i]; k.Phase < host.Dying || k.Phase == host.Dying && KillTime(k.Memory)-killLatency > left+host.Step {
-			need.Memory += k.Request.Memory
-		}
-	}
-	inTime := func(k *host.Container) grant.Resources {
-		if KillTime(k.Request.Memory) > left+host.Step {
-			return grant.Resources{}
-		}
-		return d.live(k)
-	}
-	if total(containers, inTime).Memory < need.Memory {
-		return Victims(containers, need, d.live)
-	}
-	return slices.DeleteFunc(Victims(containers, need, inTime), func(i int) bool { return KillTime(containers[i].Request.Memory) <= left })
-}
-
 // measure returns the memory of everything but batch, and updates its growth.
 func (g *MemoryGuard) measure(s *host.Sample) grant.Bytes {
 	used := s.OtherMemory
@@ -145,6 +128,7 @@ func (g *MemoryGuard) measure(s *host.Sample) grant.Bytes {
 		g.sustained = min(g.growth, g.earlier[0], g.earlier[1])
 		g.earlier = [2]float64{g.growth, g.earlier[0]}
 	}
+	g.teardown.add(s, span)
 	g.at, g.used = s.At, used
 	if g.growth == 0 || len(g.lows) != len(s.Services) {
 		g.lows = g.lows[:0]

@@ -13,6 +13,9 @@ import (
 // must be killed.
 const driftAhead = 20
 
+// surgeShare is the part of a machine's memory that a surge is expected to take in a second.
+const surgeShare = 0.0625
+
 // memoryReserve covers a service's growth between the crossing of a threshold and the first freed page.
 func memoryReserve(capacity grant.Bytes) grant.Bytes { return max(512*grant.MiB, capacity/160) }
 
@@ -49,6 +52,8 @@ func (o *memoryOffer) eachSecond(s *host.Sample, used, room float64, b batch, h 
 		ease(&o.drift, change, 1, 8)
 	}
 	o.used = used
+	// Containers that take longer to die than allocations may exceed the room need that much warning of a surge.
+	room -= max(0, KillTime(bytes(b.size.memory))-mustFit).Seconds() * surgeShare * capacity
 	want := room - driftAhead*max(0, o.drift) - 2*o.jitter
 	rise, lives, recurs := h.memoryRise(s.At, used, capacity)
 	if recurs {

@@ -13,9 +13,14 @@ import (
 const (
 	// Every container gets a third of its request over any minute: 20 s at full speed. Kills are planned for owedPlanned,
 	// so that a wobble is no emergency, and forced at owedAtLeast.
-	owedPlanned, owedAtLeast = 20.6, 20.1
+	owedPlanned = 20.7
+	owedAtLeast = 20.2
 	// cpuNotice is the most notice that a container evicted for CPU gets.
 	cpuNotice = time.Second
+	// A young container is killed before it is slowest times slower than it asked to be. In a dip that should pass it is
+	// spared, if batch's cores over the last minute have been this healthy a share of its requests.
+	slowest = 2.9
+	healthy = 0.55
 )
 
 // squeeze decides when slowing batch down is no longer enough.
@@ -45,8 +50,9 @@ func (q *squeeze) step(now mono.Time, containers []host.Container, speed float64
 	}
 }
 
-// eachSecond evicts early, while a few kills are enough to keep the promise for the rest.
-func (q *squeeze) eachSecond(now mono.Time, containers []host.Container, m *second, b batch, d *Decision) {
+// eachSecond evicts early, while a few kills are enough to keep the promise for the rest. usual is the
+// cores that batch could have had over the last minute.
+func (q *squeeze) eachSecond(now mono.Time, containers []host.Container, m *second, b batch, usual float64, d *Decision) {
 	speed := min(1, (q.odometer.reading-q.counted)/m.span)
 	q.counted = q.odometer.reading
 	q.speeds.add(speed, 1)
@@ -56,10 +62,7 @@ func (q *squeeze) eachSecond(now mono.Time, containers []host.Container, m *seco
 	if q.latest > 1.5*plan {
 		plan = q.latest
 	}
-	if hope >= b.held.cpu || speed > 0.6 && q.speeds.mean() > 0.8 {
-		return
-	}
-	waiting := q.dips.shouldPass()
+	waiting := q.dips.shouldPass() && usual >= healthy*b.held.cpu
 	readings := func() string {
 		return fmt.Sprintf("services used %.1f cores and left %.1f for the %.1f that batch requested, "+
 			"too little for each container to get a third; %s grew most", m.used, m.available, b.held.cpu, q.grower)
@@ -67,9 +70,12 @@ func (q *squeeze) eachSecond(now mono.Time, containers []host.Container, m *seco
 	for i := range containers {
 		// Waiting out a dip is for the sake of work that was done before it.
 		k := &containers[i]
-		if k.Phase < host.Dying && (!waiting || k.Started >= q.dips.began) && q.starved(now, k, hope/b.held.cpu) && !d.Evicting(k.ID) {
+		if k.Phase < host.Dying && (!waiting || k.Started >= q.dips.began) && q.starved(now, k, speed) && !d.Evicting(k.ID) {
 			d.evict(k, container.ReclaimedCPU, readings(), 0)
 		}
+	}
+	if hope >= b.held.cpu || speed > 0.6 && q.speeds.mean() > 0.8 {
+		return
 	}
 	c := crunch{speeds: &q.speeds, containers: containers, size: d.live, oldest: now.Sub(containers[0].Started), cores: plan}
 	for _, i := range c.victims(hope, q.dips.hazard()) {
@@ -78,9 +84,13 @@ func (q *squeeze) eachSecond(now mono.Time, containers []host.Container, m *seco
 }
 
 // starved reports whether a container has been squeezed from its start, to under a third of its speed. It has next
-// to nothing to lose, and is better off on another node.
+// to nothing to lose, and is better off on another node. One that was spared until it fell far behind stays spared.
 func (q *squeeze) starved(now mono.Time, k *host.Container, speed float64) bool {
 	const grace, ahead = 8 * time.Second, 1.5
 	age := now.Sub(k.Started)
-	return age >= grace && age < time.Minute-time.Second && q.odometer.reading-q.odometer.at(k.Started)+ahead*speed < (age.Seconds()+ahead)/3
+	if age < grace || age >= time.Minute-time.Second {
+		return false
+	}
+	done := q.odometer.reading - q.odometer.at(k.Started)
+	return done+ahead*speed < (age.Seconds()+ahead)/slowest && (age < grace+2*time.Second || done > (age.Seconds()-ahead)/3)
 }

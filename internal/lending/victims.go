@@ -29,14 +29,13 @@ func KillTime(memory grant.Bytes) time.Duration {
 // the given memory. Victims share the idle cores, and half a core on a full machine, which it may be by then. No more
 // than most is allowed for that, since the first to go make time for the rest.
 func ClearTime(containers []host.Container, more grant.Bytes, idle grant.MilliCPU, most time.Duration) time.Duration {
-	const least = 0.5
 	all, largest := more, more
 	for i := range containers {
 		if k := &containers[i]; k.Phase != host.Gone {
 			all, largest = all+k.Request.Memory, max(largest, k.Request.Memory)
 		}
 	}
-	shared := max(float64(largest)/least, float64(all)/(least+idle.Cores()/2))
+	shared := max(float64(largest)/victimCores(0), float64(all)/victimCores(idle.Cores()))
 	return max(KillTime(largest), min(KillTime(grant.Bytes(shared)), most)) + 2*host.Step
 }
 

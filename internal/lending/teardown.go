@@ -1,0 +1,55 @@
+package lending
+
+import (
+	"time"
+
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/host"
+)
+
+// fullShare is the part of a machine that is expected to stay idle at the top of a surge.
+const fullShare = 0.05
+
+// victimCores is what dying containers can count on between them: a part of the idle cores, and half a core by weight.
+func victimCores(idle float64) float64 { return 0.5 + idle/2 }
+
+// teardown estimates how fast victims give memory back between them. That takes CPU, and a surge in memory often
+// comes with one in CPU. The zero value expects a full machine.
+type teardown struct {
+	used          time.Duration // By everything but batch, at the last sample.
+	idle, earlier float64       // In cores: now, and a moment ago.
+	ahead         float64       // In a second, if a fall goes on.
+}
+
+func (t *teardown) add(s *host.Sample, span time.Duration) {
+	const lag = 0.3
+	used, capacity := s.OtherCPU, s.Capacity.CPU.Cores()
+	for i := range s.Services {
+		used += s.Services[i].CPU
+	}
+	if used >= t.used && span <= longestSpan { // Counters fall when a service leaves.
+		ease(&t.idle, max(0, capacity-float64(used-t.used)/float64(span)), span.Seconds(), 0.1)
+		ease(&t.earlier, t.idle, span.Seconds(), lag)
+		t.ahead = max(t.idle-max(0, t.earlier-t.idle)/lag, min(t.idle, fullShare*capacity))
+	}
+	t.used = used
+}
+
+// takes returns how long victims need to give back so much between them.
+func (t *teardown) takes(memory grant.Bytes) time.Duration {
+	return KillTime(grant.Bytes(float64(memory) / victimCores(t.ahead)))
+}
+
+// headStart returns the memory that must be free already, where the services take so many bytes a second and victims
+// can't keep up. That may go on until batch has given back all that it holds, or the services have their requests.
+func (t *teardown) headStart(s *host.Sample, growth float64, held grant.Bytes) grant.Bytes {
+	flow := victimCores(t.ahead) * float64(freeRate)
+	if growth <= flow {
+		return 0
+	}
+	var wanted grant.Bytes
+	for i := range s.Services {
+		wanted += max(0, s.Services[i].Request.Memory-s.Services[i].Memory)
+	}
+	return grant.Bytes((growth - flow) * min(float64(held)/flow, float64(wanted)/growth))
+}

@@ -35,8 +35,9 @@ type lane struct {
 	tasks      int
 	claims     int // Nodes kept for it. Invariant: claims <= tasks.
 	runTime    *runTime
-	fresh      bool // The index may hold a node for it.
-	inFresh    bool // It is in Placer.fresh.
+	stake      float64 // See weigh.
+	fresh      bool    // The index may hold a node for it.
+	inFresh    bool    // It is in Placer.fresh.
 }
 
 // place is a lane's place in line. It repeats what a search needs, so that a search stays in one array.

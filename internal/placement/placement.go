@@ -4,7 +4,8 @@
 // match, and each has its own search:
 //
 //   - A node gains room. It takes the first task in line that fits, so under a backlog a node is refilled at once,
-//     and a large hole goes to a large task that smaller ones have passed.
+//     and a large hole goes to a large task that smaller ones have passed. A steady node sees long tasks further
+//     ahead in the line, and one that is near to killing sees short ones so.
 //   - A lane gains its first task. An index by free room finds it the emptiest node, so scarce work is spread thin,
 //     and a surge kills little of it.
 //
@@ -52,6 +53,7 @@ type Placer[T any] struct {
 	claimed []*node
 
 	runTimes runTimes
+	steady   steadiness
 	nextTend mono.Time
 	tended   int
 }
@@ -74,6 +76,7 @@ func (p *Placer[T]) enter(t *Ticket, task T, shape Shape, front bool) {
 	t.task = task
 	if l := p.line.enter(t, shape, front); l.tasks == 1 {
 		l.runTime = p.runTimes.of(shape.Kind)
+		l.weigh()
 		p.freshen(l)
 	}
 }
@@ -102,6 +105,8 @@ func (p *Placer[T]) SetNode(now mono.Time, index int, room Room) {
 	}
 	n := p.nodes[index]
 	grew := !room.Free.Fits(n.Free)
+	p.steady.add(&n.Room, -1)
+	p.steady.add(&room, 1)
 	n.Room = room
 	switch {
 	case n.claim == nil:
@@ -194,13 +199,16 @@ func (p *Placer[T]) freshen(l *lane) {
 	}
 }
 
-// tend gives one lane another search of the index, which may have missed a tight fit, and ends stuck claims.
+// tend weighs the lanes afresh, gives one another search of the index, which may have missed a tight fit, and ends stuck claims.
 func (p *Placer[T]) tend(now mono.Time) {
 	if now < p.nextTend || len(p.line.order) == 0 {
 		return
 	}
 	p.nextTend = now.Add(time.Second)
 	p.tended++
+	for i := range p.line.order {
+		p.line.order[i].lane.weigh()
+	}
 	p.freshen(p.line.order[p.tended%len(p.line.order)].lane)
 	for _, n := range slices.Backward(p.claimed) { // Backward, because unclaim fills a gap from the end.
 		if now.Sub(n.claimedAt) > claimPatience {

@@ -204,3 +204,38 @@ func BenchmarkUpdateAndPick(b *testing.B) {
 		})
 	}
 }
+
+// outlookRoom is a node of 16 cores, of which so many should last, with a hole.
+func outlookRoom(lasting, free float64) Room {
+	steady := size(lasting, 64)
+	return Room{Free: size(free, 64), Target: size(16, 64), Outlook: grant.Outlook{Minute: steady, TenMinutes: steady, Hour: steady}}
+}
+
+func TestUnderABacklogSteadyNodesTakeTheLongTasksAndNoKindIsLeftBehind(t *testing.T) {
+	const nodes = 100
+	for _, steadyNodes := range []int{50, 5} {
+		r := newRig()
+		r.Finished("long", 20*time.Minute)
+		r.Finished("short", time.Minute)
+		var added, longOnSteady, onSteady, long int
+		for round := range 100 * nodes {
+			for ; r.Waiting() < 2*nodes; added++ {
+				kind := []string{"long", "short"}[added%2]
+				r.add(kind, Shape{Request: size(1, 1), Kind: kind})
+			}
+			node, lasting := round*37%nodes, 4.0
+			if node < steadyNodes {
+				lasting, onSteady = 16, onSteady+1
+			}
+			r.SetNode(r.now, node, outlookRoom(lasting, 1))
+			if names, _ := r.drain(); names[0] == "long" {
+				if long++; node < steadyNodes {
+					longOnSteady++
+				}
+			}
+		}
+		if longOnSteady < onSteady*9/10 || long < 48*nodes {
+			t.Errorf("%d steady nodes: %d of their %d tasks were long, and %d of all %d", steadyNodes, longOnSteady, onSteady, long, 100*nodes)
+		}
+	}
+}

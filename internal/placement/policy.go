@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"math"
 	"time"
 
 	"sublet.example/sublet/grant"
@@ -9,9 +10,13 @@ import (
 const (
 	// choices is how many of the roomiest nodes are compared by outlook.
 	choices = 4
-	// A task is overdue once it is passed by one that came this share of the line's length after it, plus minPassed.
-	passedShare = 0.5
+	// A task is overdue once it is passed by one that came passedLines lengths of the line after it, or passedShare of
+	// all tasks so far if that is less, plus minPassed.
+	passedLines = 2.0
+	passedShare = 0.1
 	minPassed   = 8
+	// urgency is how fast claims on steady nodes stop being choosy, as a lane falls further behind than that.
+	urgency = 1.5
 	// claimShare bounds the part of the fleet that is kept waiting for overdue tasks.
 	claimShare = 0.5
 	// claimPatience is how long a claimed node may go without gaining room before another is tried.
@@ -34,27 +39,29 @@ func lasting(n *node, l *lane) grant.Resources {
 	}
 }
 
-// laneFor returns the lane that a node's free room should go to, or nil: the first in line that fits and should
-// finish there, or else the first that fits. A claimed node serves only its claim and higher priorities.
+// laneFor returns the lane that a node's free room should go to, or nil: of those that fit, the first in the line as
+// that node sees it. A claimed node serves only its claim and higher priorities.
 func (p *Placer[T]) laneFor(n *node) *lane {
 	if n.Free.CPU <= 0 || n.Free.Memory <= 0 {
 		return nil
 	}
 	var first *lane
+	var least int64
+	lean := p.lean(n)
 	for i := range p.line.order {
 		at := &p.line.order[i]
 		switch {
+		case first != nil && at.priority < first.Priority:
+			return first
 		case !at.request.Fits(n.Free):
 		case n.claim != nil:
 			if at.lane == n.claim || at.priority > n.claim.Priority {
 				return at.lane
 			}
-		case first != nil && p.overdue(first, at.lane) > 0:
-			return first
-		case at.request.Fits(lasting(n, at.lane)):
-			return at.lane
-		case first == nil:
-			first = at.lane
+		default:
+			if number := at.number + int64(lean*at.lane.stake); first == nil || number < least {
+				first, least = at.lane, number
+			}
 		}
 	}
 	return first
@@ -85,30 +92,38 @@ func (p *Placer[T]) owed(n *node, next *lane) *lane {
 	if n.claim != nil || n.exempt || float64(len(p.claimed)) > claimShare*float64(len(p.nodes)) {
 		return nil
 	}
+	lean := p.lean(n)
+	slack := minPassed + min(passedLines*float64(p.line.tasks), passedShare*float64(p.line.issued))
 	for i := range p.line.order {
 		l := p.line.order[i].lane
-		overdue := p.overdue(l, next)
-		if overdue == 0 {
-			break // So are none of those behind it.
+		if l.Priority < next.Priority {
+			break
+		}
+		cutoff := next.head.number - int64(slack+lean*(l.stake-next.stake))
+		overdue := l.before(cutoff)
+		if l.Priority > next.Priority {
+			overdue = l.tasks
+		}
+		if overdue == 0 || !l.Request.Fits(n.Target) {
+			continue
 		}
 		// A claim leaves a node's free room idle until the task fits. So the further a node is from that, the fewer
 		// claims a lane may already have for it to be worth claiming.
-		near := min(1, copies(n.Free, l.Request))
-		if float64(l.claims) < near*near*near*float64(overdue) && l.Request.Fits(n.Target) {
+		near, choosy := min(1, copies(n.Free, l.Request)), 3.0
+		if lean <= 0 {
+			choosy /= 1 + urgency*max(0, float64(cutoff-l.head.number)/slack)
+		}
+		if float64(l.claims) < math.Pow(near, choosy)*float64(overdue) {
 			return l
 		}
 	}
 	return nil
 }
 
-// overdue estimates how many tasks of a lane would be passed too far if the lane next were served.
-func (p *Placer[T]) overdue(l, next *lane) int {
-	if l.Priority > next.Priority {
-		return l.tasks
-	}
-	cutoff := next.head.number - minPassed - int64(passedShare*float64(p.line.tasks))
+// before estimates how many of a lane's tasks have numbers below cutoff.
+func (l *lane) before(cutoff int64) int {
 	switch {
-	case l.Priority < next.Priority || l.head.number >= cutoff:
+	case l.head.number >= cutoff:
 		return 0
 	case l.tail.number < cutoff:
 		return l.tasks

@@ -1,0 +1,50 @@
+package placement
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"sublet.example/sublet/grant"
+)
+
+const (
+	// leanLines is how many lengths of the line a task is moved, for each unit of its stake and of a node's risk.
+	leanLines = 0.6
+	// mostRisk bounds a node's risk either way, and so how far any task is passed.
+	mostRisk = 0.5
+	// unknownRun stands for the run time of a kind that has none yet.
+	unknownRun = time.Minute
+)
+
+// steadiness sums up the CPU that should last on the nodes that lend any.
+type steadiness struct {
+	cores grant.MilliCPU
+	nodes int
+}
+
+func (s *steadiness) add(r *Room, sign int) {
+	if r.Target.CPU > 0 {
+		s.cores, s.nodes = s.cores+grant.MilliCPU(sign)*r.steady(), s.nodes+sign
+	}
+}
+
+func (r *Room) steady() grant.MilliCPU { return min(r.Outlook.TenMinutes.CPU, r.Target.CPU) }
+
+// lean returns how many places further back a node sees a task, for each unit of its stake. A node with less lasting
+// room than most is nearer to killing, so it leans to the tasks that lose little, and a steadier one to the others.
+// Waiting makes up for any lean, so every task has its turn.
+func (p *Placer[T]) lean(n *node) float64 {
+	if p.steady.cores == 0 {
+		return 0
+	}
+	risk := math.Log(float64(p.steady.cores) / float64(p.steady.nodes) / float64(n.steady()))
+	line := min(p.line.tasks, 2*len(p.nodes)) // A line that keeps growing must not make the wait grow with it.
+	return leanLines * float64(line) * min(max(risk, -mostRisk), mostRisk)
+}
+
+// weigh sets a lane's stake: the logarithm of what its tasks stand to lose in a surge. A long task has more work in
+// hand. A large one is harder to keep, since a squeezed node has room for few cores.
+func (l *lane) weigh() {
+	l.stake = math.Log2(cmp.Or(l.runTime.expected(), unknownRun).Seconds()) + math.Log2(l.Request.CPU.Cores())/2
+}

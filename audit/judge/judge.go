@@ -29,7 +29,7 @@ var checks = []check{
 	{"restore-memory", 2, "memory surges with batch in the way", restoreMemory},
 	{"third-of-request", 5, "hungry containers that ran for a minute of a squeeze", thirdOfRequest},
 	{"keeper-holds-batch", 1, "spells with no agent, and batch that wanted CPU", keeperHoldsBatch},
-	{"lowest-priority-first", 10, "reclaims beside another priority", lowestPriorityFirst},
+	{"lowest-priority-first", 10, "kills for memory beside another priority", lowestPriorityFirst},
 
 	{"within-target", 200, "admissions", withinTarget},
 	{"within-amount", 200, "grants with work on them", withinAmount},

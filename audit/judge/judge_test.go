@@ -145,7 +145,7 @@ var tales = map[string]func(t *tale, bad bool){
 		t.run("x", 10, 30, reclaimed)
 		t.add(11, record.Event{Ask: &record.Ask{Task: record.Task{ID: "y", Priority: pick[int32](bad, -1, 1)}, Node: "n", Version: "c.1.2", Session: "s2"}})
 		t.live("y", 12, 20, 0)
-		t.end(20.2, "y", record.StateEnded, reclaimed, "3", "4")
+		t.end(20.2, "y", record.StateEnded, "REASON_RECLAIMED_MEMORY", "3", "4")
 	},
 	"one-target-a-version/two targets": func(t *tale, bad bool) {
 		t.grant(10, "c.1.2", pick(bad, record.Size{}, request), room)

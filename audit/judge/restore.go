@@ -4,7 +4,6 @@ package judge
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	"sublet.example/sublet/audit/record"
@@ -166,11 +165,12 @@ func keeperHoldsBatch(f *facts, r *Result) {
 	}
 }
 
-// lowestPriorityFirst: when a container is reclaimed, none of a lower priority on its node runs on.
+// lowestPriorityFirst: when a container is killed for memory, none of a lower priority on its node runs on. For CPU, one
+// that can't get its third must go whatever its priority.
 func lowestPriorityFirst(f *facts, r *Result) {
 	for node, admitted := range f.admitted {
 		for _, s := range admitted {
-			if len(s.asks) == 0 || len(s.ends) == 0 || s.lastAlive == 0 || !strings.HasPrefix(s.ends[0].Reason, "REASON_RECLAIMED") {
+			if len(s.asks) == 0 || len(s.ends) == 0 || s.lastAlive == 0 || s.ends[0].Reason != "REASON_RECLAIMED_MEMORY" {
 				continue
 			}
 			// It was chosen at some time between its ask and its end. Victims that are chosen together go within the bound.

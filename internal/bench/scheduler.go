@@ -39,7 +39,9 @@ func (a *assignment) runScheduler(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, record.Close()) }()
-	at := func(mono.Time) time.Duration { return a.now() } // The core's reading is from the start of what may be a long batch.
+	// The core's reading is from the start of what may be a long batch. Go's own clock costs no system call.
+	origin := time.Now().Add(-a.now())
+	at := func(mono.Time) time.Duration { return time.Since(origin) }
 	tap := &schedulerTap{schedtap.Observer{Tap: history.NewSchedulerTap(record, a.Run), At: at}, record}
 	options := scheduler.Options{
 		Dir: a.Dir, Observer: tap, Logger: a.log,

@@ -5,6 +5,7 @@ package cgroup
 import (
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"strconv"
 	"strings"
@@ -97,6 +98,9 @@ func TestM2CleanCacheIsLeftOutAndDirtyCacheIsNot(t *testing.T) {
 	stalled, _ := m.Stalled()
 	if usage != (Usage{11 * grant.GiB, 9 * grant.GiB, 18 * grant.GiB}) || cpu != 2500*time.Millisecond || stalled != 1500*time.Microsecond {
 		t.Errorf("got %+v, %v, %v", usage, cpu, stalled)
+	}
+	if build, _ := debug.ReadBuildInfo(); slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		return // The race detector moves buffers to the heap.
 	}
 	if n := testing.AllocsPerRun(10, func() { _, _ = m.Memory(); _, _ = m.CPU(); _, _ = m.Stalled() }); n > 0 {
 		t.Errorf("a reading allocates %v times", n)

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"errors"
 	"os"
+	"os/exec"
 	"strconv"
 	"strings"
 	"testing"
@@ -281,5 +282,19 @@ func BenchmarkEnds(b *testing.B) {
 				b.ReportMetric(ending.Seconds()*1000/float64(b.N), "ms-to-gone")
 			})
 		}
+	}
+}
+
+func TestAKeeperThatIsSlowToStartIsGivenLonger(t *testing.T) {
+	n := newNode(t, 1)
+	slow := n.File("slow-keeper")
+	// The shell writes the script, since a file that this process has open for writing may be busy in a forked child.
+	write := exec.Command("sh", "-c", `printf '#!/bin/sh\n/bin/sleep 2.5\nexec %s "$@"\n' "$1" >"$0" && chmod +x "$0"`, slow, n.Keeper)
+	if err := write.Run(); err != nil {
+		t.Fatal(err)
+	}
+	n.Keeper = slow
+	if got := open(t, n).run("a", shell("echo ran")); got != "ran\n" {
+		t.Errorf("the container said %q", got)
 	}
 }

@@ -26,6 +26,10 @@ const (
 	keeperLost   = 5 * time.Second        // Then the node stops lending.
 )
 
+// keeperSlowest bounds a keeper's start. One that takes keeperFrozen is killed, but each next one gets twice as long,
+// or a machine that is busy or has a slow disk would never have a keeper.
+const keeperSlowest = 32 * time.Second
+
 // keeperWatch is the agent's side of the pair: it sees that a keeper runs.
 type keeperWatch struct {
 	cfg     Config
@@ -40,10 +44,11 @@ type keeperWatch struct {
 	silence   time.Duration
 
 	// Only run uses these.
-	starting chan struct{} // Closed once the keeper that was last started has exited.
-	child    *os.Process   // That keeper.
-	killedAt time.Time
-	startAt  time.Time
+	starting   chan struct{} // Closed once the keeper that was last started has exited.
+	child      *os.Process   // That keeper.
+	killedAt   time.Time
+	startAt    time.Time
+	slowStarts int // Keepers in a row that were killed before they took charge.
 }
 
 // watchKeeper returns once a keeper is in charge of the node.
@@ -55,7 +60,7 @@ func watchKeeper(dir runDir, cfg Config) (*keeperWatch, error) {
 	k := &keeperWatch{cfg: cfg, file: file, late: make(chan time.Duration, 1)}
 	for began := time.Now(); k.holder() == 0; time.Sleep(2 * time.Millisecond) {
 		k.revive(0)
-		if failure := k.failure.Load(); failure != nil || time.Since(began) > keeperLost {
+		if failure := k.failure.Load(); failure != nil || time.Since(began) > keeperSlowest {
 			k.close()
 			return nil, k.lost()
 		}
@@ -140,13 +145,16 @@ func (k *keeperWatch) isStarting() bool {
 	case <-k.starting:
 		return time.Since(k.startAt) < keeperLate
 	default:
-		return k.starting != nil && time.Since(k.startAt) < keeperFrozen
+		return k.starting != nil && time.Since(k.startAt) < min(keeperFrozen<<k.slowStarts, keeperSlowest)
 	}
 }
 
 func (k *keeperWatch) start() {
-	if k.child != nil {
-		_ = k.child.Kill() // It is gone, or froze before it took charge.
+	number := k.started.Add(1)
+	if k.child != nil && k.child.Kill() == nil {
+		k.slowStarts = min(k.slowStarts+1, 8)
+	} else {
+		k.slowStarts = 0
 	}
 	exited := make(chan struct{})
 	k.starting, k.startAt = exited, time.Now()
@@ -159,11 +167,10 @@ func (k *keeperWatch) start() {
 		return
 	}
 	k.child = cmd.Process
-	k.started.Add(1)
 	k.cfg.Log.Info("started a keeper", "pid", cmd.Process.Pid)
 	go func() {
 		defer close(exited)
-		if err := cmd.Wait(); err != nil {
+		if err := cmd.Wait(); err != nil && k.started.Load() == number { // Not one that was killed to make way.
 			err = fmt.Errorf("%s: %w", k.cfg.Keeper, err)
 			k.failure.Store(&err)
 		}

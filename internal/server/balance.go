@@ -1,6 +1,11 @@
 package server
 
-import "slices"
+import (
+	"slices"
+
+	"sublet.example/sublet/internal/link"
+	"sublet.example/sublet/mono"
+)
 
 // load is one broker's own word on its links.
 type load struct {
@@ -18,12 +23,29 @@ type move struct {
 // crowded reports whether a broker holds more links than the mean, and so many more than the emptiest that moving
 // some is worth their change of version. The slack keeps chance, and stale counts, from moving any. All includes itself.
 func crowded(links int, all []int) bool {
-	total := 0
+	mean := sum(all) / len(all)
+	return links > mean && links-slices.Min(all) > mean/16+32
+}
+
+// fleetSize is the most links that the brokers have held lately. An agent that is moving is on neither broker for a
+// moment, and a mean that left it out would have others sent after it.
+type fleetSize struct {
+	links int
+	at    mono.Time
+}
+
+func (f *fleetSize) mean(now mono.Time, all []int) int {
+	if total := sum(all); total >= f.links || now.Sub(f.at) > link.Handshake {
+		f.links, f.at = total, now
+	}
+	return f.links / len(all)
+}
+
+func sum(all []int) (total int) {
 	for _, n := range all {
 		total += n
 	}
-	mean := total / len(all)
-	return links > mean && links-slices.Min(all) > mean/16+32
+	return total
 }
 
 // planMoves chooses at most budget moves. Others lists the brokers that are ready and mean to stay.

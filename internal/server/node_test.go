@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/container"
@@ -32,6 +33,7 @@ type node struct {
 	started    map[container.ID]int
 	specs      map[container.ID]*container.Spec
 	dials      atomic.Int32
+	slowDial   atomic.Int64 // How long each takes.
 }
 
 func (c *cluster) addNodes(count int, labels map[string]string, brokers ...*testBroker) (nodes []*node) {
@@ -50,6 +52,7 @@ func (c *cluster) addNode(name string, credentials *pki.Credentials, labels map[
 		Brokers: apipb.Each(brokers, func(b *testBroker) string { return b.Address }),
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
 			n.dials.Add(1)
+			time.Sleep(time.Duration(n.slowDial.Load()))
 			return dialLink(ctx, credentials, address)
 		},
 	}))

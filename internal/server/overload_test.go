@@ -15,6 +15,7 @@ import (
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/internal/pki"
+	"sublet.example/sublet/mono"
 	pb "sublet.example/sublet/proto/sublet/v1"
 )
 
@@ -137,6 +138,25 @@ func TestANewBrokerIsGivenItsShareAndHandsItBack(t *testing.T) {
 	s.grants(count)
 	running := must(s.ListContainers(t.Context(), &pb.ListContainersRequest{Pool: "default", States: []pb.State{pb.State_STATE_RUNNING}}))
 	equal(t, "containers still running", len(running.GetContainers()), count)
+}
+
+func TestAgentsThatAreSlowToMoveAreNotFollowedByOthers(t *testing.T) {
+	const count = 80
+	c := newCluster(t, 1)
+	nodes := c.addNodes(count, nil, c.brokers[0])
+	c.schedule(c.brokers[0]).grants(count)
+	for _, n := range nodes {
+		n.slowDial.Store(int64(2*balanceEvery + balanceEvery/2))
+	}
+	second := c.addBroker(func(*Options) {})
+	c.eventually("half have moved", func() bool { return second.metric("links") >= count/2 })
+	equal(t, "moves", c.brokers[0].metric("moves_total"), count/2)
+
+	var fleet fleetSize
+	at := mono.Time(0).Add
+	equal(t, "the mean", fleet.mean(at(time.Second), []int{80, 0}), 40)
+	equal(t, "the mean while half are on neither broker", fleet.mean(at(2*time.Second), []int{40, 0}), 40)
+	equal(t, "the mean once they are gone for good", fleet.mean(at(time.Minute), []int{40, 0}), 20)
 }
 
 func TestT16NoAgentIsShedToABrokerWithoutRoom(t *testing.T) {

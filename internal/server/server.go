@@ -247,7 +247,7 @@ func (s *server) keepTime(ctx context.Context) error {
 		switch {
 		case problem == nil && was != nil:
 			s.log.Info("broker ready", "leader", s.ledger.Leader())
-		case problem != nil && was == nil:
+		case problem != nil && was == nil && !s.leaving.Load():
 			s.log.Warn("broker not ready", "cause", problem)
 		}
 		was = problem

@@ -30,14 +30,34 @@ const (
 func (s *server) keepBalance(ctx context.Context) error {
 	ticker := time.NewTicker(balanceEvery)
 	defer ticker.Stop()
+	var fleet fleetSize
 	for ; ctx.Err() == nil; _, _ = await(ctx, ticker.C) {
 		status := s.status()
 		all := apipb.Each(status.Peers, func(p ledger.Peer) int { return p.Links })
-		if s.ready() == nil && len(all) > 1 && crowded(status.Links, all) {
-			s.shed(ctx, balanceMoves)
+		if len(all) < 2 {
+			continue
+		}
+		if mean := fleet.mean(mono.Now(), all); s.ready() == nil && crowded(status.Links, all) {
+			s.shed(ctx, min(balanceMoves, s.staying()-mean))
 		}
 	}
 	return nil
+}
+
+// staying counts the links whose agents are not about to move.
+func (s *server) staying() (n int) {
+	s.with(func(now mono.Time) {
+		for node := range s.core.Nodes() {
+			if a, ok := node.Conn.(*agent); ok && !a.askedLately(now) {
+				n++
+			}
+		}
+	})
+	return n
+}
+
+func (a *agent) askedLately(now mono.Time) bool {
+	return a.movedAt != 0 && now.Sub(a.movedAt) < link.Handshake
 }
 
 // leave moves the agents away while this broker still serves them, so that none is without a link for long.
@@ -93,7 +113,7 @@ func (s *server) askToMove(moves []move) {
 		sent := 0
 		for n := range s.core.Nodes() {
 			a, ok := n.Conn.(*agent)
-			if !ok || a.movedAt != 0 && now.Sub(a.movedAt) < link.Handshake {
+			if !ok || a.askedLately(now) {
 				continue
 			}
 			a.movedAt = now

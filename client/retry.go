@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http/httptrace"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,6 +19,8 @@ const (
 	// connected is most likely at work, and a second copy of a large read would only slow both.
 	slowToConnect = 150 * time.Millisecond
 	slowToAnswer  = 1500 * time.Millisecond
+	// pause comes before a server that was unavailable is asked again.
+	pause = 200 * time.Millisecond
 )
 
 // Servers is a set of servers of one API that stand in for each other. It is for occasional calls, such as a command's.
@@ -45,8 +48,9 @@ type OutageError struct {
 func (e *OutageError) Error() string   { return errors.Join(e.Errors...).Error() }
 func (e *OutageError) Unwrap() []error { return e.Errors }
 
-// Race asks one server, and then another whenever the last is unavailable or slow. It returns the first reply or
-// refusal, or an [*OutageError]. Ask must be safe to repeat. None of its calls outlives Race.
+// Race asks one server, and then another whenever the last is unavailable or slow. While one hangs, those that were
+// unavailable are asked again. It returns the first reply or refusal, or an [*OutageError] once each has failed.
+// Ask must be safe to repeat. None of its calls outlives Race.
 func Race[C, Reply any](ctx context.Context, s *Servers[C], ask func(context.Context, C) (Reply, error)) (none Reply, _ error) {
 	type answer struct {
 		server int
@@ -55,18 +59,26 @@ func Race[C, Reply any](ctx context.Context, s *Servers[C], ask func(context.Con
 	}
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	asking, cancel := context.WithTimeout(ctx, CallTimeout)
+	racing, finish := context.WithCancel(ctx)
+	defer finish()
+	asking, cancel := context.WithTimeout(racing, CallTimeout)
 	defer cancel()
 	n, first := len(s.Clients), int(s.best.Load())
-	answers, failures := make(chan answer, n), make([]error, n)
-	for asked, failed := 0, 0; failed < n; {
+	answers, failures := make(chan answer), make([]error, n)
+	for asked := 0; slices.Contains(failures, nil); {
 		var slow <-chan time.Time
 		if asked < n {
 			i, timer := (first+asked)%n, time.NewTimer(slowToConnect)
 			trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { timer.Reset(slowToAnswer) }}
 			calls.Go(func() {
-				reply, err := ask(httptrace.WithClientTrace(asking, trace), s.Clients[i])
-				answers <- answer{i, reply, err}
+				for again := true; again; {
+					reply, err := ask(httptrace.WithClientTrace(asking, trace), s.Clients[i])
+					select {
+					case answers <- answer{i, reply, err}:
+					case <-racing.Done():
+					}
+					again = Unavailable(err) && sleep(asking, pause) == nil
+				}
 			})
 			asked, slow = asked+1, timer.C
 		}
@@ -80,7 +92,6 @@ func Race[C, Reply any](ctx context.Context, s *Servers[C], ask func(context.Con
 				return a.reply, a.err
 			}
 			failures[a.server] = a.err
-			failed++
 		}
 	}
 	return none, &OutageError{failures}
@@ -90,7 +101,6 @@ func Race[C, Reply any](ctx context.Context, s *Servers[C], ask func(context.Con
 func Call[C, Request, Reply any](
 	ctx context.Context, s *Servers[C], method func(C, context.Context, *Request) (*Reply, error), request *Request,
 ) (*Reply, error) {
-	const pause = 200 * time.Millisecond
 	var down time.Time
 	for {
 		reply, err := Race(ctx, s, func(ctx context.Context, c C) (*Reply, error) { return method(c, ctx, request) })

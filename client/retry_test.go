@@ -28,6 +28,22 @@ func answers(code connect.Code) server {
 	}
 }
 
+func TestAFrozenServerDoesNotHoldUpOneThatIsBackSoon(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		standby := func(ctx context.Context) error {
+			if time.Since(began) < 5*time.Second {
+				return answers(connect.CodeUnavailable)(ctx)
+			}
+			return nil
+		}
+		_, err := Call(t.Context(), &Servers[server]{Clients: []server{frozen, standby}}, server.ask, new(int))
+		if took := time.Since(began); err != nil || took > 5*time.Second+pause {
+			t.Errorf("got %v after %v", err, took)
+		}
+	})
+}
+
 func TestACallWaitsOnlyForWhatItMust(t *testing.T) {
 	well, down := answers(0), answers(connect.CodeUnavailable)
 	for name, c := range map[string]struct {
@@ -37,6 +53,7 @@ func TestACallWaitsOnlyForWhatItMust(t *testing.T) {
 	}{
 		"one is frozen":      {[]server{frozen, well}, 0, slowToConnect, 0},
 		"two are frozen":     {[]server{frozen, frozen, well}, 0, 2 * slowToConnect, 0},
+		"all are frozen":     {[]server{frozen, frozen}, connect.CodeDeadlineExceeded, 2*CallTimeout + pause, 2*CallTimeout + pause},
 		"one is down":        {[]server{down, well}, 0, 0, 0},
 		"a refusal is final": {[]server{answers(connect.CodeNotFound), well}, connect.CodeNotFound, 0, 0},
 		"all are down":       {[]server{down, down}, connect.CodeUnavailable, time.Second, time.Second},

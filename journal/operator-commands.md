@@ -10,6 +10,10 @@ An operator types `sublet status` when something is broken, and what is broken m
 | ask the next as well after 150 ms (7ac39e5) | not timed; it is the same path as the row below | any read over 150 ms is made on every broker |
 | the same, but 1.5 s once the broker has connected (889d44e) | 0.30 to 0.33 s for one container, 0.25 to 0.41 s for a cordon, 1.05 to 1.08 s for `status` | none below 1.5 s |
 
+`sublet logs` and the scheduler's commands now share that race. `logs` then took 0.2 to 1.0 s, but 10.4 s for a container whose node
+was linked to the frozen broker: the others failed, and the race waited out the frozen one. Now they are asked again meanwhile,
+and it takes 4.5 to 5.2 s, which is how long the node needs to find another broker (16 reads in the demo, each way).
+
 `status` is the slow one because the broker that answers waits 800 ms for the frozen member before it says so.
 
 **Wrong guess.** I took a fixed 150 ms for harmless, since reads took about 25 ms in the demo. At 20,000 nodes a page of 10,000

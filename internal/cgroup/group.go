@@ -203,8 +203,10 @@ func children(dir string) []string {
 }
 
 // Processes returns the processes that g itself holds, as the CPU controller sees them.
-func (g Group) Processes() ([]int, error) {
-	text, err := readText(filepath.Join(g.Dirs[CPU], "cgroup.procs"))
+func (g Group) Processes() ([]int, error) { return readIDs(filepath.Join(g.Dirs[CPU], "cgroup.procs")) }
+
+func readIDs(path string) ([]int, error) {
+	text, err := readText(path)
 	if err != nil {
 		return nil, err
 	}
@@ -212,7 +214,7 @@ func (g Group) Processes() ([]int, error) {
 	for field := range strings.FieldsSeq(text) {
 		pid, err := strconv.Atoi(field)
 		if err != nil {
-			return nil, fmt.Errorf("%s: cgroup.procs: %w", g, err)
+			return nil, fmt.Errorf("%s: %w", path, err)
 		}
 		if pid > 0 { // One in another PID namespace reads as 0, which as a target would mean the caller.
 			pids = append(pids, pid)
@@ -220,6 +222,9 @@ func (g Group) Processes() ([]int, error) {
 	}
 	return pids, nil
 }
+
+// Threads lists the threads that share g's CPU.
+func (g Group) Threads() ([]int, error) { return readIDs(g.path(CPU, "tasks", "cgroup.threads")) }
 
 // Add moves a process, with all its threads, into g. On v2 the memory that it has stays charged where it was.
 // The kernel silently leaves a process that has begun to exit.

@@ -37,6 +37,14 @@ func QuotaFor(cpu grant.MilliCPU) Quota {
 	return Quota{max(leastQuota, int64(cpu)*longPeriod/int64(grant.Core)), longPeriod}
 }
 
+// CPU returns the limit that q sets, or zero for none.
+func (q Quota) CPU() grant.MilliCPU {
+	if q.Time == unlimited || q.Period <= 0 {
+		return 0
+	}
+	return grant.MilliCPU(q.Time * int64(grant.Core) / q.Period)
+}
+
 // SetQuota writes q. That also refills the quota, so don't write one that is there already.
 func (g Group) SetQuota(q Quota) error {
 	if g.V2 {
@@ -127,10 +135,7 @@ func (g Group) Limits() (grant.Resources, error) {
 	defer l.Close()
 	q, quotaErr := l.Quota()
 	memory, memoryErr := l.Memory()
-	var r grant.Resources
-	if q.Time != unlimited && q.Period > 0 {
-		r.CPU = grant.MilliCPU(q.Time * int64(grant.Core) / q.Period)
-	}
+	r := grant.Resources{CPU: q.CPU()}
 	if memory < unlimited/2 { // On v1 "no limit" is rounded down to a page.
 		r.Memory = memory
 	}

@@ -123,6 +123,7 @@ type Container struct {
 	Phase    Phase
 	Since    mono.Time     // When it entered Phase.
 	CPU      time.Duration // Used so far: the work that a kill would lose. Up to a second old.
+	Behind   time.Duration // How much less time at full speed than the others it may have had in the last minute.
 	Memory   grant.Bytes   // In use. Up to a second old while it is Live.
 	End      container.End // Final once it is Gone.
 }

@@ -39,11 +39,10 @@ func (q *squeeze) step(now mono.Time, containers []host.Container, speed float64
 	q.latest, q.grower = available, cmp.Or(r.grower, "no service")
 	ease(&q.available, available, r.span, 5)
 	const span = time.Minute - 3*host.Step
-	if q.odometer.advance(now, speed)-q.odometer.at(now.Add(-span)) >= owedAtLeast {
-		return
-	}
+	had := q.odometer.advance(now, speed) - q.odometer.at(now.Add(-span))
 	for i := range containers {
-		if k := &containers[i]; k.Phase < host.Dying && now.Sub(k.Started) >= span && !d.Evicting(k.ID) {
+		k := &containers[i]
+		if had-k.Behind.Seconds() < owedAtLeast && k.Phase < host.Dying && now.Sub(k.Started) >= span && !d.Evicting(k.ID) {
 			d.evict(k, container.ReclaimedCPU, fmt.Sprintf("services used %.1f of %.0f cores, and over the last minute "+
 				"had left batch under a third of its requests; %s grew most", r.used, r.capacity, q.grower), 0)
 		}

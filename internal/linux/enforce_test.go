@@ -7,6 +7,7 @@ import (
 	"errors"
 	"os"
 	"os/exec"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -149,6 +150,32 @@ func TestE4AServiceWithALowWeightStillWins(t *testing.T) {
 	if share := float64(service) / float64(service+batch); share < 0.95 {
 		t.Errorf("with no quota in the way, the service got %.2f of the core", share)
 	}
+}
+
+func TestSqueezedContainersShareTheQuotaByRequest(t *testing.T) {
+	r := open(t, newNode(t, 1))
+	ids := []container.ID{"a", "b", "c", "d", "e", "f"}
+	r.load("sleeper", 64*grant.MiB)
+	for _, id := range ids {
+		r.load(id, 64*grant.MiB, "spin")
+	}
+	r.with(func() { r.limits.CPU = 450 })
+	var before []host.Container
+	since := func() (each []time.Duration, all time.Duration) {
+		for i, c := range r.h.Containers()[1:] {
+			each, all = append(each, c.CPU-before[1+i].CPU), all+c.CPU-before[1+i].CPU
+		}
+		return each, all
+	}
+	r.with(func() { before = slices.Clone(r.h.Containers()) })
+	r.until("batch has run", func() bool { _, all := since(); return all > 4*time.Second })
+	r.with(func() {
+		if each, all := since(); slices.Min(each) < all/time.Duration(len(ids))/3 {
+			t.Errorf("six equal containers got %v", each)
+		} else {
+			t.Log(each, r.h.Containers()[1].Behind)
+		}
+	})
 }
 
 func TestV4ThreeKillsHaveThreeReasons(t *testing.T) {

@@ -127,7 +127,8 @@ func (e *enforcer) Enforce(l host.Limits) error {
 	e.restBefore = last.rest()
 	// Each victim takes a core outside the throttle, so those cores come out of batch's limit.
 	l.CPU -= grant.Core * grant.MilliCPU(e.table.Pace(now, int(max(1, e.gauge.capacity.CPU/coresForEachVictim)), short))
-	victims := grant.MilliCPU(e.table.Rush(now))
+	e.table.TakeTurns(now, e.throttle.binding(last.at, last.batchCPU))
+	victims := grant.MilliCPU(e.table.Hold(now))
 	cpu := min(e.gauge.capacity.CPU, max(l.CPU, victims*grant.Core))
 	priority := cgroup.Idle
 	if victims > 0 {

@@ -224,5 +224,5 @@ func (k *keeperShell) loop(node *keptNode, watch *os.File, sameSite func() bool)
 // standDown undoes what the keeper would otherwise leave in the agent's way.
 func (n *keptNode) standDown() {
 	n.alarm.set(0, 0)
-	n.table.EndRush()
+	n.table.LetGo()
 }

@@ -5,9 +5,12 @@ package linux
 import (
 	"cmp"
 	"sync/atomic"
+	"time"
 
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/cgroup"
+	"sublet.example/sublet/internal/host"
+	"sublet.example/sublet/mono"
 )
 
 // capSlack is how far above its use batch's memory cap stays while memory is on its way back.
@@ -24,8 +27,29 @@ type throttle struct {
 	memory   grant.Bytes
 	priority cgroup.Priority
 
+	// The last reading of batch's CPU counter, and the last at which batch had used most of its quota.
+	used            time.Duration
+	usedAt, boundAt mono.Time
+
 	lowering chan error // Non-nil while the memory cap is being lowered in the background.
 	lowerErr error      // Of the last lowering.
+}
+
+// binding takes a reading of batch's CPU counter, and returns the quota if batch has lately used most of it, or else zero.
+// The least quota does not count, since there is then nothing to share.
+func (t *throttle) binding(at mono.Time, used time.Duration) grant.MilliCPU {
+	const most, lately = 0.7, 2 * time.Second
+	quota := t.quota.CPU()
+	if span := at.Sub(t.usedAt); span >= host.Step/2 {
+		if quota > cgroup.LeastCPU && float64(used-t.used)/float64(span) >= most*quota.Cores() {
+			t.boundAt = at
+		}
+		t.used, t.usedAt = used, at
+	}
+	if t.boundAt == 0 || at.Sub(t.boundAt) >= lately {
+		return 0
+	}
+	return quota
 }
 
 // holdCPU sets batch's priority and quota.

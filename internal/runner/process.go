@@ -49,16 +49,21 @@ func findProcess(pid int, birth string) (*Process, error) {
 
 // birthOf returns a process's start time, in the kernel's words.
 func birthOf(pid int) (string, error) {
-	const startTime = 19 // Counted from the field after the name.
+	const startTime = 19
+	return statField(pid, startTime)
+}
+
+// statField returns a field of a process's or a thread's status, counted from the one after its name.
+func statField(pid, field int) (string, error) {
 	stat, err := os.ReadFile("/proc/" + strconv.Itoa(pid) + "/stat")
 	if err != nil {
 		return "", err
 	}
 	fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
-	if len(fields) <= startTime {
+	if len(fields) <= field {
 		return "", fmt.Errorf("/proc/%d/stat is too short", pid)
 	}
-	return string(fields[startTime]), nil
+	return string(fields[field]), nil
 }
 
 // Signal sends a signal, unless the process is gone.

@@ -116,7 +116,7 @@ func Open(cfg Config) (*Runner, error) {
 		return nil, err
 	}
 	r.logs.retireOthers()
-	r.EndRush()
+	r.LetGo()
 	r.sweep()
 	return r, nil
 }

@@ -28,8 +28,9 @@ type Table struct {
 	tasks []*task
 	byID  map[container.ID]*task
 	list  []host.Container // The same order as tasks, as of the last call of Containers.
-	// held lists the containers that Rush has slowed.
-	held map[*task]struct{}
+	// held lists the containers that Hold has slowed.
+	held  map[*task]struct{}
+	turns turns
 }
 
 func newTable(at Layout) Table {
@@ -53,8 +54,11 @@ func (b *Table) drop(t *task) {
 // Containers is [host.Enforcer.Containers].
 func (b *Table) Containers() []host.Container {
 	b.list = b.list[:0]
+	now := mono.Now()
 	for _, t := range b.tasks {
-		b.list = append(b.list, t.snapshot())
+		c := t.snapshot()
+		c.Behind = t.standing.behind(now)
+		b.list = append(b.list, c)
 	}
 	return b.list
 }
@@ -119,21 +123,19 @@ func (b *Table) Claim() (claim grant.Bytes, dying bool) {
 	return claim, dying
 }
 
-// Rush deals with victims that had begun to exit before they were killed. The kernel neither lists nor moves such a
-// process, and on a busy machine it would hold its memory for a minute. If there are any, Rush holds every other container to
-// the least CPU and returns their number; the caller must then lift the throttle on batch as a whole.
-func (b *Table) Rush(now mono.Time) (victims int) {
+// Hold keeps some containers to the least CPU: those that are sitting out a turn, or all but the victims that must be
+// rushed. Those had begun to exit before they were killed. The kernel neither lists nor moves such a process, and on a
+// busy machine it would hold its memory for a minute. Hold returns their number; if there are any, the caller must lift
+// the throttle on batch as a whole.
+func (b *Table) Hold(now mono.Time) (victims int) {
 	for _, t := range b.tasks {
 		if t.rushed(now) {
 			victims++
 		}
 	}
-	if victims == 0 && len(b.held) == 0 {
-		return 0
-	}
 	for _, t := range b.tasks {
 		_, held := b.held[t]
-		switch hold := victims > 0 && !t.rushed(now); {
+		switch hold := (victims > 0 || t.standing.out) && !t.rushed(now); {
 		case hold && !held && t.group.SetQuota(cgroup.QuotaFor(0)) == nil:
 			b.held[t] = struct{}{}
 		case !hold && held && (t.group.LiftQuota() == nil || !t.group.Exists()):
@@ -143,10 +145,11 @@ func (b *Table) Rush(now mono.Time) (victims int) {
 	return victims
 }
 
-// EndRush lets go of every container that Rush has held, in this process or in one that has died.
-func (b *Table) EndRush() {
+// LetGo lifts every hold, of this process or of one that has died.
+func (b *Table) LetGo() {
 	clear(b.held)
 	for _, t := range b.tasks {
+		t.standing = turn{}
 		_ = t.group.LiftQuota() // Its group may be gone.
 	}
 }

@@ -43,6 +43,8 @@ type task struct {
 	// turn, if it is set before doomed ends, holds the kill back until it is closed.
 	turn chan struct{}
 
+	standing turn
+
 	mu     sync.Mutex
 	state  host.Container
 	meter  *cgroup.Meter // Nil until the group is there, and once it is Gone.

@@ -16,6 +16,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -237,12 +238,18 @@ func (g Group) Add(pid int) error {
 	return nil
 }
 
+// moving lets one Drain at a time into the kernel, which takes them in turn anyway. So a move that is held up there
+// ties up one thread, however many wait.
+var moving sync.Mutex
+
 // Drain moves g's processes to the other group's share of the CPU. It waits no longer than the given time.
 func (g Group) Drain(to Group, within time.Duration) {
 	const passes = 4 // A process may fork while the others move.
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
+		moving.Lock()
+		defer moving.Unlock()
 		for range passes {
 			pids, _ := g.Processes() // A group that is gone has none.
 			for _, pid := range pids {

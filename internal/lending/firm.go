@@ -6,7 +6,7 @@ const (
 	crowdedPressure, firmGain = 0.1, 1.04
 	// A firm hold is given up when a probe comes this near its target, or with this much CPU pressure beyond the
 	// services' own.
-	firmStrain, firmPressure = 0.8, 0.4
+	firmStrain, firmPressure = 0.8, 0.55
 	// firmShare is the most of the idle cores that a firm hold gets. With none empty, the services' threads pile up on
 	// each other's cores.
 	firmShare = 0.96

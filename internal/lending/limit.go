@@ -120,7 +120,11 @@ func (l *limiter) heed(r *reading) {
 	} else if r.pressure < l.ownPressure {
 		ease(&l.ownPressure, r.pressure, r.span, 10)
 	}
-	alarmed := r.strain > alarmStrain || r.slowest == 0 && r.pressure-l.ownPressure > alarmPressure
+	pressure := r.pressure - l.ownPressure
+	if l.firmCores > 0 { // It shows more for the same latency: 20 to 33% beside a p99 of a third of the target.
+		pressure *= 2.0 / 3
+	}
+	alarmed := r.strain > alarmStrain || r.slowest == 0 && pressure > alarmPressure
 	if alarmed && r.batch > r.capacity/200 {
 		l.caution = min(r.capacity, l.caution+0.3*r.span*(1+l.caution))
 	} else {

@@ -90,6 +90,6 @@ func (q *squeeze) starved(now mono.Time, k *host.Container, speed float64) bool 
 	if age < grace || age >= time.Minute-time.Second {
 		return false
 	}
-	done := q.odometer.reading - q.odometer.at(k.Started)
+	done := q.odometer.reading - q.odometer.at(k.Started) - k.Behind.Seconds()
 	return done+ahead*speed < (age.Seconds()+ahead)/slowest && (age < grace+2*time.Second || done > (age.Seconds()-ahead)/3)
 }

@@ -126,17 +126,20 @@ func (e *enforcer) Enforce(l host.Limits) error {
 	short := last.node.Used > e.gauge.capacity.Memory-e.gauge.capacity.Memory/32 || last.rest() > e.restBefore+e.gauge.capacity.Memory/256 // Or soon will be.
 	e.restBefore = last.rest()
 	// Each victim takes a core outside the throttle, so those cores come out of batch's limit.
-	l.CPU -= grant.Core * grant.MilliCPU(e.table.Pace(now, int(max(1, e.gauge.capacity.CPU/coresForEachVictim)), short))
+	victims := grant.MilliCPU(e.table.Pace(now, int(max(1, e.gauge.capacity.CPU/coresForEachVictim)), short))
+	l.CPU -= victims * grant.Core
 	e.table.TakeTurns(now, e.throttle.binding(last.at, last.batchCPU))
-	victims := grant.MilliCPU(e.table.Hold(now))
-	cpu := min(e.gauge.capacity.CPU, max(l.CPU, victims*grant.Core))
+	rushed := grant.MilliCPU(e.table.Hold(now))
 	priority := cgroup.Idle
-	if victims > 0 {
+	switch {
+	// Moving a victim waits for every process that is forking or exiting. On a full machine one at idle priority takes
+	// seconds over that. The quota is then next to nothing, and alone protects the services.
+	case rushed > 0, victims > 0 && l.CPU < grant.Core/4:
 		priority = cgroup.Usual
-	} else if l.Firm {
+	case l.Firm:
 		priority = cgroup.Lowest
 	}
-	cpuErr := e.throttle.holdCPU(cpu, priority)
+	cpuErr := e.throttle.holdCPU(min(e.gauge.capacity.CPU, max(l.CPU, rushed*grant.Core)), priority)
 	claim, dying := e.table.Claim()
 	memoryErr := e.throttle.holdMemory(l.Memory, e.gauge.last.batch.Used, claim, dying)
 	if claim == 0 {

@@ -47,6 +47,7 @@ func KeeperMain(args []string) int {
 		return 2
 	}
 	runtime.GOMAXPROCS(2)
+	SpareThreads(12)
 	debug.SetGCPercent(25)
 	signal.Ignore(unix.SIGHUP, unix.SIGPIPE)
 	if err := Keep(*base, *transient); err != nil {

@@ -3,7 +3,7 @@
 package linux
 
 import (
-	"cmp"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -52,13 +52,27 @@ func (t *throttle) binding(at mono.Time, used time.Duration) grant.MilliCPU {
 	return quota
 }
 
-// holdCPU sets batch's priority and quota.
+// holdCPU sets batch's priority and quota. A higher priority comes only once its quota is in force.
 func (t *throttle) holdCPU(limit grant.MilliCPU, priority cgroup.Priority) error {
-	wrote, priorityErr := t.limiter.KeepPriority(priority)
-	if wrote && t.quota != (cgroup.Quota{}) && t.priority == priority {
+	if priority <= t.priority {
+		return errors.Join(t.holdPriority(priority), t.holdQuota(limit))
+	}
+	if err := t.holdQuota(limit); err != nil {
+		return errors.Join(err, t.holdPriority(cgroup.Idle))
+	}
+	return t.holdPriority(priority)
+}
+
+func (t *throttle) holdPriority(want cgroup.Priority) error {
+	wrote, err := t.limiter.KeepPriority(want)
+	if wrote && t.quota != (cgroup.Quota{}) && t.priority == want {
 		t.repairs.Add(1)
 	}
-	t.priority = priority
+	t.priority = want
+	return err
+}
+
+func (t *throttle) holdQuota(limit grant.MilliCPU) error {
 	want := cgroup.QuotaFor(limit)
 	is, err := t.limiter.Quota()
 	if err == nil && t.quota != (cgroup.Quota{}) && is != t.quota {
@@ -70,7 +84,7 @@ func (t *throttle) holdCPU(limit grant.MilliCPU, priority cgroup.Priority) error
 	if t.quota = want; err != nil {
 		t.quota = cgroup.Quota{}
 	}
-	return cmp.Or(priorityErr, err)
+	return err
 }
 
 // holdMemory moves batch's cap toward want, without ever making the kernel choose a victim: while batch holds more

@@ -78,6 +78,7 @@ func (s *Settings) survey(o Options, readOnly bool) (v survey, err error) {
 func StaySmall() {
 	runtime.GOMAXPROCS(min(runtime.NumCPU(), 4))
 	debug.SetGCPercent(50)
+	linux.SpareThreads(32)
 }
 
 // Run lends the node until ctx ends. Its containers then run on, under the keeper.

@@ -123,7 +123,7 @@ type Container struct {
 	Phase    Phase
 	Since    mono.Time     // When it entered Phase.
 	CPU      time.Duration // Used so far: the work that a kill would lose. Up to a second old.
-	Behind   time.Duration // How much less time at full speed than the others it may have had in the last minute.
+	Denied   time.Duration // The time at full speed that it wanted and did not get in the last minute, where that is known.
 	Memory   grant.Bytes   // In use. Up to a second old while it is Live.
 	End      container.End // Final once it is Gone.
 }

@@ -195,6 +195,20 @@ func checkThird(t *testing.T, seed uint64, n *node, speeds []float64) {
 	}
 }
 
+func TestAContainerThatTheKernelStarvesIsEvictedAlone(t *testing.T) {
+	n := warmNode()
+	n.fill(4)
+	n.run(time.Minute)
+	n.Find("c2").Denied = 39 * time.Second
+	if n.run(time.Second); len(n.Kills) != 0 {
+		t.Fatalf("killed %v, which had over a third", n.Kills)
+	}
+	n.Find("c2").Denied = 39800 * time.Millisecond
+	if n.run(host.Step); len(n.Kills) != 1 || n.Kills[0] != "c2" {
+		t.Errorf("killed %v", n.Kills)
+	}
+}
+
 func TestALastingSurgeKillsTheYoungAndKeepsTheOld(t *testing.T) {
 	n := warmNode()
 	n.fill(17)

@@ -42,7 +42,7 @@ func (q *squeeze) step(now mono.Time, containers []host.Container, speed float64
 	had := q.odometer.advance(now, speed) - q.odometer.at(now.Add(-span))
 	for i := range containers {
 		k := &containers[i]
-		if had-k.Behind.Seconds() < owedAtLeast && k.Phase < host.Dying && now.Sub(k.Started) >= span && !d.Evicting(k.ID) {
+		if min(had, (span-k.Denied).Seconds()) < owedAtLeast && k.Phase < host.Dying && now.Sub(k.Started) >= span && !d.Evicting(k.ID) {
 			d.evict(k, container.ReclaimedCPU, fmt.Sprintf("services used %.1f of %.0f cores, and over the last minute "+
 				"had left batch under a third of its requests; %s grew most", r.used, r.capacity, q.grower), 0)
 		}
@@ -90,6 +90,6 @@ func (q *squeeze) starved(now mono.Time, k *host.Container, speed float64) bool 
 	if age < grace || age >= time.Minute-time.Second {
 		return false
 	}
-	done := q.odometer.reading - q.odometer.at(k.Started) - k.Behind.Seconds()
+	done := min(q.odometer.reading-q.odometer.at(k.Started), (age - k.Denied).Seconds())
 	return done+ahead*speed < (age.Seconds()+ahead)/slowest && (age < grace+2*time.Second || done > (age.Seconds()-ahead)/3)
 }

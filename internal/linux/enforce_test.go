@@ -172,8 +172,9 @@ func TestSqueezedContainersShareTheQuotaByRequest(t *testing.T) {
 	r.with(func() {
 		if each, all := since(); slices.Min(each) < all/time.Duration(len(ids))/3 {
 			t.Errorf("six equal containers got %v", each)
-		} else {
-			t.Log(each, r.h.Containers()[1].Behind)
+		}
+		if sleeper, spinner := r.h.Containers()[0], r.h.Containers()[1]; spinner.Denied < 2*time.Second || sleeper.Denied > spinner.Denied/2 {
+			t.Errorf("a sleeper was denied %v, and a spinner %v", sleeper.Denied, spinner.Denied)
 		}
 	})
 }

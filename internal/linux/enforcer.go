@@ -128,7 +128,7 @@ func (e *enforcer) Enforce(l host.Limits) error {
 	// Each victim takes a core outside the throttle, so those cores come out of batch's limit.
 	victims := grant.MilliCPU(e.table.Pace(now, int(max(1, e.gauge.capacity.CPU/coresForEachVictim)), short))
 	l.CPU -= victims * grant.Core
-	e.table.TakeTurns(now, e.throttle.binding(last.at, last.batchCPU))
+	e.table.TakeTurns(now, e.throttle.scarce(*last))
 	rushed := grant.MilliCPU(e.table.Hold(now))
 	priority := cgroup.Idle
 	switch {

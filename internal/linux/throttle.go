@@ -27,26 +27,24 @@ type throttle struct {
 	memory   grant.Bytes
 	priority cgroup.Priority
 
-	// The last reading of batch's CPU counter, and the last at which batch had used most of its quota.
-	used            time.Duration
-	usedAt, boundAt mono.Time
+	before   totals // As scarce last saw them.
+	scarceAt mono.Time
 
 	lowering chan error // Non-nil while the memory cap is being lowered in the background.
 	lowerErr error      // Of the last lowering.
 }
 
-// binding takes a reading of batch's CPU counter, and returns the quota if batch has lately used most of it, or else zero.
-// The least quota does not count, since there is then nothing to share.
-func (t *throttle) binding(at mono.Time, used time.Duration) grant.MilliCPU {
-	const most, lately = 0.7, 2 * time.Second
+// scarce returns the quota if batch has lately used most of it, or waited for cores. Otherwise it returns zero.
+func (t *throttle) scarce(now totals) grant.MilliCPU {
+	const most, waiting, lately = 0.7, 0.3, 2 * time.Second
 	quota := t.quota.CPU()
-	if span := at.Sub(t.usedAt); span >= host.Step/2 {
-		if quota > cgroup.LeastCPU && float64(used-t.used)/float64(span) >= most*quota.Cores() {
-			t.boundAt = at
+	if span := float64(now.at.Sub(t.before.at)); span >= float64(host.Step/2) {
+		if float64(now.batchCPU-t.before.batchCPU) >= most*quota.Cores()*span || float64(now.batchStalled-t.before.batchStalled) >= waiting*span {
+			t.scarceAt = now.at
 		}
-		t.used, t.usedAt = used, at
+		t.before = now
 	}
-	if t.boundAt == 0 || at.Sub(t.boundAt) >= lately {
+	if now.at.Sub(t.scarceAt) >= lately {
 		return 0
 	}
 	return quota

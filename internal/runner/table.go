@@ -57,7 +57,7 @@ func (b *Table) Containers() []host.Container {
 	now := mono.Now()
 	for _, t := range b.tasks {
 		c := t.snapshot()
-		c.Behind = t.standing.behind(now)
+		c.Denied = t.denial.lastMinute(now)
 		b.list = append(b.list, c)
 	}
 	return b.list

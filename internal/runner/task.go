@@ -43,7 +43,9 @@ type task struct {
 	// turn, if it is set before doomed ends, holds the kill back until it is closed.
 	turn chan struct{}
 
+	// Only the Table's caller touches these.
 	standing turn
+	denial   denial
 
 	mu     sync.Mutex
 	state  host.Container

@@ -1,0 +1,35 @@
+//go:build linux
+
+package runner
+
+import (
+	"testing"
+	"time"
+
+	"sublet.example/sublet/internal/host"
+	"sublet.example/sublet/mono"
+)
+
+func TestDenialCoversTheLastMinuteExactly(t *testing.T) {
+	var d denial
+	now := mono.Time(3 * time.Second) // Soon after a boot.
+	for _, phase := range []struct {
+		lasts time.Duration
+		share float64
+		want  time.Duration
+	}{
+		{20 * time.Second, 0.5, 10 * time.Second},
+		{50500 * time.Millisecond, 0.2, 14850 * time.Millisecond},
+		{30 * time.Second, 0, 6 * time.Second},
+		{time.Hour, 0, 0},
+	} {
+		for range phase.lasts / host.Step {
+			if now = now.Add(host.Step); phase.share > 0 {
+				d.add(now, phase.share*host.Step.Seconds())
+			}
+		}
+		if got := d.lastMinute(now); (got - phase.want).Abs() > host.Step {
+			t.Errorf("after %v at %.1f: %v, want %v", phase.lasts, phase.share, got, phase.want)
+		}
+	}
+}

@@ -14,9 +14,9 @@ const (
 	allowance = 0.046
 	// jumpShare is the change in idle CPU, as a share of the machine, that is followed at once.
 	jumpShare = 0.06
-	// stretchNow is the most that new work is slowed by what is already there. A little keeps the node full through
-	// noise; more only adds to the work in hand when a surge comes.
-	stretchNow = 1.07
+	// holeShare is how much more than batch can use is offered, in containers of the size that the node holds. It keeps
+	// the cores busy while room gathers for a large one. More only adds to the work in hand when a surge comes.
+	holeShare = 0.8
 	// rampAhead is the seconds of a sustained rise that the offer gives up in advance.
 	rampAhead = 60
 )
@@ -62,7 +62,8 @@ func (o *cpuOffer) step(now mono.Time, r *reading, d *estimate, filled float64) 
 func (o *cpuOffer) eachSecond(now mono.Time, m *second, b batch, h *habits, dipping bool) {
 	step := grain(m.capacity / 32)
 	want := max(o.level-rampAhead*h.ramp.rate, min(o.level, 2*step))
-	ceiling := min(stretchNow*max(h.availableNow, m.available)+step/2, h.cpuCeiling(now, m.capacity, b), o.affordable(m))
+	hole := holeShare * max(0, b.size.cpu-step)
+	ceiling := min(max(h.availableNow, m.available)+step/2+hole, h.cpuCeiling(now, m.capacity, b), o.affordable(m))
 	if dipping {
 		ceiling = min(ceiling, m.available+step/4)
 	}

@@ -11,7 +11,7 @@ import (
 const (
 	// Kills are first considered once the speed that would keep the promise reaches patience, or it would be past
 	// saving in closing seconds. Until then, containers that end by themselves may make them needless.
-	patience = 0.38
+	patience = 0.37
 	closing  = 6
 	// killFee is what a kill costs beyond its victim's work, in core-seconds.
 	killFee = 30

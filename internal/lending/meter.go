@@ -65,7 +65,7 @@ func (m *meter) read(s *host.Sample) (*reading, bool) {
 	rate := func(now, before time.Duration) float64 { return float64(max(0, now-before)) / float64(elapsed) }
 	r := reading{span: span, capacity: s.Capacity.CPU.Cores(), used: rate(s.OtherCPU, m.other), batch: rate(s.BatchCPU, m.batch)}
 	r.batchPressure, m.batchStalled = rate(s.BatchStalled, m.batchStalled), s.BatchStalled
-	grown := math.Inf(-1)
+	grown, queue := math.Inf(-1), sharedQueue{slack: math.Inf(1)}
 	for i := range s.Services {
 		v, k := &s.Services[i], &m.replicas[i]
 		if fresh && k.seenAt != s.At && v.CPU >= k.cpu {
@@ -87,10 +87,32 @@ func (m *meter) read(s *host.Sample) (*reading, bool) {
 				k.floor = strain
 			}
 			r.strain, r.slowest = max(r.strain, strain), max(r.slowest, k.floor)
+			queue.add(k.rate, k.floor*v.P99Target.Seconds(), v.P99Target.Seconds())
 		}
 	}
+	r.slowest = max(r.slowest, queue.strain())
 	m.at, m.other, m.batch, m.last = s.At, s.OtherCPU, s.BatchCPU, r
 	return &m.last, fresh
+}
+
+// sharedQueue sums up the probed services. They wait for the same cores, so the one with the least time to spare may
+// wait behind another's longer requests.
+type sharedQueue struct {
+	cores, requests float64
+	slack           float64 // The least seconds that any request has for waiting.
+}
+
+func (q *sharedQueue) add(cores, work, target float64) {
+	q.cores, q.requests, q.slack = q.cores+cores, q.requests+cores/work, min(q.slack, max(0, target-work))
+}
+
+// strain returns the mean request's work as a share of the tightest target that it might have.
+func (q *sharedQueue) strain() float64 {
+	if q.requests == 0 {
+		return 0
+	}
+	work := q.cores / q.requests
+	return work / (work + q.slack)
 }
 
 // match lines replicas up with the sample's services. No rate is ever taken across a change of instance.

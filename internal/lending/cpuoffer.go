@@ -28,6 +28,7 @@ type cpuOffer struct {
 
 	fast, level float64 // The idle CPU, over the last moment and over the last seconds.
 	scatter     float64 // The mean gap between the two.
+	hole        float64 // See holeShare. It shrinks only when the load lowers the offer, so an exit alone never does.
 	fellAt      mono.Time
 	begun       bool
 
@@ -40,7 +41,7 @@ func (o *cpuOffer) step(now mono.Time, r *reading, d *estimate, filled float64) 
 	inflation := d.burden() * filled
 	idle := r.capacity - d.demand - max(0, inflation-maxInflation*r.capacity) - r.unproven.cpu
 	if !o.begun {
-		o.fast, o.level, o.begun = idle, idle, true
+		o.fast, o.level, o.hole, o.begun = idle, idle, maxInflation*r.capacity, true
 	}
 	before := o.fast
 	ease(&o.fast, idle, r.span, 0.1)
@@ -63,7 +64,8 @@ func (o *cpuOffer) eachSecond(now mono.Time, m *second, b batch, h *habits, dipp
 	step := grain(m.capacity / 32)
 	want := max(o.level-rampAhead*h.ramp.rate, min(o.level, 2*step))
 	hole := holeShare * max(0, b.size.cpu-step)
-	ceiling := min(max(h.availableNow, m.available)+step/2+hole, h.cpuCeiling(now, m.capacity, b), o.affordable(m))
+	o.hole = max(o.hole, hole)
+	ceiling := min(max(h.availableNow, m.available)+step/2+o.hole, h.cpuCeiling(now, m.capacity, b), o.affordable(m))
 	if dipping {
 		ceiling = min(ceiling, m.available+step/4)
 	}
@@ -71,7 +73,7 @@ func (o *cpuOffer) eachSecond(now mono.Time, m *second, b batch, h *habits, dipp
 	next, band := o.offer, 0.8*step+o.scatter/2
 	switch {
 	case o.offer > ceiling+step/4, want < o.offer-band:
-		next, o.fellAt = floorTo(min(want+step/2, ceiling), step), now
+		next, o.fellAt, o.hole = floorTo(min(want+step/2, ceiling), step), now, hole
 	case want > o.offer+band && now.Sub(o.fellAt) > time.Second/2:
 		next = max(o.offer, floorTo(min(want+step/2, ceiling-step/4), step))
 	}

@@ -15,6 +15,8 @@ const (
 	closing  = 6
 	// killFee is what a kill costs beyond its victim's work, in core-seconds.
 	killFee = 30
+	// longestRound is the most seconds that one round of victims may take to go.
+	longestRound = 1.5
 )
 
 // crunch is a node whose containers are too slow for each to get a third of every minute. Killing some speeds up the
@@ -48,6 +50,20 @@ func (c *crunch) victims(hope, hazard float64) []int {
 			return nil
 		}
 	}
+	return c.paced(victims)
+}
+
+// paced returns the first of the victims, as many as can go in about a second. Victims that share too few cores all
+// go at the same late moment, and until then their memory stays allocated, whatever the services take meanwhile.
+func (c *crunch) paced(victims []int) []int {
+	var memory grant.Bytes
+	for n, i := range victims {
+		if k := &c.containers[i]; k.Phase == host.Live {
+			if memory += k.Request.Memory; memory > k.Request.Memory && KillTime(memory).Seconds() > longestRound*(victimCores(0)+c.cores) {
+				return victims[:n]
+			}
+		}
+	}
 	return victims
 }
 
@@ -57,11 +73,12 @@ func (c *crunch) needed(wait int) (need float64) {
 	var had float64
 	late := float64(wait) + cpuNotice.Seconds()
 	for past := range min(int(c.oldest/time.Second)+2, minuteLen) {
-		switch left := float64(minuteLen - past); {
+		left := float64(minuteLen - past)
+		switch after := left - late; {
 		case had+left < owedAtLeast:
-		case left > late && had+c.speed*late+left-late >= owedAtLeast:
+		case after > 0 && had+c.speed*late+after >= owedAtLeast:
 			owed := owedAtLeast + (owedPlanned-owedAtLeast)*min(1, left/(2*closing))
-			need = max(need, min(1, (owed-had-c.speed*late)/(left-late)))
+			need = max(need, min(1, (owed-had-c.speed*late)/after))
 		case wait > 0 && had+c.speed*left < owedAtLeast:
 			return math.Inf(1)
 		}

@@ -12,7 +12,7 @@ const (
 	// longestDip is the most seconds that a dip can last and still be ridden out.
 	longestDip = 48
 	// usualWait is the seconds that are left of a dip that passes, by the time that it has become a threat.
-	usualWait = 7
+	usualWait = 5
 )
 
 // dips learns whether a node's deep dips in idle CPU pass by themselves, as spikes do, or last, as a surge does.

@@ -2,6 +2,7 @@ package lending
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -106,5 +107,32 @@ func TestAContainerThatCrawlsFromItsStartIsGoneIn10s(t *testing.T) {
 	}
 	if n.Find("late").Phase == host.Live {
 		t.Errorf("it lives on, with %v done", n.Find("late").CPU)
+	}
+}
+
+func TestVictimsOfASqueezeGoAFewAtATime(t *testing.T) {
+	n := holding(6, 6, 6, 6, 6, 6, 6, 6, 6, 6, 6, 6)
+	n.FreeTime = host.Step
+	n.run(time.Minute)
+	n.Use.CPU = 31 * grant.Core
+	for range 60 {
+		before := len(n.Kills)
+		if n.run(time.Second); len(n.Kills) > before+3 {
+			t.Fatalf("killed %v at once, with one core between them", n.Kills[before:])
+		}
+	}
+	if len(n.Kills) < 9 || n.Find("c0").Phase != host.Live {
+		t.Errorf("killed %v", n.Kills)
+	}
+}
+
+func TestTheMarginCoversAWaitBehindANeighboursLongerRequests(t *testing.T) {
+	q := sharedQueue{slack: math.Inf(1)}
+	q.add(3, 0.002, 0.030)
+	if alone := q.strain(); math.Abs(alone-2.0/30) > 1e-9 {
+		t.Errorf("alone, its strain is %.3f", alone)
+	}
+	if q.add(22, 0.005, 0.060); q.strain() < 0.12 {
+		t.Errorf("beside a busy neighbour it is %.3f, and the neighbour's own 0.083", q.strain())
 	}
 }

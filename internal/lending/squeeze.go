@@ -20,7 +20,7 @@ const (
 	// A young container is killed before it is slowest times slower than it asked to be. In a dip that should pass it is
 	// spared, if batch's cores over the last minute have been this healthy a share of its requests.
 	slowest = 2.9
-	healthy = 0.55
+	healthy = 0.4
 )
 
 // squeeze decides when slowing batch down is no longer enough.

@@ -17,6 +17,8 @@ const (
 	// holeShare is how much more than batch can use is offered, in containers of the size that the node holds. It keeps
 	// the cores busy while room gathers for a large one. More only adds to the work in hand when a surge comes.
 	holeShare = 0.8
+	// usualHole is the same on an empty node, as a share of what batch can use.
+	usualHole = 0.07
 	// rampAhead is the seconds of a sustained rise that the offer gives up in advance.
 	rampAhead = 60
 )
@@ -41,7 +43,7 @@ func (o *cpuOffer) step(now mono.Time, r *reading, d *estimate, filled float64) 
 	inflation := d.burden() * filled
 	idle := r.capacity - d.demand - max(0, inflation-maxInflation*r.capacity) - r.unproven.cpu
 	if !o.begun {
-		o.fast, o.level, o.hole, o.begun = idle, idle, maxInflation*r.capacity, true
+		o.fast, o.level, o.begun = idle, idle, true
 	}
 	before := o.fast
 	ease(&o.fast, idle, r.span, 0.1)
@@ -64,6 +66,9 @@ func (o *cpuOffer) eachSecond(now mono.Time, m *second, b batch, h *habits, dipp
 	step := grain(m.capacity / 32)
 	want := max(o.level-rampAhead*h.ramp.rate, min(o.level, 2*step))
 	hole := holeShare * max(0, b.size.cpu-step)
+	if b.held.cpu == 0 {
+		hole = usualHole * m.available
+	}
 	o.hole = max(o.hole, hole)
 	ceiling := min(max(h.availableNow, m.available)+step/2+o.hole, h.cpuCeiling(now, m.capacity, b), o.affordable(m))
 	if dipping {

@@ -22,7 +22,8 @@ type lender struct {
 	memory   memoryOffer
 	habits   habits
 	forecast forecast
-	second   second // So far.
+	second   second  // So far.
+	dying    float64 // The most containers that were dying at once in this step.
 }
 
 // New is the default Maker.
@@ -58,6 +59,7 @@ func (p *lender) Decide(s *host.Sample, containers []host.Container, d *Decision
 	d.Usage.Reserve.Memory = memoryReserve(s.Capacity.Memory)
 	room := p.guard.Guard(s, containers, d.Usage.Reserve.Memory, d)
 	p.habits.countExits(s.At, containers)
+	p.countDying(containers)
 	r, fresh := p.meter.read(s)
 	room -= bytes(r.unproven.memory)
 	if fresh {
@@ -71,10 +73,22 @@ func (p *lender) Decide(s *host.Sample, containers []host.Container, d *Decision
 	d.Offer = grant.Resources{CPU: milli(p.cpu.offer), Memory: p.memory.step(room)}
 }
 
+// countDying notes containers that take batch's CPU to give their memory back. A small one comes and goes between steps.
+func (p *lender) countDying(containers []host.Container) {
+	var n float64
+	for i := range containers {
+		if k := &containers[i]; k.Phase == host.Dying || k.Phase == host.Gone && k.Since > p.meter.at {
+			n++
+		}
+	}
+	p.dying = max(p.dying, n)
+}
+
 func (p *lender) eachStep(now mono.Time, containers []host.Container, r *reading, b batch, d *Decision) {
 	p.estimate.add(r, min(p.limiter.limit, b.held.cpu))
 	room := p.estimate.room()
-	speed := fill(max(0, p.allowed(r, b.held.cpu+b.dying)-b.dying), b.held.cpu)
+	speed := fill(max(0, p.allowed(r, b.held.cpu+p.dying)-p.dying), b.held.cpu)
+	p.dying = b.dying
 	limit, available := p.limiter.next(r, &p.estimate, b)
 	p.squeeze.step(now, containers, speed, r, available, d)
 	p.cpu.step(now, r, &p.estimate, min(available, b.held.cpu))

@@ -3,6 +3,7 @@
 package linux_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -12,13 +13,16 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	oci "github.com/opencontainers/image-spec/specs-go/v1"
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/host"
 	"sublet.example/sublet/internal/linux/linuxtest"
+	"sublet.example/sublet/internal/runner"
 	"sublet.example/sublet/internal/runner/image"
 )
 
@@ -143,4 +147,30 @@ func TestContainerdGoingAwayDuringAPullIsTheNodesFault(t *testing.T) {
 	if end := r.end("a"); end.Reason != container.NodeFault {
 		t.Errorf("got %+v", end)
 	}
+}
+
+// slowImages has no image, and takes a while to say so.
+type slowImages struct{ answered atomic.Bool }
+
+func (*slowImages) Allow(string) error                          { return nil }
+func (*slowImages) Release(context.Context, container.ID) error { return nil }
+
+func (s *slowImages) Prepare(context.Context, container.ID, string, *container.Login) (*runner.Image, error) {
+	time.Sleep(time.Second)
+	s.answered.Store(true)
+	return nil, errors.New("no such image")
+}
+
+func TestAnAgentThatStopsFinishesTheStartsThatItHasAdmitted(t *testing.T) {
+	n, images := newNode(t, 1), new(slowImages)
+	n.Containers.Access.Images = images
+	r := open(t, n)
+	r.start("a", &container.Spec{Image: "registry.test/job:1", Request: shell("").Request})
+	if r.leave(); !images.answered.Load() {
+		t.Error("the agent would have exited in the middle of the start")
+	}
+	linuxtest.Eventually(t, "it is cleaned up after", func() bool {
+		left, _ := os.ReadDir(filepath.Join(n.StateDir, "scratch"))
+		return len(left) == 0
+	})
 }

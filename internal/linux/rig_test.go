@@ -25,8 +25,9 @@ func TestMain(m *testing.M) { linuxtest.Main(m, nil) }
 // rig steps a real Host as an agent would, but leaves the decisions to the test.
 type rig struct {
 	*linuxtest.Node
-	t    testing.TB
-	stop func()
+	t     testing.TB
+	stop  func() // Kills the containers, and leaves.
+	leave func() // Closes the Host, as an agent that exits does.
 
 	mu     sync.Mutex
 	h      *linux.Host
@@ -65,17 +66,25 @@ func open(t testing.TB, n *linuxtest.Node, rules ...linux.Rule) *rig {
 			}
 		}
 	}()
-	r.stop = sync.OnceFunc(func() {
-		for _, c := range r.containers() {
-			r.kill(c.ID, container.Stopped)
-			r.end(c.ID)
-		}
+	var left bool
+	r.leave = sync.OnceFunc(func() {
+		left = true
 		close(quit)
 		<-done
 		if err := r.h.Close(); err != nil {
 			t.Error(err)
 		}
 	})
+	r.stop = func() {
+		if left {
+			return
+		}
+		for _, c := range r.containers() {
+			r.kill(c.ID, container.Stopped)
+			r.end(c.ID)
+		}
+		r.leave()
+	}
 	t.Cleanup(r.stop)
 	return r
 }

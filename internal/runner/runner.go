@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -83,6 +84,7 @@ type Runner struct {
 	// starts or ends from queueing ahead of it, with a thread each.
 	starts, removals turnstile
 	work             sync.WaitGroup // Removals under way.
+	starting         sync.WaitGroup // Containers that would not outlive this process yet.
 	// There are two, so that bare commands go on while containerd is down.
 	commandRest, imageRest rest
 }
@@ -218,12 +220,14 @@ func (r *Runner) supervise(t *task, log *logFile, rest *rest, start func() (*Pro
 	r.add(t)
 	r.tidied[t] = tidied
 	r.scratch.watch(t)
+	r.starting.Add(1)
 	go func() {
 		defer close(tidied)
 		waiter, oom, err := start()
 		if err != nil {
 			t.kill(failedStart(err.Error()))
 		}
+		r.starting.Done()
 		t.await(r.at, waiter)
 		end := t.settle(oom)
 		rest.note(end)
@@ -327,9 +331,26 @@ func (r *Runner) ReadLog(id container.ID, offset int64) (link.LogChunk, error) {
 	return r.logs.read(id, offset)
 }
 
+// startsWithin is how long Close waits for the starts under way. It is inside the shortest hold of a lease.
+const startsWithin = 5 * time.Second
+
+// awaitStarts lets admitted containers get far enough for the next agent to adopt them. It would report them lost.
+func (r *Runner) awaitStarts() {
+	done := make(chan struct{})
+	go func() {
+		r.starting.Wait()
+		close(done)
+	}()
+	select {
+	case <-done:
+	case <-time.After(startsWithin):
+	}
+}
+
 // Close waits until the containers that are Gone are cleaned up after, and reports whether no other is left.
 // Any other runs on, and this process goes on watching it, so the process must exit before another Runner opens.
 func (r *Runner) Close() (empty bool) {
+	r.awaitStarts()
 	empty = true
 	for t, tidied := range r.tidied {
 		if t.snapshot().Phase == host.Gone {

@@ -85,12 +85,12 @@ func (r *Runner) letGo(t *task, log *logFile, p *plan) (*Process, *cgroup.OOMWat
 	t.waiter = t.record.PID
 	wanted := t.state.Phase == host.Live
 	t.mu.Unlock()
-	go func() { // A throttled launcher may be slow to read.
+	r.starting.Go(func() { // A throttled launcher may be slow to read.
 		defer gate.Close()
 		if wanted {
 			_ = json.NewEncoder(gate).Encode(p) // A launcher that gets less than all of it says so.
 		}
-	}()
+	})
 	return waiter, oom, nil
 }
 

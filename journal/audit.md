@@ -34,7 +34,7 @@ is unknown. The rig now logs how each process ends, and gives each its own proce
 
 ## What was wrong with Sublet
 
-No run broke one of the four promises. These were found, and have been fixed:
+No run of the first 22 checks broke one of the four promises. These were found, and have been fixed:
 
 - A node that lost its disk killed its containers as `drained`, a reason that the API gave only to an operator's action. A start on that disk ended
   as `failed_to_start`, which fails a task for good. Both are now `node_fault`, which counts as disrupted.
@@ -44,29 +44,88 @@ No run broke one of the four promises. These were found, and have been fixed:
 The design's "2 s and 8 s" leave out heartbeats that the network holds up, and its 2 s for memory leaves out very large containers.
 `docs/promises.md` states both. The review of the checker is in [checker-changes.md](checker-changes.md).
 
-## Promises that no check of the audit covers
+## The second reading
 
-A second reader drew the list up afresh from the design and the manual, and held it against the 22 checks. Each of the four
-promises has its checks. These parts have none, so a pass says nothing about them:
+The list of promises was drawn up afresh from the design and the manual, and held against the first 22 checks. Sixteen groups had none.
+Those whose breach loses data or gives a wrong answer came first. That made 21 more checks, in four more suites.
+
+| Question | Chosen | Set aside |
+| --- | --- | --- |
+| One long run, or several | Suites, each with the checks that it must prove. Every other check is run too, and may break | One deck takes half an hour, and a restore in it would excuse nearly everything before it |
+| A restore | The old checks judge the new cluster alone. Five look across the restore | An exception in each check |
+| A full disk | A `tmpfs` that is shrunk and filled | A limit on file size also silences the log, where the reason must be |
+| A damaged disk | One letter of a container's id is changed, so that only a checksum can tell | Random bytes mostly hit free pages, or break the file's structure |
+| Other programs on a squeezed node's core | The node's cgroup outweighs them | Subtracting their use leaves no case on a busy machine |
+
+Each check has a tale that makes it fire. To test the rig too, nine bugs were planted in the product at once, and the suites were run. All were caught:
+
+| Planted | Caught by |
+| --- | --- |
+| A starting member makes do with one answer | `starting-member-waits`, and the real losses that followed: 3 ids started twice, and 57 containers lost |
+| The log's checksum is ignored | `bad-disk-stops-member` |
+| Deadlines are 3 s late | `deadline-met` |
+| A viewer may throw the stop switch | `roles-kept` |
+| The keeper allows half a core | `keeper-holds-batch` |
+| The highest priority dies first | `lowest-priority-first` |
+| A restored ledger takes the former cluster's cursors | `started-once` (33 ids), `former-cluster-refused` |
+| The scheduler forgets one key in seven | `one-task-a-key` |
+| It runs a failed task again | `one-container-a-task` |
+
+### What it found in Sublet
+
+Both are faults that only a real kernel shows. The simulator had passed both, and so had the product's checker.
+
+**Containers starved in a squeeze** (`squeeze`, seed 14). Sixteen got under a third of their request for over a minute, the worst 0.02, and were left running,
+beside others that got 1.5. The agent counted the speed that batch as a whole was allowed, and trusted the kernel to share it by weight. It doesn't, under
+a quota with a short period, once there are more runnable threads than cores. Plain shell loops of equal weight show it, on Linux 7.3:
+
+| Cores | Loops | The parent's quota, and period | Thousandths of a core that the loops got |
+| --- | --- | --- | --- |
+| 1 | 6 | None | 166 each |
+| 1 | 6 | 0.25, 10 ms | 117, 99, 31, 2, 0, 0 |
+| 1 | 6 | 0.25, 100 ms | 45 to 31 |
+| 8 | 8 | 2.8, 10 ms | 445 to 302 |
+| 8 | 32 | 2.8, 10 ms | 335 to 0 |
+
+Containers now take turns (5fad3e1), and each is judged by its own counter (ab3a694).
+
+**Agent and keeper stood still for 4.3 s**, while a service spun and grew, and `restore-memory` fired. Of 34 short runs, on a machine at a load of 70 to 100, two broke that and one `restore-cpu`.
+Kernel stacks showed why. A new container joined the `cpu` hierarchy first, and so had idle priority when it joined the next. There it was
+preempted, holding the kernel's one lock on all cgroups. The agent's `mkdir` waited for that lock, and every `open` in that folder waited behind it.
+
+| In 16 short runs | Seconds in which a thread of an agent or keeper had waited over 0.6 s | Runs that broke a promise |
+| --- | --- | --- |
+| Before | 62 | 2 |
+| With spare threads (4e20333) | 28 | 0 |
+| Instead, joining `cpu` last | 9, of which 5 for the lock on mounts | 0 |
+
+Also, a kill for CPU does not go by priority when a container can't get its third. The API had said, flatly, that lower is reclaimed first.
+
+### What was wrong with the new checks
+
+| Seen | Cause | Change |
+| --- | --- | --- |
+| A container ran 10.2 s after `agent off` (`operations`, seed 13) | The manual bounds the notice, not the time from the command | The notice is judged itself, and must begin within 1 s. The same record holds |
+| 179 brief tasks had not run (`tasks`, seed 13) | Two nodes were too few for the load. The queue was still shrinking when the submitter gave up, and no promise gives it a deadline | It waits while the queue shrinks. The same seed and load then held |
+| Drained with no notice | The container had already said that it would exit | It is owed none |
+| A lower priority ran on | The kill was for CPU, as above | Only kills for memory are judged |
+| A rolled-back member left no mark (`backup`, seed 11) | The member was kept out, but its broker rightly served on | `ok-to-stop` must refuse instead |
+| One container lived through a plateau (`squeeze`, seed 13) | A node of one core lends next to nothing at 70% | Plateaus go down to 40% |
+| Leases ran out, and a standby was late (`backup` and `tasks`, seed 12) | Another program exhausted the machine's memory. Every record has the same gaps, of up to 13 s, which end with the kernel's killing it | None. The runs are void |
+
+### What is still not covered
 
 | Promise | Why not |
 | --- | --- |
 | The services' p99 | The service only spins and holds memory |
-| A container gets a third of its CPU request over any minute | No check |
-| `amount` is within 2 s no more memory than the services leave, and within 60 s no more than three times the CPU | `restore-memory` judges the containers, not the grant's number |
-| `amount` rises only with `target`, and a version changes only with it | No check |
 | A fall closes the door on the node before a broker knows | `stale-version-refused` counts only versions whose successor the scheduler had seen |
 | Renewal stops within 3, 8 or 18 s | Only what follows from it is seen |
-| No new work on a cut-off node "at once" | `no-start-after-hold` begins at the hold. Before it, an admission only makes `faults-happened` doubt the fault |
-| A drain, a cap and the stop switch meet their deadlines; pools are kept apart | No policy is set |
-| The keeper holds batch to the least CPU, and a dead keeper is replaced | Only the service's share and the end of the hold are judged. A keeper and its agent are never struck together |
-| A kill's reason is true | `true-reasons` takes `reclaimed_cpu`, `reclaimed_memory` and `kernel_oom` on trust |
-| Victims get notice, and go lowest priority first | No check |
-| An id older than the history is `expired`; unread ends have a bound | No run fills either |
-| A starting member waits for both others; backups; changes of members | A wiped or old disk is tried, but never with another member down |
-| Synced writes survive a power loss; wall clocks may jump; clocks run through a suspend | They need separate machines |
-| The Go client, `sublet scheduler` and its standby, and Kubernetes | The audit brings its own scheduler |
-| Roles, revocation and the limits on requests | No check |
+| No new work on a cut-off node "at once" | Before the hold ends, an admission only makes `faults-happened` doubt the fault |
+| A reclaim was needed | `true-reasons` takes `reclaimed_cpu`, `reclaimed_memory` and `kernel_oom` on trust |
+| An id older than the history is `expired`; unread ends have a bound; the limits on requests | No run fills them |
+| Calendars, a pool's total, paced growth; `backup --salvage`; renewing certificates; images; Kubernetes | No check |
+| Clocks run through a suspend | A paused machine's processes are frozen, but its kernel is not |
+| Anything on cgroup version 2 | No machine that it ran on had it |
 
 ## Runs
 
@@ -92,8 +151,14 @@ Seeds 8 and 9 were new, were run once each and side by side, after the last chan
 audit. Beside them, seeds 400,001 to 500,000 of the search (simulated) had no failure. The audit's nodes have one core and it measures no latency,
 so these passes do not undo the [missed restore](../docs/figures.md#a-real-kernel) on a larger real node.
 
-**The audit has not run on separate machines.** None could be had. So it has met no real loss of unsynced writes, no real network, and no jump of a wall clock.
-
-## After the last fix
-
 465b9c1 changed how a real node kills, so the audit ran again at f990e0d, on seed 10, beside a benchmark and the tests. All 22 checks held.
+
+## On separate machines
+
+Eight virtual machines, on Linux 7.3 with cgroup version 1: three brokers, three nodes of 3 cores and 5 GiB, a scheduler and an observer. A power loss
+drops what was not synced, a partition drops packets, and a pause freezes every process of the machine. Each was run once.
+
+| Suite | Commit | Faults | Load | Result |
+| --- | --- | --- | --- | --- |
+| `faults` | 0faa530 | Five wall clocks moved by 3 hours, either way. Power losses of all brokers at once, of one, of a node and of the scheduler; an emptied disk; three partitions and four one-way ones; a paused broker and node | 13,406 acknowledged, 46,773 refused | All 22 checks held |
+| `tasks` | 425a32a | Four power losses of the schedulers' machine, on a slow disk, one of them with all brokers and a node; the active scheduler frozen or killed three times; a node cut off; an emptied disk | 7,176 tasks | All 9 held |

@@ -114,4 +114,18 @@ With a wait of 400 ms planted in each start, the old record fails in the same wa
 ## Real nodes among simulated ones (641b982)
 
 With `bench --real --real-group`, that group's nodes get the allowance that every `--real` run has: use may pass the grant for 500 ms. The
-simulated nodes of the same run do not. No failure prompted it, and no published figure rests on it. Nobody independent has reviewed it.
+simulated nodes of the same run do not. No failure prompted it, and no published figure rests on it.
+
+## A review of the later changes
+
+The reviewer of each wrote neither it nor the code that it judges.
+
+| Change | As strict? | What was done |
+| --- | --- | --- |
+| Real nodes among simulated ones (641b982) | Yes. Only a real group's nodes get the 500 ms. One gap: a run of only real nodes is doubted if no latency was recorded, but in a mixed run the simulated nodes' latency satisfies that | The allowance had no test. It now has one on both sides, and for a simulated node beside real ones. The gap stands |
+| A real container that never began (27dd16b) | Yes. A command is let go only after its record is written, so with the agent dead, one with no record can never run. After any error the container still counts | Nothing. It has no test of its own |
+| Dying containers take CPU, and counters' noise is carried on (da92fd9) | Harsher. Victims used to be free. The services feel only 0.6 of the room that victims use, which is fitted to one measurement. The ceiling is still that of idle priority, and teardown is not counted as harvest. One rule is kinder to batch: a thread's speed under a firm hold, fitted to two points. It applies only with `threads_per_core` | Nothing |
+| Under a firm hold, batch yields 0.17 of what it does at idle priority, not none (292097d) | Kinder than the commit before it, and harsher than the machine of the format. It is fitted to one measurement, at 45% load. None backs it at a higher load | Nothing |
+| The tap parses a node's name, and reads the clock for each event (6024bbb) | Yes. It accepts exactly the names that the map held. Ends are timed later, which lengthens `kill_seen`. So are requests, so `place` leaves out the earlier part of their batch | Nothing |
+| `TestAFrozenNodeDelaysNoOtherAnswer` tries again if the ledger was slow (e6c5d13) | Yes, for its subject: an answer that is held up still fails, and the quick one's outcome is now checked. A refusal that came only now and then would pass | Nothing |
+| Audit: the node's switch, and waiting tasks (9bae2f8) | As strict as the manual. It is 1 s looser from the command, and passes a queue that is only slow, but neither is promised | The notice's own bound is tested on both sides |

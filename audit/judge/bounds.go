@@ -23,7 +23,7 @@ const (
 	takeoverBound     = 9 * time.Second
 	deafTakeoverBound = 19 * time.Second
 
-	switchBound = 10 * time.Second // For the stop switch, or a node's own, to kill all work.
+	switchBound = 10 * time.Second // For the stop switch to kill all work, and the most notice that a node's own switch gives.
 	relinkBound = 10 * time.Second // For a node to link again, once a fault is over.
 
 	unavailableBound = time.Second            // For an answer with no quorum.

@@ -76,12 +76,14 @@ func (g Group) Leaf(name string) Group { return g.Only(required...).Child(name) 
 
 // JoinFiles returns the files to which a process with one thread writes 0 to join g, and parent wherever g has no
 // folder. On v1 these are the files for a single thread, which spare it the kernel's slow lock on all processes.
+// The CPU's comes last: each write holds a lock on all cgroups, and after that one the writer may have idle priority.
 func (g Group) JoinFiles(parent Group) []string {
 	joined := Group{Dirs: map[Controller]string{}}
 	maps.Copy(joined.Dirs, parent.Dirs)
 	maps.Copy(joined.Dirs, g.Dirs)
 	var files []string
-	for _, dir := range joined.folders() {
+	others := slices.DeleteFunc(joined.folders(), func(dir string) bool { return dir == joined.Dirs[CPU] })
+	for _, dir := range append(others, joined.Dirs[CPU]) {
 		if g.V2 || dir == joined.Dirs[Unified] {
 			files = append(files, filepath.Join(dir, "cgroup.procs"))
 		} else {

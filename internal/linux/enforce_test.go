@@ -101,6 +101,21 @@ func TestAFirmHoldIsTheLowestWeightAndEndsInOneStep(t *testing.T) {
 	})
 }
 
+func TestBatchThatIsStoppedCanStillLeaveTheKernel(t *testing.T) {
+	n := newNode(t, 1)
+	r := open(t, n)
+	r.load("a", 64*grant.MiB)
+	for _, limit := range []grant.MilliCPU{0, 500} {
+		r.with(func() { r.limits.CPU = limit })
+		r.read()
+		r.with(func() {
+			if idle := readFile(cpuFile(n.Batch(), "cpu.idle")) == "1"; idle != (limit > 0) {
+				t.Errorf("under a limit of %v, idle is %v", limit, idle)
+			}
+		})
+	}
+}
+
 func TestE2RemovedGroupsArePutBack(t *testing.T) {
 	n := newNode(t, 1)
 	r := open(t, n)
@@ -242,6 +257,7 @@ func TestAVictimThatHadBegunToExitIsRushed(t *testing.T) {
 	time.Sleep(host.Step)
 	killPromptly(r, "victim")
 	r.inForce(grant.Resources{CPU: cgroup.LeastCPU, Memory: linuxtest.Memory})
+	r.limit(grant.Resources{CPU: 100, Memory: linuxtest.Memory})
 	linuxtest.Eventually(t, "the throttle is as it was", func() bool {
 		own, _ := n.Batch().Leaf("c-survivor").Limits()
 		return own.CPU == 0 && readFile(cpuFile(n.Batch(), "cpu.idle")) == "1"

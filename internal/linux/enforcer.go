@@ -121,7 +121,7 @@ func (e *enforcer) Kill(id container.ID, why container.End) { e.table.Kill(id, w
 
 // Enforce implements [host.Enforcer].
 func (e *enforcer) Enforce(l host.Limits) error {
-	const coresForEachVictim = 8 * grant.Core
+	const coresForEachVictim, harmless = 8 * grant.Core, grant.Core / 10
 	now, last := mono.Now(), &e.gauge.last
 	short := last.node.Used > e.gauge.capacity.Memory-e.gauge.capacity.Memory/32 || last.rest() > e.restBefore+e.gauge.capacity.Memory/256 // Or soon will be.
 	e.restBefore = last.rest()
@@ -130,17 +130,17 @@ func (e *enforcer) Enforce(l host.Limits) error {
 	l.CPU -= victims * grant.Core
 	e.table.TakeTurns(now, e.throttle.scarce(*last))
 	rushed := grant.MilliCPU(e.table.Hold(now))
+	claim, dying := e.table.Claim()
 	priority := cgroup.Idle
 	switch {
-	// Moving a victim waits for every process that is forking or exiting. On a full machine one at idle priority takes
-	// seconds over that. The quota is then next to nothing, and alone protects the services.
-	case rushed > 0, victims > 0 && l.CPU < grant.Core/4:
+	// A batch process may hold a lock of the kernel's that starts, moves and removals of cgroups wait for, anywhere on the
+	// machine. On a full one, at idle priority, it keeps it for seconds. A quota this small protects the services alone.
+	case rushed > 0, claim > 0 && l.CPU < harmless:
 		priority = cgroup.Usual
 	case l.Firm:
 		priority = cgroup.Lowest
 	}
 	cpuErr := e.throttle.holdCPU(min(e.gauge.capacity.CPU, max(l.CPU, rushed*grant.Core)), priority)
-	claim, dying := e.table.Claim()
 	memoryErr := e.throttle.holdMemory(l.Memory, e.gauge.last.batch.Used, claim, dying)
 	if claim == 0 {
 		l.WakeAt = 0 // There is nothing to take back.

@@ -136,9 +136,12 @@ func (b *Table) Hold(now mono.Time) (victims int) {
 	for _, t := range b.tasks {
 		_, held := b.held[t]
 		switch hold := (victims > 0 || t.standing.out) && !t.rushed(now); {
-		case hold && !held && t.group.SetQuota(cgroup.QuotaFor(0)) == nil:
+		case hold == held:
+		case !t.hasGroup():
+			delete(b.held, t)
+		case hold && t.group.SetQuota(cgroup.QuotaFor(0)) == nil:
 			b.held[t] = struct{}{}
-		case !hold && held && (t.group.LiftQuota() == nil || !t.group.Exists()):
+		case !hold && t.group.LiftQuota() == nil:
 			delete(b.held, t)
 		}
 	}
@@ -150,7 +153,9 @@ func (b *Table) LetGo() {
 	clear(b.held)
 	for _, t := range b.tasks {
 		t.standing = turn{}
-		_ = t.group.LiftQuota() // Its group may be gone.
+		if t.hasGroup() {
+			_ = t.group.LiftQuota() // Its group may have just gone.
+		}
 	}
 }
 

@@ -124,6 +124,14 @@ func (t *task) openMeter() error {
 	return err
 }
 
+// hasGroup reports whether the container's group is there. A step must not look for one that is not: the kernel would
+// have it wait for every start and removal that is under way.
+func (t *task) hasGroup() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.meter != nil
+}
+
 // measure refreshes the readings if they are due.
 func (t *task) measure(now mono.Time) {
 	t.mu.Lock()

@@ -15,8 +15,6 @@ const (
 	closing  = 6
 	// killFee is what a kill costs beyond its victim's work, in core-seconds.
 	killFee = 30
-	// longestRound is the most seconds that one round of victims may take to go.
-	longestRound = 1.5
 )
 
 // crunch is a node whose containers are too slow for each to get a third of every minute. Killing some speeds up the
@@ -48,20 +46,6 @@ func (c *crunch) victims(hope, hazard float64) []int {
 		need = c.needed(wait)
 		if _, later := c.reach(need); later*math.Exp(-hazard*float64(wait)) < loss {
 			return nil
-		}
-	}
-	return c.paced(victims)
-}
-
-// paced returns the first of the victims, as many as can go in about a second. Victims that share too few cores all
-// go at the same late moment, and until then their memory stays allocated, whatever the services take meanwhile.
-func (c *crunch) paced(victims []int) []int {
-	var memory grant.Bytes
-	for n, i := range victims {
-		if k := &c.containers[i]; k.Phase == host.Live {
-			if memory += k.Request.Memory; memory > k.Request.Memory && KillTime(memory).Seconds() > longestRound*(victimCores(0)+c.cores) {
-				return victims[:n]
-			}
 		}
 	}
 	return victims

@@ -86,10 +86,14 @@ func (p *lender) countDying(containers []host.Container) {
 
 func (p *lender) eachStep(now mono.Time, containers []host.Container, r *reading, b batch, d *Decision) {
 	p.estimate.add(r, min(p.limiter.limit, b.held.cpu))
+	p.guard.teardown.interference = p.estimate.interference
 	room := p.estimate.room()
 	speed := fill(max(0, p.allowed(r, b.held.cpu+p.dying)-p.dying), b.held.cpu)
 	p.dying = b.dying
 	limit, available := p.limiter.next(r, &p.estimate, b)
+	if b.dying > 0 && available < tightShare*room {
+		p.squeeze.hurtAt = now
+	}
 	p.squeeze.step(now, containers, speed, r, available, d)
 	p.cpu.step(now, r, &p.estimate, min(available, b.held.cpu))
 	p.second.add(r, p.estimate.demand, available, p.cpu.offer)

@@ -16,7 +16,7 @@ const (
 	// case that look is late, and the time until its victims' memory flows. A stall is dear, since a busy service
 	// takes seconds to work off the requests that queued in it.
 	lookAhead = 300 * time.Millisecond
-	// stuckAfter is the time past its KillTime after which a dying container no longer counts as memory on its way back.
+	// stuckAfter is the time past when it should have gone, after which a dying container no longer counts as memory on its way back.
 	stuckAfter = 600 * time.Millisecond
 	// mustFit is how long allocations may exceed idle memory: 2 s, less some late steps.
 	mustFit = 1700 * time.Millisecond
@@ -49,8 +49,14 @@ type holdings struct {
 	flowing   grant.Bytes // Held by the other dying ones, and not back within lookAhead.
 }
 
-// holdingsOf counts the containers that d evicts as dying.
-func holdingsOf(now mono.Time, containers []host.Container, d *Decision) (h holdings) {
+// holdings counts the containers that d evicts as dying.
+func (g *MemoryGuard) holdings(now mono.Time, containers []host.Container, d *Decision) (h holdings) {
+	var dying grant.Bytes
+	for i := range containers {
+		if containers[i].Phase == host.Dying {
+			dying += containers[i].Request.Memory
+		}
+	}
 	for i := range containers {
 		k := &containers[i]
 		switch {
@@ -60,7 +66,7 @@ func holdingsOf(now mono.Time, containers []host.Container, d *Decision) (h hold
 			h.flowing += max(0, k.Request.Memory-soonFreed)
 		case k.Phase < host.Dying:
 			h.live += k.Request.Memory
-		case now.Sub(k.Since) > KillTime(k.Request.Memory)+stuckAfter:
+		case now.Sub(k.Since) > max(KillTime(k.Request.Memory), g.teardown.takes(dying))+stuckAfter:
 			h.stuck += k.Memory
 		default:
 			h.flowing += max(0, k.Memory-soonFreed)
@@ -72,19 +78,22 @@ func holdingsOf(now mono.Time, containers []host.Container, d *Decision) (h hold
 
 // Guard sets d's memory limit and wake-up, and evicts what the services leave no room for. It returns that room.
 func (g *MemoryGuard) Guard(s *host.Sample, containers []host.Container, reserve grant.Bytes, d *Decision) grant.Bytes {
-	used, usable, h := g.measure(s), s.Capacity.Memory-s.MemoryFloor, holdingsOf(s.At, containers, d)
+	used, usable, h := g.measure(s), s.Capacity.Memory-s.MemoryFloor, g.holdings(s.At, containers, d)
 	if h.allocated+grant.Bytes(g.growth*host.Step.Seconds()) <= usable-used { // A fit must last a step to count.
 		g.fittedAt = s.At
 	}
 	room := max(0, usable-used-reserve-grant.Bytes(g.growth*lookAhead.Seconds())-g.teardown.headStart(s, g.growth, h.allocated))
 	evict := func(victims []int) {
+		if h.stuck == 0 {
+			victims = paced(containers, victims, victimCores(g.teardown.idle), d)
+		}
 		for _, i := range victims {
 			d.evict(&containers[i], container.ReclaimedMemory, fmt.Sprintf(
 				"services held %v of %v and grew %v/s, %s most; a reserve of %v left %v, and batch held %v",
 				used, usable, grant.Bytes(g.growth), g.grower(s), reserve, room, h.live+h.stuck), 0)
 		}
 		if len(victims) > 0 {
-			h = holdingsOf(s.At, containers, d)
+			h = g.holdings(s.At, containers, d)
 		}
 	}
 	if g.growth > 0 && KillTime(h.largest) > mustFit {

@@ -54,6 +54,8 @@ func (o *memoryOffer) eachSecond(s *host.Sample, used, room float64, b batch, h 
 	o.used = used
 	// Containers that take longer to die than allocations may exceed the room need that much warning of a surge.
 	room -= max(0, KillTime(bytes(b.size.memory))-mustFit).Seconds() * surgeShare * capacity
+	// So does a machine so large that a surge outruns any one victim.
+	room -= max(0, surgeShare*capacity-freeRate.GiB())
 	want := room - driftAhead*max(0, o.drift) - 2*o.jitter
 	rise, lives, recurs := h.memoryRise(s.At, used, capacity)
 	if recurs {

@@ -15,6 +15,10 @@ const (
 	// so that a wobble is no emergency, and forced at owedAtLeast.
 	owedPlanned = 20.7
 	owedAtLeast = 20.2
+	// No limit holds a dying container. Where batch's is under tightShare of what it could take, one may hurt the
+	// services. Kills then leave them restFor between rounds, so that no hurt lasts 2 s.
+	tightShare = 0.65
+	restFor    = 1100 * time.Millisecond
 	// cpuNotice is the most notice that a container evicted for CPU gets.
 	cpuNotice = time.Second
 	// A young container is killed before it is slowest times slower than it asked to be. In a dip that should pass it is
@@ -31,7 +35,8 @@ type squeeze struct {
 	available float64 // The cores that batch may have, smoothed.
 	latest    float64 // The same, as of this step.
 	dips      dips
-	grower    string // As in the last reading.
+	hurtAt    mono.Time // When a dying container may last have hurt.
+	grower    string    // As in the last reading.
 }
 
 // step counts the speed that containers were allowed, and evicts those whose minute is about to end short.
@@ -66,18 +71,26 @@ func (q *squeeze) eachSecond(now mono.Time, containers []host.Container, m *seco
 		return fmt.Sprintf("services used %.1f cores and left %.1f for the %.1f that batch requested, "+
 			"too little for each container to get a third; %s grew most", m.used, m.available, b.held.cpu, q.grower)
 	}
+	if now.Sub(q.hurtAt) < restFor {
+		return
+	}
+	var young []int
 	for i := range containers {
 		// Waiting out a dip is for the sake of work that was done before it.
 		k := &containers[i]
 		if k.Phase < host.Dying && (!waiting || k.Started >= q.dips.began) && q.starved(now, k, speed) && !d.Evicting(k.ID) {
-			d.evict(k, container.ReclaimedCPU, readings(), 0)
+			young = append(young, i)
 		}
+	}
+	cores := victimCores(0) + plan
+	for _, i := range paced(containers, young, cores, d) {
+		d.evict(&containers[i], container.ReclaimedCPU, readings(), 0)
 	}
 	if hope >= b.held.cpu || speed > 0.6 && q.speeds.mean() > 0.8 {
 		return
 	}
 	c := crunch{speeds: &q.speeds, containers: containers, size: d.live, oldest: now.Sub(containers[0].Started), cores: plan}
-	for _, i := range c.victims(hope, q.dips.hazard()) {
+	for _, i := range paced(containers, c.victims(hope, q.dips.hazard()), cores, d) {
 		d.evict(&containers[i], container.ReclaimedCPU, readings(), cpuNotice)
 	}
 }

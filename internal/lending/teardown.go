@@ -10,6 +10,10 @@ import (
 // fullShare is the part of a machine that is expected to stay idle at the top of a surge.
 const fullShare = 0.05
 
+// longestQueue is the most seconds of teardown that are begun at once. More victims would free no faster. They would
+// all go at the same late moment, and their requests stay allocated until then.
+const longestQueue = 1.0
+
 // victimCores is what dying containers can count on between them: a part of the idle cores, and half a core by weight.
 func victimCores(idle float64) float64 { return 0.5 + idle/2 }
 
@@ -19,6 +23,8 @@ type teardown struct {
 	used          time.Duration // By everything but batch, at the last sample.
 	idle, earlier float64       // In cores: now, and a moment ago.
 	ahead         float64       // In a second, if a fall goes on.
+	// interference is the services', where it is known. Victims disturb them too, and so get less of what is idle.
+	interference float64
 }
 
 func (t *teardown) add(s *host.Sample, span time.Duration) {
@@ -31,6 +37,10 @@ func (t *teardown) add(s *host.Sample, span time.Duration) {
 		ease(&t.idle, max(0, capacity-float64(used-t.used)/float64(span)), span.Seconds(), 0.1)
 		ease(&t.earlier, t.idle, span.Seconds(), lag)
 		t.ahead = max(t.idle-max(0, t.earlier-t.idle)/lag, min(t.idle, fullShare*capacity))
+		usual := crowd{capacity: capacity, demand: capacity - t.ahead, interference: usualInterference}
+		actual := usual
+		actual.interference = max(usualInterference, t.interference)
+		t.ahead *= fill(actual.room(), usual.room())
 	}
 	t.used = used
 }
@@ -52,4 +62,22 @@ func (t *teardown) headStart(s *host.Sample, growth float64, held grant.Bytes) g
 		wanted += max(0, s.Services[i].Request.Memory-s.Services[i].Memory)
 	}
 	return grant.Bytes((growth - flow) * min(float64(held)/flow, float64(wanted)/growth))
+}
+
+// paced returns the first of the victims, as many as keep so many cores busy beside those that are dying already.
+// However large they are, there is one for each core, and one more.
+func paced(containers []host.Container, victims []int, cores float64, d *Decision) []int {
+	var count float64
+	var memory grant.Bytes
+	for i := range containers {
+		if k := &containers[i]; k.Phase != host.Gone && d.live(k).IsZero() {
+			count, memory = count+1, memory+k.Memory
+		}
+	}
+	for n, i := range victims {
+		if count, memory = count+1, memory+containers[i].Memory; count > cores+1 && KillTime(memory).Seconds() > longestQueue*cores {
+			return victims[:n]
+		}
+	}
+	return victims
 }

@@ -31,6 +31,8 @@ new Debian with nothing installed. All but the last were the product's.
 | 200 dials for 160 | A broker planned moves each second without counting the agents on their way. With slow handshakes it moved 80 of 80 for 40 | They count |
 | `node_lost` in the manual's restarts of an agent | A stopping agent did not wait for starts that it had admitted. This is inferred: the log does not show where they stood | It waits up to 5 s |
 | A real bench finished no container | Its service and every start stood still for 2.6 s. That fits a starved waiter holding the kernel's cgroup lock, which the audit caught at the same time | See [audit.md](audit.md) |
+| Sleeping containers were evicted for CPU on an idle node | Each container that ended counted as a whole core for a step, so twenty tiny tasks a second seemed to fill two cores | It counts by its memory |
+| `another change of members is under way`, with only one | The client had tried again while its first call was still unwinding | The second waits |
 | A count of allocations, only with `-race` | The detector moves buffers to the heap | Not counted there |
 
 ## Against the libraries

@@ -23,7 +23,7 @@ type lender struct {
 	habits   habits
 	forecast forecast
 	second   second  // So far.
-	dying    float64 // The most containers that were dying at once in this step.
+	dying    float64 // The most cores that dying containers took at once in this step.
 }
 
 // New is the default Maker.
@@ -78,10 +78,17 @@ func (p *lender) countDying(containers []host.Container) {
 	var n float64
 	for i := range containers {
 		if k := &containers[i]; k.Phase == host.Dying || k.Phase == host.Gone && k.Since > p.meter.at {
-			n++
+			n += busyShare(k)
 		}
 	}
 	p.dying = max(p.dying, n)
+}
+
+// busyShare is the most of one step for which a dying container keeps a core busy. A node that runs many tiny tasks
+// would otherwise seem to have no CPU left for the rest.
+func busyShare(k *host.Container) float64 {
+	const slowestFree = grant.GiB // In a second. It is usually ten times as much.
+	return min(1, float64(k.Request.Memory)/float64(slowestFree)/host.Step.Seconds())
 }
 
 func (p *lender) eachStep(now mono.Time, containers []host.Container, r *reading, b batch, d *Decision) {

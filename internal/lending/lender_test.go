@@ -209,6 +209,25 @@ func TestAContainerThatTheKernelStarvesIsEvictedAlone(t *testing.T) {
 	}
 }
 
+func TestTinyTasksThatComeAndGoGetNoOtherEvicted(t *testing.T) {
+	n := &node{Host: hosttest.New(size(2, 4), size(0.1, 0.5)), policy: New(nil)}
+	n.run(30 * time.Second)
+	tiny := &container.Spec{Request: grant.Resources{CPU: 50, Memory: 16 * grant.MiB}}
+	_ = n.Start("long", tiny)
+	n.FreeTime = 0
+	for range 200 {
+		for _, id := range []container.ID{"a", "b", "c"} {
+			n.Forget(id)
+			_ = n.Start(id, tiny)
+			n.Kill(id, container.End{})
+		}
+		n.run(host.Step)
+	}
+	if k := n.Find("long"); k.Phase != host.Live {
+		t.Errorf("it ended as %+v", k.End)
+	}
+}
+
 func TestALastingSurgeKillsTheYoungAndKeepsTheOld(t *testing.T) {
 	n := warmNode()
 	n.fill(17)

@@ -43,7 +43,7 @@ func floorTo(v, step float64) float64 { return max(0, math.Floor(v/step)*step) }
 // batch is what the containers that are not yet dying add up to.
 type batch struct {
 	held    load
-	dying   float64       // The others. Each takes a core until its memory is back.
+	dying   float64       // The cores that the others take until their memory is back.
 	victims bool          // Some of those were killed.
 	size    load          // Of the container that a core or a GiB typically belongs to.
 	age     time.Duration // Their mean age, by CPU: about what a kill loses, and about how long they have left.
@@ -58,7 +58,7 @@ func sum(now mono.Time, containers []host.Container) (b batch) {
 			b.size = load{b.size.cpu + r.cpu*r.cpu, b.size.memory + r.memory*r.memory}
 			age += r.cpu * float64(now.Sub(k.Started))
 		} else if k.Phase == host.Dying {
-			b.dying++
+			b.dying += busyShare(k)
 			b.victims = b.victims || k.End.Reason.Kill()
 		}
 	}

@@ -18,6 +18,7 @@ import (
 
 	"github.com/hashicorp/go-hclog"
 	"github.com/hashicorp/raft"
+	"golang.org/x/sync/semaphore"
 
 	"sublet.example/sublet/internal/pki"
 )
@@ -86,7 +87,7 @@ type Log struct {
 	rested   atomic.Int64 // A time.Duration: the rests of the snapshot under way.
 	waiting  atomic.Pointer[string]
 	engine   atomic.Pointer[engine] // Nil until the gate is passed.
-	changing sync.Mutex             // Held through a change of members.
+	changing *semaphore.Weighted    // Held through a change of members.
 }
 
 // engine is the library, running.
@@ -105,7 +106,7 @@ func Open(options Options, machine Machine) (*Log, error) {
 	}
 	l := &Log{
 		options: options, gate: newGate(options.Name, options.Members),
-		accepted: make(chan net.Conn), founding: make(chan func()),
+		accepted: make(chan net.Conn), founding: make(chan func()), changing: semaphore.NewWeighted(1),
 	}
 	l.ctx, l.stop = context.WithCancelCause(context.Background())
 	l.waiting.Store(new("asking the other members"))

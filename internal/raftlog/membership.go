@@ -34,7 +34,7 @@ func (l *Log) Remove(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	defer l.changing.Unlock()
+	defer l.changing.Release(1)
 	seat, seated := own.Seat(name)
 	switch {
 	case slices.Contains(own.Removed, name):
@@ -61,7 +61,7 @@ func (l *Log) Add(ctx context.Context, p Peer) error {
 	if err != nil {
 		return err
 	}
-	defer l.changing.Unlock()
+	defer l.changing.Release(1)
 	if err := l.checkNewcomer(own, p); err != nil || own.Votes(p.Name) {
 		return err
 	}
@@ -85,11 +85,12 @@ func (l *Log) Add(ctx context.Context, p Peer) error {
 
 // beginChange takes the lock on membership, and returns a standing that reflects every committed change.
 func (l *Log) beginChange(ctx context.Context) (Standing, error) {
-	if !l.changing.TryLock() {
-		return Standing{}, errors.New("another change of members is under way")
+	// The change under way may be this caller's own, given up a moment ago and not yet unwound.
+	if err := l.changing.Acquire(ctx, 1); err != nil {
+		return Standing{}, fmt.Errorf("another change of members is under way: %w", err)
 	}
 	if err := l.Barrier(ctx); err != nil {
-		l.changing.Unlock()
+		l.changing.Release(1)
 		return Standing{}, err
 	}
 	return l.Standing(), nil

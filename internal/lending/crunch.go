@@ -26,17 +26,20 @@ type crunch struct {
 	oldest     time.Duration // The greatest of their ages.
 	cores      float64       // What the survivors can count on.
 
-	held  grant.MilliCPU
-	speed float64 // Until there are kills.
+	held     grant.MilliCPU
+	speed    float64 // Until there are kills.
+	clearing float64 // The seconds that it may take victims to go, during which the rest gain nothing.
 }
 
 // victims returns the containers to kill now, if any. hope is the cores that batch may go on having, and hazard is the
 // chance in each second that the dip passes.
 func (c *crunch) victims(hope, hazard float64) []int {
-	if c.held = total(c.containers, c.size).CPU; c.held == 0 {
+	all := total(c.containers, c.size)
+	if all.CPU == 0 {
 		return nil
 	}
-	c.speed = hope / c.held.Cores()
+	c.held, c.speed = all.CPU, hope/all.CPU.Cores()
+	c.clearing = KillTime(all.Memory).Seconds() / (victimCores(0) + c.cores)
 	need := c.needed(0)
 	if need <= c.speed || need < patience && c.needed(closing) <= 1 {
 		return nil
@@ -55,7 +58,7 @@ func (c *crunch) victims(hope, hazard float64) []int {
 // get if the kills come after so many seconds more. That is infinite if it would be too late by then.
 func (c *crunch) needed(wait int) (need float64) {
 	var had float64
-	late := float64(wait) + cpuNotice.Seconds()
+	late := float64(wait) + cpuNotice.Seconds() + c.clearing
 	for past := range min(int(c.oldest/time.Second)+2, minuteLen) {
 		left := float64(minuteLen - past)
 		switch after := left - late; {

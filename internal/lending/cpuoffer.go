@@ -16,11 +16,11 @@ const (
 	jumpShare = 0.06
 	// holeShare is how much more than batch can use is offered, in containers of the size that the node holds. It keeps
 	// the cores busy while room gathers for a large one. More only adds to the work in hand when a surge comes.
-	holeShare = 0.8
+	holeShare = 1.0
 	// usualHole is the same on an empty node, as a share of what batch can use.
 	usualHole = 0.07
 	// rampAhead is the seconds of a sustained rise that the offer gives up in advance.
-	rampAhead = 60
+	rampAhead = 45
 )
 
 // cpuOffer follows the idle CPU in coarse steps: slowly through noise, and at once when the load jumps.

@@ -15,6 +15,9 @@ const (
 	closing  = 6
 	// killFee is what a kill costs beyond its victim's work, in core-seconds.
 	killFee = 30
+	// ending sizes how many more survivors are kept because some will end by themselves: a tenth if there is time,
+	// and none once they need half of their speed.
+	ending = 0.4
 )
 
 // crunch is a node whose containers are too slow for each to get a third of every minute. Killing some speeds up the
@@ -76,7 +79,7 @@ func (c *crunch) needed(wait int) (need float64) {
 
 // reach returns the victims that bring the rest up to a speed, and what killing them costs, in core-seconds.
 func (c *crunch) reach(speed float64) (victims []int, loss float64) {
-	victims = Victims(c.containers, grant.Resources{CPU: c.held - milli(c.cores/speed)}, c.size)
+	victims = Victims(c.containers, grant.Resources{CPU: c.held - milli(c.cores/speed*(1+ending*max(0, 1-2*speed)))}, c.size)
 	for _, i := range victims {
 		loss += c.containers[i].CPU.Seconds() + killFee
 	}

@@ -21,10 +21,10 @@ const (
 	restFor    = 1100 * time.Millisecond
 	// cpuNotice is the most notice that a container evicted for CPU gets.
 	cpuNotice = time.Second
-	// A young container is killed before it is slowest times slower than it asked to be. In a dip that should pass it is
+	// A young container is killed before it is mostSlowdown times slower than it asked to be. In a dip that should pass it is
 	// spared, if batch's cores over the last minute have been this healthy a share of its requests.
-	slowest = 2.9
-	healthy = 0.4
+	mostSlowdown = 2.9
+	healthy      = 0.4
 )
 
 // squeeze decides when slowing batch down is no longer enough.
@@ -104,5 +104,5 @@ func (q *squeeze) starved(now mono.Time, k *host.Container, speed float64) bool 
 		return false
 	}
 	done := min(q.odometer.reading-q.odometer.at(k.Started), (age - k.Denied).Seconds())
-	return done+ahead*speed < (age.Seconds()+ahead)/slowest && (age < grace+2*time.Second || done > (age.Seconds()-ahead)/3)
+	return done+ahead*speed < (age.Seconds()+ahead)/mostSlowdown && (age < grace+2*time.Second || done > (age.Seconds()-ahead)/3)
 }

@@ -98,7 +98,7 @@ func (p *lender) eachStep(now mono.Time, containers []host.Container, r *reading
 	speed := fill(max(0, p.allowed(r, b.held.cpu+p.dying)-p.dying), b.held.cpu)
 	p.dying = b.dying
 	limit, available := p.limiter.next(r, &p.estimate, b)
-	if b.dying > 0 && available < tightShare*room {
+	if b.victims && available < tightShare*room {
 		p.squeeze.hurtAt = now
 	}
 	p.squeeze.step(now, containers, speed, r, available, d)

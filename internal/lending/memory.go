@@ -1,11 +1,8 @@
 package lending
 
 import (
-	"fmt"
-	"slices"
 	"time"
 
-	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/host"
 	"sublet.example/sublet/mono"
@@ -16,7 +13,8 @@ const (
 	// case that look is late, and the time until its victims' memory flows. A stall is dear, since a busy service
 	// takes seconds to work off the requests that queued in it.
 	lookAhead = 300 * time.Millisecond
-	// stuckAfter is the time past when it should have gone, after which a dying container no longer counts as memory on its way back.
+	// stuckAfter is the time past its KillTime after which a dying container no longer counts as memory on its way
+	// back, unless memory is flowing: victims that share few cores are slow.
 	stuckAfter = 600 * time.Millisecond
 	// mustFit is how long allocations may exceed idle memory: 2 s, less some late steps.
 	mustFit = 1700 * time.Millisecond
@@ -51,12 +49,6 @@ type holdings struct {
 
 // holdings counts the containers that d evicts as dying.
 func (g *MemoryGuard) holdings(now mono.Time, containers []host.Container, d *Decision) (h holdings) {
-	var dying grant.Bytes
-	for i := range containers {
-		if containers[i].Phase == host.Dying {
-			dying += containers[i].Request.Memory
-		}
-	}
 	for i := range containers {
 		k := &containers[i]
 		switch {
@@ -66,7 +58,7 @@ func (g *MemoryGuard) holdings(now mono.Time, containers []host.Container, d *De
 			h.flowing += max(0, k.Request.Memory-soonFreed)
 		case k.Phase < host.Dying:
 			h.live += k.Request.Memory
-		case now.Sub(k.Since) > max(KillTime(k.Request.Memory), g.teardown.takes(dying))+stuckAfter:
+		case now.Sub(k.Since) > KillTime(k.Request.Memory)+stuckAfter && now.Sub(g.teardown.flowedAt) > lookAhead:
 			h.stuck += k.Memory
 		default:
 			h.flowing += max(0, k.Memory-soonFreed)
@@ -83,34 +75,12 @@ func (g *MemoryGuard) Guard(s *host.Sample, containers []host.Container, reserve
 		g.fittedAt = s.At
 	}
 	room := max(0, usable-used-reserve-grant.Bytes(g.growth*lookAhead.Seconds())-g.teardown.headStart(s, g.growth, h.allocated))
-	evict := func(victims []int) {
-		if h.stuck == 0 {
-			victims = paced(containers, victims, victimCores(g.teardown.idle), d)
-		}
-		for _, i := range victims {
-			d.evict(&containers[i], container.ReclaimedMemory, fmt.Sprintf(
-				"services held %v of %v and grew %v/s, %s most; a reserve of %v left %v, and batch held %v",
-				used, usable, grant.Bytes(g.growth), g.grower(s), reserve, room, h.live+h.stuck), 0)
-		}
-		if len(victims) > 0 {
-			h = g.holdings(s.At, containers, d)
-		}
-	}
-	if g.growth > 0 && KillTime(h.largest) > mustFit {
-		evict(g.forestall(containers, usable-used, h.largest, d))
-	}
-	if left := mustFit - s.At.Sub(g.fittedAt); (g.sustained > 0 || left < mustFit) &&
-		max(KillTime(h.largest), g.teardown.takes(h.allocated)) > left {
-		evict(g.refit(containers, usable-used, left, d))
-	}
-	if short := h.live + h.stuck - room; h.live > 0 && (short > 0 || short+h.flowing > reserve) {
-		// One step's shortage alone would always take the smallest container, however much work it holds for its size.
-		likely := Victims(containers, grant.Resources{Memory: short + max(0, h.flowing-reserve) + grant.Bytes(g.growth*lookAhead.Seconds())}, d.live)
-		// First enough memory, then enough victims at once to outrun the growth: each one frees only so fast.
-		evict(cover(containers, likely, short, s.Capacity.Memory, d))
-		if g.growth > 0 {
-			evict(cover(containers, likely, h.live+h.stuck+h.flowing-room-reserve, soonFreed, d))
-		}
+	if h.live > 0 {
+		r := reclaim{guard: g, sample: s, containers: containers, d: d, used: used, usable: usable, reserve: reserve, room: room, holdings: h}
+		r.forestall()
+		r.refit()
+		r.makeRoom()
+		h = r.holdings
 	}
 	d.Pressing = h.live > 0 && grant.Bytes(g.sustained) > usable-used-h.live // Within a second.
 	d.Limits.Memory = max(0, usable-used-reserve/2)
@@ -165,19 +135,4 @@ func (g *MemoryGuard) grower(s *host.Sample) string {
 		}
 	}
 	return name
-}
-
-// cover picks victims for a shortage, counting at most each for one. It takes the likely ones, if they are enough.
-func cover(containers []host.Container, likely []int, short, each grant.Bytes, d *Decision) []int {
-	some := func(k *host.Container) grant.Resources { return grant.Resources{Memory: min(d.live(k).Memory, each)} }
-	size := func(k *host.Container) grant.Resources {
-		if !slices.ContainsFunc(likely, func(i int) bool { return k == &containers[i] }) {
-			return grant.Resources{}
-		}
-		return some(k)
-	}
-	if total(containers, size).Memory < short {
-		size = some
-	}
-	return Victims(containers, grant.Resources{Memory: short}, size)
 }

@@ -35,7 +35,7 @@ type squeeze struct {
 	available float64 // The cores that batch may have, smoothed.
 	latest    float64 // The same, as of this step.
 	dips      dips
-	hurtAt    mono.Time // When a dying container may last have hurt.
+	hurtAt    mono.Time // When a victim may last have hurt.
 	grower    string    // As in the last reading.
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/host"
+	"sublet.example/sublet/mono"
 )
 
 // fullShare is the part of a machine that is expected to stay idle at the top of a surge.
@@ -25,6 +26,9 @@ type teardown struct {
 	ahead         float64       // In a second, if a fall goes on.
 	// interference is the services', where it is known. Victims disturb them too, and so get less of what is idle.
 	interference float64
+
+	batch    grant.Bytes // Held at the last sample.
+	flowedAt mono.Time   // When that last fell fast.
 }
 
 func (t *teardown) add(s *host.Sample, span time.Duration) {
@@ -42,7 +46,10 @@ func (t *teardown) add(s *host.Sample, span time.Duration) {
 		actual.interference = max(usualInterference, t.interference)
 		t.ahead *= fill(actual.room(), usual.room())
 	}
-	t.used = used
+	if float64(t.batch-s.BatchMemory) > float64(freeRate)/10*span.Seconds() {
+		t.flowedAt = s.At
+	}
+	t.used, t.batch = used, s.BatchMemory
 }
 
 // takes returns how long victims need to give back so much between them.
@@ -70,7 +77,7 @@ func paced(containers []host.Container, victims []int, cores float64, d *Decisio
 	var count float64
 	var memory grant.Bytes
 	for i := range containers {
-		if k := &containers[i]; k.Phase != host.Gone && d.live(k).IsZero() {
+		if k := &containers[i]; d.going(k) {
 			count, memory = count+1, memory+k.Memory
 		}
 	}

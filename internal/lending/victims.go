@@ -110,6 +110,9 @@ func (d *Decision) live(k *host.Container) grant.Resources {
 	return k.Request
 }
 
+// going reports whether a container is dying, or d evicts it.
+func (d *Decision) going(k *host.Container) bool { return k.Phase != host.Gone && d.live(k).IsZero() }
+
 // evict adds a victim, with the readings that condemned it and the reason why it was the one.
 func (d *Decision) evict(k *host.Container, reason container.Reason, readings string, within time.Duration) {
 	detail := fmt.Sprintf("%s; it cost least, at priority %d with %.0f core-seconds done", readings, k.Priority, k.CPU.Seconds())

@@ -1,0 +1,127 @@
+package lending
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/host"
+)
+
+// reclaim is one step's choice of victims for memory. It has two things to keep: room for the services' pages, and a
+// moment in every 2 s at which the allocations fit beside them. A victim's request stays allocated until its last page
+// is free, so under steady growth one overlaps the next, and that moment never comes by itself.
+type reclaim struct {
+	guard      *MemoryGuard
+	sample     *host.Sample
+	containers []host.Container
+	d          *Decision
+
+	used, usable, reserve, room grant.Bytes
+	holdings                    // As of the last eviction.
+}
+
+// idleAfter returns the memory that the services will leave after so long, and lookAhead more, at a rate of growth.
+func (r *reclaim) idleAfter(span time.Duration, growth float64) grant.Bytes {
+	return r.usable - r.used - grant.Bytes(growth*(span+lookAhead).Seconds())
+}
+
+// forestall evicts containers so large that one would still be dying at the deadline, if it were killed only once
+// allocations no longer fit. Those that stay must fit by themselves for as long as that takes.
+func (r *reclaim) forestall() {
+	if r.guard.growth == 0 || KillTime(r.largest) <= mustFit {
+		return
+	}
+	slow := r.liveIf(func(k *host.Container) bool { return KillTime(k.Request.Memory) > mustFit })
+	room := max(0, r.idleAfter(KillTime(r.largest), r.guard.growth))
+	r.evict(Victims(r.containers, grant.Resources{Memory: total(r.containers, slow).Memory - room}, slow))
+}
+
+// refit evicts what must die now, for allocations to fit again by the deadline. Each victim dies at its own last step,
+// since the growth may end before a small one must.
+func (r *reclaim) refit() {
+	g := r.guard
+	left := mustFit - r.sample.At.Sub(g.fittedAt)
+	if g.sustained == 0 && left == mustFit || max(KillTime(r.largest), g.teardown.takes(r.allocated)) <= left {
+		return
+	}
+	need := grant.Resources{Memory: r.live - r.idleAfter(max(0, left), g.sustained)}
+	var going grant.Bytes
+	for i := range r.containers {
+		if k := &r.containers[i]; r.d.going(k) {
+			if going += k.Memory; KillTime(k.Memory)-killLatency > max(0, left)+host.Step {
+				need.Memory += k.Request.Memory // It will still be there.
+			}
+		}
+	}
+	inTime := r.liveIf(func(k *host.Container) bool { return KillTime(k.Request.Memory) <= left+host.Step })
+	if total(r.containers, inTime).Memory < need.Memory {
+		r.evict(Victims(r.containers, need, r.d.live))
+		return
+	}
+	victims := Victims(r.containers, need, inTime)
+	for _, i := range victims {
+		going += r.containers[i].Memory
+	}
+	if g.teardown.takes(going) <= left { // Otherwise they share too few cores for any to wait.
+		victims = slices.DeleteFunc(victims, func(i int) bool { return KillTime(r.containers[i].Request.Memory) <= left })
+	}
+	r.evict(victims)
+}
+
+// makeRoom evicts enough memory, and then enough victims at once to outrun the growth: each one frees only so fast.
+func (r *reclaim) makeRoom() {
+	short, growth := r.live+r.stuck-r.room, r.guard.growth
+	if short <= 0 && short+r.flowing <= r.reserve {
+		return
+	}
+	// One step's shortage alone would always take the smallest container, however much work it holds for its size.
+	soon := short + max(0, r.flowing-r.reserve) + grant.Bytes(growth*lookAhead.Seconds())
+	likely := Victims(r.containers, grant.Resources{Memory: soon}, r.d.live)
+	r.cover(likely, short, r.sample.Capacity.Memory)
+	if growth > 0 {
+		r.cover(likely, r.live+r.stuck+r.flowing-r.room-r.reserve, soonFreed)
+	}
+}
+
+// cover evicts for a shortage, counting at most each for one victim. It takes the likely ones, if they are enough.
+func (r *reclaim) cover(likely []int, short, each grant.Bytes) {
+	counted := func(size Size) Size {
+		return func(k *host.Container) grant.Resources { return grant.Resources{Memory: min(size(k).Memory, each)} }
+	}
+	size := counted(r.liveIf(func(k *host.Container) bool {
+		return slices.ContainsFunc(likely, func(i int) bool { return k == &r.containers[i] })
+	}))
+	if total(r.containers, size).Memory < short {
+		size = counted(r.d.live)
+	}
+	r.evict(Victims(r.containers, grant.Resources{Memory: short}, size))
+}
+
+// liveIf sizes the live containers that pass a test.
+func (r *reclaim) liveIf(test func(*host.Container) bool) Size {
+	return func(k *host.Container) grant.Resources {
+		if !test(k) {
+			return grant.Resources{}
+		}
+		return r.d.live(k)
+	}
+}
+
+func (r *reclaim) evict(victims []int) {
+	if len(victims) == 0 {
+		return
+	}
+	g := r.guard
+	if r.stuck == 0 {
+		victims = paced(r.containers, victims, victimCores(g.teardown.idle), r.d)
+	}
+	readings := fmt.Sprintf("services held %v of %v and grew %v/s, %s most; a reserve of %v left %v, and batch held %v",
+		r.used, r.usable, grant.Bytes(g.growth), g.grower(r.sample), r.reserve, r.room, r.live+r.stuck)
+	for _, i := range victims {
+		r.d.evict(&r.containers[i], container.ReclaimedMemory, readings, 0)
+	}
+	r.holdings = g.holdings(r.sample.At, r.containers, r.d)
+}

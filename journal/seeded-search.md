@@ -95,4 +95,7 @@ The first 30,000 seeds had one failure, 2021135, which had nothing to do with po
 The second is missed because the last policy has no total; a test of the ledger covers it. The third made replay's stand-in for a
 stream loop, and the search took 95 GB before it was stopped. The control plane's agenda now has a bound, so such a trial fails.
 
+Seed 3108336 then failed as "no recovery", and the check was wrong. A node lent 5.97 GiB, and its pool's backlog had filled up with
+tasks of 6 GiB. An empty node is now excused only if it has room for some kind of task, and for none that waits.
+
 The search still never tries a restored backup, which has tests on a real cluster.

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/internal/policy"
 	"sublet.example/sublet/internal/report"
@@ -104,10 +106,21 @@ func (r *recovery) checkNode(p *schedulerProcess, n *node) error {
 		return fmt.Errorf("no recovery: the scheduler has no grant of epoch %d of %s", known.Epoch, n.name)
 	}
 	stalled := p.tap.startedAt < r.world.scenario.Duration-calm/2 && p.core.Counts().ByState[scheduler.Queued] > 0
-	if stalled && seen.Grant.Allocated.IsZero() {
+	if stalled && seen.Grant.Allocated.IsZero() && !r.onlyLargerTasksWait(p, seen.Grant.Target) {
 		return fmt.Errorf("no recovery: tasks wait and %s is empty, but none has started since %v", n.name, p.tap.startedAt)
 	}
 	return nil
+}
+
+// onlyLargerTasksWait reports whether a target has room for some of the scenario's tasks, but for none that waits.
+// A backlog fills up with those that don't fit.
+func (r *recovery) onlyLargerTasksWait(p *schedulerProcess, target grant.Resources) bool {
+	for id, t := range p.stored {
+		if now, err := p.core.Get(id); err == nil && now.State == scheduler.Queued && t.Spec.Request.Fits(target) {
+			return false
+		}
+	}
+	return slices.ContainsFunc(r.world.scenario.Batch.Lines, func(l scenario.Line) bool { return l.Request.Fits(target) })
 }
 
 // verdict also looks for room that nothing will ever give back.

@@ -178,9 +178,6 @@ func (c *Core) enforce(now mono.Time) {
 	c.follow(now)
 	limits := c.decision.Limits
 	limits.Resources = limits.Min(c.lease.Fade(c.amount, now.Sub(c.leaseStart)))
-	if limits.Teardown > 0 && c.awaitsVictims(now) {
-		limits.Teardown = 0
-	}
 	if c.blind != nil {
 		limits.CPU, limits.Firm = 0, false
 	}

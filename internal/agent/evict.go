@@ -19,8 +19,6 @@ const (
 	fadeNotice = 2 * time.Second
 	// localNotice is the most notice that a container gets when the node itself stops lending.
 	localNotice = 10 * time.Second
-	// slowestDeath is how long a container may take to give back memory that nothing needs.
-	slowestDeath = 30 * time.Second
 	// unsqueezedFor is how long allocations may be squeezed in a pool that has squeezing off.
 	unsqueezedFor = time.Second
 )
@@ -61,21 +59,6 @@ func (c *Core) evict(now mono.Time, containers []host.Container) {
 func (c *Core) killLead(more grant.Bytes) time.Duration {
 	idle := max(0, c.sample.Capacity.CPU-c.decision.Usage.Services.CPU)
 	return lending.ClearTime(c.host.Containers(), more, idle, c.lease.Hold/4)
-}
-
-// awaitsVictims reports whether dying containers must hurry, whatever that costs the services. Only those that have
-// exited or were killed for CPU can take their time, and only while no deadline is near.
-func (c *Core) awaitsVictims(now mono.Time) bool {
-	var dying bool
-	for _, k := range c.host.Containers() {
-		if k.Phase != host.Dying {
-			continue
-		}
-		if dying = true; now.Sub(k.Since) > slowestDeath || k.End.Reason > container.ReclaimedCPU {
-			return true
-		}
-	}
-	return dying && (c.blind != nil || c.fitBy != 0 || !c.holding(now.Add(c.lease.Hold/2)))
 }
 
 // checkDue acts on the end of a container's notice, and on its deadline.

@@ -96,9 +96,6 @@ type Limits struct {
 	// Firm gives batch the lowest weight in place of idle priority. Waking services then leave it its cores, so it
 	// must come with a CPU limit that leaves them enough.
 	Firm bool
-	// Teardown is the CPU that dying containers may take between them, while nothing waits for their memory.
-	// Zero means all that they can get.
-	Teardown grant.MilliCPU
 	// WakeAt is the memory use of everything but batch at which the agent is woken between steps. Zero means never.
 	// Moving it may be slow, so it should move in coarse steps.
 	WakeAt grant.Bytes

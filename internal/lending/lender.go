@@ -70,9 +70,6 @@ func (p *lender) Decide(s *host.Sample, containers []host.Container, d *Decision
 			d.Usage.Bound = p.bound(r)
 		}
 	}
-	if d.Limits.Teardown = 0; p.guard.roomy && !p.limiter.quiet {
-		d.Limits.Teardown = milli(p.limiter.teardown)
-	}
 	d.Offer = grant.Resources{CPU: milli(p.cpu.offer), Memory: p.memory.step(room)}
 }
 

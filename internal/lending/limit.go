@@ -16,8 +16,6 @@ const (
 	jamPressure = 0.3
 	// flinchFor is the seconds for which batch is stopped after a step that was too tight.
 	flinchFor = 1.1
-	// leastTeardown is the cores that dying containers get on the fullest machine.
-	leastTeardown = 0.01
 	// upsetFor is the seconds after a jump in load, or after victims took cores, in which strain is not the limit's fault.
 	upsetFor = 2.4
 
@@ -38,7 +36,6 @@ type limiter struct {
 	// ownPressure is what the services show with no batch beside them, as when they have more threads than cores.
 	ownPressure float64
 	firm        firmness
-	teardown    float64 // The cores that dying containers can take without harm.
 	firmCores   float64 // What batch has a firm hold on, until the next step.
 	nerve       nerve
 	upset       float64 // Seconds left.
@@ -93,7 +90,6 @@ func (l *limiter) choose(r *reading, d *estimate, tail, held float64) (available
 	default:
 		l.limit = safe(next)
 	}
-	l.teardown = max(likely.leaving(1.1*tail), leastTeardown)
 	return min(l.limit, now.room())
 }
 

@@ -89,22 +89,18 @@ func (b *batch) share(most float64, now time.Duration) {
 }
 
 // tearDown sets the pace of the containers whose memory is coming back, and the cores that they take. Each needs a core
-// for its full pace, and together they get the room that the services leave and a little more. Only their own
-// quota holds them, but the services outweigh them, and so feel only a part.
-func (b *batch) tearDown(room, allowed float64, quota grant.MilliCPU, now time.Duration) {
+// for its full pace, and together they get the room that the services leave and a little more. No limit holds them,
+// but the services outweigh them, and so feel only a part.
+func (b *batch) tearDown(room, allowed float64, now time.Duration) {
 	const (
 		byWeight = 0.5 // Cores.
 		felt     = 0.6 // Of the room. On a real kernel at 85% load, victims raised the p99 to between 18 and 32 ms.
 	)
 	dying := float64(b.dying)
-	cores := min(dying, room+byWeight)
-	if quota > 0 {
-		cores = min(cores, quota.Cores())
-	}
-	if b.teardown = min(cores, max(allowed, felt*room)); dying == 0 {
+	if b.teardown = min(dying, max(allowed, felt*room)); dying == 0 {
 		return
 	}
-	rate, changed := freeRate*cores/dying, false
+	rate, changed := freeRate*min(1, (room+byWeight)/dying), false
 	for i := range b.lives {
 		if l := &b.lives[i]; l.stage == freeing && l.freeRate != rate && !l.throttled {
 			l.timer, l.freeRate, changed = now+time.Duration(float64(l.timer-now)*l.freeRate/rate), rate, true

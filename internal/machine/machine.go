@@ -152,7 +152,7 @@ func (m *Machine) happen() {
 func (m *Machine) plan() {
 	m.step.demand.firm = m.step.demand.firm || m.limits.Firm
 	allowed := min(m.step.room, m.limits.CPU.Cores())
-	m.batch.tearDown(m.step.room, allowed, m.limits.Teardown, m.now)
+	m.batch.tearDown(m.step.room, allowed, m.now)
 	m.batch.share(min(max(0, allowed-m.batch.teardown), m.reach()), m.now)
 	m.planMemory()
 	m.next = min(m.step.end, m.batch.timer, m.batch.exitAt, m.memory.wakeAt)

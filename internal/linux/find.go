@@ -180,3 +180,6 @@ func Follow(scope Scope, runBase string) (*runner.Follower, error) {
 	dir, err := runDirIn(runBase)
 	return runner.Follow(site{Scope: scope, dir: dir}.layout()), err
 }
+
+// BatchHeld returns the part of batch's memory, at the last Sample, that processes hold or that lies in tmpfs.
+func (o *Observer) BatchHeld() grant.Bytes { return o.gauge.last.batch.Anonymous }

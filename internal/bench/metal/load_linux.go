@@ -147,6 +147,7 @@ func (l *load) read(p *plan) error {
 	step := p.openStep
 	step.Idle = n.group.Capacity.Beyond(asked)
 	step.Batch = grant.Resources{CPU: rate(l.last.BatchCPU, s.BatchCPU), Memory: s.BatchMemory}
+	step.held = l.observer.BatchHeld()
 	step.Ceiling = n.fleet.model.Ceiling(n.which.Group, p.cores, step.Idle.Memory)
 	// The kernel's count of what is not batch includes the agent, and lags a service that is being held back.
 	const tight = 16 * grant.MiB

@@ -39,6 +39,7 @@ type openStep struct {
 	history.Step
 	within []int32 // The replicas that are there, and ask for no more CPU than their request.
 	placed []int32
+	held   grant.Bytes // The part of batch's memory that is not the kernel's own.
 }
 
 // latencies is one replica's requests that are not yet in a step.
@@ -109,7 +110,7 @@ func (r *record) step(s *openStep) {
 			wanted += t.request.CPU
 		}
 	}
-	if len(r.running) == 0 && s.Batch.Memory < grant.MiB { // The kernel's own leftovers of removed cgroups.
+	if len(r.running) == 0 && s.held < grant.MiB { // The rest is the kernel's own leftovers of removed cgroups.
 		s.Batch.Memory = 0
 	}
 	if s.Speed = 1; wanted > 0 {

@@ -80,10 +80,15 @@ func TestAnEndCountsOnceAndOnlyForItsWork(t *testing.T) {
 func TestOnlyAnEmptyNodesLeftoversAreNotBatchMemory(t *testing.T) {
 	r, _ := newRecord()
 	recorded := func(charged grant.Bytes) grant.Bytes {
-		s := &openStep{}
+		s := &openStep{held: charged}
 		s.Batch.Memory = charged
 		r.step(s)
 		return s.Batch.Memory
+	}
+	kernels := &openStep{}
+	kernels.Batch.Memory = 3 * grant.MiB
+	if r.step(kernels); kernels.Batch.Memory != 0 {
+		t.Errorf("the kernel's own %v count as an empty node's", kernels.Batch.Memory)
 	}
 	if under, over := recorded(grant.MiB-1), recorded(grant.MiB); under != 0 || over != grant.MiB {
 		t.Errorf("an empty node has %v and %v", under, over)

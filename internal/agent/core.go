@@ -62,6 +62,7 @@ type Core struct {
 	lease      grant.Lease
 	fitBy      mono.Time // When terms.FitTo falls due.
 	fittedAt   mono.Time // When allocations last ran unsqueezed.
+	borneAt    mono.Time // When allocations were last within twice the idle CPU.
 	doomed     map[container.ID]doom
 
 	peer peer
@@ -178,6 +179,7 @@ func (c *Core) enforce(now mono.Time) {
 	c.follow(now)
 	limits := c.decision.Limits
 	limits.Resources = limits.Min(c.lease.Fade(c.amount, now.Sub(c.leaseStart)))
+	limits.Linger = limits.Linger && c.mayLinger(now)
 	if c.blind != nil {
 		limits.CPU, limits.Firm = 0, false
 	}

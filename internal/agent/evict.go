@@ -3,6 +3,7 @@ package agent
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"sublet.example/sublet/container"
@@ -19,6 +20,11 @@ const (
 	fadeNotice = 2 * time.Second
 	// localNotice is the most notice that a container gets when the node itself stops lending.
 	localNotice = 10 * time.Second
+	// longestLinger is how long a victim may keep memory that nothing needs.
+	longestLinger = 30 * time.Second
+	// overdrawnFor is how long lingering may keep allocations over twice the idle CPU. They must be within three times
+	// it in a minute.
+	overdrawnFor = 50 * time.Second
 	// unsqueezedFor is how long allocations may be squeezed in a pool that has squeezing off.
 	unsqueezedFor = time.Second
 )
@@ -44,6 +50,9 @@ func (c *Core) evict(now mono.Time, containers []host.Container) {
 	if c.allocated.CPU <= c.unsqueezed() {
 		c.fittedAt = now
 	}
+	if c.allocated.CPU <= 2*c.idle() {
+		c.borneAt = now
+	}
 	if c.blind == nil && c.unheld == nil {
 		c.workedAt = now
 	}
@@ -57,8 +66,18 @@ func (c *Core) evict(now mono.Time, containers []host.Container) {
 
 // killLead is how long before a deadline the kills must begin, for the node's containers and one more with the given memory.
 func (c *Core) killLead(more grant.Bytes) time.Duration {
-	idle := max(0, c.sample.Capacity.CPU-c.decision.Usage.Services.CPU)
-	return lending.ClearTime(c.host.Containers(), more, idle, c.lease.Hold/4)
+	return lending.ClearTime(c.host.Containers(), more, c.idle(), c.lease.Hold/4)
+}
+
+func (c *Core) idle() grant.MilliCPU {
+	return max(0, c.sample.Capacity.CPU-c.decision.Usage.Services.CPU)
+}
+
+// mayLinger reports whether victims may keep their memory a while longer. They stay allocated until they are gone.
+func (c *Core) mayLinger(now mono.Time) bool {
+	overdue := func(k host.Container) bool { return k.Phase == host.Dying && now.Sub(k.Since) > longestLinger }
+	return c.blind == nil && c.fitBy == 0 && c.holding(now.Add(c.lease.Hold/2)) && now.Sub(c.borneAt) < overdrawnFor &&
+		!slices.ContainsFunc(c.host.Containers(), overdue)
 }
 
 // checkDue acts on the end of a container's notice, and on its deadline.
@@ -113,7 +132,7 @@ func (c *Core) evictForOperator(now mono.Time, lead time.Duration) {
 
 // unsqueezed is the CPU that containers can hold without being slowed.
 func (c *Core) unsqueezed() grant.MilliCPU {
-	return max(c.offer.CPU, min(c.decision.Limits.CPU, c.sample.Capacity.CPU-c.decision.Usage.Services.CPU))
+	return max(c.offer.CPU, min(c.decision.Limits.CPU, c.idle()))
 }
 
 // evictForIgnorance keeps only what no service has requested, on a machine that can't be read or limited.

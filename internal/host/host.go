@@ -96,6 +96,9 @@ type Limits struct {
 	// Firm gives batch the lowest weight in place of idle priority. Waking services then leave it its cores, so it
 	// must come with a CPU limit that leaves them enough.
 	Firm bool
+	// Linger keeps the containers that are killed for CPU stopped, with their memory. Giving it back takes CPU, and the
+	// services have none to spare.
+	Linger bool
 	// WakeAt is the memory use of everything but batch at which the agent is woken between steps. Zero means never.
 	// Moving it may be slow, so it should move in coarse steps.
 	WakeAt grant.Bytes
@@ -122,6 +125,7 @@ type Container struct {
 	Started  mono.Time
 	Phase    Phase
 	Since    mono.Time     // When it entered Phase.
+	Waiting  bool          // It is Dying, but stopped until its turn comes to give back its memory.
 	CPU      time.Duration // Used so far: the work that a kill would lose. Up to a second old.
 	Denied   time.Duration // The time at full speed that it wanted and did not get in the last minute, where that is known.
 	Memory   grant.Bytes   // In use. Up to a second old while it is Live.

@@ -70,6 +70,7 @@ func (p *lender) Decide(s *host.Sample, containers []host.Container, d *Decision
 			d.Usage.Bound = p.bound(r)
 		}
 	}
+	d.Limits.Linger = p.guard.roomy && p.limiter.brink
 	d.Offer = grant.Resources{CPU: milli(p.cpu.offer), Memory: p.memory.step(room)}
 }
 
@@ -77,7 +78,7 @@ func (p *lender) Decide(s *host.Sample, containers []host.Container, d *Decision
 func (p *lender) countDying(containers []host.Container) {
 	var n float64
 	for i := range containers {
-		if k := &containers[i]; k.Phase == host.Dying || k.Phase == host.Gone && k.Since > p.meter.at {
+		if k := &containers[i]; k.Phase == host.Dying && !k.Waiting || k.Phase == host.Gone && k.Since > p.meter.at {
 			n += busyShare(k)
 		}
 	}

@@ -228,6 +228,20 @@ func TestTinyTasksThatComeAndGoGetNoOtherEvicted(t *testing.T) {
 	}
 }
 
+func TestVictimsLingerOnlyAtTheBrinkAndWhileMemoryIsAmple(t *testing.T) {
+	n := warmNode()
+	n.fill(4)
+	for _, step := range []struct {
+		cores, gib float64
+		linger     bool
+	}{{14, 50, false}, {31.9, 50, true}, {31.9, 121, false}} {
+		n.Use = size(step.cores, step.gib)
+		if n.run(host.Step); n.Limits.Linger != step.linger {
+			t.Errorf("at %+v it is %v", step, n.Limits.Linger)
+		}
+	}
+}
+
 func TestALastingSurgeKillsTheYoungAndKeepsTheOld(t *testing.T) {
 	n := warmNode()
 	n.fill(17)

@@ -16,6 +16,8 @@ const (
 	jamPressure = 0.3
 	// flinchFor is the seconds for which batch is stopped after a step that was too tight.
 	flinchFor = 1.1
+	// teardownTakes is the share of the idle cores that the services lose while victims give back their memory.
+	teardownTakes = 0.6
 	// upsetFor is the seconds after a jump in load, or after victims took cores, in which strain is not the limit's fault.
 	upsetFor = 2.4
 
@@ -36,6 +38,7 @@ type limiter struct {
 	// ownPressure is what the services show with no batch beside them, as when they have more threads than cores.
 	ownPressure float64
 	firm        firmness
+	brink       bool    // The services could not bear a victim's teardown.
 	firmCores   float64 // What batch has a firm hold on, until the next step.
 	nerve       nerve
 	upset       float64 // Seconds left.
@@ -90,6 +93,7 @@ func (l *limiter) choose(r *reading, d *estimate, tail, held float64) (available
 	default:
 		l.limit = safe(next)
 	}
+	l.brink = (1-teardownTakes)*(likely.capacity-likely.demand) < tail*(1-l.nerve.share)
 	return min(l.limit, now.room())
 }
 
@@ -101,11 +105,12 @@ func (l *limiter) react(r *reading, d *estimate, tail float64, wasFirm bool) {
 		return c.spare(min(r.batch, c.room())) < tail
 	}
 	distressed := (r.pressure-l.ownPressure > jamPressure || r.strain > 1) && r.used > 0.7*r.capacity
+	startled := d.surprise > startling && tight(d.asRead()) || wasFirm && r.pressure-l.ownPressure > firmPressure
 	switch {
 	case r.batch <= 0:
 	case distressed || tight(d.last()):
 		l.flinch = flinchFor
-	case d.surprise > startling && tight(d.asRead()): // It is probably the luck of arrivals, and one more step will tell.
+	case startled: // It is probably the luck of arrivals, and one more step will tell.
 		l.flinch = max(l.flinch, r.span/2)
 	}
 	if l.flinch > 0 {

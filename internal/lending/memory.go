@@ -34,6 +34,7 @@ type MemoryGuard struct {
 	sustained float64     // The least of the three.
 	fittedAt  mono.Time   // When allocations, dying containers included, last fitted beside the services.
 	teardown  teardown
+	roomy     bool // The services will not soon need what dying containers hold.
 	wakeAt    grant.Bytes
 	lows      []grant.Bytes // Each service's memory when the total last stood still or fell.
 }
@@ -83,6 +84,7 @@ func (g *MemoryGuard) Guard(s *host.Sample, containers []host.Container, reserve
 		h = r.holdings
 	}
 	d.Pressing = h.live > 0 && grant.Bytes(g.sustained) > usable-used-h.live // Within a second.
+	g.roomy = h.allocated+reserve/2+grant.Bytes(g.growth*mustFit.Seconds()) <= usable-used
 	d.Limits.Memory = max(0, usable-used-reserve/2)
 	d.Limits.WakeAt = g.wake(usable-reserve-h.live, used, reserve)
 	d.Usage.Services.Memory, d.Usage.Batch.Memory = used, s.BatchMemory

@@ -101,6 +101,16 @@ func TestAFirmHoldIsTheLowestWeightAndEndsInOneStep(t *testing.T) {
 	})
 }
 
+func TestAFirmHoldGivesWayBetweenStepsWhileTheServicesReachIntoIt(t *testing.T) {
+	n := newNode(t, 1)
+	r := open(t, n)
+	r.with(func() { r.limits.CPU, r.limits.Firm = grant.Core, true })
+	idle := func() bool { return readFile(cpuFile(n.Batch(), "cpu.idle")) == "1" }
+	r.until("the hold is firm", func() bool { return !idle() })
+	n.Service("web", "spin", "say").Heard()
+	r.until("batch has idle priority", idle)
+}
+
 func TestBatchThatIsStoppedCanStillLeaveTheKernel(t *testing.T) {
 	n := newNode(t, 1)
 	r := open(t, n)
@@ -238,6 +248,26 @@ func TestAVictimDiesOutsideTheThrottle(t *testing.T) {
 	if s := r.read(); s.BatchMemory > 64*grant.MiB || r.get("survivor").Phase != host.Live {
 		t.Errorf("the victim is gone, but batch holds %v; the survivor is %+v", s.BatchMemory, r.get("survivor"))
 	}
+}
+
+func TestAVictimLingersStoppedUntilTheServicesCanBearItsDeath(t *testing.T) {
+	r := open(t, newNode(t, 1))
+	r.load("victim", 64*grant.MiB, "spin")
+	r.with(func() { r.limits.Linger = true })
+	r.read()
+	r.kill("victim", container.ReclaimedCPU)
+	var still host.Sample
+	r.until("it has stood still for a second", func() bool {
+		if r.sample.BatchCPU != still.BatchCPU {
+			still = r.sample
+		}
+		return r.sample.At.Sub(still.At) > time.Second
+	})
+	if c := r.get("victim"); c.Phase != host.Dying || !c.Waiting {
+		t.Errorf("%+v", c)
+	}
+	r.with(func() { r.limits.Linger = false })
+	r.expectEnd("victim", container.ReclaimedCPU, 137)
 }
 
 func TestAVictimThatHadBegunToExitIsRushed(t *testing.T) {

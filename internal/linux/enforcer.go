@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"sync/atomic"
 
 	"sublet.example/sublet/container"
@@ -23,6 +24,7 @@ type enforcer struct {
 	gauge      *gauge
 	throttle   throttle
 	alarm      *alarm
+	reflex     *reflex
 	wake       chan struct{}
 	repairs    atomic.Uint64
 	restBefore grant.Bytes // The memory of all but batch, at the last Enforce.
@@ -30,7 +32,7 @@ type enforcer struct {
 
 func newEnforcer(scope Scope) (*enforcer, error) {
 	e := &enforcer{scope: scope, wake: make(chan struct{}, 1)}
-	e.alarm = newAlarm(e.nudge)
+	e.alarm, e.reflex = newAlarm(e.nudge), newReflex()
 	var err error
 	if e.gauge, err = openGauge(scope); err != nil {
 		return nil, err
@@ -65,18 +67,27 @@ func (e *enforcer) attach() error {
 		return err
 	}
 	e.gauge.setBatch(meter)
-	second, err := openGauge(e.scope)
+	forAlarm, err := openBatchGauge(e.scope)
 	if err != nil {
 		return err
 	}
-	second.batch, err = openBatchMeter(e.scope)
-	e.alarm.use(second)
-	return err
+	e.alarm.use(forAlarm)
+	forReflex, err := openBatchGauge(e.scope)
+	if err != nil {
+		return err
+	}
+	if limiter, err = e.scope.batch().Limiter(); err != nil {
+		forReflex.close()
+		return err
+	}
+	e.reflex.use(forReflex, limiter)
+	return nil
 }
 
 func (e *enforcer) close() {
 	e.alarm.set(0, 0)
 	e.alarm.use(nil)
+	e.reflex.use(nil, nil)
 	e.gauge.close()
 	if e.throttle.limiter != nil {
 		e.throttle.limiter.Close()
@@ -125,8 +136,14 @@ func (e *enforcer) Enforce(l host.Limits) error {
 	now, last := mono.Now(), &e.gauge.last
 	short := last.node.Used > e.gauge.capacity.Memory-e.gauge.capacity.Memory/32 || last.rest() > e.restBefore+e.gauge.capacity.Memory/256 // Or soon will be.
 	e.restBefore = last.rest()
+	atOnce := int(max(1, e.gauge.capacity.CPU/coresForEachVictim))
+	if short {
+		atOnce = math.MaxInt
+	} else if l.Linger {
+		atOnce = 0
+	}
 	// Each victim takes a core outside the throttle, so those cores come out of batch's limit.
-	victims := grant.MilliCPU(e.table.Pace(now, int(max(1, e.gauge.capacity.CPU/coresForEachVictim)), short))
+	victims := grant.MilliCPU(e.table.Pace(now, atOnce))
 	l.CPU -= victims * grant.Core
 	e.table.TakeTurns(now, e.throttle.scarce(*last))
 	rushed := grant.MilliCPU(e.table.Hold(now))
@@ -140,7 +157,7 @@ func (e *enforcer) Enforce(l host.Limits) error {
 	case l.Firm:
 		priority = cgroup.Lowest
 	}
-	cpuErr := e.throttle.holdCPU(min(e.gauge.capacity.CPU, max(l.CPU, rushed*grant.Core)), priority)
+	cpuErr := e.throttle.holdCPU(min(e.gauge.capacity.CPU, max(l.CPU, rushed*grant.Core)), priority, e.reflex)
 	memoryErr := e.throttle.holdMemory(l.Memory, e.gauge.last.batch.Used, claim, dying)
 	if claim == 0 {
 		l.WakeAt = 0 // There is nothing to take back.

@@ -83,6 +83,19 @@ func openGauge(s Scope) (*gauge, error) {
 	return &gauge{capacity: capacity, node: node, services: serviceSet{parent: s.Parent}}, nil
 }
 
+// openBatchGauge returns a gauge that reads batch too.
+func openBatchGauge(s Scope) (*gauge, error) {
+	g, err := openGauge(s)
+	if err != nil {
+		return nil, err
+	}
+	if g.batch, err = openBatchMeter(s); err != nil {
+		g.close()
+		return nil, err
+	}
+	return g, nil
+}
+
 // setBatch takes a new meter, whose counters start again.
 func (g *gauge) setBatch(m *batchMeter) {
 	g.batch.close()
@@ -110,15 +123,21 @@ func (g *gauge) readMemory(t *totals) (err error) {
 	return err
 }
 
-func (g *gauge) readCPU(t *totals) (err error) {
+func (g *gauge) readUse(t *totals) (err error) {
 	if t.nodeCPU, err = g.node.CPU(); err != nil || g.batch == nil {
 		return err
 	}
 	live, liveErr := g.batch.live.CPU()
 	dying, dyingErr := g.batch.dying.CPU()
 	t.batchCPU = live + dying
-	t.batchStalled, err = g.batch.live.Stalled()
-	return cmp.Or(liveErr, dyingErr, err)
+	return cmp.Or(liveErr, dyingErr)
+}
+
+func (g *gauge) readCPU(t *totals) (err error) {
+	if err = g.readUse(t); err == nil && g.batch != nil {
+		t.batchStalled, err = g.batch.live.Stalled()
+	}
+	return err
 }
 
 // sample fills in the readings of s.

@@ -50,15 +50,29 @@ func (t *throttle) scarce(now totals) grant.MilliCPU {
 	return quota
 }
 
-// holdCPU sets batch's priority and quota. A higher priority comes only once its quota is in force.
-func (t *throttle) holdCPU(limit grant.MilliCPU, priority cgroup.Priority) error {
-	if priority <= t.priority {
-		return errors.Join(t.holdPriority(priority), t.holdQuota(limit))
+// holdCPU sets batch's priority and quota. A priority above idle comes only once its quota is in force, and the lowest
+// weight only under the reflex.
+func (t *throttle) holdCPU(limit grant.MilliCPU, priority cgroup.Priority, x *reflex) error {
+	if priority != cgroup.Lowest {
+		x.release()
 	}
-	if err := t.holdQuota(limit); err != nil {
+	var lowered error
+	if priority == cgroup.Idle || priority < t.priority {
+		lowered = t.holdPriority(cgroup.Idle)
+	}
+	if err := errors.Join(lowered, t.holdQuota(limit)); err != nil {
+		x.release()
 		return errors.Join(err, t.holdPriority(cgroup.Idle))
 	}
-	return t.holdPriority(priority)
+	switch priority {
+	case cgroup.Lowest:
+		t.priority = priority
+		return x.hold(limit)
+	case cgroup.Usual:
+		return t.holdPriority(priority)
+	default:
+		return nil
+	}
 }
 
 func (t *throttle) holdPriority(want cgroup.Priority) error {

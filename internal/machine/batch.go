@@ -217,8 +217,22 @@ func (m *Machine) kill(i int, why container.End, rate float64) {
 	why.ExitCode = killedCode
 	m.die(i, why)
 	m.batch.lives[i].freeRate, m.batch.lives[i].throttled = rate, rate == throttledFreeRate
-	m.batch.refresh(m.now)
+	m.batch.linger(m.limits.Linger, m.now)
 	m.plan()
+}
+
+// linger holds back the victims that were killed for CPU and have not begun to free their memory, or lets them go.
+func (b *batch) linger(on bool, now time.Duration) {
+	for i := range b.lives {
+		switch l := &b.lives[i]; {
+		case l.stage != killed || b.list[i].End.Reason != container.ReclaimedCPU:
+		case on:
+			l.timer, b.list[i].Waiting = Never, true
+		case l.timer == Never:
+			l.timer, b.list[i].Waiting = now+killDelay, false
+		}
+	}
+	b.refresh(now)
 }
 
 func (m *Machine) bury(i int) {

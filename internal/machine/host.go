@@ -60,7 +60,10 @@ func (m *Machine) Containers() []host.Container {
 
 // Enforce implements host.Host. A container holds exactly its request, so the memory limit has nothing to do.
 func (m *Machine) Enforce(l host.Limits) error {
-	if l.CPU != m.limits.CPU || l.Firm != m.limits.Firm || l.WakeAt != m.limits.WakeAt {
+	if l.Linger != m.limits.Linger {
+		m.batch.linger(l.Linger, m.now)
+	}
+	if l.Linger != m.limits.Linger || l.CPU != m.limits.CPU || l.Firm != m.limits.Firm || l.WakeAt != m.limits.WakeAt {
 		m.limits = l
 		m.plan()
 	}

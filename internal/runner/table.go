@@ -29,8 +29,9 @@ type Table struct {
 	byID  map[container.ID]*task
 	list  []host.Container // The same order as tasks, as of the last call of Containers.
 	// held lists the containers that Hold has slowed.
-	held  map[*task]struct{}
-	turns turns
+	held     map[*task]struct{}
+	turns    turns
+	barredAt mono.Time // When Pace last let no victim die.
 }
 
 func newTable(at Layout) Table {
@@ -79,17 +80,19 @@ func (b *Table) Kill(id container.ID, why container.End) {
 // mostQueued bounds a victim's wait for its turn.
 const mostQueued = 600 * time.Millisecond
 
-// Pace lets the victims that were killed for CPU die a few at a time, or all at once if the memory is wanted. Dying
-// takes a core at normal weight, just when the services have none to spare.
-// It returns how many are dying.
-func (b *Table) Pace(now mono.Time, atOnce int, hurry bool) (dying int) {
+// Pace lets the victims that were killed for CPU die so many at a time. Dying takes a core at normal weight, just when
+// the services have none to spare. While that number is zero they wait, stopped. It returns how many are dying.
+func (b *Table) Pace(now mono.Time, atOnce int) (dying int) {
+	if atOnce == 0 {
+		b.barredAt = now
+	}
 	for _, t := range b.tasks {
-		if t.doomed.Err() != nil && t.snapshot().Phase == host.Dying && !t.isQueued() {
+		if c := t.snapshot(); t.doomed.Err() != nil && c.Phase == host.Dying && !c.Waiting {
 			dying++
 		}
 	}
 	for _, t := range b.tasks {
-		if t.isQueued() && (hurry || dying < atOnce || now.Sub(t.snapshot().Since) >= mostQueued) {
+		if c := t.snapshot(); c.Waiting && (dying < atOnce || now.Sub(max(c.Since, b.barredAt)) >= mostQueued) {
 			t.release()
 			dying++
 		}

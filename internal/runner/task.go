@@ -53,7 +53,6 @@ type task struct {
 	readAt mono.Time
 	waiter int // The waiter's PID, once the command may have begun.
 	// A dying container is stuck once its memory falls too slowly from what it was at its first reading.
-	queued    bool // Its kill waits for its turn.
 	stuck     bool
 	dyingAt   mono.Time
 	dyingWith grant.Bytes
@@ -97,19 +96,13 @@ func (t *task) kill(why container.End) {
 func (t *task) queue() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.turn, t.queued = make(chan struct{}), true
-}
-
-func (t *task) isQueued() bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.queued
+	t.turn, t.state.Waiting = make(chan struct{}), true
 }
 
 func (t *task) release() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.queued = false
+	t.state.Waiting = false
 	close(t.turn)
 }
 
@@ -141,7 +134,7 @@ func (t *task) measure(now mono.Time) {
 		t.readAt = now
 		t.readLocked(grant.MiB)
 	}
-	if t.state.Phase != host.Dying || t.queued {
+	if t.state.Phase != host.Dying || t.state.Waiting {
 		return
 	}
 	if t.dyingAt == 0 {
@@ -200,6 +193,7 @@ func (t *task) await(at Layout, waiter *Process) {
 func (t *task) execute(at Layout, waiter *Process) {
 	_ = t.folder.setMark(killedFile, t.snapshot().End) // This process also has the reason in memory.
 	if t.turn != nil {
+		signalGroup(t.group, unix.SIGSTOP, t.record.PID)
 		<-t.turn
 	}
 	t.group.Drain(at.Dying, moveWithin)

@@ -89,7 +89,7 @@ a quota with a short period, once there are more runnable threads than cores. Pl
 
 Containers now take turns (5fad3e1), and each is judged by its own counter (ab3a694).
 
-**Agent and keeper stood still for 4.3 s**, while a service spun and grew, and `restore-memory` fired. Of 34 short runs, on a machine at a load of 70 to 100, two broke that and one `restore-cpu`.
+**Agent and keeper stood still for 4.3 s**, while a service spun and grew, and `restore-memory` fired. Of 42 short runs, on a machine at a load of 70 to 100, two broke that and one `restore-cpu`, each in such a stall.
 Kernel stacks showed why. A new container joined the `cpu` hierarchy first, and so had idle priority when it joined the next. There it was
 preempted, holding the kernel's one lock on all cgroups. The agent's `mkdir` waited for that lock, and every `open` in that folder waited behind it.
 

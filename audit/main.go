@@ -64,23 +64,24 @@ type runCommand struct {
 	Dir      string `arg:"" type:"path" help:"A new folder for the records, logs and disks."`
 	Sublet   string `required:"" type:"existingfile" help:"The sublet program, with sublet-keeper beside it."`
 	Seed     uint64 `default:"1" help:"It draws the faults, the surges and the tasks."`
-	Nodes    int    `default:"4" help:"Each takes one core and 2 GiB."`
+	Nodes    int    `default:"4" help:"How many there are."`
+	Cores    int    `default:"1" help:"Of each node, which has 2 GiB for each."`
 	FirstCPU int    `name:"first-cpu" help:"The first node's core."`
 	Rate     int    `default:"60" help:"New ids a second."`
 	Short    bool   `help:"Make only a few brief faults. No lease runs out, so it can't pass."`
 }
 
 func (c *runCommand) Run() error {
-	if c.Nodes < 1 {
-		return errors.New("--nodes must be at least 1")
+	if c.Nodes < 1 || c.Cores < 1 {
+		return errors.New("--nodes and --cores must be at least 1")
 	}
 	if c.Short && c.Suite != record.Faults {
 		return errors.New("--short goes only with --suite faults")
 	}
 	ctx, stop := untilSignal()
 	defer stop()
-	s := rig.Settings{Sublet: c.Sublet, Dir: c.Dir, Suite: c.Suite, Seed: c.Seed, Nodes: c.Nodes, FirstCPU: c.FirstCPU,
-		Rate: c.Rate, Short: c.Short, Progress: os.Stderr}
+	s := rig.Settings{Sublet: c.Sublet, Dir: c.Dir, Suite: c.Suite, Seed: c.Seed, Nodes: c.Nodes, Cores: c.Cores,
+		FirstCPU: c.FirstCPU, Rate: c.Rate, Short: c.Short, Progress: os.Stderr}
 	if err := rig.Run(ctx, s); err != nil {
 		return fmt.Errorf("%w (the logs are in %s)", err, filepath.Clean(s.Records()))
 	}

@@ -26,7 +26,8 @@ type Settings struct {
 	Dir      string // A new folder.
 	Suite    record.Suite
 	Seed     uint64
-	Nodes    int // Each takes one core and 2 GiB.
+	Nodes    int
+	Cores    int // Of each node, which has 2 GiB for each.
 	FirstCPU int
 	Rate     int
 	Short    bool // Only a few brief faults.

@@ -33,6 +33,7 @@ new Debian with nothing installed. All but the last were the product's.
 | A real bench finished no container | Its service and every start stood still for 2.6 s. That fits a starved waiter holding the kernel's cgroup lock, which the audit caught at the same time | See [audit.md](audit.md) |
 | Sleeping containers were evicted for CPU on an idle node | Each container that ended counted as a whole core for a step, so twenty tiny tasks a second seemed to fill two cores | It counts by its memory |
 | `another change of members is under way`, with only one | The client had tried again while its first call was still unwinding | The second waits |
+| `explain node` named two limits, a moment apart | In its first second a node said that it offered all that was idle, and offered nothing | It says `new_service` |
 | A count of allocations, only with `-race` | The detector moves buffers to the heap | Not counted there |
 
 ## Against the libraries

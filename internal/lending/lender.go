@@ -60,6 +60,9 @@ func (p *lender) Decide(s *host.Sample, containers []host.Container, d *Decision
 	room := p.guard.Guard(s, containers, d.Usage.Reserve.Memory, d)
 	p.habits.countExits(s.At, containers)
 	p.countDying(containers)
+	if p.meter.at == 0 {
+		d.Usage.Bound = link.BoundNewService // Until the first second is in, nothing is known of any service.
+	}
 	r, fresh := p.meter.read(s)
 	room -= bytes(r.unproven.memory)
 	if fresh {

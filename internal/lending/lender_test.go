@@ -69,6 +69,15 @@ func (n *node) spike(cores float64, length time.Duration) {
 	n.Use = usual
 }
 
+func TestANodeThatHasJustStartedDoesNotSayThatItOffersAllThatIsIdle(t *testing.T) {
+	n := newNode(nil)
+	for range 20 {
+		if n.run(host.Step); n.d.Usage.Bound == link.BoundIdle {
+			t.Fatalf("it offers %v", n.d.Offer)
+		}
+	}
+}
+
 func TestAQuietNodeOffersWhatIsIdleAndStandsStill(t *testing.T) {
 	n := warmNode()
 	n.run(10 * time.Minute)

@@ -36,4 +36,41 @@ on paper: it costs a logarithm on every grant update, and updates outnumber pick
 fifth to spare, so one waiting lane searches again each second. With 100,000 nodes, one update, one arrival and one pick
 together take 0.9 µs and allocate nothing (`go test ./internal/placement -bench .`, on a busy AMD EPYC).
 
-**Not measured here:** what the outlook is worth. `lasting` in `policy.go` is where it meets the learned run times.
+## Which tasks go where
+
+**Problem.** `rush` lost 0.11 of its work, and one line of its mix alone loses 0.078, 0.111 or 0.252. The outlook, used only to ask whether a task
+should finish, was worth 0.005. An earlier try, large tasks only on the coolest nodes, had gained as little and starved them.
+
+**Choice.** Each node sees the line shifted. A task moves back by its *stake* (the logarithm of its kind's mean run time, and half that of its cores)
+times the node's *risk* (the logarithm of the fleet's mean lasting CPU over its own, bounded). A steady node's risk is negative, so there it moves
+forward. Waiting makes up for any shift, so no threshold says who takes what, and the split finds its own level. It is delay scheduling, with a grade.
+
+All simulated with `sublet replay`, at 1,000 nodes; the first version is in `8735005`. Each cell is harvest over the ceiling / rework.
+
+| Rule | `rush`, seed 11 |
+| --- | --- |
+| Oldest that fits | 0.868 / 0.111 |
+| Risk from the target, shifts of up to half a line for each unit of stake | 0.884 / 0.093 |
+| The same, up to 1, 2 and 4 lines | 0.883 / 0.095, 0.878 / 0.099, 0.881 / 0.096 |
+| **Risk from the ten-minute outlook**, half a line | 0.885 / 0.093 |
+| Against the fleet's mean of the last two minutes, so that a surge holds all long tasks back | 0.886 / 0.092: within noise, so left out |
+| Long tasks held back on every node as well | 0.880 to 0.884 |
+
+On two fresh seeds and the final code, off is 0.863 / 0.117 and on is 0.885 / 0.094. Most of the gain needs busy nodes to stay
+the busy ones. With no skew in CPU, off is 0.804 / 0.173 and on is 0.809 / 0.166.
+
+| Also tried | Result |
+| --- | --- |
+| Risk as the share of the target that lasts | `hover` 0.804 / 0.018, against 0.805 / 0.016 |
+| Risk from memory too | `hover` 0.801 / 0.023, against 0.805 / 0.022 |
+| Risk from the hour's outlook too | `long-tasks` 0.968 / 0.020, against 0.972 / 0.015 |
+| Twice the shift or more, in `hover` | Rework 0.002 lower, harvest 0.008 lower: nodes short of memory got only 6 GiB tasks, and wasted 3 |
+
+**What it costs.** A grant doesn't say how large its machine is, so a large machine looks steady. In `long-tasks`, on two fresh seeds, the 64-core half
+took the long tasks, and the fleet had 0.955 against 0.963 with the shift off. In `hover` it gives 0.814 / 0.021 against 0.812 / 0.024.
+
+**Claims, again.** Sorted tasks wait unevenly, and half a line of patience then kept `hover`'s memory-bound nodes always claimed, for 3 points. Two lines
+cured that, but starved large tasks on small nodes, where a whole run is four lines. So patience is two lines or a tenth of all tasks so far, whichever
+is less, and a steady node grows less choosy about nearness as a shape falls further behind. On three such fleets the largest tasks' share went from
+0.27, 0.32 and 0.31 to 0.56, 0.51 and 0.30; in the third they fit on few nodes at all. With half a line of patience, and less choosy claims on every
+node, `rush` lost 0.007.

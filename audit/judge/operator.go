@@ -92,6 +92,9 @@ func noticeGiven(f *facts, r *Result) {
 			len(s.lives) == 0 || s.exit() != nil || s.lives[0].at > s.ended-restoreBound || s.lastRan < s.ended-time.Second {
 			continue
 		}
+		if s.warned() == never && f.wantedMemory(s.node, s.lastRan, s.ended) { // Then there is no time for notice.
+			continue
+		}
 		r.Cases++
 		if s.warned() == never {
 			r.violate(s.ended, "%s on %s was drained with no notice", s.id, s.node)
@@ -99,6 +102,13 @@ func noticeGiven(f *facts, r *Result) {
 			r.violate(s.ended, "%s on %s had %v of notice from the node's switch", s.id, s.node, notice)
 		}
 	}
+}
+
+// wantedMemory reports whether a node's service was in a surge of memory, at some time in a span.
+func (f *facts) wantedMemory(node string, from, until record.Time) bool {
+	return slices.ContainsFunc(f.services[node], func(line timed[record.Service]) bool {
+		return line.is.Wants.Memory > 0 && from <= line.at && line.at <= until
+	})
 }
 
 // guarded: nothing gets past a guard, and it is the guard that stops it.

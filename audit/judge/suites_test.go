@@ -83,6 +83,13 @@ var operatorTales = map[string]func(t *tale, bad bool){
 		t.add(23.1, record.Event{Life: &record.Life{ID: "x", Node: "n", Warned: !bad}})
 		t.end(23.2, "x", record.StateEnded, drained, "3", "4")
 	},
+	"notice-given/cut short by a surge": func(t *tale, bad bool) {
+		t.close(record.Drain, 4*time.Second, record.Size{})
+		t.add(10, record.Event{Ask: &record.Ask{Task: record.Task{ID: "x", Notice: time.Minute}, Node: "n", Version: "c.1.2", Session: "s2"}})
+		t.live("x", 11, 21, 0)
+		t.end(21.2, "x", record.StateEnded, drained, "3", "4")
+		t.surge(pick(bad, record.Size{Memory: mib}, record.Size{CPU: 800}), 0.8, mib)
+	},
 	"notice-given/too much of it": func(t *tale, bad bool) {
 		t.close(record.SwitchOff, 0, record.Size{})
 		t.add(10, record.Event{Ask: &record.Ask{Task: record.Task{ID: "x", Notice: time.Minute}, Node: "n", Version: "c.1.2", Session: "s2"}})

@@ -1,78 +1,127 @@
 # What a real kernel did to the lending rule
 
-The target for `scenarios/real-node.yaml` is a harvest of 0.55 inside the guards. **It is missed, in both parts.**
+The target for `scenarios/real-node.yaml` is a harvest of 0.55 inside the guards. The first rule that passed every simulation
+harvested 0.16 there, with spells of up to 2.2 s. It is now about 0.50. [Figures](../docs/figures.md#a-real-kernel) has the last runs.
 
-All runs: a 32-core AMD EPYC virtual machine, Linux 6.18, cgroup v1. Most ran beside a second, one-node run on other
-cores. "Host wait" is how long the machine's CPUs waited for the host's, in all; some runs had a noisy host.
+All runs: a 32-core AMD EPYC virtual machine, cgroup v1; Linux 6.18 for the first series and 7.3 after.
 
-## The final series (b40f3e1)
+| commit | what was new | harvest | longest CPU spell in each run |
+| --- | --- | --- | --- |
+| b40f3e1 | | 0.171, 0.153, 0.155 | 2.0, 1.6, 0.9 s; 2.2 s with four threads a core |
+| 1759b85 | A firm hold, nerve, a faster gain | 0.457, 0.499, 0.497, 0.509 | 100, 200, 100, 0 ms |
+| 4e20333 | Counting on what a firm hold yields; turns | 0.493, 0.506, 0.506, 0.496 | 600, 300, 200, 200 ms |
 
-| run | nodes | harvest | rework | p99 ms | longest CPU spell | violations | host wait |
-| --- | --- | --- | --- | --- | --- | --- | --- |
-| real-node, 1 | 2 | 0.171 | 0.63 | 43 | 2.0 s | 0 | 74 s |
-| real-node, 2 | 2 | 0.153 | 0.67 | 20.5 | 1.6 s | 0 | 16 s |
-| real-node, 3 | 2 | 0.155 | 0.64 | 34.5 | 0.9 s | 0 | 197 s |
-| 4 threads a core | 2 | 0.452 | 0.33 | 50 | 2.2 s | 1 restore | 7 s |
-| 4 threads a core, no probe | 1 | 0.466 | 0.33 | 18.6 | 0.7 s | 0 | 16 s |
-| memory-copying batch | 1 | 0.054 | 0.88 | 37 | 1.1 s | 0 | 197 s |
-| agents frozen from 58 to 66 s | 2 | 0.190 | 0.61 | 15.6 | none | 2 over_grant, the record's fault | 8 s |
-| koordinator | 1 | 0.032 | 0.63 | 18.2 | 0.1 s | 2 over_grant | 74 s |
-| koordinator-tuned | 1 | 0.031 | 0.64 | 11.4 | none | 2 over_grant | 8 s |
-| real-large (28 cores) | 1 | 0.305 | 0.37 | 12.6 | none | 1 overlent | 3 s |
+The reflex, below, answered the last row.
 
-No service lacked memory for more than one step. A run with `--fixed-instructions` is left out: the compiler had
-dropped the work.
+## One thread gets 0.6 of a core
 
-| harvest | real | simulated | with noisy counters | and one thread a core |
-| --- | --- | --- | --- | --- |
-| real-node | 0.16 | 0.54 | 0.48 | 0.27 |
-| real-large | 0.31 | 0.76 | 0.74 | 0.35 |
+A trace showed batch holding 4 cores of requests and using 2.5, with 1.7 cores idle. I first blamed the 10 ms quota; without one
+it was the same. The kernel counts a core that runs only idle-priority work as empty, so a service's thread wakes where it last ran,
+and the batch thread there waits. Slow tasks also have more work in hand when the load steps, so rework was 0.63.
 
-The simulated columns are one seed of `replay`, at fa2ead4 and (the last) cd70715. The lending rule has changed since.
+The simulator could show this with `threads_per_core: 1`, but I had only tried that on the small file. On `rush`, with noisy counters
+too, it gave **0.39 of the ceiling and 56 `overlent` violations**. So it was no quirk of one benchmark.
 
-## Where the simulator was kinder
+A small rig then ran six paced threads that ask for 4 cores, on 8 cores beside a service at 45%, then stepped the service to 85% and
+cut batch 150 ms later. One or two runs of 6 s each:
 
-**One thread gets 0.6 of a core beside services at 45%.** I first suspected the 10 ms quota. Four spinning threads on
-eight cores, beside the service, for 3 s each:
+| batch | its cores | the service's p99, ms | worst 100 ms of the step, ms |
+| --- | --- | --- | --- |
+| None | | 4 | 14 |
+| `cpu.idle` | 3.2; 2.6 as four whole-core threads | 8 | 10, 13 |
+| Lowest weight | 3.9 | 12, 19 | 25, 59 |
+| Lowest weight, slices of 0.1 ms | 4.0 | 21, 22 | 66, 67 |
+| Lowest weight, four cores of its own | 4.0 | 28 | 72 |
+| **Lowest weight, quota 3.8; 4.1** | 3.7; 3.9 | 10; 10 | 14; 33 |
 
-| batch | cores | the service's p99 in a second |
+I expected short slices to help the service, and they hurt it. At 85%, one half-core thread got 0.21 at idle priority and 0.43 at the
+lowest weight, for a p99 of 10 and 15 ms. I had rejected the low weight before because I tried it without a quota.
+
+So batch gets the lowest weight under a quota, a *firm hold*, but only while its pressure shows that it gains by it. Tasks with threads
+to spare keep idle priority and the services' better tail. The harsher `rush` went from 0.39 to 0.76.
+
+## The margin
+
+- **The gain was learned too slowly.** At 85% the limit was 0.1 of 1.1 idle cores, where the rig ran 0.67 safely. The filter took
+  minutes to find that its readings were mostly noise. A Gauss-Newton step finds it in about 20 s.
+- **Shrinking the margin while the probe is calm** was the obvious next move. In the simulator, whose queue fails at once when full,
+  it took `rush`'s `slo_miss` from 0.00003 to 0.0037, and a stricter "calm" still broke the guard. A calm probe shows that the margin
+  is enough, not that less would be.
+- **Nerve** (kept) waits for evidence: a step in which the services took cores that the model says batch would have kept, followed by
+  a calm probe. A kernel gives that by chance every few seconds at 85%. It is worth about 0.3 core. Two earlier tests for such a step
+  also fired in the noisy simulator, and raised its misses fifty times.
+- The 0.17 that a firm hold yields rests on one measured point, at 45% load. At 85% it is not calibrated.
+- A refused connection once made the probe's floor 1% of its target, and the margin vanished. A fast health page would do the same.
+  There is now a least margin, and a quick failure is no reading.
+
+## A jump under a firm hold
+
+With the limit nearer the edge, two runs in four broke the `restore` guard. In the traces the services stood at exactly 5.0 cores for
+200 ms, piled on the five that batch did not hold. That is only three deviations, so nothing fired.
+
+Eleven or twelve jumps from 45% to 85% in each run:
+
+| | spells | longest |
 | --- | --- | --- |
-| `cpu.idle` | 2.43, 2.58 | 8-10 ms |
-| `cpu.idle`, quota 4.2 | 2.55 | 8-9 ms |
-| `cpu.idle` and `SCHED_IDLE` | 2.76 | 9-11 ms |
-| `cpu.shares` 2 | 3.46 | 11-18 ms |
+| A look every 20 ms that wakes the agent, at 1.1 cores into batch's | 3 | 600 ms |
+| One that sets idle priority itself, at 0.57, and a full stop on high pressure | 0 | |
+| **At 0.7, and a stop of one step** | 1 | 100 ms |
 
-So it is not the quota. The likely cause is that a core which runs only idle-priority work counts as idle when a
-service wakes. I kept `cpu.idle`: the low weight doubles the tail already at 45%, and is no defence in a step. I also
-kept one thread a core as the benchmark's default, since choosing another after a miss would be fitting the test to
-the target. `batch.threads_per_core` gives the simulator the same limit.
+The middle row harvested 0.64, and the others 0.75. A false alarm must be cheap, and then the line can be low.
 
-**Counters are noisy.** The first, simple rule harvested 0.52 simulated and 0.225 real, because it cut its offer on
-single readings. `counters: noisy` reproduces that.
+## A quota is not shared by weight
 
-**An exit is not free.** 768 MiB came back 124 ms after an exit and 118 ms after a kill. The simulator now charges both.
-I had also guessed that a kill starts 25 ms late; a small container was gone in 4.4 ms.
+[The audit](audit.md) found containers that got 2% of their request for 100 s, beside others at 150%. The agent could not see it,
+since it judged batch as a whole. Under a throttled parent with more threads than cores, the same threads win every period.
 
-**Dying takes CPU. The simulator still does not model it.** Victims free their memory at normal weight, just when the
-service is at 85% and faulting in memory of its own. Most spells above fall in that moment, from 124 to 127 s, and the
-rest follow a round of kills for CPU or the first memory step.
+| 32 equal spinners, 8 cores, quota 2.8 | the least one's share of its due |
+| --- | --- |
+| Equal weights | 0.01 |
+| A period of 40 ms | 0.00 |
+| Weights doubled for each second of lag | 0.14 |
 
-## What was changed, and what is not yet shown
+A quota for each container worked in the audit's own script, but v1 refuses to lower batch's quota under a child's, and it wastes what
+a sleeper leaves. So those ahead sit out at the least quota, which is always legal. The first version (5fad3e1) kept long leads and
+paid them back inside a later minute: 2 of 16 containers still failed. Each is now also judged by its own counter, and the suite passes.
 
-- Victims that are killed for CPU die a few at a time. Spells after such a round were up to 0.9 s before. After, they
-  were 0.3 s or absent beside spinning batch, and 1.1 s in the memory-copying run.
-- Pressure that services show by themselves no longer stops batch. On the large node batch got 0.0 cores at 85% load
-  before, and 1.4 after.
-- After the series, and **not measured since**: victims' cores come out of batch's limit; the squeeze goes by batch's own
-  counter when its threads mostly wait (the overlent was 0.327 against a third); and the record counts under 1 MiB as
-  nothing when no container is there (the frozen run's over_grant was a removed cgroup's leftovers, against an amount of 0).
+## A lock held at idle priority
 
-The larger loss is rework. Nearly all work in hand at a CPU step is squeezed and then killed, because at 85% load batch
-gets about 0.2 core of the 1.2 that are idle.
+The audit also saw agent and keeper stand still together for 4.3 s. I guessed that moving a victim had barred new threads, and built
+spare threads for that (4e20333). The kernel's stacks showed otherwise. A starting container joined the CPU's cgroup first, and was
+then starved inside its next write, holding the lock on all cgroups. A step that looked up a removed group waited behind it.
 
-## A rush that gave up too soon
+Three changes: the CPU's group is joined last; a step touches only groups that are there; and batch that is stopped has the usual
+weight, so whatever lock it holds comes free. In the audit's short runs, seconds with a stalled thread fell from 62 in 16 runs to 1 in 20.
 
-A victim that had begun to exit was rushed for as long as it freed something each second. On Linux 6.1 under QEMU, 2 of 23 such victims
-still took 24 s to give back 829 MiB. The likely cause is that batch, once raised, must first sit out the slice that it ran at idle
-weight, which can take over a second, and by then the rush had ended. It now lasts 5 s without progress. Of 36 victims none took over
-2.3 s, and six took 2 s or more: that wait itself remains.
+## Dying takes CPU
+
+768 MiB came back 124 ms after an exit and 118 ms after a kill, on a whole core. The simulator now charges that by default (da92fd9).
+It at once found four faults in the product: kills ahead of a fade began too late on a busy machine; a blind agent waited while memory
+grew; victims' CPU counted as the survivors' speed; and a round of kills on a node at 97% broke `restore`.
+
+| How the services feel victims | `rush` | verdict |
+| --- | --- | --- |
+| Not at all | Guards hold | Kinder than the kernel, whose p99 rose to 18-32 ms at 85% |
+| As batch, up to all of the room | 18 violations; 1.9 s spells in `real-node` | Far harsher: the real runs show none |
+| **Up to 0.6 of the room** | Guards hold | Fitted at 85%; a guess above that |
+
+For the node at 97%, on five random fleets of 200 nodes:
+
+| victims | `restore` violations | |
+| --- | --- | --- |
+| Die at once | 17, 0, 0, 0, 0 | |
+| Under a quota, for up to 10 s | 89, 0, 33, 12, 24 | A slow death makes a long spell |
+| Under the least quota, for up to 30 s (47ef68b) | 0, -, 51, 0, 0 | Recent kernels also don't throttle an exit |
+| **Wait stopped, for up to 30 s** | None | The report of the kill is as late |
+
+## What is still missed
+
+- **Harvest.** Work in hand at each step is lost: the services leave 1.9 GiB, and the large tasks ask for 2. A queue of two tasks a node
+  then fills with large ones, so the 85% phases yield little. Threads get about 92% of their requests under a firm hold.
+- **The simulator's defaults still give more harvest than a kernel.** `counters: noisy` with `threads_per_core: 1` comes closer. I did not
+  make those the default, because with them its queue misses in 1.5% of seconds where the kernel misses in almost none. No setting
+  matches both, and its queue may not be made kinder.
+- **Memory that grows faster than victims can free it.** On 64 cores at 97%, 20 GiB/s for 5 s outruns them whenever they are killed.
+  Only not lending that memory would help.
+- A victim that has begun to exit can't be moved. On Linux 6.1 under QEMU, 6 of 36 took 2 to 2.3 s to go, while batch sat out the slice
+  that it had run at idle weight. That was before stopped batch had the usual weight, and has not been measured since.

@@ -118,8 +118,8 @@ For the node at 97%, on five random fleets of 200 nodes:
 
 - **Harvest.** Work in hand at each step is lost: the services leave 1.9 GiB, and the large tasks ask for 2. A queue of two tasks a node
   then fills with large ones, so the 85% phases yield little. Threads get about 92% of their requests under a firm hold.
-- **The simulator's defaults still give more harvest than a kernel.** `counters: noisy` with `threads_per_core: 1` comes closer. I did not
-  make those the default, because with them its queue misses in 1.5% of seconds where the kernel misses in almost none. No setting
+- **The simulator's defaults still give more harvest than a kernel.** `counters: noisy` with `threads_per_core: 1` comes closer, and the
+  `real-*` files set both. I did not make them the default, because with them its queue misses in 1.5% of seconds where the kernel misses in almost none. No setting
   matches both, and its queue may not be made kinder.
 - **Memory that grows faster than victims can free it.** On 64 cores at 97%, 20 GiB/s for 5 s outruns them whenever they are killed.
   Only not lending that memory would help.

@@ -4,6 +4,7 @@ seed: 1
 duration: 2m30s
 warmup: 20s
 brokers: 3
+counters: noisy   # As a kernel's are. Only the simulated machine reads this.
 fleet:
   - name: checkout
     nodes: 2

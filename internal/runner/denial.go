@@ -31,6 +31,9 @@ func (d *denial) mark(now mono.Time) {
 
 // lastMinute returns what was counted in the minute until now.
 func (d *denial) lastMinute(now mono.Time) time.Duration {
+	if d.second == 0 { // Nothing was ever counted.
+		return 0
+	}
 	d.mark(now)
 	at := func(ago int64) float64 { return d.marks[(d.second+int64(len(d.marks))-ago)%int64(len(d.marks))] }
 	part := (time.Duration(now) % time.Second).Seconds()

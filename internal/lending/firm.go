@@ -10,6 +10,9 @@ const (
 	// firmShare is the most of the idle cores that a firm hold gets. With none empty, the services' threads pile up on
 	// each other's cores.
 	firmShare = 0.96
+	// blindIdle is the least idle cores for a firm hold where no probe tells. With fewer, services that have piled up on
+	// their own cores can look as if they wanted no more.
+	blindIdle = 3.5
 	// firmFor is the seconds after which idle priority is tried again, since batch may have more threads by then.
 	firmFor = 60
 	// After it has hurt, a firm hold is not tried for leastRest seconds, and for twice as long each time, up to mostRest.
@@ -36,7 +39,7 @@ func (f *firmness) next(r *reading, cores, pressure float64, upset bool) {
 	strained := r.strain > firmStrain || r.slowest == 0 && pressure > firmPressure
 	f.held += r.span
 	switch {
-	case f.on && strained && upset:
+	case f.on && (strained && upset || !strained && cores == 0):
 		*f = firmness{penalty: f.penalty}
 	case f.on && strained:
 		f.penalty = min(max(2*f.penalty, leastRest), mostRest)

@@ -32,6 +32,20 @@ func TestOnlyBatchThatIsCrowdedOutGetsAFirmHoldAndThenUnderALimit(t *testing.T) 
 	}
 }
 
+func TestWithoutAProbeAFirmHoldNeedsSeveralIdleCores(t *testing.T) {
+	n := crowdedNode()
+	n.Service.P99 = 0
+	if n.run(5 * time.Second); !n.Limits.Firm {
+		t.Error("it has none beside 18 idle cores")
+	}
+	n.Use.CPU, n.IdleSpeed = 29*grant.Core, 0.05
+	for range 50 {
+		if n.run(host.Step); n.Limits.Firm {
+			t.Fatal("it has one beside 3")
+		}
+	}
+}
+
 func TestAFirmHoldThatHurtsIsTriedLessAndLess(t *testing.T) {
 	n := crowdedNode()
 	var tries int

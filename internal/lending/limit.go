@@ -85,6 +85,9 @@ func (l *limiter) choose(r *reading, d *estimate, tail, held float64) (available
 		return min(likely.leaving(kept*1.1*tail+l.caution), rare.leaving(kept*tail/2+l.caution))
 	}
 	firmLimit := min(safe(next.firmly()), firmShare*next.room())
+	if r.slowest == 0 && now.capacity-now.demand < blindIdle {
+		firmLimit = 0
+	}
 	switch l.firm.next(r, min(firmLimit, held), r.pressure-l.ownPressure, l.upset > 0); {
 	case l.firm.on:
 		l.limit = firmLimit

@@ -19,6 +19,8 @@ const (
 	// services. Kills then leave them restFor between rounds, so that no hurt lasts 2 s.
 	tightShare = 0.65
 	restFor    = 1100 * time.Millisecond
+	// deniedError is the seconds that a count of what one container was denied may miss, as it is sampled.
+	deniedError = 0.4
 	// cpuNotice is the most notice that a container evicted for CPU gets.
 	cpuNotice = time.Second
 	// A young container is killed before it is mostSlowdown times slower than it asked to be. In a dip that should pass it is
@@ -47,7 +49,7 @@ func (q *squeeze) step(now mono.Time, containers []host.Container, speed float64
 	had := q.odometer.advance(now, speed) - q.odometer.at(now.Add(-span))
 	for i := range containers {
 		k := &containers[i]
-		if min(had, (span-k.Denied).Seconds()) < owedAtLeast && k.Phase < host.Dying && now.Sub(k.Started) >= span && !d.Evicting(k.ID) {
+		if min(had, (span-k.Denied).Seconds()-deniedError) < owedAtLeast && k.Phase < host.Dying && now.Sub(k.Started) >= span && !d.Evicting(k.ID) {
 			d.evict(k, container.ReclaimedCPU, fmt.Sprintf("services used %.1f of %.0f cores, and over the last minute "+
 				"had left batch under a third of its requests; %s grew most", r.used, r.capacity, q.grower), 0)
 		}

@@ -193,7 +193,7 @@ func (t *task) await(at Layout, waiter *Process) {
 func (t *task) execute(at Layout, waiter *Process) {
 	_ = t.folder.setMark(killedFile, t.snapshot().End) // This process also has the reason in memory.
 	if t.turn != nil {
-		signalGroup(t.group, unix.SIGSTOP, t.record.PID)
+		stopGroup(t.group, t.record.PID)
 		<-t.turn
 	}
 	t.group.Drain(at.Dying, moveWithin)

@@ -43,6 +43,7 @@ type turn struct {
 	used    float64 // Core-seconds in that round.
 	threads int     // Those that were trying to run, when last asked.
 	lead    float64 // Seconds at full speed, over the mean of those that want more.
+	doubted bool
 	askAt   mono.Time
 	out     bool
 }
@@ -118,9 +119,16 @@ func (t *task) wantsMore(now mono.Time, span time.Duration) bool {
 		return true
 	}
 	if now >= s.askAt {
-		if s.threads, s.askAt = t.runnable(), now.Add(askEvery); s.threads == 0 {
-			s.lead = 0
+		switch threads := t.runnable(); {
+		case threads > 0:
+			s.threads, s.askAt = threads, now.Add(askEvery)
+		case s.threads > 0 && !s.doubted: // It may only be between two pieces of work, so it is asked again.
+			s.doubted = true
+			return true
+		default:
+			s.threads, s.lead, s.askAt = 0, 0, now.Add(askEvery)
 		}
+		s.doubted = false
 	}
 	return s.threads > 0
 }

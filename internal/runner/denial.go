@@ -29,7 +29,8 @@ func (d *denial) mark(now mono.Time) {
 	}
 }
 
-// lastMinute returns what was counted in the minute until now.
+// lastMinute returns what was counted in the minute until now. A small container gets its CPU in bursts, so one that is
+// about to leave the minute is left out already.
 func (d *denial) lastMinute(now mono.Time) time.Duration {
 	if d.second == 0 { // Nothing was ever counted.
 		return 0
@@ -37,5 +38,9 @@ func (d *denial) lastMinute(now mono.Time) time.Duration {
 	d.mark(now)
 	at := func(ago int64) float64 { return d.marks[(d.second+int64(len(d.marks))-ago)%int64(len(d.marks))] }
 	part := (time.Duration(now) % time.Second).Seconds()
-	return time.Duration(max(0, d.total-at(60)-part*(at(59)-at(60))) * float64(time.Second))
+	most := max(0, d.total-at(60)-part*(at(59)-at(60)))
+	for _, ago := range []int64{59, 58} {
+		most = max(most, (d.total-at(ago))*60/(float64(ago)+part))
+	}
+	return time.Duration(most * float64(time.Second))
 }

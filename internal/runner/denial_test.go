@@ -10,7 +10,7 @@ import (
 	"sublet.example/sublet/mono"
 )
 
-func TestDenialCoversTheLastMinuteExactly(t *testing.T) {
+func TestDenialCoversTheLastMinute(t *testing.T) {
 	var d denial
 	now := mono.Time(3 * time.Second) // Soon after a boot.
 	for _, phase := range []struct {
@@ -28,8 +28,21 @@ func TestDenialCoversTheLastMinuteExactly(t *testing.T) {
 				d.add(now, phase.share*host.Step.Seconds())
 			}
 		}
-		if got := d.lastMinute(now); (got - phase.want).Abs() > host.Step {
+		if got := d.lastMinute(now); got < phase.want-host.Step || got > phase.want*104/100 {
 			t.Errorf("after %v at %.1f: %v, want %v", phase.lasts, phase.share, got, phase.want)
 		}
+	}
+}
+
+func TestABurstThatIsAboutToLeaveTheMinuteNoLongerCounts(t *testing.T) {
+	var d denial
+	now := mono.Time(time.Hour)
+	d.add(now, -2)
+	for range 59 * time.Second / host.Step {
+		now = now.Add(host.Step)
+		d.add(now, 0.068)
+	}
+	if got := d.lastMinute(now); got < 40*time.Second {
+		t.Errorf("it was denied %v", got)
 	}
 }

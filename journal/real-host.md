@@ -50,6 +50,7 @@ complete. Only the test's run time gave it away. It now judges the victim's shar
 | | of a core | resident | after short containers |
 | --- | --- | --- | --- |
 | quiet machine, 4bc8fa2 | 1.67% | 57 MiB | 65 MiB, level from 5,000 to 20,000; 1.8% |
+| loaded machine, 4e9877a | 2.0% | 49 MiB | 52 MiB, level from 10,000 to 20,000; 2.1% |
 | loaded machine, a confined node, after 6bb12be | 1.8% | 48 MiB | 53 MiB after 2,000; 1.6% |
 
 The difference was one regular expression with counted repeats, which cost every process 12 MB at its start. About

@@ -69,6 +69,9 @@ Eleven or twelve jumps from 45% to 85% in each run:
 
 The middle row harvested 0.64, and the others 0.75. A false alarm must be cheap, and then the line can be low.
 
+With no probe, the audit once saw a service on three cores held under its demand for 30 s, on a loaded machine. Piled-up threads use
+less, which reads as less demand. A firm hold without a probe now needs 3.5 idle cores.
+
 ## A quota is not shared by weight
 
 [The audit](audit.md) found containers that got 2% of their request for 100 s, beside others at 150%. The agent could not see it,
@@ -82,7 +85,9 @@ since it judged batch as a whole. Under a throttled parent with more threads tha
 
 A quota for each container worked in the audit's own script, but v1 refuses to lower batch's quota under a child's, and it wastes what
 a sleeper leaves. So those ahead sit out at the least quota, which is always legal. The first version (5fad3e1) kept long leads and
-paid them back inside a later minute: 2 of 16 containers still failed. Each is now also judged by its own counter, and the suite passes.
+paid them back inside a later minute: 2 of 16 containers still failed. Each is now also judged by its own counter, and that seed passes.
+Later seeds, on three cores, found containers at 0.330 to 0.333. One with a tiny request gets its CPU in bursts, and a burst can
+leave the minute between two marks. The count now looks two seconds ahead.
 
 ## A lock held at idle priority
 
@@ -113,6 +118,8 @@ For the node at 97%, on five random fleets of 200 nodes:
 | Under a quota, for up to 10 s | 89, 0, 33, 12, 24 | A slow death makes a long spell |
 | Under the least quota, for up to 30 s (47ef68b) | 0, -, 51, 0, 0 | Recent kernels also don't throttle an exit |
 | **Wait stopped, for up to 30 s** | None | The report of the kill is as late |
+
+The first such stop went to the whole process. The kernel hands that signal to one thread, which the quota starved, and the others ran on.
 
 ## What is still missed
 

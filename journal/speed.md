@@ -7,6 +7,8 @@ work kept busy. Its load average stands beside each figure. Each is one run, so 
 `churn` for 62 s with tasks cut off at 20 s, and `rush` for 55 s with the surge at 35 s. Most had a tail of 2 s, and extra logging of
 slow commits, syncs and collections. The short `rush` is too short for the guard on the largest tasks, and broke it every time.
 
+The present figures are in the last section.
+
 ## Churn
 
 | after | finished a second | `place` p50, p99 (ms) | load |
@@ -196,7 +198,7 @@ The figures are `kill_seen` p99 in ms. Where in a burst the forced collection la
 **The cause** showed in an execution trace. In 163 ms of marking, the links' goroutines made 1,662 assists that took 235 ms, against 72 ms for their own work, and
 waited 42 s in all to run. Go lets no goroutine allocate during a collection without first scanning at least 64 KiB, and the credit is that goroutine's alone.
 A link that wakes once and allocates 700 bytes pays 160 µs. At 16,000 reports a second that fills four cores, so the concurrent collector in effect
-stops the broker until it is done, and the commit path queues behind the links. The baseline had the same fault, with half the heap and half the kills.
+stops the broker until it is done, and the commit path queues behind the links. The baseline has a goroutine for each link too, but a smaller heap and fewer kills.
 
 | option | |
 | --- | --- |
@@ -247,3 +249,38 @@ In `TestABrokerThatJoinsManyGetsItsShare`, which runs the rule alone, one that j
 
 `TestAFrozenNodeDelaysNoOtherAnswer` passed 1,400 times of 1,400 on starved cores. Stopping its process for 0.9 s at random failed it twice in 164: a commit that is 800 ms
 late turns both requests away, as it should. That is the likely cause, though the first failure's output is lost. The test now asks again in that case (e6c5d13), and passed 235 of 235.
+
+## Against the baseline, again
+
+`baseline` (d51c99a) and 70ec8d0 took turns on the quiet machine, with no extra logging. A turn was `churn` for 50 s, of which 20 count, and then `rush` for 160 s, which ends just past
+the surge. Whole runs did not fit the time. Both builds had a tail of 3 s, set by `longestTail` in `internal/bench/run.go`. No run broke a promise or a guard.
+The CPUs waited for the host for 205 s in the baseline's first turn, and 11 to 38 s in the others. The commits also differ in the lending rule and the simulated machine.
+
+| `churn` | baseline: 1 | 2 | 3 | 70ec8d0: 1 | 2 | 3 |
+| --- | --- | --- | --- | --- | --- | --- |
+| finished a second | 26,716 | 33,867 | 35,184 | 30,560 | 35,415 | 36,893 |
+| `place` p50 (ms) | 32 | 27 | 25 | 21.5 | 18.4 | 17.8 |
+| `place` p99 (ms) | 158 | 160 | 136 | 79 | 77 | 61 |
+| brokers' cores | 8.25 | 8.81 | 8.64 | 8.22 | 8.52 | 8.51 |
+| brokers' MiB | 1,980 | 2,135 | 2,116 | 2,806 | 2,888 | 2,956 |
+
+| `rush` | baseline: 1 | 2 | 3 | 70ec8d0: 1 | 2 | 3 | bc68411, whole |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| placements | 200,571 | 201,019 | 200,661 | 259,940 | 259,584 | 259,738 | 425,072 |
+| `place` p99 (ms) | 18 | 15 | 16.2 | 13.4 | 13.6 | 12.8 | 13.8 |
+| kills | 38,489 | 40,496 | 40,664 | 47,154 | 46,873 | 46,881 | 88,930 |
+| `kill_seen` p99 (ms) | 102 | 53 | 35 | 34.5 | 25.5 | 96 | 26.5 |
+| `shrink_seen` p99 (ms) | none | none | none | 215 | 215 | 215 | 215 |
+| brokers' cores | 4.58 | 4.35 | 4.45 | 4.10 | 4.17 | 4.10 | 3.56 |
+| brokers' MiB | 1,721 | 1,759 | 1,751 | 2,340 | 2,329 | 2,271 | 2,555 |
+
+- **Churn's tail has halved, and its rate is the same**: the ranges overlap. A placement in `rush` costs 28% less CPU.
+- **`kill_seen` is back in the baseline's range, and no better.** One run had 96 ms, and no logging to say why. Its slowest `place` was 155 ms against 50 to 55, so something stalled once.
+  The cut makes this figure harder, as the whole run has twice the kills.
+- **Memory is a third above the baseline's**, which has no spares and less headroom. In the whole run it still rose, from 2.3 GiB at the surge to 2.5 at the end.
+- The goal of 4 cores is met by the mean of the whole run. The calm minutes before the surge take 4.0.
+
+With the leader killed 2 s into the surge of a 64 s copy, `placing_gap_ms` was 610 (530 before the borrowed goroutines), and every kill was for CPU or memory. So the 1,480 above was the busy machine.
+
+**Not run:** 30 minutes of `churn` at the full 20,000 nodes. It needs 18 quiet cores for all that time. The 30 minutes above came before this round's changes, so nothing shows that
+memory stays flat with paced snapshots at full churn.

@@ -1,94 +1,117 @@
 # Large fleets, under faults
 
-The aim was `rush-100k` on about 100 machines, then on 1,000, and five fault scenarios at 20,000 nodes on three seeds each.
-**Most of that is not done.** This says what ran, what failed, and what the next attempt should know. Nodes are simulated
-unless it says otherwise; brokers, ledger, scheduler, sockets and TLS are real.
+The aim was `rush-100k` on about 100 machines, then on 1,000, and five fault scenarios at 20,000 nodes on three seeds each. All but the 1,000
+machines ran and kept the promises, but **100,000 nodes miss the goals for `kill_seen` and `place`, and mostly for `shrink_seen`**.
+[The figures](../docs/figures.md#scale) have the results. This says what failed on the way, and what limits the fleet.
+Nodes are simulated unless it says otherwise; brokers, ledger, scheduler, sockets and TLS are real.
 
 ## Machines
 
-Virtual machines were scarce. Of six requests to start a set, one was granted; three of those refused were for only 8. The most held at
-once was 33, with 158 cores, for five minutes, and I gave them back too soon. So one run finished on separate machines, three more
-were cut off unjudged, and the rest shared one 32-core machine with other work. There is no run at 100,000 nodes, none with a
-real loss of power, and no curve. `--real-group` and `rush-100k-mixed.yaml` are ready for the 1,000 machines, and have been tried
-only on loopback, with one real node among 2,000 (70 s, no violation).
+They were virtual, with round trips of up to 3 ms. Their clocks were up to 230 ms apart, so each part's `--start` was corrected by its measured offset, and
+`--clock-error` stayed at 10 ms. Two things about them colour every latency:
+
+- Packets pass through tunnels on the machine's own cores. On a calm broker of 11,000 nodes, those took 1.3 cores beside the broker's 1.5.
+- The hosts grew busier as we went. The scheduler's machine lost none of its CPU on average in the first run at 100,000 nodes, and 6 to 11% in the later ones.
+  `place` p99 in `rush` went from 20 ms to 39 ms meanwhile, with the code and the layout changing too, so we can't say which did it.
+
+Adding 400 machines took five minutes, and 478 more would have left no allowance to run on them. So the largest run had 522, and was whole, in place of a short one on more.
 
 ## Every run at 20,000 nodes
 
-"Wait" is the longest that the harness saw a process of nodes kept from a CPU. Above 100 ms the machine was too busy.
+"Wait" is the longest that the harness saw a process of nodes kept from a CPU. Earlier runs, on one busy machine, are in this file's history.
 
-| Scenario, seed | Commit | Where | Wait | Violations | Harvest | Guards missed |
-| --- | --- | --- | --- | --- | --- | --- |
-| `rush-faults`, 1 | 890a834 | 8 machines | 0.28 s | 0 | 0.728 | |
-| `rush-blackout`, 1 | ffe26ff | A | 2.4 s | 0 | 0.390 | |
-| `rush-delay-brokers`, 1 | ffe26ff | A | 0.35 s | 0 | 0.700 | |
-| `rush-delay`, 1 | 0175d54 | A | 1.0 s | **77** | 0.710 | `restore` p99: CPU 1,500 ms, memory 600 ms |
-| `rush-delay-agents`, 1 | 0175d54 | A | 1.2 s | 0 | 0.717 | `restore` p99: memory 500 ms |
-| `rush-blackout`, 2 | 2c544d7* | A | 1.4 s | 0 | 0.395 | `restore` p99: CPU 300 ms |
-| `rush-faults`, 2 | 2c544d7* | A | 1.5 s | 0 | 0.733 | `restore` p99: memory 300 ms |
-| `rush-delay`, 1 | 2884d3f | B | 0.48 s | 0 | 0.714 | |
-| `rush-delay-agents`, 1 | 2884d3f | B | 0.33 s | 0 | 0.723 | |
-
-A: two runs at once on 16 CPUs, at a load of 65 to 100. B: one run on 13 CPUs, beside another on 13. *With the early refusal described below.
-Putting two runs on 16 CPUs was a mistake. They need 13 on average, and the surge takes more.
-
-The 8 machines were one of 4 cores for the scheduler, three of 6 for the brokers and four of 4 for the nodes, with `--clock-error 50ms`.
-Brokers used 3.25 cores and 2,829 MiB by the kernel's count. Seen from outside, a broker's machine was 70 to 81% busy in the surge and a
-machine of 5,000 nodes about 70%, each under 10% of its memory. Sublet's processes explain about a third of that. Those machines
-pass their packets through tunnels that run on their own cores, which is the likely rest. So 100,000 nodes would need about 130 busy cores there.
-`placing_gap_ms` was 14,400 on both seeds of `rush-faults`, whose leader dies while all that the scheduler hears is 3 s late.
-
-## The run that failed
-
-`rush-delay` had 75 `restore` violations, one `over_grant` and one `overlent`. The four nodes that the report names were all in one process. Their
-records show agents that did not run for 0.6 to 2.6 s in the surge, so the harness's own figure for the wait is too low. The last two violations come
-from that alone: the checker was not told that the agent was frozen, and held it to the rules for one that runs.
-
-It was tempting to blame the machine for the rest too. But a frozen agent is what the keeper is for, and on `checkout-4836` it was late. The agent's last step
-was at 2:32.16, with the services growing by 15 GiB/s. The keeper took over at 2:32.46 and killed nothing, since it had no earlier reading and so saw no growth.
-At 2:32.56 memory ran short, for 300 ms, and at 92% load the queue took 2.8 s to drain.
-
-My first try at this in `replay` paused the agents at 2:31 and showed nothing: that is before the kills begin. `agents-stall.yaml` pauses them again and again.
-
-| Option | Memory stalls | Longest spell | Harvest |
+| Scenario | Seed: commit | Wait | Violations |
 | --- | --- | --- | --- |
-| As it was | 39 | 1.2 s | 0.374 |
-| **The keeper reads memory from the first missed step** (2884d3f) | 3 | 0.6 s | 0.363 |
+| `rush-blackout`, on one overloaded machine | 3: 128ba73 | 3 s | **30** `grew_while_cut_off` |
+| `rush-faults` | 1: 0593870 | 20 ms | None |
+| `rush-delay` | 1: 83d44b4 | 15 ms | **5** `over_grant` |
+| `rush-blackout` | 3: 83d44b4 | 17 ms | **1** `over_grant` |
+| Six runs | 88c2f14 | | Stopped unjudged after 3 minutes, as that fault was known by then |
+| `rush-faults` | 1: bc68411; 2: 160fa6b; 3: d22deb2 | 120 ms | None |
+| `rush-blackout` | 1 and 3: 160fa6b; 2: d22deb2 | 254 ms | None |
+| `rush-delay` | 1: 160fa6b; 2 and 3: 7dcb74b | 86 ms | None |
+| `rush-delay-brokers` | The same | 53 ms | None |
+| `rush-delay-agents` | The same | 303 ms | None |
 
-Those are from `replay`, on one seed, where neither broke a promise. Two options were not built. Passing the rate in the agent's watch changes a stored format, and the rate would be
-300 ms old. Looking 400 ms ahead would make every node kill earlier, for the sake of a rare one. Three stalls remain, so the margin is thin: the
-agent keeps 300 ms of growth free, and the keeper can take 350 ms to step in. No scenario, limit, harness or checker was changed after the failure.
-The same seed then passed, but it had more CPU as well as the fix, so only the `replay` figures show what the fix did.
+The lending rule changed again after these. At 36df157 the five scenarios were only replayed, at 2,000 nodes on seed 1, and kept every promise and guard.
 
-## Coming back from a blackout
+## The runs that failed
 
-Every node should hold a grant within 10 s of all brokers restarting. After 45 s without them, that was missed each time.
+**Victims that died too slowly.** The first run with a real loss of power (83d44b4) had 17 `over_grant`, and the two beside it had six. The faults had nothing
+to do with it. Every node that the reports name held 24 or 36 GiB at 2:34, and its allocations had not fitted the machine for 2 s. Two changes had just met: victims were killed
+at their own last moment (03d9952), and the simulator made them share the CPU that the services leave (da92fd9). About one surging node in 2,000 was hit, and a replay at a
+tenth of the size has only 600. Replaying 8,000 checkout nodes alone, for 2:40, showed five in 20 s. 160fa6b mends it, and the same scenarios and seeds then passed.
+**Check a change to the memory guard on at least that many surges.**
 
-| Nodes linked after | 10 s | 20 s | 30 s | 40 s |
+**A renewal that was read late.** On the overloaded machine, 30 nodes had a lease renewed "at least 8.3 s" after the scheduler died, where the window is 8 s. In the two records
+that I read, the renewal answered a report sent 6.9 s after the cut, and the node's process took it 1.6 s later, in the same millisecond as on the other nodes. The lease counts from the report, so it was
+not too long. But the checker takes a message to travel for at most 250 ms unless a fault holds it up, and nothing told it of the starved process. I left the checker alone.
+The same run took 90 s to link its nodes again, with the brokers half idle: each starved agent had up to three handshakes under way, and most timed out half done. With enough CPU it takes 4 to 7 s.
+
+**A keeper that saw no growth.** Earlier, also with starved agents, `rush-delay` had 77 violations. The keeper took over from a frozen agent with no earlier reading, so it killed
+nothing while the services grew by 15 GiB/s. It now reads memory from the first missed step (2884d3f). In a replay of `agents-stall.yaml`, that took the memory stalls from 39 to 3.
+
+**Real nodes on slow memory.** `rush-100k-mixed` has its real services grow by 5 GiB in 20 s, just as their CPU goes to 70%. These machines fault in 0.4 GiB/s, so that takes most of the core that is left.
+Each row is a short run, beside 100 to 1,000 simulated nodes:
+
+| The real service's memory | Real nodes | Its p99 | Violations |
+| --- | --- | --- | --- |
+| As in the file | 2 | 198 ms | **4** `restore`, up to 6.4 s; at least one began after batch was gone |
+| The same, with `--policy static`, which lends nothing | 1 | 83 ms | **3** `restore`, up to 4.1 s |
+| As fast, but before the step in CPU | 1 | 10 ms | **1** `over_grant`: 3 MiB left by removed cgroups, which the record no longer counts (3963f5f) |
+| Over 70 s, before the step | 1, then 2 | 15 ms, 16 ms | None |
+
+So those machines can't serve that ramp even alone, though batch may have made it worse. The large run used the last row. It is **not as strict**, and the file is unchanged.
+
+## Why kills are seen late
+
+In `rush-100k`, about 220,000 containers are killed for memory within four seconds, while 30,000 grants fall again and again.
+
+| Run | Brokers | `kill_seen` p99 | `shrink_seen` p99 |
+| --- | --- | --- | --- |
+| The first (0593870) | 9 | 3.1 s | 1.18 s |
+| The client folds its backlog (5750af6); a short copy | 9 | 3.8 s | 2.3 s |
+| The same, with the ledger apart (621ee16) | 20 | 1.12 s | 1.12 s |
+| On 522 machines (6e04f0e) | 20 | 0.82 s | 0.25 s |
+
+**My first guess was the scheduler's lock, and it was not the main cause.** A profile of 30 s had 14 s under the lock, mostly cache misses. A quarter of that was the harness's own tap, whose map of names is gone (6024bbb). And HTTP/2's windows
+let stale grants queue in the client, where the brokers' coalescing never sees them, while the one stream of ends took turns with nine feeds. So each stream now gives the core all that has come,
+with only each node's newest grant (5750af6). The next run was no better. Its timeline, which I should have drawn first, showed that for 2 s no end reached the scheduler at all, and that the ledger changed leader with no fault.
+
+**With nine brokers, the likely cause is their network.** A node sends three and a half times its usual reports in the surge. The tunnel's busiest process already took 70 to 86% of a core on a calm broker,
+the machines' system time hardly rose in the surge, and orders came back to the nodes late. Raft shares that path. With 5,000 nodes a broker and the members apart, the delay fell to a third and the leader stayed.
+We did not see the tunnel's queue itself, and a real network may carry far more.
+
+**With twenty, the scheduler is next.** Catching up, it took about 140,000 ends and 170,000 grants a second together, and the surge's peak is not far below that. In the run at 621ee16 it also
+nearly stood still for 1.1 s, with gaps of up to 289 ms. Its machine was losing a core to the host, and its memory was growing; the cause is not known. In another run its collector needed under 10 ms of assists.
+
+The folding stays, as it bounds how stale a grant can get in an overloaded scheduler. But **it was never measured alone** with the network out of the way.
+
+`place` is a different matter. Its median is 27 to 31 ms at 100,000 nodes against 12 to 16 ms at 20,000, and outside the surge its p99 is worst when the fleet refills. The window is then full, and
+3,125 requests at about 35,000 a second make 90 ms. A window half as large, with half the span, would keep the same least pace. It was not tried.
+
+## The leader loses power
+
+At 2:32, with its unsynced writes dropped. The machine was silent for about 1.5 s before its peers' packets were answered with resets, and by then another member led.
+`placing_gap_ms` was 2,600 in the run that failed and 4,150 in the one that passed, against 920 for a killed leader at 20,000 nodes. Its 11,000 nodes move at the moment when the other brokers' networks are
+fullest, and not all of them have a spare connection. No container was killed for it. A loss of power with 20 brokers was not run, nor one in which the machine stays silent.
+
+## Adding brokers
+
+| 100,000 nodes | Cores in all | The leader | Another broker | MiB in all |
 | --- | --- | --- | --- | --- |
-| 8 machines, one part's 5,000 nodes (run cut off later) | 92% | | | |
-| A, seed 1 | 0 | 23% | 85% | 100% |
-| A, seed 2, with the early refusal | 1% | 35% | 81% | 100% |
+| 9 brokers, three of them members (0593870) | 9.7 | 1.6 | 0.8 to 1.1 | 10,841 |
+| 20 brokers and three members (621ee16) | 17.8 | 1.9, with no nodes | 0.6 to 0.9 | 11,044 |
 
-On seed 1 the brokers took 14 s to be ready, and meanwhile finished 15,000 handshakes only to refuse the link. I guessed that
-those starved the ledger, and refused links at the first TLS message until the broker was ready. That gained next to nothing, and
-it hides the reason from the agent, so it was dropped. What remains is the storm itself. A dial that takes 2 s starts another beside it, which
-adds work just when CPU is short. In A the nodes share their CPUs with the brokers, so this says little about a real fleet.
+A broker with under half the nodes used three quarters of the CPU, and the leader works harder, since it gets more and smaller batches. So add brokers for their network and their open files, not for CPU.
 
-## A broker joins and leaves
+A broker that joined a running cluster was tried at 50,000 calm nodes on one machine (2884d3f). It had 3,100 nodes within 10 s, and on SIGTERM they all moved within 3 s, with no kill. It stayed under half
+full, which 0e7030c mends.
 
-The largest run was the calm first two minutes of `rush-100k` at half size: 50,000 nodes, 6 brokers and up to 617,000 containers, on 26 CPUs of one busy
-machine (2884d3f, wait 0.9 s). It had no surge. It had no violation and no kill; brokers used 6.65 cores and 6,079 MiB, and `place` p99 was 106 ms, twice the aim for 100,000.
+## What breaks next
 
-A seventh `sublet broker` joined at 1:00, and had 3,100 nodes within 10 s. It got SIGTERM at 1:39, and they had all moved within 3 s. Two things could be better.
-Its even share was 7,143, but the others stopped shedding at a tenth above the mean, so one broker added to six or more stays under half full.
-And `sublet status` showed the broker that had left in good order as a problem, for 6 to 11 s.
-
-## What should break next
-
-These are estimates from the runs above and from the limits in the code, not measurements.
-
-1. **A restart of the whole ledger.** Members read their snapshot and log before any grant is renewed, and that grows with the containers: 250,000 here,
-   1,250,000 at 100,000 nodes. Once it passes the 15 s hold, even a short outage of all three kills work.
-2. **Spare connections.** A broker keeps spares in two thirds of the room that its links leave of 18,000. Every node has one up to 7,200 links a broker. With nine
-   brokers for 100,000 nodes, 41% do, and a broker's death means some 6,500 handshakes. Fourteen brokers would cover all.
-3. **The one leader and the one scheduler.** `rush` starts about 3,600 containers a second for each 20,000 nodes, and `churn` has reached 30,000. That puts the limit near 160,000 nodes.
+1. **The one scheduler of a pool, in a surge.** `kill_seen` p99 is 36 ms at 20,000 nodes, 325 ms at 50,000 and 820 ms or more at 100,000. That costs time, and no promise. Pools have a scheduler each, so a larger fleet should be several.
+2. **A broker's packets**, between 6,700 and 11,000 nodes on these machines.
+3. **A restart of the whole ledger**, by estimate near 130,000 nodes. At 100,000 a snapshot is up to 130 MB, and the member that lost power served again after 9 s. Electing and linking come on top, and
+   work is killed once all that passes the 15 s hold. This was not run.
+4. **The leader**, by estimate past 200,000 nodes. `rush-100k` ends about 17,000 containers a second when it is calm, and `churn` has reached 37,000.

@@ -115,9 +115,6 @@ func (r *reclaim) evict(victims []int) {
 		return
 	}
 	g := r.guard
-	if r.stuck == 0 {
-		victims = paced(r.containers, victims, victimCores(g.teardown.idle), r.d)
-	}
 	readings := fmt.Sprintf("services held %v of %v and grew %v/s, %s most; a reserve of %v left %v, and batch held %v",
 		r.used, r.usable, grant.Bytes(g.growth), g.grower(r.sample), r.reserve, r.room, r.live+r.stuck)
 	for _, i := range victims {

@@ -11,7 +11,7 @@ import (
 // fullShare is the part of a machine that is expected to stay idle at the top of a surge.
 const fullShare = 0.05
 
-// longestQueue is the most seconds of teardown that are begun at once. More victims would free no faster. They would
+// longestQueue is the most seconds of teardown that kills for CPU begin at once. More victims would free no faster. They would
 // all go at the same late moment, and their requests stay allocated until then.
 const longestQueue = 1.0
 

@@ -165,8 +165,8 @@ and taken back in 2 or 3 s. Expecting less CPU still (2% of the machine idle, no
   0.838 with 0.018 and 3.6 kills, so no placement of the real mix can meet the targets under this rule.
 - **Harsher fleets.** Of 48 fresh variations, the first rule broke a guard in 16 and a promise in none, on the simulator of its day. On today's, in
   which victims share the idle cores, this rule breaks a guard in 15, and in 4 of those a promise. Three are `restore` spells of 3.6 to 6.7 s, on
-  nodes that can reach 97% of their CPU requests while memory is taken back within 5 s. One is `over_grant`, on 768 GiB. Slow teardown also gives five
-  more a `restore` p99 over 250 ms. Eight have `slo_miss` over 0.001, as before: a jump within one step costs a bad second unless its room is kept free
+  nodes that can reach 97% of their CPU requests while memory is taken back within 5 s. One is `over_grant`, on 768 GiB. Five more have a `restore` p99 over
+  250 ms, probably from teardown too, which I did not check. Eight have `slo_miss` over 0.001, as before: a jump within one step costs a bad second unless its room is kept free
   all the time, and a fleet of only `hover`'s spiky nodes has 0.005. `slowdown` breaks in 3, down from 7, and the largest tasks' share in 2, down from 4.
   Mean harvest is unchanged, at 0.785, and rework fell from 0.153 to 0.142.
 

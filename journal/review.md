@@ -71,3 +71,10 @@ kept its number. After a release, such a field needs a new one.
 
 As `nobody`, on two busy cores with empty caches, the README's demo took 4 minutes 19 s, of which three went to
 downloading and compiling. `go test ./...` took 5 minutes 48 s, and showed the flake of the 200 dials.
+
+## Kubernetes on the final code
+
+`.ci/kube` passed whole at ee91850. At 9d2c0d1 its two kubelet tests timed out, and they were not run again. The host's load was 90 to
+210, each emulated guest spent about three of its four cores on itself, and its agent lent no CPU. One test had found no service evicted, and
+waited in vain for its control's eviction. The other never saw batch fill the machine again. The load is the likely cause, but the
+changes to lending between the two commits are not ruled out.

@@ -20,7 +20,7 @@ const (
 	tightShare = 0.65
 	restFor    = 1100 * time.Millisecond
 	// deniedError is the seconds that a count of what one container was denied may miss, as it is sampled.
-	deniedError = 0.4
+	deniedError = 1.4
 	// cpuNotice is the most notice that a container evicted for CPU gets.
 	cpuNotice = time.Second
 	// A young container is killed before it is mostSlowdown times slower than it asked to be. In a dip that should pass it is

@@ -56,9 +56,8 @@ func (c *cluster) harm(f record.Fault, name string) (func() error, error) {
 	case f.Role == record.Node && f.Harm == record.Kill:
 		return node.Boot, node.PowerOff()
 	case f.Role == record.Node && f.Harm == record.Pause:
-		node.Signal(syscall.SIGSTOP)
-		node.Signal(syscall.SIGSTOP) // For those that were being started.
-		return func() error { node.Signal(syscall.SIGCONT); return nil }, nil
+		wake := node.Freeze()
+		return func() error { wake(); return nil }, nil
 	}
 	switch f.Harm {
 	case record.Kill:

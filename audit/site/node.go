@@ -159,8 +159,20 @@ func (n *Node) PowerOff() error {
 }
 
 // Signal sends a signal to every process of the node.
-func (n *Node) Signal(signal syscall.Signal) {
-	pids := append(n.Keepers(), n.group.pids()...)
+func (n *Node) Signal(signal syscall.Signal) { n.signal(n.pids(), signal) }
+
+// Freeze stops every process of the node, and returns how to wake them. That takes no search, which on a busy machine
+// would use up most of the time that a node has to kill its work.
+func (n *Node) Freeze() (wake func()) {
+	n.Signal(syscall.SIGSTOP)
+	n.Signal(syscall.SIGSTOP) // For those that were being started.
+	pids := n.pids()
+	return func() { n.signal(pids, syscall.SIGCONT) }
+}
+
+func (n *Node) pids() []int { return append(n.Keepers(), n.group.pids()...) }
+
+func (n *Node) signal(pids []int, signal syscall.Signal) {
 	_ = n.Agent.Signal(signal) // It may be down.
 	for _, pid := range pids {
 		_ = syscall.Kill(pid, signal) // It may have just ended.

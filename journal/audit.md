@@ -98,6 +98,17 @@ preempted, holding the kernel's one lock on all cgroups. The agent's `mkdir` wai
 | Before | 62 | 2 |
 | With spare threads (4e20333) | 28 | 0 |
 | Instead, joining `cpu` last | 9, of which 5 for the lock on mounts | 0 |
+| Both, and the usual weight under a limit of 0.1 core (7dcb74b); 20 runs, at a load of 30 to 55 | 1 | 0 |
+
+The third took three more fixes, each after a run that broke it. Those runs were repeated on the same seeds.
+
+| Commit | `squeeze` | What broke |
+| --- | --- | --- |
+| bc68411, 4e9877a | Seeds 16 to 18 | Two containers fell just short before their kill. A victim that was to linger, stopped, ran on for 15 s at 0.28. And a service on 3 cores got 2.0 of the 2.3 that it wanted, for 30 s, beside batch |
+| 36df157 | Seeds 16 to 21, on quiet machines | Seven containers in four runs, the worst at 0.29. An early burst left their minute faster than the count followed |
+| 3ed11d0 | The same | **One of 661, at 0.328** (seed 19, `--cores 3 --nodes 2`). It had a steady 0.31 to 0.33, and was killed within 2 s of falling short. This stands. Seed 18 had no case |
+
+At 36df157, on a machine at a load of 110, seed 17 also broke `restore-cpu` twice, by about 3% for a second. It did not on a quiet one, and the cause was not traced.
 
 Also, a kill for CPU does not go by priority when a container can't get its third. The API had said, flatly, that lower is reclaimed first.
 
@@ -108,6 +119,8 @@ Also, a kill for CPU does not go by priority when a container can't get its thir
 | A container ran 10.2 s after `agent off` (`operations`, seed 13) | The manual bounds the notice, not the time from the command | The notice is judged itself, and must begin within 1 s. The same record holds |
 | 179 brief tasks had not run (`tasks`, seed 13) | Two nodes were too few for the load. The queue was still shrinking when the submitter gave up, and no promise gives it a deadline | It waits while the queue shrinks. The same seed and load then held |
 | Drained with no notice | The container had already said that it would exit | It is owed none |
+| Drained with no notice (`operations`, seed 17) | A surge of memory killed it 0.7 s into its drain | None is owed then. The same record holds |
+| A line 203 ms after a wake (`faults`, seed 51) | The rig recorded the wake, and then took 140 ms to find the processes. The service's first line came at 148 ms | It finds them beforehand |
 | A lower priority ran on | The kill was for CPU, as above | Only kills for memory are judged |
 | A rolled-back member left no mark (`backup`, seed 11) | The member was kept out, but its broker rightly served on | `ok-to-stop` must refuse instead |
 | One container lived through a plateau (`squeeze`, seed 13) | A node of one core lends next to nothing at 70% | Plateaus go down to 40% |
@@ -162,3 +175,18 @@ drops what was not synced, a partition drops packets, and a pause freezes every 
 | --- | --- | --- | --- | --- |
 | `faults` | 0faa530 | Five wall clocks moved by 3 hours, either way. Power losses of all brokers at once, of one, of a node and of the scheduler; an emptied disk; three partitions and four one-way ones; a paused broker and node | 13,406 acknowledged, 46,773 refused | All 22 checks held |
 | `tasks` | 425a32a | Four power losses of the schedulers' machine, on a slow disk, one of them with all brokers and a node; the active scheduler frozen or killed three times; a node cut off; an emptied disk | 7,176 tasks | All 9 held |
+| `faults` | 9d2c0d1 | The same. Also the only copy of some writes lost, with its other holder down; and a broker's machine destroyed and replaced | 16,379 acknowledged, 54,563 refused | 26 held. `keeper-holds-batch` had no case |
+| `tasks` | 9d2c0d1 | Three such power losses, and the three faults of the active scheduler; a node paused for 45 s; an emptied disk | 11,865 tasks | All 9 held |
+
+**The last two first failed**, with thousands of findings, under `--skew 50ms`. That figure had been assumed, and the record disproves it: one node's containers
+wrote their first lines up to 123 ms before their ids were first asked for. Causes come before effects, so asks and ends bound each machine's offset
+from both sides. The largest were 123 to 154 ms in one run, and 51 to 81 ms in the other. The same records hold under `--skew 155ms` and `81ms`. They also hold
+under 50 ms, once a constant is added to each machine's times. The judge was not changed. It should estimate the skew itself, and does not.
+
+## The last runs on one machine
+
+| Commit | Seeds | Machine | Result |
+| --- | --- | --- | --- |
+| 9d2c0d1 | 41 to 46: `squeeze` on 3 and on 6 cores, and each other suite | A quiet one each, of 8 cores | All held |
+| 9d2c0d1 | 33 to 36: all but `squeeze` | 32 cores, at a load of over 100 | All held |
+| af2a89c, the last fix | 51 to 55: each suite | The same | Four held. `faults` met the late wake above |

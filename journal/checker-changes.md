@@ -129,3 +129,12 @@ The reviewer of each wrote neither it nor the code that it judges.
 | The tap parses a node's name, and reads the clock for each event (6024bbb) | Yes. It accepts exactly the names that the map held. Ends are timed later, which lengthens `kill_seen`. So are requests, so `place` leaves out the earlier part of their batch | Nothing |
 | `TestAFrozenNodeDelaysNoOtherAnswer` tries again if the ledger was slow (e6c5d13) | Yes, for its subject: an answer that is held up still fails, and the quick one's outcome is now checked. A refusal that came only now and then would pass | Nothing |
 | Audit: the node's switch, and waiting tasks (9bae2f8) | As strict as the manual. It is 1 s looser from the command, and passes a queue that is only slow, but neither is promised | The notice's own bound is tested on both sides |
+| Audit: no notice is owed in a surge of memory (afe4ca3) | Looser: any such surge in a container's last second excuses it, however small. That is right, since restore outranks notice. A surge of CPU is no excuse | `docs/policy.md` now gives the exception |
+| `TestAVictimThatHadBegunToExitIsRushed` raises the limit before it expects idle priority (7dcb74b) | Yes. The least CPU is still asserted first, and the new rule has a test of its own | Nothing |
+| The real record counts only what processes hold, on an empty node (3963f5f) | Looser: the kernel's own memory and file cache are no longer bounded there. It still applies only with no container, and 1 MiB that a process or `tmpfs` holds still counts | Nothing |
+| Simulated victims can linger (6e04f0e) | Yes. They keep their memory and their room meanwhile. It takes them to use no CPU, which was untrue of real ones until 36df157 | Nothing |
+| The search excuses an empty node if no waiting task fits it (2285700) | Yes. A node that lends too little for any task still fails, and so does one with room for a task that waits | Nothing |
+| The copy of `rush-100k-mixed` that ran with real nodes | No. Their memory grows 3.5 times as slowly, and before the step in CPU, not with it. The reason is sound: those machines miss `restore` under the original even with no batch | It is a different, gentler scenario, and says nothing of the original |
+
+Three changes to the audit's judge or rig had no second reader: priority is judged only among victims of memory (791a270), a container that has said
+that it will exit is owed no notice (c9b9379), and a frozen node is woken without a search.

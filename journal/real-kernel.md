@@ -1,7 +1,7 @@
 # What a real kernel did to the lending rule
 
 The target for `scenarios/real-node.yaml` is a harvest of 0.55 inside the guards. The first rule that passed every simulation
-harvested 0.16 there, with spells of up to 2.2 s. It is now about 0.50. [Figures](../docs/figures.md#a-real-kernel) has the last runs.
+harvested 0.16 there, with spells of up to 2.2 s. It is now 0.46, inside the guards. [Figures](../docs/figures.md#a-real-kernel) has the last runs.
 
 All runs: a 32-core AMD EPYC virtual machine, cgroup v1; Linux 6.18 for the first series and 7.3 after.
 
@@ -10,8 +10,9 @@ All runs: a 32-core AMD EPYC virtual machine, cgroup v1; Linux 6.18 for the firs
 | b40f3e1 | | 0.171, 0.153, 0.155 | 2.0, 1.6, 0.9 s; 2.2 s with four threads a core |
 | 1759b85 | A firm hold, nerve, a faster gain | 0.457, 0.499, 0.497, 0.509 | 100, 200, 100, 0 ms |
 | 4e20333 | Counting on what a firm hold yields; turns | 0.493, 0.506, 0.506, 0.496 | 600, 300, 200, 200 ms |
+| 3ed11d0 | The reflex; lingering victims | 0.462, 0.460, 0.454 | None |
 
-The reflex, below, answered the last row.
+The last row gave up 0.04 of harvest to keep the guards in every run.
 
 ## One thread gets 0.6 of a core
 
@@ -87,7 +88,8 @@ A quota for each container worked in the audit's own script, but v1 refuses to l
 a sleeper leaves. So those ahead sit out at the least quota, which is always legal. The first version (5fad3e1) kept long leads and
 paid them back inside a later minute: 2 of 16 containers still failed. Each is now also judged by its own counter, and that seed passes.
 Later seeds, on three cores, found containers at 0.330 to 0.333. One with a tiny request gets its CPU in bursts, and a burst can
-leave the minute between two marks. The count now looks two seconds ahead.
+leave the minute between two marks. The count now looks two seconds ahead. One container in 661 then still ended at 0.328, for a reason that I did
+not find, so the count's margin is now 1.4 s. That evicts containers near the line somewhat early.
 
 ## A lock held at idle priority
 

@@ -100,13 +100,14 @@ preempted, holding the kernel's one lock on all cgroups. The agent's `mkdir` wai
 | Instead, joining `cpu` last | 9, of which 5 for the lock on mounts | 0 |
 | Both, and the usual weight under a limit of 0.1 core (7dcb74b); 20 runs, at a load of 30 to 55 | 1 | 0 |
 
-The third took three more fixes, each after a run that broke it. Those runs were repeated on the same seeds.
+The third took several more fixes, each after a run that broke it. Those runs were repeated on the same seeds.
 
 | Commit | `squeeze` | What broke |
 | --- | --- | --- |
 | bc68411, 4e9877a | Seeds 16 to 18 | Two containers fell just short before their kill. A victim that was to linger, stopped, ran on for 15 s at 0.28. And a service on 3 cores got 2.0 of the 2.3 that it wanted, for 30 s, beside batch |
 | 36df157 | Seeds 16 to 21, on quiet machines | Seven containers in four runs, the worst at 0.29. An early burst left their minute faster than the count followed |
-| 3ed11d0 | The same | **One of 661, at 0.328** (seed 19, `--cores 3 --nodes 2`). It had a steady 0.31 to 0.33, and was killed within 2 s of falling short. This stands. Seed 18 had no case |
+| 3ed11d0 | The same | **One of 661, at 0.328** (seed 19, `--cores 3 --nodes 2`). It had a steady 0.31 to 0.33, and was killed within 2 s of falling short. Seed 18 had no case |
+| 59aed5d, with a wider margin | Seed 19, on a busy machine | Nothing, in 173 containers. One run is little proof against a miss of 1 in 661 |
 
 At 36df157, on a machine at a load of 110, seed 17 also broke `restore-cpu` twice, by about 3% for a second. It did not on a quiet one, and the cause was not traced.
 
@@ -189,4 +190,5 @@ under 50 ms, once a constant is added to each machine's times. The judge was not
 | --- | --- | --- | --- |
 | 9d2c0d1 | 41 to 46: `squeeze` on 3 and on 6 cores, and each other suite | A quiet one each, of 8 cores | All held |
 | 9d2c0d1 | 33 to 36: all but `squeeze` | 32 cores, at a load of over 100 | All held |
-| af2a89c, the last fix | 51 to 55: each suite | The same | Four held. `faults` met the late wake above |
+| af2a89c | 51 to 55: each suite | The same | Four held. `faults` met the late wake above |
+| cdcd60b, after the last fix | 19 for `squeeze`, 51 for `faults`, and 62 to 64 for the rest | The same | All held |

@@ -282,5 +282,5 @@ The CPUs waited for the host for 205 s in the baseline's first turn, and 11 to 3
 
 With the leader killed 2 s into the surge of a 64 s copy, `placing_gap_ms` was 610 (530 before the borrowed goroutines), and every kill was for CPU or memory. So the 1,480 above was the busy machine.
 
-**Not run:** 30 minutes of `churn` at the full 20,000 nodes. It needs 18 quiet cores for all that time. The 30 minutes above came before this round's changes, so nothing shows that
-memory stays flat with paced snapshots at full churn.
+**Not run:** 30 minutes of `churn` at the full 20,000 nodes. It needs 18 quiet cores for all that time. At 10,000 nodes and 9d2c0d1, with paced snapshots, each broker stayed
+between 524 and 650 MiB through 32.7 million containers. A time limit ended that run before its history was judged.

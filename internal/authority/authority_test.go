@@ -1,15 +1,17 @@
 package authority
 
 import (
+	"bytes"
 	"context"
 	"crypto"
 	"crypto/tls"
 	"errors"
-	"flag"
+	"fmt"
 	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strconv"
 	"strings"
@@ -26,7 +28,6 @@ const day = 24 * time.Hour
 var (
 	quiet   = slog.New(slog.DiscardHandler)
 	anyNode = pki.Request{Identity: pki.Identity{Role: pki.Node}}
-	sample  = flag.Bool("write-sample", false, "write the sample of this format to testdata")
 )
 
 func must[T any](v T, err error) T {
@@ -252,23 +253,33 @@ func TestARunningProgramRenewsAndLearnsOfRevokedServers(t *testing.T) {
 	}
 }
 
-func TestTheSavedSampleOpens(t *testing.T) {
-	const saved = "testdata/format-1.db"
-	if *sample {
-		synctest.Test(t, func(t *testing.T) { // In the year 2000, so that the sample's CA has long expired.
-			s := newStore(t)
-			must(s.Issue(named(pki.Scheduler, "s", "p")))
-			must(s.Invite(anyNode, time.Hour, "ca:1"))
-			check(os.WriteFile(saved, must(os.ReadFile(s.path)), 0o644))
-		})
-	}
+// Release 0.1.0 wrote these in the middle of a rotation, with its clock in the year 2000, so their keys are of no use.
+func TestAReleasedAuthorityTokenAndIdentityStillWork(t *testing.T) {
 	dir := t.TempDir()
-	check(os.WriteFile(filepath.Join(dir, File), must(os.ReadFile(saved)), 0o600))
+	check(os.CopyFS(dir, os.DirFS("testdata/0.1.0")))
 	synctest.Test(t, func(t *testing.T) {
 		s := must(Open(dir))
-		must(s.Issue(named(pki.Node, "n")))
-		if h := must(s.Holders()); len(h) != 2 || !h[1].HasPool("p") || h[1].State != Good || len(must(s.Invitations())) != 1 {
-			t.Errorf("got %+v", h)
+		var holders []string
+		for _, h := range must(s.Holders()) {
+			holders = append(holders, fmt.Sprint(h.Identity, h.Pools, " ", h.State))
+		}
+		want := []string{`broker "gone" [] revoked`, `node "n" [] behind`, `scheduler "s" [p q] good`, `viewer "left" [] revoked`}
+		if !slices.Equal(holders, want) || len(must(s.compare(nil)).add) != 2 {
+			t.Errorf("got %q, with %v revoked", holders, must(s.compare(nil)).add)
+		}
+
+		token := must(ParseToken(string(must(os.ReadFile(filepath.Join(dir, "token"))))))
+		cas := must(pki.ParseCertificates(must(s.enrol(token.Secret, "new", someKey())).CA))
+		if len(cas) != 2 || pinOf(cas[0]) != token.Pin || token.Address != "ca.test:7402" {
+			t.Errorf("the token %+v led to %d CAs", token, len(cas))
+		}
+
+		old := must(pki.Load(filepath.Join(dir, "identity")))
+		renewed := must(s.renew(old.Certificate(), someKey(), true))
+		cert := must(pki.ParseCertificates(renewed.Cert))[0]
+		if !reflect.DeepEqual(must(pki.IdentityOf(cert)), old.Identity()) || cert.VerifyHostname("s.test") != nil ||
+			!bytes.Equal(renewed.Revoked, must(pki.ReadBundle(old.Folder())).Revoked) {
+			t.Errorf("%v was renewed as %v for %v, to refuse %q", old.Identity(), cert.Subject, cert.DNSNames, renewed.Revoked)
 		}
 	})
 }

@@ -1,0 +1,34 @@
+//go:build linux
+
+package runner
+
+import (
+	"reflect"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+)
+
+// Between an upgrade and its restart, the old agent hands its plans to the new launcher.
+func TestAReleasedPlanAndRecordOpenWhole(t *testing.T) {
+	want := plan{
+		Version: 1, Scratch: "/scratch", Layers: []string{"/layer"}, Hidden: []string{"/hidden"}, Shared: []string{"/shared"},
+		Files: []container.File{{Path: "/f", Content: []byte("x"), Mode: 0o400, Folder: true}}, UID: 5, GID: 6,
+		Syscalls: []unix.SockFilter{{Code: 1, Jt: 2, Jf: 3, K: 4}}, Argv: []string{"work"}, Env: []string{"A=b"}, Dir: "/dir",
+	}
+	var got plan
+	if err := readJSON("testdata/v1/plan", &got, &got.Version); err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v, %v", got, err)
+	}
+	wantRecord := record{
+		Version: 1, ID: "q-7", Request: grant.Resources{CPU: 500, Memory: 768 * grant.MiB}, Priority: 3, Notice: 2 * time.Second,
+		Started: 81234000000, PID: 4711, Birth: "8123", End: &container.End{Reason: container.ReclaimedMemory, ExitCode: 137, Detail: "services grew"},
+	}
+	if r, err := readRecord("testdata/v1/record"); err != nil || !reflect.DeepEqual(r, wantRecord) {
+		t.Errorf("got %+v, %v", r, err)
+	}
+}

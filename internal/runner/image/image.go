@@ -20,8 +20,6 @@ import (
 	"github.com/containerd/containerd/v2/core/images"
 	"github.com/containerd/containerd/v2/core/leases"
 	"github.com/containerd/containerd/v2/core/mount"
-	"github.com/containerd/containerd/v2/core/remotes/docker"
-	"github.com/containerd/containerd/v2/core/remotes/docker/config"
 	"github.com/containerd/errdefs"
 	"github.com/containerd/log"
 	"github.com/distribution/reference"
@@ -37,10 +35,10 @@ const (
 	snapshotter = "overlayfs"
 	// pulledLabel marks the images that Sublet pulled, and so may remove. One that an operator imported stays.
 	pulledLabel = "sublet/pulled"
+	// anonymously is pulledLabel's value on an image that needed no login. Any other value may stand for a private one.
+	anonymously = "anonymously"
 	// maxPulled bounds the pulled images that are kept; the least recently used go first.
 	maxPulled = 32
-	// hostsDir is where containerd's own tools look for mirrors and registries' certificates.
-	hostsDir = "/etc/containerd/certs.d"
 
 	pullWithin = 10 * time.Minute
 	callWithin = 10 * time.Second
@@ -53,6 +51,7 @@ type Store struct {
 	// pulling admits one pull at a time. containerd unpacks outside batch's throttle, and many containers that
 	// want one image then fetch it once.
 	pulling chan struct{}
+	logins  logins
 
 	mu     sync.Mutex
 	client *client.Client // Nil until containerd has first answered.
@@ -112,7 +111,8 @@ func (s *Store) Version(ctx context.Context) (string, error) {
 	return v.Version, err
 }
 
-// Prepare implements [runner.Images]. An image that is on the node is not pulled again.
+// Prepare implements [runner.Images]. An image that is on the node is not pulled again, but a private one is given
+// only to a login that its registry accepts.
 func (s *Store) Prepare(ctx context.Context, id container.ID, name string, login *container.Login) (*runner.Image, error) {
 	ref, err := reference.ParseDockerRef(name)
 	if err != nil {
@@ -128,12 +128,16 @@ func (s *Store) Prepare(ctx context.Context, id container.ID, name string, login
 	if err != nil {
 		return nil, runner.NodeFault(fmt.Errorf("containerd: %w", err))
 	}
-	image, err := s.view(leases.WithLease(ctx, lease.ID), c, lease.ID, ref, login)
-	// A write to a containerd that has died ends in a bare EOF, as a broken download does, so it is asked.
-	if err != nil && (errdefs.IsUnavailable(err) || ctx.Err() == nil && !s.answers(ctx)) {
-		err = runner.NodeFault(err)
+	for retry := newRetry(); ; {
+		image, err := s.view(leases.WithLease(ctx, lease.ID), c, lease.ID, ref, login)
+		// A write to a containerd that has died ends in a bare EOF, as a broken download does, so it is asked.
+		if err != nil && (errdefs.IsUnavailable(err) || ctx.Err() == nil && !s.answers(ctx)) {
+			return nil, runner.NodeFault(err)
+		}
+		if !mayPass(err) || !retry.wait(ctx) {
+			return image, err
+		}
 	}
-	return image, err
 }
 
 func (s *Store) answers(ctx context.Context) bool {
@@ -146,6 +150,11 @@ func (s *Store) view(ctx context.Context, c *client.Client, key string, ref refe
 	img, err := s.fetch(ctx, c, ref, login)
 	if err != nil {
 		return nil, err
+	}
+	if pulled, ok := img.Labels()[pulledLabel]; ok && pulled != anonymously {
+		if err := s.logins.check(ctx, ref, login); err != nil {
+			return nil, err
+		}
 	}
 	spec, err := img.Spec(ctx)
 	if err != nil {
@@ -175,11 +184,7 @@ func (s *Store) fetch(ctx context.Context, c *client.Client, ref reference.Named
 	}
 	img, err := c.GetImage(ctx, ref.String())
 	if errdefs.IsNotFound(err) {
-		hosts := config.ConfigureHosts(ctx, config.HostOptions{HostDir: config.HostDirFromRoot(hostsDir), Credentials: credentials(ref, login)})
-		img, err = c.Pull(ctx, ref.String(), client.WithPullLabel(pulledLabel, "true"),
-			client.WithResolver(docker.NewResolver(docker.ResolverOptions{Hosts: hosts})))
-		s.touch(ref.String())
-		s.prune(ctx, c)
+		img, err = s.pull(ctx, c, ref, login)
 	}
 	if err != nil {
 		return nil, err
@@ -187,15 +192,19 @@ func (s *Store) fetch(ctx context.Context, c *client.Client, ref reference.Named
 	return img, img.Unpack(ctx, snapshotter)
 }
 
-// credentials gives a login only to the registry that the image names, never to a mirror.
-func credentials(ref reference.Named, login *container.Login) func(string) (string, string, error) {
-	registry, _ := docker.DefaultHost(reference.Domain(ref)) // It returns no error.
-	return func(host string) (user, password string, err error) {
-		if login == nil || host != registry {
-			return "", "", nil
-		}
-		return login.User, login.Password, nil
+func (s *Store) pull(ctx context.Context, c *client.Client, ref reference.Named, login *container.Login) (client.Image, error) {
+	how := "true"
+	if login == nil {
+		how = anonymously
 	}
+	img, err := c.Pull(ctx, ref.String(), client.WithPullLabel(pulledLabel, how), client.WithResolver(resolver(ctx, ref, login)))
+	if err != nil {
+		return nil, registryError{err}
+	}
+	s.logins.accept(ref, login)
+	s.touch(ref.String())
+	s.prune(ctx, c)
+	return img, nil
 }
 
 func (s *Store) touch(name string) {

@@ -66,6 +66,15 @@ func (l *load) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer l.observer.Close()
+	asked := make(chan grant.Bytes, 1)
+	defer close(asked)
+	if f.opts.Place.Ballast {
+		ballast, err := reserve(int64(ballastFor(l.node.group))+hugePage, true)
+		if err != nil {
+			return err
+		}
+		go trim(ballast, asked)
+	}
 	for at := f.now().Truncate(history.StepLength); ctx.Err() == nil; at += history.StepLength {
 		sleepUntil(f.opts.Origin.Add(at))
 		if len(l.planned) > 0 && l.planned[0].At == at {
@@ -74,6 +83,10 @@ func (l *load) run(ctx context.Context) (err error) {
 		}
 		if err := errors.Join(err, l.send(at+ahead)); err != nil {
 			return fmt.Errorf("%s: %w", l.node.which.Name, err)
+		}
+		select {
+		case asked <- l.planned[min(1, len(l.planned)-1)].memory: // Two steps from now.
+		default: // The next step will do.
 		}
 		l.node.follow()
 	}

@@ -10,10 +10,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
-	"time"
-
-	"golang.org/x/sys/unix"
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
@@ -112,9 +108,13 @@ func (p *Place) Prepare(s *scenario.Scenario, out io.Writer) error {
 	}
 	var memory grant.Bytes
 	for _, n := range p.nodes(s) {
-		memory += s.Fleet[n.Group].Capacity.Memory
+		memory += s.Fleet[n.Group].Capacity.Memory + ballastFor(&s.Fleet[n.Group])
 	}
-	return warm(memory, out)
+	if p.Ballast = memory <= available(); !p.Ballast {
+		fmt.Fprintf(out, "Warning: keeping the services' memory ready for them takes %v in all, and that is not free. If this is a "+
+			"virtual machine, they may be slow to fault it in, and will then count as hurt.\n", memory)
+	}
+	return nil
 }
 
 // nodes returns those of the scenario's that run here.
@@ -155,45 +155,6 @@ func copyProgram(from, to string) error {
 	}
 	_, err = io.Copy(target, source)
 	return errors.Join(err, target.Chmod(0o755), target.Close())
-}
-
-// warm touches the nodes' memory once. On a virtual machine the first touch of a page is the host's fault too, and
-// many times slower, which no machine that has been up for a while would show. Some hosts take freed memory back
-// within seconds; then warming is useless, and no service can grow as fast as a scenario asks.
-func warm(size grant.Bytes, out io.Writer) error {
-	const (
-		sample   = grant.GiB
-		fastRate = 2.0 // GiB a second. Even small pages fault in faster than this.
-		reclaims = 4 * time.Second
-	)
-	rate, err := touchOnce(min(size, sample))
-	if err == nil && rate < fastRate && size > sample {
-		time.Sleep(reclaims)
-		rate, err = touchOnce(sample)
-	}
-	if err == nil && rate >= fastRate {
-		_, err = touchOnce(min(5*size, available()/16*15)) // The kernel goes on to hand out pages that were not among these.
-	} else if err == nil && size > sample {
-		fmt.Fprintf(out, "Warning: this machine faults in memory at only %.1f GiB/s, as when its host takes free memory back. "+
-			"A service that falls behind its load for that reason will count as hurt.\n", rate)
-	}
-	return err
-}
-
-// touchOnce faults in memory and frees it, and returns how many GiB a second of CPU time got through.
-func touchOnce(size grant.Bytes) (float64, error) {
-	const threads = 8
-	region, err := reserve(int64(min(size, available())), true)
-	if err != nil {
-		return 0, err
-	}
-	began := cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID)
-	var all sync.WaitGroup
-	for part := range slices.Chunk(region, len(region)/threads) {
-		all.Go(func() { touch(part) })
-	}
-	all.Wait()
-	return grant.Bytes(len(region)).GiB() / (cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID) - began).Seconds(), unix.Munmap(region)
 }
 
 // available returns the memory that the nodes may take, or zero if the machine can't be read.

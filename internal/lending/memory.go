@@ -32,6 +32,9 @@ type MemoryGuard struct {
 	growth    float64     // Of used, in bytes a second; never negative.
 	earlier   [2]float64  // The two rates before it.
 	sustained float64     // The least of the three.
+	bounded   bool        // It is nearly all that of services within their requests.
+	asked     grant.Bytes // The part of used that is within them.
+	wanted    grant.Bytes // What they have left.
 	fittedAt  mono.Time   // When allocations, dying containers included, last fitted beside the services.
 	teardown  teardown
 	roomy     bool // The services will not soon need what dying containers hold.
@@ -75,7 +78,7 @@ func (g *MemoryGuard) Guard(s *host.Sample, containers []host.Container, reserve
 	if h.allocated+grant.Bytes(g.growth*host.Step.Seconds()) <= usable-used { // A fit must last a step to count.
 		g.fittedAt = s.At
 	}
-	room := max(0, usable-used-reserve-grant.Bytes(g.growth*lookAhead.Seconds())-g.teardown.headStart(s, g.growth, h.allocated))
+	room := max(0, usable-used-max(reserve, g.likely(reserve+grant.Bytes(g.growth*lookAhead.Seconds())))-g.teardown.headStart(s, g.growth, h.allocated))
 	if h.live > 0 {
 		r := reclaim{guard: g, sample: s, containers: containers, d: d, used: used, usable: usable, reserve: reserve, room: room, holdings: h}
 		r.forestall()
@@ -91,14 +94,25 @@ func (g *MemoryGuard) Guard(s *host.Sample, containers []host.Container, reserve
 	return room
 }
 
+// likely returns how much of a foreseen growth to act on. Services that near their requests usually stop short of them,
+// and if they don't, the wake-up and the reserve are still there.
+func (g *MemoryGuard) likely(growth grant.Bytes) grant.Bytes {
+	if g.bounded {
+		return min(growth, g.wanted/2)
+	}
+	return growth
+}
+
 // Observe learns the services' growth from a sample, and decides nothing.
 func (g *MemoryGuard) Observe(s *host.Sample) { g.measure(s) }
 
 // measure returns the memory of everything but batch, and updates its growth.
 func (g *MemoryGuard) measure(s *host.Sample) grant.Bytes {
-	used := s.OtherMemory
+	used, asked := s.OtherMemory, grant.Bytes(0)
+	g.wanted = 0
 	for i := range s.Services {
-		used += s.Services[i].Memory
+		v := &s.Services[i]
+		used, asked, g.wanted = used+v.Memory, asked+min(v.Memory, v.Request.Memory), g.wanted+max(0, v.Request.Memory-v.Memory)
 	}
 	span := s.At.Sub(g.at)
 	if span < leastSpan {
@@ -110,7 +124,8 @@ func (g *MemoryGuard) measure(s *host.Sample) grant.Bytes {
 		g.earlier = [2]float64{g.growth, g.earlier[0]}
 	}
 	g.teardown.add(s, span)
-	g.at, g.used = s.At, used
+	g.bounded = asked-g.asked >= (used-g.used)/10*9
+	g.at, g.used, g.asked = s.At, used, asked
 	if g.growth == 0 || len(g.lows) != len(s.Services) {
 		g.lows = g.lows[:0]
 		for i := range s.Services {

@@ -17,7 +17,7 @@ const driftAhead = 20
 const surgeShare = 0.0625
 
 // memoryReserve covers a service's growth between the crossing of a threshold and the first freed page.
-func memoryReserve(capacity grant.Bytes) grant.Bytes { return max(512*grant.MiB, capacity/160) }
+func memoryReserve(capacity grant.Bytes) grant.Bytes { return max(256*grant.MiB, capacity/160) }
 
 // memoryOffer offers the memory that should stay free for as long as a container runs.
 type memoryOffer struct {

@@ -25,7 +25,7 @@ type reclaim struct {
 
 // idleAfter returns the memory that the services will leave after so long, and lookAhead more, at a rate of growth.
 func (r *reclaim) idleAfter(span time.Duration, growth float64) grant.Bytes {
-	return r.usable - r.used - grant.Bytes(growth*(span+lookAhead).Seconds())
+	return r.usable - r.used - r.guard.likely(grant.Bytes(growth*(span+lookAhead).Seconds()))
 }
 
 // forestall evicts containers so large that one would still be dying at the deadline, if it were killed only once
@@ -78,7 +78,7 @@ func (r *reclaim) makeRoom() {
 		return
 	}
 	// One step's shortage alone would always take the smallest container, however much work it holds for its size.
-	soon := short + max(0, r.flowing-r.reserve) + grant.Bytes(growth*lookAhead.Seconds())
+	soon := short + max(0, r.flowing-r.reserve) + r.guard.likely(grant.Bytes(growth*lookAhead.Seconds()))
 	likely := Victims(r.containers, grant.Resources{Memory: soon}, r.d.live)
 	r.cover(likely, short, r.sample.Capacity.Memory)
 	if growth > 0 {

@@ -81,6 +81,7 @@ type schedulerCommand struct {
 	Rate    int               `default:"60" help:"New ids a second."`
 	Seed    uint64            `default:"1"`
 	Longest time.Duration     `default:"70s" help:"How long the long tasks run. They must outlast a lease."`
+	Image   string            `hidden:""`
 	Queues  map[string]string `mapsep:"," placeholder:"NAME=HOST:PORT,..." help:"Submit the work to these schedulers of Sublet's own, instead of placing it."`
 }
 
@@ -91,7 +92,7 @@ func (c *schedulerCommand) Run() error {
 	finish, stop := untilSignal()
 	defer stop()
 	settings := driver.Settings{Certs: c.Certs, Brokers: c.Brokers, Records: c.Records, Rate: c.Rate, Longest: c.Longest, Seed: c.Seed,
-		Hungry: c.Suite == record.Squeeze}
+		Hungry: c.Suite == record.Squeeze, Image: c.Image}
 	if len(c.Queues) > 0 {
 		submitter, err := driver.NewSubmitter(settings, c.Queues)
 		if err == nil {

@@ -42,6 +42,7 @@ type deck struct {
 	count   int
 	longest time.Duration
 	hungry  bool
+	image   string
 }
 
 // draw returns a new task. Most are brief. A few outlast a lease, and come to fill much of each node.
@@ -60,6 +61,9 @@ func (d *deck) draw() record.Task {
 	}
 	if d.count%4 == 0 {
 		task.Notice = 20 * time.Second // More than any promise can wait for.
+	}
+	if d.count%5 < 3 {
+		task.Image = d.image
 	}
 	if d.hungry {
 		task.Spins, task.Runs = true, []time.Duration{task.Runs, d.longest}[d.random.IntN(2)]
@@ -207,8 +211,13 @@ func (d *Scheduler) allocation(ask record.Ask) *v1.Allocation {
 
 func specOf(task record.Task, records string) *v1.Spec {
 	text, _ := json.Marshal(task) // It has only plain fields.
+	program := site.Program(records)
+	if task.Image != "" {
+		program = site.ProgramInImage
+	}
 	return &v1.Spec{
-		Command:  []string{site.Program(records), "container", records, string(text)},
+		Image:    task.Image,
+		Command:  []string{program, "container", records, string(text)},
 		Request:  &v1.Resources{CpuMillis: task.Request.CPU, MemoryBytes: task.Request.Memory},
 		Priority: task.Priority,
 		Notice:   durationpb.New(task.Notice),

@@ -62,7 +62,7 @@ func (u *Submitter) Run(ctx context.Context, finish <-chan struct{}) {
 
 	load, stopLoad := context.WithCancel(ctx)
 	var submitting, loops sync.WaitGroup
-	tasks := deck{random: rand.New(rand.NewPCG(u.settings.Seed, 0)), prefix: idPrefix(u.log.Now()), longest: u.settings.Longest}
+	tasks := deck{image: u.settings.Image, random: rand.New(rand.NewPCG(u.settings.Seed, 0)), prefix: idPrefix(u.log.Now()), longest: u.settings.Longest}
 	loops.Go(func() {
 		every(load, time.Second/time.Duration(u.settings.Rate), func() {
 			task := tasks.draw()

@@ -56,6 +56,8 @@ var checks = []check{
 	{"stop-uses-id-up", 10, "ids stopped before they were sent", stopUsesIDUp},
 
 	{"closed-takes-no-work", 200, "ids first sent to a closed node", closedTakesNoWork},
+	{"within-total", 10, "admissions under a pool's total", withinTotal},
+	{"restart-kills-nothing", 1, "containers that ran when their agent was restarted, beside an idle service", restartKillsNothing},
 	{"deadline-met", 3, "closures with a deadline, and work that would have outlasted it", deadlineMet},
 	{"notice-given", 1, "drained containers that had asked for notice", noticeGiven},
 	{"starting-member-waits", 20, "ids first sent while a member had to wait", startingMemberWaits},

@@ -134,7 +134,7 @@ func trueReasons(f *facts, r *Result) {
 			wrong = wrong || !f.struck(e.Node, s.since(), e.at, record.Wipe, record.Rollback) &&
 				!f.closed(e.Node, s.since(), e.at, record.FullDisk)
 		case "REASON_DRAINED":
-			wrong = wrong || !f.closed(e.Node, s.since(), e.at, record.Drain, record.StopAll, record.Cap, record.SwitchOff)
+			wrong = wrong || !f.closed(e.Node, s.since(), e.at, slices.Concat(record.Caps, []record.Way{record.Drain, record.StopAll, record.SwitchOff})...)
 		default: // Nothing in a run gives cause for any other.
 			wrong = true
 		}

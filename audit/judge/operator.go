@@ -33,7 +33,7 @@ func closedTakesNoWork(f *facts, r *Result) {
 			}
 		}
 		for _, s := range f.stories {
-			if c.is.Way == record.Cap || s.asked < from || s.asked > until {
+			if c.is.Cap != (record.Size{}) || s.asked < from || s.asked > until {
 				continue
 			}
 			r.count(slices.Contains(c.is.Nodes, s.asks[0].is.Node))
@@ -44,12 +44,53 @@ func closedTakesNoWork(f *facts, r *Result) {
 	}
 }
 
+// withinTotal: when work that was first sent under a pool's total is admitted, it and all else that runs fit that total.
+func withinTotal(f *facts, r *Result) {
+	for _, c := range f.closures {
+		for _, s := range f.stories {
+			if c.is.Way != record.Total || s.asked < c.is.From+f.skew || s.admitted > c.at-f.skew || s.lastAlive < s.admitted+2*f.skew {
+				continue
+			}
+			r.Cases++
+			var sum record.Size
+			for _, node := range c.is.Nodes {
+				sum = sum.Plus(requests(f.running(node, s.admitted, s.admitted+2*f.skew)))
+			}
+			if sum.Exceeds(c.is.Cap) {
+				r.violate(s.admitted, "with %s, the pool's containers asked for %v under a total of %v", s.id, sum, c.is.Cap)
+			}
+		}
+	}
+}
+
+// restartKillsNothing: what runs when an agent is restarted, or soon after, is not killed unless its service wants something.
+func restartKillsNothing(f *facts, r *Result) {
+	const settling = 4 * time.Second
+	for _, x := range f.faults {
+		if x.Harm != record.Restart || x.Role != record.Agent {
+			continue
+		}
+		node, from, until := x.Targets[0], x.From-time.Second, x.until+settling
+		if slices.ContainsFunc(f.services[node], func(line timed[record.Service]) bool {
+			return line.is.Wants != record.Size{} && from-settling <= line.at && line.at <= until
+		}) {
+			continue
+		}
+		for _, s := range f.running(node, x.From, from) {
+			r.Cases++
+			if len(s.ends) > 0 && s.lastAlive < until && s.ends[0].Reason != "REASON_EXITED" && s.ends[0].Reason != "REASON_STOPPED" {
+				r.violate(s.lastAlive, "%s on %s was killed as %s, when its agent was restarted", s.id, node, s.ends[0].Reason)
+			}
+		}
+	}
+}
+
 // deadline returns when a closure must have killed what it does not allow.
 func deadline(c *record.Closure) record.Time {
 	switch c.Way {
 	case record.Drain:
 		return c.From + c.Within
-	case record.Cap:
+	case record.Cap, record.Calendar, record.Override:
 		return c.From + policyBound + c.Within // Its grace starts when a broker hears of it.
 	case record.SwitchOff:
 		return c.From + policyBound + switchBound // That is its longest notice, which starts when the agent hears of it.

@@ -18,7 +18,7 @@ var mustProve = map[record.Suite][]string{
 	record.Squeeze: strings.Fields(`restore-cpu third-of-request amount-fits-cpu work-resumes`),
 	record.Operations: strings.Fields(`within-target no-start-after-hold
 		started-once refused-never-runs one-answer one-end none-lost ended-means-gone true-reasons no-needless-kill
-		closed-takes-no-work deadline-met notice-given starting-member-waits ledger-guarded bad-disk-stops-member roles-kept
+		closed-takes-no-work within-total restart-kills-nothing deadline-met notice-given starting-member-waits ledger-guarded bad-disk-stops-member roles-kept
 		faults-happened work-resumes`),
 	record.Backup: strings.Fields(`within-target started-once refused-never-runs one-answer one-end none-lost true-reasons
 		backup-holds-all former-cluster-refused forgotten-work-stopped work-resumes`),

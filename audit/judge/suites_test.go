@@ -69,6 +69,33 @@ var operatorTales = map[string]func(t *tale, bad bool){
 		t.run("x", 10, 60, reclaimed)
 		t.run("y", 10, pick(bad, 25, 25.2), drained)
 	},
+	"deadline-met/a calendar": func(t *tale, bad bool) {
+		t.close(record.Calendar, 4*time.Second, request)
+		t.run("x", 10, 60, reclaimed)
+		t.run("y", 10, pick(bad, 25, 25.2), drained)
+	},
+	"true-reasons/drained before the window": func(t *tale, bad bool) {
+		t.close(record.Override, 4*time.Second, request)
+		t.run("x", 10, pick(bad, 20.0, 19), drained)
+	},
+	"within-total": func(t *tale, bad bool) {
+		t.close(record.Total, 0, request)
+		t.run("x", 10, 30, reclaimed)
+		t.run("y", pick(bad, 30.0, 29), 40, reclaimed)
+	},
+	"true-reasons/a total kills nothing": func(t *tale, bad bool) {
+		t.close(pick(bad, record.Cap, record.Total), 4*time.Second, request)
+		t.run("x", 10, 22, drained)
+	},
+	"restart-kills-nothing": func(t *tale, bad bool) {
+		t.fault(20, 20.1, record.Restart, record.Agent, "n")
+		t.run("x", 10, pick(bad, 24.2, 24), reclaimed)
+	},
+	"restart-kills-nothing/but for a surge": func(t *tale, bad bool) {
+		t.fault(20, 20.1, record.Restart, record.Agent, "n")
+		t.run("x", 10, 21, reclaimed)
+		t.surge(pick(bad, record.Size{CPU: 800}, record.Size{}), 0.8, 0)
+	},
 	"deadline-met/killed, but never gone": func(t *tale, bad bool) {
 		t.close(record.Drain, 4*time.Second, record.Size{})
 		t.ask(10, "x", "c.1.2", "s2")
@@ -117,7 +144,7 @@ var operatorTales = map[string]func(t *tale, bad bool){
 	},
 	"no-needless-kill/an upgrade": func(t *tale, bad bool) {
 		t.fault(20, 20.1, pick(bad, record.Kill, record.Restart), record.Agent, "n")
-		t.run("x", 10, 21, lost)
+		t.run("x", 10, 25, lost)
 	},
 	"starting-member-waits": func(t *tale, bad bool) {
 		t.fault(10, 15, record.Wait, record.Broker, "a", "b")

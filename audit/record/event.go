@@ -60,6 +60,7 @@ type Task struct {
 	Priority int32         `json:",omitempty"`
 	Code     int           `json:",omitempty"` // Its exit code.
 	Spins    bool          `json:",omitempty"` // It uses all the CPU that it can get.
+	Image    string        `json:",omitempty"` // It runs from this image, not as a bare command.
 	Rival    bool          `json:",omitempty"` // A second spec under an id that is already in use.
 }
 

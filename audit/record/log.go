@@ -19,7 +19,8 @@ const suffix = ".v1.jsonl"
 // Log appends events to a file. Goroutines and processes may share one, because each event is a single write.
 type Log struct {
 	Clock
-	file *os.File
+	file    *os.File
+	relayed bool // The file is a socket.
 }
 
 // Open opens the named log in a folder, for any user to append to.
@@ -32,7 +33,7 @@ func Open(dir, name string) (*Log, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Log{clock, file}, nil
+	return &Log{Clock: clock, file: file}, nil
 }
 
 // Share lets every user append to the log.
@@ -53,7 +54,7 @@ func (l *Log) Add(e Event) {
 
 // Sync puts what was added on disk, and panics as Add does.
 func (l *Log) Sync() {
-	if err := l.file.Sync(); err != nil {
+	if err := l.file.Sync(); err != nil && !l.relayed {
 		panic(err)
 	}
 }

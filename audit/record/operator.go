@@ -13,12 +13,18 @@ const (
 	Drain     Way = "drain"
 	StopAll   Way = "stop"
 	Cap       Way = "cap"
-	Move      Way = "move" // To a pool that is not the scheduler's.
+	Calendar  Way = "calendar" // A cap, in a window of the calendar.
+	Override  Way = "override" // A cap, between two times.
+	Total     Way = "total"    // On the sum of all the nodes. It kills nothing.
+	Move      Way = "move"     // To a pool that is not the scheduler's.
 	SwitchOff Way = "off"
 	FullDisk  Way = "full-disk"
 )
 
-// Closure was begun at Sent, and was certainly in force from From until its event's time.
+// Caps are the ways that cap each node.
+var Caps = []Way{Cap, Calendar, Override}
+
+// Closure was begun at Sent, or was set to begin then, and was certainly in force from From until its event's time.
 type Closure struct {
 	Sent, From Time
 	Way        Way

@@ -69,6 +69,8 @@ type cluster struct {
 	addresses map[string]string // Each broker's proxy.
 	ledgers   map[string]string // Each member's.
 	queues    map[string]string // Where each of Sublet's own schedulers listens.
+	image     string
+	runtimes  []string // The parts that are a containerd.
 	parts     map[string]*site.Process
 	nodes     map[string]*site.Node
 }
@@ -99,9 +101,15 @@ func build(ctx context.Context, s Settings) (*cluster, error) {
 		return pids
 	})
 	brokers := slices.Concat(c.members, c.spares)
-	err := errors.Join(Issue(c.certs(""), brokers, c.nodeNames(), outsiders...), site.Furnish(s.Records()),
-		c.addBrokers(ctx, brokers), c.addScheduler(), c.addNodes())
-	if err != nil {
+	err := errors.Join(Issue(c.certs(""), brokers, c.nodeNames(), outsiders...), site.Furnish(s.Records()))
+	if err == nil && s.Images {
+		c.image, err = serveImage(ctx, s.Records())
+		err = errors.Join(err, site.RelayLives(ctx, s.Records()))
+	}
+	if s.From != "" {
+		err = errors.Join(err, s.install(s.From))
+	}
+	if err := errors.Join(err, c.addBrokers(ctx, brokers), c.addScheduler(), c.addNodes()); err != nil {
 		return nil, err
 	}
 	c.log, err = record.Open(s.Records(), "faults")
@@ -141,7 +149,7 @@ func (c *cluster) addBrokers(ctx context.Context, names []string) error {
 			return err
 		}
 		c.addresses[name], c.ledgers[name] = apiFront, ledgerFront
-		c.add(name, c.Sublet, "broker", "--certs", c.certs(name), "--name", name, "--data", c.disk(name),
+		c.add(name, c.program(), "broker", "--certs", c.certs(name), "--name", name, "--data", c.disk(name),
 			"--listen", api, "--advertise", apiFront, "--ledger-listen", ledger, "--metrics", "127.0.0.1:0", "--members", "")
 	}
 	c.setMembers(c.members)
@@ -161,7 +169,7 @@ func (c *cluster) setMembers(names []string) {
 func (c *cluster) addScheduler() error {
 	args := []string{site.Program(c.Records()), "scheduler", "--certs", c.certs(schedulerName), "--records", c.Records(),
 		"--brokers", named(c.addresses, slices.Sorted(maps.Keys(c.addresses))), "--seed", strconv.FormatUint(c.Seed, 10),
-		"--longest", c.longest().String(), "--suite", string(c.Suite), "--rate"}
+		"--longest", c.longest().String(), "--suite", string(c.Suite), "--image=" + c.image, "--rate"}
 	if c.Suite != record.Tasks {
 		c.add(schedulerName, append(args, strconv.Itoa(c.Rate))...)
 		return nil
@@ -172,7 +180,7 @@ func (c *cluster) addScheduler() error {
 			return err
 		}
 		c.queues[name] = address
-		c.add(name, c.Sublet, "scheduler", "--standby", "--certs", c.certs(schedulerName), "--brokers", c.brokers(),
+		c.add(name, c.program(), "scheduler", "--standby", "--certs", c.certs(schedulerName), "--brokers", c.brokers(),
 			"--data", c.disk("queue"), "--listen", address, "--metrics", "127.0.0.1:0")
 	}
 	// Every task runs in the end, where most of the audit's own ids are refused.
@@ -186,8 +194,15 @@ func (c *cluster) addNodes() error {
 		if c.Suite == record.Operations {
 			flags = append(flags, "--disk-reserve", "16Mi") // Its disk is small.
 		}
+		if c.Images {
+			more, err := c.addContainerd(name)
+			if err != nil {
+				return err
+			}
+			flags = append(flags, more...)
+		}
 		node, err := site.New(site.Settings{
-			Name: name, Certs: c.certs(name), Brokers: c.brokers(), Sublet: c.Sublet, Records: c.Records(), State: c.disk(name),
+			Name: name, Certs: c.certs(name), Brokers: c.brokers(), Sublet: c.program(), Records: c.Records(), State: c.disk(name),
 			FirstCPU: c.FirstCPU + i*c.Cores, Cores: c.Cores, Memory: int64(c.Cores) * 2 << 30,
 			Seed: c.Seed<<16 + uint64(i), Calm: c.calm(), Flags: flags, Steady: c.Suite == record.Squeeze,
 		})
@@ -211,7 +226,7 @@ func (c *cluster) start(ctx context.Context) error {
 	if err := c.mountVolumes(); err != nil {
 		return err
 	}
-	if err := c.startAll(c.members...); err != nil {
+	if err := c.startAll(slices.Concat(c.runtimes, c.members)...); err != nil {
 		return err
 	}
 	if _, err := c.ledger(ctx, "found"); err != nil {
@@ -239,7 +254,7 @@ func (c *cluster) stop() error {
 
 // operate runs a command of the operator's, once.
 func (c *cluster) operate(ctx context.Context, args ...string) ([]byte, error) {
-	cmd := exec.CommandContext(ctx, c.Sublet, args...)
+	cmd := exec.CommandContext(ctx, c.program(), args...)
 	cmd.Env = append(os.Environ(), "SUBLET_CERTS="+c.certs(operatorName), "SUBLET_BROKERS="+c.brokers(),
 		"SUBLET_MEMBERS="+named(c.ledgers, c.members))
 	out, err := cmd.CombinedOutput()

@@ -55,7 +55,7 @@ var decks = map[record.Suite][][]card{
 
 	// One deck, because a closure is promised only to a linked node.
 	record.Operations: {{
-		{play: (*cluster).upgrade},
+		{play: (*cluster).restartAll},
 		{play: (*cluster).replaceRunning},
 		{play: (*cluster).replaceGone},
 		{play: (*cluster).loseTheOnlyCopy},
@@ -68,6 +68,9 @@ var decks = map[record.Suite][][]card{
 		closing(record.Drain),
 		closing(record.StopAll),
 		closing(record.Cap),
+		closing(record.Calendar),
+		closing(record.Override),
+		{play: (*cluster).capTheEmptiedPool},
 		closing(record.Move),
 		closing(record.SwitchOff),
 		closing(record.FullDisk),

@@ -14,7 +14,7 @@ import (
 	"sublet.example/sublet/audit/record"
 )
 
-// The cards of this file follow docs/ledger.md and docs/operating.md.
+// The cards of this file follow docs/ledger.md.
 
 func brokerFault(harm record.Harm, names ...string) record.Fault {
 	return record.Fault{Harm: harm, Role: record.Broker, Targets: names}
@@ -35,27 +35,6 @@ func (c *cluster) risk(ctx context.Context, what string, args ...string) {
 	var exit interface{ ExitCode() int }
 	c.log.Add(record.Event{Attempt: &record.Attempt{Guard: record.Members, What: what, Allowed: err == nil, Said: string(out),
 		Unclear: err != nil && (!errors.As(err, &exit) || exit.ExitCode() != 1)}})
-}
-
-// upgrade restarts every member, and then every agent, one at a time.
-func (c *cluster) upgrade(ctx context.Context, _ *rand.Rand) error {
-	for _, name := range c.members {
-		if _, err := c.operate(ctx, "ledger", "ok-to-stop", "--wait", name); err != nil {
-			return err
-		}
-		if _, err := c.operate(ctx, "ledger", "step-down", name); err != nil {
-			return err
-		}
-		if err := c.inflict(ctx, brokerFault(record.Restart, name), 0); err != nil {
-			return err
-		}
-	}
-	for _, name := range c.nodeNames() {
-		if err := c.inflict(ctx, record.Fault{Harm: record.Restart, Role: record.Agent, Targets: []string{name}}, 0); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // replace starts a spare, and puts it in a member's place.

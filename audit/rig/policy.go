@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"sublet.example/sublet/audit/record"
@@ -25,6 +26,7 @@ func closing(way record.Way) card {
 		if err != nil {
 			return err
 		}
+		sleep(ctx, closure.Sent-c.log.Now())
 		closure.From = c.log.Now()
 		c.announce(way, closure.Nodes)
 		span := 13 * time.Second
@@ -41,6 +43,14 @@ func closing(way record.Way) card {
 		c.log.Add(record.Event{Closure: &closure})
 		return lift()
 	}}
+}
+
+// capTheEmptiedPool sets a total once no work is left, because a total kills none, and new work waits until enough has ended.
+func (c *cluster) capTheEmptiedPool(ctx context.Context, random *rand.Rand) error {
+	if err := closing(record.StopAll).play(c, ctx, random); err != nil {
+		return err
+	}
+	return closing(record.Total).play(c, ctx, random)
 }
 
 // close makes a closure, fills in its terms, and returns how to lift it.
@@ -64,10 +74,12 @@ func (c *cluster) close(ctx context.Context, closure *record.Closure) (lift func
 	case record.StopAll:
 		closure.Nodes = c.nodeNames()
 		return command("resume", "--all"), command("stop", "--all")()
-	case record.Cap:
+	case record.Cap, record.Calendar, record.Override:
 		closure.Nodes, closure.Within, closure.Cap = c.nodeNames(), 4*time.Second, record.Size{CPU: 100, Memory: 256 << 20}
-		return policy(""), policy(fmt.Sprintf("{name: default, grace: %v, cap: {cpu: %g, memory: %dMi}}",
-			closure.Within, float64(closure.Cap.CPU)/1000, closure.Cap.Memory>>20))()
+		return policy(""), policy(fmt.Sprintf("{name: default, grace: %v, %s}", closure.Within, c.timeCap(closure)))()
+	case record.Total:
+		closure.Nodes, closure.Cap = c.nodeNames(), record.Size{CPU: 250, Memory: 400 << 20}
+		return policy(""), policy("{name: default, total: " + inPolicy(closure.Cap) + "}")()
 	case record.Move:
 		return policy(""), policy("{name: other, match: {name: " + node + "}}")()
 	case record.SwitchOff:
@@ -75,4 +87,29 @@ func (c *cluster) close(ctx context.Context, closure *record.Closure) (lift func
 	default:
 		return c.fill(node)
 	}
+}
+
+// timeCap returns a pool's setting for a cap. If it is to begin later, it moves the closure's start to then.
+func (c *cluster) timeCap(closure *record.Closure) string {
+	const lasts, lead = 3 * time.Minute, 8 * time.Second
+	// Its offset is no whole number of hours, so a wrong zone shows.
+	const zone, offset = "Asia/Kathmandu", 5*time.Hour + 45*time.Minute
+	limit, begins := "cap: "+inPolicy(closure.Cap), time.Now().Add(lead).In(time.FixedZone(zone, int(offset.Seconds())))
+	switch closure.Way {
+	case record.Calendar:
+		begins = begins.Truncate(time.Minute).Add(time.Minute)
+		limit = fmt.Sprintf("calendar: [{days: [%s], from: %q, until: %q, zone: %s, %s}]",
+			strings.ToLower(begins.Format("Mon")), begins.Format("15:04"), begins.Add(lasts).Format("15:04"), zone, limit)
+	case record.Override:
+		begins = begins.Truncate(time.Second)
+		limit = fmt.Sprintf("overrides: [{from: %s, until: %s, %s}]", begins.Format(time.RFC3339), begins.Add(lasts).Format(time.RFC3339), limit)
+	default:
+		return limit
+	}
+	closure.Sent = c.log.Now() + time.Until(begins)
+	return limit
+}
+
+func inPolicy(s record.Size) string {
+	return fmt.Sprintf("{cpu: %g, memory: %dMi}", float64(s.CPU)/1000, s.Memory>>20)
 }

@@ -23,6 +23,8 @@ import (
 // Settings describe a run.
 type Settings struct {
 	Sublet   string // The program. sublet-keeper lies beside it.
+	From     string // An older one, from which to upgrade. It is optional.
+	Images   bool   // Most containers run from an image.
 	Dir      string // A new folder.
 	Suite    record.Suite
 	Seed     uint64
@@ -83,6 +85,11 @@ func Run(ctx context.Context, s Settings) (err error) {
 	go func() { observed <- driver.Observe(ctx, c.certs(schedulerName), c.addresses, s.Records()) }()
 
 	sleep(ctx, s.settle())
+	if s.From != "" {
+		if err := c.upgrade(ctx); err != nil {
+			return err
+		}
+	}
 	lanes, laneCtx := errgroup.WithContext(ctx)
 	for i, deck := range decks[s.Suite] {
 		lanes.Go(func() error { return c.play(laneCtx, deck, rand.New(rand.NewPCG(s.Seed, uint64(i+1)))) })

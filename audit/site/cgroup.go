@@ -18,7 +18,8 @@ const (
 	cpusetMount  = "/sys/fs/cgroup/cpuset/"
 )
 
-// group is a node's cgroup: one folder in each hierarchy, beneath the cgroup that this process is in.
+// group is a node's cgroup: one folder in each hierarchy, beneath the cgroup that this process is in,
+// or on version 2 beside it.
 type group []string
 
 func ownGroup(name string) (group, error) {
@@ -33,6 +34,9 @@ func ownGroup(name string) (group, error) {
 		mount := strings.TrimPrefix(fields[1], "name=")
 		if mount == "" && len(lines) > 1 {
 			mount = "unified"
+		}
+		if len(lines) == 1 { // On version 2, a group with a process can give its children no controllers, so the agent starts above it.
+			fields[2] = filepath.Dir(fields[2])
 		}
 		// A service needs only the hierarchies that count CPU and memory, but the agent uses more, which are removed too.
 		g = append(g, filepath.Join("/sys/fs/cgroup", mount, fields[2], name))

@@ -3,6 +3,7 @@
 package site
 
 import (
+	"context"
 	"errors"
 	"os"
 	"os/signal"
@@ -27,6 +28,14 @@ const (
 // again under a new id.
 var nodeInCgroup = regexp.MustCompile(groupPrefix + `[0-9a-f]+\.([^/\n]+)/[^/\n]+/c-([^/\n]+)`)
 
+// ProgramInImage is where an image has the audit's program.
+const ProgramInImage = "/audit"
+
+// RelayLives takes the lines of this machine's containers that run from an image, until the context ends.
+func RelayLives(ctx context.Context, records string) error {
+	return record.Relay(ctx, records, livesLog)
+}
+
 // RunContainer is the life of a batch container: it takes its memory, and writes that it is alive until its time is up.
 func RunContainer(records string, task record.Task) error {
 	groups, err := os.ReadFile("/proc/self/cgroup")
@@ -37,7 +46,11 @@ func RunContainer(records string, task record.Task) error {
 	if match == nil {
 		return errors.New("this container is in no node's cgroup")
 	}
-	log, err := record.Open(records, livesLog)
+	open := record.Open
+	if task.Image != "" {
+		open = record.Dial
+	}
+	log, err := open(records, livesLog)
 	if err != nil {
 		return err
 	}

@@ -208,7 +208,7 @@ func TestAContainerThatTheKernelStarvesIsEvictedAlone(t *testing.T) {
 	n := warmNode()
 	n.fill(4)
 	n.run(time.Minute)
-	n.Find("c2").Denied = 38 * time.Second
+	n.Find("c2").Denied = 39 * time.Second
 	if n.run(time.Second); len(n.Kills) != 0 {
 		t.Fatalf("killed %v, which had over a third", n.Kills)
 	}

@@ -19,8 +19,8 @@ const (
 	// services. Kills then leave them restFor between rounds, so that no hurt lasts 2 s.
 	tightShare = 0.65
 	restFor    = 1100 * time.Millisecond
-	// deniedError is the seconds that a count of what one container was denied may miss, as it is sampled.
-	deniedError = 1.4
+	// deniedError is the seconds that a count of what one container was denied may miss, as its readings are up to a round old.
+	deniedError = 0.4
 	// cpuNotice is the most notice that a container evicted for CPU gets.
 	cpuNotice = time.Second
 	// A young container is killed before it is mostSlowdown times slower than it asked to be. In a dip that should pass it is

@@ -5,23 +5,50 @@ package runner
 import (
 	"time"
 
+	"sublet.example/sublet/grant"
 	"sublet.example/sublet/mono"
 )
 
-// denial counts the seconds at full speed that a container wanted and did not get. The zero value has counted none.
+// unseenShare is the most of a container's shortfall that counts as denied, though it was not seen trying to run.
+const unseenShare = 0.25
+
+// denial is the time at full speed that a container wanted and did not get. The zero value has counted none.
+//
+// Whether it wants to run is only sampled, and one that waits for a lock of a squeezed neighbour looks asleep. So the
+// samples only say whether it was hungry, and its counter says by how much it fell short.
 type denial struct {
+	seen      tally // While it was seen trying to run.
+	shortfall tally // At all times.
+	readAt    mono.Time
+	cpu       time.Duration // Its counter then.
+}
+
+// read takes in the container's counter.
+func (d *denial) read(now mono.Time, cpu time.Duration, request grant.MilliCPU) {
+	if d.readAt != 0 {
+		d.shortfall.add(now, now.Sub(d.readAt).Seconds()-(cpu-d.cpu).Seconds()/request.Cores())
+	}
+	d.readAt, d.cpu = now, cpu
+}
+
+func (d *denial) lastMinute(now mono.Time) time.Duration {
+	return min(d.shortfall.lastMinute(now), time.Duration(float64(d.seen.lastMinute(now))/(1-unseenShare)))
+}
+
+// tally counts seconds, and knows how many came in the last minute.
+type tally struct {
 	total float64
 	// marks holds total as each of the last seconds began, by the second's number.
 	marks  [64]float64
 	second int64 // The newest of them.
 }
 
-func (d *denial) add(now mono.Time, seconds float64) {
+func (d *tally) add(now mono.Time, seconds float64) {
 	d.mark(now)
 	d.total += seconds
 }
 
-func (d *denial) mark(now mono.Time) {
+func (d *tally) mark(now mono.Time) {
 	second := int64(now) / int64(time.Second)
 	for d.second = max(d.second, second-int64(len(d.marks))); d.second < second; {
 		d.second++
@@ -31,7 +58,7 @@ func (d *denial) mark(now mono.Time) {
 
 // lastMinute returns what was counted in the minute until now. A small container gets its CPU in bursts, so one that is
 // about to leave the minute is left out already.
-func (d *denial) lastMinute(now mono.Time) time.Duration {
+func (d *tally) lastMinute(now mono.Time) time.Duration {
 	if d.second == 0 { // Nothing was ever counted.
 		return 0
 	}

@@ -133,6 +133,9 @@ func (t *task) measure(now mono.Time) {
 	if t.state.Phase == host.Dying || now.Sub(t.readAt) >= readEvery {
 		t.readAt = now
 		t.readLocked(grant.MiB)
+		if t.meter != nil {
+			t.denial.read(now, t.state.CPU, t.record.Request.CPU)
+		}
 	}
 	if t.state.Phase != host.Dying || t.state.Waiting {
 		return

@@ -81,7 +81,7 @@ func (q *turns) count(now mono.Time, span float64) {
 	for _, t := range q.wanting {
 		s, mean := &t.standing, used/requested
 		had := s.used / t.record.Request.CPU.Cores()
-		t.denial.add(now, span-had)
+		t.denial.seen.add(now, span-had)
 		s.lead -= max(0, lead/requested) // Those that have left took their lags with them.
 		gained := had - min(mean, ampleSpeed*span)
 		if mean > ampleSpeed*span {
@@ -112,6 +112,9 @@ func (t *task) wantsMore(now mono.Time, span time.Duration) bool {
 	cpu, running := t.readCPU()
 	counted := s.counted
 	s.used, s.cpu, s.counted, s.out = (cpu - s.cpu).Seconds(), cpu, running, false
+	if running {
+		t.denial.read(now, cpu, t.record.Request.CPU)
+	}
 	if !running || !counted {
 		return false
 	}

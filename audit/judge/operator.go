@@ -130,10 +130,11 @@ func deadlineMet(f *facts, r *Result) {
 func noticeGiven(f *facts, r *Result) {
 	for _, s := range f.stories {
 		if len(s.asks) == 0 || s.asks[0].is.Notice == 0 || len(s.ends) == 0 || s.ends[0].Reason != "REASON_DRAINED" ||
-			len(s.lives) == 0 || s.exit() != nil || s.lives[0].at > s.ended-restoreBound || s.lastRan < s.ended-time.Second {
+			len(s.lives) == 0 || s.lives[0].at > s.ended-restoreBound || s.lastRan < s.ended-time.Second {
 			continue
 		}
-		if s.warned() == never && f.wantedMemory(s.node, s.lastRan, s.ended) { // Then there is no time for notice.
+		// SIGTERM may come after its last line, if that said that it would exit. In a surge of memory there is no time for it.
+		if s.warned() == never && (s.exit() != nil || f.wantedMemory(s.node, s.lastRan, s.ended)) {
 			continue
 		}
 		r.Cases++

@@ -117,12 +117,19 @@ var operatorTales = map[string]func(t *tale, bad bool){
 		t.end(21.2, "x", record.StateEnded, drained, "3", "4")
 		t.surge(pick(bad, record.Size{Memory: mib}, record.Size{CPU: 800}), 0.8, mib)
 	},
+	"notice-given/it was about to exit": func(t *tale, bad bool) {
+		t.close(record.Drain, 4*time.Second, record.Size{})
+		t.add(10, record.Event{Ask: &record.Ask{Task: record.Task{ID: "x", Notice: time.Minute}, Node: "n", Version: "c.1.2", Session: "s2"}})
+		t.live("x", 11, 21, 0)
+		t.add(21.1, record.Event{Life: &record.Life{ID: "x", Node: "n", Exit: pick(bad, new(0), nil)}})
+		t.end(21.2, "x", record.StateEnded, drained, "3", "4")
+	},
 	"notice-given/too much of it": func(t *tale, bad bool) {
 		t.close(record.SwitchOff, 0, record.Size{})
 		t.add(10, record.Event{Ask: &record.Ask{Task: record.Task{ID: "x", Notice: time.Minute}, Node: "n", Version: "c.1.2", Session: "s2"}})
 		t.live("x", 11, 20, 0)
 		for _, s := range []float64{20.5, pick(bad, 30.5, 30.6)} {
-			t.add(s, record.Event{Life: &record.Life{ID: "x", Node: "n", Warned: true}})
+			t.add(s, record.Event{Life: &record.Life{ID: "x", Node: "n", Warned: true, Exit: pick(s > 30, nil, new(0))}})
 		}
 		t.end(30.7, "x", record.StateEnded, drained, "3", "4")
 	},

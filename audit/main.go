@@ -25,7 +25,7 @@ type commands struct {
 	Run       runCommand       `cmd:"" help:"Run a cluster on this machine under load and faults, and judge it. It needs root."`
 	Judge     judgeCommand     `cmd:"" help:"Judge the records beneath some folders. Exit 1 if a promise broke, and 3 if there is too little evidence."`
 	Certs     certsCommand     `cmd:"" help:"Make the certificates of a cluster."`
-	Node      nodeCommand      `cmd:"" help:"Boot a node: a service and an agent. It needs root."`
+	Node      nodeCommand      `cmd:"" help:"Boot a node: a service and an agent. It needs root. SIGUSR1 kills the agent alone, and SIGUSR2 starts it, or restarts it."`
 	Scheduler schedulerCommand `cmd:"" help:"Place work until SIGTERM, then finish the record. SIGUSR1 stops its heartbeats, and SIGUSR2 resumes them."`
 	Observer  observerCommand  `cmd:"" help:"Record the grants until SIGTERM."`
 	Fault     faultCommand     `cmd:"" help:"Record a fault that other tooling made."`

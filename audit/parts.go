@@ -59,13 +59,32 @@ func (c *nodeCommand) Run() error {
 		return err
 	}
 	if err = node.Boot(); err == nil {
-		select {
-		case <-ctx.Done():
-		case <-node.Agent.Gone():
-			err = errors.New("the agent has ended: see " + node.Agent.Output)
-		}
+		err = tend(ctx, &node.Agent)
 	}
 	return errors.Join(err, node.PowerOff())
+}
+
+// tend kills, starts and restarts an agent as signals ask, until the context ends or the agent ends by itself.
+func tend(ctx context.Context, agent *site.Process) (err error) {
+	signals := make(chan os.Signal, 2)
+	signal.Notify(signals, syscall.SIGUSR1, syscall.SIGUSR2)
+	for gone := agent.Gone(); err == nil; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-gone:
+			return errors.New("the agent has ended: see " + agent.Output)
+		case s := <-signals:
+			if s == syscall.SIGUSR1 {
+				gone, err = nil, agent.Kill()
+				continue
+			}
+			_ = agent.End(syscall.SIGTERM) // It may be down already.
+			err = agent.Start()
+			gone = agent.Gone()
+		}
+	}
+	return err
 }
 
 // ClientFlags say how to reach the API.

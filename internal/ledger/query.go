@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"unique"
@@ -88,39 +89,68 @@ type Filter struct {
 	Newest     bool         // Only final records, with each pool's latest first. After makes no sense with it.
 }
 
+// candidate is a record that may be on a page. It repeats the id, so that comparing two reads neither record.
+type candidate struct {
+	id container.ID
+	*record
+}
+
 // order is the order of f's list.
-func (s *Snapshot) order(f Filter) func(a, b *record) int {
+func (s *Snapshot) order(f Filter) func(a, b candidate) int {
 	if !f.Newest {
-		return func(a, b *record) int { return cmp.Compare(a.id, b.id) }
+		return func(a, b candidate) int { return strings.Compare(string(a.id), string(b.id)) }
 	}
-	age := func(r *record) uint64 { return s.Head.Pools[r.pool].Head - r.place }
-	return func(a, b *record) int { return cmp.Or(cmp.Compare(age(a), age(b)), cmp.Compare(a.pool, b.pool)) }
+	age := func(r candidate) uint64 { return s.Head.Pools[r.pool].Head - r.place }
+	return func(a, b candidate) int { return cmp.Or(cmp.Compare(age(a), age(b)), cmp.Compare(a.pool, b.pool)) }
 }
 
 // List returns the first limit records that match, in the order of their ids, and whether there are more.
-// It reads every record once, and holds at most two pages.
+// It reads every record once, holds at most two pages, and sorts one.
 func (s *Snapshot) List(f Filter, limit int) (page []container.Record, more bool) {
 	pool, node, order := s.Head.findPool(f.Pool), unique.Make(f.Node), s.order(f)
-	var best []*record
+	limit = max(1, limit)
+	var best []candidate
 	cut := func() {
-		slices.SortFunc(best, order)
 		if len(best) > limit {
+			partition(best, limit-1, order)
 			best, more = best[:limit], true
 		}
 	}
-	limit = max(1, limit)
 	for r := range s.records.all() {
 		switch {
 		case r.state == 0, f.Pool != "" && r.pool != pool, f.Node != "" && r.node != node:
 		case f.Reason != 0 && r.reason != f.Reason, len(f.States) > 0 && !slices.Contains(f.States, r.state):
 		case f.Killed && !r.reason.Kill(), f.Newest && !r.state.Final():
-		case r.id <= f.After, more && order(r, best[limit-1]) > 0:
+		case r.id <= f.After, more && order(candidate{r.id, r}, best[limit-1]) > 0:
 		default:
-			if best = append(best, r); len(best) == 2*limit {
+			if best = append(best, candidate{r.id, r}); len(best) == 2*limit {
 				cut()
 			}
 		}
 	}
 	cut()
-	return each(best, func(r **record) container.Record { return (*r).public(s.Head.Pools) }), more
+	slices.SortFunc(best, order)
+	return each(best, func(c *candidate) container.Record { return c.public(s.Head.Pools) }), more
+}
+
+// partition moves the item that sorting would put at k there, and the lesser ones before it. No two may be equal.
+func partition[T any](items []T, k int, order func(a, b T) int) {
+	for len(items) > 1 {
+		pivot, last, at := rand.N(len(items)), len(items)-1, 0 // Chance changes only the time taken.
+		items[pivot], items[last] = items[last], items[pivot]
+		for i := range items {
+			if i == last || order(items[i], items[last]) < 0 {
+				items[at], items[i] = items[i], items[at]
+				at++
+			}
+		}
+		switch at--; {
+		case k < at:
+			items = items[:at]
+		case k > at:
+			items, k = items[at+1:], k-at-1
+		default:
+			return
+		}
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -23,6 +24,9 @@ import (
 
 // viewChunk is how many nodes become messages in one hold of the lock.
 const viewChunk = 256
+
+// leastShare is added to what each broker is asked for, so that a small page takes one round however its nodes lie.
+const leastShare = 100
 
 // rowTime is what a peer gets for each row of a page, so that a busy one does not count as missing from a large page.
 const rowTime = 200 * time.Microsecond
@@ -46,8 +50,8 @@ type listing[R any] struct {
 	after   string
 	match   func(*broker.NodeView) bool
 	convert func(mono.Time, broker.NodeView) R
-	// ask gets the same page from another broker, and its next page token.
-	ask   func(context.Context, *peer) ([]R, string, error)
+	// ask gets a page from another broker, and its next page token.
+	ask   func(ctx context.Context, p *peer, after string, size uint32) ([]R, string, error)
 	grant func(R) *pb.Grant
 }
 
@@ -58,17 +62,30 @@ type page[R any] struct {
 	missing []string
 }
 
-// fleet merges every broker's first page. A node that is moving may be on two, and its later link wins.
+// fleet returns a page, which is full unless a broker is missing. Nodes are spread evenly, so a little over its share from each broker mostly fills it.
 func (l listing[R]) fleet(ctx context.Context, s *server) (page[R], error) {
 	size, err := pageSize(l.size)
 	if err != nil {
 		return page[R]{}, err
 	}
+	share := size / (1 + len(s.others(ctx)))
+	first, err := l.merge(ctx, s, size, min(size, share+share/8+leastShare))
+	if err != nil || first.next == "" || len(first.rows) == size || len(first.missing) > 0 {
+		return first, err
+	}
+	l.after, size = first.next, size-len(first.rows)
+	rest, err := l.merge(ctx, s, size, size)
+	rest.rows = append(first.rows, rest.rows...)
+	return rest, err
+}
+
+// merge makes up to size rows of the first few of every broker. A node that is moving may be on two, and its later link wins.
+func (l listing[R]) merge(ctx context.Context, s *server, size, few int) (_ page[R], err error) {
 	var all page[R]
 	var own sync.WaitGroup
-	own.Go(func() { all, err = l.here(ctx, s, size) })
+	own.Go(func() { all, err = l.here(ctx, s, few) })
 	others, missing := fanOutWithin(ctx, s, fanOutTimeout+time.Duration(size)*rowTime, func(ctx context.Context, p *peer) (theirs page[R], err error) {
-		theirs.rows, theirs.next, err = l.ask(ctx, p)
+		theirs.rows, theirs.next, err = l.ask(ctx, p, l.after, uint32(few))
 		return theirs, err
 	})
 	if own.Wait(); err != nil {
@@ -138,8 +155,10 @@ func (s schedulerAPI) ListGrants(ctx context.Context, r *pb.ListGrantsRequest) (
 		match:   func(n *broker.NodeView) bool { return n.Pool == r.GetPool() && room.Fits(n.Target.Beyond(n.Allocated)) },
 		convert: func(_ mono.Time, n broker.NodeView) *pb.Grant { return apipb.GrantTo(n.Grant) },
 		grant:   func(g *pb.Grant) *pb.Grant { return g },
-		ask: func(ctx context.Context, p *peer) ([]*pb.Grant, string, error) {
-			reply, err := p.ListGrants(ctx, r)
+		ask: func(ctx context.Context, p *peer, after string, size uint32) ([]*pb.Grant, string, error) {
+			part := proto.CloneOf(r)
+			part.PageToken, part.PageSize = after, size
+			reply, err := p.ListGrants(ctx, part)
 			return reply.GetGrants(), reply.GetNextPageToken(), err
 		},
 	}.fleet(ctx, s.server)
@@ -156,8 +175,10 @@ func (s operatorAPI) ListNodes(ctx context.Context, r *pb.ListNodesRequest) (*pb
 	p, err := listing[*pb.Node]{
 		size: r.GetPageSize(), after: r.GetPageToken(), convert: s.nodeTo, grant: (*pb.Node).GetGrant,
 		match: func(n *broker.NodeView) bool { return within(r.GetBroker(), s.opts.Name) && matches(r, n) },
-		ask: func(ctx context.Context, p *peer) ([]*pb.Node, string, error) {
-			reply, err := p.ListNodes(ctx, r)
+		ask: func(ctx context.Context, p *peer, after string, size uint32) ([]*pb.Node, string, error) {
+			part := proto.CloneOf(r)
+			part.PageToken, part.PageSize = after, size
+			reply, err := p.ListNodes(ctx, part)
 			return reply.GetNodes(), reply.GetNextPageToken(), err
 		},
 	}.fleet(ctx, s.server)

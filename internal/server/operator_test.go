@@ -219,3 +219,13 @@ func TestNodesThatLostTheirLinkAreCountedAndListed(t *testing.T) {
 	names := apipb.Each(append(first.GetNodes(), rest.GetNodes()...), (*pb.MissingNode).GetName)
 	equal(t, "the pages", fmt.Sprint(names, rest.GetNextPageToken()), "[n0001 n0002 n0003]")
 }
+
+func TestAPageIsFullWhenOneBrokerHasMoreThanItsShare(t *testing.T) {
+	const size, crowded = 3 * leastShare, 3*leastShare + 5
+	c := newCluster(t, 3)
+	all := apipb.Each(append(c.addNodes(crowded, nil, c.brokers[0]), c.addNodes(2, nil, c.brokers[2])...), func(n *node) string { return n.name })
+	c.schedule(c.brokers[0]).grants(len(all))
+	viewer := c.as(c.brokers[1], pki.Viewer)
+	equal(t, "the first page", len(must(viewer.ListNodes(t.Context(), &pb.ListNodesRequest{PageSize: size})).GetNodes()), size)
+	equal(t, "all pages", fmt.Sprint(viewer.names(t, &pb.ListNodesRequest{PageSize: size})), fmt.Sprint(all))
+}

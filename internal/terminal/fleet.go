@@ -111,8 +111,13 @@ func MissingNodes(w io.Writer, nodes []*pb.MissingNode) error {
 // Containers prints a row for each container.
 func Containers(w io.Writer, containers []*pb.Container) error {
 	t := NewTable("CONTAINER", "POOL", "NODE", "REQUEST", "STATE")
+	sizes := map[grant.Resources]string{} // They are few, and slow to write.
 	for _, c := range containers {
-		t.Row(c.GetId(), c.GetPool(), cmp.Or(c.GetNode(), "-"), pair(c.GetRequest()), explain.Outcome(apipb.RecordFrom(c)))
+		r := apipb.RecordFrom(c)
+		if sizes[r.Request] == "" {
+			sizes[r.Request] = pair(c.GetRequest())
+		}
+		t.Row(c.GetId(), r.Pool, cmp.Or(r.Node, "-"), sizes[r.Request], explain.Outcome(r))
 	}
 	return t.Print(w)
 }

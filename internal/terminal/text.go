@@ -5,13 +5,11 @@
 package terminal
 
 import (
-	"bytes"
 	"fmt"
 	"io"
 	"os"
 	"strconv"
 	"strings"
-	"text/tabwriter"
 	"unicode"
 
 	"golang.org/x/term"
@@ -68,48 +66,4 @@ func shout(w io.Writer, style, line string) {
 // Line prints one line.
 func Line(w io.Writer, format string, args ...any) {
 	fmt.Fprintln(w, Safe(fmt.Sprintf(format, args...)))
-}
-
-// Table lines up rows of cells. It holds them until Print.
-type Table struct{ rows bytes.Buffer }
-
-// NewTable starts a table, with a row of headings if any are given.
-func NewTable(headings ...any) *Table {
-	t := new(Table)
-	if len(headings) > 0 {
-		t.Row(headings...)
-	}
-	return t
-}
-
-// Row adds a row.
-func (t *Table) Row(cells ...any) {
-	for _, cell := range cells {
-		t.rows.WriteString(Safe(fmt.Sprint(cell)) + "\t")
-	}
-	t.rows.WriteByte('\n')
-}
-
-// Print writes the table at once, with no spaces at the ends of its lines.
-func (t *Table) Print(w io.Writer) error {
-	var aligned, trimmed strings.Builder
-	columns := tabwriter.NewWriter(&aligned, 0, 0, 2, ' ', 0)
-	_, _ = columns.Write(t.rows.Bytes()) // A strings.Builder never fails.
-	_ = columns.Flush()
-	for line := range strings.Lines(aligned.String()) {
-		trimmed.WriteString(strings.TrimRight(line, " \n") + "\n")
-	}
-	_, err := io.WriteString(w, trimmed.String())
-	return err
-}
-
-// Sections prints tables, each after a blank line.
-func Sections(w io.Writer, tables ...*Table) error {
-	for _, t := range tables {
-		fmt.Fprintln(w)
-		if err := t.Print(w); err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -180,7 +180,7 @@ func TestDemoAnswersItsOwnCommandsAndCtrlCLeavesNothing(t *testing.T) {
 	tmp := t.TempDir()
 	demo, printed := startDemo(t, tmp)
 	commands := regexp.MustCompile(`(?s)  export .*?\n\n`).FindString(printed)
-	if output, err := exec.CommandContext(t.Context(), "sh", "-ec", commands).CombinedOutput(); err != nil || !strings.Contains(string(output), `"target"`) {
+	if output, err := exec.CommandContext(t.Context(), "sh", "-ec", commands+"sublet ledger status").CombinedOutput(); err != nil || !strings.Contains(string(output), `"target"`) {
 		t.Errorf("%s\ngave %v:\n%s", commands, err, output)
 	}
 	if err := errors.Join(demo.Process.Signal(os.Interrupt), demo.Wait()); err != nil {

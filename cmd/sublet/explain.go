@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"strings"
 
 	"connectrpc.com/connect"
 
@@ -73,6 +74,8 @@ func (c *explainContainerCmd) Run(ctx context.Context) error {
 	return c.call(func(client *operator.Client) error {
 		reply, err := operator.Read(ctx, client, operator.Broker.GetContainer, &pb.GetContainerRequest{Id: c.ID})
 		switch {
+		case connect.CodeOf(err) == connect.CodeNotFound && strings.Trim(c.ID, "0123456789") == "":
+			return fmt.Errorf("no container has the id %s; if that is a task, 'sublet task list %[1]s' names its container", c.ID)
 		case connect.CodeOf(err) == connect.CodeNotFound:
 			return fmt.Errorf("the ledger has no record of %s, or has let it go; 'sublet containers killed' lists the latest kills", c.ID)
 		case err != nil:

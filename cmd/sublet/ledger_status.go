@@ -6,15 +6,18 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"text/tabwriter"
+	"slices"
 
 	"sublet.example/sublet/internal/member"
+	"sublet.example/sublet/internal/terminal"
 )
 
 type ledgerStatusCmd struct {
 	ledgerCaller
 	JSON bool `env:"-" help:"Print JSON."`
 }
+
+const noAnswer = "no-answer"
 
 // memberRow is one member, for people and for scripts.
 type memberRow struct {
@@ -31,6 +34,9 @@ func (c *ledgerStatusCmd) Run(ctx context.Context) error {
 	return c.call(ctx, func(ctx context.Context, client *member.Client) error {
 		status := client.Status(ctx)
 		rows, problems := memberRows(status), append([]string{}, status.Problems()...)
+		if !slices.ContainsFunc(rows, func(r memberRow) bool { return r.State != noAnswer }) {
+			problems[0] = "NO MEMBER ANSWERS: check --members and --certs; if they are right, no work can start, and grants are running out"
+		}
 		var err error
 		if c.JSON {
 			err = json.NewEncoder(os.Stdout).Encode(map[string]any{"members": rows, "problems": problems})
@@ -50,7 +56,7 @@ func memberRows(status member.Status) []memberRow {
 		s := r.Standing
 		rows[i] = memberRow{r.Peer.Name, r.Peer.Address, string(s.Phase), "-", s.Term, s.Last.Index, s.Applied}
 		if r.Error != "" {
-			rows[i].State = "no-answer"
+			rows[i].State = noAnswer
 		}
 		if s.Cluster != 0 {
 			rows[i].Cluster = fmt.Sprintf("%016x", uint64(s.Cluster))
@@ -60,15 +66,15 @@ func memberRows(status member.Status) []memberRow {
 }
 
 func printMembers(w io.Writer, rows []memberRow, problems []string) error {
-	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "NAME\tADDRESS\tSTATE\tCLUSTER\tTERM\tLOG\tAPPLIED")
+	table := terminal.NewTable("NAME", "ADDRESS", "STATE", "CLUSTER", "TERM", "LOG", "APPLIED")
 	for _, r := range rows {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d\t%d\t%d\n", r.Name, r.Address, r.State, r.Cluster, r.Term, r.Log, r.Applied)
+		table.Row(r.Name, r.Address, r.State, r.Cluster, r.Term, r.Log, r.Applied)
 	}
+	err := table.Print(w)
 	for _, problem := range problems {
-		fmt.Fprintln(table, "!", problem)
+		terminal.Line(w, "! %s", problem)
 	}
-	return table.Flush()
+	return err
 }
 
 type ledgerOkToStopCmd struct {

@@ -14,8 +14,10 @@ import (
 	"strings"
 	"syscall"
 
+	"connectrpc.com/connect"
 	"github.com/alecthomas/kong"
 
+	"sublet.example/sublet/internal/operator"
 	"sublet.example/sublet/internal/settings"
 	"sublet.example/sublet/internal/terminal"
 )
@@ -127,9 +129,13 @@ func exitCode(err error) int {
 	exit := exitError{exitFailed, err}
 	errors.As(err, &exit)
 	if exit.err != nil {
-		fmt.Fprintln(os.Stderr, "sublet:", terminal.SafeLines(err.Error())) // It may quote a peer.
+		text := err.Error()
+		if coded, ok := errors.AsType[*connect.Error](err); ok { // The code is for programs.
+			text = strings.Replace(text, coded.Error(), operator.Message(coded), 1)
+		}
+		fmt.Fprintln(os.Stderr, "sublet:", terminal.SafeLines(text)) // It may quote a peer.
 		// A server can say no more than this in a handshake, and it has no type. HTTP/2 may hide it.
-		if text := err.Error(); strings.Contains(text, "tls: bad certificate") || strings.Contains(text, "conn could not be established") {
+		if strings.Contains(text, "tls: bad certificate") || strings.Contains(text, "conn could not be established") {
 			notify("the server refused the certificate in --certs: it has expired, is revoked, or has the wrong role or CA; see 'sublet pki show'")
 		}
 	}

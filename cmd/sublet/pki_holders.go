@@ -11,13 +11,13 @@ import (
 	"os"
 	"slices"
 	"strings"
-	"text/tabwriter"
 	"time"
 
 	"sublet.example/sublet/client"
 	"sublet.example/sublet/internal/authority"
 	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/internal/settings"
+	"sublet.example/sublet/internal/terminal"
 	pb "sublet.example/sublet/proto/sublet/v1"
 	rpc "sublet.example/sublet/proto/sublet/v1/subletv1connect"
 )
@@ -80,12 +80,11 @@ type pkiTokenListCmd struct{ caFolder }
 func (c *pkiTokenListCmd) Run() error {
 	return c.with(func(store *authority.Store) error {
 		list, err := store.Invitations()
-		table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
-		fmt.Fprintln(table, "ID\tROLE\tNAME\tUSES\tEXPIRES")
+		table := terminal.NewTable("ID", "ROLE", "NAME", "USES", "EXPIRES")
 		for _, i := range list {
-			fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%s\n", i.ID, i.Role, cmp.Or(i.Name, "(any)"), i.Uses, when(i.Expires))
+			table.Row(i.ID, i.Role, cmp.Or(i.Name, "(any)"), i.Uses, when(i.Expires))
 		}
-		return cmp.Or(err, table.Flush())
+		return cmp.Or(err, table.Print(os.Stdout))
 	})
 }
 
@@ -163,12 +162,11 @@ func (c *pkiListCmd) Run() error {
 		if c.JSON {
 			return json.NewEncoder(os.Stdout).Encode(list)
 		}
-		table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
-		fmt.Fprintln(table, "ROLE\tNAME\tPOOLS\tSTATE\tEXPIRES\tSERIAL")
+		table := terminal.NewTable("ROLE", "NAME", "POOLS", "STATE", "EXPIRES", "SERIAL")
 		for _, h := range list {
-			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", h.Role, h.Name, cmp.Or(strings.Join(h.Pools, ","), "-"), h.State, when(h.Expires), h.Serial)
+			table.Row(h.Role, h.Name, cmp.Or(strings.Join(h.Pools, ","), "-"), h.State, when(h.Expires), h.Serial)
 		}
-		return table.Flush()
+		return table.Print(os.Stdout)
 	})
 }
 

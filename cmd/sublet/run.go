@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"strings"
 	"time"
 
 	"sublet.example/sublet/api/apipb"
@@ -30,6 +31,7 @@ type runCmd struct {
 	CPU      float64           `default:"1" help:"Cores to request."`
 	Memory   string            `default:"256Mi" help:"Memory to request. The command is killed if it uses more."`
 	Image    string            `help:"Run in this image, in place of directly on the node."`
+	Login    string            `secret:"" placeholder:"USER:PASSWORD" help:"For the image's registry. Other users can see a flag, so prefer the variable."`
 	Env      map[string]string `short:"e" mapsep:"none" secret:"" env:"-" placeholder:"KEY=VALUE" help:"Set an environment variable."`
 	Label    map[string]string `mapsep:"none" env:"-" placeholder:"KEY=VALUE" help:"Set a label. Tasks of one 'kind' run for a similar time."`
 	Workdir  string            `placeholder:"DIR" help:"The working directory."`
@@ -54,6 +56,13 @@ func (c *runCmd) spec() (*container.Spec, error) {
 		Image: c.Image, Command: c.Command, Env: c.Env, Labels: c.Label, Dir: c.Workdir, User: c.User,
 		Request:  grant.Resources{CPU: grant.MilliCPU(math.Round(c.CPU * float64(grant.Core))), Memory: memory},
 		Priority: c.Priority, Notice: c.Notice, Deadline: c.Deadline,
+	}
+	if c.Login != "" && c.Image != "" {
+		user, password, ok := strings.Cut(c.Login, ":")
+		if !ok {
+			return nil, errors.New("--login: must be USER:PASSWORD")
+		}
+		spec.Login = &container.Login{User: user, Password: password}
 	}
 	if len(c.Command) > 1 {
 		spec.Command, spec.Args = c.Command[:1], c.Command[1:]

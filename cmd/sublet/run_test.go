@@ -47,6 +47,10 @@ func TestRunLogsAndTaskThroughARealScheduler(t *testing.T) {
 		{ctx, "task cancel 4", 0, ""},
 		{ctx, "logs 4", exitFailed, "it was cancelled"},
 		{ctx, "logs 99", exitFailed, "no such task"},
+		{ctx, "task list 2 4", 0, ""},
+		{ctx, "task list 2 99", exitFailed, "task 99"},
+		{ctx, "explain container 2", exitFailed, "'sublet task list 2'"},
+		{ctx, "run --image job --login hunter2", exitBadInput, "--login"},
 		{ctx, "run --memory lots -- work", exitBadInput, "--memory"},
 		{ctx, "run --cpu NaN -- work", exitBadInput, "--cpu"},
 		{ctx, "run", exitBadInput, "command"},
@@ -56,5 +60,16 @@ func TestRunLogsAndTaskThroughARealScheduler(t *testing.T) {
 		if code := exitCode(err); code != step.code || !strings.Contains(fmt.Sprint(err), step.says) {
 			t.Errorf("sublet %s: exit %d, %v", step.call, code, err)
 		}
+	}
+}
+
+func TestALoginGoesOnlyWithAnImage(t *testing.T) {
+	c := runCmd{CPU: 1, Memory: "1Gi", Command: []string{"work"}, Login: "me:a:b"}
+	if spec, err := c.spec(); err != nil || spec.Login != nil {
+		t.Errorf("a bare command got %+v, %v", spec, err)
+	}
+	c.Image = "job"
+	if spec, err := c.spec(); err != nil || spec.Login.User != "me" || spec.Login.Password != "a:b" {
+		t.Errorf("an image got %+v, %v", spec, err)
 	}
 }

@@ -5,10 +5,10 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"text/tabwriter"
 
 	"sublet.example/sublet/internal/scheduler"
 	"sublet.example/sublet/internal/settings"
+	"sublet.example/sublet/internal/terminal"
 )
 
 type taskCmd struct {
@@ -21,6 +21,8 @@ type taskListCmd struct {
 	queueFlags
 
 	All bool `short:"a" help:"Show the tasks that have finished too."`
+
+	Tasks []uint64 `arg:"" optional:"" name:"task" help:"Show only these, finished or not."`
 }
 
 func (c *taskListCmd) Run(ctx context.Context) error {
@@ -28,23 +30,36 @@ func (c *taskListCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return badInput(err)
 	}
-	var states []scheduler.State
-	if !c.All {
-		states = []scheduler.State{scheduler.Queued, scheduler.Starting, scheduler.Running}
-	}
-	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "TASK\tKILLS\tNODE\tCONTAINER\tSTATE")
-	err = c.remote(credentials).List(ctx, states, func(t scheduler.Task) {
+	table := terminal.NewTable("TASK", "KILLS", "NODE", "CONTAINER", "STATE")
+	err = c.list(ctx, c.remote(credentials), func(t scheduler.Task) {
 		state := t.State.String()
 		if t.State == scheduler.Failed || t.Cancelling {
 			state = t.Outcome()
 		}
-		fmt.Fprintf(table, "%d\t%d\t%s\t%s\t%s\n", t.ID, t.Kills, cmp.Or(t.Node, "-"), cmp.Or(t.Container, t.Last, "-"), state)
+		table.Row(t.ID, t.Kills, cmp.Or(t.Node, "-"), cmp.Or(t.Container, t.Last, "-"), state)
 	})
 	if err != nil {
 		return err
 	}
-	return table.Flush()
+	return table.Print(os.Stdout)
+}
+
+func (c *taskListCmd) list(ctx context.Context, remote *scheduler.Remote, each func(scheduler.Task)) error {
+	switch {
+	case len(c.Tasks) > 0:
+	case c.All:
+		return remote.List(ctx, nil, each)
+	default:
+		return remote.List(ctx, []scheduler.State{scheduler.Queued, scheduler.Starting, scheduler.Running}, each)
+	}
+	for _, id := range c.Tasks {
+		task, err := remote.Wait(ctx, scheduler.TaskID(id), 0)
+		if err != nil {
+			return err
+		}
+		each(task)
+	}
+	return nil
 }
 
 type taskCancelCmd struct {

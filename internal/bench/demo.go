@@ -13,11 +13,13 @@ import (
 
 	"github.com/kballard/go-shellquote"
 
+	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/bench/fleet"
 	"sublet.example/sublet/internal/bench/metal"
 	"sublet.example/sublet/internal/broker"
 	"sublet.example/sublet/internal/ledger"
+	"sublet.example/sublet/internal/member"
 	"sublet.example/sublet/internal/pki"
 )
 
@@ -105,6 +107,7 @@ func (r *Run) invite(out io.Writer) error {
 To use it from another terminal:
 
   export SUBLET_BROKERS=%s SUBLET_SCHEDULER=%s
+  export SUBLET_MEMBERS=%s
   export SUBLET_CERTS=%s
   sublet status
   sublet nodes --limit 3
@@ -116,7 +119,8 @@ To use it from another terminal:
 %s Ctrl-C ends the demo, and removes all of it.
 
        █ services  ▒ batch  · idle               cores lent   running  finished    killed
-`, strings.Join(r.plan.Brokers(), ","), r.plan.address(centre, 0), shellquote.Join(filepath.Join(certs, string(pki.Operator))),
+`, strings.Join(r.plan.Brokers(), ","), r.plan.address(centre, 0),
+		strings.Join(apipb.Each(r.plan.members(), member.Peer.String), ","), shellquote.Join(filepath.Join(certs, string(pki.Operator))),
 		run, r.plan.Brokers()[0], story)
 	return err
 }

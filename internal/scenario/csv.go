@@ -41,7 +41,9 @@ func parseTable(text []byte, columns func(header []string) ([][2]float64, error)
 		case !slices.ContainsFunc(cells, func(s string) bool { return s != "" }): // A spreadsheet's blank row.
 		case t.header == nil:
 			t.header = cells
-			ranges, err = columns(cells)
+			if ranges, err = columns(cells); err != nil {
+				err = fmt.Errorf("%w, and commas between the names, not %.60q", err, strings.Join(cells, ","))
+			}
 		default:
 			err = t.add(cells, ranges)
 		}
@@ -115,7 +117,7 @@ func readTrace(v value) *Trace {
 
 func parseTrace(text []byte) (*Trace, error) {
 	t, err := parseTable(text, func(header []string) ([][2]float64, error) {
-		if len(header) < 2 || header[0] != "seconds" || slices.Contains(header, "") {
+		if len(header) < 2 || !strings.EqualFold(header[0], "seconds") || slices.Contains(header, "") {
 			return nil, errors.New("the header must be seconds,NAME,... with a name for each series")
 		}
 		ranges := slices.Repeat([][2]float64{{0, 1e12}}, len(header))
@@ -155,8 +157,8 @@ func readTaskFile(v value) []Line {
 // parseTasks makes a line of each distinct size. Its Share is a count of rows.
 func parseTasks(text []byte, longest time.Duration) ([]Line, error) {
 	t, err := parseTable(text, func(header []string) ([][2]float64, error) {
-		if !slices.Equal(header, []string{"cpu_cores", "memory_mib", "seconds"}) {
-			return nil, errors.New("the header must be cpu_cores,memory_mib,seconds")
+		if !slices.EqualFunc(header, []string{"cpu_cores", "memory_mib", "seconds"}, strings.EqualFold) {
+			return nil, errors.New("the header must be cpu_cores,memory_mib,seconds with no other column")
 		}
 		return [][2]float64{{minCores, MaxCores}, {1, float64(maxMemory / grant.MiB)}, {0, maxDuration.Seconds()}}, nil
 	})

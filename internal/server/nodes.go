@@ -169,8 +169,8 @@ func (s operatorAPI) ListNodes(ctx context.Context, r *pb.ListNodesRequest) (*pb
 	if err := apipb.CheckLabels("labels", r.GetLabels()); err != nil {
 		return nil, err
 	}
-	if r.GetBound() != "" && !isBound(r.GetBound()) {
-		return nil, invalid("bound", "is not an offer_bound or a policy_bound")
+	if r.GetBound() != "" && !slices.Contains(boundNames(), r.GetBound()) {
+		return nil, invalid("bound", "must be one of "+strings.Join(boundNames(), ", "))
 	}
 	p, err := listing[*pb.Node]{
 		size: r.GetPageSize(), after: r.GetPageToken(), convert: s.nodeTo, grant: (*pb.Node).GetGrant,
@@ -205,13 +205,12 @@ func (s operatorAPI) ListMissingNodes(ctx context.Context, r *pb.ListMissingNode
 	})
 }
 
-func isBound(name string) bool {
+// boundNames returns every offer_bound and policy_bound.
+func boundNames() (names []string) {
 	for n := range uint8(32) {
-		if name == link.Bound(n).String() || name == policy.Bound(n).String() {
-			return true
-		}
+		names = append(names, link.Bound(n).String(), policy.Bound(n).String())
 	}
-	return false
+	return slices.Compact(slices.Sorted(slices.Values(names)))
 }
 
 // within reports whether a value passes a filter, which lets everything through if it is empty.

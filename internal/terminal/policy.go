@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/rogpeppe/go-internal/diff"
@@ -41,7 +42,8 @@ func Change(w io.Writer, inForce *pb.Policy, name, source string, impacts []*pb.
 	if source == inForce.GetSource() {
 		Line(w, "%s is the same as %s, which is in force.", name, old)
 	}
-	fmt.Fprint(w, SafeLines(string(diff.Diff(old, []byte(inForce.GetSource()), Safe(name), []byte(source)))))
+	lines := func(text string) []byte { return []byte(strings.ReplaceAll(text, "\r\n", "\n")) } // Or every line would differ.
+	fmt.Fprint(w, SafeLines(string(diff.Diff(old, lines(inForce.GetSource()), Safe(name), lines(source)))))
 	t := NewTable("POOL", "NODES", "JOINING", "LOWERED", "GRANTED NOW", "AFTER", "EVICTING", "EVICTED")
 	for _, i := range impacts {
 		t.Row(i.GetPool(), explain.Count(i.GetNodes()), explain.Count(i.GetJoining()), explain.Count(i.GetLowered()),

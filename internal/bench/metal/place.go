@@ -40,7 +40,7 @@ type Place struct {
 	Threads int           // A task's, for each core of its request.
 	// Programs is a folder that any user can read, with this program and the keeper in it.
 	Programs string
-	Ballast bool // There is room to keep the services' memory ready for them.
+	Ballast  bool // There is room to keep the services' memory ready for them.
 }
 
 // NewPlace returns a place with no nodes yet. Machines that give the same id keep their programs at the same path,

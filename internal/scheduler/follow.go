@@ -15,23 +15,20 @@ import (
 
 const (
 	followPoll = 200 * time.Millisecond
+	busyPause  = time.Second
 	// longWait is when a user is told that a task still has no room.
 	longWait = 5 * time.Second
 )
 
 // Follow copies the output of each of a task's containers to out, and returns the task once it is final. It outlasts
-// any outage of the scheduler. An error beside a final task means that some of its last output is missing.
+// any outage or overload of the scheduler. An error beside a final task means that some of its last output is missing.
 // notify gets news for people.
 func Follow(ctx context.Context, r *Remote, brokers *client.Brokers, id TaskID, out io.Writer, notify func(string)) (Task, error) {
 	var copying *logCopy
 	var kills uint32
 	tellAt := time.Now().Add(longWait)
 	for {
-		task, err := r.Wait(ctx, id, followPoll)
-		if code := connect.CodeOf(err); ctx.Err() == nil && (code == connect.CodeUnavailable || code == connect.CodeDeadlineExceeded) {
-			notify(fmt.Sprintf("still trying: %v", err))
-			continue
-		}
+		task, err := r.poll(ctx, id, notify)
 		if err != nil {
 			copying.stop()
 			return Task{}, err
@@ -54,6 +51,21 @@ func Follow(ctx context.Context, r *Remote, brokers *client.Brokers, id TaskID, 
 		if !tellAt.IsZero() && time.Now().After(tellAt) {
 			tellAt = time.Time{}
 			notify(fmt.Sprintf("task %d is waiting for a node with room", id))
+		}
+	}
+}
+
+// poll outlasts a scheduler that is away or too busy, since giving up would leave the task running with nobody watching.
+func (r *Remote) poll(ctx context.Context, id TaskID, notify func(string)) (Task, error) {
+	for {
+		task, err := r.Wait(ctx, id, followPoll)
+		if ctx.Err() != nil || !client.Unavailable(err) && connect.CodeOf(err) != connect.CodeResourceExhausted {
+			return task, err
+		}
+		notify(fmt.Sprintf("still trying: %v", err))
+		select {
+		case <-time.After(busyPause):
+		case <-ctx.Done():
 		}
 	}
 }

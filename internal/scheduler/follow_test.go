@@ -1,12 +1,14 @@
 package scheduler
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"connectrpc.com/connect"
@@ -20,7 +22,7 @@ import (
 
 var errAway = connect.NewError(connect.CodeUnavailable, errors.New("away"))
 
-// story is a scheduler that tells of a task's states in turn. A zero state is an outage.
+// story is a scheduler that tells of a task's states in turn. A zero state is an outage, whose code is in Kills.
 type story struct {
 	queueAPI
 	states []Task
@@ -29,7 +31,7 @@ type story struct {
 func (s *story) Wait(context.Context, *pb.WaitRequest) (*pb.WaitResponse, error) {
 	task := s.states[0]
 	if s.states = s.states[1:]; task.State == 0 {
-		return nil, errAway
+		return nil, connect.NewError(cmp.Or(connect.Code(task.Kills), connect.CodeUnavailable), errAway)
 	}
 	return &pb.WaitResponse{Task: taskTo(&task)}, nil
 }
@@ -77,4 +79,15 @@ func TestFollowSaysWhenOutputIsMissing(t *testing.T) {
 	if task.State != Succeeded || out != "rest" || err == nil || !strings.Contains(err.Error(), "dropped 4 bytes") {
 		t.Fatalf("%+v, %q, %v", task, out, err)
 	}
+}
+
+// Connect calls a reply that is cut off unknown.
+func TestFollowOutlastsACutReplyAndARateLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		task, _, news, err := follow(t, nil,
+			Task{Kills: uint32(connect.CodeUnknown)}, Task{Kills: uint32(connect.CodeResourceExhausted)}, Task{State: Cancelled})
+		if task.State != Cancelled || len(news) != 2 || err != nil {
+			t.Fatalf("%+v, %q, %v", task, news, err)
+		}
+	})
 }

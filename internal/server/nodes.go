@@ -15,8 +15,8 @@ import (
 	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/broker"
+	"sublet.example/sublet/internal/explain"
 	"sublet.example/sublet/internal/ledger"
-	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/internal/policy"
 	"sublet.example/sublet/mono"
 	pb "sublet.example/sublet/proto/sublet/v1"
@@ -169,8 +169,8 @@ func (s operatorAPI) ListNodes(ctx context.Context, r *pb.ListNodesRequest) (*pb
 	if err := apipb.CheckLabels("labels", r.GetLabels()); err != nil {
 		return nil, err
 	}
-	if r.GetBound() != "" && !slices.Contains(boundNames(), r.GetBound()) {
-		return nil, invalid("bound", "must be one of "+strings.Join(boundNames(), ", "))
+	if bounds := append(explain.Bounds(), policy.BoundNone.String()); r.GetBound() != "" && !slices.Contains(bounds, r.GetBound()) {
+		return nil, invalid("bound", "must be one of "+strings.Join(bounds, ", "))
 	}
 	p, err := listing[*pb.Node]{
 		size: r.GetPageSize(), after: r.GetPageToken(), convert: s.nodeTo, grant: (*pb.Node).GetGrant,
@@ -203,14 +203,6 @@ func (s operatorAPI) ListMissingNodes(ctx context.Context, r *pb.ListMissingNode
 		}
 		return err
 	})
-}
-
-// boundNames returns every offer_bound and policy_bound.
-func boundNames() (names []string) {
-	for n := range uint8(32) {
-		names = append(names, link.Bound(n).String(), policy.Bound(n).String())
-	}
-	return slices.Compact(slices.Sorted(slices.Values(names)))
 }
 
 // within reports whether a value passes a filter, which lets everything through if it is empty.

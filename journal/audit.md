@@ -107,9 +107,9 @@ The third took several more fixes, each after a run that broke it. Those runs we
 | bc68411, 4e9877a | Seeds 16 to 18 | Two containers fell just short before their kill. A victim that was to linger, stopped, ran on for 15 s at 0.28. And a service on 3 cores got 2.0 of the 2.3 that it wanted, for 30 s, beside batch |
 | 36df157 | Seeds 16 to 21, on quiet machines | Seven containers in four runs, the worst at 0.29. An early burst left their minute faster than the count followed |
 | 3ed11d0 | The same | **One of 661, at 0.328** (seed 19, `--cores 3 --nodes 2`). It had a steady 0.31 to 0.33, and was killed within 2 s of falling short. Seed 18 had no case |
-| 59aed5d, with a wider margin | Seed 19, on a busy machine | Nothing, in 173 containers. One run is little proof against a miss of 1 in 661 |
+| 59aed5d, with a wider margin | Seed 19, on a busy machine | Nothing, in 173 containers. That [hid the cause](#the-container-that-got-0328) |
 
-At 36df157, on a machine at a load of 110, seed 17 also broke `restore-cpu` twice, by about 3% for a second. It did not on a quiet one, and the cause was not traced.
+At 36df157, on a machine at a load of 110, seed 17 also broke `restore-cpu` twice, by [about 3% for a second](#a-service-that-is-short-on-a-shared-machine).
 
 Also, a kill for CPU does not go by priority when a container can't get its third. The API had said, flatly, that lower is reclaimed first.
 
@@ -140,6 +140,47 @@ Also, a kill for CPU does not go by priority when a container can't get its thir
 | Calendars, a pool's total, paced growth; `backup --salvage`; renewing certificates; images; Kubernetes | No check |
 | Clocks run through a suspend | A paused machine's processes are frozen, but its kernel is not |
 | Anything on cgroup version 2 | No machine that it ran on had it |
+
+## The container that got 0.328
+
+59aed5d had widened the margin on a container's count of what it was denied, from 0.4 to 1.4 s. With the old margin put back, and the agent
+writing down every container's counter and count at each step, `squeeze` (seed 100, at a load of 150) left **7 of 104** short, the worst at 0.305.
+Its count was 3.0 s low, so the wider margin would not have saved it.
+
+| Guess | Seconds that the seven worst counts missed for that reason |
+| --- | --- |
+| Nothing is counted while batch's quota does not bind, or in the round after | 0. It bound in all but one step of 2,700 |
+| The audit's span, between two lines, is longer than a minute | Not the cause: the agent's own readings show the same shortfall |
+| The container was taken to be asleep | **1.3 to 3.2** |
+
+Kernel stacks showed the sleep. The audit's containers append to one file, and waited for its lock in `ext4_buffered_write_iter`. The likely holder is
+a neighbour that had lost its core. Two such samples made a container "not trying to run", and that answer stood for 1.5 s. Any tasks that share a file can meet this.
+
+| Option | Why, or why not |
+| --- | --- |
+| A wider margin | It must be as long as the longest wait, which has no bound, and it kills every hungry container sooner |
+| Count an uninterruptible sleep as trying | A task that waits for its disk would be killed for want of CPU |
+| Ask again in every round | It mends the 1.5 s, but not the wait itself, and reads every sleeper's threads ten times a second |
+| **Samples say only whether it is hungry, and its counter says how far it fell short** (b0fb72c) | Exact for a container that was seen trying for three quarters of its shortfall, whatever hid the rest. A sleeper is still denied nothing |
+
+A container that is blocked for over 10 s of a minute may still be left under its third. The promise now says that it must keep trying to run.
+
+## A service that is short on a shared machine
+
+The first record was not kept, so this is the cause of its like. In two traced runs beside other work, a service of three threads fell to 0.85 to 0.94
+of what it wanted. It then used 1.75 to 2.00 cores, which is what three threads get from two. In one of them batch had no CPU at the time.
+
+So plain loops were tried, with no Sublet. Two of a service's three threads were put on one core, and then all were allowed three. Eight tries each, on Linux 7.3:
+
+| Other programs' loops on those cores | Seconds until each thread had a core, with no batch | With 40 loops at idle priority, under a quota |
+| --- | --- | --- |
+| None | 0.01 to 0.25 | 0.26 to 0.81 |
+| 12 | 1.7 to 2.2 | 1.7 to 2.7 |
+| 40 | 1.7 to 3.2 | 1.7 to 2.6 |
+
+The kernel is slow to move a thread to a core that another program keeps busy, whatever their weights, and batch makes no difference to that. Batch uses
+the core that the service doesn't reach, so `restore-cpu` blames it. The check stands, and the audit needs its nodes' cores to itself. One spell
+lasted over 20 s, which these loops don't explain.
 
 ## Runs
 

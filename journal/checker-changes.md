@@ -136,5 +136,14 @@ The reviewer of each wrote neither it nor the code that it judges.
 | The search excuses an empty node if no waiting task fits it (2285700) | Yes. A node that lends too little for any task still fails, and so does one with room for a task that waits | Nothing |
 | The copy of `rush-100k-mixed` that ran with real nodes | No. Their memory grows 3.5 times as slowly, and before the step in CPU, not with it. The reason is sound: those machines miss `restore` under the original even with no batch | It is a different, gentler scenario, and says nothing of the original |
 
-Three changes to the audit's judge or rig had no second reader: priority is judged only among victims of memory (791a270), a container that has said
-that it will exit is owed no notice (c9b9379), and a frozen node is woken without a search.
+## Changes to the audit
+
+Each was read by someone who wrote neither it nor the code that it judges.
+
+| Change | As strict as the promise? | What was done |
+| --- | --- | --- |
+| Priority is judged only among victims of memory (791a270) | No. The cause is sound: a container that is short of its third goes whatever its priority. But kills for CPU that are chosen go unjudged too, and the record can't tell the two apart | The audit's README lists the gap. Both kinds of choice use `lending.Victims`, which the kills for memory do test |
+| A container that has said that it will exit is owed no notice (c9b9379) | Nearly. SIGTERM may come after such a container's last line. But it was also excused from the bound on too long a notice, and it had no tale | It is excused only from the want of notice, with a tale on both sides (4e5319f) |
+| A frozen node is woken without a search (cdcd60b) | Yes. The 200 ms stand, and the wake is still recorded before the first signal. The list is made once all are stopped, so it can't go stale | Nothing |
+| The margin on a container's own count, and its unit test (59aed5d) | No. It moved the test's line from 39 to 38 s, to fit a margin that hid [the cause](audit.md#the-container-that-got-0328) | Both are back where they were (b0fb72c) |
+| Calendars, overrides, a total, and a restart that kills nothing (513261f) | Stricter. A window excuses a `drained` only while it lasts, and a total excuses none. One tale's kill moved from 1 to 5 s after the restart, so that it still breaks one check alone | Nothing |

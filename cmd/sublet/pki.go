@@ -129,28 +129,6 @@ func (c *pkiServeCmd) Run(ctx context.Context, log *slog.Logger) error {
 	})
 }
 
-type pkiRevokeCmd struct {
-	caFolder
-	settings.BrokerList
-	holderRole
-	Name string `arg:"" help:"The holder's name."`
-}
-
-func (c *pkiRevokeCmd) Run(ctx context.Context) error {
-	id := pki.Identity{Role: c.Role, Name: c.Name}
-	return c.with(func(store *authority.Store) error {
-		count, err := store.Revoke(id)
-		if err != nil {
-			return err
-		}
-		if err := (&authority.Publisher{Store: store, Brokers: c.Brokers}).Publish(ctx); err != nil {
-			return fmt.Errorf("%v can't renew any more, but its certificates still work, because no broker could be told. "+
-				"Run this again, or leave it to 'sublet pki serve'.\n%w", id, err)
-		}
-		return say(nil, "Revoked %v. Certificates that were still good: %d.", id, count)
-	})
-}
-
 type pkiRotateCmd struct {
 	caFolder
 	ownCA

@@ -23,9 +23,6 @@ import (
 	"sublet.example/sublet/proto/sublet/ledger/v1/ledgerv1connect"
 )
 
-// DefaultPort is where a member listens unless told otherwise.
-const DefaultPort = 7401
-
 // MaxConns bounds a member's sockets. Each broker has two at most, and each other member a few.
 const MaxConns = 512
 

@@ -180,7 +180,7 @@ func (s *Store) fetch(ctx context.Context, c *client.Client, ref reference.Named
 	case s.pulling <- struct{}{}:
 		defer func() { <-s.pulling }()
 	case <-ctx.Done():
-		return nil, ctx.Err()
+		return nil, runner.NodeFault(fmt.Errorf("waiting for the pull of another image: %w", ctx.Err()))
 	}
 	img, err := c.GetImage(ctx, ref.String())
 	if errdefs.IsNotFound(err) {

@@ -1,0 +1,65 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"os"
+
+	"sublet.example/sublet/internal/explain"
+	"sublet.example/sublet/internal/operator"
+	"sublet.example/sublet/internal/terminal"
+)
+
+type statusCmd struct {
+	fleetFlags
+	jsonFlag
+}
+
+func (*statusCmd) Help() string { return "The exit code is 1 if it shows a PROBLEM." }
+
+func (c *statusCmd) Run(ctx context.Context) error {
+	return c.call(func(client *operator.Client) error {
+		status, err := client.Status(ctx)
+		if err != nil {
+			return err
+		}
+		if c.JSON {
+			err = terminal.JSON(os.Stdout, status)
+		} else {
+			err = terminal.Status(os.Stdout, status)
+		}
+		if findings := explain.Health(status); err == nil && len(findings) > 0 && findings[0].Level == explain.Problem {
+			if c.JSON {
+				return errors.New(findings[0].Text)
+			}
+			return exitError{code: exitFailed}
+		}
+		return err
+	})
+}
+
+type poolsCmd struct {
+	fleetFlags
+	jsonFlag
+}
+
+func (c *poolsCmd) Run(ctx context.Context) error {
+	return c.call(func(client *operator.Client) error {
+		status, err := client.Status(ctx)
+		if err != nil {
+			return err
+		}
+		if c.JSON {
+			err = terminal.JSONList(os.Stdout, "pools", status.GetPools(), nil)
+		} else {
+			err = terminal.Pools(os.Stdout, status.GetPools())
+		}
+		var missing []string
+		for _, b := range status.GetBrokers() {
+			if !b.GetReady() && !b.GetLeaving() {
+				missing = append(missing, b.GetName())
+			}
+		}
+		return errors.Join(err, incomplete(missing))
+	})
+}

@@ -6,50 +6,99 @@ import (
 	"sublet.example/sublet/container"
 )
 
-// index finds a record by its id. Its main map holds no pointer, so the collector skips it, and it takes a third of
-// the memory of a map of ids. Members hash differently, which must never show.
+// tableBits is how many bits of a hash choose its table. Each table grows by itself, so none stalls the log for long.
+const tableBits = 8
+
+// index finds a record by its id. It holds no pointer for the collector to follow, and unlike a map it can say where
+// a search will start, which prefetch.go needs. Members hash differently, which must never show.
 type index struct {
 	records *slab[record]
 	hash    func(container.ID) uint32
-	byHash  map[uint32]slot
-	clashed map[container.ID]slot // Those whose hash was taken when they were added.
+	tables  [1 << tableBits]table
+}
+
+// table is probed linearly. Invariant: its length is a power of two, and under three quarters of it is used.
+type table struct {
+	cells []cell
+	used  int
+}
+
+type cell struct {
+	hash uint32 // Zero in a free cell.
+	slot slot
 }
 
 func newIndex(records *slab[record]) index {
 	seed := maphash.MakeSeed()
-	return index{
-		records: records, byHash: map[uint32]slot{}, clashed: map[container.ID]slot{},
-		hash: func(id container.ID) uint32 { return uint32(maphash.String(seed, string(id))) },
+	x := index{records: records, hash: func(id container.ID) uint32 { return max(1, uint32(maphash.String(seed, string(id)))) }}
+	for i := range x.tables {
+		x.tables[i].cells = make([]cell, 2)
 	}
+	return x
+}
+
+func (x *index) table(hash uint32) *table { return &x.tables[hash>>(32-tableBits)] }
+
+func (t *table) wrap(i uint32) uint32 { return i & uint32(len(t.cells)-1) }
+
+func (t *table) at(i uint32) *cell { return &t.cells[t.wrap(i)] }
+
+// seek returns the first place from i on that is free or has the hash.
+func (t *table) seek(i, hash uint32) uint32 {
+	for t.at(i).hash != hash && t.at(i).hash != 0 {
+		i++
+	}
+	return i
 }
 
 func (x *index) find(id container.ID) (slot, bool) {
-	if s, ok := x.byHash[x.hash(id)]; ok && x.records.at(s).id == id {
-		return s, true
+	hash := x.hash(id)
+	t := x.table(hash)
+	for i := t.seek(hash, hash); t.at(i).hash != 0; i = t.seek(i+1, hash) {
+		if s := t.at(i).slot; x.records.at(s).id == id {
+			return s, true
+		}
 	}
-	s, ok := x.clashed[id]
-	return s, ok
+	return 0, false
 }
 
 // add takes a record whose id is not in the index.
 func (x *index) add(s slot) {
-	id := x.records.at(s).id
-	h := x.hash(id)
-	if _, taken := x.byHash[h]; taken {
-		x.clashed[id] = s
-	} else {
-		x.byHash[h] = s
+	r := x.records.edit(s)
+	r.hash = x.hash(r.id)
+	t := x.table(r.hash)
+	if t.used++; 4*t.used >= 3*len(t.cells) {
+		old := t.cells
+		t.cells = make([]cell, 2*len(old))
+		for _, c := range old {
+			if c.hash != 0 {
+				*t.at(t.seek(c.hash, 0)) = c
+			}
+		}
 	}
+	*t.at(t.seek(r.hash, 0)) = cell{r.hash, s}
 }
 
 // remove comes before the record leaves its slot.
 func (x *index) remove(s slot) {
-	id := x.records.at(s).id
-	if _, clashed := x.clashed[id]; clashed {
-		delete(x.clashed, id)
-	} else {
-		delete(x.byHash, x.hash(id))
+	hash := x.records.at(s).hash
+	t, hole := x.table(hash), hash
+	for *t.at(hole) != (cell{hash, s}) {
+		hole++
 	}
+	// A search stops at a free cell, so each later cell whose search passes the hole moves into it.
+	for i := hole + 1; t.at(i).hash != 0; i++ {
+		if c := *t.at(i); t.wrap(i-c.hash) >= t.wrap(i-hole) {
+			*t.at(hole), hole = c, i
+		}
+	}
+	*t.at(hole) = cell{}
+	t.used--
 }
 
-func (x *index) size() int { return len(x.byHash) + len(x.clashed) }
+func (x *index) size() (n int) {
+	for i := range x.tables {
+		n += x.tables[i].used
+	}
+	return n
+}

@@ -144,7 +144,7 @@ func (l *Ledger) applyBatch(b *Batch, r *Result) Verdict {
 	if !from.admit(b.Seq, b.Floor) {
 		return Repeated
 	}
-	r.Changes = each(b.Changes, l.change)
+	r.Changes = eachPrefetched(b.Changes, l.prefetchChanges, l.change)
 	r.Squares = each(b.Squares, l.square)
 	for _, epoch := range b.Detaches {
 		l.detach(epoch)
@@ -152,7 +152,7 @@ func (l *Ledger) applyBatch(b *Batch, r *Result) Verdict {
 	r.Attaches = each(b.Attaches, func(a *Attach) Attached { return l.attach(b.Broker, a) })
 	r.Opens = each(b.Opens, l.open)
 	r.Stops = each(b.Stops, l.stop)
-	r.Allocates = each(b.Allocates, l.allocate)
+	r.Allocates = eachPrefetched(b.Allocates, l.prefetchAllocates, l.allocate)
 	if b.Tick != nil {
 		r.Tick = l.tick(from, b.Tick)
 	}

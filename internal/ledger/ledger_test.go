@@ -3,6 +3,7 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"runtime"
 	"slices"
 	"strings"
@@ -262,6 +263,29 @@ func BenchmarkFullLedger(b *testing.B) {
 			finish.Tick = r.confirm(r.EndsHead("p"))
 			r.do(start)
 			r.do(finish)
+		}
+	})
+	// One operation is a surge's batch: the ends of 100 old containers, in no order.
+	ids, rng := make([]container.ID, 1_000_000), rand.New(rand.NewPCG(1, 2))
+	for i := range ids {
+		ids[i] = container.ID(fmt.Sprint("old-", i))
+	}
+	b.Run("kills", func(b *testing.B) {
+		for b.Loop() {
+			b.StopTimer()
+			var kills, refill Batch
+			for range 100 {
+				next++
+				i := rng.IntN(len(ids))
+				epoch := epochs[i%len(epochs)]
+				kills.Changes = append(kills.Changes, Change{Epoch: epoch, ID: container.ID([]byte(ids[i])), State: container.Ended})
+				ids[i] = container.ID(fmt.Sprint("new-", next))
+				refill.Allocates = append(refill.Allocates, r.intent(ids[i], epoch))
+			}
+			kills.Tick = r.confirm(r.EndsHead("p"))
+			r.do(refill)
+			b.StartTimer()
+			r.do(kills)
 		}
 	})
 	b.Run("snapshot", func(b *testing.B) {

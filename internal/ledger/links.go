@@ -117,7 +117,7 @@ func (l *Ledger) reportLostNodes() {
 			continue // A new attach cancelled the wait.
 		}
 		for _, r := range l.liveOn(d.node) {
-			l.end(r, container.End{Reason: container.NodeLost, Detail: "the node stayed silent until its lease had expired"})
+			l.end(d.node, r, container.End{Reason: container.NodeLost, Detail: "the node stayed silent until its lease had expired"})
 		}
 		l.markLost(d.node)
 		lost++
@@ -175,21 +175,21 @@ func (l *Ledger) square(q *Square) Squared {
 	}
 	for _, r := range l.liveOn(s) {
 		if !held[r] {
-			l.missing(n, r)
+			l.missing(s, r)
 		}
 	}
 	return out
 }
 
 // missing settles a record that the node's whole state leaves out.
-func (l *Ledger) missing(n *node, s slot) {
-	switch r := l.records.at(s); {
+func (l *Ledger) missing(node, s slot) {
+	switch n, r := l.nodes.at(node), l.records.at(s); {
 	case r.epoch() == n.Epoch:
 		// It was made after the state was sent.
 	case r.state == container.Intent && r.epoch() >= n.Since:
-		l.refuse(s, container.NoLink) // The agent that it was meant for never admitted it, and now never will.
+		l.refuse(node, s, container.NoLink) // The agent that it was meant for never admitted it, and now never will.
 	default:
-		l.end(s, container.End{Reason: container.NodeLost, Detail: "the node came back without it"})
+		l.end(node, s, container.End{Reason: container.NodeLost, Detail: "the node came back without it"})
 	}
 }
 

@@ -123,9 +123,12 @@ func (l *Ledger) trimHistory() {
 		p, st := &l.head.Pools[i], &l.streams[i]
 		excess := int(p.Confirmed-p.Forgotten) - l.head.Limits.History/len(l.head.Pools)
 		n := max(0, min(excess, trimPerEntry))
-		for _, s := range st.ends[:n] {
-			l.byID.remove(s)
-			l.records.remove(s)
+		for group := range slices.Chunk(st.ends[:n], groupLen) {
+			l.prefetchRemovals(group)
+			for _, s := range group {
+				l.byID.remove(s)
+				l.records.remove(s)
+			}
 		}
 		st.ends = st.ends[n:]
 		p.Forgotten += uint64(n)

@@ -17,7 +17,8 @@ type record struct {
 	digest  Digest // Zero if a stop used the id up.
 	place   uint64 // The intent's epoch while unfinished; once final, its number in the pool's stream.
 	exit    int32
-	pool    int32 // Index in Head.Pools.
+	hash    uint32 // The index's, of id.
+	pool    int32  // Index in Head.Pools.
 
 	state    container.State // Zero in a free slot.
 	reason   container.Reason
@@ -164,27 +165,29 @@ func (l *Ledger) change(c *Change) Verdict {
 	case c.State == container.Running:
 		l.records.edit(s).state = container.Running
 	case c.State == container.Ended:
-		l.end(s, c.End)
+		l.end(n, s, c.End)
 	case c.State == container.Refused && l.records.at(s).state == container.Intent:
-		l.refuse(s, c.Refusal)
+		l.refuse(n, s, c.Refusal)
 	default:
 		return Conflict
 	}
 	return Done
 }
 
-func (l *Ledger) end(s slot, e container.End) {
-	r := l.finish(s, container.Ended)
+func (l *Ledger) end(node, s slot, e container.End) {
+	r := l.finish(node, s, container.Ended)
 	r.setEnd(e)
 	l.head.Pools[r.pool].Ended.Count(e.Reason)
 }
 
-func (l *Ledger) refuse(s slot, why container.Refusal) { l.finish(s, container.Refused).refusal = why }
+func (l *Ledger) refuse(node, s slot, why container.Refusal) {
+	l.finish(node, s, container.Refused).refusal = why
+}
 
-func (l *Ledger) finish(s slot, final container.State) *record {
+func (l *Ledger) finish(node, s slot, final container.State) *record {
 	r := l.records.edit(s)
 	r.state, r.stopping = final, false
-	live := &l.live[l.byName[r.node.Value()]]
+	live := &l.live[node]
 	at, last := slices.Index(*live, s), len(*live)-1
 	(*live)[at] = (*live)[last]
 	*live = (*live)[:last]

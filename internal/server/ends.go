@@ -20,6 +20,9 @@ const (
 	maxEndsWait = time.Minute
 	// endsChunk bounds a message of FollowEnds.
 	endsChunk = 2048
+	// endsAhead is how many chunks FollowEnds reads at once while it is behind. One at a time is slower than a large
+	// fleet's surge.
+	endsAhead = 4
 	// endsGap is the pause after a message that was not full.
 	endsGap = 5 * time.Millisecond
 	// endsTimeout covers the ledger's own wait for news, and a slow network.
@@ -63,25 +66,52 @@ func (s schedulerAPI) FollowEnds(ctx context.Context, r *pb.FollowEndsRequest, s
 	if err != nil {
 		return err
 	}
-	for w := newFeedWriter(ctx, stream); ; {
-		reading, cancel := context.WithTimeout(ctx, endsTimeout)
-		ends, err := s.ledger.Ends(reading, r.GetPool(), after, endsChunk)
-		cancel()
-		if err != nil {
+	w := newFeedWriter(ctx, stream)
+	for chunks := 1; ; {
+		var behind bool
+		if after, behind, err = s.relayEnds(ctx, r.GetPool(), after, chunks, w.send); err != nil {
 			return err
 		}
-		if len(ends.Records) == 0 { // A beat says that there is no news, and a deposed leader would not know.
-			if err := s.status().NotReady; err != nil {
-				return err
-			}
-		}
-		if err := w.send(apipb.EndsTo(ends)); err != nil {
-			return err
-		}
-		if after = ends.Cursor; len(ends.Records) < endsChunk {
+		if chunks = endsAhead; !behind {
+			chunks = 1
 			time.Sleep(endsGap)
 		}
 	}
+}
+
+// relayEnds reads so many chunks side by side, and sends them in order, up to the first that is not full. It returns
+// the place after the last that it sent, and whether that was full.
+func (s *server) relayEnds(ctx context.Context, pool string, after grant.Cursor, chunks int, send func(*pb.ReadEndsResponse) error) (grant.Cursor, bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, endsTimeout)
+	defer cancel()
+	type chunk struct {
+		message *pb.ReadEndsResponse
+		cursor  grant.Cursor
+		err     error
+	}
+	reads := make([]chan chunk, chunks)
+	for i := range reads {
+		reads[i] = make(chan chunk, 1)
+		from := grant.Cursor{Cluster: after.Cluster, Seq: after.Seq + uint64(i)*endsChunk}
+		go func() {
+			ends, err := s.ledger.Ends(ctx, pool, from, endsChunk)
+			reads[i] <- chunk{apipb.EndsTo(ends), ends.Cursor, err}
+		}()
+	}
+	for _, read := range reads {
+		c := <-read
+		size := len(c.message.GetContainers())
+		if c.err == nil && size == 0 { // A beat says that there is no news, and a deposed leader would not know.
+			c.err = s.status().NotReady
+		}
+		if c.err == nil {
+			c.err = send(c.message)
+		}
+		if after = c.cursor; c.err != nil || size < endsChunk {
+			return after, false, c.err
+		}
+	}
+	return after, true, nil
 }
 
 // endsStart returns the place that a caller means, and whether there are known to be ends after it.

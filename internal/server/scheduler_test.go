@@ -275,3 +275,34 @@ func TestClosingTheRequestsEndsTheStream(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestFollowEndsGivesABacklogOnceAndInOrder(t *testing.T) {
+	c := newCluster(t, 1)
+	s, ctx := c.schedule(c.brokers[0]), t.Context()
+	end := func(from, to int) {
+		for ; from < to; from += endsChunk / 2 {
+			var ids []string
+			for i := from; i < min(to, from+endsChunk/2); i++ {
+				ids = append(ids, fmt.Sprint("id-", i))
+			}
+			must(s.Stop(ctx, &pb.StopRequest{Session: s.session, Ids: ids}))
+		}
+	}
+	// The backlog ends exactly with a chunk, so the reads beyond it find only what comes later.
+	const backlog, all = 3 * endsChunk, 5*endsChunk + 7
+	end(0, backlog)
+	stream := must(s.FollowEnds(ctx, &pb.FollowEndsRequest{Pool: "default"}))
+	for read := 0; read < all; {
+		if !stream.Receive() {
+			t.Fatal(stream.Err())
+		}
+		ends := must(apipb.EndsFrom(stream.Msg()))
+		for _, r := range ends.Records {
+			equal(t, "the next end", string(r.ID), fmt.Sprint("id-", read))
+			if read++; read == backlog {
+				end(backlog, all)
+			}
+		}
+		equal(t, "the cursor", ends.Cursor.Seq, uint64(read))
+	}
+}

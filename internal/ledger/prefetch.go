@@ -1,0 +1,104 @@
+package ledger
+
+import (
+	"runtime"
+	"slices"
+
+	"sublet.example/sublet/grant"
+)
+
+// In a large ledger, a command spends most of its time waiting for memory: each load needs the one before. Loads for
+// different commands can overlap, if they stand in one short loop. So what a group of commands will need is first
+// read a step at a time. Nothing here changes the ledger, or bears on a result.
+
+// groupLen is few enough commands that what they need stays in the cache.
+const groupLen = 64
+
+// eachPrefetched is each, a group at a time.
+func eachPrefetched[C, R any](commands []C, prefetch func([]C), apply func(*C) R) []R {
+	results := slices.Grow([]R(nil), len(commands))
+	for group := range slices.Chunk(commands, groupLen) {
+		prefetch(group)
+		for i := range group {
+			results = append(results, apply(&group[i]))
+		}
+	}
+	return results
+}
+
+func (l *Ledger) prefetchChanges(group []Change) {
+	var hashes [groupLen]uint32
+	var epochs [groupLen]grant.Epoch
+	for i := range group {
+		hashes[i], epochs[i] = l.byID.hash(group[i].ID), group[i].Epoch
+	}
+	l.prefetchCells(hashes[:len(group)])
+	l.prefetchRecords(hashes[:len(group)])
+	l.prefetchNodes(epochs[:len(group)])
+}
+
+func (l *Ledger) prefetchAllocates(group []Allocate) {
+	var hashes [groupLen]uint32
+	var epochs [groupLen]grant.Epoch
+	for i := range group {
+		hashes[i], epochs[i] = l.byID.hash(group[i].ID), group[i].Epoch
+	}
+	l.prefetchCells(hashes[:len(group)])
+	l.prefetchNodes(epochs[:len(group)])
+}
+
+func (l *Ledger) prefetchRemovals(group []slot) {
+	var hashes [groupLen]uint32
+	for i, s := range group {
+		hashes[i] = l.records.at(s).hash
+	}
+	l.prefetchCells(hashes[:len(group)])
+}
+
+func (l *Ledger) prefetchCells(hashes []uint32) {
+	var sum uint32
+	for _, hash := range hashes {
+		sum += l.byID.table(hash).at(hash).hash
+	}
+	runtime.KeepAlive(sum)
+}
+
+func (l *Ledger) prefetchRecords(hashes []uint32) {
+	records := make([]*record, 0, groupLen)
+	for _, hash := range hashes {
+		t := l.byID.table(hash)
+		if c := t.at(t.seek(hash, hash)); c.hash != 0 {
+			records = append(records, l.records.at(c.slot))
+		}
+	}
+	var sum int
+	for _, r := range records {
+		sum += len(r.id) + int(r.state) // A record spans two lines of the cache.
+	}
+	for _, r := range records {
+		if r.id != "" {
+			sum += int(r.id[0])
+		}
+	}
+	runtime.KeepAlive(sum)
+}
+
+func (l *Ledger) prefetchNodes(epochs []grant.Epoch) {
+	nodes := make([]slot, 0, groupLen)
+	for _, epoch := range epochs {
+		if n, open := l.byEpoch[epoch]; open {
+			nodes = append(nodes, n)
+		}
+	}
+	var sum int
+	for _, n := range nodes {
+		runtime.KeepAlive(l.nodes.at(n).name)
+		sum += len(l.live[n])
+	}
+	for _, n := range nodes {
+		if live := l.live[n]; len(live) > 0 {
+			sum += int(live[0])
+		}
+	}
+	runtime.KeepAlive(sum)
+}

@@ -17,7 +17,7 @@ const (
 	// A larger window than this adds more waiting than work.
 	minWindow = 800
 	// nodesPerSlot grows the window with the fleet.
-	nodesPerSlot = 32
+	nodesPerSlot = 48
 	// mostWindows bounds the unanswered requests, young or old. It allows a full pace through a round trip of 6 s.
 	mostWindows = 64
 	// answerWithin is when a request is sent again although its line is up. Brokers say "unknown" well before.

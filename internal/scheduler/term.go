@@ -10,6 +10,7 @@ import (
 	"sublet.example/sublet/client"
 	"sublet.example/sublet/client/session"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/garbage"
 	"sublet.example/sublet/mono"
 )
 
@@ -25,6 +26,10 @@ type term struct {
 	ctx     context.Context // The term's life.
 	end     context.CancelCauseFunc
 	urgent  chan struct{} // A caller waits for the next save.
+
+	// Only keepSaving uses these.
+	surge  surge
+	resume func() // Nil unless chores are put off.
 
 	// The client's lock guards the rest.
 	*Core                  // Nil while a standby waits for its turn.
@@ -143,6 +148,7 @@ func (t *term) await(ctx context.Context, done <-chan struct{}) error {
 func (t *term) keepSaving() error {
 	tick := time.NewTicker(saveEvery)
 	defer tick.Stop()
+	defer t.putOffChores(false)
 	var last Changes
 	for {
 		select {
@@ -161,8 +167,10 @@ func (t *term) saveOnce(last *Changes) error {
 	var changes Changes
 	var core *Core // The one whose snapshot has begun, if any.
 	var saved chan struct{}
+	var surging bool
 	room := t.roomForSnapshot()
-	_ = t.use(func(mono.Time) error {
+	_ = t.use(func(now mono.Time) error {
+		surging = t.surge.under(now, t.counts.Kills)
 		changes, saved, t.nextSave = t.Unsaved(last.Tasks), t.nextSave, make(chan struct{})
 		if room != nil {
 			core = t.Core
@@ -170,7 +178,7 @@ func (t *term) saveOnce(last *Changes) error {
 		}
 		return nil
 	})
-	if saved == nil {
+	if t.putOffChores(surging); saved == nil {
 		return nil // A standby.
 	}
 	var err error
@@ -194,6 +202,15 @@ func (t *term) saveOnce(last *Changes) error {
 	return nil
 }
 
+func (t *term) putOffChores(wait bool) {
+	if wait && t.resume == nil {
+		t.resume = garbage.PutOff()
+	} else if !wait && t.resume != nil {
+		t.resume()
+		t.resume = nil
+	}
+}
+
 // locked runs f under the client's lock, even once the term has ended.
 func (t *term) locked(f func()) { t.client.Do(func(mono.Time, *session.Core) { f() }) }
 
@@ -202,7 +219,7 @@ func (t *term) locked(f func()) { t.client.Do(func(mono.Time, *session.Core) { f
 func (t *term) roomForSnapshot() []Task {
 	size := -1
 	_ = t.use(func(mono.Time) error {
-		if t.store.wantsRewrite() {
+		if t.store.wantsRewrite() && t.resume == nil {
 			size = t.size()
 		}
 		return nil

@@ -1,6 +1,8 @@
 package session
 
 import (
+	"slices"
+
 	"sublet.example/sublet/api"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
@@ -84,9 +86,12 @@ func (c *Core) Ends(now mono.Time, tag Tag, ends *api.Ends) {
 		return
 	}
 	c.following.heard(now)
-	for i := range ends.Records {
-		if c.end(now, &ends.Records[i]); !c.following.is(tag) {
-			return // The record showed that the session is fenced.
+	for group := range slices.Chunk(ends.Records, groupLen) {
+		c.prefetchEnds(group)
+		for i := range group {
+			if c.end(now, &group[i]); !c.following.is(tag) {
+				return // The record showed that the session is fenced.
+			}
 		}
 	}
 	if ends.Cursor.Seq > c.read.Seq {

@@ -53,8 +53,11 @@ func (c *Core) Feed(now mono.Time, tag Tag, feed *api.Feed) {
 	if c.sound(l) {
 		c.total = feed.Total
 	}
-	for i := range feed.Grants {
-		c.merge(now, l, &feed.Grants[i])
+	for group := range slices.Chunk(feed.Grants, groupLen) {
+		c.prefetchGrants(group)
+		for i := range group {
+			c.merge(now, l, &group[i])
+		}
 	}
 	for _, gone := range feed.Gone {
 		c.gone(now, gone)

@@ -64,6 +64,8 @@ type Core struct {
 	lines    []*line
 	listedAt api.Stamp // Of the newest list of brokers.
 
+	coming [groupLen]*Node // A buffer for prefetch.go.
+
 	view
 	requests
 	ends

@@ -3,6 +3,7 @@ package garbage
 
 import (
 	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"sync/atomic"
@@ -17,8 +18,10 @@ const (
 	extraBytes   = 2 << 30
 )
 
-// ours says that this package sets the collector's pace.
-var ours atomic.Bool
+var (
+	ours       atomic.Bool  // This package sets the collector's pace.
+	puttingOff atomic.Int32 // Calls of PutOff whose collection is not done.
+)
 
 // CollectSeldom trades memory for fewer collections in this process, unless GOGC says otherwise.
 func CollectSeldom() {
@@ -34,8 +37,16 @@ func PutOff() (resume func()) {
 	if !ours.Load() {
 		return func() {}
 	}
+	puttingOff.Add(1)
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(live)
 	debug.SetGCPercent(percent + int(min(extraPercent, 100*extraBytes/max(1, live[0].Value.Uint64()))))
-	return CollectSeldom
+	return func() {
+		go func() {
+			runtime.GC() // While there is room. A heap past its goal would stop all that allocates until this was done.
+			if puttingOff.Add(-1) == 0 {
+				CollectSeldom()
+			}
+		}()
+	}
 }

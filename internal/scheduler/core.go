@@ -7,6 +7,7 @@ package scheduler
 import (
 	"cmp"
 	"maps"
+	"runtime"
 	"slices"
 
 	"sublet.example/sublet/api"
@@ -119,6 +120,32 @@ func (c *Core) leaveSession() {
 // Changed tells placement.
 func (c *Core) Changed(now mono.Time, n *session.Node) {
 	c.placer.SetNode(now, n.Index, placement.Room{Free: n.Free(), Target: n.Grant.Target, Outlook: n.Grant.Outlook})
+}
+
+// Prefetch implements [session.Prefetcher].
+func (c *Core) Prefetch(nodes []*session.Node, ends []container.Record) {
+	for _, n := range nodes {
+		c.placer.Prefetch(n.Index)
+	}
+	ids, tasks := make([]TaskID, 0, 64), make([]*task, 0, 64)
+	for i := range ends {
+		_, id := TaskOf(ends[i].ID)
+		ids = append(ids, id)
+	}
+	for _, id := range ids {
+		if t := c.tasks[id]; t != nil {
+			tasks = append(tasks, t)
+		}
+	}
+	var sum int
+	for _, t := range tasks {
+		sum += len(t.Container) + len(t.End.Detail) + int(t.size)
+	}
+	for _, t := range tasks {
+		runtime.KeepAlive(t.Spec.Labels)
+		sum += int(t.Spec.Request.CPU)
+	}
+	runtime.KeepAlive(sum)
 }
 
 // Ready places as many tasks as fit and as the brokers can take.

@@ -3,6 +3,7 @@ package scheduler
 import (
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -62,6 +63,8 @@ func BenchmarkSurge(b *testing.B) {
 			link.Answers(now, net.line, net.answers)
 			net.answers = nil
 		}
+		var saved []Task
+		runtime.GC()
 		rng, read := rand.New(rand.NewPCG(1, 2)), grant.Cursor{Cluster: cluster}
 		for fall := 1; fall <= falls; fall++ {
 			for some := range slices.Chunk(rng.Perm(surging), message) {
@@ -81,7 +84,7 @@ func BenchmarkSurge(b *testing.B) {
 				link.Ends(now, net.follow, &ends)
 				inFeeds, inEnds = inFeeds+fed.Sub(began), inEnds+time.Since(fed)
 			}
-			core.Unsaved(nil)
+			saved = core.Unsaved(saved).Tasks
 		}
 		if kills := core.Counts().Kills; kills != surging*falls {
 			b.Fatalf("%d kills were seen", kills)

@@ -23,7 +23,8 @@ type load struct {
 	replicas []*serviceReplica
 	// Each replica's shares of its requests. They keep their last values once the loads freeze.
 	cpu, memory []float64
-	planned     []plan // The steps that have been sent, oldest first.
+	planned     []plan      // The steps that have been sent, oldest first.
+	asked       chan demand // The services' memory in each, for the ballast.
 
 	observer     *linux.Observer
 	sample, last host.Sample
@@ -66,14 +67,14 @@ func (l *load) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer l.observer.Close()
-	asked := make(chan grant.Bytes, 1)
-	defer close(asked)
-	if f.opts.Place.Ballast {
+	if place := f.opts.Place; place.Ballast {
 		ballast, err := reserve(int64(ballastFor(l.node.group))+hugePage, true)
 		if err != nil {
 			return err
 		}
-		go trim(ballast, asked)
+		l.asked = make(chan demand, mostDemands)
+		defer close(l.asked)
+		go trim(ballast, place.CPUs[l.node.which.Index][0], f.opts.Origin, l.asked)
 	}
 	for at := f.now().Truncate(history.StepLength); ctx.Err() == nil; at += history.StepLength {
 		sleepUntil(f.opts.Origin.Add(at))
@@ -83,10 +84,6 @@ func (l *load) run(ctx context.Context) (err error) {
 		}
 		if err := errors.Join(err, l.send(at+ahead)); err != nil {
 			return fmt.Errorf("%s: %w", l.node.which.Name, err)
-		}
-		select {
-		case asked <- l.planned[min(1, len(l.planned)-1)].memory: // Two steps from now.
-		default: // The next step will do.
 		}
 		l.node.follow()
 	}
@@ -114,6 +111,10 @@ func (l *load) send(at time.Duration) error {
 		}
 	}
 	l.planned = append(l.planned, p)
+	select {
+	case l.asked <- demand{At: at, Memory: int64(p.memory)}:
+	default: // There is no ballast, or a later step will do.
+	}
 	return nil
 }
 

@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"sublet.example/sublet/internal/bench/child"
 	"sublet.example/sublet/internal/cgroup"
 	"sublet.example/sublet/internal/history"
 	"sublet.example/sublet/mono"
@@ -29,7 +30,6 @@ const (
 	// workingSet is what a request of fixed instructions reads at random.
 	workingSet = 8 << 20
 	mostInLine = 1000
-	hugePage   = 2 << 20
 	idle       = math.MaxInt64
 )
 
@@ -101,8 +101,8 @@ func runReplica(input *json.Decoder) error {
 		}
 		go func() { _ = (&http.Server{Handler: r, ReadHeaderTimeout: time.Minute}).Serve(listener) }()
 	}
-	memory := make(chan demand, 1<<10)
-	go r.hold(region, memory)
+	memory := make(chan demand, mostDemands)
+	go hold(region, child.CPUs()[0], r.Origin, memory)
 	go r.report()
 	return r.generate(input, memory)
 }
@@ -183,28 +183,6 @@ func (r *replica) calibrate() {
 	all.Wait()
 	slices.Sort(took)
 	r.rounds = int(rounds * r.Work / max(1, took[len(took)/2]))
-}
-
-// hold follows the demand for memory, in a straight line through each step.
-func (r *replica) hold(region []byte, demands <-chan demand) {
-	const parts = 5
-	var held, from int64
-	for d := range demands {
-		for part := int64(1); part <= parts; part++ {
-			want := (from + (d.Memory-from)*part/parts) / hugePage * hugePage
-			if want == held {
-				continue
-			}
-			sleepUntil(r.Origin.Add(d.At - history.StepLength*time.Duration(parts+1-part)/parts))
-			if want > held {
-				touch(region[held:want])
-			} else {
-				_ = unix.Madvise(region[want:held], unix.MADV_DONTNEED) // It can't fail on this region.
-			}
-			held = want
-		}
-		from = d.Memory
-	}
 }
 
 func (r *replica) report() {

@@ -18,7 +18,7 @@ import (
 
 // In microseconds. A short period keeps batch's bursts well inside a service's latency target.
 const (
-	shortPeriod = 10_000
+	shortPeriod = 20_000
 	longPeriod  = 100_000 // For a limit whose quota in a short period would be under leastQuota.
 	leastQuota  = 1_000   // The kernel refuses less.
 )

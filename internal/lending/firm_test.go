@@ -1,6 +1,7 @@
 package lending
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -83,6 +84,34 @@ func TestNerveIsEarnedByTrialsAndLostByHarm(t *testing.T) {
 	run(3, 5.1, 0.9)
 	if run(30, 5.1, 0.2); n.share > mostNerve/4 {
 		t.Errorf("half a minute after harm it is back at %.2f", n.share)
+	}
+}
+
+func TestNerveIsEarnedSoonWhereBatchGivesWay(t *testing.T) {
+	for name, c := range map[string]struct{ scatter, gives, want float64 }{
+		"it gives way": {0.35, 0.4, mostNerve}, "it keeps its cores": {0.35, 0, 0}, "the load hardly moves": {0.05, 0.4, 0},
+	} {
+		var n nerve
+		random := rand.New(rand.NewPCG(1, 2))
+		for range 60 {
+			more := c.scatter * min(2, random.NormFloat64())
+			batch := 3.5 - c.gives*more + c.scatter/4*random.NormFloat64()
+			n.learn(&reading{span: 0.1, capacity: 8, used: 3.6 + more, batch: batch, strain: 0.2, slowest: 0.1}, 3.5, false)
+		}
+		if n.share != c.want {
+			t.Errorf("%s: 6 s earned %.2f, want %.2f", name, n.share, c.want)
+		}
+	}
+}
+
+func TestPiledUpServicesGetOneStepOfIdlePriority(t *testing.T) {
+	n := crowdedNode()
+	n.Service.Stalled += host.Step * 9 / 10
+	if n.run(host.Step); n.Limits.Firm || n.Limits.CPU < 10*grant.Core {
+		t.Errorf("after a step of high pressure the limits are %+v", n.Limits)
+	}
+	if n.run(host.Step); !n.Limits.Firm {
+		t.Error("the hold did not come back")
 	}
 }
 

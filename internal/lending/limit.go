@@ -62,9 +62,15 @@ func (l *limiter) next(r *reading, d *estimate, b batch) (limit, available float
 		l.upset = upsetFor
 	}
 	l.nerve.learn(r, min(l.firmCores, held), l.upset > 0)
+	had := r.batch
+	if l.nerve.share > 0 { // More is an exit's teardown, or a lull.
+		had = min(had, l.limit)
+	}
 	available = l.choose(r, d, tail, held)
-	l.react(r, d, tail*(1-l.nerve.share), wasFirm)
-	if l.firmCores = 0; l.firm.on {
+	l.react(r, d, had, tail*(1-l.nerve.share), wasFirm)
+	// Threads that have piled up on the services' own cores spread out in one step at idle priority.
+	piled := wasFirm && r.pressure-l.ownPressure > firmPressure
+	if l.firmCores = 0; l.firm.on && !piled {
 		l.firmCores = min(l.limit, held)
 	}
 	return l.limit, available
@@ -102,13 +108,13 @@ func (l *limiter) choose(r *reading, d *estimate, tail, held float64) (available
 
 // react stops batch after a step that was too tight. Use can't pass what is there, so such a step may hide more demand
 // than it shows, and batch waits until the load has shown itself.
-func (l *limiter) react(r *reading, d *estimate, tail float64, wasFirm bool) {
+func (l *limiter) react(r *reading, d *estimate, had, tail float64, wasFirm bool) {
 	tight := func(c crowd) bool {
 		c.firm = wasFirm
-		return c.spare(min(r.batch, c.room())) < tail
+		return c.spare(min(had, c.room())) < tail
 	}
 	distressed := (r.pressure-l.ownPressure > jamPressure || r.strain > 1) && r.used > 0.7*r.capacity
-	startled := d.surprise > startling && tight(d.asRead()) || wasFirm && r.pressure-l.ownPressure > firmPressure
+	startled := d.surprise > startling && tight(d.asRead())
 	switch {
 	case r.batch <= 0:
 	case distressed || tight(d.last()):

@@ -131,7 +131,7 @@ linters:
     forbidigo:
       analyze-types: true
       forbid:
-        - pattern: ^(time\.(Now|Since|Until|Sleep|After|AfterFunc|NewTimer|NewTicker|Tick)|mono\.Now)$
+        - pattern: ^(time\.(Now|Since|Until|Sleep|After|AfterFunc|NewTimer|NewTicker|Tick)|mono\.(Now|Sleep))$
           msg: a core is given the time
     funlen:
       lines: 70

@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/mono"
 	pb "sublet.example/sublet/proto/sublet/v1"
 	"sublet.example/sublet/proto/sublet/v1/subletv1connect"
 )
@@ -65,7 +66,7 @@ func (l *Logs) Copy(ctx context.Context, w io.Writer, follow bool) error {
 		case chunk.GetDone(), len(chunk.GetData()) == 0 && !follow:
 			return nil
 		case len(chunk.GetData()) == 0:
-			if err := sleep(ctx, poll); err != nil {
+			if err := mono.Sleep(ctx, poll); err != nil {
 				return err
 			}
 		}

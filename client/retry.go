@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+
+	"sublet.example/sublet/mono"
 )
 
 const (
@@ -77,7 +79,7 @@ func Race[C, Reply any](ctx context.Context, s *Servers[C], ask func(context.Con
 					case answers <- answer{i, reply, err}:
 					case <-racing.Done():
 					}
-					again = Unavailable(err) && sleep(asking, pause) == nil
+					again = Unavailable(err) && mono.Sleep(asking, pause) == nil
 				}
 			})
 			asked, slow = asked+1, timer.C
@@ -110,17 +112,8 @@ func Call[C, Request, Reply any](
 		if down.IsZero() {
 			down = time.Now()
 		}
-		if time.Since(down) >= s.Patience || sleep(ctx, pause) != nil {
+		if time.Since(down) >= s.Patience || mono.Sleep(ctx, pause) != nil {
 			return nil, err
 		}
-	}
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(d):
-		return nil
 	}
 }

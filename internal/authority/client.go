@@ -17,6 +17,7 @@ import (
 	"connectrpc.com/connect"
 
 	"sublet.example/sublet/internal/pki"
+	"sublet.example/sublet/mono"
 	pb "sublet.example/sublet/proto/sublet/authority/v1"
 	rpc "sublet.example/sublet/proto/sublet/authority/v1/authorityv1connect"
 )
@@ -85,7 +86,7 @@ func Enrol(ctx context.Context, token Token, name, dir string) error {
 	authority := dial(token.Address, pki.PinnedTLS(token.pins))
 	return pki.Update(dir, func() (pki.Bundle, error) {
 		var last error
-		for first := true; first || sleep(ctx, jitter(leastRetry)); first = false {
+		for first := true; first || mono.Sleep(ctx, jitter(leastRetry)) == nil; first = false {
 			reply, err := authority.Enrol(ctx, &pb.EnrolRequest{Secret: token.Secret, Name: name, CertificateRequest: request})
 			switch err = plainly(token.Address, err); {
 			case err == nil:
@@ -176,7 +177,7 @@ func ask(ctx context.Context, credentials *pki.Credentials, now bool) (renewed b
 // watches their folder.
 func KeepFresh(ctx context.Context, credentials *pki.Credentials, log *slog.Logger) {
 	retry := leastRetry
-	for wait := time.Duration(0); sleep(ctx, jitter(wait)); {
+	for wait := time.Duration(0); mono.Sleep(ctx, jitter(wait)) == nil; {
 		renewed, again, err := Renew(ctx, credentials, false)
 		expires := credentials.Certificate().NotAfter
 		switch {

@@ -24,6 +24,7 @@ import (
 	"sublet.example/sublet/internal/jsoncodec"
 	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/internal/port"
+	"sublet.example/sublet/mono"
 	pb "sublet.example/sublet/proto/sublet/authority/v1"
 	rpc "sublet.example/sublet/proto/sublet/authority/v1/authorityv1connect"
 )
@@ -84,7 +85,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	group, running := errgroup.WithContext(ctx)
 	context.AfterFunc(running, func() { _ = door.Close() })
 	group.Go(func() error {
-		for sleep(running, refreshEvery) {
+		for mono.Sleep(running, refreshEvery) == nil {
 			s.refresh()
 		}
 		return nil
@@ -112,7 +113,7 @@ func (s *Server) refresh() {
 
 func (s *Server) keepPublishing(ctx context.Context) error {
 	publisher := Publisher{Store: s.Store, Brokers: s.Brokers}
-	for first := true; first || sleep(ctx, publishEvery); first = false {
+	for first := true; first || mono.Sleep(ctx, publishEvery) == nil; first = false {
 		err := publisher.Publish(ctx)
 		switch was := s.published.Swap(err == nil); {
 		case err == nil && !was:
@@ -122,15 +123,6 @@ func (s *Server) keepPublishing(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-// sleep reports whether ctx is still alive.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }
 
 func (s *Server) warn(message string, args ...any) {

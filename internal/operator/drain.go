@@ -9,6 +9,7 @@ import (
 
 	"sublet.example/sublet/client"
 	"sublet.example/sublet/internal/policy"
+	"sublet.example/sublet/mono"
 	pb "sublet.example/sublet/proto/sublet/v1"
 )
 
@@ -26,10 +27,8 @@ func (c *Client) AwaitDrained(ctx context.Context, node string) error {
 		if drained || err != nil && !client.Unavailable(err) {
 			return err
 		}
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(drainPoll):
+		if err := mono.Sleep(ctx, drainPoll); err != nil {
+			return err
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"sublet.example/sublet/client"
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/mono"
 )
 
 const (
@@ -63,9 +64,8 @@ func (r *Remote) poll(ctx context.Context, id TaskID, notify func(string)) (Task
 			return task, err
 		}
 		notify(fmt.Sprintf("still trying: %v", err))
-		select {
-		case <-time.After(busyPause):
-		case <-ctx.Done():
+		if err := mono.Sleep(ctx, busyPause); err != nil {
+			return Task{}, err
 		}
 	}
 }

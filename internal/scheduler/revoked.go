@@ -62,9 +62,6 @@ func (s *Scheduler) followRevoked(ctx context.Context) {
 				known = reply.GetVersion()
 			}
 		}
-		select {
-		case <-time.After(askRevokedEvery):
-		case <-ctx.Done():
-		}
+		_ = mono.Sleep(ctx, askRevokedEvery) // The loop checks.
 	}
 }

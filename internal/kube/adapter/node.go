@@ -60,12 +60,7 @@ func (n *virtualNode) rest(pause time.Duration, after error) bool {
 	if after != nil && !apierrors.IsConflict(after) { // Kubernetes' controllers write to the Node too.
 		n.complain("update the Node", after, "node", n.name)
 	}
-	select {
-	case <-n.ctx.Done():
-		return false
-	case <-time.After(pause):
-		return true
-	}
+	return mono.Sleep(n.ctx, pause) == nil
 }
 
 // tend brings the Node and its Lease up to date, and returns the cursor that the Lease now has.

@@ -22,6 +22,7 @@ import (
 	"github.com/distribution/reference"
 
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/mono"
 )
 
 const (
@@ -121,11 +122,7 @@ func (r *retry) wait(ctx context.Context) bool {
 	if time.Now().After(r.until) {
 		return false
 	}
-	select {
-	case <-time.After(r.pause/2 + rand.N(r.pause/2)):
-		r.pause = min(2*r.pause, longestPause)
-		return true
-	case <-ctx.Done():
-		return false
-	}
+	pause := r.pause/2 + rand.N(r.pause/2)
+	r.pause = min(2*r.pause, longestPause)
+	return mono.Sleep(ctx, pause) == nil
 }

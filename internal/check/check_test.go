@@ -8,6 +8,7 @@ import (
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/history"
+	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/mono"
 )
 
@@ -269,7 +270,18 @@ func TestGrewWhileCutOff(t *testing.T) {
 			s.wait(11*sec - deafAt)
 		}
 	}
+	// The target grows in a message that the agent takes 4 s after the scheduler's death.
+	unreadFor := func(d time.Duration) func(*story) {
+		return func(s *story) {
+			s.renewing = false
+			renewsFor(4*sec, scheduler("kill"))(s)
+			s.terms.Version.Counter, s.terms.Target = s.terms.Version.Counter+1, size(9, 32)
+			s.tap.LateOrder(s.now, d, &link.Order{Terms: s.terms})
+		}
+	}
 	tell(t, GrewWhileCutOff, []tale{
+		{"on the machine in time, and read late", nearMiss, unreadFor(2 * sec)},
+		{"on the machine late, and read later", "at least 2.05s", unreadFor(2*sec - 3*tick)},
 		{"heartbeats released from one hold into another", nearMiss, chained(2 * sec)},
 		{"a hold that begins after they have arrived", "at least 11s", chained(3 * sec)},
 		{"heartbeats that the network held for 4 s", nearMiss, released("deafen", 4*sec, 12*sec)},

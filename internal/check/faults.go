@@ -123,23 +123,23 @@ func (t *timeline) quorumLostUntil(at time.Duration, members int) time.Duration 
 
 // checkRenewal fires grew_while_cut_off for a renewal that was given after its window.
 func (n *Node) checkRenewal(e *history.Event) {
-	if c, since := n.cutOff(e.At, func(c *cut) time.Duration { return c.renew }); c != nil {
+	if c, since := n.cutOff(e, func(c *cut) time.Duration { return c.renew }); c != nil {
 		n.violate(GrewWhileCutOff, e.At, "the lease was renewed at least %v after %s was cut off; the window is %v", ms(since), c.what, c.renew)
 	}
 }
 
 // checkGrowth fires grew_while_cut_off for a target that rose after its window.
 func (n *Node) checkGrowth(e *history.Event) {
-	if c, since := n.cutOff(e.At, func(c *cut) time.Duration { return c.grow }); c != nil {
+	if c, since := n.cutOff(e, func(c *cut) time.Duration { return c.grow }); c != nil {
 		n.violate(GrewWhileCutOff, e.At, "the target grew from %v to %v at least %v after %s was cut off; the window is %v",
 			n.grant.target, e.Size, ms(since), c.what, c.grow)
 	}
 }
 
-// cutOff returns a cut whose window had passed when the broker sent the message that arrived now, and the time
-// from the cut until that sending. A message is never older than the report that its renewal answers.
-func (n *Node) cutOff(arrived time.Duration, window func(*cut) time.Duration) (*cut, time.Duration) {
-	t := n.faults.now.Load()
+// cutOff returns a cut whose window had passed when the broker sent the message that the agent has just taken, and
+// the time from the cut until that sending. A message is never older than the report that its renewal answers.
+func (n *Node) cutOff(e *history.Event, window func(*cut) time.Duration) (*cut, time.Duration) {
+	t, arrived := n.faults.now.Load(), e.At
 	if arrived >= t.healed {
 		return nil, 0
 	}
@@ -151,7 +151,7 @@ func (n *Node) cutOff(arrived time.Duration, window func(*cut) time.Duration) (*
 		sent := n.grant.leaseStart
 		heldUp, late := t.delays(n.index, c.from, arrived)
 		if !heldUp {
-			sent = max(sent, arrived-transit)
+			sent = max(sent, arrived-e.Unread-transit)
 		}
 		if sent > c.from+window(c)+min(late, c.lateBeats)+n.run.ClockError {
 			return c, sent - c.from

@@ -23,7 +23,7 @@ var errDamaged = errors.New("a record is damaged")
 
 const (
 	stepNumbers  = 6
-	eventNumbers = 24
+	eventNumbers = 25
 )
 
 func (s *Step) numbers() [stepNumbers]int64 {
@@ -47,7 +47,7 @@ func (e *Event) numbers() [eventNumbers]int64 {
 		int64(e.Reason), int64(e.Outcome), int64(e.Refusal), int64(e.ExitCode), int64(e.Condition),
 		int64(e.Lease.Hold), int64(e.Lease.Expiry), int64(e.Amount.CPU), int64(e.Amount.Memory),
 		int64(o.Minute.CPU), int64(o.Minute.Memory), int64(o.TenMinutes.CPU), int64(o.TenMinutes.Memory),
-		int64(o.Hour.CPU), int64(o.Hour.Memory),
+		int64(o.Hour.CPU), int64(o.Hour.Memory), int64(e.Unread),
 	}
 }
 
@@ -58,6 +58,7 @@ func (e *Event) setNumbers(n *[eventNumbers]int64) {
 	e.Refusal, e.ExitCode, e.Condition = container.Refusal(n[11]), int32(n[12]), Condition(n[13])
 	e.Lease, e.Amount = grant.Lease{Hold: time.Duration(n[14]), Expiry: time.Duration(n[15])}, resources(n[16:])
 	e.Outlook = grant.Outlook{Minute: resources(n[18:]), TenMinutes: resources(n[20:]), Hour: resources(n[22:])}
+	e.Unread = time.Duration(n[24])
 }
 
 func resources(n []int64) grant.Resources {

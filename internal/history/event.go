@@ -69,7 +69,7 @@ const (
 	// From the node's end of its link.
 	Welcomed // Version, with no counter.
 	Reported // Stamp (the agent's clock), Falls, Size (the offer).
-	Granted  // Version, Falls, Size (the target), Stamp (what the renewal answers), Lease.
+	Granted  // Version, Falls, Size (the target), Stamp (what the renewal answers), Lease, Unread.
 	Ordered  // ID, Version.
 	Unlinked
 
@@ -111,6 +111,7 @@ type Event struct {
 	Stamp     mono.Time
 	Lease     grant.Lease
 	CPUTime   time.Duration
+	Unread    time.Duration // How long before At the message had reached the machine, at the least.
 }
 
 // Sink takes a history as it is recorded. It keeps no pointer or slice of a Step or an Event.

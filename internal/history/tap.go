@@ -76,10 +76,13 @@ func (t *NodeTap) Report(at time.Duration, r *link.Report) {
 }
 
 // Order records that an Order reached the agent.
-func (t *NodeTap) Order(at time.Duration, o *link.Order) {
+func (t *NodeTap) Order(at time.Duration, o *link.Order) { t.LateOrder(at, 0, o) }
+
+// LateOrder is Order for one that is known to have been on the machine for a while before the agent took it.
+func (t *NodeTap) LateOrder(at, unread time.Duration, o *link.Order) {
 	terms := &o.Terms
 	t.record(Event{
-		At: at, Kind: Granted,
+		At: at, Kind: Granted, Unread: unread,
 		Version: terms.Version, Falls: terms.Falls, Size: terms.Target, Stamp: terms.Renews, Lease: terms.Lease,
 	})
 	for i := range o.Starts {

@@ -31,6 +31,7 @@ type node struct {
 	name, group string
 	credentials *pki.Credentials
 	gate        netfault.Gate
+	arrivals    arrivals
 	live        *machine.Live
 	process     atomic.Pointer[process] // Nil while no agent runs.
 
@@ -150,6 +151,9 @@ func (n *node) dial(ctx context.Context, broker string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	if len(n.fleet.opts.Scenario.Faults) > 0 { // It costs a system call, and matters only during a cut.
+		raw = &watched{raw, netfault.Socket(raw), &n.arrivals}
+	}
 	config := n.credentials.ClientTLS()
 	config.NextProtos = []string{wire.ALPN}
 	return n.fleet.turns.handshake(ctx, raw, config)
@@ -169,5 +173,9 @@ type linkTap node
 func (t *linkTap) Hello(mono.Time, link.Hello)         {}
 func (t *linkTap) Welcome(_ mono.Time, w link.Welcome) { t.tap.Welcome(t.machine.At(), w) }
 func (t *linkTap) Report(_ mono.Time, r *link.Report)  { t.tap.Report(t.machine.At(), r) }
-func (t *linkTap) Order(_ mono.Time, o *link.Order)    { t.tap.Order(t.machine.At(), o) }
 func (t *linkTap) Closed(mono.Time)                    { t.tap.Unlinked(t.machine.At()) }
+
+func (t *linkTap) Order(_ mono.Time, o *link.Order) {
+	at := t.machine.At()
+	t.tap.LateOrder(at, t.arrivals.unreadAt(t.fleet.opts.Origin.Add(at)), o)
+}

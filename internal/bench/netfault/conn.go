@@ -26,6 +26,9 @@ func (g *Gate) Wrap(raw net.Conn) net.Conn {
 	return &conn{Conn: raw, gate: g, closed: make(chan struct{})}
 }
 
+// Socket returns what is beneath a connection that a Gate made.
+func Socket(gated net.Conn) net.Conn { return gated.(*conn).Conn }
+
 func (c *conn) Read(p []byte) (int, error) {
 	if c.in.Load() == nil {
 		// The fault may have begun while this call waited, so the gate is asked afterwards.

@@ -24,16 +24,27 @@ func TestAMessageIsDatedByItsArrivalAndNeverBeforeItWasSent(t *testing.T) {
 	broker, err := listener.Accept()
 	check(err)
 	defer broker.Close()
-	conn := &watched{socket, socket, new(arrivals)}
-	for _, starved := range []time.Duration{300 * time.Millisecond, 0} {
+	conn := &watched{Conn: socket, socket: socket, arrivals: new(arrivals)}
+	send := func(from net.Conn, text string) time.Time {
 		sent := time.Now()
-		_, err = broker.Write([]byte{1})
+		_, err := from.Write([]byte(text))
 		check(err)
-		time.Sleep(starved)
-		_, err = conn.Read(make([]byte, 1))
+		return sent
+	}
+	expect := func(want string, sent time.Time, least time.Duration) {
+		t.Helper()
+		got := make([]byte, 100)
+		n, err := conn.Read(got)
 		check(err)
-		if unread, age := conn.arrivals.unreadAt(mono.Now()), time.Since(sent); unread < starved/2 || unread > age {
-			t.Errorf("a message that was left for %v, and is %v old, counts as unread for %v", starved, age, unread)
+		if unread, age := conn.arrivals.unreadAt(mono.Now()), time.Since(sent); string(got[:n]) != want || unread < least || unread > age {
+			t.Errorf("got %q, unread for %v; want %q, unread for %v to %v", got[:n], unread, want, least, age)
 		}
 	}
+	const starved = 300 * time.Millisecond
+	renewed := send(broker, "renewal")
+	time.Sleep(starved)
+	send(conn, "report")
+	replied := send(broker, "reply")
+	expect("renewal", renewed, starved/2)
+	expect("reply", replied, 0)
 }

@@ -7,5 +7,5 @@ import (
 	"time"
 )
 
-// quietFor is known only on Linux.
-func quietFor(net.Conn) time.Duration { return 0 }
+// received is known only on Linux.
+func received(net.Conn) (uint64, time.Duration) { return 0, 0 }

@@ -151,8 +151,8 @@ func (n *node) dial(ctx context.Context, broker string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(n.fleet.opts.Scenario.Faults) > 0 { // It costs a system call, and matters only during a cut.
-		raw = &watched{raw, netfault.Socket(raw), &n.arrivals}
+	if len(n.fleet.opts.Scenario.Faults) > 0 { // It costs system calls, and matters only during a cut.
+		raw = &watched{Conn: raw, socket: netfault.Socket(raw), arrivals: &n.arrivals}
 	}
 	config := n.credentials.ClientTLS()
 	config.NextProtos = []string{wire.ALPN}

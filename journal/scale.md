@@ -44,9 +44,21 @@ tenth of the size has only 600. Replaying 8,000 checkout nodes alone, for 2:40, 
 **Check a change to the memory guard on at least that many surges.**
 
 **A renewal that was read late.** On the overloaded machine, 30 nodes had a lease renewed "at least 8.3 s" after the scheduler died, where the window is 8 s. In the two records
-that I read, the renewal answered a report sent 6.9 s after the cut, and the node's process took it 1.6 s later, in the same millisecond as on the other nodes. The lease counts from the report, so it was
-not too long. But the checker takes a message to travel for at most 250 ms unless a fault holds it up, and nothing told it of the starved process. I left the checker alone.
-The same run took 90 s to link its nodes again, with the brokers half idle: each starved agent had up to three handshakes under way, and most timed out half done. With enough CPU it takes 4 to 7 s.
+that I read, the renewal answered a report sent 6.9 s after the cut, and the node's process took it 1.6 s later. The lease counts from the report, so the product was right.
+The checker allowed a message 250 ms on its way, but counted back from when the agent read it. To reproduce it, freeze the nodes' process for 2 s, from 6.6 s after the scheduler's death,
+with replies in flight (400 nodes):
+
+| How the message is dated | False violations |
+| --- | --- |
+| By when the agent read it | 52 |
+| By the kernel's count of time since the socket's last data (`TCP_INFO`) | 35. An agent that wakes sends a report first, and the reply hides the older data |
+| **The same, also asked before each write, with the older bytes read apart** (b79ea95) | 0 |
+
+The 250 ms and the windows stand, and only time that the kernel vouches for is taken off. Two other ways were set aside: excusing a stall that the harness noticed would
+also excuse a renewal that really was late, and recording each renewal at its broker would send 100,000 records a second to the nodes' machines.
+A second message that arrives during a stall still dates the first too late, which can only accuse falsely. Real nodes are dated as before.
+
+The overloaded run also took 90 s to link its nodes again, with the brokers half idle: each starved agent had up to three handshakes under way, and most timed out half done. With enough CPU it takes 4 to 7 s.
 
 **A keeper that saw no growth.** Earlier, also with starved agents, `rush-delay` had 77 violations. The keeper took over from a frozen agent with no earlier reading, so it killed
 nothing while the services grew by 15 GiB/s. It now reads memory from the first missed step (2884d3f). In a replay of `agents-stall.yaml`, that took the memory stalls from 39 to 3.
@@ -62,33 +74,6 @@ Each row is a short run, beside 100 to 1,000 simulated nodes:
 | Over 70 s, before the step | 1, then 2 | 15 ms, 16 ms | None |
 
 So those machines can't serve that ramp even alone, though batch may have made it worse. The large run used the last row. It is **not as strict**, and the file is unchanged.
-
-## Why kills are seen late
-
-In `rush-100k`, about 220,000 containers are killed for memory within four seconds, while 30,000 grants fall again and again.
-
-| Run | Brokers | `kill_seen` p99 | `shrink_seen` p99 |
-| --- | --- | --- | --- |
-| The first (0593870) | 9 | 3.1 s | 1.18 s |
-| The client folds its backlog (5750af6); a short copy | 9 | 3.8 s | 2.3 s |
-| The same, with the ledger apart (621ee16) | 20 | 1.12 s | 1.12 s |
-| On 522 machines (6e04f0e) | 20 | 0.82 s | 0.25 s |
-
-**My first guess was the scheduler's lock, and it was not the main cause.** A profile of 30 s had 14 s under the lock, mostly cache misses. A quarter of that was the harness's own tap, whose map of names is gone (6024bbb). And HTTP/2's windows
-let stale grants queue in the client, where the brokers' coalescing never sees them, while the one stream of ends took turns with nine feeds. So each stream now gives the core all that has come,
-with only each node's newest grant (5750af6). The next run was no better. Its timeline, which I should have drawn first, showed that for 2 s no end reached the scheduler at all, and that the ledger changed leader with no fault.
-
-**With nine brokers, the likely cause is their network.** A node sends three and a half times its usual reports in the surge. The tunnel's busiest process already took 70 to 86% of a core on a calm broker,
-the machines' system time hardly rose in the surge, and orders came back to the nodes late. Raft shares that path. With 5,000 nodes a broker and the members apart, the delay fell to a third and the leader stayed.
-We did not see the tunnel's queue itself, and a real network may carry far more.
-
-**With twenty, the scheduler is next.** Catching up, it took about 140,000 ends and 170,000 grants a second together, and the surge's peak is not far below that. In the run at 621ee16 it also
-nearly stood still for 1.1 s, with gaps of up to 289 ms. Its machine was losing a core to the host, and its memory was growing; the cause is not known. In another run its collector needed under 10 ms of assists.
-
-The folding stays, as it bounds how stale a grant can get in an overloaded scheduler. But **it was never measured alone** with the network out of the way.
-
-`place` is a different matter. Its median is 27 to 31 ms at 100,000 nodes against 12 to 16 ms at 20,000, and outside the surge its p99 is worst when the fleet refills. The window is then full, and
-3,125 requests at about 35,000 a second make 90 ms. A window half as large, with half the span, would keep the same least pace. It was not tried.
 
 ## The leader loses power
 

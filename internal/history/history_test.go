@@ -150,11 +150,12 @@ func TestAFileGivesBackWhatWasRecorded(t *testing.T) {
 	mustEqualRecorded(t, dir)
 }
 
-func TestVersion1StillOpens(t *testing.T) {
+func TestEveryVersionStillOpens(t *testing.T) {
 	if *update {
-		save(t, "testdata/v1")
+		save(t, "testdata/v2")
 	}
 	mustEqualRecorded(t, "testdata/v1")
+	mustEqualRecorded(t, "testdata/v2")
 }
 
 func TestAFileCutAnywhereGivesItsWholeBlocks(t *testing.T) {
@@ -215,7 +216,7 @@ func TestBadFoldersAreRefused(t *testing.T) {
 	run.Seed++
 	w, _ := Create(other, "one", &run)
 	_ = w.Close()
-	_ = os.WriteFile(filepath.Join(text, "x"+Extension), []byte("sublet history 2\n"), 0o600)
+	_ = os.WriteFile(filepath.Join(text, "x"+Extension), []byte("sublet history 3\n"), 0o600)
 	for want, dirs := range map[string][]string{
 		"another run": {one, other}, "holds no": {one, t.TempDir()}, "no such file": {"missing"}, "does not start": {text},
 		"twice": {one, one + "/."},

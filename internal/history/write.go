@@ -20,7 +20,8 @@ const (
 	// Extension ends the name of each file of a history.
 	Extension = ".history"
 
-	magic       = "sublet history 1\n"
+	magic       = "sublet history 2\n"
+	firstMagic  = "sublet history 1\n" // The same, but no event has an Unread.
 	headerSize  = 1 + 8 + 4 + 4
 	blockTarget = 1 << 20 // A block is closed once it passes this size.
 	fleetStream = NoNode

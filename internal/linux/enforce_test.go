@@ -321,6 +321,14 @@ func TestTheOffSwitchAndAFullDiskShow(t *testing.T) {
 	}
 }
 
+func TestAFullDiskOfImagesClosesTheNode(t *testing.T) {
+	n := newNode(t, 1)
+	n.DiskReserve, n.ImageDir = grant.MiB, "/proc" // It has no free block.
+	if s := open(t, n).read(); !strings.Contains(s.Closed, "/proc") {
+		t.Errorf("%+v", s)
+	}
+}
+
 func TestAnIdleAgentLeavesNoCgroup(t *testing.T) {
 	n := newNode(t, 1)
 	r := open(t, n)

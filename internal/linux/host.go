@@ -31,8 +31,9 @@ type Config struct {
 	Sources  []Source
 	RunDir   string // In memory.
 	StateDir string // On disk.
+	ImageDir string // Where containerd puts batch's images. Empty if it has none.
 	Keeper   string // The path of sublet-keeper.
-	// DiskReserve is the room that must stay free on StateDir's file system. Below it the node gives up its batch.
+	// DiskReserve is the room that must stay free on the disks of StateDir and ImageDir. Below it the node gives up its batch.
 	DiskReserve grant.Bytes
 	Containers  runner.Options
 	Log         *slog.Logger

@@ -77,12 +77,18 @@ func (h *Host) checkLocal() {
 	found, _ := h.finder.findings() // Old ones will do.
 	state.floor = found.Floor
 	state.floor.Disk += h.cfg.DiskReserve
-	need := state.floor
+	var margin Floor
 	if last := h.local.Load(); last != nil && last.closed != "" { // Or it would open again as soon as its victims were gone.
-		need.Disk, need.Files = need.Disk+h.cfg.DiskReserve/4, need.Files+filesReserve
+		margin = Floor{Disk: h.cfg.DiskReserve / 4, Files: filesReserve}
 	}
+	need := state.floor
+	need.Disk, need.Files = need.Disk+margin.Disk, need.Files+margin.Files
 	state.disk, _ = ReadDisk(h.cfg.StateDir) // Breach reports an error.
 	state.closed = cmp.Or(need.Breach(h.cfg.StateDir), found.Closed)
+	if h.cfg.ImageDir != "" { // A pull onto a full disk would fail its task for good.
+		images := Floor{Disk: h.cfg.DiskReserve + margin.Disk, Files: margin.Files}
+		state.closed = cmp.Or(state.closed, images.Breach(Nearest(h.cfg.ImageDir)))
+	}
 	if found.Floor.PIDs > 0 {
 		if err := capPIDs(h.cfg.Scope.batch(), found.Floor.PIDs); err != nil {
 			state.closed = cmp.Or(state.closed, err.Error())

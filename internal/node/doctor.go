@@ -179,13 +179,19 @@ func (d *doctor) checkServices(ctx context.Context, scope linux.Scope) {
 	}
 }
 
+func (d *doctor) checkDisk(dir, fix string) {
+	disk, err := linux.ReadDisk(linux.Nearest(dir))
+	d.note("disk", fmt.Sprintf("%v free for %s", disk.Free, dir),
+		cmp.Or(err, unless(disk.Free > grant.Bytes(d.DiskReserve), "only %v is free for %s", disk.Free, dir)), Failed, fix)
+}
+
 func (d *doctor) checkFolders() {
-	disk, err := linux.ReadDisk(linux.Nearest(d.StateDir))
-	d.note("disk", fmt.Sprintf("%v free for %s", disk.Free, d.StateDir),
-		cmp.Or(err, unless(disk.Free > grant.Bytes(d.DiskReserve), "only %v is free for %s", disk.Free, d.StateDir)), Failed,
-		"free some, or move --state-dir")
+	d.checkDisk(d.StateDir, "free some, or move --state-dir")
+	if dir := d.imageDir(); dir != "" {
+		d.checkDisk(dir, "free some, or set --image-dir to containerd's root")
+	}
 	var fs unix.Statfs_t
-	err = unix.Statfs(linux.Nearest(d.RunDir), &fs)
+	err := unix.Statfs(linux.Nearest(d.RunDir), &fs)
 	d.note("run folder", d.RunDir+" is in memory", cmp.Or(err, unless(fs.Type == unix.TMPFS_MAGIC, "%s is on a disk, so a slow disk can delay a kill", d.RunDir)),
 		Warning, "put --run-dir on a tmpfs")
 }

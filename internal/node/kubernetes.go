@@ -21,14 +21,13 @@ type Kubernetes struct {
 	Kubeconfig    string `group:"Kubernetes" placeholder:"FILE" help:"How to reach the API server, for the pods' requests. Without it, a new pod counts at its limits, or at the whole machine."`
 	KubeNode      string `group:"Kubernetes" placeholder:"NAME" help:"This machine's Node (default: its host name)."`
 	KubeletConfig string `group:"Kubernetes" placeholder:"FILE" help:"A KubeletConfiguration with the eviction thresholds (default: those of the running kubelet)."`
-	ImageDir      string `group:"Kubernetes" default:"/var/lib/containerd" placeholder:"DIR" help:"With --containerd: its root, whose disk must stay clear of the thresholds too (default: ${default})."`
 }
 
 // kubelet returns the source of a machine's pods. It watches them only while its Run does.
 func (s *Settings) kubelet(scope linux.Scope, log *slog.Logger, readOnly bool) (*kubelet.Source, error) {
 	cfg := kubelet.Config{
 		Parent: scope.Parent, Machine: scope.Parent, Batch: scope.Name, StateDir: s.StateDir, DiskReserve: grant.Bytes(s.DiskReserve),
-		ReadOnly: readOnly, Node: s.KubeNode, KubeletConfig: s.KubeletConfig, Log: log,
+		ImageDir: s.imageDir(), ReadOnly: readOnly, Node: s.KubeNode, KubeletConfig: s.KubeletConfig, Log: log,
 	}
 	var err error
 	if cfg.Capacity, err = scope.Capacity(); err == nil && scope.CPUs == "" {
@@ -40,9 +39,6 @@ func (s *Settings) kubelet(scope linux.Scope, log *slog.Logger, readOnly bool) (
 	}
 	if err != nil {
 		return nil, err
-	}
-	if s.Containerd != "" {
-		cfg.ImageDir = s.ImageDir
 	}
 	if s.Kubeconfig != "" {
 		kubeapi.LogTo(log)

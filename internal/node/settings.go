@@ -40,6 +40,7 @@ type Settings struct {
 	BareCommands bool     `group:"Containers" default:"true" negatable:"" help:"Run commands that have no image. They can read what their user can."`
 	Shared       []string `group:"Containers" placeholder:"DIR" help:"Folders that such commands may write to, if their user may."`
 	Containerd   string   `group:"Containers" placeholder:"SOCKET" help:"containerd's socket, usually /run/containerd/containerd.sock. Without it, images are refused."`
+	ImageDir     string   `group:"Containers" default:"/var/lib/containerd" placeholder:"DIR" help:"With --containerd: its root, whose disk must keep --disk-reserve free too (default: ${default})."`
 	Images       []string `group:"Containers" placeholder:"PATTERN" help:"The images that may run, by full name, such as registry.example/team/ or docker.io/library/alpine:*. With none, any may."`
 	Pids         int      `group:"Containers" default:"4096" help:"The most processes and threads in one container (default: ${default})."`
 	Scratch      Size     `group:"Containers" default:"10Gi" help:"The most that one container may write (default: ${default})."`
@@ -150,7 +151,7 @@ func (s *Settings) sources(scope linux.Scope) ([]linux.Source, []*probe, error) 
 
 // hostConfig resolves the names and paths in the settings. It changes nothing.
 func (s *Settings) hostConfig() (cfg linux.Config, err error) {
-	cfg.DiskReserve = grant.Bytes(s.DiskReserve)
+	cfg.DiskReserve, cfg.ImageDir = grant.Bytes(s.DiskReserve), s.imageDir()
 	cfg.Containers = runner.Options{
 		PIDs: s.Pids, Scratch: grant.Bytes(s.Scratch), LogSize: grant.Bytes(s.LogSize), LogsKept: grant.Bytes(s.LogsKept),
 	}
@@ -169,6 +170,14 @@ func (s *Settings) hostConfig() (cfg linux.Config, err error) {
 	}
 	cfg.Containers.Access, err = s.access()
 	return cfg, err
+}
+
+// imageDir is empty on a node that runs no images.
+func (s *Settings) imageDir() string {
+	if s.Containerd == "" {
+		return ""
+	}
+	return s.ImageDir
 }
 
 func (s *Settings) shared() ([]string, error) {

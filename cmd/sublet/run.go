@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"os/signal"
 	"strings"
+	"syscall"
 	"time"
 
 	"sublet.example/sublet/api/apipb"
@@ -22,6 +24,7 @@ import (
 const (
 	exitNotRun      = 125
 	exitInterrupted = 130
+	exitBrokenPipe  = 141
 )
 
 type runCmd struct {
@@ -89,11 +92,17 @@ func (c *runCmd) Run(ctx context.Context) error {
 		fmt.Println(id)
 		return nil
 	}
-	task, err := scheduler.Follow(ctx, remote, client.NewBrokers(c.Brokers, credentials.ClientTLS(), nil), id, os.Stdout, notify)
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) // Dying of it would leave the task running.
+	task, err := scheduler.Follow(ctx, remote, client.NewBrokers(c.Brokers, credentials.ClientTLS(), nil), id, output{cancel}, notify)
 	switch {
 	case ctx.Err() != nil:
 		if _, err = remote.Cancel(context.WithoutCancel(ctx), id); err == nil {
 			err = fmt.Errorf("task %d is cancelled", id)
+		}
+		if errors.Is(context.Cause(ctx), syscall.EPIPE) {
+			return exitError{exitBrokenPipe, err}
 		}
 		return exitError{exitInterrupted, err}
 	case task.End.Reason != container.Exited || !task.State.Final():
@@ -105,6 +114,17 @@ func (c *runCmd) Run(ctx context.Context) error {
 		return exitError{exitNotRun, fmt.Errorf("task %d succeeded, but: %w", id, err)}
 	}
 	return exitError{int(task.End.ExitCode), err}
+}
+
+// output is standard output, and says when its reader has gone.
+type output struct{ gone context.CancelCauseFunc }
+
+func (o output) Write(data []byte) (int, error) {
+	n, err := os.Stdout.Write(data)
+	if errors.Is(err, syscall.EPIPE) {
+		o.gone(err)
+	}
+	return n, err
 }
 
 // notify tells the user something beside a container's output.

@@ -2,12 +2,20 @@ package main
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
+	"net/http/httptest"
+	"os"
+	"os/exec"
 	"strings"
 	"testing"
 
+	"connectrpc.com/connect"
+
 	"sublet.example/sublet/internal/bench/benchtest"
 	"sublet.example/sublet/internal/pki"
+	pb "sublet.example/sublet/proto/sublet/v1"
+	"sublet.example/sublet/proto/sublet/v1/subletv1connect"
 )
 
 func TestRunLogsAndTaskThroughARealScheduler(t *testing.T) {
@@ -44,11 +52,12 @@ func TestRunLogsAndTaskThroughARealScheduler(t *testing.T) {
 		{ctx, "run --detach --cpu 1000 -- work", 0, ""},
 		{ctx, "logs 4", exitFailed, "task 4 has not run: it is queued"},
 		{ctx, "task list --all", 0, ""},
-		{ctx, "task cancel 4", 0, ""},
+		{ctx, "task cancel 98 4 99", exitFailed, "[98 99]"},
 		{ctx, "logs 4", exitFailed, "it was cancelled"},
+		{ctx, "task cancel 4", 0, ""},
 		{ctx, "logs 99", exitFailed, "no such task"},
 		{ctx, "task list 2 4", 0, ""},
-		{ctx, "task list 2 99", exitFailed, "task 99"},
+		{ctx, "task list 2 99", exitFailed, "[99]"},
 		{ctx, "explain container 2", exitFailed, "'sublet task list 2'"},
 		{ctx, "run --image job --login hunter2", exitBadInput, "--login"},
 		{ctx, "run --memory lots -- work", exitBadInput, "--memory"},
@@ -61,6 +70,32 @@ func TestRunLogsAndTaskThroughARealScheduler(t *testing.T) {
 			t.Errorf("sublet %s: exit %d, %v", step.call, code, err)
 		}
 	}
+	t.Run("a closed pipe cancels the task", func(t *testing.T) {
+		reader, writer, err := os.Pipe()
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer writer.Close()
+		_ = reader.Close()
+		var said strings.Builder
+		run := exec.CommandContext(t.Context(), "sublet", "run", "--brokers", talkativeBroker(t, c), "--", "work", "--run-ms=600000")
+		run.Stdout, run.Stderr = writer, &said
+		if err := run.Run(); run.ProcessState.ExitCode() != exitBrokenPipe || !strings.Contains(said.String(), "task 5 is cancelled") {
+			t.Errorf("%v: %s", err, &said)
+		}
+	})
+}
+
+// talkativeBroker has output for every container, which a simulated one has not.
+func talkativeBroker(t *testing.T, c *benchtest.Cluster) (address string) {
+	server := httptest.NewUnstartedServer(connect.NewUnaryHandlerSimple(subletv1connect.SchedulerServiceReadLogsProcedure,
+		func(context.Context, *pb.ReadLogsRequest) (*pb.ReadLogsResponse, error) {
+			return &pb.ReadLogsResponse{Data: []byte("y\n")}, nil
+		}))
+	server.Listener = tls.NewListener(server.Listener, c.CA.Credentials(pki.Broker, "talkative").ServerTLS())
+	server.Start()
+	t.Cleanup(server.Close)
+	return server.Listener.Addr().String()
 }
 
 func TestALoginGoesOnlyWithAnImage(t *testing.T) {

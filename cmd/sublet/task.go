@@ -3,8 +3,11 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
+
+	"connectrpc.com/connect"
 
 	"sublet.example/sublet/internal/scheduler"
 	"sublet.example/sublet/internal/settings"
@@ -31,33 +34,43 @@ func (c *taskListCmd) Run(ctx context.Context) error {
 		return badInput(err)
 	}
 	table := terminal.NewTable("TASK", "KILLS", "NODE", "CONTAINER", "STATE")
-	err = c.list(ctx, c.remote(credentials), func(t scheduler.Task) {
+	show := func(t scheduler.Task) {
 		state := t.State.String()
 		if t.State == scheduler.Failed || t.Cancelling {
 			state = t.Outcome()
 		}
 		table.Row(t.ID, t.Kills, cmp.Or(t.Node, "-"), cmp.Or(t.Container, t.Last, "-"), state)
-	})
-	if err != nil {
-		return err
 	}
-	return table.Print(os.Stdout)
-}
-
-func (c *taskListCmd) list(ctx context.Context, remote *scheduler.Remote, each func(scheduler.Task)) error {
+	remote := c.remote(credentials)
 	switch {
 	case len(c.Tasks) > 0:
+		err = eachTask(c.Tasks, show, func(id scheduler.TaskID) (scheduler.Task, error) { return remote.Wait(ctx, id, 0) })
 	case c.All:
-		return remote.List(ctx, nil, each)
+		err = remote.List(ctx, nil, show)
 	default:
-		return remote.List(ctx, []scheduler.State{scheduler.Queued, scheduler.Starting, scheduler.Running}, each)
+		err = remote.List(ctx, []scheduler.State{scheduler.Queued, scheduler.Starting, scheduler.Running}, show)
 	}
-	for _, id := range c.Tasks {
-		task, err := remote.Wait(ctx, scheduler.TaskID(id), 0)
-		if err != nil {
+	if err != nil && connect.CodeOf(err) != connect.CodeNotFound {
+		return err
+	}
+	return errors.Join(table.Print(os.Stdout), err)
+}
+
+// eachTask makes a call for each task, and goes on past those that the scheduler does not know.
+func eachTask(ids []uint64, show func(scheduler.Task), call func(scheduler.TaskID) (scheduler.Task, error)) error {
+	var unknown []uint64
+	for _, id := range ids {
+		switch task, err := call(scheduler.TaskID(id)); {
+		case err == nil:
+			show(task)
+		case connect.CodeOf(err) == connect.CodeNotFound:
+			unknown = append(unknown, id)
+		default:
 			return err
 		}
-		each(task)
+	}
+	if len(unknown) > 0 {
+		return connect.NewError(connect.CodeNotFound, fmt.Errorf("no such task, or it finished too long ago: %v", unknown))
 	}
 	return nil
 }
@@ -75,12 +88,6 @@ func (c *taskCancelCmd) Run(ctx context.Context) error {
 		return badInput(err)
 	}
 	remote := c.remote(credentials)
-	for _, id := range c.Tasks {
-		task, err := remote.Cancel(ctx, scheduler.TaskID(id))
-		if err != nil {
-			return err
-		}
-		fmt.Printf("task %d %s\n", id, task.Outcome())
-	}
-	return nil
+	show := func(t scheduler.Task) { fmt.Printf("task %d %s\n", t.ID, t.Outcome()) }
+	return eachTask(c.Tasks, show, func(id scheduler.TaskID) (scheduler.Task, error) { return remote.Cancel(ctx, id) })
 }

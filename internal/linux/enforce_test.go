@@ -102,13 +102,19 @@ func TestAFirmHoldIsTheLowestWeightAndEndsInOneStep(t *testing.T) {
 }
 
 func TestAFirmHoldGivesWayBetweenStepsWhileTheServicesReachIntoIt(t *testing.T) {
-	n := newNode(t, 1)
+	n := linuxtest.NewNode(t, 1) // Not beside other tests: the service needs most of its core.
 	r := open(t, n)
 	r.with(func() { r.limits.CPU, r.limits.Firm = grant.Core, true })
 	idle := func() bool { return readFile(cpuFile(n.Batch(), "cpu.idle")) == "1" }
 	r.until("the hold is firm", func() bool { return !idle() })
 	n.Service("web", "spin", "say").Heard()
 	r.until("batch has idle priority", idle)
+	r.inForce(grant.Resources{CPU: grant.Core / 20, Memory: linuxtest.Memory})
+	r.with(func() { r.limits.CPU = 300 }) // The service now reaches only a little way in.
+	r.inForce(grant.Resources{CPU: 300, Memory: linuxtest.Memory})
+	if r.h.Repairs() != 0 {
+		t.Errorf("%d of its own changes were counted as repairs", r.h.Repairs())
+	}
 }
 
 func TestBatchThatIsStoppedCanStillLeaveTheKernel(t *testing.T) {

@@ -22,9 +22,9 @@ type enforcer struct {
 	scope      Scope
 	table      *runner.Table
 	gauge      *gauge
-	throttle   throttle
+	throttle   *throttle
+	memory     memoryCap
 	alarm      *alarm
-	reflex     *reflex
 	wake       chan struct{}
 	repairs    atomic.Uint64
 	restBefore grant.Bytes // The memory of all but batch, at the last Enforce.
@@ -32,7 +32,7 @@ type enforcer struct {
 
 func newEnforcer(scope Scope) (*enforcer, error) {
 	e := &enforcer{scope: scope, wake: make(chan struct{}, 1)}
-	e.alarm, e.reflex = newAlarm(e.nudge), newReflex()
+	e.alarm = newAlarm(e.nudge)
 	var err error
 	if e.gauge, err = openGauge(scope); err != nil {
 		return nil, err
@@ -58,10 +58,14 @@ func (e *enforcer) attach() error {
 	if err != nil {
 		return err
 	}
-	if e.throttle.limiter != nil {
-		e.throttle.limiter.Close()
+	e.memory.close()
+	e.memory = memoryCap{group: e.scope.batch(), limiter: limiter, repairs: &e.repairs}
+	throttle, err := openThrottle(e.scope, &e.repairs)
+	if err != nil {
+		return err
 	}
-	e.throttle = throttle{group: e.scope.batch(), limiter: limiter, repairs: &e.repairs}
+	e.throttle.close()
+	e.throttle = throttle
 	meter, err := openBatchMeter(e.scope)
 	if err != nil {
 		return err
@@ -72,26 +76,15 @@ func (e *enforcer) attach() error {
 		return err
 	}
 	e.alarm.use(forAlarm)
-	forReflex, err := openBatchGauge(e.scope)
-	if err != nil {
-		return err
-	}
-	if limiter, err = e.scope.batch().Limiter(); err != nil {
-		forReflex.close()
-		return err
-	}
-	e.reflex.use(forReflex, limiter)
 	return nil
 }
 
 func (e *enforcer) close() {
 	e.alarm.set(0, 0)
 	e.alarm.use(nil)
-	e.reflex.use(nil, nil)
+	e.throttle.close()
+	e.memory.close()
 	e.gauge.close()
-	if e.throttle.limiter != nil {
-		e.throttle.limiter.Close()
-	}
 }
 
 // makeGroups makes batch's groups, and gives batch the lowest priorities before any process is in it. It leaves the
@@ -157,8 +150,8 @@ func (e *enforcer) Enforce(l host.Limits) error {
 	case l.Firm:
 		priority = cgroup.Lowest
 	}
-	cpuErr := e.throttle.holdCPU(min(e.gauge.capacity.CPU, max(l.CPU, rushed*grant.Core)), priority, e.reflex)
-	memoryErr := e.throttle.holdMemory(l.Memory, e.gauge.last.batch.Used, claim, dying)
+	cpuErr := e.throttle.hold(min(e.gauge.capacity.CPU, max(l.CPU, rushed*grant.Core)), priority)
+	memoryErr := e.memory.hold(l.Memory, e.gauge.last.batch.Used, claim, dying)
 	if claim == 0 {
 		l.WakeAt = 0 // There is nothing to take back.
 	}

@@ -4,7 +4,6 @@ package linux
 
 import (
 	"math"
-	"sync"
 	"time"
 
 	"sublet.example/sublet/grant"
@@ -16,87 +15,84 @@ import (
 const (
 	// reflexEvery is how often a reflex looks. It judges the last two such spans together.
 	reflexEvery = 20 * time.Millisecond
-	// reflexLuck, times the root of the machine's cores, is how far into batch's the services may go under a firm hold.
-	reflexLuck = 0.25
+	// These, times the root of the machine's cores, are how far into batch's cores the services are at each reach.
+	nearLine, farLine = 0.12, 0.45
+	// stopped is the least limit that keeps the quota's short period.
+	stopped = grant.Core / 20
 )
 
-// reflex sets batch's priority during a firm hold. Between steps it gives batch idle priority for as long as the services
-// reach into its cores. Under the hold they would pile up on their own, and the queue of one such step takes half a
-// second to clear.
+// reach is how far the services are into the cores of a firm hold.
+type reach uint8
+
+const (
+	none reach = iota
+	// near may be the luck of arrivals, or all that services can get while they are piled up on their own cores.
+	// Idle priority tells which, and costs little.
+	near
+	// far is a jump in load. Threads with a queue to clear never sleep, and the kernel soon spreads them only to empty cores.
+	far
+)
+
+// reflex watches a firm hold between steps. After a jump in load, the queue of one whole step would take half a second to clear.
 type reflex struct {
-	mu      sync.Mutex
-	gauge   *gauge // The reflex's own, as is the limiter. Nil if they could not be opened.
-	limiter *cgroup.Limiter
-	line    float64   // In cores. Zero while there is no firm hold.
-	heldAt  mono.Time // The last step that asked for one.
-	looks   [2]totals
-	crossed bool
-	timer   *time.Timer
+	gauge  *gauge    // Its own, from the first hold on.
+	left   float64   // The cores that the hold leaves to the services.
+	heldAt mono.Time // The last step that asked for a hold. Zero while there is none.
+	looks  [2]totals
+	reach  reach
 }
 
-func newReflex() *reflex {
-	x := &reflex{}
-	x.timer = time.AfterFunc(time.Hour, x.look)
-	return x
+// arm begins or renews the watch.
+func (x *reflex) arm(s Scope, limit grant.MilliCPU) (err error) {
+	if x.gauge == nil {
+		if x.gauge, err = openBatchGauge(s); err != nil {
+			return err
+		}
+	}
+	x.left, x.heldAt = (x.gauge.capacity.CPU - limit).Cores(), mono.Now()
+	return nil
 }
 
-// use swaps the gauge and the limiter, and closes the last.
-func (x *reflex) use(g *gauge, l *cgroup.Limiter) {
-	x.mu.Lock()
-	defer x.mu.Unlock()
+func (x *reflex) armed() bool { return x.heldAt != 0 }
+
+func (x *reflex) disarm() { *x = reflex{gauge: x.gauge} }
+
+func (x *reflex) close() {
 	if x.gauge != nil {
 		x.gauge.close()
-		x.limiter.Close()
 	}
-	x.gauge, x.limiter, x.line = g, l, 0
+	*x = reflex{}
 }
 
-// hold begins or renews a firm hold, under a quota that is in force.
-func (x *reflex) hold(quota grant.MilliCPU) error {
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	if x.gauge == nil {
-		return nil
+// allows returns what batch may have of a firm hold.
+func (x *reflex) allows(limit grant.MilliCPU) (grant.MilliCPU, cgroup.Priority) {
+	switch x.reach {
+	case none:
+		return limit, cgroup.Lowest
+	case near:
+		return limit, cgroup.Idle
+	default:
+		return min(limit, stopped), cgroup.Idle
 	}
-	if x.line == 0 {
-		x.looks, x.crossed = [2]totals{}, false
-		x.timer.Reset(reflexEvery)
-	}
-	cores := x.gauge.capacity.CPU.Cores()
-	x.line, x.heldAt = max(0, cores-quota.Cores())+reflexLuck*math.Sqrt(cores), mono.Now()
-	return x.applyLocked()
 }
 
-// release ends a hold. The priority is then the caller's to set.
-func (x *reflex) release() {
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	x.line = 0
-}
-
-func (x *reflex) applyLocked() error {
-	priority := cgroup.Lowest
-	if x.crossed {
-		priority = cgroup.Idle
-	}
-	_, err := x.limiter.KeepPriority(priority)
-	return err
-}
-
-func (x *reflex) look() {
-	x.mu.Lock()
-	defer x.mu.Unlock()
+// look measures the reach, and reports whether the watch goes on.
+func (x *reflex) look() bool {
 	t, before := totals{at: mono.Now()}, x.looks[0]
 	// After an error the next step finds out why. With no step, the keeper is about to take over.
-	if x.line == 0 || t.at.Sub(x.heldAt) >= keeper.Patience || x.gauge.readUse(&t) != nil {
-		x.line = 0
-		return
+	if !x.armed() || t.at.Sub(x.heldAt) >= keeper.Patience || x.gauge.readUse(&t) != nil {
+		x.disarm()
+		return false
 	}
 	x.looks = [2]totals{x.looks[1], t}
-	used := t.nodeCPU - t.batchCPU - (before.nodeCPU - before.batchCPU)
-	if crossed := before.at != 0 && float64(used) > x.line*float64(t.at.Sub(before.at)); crossed != x.crossed {
-		x.crossed = crossed
-		_ = x.applyLocked()
+	used := float64(t.nodeCPU-t.batchCPU-(before.nodeCPU-before.batchCPU)) / float64(t.at.Sub(before.at))
+	switch into := (used - x.left) / math.Sqrt(x.gauge.capacity.CPU.Cores()); {
+	case before.at == 0 || into <= nearLine:
+		x.reach = none
+	case into <= farLine:
+		x.reach = near
+	default:
+		x.reach = far
 	}
-	x.timer.Reset(reflexEvery)
+	return true
 }

@@ -70,6 +70,8 @@ type Sample struct {
 	BatchMemory  grant.Bytes // Dying containers included.
 	// MemoryFloor is the free memory below which the service scheduler evicts its own work. Reserves lie above it.
 	MemoryFloor grant.Bytes
+	// Preempts says that services can take batch's cores within a step, as on a kernel. A simulated machine fixes the shares.
+	Preempts bool
 	// Closed, if set, is why the node must take no new work and give up what it has, such as a full disk.
 	Closed string
 	// SwitchedOff reports the node's local off switch.

@@ -1,7 +1,6 @@
 package lending
 
 import (
-	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -63,44 +62,38 @@ func TestAFirmHoldThatHurtsIsTriedLessAndLess(t *testing.T) {
 
 func TestNerveIsEarnedByTrialsAndLostByHarm(t *testing.T) {
 	var n nerve
-	run := func(seconds int, used, strain float64) {
-		for step := range 10 * seconds {
-			r := reading{span: 0.1, capacity: 8, used: 3.6, batch: 3.6, strain: strain, slowest: 0.1}
-			if step%20 == 0 {
-				r.used, r.batch = used, min(r.batch, r.capacity-used)
-			}
-			n.learn(&r, 3.6, false)
+	run := func(seconds int, tried bool, strain float64) {
+		for range 10 * seconds {
+			n.learn(&reading{span: 0.1, capacity: 8, used: 3.6, batch: 3.6, strain: strain, slowest: 0.1, preempts: true}, tried, false)
 		}
 	}
-	if run(60, 4.3, 0.2); n.share != 0 {
-		t.Errorf("services that never needed batch's cores earned %.2f", n.share)
+	if run(60, false, 0.2); n.share != 0 {
+		t.Errorf("batch that kept away from its limit earned %.2f", n.share)
 	}
-	if run(60, 5.1, 0.6); n.share != 0 {
+	if run(60, true, 0.6); n.share != 0 {
 		t.Errorf("trials under strain earned %.2f", n.share)
 	}
-	if run(10, 5.1, 0.2); n.share != mostNerve {
+	if run(10, true, 0.2); n.share != mostNerve {
 		t.Errorf("calm trials earned %.2f", n.share)
 	}
-	run(3, 5.1, 0.9)
-	if run(30, 5.1, 0.2); n.share > mostNerve/4 {
+	run(3, true, 0.9)
+	if run(30, true, 0.2); n.share > mostNerve/4 {
 		t.Errorf("half a minute after harm it is back at %.2f", n.share)
 	}
 }
 
-func TestNerveIsEarnedSoonWhereBatchGivesWay(t *testing.T) {
-	for name, c := range map[string]struct{ scatter, gives, want float64 }{
-		"it gives way": {0.35, 0.4, mostNerve}, "it keeps its cores": {0.35, 0, 0}, "the load hardly moves": {0.05, 0.4, 0},
-	} {
-		var n nerve
-		random := rand.New(rand.NewPCG(1, 2))
-		for range 60 {
-			more := c.scatter * min(2, random.NormFloat64())
-			batch := 3.5 - c.gives*more + c.scatter/4*random.NormFloat64()
-			n.learn(&reading{span: 0.1, capacity: 8, used: 3.6 + more, batch: batch, strain: 0.2, slowest: 0.1}, 3.5, false)
-		}
-		if n.share != c.want {
-			t.Errorf("%s: 6 s earned %.2f, want %.2f", name, n.share, c.want)
-		}
+func TestHighPressureUnderAFirmHoldStopsBatchForOneStep(t *testing.T) {
+	n := crowdedNode()
+	n.Use.CPU, n.IdleSpeed = 24*grant.Core, 0.2
+	if n.run(5 * time.Second); !n.Limits.Firm {
+		t.Fatalf("limits %+v", n.Limits)
+	}
+	n.Service.Stalled += host.Step / 2
+	if n.run(host.Step); n.Limits.CPU != 0 {
+		t.Errorf("after a step of high pressure the limits are %+v", n.Limits)
+	}
+	if n.run(host.Step); n.Limits.CPU < 5*grant.Core {
+		t.Errorf("a calm step later they are %+v", n.Limits)
 	}
 }
 

@@ -61,7 +61,7 @@ func (l *limiter) next(r *reading, d *estimate, b batch) (limit, available float
 	if l.upset = max(0, l.upset-r.span); d.surprise > jumpAlarm || b.victims {
 		l.upset = upsetFor
 	}
-	l.nerve.learn(r, min(l.firmCores, held), l.upset > 0)
+	l.nerve.learn(r, l.limit > 0 && l.limit < held && r.batch > triedShare*l.limit, l.upset > 0)
 	had := r.batch
 	if l.nerve.share > 0 { // More is an exit's teardown, or a lull.
 		had = min(had, l.limit)
@@ -113,8 +113,9 @@ func (l *limiter) react(r *reading, d *estimate, had, tail float64, wasFirm bool
 		c.firm = wasFirm
 		return c.spare(min(had, c.room())) < tail
 	}
-	distressed := (r.pressure-l.ownPressure > jamPressure || r.strain > 1) && r.used > 0.7*r.capacity
-	startled := d.surprise > startling && tight(d.asRead())
+	hot, jammed := r.used > 0.7*r.capacity, l.pressure(r) > jamPressure
+	distressed := hot && (r.strain > 1 || jammed && !wasFirm)
+	startled := d.surprise > startling && tight(d.asRead()) || hot && jammed
 	switch {
 	case r.batch <= 0:
 	case distressed || tight(d.last()):
@@ -127,6 +128,15 @@ func (l *limiter) react(r *reading, d *estimate, had, tail float64, wasFirm bool
 	}
 }
 
+// pressure is the services' beyond their own, as it would be beside idle priority. A firm hold shows more for the same
+// latency: 20 to 33% beside a p99 of a third of the target.
+func (l *limiter) pressure(r *reading) float64 {
+	if l.firmCores > 0 {
+		return (r.pressure - l.ownPressure) * 2 / 3
+	}
+	return r.pressure - l.ownPressure
+}
+
 // heed adds caution while a service shows distress beside batch, and lets it fade after.
 func (l *limiter) heed(r *reading) {
 	if r.batch <= r.capacity/200 {
@@ -134,11 +144,7 @@ func (l *limiter) heed(r *reading) {
 	} else if r.pressure < l.ownPressure {
 		ease(&l.ownPressure, r.pressure, r.span, 10)
 	}
-	pressure := r.pressure - l.ownPressure
-	if l.firmCores > 0 { // It shows more for the same latency: 20 to 33% beside a p99 of a third of the target.
-		pressure *= 2.0 / 3
-	}
-	alarmed := r.strain > alarmStrain || r.slowest == 0 && pressure > alarmPressure
+	alarmed := r.strain > alarmStrain || r.slowest == 0 && l.pressure(r) > alarmPressure
 	if alarmed && r.batch > r.capacity/200 {
 		l.caution = min(r.capacity, l.caution+0.3*r.span*(1+l.caution))
 	} else {

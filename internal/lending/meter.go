@@ -30,6 +30,7 @@ type reading struct {
 	pressure      float64 // The worst share of time that a service waited for a core.
 	strain        float64 // The worst latency as a share of its target. Zero without a probe.
 	slowest       float64 // The worst unloaded latency as a share of its target. Zero without a probe.
+	preempts      bool    // See [host.Sample].
 	grower        string  // The service furthest above its usual use. Only a kill's detail reads it.
 }
 
@@ -64,7 +65,7 @@ func (m *meter) read(s *host.Sample) (*reading, bool) {
 	span := elapsed.Seconds()
 	rate := func(now, before time.Duration) float64 { return float64(max(0, now-before)) / float64(elapsed) }
 	r := reading{span: span, capacity: s.Capacity.CPU.Cores(), used: rate(s.OtherCPU, m.other), batch: rate(s.BatchCPU, m.batch)}
-	r.batchPressure, m.batchStalled = rate(s.BatchStalled, m.batchStalled), s.BatchStalled
+	r.batchPressure, r.preempts, m.batchStalled = rate(s.BatchStalled, m.batchStalled), s.Preempts, s.BatchStalled
 	grown, queue := math.Inf(-1), sharedQueue{slack: math.Inf(1)}
 	for i := range s.Services {
 		v, k := &s.Services[i], &m.replicas[i]

@@ -22,6 +22,7 @@ type Host struct {
 	SampleErr   error
 	EnforceErr  error
 	SwitchedOff bool
+	Preempts    bool
 	Closed      string
 	// IdleSpeed, if set, is the most of its request that a container gets at idle priority, as when it has few threads.
 	IdleSpeed float64
@@ -115,7 +116,7 @@ func (h *Host) Sample(s *host.Sample) error {
 	*s = host.Sample{
 		At: h.Now, Unix: int64(h.Now) / int64(time.Second), Capacity: h.Capacity, Services: append(s.Services[:0], h.Service),
 		BatchCPU: h.batchCPU, BatchStalled: h.stalled, BatchMemory: h.Held(host.Gone).Memory,
-		SwitchedOff: h.SwitchedOff, Closed: h.Closed,
+		SwitchedOff: h.SwitchedOff, Closed: h.Closed, Preempts: h.Preempts,
 	}
 	return h.SampleErr
 }

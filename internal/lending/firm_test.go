@@ -82,6 +82,21 @@ func TestNerveIsEarnedByTrialsAndLostByHarm(t *testing.T) {
 	}
 }
 
+func TestTheMarginShrinksOnlyWithAProbeAndWhereServicesPreemptBatch(t *testing.T) {
+	reserve := func(preempts bool, probe time.Duration) grant.MilliCPU {
+		n := warmNode()
+		n.Preempts, n.Service.P99, n.Service.P99Target = preempts, probe, probeTarget
+		n.fill(4)
+		n.Use.CPU = 29500
+		n.run(8 * time.Second)
+		return n.d.Usage.Reserve.CPU
+	}
+	const calm = probeTarget / 8
+	if whole, blind, shrunk := reserve(false, calm), reserve(true, 0), reserve(true, calm); shrunk > whole/2 || blind < whole || shrunk <= 0 {
+		t.Errorf("the reserve is %v, %v without preemption, and %v without a probe", shrunk, whole, blind)
+	}
+}
+
 func TestHighPressureUnderAFirmHoldStopsBatchForOneStep(t *testing.T) {
 	n := crowdedNode()
 	n.Use.CPU, n.IdleSpeed = 24*grant.Core, 0.2

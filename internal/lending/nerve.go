@@ -25,7 +25,7 @@ func (n *nerve) learn(r *reading, tried, upset bool) {
 	ease(&n.batch, r.batch, r.span, 1)
 	n.barred, n.counted = max(0, n.barred-mostNerve*r.span/forgetFor), max(0, n.counted-r.span)
 	switch {
-	case r.slowest == 0:
+	case r.slowest == 0 || !r.preempts:
 		*n = nerve{}
 	case r.strain > tenseStrain && n.share > 0 && n.counted == 0 && !upset && usual > r.capacity/200:
 		n.share /= 2

@@ -47,28 +47,35 @@ type Logs struct {
 	Dropped int64 // Bytes that were skipped, because the node's bound on logs had dropped them.
 }
 
-// Copy writes the output so far to w or, with follow, all of it until the container ends.
+// The pause between two reads that bring nothing doubles, so that many followers cost a broker little.
+const firstPoll, lastPoll = 100 * time.Millisecond, time.Second
+
+// Copy writes the output so far to w or, with follow, all of it until the container ends. It waits out a rate limit.
 // After an error, another Copy goes on from the same byte.
 func (l *Logs) Copy(ctx context.Context, w io.Writer, follow bool) error {
-	const poll = 100 * time.Millisecond
-	for {
+	for poll := firstPoll; ; {
 		request := &pb.ReadLogsRequest{Id: string(l.ID), Offset: l.Offset}
 		chunk, err := Call(ctx, l.Brokers, subletv1connect.SchedulerServiceClient.ReadLogs, request)
-		if err != nil {
-			return fmt.Errorf("read the output of %s: %w", l.ID, err)
-		}
-		if _, err := w.Write(chunk.GetData()); err != nil {
-			return err
-		}
-		l.Dropped += max(0, chunk.GetOffset()-l.Offset)
-		l.Offset = max(l.Offset, chunk.GetNextOffset())
-		switch {
-		case chunk.GetDone(), len(chunk.GetData()) == 0 && !follow:
-			return nil
-		case len(chunk.GetData()) == 0:
-			if err := mono.Sleep(ctx, poll); err != nil {
+		if err == nil {
+			if _, err := w.Write(chunk.GetData()); err != nil {
 				return err
 			}
+			l.Dropped += max(0, chunk.GetOffset()-l.Offset)
+			l.Offset = max(l.Offset, chunk.GetNextOffset())
 		}
+		switch {
+		case connect.CodeOf(err) == connect.CodeResourceExhausted:
+		case err != nil:
+			return fmt.Errorf("read the output of %s: %w", l.ID, err)
+		case chunk.GetDone(), len(chunk.GetData()) == 0 && !follow:
+			return nil
+		case len(chunk.GetData()) > 0:
+			poll = firstPoll
+			continue
+		}
+		if err := mono.Sleep(ctx, poll); err != nil {
+			return err
+		}
+		poll = min(2*poll, lastPoll)
 	}
 }

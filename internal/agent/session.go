@@ -19,7 +19,7 @@ var (
 	errHungUp  = errors.New("the broker went silent, or answered with an old epoch")
 	errMoved   = errors.New("moved to another broker")
 	errNoLogs  = errors.New("this node keeps no output")
-	errLogBusy = errors.New("too many reads of this node's output at once; try again")
+	errLogBusy = errors.New(link.LogsBusy)
 )
 
 // session is one connection. Its context's cause is why it ended.

@@ -175,3 +175,6 @@ type LogChunk struct {
 	Done   bool // The container has ended, and there is nothing after Data.
 	Error  string
 }
+
+// LogsBusy is the one Error of a LogChunk that passes. Brokers know it by its text, so that must not change.
+const LogsBusy = "too many reads of this node's output at once; try again"

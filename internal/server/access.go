@@ -93,6 +93,10 @@ type allowance struct {
 	nodeScans, recordScans *semaphore.Weighted
 }
 
+// outputReaders is the allowance of operators' reads of output. Each `sublet run` polls for it, and a few dozen of
+// those would leave no call for the operator on duty.
+const outputReaders pki.Role = "operator, for output"
+
 func newAllowances() map[pki.Role]allowance {
 	allow := func(calls, perSecond, watchers int) allowance {
 		return allowance{
@@ -105,6 +109,7 @@ func newAllowances() map[pki.Role]allowance {
 		pki.Broker:    allow(256, 500, broker.MaxWatchers/8),
 		pki.Operator:  allow(256, 500, broker.MaxWatchers/8),
 		pki.Viewer:    allow(256, 200, broker.MaxWatchers/4),
+		outputReaders: allow(256, 2000, 0),
 	}
 }
 
@@ -159,12 +164,16 @@ func (s *server) guard(next http.Handler) http.Handler {
 		if !isCall {
 			rule.roles, rule.body = onlookers, smallBody // A page.
 		}
-		if err := s.admitCall(who, rule, r.URL.Path); err != nil {
+		payer := who.charged
+		if payer == pki.Operator && r.URL.Path == rpc.SchedulerServiceReadLogsProcedure {
+			payer = outputReaders
+		}
+		if err := s.admitCall(who, payer, rule, r.URL.Path); err != nil {
 			s.metrics.turnedAway.WithLabelValues(connect.CodeOf(err).String()).Inc()
 			_ = errs.Write(w, r, err)
 			return
 		}
-		defer s.allowances[who.charged].calls.Release(1)
+		defer s.allowances[payer].calls.Release(1)
 		who.reply = http.NewResponseController(w)
 		if rule.body != streamBody {
 			r.Body = http.MaxBytesReader(w, r.Body, rule.body)
@@ -179,15 +188,15 @@ func (s *server) guard(next http.Handler) http.Handler {
 	})
 }
 
-// admitCall takes one of the allowance's calls, unless it returns an error.
-func (s *server) admitCall(who caller, rule rule, path string) error {
-	switch a := s.allowances[who.charged]; {
+// admitCall takes one of the payer's calls, unless it returns an error.
+func (s *server) admitCall(who caller, payer pki.Role, rule rule, path string) error {
+	switch a := s.allowances[payer]; {
 	case !slices.Contains(rule.roles, who.Role):
 		return connect.NewError(connect.CodePermissionDenied, fmt.Errorf("%v may not make this call", who.Identity))
 	case !s.isInformed() && path != rpc.OperatorServiceGetStatusProcedure:
 		return apiError(broker.ErrUnavailable) // The certificate may be revoked, and this broker not know.
 	case !a.rate.Allow() || !a.calls.TryAcquire(1):
-		return connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("too many calls from the role %s", who.charged))
+		return connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("too many calls from the role %s", payer))
 	}
 	return nil
 }

@@ -4,8 +4,10 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -208,6 +210,25 @@ func TestSecretsReachOnlyTheNode(t *testing.T) {
 			t.Errorf("the secret is in %s", where)
 		}
 	}
+}
+
+func TestReadersOfOutputCannotCrowdOutAnOperator(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { // Time stands still, so no allowance refills.
+		s := &server{allowances: newAllowances(), metrics: newInstruments(), informed: make(chan struct{})}
+		close(s.informed)
+		guard := s.guard(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+		ctx := context.WithValue(t.Context(), callerKey{}, caller{Identity: pki.Identity{Role: pki.Operator}, charged: pki.Operator})
+		call := func(path string) int {
+			reply := httptest.NewRecorder()
+			guard.ServeHTTP(reply, httptest.NewRequestWithContext(ctx, http.MethodPost, path, nil))
+			return reply.Code
+		}
+		for range 10_000 {
+			call(rpc.SchedulerServiceReadLogsProcedure)
+		}
+		equal(t, "one more read", call(rpc.SchedulerServiceReadLogsProcedure), http.StatusTooManyRequests)
+		equal(t, "the stop switch", call(rpc.OperatorServiceSetStopProcedure), http.StatusOK)
+	})
 }
 
 func TestViewersCannotCrowdOutTheScheduler(t *testing.T) {

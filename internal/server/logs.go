@@ -48,6 +48,8 @@ func (s schedulerAPI) ReadLogs(ctx context.Context, r *pb.ReadLogsRequest) (*pb.
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("node %s did not answer: %w", record.Node, err)
+	case chunk.Error == link.LogsBusy:
+		return nil, connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("node %s: %s", record.Node, chunk.Error))
 	case chunk.Error != "" && record.State == container.Ended:
 		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("node %s: %q", record.Node, container.Clip(chunk.Error)))
 	case chunk.Error != "":
@@ -76,8 +78,8 @@ func (s *server) forwardLogs(ctx context.Context, node string, r *pb.ReadLogsReq
 	if err != nil && ctx.Err() != nil {
 		return nil, fmt.Errorf("broker %s, which had node %s, did not answer", owners[0].Name, node)
 	}
-	if passed, ok := errors.AsType[*connect.Error](err); ok && passed.Code() == connect.CodeNotFound {
-		return nil, connect.NewError(connect.CodeNotFound, errors.New(passed.Message()))
+	if passed, ok := errors.AsType[*connect.Error](err); ok && (passed.Code() == connect.CodeNotFound || passed.Code() == connect.CodeResourceExhausted) {
+		return nil, connect.NewError(passed.Code(), errors.New(passed.Message()))
 	}
 	return response, err
 }

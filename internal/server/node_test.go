@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"slices"
@@ -101,6 +102,9 @@ func (n *node) Forget(id container.ID) {
 }
 
 func (n *node) ReadLog(id container.ID, offset int64) (link.LogChunk, error) {
+	if id == "busy" {
+		return link.LogChunk{}, errors.New(link.LogsBusy)
+	}
 	return link.LogChunk{Offset: offset, Data: []byte("output of " + id)[offset:]}, nil
 }
 

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"sublet.example/sublet/api/apipb"
+	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/member"
 	"sublet.example/sublet/internal/pki"
 	pb "sublet.example/sublet/proto/sublet/v1"
@@ -163,6 +164,20 @@ func TestEditsThatRaceAreAllKept(t *testing.T) {
 	equal(t, "cordons", strings.Count(must(operators[0].GetPolicy(t.Context(), &pb.GetPolicyRequest{})).GetPolicy().GetSource(), "racer"), 8)
 }
 
+func TestABusyNodeIsNotTakenForOneThatHasLostTheOutput(t *testing.T) {
+	c := newCluster(t, 2)
+	n, s := c.addNodes(1, nil, c.brokers[0])[0], c.schedule(c.brokers[0])
+	equal(t, "outcome", s.allocate(on(s.grants(1)[0], "busy"))[0].GetOutcome(), acknowledged)
+	n.do(func() { n.Kill("busy", container.End{Reason: container.Exited}) })
+	c.eventually("it has ended", func() bool {
+		return must(s.GetContainer(t.Context(), &pb.GetContainerRequest{Id: "busy"})).GetContainer().GetState() == pb.State_STATE_ENDED
+	})
+	for _, b := range c.brokers {
+		_, err := c.as(b, pki.Operator).ReadLogs(t.Context(), &pb.ReadLogsRequest{Id: "busy"})
+		equal(t, "through "+b.Name, connect.CodeOf(err), connect.CodeResourceExhausted)
+	}
+}
+
 func TestAReadOfLogsEndsWhenTheNodeLeavesABrokerThatDoesNotAnswer(t *testing.T) {
 	c := newCluster(t, 1)
 	owner := c.addBroker(func(*Options) {})
@@ -222,7 +237,10 @@ func TestNodesThatLostTheirLinkAreCountedAndListed(t *testing.T) {
 
 func TestAPageIsFullWhenOneBrokerHasMoreThanItsShare(t *testing.T) {
 	const size, crowded = 3 * leastShare, 3*leastShare + 5
-	c := newCluster(t, 3)
+	c := newCluster(t, 1)
+	for _, most := range []int{1, 2} { // With room they would be sent nodes, and one that is moving is in no list.
+		c.addBroker(func(o *Options) { o.MaxLinks = most })
+	}
 	all := apipb.Each(append(c.addNodes(crowded, nil, c.brokers[0]), c.addNodes(2, nil, c.brokers[2])...), func(n *node) string { return n.name })
 	c.schedule(c.brokers[0]).grants(len(all))
 	viewer := c.as(c.brokers[1], pki.Viewer)

@@ -65,14 +65,14 @@ func (o *cpuOffer) step(now mono.Time, r *reading, d *estimate, filled float64) 
 func (o *cpuOffer) eachSecond(now mono.Time, m *second, b batch, h *habits, dipping bool) {
 	step := grain(m.capacity / 32)
 	want := max(o.level-rampAhead*h.ramp.rate, min(o.level, 2*step))
-	hole := holeShare * max(0, b.size.cpu-step)
+	hole := holeShare * max(0, b.size.cpu-step+kHole)
 	if b.held.cpu == 0 {
 		hole = usualHole * m.available
 	}
 	o.hole = max(o.hole, hole)
 	ceiling := min(max(h.availableNow, m.available)+step/2+o.hole, h.cpuCeiling(now, m.capacity, b), o.affordable(m))
-	if dipping {
-		ceiling = min(ceiling, m.available+step/4)
+	if dipping && kDip > 0 {
+		ceiling = min(ceiling, m.available+step/4*kDip)
 	}
 	o.heldBack = ceiling < want-step
 	next, band := o.offer, 0.8*step+o.scatter/2

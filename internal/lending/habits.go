@@ -2,6 +2,7 @@ package lending
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"sublet.example/sublet/container"
@@ -13,9 +14,7 @@ const (
 	// habitLives is how far back a repeated peak counts, in lives of a container.
 	habitLives = 12
 	// stretchPeak is the most that containers are slowed through a recurring dip, just inside the promised third.
-	stretchPeak = 2.8
 	// drainWidths is the margin for containers that end later than expected, in standard deviations.
-	drainWidths = 1.4
 )
 
 // habits is what the node's last minutes and hour say about its next ones: the peaks that keep returning, and a ramp.
@@ -23,6 +22,7 @@ type habits struct {
 	available    minute  // The cores that batch could have had.
 	availableNow float64 // The same, over the last seconds.
 	ramp         ramp
+	pace         float64
 	life         float64 // The mean age of running containers, in seconds.
 	// held and exited are recent core-seconds of batch, and the cores of the containers that ended by themselves.
 	held, exited float64
@@ -31,20 +31,29 @@ type habits struct {
 	memoryPeaks  swings
 }
 
-func (h *habits) add(s *host.Sample, m *second, memory float64, b batch) {
+func (h *habits) add(s *host.Sample, m *second, memory, now float64, b batch) {
 	if !h.available.begun {
 		h.availableNow = m.available
 	}
 	h.available.add(m.available, m.available)
 	ease(&h.availableNow, m.available, 1, 8)
 	h.availableNow = min(h.availableNow, m.available+m.capacity/16)
+	if kRise > 0 {
+		h.availableNow = max(h.availableNow, now-m.capacity/16)
+	}
 	h.ramp.add(m.demand, m.capacity)
 	if b.age > 0 {
 		const keep = 1 - 1.0/1200
 		ease(&h.life, b.age.Seconds(), 1, 120)
 		h.held, h.exited = h.held*keep+b.held.cpu, h.exited*keep
 	}
+	h.troughs.cpu = true
 	h.troughs.add(s.At, -h.available.mean(), m.capacity/10)
+	if w := &h.troughs; kEarly > 0 && w.rising && -h.available.mean() < w.extreme.level && h.availableNow > -w.extreme.level+kEarly*m.capacity/10 && s.At.Sub(w.extreme.at) > 3*time.Second {
+		copy(w.peaks[1:], w.peaks[:])
+		w.peaks[0] = w.extreme
+		w.extreme, w.rising = peak{s.At, -h.available.mean()}, false
+	}
 	h.memoryPeaks.add(s.At, memory, s.Capacity.Memory.GiB()/64)
 }
 
@@ -60,6 +69,9 @@ func (h *habits) countExits(now mono.Time, containers []host.Container) {
 
 // lives returns so many seconds in lives of a container. Ages alone would read short on a node that kills often.
 func (h *habits) lives(seconds float64) float64 {
+	if kRate > 0 {
+		return seconds * kRate * h.exited / max(h.held, 1)
+	}
 	return seconds * min(1/max(h.life, 1), h.exited/max(h.held, 1))
 }
 
@@ -73,15 +85,15 @@ func (h *habits) cpuCeiling(now mono.Time, capacity float64, b batch) float64 {
 	if !ok {
 		return capacity
 	}
-	const lag = 40 // A minute's mean bottoms out this many seconds after the squeeze begins.
-	return drained(stretchPeak*-dip.level, b.size.cpu, h.lives(dip.calm-lag))
+	lag := kLag // A minute's mean bottoms out this many seconds after the squeeze begins.
+	return drained(stretchPeak*-dip.level, b.size.cpu, h.lives(dip.calm-lag), drainWidths)
 }
 
 // memoryRise returns how far the services' memory is below a peak that keeps returning, and the lives of a
 // container until then.
 func (h *habits) memoryRise(now mono.Time, used, capacity float64) (rise, lives float64, ok bool) {
 	top, ok := h.memoryPeaks.recurring(now, h.span(), capacity/16)
-	return top.level - used, h.lives(top.calm), ok
+	return top.level - used, h.lives(top.calm * kMLag), ok
 }
 
 type peak struct {
@@ -92,9 +104,9 @@ type peak struct {
 // swings remembers a signal's last peaks. A peak counts once the signal has risen to it and fallen from it, each by
 // more than a given height, so noise makes none.
 type swings struct {
-	peaks   [12]peak // Newest first.
-	extreme peak     // The highest point of the present rise, or the lowest of the present fall.
-	rising  bool
+	peaks       [12]peak // Newest first.
+	extreme     peak     // The highest point of the present rise, or the lowest of the present fall.
+	rising, cpu bool
 }
 
 func (w *swings) add(now mono.Time, v, height float64) {
@@ -121,8 +133,9 @@ func (w *swings) recent(now mono.Time, span time.Duration) []peak {
 
 // habit is a peak that keeps returning.
 type habit struct {
-	level float64
-	calm  float64 // The seconds until it should next begin to bite, going by the shortest recent gap.
+	regular bool
+	level   float64
+	calm    float64 // The seconds until it should next begin to bite, going by the shortest recent gap.
 }
 
 // recurring returns the highest level that two separate peaks reached within span. One peak is an event, and no
@@ -138,6 +151,7 @@ func (w *swings) recurring(now mono.Time, span time.Duration, height float64) (h
 	}
 	var newest, later mono.Time
 	gap, gaps := span, 0.0
+	var sum, longest, levels float64
 	for _, p := range peaks {
 		switch {
 		case p.level < second-height:
@@ -147,15 +161,36 @@ func (w *swings) recurring(now mono.Time, span time.Duration, height float64) (h
 		default:
 			gap, gaps = min(gap, later.Sub(p.at)), gaps+1
 		}
+		if later != 0 {
+			sum += later.Sub(p.at).Seconds()
+			longest = max(longest, later.Sub(p.at).Seconds())
+		}
+		levels += p.level
 		later = p.at
 	}
+	if gaps >= 3 && longest < 1.4*gap.Seconds() {
+		second += kLevel * (levels/(gaps+1) - second)
+		if kMean > 0 {
+			return habit{true, second, max(0, sum/gaps-now.Sub(newest).Seconds())}, true
+		}
+	}
+	if kIrr > 0 && len(peaks) >= 5 && (gaps < 3 || longest >= 1.4*gap.Seconds()) && height*kIrr > 0 {
+		var l [12]float64
+		for i, p := range peaks {
+			l[i] = p.level
+		}
+		slices.Sort(l[:len(peaks)])
+		if median := l[len(peaks)/2]; median < second-height*kIrr && w.cpu {
+			second = median
+		}
+	}
 	trust := 0.9 * gaps / (gaps + 0.5) // One gap is no rhythm yet.
-	return habit{second, max(0, trust*gap.Seconds()-now.Sub(newest).Seconds())}, true
+	return habit{false, second, max(0, trust*gap.Seconds()-now.Sub(newest).Seconds())}, true
 }
 
 // drained returns the most that batch may hold now, for containers ending by themselves to bring it down to room
 // within so many of their lives. size is one container's.
-func drained(room, size, lives float64) float64 {
+func drained(room, size, lives, drainWidths float64) float64 {
 	if lives <= 0 || room <= 0 {
 		return room
 	}

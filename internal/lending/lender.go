@@ -105,6 +105,7 @@ func (p *lender) eachStep(now mono.Time, containers []host.Container, r *reading
 	if b.victims && available < tightShare*room {
 		p.squeeze.hurtAt = now
 	}
+	p.squeeze.spells.step(r.span, available, b.held.cpu, r.capacity)
 	p.squeeze.step(now, containers, speed, r, available, d)
 	p.cpu.step(now, r, &p.estimate, min(available, b.held.cpu))
 	p.second.add(r, p.estimate.demand, available, p.cpu.offer)
@@ -129,11 +130,32 @@ func (p *lender) eachSecond(s *host.Sample, containers []host.Container, b batch
 	m := &p.second
 	used := load{m.demand, d.Usage.Services.Memory.GiB()}
 	d.Usage.Requested = p.meter.learn(s)
-	p.habits.add(s, m, used.memory, b)
-	p.squeeze.eachSecond(s.At, containers, m, b, p.habits.available.mean(), d)
+	p.habits.add(s, m, used.memory, p.squeeze.latest, b)
+	p.squeeze.eachSecond(s.At, containers, m, b, &p.habits, d)
+	p.cpu.damper.useless = p.memory.offer.GiB()-b.held.memory < b.size.memory
 	p.cpu.eachSecond(s.At, m, b, &p.habits, p.squeeze.dips.frequent(s.At))
+	p.habits.pace = p.guard.growth * lookAhead.Seconds() / float64(grant.GiB)
 	p.memory.eachSecond(s, used.memory, room.GiB(), b, &p.habits)
 	p.forecast.eachSecond(s, used, p.habits.ramp.rate, d)
+	if s.At == p.forecast.lookedAt {
+		v := min(p.habits.availableNow, p.habits.available.mean())
+		var sum, n float64
+		for _, k := range p.habits.troughs.recent(s.At, time.Hour) {
+			if sum, n = sum-k.level, n+1; kKth == 1 {
+				v = min(v, -k.level)
+			}
+		}
+		if dip, ok := p.habits.troughs.recurring(s.At, time.Hour, m.capacity/10); ok && kKth == 2 {
+			v = min(v, -dip.level)
+		}
+		if dip, ok := p.habits.troughs.recurring(s.At, time.Hour, m.capacity/10); ok && !dip.regular {
+			v *= kUnsure
+		}
+		if kKth == 3 && n > 0 {
+			v = min(v, sum/n)
+		}
+		d.Outlook.Steady = milli(max(0.1, coarse(v, d.Outlook.Steady.Cores(), grain(m.capacity/64))))
+	}
 	*m = second{}
 }
 

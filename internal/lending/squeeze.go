@@ -3,6 +3,8 @@ package lending
 import (
 	"cmp"
 	"fmt"
+	"math"
+	"sort"
 	"time"
 
 	"sublet.example/sublet/container"
@@ -31,14 +33,18 @@ const (
 
 // squeeze decides when slowing batch down is no longer enough.
 type squeeze struct {
-	odometer  odometer
-	speeds    minute  // The odometer's progress in each second.
-	counted   float64 // Its reading at the last second.
-	available float64 // The cores that batch may have, smoothed.
-	latest    float64 // The same, as of this step.
-	dips      dips
-	hurtAt    mono.Time // When a victim may last have hurt.
-	grower    string    // As in the last reading.
+	odometer          odometer
+	speeds            minute  // The odometer's progress in each second.
+	counted           float64 // Its reading at the last second.
+	available         float64 // The cores that batch may have, smoothed.
+	latest            float64 // The same, as of this step.
+	dips              dips
+	past              past
+	spells            spells
+	id                int
+	got, could, upset float64
+	hurtAt            mono.Time // When a victim may last have hurt.
+	grower            string    // As in the last reading.
 }
 
 // step counts the speed that containers were allowed, and evicts those whose minute is about to end short.
@@ -58,10 +64,35 @@ func (q *squeeze) step(now mono.Time, containers []host.Container, speed float64
 
 // eachSecond evicts early, while a few kills are enough to keep the promise for the rest. usual is the
 // cores that batch could have had over the last minute.
-func (q *squeeze) eachSecond(now mono.Time, containers []host.Container, m *second, b batch, usual float64, d *Decision) {
+func (q *squeeze) eachSecond(now mono.Time, containers []host.Container, m *second, b batch, h *habits, d *Decision) {
+	usual := h.available.mean()
+	jumped := q.upset > 0
+	if Foresee == 1 {
+		if q.id == 0 {
+			Seen = append(Seen, nil)
+			q.id = len(Seen)
+		}
+		Seen[q.id-1] = append(Seen[q.id-1], seenAt{now, float32(m.available)})
+	} else if Foresee == 2 && q.id == 0 {
+		ids++
+		q.id = ids
+	}
+	if math.Abs(q.latest-m.available) > m.capacity/32 {
+		q.past.add(q.latest)
+		jumped = true
+	} else {
+		q.past.add(m.available)
+	}
+	if n := len(q.past.cores); n > 1 && math.Abs(float64(q.past.cores[n-1]-q.past.cores[n-2])) > m.capacity/16 {
+		jumped = true
+	}
 	speed := min(1, (q.odometer.reading-q.counted)/m.span)
 	q.counted = q.odometer.reading
 	q.speeds.add(speed, 1)
+	if m.available < b.held.cpu && b.dying == 0 {
+		ease(&q.got, min(1, speed*b.held.cpu/max(m.available, 0.01)), 1, 30)
+		ease(&q.could, 1, 1, 30)
+	}
 	q.dips.add(now, speed, m.available, b.held.cpu)
 	// Hope for the best of the recent readings, and plan for the worst, unless the dip is ending.
 	hope, plan := max(q.available, m.available, q.latest), min(q.available, m.available)
@@ -89,6 +120,30 @@ func (q *squeeze) eachSecond(now mono.Time, containers []host.Container, m *seco
 		d.evict(&containers[i], container.ReclaimedCPU, readings(), 0)
 	}
 	if hope >= b.held.cpu || speed > 0.6 && q.speeds.mean() > 0.8 {
+		return
+	}
+	if kNew > 0 && Foresee != 1 {
+		c := crunch2{speeds: &q.speeds, containers: containers, size: d.live, oldest: now.Sub(containers[0].Started), rate: kExit * h.exited / max(h.held, 1), eff: 1 - kEff*(1-(q.got+0.2)/(q.could+0.2))}
+		if jumped && kJump > 0 && Foresee == 0 || min(m.available, q.available) > 0.4*b.held.cpu && q.speeds.mean() > 0.45 {
+			return
+		}
+		if Foresee == 2 {
+			x := Seen[q.id-1]
+			i := sort.Search(len(x), func(i int) bool { return x[i].at > now.Add(time.Second/2) })
+			f := future{weight: 1}
+			for t := range horizon {
+				f.cores[t] = float64(x[min(i+t, len(x)-1)].v)
+			}
+			c.futures = []future{f}
+		} else {
+			c.futures = q.past.futures(m.capacity, q.latest, h.ramp.rate > 0)
+			if kNew == 2 {
+				c.futures = q.spells.futures(c.futures)
+			}
+		}
+		for _, i := range paced(containers, c.victims(), cores, d) {
+			d.evict(&containers[i], container.ReclaimedCPU, readings(), cpuNotice)
+		}
 		return
 	}
 	c := crunch{speeds: &q.speeds, containers: containers, size: d.live, oldest: now.Sub(containers[0].Started), cores: plan}

@@ -14,6 +14,7 @@
 package placement
 
 import (
+	"math"
 	"runtime"
 	"slices"
 	"time"
@@ -31,7 +32,12 @@ type Room struct {
 
 type node struct {
 	Room
-	index int
+	index      int
+	usual      grant.Resources
+	weight     float64
+	last       *lane
+	lost, done float64
+	endedAt    mono.Time
 
 	cell     *cell // Nil while it is not in the index: it is full or claimed.
 	position int   // In its cell, or in Placer.claimed.
@@ -57,6 +63,7 @@ type Placer[T any] struct {
 	steady   steadiness
 	nextTend mono.Time
 	tended   int
+	loss     float64
 }
 
 // New returns a Placer with no nodes and no tasks.
@@ -107,6 +114,17 @@ func (p *Placer[T]) Prefetch(index int) {
 	}
 }
 
+func (p *Placer[T]) Ended(now mono.Time, index int, work float64, killed bool) {
+	n := p.nodes[index]
+	p.loss -= n.loss()
+	defer func() { p.loss += n.loss() }()
+	keep := math.Exp(-now.Sub(n.endedAt).Seconds() / kForget)
+	n.lost, n.done, n.endedAt = n.lost*keep, n.done*keep+work, now
+	if killed {
+		n.lost += work
+	}
+}
+
 // SetNode gives a node's room. Nodes are numbered densely from zero.
 func (p *Placer[T]) SetNode(now mono.Time, index int, room Room) {
 	for len(p.nodes) <= index {
@@ -146,6 +164,10 @@ func (p *Placer[T]) Next(now mono.Time) (task T, node int, ok bool) {
 		if n.claim == l {
 			p.unclaim(n)
 		}
+		w := max(1, l.runTime.expected().Seconds())
+		n.weight = n.weight*0.85 + w
+		n.usual = n.usual.Add(l.Request.Sub(n.usual).Scale(w / n.weight))
+		n.last = l
 		t := l.head
 		p.Remove(t)
 		n.Free, n.exempt = n.Free.Sub(l.Request), false

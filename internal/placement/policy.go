@@ -12,7 +12,6 @@ const (
 	choices = 4
 	// A task is overdue once it is passed by one that came passedLines lengths of the line after it, or passedShare of
 	// all tasks so far if that is less, plus minPassed.
-	passedLines = 2.0
 	passedShare = 0.1
 	minPassed   = 8
 	// urgency is how fast claims on steady nodes stop being choosy, as a lane falls further behind than that.
@@ -93,7 +92,7 @@ func (p *Placer[T]) owed(n *node, next *lane) *lane {
 		return nil
 	}
 	lean := p.lean(n)
-	slack := minPassed + min(passedLines*float64(p.line.tasks), passedShare*float64(p.line.issued))
+	slack := minPassed + min((2-(2-passedLines)*min(1, p.loss/float64(len(p.nodes))/0.1))*float64(p.line.tasks), passedShare*float64(p.line.issued))
 	for i := range p.line.order {
 		l := p.line.order[i].lane
 		if l.Priority < next.Priority {
@@ -107,10 +106,16 @@ func (p *Placer[T]) owed(n *node, next *lane) *lane {
 		if overdue == 0 || !l.Request.Fits(n.Target) {
 			continue
 		}
+		if kUseless < 0 && l.Priority == next.Priority && n.last == l {
+			continue
+		}
+		if kUseless > 0 && l.Priority == next.Priority && !l.Request.Fits(n.Free) && copies(n.usual, l.Request) >= kUseless {
+			continue
+		}
 		// A claim leaves a node's free room idle until the task fits. So the further a node is from that, the fewer
 		// claims a lane may already have for it to be worth claiming.
-		near, choosy := min(1, copies(n.Free, l.Request)), 3.0
-		if lean <= 0 {
+		near, choosy := min(1, copies(n.Free, l.Request)), kChoosy
+		if lean <= 0 || kAll > 0 {
 			choosy /= 1 + urgency*max(0, float64(cutoff-l.head.number)/slack)
 		}
 		if float64(l.claims) < math.Pow(near, choosy)*float64(overdue) {

@@ -174,6 +174,7 @@ func (c *Core) Ready(now mono.Time, s *session.Core) {
 			return
 		}
 		t.attempts++
+		t.index = index
 		t.fresh = false
 		c.id = appendID(c.id[:0], c.queue, t.ID, c.word, t.attempts)
 		t.Container, t.Node = container.ID(c.id), node.Grant.Node
@@ -234,6 +235,9 @@ func (c *Core) Ended(now mono.Time, r *container.Record) {
 	c.markStarted(t)
 	if t.End = r.End; t.Container == "" {
 		t.Last = r.ID
+	}
+	if present && t.startedAt != 0 {
+		c.placer.Ended(now, t.index, now.Sub(t.startedAt).Seconds()*t.Spec.Request.CPU.Cores(), r.End.Reason.Disrupted())
 	}
 	if r.End.Reason.Disrupted() {
 		t.Kills++

@@ -55,6 +55,7 @@ type Task struct {
 // task is a Task that is not final.
 type task struct {
 	Task
+	index      int
 	ticket     placement.Ticket
 	startedAt  mono.Time   // Zero unless this process saw the present container start.
 	attempts   uint32      // Requests made by this process.

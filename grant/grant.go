@@ -36,7 +36,6 @@ type Cursor struct {
 // It guides placement and promises nothing.
 type Outlook struct {
 	Minute, TenMinutes, Hour Resources
-	Steady                   MilliCPU
 }
 
 // Grant is what a batch scheduler may use on one node.

@@ -154,6 +154,35 @@ cores, starts early where growth outruns them, and keeps some room free on machi
 and taken back in 2 or 3 s. Expecting less CPU still (2% of the machine idle, not 5%), or 0.8 or 0.6 of the flow, saved almost none of them, and cost `rush`
 0.003 to 0.014. With teardown as fast as the scenario format has it, the 8 variations that had broken a promise broke none.
 
+## The third pass
+
+`hover` had 0.81 with 0.024 lost, and most of that loss was on spiky nodes. Tuned on seeds 11 to 20 of `hover` (80 nodes each) and `rush` (300), and
+checked on 20 random hovering fleets and 20 random surges of other sizes, periods and mixes. A mean of ten seeds varies by about 0.001 in
+harvest and 0.0004 in rework. `EXPHASH` holds the experiments, with their knobs.
+
+| Mean of | Before: harvest, rework, kills | After |
+| --- | --- | --- |
+| `hover` | 0.809, 0.024, 2.2 | 0.835, 0.018, 2.8 |
+| `rush` | 0.886, 0.093, 52 | 0.888, 0.092, 50 |
+| Random hovering fleets | 0.875, 0.016, 3.7 | 0.891, 0.015, 5.1 |
+| Random surges | 0.805, 0.172, 51 | 0.808, 0.171, 48 |
+
+| Kept | Why |
+| --- | --- |
+| Kills are planned against several futures | One hazard for all dips can't tell a spike that is about to end from one that has outlasted its kind |
+| A regular peak is expected at its mean gap, and counted as past once the load has clearly left it | The minute's mean showed that 40 s late, and those are the best seconds in which to start |
+| Irregular peaks cap the offer at their median | Holding back for three spikes in a row cost more than they did |
+| The offer rises at once after an ebb | It had followed a mean of 8 s |
+| Short tasks go to nodes that have lost work ([placement](placement.md)) | The outlook can't tell a wave that a squeeze rides out from a spike that kills |
+| A young container that is catching up is spared | Spared through a spike, it was killed in the second after, on its way back past a third. Kills went from 3.2 to 2.7, and `slowdown` p99 on spiky nodes from 2.9 to 2.3 |
+
+| Gave nothing, in `hover` | Harvest, rework, against 0.833, 0.017 |
+| --- | --- |
+| A planner that does not expect to know the future at its second look | 0.833, 0.017; with the noise pooled too, 0.833, 0.019 |
+| A second look after 6 s, not 3; a kill's fee of 100 or 1,000 core-seconds | 0.833 to 0.834, 0.017 |
+| Holding 2.95 times a trough, not 2.8; a margin of 1.5 deviations for ends, not 2 | 0.837, 0.019; 0.839, 0.021 |
+| Giving the planner the true future, from a first run of the same seed | 0.822, 0.019 against 0.827, 0.014 on one seed. It spends all slack, and its model of teardown is not exact. So it is no bound |
+
 ## What stands in the way
 
 - **`rush`'s rework.** The nodes that kill now hold little but the smallest tasks, and a fleet of only those loses 0.078. Their batch CPU goes from 14

@@ -74,3 +74,21 @@ cured that, but starved large tasks on small nodes, where a whole run is four li
 is less, and a steady node grows less choosy about nearness as a shape falls further behind. On three such fleets the largest tasks' share went from
 0.27, 0.32 and 0.31 to 0.56, 0.51 and 0.30; in the third they fit on few nodes at all. With half a line of patience, and less choosy claims on every
 node, `rush` lost 0.007.
+
+## Nodes that lose work
+
+**Problem.** In `hover` the outlook is as low on a node with a quick wave, which never kills, as on one with spikes, which loses 0.07 of its work.
+Short tasks are 30% of the work, and went to both.
+
+**Choice.** The scheduler keeps each node's lost share of its work over three hours, and adds it to the node's risk. Where the fleet loses work, large tasks
+also claim nodes sooner, so that short ones are left for the nodes that need them. A hole beside large tasks is not claimed: the next end makes room anyway.
+The alternative, a steadiness that the node reports (`T_STEADY` in `EXPHASH`), needs a new field in every grant, and was left out.
+
+| Simulated `hover`, ten seeds of 80 nodes | Harvest over the ceiling / rework |
+| --- | --- |
+| As kept | 0.832 / 0.0174 |
+| Losses count twice | 0.830 / 0.0172 |
+| Shifts of a whole line, not 0.6 | 0.830 / 0.0170 |
+| Claims after one line, not half | 0.836 / 0.0187 |
+
+Spiky nodes and those with a slow wave compete for the short tasks: the first turn them into less rework, the second into harvest.

@@ -48,5 +48,5 @@ func (c *Core) usage() link.Usage {
 
 func (c *Core) outlook() grant.Outlook {
 	o := c.decision.Outlook
-	return grant.Outlook{Steady: o.Steady, Minute: o.Minute.Min(c.offer), TenMinutes: o.TenMinutes.Min(c.offer), Hour: o.Hour.Min(c.offer)}
+	return grant.Outlook{Minute: o.Minute.Min(c.offer), TenMinutes: o.TenMinutes.Min(c.offer), Hour: o.Hour.Min(c.offer)}
 }

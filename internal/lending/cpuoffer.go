@@ -61,18 +61,19 @@ func (o *cpuOffer) step(now mono.Time, r *reading, d *estimate, filled float64) 
 	}
 }
 
-// eachSecond makes the offer's small moves. dipping says that containers need full speed between frequent dips.
-func (o *cpuOffer) eachSecond(now mono.Time, m *second, b batch, h *habits, dipping bool) {
+// eachSecond makes the offer's small moves. dipping says that containers need full speed between frequent dips,
+// and memoryFull that no more of them fit anyway.
+func (o *cpuOffer) eachSecond(now mono.Time, m *second, b batch, h *habits, dipping, memoryFull bool) {
 	step := grain(m.capacity / 32)
 	want := max(o.level-rampAhead*h.ramp.rate, min(o.level, 2*step))
-	hole := holeShare * max(0, b.size.cpu-step+kHole)
+	hole := holeShare * max(0, b.size.cpu-step)
 	if b.held.cpu == 0 {
 		hole = usualHole * m.available
 	}
 	o.hole = max(o.hole, hole)
 	ceiling := min(max(h.availableNow, m.available)+step/2+o.hole, h.cpuCeiling(now, m.capacity, b), o.affordable(m))
-	if dipping && kDip > 0 {
-		ceiling = min(ceiling, m.available+step/4*kDip)
+	if dipping {
+		ceiling = min(ceiling, m.available+step/4)
 	}
 	o.heldBack = ceiling < want-step
 	next, band := o.offer, 0.8*step+o.scatter/2
@@ -81,6 +82,9 @@ func (o *cpuOffer) eachSecond(now mono.Time, m *second, b batch, h *habits, dipp
 		next, o.fellAt, o.hole = floorTo(min(want+step/2, ceiling), step), now, hole
 	case want > o.offer+band && now.Sub(o.fellAt) > time.Second/2:
 		next = max(o.offer, floorTo(min(want+step/2, ceiling-step/4), step))
+	}
+	if memoryFull && next > o.offer && next-o.offer < m.capacity/8 && o.offer-b.held.cpu > worthShare*o.offer {
+		next = o.offer // Nothing could use the rise.
 	}
 	o.offer = o.damper.pass(o.offer, next, b.held.cpu, m.capacity)
 }

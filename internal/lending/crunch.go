@@ -2,6 +2,7 @@ package lending
 
 import (
 	"math"
+	"sort"
 	"time"
 
 	"sublet.example/sublet/grant"
@@ -9,79 +10,118 @@ import (
 )
 
 const (
-	// Kills are first considered once the speed that would keep the promise reaches patience, or it would be past
-	// saving in closing seconds. Until then, containers that end by themselves may make them needless.
-	patience = 0.37
-	closing  = 6
 	// killFee is what a kill costs beyond its victim's work, in core-seconds.
-	killFee = 30
-	// ending sizes how many more survivors are kept because some will end by themselves: a tenth if there is time,
-	// and none once they need half of their speed.
-	ending = 0.4
+	killFee = 300
+	// secondLook is the seconds until a second round of kills could mend a first that was too small.
+	secondLook = 3
+	// exitTrust is the part of the containers' usual rate of ending by themselves that is counted on.
+	exitTrust = 0.8
+	// mostCuts bounds the sets of victims that are compared.
+	mostCuts = 32
 )
 
-// crunch is a node whose containers are too slow for each to get a third of every minute. Killing some speeds up the
-// rest. The later that comes, the more it takes, but the dip may pass first.
+// crunch is a node whose containers may be too slow for each to get a third of every minute. Killing some speeds up the
+// rest. The later that comes, the more it takes, but the dip may pass first. So each set of victims is tried against
+// each future, and the one that loses least on average is taken. That is usually none.
 type crunch struct {
 	speeds     *minute // That containers had.
 	containers []host.Container
 	size       Size
 	oldest     time.Duration // The greatest of their ages.
-	cores      float64       // What the survivors can count on.
+	exitRate   float64       // The share of them that ends in a second at full speed.
 
-	held     grant.MilliCPU
-	speed    float64 // Until there are kills.
-	clearing float64 // The seconds that it may take victims to go, during which the rest gain nothing.
+	held     float64 // Cores.
+	teardown float64 // The core-seconds that it takes to give back the memory of one core of victims.
 }
 
-// victims returns the containers to kill now, if any. hope is the cores that batch may go on having, and hazard is the
-// chance in each second that the dip passes.
-func (c *crunch) victims(hope, hazard float64) []int {
+// cut is one set of victims.
+type cut struct {
+	victims []int
+	kept    float64 // Cores.
+	loss    float64 // Core-seconds.
+}
+
+// victims returns the containers to kill now, if any.
+func (c *crunch) victims(futures []future) []int {
 	all := total(c.containers, c.size)
 	if all.CPU == 0 {
 		return nil
 	}
-	c.held, c.speed = all.CPU, hope/all.CPU.Cores()
-	c.clearing = KillTime(all.Memory).Seconds() / (victimCores(0) + c.cores)
-	need := c.needed(0)
-	if need <= c.speed || need < patience && c.needed(closing) <= 1 {
+	c.held = all.CPU.Cores()
+	c.teardown = float64(all.Memory) / float64(freeRate) / c.held
+	odds, safe := 0.0, true
+	for i := range futures {
+		odds, safe = odds+futures[i].odds, safe && c.holds(&futures[i], c.held, c.held)
+	}
+	if safe {
 		return nil
 	}
-	victims, loss := c.reach(need)
-	for wait := 1; hazard > 0 && need <= 1 && wait < minuteLen; wait += (wait + 1) / 2 {
-		need = c.needed(wait)
-		if _, later := c.reach(need); later*math.Exp(-hazard*float64(wait)) < loss {
-			return nil
+	cuts := c.cuts(all.CPU)
+	best, least := 0, math.Inf(1)
+	for i := range cuts {
+		if cuts[i].loss*odds >= least {
+			continue
+		}
+		if loss := c.expected(futures, cuts[i:]); loss < least {
+			best, least = i, loss
 		}
 	}
-	return victims
+	return cuts[best].victims
 }
 
-// needed looks at every minute that has begun, and can still be saved. It returns the speed that the survivors must
-// get if the kills come after so many seconds more. That is infinite if it would be too late by then.
-func (c *crunch) needed(wait int) (need float64) {
-	var had float64
-	late := float64(wait) + cpuNotice.Seconds() + c.clearing
-	for past := range min(int(c.oldest/time.Second)+2, minuteLen) {
-		left := float64(minuteLen - past)
-		switch after := left - late; {
-		case had+left < owedAtLeast:
-		case after > 0 && had+c.speed*late+after >= owedAtLeast:
-			owed := owedAtLeast + (owedPlanned-owedAtLeast)*min(1, left/(2*closing))
-			need = max(need, min(1, (owed-had-c.speed*late)/after))
-		case wait > 0 && had+c.speed*left < owedAtLeast:
-			return math.Inf(1)
+// cuts returns ever larger sets of victims, from none to all.
+func (c *crunch) cuts(held grant.MilliCPU) []cut {
+	cuts := []cut{{kept: c.held}}
+	for kept := held; kept > 0; {
+		next := cut{victims: Victims(c.containers, grant.Resources{CPU: held - kept + held/mostCuts + 1}, c.size)}
+		kept = held
+		for _, i := range next.victims {
+			kept -= c.containers[i].Request.CPU
+			next.loss += c.containers[i].CPU.Seconds() + killFee
 		}
-		had += c.speeds.ago(past)
+		next.kept = kept.Cores()
+		cuts = append(cuts, next)
 	}
-	return need
+	return cuts
 }
 
-// reach returns the victims that bring the rest up to a speed, and what killing them costs, in core-seconds.
-func (c *crunch) reach(speed float64) (victims []int, loss float64) {
-	victims = Victims(c.containers, grant.Resources{CPU: c.held - milli(c.cores/speed*(1+ending*max(0, 1-2*speed)))}, c.size)
-	for _, i := range victims {
-		loss += c.containers[i].CPU.Seconds() + killFee
+// expected returns the loss, summed by odds, of making the first of the cuts now, and a later one where a future needs it.
+func (c *crunch) expected(futures []future, cuts []cut) (loss float64) {
+	for i := range futures {
+		f := &futures[i]
+		enough := sort.Search(len(cuts)-1, func(later int) bool { return c.holds(f, cuts[0].kept, cuts[later].kept) })
+		loss += f.odds * max(cuts[0].loss, cuts[enough].loss)
 	}
-	return victims, loss
+	return loss
+}
+
+// holds reports whether the survivors get a third of every minute in a future, if kills leave the first cores now, and the
+// second at the next look.
+func (c *crunch) holds(f *future, first, second float64) bool {
+	const notice = int(cpuNotice / time.Second)
+	var speeds [horizon]float64
+	var debt float64 // The core-seconds that victims will still take.
+	had, held, running := c.speeds.sum, c.held, 1.0
+	for t := range speeds {
+		switch t {
+		case notice:
+			debt, held = (held-first)*c.teardown, first
+		case notice + secondLook:
+			debt, held = debt+(held-second)*c.teardown, second
+		}
+		cores := float64(f.cores[t])
+		paid := min(debt, cores+victimCores(0))
+		debt, speeds[t] = debt-paid, fill(max(0, cores-paid), held*running)
+		running *= 1 - exitTrust*c.exitRate*speeds[t]
+		if had += speeds[t]; t < minuteLen {
+			had -= c.speeds.ago(minuteLen - 1 - t)
+		} else {
+			had -= speeds[t-minuteLen]
+		}
+		// Only a container that has lived for a minute is owed one.
+		if had < owedAtLeast+(owedPlanned-owedAtLeast)*min(1, float64(t)/10) && int(c.oldest/time.Second)+t+2 >= minuteLen {
+			return false
+		}
+	}
+	return true
 }

@@ -14,7 +14,11 @@ const (
 	// habitLives is how far back a repeated peak counts, in lives of a container.
 	habitLives = 12
 	// stretchPeak is the most that containers are slowed through a recurring dip, just inside the promised third.
-	// drainWidths is the margin for containers that end later than expected, in standard deviations.
+	stretchPeak = 2.8
+	// The margins for containers that end later than expected, in standard deviations. One kill too few for CPU slows all.
+	cpuWidths, memoryWidths = 2, 1.1
+	// memoryLead is the part of the time until a peak in memory that containers have for ending. The climb takes the rest.
+	memoryLead = 0.7
 )
 
 // habits is what the node's last minutes and hour say about its next ones: the peaks that keep returning, and a ramp.
@@ -22,7 +26,6 @@ type habits struct {
 	available    minute  // The cores that batch could have had.
 	availableNow float64 // The same, over the last seconds.
 	ramp         ramp
-	pace         float64
 	life         float64 // The mean age of running containers, in seconds.
 	// held and exited are recent core-seconds of batch, and the cores of the containers that ended by themselves.
 	held, exited float64
@@ -31,28 +34,23 @@ type habits struct {
 	memoryPeaks  swings
 }
 
-func (h *habits) add(s *host.Sample, m *second, memory, now float64, b batch) {
+func (h *habits) add(s *host.Sample, m *second, memory float64, b batch) {
 	if !h.available.begun {
 		h.availableNow = m.available
 	}
 	h.available.add(m.available, m.available)
 	ease(&h.availableNow, m.available, 1, 8)
-	h.availableNow = min(h.availableNow, m.available+m.capacity/16)
-	if kRise > 0 {
-		h.availableNow = max(h.availableNow, now-m.capacity/16)
-	}
+	h.availableNow = max(min(h.availableNow, m.available+m.capacity/16), m.latest-m.capacity/16)
 	h.ramp.add(m.demand, m.capacity)
 	if b.age > 0 {
 		const keep = 1 - 1.0/1200
 		ease(&h.life, b.age.Seconds(), 1, 120)
 		h.held, h.exited = h.held*keep+b.held.cpu, h.exited*keep
 	}
-	h.troughs.cpu = true
 	h.troughs.add(s.At, -h.available.mean(), m.capacity/10)
-	if w := &h.troughs; kEarly > 0 && w.rising && -h.available.mean() < w.extreme.level && h.availableNow > -w.extreme.level+kEarly*m.capacity/10 && s.At.Sub(w.extreme.at) > 3*time.Second {
-		copy(w.peaks[1:], w.peaks[:])
-		w.peaks[0] = w.extreme
-		w.extreme, w.rising = peak{s.At, -h.available.mean()}, false
+	if h.availableNow > -h.troughs.extreme.level+m.capacity/20 {
+		// The minute's mean would take most of a minute to show it, and that is the best time to start containers.
+		h.troughs.passed(s.At, -h.available.mean())
 	}
 	h.memoryPeaks.add(s.At, memory, s.Capacity.Memory.GiB()/64)
 }
@@ -67,13 +65,9 @@ func (h *habits) countExits(now mono.Time, containers []host.Container) {
 	h.countedAt = now
 }
 
-// lives returns so many seconds in lives of a container. Ages alone would read short on a node that kills often.
-func (h *habits) lives(seconds float64) float64 {
-	if kRate > 0 {
-		return seconds * kRate * h.exited / max(h.held, 1)
-	}
-	return seconds * min(1/max(h.life, 1), h.exited/max(h.held, 1))
-}
+// exitRate returns the share of batch that ends by itself in a second. Their ages bound it, or a stream of brief
+// tasks would speak for the long ones beside them.
+func (h *habits) exitRate() float64 { return min(h.exited/max(h.held, 1), 2/max(h.life, 20)) }
 
 func (h *habits) span() time.Duration {
 	return min(max(time.Duration(habitLives*h.life)*time.Second, 5*time.Minute), time.Hour)
@@ -85,15 +79,18 @@ func (h *habits) cpuCeiling(now mono.Time, capacity float64, b batch) float64 {
 	if !ok {
 		return capacity
 	}
-	lag := kLag // A minute's mean bottoms out this many seconds after the squeeze begins.
-	return drained(stretchPeak*-dip.level, b.size.cpu, h.lives(dip.calm-lag), drainWidths)
+	if dip.median < dip.level-capacity/32 {
+		dip.level = dip.median // Holding back all the time would cost more than the few deep dips do.
+	}
+	const lag = 40 // A minute's mean bottoms out this many seconds after the squeeze begins.
+	return drained(stretchPeak*-dip.level, b.size.cpu, h.exitRate()*(dip.calm-lag), cpuWidths)
 }
 
 // memoryRise returns how far the services' memory is below a peak that keeps returning, and the lives of a
 // container until then.
 func (h *habits) memoryRise(now mono.Time, used, capacity float64) (rise, lives float64, ok bool) {
 	top, ok := h.memoryPeaks.recurring(now, h.span(), capacity/16)
-	return top.level - used, h.lives(top.calm * kMLag), ok
+	return top.level - used, h.exitRate() * memoryLead * top.calm, ok
 }
 
 type peak struct {
@@ -104,9 +101,9 @@ type peak struct {
 // swings remembers a signal's last peaks. A peak counts once the signal has risen to it and fallen from it, each by
 // more than a given height, so noise makes none.
 type swings struct {
-	peaks       [12]peak // Newest first.
-	extreme     peak     // The highest point of the present rise, or the lowest of the present fall.
-	rising, cpu bool
+	peaks   [12]peak // Newest first.
+	extreme peak     // The highest point of the present rise, or the lowest of the present fall.
+	rising  bool
 }
 
 func (w *swings) add(now mono.Time, v, height float64) {
@@ -114,12 +111,23 @@ func (w *swings) add(now mono.Time, v, height float64) {
 	case w.extreme.at == 0, w.rising && v >= w.extreme.level, !w.rising && v <= w.extreme.level:
 		w.extreme = peak{now, v}
 	case math.Abs(v-w.extreme.level) > height:
-		if w.rising {
-			copy(w.peaks[1:], w.peaks[:])
-			w.peaks[0] = w.extreme
-		}
-		w.extreme, w.rising = peak{now, v}, !w.rising
+		w.turn(now, v)
 	}
+}
+
+// passed counts the present peak early, on the caller's word that it is over.
+func (w *swings) passed(now mono.Time, v float64) {
+	if w.rising && now.Sub(w.extreme.at) > 3*time.Second {
+		w.turn(now, v)
+	}
+}
+
+func (w *swings) turn(now mono.Time, v float64) {
+	if w.rising {
+		copy(w.peaks[1:], w.peaks[:])
+		w.peaks[0] = w.extreme
+	}
+	w.extreme, w.rising = peak{now, v}, !w.rising
 }
 
 // recent returns the peaks within span of now.
@@ -133,9 +141,9 @@ func (w *swings) recent(now mono.Time, span time.Duration) []peak {
 
 // habit is a peak that keeps returning.
 type habit struct {
-	regular bool
-	level   float64
-	calm    float64 // The seconds until it should next begin to bite, going by the shortest recent gap.
+	level  float64
+	median float64 // Of all the peaks, if there are several and the high ones keep no rhythm. Otherwise it is level.
+	calm   float64 // The seconds until it should next come.
 }
 
 // recurring returns the highest level that two separate peaks reached within span. One peak is an event, and no
@@ -145,58 +153,66 @@ func (w *swings) recurring(now mono.Time, span time.Duration, height float64) (h
 	if len(peaks) < 2 {
 		return habit{}, false
 	}
-	first, second := math.Inf(-1), math.Inf(-1)
-	for _, p := range peaks {
-		first, second = max(first, p.level), max(second, min(first, p.level))
+	var buffer [len(w.peaks)]float64
+	levels := buffer[:len(peaks)]
+	for i, p := range peaks {
+		levels[i] = p.level
 	}
-	var newest, later mono.Time
-	gap, gaps := span, 0.0
-	var sum, longest, levels float64
+	slices.Sort(levels)
+	h := habit{level: levels[len(levels)-2], median: levels[len(levels)-2]}
+	r := rhythmOf(peaks, h.level-height)
+	if !r.regular() && len(peaks) >= 5 {
+		h.median = levels[len(levels)/2]
+	}
+	h.calm = max(0, r.period()-now.Sub(r.newest).Seconds())
+	return h, true
+}
+
+// rhythm sums up the gaps between peaks, in seconds.
+type rhythm struct {
+	newest                 mono.Time
+	gaps                   float64
+	sum, shortest, longest float64
+}
+
+// rhythmOf takes the peaks that reach a level. There must be two.
+func rhythmOf(peaks []peak, level float64) rhythm {
+	r := rhythm{shortest: math.Inf(1)}
+	var later mono.Time
 	for _, p := range peaks {
 		switch {
-		case p.level < second-height:
+		case p.level < level:
 			continue
-		case newest == 0:
-			newest = p.at
+		case r.newest == 0:
+			r.newest = p.at
 		default:
-			gap, gaps = min(gap, later.Sub(p.at)), gaps+1
+			gap := later.Sub(p.at).Seconds()
+			r.gaps, r.sum, r.shortest, r.longest = r.gaps+1, r.sum+gap, min(r.shortest, gap), max(r.longest, gap)
 		}
-		if later != 0 {
-			sum += later.Sub(p.at).Seconds()
-			longest = max(longest, later.Sub(p.at).Seconds())
-		}
-		levels += p.level
 		later = p.at
 	}
-	if gaps >= 3 && longest < 1.4*gap.Seconds() {
-		second += kLevel * (levels/(gaps+1) - second)
-		if kMean > 0 {
-			return habit{true, second, max(0, sum/gaps-now.Sub(newest).Seconds())}, true
-		}
+	return r
+}
+
+func (r *rhythm) regular() bool { return r.gaps >= 3 && r.longest < 1.4*r.shortest }
+
+// period returns the gap to count on: the mean of regular ones, and otherwise less than the shortest.
+func (r *rhythm) period() float64 {
+	if r.regular() {
+		return r.sum / r.gaps
 	}
-	if kIrr > 0 && len(peaks) >= 5 && (gaps < 3 || longest >= 1.4*gap.Seconds()) && height*kIrr > 0 {
-		var l [12]float64
-		for i, p := range peaks {
-			l[i] = p.level
-		}
-		slices.Sort(l[:len(peaks)])
-		if median := l[len(peaks)/2]; median < second-height*kIrr && w.cpu {
-			second = median
-		}
-	}
-	trust := 0.9 * gaps / (gaps + 0.5) // One gap is no rhythm yet.
-	return habit{false, second, max(0, trust*gap.Seconds()-now.Sub(newest).Seconds())}, true
+	return 0.9 * r.gaps / (r.gaps + 0.5) * r.shortest
 }
 
 // drained returns the most that batch may hold now, for containers ending by themselves to bring it down to room
-// within so many of their lives. size is one container's.
-func drained(room, size, lives, drainWidths float64) float64 {
+// within so many of their lives. size is one container's, and widths the margin.
+func drained(room, size, lives, widths float64) float64 {
 	if lives <= 0 || room <= 0 {
 		return room
 	}
-	// Solve held*stay + drainWidths*sqrt(held*size*stay*(1-stay)) = room: the mean of the survivors, and their binomial spread.
+	// Solve held*stay + widths*sqrt(held*size*stay*(1-stay)) = room: the mean of the survivors, and their binomial spread.
 	stay := math.Exp(-min(lives, 3))
-	spread := drainWidths * math.Sqrt(size*stay*(1-stay))
+	spread := widths * math.Sqrt(size*stay*(1-stay))
 	root := (math.Sqrt(spread*spread+4*stay*room) - spread) / (2 * stay)
 	return max(room, root*root)
 }

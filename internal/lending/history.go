@@ -17,6 +17,7 @@ type saved struct {
 	Day       []savedLoad          `json:"day"`
 	Life      float64              `json:"life"`
 	Passing   float64              `json:"passing"`
+	Dips      []float32            `json:"dips,omitempty"`
 }
 
 func (l load) saved() savedLoad { return savedLoad{float32(l.cpu), float32(l.memory)} }
@@ -25,6 +26,7 @@ func (l savedLoad) load() load { return load{float64(l[0]), float64(l[1])}.max(l
 
 func (p *lender) History() []byte {
 	s := saved{Format: historyFormat, Workloads: map[string]savedLoad{}, Life: p.habits.life, Passing: p.squeeze.dips.passing}
+	s.Dips = p.squeeze.dips.lengths
 	for name, l := range p.meter.workloads {
 		s.Workloads[name] = l.saved()
 	}
@@ -54,6 +56,9 @@ func (p *lender) restore(history []byte) {
 	}
 	for i, l := range s.Day {
 		p.forecast.day[i] = l.load()
+	}
+	for _, length := range s.Dips {
+		p.squeeze.dips.remember(min(max(0, length), float32(lastingDip.Seconds())))
 	}
 	p.habits.life, p.squeeze.dips.passing = max(0, s.Life), s.Passing
 }

@@ -136,3 +136,21 @@ func TestTheMarginCoversAWaitBehindANeighboursLongerRequests(t *testing.T) {
 		t.Errorf("beside a busy neighbour it is %.3f, and the neighbour's own 0.083", q.strain())
 	}
 }
+
+func TestAContainerThatWaitedOutADipIsNotKilledAsItCatchesUp(t *testing.T) {
+	for ahead := 2 * time.Second; ahead < 12*time.Second; ahead += 300 * time.Millisecond {
+		n := warmNode()
+		for range 3 {
+			n.spike(30, 20*time.Second)
+			n.fill(15)
+			n.run(90 * time.Second)
+		}
+		n.Kills = nil
+		_ = n.Start("late", &container.Spec{Request: size(1, 2)})
+		n.run(ahead)
+		n.spike(30, 20*time.Second)
+		if n.run(30 * time.Second); len(n.Kills) != 0 {
+			t.Errorf("started %v ahead: killed %v", ahead, n.Kills)
+		}
+	}
+}

@@ -40,12 +40,13 @@ type second struct {
 	used      float64
 	demand    float64
 	available float64 // What the load allowed batch.
+	latest    float64 // The same, in the last step alone.
 	offered   float64
 }
 
 func (m *second) add(r *reading, demand, available, offered float64) {
 	m.span += r.span
-	m.capacity = r.capacity
+	m.capacity, m.latest = r.capacity, available
 	weight := r.span / m.span
 	m.used += weight * (r.used - m.used)
 	m.demand += weight * (demand - m.demand)
@@ -105,8 +106,7 @@ func (p *lender) eachStep(now mono.Time, containers []host.Container, r *reading
 	if b.victims && available < tightShare*room {
 		p.squeeze.hurtAt = now
 	}
-	p.squeeze.spells.step(r.span, available, b.held.cpu, r.capacity)
-	p.squeeze.step(now, containers, speed, r, available, d)
+	p.squeeze.step(now, containers, speed, r, available, b.held.cpu, d)
 	p.cpu.step(now, r, &p.estimate, min(available, b.held.cpu))
 	p.second.add(r, p.estimate.demand, available, p.cpu.offer)
 
@@ -130,32 +130,11 @@ func (p *lender) eachSecond(s *host.Sample, containers []host.Container, b batch
 	m := &p.second
 	used := load{m.demand, d.Usage.Services.Memory.GiB()}
 	d.Usage.Requested = p.meter.learn(s)
-	p.habits.add(s, m, used.memory, p.squeeze.latest, b)
+	p.habits.add(s, m, used.memory, b)
 	p.squeeze.eachSecond(s.At, containers, m, b, &p.habits, d)
-	p.cpu.damper.useless = p.memory.offer.GiB()-b.held.memory < b.size.memory
-	p.cpu.eachSecond(s.At, m, b, &p.habits, p.squeeze.dips.frequent(s.At))
-	p.habits.pace = p.guard.growth * lookAhead.Seconds() / float64(grant.GiB)
+	p.cpu.eachSecond(s.At, m, b, &p.habits, p.squeeze.dips.frequent(s.At), p.memory.offer.GiB()-b.held.memory < 2*b.size.memory)
 	p.memory.eachSecond(s, used.memory, room.GiB(), b, &p.habits)
 	p.forecast.eachSecond(s, used, p.habits.ramp.rate, d)
-	if s.At == p.forecast.lookedAt {
-		v := min(p.habits.availableNow, p.habits.available.mean())
-		var sum, n float64
-		for _, k := range p.habits.troughs.recent(s.At, time.Hour) {
-			if sum, n = sum-k.level, n+1; kKth == 1 {
-				v = min(v, -k.level)
-			}
-		}
-		if dip, ok := p.habits.troughs.recurring(s.At, time.Hour, m.capacity/10); ok && kKth == 2 {
-			v = min(v, -dip.level)
-		}
-		if dip, ok := p.habits.troughs.recurring(s.At, time.Hour, m.capacity/10); ok && !dip.regular {
-			v *= kUnsure
-		}
-		if kKth == 3 && n > 0 {
-			v = min(v, sum/n)
-		}
-		d.Outlook.Steady = milli(max(0.1, coarse(v, d.Outlook.Steady.Cores(), grain(m.capacity/64))))
-	}
 	*m = second{}
 }
 

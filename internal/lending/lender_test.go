@@ -379,3 +379,59 @@ func TestVictimsSpareASmallPickThatALargeOneCovers(t *testing.T) {
 		t.Errorf("picked %v", got)
 	}
 }
+
+func TestTheLengthsOfDipsSurviveARestart(t *testing.T) {
+	first := warmNode()
+	first.fill(16)
+	for range 4 {
+		first.run(90 * time.Second)
+		first.spike(30, 25*time.Second)
+	}
+	first.run(time.Second)
+	for _, c := range []struct {
+		history []byte
+		kills   bool
+	}{{first.policy.History(), false}, {nil, true}} {
+		n := newNode(c.history)
+		n.run(30 * time.Second)
+		n.fill(16)
+		n.run(90 * time.Second)
+		if n.spike(30, 25*time.Second); len(n.Kills) > 0 != c.kills {
+			t.Errorf("with %d bytes of history it killed %v", len(c.history), n.Kills)
+		}
+	}
+}
+
+func TestTheOfferIsBackWithin2sOfAnEbb(t *testing.T) {
+	n := warmNode()
+	n.spike(28, time.Minute)
+	if n.run(2 * time.Second); n.d.Offer.CPU < 16*grant.Core {
+		t.Errorf("offers %v", n.d.Offer)
+	}
+}
+
+func TestASlowWaveIsLentFurtherJustAfterItsPeakThanBeforeTheNext(t *testing.T) {
+	const period = 300
+	n := warmNode()
+	var after, before grant.MilliCPU // At the same load.
+	for second := range 8 * period {
+		n.Use.CPU = milli(22 + 7*math.Cos(float64(second)*2*math.Pi/period))
+		if id := container.ID(fmt.Sprint("c", second)); n.Held(host.Dying).CPU < n.d.Offer.CPU {
+			_ = n.Start(id, &container.Spec{Request: size(1, 2)})
+		}
+		n.run(time.Second)
+		if id := container.ID(fmt.Sprint("c", second-100)); n.Find(id) != nil {
+			n.Now++ // After the step.
+			n.Exit(id, 0)
+		}
+		switch second % period {
+		case period / 3:
+			after = n.d.Offer.CPU
+		case period * 2 / 3:
+			before = n.d.Offer.CPU
+		}
+	}
+	if after < 9*grant.Core || before > after-2*grant.Core || len(n.Kills) > 2 {
+		t.Errorf("offers %v after and %v before, and killed %v", after, before, n.Kills)
+	}
+}

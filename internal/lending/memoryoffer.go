@@ -61,11 +61,7 @@ func (o *memoryOffer) eachSecond(s *host.Sample, used, room float64, b batch, h 
 	if recurs {
 		// The peak says where the drift leads, unless it has been passed.
 		want = max(want, room-max(rise, -rise*driftAhead))
-		if kCalm > 0 {
-			want = min(want, drained(min(room, room-rise+h.pace), b.size.memory, lives, kMW)) - (2-kCalm)*min(o.jitter/2, capacity/400)
-		} else {
-			want = min(want, drained(room-max(0, rise), b.size.memory, lives, kMW)) - min(o.jitter/2, capacity/400)
-		}
+		want = min(want, drained(room-max(0, rise), b.size.memory, lives, memoryWidths))
 	}
 	o.heldBack = recurs && want < room-capacity/32
 	// The offer needs to be exact only where it binds.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"math"
-	"sort"
 	"time"
 
 	"sublet.example/sublet/container"
@@ -29,26 +28,28 @@ const (
 	// spared, if batch's cores over the last minute have been this healthy a share of its requests.
 	mostSlowdown = 2.9
 	healthy      = 0.4
+	// recovering is the speed at which a young container is catching up, however far behind it is.
+	recovering = 0.5
 )
 
 // squeeze decides when slowing batch down is no longer enough.
 type squeeze struct {
-	odometer          odometer
-	speeds            minute  // The odometer's progress in each second.
-	counted           float64 // Its reading at the last second.
-	available         float64 // The cores that batch may have, smoothed.
-	latest            float64 // The same, as of this step.
-	dips              dips
-	past              past
-	spells            spells
-	id                int
-	got, could, upset float64
-	hurtAt            mono.Time // When a victim may last have hurt.
-	grower            string    // As in the last reading.
+	odometer  odometer
+	speeds    minute  // The odometer's progress in each second.
+	counted   float64 // Its reading at the last second.
+	available float64 // The cores that batch may have, smoothed.
+	latest    float64 // The same, as of this step.
+	cores     minute  // The same in each second.
+	settled   int     // The seconds since that last jumped.
+	dips      dips
+	futures   []future  // Kept only for its memory.
+	hurtAt    mono.Time // When a victim may last have hurt.
+	grower    string    // As in the last reading.
 }
 
 // step counts the speed that containers were allowed, and evicts those whose minute is about to end short.
-func (q *squeeze) step(now mono.Time, containers []host.Container, speed float64, r *reading, available float64, d *Decision) {
+func (q *squeeze) step(now mono.Time, containers []host.Container, speed float64, r *reading, available, held float64, d *Decision) {
+	q.dips.step(now, r, available, held)
 	q.latest, q.grower = available, cmp.Or(r.grower, "no service")
 	ease(&q.available, available, r.span, 5)
 	const span = time.Minute - 3*host.Step
@@ -62,44 +63,13 @@ func (q *squeeze) step(now mono.Time, containers []host.Container, speed float64
 	}
 }
 
-// eachSecond evicts early, while a few kills are enough to keep the promise for the rest. usual is the
-// cores that batch could have had over the last minute.
+// eachSecond evicts early, while a few kills are enough to keep the promise for the rest.
 func (q *squeeze) eachSecond(now mono.Time, containers []host.Container, m *second, b batch, h *habits, d *Decision) {
-	usual := h.available.mean()
-	jumped := q.upset > 0
-	if Foresee == 1 {
-		if q.id == 0 {
-			Seen = append(Seen, nil)
-			q.id = len(Seen)
-		}
-		Seen[q.id-1] = append(Seen[q.id-1], seenAt{now, float32(m.available)})
-	} else if Foresee == 2 && q.id == 0 {
-		ids++
-		q.id = ids
-	}
-	if math.Abs(q.latest-m.available) > m.capacity/32 {
-		q.past.add(q.latest)
-		jumped = true
-	} else {
-		q.past.add(m.available)
-	}
-	if n := len(q.past.cores); n > 1 && math.Abs(float64(q.past.cores[n-1]-q.past.cores[n-2])) > m.capacity/16 {
-		jumped = true
-	}
 	speed := min(1, (q.odometer.reading-q.counted)/m.span)
 	q.counted = q.odometer.reading
 	q.speeds.add(speed, 1)
-	if m.available < b.held.cpu && b.dying == 0 {
-		ease(&q.got, min(1, speed*b.held.cpu/max(m.available, 0.01)), 1, 30)
-		ease(&q.could, 1, 1, 30)
-	}
-	q.dips.add(now, speed, m.available, b.held.cpu)
-	// Hope for the best of the recent readings, and plan for the worst, unless the dip is ending.
-	hope, plan := max(q.available, m.available, q.latest), min(q.available, m.available)
-	if q.latest > 1.5*plan {
-		plan = q.latest
-	}
-	waiting := q.dips.shouldPass() && usual >= healthy*b.held.cpu
+	q.record(m)
+	waiting := q.dips.shouldPass(now) && h.available.mean() >= healthy*b.held.cpu
 	readings := func() string {
 		return fmt.Sprintf("services used %.1f cores and left %.1f for the %.1f that batch requested, "+
 			"too little for each container to get a third; %s grew most", m.used, m.available, b.held.cpu, q.grower)
@@ -111,44 +81,31 @@ func (q *squeeze) eachSecond(now mono.Time, containers []host.Container, m *seco
 	for i := range containers {
 		// Waiting out a dip is for the sake of work that was done before it.
 		k := &containers[i]
-		if k.Phase < host.Dying && (!waiting || k.Started >= q.dips.began) && q.starved(now, k, speed) && !d.Evicting(k.ID) {
+		if k.Phase < host.Dying && (!waiting || q.dips.holds(k.Started)) && q.starved(now, k, speed) && !d.Evicting(k.ID) {
 			young = append(young, i)
 		}
 	}
-	cores := victimCores(0) + plan
+	cores := victimCores(0) + min(q.available, m.available)
 	for _, i := range paced(containers, young, cores, d) {
 		d.evict(&containers[i], container.ReclaimedCPU, readings(), 0)
 	}
-	if hope >= b.held.cpu || speed > 0.6 && q.speeds.mean() > 0.8 {
+	fast := min(q.available, m.available) > healthy*b.held.cpu && q.speeds.mean() > 0.45
+	if q.settled == 0 || fast || max(q.available, m.available, q.latest) >= b.held.cpu {
 		return
 	}
-	if kNew > 0 && Foresee != 1 {
-		c := crunch2{speeds: &q.speeds, containers: containers, size: d.live, oldest: now.Sub(containers[0].Started), rate: kExit * h.exited / max(h.held, 1), eff: 1 - kEff*(1-(q.got+0.2)/(q.could+0.2))}
-		if jumped && kJump > 0 && Foresee == 0 || min(m.available, q.available) > 0.4*b.held.cpu && q.speeds.mean() > 0.45 {
-			return
-		}
-		if Foresee == 2 {
-			x := Seen[q.id-1]
-			i := sort.Search(len(x), func(i int) bool { return x[i].at > now.Add(time.Second/2) })
-			f := future{weight: 1}
-			for t := range horizon {
-				f.cores[t] = float64(x[min(i+t, len(x)-1)].v)
-			}
-			c.futures = []future{f}
-		} else {
-			c.futures = q.past.futures(m.capacity, q.latest, h.ramp.rate > 0)
-			if kNew == 2 {
-				c.futures = q.spells.futures(c.futures)
-			}
-		}
-		for _, i := range paced(containers, c.victims(), cores, d) {
-			d.evict(&containers[i], container.ReclaimedCPU, readings(), cpuNotice)
-		}
-		return
-	}
-	c := crunch{speeds: &q.speeds, containers: containers, size: d.live, oldest: now.Sub(containers[0].Started), cores: plan}
-	for _, i := range paced(containers, c.victims(hope, q.dips.hazard()), cores, d) {
+	steady := steadyCores(&q.cores, q.settled, m.capacity, h.ramp.rate > 0)
+	q.futures = q.dips.endings(lasting(q.futures[:0], &steady, sway(&q.cores, m.capacity)), now, &steady)
+	c := crunch{speeds: &q.speeds, containers: containers, size: d.live, oldest: now.Sub(containers[0].Started), exitRate: h.exitRate()}
+	for _, i := range paced(containers, c.victims(q.futures), cores, d) {
 		d.evict(&containers[i], container.ReclaimedCPU, readings(), cpuNotice)
+	}
+}
+
+// record notes a second's cores. After a jump the estimate overshoots, and takes a second or two to come back.
+func (q *squeeze) record(m *second) {
+	q.cores.add(m.available, m.available)
+	if q.settled++; math.Abs(m.available-q.cores.ago(1)) > m.capacity/16 || math.Abs(m.latest-m.available) > m.capacity/32 {
+		q.settled = 0
 	}
 }
 
@@ -157,7 +114,7 @@ func (q *squeeze) eachSecond(now mono.Time, containers []host.Container, m *seco
 func (q *squeeze) starved(now mono.Time, k *host.Container, speed float64) bool {
 	const grace, ahead = 8 * time.Second, 1.5
 	age := now.Sub(k.Started)
-	if age < grace || age >= time.Minute-time.Second {
+	if age < grace || age >= time.Minute-time.Second || speed >= recovering {
 		return false
 	}
 	const unseen = 1.02 // A count of what was denied misses the container's launch, and is up to a round old.

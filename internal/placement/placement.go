@@ -14,11 +14,11 @@
 package placement
 
 import (
-	"math"
 	"runtime"
 	"slices"
 	"time"
 
+	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/mono"
 )
@@ -32,12 +32,7 @@ type Room struct {
 
 type node struct {
 	Room
-	index      int
-	usual      grant.Resources
-	weight     float64
-	last       *lane
-	lost, done float64
-	endedAt    mono.Time
+	index int
 
 	cell     *cell // Nil while it is not in the index: it is full or claimed.
 	position int   // In its cell, or in Placer.claimed.
@@ -46,6 +41,18 @@ type node struct {
 	claim     *lane     // The lane that it is kept for, or nil.
 	claimedAt mono.Time // When it was claimed, or last gained room since.
 	exempt    bool      // A claim on it got nowhere, so it can't be claimed until it has taken a task.
+
+	losses losses
+	usual  grant.Resources // The mean request of its latest tasks, by how long they run.
+	weight float64         // Of that mean, in seconds.
+}
+
+// took notes a task of a lane.
+func (n *node) took(l *lane) {
+	seconds := max(1, l.runTime.expected().Seconds())
+	n.weight = 0.85*n.weight + seconds
+	n.usual = n.usual.Add(l.Request.Sub(n.usual).Scale(seconds / n.weight))
+	n.Free, n.exempt = n.Free.Sub(l.Request), false
 }
 
 // Placer matches tasks with nodes. T is the caller's own record of a task. It is deterministic, and not safe for
@@ -59,11 +66,12 @@ type Placer[T any] struct {
 	fresh   fifo[*lane] // Lanes that may fit a node that has not grown.
 	claimed []*node
 
-	runTimes runTimes
-	steady   steadiness
-	nextTend mono.Time
-	tended   int
-	loss     float64
+	runTimes  runTimes
+	steady    steadiness
+	lossy     float64 // The sum of the nodes' losses.lossy.
+	meanLossy float64 // Over the nodes and the last ten minutes, so that one surge moves it little.
+	nextTend  mono.Time
+	tended    int
 }
 
 // New returns a Placer with no nodes and no tasks.
@@ -103,25 +111,25 @@ func (p *Placer[T]) Remove(t *Ticket) {
 	}
 }
 
-// Finished teaches the Placer how long a task of a kind ran to its end.
-func (p *Placer[T]) Finished(kind string, ran time.Duration) { p.runTimes.of(kind).learn(ran) }
+// Ended teaches the Placer from a task that ran for so long on a node: how long its kind takes, and whether work is
+// lost there.
+func (p *Placer[T]) Ended(now mono.Time, node int, shape Shape, ran time.Duration, why container.Reason) {
+	if why == container.Exited {
+		p.runTimes.of(shape.Kind).learn(ran)
+	}
+	if node < len(p.nodes) {
+		l := &p.nodes[node].losses
+		p.lossy -= l.lossy
+		l.add(now, ran.Seconds()*shape.Request.CPU.Cores(), why == container.ReclaimedCPU || why == container.ReclaimedMemory)
+		p.lossy += l.lossy
+	}
+}
 
 // Prefetch brings a node into the CPU's cache, without waiting for it. A run of such calls makes SetNode quick.
 func (p *Placer[T]) Prefetch(index int) {
 	if index < len(p.nodes) {
 		n := p.nodes[index]
 		runtime.KeepAlive(n.Free.CPU + n.Outlook.Hour.CPU + grant.MilliCPU(n.claimedAt))
-	}
-}
-
-func (p *Placer[T]) Ended(now mono.Time, index int, work float64, killed bool) {
-	n := p.nodes[index]
-	p.loss -= n.loss()
-	defer func() { p.loss += n.loss() }()
-	keep := math.Exp(-now.Sub(n.endedAt).Seconds() / kForget)
-	n.lost, n.done, n.endedAt = n.lost*keep, n.done*keep+work, now
-	if killed {
-		n.lost += work
 	}
 }
 
@@ -164,13 +172,9 @@ func (p *Placer[T]) Next(now mono.Time) (task T, node int, ok bool) {
 		if n.claim == l {
 			p.unclaim(n)
 		}
-		w := max(1, l.runTime.expected().Seconds())
-		n.weight = n.weight*0.85 + w
-		n.usual = n.usual.Add(l.Request.Sub(n.usual).Scale(w / n.weight))
-		n.last = l
 		t := l.head
 		p.Remove(t)
-		n.Free, n.exempt = n.Free.Sub(l.Request), false
+		n.took(l)
 		if n.claim == nil {
 			p.index.update(n)
 		}
@@ -237,6 +241,7 @@ func (p *Placer[T]) tend(now mono.Time) {
 	}
 	p.nextTend = now.Add(time.Second)
 	p.tended++
+	p.meanLossy += (p.lossy/float64(max(1, len(p.nodes))) - p.meanLossy) / 600
 	for i := range p.line.order {
 		p.line.order[i].lane.weigh()
 	}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/mono"
 )
@@ -35,6 +36,10 @@ func (r *rig) add(name string, shape Shape) *job {
 
 func (r *rig) room(node int, free, target grant.Resources) {
 	r.SetNode(r.now, node, Room{Free: free, Target: target})
+}
+
+func (r *rig) finished(kind string, ran time.Duration) {
+	r.Ended(r.now, 0, Shape{Request: size(1, 1), Kind: kind}, ran, container.Exited)
 }
 
 func (r *rig) drain() (names []string, nodes []int) {
@@ -87,7 +92,7 @@ func TestScarceWorkIsSpread(t *testing.T) {
 
 func TestLongTasksGoWhereTheOutlookIsGood(t *testing.T) {
 	r := newRig()
-	r.Finished("long", 10*time.Minute)
+	r.finished("long", 10*time.Minute)
 	all := size(8, 32)
 	for range 5 {
 		r.SetNode(r.now, 0, Room{Free: all, Target: all, Outlook: grant.Outlook{Minute: all}})
@@ -215,8 +220,8 @@ func TestUnderABacklogSteadyNodesTakeTheLongTasksAndNoKindIsLeftBehind(t *testin
 	const nodes = 100
 	for _, steadyNodes := range []int{50, 5} {
 		r := newRig()
-		r.Finished("long", 20*time.Minute)
-		r.Finished("short", time.Minute)
+		r.finished("long", 20*time.Minute)
+		r.finished("short", time.Minute)
 		var added, longOnSteady, onSteady, long int
 		for round := range 100 * nodes {
 			for ; r.Waiting() < 2*nodes; added++ {
@@ -237,5 +242,55 @@ func TestUnderABacklogSteadyNodesTakeTheLongTasksAndNoKindIsLeftBehind(t *testin
 		if longOnSteady < onSteady*9/10 || long < 48*nodes {
 			t.Errorf("%d steady nodes: %d of their %d tasks were long, and %d of all %d", steadyNodes, longOnSteady, onSteady, long, 100*nodes)
 		}
+	}
+}
+
+func TestANodeThatLostWorkTakesTheShortTasksUntilThatIsForgotten(t *testing.T) {
+	const nodes = 20
+	r := newRig()
+	r.finished("long", 20*time.Minute)
+	r.finished("short", time.Minute)
+	var added int
+	longOnFirst := func() (long int) {
+		for round := range 100 * nodes {
+			for ; r.Waiting() < 2*nodes; added++ {
+				kind := []string{"long", "short", "long"}[added%3]
+				r.add(kind, Shape{Request: size(1, 1), Kind: kind})
+			}
+			r.SetNode(r.now, round%nodes, outlookRoom(16, 1))
+			if names, _ := r.drain(); round%nodes == 0 && names[0] == "long" {
+				long++
+			}
+		}
+		return long
+	}
+	longOnFirst()
+	r.Ended(r.now, 0, Shape{Request: size(8, 8), Kind: "long"}, 10*time.Minute, container.ReclaimedCPU)
+	if long := longOnFirst(); long > 5 {
+		t.Errorf("after a kill, %d of its 100 tasks were long", long)
+	}
+	r.now = r.now.Add(48 * time.Hour)
+	r.finished("short", time.Minute)
+	if long := longOnFirst(); long < 30 {
+		t.Errorf("two days later, %d of its 100 tasks were long", long)
+	}
+}
+
+func TestARemainderBesideLargeTasksIsFilledAndNotClaimed(t *testing.T) {
+	for _, c := range []struct {
+		holds float64
+		want  []string
+	}{{2, []string{"small"}}, {1, nil}} {
+		r := newRig()
+		r.add("", Shape{Request: size(c.holds, c.holds)})
+		r.room(0, size(c.holds, c.holds), size(5, 5))
+		r.drain()
+		r.add("overdue", Shape{Request: size(2, 2)})
+		for range 100 {
+			r.Remove(&r.add("", Shape{Request: size(1, 1)}).Ticket)
+		}
+		r.add("small", Shape{Request: size(1, 1)})
+		r.room(0, size(1, 1), size(5, 5))
+		r.want(t, c.want...)
 	}
 }

@@ -12,8 +12,14 @@ const (
 	choices = 4
 	// A task is overdue once it is passed by one that came passedLines lengths of the line after it, or passedShare of
 	// all tasks so far if that is less, plus minPassed.
+	passedLines = 2.0
 	passedShare = 0.1
 	minPassed   = 8
+	// Where nodes lose work, short tasks are wanted there, and too few to fill every hole. So the lines shrink to
+	// scarceLines as the mean node becomes scarceLossy.
+	scarceLines, scarceLossy = 0.5, 0.1
+	// likeShare is how near to a task's size a node's usual ones must be, for any one's end to make room for it.
+	likeShare = 0.8
 	// urgency is how fast claims on steady nodes stop being choosy, as a lane falls further behind than that.
 	urgency = 1.5
 	// claimShare bounds the part of the fleet that is kept waiting for overdue tasks.
@@ -92,7 +98,8 @@ func (p *Placer[T]) owed(n *node, next *lane) *lane {
 		return nil
 	}
 	lean := p.lean(n)
-	slack := minPassed + min((2-(2-passedLines)*min(1, p.loss/float64(len(p.nodes))/0.1))*float64(p.line.tasks), passedShare*float64(p.line.issued))
+	lines := passedLines - (passedLines-scarceLines)*min(1, p.meanLossy/scarceLossy)
+	slack := minPassed + min(lines*float64(p.line.tasks), passedShare*float64(p.line.issued))
 	for i := range p.line.order {
 		l := p.line.order[i].lane
 		if l.Priority < next.Priority {
@@ -106,16 +113,13 @@ func (p *Placer[T]) owed(n *node, next *lane) *lane {
 		if overdue == 0 || !l.Request.Fits(n.Target) {
 			continue
 		}
-		if kUseless < 0 && l.Priority == next.Priority && n.last == l {
-			continue
-		}
-		if kUseless > 0 && l.Priority == next.Priority && !l.Request.Fits(n.Free) && copies(n.usual, l.Request) >= kUseless {
-			continue
+		if l.Priority == next.Priority && !l.Request.Fits(n.Free) && copies(n.usual, l.Request) >= likeShare {
+			continue // Its free room is only a remainder, which a claim would keep empty for good.
 		}
 		// A claim leaves a node's free room idle until the task fits. So the further a node is from that, the fewer
 		// claims a lane may already have for it to be worth claiming.
-		near, choosy := min(1, copies(n.Free, l.Request)), kChoosy
-		if lean <= 0 || kAll > 0 {
+		near, choosy := min(1, copies(n.Free, l.Request)), 3.0
+		if lean <= 0 {
 			choosy /= 1 + urgency*max(0, float64(cutoff-l.head.number)/slack)
 		}
 		if float64(l.claims) < math.Pow(near, choosy)*float64(overdue) {

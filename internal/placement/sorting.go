@@ -10,7 +10,9 @@ import (
 
 const (
 	// leanLines is how many lengths of the line a task is moved, for each unit of its stake and of a node's risk.
-	// mostRisk bounds a node's risk either way, and so how far any task is passed.
+	leanLines = 0.6
+	// mostRisk bounds the risk that a node's outlook gives it, either way.
+	mostRisk = 0.5
 	// unknownRun stands for the run time of a kind that has none yet.
 	unknownRun = time.Minute
 )
@@ -27,15 +29,11 @@ func (s *steadiness) add(r *Room, sign int) {
 	}
 }
 
-func (r *Room) steady() grant.MilliCPU {
-	if kSteady > 0 {
-		return r.Outlook.Steady
-	}
-	return min(r.Outlook.TenMinutes.CPU, r.Target.CPU)
-}
+func (r *Room) steady() grant.MilliCPU { return min(r.Outlook.TenMinutes.CPU, r.Target.CPU) }
 
 // lean returns how many places further back a node sees a task, for each unit of its stake. A node with less lasting
 // room than most is nearer to killing, so it leans to the tasks that lose little, and a steadier one to the others.
+// One that has lost work leans much further.
 // Waiting makes up for any lean, so every task has its turn.
 func (p *Placer[T]) lean(n *node) float64 {
 	if p.steady.cores == 0 {
@@ -43,7 +41,7 @@ func (p *Placer[T]) lean(n *node) float64 {
 	}
 	risk := math.Log(float64(p.steady.cores) / float64(p.steady.nodes) / float64(n.steady()))
 	line := min(p.line.tasks, 2*len(p.nodes)) // A line that keeps growing must not make the wait grow with it.
-	return leanLines * float64(line) * (min(max(risk, -mostRisk), mostRisk) + kLoss*n.loss())
+	return leanLines * float64(line) * (min(max(risk, -mostRisk), mostRisk) + n.losses.lossy)
 }
 
 // weigh sets a lane's stake: the logarithm of what its tasks stand to lose in a surge. A long task has more work in
@@ -51,5 +49,3 @@ func (p *Placer[T]) lean(n *node) float64 {
 func (l *lane) weigh() {
 	l.stake = math.Log2(cmp.Or(l.runTime.expected(), unknownRun).Seconds()) + math.Log2(l.Request.CPU.Cores())/2
 }
-
-func (n *node) loss() float64 { return n.lost / (n.lost + kHalf*n.done + kPrior) }

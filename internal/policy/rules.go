@@ -139,7 +139,6 @@ func (r *Rules) Outlook(n NodeRule, capacity grant.Resources, o grant.Outlook) g
 		return grant.Outlook{}
 	}
 	return grant.Outlook{
-		Steady:     o.Steady,
 		Minute:     r.ahead[0].apply(capacity, o.Minute),
 		TenMinutes: r.ahead[1].apply(capacity, o.TenMinutes),
 		Hour:       r.ahead[2].apply(capacity, o.Hour),

@@ -174,10 +174,9 @@ func (c *Core) Ready(now mono.Time, s *session.Core) {
 			return
 		}
 		t.attempts++
-		t.index = index
 		t.fresh = false
 		c.id = appendID(c.id[:0], c.queue, t.ID, c.word, t.attempts)
-		t.Container, t.Node = container.ID(c.id), node.Grant.Node
+		t.Container, t.Node, t.nodeIndex = container.ID(c.id), node.Grant.Node, index
 		c.move(t, Starting)
 		if err := s.Allocate(now, t.Container, node, t.Spec); err != nil {
 			// A stored spec that an older version allowed.
@@ -237,7 +236,7 @@ func (c *Core) Ended(now mono.Time, r *container.Record) {
 		t.Last = r.ID
 	}
 	if present && t.startedAt != 0 {
-		c.placer.Ended(now, t.index, now.Sub(t.startedAt).Seconds()*t.Spec.Request.CPU.Cores(), r.End.Reason.Disrupted())
+		c.placer.Ended(now, t.nodeIndex, placement.ShapeOf(t.Spec), now.Sub(t.startedAt), r.End.Reason)
 	}
 	if r.End.Reason.Disrupted() {
 		t.Kills++
@@ -250,9 +249,6 @@ func (c *Core) Ended(now mono.Time, r *container.Record) {
 	}
 	if !present && t.Container != "" {
 		c.stops = append(c.stops, t.Container) // The task is over, so its other container has no purpose.
-	}
-	if present && t.startedAt != 0 && r.End.Reason == container.Exited {
-		c.placer.Finished(t.Spec.Labels[container.KindLabel], now.Sub(t.startedAt))
 	}
 	t.Last, t.Node = r.ID, r.Node
 	c.finish(t, outcome(r.End))

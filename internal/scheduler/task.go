@@ -55,9 +55,9 @@ type Task struct {
 // task is a Task that is not final.
 type task struct {
 	Task
-	index      int
 	ticket     placement.Ticket
 	startedAt  mono.Time   // Zero unless this process saw the present container start.
+	nodeIndex  int         // Of the present container, if startedAt is set.
 	attempts   uint32      // Requests made by this process.
 	disallowed uint8       // Refusals by nodes that don't allow its image or user.
 	size       grant.Bytes // Of its spec.

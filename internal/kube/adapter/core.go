@@ -65,6 +65,7 @@ type pod struct {
 	stopping   bool
 	spec       *container.Spec
 	ticket     placement.Ticket
+	nodeIndex  int // If startedAt is set.
 	attempts   int
 	disallowed int
 	startedAt  mono.Time // Zero unless this session saw it start.
@@ -326,7 +327,7 @@ func (c *core) overdue(p *pod) {
 
 func (c *core) start(now mono.Time, l ledger, p *pod, node *session.Node) {
 	p.attempts++
-	p.stage, p.node = starting, node.Grant.Node
+	p.stage, p.node, p.nodeIndex = starting, node.Grant.Node, node.Index
 	p.container = container.ID(fmt.Sprintf("%s%s.%s.%d", idPrefix, p.uid, c.session, p.attempts))
 	if err := l.Allocate(now, p.container, node, p.spec); err != nil {
 		c.changed(now, node)
@@ -388,8 +389,8 @@ func (c *core) ended(now mono.Time, r *container.Record) {
 	if p.stage.final() || p.stage.live() && p.container != r.ID {
 		return
 	}
-	if p.startedAt != 0 && r.End.Reason == container.Exited {
-		c.placer.Finished(p.spec.Labels[container.KindLabel], now.Sub(p.startedAt))
+	if p.startedAt != 0 {
+		c.placer.Ended(now, p.nodeIndex, placement.ShapeOf(p.spec), now.Sub(p.startedAt), r.End.Reason)
 	}
 	if c.counts.ended++; r.End.Reason.Disrupted() {
 		c.counts.disrupted++

@@ -158,7 +158,7 @@ and taken back in 2 or 3 s. Expecting less CPU still (2% of the machine idle, no
 
 `hover` had 0.81 with 0.024 lost, and most of that loss was on spiky nodes. Tuned on seeds 11 to 20 of `hover` (80 nodes each) and `rush` (300), and
 checked on 20 random hovering fleets and 20 random surges of other sizes, periods and mixes. A mean of ten seeds varies by about 0.001 in
-harvest and 0.0004 in rework. `EXPHASH` holds the experiments, with their knobs.
+harvest and 0.0004 in rework. `55fd9f0` holds the experiments, with their knobs.
 
 | Mean of | Before: harvest, rework, kills | After |
 | --- | --- | --- |

@@ -82,7 +82,7 @@ Short tasks are 30% of the work, and went to both.
 
 **Choice.** The scheduler keeps each node's lost share of its work over three hours, and adds it to the node's risk. Where the fleet loses work, large tasks
 also claim nodes sooner, so that short ones are left for the nodes that need them. A hole beside large tasks is not claimed: the next end makes room anyway.
-The alternative, a steadiness that the node reports (`T_STEADY` in `EXPHASH`), needs a new field in every grant, and was left out.
+The alternative, a steadiness that the node reports (`T_STEADY` in `55fd9f0`), needs a new field in every grant, and was left out.
 
 | Simulated `hover`, ten seeds of 80 nodes | Harvest over the ceiling / rework |
 | --- | --- |

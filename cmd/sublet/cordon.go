@@ -82,6 +82,11 @@ func (f unlinkedFlag) checkLinked(ctx context.Context, client *operator.Client, 
 	if f.Unlinked || len(nodes) == 0 {
 		return nil
 	}
+	if len(nodes) == 1 { // A tool that works on many machines at once must not read the whole fleet for each.
+		if _, err := operator.Read(ctx, client, operator.Broker.GetNode, &pb.GetNodeRequest{Name: nodes[0]}); err == nil {
+			return nil
+		}
+	}
 	fleet, err := operator.Read(ctx, client, operator.Broker.GetHeatMap, &pb.GetHeatMapRequest{})
 	unknown := slices.DeleteFunc(slices.Clone(nodes), func(name string) bool {
 		_, linked := slices.BinarySearch(fleet.GetNodes(), name)

@@ -20,11 +20,11 @@ const (
 )
 
 // AwaitDrained returns once a node that is being drained takes no work, and the ledger has no container on it.
-// The ledger decides, and not the link: a node without a link may still be running work. It waits through outages.
+// The ledger decides, and not the link: a node without a link may still be running work. It outlasts outages and rate limits.
 func (c *Client) AwaitDrained(ctx context.Context, node string) error {
 	for began := time.Now(); ; {
 		drained, err := c.drained(ctx, node, time.Since(began) > policyLag)
-		if drained || err != nil && !client.Unavailable(err) {
+		if drained || err != nil && !client.Unavailable(err) && connect.CodeOf(err) != connect.CodeResourceExhausted {
 			return err
 		}
 		if err := mono.Sleep(ctx, drainPoll); err != nil {

@@ -164,6 +164,24 @@ func TestEditsThatRaceAreAllKept(t *testing.T) {
 	equal(t, "cordons", strings.Count(must(operators[0].GetPolicy(t.Context(), &pb.GetPolicyRequest{})).GetPolicy().GetSource(), "racer"), 8)
 }
 
+func TestEditsOnOneBrokerDoNotRaceInTheLedger(t *testing.T) {
+	const count = 50
+	c := newCluster(t, 1)
+	operator, began, before := c.as(c.brokers[0], pki.Operator), time.Now(), c.member.Standing().Applied
+	var wg sync.WaitGroup
+	for i := range count {
+		wg.Go(func() { _, _ = operator.Cordon(t.Context(), &pb.CordonRequest{Nodes: []string{fmt.Sprint("n", i)}}) })
+	}
+	wg.Wait()
+	const othersEvery = 20 * time.Millisecond // Ticks, and the like.
+	if entries := int(c.member.Standing().Applied - before); entries > 3*count+int(time.Since(began)/othersEvery) {
+		t.Errorf("%d edits took %d entries in %v", count, entries, time.Since(began))
+	}
+	if version := must(operator.GetPolicy(t.Context(), &pb.GetPolicyRequest{})).GetPolicy().GetVersion(); version == 0 {
+		t.Error("no edit was made")
+	}
+}
+
 func TestABusyNodeIsNotTakenForOneThatHasLostTheOutput(t *testing.T) {
 	c := newCluster(t, 2)
 	n, s := c.addNodes(1, nil, c.brokers[0])[0], c.schedule(c.brokers[0])

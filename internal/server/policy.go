@@ -167,8 +167,20 @@ func noted(what, why string) string {
 	return what + ": " + why
 }
 
-// changePolicy commits the source that next makes of the history. If another change gets in first, it starts again.
+// changeQueue is how long a change of policy may wait for its turn. With ledgerTimeout, it is inside a command's patience.
+const changeQueue = 6 * time.Second
+
+// changePolicy commits the source that next makes of the history. If another broker's change gets in first, it starts
+// again. This broker's own take turns, since of any number that race only one wins.
 func (s *server) changePolicy(ctx context.Context, note string, next func(policies) (string, error)) (*pb.PolicyResponse, error) {
+	select {
+	case s.changing <- struct{}{}:
+		defer func() { <-s.changing }()
+	case <-time.After(changeQueue):
+		return nil, connect.NewError(connect.CodeResourceExhausted, errors.New("too many changes of policy are waiting, so this one was not made"))
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
 	defer cancel()
 	for {

@@ -106,6 +106,7 @@ type server struct {
 
 	allowances map[pki.Role]allowance
 	specBytes  *semaphore.Weighted
+	changing   chan struct{} // Holds the turn to change the policy.
 	logReads   logReads
 	spares     *spares
 	warnings   *rate.Limiter
@@ -167,7 +168,7 @@ func closeListeners(opts Options) {
 func newServer(life context.Context, opts Options, client *member.Client) *server {
 	s := &server{
 		opts: opts, log: opts.Logger, began: time.Now(), ledger: client, peers: newPeers(&opts),
-		metrics: newInstruments(), allowances: newAllowances(), specBytes: semaphore.NewWeighted(maxSpecBytes),
+		metrics: newInstruments(), allowances: newAllowances(), specBytes: semaphore.NewWeighted(maxSpecBytes), changing: make(chan struct{}, 1),
 		logReads: logReads{waiting: map[logRead]chan *link.LogChunk{}},
 		spares:   newSpares(opts.MaxLinks), informed: make(chan struct{}),
 		warnings: rate.NewLimiter(1, 20), ends: map[string]uint64{},

@@ -56,7 +56,7 @@ func untilSignal() (context.Context, context.CancelFunc) {
 
 // SuiteFlag is the kind of run.
 type SuiteFlag struct {
-	Suite record.Suite `default:"faults" enum:"faults,squeeze,operations,backup,tasks" help:"The kind of run: ${enum}."`
+	Suite record.Suite `default:"faults" enum:"faults,squeeze,surges,operations,backup,tasks" help:"The kind of run: ${enum}."`
 }
 
 type runCommand struct {

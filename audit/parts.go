@@ -51,7 +51,7 @@ func (c *nodeCommand) Run() error {
 	ctx, stop := untilSignal()
 	defer stop()
 	node, err := site.New(site.Settings{Name: c.Name, Certs: c.Certs, Brokers: c.Brokers, Sublet: c.Sublet, Records: c.Records,
-		State: c.State, FirstCPU: c.FirstCPU, Cores: c.Cores, Memory: c.MiB << 20, Seed: c.Seed, Calm: c.Calm, Steady: c.Suite == record.Squeeze})
+		State: c.State, FirstCPU: c.FirstCPU, Cores: c.Cores, Memory: c.MiB << 20, Seed: c.Seed, Calm: c.Calm, Suite: c.Suite})
 	if err != nil {
 		return err
 	}
@@ -111,7 +111,7 @@ func (c *schedulerCommand) Run() error {
 	finish, stop := untilSignal()
 	defer stop()
 	settings := driver.Settings{Certs: c.Certs, Brokers: c.Brokers, Records: c.Records, Rate: c.Rate, Longest: c.Longest, Seed: c.Seed,
-		Hungry: c.Suite == record.Squeeze, Image: c.Image}
+		Hungry: c.Suite == record.Squeeze || c.Suite == record.Surges, Image: c.Image}
 	if len(c.Queues) > 0 {
 		submitter, err := driver.NewSubmitter(settings, c.Queues)
 		if err == nil {
@@ -194,11 +194,11 @@ func (c *containerCommand) Run() error {
 }
 
 type serviceCommand struct {
+	SuiteFlag
 	Records string        `arg:""`
 	Service string        `arg:""`
 	Seed    uint64        `arg:""`
 	Calm    time.Duration `arg:""`
-	Steady  bool
 }
 
 func (c *serviceCommand) Run() error {
@@ -206,5 +206,5 @@ func (c *serviceCommand) Run() error {
 	if err := json.Unmarshal([]byte(c.Service), &line); err != nil {
 		return err
 	}
-	return site.RunService(c.Records, line, c.Seed, c.Calm, c.Steady)
+	return site.RunService(c.Records, line, c.Seed, c.Calm, c.Suite)
 }

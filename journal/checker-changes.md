@@ -147,3 +147,17 @@ Each was read by someone who wrote neither it nor the code that it judges.
 | A frozen node is woken without a search (cdcd60b) | Yes. The 200 ms stand, and the wake is still recorded before the first signal. The list is made once all are stopped, so it can't go stale | Nothing |
 | The margin on a container's own count, and its unit test (59aed5d) | No. It moved the test's line from 39 to 38 s, to fit a margin that hid [the cause](audit.md#the-container-that-got-0328) | Both are back where they were (b0fb72c) |
 | Calendars, overrides, a total, and a restart that kills nothing (513261f) | Stricter. A window excuses a `drained` only while it lasts, and a total excuses none. One tale's kill moved from 1 to 5 s after the restart, so that it still breaks one check alone | Nothing |
+
+A third reading of 791a270, c9b9379 with 4e5319f, and cdcd60b agreed with each of these verdicts.
+
+## A message is dated by its arrival (1d24e85, b79ea95, 26c20e9)
+
+Read by someone who wrote neither it nor the code that it judges. **It is as strict as the promise, and stays.** The promise bounds when a broker sends.
+
+| Question | Answer |
+| --- | --- |
+| Can a message be dated too early? | No. Every byte that is given to the agent is covered by a count that the kernel gave after it had come, the node keeps only its latest date, and a tick is taken off. A failed call dates it now. A renewal is still never older than the report that it answers |
+| Do the windows or the 250 ms move? | No |
+| Does it still catch a late broker? | With 1.5 s added to the broker's window, 400 simulated nodes and a dead scheduler, the old rule and the new found the same: 364 violations on seed 200, 354 on seed 201, and 400 on seed 202, where the nodes' process was frozen for 2 s across the window's end |
+| What does it no longer catch? | The kernel says how long a message waited, not why. An agent that itself put off reading would once have fired this check by accident, during a cut. Its lease would be no longer for that |
+| Old histories | They have no such wait, and are judged as before |

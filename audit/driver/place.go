@@ -71,6 +71,18 @@ func (d *deck) draw() record.Task {
 	return task
 }
 
+// drawUnruly is draw, but a few tasks would pass their own memory or their deadline.
+func (d *deck) drawUnruly() record.Task {
+	task := d.draw()
+	switch d.count % 25 {
+	case 7:
+		task.Greedy = true
+	case 8:
+		task.Deadline, task.Runs = time.Second, d.longest
+	}
+	return task
+}
+
 // aim points an ask at any node, under its newest version, whether or not there is room.
 func (d *Scheduler) aim(ask record.Ask) record.Ask {
 	ask.Node, ask.Session = d.nodes[d.random.IntN(len(d.nodes))], d.session
@@ -92,7 +104,7 @@ func (d *Scheduler) place(ctx context.Context) {
 	}
 	var batch []record.Ask
 	for range n {
-		ask := d.aim(record.Ask{Task: d.draw(), Cursor: d.read})
+		ask := d.aim(record.Ask{Task: d.drawUnruly(), Cursor: d.read})
 		batch = append(batch, d.misbehave(ctx, ask)...)
 		d.pending[ask.ID], d.open[ask.ID] = &attempt{ask, time.Now().Add(patience + time.Second)}, true
 	}
@@ -215,13 +227,17 @@ func specOf(task record.Task, records string) *v1.Spec {
 	if task.Image != "" {
 		program = site.ProgramInImage
 	}
-	return &v1.Spec{
+	spec := &v1.Spec{
 		Image:    task.Image,
 		Command:  []string{program, "container", records, string(text)},
 		Request:  &v1.Resources{CpuMillis: task.Request.CPU, MemoryBytes: task.Request.Memory},
 		Priority: task.Priority,
 		Notice:   durationpb.New(task.Notice),
 	}
+	if task.Deadline > 0 {
+		spec.Deadline = durationpb.New(task.Deadline)
+	}
+	return spec
 }
 
 func (d *Scheduler) take(b broker, reply *v1.AllocateResponse, rival bool) {

@@ -133,7 +133,7 @@ func oneTargetAVersion(f *facts, r *Result) {
 // amountFitsMemory: from the bound after a service has touched some memory, a linked node's amount leaves it that much.
 func amountFitsMemory(f *facts, r *Result) {
 	for node := range f.services {
-		for _, s := range f.surges(node, func(w record.Size) bool { return w.Memory > 0 }) {
+		for _, s := range f.surges(node, ofMemory) {
 			for _, g := range f.grants[node] {
 				i := s.after(g.sent-restoreBound-f.skew) - 1
 				if i < 0 || g.at+f.skew > s[len(s)-1].at || f.mayBeUnlinked(node, s[i].at, g.at) {
@@ -152,7 +152,7 @@ func amountFitsMemory(f *facts, r *Result) {
 // amountFitsCPU: from a minute into a surge, a linked node's amount is at most three times the CPU that the service leaves.
 func amountFitsCPU(f *facts, r *Result) {
 	for node := range f.services {
-		for _, s := range f.surges(node, func(w record.Size) bool { return w.CPU > 0 }) {
+		for _, s := range f.surges(node, ofCPU) {
 			left := s[0].is.Capacity.CPU - s[0].is.Wants.CPU
 			for _, g := range f.grants[node] {
 				if g.sent < s[0].at+squeezeSpan+f.skew || g.at+f.skew > s[len(s)-1].at || f.mayBeUnlinked(node, g.sent, g.at) {

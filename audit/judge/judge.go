@@ -29,7 +29,9 @@ var checks = []check{
 	{"restore-memory", 2, "memory surges with batch in the way", restoreMemory},
 	{"third-of-request", 5, "hungry containers that ran for a minute of a squeeze", thirdOfRequest},
 	{"keeper-holds-batch", 1, "spells with no agent, and batch that wanted CPU", keeperHoldsBatch},
+	{"keeper-restores-memory", 2, "memory surges with no agent, and batch in the way", keeperRestoresMemory},
 	{"lowest-priority-first", 10, "kills for memory beside another priority", lowestPriorityFirst},
+	{"own-bounds-kept", 10, "containers killed at their own memory or deadline", ownBoundsKept},
 
 	{"within-target", 200, "admissions", withinTarget},
 	{"within-amount", 200, "grants with work on them", withinAmount},

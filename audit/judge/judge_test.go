@@ -39,6 +39,11 @@ func (t *tale) ask(s float64, id, version, session string) {
 	t.add(s, record.Event{Ask: &record.Ask{Task: record.Task{ID: id, Request: request}, Node: "n", Version: version, Session: session}})
 }
 
+// askFor asks at 10 s.
+func (t *tale) askFor(task record.Task) {
+	t.add(10, record.Event{Ask: &record.Ask{Task: task, Node: "n", Version: "c.1.2", Session: "s2"}})
+}
+
 func (t *tale) answer(s float64, id, outcome string) {
 	t.add(s, record.Event{Answer: &record.Answer{ID: id, Outcome: outcome, Node: "n"}})
 }
@@ -135,11 +140,46 @@ var tales = map[string]func(t *tale, bad bool){
 	"restore-memory/service killed": func(t *tale, bad bool) {
 		t.add(20, record.Event{Service: &record.Service{Node: "n", Died: bad}})
 	},
+	"keeper-restores-memory": func(t *tale, bad bool) {
+		t.run("x", 10, 30, reclaimed)
+		t.run("y", 10, pick(bad, 21.9, 22.2), reclaimed)
+		t.surge(record.Size{Memory: 1200 * mib}, 0, 1200*mib)
+		t.fault(19, 25, record.Pause, record.Agent, "n")
+	},
+	"restore-cpu/memory joins the surge": func(t *tale, bad bool) {
+		t.ask(10, "x", "c.1.2", "s2")
+		t.live("x", 11, pick(bad, 22.0, 23.5), 0.5)
+		t.end(28, "x", record.StateEnded, reclaimed, "3", "4")
+		t.surge(record.Size{CPU: 800}, 0.5, mib)
+		for _, e := range t.events {
+			if e.Service != nil && e.At > at(21.5) {
+				e.Service.Wants.Memory = mib
+			}
+		}
+	},
 	"keeper-holds-batch": func(t *tale, bad bool) {
 		t.ask(10, "x", "c.1.2", "s2")
 		t.live("x", 11, 20, pick(bad, 0.04, 0.06))
 		t.end(21, "x", record.StateEnded, reclaimed, "3", "4")
 		t.fault(11, 20, record.Pause, record.Agent, "n")
+	},
+	"own-bounds-kept/memory": func(t *tale, bad bool) {
+		t.askFor(record.Task{ID: "x", Greedy: true})
+		t.add(11, record.Event{Life: &record.Life{ID: "x", Node: "n", Overfull: bad}})
+		t.end(12, "x", record.StateEnded, "REASON_OVER_MEMORY", "3", "4")
+	},
+	"own-bounds-kept/deadline": func(t *tale, bad bool) {
+		t.askFor(record.Task{ID: "x", Deadline: time.Second, Notice: time.Second})
+		t.live("x", 11, pick(bad, 15.0, 15.2), 0)
+		t.end(16, "x", record.StateEnded, "REASON_DEADLINE", "3", "4")
+	},
+	"true-reasons/within its memory": func(t *tale, bad bool) {
+		t.askFor(record.Task{ID: "x", Greedy: !bad})
+		t.end(12, "x", record.StateEnded, "REASON_OVER_MEMORY", "3", "4")
+	},
+	"true-reasons/before its deadline": func(t *tale, bad bool) {
+		t.askFor(record.Task{ID: "x", Deadline: time.Second})
+		t.end(pick(bad, 11.1, 10.9), "x", record.StateEnded, "REASON_DEADLINE", "3", "4")
 	},
 	"lowest-priority-first": func(t *tale, bad bool) {
 		t.run("x", 10, 30, reclaimed)
@@ -344,7 +384,7 @@ func TestEachCheckCatchesItsViolationAndNothingElse(t *testing.T) {
 func TestEachCheckFailsAQuietRunOfSomeSuite(t *testing.T) {
 	unproven := map[string]bool{}
 	quiet := func(t *tale) { t.run("x", 10, 20, reclaimed) }
-	for _, suite := range []record.Suite{record.Faults, record.Squeeze, record.Operations, record.Backup, record.Tasks} {
+	for _, suite := range []record.Suite{record.Faults, record.Squeeze, record.Surges, record.Operations, record.Backup, record.Tasks} {
 		for _, r := range judgedAs(suite, quiet) {
 			unproven[r.Name] = unproven[r.Name] || !r.Proven()
 		}

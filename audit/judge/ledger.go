@@ -130,6 +130,10 @@ func trueReasons(f *facts, r *Result) {
 		case "REASON_STOPPED":
 			wrong = wrong || (len(s.stops) == 0 || s.stops[0].at > e.at) && !f.tasks.mayStop(s, e.at)
 		case "REASON_RECLAIMED_CPU", "REASON_RECLAIMED_MEMORY", "REASON_KERNEL_OOM", "REASON_LEASE_EXPIRED", "REASON_NODE_LOST":
+		case "REASON_OVER_MEMORY":
+			wrong = wrong || len(s.asks) == 0 || !s.asks[0].is.Greedy
+		case "REASON_DEADLINE":
+			wrong = wrong || len(s.asks) == 0 || s.asks[0].is.Deadline == 0 || e.at+f.skew < s.asked+s.asks[0].is.Deadline
 		case "REASON_NODE_FAULT": // A node with no disk stops lending.
 			wrong = wrong || !f.struck(e.Node, s.since(), e.at, record.Wipe, record.Rollback) &&
 				!f.closed(e.Node, s.since(), e.at, record.FullDisk)

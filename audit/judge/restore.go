@@ -12,13 +12,17 @@ import (
 // surge is a run of a service's lines in which it wanted something.
 type surge []timed[record.Service]
 
-// surges splits a service's lines. A gap that a pause or a power loss of the machine made starts a new surge.
-func (f *facts) surges(node string, wants func(record.Size) bool) []surge {
+func ofCPU(s record.Size) int64    { return s.CPU }
+func ofMemory(s record.Size) int64 { return s.Memory }
+
+// surges splits a service's lines by its demand for one resource. A gap that a pause or a power loss of the machine made
+// starts a new surge.
+func (f *facts) surges(node string, part func(record.Size) int64) []surge {
 	var all []surge
 	var previous timed[record.Service]
 	for _, line := range f.services[node] {
-		if wants(line.is.Wants) {
-			if previous.is == nil || previous.is.Wants != line.is.Wants || line.is.CPU < previous.is.CPU ||
+		if part(line.is.Wants) > 0 {
+			if previous.is == nil || part(previous.is.Wants) != part(line.is.Wants) || line.is.CPU < previous.is.CPU ||
 				f.frozenAt(node, line.at) {
 				all = append(all, nil)
 			}
@@ -52,7 +56,7 @@ func (f *facts) batchCPU(node string, from, until record.Time) time.Duration {
 // its cores, it gets that share of what the node did get.
 func restoreCPU(f *facts, r *Result) {
 	for node := range f.services {
-		for _, s := range f.surges(node, func(w record.Size) bool { return w.CPU > 0 }) {
+		for _, s := range f.surges(node, ofCPU) {
 			start, service := s[0].at, s[0].is
 			share := float64(service.Wants.CPU) / float64(service.Capacity.CPU)
 			inTheWay := requests(f.running(node, start, start)).CPU > service.Capacity.CPU-service.Wants.CPU
@@ -81,10 +85,31 @@ func restoreMemory(f *facts, r *Result) {
 				r.violate(line.at, "%s: the service was killed", node)
 			}
 		}
-		for _, s := range f.surges(node, func(w record.Size) bool { return w.Memory > 0 }) {
-			judgeMemory(f, r, node, s)
+		for _, s := range f.surges(node, ofMemory) {
+			if !f.agentAway(node, s) {
+				judgeMemory(f, r, node, s)
+			}
 		}
 	}
+}
+
+// keeperRestoresMemory is the same for the surges that restoreMemory leaves out.
+func keeperRestoresMemory(f *facts, r *Result) {
+	for node := range f.services {
+		for _, s := range f.surges(node, ofMemory) {
+			if f.agentAway(node, s) {
+				judgeMemory(f, r, node, s)
+			}
+		}
+	}
+}
+
+// agentAway reports whether the agent was dead or frozen from about the start of a surge until its bound.
+func (f *facts) agentAway(node string, s surge) bool {
+	return slices.ContainsFunc(f.faults, func(x fault) bool {
+		return x.Role == record.Agent && (x.Harm == record.Kill || x.Harm == record.Pause) && slices.Contains(x.Targets, node) &&
+			x.From < s[0].at+wakeBound && x.until > s[0].at+restoreBound
+	})
 }
 
 func judgeMemory(f *facts, r *Result, node string, s surge) {
@@ -112,7 +137,7 @@ func judgeMemory(f *facts, r *Result, node string, s surge) {
 // It is judged only on a node with a steady service, because other programs may take the cores of the rest.
 func thirdOfRequest(f *facts, r *Result) {
 	for node, admitted := range f.admitted {
-		plateaus := slices.DeleteFunc(f.surges(node, func(w record.Size) bool { return w.CPU > 0 }), func(s surge) bool {
+		plateaus := slices.DeleteFunc(f.surges(node, ofCPU), func(s surge) bool {
 			return s[len(s)-1].at-s[0].at < squeezeSpan
 		})
 		for _, s := range admitted {
@@ -186,6 +211,26 @@ func lowestPriorityFirst(f *facts, r *Result) {
 				}
 			}
 			r.count(tried)
+		}
+	}
+}
+
+// ownBoundsKept: a container never holds more memory than it requested. While its agent is there, it is gone within the
+// bound once its deadline and its notice have passed.
+func ownBoundsKept(f *facts, r *Result) {
+	for _, s := range f.stories {
+		if len(s.asks) == 0 || len(s.lives) == 0 {
+			continue
+		}
+		task := s.asks[0].is
+		r.count(len(s.ends) > 0 && (s.ends[0].Reason == "REASON_OVER_MEMORY" || s.ends[0].Reason == "REASON_DEADLINE"))
+		if slices.ContainsFunc(s.lives, func(l timed[record.Life]) bool { return l.is.Overfull }) {
+			r.violate(s.lastRan, "%s on %s held more than its %d MiB", s.id, s.node, task.Request.Memory>>20)
+		}
+		due := s.lives[0].at + task.Deadline + task.Notice + restoreBound
+		away := f.struck(s.node, s.asked, due+time.Second, record.Kill, record.Pause, record.Restart, record.Wipe, record.Rollback)
+		if task.Deadline > 0 && s.lastRan > due && !away {
+			r.violate(due, "%s on %s ran for %v, with a deadline of %v", s.id, s.node, s.lastRan-s.lives[0].at, task.Deadline)
 		}
 	}
 }

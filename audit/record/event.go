@@ -57,6 +57,8 @@ type Task struct {
 	Request  Size
 	Runs     time.Duration
 	Notice   time.Duration `json:",omitempty"` // With one, it carries on after SIGTERM.
+	Deadline time.Duration `json:",omitempty"`
+	Greedy   bool          `json:",omitempty"` // It takes twice the memory that it requests.
 	Priority int32         `json:",omitempty"`
 	Code     int           `json:",omitempty"` // Its exit code.
 	Spins    bool          `json:",omitempty"` // It uses all the CPU that it can get.
@@ -148,6 +150,7 @@ const (
 	Faults     Suite = "faults"     // Parts fail.
 	Operations Suite = "operations" // An operator changes the policy and the members, and disks go bad.
 	Squeeze    Suite = "squeeze"    // The services keep most of the CPU for minutes.
+	Surges     Suite = "surges"     // The services jump every few seconds, often while their agent is away.
 	Backup     Suite = "backup"     // The ledger is restored from a backup.
 	Tasks      Suite = "tasks"      // Sublet's own scheduler and its standby place the work, and fail.
 )
@@ -169,6 +172,7 @@ type Life struct {
 	Started  bool          `json:",omitempty"`
 	Rival    bool          `json:",omitempty"`
 	CPU      time.Duration `json:",omitempty"` // Used so far.
+	Overfull bool          `json:",omitempty"` // It holds more memory than it requested.
 	Exit     *int          `json:",omitempty"`
 }
 
@@ -186,6 +190,7 @@ type Service struct {
 	Wants             Size          // Its demand since the last line.
 	Holds             int64         // The memory that it has touched.
 	CPU               time.Duration // Used so far.
+	Grows             Time          `json:",omitempty"` // When it will next want memory, if it knows.
 	Died              bool          `json:",omitempty"` // Written by its parent, which had not ended it.
 }
 

@@ -204,7 +204,7 @@ func (c *cluster) addNodes() error {
 		node, err := site.New(site.Settings{
 			Name: name, Certs: c.certs(name), Brokers: c.brokers(), Sublet: c.program(), Records: c.Records(), State: c.disk(name),
 			FirstCPU: c.FirstCPU + i*c.Cores, Cores: c.Cores, Memory: int64(c.Cores) * 2 << 30,
-			Seed: c.Seed<<16 + uint64(i), Calm: c.calm(), Flags: flags, Steady: c.Suite == record.Squeeze,
+			Seed: c.Seed<<16 + uint64(i), Calm: c.calm(), Flags: flags, Suite: c.Suite,
 		})
 		if err != nil {
 			return err

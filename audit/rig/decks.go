@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"sublet.example/sublet/audit/record"
@@ -78,10 +79,9 @@ var decks = map[record.Suite][][]card{
 
 	record.Backup: {{{play: (*cluster).backUpAndRestore}}},
 
-	record.Squeeze: {{{play: func(_ *cluster, ctx context.Context, _ *rand.Rand) error {
-		sleep(ctx, 2*(site.Plateau+site.PlateauCalm))
-		return nil
-	}}}},
+	record.Squeeze: {{rest(2 * (site.Plateau + site.PlateauCalm))}},
+
+	record.Surges: {slices.Repeat([]card{asItGrows(record.Pause, 4), asItGrows(record.Pause, 8), asItGrows(record.Kill, 4), rest(25 * time.Second)}, 3)},
 
 	record.Tasks: {{
 		on(record.Queue, record.Kill, 1),
@@ -105,6 +105,13 @@ var decks = map[record.Suite][][]card{
 }
 
 func short(c card) card { return card{play: c.play, short: true} }
+
+func rest(span time.Duration) card {
+	return card{play: func(_ *cluster, ctx context.Context, _ *rand.Rand) error {
+		sleep(ctx, span)
+		return nil
+	}}
+}
 
 // onBrokers harms a slice of the list of brokers that starts with the leader.
 func onBrokers(harm record.Harm, seconds, from, to int) card {
@@ -132,6 +139,24 @@ func on(role record.Role, harm record.Harm, seconds int) card {
 			target = c.anyNode(random)
 		}
 		return c.inflict(ctx, record.Fault{Harm: harm, Role: role, Targets: []string{target}}, time.Duration(seconds)*time.Second)
+	}}
+}
+
+// asItGrows harms an agent in the last second before its service takes memory, so that the keeper may have to take over in the midst.
+func asItGrows(harm record.Harm, seconds int) card {
+	return card{play: func(c *cluster, ctx context.Context, random *rand.Rand) error {
+		node, ahead := c.anyNode(random), time.Duration(random.Int64N(int64(time.Second)))
+		for ; ctx.Err() == nil; sleep(ctx, time.Second) {
+			grows, err := c.nodes[node].NextGrowth()
+			if err != nil {
+				return err
+			}
+			if wait := grows - ahead - c.log.Now(); wait > 0 {
+				sleep(ctx, wait)
+				break
+			}
+		}
+		return c.inflict(ctx, record.Fault{Harm: harm, Role: record.Agent, Targets: []string{node}}, time.Duration(seconds)*time.Second)
 	}}
 }
 

@@ -50,6 +50,8 @@ func (s Settings) longest() time.Duration {
 	switch {
 	case s.Short:
 		return 20 * time.Second // Twice its longest fault.
+	case s.Suite == record.Surges:
+		return 30 * time.Second
 	case s.Suite == record.Tasks:
 		return 40 * time.Second // They start again after each kill, so they must fit between two surges.
 	case s.Suite == record.Squeeze:

@@ -66,7 +66,11 @@ func RunContainer(records string, task record.Task) error {
 	log.Sync()
 	life.Started = false
 
-	memory, err := newBallast(task.Request.Memory - overhead)
+	size := task.Request.Memory - overhead
+	if task.Greedy {
+		size = 2 * task.Request.Memory
+	}
+	memory, err := newBallast(size)
 	if err != nil {
 		return err
 	}
@@ -77,7 +81,7 @@ func RunContainer(records string, task record.Task) error {
 			continue
 		}
 		time.Sleep(time.Until(next))
-		life.CPU, life.Warned = cpuUsed(), len(warned) > 0
+		life.CPU, life.Warned, life.Overfull = cpuUsed(), len(warned) > 0, int64(memory.held) > task.Request.Memory
 		log.Add(record.Event{Life: &life})
 	}
 	memory.release()
@@ -106,11 +110,19 @@ func newBallast(size int64) (*ballast, error) {
 	return &ballast{pages: pages}, err
 }
 
+// newHugeBallast returns one that fills as fast as the kernel allows. Without huge pages it is only slower.
+func newHugeBallast(size int64) (*ballast, error) {
+	b, err := newBallast(size)
+	_ = unix.Madvise(b.pages, unix.MADV_HUGEPAGE)
+	return b, err
+}
+
 // fill touches pages until all are held, or until the deadline.
 func (b *ballast) fill(deadline time.Time) {
 	for b.held < len(b.pages) && time.Now().Before(deadline) {
-		b.pages[b.held] = 1
-		b.held = min(b.held+os.Getpagesize(), len(b.pages))
+		for end := min(b.held+256<<10, len(b.pages)); b.held < end; b.held = min(b.held+os.Getpagesize(), end) {
+			b.pages[b.held] = 1
+		}
 	}
 }
 

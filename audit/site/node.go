@@ -22,6 +22,9 @@ import (
 	"sublet.example/sublet/audit/record"
 )
 
+// requestPercent is how much of a node's memory its service requests.
+const requestPercent = 60
+
 // Settings describe a node.
 type Settings struct {
 	Name, Certs, Brokers string
@@ -32,7 +35,7 @@ type Settings struct {
 	Memory               int64
 	Seed                 uint64
 	Calm                 time.Duration // The mean time between the service's surges.
-	Steady               bool          // The service has plateaus in place of surges, and the node outweighs other programs on its cores.
+	Suite                record.Suite  // It shapes the service's load. In a squeeze, the node also outweighs other programs on its cores.
 	Flags                []string      // More for the agent.
 }
 
@@ -72,13 +75,13 @@ func New(s Settings) (*Node, error) {
 	n := &Node{Settings: s, group: g, runDir: filepath.Join("/dev/shm", name)}
 	capacity := record.Size{CPU: int64(s.Cores) * 1000, Memory: s.Memory}
 	line := record.Service{Node: s.Name, Capacity: capacity,
-		Request: record.Size{CPU: capacity.CPU * 8 / 10, Memory: capacity.Memory * 6 / 10}}
+		Request: record.Size{CPU: capacity.CPU * 8 / 10, Memory: capacity.Memory * requestPercent / 100}}
 	described, err := json.Marshal(line)
 	if err != nil {
 		return nil, err
 	}
 	n.service.Args = []string{Program(s.Records), "service", s.Records, string(described),
-		strconv.FormatUint(s.Seed, 10), s.Calm.String(), "--steady=" + strconv.FormatBool(s.Steady)}
+		strconv.FormatUint(s.Seed, 10), s.Calm.String(), "--suite", string(s.Suite)}
 	n.service.Output = filepath.Join(s.Records, "service-"+s.Name+".log")
 	n.service.OnDied = func() { n.mourn(line) }
 	n.Agent.Args = []string{s.Sublet, "agent", "run", "--certs", s.Certs, "--brokers", s.Brokers, "--metrics=",
@@ -107,12 +110,26 @@ func (n *Node) mourn(line record.Service) {
 	log.Add(record.Event{Service: &line})
 }
 
+// NextGrowth returns when the service last said that it will want memory.
+func (n *Node) NextGrowth() (record.Time, error) {
+	log, err := record.Open(n.Records, "service-"+n.Name)
+	if err != nil {
+		return 0, err
+	}
+	defer log.Close()
+	lines, err := log.Replay()
+	if len(lines) == 0 {
+		return 0, err
+	}
+	return lines[len(lines)-1].Service.Grows, nil
+}
+
 // Boot starts the service and the agent.
 func (n *Node) Boot() error {
 	if err := n.group.create(n.cpus()); err != nil {
 		return err
 	}
-	if n.Steady {
+	if n.Suite == record.Squeeze {
 		if err := n.group.outweigh(); err != nil {
 			return err
 		}
@@ -128,7 +145,35 @@ func (n *Node) Boot() error {
 		return err
 	}
 	go n.takeCensus(log, n.service.Gone())
+	if n.Suite == record.Surges {
+		pages, err := newHugeBallast(n.Memory * requestPercent / 100)
+		if err != nil {
+			return err
+		}
+		go n.keepReady(pages, log.Clock, n.service.Gone())
+	}
 	return n.Agent.Start()
+}
+
+// keepReady holds pages outside the node, and frees them just as the service grows. A virtual machine gives its free pages
+// back to its host, and the service would take those ten times as slowly.
+func (n *Node) keepReady(pages *ballast, clock record.Clock, until <-chan struct{}) {
+	defer pages.release()
+	for wait := time.Duration(0); ; {
+		select {
+		case <-until:
+			return
+		case <-time.After(wait):
+		}
+		pages.fill(time.Now().Add(time.Second))
+		grows, _ := n.NextGrowth() // The card that harms the agent reports the same error.
+		if wait = time.Second; grows > clock.Now() {
+			pages.fill(time.Now().Add(grows - beat - clock.Now()))
+			time.Sleep(grows - beat - clock.Now())
+			pages.release()
+			wait = grows + grownFor + beat - clock.Now()
+		}
+	}
 }
 
 func (n *Node) takeCensus(log *record.Log, until <-chan struct{}) {

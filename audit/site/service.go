@@ -12,61 +12,96 @@ import (
 	"sublet.example/sublet/audit/record"
 )
 
-// The lengths of a steady service's two states.
+// The lengths of a squeeze's two states.
 const (
 	Plateau     = 100 * time.Second
 	PlateauCalm = 20 * time.Second
 )
 
-// RunService is a service that idles, and without warning wants its whole request of CPU, of memory or of both.
-// A steady one instead wants from 40% to 80% of the CPU, for long. It never returns without an error.
-func RunService(records string, line record.Service, seed uint64, calm time.Duration, steady bool) error {
+// grownFor is how long a service that jumps about keeps its memory.
+const grownFor = 5 * time.Second
+
+// service uses CPU and memory, and writes down what it wants and gets.
+type service struct {
+	log    *record.Log
+	line   record.Service
+	memory *ballast
+	random *rand.Rand
+	all    record.Size // Its whole request.
+}
+
+// RunService is a service with the load of a suite. It never returns without an error.
+func RunService(records string, line record.Service, seed uint64, calm time.Duration, suite record.Suite) error {
 	log, err := record.Open(records, "service-"+line.Node)
 	if err != nil {
 		return err
 	}
-	memory, err := newBallast(line.Request.Memory - overhead)
+	memory, err := newHugeBallast(line.Request.Memory - overhead)
 	if err != nil {
 		return err
 	}
-	// Huge pages make the jump as sudden as the kernel allows. One without them is only slower.
-	_ = unix.Madvise(memory.pages, unix.MADV_HUGEPAGE)
-	cores := int(line.Capacity.CPU / 1000)
-	runtime.GOMAXPROCS(cores + 1) // The line is written on time while every core spins.
+	s := &service{log, line, memory, rand.New(rand.NewPCG(seed, 0)), record.Size{CPU: line.Request.CPU, Memory: int64(len(memory.pages))}}
+	runtime.GOMAXPROCS(s.cores() + 1) // The line is written on time while every core spins.
 
-	live := func(wants record.Size, span time.Duration) {
-		line.Wants = wants
-		end := time.Now().Add(span)
-		duty := 1.0 // It spins on every core, so that only what batch takes can keep it from its request.
-		if steady {
-			duty = float64(wants.CPU)/float64(line.Capacity.CPU) + 0.04 // The rest covers the turns that a second cuts through.
-		}
-		for i := 0; i < cores && wants.CPU > 0; i++ {
-			go spin(duty, end)
-		}
-		for time.Now().Before(end) {
-			line.Holds, line.CPU = int64(memory.held), cpuUsed()
-			log.Add(record.Event{Service: &line})
-			next := time.Now().Add(beat)
-			if wants.Memory > 0 {
-				memory.fill(next)
-			}
-			time.Sleep(time.Until(next))
-		}
-		memory.release()
-		log.Sync()
+	for suite == record.Squeeze {
+		s.live(record.Size{}, 0, PlateauCalm)
+		s.keep(40+s.random.Int64N(41), Plateau)
 	}
+	for suite == record.Surges {
+		s.jumpAbout()
+	}
+	// It idles, and without warning wants its whole request of CPU, of memory or of both.
+	surges := []record.Size{s.all, {CPU: s.all.CPU}, {Memory: s.all.Memory}}
+	for i := s.random.IntN(len(surges)); ; i++ {
+		s.live(record.Size{}, 0, s.between(calm/2, calm*3/2))
+		s.live(surges[i%len(surges)], 1, 7*time.Second)
+	}
+}
 
-	all := record.Size{CPU: line.Request.CPU, Memory: int64(len(memory.pages))}
-	surges := []record.Size{all, {CPU: all.CPU}, {Memory: all.Memory}}
-	random := rand.New(rand.NewPCG(seed, 0))
-	for steady {
-		live(record.Size{}, PlateauCalm)
-		live(record.Size{CPU: line.Capacity.CPU * (40 + random.Int64N(41)) / 100}, Plateau)
+// jumpAbout jumps to the whole request of CPU a few times, from little or none, and then grows while every core is busy.
+func (s *service) jumpAbout() {
+	for range s.random.IntN(3) {
+		s.keep(s.random.Int64N(2)*30, s.between(300*time.Millisecond, 5*time.Second))
+		s.live(record.Size{CPU: s.all.CPU}, 1, 3500*time.Millisecond)
 	}
-	for i := random.IntN(len(surges)); ; i++ {
-		live(record.Size{}, calm/2+time.Duration(random.Int64N(int64(calm))))
-		live(surges[i%len(surges)], 7*time.Second)
+	calm, busy := s.between(5*time.Second, 20*time.Second), s.between(0, 2*time.Second)
+	s.line.Grows = s.log.Now() + calm + busy
+	s.live(record.Size{}, 0, calm)
+	s.live(record.Size{CPU: s.all.CPU}, 1, busy)
+	s.live(s.all, 1, grownFor)
+}
+
+func (s *service) cores() int { return int(s.line.Capacity.CPU / 1000) }
+
+func (s *service) between(least, most time.Duration) time.Duration {
+	return least + time.Duration(s.random.Int64N(int64(most-least)))
+}
+
+// keep uses a percentage of the CPU, and a little more to cover the turns that a second cuts through.
+func (s *service) keep(percent int64, span time.Duration) {
+	s.live(record.Size{CPU: s.line.Capacity.CPU * percent / 100}, float64(percent+4)/100, span)
+}
+
+// live wants something for a while. If that is CPU, it spins on every core for a share of the time. At a share of 1,
+// only what batch takes can keep it from its request.
+func (s *service) live(wants record.Size, duty float64, span time.Duration) {
+	s.line.Wants = wants
+	end := time.Now().Add(span)
+	for i := 0; i < s.cores() && wants.CPU > 0; i++ {
+		go spin(duty, end)
+	}
+	for time.Now().Before(end) {
+		s.line.Holds, s.line.CPU = int64(s.memory.held), cpuUsed()
+		s.log.Add(record.Event{Service: &s.line})
+		next := time.Now().Add(beat)
+		if wants.Memory > 0 {
+			s.memory.fill(next)
+		}
+		time.Sleep(min(time.Until(next), time.Until(end)))
+	}
+	s.memory.release()
+	if duty < 1 || wants.Memory > 0 { // A surge of CPU may go on as one of both, and a wait for the disk would be a gap in it.
+		s.log.Sync()
 	}
 }
 

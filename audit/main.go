@@ -65,6 +65,7 @@ type runCommand struct {
 	Sublet   string `required:"" type:"existingfile" help:"The sublet program, with sublet-keeper beside it."`
 	From     string `type:"existingfile" help:"An older sublet program. The cluster starts on it, and is upgraded under load before the suite."`
 	Images   bool   `help:"Run most containers from an image. It needs containerd."`
+	Probe    bool   `help:"Give each agent a probe of a health page, which is quick however busy the service is."`
 	Seed     uint64 `default:"1" help:"It draws the faults, the surges and the tasks."`
 	Nodes    int    `default:"4" help:"How many there are."`
 	Cores    int    `default:"1" help:"Of each node, which has 2 GiB for each."`
@@ -82,7 +83,7 @@ func (c *runCommand) Run() error {
 	}
 	ctx, stop := untilSignal()
 	defer stop()
-	s := rig.Settings{Sublet: c.Sublet, From: c.From, Images: c.Images, Dir: c.Dir, Suite: c.Suite, Seed: c.Seed, Nodes: c.Nodes, Cores: c.Cores,
+	s := rig.Settings{Sublet: c.Sublet, From: c.From, Images: c.Images, Probe: c.Probe, Dir: c.Dir, Suite: c.Suite, Seed: c.Seed, Nodes: c.Nodes, Cores: c.Cores,
 		FirstCPU: c.FirstCPU, Rate: c.Rate, Short: c.Short, Progress: os.Stderr}
 	if err := rig.Run(ctx, s); err != nil {
 		return fmt.Errorf("%w (the logs are in %s)", err, filepath.Clean(s.Records()))

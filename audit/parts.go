@@ -199,12 +199,18 @@ type serviceCommand struct {
 	Service string        `arg:""`
 	Seed    uint64        `arg:""`
 	Calm    time.Duration `arg:""`
+	Health  string
 }
 
 func (c *serviceCommand) Run() error {
 	var line record.Service
 	if err := json.Unmarshal([]byte(c.Service), &line); err != nil {
 		return err
+	}
+	if c.Health != "" {
+		if err := site.ServeHealth(c.Health); err != nil {
+			return err
+		}
 	}
 	return site.RunService(c.Records, line, c.Seed, c.Calm, c.Suite)
 }

@@ -233,3 +233,13 @@ under 50 ms, once a constant is added to each machine's times. The judge was not
 | 9d2c0d1 | 33 to 36: all but `squeeze` | 32 cores, at a load of over 100 | All held |
 | af2a89c | 51 to 55: each suite | The same | Four held. `faults` met the late wake above |
 | cdcd60b, after the last fix | 19 for `squeeze`, 51 for `faults`, and 62 to 64 for the rest | The same | All held |
+
+## The third reading
+
+The list of promises was drawn up again, and [held against the checks](../audit/README.md#what-checks-each-promise). Three gaps could be closed from outside.
+
+| Gap | Now |
+| --- | --- |
+| Surges were 40 s apart, and met an absent agent only by luck | The suite `surges`, and `keeper-restores-memory` |
+| A surge of memory was sudden only by name. A virtual machine that returns free pages to its host faults them in at 300 MiB/s | In `surges` the rig frees pages just as the service asks, which gives up to 12 GiB/s |
+| No container passed its own memory or deadline | Two in 25 do, for `own-bounds-kept` |

@@ -77,6 +77,11 @@ func (s *story) since() record.Time {
 // lost reports whether it ended as node_lost.
 func (s *story) lost() bool { return len(s.ends) > 0 && s.ends[0].Reason == "REASON_NODE_LOST" }
 
+// overran reports whether it ended at its own memory or deadline. trueReasons judges whether that was so.
+func (s *story) overran() bool {
+	return len(s.ends) > 0 && (s.ends[0].Reason == "REASON_OVER_MEMORY" || s.ends[0].Reason == "REASON_DEADLINE")
+}
+
 // sighting is a grant, as it was seen.
 type sighting struct {
 	record.Grant

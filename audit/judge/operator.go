@@ -78,7 +78,7 @@ func restartKillsNothing(f *facts, r *Result) {
 		}
 		for _, s := range f.running(node, x.From, from) {
 			r.Cases++
-			if len(s.ends) > 0 && s.lastAlive < until && s.ends[0].Reason != "REASON_EXITED" && s.ends[0].Reason != "REASON_STOPPED" {
+			if len(s.ends) > 0 && s.lastAlive < until && s.ends[0].Reason != "REASON_EXITED" && s.ends[0].Reason != "REASON_STOPPED" && !s.overran() {
 				r.violate(s.lastAlive, "%s on %s was killed as %s, when its agent was restarted", s.id, node, s.ends[0].Reason)
 			}
 		}

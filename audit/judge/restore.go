@@ -68,7 +68,8 @@ func restoreCPU(f *facts, r *Result) {
 				}
 				span, got, batch := s[end].at-first.at, s[end].is.CPU-first.is.CPU, f.batchCPU(node, first.at, s[end].at)
 				if got < span*time.Duration(service.Wants.CPU)/1000 && float64(got) < share*float64(got+batch) {
-					r.violate(first.at, "%s: %v into a surge the service got %v of CPU in %v, and batch got %v", node, first.at-start, got, span, batch)
+					r.violate(first.at, "%s: %v into a surge the service got %v of CPU in %v, with its threads on %d cores, and batch got %v",
+						node, first.at-start, got, span, first.is.Spread, batch)
 					break
 				}
 			}
@@ -223,7 +224,7 @@ func ownBoundsKept(f *facts, r *Result) {
 			continue
 		}
 		task := s.asks[0].is
-		r.count(len(s.ends) > 0 && (s.ends[0].Reason == "REASON_OVER_MEMORY" || s.ends[0].Reason == "REASON_DEADLINE"))
+		r.count(s.overran())
 		if slices.ContainsFunc(s.lives, func(l timed[record.Life]) bool { return l.is.Overfull }) {
 			r.violate(s.lastRan, "%s on %s held more than its %d MiB", s.id, s.node, task.Request.Memory>>20)
 		}

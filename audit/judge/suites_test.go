@@ -117,6 +117,12 @@ var operatorTales = map[string]func(t *tale, bad bool){
 		t.end(21.2, "x", record.StateEnded, drained, "3", "4")
 		t.surge(pick(bad, record.Size{Memory: mib}, record.Size{CPU: 800}), 0.8, mib)
 	},
+	"restart-kills-nothing/its own deadline": func(t *tale, bad bool) {
+		t.askFor(record.Task{ID: "x", Deadline: 9 * time.Second})
+		t.live("x", 11, 21, 0)
+		t.end(21.2, "x", record.StateEnded, pick(bad, "REASON_DEADLINE", reclaimed), "3", "4")
+		t.fault(20, 20, record.Restart, record.Agent, "n")
+	},
 	"notice-given/it was about to exit": func(t *tale, bad bool) {
 		t.close(record.Drain, 4*time.Second, record.Size{})
 		t.add(10, record.Event{Ask: &record.Ask{Task: record.Task{ID: "x", Notice: time.Minute}, Node: "n", Version: "c.1.2", Session: "s2"}})

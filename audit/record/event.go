@@ -190,6 +190,7 @@ type Service struct {
 	Wants             Size          // Its demand since the last line.
 	Holds             int64         // The memory that it has touched.
 	CPU               time.Duration // Used so far.
+	Spread            int           `json:",omitempty"` // How many different cores its spinning threads were last on.
 	Grows             Time          `json:",omitempty"` // When it will next want memory, if it knows.
 	Died              bool          `json:",omitempty"` // Written by its parent, which had not ended it.
 }

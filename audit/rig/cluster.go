@@ -201,10 +201,17 @@ func (c *cluster) addNodes() error {
 			}
 			flags = append(flags, more...)
 		}
+		var health string
+		if c.Probe {
+			var err error
+			if health, err = reserve.Address(); err != nil {
+				return err
+			}
+		}
 		node, err := site.New(site.Settings{
 			Name: name, Certs: c.certs(name), Brokers: c.brokers(), Sublet: c.program(), Records: c.Records(), State: c.disk(name),
 			FirstCPU: c.FirstCPU + i*c.Cores, Cores: c.Cores, Memory: int64(c.Cores) * 2 << 30,
-			Seed: c.Seed<<16 + uint64(i), Calm: c.calm(), Flags: flags, Suite: c.Suite,
+			Seed: c.Seed<<16 + uint64(i), Calm: c.calm(), Flags: flags, Suite: c.Suite, Health: health,
 		})
 		if err != nil {
 			return err

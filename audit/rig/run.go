@@ -25,6 +25,7 @@ type Settings struct {
 	Sublet   string // The program. sublet-keeper lies beside it.
 	From     string // An older one, from which to upgrade. It is optional.
 	Images   bool   // Most containers run from an image.
+	Probe    bool   // Each agent probes its service.
 	Dir      string // A new folder.
 	Suite    record.Suite
 	Seed     uint64

@@ -36,6 +36,7 @@ type Settings struct {
 	Seed                 uint64
 	Calm                 time.Duration // The mean time between the service's surges.
 	Suite                record.Suite  // It shapes the service's load. In a squeeze, the node also outweighs other programs on its cores.
+	Health               string        // If there is one, the address of a page of the service's, which the agent probes.
 	Flags                []string      // More for the agent.
 }
 
@@ -81,13 +82,17 @@ func New(s Settings) (*Node, error) {
 		return nil, err
 	}
 	n.service.Args = []string{Program(s.Records), "service", s.Records, string(described),
-		strconv.FormatUint(s.Seed, 10), s.Calm.String(), "--suite", string(s.Suite)}
+		strconv.FormatUint(s.Seed, 10), s.Calm.String(), "--suite", string(s.Suite), "--health=" + s.Health}
 	n.service.Output = filepath.Join(s.Records, "service-"+s.Name+".log")
 	n.service.OnDied = func() { n.mourn(line) }
+	rule := fmt.Sprintf("cgroup=%s cpu=%g memory=%dMi", serviceGroup, float64(line.Request.CPU)/1000, line.Request.Memory>>20)
+	if s.Health != "" {
+		rule += " probe=http://" + s.Health + "/ target=40ms"
+	}
 	n.Agent.Args = []string{s.Sublet, "agent", "run", "--certs", s.Certs, "--brokers", s.Brokers, "--metrics=",
 		"--cgroup-parent", name, "--cgroup-name", "batch", "--cpus", n.cpus(), "--memory", fmt.Sprintf("%dMi", s.Memory>>20),
 		"--state-dir", s.State, "--run-dir", n.runDir, "--shared", s.Records,
-		"--services", fmt.Sprintf("cgroup=%s cpu=%g memory=%dMi", serviceGroup, float64(line.Request.CPU)/1000, line.Request.Memory>>20)}
+		"--services", rule}
 	n.Agent.Args = append(n.Agent.Args, s.Flags...)
 	n.Agent.Output = filepath.Join(s.Records, "agent-"+s.Name+".log")
 	return n, nil

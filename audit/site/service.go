@@ -4,8 +4,12 @@ package site
 
 import (
 	"math/rand/v2"
+	"net"
+	"net/http"
 	"runtime"
+	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -55,7 +59,18 @@ func RunService(records string, line record.Service, seed uint64, calm time.Dura
 	for i := s.random.IntN(len(surges)); ; i++ {
 		s.live(record.Size{}, 0, s.between(calm/2, calm*3/2))
 		s.live(surges[i%len(surges)], 1, 7*time.Second)
+		log.Sync() // Its machine may lose power.
 	}
+}
+
+// ServeHealth serves a page that answers at once, however long the service's real work waits.
+func ServeHealth(address string) error {
+	listener, err := net.Listen("tcp", address)
+	if err == nil {
+		server := http.Server{Handler: http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}), ReadHeaderTimeout: time.Minute}
+		go func() { panic(server.Serve(listener)) }()
+	}
+	return err
 }
 
 // jumpAbout jumps to the whole request of CPU a few times, from little or none, and then grows while every core is busy.
@@ -87,11 +102,12 @@ func (s *service) keep(percent int64, span time.Duration) {
 func (s *service) live(wants record.Size, duty float64, span time.Duration) {
 	s.line.Wants = wants
 	end := time.Now().Add(span)
+	on := make([]atomic.Uint32, s.cores())
 	for i := 0; i < s.cores() && wants.CPU > 0; i++ {
-		go spin(duty, end)
+		go spin(duty, end, &on[i])
 	}
 	for time.Now().Before(end) {
-		s.line.Holds, s.line.CPU = int64(s.memory.held), cpuUsed()
+		s.line.Holds, s.line.CPU, s.line.Spread = int64(s.memory.held), cpuUsed(), distinct(on)
 		s.log.Add(record.Event{Service: &s.line})
 		next := time.Now().Add(beat)
 		if wants.Memory > 0 {
@@ -100,18 +116,26 @@ func (s *service) live(wants record.Size, duty float64, span time.Duration) {
 		time.Sleep(min(time.Until(next), time.Until(end)))
 	}
 	s.memory.release()
-	if duty < 1 || wants.Memory > 0 { // A surge of CPU may go on as one of both, and a wait for the disk would be a gap in it.
-		s.log.Sync()
-	}
 }
 
-// spin uses a share of one core until the end. It makes up for what it is denied.
-func spin(duty float64, end time.Time) {
+// spin uses a share of one core until the end, and says which core, counting from 1. It makes up for what it is denied.
+func spin(duty float64, end time.Time, on *atomic.Uint32) {
 	runtime.LockOSThread()
 	began, used := time.Now(), readClock(unix.CLOCK_THREAD_CPUTIME_ID)
 	for time.Now().Before(end) {
+		var core uint32
+		_, _, _ = unix.RawSyscall(unix.SYS_GETCPU, uintptr(unsafe.Pointer(&core)), 0, 0) // It fails only for a bad address.
+		on.Store(core + 1)
 		if duty < 1 && float64(readClock(unix.CLOCK_THREAD_CPUTIME_ID)-used) > duty*float64(time.Since(began)) {
 			time.Sleep(3 * time.Millisecond)
 		}
 	}
+}
+
+func distinct(cores []atomic.Uint32) int {
+	seen := map[uint32]bool{0: true}
+	for i := range cores {
+		seen[cores[i].Load()] = true
+	}
+	return len(seen) - 1
 }

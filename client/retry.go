@@ -37,9 +37,14 @@ type Servers[C any] struct {
 func (s *Servers[C]) Best() C { return s.Clients[s.best.Load()] }
 
 // Unavailable reports whether an error says nothing of the request, so that another server may do better.
+// Connect calls a connection that was reset canceled, a stream that was reset internal, and a cut reply unknown.
 func Unavailable(err error) bool {
-	code := connect.CodeOf(err)
-	return err != nil && (code == connect.CodeUnavailable || code == connect.CodeDeadlineExceeded || code == connect.CodeUnknown)
+	switch connect.CodeOf(err) {
+	case connect.CodeUnavailable, connect.CodeDeadlineExceeded, connect.CodeCanceled, connect.CodeInternal, connect.CodeUnknown:
+		return err != nil
+	default:
+		return false
+	}
 }
 
 // OutageError says that every server was unavailable.

@@ -3,11 +3,18 @@ package client
 import (
 	"context"
 	"errors"
+	"io"
+	"net/http"
+	"os"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"connectrpc.com/connect"
+
+	pb "sublet.example/sublet/proto/sublet/v1"
+	"sublet.example/sublet/proto/sublet/v1/subletv1connect"
 )
 
 type server func(context.Context) error
@@ -42,6 +49,23 @@ func TestAFrozenServerDoesNotHoldUpOneThatIsBackSoon(t *testing.T) {
 			t.Errorf("got %v after %v", err, took)
 		}
 	})
+}
+
+// broken is a network that fails in one way.
+type broken struct{ error }
+
+func (b broken) Do(*http.Request) (*http.Response, error) { return nil, b.error }
+
+func TestEveryFailureOfTheNetworkIsWorthAnotherTry(t *testing.T) {
+	for _, failure := range []error{
+		syscall.ECONNRESET, syscall.EPIPE, syscall.ECONNREFUSED, io.EOF, os.ErrDeadlineExceeded,
+		errors.New("stream error: stream ID 1; INTERNAL_ERROR; received from peer"),
+	} {
+		broker := subletv1connect.NewSchedulerServiceClient(broken{failure}, "https://broker")
+		if _, err := broker.ReadLogs(t.Context(), &pb.ReadLogsRequest{}); !Unavailable(err) {
+			t.Errorf("%v is taken for a refusal", err)
+		}
+	}
 }
 
 func TestACallWaitsOnlyForWhatItMust(t *testing.T) {

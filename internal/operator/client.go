@@ -95,7 +95,7 @@ func Change[Q any](
 	ctx, cancel := context.WithTimeout(ctx, client.CallTimeout)
 	defer cancel()
 	reply, err := method(c.brokers.Best(), ctx, request)
-	if client.Unavailable(err) || connect.CodeOf(err) == connect.CodeCanceled {
+	if client.Unavailable(err) {
 		return nil, fmt.Errorf("%s: %w", Message(err), ErrUnknown)
 	}
 	return reply.GetPolicy(), err

@@ -23,7 +23,7 @@ The log can't tell a fork from another test's probe at that instant, so the fix 
 ## The other flakes
 
 The suite was run over and over at a load of 60 to 110 on 32 cores, also with `-race`, on two cores without root, and in a
-new Debian with nothing installed. All but the last were the product's.
+new Debian with nothing installed. All but the last two were the product's.
 
 | symptom | cause | fix |
 | --- | --- | --- |
@@ -34,20 +34,39 @@ new Debian with nothing installed. All but the last were the product's.
 | Sleeping containers were evicted for CPU on an idle node | Each container that ended counted as a whole core for a step, so twenty tiny tasks a second seemed to fill two cores | It counts by its memory |
 | `another change of members is under way`, with only one | The client had tried again while its first call was still unwinding | The second waits |
 | `explain node` named two limits, a moment apart | In its first second a node said that it offered all that was idle, and offered nothing | It says `new_service` |
+| A task of the manual's users succeeded, and `run` exited 125 with `broken pipe` | Connect calls a reset connection `canceled`, which passed for a refusal | It is tried again, on another server |
+| A page of nodes lacked some | The balancer was moving them, and a node on its way is on no broker | The test's other brokers are full |
 | A count of allocations, only with `-race` | The detector moves buffers to the heap | Not counted there |
+
+Three tests still depend on getting a CPU within seconds, and each failed once when theirs was shared with over a hundred busy processes:
+`TestT14AMemberThatReturnsIsNotLeftToABackOff` (5.5 s against 5), `TestAgentsThatAreSlowToMoveAreNotFollowedByOthers` and
+`TestBadJSONNamesTheFieldAndChangesNothing` (in both, the broker lost its ledger). Their limits stand.
 
 ## Against the libraries
 
 | library | what was checked | found |
 | --- | --- | --- |
 | hashicorp/raft 1.7.3 | Deadlines and sizes of appends, what it does with a request after the call, snapshots, futures | **An append of up to 256 entries gets 2 s, whatever its size.** A member 24 MiB behind on an 8 MiB/s link never caught up. An append now carries 2 MiB, or one larger entry, which can still be too slow below 8 MiB/s |
-| containerd 2.4 client | Leases, errors, the length of an overlay's options, retries | **Its death during a pull failed the task for good.** It is now the node's fault, so the task runs again. If it is away before the first write, the client waits for it, for up to the pull's 10 minutes |
+| containerd 2.4 client | Leases, errors, the length of an overlay's options, retries | **Its death during a pull failed the task for good.** It is now the node's fault, so the task runs again. If it is away before the first write, the client waits for it, for up to the pull's 10 minutes. **A full disk is an error like any other**, so it failed tasks for good, and only a node with a kubelet watched that disk. Every node does now |
 | go-seccomp-bpf 1.6 | Its assembler | It lets wrong arguments through: see [real-host.md](real-host.md) |
-| Connect 1.21 | Closing a live stream, bounds on messages, compression | Nothing |
-| client-go | Paging and versions of lists, conflicts, names of Nodes | Nothing. This was read against the API's documented behaviour, not its source |
+| Connect 1.21 | Closing a live stream, bounds on messages, compression, the code of each way that a connection breaks | **A client is told `canceled` for `ECONNRESET` and `EPIPE`**, and `internal` for a reset stream. The commands took both for refusals. The session's client and the ledger's list the refusals, and so were right |
+| client-go 0.37 | Paging and versions of lists, conflicts, names of Nodes, the parameters of `logs` | Nothing. This was read against the API's documented behaviour, not its source |
+| The kernel's cgroups | The bounds of quotas and weights, the order of v1's two writes, `cpu.idle` against the weight, memory caps below use | Nothing. This was read against the documented behaviour, and `.ci/kernel` runs it on both versions |
 
-Left as they are: a pull that a registry fails is not tried again, as a kubelet's would be; and a private image that is on a
-node needs no login. Both are in [the manual](../docs/node.md).
+## Many users at once
+
+Each command had been tried alone. These were tried in the demo, on three cores.
+
+| what | before | cause | after |
+| --- | --- | --- | --- |
+| 120 and 300 `sublet run` | 20 and 107 tasks succeeded and exited 125; 9 of 20 `sublet pools` beside the 300 failed | Each polled ten times a second, out of the operators' 500 calls. A node's "busy" also became `not_found` | 250 of 250 exit 0, twice. Past 256, a certificate has no connection left |
+| 60 `sublet drain NODE --wait` | 53 failed | Every edit raced every other through the ledger: 50 took 1,148 entries. Each also read the whole fleet to check one name | 60 of 60 |
+
+A stream of output would end the polling, but needs a new call and a new message on the link. Merging waiting edits into one version would be
+quicker than turns, but a version has one author and one note.
+
+Left as they are: `--json` has camel-case keys and the API does not, since 0.1.0's scripts read them. An edit of a policy of 1 MiB took 2 s on a
+busy core, and one that would pass that size is refused, the stop switch included.
 
 ## As a newcomer
 
@@ -59,18 +78,13 @@ node needs no login. Both are in [the manual](../docs/node.md).
 
 ## Stored formats
 
-Each of these has a version, a sample under `testdata`, and a test that opens it: the ledger's entries, snapshots, backups and
-folder; the policy; the scheduler's queue; the authority's database; a node's records, marks, logs, site, watch, status, lending
-history and list of pods; histories, summaries and the audit's records. The adapter's cursor has a version, and its sample is in the
-test. Certificates are PEM, and a list of revoked serials is one to a line; neither has a version of Sublet's.
-
-The ledger's format 1 gained fields for a pool's total, a broker's last tick and lost nodes. Nothing had been released, so it
-kept its number. After a release, such a field needs a new one.
+[The manual](../docs/formats.md) lists each, with its sample. A saved log is applied as well as opened, because a change to how an
+entry applies would pass every test of decoding.
 
 ## From a fresh clone
 
-As `nobody`, on two busy cores with empty caches, the README's demo took 4 minutes 19 s, of which three went to
-downloading and compiling. `go test ./...` took 5 minutes 48 s, and showed the flake of the 200 dials.
+As `nobody`, on two cores with empty caches, at 26c20e9: the README's demo of 60 s took 2 minutes 12 s with its downloads and
+compiling, and `go test ./...` passed in 3 minutes 16 s.
 
 ## Kubernetes on the final code
 

@@ -1,7 +1,7 @@
 # What a real kernel did to the lending rule
 
 The target for `scenarios/real-node.yaml` is a harvest of 0.55 inside the guards. The first rule that passed every simulation
-harvested 0.16 there, with spells of up to 2.2 s. It is now 0.46, inside the guards. [Figures](../docs/figures.md#a-real-kernel) has the last runs.
+harvested 0.16 there, with spells of up to 2.2 s. It is now about 0.6. [Figures](../docs/figures.md#a-real-kernel) has the last runs.
 
 All runs: a 32-core AMD EPYC virtual machine, cgroup v1; Linux 6.18 for the first series and 7.3 after.
 
@@ -11,8 +11,9 @@ All runs: a 32-core AMD EPYC virtual machine, cgroup v1; Linux 6.18 for the firs
 | 1759b85 | A firm hold, nerve, a faster gain | 0.457, 0.499, 0.497, 0.509 | 100, 200, 100, 0 ms |
 | 4e20333 | Counting on what a firm hold yields; turns | 0.493, 0.506, 0.506, 0.496 | 600, 300, 200, 200 ms |
 | 3ed11d0 | The reflex; lingering victims | 0.462, 0.460, 0.454 | None |
+| 43cd1c6 | A shorter look ahead for memory, nerve by trial, a reflex that stops batch | See the figures | |
 
-The last row gave up 0.04 of harvest to keep the guards in every run.
+3ed11d0 gave up 0.04 of harvest to keep the guards in every run.
 
 ## One thread gets 0.6 of a core
 
@@ -48,12 +49,50 @@ to spare keep idle priority and the services' better tail. The harsher `rush` we
 - **Shrinking the margin while the probe is calm** was the obvious next move. In the simulator, whose queue fails at once when full,
   it took `rush`'s `slo_miss` from 0.00003 to 0.0037, and a stricter "calm" still broke the guard. A calm probe shows that the margin
   is enough, not that less would be.
-- **Nerve** (kept) waits for evidence: a step in which the services took cores that the model says batch would have kept, followed by
+- **Nerve** at first waited for evidence: a step in which the services took cores that the model says batch would have kept, followed by
   a calm probe. A kernel gives that by chance every few seconds at 85%. It is worth about 0.3 core. Two earlier tests for such a step
   also fired in the noisy simulator, and raised its misses fifty times.
 - The 0.17 that a firm hold yields rests on one measured point, at 45% load. At 85% it is not calibrated.
 - A refused connection once made the probe's floor 1% of its target, and the margin vanished. A fast health page would do the same.
   There is now a least margin, and a quick failure is no reading.
+
+### Evidence, or a trial
+
+Nerve had been tuned on flat loads. On a wave (0.68 of the node, give or take 0.12 over 50 s, with noise of 0.04) the margin is over a core,
+so chance never tested it, and the service's p99 stayed at a quarter of its target. One node and one run each:
+
+| How nerve is earned | Real wave: harvest, p99 | `rush-noisy` with counted threads, simulated: `slo_miss` | `rush-noisy`: `slo_miss` |
+| --- | --- | --- | --- |
+| Never | | 0.0002 | 0.0005 |
+| By chance, or where batch is seen to lose what the services take (f4a689d) | 0.41 and 0.52; 10 and 11 ms | 0.0013 | 0.0005 |
+| By trial, in the simulator too (0615906) | 0.67, 15 ms | 0.0029 | 0.0029, and 3 `restore` violations |
+| **By trial, where the host says that services preempt batch** (43cd1c6) | The same; 0.70 and 9 ms with four threads a core | 0.0002 | 0.0005 |
+
+I looked for a reading that would tell the two worlds apart without a trial, and found none. In the safe range a kernel's latency is the *higher* of the two.
+They differ past it. The simulated queue is a steady-state formula, so one step that is too full is a miss. A real one that is 0.2 core short for 100 ms builds
+20 ms of work, which adds 4 ms to a wait. So the host now says which kind it is. **The price is that no simulation exercises nerve.** Only unit tests, real runs and the audit do.
+
+The same trace showed batch stopped for 1.1 s several times a minute, on a pressure of 0.3 that is normal under a firm hold. That now takes 0.45, and lasts one step.
+
+### What did not help
+
+Eight cores, tasks of one thread a core, 4.5 cores of them held, beside a service at 45%:
+
+| | Batch's cores |
+| --- | --- |
+| A limit of 4, with periods of 10 and 40 ms (20 is in use) | 3.77; 3.85 |
+| A limit of 4.3, the same periods | 3.78; 3.94 |
+| The lowest weight and no quota | 3.99, for a p99 of 11 ms |
+| Idle priority and no quota | 3.63, for 6 ms |
+
+At 85%, one whole-core thread got 0.60 under a limit of 0.8 (p99 11 to 14 ms), 0.78 with no limit (24 ms), and 0.50 at idle priority.
+Offering 4.5 cores where 4 fit, or remembering the containers' size, gained nothing in all: more work was in hand at the step.
+
+## Memory that the services can't want
+
+The guard killed for 300 ms of growth ahead, even when the service was about to reach its request and stop. On a node of 12 GiB that took the last container, and the 85% phases
+then yielded nothing. It now looks ahead by at most half of what is left of the requests (6e2455e). Simulated `real-node` harvested 0.503 with no such cap, and 0.533, 0.553 and 0.550
+with two thirds, a half and a third.
 
 ## A jump under a firm hold
 
@@ -69,6 +108,19 @@ Eleven or twelve jumps from 45% to 85% in each run:
 | **At 0.7, and a stop of one step** | 1 | 100 ms |
 
 The middle row harvested 0.64, and the others 0.75. A false alarm must be cheap, and then the line can be low.
+
+With nerve the limit is nearer the edge, and spells came back. Services that were piled up reached 4.6 cores, and the line was at 4.5. Pressure was no better a witness:
+eight workers on five cores show 0.4, and so does a calm step. Eighteen jumps in each run, one run each:
+
+| | Jumps with a request over 40 ms | Worst request | Harvest |
+| --- | --- | --- | --- |
+| Idle priority at 0.7 core into batch's | 1; three more had 37 to 39 ms | 50 ms | 0.73 |
+| The same, and a stop on the second look in a row | 4 | 60 ms | 0.71 |
+| **Idle priority at 0.34, and a stop at 1.3** | 0 | 35 ms | 0.73 |
+| The same, looking every 10 ms | 2 | 96 ms | 0.70 |
+
+I expected the stop to be what mattered, and it was the lower first line: at idle priority the services show what they want. The 96 ms came with batch already stopped and the
+probe calm, and I did not find its cause. With so few jumps, the ranking is weak evidence.
 
 With no probe, the audit once saw a service on three cores held under its demand for 30 s, on a loaded machine. Piled-up threads use
 less, which reads as less demand. A firm hold without a probe now needs 3.5 idle cores.
@@ -122,6 +174,20 @@ For the node at 97%, on five random fleets of 200 nodes:
 | **Wait stopped, for up to 30 s** | None | The report of the kill is as late |
 
 The first such stop went to the whole process. The kernel hands that signal to one thread, which the quota starved, and the others ran on.
+
+## A virtual machine's cold pages
+
+On some hosts the memory step broke `restore`, with spells of 1.1 to 2.6 s. The traces showed the node full *before* the first kill. The host takes freed pages back, and a cold
+huge page comes in at 0.3 to 6 GiB/s, against 19 for a warm one. So a service that was meant to use 85% of the node used 100%, and any teardown was too much.
+
+| How the run supplies the service's 3.25 GiB/s | Cores that its faults took |
+| --- | --- |
+| A ballast outside the node, freed 200 ms ahead on another CPU | No better than none |
+| Freed 15 ms ahead on the same CPU, 65 MiB at a time, by the clock (9baa99f) | 0.2 to 1.1. Once the service fell behind, freed pages piled up and went cold |
+| **8 MiB at a time, each when the service asks** | 0.15 to 0.35 |
+
+The service still pays the guest kernel for every fault, as it would on a physical machine. **The harder case is real, though.** A service that has no CPU to spare while it grows
+is hurt by any victim, and only killing before the growth would help.
 
 ## What is still missed
 

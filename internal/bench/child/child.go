@@ -21,10 +21,11 @@ import (
 
 // Spec is how to start a child.
 type Spec struct {
-	Args []string
-	Env  []string // The whole environment.
-	Log  string   // The file that its standard error is appended to. Empty discards it.
-	CPUs []int    // The only CPUs that it may use, on Linux. Empty means the parent's.
+	Args  []string
+	Env   []string   // The whole environment.
+	Log   string     // The file that its standard error is appended to. Empty discards it.
+	CPUs  []int      // The only CPUs that it may use, on Linux. Empty means the parent's.
+	Files []*os.File // It inherits them, from descriptor 3 on.
 	// Survive leaves it to the child to end itself once the parent has died.
 	Survive bool
 	// Line, if set, is called with each line of its standard output. It must not keep the slice.
@@ -46,7 +47,7 @@ func Start(spec Spec) (*Process, error) {
 		return nil, err
 	}
 	p := &Process{cmd: exec.Command(self, spec.Args...), done: make(chan struct{})}
-	p.cmd.Env = spec.Env
+	p.cmd.Env, p.cmd.ExtraFiles = spec.Env, spec.Files
 	if spec.Log != "" {
 		log, err := os.OpenFile(spec.Log, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
 		if err != nil {

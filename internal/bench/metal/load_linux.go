@@ -23,8 +23,7 @@ type load struct {
 	replicas []*serviceReplica
 	// Each replica's shares of its requests. They keep their last values once the loads freeze.
 	cpu, memory []float64
-	planned     []plan      // The steps that have been sent, oldest first.
-	asked       chan demand // The services' memory in each, for the ballast.
+	planned     []plan // The steps that have been sent, oldest first.
 
 	observer     *linux.Observer
 	sample, last host.Sample
@@ -67,15 +66,6 @@ func (l *load) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer l.observer.Close()
-	if place := f.opts.Place; place.Ballast {
-		ballast, err := reserve(int64(ballastFor(l.node.group))+hugePage, true)
-		if err != nil {
-			return err
-		}
-		l.asked = make(chan demand, mostDemands)
-		defer close(l.asked)
-		go trim(ballast, place.CPUs[l.node.which.Index][0], f.opts.Origin, l.asked)
-	}
 	for at := f.now().Truncate(history.StepLength); ctx.Err() == nil; at += history.StepLength {
 		sleepUntil(f.opts.Origin.Add(at))
 		if len(l.planned) > 0 && l.planned[0].At == at {
@@ -111,10 +101,6 @@ func (l *load) send(at time.Duration) error {
 		}
 	}
 	l.planned = append(l.planned, p)
-	select {
-	case l.asked <- demand{At: at, Memory: int64(p.memory)}:
-	default: // There is no ballast, or a later step will do.
-	}
 	return nil
 }
 
@@ -126,12 +112,12 @@ func (l *load) ask(p *plan, service, index int, placed bool) error {
 		}
 		return nil
 	}
+	d := demand{p.At, l.cpu[index] * r.service.Request.CPU.Cores(), int64(l.memory[index] * float64(r.service.Request.Memory))}
 	if r.process == nil {
-		if err := r.start(l.node, index); err != nil {
+		if err := r.start(l.node, index, grant.Bytes(d.Memory)); err != nil {
 			return err
 		}
 	}
-	d := demand{p.At, l.cpu[index] * r.service.Request.CPU.Cores(), int64(l.memory[index] * float64(r.service.Request.Memory))}
 	p.cores[service], p.memory, p.placed = p.cores[service]+d.Cores, p.memory+grant.Bytes(d.Memory), append(p.placed, int32(index))
 	if l.cpu[index] <= 1 {
 		p.within = append(p.within, int32(index))

@@ -90,10 +90,10 @@ func newNode(f *Fleet, which scenario.Node) (n *realNode, err error) {
 func (n *realNode) stateDir() string { return filepath.Join(n.dir, "state") }
 
 // spawn starts a process on the node's CPUs, and gives it its job.
-func (n *realNode) spawn(role, name string, job any, line func([]byte)) (*process, error) {
+func (n *realNode) spawn(role, name string, job any, line func([]byte), files ...*os.File) (*process, error) {
 	log := filepath.Join(n.dir, name+".log")
 	started, err := child.Start(child.Spec{
-		Args: []string{Command, role}, Env: []string{}, Log: log, CPUs: n.fleet.opts.Place.CPUs[n.which.Index], Line: line,
+		Args: []string{Command, role}, Env: []string{}, Log: log, CPUs: n.fleet.opts.Place.CPUs[n.which.Index], Line: line, Files: files,
 	})
 	if err != nil {
 		return nil, err
@@ -233,20 +233,28 @@ func (r *serviceReplica) describe(n *realNode) error {
 	return nil
 }
 
-func (r *serviceReplica) start(n *realNode, index int) (err error) {
+// start runs a replica that will first ask for so much memory.
+func (r *serviceReplica) start(n *realNode, index int, memory grant.Bytes) (err error) {
 	o, s := &n.fleet.opts, r.service
 	if err := cmp.Or(r.cgroup.Make(), r.cgroup.SetWeight(s.Request.CPU)); err != nil {
 		return err
 	}
+	var ballast *os.File
+	if o.Place.Ballast {
+		if ballast, err = newBallast(memory, mostMemory(s), o.Place.CPUs[n.which.Index][0]); err != nil {
+			return err
+		}
+		defer ballast.Close()
+	}
 	r.process, err = n.spawn(roleReplica, r.name, replicaJob{
 		Style: o.Place.Style, Group: r.cgroup, Origin: o.Origin, Seed: [2]uint64{o.Scenario.Seed, uint64(n.which.Index)<<32 | uint64(index)},
 		Workers: int(n.group.Capacity.CPU / grant.Core), // As most runtimes would start: a request is no limit.
-		Work:    s.Work, Memory: int64(float64(s.Request.Memory) * s.Memory.Max), Probe: r.probe,
+		Work:    s.Work, Memory: int64(mostMemory(s)), Probe: r.probe, Ballast: ballast != nil,
 	}, func(line []byte) {
 		if s := new(served); json.Unmarshal(line, s) == nil {
 			n.record.served(index, s)
 		}
-	})
+	}, ballast)
 	return err
 }
 

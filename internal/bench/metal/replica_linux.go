@@ -43,6 +43,7 @@ type replicaJob struct {
 	Work    time.Duration
 	Memory  int64  // The most that it will be asked to hold.
 	Probe   string // An address to answer probes on, or empty.
+	Ballast bool   // Its first file after standard error is a socket to its ballast.
 }
 
 // demand is what is asked of a replica in the step that ends At. It is sent ahead of time.
@@ -102,7 +103,11 @@ func runReplica(input *json.Decoder) error {
 		go func() { _ = (&http.Server{Handler: r, ReadHeaderTimeout: time.Minute}).Serve(listener) }()
 	}
 	memory := make(chan demand, mostDemands)
-	go hold(region, child.CPUs()[0], r.Origin, memory)
+	var ballast *os.File
+	if r.Ballast {
+		ballast = os.NewFile(3, "ballast")
+	}
+	go hold(region, child.CPUs()[0], r.Origin, memory, ballast)
 	go r.report()
 	return r.generate(input, memory)
 }

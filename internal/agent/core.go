@@ -58,12 +58,13 @@ type Core struct {
 	amount    grant.Resources // Before the fade.
 	terms     link.Terms      // The newest, of any link.
 	// leaseStart moves only on a renewal, never on a shrink, a new link or a restart.
-	leaseStart mono.Time
-	lease      grant.Lease
-	fitBy      mono.Time // When terms.FitTo falls due.
-	fittedAt   mono.Time // When allocations last ran unsqueezed.
-	borneAt    mono.Time // When allocations were last within twice the idle CPU.
-	doomed     map[container.ID]doom
+	leaseStart  mono.Time
+	lease       grant.Lease
+	fitBy       mono.Time      // When terms.FitTo falls due.
+	fittedAt    mono.Time      // When allocations last ran unsqueezed.
+	borneAt     mono.Time      // When allocations were last within twice the idle CPU.
+	usuallyIdle grant.MilliCPU // Over the last two seconds or so.
+	doomed      map[container.ID]doom
 
 	peer peer
 }
@@ -179,7 +180,9 @@ func (c *Core) enforce(now mono.Time) {
 	c.follow(now)
 	limits := c.decision.Limits
 	limits.Resources = limits.Min(c.lease.Fade(c.amount, now.Sub(c.leaseStart)))
-	limits.Linger = limits.Linger && c.mayLinger(now)
+	if (limits.Linger || limits.Gentle) && !c.mayLinger(now) {
+		limits.Linger, limits.Gentle = false, false
+	}
 	if c.blind != nil {
 		limits.CPU, limits.Firm = 0, false
 	}

@@ -50,7 +50,8 @@ func (c *Core) evict(now mono.Time, containers []host.Container) {
 	if c.allocated.CPU <= c.unsqueezed() {
 		c.fittedAt = now
 	}
-	if c.allocated.CPU <= 2*c.idle() {
+	// One step's reading is off by much of a core, which is all that a full machine has idle.
+	if c.usuallyIdle += (c.idle() - c.usuallyIdle) / 16; c.allocated.CPU <= 2*c.usuallyIdle {
 		c.borneAt = now
 	}
 	if c.blind == nil && c.unheld == nil {

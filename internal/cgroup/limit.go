@@ -169,8 +169,11 @@ func (g Group) Limiter() (*Limiter, error) {
 	return l, nil
 }
 
-// Close releases the files.
+// Close releases the files. A nil Limiter has none.
 func (l *Limiter) Close() {
+	if l == nil {
+		return
+	}
 	for _, f := range []*file{&l.quota, &l.period, &l.idle, &l.weight, &l.memory} {
 		f.close()
 	}
@@ -204,6 +207,7 @@ const (
 	Idle   Priority = iota // Its cores count as empty when a sibling's thread wakes.
 	Lowest                 // The lowest weight.
 	Usual
+	Highest // The highest weight.
 )
 
 // KeepPriority gives the group a priority, and reports whether it had to write.
@@ -216,14 +220,11 @@ func (l *Limiter) KeepPriority(p Priority) (wrote bool, err error) {
 			return wrote, err
 		}
 	}
-	weight, usual := int64(2), int64(1024)
+	weights := [...]int64{Idle: 2, Lowest: 2, Usual: 1024, Highest: 262_144}
 	if l.group.V2 {
-		weight, usual = 1, 100
+		weights = [...]int64{Idle: 1, Lowest: 1, Usual: 100, Highest: 10_000}
 	}
-	if p == Usual {
-		weight = usual
-	}
-	reweighed, err := keep(&l.weight, weight)
+	reweighed, err := keep(&l.weight, weights[p])
 	return wrote || reweighed, err
 }
 

@@ -101,6 +101,11 @@ type Limits struct {
 	// Linger keeps the containers that are killed for CPU stopped, with their memory. Giving it back takes CPU, and the
 	// services have none to spare.
 	Linger bool
+	// Hurry gives victims the highest weight, so that each has a core to give its memory back with. The services lose
+	// those cores, which costs them far less than running out of memory would.
+	Hurry bool
+	// Gentle gives victims idle priority, so that they take only cores that the services leave. It is slow.
+	Gentle bool
 	// WakeAt is the memory use of everything but batch at which the agent is woken between steps. Zero means never.
 	// Moving it may be slow, so it should move in coarse steps.
 	WakeAt grant.Bytes

@@ -27,7 +27,7 @@ const (
 type Core struct {
 	host     host.Enforcer
 	sample   host.Sample
-	memory   lending.MemoryGuard
+	memory   lending.Standby
 	decision lending.Decision
 	workedAt mono.Time // When the agent, or the keeper in its place, last had the machine in hand.
 }
@@ -40,7 +40,7 @@ func New(e host.Enforcer) *Core { return &Core{host: e} }
 func (c *Core) Step(now mono.Time, w host.Watch) bool {
 	if silence := now.Sub(w.Beat); silence <= Patience {
 		if c.workedAt = now; silence <= lateAfter {
-			c.memory = lending.MemoryGuard{}
+			c.memory = lending.Standby{}
 		} else if c.host.Sample(&c.sample) == nil {
 			c.memory.Observe(&c.sample)
 		}

@@ -17,7 +17,7 @@ type lender struct {
 	estimate estimate
 	limiter  limiter
 	squeeze  squeeze
-	guard    MemoryGuard
+	guard    memoryGuard
 	cpu      cpuOffer
 	memory   memoryOffer
 	habits   habits
@@ -58,16 +58,22 @@ func (m *second) idle() float64 { return m.capacity - m.used }
 
 func (p *lender) Decide(s *host.Sample, containers []host.Container, d *Decision) {
 	d.Usage.Reserve.Memory = memoryReserve(s.Capacity.Memory)
-	room := p.guard.Guard(s, containers, d.Usage.Reserve.Memory, d)
 	p.habits.countExits(s.At, containers)
 	p.countDying(containers)
 	if p.meter.at == 0 {
 		d.Usage.Bound = link.BoundNewService // Until the first second is in, nothing is known of any service.
 	}
 	r, fresh := p.meter.read(s)
-	room -= bytes(r.unproven.memory)
+	b := sum(s.At, containers)
 	if fresh {
-		b := sum(s.At, containers)
+		p.estimate.add(r, min(p.limiter.limit, b.held.cpu))
+	}
+	if fresh && !p.meter.guessing() {
+		p.guard.teardown.see(p.estimate.last(), p.limiter.brink, r.span)
+		p.guard.teardown.bearable = !p.limiter.brink
+	}
+	room := p.guard.guard(s, containers, d.Usage.Reserve.Memory, d) - bytes(r.unproven.memory)
+	if fresh {
 		p.eachStep(s.At, containers, r, b, d)
 		if p.second.span > (time.Second - host.Step/2).Seconds() {
 			p.eachSecond(s, containers, b, room, d)
@@ -75,7 +81,10 @@ func (p *lender) Decide(s *host.Sample, containers []host.Container, d *Decision
 		}
 	}
 	d.Limits.Linger = p.guard.roomy && p.limiter.brink
-	d.Offer = grant.Resources{CPU: milli(p.cpu.offer), Memory: p.memory.step(room)}
+	if d.Limits.Hurry {
+		d.Limits.CPU = 0
+	}
+	d.Offer = grant.Resources{CPU: milli(p.cpu.offer), Memory: p.memory.step(min(room-p.guard.surging(), p.guard.exposure.now))}
 }
 
 // countDying notes containers that take batch's CPU to give their memory back. A small one comes and goes between steps.
@@ -97,8 +106,6 @@ func busyShare(k *host.Container) float64 {
 }
 
 func (p *lender) eachStep(now mono.Time, containers []host.Container, r *reading, b batch, d *Decision) {
-	p.estimate.add(r, min(p.limiter.limit, b.held.cpu))
-	p.guard.teardown.interference = p.estimate.interference
 	room := p.estimate.room()
 	speed := fill(max(0, p.allowed(r, b.held.cpu+p.dying)-p.dying), b.held.cpu)
 	p.dying = b.dying
@@ -133,7 +140,7 @@ func (p *lender) eachSecond(s *host.Sample, containers []host.Container, b batch
 	p.habits.add(s, m, used.memory, b)
 	p.squeeze.eachSecond(s.At, containers, m, b, &p.habits, d)
 	p.cpu.eachSecond(s.At, m, b, &p.habits, p.squeeze.dips.frequent(s.At), p.memory.offer.GiB()-b.held.memory < 2*b.size.memory)
-	p.memory.eachSecond(s, used.memory, room.GiB(), b, &p.habits)
+	p.memory.eachSecond(s, used.memory, room.GiB(), &p.guard.exposure, b, &p.habits)
 	p.forecast.eachSecond(s, used, p.habits.ramp.rate, d)
 	*m = second{}
 }

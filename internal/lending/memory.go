@@ -1,6 +1,7 @@
 package lending
 
 import (
+	"cmp"
 	"time"
 
 	"sublet.example/sublet/grant"
@@ -20,14 +21,17 @@ const (
 	mustFit = 1700 * time.Millisecond
 	// soonFreed is what one victim gives back within lookAhead.
 	soonFreed = freeRate * grant.Bytes((lookAhead-killLatency)/time.Millisecond) / 1000
+	// slowGrowth is the bytes a second that one victim outruns even on a full machine.
+	slowGrowth = float64(freeRate) / 2
 	// leastSpan is the shortest time over which a rate is taken.
 	leastSpan = host.Step / 5
 )
 
-// MemoryGuard kills batch just in time for the services' memory. Memory can't be squeezed, so this is the whole
-// of its defence; the agent's policy and the keeper share it. The zero value is ready to use.
-type MemoryGuard struct {
+// memoryGuard kills batch just in time for the services' memory. Memory can't be squeezed, so this is the whole
+// of its defence; the lender and [Standby] share it. The zero value is ready to use.
+type memoryGuard struct {
 	at        mono.Time
+	firstAt   mono.Time
 	used      grant.Bytes // By everything but batch, as of at.
 	growth    float64     // Of used, in bytes a second; never negative.
 	earlier   [2]float64  // The two rates before it.
@@ -37,6 +41,9 @@ type MemoryGuard struct {
 	wanted    grant.Bytes // What they have left.
 	fittedAt  mono.Time   // When allocations, dying containers included, last fitted beside the services.
 	teardown  teardown
+	batch     grant.Bytes // Held by batch, as of at.
+	flowedAt  mono.Time   // When that last fell fast.
+	exposure  exposure
 	roomy     bool // The services will not soon need what dying containers hold.
 	wakeAt    grant.Bytes
 	lows      []grant.Bytes // Each service's memory when the total last stood still or fell.
@@ -52,7 +59,7 @@ type holdings struct {
 }
 
 // holdings counts the containers that d evicts as dying.
-func (g *MemoryGuard) holdings(now mono.Time, containers []host.Container, d *Decision) (h holdings) {
+func (g *memoryGuard) holdings(now mono.Time, containers []host.Container, d *Decision) (h holdings) {
 	for i := range containers {
 		k := &containers[i]
 		switch {
@@ -62,7 +69,7 @@ func (g *MemoryGuard) holdings(now mono.Time, containers []host.Container, d *De
 			h.flowing += max(0, k.Request.Memory-soonFreed)
 		case k.Phase < host.Dying:
 			h.live += k.Request.Memory
-		case now.Sub(k.Since) > KillTime(k.Request.Memory)+stuckAfter && now.Sub(g.teardown.flowedAt) > lookAhead:
+		case now.Sub(k.Since) > KillTime(k.Request.Memory)+stuckAfter && now.Sub(g.flowedAt) > lookAhead:
 			h.stuck += k.Memory
 		default:
 			h.flowing += max(0, k.Memory-soonFreed)
@@ -72,42 +79,43 @@ func (g *MemoryGuard) holdings(now mono.Time, containers []host.Container, d *De
 	return h
 }
 
-// Guard sets d's memory limit and wake-up, and evicts what the services leave no room for. It returns that room.
-func (g *MemoryGuard) Guard(s *host.Sample, containers []host.Container, reserve grant.Bytes, d *Decision) grant.Bytes {
-	used, usable, h := g.measure(s), s.Capacity.Memory-s.MemoryFloor, g.holdings(s.At, containers, d)
-	if h.allocated+grant.Bytes(g.growth*host.Step.Seconds()) <= usable-used { // A fit must last a step to count.
+// guard sets d's memory limits, and evicts what the services leave no room for. It returns that room.
+func (g *memoryGuard) guard(s *host.Sample, containers []host.Container, reserve grant.Bytes, d *Decision) grant.Bytes {
+	used, usable := g.measure(s), s.Capacity.Memory-s.MemoryFloor
+	r := reclaim{guard: g, sample: s, containers: containers, d: d, idle: usable - used, reserve: reserve, holdings: g.holdings(s.At, containers, d)}
+	if r.allocated+grant.Bytes(g.growth*host.Step.Seconds()) <= r.idle { // A fit must last a step to count.
 		g.fittedAt = s.At
 	}
-	room := max(0, usable-used-max(reserve, g.likely(reserve+grant.Bytes(g.growth*lookAhead.Seconds())))-g.teardown.headStart(s, g.growth, h.allocated))
-	if h.live > 0 {
-		r := reclaim{guard: g, sample: s, containers: containers, d: d, used: used, usable: usable, reserve: reserve, room: room, holdings: h}
-		r.forestall()
-		r.refit()
-		r.makeRoom()
-		h = r.holdings
+	g.exposure.bound(s, r.idle, g.wanted, r.largest, &g.teardown)
+	r.room = max(0, r.idle-max(reserve, r.likely(reserve+grant.Bytes(g.growth*lookAhead.Seconds()))))
+	room := max(0, r.room-g.teardown.headStart(g.growth, r.allocated, g.wanted))
+	g.roomy = r.allocated+reserve/2+grant.Bytes(g.growth*mustFit.Seconds()) <= r.idle
+	early := min(room, g.exposure.now)
+	if kEarly == 0 {
+		early = min(room, g.exposure.hot)
 	}
-	d.Pressing = h.live > 0 && grant.Bytes(g.sustained) > usable-used-h.live // Within a second.
-	g.roomy = h.allocated+reserve/2+grant.Bytes(g.growth*mustFit.Seconds()) <= usable-used
-	d.Limits.Memory = max(0, usable-used-reserve/2)
-	d.Limits.WakeAt = g.wake(usable-reserve-h.live, used, reserve)
+	d.Limits.Hurry = r.allocated > 0 && r.run(early) && kHurry > 0
+	count, _ := d.queue(containers)
+	d.Limits.Gentle = kGentle > 0 && g.roomy && !d.Limits.Hurry && count > kGentle*g.teardown.room && g.teardown.bearable
+	g.teardown.muffled = g.teardown.muffled || d.Limits.Hurry
+	d.Pressing = r.live > 0 && grant.Bytes(g.sustained) > r.idle-r.live // Within a second.
+	d.Limits.Memory = max(0, r.idle-reserve/2)
+	d.Limits.WakeAt = g.wake(usable-reserve-r.live, used, reserve)
 	d.Usage.Services.Memory, d.Usage.Batch.Memory = used, s.BatchMemory
 	return room
 }
 
-// likely returns how much of a foreseen growth to act on. Services that near their requests usually stop short of them,
-// and if they don't, the wake-up and the reserve are still there.
-func (g *MemoryGuard) likely(growth grant.Bytes) grant.Bytes {
-	if g.bounded {
-		return min(growth, g.wanted/2)
+// surging returns what the services are about to take in a surge. A container that is started in it would only be killed.
+func (g *memoryGuard) surging() grant.Bytes {
+	const ahead = 1.3 // Seconds.
+	if g.sustained < slowGrowth {
+		return 0
 	}
-	return growth
+	return min(g.wanted, grant.Bytes(kSurging*ahead*g.sustained))
 }
 
-// Observe learns the services' growth from a sample, and decides nothing.
-func (g *MemoryGuard) Observe(s *host.Sample) { g.measure(s) }
-
 // measure returns the memory of everything but batch, and updates its growth.
-func (g *MemoryGuard) measure(s *host.Sample) grant.Bytes {
+func (g *memoryGuard) measure(s *host.Sample) grant.Bytes {
 	used, asked := s.OtherMemory, grant.Bytes(0)
 	g.wanted = 0
 	for i := range s.Services {
@@ -118,14 +126,16 @@ func (g *MemoryGuard) measure(s *host.Sample) grant.Bytes {
 	if span < leastSpan {
 		return used
 	}
-	if g.at != 0 {
+	if g.firstAt = cmp.Or(g.firstAt, s.At); g.at != 0 {
 		g.growth = max(0, float64(used-g.used)/span.Seconds())
 		g.sustained = min(g.growth, g.earlier[0], g.earlier[1])
 		g.earlier = [2]float64{g.growth, g.earlier[0]}
 	}
-	g.teardown.add(s, span)
+	if float64(g.batch-s.BatchMemory) > float64(freeRate)/10*span.Seconds() {
+		g.flowedAt = s.At
+	}
 	g.bounded = asked-g.asked >= (used-g.used)/10*9
-	g.at, g.used, g.asked = s.At, used, asked
+	g.at, g.used, g.asked, g.batch = s.At, used, asked, s.BatchMemory
 	if g.growth == 0 || len(g.lows) != len(s.Services) {
 		g.lows = g.lows[:0]
 		for i := range s.Services {
@@ -136,7 +146,7 @@ func (g *MemoryGuard) measure(s *host.Sample) grant.Bytes {
 }
 
 // wake places the wake-up at or a little under the line where a kill falls due, and moves it only when it must.
-func (g *MemoryGuard) wake(line, used, reserve grant.Bytes) grant.Bytes {
+func (g *memoryGuard) wake(line, used, reserve grant.Bytes) grant.Bytes {
 	if g.wakeAt > line+reserve/4 || g.wakeAt <= used || g.wakeAt < (line+used)/2 {
 		g.wakeAt = max(line, used+reserve/4)
 	}
@@ -144,7 +154,7 @@ func (g *MemoryGuard) wake(line, used, reserve grant.Bytes) grant.Bytes {
 }
 
 // grower names the service whose memory is furthest above its recent low.
-func (g *MemoryGuard) grower(s *host.Sample) string {
+func (g *memoryGuard) grower(s *host.Sample) string {
 	name, most := "other processes", grant.Bytes(0)
 	for i := range min(len(s.Services), len(g.lows)) {
 		if grown := s.Services[i].Memory - g.lows[i]; grown > most {

@@ -13,9 +13,6 @@ import (
 // must be killed.
 const driftAhead = 20
 
-// surgeShare is the part of a machine's memory that a surge is expected to take in a second.
-const surgeShare = 0.0625
-
 // memoryReserve covers a service's growth between the crossing of a threshold and the first freed page.
 func memoryReserve(capacity grant.Bytes) grant.Bytes { return max(256*grant.MiB, capacity/160) }
 
@@ -42,7 +39,8 @@ func (o *memoryOffer) step(room grant.Bytes) grant.Bytes {
 	return o.offer
 }
 
-func (o *memoryOffer) eachSecond(s *host.Sample, used, room float64, b batch, h *habits) {
+// eachSecond makes the small moves.
+func (o *memoryOffer) eachSecond(s *host.Sample, used, room float64, e *exposure, b batch, h *habits) {
 	capacity := s.Capacity.Memory.GiB()
 	if o.used != 0 {
 		// A jump is over by the time that it is seen, and says nothing of the next seconds.
@@ -52,10 +50,6 @@ func (o *memoryOffer) eachSecond(s *host.Sample, used, room float64, b batch, h 
 		ease(&o.drift, change, 1, 8)
 	}
 	o.used = used
-	// Containers that take longer to die than allocations may exceed the room need that much warning of a surge.
-	room -= max(0, KillTime(bytes(b.size.memory))-mustFit).Seconds() * surgeShare * capacity
-	// So does a machine so large that a surge outruns any one victim.
-	room -= max(0, surgeShare*capacity-freeRate.GiB())
 	want := room - driftAhead*max(0, o.drift) - 2*o.jitter
 	rise, lives, recurs := h.memoryRise(s.At, used, capacity)
 	if recurs {
@@ -63,9 +57,13 @@ func (o *memoryOffer) eachSecond(s *host.Sample, used, room float64, b batch, h 
 		want = max(want, room-max(rise, -rise*driftAhead))
 		want = min(want, drained(room-max(0, rise), b.size.memory, lives, memoryWidths))
 	}
+	want = min(want, e.now.GiB())
 	o.heldBack = recurs && want < room-capacity/32
 	// The offer needs to be exact only where it binds.
 	o.band = max(capacity/512, min(capacity/24, (want-b.held.memory)/6))
+	if e.most.GiB() <= want { // That seldom moves.
+		o.band = min(o.band, capacity/128)
+	}
 	if o.fell {
 		o.fell, o.fellAt = false, s.At
 	}

@@ -96,6 +96,11 @@ func (m *meter) read(s *host.Sample) (*reading, bool) {
 	return &m.last, fresh
 }
 
+// guessing reports whether the last reading counts a service that has just come at what it is expected to use.
+func (m *meter) guessing() bool {
+	return slices.ContainsFunc(m.replicas, func(k replica) bool { return k.seenAt == m.at })
+}
+
 // sharedQueue sums up the probed services. They wait for the same cores, so the one with the least time to spare may
 // wait behind another's longer requests.
 type sharedQueue struct {

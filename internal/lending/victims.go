@@ -63,8 +63,8 @@ func Victims(containers []host.Container, need grant.Resources, size Size) []int
 		picked = append(picked, i)
 		left = left.Sub(size(&containers[i]))
 	}
-	// A late, large pick may have made early ones needless. Spare the dearest first.
-	for k := len(picked) - 2; k >= 0; k-- {
+	// A late, large pick may have made early ones needless. Spare the dearest first, but none for a higher priority.
+	for k := len(picked) - 2; k >= 0 && containers[picked[k]].Priority == containers[picked[k+1]].Priority; k-- {
 		if without := left.Add(size(&containers[picked[k]])); without.Fits(grant.Resources{}) {
 			left, picked = without, slices.Delete(picked, k, k+1)
 		}
@@ -112,6 +112,16 @@ func (d *Decision) live(k *host.Container) grant.Resources {
 
 // going reports whether a container is dying, or d evicts it.
 func (d *Decision) going(k *host.Container) bool { return k.Phase != host.Gone && d.live(k).IsZero() }
+
+// queue returns how many containers are going, and the memory that they hold.
+func (d *Decision) queue(containers []host.Container) (count float64, memory grant.Bytes) {
+	for i := range containers {
+		if k := &containers[i]; d.going(k) {
+			count, memory = count+1, memory+k.Memory
+		}
+	}
+	return count, memory
+}
 
 // evict adds a victim, with the readings that condemned it and the reason why it was the one.
 func (d *Decision) evict(k *host.Container, reason container.Reason, readings string, within time.Duration) {

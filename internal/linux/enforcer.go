@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
 	"sync/atomic"
 
 	"sublet.example/sublet/container"
@@ -19,15 +18,15 @@ import (
 
 // enforcer is the part of a [host.Enforcer] that the agent and the keeper share.
 type enforcer struct {
-	scope      Scope
-	table      *runner.Table
-	gauge      *gauge
-	throttle   *throttle
-	memory     memoryCap
-	alarm      *alarm
-	wake       chan struct{}
-	repairs    atomic.Uint64
-	restBefore grant.Bytes // The memory of all but batch, at the last Enforce.
+	scope    Scope
+	table    *runner.Table
+	gauge    *gauge
+	throttle *throttle
+	memory   memoryCap
+	dying    *cgroup.Limiter // Of the group that victims die in.
+	alarm    *alarm
+	wake     chan struct{}
+	repairs  atomic.Uint64
 }
 
 func newEnforcer(scope Scope) (*enforcer, error) {
@@ -66,6 +65,11 @@ func (e *enforcer) attach() error {
 	}
 	e.throttle.close()
 	e.throttle = throttle
+	if limiter, err = e.scope.dying().Limiter(); err != nil {
+		return err
+	}
+	e.dying.Close()
+	e.dying = limiter
 	meter, err := openBatchMeter(e.scope)
 	if err != nil {
 		return err
@@ -84,6 +88,7 @@ func (e *enforcer) close() {
 	e.alarm.use(nil)
 	e.throttle.close()
 	e.memory.close()
+	e.dying.Close()
 	e.gauge.close()
 }
 
@@ -125,19 +130,17 @@ func (e *enforcer) Kill(id container.ID, why container.End) { e.table.Kill(id, w
 
 // Enforce implements [host.Enforcer].
 func (e *enforcer) Enforce(l host.Limits) error {
-	const coresForEachVictim, harmless = 8 * grant.Core, grant.Core / 10
+	const harmless = grant.Core / 10
 	now, last := mono.Now(), &e.gauge.last
-	short := last.node.Used > e.gauge.capacity.Memory-e.gauge.capacity.Memory/32 || last.rest() > e.restBefore+e.gauge.capacity.Memory/256 // Or soon will be.
-	e.restBefore = last.rest()
-	atOnce := int(max(1, e.gauge.capacity.CPU/coresForEachVictim))
-	if short {
-		atOnce = math.MaxInt
-	} else if l.Linger {
-		atOnce = 0
+	victims := cgroup.Usual
+	if l.Hurry {
+		victims = cgroup.Highest
+	} else if l.Gentle {
+		victims = cgroup.Idle
 	}
+	_, victimsErr := e.dying.KeepPriority(victims)
 	// Each victim takes a core outside the throttle, so those cores come out of batch's limit.
-	victims := grant.MilliCPU(e.table.Pace(now, atOnce))
-	l.CPU -= victims * grant.Core
+	l.CPU -= grant.MilliCPU(e.table.Pace(l.Linger, l.Gentle)) * grant.Core
 	e.table.TakeTurns(now, e.throttle.scarce(*last))
 	rushed := grant.MilliCPU(e.table.Hold(now))
 	claim, dying := e.table.Claim()
@@ -156,7 +159,7 @@ func (e *enforcer) Enforce(l host.Limits) error {
 		l.WakeAt = 0 // There is nothing to take back.
 	}
 	e.alarm.set(l.WakeAt, e.gauge.last.rest())
-	if err := errors.Join(cpuErr, memoryErr); err != nil {
+	if err := errors.Join(cpuErr, memoryErr, victimsErr); err != nil {
 		return fmt.Errorf("limiting batch: %w", err)
 	}
 	return nil

@@ -40,6 +40,7 @@ type batch struct {
 	firstExit float64       // On the odometer.
 	timer     time.Duration // The first of the lives' timers.
 	dying     int
+	victims   int // Those of the dying that were moved.
 }
 
 // life is what only the machine knows of a container.
@@ -51,6 +52,7 @@ type life struct {
 	freeRate float64
 	// throttled says that the kernel killed it, so nothing moved it out of the throttle.
 	throttled bool
+	moved     bool // The agent or the keeper killed it, in the group that Limits.Hurry acts on.
 	written   written
 }
 
@@ -90,19 +92,39 @@ func (b *batch) share(most float64, now time.Duration) {
 
 // tearDown sets the pace of the containers whose memory is coming back, and the cores that they take. Each needs a core
 // for its full pace, and together they get the room that the services leave and a little more. No limit holds them,
-// but the services outweigh them, and so feel only a part.
-func (b *batch) tearDown(room, allowed float64, now time.Duration) {
+// but the services outweigh them, and so feel only a part. At another priority, victims are felt in full.
+func (m *Machine) tearDown(allowed float64) {
 	const (
 		byWeight = 0.5 // Cores.
 		felt     = 0.6 // Of the room. On a real kernel at 85% load, victims raised the p99 to between 18 and 32 ms.
+		// On a real kernel, hurried victims took half of the machine whatever the services needed, and gentle ones
+		// got between a quarter and a half of the idle cores.
+		hurriedShare, gentleShare = 0.5, 0.4
+		leastGentle               = 0.003 // Cores, by the weight that idle priority has.
 	)
-	dying := float64(b.dying)
+	b, room, now := &m.batch, m.step.room, m.now
+	dying, victims := float64(b.dying), float64(b.victims)
 	if b.teardown = min(dying, max(allowed, felt*room)); dying == 0 {
 		return
 	}
-	rate, changed := freeRate*min(1, (room+byWeight)/dying), false
+	usual := min(1, (room+byWeight)/dying)
+	moved, changed := usual, false
+	switch seized := min(victims, hurriedShare*m.step.demand.cores); {
+	case victims == 0:
+	case m.limits.Hurry:
+		if b.teardown = max(b.teardown, seized); seized > usual*victims {
+			moved, usual = seized/victims, min(usual, (max(0, room-seized)+byWeight)/max(1, dying-victims))
+		}
+	case m.limits.Gentle:
+		moved = min(usual, max(leastGentle, gentleShare*room)/victims)
+		b.teardown = min(b.teardown, moved*victims+dying-victims)
+	}
 	for i := range b.lives {
-		if l := &b.lives[i]; l.stage == freeing && l.freeRate != rate && !l.throttled {
+		l, rate := &b.lives[i], freeRate*usual
+		if l.moved {
+			rate = freeRate * moved
+		}
+		if l.stage == freeing && l.freeRate != rate && !l.throttled {
 			l.timer, l.freeRate, changed = now+time.Duration(float64(l.timer-now)*l.freeRate/rate), rate, true
 		}
 	}
@@ -137,7 +159,7 @@ func (m *Machine) reach() float64 {
 
 func (b *batch) refresh(now time.Duration) {
 	var requested grant.MilliCPU
-	b.held, b.freeing, b.firstExit, b.timer, b.dying = 0, 0, math.Inf(1), Never, 0
+	b.held, b.freeing, b.firstExit, b.timer, b.dying, b.victims = 0, 0, math.Inf(1), Never, 0, 0
 	for i := range b.lives {
 		l, k := &b.lives[i], &b.list[i]
 		switch l.stage {
@@ -149,7 +171,9 @@ func (b *batch) refresh(now time.Duration) {
 		case freeing:
 			k.Memory = min(k.Request.Memory, grant.Bytes(seconds(l.timer-now)*l.freeRate))
 			b.freeing += l.freeRate
-			b.dying++
+			if b.dying++; l.moved {
+				b.victims++
+			}
 		case killed, gone:
 		}
 		b.held += float64(k.Memory)
@@ -216,7 +240,8 @@ func (m *Machine) die(i int, end container.End) {
 func (m *Machine) kill(i int, why container.End, rate float64) {
 	why.ExitCode = killedCode
 	m.die(i, why)
-	m.batch.lives[i].freeRate, m.batch.lives[i].throttled = rate, rate == throttledFreeRate
+	l := &m.batch.lives[i]
+	l.freeRate, l.throttled, l.moved = rate, rate == throttledFreeRate, rate != throttledFreeRate
 	m.batch.linger(m.limits.Linger, m.now)
 	m.plan()
 }

@@ -63,7 +63,8 @@ func (m *Machine) Enforce(l host.Limits) error {
 	if l.Linger != m.limits.Linger {
 		m.batch.linger(l.Linger, m.now)
 	}
-	if l.Linger != m.limits.Linger || l.CPU != m.limits.CPU || l.Firm != m.limits.Firm || l.WakeAt != m.limits.WakeAt {
+	if l.Linger != m.limits.Linger || l.CPU != m.limits.CPU || l.Firm != m.limits.Firm || l.Hurry != m.limits.Hurry ||
+		l.Gentle != m.limits.Gentle || l.WakeAt != m.limits.WakeAt {
 		m.limits = l
 		m.plan()
 	}

@@ -150,9 +150,9 @@ func (m *Machine) happen() {
 
 // plan shares out the CPU afresh, and works out what happens next. Every change is followed by it.
 func (m *Machine) plan() {
-	m.step.demand.firm = m.step.demand.firm || m.limits.Firm
+	m.step.demand.firm = m.step.demand.firm || m.limits.Firm || m.limits.Hurry
 	allowed := min(m.step.room, m.limits.CPU.Cores())
-	m.batch.tearDown(m.step.room, allowed, m.now)
+	m.tearDown(allowed)
 	m.batch.share(min(max(0, allowed-m.batch.teardown), m.reach()), m.now)
 	m.planMemory()
 	m.next = min(m.step.end, m.batch.timer, m.batch.exitAt, m.memory.wakeAt)

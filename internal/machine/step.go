@@ -41,7 +41,10 @@ func (m *Machine) beginStep() {
 // carried on, and the CPU time that each core of cost was given.
 func (m *Machine) serve(span float64) (q queue, carried, given float64) {
 	s := &m.step
-	q = s.demand.queue(min(s.room, (s.batchWork+s.teardown)/span))
+	taken := (s.batchWork + s.teardown) / span
+	if q = s.demand.queue(min(s.room, taken)); taken > s.room+1e-6 { // Hurried victims have taken the services' own cores.
+		q.cores, q.jammed = s.demand.cores-taken, true
+	}
 	done, carried := q.serve(m.services.carried, span, min(span, s.stalled))
 	if q.load > 0 {
 		given = done / q.load

@@ -64,7 +64,7 @@ func agentMain(args []string) int {
 
 // plainPolicy lends all the CPU, and the memory that the real guard leaves. The default policy would lend nothing
 // of a node this small, and these tests are not about it.
-type plainPolicy struct{ guard lending.MemoryGuard }
+type plainPolicy struct{ guard lending.Standby }
 
 func (*plainPolicy) History() []byte { return nil }
 

@@ -18,14 +18,14 @@ import (
 	"sublet.example/sublet/internal/scheduler"
 )
 
-// Search tries count seeds from first on, several at a time. It gives each verdict to tried, from any goroutine.
-func Search(ctx context.Context, first, count uint64, cpus int, tried func(seed uint64, failure error)) error {
+// Search tries the trials of count seeds from first on, several at a time. It gives each result to tried, from any goroutine.
+func Search(ctx context.Context, draw func(seed uint64) Trial, first, count uint64, cpus int, tried func(seed uint64, r *report.Report, failure error)) error {
 	var group errgroup.Group
 	group.SetLimit(cpus)
 	for i := uint64(0); i < count && ctx.Err() == nil; i++ {
 		group.Go(func() error {
-			if _, err := Draw(first+i).Run(ctx, Options{}); ctx.Err() == nil {
-				tried(first+i, err)
+			if r, err := draw(first+i).Run(ctx, Options{}); ctx.Err() == nil {
+				tried(first+i, r, err)
 			}
 			return nil
 		})

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+
+	"sublet.example/sublet/internal/report"
 )
 
 func TestSearchAQuickBatch(t *testing.T) {
@@ -17,7 +19,7 @@ func TestSearchAQuickBatch(t *testing.T) {
 func searchFrom(t *testing.T, first uint64) {
 	const seeds = 500
 	var tried atomic.Int64
-	err := Search(t.Context(), first, seeds, runtime.GOMAXPROCS(0), func(seed uint64, failure error) {
+	err := Search(t.Context(), Draw, first, seeds, runtime.GOMAXPROCS(0), func(seed uint64, _ *report.Report, failure error) {
 		if tried.Add(1); failure != nil {
 			t.Errorf("sublet search --show --seed %d: %v", seed, failure)
 		}

@@ -29,9 +29,8 @@ type Table struct {
 	byID  map[container.ID]*task
 	list  []host.Container // The same order as tasks, as of the last call of Containers.
 	// held lists the containers that Hold has slowed.
-	held     map[*task]struct{}
-	turns    turns
-	barredAt mono.Time // When Pace last let no victim die.
+	held  map[*task]struct{}
+	turns turns
 }
 
 func newTable(at Layout) Table {
@@ -77,24 +76,17 @@ func (b *Table) Kill(id container.ID, why container.End) {
 	b.relist(t)
 }
 
-// mostQueued bounds a victim's wait for its turn.
-const mostQueued = 600 * time.Millisecond
-
-// Pace lets the victims that were killed for CPU die so many at a time. Dying takes a core at normal weight, just when
-// the services have none to spare. While that number is zero they wait, stopped. It returns how many are dying.
-func (b *Table) Pace(now mono.Time, atOnce int) (dying int) {
-	if atOnce == 0 {
-		b.barredAt = now
-	}
+// Pace lets the victims that were killed for CPU die, unless they must linger. Until then they wait, stopped. gentle says
+// that victims are meant to be slow, so that none is rushed for it. Pace returns how many are dying.
+func (b *Table) Pace(linger, gentle bool) (dying int) {
 	for _, t := range b.tasks {
-		if c := t.snapshot(); t.doomed.Err() != nil && c.Phase == host.Dying && !c.Waiting {
-			dying++
-		}
-	}
-	for _, t := range b.tasks {
-		if c := t.snapshot(); c.Waiting && (dying < atOnce || now.Sub(max(c.Since, b.barredAt)) >= mostQueued) {
+		if c := t.snapshot(); t.doomed.Err() == nil || c.Phase != host.Dying || c.Waiting && linger {
+			continue
+		} else if c.Waiting {
 			t.release()
-			dying++
+		}
+		if dying++; gentle {
+			t.excuse()
 		}
 	}
 	return dying

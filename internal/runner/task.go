@@ -106,6 +106,13 @@ func (t *task) release() {
 	close(t.turn)
 }
 
+// excuse starts afresh the count of how fast the container's memory comes back.
+func (t *task) excuse() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.dyingAt, t.freedAt = 0, 0
+}
+
 // openMeter starts the readings. Without a meter the container counts at its request until it is Gone.
 func (t *task) openMeter() error {
 	meter, err := t.group.Meter()

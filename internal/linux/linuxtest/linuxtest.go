@@ -194,12 +194,13 @@ func (n *Node) Service(name string, steps ...string) *Service {
 	return s
 }
 
-// Heard waits for the load's next "say" step.
-func (s *Service) Heard() {
+// Heard waits for the load's next line, and returns it.
+func (s *Service) Heard() string {
 	s.tb.Helper()
 	if !s.lines.Scan() {
 		s.tb.Fatal("the service died:", cmp.Or(s.lines.Err(), io.EOF))
 	}
+	return s.lines.Text()
 }
 
 // Stop kills the service and removes its group.

@@ -22,6 +22,8 @@ import (
 //	hold=SIZE   fault in that much more memory
 //	cache=SIZE  write a file of that size in $TMPDIR, sync it and read it twice
 //	spin        burn a core from now on
+//	serve=CORES answer random requests from now on, which take that much CPU between them
+//	latency     print the p99 and the longest of their times since this was last asked, in milliseconds
 //	say=TEXT    print a line
 //	await=FILE  wait until the file is there
 //	append=FILE add a line to the file
@@ -54,6 +56,12 @@ func do(verb, value string) error {
 			for n := 0; n >= 0; n++ {
 			}
 		}()
+	case "serve":
+		cores, err := strconv.ParseFloat(value, 64)
+		go served.run(cores)
+		return err
+	case "latency":
+		fmt.Println(served.latency())
 	case "say":
 		fmt.Println(value)
 	case "await":

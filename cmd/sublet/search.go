@@ -8,6 +8,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"strings"
 	"sync"
 	"time"
 
@@ -88,16 +89,16 @@ type surgeTally struct {
 func (t *surgeTally) add(r *report.Report) string {
 	harvest := r.Harvest / r.Ceiling
 	t.runs, t.harvest, t.rework = t.runs+1, t.harvest+harvest, t.rework+r.Rework
-	line := fmt.Sprintf("harvest %.3f of the ceiling, rework %.3f", harvest, r.Rework)
+	parts := []string{fmt.Sprintf("harvest %.3f of the ceiling, rework %.3f", harvest, r.Rework)}
 	if !r.GuardsHeld {
 		t.outside++
 	}
 	for _, g := range r.Guards {
 		if !g.Held {
-			line += fmt.Sprintf(", %s %.4g", g.Name, g.Value)
+			parts = append(parts, fmt.Sprintf("%s %.4g", g.Name, g.Value))
 		}
 	}
-	return line
+	return strings.Join(parts, ", ")
 }
 
 func (t surgeTally) String() string {

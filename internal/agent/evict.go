@@ -74,7 +74,7 @@ func (c *Core) idle() grant.MilliCPU {
 	return max(0, c.sample.Capacity.CPU-c.decision.Usage.Services.CPU)
 }
 
-// mayLinger reports whether victims may keep their memory a while longer. They stay allocated until they are gone.
+// mayLinger reports whether victims may keep their memory a while longer, stopped or dying gently. They stay allocated until they are gone.
 func (c *Core) mayLinger(now mono.Time) bool {
 	overdue := func(k host.Container) bool { return k.Phase == host.Dying && now.Sub(k.Since) > longestLinger }
 	return c.blind == nil && c.fitBy == 0 && c.holding(now.Add(c.lease.Hold/2)) && now.Sub(c.borneAt) < overdrawnFor &&

@@ -54,6 +54,23 @@ func TestABreachOfTheReserveKillsWhatLosesLeast(t *testing.T) {
 	}
 }
 
+func TestTheKeeperHurriesVictimsOnlyInARaceThatIsBeingLost(t *testing.T) {
+	hurries := func(cores grant.MilliCPU) (hurried bool) {
+		h, run := abandoned(t)
+		h.Use.CPU, h.FreeTime = cores, time.Hour
+		run(time.Second)
+		for range 6 { // That leaves 0.8 GiB.
+			h.Use.Memory += 6 * grant.GiB / 5
+			run(host.Step)
+			hurried = hurried || h.Limits.Hurry
+		}
+		return hurried
+	}
+	if cool, hot := hurries(8*grant.Core), hurries(15_800); cool || !hot {
+		t.Errorf("hurried on a cool machine: %v; on a hot one: %v", cool, hot)
+	}
+}
+
 func TestBatchIsGoneWhenTheHoldEnds(t *testing.T) {
 	h, run := abandoned(t)
 	run(grant.DefaultLease.Hold)

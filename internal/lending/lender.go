@@ -70,7 +70,6 @@ func (p *lender) Decide(s *host.Sample, containers []host.Container, d *Decision
 	}
 	if fresh && !p.meter.guessing() {
 		p.guard.teardown.see(p.estimate.last(), p.limiter.brink, r.span)
-		p.guard.teardown.bearable = !p.limiter.brink
 	}
 	room := p.guard.guard(s, containers, d.Usage.Reserve.Memory, d) - bytes(r.unproven.memory)
 	if fresh {
@@ -80,11 +79,20 @@ func (p *lender) Decide(s *host.Sample, containers []host.Container, d *Decision
 			d.Usage.Bound = p.bound(r)
 		}
 	}
-	d.Limits.Linger = p.guard.roomy && p.limiter.brink
-	if d.Limits.Hurry {
+	p.paceVictims(containers, d)
+	d.Offer = grant.Resources{CPU: milli(p.cpu.offer), Memory: p.memory.step(min(room-p.guard.surging(), p.guard.exposure.offered))}
+}
+
+// paceVictims keeps teardown out of the services' way, unless they need the memory soon.
+func (p *lender) paceVictims(containers []host.Container, d *Decision) {
+	count, _ := d.queue(containers)
+	canWait := p.guard.roomy && !d.Limits.Hurry
+	d.Limits.Linger = canWait && p.limiter.brink
+	// At the brink even gentle victims hurt, and for far longer.
+	d.Limits.Gentle = canWait && !p.limiter.brink && count > p.guard.teardown.room
+	if d.Limits.Hurry { // The services use less only because they are kept from running.
 		d.Limits.CPU = 0
 	}
-	d.Offer = grant.Resources{CPU: milli(p.cpu.offer), Memory: p.memory.step(min(room-p.guard.surging(), p.guard.exposure.now))}
 }
 
 // countDying notes containers that take batch's CPU to give their memory back. A small one comes and goes between steps.

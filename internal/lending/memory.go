@@ -31,7 +31,7 @@ const (
 // of its defence; the lender and [Standby] share it. The zero value is ready to use.
 type memoryGuard struct {
 	at        mono.Time
-	firstAt   mono.Time
+	firstAt   mono.Time   // Of the first sample.
 	used      grant.Bytes // By everything but batch, as of at.
 	growth    float64     // Of used, in bytes a second; never negative.
 	earlier   [2]float64  // The two rates before it.
@@ -90,14 +90,10 @@ func (g *memoryGuard) guard(s *host.Sample, containers []host.Container, reserve
 	r.room = max(0, r.idle-max(reserve, r.likely(reserve+grant.Bytes(g.growth*lookAhead.Seconds()))))
 	room := max(0, r.room-g.teardown.headStart(g.growth, r.allocated, g.wanted))
 	g.roomy = r.allocated+reserve/2+grant.Bytes(g.growth*mustFit.Seconds()) <= r.idle
-	early := min(room, g.exposure.now)
-	if kEarly == 0 {
-		early = min(room, g.exposure.hot)
+	d.Limits.Hurry = r.allocated > 0 && r.run(min(room, g.exposure.kept))
+	if d.Limits.Hurry {
+		g.teardown.muffled, g.exposure.waryUntil = true, s.At.Add(waryFor)
 	}
-	d.Limits.Hurry = r.allocated > 0 && r.run(early) && kHurry > 0
-	count, _ := d.queue(containers)
-	d.Limits.Gentle = kGentle > 0 && g.roomy && !d.Limits.Hurry && count > kGentle*g.teardown.room && g.teardown.bearable
-	g.teardown.muffled = g.teardown.muffled || d.Limits.Hurry
 	d.Pressing = r.live > 0 && grant.Bytes(g.sustained) > r.idle-r.live // Within a second.
 	d.Limits.Memory = max(0, r.idle-reserve/2)
 	d.Limits.WakeAt = g.wake(usable-reserve-r.live, used, reserve)
@@ -111,7 +107,7 @@ func (g *memoryGuard) surging() grant.Bytes {
 	if g.sustained < slowGrowth {
 		return 0
 	}
-	return min(g.wanted, grant.Bytes(kSurging*ahead*g.sustained))
+	return min(g.wanted, grant.Bytes(ahead*g.sustained))
 }
 
 // measure returns the memory of everything but batch, and updates its growth.

@@ -57,7 +57,7 @@ func (o *memoryOffer) eachSecond(s *host.Sample, used, room float64, e *exposure
 		want = max(want, room-max(rise, -rise*driftAhead))
 		want = min(want, drained(room-max(0, rise), b.size.memory, lives, memoryWidths))
 	}
-	want = min(want, e.now.GiB())
+	want = min(want, e.offered.GiB())
 	o.heldBack = recurs && want < room-capacity/32
 	// The offer needs to be exact only where it binds.
 	o.band = max(capacity/512, min(capacity/24, (want-b.held.memory)/6))

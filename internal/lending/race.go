@@ -13,8 +13,10 @@ const (
 	shortWithin = 2 * host.Step
 	// fitAtLatest is how long hurried victims may take to make allocations fit.
 	fitAtLatest = 1850 * time.Millisecond
+	// unseenUnfit is how long allocations are taken not to have fitted, before a first sample in which they don't.
+	unseenUnfit = 800 * time.Millisecond
 	// roundTime is the most seconds of teardown in one round at the brink.
-	roundTime = 1.6
+	roundTime = 1.8
 )
 
 // free is the memory that nobody holds.
@@ -42,7 +44,7 @@ func (r *reclaim) late(count float64) bool {
 	if g.fittedAt == r.sample.At {
 		return false
 	}
-	left := fitAtLatest - r.sample.At.Sub(cmp.Or(g.fittedAt, g.firstAt.Add(-time.Duration(kFirst*1e9))))
+	left := fitAtLatest - r.sample.At.Sub(cmp.Or(g.fittedAt, g.firstAt.Add(-unseenUnfit)))
 	slack := max(0, r.idle-min(g.wanted, grant.Bytes(g.sustained*max(0, left).Seconds()))-r.live)
 	staying := func(coresEach float64, span time.Duration) grant.Bytes {
 		const nearerTruth = 1.1 // The margin in freeRate would hurry victims that are on time.
@@ -61,10 +63,10 @@ func (r *reclaim) late(count float64) bool {
 func (r *reclaim) round() {
 	g := r.guard
 	flow := float64(freed(g.teardown.cores()))
-	lasts := kRound * (restFor + host.Step).Seconds() / max(0.1, 1-g.growth/flow)
+	lasts := (restFor + host.Step).Seconds() / max(0.1, 1-g.growth/flow)
 	need := r.live - (r.idle - r.likely(r.reserve+grant.Bytes(g.growth*(lasts+lookAhead.Seconds()))))
 	_, going := r.d.queue(r.containers)
-	most := grant.Bytes(roundTime*flow)*9/8 - going
+	most := grant.Bytes(roundTime*flow) - going
 	victims := Victims(r.containers, grant.Resources{Memory: need}, r.liveIf(func(k *host.Container) bool { return k.Memory <= most }))
 	for n, i := range victims {
 		if most -= r.containers[i].Memory; most < 0 {

@@ -34,7 +34,7 @@ func (r *reclaim) run(early grant.Bytes) (hurry bool) {
 		}
 		r.makeRoom(r.room, r.evictInTurn)
 		r.makeRoom(early, r.evictInTurn)
-		if r.live < live && r.guard.teardown.brink && kRound > 0 {
+		if r.live < live && r.guard.teardown.brink {
 			r.round()
 		}
 	}
@@ -47,8 +47,6 @@ func (r *reclaim) likely(growth grant.Bytes) grant.Bytes {
 	switch g := r.guard; {
 	case !g.bounded:
 		return growth
-	case kLikely == 0:
-		return min(growth, g.wanted/2)
 	case g.growth < slowGrowth:
 		return min(growth, max(0, g.wanted-r.reserve))
 	default:
@@ -158,7 +156,7 @@ func (r *reclaim) evict(victims []int) {
 	g, usable := r.guard, r.sample.Capacity.Memory-r.sample.MemoryFloor
 	readings := fmt.Sprintf("services held %v of %v and grew %v/s, %s most; a reserve of %v left %v, and batch held %v",
 		usable-r.idle, usable, grant.Bytes(g.growth), g.grower(r.sample), r.reserve, r.room, r.live+r.stuck)
-	if safe := g.exposure.now; safe < min(r.room, r.live) {
+	if safe := g.exposure.kept; safe < min(r.room, r.live) {
 		readings += fmt.Sprintf(", of which %v could be given back in a surge", safe)
 	}
 	for _, i := range victims {

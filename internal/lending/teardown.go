@@ -27,10 +27,9 @@ type teardown struct {
 	// The cores that the services leave to victims: now, of late, and in a second if a fall goes on.
 	room, usual, ahead float64
 
-	seen     bool
-	brink    bool // The services miss their targets for as long as any victim is dying.
-	bearable bool
-	muffled  bool // They have been kept from running, so their use says too little of their demand.
+	seen    bool
+	brink   bool // The services miss their targets for as long as any victim is dying.
+	muffled bool // They have been kept from running, so their use says too little of their demand.
 }
 
 // see takes the machine as it was in a step of so many seconds.

@@ -234,6 +234,31 @@ func TestVictimsShareTheRoomThatTheServicesLeave(t *testing.T) {
 	}
 }
 
+func TestHurriedVictimsTakeTheServicesCoresAndGentleOnesOnlyIdleOnes(t *testing.T) {
+	run := func(l host.Limits) (took float64, p99 time.Duration) {
+		r := newRig(t, "[[0s, 0.875]]", "[[0s, 0.25]]", "interference: 0")
+		ids := []container.ID{"a", "b", "c"}
+		for _, id := range ids {
+			r.start(id, 1, 3, time.Hour)
+		}
+		_ = r.Enforce(l)
+		r.runTo(time.Second)
+		for _, id := range ids {
+			r.Kill(id, container.End{Reason: container.ReclaimedMemory})
+		}
+		r.runTo(4 * time.Second)
+		return r.event(history.Gone, "c").At.Seconds() - 1.02, r.steps[19].Seconds[0].P99
+	}
+	took, p99 := run(host.Limits{Hurry: true})
+	if near(t, "9 GiB are back, on three cores", took, 9.0/36, 1e-6); p99 < 60*ms {
+		t.Errorf("the service lost half a core-second, and its p99 was %v", p99)
+	}
+	took, p99 = run(host.Limits{Gentle: true})
+	if near(t, "9 GiB are back, on 0.4 of the idle core", took, 9/(0.4*12), 1e-6); p99 > 40*ms {
+		t.Errorf("the service's p99 was %v", p99)
+	}
+}
+
 func TestAFirmHoldGivesAThreadItsCoreAndTakesItFromTheServices(t *testing.T) {
 	run := func(firm bool) history.Step {
 		r := newRig(t, "[[0s, 0.45]]", "[[0s, 0.25]]")

@@ -45,8 +45,10 @@ func (s *server) run(cores float64) {
 func (s *server) latency() (p99, longest int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	times := append(s.times, 0)
-	s.times = nil
+	times := s.times
+	if s.times = nil; len(times) == 0 {
+		return 0, 0
+	}
 	slices.Sort(times)
 	return times[len(times)*99/100].Milliseconds(), times[len(times)-1].Milliseconds()
 }

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"fmt"
+	"hash/crc32"
 	"os"
 	"slices"
 
@@ -30,7 +31,9 @@ func (r *Run) placeRealNodes() error {
 	if err := r.plan.reserve(first, group.Nodes); err != nil {
 		return err
 	}
-	group.Real, r.tasks = true, metal.NewPlace(*r.opts.Real, part.Start.Unix())
+	// All parts must name the place alike. Their starts may differ, by the offsets of their clocks.
+	id := crc32.ChecksumIEEE([]byte(r.plan.address(centre, 0)))
+	group.Real, r.tasks = true, metal.NewPlace(*r.opts.Real, int64(id))
 	if i := slices.Index(r.plan.RealParts, r.index); i >= 0 {
 		r.real = r.tasks
 		return r.real.Fit(r.scenario, nodes[first+i:first+i+1])

@@ -105,7 +105,7 @@ func grantsOf(grants ...*v1.Grant) []record.Grant {
 	var out []record.Grant
 	for _, g := range grants {
 		out = append(out, record.Grant{
-			Node: g.GetNode(), Version: g.GetVersion(),
+			Node: g.GetNode(), Version: g.GetVersion(), Cursor: g.GetCursor(),
 			Target: sizeOf(g.GetTarget()), Amount: sizeOf(g.GetAmount()), Allocated: sizeOf(g.GetAllocated()),
 			Hold: time.Duration(g.GetHoldMs()) * time.Millisecond, Expiry: time.Duration(g.GetExpiryMs()) * time.Millisecond,
 		})

@@ -130,6 +130,33 @@ func oneTargetAVersion(f *facts, r *Result) {
 	}
 }
 
+// endsComeFirst: a scheduler that has read the ends up to a grant's cursor counts no more than its amount. Only work from
+// older versions is sure to have been admitted before the grant was made.
+func endsComeFirst(f *facts, r *Result) {
+	for node, sightings := range f.grants {
+		seen := map[record.Grant]bool{}
+		for _, g := range sightings {
+			if g.Cursor == "" || seen[g.Grant] {
+				continue
+			}
+			seen[g.Grant] = true
+			var unread []*story
+			for _, s := range f.admitted[node] {
+				if s.lastAlive != 0 && slices.ContainsFunc(s.ends, func(e end) bool { return e.from >= g.Cursor }) &&
+					f.onlyEver(s, func(ask timed[record.Ask]) bool {
+						return ask.is.Node != node || record.Older(ask.is.Version, g.Version)
+					}) {
+					unread = append(unread, s)
+				}
+			}
+			r.count(len(unread) > 0)
+			if sum := requests(unread); sum.Exceeds(g.Amount) {
+				r.violate(g.at, "%s: version %s has an amount of %v, and the ends of %v came after its cursor", node, g.Version, g.Amount, sum)
+			}
+		}
+	}
+}
+
 // amountFitsMemory: from the bound after a service has touched some memory, a linked node's amount leaves it that much.
 func amountFitsMemory(f *facts, r *Result) {
 	for node := range f.services {

@@ -82,6 +82,26 @@ func noGrowth(f *facts, r *Result) {
 	}
 }
 
+// noStartWhileAway: work that is first sent to a node that can't hear, or has no agent, doesn't run while that lasts.
+func noStartWhileAway(f *facts, r *Result) {
+	for _, x := range f.faults {
+		if x.Role != record.Node && x.Role != record.Agent ||
+			!slices.Contains([]record.Harm{record.Kill, record.Pause, record.Partition, record.Deafen}, x.Harm) {
+			continue
+		}
+		from, until := x.From+f.skew, x.until-f.skew
+		for _, s := range f.stories {
+			if s.asked < from || s.asked > until {
+				continue
+			}
+			r.count(slices.Contains(x.Targets, s.asks[0].is.Node))
+			if len(s.lives) > 0 && s.lives[0].at < until && slices.Contains(x.Targets, s.node) {
+				r.violate(s.lives[0].at, "%s started on %s, %v into the %s of its %s", s.id, s.node, s.lives[0].at-x.From, x.Harm, x.Role)
+			}
+		}
+	}
+}
+
 // noStartAfterHold: work that is first sent after the hold is not admitted while the cut lasts.
 func noStartAfterHold(f *facts, r *Result) {
 	for _, c := range f.cuts() {

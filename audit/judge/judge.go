@@ -37,10 +37,12 @@ var checks = []check{
 	{"within-amount", 200, "grants with work on them", withinAmount},
 	{"stale-version-refused", 20, "ids sent only under old versions", staleVersionRefused},
 	{"one-target-a-version", 200, "grants seen again under one version", oneTargetAVersion},
+	{"ends-come-first", 200, "grants with work from an older version", endsComeFirst},
 	{"amount-fits-memory", 20, "grants seen in a memory surge", amountFitsMemory},
 	{"amount-fits-cpu", 20, "grants seen over a minute into a surge", amountFitsCPU},
 
 	{"no-growth-while-cut-off", 2, "cuts of a node with a grant", noGrowth},
+	{"no-start-while-away", 20, "ids first sent to a node that could not hear", noStartWhileAway},
 	{"no-start-after-hold", 20, "ids first sent after a hold", noStartAfterHold},
 	{"lease-runs-out", 2, "cuts that outlast a lease, with work running", leaseRunsOut},
 	{"no-start-without-quorum", 20, "ids first sent with no quorum", noStartWithoutQuorum},

@@ -235,6 +235,14 @@ var tales = map[string]func(t *tale, bad bool){
 		t.grant(pick(bad, 11.9, 12.5), "c.1.4", room, room)
 		t.grant(20, "c.1.4", room, room)
 	},
+	"no-start-while-away": func(t *tale, bad bool) {
+		t.fault(10, 14, record.Partition, record.Node, "n")
+		t.run("x", pick(bad, 9.9, 10.1), 12, reclaimed)
+	},
+	"ends-come-first": func(t *tale, bad bool) {
+		t.run("x", 10, 12, reclaimed) // Its end is between the cursors 3 and 4.
+		t.add(13, record.Event{Grants: &record.Grants{Grants: []record.Grant{{Node: "n", Version: "c.1.3", Cursor: pick(bad, "4", "3")}}}})
+	},
 	"no-start-after-hold": func(t *tale, bad bool) {
 		t.fault(10, 60, record.Silence, record.Scheduler, "scheduler")
 		t.run("x", pick(bad, 32.5, 33.1), 34, expired)

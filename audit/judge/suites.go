@@ -11,8 +11,8 @@ import (
 // mustProve names the checks for which a suite must bring enough cases. The others are run too, and may break.
 var mustProve = map[record.Suite][]string{
 	record.Faults: strings.Fields(`restore-cpu restore-memory keeper-holds-batch lowest-priority-first own-bounds-kept
-		within-target within-amount stale-version-refused one-target-a-version amount-fits-memory
-		no-growth-while-cut-off no-start-after-hold lease-runs-out no-start-without-quorum
+		within-target within-amount stale-version-refused one-target-a-version ends-come-first amount-fits-memory
+		no-growth-while-cut-off no-start-while-away no-start-after-hold lease-runs-out no-start-without-quorum
 		started-once refused-never-runs one-answer one-end none-lost ended-means-gone true-reasons no-needless-kill
 		session-lists-all old-session-fenced stop-uses-id-up faults-happened work-resumes`),
 	record.Squeeze: strings.Fields(`restore-cpu third-of-request amount-fits-cpu work-resumes`),

@@ -140,6 +140,7 @@ type Grant struct {
 	Node, Version             string
 	Target, Amount, Allocated Size
 	Hold, Expiry              time.Duration
+	Cursor                    string `json:",omitempty"`
 }
 
 // Suite is a kind of run.

@@ -161,3 +161,38 @@ Read by someone who wrote neither it nor the code that it judges. **It is as str
 | Does it still catch a late broker? | With 1.5 s added to the broker's window, 400 simulated nodes and a dead scheduler, the old rule and the new found the same: 364 violations on seed 200, 354 on seed 201, and 400 on seed 202, where the nodes' process was frozen for 2 s across the window's end |
 | What does it no longer catch? | The kernel says how long a message waited, not why. An agent that itself put off reading would once have fired this check by accident, during a cut. Its lease would be no longer for that |
 | Old histories | They have no such wait, and are judged as before |
+
+## Pages in lock step (9d66ab8)
+
+Read by someone who wrote neither it nor the code that it judges. **It is as strict as the scenario, and stays. On a host with cold pages it is
+gentler than what it replaced.**
+
+| Question | Answer |
+| --- | --- |
+| Does a limit, a seed or the planned load move? | No |
+| Can a replica that waits for its ballast hide a shortage? | No. A step is short of memory by what the scenario asks for, not by what the replica has touched |
+| What is gentler? | The service's faults take 0.15 to 0.35 core, where they took up to 1.1. That CPU was in no scenario, but it was within the service's request, and it broke `restore` |
+| What do real runs no longer try? | A service that has no CPU to spare while it grows. Only the audit's `surges` does, and it sees no latency |
+
+## Hurried and gentle victims (910a259, c645266)
+
+Read by someone who wrote neither it nor the code that it judges. **It is not as strict as the measurements that it cites.** With neither flag set
+the machine is as it was. Gentle victims are slower than before, and hurried ones take the services' cores, which no victim did. But both free
+memory faster than [the kernel did](memory-race.md#what-a-kernel-does):
+
+| 6 victims on 6 cores | Simulated, GiB/s | Measured |
+| --- | --- | --- |
+| Hurried | 36 | 18 to 19 |
+| Gentle, at 85% | 4.3 | 3.6 to 4.4 |
+| Gentle, at 95% | 1.4 | 0.5 to 0.8 |
+
+The shares of the cores were taken from that table, but the 12 GiB/s of each core was not. The kernel gave 6 to 9, on a busy machine.
+The rule's result depends on it. At c645266, `sublet search --surges --count 480`:
+
+| The machine | Seeds that break a promise | Longest spell |
+| --- | --- | --- |
+| As committed | 10 | 3.8 s |
+| Hurried victims at half the pace | 22, of which 2 break `over_grant` | 10.8 s |
+| Gentle ones too | 28 | |
+
+`rush` at a fiftieth of its size has no violation either way.

@@ -79,4 +79,8 @@ func (r *Run) showCosts(end time.Duration) {
 		g, _ := r.glance()
 		r.say("this machine kept simulated nodes waiting for at most %v", g.Lag.Round(time.Millisecond))
 	}
+	if g, _ := r.glance(); g.Intrusion.CPU > 0 {
+		i := g.Intrusion
+		r.say("the rest of this machine took at most %.1f of a real node's cores: %s's, in the second before %v", i.CPU.Cores(), i.Node, i.At)
+	}
 }

@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"fmt"
 	"strconv"
 	"strings"
 	"testing"
@@ -22,6 +23,42 @@ func TestSurgesThatOutranTheVictims(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// Agent and keeper hand the node back and forth, and neither may lose the race for memory in doing so.
+func TestSurgeUnderAStutteringAgent(t *testing.T) {
+	var text strings.Builder
+	text.WriteString(`name: stutter
+seed: 200
+duration: 50s
+warmup: 20s
+fleet:
+  - name: checkout
+    nodes: 100
+    cpu: 32
+    memory: 128Gi
+    services:
+      - name: checkout
+        replicas: 3
+        cpu_request: 10.5
+        memory_request: 38Gi
+        p99_target: 40ms
+        cpu: {points: [[0s, 0.46], [32s, 0.46], [33s, 0.88]], stagger: 2s, skew: 0.15, noise: {sd: 0.03, period: 5s}, max: 0.94}
+        memory: {points: [[0s, 0.5], [35s, 0.5], [41s, 0.98]], stagger: 2s, skew: 0.03}
+batch:
+  per_hour: backlog
+  tasks:
+    - {share: 0.7, cpu: 1, memory: 2Gi, median: 40s, sigma: 1.0, max: 1m}
+    - {share: 0.25, cpu: 2, memory: 6Gi, median: 60s, sigma: 0.9, max: 1m}
+    - {share: 0.05, cpu: 4, memory: 12Gi, median: 1m, sigma: 0.8, max: 1m}
+faults:
+`)
+	for at := 33_000; at < 46_000; at += 300 {
+		fmt.Fprintf(&text, "  - {at: %dms, do: pause, target: agents, share: 1, for: 240ms}\n", at)
+	}
+	if _, err := (Trial{Scenario: text.String()}).Run(t.Context(), Options{}); err != nil {
+		t.Error(err)
 	}
 }
 

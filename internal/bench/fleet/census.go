@@ -17,10 +17,18 @@ type Census struct {
 	// Regained counts, from the start, the renewals that came after a node had had none for a whole hold.
 	Regained     int
 	LastRegained time.Duration // When the last of them came.
+	Intrusion    Intrusion     // The worst so far.
 
 	// Of a single node's newest renewal.
 	renews    mono.Time
 	heldUntil time.Duration
+}
+
+// Intrusion is a second in which something outside a real node used its CPUs.
+type Intrusion struct {
+	Node string
+	At   time.Duration // Its end.
+	CPU  grant.MilliCPU
 }
 
 // Add counts in other nodes.
@@ -31,6 +39,9 @@ func (c *Census) Add(o Census) {
 	c.Killed += o.Killed
 	c.Regained, c.LastRegained = c.Regained+o.Regained, max(c.LastRegained, o.LastRegained)
 	c.Capacity, c.Idle, c.Batch = c.Capacity.Add(o.Capacity), c.Idle.Add(o.Idle), c.Batch.Add(o.Batch)
+	if o.Intrusion.CPU > c.Intrusion.CPU {
+		c.Intrusion = o.Intrusion
+	}
 }
 
 // counter keeps one node's Census as its record passes by. It is the history.Sink of that node alone.

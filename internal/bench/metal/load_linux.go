@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/bench/fleet"
 	"sublet.example/sublet/internal/history"
 	"sublet.example/sublet/internal/host"
 	"sublet.example/sublet/internal/linux"
@@ -27,6 +28,7 @@ type load struct {
 
 	observer     *linux.Observer
 	sample, last host.Sample
+	intruders    intruders
 }
 
 // plan is what is asked of the services in one step.
@@ -39,6 +41,7 @@ type plan struct {
 
 func newLoad(n *realNode) (*load, error) {
 	l := &load{node: n, demands: n.fleet.opts.Scenario.Demands(n.which, history.StepLength)}
+	l.intruders.cpus = n.fleet.opts.Place.CPUs[n.which.Index]
 	first := 0
 	for _, g := range n.fleet.opts.Scenario.Fleet[:n.which.Group] {
 		first += len(g.Services)
@@ -156,5 +159,7 @@ func (l *load) read(p *plan) error {
 	}
 	l.last = *s
 	n.record.step(&step)
-	return nil
+	took, err := l.intruders.next(s)
+	n.record.intruded(fleet.Intrusion{Node: n.which.Name, At: p.At, CPU: took})
+	return err
 }

@@ -121,6 +121,15 @@ func (r *record) step(s *openStep) {
 	r.writeLocked(s.At - lag)
 }
 
+// intruded keeps the worst intrusion since the run began.
+func (r *record) intruded(i fleet.Intrusion) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if i.At > 0 {
+		r.census.Add(fleet.Census{Intrusion: i})
+	}
+}
+
 // close writes all that is left. The last steps' requests may still be under way, so those steps are dropped.
 func (r *record) close(now time.Duration) {
 	r.mu.Lock()

@@ -210,6 +210,13 @@ func TestSqueezedContainersShareTheQuotaByRequest(t *testing.T) {
 	})
 }
 
+func TestALoneContainerIsCountedAsDeniedToo(t *testing.T) {
+	r := open(t, newNode(t, 1))
+	r.load("alone", 64*grant.MiB, "spin")
+	r.with(func() { r.limits.CPU = 50 })
+	r.until("it has been denied a second", func() bool { return r.h.Containers()[0].Denied > time.Second })
+}
+
 func TestV4ThreeKillsHaveThreeReasons(t *testing.T) {
 	n := newNode(t, 2)
 	r := open(t, n)

@@ -54,7 +54,7 @@ func (b *Table) TakeTurns(now mono.Time, quota grant.MilliCPU) {
 	q := &b.turns
 	span := now.Sub(q.at)
 	switch {
-	case quota == 0 || len(b.tasks) < 2:
+	case quota == 0:
 		for i := 0; q.at != 0 && i < len(b.tasks); i++ {
 			b.tasks[i].standing.counted, b.tasks[i].standing.out = false, false
 		}

@@ -101,6 +101,7 @@ func (m *Machine) tearDown(allowed float64) {
 		// got between a quarter and a half of the idle cores.
 		hurriedShare, gentleShare = 0.5, 0.4
 		leastGentle               = 0.003 // Cores, by the weight that idle priority has.
+		hurriedPace               = 0.5   // Of a core's usual. On a real kernel, six hurried victims freed 4 to 6 GiB/s for each core.
 	)
 	b, room, now := &m.batch, m.step.room, m.now
 	dying, victims := float64(b.dying), float64(b.victims)
@@ -113,7 +114,7 @@ func (m *Machine) tearDown(allowed float64) {
 	case victims == 0:
 	case m.limits.Hurry:
 		if b.teardown = max(b.teardown, seized); seized > usual*victims {
-			moved, usual = seized/victims, min(usual, (max(0, room-seized)+byWeight)/max(1, dying-victims))
+			moved, usual = max(usual, hurriedPace*seized/victims), min(usual, (max(0, room-seized)+byWeight)/max(1, dying-victims))
 		}
 	case m.limits.Gentle:
 		moved = min(usual, max(leastGentle, gentleShare*room)/victims)

@@ -54,11 +54,9 @@ func (e *exposure) bound(s *host.Sample, idle, wanted, largest grant.Bytes, t *t
 	}
 	wanted, e.kept = min(wanted, idle), max(0, idle)
 	if t.seen && !t.brink { // At the brink, kills that can wait do harm.
-		e.kept = idle - wanted + freed(kHot*t.usualCores())
-	} else if t.seen && kBrink > 0 {
-		e.kept = idle - wanted + freed(kBrinkHot*t.usualCores())
+		e.kept = idle - wanted + freed(hotTime*t.usualCores())
 	}
-	if e.most = e.kept; s.At < e.waryUntil || kWary > 0 {
+	if e.most = e.kept; s.At < e.waryUntil {
 		e.most = min(e.kept, idle-wanted+freedInASurge(s))
 	}
 	warning := KillTime(max(0, e.largest-slowSize)) - killLatency
@@ -81,5 +79,5 @@ func freedInASurge(s *host.Sample) grant.Bytes {
 	byWeight := victimCores(0) * mustFit.Seconds() * min(1, idle)
 	// They don't miss them behind a queue that is about as short as those targets.
 	queued := 1.2 * target.Seconds() * cores
-	return max(bytes(kLeast), freed(kExp*(byWeight+idleTime*idle+queued)))
+	return max(leastExposure, freed(byWeight+idleTime*idle+queued))
 }

@@ -35,7 +35,7 @@ func (r *reclaim) short() bool {
 // queued work as the victims' CPU. A stall would queue the work of the whole machine.
 func (r *reclaim) hurry() bool {
 	count, _ := r.d.queue(r.containers)
-	return count > 0 && r.stalled() || kGain*count > r.guard.teardown.cores() && (r.short() || r.late(count))
+	return count > 0 && r.stalled() || count > r.guard.teardown.cores() && (r.short() || r.late(count))
 }
 
 // late reports whether this is the last step at which so many victims can be hurried, for allocations to fit in time.
@@ -55,7 +55,7 @@ func (r *reclaim) late(count float64) bool {
 			return grant.Resources{}
 		}).Memory
 	}
-	return staying(g.teardown.cores()/count, left) > slack && staying(kLate, left-host.Step) > slack
+	return staying(g.teardown.cores()/count, left) > slack && staying(1, left-host.Step) > slack
 }
 
 // round adds to a step's kills on a machine at the brink. There the services miss their targets while any victim is
@@ -66,7 +66,7 @@ func (r *reclaim) round() {
 	lasts := (restFor + host.Step).Seconds() / max(0.1, 1-g.growth/flow)
 	need := r.live - (r.idle - r.likely(r.reserve+grant.Bytes(g.growth*(lasts+lookAhead.Seconds()))))
 	_, going := r.d.queue(r.containers)
-	most := grant.Bytes(kRound*flow) - going
+	most := grant.Bytes(roundTime*flow) - going
 	victims := Victims(r.containers, grant.Resources{Memory: need}, r.liveIf(func(k *host.Container) bool { return k.Memory <= most }))
 	for n, i := range victims {
 		if most -= r.containers[i].Memory; most < 0 {

@@ -27,7 +27,6 @@ type teardown struct {
 	// The cores that the services leave to victims: now, of late, and in a second if a fall goes on.
 	room, usual, ahead float64
 
-	hush float64
 	seen    bool
 	brink   bool // The services miss their targets for as long as any victim is dying.
 	muffled bool // They have been kept from running, so their use says too little of their demand.
@@ -36,13 +35,6 @@ type teardown struct {
 // see takes the machine as it was in a step of so many seconds.
 func (t *teardown) see(machine crowd, brink bool, span float64) {
 	const lag = 0.3
-	if t.muffled {
-		t.hush = kMuff
-	}
-	if t.hush > 0 {
-		t.hush -= span
-		brink = brink || t.brink
-	}
 	if t.muffled {
 		machine.demand = max(machine.demand, machine.capacity-t.idle)
 	}

@@ -101,7 +101,6 @@ func (m *Machine) tearDown(allowed float64) {
 		// got between a quarter and a half of the idle cores.
 		hurriedShare, gentleShare = 0.5, 0.4
 		leastGentle               = 0.003 // Cores, by the weight that idle priority has.
-		hurriedPace               = 0.5   // Of a core's usual. On a real kernel, six hurried victims freed 4 to 6 GiB/s for each core.
 	)
 	b, room, now := &m.batch, m.step.room, m.now
 	dying, victims := float64(b.dying), float64(b.victims)
@@ -114,7 +113,7 @@ func (m *Machine) tearDown(allowed float64) {
 	case victims == 0:
 	case m.limits.Hurry:
 		if b.teardown = max(b.teardown, seized); seized > usual*victims {
-			moved, usual = max(usual, hurriedPace*seized/victims), min(usual, (max(0, room-seized)+byWeight)/max(1, dying-victims))
+			moved, usual = max(usual, m.hurriedPace()*seized/victims), min(usual, (max(0, room-seized)+byWeight)/max(1, dying-victims))
 		}
 	case m.limits.Gentle:
 		moved = min(usual, max(leastGentle, gentleShare*room)/victims)
@@ -132,6 +131,15 @@ func (m *Machine) tearDown(allowed float64) {
 	if changed {
 		b.refresh(now)
 	}
+}
+
+// hurriedPace is the share of a core's usual pace at which hurried victims free memory. On a real kernel, six of them
+// freed 4 to 6 GiB/s for each core.
+func (m *Machine) hurriedPace() float64 {
+	if m.fleet.scenario.LinearTeardown {
+		return 1
+	}
+	return 0.5
 }
 
 // reach is the most that batch's threads can get, if the scenario counts them. A service's thread wakes on a core

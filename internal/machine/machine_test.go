@@ -250,7 +250,7 @@ func TestHurriedVictimsTakeTheServicesCoresAndGentleOnesOnlyIdleOnes(t *testing.
 		return r.event(history.Gone, "c").At.Seconds() - 1.02, r.steps[19].Seconds[0].P99
 	}
 	took, p99 := run(host.Limits{Hurry: true})
-	if near(t, "9 GiB are back, on three cores", took, 9.0/36, 1e-6); p99 < 60*ms {
+	if near(t, "9 GiB are back, on three cores at half pace", took, 9.0/18, 1e-6); p99 < 60*ms {
 		t.Errorf("the service lost half a core-second, and its p99 was %v", p99)
 	}
 	took, p99 = run(host.Limits{Gentle: true})

@@ -24,6 +24,8 @@ type Scenario struct {
 	Faults   []Fault
 	// NoisyCounters makes the services' CPU counters vary with the luck of arrivals, as a real kernel's do.
 	NoisyCounters bool
+	// LinearTeardown lets victims that die side by side each free memory as fast as one alone, which a real kernel's don't.
+	LinearTeardown bool
 }
 
 // Group is a number of like nodes.

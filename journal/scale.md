@@ -1,20 +1,42 @@
 # Large fleets, under faults
 
-The aim was `rush-100k` on about 100 machines, then on 1,000, and five fault scenarios at 20,000 nodes on three seeds each. All but the 1,000
-machines ran and kept the promises, but **100,000 nodes miss the goals for `kill_seen` and `place`, and mostly for `shrink_seen`**.
+The aim was `rush-100k` on about 100 machines, then on 1,000, and five fault scenarios at 20,000 nodes on three seeds each. All ran and kept the promises.
+At 100a219, **100,000 nodes met every speed goal on 100 machines, and missed `kill_seen`, `place` and one guard on 1,000**. Each is one run, and neither was repeated.
 [The figures](../docs/figures.md#scale) have the results. This says what failed on the way, and what limits the fleet.
 Nodes are simulated unless it says otherwise; brokers, ledger, scheduler, sockets and TLS are real.
 
 ## Machines
 
-They were virtual, with round trips of up to 3 ms. Their clocks were up to 230 ms apart, so each part's `--start` was corrected by its measured offset, and
+They were virtual, with round trips of up to 3.5 ms. Their clocks were up to 230 ms apart, so each part's `--start` was corrected by its measured offset, and
 `--clock-error` stayed at 10 ms. Two things about them colour every latency:
 
 - Packets pass through tunnels on the machine's own cores. On a calm broker of 11,000 nodes, those took 1.3 cores beside the broker's 1.5.
-- The hosts grew busier as we went. The scheduler's machine lost none of its CPU on average in the first run at 100,000 nodes, and 6 to 11% in the later ones.
-  `place` p99 in `rush` went from 20 ms to 39 ms meanwhile, with the code and the layout changing too, so we can't say which did it.
+- The hosts take CPU away, by 0 to 11% on a server's machine, and differently on each set of machines. So a later run that is faster may owe some of it to its machines.
 
-Adding 400 machines took five minutes, and 478 more would have left no allowance to run on them. So the largest run had 522, and was whole, in place of a short one on more.
+## Before and after the work on the surge
+
+[That work](surge.md) came between the two halves. Times are p99, in ms.
+
+| Nodes | Commit | Machines | Brokers | `shrink_seen` | `kill_seen` | `place` | Gap | Cores | Taken from the members by their hosts |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 20,000 | bc68411 | 22 | 3 | 220 | 36 | 39 | 48 | 3.0 | |
+| 50,000 | bc68411 | 54 | 8 | 220 | 325 | 72 | 130 | 7.5 | |
+| 100,000 | 0593870 | 100 | 9 | 1,180 | 3,100 | 178 | 850 | 9.7 | |
+| 100,000, power lost | d22deb2 | 100 | 9 | 1,480 | 4,150 | 146 | 4,150 | 10.2 | |
+| 100,000 | 621ee16 | 114 | 20 | 1,120 | 1,120 | 81 | 164 | 17.8 | |
+| 100,000, 10 real | 6e04f0e | 522 | 20 | 245 | 820 | 106 | 345 | 16.8 | |
+| 20,000 | 100a219 | 20 | 3 | 215 | 37 | 46.5 | 70 | 3.5 | 0.3% |
+| 20,000 | 100a219 | 22 | 5 | 215 | 53 | 77 | 108 | 4.3 | Up to 9.7% |
+| 50,000 | 100a219 | 52 | 10 | 215 | 79 | 47.5 | 67 | 9.5 | Up to 9.2% |
+| 100,000 | 100a219 | 100 | 20 | 215 | 64 | 42.5 | 114 | 16.7 | 0.1% |
+| 100,000, power lost | 100a219 | 100 | 20 | 320 | 520 | 53 | 570 | 16.8 | 1.1% |
+| 100,000, 10 real | 100a219 | 1,000 | 20 | 245 | 530 | 96 | 166 | 16.8 | 10.4% of the leader's |
+
+- The hosts' share explains the order of the later rows better than the fleet's size does: 50,000 nodes were slower than 100,000, on the same machines. That is a correlation
+  over six runs. The run on 1,000 machines took no profile, and there was no allowance for a second, so **the cause of its misses is not shown**. Its `place` p50 was 37 ms before the surge too.
+- On quiet hosts, `place` is worst in the minute in which the surge ends and the fleet fills again: 61 ms at 20,000 nodes and 75 at 100,000, against 25 to 42 in the other minutes.
+- 100,000 nodes on nine brokers, as the file has it, were not run again.
+- Starting 1,000 machines took over ten minutes, and more of the allowance than the run. So the run was cut to 3 min 20 s.
 
 ## Every run at 20,000 nodes
 
@@ -73,13 +95,28 @@ Each row is a short run, beside 100 to 1,000 simulated nodes:
 | As fast, but before the step in CPU | 1 | 10 ms | **1** `over_grant`: 3 MiB left by removed cgroups, which the record no longer counts (3963f5f) |
 | Over 70 s, before the step | 1, then 2 | 15 ms, 16 ms | None |
 
-So those machines can't serve that ramp even alone, though batch may have made it worse. The large run used the last row. It is **not as strict**, and the file is unchanged.
+So those machines can't serve that ramp even alone, though batch may have made it worse. The run on 522 machines used the last row, which is not as strict.
+
+Since 9d66ab8 the run keeps warm pages ready for a real service, if the machine has room for them. With the file's own ramp, at 100a219:
+
+| Machine | Policy | Real nodes | Their p99 | Violations |
+| --- | --- | --- | --- | --- |
+| 16 GiB: no room, and the run warns of it | `sublet` | 2 | 750 ms | **2** `restore`, up to 16 s, and **2** `overlent` (0.324 and 0.326 of a request) |
+| The same | `static` | 2 | 1,020 ms | **2** `restore`, up to 21 s, with no batch at all |
+| 24 GiB | `sublet` | 2 | 19.6 ms | None |
+| 24 GiB, among 1,000 machines | `sublet` | 10 | 19.2 ms | None, but **`slo_miss_worst_minute` was 0.015** |
+
+The last is 9 replica-seconds of 600, with 13 spells in all and the longest 1.5 s. On one of the ten machines the host took up to a tenth of a core then; we don't know which nodes missed.
+`real-node` may miss a second for each replica at each step, which would cover it. This scenario has no such allowance, so the guard stands as broken.
 
 ## The leader loses power
 
 At 2:32, with its unsynced writes dropped. The machine was silent for about 1.5 s before its peers' packets were answered with resets, and by then another member led.
 `placing_gap_ms` was 2,600 in the run that failed and 4,150 in the one that passed, against 920 for a killed leader at 20,000 nodes. Its 11,000 nodes move at the moment when the other brokers' networks are
-fullest, and not all of them have a spare connection. No container was killed for it. A loss of power with 20 brokers was not run, nor one in which the machine stays silent.
+fullest, and not all of them have a spare connection. No container was killed for it.
+
+With the members apart and 20 brokers (100a219), no node has to move. Another member led within 0.6 s of the cut, and the gap was 570 ms. The old leader was back in step about 20 s after its restart, going by its memory.
+A loss of power in which the machine stays silent was not run.
 
 ## Adding brokers
 
@@ -95,7 +132,7 @@ full, which 0e7030c mends.
 
 ## What breaks next
 
-1. **The one scheduler of a pool, in a surge.** `kill_seen` p99 is 36 ms at 20,000 nodes, 325 ms at 50,000 and 820 ms or more at 100,000. That costs time, and no promise. Pools have a scheduler each, so a larger fleet should be several.
+1. **The leader's commits and the one scheduler, in a surge, at about 100,000 nodes.** They meet the goals on quiet hosts, and not on busier ones. That costs time, and no promise. Pools have a scheduler each, so a larger fleet should be several.
 2. **A broker's packets**, between 6,700 and 11,000 nodes on these machines.
 3. **A restart of the whole ledger**, by estimate near 130,000 nodes. At 100,000 a snapshot is up to 130 MB, and the member that lost power served again after 9 s. Electing and linking come on top, and
    work is killed once all that passes the 15 s hold. This was not run.

@@ -66,6 +66,7 @@ type runCommand struct {
 	From     string `type:"existingfile" help:"An older sublet program. The cluster starts on it, and is upgraded under load before the suite."`
 	Images   bool   `help:"Run most containers from an image. It needs containerd."`
 	Probe    bool   `help:"Give each agent a probe of a health page, which is quick however busy the service is."`
+	Lone     bool   `help:"Make every task so large that a node holds only one. It goes with --suite squeeze."`
 	Seed     uint64 `default:"1" help:"It draws the faults, the surges and the tasks."`
 	Nodes    int    `default:"4" help:"How many there are."`
 	Cores    int    `default:"1" help:"Of each node, which has 2 GiB for each."`
@@ -81,10 +82,13 @@ func (c *runCommand) Run() error {
 	if c.Short && c.Suite != record.Faults {
 		return errors.New("--short goes only with --suite faults")
 	}
+	if c.Lone && c.Suite != record.Squeeze {
+		return errors.New("--lone goes only with --suite squeeze")
+	}
 	ctx, stop := untilSignal()
 	defer stop()
-	s := rig.Settings{Sublet: c.Sublet, From: c.From, Images: c.Images, Probe: c.Probe, Dir: c.Dir, Suite: c.Suite, Seed: c.Seed, Nodes: c.Nodes, Cores: c.Cores,
-		FirstCPU: c.FirstCPU, Rate: c.Rate, Short: c.Short, Progress: os.Stderr}
+	s := rig.Settings{Sublet: c.Sublet, From: c.From, Images: c.Images, Probe: c.Probe, Lone: c.Lone, Dir: c.Dir, Suite: c.Suite, Seed: c.Seed,
+		Nodes: c.Nodes, Cores: c.Cores, FirstCPU: c.FirstCPU, Rate: c.Rate, Short: c.Short, Progress: os.Stderr}
 	if err := rig.Run(ctx, s); err != nil {
 		return fmt.Errorf("%w (the logs are in %s)", err, filepath.Clean(s.Records()))
 	}

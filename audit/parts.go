@@ -101,6 +101,7 @@ type schedulerCommand struct {
 	Seed    uint64            `default:"1"`
 	Longest time.Duration     `default:"70s" help:"How long the long tasks run. They must outlast a lease."`
 	Image   string            `hidden:""`
+	Lone    int               `placeholder:"CORES" help:"Make every task so large that a node of so many cores, with 2 GiB for each, holds only one."`
 	Queues  map[string]string `mapsep:"," placeholder:"NAME=HOST:PORT,..." help:"Submit the work to these schedulers of Sublet's own, instead of placing it."`
 }
 
@@ -111,7 +112,7 @@ func (c *schedulerCommand) Run() error {
 	finish, stop := untilSignal()
 	defer stop()
 	settings := driver.Settings{Certs: c.Certs, Brokers: c.Brokers, Records: c.Records, Rate: c.Rate, Longest: c.Longest, Seed: c.Seed,
-		Hungry: c.Suite == record.Squeeze || c.Suite == record.Surges, Image: c.Image}
+		Hungry: c.Suite == record.Squeeze || c.Suite == record.Surges, Image: c.Image, Lone: c.Lone}
 	if len(c.Queues) > 0 {
 		submitter, err := driver.NewSubmitter(settings, c.Queues)
 		if err == nil {

@@ -42,6 +42,7 @@ type deck struct {
 	count   int
 	longest time.Duration
 	hungry  bool
+	lone    int
 	image   string
 }
 
@@ -67,6 +68,10 @@ func (d *deck) draw() record.Task {
 	}
 	if d.hungry {
 		task.Spins, task.Runs = true, []time.Duration{task.Runs, d.longest}[d.random.IntN(2)]
+	}
+	if d.lone > 0 {
+		task.Request = record.Size{CPU: int64(d.lone * (150 + d.random.IntN(400))), Memory: int64(d.lone) * 1025 << 20}
+		task.Runs = d.longest
 	}
 	return task
 }

@@ -23,6 +23,7 @@ type Settings struct {
 	Rate    int           // New ids a second.
 	Longest time.Duration // How long the long tasks run.
 	Hungry  bool          // Every task wants all the CPU that it can get, and many are long.
+	Lone    int           // If it is not zero, every task is long, and asks for over half the memory of a node of so many cores.
 	Image   string        // If there is one, most tasks run from it.
 	Seed    uint64
 }
@@ -68,7 +69,7 @@ func New(s Settings) (*Scheduler, error) {
 		return nil, err
 	}
 	d := &Scheduler{settings: s, brokers: all, log: log,
-		deck:     deck{random: rand.New(rand.NewPCG(s.Seed, uint64(len(past)))), prefix: idPrefix(log.Now()), longest: s.Longest, hungry: s.Hungry, image: s.Image},
+		deck:     deck{random: rand.New(rand.NewPCG(s.Seed, uint64(len(past)))), prefix: idPrefix(log.Now()), longest: s.Longest, hungry: s.Hungry, lone: s.Lone, image: s.Image},
 		versions: map[string][]string{}, pending: map[string]*attempt{}, open: map[string]bool{}}
 	d.recover(past)
 	return d, nil

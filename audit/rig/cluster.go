@@ -171,7 +171,10 @@ func (c *cluster) addScheduler() error {
 		"--brokers", named(c.addresses, slices.Sorted(maps.Keys(c.addresses))), "--seed", strconv.FormatUint(c.Seed, 10),
 		"--longest", c.longest().String(), "--suite", string(c.Suite), "--image=" + c.image, "--rate"}
 	if c.Suite != record.Tasks {
-		c.add(schedulerName, append(args, strconv.Itoa(c.Rate))...)
+		if args = append(args, strconv.Itoa(c.Rate)); c.Lone {
+			args = append(args, "--lone", strconv.Itoa(c.Cores))
+		}
+		c.add(schedulerName, args...)
 		return nil
 	}
 	for _, name := range queues {

@@ -249,14 +249,18 @@ The list of promises was drawn up again, and [held against the checks](../audit/
 Two promises that the API shows had no check: that [ends come before a lower `amount`](../audit/judge/booking.go), and that a node which can't hear,
 or has no agent, starts nothing "at once". They are `ends-come-first` and `no-start-while-away`. The record now keeps each grant's cursor.
 
-At c645266, on six cores of a machine at a load of 40 to 50:
+At c645266, on six cores of a machine at a load of 20 to 50:
 
 | Suite | Seed | Result |
 | --- | --- | --- |
 | `surges`, with the rig's own parts on the nodes' cores | 310 | **`restore-cpu` broke in 1 surge of 42.** Both of the service's threads stayed on one core for 3.2 s, and batch had 0.3 of the other |
 | `surges`, with them on other cores | 310 | All held |
-| `squeeze` | 311 | All held |
+| `squeeze`, `faults`, `operations`, `backup`, `tasks` | 311 to 315 | All held |
 
 The second run was made to find the cause of the first, which looked like [the one above](#a-service-that-is-short-on-a-shared-machine). The service's threads shared
 a core for over 0.8 s 33 times in the first, and 6 times in the second, never beside an idle core. The first had no reading of idle time, so this is
 likely and not proven. The second is also easier in one way: its agents don't compete with the services.
+
+**The audit missed a bug.** `bench --real` found that a container alone on its node could get under a third (8580282). The audit's nodes always held many.
+`--lone` now gives each node one. It has not been shown to catch that bug: on the old code, five nodes of one core brought 1 and 2 cases (seeds 316 and 317; the first
+with larger tasks), and the leanest minute was 0.37.

@@ -171,6 +171,7 @@ gentler than what it replaced.**
 | --- | --- |
 | Does a limit, a seed or the planned load move? | No |
 | Can a replica that waits for its ballast hide a shortage? | No. A step is short of memory by what the scenario asks for, not by what the replica has touched |
+| Does the service still grow as fast? | Yes. Its cgroup followed a step of 6.5 GiB in 2 s to within 10 ms (one run, on a node of 4 cores) |
 | What is gentler? | The service's faults take 0.15 to 0.35 core, where they took up to 1.1. That CPU was in no scenario, but it was within the service's request, and it broke `restore` |
 | What do real runs no longer try? | A service that has no CPU to spare while it grows. Only the audit's `surges` does, and it sees no latency |
 
@@ -196,3 +197,14 @@ The rule's result depends on it. At c645266, `sublet search --surges --count 480
 | Gentle ones too | 28 | |
 
 `rush` at a fiftieth of its size has no violation either way.
+
+### The correction (62f785d)
+
+Read by the same reader.
+
+| Change | As strict? |
+| --- | --- |
+| Hurried victims free memory at half pace, by default | Harsher, and it matches the table for six victims. Two things are still kinder than the kernel: gentle victims at 95%, and any victim that has an idle core, which frees 12 GiB/s where 6 to 9 were measured |
+| `TestSurgesThatOutranTheVictims` pins `teardown: linear` | Yes: its seeds, load and limits are those that it had. But it now passes on a machine that is known to be too kind, and three of its 20 seeds fail on the default one. It guards against a regression, and is no evidence for the promise |
+| `docs/promises.md` says that one kind of surge can break `restore` | It is true, and it narrows a promise that the design calls fixed. The same surges also keep `amount` above the memory that the services leave for over 2 s |
+| A real run reports what other programs took of a node's cores (2f19e50) | Yes. It prints a line, and excuses nothing |

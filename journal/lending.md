@@ -183,6 +183,13 @@ harvest and 0.0004 in rework. `55fd9f0` holds the experiments, with their knobs.
 | Holding 2.95 times a trough, not 2.8; a margin of 1.5 deviations for ends, not 2 | 0.837, 0.019; 0.839, 0.021 |
 | Giving the planner the true future, from a first run of the same seed | 0.822, 0.019 against 0.827, 0.014 on one seed. It spends all slack, and its model of teardown is not exact. So it is no bound |
 
+### A loop that the means hid
+
+One table showed 14 kills a node-hour in `day` on 20 nodes, where 100 nodes on another seed had 1. A single node, steady at 92.5%, had 0.63 core for batch and offered 2, because
+of the hole that it kept for a larger container. Both containers crawled, each was evicted as starved after 8.7 s, and another came at once: 800 times an hour. Rework was only 0.002, so
+no target noticed. The offer is now at most 2.5 times what batch can get. That fleet's kills fell to 0.18, and `rush` and `hover` did not move. A count of young victims for each node and
+ten minutes, in seven other scenarios, found at most 11.
+
 ## What stands in the way
 
 - **`rush`'s rework.** The nodes that kill now hold little but the smallest tasks, and a fleet of only those loses 0.078. Their batch CPU goes from 14

@@ -71,7 +71,10 @@ func (o *cpuOffer) eachSecond(now mono.Time, m *second, b batch, h *habits, dipp
 		hole = usualHole * m.available
 	}
 	o.hole = max(o.hole, hole)
-	ceiling := min(max(h.availableNow, m.available)+step/2+o.hole, h.cpuCeiling(now, m.capacity, b), o.affordable(m))
+	available := max(h.availableNow, m.available)
+	// With very little available, the holes would crowd it: each container would be evicted as starved, and another let in.
+	bearable := max(0, available/healthy-step/4)
+	ceiling := min(available+step/2+o.hole, bearable, h.cpuCeiling(now, m.capacity, b), o.affordable(m))
 	if dipping {
 		ceiling = min(ceiling, m.available+step/4)
 	}

@@ -435,3 +435,24 @@ func TestASlowWaveIsLentFurtherJustAfterItsPeakThanBeforeTheNext(t *testing.T) {
 		t.Errorf("offers %v after and %v before, and killed %v", after, before, n.Kills)
 	}
 }
+
+func TestANearlyFullNodeDoesNotKeepLettingInWhatItWouldStarve(t *testing.T) {
+	for use := 29.5; use < 31.5; use += 0.1 {
+		n := warmNode()
+		n.Use.CPU = milli(use)
+		n.run(time.Minute)
+		_ = n.Start("large", &container.Spec{Request: size(4, 12)}) // The offer then leaves a hole for the next.
+		var early int
+		for second := range 300 {
+			if n.Held(host.Dying).CPU+grant.Core <= n.d.Offer.CPU {
+				_ = n.Start(container.ID(fmt.Sprint("c", second)), &container.Spec{Request: size(1, 2)})
+			}
+			if n.run(time.Second); second == 120 {
+				early = len(n.Kills)
+			}
+		}
+		if late := len(n.Kills) - early; late > 0 {
+			t.Errorf("under a steady load of %.1f cores it offered %v, and killed %d in three minutes", use, n.d.Offer.CPU, late)
+		}
+	}
+}

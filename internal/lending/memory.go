@@ -151,6 +151,9 @@ func (g *memoryGuard) wake(line, used, reserve grant.Bytes) grant.Bytes {
 
 // grower names the service whose memory is furthest above its recent low.
 func (g *memoryGuard) grower(s *host.Sample) string {
+	if g.growth == 0 {
+		return "none"
+	}
 	name, most := "other processes", grant.Bytes(0)
 	for i := range min(len(s.Services), len(g.lows)) {
 		if grown := s.Services[i].Memory - g.lows[i]; grown > most {

@@ -282,5 +282,38 @@ The CPUs waited for the host for 205 s in the baseline's first turn, and 11 to 3
 
 With the leader killed 2 s into the surge of a 64 s copy, `placing_gap_ms` was 610 (530 before the borrowed goroutines), and every kill was for CPU or memory. So the 1,480 above was the busy machine.
 
-**Not run:** 30 minutes of `churn` at the full 20,000 nodes. It needs 18 quiet cores for all that time. At 10,000 nodes and 9d2c0d1, with paced snapshots, each broker stayed
-between 524 and 650 MiB through 32.7 million containers. A time limit ended that run before its history was judged.
+At 10,000 nodes and 9d2c0d1, with paced snapshots, each broker stayed between 524 and 650 MiB through 30 minutes of `churn`. A time limit ended that run before its history was judged.
+
+## Thirty minutes of churn, at the full size
+
+100a219, on ten [virtual machines](scale.md#machines): the scheduler on 8 cores, three brokers held to 4 of their 6, and the nodes on six of 4. It finished 36.5 million containers,
+20,524 a second, with `place` at 36.5 ms (p50) and 90 ms (p99). Judging took under four minutes and found no violation. The leader never changed. Three of the 30 minutes had a p99 over 100 ms, at most 120.
+The rate is the window over the time of a commit, which is twice as long there as on one machine.
+
+| MiB, least to most of a reading every 10 s | minutes 2 to 10 | 10 to 20 | 20 to 30 |
+| --- | --- | --- | --- |
+| the leader | 783 to 985 | 808 to 1,005 | 837 to 1,024 |
+| a follower | 728 to 879 | 716 to 886 | 771 to 874 |
+| the other | 699 to 850 | 740 to 875 | 742 to 883 |
+
+The leader's range rose by 4 to 7%, which is a quarter of its swing between readings. Half an hour can't tell that from a slow leak. Each data folder stayed between 147 and 200 MiB.
+
+## Against the baseline, the last time
+
+d51c99a and fc97201 took turns, with the same cuts as before. No run broke a promise or a guard. The host was not quiet for the first two pairs.
+
+| | d51c99a: 1 | 2 | 3 | fc97201: 1 | 2 | 3 |
+| --- | --- | --- | --- | --- | --- | --- |
+| CPUs waited for the host (s, of 7,700) | 721 | 676 | 21 | 618 | 384 | 37 |
+| `churn`: finished a second | 29,967 | 25,290 | 35,245 | 27,071 | 27,562 | 33,044 |
+| `place` p50, p99 (ms) | 31, 178 | 36, 174 | 26.5, 138 | 18.2, 86 | 18.6, 71 | 20, 67 |
+| brokers' cores | 8.28 | 7.56 | 8.77 | 7.62 | 7.58 | 8.21 |
+| brokers' MiB | 2,090 | 2,041 | 2,221 | 2,687 | 2,640 | 2,886 |
+| `rush`: `place` p50, p99 (ms) | 7.5, 52 | 8.5, 71 | 6.8, 14.4 | 9.7, **45.5** | 7.6, 13.8 | 7.4, 12.6 |
+| `kill_seen` p99 (ms) | 22.5 | 67 | 60 | 15.4 | 32 | 41 |
+| brokers' cores | 4.38 | 4.37 | 4.31 | 4.01 | 4.08 | 3.96 |
+| brokers' MiB | 1,735 | 1,805 | 1,792 | 2,331 | 2,354 | 2,377 |
+| harvest, to the cut | 0.664 | 0.664 | 0.661 | 0.838 | 0.839 | 0.839 |
+
+The result is as before. Churn's tail is half the baseline's, and its rate is no higher: the ranges overlap, and the median is 8% lower. A placement in `rush` costs 28% less CPU, and memory is a third higher.
+The ranges of `kill_seen` and of `rush`'s `place` overlap, so neither counts as a gain.

@@ -264,3 +264,19 @@ likely and not proven. The second is also easier in one way: its agents don't co
 **The audit missed a bug.** `bench --real` found that a container alone on its node could get under a third (8580282). The audit's nodes always held many.
 `--lone` now gives each node one. It has not been shown to catch that bug: on the old code, five nodes of one core brought 1 and 2 cases (seeds 316 and 317; the first
 with larger tasks), and the leanest minute was 0.37.
+
+## The final code (887d430)
+
+[The figures](../docs/figures.md#the-audit) have the results. Nothing was run again, and nothing was fixed after them.
+
+**A wide skew hides a late wake.** The record of the eight machines holds on all 29 checks at `--skew 155ms`, which earlier machines had needed. These differed by at most 24 ms,
+and at 25 ms `ended-means-gone` has nine findings. The pause's end was recorded about 110 ms before the machine woke, which explains four. The other five are real, on the
+node's own clock: its first line after the pause came at 0.764 s, and theirs as late as 0.998. It had 38 containers on 3 cores. The judge should take the time of a wake from the node's own lines,
+and allow it no skew.
+
+**Evictions beside an idle service.** The two that broke `restart-kills-nothing` were sleepers, 12 s old. Their ends say "services used 0.0 cores and left 1.0 for the 0.4 that batch
+requested, too little for each container to get a third". Ends that name that reading numbered 6 to 30 a run at c645266, and 13 to 27 at 887d430, so the last changes did not bring them.
+No check fires unless one falls beside a restart: `true-reasons` still takes a reclaim on trust.
+
+**The judge is slow on a large record.** `ends-come-first` compares every grant with every later container, and had not finished 30,008 containers after five minutes of CPU. That record was judged
+by a build in which the check passes over ids that were first asked for after the grant was seen. Those can't have run under an older version without breaking `stale-version-refused`. It took under a minute.

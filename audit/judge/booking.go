@@ -142,7 +142,7 @@ func endsComeFirst(f *facts, r *Result) {
 			seen[g.Grant] = true
 			var unread []*story
 			for _, s := range f.admitted[node] {
-				if s.lastAlive != 0 && slices.ContainsFunc(s.ends, func(e end) bool { return e.from >= g.Cursor }) &&
+				if s.asked <= g.at+f.skew && s.lastAlive != 0 && slices.ContainsFunc(s.ends, func(e end) bool { return e.from >= g.Cursor }) &&
 					f.onlyEver(s, func(ask timed[record.Ask]) bool {
 						return ask.is.Node != node || record.Older(ask.is.Version, g.Version)
 					}) {

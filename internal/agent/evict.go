@@ -22,8 +22,8 @@ const (
 	localNotice = 10 * time.Second
 	// longestLinger is how long a victim may keep memory that nothing needs.
 	longestLinger = 30 * time.Second
-	// overdrawnFor is how long lingering may keep allocations over twice the idle CPU. They must be within three times
-	// it in a minute.
+	// overdrawnFor is how long lingering may keep allocations over one and a half times the idle CPU. They must be within
+	// three times it in a minute, and the rest is for noise in the readings.
 	overdrawnFor = 50 * time.Second
 	// unsqueezedFor is how long allocations may be squeezed in a pool that has squeezing off.
 	unsqueezedFor = time.Second
@@ -51,7 +51,7 @@ func (c *Core) evict(now mono.Time, containers []host.Container) {
 		c.fittedAt = now
 	}
 	// One step's reading is off by much of a core, which is all that a full machine has idle.
-	if c.usuallyIdle += (c.idle() - c.usuallyIdle) / 16; c.allocated.CPU <= 2*c.usuallyIdle {
+	if c.usuallyIdle += (c.idle() - c.usuallyIdle) / 16; 2*c.allocated.CPU <= 3*c.usuallyIdle {
 		c.borneAt = now
 	}
 	if c.blind == nil && c.unheld == nil {

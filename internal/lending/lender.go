@@ -134,7 +134,8 @@ func (p *lender) eachStep(now mono.Time, containers []host.Container, r *reading
 // Where it took about all of them, its own counter is the better witness. Time that its threads waited was not theirs.
 func (p *lender) allowed(r *reading, held float64) float64 {
 	idle := r.capacity - r.used
-	if r.batch > min(0.8*p.limiter.limit, idle-3*p.estimate.deviation) && r.batch > 0 {
+	// On a small node the noise can be as large as the idle cores, and batch that sleeps must not seem to have had them all.
+	if r.batch > min(0.8*p.limiter.limit, max(idle/4, idle-3*p.estimate.deviation)) && r.batch > 0 {
 		return r.batch
 	}
 	return max(r.batch, min(p.limiter.limit, idle, held*(1-r.batchPressure)))

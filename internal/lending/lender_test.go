@@ -456,3 +456,20 @@ func TestANearlyFullNodeDoesNotKeepLettingInWhatItWouldStarve(t *testing.T) {
 		}
 	}
 }
+
+func TestSleepersAreNotEvictedAsStarvedOnASmallNodeWhoseLoadFlickers(t *testing.T) {
+	n := &node{Host: hosttest.New(size(1, 4), size(0, 1)), policy: New(nil)}
+	n.Asleep = true
+	for step := range 900 {
+		if n.Use.CPU = 0; step%5 == 0 {
+			n.Use.CPU = grant.Core
+		}
+		if step == 300 {
+			_ = n.Start("sleeper", &container.Spec{Request: grant.Resources{CPU: 100, Memory: grant.MiB}})
+		}
+		n.run(host.Step)
+	}
+	if len(n.Kills) > 0 {
+		t.Errorf("killed %v", n.Kills)
+	}
+}

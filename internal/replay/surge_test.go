@@ -10,8 +10,9 @@ import (
 // outrun is surges in which the services once took their memory back faster than victims freed it. They were found with
 // linear teardown. With contended teardown, seeds 27, 151 and 277 still break the promise, as docs/promises.md says such surges can.
 var outrun = map[string][]uint64{
-	"allocations did not fit for over 2 s": {16, 27, 35, 36, 42, 54, 82, 88, 89, 96, 151, 153},
-	"the services missed for over 2 s":     {18, 28, 100, 124, 128, 259, 277, 289},
+	"allocations did not fit for over 2 s":              {16, 27, 35, 36, 42, 54, 82, 88, 89, 96, 151, 153},
+	"the services missed for over 2 s":                  {18, 28, 100, 124, 128, 259, 277, 289},
+	"noise hid that lingering victims overdrew the CPU": {5000148, 5000196},
 }
 
 func TestSurgesThatOutranTheVictims(t *testing.T) {

@@ -26,6 +26,7 @@ type Host struct {
 	Closed      string
 	// IdleSpeed, if set, is the most of its request that a container gets at idle priority, as when it has few threads.
 	IdleSpeed float64
+	Asleep    bool // Containers want only a hundredth of their requests.
 
 	Limits host.Limits
 	Starts []container.ID // Every start, in order.
@@ -58,6 +59,9 @@ func (h *Host) Advance() {
 	speed := h.Speed()
 	if h.IdleSpeed > 0 {
 		h.stalled += time.Duration((1 - speed) * float64(host.Step))
+	}
+	if h.Asleep {
+		speed = min(speed, 0.01)
 	}
 	for i := range h.containers {
 		switch k := &h.containers[i]; {

@@ -11,7 +11,7 @@ All runs: a 32-core AMD EPYC virtual machine, cgroup v1; Linux 6.18 for the firs
 | 1759b85 | A firm hold, nerve, a faster gain | 0.457, 0.499, 0.497, 0.509 | 100, 200, 100, 0 ms |
 | 4e20333 | Counting on what a firm hold yields; turns | 0.493, 0.506, 0.506, 0.496 | 600, 300, 200, 200 ms |
 | 3ed11d0 | The reflex; lingering victims | 0.462, 0.460, 0.454 | None |
-| 43cd1c6 | A shorter look ahead for memory, nerve by trial, a reflex that stops batch | See the figures | |
+| 62f785d | A shorter look ahead for memory, nerve by trial, a reflex that stops batch | 0.614, 0.659, 0.607 | 0, 0, 100 ms |
 
 3ed11d0 gave up 0.04 of harvest to keep the guards in every run.
 
@@ -189,14 +189,26 @@ huge page comes in at 0.3 to 6 GiB/s, against 19 for a warm one. So a service th
 The service still pays the guest kernel for every fault, as it would on a physical machine. **The harder case is real, though.** A service that has no CPU to spare while it grows
 is hurt by any victim, and only killing before the growth would help.
 
+## Two spells with no batch, and two wrong evictions
+
+Two local runs of eight had spells of 1.2 and 2.3 s, inside stretches of 8 and 15 s in which batch was all but stopped. An agent that is given only a cgroup can't see other work on its CPUs,
+and the machine was shared. I could not prove that afterwards, so the run now measures it. Later runs saw 0.1 to 2.3 cores taken in their worst second; those on a machine of their own saw 0.1.
+The checker still counts every miss against batch.
+
+One of those runs left a container at 0.319 of its request. It was alone on its node, and the count of what each is denied ran only where there were two to take turns (8580282).
+
+The audit found the opposite fault: sleeping containers evicted as starved, beside an idle service. Batch counted as having had all that it could once its use passed the idle cores less three deviations.
+On a node of one core, that is below zero. The line is now at least a quarter of the idle cores (73e103d).
+
 ## What is still missed
 
-- **Harvest.** Work in hand at each step is lost: the services leave 1.9 GiB, and the large tasks ask for 2. A queue of two tasks a node
-  then fills with large ones, so the 85% phases yield little. Threads get about 92% of their requests under a firm hold.
+- **Harvest.** Work in hand at each step is lost, 0.10 to 0.29 of all, by the luck of the tasks. At 85% batch gets only about 0.45 of the 1.2 idle cores.
+  In about half of the runs the brokers' 12 s outage also costs the oldest survivor: the surge has shrunk the grant to fit it, so the first moment of the fade has no room for it.
+  Fading from the last renewed amount would save it, but the checker would have to allow more, so I left it.
+- **A large node** has held its guards in only one run of three, on a virtual machine with slow page faults.
 - **The simulator's defaults still give more harvest than a kernel.** `counters: noisy` with `threads_per_core: 1` comes closer, and the
   `real-*` files set both. I did not make them the default, because with them its queue misses in 1.5% of seconds where the kernel misses in almost none. No setting
   matches both, and its queue may not be made kinder.
-- **Memory that grows faster than victims can free it.** On 64 cores at 97%, 20 GiB/s for 5 s outruns them whenever they are killed.
-  Only not lending that memory would help.
+- **Memory that grows faster than victims can free it.** [The race for memory](memory-race.md) has the numbers.
 - A victim that has begun to exit can't be moved. On Linux 6.1 under QEMU, 6 of 36 took 2 to 2.3 s to go, while batch sat out the slice
   that it had run at idle weight. That was before stopped batch had the usual weight, and has not been measured since.

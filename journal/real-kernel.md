@@ -198,7 +198,8 @@ The checker still counts every miss against batch.
 One of those runs left a container at 0.319 of its request. It was alone on its node, and the count of what each is denied ran only where there were two to take turns (8580282).
 
 The audit found the opposite fault: sleeping containers evicted as starved, beside an idle service. Batch counted as having had all that it could once its use passed the idle cores less three deviations.
-On a node of one core, that is below zero. The line is now at least a quarter of the idle cores (73e103d).
+On a node of one core, that is below zero. The line is now at least a quarter of the idle cores (73e103d). That mends a unit test which reproduces the fault, but the audit's
+next run had three times as many such evictions, on a busier machine. The change can only raise the estimate, so there is another cause, which I have not found.
 
 ## What is still missed
 

@@ -87,7 +87,7 @@ type surgeTally struct {
 
 // add counts a report, and returns a line about it.
 func (t *surgeTally) add(r *report.Report) string {
-	harvest := r.Harvest / r.Ceiling
+	harvest := r.HarvestOverCeiling
 	t.runs, t.harvest, t.rework = t.runs+1, t.harvest+harvest, t.rework+r.Rework
 	parts := []string{fmt.Sprintf("harvest %.3f of the ceiling, rework %.3f", harvest, r.Rework)}
 	if !r.GuardsHeld {

@@ -62,7 +62,7 @@ type Core struct {
 	lease       grant.Lease
 	fitBy       mono.Time      // When terms.FitTo falls due.
 	fittedAt    mono.Time      // When allocations last ran unsqueezed.
-	borneAt     mono.Time      // When allocations were last within twice the idle CPU.
+	borneAt     mono.Time      // When allocations were last not overdrawn. See overdrawnFor.
 	usuallyIdle grant.MilliCPU // Over the last two seconds or so.
 	doomed      map[container.ID]doom
 

@@ -39,88 +39,61 @@ linters:
     - wastedassign
   settings:
     depguard:
-      # The layers, from the bottom up: words, decisions, edges, running parts, test fleet, harnesses.
       rules:
         public:
           files: ["**/api/**", "**/client/**", "**/container/*.go", "**/grant/*.go", "**/mono/*.go", "!$test"]
           deny:
             - {pkg: sublet.example/sublet/internal, desc: a public package imports nothing internal}
-        decisions:
-          files: ["**/internal/{host,link,lending,policy,ledger,placement,broker,keeper}/*.go", "!$test"]
-          list-mode: lax
-          allow:
-            - sublet.example/sublet/internal/host
-            - sublet.example/sublet/internal/ledger
-            - sublet.example/sublet/internal/lending
-            - sublet.example/sublet/internal/link
-            - sublet.example/sublet/internal/policy
-          deny:
-            - {pkg: sublet.example/sublet/internal, desc: a decision knows no edge}
-        schedulers:
-          files: ["**/internal/{scheduler,kube/adapter}/*.go", "!$test"]
-          list-mode: lax
-          allow:
-            - sublet.example/sublet/internal/garbage
-            - sublet.example/sublet/internal/jsoncodec
-            - sublet.example/sublet/internal/kube/
-            - sublet.example/sublet/internal/pki
-            - sublet.example/sublet/internal/placement
-            - sublet.example/sublet/internal/port
-          deny:
-            - {pkg: sublet.example/sublet/internal, desc: a scheduler reaches the cluster only through the public client}
-        audit:
-          files: ["**/audit/**", "!$test"]
-          list-mode: lax
-          allow:
-            - sublet.example/sublet/internal/bench/reserve
-            - sublet.example/sublet/internal/pki
-          deny:
-            - {pkg: sublet.example/sublet/internal, desc: the audit sees the product only from outside}
-        nodes:
-          files: ["**/internal/{agent,cgroup,linux,node,runner}/*.go", "!$test"]
-          deny:
-            - {pkg: sublet.example/sublet/internal/broker, desc: a node reaches a broker only through its link}
-            - {pkg: sublet.example/sublet/internal/ledger, desc: a node reaches a broker only through its link}
-            - {pkg: sublet.example/sublet/internal/member, desc: a node reaches a broker only through its link}
-            - {pkg: sublet.example/sublet/internal/server, desc: a node reaches a broker only through its link}
-        below-running-parts:
-          files: ["**/internal/{host,link,lending,policy,ledger,placement,wire,raftlog,pki,cgroup,runner,settings}/*.go", "!$test"]
-          deny:
-            - {pkg: sublet.example/sublet/internal/agent, desc: only a higher layer imports a running part}
-            - {pkg: sublet.example/sublet/internal/keeper, desc: only a higher layer imports a running part}
-            - {pkg: sublet.example/sublet/internal/broker, desc: only a higher layer imports a running part}
-            - {pkg: sublet.example/sublet/internal/server, desc: only a higher layer imports a running part}
-            - {pkg: sublet.example/sublet/internal/member, desc: only a higher layer imports a running part}
-            - {pkg: sublet.example/sublet/internal/scheduler, desc: only a higher layer imports a running part}
-        product:
-          files:
-            - "**/internal/**"
-            - "!**/internal/{scenario,machine,baseline,history,check,report,replay,bench}/**"
-            - "!**/membertest/**"
-            - "!**/kubetest/**"
-            - "!$test"
-          deny:
-            - {pkg: sublet.example/sublet/internal/scenario, desc: the product knows nothing of the test fleet}
-            - {pkg: sublet.example/sublet/internal/machine, desc: the product knows nothing of the test fleet}
-            - {pkg: sublet.example/sublet/internal/baseline, desc: the product knows nothing of the test fleet}
-            - {pkg: sublet.example/sublet/internal/history, desc: the product knows nothing of the test fleet}
-            - {pkg: sublet.example/sublet/internal/check, desc: the product knows nothing of the test fleet}
-            - {pkg: sublet.example/sublet/internal/report, desc: the product knows nothing of the test fleet}
-            - {pkg: sublet.example/sublet/internal/replay, desc: the product knows nothing of the test fleet}
-            - {pkg: sublet.example/sublet/internal/bench, desc: the product knows nothing of the test fleet}
-        checker:
-          files: ["**/internal/check/*.go", "!$test"]
-          list-mode: lax
-          allow: [sublet.example/sublet/internal/history]
-          deny:
-            - {pkg: sublet.example/sublet/internal, desc: the checker shares no code with what it judges}
         cores:
-          files: ["**/internal/{host,link,lending,policy,ledger,placement,broker,keeper}/*.go", "**/client/session/*.go", "!$test"]
+          files: ["**/internal/{node/host,node/envelope,node/planner,node/keeper,link,broker,broker/policy,ledger,batch/placement}/*.go", "**/client/session/*.go", "!$test"]
+          list-mode: lax
+          allow:
+            - sublet.example/sublet/internal/broker/policy$
+            - sublet.example/sublet/internal/ledger$
+            - sublet.example/sublet/internal/link$
+            - sublet.example/sublet/internal/node/envelope$
+            - sublet.example/sublet/internal/node/host$
+            - sublet.example/sublet/internal/node/planner$
           deny:
+            - {pkg: sublet.example/sublet/internal, desc: a core knows no edge}
             - {pkg: net, desc: a core does no I/O}
             - {pkg: os, desc: a core does no I/O}
             - {pkg: syscall, desc: a core does no I/O}
             - {pkg: crypto/rand, desc: a core is deterministic}
+        batch:
+          files: ["**/internal/batch/**", "!$test"]
+          deny:
+            - {pkg: sublet.example/sublet/internal/broker, desc: a scheduler reaches the cluster only through the public client}
+            - {pkg: sublet.example/sublet/internal/ledger, desc: a scheduler reaches the cluster only through the public client}
+            - {pkg: sublet.example/sublet/internal/link, desc: a scheduler reaches the cluster only through the public client}
+            - {pkg: sublet.example/sublet/internal/node, desc: a scheduler reaches the cluster only through the public client}
+        node:
+          files: ["**/internal/node/**", "!$test"]
+          deny:
+            - {pkg: sublet.example/sublet/internal/broker, desc: a node reaches a broker only through its link}
+            - {pkg: sublet.example/sublet/internal/ledger, desc: a node reaches a broker only through its link}
+        base:
+          files: ["**/internal/base/**", "!$test"]
+          list-mode: lax
+          allow: [sublet.example/sublet/internal/base, sublet.example/sublet/internal/link, sublet.example/sublet/internal/pki]
+          deny:
+            - {pkg: sublet.example/sublet/internal, desc: plumbing knows no running part}
+        product:
+          files: ["**/internal/**", "!**/internal/lab/**", "!**/membertest/**", "!**/kubetest/**", "!$test"]
+          deny:
+            - {pkg: sublet.example/sublet/internal/lab, desc: the product knows nothing of the test fleet}
+        audit:
+          files: ["**/internal/lab/audit/**", "!$test"]
+          list-mode: lax
+          allow: [sublet.example/sublet/internal/lab/audit, sublet.example/sublet/internal/lab/kit, sublet.example/sublet/internal/pki]
+          deny:
+            - {pkg: sublet.example/sublet/internal, desc: the audit sees the product only from outside}
+        checker:
+          files: ["**/internal/lab/judge/check/*.go", "!$test"]
+          list-mode: lax
+          allow: [sublet.example/sublet/internal/lab/judge/history]
+          deny:
+            - {pkg: sublet.example/sublet/internal, desc: the checker shares no code with what it judges}
     errcheck:
       exclude-functions:
         - fmt.Fprint
@@ -158,7 +131,7 @@ linters:
     presets: [std-error-handling]
     rules:
       - linters: [forbidigo]
-        path-except: ^(internal/(host|link|lending|policy|ledger|placement|broker|keeper)|client/session)/
+        path-except: ^(internal/(node/host|node/envelope|node/planner|node/keeper|link|broker|broker/policy|ledger|batch/placement)|client/session)/[^/]+$
       - linters: [forbidigo, funlen, gocognit]
         path: _test\.go$
 

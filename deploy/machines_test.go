@@ -21,9 +21,9 @@ import (
 	"time"
 
 	"sublet.example/sublet/grant"
-	"sublet.example/sublet/internal/bench/reserve"
-	"sublet.example/sublet/internal/linux/linuxtest"
-	"sublet.example/sublet/internal/runner"
+	"sublet.example/sublet/internal/lab/kit/reserve"
+	"sublet.example/sublet/internal/node/linux/linuxtest"
+	"sublet.example/sublet/internal/node/runner"
 )
 
 const nodeMemory = 2 * grant.GiB

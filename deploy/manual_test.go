@@ -12,7 +12,7 @@ import (
 	"strings"
 	"testing"
 
-	"sublet.example/sublet/internal/linux/linuxtest"
+	"sublet.example/sublet/internal/node/linux/linuxtest"
 	"sublet.example/sublet/internal/pki"
 )
 

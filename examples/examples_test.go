@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"sublet.example/sublet/internal/bench/benchtest"
+	"sublet.example/sublet/internal/lab/kit/benchtest"
 	"sublet.example/sublet/internal/pki"
 )
 

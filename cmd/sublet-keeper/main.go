@@ -9,7 +9,7 @@ package main
 import (
 	"os"
 
-	"sublet.example/sublet/internal/linux"
+	"sublet.example/sublet/internal/node/linux"
 )
 
 func main() { os.Exit(linux.KeeperMain(os.Args[1:])) }

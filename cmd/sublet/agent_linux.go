@@ -10,19 +10,19 @@ import (
 	"path/filepath"
 	"time"
 
-	"sublet.example/sublet/internal/linux"
-	"sublet.example/sublet/internal/node"
+	"sublet.example/sublet/internal/node/daemon"
+	"sublet.example/sublet/internal/node/linux"
 )
 
 // Under the keeper's name this program is the keeper, so that a real demo or benchmark needs no other file.
 func init() {
-	if filepath.Base(os.Args[0]) == node.KeeperName {
+	if filepath.Base(os.Args[0]) == daemon.KeeperName {
 		os.Exit(linux.KeeperMain(os.Args[1:]))
 	}
 }
 
 type agentCmd struct {
-	node.Settings
+	daemon.Settings
 
 	Run    agentRunCmd    `cmd:"" default:"withargs" help:"Lend this machine. It is what 'sublet agent' does."`
 	Status agentStatusCmd `cmd:"" help:"Show how this machine's capacity becomes its grant. It needs no broker."`
@@ -33,7 +33,7 @@ type agentCmd struct {
 
 // nodeError gives a bad setting its exit code.
 func nodeError(err error) error {
-	if errors.As(err, new(node.SettingError)) {
+	if errors.As(err, new(daemon.SettingError)) {
 		return badInput(err)
 	}
 	return err
@@ -45,15 +45,15 @@ type agentRunCmd struct {
 }
 
 func (c *agentRunCmd) Run(ctx context.Context, log *slog.Logger, agent *agentCmd) error {
-	node.StaySmall()
-	options := node.Options{Log: log}
+	daemon.StaySmall()
+	options := daemon.Options{Log: log}
 	switch {
 	case c.Observe:
-		return nodeError(node.Observe(ctx, &agent.Settings, options, c.Traces, os.Stdout))
+		return nodeError(daemon.Observe(ctx, &agent.Settings, options, c.Traces, os.Stdout))
 	case c.Traces != "":
 		return badInput(errors.New("--traces goes with --observe"))
 	}
-	return nodeError(node.Run(ctx, &agent.Settings, options))
+	return nodeError(daemon.Run(ctx, &agent.Settings, options))
 }
 
 type agentStatusCmd struct {
@@ -61,7 +61,7 @@ type agentStatusCmd struct {
 }
 
 func (c *agentStatusCmd) Run(agent *agentCmd) error {
-	status, err := node.ReadStatus(agent.RunDir)
+	status, err := daemon.ReadStatus(agent.RunDir)
 	switch {
 	case err != nil:
 		return err
@@ -87,15 +87,15 @@ func (agentOnCmd) Run(agent *agentCmd) error { return linux.SwitchOff(agent.Stat
 
 type agentRemoveCmd struct{}
 
-func (agentRemoveCmd) Run(agent *agentCmd) error { return nodeError(node.Remove(&agent.Settings)) }
+func (agentRemoveCmd) Run(agent *agentCmd) error { return nodeError(daemon.Remove(&agent.Settings)) }
 
 type doctorCmd struct {
-	node.Settings
+	daemon.Settings
 	JSON bool `env:"-" help:"Print JSON."`
 }
 
 func (c *doctorCmd) Run(ctx context.Context) error {
-	findings := node.Doctor(ctx, &c.Settings)
+	findings := daemon.Doctor(ctx, &c.Settings)
 	if !c.JSON {
 		findings.Print(os.Stdout)
 	} else if err := json.NewEncoder(os.Stdout).Encode(findings); err != nil {

@@ -7,8 +7,8 @@ import (
 	"os"
 	"time"
 
-	"sublet.example/sublet/internal/bench"
-	"sublet.example/sublet/internal/bench/metal"
+	"sublet.example/sublet/internal/lab/bench"
+	"sublet.example/sublet/internal/lab/bench/metal"
 )
 
 type benchCmd struct {

@@ -18,10 +18,10 @@ import (
 	"testing"
 	"time"
 
-	"sublet.example/sublet/internal/bench/reserve"
-	"sublet.example/sublet/internal/history"
+	"sublet.example/sublet/internal/lab/judge/history"
+	"sublet.example/sublet/internal/lab/kit/reserve"
+	"sublet.example/sublet/internal/lab/scenario"
 	"sublet.example/sublet/internal/pki/pkitest"
-	"sublet.example/sublet/internal/scenario"
 )
 
 // subletIn prepares a run of this program that keeps its temporary files in tmp.

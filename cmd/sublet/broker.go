@@ -14,16 +14,16 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"sublet.example/sublet/internal/authority"
-	"sublet.example/sublet/internal/garbage"
-	"sublet.example/sublet/internal/member"
-	"sublet.example/sublet/internal/metrics"
-	"sublet.example/sublet/internal/server"
-	"sublet.example/sublet/internal/settings"
+	"sublet.example/sublet/internal/base/config"
+	"sublet.example/sublet/internal/base/gctune"
+	"sublet.example/sublet/internal/base/metrics"
+	"sublet.example/sublet/internal/broker/server"
+	"sublet.example/sublet/internal/ledger/member"
+	"sublet.example/sublet/internal/pki/authority"
 )
 
 type brokerCmd struct {
-	settings.Certs
+	config.Certs
 	memberFlags
 
 	NoMember  bool          `help:"Be a broker only, with no disk."`
@@ -38,7 +38,7 @@ func (*brokerCmd) Help() string {
 }
 
 func (c *brokerCmd) Run(ctx context.Context, log *slog.Logger) error {
-	garbage.CollectSeldom()
+	gctune.CollectSeldom()
 	options, self, err := c.options(log)
 	if err != nil {
 		return badInput(err)
@@ -124,7 +124,7 @@ func (c *brokerCmd) listen(o *server.Options, self member.Peer) (err error) {
 
 func (c *brokerCmd) address(listener net.Listener, self member.Peer) (string, error) {
 	if c.Advertise != "" {
-		return c.Advertise, settings.Addresses{c.Advertise}.Validate()
+		return c.Advertise, config.Addresses{c.Advertise}.Validate()
 	}
 	host, port, err := net.SplitHostPort(listener.Addr().String())
 	switch {

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"sublet.example/sublet/internal/bench/reserve"
+	"sublet.example/sublet/internal/lab/kit/reserve"
 	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/internal/pki/pkitest"
 )

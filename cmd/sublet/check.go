@@ -6,7 +6,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"sublet.example/sublet/internal/report"
+	"sublet.example/sublet/internal/lab/judge/report"
 )
 
 type checkCmd struct {

@@ -10,10 +10,10 @@ import (
 	"runtime/debug"
 	"strings"
 
-	"sublet.example/sublet/internal/baseline"
-	"sublet.example/sublet/internal/replay"
-	"sublet.example/sublet/internal/report"
-	"sublet.example/sublet/internal/scenario"
+	"sublet.example/sublet/internal/lab/baseline"
+	"sublet.example/sublet/internal/lab/judge/report"
+	"sublet.example/sublet/internal/lab/replay"
+	"sublet.example/sublet/internal/lab/scenario"
 )
 
 type compareCmd struct {

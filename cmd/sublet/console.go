@@ -4,8 +4,8 @@ import (
 	"context"
 	"fmt"
 
-	"sublet.example/sublet/internal/console/relay"
-	"sublet.example/sublet/internal/operator"
+	"sublet.example/sublet/internal/ops/console/relay"
+	"sublet.example/sublet/internal/ops/operator"
 )
 
 type consoleCmd struct {

@@ -11,10 +11,10 @@ import (
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
-	"sublet.example/sublet/internal/explain"
-	"sublet.example/sublet/internal/operator"
-	"sublet.example/sublet/internal/policy"
-	"sublet.example/sublet/internal/terminal"
+	"sublet.example/sublet/internal/broker/policy"
+	"sublet.example/sublet/internal/ops/explain"
+	"sublet.example/sublet/internal/ops/operator"
+	"sublet.example/sublet/internal/ops/terminal"
 	pb "sublet.example/sublet/proto/sublet/v1"
 )
 

@@ -6,7 +6,7 @@ import (
 	"os"
 	"time"
 
-	"sublet.example/sublet/internal/bench"
+	"sublet.example/sublet/internal/lab/bench"
 )
 
 type demoCmd struct {

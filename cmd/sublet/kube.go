@@ -14,16 +14,16 @@ import (
 	certutil "k8s.io/client-go/util/cert"
 
 	"sublet.example/sublet/client"
-	"sublet.example/sublet/internal/authority"
-	"sublet.example/sublet/internal/kube/adapter"
+	"sublet.example/sublet/internal/base/config"
+	"sublet.example/sublet/internal/base/metrics"
+	"sublet.example/sublet/internal/batch/adapter"
 	"sublet.example/sublet/internal/kube/kubeapi"
-	"sublet.example/sublet/internal/metrics"
 	"sublet.example/sublet/internal/pki"
-	"sublet.example/sublet/internal/settings"
+	"sublet.example/sublet/internal/pki/authority"
 )
 
 type kubeCmd struct {
-	settings.Cluster
+	config.Cluster
 
 	Pool       string `default:"default" help:"The pool to schedule. Its pods have schedulerName sublet-POOL, or sublet for the default pool."`
 	Kubeconfig string `placeholder:"FILE" help:"How to reach the API server (default: as the pod that this runs in)."`

@@ -12,13 +12,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"sublet.example/sublet/internal/authority"
-	"sublet.example/sublet/internal/garbage"
-	"sublet.example/sublet/internal/member"
-	"sublet.example/sublet/internal/metrics"
+	"sublet.example/sublet/internal/base/config"
+	"sublet.example/sublet/internal/base/gctune"
+	"sublet.example/sublet/internal/base/metrics"
+	"sublet.example/sublet/internal/ledger/member"
+	"sublet.example/sublet/internal/ledger/raftlog"
 	"sublet.example/sublet/internal/pki"
-	"sublet.example/sublet/internal/raftlog"
-	"sublet.example/sublet/internal/settings"
+	"sublet.example/sublet/internal/pki/authority"
 )
 
 type ledgerCmd struct {
@@ -57,7 +57,7 @@ func (f ledgerFolder) self() (member.Peer, error) {
 
 // ledgerCaller holds the flags of a command that talks to members.
 type ledgerCaller struct {
-	settings.Certs
+	config.Certs
 	ledgerMembers
 	Timeout time.Duration `default:"1m" env:"-" help:"Give up after this long (default: ${default})."`
 }
@@ -102,12 +102,12 @@ func (f memberFlags) start(self member.Peer, credentials *pki.Credentials, log *
 }
 
 type ledgerServeCmd struct {
-	settings.Certs
+	config.Certs
 	memberFlags
 }
 
 func (c *ledgerServeCmd) Run(ctx context.Context, log *slog.Logger) error {
-	garbage.CollectSeldom()
+	gctune.CollectSeldom()
 	credentials, err := c.Credentials()
 	if err != nil {
 		return badInput(err)

@@ -8,7 +8,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
-	"sublet.example/sublet/internal/member"
+	"sublet.example/sublet/internal/ledger/member"
 )
 
 type ledgerBackupCmd struct {

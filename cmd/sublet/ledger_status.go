@@ -8,8 +8,8 @@ import (
 	"os"
 	"slices"
 
-	"sublet.example/sublet/internal/member"
-	"sublet.example/sublet/internal/terminal"
+	"sublet.example/sublet/internal/ledger/member"
+	"sublet.example/sublet/internal/ops/terminal"
 )
 
 type ledgerStatusCmd struct {

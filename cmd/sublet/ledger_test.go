@@ -17,8 +17,8 @@ import (
 	"time"
 
 	"sublet.example/sublet/internal/ledger"
-	"sublet.example/sublet/internal/member"
-	"sublet.example/sublet/internal/member/membertest"
+	"sublet.example/sublet/internal/ledger/member"
+	"sublet.example/sublet/internal/ledger/member/membertest"
 	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/internal/pki/pkitest"
 )

@@ -7,9 +7,9 @@ import (
 	"os"
 	"slices"
 
-	"sublet.example/sublet/internal/explain"
-	"sublet.example/sublet/internal/operator"
-	"sublet.example/sublet/internal/terminal"
+	"sublet.example/sublet/internal/ops/explain"
+	"sublet.example/sublet/internal/ops/operator"
+	"sublet.example/sublet/internal/ops/terminal"
 	pb "sublet.example/sublet/proto/sublet/v1"
 )
 

@@ -9,12 +9,12 @@ import (
 	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/client"
 	"sublet.example/sublet/container"
-	"sublet.example/sublet/internal/scheduler"
-	"sublet.example/sublet/internal/settings"
+	"sublet.example/sublet/internal/base/config"
+	"sublet.example/sublet/internal/batch/scheduler"
 )
 
 type logsCmd struct {
-	settings.Cluster
+	config.Cluster
 	queueFlags
 
 	Follow    bool   `short:"f" help:"Go on until it ends."`

@@ -17,13 +17,13 @@ import (
 	"connectrpc.com/connect"
 	"github.com/alecthomas/kong"
 
-	"sublet.example/sublet/internal/operator"
-	"sublet.example/sublet/internal/settings"
-	"sublet.example/sublet/internal/terminal"
+	"sublet.example/sublet/internal/base/config"
+	"sublet.example/sublet/internal/ops/operator"
+	"sublet.example/sublet/internal/ops/terminal"
 )
 
 type cli struct {
-	settings.Global
+	config.Global
 
 	Broker brokerCmd `cmd:"" help:"Run a broker, which by default is also a member of the ledger."`
 	Agent  agentCmd  `cmd:"" help:"Lend this machine."`
@@ -99,7 +99,7 @@ func main() {
 
 func execute(ctx context.Context, args []string) error {
 	var c cli
-	parser := kong.Must(&c, settings.Options(), kong.Name("sublet"),
+	parser := kong.Must(&c, config.Options(), kong.Name("sublet"),
 		kong.Description("Sublet lends idle CPU and memory to batch work, and takes it back."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}))
 	if len(args) == 0 {
@@ -111,11 +111,11 @@ func execute(ctx context.Context, args []string) error {
 	}
 	log := c.Logger(os.Stderr)
 	slog.SetDefault(log)
-	if strays := settings.Strays(parser.Model); len(strays) > 0 {
+	if strays := config.Strays(parser.Model); len(strays) > 0 {
 		log.Warn("these variables are not settings of any command", "names", strays)
 	}
 	if c.PrintSettings {
-		return settings.Print(os.Stdout, call)
+		return config.Print(os.Stdout, call)
 	}
 	call.BindTo(ctx, (*context.Context)(nil))
 	return call.Run(log)

@@ -7,14 +7,14 @@ import (
 
 	"connectrpc.com/connect"
 
-	"sublet.example/sublet/internal/explain"
-	"sublet.example/sublet/internal/operator"
-	"sublet.example/sublet/internal/settings"
+	"sublet.example/sublet/internal/base/config"
+	"sublet.example/sublet/internal/ops/explain"
+	"sublet.example/sublet/internal/ops/operator"
 )
 
 // fleetFlags are the flags of a command that calls the operator's API. Such a command's other flags are tagged
 // env:"-", so that a SUBLET_POOL meant for a scheduler can't filter a list or choose what to stop.
-type fleetFlags struct{ settings.Cluster }
+type fleetFlags struct{ config.Cluster }
 
 type jsonFlag struct {
 	JSON bool `env:"-" help:"Print JSON."`

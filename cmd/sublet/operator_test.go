@@ -18,8 +18,8 @@ import (
 
 	"github.com/rogpeppe/go-internal/testscript"
 
-	"sublet.example/sublet/internal/bench/benchtest"
-	"sublet.example/sublet/internal/bench/netfault"
+	"sublet.example/sublet/internal/lab/kit/benchtest"
+	"sublet.example/sublet/internal/lab/kit/netfault"
 	"sublet.example/sublet/internal/pki"
 )
 

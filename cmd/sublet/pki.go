@@ -11,10 +11,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"sublet.example/sublet/internal/authority"
-	"sublet.example/sublet/internal/metrics"
+	"sublet.example/sublet/internal/base/config"
+	"sublet.example/sublet/internal/base/metrics"
 	"sublet.example/sublet/internal/pki"
-	"sublet.example/sublet/internal/settings"
+	"sublet.example/sublet/internal/pki/authority"
 )
 
 type pkiCmd struct {
@@ -97,7 +97,7 @@ func (c *pkiInitCmd) Run() error {
 
 type pkiServeCmd struct {
 	caFolder
-	settings.BrokerList
+	config.BrokerList
 
 	Listen   string        `default:":7402" placeholder:"HOST:PORT" help:"Where to serve (default: ${default})."`
 	Metrics  string        `default:"127.0.0.1:7408" placeholder:"HOST:PORT" help:"Where to serve /metrics, /healthz and /readyz; off loopback, to viewers over TLS (default: ${default})."`

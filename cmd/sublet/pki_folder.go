@@ -9,9 +9,9 @@ import (
 	"os"
 	"time"
 
-	"sublet.example/sublet/internal/authority"
+	"sublet.example/sublet/internal/base/config"
 	"sublet.example/sublet/internal/pki"
-	"sublet.example/sublet/internal/settings"
+	"sublet.example/sublet/internal/pki/authority"
 )
 
 // showFolder says whose a folder is, unless what came before has failed.
@@ -32,7 +32,7 @@ func showFolder(verb, dir string, before error) error {
 }
 
 type pkiEnrolCmd struct {
-	settings.Certs
+	config.Certs
 	Token   string        `secret:"" help:"From 'sublet pki token create' (default: read from standard input, where other users can't see it)."`
 	Name    string        `help:"The node's name, if the token has none (default: this machine's)."`
 	Timeout time.Duration `default:"1m" env:"-" help:"Give up after this long (default: ${default})."`
@@ -74,7 +74,7 @@ func (c *pkiEnrolCmd) token() (authority.Token, error) {
 }
 
 type pkiRenewCmd struct {
-	settings.Certs
+	config.Certs
 	IfDue bool `env:"-" help:"Only if it is due, as a timer would ask."`
 }
 
@@ -91,6 +91,6 @@ func (c *pkiRenewCmd) Run(ctx context.Context) error {
 	return showFolder(map[bool]string{true: "Renewed", false: "Kept"}[renewed], c.Certs.Certs, err)
 }
 
-type pkiShowCmd struct{ settings.Certs }
+type pkiShowCmd struct{ config.Certs }
 
 func (c *pkiShowCmd) Run() error { return showFolder("This is", c.Certs.Certs, nil) }

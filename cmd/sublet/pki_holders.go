@@ -12,10 +12,10 @@ import (
 	"time"
 
 	"sublet.example/sublet/client"
-	"sublet.example/sublet/internal/authority"
+	"sublet.example/sublet/internal/base/config"
+	"sublet.example/sublet/internal/ops/terminal"
 	"sublet.example/sublet/internal/pki"
-	"sublet.example/sublet/internal/settings"
-	"sublet.example/sublet/internal/terminal"
+	"sublet.example/sublet/internal/pki/authority"
 	pb "sublet.example/sublet/proto/sublet/v1"
 	rpc "sublet.example/sublet/proto/sublet/v1/subletv1connect"
 )
@@ -42,7 +42,7 @@ func (t terms) request(role pki.Role, name string) (r pki.Request, address strin
 	}
 	host, _ := os.Hostname() // With none, the address is refused below.
 	address = cmp.Or(t.Authority, net.JoinHostPort(host, "7402"))
-	if err := (settings.Addresses{address}).Validate(); err != nil {
+	if err := (config.Addresses{address}).Validate(); err != nil {
 		return r, "", badInput(fmt.Errorf("--authority: %w", err))
 	}
 	return r, address, nil
@@ -152,7 +152,7 @@ func (c *pkiListCmd) Run() error {
 }
 
 type pkiRevokeSerialCmd struct {
-	settings.Cluster
+	config.Cluster
 	Forget  bool     `env:"-" help:"Take them off the list, once they have expired."`
 	Serials []string `arg:"" name:"serial" help:"In hexadecimal, as 'openssl x509 -serial' prints it."`
 }
@@ -172,7 +172,7 @@ func (c *pkiRevokeSerialCmd) Run(ctx context.Context) error {
 
 type pkiRevokeCmd struct {
 	caFolder
-	settings.BrokerList
+	config.BrokerList
 	holderRole
 	Name string `arg:"" help:"The holder's name."`
 }

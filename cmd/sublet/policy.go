@@ -12,9 +12,9 @@ import (
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
-	"sublet.example/sublet/internal/operator"
-	"sublet.example/sublet/internal/policy"
-	"sublet.example/sublet/internal/terminal"
+	"sublet.example/sublet/internal/broker/policy"
+	"sublet.example/sublet/internal/ops/operator"
+	"sublet.example/sublet/internal/ops/terminal"
 	pb "sublet.example/sublet/proto/sublet/v1"
 )
 

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"sublet.example/sublet/internal/bench/child"
+	"sublet.example/sublet/internal/lab/kit/child"
 )
 
 func TestARealBenchRunsRealWorkAcrossARestartOfTheAgent(t *testing.T) {

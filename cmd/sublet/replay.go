@@ -11,9 +11,9 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"sublet.example/sublet/internal/baseline"
-	"sublet.example/sublet/internal/replay"
-	"sublet.example/sublet/internal/scenario"
+	"sublet.example/sublet/internal/lab/baseline"
+	"sublet.example/sublet/internal/lab/replay"
+	"sublet.example/sublet/internal/lab/scenario"
 )
 
 // scenarioFlags is what bench and replay run.

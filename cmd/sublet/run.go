@@ -15,9 +15,9 @@ import (
 	"sublet.example/sublet/client"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
-	"sublet.example/sublet/internal/scheduler"
-	"sublet.example/sublet/internal/settings"
-	"sublet.example/sublet/internal/terminal"
+	"sublet.example/sublet/internal/base/config"
+	"sublet.example/sublet/internal/batch/scheduler"
+	"sublet.example/sublet/internal/ops/terminal"
 )
 
 // The exit codes of run besides the command's own, as docker and shells use them.
@@ -28,7 +28,7 @@ const (
 )
 
 type runCmd struct {
-	settings.Cluster
+	config.Cluster
 	queueFlags
 
 	CPU      float64           `default:"1" help:"Cores to request."`

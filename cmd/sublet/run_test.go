@@ -12,7 +12,7 @@ import (
 
 	"connectrpc.com/connect"
 
-	"sublet.example/sublet/internal/bench/benchtest"
+	"sublet.example/sublet/internal/lab/kit/benchtest"
 	"sublet.example/sublet/internal/pki"
 	pb "sublet.example/sublet/proto/sublet/v1"
 	"sublet.example/sublet/proto/sublet/v1/subletv1connect"

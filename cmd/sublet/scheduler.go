@@ -9,16 +9,16 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"sublet.example/sublet/client"
-	"sublet.example/sublet/internal/authority"
-	"sublet.example/sublet/internal/garbage"
-	"sublet.example/sublet/internal/metrics"
+	"sublet.example/sublet/internal/base/config"
+	"sublet.example/sublet/internal/base/gctune"
+	"sublet.example/sublet/internal/base/metrics"
+	"sublet.example/sublet/internal/batch/scheduler"
 	"sublet.example/sublet/internal/pki"
-	"sublet.example/sublet/internal/scheduler"
-	"sublet.example/sublet/internal/settings"
+	"sublet.example/sublet/internal/pki/authority"
 )
 
 type schedulerCmd struct {
-	settings.Cluster
+	config.Cluster
 
 	Pool    string `default:"default" help:"The pool to schedule."`
 	Data    string `default:"/var/lib/sublet/scheduler" placeholder:"DIR" help:"Where the queue is kept; a standby shares it (default: ${default})."`
@@ -28,7 +28,7 @@ type schedulerCmd struct {
 }
 
 func (c *schedulerCmd) Run(ctx context.Context, log *slog.Logger) error {
-	garbage.CollectSeldom()
+	gctune.CollectSeldom()
 	credentials, err := c.Credentials()
 	if err != nil {
 		return badInput(err)
@@ -67,7 +67,7 @@ func (c *schedulerCmd) Run(ctx context.Context, log *slog.Logger) error {
 
 // queueFlags are the flags of a command that calls the scheduler.
 type queueFlags struct {
-	Scheduler settings.Addresses `default:"localhost:7410" placeholder:"HOST:PORT" help:"The scheduler and its standbys (default: ${default})."`
+	Scheduler config.Addresses `default:"localhost:7410" placeholder:"HOST:PORT" help:"The scheduler and its standbys (default: ${default})."`
 }
 
 func (f queueFlags) remote(credentials *pki.Credentials) *scheduler.Remote {

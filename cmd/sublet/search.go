@@ -14,8 +14,8 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"sublet.example/sublet/internal/replay"
-	"sublet.example/sublet/internal/report"
+	"sublet.example/sublet/internal/lab/judge/report"
+	"sublet.example/sublet/internal/lab/replay"
 )
 
 type searchCmd struct {

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"os"
 
-	"sublet.example/sublet/internal/explain"
-	"sublet.example/sublet/internal/operator"
-	"sublet.example/sublet/internal/terminal"
+	"sublet.example/sublet/internal/ops/explain"
+	"sublet.example/sublet/internal/ops/operator"
+	"sublet.example/sublet/internal/ops/terminal"
 )
 
 type statusCmd struct {

@@ -9,9 +9,9 @@ import (
 
 	"connectrpc.com/connect"
 
-	"sublet.example/sublet/internal/scheduler"
-	"sublet.example/sublet/internal/settings"
-	"sublet.example/sublet/internal/terminal"
+	"sublet.example/sublet/internal/base/config"
+	"sublet.example/sublet/internal/batch/scheduler"
+	"sublet.example/sublet/internal/ops/terminal"
 )
 
 type taskCmd struct {
@@ -20,7 +20,7 @@ type taskCmd struct {
 }
 
 type taskListCmd struct {
-	settings.Certs
+	config.Certs
 	queueFlags
 
 	All bool `short:"a" help:"Show the tasks that have finished too."`
@@ -76,7 +76,7 @@ func eachTask(ids []uint64, show func(scheduler.Task), call func(scheduler.TaskI
 }
 
 type taskCancelCmd struct {
-	settings.Certs
+	config.Certs
 	queueFlags
 
 	Tasks []uint64 `arg:"" name:"task" help:"The tasks' numbers."`

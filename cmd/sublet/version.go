@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"runtime"
 
-	"sublet.example/sublet/internal/metrics"
+	"sublet.example/sublet/internal/base/metrics"
 )
 
 type versionCmd struct{}

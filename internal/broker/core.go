@@ -10,9 +10,9 @@ import (
 
 	"sublet.example/sublet/api"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/broker/policy"
 	"sublet.example/sublet/internal/ledger"
 	"sublet.example/sublet/internal/link"
-	"sublet.example/sublet/internal/policy"
 	"sublet.example/sublet/mono"
 )
 

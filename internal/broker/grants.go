@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/broker/policy"
 	"sublet.example/sublet/internal/link"
-	"sublet.example/sublet/internal/policy"
 	"sublet.example/sublet/mono"
 )
 

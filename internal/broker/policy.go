@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/broker/policy"
 	"sublet.example/sublet/internal/ledger"
-	"sublet.example/sublet/internal/policy"
 )
 
 // NextPolicy checks a policy's source, and makes it into the version that follows the one in force.

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"sublet.example/sublet/internal/broker/policy"
 	"sublet.example/sublet/internal/ledger"
-	"sublet.example/sublet/internal/policy"
 	"sublet.example/sublet/mono"
 )
 

@@ -14,9 +14,9 @@ import (
 
 	oci "github.com/opencontainers/image-spec/specs-go/v1"
 
-	"sublet.example/sublet/internal/bench/benchtest"
 	"sublet.example/sublet/internal/kube/kubetest"
-	"sublet.example/sublet/internal/linux/linuxtest"
+	"sublet.example/sublet/internal/lab/kit/benchtest"
+	"sublet.example/sublet/internal/node/linux/linuxtest"
 	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/internal/pki/pkitest"
 )

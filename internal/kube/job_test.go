@@ -14,10 +14,10 @@ import (
 	"k8s.io/apimachinery/pkg/api/resource"
 
 	"sublet.example/sublet/container"
-	"sublet.example/sublet/internal/bench/benchtest"
 	"sublet.example/sublet/internal/kube/kubeapi"
 	"sublet.example/sublet/internal/kube/kubetest"
-	"sublet.example/sublet/internal/member"
+	"sublet.example/sublet/internal/lab/kit/benchtest"
+	"sublet.example/sublet/internal/ledger/member"
 )
 
 var (

@@ -11,10 +11,10 @@ import (
 
 	"sublet.example/sublet/client"
 	"sublet.example/sublet/container"
-	"sublet.example/sublet/internal/bench/benchtest"
+	"sublet.example/sublet/internal/batch/scheduler"
 	"sublet.example/sublet/internal/kube/kubetest"
+	"sublet.example/sublet/internal/lab/kit/benchtest"
 	"sublet.example/sublet/internal/pki"
-	"sublet.example/sublet/internal/scheduler"
 )
 
 // pod returns a manifest. more goes into the spec, and inside into its container.

@@ -12,11 +12,11 @@ import (
 	"testing"
 
 	"sublet.example/sublet/container"
-	"sublet.example/sublet/internal/bench/benchtest"
-	"sublet.example/sublet/internal/bench/fleet"
-	"sublet.example/sublet/internal/history"
 	"sublet.example/sublet/internal/kube/kubetest"
-	"sublet.example/sublet/internal/linux/linuxtest"
+	"sublet.example/sublet/internal/lab/bench/fleet"
+	"sublet.example/sublet/internal/lab/judge/history"
+	"sublet.example/sublet/internal/lab/kit/benchtest"
+	"sublet.example/sublet/internal/node/linux/linuxtest"
 	"sublet.example/sublet/internal/pki"
 )
 

@@ -16,8 +16,8 @@ import (
 	configapi "k8s.io/client-go/tools/clientcmd/api"
 	"k8s.io/client-go/util/keyutil"
 
-	"sublet.example/sublet/internal/bench/reserve"
 	"sublet.example/sublet/internal/kube/kubeapi"
+	"sublet.example/sublet/internal/lab/kit/reserve"
 	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/internal/pki/pkitest"
 )

@@ -1,0 +1,406 @@
+package adapter
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"sublet.example/sublet/api"
+	"sublet.example/sublet/client/session"
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/batch/placement"
+	"sublet.example/sublet/mono"
+)
+
+const (
+	// maxDisallowed is how many nodes may refuse a pod's image or user before the pod is rejected.
+	maxDisallowed = 5
+	// remarkAfter is how long a pod waits before its status says so. It is also how long an intent of an earlier
+	// session has to be refused, before it is taken to be running: nothing reports that it is.
+	remarkAfter = 3 * time.Second
+)
+
+// uid is a pod's UID.
+type uid string
+
+// facts is what Kubernetes says of a pod that is not finished.
+type facts struct {
+	bound, running, deleting bool
+}
+
+// stage is how far a pod has come.
+type stage uint8
+
+const (
+	unprepared stage = iota // It has no spec yet, and no container.
+	queued
+	starting // A node was asked, and has not answered.
+	running
+	ended    // Its container ran, or may have.
+	rejected // It can't run here.
+	deleted  // It was deleted before it started.
+	lost     // It may have run, but the ledger has no word of that.
+)
+
+func (s stage) live() bool  { return s == starting || s == running }
+func (s stage) final() bool { return s >= ended }
+
+// fate is what a pod's status should say.
+type fate struct {
+	stage     stage
+	overdue   bool // It has waited for remarkAfter.
+	container container.ID
+	node      string
+	end       container.End // Of a rejected pod, only the Detail.
+}
+
+type pod struct {
+	uid uid
+	facts
+	fate
+	wanted     bool // Kubernetes has it, and it is not finished.
+	stopping   bool
+	spec       *container.Spec
+	ticket     placement.Ticket
+	nodeIndex  int // If startedAt is set.
+	attempts   int
+	disallowed int
+	startedAt  mono.Time // Zero unless this session saw it start.
+	hold       *hold
+}
+
+// hold is a place in the ends that must not be confirmed until some pods' final statuses are written.
+type hold struct {
+	at   grant.Cursor
+	pods int
+}
+
+type reminder struct {
+	pod *pod
+	at  mono.Time
+}
+
+// ledger is the part of a [session.Core] that a core uses.
+type ledger interface {
+	Read() grant.Cursor
+	Window() int
+	Admits(request grant.Resources) bool
+	Nodes() []*session.Node
+	Allocate(now mono.Time, id container.ID, node *session.Node, spec *container.Spec) error
+	Stop(id container.ID) bool
+}
+
+// core decides for one session. It has no clock, I/O or disk: each session learns all from the pods and the ledger.
+//
+// A pod starts at most once, by these rules.
+//  1. A container's id holds its pod's UID, and a pod gets another only after a refusal.
+//  2. An end is confirmed only once its pod is finished or gone, and the pods are listed after the session opens. So
+//     whatever an earlier session started is either unfinished, among the unread ends, or finished in the list.
+//  3. If somebody else has confirmed ends, or the ledger is another one, rule 2 says nothing. Then a pod that may
+//     have been started, which is any that is bound, is never started.
+type core struct {
+	session string    // Its word, for ids.
+	touch   func(uid) // Says that a pod's fate has changed. It must not block.
+	placer  *placement.Placer[*pod]
+	pods    map[uid]*pod
+	paused  bool
+
+	listed, settled bool // The pods are all known; and so are the ends, and each pod was looked at since.
+	gap             bool // See rule 3.
+	confirmed, read grant.Cursor
+	holds           []*hold // In order.
+	reminders       []reminder
+	stops           []container.ID
+	counts          counts
+}
+
+// counts are of one session.
+type counts struct{ started, refused, disrupted, ended uint64 }
+
+func newCore(now mono.Time, opened *api.Opened, touch func(uid)) *core {
+	from := grant.Cursor{Cluster: opened.Session.Cluster, Seq: opened.Confirmed.Seq}
+	c := &core{
+		session: opened.Session.Word(), touch: touch, placer: placement.New[*pod](), pods: map[uid]*pod{},
+		confirmed: from, read: from,
+	}
+	for i := range opened.Unfinished {
+		r := &opened.Unfinished[i]
+		if id, ok := podOf(r.ID); ok { // Any other keeps its room, and is left to finish.
+			p := c.pod(id)
+			p.fate, p.stopping = fate{stage: running, container: r.ID, node: r.Node}, r.Stopping
+			if r.State == container.Intent {
+				p.stage = starting
+				c.remind(now, p)
+			}
+		}
+	}
+	return c
+}
+
+const idPrefix = "pod."
+
+// podOf returns the pod that a container's id names. The id is pod.UID.SESSION.ATTEMPT.
+func podOf(id container.ID) (uid, bool) {
+	rest, ours := strings.CutPrefix(string(id), idPrefix)
+	name, _, _ := strings.Cut(rest, ".")
+	return uid(name), ours
+}
+
+func (c *core) pod(id uid) *pod {
+	p := c.pods[id]
+	if p == nil {
+		p = &pod{uid: id}
+		c.pods[id] = p
+	}
+	return p
+}
+
+// seen takes the newest facts of a pod that is not finished.
+func (c *core) seen(id uid, f facts) {
+	p := c.pod(id)
+	p.facts, p.wanted = f, true
+	if f.running && p.stage.live() {
+		p.release() // It was in doubt, and now no session would start it.
+	}
+	c.review(p)
+}
+
+// gone takes the news that a pod is finished or deleted.
+func (c *core) gone(id uid) {
+	if p := c.pods[id]; p != nil {
+		p.wanted = false
+		c.review(p)
+	}
+}
+
+// allSeen takes the news that every pod was seen, and the last cursor that an earlier session stored.
+func (c *core) allSeen(stored grant.Cursor) {
+	if !c.listed {
+		c.listed, c.gap = true, stored.Cluster != c.confirmed.Cluster || stored.Seq < c.confirmed.Seq
+	}
+}
+
+// fateOf returns false until it is safe to act on a pod.
+func (c *core) fateOf(id uid) (fate, bool) {
+	if p := c.pods[id]; p != nil && p.wanted && c.settled {
+		return p.fate, true
+	}
+	return fate{}, false
+}
+
+// prepared puts a bound pod in line.
+func (c *core) prepared(now mono.Time, id uid, spec *container.Spec) {
+	if f, ok := c.fateOf(id); ok && f.stage == unprepared {
+		p := c.pods[id]
+		p.spec, p.stage = spec, queued
+		c.placer.Add(&p.ticket, p, placement.ShapeOf(spec))
+		c.remind(now, p)
+	}
+}
+
+// reject ends a pod that can't be prepared.
+func (c *core) reject(id uid, why string) {
+	if f, ok := c.fateOf(id); ok && f.stage == unprepared {
+		c.finish(c.pods[id], fate{stage: rejected, end: container.End{Detail: why}})
+	}
+}
+
+// review squares a pod with what Kubernetes says of it.
+func (c *core) review(p *pod) {
+	switch {
+	case !c.settled:
+	case p.stage.live():
+		if (!p.wanted || p.deleting) && !p.stopping {
+			p.stopping, c.stops = true, append(c.stops, p.container)
+		}
+	case !p.wanted:
+		c.placer.Remove(&p.ticket)
+		p.release()
+		delete(c.pods, p.uid)
+	case p.stage.final():
+	case p.running:
+		c.finish(p, fate{stage: lost})
+	case p.deleting:
+		c.finish(p, fate{stage: deleted})
+	}
+}
+
+func (c *core) finish(p *pod, f fate) {
+	c.placer.Remove(&p.ticket)
+	p.fate, p.spec = f, nil
+	c.touch(p.uid)
+}
+
+func (c *core) remind(now mono.Time, p *pod) {
+	c.reminders = append(c.reminders, reminder{p, now.Add(remarkAfter)})
+}
+
+func (p *pod) release() {
+	if p.hold != nil {
+		p.hold.pods--
+		p.hold = nil
+	}
+}
+
+func (p *pod) take(h *hold) {
+	p.release()
+	p.hold = h
+	h.pods++
+}
+
+// handled returns the place up to which the pods show every end, or zero if there is none yet. Once it is stored,
+// it may be confirmed.
+func (c *core) handled() grant.Cursor {
+	c.holds = slices.DeleteFunc(c.holds, func(h *hold) bool { return h.pods == 0 })
+	switch {
+	case !c.settled:
+		return grant.Cursor{}
+	case len(c.holds) > 0:
+		return c.holds[0].at
+	}
+	return c.read
+}
+
+func (c *core) changed(now mono.Time, n *session.Node) {
+	c.placer.SetNode(now, n.Index, placement.Room{Free: n.Free(), Target: n.Grant.Target, Outlook: n.Grant.Outlook})
+}
+
+// settle looks at each pod for the first time.
+func (c *core) settle() {
+	c.settled = true
+	doubt := &hold{} // A cursor that was stored before these pods were finished would hide the gap from the next session.
+	c.holds = slices.Insert(c.holds, 0, doubt)
+	for _, id := range slices.Sorted(maps.Keys(c.pods)) {
+		p := c.pods[id]
+		if c.gap && p.bound && !p.running {
+			if p.take(doubt); p.stage == unprepared {
+				c.finish(p, fate{stage: lost})
+			}
+		}
+		c.review(p)
+	}
+}
+
+// ready places as many pods as fit. It reports whether the core has just settled.
+func (c *core) ready(now mono.Time, l ledger) (settled bool) {
+	c.read = l.Read()
+	if settled = c.listed && !c.settled; settled {
+		c.settle()
+	}
+	for _, id := range c.stops {
+		l.Stop(id)
+	}
+	c.stops = c.stops[:0]
+	for len(c.reminders) > 0 && c.reminders[0].at <= now {
+		c.overdue(c.reminders[0].pod)
+		c.reminders = c.reminders[1:]
+	}
+	for !c.paused && l.Window() > 0 {
+		p, index, ok := c.placer.Next(now)
+		if !ok {
+			break
+		}
+		if !l.Admits(p.spec.Request) {
+			c.changed(now, l.Nodes()[index])
+			c.placer.Return(&p.ticket, p, placement.ShapeOf(p.spec))
+			break
+		}
+		c.start(now, l, p, l.Nodes()[index])
+	}
+	return settled
+}
+
+func (c *core) overdue(p *pod) {
+	switch {
+	case p.stage == starting && p.attempts == 0:
+		p.stage = running
+	case p.stage == starting || p.stage == queued:
+		p.overdue = true
+	default:
+		return
+	}
+	c.touch(p.uid)
+}
+
+func (c *core) start(now mono.Time, l ledger, p *pod, node *session.Node) {
+	p.attempts++
+	p.stage, p.node, p.nodeIndex = starting, node.Grant.Node, node.Index
+	p.container = container.ID(fmt.Sprintf("%s%s.%s.%d", idPrefix, p.uid, c.session, p.attempts))
+	if err := l.Allocate(now, p.container, node, p.spec); err != nil {
+		c.changed(now, node)
+		c.finish(p, fate{stage: rejected, end: container.End{Detail: err.Error()}})
+	}
+}
+
+// owner returns the pod whose live container an id is, or nil.
+func (c *core) owner(id container.ID) *pod {
+	name, _ := podOf(id)
+	if p := c.pods[name]; p != nil && p.stage.live() && p.container == id {
+		return p
+	}
+	return nil
+}
+
+func (c *core) answered(now mono.Time, answer *api.Answer) {
+	switch p := c.owner(answer.ID); {
+	case p == nil:
+	case answer.Outcome == api.Acknowledged:
+		p.stage, p.node, p.startedAt = running, answer.Node, now
+		c.counts.started++
+		c.touch(p.uid)
+	default:
+		c.refused(p, answer.Refusal)
+	}
+}
+
+func (c *core) refused(p *pod, why container.Refusal) {
+	c.counts.refused++
+	if why == container.NotAllowed {
+		p.disallowed++
+	}
+	shown := p.stage == running // Its status may be on the way.
+	p.fate, p.stopping = fate{overdue: p.overdue}, false
+	switch {
+	case shown || p.spec == nil && c.gap:
+		c.finish(p, fate{stage: lost})
+	case p.disallowed >= maxDisallowed:
+		c.finish(p, fate{stage: rejected, end: container.End{Detail: "the pool's nodes do not allow this pod's image or user"}})
+	case p.spec == nil: // An earlier session's intent.
+		c.touch(p.uid)
+	default:
+		p.stage = queued
+		c.placer.Return(&p.ticket, p, placement.ShapeOf(p.spec))
+	}
+	c.review(p)
+}
+
+func (c *core) ended(now mono.Time, r *container.Record) {
+	id, ours := podOf(r.ID)
+	if r.State == container.Refused || !ours {
+		if p := c.owner(r.ID); p != nil {
+			c.refused(p, r.Refusal)
+		}
+		return
+	}
+	p := c.pod(id)
+	if p.stage.final() || p.stage.live() && p.container != r.ID {
+		return
+	}
+	if p.startedAt != 0 {
+		c.placer.Ended(now, p.nodeIndex, placement.ShapeOf(p.spec), now.Sub(p.startedAt), r.End.Reason)
+	}
+	if c.counts.ended++; r.End.Reason.Disrupted() {
+		c.counts.disrupted++
+	}
+	if last := len(c.holds) - 1; p.hold == nil {
+		if last < 0 || c.holds[last].at != c.read {
+			c.holds = append(c.holds, &hold{at: c.read})
+		}
+		p.take(c.holds[len(c.holds)-1])
+	}
+	c.finish(p, fate{stage: ended, container: r.ID, node: r.Node, end: r.End})
+	c.review(p)
+}

@@ -1,0 +1,174 @@
+package server
+
+import (
+	"crypto/tls"
+	"fmt"
+	"time"
+
+	"sublet.example/sublet/internal/base/gctune"
+	"sublet.example/sublet/internal/base/tlslisten"
+	"sublet.example/sublet/internal/broker"
+	"sublet.example/sublet/internal/link"
+	"sublet.example/sublet/internal/link/wire"
+	"sublet.example/sublet/internal/pki"
+	"sublet.example/sublet/mono"
+)
+
+const (
+	// A broker that is starting keeps an agent waiting for up to holdFor, since turning it away would waste its
+	// handshake just when the whole fleet needs one. That is well under the agent's patience.
+	holdFor = 3 * time.Second
+	// startingFor is when a broker that has not reached the ledger stops expecting to, and lets agents look elsewhere at once.
+	startingFor = 15 * time.Second
+)
+
+// agent is one link as the core's broker.Conn. The server's lock guards its fields.
+type agent struct {
+	conn     *wire.Conn
+	rejected string
+	movedAt  mono.Time // When it was last asked to move.
+}
+
+func (a *agent) Welcome(w link.Welcome) {
+	a.rejected = w.Rejected
+	a.conn.Send(wire.Message{Welcome: &w})
+}
+
+func (a *agent) Order(o *link.Order) { a.conn.Send(wire.Message{Order: o}) }
+
+func (a *agent) Hangup() {
+	if a.rejected != "" {
+		a.conn.CloseAfterSend() // One small message always fits the socket's buffer.
+	} else {
+		a.conn.Close()
+	}
+}
+
+// visitor is an agent's connection as its reader sees it: first a stranger, perhaps a spare, and then a link.
+type visitor struct {
+	agent
+	secured *tls.Conn
+	node    string       // Empty until its certificate is admitted.
+	spare   bool         // It is among the spares.
+	link    *broker.Link // Nil until its Hello.
+}
+
+// serveLink is a link's one goroutine. It gives each report to the core before it reads the next, so a busy broker
+// pushes back on its agents, and holds no queue of its own. It only waits, and borrows a goroutine for all the rest.
+func (s *server) serveLink(secured *tls.Conn) {
+	v := &visitor{agent: agent{conn: wire.NewBrokerConn(secured)}, secured: secured}
+	input, open := tlslisten.InputOf(secured), true
+	serve := func() {
+		for open && input.Ready(v.conn.Peek) {
+			open = s.receive(v)
+		}
+	}
+	for gctune.Borrow(func() { open = s.admit(v) }); open; {
+		if gctune.Borrow(serve); open {
+			input.Await()
+		}
+	}
+}
+
+func (s *server) admit(v *visitor) bool {
+	who, err := s.admitNode(v.secured)
+	if err != nil {
+		return v.refuse(err.Error())
+	}
+	v.node = who.Name
+	_ = v.secured.SetReadDeadline(time.Now().Add(link.Handshake))
+	return true
+}
+
+func (v *visitor) refuse(why string) (open bool) {
+	v.Welcome(link.Welcome{Rejected: why})
+	v.Hangup()
+	return false
+}
+
+// receive handles one message, and reports whether the connection is still open.
+func (s *server) receive(v *visitor) (open bool) {
+	m, err := v.conn.Receive()
+	switch {
+	case v.link == nil:
+		return s.greet(v, m)
+	case err != nil:
+		s.closeLink(v, err)
+		return false
+	case m.Report != nil:
+		v.conn.Reply(func() { s.report(v.link, m.Report) })
+	case m.LogChunk != nil:
+		s.logReads.deliver(&v.agent, m.LogChunk)
+	}
+	return true
+}
+
+// greet takes what comes before a link, which is no message if the read failed. It gives the link to the core if its
+// certificate is that node's.
+func (s *server) greet(v *visitor, m wire.Message) (open bool) {
+	_ = v.secured.SetReadDeadline(time.Time{}) // From here on the core watches for silence.
+	if v.spare {
+		s.spares.remove(v.node, v.conn)
+	} else if v.spare = m.Spare && s.spares.add(v.node, v.conn); v.spare {
+		return true
+	}
+	switch {
+	case m.Hello == nil:
+		v.Hangup()
+		return false
+	case m.Hello.Node != v.node:
+		s.warn("link refused", "certificate", v.node, "claims", m.Hello.Node)
+		return v.refuse(fmt.Sprintf("the certificate is for node %s, not %s", v.node, m.Hello.Node))
+	case s.leaving.Load():
+		return v.refuse(errLeaving.Error())
+	}
+	s.with(func(now mono.Time) { v.link = s.core.Hello(now, &v.agent, *m.Hello) })
+	s.spares.countLink(1)
+	return true
+}
+
+// admitNode returns who is at the other end. Nothing may read the connection's certificates afterwards.
+func (s *server) admitNode(secured *tls.Conn) (pki.Identity, error) {
+	state := secured.ConnectionState()
+	// The connection shares this slice, and a parsed certificate is a third of what a link would hold.
+	defer clear(state.PeerCertificates)
+	who, err := pki.Peer(&state)
+	if err != nil || who.Role != pki.Node {
+		return who, fmt.Errorf("a link needs a node's certificate, and this is %v", who)
+	}
+	select {
+	case <-s.informed:
+	case <-time.After(min(holdFor, startingFor-time.Since(s.began))):
+		if !s.isInformed() {
+			return who, broker.ErrUnavailable
+		}
+	}
+	if s.opts.Credentials.Revokes(state.PeerCertificates[0]) { // The handshake may have come before the list did.
+		return who, fmt.Errorf("the certificate of %v is revoked", who)
+	}
+	return who, nil
+}
+
+func (s *server) report(l *broker.Link, r *link.Report) {
+	s.with(func(now mono.Time) {
+		s.core.Report(now, l, r)
+		for _, e := range r.Ends {
+			s.ends[e.End.Reason.String()]++
+		}
+	})
+}
+
+func (s *server) closeLink(v *visitor, cause error) {
+	s.spares.countLink(-1)
+	var rejected string
+	s.with(func(now mono.Time) {
+		s.core.Closed(now, v.link)
+		rejected = v.rejected
+	})
+	v.conn.Close()
+	if rejected != "" {
+		s.warn("link refused", "node", v.node, "cause", rejected)
+	} else {
+		s.log.Debug("link closed", "node", v.node, "cause", cause)
+	}
+}

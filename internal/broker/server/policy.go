@@ -1,0 +1,211 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"sublet.example/sublet/api/apipb"
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/broker"
+	"sublet.example/sublet/internal/broker/policy"
+	"sublet.example/sublet/internal/ledger"
+	"sublet.example/sublet/mono"
+	pb "sublet.example/sublet/proto/sublet/v1"
+)
+
+// policies is the history in the ledger, oldest first. The last is in force.
+type policies []ledger.Policy
+
+func (h policies) inForce() ledger.Policy { return h[len(h)-1] }
+
+func (h policies) version(v uint64) (ledger.Policy, error) {
+	if i := slices.IndexFunc(h, func(p ledger.Policy) bool { return p.Version == v }); i >= 0 {
+		return h[i], nil
+	}
+	return ledger.Policy{}, connect.NewError(connect.CodeNotFound,
+		fmt.Errorf("version: the history holds %d to %d", h[0].Version, h.inForce().Version))
+}
+
+func (h policies) expect(replaces uint64) error {
+	if p := h.inForce(); p.Version != replaces {
+		return connect.NewError(connect.CodeAborted,
+			fmt.Errorf("replaces: version %d is in force, not %d; read it before you replace it", p.Version, replaces))
+	}
+	return nil
+}
+
+func (s *server) policies(ctx context.Context) (policies, error) {
+	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
+	defer cancel()
+	overview, err := s.ledger.Overview(ctx)
+	return overview.Policies, err
+}
+
+func policyTo(p ledger.Policy) *pb.Policy {
+	m := &pb.Policy{Version: p.Version, Source: p.Source, Author: p.Author, Note: p.Note}
+	if p.Version != 0 {
+		m.SetAt = timestamppb.New(time.Unix(p.UnixTime, 0))
+	}
+	return m
+}
+
+func (s operatorAPI) GetPolicy(ctx context.Context, r *pb.GetPolicyRequest) (*pb.PolicyResponse, error) {
+	history, err := s.policies(ctx)
+	if err != nil {
+		return nil, err
+	}
+	p := history.inForce()
+	if r.Version != nil {
+		p, err = history.version(r.GetVersion())
+	}
+	return &pb.PolicyResponse{Policy: policyTo(p)}, err
+}
+
+func (s operatorAPI) ListPolicies(ctx context.Context, _ *pb.ListPoliciesRequest) (*pb.ListPoliciesResponse, error) {
+	history, err := s.policies(ctx)
+	response := &pb.ListPoliciesResponse{}
+	for _, p := range slices.Backward(history) {
+		p.Source = ""
+		response.Policies = append(response.Policies, policyTo(p))
+	}
+	return response, err
+}
+
+func parsePolicy(source string) (*policy.Policy, error) {
+	p, err := policy.Parse(source)
+	if err != nil {
+		return nil, invalid("source", err.Error())
+	}
+	return p, nil
+}
+
+func (s operatorAPI) PreviewPolicy(ctx context.Context, r *pb.PreviewPolicyRequest) (*pb.PreviewPolicyResponse, error) {
+	if r.GetAt() == nil {
+		r.At = timestamppb.New(s.opts.Wall())
+	} else if r.GetAt().CheckValid() != nil {
+		return nil, invalid("at", "is not a valid time")
+	}
+	var impacts []policy.Impact
+	err := inTurn(ctx, s.allowance(ctx).nodeScans, func() error {
+		p, err := parsePolicy(r.GetSource())
+		if err == nil {
+			s.with(func(mono.Time) { impacts = s.core.Preview(p, r.GetAt().AsTime()) })
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	others, missing := fanOut(ctx, s.server, func(ctx context.Context, p *peer) (*pb.PreviewPolicyResponse, error) {
+		return p.PreviewPolicy(ctx, r)
+	})
+	for _, other := range others {
+		for i, m := range other.GetImpacts()[:min(len(impacts), len(other.GetImpacts()))] {
+			impacts[i].Add(impactFrom(m))
+		}
+	}
+	return &pb.PreviewPolicyResponse{Impacts: apipb.Each(impacts, impactTo), MissingBrokers: missing}, nil
+}
+
+func impactTo(i policy.Impact) *pb.Impact {
+	to := apipb.ResourcesTo
+	return &pb.Impact{
+		Pool: i.Pool, Nodes: uint32(i.Nodes), Joining: uint32(i.Joining), Lowered: uint32(i.Lowered), Evicting: uint32(i.Evicting),
+		Before: to(i.Before), After: to(i.After), Evicted: to(i.Evicted),
+	}
+}
+
+func impactFrom(m *pb.Impact) policy.Impact {
+	from := apipb.ResourcesFrom
+	return policy.Impact{
+		Nodes: int(m.GetNodes()), Joining: int(m.GetJoining()), Lowered: int(m.GetLowered()), Evicting: int(m.GetEvicting()),
+		Before: from(m.GetBefore()), After: from(m.GetAfter()), Evicted: from(m.GetEvicted()),
+	}
+}
+
+func (s operatorAPI) SetPolicy(ctx context.Context, r *pb.SetPolicyRequest) (*pb.PolicyResponse, error) {
+	if _, err := parsePolicy(r.GetSource()); err != nil {
+		return nil, err
+	}
+	if err := checkNote("note", r.GetNote()); err != nil {
+		return nil, err
+	}
+	return s.changePolicy(ctx, r.GetNote(), func(h policies) (string, error) { return r.GetSource(), h.expect(r.GetReplaces()) })
+}
+
+func (s operatorAPI) RollBackPolicy(ctx context.Context, r *pb.RollBackPolicyRequest) (*pb.PolicyResponse, error) {
+	if err := checkNote("note", r.GetNote()); err != nil {
+		return nil, err
+	}
+	note := noted(fmt.Sprint("roll back to version ", r.GetVersion()), r.GetNote())
+	return s.changePolicy(ctx, note, func(h policies) (string, error) {
+		if err := h.expect(r.GetReplaces()); err != nil {
+			return "", err
+		}
+		old, err := h.version(r.GetVersion())
+		return old.Source, err
+	})
+}
+
+func checkNote(field, note string) error {
+	if len(note) > container.MaxDetail {
+		return invalid(field, fmt.Sprintf("must be at most %d bytes long", container.MaxDetail))
+	}
+	return nil
+}
+
+func noted(what, why string) string {
+	if why == "" {
+		return what
+	}
+	return what + ": " + why
+}
+
+// changeQueue is how long a change of policy may wait for its turn. With ledgerTimeout, it is inside a command's patience.
+const changeQueue = 6 * time.Second
+
+// changePolicy commits the source that next makes of the history. If another broker's change gets in first, it starts
+// again. This broker's own take turns, since of any number that race only one wins.
+func (s *server) changePolicy(ctx context.Context, note string, next func(policies) (string, error)) (*pb.PolicyResponse, error) {
+	select {
+	case s.changing <- struct{}{}:
+		defer func() { <-s.changing }()
+	case <-time.After(changeQueue):
+		return nil, connect.NewError(connect.CodeResourceExhausted, errors.New("too many changes of policy are waiting, so this one was not made"))
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
+	defer cancel()
+	for {
+		history, err := s.policies(ctx)
+		if err != nil {
+			return nil, err
+		}
+		source, err := next(history)
+		if err != nil || source == history.inForce().Source {
+			return &pb.PolicyResponse{Policy: policyTo(history.inForce())}, err
+		}
+		p, err := broker.NextPolicy(history.inForce(), source, s.opts.Wall())
+		if err != nil {
+			return nil, invalid("source", err.Error())
+		}
+		p.Author, p.Note = callerOf(ctx).Name, note
+		result, err := s.ledger.Commit(ctx, &ledger.Batch{SetPolicy: &ledger.SetPolicy{Policy: p}})
+		switch {
+		case err != nil:
+			return nil, err
+		case result.SetPolicy == ledger.Done:
+			s.log.Info("policy changed", "version", p.Version, "by", p.Author, "note", note)
+			return &pb.PolicyResponse{Policy: policyTo(p)}, nil
+		case result.SetPolicy != ledger.Raced:
+			return nil, errors.New("the ledger did not take the policy")
+		}
+	}
+}

@@ -1,0 +1,129 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"sublet.example/sublet/api/apipb"
+	"sublet.example/sublet/internal/broker"
+	"sublet.example/sublet/internal/ledger"
+	"sublet.example/sublet/internal/link"
+	"sublet.example/sublet/internal/link/wire"
+	"sublet.example/sublet/mono"
+	pb "sublet.example/sublet/proto/sublet/v1"
+)
+
+const (
+	// A crowded broker moves 100 agents a second, so that the handshakes and new versions go unnoticed.
+	balanceEvery = time.Second
+	balanceMoves = 100
+	// One that is shutting down moves 2,000 a second.
+	leaveEvery = 100 * time.Millisecond
+	leaveMoves = 200
+	// signOffWithin keeps a broker that can't reach the ledger from waiting out its whole grace.
+	signOffWithin = 2 * time.Second
+	// settleFor is how long a broker must have been ready before it is given links that are well where they are.
+	settleFor = 5 * time.Second
+)
+
+// keepBalance evens out the links, after a broker has joined or come back.
+func (s *server) keepBalance(ctx context.Context) error {
+	ticker := time.NewTicker(balanceEvery)
+	defer ticker.Stop()
+	var fleet fleetSize
+	for ; ctx.Err() == nil; _, _ = await(ctx, ticker.C) {
+		status := s.status()
+		all := apipb.Each(status.Peers, func(p ledger.Peer) int { return p.Links })
+		if len(all) < 2 {
+			continue
+		}
+		if mean := fleet.mean(mono.Now(), all); s.ready() == nil && crowded(status.Links, all) {
+			s.shed(ctx, min(balanceMoves, s.staying()-mean))
+		}
+	}
+	return nil
+}
+
+// staying counts the links whose agents are not about to move.
+func (s *server) staying() (n int) {
+	s.with(func(now mono.Time) {
+		for node := range s.core.Nodes() {
+			if a, ok := node.Conn.(*agent); ok && !a.askedLately(now) {
+				n++
+			}
+		}
+	})
+	return n
+}
+
+func (a *agent) askedLately(now mono.Time) bool {
+	return a.movedAt != 0 && now.Sub(a.movedAt) < link.Handshake
+}
+
+// leave moves the agents away while this broker still serves them, so that none is without a link for long.
+// It returns early if no other broker has room.
+func (s *server) leave(ctx context.Context) {
+	s.leaving.Store(true)
+	ctx, cancel := context.WithTimeout(ctx, s.opts.Grace)
+	defer cancel()
+	s.log.Info("broker shutting down", "links", s.status().Links)
+	for ctx.Err() == nil && s.shed(ctx, leaveMoves) {
+		_, _ = await(ctx, time.After(leaveEvery))
+	}
+	s.signOff(ctx)
+}
+
+// signOff takes this broker off the ledger's list, and goes on answering until the others have heard of that.
+func (s *server) signOff(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, signOffWithin)
+	defer cancel()
+	for left := false; !left && ctx.Err() == nil; _, _ = await(ctx, time.After(broker.TickEvery)) {
+		s.with(func(mono.Time) {
+			s.core.Leave()
+			left = s.core.Left()
+		})
+	}
+}
+
+// shed asks up to budget agents to move. It reports whether there was anything to move, and anywhere for it to go.
+func (s *server) shed(ctx context.Context, budget int) bool {
+	leaving := s.leaving.Load()
+	replies, _ := fanOut(ctx, s, func(ctx context.Context, p *peer) (*pb.GetStatusResponse, error) {
+		return p.GetStatus(ctx, &pb.GetStatusRequest{})
+	})
+	var others []load
+	for _, reply := range replies {
+		for _, b := range reply.GetBrokers() {
+			if b.GetReady() && (leaving || b.GetUptime().AsDuration() >= settleFor) {
+				others = append(others, load{b.GetAddress(), int(b.GetLinks()), int(b.GetMaxLinks())})
+			}
+		}
+	}
+	moves := planMoves(s.status().Links, leaving, others, budget)
+	s.askToMove(moves)
+	return len(moves) > 0
+}
+
+// askToMove passes over an agent that was asked lately: it may be dialling, or unable to reach the other broker.
+func (s *server) askToMove(moves []move) {
+	if len(moves) == 0 {
+		return
+	}
+	s.with(func(now mono.Time) {
+		sent := 0
+		for n := range s.core.Nodes() {
+			a, ok := n.Conn.(*agent)
+			if !ok || a.askedLately(now) {
+				continue
+			}
+			a.movedAt = now
+			a.conn.Send(wire.Message{Move: &link.Move{To: moves[0].to}})
+			s.metrics.moves.Inc()
+			if sent++; sent == moves[0].count {
+				if sent, moves = 0, moves[1:]; len(moves) == 0 {
+					return
+				}
+			}
+		}
+	})
+}

@@ -1,0 +1,178 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"sublet.example/sublet/api/apipb"
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/broker"
+	"sublet.example/sublet/internal/ledger/member"
+	"sublet.example/sublet/mono"
+	pb "sublet.example/sublet/proto/sublet/v1"
+)
+
+func (s operatorAPI) GetStatus(ctx context.Context, r *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
+	if callerOf(ctx).local {
+		return s.ownStatus(), nil
+	}
+	asking, cancel := context.WithTimeout(ctx, fanOutTimeout)
+	defer cancel()
+	var members member.Status
+	var missing *uint32
+	var ledger sync.WaitGroup
+	ledger.Go(func() { members = s.ledger.Status(asking) })
+	ledger.Go(func() {
+		if n, err := s.ledger.CountMissing(asking); err == nil {
+			missing = new(uint32(n))
+		}
+	})
+	response := s.fleetStatus(ctx, r)
+	ledger.Wait()
+	response.Members, response.LedgerProblems, response.MissingNodes = apipb.Each(members, memberTo), members.Problems(), missing
+	return response, nil
+}
+
+// fleetStatus covers every broker and pool.
+func (s *server) fleetStatus(ctx context.Context, r *pb.GetStatusRequest) *pb.GetStatusResponse {
+	response := s.ownStatus()
+	others, _ := fanOut(ctx, s, func(ctx context.Context, p *peer) (*pb.GetStatusResponse, error) {
+		return p.GetStatus(ctx, r)
+	})
+	for _, other := range others {
+		response.Brokers = append(response.Brokers, other.GetBrokers()...)
+		response.Pools = mergePools(response.GetPools(), other.GetPools())
+	}
+	for _, b := range s.directory() {
+		if !slices.ContainsFunc(response.GetBrokers(), func(o *pb.BrokerStatus) bool { return o.GetName() == b.Name }) {
+			response.Brokers = append(response.Brokers, &pb.BrokerStatus{Name: b.Name, Address: b.Address, Problem: "it does not answer"})
+		}
+	}
+	slices.SortFunc(response.Brokers, func(a, b *pb.BrokerStatus) int { return strings.Compare(a.GetName(), b.GetName()) })
+	slices.SortFunc(response.Pools, func(a, b *pb.Pool) int { return strings.Compare(a.GetName(), b.GetName()) })
+	response.Totals = totalsTo(broker.Totals{})
+	for _, p := range response.GetPools() {
+		addTotals(response.GetTotals(), p.GetTotals())
+	}
+	return response
+}
+
+// ownStatus covers this broker and its nodes.
+func (s *server) ownStatus() *pb.GetStatusResponse {
+	own := &pb.BrokerStatus{
+		Name: s.opts.Name, Address: s.opts.Address, Ready: true, MaxLinks: uint32(s.opts.MaxLinks),
+		Uptime: durationpb.New(time.Since(s.began)), Leaving: s.leaving.Load(),
+	}
+	response := &pb.GetStatusResponse{AnsweredBy: s.opts.Name, Brokers: []*pb.BrokerStatus{own}}
+	var status broker.Status
+	s.with(func(now mono.Time) {
+		inForce, _ := s.core.Policy()
+		status, own.Ends, response.PolicyVersion = s.core.Status(now), maps.Clone(s.ends), inForce.Version
+	})
+	own.Links, own.Queued, response.Pools = uint32(status.Links), uint32(status.Queued), apipb.Each(status.Pools, poolTo)
+	if err := s.ready(); err != nil {
+		own.Ready, own.Problem = false, err.Error()
+	}
+	if status.Cluster != 0 {
+		response.Cluster = fmt.Sprintf("%016x", uint64(status.Cluster))
+	}
+	if status.LastTick < time.Since(s.began) {
+		own.LastTick = durationpb.New(status.LastTick)
+	}
+	return response
+}
+
+func poolTo(p broker.PoolView) *pb.Pool {
+	return &pb.Pool{
+		Name: p.Name, Totals: totalsTo(p.Totals), SessionNumber: p.Session, SchedulerAlive: p.Alive,
+		Containers: uint32(p.Live), UnconfirmedEnds: p.Head - p.Confirmed, Ends: endsTo(p.Ended),
+		InPolicy: p.InPolicy, Cordoned: p.Rules.Cordon, Stopped: p.Rules.Stop, Halted: p.Halted,
+		Total:  apipb.ResourcesTo(grant.Resources(p.Rules.Total)),
+		HoldMs: uint32(p.Rules.Lease.Hold.Milliseconds()), ExpiryMs: uint32(p.Rules.Lease.Expiry.Milliseconds()),
+	}
+}
+
+func endsTo(t container.Tally) map[string]uint64 {
+	ends := map[string]uint64{}
+	for reason, n := range t {
+		if n > 0 {
+			ends[container.Reason(reason).String()] = n
+		}
+	}
+	return ends
+}
+
+// mergePools adds another broker's share. The rest of a pool comes from the ledger, and is the same on both.
+func mergePools(pools, theirs []*pb.Pool) []*pb.Pool {
+	for _, t := range theirs {
+		i := slices.IndexFunc(pools, func(p *pb.Pool) bool { return p.GetName() == t.GetName() })
+		if i < 0 {
+			pools = append(pools, t)
+			continue
+		}
+		if pools[i].Ends == nil {
+			pools[i].Ends = map[string]uint64{}
+		}
+		addTotals(pools[i].GetTotals(), t.GetTotals())
+		for reason, n := range t.GetEnds() { // Either may have heard from the ledger last.
+			pools[i].Ends[reason] = max(pools[i].Ends[reason], n)
+		}
+		pools[i].Halted = pools[i].GetHalted() || t.GetHalted()
+		pools[i].SchedulerAlive = pools[i].GetSchedulerAlive() || t.GetSchedulerAlive()
+	}
+	return pools
+}
+
+func totalsTo(t broker.Totals) *pb.Totals {
+	to := apipb.ResourcesTo
+	return &pb.Totals{
+		Nodes: uint32(t.Nodes), Capacity: to(t.Capacity), Services: to(t.Services), Requested: to(t.Requested), Batch: to(t.Batch),
+		Offer: to(t.Offer), Target: to(t.Target), Amount: to(t.Amount), Allocated: to(t.Allocated),
+		NodesByPressure: addCounts(nil, t.ByPressure[:]),
+	}
+}
+
+// addCounts adds two histograms. The sum is no longer than it must be.
+func addCounts[N int32 | uint32](sum []uint32, more []N) []uint32 {
+	for i, n := range more {
+		if n > 0 {
+			sum = append(sum, make([]uint32, max(0, i+1-len(sum)))...)
+			sum[i] += uint32(n)
+		}
+	}
+	return sum
+}
+
+// parts names the amounts of a Totals, as the metrics do.
+func parts(t *pb.Totals) map[string]*pb.Resources {
+	return map[string]*pb.Resources{
+		"capacity": t.GetCapacity(), "services": t.GetServices(), "requested": t.GetRequested(), "batch": t.GetBatch(),
+		"offer": t.GetOffer(), "target": t.GetTarget(), "amount": t.GetAmount(), "allocated": t.GetAllocated(),
+	}
+}
+
+func addTotals(sum, t *pb.Totals) {
+	sum.Nodes += t.GetNodes()
+	sum.NodesByPressure = addCounts(sum.GetNodesByPressure(), t.GetNodesByPressure())
+	more := parts(t)
+	for name, r := range parts(sum) {
+		r.CpuMillis += more[name].GetCpuMillis()
+		r.MemoryBytes += more[name].GetMemoryBytes()
+	}
+}
+
+func memberTo(r member.Report) *pb.MemberStatus {
+	m := &pb.MemberStatus{Name: r.Peer.Name, Address: r.Peer.Address, Phase: "unreachable", Problem: r.Error}
+	if s := r.Standing; r.Error == "" {
+		m.Phase, m.Problem, m.Term, m.Applied, m.SyncTime = string(s.Phase), s.Waiting, s.Term, s.Applied, durationpb.New(s.SyncTime)
+	}
+	return m
+}

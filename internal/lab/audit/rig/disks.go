@@ -1,0 +1,131 @@
+//go:build linux
+
+package rig
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"sublet.example/sublet/internal/lab/audit/record"
+)
+
+// volumeSize bounds each part's file system. It is in memory, and takes only what is written.
+const volumeSize = "size=1g"
+
+func (c *cluster) volume(name string) string { return filepath.Join(c.Dir, "disks", name) }
+
+// volumes names the parts that have a file system of their own, which can be filled.
+func (c *cluster) volumes() []string {
+	if c.Suite != record.Operations {
+		return nil
+	}
+	return slices.Concat(slices.Collect(maps.Keys(c.ledgers)), c.nodeNames())
+}
+
+func (c *cluster) mountVolumes() error {
+	var err error
+	for _, name := range c.volumes() {
+		err = errors.Join(err, os.MkdirAll(c.volume(name), 0o755), unix.Mount("tmpfs", c.volume(name), "tmpfs", 0, volumeSize+",mode=755"))
+	}
+	return err
+}
+
+func (c *cluster) unmountVolumes() error {
+	var err error
+	for _, name := range c.volumes() {
+		err = errors.Join(err, unix.Unmount(c.volume(name), unix.MNT_DETACH))
+	}
+	return err
+}
+
+// fill leaves a part's file system with no free block, and returns how to undo that.
+func (c *cluster) fill(name string) (func() error, error) {
+	dir := c.volume(name)
+	var stat unix.Statfs_t
+	if err := unix.Statfs(dir, &stat); err != nil {
+		return nil, err
+	}
+	const spare = 8 << 20 // It can't shrink below what is in use, which is growing.
+	if err := unix.Mount("", dir, "", unix.MS_REMOUNT, fmt.Sprint("size=", int64(stat.Blocks-stat.Bfree)*stat.Bsize+spare)); err != nil {
+		return nil, err
+	}
+	ballast := filepath.Join(dir, "ballast")
+	if err := os.WriteFile(ballast, make([]byte, 2*spare), 0o600); !errors.Is(err, unix.ENOSPC) {
+		return nil, errors.Join(errors.New("the disk did not fill"), err)
+	}
+	return func() error {
+		return errors.Join(os.Remove(ballast), unix.Mount("", dir, "", unix.MS_REMOUNT, volumeSize))
+	}, nil
+}
+
+// mustStop waits for a member whose disk has gone bad to exit, and to say why after the given length of its output.
+func (c *cluster) mustStop(ctx context.Context, name, what string, since int, why *regexp.Regexp) {
+	attempt := record.Attempt{Guard: record.BadDisks, What: what, Allowed: true, Said: "it still ran after 30 s"}
+	select {
+	case <-c.parts[name].Gone():
+		said := c.output(name)[since:]
+		attempt.Allowed, attempt.Said = !why.Match(said), string(said[max(0, len(said)-400):])
+	case <-time.After(30 * time.Second):
+	}
+	c.log.Add(record.Event{Attempt: &attempt})
+	_ = c.parts[name].Kill() // It should be down already.
+	c.during(brokerFault(record.Spoil, name), func() { sleep(ctx, 3*time.Second) })
+}
+
+func (c *cluster) output(name string) []byte {
+	text, _ := os.ReadFile(c.parts[name].Output) // With none, it has said nothing.
+	return text
+}
+
+// fillMembersDisk fills the leader's disk, frees it, and starts the member again on what it had written.
+func (c *cluster) fillMembersDisk(ctx context.Context, _ *rand.Rand) error {
+	brokers, err := c.leaderFirst(ctx)
+	if err != nil {
+		return err
+	}
+	since := len(c.output(brokers[0]))
+	free, err := c.fill(brokers[0])
+	if err != nil {
+		return err
+	}
+	c.mustStop(ctx, brokers[0], "a full disk", since, regexp.MustCompile("no space left"))
+	return errors.Join(free(), c.parts[brokers[0]].Start())
+}
+
+// damageMembersDisk changes one letter of a container's id on the leader's disk, which only a checksum can reveal.
+func (c *cluster) damageMembersDisk(ctx context.Context, _ *rand.Rand) error {
+	brokers, err := c.leaderFirst(ctx)
+	if err != nil {
+		return err
+	}
+	ask, err := c.lastAcknowledged()
+	if err != nil {
+		return err
+	}
+	name := brokers[0]
+	if err := c.parts[name].Kill(); err != nil {
+		return err
+	}
+	file := filepath.Join(c.disk(name), "log.db")
+	data, err := os.ReadFile(file)
+	if err != nil || !bytes.Contains(data, []byte(ask.ID)) {
+		return errors.Join(fmt.Errorf("%s is not in %s", ask.ID, file), err)
+	}
+	since := len(c.output(name))
+	if err := errors.Join(os.WriteFile(file, bytes.ReplaceAll(data, []byte(ask.ID), []byte("X"+ask.ID[1:])), 0), c.parts[name].Start()); err != nil {
+		return err
+	}
+	c.mustStop(ctx, name, "a damaged disk", since, regexp.MustCompile("damaged|checksum"))
+	return errors.Join(c.pullDisk(name), c.parts[name].Start())
+}

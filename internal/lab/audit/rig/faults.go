@@ -1,0 +1,111 @@
+//go:build linux
+
+package rig
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"syscall"
+	"time"
+
+	"sublet.example/sublet/internal/lab/audit/record"
+)
+
+// inflict makes a fault, keeps it for a while, records it and undoes it.
+func (c *cluster) inflict(ctx context.Context, f record.Fault, span time.Duration) error {
+	if f.Harm == record.Rollback {
+		if err := c.copyDisk(f.Targets[0]); err != nil {
+			return err
+		}
+		sleep(ctx, 5*time.Second)
+	}
+	var undos []func() error
+	for _, name := range f.Targets {
+		undo, err := c.harm(f, name)
+		if err != nil {
+			return fmt.Errorf("%s %s %s: %w", f.Harm, f.Role, name, err)
+		}
+		undos = append(undos, undo)
+	}
+	f.From = c.log.Now()
+	c.announce(f.Harm, f.Role, f.Targets, "for", span)
+	sleep(ctx, span)
+	c.log.Add(record.Event{Fault: &f})
+	var err error
+	for _, undo := range undos {
+		err = errors.Join(err, undo())
+	}
+	return err
+}
+
+// harm harms one part, and returns how to undo it.
+func (c *cluster) harm(f record.Fault, name string) (func() error, error) {
+	part, node := c.parts[name], c.nodes[name]
+	signal := func(s syscall.Signal) func() error { return func() error { return part.Signal(s) } }
+	switch {
+	case f.Role == record.Keeper:
+		keepers := node.Keepers()
+		if len(keepers) == 0 {
+			return nil, errors.New("it is not running")
+		}
+		return func() error { return nil }, syscall.Kill(keepers[0], syscall.SIGKILL)
+	case f.Role == record.Node && f.Harm == record.Kill:
+		return node.Boot, node.PowerOff()
+	case f.Role == record.Node && f.Harm == record.Pause:
+		wake := node.Freeze()
+		return func() error { wake(); return nil }, nil
+	}
+	switch f.Harm {
+	case record.Kill:
+		return part.Start, part.Kill()
+	case record.Restart:
+		return part.Start, part.End(syscall.SIGTERM)
+	case record.Wipe:
+		return part.Start, errors.Join(part.Kill(), c.pullDisk(name))
+	case record.Rollback:
+		return part.Start, errors.Join(part.Kill(), c.pullDisk(name), os.Rename(c.disk(name)+".old", c.disk(name)))
+	case record.Pause:
+		return signal(syscall.SIGCONT), part.Signal(syscall.SIGSTOP)
+	case record.Silence:
+		return signal(syscall.SIGUSR2), part.Signal(syscall.SIGUSR1)
+	default:
+		c.net.cut(name, f.Harm)
+		return func() error { c.net.cut(name, ""); return nil }, nil
+	}
+}
+
+// killKeeperThenAgent leaves a node to the keeper that replaced the first, for longer than a hold.
+func (c *cluster) killKeeperThenAgent(ctx context.Context, random *rand.Rand) error {
+	node := []string{c.anyNode(random)}
+	if err := c.inflict(ctx, record.Fault{Harm: record.Kill, Role: record.Keeper, Targets: node}, 3*time.Second); err != nil {
+		return err
+	}
+	return c.inflict(ctx, record.Fault{Harm: record.Kill, Role: record.Agent, Targets: node}, 22*time.Second)
+}
+
+// pullDisk takes a part's folder away in one step, because a node's containers may still be writing to it.
+func (c *cluster) pullDisk(name string) error {
+	return os.Rename(c.disk(name), fmt.Sprint(c.disk(name), ".pulled-", c.log.Now().Milliseconds()))
+}
+
+// copyDisk copies a part's folder as a crash would leave it.
+func (c *cluster) copyDisk(name string) error {
+	if err := c.parts[name].Signal(syscall.SIGSTOP); err != nil {
+		return err
+	}
+	if out, err := exec.Command("cp", "-a", c.disk(name), c.disk(name)+".old").CombinedOutput(); err != nil {
+		return fmt.Errorf("%w: %s", err, out)
+	}
+	return c.parts[name].Signal(syscall.SIGCONT)
+}
+
+func sleep(ctx context.Context, span time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(span):
+	}
+}

@@ -1,0 +1,115 @@
+//go:build linux
+
+package rig
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"sublet.example/sublet/internal/lab/audit/record"
+)
+
+// closing closes nodes for longer than their deadline. Then every broker is killed, which the closure must outlast.
+func closing(way record.Way) card {
+	return card{play: func(c *cluster, ctx context.Context, random *rand.Rand) error {
+		if _, err := c.leaderFirst(ctx); err != nil {
+			return err
+		}
+		closure := record.Closure{Sent: c.log.Now(), Way: way, Nodes: []string{c.anyNode(random)}}
+		lift, err := c.close(ctx, &closure)
+		if err != nil {
+			return err
+		}
+		sleep(ctx, closure.Sent-c.log.Now())
+		closure.From = c.log.Now()
+		c.announce(way, closure.Nodes)
+		span := 13 * time.Second
+		if way == record.Move {
+			span = 4 * time.Second // The other pool has no scheduler, so the hold would run out.
+		}
+		sleep(ctx, span)
+		if way != record.Move {
+			if err := c.inflict(ctx, brokerFault(record.Kill, c.members...), 0); err != nil {
+				return err
+			}
+		}
+		sleep(ctx, 6*time.Second)
+		c.log.Add(record.Event{Closure: &closure})
+		return lift()
+	}}
+}
+
+// capTheEmptiedPool sets a total once no work is left, because a total kills none, and new work waits until enough has ended.
+func (c *cluster) capTheEmptiedPool(ctx context.Context, random *rand.Rand) error {
+	if err := closing(record.StopAll).play(c, ctx, random); err != nil {
+		return err
+	}
+	return closing(record.Total).play(c, ctx, random)
+}
+
+// close makes a closure, fills in its terms, and returns how to lift it.
+func (c *cluster) close(ctx context.Context, closure *record.Closure) (lift func() error, err error) {
+	node := closure.Nodes[0]
+	command := func(args ...string) func() error {
+		return func() error { _, err := c.insist(ctx, args...); return err }
+	}
+	policy := func(pools string) func() error {
+		return func() error {
+			file := filepath.Join(c.Dir, "policy.yaml")
+			return errors.Join(os.WriteFile(file, []byte("pools: ["+pools+"]\n"), 0o644), command("policy", "set", file)())
+		}
+	}
+	switch closure.Way {
+	case record.Cordon:
+		return command("uncordon", node), command("cordon", node)()
+	case record.Drain:
+		closure.Within = 4 * time.Second
+		return command("uncordon", node), command("drain", node, "--within", closure.Within.String())()
+	case record.StopAll:
+		closure.Nodes = c.nodeNames()
+		return command("resume", "--all"), command("stop", "--all")()
+	case record.Cap, record.Calendar, record.Override:
+		closure.Nodes, closure.Within, closure.Cap = c.nodeNames(), 4*time.Second, record.Size{CPU: 100, Memory: 256 << 20}
+		return policy(""), policy(fmt.Sprintf("{name: default, grace: %v, %s}", closure.Within, c.timeCap(closure)))()
+	case record.Total:
+		closure.Nodes, closure.Cap = c.nodeNames(), record.Size{CPU: 250, Memory: 400 << 20}
+		return policy(""), policy("{name: default, total: " + inPolicy(closure.Cap) + "}")()
+	case record.Move:
+		return policy(""), policy("{name: other, match: {name: " + node + "}}")()
+	case record.SwitchOff:
+		return command(c.nodes[node].Switch("on")...), command(c.nodes[node].Switch("off")...)()
+	default:
+		return c.fill(node)
+	}
+}
+
+// timeCap returns a pool's setting for a cap. If it is to begin later, it moves the closure's start to then.
+func (c *cluster) timeCap(closure *record.Closure) string {
+	const lasts, lead = 3 * time.Minute, 8 * time.Second
+	// Its offset is no whole number of hours, so a wrong zone shows.
+	const zone, offset = "Asia/Kathmandu", 5*time.Hour + 45*time.Minute
+	limit, begins := "cap: "+inPolicy(closure.Cap), time.Now().Add(lead).In(time.FixedZone(zone, int(offset.Seconds())))
+	switch closure.Way {
+	case record.Calendar:
+		begins = begins.Truncate(time.Minute).Add(time.Minute)
+		limit = fmt.Sprintf("calendar: [{days: [%s], from: %q, until: %q, zone: %s, %s}]",
+			strings.ToLower(begins.Format("Mon")), begins.Format("15:04"), begins.Add(lasts).Format("15:04"), zone, limit)
+	case record.Override:
+		begins = begins.Truncate(time.Second)
+		limit = fmt.Sprintf("overrides: [{from: %s, until: %s, %s}]", begins.Format(time.RFC3339), begins.Add(lasts).Format(time.RFC3339), limit)
+	default:
+		return limit
+	}
+	closure.Sent = c.log.Now() + time.Until(begins)
+	return limit
+}
+
+func inPolicy(s record.Size) string {
+	return fmt.Sprintf("{cpu: %g, memory: %dMi}", float64(s.CPU)/1000, s.Memory>>20)
+}

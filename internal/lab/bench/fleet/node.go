@@ -1,0 +1,181 @@
+package fleet
+
+import (
+	"context"
+	"net"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/lab/bench/harm"
+	"sublet.example/sublet/internal/lab/judge/history"
+	"sublet.example/sublet/internal/lab/kit/netfault"
+	"sublet.example/sublet/internal/lab/scenario"
+	"sublet.example/sublet/internal/lab/simnode"
+	"sublet.example/sublet/internal/link"
+	"sublet.example/sublet/internal/link/wire"
+	"sublet.example/sublet/internal/node/agent"
+	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/internal/pki"
+	"sublet.example/sublet/mono"
+)
+
+// bootTime is what a machine's monotonic clock reads when its agent first starts after a loss of power.
+const bootTime = 10 * time.Second
+
+// node is one machine, and the agent that runs on it from time to time.
+type node struct {
+	fleet       *Fleet
+	name, group string
+	credentials *pki.Credentials
+	gate        netfault.Gate
+	arrivals    arrivals
+	live        *simnode.Live
+	process     atomic.Pointer[process] // Nil while no agent runs.
+
+	// live guards the rest.
+	machine *simnode.Machine
+	tap     *history.NodeTap
+	counter counter
+	faults  harm.Faults
+}
+
+func newNode(f *Fleet, machines *simnode.Fleet, which scenario.Node) (*node, error) {
+	bundle, err := f.opts.CA.Issue(pki.Request{Identity: pki.Identity{Role: pki.Node, Name: which.Name}})
+	if err != nil {
+		return nil, err
+	}
+	group := &f.opts.Scenario.Fleet[which.Group]
+	n := &node{fleet: f, name: which.Name, group: group.Name}
+	if n.credentials, err = bundle.Credentials(); err != nil {
+		return nil, err
+	}
+	n.counter = counter{Sink: f.opts.Sink, Census: Census{Capacity: group.Capacity}}
+	n.tap = history.NewNodeTap(&n.counter, which.Index)
+	n.machine = machines.New(which, n.tap, simnode.Clock{Origin: f.opts.Origin}, f.now())
+	n.live = simnode.NewLive(n.machine, func() { n.process.Load().step() })
+	return n, nil
+}
+
+// apply does or undoes a fault, all at one instant of the machine.
+func (n *node) apply(e *scenario.Event) {
+	n.live.Lock()
+	defer n.live.Unlock()
+	if e.Undo {
+		n.undo(e)
+	} else {
+		n.do(e)
+	}
+	n.faults.Apply(e)
+	state := n.faults.State()
+	if state.Paused || !n.machine.Running() {
+		state.Net.Deaf, state.Net.Mute = true, true // So a machine that loses power closes no socket.
+	}
+	n.gate.Set(state.Net)
+	n.credentials.SkewClock(state.Clock)
+	if state.Dead && n.dropAgent() {
+		n.tap.Unlinked(n.machine.At())
+	}
+	n.process.Load().freeze(state.Paused)
+}
+
+func (n *node) do(e *scenario.Event) {
+	switch m := n.machine; {
+	case e.Target == scenario.Nodes && e.Do == scenario.Kill:
+		m.PowerOff()
+		n.counter.Idle, n.counter.Batch = n.counter.Capacity, grant.Resources{}
+	case e.Target == scenario.Nodes:
+		m.Pause()
+	case e.Do == scenario.Clock:
+		m.JumpWall(e.By)
+	case stopsAgent(e.Do):
+		m.AgentDown()
+	}
+}
+
+func (n *node) undo(e *scenario.Event) {
+	switch m := n.machine; {
+	case e.Target == scenario.Nodes && e.Do == scenario.Kill:
+		m.SetClock(simnode.Clock{Origin: mono.Time(bootTime - m.At())})
+		m.PowerOn()
+	case e.Target == scenario.Nodes:
+		m.Resume()
+	case e.Do == scenario.Clock:
+		m.JumpWall(-e.By)
+	case e.Do == scenario.Wipe:
+		m.Wipe()
+		m.AgentUp()
+	case e.Do == scenario.Rollback:
+		m.Rollback(e.At - e.For - e.By)
+		m.AgentUp()
+	case stopsAgent(e.Do):
+		m.AgentUp()
+	}
+}
+
+func stopsAgent(a scenario.Action) bool {
+	return a == scenario.Kill || a == scenario.Pause || a == scenario.Wipe || a == scenario.Rollback
+}
+
+// dropAgent kills the agent, and reports whether there was one. The caller holds live.
+func (n *node) dropAgent() bool {
+	p := n.process.Swap(nil)
+	if p != nil {
+		p.kill()
+	}
+	return p != nil
+}
+
+// settle starts an agent if there should be one and is none.
+func (n *node) settle(ctx context.Context) error {
+	n.live.Lock()
+	due := n.process.Load() == nil && n.machine.Condition() == history.Healthy
+	n.live.Unlock()
+	if !due {
+		return nil
+	}
+	opts := &n.fleet.opts
+	p, err := startProcess(ctx, n.live, agent.Options{
+		Node: n.name, Machine: n.name, Labels: map[string]string{GroupLabel: n.group},
+		Host: n.machine, Now: n.machine.Now, Policy: opts.Policy, Tap: (*linkTap)(n),
+		Brokers: opts.Brokers, Dial: n.dial, Logs: n, Log: opts.Log.With("node", n.name),
+	})
+	n.process.Store(p)
+	return err
+}
+
+func (n *node) dial(ctx context.Context, broker string) (net.Conn, error) {
+	raw, err := n.gate.Dial(ctx, "tcp", broker)
+	if err != nil {
+		return nil, err
+	}
+	if len(n.fleet.opts.Scenario.Faults) > 0 { // It costs system calls, and matters only during a cut.
+		raw = &watched{Conn: raw, socket: netfault.Socket(raw), arrivals: &n.arrivals}
+	}
+	config := n.credentials.ClientTLS()
+	config.NextProtos = []string{wire.ALPN}
+	return n.fleet.turns.handshake(ctx, raw, config)
+}
+
+// ReadLog implements agent.Logs. A simulated container prints nothing.
+func (n *node) ReadLog(id container.ID, offset int64) (link.LogChunk, error) {
+	n.live.Lock()
+	defer n.live.Unlock()
+	runs := slices.ContainsFunc(n.machine.Containers(), func(c host.Container) bool { return c.ID == id && c.Phase != host.Gone })
+	return link.LogChunk{Offset: offset, Done: !runs}, nil
+}
+
+// linkTap is a node as its agent's Tap. The agent holds live round each call.
+type linkTap node
+
+func (t *linkTap) Hello(mono.Time, link.Hello)         {}
+func (t *linkTap) Welcome(_ mono.Time, w link.Welcome) { t.tap.Welcome(t.machine.At(), w) }
+func (t *linkTap) Report(_ mono.Time, r *link.Report)  { t.tap.Report(t.machine.At(), r) }
+func (t *linkTap) Closed(mono.Time)                    { t.tap.Unlinked(t.machine.At()) }
+
+func (t *linkTap) Order(_ mono.Time, o *link.Order) {
+	at := t.machine.At()
+	t.tap.LateOrder(at, t.arrivals.unreadAt(t.fleet.opts.Origin.Add(at)), o)
+}

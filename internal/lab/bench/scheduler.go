@@ -1,0 +1,115 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"net"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"sublet.example/sublet/client"
+	"sublet.example/sublet/client/session"
+	"sublet.example/sublet/internal/base/gctune"
+	"sublet.example/sublet/internal/batch/scheduler"
+	"sublet.example/sublet/internal/broker/policy"
+	"sublet.example/sublet/internal/lab/judge/history"
+	"sublet.example/sublet/internal/lab/judge/history/schedtap"
+	"sublet.example/sublet/internal/lab/scenario"
+	"sublet.example/sublet/mono"
+)
+
+const (
+	pool = policy.DefaultPool
+	// submitEvery is how often arrivals are queued, and a backlog is topped up.
+	submitEvery = 10 * time.Millisecond
+	submitBatch = 5000
+)
+
+// runScheduler is one life of the batch scheduler, with the scenario's tasks, the probes and the taps round it.
+func (a *assignment) runScheduler(ctx context.Context) (err error) {
+	gctune.CollectSeldom()
+	s, err := a.Source.load()
+	if err != nil {
+		return err
+	}
+	record, err := a.openRecord()
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, record.Close()) }()
+	// The core's reading is from the start of what may be a long batch. Go's own clock costs no system call.
+	origin := time.Now().Add(-a.now())
+	at := func(mono.Time) time.Duration { return time.Since(origin) }
+	tap := &schedulerTap{schedtap.Observer{Tap: history.NewSchedulerTap(record, a.Run), At: at}, record}
+	options := scheduler.Options{
+		Dir: a.Dir, Observer: tap, Logger: a.log,
+		Client: client.Options{Pool: pool, Brokers: a.Plan.Brokers(), TLS: a.credentials.ClientTLS(), Dial: a.gate.Dial},
+	}
+	if a.Serve {
+		options.Credentials = a.credentials
+		if options.Listener, err = net.Listen("tcp", a.Plan.address(centre, 0)); err != nil {
+			return err
+		}
+	}
+	batch, err := scheduler.New(options)
+	if err != nil {
+		return err
+	}
+	batch.SetPaused(a.now() >= s.Duration)
+	defer time.AfterFunc(s.Duration-a.now(), func() { batch.SetPaused(true) }).Stop()
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return batch.Run(ctx) })
+	group.Go(func() error { return a.submit(ctx, s, batch, tap) })
+	group.Go(func() error { return a.probe(ctx, s, batch) })
+	group.Go(func() error { return a.show(ctx, record, func() glance { return glanceAt(batch) }) })
+	return group.Wait()
+}
+
+// submit queues the scenario's tasks as they arrive. After a restart it passes over those that the queue has stored.
+func (a *assignment) submit(ctx context.Context, s *scenario.Scenario, batch *scheduler.Scheduler, tap *schedulerTap) error {
+	if !a.reach(ctx, 0) {
+		return nil
+	}
+	source, stored := scenario.NewSource(s), batch.Counts().Submitted
+	return every(ctx, submitEvery, func() error {
+		due := slices.DeleteFunc(source.Due(a.now(), batch.Counts().ByState[scheduler.Queued]), func(t scenario.Task) bool { return t.Number < stored })
+		for tasks := range slices.Chunk(due, submitBatch) {
+			submissions := make([]scheduler.Submission, len(tasks))
+			for i, t := range tasks {
+				if submissions[i].Spec = t.Spec; a.Tasks != nil {
+					submissions[i].Spec = a.Tasks.Task(t.Spec)
+				}
+				tap.Due(&tasks[i])
+			}
+			if _, err := batch.Submit(ctx, submissions); err != nil && ctx.Err() == nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func glanceAt(batch *scheduler.Scheduler) glance {
+	states := batch.Counts().ByState
+	g := glance{Queued: states[scheduler.Queued], Unfinished: states[scheduler.Starting] + states[scheduler.Running]}
+	batch.Do(func(_ mono.Time, core *session.Core) {
+		if !core.CaughtUp() {
+			g.Unfinished++ // It can't know yet.
+		}
+		for _, node := range core.Nodes() {
+			g.Lent = g.Lent.Add(node.Grant.Target)
+		}
+	})
+	return g
+}
+
+// schedulerTap records what the scheduler sends and receives.
+type schedulerTap struct {
+	schedtap.Observer
+	record record
+}
+
+// Flush makes the record survive a SIGKILL. An error stays, and the next flush by the clock returns it.
+func (t *schedulerTap) Flush() { _ = t.record.Flush() }

@@ -1,0 +1,181 @@
+package replay
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"sublet.example/sublet/client/session"
+	"sublet.example/sublet/internal/batch/scheduler"
+	"sublet.example/sublet/internal/lab/judge/history"
+	"sublet.example/sublet/internal/lab/judge/history/schedtap"
+	"sublet.example/sublet/internal/lab/scenario"
+	"sublet.example/sublet/internal/lab/simnode"
+	"sublet.example/sublet/mono"
+)
+
+// saveTime is how long a write to the scheduler's disk takes. One that a kill interrupts is lost.
+const saveTime = time.Millisecond
+
+// schedulerProcess stands in for the batch scheduler's shell, its disk, and those who submit tasks to it.
+type schedulerProcess struct {
+	control     *control
+	pool, queue string
+	gate        gate
+	clock       simnode.Clock
+	tap         observer
+	work        *chore
+
+	kills   int
+	core    *scheduler.Core // Nil while it is dead, and so is client.
+	client  *session.Core
+	streams map[session.Tag]*stream
+	saving  bool
+	spare   []scheduler.Task
+
+	source    *scenario.Source
+	unsaved   []scenario.Task // Their submitters try again after a crash.
+	submitted int             // How many of them the core has.
+
+	stored map[scheduler.TaskID]scheduler.Task // The unfinished tasks on disk.
+	mark   scheduler.Mark
+}
+
+func (c *control) newScheduler(pool, queue string) *schedulerProcess {
+	w := c.world
+	p := &schedulerProcess{
+		control: c, pool: pool, queue: queue, gate: gate{agenda: &c.agenda}, clock: w.newClock(c.random, 0),
+		source: scenario.NewPartSource(w.scenario, w.cluster.index, len(w.nodes)),
+		stored: map[scheduler.TaskID]scheduler.Task{}, mark: scheduler.Mark{Next: 1},
+	}
+	p.tap.Tap, p.tap.At = history.NewSchedulerTap(w.sink, w.run), func(mono.Time) time.Duration { return c.agenda.now }
+	p.work = newChore(&c.agenda, p.step)
+	c.agenda.after(0, p.start)
+	c.agenda.every(0, session.Tick, p.step)
+	p.awaitArrival()
+	return p
+}
+
+func (p *schedulerProcess) now() mono.Time { return p.clock.At(p.control.agenda.now) }
+
+func (p *schedulerProcess) start() {
+	if p.kills > 0 || p.core != nil {
+		return
+	}
+	tasks := slices.SortedFunc(maps.Values(p.stored), func(a, b scheduler.Task) int { return cmp.Compare(a.ID, b.ID) })
+	p.core = scheduler.NewCore(scheduler.Snapshot{Queue: p.queue, Mark: p.mark, Tasks: tasks}, &p.tap)
+	p.client = session.New(session.Config{Pool: p.pool, Seeds: p.control.world.addresses, Observer: &p.tap}, p, p.core)
+	p.streams, p.saving, p.submitted = map[session.Tag]*stream{}, false, 0
+}
+
+func (p *schedulerProcess) stop() {
+	for _, tag := range slices.Sorted(maps.Keys(p.streams)) {
+		p.Cancel(tag)
+	}
+	p.core, p.client = nil, nil
+	p.tap.Tap.Forgot(p.control.agenda.now)
+}
+
+func (p *schedulerProcess) fault(e *scenario.Event) {
+	p.gate.apply(e) // The scheduler reads no wall clock, so a jump of that has nothing to act on.
+	if kills(e) {
+		p.kills += sign(e)
+		either(e.Undo, func() { p.gate.run(p.start) }, p.stop)
+	}
+	if e.Undo && p.control.random.IntN(2) == 0 {
+		p.step() // An overdue timer races with the messages that have piled up.
+	}
+	p.gate.release()
+}
+
+func (p *schedulerProcess) awaitArrival() {
+	if at := p.source.Next(); at < p.control.world.scenario.Duration {
+		p.control.agenda.at(at, func() {
+			p.step()
+			p.awaitArrival()
+		})
+	}
+}
+
+func (p *schedulerProcess) step() {
+	now, running := p.control.agenda.now, p.core != nil && p.gate.pauses == 0
+	if !running {
+		p.take(p.source.Due(now, scenario.MaxNodes*scenario.BacklogPerNode))
+		return
+	}
+	p.core.SetPaused(now >= p.control.world.scenario.Duration)
+	p.client.Step(p.now())
+	p.take(p.source.Due(now, p.core.Counts().ByState[scheduler.Queued]+len(p.unsaved)-p.submitted))
+	for ; p.submitted < len(p.unsaved) && p.core.Fits(1, 0) == nil; p.submitted++ {
+		p.core.Submit("", p.unsaved[p.submitted].Spec)
+	}
+	p.save()
+}
+
+func (p *schedulerProcess) take(tasks []scenario.Task) {
+	for i := range tasks {
+		p.tap.Due(&tasks[i])
+	}
+	p.unsaved = append(p.unsaved, tasks...)
+}
+
+func (p *schedulerProcess) save() {
+	if p.saving {
+		return
+	}
+	core, changes := p.core, p.core.Unsaved(p.spare)
+	if p.spare = changes.Tasks; len(changes.Tasks) == 0 && changes.Mark == p.mark {
+		p.spare = nil
+		return
+	}
+	p.saving = true
+	p.control.agenda.after(saveTime, func() {
+		if p.core == core {
+			p.store(changes)
+			p.gate.run(func() { p.saved(core) })
+		}
+	})
+}
+
+func (p *schedulerProcess) store(changes scheduler.Changes) {
+	for _, t := range changes.Tasks {
+		if t.State.Final() {
+			delete(p.stored, t.ID)
+			continue
+		}
+		if t.Spec == nil {
+			t.Spec = p.stored[t.ID].Spec
+		}
+		p.stored[t.ID] = t
+	}
+	n := int(changes.Next - p.mark.Next)
+	p.unsaved, p.submitted, p.mark = slices.Delete(p.unsaved, 0, n), p.submitted-n, changes.Mark
+}
+
+func (p *schedulerProcess) saved(core *scheduler.Core) {
+	if p.core == core {
+		p.saving = false
+		core.Saved(p.now(), p.mark)
+		p.work.after(0)
+	}
+}
+
+// settled reports whether the scheduler knows the end of everything that it asked for.
+func (p *schedulerProcess) settled() bool {
+	if p.core == nil || !p.client.CaughtUp() {
+		return false
+	}
+	return p.client.Unanswered() == 0 && !slices.ContainsFunc(p.client.Nodes(), func(n *session.Node) bool {
+		return !n.Grant.Allocated.IsZero()
+	})
+}
+
+// observer records what the scheduler sends and receives.
+type observer struct {
+	schedtap.Observer
+	startedAt time.Duration // The last time that a task first started.
+	views     views         // Nil with one pool.
+}
+
+func (o *observer) Started(now mono.Time, _ scheduler.TaskID) { o.startedAt = o.At(now) }

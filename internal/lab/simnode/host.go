@@ -1,0 +1,117 @@
+package simnode
+
+import (
+	"errors"
+	"time"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/lab/scenario"
+	"sublet.example/sublet/internal/node/host"
+)
+
+var _ host.Host = (*Machine)(nil)
+
+var errStopped = errors.New("the machine is off or paused")
+
+// Sample shows what a kernel would: the CPU time that the services got and the memory that they hold, which under
+// overload is less than they want.
+func (m *Machine) Sample(s *host.Sample) error {
+	part := m.step.part(m.now)
+	stalled := m.services.stalled
+	var q queue
+	var given float64
+	if m.step.end-m.now < host.Step {
+		q, _, given = m.serve(part * stepSeconds)
+	}
+	held := 1.0
+	if wanted, room := m.serviceMemory(m.now), m.memory.capacity-m.batch.held; wanted > max(0, room) {
+		held = max(0, room) / wanted
+	}
+	*s = host.Sample{
+		At: m.Now(), Unix: midnight.Unix() + int64((m.At()+m.jump)/time.Second),
+		Capacity: m.group.Capacity, Services: s.Services[:0],
+		BatchCPU: duration(m.batch.used), BatchStalled: duration(m.batch.stalled), BatchMemory: grant.Bytes(m.batch.held),
+	}
+	for i := range m.services.all {
+		v := &m.services.all[i]
+		cpu := q.cost(v.kind) * given * v.Request.CPU.Cores()
+		for k := 0; v.placed && k < len(v.replicas); k++ {
+			r := &v.replicas[k]
+			r.shown = max(r.shown, r.used+v.cpu[k]*cpu)
+			s.Services = append(s.Services, host.Service{
+				Instance: r.instance, Name: v.Name, Workload: v.Name, Request: v.Request,
+				CPU: duration(r.shown), Stalled: duration(stalled),
+				Memory: grant.Bytes(between(r.memoryFrom, v.memory[k], part) * held * float64(v.Request.Memory)),
+				P99:    r.p99, P99Target: v.P99Target,
+			})
+		}
+	}
+	return nil
+}
+
+// Containers implements host.Host.
+func (m *Machine) Containers() []host.Container {
+	if m.batch.dying > 0 {
+		m.batch.refresh(m.now)
+	}
+	return m.batch.list
+}
+
+// Enforce implements host.Host. A container holds exactly its request, so the memory limit has nothing to do.
+func (m *Machine) Enforce(l host.Limits) error {
+	if l.Linger != m.limits.Linger {
+		m.batch.linger(l.Linger, m.now)
+	}
+	if l.Linger != m.limits.Linger || l.CPU != m.limits.CPU || l.Firm != m.limits.Firm || l.Hurry != m.limits.Hurry ||
+		l.Gentle != m.limits.Gentle || l.WakeAt != m.limits.WakeAt {
+		m.limits = l
+		m.plan()
+	}
+	return nil
+}
+
+// Start implements host.Host. A spec that is not a scenario's task fails to start.
+func (m *Machine) Start(id container.ID, spec *container.Spec) error {
+	if !m.Running() {
+		return errStopped
+	}
+	b, now := &m.batch, m.Now()
+	runTime, ok := scenario.RunTime(spec)
+	b.list = append(b.list, host.Container{
+		ID: id, Request: spec.Request, Priority: spec.Priority, Notice: spec.Notice, Deadline: spec.Deadline,
+		Started: now, Since: now, Memory: spec.Request.Memory,
+	})
+	b.lives = append(b.lives, life{
+		timer: m.now + startUp, runTime: runTime.Seconds(), written: written{started: m.At(), ended: Never},
+	})
+	m.tap.Started(m.At(), id, spec.Request)
+	if !ok {
+		why := container.End{Reason: container.FailedToStart, Detail: "a simulated machine needs the argument --run-ms=N"}
+		m.kill(len(b.list)-1, why, freeRate)
+	}
+	b.refresh(m.now)
+	m.plan()
+	return nil
+}
+
+// Warn implements host.Host. Simulated tasks ignore it.
+func (m *Machine) Warn(id container.ID, why container.End) {
+	if i := m.batch.find(id); i >= 0 && m.batch.list[i].Phase == host.Live {
+		k := &m.batch.list[i]
+		k.Phase, k.Since, k.End = host.Warned, m.Now(), why
+	}
+}
+
+// Kill implements host.Host.
+func (m *Machine) Kill(id container.ID, why container.End) {
+	if i := m.batch.find(id); i >= 0 && m.batch.list[i].Phase < host.Dying {
+		m.kill(i, why, freeRate)
+	}
+}
+
+// Arm implements host.Host.
+func (m *Machine) Arm(w host.Watch) { m.watch = w }
+
+// Armed implements host.Host.
+func (m *Machine) Armed() host.Watch { return m.watch }

@@ -1,0 +1,46 @@
+package member
+
+import (
+	"fmt"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"sublet.example/sublet/internal/ledger/raftlog"
+)
+
+// Ready returns nil while the member leads or is in touch with a leader.
+func (m *Member) Ready() error {
+	if s := m.Standing(); !s.InTouch() {
+		return fmt.Errorf("the ledger's member is %s, and in touch with no leader: %s", s.Phase, s.Waiting)
+	}
+	return nil
+}
+
+// Collectors returns the member's metrics.
+func (m *Member) Collectors() []prometheus.Collector {
+	gauge := func(name, help string, labels prometheus.Labels, read func(raftlog.Standing) float64) prometheus.Collector {
+		options := prometheus.GaugeOpts{Namespace: "sublet", Subsystem: "ledger", Name: name, Help: help, ConstLabels: labels}
+		return prometheus.NewGaugeFunc(options, func() float64 { return read(m.Standing()) })
+	}
+	all := []prometheus.Collector{
+		gauge("in_touch", "1 while this member leads, or is in touch with a leader.", nil,
+			func(s raftlog.Standing) float64 { return one(s.InTouch()) }),
+		gauge("voters", "Members that vote, as this one knows.", nil, func(s raftlog.Standing) float64 { return float64(len(s.Voters())) }),
+		gauge("term", "The Raft term, which rises with each election.", nil, func(s raftlog.Standing) float64 { return float64(s.Term) }),
+		gauge("applied_index", "The last entry that this member has applied.", nil, func(s raftlog.Standing) float64 { return float64(s.Applied) }),
+		gauge("write_seconds", "The quickest of the last four writes to the disk, or the age of one that hangs.", nil,
+			func(s raftlog.Standing) float64 { return s.SyncTime.Seconds() }),
+	}
+	for _, phase := range []raftlog.Phase{raftlog.Starting, raftlog.CatchingUp, raftlog.Following, raftlog.Leading} {
+		all = append(all, gauge("phase", "1 for what this member is doing.", prometheus.Labels{"phase": string(phase)},
+			func(s raftlog.Standing) float64 { return one(s.Phase == phase) }))
+	}
+	return all
+}
+
+func one(is bool) float64 {
+	if is {
+		return 1
+	}
+	return 0
+}

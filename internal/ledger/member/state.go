@@ -1,0 +1,120 @@
+package member
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+
+	"google.golang.org/protobuf/proto"
+
+	"sublet.example/sublet/internal/ledger"
+	"sublet.example/sublet/internal/ledger/raftlog"
+	"sublet.example/sublet/mono"
+	pb "sublet.example/sublet/proto/sublet/ledger/v1"
+)
+
+const entryFormat = 1
+
+var (
+	errOldStamp = fmt.Errorf("%w: the entry was stamped in an earlier term", raftlog.ErrNotLeader)
+	errNoState  = errors.New("this member has not received the ledger yet")
+)
+
+// clock is a leader's reading of its own monotonic clock. An entry carries the reading and not the time elapsed, so
+// an entry that is stamped and then dropped takes no time with it.
+type clock struct {
+	term uint64
+	at   mono.Time
+}
+
+func clockTo(c clock) *pb.Clock   { return &pb.Clock{Term: c.term, At: int64(c.at)} }
+func clockFrom(m *pb.Clock) clock { return clock{m.GetTerm(), mono.Time(m.GetAt())} }
+
+func encodeEntry(at clock, batch *pb.Batch) ([]byte, error) {
+	return proto.Marshal(&pb.Entry{Format: entryFormat, Clock: clockTo(at), Batch: batch})
+}
+
+// state is the ledger as a [raftlog.Machine].
+type state struct {
+	changed raftlog.Signal
+	revoked func(serials []string) // Hears of each change of the list, before the change is answered. Optional.
+
+	mu     sync.RWMutex
+	ledger *ledger.Ledger // Nil until the first Restore.
+	clock  clock          // The latest reading of the newest term.
+}
+
+// Apply returns a *ledger.Result, or errOldStamp.
+func (s *state) Apply(term uint64, data []byte) (any, error) {
+	var m pb.Entry
+	if err := proto.Unmarshal(data, &m); err != nil {
+		return nil, err
+	}
+	if m.GetFormat() != entryFormat {
+		return nil, fmt.Errorf("it has format %d, and this version reads only %d: upgrade this member", m.GetFormat(), entryFormat)
+	}
+	stamp := clockFrom(m.GetClock())
+	if stamp.term != term { // Its leader lost the lead and won it back. The time since then has been counted by another.
+		return errOldStamp, nil
+	}
+	entry := ledger.Entry{Term: term, Batches: []ledger.Batch{batchFrom(m.GetBatch())}}
+	defer s.changed.Fire()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ledger == nil {
+		return nil, errNoState
+	}
+	if s.clock.term == term {
+		stamp.at = max(stamp.at, s.clock.at) // Proposals race from the clock to the log.
+		entry.Elapsed = stamp.at.Sub(s.clock.at)
+	}
+	s.clock = stamp
+	result := &s.ledger.Apply(&entry)[0]
+	if entry.Batches[0].Revoke != nil {
+		s.tellRevokedLocked()
+	}
+	return result, nil
+}
+
+func (s *state) tellRevokedLocked() {
+	if s.revoked != nil {
+		s.revoked(s.ledger.Revoked().Serials)
+	}
+}
+
+func (s *state) Snapshot() (write func(io.Writer) error, release func()) {
+	frozen, at := s.freeze()
+	return func(w io.Writer) error { return writeSnapshot(w, frozen, at) }, frozen.Release
+}
+
+// freeze needs a member that has applied something. Release what it returns.
+func (s *state) freeze() (*ledger.Snapshot, clock) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.ledger.Snapshot(), s.clock
+}
+
+func (s *state) Restore(r io.Reader) error {
+	l, at, err := readSnapshot(r)
+	if err != nil {
+		return err
+	}
+	defer s.changed.Fire()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.ledger, s.clock = l, at
+	s.tellRevokedLocked()
+	return nil
+}
+
+// read runs a query on what this member has applied, which may be behind the leader.
+func (s *state) read(query func(*ledger.Ledger)) error {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if s.ledger == nil {
+		return errNoState
+	}
+	query(s.ledger)
+	return nil
+}

@@ -1,0 +1,163 @@
+package member
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"sublet.example/sublet/internal/ledger/raftlog"
+	pb "sublet.example/sublet/proto/sublet/ledger/v1"
+)
+
+// Report is one member's answer to a question about itself.
+type Report struct {
+	Peer     Peer
+	Standing raftlog.Standing
+	Error    string // Why there is no Standing.
+}
+
+// Status is the members' reports, in the order of their names.
+type Status []Report
+
+// Status asks every member, and any that their answers name. It needs no leader, and takes at most a few seconds.
+func (c *Client) Status(ctx context.Context) Status {
+	var status Status
+	for ctx.Err() == nil {
+		_, remotes := c.view()
+		status = slices.DeleteFunc(status, func(r Report) bool {
+			return !slices.ContainsFunc(remotes, func(o *remote) bool { return o.peer == r.Peer })
+		})
+		remotes = slices.DeleteFunc(remotes, func(r *remote) bool { return status.find(r.peer.Name) != nil })
+		if len(remotes) == 0 {
+			break
+		}
+		status = append(status, c.reports(ctx, remotes)...)
+	}
+	slices.SortFunc(status, func(a, b Report) int { return strings.Compare(a.Peer.Name, b.Peer.Name) })
+	return status
+}
+
+// Await asks for the status until check accepts it. If ctx ends first, it returns check's last objection.
+func (c *Client) Await(ctx context.Context, check func(Status) error) error {
+	for objection := context.DeadlineExceeded; ; pause(ctx, nil, 2*retryEvery) {
+		status := c.Status(ctx)
+		if ctx.Err() != nil {
+			return objection
+		}
+		if objection = check(status); objection == nil {
+			return nil
+		}
+	}
+}
+
+func (c *Client) reports(ctx context.Context, remotes []*remote) []Report {
+	ctx, cancel := context.WithTimeout(ctx, 2*connectTimeout)
+	defer cancel()
+	reports := make([]Report, len(remotes))
+	var asking sync.WaitGroup
+	for i, r := range remotes {
+		asking.Go(func() {
+			s, err := r.standing(ctx, &pb.StatusRequest{})
+			if err != nil {
+				reports[i] = Report{Peer: r.peer, Error: plain(err).Error()}
+				return
+			}
+			c.hear(r, s)
+			reports[i] = Report{Peer: r.peer, Standing: s}
+		})
+	}
+	asking.Wait()
+	return reports
+}
+
+func (s Status) find(name string) *Report {
+	if i := slices.IndexFunc(s, func(r Report) bool { return r.Peer.Name == name }); i >= 0 {
+		return &s[i]
+	}
+	return nil
+}
+
+// Has returns an error unless the named member was asked.
+func (s Status) Has(name string) error {
+	if s.find(name) == nil {
+		return fmt.Errorf("%q is not a member", name)
+	}
+	return nil
+}
+
+// Answers returns an error unless the named member answered.
+func (s Status) Answers(name string) error {
+	if r := s.find(name); r != nil && r.Error != "" {
+		return fmt.Errorf("%s does not answer: %s", name, r.Error)
+	}
+	return s.Has(name)
+}
+
+// Leader returns the standing of the member that leads in the latest term.
+func (s Status) Leader() (leader raftlog.Standing, ok bool) {
+	for _, r := range s {
+		if r.Standing.Phase == raftlog.Leading && r.Standing.Term > leader.Term {
+			leader, ok = r.Standing, true
+		}
+	}
+	return leader, ok
+}
+
+// trouble says why a member can't be counted on now, or returns "".
+func (s Status) trouble(name string) string {
+	if err := s.Answers(name); err != nil {
+		return err.Error()
+	}
+	leader, led := s.Leader()
+	switch r := s.find(name); {
+	case r.Standing.Waiting != "":
+		return fmt.Sprintf("%s is %s: %s", name, r.Standing.Phase, r.Standing.Waiting)
+	case led && name != leader.Name && !r.Standing.Current(leader):
+		return name + " is not keeping up with the leader"
+	default:
+		return ""
+	}
+}
+
+// Problems returns what an operator should know, worst first. A healthy ledger has none.
+func (s Status) Problems() []string {
+	var problems []string
+	for _, r := range s {
+		if trouble := s.trouble(r.Peer.Name); trouble != "" {
+			problems = append(problems, trouble)
+		}
+	}
+	leader, led := s.Leader()
+	switch {
+	case !led:
+		return slices.Insert(problems, 0, "THE LEDGER HAS NO LEADER: no work can start, and grants are running out")
+	case len(leader.Voters()) == 2:
+		return append(problems, "there are only two members, and the ledger stops if either does: add a third")
+	case len(problems) > 0:
+		return append(problems, "DO NOT RESTART ANOTHER MEMBER: it would wait for an absent one, and the ledger would stop until then")
+	default:
+		return nil
+	}
+}
+
+// OKToStop returns nil if the ledger would carry on without the named member, and that member could start again.
+func (s Status) OKToStop(name string) error {
+	if err := s.Has(name); err != nil {
+		return err
+	}
+	leader, led := s.Leader()
+	switch {
+	case !led:
+		return fmt.Errorf("the ledger has no leader, and may need %s to elect one", name)
+	case leader.Votes(name) && len(leader.Voters()) < raftlog.MaxMembers:
+		return fmt.Errorf("the ledger has fewer than three members, and would stop with %s", name)
+	}
+	for _, p := range leader.Voters() {
+		if trouble := s.trouble(p.Name); p.Name != name && trouble != "" {
+			return fmt.Errorf("the ledger would stop with %s, because %s", name, trouble)
+		}
+	}
+	return nil
+}

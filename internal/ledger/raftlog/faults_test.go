@@ -1,0 +1,216 @@
+package raftlog_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"sublet.example/sublet/internal/ledger"
+	"sublet.example/sublet/internal/ledger/member/membertest"
+	"sublet.example/sublet/internal/ledger/raftlog"
+)
+
+// After 12 s of failures the library's back-off would have 8 s left to run, so the limit here is loose on both sides.
+func TestT14AMemberThatReturnsIsNotLeftToABackOff(t *testing.T) {
+	c, w := run(t)
+	_, others := c.Settle()
+	w.Load()
+	c.Kill(others[0])
+	time.Sleep(12 * time.Second)
+	c.Start(others[0])
+	c.Await("it to pass its gate", func() bool { return c.Member(others[0]).Standing().Phase != raftlog.Starting })
+	c.Kill(others[1])
+	began := time.Now()
+	w.Write(1)
+	if stalled := time.Since(began); stalled > 5*time.Second {
+		t.Errorf("commits stalled for %v", stalled)
+	}
+	w.Check()
+}
+
+func TestAMemberCatchesUpOnLargeEntriesOverASlowLink(t *testing.T) {
+	c, w := run(t)
+	_, others := c.Settle()
+	c.Kill(others[0])
+	for range 24 { // Each is turned down for its version, but takes a mebibyte of the log.
+		filler := &ledger.SetPolicy{Policy: ledger.Policy{Version: 9, Source: strings.Repeat("x", 1<<20)}}
+		c.Await("a commit", func() bool {
+			_, err := w.Client.Commit(c.Context(), &ledger.Batch{SetPolicy: filler})
+			return err == nil
+		})
+	}
+	c.Rate.Store(8 << 20)
+	c.Start(others[0])
+	c.Settle()
+}
+
+func TestTheLeaderIsKilledOrCutOffUnderLoad(t *testing.T) {
+	c, w := run(t)
+	w.Load()
+	for range 3 {
+		leader, _ := c.Settle()
+		c.Kill(leader)
+		w.Write(1)
+		c.Start(leader)
+
+		leader, others := c.Settle()
+		c.Cut(leader, append(others, "broker")...)
+		w.Write(1)
+		c.Heal()
+	}
+	c.Settle()
+	w.Check()
+}
+
+func TestAFollowerThatIsCutOffDeposesNobody(t *testing.T) {
+	c, w := run(t)
+	w.Load()
+	leader, others := c.Settle()
+	term := c.Member(leader).Standing().Term
+	c.Cut(others[0], leader)
+	time.Sleep(elections)
+	if got := c.Member(others[0]).Standing().Term; got > max(term, c.Member(others[1]).Standing().Term) {
+		t.Errorf("it raised its term from %d to %d by itself", term, got)
+	}
+	c.Heal()
+	c.Settle()
+	w.Check()
+}
+
+func TestR4ALeaderWhoseDiskHangsIsReplaced(t *testing.T) {
+	c, w := run(t)
+	w.Load()
+	leader, _ := c.Settle()
+	hung := make(chan struct{})
+	c.OnSync(leader, func() { <-hung })
+	func() {
+		defer close(hung)
+		c.Await("another leader", func() bool {
+			now, led := c.Status().Leader()
+			return led && now.Name != leader
+		})
+		w.Write(100)
+	}()
+	c.Settle()
+	w.Check()
+}
+
+func TestALeaderWithASlowDiskHandsOver(t *testing.T) {
+	c, w := run(t)
+	w.Load()
+	leader, _ := c.Settle()
+	c.OnSync(leader, func() { time.Sleep(100 * time.Millisecond) })
+	c.Await("it to hand over", func() bool { return !c.Member(leader).Leads() })
+	w.Check()
+}
+
+func TestMembersWhoseDisksAreAllSlowStillElect(t *testing.T) {
+	c, w := run(t)
+	leader, _ := c.Settle()
+	for _, name := range c.Names {
+		c.OnSync(name, func() { time.Sleep(300 * time.Millisecond) })
+	}
+	c.Kill(leader)
+	w.Write(1)
+	w.Check()
+}
+
+func TestAFailedWriteStopsTheMemberAndSaysWhy(t *testing.T) {
+	c, w := run(t)
+	w.Load()
+	leader, _ := c.Settle()
+	must(t, c.Member(leader).Log().BreakDisk())
+	<-c.Member(leader).Done()
+	if err := c.Member(leader).Err(); !strings.Contains(err.Error(), c.Dir(leader)) {
+		t.Errorf("the reason does not name the folder: %v", err)
+	}
+	w.Write(100)
+	c.Kill(leader)
+	c.Start(leader)
+	c.Settle()
+	w.Check()
+}
+
+func TestADamagedFolderIsRefusedAndAnEmptyOneRecovers(t *testing.T) {
+	c, w := run(t)
+	w.Write(2000)
+	c.Settle()
+	c.Kill("b")
+	undo := c.Copy("b")
+	log := filepath.Join(c.Dir("b"), "log.db")
+	snapshots, _ := filepath.Glob(filepath.Join(c.Dir("b"), "snapshots", "*"))
+	for name, damage := range map[string]func(){
+		"a changed entry": func() {
+			rewrite(t, log, func(b []byte) []byte { return []byte(strings.ReplaceAll(string(b), "node-1", "node-2")) })
+		},
+		"a log cut short": func() { rewrite(t, log, func(b []byte) []byte { return b[:5*4096] }) },
+		"zeroed pages":    func() { rewrite(t, log, func(b []byte) []byte { clear(b[2*os.Getpagesize():]); return b }) },
+		"a zeroed start":  func() { rewrite(t, log, func(b []byte) []byte { clear(b[:len(b)/2]); return b }) },
+		"no log":          func() { must(t, os.Remove(log)) },
+		"no snapshot":     func() { must(t, os.RemoveAll(snapshots[0])) },
+		"a changed snapshot": func() {
+			rewrite(t, filepath.Join(snapshots[0], "state.bin"), func(b []byte) []byte { b[len(b)-1]++; return b })
+		},
+	} {
+		undo()
+		damage()
+		if err := c.TryStart("b"); !errors.Is(err, raftlog.ErrDamaged) {
+			t.Fatalf("with %s, got %v", name, err)
+		}
+	}
+	c.Wipe("b")
+	c.Start("b")
+	c.Settle()
+	w.Check()
+}
+
+func rewrite(t *testing.T, path string, change func([]byte) []byte) {
+	content, err := os.ReadFile(path)
+	must(t, err)
+	must(t, os.WriteFile(path, change(content), 0o600))
+}
+
+func TestAFolderServesOneMember(t *testing.T) {
+	t.Parallel()
+	c := membertest.Run(t, "a", "b", "c")
+	if err := c.TryStart("a"); err == nil || !strings.Contains(err.Error(), "in use") {
+		t.Errorf("a second start gave %v", err)
+	}
+	c.Kill("a", "b")
+	c.Wipe("b")
+	must(t, os.Rename(c.Dir("a"), c.Dir("b")))
+	if err := c.TryStart("b"); err == nil || !strings.Contains(err.Error(), `belongs to member "a"`) {
+		t.Errorf("a start on another's folder gave %v", err)
+	}
+}
+
+// A snapshot that the leader gave up on can arrive after its repeat, from a connection that a partition had held.
+func TestALateCopyOfASnapshotDropsNothingThatWasAcknowledged(t *testing.T) {
+	c, w := run(t)
+	w.Write(20)
+	leader, others := c.Settle()
+	before := c.Member(others[0]).Standing().Last.Index
+	taken, err := c.Member(leader).Log().SendSnapshot(membertest.Peer(others[0]))
+	if after := c.Member(others[0]).Standing().Last.Index; !taken || err != nil || after < before {
+		t.Fatalf("taken: %v, %v; its log went from entry %d to %d", taken, err, before, after)
+	}
+	c.Kill(leader)
+	w.Write(20)
+	w.Check()
+}
+
+// Its answer may have been lost. A refusal would send the leader back to the snapshot, again and again.
+func TestTheFirstAppendAfterASnapshotCanBeRepeated(t *testing.T) {
+	c, w := run(t)
+	w.Write(20)
+	leader, others := c.Settle()
+	if taken, err := c.Member(leader).Log().RepeatFirstAppend(membertest.Peer(others[0])); !taken || err != nil {
+		t.Fatalf("taken: %v, %v", taken, err)
+	}
+	c.Kill(leader)
+	w.Write(20)
+	w.Check()
+}

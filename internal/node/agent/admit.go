@@ -1,0 +1,109 @@
+package agent
+
+import (
+	"errors"
+	"slices"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/link"
+	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/mono"
+)
+
+// Order applies a broker's message.
+func (c *Core) Order(now mono.Time, o *link.Order) {
+	if now.Sub(c.stepped) > 2*host.Step {
+		if c.peer.phase >= squaring {
+			c.accept(now, &o.Terms) // A shrink binds even if the link turns out to be too old to go on with.
+		}
+		c.Step(now) // After a pause, look at the machine and at the link's age before trusting either.
+	}
+	if c.peer.phase < squaring {
+		return
+	}
+	c.heard(now)
+	reenforce := c.accept(now, &o.Terms)
+	for _, id := range o.Settled {
+		if _, ok := c.peer.reported[id]; ok {
+			delete(c.peer.reported, id)
+			c.host.Forget(id)
+		}
+	}
+	for _, id := range o.Stops {
+		if held := c.find(id); held != nil {
+			c.retire(now, held, container.End{Reason: container.Stopped}, held.Notice)
+		}
+	}
+	if reenforce {
+		c.enforce(now)
+	}
+	for i := range o.Starts {
+		refusal := c.admit(now, &o.Starts[i], o.Stops)
+		c.peer.answers = append(c.peer.answers, link.Answer{ID: o.Starts[i].ID, Refusal: refusal})
+		c.peer.news = true
+	}
+	c.flush(now)
+}
+
+// accept takes in new terms, and reports whether the limits must change before any start.
+func (c *Core) accept(now mono.Time, t *link.Terms) bool {
+	changed := false
+	if t.Renews > c.leaseStart && t.Renews >= c.peer.since && t.Renews <= now {
+		changed = !c.holding(now)
+		c.leaseStart, c.lease = t.Renews, t.Lease
+		c.arm() // At once: a successor that went by an older lease would start its fade from a higher amount.
+	}
+	if !c.peer.owns(t.Version) || c.terms.Version.After(t.Version) {
+		return changed
+	}
+	if c.fitBy = 0; t.Fit {
+		c.fitBy = now.Add(t.FitWithin) // The broker counts down, so an operator can put a deadline off.
+	}
+	changed = changed || t.Target != c.terms.Target
+	c.terms = *t
+	return changed
+}
+
+// admit makes the last check on a start, and starts it.
+func (c *Core) admit(now mono.Time, s *link.Start, stops []container.ID) container.Refusal {
+	switch {
+	case c.find(s.ID) != nil:
+		return 0 // A repeated order changes nothing.
+	case slices.Contains(stops, s.ID):
+		return container.Withdrawn
+	case !c.peer.owns(s.Version) || s.Version != c.terms.Version || c.terms.Falls != c.falls:
+		return container.StaleVersion
+	case !c.holding(now.Add(c.killLead(s.Spec.Request.Memory))):
+		return container.GrantClosed // Evicting ahead of the fade has begun, or would have to.
+	}
+	allocated := c.allocated.Add(s.Spec.Request)
+	if !allocated.Fits(c.honoured(now)) {
+		return container.NoRoom
+	}
+	if err := c.host.Start(s.ID, s.Spec); errors.Is(err, host.ErrNotAllowed) {
+		return container.NotAllowed
+	} else if err != nil {
+		return container.GrantClosed
+	}
+	c.allocated = allocated
+	return 0
+}
+
+// honoured is the target that admission goes by: nothing, once the offer has fallen or the hold has ended.
+func (c *Core) honoured(now mono.Time) grant.Resources {
+	if !c.peer.owns(c.terms.Version) || c.terms.Falls != c.falls || !c.holding(now) {
+		return grant.Resources{}
+	}
+	return c.terms.Target.Min(c.offer)
+}
+
+func (c *Core) find(id container.ID) *host.Container {
+	containers := c.host.Containers()
+	for i := range containers {
+		if containers[i].ID == id {
+			return &containers[i]
+		}
+	}
+	return nil
+}

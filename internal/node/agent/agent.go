@@ -1,0 +1,151 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"time"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/link"
+	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/internal/node/planner"
+	"sublet.example/sublet/mono"
+)
+
+// Options is what an Agent needs.
+type Options struct {
+	Node    string
+	Machine string
+	Labels  map[string]string
+	Host    host.Host
+	Policy  planner.Maker // Nil means lending.New.
+	Brokers []string      // At least one host:port. More are learned from the first link.
+	// Dial returns an authenticated connection that speaks wire.ALPN, with its handshake done.
+	Dial func(ctx context.Context, broker string) (net.Conn, error)
+	Logs Logs             // Nil means that the node keeps no output.
+	Tap  Tap              // Optional.
+	Now  func() mono.Time // Nil means mono.Now.
+	Lock sync.Locker      // Held round every use of Host and Tap. Nil means a lock of the Agent's own.
+	Log  *slog.Logger     // Nil discards.
+}
+
+// Logs reads containers' output. It may be slow, and is called without the lock.
+type Logs interface {
+	// ReadLog returns up to link.MaxLogChunk bytes from offset on. The Agent fills in the chunk's Tag.
+	ReadLog(id container.ID, offset int64) (link.LogChunk, error)
+}
+
+// Tap sees a link's messages as they leave and reach the node. It must not block, or keep the pointers.
+type Tap interface {
+	Hello(now mono.Time, h link.Hello)
+	Welcome(now mono.Time, w link.Welcome)
+	Report(now mono.Time, r *link.Report)
+	Order(now mono.Time, o *link.Order)
+	Closed(now mono.Time)
+}
+
+// Agent is a Core on a real clock, with a link that it keeps up by itself. The network never delays Step.
+type Agent struct {
+	opts Options
+	stop context.CancelFunc
+	done chan struct{}
+
+	// opts.Lock guards these.
+	core    *Core
+	current *session // Nil between links.
+	closed  bool
+}
+
+// Start adopts what is on the host, takes a first step, and dials in the background. The caller then calls Step.
+func Start(ctx context.Context, opts Options) (*Agent, error) {
+	if len(opts.Brokers) == 0 {
+		return nil, errors.New("brokers: at least one address is needed")
+	}
+	if opts.Policy == nil {
+		opts.Policy = planner.New
+	}
+	if opts.Now == nil {
+		opts.Now = mono.Now
+	}
+	if opts.Lock == nil {
+		opts.Lock = new(sync.Mutex)
+	}
+	if opts.Log == nil {
+		opts.Log = slog.New(slog.DiscardHandler)
+	}
+	ctx, stop := context.WithCancel(ctx)
+	a := &Agent{opts: opts, stop: stop, done: make(chan struct{})}
+	cfg := Config{Node: opts.Node, Machine: opts.Machine, Labels: opts.Labels, Incarnation: link.Incarnation(rand.Uint64() | 1)}
+	opts.Lock.Lock()
+	a.core = New(cfg, opts.Host, opts.Policy, (*outlet)(a))
+	a.core.Step(opts.Now())
+	opts.Lock.Unlock()
+	go func() {
+		defer close(a.done)
+		a.keepLinked(ctx)
+	}()
+	return a, nil
+}
+
+// Step runs one step of the Core. Call it every host.Step and on each of the host's wake-ups, or use Run.
+func (a *Agent) Step() {
+	a.with(func(now mono.Time) { a.core.Step(now) })
+}
+
+// leaveFor is long enough for the starts that a broker has committed to arrive and be refused. It is under
+// unsqueezedFor, so that the fall of the offer evicts nothing.
+const leaveFor = 500 * time.Millisecond
+
+// Run calls Step until ctx ends, then closes the door, saves the node's history and closes the Agent. Containers run
+// on. The context that Start was given should outlive this one.
+func (a *Agent) Run(ctx context.Context, wake <-chan struct{}) {
+	a.stepUntil(ctx, wake)
+	a.with(func(now mono.Time) { a.core.Leave(now) })
+	leaving, cancel := context.WithTimeout(context.WithoutCancel(ctx), leaveFor)
+	defer cancel()
+	a.stepUntil(leaving, wake)
+	a.with(func(mono.Time) { a.core.Save() })
+	a.Close()
+}
+
+func (a *Agent) stepUntil(ctx context.Context, wake <-chan struct{}) {
+	ticker := time.NewTicker(host.Step)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+		case <-wake:
+		case <-ctx.Done():
+			return
+		}
+		a.Step()
+	}
+}
+
+// Close stops the Agent as abruptly as a crash would. Once it returns, the Host is not used again.
+func (a *Agent) Close() {
+	a.opts.Lock.Lock()
+	a.closed = true
+	a.opts.Lock.Unlock()
+	a.stop()
+	<-a.done
+}
+
+// Status returns the agent's account of its node.
+func (a *Agent) Status() (s Status) {
+	a.with(func(now mono.Time) { s = a.core.Status(now) })
+	return s
+}
+
+// with runs f under the lock, unless the Agent is closed.
+func (a *Agent) with(f func(now mono.Time)) {
+	a.opts.Lock.Lock()
+	defer a.opts.Lock.Unlock()
+	if !a.closed {
+		f(a.opts.Now())
+	}
+}

@@ -1,0 +1,211 @@
+// Package agent is the authority on one node's capacity: it measures, limits, admits and evicts, and needs no
+// message to take capacity back. Core makes the decisions; Agent runs a Core on a real clock and real connections.
+package agent
+
+import (
+	"time"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/link"
+	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/internal/node/planner"
+	"sublet.example/sublet/mono"
+)
+
+// saveEvery is how often the lending policy's history goes to disk.
+const saveEvery = 5 * time.Minute
+
+// Config says who the agent is.
+type Config struct {
+	Node        string
+	Machine     string
+	Incarnation link.Incarnation
+	Labels      map[string]string
+}
+
+// Out takes a Core's messages. No method may block or call back into the Core.
+type Out interface {
+	Hello(h link.Hello)
+	// Report's pointer is valid only during the call. Its slices may be kept.
+	Report(r *link.Report)
+	// Hangup closes the connection. The Core already counts it as gone.
+	Hangup()
+}
+
+// Core is one agent's decisions. It reads no clock and does no I/O beyond its Host and its Out.
+type Core struct {
+	cfg    Config
+	host   host.Host
+	policy planner.Policy
+	out    Out
+
+	sample   host.Sample // The last good one.
+	reading  host.Sample // Being filled.
+	decision planner.Decision
+	stepped  mono.Time
+	enforced mono.Time
+	workedAt mono.Time // When the machine was last both read and limited.
+	savedAt  mono.Time
+	blind    error // Why the last reading failed.
+	unheld   error // Why the last limits could not be written.
+
+	leaving bool
+	offer   grant.Resources
+	falls   uint64
+	// allocated is the sum of the requests of containers that are not Gone. Invariant: it fits amount.
+	allocated grant.Resources
+	amount    grant.Resources // Before the fade.
+	terms     link.Terms      // The newest, of any link.
+	// leaseStart moves only on a renewal, never on a shrink, a new link or a restart.
+	leaseStart  mono.Time
+	lease       grant.Lease
+	fitBy       mono.Time      // When terms.FitTo falls due.
+	fittedAt    mono.Time      // When allocations last ran unsqueezed.
+	borneAt     mono.Time      // When allocations were last not overdrawn. See overdrawnFor.
+	usuallyIdle grant.MilliCPU // Over the last two seconds or so.
+	doomed      map[container.ID]doom
+
+	peer peer
+}
+
+// New returns an agent that adopts the containers and the lease that it finds on the host.
+func New(cfg Config, h host.Host, policy planner.Maker, out Out) *Core {
+	armed := h.Armed()
+	c := &Core{
+		cfg: cfg, host: h, policy: policy(h.Saved()), out: out,
+		leaseStart: armed.LeaseStart, lease: armed.Lease,
+		doomed: map[container.ID]doom{},
+		peer:   peer{patience: link.Silence, reported: map[container.ID]struct{}{}},
+	}
+	c.decision.Usage.Reserve.Memory = armed.Reserve
+	c.count(h.Containers())
+	c.amount = c.allocated
+	return c
+}
+
+// Step looks at the machine and acts on it. Call it every host.Step, and whenever the host asks for a wake-up.
+func (c *Core) Step(now mono.Time) {
+	if c.stepped == 0 {
+		c.workedAt, c.savedAt, c.fittedAt = now, now, now
+	}
+	containers := c.host.Containers()
+	ended := c.count(containers)
+	if c.holding(c.stepped) { // Ends since the last step lower the amount, even if a pause has hidden the hold's end.
+		c.amount = c.amount.Min(c.terms.Target.Max(c.allocated))
+	}
+	c.stepped = now
+	c.decide(containers)
+	c.evict(now, containers)
+	c.enforce(now)
+	c.checkLink(now)
+	if ended {
+		c.queueEnds(containers)
+	}
+	c.flush(now)
+	if now.Sub(c.savedAt) >= saveEvery {
+		c.savedAt = now
+		c.Save()
+	}
+}
+
+// Leave closes the door, and kills nothing. An agent that is about to exit calls it, and then steps for a moment more:
+// a start that is on its way when it exits can only be reported killed, since its successor can't say that it never ran.
+func (c *Core) Leave(now mono.Time) {
+	c.leaving = true
+	c.setOffer(grant.Resources{})
+	c.flush(now)
+}
+
+// Save writes the lending policy's history now, as an agent should before it exits.
+func (c *Core) Save() {
+	if b := c.policy.History(); b != nil {
+		c.host.Save(b)
+	}
+}
+
+// count refreshes allocated, and reports whether any container is Gone.
+func (c *Core) count(containers []host.Container) (ended bool) {
+	c.allocated = grant.Resources{}
+	for i := range containers {
+		if containers[i].Phase == host.Gone {
+			ended = true
+		} else {
+			c.allocated = c.allocated.Add(containers[i].Request)
+		}
+	}
+	return ended
+}
+
+// decide asks the policy, then lets every kind of ignorance shrink the offer.
+func (c *Core) decide(containers []host.Container) {
+	d := &c.decision
+	d.Evict = d.Evict[:0]
+	if c.blind = c.host.Sample(&c.reading); c.blind == nil {
+		c.sample, c.reading = c.reading, c.sample
+		c.policy.Decide(&c.sample, containers, d)
+	}
+	if _, shut := c.shut(); shut || c.leaving {
+		c.setOffer(grant.Resources{})
+	} else {
+		c.setOffer(d.Offer)
+	}
+}
+
+// shut reports whether the node lends nothing whatever its policy says, and why.
+func (c *Core) shut() (link.Bound, bool) {
+	switch {
+	case c.blind != nil:
+		return link.BoundBlind, true
+	case c.unheld != nil || c.sample.Closed != "":
+		return link.BoundUnenforced, true
+	case c.sample.SwitchedOff:
+		return link.BoundSwitchedOff, true
+	}
+	return c.decision.Usage.Bound, false
+}
+
+func (c *Core) setOffer(offer grant.Resources) {
+	if offer == c.offer {
+		return
+	}
+	if !c.offer.Fits(offer) {
+		c.falls++
+	}
+	c.offer, c.peer.news = offer, true
+}
+
+// enforce writes the limits, which never pass the grant, and arms the keeper.
+func (c *Core) enforce(now mono.Time) {
+	c.follow(now)
+	limits := c.decision.Limits
+	limits.Resources = limits.Min(c.lease.Fade(c.amount, now.Sub(c.leaseStart)))
+	if (limits.Linger || limits.Gentle) && !c.mayLinger(now) {
+		limits.Linger, limits.Gentle = false, false
+	}
+	if c.blind != nil {
+		limits.CPU, limits.Firm = 0, false
+	}
+	c.decision.Usage.Limit = limits.Resources
+	if c.unheld = c.host.Enforce(limits); c.unheld != nil {
+		c.setOffer(grant.Resources{})
+	}
+	c.enforced = now
+	c.arm()
+}
+
+// arm tells the keeper, and so also the next agent, of the lease.
+func (c *Core) arm() {
+	c.host.Arm(host.Watch{Beat: c.enforced, LeaseStart: c.leaseStart, Lease: c.lease, Reserve: c.decision.Usage.Reserve.Memory})
+}
+
+// follow moves amount after the target. It stands still during the fade, which would otherwise feed on its own kills.
+func (c *Core) follow(now mono.Time) {
+	if c.holding(now) {
+		c.amount = grant.Follow(c.amount, c.terms.Target.Min(c.offer), c.allocated)
+	}
+}
+
+func (c *Core) holding(now mono.Time) bool {
+	return c.leaseStart != 0 && now.Sub(c.leaseStart) < c.lease.Hold
+}

@@ -1,0 +1,203 @@
+package agent
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/internal/node/planner"
+	"sublet.example/sublet/mono"
+)
+
+const (
+	// blindFor is how long batch may stay on a machine that the agent can't read or limit. With the kill, it fits in 2 s.
+	blindFor = 700 * time.Millisecond
+	// fadeNotice is the notice that a container gets once the fade has begun.
+	fadeNotice = 2 * time.Second
+	// localNotice is the most notice that a container gets when the node itself stops lending.
+	localNotice = 10 * time.Second
+	// longestLinger is how long a victim may keep memory that nothing needs.
+	longestLinger = 30 * time.Second
+	// overdrawnFor is how long lingering may keep allocations over one and a half times the idle CPU. They must be within
+	// three times it in a minute, and the rest is for noise in the readings.
+	overdrawnFor = 50 * time.Second
+	// unsqueezedFor is how long allocations may be squeezed in a pool that has squeezing off.
+	unsqueezedFor = time.Second
+)
+
+// doom is the fate of a container that has been given notice.
+type doom struct {
+	at  mono.Time
+	why container.End
+}
+
+// evict carries out the policy's evictions, then those that the protocol asks for.
+func (c *Core) evict(now mono.Time, containers []host.Container) {
+	for _, e := range c.decision.Evict {
+		if victim := c.find(e.ID); victim != nil {
+			c.retire(now, victim, e.Why, e.Within)
+		}
+	}
+	for i := range containers {
+		if k := &containers[i]; k.Phase == host.Warned || k.Phase == host.Live && k.Deadline > 0 {
+			c.checkDue(now, k)
+		}
+	}
+	if c.allocated.CPU <= c.unsqueezed() {
+		c.fittedAt = now
+	}
+	// One step's reading is off by much of a core, which is all that a full machine has idle.
+	if c.usuallyIdle += (c.idle() - c.usuallyIdle) / 16; 2*c.allocated.CPU <= 3*c.usuallyIdle {
+		c.borneAt = now
+	}
+	if c.blind == nil && c.unheld == nil {
+		c.workedAt = now
+	}
+	if !c.allocated.IsZero() {
+		lead := c.killLead(0)
+		c.evictForLease(now, lead)
+		c.evictForOperator(now, lead)
+		c.evictForIgnorance(now)
+	}
+}
+
+// killLead is how long before a deadline the kills must begin, for the node's containers and one more with the given memory.
+func (c *Core) killLead(more grant.Bytes) time.Duration {
+	return planner.ClearTime(c.host.Containers(), more, c.idle(), c.lease.Hold/4)
+}
+
+func (c *Core) idle() grant.MilliCPU {
+	return max(0, c.sample.Capacity.CPU-c.decision.Usage.Services.CPU)
+}
+
+// mayLinger reports whether victims may keep their memory a while longer, stopped or dying gently. They stay allocated until they are gone.
+func (c *Core) mayLinger(now mono.Time) bool {
+	overdue := func(k host.Container) bool { return k.Phase == host.Dying && now.Sub(k.Since) > longestLinger }
+	return c.blind == nil && c.fitBy == 0 && c.holding(now.Add(c.lease.Hold/2)) && now.Sub(c.borneAt) < overdrawnFor &&
+		!slices.ContainsFunc(c.host.Containers(), overdue)
+}
+
+// checkDue acts on the end of a container's notice, and on its deadline.
+func (c *Core) checkDue(now mono.Time, k *host.Container) {
+	if k.Phase == host.Warned {
+		d, ours := c.doomed[k.ID]
+		if !ours { // An earlier agent warned it.
+			d = doom{k.Since.Add(k.Notice), cmp.Or(k.End, container.End{Reason: container.Stopped})}
+		}
+		if now >= d.at {
+			c.retire(now, k, d.why, 0)
+		}
+	} else if now.Sub(k.Started) >= k.Deadline {
+		c.retire(now, k, container.End{Reason: container.PastDeadline, Detail: "its deadline was " + k.Deadline.String()}, k.Notice)
+	}
+}
+
+// evictForLease keeps allocations ahead of the fade, by the time that a kill takes.
+func (c *Core) evictForLease(now mono.Time, lead time.Duration) {
+	age := now.Sub(c.leaseStart)
+	if age+lead <= c.lease.Hold {
+		return
+	}
+	why := container.End{Reason: container.LeaseExpired, Detail: fmt.Sprintf("the node's grant had not been renewed for %.0f s", age.Seconds())}
+	amount := c.amount
+	if c.holding(now) {
+		// Whatever lies above the target is there only for work, and would follow every end down until the fade begins.
+		amount = amount.Min(c.terms.Target)
+	}
+	c.shed(now, c.lease.Fade(amount, age+lead), why, 0)
+	if age > c.lease.Hold {
+		c.shed(now, c.lease.Fade(c.amount, age+lead+fadeNotice), why, fadeNotice)
+	}
+}
+
+// evictForOperator meets a cap's or a drain's deadline as late as notice allows, so that work can finish by itself.
+func (c *Core) evictForOperator(now mono.Time, lead time.Duration) {
+	if c.fitBy != 0 && !c.allocated.Fits(c.terms.FitTo) {
+		if left := c.fitBy.Sub(now) - lead; left <= c.longestNotice() {
+			why := container.End{Reason: container.Drained, Detail: "fleet policy allows " + c.terms.FitTo.String()}
+			c.shed(now, c.terms.FitTo, why, left)
+		}
+	}
+	if c.sample.SwitchedOff {
+		c.shed(now, grant.Resources{}, container.End{Reason: container.Drained, Detail: "lending is switched off on the node"}, localNotice)
+	}
+	if c.terms.NoSqueeze && now.Sub(c.fittedAt) >= unsqueezedFor {
+		keep := grant.Resources{CPU: c.unsqueezed(), Memory: c.allocated.Memory}
+		c.shed(now, keep, container.End{Reason: container.ReclaimedCPU, Detail: "the pool does not squeeze, and the services left " + keep.CPU.String() + " cores"}, 0)
+	}
+}
+
+// unsqueezed is the CPU that containers can hold without being slowed.
+func (c *Core) unsqueezed() grant.MilliCPU {
+	return max(c.offer.CPU, min(c.decision.Limits.CPU, c.idle()))
+}
+
+// evictForIgnorance keeps only what no service has requested, on a machine that can't be read or limited.
+func (c *Core) evictForIgnorance(now mono.Time) {
+	if c.sample.Closed != "" {
+		c.shed(now, grant.Resources{}, container.End{Reason: container.NodeFault, Detail: c.sample.Closed}, 0)
+	}
+	if now.Sub(c.workedAt) < blindFor && (c.blind == nil || !c.decision.Pressing) {
+		return
+	}
+	spare := c.sample.Capacity.Sub(grant.Resources{Memory: c.sample.MemoryFloor + c.sample.OtherMemory})
+	for i := range c.sample.Services {
+		s := &c.sample.Services[i]
+		spare = spare.Beyond(s.Request.Max(grant.Resources{Memory: s.Memory}))
+	}
+	why := container.End{Reason: container.ReclaimedMemory, Detail: "the agent can't read or limit the machine: " + cmp.Or(c.blind, c.unheld).Error()}
+	c.shed(now, spare, why, 0)
+}
+
+func (c *Core) longestNotice() time.Duration {
+	var longest time.Duration
+	for _, k := range c.host.Containers() {
+		if k.Phase == host.Live {
+			longest = max(longest, k.Notice)
+		}
+	}
+	return longest
+}
+
+// shed retires containers until those that will outlast the given time fit keep.
+func (c *Core) shed(now mono.Time, keep grant.Resources, why container.End, within time.Duration) {
+	by := now.Add(max(0, within))
+	staying := func(k *host.Container) grant.Resources {
+		if d, ok := c.doomed[k.ID]; k.Phase >= host.Dying || ok && d.at <= by {
+			return grant.Resources{}
+		}
+		return k.Request
+	}
+	containers := c.host.Containers()
+	var held grant.Resources
+	for i := range containers {
+		held = held.Add(staying(&containers[i]))
+	}
+	for _, i := range planner.Victims(containers, held.Beyond(keep), staying) {
+		c.retire(now, &containers[i], why, within)
+	}
+}
+
+// retire ends a container within the given time, with as much of its notice as fits. An urgent call cuts short
+// the notice of an earlier one, but the first reason stands.
+func (c *Core) retire(now mono.Time, k *host.Container, why container.End, within time.Duration) {
+	if k.Phase >= host.Dying {
+		return
+	}
+	why.Detail = container.Clip(why.Detail)
+	d := doom{now.Add(max(0, min(within, k.Notice))), why}
+	earlier, warned := c.doomed[k.ID]
+	if warned {
+		d = doom{min(d.at, earlier.at), earlier.why}
+	}
+	c.doomed[k.ID] = d
+	if d.at <= now {
+		c.host.Kill(k.ID, d.why)
+	} else if !warned {
+		c.host.Warn(k.ID, d.why)
+	}
+}

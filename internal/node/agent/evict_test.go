@@ -1,0 +1,171 @@
+package agent
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/link"
+	"sublet.example/sublet/internal/node/host"
+)
+
+// growTo raises the service's memory at 2 GiB/s.
+func (s *story) growTo(memory grant.Bytes) {
+	for s.host.Use.Memory < memory {
+		s.host.Use.Memory = min(memory, s.host.Use.Memory+grant.GiB/5)
+		s.run(host.Step)
+	}
+}
+
+func TestV1OneShortageCostsOneKill(t *testing.T) {
+	s := newStory(t, size(16, 64), size(6, 38))
+	s.fill(5, container.Spec{Request: size(1, 4)})
+	s.host.FreeTime = 800 * time.Millisecond
+	s.growTo(44 * grant.GiB)
+	s.run(5 * time.Second)
+	s.wantEnds(map[container.ID]container.Reason{"c4": container.ReclaimedMemory})
+}
+
+func TestV1AVictimThatNeverLetsGoIsReplacedInTime(t *testing.T) {
+	s := newStory(t, size(16, 64), size(6, 38))
+	s.fill(5, container.Spec{Request: size(1, 4)})
+	s.host.Stuck = "c4"
+	s.growTo(44 * grant.GiB)
+	s.run(1500 * time.Millisecond)
+	if free := s.host.Capacity.Sub(s.host.Use).Sub(s.host.Held(host.Gone)); free.Memory < grant.GiB || len(s.host.Kills) != 2 {
+		t.Errorf("killed %v, leaving %v", s.host.Kills, free)
+	}
+}
+
+func TestV2APoliteStopDoesNotBlockAnUrgentOne(t *testing.T) {
+	s := newStory(t, size(16, 32), size(6, 16))
+	s.fill(2, container.Spec{Request: size(1, 6), Notice: 30 * time.Second})
+	s.order(link.Order{Stops: []container.ID{"c0"}})
+	s.run(time.Second)
+	if s.host.Find("c0").Phase != host.Warned {
+		t.Fatalf("c0 got no notice: %+v", s.host.Find("c0"))
+	}
+	s.host.Use.Memory = 30 * grant.GiB
+	s.run(time.Second)
+	s.wantEnds(map[container.ID]container.Reason{"c0": container.Stopped, "c1": container.ReclaimedMemory})
+}
+
+func TestV3NoRoomIsOfferedThatWouldBeKilledFor(t *testing.T) {
+	job := container.Spec{Request: size(1, 4)}
+	resubmit := func(s *story, memoryAt func(second int) grant.Bytes) {
+		for second := range 600 {
+			s.host.Use.Memory = memoryAt(second) * grant.GiB
+			s.run(time.Second)
+			if s.host.Held(host.Gone).IsZero() {
+				s.start(container.ID(fmt.Sprint("job", len(s.answers))), job)
+			}
+		}
+	}
+	s := newStory(t, size(16, 64), size(6, 60))
+	if resubmit(s, func(int) grant.Bytes { return 60 }); len(s.host.Starts) != 0 {
+		t.Errorf("on a full node it started %v", s.host.Starts)
+	}
+	s = newStory(t, size(16, 64), size(6, 58))
+	if resubmit(s, func(second int) grant.Bytes { return 58 + grant.Bytes(second/5%2*3) }); len(s.host.Kills) > 2 {
+		t.Errorf("on a swinging node it killed %v", s.host.Kills)
+	}
+	if resubmit(s, func(int) grant.Bytes { return 58 }); s.host.Held(host.Gone).IsZero() {
+		t.Error("lending did not resume")
+	}
+}
+
+func TestTheLowestPriorityGoesFirst(t *testing.T) {
+	s := newStory(t, size(16, 64), size(6, 38))
+	s.fill(1, container.Spec{Request: size(1, 4), Priority: -1})
+	s.fill(4, container.Spec{Request: size(1, 4)})
+	s.growTo(44 * grant.GiB)
+	if !slices.Equal(s.host.Kills, []container.ID{"c0"}) {
+		t.Errorf("killed %v", s.host.Kills)
+	}
+}
+
+func TestADrainWaitsForItsDeadlineAndGivesNotice(t *testing.T) {
+	s := newStory(t, size(16, 64), size(8, 20))
+	s.fill(2, container.Spec{Request: size(1, 2), Notice: 5 * time.Second})
+	s.terms.Fit, s.terms.FitWithin = true, 10*time.Second
+	s.order(link.Order{})
+	s.terms.FitWithin = 20 * time.Second // The operator puts it off.
+	s.order(link.Order{})
+	s.run(10 * time.Second)
+	s.host.Exit("c0", 0)
+	s.run(6 * time.Second)
+	if s.host.Find("c1").Phase != host.Warned {
+		t.Errorf("4 s before the deadline c1 is %+v", s.host.Find("c1"))
+	}
+	s.run(4 * time.Second)
+	s.wantEnds(map[container.ID]container.Reason{"c0": container.Exited, "c1": container.Drained})
+}
+
+func TestDeadlinesAndNoticeSurviveARestart(t *testing.T) {
+	s := newStory(t, size(16, 64), size(8, 20))
+	s.fill(1, container.Spec{Request: size(1, 2), Deadline: 3 * time.Second, Notice: 4 * time.Second})
+	s.run(4 * time.Second)
+	s.restart()
+	s.relink()
+	s.run(time.Second)
+	s.wantEnds(nil)
+	s.run(2 * time.Second)
+	s.wantEnds(map[container.ID]container.Reason{"c0": container.PastDeadline})
+}
+
+func TestAPoolWithoutSqueezingKillsInstead(t *testing.T) {
+	s := newStory(t, size(16, 64), size(8, 20))
+	s.terms.NoSqueeze = true
+	s.fill(6, small)
+	s.host.Use = size(12, 20)
+	s.run(2 * time.Second)
+	if held := s.host.Held(host.Gone); held.CPU > s.terms.Target.CPU || held.IsZero() || len(s.host.Kills) == 0 {
+		t.Errorf("holds %v under a target of %v", held, s.terms.Target)
+	}
+}
+
+func TestTheOffSwitchEmptiesTheNode(t *testing.T) {
+	s := newStory(t, size(16, 64), size(8, 20))
+	s.fill(1, small)
+	s.host.SwitchedOff = true
+	s.run(time.Second)
+	s.wantEnds(map[container.ID]container.Reason{"c0": container.Drained})
+	if !s.last.Offer.IsZero() || s.last.Usage.Bound != link.BoundSwitchedOff {
+		t.Errorf("reports %+v", s.last)
+	}
+}
+
+func TestSqueezedWorkIsGoneBeforeTheFade(t *testing.T) {
+	s := newStory(t, size(16, 64), size(4, 20))
+	s.fill(8, small)
+	s.silent = true
+	s.terms.Version.Counter++
+	s.terms.Target.CPU = 2 * grant.Core
+	s.order(link.Order{})
+	s.run(grant.DefaultLease.Hold + host.Step - s.host.Now.Sub(s.terms.Renews))
+	if held := s.host.Held(host.Gone); held.CPU != grant.Core {
+		t.Errorf("holds %v as a target of 2 cores begins to fade", held)
+	}
+}
+
+func TestTheFadeStartsFromWhatWasLeftWhenAPauseHidTheHoldsEnd(t *testing.T) {
+	s := newStory(t, size(16, 64), size(4, 20))
+	s.fill(8, small)
+	s.silent = true
+	s.terms.Version.Counter++
+	s.terms.Target.CPU = 0
+	s.order(link.Order{})
+	for _, id := range []container.ID{"c0", "c1", "c2", "c3"} {
+		s.host.Kill(id, container.End{Reason: container.Stopped})
+	}
+	for s.host.Now.Sub(s.terms.Renews) < 20*time.Second {
+		s.host.Advance()
+	}
+	s.run(host.Step)
+	if held := s.host.Held(host.Dying); held.IsZero() || held.CPU > 2*grant.Core {
+		t.Errorf("runs %v, a third of the way through the fade of 4 cores", held)
+	}
+}

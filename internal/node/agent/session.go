@@ -1,0 +1,188 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"sublet.example/sublet/internal/link"
+	"sublet.example/sublet/internal/link/wire"
+	"sublet.example/sublet/mono"
+)
+
+// maxLogReads bounds the reads of containers' output that one link has under way.
+const maxLogReads = 8
+
+var (
+	errHungUp  = errors.New("the broker went silent, or answered with an old epoch")
+	errMoved   = errors.New("moved to another broker")
+	errNoLogs  = errors.New("this node keeps no output")
+	errLogBusy = errors.New(link.LogsBusy)
+)
+
+// session is one connection. Its context's cause is why it ended.
+type session struct {
+	conn     *wire.Conn
+	end      context.CancelCauseFunc
+	logReads atomic.Int32
+	moved    chan dialled
+	broker   string
+
+	// Only the reading goroutine uses these.
+	moving bool
+	trial  *time.Timer // Ends a link on a spare connection, unless it is welcomed first. Nil on any other.
+	spare  *spare      // Nil until it is welcomed.
+}
+
+// serve runs one link to its end. It returns the connection to go on with, if it has one.
+func (a *Agent) serve(life context.Context, d dialled, dialer *Dialer) (dialled, error) {
+	ctx, end := context.WithCancelCause(life)
+	s := &session{conn: wire.NewConn(d.conn), end: end, moved: make(chan dialled, 1), broker: d.broker}
+	context.AfterFunc(ctx, s.conn.Close)
+	defer s.dropSpare()
+	if d.spare {
+		s.trial = time.AfterFunc(Hedge, func() { end(errHungUp) })
+	}
+	a.with(func(now mono.Time) {
+		a.current = s
+		a.core.Connected(now)
+	})
+	for ctx.Err() == nil {
+		m, err := s.conn.Receive()
+		if err == nil {
+			err = a.receive(ctx, s, m, dialer)
+		}
+		if err != nil {
+			end(err)
+		}
+	}
+	end(nil)
+	a.with(func(now mono.Time) {
+		a.core.Disconnected(now)
+		(*outlet)(a).Hangup()
+	})
+	select {
+	case d := <-s.moved:
+		return d, errMoved
+	default:
+	}
+	if life.Err() != nil {
+		return dialled{}, context.Cause(ctx)
+	}
+	return s.takeSpare(), context.Cause(ctx)
+}
+
+func (s *session) takeSpare() dialled {
+	d := s.spare.take()
+	s.spare = nil
+	return d
+}
+
+func (s *session) dropSpare() {
+	if d := s.takeSpare(); d.conn != nil {
+		wire.NewConn(d.conn).Close()
+	}
+}
+
+func (a *Agent) receive(ctx context.Context, s *session, m wire.Message, dialer *Dialer) error {
+	switch {
+	case m.Order != nil:
+		a.with(func(now mono.Time) {
+			if a.current == s && a.opts.Tap != nil {
+				a.opts.Tap.Order(now, m.Order)
+			}
+			a.core.Order(now, m.Order)
+		})
+	case m.Welcome != nil && m.Welcome.Rejected != "":
+		return fmt.Errorf("the broker refused the link: %s", m.Welcome.Rejected)
+	case m.Welcome != nil:
+		dialer.Learn(m.Welcome.Brokers)
+		if s.trial != nil {
+			s.trial.Stop()
+		}
+		if s.spare == nil {
+			s.spare = keepSpare(a.opts.Dial, dialer.Others(s.broker), firstSpareWait)
+		}
+		a.with(func(now mono.Time) {
+			if a.current == s && a.opts.Tap != nil {
+				a.opts.Tap.Welcome(now, *m.Welcome)
+			}
+			a.core.Welcome(now, *m.Welcome)
+		})
+		a.opts.Log.Info("linked", "pool", m.Welcome.Pool, "epoch", m.Welcome.Epoch)
+	case m.Move != nil && !s.moving:
+		s.moving = true
+		go a.move(ctx, s, m.Move.To)
+	case m.LogQuery != nil:
+		a.answerLog(s, *m.LogQuery)
+	}
+	return nil
+}
+
+// move gives up the link only once the next connection is up, so a bad address costs nothing.
+func (a *Agent) move(ctx context.Context, s *session, broker string) {
+	results := make(chan dialled)
+	go a.dialOne(ctx, broker, results)
+	select {
+	case <-ctx.Done():
+	case d := <-results:
+		if d.err != nil {
+			a.opts.Log.Warn("dial failed", "broker", broker, "cause", d.err)
+			return
+		}
+		s.moved <- d
+		s.end(errMoved)
+	}
+}
+
+func (a *Agent) answerLog(s *session, q link.LogQuery) {
+	reply := func(chunk link.LogChunk, err error) {
+		if err != nil {
+			chunk = link.LogChunk{Error: err.Error()}
+		}
+		chunk.Tag = q.Tag
+		s.conn.Send(wire.Message{LogChunk: &chunk})
+	}
+	switch {
+	case a.opts.Logs == nil:
+		reply(link.LogChunk{}, errNoLogs)
+	case s.logReads.Load() >= maxLogReads:
+		reply(link.LogChunk{}, errLogBusy)
+	default:
+		s.logReads.Add(1)
+		go func() {
+			defer s.logReads.Add(-1)
+			reply(a.opts.Logs.ReadLog(q.ID, q.Offset))
+		}()
+	}
+}
+
+// outlet is the Agent as the Core's Out. The Core calls it under the lock, and only while a link is up.
+type outlet Agent
+
+func (o *outlet) Hello(h link.Hello) {
+	if o.opts.Tap != nil {
+		o.opts.Tap.Hello(o.opts.Now(), h)
+	}
+	o.current.conn.Send(wire.Message{Hello: &h})
+}
+
+func (o *outlet) Report(r *link.Report) {
+	if o.opts.Tap != nil {
+		o.opts.Tap.Report(r.Sent, r)
+	}
+	o.current.conn.Send(wire.Message{Report: r})
+}
+
+func (o *outlet) Hangup() {
+	if o.current == nil {
+		return
+	}
+	if o.opts.Tap != nil {
+		o.opts.Tap.Closed(o.opts.Now())
+	}
+	o.current.end(errHungUp)
+	o.current = nil
+}

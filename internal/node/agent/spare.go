@@ -1,0 +1,78 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"os"
+	"time"
+
+	"sublet.example/sublet/internal/link"
+	"sublet.example/sublet/internal/link/wire"
+)
+
+// A spare is dialled from one to three times this long after a link is made, which keeps it out of the storm that
+// follows a failover. Each one that fails or is closed doubles the wait, up to lastSpareWait.
+const (
+	firstSpareWait = 10 * time.Second
+	lastSpareWait  = 80 * time.Second
+)
+
+// spare keeps a silent connection to a second broker. When a broker dies, handshakes are most of what its thousands
+// of agents wait for, and with a spare they need none. It only saves time: the agent dials if it has none.
+type spare struct {
+	stop context.CancelFunc
+	kept chan dialled // Gets one value, once it is stopped.
+}
+
+// keepSpare tries the brokers in turn. Wait is the first wait.
+func keepSpare(dial func(context.Context, string) (net.Conn, error), brokers []string, wait time.Duration) *spare {
+	ctx, stop := context.WithCancel(context.Background())
+	s := &spare{stop: stop, kept: make(chan dialled, 1)}
+	go func() {
+		var d dialled
+		for turn := 0; len(brokers) > 0 && ctx.Err() == nil; turn, wait = turn+1, min(2*wait, lastSpareWait) {
+			select {
+			case <-ctx.Done():
+			case <-time.After(wait + rand.N(2*wait)):
+				d = dialled{broker: brokers[turn%len(brokers)], spare: true}
+				d.conn = holdSpare(ctx, dial, d.broker)
+			}
+		}
+		s.kept <- d
+	}()
+	return s
+}
+
+// holdSpare returns a connection that is still open when ctx ends, or nil as soon as it fails.
+func holdSpare(ctx context.Context, dial func(context.Context, string) (net.Conn, error), broker string) net.Conn {
+	limited, cancel := context.WithTimeout(ctx, link.Handshake)
+	conn, err := dial(limited, broker)
+	if cancel(); err != nil {
+		return nil
+	}
+	framed := wire.NewConn(conn)
+	framed.Send(wire.Message{Spare: true})
+	interrupted := make(chan struct{})
+	defer context.AfterFunc(ctx, func() {
+		_ = conn.SetReadDeadline(time.Unix(1, 0))
+		close(interrupted)
+	})()
+	if _, err := conn.Read(make([]byte, 1)); errors.Is(err, os.ErrDeadlineExceeded) && ctx.Err() != nil {
+		if <-interrupted; conn.SetReadDeadline(time.Time{}) == nil {
+			return conn
+		}
+	}
+	framed.Close()
+	return nil
+}
+
+// take ends the keeping, and returns the connection if there is one. A nil spare has none.
+func (s *spare) take() dialled {
+	if s == nil {
+		return dialled{}
+	}
+	s.stop()
+	return <-s.kept
+}

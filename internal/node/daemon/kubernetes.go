@@ -1,0 +1,70 @@
+//go:build linux
+
+package daemon
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"strings"
+
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/kube/kubeapi"
+	"sublet.example/sublet/internal/node/cgroup"
+	"sublet.example/sublet/internal/node/kubelet"
+	"sublet.example/sublet/internal/node/linux"
+)
+
+// Kubernetes holds the flags for a machine with a kubelet. Its pods and its thresholds are found without any.
+type Kubernetes struct {
+	Kubeconfig    string `group:"Kubernetes" placeholder:"FILE" help:"How to reach the API server, for the pods' requests. Without it, a new pod counts at its limits, or at the whole machine."`
+	KubeNode      string `group:"Kubernetes" placeholder:"NAME" help:"This machine's Node (default: its host name)."`
+	KubeletConfig string `group:"Kubernetes" placeholder:"FILE" help:"A KubeletConfiguration with the eviction thresholds (default: those of the running kubelet)."`
+}
+
+// kubelet returns the source of a machine's pods. It watches them only while its Run does.
+func (s *Settings) kubelet(scope linux.Scope, log *slog.Logger, readOnly bool) (*kubelet.Source, error) {
+	cfg := kubelet.Config{
+		Parent: scope.Parent, Machine: scope.Parent, Batch: scope.Name, StateDir: s.StateDir, DiskReserve: grant.Bytes(s.DiskReserve),
+		ImageDir: s.imageDir(), ReadOnly: readOnly, Node: s.KubeNode, KubeletConfig: s.KubeletConfig, Log: log,
+	}
+	var err error
+	if cfg.Capacity, err = scope.Capacity(); err == nil && scope.CPUs == "" {
+		cfg.Machine, err = cgroup.Find("/")
+	}
+	if err == nil && cfg.Node == "" {
+		cfg.Node, err = os.Hostname()
+		cfg.Node = strings.ToLower(cfg.Node)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if s.Kubeconfig != "" {
+		kubeapi.LogTo(log)
+		if cfg.API, err = kubeapi.New(s.Kubeconfig); err != nil {
+			return nil, fmt.Errorf("--kubeconfig: %w", err)
+		}
+	}
+	return kubelet.New(cfg), nil
+}
+
+// checkKubernetes returns the machine's pods, and says nothing on a machine with no kubelet.
+func (d *doctor) checkKubernetes(ctx context.Context, scope linux.Scope) []linux.Found {
+	source, err := d.kubelet(scope, slog.New(slog.DiscardHandler), true)
+	var found linux.Findings
+	var unlisted error
+	if err == nil {
+		unlisted = source.ListOnce(ctx)
+		found, err = source.Find()
+	}
+	if err == nil && found.Floor == (linux.Floor{}) {
+		return nil
+	}
+	f := found.Floor
+	if d.note("kubelet", fmt.Sprintf("it evicts below %v of memory, %v of disk, %d inodes or %d PIDs", f.Memory, f.Disk, f.Files, f.PIDs),
+		err, Failed, "correct the Kubernetes flags") {
+		d.note("pod requests", "the API server lists this machine's pods", unlisted, Warning, "set --kubeconfig and --kube-node")
+	}
+	return found.Services
+}

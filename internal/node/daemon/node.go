@@ -1,0 +1,186 @@
+//go:build linux
+
+package daemon
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"sync"
+
+	"sublet.example/sublet/internal/base/metrics"
+	"sublet.example/sublet/internal/link/wire"
+	"sublet.example/sublet/internal/node/agent"
+	"sublet.example/sublet/internal/node/cgroup"
+	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/internal/node/kubelet"
+	"sublet.example/sublet/internal/node/linux"
+	"sublet.example/sublet/internal/node/planner"
+	"sublet.example/sublet/internal/pki"
+	"sublet.example/sublet/internal/pki/authority"
+)
+
+// Options is what a node needs besides its Settings. Only Log is required.
+type Options struct {
+	Log *slog.Logger
+	// Sources find services before the settings' rules do.
+	Sources []linux.Source
+
+	// These are for harnesses.
+	Scope  *linux.Scope // In place of the settings'.
+	Policy planner.Maker
+	Tap    agent.Tap
+	Watch  func(host.Host) host.Host // Wraps the host.
+	Dial   func(ctx context.Context, network, address string) (net.Conn, error)
+}
+
+// SettingError is an error in what the node was told, found before anything was changed.
+type SettingError struct{ error }
+
+func (e SettingError) Unwrap() error { return e.error }
+
+// survey is what both lending and observing start from.
+type survey struct {
+	scope   linux.Scope
+	sources []linux.Source
+	probes  []*probe
+	kubelet *kubelet.Source
+}
+
+func (s *Settings) survey(o Options, readOnly bool) (v survey, err error) {
+	if o.Scope != nil {
+		v.scope = *o.Scope
+	} else if v.scope, err = s.Scope(); err != nil {
+		return v, SettingError{err}
+	}
+	rules, probes, err := s.sources(v.scope)
+	if err != nil {
+		return v, SettingError{err}
+	}
+	if v.kubelet, err = s.kubelet(v.scope, o.Log, readOnly); err != nil {
+		return v, SettingError{err}
+	}
+	// The kubelet comes last, so that a rule can give some pods a probe or a request of their own.
+	v.sources, v.probes = append(slices.Concat(o.Sources, rules), v.kubelet), probes
+	return v, nil
+}
+
+// StaySmall tunes Go's runtime for a process that is only an agent. Its defaults would spend memory and wake-ups on
+// a speed that the agent has no use for.
+func StaySmall() {
+	runtime.GOMAXPROCS(min(runtime.NumCPU(), 4))
+	debug.SetGCPercent(50)
+	linux.SpareThreads(32)
+}
+
+// Run lends the node until ctx ends. Its containers then run on, under the keeper.
+func Run(ctx context.Context, s *Settings, o Options) (err error) {
+	credentials, err := s.nodeCredentials()
+	if err != nil {
+		return SettingError{err}
+	}
+	cfg, err := s.hostConfig()
+	if err != nil {
+		return SettingError{err}
+	}
+	v, err := s.survey(o, false)
+	if err != nil {
+		return err
+	}
+	var local net.Listener
+	if s.Metrics != "" {
+		if local, err = metrics.Listen(s.Metrics, credentials); err != nil {
+			return SettingError{fmt.Errorf("--metrics: %w", err)}
+		}
+		defer local.Close()
+	}
+	cfg.Scope, cfg.Sources, cfg.Log = v.scope, v.sources, o.Log
+	h, err := linux.Open(cfg)
+	if err != nil {
+		return fmt.Errorf("%w (`sublet doctor` checks this machine)", err)
+	}
+	defer func() { err = errors.Join(err, h.Close()) }()
+
+	w := newWitness(h, o.Log)
+	var machine host.Host = w
+	if o.Watch != nil {
+		machine = o.Watch(w)
+	}
+	a, err := agent.Start(context.WithoutCancel(ctx), agent.Options{
+		Node: credentials.Identity().Name, Machine: machineID(v.scope), Labels: s.Labels, Host: machine, Lock: &w.mu, Logs: h,
+		Brokers: s.Brokers, Dial: dialer(credentials, o.Dial), Policy: o.Policy, Tap: o.Tap, Log: o.Log,
+	})
+	if err != nil {
+		return err
+	}
+	w.agent = a
+	o.Log.Info("lending", "node", credentials.Identity().Name, "cgroup", v.scope.Parent.Child(v.scope.Name).String())
+	var helpers sync.WaitGroup
+	defer helpers.Wait()
+	for _, p := range v.probes {
+		helpers.Go(func() { p.run(ctx) })
+	}
+	helpers.Go(func() { v.kubelet.Run(ctx) })
+	helpers.Go(func() { authority.KeepFresh(ctx, credentials, o.Log) })
+	helpers.Go(func() { w.publish(ctx, cfg.RunDir) })
+	if local != nil {
+		helpers.Go(func() {
+			if err := metrics.Serve(ctx, local, w.health, w, metrics.Certificate(credentials)); err != nil {
+				o.Log.Error("metrics have stopped", "cause", err)
+			}
+		})
+	}
+	a.Run(ctx, h.Wake())
+	return nil
+}
+
+func (s *Settings) nodeCredentials() (*pki.Credentials, error) {
+	credentials, err := s.Credentials()
+	if err == nil && credentials.Identity().Role != pki.Node {
+		err = fmt.Errorf("--certs: %s holds the certificate of %v, not of a node", s.Certs.Certs, credentials.Identity())
+	}
+	return credentials, err
+}
+
+func dialer(credentials *pki.Credentials, dial func(context.Context, string, string) (net.Conn, error)) func(context.Context, string) (net.Conn, error) {
+	return func(ctx context.Context, broker string) (net.Conn, error) {
+		conn, err := credentials.Dial(ctx, dial, broker, wire.ALPN)
+		if err != nil {
+			return nil, err
+		}
+		return conn, nil
+	}
+}
+
+// machineID tells this node from another of the same name. Clones of one disk image share a machine-id, so the
+// firmware's id goes in too. It is hashed because machine-id is meant to stay on its machine.
+func machineID(scope linux.Scope) string {
+	var parts []byte
+	for _, path := range []string{"/etc/machine-id", "/sys/class/dmi/id/product_uuid"} {
+		part, _ := os.ReadFile(path) // Many machines lack one or the other.
+		parts = append(parts, part...)
+	}
+	if len(parts) == 0 {
+		name, _ := os.Hostname()
+		parts = []byte(name)
+	}
+	sum := sha256.Sum256(append(parts, scope.Parent.Child(scope.Name).Dirs[cgroup.CPU]...))
+	return hex.EncodeToString(sum[:16])
+}
+
+// Remove kills the node's containers, and removes its cgroups and its files. The agent must have been stopped.
+func Remove(s *Settings) error {
+	scope, err := s.Scope()
+	if err != nil {
+		return SettingError{err}
+	}
+	return linux.Remove(scope, s.RunDir, s.StateDir, kubelet.File)
+}

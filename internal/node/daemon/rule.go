@@ -1,0 +1,90 @@
+//go:build linux
+
+package daemon
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/url"
+	"path"
+	"strconv"
+	"strings"
+	"time"
+
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/linux"
+)
+
+// Rule is a [linux.Rule] as it is written in a setting: key=value pairs with spaces between them.
+type Rule struct {
+	linux.Rule
+	text   string
+	url    string // Of its probe, if it has one.
+	target time.Duration
+}
+
+// MarshalText implements [encoding.TextMarshaler].
+func (r Rule) MarshalText() ([]byte, error) { return []byte(r.text), nil }
+
+// UnmarshalText implements [encoding.TextUnmarshaler].
+func (r *Rule) UnmarshalText(text []byte) error {
+	*r = Rule{text: string(text)}
+	seen := map[string]bool{}
+	for pair := range strings.FieldsSeq(r.text) {
+		key, value, _ := strings.Cut(pair, "=")
+		err := r.set(key, value)
+		if err == nil && (value == "" || seen[key]) {
+			err = errors.New("it needs one value")
+		}
+		if seen[key] = true; err != nil {
+			return fmt.Errorf("%.60q in %.200q: %w", key, text, err)
+		}
+	}
+	switch {
+	case seen["cgroup"] == seen["unit"]:
+		return fmt.Errorf("%.200q must have either cgroup=PATTERN or unit=PATTERN", text)
+	case seen["probe"] != seen["target"]:
+		return fmt.Errorf("in %.200q, probe=URL and target=DURATION go together", text)
+	}
+	return nil
+}
+
+func (r *Rule) set(key, value string) (err error) {
+	const mostCores = 1 << 16
+	switch key {
+	case "cgroup":
+		r.Cgroup = strings.Trim(value, "/")
+		if _, err = path.Match(r.Cgroup, ""); !fs.ValidPath(r.Cgroup) || r.Cgroup == "." {
+			err = errors.New("it must be a path beneath the node's parent cgroup")
+		}
+	case "unit":
+		r.Unit = value
+		if _, err = path.Match(value, ""); strings.Contains(value, "/") || !strings.Contains(value, ".") {
+			err = errors.New("it must be a unit's whole name, such as web.service")
+		}
+	case "name":
+		r.Name = value
+	case "cpu":
+		cores, bad := strconv.ParseFloat(value, 64)
+		if r.Request.CPU = grant.MilliCPU(cores*float64(grant.Core) + 0.5); bad != nil || !(cores >= 0.001 && cores <= mostCores) {
+			err = errors.New("it must be a number of cores, from 0.001")
+		}
+	case "memory":
+		if r.Request.Memory, err = grant.ParseBytes(value); err == nil && r.Request.Memory == 0 {
+			err = errors.New("it must be more than 0")
+		}
+	case "probe":
+		r.url = value
+		if u, bad := url.Parse(value); bad != nil || u.Scheme != "http" && u.Scheme != "https" || u.Host == "" {
+			err = errors.New("it must be an http:// or https:// address")
+		}
+	case "target":
+		if r.target, err = time.ParseDuration(value); err == nil && r.target <= 0 {
+			err = errors.New("it must be more than 0")
+		}
+	default:
+		err = errors.New("the keys are cgroup, unit, cpu, memory, name, probe and target")
+	}
+	return err
+}

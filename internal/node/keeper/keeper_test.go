@@ -1,0 +1,111 @@
+package keeper
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/internal/node/host/hosttest"
+)
+
+// abandoned returns a machine with two containers, whose agent has just taken its last step, and a way to let time pass.
+func abandoned(t *testing.T) (*hosttest.Host, func(time.Duration)) {
+	t.Helper()
+	h := hosttest.New(hosttest.Size(16, 64), hosttest.Size(8, 40))
+	h.Limits.Resources = hosttest.Size(8, 20)
+	for _, id := range []container.ID{"old", "young"} {
+		if err := h.Start(id, &container.Spec{Request: hosttest.Size(2, 8)}); err != nil {
+			t.Fatal(err)
+		}
+		h.Advance()
+	}
+	h.Arm(host.Watch{Beat: h.Now, LeaseStart: h.Now, Lease: grant.DefaultLease, Reserve: grant.GiB})
+	k := New(h)
+	return h, func(d time.Duration) {
+		for range d / host.Step {
+			h.Advance()
+			k.Step(h.Now, h.Armed())
+		}
+	}
+}
+
+func TestASilentAgentCostsBatchItsCPUAndNothingElse(t *testing.T) {
+	h, run := abandoned(t)
+	if run(2 * host.Step); h.Limits.CPU != 8*grant.Core {
+		t.Errorf("it acted on one missed step: %v", h.Limits)
+	}
+	if run(10 * time.Second); h.Limits.CPU != 0 || h.Limits.Memory != 16*grant.GiB || len(h.Kills) != 0 {
+		t.Errorf("limits %v, killed %v", h.Limits, h.Kills)
+	}
+}
+
+func TestABreachOfTheReserveKillsWhatLosesLeast(t *testing.T) {
+	h, run := abandoned(t)
+	for range 40 {
+		h.Use.Memory += grant.GiB / 5
+		run(host.Step)
+	}
+	if !slices.Equal(h.Kills, []container.ID{"young"}) || h.Find("young").End.Reason != container.ReclaimedMemory {
+		t.Errorf("killed %v: %+v", h.Kills, h.Containers())
+	}
+}
+
+func TestTheKeeperHurriesVictimsOnlyInARaceThatIsBeingLost(t *testing.T) {
+	hurries := func(cores grant.MilliCPU) (hurried bool) {
+		h, run := abandoned(t)
+		h.Use.CPU, h.FreeTime = cores, time.Hour
+		run(time.Second)
+		for range 6 { // That leaves 0.8 GiB.
+			h.Use.Memory += 6 * grant.GiB / 5
+			run(host.Step)
+			hurried = hurried || h.Limits.Hurry
+		}
+		return hurried
+	}
+	if cool, hot := hurries(8*grant.Core), hurries(15_800); cool || !hot {
+		t.Errorf("hurried on a cool machine: %v; on a hot one: %v", cool, hot)
+	}
+}
+
+func TestBatchIsGoneWhenTheHoldEnds(t *testing.T) {
+	h, run := abandoned(t)
+	run(grant.DefaultLease.Hold)
+	if !h.Held(host.Gone).IsZero() || h.Find("old").End.Reason != container.LeaseExpired {
+		t.Errorf("%+v", h.Containers())
+	}
+}
+
+func TestABlindKeeperKillsWithinThePromise(t *testing.T) {
+	h, run := abandoned(t)
+	h.SampleErr = errors.New("no such file")
+	if run(time.Second); !h.Held(host.Gone).IsZero() {
+		t.Errorf("%+v", h.Containers())
+	}
+}
+
+func TestAClosedNodeLosesItsBatchWithNoAgent(t *testing.T) {
+	h, run := abandoned(t)
+	run(time.Second)
+	h.Closed = "the disk is nearly full"
+	run(host.Step)
+	for _, k := range h.Containers() {
+		if k.Phase < host.Dying || k.End.Reason != container.NodeFault {
+			t.Errorf("%s is in phase %v, with the end %v", k.ID, k.Phase, k.End)
+		}
+	}
+}
+
+func TestTheFirstStepInChargeAlreadyKillsAheadOfGrowth(t *testing.T) {
+	h, run := abandoned(t)
+	for range Patience/host.Step + 1 {
+		h.Use.Memory += 3 * grant.GiB / 2 // That leaves 2.5 GiB beyond the reserve, for under two steps more.
+		run(host.Step)
+	}
+	if len(h.Kills) == 0 {
+		t.Errorf("nothing was killed with the services at %v", h.Use.Memory)
+	}
+}

@@ -1,0 +1,230 @@
+//go:build linux
+
+// Package kubelet is what an agent knows of the kubelet on its machine: the pods, which are the services to protect,
+// and the thresholds at which the kubelet would evict them.
+//
+// Cgroups say which pods exist, so a pod is protected whether or not the API server is up. The API server says only
+// what each has requested, and the kubelet's own files say the thresholds. Both are kept on disk.
+package kubelet
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/fields"
+
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/kube/kubeapi"
+	"sublet.example/sublet/internal/node/cgroup"
+	"sublet.example/sublet/internal/node/linux"
+)
+
+// watchPatience is the longest pause before a watch is tried again. A whole fleet does that after an outage.
+const watchPatience = 15 * time.Second
+
+const nodeField = "spec.nodeName"
+
+// Config sets up a Source.
+type Config struct {
+	Parent   cgroup.Group // The node's.
+	Machine  cgroup.Group // The root, if the node is the whole machine, and otherwise Parent.
+	Batch    string       // Batch's group in Parent.
+	Capacity grant.Resources
+
+	StateDir    string      // Where batch writes, and where the Source keeps what it has learned.
+	ImageDir    string      // Where batch's images are. Empty if it has none.
+	DiskReserve grant.Bytes // To keep free there, above the thresholds.
+	ReadOnly    bool        // Keep nothing.
+
+	API           *kubeapi.Client // Optional. Without it, every pod is unknown.
+	Node          string          // This machine's name in Kubernetes.
+	KubeletConfig string          // Optional. A file to take the thresholds from, in place of the running kubelet's.
+	Log           *slog.Logger
+
+	proc string // For tests.
+}
+
+// Source is a [linux.Source]. On a machine with no Kubernetes, it finds nothing.
+type Source struct {
+	cfg             Config
+	pods, elsewhere tree
+	nextLook        time.Time // For the kubelet.
+	lookErr         error
+	warn            rate.Sometimes
+
+	mu    sync.Mutex
+	known memory
+	dirty bool
+}
+
+// New returns a Source that starts from what an earlier one has kept.
+func New(cfg Config) *Source {
+	cfg.proc = cmp.Or(cfg.proc, "/proc")
+	s := &Source{
+		cfg: cfg, warn: rate.Sometimes{Interval: 10 * time.Minute},
+		pods: tree{top: cfg.Parent, skip: cfg.Batch}, elsewhere: tree{top: cfg.Machine, skip: cfg.Batch},
+	}
+	var err error
+	if s.known, err = recall(cfg.StateDir); err != nil {
+		cfg.Log.Warn("what was kept about Kubernetes is unreadable, and will be learned again", "cause", err)
+	}
+	return s
+}
+
+// Run follows the node's pods until ctx ends.
+func (s *Source) Run(ctx context.Context) {
+	if s.cfg.API != nil {
+		s.cfg.API.FollowPods(ctx, nodeField, s.cfg.Node, watchPatience, s)
+	}
+}
+
+// ListOnce reads the node's pods, or says why it can't.
+func (s *Source) ListOnce(ctx context.Context) error {
+	if s.cfg.API == nil {
+		return errors.New("with no API server, a new pod counts at its limits, or at the whole machine")
+	}
+	ctx, cancel := context.WithTimeout(ctx, kubeapi.CallTimeout)
+	defer cancel()
+	list, err := s.cfg.API.Pods("").List(ctx, metav1.ListOptions{FieldSelector: fields.OneTermEqualSelector(nodeField, s.cfg.Node).String()})
+	if err != nil {
+		return err
+	}
+	for i := range list.Items {
+		s.Changed(&list.Items[i])
+	}
+	if len(list.Items) == 0 {
+		return fmt.Errorf("the API server has no pod on a Node named %q", s.cfg.Node)
+	}
+	return nil
+}
+
+// Find implements [linux.Source]. It fails if there are pods' cgroups, and the kubelet's thresholds were never learned.
+func (s *Source) Find() (found linux.Findings, err error) {
+	present := s.pods.locate() || s.cfg.Machine.String() != s.cfg.Parent.String() && s.elsewhere.locate()
+	if !present && s.cfg.KubeletConfig == "" {
+		return found, nil
+	}
+	limits, err := s.thresholds()
+	if err != nil {
+		return found, err
+	}
+	if found.Floor, err = s.floor(limits); err != nil {
+		return found, err
+	}
+	found.Services, found.Closed = s.services(s.pods.list()), s.imagesFull(limits)
+	s.keep()
+	return found, nil
+}
+
+// thresholds reads each kubelet's files once, when it is first seen: a later edit is not in force until a restart.
+// While there is no kubelet, those of the last one stand.
+func (s *Source) thresholds() (thresholds, error) {
+	const lookEvery = 2 * time.Second
+	s.mu.Lock()
+	k := s.known.Kubelet
+	s.mu.Unlock()
+	if time.Now().After(s.nextLook) && (s.cfg.KubeletConfig != "" || !k.runs(s.cfg.proc)) {
+		s.nextLook = time.Now().Add(lookEvery)
+		var next kubelet
+		if next, s.lookErr = s.look(); s.lookErr == nil && next != k {
+			k = next
+			s.cfg.Log.Info("keeping clear of the kubelet's eviction thresholds", "thresholds", k.Thresholds.String())
+			s.change(func(m *memory) { m.Kubelet = k })
+		}
+	}
+	if errors.Is(s.lookErr, errNoKubelet) && k != (kubelet{}) {
+		return k.Thresholds, nil
+	}
+	return k.Thresholds, s.lookErr
+}
+
+func (s *Source) look() (kubelet, error) {
+	if s.cfg.KubeletConfig == "" {
+		return findKubelet(s.cfg.proc)
+	}
+	limits, err := readThresholds("", "", []string{"--config", s.cfg.KubeletConfig})
+	return kubelet{PID: -1, Thresholds: limits}, err
+}
+
+func (s *Source) floor(t thresholds) (linux.Floor, error) {
+	pids, err := linux.PIDLimit()
+	disk, diskErr := statDisk(s.cfg.StateDir)
+	bytes, files := t.onDisk(disk)
+	return linux.Floor{
+		Memory: grant.Bytes(t.Memory.of(int64(s.cfg.Capacity.Memory))), CountsActiveCache: true,
+		Disk: bytes, Files: files, PIDs: t.PIDs.of(int64(pids)),
+	}, cmp.Or(err, diskErr)
+}
+
+// onDisk takes the highest threshold of any of the kubelet's file systems, as a disk may be any of them.
+func (t thresholds) onDisk(disk *unix.Statfs_t) (grant.Bytes, int64) {
+	return grant.Bytes(t.Disk.of(int64(disk.Blocks * uint64(disk.Bsize)))), t.Inodes.of(int64(disk.Files))
+}
+
+// imagesFull stops batch from pulling images onto a disk where the kubelet is close to a threshold.
+func (s *Source) imagesFull(t thresholds) string {
+	if s.cfg.ImageDir == "" {
+		return ""
+	}
+	disk, err := statDisk(s.cfg.ImageDir)
+	if err != nil {
+		return err.Error()
+	}
+	bytes, files := t.onDisk(disk)
+	return linux.Floor{Disk: bytes + s.cfg.DiskReserve, Files: files}.Breach(linux.Nearest(s.cfg.ImageDir))
+}
+
+func statDisk(dir string) (*unix.Statfs_t, error) {
+	disk := new(unix.Statfs_t)
+	if err := unix.Statfs(linux.Nearest(dir), disk); err != nil {
+		return disk, fmt.Errorf("statfs %s: %w", dir, err)
+	}
+	return disk, nil
+}
+
+// leastRequest is what an unknown pod of the best-effort class counts as. By definition it has asked for nothing.
+var leastRequest = grant.Resources{CPU: 10, Memory: 16 * grant.MiB}
+
+// services names the pods that have cgroups, and forgets those that have left both the API server and the machine.
+func (s *Source) services(groups []podGroup) []linux.Found {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for uid, p := range s.known.Pods {
+		if p.Left && !slices.ContainsFunc(groups, func(g podGroup) bool { return g.uid == uid }) {
+			delete(s.known.Pods, uid)
+			s.dirty = true
+		}
+	}
+	found := make([]linux.Found, len(groups))
+	for i, g := range groups {
+		p, ok := s.known.Pods[g.uid]
+		if !ok {
+			p = s.unknown(g)
+		}
+		found[i] = linux.Found{Cgroup: g.path, Name: p.Name, Workload: p.Workload, Request: p.Request}
+	}
+	return found
+}
+
+// unknown assumes the most that a pod can have requested: its limits, or else all of the node.
+func (s *Source) unknown(g podGroup) pod {
+	s.warn.Do(func() {
+		s.cfg.Log.Warn("a pod's requests are unknown, so it counts at its limits or at the whole node; if this lasts, "+
+			"check --kubeconfig and --kube-node", "uid", g.uid, "node", s.cfg.Node)
+	})
+	p := pod{Name: "pod " + g.uid, Workload: "pod " + g.uid, Request: leastRequest}
+	if !g.bestEffort {
+		limits, _ := s.cfg.Parent.Child(g.path).Limits() // With none that can be read, it may want everything.
+		p.Request = grant.Resources{CPU: cmp.Or(limits.CPU, s.cfg.Capacity.CPU), Memory: cmp.Or(limits.Memory, s.cfg.Capacity.Memory)}
+	}
+	return p
+}

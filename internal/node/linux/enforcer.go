@@ -1,0 +1,166 @@
+//go:build linux
+
+package linux
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/cgroup"
+	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/internal/node/runner"
+	"sublet.example/sublet/mono"
+)
+
+// enforcer is the part of a [host.Enforcer] that the agent and the keeper share.
+type enforcer struct {
+	scope    Scope
+	table    *runner.Table
+	gauge    *gauge
+	throttle *throttle
+	memory   memoryCap
+	dying    *cgroup.Limiter // Of the group that victims die in.
+	alarm    *alarm
+	wake     chan struct{}
+	repairs  atomic.Uint64
+}
+
+func newEnforcer(scope Scope) (*enforcer, error) {
+	e := &enforcer{scope: scope, wake: make(chan struct{}, 1)}
+	e.alarm = newAlarm(e.nudge)
+	var err error
+	if e.gauge, err = openGauge(scope); err != nil {
+		return nil, err
+	}
+	if err := e.attach(); err != nil {
+		e.close()
+		return nil, err
+	}
+	return e, nil
+}
+
+// nudge asks for a step at once.
+func (e *enforcer) nudge() {
+	select {
+	case e.wake <- struct{}{}:
+	default:
+	}
+}
+
+// attach opens batch's files.
+func (e *enforcer) attach() error {
+	limiter, err := e.scope.batch().Limiter()
+	if err != nil {
+		return err
+	}
+	e.memory.close()
+	e.memory = memoryCap{group: e.scope.batch(), limiter: limiter, repairs: &e.repairs}
+	throttle, err := openThrottle(e.scope, &e.repairs)
+	if err != nil {
+		return err
+	}
+	e.throttle.close()
+	e.throttle = throttle
+	if limiter, err = e.scope.dying().Limiter(); err != nil {
+		return err
+	}
+	e.dying.Close()
+	e.dying = limiter
+	meter, err := openBatchMeter(e.scope)
+	if err != nil {
+		return err
+	}
+	e.gauge.setBatch(meter)
+	forAlarm, err := openBatchGauge(e.scope)
+	if err != nil {
+		return err
+	}
+	e.alarm.use(forAlarm)
+	return nil
+}
+
+func (e *enforcer) close() {
+	e.alarm.set(0, 0)
+	e.alarm.use(nil)
+	e.throttle.close()
+	e.memory.close()
+	e.dying.Close()
+	e.gauge.close()
+}
+
+// makeGroups makes batch's groups, and gives batch the lowest priorities before any process is in it. It leaves the
+// quota and the cap of a group that is there, so that they stay in force across a restart.
+func makeGroups(s Scope) error {
+	batch, dying := s.batch(), s.dying()
+	fresh := !batch.Exists()
+	pids, err := PIDLimit()
+	if err := cmp.Or(err, batch.Make(), dying.Make()); err != nil {
+		return err
+	}
+	limiter, err := batch.Limiter()
+	if err != nil {
+		return err
+	}
+	defer limiter.Close()
+	_, err = limiter.KeepPriority(cgroup.Idle)
+	if fresh {
+		err = cmp.Or(err, batch.SetQuota(cgroup.QuotaFor(0)), batch.SetMemory(capSlack))
+	}
+	batch.LowerIO()
+	return cmp.Or(err, batch.SetPIDs(pids/pidsShare), dying.SetPIDs(pids/pidsShare), batch.DenySwap(), batch.Delegate())
+}
+
+func (e *enforcer) sample(s *host.Sample, found *Findings) error {
+	if err := e.gauge.sample(s, found); err != nil {
+		return err
+	}
+	e.table.Measure(s.At)
+	return nil
+}
+
+// Containers implements [host.Enforcer].
+func (e *enforcer) Containers() []host.Container { return e.table.Containers() }
+
+// Kill implements [host.Enforcer].
+func (e *enforcer) Kill(id container.ID, why container.End) { e.table.Kill(id, why) }
+
+// Enforce implements [host.Enforcer].
+func (e *enforcer) Enforce(l host.Limits) error {
+	const harmless = grant.Core / 10
+	now, last := mono.Now(), &e.gauge.last
+	victims := cgroup.Usual
+	if l.Hurry {
+		victims = cgroup.Highest
+	} else if l.Gentle {
+		victims = cgroup.Idle
+	}
+	_, victimsErr := e.dying.KeepPriority(victims)
+	// Each victim takes a core outside the throttle, so those cores come out of batch's limit.
+	l.CPU -= grant.MilliCPU(e.table.Pace(l.Linger, l.Gentle)) * grant.Core
+	e.table.TakeTurns(now, e.throttle.scarce(*last))
+	rushed := grant.MilliCPU(e.table.Hold(now))
+	claim, dying := e.table.Claim()
+	priority := cgroup.Idle
+	switch {
+	// A batch process may hold a lock of the kernel's that starts, moves and removals of cgroups wait for, anywhere on the
+	// machine. On a full one, at idle priority, it keeps it for seconds. A quota this small protects the services alone.
+	case rushed > 0, claim > 0 && l.CPU < harmless:
+		priority = cgroup.Usual
+	case l.Firm:
+		priority = cgroup.Lowest
+	}
+	cpuErr := e.throttle.hold(min(e.gauge.capacity.CPU, max(l.CPU, rushed*grant.Core)), priority)
+	memoryErr := e.memory.hold(l.Memory, e.gauge.last.batch.Used, claim, dying)
+	if claim == 0 {
+		l.WakeAt = 0 // There is nothing to take back.
+	}
+	e.alarm.set(l.WakeAt, e.gauge.last.rest())
+	if err := errors.Join(cpuErr, memoryErr, victimsErr); err != nil {
+		return fmt.Errorf("limiting batch: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,185 @@
+//go:build linux
+
+package linux
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"path"
+	"sync/atomic"
+	"time"
+
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/internal/node/runner"
+	"sublet.example/sublet/mono"
+)
+
+// Source finds a node's services. [Rules] is one; a service scheduler's own list is another.
+type Source interface {
+	// Find is called about once a second, from one goroutine. After an error its last findings stand for a few
+	// seconds, and then the node lends nothing. So a Source with a cache should answer from it.
+	Find() (Findings, error)
+}
+
+// Findings is what a Source knows.
+type Findings struct {
+	Services []Found
+	Floor    Floor
+	Closed   string // As in [host.Sample].
+}
+
+// Found is one replica of a service.
+type Found struct {
+	Cgroup   string // Its path beneath the node's parent group. It need not exist yet.
+	Name     string
+	Workload string // Shared with its successors.
+	Request  grant.Resources
+	Probe    Probe // Optional.
+}
+
+// Probe measures a service's latency.
+type Probe interface {
+	// Latency returns the p99 of the last second, and its target. It must not wait.
+	Latency(now mono.Time) (p99, target time.Duration)
+}
+
+const (
+	findEvery = time.Second
+	// findingsLast is how long findings stand without being confirmed.
+	findingsLast = 10 * time.Second
+)
+
+// finder asks the sources in the background, so that a slow one never delays a step.
+type finder struct {
+	scope   Scope
+	sources []Source
+	latest  atomic.Pointer[search]
+}
+
+type search struct {
+	found *Findings
+	at    mono.Time // When found was.
+	err   error     // Of the searches since.
+}
+
+// search asks every source once.
+func (f *finder) search() error {
+	all := &Findings{}
+	taken := claims{}
+	taken.add(f.scope.Name)
+	taken.add(f.scope.Name + dyingSuffix)
+	for _, source := range f.sources {
+		found, err := source.Find()
+		if err != nil {
+			if last := f.latest.Load(); last != nil {
+				f.latest.Store(&search{last.found, last.at, err})
+			}
+			return err
+		}
+		for _, s := range found.Services {
+			if s.Cgroup = path.Join(".", s.Cgroup); taken.add(s.Cgroup) {
+				all.Services = append(all.Services, s)
+			}
+		}
+		all.Floor, all.Closed = all.Floor.max(found.Floor), cmp.Or(all.Closed, found.Closed)
+	}
+	f.latest.Store(&search{found: all, at: mono.Now()})
+	return nil
+}
+
+// findings returns the newest, unless the sources have been failing for too long. A search that is merely late,
+// as after a pause of the machine, is no error: new services count as the rest of the machine until it comes.
+func (f *finder) findings() (*Findings, error) {
+	s := f.latest.Load()
+	if s.err != nil && mono.Now().Sub(s.at) > findingsLast {
+		return s.found, fmt.Errorf("finding services: %w", s.err)
+	}
+	return s.found, nil
+}
+
+// claims keeps any cgroup from being counted twice. A path maps to true if it is taken, and to false if one beneath it is.
+type claims map[string]bool
+
+// add takes a path, unless it is, holds or lies in one that is taken.
+func (c claims) add(p string) bool {
+	if _, overlaps := c[p]; overlaps {
+		return false
+	}
+	var above []string
+	for dir := p; dir != "."; {
+		if dir = path.Dir(dir); c[dir] {
+			return false
+		}
+		above = append(above, dir)
+	}
+	for _, dir := range above {
+		c[dir] = false
+	}
+	c[p] = true
+	return true
+}
+
+// every calls f at an interval until ctx ends.
+func every(ctx context.Context, interval time.Duration, f func()) {
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			f()
+		}
+	}
+}
+
+// Observer reads a node and changes nothing on it. One goroutine at a time calls it.
+type Observer struct {
+	gauge  *gauge
+	finder *finder
+}
+
+// Observe returns an Observer that follows the services until ctx ends. If an agent lends the node meanwhile, its
+// batch is not taken for anyone else's use.
+func Observe(ctx context.Context, scope Scope, sources []Source) (*Observer, error) {
+	o := &Observer{finder: &finder{scope: scope, sources: sources}}
+	var err error
+	if o.gauge, err = openGauge(scope); err != nil {
+		return nil, err
+	}
+	if err := o.finder.search(); err != nil {
+		o.Close()
+		return nil, err
+	}
+	go every(ctx, findEvery, func() { _ = o.finder.search() }) // The error shows in Sample.
+	return o, nil
+}
+
+// Sample is [host.Enforcer.Sample].
+func (o *Observer) Sample(s *host.Sample) error {
+	if o.gauge.batch == nil && o.finder.scope.dying().Exists() {
+		if meter, err := openBatchMeter(o.finder.scope); err == nil {
+			o.gauge.setBatch(meter)
+		}
+	}
+	found, err := o.finder.findings()
+	if err == nil && o.gauge.sample(s, found) == nil {
+		return nil
+	}
+	o.gauge.setBatch(nil) // Its agent may have left.
+	return cmp.Or(err, o.gauge.sample(s, found))
+}
+
+// Close releases the files.
+func (o *Observer) Close() { o.gauge.close() }
+
+// Follow watches a node's containers from outside, as its keeper does.
+func Follow(scope Scope, runBase string) (*runner.Follower, error) {
+	dir, err := runDirIn(runBase)
+	return runner.Follow(site{Scope: scope, dir: dir}.layout()), err
+}
+
+// BatchHeld returns the part of batch's memory, at the last Sample, that processes hold or that lies in tmpfs.
+func (o *Observer) BatchHeld() grant.Bytes { return o.gauge.last.batch.Anonymous }

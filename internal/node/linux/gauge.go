@@ -1,0 +1,167 @@
+//go:build linux
+
+package linux
+
+import (
+	"cmp"
+	"time"
+
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/cgroup"
+	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/mono"
+)
+
+const (
+	// oneInstant is the longest that reading the node and batch may take and still count as one moment. Over a
+	// longer time, batch's own growth or exit would be booked to the rest of the machine.
+	oneInstant = time.Millisecond
+	// mostOwed bounds the CPU time by which the parts may seem to exceed the whole, as coarse counters make them.
+	mostOwed = 50 * time.Millisecond
+)
+
+// gauge takes a node's samples. Whatever is neither batch nor a service is worked out as the rest of the whole,
+// from counters that keep the use of containers that have ended.
+type gauge struct {
+	capacity grant.Resources
+	node     nodeMeter
+	batch    *batchMeter // Nil if there is no batch.
+	services serviceSet
+
+	last         totals
+	started      bool
+	batchCPU     time.Duration
+	batchStalled time.Duration
+	otherCPU     time.Duration
+	owed         time.Duration // To be taken off otherCPU's next rises, since it never falls.
+}
+
+// totals is the node and batch at one instant.
+type totals struct {
+	at                mono.Time
+	nodeCPU, batchCPU time.Duration
+	batchStalled      time.Duration
+	node, batch       cgroup.Usage
+}
+
+// rest is the memory of everything but batch.
+func (t totals) rest() grant.Bytes { return max(0, t.node.Used-t.batch.Used) }
+
+// batchMeter reads batch, and the group where its victims die.
+type batchMeter struct{ live, dying *cgroup.Meter }
+
+func openBatchMeter(s Scope) (*batchMeter, error) {
+	live, err := s.batch().Meter()
+	if err != nil {
+		return nil, err
+	}
+	_ = live.WatchPressure(s.batch()) // Pressure is a help, not a need.
+	dying, err := s.dying().Meter()
+	if err != nil {
+		live.Close()
+		return nil, err
+	}
+	return &batchMeter{live, dying}, nil
+}
+
+func (m *batchMeter) close() {
+	if m != nil {
+		m.live.Close()
+		m.dying.Close()
+	}
+}
+
+func openGauge(s Scope) (*gauge, error) {
+	capacity, err := s.Capacity()
+	if err != nil {
+		return nil, err
+	}
+	node, err := s.meter()
+	if err != nil {
+		return nil, err
+	}
+	return &gauge{capacity: capacity, node: node, services: serviceSet{parent: s.Parent}}, nil
+}
+
+// openBatchGauge returns a gauge that reads batch too.
+func openBatchGauge(s Scope) (*gauge, error) {
+	g, err := openGauge(s)
+	if err != nil {
+		return nil, err
+	}
+	if g.batch, err = openBatchMeter(s); err != nil {
+		g.close()
+		return nil, err
+	}
+	return g, nil
+}
+
+// setBatch takes a new meter, whose counters start again.
+func (g *gauge) setBatch(m *batchMeter) {
+	g.batch.close()
+	g.batch, g.started = m, false
+}
+
+func (g *gauge) close() {
+	g.node.Close()
+	g.batch.close()
+	g.services.close()
+}
+
+// readMemory fills in t's time and memory.
+func (g *gauge) readMemory(t *totals) (err error) {
+	const tries = 3
+	for range tries {
+		t.at = mono.Now()
+		if t.node, err = g.node.Memory(); err == nil && g.batch != nil {
+			t.batch, err = g.batch.live.Memory()
+		}
+		if err != nil || mono.Now().Sub(t.at) <= oneInstant {
+			break
+		}
+	}
+	return err
+}
+
+func (g *gauge) readUse(t *totals) (err error) {
+	if t.nodeCPU, err = g.node.CPU(); err != nil || g.batch == nil {
+		return err
+	}
+	live, liveErr := g.batch.live.CPU()
+	dying, dyingErr := g.batch.dying.CPU()
+	t.batchCPU = live + dying
+	return cmp.Or(liveErr, dyingErr)
+}
+
+func (g *gauge) readCPU(t *totals) (err error) {
+	if err = g.readUse(t); err == nil && g.batch != nil {
+		t.batchStalled, err = g.batch.live.Stalled()
+	}
+	return err
+}
+
+// sample fills in the readings of s.
+func (g *gauge) sample(s *host.Sample, found *Findings) error {
+	var t totals
+	if err := cmp.Or(g.readMemory(&t), g.readCPU(&t)); err != nil {
+		return err
+	}
+	var servicesCPU time.Duration
+	var servicesMemory grant.Bytes
+	s.Services, servicesCPU, servicesMemory = g.services.read(t.at, found, s.Services[:0])
+	if g.started {
+		batch := max(0, t.batchCPU-g.last.batchCPU)
+		g.batchStalled += max(0, t.batchStalled-g.last.batchStalled)
+		other := t.nodeCPU - g.last.nodeCPU - batch - servicesCPU - g.owed
+		g.batchCPU, g.otherCPU, g.owed = g.batchCPU+batch, g.otherCPU+max(0, other), min(max(0, -other), mostOwed)
+	}
+	g.last, g.started = t, true
+
+	s.At, s.Unix, s.Capacity, s.Preempts = t.at, time.Now().Unix(), g.capacity, true
+	s.OtherCPU, s.OtherMemory = g.otherCPU, max(0, t.rest()-servicesMemory)
+	s.BatchCPU, s.BatchStalled, s.BatchMemory = g.batchCPU, g.batchStalled, t.batch.Used
+	if s.MemoryFloor = found.Floor.Memory; found.Floor.CountsActiveCache {
+		s.MemoryFloor += t.node.ActiveCache
+	}
+	return nil
+}

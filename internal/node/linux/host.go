@@ -1,0 +1,325 @@
+//go:build linux
+
+package linux
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/google/renameio/v2"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/link"
+	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/internal/node/runner"
+	"sublet.example/sublet/mono"
+)
+
+// Config is what a Host needs.
+type Config struct {
+	Scope    Scope
+	Sources  []Source
+	RunDir   string // In memory.
+	StateDir string // On disk.
+	ImageDir string // Where containerd puts batch's images. Empty if it has none.
+	Keeper   string // The path of sublet-keeper.
+	// DiskReserve is the room that must stay free on the disks of StateDir and ImageDir. Below it the node gives up its batch.
+	DiskReserve grant.Bytes
+	Containers  runner.Options
+	Log         *slog.Logger
+}
+
+const (
+	historyFile = "history" // In the state folder. The lending policy gives it a version of its own.
+	// remakeEvery paces the attempts to put back groups that another program removed.
+	remakeEvery = time.Second
+)
+
+// Host is a real node. It implements [host.Host].
+type Host struct {
+	*enforcer
+	cfg      Config
+	site     site
+	runner   *runner.Runner
+	finder   *finder
+	keeper   *keeperWatch
+	local    atomic.Pointer[localState]
+	files    []*os.File // Locks and the like, held until Close.
+	watch    *os.File
+	armed    armed
+	armErr   error
+	expiry   atomic.Int64 // When the lease runs out, as a mono.Time.
+	remadeAt mono.Time
+
+	saves      chan []byte
+	stop       context.CancelFunc
+	background sync.WaitGroup
+}
+
+var _ host.Host = (*Host)(nil)
+
+// Open takes over a node: it makes batch's groups, adopts the containers of earlier agents and sees that a keeper
+// runs. It fails, with the reason, on a machine that it can't both measure and limit.
+func Open(cfg Config) (_ *Host, err error) {
+	ctx, stop := context.WithCancel(context.Background())
+	h := &Host{cfg: cfg, stop: stop, saves: make(chan []byte, 1), finder: &finder{scope: cfg.Scope, sources: cfg.Sources}}
+	defer func() {
+		if err != nil {
+			h.release()
+		}
+	}()
+	for _, step := range []func() error{h.finder.search, h.claim, h.adopt} {
+		if err := step(); err != nil {
+			return nil, err
+		}
+	}
+	if h.keeper, err = watchKeeper(h.site.dir, cfg); err != nil {
+		return nil, err
+	}
+	h.checkLocal()
+	h.background.Go(func() { every(ctx, findEvery, func() { _ = h.finder.search() }) }) // The error shows in Sample.
+	h.background.Go(func() { every(ctx, localEvery, func() { h.checkLocal() }) })
+	h.background.Go(func() { every(ctx, scratchEvery, func() { h.runner.CheckScratch(h.local.Load().disk) }) })
+	h.background.Go(func() { h.keeper.run(ctx) })
+	h.background.Go(h.saveAll)
+	return h, nil
+}
+
+// claim makes the node's folders and groups, and keeps other agents out of them.
+func (h *Host) claim() (err error) {
+	h.site = site{Version: siteVersion, Scope: h.cfg.Scope, StateDir: h.cfg.StateDir}
+	if h.site.dir, err = runDirIn(h.cfg.RunDir); err != nil {
+		return err
+	}
+	for _, dir := range []string{h.cfg.StateDir, string(h.site.dir)} {
+		if err := cmp.Or(os.MkdirAll(dir, 0o700), h.lock(dir)); err != nil {
+			return err
+		}
+	}
+	if err := h.cfg.Scope.Prepare(); err != nil {
+		return err
+	}
+	if err := makeGroups(h.cfg.Scope); err != nil {
+		return err
+	}
+	if err := h.lock(h.cfg.Scope.batch().String()); err != nil {
+		return err
+	}
+	if h.watch, err = h.site.dir.open(watchFile); err != nil {
+		return err
+	}
+	h.files = append(h.files, h.watch)
+	h.armed = readArmed(h.watch, armed{})
+	return h.site.write()
+}
+
+func (h *Host) lock(dir string) error {
+	f, err := lockDir(dir)
+	if err == nil {
+		h.files = append(h.files, f)
+	}
+	return err
+}
+
+func (h *Host) adopt() (err error) {
+	if h.enforcer, err = newEnforcer(h.cfg.Scope); err != nil {
+		return err
+	}
+	options := h.cfg.Containers
+	options.Hidden = append(slices.Clone(options.Hidden), h.cfg.StateDir, h.cfg.RunDir)
+	h.runner, err = runner.Open(runner.Config{
+		Layout: h.site.layout(), Options: options, StateDir: h.cfg.StateDir, Launcher: h.cfg.Keeper,
+		MayStart: h.mayStart, Wake: h.nudge, Log: h.cfg.Log,
+	})
+	if err == nil {
+		h.table = &h.runner.Table
+	}
+	return err
+}
+
+func (h *Host) mayStart() error {
+	if expiry := mono.Time(h.expiry.Load()); expiry != 0 && mono.Now() >= expiry {
+		return errors.New("the node's grant ran out before the container could start")
+	}
+	return nil
+}
+
+// Wake has a value whenever the agent should step at once.
+func (h *Host) Wake() <-chan struct{} { return h.wake }
+
+// Sample implements [host.Enforcer].
+func (h *Host) Sample(s *host.Sample) error {
+	found, err := h.finder.findings()
+	if err != nil {
+		return err
+	}
+	if err := h.sample(s, found); err != nil {
+		h.remake()
+		return err
+	}
+	local := h.local.Load()
+	s.Closed, s.SwitchedOff, h.armed.Floor = local.closed, local.off, local.floor
+	return nil
+}
+
+// Enforce implements [host.Enforcer]. It also fails if nothing would protect the services should the agent stop.
+func (h *Host) Enforce(l host.Limits) error {
+	err := h.enforcer.Enforce(l)
+	if err != nil {
+		h.remake()
+	}
+	return cmp.Or(err, h.armErr, h.keeper.trouble())
+}
+
+// remake puts back batch's groups, which another program may remove while they are empty.
+func (h *Host) remake() {
+	if now := mono.Now(); now.Sub(h.remadeAt) >= remakeEvery {
+		h.remadeAt = now
+		if makeGroups(h.cfg.Scope) == nil {
+			_ = h.attach() // The next step shows whether it helped.
+		}
+	}
+}
+
+// Start implements [host.Host].
+func (h *Host) Start(id container.ID, spec *container.Spec) error {
+	claim, _ := h.table.Claim()
+	if err := h.memory.makeRoom(claim + spec.Request.Memory); err != nil {
+		return err
+	}
+	return h.runner.Start(id, spec)
+}
+
+// Warn implements [host.Host].
+func (h *Host) Warn(id container.ID, why container.End) { h.runner.Warn(id, why) }
+
+// Forget implements [host.Host].
+func (h *Host) Forget(id container.ID) { h.runner.Forget(id) }
+
+// ReadLog returns a piece of a container's output. Any goroutine may call it.
+func (h *Host) ReadLog(id container.ID, offset int64) (link.LogChunk, error) {
+	return h.runner.ReadLog(id, offset)
+}
+
+// Arm implements [host.Host].
+func (h *Host) Arm(w host.Watch) {
+	h.armed.Watch = w
+	h.expiry.Store(int64(w.LeaseStart.Add(w.Lease.Expiry)))
+	b := h.armed.encode()
+	if _, h.armErr = h.watch.WriteAt(b[:], 0); h.armErr != nil {
+		h.armErr = fmt.Errorf("arming the keeper: %w", h.armErr)
+	}
+	h.keeper.check(w.Beat)
+}
+
+// Armed implements [host.Host].
+func (h *Host) Armed() host.Watch { return h.armed.Watch }
+
+// Save implements [host.Host].
+func (h *Host) Save(b []byte) {
+	select {
+	case <-h.saves: // The disk is slow, and only the newest matters.
+	default:
+	}
+	h.saves <- b
+}
+
+func (h *Host) saveAll() {
+	for b := range h.saves {
+		if err := renameio.WriteFile(filepath.Join(h.cfg.StateDir, historyFile), b, 0o600); err != nil {
+			h.cfg.Log.Warn("could not save the node's history", "cause", err)
+		}
+	}
+}
+
+// Saved implements [host.Host].
+func (h *Host) Saved() []byte {
+	b, _ := os.ReadFile(filepath.Join(h.cfg.StateDir, historyFile)) // Without one, the policy starts afresh.
+	return b
+}
+
+// Repairs counts the limits that were found changed, by the keeper or any other program, and put back.
+// Any goroutine may call it.
+func (h *Host) Repairs() uint64 { return h.repairs.Load() }
+
+// KeepersStarted counts the keepers that this Host has had to start. Any goroutine may call it.
+func (h *Host) KeepersStarted() uint64 { return h.keeper.started.Load() }
+
+// Close leaves the containers running, under the keeper. If there are none, it removes batch's groups.
+func (h *Host) Close() error {
+	h.stop()
+	close(h.saves)
+	h.background.Wait()
+	defer h.release()
+	if !h.runner.Close() {
+		return nil
+	}
+	return h.site.remove()
+}
+
+func (h *Host) release() {
+	h.stop()
+	if h.enforcer != nil {
+		h.close()
+	}
+	if h.keeper != nil {
+		h.keeper.close()
+	}
+	for _, f := range h.files {
+		_ = f.Close()
+	}
+}
+
+// remove kills what is left of batch and removes its groups. A keeper that an agent started then exits.
+func (s site) remove() error {
+	batch, dying := s.Scope.batch(), s.Scope.dying()
+	errs := []error{os.RemoveAll(s.dir.path(siteFile))}
+	for _, name := range batch.Children() {
+		errs = append(errs, runner.Destroy(batch.Leaf(name), dying))
+	}
+	errs = append(errs, batch.Remove(), runner.Destroy(dying, dying))
+	if s.Scope.confined() && len(s.Scope.Parent.Children()) == 0 {
+		_ = s.Scope.Parent.Remove() // It stays if any process is in it.
+	}
+	return errors.Join(errs...)
+}
+
+// Remove kills a node's containers, and removes its groups and all its files, with any more that are named in
+// stateDir. No agent may be running.
+func Remove(scope Scope, runBase, stateDir string, more ...string) error {
+	dir, err := runDirIn(runBase)
+	if err != nil {
+		return err
+	}
+	s, err := dir.readSite()
+	if err != nil {
+		s.Scope = scope
+	}
+	for _, held := range []string{stateDir, string(dir), s.Scope.batch().String()} {
+		if lock, err := lockDir(held); err == nil {
+			defer lock.Close()
+		} else if errors.Is(err, errLocked) {
+			return err
+		}
+	}
+	if err := s.remove(); err != nil {
+		return err
+	}
+	errs := []error{os.RemoveAll(string(dir)), os.RemoveAll(filepath.Join(runBase, StatusFile)), runner.RemoveState(stateDir)}
+	for _, name := range append([]string{historyFile, offFile}, more...) {
+		errs = append(errs, os.RemoveAll(filepath.Join(stateDir, name)))
+	}
+	// The folders themselves go only if they are empty, as they may hold files that are not Sublet's.
+	_, _ = os.Remove(stateDir), os.Remove(runBase)
+	return errors.Join(errs...)
+}

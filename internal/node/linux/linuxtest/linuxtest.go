@@ -1,0 +1,230 @@
+//go:build linux
+
+// Package linuxtest makes small real nodes for tests. Each is a cgroup beneath the one that the test runs in, and is
+// removed afterwards. The test binary itself plays the keeper and the workloads.
+package linuxtest
+
+import (
+	"bufio"
+	"cmp"
+	"fmt"
+	"io"
+	"log/slog"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/cgroup"
+	"sublet.example/sublet/internal/node/linux"
+	"sublet.example/sublet/internal/node/runner"
+	"sublet.example/sublet/internal/node/runner/seccomp"
+)
+
+// Patience is how long a test waits for anything. It is long enough for an emulated machine.
+const Patience = 60 * time.Second
+
+// RequireVariable names the environment variable that turns a skip for want of root or cgroups into a failure.
+const RequireVariable = "SUBLET_TEST_KERNEL"
+
+var (
+	programs string // The folder with this binary under each of its names.
+	nodes    atomic.Int64
+)
+
+// Main is a package's TestMain. roles are more programs for the binary to play, by name.
+func Main(m *testing.M, roles map[string]func(args []string) int) {
+	all := map[string]func([]string) int{"sublet-keeper": linux.KeeperMain, "load": load}
+	maps.Copy(all, roles)
+	if role := all[filepath.Base(os.Args[0])]; role != nil {
+		os.Exit(role(os.Args[1:]))
+	}
+	if err := install(all); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+	code := m.Run()
+	_ = os.RemoveAll(programs)
+	os.Exit(code)
+}
+
+// install copies the binary to where an unprivileged container can run it.
+func install(roles map[string]func([]string) int) (err error) {
+	if programs, err = os.MkdirTemp("", "sublet-test"); err != nil {
+		return err
+	}
+	self, err := os.ReadFile("/proc/self/exe")
+	if err := cmp.Or(err, os.Chmod(programs, 0o755), os.WriteFile(Program("test"), self, 0o755)); err != nil {
+		return err
+	}
+	for name := range roles {
+		err = cmp.Or(err, os.Link(Program("test"), Program(name)))
+	}
+	return err
+}
+
+// Program returns the path under which the test binary plays a role.
+func Program(role string) string { return filepath.Join(programs, role) }
+
+// Load returns a command that does the given steps in order. See [load].
+func Load(steps ...string) []string { return append([]string{Program("load")}, steps...) }
+
+// Node is a node that no agent has opened yet.
+type Node struct {
+	linux.Config
+	Path  string // Of its parent group, from the test's own.
+	Share string // A folder that containers and the test can both write to.
+	tb    testing.TB
+}
+
+// Memory is the size of a Node.
+const Memory = grant.GiB
+
+// NewNode makes a node with up to the given number of CPUs. It skips the test if the machine can't.
+func NewNode(tb testing.TB, cpus int) *Node {
+	tb.Helper()
+	return NewNodeOf(tb, cpus, Memory)
+}
+
+// NewNodeOf is NewNode with another amount of memory.
+func NewNodeOf(tb testing.TB, cpus int, memory grant.Bytes) *Node {
+	tb.Helper()
+	n := &Node{tb: tb, Path: fmt.Sprintf("sublet-test-%d-%d", os.Getpid(), nodes.Add(1))}
+	parent, err := cgroup.Find(n.Path)
+	n.Scope = linux.Scope{Parent: parent, Name: "batch", CPUs: someCPUs(cpus), Memory: memory}
+	if os.Geteuid() != 0 {
+		err = os.ErrPermission
+	}
+	if err == nil {
+		err = n.Scope.Prepare()
+	}
+	if err != nil {
+		_ = parent.Remove()
+		if os.Getenv(RequireVariable) != "" {
+			tb.Fatal(err)
+		}
+		tb.Skip("this test needs root and writable cgroups:", err)
+	}
+	dir := tb.TempDir()
+	n.StateDir, n.Share, n.Keeper = filepath.Join(dir, "state"), filepath.Join(programs, n.Path), Program("sublet-keeper")
+	n.RunDir = filepath.Join("/dev/shm", n.Path)
+	if err := cmp.Or(os.Mkdir(n.Share, 0o777), os.Chmod(n.Share, 0o777)); err != nil {
+		tb.Fatal(err)
+	}
+	syscalls, err := seccomp.Filter()
+	if err != nil {
+		tb.Fatal(err)
+	}
+	const nobody = 65534
+	n.Log = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
+	n.Containers = runner.Options{
+		Access: runner.Access{Default: runner.User{UID: nobody, GID: nobody}, BareCommands: true, Syscalls: syscalls},
+		Shared: []string{programs},
+		PIDs:   256, Scratch: grant.GiB, LogSize: grant.MiB, LogsKept: 16 * grant.MiB,
+	}
+	tb.Cleanup(func() {
+		if err := cmp.Or(linux.Remove(n.Scope, n.RunDir, n.StateDir), parent.Remove()); err != nil {
+			tb.Error(err)
+		}
+	})
+	return n
+}
+
+// someCPUs spreads the nodes of parallel tests over the CPUs that this process may use.
+func someCPUs(n int) string {
+	var allowed unix.CPUSet
+	_ = unix.SchedGetaffinity(0, &allowed) // With none, making the node fails.
+	n = min(n, allowed.Count())
+	skip, list := (os.Getpid()+int(nodes.Load())*n)%(allowed.Count()-n+1), ""
+	for cpu := 0; n > 0; cpu++ {
+		if !allowed.IsSet(cpu) {
+			continue
+		}
+		if skip--; skip < 0 {
+			list, n = list+","+strconv.Itoa(cpu), n-1
+		}
+	}
+	return list[min(1, len(list)):]
+}
+
+// Batch returns batch's group.
+func (n *Node) Batch() cgroup.Group { return n.Scope.Parent.Child(n.Scope.Name) }
+
+// Signal makes the file that a load's "await" step waits for.
+func (n *Node) Signal(name string) {
+	if err := os.WriteFile(n.File(name), nil, 0o644); err != nil {
+		n.tb.Fatal(err)
+	}
+}
+
+// File returns a path in the shared folder.
+func (n *Node) File(name string) string { return filepath.Join(n.Share, name) }
+
+// Service is a process in a group of its own, beside batch.
+type Service struct {
+	Group cgroup.Group
+	cmd   *exec.Cmd
+	lines *bufio.Scanner
+	tb    testing.TB
+}
+
+// Service starts a load in a new group.
+func (n *Node) Service(name string, steps ...string) *Service {
+	n.tb.Helper()
+	s := &Service{Group: n.Scope.Parent.Child(name), tb: n.tb}
+	if err := s.Group.Make(); err != nil {
+		n.tb.Fatal(err)
+	}
+	s.cmd = commandIn(s.Group, Load(steps...)...)
+	s.cmd.Stderr = os.Stderr
+	out, err := s.cmd.StdoutPipe()
+	if err := cmp.Or(err, s.cmd.Start()); err != nil {
+		n.tb.Fatal(err)
+	}
+	s.lines = bufio.NewScanner(out)
+	n.tb.Cleanup(s.Stop)
+	return s
+}
+
+// Heard waits for the load's next line, and returns it.
+func (s *Service) Heard() string {
+	s.tb.Helper()
+	if !s.lines.Scan() {
+		s.tb.Fatal("the service died:", cmp.Or(s.lines.Err(), io.EOF))
+	}
+	return s.lines.Text()
+}
+
+// Stop kills the service and removes its group.
+func (s *Service) Stop() {
+	if s.cmd.ProcessState != nil {
+		return
+	}
+	_ = s.cmd.Process.Kill()
+	_ = s.cmd.Wait()
+	Eventually(s.tb, "the service's group is removed", func() bool { return s.Group.Remove() == nil })
+}
+
+// Eventually waits until ok holds.
+func Eventually(tb testing.TB, what string, ok func() bool) {
+	tb.Helper()
+	for began := time.Now(); !ok(); time.Sleep(2 * time.Millisecond) {
+		if time.Since(began) > Patience {
+			tb.Fatal("gave up waiting until " + what)
+		}
+	}
+}
+
+// commandIn returns a command that joins a group before it runs, with no other confinement.
+func commandIn(g cgroup.Group, argv ...string) *exec.Cmd {
+	const script = `until [ "$1" = -- ]; do echo 0 >"$1" || exit; shift; done; shift; exec "$@"`
+	return exec.Command(runner.Shell, slices.Concat([]string{"-c", script, "sh"}, g.JoinFiles(g), []string{"--"}, argv)...)
+}

@@ -1,0 +1,98 @@
+//go:build linux
+
+package linux
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/runner"
+)
+
+const (
+	// offFile, in the state folder, is the node's off switch. It holds across a boot.
+	offFile      = "off"
+	localEvery   = 500 * time.Millisecond
+	scratchEvery = time.Second
+)
+
+// localState is what is read from the disk, in the background.
+type localState struct {
+	off    bool
+	closed string
+	disk   runner.Disk
+	floor  Floor // With the reserve of disk space.
+}
+
+// SwitchOff sets or clears a node's off switch. An agent that runs sees it within a second.
+func SwitchOff(stateDir string, off bool) error {
+	path := filepath.Join(stateDir, offFile)
+	if !off {
+		return os.RemoveAll(path)
+	}
+	if err := os.MkdirAll(stateDir, 0o700); err != nil {
+		return err
+	}
+	return os.WriteFile(path, nil, 0o600)
+}
+
+// IsSwitchedOff reads the switch. One that can't be read is off.
+func IsSwitchedOff(stateDir string) bool {
+	_, err := os.Lstat(filepath.Join(stateDir, offFile))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// Nearest returns dir, or the closest folder above it that exists.
+func Nearest(dir string) string {
+	for ; dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
+		if _, err := os.Stat(dir); err == nil {
+			break
+		}
+	}
+	return dir
+}
+
+// ReadDisk returns the room on the file system that holds dir.
+func ReadDisk(dir string) (runner.Disk, error) {
+	var s unix.Statfs_t
+	if err := unix.Statfs(dir, &s); err != nil {
+		return runner.Disk{}, &fs.PathError{Op: "statfs", Path: dir, Err: err}
+	}
+	disk := runner.Disk{Free: grant.Bytes(s.Bavail) * grant.Bytes(s.Bsize), Files: int64(s.Ffree)}
+	if s.Files == 0 { // It has no fixed number of inodes.
+		disk.Files = 1 << 40
+	}
+	return disk, nil
+}
+
+func (h *Host) checkLocal() {
+	state := &localState{off: IsSwitchedOff(h.cfg.StateDir)}
+	found, _ := h.finder.findings() // Old ones will do.
+	state.floor = found.Floor
+	state.floor.Disk += h.cfg.DiskReserve
+	var margin Floor
+	if last := h.local.Load(); last != nil && last.closed != "" { // Or it would open again as soon as its victims were gone.
+		margin = Floor{Disk: h.cfg.DiskReserve / 4, Files: filesReserve}
+	}
+	need := state.floor
+	need.Disk, need.Files = need.Disk+margin.Disk, need.Files+margin.Files
+	state.disk, _ = ReadDisk(h.cfg.StateDir) // Breach reports an error.
+	state.closed = cmp.Or(need.Breach(h.cfg.StateDir), found.Closed)
+	if h.cfg.ImageDir != "" { // A pull onto a full disk would fail its task for good.
+		images := Floor{Disk: h.cfg.DiskReserve + margin.Disk, Files: margin.Files}
+		state.closed = cmp.Or(state.closed, images.Breach(Nearest(h.cfg.ImageDir)))
+	}
+	if found.Floor.PIDs > 0 {
+		if err := capPIDs(h.cfg.Scope.batch(), found.Floor.PIDs); err != nil {
+			state.closed = cmp.Or(state.closed, err.Error())
+		}
+	}
+	h.local.Store(state)
+}

@@ -1,0 +1,93 @@
+//go:build linux
+
+package linux
+
+import (
+	"sync/atomic"
+
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/cgroup"
+)
+
+// capSlack is how far above its use batch's memory cap stays while memory is on its way back.
+const capSlack = 32 * grant.MiB
+
+// memoryCap holds batch as a whole to its memory. It goes by the kernel's file, not by what it last wrote.
+type memoryCap struct {
+	group   cgroup.Group
+	limiter *cgroup.Limiter
+	repairs *atomic.Uint64 // Limits that were found changed by another program.
+	memory  grant.Bytes    // What this process last wrote, to tell a repair from a change. Zero means nothing yet.
+
+	lowering chan error // Non-nil while the cap is being lowered in the background.
+	lowerErr error      // Of the last lowering.
+}
+
+func (c *memoryCap) close() {
+	if c.limiter != nil {
+		c.limiter.Close()
+	}
+}
+
+// hold moves batch's cap toward want, without ever making the kernel choose a victim: while batch holds more
+// than want, or a victim's memory is on its way back, the cap stays at what the containers may claim.
+func (c *memoryCap) hold(want, used, claim grant.Bytes, dying bool) error {
+	if c.isLowering() {
+		return c.lowerErr
+	}
+	is, err := c.limiter.Memory()
+	if err != nil {
+		return err
+	}
+	if c.memory != 0 && is != c.memory {
+		c.repairs.Add(1)
+	}
+	if used+capSlack > want || dying {
+		want = max(want, min(is, max(claim, used+capSlack)))
+	}
+	switch want = cgroup.WholePages(max(want, capSlack)); {
+	case want < is: // The kernel may first have to drop cache, which is slow.
+		done := make(chan error, 1)
+		c.lowering, c.memory = done, want
+		go func() { done <- c.group.SetMemory(want) }()
+		return c.lowerErr
+	case want > is:
+		err = c.group.SetMemory(want)
+	}
+	if c.memory, c.lowerErr = want, nil; err != nil {
+		c.memory = 0
+	}
+	return err
+}
+
+func (c *memoryCap) isLowering() bool {
+	select {
+	case err := <-c.lowering:
+		c.lowered(err)
+	default:
+	}
+	return c.lowering != nil
+}
+
+func (c *memoryCap) lowered(err error) {
+	if c.lowering, c.lowerErr = nil, err; err != nil {
+		c.memory = 0
+	}
+	if cgroup.IsBusy(err) { // Batch grew meanwhile.
+		c.lowerErr = nil
+	}
+}
+
+// makeRoom raises the cap to at least claim, for a container that starts before the next step.
+func (c *memoryCap) makeRoom(claim grant.Bytes) error {
+	if c.isLowering() && c.memory < claim {
+		// Or it would land after the rise. This is rare: only a grant that fell and rose within a step.
+		c.lowered(<-c.lowering)
+	}
+	is, err := c.limiter.Memory()
+	if err != nil || is >= claim {
+		return err
+	}
+	c.memory = 0
+	return c.group.SetMemory(claim)
+}

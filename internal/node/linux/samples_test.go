@@ -1,0 +1,34 @@
+//go:build linux
+
+package linux
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/host"
+)
+
+// An agent and a keeper of different releases share the run folder during an upgrade.
+func TestASavedRunFolderOfVersion1Opens(t *testing.T) {
+	const dir = runDir("testdata/run-v1")
+	s, err := dir.readSite()
+	if err != nil || s.Scope.batch().String() != "/sys/fs/cgroup/node/sublet" || !s.Scope.Parent.V2 || s.Scope.CPUs != "0-3" ||
+		s.Scope.Memory != 8*grant.GiB || s.StateDir != "/var/lib/sublet/agent" {
+		t.Errorf("got %+v, %v", s, err)
+	}
+	want := armed{
+		Watch: host.Watch{Beat: 9e9, LeaseStart: 8e9, Lease: grant.Lease{Hold: 15 * time.Second, Expiry: 30 * time.Second}, Reserve: grant.GiB},
+		Floor: Floor{Memory: 100 * grant.MiB, CountsActiveCache: true, Disk: 2 * grant.GiB, Files: 5000, PIDs: 300},
+	}
+	watch, err := os.Open(dir.path(watchFile))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer watch.Close()
+	if got := readArmed(watch, armed{}); got != want {
+		t.Errorf("got %+v, want %+v", got, want)
+	}
+}

@@ -1,0 +1,153 @@
+//go:build linux
+
+package linux
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/cgroup"
+	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/mono"
+)
+
+const (
+	// lingerFor is how long a service whose cgroup has gone still counts at its last use. It may be restarting.
+	lingerFor = 3 * time.Second
+	// A service's share of cache is read again once its memory has moved by memorySlack, or after statEvery.
+	// An error in between only moves bytes between it and the rest of the machine.
+	memorySlack = 4 * grant.MiB
+	statEvery   = time.Second
+)
+
+// serviceSet reads the services that were found.
+type serviceSet struct {
+	parent    cgroup.Group
+	found     *Findings // What list was last squared with.
+	list      []*service
+	instances uint64
+}
+
+// service is one cgroup that holds a service.
+type service struct {
+	Found
+	listed  bool          // By the newest Findings.
+	meter   *cgroup.Meter // Nil while it can't be read.
+	reading host.Service
+	readAt  mono.Time // Of the last true reading; zero if there has been none.
+	statAt  mono.Time
+	trueCPU time.Duration // As of readAt.
+	rate    float64       // In cores, over about the last second.
+}
+
+// read appends each service's reading to out. It also returns the CPU time that they were seen to use since the last
+// call, and the memory that they are seen to hold. What it can't see of a service stays with the rest of the machine.
+func (set *serviceSet) read(now mono.Time, found *Findings, out []host.Service) (_ []host.Service, cpu time.Duration, memory grant.Bytes) {
+	fresh := found != set.found
+	if fresh {
+		set.square(found)
+	}
+	set.list = slices.DeleteFunc(set.list, func(s *service) bool {
+		used, ok := s.read(now)
+		lingering := s.readAt != 0 && now.Sub(s.readAt) < lingerFor
+		if !ok && s.listed && (fresh || lingering) {
+			ok = set.open(now, s)
+		}
+		switch {
+		case ok:
+			cpu, memory = cpu+used, memory+s.reading.Memory
+		case lingering:
+			s.reading.CPU = s.trueCPU + time.Duration(s.rate*float64(now.Sub(s.readAt)))
+		default:
+			return !s.listed
+		}
+		s.reading.Name, s.reading.Workload, s.reading.Request = s.Name, s.Workload, s.Request
+		if s.reading.P99, s.reading.P99Target = 0, 0; s.Probe != nil {
+			s.reading.P99, s.reading.P99Target = s.Probe.Latency(now)
+		}
+		out = append(out, s.reading)
+		return false
+	})
+	return out, cpu, memory
+}
+
+// square takes in new findings. A service that they drop is read no more, and lingers.
+func (set *serviceSet) square(found *Findings) {
+	set.found = found
+	known := make(map[string]*service, len(set.list))
+	for _, s := range set.list {
+		known[s.Cgroup], s.listed = s, false
+	}
+	for _, f := range found.Services {
+		s := known[f.Cgroup]
+		if s == nil {
+			s = &service{}
+			set.list = append(set.list, s)
+		}
+		s.Found, s.listed = f, true
+	}
+	for _, s := range set.list {
+		if !s.listed {
+			s.close()
+		}
+	}
+}
+
+// open starts a new instance of a service, and takes its first reading.
+func (set *serviceSet) open(now mono.Time, s *service) bool {
+	group := set.parent.Child(s.Cgroup)
+	meter, err := group.Meter()
+	if err != nil {
+		return false
+	}
+	_ = meter.WatchPressure(group) // Pressure is a help, not a need. `sublet doctor` says when it is missing.
+	next := service{Found: s.Found, listed: true, meter: meter, rate: s.rate}
+	if _, ok := next.read(now); !ok {
+		return false
+	}
+	set.instances++
+	next.reading.Instance = set.instances
+	*s = next
+	return true
+}
+
+// read returns the CPU time used since the last reading. If the group is gone or its counter was reset, it closes
+// the meter.
+func (s *service) read(now mono.Time) (used time.Duration, ok bool) {
+	if s.meter == nil {
+		return 0, false
+	}
+	slack := memorySlack
+	if now.Sub(s.statAt) >= statEvery {
+		slack, s.statAt = -1, now
+	}
+	cpu, cpuErr := s.meter.CPU()
+	stalled, stalledErr := s.meter.Stalled()
+	memory, memoryErr := s.meter.MemoryWithin(slack)
+	if cmp.Or(cpuErr, stalledErr, memoryErr) != nil || cpu < s.trueCPU {
+		s.close()
+		return 0, false
+	}
+	if span := now.Sub(s.readAt); s.readAt != 0 && span > 0 {
+		used = cpu - s.trueCPU
+		s.rate += min(1, span.Seconds()) * (float64(used)/float64(span) - s.rate)
+	}
+	s.readAt, s.trueCPU = now, cpu
+	s.reading.CPU, s.reading.Stalled, s.reading.Memory = cpu, stalled, memory.Used
+	return used, true
+}
+
+func (s *service) close() {
+	if s.meter != nil {
+		s.meter.Close()
+		s.meter = nil
+	}
+}
+
+func (set *serviceSet) close() {
+	for _, s := range set.list {
+		s.close()
+	}
+}

@@ -1,0 +1,76 @@
+//go:build linux
+
+package linux
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"os"
+	"time"
+
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/mono"
+)
+
+// armed is what the agent leaves for the keeper at each step.
+type armed struct {
+	host.Watch
+	Floor Floor // The keeper has no way to find it out. It includes the reserve of disk space.
+}
+
+// On file, an armed is little-endian words: the version, its fields, and a checksum that shows up a torn read.
+const (
+	watchVersion = 1
+	watchWords   = 12
+	wordSize     = 8
+)
+
+type watchBytes [watchWords * wordSize]byte
+
+func (a armed) encode() (b watchBytes) {
+	var countsActiveCache int64
+	if a.Floor.CountsActiveCache {
+		countsActiveCache = 1
+	}
+	for i, word := range [...]int64{
+		watchVersion, int64(a.Beat), int64(a.LeaseStart), int64(a.Lease.Hold), int64(a.Lease.Expiry), int64(a.Reserve),
+		int64(a.Floor.Memory), countsActiveCache, int64(a.Floor.Disk), a.Floor.Files, a.Floor.PIDs,
+	} {
+		binary.LittleEndian.PutUint64(b[i*wordSize:], uint64(word))
+	}
+	binary.LittleEndian.PutUint64(b[len(b)-wordSize:], b.checksum())
+	return b
+}
+
+func (b *watchBytes) checksum() uint64 { return uint64(crc32.ChecksumIEEE(b[:len(b)-wordSize])) }
+
+func (b *watchBytes) decode() (armed, bool) {
+	word := func(i int) int64 { return int64(binary.LittleEndian.Uint64(b[i*wordSize:])) }
+	if word(0) != watchVersion || uint64(word(watchWords-1)) != b.checksum() {
+		return armed{}, false
+	}
+	return armed{
+		Watch: host.Watch{
+			Beat: mono.Time(word(1)), LeaseStart: mono.Time(word(2)),
+			Lease: grant.Lease{Hold: time.Duration(word(3)), Expiry: time.Duration(word(4))}, Reserve: grant.Bytes(word(5)),
+		},
+		Floor: Floor{Memory: grant.Bytes(word(6)), CountsActiveCache: word(7) != 0, Disk: grant.Bytes(word(8)), Files: word(9), PIDs: word(10)},
+	}, true
+}
+
+// readArmed returns what is on file, or last if that is torn or missing.
+func readArmed(f *os.File, last armed) armed {
+	var b watchBytes
+	for range 2 {
+		_, _ = f.ReadAt(b[:], 0) // A short read fails the checksum.
+		if a, ok := b.decode(); ok {
+			return a
+		}
+	}
+	return last
+}
+
+func (d runDir) open(name string) (*os.File, error) {
+	return os.OpenFile(d.path(name), os.O_RDWR|os.O_CREATE, 0o600)
+}

@@ -1,0 +1,166 @@
+package planner
+
+const (
+	// tailCores sizes the spare cores that a service's queue needs. The 99th percentile of the wait is about
+	// ln(100)/2 requests' work, divided by the spare cores.
+	tailCores = 2.3
+	// usualStrain is a request's work as a share of its latency target, where no probe tells.
+	usualStrain = 0.125
+	// leastStrain is assumed however fast a probe is answered: a health page says nothing of a request's work.
+	leastStrain = 0.085
+	// startling is the standard deviations by which one reading must pass the estimate to stop batch for a step.
+	startling = 2.5
+	// The margins for not knowing the next step's demand, in standard deviations.
+	likelyWidths, rareWidths = 2, 4
+	// jamPressure is the CPU pressure at which a hot machine's services count as jammed.
+	jamPressure = 0.3
+	// flinchFor is the seconds for which batch is stopped after a step that was too tight.
+	flinchFor = 1.1
+	// teardownTakes is the share of the idle cores that the services lose while victims give back their memory.
+	teardownTakes = 0.6
+	// upsetFor is the seconds after a jump in load, or after victims took cores, in which strain is not the limit's fault.
+	upsetFor = 2.4
+
+	// A probe this near its target, or this much CPU pressure where there is no probe, adds caution.
+	alarmStrain, alarmPressure = 0.8, 0.25
+
+	// A jump from a quiet machine to a full one costs the services a bad second, since no limit was in force.
+	// A node may have one in ambushEvery seconds, and ambushBurst in a row, before it keeps the room for them free.
+	ambushEvery, ambushBurst = 100, 12.0
+)
+
+// limiter sets batch's CPU limit. Idle priority protects the services until the machine is nearly full, so the limit
+// leaves a margin only then: the spare cores that their queues need, and room for what the next step may bring.
+type limiter struct {
+	limit   float64
+	caution float64 // Extra margin, learned from latency and pressure.
+	flinch  float64 // Seconds left.
+	// ownPressure is what the services show with no batch beside them, as when they have more threads than cores.
+	ownPressure float64
+	firm        firmness
+	brink       bool    // The services could not bear a victim's teardown.
+	firmCores   float64 // What batch has a firm hold on, until the next step.
+	nerve       nerve
+	upset       float64 // Seconds left.
+
+	quiet    bool    // At the last step, idle priority alone was enough.
+	ambushes float64 // Recent ones, beyond the node's allowance.
+	ambushTo float64 // The demand that they reach.
+	wary     bool    // The limit is set as if one were under way.
+}
+
+// next returns the limit, and the cores that batch can get under it, flinches aside.
+func (l *limiter) next(r *reading, d *estimate, b batch) (limit, available float64) {
+	strain, held := usualStrain, b.held.cpu
+	if r.slowest > 0 {
+		strain = max(leastStrain, r.slowest)
+	}
+	strain = min(strain*(1+d.interference), 0.5)
+	tail, wasFirm := tailCores*strain/(1-strain), l.firmCores > 0
+	l.heed(r)
+	if l.upset = max(0, l.upset-r.span); d.surprise > jumpAlarm || b.victims {
+		l.upset = upsetFor
+	}
+	l.nerve.learn(r, l.limit > 0 && l.limit < held && r.batch > triedShare*l.limit, l.upset > 0)
+	had := r.batch
+	if l.nerve.share > 0 { // More is an exit's teardown, or a lull.
+		had = min(had, l.limit)
+	}
+	available = l.choose(r, d, tail, held)
+	l.react(r, d, had, tail*(1-l.nerve.share), wasFirm)
+	// Threads that have piled up on the services' own cores spread out in one step at idle priority.
+	piled := wasFirm && r.pressure-l.ownPressure > firmPressure
+	if l.firmCores = 0; l.firm.on && !piled {
+		l.firmCores = min(l.limit, held)
+	}
+	return l.limit, available
+}
+
+// choose sets the priority and the limit for the demand that is expected.
+func (l *limiter) choose(r *reading, d *estimate, tail, held float64) (available float64) {
+	// The tail must fit what is likely. One step alone can do with half of it, but that must fit what is rare.
+	now, next, doubt := d.crowd, d.plus(d.rise), d.doubt()
+	likely, rare := next.plus(likelyWidths*doubt), next.plus(rareWidths*doubt)
+	l.watch(r, now, tail, likely.spare(likely.room()) >= 1.1*tail+l.caution && rare.spare(rare.room()) >= tail/2+l.caution)
+	safe := func(next crowd) float64 {
+		kept := 1 - l.nerve.share
+		likely, rare := next.plus(kept*likelyWidths*doubt), next.plus(kept*rareWidths*doubt)
+		if l.wary {
+			likely.demand = max(likely.demand, l.ambushTo)
+		}
+		return min(likely.leaving(kept*1.1*tail+l.caution), rare.leaving(kept*tail/2+l.caution))
+	}
+	firmLimit := min(safe(next.firmly()), firmShare*next.room())
+	if r.slowest == 0 && now.capacity-now.demand < blindIdle {
+		firmLimit = 0
+	}
+	switch l.firm.next(r, min(firmLimit, held), r.pressure-l.ownPressure, l.upset > 0); {
+	case l.firm.on:
+		l.limit = firmLimit
+	case l.quiet && !l.wary:
+		l.limit = r.capacity
+	default:
+		l.limit = safe(next)
+	}
+	l.brink = (1-teardownTakes)*(likely.capacity-likely.demand) < tail*(1-l.nerve.share)
+	return min(l.limit, now.room())
+}
+
+// react stops batch after a step that was too tight. Use can't pass what is there, so such a step may hide more demand
+// than it shows, and batch waits until the load has shown itself.
+func (l *limiter) react(r *reading, d *estimate, had, tail float64, wasFirm bool) {
+	tight := func(c crowd) bool {
+		c.firm = wasFirm
+		return c.spare(min(had, c.room())) < tail
+	}
+	hot, jammed := r.used > 0.7*r.capacity, l.pressure(r) > jamPressure
+	distressed := hot && (r.strain > 1 || jammed && !wasFirm)
+	startled := d.surprise > startling && tight(d.asRead()) || hot && jammed
+	switch {
+	case r.batch <= 0:
+	case distressed || tight(d.last()):
+		l.flinch = flinchFor
+	case startled: // It is probably the luck of arrivals, and one more step will tell.
+		l.flinch = max(l.flinch, r.span/2)
+	}
+	if l.flinch > 0 {
+		l.flinch, l.limit = l.flinch-r.span, 0
+	}
+}
+
+// pressure is the services' beyond their own, as it would be beside idle priority. A firm hold shows more for the same
+// latency: 20 to 33% beside a p99 of a third of the target.
+func (l *limiter) pressure(r *reading) float64 {
+	if l.firmCores > 0 {
+		return (r.pressure - l.ownPressure) * 2 / 3
+	}
+	return r.pressure - l.ownPressure
+}
+
+// heed adds caution while a service shows distress beside batch, and lets it fade after.
+func (l *limiter) heed(r *reading) {
+	if r.batch <= r.capacity/200 {
+		ease(&l.ownPressure, r.pressure, r.span, 0.5)
+	} else if r.pressure < l.ownPressure {
+		ease(&l.ownPressure, r.pressure, r.span, 10)
+	}
+	alarmed := r.strain > alarmStrain || r.slowest == 0 && l.pressure(r) > alarmPressure
+	if alarmed && r.batch > r.capacity/200 {
+		l.caution = min(r.capacity, l.caution+0.3*r.span*(1+l.caution))
+	} else {
+		ease(&l.caution, 0, r.span, 5)
+	}
+}
+
+// watch counts ambushes, whether or not batch was there to do harm.
+func (l *limiter) watch(r *reading, now crowd, tail float64, quiet bool) {
+	l.ambushes = max(0, l.ambushes-r.span/ambushEvery)
+	if l.quiet && now.spare(now.room()) < tail {
+		l.ambushes = min(l.ambushes+1, 1.5*ambushBurst)
+		l.ambushTo = max(now.demand, (3*l.ambushTo+now.demand)/4)
+	}
+	l.quiet = quiet
+	l.wary = l.ambushes > ambushBurst || l.wary && l.ambushes > ambushBurst/2
+}
+
+func (l *limiter) cautious() bool { return l.wary || l.caution > 0.25 }

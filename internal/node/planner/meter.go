@@ -1,0 +1,162 @@
+package planner
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/mono"
+)
+
+const (
+	// probation is how long a service counts at its request, or at its workload's last use, before its own use counts.
+	probation = 10 * time.Second
+	// maxWorkloads bounds the workloads that a node remembers.
+	maxWorkloads = 256
+	// longestSpan is the longest gap that a rate is taken over. After a longer one the old counters say nothing of now.
+	longestSpan = 2 * time.Second
+)
+
+// reading is the machine's CPU over the last step, in cores.
+type reading struct {
+	span          float64 // In seconds.
+	capacity      float64
+	used          float64 // By everything but batch.
+	batch         float64
+	batchPressure float64 // The share of time that batch's threads waited for a core.
+	unproven      load    // What services on probation count for, beyond their use.
+	pressure      float64 // The worst share of time that a service waited for a core.
+	strain        float64 // The worst latency as a share of its target. Zero without a probe.
+	slowest       float64 // The worst unloaded latency as a share of its target. Zero without a probe.
+	preempts      bool    // See [host.Sample].
+	grower        string  // The service furthest above its usual use. Only a kill's detail reads it.
+}
+
+// replica is what the meter remembers of one running service.
+type replica struct {
+	instance     uint64
+	seenAt       mono.Time
+	cpu, stalled time.Duration
+	rate         float64
+	usual        float64 // Its rate over the last two minutes or so.
+	expected     load    // What it counts for while on probation.
+	floor        float64 // Its lowest recent strain: the work of a request, with no wait.
+}
+
+// meter turns counters into rates.
+type meter struct {
+	at                         mono.Time
+	other, batch, batchStalled time.Duration
+	replicas                   []replica // In the order of the last sample's services.
+	workloads                  map[string]load
+	last                       reading
+}
+
+// read returns the newest reading, and whether s made a new one. A sample that comes too soon after the last does not.
+func (m *meter) read(s *host.Sample) (*reading, bool) {
+	elapsed := s.At.Sub(m.at)
+	if m.at != 0 && elapsed < host.Step*3/4 {
+		return &m.last, false
+	}
+	fresh := m.at != 0 && elapsed <= longestSpan
+	m.match(s)
+	span := elapsed.Seconds()
+	rate := func(now, before time.Duration) float64 { return float64(max(0, now-before)) / float64(elapsed) }
+	r := reading{span: span, capacity: s.Capacity.CPU.Cores(), used: rate(s.OtherCPU, m.other), batch: rate(s.BatchCPU, m.batch)}
+	r.batchPressure, r.preempts, m.batchStalled = rate(s.BatchStalled, m.batchStalled), s.Preempts, s.BatchStalled
+	grown, queue := math.Inf(-1), sharedQueue{slack: math.Inf(1)}
+	for i := range s.Services {
+		v, k := &s.Services[i], &m.replicas[i]
+		if fresh && k.seenAt != s.At && v.CPU >= k.cpu {
+			k.rate = rate(v.CPU, k.cpu)
+			r.pressure = max(r.pressure, rate(v.Stalled, k.stalled))
+		}
+		k.cpu, k.stalled = v.CPU, v.Stalled
+		r.used += k.rate
+		if ease(&k.usual, k.rate, span, min(120, s.At.Sub(k.seenAt).Seconds())); k.rate-k.usual > grown {
+			r.grower, grown = v.Name, k.rate-k.usual
+		}
+		if s.At.Sub(k.seenAt) < probation {
+			r.unproven.cpu += max(0, k.expected.cpu-k.rate)
+			r.unproven.memory += max(0, k.expected.memory-v.Memory.GiB())
+		}
+		if v.P99 > 0 && v.P99Target > 0 {
+			strain := float64(v.P99) / float64(v.P99Target)
+			if k.floor *= 1 + span/600; k.floor == 0 || strain < k.floor {
+				k.floor = strain
+			}
+			r.strain, r.slowest = max(r.strain, strain), max(r.slowest, k.floor)
+			queue.add(k.rate, k.floor*v.P99Target.Seconds(), v.P99Target.Seconds())
+		}
+	}
+	r.slowest = max(r.slowest, queue.strain())
+	m.at, m.other, m.batch, m.last = s.At, s.OtherCPU, s.BatchCPU, r
+	return &m.last, fresh
+}
+
+// guessing reports whether the last reading counts a service that has just come at what it is expected to use.
+func (m *meter) guessing() bool {
+	return slices.ContainsFunc(m.replicas, func(k replica) bool { return k.seenAt == m.at })
+}
+
+// sharedQueue sums up the probed services. They wait for the same cores, so the one with the least time to spare may
+// wait behind another's longer requests.
+type sharedQueue struct {
+	cores, requests float64
+	slack           float64 // The least seconds that any request has for waiting.
+}
+
+func (q *sharedQueue) add(cores, work, target float64) {
+	q.cores, q.requests, q.slack = q.cores+cores, q.requests+cores/work, min(q.slack, max(0, target-work))
+}
+
+// strain returns the mean request's work as a share of the tightest target that it might have.
+func (q *sharedQueue) strain() float64 {
+	if q.requests == 0 {
+		return 0
+	}
+	work := q.cores / q.requests
+	return work / (work + q.slack)
+}
+
+// match lines replicas up with the sample's services. No rate is ever taken across a change of instance.
+func (m *meter) match(s *host.Sample) {
+	same := len(m.replicas) == len(s.Services)
+	for i := 0; same && i < len(s.Services); i++ {
+		same = m.replicas[i].instance == s.Services[i].Instance
+	}
+	if same {
+		return
+	}
+	old := m.replicas
+	m.replicas = make([]replica, len(s.Services))
+	for i := range s.Services {
+		v := &s.Services[i]
+		if j := slices.IndexFunc(old, func(k replica) bool { return k.instance == v.Instance }); j >= 0 {
+			m.replicas[i] = old[j]
+			continue
+		}
+		expected, known := m.workloads[v.Workload]
+		if !known {
+			expected = loadOf(v.Request)
+		}
+		m.replicas[i] = replica{instance: v.Instance, seenAt: s.At, rate: expected.cpu, expected: expected}
+	}
+}
+
+// learn notes each proven service's use for its successors, and returns the sum of the requests.
+func (m *meter) learn(s *host.Sample) (requested grant.Resources) {
+	if len(m.workloads) > max(maxWorkloads, len(s.Services)) {
+		clear(m.workloads) // Those still here come straight back.
+	}
+	for i := range s.Services {
+		v, k := &s.Services[i], &m.replicas[i]
+		requested = requested.Add(v.Request)
+		if s.At.Sub(k.seenAt) >= probation {
+			m.workloads[v.Workload] = load{k.rate, v.Memory.GiB()}
+		}
+	}
+	return requested
+}

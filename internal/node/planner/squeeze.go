@@ -1,0 +1,123 @@
+package planner
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"time"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/mono"
+)
+
+const (
+	// Every container gets a third of its request over any minute: 20 s at full speed. Kills are planned for owedPlanned,
+	// so that a wobble is no emergency, and forced at owedAtLeast.
+	owedPlanned = 20.7
+	owedAtLeast = 20.2
+	// No limit holds a dying container. Where batch's is under tightShare of what it could take, one may hurt the
+	// services. Kills then leave them restFor between rounds, so that no hurt lasts 2 s.
+	tightShare = 0.65
+	restFor    = 1100 * time.Millisecond
+	// deniedError is the seconds that a count of what one container was denied may miss, as its readings are up to a round old.
+	deniedError = 0.4
+	// cpuNotice is the most notice that a container evicted for CPU gets.
+	cpuNotice = time.Second
+	// A young container is killed before it is mostSlowdown times slower than it asked to be. In a dip that should pass it is
+	// spared, if batch's cores over the last minute have been this healthy a share of its requests.
+	mostSlowdown = 2.9
+	healthy      = 0.4
+	// recovering is the speed at which a young container is catching up, however far behind it is.
+	recovering = 0.5
+)
+
+// squeeze decides when slowing batch down is no longer enough.
+type squeeze struct {
+	odometer  odometer
+	speeds    minute  // The odometer's progress in each second.
+	counted   float64 // Its reading at the last second.
+	available float64 // The cores that batch may have, smoothed.
+	latest    float64 // The same, as of this step.
+	cores     minute  // The same in each second.
+	settled   int     // The seconds since that last jumped.
+	dips      dips
+	futures   []future  // Kept only for its memory.
+	hurtAt    mono.Time // When a victim may last have hurt.
+	grower    string    // As in the last reading.
+}
+
+// step counts the speed that containers were allowed, and evicts those whose minute is about to end short.
+func (q *squeeze) step(now mono.Time, containers []host.Container, speed float64, r *reading, available, held float64, d *Decision) {
+	q.dips.step(now, r, available, held)
+	q.latest, q.grower = available, cmp.Or(r.grower, "no service")
+	ease(&q.available, available, r.span, 5)
+	const span = time.Minute - 3*host.Step
+	had := q.odometer.advance(now, speed) - q.odometer.at(now.Add(-span))
+	for i := range containers {
+		k := &containers[i]
+		if min(had, (span-k.Denied).Seconds()-deniedError) < owedAtLeast && k.Phase < host.Dying && now.Sub(k.Started) >= span && !d.Evicting(k.ID) {
+			d.evict(k, container.ReclaimedCPU, fmt.Sprintf("services used %.1f of %.0f cores, and over the last minute "+
+				"had left batch under a third of its requests; %s grew most", r.used, r.capacity, q.grower), 0)
+		}
+	}
+}
+
+// eachSecond evicts early, while a few kills are enough to keep the promise for the rest.
+func (q *squeeze) eachSecond(now mono.Time, containers []host.Container, m *second, b batch, h *habits, d *Decision) {
+	speed := min(1, (q.odometer.reading-q.counted)/m.span)
+	q.counted = q.odometer.reading
+	q.speeds.add(speed, 1)
+	q.record(m)
+	waiting := q.dips.shouldPass(now) && h.available.mean() >= healthy*b.held.cpu
+	readings := func() string {
+		return fmt.Sprintf("services used %.1f cores and left %.1f for the %.1f that batch requested, "+
+			"too little for each container to get a third; %s grew most", m.used, m.available, b.held.cpu, q.grower)
+	}
+	if now.Sub(q.hurtAt) < restFor {
+		return
+	}
+	var young []int
+	for i := range containers {
+		// Waiting out a dip is for the sake of work that was done before it.
+		k := &containers[i]
+		if k.Phase < host.Dying && (!waiting || q.dips.holds(k.Started)) && q.starved(now, k, speed) && !d.Evicting(k.ID) {
+			young = append(young, i)
+		}
+	}
+	cores := victimCores(0) + min(q.available, m.available)
+	for _, i := range paced(containers, young, cores, d) {
+		d.evict(&containers[i], container.ReclaimedCPU, readings(), 0)
+	}
+	fast := min(q.available, m.available) > healthy*b.held.cpu && q.speeds.mean() > 0.45
+	if q.settled == 0 || fast || max(q.available, m.available, q.latest) >= b.held.cpu {
+		return
+	}
+	steady := steadyCores(&q.cores, q.settled, m.capacity, h.ramp.rate > 0)
+	q.futures = q.dips.endings(lasting(q.futures[:0], &steady, sway(&q.cores, m.capacity)), now, &steady)
+	c := crunch{speeds: &q.speeds, containers: containers, size: d.live, oldest: now.Sub(containers[0].Started), exitRate: h.exitRate()}
+	for _, i := range paced(containers, c.victims(q.futures), cores, d) {
+		d.evict(&containers[i], container.ReclaimedCPU, readings(), cpuNotice)
+	}
+}
+
+// record notes a second's cores. After a jump the estimate overshoots, and takes a second or two to come back.
+func (q *squeeze) record(m *second) {
+	q.cores.add(m.available, m.available)
+	if q.settled++; math.Abs(m.available-q.cores.ago(1)) > m.capacity/16 || math.Abs(m.latest-m.available) > m.capacity/32 {
+		q.settled = 0
+	}
+}
+
+// starved reports whether a container has been squeezed from its start, to under a third of its speed. It has next
+// to nothing to lose, and is better off on another node. One that was spared until it fell far behind stays spared.
+func (q *squeeze) starved(now mono.Time, k *host.Container, speed float64) bool {
+	const grace, ahead = 8 * time.Second, 1.5
+	age := now.Sub(k.Started)
+	if age < grace || age >= time.Minute-time.Second || speed >= recovering {
+		return false
+	}
+	const unseen = 1.02 // A count of what was denied misses the container's launch, and is up to a round old.
+	done := min(q.odometer.reading-q.odometer.at(k.Started), age.Seconds()-unseen*k.Denied.Seconds())
+	return done+ahead*speed < (age.Seconds()+ahead)/mostSlowdown && (age < grace+2*time.Second || done > (age.Seconds()-ahead)/3)
+}

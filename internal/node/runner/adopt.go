@@ -1,0 +1,72 @@
+//go:build linux
+
+package runner
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/node/cgroup"
+)
+
+func (r *Runner) adoptRunning() error {
+	ids, err := listIDs(r.at.containers())
+	for _, id := range ids {
+		t, waiter, err := r.adopt(id)
+		if errors.Is(err, fs.ErrNotExist) { // Its agent died before it could run.
+			if err := os.RemoveAll(string(r.at.folder(id))); err != nil {
+				return err
+			}
+			continue
+		} else if err != nil {
+			return fmt.Errorf("adopting container %s: %w", id, err)
+		}
+		oom, _ := t.group.WatchOOM(r.oom) // Its group may be gone, and then its end is marked.
+		log := r.logs.begin(id)
+		_ = log.attach(t.folder) // One that failed early has no output.
+		r.supervise(t, log, new(rest), func() (*Process, *cgroup.OOMWatch, error) { return waiter, oom, nil })
+	}
+	return err
+}
+
+// adoptEnded lists the ends that no agent had been told to forget when the machine last went down.
+func (r *Runner) adoptEnded() error {
+	ids, err := listIDs(r.cfg.ends())
+	for _, id := range ids {
+		path := filepath.Join(r.cfg.ends(), string(id))
+		switch kept, err := readRecord(path); {
+		case r.byID[id] != nil:
+		case errors.Is(err, errNewerFormat):
+			return err
+		case err != nil || kept.End == nil || kept.ID != id:
+			r.cfg.Log.Warn("dropped a damaged end; its container will be reported lost", "file", path, "cause", err)
+			r.complain(os.Remove(path))
+		default:
+			kept.Started = 1 // Another boot's clock means nothing; it is older than all that run.
+			t := newTask(r.at, kept)
+			t.finish(*kept.End)
+			r.add(t)
+		}
+	}
+	return err
+}
+
+// sweep kills and removes what no container accounts for, as after the loss of the run folder.
+func (r *Runner) sweep() {
+	for _, name := range r.at.Batch.Children() {
+		if id := container.ID(strings.TrimPrefix(name, groupPrefix)); r.byID[id] == nil {
+			r.work.Go(func() { r.complain(Destroy(r.at.Batch.Leaf(name), r.at.Dying)) })
+		}
+	}
+	ids, _ := listIDs(r.cfg.scratch("")) // Open has just made the folder.
+	for _, id := range ids {
+		if t := r.byID[id]; t == nil || r.tidied[t] == nil {
+			r.work.Go(func() { r.removeScratch(id) })
+		}
+	}
+}

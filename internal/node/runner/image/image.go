@@ -1,0 +1,264 @@
+//go:build linux
+
+// Package image gets images from containerd, which pulls, verifies, unpacks and collects them.
+//
+// It asks containerd for layers, not for tasks. A task would bring a shim that lives outside batch's cgroup, and a
+// second way to confine, log, wait for and kill a container.
+package image
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/containerd/containerd/v2/client"
+	"github.com/containerd/containerd/v2/core/images"
+	"github.com/containerd/containerd/v2/core/leases"
+	"github.com/containerd/containerd/v2/core/mount"
+	"github.com/containerd/errdefs"
+	"github.com/containerd/log"
+	"github.com/distribution/reference"
+	"github.com/opencontainers/image-spec/identity"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/node/runner"
+)
+
+const (
+	// Namespace is the containerd namespace that holds Sublet's images.
+	Namespace   = "sublet"
+	snapshotter = "overlayfs"
+	// pulledLabel marks the images that Sublet pulled, and so may remove. One that an operator imported stays.
+	pulledLabel = "sublet/pulled"
+	// anonymously is pulledLabel's value on an image that needed no login. Any other value may stand for a private one.
+	anonymously = "anonymously"
+	// maxPulled bounds the pulled images that are kept; the least recently used go first.
+	maxPulled = 32
+
+	pullWithin = 10 * time.Minute
+	callWithin = 10 * time.Second
+)
+
+// Store is a [runner.Images] on containerd.
+type Store struct {
+	socket  string
+	allowed []string
+	// pulling admits one pull at a time. containerd unpacks outside batch's throttle, and many containers that
+	// want one image then fetch it once.
+	pulling chan struct{}
+	logins  logins
+
+	mu     sync.Mutex
+	client *client.Client // Nil until containerd has first answered.
+	usedAt map[string]time.Time
+}
+
+// New returns a Store that connects when it is first used. Each allowed pattern is matched against an image's full
+// name, such as docker.io/library/alpine:3. A * matches anything but a slash, and a pattern that ends in a slash
+// matches all beneath it. With no patterns, every image is allowed.
+func New(socket string, allowed []string) (*Store, error) {
+	for _, pattern := range allowed {
+		if _, err := path.Match(pattern, ""); err != nil || !strings.Contains(pattern, "/") {
+			return nil, fmt.Errorf("%q is no pattern for a full name, such as docker.io/library/alpine:* or registry.example/team/", pattern)
+		}
+	}
+	return &Store{socket: socket, allowed: allowed, pulling: make(chan struct{}, 1), usedAt: map[string]time.Time{}}, nil
+}
+
+// Allow implements [runner.Images].
+func (s *Store) Allow(name string) error {
+	if len(s.allowed) == 0 {
+		return nil
+	}
+	if ref, err := reference.ParseDockerRef(name); err == nil {
+		for _, pattern := range s.allowed {
+			if ok, _ := path.Match(pattern, ref.String()); ok || strings.HasSuffix(pattern, "/") && strings.HasPrefix(ref.String(), pattern) {
+				return nil
+			}
+		}
+	}
+	return fmt.Errorf("the image %q", name)
+}
+
+func (s *Store) connect() (*client.Client, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.client == nil {
+		_ = log.SetLevel("fatal") // The client has a log of its own, and returns its errors as well.
+		c, err := client.New(s.socket, client.WithDefaultNamespace(Namespace), client.WithTimeout(time.Second))
+		if err != nil {
+			return nil, fmt.Errorf("containerd: %w", err)
+		}
+		s.client = c
+	}
+	return s.client, nil
+}
+
+// Version asks containerd for its version.
+func (s *Store) Version(ctx context.Context) (string, error) {
+	c, err := s.connect()
+	if err != nil {
+		return "", err
+	}
+	ctx, cancel := context.WithTimeout(ctx, callWithin)
+	defer cancel()
+	v, err := c.Version(ctx)
+	return v.Version, err
+}
+
+// Prepare implements [runner.Images]. An image that is on the node is not pulled again, but a private one is given
+// only to a login that its registry accepts.
+func (s *Store) Prepare(ctx context.Context, id container.ID, name string, login *container.Login) (*runner.Image, error) {
+	ref, err := reference.ParseDockerRef(name)
+	if err != nil {
+		return nil, err
+	}
+	c, err := s.connect()
+	if err != nil {
+		return nil, runner.NodeFault(err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, pullWithin)
+	defer cancel()
+	lease, err := c.LeasesService().Create(ctx, leases.WithID(leaseID(id)))
+	if err != nil {
+		return nil, runner.NodeFault(fmt.Errorf("containerd: %w", err))
+	}
+	for retry := newRetry(); ; {
+		image, err := s.view(leases.WithLease(ctx, lease.ID), c, lease.ID, ref, login)
+		// A write to a containerd that has died ends in a bare EOF, as a broken download does, so it is asked.
+		if err != nil && (errdefs.IsUnavailable(err) || ctx.Err() == nil && !s.answers(ctx)) {
+			return nil, runner.NodeFault(err)
+		}
+		if !mayPass(err) || !retry.wait(ctx) {
+			return image, err
+		}
+	}
+}
+
+func (s *Store) answers(ctx context.Context) bool {
+	_, err := s.Version(ctx)
+	return err == nil
+}
+
+// view makes a read-only snapshot of an image.
+func (s *Store) view(ctx context.Context, c *client.Client, key string, ref reference.Named, login *container.Login) (*runner.Image, error) {
+	img, err := s.fetch(ctx, c, ref, login)
+	if err != nil {
+		return nil, err
+	}
+	if pulled, ok := img.Labels()[pulledLabel]; ok && pulled != anonymously {
+		if err := s.logins.check(ctx, ref, login); err != nil {
+			return nil, err
+		}
+	}
+	spec, err := img.Spec(ctx)
+	if err != nil {
+		return nil, err
+	}
+	mounts, err := c.SnapshotService(snapshotter).View(ctx, key, identity.ChainID(spec.RootFS.DiffIDs).String())
+	if err != nil {
+		return nil, err
+	}
+	layers, err := layersOf(mounts)
+	cfg := spec.Config
+	return &runner.Image{Layers: layers, Entrypoint: cfg.Entrypoint, Cmd: cfg.Cmd, Env: cfg.Env, Dir: cfg.WorkingDir}, err
+}
+
+func (s *Store) fetch(ctx context.Context, c *client.Client, ref reference.Named, login *container.Login) (client.Image, error) {
+	s.touch(ref.String())
+	if img, err := c.GetImage(ctx, ref.String()); err == nil {
+		if ready, _ := img.IsUnpacked(ctx, snapshotter); ready {
+			return img, nil
+		}
+	}
+	select {
+	case s.pulling <- struct{}{}:
+		defer func() { <-s.pulling }()
+	case <-ctx.Done():
+		return nil, runner.NodeFault(fmt.Errorf("waiting for the pull of another image: %w", ctx.Err()))
+	}
+	img, err := c.GetImage(ctx, ref.String())
+	if errdefs.IsNotFound(err) {
+		img, err = s.pull(ctx, c, ref, login)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return img, img.Unpack(ctx, snapshotter)
+}
+
+func (s *Store) pull(ctx context.Context, c *client.Client, ref reference.Named, login *container.Login) (client.Image, error) {
+	how := "true"
+	if login == nil {
+		how = anonymously
+	}
+	img, err := c.Pull(ctx, ref.String(), client.WithPullLabel(pulledLabel, how), client.WithResolver(resolver(ctx, ref, login)))
+	if err != nil {
+		return nil, registryError{err}
+	}
+	s.logins.accept(ref, login)
+	s.touch(ref.String())
+	s.prune(ctx, c)
+	return img, nil
+}
+
+func (s *Store) touch(name string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.usedAt) > 100*maxPulled { // Names that failed to pull must not add up for ever.
+		clear(s.usedAt)
+	}
+	s.usedAt[name] = time.Now()
+}
+
+// prune removes pulled images past the bound. A running container's lease keeps its layers.
+func (s *Store) prune(ctx context.Context, c *client.Client) {
+	pulled, _ := c.ImageService().List(ctx, fmt.Sprintf("labels.%q", pulledLabel)) // The next pull tries again.
+	s.mu.Lock()
+	slices.SortFunc(pulled, func(a, b images.Image) int {
+		if order := s.usedAt[b.Name].Compare(s.usedAt[a.Name]); order != 0 {
+			return order
+		}
+		return b.CreatedAt.Compare(a.CreatedAt)
+	})
+	s.mu.Unlock()
+	for _, old := range pulled[min(len(pulled), maxPulled):] {
+		_ = c.ImageService().Delete(ctx, old.Name)
+	}
+}
+
+// layersOf reads the folders out of a read-only view, which is a bind mount if the image has one layer.
+func layersOf(mounts []mount.Mount) ([]string, error) {
+	for _, m := range mounts {
+		if m.Type == "bind" {
+			return []string{m.Source}, nil
+		}
+		for _, option := range m.Options {
+			if dirs, ok := strings.CutPrefix(option, "lowerdir="); ok {
+				return strings.Split(dirs, ":"), nil
+			}
+		}
+	}
+	return nil, errors.New("containerd gave no layers for it")
+}
+
+// Release implements [runner.Images].
+func (s *Store) Release(ctx context.Context, id container.ID) error {
+	c, err := s.connect()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, callWithin)
+	defer cancel()
+	if err := c.LeasesService().Delete(ctx, leases.Lease{ID: leaseID(id)}); !errdefs.IsNotFound(err) {
+		return err
+	}
+	return nil
+}
+
+func leaseID(id container.ID) string { return "container-" + string(id) }

@@ -1,0 +1,309 @@
+//go:build linux
+
+package runner
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/link"
+	"sublet.example/sublet/internal/node/cgroup"
+	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/mono"
+)
+
+// Options is what the node's operator chooses.
+type Options struct {
+	Access Access   // Who may run what.
+	Hidden []string // Files and folders that a bare command must not see.
+	Shared []string // Folders that a bare command may write to, if their permissions let it.
+
+	PIDs     int         // For each container.
+	Scratch  grant.Bytes // For each container.
+	LogSize  grant.Bytes // For each container; older output is dropped.
+	LogsKept grant.Bytes // For all containers that have ended.
+}
+
+// Config is how an agent runs containers.
+type Config struct {
+	Layout
+	Options
+	StateDir string // On disk: ends, logs and scratch space.
+	Launcher string // A program that calls [Launch] when its argument is [LaunchArg].
+	// MayStart is asked just before a command is let go. An error means that the node's lease has run out since
+	// the container was admitted, as it can while the agent is frozen or an image is pulled.
+	MayStart func() error
+	Wake     func() // Called, from any goroutine, when a container is Gone.
+	Log      *slog.Logger
+}
+
+// The folders in StateDir.
+const (
+	endsDir    = "ends"
+	logsDir    = "logs"
+	scratchDir = "scratch"
+)
+
+// RemoveState removes all that a Runner keeps on disk.
+func RemoveState(stateDir string) error {
+	var errs []error
+	for _, name := range []string{endsDir, logsDir, scratchDir} {
+		errs = append(errs, os.RemoveAll(filepath.Join(stateDir, name)))
+	}
+	return errors.Join(errs...)
+}
+
+func (c *Config) ends() string { return filepath.Join(c.StateDir, endsDir) }
+
+func (c *Config) scratch(id container.ID) string {
+	return filepath.Join(c.StateDir, scratchDir, string(id))
+}
+
+// Runner is the agent's Table: it also starts containers, works out their ends and cleans up after them.
+// ReadLog and CheckScratch may be called from any goroutine.
+type Runner struct {
+	Table
+	cfg     Config
+	logs    *logStore
+	oom     *cgroup.OOMWatch // Of batch as a whole.
+	scratch scratchGuard
+	tidied  map[*task]chan struct{} // Closed once nothing of the task is left but its end and its log.
+	// The kernel makes and removes cgroups one at a time, under a lock that a kill needs too. These keep a burst of
+	// starts or ends from queueing ahead of it, with a thread each.
+	starts, removals turnstile
+	work             sync.WaitGroup // Removals under way.
+	starting         sync.WaitGroup // Containers that would not outlive this process yet.
+	// There are two, so that bare commands go on while containerd is down.
+	commandRest, imageRest rest
+}
+
+// turnstile bounds how many goroutines do one thing at once.
+type turnstile chan struct{}
+
+const atOnce = 3
+
+func (t turnstile) enter() { t <- struct{}{} }
+func (t turnstile) leave() { <-t }
+
+// Open adopts the containers of earlier agents, and clears away whatever belongs to none. The caller must be the
+// node's only agent, and must have made the groups of the Layout.
+func Open(cfg Config) (*Runner, error) {
+	for _, dir := range []string{cfg.containers(), cfg.ends(), cfg.scratch("")} {
+		if err := os.MkdirAll(dir, 0o700); err != nil {
+			return nil, err
+		}
+	}
+	r := &Runner{Table: newTable(cfg.Layout), cfg: cfg, tidied: map[*task]chan struct{}{}}
+	r.starts, r.removals = make(turnstile, atOnce), make(turnstile, atOnce)
+	var err error
+	if r.oom, err = cfg.Batch.WatchOOM(nil); err != nil {
+		return nil, err
+	}
+	if r.logs, err = openLogs(filepath.Join(cfg.StateDir, logsDir), cfg.LogSize, cfg.LogsKept); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(r.adoptRunning(), r.adoptEnded()); err != nil {
+		return nil, err
+	}
+	r.logs.retireOthers()
+	r.LetGo()
+	r.sweep()
+	return r, nil
+}
+
+func (r *Runner) complain(err error) {
+	if err != nil {
+		r.cfg.Log.Warn("could not clean up after a container", "cause", err)
+	}
+}
+
+// Start is [host.Host.Start].
+func (r *Runner) Start(id container.ID, spec *container.Spec) error {
+	if err := checkID(id); err != nil {
+		return err
+	}
+	if r.byID[id] != nil {
+		return fmt.Errorf("container %s is here already", id)
+	}
+	user, err := r.cfg.Access.admit(spec)
+	if err != nil {
+		return fmt.Errorf("%w: %w", err, host.ErrNotAllowed)
+	}
+	rest := &r.commandRest
+	if spec.Image != "" {
+		rest = &r.imageRest
+	}
+	if err := rest.check(); err != nil {
+		return err
+	}
+	t := newTask(r.at, record{
+		Version: formatVersion, ID: id, Request: spec.Request, Priority: spec.Priority,
+		Notice: spec.Notice, Deadline: spec.Deadline, Started: mono.Now(),
+	})
+	log := r.logs.begin(id)
+	r.supervise(t, log, rest, func() (*Process, *cgroup.OOMWatch, error) { return r.start(t, log, spec, user) })
+	return nil
+}
+
+// supervise lists a task, and sees it through its life in the background.
+func (r *Runner) supervise(t *task, log *logFile, rest *rest, start func() (*Process, *cgroup.OOMWatch, error)) {
+	tidied := make(chan struct{})
+	r.add(t)
+	r.tidied[t] = tidied
+	r.scratch.watch(t)
+	r.starting.Add(1)
+	go func() {
+		defer close(tidied)
+		waiter, oom, err := start()
+		if err != nil {
+			t.kill(failedStart(err.Error()))
+		}
+		r.starting.Done()
+		t.await(r.at, waiter)
+		end := t.settle(oom)
+		rest.note(end)
+		t.finish(end)
+		r.cfg.Wake()
+		r.tidy(t, log, end)
+	}()
+}
+
+// settle works out a task's end, and fixes it.
+func (t *task) settle(oom *cgroup.OOMWatch) container.End {
+	end := t.weigh(oom)
+	_ = t.folder.setMark(endFile, end) // It fails for one that never had a folder, and that no later agent will find.
+	if m, ok := t.folder.mark(endFile); ok {
+		return m.End
+	}
+	return end
+}
+
+// weigh gathers the evidence of a task's end, and closes oom, which may be nil.
+func (t *task) weigh(oom *cgroup.OOMWatch) container.End {
+	e := t.folder.evidence()
+	e.request = t.record.Request.Memory
+	if why := t.snapshot().End; e.killed == nil && t.doomed.Err() != nil && why.Reason != 0 {
+		e.killed = &why // Its mark could not be written.
+	}
+	if oom != nil {
+		e.oom = oom.Outcome()
+		oom.Close()
+	}
+	return e.end()
+}
+
+// tidy does all that waits for the disk, which is why it comes after the end is shown.
+func (r *Runner) tidy(t *task, log *logFile, end container.End) {
+	kept := t.record
+	kept.End = &end
+	r.complain(createJSON(filepath.Join(r.cfg.ends(), string(kept.ID)), kept))
+	log.finish()
+	r.removals.enter()
+	r.complain(t.group.Remove())
+	r.removals.leave()
+	r.scratch.unwatch(t)
+	r.removeScratch(kept.ID)
+}
+
+func (r *Runner) removeScratch(id container.ID) {
+	dir := r.cfg.scratch(id)
+	if _, err := os.Lstat(filepath.Join(dir, upperDir)); err == nil && r.cfg.Access.Images != nil {
+		if err := r.cfg.Access.Images.Release(context.Background(), id); err != nil {
+			// An empty folder stays, so that the next agent tries again.
+			r.complain(errors.Join(err, os.RemoveAll(dir), os.MkdirAll(filepath.Join(dir, upperDir), 0o700)))
+			return
+		}
+	}
+	r.complain(os.RemoveAll(dir))
+}
+
+// Warn is [host.Host.Warn].
+func (r *Runner) Warn(id container.ID, why container.End) {
+	t := r.byID[id]
+	if t == nil {
+		return
+	}
+	t.mu.Lock()
+	waiter := t.waiter
+	t.mu.Unlock()
+	if waiter == 0 { // Nothing has run, so there is nothing to save.
+		t.kill(why)
+	} else if t.advance(host.Warned, mono.Now(), why) && t.folder.text(exitFile) == "" {
+		if err := t.folder.setMark(warnedFile, why); err != nil {
+			t.kill(why) // Its exit would pass for its own.
+		} else {
+			go signalGroup(t.group, unix.SIGTERM, waiter)
+		}
+	}
+	r.relist(t)
+}
+
+// Forget is [host.Host.Forget].
+func (r *Runner) Forget(id container.ID) {
+	t := r.byID[id]
+	if t == nil || t.snapshot().Phase != host.Gone {
+		return
+	}
+	tidied := r.tidied[t]
+	delete(r.tidied, t)
+	r.drop(t)
+	r.work.Go(func() {
+		if tidied != nil {
+			<-tidied
+		}
+		_ = os.Remove(t.folder.path(recordFile)) // First, so that a crash never leaves a record with half its evidence.
+		r.complain(os.RemoveAll(string(t.folder)))
+		r.complain(os.RemoveAll(filepath.Join(r.cfg.ends(), string(id))))
+	})
+}
+
+// ReadLog returns a piece of a container's output, from offset or from the oldest byte that is kept.
+func (r *Runner) ReadLog(id container.ID, offset int64) (link.LogChunk, error) {
+	return r.logs.read(id, offset)
+}
+
+// startsWithin is how long Close waits for the starts under way. It is inside the shortest hold of a lease.
+const startsWithin = 5 * time.Second
+
+// awaitStarts lets admitted containers get far enough for the next agent to adopt them. It would report them lost.
+func (r *Runner) awaitStarts() {
+	done := make(chan struct{})
+	go func() {
+		r.starting.Wait()
+		close(done)
+	}()
+	select {
+	case <-done:
+	case <-time.After(startsWithin):
+	}
+}
+
+// Close waits until the containers that are Gone are cleaned up after, and reports whether no other is left.
+// Any other runs on, and this process goes on watching it, so the process must exit before another Runner opens.
+func (r *Runner) Close() (empty bool) {
+	r.awaitStarts()
+	empty = true
+	for t, tidied := range r.tidied {
+		if t.snapshot().Phase == host.Gone {
+			<-tidied
+		} else {
+			empty = false
+		}
+	}
+	r.work.Wait()
+	if empty {
+		r.oom.Close()
+		r.logs.close()
+	}
+	return empty
+}

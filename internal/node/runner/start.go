@@ -1,0 +1,231 @@
+//go:build linux
+
+package runner
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/cgroup"
+	"sublet.example/sublet/internal/node/host"
+)
+
+// Shell runs each container's waiter.
+const Shell = "/bin/sh"
+
+// waiterScript is the first process of each container: $1 is the launcher, and the rest are the cgroups to join.
+// It stays root, out of the command's reach, and reaps orphans while it waits. A shell holds a tenth of the memory
+// that the smallest Go program does. See [Launch] for its files.
+const waiterScript = `launcher=$1; shift
+for group do echo 0 2>&4 >"$group" || exit; done
+(exec "$launcher" ` + LaunchArg + ` 2>&1 3>&-)
+echo $? >&3`
+
+// leastMemory is the lowest cap that leaves the launcher room to run.
+const leastMemory = 8 * grant.MiB
+
+// The folders in a container's scratch space.
+const (
+	rootDir  = "root"  // Where its root is put together. Empty as the node sees it.
+	tmpDir   = "tmp"   // Its /tmp.
+	upperDir = "upper" // What it changes in its image.
+	workDir  = "work"  // The overlay's own.
+)
+
+// start runs a container. If it returns a waiter along with an error, the command has not been let go.
+func (r *Runner) start(t *task, log *logFile, spec *container.Spec, user User) (*Process, *cgroup.OOMWatch, error) {
+	p, err := r.plan(t, spec, user)
+	if err != nil {
+		return nil, nil, err
+	}
+	waiter, oom, err := r.letGo(t, log, p)
+	return waiter, oom, NodeFault(err)
+}
+
+// letGo confines a launcher and gives it its plan. Nothing in a spec can make it fail.
+func (r *Runner) letGo(t *task, log *logFile, p *plan) (*Process, *cgroup.OOMWatch, error) {
+	r.starts.enter()
+	defer r.starts.leave()
+	if err := t.doomed.Err(); err != nil { // The reason for its kill stands.
+		return nil, nil, err
+	}
+	if err := r.confine(t); err != nil {
+		return nil, nil, err
+	}
+	oom, err := t.group.WatchOOM(r.oom)
+	if err != nil {
+		return nil, nil, err
+	}
+	waiter, gate, err := r.spawn(t, log)
+	if err != nil {
+		return nil, oom, err
+	}
+	if err := createJSON(t.folder.path(recordFile), t.record); err != nil {
+		_ = gate.Close()
+		return waiter, oom, err
+	}
+	if err := r.cfg.MayStart(); err != nil {
+		t.kill(container.End{Reason: container.LeaseExpired, Detail: err.Error()})
+	}
+	t.mu.Lock()
+	t.waiter = t.record.PID
+	wanted := t.state.Phase == host.Live
+	t.mu.Unlock()
+	r.starting.Go(func() { // A throttled launcher may be slow to read.
+		defer gate.Close()
+		if wanted {
+			_ = json.NewEncoder(gate).Encode(p) // A launcher that gets less than all of it says so.
+		}
+	})
+	return waiter, oom, nil
+}
+
+// plan gathers what the launcher needs, and fetches the image.
+func (r *Runner) plan(t *task, spec *container.Spec, user User) (*plan, error) {
+	p := &plan{
+		Version: formatVersion, Scratch: r.cfg.scratch(t.record.ID), UID: user.UID, GID: user.GID,
+		Argv: slices.Concat(spec.Command, spec.Args), Dir: spec.Dir, Files: spec.Files, Syscalls: r.cfg.Access.Syscalls,
+	}
+	env := map[string]string{
+		"PATH": "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin", "HOME": "/tmp",
+		"SUBLET_CONTAINER": string(t.record.ID),
+	}
+	if spec.Image == "" {
+		p.Hidden, p.Shared = r.cfg.Hidden, r.cfg.Shared
+	} else {
+		// The folder is made first: it tells whoever cleans up that there may be an image to release.
+		if err := os.MkdirAll(filepath.Join(p.Scratch, upperDir), 0o755); err != nil {
+			return nil, NodeFault(err)
+		}
+		image, err := r.cfg.Access.Images.Prepare(t.doomed, t.record.ID, spec.Image, spec.Login)
+		if err != nil {
+			return nil, fmt.Errorf("%w (image %s)", err, spec.Image)
+		}
+		p.Layers, p.Argv, p.Dir = image.Layers, image.argv(spec), cmp.Or(spec.Dir, image.Dir)
+		for _, pair := range image.Env {
+			name, value, _ := strings.Cut(pair, "=")
+			env[name] = value
+		}
+	}
+	if len(p.Argv) == 0 {
+		return nil, errors.New("neither the spec nor its image has a command")
+	}
+	maps.Copy(env, spec.Env)
+	for _, name := range slices.Sorted(maps.Keys(env)) {
+		p.Env = append(p.Env, name+"="+env[name])
+	}
+	return p, nil
+}
+
+// confine makes the container's group. It gets a weight, not a quota: v1 refuses to lower batch's quota under a
+// child's, and a container may as well use what the others leave.
+func (r *Runner) confine(t *task) error {
+	g, request := t.group, t.record.Request
+	if err := g.Make(); err != nil {
+		return err
+	}
+	return cmp.Or(g.SetWeight(request.CPU), g.SetMemory(max(request.Memory, leastMemory)), g.DenySwap(),
+		g.SetPIDs(r.cfg.PIDs), t.openMeter())
+}
+
+// spawn starts the waiter. The command runs once a plan is written to gate, and never if gate closes first.
+func (r *Runner) spawn(t *task, log *logFile) (waiter *Process, gate *os.File, err error) {
+	files, err := t.folder.create()
+	defer func() {
+		for _, f := range files {
+			_ = f.Close()
+		}
+	}()
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := log.attach(t.folder); err != nil {
+		return nil, nil, err
+	}
+	stdin, gate, err := os.Pipe()
+	if err != nil {
+		return nil, nil, err
+	}
+	files = slices.Insert(files, 0, stdin)
+	var fds []uintptr
+	for _, f := range files {
+		fds = append(fds, f.Fd()) // Fd also puts the file in blocking mode, as the command expects.
+	}
+	argv := append([]string{"sh", "-c", waiterScript, string(t.record.ID), r.cfg.Launcher}, t.group.JoinFiles(r.at.Batch)...)
+	pid, err := syscall.ForkExec(Shell, argv, &syscall.ProcAttr{
+		Dir: "/", Env: []string{"GOMAXPROCS=1"}, Files: fds,
+		Sys: &syscall.SysProcAttr{Setsid: true, Cloneflags: unix.CLONE_NEWPID | unix.CLONE_NEWNS | unix.CLONE_NEWIPC},
+	})
+	if err != nil {
+		_ = gate.Close()
+		return nil, nil, fmt.Errorf("starting %s: %w", Shell, err)
+	}
+	if t.record.Birth, err = birthOf(pid); err == nil {
+		waiter, err = OpenProcess(pid)
+	}
+	if err != nil {
+		_ = gate.Close()
+		_ = unix.Kill(pid, unix.SIGKILL) // It is a child that has not been reaped, so the PID is still its own.
+		_, _ = unix.Wait4(pid, nil, 0, nil)
+		return nil, nil, err
+	}
+	t.record.PID = pid
+	return waiter, gate, nil
+}
+
+// create makes the folder, and returns the waiter's files 1 to 4.
+func (f folder) create() ([]*os.File, error) {
+	if err := os.Mkdir(string(f), 0o700); err != nil {
+		return nil, err
+	}
+	// Anyone may open the FIFO, so that /dev/stdout works; only root can reach it by its path.
+	if err := cmp.Or(unix.Mkfifo(f.path(outputFile), 0o600), os.Chmod(f.path(outputFile), 0o666)); err != nil {
+		return nil, fmt.Errorf("%s: %w", f.path(outputFile), err)
+	}
+	var files []*os.File
+	for _, open := range []struct {
+		path string
+		flag int
+	}{
+		{f.path(outputFile), unix.O_RDWR}, // As its own reader, the command gets no SIGPIPE while the agent is away.
+		{os.DevNull, unix.O_WRONLY},
+		{f.path(exitFile), unix.O_WRONLY | unix.O_CREAT},
+		{f.path(errorFile), unix.O_WRONLY | unix.O_CREAT},
+	} {
+		fd, err := unix.Open(open.path, open.flag|unix.O_CLOEXEC, 0o600)
+		if err != nil {
+			return files, &fs.PathError{Op: "open", Path: open.path, Err: err}
+		}
+		files = append(files, os.NewFile(uintptr(fd), open.path))
+	}
+	return files, nil
+}
+
+// Destroy kills whatever is in a group, and removes the group. Given the dying group itself, it clears that.
+func Destroy(g, dying cgroup.Group) error {
+	const within = 10 * time.Second
+	for began := time.Now(); ; time.Sleep(host.Step / 10) {
+		if g.String() != dying.String() {
+			g.Drain(dying, moveWithin)
+		}
+		signalGroup(g, unix.SIGKILL, 0)
+		signalGroup(dying, unix.SIGKILL, 0) // Whatever is there is to die.
+		if err := g.Remove(); err == nil || time.Since(began) > within {
+			return err
+		}
+	}
+}

@@ -1,0 +1,128 @@
+package console_test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+
+	"sublet.example/sublet/internal/broker/server"
+	"sublet.example/sublet/internal/lab/kit/benchtest"
+	"sublet.example/sublet/internal/ops/console"
+)
+
+// browser is a tab of a real browser. Whatever its pages log fails the test, and that includes a breach of the
+// content security policy, which is how a load from elsewhere would show.
+type browser struct {
+	t   *testing.T
+	ctx context.Context
+	// close must be deferred: a cleanup would run after the servers have gone, and the page would complain of that.
+	close func()
+}
+
+func newBrowser(t *testing.T) browser {
+	t.Helper()
+	path, err := exec.LookPath("chromium")
+	if err != nil {
+		t.Skip("it needs chromium on the PATH")
+	}
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.DisableGPU, chromedp.WindowSize(1360, 900),
+		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true), chromedp.Flag("no-sandbox", os.Geteuid() == 0))
+	ctx, expire := context.WithTimeout(context.Background(), 3*time.Minute)
+	ctx, quit := chromedp.NewExecAllocator(ctx, options...)
+	ctx, closeTab := chromedp.NewContext(ctx)
+	messages, done := chromedp.Console(ctx), make(chan struct{})
+	go func() {
+		defer close(done)
+		for m, err := range messages {
+			if err == nil && (m.Source != "network" || !strings.Contains(m.Text, "503")) {
+				t.Errorf("the browser says: %v", m)
+			}
+		}
+	}()
+	return browser{t, ctx, func() {
+		closeTab()
+		quit()
+		expire()
+		<-done
+	}}
+}
+
+func (b browser) do(steps ...chromedp.Action[chromedp.Void]) {
+	b.t.Helper()
+	if err := chromedp.Do(b.ctx, steps...); err != nil {
+		b.t.Fatal(err)
+	}
+}
+
+// await returns once an expression is true. It asks again through an error, which a page's loading can cause.
+func (b browser) await(expression string) {
+	b.t.Helper()
+	for {
+		holds, err := chromedp.Run(b.ctx, chromedp.Evaluate[bool]("Boolean("+expression+")"))
+		if holds {
+			return
+		}
+		if b.ctx.Err() != nil {
+			b.t.Fatalf("%s never held (%v)", expression, err)
+		}
+		time.Sleep(20 * time.Millisecond)
+	}
+}
+
+func (b browser) awaitText(selector, part string) {
+	b.t.Helper()
+	b.await(fmt.Sprintf("document.querySelector(%q).innerText.includes(%q)", selector, part))
+}
+
+func TestABrowserGoesFromTheLinkToANode(t *testing.T) {
+	t.Parallel()
+	b := newBrowser(t)
+	defer b.close()
+	b.do(chromedp.Navigate(startRelay(t, benchtest.Start(t, benchtest.Options{Nodes: 12})).Link()))
+	b.await(`document.querySelector("#heat").dataset.nodes === "12"`)
+	b.await(`document.querySelector(".area.services").getBBox().width > 0`) // The page has refreshed itself, with history.
+
+	corner := must(chromedp.Run(b.ctx, chromedp.Evaluate[[]float64](`(r => [r.x, r.y])(document.querySelector(".map").getBoundingClientRect())`)))
+	x, y := corner[0]+2.5*44, corner[1]+22+20 // The third square.
+	b.do(chromedp.MouseEvent(chromedp.MouseMoved, x, y))
+	b.awaitText(".tip", "node-2\nServices: ")
+	b.do(chromedp.MouseClickXY(x, y))
+	b.awaitText("h1", "node-2 lends nothing")
+	b.awaitText(".binds", "no_scheduler")
+
+	b.await(`(input => (input.focus(), document.activeElement === input))(document.querySelector("header input"))`)
+	b.do(chromedp.KeyEvent("node-11\r")) // SendKeys would look the field up in the library's copy of the page, which may be the last one.
+	b.awaitText("h1", "node-11 lends")
+}
+
+func TestASurgeIsPlainToSeeAmongTwentyThousandNodes(t *testing.T) {
+	t.Parallel()
+	b, api := newBrowser(t), new(stub)
+	defer b.close()
+	c := benchtest.Start(t, benchtest.Options{Broker: func(o *server.Options) { o.Pages = console.New(api, same, new(console.History)) }})
+	b.do(chromedp.Navigate(startRelay(t, c).Link()))
+	b.await(`document.querySelector("#heat").dataset.nodes === "20000"`)
+	// Of the pixels in a node's colour, the share that is bright and warm.
+	const hot = `(() => {
+		const pen = new OffscreenCanvas(900, 900).getContext("2d");
+		pen.drawImage(document.querySelector(".map canvas"), 0, 0);
+		const p = pen.getImageData(0, 0, 900, 900).data;
+		let warm = 0, cool = 0;
+		for (let i = 0; i < p.length; i += 4) { warm += p[i] > 240 && p[i+2] < 100; cool += p[i] < 80 && p[i+2] > 140 }
+		return warm / (warm + cool);
+	})()`
+	b.await(hot + " === 0")
+	api.surging.Store(true)
+	b.await("Math.abs(" + hot + " - 6000/20000) < 0.01")
+
+	api.down.Store(true)
+	b.awaitText(".stale #stale", "the ledger is away")
+	api.down.Store(false)
+	b.await(`document.getElementById("stale").hidden`)
+}

@@ -1,0 +1,121 @@
+package console
+
+import (
+	"encoding/json"
+	"fmt"
+	"hash/fnv"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/ops/explain"
+	pb "sublet.example/sublet/proto/sublet/v1"
+)
+
+// Milliseconds between a page's refreshes.
+const (
+	quickRefresh = 2000
+	slowRefresh  = 5000
+)
+
+type overview struct {
+	Status   *pb.GetStatusResponse
+	Findings []explain.Finding
+	Pool     string
+	Pools    []choice
+	Windows  []choice
+	Tiles    []tile
+	Charts   []chart
+}
+
+// choice is one of a row of links.
+type choice struct {
+	Name, Link string
+	Chosen     bool
+}
+
+// tile is a headline figure.
+type tile struct{ Label, Figure, Unit, Detail, Class, Link string }
+
+func (c *Console) overview(r *http.Request) (view, error) {
+	pool, last := r.FormValue("pool"), r.FormValue("last")
+	chosen := slices.IndexFunc(windows[:], func(w window) bool { return w.Name == last || last == "" })
+	if chosen < 0 {
+		return view{}, invalid("last: must be 5m, 1h or 24h")
+	}
+	status, err := c.api.GetStatus(r.Context(), &pb.GetStatusRequest{})
+	if err != nil {
+		return view{}, err
+	}
+	o := overview{Status: status, Findings: explain.Health(status), Pool: pool, Pools: []choice{{"All pools", link("./", "last", last), pool == ""}}}
+	totals, containers := status.GetTotals(), uint32(0)
+	for _, p := range status.GetPools() {
+		o.Pools = append(o.Pools, choice{p.GetName(), link("./", "pool", p.GetName(), "last", last), p.GetName() == pool})
+		if p.GetName() == pool {
+			totals = p.GetTotals()
+		}
+		if p.GetName() == pool || pool == "" {
+			containers += p.GetContainers()
+		}
+	}
+	if !slices.ContainsFunc(o.Pools, func(c choice) bool { return c.Chosen }) {
+		return view{}, invalid("pool: there is no such pool")
+	}
+	for i, w := range windows {
+		o.Windows = append(o.Windows, choice{w.Name, link("./", "pool", pool, "last", w.Name), i == chosen})
+	}
+	past, now := timeline{c.history.read(pool, chosen), time.Now(), windows[chosen]}, explain.SplitOf(totals)
+	o.Tiles = tiles(pool, totals, containers, past)
+	o.Charts = []chart{
+		past.capacity(cpu, now), past.capacity(memory, now),
+		past.pressure(now, explain.Pressure(totals, 0.5), explain.Pressure(totals, 0.99)), past.kills(pool),
+	}
+	return view{Title: "Overview", Tab: "overview", Every: quickRefresh, Body: o, Doubtful: explain.Doubtful(status)}, nil
+}
+
+func tiles(pool string, totals *pb.Totals, containers uint32, past timeline) []tile {
+	now, ends := explain.SplitOf(totals), past.ends()
+	var kills uint64
+	for reason, n := range ends {
+		if container.Reason(reason).Kill() {
+			kills += n
+		}
+	}
+	return []tile{
+		{"Nodes", explain.Count(totals.GetNodes()), "", explain.Both(now.Capacity), "", link("nodes", "pool", pool)},
+		{"Services use", explain.Cores(now.Services.CPU), "cores", "and " + explain.Memory(now.Services.Memory), "services", ""},
+		{"Lent", explain.Cores(now.Batch.CPU + now.Unused.CPU), "cores", "and " + explain.Memory(now.Batch.Memory+now.Unused.Memory), "batch", ""},
+		{"Containers", explain.Count(containers), "", "using " + explain.Both(now.Batch), "", link("containers", "pool", pool)},
+		{"Killed in the last " + explain.Span(past.span().Round(10*time.Second)), explain.Count(kills), "", explain.Count(ends[container.Exited]) + " exited by themselves", "", link("containers", "show", "killed", "pool", pool)},
+	}
+}
+
+// heatMap is what the script draws. The names are most of its size and seldom change, so they are left out for a
+// script that shows it has them.
+type heatMap struct {
+	Key     string   `json:"key"`
+	Names   []string `json:"names,omitempty"`
+	Cells   []byte   `json:"cells"`
+	Missing string   `json:"missing"`
+}
+
+func (c *Console) heat(w http.ResponseWriter, r *http.Request) {
+	fleet, err := c.api.GetHeatMap(r.Context(), &pb.GetHeatMapRequest{Pool: r.FormValue("pool")})
+	if err != nil {
+		code, f := c.fail(err)
+		http.Error(w, f.Text, code)
+		return
+	}
+	digest := fnv.New64a()
+	for _, name := range fleet.GetNodes() {
+		fmt.Fprintln(digest, name)
+	}
+	m := heatMap{Key: strconv.FormatUint(digest.Sum64(), 36), Cells: fleet.GetCells(), Missing: explain.Missing(fleet.GetMissingBrokers())}
+	if m.Key != r.FormValue("have") {
+		m.Names = fleet.GetNodes()
+	}
+	w.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(w).Encode(m)
+}

@@ -1,0 +1,178 @@
+package console
+
+import (
+	"cmp"
+	"errors"
+	"html/template"
+	"maps"
+	"math"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"sublet.example/sublet/api/apipb"
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/ops/explain"
+	pb "sublet.example/sublet/proto/sublet/v1"
+)
+
+const (
+	pageRows  = 100
+	endedRows = 10 // On a node's page.
+)
+
+var helpers = template.FuncMap{
+	"link": link, "bar": bar, "count": explain.Count[uint32], "bigCount": explain.Count[uint64],
+	"cores": explain.Cores, "memory": explain.Memory, "resources": apipb.ResourcesFrom, "missing": explain.Missing,
+	"poolState": explain.PoolState, "brokerState": explain.BrokerState, "explained": explain.NodeOf, "record": apipb.RecordFrom,
+	"outcome": explain.Outcome, "totals": totalsOf,
+	"percent": func(share float32) string { return explain.Percent(share, 1) },
+	"span": func(d *durationpb.Duration) string {
+		if d == nil {
+			return "–"
+		}
+		return explain.Span(d.AsDuration())
+	},
+}
+
+// link builds a relative link from pairs of keys and values. It leaves out those with no value.
+func link(page string, pairs ...string) string {
+	query := url.Values{}
+	for pair := range slices.Chunk(pairs, 2) {
+		if pair[1] != "" {
+			query.Set(pair[0], pair[1])
+		}
+	}
+	return strings.TrimSuffix(page+"?"+query.Encode(), "?")
+}
+
+func invalid(text string) error {
+	return connect.NewError(connect.CodeInvalidArgument, errors.New(text))
+}
+
+// segment is a part of a bar that is 100 wide.
+type segment struct {
+	Name, Class, Figure string
+	X, Width            float64
+}
+
+func totalsOf(n *pb.Node) *pb.Totals {
+	return &pb.Totals{Capacity: n.GetCapacity(), Services: n.GetServices(), Batch: n.GetBatch(), Target: n.GetGrant().GetTarget()}
+}
+
+// bar divides the "CPU" or the "Memory" of a total.
+func bar(name string, totals *pb.Totals) (segments []segment) {
+	d, split, x := cpu, explain.SplitOf(totals), 0.0
+	if name == memory.name {
+		d = memory
+	}
+	for _, p := range parts {
+		amount := d.of(p.of(&split))
+		width := math.Round(1000*amount/max(d.of(split.Capacity), 1)) / 10
+		segments, x = append(segments, segment{p.name, p.class, d.write(amount), x, width}), math.Round(10*(x+width))/10
+	}
+	return segments
+}
+
+// list is a page of rows, with the filters that chose them.
+type list[R any] struct {
+	Rows    []R
+	Filter  url.Values
+	Choices []string
+	Next    string // A link.
+	Missing []string
+}
+
+func nextLink(page string, filter url.Values, token string) string {
+	if token == "" {
+		return ""
+	}
+	next := maps.Clone(filter)
+	next.Set("after", token)
+	return page + "?" + next.Encode()
+}
+
+func (c *Console) nodes(r *http.Request) (view, error) {
+	q := r.URL.Query()
+	reply, err := c.api.ListNodes(r.Context(), &pb.ListNodesRequest{
+		Pool: q.Get("pool"), Broker: q.Get("broker"), NamePrefix: q.Get("prefix"), Bound: q.Get("bound"),
+		PageSize: pageRows, PageToken: q.Get("after"),
+	})
+	return view{Title: "Nodes", Tab: "nodes", Every: slowRefresh, Body: list[*pb.Node]{
+		reply.GetNodes(), q, explain.Bounds(), nextLink("nodes", q, reply.GetNextPageToken()), reply.GetMissingBrokers(),
+	}}, err
+}
+
+// containers does not refresh itself: each list reads every record of the ledger.
+func (c *Console) containers(r *http.Request) (view, error) {
+	q, v := r.URL.Query(), view{Title: "Containers", Tab: "containers"}
+	request, err := explain.Select(cmp.Or(q.Get("show"), "running"))
+	if err != nil {
+		return v, invalid("show: " + err.Error())
+	}
+	request.Pool, request.Node, request.PageSize, request.PageToken = q.Get("pool"), q.Get("node"), pageRows, q.Get("after")
+	reply, err := c.api.ListContainers(r.Context(), request)
+	v.Body = list[*pb.Container]{reply.GetContainers(), q, explain.Selections(), nextLink("containers", q, reply.GetNextPageToken()), nil}
+	return v, err
+}
+
+type nodePage struct {
+	Node           *pb.Node
+	Running, Ended []*pb.Container
+	More           bool
+	Trouble        string // Why there are no lists. The rest of the page needs no ledger.
+}
+
+func (c *Console) node(r *http.Request) (view, error) {
+	name := r.FormValue("name")
+	v := view{Title: name, Tab: "nodes", Every: quickRefresh}
+	reply, err := c.api.GetNode(r.Context(), &pb.GetNodeRequest{Name: name})
+	page := &nodePage{Node: reply.GetNode()}
+	if v.Body = page; err != nil || r.FormValue("live") != "" { // A refresh leaves the lists, and so the ledger, alone.
+		return v, err
+	}
+	running, _ := explain.Select("running")
+	running.Node, running.PageSize = name, pageRows
+	live, err := c.api.ListContainers(r.Context(), running)
+	if page.Running, page.More = live.GetContainers(), live.GetNextPageToken() != ""; err == nil {
+		var over *pb.ListContainersResponse
+		over, err = c.api.ListContainers(r.Context(), &pb.ListContainersRequest{Node: name, Newest: true, PageSize: endedRows})
+		page.Ended = over.GetContainers()
+	}
+	if err != nil {
+		_, f := c.fail(err)
+		page.Trouble = f.Text
+	}
+	return v, nil
+}
+
+func (c *Console) container(r *http.Request) (view, error) {
+	id := r.FormValue("id")
+	reply, err := c.api.GetContainer(r.Context(), &pb.GetContainerRequest{Id: id})
+	record := apipb.RecordFrom(reply.GetContainer())
+	v := view{Title: id, Tab: "containers", Body: struct {
+		container.Record
+		explain.Story
+	}{record, explain.Container(record)}}
+	if !record.State.Final() {
+		v.Every = quickRefresh
+	}
+	return v, err
+}
+
+// find goes to the node or the container of that name, or else to the nodes whose names start so.
+func (c *Console) find(w http.ResponseWriter, r *http.Request) {
+	name := strings.TrimSpace(r.FormValue("q"))
+	to := link("nodes", "prefix", name)
+	if _, err := c.api.GetNode(r.Context(), &pb.GetNodeRequest{Name: name}); err == nil {
+		to = link("node", "name", name)
+	} else if _, err := c.api.GetContainer(r.Context(), &pb.GetContainerRequest{Id: name}); err == nil {
+		to = link("container", "id", name)
+	}
+	w.Header().Set("Location", to) // http.Redirect would make it absolute.
+	w.WriteHeader(http.StatusSeeOther)
+}

@@ -1,0 +1,188 @@
+// Package relay brings the brokers' console to a browser that has no certificate. It listens on this machine, and
+// fetches each page with the user's own certificate, so it must not become a way for anyone else to use that.
+//
+//   - Other users of the machine can reach the port, so it wants a cookie, given only for a link that works once.
+//   - A browser sends a cookie to every port of a host, so the cookie is also tied to a path that nobody can guess.
+//   - A web page can point its own name at 127.0.0.1, so a request must name the listener's very address.
+//   - Whoever gets past all that can only read the console's pages: no other method or path is passed on.
+package relay
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/subtle"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"sublet.example/sublet/internal/ops/console"
+	"sublet.example/sublet/internal/ops/operator"
+)
+
+const (
+	cookieName = "sublet"
+	// maxReply is well above the names of a million nodes.
+	maxReply = 64 << 20
+)
+
+// Server is the console on a port of this machine.
+type Server struct {
+	listener        net.Listener
+	brokers         *operator.Client
+	prefix, session string
+	invite          func(link string)
+
+	mu    sync.Mutex
+	token string // That of the one link that is not used yet.
+}
+
+// Listen opens a loopback address. Invite, which may be nil, is given a new link each time that the last is used.
+func Listen(address string, brokers *operator.Client, invite func(link string)) (*Server, error) {
+	tcp, err := net.ResolveTCPAddr("tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	if !tcp.IP.IsLoopback() {
+		return nil, fmt.Errorf("%s is not a loopback address; from another machine, forward the port with ssh -L", address)
+	}
+	listener, err := net.ListenTCP("tcp", tcp)
+	if err != nil {
+		return nil, err
+	}
+	return &Server{listener: listener, brokers: brokers, invite: invite, prefix: "/" + rand.Text(), session: rand.Text(), token: rand.Text()}, nil
+}
+
+// Link returns the address that lets one browser in.
+func (s *Server) Link() string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return "http://" + s.listener.Addr().String() + "/open?token=" + s.token
+}
+
+// Serve serves until ctx ends.
+func (s *Server) Serve(ctx context.Context) error {
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /open", s.open)
+	for _, path := range console.Paths() {
+		switch {
+		case path == "/":
+			path += "{$}"
+		case strings.HasSuffix(path, "/"):
+			path += "{file}"
+		}
+		mux.HandleFunc("GET "+s.prefix+path, s.relay)
+	}
+	mux.HandleFunc("GET /", func(w http.ResponseWriter, _ *http.Request) { refuse(w) })
+	web := &http.Server{Handler: console.Protect(s.checkHost(mux)), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute, MaxHeaderBytes: 64 << 10}
+	defer context.AfterFunc(ctx, func() { _ = web.Close() })()
+	if err := web.Serve(s.listener); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+func (s *Server) checkHost(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Host != s.listener.Addr().String() {
+			http.Error(w, "The console answers only at "+s.listener.Addr().String()+".", http.StatusMisdirectedRequest)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+func refuse(w http.ResponseWriter) {
+	http.Error(w, "Open the newest link that 'sublet console' has printed. Each link works once.", http.StatusForbidden)
+}
+
+func same(a, b string) bool { return subtle.ConstantTimeCompare([]byte(a), []byte(b)) == 1 }
+
+func (s *Server) redeem(token string) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !same(token, s.token) {
+		return false
+	}
+	s.token = rand.Text()
+	return true
+}
+
+func (s *Server) open(w http.ResponseWriter, r *http.Request) {
+	// A browser may fetch a link while it is being pasted, and then drop the reply. That must not use it up.
+	if r.Method != http.MethodGet || r.Header.Get("Sec-Purpose") != "" || !s.redeem(r.URL.Query().Get("token")) {
+		refuse(w)
+		return
+	}
+	http.SetCookie(w, &http.Cookie{Name: cookieName, Value: s.session, Path: s.prefix + "/", HttpOnly: true, SameSite: http.SameSiteLaxMode})
+	http.Redirect(w, r, s.prefix+"/", http.StatusSeeOther)
+	if s.invite != nil {
+		s.invite(s.Link())
+	}
+}
+
+// reply is a broker's answer, read whole so that the slower brokers can be hung up on.
+type reply struct {
+	code   int
+	header http.Header
+	body   []byte
+}
+
+func (s *Server) relay(w http.ResponseWriter, r *http.Request) {
+	if !slices.ContainsFunc(r.CookiesNamed(cookieName), func(c *http.Cookie) bool { return same(c.Value, s.session) }) {
+		refuse(w)
+		return
+	}
+	page := url.URL{Scheme: "https", Path: strings.TrimPrefix(r.URL.Path, s.prefix), RawQuery: r.URL.RawQuery}
+	if strings.Contains(page.Path, "..") { // It was escaped, or the mux would have cleaned it.
+		refuse(w)
+		return
+	}
+	var poor atomic.Pointer[reply] // A page from a broker that is cut off is better than none.
+	best, err := operator.Race(r.Context(), s.brokers, func(ctx context.Context, b operator.Broker) (*reply, error) {
+		got, err := fetch(ctx, b, page)
+		if err == nil && got.code == http.StatusServiceUnavailable {
+			poor.Store(got)
+			return nil, errors.New("it is not ready")
+		}
+		return got, err
+	})
+	if best = cmp.Or(best, poor.Load()); best == nil {
+		http.Error(w, operator.Message(err), http.StatusBadGateway)
+		return
+	}
+	for _, name := range []string{"Content-Type", "Location"} {
+		if value := best.header.Get(name); value != "" {
+			w.Header().Set(name, value)
+		}
+	}
+	w.WriteHeader(best.code)
+	_, _ = w.Write(best.body)
+}
+
+// fetch passes on none of the browser's headers, and follows no redirect.
+func fetch(ctx context.Context, b operator.Broker, page url.URL) (*reply, error) {
+	page.Host = b.Address
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, page.String(), nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := b.HTTP.Transport.RoundTrip(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(http.MaxBytesReader(nil, response.Body, maxReply))
+	if err != nil {
+		return nil, err
+	}
+	return &reply{response.StatusCode, response.Header, body}, nil
+}

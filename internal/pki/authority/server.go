@@ -1,0 +1,206 @@
+package authority
+
+import (
+	"context"
+	"crypto"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"sublet.example/sublet/internal/base/jsoncodec"
+	"sublet.example/sublet/internal/base/tlslisten"
+	"sublet.example/sublet/internal/pki"
+	"sublet.example/sublet/mono"
+	pb "sublet.example/sublet/proto/sublet/authority/v1"
+	rpc "sublet.example/sublet/proto/sublet/authority/v1/authorityv1connect"
+)
+
+const (
+	selfLifetime = 48 * time.Hour
+	// refreshEvery is how soon the server follows a step of a rotation, and publishEvery how soon the two lists of
+	// revoked serials are levelled.
+	refreshEvery = time.Second
+	publishEvery = 5 * time.Second
+
+	maxConns   = 1024
+	maxRequest = 8 << 10 // Bytes.
+	// exchange bounds one call. A connection carries only one, so that a stranger can't keep its socket.
+	exchange = 30 * time.Second
+)
+
+// Options are a Server's settings.
+type Options struct {
+	Store    *Store
+	Brokers  []string
+	AskEvery time.Duration // How often holders are to call.
+	Log      *slog.Logger
+}
+
+// Server answers enrolments and renewals.
+type Server struct {
+	Options
+	Credentials *pki.Credentials // Its own, which it renews itself.
+
+	calls     calls
+	warnings  *rate.Limiter
+	published atomic.Bool // The last Publish succeeded.
+
+	mu    sync.Mutex
+	stage int // That Credentials are from.
+}
+
+// NewServer fails if the CA can't sign.
+func NewServer(o Options) (*Server, error) {
+	bundle, stage, err := o.Store.self(pki.Authority)
+	if err != nil {
+		return nil, err
+	}
+	credentials, err := bundle.Credentials()
+	return &Server{Options: o, Credentials: credentials, warnings: rate.NewLimiter(1, 20), stage: stage}, err
+}
+
+// Serve runs on a plain listener until ctx ends.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	_, handler := rpc.NewAuthorityServiceHandler(service{s}, jsoncodec.Option(), connect.WithReadMaxBytes(maxRequest))
+	web := &http.Server{
+		Handler: withPeer(http.MaxBytesHandler(handler, maxRequest)), ReadTimeout: exchange, WriteTimeout: exchange,
+		MaxHeaderBytes: maxRequest, ErrorLog: slog.NewLogLogger(s.Log.Handler(), slog.LevelDebug),
+	}
+	web.SetKeepAlivesEnabled(false)
+	door := tlslisten.Open(listener, tlslisten.Options{Credentials: s.Credentials, TLS: s.Credentials.OpenServerTLS(), Limit: maxConns})
+	group, running := errgroup.WithContext(ctx)
+	context.AfterFunc(running, func() { _ = door.Close() })
+	group.Go(func() error {
+		for mono.Sleep(running, refreshEvery) == nil {
+			s.refresh()
+		}
+		return nil
+	})
+	group.Go(func() error { return s.keepPublishing(running) })
+	group.Go(func() error { return fmt.Errorf("serve %v: %w", door.Addr(), web.Serve(door)) })
+	if err := group.Wait(); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+// refresh renews the server's own certificate, and follows a rotation.
+func (s *Server) refresh() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	bundle, stage, err := s.Store.self(pki.Authority)
+	if err == nil && (stage != s.stage || time.Until(s.Credentials.Certificate().NotAfter) < selfLifetime/2) {
+		s.stage, err = stage, s.Credentials.Replace(bundle)
+	}
+	if err != nil {
+		s.warn("can't read the CA", "cause", err)
+	}
+}
+
+func (s *Server) keepPublishing(ctx context.Context) error {
+	publisher := Publisher{Store: s.Store, Brokers: s.Brokers}
+	for first := true; first || mono.Sleep(ctx, publishEvery) == nil; first = false {
+		err := publisher.Publish(ctx)
+		switch was := s.published.Swap(err == nil); {
+		case err == nil && !was:
+			s.Log.Info("the ledger has every revocation")
+		case err != nil && (was || first) && ctx.Err() == nil:
+			s.Log.Warn("can't pass revocations to the ledger; trying on", "cause", err)
+		}
+	}
+	return nil
+}
+
+func (s *Server) warn(message string, args ...any) {
+	if s.warnings.Allow() {
+		s.Log.Warn(message, args...)
+	}
+}
+
+type peerKey struct{}
+
+func withPeer(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), peerKey{}, caller{r.RemoteAddr, r.TLS})))
+	})
+}
+
+type caller struct {
+	address string
+	tls     *tls.ConnectionState
+}
+
+type service struct{ *Server }
+
+func (s service) Enrol(ctx context.Context, r *pb.EnrolRequest) (*pb.EnrolResponse, error) {
+	folder, err := s.answer(ctx, enrolCall, r.GetCertificateRequest(), func(key crypto.PublicKey) (pki.Bundle, error) {
+		return s.Store.enrol(r.GetSecret(), r.GetName(), key)
+	})
+	return &pb.EnrolResponse{Folder: folder}, err
+}
+
+func (s service) Renew(ctx context.Context, r *pb.RenewRequest) (*pb.RenewResponse, error) {
+	folder, err := s.answer(ctx, renewCall, r.GetCertificateRequest(), func(key crypto.PublicKey) (pki.Bundle, error) {
+		chain := ctx.Value(peerKey{}).(caller).tls.PeerCertificates
+		if len(chain) == 0 {
+			return pki.Bundle{}, refuse("renewal needs a certificate")
+		}
+		return s.Store.renew(chain[0], key, r.GetNow())
+	})
+	return &pb.RenewResponse{Folder: folder, AskAgainMillis: uint32(s.AskEvery.Milliseconds())}, err
+}
+
+// answer leaves a line in the log for each certificate that is signed.
+func (s service) answer(ctx context.Context, call call, request []byte, do func(crypto.PublicKey) (pki.Bundle, error)) (*pb.Folder, error) {
+	from := ctx.Value(peerKey{}).(caller).address
+	var b pki.Bundle
+	key, err := keyIn(request)
+	if err == nil {
+		b, err = do(key)
+	}
+	switch {
+	case errors.As(err, new(RefusalError)):
+		s.calls[call][refused].Add(1)
+		s.warn("refused", "call", callNames[call], "from", from, "cause", err)
+		return nil, connect.NewError(connect.CodePermissionDenied, err)
+	case err != nil:
+		s.calls[call][failed].Add(1)
+		s.warn("failed", "call", callNames[call], "from", from, "cause", err)
+		return nil, connect.NewError(connect.CodeUnavailable, errors.New("the authority failed; its log says why"))
+	case b.Cert == nil:
+		s.calls[call][notDue].Add(1)
+	default:
+		s.calls[call][signed].Add(1)
+		s.refresh() // The holder may come straight back with it.
+		if certs, err := pki.ParseCertificates(b.Cert); err == nil {
+			s.Log.Info("signed", "call", callNames[call], "from", from, "subject", certs[0].Subject, "serial", pki.Serial(certs[0]))
+		}
+	}
+	return &pb.Folder{Certificate: b.Cert, Trust: b.CA, Revoked: strings.Fields(string(b.Revoked))}, nil
+}
+
+// keyIn takes only P-256, so that no holder can choose a weak key, or one that is costly to check.
+func keyIn(der []byte) (crypto.PublicKey, error) {
+	request, err := x509.ParseCertificateRequest(der)
+	if err != nil {
+		return nil, refuse("certificate_request: %w", err)
+	}
+	if key, ok := request.PublicKey.(*ecdsa.PublicKey); !ok || key.Curve != elliptic.P256() || request.CheckSignature() != nil {
+		return nil, refuse("certificate_request: must be signed with its own ECDSA P-256 key")
+	}
+	return request.PublicKey, nil
+}

@@ -21,7 +21,7 @@ import (
 )
 
 type holderRole struct {
-	Role pki.Role `arg:"" enum:"node,broker,scheduler,operator,viewer" help:"One of: ${enum}."`
+	Role pki.Role `arg:"" enum:"node,broker,scheduler,submitter,operator,viewer" help:"One of: ${enum}."`
 }
 
 // terms are the flags that say what a new holder's certificates hold.
@@ -103,7 +103,7 @@ type pkiIssueCmd struct {
 	Out   string `required:"" env:"-" placeholder:"DIR" help:"The folder to write."`
 	Renew bool   `default:"true" env:"-" negatable:"" help:"Have its holder renew it. Turn this off for a folder that will be read-only."`
 	holderRole
-	Name string `arg:"" help:"The holder's name."`
+	Name string `arg:"" help:"The holder's name. A submitter's is the owner of its tasks."`
 }
 
 func (c *pkiIssueCmd) Run() error {
@@ -126,7 +126,7 @@ func (c *pkiIssueCmd) Run() error {
 
 type pkiListCmd struct {
 	caFolder
-	Role  string `env:"-" default:"any" enum:"any,node,broker,scheduler,operator,viewer" help:"Only this role: ${enum}."`
+	Role  string `env:"-" default:"any" enum:"any,node,broker,scheduler,submitter,operator,viewer" help:"Only this role: ${enum}."`
 	State string `env:"-" default:"any" enum:"any,good,behind,expired,revoked" help:"Only this state: ${enum}."`
 	JSON  bool   `env:"-" help:"Print JSON."`
 }

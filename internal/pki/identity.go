@@ -21,13 +21,14 @@ const (
 	Node      Role = "node"      // Speaks for the one node that it names.
 	Broker    Role = "broker"    // A broker or a member of the ledger.
 	Scheduler Role = "scheduler" // Places work in its pools, and may serve its own API.
+	Submitter Role = "submitter" // Submits tasks to a scheduler, and sees only its own. Its name is their owner.
 	Operator  Role = "operator"  // Changes policy and membership.
 	Viewer    Role = "viewer"    // Changes nothing.
 	Authority Role = "authority" // Serves enrolment and renewal, and may call nothing.
 )
 
 // Roles returns every role.
-func Roles() []Role { return []Role{Node, Broker, Scheduler, Operator, Viewer, Authority} }
+func Roles() []Role { return []Role{Node, Broker, Scheduler, Submitter, Operator, Viewer, Authority} }
 
 // Serves reports whether this role serves an API.
 func (r Role) Serves() bool { return r == Broker || r == Scheduler || r == Authority }

@@ -130,4 +130,5 @@ require (
 tool (
 	connectrpc.com/connect/cmd/protoc-gen-connect-go
 	google.golang.org/protobuf/cmd/protoc-gen-go
+	sublet.example/sublet/cmd/sublet-lab
 )

@@ -7,19 +7,11 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"path/filepath"
 	"time"
 
 	"sublet.example/sublet/internal/node/daemon"
 	"sublet.example/sublet/internal/node/linux"
 )
-
-// Under the keeper's name this program is the keeper, so that a real demo or benchmark needs no other file.
-func init() {
-	if filepath.Base(os.Args[0]) == daemon.KeeperName {
-		os.Exit(linux.KeeperMain(os.Args[1:]))
-	}
-}
 
 type agentCmd struct {
 	daemon.Settings
@@ -102,7 +94,7 @@ func (c *doctorCmd) Run(ctx context.Context) error {
 		return err
 	}
 	if !findings.Fit() {
-		return exitError{exitFailed, nil}
+		return exitError{Code: exitFailed}
 	}
 	return nil
 }

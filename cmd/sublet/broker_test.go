@@ -68,7 +68,7 @@ func TestABrokersBadSettingIsRefusedByName(t *testing.T) {
 		err := execute(t.Context(), append([]string{
 			"broker", "--no-member", "--certs", ca.Folder(pki.Broker, "a"), "--listen", "127.0.0.1:0", "--metrics", "127.0.0.1:0",
 		}, flags...))
-		if exit, ok := errors.AsType[exitError](err); !ok || exit.code != exitBadInput || !strings.Contains(err.Error(), want) {
+		if exit, ok := errors.AsType[exitError](err); !ok || exit.Code != exitBadInput || !strings.Contains(err.Error(), want) {
 			t.Errorf("%v: got %v", flags, err)
 		}
 	}

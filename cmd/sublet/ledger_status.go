@@ -44,7 +44,7 @@ func (c *ledgerStatusCmd) Run(ctx context.Context) error {
 			err = printMembers(os.Stdout, rows, problems)
 		}
 		if err == nil && len(problems) > 0 {
-			return exitError{code: exitFailed}
+			return exitError{Code: exitFailed}
 		}
 		return err
 	})

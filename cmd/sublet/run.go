@@ -86,7 +86,7 @@ func (c *runCmd) Run(ctx context.Context) error {
 	// An interrupt must not leave behind a task whose id nobody knows.
 	id, err := remote.Submit(context.WithoutCancel(ctx), spec)
 	if err != nil {
-		return exitError{exitNotRun, err}
+		return exitError{Code: exitNotRun, Err: err}
 	}
 	if c.Detach {
 		fmt.Println(id)
@@ -102,18 +102,18 @@ func (c *runCmd) Run(ctx context.Context) error {
 			err = fmt.Errorf("task %d is cancelled", id)
 		}
 		if errors.Is(context.Cause(ctx), syscall.EPIPE) {
-			return exitError{exitBrokenPipe, err}
+			return exitError{Code: exitBrokenPipe, Err: err}
 		}
-		return exitError{exitInterrupted, err}
+		return exitError{Code: exitInterrupted, Err: err}
 	case task.End.Reason != container.Exited || !task.State.Final():
 		if task.State.Final() {
 			err = errors.Join(fmt.Errorf("task %d %s", id, task.Outcome()), err)
 		}
-		return exitError{exitNotRun, err}
+		return exitError{Code: exitNotRun, Err: err}
 	case task.End.ExitCode == 0 && err != nil:
-		return exitError{exitNotRun, fmt.Errorf("task %d succeeded, but: %w", id, err)}
+		return exitError{Code: exitNotRun, Err: fmt.Errorf("task %d succeeded, but: %w", id, err)}
 	}
-	return exitError{int(task.End.ExitCode), err}
+	return exitError{Code: int(task.End.ExitCode), Err: err}
 }
 
 // output is standard output, and says when its reader has gone.

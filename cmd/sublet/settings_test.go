@@ -22,7 +22,7 @@ var writeSettings = flag.Bool("write-settings", false, "rewrite the tables of do
 
 func TestTheManualListsEverySettingOfEachServer(t *testing.T) {
 	const page, first = "../../docs/settings.md", "\n## Every command\n"
-	model := kong.Must(new(cli), config.Options()).Model
+	model := kong.Must(new(commands), config.Options()).Model
 	want := first + settingsTable(model.Flags)
 	for _, path := range []string{"broker", "ledger serve", "scheduler", "agent", "pki serve", "kube"} {
 		command := model.Node
@@ -65,7 +65,7 @@ func TestEachUnitsCommandTakesItsShippedSettings(t *testing.T) {
 		text, _ := os.ReadFile(unit)
 		if line := regexp.MustCompile(`ExecStart=sublet (.*)`).FindStringSubmatch(string(text)); line != nil {
 			args := strings.Fields(strings.ReplaceAll(line[1], "/etc/sublet", "../../deploy/config"))
-			if _, err := kong.Must(new(cli), config.Options()).Parse(args); err != nil {
+			if _, err := kong.Must(new(commands), config.Options()).Parse(args); err != nil {
 				t.Errorf("%s: %v", unit, err)
 			}
 			parsed++

@@ -32,7 +32,7 @@ func (c *statusCmd) Run(ctx context.Context) error {
 			if c.JSON {
 				return errors.New(findings[0].Text)
 			}
-			return exitError{code: exitFailed}
+			return exitError{Code: exitFailed}
 		}
 		return err
 	})

@@ -29,7 +29,7 @@ faults: [{at: 3s, do: kill, target: agents, for: 1s}]
 	if err := os.WriteFile(file, []byte(text), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	output, err := exec.CommandContext(t.Context(), "sublet", "bench", "--real", file, "--report", out).CombinedOutput()
+	output, err := exec.CommandContext(t.Context(), "sublet-lab", "bench", "--real", file, "--report", out).CombinedOutput()
 	if strings.Contains(string(output), "read-only file system") {
 		t.Skip("cgroups are not writable")
 	}

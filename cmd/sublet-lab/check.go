@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 
 	"sublet.example/sublet/internal/lab/judge/report"
+	"sublet.example/sublet/internal/ops/cli"
 )
 
 type checkCmd struct {
@@ -39,7 +40,7 @@ func (f *reportFlags) deliver(r *report.Report) error {
 		unwritten = errors.Join(unwritten, r.WriteHTML(string(f.HTML)))
 	}
 	if r.Err() != nil {
-		return exitError{exitFailed, unwritten} // The summary has said why.
+		return cli.ExitError{Code: exitFailed, Err: unwritten} // The summary has said why.
 	}
 	return badInput(unwritten)
 }

@@ -26,7 +26,7 @@ import (
 
 // subletIn prepares a run of this program that keeps its temporary files in tmp.
 func subletIn(t *testing.T, tmp string, args ...string) *exec.Cmd {
-	cmd := exec.CommandContext(t.Context(), "sublet", args...)
+	cmd := exec.CommandContext(t.Context(), "sublet-lab", args...)
 	cmd.Env = append(os.Environ(), "TMPDIR="+tmp)
 	return cmd
 }
@@ -140,9 +140,8 @@ faults: [{at: 3s, do: kill, target: leader, for: 1s}]
 }
 
 // startDemo returns once the demo runs containers, with what it has printed.
-func startDemo(t *testing.T, tmp string) (*exec.Cmd, string) {
+func startDemo(t *testing.T, cmd *exec.Cmd) (*exec.Cmd, string) {
 	t.Helper()
-	cmd := subletIn(t, tmp, "demo")
 	cmd.Dir, cmd.Stderr = t.TempDir(), t.Output()
 	output, err := cmd.StdoutPipe()
 	if err := errors.Join(err, cmd.Start()); err != nil {
@@ -178,8 +177,15 @@ func TestDemoAnswersItsOwnCommandsAndCtrlCLeavesNothing(t *testing.T) {
 		t.Skip("the demo's commands need curl")
 	}
 	tmp := t.TempDir()
-	demo, printed := startDemo(t, tmp)
-	commands := regexp.MustCompile(`(?s)  export .*?\n\n`).FindString(printed)
+	// Built alone, as "go run" leaves it, sublet has to build this program.
+	bin := t.TempDir()
+	if output, err := exec.CommandContext(t.Context(), "go", "build", "-o", bin, "../sublet").CombinedOutput(); err != nil {
+		t.Fatalf("%v:\n%s", err, output)
+	}
+	demo := subletIn(t, tmp, "demo")
+	demo.Path = filepath.Join(bin, "sublet")
+	demo, printed := startDemo(t, demo)
+	commands := "PATH=" + bin + ":$PATH\n" + regexp.MustCompile(`(?s)  export .*?\n\n`).FindString(printed)
 	if output, err := exec.CommandContext(t.Context(), "sh", "-ec", commands+"sublet ledger status").CombinedOutput(); err != nil || !strings.Contains(string(output), `"target"`) {
 		t.Errorf("%s\ngave %v:\n%s", commands, err, output)
 	}
@@ -194,7 +200,7 @@ func TestDemoAnswersItsOwnCommandsAndCtrlCLeavesNothing(t *testing.T) {
 func TestKilledDemoLeavesNothing(t *testing.T) {
 	t.Parallel()
 	tmp := t.TempDir()
-	demo, printed := startDemo(t, tmp)
+	demo, printed := startDemo(t, subletIn(t, tmp, "demo"))
 	if err := demo.Process.Signal(syscall.SIGKILL); err != nil {
 		t.Fatal(err)
 	}

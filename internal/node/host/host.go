@@ -60,6 +60,9 @@ type Sample struct {
 	Unix     int64 // The wall clock in seconds. It may jump, and serves only to learn the shape of a day.
 	Capacity grant.Resources
 	Services []Service
+	// Unannounced is what services that are not there yet could request without their start being held for the agent.
+	// It is zero where every start passes a hook, and the whole capacity where any service may appear without one.
+	Unannounced grant.Resources
 	// Other is whatever is neither a service nor batch. Batch starts and exits must not move it.
 	OtherCPU    time.Duration
 	OtherMemory grant.Bytes
@@ -87,7 +90,11 @@ type Service struct {
 	Request  grant.Resources
 	CPU      time.Duration
 	Stalled  time.Duration // CPU pressure: the total time in which some of its threads waited for a core.
-	Memory   grant.Bytes
+	// Memory is what it really uses: also its hot file cache, what memory.min and memory.low protect, its swapped pages,
+	// and what it has lost to reclaim and is reading back.
+	Memory grant.Bytes
+	// Held says that it is placed, and that a hook holds its start until Limits.Clearing is false.
+	Held bool
 	// P99 is a latency probe's reading over the last second, and P99Target its goal. Zero means no probe.
 	P99, P99Target time.Duration
 }
@@ -102,13 +109,30 @@ type Limits struct {
 	// services have none to spare.
 	Linger bool
 	// Hurry gives victims the highest weight, so that each has a core to give its memory back with. The services lose
-	// those cores, which costs them far less than running out of memory would.
+	// those cores, which costs them far less than running out of memory would. Otherwise victims have idle priority.
 	Hurry bool
 	// Gentle gives victims idle priority, so that they take only cores that the services leave. It is slow.
 	Gentle bool
 	// WakeAt is the memory use of everything but batch at which the agent is woken between steps. Zero means never.
-	// Moving it may be slow, so it should move in coarse steps.
 	WakeAt grant.Bytes
+	// Clearing keeps the last Sample's Held services waiting, for at most LongestHold each.
+	Clearing bool
+	// Containers bounds single containers. The slice is the caller's, and is valid only during the call.
+	Containers []ContainerLimits
+	// High stands for ContainerLimits.High in each container that is not listed, such as one that starts before the next call.
+	High grant.Bytes
+}
+
+// LongestHold is how long a hook may hold a service's start, whatever has become of the agent and the keeper.
+const LongestHold = 1800 * time.Millisecond
+
+// ContainerLimits keeps one container cheap to take back.
+type ContainerLimits struct {
+	ID container.ID
+	// High is the memory at which the container is paused, until High rises. Zero means no bound but its request.
+	High grant.Bytes
+	// Collapse makes its memory huge, with at most one core, at idle priority and inside batch's CPU limit.
+	Collapse bool
 }
 
 // Phase is how far a container is on its way out.
@@ -135,8 +159,12 @@ type Container struct {
 	Waiting  bool          // It is Dying, but stopped until its turn comes to give back its memory.
 	CPU      time.Duration // Used so far: the work that a kill would lose. Up to a second old.
 	Denied   time.Duration // The time at full speed that it wanted and did not get in the last minute, where that is known.
-	Memory   grant.Bytes   // In use. Up to a second old while it is Live.
-	End      container.End // Final once it is Gone.
+	Memory   grant.Bytes   // In use, less clean file cache. It is read again whenever batch's memory as a whole has moved.
+	Huge     grant.Bytes   // The part of Memory that is in huge pages.
+	// Collapsed says that the last pass over its memory left nothing that can be made huge, and that it has not grown since.
+	Collapsed bool
+	Paused    bool          // It has reached ContainerLimits.High.
+	End       container.End // Final once it is Gone.
 }
 
 // Watch is what the agent leaves for the keeper, and for its own successor.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"strings"
 	"time"
@@ -12,6 +11,7 @@ import (
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"sublet.example/sublet/internal/base/textfile"
 	"sublet.example/sublet/internal/broker/policy"
 	"sublet.example/sublet/internal/ops/operator"
 	"sublet.example/sublet/internal/ops/terminal"
@@ -80,11 +80,10 @@ func (f policyFile) read() (_ string, err error) {
 		}
 		defer in.Close()
 	}
-	text, err := io.ReadAll(io.LimitReader(in, policy.MaxSource+1))
+	text, err := textfile.ReadAll(in, policy.MaxSource)
 	switch source := string(text); {
 	case err != nil:
-	case len(source) > policy.MaxSource:
-		err = fmt.Errorf("a policy may have %d bytes at most", policy.MaxSource)
+		return "", badInput(err)
 	case !utf8.ValidString(source):
 		err = errors.New("it is not UTF-8")
 	case strings.TrimSpace(source) == "":
@@ -93,7 +92,7 @@ func (f policyFile) read() (_ string, err error) {
 		_, err = policy.Parse(source)
 	}
 	if err != nil {
-		return "", badInput(fmt.Errorf("%s: %w", f.File, err))
+		return "", badInput(fmt.Errorf("%s: %w", f.File, textfile.Hint(err, text)))
 	}
 	return string(text), nil
 }

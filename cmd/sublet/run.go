@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"os"
 	"os/signal"
 	"strings"
@@ -31,7 +30,7 @@ type runCmd struct {
 	config.Cluster
 	queueFlags
 
-	CPU      float64           `default:"1" help:"Cores to request."`
+	CPU      string            `default:"1" help:"Cores to request, such as 2, 0.5 or 500m."`
 	Memory   string            `default:"256Mi" help:"Memory to request. The command is killed if it uses more."`
 	Image    string            `help:"Run in this image, in place of directly on the node."`
 	Login    string            `secret:"" placeholder:"USER:PASSWORD" help:"For the image's registry. Other users can see a flag, so prefer the variable."`
@@ -52,12 +51,13 @@ func (c *runCmd) spec() (*container.Spec, error) {
 	if err != nil {
 		return nil, fmt.Errorf("--memory: %w", err)
 	}
-	if inRange := c.CPU >= 0.001 && c.CPU <= apipb.MaxCPU.Cores(); !inRange {
-		return nil, fmt.Errorf("--cpu: must be from 0.001 to %v", apipb.MaxCPU)
+	cpu, err := grant.ParseCPU(c.CPU)
+	if err != nil || cpu == 0 || cpu > apipb.MaxCPU {
+		return nil, fmt.Errorf("--cpu: must be from 0.001 to %v cores, such as 2, 0.5 or 500m", apipb.MaxCPU)
 	}
 	spec := &container.Spec{
 		Image: c.Image, Command: c.Command, Env: c.Env, Labels: c.Label, Dir: c.Workdir, User: c.User,
-		Request:  grant.Resources{CPU: grant.MilliCPU(math.Round(c.CPU * float64(grant.Core))), Memory: memory},
+		Request:  grant.Resources{CPU: cpu, Memory: memory},
 		Priority: c.Priority, Notice: c.Notice, Deadline: c.Deadline,
 	}
 	if c.Login != "" && c.Image != "" {

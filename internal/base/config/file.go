@@ -13,6 +13,8 @@ import (
 
 	"github.com/alecthomas/kong"
 	"go.yaml.in/yaml/v3"
+
+	"sublet.example/sublet/internal/base/textfile"
 )
 
 // maxFileSize bounds a settings file, in bytes.
@@ -40,65 +42,94 @@ func (g *Global) BeforeResolve(call *kong.Context) error {
 		if !ok || inEnvironment(flag) {
 			return nil, nil //nolint:nilnil // It is how a resolver says "not set".
 		}
-		text, err := flagText(&value, flag)
+		given, err := flagValue(&value, flag)
 		if err != nil {
 			return nil, fmt.Errorf("%s:%d: %w", path, value.Line, err)
 		}
-		return text, nil
+		return given, nil
 	}))
 	return nil
 }
 
+// readFile returns the file's values by the names of their flags. A key may have underscores for dashes, as a policy's do.
 func readFile(path string) (map[string]yaml.Node, error) {
-	f, err := os.Open(path)
+	text, err := textfile.Read(path, maxFileSize)
 	if err != nil {
 		return nil, err
 	}
-	defer f.Close()
-	text, err := io.ReadAll(io.LimitReader(f, maxFileSize+1))
-	if err != nil {
-		return nil, err
-	}
-	if len(text) > maxFileSize {
-		return nil, fmt.Errorf("%s is over %d bytes", path, maxFileSize)
-	}
-	var values map[string]yaml.Node
+	var written map[string]yaml.Node
 	decoder := yaml.NewDecoder(bytes.NewReader(text))
-	if err := decoder.Decode(&values); err != nil && !errors.Is(err, io.EOF) {
-		return nil, fmt.Errorf("%s: %w", path, err)
+	if err := decoder.Decode(&written); err != nil && !errors.Is(err, io.EOF) {
+		return nil, fmt.Errorf("%s: %w", path, textfile.Hint(err, text))
 	}
 	if err := decoder.Decode(new(yaml.Node)); !errors.Is(err, io.EOF) {
 		return nil, fmt.Errorf("%s holds more than one YAML document", path)
 	}
+	values := map[string]yaml.Node{}
+	for key, value := range written {
+		name := strings.ReplaceAll(key, "_", "-")
+		if _, twice := values[name]; twice {
+			return nil, fmt.Errorf("%s: %q is given twice", path, name)
+		}
+		values[name] = value
+	}
 	return values, nil
 }
 
-// flagText spells a YAML value as on the command line, so that one parser checks a setting wherever it came from.
-func flagText(value *yaml.Node, flag *kong.Flag) (string, error) {
+// flagValue spells a YAML value as on the command line, so that one parser checks a setting wherever it came from.
+// Only a mapping is passed whole, since its keys and values need no parsing.
+func flagValue(value *yaml.Node, flag *kong.Flag) (any, error) {
+	var truth bool
 	switch {
-	case value.Kind == yaml.ScalarNode && value.Tag != "!!null":
+	case value.Kind == yaml.AliasNode:
+		return flagValue(value.Alias, flag)
+	case value.Tag == "!!null":
+		return nil, errors.New("the value is missing; leave the key out to keep its default")
+	case flag.IsBool() && value.Decode(&truth) == nil: // YAML also has on and off.
+		return truth, nil
+	case value.Kind == yaml.ScalarNode:
 		return value.Value, nil
-	case value.Kind == yaml.SequenceNode && flag.Target.Kind() == reflect.Slice:
+	case value.Kind == yaml.SequenceNode && (flag.Target.Kind() == reflect.Slice || flag.IsMap()):
 		var items []string
-		err := value.Decode(&items)
-		return join(items, flag.Tag.Sep, err)
-	case value.Kind == yaml.MappingNode && flag.IsMap():
-		var pairs map[string]string
-		err := value.Decode(&pairs)
-		var items []string
-		for _, key := range slices.Sorted(maps.Keys(pairs)) {
-			items = append(items, key+"="+pairs[key])
+		if value.Decode(&items) != nil {
+			return nil, errors.New("each item must be one line of text, as on the command line")
 		}
-		return join(items, flag.Tag.MapSep, err)
+		if flag.IsMap() {
+			return join(items, flag.Tag.MapSep)
+		}
+		return join(items, flag.Tag.Sep)
+	case value.Kind == yaml.MappingNode && flag.IsMap():
+		return mapping(value)
 	default:
-		return "", errors.New("the value is missing, or of the wrong kind")
+		return nil, errors.New("the value is of the wrong kind")
 	}
 }
 
-func join(items []string, separator rune, err error) (string, error) {
+// mapping reads {zone: a}, and {zone=a}, which to YAML is a key with no value.
+func mapping(node *yaml.Node) (map[string]any, error) {
+	var written map[string]*string
+	if err := node.Decode(&written); err != nil {
+		return nil, err
+	}
+	pairs := map[string]any{}
+	for _, text := range slices.Sorted(maps.Keys(written)) {
+		key, value, isPair := strings.Cut(text, "=")
+		if isPair == (written[text] != nil) || anotherPair.MatchString(value) {
+			return nil, fmt.Errorf("%.60q must be KEY: VALUE, with a space after the colon and a comma before the next", text)
+		}
+		if key, value = strings.TrimSpace(key), strings.TrimSpace(value); !isPair {
+			value = *written[text]
+		}
+		if _, twice := pairs[key]; twice {
+			return nil, fmt.Errorf("%.60q is given twice", key)
+		}
+		pairs[key] = value
+	}
+	return pairs, nil
+}
+
+func join(items []string, separator rune) (string, error) {
 	switch {
-	case err != nil:
-		return "", err
 	case separator > 0:
 		return kong.JoinEscaped(items, separator), nil
 	case len(items) > 1:

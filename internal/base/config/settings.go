@@ -29,7 +29,19 @@ func Options() kong.Option {
 		for kind := reflect.Int; kind <= reflect.Uint64; kind++ {
 			err = errors.Join(err, kong.KindMapper(kind, kong.MapperFunc(decimal)).Apply(k))
 		}
-		return err
+		return errors.Join(err, kong.PostBuild(func(k *kong.Kong) error {
+			eachFlag(k.Model, respell)
+			return nil
+		}).Apply(k))
+	})
+}
+
+func eachFlag(app *kong.Application, do func(*kong.Flag)) {
+	_ = kong.Visit(app, func(v kong.Visitable, next kong.Next) error {
+		if flag, ok := v.(*kong.Flag); ok {
+			do(flag)
+		}
+		return next(nil)
 	})
 }
 
@@ -60,13 +72,10 @@ const prefix = "SUBLET"
 // rather than an error, because others set such names too: Kubernetes does for any Service called sublet.
 func Strays(app *kong.Application) []string {
 	known := map[string]bool{}
-	_ = kong.Visit(app, func(v kong.Visitable, next kong.Next) error {
-		if flag, ok := v.(*kong.Flag); ok {
-			for _, name := range flag.Envs {
-				known[name] = true
-			}
+	eachFlag(app, func(flag *kong.Flag) {
+		for _, name := range flag.Envs {
+			known[name] = true
 		}
-		return next(nil)
 	})
 	var strays []string
 	for _, variable := range os.Environ() {
@@ -135,7 +144,7 @@ type Addresses []string
 func (a Addresses) Validate() error {
 	for _, address := range a {
 		host, port, err := net.SplitHostPort(address)
-		if n, badPort := strconv.ParseUint(port, 10, 16); err != nil || badPort != nil || n == 0 || host == "" {
+		if n, badPort := strconv.ParseUint(port, 10, 16); err != nil || badPort != nil || n == 0 || host == "" || strings.ContainsAny(host, " \t;,\"'") {
 			return fmt.Errorf("%q is not HOST:PORT", address)
 		}
 	}

@@ -19,8 +19,9 @@ type serve struct {
 	Wait   time.Duration `default:"3s"`
 	Count  int           `default:"7"`
 	Loud   bool
-	Labels map[string]string
-	Token  string `secret:""`
+	Labels map[string]string `mapsep:","`
+	Env    map[string]string `mapsep:"none"`
+	Token  string            `secret:""`
 }
 
 type program struct {
@@ -57,19 +58,29 @@ func TestFlagBeatsEnvironmentBeatsFileBeatsDefault(t *testing.T) {
 
 func TestBadSettingsAreRefusedByName(t *testing.T) {
 	for file, want := range map[string]string{
-		"title: x":                 `"title" is not a setting`,
-		"colour: red":              `"colour" is not a setting`,
-		"config: again.yaml":       `"config" is not a setting`,
-		"wait: 5":                  "--wait",
-		"count: 1.5":               "--count",
-		"count:":                   "--count",
-		"count: [1]":               "--count",
-		"loud: perhaps":            "--loud",
-		"brokers: [nowhere]":       "--brokers",
-		"log-level: loud":          "--log-level",
-		"count: 1\ncount: 2":       `"count" already defined`,
-		"count: 1\n---\ncount: 2":  "more than one",
-		strings.Repeat("#", 2<<20): "is over",
+		"title: x":                         `"title" is not a setting`,
+		"colour: red":                      `"colour" is not a setting`,
+		"config: again.yaml":               `"config" is not a setting`,
+		"wait: 5":                          "--wait",
+		"count: 1.5":                       "--count",
+		"count:":                           "--count",
+		"count: [1]":                       "--count",
+		"loud: perhaps":                    "--loud",
+		"brokers: [nowhere]":               "--brokers",
+		"log-level: loud":                  "--log-level",
+		"labels: zone=a team=b":            "between its pairs",
+		"labels: zone=a; team=b":           "between its pairs",
+		"labels: zone=a, zone=b":           "twice",
+		"labels: {zone=a team=b}":          "must be KEY: VALUE",
+		"labels:\n\tzone: a":               "line 2 has a tab",
+		"count:\u00a01":                    "line 1 has a no-break space",
+		"labels: {zone:a}":                 "must be KEY: VALUE",
+		"labels: '{zone=a}'":               "is not KEY=VALUE",
+		"brokers: a b:7400":                "--brokers",
+		"log_level: info\nlog-level: warn": "twice",
+		"count: 1\ncount: 2":               `"count" already defined`,
+		"count: 1\n---\ncount: 2":          "more than one",
+		strings.Repeat("#", 2<<20):         "is over",
 	} {
 		if _, _, err := parse(t, file, "--name=x"); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%.30q: got error %v, want one with %q", file, err, want)
@@ -77,8 +88,28 @@ func TestBadSettingsAreRefusedByName(t *testing.T) {
 	}
 }
 
+func TestSettingsAreReadAsPeopleTypeThem(t *testing.T) {
+	want := serve{Name: "x", Wait: 3 * time.Second, Count: 7, Labels: map[string]string{"zone": "a", "team": "b"}}
+	want.Certs.Certs, want.Brokers = "/etc/sublet/certs", config.Addresses{"a:7400", "b:7400"}
+	for _, file := range []string{
+		"labels: zone=a, team=b\nbrokers: a:7400, b:7400",
+		"labels: {zone=a, team = b}\nbrokers: a:7400,b:7400,\nlog-level: INFO",
+		"labels: [zone=a, team=b]\nbrokers: >\n  a:7400,\n  b:7400\nlog_format: JSON\nloud: off",
+	} {
+		if got, _, err := parse(t, file, "--name=x"); err != nil || !reflect.DeepEqual(got, want) {
+			t.Errorf("%q: got %+v, %v", file, got, err)
+		}
+	}
+	t.Setenv("SUBLET_BROKERS", " a:7400, b:7400\r")
+	want.Env = map[string]string{"FLAGS": " a=1, b=2 "}
+	got, _, err := parse(t, "", "--name=x", "--labels", "zone = a, team=b", "--env", "FLAGS= a=1, b=2 ")
+	if err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("from flags and variables: got %+v, %v", got, err)
+	}
+}
+
 func TestPrintedSettingsReadBack(t *testing.T) {
-	first, call, err := parse(t, "name: '007'\nlabels: {a: b}", "--wait=1m", "--token=hunter2")
+	first, call, err := parse(t, "name: '007'\nlabels: {a: b}\nenv: {c: d, e: f}", "--wait=1m", "--token=hunter2")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,7 +1,6 @@
 package policy
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -103,25 +102,25 @@ func checkLease(f field, d LeaseDoc) grant.Lease {
 	return l
 }
 
+const minutesInDay = 24 * 60
+
 var dayNames = []string{"sun", "mon", "tue", "wed", "thu", "fri", "sat"}
 
 func checkWindow(f field, d *WindowDoc) weekly {
 	w := weekly{
-		from: f.key("from").minute(d.From), until: f.key("until").minute(d.Until),
+		from: f.key("from").minute(d.From, minutesInDay-1), until: f.key("until").minute(d.Until, minutesInDay),
 		zone: f.key("zone").zone(d.Zone), limit: f.limit(noLimit, d.Cap, d.Reserve),
 	}
 	f.check(d.Cap != AmountDoc{} || d.Reserve != AmountDoc{}, "needs a cap or a reserve")
 	if w.until <= w.from {
-		w.until += 24 * 60
+		w.until += minutesInDay
 	}
 	days := d.Days
 	if len(days) == 0 {
 		days = dayNames
 	}
 	for i, name := range days {
-		if day := slices.Index(dayNames, name); f.key("days").item(i).want(day >= 0, fmt.Sprint("one of ", dayNames), name) {
-			w.days[day] = true
-		}
+		w.days[f.key("days").item(i).weekday(name)] = true
 	}
 	return w
 }

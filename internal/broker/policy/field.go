@@ -3,7 +3,6 @@ package policy
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"regexp"
 	"strconv"
 	"strings"
@@ -66,7 +65,7 @@ func (f field) duration(text string, fallback, least, most time.Duration) time.D
 
 func percent(text string) (float64, bool) {
 	digits, marked := strings.CutSuffix(text, "%")
-	n, err := strconv.ParseFloat(digits, 64)
+	n, err := strconv.ParseFloat(strings.TrimSpace(digits), 64)
 	return n / 100, marked && err == nil && 0 <= n && n <= 100
 }
 
@@ -79,14 +78,33 @@ func (f field) share(text string, fallback float64) float64 {
 	return share
 }
 
-func (f field) minute(text string) int {
+// minute returns the minutes since midnight, up to latest.
+func (f field) minute(text string, latest int) int {
 	t, err := time.Parse("15:04", text)
-	f.want(err == nil, "a time of day such as 08:45", text)
-	return t.Hour()*60 + t.Minute()
+	if err != nil {
+		t, err = time.Parse(time.TimeOnly, text)
+	}
+	minute := t.Hour()*60 + t.Minute()
+	if text == "24:00" || text == "24:00:00" {
+		minute, err = minutesInDay, nil
+	}
+	f.want(err == nil && t.Second() == 0 && minute <= latest, "a time of day such as 08:45", text)
+	return minute
+}
+
+// weekday reads a day's English name in any case, or its first three letters or more.
+func (f field) weekday(text string) time.Weekday {
+	for day := range time.Saturday + 1 {
+		if len(text) >= 3 && strings.HasPrefix(strings.ToLower(day.String()), strings.ToLower(text)) {
+			return day
+		}
+	}
+	f.want(false, fmt.Sprint("one of ", dayNames), text)
+	return 0
 }
 
 func (f field) instant(text string) time.Time {
-	t, err := time.Parse(time.RFC3339, text)
+	t, err := time.Parse(time.RFC3339, strings.Replace(text, " ", "T", 1)) // As date --rfc-3339 prints it.
 	f.want(err == nil && t.Year() >= 1970, "a time such as 2030-11-29T08:00:00-05:00", text)
 	return t
 }
@@ -100,8 +118,8 @@ func (f field) zone(text string) *time.Location {
 }
 
 func cores(text string) (int64, bool) {
-	n, err := strconv.ParseFloat(text, 64)
-	return int64(math.Round(n * float64(grant.Core))), err == nil && 0 <= n && n <= 1e6
+	cpu, err := grant.ParseCPU(text)
+	return int64(cpu), err == nil
 }
 
 func bytes(text string) (int64, bool) {

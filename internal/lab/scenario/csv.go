@@ -1,78 +1,18 @@
 package scenario
 
 import (
-	"bytes"
-	"encoding/csv"
 	"errors"
 	"fmt"
-	"io"
 	"path/filepath"
+	"regexp"
 	"slices"
-	"strings"
 	"time"
 
 	"go.yaml.in/yaml/v3"
 
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/textfile"
 )
-
-// table is a CSV file of numbers.
-type table struct {
-	header []string
-	rows   [][]float64
-}
-
-// parseTable reads a table. columns checks the header, and gives the range of each column.
-func parseTable(text []byte, columns func(header []string) ([][2]float64, error)) (t table, err error) {
-	r := csv.NewReader(bytes.NewReader(text))
-	r.FieldsPerRecord = -1
-	var ranges [][2]float64
-	for {
-		cells, err := r.Read()
-		if errors.Is(err, io.EOF) {
-			break
-		} else if err != nil {
-			return t, err
-		}
-		for i := range cells {
-			cells[i] = strings.TrimSpace(cells[i])
-		}
-		switch {
-		case !slices.ContainsFunc(cells, func(s string) bool { return s != "" }): // A spreadsheet's blank row.
-		case t.header == nil:
-			t.header = cells
-			if ranges, err = columns(cells); err != nil {
-				err = fmt.Errorf("%w, and commas between the names, not %.60q", err, strings.Join(cells, ","))
-			}
-		default:
-			err = t.add(cells, ranges)
-		}
-		if err != nil {
-			line, _ := r.FieldPos(0)
-			return t, fmt.Errorf("line %d: %w", line, err)
-		}
-	}
-	if len(t.rows) == 0 {
-		return t, errors.New("the file has no rows")
-	}
-	return t, nil
-}
-
-func (t *table) add(cells []string, ranges [][2]float64) error {
-	if len(cells) != len(t.header) {
-		return fmt.Errorf("has %d cells, and the header has %d", len(cells), len(t.header))
-	}
-	row := make([]float64, len(cells))
-	for i, cell := range cells {
-		var ok bool
-		if row[i], ok = parseNumber(cell, ranges[i][0], ranges[i][1]); !ok {
-			return fmt.Errorf("column %.60q must be a number from %.10g to %.10g, not %.60q",
-				t.header[i], ranges[i][0], ranges[i][1], cell)
-		}
-	}
-	t.rows = append(t.rows, row)
-	return nil
-}
 
 // fromFile parses the file that v names, relative to the scenario's own.
 func fromFile[T any](v value, parse func([]byte) (T, error)) (t T) {
@@ -83,7 +23,7 @@ func fromFile[T any](v value, parse func([]byte) (T, error)) (t T) {
 	if !filepath.IsAbs(path) {
 		path = filepath.Join(filepath.Dir(v.d.file), path)
 	}
-	text, err := readFile(path, maxCSVBytes)
+	text, err := textfile.Read(path, maxCSVBytes)
 	if err != nil {
 		v.fail("%q", err)
 		return t
@@ -115,25 +55,40 @@ func readTrace(v value) *Trace {
 	return &t
 }
 
+var numeral = regexp.MustCompile(`^[-+]?[.,]?\d[-+\d.,eE %]*$`)
+
 func parseTrace(text []byte) (*Trace, error) {
-	t, err := parseTable(text, func(header []string) ([][2]float64, error) {
-		if len(header) < 2 || !strings.EqualFold(header[0], "seconds") || slices.Contains(header, "") {
-			return nil, errors.New("the header must be seconds,NAME,... with a name for each series")
+	t, err := parseTable(text, "seconds")
+	if errors.Is(err, errNoHeader) {
+		return nil, fmt.Errorf("%w: it must be seconds,NAME,... with a name for each series", err)
+	} else if err != nil {
+		return nil, err
+	}
+	trace, columns := &Trace{}, []numberColumn{{t.column("seconds"), 0, maxDuration.Seconds()}}
+	for i, name := range t.header {
+		// A column of notes is no series, nor are the row numbers that pandas and R put first, under no name.
+		hasNumber := func(r row) bool { return numeral.MatchString(r.cells[i]) }
+		if i == columns[0].index || i == 0 && name == "" || !slices.ContainsFunc(t.rows, hasNumber) {
+			continue
+		} else if name == "" {
+			return nil, fmt.Errorf("column %d has no name", i+1)
 		}
-		ranges := slices.Repeat([][2]float64{{0, 1e12}}, len(header))
-		ranges[0][1] = maxDuration.Seconds()
-		return ranges, nil
-	})
+		trace.Names, columns = append(trace.Names, name), append(columns, numberColumn{i, 0, 1e12})
+	}
+	if len(trace.Names) == 0 {
+		return nil, errors.New("no column but seconds has numbers")
+	}
+	rows, err := t.numbers(columns)
 	if err != nil {
 		return nil, err
 	}
-	trace := &Trace{Names: t.header[1:], Series: make([][]Point, len(t.header)-1)}
+	trace.Series = make([][]Point, len(trace.Names))
 	last, gap := time.Duration(0), time.Second
-	for i, row := range t.rows {
-		at := seconds(row[0] - t.rows[0][0])
+	for i, row := range rows {
+		at := seconds(row[0] - rows[0][0])
 		if i > 0 {
 			if gap = at - last; gap <= 0 {
-				return nil, fmt.Errorf("seconds must rise, but %v follows %v", row[0], t.rows[i-1][0])
+				return nil, fmt.Errorf("line %d: seconds must rise, but %v follows %v", t.rows[i].line, row[0], rows[i-1][0])
 			}
 		}
 		for k, share := range row[1:] {
@@ -156,18 +111,23 @@ func readTaskFile(v value) []Line {
 
 // parseTasks makes a line of each distinct size. Its Share is a count of rows.
 func parseTasks(text []byte, longest time.Duration) ([]Line, error) {
-	t, err := parseTable(text, func(header []string) ([][2]float64, error) {
-		if !slices.EqualFunc(header, []string{"cpu_cores", "memory_mib", "seconds"}, strings.EqualFold) {
-			return nil, errors.New("the header must be cpu_cores,memory_mib,seconds with no other column")
-		}
-		return [][2]float64{{minCores, MaxCores}, {1, float64(maxMemory / grant.MiB)}, {0, maxDuration.Seconds()}}, nil
+	t, err := parseTable(text, "cpu_cores", "memory_mib", "seconds")
+	if errors.Is(err, errNoHeader) {
+		return nil, fmt.Errorf("%w: it must have the columns cpu_cores, memory_mib and seconds", err)
+	} else if err != nil {
+		return nil, err
+	}
+	rows, err := t.numbers([]numberColumn{
+		{t.column("cpu_cores"), minCores, MaxCores},
+		{t.column("memory_mib"), 1, float64(maxMemory / grant.MiB)},
+		{t.column("seconds"), 0, maxDuration.Seconds()},
 	})
 	if err != nil {
 		return nil, err
 	}
 	var lines []Line
 	bySize := map[grant.Resources]int{}
-	for _, row := range t.rows {
+	for _, row := range rows {
 		size := grant.Resources{CPU: milli(row[0]), Memory: grant.Bytes(row[1] * float64(grant.MiB))}
 		i, ok := bySize[size]
 		if !ok {

@@ -6,14 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"go.yaml.in/yaml/v3"
 
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/textfile"
 )
 
 // The limits on a scenario.
@@ -40,24 +41,11 @@ const (
 
 // Read reads and checks the scenario file at path, with the traces and task lists that it names.
 func Read(path string) (*Scenario, error) {
-	text, err := readFile(path, maxFileBytes)
+	text, err := textfile.Read(path, maxFileBytes)
 	if err != nil {
 		return nil, err
 	}
 	return Parse(path, text)
-}
-
-func readFile(path string, most int64) ([]byte, error) {
-	f, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer f.Close()
-	text, err := io.ReadAll(io.LimitReader(f, most+1))
-	if int64(len(text)) > most {
-		return nil, fmt.Errorf("%s: the file is over %v", path, grant.Bytes(most))
-	}
-	return bytes.TrimPrefix(text, []byte("\uFEFF")), err
 }
 
 // Parse is Read for a file whose text is at hand. An error names the line and the field.
@@ -67,7 +55,7 @@ func Parse(path string, text []byte) (*Scenario, error) {
 	if err := documents.Decode(&document); errors.Is(err, io.EOF) {
 		return nil, fmt.Errorf("%s: the file is empty", path)
 	} else if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return nil, fmt.Errorf("%s: %w", path, textfile.Hint(err, text))
 	}
 	if err := documents.Decode(&extra); !errors.Is(err, io.EOF) {
 		return nil, fmt.Errorf("%s: the file must hold one YAML document", path)
@@ -113,12 +101,30 @@ func readScenario(v value) *Scenario {
 
 func readGroup(v value) Group {
 	key := v.keys("name", "nodes", "cpu", "memory", "services")
-	return Group{
+	g := Group{
 		Name:     name(key("name")),
 		Nodes:    whole(key("nodes"), 1, MaxNodes),
 		Capacity: grant.Resources{CPU: cores(key("cpu")), Memory: memory(key("memory"))},
 		Services: list(key("services"), 0, maxServices, readService),
 	}
+	for _, s := range g.Services {
+		asked := g.requestsAt(s.From)
+		key("services").check(asked.CPU <= g.Capacity.CPU,
+			"cpu_request times replicas adds up to %v cores at %v, and a node has %v", asked.CPU, s.From, g.Capacity.CPU)
+		key("services").check(asked.Memory <= g.Capacity.Memory,
+			"memory_request times replicas adds up to %v at %v, and a node has %v", asked.Memory, s.From, g.Capacity.Memory)
+	}
+	return g
+}
+
+// requestsAt returns what the services of one node request at a time of the run.
+func (g *Group) requestsAt(at time.Duration) (sum grant.Resources) {
+	for _, s := range g.Services {
+		if s.From <= at && (s.Until == 0 || at < s.Until) {
+			sum = sum.Add(s.Request.Scale(float64(s.Replicas)))
+		}
+	}
+	return sum
 }
 
 func readService(v value) Service {
@@ -194,7 +200,7 @@ func readBatch(v value) Batch {
 	b := Batch{ThreadsPerCore: optional(key("threads_per_core"), 0, whole, 1, 64)}
 	if rate := key("per_hour"); rate.given() || !key("bursts").given() {
 		b.PerHour = scalar(rate, fmt.Sprintf("backlog, or a number from 0 to %d", maxPerHour), func(s string) (float64, bool) {
-			if b.Backlog = s == "backlog"; b.Backlog {
+			if b.Backlog = strings.EqualFold(s, "backlog"); b.Backlog {
 				return 0, true
 			}
 			return parseNumber(s, 0, maxPerHour)

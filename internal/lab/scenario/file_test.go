@@ -93,8 +93,10 @@ func TestErrorsNameTheLineAndTheField(t *testing.T) {
 		{"nodes: 100", "nodes: 1.5", ":6: fleet[0].nodes: must be a whole number"},
 		{"cpu: 32", "cpu: .nan", ":7: fleet[0].cpu: must be a number"},
 		{"cpu: 32", "cpu: NaN", ":7: fleet[0].cpu: must be a number"},
+		{"cpu_request: 10.5", "cpu_request: 50", ":10: fleet[0].services: cpu_request times replicas adds up to 150 cores at 0s, and a node has 32"},
+		{"768Mi", "64Gi", ":10: fleet[0].services: memory_request times replicas adds up to 192.0Gi"},
 		{"cpu: 32", "cpu:", ":7: fleet[0].cpu: must be a number"},
-		{"128Gi", "128GB", ":8: fleet[0].memory: must be an amount"},
+		{"128Gi", "128m", ":8: fleet[0].memory: must be an amount"},
 		{"128Gi", "128", ":8: fleet[0].memory: must be an amount"},
 		{"name: checkout", `name: "a\x1b[2J"`, `:5: fleet[0].name: must be a name`},
 		{"[5m1s, 0.9]", "[4m, 0.9]", ":15: fleet[0].services[0].cpu.points[2]: is earlier"},
@@ -131,8 +133,13 @@ func TestAliasesCannotBlowUpAFile(t *testing.T) {
 
 func TestBadCSVs(t *testing.T) {
 	for text, want := range map[string]string{
-		"":                         "no rows",
-		"time,a\n0,1\n":            "line 1: the header must be",
+		"":                         "found no header",
+		"seconds,a\n":              "no rows",
+		"seconds,a,a\n0,1,2":       "two columns",
+		"seconds;a\n0;1,500":       "decimals or thousands",
+		"seconds;a\n0;0,5\n1;0.5":  "line 3",
+		"seconds,a\n0,1\nTotal,1":  "line 3",
+		"time,a\n0,1\n":            "it must be seconds,NAME",
 		"seconds,a\n0,1\n\n5,x\n":  `line 4: column "a" must be a number`,
 		"seconds,a\n0,1\n5,1,2\n":  "line 3: has 3 cells",
 		"seconds,a\n0,1\n5,1\n5,1": "seconds must rise",

@@ -145,7 +145,12 @@ func duration(v value, least, most time.Duration) time.Duration {
 	})
 }
 
-func cores(v value) grant.MilliCPU { return milli(number(v, minCores, MaxCores)) }
+func cores(v value) grant.MilliCPU {
+	return scalar(v, fmt.Sprintf("a number of cores such as 2 or 500m, from %v to %d", minCores, MaxCores), func(s string) (grant.MilliCPU, bool) {
+		cpu, err := grant.ParseCPU(s)
+		return cpu, err == nil && cpu > 0 && cpu <= MaxCores*grant.Core
+	})
+}
 
 func milli(cores float64) grant.MilliCPU {
 	return grant.MilliCPU(math.Round(cores * float64(grant.Core)))
@@ -167,5 +172,8 @@ func name(v value) string {
 }
 
 func oneOf[T ~string](v value, all []T) T {
-	return scalar(v, fmt.Sprintf("one of %v", all), func(s string) (T, bool) { return T(s), slices.Contains(all, T(s)) })
+	return scalar(v, fmt.Sprintf("one of %v", all), func(s string) (T, bool) {
+		choice := T(strings.ToLower(s))
+		return choice, slices.Contains(all, choice)
+	})
 }

@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"net/url"
 	"path"
-	"strconv"
 	"strings"
 	"time"
 
@@ -32,7 +31,7 @@ func (r *Rule) UnmarshalText(text []byte) error {
 	*r = Rule{text: string(text)}
 	seen := map[string]bool{}
 	for pair := range strings.FieldsSeq(r.text) {
-		key, value, _ := strings.Cut(pair, "=")
+		key, value, _ := strings.Cut(strings.TrimRight(pair, ",;"), "=") // Else a pattern would end in the comma, and match nothing.
 		err := r.set(key, value)
 		if err == nil && (value == "" || seen[key]) {
 			err = errors.New("it needs one value")
@@ -66,8 +65,7 @@ func (r *Rule) set(key, value string) (err error) {
 	case "name":
 		r.Name = value
 	case "cpu":
-		cores, bad := strconv.ParseFloat(value, 64)
-		if r.Request.CPU = grant.MilliCPU(cores*float64(grant.Core) + 0.5); bad != nil || !(cores >= 0.001 && cores <= mostCores) {
+		if r.Request.CPU, err = grant.ParseCPU(value); err == nil && (r.Request.CPU == 0 || r.Request.CPU > mostCores*grant.Core) {
 			err = errors.New("it must be a number of cores, from 0.001")
 		}
 	case "memory":

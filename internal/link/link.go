@@ -113,10 +113,11 @@ const (
 	BoundBlind                    // A missing or stale reading.
 	BoundUnenforced               // A limit that could not be written.
 	BoundSwitchedOff              // The node's local off switch.
+	BoundCantStart                // The node can start no container.
 )
 
 var boundNames = [...]string{
-	"idle", "history", "forecast", "latency", "new_service", "blind", "unenforced", "switched_off",
+	"idle", "history", "forecast", "latency", "new_service", "blind", "unenforced", "switched_off", "cant_start",
 }
 
 func (b Bound) String() string {

@@ -161,6 +161,8 @@ func (c *Core) shut() (link.Bound, bool) {
 		return link.BoundUnenforced, true
 	case c.sample.SwitchedOff:
 		return link.BoundSwitchedOff, true
+	case c.sample.CantStart != "":
+		return link.BoundCantStart, true
 	}
 	return c.decision.Usage.Bound, false
 }

@@ -32,7 +32,7 @@ func (c *Core) Status(now mono.Time) Status {
 		Node: c.cfg.Node, Capacity: c.sample.Capacity, Usage: c.usage(), Offer: c.offer, Outlook: c.outlook(),
 		Linked: c.peer.phase == working, Version: c.terms.Version, Target: c.honoured(now),
 		Amount: c.lease.Fade(c.amount, age), Allocated: c.allocated, HoldLeft: max(0, c.lease.Hold-age),
-		Trouble: c.sample.Closed,
+		Trouble: cmp.Or(c.sample.Closed, c.sample.CantStart),
 	}
 	if err := cmp.Or(c.blind, c.unheld); err != nil {
 		s.Trouble = err.Error()

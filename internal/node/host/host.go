@@ -77,6 +77,8 @@ type Sample struct {
 	Preempts bool
 	// Closed, if set, is why the node must take no new work and give up what it has, such as a full disk.
 	Closed string
+	// CantStart, if set, is why the node can start no container. Those that it has run on.
+	CantStart string
 	// SwitchedOff reports the node's local off switch.
 	SwitchedOff bool
 }

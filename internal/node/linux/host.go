@@ -169,6 +169,7 @@ func (h *Host) Sample(s *host.Sample) error {
 	}
 	local := h.local.Load()
 	s.Closed, s.SwitchedOff, h.armed.Floor = local.closed, local.off, local.floor
+	s.CantStart = h.runner.CantStart()
 	return nil
 }
 

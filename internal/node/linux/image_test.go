@@ -59,6 +59,10 @@ func TestAnImageRunsThroughContainerd(t *testing.T) {
 		t.Errorf("the image said %q, after %d more requests to the registry", got, requests.Load()-pulled)
 	}
 
+	if got := r.run("limit", task("cat /sys/fs/cgroup/memory.max /sys/fs/cgroup/memory/memory.limit_in_bytes 2>/dev/null; grep -v ':/$' /proc/self/cgroup; true")); got != "67108864\n" {
+		t.Errorf("of its own cgroup, the container saw %q", got)
+	}
+
 	for i, through := range []string{"/out/bait", "/up/bait"} { // The launcher writes files as root.
 		s := task("true")
 		s.Files = []container.File{{Path: through, Content: []byte("x")}}

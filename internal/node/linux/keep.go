@@ -34,9 +34,7 @@ const (
 
 // KeeperMain is all of the program sublet-keeper, and returns its exit code.
 func KeeperMain(args []string) int {
-	if len(args) == 1 && args[0] == runner.LaunchArg {
-		runner.Launch()
-	}
+	runner.Launch(args)
 	flags := flag.NewFlagSet("sublet-keeper", flag.ContinueOnError)
 	base := flags.String("run-dir", cmp.Or(os.Getenv("SUBLET_RUN_DIR"), DefaultRunDir), "the agent's run folder")
 	transient := flags.Bool("transient", false, "exit if another keeper runs, and once there is no agent and no container")

@@ -23,13 +23,17 @@ func (r *Runner) adoptRunning() error {
 				return err
 			}
 			continue
+		} else if errors.Is(err, errDamaged) {
+			r.cfg.Log.Warn("a container's record is damaged; unless it had ended, it is killed and will be reported lost", "cause", err)
+			r.complain(errors.Join(Destroy(r.at.group(id), r.at.Dying), os.RemoveAll(string(r.at.folder(id)))))
+			continue
 		} else if err != nil {
 			return fmt.Errorf("adopting container %s: %w", id, err)
 		}
 		oom, _ := t.group.WatchOOM(r.oom) // Its group may be gone, and then its end is marked.
 		log := r.logs.begin(id)
 		_ = log.attach(t.folder) // One that failed early has no output.
-		r.supervise(t, log, new(rest), func() (*Process, *cgroup.OOMWatch, error) { return waiter, oom, nil })
+		r.supervise(t, log, false, func() (*Process, *cgroup.OOMWatch, error) { return waiter, oom, nil })
 	}
 	return err
 }

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/mono"
 )
@@ -17,8 +19,10 @@ const (
 	// faultPrefix marks the text of an error as the node's fault. The launcher can pass on nothing but text.
 	faultPrefix       = "the node could not start it: "
 	killedFromOutside = "something other than Sublet killed it"
-	// restFor is how long a node refuses work after it failed to start some. Such work is run again, and a node that
-	// fails at once always has room, so it would otherwise draw the whole queue through itself.
+	// unlaunched is in a container's error file until the launcher has done its work. Without it, the exit code of a
+	// launcher that crashed, as it does with no PIDs left, would pass for the command's.
+	unlaunched = faultPrefix + "the launcher died, as it does when no PIDs are left"
+	// restFor is how long a node refuses images after it failed to start one.
 	restFor = 5 * time.Second
 )
 
@@ -33,6 +37,16 @@ func NodeFault(err error) error {
 	return fmt.Errorf("%s%w", faultPrefix, err)
 }
 
+// blame marks an error as the node's fault if it says that the node is short of something, or broken.
+func blame(err error) error {
+	for _, errno := range []unix.Errno{unix.ENOSPC, unix.EDQUOT, unix.EIO, unix.ENOMEM, unix.EAGAIN, unix.ENFILE, unix.EMFILE} {
+		if errors.Is(err, errno) {
+			return NodeFault(err)
+		}
+	}
+	return err
+}
+
 // failedStart is the end of a container whose start failed with the given text.
 func failedStart(failure string) container.End {
 	if strings.HasPrefix(failure, faultPrefix) {
@@ -44,11 +58,7 @@ func failedStart(failure string) container.End {
 // rest is a pause in starts.
 type rest struct{ until atomic.Int64 }
 
-func (r *rest) note(end container.End) {
-	if strings.HasPrefix(end.Detail, faultPrefix) {
-		r.until.Store(int64(mono.Now().Add(restFor)))
-	}
-}
+func (r *rest) begin() { r.until.Store(int64(mono.Now().Add(restFor))) }
 
 func (r *rest) check() error {
 	if int64(mono.Now()) < r.until.Load() {

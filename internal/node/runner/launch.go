@@ -16,10 +16,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/node/cgroup"
 )
-
-// LaunchArg is the argument with which a waiter runs the launcher.
-const LaunchArg = "launch"
 
 // noPlan is the launcher's word when its input ends early.
 const noPlan = "the agent stopped before it had started the container"
@@ -30,6 +28,7 @@ type plan struct {
 	Scratch        string
 	Layers         []string // None for a bare command.
 	Hidden, Shared []string
+	Cgroups        map[string]string // The folders of its own group, by where it sees them.
 	Files          []container.File
 	UID, GID       int
 	Syscalls       []unix.SockFilter
@@ -37,13 +36,16 @@ type plan struct {
 	Dir            string
 }
 
-// Launch turns this process into a container's command, and never returns. The waiter calls it as root, in new PID,
-// mount and IPC namespaces, with a plan on standard input and a file for its failure as file 4.
-func Launch() {
-	const failureFD = 4
+// planVersion rises when a launcher that ignored a new field would run a container wrongly. Older plans still run.
+const planVersion = 2
+
+// becomeCommand turns this process into a container's command, and never returns. The waiter has it called as root, in
+// new PID, mount and IPC namespaces.
+func becomeCommand() {
 	runtime.LockOSThread() // Privileges and priorities belong to a thread, and this is the one that execs.
 	unix.CloseOnExec(failureFD)
-	err := launch()
+	err := blame(launch())
+	_ = unix.Ftruncate(failureFD, 0) // If this fails, so does the next line.
 	if _, unheard := fmt.Fprint(os.NewFile(failureFD, "failure"), err); unheard != nil {
 		fmt.Fprintln(os.Stderr, err)
 	}
@@ -58,15 +60,16 @@ func launch() error {
 	if err := json.NewDecoder(os.Stdin).Decode(&p); err != nil {
 		return errors.New(noPlan)
 	}
-	if p.Version != formatVersion {
-		return NodeFault(fmt.Errorf("the agent's plans are of version %d, and this sublet-keeper reads %d", p.Version, formatVersion))
+	if p.Version > planVersion {
+		return NodeFault(fmt.Errorf("the agent's plans are of version %d, and this sublet-keeper reads %d", p.Version, planVersion))
 	}
 	if err := os.WriteFile("/proc/self/oom_score_adj", []byte("1000"), 0); err != nil { // The kernel kills batch first.
 		return NodeFault(err)
 	}
-	if err := p.enterRoot(); errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EIO) {
+	if err := useEveryCPU(); err != nil {
 		return NodeFault(err)
-	} else if err != nil {
+	}
+	if err := p.enterRoot(); err != nil {
 		return err
 	}
 	if err := p.dropPrivileges(); err != nil {
@@ -76,6 +79,22 @@ func launch() error {
 		return NodeFault(fmt.Errorf("loading the seccomp filter: %w", err))
 	}
 	return p.exec()
+}
+
+// useEveryCPU undoes any pinning of the agent. The kernel leaves out what the container's cpuset does not have.
+func useEveryCPU() error {
+	var cpus unix.CPUSet
+	cpus.Fill()
+	every := cpus
+	list, _ := os.ReadFile("/sys/devices/system/cpu/isolated")
+	isolated, _ := cgroup.ParseCPUs(strings.TrimSpace(string(list))) // Most machines have none.
+	for _, cpu := range isolated {
+		cpus.Clear(cpu)
+	}
+	if unix.SchedSetaffinity(0, &cpus) == nil {
+		return nil
+	}
+	return os.NewSyscallError("sched_setaffinity", unix.SchedSetaffinity(0, &every)) // The node is made of isolated CPUs.
 }
 
 // filterSyscalls fails on an empty filter. The flag keeps kernels before 5.16 from slowing the command with
@@ -136,6 +155,9 @@ func (p *plan) exec() error {
 	program, err := exec.LookPath(p.Argv[0])
 	if err != nil && !errors.Is(err, exec.ErrDot) {
 		return err
+	}
+	if err := unix.Ftruncate(failureFD, 0); err != nil { // From here on, the exit code is the command's.
+		return NodeFault(err)
 	}
 	return fmt.Errorf("exec %s: %w", program, syscall.Exec(program, p.Argv, p.Env))
 }

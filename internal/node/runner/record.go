@@ -90,8 +90,13 @@ type mark struct {
 	End     container.End
 }
 
+// mark returns a mark, if it is there. A damaged one still shows that the container was not left to end by itself.
 func (f folder) mark(name string) (m mark, ok bool) {
-	return m, readJSON(f.path(name), &m, &m.Version) == nil
+	err := readJSON(f.path(name), &m, &m.Version)
+	if errors.Is(err, errDamaged) {
+		return mark{At: mono.Now(), End: container.End{Reason: container.NodeFault, ExitCode: killedCode, Detail: container.Clip(err.Error())}}, true
+	}
+	return m, err == nil
 }
 
 func (f folder) setMark(name string, end container.End) error {
@@ -103,7 +108,10 @@ func readRecord(path string) (record, error) {
 	if err := readJSON(path, &r, &r.Version); err != nil {
 		return record{}, err
 	}
-	return r, checkID(r.ID)
+	if checkID(r.ID) != nil {
+		return record{}, fmt.Errorf("%s: %w", path, errDamaged)
+	}
+	return r, nil
 }
 
 func checkID(id container.ID) error {
@@ -116,20 +124,18 @@ func checkID(id container.ID) error {
 // errNewerFormat means that a later release wrote a file. Unlike a damaged file, that one must not be thrown away.
 var errNewerFormat = errors.New("it was written by a newer Sublet")
 
+var errDamaged = errors.New("it is empty or torn")
+
 func readJSON(path string, v any, version *int) error {
 	b, err := os.ReadFile(path)
 	if err != nil {
 		return err
 	}
-	err = json.Unmarshal(b, v)
-	switch {
+	switch err = json.Unmarshal(b, v); {
 	case *version > formatVersion:
-		err = errNewerFormat
-	case err == nil && *version != formatVersion:
-		err = errors.New("it has no format version")
-	}
-	if err != nil {
-		return fmt.Errorf("%s: %w", path, err)
+		return fmt.Errorf("%s: %w", path, errNewerFormat)
+	case err != nil || *version != formatVersion:
+		return fmt.Errorf("%s: %w", path, errDamaged)
 	}
 	return nil
 }
@@ -176,6 +182,14 @@ func (f folder) evidence() evidence {
 	return e
 }
 
+// oomEnd is the end of a container that lost a process to the kernel's killer, if it did.
+func oomEnd(oom cgroup.OOM, request grant.Bytes) (container.End, bool) {
+	if oom == cgroup.OwnLimit {
+		return container.End{Reason: container.OverMemory, Detail: "it needed more than its request of " + request.String()}, true
+	}
+	return container.End{Reason: container.KernelOOM, Detail: "it was within its request, but batch as a whole ran out of memory"}, oom != cgroup.NoOOM
+}
+
 // end tells the ends apart. A kill takes the waiter first, so an exit code means that the command ended before it.
 func (e evidence) end() container.End {
 	code, err := strconv.ParseUint(e.exit, 10, 8)
@@ -184,21 +198,27 @@ func (e evidence) end() container.End {
 		code = killedCode
 	}
 	end := container.End{Reason: container.Exited}
+	starved, outOfMemory := oomEnd(e.oom, e.request)
+	waiterSaid, crashed := strings.CutPrefix(e.failure, unlaunched)
 	switch {
 	case e.killed != nil && (!exited || e.failure != ""):
 		end, code = *e.killed, killedCode
+	case crashed && outOfMemory:
+		end = starved
+	case crashed && e.warned != nil: // The notice reached the launcher.
+		end = *e.warned
 	case e.failure == noPlan:
 		end = container.End{Reason: container.NodeLost, Detail: noPlan}
-	case e.failure != "" && !exited: // The waiter could not join its cgroups.
+	case crashed && waiterSaid != "":
+		end = failedStart(faultPrefix + strings.TrimSpace(waiterSaid))
+	case e.failure != "" && !exited && !strings.HasPrefix(e.failure, faultPrefix):
 		end = failedStart(faultPrefix + e.failure)
 	case e.failure != "":
 		end = failedStart(e.failure)
 	case e.warned != nil:
 		end = *e.warned
-	case code != 0 && e.oom == cgroup.OwnLimit:
-		end = container.End{Reason: container.OverMemory, Detail: "it needed more than its request of " + e.request.String()}
-	case code != 0 && e.oom == cgroup.FromAbove:
-		end = container.End{Reason: container.KernelOOM, Detail: "it was within its request, but batch as a whole ran out of memory"}
+	case outOfMemory: // Whatever the rest made of the loss, its result is not to be trusted.
+		end, code = starved, killedCode
 	case !exited:
 		end = container.End{Reason: container.NodeFault, Detail: killedFromOutside}
 	}

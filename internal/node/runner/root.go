@@ -40,7 +40,7 @@ func (p *plan) enterRoot() error {
 	if err := cmp.Or(os.MkdirAll(root, 0o755), os.Mkdir(tmp, 0o777|fs.ModeSticky)); err != nil {
 		return NodeFault(err)
 	}
-	scratch, err := openGrafts(map[string]string{"/tmp": tmp, "/var/tmp": tmp})
+	scratch, err := openGrafts(map[string]string{"/tmp": tmp, "/var/tmp": tmp}, 0)
 	if err != nil {
 		return NodeFault(err)
 	}
@@ -56,7 +56,7 @@ func (p *plan) enterNode(root string, scratch []graft) error {
 	for _, dir := range p.Shared {
 		paths[dir] = dir
 	}
-	shared, err := openGrafts(paths)
+	shared, err := openGrafts(paths, 0)
 	if err != nil {
 		return NodeFault(err)
 	}
@@ -85,6 +85,10 @@ func (p *plan) enterImage(root string, scratch []graft) error {
 			files = append(files, container.File{Path: path, Content: content, Mode: 0o444})
 		}
 	}
+	cgroups, err := openGrafts(p.Cgroups, unix.MOUNT_ATTR_RDONLY)
+	if err != nil {
+		return NodeFault(err)
+	}
 	return inOrder(
 		func() error { return p.mountLayers(root) },
 		func() error { return chroot(root) },
@@ -92,7 +96,7 @@ func (p *plan) enterImage(root string, scratch []graft) error {
 		func() error { return p.writeFiles("/", append(files, p.Files...)) },
 		func() error { return p.makeFolder(p.workingDir()) },
 		mountDev,
-		func() error { return mountNew("/sys", "sysfs", noPrivileges|unix.MS_RDONLY|unix.MS_NOEXEC, "") },
+		func() error { return mountSys(cgroups) },
 		mountProc)
 }
 
@@ -169,29 +173,42 @@ func (p *plan) hide() error {
 
 // mountDev makes a /dev with only the harmless devices. What is put in /dev/shm counts as the container's memory.
 func mountDev() error {
-	const memoryDevices = 1
 	errs := []error{mountNew("/dev", "tmpfs", unix.MS_NOSUID|unix.MS_NOEXEC, "mode=755,size=64k")}
 	if errs[0] != nil {
 		return errs[0]
 	}
-	for name, minor := range map[string]uint32{"null": 3, "zero": 5, "full": 7, "random": 8, "urandom": 9} {
-		errs = append(errs, os.NewSyscallError("mknod", unix.Mknod("/dev/"+name, unix.S_IFCHR|0o666, int(unix.Mkdev(memoryDevices, minor)))))
+	for name, n := range map[string][2]uint32{"null": {1, 3}, "zero": {1, 5}, "full": {1, 7}, "random": {1, 8}, "urandom": {1, 9}, "tty": {5, 0}} {
+		errs = append(errs, os.NewSyscallError("mknod", unix.Mknod("/dev/"+name, unix.S_IFCHR|0o666, int(unix.Mkdev(n[0], n[1])))))
 	}
 	for name, target := range map[string]string{"fd": "", "stdin": "/0", "stdout": "/1", "stderr": "/2"} {
 		errs = append(errs, os.Symlink("/proc/self/fd"+target, "/dev/"+name))
 	}
-	return cmp.Or(cmp.Or(errs...), mountNew("/dev/shm", "tmpfs", noPrivileges, "mode=1777"))
+	errs = append(errs, os.Symlink("pts/ptmx", "/dev/ptmx"))
+	return cmp.Or(cmp.Or(errs...), mountNew("/dev/shm", "tmpfs", noPrivileges, "mode=1777"),
+		// The machine has only 4,096 terminals in all.
+		mountNew("/dev/pts", "devpts", unix.MS_NOSUID|unix.MS_NOEXEC, "ptmxmode=0666,mode=0620,max=256"))
+}
+
+// mountSys shows the container its own cgroup as the top one. Runtimes such as the JVM size themselves from it.
+func mountSys(cgroups []graft) error {
+	return inOrder(
+		func() error { return os.NewSyscallError("unshare", unix.Unshare(unix.CLONE_NEWCGROUP)) },
+		func() error { return mountNew("/sys", "sysfs", noPrivileges|unix.MS_RDONLY|unix.MS_NOEXEC, "") },
+		func() error {
+			return mountNew("/sys/fs/cgroup", "tmpfs", noPrivileges|unix.MS_NOEXEC, "mode=755,size=64k")
+		},
+		func() error { return attach(cgroups) })
 }
 
 // mountProc shows the container only its own processes, and not its waiter.
 func mountProc() error { return mountNew("/proc", "proc", noPrivileges|unix.MS_NOEXEC, "hidepid=2") }
 
-func openGrafts(sources map[string]string) ([]graft, error) {
+func openGrafts(sources map[string]string, attributes uint64) ([]graft, error) {
 	var grafts []graft
 	for at, source := range sources {
 		tree, err := unix.OpenTree(unix.AT_FDCWD, source, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC)
 		if err == nil {
-			err = unix.MountSetattr(tree, "", unix.AT_EMPTY_PATH, &unix.MountAttr{Attr_set: unix.MOUNT_ATTR_NOSUID | unix.MOUNT_ATTR_NODEV})
+			err = unix.MountSetattr(tree, "", unix.AT_EMPTY_PATH, &unix.MountAttr{Attr_set: unix.MOUNT_ATTR_NOSUID | unix.MOUNT_ATTR_NODEV | attributes})
 		}
 		if err != nil {
 			return nil, &fs.PathError{Op: "share", Path: source, Err: err}

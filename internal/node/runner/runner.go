@@ -7,9 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -39,7 +41,7 @@ type Config struct {
 	Layout
 	Options
 	StateDir string // On disk: ends, logs and scratch space.
-	Launcher string // A program that calls [Launch] when its argument is [LaunchArg].
+	Launcher string // A program that calls [Launch] with its arguments.
 	// MayStart is asked just before a command is let go. An error means that the node's lease has run out since
 	// the container was admitted, as it can while the agent is frozen or an image is pulled.
 	MayStart func() error
@@ -77,14 +79,44 @@ type Runner struct {
 	logs    *logStore
 	oom     *cgroup.OOMWatch // Of batch as a whole.
 	scratch scratchGuard
+	live    liveSet
 	tidied  map[*task]chan struct{} // Closed once nothing of the task is left but its end and its log.
 	// The kernel makes and removes cgroups one at a time, under a lock that a kill needs too. These keep a burst of
 	// starts or ends from queueing ahead of it, with a thread each.
 	starts, removals turnstile
 	work             sync.WaitGroup // Removals under way.
 	starting         sync.WaitGroup // Containers that would not outlive this process yet.
-	// There are two, so that bare commands go on while containerd is down.
-	commandRest, imageRest rest
+
+	imageRest rest
+	cantStart atomic.Pointer[string]
+	suspect   chan struct{} // Has a value once a start has failed through a fault of the node.
+
+	stop   context.CancelFunc // Ends the guards.
+	guards sync.WaitGroup
+}
+
+// liveSet is the containers that have been started and have not ended, for the guards.
+type liveSet struct {
+	mu    sync.Mutex
+	tasks map[*task]*cgroup.OOMWatch
+}
+
+func (s *liveSet) add(t *task, oom *cgroup.OOMWatch) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.tasks[t] = oom
+}
+
+func (s *liveSet) remove(t *task) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.tasks, t)
+}
+
+func (s *liveSet) all() map[*task]*cgroup.OOMWatch {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return maps.Clone(s.tasks)
 }
 
 // turnstile bounds how many goroutines do one thing at once.
@@ -105,6 +137,7 @@ func Open(cfg Config) (*Runner, error) {
 	}
 	r := &Runner{Table: newTable(cfg.Layout), cfg: cfg, tidied: map[*task]chan struct{}{}}
 	r.starts, r.removals = make(turnstile, atOnce), make(turnstile, atOnce)
+	r.live.tasks, r.suspect = map[*task]*cgroup.OOMWatch{}, make(chan struct{}, 1)
 	var err error
 	if r.oom, err = cfg.Batch.WatchOOM(nil); err != nil {
 		return nil, err
@@ -118,6 +151,12 @@ func Open(cfg Config) (*Runner, error) {
 	r.logs.retireOthers()
 	r.LetGo()
 	r.sweep()
+	var ctx context.Context
+	ctx, r.stop = context.WithCancel(context.Background())
+	r.guards.Go(func() { r.probeWhenSuspect(ctx) })
+	if !cfg.Batch.V2 {
+		r.guards.Go(func() { r.killAsOne(ctx) })
+	}
 	return r, nil
 }
 
@@ -139,11 +178,10 @@ func (r *Runner) Start(id container.ID, spec *container.Spec) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", err, host.ErrNotAllowed)
 	}
-	rest := &r.commandRest
-	if spec.Image != "" {
-		rest = &r.imageRest
+	if why := r.CantStart(); why != "" {
+		return errors.New(why)
 	}
-	if err := rest.check(); err != nil {
+	if err := r.imageRest.check(); err != nil && spec.Image != "" {
 		return err
 	}
 	t := newTask(r.at, record{
@@ -151,27 +189,29 @@ func (r *Runner) Start(id container.ID, spec *container.Spec) error {
 		Notice: spec.Notice, Deadline: spec.Deadline, Started: mono.Now(),
 	})
 	log := r.logs.begin(id)
-	r.supervise(t, log, rest, func() (*Process, *cgroup.OOMWatch, error) { return r.start(t, log, spec, user) })
+	r.supervise(t, log, spec.Image != "", func() (*Process, *cgroup.OOMWatch, error) { return r.start(t, log, spec, user) })
 	return nil
 }
 
 // supervise lists a task, and sees it through its life in the background.
-func (r *Runner) supervise(t *task, log *logFile, rest *rest, start func() (*Process, *cgroup.OOMWatch, error)) {
+func (r *Runner) supervise(t *task, log *logFile, image bool, start func() (*Process, *cgroup.OOMWatch, error)) {
 	tidied := make(chan struct{})
 	r.add(t)
 	r.tidied[t] = tidied
-	r.scratch.watch(t)
 	r.starting.Add(1)
 	go func() {
 		defer close(tidied)
 		waiter, oom, err := start()
 		if err != nil {
 			t.kill(failedStart(err.Error()))
+		} else if oom != nil {
+			r.live.add(t, oom)
 		}
 		r.starting.Done()
 		t.await(r.at, waiter)
+		r.live.remove(t)
 		end := t.settle(oom)
-		rest.note(end)
+		r.noteStart(end, image)
 		t.finish(end)
 		r.cfg.Wake()
 		r.tidy(t, log, end)
@@ -211,7 +251,6 @@ func (r *Runner) tidy(t *task, log *logFile, end container.End) {
 	r.removals.enter()
 	r.complain(t.group.Remove())
 	r.removals.leave()
-	r.scratch.unwatch(t)
 	r.removeScratch(kept.ID)
 }
 
@@ -233,10 +272,7 @@ func (r *Runner) Warn(id container.ID, why container.End) {
 	if t == nil {
 		return
 	}
-	t.mu.Lock()
-	waiter := t.waiter
-	t.mu.Unlock()
-	if waiter == 0 { // Nothing has run, so there is nothing to save.
+	if waiter := t.waiterPID(); waiter == 0 { // Nothing has run, so there is nothing to save.
 		t.kill(why)
 	} else if t.advance(host.Warned, mono.Now(), why) && t.folder.text(exitFile) == "" {
 		if err := t.folder.setMark(warnedFile, why); err != nil {
@@ -291,6 +327,8 @@ func (r *Runner) awaitStarts() {
 // Close waits until the containers that are Gone are cleaned up after, and reports whether no other is left.
 // Any other runs on, and this process goes on watching it, so the process must exit before another Runner opens.
 func (r *Runner) Close() (empty bool) {
+	r.stop()
+	r.guards.Wait()
 	r.awaitStarts()
 	empty = true
 	for t, tidied := range r.tidied {

@@ -6,10 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"path/filepath"
-	"slices"
-	"sync"
 	"syscall"
 	"time"
 
@@ -34,29 +31,10 @@ type Disk struct {
 
 // scratchGuard counts scratch space only when the disk has filled by enough for some container to be over its bound.
 type scratchGuard struct {
-	mu    sync.Mutex
-	tasks map[*task]struct{}
-
-	// Only the caller of CheckScratch uses these.
 	roomiest  Disk // Since the last count.
 	fullest   Disk // The most that any container held then, as bytes and files.
 	countedAt time.Time
 	restUntil time.Time
-}
-
-func (g *scratchGuard) watch(t *task) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if g.tasks == nil {
-		g.tasks = map[*task]struct{}{}
-	}
-	g.tasks[t] = struct{}{}
-}
-
-func (g *scratchGuard) unwatch(t *task) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	delete(g.tasks, t)
 }
 
 // CheckScratch kills the containers that hold more scratch space than they may. It can be slow. Call it about once
@@ -68,12 +46,10 @@ func (r *Runner) CheckScratch(now Disk) {
 	if began.Before(g.restUntil) || !suspect && began.Sub(g.countedAt) < countEvery {
 		return
 	}
-	g.mu.Lock()
-	tasks := slices.Collect(maps.Keys(g.tasks))
-	g.mu.Unlock()
 	g.roomiest, g.fullest, g.countedAt = now, Disk{}, began
-	for _, t := range tasks {
-		size, files, err := measureTree(r.cfg.scratch(t.record.ID), r.cfg.Scratch)
+	for t := range r.live.all() {
+		dir := r.cfg.scratch(t.record.ID)
+		size, files, err := measureTree(dir, unnamedSize(t, dir), r.cfg.Scratch)
 		if err != nil {
 			t.kill(container.End{Reason: container.OverDisk, Detail: container.Clip(err.Error())})
 		}
@@ -82,9 +58,10 @@ func (r *Runner) CheckScratch(now Disk) {
 	g.restUntil = began.Add(countShare * time.Since(began))
 }
 
-// measureTree returns the disk space and the files beneath dir. It stops with an error once either is past its bound.
-func measureTree(dir string, bound grant.Bytes) (size grant.Bytes, files int64, err error) {
-	const block = 512
+// measureTree returns the disk space and the files beneath dir, on top of what is unnamed. It stops with an error once
+// either is past its bound.
+func measureTree(dir string, unnamed, bound grant.Bytes) (size grant.Bytes, files int64, err error) {
+	size = unnamed
 	err = filepath.WalkDir(dir, func(_ string, entry fs.DirEntry, err error) error {
 		var info fs.FileInfo
 		if err == nil {
@@ -96,7 +73,7 @@ func measureTree(dir string, bound grant.Bytes) (size grant.Bytes, files int64, 
 			return nil //nolint:nilerr // The container is changing its files as they are counted.
 		}
 		stat := info.Sys().(*syscall.Stat_t)
-		size, files = size+grant.Bytes(stat.Blocks*block)/grant.Bytes(sharers(info, stat)), files+1
+		size, files = size+grant.Bytes(stat.Blocks*blockSize)/grant.Bytes(sharers(info, stat)), files+1
 		switch {
 		case size > bound:
 			return fmt.Errorf("it wrote more than the %v of scratch space that the node allows", bound)

@@ -13,7 +13,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -23,17 +22,6 @@ import (
 	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/host"
 )
-
-// Shell runs each container's waiter.
-const Shell = "/bin/sh"
-
-// waiterScript is the first process of each container: $1 is the launcher, and the rest are the cgroups to join.
-// It stays root, out of the command's reach, and reaps orphans while it waits. A shell holds a tenth of the memory
-// that the smallest Go program does. See [Launch] for its files.
-const waiterScript = `launcher=$1; shift
-for group do echo 0 2>&4 >"$group" || exit; done
-(exec "$launcher" ` + LaunchArg + ` 2>&1 3>&-)
-echo $? >&3`
 
 // leastMemory is the lowest cap that leaves the launcher room to run.
 const leastMemory = 8 * grant.MiB
@@ -97,7 +85,7 @@ func (r *Runner) letGo(t *task, log *logFile, p *plan) (*Process, *cgroup.OOMWat
 // plan gathers what the launcher needs, and fetches the image.
 func (r *Runner) plan(t *task, spec *container.Spec, user User) (*plan, error) {
 	p := &plan{
-		Version: formatVersion, Scratch: r.cfg.scratch(t.record.ID), UID: user.UID, GID: user.GID,
+		Version: planVersion, Scratch: r.cfg.scratch(t.record.ID), Cgroups: t.group.Mounts(), UID: user.UID, GID: user.GID,
 		Argv: slices.Concat(spec.Command, spec.Args), Dir: spec.Dir, Files: spec.Files, Syscalls: r.cfg.Access.Syscalls,
 	}
 	env := map[string]string{
@@ -139,7 +127,7 @@ func (r *Runner) confine(t *task) error {
 		return err
 	}
 	return cmp.Or(g.SetWeight(request.CPU), g.SetMemory(max(request.Memory, leastMemory)), g.DenySwap(),
-		g.SetPIDs(r.cfg.PIDs), t.openMeter())
+		g.KillAsOne(), g.SetPIDs(r.cfg.PIDs), t.openMeter())
 }
 
 // spawn starts the waiter. The command runs once a plan is written to gate, and never if gate closes first.
@@ -153,41 +141,24 @@ func (r *Runner) spawn(t *task, log *logFile) (waiter *Process, gate *os.File, e
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := log.attach(t.folder); err != nil {
-		return nil, nil, err
+	if log != nil { // A probe has none.
+		if err := log.attach(t.folder); err != nil {
+			return nil, nil, err
+		}
 	}
 	stdin, gate, err := os.Pipe()
 	if err != nil {
 		return nil, nil, err
 	}
 	files = slices.Insert(files, 0, stdin)
-	var fds []uintptr
-	for _, f := range files {
-		fds = append(fds, f.Fd()) // Fd also puts the file in blocking mode, as the command expects.
-	}
-	argv := append([]string{"sh", "-c", waiterScript, string(t.record.ID), r.cfg.Launcher}, t.group.JoinFiles(r.at.Batch)...)
-	pid, err := syscall.ForkExec(Shell, argv, &syscall.ProcAttr{
-		Dir: "/", Env: []string{"GOMAXPROCS=1"}, Files: fds,
-		Sys: &syscall.SysProcAttr{Setsid: true, Cloneflags: unix.CLONE_NEWPID | unix.CLONE_NEWNS | unix.CLONE_NEWIPC},
-	})
-	if err != nil {
-		_ = gate.Close()
-		return nil, nil, fmt.Errorf("starting %s: %w", Shell, err)
-	}
-	if t.record.Birth, err = birthOf(pid); err == nil {
-		waiter, err = OpenProcess(pid)
-	}
-	if err != nil {
-		_ = gate.Close()
-		_ = unix.Kill(pid, unix.SIGKILL) // It is a child that has not been reaped, so the PID is still its own.
-		_, _ = unix.Wait4(pid, nil, 0, nil)
+	if waiter, err = r.startWaiter(t, files); err != nil {
+		_ = gate.Close() // A waiter that was started then exits.
 		return nil, nil, err
 	}
-	t.record.PID = pid
 	return waiter, gate, nil
 }
 
-// create makes the folder, and returns the waiter's files 1 to 4.
+// create makes the folder, and returns the waiter's files from outputFD on.
 func (f folder) create() ([]*os.File, error) {
 	if err := os.Mkdir(string(f), 0o700); err != nil {
 		return nil, err
@@ -195,6 +166,9 @@ func (f folder) create() ([]*os.File, error) {
 	// Anyone may open the FIFO, so that /dev/stdout works; only root can reach it by its path.
 	if err := cmp.Or(unix.Mkfifo(f.path(outputFile), 0o600), os.Chmod(f.path(outputFile), 0o666)); err != nil {
 		return nil, fmt.Errorf("%s: %w", f.path(outputFile), err)
+	}
+	if err := os.WriteFile(f.path(errorFile), []byte(unlaunched+"\n"), 0o600); err != nil {
+		return nil, err
 	}
 	var files []*os.File
 	for _, open := range []struct {
@@ -204,7 +178,7 @@ func (f folder) create() ([]*os.File, error) {
 		{f.path(outputFile), unix.O_RDWR}, // As its own reader, the command gets no SIGPIPE while the agent is away.
 		{os.DevNull, unix.O_WRONLY},
 		{f.path(exitFile), unix.O_WRONLY | unix.O_CREAT},
-		{f.path(errorFile), unix.O_WRONLY | unix.O_CREAT},
+		{f.path(errorFile), unix.O_WRONLY | unix.O_APPEND},
 	} {
 		fd, err := unix.Open(open.path, open.flag|unix.O_CLOEXEC, 0o600)
 		if err != nil {

@@ -58,6 +58,7 @@ var offerBounds = map[string]string{
 	link.BoundNewService.String():  "a new service counts at its request until it has a history",
 	link.BoundBlind.String():       "a reading is missing or stale; run 'sublet doctor' on the node",
 	link.BoundUnenforced.String():  "a limit could not be written; run 'sublet doctor' on the node",
+	link.BoundCantStart.String():   "the node can start no container; 'sublet agent status' there says why",
 	link.BoundSwitchedOff.String(): "lending is switched off on the node; run 'sublet agent on' there",
 }
 

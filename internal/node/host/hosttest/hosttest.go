@@ -24,6 +24,7 @@ type Host struct {
 	SwitchedOff bool
 	Preempts    bool
 	Closed      string
+	CantStart   string
 	// IdleSpeed, if set, is the most of its request that a container gets at idle priority, as when it has few threads.
 	IdleSpeed float64
 	Asleep    bool // Containers want only a hundredth of their requests.
@@ -120,7 +121,7 @@ func (h *Host) Sample(s *host.Sample) error {
 	*s = host.Sample{
 		At: h.Now, Unix: int64(h.Now) / int64(time.Second), Capacity: h.Capacity, Services: append(s.Services[:0], h.Service),
 		BatchCPU: h.batchCPU, BatchStalled: h.stalled, BatchMemory: h.Held(host.Gone).Memory,
-		SwitchedOff: h.SwitchedOff, Closed: h.Closed, Preempts: h.Preempts,
+		SwitchedOff: h.SwitchedOff, Closed: h.Closed, CantStart: h.CantStart, Preempts: h.Preempts,
 	}
 	return h.SampleErr
 }

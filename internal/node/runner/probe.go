@@ -1,0 +1,118 @@
+//go:build linux
+
+package runner
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+)
+
+const (
+	probeEvery  = 2 * time.Second
+	probeWithin = 10 * time.Second
+	// probeID names the probe's scratch folder. No container's id starts with a dot.
+	probeID = ".probe"
+	// pidsToStart is what a waiter and a launcher take between them, with room to spare.
+	pidsToStart = 12
+)
+
+// CantStart says why the node can start no container, or is empty. Any goroutine may call it.
+func (r *Runner) CantStart() string {
+	if why := r.cantStart.Load(); why != nil {
+		return *why
+	}
+	return ""
+}
+
+// noteStart acts on a start that failed through a fault of the node. Such work is run again, and a node that fails at
+// once always has room, so it would otherwise draw the whole queue through itself.
+func (r *Runner) noteStart(end container.End, image bool) {
+	why, fault := strings.CutPrefix(end.Detail, faultPrefix)
+	if !fault {
+		return
+	}
+	if image { // Bare commands go on while containerd is down.
+		r.imageRest.begin()
+	} else {
+		r.setCantStart(errors.New(why))
+	}
+	select {
+	case r.suspect <- struct{}{}:
+	default:
+	}
+}
+
+func (r *Runner) setCantStart(err error) {
+	if err == nil {
+		r.cantStart.Store(nil)
+	} else {
+		r.cantStart.Store(new("no container can start: " + err.Error()))
+	}
+}
+
+// probeWhenSuspect keeps the node closed, after a failed start, until a container of its own runs.
+func (r *Runner) probeWhenSuspect(ctx context.Context) {
+	for {
+		if r.CantStart() == "" {
+			select {
+			case <-ctx.Done():
+				return
+			case <-r.suspect:
+			}
+		}
+		if r.CantStart() != "" {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(probeEvery):
+			}
+		}
+		r.setCantStart(r.probe(ctx))
+	}
+}
+
+// probe runs a container that is never listed. It runs beside batch, which may have no memory while nothing is lent.
+func (r *Runner) probe(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, probeWithin)
+	defer cancel()
+	if free, err := r.at.Batch.FreePIDs(); err != nil || free < pidsToStart {
+		return cmp.Or(err, errors.New("batch has no PIDs left"))
+	}
+	if a := r.cfg.Access; !a.BareCommands && a.Images != nil {
+		if err := a.Images.Release(ctx, "probe"); err != nil {
+			return err
+		}
+	}
+	spec := &container.Spec{Command: []string{Shell, "-c", "echo >/tmp/file"}, Request: grant.Resources{CPU: grant.Core, Memory: 64 * grant.MiB}}
+	t := newTask(r.at, record{Version: formatVersion, ID: probeID, Request: spec.Request})
+	t.group = r.at.Batch.Child("..").Leaf(filepath.Base(r.at.Batch.String()) + "-probe")
+	t.folder = folder(filepath.Join(r.at.RunDir, "probe"))
+	clean := func() error {
+		return errors.Join(t.group.Remove(), os.RemoveAll(string(t.folder)), os.RemoveAll(r.cfg.scratch(probeID)))
+	}
+	if err := clean(); err != nil { // An agent may have died in the middle of a probe.
+		return err
+	}
+	defer context.AfterFunc(ctx, func() { t.kill(container.End{Reason: container.NodeFault, Detail: "a trial container hung"}) })()
+	waiter, oom, err := r.start(t, nil, spec, r.cfg.Access.Default)
+	if err != nil {
+		t.kill(failedStart(err.Error()))
+	}
+	t.await(r.at, waiter)
+	end := t.weigh(oom)
+	t.finish(end)
+	r.complain(clean())
+	if end.Reason == container.LeaseExpired || end.Reason == container.Exited && end.ExitCode == 0 { // Without a lease, nothing is lent anyway.
+		return nil
+	}
+	return errors.New(cmp.Or(strings.TrimPrefix(end.Detail, faultPrefix), fmt.Sprint("a trial container exited with ", end.ExitCode)))
+}

@@ -1,0 +1,129 @@
+//go:build linux
+
+package runner
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// Shell runs each container's waiter.
+const Shell = "/bin/sh"
+
+// waiterScript is the first process of each container: $1 is the launcher, and the rest are the v1 cgroups to join.
+// It stays root, out of the command's reach, and reaps orphans while it waits. A shell holds a tenth of the memory
+// that the smallest Go program does.
+const waiterScript = `launcher=$1; shift
+for group do echo 0 2>&4 >"$group" || exit; done
+(exec "$launcher" ` + LaunchArg + ` 2>&1 3>&-)
+echo $? >&3`
+
+// The waiter's files. The launcher gets all but exitFD.
+const (
+	planFD = iota
+	outputFD
+	nullFD
+	exitFD
+	failureFD
+	waiterFiles
+)
+
+// The arguments with which the launcher's program is run.
+const (
+	LaunchArg = "launch"
+	spawnArg  = "spawn"
+)
+
+// Launch plays one of the launcher's parts and exits, if that is what the program's arguments ask for.
+func Launch(args []string) {
+	switch {
+	case len(args) == 1 && args[0] == LaunchArg:
+		becomeCommand()
+	case len(args) > 2 && args[0] == spawnArg:
+		if err := spawnInto(args[1], args[2:]); err != nil {
+			fmt.Fprint(os.Stderr, err)
+			os.Exit(1)
+		}
+		os.Exit(0)
+	}
+}
+
+// startWaiter starts a container's first process, and notes which it is in the task's record.
+func (r *Runner) startWaiter(t *task, files []*os.File) (*Process, error) {
+	argv := []string{"sh", "-c", waiterScript, string(t.record.ID), r.cfg.Launcher}
+	var err error
+	if t.group.V2 {
+		t.record.PID, t.record.Birth, err = r.runSpawner(t.group.String(), argv, files)
+	} else {
+		var fds []uintptr
+		for _, f := range files {
+			fds = append(fds, f.Fd()) // Fd also puts the file in blocking mode, as the command expects.
+		}
+		t.record.PID, t.record.Birth, err = forkWaiter(append(argv, t.group.JoinFiles(r.at.Batch)...), fds, &syscall.SysProcAttr{})
+	}
+	if err != nil {
+		return nil, err
+	}
+	waiter, err := findProcess(t.record.PID, t.record.Birth)
+	if waiter == nil && err == nil {
+		err = errors.New("its first process died at once")
+	}
+	return waiter, err
+}
+
+// runSpawner has another process clone the waiter straight into its v2 group. A process that moves itself there holds
+// a lock that every fork on the machine needs, and gets idle priority before it has let go. The agent can't do the
+// clone itself: until the throttled child has run, Go's garbage collector would wait for the calling thread, and stop
+// all the others.
+func (r *Runner) runSpawner(group string, argv []string, files []*os.File) (pid int, birth string, err error) {
+	var failure bytes.Buffer
+	cmd := exec.Command(r.cfg.Launcher, append([]string{spawnArg, group}, argv...)...)
+	cmd.Dir, cmd.Env, cmd.ExtraFiles, cmd.Stderr = "/", []string{"GOMAXPROCS=1"}, files, &failure
+	said, err := cmd.Output()
+	if err != nil {
+		first, _, _ := strings.Cut(failure.String(), "\n")
+		return 0, "", errors.New(cmp.Or(first, err.Error()))
+	}
+	_, err = fmt.Sscan(string(said), &pid, &birth)
+	return pid, birth, err
+}
+
+// spawnInto is the other side of runSpawner.
+func spawnInto(group string, argv []string) error {
+	const firstExtraFile = 3
+	var fds []uintptr
+	for fd := firstExtraFile; fd < firstExtraFile+waiterFiles; fd++ {
+		unix.CloseOnExec(fd)
+		fds = append(fds, uintptr(fd))
+	}
+	dir, err := os.Open(group)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	pid, birth, err := forkWaiter(argv, fds, &syscall.SysProcAttr{UseCgroupFD: true, CgroupFD: int(dir.Fd())})
+	if err == nil {
+		_, err = fmt.Println(pid, birth)
+	}
+	return err
+}
+
+func forkWaiter(argv []string, files []uintptr, sys *syscall.SysProcAttr) (pid int, birth string, err error) {
+	sys.Setsid, sys.Cloneflags = true, unix.CLONE_NEWPID|unix.CLONE_NEWNS|unix.CLONE_NEWIPC
+	if pid, err = syscall.ForkExec(Shell, argv, &syscall.ProcAttr{Dir: "/", Env: []string{"GOMAXPROCS=1"}, Files: files, Sys: sys}); err != nil {
+		return 0, "", fmt.Errorf("starting %s: %w", Shell, err)
+	}
+	if birth, err = birthOf(pid); err != nil {
+		_ = unix.Kill(pid, unix.SIGKILL) // It is a child that has not been reaped, so the PID is still its own.
+		_, _ = unix.Wait4(pid, nil, 0, nil)
+	}
+	return pid, birth, err
+}

@@ -1,0 +1,58 @@
+//go:build linux
+
+package runner
+
+import (
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+
+	"sublet.example/sublet/grant"
+)
+
+const blockSize = 512 // The unit of a file's count of blocks.
+
+// unnamedSize returns the scratch space in files that have no name, and that a container's processes hold open or mapped.
+// Whatever can't be read has just been closed.
+func unnamedSize(t *task, scratch string) (size grant.Bytes) {
+	type file struct{ mount, inode uint64 }
+	own := []string{"tmp", "var/tmp"}
+	if _, err := os.Lstat(filepath.Join(scratch, upperDir)); err == nil {
+		own = append(own, ".") // An image's root is writable.
+	}
+	seen, mounts := map[file]bool{}, map[uint64]bool{}
+	pids, _ := t.group.Processes()
+	for _, pid := range pids {
+		proc := "/proc/" + strconv.Itoa(pid)
+		for _, dir := range own {
+			if s, ok := statx(proc+"/root/"+dir, unix.AT_SYMLINK_NOFOLLOW); ok && pid != t.waiterPID() {
+				mounts[s.Mnt_id] = true
+			}
+		}
+		for _, held := range []string{proc + "/fd/", proc + "/map_files/"} {
+			entries, _ := os.ReadDir(held)
+			for _, e := range entries {
+				if s, ok := statx(held+e.Name(), 0); ok && s.Nlink == 0 && mounts[s.Mnt_id] && !seen[file{s.Mnt_id, s.Ino}] {
+					seen[file{s.Mnt_id, s.Ino}], size = true, size+grant.Bytes(s.Blocks*blockSize)
+				}
+			}
+		}
+	}
+	return size
+}
+
+// statx never waits for a network file system.
+func statx(path string, flags int) (s unix.Statx_t, ok bool) {
+	const wanted = unix.STATX_NLINK | unix.STATX_INO | unix.STATX_BLOCKS | unix.STATX_MNT_ID
+	err := unix.Statx(unix.AT_FDCWD, path, flags|unix.AT_STATX_DONT_SYNC, wanted, &s)
+	return s, err == nil
+}
+
+// waiterPID is zero until the command may have begun.
+func (t *task) waiterPID() int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.waiter
+}

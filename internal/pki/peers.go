@@ -126,6 +126,11 @@ type DialFunc = func(ctx context.Context, network, address string) (net.Conn, er
 
 // Dial connects to a broker or a member, speaking one protocol, and watches its certificate. dial may be nil.
 func (c *Credentials) Dial(ctx context.Context, dial DialFunc, address, protocol string) (*tls.Conn, error) {
+	return c.DialRole(ctx, dial, Broker, address, protocol)
+}
+
+// DialRole is Dial for a server of another role.
+func (c *Credentials) DialRole(ctx context.Context, dial DialFunc, server Role, address, protocol string) (*tls.Conn, error) {
 	if dial == nil {
 		dial = new(net.Dialer).DialContext
 	}
@@ -133,7 +138,7 @@ func (c *Credentials) Dial(ctx context.Context, dial DialFunc, address, protocol
 	if err != nil {
 		return nil, err
 	}
-	config, watched := c.ClientTLS(), &watchedConn{Conn: raw}
+	config, watched := c.ClientTLSFor(server), &watchedConn{Conn: raw}
 	config.NextProtos = []string{protocol}
 	conn := tls.Client(watched, config)
 	if err = conn.HandshakeContext(ctx); err == nil {

@@ -52,7 +52,7 @@ func (l *Log) compact(e *engine) {
 		if all, err := l.disk.List(); err == nil && len(all) > 0 {
 			size = all[0].Size
 		}
-		l.options.Logger.Info("took a snapshot of the ledger", "member", l.options.Name, "bytes", size, "took", time.Since(began), "worked", wroteIn)
+		l.options.Logger.Info("took a snapshot", "member", l.options.Name, "bytes", size, "took", time.Since(began), "worked", wroteIn)
 	}
 }
 

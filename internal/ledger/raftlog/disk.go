@@ -38,8 +38,8 @@ const (
 var ErrDamaged = errors.New("the data folder is damaged")
 
 func damaged(dir string, cause error) error {
-	return fmt.Errorf("%w: %s: %w. Move the folder aside and start again: a member of three copies the ledger "+
-		"from the others, and a lone member needs `sublet ledger restore`", ErrDamaged, dir, cause)
+	return advisedError{fmt.Errorf("%w: %s: %w", ErrDamaged, dir, cause), ". Move the folder aside and start again: " +
+		"a member of three copies the ledger from the others, and a lone member needs `sublet ledger restore`"}
 }
 
 // label says whose disk this is.

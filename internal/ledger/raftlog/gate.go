@@ -15,7 +15,7 @@ var (
 	// ErrRemoved stops a member whose name was removed from the cluster.
 	ErrRemoved = errors.New("this member was removed from the cluster, and its name can't be used again")
 
-	errUnfounded = errors.New("no member belongs to a cluster yet: found one with `sublet ledger found`")
+	errUnfounded = advisedError{errors.New("no member belongs to a cluster yet"), ": found one with `sublet ledger found`"}
 	errBehind    = errors.New("this member is still catching up after its start")
 )
 
@@ -101,8 +101,10 @@ func (g *gate) pass(own Standing) (grant.ClusterID, uint64, error) {
 		term = max(term, a.Term)
 	}
 	if len(missing) > 0 {
-		return 0, 0, fmt.Errorf("no answer from %s: a starting member must hear from all the others; "+
-			"if one is gone for good, see `sublet ledger remove --help`", strings.Join(missing, " and "))
+		return 0, 0, advisedError{
+			fmt.Errorf("no answer from %s: a starting member must hear from all the others", strings.Join(missing, " and ")),
+			"; if one is gone for good, see `sublet ledger remove --help`",
+		}
 	}
 	if cluster == 0 {
 		return 0, 0, errUnfounded

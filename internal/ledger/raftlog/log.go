@@ -50,6 +50,7 @@ type Options struct {
 	// override those in the log.
 	Members     []Peer
 	Credentials *pki.Credentials
+	Role        pki.Role // Of the members' certificates. Empty means brokers, whose log is the ledger.
 	// Dial opens every outgoing connection; TLS goes on top. Nil means a net.Dialer.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// BeforeSync, if set, runs before each sync of the disk.
@@ -59,6 +60,9 @@ type Options struct {
 
 // WithDefaults fills in what o leaves nil.
 func (o Options) WithDefaults() Options {
+	if o.Role == "" {
+		o.Role = pki.Broker
+	}
 	if o.Dial == nil {
 		o.Dial = new(net.Dialer).DialContext
 	}
@@ -153,7 +157,7 @@ func (l *Log) run() error {
 	for {
 		select {
 		case leads := <-e.LeaderCh():
-			l.options.Logger.Info("the ledger's lead changed", "member", l.options.Name, "leads", leads, "term", e.CurrentTerm())
+			l.options.Logger.Info("the lead changed", "member", l.options.Name, "leads", leads, "term", e.CurrentTerm())
 			l.applier.changed.Fire()
 		case <-l.ctx.Done():
 			return e.Shutdown().Error()
@@ -174,9 +178,12 @@ func (l *Log) passGate() error {
 		if errors.Is(err, ErrRemoved) {
 			return err
 		}
+		if l.options.Role != pki.Broker {
+			err = WithoutAdvice(err)
+		}
 		l.waiting.Store(new(err.Error()))
 		if time.Now().After(remindAt) {
-			l.options.Logger.Warn("this member of the ledger can't start yet", "member", l.options.Name, "reason", err, "errors", errs)
+			l.options.Logger.Warn("this member can't start yet", "member", l.options.Name, "reason", err, "errors", errs)
 			remindAt = time.Now().Add(remindEvery)
 		}
 		select {

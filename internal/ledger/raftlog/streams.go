@@ -82,7 +82,7 @@ func (l *Log) Serve(conn *tls.Conn) {
 	s := l.newStream(conn)
 	defer s.close()
 	state := conn.ConnectionState()
-	if peer, err := pki.Peer(&state); err != nil || peer.Role != pki.Broker {
+	if peer, err := pki.Peer(&state); err != nil || peer.Role != l.options.Role {
 		return
 	}
 	var hello greeting
@@ -104,7 +104,7 @@ func (l *Log) Serve(conn *tls.Conn) {
 func (l *Log) greet(ctx context.Context, p Peer, replicate bool) (*stream, Standing, error) {
 	ctx, cancel := context.WithTimeout(ctx, greetTimeout)
 	defer cancel()
-	conn, err := l.options.Credentials.Dial(ctx, l.options.Dial, l.address(p), ALPN)
+	conn, err := l.options.Credentials.DialRole(ctx, l.options.Dial, l.options.Role, l.address(p), ALPN)
 	if err != nil {
 		return nil, Standing{}, err
 	}

@@ -1,5 +1,7 @@
 // Package jsoncodec replaces Connect's JSON codec, which drops unknown keys: a misspelt "deadline" would run without one.
 // It also writes zero values and the .proto's own field names, so that a script reads what the reference shows.
+//
+// It and the Protobuf codec beside it refuse a request with too many entries before they decode it.
 package jsoncodec
 
 import (
@@ -15,14 +17,15 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/base/entries"
 )
 
 // maxJSONDepth is well past the deepest message of the API.
 const maxJSONDepth = 16
 
-// Option makes a handler use the codec.
+// Option makes a handler use the codecs.
 func Option() connect.HandlerOption {
-	return connect.WithHandlerOptions(connect.WithCodec(codec{"json"}), connect.WithCodec(codec{"json; charset=utf-8"}))
+	return connect.WithHandlerOptions(connect.WithCodec(codec{"json"}), connect.WithCodec(codec{"json; charset=utf-8"}), connect.WithCodec(binary{}))
 }
 
 type codec struct{ name string }
@@ -45,6 +48,9 @@ func (codec) Unmarshal(data []byte, v any) error {
 	data = bytes.TrimPrefix(data, []byte("\ufeff"))
 	if len(bytes.TrimSpace(data)) == 0 {
 		return nil
+	}
+	if err := entries.CheckJSON(data); err != nil {
+		return err
 	}
 	if err := (protojson.UnmarshalOptions{RecursionLimit: maxJSONDepth}).Unmarshal(data, m); err != nil {
 		return nameTheField(data, err)

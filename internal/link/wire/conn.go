@@ -4,13 +4,16 @@ package wire
 import (
 	"bufio"
 	"crypto/tls"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"sync"
 
-	"google.golang.org/protobuf/encoding/protodelim"
+	"google.golang.org/protobuf/proto"
 
+	"sublet.example/sublet/internal/base/entries"
 	"sublet.example/sublet/internal/base/gctune"
 	linkv1 "sublet.example/sublet/proto/sublet/link/v1"
 )
@@ -27,7 +30,10 @@ const (
 	readBuffer = 256
 )
 
-var errBacklog = errors.New("the peer has stopped reading")
+var (
+	errBacklog = errors.New("the peer has stopped reading")
+	frameType  = new(linkv1.Frame).ProtoReflect().Descriptor()
+)
 
 // Conn is one end of a link. Send and Close never block, and any goroutine may call them. One goroutine calls Receive.
 type Conn struct {
@@ -66,7 +72,7 @@ func (c *Conn) Peek() error {
 // Receive returns the next message, checked against the link's limits. After an error the link is finished.
 func (c *Conn) Receive() (Message, error) {
 	var frame linkv1.Frame
-	if err := (protodelim.UnmarshalOptions{MaxSize: MaxFrame}).UnmarshalFrom(c.reader, &frame); err != nil {
+	if err := c.read(&frame); err != nil {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		if c.failure != nil {
@@ -75,6 +81,31 @@ func (c *Conn) Receive() (Message, error) {
 		return Message{}, fmt.Errorf("read link: %w", err)
 	}
 	return decode(&frame)
+}
+
+func (c *Conn) read(frame *linkv1.Frame) error {
+	size, err := binary.ReadUvarint(c.reader)
+	if err != nil {
+		return err
+	}
+	if size > MaxFrame {
+		return fmt.Errorf("a message has %d bytes, and the limit is %d", size, MaxFrame)
+	}
+	var data []byte
+	if size <= readBuffer {
+		data, err = c.reader.Peek(int(size))
+		_, _ = c.reader.Discard(len(data)) // The bytes stay in place until the next read.
+	} else {
+		data = make([]byte, size)
+		_, err = io.ReadFull(c.reader, data)
+	}
+	if err == nil {
+		err = entries.CheckProto(data, frameType)
+	}
+	if err != nil {
+		return err
+	}
+	return proto.Unmarshal(data, frame)
 }
 
 // Send queues m, to be encoded and written in the background: its callers hold locks that others wait for. It copies

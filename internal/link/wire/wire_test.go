@@ -116,3 +116,11 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
+
+func TestAFrameOfEmptyEntriesIsRefusedBeforeItIsDecoded(t *testing.T) {
+	a, b := pipe(t)
+	a.Send(Message{Report: &link.Report{Answers: make([]link.Answer, 100_000)}})
+	if _, err := b.Receive(); err == nil || !strings.Contains(err.Error(), "answers: must have at most") {
+		t.Errorf("got %v", err)
+	}
+}

@@ -7,8 +7,7 @@ import (
 	"testing"
 )
 
-// outrun is surges in which the services once took their memory back faster than victims freed it. They were found with
-// linear teardown. With contended teardown, seeds 27, 151 and 277 still break the promise, as docs/promises.md says such surges can.
+// outrun is surges in which the services once took their memory back faster than victims freed it.
 var outrun = map[string][]uint64{
 	"allocations did not fit for over 2 s":              {16, 27, 35, 36, 42, 54, 82, 88, 89, 96, 151, 153},
 	"the services missed for over 2 s":                  {18, 28, 100, 124, 128, 259, 277, 289},
@@ -20,9 +19,7 @@ func TestSurgesThatOutranTheVictims(t *testing.T) {
 		for _, seed := range seeds {
 			t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 				t.Parallel()
-				trial := DrawSurge(seed)
-				trial.Scenario += "teardown: linear\n"
-				if _, err := trial.Run(t.Context(), Options{}); err != nil {
+				if _, err := DrawSurge(seed).Run(t.Context(), Options{}); err != nil {
 					t.Errorf("%s: %v", bug, err)
 				}
 			})

@@ -22,6 +22,7 @@ type traced struct {
 
 var kindNames = map[history.Kind]string{
 	history.Started: "started", history.Died: "died", history.Gone: "gone", history.Changed: "changed",
+	history.Suspended: "paused", history.Resumed: "resumed",
 	history.Welcomed: "welcomed", history.Reported: "reported", history.Granted: "granted", history.Ordered: "ordered",
 	history.Unlinked: "unlinked", history.Requested: "scheduler requested", history.Answered: "scheduler answered",
 	history.Settled: "scheduler read", history.Held: "scheduler holds", history.Forgot: "scheduler forgot",

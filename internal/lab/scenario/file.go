@@ -69,7 +69,7 @@ func Parse(path string, text []byte) (*Scenario, error) {
 }
 
 func readScenario(v value) *Scenario {
-	key := v.keys("name", "seed", "duration", "warmup", "brokers", "counters", "teardown", "fleet", "batch", "faults")
+	key := v.keys("name", "seed", "duration", "warmup", "brokers", "counters", "fleet", "batch", "faults")
 	s := &Scenario{
 		Name:     name(key("name")),
 		Seed:     1,
@@ -84,7 +84,6 @@ func readScenario(v value) *Scenario {
 		})
 	}
 	s.NoisyCounters = key("counters").given() && oneOf(key("counters"), []string{"smooth", "noisy"}) == "noisy"
-	s.LinearTeardown = key("teardown").given() && oneOf(key("teardown"), []string{"contended", "linear"}) == "linear"
 	key("warmup").check(s.Warmup < s.Duration, "must be shorter than the duration, which includes it")
 	names := map[string]bool{}
 	s.Fleet = list(key("fleet"), 1, maxItems, func(v value) Group {
@@ -100,12 +99,15 @@ func readScenario(v value) *Scenario {
 }
 
 func readGroup(v value) Group {
-	key := v.keys("name", "nodes", "cpu", "memory", "services")
+	key := v.keys("name", "nodes", "cpu", "memory", "start_hook", "probe", "services")
 	g := Group{
 		Name:     name(key("name")),
 		Nodes:    whole(key("nodes"), 1, MaxNodes),
 		Capacity: grant.Resources{CPU: cores(key("cpu")), Memory: memory(key("memory"))},
 		Services: list(key("services"), 0, maxServices, readService),
+
+		NoStartHook: !switchedOn(key("start_hook")),
+		NoProbe:     !switchedOn(key("probe")),
 	}
 	for _, s := range g.Services {
 		asked := g.requestsAt(s.From)
@@ -129,7 +131,7 @@ func (g *Group) requestsAt(at time.Duration) (sum grant.Resources) {
 
 func readService(v value) Service {
 	key := v.keys("name", "replicas", "cpu_request", "memory_request", "p99_target", "work", "interference",
-		"from", "until", "cpu", "memory")
+		"cache", "from", "until", "cpu", "memory")
 	s := Service{
 		Name:         name(key("name")),
 		Replicas:     optional(key("replicas"), 1, whole, 1, maxReplicas),
@@ -137,6 +139,7 @@ func readService(v value) Service {
 		P99Target:    duration(key("p99_target"), time.Microsecond, time.Hour),
 		Work:         optional(key("work"), 3*time.Millisecond, duration, time.Microsecond, time.Minute),
 		Interference: optional(key("interference"), 0.1, number, 0, 10),
+		Cache:        optional(key("cache"), 0, number, 0, 1),
 		From:         optional(key("from"), 0, duration, 0, maxDuration),
 		Until:        optional(key("until"), 0, duration, 0, maxDuration),
 		CPU:          readLoad(key("cpu")),
@@ -229,8 +232,8 @@ func readBatch(v value) Batch {
 }
 
 func readLine(v value) Line {
-	key := v.keys("share", "cpu", "memory", "median", "sigma", "max", "notice", "priority")
-	return Line{
+	key := v.keys("share", "cpu", "memory", "median", "sigma", "max", "notice", "priority", "huge")
+	l := Line{
 		Share:    number(key("share"), 0, 1),
 		Request:  grant.Resources{CPU: cores(key("cpu")), Memory: memory(key("memory"))},
 		Notice:   optional(key("notice"), 0, duration, 0, 10*time.Minute),
@@ -239,6 +242,10 @@ func readLine(v value) Line {
 		Sigma:    optional(key("sigma"), 0, number, 0, 5),
 		Max:      optional(key("max"), maxDuration, duration, time.Millisecond, maxDuration),
 	}
+	if key("huge").given() {
+		l.Huge = new(number(key("huge"), 0, 1))
+	}
+	return l
 }
 
 func (s *Scenario) readFault(v value) Fault {

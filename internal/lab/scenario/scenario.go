@@ -24,8 +24,6 @@ type Scenario struct {
 	Faults   []Fault
 	// NoisyCounters makes the services' CPU counters vary with the luck of arrivals, as a real kernel's do.
 	NoisyCounters bool
-	// LinearTeardown lets victims that die side by side each free memory as fast as one alone, which a real kernel's don't.
-	LinearTeardown bool
 }
 
 // Group is a number of like nodes.
@@ -34,6 +32,10 @@ type Group struct {
 	Nodes    int
 	Capacity grant.Resources
 	Services []Service
+	// NoStartHook says that nothing can hold a service's start until batch has made room.
+	NoStartHook bool
+	// NoProbe hides the services' latency from the agent.
+	NoProbe bool
 }
 
 // Service is a latency-sensitive service, as it runs on each node of a group.
@@ -44,6 +46,7 @@ type Service struct {
 	P99Target    time.Duration
 	Work         time.Duration // The CPU time of one request.
 	Interference float64       // How much more a request costs when batch fills every idle core.
+	Cache        float64       // The share of its memory that is hot file cache.
 	From, Until  time.Duration // When it is placed and removed. An Until of zero means never.
 	CPU, Memory  Load
 }
@@ -114,6 +117,7 @@ const (
 	streamArrivals
 	streamFaults
 	streamCounters
+	streamHuge
 )
 
 // CounterLuck returns the source of a node's counter noise, or nil if there is none.

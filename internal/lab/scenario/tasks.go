@@ -39,6 +39,7 @@ type Line struct {
 	Request  grant.Resources
 	Notice   time.Duration
 	Priority int32
+	Huge     *float64 // The share of a task's memory that can be made huge. If nil, each task draws it.
 	// The run time at full speed is one of Times, or else log-normal and cut off at Max.
 	Times  []time.Duration
 	Median time.Duration
@@ -90,6 +91,23 @@ func (l *Line) drawTime(r *rand.Rand) time.Duration {
 	return time.Duration(min(float64(l.Median)*math.Exp(l.Sigma*r.NormFloat64()), float64(l.Max)))
 }
 
+// leastHuge is the share of their memory that Node.js and forked heaps reach.
+const leastHuge = 0.12
+
+// hugeShare turns an even draw from 0 to 1 into the share of a task's memory that can be made huge.
+func (l *Line) hugeShare(draw float64) float64 {
+	switch {
+	case l.Huge != nil:
+		return *l.Huge
+	case draw < 0.65:
+		return 0.97
+	case draw < 0.85:
+		return 0.8
+	default:
+		return leastHuge
+	}
+}
+
 // Task is one piece of batch work. However often it is killed, it keeps its Number and its Spec.
 type Task struct {
 	Number  uint64 // From zero, in order of arrival.
@@ -102,6 +120,7 @@ type Task struct {
 type Source struct {
 	scenario *Scenario
 	random   *rand.Rand
+	huge     *rand.Rand
 	arrivals poisson
 	bursts   []Burst
 	backlog  int
@@ -116,7 +135,7 @@ func NewSource(s *Scenario) *Source { return NewPartSource(s, 0, s.Size()) }
 // NewPartSource returns the tasks of one part of a fleet, which has its own draws and a backlog for its own nodes.
 // Arrivals and bursts are not divided.
 func NewPartSource(s *Scenario, part, nodes int) *Source {
-	src := &Source{scenario: s, random: s.random(streamTasks, part), bursts: s.Batch.Bursts}
+	src := &Source{scenario: s, random: s.random(streamTasks, part), huge: s.random(streamHuge, part), bursts: s.Batch.Bursts}
 	src.arrivals.next = math.MaxInt64
 	if s.Batch.PerHour > 0 {
 		src.arrivals = newPoisson(s.random(streamArrivals, 0), float64(time.Hour)/s.Batch.PerHour)
@@ -165,27 +184,41 @@ func (src *Source) task(at time.Duration) Task {
 	line = min(line, len(src.below)-1) // The sum of the shares may round to just under 1.
 	runTime := max(time.Millisecond, src.scenario.Batch.Lines[line].drawTime(src.random))
 	spec := src.specs[line]
-	spec.Args = []string{runFlag + strconv.FormatInt(runTime.Milliseconds(), 10)}
+	huge := src.scenario.Batch.Lines[line].hugeShare(src.huge.Float64())
+	spec.Args = []string{runFlag + strconv.FormatInt(runTime.Milliseconds(), 10), hugeFlag + strconv.FormatFloat(huge, 'g', -1, 64)}
 	t := Task{Number: src.made, Arrived: at, Line: line, Spec: &spec}
 	src.made++
 	return t
 }
 
-const runFlag = "--run-ms="
+const runFlag, hugeFlag = "--run-ms=", "--huge="
 
 // RunTime returns how long a task of a Source runs at full speed. Only a machine may ask: a scheduler never knows.
 func RunTime(spec *container.Spec) (time.Duration, bool) {
+	ms, err := strconv.ParseInt(argument(spec, runFlag), 10, 64)
+	return time.Duration(ms) * time.Millisecond, err == nil && ms > 0 && ms <= maxDuration.Milliseconds()
+}
+
+// HugeShare returns the share of a task's memory that can be made huge. Only a machine may ask: an agent never knows.
+// A spec that does not say is among the costliest programs.
+func HugeShare(spec *container.Spec) float64 {
+	if share, ok := parseNumber(argument(spec, hugeFlag), 0, 1); ok {
+		return share
+	}
+	return leastHuge
+}
+
+func argument(spec *container.Spec, flag string) string {
 	args := spec.Args
 	if len(args) == 0 {
 		args = spec.Command
 	}
 	for _, arg := range args {
-		if text, ok := strings.CutPrefix(arg, runFlag); ok {
-			ms, err := strconv.ParseInt(text, 10, 64)
-			return time.Duration(ms) * time.Millisecond, err == nil && ms > 0 && ms <= maxDuration.Milliseconds()
+		if text, ok := strings.CutPrefix(arg, flag); ok {
+			return text
 		}
 	}
-	return 0, false
+	return ""
 }
 
 // lineSpec is about 1 KiB, like the spec of a real job, so that the wire and the scheduler's disk carry a fair load.

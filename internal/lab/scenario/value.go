@@ -171,6 +171,14 @@ func name(v value) string {
 	})
 }
 
+// switchedOn reads a key that is true unless the file says otherwise.
+func switchedOn(v value) bool {
+	return !v.given() || scalar(v, "true or false", func(string) (on, ok bool) {
+		ok = v.node.Decode(&on) == nil
+		return on, ok
+	})
+}
+
 func oneOf[T ~string](v value, all []T) T {
 	return scalar(v, fmt.Sprintf("one of %v", all), func(s string) (T, bool) {
 		choice := T(strings.ToLower(s))

@@ -11,49 +11,54 @@ import (
 )
 
 const (
-	startUp   = 100 * time.Millisecond // A new container uses its CPU for this long without progress.
-	killDelay = 20 * time.Millisecond  // From a kill until the memory starts to come back.
-	// The bytes a second at which a killed container's memory comes back.
-	freeRate          = 12 * float64(grant.GiB)
-	throttledFreeRate = 0.25 * float64(grant.GiB)
-	killedCode        = 128 + 9
+	startUp    = 100 * time.Millisecond // A new container uses its CPU for this long without progress.
+	killDelay  = 20 * time.Millisecond  // From a kill until the memory starts to come back.
+	killedCode = 128 + 9
+	gib        = float64(grant.GiB)
 )
 
-// batch is the machine's containers. They all run at one speed, so one odometer measures the progress of all.
+// batch is the machine's containers. All that are not paused run at one speed, so one odometer measures their progress.
 type batch struct {
 	list  []host.Container
 	lives []life // Beside list.
 
-	odometer    float64 // The seconds at full speed that a container running since boot would have had.
-	used        float64 // Core-seconds since boot.
-	cores       float64 // B.
-	teardown    float64 // The cores that dying containers take.
-	speed       float64
-	threadSpeed float64       // The share of a core that one thread can get, or zero if threads are not counted.
-	stalled     float64       // Seconds of CPU pressure since boot, if they are.
-	exitAt      time.Duration // At this speed.
+	odometer float64 // The seconds at full speed that a container running since boot would have had.
+	used     float64 // Core-seconds since boot.
+	stalled  float64 // Seconds of CPU pressure since boot.
+	bounded  bool    // The last Limits named a High or a container.
+
+	// How the CPU is shared out now. See Machine.shareCPU.
+	cores        float64 // B: the containers' and their collapses'.
+	teardown     float64 // The cores that dying containers take at idle priority,
+	seized       float64 // and at the highest weight.
+	speed        float64
+	waiting      float64       // The share of the time for which a thread waits, or zero if threads are not counted.
+	collapsePace float64       // The share of a core that each collapse gets.
+	freeing      float64       // Bytes a second.
+	pacedAt      time.Duration // The first exit, end of a collapse or end of a teardown, at these paces.
 
 	// Sums over the containers. See refresh.
-	requested float64       // Cores, of those that are alive.
-	held      float64       // Bytes.
-	freeing   float64       // Bytes a second.
-	firstExit float64       // On the odometer.
-	timer     time.Duration // The first of the lives' timers.
-	dying     int
-	victims   int // Those of the dying that were moved.
+	requested  float64       // Cores, of those that run.
+	held       float64       // Bytes.
+	firstExit  float64       // On the odometer.
+	timer      time.Duration // The first of the lives' timers.
+	dying      int           // Those whose memory is coming back.
+	collapsing int
 }
 
 // life is what only the machine knows of a container.
 type life struct {
-	stage    stage
-	timer    time.Duration // When the stage ends by the clock, or Never.
-	runTime  float64       // Seconds at full speed.
-	began    float64       // The odometer when its progress began.
-	freeRate float64
-	// throttled says that the kernel killed it, so nothing moved it out of the throttle.
-	throttled bool
-	moved     bool // The agent or the keeper killed it, in the group that Limits.Hurry acts on.
-	written   written
+	stage   stage
+	timer   time.Duration // When the stage ends by the clock, or Never.
+	runTime float64       // Seconds at full speed.
+	began   float64       // The odometer when its progress began, had it never been paused.
+	done    float64       // Its progress, while it is paused.
+	pages   pages
+	// collapse is ContainerLimits.Collapse.
+	collapse bool
+	cause    cause
+	freeRate float64 // Bytes a second.
+	written  written
 }
 
 type stage uint8
@@ -66,126 +71,57 @@ const (
 	gone
 )
 
+// cause is what ended a container, which decides the cgroup in which it frees its memory.
+type cause uint8
+
+const (
+	byItself cause = iota
+	byKill         // The agent or the keeper moved it out of the throttle.
+	byKernel       // Nothing did.
+)
+
+func (l *life) collapsing() bool { return l.collapse && l.stage <= working && l.pages.unswept > 0 }
+
 func (b *batch) run(span float64) {
 	b.odometer += b.speed * span
-	b.used += (b.cores + b.teardown) * span
+	b.used += (b.cores + b.teardown + b.seized) * span
+	b.stalled += b.waiting * span
 	b.held -= b.freeing * span
-	if b.threadSpeed > 0 && b.requested > 0 {
-		b.stalled += (1 - min(b.speed, b.threadSpeed)) * span
-	}
-}
-
-func (b *batch) share(most float64, now time.Duration) {
-	b.cores, b.speed, b.exitAt = b.requested, 1, Never
-	if most < b.requested {
-		b.cores = max(0, most)
-		b.speed = b.cores / b.requested
-	}
-	// An exit that lies beyond this step is planned again at the step's end.
-	if left := b.firstExit - b.odometer; left <= b.speed*stepSeconds {
-		b.exitAt = now
-		if left > 0 {
-			b.exitAt += duration(left/b.speed) + 1
-		}
-	}
-}
-
-// tearDown sets the pace of the containers whose memory is coming back, and the cores that they take. Each needs a core
-// for its full pace, and together they get the room that the services leave and a little more. No limit holds them,
-// but the services outweigh them, and so feel only a part. At another priority, victims are felt in full.
-func (m *Machine) tearDown(allowed float64) {
-	const (
-		byWeight = 0.5 // Cores.
-		felt     = 0.6 // Of the room. On a real kernel at 85% load, victims raised the p99 to between 18 and 32 ms.
-		// On a real kernel, hurried victims took half of the machine whatever the services needed, and gentle ones
-		// got between a quarter and a half of the idle cores.
-		hurriedShare, gentleShare = 0.5, 0.4
-		leastGentle               = 0.003 // Cores, by the weight that idle priority has.
-	)
-	b, room, now := &m.batch, m.step.room, m.now
-	dying, victims := float64(b.dying), float64(b.victims)
-	if b.teardown = min(dying, max(allowed, felt*room)); dying == 0 {
+	if b.dying+b.collapsing == 0 {
 		return
 	}
-	usual := min(1, (room+byWeight)/dying)
-	moved, changed := usual, false
-	switch seized := min(victims, hurriedShare*m.step.demand.cores); {
-	case victims == 0:
-	case m.limits.Hurry:
-		if b.teardown = max(b.teardown, seized); seized > usual*victims {
-			moved, usual = max(usual, m.hurriedPace()*seized/victims), min(usual, (max(0, room-seized)+byWeight)/max(1, dying-victims))
-		}
-	case m.limits.Gentle:
-		moved = min(usual, max(leastGentle, gentleShare*room)/victims)
-		b.teardown = min(b.teardown, moved*victims+dying-victims)
-	}
 	for i := range b.lives {
-		l, rate := &b.lives[i], freeRate*usual
-		if l.moved {
-			rate = freeRate * moved
+		switch l := &b.lives[i]; {
+		case l.stage == freeing:
+			l.pages.free(l.freeRate * span)
+		case l.collapsing():
+			l.pages.sweep(b.collapsePace * span)
+		default:
+			continue
 		}
-		if l.stage == freeing && l.freeRate != rate && !l.throttled {
-			l.timer, l.freeRate, changed = now+time.Duration(float64(l.timer-now)*l.freeRate/rate), rate, true
-		}
-	}
-	if changed {
-		b.refresh(now)
+		b.lives[i].pages.show(&b.list[i])
 	}
 }
 
-// hurriedPace is the share of a core's usual pace at which hurried victims free memory. On a real kernel, six of them
-// freed 4 to 6 GiB/s for each core.
-func (m *Machine) hurriedPace() float64 {
-	if m.fleet.scenario.LinearTeardown {
-		return 1
-	}
-	return 0.5
-}
-
-// reach is the most that batch's threads can get, if the scenario counts them. A service's thread wakes on a core
-// that runs batch as readily as on an idle one, so each gets little more than one core's idle share.
-func (m *Machine) reach() float64 {
-	const (
-		crowdedOut = 0.9 // Of the services' share of the machine. On a real kernel a thread got 0.6 beside 0.45.
-		firmly     = 5   // The power of that share at the lowest weight, where it got 0.99 beside 0.45 and 0.6 beside 0.85.
-	)
-	b, d, perCore := &m.batch, &m.step.demand, float64(m.fleet.scenario.Batch.ThreadsPerCore)
-	if perCore == 0 {
-		return math.Inf(1)
-	}
-	var cores float64
-	b.threadSpeed = 1 - crowdedOut*min(1, d.sum/d.cores)
-	if m.limits.Firm {
-		b.threadSpeed = 1 - crowdedOut*math.Pow(min(1, d.sum/d.cores), firmly)
-	}
-	for i := range b.lives {
-		if request := b.list[i].Request.CPU.Cores(); b.lives[i].stage <= working {
-			cores += min(request, math.Ceil(request*perCore)*b.threadSpeed)
-		}
-	}
-	return cores
-}
-
-func (b *batch) refresh(now time.Duration) {
+func (b *batch) refresh() {
 	var requested grant.MilliCPU
-	b.held, b.freeing, b.firstExit, b.timer, b.dying, b.victims = 0, 0, math.Inf(1), Never, 0, 0
+	b.held, b.firstExit, b.timer, b.dying, b.collapsing = 0, math.Inf(1), Never, 0, 0
 	for i := range b.lives {
 		l, k := &b.lives[i], &b.list[i]
-		switch l.stage {
-		case working:
+		switch {
+		case l.stage == freeing:
+			b.dying++
+		case l.stage > working || k.Paused:
+		case l.stage == working:
 			b.firstExit = min(b.firstExit, l.began+l.runTime)
 			fallthrough
-		case starting:
+		default:
 			requested += k.Request.CPU
-		case freeing:
-			k.Memory = min(k.Request.Memory, grant.Bytes(seconds(l.timer-now)*l.freeRate))
-			b.freeing += l.freeRate
-			if b.dying++; l.moved {
-				b.victims++
-			}
-		case killed, gone:
 		}
-		b.held += float64(k.Memory)
+		if l.collapsing() {
+			b.collapsing++
+		}
+		b.held += l.pages.held
 		b.timer = min(b.timer, l.timer)
 	}
 	b.requested = requested.Cores()
@@ -193,11 +129,15 @@ func (b *batch) refresh(now time.Duration) {
 
 // progress returns the CPU time of the work that a container has done.
 func (b *batch) progress(i int) time.Duration {
-	l := &b.lives[i]
-	if l.stage != working {
-		return b.list[i].CPU
+	l, k := &b.lives[i], &b.list[i]
+	switch {
+	case l.stage != working:
+		return k.CPU
+	case k.Paused:
+		return duration(l.done * k.Request.CPU.Cores())
+	default:
+		return duration(min(l.runTime, b.odometer-l.began) * k.Request.CPU.Cores())
 	}
-	return duration(min(l.runTime, b.odometer-l.began) * b.list[i].Request.CPU.Cores())
 }
 
 func (b *batch) find(id container.ID) int {
@@ -213,26 +153,80 @@ func (b *batch) remove(i int) {
 	b.list, b.lives = slices.Delete(b.list, i, i+1), slices.Delete(b.lives, i, i+1)
 }
 
+// bound applies the limits on single containers, and reports whether that changed anything.
+func (m *Machine) bound(l *host.Limits) (changed bool) {
+	b := &m.batch
+	was := b.bounded
+	if b.bounded = l.High != 0 || len(l.Containers) > 0; !was && !b.bounded {
+		return false
+	}
+	next := 0 // Callers list containers in the host's order, which makes the first guess right.
+	for i := range b.lives {
+		if b.lives[i].stage > working {
+			continue
+		}
+		own := host.ContainerLimits{High: l.High}
+		for n := range l.Containers {
+			if j := (next + n) % len(l.Containers); l.Containers[j].ID == b.list[i].ID {
+				own, next = l.Containers[j], j+1
+				break
+			}
+		}
+		changed = m.boundOne(i, own) || changed
+	}
+	if changed {
+		b.refresh()
+	}
+	return changed
+}
+
+// boundOne lets a container grow to its line, and pauses it if it wants more. A lower line takes no memory away.
+func (m *Machine) boundOne(i int, own host.ContainerLimits) (changed bool) {
+	k, l := &m.batch.list[i], &m.batch.lives[i]
+	may := k.Request.Memory
+	if own.High != 0 {
+		may = min(may, own.High)
+	}
+	changed, l.collapse = l.collapse != own.Collapse, own.Collapse
+	if may > k.Memory {
+		l.pages.grow(float64(may))
+		l.pages.show(k)
+		changed = true
+	}
+	paused := may < k.Request.Memory
+	if paused == k.Paused {
+		return changed
+	}
+	switch k.Paused = paused; {
+	case paused:
+		l.done, l.timer = min(l.runTime, m.batch.odometer-l.began), Never
+	case l.stage == starting:
+		l.timer = m.now + startUp
+	default:
+		l.began = m.batch.odometer - l.done
+	}
+	m.tap.Paused(m.At(), k.ID, paused)
+	return true
+}
+
 // moveContainers takes each container whose time has come to its next stage.
 func (m *Machine) moveContainers() {
 	b := &m.batch
 	for i := range b.lives {
 		switch l := &b.lives[i]; {
-		case l.stage == working && l.began+l.runTime-b.odometer < 1e-8:
-			// A kernel takes as long over the memory of a process that exits as over that of one that is killed.
+		case l.stage == working && !b.list[i].Paused && l.began+l.runTime-b.odometer < 1e-8:
 			m.die(i, container.End{Reason: container.Exited})
-			l.stage, l.freeRate = freeing, freeRate
-			l.timer = m.now + duration(float64(b.list[i].Memory)/freeRate)
+			l.stage, l.timer = freeing, Never
+		case l.stage == freeing && l.pages.held == 0:
+			m.bury(i)
 		case l.timer > m.now:
 		case l.stage == starting:
 			l.stage, l.began, l.timer = working, b.odometer, Never
-		case l.stage == killed:
-			l.stage, l.timer = freeing, m.now+duration(float64(b.list[i].Memory)/l.freeRate)
 		default:
-			m.bury(i)
+			l.stage, l.timer = freeing, Never
 		}
 	}
-	b.refresh(m.now)
+	b.refresh()
 }
 
 // die stops a container's work. If it was warned, the warning's reason stands.
@@ -241,38 +235,23 @@ func (m *Machine) die(i int, end container.End) {
 	if k.Phase == host.Warned && end.Reason == container.Exited {
 		end.Reason, end.Detail = k.End.Reason, k.End.Detail
 	}
-	k.CPU, k.End, k.Phase, k.Since = m.batch.progress(i), end, host.Dying, m.Now()
+	k.CPU, k.End, k.Phase, k.Since, k.Paused = m.batch.progress(i), end, host.Dying, m.Now(), false
 	l.stage, l.timer = killed, m.now+killDelay
 	m.tap.Died(m.At(), k.ID, end, k.CPU)
 }
 
-func (m *Machine) kill(i int, why container.End, rate float64) {
+func (m *Machine) kill(i int, why container.End, by cause) {
 	why.ExitCode = killedCode
 	m.die(i, why)
-	l := &m.batch.lives[i]
-	l.freeRate, l.throttled, l.moved = rate, rate == throttledFreeRate, rate != throttledFreeRate
-	m.batch.linger(m.limits.Linger, m.now)
+	m.batch.lives[i].cause = by
+	m.batch.refresh()
 	m.plan()
-}
-
-// linger holds back the victims that were killed for CPU and have not begun to free their memory, or lets them go.
-func (b *batch) linger(on bool, now time.Duration) {
-	for i := range b.lives {
-		switch l := &b.lives[i]; {
-		case l.stage != killed || b.list[i].End.Reason != container.ReclaimedCPU:
-		case on:
-			l.timer, b.list[i].Waiting = Never, true
-		case l.timer == Never:
-			l.timer, b.list[i].Waiting = now+killDelay, false
-		}
-	}
-	b.refresh(now)
 }
 
 func (m *Machine) bury(i int) {
 	k, l := &m.batch.list[i], &m.batch.lives[i]
-	k.Phase, k.Since, k.Memory = host.Gone, m.Now(), 0
-	l.stage, l.timer, l.written.ended = gone, Never, m.At()
+	k.Phase, k.Since, k.Memory, k.Huge = host.Gone, m.Now(), 0, 0
+	l.stage, l.timer, l.pages, l.written.ended = gone, Never, pages{}, m.At()
 	m.due = true
 	m.tap.Gone(m.At(), k.ID)
 }

@@ -93,5 +93,5 @@ func (m *Machine) Rollback(to time.Duration) {
 			b.list[i].End = container.End{Reason: container.NodeLost, Detail: "the node's disk has no record of its end"}
 		}
 	}
-	b.refresh(m.now)
+	b.refresh()
 }

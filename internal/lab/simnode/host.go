@@ -24,48 +24,55 @@ func (m *Machine) Sample(s *host.Sample) error {
 	if m.step.end-m.now < host.Step {
 		q, _, given = m.serve(part * stepSeconds)
 	}
-	held := 1.0
-	if wanted, room := m.serviceMemory(m.now), m.memory.capacity-m.batch.held; wanted > max(0, room) {
-		held = max(0, room) / wanted
+	// Cache that was pushed out still counts, since the service is reading it back.
+	has := 1.0
+	if wanted, room := m.serviceMemory(m.now), max(0, m.memory.capacity-m.batch.held)+m.memory.cache; wanted > room {
+		has = room / wanted
 	}
 	*s = host.Sample{
 		At: m.Now(), Unix: midnight.Unix() + int64((m.At()+m.jump)/time.Second),
 		Capacity: m.group.Capacity, Services: s.Services[:0],
 		BatchCPU: duration(m.batch.used), BatchStalled: duration(m.batch.stalled), BatchMemory: grant.Bytes(m.batch.held),
 	}
+	if m.group.NoStartHook {
+		s.Unannounced = s.Capacity
+	}
 	for i := range m.services.all {
 		v := &m.services.all[i]
+		for k := 0; v.state == held && k < len(v.replicas); k++ {
+			v.announced = true
+			s.Services = append(s.Services, host.Service{
+				Instance: v.replicas[k].instance, Name: v.Name, Workload: v.Name, Request: v.Request,
+				Stalled: duration(stalled), Held: true, P99Target: v.P99Target,
+			})
+		}
 		cpu := q.cost(v.kind) * given * v.Request.CPU.Cores()
-		for k := 0; v.placed && k < len(v.replicas); k++ {
+		for k := 0; v.state == running && k < len(v.replicas); k++ {
 			r := &v.replicas[k]
 			r.shown = max(r.shown, r.used+v.cpu[k]*cpu)
 			s.Services = append(s.Services, host.Service{
 				Instance: r.instance, Name: v.Name, Workload: v.Name, Request: v.Request,
 				CPU: duration(r.shown), Stalled: duration(stalled),
-				Memory: grant.Bytes(between(r.memoryFrom, v.memory[k], part) * held * float64(v.Request.Memory)),
+				Memory: grant.Bytes(between(r.memoryFrom, v.memory[k], part) * has * float64(v.Request.Memory)),
 				P99:    r.p99, P99Target: v.P99Target,
 			})
 		}
+	}
+	for i := 0; m.group.NoProbe && i < len(s.Services); i++ {
+		s.Services[i].P99, s.Services[i].P99Target = 0, 0
 	}
 	return nil
 }
 
 // Containers implements host.Host.
-func (m *Machine) Containers() []host.Container {
-	if m.batch.dying > 0 {
-		m.batch.refresh(m.now)
-	}
-	return m.batch.list
-}
+func (m *Machine) Containers() []host.Container { return m.batch.list }
 
-// Enforce implements host.Host. A container holds exactly its request, so the memory limit has nothing to do.
+// Enforce implements host.Host. A container never holds more than its request, so the memory limit has nothing to do.
 func (m *Machine) Enforce(l host.Limits) error {
-	if l.Linger != m.limits.Linger {
-		m.batch.linger(l.Linger, m.now)
-	}
-	if l.Linger != m.limits.Linger || l.CPU != m.limits.CPU || l.Firm != m.limits.Firm || l.Hurry != m.limits.Hurry ||
-		l.Gentle != m.limits.Gentle || l.WakeAt != m.limits.WakeAt {
-		m.limits = l
+	changed := m.bound(&l) || l.CPU != m.limits.CPU || l.Hurry != m.limits.Hurry || l.WakeAt != m.limits.WakeAt
+	l.Containers = nil
+	m.limits = l
+	if !l.Clearing && m.letGo() || changed {
 		m.plan()
 	}
 	return nil
@@ -80,17 +87,19 @@ func (m *Machine) Start(id container.ID, spec *container.Spec) error {
 	runTime, ok := scenario.RunTime(spec)
 	b.list = append(b.list, host.Container{
 		ID: id, Request: spec.Request, Priority: spec.Priority, Notice: spec.Notice, Deadline: spec.Deadline,
-		Started: now, Since: now, Memory: spec.Request.Memory,
+		Started: now, Since: now,
 	})
 	b.lives = append(b.lives, life{
 		timer: m.now + startUp, runTime: runTime.Seconds(), written: written{started: m.At(), ended: Never},
+		pages: pages{collapsible: scenario.HugeShare(spec)},
 	})
 	m.tap.Started(m.At(), id, spec.Request)
+	m.boundOne(len(b.list)-1, host.ContainerLimits{High: m.limits.High})
 	if !ok {
 		why := container.End{Reason: container.FailedToStart, Detail: "a simulated machine needs the argument --run-ms=N"}
-		m.kill(len(b.list)-1, why, freeRate)
+		m.kill(len(b.list)-1, why, byKill)
 	}
-	b.refresh(m.now)
+	b.refresh()
 	m.plan()
 	return nil
 }
@@ -106,7 +115,7 @@ func (m *Machine) Warn(id container.ID, why container.End) {
 // Kill implements host.Host.
 func (m *Machine) Kill(id container.ID, why container.End) {
 	if i := m.batch.find(id); i >= 0 && m.batch.list[i].Phase < host.Dying {
-		m.kill(i, why, freeRate)
+		m.kill(i, why, byKill)
 	}
 }
 

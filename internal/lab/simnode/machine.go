@@ -72,10 +72,8 @@ func (f *Fleet) New(n scenario.Node, tap *history.NodeTap, clock Clock, start ti
 	m.services = newServices(m.group, f.scenario.Demands(n, host.Step), phase)
 	m.services.luck = f.scenario.CounterLuck(n)
 	m.memory = memory{capacity: float64(m.group.Capacity.Memory), shortSince: Never}
-	m.batch.refresh(m.now)
+	m.batch.refresh()
 	m.beginStep()
-	m.services.settle()
-	m.memory.from = m.memory.to
 	m.Advance(start)
 	return m
 }
@@ -96,6 +94,7 @@ func (m *Machine) Next() time.Duration {
 
 // Advance runs the machine and its keeper until the given time. It reports whether the agent should take a step:
 // because one of the machine's has ended, a container is gone, or memory has crossed Limits.WakeAt.
+// A service is placed as a step ends.
 func (m *Machine) Advance(to time.Duration) (stepAgent bool) {
 	if !m.Running() {
 		gap := max(0, to-m.At())
@@ -123,6 +122,7 @@ func (m *Machine) flow(to time.Duration) {
 	span := seconds(to - m.now)
 	m.step.batchWork += m.batch.cores * span
 	m.step.teardown += m.batch.teardown * span
+	m.step.seized += m.batch.seized * span
 	m.batch.run(span)
 	m.flowMemory(to)
 	m.now = to
@@ -130,7 +130,7 @@ func (m *Machine) flow(to time.Duration) {
 
 // happen does all that has fallen due.
 func (m *Machine) happen() {
-	if m.now >= m.batch.timer || m.now >= m.batch.exitAt {
+	if m.now >= m.batch.timer || m.now >= m.batch.pacedAt {
 		m.moveContainers()
 	}
 	if m.now >= m.memory.wakeAt {
@@ -150,12 +150,9 @@ func (m *Machine) happen() {
 
 // plan shares out the CPU afresh, and works out what happens next. Every change is followed by it.
 func (m *Machine) plan() {
-	m.step.demand.firm = m.step.demand.firm || m.limits.Firm || m.limits.Hurry
-	allowed := min(m.step.room, m.limits.CPU.Cores())
-	m.tearDown(allowed)
-	m.batch.share(min(max(0, allowed-m.batch.teardown), m.reach()), m.now)
+	m.shareCPU()
 	m.planMemory()
-	m.next = min(m.step.end, m.batch.timer, m.batch.exitAt, m.memory.wakeAt)
+	m.next = min(m.step.end, m.batch.timer, m.batch.pacedAt, m.memory.wakeAt)
 	if m.memory.shortSince != Never {
 		m.next = min(m.next, m.memory.shortSince+oomAfter)
 	}

@@ -54,8 +54,11 @@ faults: [{at: 1s, do: rollback, target: agents, by: 1m}]`, service))
 
 func newRig(t testing.TB, cpu, memory string, more ...string) *rig {
 	t.Helper()
-	s := testScenario(t, fmt.Sprintf("cpu_request: 8, memory_request: 16Gi, cpu: {points: %s}, memory: {points: %s}, %s",
-		cpu, memory, cmp.Or(more...)))
+	return rigOf(testScenario(t, fmt.Sprintf("cpu_request: 8, memory_request: 16Gi, cpu: {points: %s}, memory: {points: %s}, %s",
+		cpu, memory, cmp.Or(more...))))
+}
+
+func rigOf(s *scenario.Scenario) *rig {
 	r := new(rig)
 	r.Machine = NewFleet(s).New(s.Nodes()[0], history.NewNodeTap(r, 0), Clock{Origin: mono.Time(time.Hour)}, 0)
 	r.alive()
@@ -75,10 +78,10 @@ func (r *rig) runTo(at time.Duration) {
 	r.Advance(at)
 }
 
-func (r *rig) start(id container.ID, cores float64, gib grant.Bytes, runTime time.Duration) {
+func (r *rig) start(id container.ID, cores float64, gib grant.Bytes, runTime time.Duration, args ...string) {
 	_ = r.Start(id, &container.Spec{
 		Request: grant.Resources{CPU: milli(cores), Memory: gib * grant.GiB},
-		Args:    []string{fmt.Sprint("--run-ms=", runTime.Milliseconds())},
+		Args:    append(args, fmt.Sprint("--run-ms=", runTime.Milliseconds())),
 	})
 }
 
@@ -125,14 +128,14 @@ func TestContainersShareTheLimitAndExitBetweenSteps(t *testing.T) {
 	r.runTo(5 * time.Second)
 	// Both run at half speed after 100 ms. Then b has 1 s left, at two thirds.
 	near(t, "a's exit", r.event(history.Died, "a").At.Seconds(), 2.15, 1e-6)
-	const exit = 3.65 + 1.0/24 // For a twelfth of a second, a's teardown takes one of the two cores.
+	const exit = 3.65 + freeSmallCost/2 // The teardown of a counts against the two cores.
 	near(t, "b's exit", r.event(history.Died, "b").At.Seconds(), exit, 1e-6)
-	near(t, "b's memory is back", r.event(history.Gone, "b").At.Seconds(), exit+1.0/12, 1e-6)
+	near(t, "b's memory is back", r.event(history.Gone, "b").At.Seconds(), exit+freeSmallCost/0.775, 1e-6)
 	near(t, "b's progress", r.event(history.Died, "b").CPUTime.Seconds(), 3*2.025, 1e-6)
 	if s := r.steps[10]; len(r.wakes) != 2 || s.Speed != 0.5 || s.Batch.CPU != 2000 || s.Idle.CPU != 6000 {
 		t.Errorf("wakes %v, step %+v", r.wakes, s)
 	}
-	near(t, "batch's CPU counter", r.sample().BatchCPU.Seconds(), 2*exit+1.0/12, 1e-6)
+	near(t, "batch's CPU counter", r.sample().BatchCPU.Seconds(), 2*exit+freeSmallCost, 1e-6)
 }
 
 func TestBatchRaisesTheServicesCostAndGetsOnlyWhatIsLeft(t *testing.T) {
@@ -201,79 +204,12 @@ func TestUnservedWorkIsCarriedOn(t *testing.T) {
 	}
 }
 
-func TestAKillFreesMemoryAtItsPace(t *testing.T) {
-	r := newRig(t, "[[0s, 0.25]]", "[[0s, 0.25]]")
-	r.start("a", 1, 6, time.Hour)
-	r.runTo(1030 * ms)
-	r.Kill("a", container.End{Reason: container.ReclaimedMemory})
-	r.runTo(1300 * ms)
-	k := r.Containers()[0]
-	near(t, "GiB held halfway", k.Memory.GiB(), 3, 1e-6)
-	near(t, "batch's GiB", r.sample().BatchMemory.GiB(), 3, 1e-6)
+func TestAThreadGetsLittleMoreThanItsCoresGaps(t *testing.T) {
+	r := newRig(t, "[[0s, 0.45]]", "[[0s, 0.25]]")
+	r.fleet.scenario.Batch.ThreadsPerCore = 1
+	r.start("a", 3, 1, time.Hour)
 	r.runTo(2 * time.Second)
-	near(t, "progress lost", r.event(history.Died, "a").CPUTime.Seconds(), 0.93, 1e-6)
-	if k.Phase != host.Dying || !slices.Equal(r.wakes, []time.Duration{1550 * ms}) || r.Containers()[0].Phase != host.Gone {
-		t.Errorf("%+v, wakes %v", k, r.wakes)
-	}
-}
-
-func TestVictimsShareTheRoomThatTheServicesLeave(t *testing.T) {
-	r := newRig(t, "[[0s, 0.875]]", "[[0s, 0.25]]", "interference: 0")
-	ids := []container.ID{"a", "b", "c"}
-	for _, id := range ids {
-		r.start(id, 1, 3, time.Hour)
-	}
-	r.runTo(time.Second)
-	for _, id := range ids {
-		r.Kill(id, container.End{Reason: container.ReclaimedMemory})
-	}
-	r.runTo(3 * time.Second)
-	near(t, "9 GiB are back, on a core and a half", r.event(history.Gone, "c").At.Seconds(), 1.02+9.0/18, 1e-6)
-	if during, after := r.steps[19].Seconds[0].P99, r.steps[29].Seconds[0].P99; during < after*5/4 {
-		t.Errorf("the service's p99 was %v beside the victims, and %v after", during, after)
-	}
-}
-
-func TestHurriedVictimsTakeTheServicesCoresAndGentleOnesOnlyIdleOnes(t *testing.T) {
-	run := func(l host.Limits) (took float64, p99 time.Duration) {
-		r := newRig(t, "[[0s, 0.875]]", "[[0s, 0.25]]", "interference: 0")
-		ids := []container.ID{"a", "b", "c"}
-		for _, id := range ids {
-			r.start(id, 1, 3, time.Hour)
-		}
-		_ = r.Enforce(l)
-		r.runTo(time.Second)
-		for _, id := range ids {
-			r.Kill(id, container.End{Reason: container.ReclaimedMemory})
-		}
-		r.runTo(4 * time.Second)
-		return r.event(history.Gone, "c").At.Seconds() - 1.02, r.steps[19].Seconds[0].P99
-	}
-	took, p99 := run(host.Limits{Hurry: true})
-	if near(t, "9 GiB are back, on three cores at half pace", took, 9.0/18, 1e-6); p99 < 60*ms {
-		t.Errorf("the service lost half a core-second, and its p99 was %v", p99)
-	}
-	took, p99 = run(host.Limits{Gentle: true})
-	if near(t, "9 GiB are back, on 0.4 of the idle core", took, 9/(0.4*12), 1e-6); p99 > 40*ms {
-		t.Errorf("the service's p99 was %v", p99)
-	}
-}
-
-func TestAFirmHoldGivesAThreadItsCoreAndTakesItFromTheServices(t *testing.T) {
-	run := func(firm bool) history.Step {
-		r := newRig(t, "[[0s, 0.45]]", "[[0s, 0.25]]")
-		r.fleet.scenario.Batch.ThreadsPerCore = 1
-		_ = r.Enforce(host.Limits{Resources: grant.Resources{CPU: 8 * grant.Core}, Firm: firm})
-		r.start("a", 3, 1, time.Hour)
-		r.runTo(2 * time.Second)
-		return r.steps[19]
-	}
-	idle, firm := run(false), run(true)
-	near(t, "the speed at idle priority", float64(idle.Speed), 0.6, 0.01)
-	near(t, "the speed under a firm hold", float64(firm.Speed), 0.98, 0.01)
-	if firm.Seconds[0].P99 < idle.Seconds[0].P99*3/2 {
-		t.Errorf("the service's p99 is %v at idle priority, and only %v under a firm hold", idle.Seconds[0].P99, firm.Seconds[0].P99)
-	}
+	near(t, "the speed", float64(r.steps[19].Speed), 0.6, 0.01)
 }
 
 func TestAWarnedContainerKeepsTheWarningsReason(t *testing.T) {

@@ -15,8 +15,9 @@ const oomAfter = time.Second
 type memory struct {
 	capacity   float64
 	from, to   float64       // At the step's start and end.
+	cache      float64       // The part of to that is hot file cache.
 	wakeAt     time.Duration // When it will cross Limits.WakeAt in this step, or Never.
-	shortSince time.Duration // The start of this shortage or the kernel's last kill in it, or Never.
+	shortSince time.Duration // The start of a shortage that no cache covers, or the kernel's last kill in it, or Never.
 }
 
 func (m *Machine) serviceMemory(at time.Duration) float64 {
@@ -48,12 +49,12 @@ func (m *Machine) flowMemory(to time.Duration) {
 	}
 	before := m.serviceMemory(m.now) + heldBefore - mem.capacity
 	after := m.serviceMemory(to) + m.batch.held - mem.capacity
-	short := span * partAboveZero(before, after)
-	m.step.stalled += short
-	if after <= 0 {
+	m.step.stalled += span * partAboveZero(before, after)
+	// The kernel pushes out the services' cache before it kills anything.
+	if before, after = before-mem.cache, after-mem.cache; after <= 0 {
 		mem.shortSince = Never
 	} else if before <= 0 || mem.shortSince == Never {
-		mem.shortSince = to - duration(short)
+		mem.shortSince = to - duration(span*partAboveZero(before, after))
 	}
 }
 
@@ -79,6 +80,6 @@ func (m *Machine) outOfMemory() {
 		}
 	}
 	if largest >= 0 {
-		m.kill(largest, container.End{Reason: container.KernelOOM, Detail: "the machine ran out of memory"}, throttledFreeRate)
+		m.kill(largest, container.End{Reason: container.KernelOOM, Detail: "the machine ran out of memory"}, byKernel)
 	}
 }

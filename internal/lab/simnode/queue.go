@@ -18,7 +18,6 @@ type demand struct {
 	sum       float64 // The sum of D.
 	sensitive float64 // The sum of D x interference.
 	requests  float64 // A second.
-	firm      bool    // Batch has had the lowest weight, not idle priority, and so yields few of its cores.
 }
 
 func (d *demand) add(k *kind, cores float64) {
@@ -55,9 +54,6 @@ func (d *demand) queue(batch float64) queue {
 		q.crowding = batch / d.idle()
 		q.load += d.sensitive * q.crowding
 		yielded := max(0, 0.95-q.load/d.cores)
-		if d.firm {
-			yielded *= 0.17 // This gives a real kernel's p99 of 23 to 30 ms, at 45% load beside 4.3 cores of batch.
-		}
 		q.cores -= (1 - yielded) * batch
 	}
 	// Rounding must not let a queue that batch has filled exactly pass for one with room.

@@ -5,15 +5,29 @@ import (
 	"time"
 
 	"sublet.example/sublet/internal/lab/scenario"
+	"sublet.example/sublet/internal/node/host"
 )
 
 // catchUp is how much of a pause the memory loads make up in each step.
 const catchUp = 10 * time.Millisecond
 
+// fastestGrowth is the bytes a second that a replica can take, for each core that it requests.
+const fastestGrowth = 13 * gib
+
+// state is where a service is on its way onto the node.
+type state uint8
+
+const (
+	absent state = iota
+	held         // Placed, and waiting in its start hook.
+	running
+)
+
 // services is the latency-sensitive side of a machine.
 type services struct {
 	all       []service
-	placed    []kind // Of those that are on the node now.
+	placed    []kind // Of those that run now.
+	begun     bool   // The first step has begun. The services of that step have their memory already.
 	instances uint64 // How many replicas have started.
 	stalled   float64
 	luck      *rand.Rand // Nil if the counters are smooth.
@@ -33,8 +47,11 @@ type service struct {
 	number   int32 // In history.Run.Services.
 	first    int32 // The number of its first replica on the node.
 	demands  scenario.Demands
-	placed   bool
+	state    state
 	replicas []replica
+	// While it is held: when it may start, and whether a Sample has shown it.
+	heldUntil time.Duration
+	announced bool
 	// The replicas' demands in this step, as shares of their requests.
 	cpu, memory []float64
 	cores       float64 // The sum of their D.
@@ -66,38 +83,77 @@ func newServices(g *group, demands []scenario.Demands, probe float64) services {
 	return s
 }
 
-// load reads the loads for the step that ends at the given time. It returns the services' memory at the step's
-// start and end. Frozen loads keep their last values.
-func (s *services) load(at time.Duration, frozen bool, d *demand) (from, to float64) {
+// loadServices places and removes services, and reads their loads for the step that begins.
+func (m *Machine) loadServices() {
+	s, at := &m.services, m.loadTime()
 	s.placed, s.memoryLate = s.placed[:0], max(0, s.memoryLate-catchUp)
 	for i := range s.all {
 		v := &s.all[i]
-		if !frozen && v.PlacedAt(at) != v.placed {
-			v.placed = !v.placed
+		switch placed := v.PlacedAt(min(at, m.fleet.scenario.Duration)); {
+		case !placed:
+			v.state = absent
+		case v.state == absent:
 			clear(v.memory)
 			s.start(v)
+			if v.state = running; s.begun && !m.group.NoStartHook {
+				v.state, v.heldUntil, v.announced = held, m.now+host.LongestHold, false
+			}
+		case v.state == held && m.now >= v.heldUntil:
+			v.state = running
 		}
-		if !v.placed {
+		if v.state == running {
+			m.load(v)
+		}
+	}
+	s.begun, m.step.room = true, m.step.demand.room()
+}
+
+// loadTime is the time of the run whose loads hold for this step.
+func (m *Machine) loadTime() time.Duration { return max(0, m.step.end+m.lost) }
+
+// load adds a service's demand to the step. After the scenario's duration, loads keep their last values.
+func (m *Machine) load(v *service) {
+	s, mem, request := &m.services, &m.memory, float64(v.Request.Memory)
+	for k := range v.replicas {
+		v.replicas[k].memoryFrom = v.memory[k]
+	}
+	if at := m.loadTime(); at <= m.fleet.scenario.Duration {
+		v.demands.CPU.Step(at, v.cpu)
+		v.demands.Memory.Step(max(0, at-s.memoryLate), v.memory)
+	}
+	var cpu float64
+	mostGrowth := fastestGrowth * stepSeconds * v.Request.CPU.Cores() / request
+	for k := range v.replicas {
+		r := &v.replicas[k]
+		if !s.begun {
+			r.memoryFrom = v.memory[k]
+		}
+		v.memory[k] = min(v.memory[k], r.memoryFrom+mostGrowth)
+		cpu += v.cpu[k]
+		mem.from += r.memoryFrom * request
+		mem.to += v.memory[k] * request
+		mem.cache += v.memory[k] * request * v.Cache
+	}
+	v.cores = cpu * v.Request.CPU.Cores()
+	m.step.demand.add(v.kind, v.cores)
+	s.placed = append(s.placed, *v.kind)
+}
+
+// letGo ends the holds that a Sample has shown, and reports whether that changed this step. Demand is fixed for a
+// step, so a service that is let go within one waits for its end.
+func (m *Machine) letGo() (changed bool) {
+	for i := range m.services.all {
+		v := &m.services.all[i]
+		if v.state != held || !v.announced {
 			continue
 		}
-		for k := range v.replicas {
-			v.replicas[k].memoryFrom = v.memory[k]
+		if v.heldUntil = m.now; m.step.end-m.now == host.Step {
+			v.state, changed = running, true
+			m.load(v)
+			m.step.room = m.step.demand.room()
 		}
-		if !frozen {
-			v.demands.CPU.Step(at, v.cpu)
-			v.demands.Memory.Step(max(0, at-s.memoryLate), v.memory)
-		}
-		var cpu float64
-		for k := range v.replicas {
-			cpu += v.cpu[k]
-			from += v.replicas[k].memoryFrom * float64(v.Request.Memory)
-			to += v.memory[k] * float64(v.Request.Memory)
-		}
-		v.cores = cpu * v.Request.CPU.Cores()
-		d.add(v.kind, v.cores)
-		s.placed = append(s.placed, *v.kind)
 	}
-	return from, to
+	return changed
 }
 
 // start gives a service's replicas new counters.
@@ -105,15 +161,6 @@ func (s *services) start(v *service) {
 	for k := range v.replicas {
 		s.instances++
 		v.replicas[k] = replica{instance: s.instances, memoryFrom: v.replicas[k].memoryFrom}
-	}
-}
-
-// settle makes the services that are there from the outset hold their memory already.
-func (s *services) settle() {
-	for i := range s.all {
-		for k := range s.all[i].replicas {
-			s.all[i].replicas[k].memoryFrom = s.all[i].memory[k]
-		}
 	}
 }
 

@@ -18,7 +18,8 @@ type step struct {
 	demand    demand
 	room      float64 // The most CPU that the kernel leaves to batch.
 	batchWork float64 // Core-seconds so far.
-	teardown  float64 // The same, of dying containers.
+	teardown  float64 // The same, of dying containers at idle priority,
+	seized    float64 // and at the highest weight.
 	stalled   float64 // Seconds so far in which memory was short.
 	odometer  float64 // The batch's, at the start.
 	record    history.Step
@@ -29,11 +30,10 @@ func (s *step) part(at time.Duration) float64 { return 1 - float64(s.end-at)*(1/
 
 func (m *Machine) beginStep() {
 	s := &m.step
-	s.end, s.batchWork, s.teardown, s.stalled, s.odometer = m.now+host.Step, 0, 0, 0, m.batch.odometer
+	s.end, s.batchWork, s.teardown, s.seized, s.stalled, s.odometer = m.now+host.Step, 0, 0, 0, 0, m.batch.odometer
 	s.demand = demand{cores: m.group.Capacity.CPU.Cores()}
-	at := max(0, s.end+m.lost)
-	m.memory.from, m.memory.to = m.services.load(at, at > m.fleet.scenario.Duration, &s.demand)
-	s.room = s.demand.room()
+	m.memory.from, m.memory.to, m.memory.cache = 0, 0, 0
+	m.loadServices()
 	m.plan()
 }
 
@@ -41,10 +41,9 @@ func (m *Machine) beginStep() {
 // carried on, and the CPU time that each core of cost was given.
 func (m *Machine) serve(span float64) (q queue, carried, given float64) {
 	s := &m.step
-	taken := (s.batchWork + s.teardown) / span
-	if q = s.demand.queue(min(s.room, taken)); taken > s.room+1e-6 { // Hurried victims have taken the services' own cores.
-		q.cores, q.jammed = s.demand.cores-taken, true
-	}
+	d := s.demand
+	d.cores -= s.seized / span
+	q = d.queue(min(d.room(), (s.batchWork+s.teardown)/span))
 	done, carried := q.serve(m.services.carried, span, min(span, s.stalled))
 	if q.load > 0 {
 		given = done / q.load
@@ -69,7 +68,11 @@ func (m *Machine) endStep() {
 	// If the services lack memory even alone, batch still takes what it holds from them.
 	starved := s.stalled > 0 && (stalledAlone == 0 || m.batch.held > 0)
 	for i := range all.all {
-		if v := &all.all[i]; v.placed {
+		if v := &all.all[i]; v.state == held {
+			for k := range v.replicas {
+				r.HurtMemory = append(r.HurtMemory, v.first+int32(k))
+			}
+		} else if v.state == running {
 			v.latency[all.slot], v.alone[all.slot] = q.latency(v.kind), alone.latency(v.kind)
 			v.count(all.slot, q.cost(v.kind)*given+m.scatter(v, q.cost(v.kind)*given, &q))
 			v.recordHurt(r, all.slot, starved)
@@ -99,9 +102,7 @@ func (m *Machine) harmless() float64 {
 	if table := m.group.ceilings; table != nil && len(m.services.placed) > 0 {
 		return table.at(m.step.demand.sum)
 	}
-	d := m.step.demand
-	d.firm = false
-	return harmless(&d, m.services.placed, 8)
+	return harmless(&m.step.demand, m.services.placed, 8)
 }
 
 func milli(cores float64) grant.MilliCPU { return grant.MilliCPU(cores*float64(grant.Core) + 0.5) }
@@ -161,7 +162,7 @@ func (m *Machine) endSecond(r *history.Step) {
 	for i := range m.services.all {
 		v := &m.services.all[i]
 		var with, alone float64
-		for k := 0; v.placed && k < len(v.replicas); k++ {
+		for k := 0; v.state == running && k < len(v.replicas); k++ {
 			replica := &v.replicas[k]
 			with, alone = p99(&v.latency, &replica.requests, with), p99(&v.alone, &replica.requests, alone)
 			replica.p99 = shown(with)

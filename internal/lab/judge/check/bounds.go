@@ -126,7 +126,8 @@ func (n *Node) checkOverlent(s *history.Step, honoured grant.Resources) {
 		return
 	}
 	w := &n.minute
-	w.second = sums{w.second.excess.Add(honoured.Sub(s.Idle)), w.second.speed + int64(s.Speed*1e6+0.5)}
+	w.second = sums{w.second.excess.Add(honoured.Sub(s.Idle)), w.second.speed + millionths(s.Speed)}
+	n.countPauses(s, w.steps)
 	if w.steps++; w.steps%stepsPerSecond != 0 {
 		return
 	}
@@ -144,5 +145,8 @@ func (n *Node) checkOverlent(s *history.Step, honoured grant.Resources) {
 	running, speed := n.lives.running, w.total.speed/int64(stepsPerMinute)
 	if w.starved.rises(speed < 1_000_000/cpuFactor && len(running) > 0 && s.At-running[0].startedAt >= time.Minute+history.StepLength) {
 		n.violate(Overlent, s.At, "over the last minute %q got %.3f of its request", running[0].id, float64(speed)/1e6)
+	}
+	if !w.starved {
+		n.checkPausedGetTheirThird(s.At)
 	}
 }

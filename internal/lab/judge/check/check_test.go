@@ -169,7 +169,21 @@ func TestOverlent(t *testing.T) {
 	slowed := func(speed float32, d time.Duration) func(*story) {
 		return func(s *story) { s.step.Speed = speed; s.start("a", small); s.wait(d) }
 	}
+	// The container beside it is never paused.
+	paused := func(speed float32, d time.Duration) func(*story) {
+		return func(s *story) {
+			slowed(speed, 70*sec)(s)
+			s.start("b", small)
+			s.tap.Paused(s.now, "b", true)
+			s.wait(d)
+			s.tap.Paused(s.now, "b", false)
+			s.wait(time.Minute)
+		}
+	}
 	tell(t, Overlent, []tale{
+		{"paused for under two thirds of a minute", nearMiss, paused(1, 39*sec)},
+		{"paused for longer", `"b" got 0.317 of its request`, paused(1, 42*sec)},
+		{"paused and squeezed", `"b" got 0.325 of its request`, paused(0.5, 22*sec)},
 		{"a twentieth above", nearMiss, above(size(7, 50), 5*time.Minute)},
 		{"more, over a minute that is not the clock's", "averaged", above(size(6.99, 50), time.Minute)},
 		{"a deep, short dip", nearMiss, above(size(1, 50), 20*sec)},

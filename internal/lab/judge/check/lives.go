@@ -16,6 +16,7 @@ import (
 type lives struct {
 	open    map[container.ID]*life
 	running []*life // Oldest first.
+	paused  []*life // Those of the running that have ever been paused.
 	past    recent[fate]
 }
 
@@ -43,6 +44,7 @@ type life struct {
 	present   bool          // Started, and not yet gone.
 	excused   bool          // Stopped in time after a pause.
 	pastLease latch
+	pauses    *pauses // Nil if it was never paused.
 
 	changedAt  time.Duration // When it was acknowledged, started or went, whichever was last.
 	reportedAt time.Duration
@@ -98,6 +100,7 @@ func (n *Node) died(e *history.Event) {
 		n.checkLeaseCoversWork(e.At)
 	}
 	n.lives.running = slices.DeleteFunc(n.lives.running, func(r *life) bool { return r == l })
+	n.lives.paused, l.pauses = slices.DeleteFunc(n.lives.paused, func(r *life) bool { return r == l }), nil
 	l.actual, l.ranUntil = end{e.Reason, e.ExitCode}, e.At
 	if n.waking(e.At) && l.startedAt <= n.stoppedAt {
 		l.ranUntil = n.stoppedAt

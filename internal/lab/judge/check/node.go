@@ -79,6 +79,8 @@ func (n *Node) Event(e *history.Event) {
 		n.died(e)
 	case history.Gone:
 		n.gone(e)
+	case history.Suspended, history.Resumed:
+		n.paused(e)
 	case history.Changed:
 		n.changed(e)
 	case history.Welcomed:
@@ -160,5 +162,6 @@ func (n *Node) changed(e *history.Event) {
 	}
 	if n.condition != history.Healthy {
 		n.minute = minuteWindow{}
+		n.forgetPauses()
 	}
 }

@@ -253,7 +253,7 @@ func (d *decoder) readEvent(kind Kind, at time.Duration) {
 	e.setNumbers(&numbers)
 	e.ID = container.ID(d.text())
 	e.Task = d.text()
-	if kind > Finished || e.Node < NoNode || int(e.Node) >= d.nodes {
+	if kind > lastKind || e.Node < NoNode || int(e.Node) >= d.nodes {
 		d.damaged = true
 	}
 }

@@ -18,7 +18,7 @@ type Step struct {
 	Idle    grant.Resources // Capacity less the services' demand, and never below zero.
 	Batch   grant.Resources // The CPU that batch got, and the memory that it holds at the end of the step.
 	Ceiling grant.MilliCPU  // The most CPU that batch could have had with perfect knowledge.
-	Speed   float32         // The share of its request that a running container got, from 0 to 1.
+	Speed   float32         // The share of its request that a container got unless it was Suspended, from 0 to 1.
 
 	// HurtCPU and HurtMemory list the replicas that were within their request and, because of batch, missed
 	// their target or lacked memory. A replica's number is any that is unique on its node.
@@ -85,6 +85,12 @@ const (
 	// From the harness.
 	Measured // CPUTime and Size.Memory of all brokers together.
 	Finished
+
+	// From the machine.
+	Suspended // ID. The container is paused at its memory line, and gets nothing of Step.Speed.
+	Resumed   // ID.
+
+	lastKind = Resumed
 )
 
 // NoNode is the Node of an event that is about none of the fleet.

@@ -52,6 +52,15 @@ func (t *NodeTap) Died(at time.Duration, id container.ID, end container.End, pro
 	t.record(Event{At: at, Kind: Died, ID: id, Reason: end.Reason, ExitCode: end.ExitCode, CPUTime: progress})
 }
 
+// Paused records that a container was paused at its memory line, or runs again.
+func (t *NodeTap) Paused(at time.Duration, id container.ID, paused bool) {
+	kind := Resumed
+	if paused {
+		kind = Suspended
+	}
+	t.record(Event{At: at, Kind: kind, ID: id})
+}
+
 // Gone records that a container's processes are gone and its memory is free. It follows every Died.
 func (t *NodeTap) Gone(at time.Duration, id container.ID) {
 	t.record(Event{At: at, Kind: Gone, ID: id})

@@ -71,6 +71,17 @@ type runningContainer struct {
 	pace    float64
 	// reported is set if the scheduler has its end already, as it does for a node that was paused for long.
 	reported bool
+	paused   bool
+	missed   float64 // Of the node's pace, while it was paused.
+}
+
+func (c *runningContainer) pause(paused bool, pace float64) {
+	if paused && !c.paused {
+		c.missed -= pace
+	} else if !paused && c.paused {
+		c.missed += pace
+	}
+	c.paused = paused
 }
 
 type kill struct{ signalled, gone time.Duration }
@@ -144,10 +155,14 @@ func (n *nodeJudge) Event(e *history.Event) {
 	case history.Started:
 		n.moveTo(e.At)
 		n.count(started, e.At, 1)
-		n.running = append(n.running, runningContainer{e.ID, e.Size.CPU, e.At, n.period, n.pace, false})
+		n.running = append(n.running, runningContainer{id: e.ID, request: e.Size.CPU, at: e.At, period: n.period, pace: n.pace})
 	case history.Died:
 		n.moveTo(e.At)
 		n.died(e)
+	case history.Suspended, history.Resumed:
+		if i := n.find(e.ID); i >= 0 {
+			n.running[i].pause(e.Kind == history.Suspended, n.pace)
+		}
 	case history.Gone:
 		if k, ok := n.killed[e.ID]; ok {
 			n.killed[e.ID] = kill{k.signalled, e.At}
@@ -308,7 +323,8 @@ func (n *nodeJudge) finish(end time.Duration) *check.Findings {
 	for i := range n.running {
 		c := &n.running[i]
 		n.count(running, history.Forever, 1)
-		n.account(c, end, time.Duration((n.pace-c.pace)*c.request.Cores()*float64(history.StepLength)), usefulWork)
+		c.pause(false, n.pace)
+		n.account(c, end, time.Duration((n.pace-c.pace-c.missed)*c.request.Cores()*float64(history.StepLength)), usefulWork)
 	}
 	n.handInPeriod()
 	n.handInPoint()

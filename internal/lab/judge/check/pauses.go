@@ -1,0 +1,74 @@
+package check
+
+import (
+	"time"
+
+	"sublet.example/sublet/internal/lab/judge/history"
+)
+
+// pauses is what one container has missed of the node's speed by being paused.
+type pauses struct {
+	now    bool
+	since  time.Duration // Up to when this pause has been counted.
+	inStep time.Duration
+	// missed is in millionths, for each second of the node's minuteWindow.
+	missed  [60]int64
+	starved latch
+}
+
+func millionths(share float32) int64 { return int64(share*1e6 + 0.5) }
+
+func (n *Node) paused(e *history.Event) {
+	l := n.lives.open[e.ID]
+	if l == nil || !l.present || l.actual != (end{}) {
+		return
+	}
+	if l.pauses == nil {
+		l.pauses, n.lives.paused = new(pauses), append(n.lives.paused, l)
+	}
+	l.pauses.countTo(e.At)
+	l.pauses.now = e.Kind == history.Suspended
+}
+
+func (p *pauses) countTo(at time.Duration) {
+	if p.now {
+		p.inStep += at - p.since
+	}
+	p.since = at
+}
+
+// countPauses takes the given step of the minute. A container that was paused for part of it is taken to have
+// missed the part in which the others ran fastest.
+func (n *Node) countPauses(s *history.Step, step int) {
+	for _, l := range n.lives.paused {
+		p := l.pauses
+		second := &p.missed[step/stepsPerSecond%len(p.missed)]
+		if step%stepsPerSecond == 0 {
+			*second = 0
+		}
+		p.countTo(s.At)
+		*second += millionths(min(s.Speed, float32(p.inStep)/float32(history.StepLength)))
+		p.inStep = 0
+	}
+}
+
+// forgetPauses starts each container's minute again, with the node's.
+func (n *Node) forgetPauses() {
+	for _, l := range n.lives.paused {
+		*l.pauses = pauses{now: l.pauses.now, since: l.pauses.since}
+	}
+}
+
+// checkPausedGetTheirThird fires overlent for each container whose pauses left it under a third of its request.
+func (n *Node) checkPausedGetTheirThird(at time.Duration) {
+	for _, l := range n.lives.paused {
+		speed := n.minute.total.speed
+		for _, missed := range l.pauses.missed {
+			speed -= missed
+		}
+		speed /= int64(stepsPerMinute)
+		if l.pauses.starved.rises(speed < 1_000_000/cpuFactor && at-l.startedAt >= time.Minute+history.StepLength) {
+			n.violate(Overlent, at, "over the last minute %q got %.3f of its request, with its pauses", l.id, float64(speed)/1e6)
+		}
+	}
+}

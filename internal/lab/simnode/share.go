@@ -1,0 +1,119 @@
+package simnode
+
+import "math"
+
+const (
+	// fastestSmall is the bytes of small pages that a node frees in a second, for each of its cores.
+	fastestSmall = 2.5 * gib
+	// throttledRate is the bytes a second that a container frees if it was left throttled.
+	throttledRate = 0.25 * gib
+	// leastPace is the share of a core that idle priority gets by its weight alone.
+	leastPace = 0.003
+	// mostSeized is the share of the machine that the highest weight can take from the services.
+	mostSeized = 0.99
+)
+
+// threadPace is the share of a core that one thread gets at idle priority. A service's thread wakes on a core that
+// runs it as readily as on an idle one, so it gets little more than its own core's gaps: on a real kernel 0.6 beside
+// a load of 45%, 0.24 beside 85% and 0.2 beside 90%.
+func (d *demand) threadPace() float64 { return 1 - 0.9*min(1, d.sum/d.cores) }
+
+// shareCPU divides what the services leave between the dying containers, the running ones and their collapses.
+func (m *Machine) shareCPU() {
+	b, limit, thread := &m.batch, m.limits.CPU.Cores(), m.step.demand.threadPace()
+	reach := m.reach(thread)
+	wanted := reach + float64(b.collapsing)*thread
+	b.pacedAt = Never
+	exits := m.tearDown(min(limit, wanted), thread)
+	b.cores = max(0, min(wanted, limit-exits, m.step.room-b.teardown-b.seized))
+	b.speed, b.collapsePace, b.waiting = 1, 0, 0
+	if wanted == 0 {
+		return
+	}
+	got := b.cores / wanted
+	if b.collapsePace = got * thread; b.requested > 0 {
+		b.speed = got * reach / b.requested
+		if m.fleet.scenario.Batch.ThreadsPerCore > 0 {
+			b.waiting = 1 - min(b.speed, thread)
+		}
+	}
+	m.expect(b.firstExit-b.odometer, b.speed)
+	for i := 0; b.collapsing > 0 && i < len(b.lives); i++ {
+		if l := &b.lives[i]; l.collapsing() {
+			m.expect(l.pages.unswept, b.collapsePace)
+		}
+	}
+}
+
+// expect notes when so much will have been done at this pace. What lies beyond this step is planned again at its end.
+func (m *Machine) expect(left, pace float64) {
+	if left <= 0 {
+		m.batch.pacedAt = m.now
+	} else if left <= pace*stepSeconds {
+		m.batch.pacedAt = min(m.batch.pacedAt, m.now+duration(left/pace)+1)
+	}
+}
+
+// reach is the most cores that the running containers' threads can get.
+func (m *Machine) reach(thread float64) (cores float64) {
+	b, perCore := &m.batch, float64(m.fleet.scenario.Batch.ThreadsPerCore)
+	if perCore == 0 {
+		return b.requested
+	}
+	for i := range b.lives {
+		if request := b.list[i].Request.CPU.Cores(); b.lives[i].stage <= working && !b.list[i].Paused {
+			cores += min(request, math.Ceil(request*perCore)*thread)
+		}
+	}
+	return cores
+}
+
+// tearDown sets the pace at which each dying container's memory comes back. Each is one thread. At the highest weight
+// it takes a core from the services, and at idle priority it shares their gaps with the cores that batch runs on.
+// It returns the cores that count against batch's limit: those of the containers that exited by themselves.
+func (m *Machine) tearDown(running, thread float64) (exits float64) {
+	b, cores := &m.batch, m.step.demand.cores
+	if b.teardown, b.seized, b.freeing = 0, 0, 0; b.dying == 0 {
+		return 0
+	}
+	// A victim that is partly huge spends only some of its time on small pages.
+	var victims, contending float64
+	for i := range b.lives {
+		if l := &b.lives[i]; l.stage == freeing && l.cause != byKernel {
+			victims++
+			contending += l.pages.smallShare() * freeSmallCost / l.pages.freeCost(freeSmallCost)
+		}
+	}
+	pace, small := 0.0, smallCost(contending)
+	switch {
+	case victims == 0:
+	case m.limits.Hurry:
+		pace = min(1, mostSeized*cores/victims)
+		b.seized = pace * victims
+	default:
+		pace = max(leastPace, min(thread, m.step.room/(victims+running)))
+		b.teardown = pace * victims
+	}
+	var smallRate float64
+	for i := range b.lives {
+		if l := &b.lives[i]; l.stage == freeing && l.cause != byKernel {
+			l.freeRate = pace / l.pages.freeCost(small) * gib
+			smallRate += l.freeRate * l.pages.smallShare()
+		}
+	}
+	slowed := max(1, smallRate/(fastestSmall*cores))
+	for i := range b.lives {
+		l := &b.lives[i]
+		if l.stage != freeing {
+			continue
+		}
+		if l.freeRate /= slowed; l.cause == byKernel {
+			l.freeRate = throttledRate
+		} else if l.cause == byItself {
+			exits += pace
+		}
+		b.freeing += l.freeRate
+		m.expect(l.pages.held, l.freeRate)
+	}
+	return exits
+}

@@ -130,4 +130,6 @@ type Record struct {
 	Stopping bool    // A stop is committed, and the end has not come yet.
 	End      End     // Set when State is Ended.
 	Refusal  Refusal // Set when State is Refused.
+	// EndedAt is when the ledger recorded the end or the refusal, in Unix seconds. It is zero if that is not known.
+	EndedAt int64
 }

@@ -2,8 +2,11 @@ package apipb
 
 import (
 	"math"
-	"strings"
 	"time"
+
+	"strings"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
@@ -74,6 +77,9 @@ func RecordTo(r container.Record) *pb.Container {
 	if r.State == container.Ended {
 		m.End = EndTo(r.End)
 	}
+	if r.EndedAt != 0 {
+		m.EndedAt = timestamppb.New(time.Unix(r.EndedAt, 0))
+	}
 	return m
 }
 
@@ -82,7 +88,7 @@ func RecordFrom(m *pb.Container) container.Record {
 	return container.Record{
 		ID: container.ID(m.GetId()), Pool: m.GetPool(), Node: m.GetNode(), Request: ResourcesFrom(m.GetRequest()),
 		State: enum[container.State](m.GetState()), Stopping: m.GetStopping(), End: EndFrom(m.GetEnd()),
-		Refusal: enum[container.Refusal](m.GetRefusal()),
+		Refusal: enum[container.Refusal](m.GetRefusal()), EndedAt: m.GetEndedAt().GetSeconds(),
 	}
 }
 

@@ -6,7 +6,10 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 
+	"sublet.example/sublet/api/apipb"
+	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/ops/explain"
 	"sublet.example/sublet/internal/ops/operator"
 	"sublet.example/sublet/internal/ops/terminal"
@@ -42,13 +45,16 @@ type nodesCmd struct {
 	fleetFlags
 	pageFlags
 
-	Prefix   string            `arg:"" optional:"" help:"Only nodes whose names start with this."`
-	Pool     string            `env:"-" help:"Only this pool's nodes."`
-	Broker   string            `env:"-" placeholder:"NAME" help:"Only nodes linked to this broker."`
-	Label    map[string]string `env:"-" short:"l" mapsep:"," placeholder:"KEY=VALUE" help:"Only nodes with these labels."`
-	Bound    string            `env:"-" placeholder:"LIMIT" help:"Only nodes held down by this limit, such as latency, blind or cap."`
-	Cordoned bool              `env:"-" help:"Only nodes with a cordon or a drain of their own."`
-	Missing  bool              `env:"-" help:"List the nodes that have no link and had one within the last day, in place of the linked ones."`
+	Prefix    string            `arg:"" optional:"" help:"Only nodes whose names start with this."`
+	Pool      string            `env:"-" help:"Only this pool's nodes."`
+	Broker    string            `env:"-" placeholder:"NAME" help:"Only nodes linked to this broker."`
+	Label     map[string]string `env:"-" short:"l" mapsep:"," placeholder:"KEY=VALUE" help:"Only nodes with these labels."`
+	Bound     string            `env:"-" placeholder:"LIMIT" help:"Only nodes held down by this limit, such as latency, blind or cap."`
+	Cordoned  bool              `env:"-" help:"Only nodes with a cordon or a drain of their own."`
+	Shrinking bool              `env:"-" help:"Only nodes that are giving capacity back: they hold more work than their grant's target."`
+	Sort      string            `env:"-" default:"name" enum:"name,cpu,memory,granted,allocated,containers,pressure" placeholder:"FIGURE" help:"Sort by one of ${enum}. Figures come highest first."`
+	Ascending bool              `env:"-" help:"With --sort, put the lowest first."`
+	Missing   bool              `env:"-" help:"List the nodes that have no link and had one within the last day, in place of the linked ones."`
 }
 
 func (c *nodesCmd) Run(ctx context.Context) error {
@@ -60,13 +66,13 @@ func (c *nodesCmd) Run(ctx context.Context) error {
 		nodes, next, err := operator.Collect(c.After, c.Limit, func(after string, size uint32) ([]*pb.Node, string, error) {
 			page, err := operator.Read(ctx, client, operator.Broker.ListNodes, &pb.ListNodesRequest{
 				Pool: c.Pool, Broker: c.Broker, NamePrefix: c.Prefix, Labels: c.Label, Bound: c.Bound, Cordoned: c.Cordoned,
-				PageSize: size, PageToken: after,
+				Shrinking: c.Shrinking, OrderBy: strings.TrimPrefix(c.Sort, "name"), Ascending: c.Ascending, PageSize: size, PageToken: after,
 			})
 			missing = slices.Compact(slices.Sorted(slices.Values(append(missing, page.GetMissingBrokers()...))))
 			return page.GetNodes(), page.GetNextPageToken(), err
 		})
 		if err == nil && len(nodes) == 0 {
-			err = checkPool(ctx, client, c.Pool)
+			err = whyEmpty(ctx, client, c.Pool, c.Broker)
 		}
 		switch {
 		case err != nil:
@@ -82,7 +88,7 @@ func (c *nodesCmd) Run(ctx context.Context) error {
 }
 
 func (c *nodesCmd) listMissing(ctx context.Context) error {
-	if c.Pool != "" || c.Broker != "" || len(c.Label) > 0 || c.Bound != "" || c.Cordoned {
+	if c.Pool != "" || c.Broker != "" || len(c.Label) > 0 || c.Bound != "" || c.Cordoned || c.Shrinking || c.Sort != "name" {
 		return badInput(errors.New("--missing: the only filter is a prefix, since little but its name is known of such a node"))
 	}
 	return c.call(func(client *operator.Client) error {
@@ -112,7 +118,7 @@ type containersCmd struct {
 }
 
 func (*containersCmd) Help() string {
-	return "Containers that have ended or were refused come latest first. With --after, --limit 0 or a limit over 10,000, they come in order of id, as the others do."
+	return "Containers that have ended or were refused come latest first. With --limit 0, or an id for --after, they come in order of id, as the others do."
 }
 
 func (c *containersCmd) Run(ctx context.Context) error {
@@ -120,7 +126,8 @@ func (c *containersCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return badInput(err)
 	}
-	if request.Pool, request.Node = c.Pool, c.Node; request.GetNewest() && (c.After != "" || c.Limit == 0 || c.Limit > operator.MaxPage) {
+	request.Pool, request.Node = c.Pool, c.Node
+	if c.After == "" && c.Limit == 0 || apipb.CheckID("", container.ID(c.After)) == nil {
 		request.Newest = false
 	}
 	return c.call(func(client *operator.Client) error {
@@ -130,7 +137,7 @@ func (c *containersCmd) Run(ctx context.Context) error {
 			return page.GetContainers(), page.GetNextPageToken(), err
 		})
 		if err == nil && len(containers) == 0 {
-			err = checkPool(ctx, client, c.Pool)
+			err = whyEmpty(ctx, client, c.Pool, "")
 		}
 		switch {
 		case err != nil:
@@ -138,10 +145,7 @@ func (c *containersCmd) Run(ctx context.Context) error {
 		case c.JSON:
 			return terminal.JSONList(os.Stdout, "containers", containers, &pb.ListContainersResponse{NextPageToken: next})
 		}
-		err = terminal.Containers(os.Stdout, containers)
-		if c.tell(len(containers), next); request.GetNewest() && len(containers) == c.Limit {
-			notify(fmt.Sprintf("these are the latest %d: --limit 0 shows all, in order of id", c.Limit))
-		}
-		return err
+		defer c.tell(len(containers), next)
+		return terminal.Containers(os.Stdout, containers)
 	})
 }

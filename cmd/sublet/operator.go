@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -45,22 +46,13 @@ func (c *fleetFlags) call(f func(*operator.Client) error) error {
 	}
 }
 
-// checkPool refuses a pool that the cluster does not have, which would otherwise look like an empty one.
-func checkPool(ctx context.Context, client *operator.Client, name string) error {
-	if name == "" {
-		return nil
-	}
+// whyEmpty returns the reason for an empty list, unless that is truly the answer.
+func whyEmpty(ctx context.Context, client *operator.Client, pool, broker string) error {
 	status, err := client.Status(ctx)
 	if err != nil {
 		return err
 	}
-	var names []string
-	for _, p := range status.GetPools() {
-		if names = append(names, p.GetName()); p.GetName() == name {
-			return nil
-		}
-	}
-	return badInput(fmt.Errorf("--pool: there is no pool %q; the pools are %v", name, names))
+	return cmp.Or(explain.CheckReady(status), badInput(explain.CheckNames(status, pool, broker)))
 }
 
 // incomplete is the error of a command whose output leaves out some brokers' nodes.

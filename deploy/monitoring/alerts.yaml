@@ -68,6 +68,14 @@ groups:
         annotations:
           summary: "The pool {{ $labels.pool }} has nodes and no scheduler, so it lends nothing."
           runbook: docs/runbook.md#subletpoolhasnoscheduler
+      - alert: SubletNodesMissing
+        expr: >-
+          max(sublet_broker_missing_nodes{cordoned="false"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Nodes with no link to a broker: {{ $value }}. 'sublet nodes --missing' lists them."
+          runbook: docs/runbook.md#subletnodesmissing
       - alert: SubletEndsUnconfirmed
         expr: >-
           max by (pool) (sublet_broker_pool_unconfirmed_ends) > 200000

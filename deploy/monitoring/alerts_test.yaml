@@ -14,6 +14,8 @@ tests:
       - {series: 'up{job="sublet-agent", instance="n"}', values: 1+0x70}
       - {series: 'sublet_broker_ready{instance="a"}', values: 1+0x70}
       - {series: 'sublet_broker_links{instance="a"}', values: 10000+0x70}
+      - {series: 'sublet_broker_missing_nodes{instance="a", cordoned="false"}', values: 0+0x70}
+      - {series: 'sublet_broker_missing_nodes{instance="a", cordoned="true"}', values: 3+0x70}
       - {series: 'sublet_broker_max_links{instance="a"}', values: 18000+0x70}
       - {series: 'sublet_broker_max_links{instance="b"}', values: 18000+0x70}
       - {series: 'sublet_broker_pool_scheduler_alive{pool="p"}', values: 1+0x70}
@@ -115,6 +117,14 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 70m
         exp_samples: [{labels: '{alertname="SubletPoolHasNoScheduler"}', value: 1}]
+  - name: SubletNodesMissing
+    interval: 1m
+    input_series:
+      - {series: 'sublet_broker_missing_nodes{instance="a", cordoned="false"}', values: 100+0x70}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 70m
+        exp_samples: [{labels: '{alertname="SubletNodesMissing"}', value: 1}]
   - name: SubletEndsUnconfirmed
     interval: 1m
     input_series:

@@ -13,6 +13,7 @@ import (
 type Entry struct {
 	Term    uint64        // The Raft term that the entry was appended in.
 	Elapsed time.Duration // On the leader's monotonic clock, since it stamped its previous entry.
+	Wall    int64         // The leader's wall clock, in Unix seconds, or zero. It dates ends for people, and no rule reads it.
 	Batches []Batch
 }
 

@@ -57,6 +57,7 @@ type Ledger struct {
 	live    [][]slot                       // By node: its unfinished records, in no order that may show.
 	streams []stream                       // Parallel to head.Pools.
 	losing  deadlines
+	wall    int64 // Of the entry being applied.
 }
 
 // Head is all of the state but the nodes and the records.
@@ -105,6 +106,7 @@ func withHead(h Head) *Ledger {
 // Apply applies one committed entry, and returns a result for each of its batches. It does not change the entry,
 // and keeps nothing of it but strings. The results share nothing that the ledger will change.
 func (l *Ledger) Apply(e *Entry) []Result {
+	l.wall = e.Wall
 	l.advance(e.Term, e.Elapsed)
 	l.fenceSilentBrokers()
 	results := make([]Result, len(e.Batches))

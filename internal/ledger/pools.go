@@ -114,7 +114,7 @@ func (l *Ledger) appendEnd(s slot) {
 	r := l.records.edit(s)
 	p := &l.head.Pools[r.pool]
 	p.Head++
-	r.place = p.Head
+	r.place, r.endedAt = p.Head, uint32(l.wall)
 	l.streams[r.pool].ends = append(l.streams[r.pool].ends, s)
 }
 

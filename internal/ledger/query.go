@@ -81,12 +81,13 @@ func (s *Snapshot) Opened(session api.Session) (api.Opened, bool) {
 
 // Filter chooses records. A zero field matches everything.
 type Filter struct {
-	Pool, Node string
-	States     []container.State
-	Reason     container.Reason
-	After      container.ID // Only ids above this one: the last of the previous page.
-	Killed     bool         // Only ends that are a [container.Reason.Kill].
-	Newest     bool         // Only final records, with each pool's latest first. After makes no sense with it.
+	Pool, Node   string
+	States       []container.State
+	Reason       container.Reason
+	After        container.ID // Only records after this one: the last of the previous page.
+	AfterEndedAt int64        // With Newest, that record's EndedAt.
+	Killed       bool         // Only ends that are a [container.Reason.Kill].
+	Newest       bool         // Only final records, latest first.
 }
 
 // candidate is a record that may be on a page. It repeats the id, so that comparing two reads neither record.
@@ -100,15 +101,29 @@ func (s *Snapshot) order(f Filter) func(a, b candidate) int {
 	if !f.Newest {
 		return func(a, b candidate) int { return strings.Compare(string(a.id), string(b.id)) }
 	}
-	age := func(r candidate) uint64 { return s.Head.Pools[r.pool].Head - r.place }
-	return func(a, b candidate) int { return cmp.Or(cmp.Compare(age(a), age(b)), cmp.Compare(a.pool, b.pool)) }
+	return func(a, b candidate) int {
+		return cmp.Or(cmp.Compare(b.endedAt, a.endedAt), cmp.Compare(a.pool, b.pool), cmp.Compare(b.place, a.place))
+	}
 }
 
-// List returns the first limit records that match, in the order of their ids, and whether there are more.
+// start returns what the page comes after. If that record is forgotten by now, the page repeats the others of its
+// second, and so misses none.
+func (s *Snapshot) start(f Filter) candidate {
+	if f.Newest && f.After != "" {
+		for r := range s.records.all() {
+			if r.id == f.After && r.state.Final() && r.endedAt == uint32(f.AfterEndedAt) {
+				return candidate{r.id, r}
+			}
+		}
+	}
+	return candidate{f.After, &record{endedAt: uint32(f.AfterEndedAt), pool: -1}}
+}
+
+// List returns the first limit records that match, in the filter's order, and whether there are more.
 // It reads every record once, holds at most two pages, and sorts one.
 func (s *Snapshot) List(f Filter, limit int) (page []container.Record, more bool) {
 	pool, node, order := s.Head.findPool(f.Pool), unique.Make(f.Node), s.order(f)
-	limit = max(1, limit)
+	start, limit := s.start(f), max(1, limit)
 	var best []candidate
 	cut := func() {
 		if len(best) > limit {
@@ -121,7 +136,7 @@ func (s *Snapshot) List(f Filter, limit int) (page []container.Record, more bool
 		case r.state == 0, f.Pool != "" && r.pool != pool, f.Node != "" && r.node != node:
 		case f.Reason != 0 && r.reason != f.Reason, len(f.States) > 0 && !slices.Contains(f.States, r.state):
 		case f.Killed && !r.reason.Kill(), f.Newest && !r.state.Final():
-		case r.id <= f.After, more && order(candidate{r.id, r}, best[limit-1]) > 0:
+		case f.After != "" && order(candidate{r.id, r}, start) <= 0, more && order(candidate{r.id, r}, best[limit-1]) > 0:
 		default:
 			if best = append(best, candidate{r.id, r}); len(best) == 2*limit {
 				cut()

@@ -13,9 +13,11 @@ type record struct {
 	id      container.ID
 	node    unique.Handle[string]
 	detail  *string
-	request grant.Resources
+	memory  grant.Bytes
 	digest  Digest // Zero if a stop used the id up.
 	place   uint64 // The intent's epoch while unfinished; once final, its number in the pool's stream.
+	cpu     int32  // The API admits 4,096 cores at most.
+	endedAt uint32 // Unix seconds.
 	exit    int32
 	hash    uint32 // The index's, of id.
 	pool    int32  // Index in Head.Pools.
@@ -24,6 +26,10 @@ type record struct {
 	reason   container.Reason
 	refusal  container.Refusal
 	stopping bool
+}
+
+func (r *record) request() grant.Resources {
+	return grant.Resources{CPU: grant.MilliCPU(r.cpu), Memory: r.memory}
 }
 
 func (r *record) epoch() grant.Epoch {
@@ -42,8 +48,8 @@ func (r *record) setEnd(e container.End) {
 
 func (r *record) public(pools []Pool) container.Record {
 	out := container.Record{
-		ID: r.id, Pool: pools[r.pool].Name, Node: r.node.Value(), Request: r.request,
-		State: r.state, Stopping: r.stopping, Refusal: r.refusal,
+		ID: r.id, Pool: pools[r.pool].Name, Node: r.node.Value(), Request: r.request(),
+		State: r.state, Stopping: r.stopping, Refusal: r.refusal, EndedAt: int64(r.endedAt),
 		End: container.End{Reason: r.reason, ExitCode: r.exit},
 	}
 	if r.detail != nil {
@@ -69,7 +75,7 @@ func (l *Ledger) allocate(a *Allocate) Found {
 	if v := l.mayCreate(pool, a.Cursor); v != Done {
 		return Found{Verdict: v}
 	}
-	r := record{id: a.ID, request: a.Request, digest: a.Digest, pool: pool}
+	r := record{id: a.ID, cpu: int32(a.Request.CPU), memory: a.Request.Memory, digest: a.Digest, pool: pool}
 	n, open := l.byEpoch[a.Epoch]
 	switch {
 	case a.Refusal == 0 && a.Epoch == 0:
@@ -111,7 +117,7 @@ func (l *Ledger) indexLive(node, s slot) {
 	l.live[node] = append(l.live[node], s)
 	r := l.records.at(s)
 	st := &l.streams[r.pool]
-	st.live, st.requested = st.live+1, st.requested.Add(r.request)
+	st.live, st.requested = st.live+1, st.requested.Add(r.request())
 }
 
 func (l *Ledger) addRefused(r record, node string, why container.Refusal) Found {
@@ -192,7 +198,7 @@ func (l *Ledger) finish(node, s slot, final container.State) *record {
 	(*live)[at] = (*live)[last]
 	*live = (*live)[:last]
 	st := &l.streams[r.pool]
-	st.live, st.requested = st.live-1, st.requested.Sub(r.request)
+	st.live, st.requested = st.live-1, st.requested.Sub(r.request())
 	l.appendEnd(s)
 	return r
 }

@@ -123,8 +123,8 @@ func (ld *Loader) AddRecord(in Stored) error {
 		return fmt.Errorf("container %q is repeated, or has an unknown pool, state or node", in.ID)
 	}
 	r := record{
-		id: in.ID, node: unique.Make(in.Node), request: in.Request, digest: in.Digest, place: in.Place,
-		pool: pool, state: in.State, refusal: in.Refusal, stopping: in.Stopping,
+		id: in.ID, node: unique.Make(in.Node), cpu: int32(in.Request.CPU), memory: in.Request.Memory, digest: in.Digest, place: in.Place,
+		pool: pool, state: in.State, refusal: in.Refusal, stopping: in.Stopping, endedAt: uint32(in.EndedAt),
 	}
 	r.setEnd(in.End)
 	if s := l.addRecord(r); in.State.Final() {

@@ -173,17 +173,25 @@ func (s schedulerAPI) ListContainers(ctx context.Context, r *pb.ListContainersRe
 	response := &pb.ListContainersResponse{}
 	return response, inTurn(ctx, s.allowance(ctx).recordScans, func() error {
 		page, more, err := s.ledger.List(ctx, filter, limit)
-		if response.Containers = apipb.RecordsTo(page); more && !filter.Newest {
-			response.NextPageToken = string(page[len(page)-1].ID)
+		if response.Containers = apipb.RecordsTo(page); more {
+			last := page[len(page)-1]
+			if response.NextPageToken = string(last.ID); filter.Newest {
+				response.NextPageToken = fmt.Sprintf(newestToken, last.EndedAt, last.ID)
+			}
 		}
 		return err
 	})
 }
 
+// newestToken is the form of a page token in a list that is latest first. No id has its sign.
+const newestToken = "%d@%s"
+
 func containerFilter(ctx context.Context, r *pb.ListContainersRequest) (ledger.Filter, error) {
 	f := ledger.Filter{Pool: r.GetPool(), Node: r.GetNode(), Reason: container.Reason(r.GetReason()), After: container.ID(r.GetPageToken())}
 	if f.Killed, f.Newest = r.GetKilled(), r.GetNewest(); f.Newest && f.After != "" {
-		return f, invalid("page_token", "can't be given together with newest")
+		if _, err := fmt.Sscanf(r.GetPageToken(), newestToken, &f.AfterEndedAt, &f.After); err != nil {
+			return f, invalid("page_token", "is not from a list with newest set")
+		}
 	}
 	if _, ok := pb.Reason_name[int32(r.GetReason())]; !ok {
 		return f, invalid("reason", "is not a known reason")

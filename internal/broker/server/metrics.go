@@ -76,6 +76,7 @@ func (s scraper) Collect(out chan<- prometheus.Metric) {
 	if !s.isInformed() {
 		return // The ledger's counters would seem to leap from zero.
 	}
+	w.missing(s.server)
 	for _, p := range status.Pools {
 		w.with("pool", p.Name).pool(p)
 	}

@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"sync"
@@ -79,7 +80,7 @@ func (l listing[R]) fleet(ctx context.Context, s *server) (page[R], error) {
 	return rest, err
 }
 
-// merge makes up to size rows of the first few of every broker. A node that is moving may be on two, and its later link wins.
+// merge makes up to size rows of the first few of every broker.
 func (l listing[R]) merge(ctx context.Context, s *server, size, few int) (_ page[R], err error) {
 	var all page[R]
 	var own sync.WaitGroup
@@ -98,13 +99,7 @@ func (l listing[R]) merge(ctx context.Context, s *server, size, few int) (_ page
 		}
 	}
 	name := func(row R) string { return l.grant(row).GetNode() }
-	slices.SortFunc(all.rows, func(a, b R) int {
-		if order := strings.Compare(name(a), name(b)); order != 0 {
-			return order
-		}
-		return cmp.Compare(epochOf(l.grant(b)), epochOf(l.grant(a)))
-	})
-	all.rows = slices.CompactFunc(all.rows, func(a, b R) bool { return name(a) == name(b) })
+	all.rows = latestLinks(all.rows, l.grant)
 	if len(all.rows) > size && (all.next == "" || name(all.rows[size-1]) < all.next) {
 		all.next = name(all.rows[size-1])
 	}
@@ -112,6 +107,17 @@ func (l listing[R]) merge(ctx context.Context, s *server, size, few int) (_ page
 		all.rows = slices.DeleteFunc(all.rows, func(row R) bool { return name(row) > all.next })
 	}
 	return all, nil
+}
+
+// latestLinks sorts rows by name. A node that is moving may be on two brokers, and its later link wins.
+func latestLinks[R any](rows []R, grantOf func(R) *pb.Grant) []R {
+	slices.SortFunc(rows, func(a, b R) int {
+		if order := strings.Compare(grantOf(a).GetNode(), grantOf(b).GetNode()); order != 0 {
+			return order
+		}
+		return cmp.Compare(epochOf(grantOf(b)), epochOf(grantOf(a)))
+	})
+	return slices.CompactFunc(rows, func(a, b R) bool { return grantOf(a).GetNode() == grantOf(b).GetNode() })
 }
 
 func epochOf(g *pb.Grant) grant.Epoch {
@@ -172,9 +178,12 @@ func (s operatorAPI) ListNodes(ctx context.Context, r *pb.ListNodesRequest) (*pb
 	if bounds := append(explain.Bounds(), policy.BoundNone.String()); r.GetBound() != "" && !slices.Contains(bounds, r.GetBound()) {
 		return nil, invalid("bound", "must be one of "+strings.Join(bounds, ", "))
 	}
+	match := func(n *broker.NodeView) bool { return within(r.GetBroker(), s.opts.Name) && matches(r, n) }
+	if r.GetOrderBy() != "" {
+		return s.rankNodes(ctx, r, match)
+	}
 	p, err := listing[*pb.Node]{
-		size: r.GetPageSize(), after: r.GetPageToken(), convert: s.nodeTo, grant: (*pb.Node).GetGrant,
-		match: func(n *broker.NodeView) bool { return within(r.GetBroker(), s.opts.Name) && matches(r, n) },
+		size: r.GetPageSize(), after: r.GetPageToken(), convert: s.nodeTo, grant: (*pb.Node).GetGrant, match: match,
 		ask: func(ctx context.Context, p *peer, after string, size uint32) ([]*pb.Node, string, error) {
 			part := proto.CloneOf(r)
 			part.PageToken, part.PageSize = after, size
@@ -214,8 +223,9 @@ func matches(r *pb.ListNodesRequest, n *broker.NodeView) bool {
 			return false
 		}
 	}
+	binds := explain.Node{OfferBound: n.Usage.Bound.String(), TargetBound: n.Bound.String()}.Bound()
 	return within(r.GetPool(), n.Pool) && strings.HasPrefix(n.Node, r.GetNamePrefix()) && (n.Rule.Cordon || !r.GetCordoned()) &&
-		(within(r.GetBound(), n.Usage.Bound.String()) || r.GetBound() == n.Bound.String())
+		(within(r.GetBound(), binds) || r.GetBound() == n.Bound.String()) && (!r.GetShrinking() || !n.Allocated.Fits(n.Target))
 }
 
 func (s *server) nodeTo(now mono.Time, n broker.NodeView) *pb.Node {
@@ -238,6 +248,9 @@ func (s *server) nodeTo(now mono.Time, n broker.NodeView) *pb.Node {
 
 func (s operatorAPI) GetNode(ctx context.Context, r *pb.GetNodeRequest) (*pb.GetNodeResponse, error) {
 	node, err := s.node(ctx, "name", r.GetName())
+	if errors.Is(err, errNoNode) && !callerOf(ctx).local {
+		err = s.whyNoLink(ctx, r.GetName())
+	}
 	return &pb.GetNodeResponse{Node: node}, err
 }
 

@@ -251,6 +251,15 @@ func TestNodesThatLostTheirLinkAreCountedAndListed(t *testing.T) {
 	rest := must(viewer.ListMissingNodes(t.Context(), &pb.ListMissingNodesRequest{PageSize: 2, PageToken: first.GetNextPageToken()}))
 	names := apipb.Each(append(first.GetNodes(), rest.GetNodes()...), (*pb.MissingNode).GetName)
 	equal(t, "the pages", fmt.Sprint(names, rest.GetNextPageToken()), "[n0001 n0002 n0003]")
+
+	must(c.as(c.brokers[0], pki.Operator).Cordon(t.Context(), &pb.CordonRequest{Nodes: []string{"n0002"}}))
+	c.eventually("the cordoned one is set apart", func() bool {
+		status := must(viewer.GetStatus(t.Context(), &pb.GetStatusRequest{}))
+		return fmt.Sprint(status.GetMissingCordoned(), status.GetFirstMissing()) == "1 [n0001 n0003]"
+	})
+	equal(t, "the metric", c.brokers[0].metric(`missing_nodes{cordoned="false"}`), 2)
+	_, err := viewer.GetNode(t.Context(), &pb.GetNodeRequest{Name: "n0001"})
+	equal(t, fmt.Sprint(err, " says that it is missing"), strings.Contains(fmt.Sprint(err), "has been missing for"), true)
 }
 
 func TestAPageIsFullWhenOneBrokerHasMoreThanItsShare(t *testing.T) {

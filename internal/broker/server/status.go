@@ -27,17 +27,17 @@ func (s operatorAPI) GetStatus(ctx context.Context, r *pb.GetStatusRequest) (*pb
 	asking, cancel := context.WithTimeout(ctx, fanOutTimeout)
 	defer cancel()
 	var members member.Status
-	var missing *uint32
+	var missing missingNodes
+	var uncounted error
 	var ledger sync.WaitGroup
 	ledger.Go(func() { members = s.ledger.Status(asking) })
-	ledger.Go(func() {
-		if n, err := s.ledger.CountMissing(asking); err == nil {
-			missing = new(uint32(n))
-		}
-	})
+	ledger.Go(func() { missing, uncounted = s.countMissing(asking) })
 	response := s.fleetStatus(ctx, r)
 	ledger.Wait()
-	response.Members, response.LedgerProblems, response.MissingNodes = apipb.Each(members, memberTo), members.Problems(), missing
+	response.Members, response.LedgerProblems = apipb.Each(members, memberTo), members.Problems()
+	if uncounted == nil {
+		response.MissingNodes, response.MissingCordoned, response.FirstMissing = new(uint32(missing.all)), uint32(missing.cordoned), missing.first
+	}
 	return response, nil
 }
 

@@ -81,7 +81,7 @@ func (c *Client) List(ctx context.Context, filter ledger.Filter, limit int) (pag
 func filterTo(f ledger.Filter) *pb.ListRequest {
 	return &pb.ListRequest{
 		Pool: f.Pool, Node: f.Node, States: apipb.Each(f.States, number[uint32]), Reason: uint32(f.Reason), After: string(f.After),
-		Killed: f.Killed, Newest: f.Newest,
+		Killed: f.Killed, Newest: f.Newest, AfterEndedAt: f.AfterEndedAt,
 	}
 }
 
@@ -89,6 +89,7 @@ func filterFrom(m *pb.ListRequest) ledger.Filter {
 	return ledger.Filter{
 		Pool: m.GetPool(), Node: m.GetNode(), States: apipb.Each(m.GetStates(), number[container.State]),
 		Reason: container.Reason(m.GetReason()), After: container.ID(m.GetAfter()), Killed: m.GetKilled(), Newest: m.GetNewest(),
+		AfterEndedAt: m.GetAfterEndedAt(),
 	}
 }
 

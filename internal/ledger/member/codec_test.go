@@ -84,7 +84,7 @@ func must[T any](v T, err error) T {
 func newState() *state { return &state{ledger: ledger.New(7, ledger.DefaultLimits)} }
 
 func entryAt(term uint64, at time.Duration, batch ledger.Batch) []byte {
-	return must(encodeEntry(clock{term, mono.Time(at)}, batchTo(&batch)))
+	return must(encodeEntry(clock{term, mono.Time(at)}, 0, batchTo(&batch)))
 }
 
 // story leaves a running container, an ended one and a refusal.

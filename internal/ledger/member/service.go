@@ -45,7 +45,7 @@ func (s service) Commit(ctx context.Context, r *pb.CommitRequest) (*pb.CommitRes
 	default:
 		return nil, unavailable(errors.New("the ledger is overloaded"))
 	}
-	entry, err := encodeEntry(clock{s.log.Lead(), mono.Now()}, r.GetBatch()) // The term first: the reading must be from within it.
+	entry, err := encodeEntry(clock{s.log.Lead(), mono.Now()}, time.Now().Unix(), r.GetBatch()) // The term first: the reading must be from within it.
 	if err != nil {
 		return nil, invalid("the batch: %w", err)
 	}

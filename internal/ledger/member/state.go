@@ -31,8 +31,8 @@ type clock struct {
 func clockTo(c clock) *pb.Clock   { return &pb.Clock{Term: c.term, At: int64(c.at)} }
 func clockFrom(m *pb.Clock) clock { return clock{m.GetTerm(), mono.Time(m.GetAt())} }
 
-func encodeEntry(at clock, batch *pb.Batch) ([]byte, error) {
-	return proto.Marshal(&pb.Entry{Format: entryFormat, Clock: clockTo(at), Batch: batch})
+func encodeEntry(at clock, wall int64, batch *pb.Batch) ([]byte, error) {
+	return proto.Marshal(&pb.Entry{Format: entryFormat, Clock: clockTo(at), Wall: wall, Batch: batch})
 }
 
 // state is the ledger as a [raftlog.Machine].
@@ -58,7 +58,7 @@ func (s *state) Apply(term uint64, data []byte) (any, error) {
 	if stamp.term != term { // Its leader lost the lead and won it back. The time since then has been counted by another.
 		return errOldStamp, nil
 	}
-	entry := ledger.Entry{Term: term, Batches: []ledger.Batch{batchFrom(m.GetBatch())}}
+	entry := ledger.Entry{Term: term, Wall: m.GetWall(), Batches: []ledger.Batch{batchFrom(m.GetBatch())}}
 	defer s.changed.Fire()
 	s.mu.Lock()
 	defer s.mu.Unlock()

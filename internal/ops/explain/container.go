@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"strings"
+	"time"
 
 	"sublet.example/sublet/container"
 	pb "sublet.example/sublet/proto/sublet/v1"
@@ -70,6 +71,9 @@ func Container(r container.Record) Story {
 	if !r.Request.IsZero() {
 		add("Request", Both(r.Request))
 	}
+	if r.EndedAt != 0 {
+		add("Ended", Moment(r.EndedAt)+" UTC")
+	}
 	what := "is running"
 	switch {
 	case r.State == container.Refused:
@@ -109,6 +113,14 @@ func evidence(end container.End) (facts []Fact) {
 		facts, label = append(facts, Fact{label, clause}), ""
 	}
 	return facts
+}
+
+// Moment writes Unix seconds as a time in UTC. Zero, for a time that is not known, is empty.
+func Moment(unix int64) string {
+	if unix == 0 {
+		return ""
+	}
+	return time.Unix(unix, 0).UTC().Format(time.DateTime)
 }
 
 // Outcome is a record's state for a table: its reason or its refusal, once it has one.

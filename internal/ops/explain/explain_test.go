@@ -151,15 +151,18 @@ func TestHealth(t *testing.T) {
 		"note pool p holds about the total": func(s *pb.GetStatusResponse) {
 			s.Pools[0].Total, s.Totals.Allocated = &pb.Resources{CpuMillis: 100}, &pb.Resources{CpuMillis: 95, MemoryBytes: 7}
 		},
-		"note pool p is cordoned":          func(s *pb.GetStatusResponse) { s.Pools[0].Cordoned = true },
-		"warning broker b holds 95 of its": func(s *pb.GetStatusResponse) { s.Brokers[0].Links = 95 },
-		"warning no node is linked":        func(s *pb.GetStatusResponse) { s.Totals.Nodes, s.Pools[0].SchedulerAlive = 0, false },
+		"note pool p is cordoned":                         func(s *pb.GetStatusResponse) { s.Pools[0].Cordoned = true },
+		"warning broker b holds 95 of its":                func(s *pb.GetStatusResponse) { s.Brokers[0].Links = 95 },
+		"warning no node is linked":                       func(s *pb.GetStatusResponse) { s.Totals.Nodes, s.Pools[0].SchedulerAlive = 0, false },
+		"problem 100 nodes are missing: a, b and 98 more": func(s *pb.GetStatusResponse) { *s.MissingNodes, s.FirstMissing = 100, []string{"a", "b"} },
+		"note 1 node is cordoned and away":                func(s *pb.GetStatusResponse) { *s.MissingNodes, s.MissingCordoned = 1, 1 },
+		"warning the ledger did not say":                  func(s *pb.GetStatusResponse) { s.MissingNodes = nil },
 		// It can't know of the scheduler, and must not blame it.
 		"problem broker b is not ready": func(s *pb.GetStatusResponse) { s.Brokers[0].Ready, s.Pools[0].SchedulerAlive = false, false },
 	} {
 		totals := &pb.Totals{Nodes: 3}
 		s := &pb.GetStatusResponse{
-			Totals: totals, Brokers: []*pb.BrokerStatus{{Name: "b", Ready: true, MaxLinks: 100}},
+			MissingNodes: new(uint32), Totals: totals, Brokers: []*pb.BrokerStatus{{Name: "b", Ready: true, MaxLinks: 100}},
 			Pools: []*pb.Pool{{Name: "p", Totals: totals, SessionNumber: 1, SchedulerAlive: true}},
 		}
 		change(s)

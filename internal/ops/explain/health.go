@@ -57,10 +57,14 @@ func Health(s *pb.GetStatusResponse) []Finding {
 	}
 	// Without the ledger every scheduler looks dead, and saying so would send the operator the wrong way.
 	if informed {
+		if s.MissingNodes == nil && len(s.GetLedgerProblems()) == 0 {
+			all = append(all, Finding{Warning, "the ledger did not say in time whether any node is missing", MissingNodesCommand})
+		}
+		all = append(all, missingHealth(s)...)
 		for _, p := range s.GetPools() {
 			all = append(all, poolHealth(p)...)
 		}
-		if s.GetTotals().GetNodes() == 0 {
+		if s.GetTotals().GetNodes() == 0 && s.GetMissingNodes() == 0 {
 			all = append(all, Finding{Warning, "no node is linked: start the agent on each machine to lend", "sublet agent"})
 		}
 	}

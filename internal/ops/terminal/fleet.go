@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/container"
@@ -34,9 +35,6 @@ func Status(w io.Writer, s *pb.GetStatusResponse) error {
 	fmt.Fprintln(w)
 	Line(w, "Cluster %s, as %s sees it: %s, policy version %d.",
 		cmp.Or(s.GetCluster(), "unknown"), s.GetAnsweredBy(), explain.Plural(s.GetTotals().GetNodes(), "node"), s.GetPolicyVersion())
-	if n := s.GetMissingNodes(); n > 0 {
-		Line(w, "Missing: %s that had a link within the last day. See 'sublet nodes --missing'.", explain.Plural(n, "node"))
-	}
 	return Sections(w, splitTable(explain.SplitOf(s.GetTotals())), poolTable(s.GetPools()), brokerTable(s.GetBrokers()), memberTable(s.GetMembers()))
 }
 
@@ -99,25 +97,25 @@ func Nodes(w io.Writer, nodes []*pb.Node) error {
 func MissingNodes(w io.Writer, nodes []*pb.MissingNode) error {
 	t := NewTable("NODE", "MISSING", "CONTAINERS")
 	for _, n := range nodes {
-		fate := "may be running"
-		if n.GetLost() {
-			fate = "reported lost"
-		}
-		t.Row(n.GetName(), explain.Span(n.GetMissingFor().AsDuration()), fate)
+		t.Row(n.GetName(), explain.Span(n.GetMissingFor().AsDuration()), explain.Fate(n))
 	}
 	return t.Print(w)
 }
 
 // Containers prints a row for each container.
 func Containers(w io.Writer, containers []*pb.Container) error {
-	t := NewTable("CONTAINER", "POOL", "NODE", "REQUEST", "STATE")
+	t := NewTable("CONTAINER", "POOL", "NODE", "REQUEST", "STATE", "ENDED")
 	sizes := map[grant.Resources]string{} // They are few, and slow to write.
 	for _, c := range containers {
 		r := apipb.RecordFrom(c)
 		if sizes[r.Request] == "" {
 			sizes[r.Request] = pair(c.GetRequest())
 		}
-		t.Row(c.GetId(), r.Pool, cmp.Or(r.Node, "-"), sizes[r.Request], explain.Outcome(r))
+		ended := "-"
+		if r.EndedAt != 0 {
+			ended = c.GetEndedAt().AsTime().Format(time.RFC3339)
+		}
+		t.Row(c.GetId(), r.Pool, cmp.Or(r.Node, "-"), sizes[r.Request], explain.Outcome(r), ended)
 	}
 	return t.Print(w)
 }

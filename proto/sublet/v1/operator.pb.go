@@ -10,13 +10,14 @@
 package subletv1
 
 import (
+	reflect "reflect"
+	sync "sync"
+	unsafe "unsafe"
+
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	durationpb "google.golang.org/protobuf/types/known/durationpb"
 	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
-	reflect "reflect"
-	sync "sync"
-	unsafe "unsafe"
 )
 
 const (
@@ -77,7 +78,11 @@ type GetStatusResponse struct {
 	// What an operator should know of the ledger, worst first. A healthy one has none.
 	LedgerProblems []string `protobuf:"bytes,8,rep,name=ledger_problems,json=ledgerProblems,proto3" json:"ledger_problems,omitempty"`
 	// How many nodes ListMissingNodes has. Unset if the ledger did not answer.
-	MissingNodes  *uint32 `protobuf:"varint,9,opt,name=missing_nodes,json=missingNodes,proto3,oneof" json:"missing_nodes,omitempty"`
+	MissingNodes *uint32 `protobuf:"varint,9,opt,name=missing_nodes,json=missingNodes,proto3,oneof" json:"missing_nodes,omitempty"`
+	// How many of those have a cordon or a drain of their own, and so may be away on purpose.
+	MissingCordoned uint32 `protobuf:"varint,20,opt,name=missing_cordoned,json=missingCordoned,proto3" json:"missing_cordoned,omitempty"`
+	// The names of the first five of the others.
+	FirstMissing  []string `protobuf:"bytes,21,rep,name=first_missing,json=firstMissing,proto3" json:"first_missing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -173,6 +178,20 @@ func (x *GetStatusResponse) GetMissingNodes() uint32 {
 		return *x.MissingNodes
 	}
 	return 0
+}
+
+func (x *GetStatusResponse) GetMissingCordoned() uint32 {
+	if x != nil {
+		return x.MissingCordoned
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetFirstMissing() []string {
+	if x != nil {
+		return x.FirstMissing
+	}
+	return nil
 }
 
 // One broker.
@@ -913,13 +932,20 @@ type ListNodesRequest struct {
 	Broker     string                 `protobuf:"bytes,2,opt,name=broker,proto3" json:"broker,omitempty"`
 	NamePrefix string                 `protobuf:"bytes,3,opt,name=name_prefix,json=namePrefix,proto3" json:"name_prefix,omitempty"`
 	Labels     map[string]string      `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// Matches offer_bound or policy_bound.
+	// The limit that binds: policy_bound, or offer_bound where that is "none". "none" matches all of the latter.
 	Bound string `protobuf:"bytes,5,opt,name=bound,proto3" json:"bound,omitempty"`
 	// Only nodes with a cordon or a drain of their own.
 	Cordoned bool `protobuf:"varint,6,opt,name=cordoned,proto3" json:"cordoned,omitempty"`
 	// Zero means 500. At most 10,000.
-	PageSize      uint32 `protobuf:"varint,7,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
-	PageToken     string `protobuf:"bytes,8,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	PageSize  uint32 `protobuf:"varint,7,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageToken string `protobuf:"bytes,8,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// Only nodes that are giving capacity back: they hold more work than their grant's target.
+	Shrinking bool `protobuf:"varint,9,opt,name=shrinking,proto3" json:"shrinking,omitempty"`
+	// In place of the order of names, highest first: "cpu" or "memory" (the services' share of the node), "granted" or
+	// "allocated" (cores), "containers" or "pressure". Each page ranks the fleet afresh, down to 10,000 nodes.
+	OrderBy string `protobuf:"bytes,10,opt,name=order_by,json=orderBy,proto3" json:"order_by,omitempty"`
+	// With order_by, lowest first.
+	Ascending     bool `protobuf:"varint,11,opt,name=ascending,proto3" json:"ascending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1008,6 +1034,27 @@ func (x *ListNodesRequest) GetPageToken() string {
 		return x.PageToken
 	}
 	return ""
+}
+
+func (x *ListNodesRequest) GetShrinking() bool {
+	if x != nil {
+		return x.Shrinking
+	}
+	return false
+}
+
+func (x *ListNodesRequest) GetOrderBy() string {
+	if x != nil {
+		return x.OrderBy
+	}
+	return ""
+}
+
+func (x *ListNodesRequest) GetAscending() bool {
+	if x != nil {
+		return x.Ascending
+	}
+	return false
 }
 
 type ListNodesResponse struct {
@@ -2473,7 +2520,7 @@ var File_sublet_v1_operator_proto protoreflect.FileDescriptor
 const file_sublet_v1_operator_proto_rawDesc = "" +
 	"\n" +
 	"\x18sublet/v1/operator.proto\x12\tsublet.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15sublet/v1/types.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\x92\x03\n" +
+	"\x10GetStatusRequest\"\xe2\x03\n" +
 	"\x11GetStatusResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1f\n" +
 	"\vanswered_by\x18\x02 \x01(\tR\n" +
@@ -2484,7 +2531,9 @@ const file_sublet_v1_operator_proto_rawDesc = "" +
 	"\x06totals\x18\x06 \x01(\v2\x11.sublet.v1.TotalsR\x06totals\x12%\n" +
 	"\x0epolicy_version\x18\a \x01(\x04R\rpolicyVersion\x12'\n" +
 	"\x0fledger_problems\x18\b \x03(\tR\x0eledgerProblems\x12(\n" +
-	"\rmissing_nodes\x18\t \x01(\rH\x00R\fmissingNodes\x88\x01\x01B\x10\n" +
+	"\rmissing_nodes\x18\t \x01(\rH\x00R\fmissingNodes\x88\x01\x01\x12)\n" +
+	"\x10missing_cordoned\x18\x14 \x01(\rR\x0fmissingCordoned\x12#\n" +
+	"\rfirst_missing\x18\x15 \x03(\tR\ffirstMissingB\x10\n" +
 	"\x0e_missing_nodes\"\xac\x03\n" +
 	"\fBrokerStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -2573,7 +2622,7 @@ const file_sublet_v1_operator_proto_rawDesc = "" +
 	"\flast_renewal\x18\x16 \x01(\v2\x19.google.protobuf.DurationR\vlastRenewal\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc9\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa0\x03\n" +
 	"\x10ListNodesRequest\x12\x12\n" +
 	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x16\n" +
 	"\x06broker\x18\x02 \x01(\tR\x06broker\x12\x1f\n" +
@@ -2584,7 +2633,11 @@ const file_sublet_v1_operator_proto_rawDesc = "" +
 	"\bcordoned\x18\x06 \x01(\bR\bcordoned\x12\x1b\n" +
 	"\tpage_size\x18\a \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\b \x01(\tR\tpageToken\x1a9\n" +
+	"page_token\x18\b \x01(\tR\tpageToken\x12\x1c\n" +
+	"\tshrinking\x18\t \x01(\bR\tshrinking\x12\x19\n" +
+	"\border_by\x18\n" +
+	" \x01(\tR\aorderBy\x12\x1c\n" +
+	"\tascending\x18\v \x01(\bR\tascending\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x8b\x01\n" +

@@ -14,12 +14,13 @@
 package subletv1
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-	durationpb "google.golang.org/protobuf/types/known/durationpb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	durationpb "google.golang.org/protobuf/types/known/durationpb"
 )
 
 const (
@@ -1453,7 +1454,7 @@ type ListContainersRequest struct {
 	Reason Reason `protobuf:"varint,6,opt,name=reason,proto3,enum=sublet.v1.Reason" json:"reason,omitempty"`
 	// Only containers that were killed: not those that exited, failed to start, or that their scheduler stopped.
 	Killed bool `protobuf:"varint,7,opt,name=killed,proto3" json:"killed,omitempty"`
-	// In place of the order of ids: only final records, with each pool's latest first. Such a list has one page.
+	// In place of the order of ids: only final records, latest first.
 	Newest        bool `protobuf:"varint,8,opt,name=newest,proto3" json:"newest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

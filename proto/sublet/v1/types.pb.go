@@ -11,12 +11,14 @@
 package subletv1
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-	durationpb "google.golang.org/protobuf/types/known/durationpb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	durationpb "google.golang.org/protobuf/types/known/durationpb"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 )
 
 const (
@@ -791,7 +793,9 @@ type Container struct {
 	// Set in STATE_ENDED.
 	End *End `protobuf:"bytes,7,opt,name=end,proto3" json:"end,omitempty"`
 	// Set in STATE_REFUSED.
-	Refusal       Refusal `protobuf:"varint,8,opt,name=refusal,proto3,enum=sublet.v1.Refusal" json:"refusal,omitempty"`
+	Refusal Refusal `protobuf:"varint,8,opt,name=refusal,proto3,enum=sublet.v1.Refusal" json:"refusal,omitempty"`
+	// When the ledger recorded the end or the refusal, by its leader's clock. Unset for one that 0.1.0 recorded.
+	EndedAt       *timestamppb.Timestamp `protobuf:"bytes,20,opt,name=ended_at,json=endedAt,proto3" json:"ended_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -880,6 +884,13 @@ func (x *Container) GetRefusal() Refusal {
 		return x.Refusal
 	}
 	return Refusal_REFUSAL_UNSPECIFIED
+}
+
+func (x *Container) GetEndedAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.EndedAt
+	}
+	return nil
 }
 
 // How a container ended.
@@ -1012,7 +1023,7 @@ var File_sublet_v1_types_proto protoreflect.FileDescriptor
 
 const file_sublet_v1_types_proto_rawDesc = "" +
 	"\n" +
-	"\x15sublet/v1/types.proto\x12\tsublet.v1\x1a\x1egoogle/protobuf/duration.proto\"M\n" +
+	"\x15sublet/v1/types.proto\x12\tsublet.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"M\n" +
 	"\tResources\x12\x1d\n" +
 	"\n" +
 	"cpu_millis\x18\x01 \x01(\x03R\tcpuMillis\x12!\n" +
@@ -1062,7 +1073,7 @@ const file_sublet_v1_types_proto_rawDesc = "" +
 	"\x06folder\x18\x04 \x01(\bR\x06folder\"7\n" +
 	"\x05Login\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1a\n" +
-	"\bpassword\x18\x02 \x01(\tR\bpassword\"\x87\x02\n" +
+	"\bpassword\x18\x02 \x01(\tR\bpassword\"\xbe\x02\n" +
 	"\tContainer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04pool\x18\x02 \x01(\tR\x04pool\x12\x12\n" +
@@ -1071,7 +1082,8 @@ const file_sublet_v1_types_proto_rawDesc = "" +
 	"\x05state\x18\x05 \x01(\x0e2\x10.sublet.v1.StateR\x05state\x12\x1a\n" +
 	"\bstopping\x18\x06 \x01(\bR\bstopping\x12 \n" +
 	"\x03end\x18\a \x01(\v2\x0e.sublet.v1.EndR\x03end\x12,\n" +
-	"\arefusal\x18\b \x01(\x0e2\x12.sublet.v1.RefusalR\arefusal\"\x83\x01\n" +
+	"\arefusal\x18\b \x01(\x0e2\x12.sublet.v1.RefusalR\arefusal\x125\n" +
+	"\bended_at\x18\x14 \x01(\v2\x1a.google.protobuf.TimestampR\aendedAt\"\x83\x01\n" +
 	"\x03End\x12)\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x11.sublet.v1.ReasonR\x06reason\x12\x1b\n" +
 	"\texit_code\x18\x02 \x01(\x05R\bexitCode\x12\x16\n" +
@@ -1129,21 +1141,22 @@ func file_sublet_v1_types_proto_rawDescGZIP() []byte {
 var file_sublet_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_sublet_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_sublet_v1_types_proto_goTypes = []any{
-	(State)(0),                  // 0: sublet.v1.State
-	(Reason)(0),                 // 1: sublet.v1.Reason
-	(Refusal)(0),                // 2: sublet.v1.Refusal
-	(*Resources)(nil),           // 3: sublet.v1.Resources
-	(*Grant)(nil),               // 4: sublet.v1.Grant
-	(*Outlook)(nil),             // 5: sublet.v1.Outlook
-	(*Spec)(nil),                // 6: sublet.v1.Spec
-	(*File)(nil),                // 7: sublet.v1.File
-	(*Login)(nil),               // 8: sublet.v1.Login
-	(*Container)(nil),           // 9: sublet.v1.Container
-	(*End)(nil),                 // 10: sublet.v1.End
-	(*Broker)(nil),              // 11: sublet.v1.Broker
-	nil,                         // 12: sublet.v1.Spec.EnvEntry
-	nil,                         // 13: sublet.v1.Spec.LabelsEntry
-	(*durationpb.Duration)(nil), // 14: google.protobuf.Duration
+	(State)(0),                    // 0: sublet.v1.State
+	(Reason)(0),                   // 1: sublet.v1.Reason
+	(Refusal)(0),                  // 2: sublet.v1.Refusal
+	(*Resources)(nil),             // 3: sublet.v1.Resources
+	(*Grant)(nil),                 // 4: sublet.v1.Grant
+	(*Outlook)(nil),               // 5: sublet.v1.Outlook
+	(*Spec)(nil),                  // 6: sublet.v1.Spec
+	(*File)(nil),                  // 7: sublet.v1.File
+	(*Login)(nil),                 // 8: sublet.v1.Login
+	(*Container)(nil),             // 9: sublet.v1.Container
+	(*End)(nil),                   // 10: sublet.v1.End
+	(*Broker)(nil),                // 11: sublet.v1.Broker
+	nil,                           // 12: sublet.v1.Spec.EnvEntry
+	nil,                           // 13: sublet.v1.Spec.LabelsEntry
+	(*durationpb.Duration)(nil),   // 14: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 15: google.protobuf.Timestamp
 }
 var file_sublet_v1_types_proto_depIdxs = []int32{
 	3,  // 0: sublet.v1.Grant.target:type_name -> sublet.v1.Resources
@@ -1164,12 +1177,13 @@ var file_sublet_v1_types_proto_depIdxs = []int32{
 	0,  // 15: sublet.v1.Container.state:type_name -> sublet.v1.State
 	10, // 16: sublet.v1.Container.end:type_name -> sublet.v1.End
 	2,  // 17: sublet.v1.Container.refusal:type_name -> sublet.v1.Refusal
-	1,  // 18: sublet.v1.End.reason:type_name -> sublet.v1.Reason
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	15, // 18: sublet.v1.Container.ended_at:type_name -> google.protobuf.Timestamp
+	1,  // 19: sublet.v1.End.reason:type_name -> sublet.v1.Reason
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_sublet_v1_types_proto_init() }

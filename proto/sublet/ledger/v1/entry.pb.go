@@ -12,11 +12,12 @@
 package ledgerv1
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -28,10 +29,12 @@ const (
 
 // Entry is one entry of the replicated log.
 type Entry struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Format        uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
-	Clock         *Clock                 `protobuf:"bytes,2,opt,name=clock,proto3" json:"clock,omitempty"`
-	Batch         *Batch                 `protobuf:"bytes,3,opt,name=batch,proto3" json:"batch,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Format uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
+	Clock  *Clock                 `protobuf:"bytes,2,opt,name=clock,proto3" json:"clock,omitempty"`
+	Batch  *Batch                 `protobuf:"bytes,3,opt,name=batch,proto3" json:"batch,omitempty"`
+	// The leader's wall clock, in Unix seconds. It dates ends for people, and no rule reads it.
+	Wall          int64 `protobuf:"varint,4,opt,name=wall,proto3" json:"wall,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -85,6 +88,13 @@ func (x *Entry) GetBatch() *Batch {
 		return x.Batch
 	}
 	return nil
+}
+
+func (x *Entry) GetWall() int64 {
+	if x != nil {
+		return x.Wall
+	}
+	return 0
 }
 
 // Clock is a reading of a leader's monotonic clock. Two readings compare only within a term.
@@ -2214,11 +2224,12 @@ var File_sublet_ledger_v1_entry_proto protoreflect.FileDescriptor
 
 const file_sublet_ledger_v1_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x1csublet/ledger/v1/entry.proto\x12\x10sublet.ledger.v1\"}\n" +
+	"\x1csublet/ledger/v1/entry.proto\x12\x10sublet.ledger.v1\"\x91\x01\n" +
 	"\x05Entry\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12-\n" +
 	"\x05clock\x18\x02 \x01(\v2\x17.sublet.ledger.v1.ClockR\x05clock\x12-\n" +
-	"\x05batch\x18\x03 \x01(\v2\x17.sublet.ledger.v1.BatchR\x05batch\"+\n" +
+	"\x05batch\x18\x03 \x01(\v2\x17.sublet.ledger.v1.BatchR\x05batch\x12\x12\n" +
+	"\x04wall\x18\x04 \x01(\x03R\x04wall\"+\n" +
 	"\x05Clock\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\"\xae\x05\n" +

@@ -9,11 +9,12 @@
 package ledgerv1
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -413,6 +414,7 @@ type ListRequest struct {
 	Limit         uint32                 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
 	Killed        bool                   `protobuf:"varint,7,opt,name=killed,proto3" json:"killed,omitempty"`
 	Newest        bool                   `protobuf:"varint,8,opt,name=newest,proto3" json:"newest,omitempty"`
+	AfterEndedAt  int64                  `protobuf:"varint,9,opt,name=after_ended_at,json=afterEndedAt,proto3" json:"after_ended_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -501,6 +503,13 @@ func (x *ListRequest) GetNewest() bool {
 		return x.Newest
 	}
 	return false
+}
+
+func (x *ListRequest) GetAfterEndedAt() int64 {
+	if x != nil {
+		return x.AfterEndedAt
+	}
+	return 0
 }
 
 type RecordsResponse struct {
@@ -1232,7 +1241,7 @@ const file_sublet_ledger_v1_member_proto_rawDesc = "" +
 	"\x04head\x18\x05 \x01(\v2\x18.sublet.ledger.v1.CursorR\x04head\"\x1e\n" +
 	"\n" +
 	"GetRequest\x12\x10\n" +
-	"\x03ids\x18\x01 \x03(\tR\x03ids\"\xc1\x01\n" +
+	"\x03ids\x18\x01 \x03(\tR\x03ids\"\xe7\x01\n" +
 	"\vListRequest\x12\x12\n" +
 	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x16\n" +
@@ -1241,7 +1250,8 @@ const file_sublet_ledger_v1_member_proto_rawDesc = "" +
 	"\x05after\x18\x05 \x01(\tR\x05after\x12\x14\n" +
 	"\x05limit\x18\x06 \x01(\rR\x05limit\x12\x16\n" +
 	"\x06killed\x18\a \x01(\bR\x06killed\x12\x16\n" +
-	"\x06newest\x18\b \x01(\bR\x06newest\"Y\n" +
+	"\x06newest\x18\b \x01(\bR\x06newest\x12$\n" +
+	"\x0eafter_ended_at\x18\t \x01(\x03R\fafterEndedAt\"Y\n" +
 	"\x0fRecordsResponse\x122\n" +
 	"\arecords\x18\x01 \x03(\v2\x18.sublet.ledger.v1.RecordR\arecords\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\"%\n" +

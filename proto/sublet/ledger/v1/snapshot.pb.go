@@ -9,11 +9,12 @@
 package ledgerv1
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -561,8 +562,10 @@ type Record struct {
 	End      *End                   `protobuf:"bytes,8,opt,name=end,proto3" json:"end,omitempty"`
 	Refusal  uint32                 `protobuf:"varint,9,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// These two are set only in a snapshot.
-	Digest        uint64 `protobuf:"fixed64,10,opt,name=digest,proto3" json:"digest,omitempty"`
-	Place         uint64 `protobuf:"varint,11,opt,name=place,proto3" json:"place,omitempty"`
+	Digest uint64 `protobuf:"fixed64,10,opt,name=digest,proto3" json:"digest,omitempty"`
+	Place  uint64 `protobuf:"varint,11,opt,name=place,proto3" json:"place,omitempty"`
+	// Unix seconds; zero if unknown.
+	EndedAt       int64 `protobuf:"varint,20,opt,name=ended_at,json=endedAt,proto3" json:"ended_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -674,6 +677,13 @@ func (x *Record) GetPlace() uint64 {
 	return 0
 }
 
+func (x *Record) GetEndedAt() int64 {
+	if x != nil {
+		return x.EndedAt
+	}
+	return 0
+}
+
 var File_sublet_ledger_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_sublet_ledger_v1_snapshot_proto_rawDesc = "" +
@@ -727,7 +737,7 @@ const file_sublet_ledger_v1_snapshot_proto_rawDesc = "" +
 	"\x05since\x18\x06 \x01(\x04R\x05since\x12\x16\n" +
 	"\x06broker\x18\a \x01(\x04R\x06broker\x12\x17\n" +
 	"\alost_at\x18\b \x01(\x03R\x06lostAt\x12\x1b\n" +
-	"\tfenced_at\x18\t \x01(\x03R\bfencedAt\"\x8d\x02\n" +
+	"\tfenced_at\x18\t \x01(\x03R\bfencedAt\"\xa8\x02\n" +
 	"\x06Record\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04pool\x18\x02 \x01(\tR\x04pool\x12\x12\n" +
@@ -740,7 +750,8 @@ const file_sublet_ledger_v1_snapshot_proto_rawDesc = "" +
 	"\arefusal\x18\t \x01(\rR\arefusal\x12\x16\n" +
 	"\x06digest\x18\n" +
 	" \x01(\x06R\x06digest\x12\x14\n" +
-	"\x05place\x18\v \x01(\x04R\x05placeB7Z5sublet.example/sublet/proto/sublet/ledger/v1;ledgerv1b\x06proto3"
+	"\x05place\x18\v \x01(\x04R\x05place\x12\x19\n" +
+	"\bended_at\x18\x14 \x01(\x03R\aendedAtB7Z5sublet.example/sublet/proto/sublet/ledger/v1;ledgerv1b\x06proto3"
 
 var (
 	file_sublet_ledger_v1_snapshot_proto_rawDescOnce sync.Once

@@ -8,11 +8,13 @@
 package subletv1connect
 
 import (
-	connect "connectrpc.com/connect"
 	context "context"
 	errors "errors"
 	http "net/http"
 	strings "strings"
+
+	connect "connectrpc.com/connect"
+
 	v1 "sublet.example/sublet/proto/sublet/v1"
 )
 
@@ -85,7 +87,7 @@ const (
 type OperatorServiceClient interface {
 	// Returns the state of the brokers, the ledger and the pools. It answers even without a quorum.
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
-	// Lists linked nodes in order of name.
+	// Lists linked nodes in order of name or of a figure.
 	ListNodes(context.Context, *v1.ListNodesRequest) (*v1.ListNodesResponse, error)
 	// Lists, in order of name, the nodes that have no link and had one within the last day. It needs a quorum.
 	ListMissingNodes(context.Context, *v1.ListMissingNodesRequest) (*v1.ListMissingNodesResponse, error)
@@ -404,7 +406,7 @@ func (c *operatorServiceClient) ListRevoked(ctx context.Context, req *v1.ListRev
 type OperatorServiceHandler interface {
 	// Returns the state of the brokers, the ledger and the pools. It answers even without a quorum.
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
-	// Lists linked nodes in order of name.
+	// Lists linked nodes in order of name or of a figure.
 	ListNodes(context.Context, *v1.ListNodesRequest) (*v1.ListNodesResponse, error)
 	// Lists, in order of name, the nodes that have no link and had one within the last day. It needs a quorum.
 	ListMissingNodes(context.Context, *v1.ListMissingNodesRequest) (*v1.ListMissingNodesResponse, error)

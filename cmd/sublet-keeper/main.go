@@ -3,7 +3,8 @@
 // Command sublet-keeper is a node's dead-man switch. While the agent is dead or frozen it holds batch to the least
 // CPU, and kills batch when the memory reserve is breached or the grant's hold ends. It has no network code.
 //
-// It is also the launcher that sets up each container, because it is small and so starts quickly.
+// Because it is small and so starts quickly, it is also the launcher that sets up each container and, as
+// `sublet-keeper hold`, the hook that holds a service's start until batch has made room.
 package main
 
 import (

@@ -147,19 +147,26 @@ func (d *doctor) checkTrial(ctx context.Context, cfg linux.Config) {
 }
 
 func (d *doctor) checkServices(ctx context.Context, scope linux.Scope) {
-	sources, probes, err := d.sources(scope)
+	units := newUnitHooks(d.RunDir)
+	sources, probes, err := d.sources(scope, units)
 	var found linux.Findings
 	if err == nil {
+		units.ask(ctx)
 		found, err = sources[0].Find()
 	}
 	if err != nil {
 		d.note("services", "", err, Failed, "correct the rule; `systemd-cgls` shows the tree")
 		return
 	}
-	found.Services = append(found.Services, d.checkKubernetes(ctx, scope)...)
+	pods := d.checkKubernetes(ctx, scope)
+	found.Services = append(found.Services, pods.Services...)
+	d.checkHooks(append(found.Unhooked, pods.Unhooked...))
 	var unread, unpressed error
 	var requested grant.Resources
 	for _, s := range found.Services {
+		if s.Cgroup == "" {
+			continue
+		}
 		group := scope.Parent.Child(s.Cgroup)
 		meter, err := group.Meter()
 		if unread, requested = cmp.Or(unread, err), requested.Add(s.Request); err == nil {

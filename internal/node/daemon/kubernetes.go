@@ -27,7 +27,7 @@ type Kubernetes struct {
 func (s *Settings) kubelet(scope linux.Scope, log *slog.Logger, readOnly bool) (*kubelet.Source, error) {
 	cfg := kubelet.Config{
 		Parent: scope.Parent, Machine: scope.Parent, Batch: scope.Name, StateDir: s.StateDir, DiskReserve: grant.Bytes(s.DiskReserve),
-		ImageDir: s.imageDir(), ReadOnly: readOnly, Node: s.KubeNode, KubeletConfig: s.KubeletConfig, Log: log,
+		RunDir: s.RunDir, ImageDir: s.imageDir(), ReadOnly: readOnly, Node: s.KubeNode, KubeletConfig: s.KubeletConfig, Log: log,
 	}
 	var err error
 	if cfg.Capacity, err = scope.Capacity(); err == nil && scope.CPUs == "" {
@@ -50,7 +50,7 @@ func (s *Settings) kubelet(scope linux.Scope, log *slog.Logger, readOnly bool) (
 }
 
 // checkKubernetes returns the machine's pods, and says nothing on a machine with no kubelet.
-func (d *doctor) checkKubernetes(ctx context.Context, scope linux.Scope) []linux.Found {
+func (d *doctor) checkKubernetes(ctx context.Context, scope linux.Scope) linux.Findings {
 	source, err := d.kubelet(scope, slog.New(slog.DiscardHandler), true)
 	var found linux.Findings
 	var unlisted error
@@ -59,12 +59,12 @@ func (d *doctor) checkKubernetes(ctx context.Context, scope linux.Scope) []linux
 		found, err = source.Find()
 	}
 	if err == nil && found.Floor == (linux.Floor{}) {
-		return nil
+		return found
 	}
 	f := found.Floor
 	if d.note("kubelet", fmt.Sprintf("it evicts below %v of memory, %v of disk, %d inodes or %d PIDs", f.Memory, f.Disk, f.Files, f.PIDs),
 		err, Failed, "correct the Kubernetes flags") {
 		d.note("pod requests", "the API server lists this machine's pods", unlisted, Warning, "set --kubeconfig and --kube-node")
 	}
-	return found.Services
+	return found
 }

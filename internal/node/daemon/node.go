@@ -53,6 +53,7 @@ type survey struct {
 	sources []linux.Source
 	probes  []*probe
 	kubelet *kubelet.Source
+	units   *unitHooks
 }
 
 func (s *Settings) survey(o Options, readOnly bool) (v survey, err error) {
@@ -61,7 +62,8 @@ func (s *Settings) survey(o Options, readOnly bool) (v survey, err error) {
 	} else if v.scope, err = s.Scope(); err != nil {
 		return v, SettingError{err}
 	}
-	rules, probes, err := s.sources(v.scope)
+	v.units = newUnitHooks(s.RunDir)
+	rules, probes, err := s.sources(v.scope, v.units)
 	if err != nil {
 		return v, SettingError{err}
 	}
@@ -95,6 +97,7 @@ func Run(ctx context.Context, s *Settings, o Options) (err error) {
 	if err != nil {
 		return err
 	}
+	v.units.ask(ctx)
 	var local net.Listener
 	if s.Metrics != "" {
 		if local, err = metrics.Listen(s.Metrics, credentials); err != nil {
@@ -129,6 +132,7 @@ func Run(ctx context.Context, s *Settings, o Options) (err error) {
 		helpers.Go(func() { p.run(ctx) })
 	}
 	helpers.Go(func() { v.kubelet.Run(ctx) })
+	helpers.Go(func() { v.units.run(ctx) })
 	helpers.Go(func() { authority.KeepFresh(ctx, credentials, o.Log) })
 	helpers.Go(func() { w.publish(ctx, cfg.RunDir) })
 	if local != nil {

@@ -21,6 +21,7 @@ type Rule struct {
 	text   string
 	url    string // Of its probe, if it has one.
 	target time.Duration
+	hook   bool // The operator's word that whatever starts these services runs the start hook.
 }
 
 // MarshalText implements [encoding.TextMarshaler].
@@ -81,8 +82,12 @@ func (r *Rule) set(key, value string) (err error) {
 		if r.target, err = time.ParseDuration(value); err == nil && r.target <= 0 {
 			err = errors.New("it must be more than 0")
 		}
+	case "hook":
+		if r.hook = value == "yes" || value == "true"; !r.hook && value != "no" && value != "false" {
+			err = errors.New("it must be yes or no")
+		}
 	default:
-		err = errors.New("the keys are cgroup, unit, cpu, memory, name, probe and target")
+		err = errors.New("the keys are cgroup, unit, cpu, memory, name, probe, target and hook")
 	}
 	return err
 }

@@ -30,7 +30,7 @@ type Settings struct {
 	Labels  map[string]string `mapsep:"," placeholder:"KEY=VALUE" help:"The node's labels, which choose its pool."`
 	Metrics string            `default:"127.0.0.1:7429" placeholder:"HOST:PORT" help:"Where to serve /metrics, /healthz and /readyz; off loopback, to viewers over TLS; empty for nowhere (default: ${default})."`
 
-	Services    []Rule `group:"Services" placeholder:"RULE" help:"The services to protect, such as 'unit=web.service cpu=4 memory=8Gi' or 'cgroup=kubepods.slice/*/*'. Keys: unit or cgroup, cpu, memory, name, probe, target. The first rule that matches stands."`
+	Services    []Rule `group:"Services" placeholder:"RULE" help:"The services to protect, such as 'unit=web.service cpu=4 memory=8Gi' or 'cgroup=kubepods.slice/*/*'. Keys: unit or cgroup, cpu, memory, name, probe, target, hook. The first rule that matches stands."`
 	MemoryFloor Size   `group:"Services" default:"0" help:"Free memory below which the service scheduler evicts its own work. Sublet's reserve lies above it."`
 
 	Kubernetes
@@ -128,7 +128,7 @@ func (s *Settings) Scope() (linux.Scope, error) {
 }
 
 // sources returns what finds the node's services, and the probes that the caller must run.
-func (s *Settings) sources(scope linux.Scope) ([]linux.Source, []*probe, error) {
+func (s *Settings) sources(scope linux.Scope, units *unitHooks) ([]linux.Source, []*probe, error) {
 	var rules []linux.Rule
 	var probes []*probe
 	for _, r := range s.Services {
@@ -136,6 +136,7 @@ func (s *Settings) sources(scope linux.Scope) ([]linux.Source, []*probe, error) 
 			p := newProbe(r.url, r.target)
 			r.Probe, probes = p, append(probes, p)
 		}
+		r.Hooked, r.Fix = r.startHook(units)
 		rules = append(rules, r.Rule)
 	}
 	found, err := linux.NewRules(scope, rules)

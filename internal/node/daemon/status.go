@@ -29,7 +29,8 @@ type Status struct {
 	agent.Status `json:"Agent"`
 	MemoryFloor  grant.Bytes
 	Services     []Service
-	Other        grant.Resources // In use by whatever is neither a service nor batch.
+	Unhooked     []linux.Unhooked `json:",omitempty"`
+	Other        grant.Resources  // In use by whatever is neither a service nor batch.
 	Containers   []Running
 	Ends         []Ended // The latest, newest last.
 	Repairs      uint64
@@ -84,6 +85,9 @@ func (s *Status) Print(out io.Writer, now time.Time) error {
 	}
 	if err := terminal.Node(out, s.explained()); err != nil {
 		return err
+	}
+	for _, u := range s.Unhooked {
+		terminal.Line(out, "NO START HOOK: %s. To lend more, %s.", unhookedCost(u), u.Fix)
 	}
 	var tables []*terminal.Table
 	if len(s.Containers) > 0 {

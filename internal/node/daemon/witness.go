@@ -109,7 +109,7 @@ func (w *witness) Forget(id container.ID) {
 
 // status returns the node as of the agent's last step.
 func (w *witness) status() *Status {
-	s := &Status{Version: statusVersion, Written: time.Now(), Status: w.agent.Status(), Repairs: w.Repairs()}
+	s := &Status{Version: statusVersion, Written: time.Now(), Status: w.agent.Status(), Repairs: w.Repairs(), Unhooked: w.Unhooked()}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	s.MemoryFloor, s.Ends = w.sample.MemoryFloor, slices.Clone(w.ends)

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -90,26 +91,39 @@ func (s *Source) Listed(pods []*corev1.Pod) {
 			m.Pods[uid] = p
 		}
 		for _, p := range pods {
-			m.Pods[uidOf(p)] = summarize(p)
+			s.setLocked(p, summarize(p))
 		}
+		maps.DeleteFunc(s.placed, func(uid string, _ bool) bool { return m.Pods[uid].Left })
 	})
 }
 
 // Changed implements [kubeapi.PodSink].
-func (s *Source) Changed(p *corev1.Pod) { s.set(uidOf(p), summarize(p)) }
+func (s *Source) Changed(p *corev1.Pod) { s.set(p, summarize(p)) }
 
 // Deleted implements [kubeapi.PodSink].
 func (s *Source) Deleted(p *corev1.Pod) {
 	last := summarize(p)
 	last.Left = true
-	s.set(uidOf(p), last)
+	s.set(p, last)
 }
 
-func (s *Source) set(uid string, p pod) {
+func (s *Source) set(p *corev1.Pod, summary pod) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.known.Pods[uid] != p {
-		s.known.Pods[uid], s.dirty = p, true
+	s.setLocked(p, summary)
+}
+
+func (s *Source) setLocked(p *corev1.Pod, summary pod) {
+	uid := uidOf(p)
+	if _, seen := s.placed[uid]; summary.Left || p.DeletionTimestamp != nil || p.Status.Phase != corev1.PodPending {
+		delete(s.placed, uid)
+	} else if !seen {
+		s.placed[uid] = true
+		s.changed()
+	}
+	if s.known.Pods[uid] != summary {
+		s.known.Pods[uid], s.dirty = summary, true
+		s.changed()
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -33,6 +34,11 @@ const watchPatience = 15 * time.Second
 
 const nodeField = "spec.nodeName"
 
+// keepEvery paces the writes of File. Find makes none, since a start may be waiting for it.
+const keepEvery = time.Second
+
+const nriFix = "run `systemctl enable --now sublet-nri`, with containerd 2.0 or later (or 1.7 with NRI turned on)"
+
 // Config sets up a Source.
 type Config struct {
 	Parent   cgroup.Group // The node's.
@@ -41,6 +47,7 @@ type Config struct {
 	Capacity grant.Resources
 
 	StateDir    string      // Where batch writes, and where the Source keeps what it has learned.
+	RunDir      string      // Where sublet-nri says that it is connected.
 	ImageDir    string      // Where batch's images are. Empty if it has none.
 	DiskReserve grant.Bytes // To keep free there, above the thresholds.
 	ReadOnly    bool        // Keep nothing.
@@ -64,6 +71,9 @@ type Source struct {
 	mu    sync.Mutex
 	known memory
 	dirty bool
+	// placed has the pods that are bound here and Pending: true until they have had a cgroup.
+	placed  map[string]bool
+	changed func()
 }
 
 // New returns a Source that starts from what an earlier one has kept.
@@ -71,6 +81,7 @@ func New(cfg Config) *Source {
 	cfg.proc = cmp.Or(cfg.proc, "/proc")
 	s := &Source{
 		cfg: cfg, warn: rate.Sometimes{Interval: 10 * time.Minute},
+		placed: map[string]bool{}, changed: func() {},
 		pods: tree{top: cfg.Parent, skip: cfg.Batch}, elsewhere: tree{top: cfg.Machine, skip: cfg.Batch},
 	}
 	var err error
@@ -80,11 +91,27 @@ func New(cfg Config) *Source {
 	return s
 }
 
-// Run follows the node's pods until ctx ends.
+// Run follows the node's pods, and keeps what it learns, until ctx ends.
 func (s *Source) Run(ctx context.Context) {
+	var following sync.WaitGroup
+	defer following.Wait()
 	if s.cfg.API != nil {
-		s.cfg.API.FollowPods(ctx, nodeField, s.cfg.Node, watchPatience, s)
+		following.Go(func() { s.cfg.API.FollowPods(ctx, nodeField, s.cfg.Node, watchPatience, s) })
 	}
+	for ctx.Err() == nil {
+		select {
+		case <-ctx.Done():
+		case <-time.After(keepEvery):
+		}
+		s.keep()
+	}
+}
+
+// Notify implements [linux.Notifier].
+func (s *Source) Notify(changed func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.changed = changed
 }
 
 // ListOnce reads the node's pods, or says why it can't.
@@ -120,8 +147,11 @@ func (s *Source) Find() (found linux.Findings, err error) {
 	if found.Floor, err = s.floor(limits); err != nil {
 		return found, err
 	}
-	found.Services, found.Closed = s.services(s.pods.list()), s.imagesFull(limits)
-	s.keep()
+	groups, watch := s.pods.list()
+	found.Services, found.Watch, found.Closed = s.services(groups), watch, s.imagesFull(limits)
+	if !linux.NRIConnected(s.cfg.RunDir) {
+		found.Unhooked = []linux.Unhooked{{Name: "a pod", Request: s.cfg.Capacity, Fix: nriFix}}
+	}
 	return found, nil
 }
 
@@ -194,7 +224,7 @@ func statDisk(dir string) (*unix.Statfs_t, error) {
 // leastRequest is what an unknown pod of the best-effort class counts as. By definition it has asked for nothing.
 var leastRequest = grant.Resources{CPU: 10, Memory: 16 * grant.MiB}
 
-// services names the pods that have cgroups, and forgets those that have left both the API server and the machine.
+// services names the pods that have cgroups or are about to, and forgets those that have left both the API server and the machine.
 func (s *Source) services(groups []podGroup) []linux.Found {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -211,6 +241,14 @@ func (s *Source) services(groups []podGroup) []linux.Found {
 			p = s.unknown(g)
 		}
 		found[i] = linux.Found{Cgroup: g.path, Name: p.Name, Workload: p.Workload, Request: p.Request}
+		if s.placed[g.uid] {
+			s.placed[g.uid] = false
+		}
+	}
+	for _, uid := range slices.Sorted(maps.Keys(s.placed)) {
+		if p := s.known.Pods[uid]; s.placed[uid] {
+			found = append(found, linux.Found{Name: p.Name, Workload: p.Workload, Request: p.Request})
+		}
 	}
 	return found
 }
@@ -223,8 +261,7 @@ func (s *Source) unknown(g podGroup) pod {
 	})
 	p := pod{Name: "pod " + g.uid, Workload: "pod " + g.uid, Request: leastRequest}
 	if !g.bestEffort {
-		limits, _ := s.cfg.Parent.Child(g.path).Limits() // With none that can be read, it may want everything.
-		p.Request = grant.Resources{CPU: cmp.Or(limits.CPU, s.cfg.Capacity.CPU), Memory: cmp.Or(limits.Memory, s.cfg.Capacity.Memory)}
+		p.Request = linux.MostRequested(s.cfg.Parent.Child(g.path), s.cfg.Capacity)
 	}
 	return p
 }

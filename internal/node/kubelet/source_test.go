@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -42,7 +43,7 @@ func newMachine(t *testing.T, cgroups ...string) *machine {
 	tree := filepath.Join(m.dir, "cgroup")
 	top := cgroup.Group{V2: true, Dirs: map[cgroup.Controller]string{cgroup.CPU: tree, cgroup.Memory: tree}}
 	m.cfg = Config{
-		Parent: top, Machine: top, Batch: "sublet", Capacity: capacity, StateDir: t.TempDir(),
+		Parent: top, Machine: top, Batch: "sublet", Capacity: capacity, StateDir: t.TempDir(), RunDir: t.TempDir(),
 		Log: slog.New(slog.DiscardHandler), proc: filepath.Join(m.dir, "proc"),
 	}
 	m.write("proc/sys/kernel/random/boot_id", "one")
@@ -84,6 +85,7 @@ func (m *machine) find(s *Source) linux.Findings {
 	s.nextLook = time.Time{}
 	found, err := s.Find()
 	m.must(err)
+	s.keep()
 	return found
 }
 
@@ -106,7 +108,7 @@ func web(path string) linux.Found {
 	return linux.Found{Cgroup: path, Name: "shop/web-7d9f8b6c5d-x7k2p", Workload: "shop/Deployment/web", Request: grant.Resources{CPU: 2 * grant.Core, Memory: 4 * grant.GiB}}
 }
 
-func TestC3PodsAreFoundUnderEitherDriver(t *testing.T) {
+func TestPodsAreFoundUnderEitherDriver(t *testing.T) {
 	escaped := strings.ReplaceAll(webUID, "-", "_")
 	for _, path := range []string{
 		"kubepods/pod" + webUID, "kubepods/burstable/pod" + webUID, "custom/kubepods/besteffort/pod" + webUID,
@@ -120,6 +122,49 @@ func TestC3PodsAreFoundUnderEitherDriver(t *testing.T) {
 		s.Changed(webPod(t))
 		if got := m.find(s).Services; !reflect.DeepEqual(got, []linux.Found{web(path)}) {
 			t.Errorf("%s: found %+v", path, got)
+		}
+	}
+}
+
+func TestAPodCountsFromItsBindingUntilItsCgroupGoes(t *testing.T) {
+	path := "kubepods/burstable/pod" + webUID
+	m := newMachine(t, "kubepods/burstable")
+	m.process("50", 0, "")
+	s, told := New(m.cfg), false
+	s.Notify(func() { told = true })
+	expect := func(when string, want ...linux.Found) {
+		t.Helper()
+		if got := m.find(s); !slices.Equal(got.Services, want) || !slices.Equal(got.Watch, []string{"kubepods", "kubepods/burstable"}) {
+			t.Errorf("%s: found %+v", when, got)
+		}
+	}
+	pod := webPod(t)
+	pod.Status.Phase = corev1.PodPending
+	if s.Changed(pod); !told {
+		t.Error("the binding did not wake the agent")
+	}
+	expect("once bound", web(""))
+	m.write("cgroup/"+path+"/cgroup.procs", "")
+	expect("with a cgroup", web(path))
+	m.remove("cgroup/" + path)
+	s.Listed([]*corev1.Pod{pod})
+	expect("it has run, and the API server is behind")
+
+	pod.UID = otherUID
+	s.Changed(pod)
+	expect("its successor is bound", web(""))
+	s.Listed(nil)
+	expect("that was deleted during a gap in the watch")
+}
+
+func TestAnyPodMayStartUnheldUnlessThePluginIsConnected(t *testing.T) {
+	m := newMachine(t, "kubepods")
+	m.process("50", 0, "")
+	s := New(m.cfg)
+	for _, connected := range []bool{false, true, false} {
+		m.must(linux.SayNRIConnected(m.cfg.RunDir, connected))
+		if got := m.find(s).Unhooked; connected != (len(got) == 0) || !connected && got[0].Request != capacity {
+			t.Errorf("connected is %v, and unhooked are %+v", connected, got)
 		}
 	}
 }
@@ -142,7 +187,7 @@ func TestAnUnknownPodIsNeverZero(t *testing.T) {
 	for _, f := range m.find(New(m.cfg)).Services {
 		got = append(got, f.Request)
 	}
-	if want := []grant.Resources{leastRequest, capacity, {CPU: 500, Memory: grant.GiB}}; !reflect.DeepEqual(got, want) {
+	if want := []grant.Resources{{CPU: 500, Memory: grant.GiB}, leastRequest, capacity}; !reflect.DeepEqual(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }

@@ -5,6 +5,7 @@ package kubelet
 import (
 	"path"
 	"regexp"
+	"slices"
 	"strings"
 
 	"sublet.example/sublet/internal/node/cgroup"
@@ -50,23 +51,26 @@ func (t *tree) locate() bool {
 	return len(t.roots) > 0
 }
 
-// list returns the pods beneath what was last located.
-func (t *tree) list() (pods []podGroup) {
-	for _, root := range t.roots {
-		pods = t.podsIn(root, true, pods)
-	}
-	return pods
-}
-
-func (t *tree) podsIn(dir string, hasClasses bool, pods []podGroup) []podGroup {
-	for _, name := range t.top.Child(dir).Children() {
-		if match := podName.FindStringSubmatch(name); match != nil {
-			pods = append(pods, podGroup{
-				uid: strings.ReplaceAll(match[1], "_", "-"), path: path.Join(dir, name), bestEffort: strings.Contains(path.Base(dir), "besteffort"),
-			})
-		} else if hasClasses {
-			pods = t.podsIn(path.Join(dir, name), false, pods)
+// list returns the pods beneath what was last located, and the cgroups in which more would appear.
+func (t *tree) list() (pods []podGroup, homes []string) {
+	homes = slices.Clone(t.roots)
+	for i := 0; i < len(homes); i++ {
+		dir := homes[i]
+		for _, name := range t.top.Child(dir).Children() {
+			if match := podName.FindStringSubmatch(name); match != nil {
+				pods = append(pods, podGroup{
+					uid: strings.ReplaceAll(match[1], "_", "-"), path: path.Join(dir, name),
+					bestEffort: strings.Contains(path.Base(dir), "besteffort"),
+				})
+			} else if i < len(t.roots) { // A class.
+				homes = append(homes, path.Join(dir, name))
+			}
 		}
 	}
-	return pods
+	return pods, homes
+}
+
+// HoldsPods reports whether a cgroup pattern leads into the kubelet's own tree.
+func HoldsPods(pattern string) bool {
+	return slices.ContainsFunc(strings.Split(pattern, "/"), rootName.MatchString)
 }

@@ -7,10 +7,13 @@ import (
 	"context"
 	"fmt"
 	"path"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/runner"
 	"sublet.example/sublet/mono"
@@ -18,25 +21,56 @@ import (
 
 // Source finds a node's services. [Rules] is one; a service scheduler's own list is another.
 type Source interface {
-	// Find is called about once a second, from one goroutine. After an error its last findings stand for a few
-	// seconds, and then the node lends nothing. So a Source with a cache should answer from it.
+	// Find is called each second and at each sign of a new service, from one goroutine. A start may be waiting for it.
+	// After an error its last findings stand for a few seconds, and then the node lends nothing. So a Source with a
+	// cache should answer from it.
 	Find() (Findings, error)
 }
 
 // Findings is what a Source knows.
 type Findings struct {
 	Services []Found
+	Unhooked []Unhooked
+	Watch    []string // The cgroups in which a new one may be a service, or lead to one.
 	Floor    Floor
 	Closed   string // As in [host.Sample].
+
+	rules []Rule // For the keeper.
+	holds []hold // Of the services that are held.
 }
 
 // Found is one replica of a service.
 type Found struct {
-	Cgroup   string // Its path beneath the node's parent group. It need not exist yet.
+	Cgroup   string // Its path beneath the node's parent group. Empty if it is placed here, and has no cgroup yet.
 	Name     string
 	Workload string // Shared with its successors.
 	Request  grant.Resources
-	Probe    Probe // Optional.
+	Probe    Probe `json:"-"` // Optional.
+
+	held bool
+}
+
+// key tells a replica from the others.
+func (f *Found) key() [2]string {
+	if f.Cgroup == "" {
+		return [2]string{1: f.Name}
+	}
+	return [2]string{f.Cgroup}
+}
+
+// Unhooked is services that are not on the node, and could start there without being held.
+type Unhooked struct {
+	Name    string
+	Request grant.Resources // The most that they could ask for.
+	Fix     string          // How to give them a hook.
+}
+
+// unannounced is [host.Sample.Unannounced].
+func (f *Findings) unannounced(capacity grant.Resources) (sum grant.Resources) {
+	for _, u := range f.Unhooked {
+		sum = sum.Add(u.Request)
+	}
+	return grant.Resources{CPU: min(sum.CPU, capacity.CPU), Memory: min(sum.Memory, capacity.Memory)}
 }
 
 // Probe measures a service's latency.
@@ -55,6 +89,8 @@ const (
 type finder struct {
 	scope   Scope
 	sources []Source
+	dir     runDir // Where hooks wait. Empty for a finder that only looks on.
+	named   []hold // The services that hooks have named, for as long as they have cgroups.
 	latest  atomic.Pointer[search]
 }
 
@@ -66,6 +102,7 @@ type search struct {
 
 // search asks every source once.
 func (f *finder) search() error {
+	holds := f.dir.holds() // First: a hold's cgroup is older than the hold, so the sources will see it.
 	all := &Findings{}
 	taken := claims{}
 	taken.add(f.scope.Name)
@@ -79,15 +116,65 @@ func (f *finder) search() error {
 			return err
 		}
 		for _, s := range found.Services {
-			if s.Cgroup = path.Join(".", s.Cgroup); taken.add(s.Cgroup) {
+			if s.Cgroup != "" {
+				s.Cgroup = path.Join(".", s.Cgroup)
+			}
+			if s.Cgroup == "" || taken.add(s.Cgroup) {
 				all.Services = append(all.Services, s)
 			}
 		}
 		all.Floor, all.Closed = all.Floor.max(found.Floor), cmp.Or(all.Closed, found.Closed)
+		all.Unhooked, all.Watch, all.rules = append(all.Unhooked, found.Unhooked...), append(all.Watch, found.Watch...), append(all.rules, found.rules...)
 	}
+	if err := f.addNamed(all, holds, taken); err != nil {
+		return err
+	}
+	all.mark(holds)
 	f.latest.Store(&search{found: all, at: mono.Now()})
 	return nil
 }
+
+// addNamed adds the services that only a hook has told of.
+func (f *finder) addNamed(all *Findings, holds []hold, taken claims) error {
+	f.named = slices.DeleteFunc(append(f.named, holds...), func(h hold) bool {
+		return h.Name == "" || !f.scope.Parent.Child(h.Cgroup).Exists() || !taken.add(h.Cgroup)
+	})
+	for _, h := range f.named {
+		capacity, err := f.scope.Capacity()
+		if err != nil {
+			return err
+		}
+		request := MostRequested(f.scope.Parent.Child(h.Cgroup), capacity)
+		all.Services = append(all.Services, Found{Cgroup: h.Cgroup, Name: h.Name, Workload: h.Name, Request: request})
+	}
+	return nil
+}
+
+// MostRequested is the most that the service in a cgroup can have requested: its limits, or else all of the node.
+func MostRequested(group cgroup.Group, capacity grant.Resources) grant.Resources {
+	limits, _ := group.Limits() // With none that can be read, it may want everything.
+	return grant.Resources{CPU: cmp.Or(limits.CPU, capacity.CPU), Memory: cmp.Or(limits.Memory, capacity.Memory)}
+}
+
+// mark notes which services are held, and lets go of the starts that are no service's.
+func (f *Findings) mark(holds []hold) {
+	for _, h := range holds {
+		matched := false
+		for i := range f.Services {
+			if s := &f.Services[i]; s.Cgroup != "" && (within(h.Cgroup, s.Cgroup) || h.Name != "" && within(s.Cgroup, h.Cgroup)) {
+				s.held, matched = true, true
+			}
+		}
+		if matched {
+			f.holds = append(f.holds, h)
+		} else {
+			h.release()
+		}
+	}
+}
+
+// within reports whether a cgroup is another, or lies beneath it.
+func within(inner, outer string) bool { return strings.HasPrefix(inner+"/", outer+"/") }
 
 // findings returns the newest, unless the sources have been failing for too long. A search that is merely late,
 // as after a pause of the machine, is no error: new services count as the rest of the machine until it comes.

@@ -158,6 +158,7 @@ func (g *gauge) sample(s *host.Sample, found *Findings) error {
 	g.last, g.started = t, true
 
 	s.At, s.Unix, s.Capacity, s.Preempts = t.at, time.Now().Unix(), g.capacity, true
+	s.Unannounced = found.unannounced(s.Capacity)
 	s.OtherCPU, s.OtherMemory = g.otherCPU, max(0, t.rest()-servicesMemory)
 	s.BatchCPU, s.BatchStalled, s.BatchMemory = g.batchCPU, g.batchStalled, t.batch.Used
 	if s.MemoryFloor = found.Floor.Memory; found.Floor.CountsActiveCache {

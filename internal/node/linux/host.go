@@ -52,6 +52,7 @@ type Host struct {
 	site     site
 	runner   *runner.Runner
 	finder   *finder
+	gate     gate
 	keeper   *keeperWatch
 	local    atomic.Pointer[localState]
 	files    []*os.File // Locks and the like, held until Close.
@@ -86,8 +87,13 @@ func Open(cfg Config) (_ *Host, err error) {
 	if h.keeper, err = watchKeeper(h.site.dir, cfg); err != nil {
 		return nil, err
 	}
+	h.finder.dir = h.site.dir
+	lookout, err := newLookout(h.finder)
+	if err != nil {
+		return nil, err
+	}
 	h.checkLocal()
-	h.background.Go(func() { every(ctx, findEvery, func() { _ = h.finder.search() }) }) // The error shows in Sample.
+	h.background.Go(func() { lookout.run(ctx, h.nudge) })
 	h.background.Go(func() { every(ctx, localEvery, func() { h.checkLocal() }) })
 	h.background.Go(func() { every(ctx, scratchEvery, func() { h.runner.CheckScratch(h.local.Load().disk) }) })
 	h.background.Go(func() { h.keeper.run(ctx) })
@@ -158,8 +164,9 @@ func (h *Host) mayStart() error {
 func (h *Host) Wake() <-chan struct{} { return h.wake }
 
 // Sample implements [host.Enforcer].
-func (h *Host) Sample(s *host.Sample) error {
+func (h *Host) Sample(s *host.Sample) (err error) {
 	found, err := h.finder.findings()
+	defer func() { h.gate.saw(found, err) }()
 	if err != nil {
 		return err
 	}
@@ -176,6 +183,7 @@ func (h *Host) Sample(s *host.Sample) error {
 // Enforce implements [host.Enforcer]. It also fails if nothing would protect the services should the agent stop.
 func (h *Host) Enforce(l host.Limits) error {
 	err := h.enforcer.Enforce(l)
+	h.gate.enforced(l)
 	if err != nil {
 		h.remake()
 	}
@@ -247,6 +255,12 @@ func (h *Host) saveAll() {
 func (h *Host) Saved() []byte {
 	b, _ := os.ReadFile(filepath.Join(h.cfg.StateDir, historyFile)) // Without one, the policy starts afresh.
 	return b
+}
+
+// Unhooked lists what [host.Sample.Unannounced] is made of. Any goroutine may call it.
+func (h *Host) Unhooked() []Unhooked {
+	found, _ := h.finder.findings() // Old ones will do.
+	return found.Unhooked
 }
 
 // Repairs counts the limits that were found changed, by the keeper or any other program, and put back.

@@ -35,6 +35,9 @@ const (
 // KeeperMain is all of the program sublet-keeper, and returns its exit code.
 func KeeperMain(args []string) int {
 	runner.Launch(args)
+	if len(args) > 0 && args[0] == HoldArg {
+		return holdMain(args[1:])
+	}
 	flags := flag.NewFlagSet("sublet-keeper", flag.ContinueOnError)
 	base := flags.String("run-dir", cmp.Or(os.Getenv("SUBLET_RUN_DIR"), DefaultRunDir), "the agent's run folder")
 	transient := flags.Bool("transient", false, "exit if another keeper runs, and once there is no agent and no container")
@@ -140,22 +143,28 @@ func (k *keeperShell) logToFile() {
 	}
 }
 
-// keptNode is the node as the keeper's core sees it. It knows no services: all but batch is the rest of the machine.
+// keptNode is the node as the keeper's core sees it.
 type keptNode struct {
 	*enforcer
 	follower *runner.Follower
-	found    Findings
+	services *keptServices
+	floor    Floor
 	stateDir string
 	unlisted error // Why some container could not be followed.
 }
 
 func (n *keptNode) Sample(s *host.Sample) error {
-	err := n.sample(s, &n.found)
+	err := n.services.sample(s, n.floor, n.sample)
 	if err != nil {
 		_ = n.attach() // An agent may have made the groups anew. The next step shows whether this helped.
 	}
-	s.Closed = n.found.Floor.Breach(n.stateDir)
+	s.Closed = n.floor.Breach(n.stateDir)
 	return cmp.Or(err, n.unlisted)
+}
+
+func (n *keptNode) Enforce(l host.Limits) error {
+	defer n.services.enforced(l)
+	return n.enforcer.Enforce(l)
 }
 
 // serve steps until the site changes or, if the keeper is transient, there is nothing left to keep.
@@ -173,7 +182,7 @@ func (k *keeperShell) serve() error {
 		return err
 	}
 	defer watch.Close()
-	node := &keptNode{stateDir: site.StateDir}
+	node := &keptNode{stateDir: site.StateDir, services: newKeptServices(site)}
 	if node.enforcer, err = newEnforcer(site.Scope); err != nil {
 		return err
 	}
@@ -197,7 +206,7 @@ func (k *keeperShell) loop(node *keptNode, watch *os.File, sameSite func() bool)
 		node.unlisted = node.follower.Refresh()
 		last = readArmed(watch, last)
 		now := mono.Now()
-		node.found.Floor = last.Floor
+		node.floor = last.Floor
 		if last.Beat != 0 && core.Step(now, last.Watch) != acting { // Before the first beat, nothing has been started.
 			if acting = !acting; acting {
 				k.log.Warn("the agent is silent; holding batch to the least CPU")

@@ -5,8 +5,6 @@ package linux
 import (
 	"cmp"
 	"fmt"
-	"io/fs"
-	"os"
 	"path"
 	"strings"
 
@@ -21,8 +19,17 @@ type Rule struct {
 	Name   string // Its workload's name. Empty means the pattern.
 	// Request is for each replica. A part that is zero means the cgroup's own limit, or else all of the node.
 	Request grant.Resources
-	Probe   Probe
+	Probe   Probe `json:"-"`
+	// Hooked reports whether a hook holds every start of what the rule names. It must not wait. Nil means that none does.
+	Hooked func() bool `json:"-"`
+	Fix    string      `json:"-"` // How to give it a hook.
 }
+
+// Pattern returns whichever of Cgroup and Unit is set.
+func (r *Rule) Pattern() string { return cmp.Or(r.Unit, r.Cgroup) }
+
+// HasWildcard reports whether a pattern can match more than one name.
+func HasWildcard(pattern string) bool { return strings.ContainsAny(pattern, "*?[") }
 
 // Rules is a Source that looks in the cgroup tree. Where two rules match one cgroup, the first stands.
 type Rules struct {
@@ -39,6 +46,9 @@ func NewRules(scope Scope, rules []Rule) (*Rules, error) {
 		return nil, err
 	}
 	for _, rule := range rules {
+		if _, err := path.Match(rule.Pattern(), ""); err != nil {
+			return nil, fmt.Errorf("the pattern %q: %w", rule.Pattern(), err)
+		}
 		if err := checkStem(scope.Parent, rule.Cgroup); err != nil {
 			return nil, err
 		}
@@ -72,38 +82,65 @@ func suggest(names []string, missing string) string {
 
 // Find implements Source.
 func (r *Rules) Find() (Findings, error) {
-	var found Findings
+	found := Findings{rules: r.rules}
 	var units []string
-	tree := os.DirFS(r.parent.String())
 	for _, rule := range r.rules {
 		var matches []string
 		if rule.Unit == "" {
-			var err error
-			if matches, err = fs.Glob(tree, rule.Cgroup); err != nil {
-				return Findings{}, fmt.Errorf("the cgroup pattern %q: %w", rule.Cgroup, err)
-			}
+			matches = r.glob(rule.Cgroup, &found.Watch)
 		} else {
 			if units == nil {
-				units = r.units(".", []string{})
+				units = r.units(".", []string{}, &found.Watch)
 			}
 			matches = matching(units, rule.Unit)
 		}
 		for _, match := range matches {
-			if info, err := fs.Stat(tree, match); err == nil && info.IsDir() {
-				found.Services = append(found.Services, r.service(rule, match))
-			}
+			found.Services = append(found.Services, r.service(rule, match))
+		}
+		if most, ok := r.unhooked(rule, len(matches) > 0); ok {
+			found.Unhooked = append(found.Unhooked, Unhooked{Name: rule.Pattern(), Request: most, Fix: rule.Fix})
 		}
 	}
 	return found, nil
 }
 
+// unhooked returns the most that could start under a rule without being held.
+func (r *Rules) unhooked(rule Rule, running bool) (grant.Resources, bool) {
+	switch {
+	case rule.Hooked != nil && rule.Hooked():
+		return grant.Resources{}, false
+	case HasWildcard(rule.Pattern()):
+		return r.capacity, true
+	default:
+		return grant.Resources{CPU: cmp.Or(rule.Request.CPU, r.capacity.CPU), Memory: cmp.Or(rule.Request.Memory, r.capacity.Memory)}, !running
+	}
+}
+
+// glob returns the cgroups that match a pattern, and appends those that it looked in to watch.
+func (r *Rules) glob(pattern string, watch *[]string) []string {
+	matches := []string{"."}
+	for part := range strings.SplitSeq(pattern, "/") {
+		var next []string
+		for _, dir := range matches {
+			for _, name := range r.parent.Child(dir).Children() {
+				if ok, _ := path.Match(part, name); ok { // NewRules has checked the pattern.
+					next = append(next, path.Join(dir, name))
+				}
+			}
+		}
+		*watch, matches = append(*watch, matches...), next
+	}
+	return matches
+}
+
 // units appends the paths of the units beneath a slice. systemd keeps each unit in a cgroup of the same name, inside
 // those of its slices, so there is no need to ask it.
-func (r *Rules) units(slice string, paths []string) []string {
+func (r *Rules) units(slice string, paths []string, watch *[]string) []string {
+	*watch = append(*watch, slice)
 	for _, name := range r.parent.Child(slice).Children() {
 		unit := path.Join(slice, name)
 		if paths = append(paths, unit); strings.HasSuffix(name, ".slice") {
-			paths = r.units(unit, paths)
+			paths = r.units(unit, paths, watch)
 		}
 	}
 	return paths
@@ -120,14 +157,13 @@ func matching(units []string, pattern string) (matches []string) {
 }
 
 func (r *Rules) service(rule Rule, where string) Found {
-	f := Found{Cgroup: where, Name: where, Workload: cmp.Or(rule.Name, rule.Unit, rule.Cgroup), Request: rule.Request, Probe: rule.Probe}
+	f := Found{Cgroup: where, Name: where, Workload: cmp.Or(rule.Name, rule.Pattern()), Request: rule.Request, Probe: rule.Probe}
 	if rule.Unit != "" {
 		f.Name = path.Base(where)
 	}
 	if f.Request.CPU == 0 || f.Request.Memory == 0 {
-		limits, _ := r.parent.Child(where).Limits() // With none that can be read, it may want everything.
-		f.Request.CPU = cmp.Or(f.Request.CPU, limits.CPU, r.capacity.CPU)
-		f.Request.Memory = cmp.Or(f.Request.Memory, limits.Memory, r.capacity.Memory)
+		most := MostRequested(r.parent.Child(where), r.capacity)
+		f.Request = grant.Resources{CPU: cmp.Or(f.Request.CPU, most.CPU), Memory: cmp.Or(f.Request.Memory, most.Memory)}
 	}
 	return f
 }

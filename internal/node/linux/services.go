@@ -52,7 +52,7 @@ func (set *serviceSet) read(now mono.Time, found *Findings, out []host.Service) 
 	set.list = slices.DeleteFunc(set.list, func(s *service) bool {
 		used, ok := s.read(now)
 		lingering := s.readAt != 0 && now.Sub(s.readAt) < lingerFor
-		if !ok && s.listed && (fresh || lingering) {
+		if !ok && s.listed && s.Cgroup != "" && (fresh || lingering) {
 			ok = set.open(now, s)
 		}
 		switch {
@@ -60,10 +60,13 @@ func (set *serviceSet) read(now mono.Time, found *Findings, out []host.Service) 
 			cpu, memory = cpu+used, memory+s.reading.Memory
 		case lingering:
 			s.reading.CPU = s.trueCPU + time.Duration(s.rate*float64(now.Sub(s.readAt)))
-		default:
-			return !s.listed
+		case !s.listed:
+			return true
+		case s.readAt != 0 || s.reading.Instance == 0: // It has its request, and no use that can be seen.
+			set.instances++
+			s.readAt, s.reading = 0, host.Service{Instance: set.instances}
 		}
-		s.reading.Name, s.reading.Workload, s.reading.Request = s.Name, s.Workload, s.Request
+		s.reading.Name, s.reading.Workload, s.reading.Request, s.reading.Held = s.Name, s.Workload, s.Request, s.held && s.listed
 		if s.reading.P99, s.reading.P99Target = 0, 0; s.Probe != nil {
 			s.reading.P99, s.reading.P99Target = s.Probe.Latency(now)
 		}
@@ -76,12 +79,12 @@ func (set *serviceSet) read(now mono.Time, found *Findings, out []host.Service) 
 // square takes in new findings. A service that they drop is read no more, and lingers.
 func (set *serviceSet) square(found *Findings) {
 	set.found = found
-	known := make(map[string]*service, len(set.list))
+	known := make(map[[2]string]*service, len(set.list))
 	for _, s := range set.list {
-		known[s.Cgroup], s.listed = s, false
+		known[s.key()], s.listed = s, false
 	}
 	for _, f := range found.Services {
-		s := known[f.Cgroup]
+		s := known[f.key()]
 		if s == nil {
 			s = &service{}
 			set.list = append(set.list, s)

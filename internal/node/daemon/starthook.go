@@ -1,0 +1,126 @@
+//go:build linux
+
+package daemon
+
+import (
+	"context"
+	"fmt"
+	"os/exec"
+	"path"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"sublet.example/sublet/internal/node/kubelet"
+	"sublet.example/sublet/internal/node/linux"
+)
+
+const (
+	// dropIn is where the package puts the start hook for systemd units.
+	dropIn = "/usr/share/sublet/sublet-hold.conf"
+	// askEvery is how often systemd is asked, and so how long a hook that was added or removed may go unnoticed.
+	askEvery = 10 * time.Second
+)
+
+// startHook returns the rule's [linux.Rule.Hooked] and [linux.Rule.Fix].
+func (r *Rule) startHook(units *unitHooks) (hooked func() bool, fix string) {
+	if r.hook || kubelet.HoldsPods(r.Cgroup) { // The kubelet's source answers for pods.
+		return func() bool { return true }, ""
+	}
+	unit := path.Base(r.Pattern())
+	template, instance, templated := strings.Cut(unit, "@")
+	if !strings.HasSuffix(unit, ".service") || linux.HasWildcard(template) {
+		return nil, fmt.Sprintf("have whatever starts them run `%s %s` first, and add hook=yes to the rule", KeeperName, linux.HoldArg)
+	}
+	asked := unit
+	if templated && linux.HasWildcard(instance) { // systemd shows a template only through an instance, which need not run.
+		unit, asked = template+"@.service", template+"@sublet-any.service"
+	}
+	fix = fmt.Sprintf("run `install -Dm644 -t /etc/systemd/system/%s.d %s` and `systemctl daemon-reload`", unit, dropIn)
+	if units.runDir != linux.DefaultRunDir {
+		fix += fmt.Sprintf(", with `--run-dir %s` added to the command in that file", units.runDir)
+	}
+	return units.add(asked).Load, fix
+}
+
+// unitHooks knows which units have the start hook, by asking systemd.
+type unitHooks struct {
+	runDir string
+	hooked map[string]*atomic.Bool
+}
+
+func newUnitHooks(runDir string) *unitHooks {
+	runDir, _ = filepath.Abs(runDir) // hostConfig reports the error.
+	return &unitHooks{runDir, map[string]*atomic.Bool{}}
+}
+
+// add must come before ask and run.
+func (u *unitHooks) add(unit string) *atomic.Bool {
+	if u.hooked[unit] == nil {
+		u.hooked[unit] = new(atomic.Bool)
+	}
+	return u.hooked[unit]
+}
+
+func (u *unitHooks) run(ctx context.Context) {
+	for len(u.hooked) > 0 {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(askEvery):
+			u.ask(ctx)
+		}
+	}
+}
+
+// ask leaves the last answers standing if systemd gives none, as while it reloads.
+func (u *unitHooks) ask(ctx context.Context) {
+	const patience = 5 * time.Second
+	if len(u.hooked) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	var units []string
+	for unit := range u.hooked {
+		units = append(units, unit)
+	}
+	// Each unit has an Id, so each gets a paragraph.
+	out, err := exec.CommandContext(ctx, "systemctl", append([]string{"show", "--property=Id,ExecStartPreEx", "--"}, units...)...).Output()
+	if answers := strings.Split(strings.TrimSpace(string(out)), "\n\n"); err == nil && len(answers) == len(units) {
+		for i, unit := range units {
+			u.hooked[unit].Store(showsHook(answers[i], u.runDir))
+		}
+	}
+}
+
+var hookCommand = regexp.MustCompile(`(?m)^ExecStartPreEx=\{ path=\S*` + KeeperName + ` ; argv\[\]=\S+ ` + linux.HoldArg + `(?: --?run-dir[ =](.*?))? ; flags=([^;]*);`)
+
+// showsHook reports whether a unit has a hook that reaches this agent. Without the prefix +, the unit's user or its
+// sandbox could keep the hook from the run folder.
+func showsHook(properties, runDir string) bool {
+	return slices.ContainsFunc(hookCommand.FindAllStringSubmatch(properties, -1), func(match []string) bool {
+		dir := linux.DefaultRunDir
+		if match[1] != "" {
+			dir = filepath.Clean(match[1])
+		}
+		return dir == runDir && slices.Contains(strings.Fields(match[2]), "privileged")
+	})
+}
+
+// unhookedCost says what a missing hook costs.
+func unhookedCost(u linux.Unhooked) string {
+	return fmt.Sprintf("%s could start at any time and want %v at once, so the node lends only what it could take back then", u.Name, u.Request)
+}
+
+func (d *doctor) checkHooks(unhooked []linux.Unhooked) {
+	for _, u := range unhooked {
+		d.found = append(d.found, Finding{"start hook", Warning, unhookedCost(u), u.Fix})
+	}
+	if len(unhooked) == 0 {
+		d.note("start hook", "every service that the settings name is running, or is held at its start", nil, OK, "")
+	}
+}

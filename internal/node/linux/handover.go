@@ -1,0 +1,80 @@
+//go:build linux
+
+package linux
+
+import (
+	"bytes"
+	"encoding/json"
+	"os"
+	"slices"
+
+	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/mono"
+)
+
+// servicesFile, in a runDir, is what the agent last found, so that the keeper sees the node as the agent did.
+const (
+	servicesFile    = "services.json"
+	servicesVersion = 1
+)
+
+// knownServices is the form of servicesFile.
+type knownServices struct {
+	Version  int
+	Rules    []Rule // They find what starts while the agent is away.
+	Services []Found
+	Unhooked []Unhooked
+}
+
+// handover writes servicesFile.
+type handover struct{ written []byte }
+
+func (h *handover) write(dir runDir, found *Findings) {
+	text, _ := json.Marshal(knownServices{servicesVersion, found.rules, found.Services, found.Unhooked})
+	if !bytes.Equal(text, h.written) && replaceFile(dir.path(servicesFile), text) == nil { // Or the next search tries again.
+		h.written = text
+	}
+}
+
+// inherited is the keeper's Source.
+type inherited struct{ site site }
+
+// Find implements Source. With no file that it can read, all but batch is the rest of the machine.
+func (i inherited) Find() (found Findings, _ error) {
+	var known knownServices
+	text, _ := os.ReadFile(i.site.dir.path(servicesFile))
+	if json.Unmarshal(text, &known) != nil || known.Version != servicesVersion {
+		return found, nil //nolint:nilerr // An older agent writes none.
+	}
+	scope := i.site.Scope
+	capacity, err := scope.Capacity()
+	if err == nil {
+		found, err = (&Rules{scope.Parent, capacity, known.Rules}).Find()
+	}
+	left := slices.DeleteFunc(known.Services, func(s Found) bool { return s.Cgroup != "" && !scope.Parent.Child(s.Cgroup).Exists() })
+	return Findings{Services: append(left, found.Services...), Unhooked: known.Unhooked}, err
+}
+
+// keptServices finds services for the keeper, which looks only when it has to sample.
+type keptServices struct {
+	finder
+	gate
+}
+
+func newKeptServices(s site) *keptServices {
+	k := &keptServices{finder: finder{scope: s.Scope, dir: s.dir, sources: []Source{inherited{s}}}}
+	k.latest.Store(&search{found: &Findings{}})
+	return k
+}
+
+// sample fills s by read, which is given the newest findings.
+func (k *keptServices) sample(s *host.Sample, floor Floor, read func(*host.Sample, *Findings) error) error {
+	if last := k.latest.Load(); mono.Now().Sub(last.at) >= findEvery || len(last.found.holds)+len(k.dir.holds()) > 0 {
+		_ = k.search() // Old findings will do: what they miss counts as the rest of the machine.
+	}
+	found := k.latest.Load().found
+	found.Floor = floor
+	err := read(s, found)
+	k.saw(found, err)
+	return err
+}

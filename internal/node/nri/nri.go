@@ -1,0 +1,100 @@
+//go:build linux
+
+// Package nri is the start hook for pods: a plugin of containerd's Node Resource Interface that holds each container's
+// start until batch has made room for its pod. It is a process of its own, so that it holds starts for the keeper
+// while the agent is dead or frozen.
+package nri
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/containerd/nri/pkg/api"
+	"github.com/containerd/nri/pkg/stub"
+
+	"sublet.example/sublet/internal/node/cgroup"
+	"sublet.example/sublet/internal/node/linux"
+	"sublet.example/sublet/mono"
+)
+
+// DefaultSocket is where containerd listens for plugins.
+const DefaultSocket = api.DefaultSocketPath
+
+// queuedWithin is how soon after one start's release another must come to count as having waited behind it.
+const queuedWithin = 20 * time.Millisecond
+
+// Plugin holds pods' starts.
+type Plugin struct {
+	RunDir string
+	Root   cgroup.Group // Of all cgroups.
+	Log    *slog.Logger
+
+	mu              sync.Mutex
+	since, released mono.Time // Of the last hold.
+}
+
+// Run stays connected to the runtime, through its restarts, until ctx ends.
+func (p *Plugin) Run(ctx context.Context, socket string) {
+	var said string
+	for ctx.Err() == nil {
+		if err := p.serve(ctx, socket); err == nil {
+			said = ""
+		} else if err.Error() != said {
+			said = err.Error()
+			p.Log.Warn("pods' starts are not held, so the node lends less", "cause", err)
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(linux.NRIBeat):
+		}
+	}
+}
+
+// serve is one connection.
+func (p *Plugin) serve(ctx context.Context, socket string) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	// The last index, so that no other plugin's delay comes between the clearing and the start.
+	s, err := stub.New(p, stub.WithPluginName("sublet"), stub.WithPluginIdx("99"), stub.WithSocketPath(socket), stub.WithOnClose(cancel), stub.WithLogger(quiet{p.Log}))
+	if err != nil {
+		return err
+	}
+	if err := s.Start(ctx); err != nil {
+		return err
+	}
+	defer s.Stop()
+	defer func() { _ = linux.SayNRIConnected(p.RunDir, false) }() // Or the last beat goes stale.
+	p.Log.Info("holding pods' starts", "socket", socket)
+	for ctx.Err() == nil {
+		if err := linux.SayNRIConnected(p.RunDir, true); err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(linux.NRIBeat):
+		}
+	}
+	return nil
+}
+
+// StartContainer implements [stub.StartContainerInterface]. It comes after the image's pull, and again at each restart.
+// It returns no error, since that would fail the start.
+func (p *Plugin) StartContainer(_ context.Context, pod *api.PodSandbox, _ *api.Container) error {
+	parent, name := pod.GetLinux().GetCgroupParent(), pod.GetNamespace()+"/"+pod.GetName()
+	if parent == "" { // Not a kubelet's.
+		return nil
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	// The runtime tells of one start at a time. One that was in line may have been there since the line began.
+	if now := mono.Now(); now.Sub(p.released) > queuedWithin {
+		p.since = now
+	}
+	if err := linux.Hold(p.RunDir, linux.Start{Group: p.Root.Child(parent), Name: name, Since: p.since}); err != nil {
+		go p.Log.Warn("a pod starts anyway", "pod", name, "cause", err) // A blocked log must not block a start.
+	}
+	p.released = mono.Now()
+	return nil
+}

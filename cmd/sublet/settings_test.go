@@ -71,7 +71,7 @@ func TestEachUnitsCommandTakesItsShippedSettings(t *testing.T) {
 			parsed++
 		}
 	}
-	if parsed != len(units)-1 || parsed == 0 { // All but the keeper's.
+	if parsed != len(units)-2 || parsed == 0 { // All but those of sublet-keeper and sublet-nri.
 		t.Errorf("parsed %d of %d units", parsed, len(units))
 	}
 }

@@ -3,11 +3,11 @@ package main
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -19,89 +19,76 @@ import (
 )
 
 type searchCmd struct {
-	Seed   uint64 `env:"-" default:"1" placeholder:"N" help:"The first seed (default: ${default})."`
-	Count  uint64 `env:"-" default:"1000" placeholder:"N" help:"How many seeds to try (default: ${default})."`
-	CPUs   uint16 `name:"cpus" env:"-" placeholder:"N" help:"Use at most this many CPUs."`
-	Surges bool   `env:"-" help:"Draw harsh surges of the services in place of faults, and print each seed's harvest and broken guards."`
-	Show   bool   `env:"-" help:"Try only the first seed, and print its scenario, its events and its report."`
+	Seed    uint64 `env:"-" default:"1" placeholder:"N" help:"The first seed (default: ${default})."`
+	Count   uint64 `env:"-" default:"1000" placeholder:"N" help:"How many seeds to try (default: ${default})."`
+	CPUs    uint16 `name:"cpus" env:"-" placeholder:"N" help:"Use at most this many CPUs."`
+	Surges  bool   `env:"-" xor:"kind" help:"Draw harsh surges, spikes and rollouts in place of the protocol's faults, and sum up harvest and guards too."`
+	Rushes  bool   `env:"-" xor:"kind" help:"Like --surges, but draw one milder rush, with no rollout and no fault."`
+	Hostile bool   `env:"-" help:"Put a random, hostile planner inside the envelope, in place of Sublet's."`
+	Verbose bool   `env:"-" help:"Print a line for each seed, not only for the first failures."`
+	Show    bool   `env:"-" help:"Try only the first seed, and print its scenario, its events and its report."`
+	Node    string `env:"-" placeholder:"NAME" help:"Like --show, but print only this node's events, and each of its steps."`
 }
 
+// failuresShown is how many failures a search describes, unless it is verbose.
+const failuresShown = 10
+
 func (c *searchCmd) draw(seed uint64) replay.Trial {
+	draw := replay.Draw
 	if c.Surges {
-		return replay.DrawSurge(seed)
+		draw = replay.DrawSurge
+	} else if c.Rushes {
+		draw = replay.DrawRush
 	}
-	return replay.Draw(seed)
+	if c.Hostile {
+		return draw(seed).Hostile()
+	}
+	return draw(seed)
 }
 
 func (c *searchCmd) Run(ctx context.Context) error {
-	if c.Show {
+	if c.Show || c.Node != "" {
 		return c.show(ctx)
 	}
 	debug.SetGCPercent(-1) // The live heap is tiny, so any share of it would collect all the time.
 	debug.SetMemoryLimit(1 << 30)
 	var mu sync.Mutex
-	tried, failed, began, sometimes := 0, 0, time.Now(), rate.Sometimes{Interval: 30 * time.Second}
+	var tally replay.Tally
+	began, sometimes := time.Now(), rate.Sometimes{Interval: 30 * time.Second}
 	sometimes.Do(func() {})
-	var surges surgeTally
 	err := replay.Search(ctx, c.draw, c.Seed, c.Count, cmp.Or(int(c.CPUs), runtime.GOMAXPROCS(0)), func(seed uint64, r *report.Report, failure error) {
 		mu.Lock()
 		defer mu.Unlock()
-		if c.Surges && r != nil {
-			fmt.Printf("seed %d: %s\n", seed, surges.add(r))
+		if tally.Add(seed, r, failure); c.Verbose && r != nil {
+			fmt.Printf("seed %d: harvest %.3f of the ceiling, rework %.3f, broken guards %v\n", seed, r.HarvestOverCeiling, r.Rework, r.BrokenGuards())
 		}
-		if tried++; failure != nil {
-			failed++
+		if failure != nil && (c.Verbose || len(tally.Failed) <= failuresShown) {
 			fmt.Printf("seed %d: %v\n", seed, failure)
 		}
-		sometimes.Do(func() { fmt.Fprintf(os.Stderr, "%d seeds so far\n", tried) })
+		sometimes.Do(func() { fmt.Fprintf(os.Stderr, "%d seeds so far, %d failed\n", tally.Tried, len(tally.Failed)) })
 	})
-	fmt.Printf("%d seeds in %v: %d failed\n", tried, time.Since(began).Round(time.Second), failed)
-	again := "sublet search --show --seed N"
-	if c.Surges {
-		fmt.Println(surges)
-		again += " --surges"
+	fmt.Printf("in %v, ", time.Since(began).Round(time.Second))
+	if tally.PrintPromises(os.Stdout); c.Surges || c.Rushes {
+		tally.PrintGuards(os.Stdout)
 	}
-	if err == nil && failed > 0 {
-		err = errors.New("to see a failure again: " + again)
+	if err == nil && len(tally.Failed) > 0 {
+		err = fmt.Errorf("to see a failure again, add --show or --node NAME, with a seed such as --seed %d", slices.Min(tally.Failed))
 	}
 	return err
 }
 
 func (c *searchCmd) show(ctx context.Context) error {
-	trial := c.draw(c.Seed)
-	fmt.Println(trial)
-	var trace replay.Trace
+	trial, trace := c.draw(c.Seed), replay.Trace{Only: c.Node}
 	result, err := trial.Run(ctx, replay.Options{Also: &trace})
+	if c.Node != "" && result != nil && !slices.Contains(trace.Names(), c.Node) {
+		return badInput(fmt.Errorf("node: %q is not one of %s", c.Node, strings.Join(trace.Names(), ", ")))
+	}
+	if fmt.Println(trial); c.Node != "" {
+		fmt.Println(replay.StepLegend)
+	}
 	trace.Print(os.Stdout)
 	if result != nil {
 		result.Print(os.Stdout)
 	}
 	return err
-}
-
-// surgeTally sums up the reports of surges.
-type surgeTally struct {
-	runs, outside   int
-	harvest, rework float64
-}
-
-// add counts a report, and returns a line about it.
-func (t *surgeTally) add(r *report.Report) string {
-	harvest := r.HarvestOverCeiling
-	t.runs, t.harvest, t.rework = t.runs+1, t.harvest+harvest, t.rework+r.Rework
-	parts := []string{fmt.Sprintf("harvest %.3f of the ceiling, rework %.3f", harvest, r.Rework)}
-	if !r.GuardsHeld {
-		t.outside++
-	}
-	for _, g := range r.Guards {
-		if !g.Held {
-			parts = append(parts, fmt.Sprintf("%s %.4g", g.Name, g.Value))
-		}
-	}
-	return strings.Join(parts, ", ")
-}
-
-func (t surgeTally) String() string {
-	runs := float64(max(1, t.runs))
-	return fmt.Sprintf("%d broke a guard; mean harvest %.3f of the ceiling, mean rework %.3f", t.outside, t.harvest/runs, t.rework/runs)
 }

@@ -30,6 +30,10 @@ type Trial struct {
 	Seed     uint64
 	Scenario string // As a file would have it.
 	Mischief Mischief
+	// MayStandEmpty says that a node may rightly lend nothing to the end, so that it is no sign of a failure to recover.
+	MayStandEmpty bool
+
+	hostile bool
 }
 
 // Draw returns the trial of a seed.

@@ -16,6 +16,7 @@ import (
 	"sublet.example/sublet/internal/lab/judge/report"
 	"sublet.example/sublet/internal/lab/scenario"
 	"sublet.example/sublet/internal/link"
+	"sublet.example/sublet/internal/node/planner"
 )
 
 // Search tries the trials of count seeds from first on, several at a time. It gives each result to tried, from any goroutine.
@@ -45,12 +46,18 @@ func (t Trial) Run(ctx context.Context, o Options) (r *report.Report, err error)
 	if err != nil {
 		return nil, err
 	}
-	var watch recovery
+	if t.hostile {
+		o.Policy, o.Lending = "hostile", planner.Bounded(hostileMaker(t.Seed))
+	}
+	watch := recovery{mayStandEmpty: t.MayStandEmpty}
 	var rules ledgerRules
 	o.CPUs, o.Mischief = 1, t.Mischief
 	o.prepare = func(w *world) {
 		watch.begin(w)
 		rules.begin(w)
+		if trace, ok := o.Also.(*Trace); ok {
+			trace.world = w
+		}
 	}
 	if r, err = Run(ctx, s, o); err != nil {
 		return nil, err
@@ -66,6 +73,8 @@ func (t Trial) Run(ctx context.Context, o Options) (r *report.Report, err error)
 type recovery struct {
 	world  *world
 	linked error
+
+	mayStandEmpty bool
 }
 
 func (r *recovery) begin(w *world) {
@@ -106,7 +115,7 @@ func (r *recovery) checkNode(p *schedulerProcess, n *node) error {
 		return fmt.Errorf("no recovery: the scheduler has no grant of epoch %d of %s", known.Epoch, n.name)
 	}
 	stalled := p.tap.startedAt < r.world.scenario.Duration-calm/2 && p.core.Counts().ByState[scheduler.Queued] > 0
-	if stalled && seen.Grant.Allocated.IsZero() && !r.onlyLargerTasksWait(p, seen.Grant.Target) {
+	if stalled && !r.mayStandEmpty && seen.Grant.Allocated.IsZero() && !r.onlyLargerTasksWait(p, seen.Grant.Target) {
 		return fmt.Errorf("no recovery: tasks wait and %s is empty, but none has started since %v", n.name, p.tap.startedAt)
 	}
 	return nil

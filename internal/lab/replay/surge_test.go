@@ -5,21 +5,24 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/lab/scenario"
 )
 
-// outrun is surges in which the services once took their memory back faster than victims freed it.
+// outrun is rushes in which the services once took their memory back faster than victims freed it.
 var outrun = map[string][]uint64{
 	"allocations did not fit for over 2 s":              {16, 27, 35, 36, 42, 54, 82, 88, 89, 96, 151, 153},
 	"the services missed for over 2 s":                  {18, 28, 100, 124, 128, 259, 277, 289},
 	"noise hid that lingering victims overdrew the CPU": {5000148, 5000196},
 }
 
-func TestSurgesThatOutranTheVictims(t *testing.T) {
+func TestRushesThatOutranTheVictims(t *testing.T) {
 	for bug, seeds := range outrun {
 		for _, seed := range seeds {
 			t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 				t.Parallel()
-				if _, err := DrawSurge(seed).Run(t.Context(), Options{}); err != nil {
+				if _, err := DrawRush(seed).Run(t.Context(), Options{}); err != nil {
 					t.Errorf("%s: %v", bug, err)
 				}
 			})
@@ -63,9 +66,44 @@ faults:
 	}
 }
 
-func TestSurgesKeepTheirMeaning(t *testing.T) {
+func TestRushesKeepTheirMeaning(t *testing.T) {
 	const want = "memory_request: 14582Mi, work: 3ms, p99_target: 39ms, interference: 0.2"
-	if got := DrawSurge(28).Scenario; !strings.Contains(got, want) {
-		t.Errorf("DrawSurge has changed, so the figures for its seeds no longer hold:\n%s", got)
+	if got := DrawRush(28).Scenario; !strings.Contains(got, want) {
+		t.Errorf("DrawRush has changed, so the figures for its seeds no longer hold:\n%s", got)
+	}
+}
+
+func TestSurgesDrawEveryKindOfTroubleAndRequestNoMoreThanANodeHas(t *testing.T) {
+	var all strings.Builder
+	for seed := range uint64(300) {
+		text := DrawSurge(seed).Scenario
+		all.WriteString(text)
+		s, err := scenario.Parse("surge", []byte(text))
+		if err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+		for _, g := range s.Fleet {
+			var requested grant.Resources
+			for _, v := range g.Services {
+				requested = requested.Add(v.Request.Scale(float64(v.Replicas)))
+			}
+			if !requested.Fits(g.Capacity) {
+				t.Errorf("seed %d: the services of %s request %v of %v", seed, g.Name, requested, g.Capacity)
+			}
+		}
+	}
+	for _, want := range []string{
+		"cpu: 2\n", "cpu: 256\n", "memory: 65536Mi", "start_hook: false", "probe: false", "cache: 0.6", "from: ", "spikes: ", "do: pause", "do: kill",
+	} {
+		if !strings.Contains(all.String(), want) {
+			t.Errorf("no surge has %q", want)
+		}
+	}
+}
+
+func TestAHostilePlannerBreaksPromisesOutsideTheEnvelope(t *testing.T) {
+	r, _ := DrawSurge(1).Run(t.Context(), Options{Policy: "hostile", Lending: hostileMaker(1)})
+	if r == nil || r.Violations["restore"] == 0 || r.Violations["overlent"] == 0 {
+		t.Errorf("%+v", r)
 	}
 }

@@ -13,7 +13,17 @@ import (
 
 // Trace is a history.Sink that keeps a trial's events as text, for whoever must find out why it failed.
 // It is for one goroutine.
-type Trace struct{ lines []traced }
+type Trace struct {
+	// Only narrows the trace to the node of this name, and adds each of its steps.
+	Only string
+
+	world *world
+	lines []traced
+}
+
+// StepLegend explains the steps in a Trace.
+const StepLegend = `A step shows cores and GiB. After the bar, each container's huge/all GiB:
+c is being collapsed, p paused, w warned, x dying.`
 
 type traced struct {
 	at   time.Duration
@@ -29,10 +39,34 @@ var kindNames = map[history.Kind]string{
 }
 
 // Node implements history.Sink.
-func (t *Trace) Node(int) history.NodeSink { return t }
+func (t *Trace) Node(index int) history.NodeSink { return nodeTrace{t, index} }
 
-// Step implements history.NodeSink.
-func (t *Trace) Step(*history.Step) {}
+type nodeTrace struct {
+	*Trace
+	index int
+}
+
+func (t nodeTrace) Step(s *history.Step) {
+	if t.world == nil || t.world.nodes[t.index].name != t.Only {
+		return
+	}
+	text := fmt.Sprintf("step  idle %.2f %.1fGi  batch %.2f %.1fGi  speed %.2f  ", s.Idle.CPU.Cores(), s.Idle.Memory.GiB(), s.Batch.CPU.Cores(), s.Batch.Memory.GiB(), s.Speed)
+	if len(s.HurtCPU) > 0 {
+		text += "MISSED  "
+	}
+	if len(s.HurtMemory) > 0 {
+		text += "LACKED MEMORY  "
+	}
+	t.lines = append(t.lines, traced{s.At, text + t.world.nodes[t.index].machine.Dump()})
+}
+
+// Names lists the nodes of the trial that was traced.
+func (t *Trace) Names() (names []string) {
+	for _, n := range t.world.nodes {
+		names = append(names, n.name)
+	}
+	return names
+}
 
 // Fleet implements history.Sink.
 func (t *Trace) Fleet(e *history.Event) { t.Event(e) }
@@ -44,6 +78,9 @@ func (t *Trace) Fault(f history.Fault) {
 
 // Event implements history.NodeSink.
 func (t *Trace) Event(e *history.Event) {
+	if t.Only != "" && e.Node != history.NoNode && t.world.nodes[e.Node].name != t.Only {
+		return
+	}
 	if name, ok := kindNames[e.Kind]; ok {
 		t.lines = append(t.lines, traced{e.At, strings.Join(slices.Concat(
 			[]string{fmt.Sprint("node ", e.Node), name},

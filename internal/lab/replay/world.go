@@ -61,6 +61,7 @@ func newWorld(s *scenario.Scenario, run *history.Run, c cluster, sink history.Si
 const (
 	controlStream = scenario.MaxNodes + iota
 	searchStream
+	hostileStream
 )
 
 func random(seed, stream uint64) *rand.Rand {

@@ -25,6 +25,7 @@ type batch struct {
 	odometer float64 // The seconds at full speed that a container running since boot would have had.
 	used     float64 // Core-seconds since boot.
 	stalled  float64 // Seconds of CPU pressure since boot.
+	second   int     // Its place in each denial.
 	bounded  bool    // The last Limits named a High or a container.
 
 	// How the CPU is shared out now. See Machine.shareCPU.
@@ -54,6 +55,7 @@ type life struct {
 	began   float64       // The odometer when its progress began, had it never been paused.
 	done    float64       // Its progress, while it is paused.
 	pages   pages
+	denial  denial
 	// collapse is ContainerLimits.Collapse.
 	collapse bool
 	cause    cause
@@ -197,6 +199,7 @@ func (m *Machine) boundOne(i int, own host.ContainerLimits) (changed bool) {
 	if paused == k.Paused {
 		return changed
 	}
+	m.countDenial(i)
 	switch k.Paused = paused; {
 	case paused:
 		l.done, l.timer = min(l.runTime, m.batch.odometer-l.began), Never

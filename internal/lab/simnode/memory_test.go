@@ -190,3 +190,18 @@ func TestAHookHoldsAStartUntilTheRoomIsClear(t *testing.T) {
 		}
 	}
 }
+
+func TestAContainerShowsWhatItWasDeniedInTheLastMinute(t *testing.T) {
+	r := newRig(t, "[[0s, 0]]", "[[0s, 0]]")
+	r.limit(1)
+	r.start("a", 2, 2, time.Hour)
+	r.runTo(10 * time.Second)
+	near(t, "at half speed", r.Containers()[0].Denied.Seconds(), 5, 1e-3)
+	_ = r.Enforce(host.Limits{Resources: allCores, High: grant.GiB})
+	r.runTo(12500 * ms)
+	r.limit(8)
+	for _, c := range []struct{ at, want float64 }{{13, 7.5}, {60, 7.5}, {66, 4.5}, {73, 0}} {
+		r.runTo(duration(c.at))
+		near(t, fmt.Sprint("after a pause, at ", c.at), r.Containers()[0].Denied.Seconds(), c.want, 1e-3)
+	}
+}

@@ -169,7 +169,5 @@ func (m *Machine) endSecond(r *history.Step) {
 			r.Seconds = append(r.Seconds, history.Second{Service: v.number, P99: replica.p99, AloneP99: shown(alone)})
 		}
 	}
-	for i := range m.batch.list {
-		m.batch.list[i].CPU = m.batch.progress(i)
-	}
+	m.readContainers()
 }

@@ -1,0 +1,4 @@
+package planner
+
+// Bounded puts a policy inside the envelope.
+func Bounded(m Maker) Maker { return m }

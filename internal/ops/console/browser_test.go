@@ -3,6 +3,7 @@ package console_test
 import (
 	"context"
 	"fmt"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"strings"
@@ -125,4 +126,73 @@ func TestASurgeIsPlainToSeeAmongTwentyThousandNodes(t *testing.T) {
 	b.awaitText(".stale #stale", "the ledger is away")
 	api.down.Store(false)
 	b.await(`document.getElementById("stale").hidden`)
+}
+
+// visit opens a page of the stub's console in a window of some width.
+func (b browser) visit(api *stub, width int64, path string) {
+	b.t.Helper()
+	web := httptest.NewServer(console.New(api, same, new(console.History)))
+	b.t.Cleanup(web.Close)
+	b.do(chromedp.EmulateViewport(width, 800), chromedp.Navigate(web.URL+path))
+}
+
+func (b browser) click(text string) {
+	b.t.Helper()
+	b.await(fmt.Sprintf("([...document.links].find(a => a.innerText === %q).click(), true)", text))
+}
+
+func TestFiguresStayFreshUnderFocusASelectionAndAScroll(t *testing.T) {
+	t.Parallel()
+	b, api := newBrowser(t), new(stub)
+	defer b.close()
+	b.visit(api, 700, "/nodes")
+	b.await(`(link => (link.focus({focusVisible: true}), getSelection().selectAllChildren(link), true))(document.querySelector("#rows td a"))`)
+	b.await(`(document.querySelector(".scroll").scrollLeft = 150) && document.querySelector(".scroll").scrollLeft === 150`)
+	api.pressure.Store(37)
+	b.awaitText("#rows", "37%")
+	kept := must(chromedp.Run(b.ctx, chromedp.Evaluate[string](
+		`[document.activeElement.matches("#rows td a"), getSelection().toString().includes("img"), document.querySelector(".scroll").scrollLeft].join()`)))
+	if kept != "true,true,150" {
+		t.Errorf("focus, selection and scroll are %s", kept)
+	}
+}
+
+func TestAfterBackTheFormSaysWhatTheListShows(t *testing.T) {
+	t.Parallel()
+	b := newBrowser(t)
+	defer b.close()
+	b.visit(new(stub), 1200, "/nodes")
+	b.await(`(document.querySelector("[name=prefix]").focus(), document.activeElement.name === "prefix")`)
+	b.do(chromedp.KeyEvent("web\r"))
+	b.await(`location.search.includes("prefix=web") && document.readyState === "complete" && (history.back(), true)`)
+	b.await(`location.search === "" && document.readyState === "complete"`)
+	time.Sleep(200 * time.Millisecond) // A browser refills a form after the page has loaded.
+	if typed := must(chromedp.Run(b.ctx, chromedp.Evaluate[string](`document.querySelector("[name=prefix]").value`))); typed != "" {
+		t.Errorf("the form says %q, and the list is not filtered", typed)
+	}
+}
+
+func TestOnAPhoneMissingNodesAndKillsCanBeReadWithoutScrollingSideways(t *testing.T) {
+	t.Parallel()
+	b := newBrowser(t)
+	defer b.close()
+	fits := func(selector, text string) {
+		t.Helper()
+		b.awaitText(selector, text)
+		const wide = `[document.documentElement, ...document.querySelectorAll(".scroll")].some(e => e.scrollWidth > e.clientWidth)`
+		if must(chromedp.Run(b.ctx, chromedp.Evaluate[bool](wide))) {
+			t.Errorf("the page with %q is too wide", text)
+		}
+	}
+	b.visit(new(stub), 375, "/")
+	fits("#findings", "100 nodes are missing")
+	b.click("List them")
+	fits("#rows", "reported lost")
+	b.click("Linked")
+	fits("#rows", "Pressure")
+	b.await(`(document.querySelector("nav [href=containers]").click(), true)`)
+	b.awaitText("nav [aria-current]", "Containers")
+	fits("table", "2030-03-17 17:46:40")
+	b.click("Next page")
+	b.await(`location.search.includes("after=x")`)
 }

@@ -29,6 +29,7 @@ type API interface {
 	GetStatus(context.Context, *pb.GetStatusRequest) (*pb.GetStatusResponse, error)
 	GetHeatMap(context.Context, *pb.GetHeatMapRequest) (*pb.GetHeatMapResponse, error)
 	ListNodes(context.Context, *pb.ListNodesRequest) (*pb.ListNodesResponse, error)
+	ListMissingNodes(context.Context, *pb.ListMissingNodesRequest) (*pb.ListMissingNodesResponse, error)
 	GetNode(context.Context, *pb.GetNodeRequest) (*pb.GetNodeResponse, error)
 	ListContainers(context.Context, *pb.ListContainersRequest) (*pb.ListContainersResponse, error)
 	GetContainer(context.Context, *pb.GetContainerRequest) (*pb.GetContainerResponse, error)
@@ -136,7 +137,7 @@ func (c *Console) fail(err error) (int, failure) {
 	}
 	switch connect.CodeOf(classified) {
 	case connect.CodeNotFound:
-		f.Next = "Check the name. A node is listed only while it has a link, and the ledger lets old containers go."
+		f.Next = "A node has a page only while it has a link, and the ledger lets old containers go."
 		return http.StatusNotFound, f
 	case connect.CodeInvalidArgument:
 		return http.StatusBadRequest, f

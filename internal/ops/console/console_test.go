@@ -27,7 +27,7 @@ func TestUsersTextStaysTextOnEveryPage(t *testing.T) {
 	text := url.QueryEscape(hostile)
 	for _, path := range []string{
 		"/?pool=" + text, "/nodes?prefix=" + text + "&pool=" + text, "/node?name=" + text, "/containers?node=" + text,
-		"/containers?show=" + text, "/container?id=" + text, "/find?q=" + text,
+		"/containers?show=" + text, "/container?id=" + text, "/find?q=" + text, "/nodes?show=missing", "/nodes?pool=x" + text,
 	} {
 		p := fetch(t, web.Client(), "GET", web.URL+path)
 		if strings.Contains(p.text, "<img src=x") || strings.Contains(p.text, "<script>") || !strings.Contains(p.text, "&lt;img src=x") {
@@ -49,6 +49,14 @@ func TestANodesPageNeedsNoLedger(t *testing.T) {
 	expect(t, p, http.StatusOK, "the ledger is away")
 }
 
+func TestAnEmptyListFromABrokerWithNoLedgerSaysSo(t *testing.T) {
+	api := new(stub)
+	api.unready.Store(true)
+	web := httptest.NewServer(console.New(api, same, new(console.History)))
+	defer web.Close()
+	expect(t, fetch(t, web.Client(), "GET", web.URL+"/nodes"), http.StatusServiceUnavailable, "be listed: ledger: ")
+}
+
 func TestBrokersServeTheConsoleByRole(t *testing.T) {
 	t.Parallel()
 	c := benchtest.Start(t, benchtest.Options{Brokers: 2, Nodes: 120})
@@ -64,7 +72,16 @@ func TestBrokersServeTheConsoleByRole(t *testing.T) {
 	}{
 		{"/", 200, "pool default has no scheduler yet"},
 		{"/?pool=default&last=24h", 200, "3,840 cores"},
-		{"/?pool=none", 400, "no such pool"},
+		{"/?pool=none", 400, "the pools are default"},
+		{"/nodes?pool=defualt", 400, "the pools are default"},
+		{"/nodes?broker=nobody", 400, "there is no broker"},
+		{"/containers?pool=defualt", 400, "the pools are default"},
+		{"/nodes?show=missing", 200, "No node is missing."},
+		{"/nodes?show=shrinking", 200, "No linked node matches"},
+		{"/nodes?sort=cpu", 200, `href="nodes?after=100&amp;sort=cpu"`},
+		{"/nodes?sort=cpu&after=100&live=1", 200, `href="nodes?sort=cpu&amp;up=1"`},
+		{"/nodes?sort=colour", 400, "must be one of allocated"},
+		{"/", 200, "Left idle"},
 		{"/?last=1y", 400, "must be 5m"},
 		{"/nodes", 200, `href="nodes?after=node-80"`},
 		{"/nodes?after=node-80", 200, ">node-99<"},

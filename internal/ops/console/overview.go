@@ -1,6 +1,7 @@
 package console
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"hash/fnv"
@@ -61,7 +62,7 @@ func (c *Console) overview(r *http.Request) (view, error) {
 		}
 	}
 	if !slices.ContainsFunc(o.Pools, func(c choice) bool { return c.Chosen }) {
-		return view{}, invalid("pool: there is no such pool")
+		return view{}, cmp.Or(explain.CheckReady(status), invalid(fmt.Sprint(explain.CheckNames(status, pool, ""))))
 	}
 	for i, w := range windows {
 		o.Windows = append(o.Windows, choice{w.Name, link("./", "pool", pool, "last", w.Name), i == chosen})
@@ -84,9 +85,10 @@ func tiles(pool string, totals *pb.Totals, containers uint32, past timeline) []t
 		}
 	}
 	return []tile{
-		{"Nodes", explain.Count(totals.GetNodes()), "", explain.Both(now.Capacity), "", link("nodes", "pool", pool)},
+		{"Linked nodes", explain.Count(totals.GetNodes()), "", explain.Both(now.Capacity), "", link("nodes", "pool", pool)},
 		{"Services use", explain.Cores(now.Services.CPU), "cores", "and " + explain.Memory(now.Services.Memory), "services", ""},
 		{"Lent", explain.Cores(now.Batch.CPU + now.Unused.CPU), "cores", "and " + explain.Memory(now.Batch.Memory+now.Unused.Memory), "batch", ""},
+		{"Left idle", explain.Cores(now.Idle.CPU), "cores", "and " + explain.Memory(now.Idle.Memory), "idle", ""},
 		{"Containers", explain.Count(containers), "", "using " + explain.Both(now.Batch), "", link("containers", "pool", pool)},
 		{"Killed in the last " + explain.Span(past.span().Round(10*time.Second)), explain.Count(kills), "", explain.Count(ends[container.Exited]) + " exited by themselves", "", link("containers", "show", "killed", "pool", pool)},
 	}

@@ -2,9 +2,9 @@ package console
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"html/template"
-	"maps"
 	"math"
 	"net/http"
 	"net/url"
@@ -29,7 +29,7 @@ var helpers = template.FuncMap{
 	"link": link, "bar": bar, "count": explain.Count[uint32], "bigCount": explain.Count[uint64],
 	"cores": explain.Cores, "memory": explain.Memory, "resources": apipb.ResourcesFrom, "missing": explain.Missing,
 	"poolState": explain.PoolState, "brokerState": explain.BrokerState, "explained": explain.NodeOf, "record": apipb.RecordFrom,
-	"outcome": explain.Outcome, "totals": totalsOf,
+	"fate": explain.Fate, "moment": explain.Moment, "findingLink": findingLink, "outcome": explain.Outcome, "totals": totalsOf,
 	"percent": func(share float32) string { return explain.Percent(share, 1) },
 	"span": func(d *durationpb.Duration) string {
 		if d == nil {
@@ -39,15 +39,26 @@ var helpers = template.FuncMap{
 	},
 }
 
-// link builds a relative link from pairs of keys and values. It leaves out those with no value.
+// link builds a relative link from pairs of keys and values. The last value of a key stands, and an empty one leaves it out.
 func link(page string, pairs ...string) string {
 	query := url.Values{}
 	for pair := range slices.Chunk(pairs, 2) {
-		if pair[1] != "" {
-			query.Set(pair[0], pair[1])
+		if query.Set(pair[0], pair[1]); pair[1] == "" {
+			query.Del(pair[0])
 		}
 	}
 	return strings.TrimSuffix(page+"?"+query.Encode(), "?")
+}
+
+// findingLink returns the page that shows what a finding's command would, if there is one.
+func findingLink(f explain.Finding) string {
+	if f.Next == explain.MissingNodesCommand {
+		return link("nodes", "show", showMissing)
+	}
+	if bound, ok := strings.CutPrefix(f.Next, explain.BoundNodesCommand); ok {
+		return link("nodes", "bound", bound)
+	}
+	return ""
 }
 
 func invalid(text string) error {
@@ -91,20 +102,7 @@ func nextLink(page string, filter url.Values, token string) string {
 	if token == "" {
 		return ""
 	}
-	next := maps.Clone(filter)
-	next.Set("after", token)
-	return page + "?" + next.Encode()
-}
-
-func (c *Console) nodes(r *http.Request) (view, error) {
-	q := r.URL.Query()
-	reply, err := c.api.ListNodes(r.Context(), &pb.ListNodesRequest{
-		Pool: q.Get("pool"), Broker: q.Get("broker"), NamePrefix: q.Get("prefix"), Bound: q.Get("bound"),
-		PageSize: pageRows, PageToken: q.Get("after"),
-	})
-	return view{Title: "Nodes", Tab: "nodes", Every: slowRefresh, Body: list[*pb.Node]{
-		reply.GetNodes(), q, explain.Bounds(), nextLink("nodes", q, reply.GetNextPageToken()), reply.GetMissingBrokers(),
-	}}, err
+	return relink(page, filter, "after", token)
 }
 
 // containers does not refresh itself: each list reads every record of the ledger.
@@ -116,8 +114,22 @@ func (c *Console) containers(r *http.Request) (view, error) {
 	}
 	request.Pool, request.Node, request.PageSize, request.PageToken = q.Get("pool"), q.Get("node"), pageRows, q.Get("after")
 	reply, err := c.api.ListContainers(r.Context(), request)
+	if err == nil && len(reply.GetContainers()) == 0 && request.GetPool() != "" {
+		err = c.checkPool(r.Context(), request.GetPool())
+	}
 	v.Body = list[*pb.Container]{reply.GetContainers(), q, explain.Selections(), nextLink("containers", q, reply.GetNextPageToken()), nil}
 	return v, err
+}
+
+func (c *Console) checkPool(ctx context.Context, name string) error {
+	status, err := c.api.GetStatus(ctx, &pb.GetStatusRequest{})
+	if err != nil {
+		return err
+	}
+	if err := explain.CheckNames(status, name, ""); err != nil {
+		return invalid(err.Error())
+	}
+	return nil
 }
 
 type nodePage struct {
@@ -164,14 +176,17 @@ func (c *Console) container(r *http.Request) (view, error) {
 	return v, err
 }
 
-// find goes to the node or the container of that name, or else to the nodes whose names start so.
+// find goes to the node or the container of that name, or else to the nodes whose names start so. While the ledger
+// can't say whether there is such a container, its page says that.
 func (c *Console) find(w http.ResponseWriter, r *http.Request) {
 	name := strings.TrimSpace(r.FormValue("q"))
 	to := link("nodes", "prefix", name)
 	if _, err := c.api.GetNode(r.Context(), &pb.GetNodeRequest{Name: name}); err == nil {
 		to = link("node", "name", name)
-	} else if _, err := c.api.GetContainer(r.Context(), &pb.GetContainerRequest{Id: name}); err == nil {
+	} else if _, err := c.api.GetContainer(r.Context(), &pb.GetContainerRequest{Id: name}); err == nil || connect.CodeOf(c.classify(err)) == connect.CodeUnavailable {
 		to = link("container", "id", name)
+	} else if away, _ := c.api.ListMissingNodes(r.Context(), &pb.ListMissingNodesRequest{NamePrefix: name, PageSize: 1}); len(away.GetNodes()) > 0 && away.GetNodes()[0].GetName() == name {
+		to = link("nodes", "show", showMissing, "prefix", name)
 	}
 	w.Header().Set("Location", to) // http.Redirect would make it absolute.
 	w.WriteHeader(http.StatusSeeOther)

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"sublet.example/sublet/internal/lab/kit/benchtest"
 	"sublet.example/sublet/internal/ops/console/relay"
@@ -23,7 +24,10 @@ import (
 const hostile = `"'><img src=x onerror=alert(1)><script>alert(1)</script>&amp;`
 
 // stub is a fleet of 20,000 nodes, of which the first 6,000 can surge.
-type stub struct{ surging, down atomic.Bool }
+type stub struct {
+	surging, down, unready atomic.Bool
+	pressure               atomic.Int32
+}
 
 var errDown = connect.NewError(connect.CodeUnavailable, errors.New("the ledger is away"))
 
@@ -33,8 +37,8 @@ func (s *stub) GetStatus(context.Context, *pb.GetStatusRequest) (*pb.GetStatusRe
 	}
 	totals := &pb.Totals{Nodes: 20_000}
 	return &pb.GetStatusResponse{
-		Cluster: hostile, AnsweredBy: hostile, Totals: totals, LedgerProblems: []string{hostile},
-		Brokers: []*pb.BrokerStatus{{Name: hostile, Address: hostile, Ready: true}}, Pools: []*pb.Pool{{Name: hostile, Totals: totals}},
+		Cluster: hostile, AnsweredBy: hostile, Totals: totals, MissingNodes: new(uint32(100)), FirstMissing: []string{hostile}, LedgerProblems: []string{hostile},
+		Brokers: []*pb.BrokerStatus{{Name: hostile, Address: hostile, Ready: !s.unready.Load()}}, Pools: []*pb.Pool{{Name: hostile, Totals: totals}},
 		Members: []*pb.MemberStatus{{Name: hostile, Address: hostile, Phase: hostile, Problem: hostile}},
 	}, nil
 }
@@ -63,23 +67,32 @@ func hostileNode(name string) *pb.Node {
 func hostileContainer() *pb.Container {
 	return &pb.Container{
 		Id: hostile, Pool: hostile, Node: hostile, State: pb.State_STATE_ENDED,
-		End: &pb.End{Reason: pb.Reason_REASON_RECLAIMED_MEMORY, Detail: hostile},
+		End: &pb.End{Reason: pb.Reason_REASON_RECLAIMED_MEMORY, Detail: hostile}, EndedAt: &timestamppb.Timestamp{Seconds: 1_900_000_000},
 	}
 }
 
-func (*stub) ListNodes(context.Context, *pb.ListNodesRequest) (*pb.ListNodesResponse, error) {
-	return &pb.ListNodesResponse{Nodes: []*pb.Node{hostileNode(hostile)}, NextPageToken: hostile, MissingBrokers: []string{hostile}}, nil
+func (s *stub) ListNodes(context.Context, *pb.ListNodesRequest) (*pb.ListNodesResponse, error) {
+	if s.unready.Load() {
+		return &pb.ListNodesResponse{}, nil
+	}
+	n := hostileNode(hostile)
+	n.Pressure = float32(s.pressure.Load()) / 100
+	return &pb.ListNodesResponse{Nodes: []*pb.Node{n}, NextPageToken: hostile, MissingBrokers: []string{hostile}}, nil
+}
+
+func (*stub) ListMissingNodes(context.Context, *pb.ListMissingNodesRequest) (*pb.ListMissingNodesResponse, error) {
+	return &pb.ListMissingNodesResponse{Nodes: []*pb.MissingNode{{Name: hostile, Machine: hostile, Lost: true}}}, nil
 }
 
 func (*stub) GetNode(_ context.Context, r *pb.GetNodeRequest) (*pb.GetNodeResponse, error) {
 	return &pb.GetNodeResponse{Node: hostileNode(r.GetName())}, nil
 }
 
-func (s *stub) ListContainers(context.Context, *pb.ListContainersRequest) (*pb.ListContainersResponse, error) {
+func (s *stub) ListContainers(_ context.Context, r *pb.ListContainersRequest) (*pb.ListContainersResponse, error) {
 	if s.down.Load() {
 		return nil, errDown
 	}
-	return &pb.ListContainersResponse{Containers: []*pb.Container{hostileContainer()}}, nil
+	return &pb.ListContainersResponse{Containers: []*pb.Container{hostileContainer()}, NextPageToken: r.GetPageToken() + "x"}, nil
 }
 
 func (*stub) GetContainer(context.Context, *pb.GetContainerRequest) (*pb.GetContainerResponse, error) {

@@ -76,6 +76,9 @@ func Fate(n *pb.MissingNode) string {
 // MissingNodesCommand lists the nodes that a finding about missing nodes counts.
 const MissingNodesCommand = "sublet nodes --missing"
 
+// BoundNodesCommand, and the name of a limit, lists the nodes that it binds.
+const BoundNodesCommand = "sublet nodes --bound "
+
 func missingHealth(s *pb.GetStatusResponse) (all []Finding) {
 	are := func(n uint32) string {
 		if n == 1 {

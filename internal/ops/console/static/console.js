@@ -1,4 +1,4 @@
-// Keeps a page fresh: it fetches the page again, and swaps in the parts marked data-live.
+// Keeps a page fresh: it fetches the page again, and updates the parts marked data-live.
 import { HeatMap } from "./heat.js";
 
 const every = Number(document.body.dataset.every);
@@ -19,13 +19,26 @@ async function refreshPage() {
   } else if (failure) {
     throw new Error(failure.textContent);
   }
-  const selection = getSelection();
   for (const old of document.querySelectorAll("[data-live]")) {
     const next = fresh.getElementById(old.id);
-    const inUse = old.querySelector(":focus-visible, :active") || (!selection.isCollapsed && selection.containsNode(old, true));
-    if (next && !inUse && !old.isEqualNode(next)) old.replaceWith(next);
+    if (next) update(old, next);
   }
 }
+
+// Changes only what differs, so that the focus, a selection and a table's scroll all stay where they are.
+function update(old, next) {
+  if (old.isEqualNode(next)) return;
+  if (old.nodeName !== next.nodeName) return old.replaceWith(next);
+  if (old.nodeType !== Node.ELEMENT_NODE) return void (old.nodeValue = next.nodeValue);
+  for (const name of old.getAttributeNames()) if (!next.hasAttribute(name)) old.removeAttribute(name);
+  for (const { name, value } of next.attributes) if (old.getAttribute(name) !== value) old.setAttribute(name, value);
+  const had = [...old.childNodes], wanted = [...next.childNodes];
+  wanted.forEach((child, i) => (had[i] ? update(had[i], child) : old.append(child)));
+  had.slice(wanted.length).forEach((child) => child.remove());
+}
+
+// Back brings a page back with what was typed into its form, which is not what its list shows.
+addEventListener("pageshow", () => document.querySelector(".filters")?.reset());
 
 // Old figures must never pass for live ones, so a failure dims the page until a refresh works.
 async function attempt(...jobs) {

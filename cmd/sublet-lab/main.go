@@ -15,12 +15,13 @@ import (
 type commands struct {
 	config.Global
 
-	Demo    demoCmd    `cmd:"" help:"Run a small cluster with simulated nodes, and watch it lend and reclaim."`
-	Bench   benchCmd   `cmd:"" help:"Run a scenario in real time on a real cluster, and judge it."`
-	Replay  replayCmd  `cmd:"" help:"Run a scenario in virtual time, and judge it."`
-	Search  searchCmd  `cmd:"" help:"Replay random fleets and faults, to look for a broken promise."`
-	Check   checkCmd   `cmd:"" help:"Judge a saved history against the promises."`
-	Compare compareCmd `cmd:"" help:"Replay scenarios under each lending policy, and print a table."`
+	Demo          demoCmd          `cmd:"" help:"Run a small cluster with simulated nodes, and watch it lend and reclaim."`
+	Bench         benchCmd         `cmd:"" help:"Run a scenario in real time on a real cluster, and judge it."`
+	BenchPrograms benchProgramsCmd `cmd:"" help:"Measure the harvest and the harm beside real services and real batch programs."`
+	Replay        replayCmd        `cmd:"" help:"Run a scenario in virtual time, and judge it."`
+	Search        searchCmd        `cmd:"" help:"Replay random fleets and faults, to look for a broken promise."`
+	Check         checkCmd         `cmd:"" help:"Judge a saved history against the promises."`
+	Compare       compareCmd       `cmd:"" help:"Replay scenarios under each lending policy, and print a table."`
 
 	BenchReal   benchRealCmd    `cmd:"" hidden:""`
 	BenchWorker benchWorkerCmd  `cmd:"" hidden:""`

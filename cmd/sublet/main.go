@@ -47,12 +47,13 @@ type commands struct {
 	Ledger ledgerCmd `cmd:"" help:"Run and operate the ledger's members."`
 	PKI    pkiCmd    `cmd:"" help:"Run the CA, and enrol, renew and revoke certificates."`
 
-	Demo    labCmd `cmd:"" passthrough:"" help:"Run a small cluster with simulated nodes, and watch it lend and reclaim."`
-	Bench   labCmd `cmd:"" passthrough:"" help:"Run a scenario in real time on a real cluster, and judge it."`
-	Replay  labCmd `cmd:"" passthrough:"" help:"Run a scenario in virtual time, and judge it."`
-	Search  labCmd `cmd:"" passthrough:"" help:"Replay random fleets and faults, to look for a broken promise."`
-	Check   labCmd `cmd:"" passthrough:"" help:"Judge a saved history against the promises."`
-	Compare labCmd `cmd:"" passthrough:"" help:"Replay scenarios under each lending policy, and print a table."`
+	Demo          labCmd `cmd:"" passthrough:"" help:"Run a small cluster with simulated nodes, and watch it lend and reclaim."`
+	Bench         labCmd `cmd:"" passthrough:"" help:"Run a scenario in real time on a real cluster, and judge it."`
+	BenchPrograms labCmd `cmd:"" passthrough:"" help:"Measure the harvest and the harm beside real services and real batch programs."`
+	Replay        labCmd `cmd:"" passthrough:"" help:"Run a scenario in virtual time, and judge it."`
+	Search        labCmd `cmd:"" passthrough:"" help:"Replay random fleets and faults, to look for a broken promise."`
+	Check         labCmd `cmd:"" passthrough:"" help:"Judge a saved history against the promises."`
+	Compare       labCmd `cmd:"" passthrough:"" help:"Replay scenarios under each lending policy, and print a table."`
 
 	Version    versionCmd    `cmd:"" help:"Print the version."`
 	Completion completionCmd `cmd:"" help:"Print the script that completes these commands in a shell."`

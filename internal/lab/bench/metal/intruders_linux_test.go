@@ -11,7 +11,7 @@ import (
 )
 
 func TestIntrudersTookWhatWasNeitherIdleNorTheNodes(t *testing.T) {
-	in, at := intruders{cpus: []int{2, 3}}, mono.Time(time.Hour)
+	in, at := Intruders{CPUs: []int{2, 3}}, mono.Time(time.Hour)
 	if took := in.take(&host.Sample{At: at}, map[int64]procfs.CPUStat{2: {Idle: 10}, 3: {Idle: 20}}); took != 0 {
 		t.Errorf("the first reading shows %v", took)
 	}

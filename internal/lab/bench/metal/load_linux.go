@@ -28,7 +28,7 @@ type load struct {
 
 	observer     *linux.Observer
 	sample, last host.Sample
-	intruders    intruders
+	intruders    Intruders
 }
 
 // plan is what is asked of the services in one step.
@@ -41,7 +41,7 @@ type plan struct {
 
 func newLoad(n *realNode) (*load, error) {
 	l := &load{node: n, demands: n.fleet.opts.Scenario.Demands(n.which, history.StepLength)}
-	l.intruders.cpus = n.fleet.opts.Place.CPUs[n.which.Index]
+	l.intruders.CPUs = n.fleet.opts.Place.CPUs[n.which.Index]
 	first := 0
 	for _, g := range n.fleet.opts.Scenario.Fleet[:n.which.Group] {
 		first += len(g.Services)

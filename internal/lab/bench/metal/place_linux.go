@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -37,6 +38,10 @@ func (p *Place) Fit(s *scenario.Scenario, nodes []scenario.Node) error {
 		return fmt.Errorf("real: %w", err)
 	}
 	p.Threads = max(1, s.Batch.ThreadsPerCore)
+	return p.checkMachine()
+}
+
+func (p *Place) checkMachine() error {
 	if os.Geteuid() != 0 {
 		return errors.New("real: it must run as root, to make cgroups and namespaces")
 	}
@@ -60,28 +65,37 @@ func checkScenario(s *scenario.Scenario) error {
 	return nil
 }
 
-// allot takes the nodes' CPUs from the top, since interrupts and other pinned work favour the bottom.
 func (p *Place) allot(s *scenario.Scenario, nodes []scenario.Node) error {
 	if p.Whole {
 		p.CPUs[0] = nil
 		return nil
 	}
-	var need grant.Resources
+	sizes := map[int]grant.Resources{}
 	for _, n := range nodes {
-		g := &s.Fleet[n.Group]
-		if g.Capacity.CPU%grant.Core != 0 || g.Capacity.Memory < leastNode {
-			return fmt.Errorf("a real node has whole cores and at least %v, and those of %q have %v", leastNode, g.Name, g.Capacity)
+		sizes[n.Index] = s.Fleet[n.Group].Capacity
+	}
+	if err := p.take(sizes); err != nil {
+		return fmt.Errorf("%w; use fewer or smaller nodes (--scale), or run it without --real", err)
+	}
+	return nil
+}
+
+// take gives nodes their CPUs from the top, since interrupts and other pinned work favour the bottom.
+func (p *Place) take(sizes map[int]grant.Resources) error {
+	var need grant.Resources
+	for _, size := range sizes {
+		if size.CPU < grant.Core || size.CPU%grant.Core != 0 || size.Memory < leastNode {
+			return fmt.Errorf("a real node has whole cores and at least %v, and one has %v", leastNode, size)
 		}
-		need = need.Add(g.Capacity)
+		need = need.Add(size)
 	}
 	p.Rest = child.CPUs()
 	if have := (grant.Resources{CPU: grant.MilliCPU(len(p.Rest)-spareCPUs) * grant.Core, Memory: available()}); !need.Fits(have) {
-		return fmt.Errorf("the fleet doesn't fit this machine: its %d nodes need %v, and beside the cluster there is room for %v; "+
-			"use fewer or smaller nodes (--scale), or run it without --real", len(nodes), need, have)
+		return fmt.Errorf("the fleet doesn't fit this machine: its %d nodes need %v, and beside the cluster there is room for %v", len(sizes), need, have)
 	}
-	for _, n := range nodes {
-		cut := len(p.Rest) - int(s.Fleet[n.Group].Capacity.CPU/grant.Core)
-		p.Rest, p.CPUs[n.Index] = p.Rest[:cut], p.Rest[cut:]
+	for _, index := range slices.Sorted(maps.Keys(sizes)) {
+		cut := len(p.Rest) - int(sizes[index].CPU/grant.Core)
+		p.Rest, p.CPUs[index] = p.Rest[:cut], p.Rest[cut:]
 	}
 	return nil
 }
@@ -99,11 +113,7 @@ func (p *Place) Prepare(s *scenario.Scenario, out io.Writer) error {
 	if err := p.install(); err != nil || p.Whole {
 		return err
 	}
-	top, err := cgroup.Find(p.Name)
-	if err != nil {
-		return err
-	}
-	if err := cmp.Or(top.Child("..").Delegate(cgroup.IO, cgroup.CPUSet), top.Make(), top.SetWeight(heavy)); err != nil {
+	if err := p.makeTop(); err != nil {
 		return err
 	}
 	var memory grant.Bytes
@@ -115,6 +125,15 @@ func (p *Place) Prepare(s *scenario.Scenario, out io.Writer) error {
 			"virtual machine, they may be slow to fault it in, and will then count as hurt.\n", memory)
 	}
 	return nil
+}
+
+// makeTop makes the cgroup that holds the nodes.
+func (p *Place) makeTop() error {
+	top, err := cgroup.Find(p.Name)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(top.Child("..").Delegate(cgroup.IO, cgroup.CPUSet), top.Make(), top.SetWeight(heavy))
 }
 
 // nodes returns those of the scenario's that run here.

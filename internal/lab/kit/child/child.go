@@ -1,11 +1,12 @@
-// Package child runs a copy of this program as a child process that can be killed, frozen and measured, and that
-// does not outlive its parent.
+// Package child runs a program, usually a copy of this one, as a child process that can be killed, frozen and
+// measured, and that does not outlive its parent.
 //
 // The parent sends JSON lines to the child's standard input. The end of that input tells the child to finish.
 package child
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -21,11 +22,12 @@ import (
 
 // Spec is how to start a child.
 type Spec struct {
-	Args  []string
-	Env   []string   // The whole environment.
-	Log   string     // The file that its standard error is appended to. Empty discards it.
-	CPUs  []int      // The only CPUs that it may use, on Linux. Empty means the parent's.
-	Files []*os.File // It inherits them, from descriptor 3 on.
+	Program string // Empty means this one.
+	Args    []string
+	Env     []string   // The whole environment.
+	Log     string     // The file that its standard error is appended to. Empty discards it.
+	CPUs    []int      // The only CPUs that it may use, on Linux. Empty means the parent's.
+	Files   []*os.File // It inherits them, from descriptor 3 on.
 	// Survive leaves it to the child to end itself once the parent has died.
 	Survive bool
 	// Line, if set, is called with each line of its standard output. It must not keep the slice.
@@ -46,7 +48,8 @@ func Start(spec Spec) (*Process, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &Process{cmd: exec.Command(self, spec.Args...), done: make(chan struct{})}
+	program := cmp.Or(spec.Program, self)
+	p := &Process{cmd: exec.Command(program, spec.Args...), done: make(chan struct{})}
 	p.cmd.Env, p.cmd.ExtraFiles = spec.Env, spec.Files
 	if spec.Log != "" {
 		log, err := os.OpenFile(spec.Log, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
@@ -64,7 +67,7 @@ func Start(spec Spec) (*Process, error) {
 		return nil, err
 	}
 	if err := start(p.cmd, spec); err != nil {
-		return nil, fmt.Errorf("start %s: %w", self, err)
+		return nil, fmt.Errorf("start %s: %w", program, err)
 	}
 	go p.follow(output, spec.Line)
 	return p, nil
@@ -79,6 +82,9 @@ func (p *Process) follow(output io.Reader, line func([]byte)) {
 	p.err = p.cmd.Wait()
 	close(p.done)
 }
+
+// PID returns the child's process id.
+func (p *Process) PID() int { return p.cmd.Process.Pid }
 
 // Send writes v to the child as one line of JSON.
 func (p *Process) Send(v any) error { return json.NewEncoder(p.input).Encode(v) }

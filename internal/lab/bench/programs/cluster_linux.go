@@ -1,0 +1,148 @@
+package programs
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"sublet.example/sublet/internal/batch/scheduler"
+	"sublet.example/sublet/internal/lab/kit/child"
+	"sublet.example/sublet/internal/lab/kit/reserve"
+	"sublet.example/sublet/internal/node/linux"
+	"sublet.example/sublet/internal/pki"
+	"sublet.example/sublet/mono"
+)
+
+// cluster is a broker, a scheduler and the node's agent, started by their documented commands.
+type cluster struct {
+	*rig
+	Contender
+	home  string
+	parts []*child.Process
+	queue *scheduler.Remote
+}
+
+// program returns the path of the contender's `sublet`.
+func (c Contender) program() string {
+	self, _ := os.Executable() // Without it, the path is one that is not found.
+	path, _ := filepath.Abs(filepath.Join(cmp.Or(c.programs, filepath.Dir(self)), "sublet"))
+	return path
+}
+
+func (c *cluster) certs(role pki.Role) string { return filepath.Join(c.home, "certs-"+string(role)) }
+
+func (c *cluster) issue() error {
+	ca, err := pki.NewCA()
+	if err != nil {
+		return err
+	}
+	for _, identity := range []pki.Identity{
+		{Role: pki.Broker, Name: "ledger"}, {Role: pki.Node, Name: "node"}, {Role: pki.Operator, Name: "bench"},
+		{Role: pki.Scheduler, Name: "main", Pools: []string{pki.AnyPool}},
+	} {
+		bundle, err := ca.Issue(pki.Request{Identity: identity})
+		if err != nil {
+			return err
+		}
+		if err := bundle.Write(c.certs(identity.Role)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// start returns once the agent runs.
+func (c *cluster) start(ctx context.Context) (err error) {
+	if c.home, err = os.MkdirTemp(c.dir, "cluster-"); err != nil {
+		return err
+	}
+	broker, err1 := reserve.Address()
+	ledger, err2 := reserve.Address()
+	queue, err3 := reserve.Address()
+	if err := cmp.Or(err1, err2, err3, os.Chmod(c.home, 0o755), c.issue()); err != nil {
+		return err
+	}
+	members := "--members=ledger=" + ledger
+	if err := c.startPart(pki.Broker, "broker", members, "--listen", broker, "--ledger-listen", ledger); err != nil {
+		return err
+	}
+	if out, err := exec.CommandContext(ctx, c.program(), "ledger", "found", members, "--certs", c.certs(pki.Operator)).CombinedOutput(); err != nil {
+		return c.withLog(string(pki.Broker), fmt.Errorf("founding the ledger: %w: %s", err, out))
+	}
+	credentials, err := pki.Load(c.certs(pki.Operator))
+	if err := cmp.Or(err, c.startPart(pki.Scheduler, "scheduler", "--brokers", broker, "--listen", queue)); err != nil {
+		return err
+	}
+	c.queue = scheduler.NewRemote([]string{queue}, credentials.ClientTLSFor(pki.Scheduler))
+	return c.withLog("agent", c.startAgent(ctx, broker))
+}
+
+func (c *cluster) startPart(role pki.Role, args ...string) error {
+	part, err := child.Start(child.Spec{Program: c.program(), Log: c.log(string(role)), CPUs: c.node.Rest, Args: slices.Concat(args, []string{
+		"--certs", c.certs(role), "--data", filepath.Join(c.home, string(role)), "--metrics", "127.0.0.1:0",
+	})})
+	if err == nil {
+		c.parts = append(c.parts, part)
+	}
+	return err
+}
+
+func (c *cluster) startAgent(ctx context.Context, broker string) (err error) {
+	flags := []string{"--certs", c.certs(pki.Node), "--brokers", broker, "--state-dir", filepath.Join(c.home, "agent"), "--metrics=", "--shared", c.shared}
+	for _, s := range c.services {
+		rule := fmt.Sprintf("cgroup=%s.service cpu=%v memory=%d", s.name, s.request.CPU.Cores(), s.request.Memory)
+		if c.opts.Probe && s.probe != "" {
+			rule += fmt.Sprintf(" probe=%s target=%v", s.probe, s.target)
+		}
+		flags = append(flags, "--services", rule)
+	}
+	var agent *child.Process
+	if c.way == koordinator {
+		agent, err = c.node.StartRule(string(koordinator), flags, c.log("agent"))
+	} else {
+		agent, err = c.node.StartAgent(c.program(), flags, c.log("agent"))
+	}
+	if err != nil {
+		return err
+	}
+	c.parts = append(c.parts, agent)
+	return cmp.Or(soon(ctx, func() error {
+		_, err := os.Stat(filepath.Join(c.node.RunDir(), linux.StatusFile))
+		return err
+	}), c.node.MoveIn(agent))
+}
+
+// begin submits twice as much work as the node could do in the run.
+func (c *cluster) begin(ctx context.Context, _ mono.Time) error {
+	o := c.opts
+	enough := 2 * time.Duration(len(c.node.Cores())) * (o.WarmUp + phases*o.Phase + runOut)
+	for n := 0; enough > 0; n++ {
+		if _, err := c.queue.Submit(ctx, c.spec(n)); err != nil {
+			return c.withLog(string(pki.Scheduler), err)
+		}
+		enough -= c.worth[o.Batch[n%len(o.Batch)]]
+	}
+	return nil
+}
+
+func (c *cluster) end() (killed int, err error) {
+	if c.queue != nil {
+		var failure error
+		err = c.queue.List(context.Background(), nil, func(t scheduler.Task) {
+			if killed += int(t.Kills); t.State == scheduler.Failed {
+				failure = fmt.Errorf("task %d %s", t.ID, t.Outcome())
+			}
+		})
+		err = cmp.Or(err, failure)
+	}
+	for _, part := range slices.Backward(c.parts) {
+		part.Kill()
+	}
+	return killed, errors.Join(err, c.node.Clear(), os.RemoveAll(c.home))
+}

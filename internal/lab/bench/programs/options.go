@@ -1,0 +1,120 @@
+// Package programs measures lending beside real programs. One node of this machine runs real services under an
+// open-loop load that steps up and down again. Each contender in turn runs a backlog of real batch programs beside them.
+//
+// Harvest is the batch work that finished, valued at its CPU time on the empty node, over the CPU that the services left.
+package programs
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"time"
+
+	"sublet.example/sublet/grant"
+)
+
+// Options says what to run.
+type Options struct {
+	Node       grant.Resources
+	Services   []string // They share the node's requests equally.
+	Batch      []string // The kinds of task, which take turns in the backlog.
+	Contenders []Contender
+	Runs       int
+	// Ordinary and Step are the shares of their requests that the services use. The load is ordinary for the warm-up and
+	// a phase, steps up for a phase, and is ordinary for one more.
+	Ordinary, Step float64
+	WarmUp, Phase  time.Duration
+	Data           grant.Bytes // The size of PostgreSQL's table.
+	Probe          bool        // Whether the agent gets a latency probe for nginx.
+	Dir            string      // Where the run's files go. It must be on a disk.
+	Trace          io.Writer   // If set, it gets a line of JSON for each second.
+	Progress       io.Writer
+}
+
+// way is how a contender runs batch.
+type way string
+
+const (
+	alone       way = "alone"
+	plainIdle   way = "cpu.idle"
+	koordinator way = "koordinator"
+	sublet      way = "sublet"
+)
+
+// Contender is one way to run batch: alone (no batch), cpu.idle, koordinator or sublet.
+//
+// "sublet:DIR" runs the programs in that folder. "cpu.idle:tasks=4:quota=0.9" runs so many tasks at a time, under a quota of
+// that share of what each phase leaves idle; no real system knows that in advance, so it shows what a fixed setting can reach.
+type Contender struct {
+	text     string
+	way      way
+	programs string
+	tasks    int
+	quota    float64
+}
+
+func (c Contender) String() string { return c.text }
+
+// MarshalText implements [encoding.TextMarshaler].
+func (c Contender) MarshalText() ([]byte, error) { return []byte(c.text), nil }
+
+// UnmarshalText implements [encoding.TextUnmarshaler].
+func (c *Contender) UnmarshalText(text []byte) error {
+	name, rest, hasRest := strings.Cut(string(text), ":")
+	*c = Contender{text: string(text), way: way(name)}
+	switch {
+	case c.way == sublet:
+		c.programs = rest
+	case c.way == plainIdle && hasRest:
+		for setting := range strings.SplitSeq(rest, ":") {
+			if err := c.set(setting); err != nil {
+				return fmt.Errorf("%q in %q: %w", setting, text, err)
+			}
+		}
+	case hasRest || c.way != alone && c.way != plainIdle && c.way != koordinator:
+		return fmt.Errorf("%q is not alone, cpu.idle[:tasks=N][:quota=SHARE], koordinator or sublet[:DIR]", text)
+	}
+	return nil
+}
+
+func (c *Contender) set(setting string) (err error) {
+	switch key, value, _ := strings.Cut(setting, "="); key {
+	case "tasks":
+		if c.tasks, err = strconv.Atoi(value); err != nil || c.tasks < 1 || c.tasks > 1000 {
+			return errors.New("it must be a whole number from 1 to 1000")
+		}
+	case "quota":
+		if c.quota, err = strconv.ParseFloat(value, 64); err != nil || !(c.quota > 0 && c.quota <= 100) {
+			return errors.New("it must be a share of the idle CPU, such as 0.9")
+		}
+	default:
+		return errors.New("the keys are tasks and quota")
+	}
+	return nil
+}
+
+// The phases of a run that count.
+const (
+	before = iota
+	step
+	after
+	phases
+)
+
+// phaseAt returns the phase at a time since the warm-up began, and whether it counts.
+func (o *Options) phaseAt(t time.Duration) (phase int, counts bool) {
+	if t < o.WarmUp || t >= o.WarmUp+phases*o.Phase {
+		return before, false
+	}
+	return int((t - o.WarmUp) / o.Phase), true
+}
+
+// level returns the share of their requests that the services use in a phase.
+func (o *Options) level(phase int) float64 {
+	if phase == step {
+		return o.Step
+	}
+	return o.Ordinary
+}

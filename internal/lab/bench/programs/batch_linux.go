@@ -28,12 +28,12 @@ func size(cores float64, memory grant.Bytes) grant.Resources {
 
 // tasks each take several seconds. Those that request two cores start as many threads as they do by default.
 var tasks = map[string]task{
-	"xz":   {[]string{"xz"}, size(1, 256*grant.MiB), `head -c 12M "$IN" | xz -T1 -6 >/dev/null`},
-	"zstd": {[]string{"zstd"}, size(1, 256*grant.MiB), `zstd -q --single-thread -15 -c "$IN" >/dev/null`},
+	"xz":   {[]string{"xz"}, size(1, 256*grant.MiB), `head -c 8M "$IN" | xz -T1 -6 >/dev/null`},
+	"zstd": {[]string{"zstd"}, size(1, 256*grant.MiB), `head -c 12M "$IN" | zstd -q --single-thread -17 >/dev/null`},
 	"sort": {[]string{"sort"}, size(1, grant.GiB), `cat "$IN" "$IN" "$IN" "$IN" "$IN" "$IN" | sort --parallel=1 -S 800M >/dev/null`},
 	"ffmpeg": {[]string{"ffmpeg"}, size(2, grant.GiB),
 		`ffmpeg -nostdin -v error -f lavfi -i testsrc2=size=1280x720:duration=20 -c:v libx264 -f null -`},
-	"go-build": {[]string{"go"}, size(2, grant.GiB), `cd "$TMPDIR" && GOCACHE="$TMPDIR/cache" HOME="$TMPDIR" CGO_ENABLED=0 go build encoding/json text/template`},
+	"go-build": {[]string{"go"}, size(2, grant.GiB), `cd "$TMPDIR" && GOCACHE="$TMPDIR/cache" HOME="$TMPDIR" CGO_ENABLED=0 go build strings`},
 	"writer":   {[]string{"dd"}, size(0.5, 512*grant.MiB), `for _ in 1 2 3 4; do dd if=/dev/zero of="$TMPDIR/out" bs=1M count=256 conv=fsync status=none || exit; done`},
 	// A line costs sort about 100 bytes, so this heap is about 4 GiB.
 	"big-sort": {[]string{"sort", "seq"}, size(1, 5*grant.GiB), `seq -f '%090.0f' 28000000 | sort -r --parallel=1 -S 4500M >/dev/null`},

@@ -20,7 +20,7 @@ import (
 type scenarioFlags struct {
 	File    string  `arg:"" help:"The scenario file."`
 	Scale   float64 `env:"-" default:"1" placeholder:"F" help:"Multiply the nodes, the arrivals and the faulty nodes by this."`
-	Policy  string  `env:"-" default:"sublet" placeholder:"P" help:"How nodes lend: sublet (default), static, koordinator, koordinator-tuned or katalyst."`
+	Policy  string  `env:"-" default:"sublet" placeholder:"P" help:"How nodes lend: sublet (default), cpu.idle, static, koordinator, koordinator-tuned or katalyst."`
 	Seed    *uint64 `env:"-" placeholder:"N" help:"Use this seed in place of the scenario's."`
 	History string  `env:"-" placeholder:"DIR" help:"Save the run's history in this folder, for 'sublet check'."`
 }

@@ -72,6 +72,15 @@ func (n *node) want(t *testing.T, when string, offer grant.Resources, limit floa
 
 var night, rush = size(28.8, 40), size(54.4, 40) // 45% and 85% of the CPU.
 
+func TestPlainIdleSetsNoLimitAndKillsNothing(t *testing.T) {
+	n := newNode(t, "cpu.idle")
+	n.start(size(32, 50))
+	n.run(time.Minute, night)
+	n.want(t, "at night", size(64, 58), 64, "")
+	n.run(time.Minute, size(63, 90))
+	n.want(t, "when the services want it all", size(64, 8), 64, "")
+}
+
 func TestStaticLendsOnlyWhatIsNotRequested(t *testing.T) {
 	n := newNode(t, "static")
 	n.start(size(2, 4), size(2, 4))
@@ -96,7 +105,7 @@ func TestKoordinatorCutsAtOnceAndAdvertisesSlowly(t *testing.T) {
 	n.want(t, "two minutes into it", size(0, 25), 2, "")
 }
 
-func TestKoordinatorQuota(t *testing.T) {
+func TestKoordinatorsQuotaSkipsSmallChangesAndHasAFloor(t *testing.T) {
 	n := newNode(t, "koordinator:quota=1,suppress=80")
 	n.run(time.Minute, night)
 	n.run(2*time.Second, size(29.3, 40))
@@ -141,7 +150,7 @@ func TestKatalystKeepsItsFloorAndStepsItsReport(t *testing.T) {
 	n.want(t, "at its floor", size(4, 51), 4, "0")
 }
 
-func TestLookup(t *testing.T) {
+func TestEveryPolicyIsFoundAndABadNameIsExplained(t *testing.T) {
 	for _, name := range append(Names, DefaultThresholds.String()) {
 		if _, err := Lookup(name, "unseen"); err != nil {
 			t.Error(err)

@@ -10,7 +10,7 @@ import (
 	"sublet.example/sublet/internal/lab/judge/report"
 )
 
-func TestSearchAQuickBatch(t *testing.T) {
+func TestRandomFaultsBreakNoPromise(t *testing.T) {
 	searchFrom(t, plainSeeds+1)
 	searchFrom(t, soundSeeds+1)
 	searchFrom(t, onePoolSeeds+1)
@@ -45,9 +45,10 @@ var found = map[string][]uint64{
 	"lending: a fit that lasted an instant restarted the count of 2 s":    {252332},
 	"victims on a busy machine were still dying when the fade began":      {100164, 100274, 3001202, 3008294, 3023867, 3027426},
 	"a blind agent waited while the services' memory grew into batch":     {3013398},
+	"a machine woke from a pause just as its hold ended":                  {5042668},
 }
 
-func TestSeedsThatFoundBugs(t *testing.T) {
+func TestSeedsThatFoundBugsNowPass(t *testing.T) {
 	for bug, seeds := range found {
 		for _, seed := range seeds {
 			t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {

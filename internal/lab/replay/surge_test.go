@@ -17,7 +17,7 @@ var outrun = map[string][]uint64{
 	"noise hid that lingering victims overdrew the CPU": {5000148, 5000196},
 }
 
-func TestRushesThatOutranTheVictims(t *testing.T) {
+func TestRushesThatOutranTheVictimsNowPass(t *testing.T) {
 	for bug, seeds := range outrun {
 		for _, seed := range seeds {
 			t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
@@ -31,7 +31,7 @@ func TestRushesThatOutranTheVictims(t *testing.T) {
 }
 
 // Agent and keeper hand the node back and forth, and neither may lose the race for memory in doing so.
-func TestSurgeUnderAStutteringAgent(t *testing.T) {
+func TestAStutteringAgentLosesNoRace(t *testing.T) {
 	var text strings.Builder
 	text.WriteString(`name: stutter
 seed: 200

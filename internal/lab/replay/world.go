@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"time"
 
+	"sublet.example/sublet/internal/lab/baseline"
 	"sublet.example/sublet/internal/lab/judge/history"
 	"sublet.example/sublet/internal/lab/scenario"
 	"sublet.example/sublet/internal/lab/simnode"
@@ -39,6 +40,7 @@ func newWorld(s *scenario.Scenario, run *history.Run, c cluster, sink history.Si
 		w.addresses = append(w.addresses, "broker-"+strconv.Itoa(i))
 	}
 	fleet := simnode.NewFleet(s)
+	fleet.Peer = baseline.IsPeer(o.Policy)
 	mine := slices.DeleteFunc(s.Nodes(), func(n scenario.Node) bool { return !c.has(n.Index) })
 	for some := range slices.Chunk(mine, shardSize) {
 		shard := new(shard)

@@ -51,7 +51,7 @@ func TestSkewAndStaggerAreDrawnForEachNode(t *testing.T) {
 	near(t, "most lateness", latest, 3.99, 0.01)
 }
 
-func TestNoiseSpikesAndWaves(t *testing.T) {
+func TestNoiseSpikesAndWavesHaveTheirStatedShapes(t *testing.T) {
 	const steps = 400_000
 	play := func(load string) (first, second []float64) {
 		d, shares := mustEdit(t, cpuLoad, "{points: [[0s, 5]], max: 100, "+load+"}").Demands(Node{}, step)[0].CPU, make([]float64, 3)
@@ -152,7 +152,7 @@ func TestEachSizeInAFileIsALine(t *testing.T) {
 	near(t, "GiB a core", s.Batch.GiBPerCore(), (60+120)/(60+30.0), 1e-9)
 }
 
-func TestTimeline(t *testing.T) {
+func TestFaultsRepeatAndAreUndoneInOrder(t *testing.T) {
 	s := mustEdit(t)
 	events := s.Timeline()
 	var times []string

@@ -59,7 +59,7 @@ func mustEdit(t testing.TB, pairs ...string) *Scenario {
 	return s
 }
 
-func TestDefaultsAndUnits(t *testing.T) {
+func TestAFileGetsItsDefaultsAndUnits(t *testing.T) {
 	s := mustEdit(t, "name: example", "\uFEFFname: example", "\n", "\r\n")
 	svc := s.Fleet[0].Services[0]
 	if s.Seed != 1 || s.Brokers != 3 || svc.Work != 3*time.Millisecond || svc.Interference != 0.1 || svc.CPU.Max != 1 {
@@ -131,7 +131,7 @@ func TestAliasesCannotBlowUpAFile(t *testing.T) {
 	}
 }
 
-func TestBadCSVs(t *testing.T) {
+func TestABadCSVIsRefusedWithItsCause(t *testing.T) {
 	for text, want := range map[string]string{
 		"":                         "found no header",
 		"seconds,a\n":              "no rows",
@@ -151,7 +151,7 @@ func TestBadCSVs(t *testing.T) {
 	}
 }
 
-func TestScale(t *testing.T) {
+func TestScalingMultipliesCountsAndLeavesTheOriginal(t *testing.T) {
 	s := mustEdit(t)
 	small, err := s.Scale(0.02)
 	if err != nil {

@@ -58,7 +58,7 @@ type life struct {
 	denial  denial
 	// collapse is ContainerLimits.Collapse.
 	collapse bool
-	cause    cause
+	dies     place
 	freeRate float64 // Bytes a second.
 	written  written
 }
@@ -73,13 +73,13 @@ const (
 	gone
 )
 
-// cause is what ended a container, which decides the cgroup in which it frees its memory.
-type cause uint8
+// place is where a dying container frees its memory.
+type place uint8
 
 const (
-	byItself cause = iota
-	byKill         // The agent or the keeper moved it out of the throttle.
-	byKernel       // Nothing did.
+	inBatch   place = iota // It exited, or a peer killed it. Its CPU counts against batch's limit.
+	movedOut               // The agent or the keeper killed it.
+	throttled              // The kernel killed it under a quota.
 )
 
 func (l *life) collapsing() bool { return l.collapse && l.stage <= working && l.pages.unswept > 0 }
@@ -243,10 +243,10 @@ func (m *Machine) die(i int, end container.End) {
 	m.tap.Died(m.At(), k.ID, end, k.CPU)
 }
 
-func (m *Machine) kill(i int, why container.End, by cause) {
+func (m *Machine) kill(i int, why container.End, where place) {
 	why.ExitCode = killedCode
 	m.die(i, why)
-	m.batch.lives[i].cause = by
+	m.batch.lives[i].dies = where
 	m.batch.refresh()
 	m.plan()
 }

@@ -16,6 +16,10 @@ import (
 
 // Fleet holds what the machines of one scenario share. It is safe for concurrent use.
 type Fleet struct {
+	// Peer makes the machines another system's: they have no keeper and no start hook, they neither collapse nor pause
+	// a container, and victims die in batch's own cgroup. Set it before the first machine is made.
+	Peer bool
+
 	scenario     *scenario.Scenario
 	groups       []group
 	bytesPerCore float64       // The memory that a busy core's worth of the mix holds.

@@ -34,7 +34,7 @@ func (m *Machine) Sample(s *host.Sample) error {
 		Capacity: m.group.Capacity, Services: s.Services[:0],
 		BatchCPU: duration(m.batch.used), BatchStalled: duration(m.batch.stalled), BatchMemory: grant.Bytes(m.batch.held),
 	}
-	if m.group.NoStartHook {
+	if !m.hasStartHook() {
 		s.Unannounced = s.Capacity
 	}
 	for i := range m.services.all {
@@ -69,6 +69,9 @@ func (m *Machine) Containers() []host.Container { return m.batch.list }
 
 // Enforce implements host.Host. A container never holds more than its request, so the memory limit has nothing to do.
 func (m *Machine) Enforce(l host.Limits) error {
+	if m.fleet.Peer {
+		l = host.Limits{Resources: l.Resources}
+	}
 	changed := m.bound(&l) || l.CPU != m.limits.CPU || l.Hurry != m.limits.Hurry || l.WakeAt != m.limits.WakeAt
 	l.Containers = nil
 	m.limits = l
@@ -97,7 +100,7 @@ func (m *Machine) Start(id container.ID, spec *container.Spec) error {
 	m.boundOne(len(b.list)-1, host.ContainerLimits{High: m.limits.High})
 	if !ok {
 		why := container.End{Reason: container.FailedToStart, Detail: "a simulated machine needs the argument --run-ms=N"}
-		m.kill(len(b.list)-1, why, byKill)
+		m.kill(len(b.list)-1, why, movedOut)
 	}
 	b.refresh()
 	m.plan()
@@ -115,7 +118,11 @@ func (m *Machine) Warn(id container.ID, why container.End) {
 // Kill implements host.Host.
 func (m *Machine) Kill(id container.ID, why container.End) {
 	if i := m.batch.find(id); i >= 0 && m.batch.list[i].Phase < host.Dying {
-		m.kill(i, why, byKill)
+		where := movedOut
+		if m.fleet.Peer {
+			where = inBatch
+		}
+		m.kill(i, why, where)
 	}
 }
 

@@ -108,7 +108,9 @@ func (m *Machine) Advance(to time.Duration) (stepAgent bool) {
 		m.happen()
 		if m.due {
 			m.due, stepAgent = false, true
-			m.keeper.Step(m.Now(), m.watch)
+			if !m.fleet.Peer {
+				m.keeper.Step(m.Now(), m.watch)
+			}
 		}
 	}
 	if to > m.now {

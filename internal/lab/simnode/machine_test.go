@@ -234,6 +234,7 @@ func TestAThresholdWakesTheAgentOnce(t *testing.T) {
 
 func TestAShortageStallsTheServicesUntilTheKernelKills(t *testing.T) {
 	r := newRig(t, "[[0s, 0.25]]", "[[0s, 0.25], [1s, 0.25], [2s, 0.75]]") // 4 GiB, then 12.
+	r.limit(6)
 	r.start("small", 1, 2, time.Hour)
 	r.start("large", 1, 3, time.Hour)
 	r.start("tiny", 1, 1, time.Hour)

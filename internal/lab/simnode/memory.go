@@ -80,6 +80,10 @@ func (m *Machine) outOfMemory() {
 		}
 	}
 	if largest >= 0 {
-		m.kill(largest, container.End{Reason: container.KernelOOM, Detail: "the machine ran out of memory"}, byKernel)
+		where := inBatch
+		if m.limits.CPU < m.group.Capacity.CPU {
+			where = throttled
+		}
+		m.kill(largest, container.End{Reason: container.KernelOOM, Detail: "the machine ran out of memory"}, where)
 	}
 }

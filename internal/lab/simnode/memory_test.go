@@ -191,6 +191,17 @@ func TestAHookHoldsAStartUntilTheRoomIsClear(t *testing.T) {
 	}
 }
 
+func TestAPeersMachineHasNoneOfSubletsControls(t *testing.T) {
+	r := newRig(t, "[[0s, 0.9]]", "[[0s, 0.25]]")
+	r.fleet.Peer = true
+	took, _ := r.killAll(r.fill(1, 4, 1), true)
+	near(t, "seconds for small pages at idle priority", took, 4*freeSmallCost/0.19, 1e-6)
+	r.start("b", 1, 1, time.Hour)
+	if r.Advance(r.At() + time.Minute); r.Containers()[1].Phase != host.Live {
+		t.Errorf("with a silent agent: %v", r.listed())
+	}
+}
+
 func TestAContainerShowsWhatItWasDeniedInTheLastMinute(t *testing.T) {
 	r := newRig(t, "[[0s, 0]]", "[[0s, 0]]")
 	r.limit(1)

@@ -95,7 +95,7 @@ func (m *Machine) loadServices() {
 		case v.state == absent:
 			clear(v.memory)
 			s.start(v)
-			if v.state = running; s.begun && !m.group.NoStartHook {
+			if v.state = running; s.begun && m.hasStartHook() {
 				v.state, v.heldUntil, v.announced = held, m.now+host.LongestHold, false
 			}
 		case v.state == held && m.now >= v.heldUntil:
@@ -107,6 +107,8 @@ func (m *Machine) loadServices() {
 	}
 	s.begun, m.step.room = true, m.step.demand.room()
 }
+
+func (m *Machine) hasStartHook() bool { return !m.group.NoStartHook && !m.fleet.Peer }
 
 // loadTime is the time of the run whose loads hold for this step.
 func (m *Machine) loadTime() time.Duration { return max(0, m.step.end+m.lost) }

@@ -70,7 +70,7 @@ func (m *Machine) reach(thread float64) (cores float64) {
 
 // tearDown sets the pace at which each dying container's memory comes back. Each is one thread. At the highest weight
 // it takes a core from the services, and at idle priority it shares their gaps with the cores that batch runs on.
-// It returns the cores that count against batch's limit: those of the containers that exited by themselves.
+// It returns the cores that count against batch's limit: those of the containers that die inside it.
 func (m *Machine) tearDown(running, thread float64) (exits float64) {
 	b, cores := &m.batch, m.step.demand.cores
 	if b.teardown, b.seized, b.freeing = 0, 0, 0; b.dying == 0 {
@@ -79,7 +79,7 @@ func (m *Machine) tearDown(running, thread float64) (exits float64) {
 	// A victim that is partly huge spends only some of its time on small pages.
 	var victims, contending float64
 	for i := range b.lives {
-		if l := &b.lives[i]; l.stage == freeing && l.cause != byKernel {
+		if l := &b.lives[i]; l.stage == freeing && l.dies != throttled {
 			victims++
 			contending += l.pages.smallShare() * freeSmallCost / l.pages.freeCost(freeSmallCost)
 		}
@@ -96,7 +96,7 @@ func (m *Machine) tearDown(running, thread float64) (exits float64) {
 	}
 	var smallRate float64
 	for i := range b.lives {
-		if l := &b.lives[i]; l.stage == freeing && l.cause != byKernel {
+		if l := &b.lives[i]; l.stage == freeing && l.dies != throttled {
 			l.freeRate = pace / l.pages.freeCost(small) * gib
 			smallRate += l.freeRate * l.pages.smallShare()
 		}
@@ -107,9 +107,9 @@ func (m *Machine) tearDown(running, thread float64) (exits float64) {
 		if l.stage != freeing {
 			continue
 		}
-		if l.freeRate /= slowed; l.cause == byKernel {
+		if l.freeRate /= slowed; l.dies == throttled {
 			l.freeRate = throttledRate
-		} else if l.cause == byItself {
+		} else if l.dies == inBatch {
 			exits += pace
 		}
 		b.freeing += l.freeRate

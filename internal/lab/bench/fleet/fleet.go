@@ -28,6 +28,7 @@ type Options struct {
 	Brokers  []string
 	CA       *pki.CA
 	Policy   planner.Maker // Nil means the default.
+	Peer     bool          // Policy is another system's. See simnode.Fleet.Peer.
 	Sink     history.Sink  // Nil keeps no history.
 	Log      *slog.Logger  // Nil discards.
 }
@@ -47,6 +48,7 @@ func Start(ctx context.Context, opts Options) (*Fleet, error) {
 	}
 	f := &Fleet{opts: opts, nodes: make(map[int]*node, len(opts.Nodes)), turns: newTurns()}
 	machines, all := simnode.NewFleet(opts.Scenario), opts.Scenario.Nodes()
+	machines.Peer = opts.Peer
 	for _, index := range opts.Nodes {
 		n, err := newNode(f, machines, all[index])
 		if err == nil {

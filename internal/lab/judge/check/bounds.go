@@ -16,9 +16,6 @@ const (
 	// realUseSteps is how long use must stay over the grant on a real kernel, whose counters can't be read at the
 	// instant that a step ends, and which charges a dying process's teardown to batch.
 	realUseSteps = 5
-
-	// freeRate is how much memory a killed container gives back in a second.
-	freeRate = 12 * grant.GiB
 )
 
 // bounds is the state of the over_grant checks that run at each step.

@@ -14,7 +14,7 @@ import (
 
 var small = size(1, 2)
 
-func TestRestore(t *testing.T) {
+func TestASpellOverTwoSecondsIsCaught(t *testing.T) {
 	tell(t, Restore, []tale{
 		{"exactly 2 s", nearMiss, func(s *story) { s.hurt(&s.step.HurtCPU, 0, 2*sec) }},
 		{"CPU", "missed its target because of batch for 2.1s", func(s *story) { s.hurt(&s.step.HurtCPU, 0, 2*sec+tick); s.wait(5 * sec) }},
@@ -28,6 +28,14 @@ func TestRestore(t *testing.T) {
 			s.hurt(&s.step.HurtCPU, 0, 2*sec)
 			s.wait(sec)
 			s.hurt(&s.step.HurtCPU, 0, 2*sec)
+		}},
+		{"a held start, and then misses", "lacked memory or missed its target because of batch for 2.1s", func(s *story) {
+			s.hurt(&s.step.HurtMemory, 0, 18*tick)
+			s.hurt(&s.step.HurtCPU, 0, 3*tick)
+		}},
+		{"both within 2 s", nearMiss, func(s *story) {
+			s.hurt(&s.step.HurtMemory, 0, 18*tick)
+			s.hurt(&s.step.HurtCPU, 0, 2*tick)
 		}},
 		{"each replica has its own", nearMiss, func(s *story) {
 			s.hurt(&s.step.HurtCPU, 0, 2*sec)
@@ -48,7 +56,7 @@ func overusing(realGroup int, d time.Duration) func(*story) {
 	}
 }
 
-func TestOverGrant(t *testing.T) {
+func TestHoldingMoreThanTheGrantIsCaught(t *testing.T) {
 	squeezed := func(d time.Duration) func(*story) {
 		return func(s *story) {
 			s.start("a", size(7, 2))
@@ -92,8 +100,8 @@ func TestOverGrant(t *testing.T) {
 		}
 	}
 	tell(t, OverGrant, []tale{
-		{"killed before a pause, and slow to go after it", nearMiss, pausedWhile(true, 26*tick)},
-		{"but no slower than 2 s and its memory's time", "allocations were", pausedWhile(true, 27*tick)},
+		{"killed before a pause, and slow to go after it", nearMiss, pausedWhile(true, 20*tick)},
+		{"but no slower than 2 s", "allocations were", pausedWhile(true, 21*tick)},
 		{"not killed until 500 ms after it", "allocations were", pausedWhile(false, 5*tick)},
 		{"the fade starts from a fallen amount", "allocations were", fallsAt(13*sec-tick, 16*sec)},
 		{"unless the fall came too late to kill for", nearMiss, fallsAt(13*sec, 17*sec)},
@@ -162,7 +170,7 @@ func TestOverGrant(t *testing.T) {
 	})
 }
 
-func TestOverlent(t *testing.T) {
+func TestLendingWhatIsNotIdleIsCaught(t *testing.T) {
 	above := func(idle grant.Resources, d time.Duration) func(*story) {
 		return func(s *story) { s.wait(30 * sec); s.step.Idle = idle; s.wait(d) }
 	}
@@ -201,7 +209,7 @@ func TestOverlent(t *testing.T) {
 	})
 }
 
-func TestStaleAccepted(t *testing.T) {
+func TestAStartUnderAStaleVersionIsCaught(t *testing.T) {
 	unrenewed := func(d time.Duration) func(*story) {
 		return func(s *story) { s.renewing = false; s.wait(d); s.start("a", small) }
 	}
@@ -246,7 +254,7 @@ func TestStaleAccepted(t *testing.T) {
 	})
 }
 
-func TestGrewWhileCutOff(t *testing.T) {
+func TestGrowthWhileCutOffIsCaught(t *testing.T) {
 	scheduler := func(do string) history.Fault { return history.Fault{Do: do, Target: "scheduler"} }
 	brokers := func(do string, which ...int) history.Fault {
 		return history.Fault{Do: do, Target: "brokers", Brokers: which}
@@ -326,7 +334,7 @@ func TestGrewWhileCutOff(t *testing.T) {
 	})
 }
 
-func TestOutlivedLease(t *testing.T) {
+func TestWorkThatOutlivesItsLeaseIsCaught(t *testing.T) {
 	pausedThenKilled := func(after time.Duration) func(*story) {
 		return func(s *story) {
 			s.start("a", size(4, 8))
@@ -386,7 +394,7 @@ func TestOutlivedLease(t *testing.T) {
 	})
 }
 
-func TestLost(t *testing.T) {
+func TestALostContainerIsCaught(t *testing.T) {
 	unreported := func(d time.Duration) func(*story) {
 		return func(s *story) { s.start("a", small); s.die("a", container.Exited); s.wait(d) }
 	}
@@ -419,7 +427,7 @@ func TestLost(t *testing.T) {
 	})
 }
 
-func TestDuplicated(t *testing.T) {
+func TestASecondStartOrEndIsCaught(t *testing.T) {
 	tell(t, Duplicated, []tale{
 		{"started twice", "a second time", func(s *story) { s.start("a", small); s.admit("a", small, s.terms.Version) }},
 		{"started again long after its end", "a second time", func(s *story) {

@@ -154,7 +154,7 @@ func (n *Node) changed(e *history.Event) {
 	}
 	if was == history.Paused && n.condition != history.Paused {
 		n.wokeAt = e.At
-		n.bounds.goneBy = e.At + RestoreWithin + time.Duration(float64(n.grant.allocated.Memory)/float64(freeRate)*float64(time.Second))
+		n.bounds.goneBy = e.At + RestoreWithin
 		n.excuseDying()
 	}
 	if n.condition == history.Off {

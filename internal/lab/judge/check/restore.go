@@ -23,11 +23,39 @@ const (
 	Memory
 )
 
-// spell is a time in which one replica was hurt by batch, with no clean second in it.
+// spell is a time in which one replica was hurt by batch, with no clean second in it. The promise is for CPU and memory
+// together, so a wait for memory and the misses that follow it count against the same 2 s.
 type spell struct {
-	resource    Resource
-	replica     int32
-	first, last time.Duration // The ends of its first and its last bad step.
+	replica int32
+	span
+	of   [2]span // By Resource: the latest part in which it went without that.
+	ever [2]bool
+}
+
+// span is the ends of a first and a last bad step.
+type span struct {
+	open        bool
+	first, last time.Duration
+}
+
+func (s *span) extend(at time.Duration) {
+	if !s.open {
+		s.open, s.first = true, at
+	}
+	s.last = at
+}
+
+func (s *span) length() time.Duration { return s.last - s.first + history.StepLength }
+
+func (s *spell) harm() string {
+	switch {
+	case !s.ever[Memory]:
+		return "missed its target"
+	case !s.ever[CPU]:
+		return "lacked memory"
+	default:
+		return "lacked memory or missed its target"
+	}
 }
 
 func (n *Node) checkRestore(s *history.Step) {
@@ -43,29 +71,30 @@ func (n *Node) checkRestore(s *history.Step) {
 }
 
 func (n *Node) hurt(r Resource, replica int32, at time.Duration) {
-	for i := range n.spells {
-		if s := &n.spells[i]; s.resource == r && s.replica == replica {
-			s.last = at
-			return
-		}
+	i := slices.IndexFunc(n.spells, func(s spell) bool { return s.replica == replica })
+	if i < 0 {
+		i, n.spells = len(n.spells), append(n.spells, spell{replica: replica})
 	}
-	n.spells = append(n.spells, spell{r, replica, at, at})
+	s := &n.spells[i]
+	s.extend(at)
+	s.of[r].extend(at)
+	s.ever[r] = true
 }
 
 // endSpells closes the spells whose last bad step ended by the given time, and fires restore for the long ones.
 func (n *Node) endSpells(by time.Duration) {
-	n.spells = slices.DeleteFunc(n.spells, func(s spell) bool {
-		if s.last > by {
-			return false
+	for i := range n.spells {
+		s := &n.spells[i]
+		for r := range s.of {
+			if part := &s.of[r]; part.open && part.last <= by {
+				if part.open = false; n.OnSpell != nil {
+					n.OnSpell(Resource(r), part.last, part.length())
+				}
+			}
 		}
-		length := s.last - s.first + history.StepLength
-		if length > RestoreWithin {
-			n.violate(Restore, s.last-length, "replica %d %s because of batch for %v",
-				s.replica, [...]string{"missed its target", "lacked memory"}[s.resource], ms(length))
+		if s.open = s.last > by; !s.open && s.length() > RestoreWithin {
+			n.violate(Restore, s.last-s.length(), "replica %d %s because of batch for %v", s.replica, s.harm(), ms(s.length()))
 		}
-		if n.OnSpell != nil {
-			n.OnSpell(s.resource, s.last, length)
-		}
-		return true
-	})
+	}
+	n.spells = slices.DeleteFunc(n.spells, func(s spell) bool { return !s.open })
 }

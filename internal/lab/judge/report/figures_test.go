@@ -104,7 +104,7 @@ func TestServiceP99WeighsRequests(t *testing.T) {
 	equal(t, "the broken guards", r.BrokenGuards(), []string{"service_p99_ms.web"})
 }
 
-func TestRestoreSpells(t *testing.T) {
+func TestSpellsAreTimedForEachReplicaAndResource(t *testing.T) {
 	r := judged(func(s *script) {
 		s.until(40 * sec)
 		s.step.HurtCPU = []int32{0, 1}
@@ -117,7 +117,7 @@ func TestRestoreSpells(t *testing.T) {
 	equal(t, "the broken guards", r.BrokenGuards(), []string{"restore.memory.p99"})
 }
 
-func TestShrinkSeen(t *testing.T) {
+func TestShrinkSeenStartsATenthOfTheMachineBelowTheTarget(t *testing.T) {
 	r := judged(func(s *script) {
 		s.hold(size(8, 40), size(0, 0))
 		s.until(40 * sec)
@@ -134,7 +134,7 @@ func TestShrinkSeen(t *testing.T) {
 	equal(t, "shrink_seen", r.ShrinkSeen, Time{100, 420, 420, 2})
 }
 
-func TestLendSeen(t *testing.T) {
+func TestLendSeenTimesOnlyQuickRisesThatLast(t *testing.T) {
 	rise := func(over, stays time.Duration, targets ...int) Time {
 		return judged(func(s *script) {
 			s.hold(size(1, 40), size(0, 0))
@@ -160,7 +160,7 @@ func TestLendSeen(t *testing.T) {
 	equal(t, "when it is never lent", rise(tick, 30*sec, 4), Time{140000, 140000, 140000, 1})
 }
 
-func TestReversals(t *testing.T) {
+func TestAReversalIsAFallAfterARise(t *testing.T) {
 	for want, targets := range [][]int{{8, 7, 8, 7}, {8, 7, 6, 5, 6, 5}, {8, 2, 3, 4, 2, 3, 1}} {
 		r := judged(func(s *script) {
 			s.until(40 * sec)
@@ -184,7 +184,7 @@ func TestOutlookIsRightOnlyIfIdleNeverFellBelowIt(t *testing.T) {
 	equal(t, "the outlook", r.Groups["a"].Outlook, map[string]Outlook{"1m": {Right: 0.5, Foretold: ratio(16, 17), Count: 2}})
 }
 
-func TestWaitsForAnswers(t *testing.T) {
+func TestWaitsLastUntilAStartOrAnAnswer(t *testing.T) {
 	r := judged(func(s *script) {
 		s.until(40 * sec)
 		s.scheduler.Arrived(s.now, "placed", size(1, 1))
@@ -230,7 +230,7 @@ func TestAGapEndsWhenTheSchedulerCouldAskAndDoesNot(t *testing.T) {
 	near(t, "without a grant for a minute", gap(time.Minute, time.Minute), 60500)
 }
 
-func TestLargestStartRatio(t *testing.T) {
+func TestPassingOverLargeTasksLowersTheirStartRatio(t *testing.T) {
 	of := func(counts ...int64) float64 {
 		var sizes []sizeCell
 		for i := 0; i < len(counts); i += 2 {

@@ -82,7 +82,7 @@ func counters() map[string]string {
 		"cpu.pressure":   "some avg10=0.00 avg60=0.00 avg300=0.00 total=1500\nfull avg10=0.00 avg60=0.00 avg300=0.00 total=7\n",
 		"memory.current": gib(40) + "\n",
 		"memory.stat": "anon " + gib(8) + "\nfile " + gib(31) + "\nshmem " + gib(1) + "\nfile_dirty " + gib(2) + "\nfile_writeback 0\ninactive_file " +
-			gib(12) + "\nactive_file " + gib(18) + "\nslab_reclaimable " + gib(1) + "\n",
+			gib(12) + "\nactive_file " + gib(18) + "\nslab_reclaimable " + gib(1) + "\nfile_mapped " + gib(4) + "\nanon_thp " + gib(6) + "\n",
 	}
 }
 
@@ -96,7 +96,11 @@ func TestM2CleanCacheIsLeftOutAndDirtyCacheIsNot(t *testing.T) {
 	usage, _ := m.Memory()
 	cpu, _ := m.CPU()
 	stalled, _ := m.Stalled()
-	if usage != (Usage{11 * grant.GiB, 9 * grant.GiB, 18 * grant.GiB}) || cpu != 2500*time.Millisecond || stalled != 1500*time.Microsecond {
+	want := Usage{
+		Used: 11 * grant.GiB, Anonymous: 9 * grant.GiB, ActiveCache: 18 * grant.GiB, Charged: 40 * grant.GiB,
+		Huge: 6 * grant.GiB, Shared: grant.GiB, Clean: 28 * grant.GiB, Mapped: 3 * grant.GiB,
+	}
+	if usage != want || cpu != 2500*time.Millisecond || stalled != 1500*time.Microsecond {
 		t.Errorf("got %+v, %v, %v", usage, cpu, stalled)
 	}
 	if build, _ := debug.ReadBuildInfo(); slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {

@@ -31,6 +31,14 @@ func (f *file) open(path string) error {
 	return nil
 }
 
+// openIfThere leaves closed a file that this kernel does not have.
+func (f *file) openIfThere(path string) error {
+	if err := f.open(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
 func (f *file) close() {
 	if f.path != "" {
 		_ = unix.Close(f.fd) // Nothing was written.
@@ -71,6 +79,11 @@ func (f *file) numbers(out ...*int64) error {
 
 // table fills values with the number that follows each key at the start of a line. Every key must be there.
 func (f *file) table(keys []string, values []int64) error {
+	return f.tableWith(len(keys), keys, values)
+}
+
+// tableWith is table, for keys of which only the first so many are on every kernel.
+func (f *file) tableWith(required int, keys []string, values []int64) error {
 	var buf [8 << 10]byte
 	text, err := f.read(buf[:])
 	if err != nil {
@@ -90,7 +103,7 @@ func (f *file) table(keys []string, values []int64) error {
 			}
 		}
 	}
-	for i, key := range keys {
+	for i, key := range keys[:required] {
 		if found&(1<<i) == 0 {
 			return fmt.Errorf("%s has no number for %s", f.path, key)
 		}

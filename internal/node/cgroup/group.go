@@ -33,13 +33,14 @@ const (
 	PIDs    Controller = "pids"
 	IO      Controller = "blkio"
 	CPUSet  Controller = "cpuset"
+	Freezer Controller = "freezer"
 	Unified Controller = "unified"      // The v2 tree. On a v1 machine it serves only for pressure.
 	Systemd Controller = "name=systemd" // Where systemd looks for a unit's processes on v1.
 )
 
 var (
 	required = []Controller{CPU, CPUAcct, Memory, PIDs}
-	optional = []Controller{IO, CPUSet, Unified, Systemd}
+	optional = []Controller{IO, CPUSet, Freezer, Unified, Systemd}
 )
 
 // Group is one cgroup, which need not exist yet. On v1 it is a folder in each hierarchy; on v2 they are all the same.
@@ -70,9 +71,11 @@ func (g Group) Only(controllers ...Controller) Group {
 	return only
 }
 
-// Leaf returns a child of g in the hierarchies that count and limit. In the others, where a group of its own would
+// Leaf returns a child of g in the hierarchies that count, limit and freeze. In the others, where a group of its own would
 // cost time and give nothing, its processes belong in g: see [Group.JoinFiles].
-func (g Group) Leaf(name string) Group { return g.Only(required...).Child(name) }
+func (g Group) Leaf(name string) Group {
+	return g.Only(append([]Controller{Freezer}, required...)...).Child(name)
+}
 
 // JoinFiles returns the files to which a process with one thread writes 0 to join g, and parent wherever g has no
 // folder. On v1 these are the files for a single thread, which spare it the kernel's slow lock on all processes.
@@ -240,19 +243,29 @@ func (g Group) Add(pid int) error {
 	return nil
 }
 
+// Join is Add, and also moves the process into parent wherever g has no folder.
+func (g Group) Join(parent Group, pid int) error {
+	joined := Group{V2: g.V2, Dirs: maps.Clone(parent.Dirs)}
+	maps.Copy(joined.Dirs, g.Dirs)
+	delete(joined.Dirs, Systemd)
+	return joined.Add(pid)
+}
+
+// movePasses bounds the rounds of a move. A process may fork while the others move.
+const movePasses = 4
+
 // moving lets one Drain at a time into the kernel, which takes them in turn anyway. So a move that is held up there
 // ties up one thread, however many wait.
 var moving sync.Mutex
 
 // Drain moves g's processes to the other group's share of the CPU. It waits no longer than the given time.
 func (g Group) Drain(to Group, within time.Duration) {
-	const passes = 4 // A process may fork while the others move.
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
 		moving.Lock()
 		defer moving.Unlock()
-		for range passes {
+		for range movePasses {
 			pids, _ := g.Processes() // A group that is gone has none.
 			for _, pid := range pids {
 				_ = to.Only(CPU).Add(pid) // One that has exited needs no move.

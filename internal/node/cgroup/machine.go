@@ -80,6 +80,7 @@ func (m *Machine) Memory() (Usage, error) {
 	var info [infoRows]int64
 	err := m.meminfo.table(meminfoKeys, info[:])
 	return Usage{
+		Total:       grant.Bytes(info[infoTotal]) * grant.KiB,
 		Used:        grant.Bytes(info[infoTotal]-info[infoAvailable]+info[infoDirty]+info[infoWriteback]) * grant.KiB,
 		Anonymous:   grant.Bytes(info[infoAnon]+info[infoShmem]) * grant.KiB,
 		ActiveCache: grant.Bytes(info[infoActiveFile]) * grant.KiB,

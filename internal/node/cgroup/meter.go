@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"os"
 	"path/filepath"
 	"time"
 
@@ -17,6 +18,17 @@ type Usage struct {
 	Used        grant.Bytes // All but clean file cache, which the kernel takes back by itself.
 	Anonymous   grant.Bytes // The part of Used that belongs to processes, or lies in tmpfs.
 	ActiveCache grant.Bytes // Recently used file cache. The kubelet counts it as used.
+	Total       grant.Bytes // The machine's size, which a balloon or hot-plug changes. Zero for a group.
+
+	// Only a group's reading has these.
+	Charged   grant.Bytes // Everything in memory.
+	Huge      grant.Bytes // The part of Anonymous that is in huge pages.
+	Shared    grant.Bytes // The part of Anonymous that lies in tmpfs or shared memory.
+	Clean     grant.Bytes // File cache that needs no writing.
+	Mapped    grant.Bytes // File cache that processes have mapped. It errs low beside a tmpfs that is not mapped.
+	Refaulted grant.Bytes // A counter of the file cache that was reclaimed, and then read again.
+	Swapped   grant.Bytes // On v2 it needs [Meter.WatchProtection], as do Min and Low.
+	Min, Low  grant.Bytes // memory.min and memory.low.
 }
 
 // Meter reads one group and those beneath it. Once the group is removed every read fails, even if another is made
@@ -24,9 +36,9 @@ type Usage struct {
 type Meter struct {
 	v2                          bool
 	cpu, charged, stat, stalled file
+	swapped, min, low           file
 
-	last        Usage
-	lastCharged int64
+	last Usage
 }
 
 // The rows of memory.stat that a Meter reads, in this order.
@@ -37,14 +49,25 @@ const (
 	statInactive
 	statDirty
 	statWriteback
-	statSlab // Not on v1.
+	statMapped
+	statHuge // From here on, some kernels lack them.
+	statRefaulted
+	statSwapped
+	statSharedHuge
+	statSlab
 	statRows
 )
 
 var (
-	statV1 = []string{"total_rss", "total_shmem", "total_active_file", "total_inactive_file", "total_dirty", "total_writeback"}
-	statV2 = []string{"anon", "shmem", "active_file", "inactive_file", "file_dirty", "file_writeback", "slab_reclaimable"}
-	cpuV2  = []string{"usage_usec"}
+	statV1 = []string{
+		"total_rss", "total_shmem", "total_active_file", "total_inactive_file", "total_dirty", "total_writeback", "total_mapped_file",
+		"total_rss_huge", "total_workingset_refault_file", "total_swap",
+	}
+	statV2 = []string{
+		"anon", "shmem", "active_file", "inactive_file", "file_dirty", "file_writeback", "file_mapped",
+		"anon_thp", "workingset_refault_file", "swap", "shmem_thp", "slab_reclaimable",
+	}
+	cpuV2 = []string{"usage_usec"}
 )
 
 // Meter opens g's counters.
@@ -77,9 +100,18 @@ func (m *Meter) WatchPressure(g Group) error {
 	return err
 }
 
+// WatchProtection adds to each Usage what v2 keeps in files of their own.
+func (m *Meter) WatchProtection(g Group) error {
+	if !g.V2 {
+		return nil
+	}
+	return cmp.Or(m.swapped.openIfThere(g.path(Memory, "", "memory.swap.current")),
+		m.min.openIfThere(g.path(Memory, "", "memory.min")), m.low.openIfThere(g.path(Memory, "", "memory.low")))
+}
+
 // Close releases the files.
 func (m *Meter) Close() {
-	for _, f := range []*file{&m.cpu, &m.charged, &m.stat, &m.stalled} {
+	for _, f := range []*file{&m.cpu, &m.charged, &m.stat, &m.stalled, &m.swapped, &m.min, &m.low} {
 		f.close()
 	}
 }
@@ -105,7 +137,7 @@ func (m *Meter) MemoryWithin(slack grant.Bytes) (Usage, error) {
 	if err := m.charged.numbers(&charged); err != nil {
 		return Usage{}, err
 	}
-	if max(charged-m.lastCharged, m.lastCharged-charged) <= int64(slack) {
+	if moved := grant.Bytes(charged) - m.last.Charged; max(moved, -moved) <= slack {
 		return m.last, nil
 	}
 	var stat [statRows]int64
@@ -113,15 +145,28 @@ func (m *Meter) MemoryWithin(slack grant.Bytes) (Usage, error) {
 	if m.v2 {
 		keys = statV2
 	}
-	if err := m.stat.table(keys, stat[:]); err != nil {
+	var least, low int64
+	err := m.stat.tableWith(statHuge, keys, stat[:])
+	for _, own := range [...]struct {
+		*file
+		n *int64
+	}{{&m.swapped, &stat[statSwapped]}, {&m.min, &least}, {&m.low, &low}} {
+		if err == nil && own.path != "" {
+			err = own.numbers(own.n)
+		}
+	}
+	if err != nil {
 		return Usage{}, err
 	}
-	clean := max(0, stat[statActive]+stat[statInactive]-stat[statDirty]-stat[statWriteback]) + stat[statSlab]
-	used := max(0, charged-clean)
-	m.lastCharged, m.last = charged, Usage{
-		Used:        grant.Bytes(used),
-		Anonymous:   grant.Bytes(min(used, stat[statAnon]+stat[statShmem])), // The kernel updates the rows lazily.
-		ActiveCache: grant.Bytes(stat[statActive]),
+	clean := max(0, stat[statActive]+stat[statInactive]-stat[statDirty]-stat[statWriteback])
+	used := max(0, charged-clean-stat[statSlab])
+	anonymous := min(used, stat[statAnon]+stat[statShmem]) // The kernel updates the rows lazily.
+	m.last = Usage{
+		Used: grant.Bytes(used), Anonymous: grant.Bytes(anonymous), ActiveCache: grant.Bytes(stat[statActive]),
+		Charged: grant.Bytes(charged), Huge: grant.Bytes(min(anonymous, stat[statHuge]+stat[statSharedHuge])),
+		Shared: grant.Bytes(min(anonymous, stat[statShmem])), Clean: grant.Bytes(clean),
+		Mapped: grant.Bytes(max(0, stat[statMapped]-stat[statShmem])), Refaulted: grant.Bytes(stat[statRefaulted] * int64(os.Getpagesize())),
+		Swapped: grant.Bytes(stat[statSwapped]), Min: grant.Bytes(least), Low: grant.Bytes(low),
 	}
 	return m.last, nil
 }

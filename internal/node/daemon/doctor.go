@@ -97,6 +97,7 @@ func Doctor(ctx context.Context, s *Settings) Findings {
 		d.checkTrial(ctx, cfg)
 	}
 	if mounted {
+		d.checkMemory(scope)
 		d.checkServices(ctx, scope)
 	}
 	d.checkFolders()

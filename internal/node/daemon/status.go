@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"sublet.example/sublet/container"
@@ -50,7 +51,24 @@ type Running struct {
 	Request  grant.Resources
 	Age, CPU time.Duration
 	Memory   grant.Bytes
+	Huge     grant.Bytes // The part of Memory that is cheap to take back.
 	Leaving  bool
+	Paused   bool   // It may hold no more small pages.
+	WhySmall string // Why the rest can't be made huge.
+}
+
+func (c *Running) note() string {
+	var notes []string
+	switch {
+	case c.Leaving:
+		return "leaving"
+	case c.Paused:
+		notes = append(notes, "paused until more of its memory is huge")
+	}
+	if c.WhySmall != "" {
+		notes = append(notes, "pages stay small: "+c.WhySmall)
+	}
+	return strings.Join(notes, "; ")
 }
 
 // Ended is a container that has ended.
@@ -91,13 +109,9 @@ func (s *Status) Print(out io.Writer, now time.Time) error {
 	}
 	var tables []*terminal.Table
 	if len(s.Containers) > 0 {
-		t := terminal.NewTable("CONTAINER", "REQUEST", "AGE", "CPU TIME", "MEMORY", "")
+		t := terminal.NewTable("CONTAINER", "REQUEST", "AGE", "CPU TIME", "MEMORY", "HUGE", "")
 		for _, c := range s.Containers {
-			note := ""
-			if c.Leaving {
-				note = "leaving"
-			}
-			t.Row(c.ID, c.Request, c.Age.Round(time.Second), c.CPU.Round(100*time.Millisecond), c.Memory, note)
+			t.Row(c.ID, c.Request, c.Age.Round(time.Second), c.CPU.Round(100*time.Millisecond), c.Memory, c.Huge, c.note())
 		}
 		tables = append(tables, t)
 	}

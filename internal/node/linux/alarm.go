@@ -3,30 +3,69 @@
 package linux
 
 import (
+	"cmp"
+	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/mono"
+)
+
+// How fast memory can be faulted in, in bytes a second: in huge pages by a core and by a machine, and in small pages by a core.
+const (
+	coreGrowth    = 13 * grant.GiB
+	machineGrowth = 100 * grant.GiB
+	smallGrowth   = 2 * grant.GiB
 )
 
 const (
-	// fastestGrowth is about how fast eight threads can fault in memory, in bytes a second.
-	fastestGrowth = 12 * grant.GiB
-	leastNap      = 20 * time.Millisecond
+	// The alarm looks at most this often: while the services' memory moves, while it is still, and for batch's sake.
+	movingNap, stillNap, batchNap = 2 * time.Millisecond, 8 * time.Millisecond, 10 * time.Millisecond
+	// hurriedStep is the time between steps while victims have the highest weight.
+	hurriedStep = host.Step / 5
+	// leastHeadroom keeps one container that rests just under its High from turning another's growth into steps.
+	leastHeadroom = 16 * grant.MiB
+	never         = grant.Bytes(math.MaxInt64 / 2)
 )
 
-// alarm wakes its owner between steps when the memory of everything but batch crosses a line.
+// lines is when an alarm goes off.
+type lines struct {
+	rest, batch             grant.Bytes // The memory of everything but batch, and batch's.
+	restGrowth, batchGrowth float64     // The fastest that each can rise, in bytes a second.
+	at                      mono.Time   // Zero means at no set time.
+}
+
+// linesFor takes what Sample counted beyond the alarm's own reading, and how far the nearest container is from its High.
+func linesFor(l *host.Limits, last *totals, unseen, headroom grant.Bytes, cores grant.MilliCPU) lines {
+	to := lines{
+		rest: never, batch: last.batch.Used + min(never, max(headroom, leastHeadroom)),
+		restGrowth:  min(cores.Cores()*float64(coreGrowth), float64(machineGrowth)),
+		batchGrowth: max(l.CPU, 1).Cores() * float64(smallGrowth),
+	}
+	if line := l.WakeAt - unseen; l.WakeAt > 0 && line > last.rest() { // One that is crossed already wakes nobody.
+		to.rest = line
+	}
+	if l.Hurry {
+		to.at = last.at.Add(hurriedStep)
+	}
+	return to
+}
+
+// alarm wakes its owner between steps when memory crosses a line.
 //
-// It looks again as soon as the fastest growth could have reached the line, so far from the line it costs nothing.
+// It looks again as soon as the fastest growth could have reached one, so far from them it costs nothing.
 // The kernel's own thresholds won't do: v2 has none, and v1's count batch and cache too, and take 25 ms to move.
 type alarm struct {
-	wake func()
+	wake  func()
+	timer *time.Timer
+	lines atomic.Pointer[lines] // Nil once it has gone off.
 
 	mu    sync.Mutex
 	gauge *gauge // The alarm's own; nil if it could not be opened.
-	line  grant.Bytes
-	timer *time.Timer
+	rest  grant.Bytes
 }
 
 func newAlarm(wake func()) *alarm {
@@ -45,22 +84,25 @@ func (a *alarm) use(g *gauge) {
 	a.gauge = g
 }
 
-// set moves the line. Zero, or one that is crossed already, wakes nobody.
-func (a *alarm) set(line, used grant.Bytes) {
-	if !a.mu.TryLock() { // It is looking, and a step must not wait for that.
-		return
-	}
-	defer a.mu.Unlock()
-	a.line = line
-	a.napLocked(used)
+// set moves the lines. It never waits for a look.
+func (a *alarm) set(to lines, last *totals) {
+	a.lines.Store(&to)
+	a.nap(&to, last, movingNap)
 }
 
-func (a *alarm) napLocked(used grant.Bytes) {
-	nap := time.Duration(float64(a.line-used) / float64(fastestGrowth) * float64(time.Second))
-	if used < a.line && nap < host.Step {
-		a.timer.Reset(max(nap, leastNap))
-	} else {
-		a.timer.Stop()
+func (a *alarm) stop() {
+	a.lines.Store(nil)
+	a.timer.Stop()
+}
+
+func (a *alarm) nap(to *lines, t *totals, least time.Duration) {
+	reach := func(distance grant.Bytes, growth float64) time.Duration {
+		return time.Duration(min(1, float64(distance)/growth) * float64(time.Second))
+	}
+	nap := min(max(reach(to.rest-t.rest(), to.restGrowth), least), max(reach(to.batch-t.batch.Used, to.batchGrowth), batchNap),
+		cmp.Or(to.at, t.at.Add(host.Step)).Sub(t.at))
+	if nap < host.Step {
+		a.timer.Reset(nap)
 	}
 }
 
@@ -68,11 +110,19 @@ func (a *alarm) look() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	var t totals
-	if a.gauge == nil || a.line == 0 || a.gauge.readMemory(&t) != nil { // The next step finds out why.
+	if a.gauge == nil || a.gauge.readMemory(&t, grant.MiB) != nil { // The next step finds out why.
 		return
 	}
-	if t.rest() >= a.line {
+	least := stillNap
+	if t.rest()-a.rest > 2*grant.MiB {
+		least = movingNap
+	}
+	a.rest = t.rest()
+	switch to := a.lines.Load(); {
+	case to == nil:
+	case t.rest() < to.rest && t.batch.Used < to.batch && (to.at == 0 || t.at < to.at):
+		a.nap(to, &t, least)
+	case a.lines.CompareAndSwap(to, nil):
 		a.wake()
 	}
-	a.napLocked(t.rest())
 }

@@ -77,46 +77,6 @@ func TestE2WipedLimitsAreRepairedInOneStep(t *testing.T) {
 	}
 }
 
-func TestAFirmHoldIsTheLowestWeightAndEndsInOneStep(t *testing.T) {
-	n := newNode(t, 1)
-	r := open(t, n)
-	r.limit(grant.Resources{CPU: 400, Memory: 256 * grant.MiB})
-	r.step()
-	weight, lowest := cpuFile(n.Batch(), "cpu.shares"), "2"
-	if n.Scope.Parent.V2 {
-		weight, lowest = cpuFile(n.Batch(), "cpu.weight"), "1"
-	}
-	r.with(func() {
-		before, limits := r.h.Repairs(), r.limits
-		for _, limits.Firm = range []bool{true, true, false, true, false} {
-			err := r.h.Enforce(limits)
-			idle := readFile(cpuFile(n.Batch(), "cpu.idle")) == "1"
-			if err != nil || idle == limits.Firm || limits.Firm && readFile(weight) != lowest {
-				t.Errorf("firm is %v, idle %v, and the weight %s: %v", limits.Firm, idle, readFile(weight), err)
-			}
-		}
-		if counted := r.h.Repairs() - before; counted != 0 {
-			t.Errorf("%d of its own changes were counted as repairs", counted)
-		}
-	})
-}
-
-func TestAFirmHoldGivesWayBetweenStepsWhileTheServicesReachIntoIt(t *testing.T) {
-	n := linuxtest.NewNode(t, 1) // Not beside other tests: the service needs most of its core.
-	r := open(t, n)
-	r.with(func() { r.limits.CPU, r.limits.Firm = grant.Core, true })
-	idle := func() bool { return readFile(cpuFile(n.Batch(), "cpu.idle")) == "1" }
-	r.until("the hold is firm", func() bool { return !idle() })
-	n.Service("web", "spin", "say").Heard()
-	r.until("batch has idle priority", idle)
-	r.inForce(grant.Resources{CPU: grant.Core / 20, Memory: linuxtest.Memory})
-	r.with(func() { r.limits.CPU = 300 }) // The service now reaches only a little way in.
-	r.inForce(grant.Resources{CPU: 300, Memory: linuxtest.Memory})
-	if r.h.Repairs() != 0 {
-		t.Errorf("%d of its own changes were counted as repairs", r.h.Repairs())
-	}
-}
-
 func TestBatchThatIsStoppedCanStillLeaveTheKernel(t *testing.T) {
 	n := newNode(t, 1)
 	r := open(t, n)
@@ -241,8 +201,10 @@ func TestV4ThreeKillsHaveThreeReasons(t *testing.T) {
 func killPromptly(r *rig, id container.ID) {
 	r.t.Helper()
 	before := r.read()
+	r.with(func() { r.limits.Hurry = true })
 	r.kill(id, container.ReclaimedMemory)
 	end := r.end(id)
+	r.with(func() { r.limits.Hurry = false })
 	after := r.read()
 	batch, rest := after.BatchCPU-before.BatchCPU, after.OtherCPU-before.OtherCPU
 	r.t.Logf("%v came back in %v", before.BatchMemory-after.BatchMemory, after.At.Sub(before.At))
@@ -263,27 +225,7 @@ func TestAVictimDiesOutsideTheThrottle(t *testing.T) {
 	}
 }
 
-func TestAVictimLingersStoppedUntilTheServicesCanBearItsDeath(t *testing.T) {
-	r := open(t, newNode(t, 1))
-	r.load("victim", 64*grant.MiB, "spin")
-	r.with(func() { r.limits.Linger = true })
-	r.read()
-	r.kill("victim", container.ReclaimedCPU)
-	var still host.Sample
-	r.until("it has stood still for a second", func() bool {
-		if r.sample.BatchCPU != still.BatchCPU {
-			still = r.sample
-		}
-		return r.sample.At.Sub(still.At) > time.Second
-	})
-	if c := r.get("victim"); c.Phase != host.Dying || !c.Waiting {
-		t.Errorf("%+v", c)
-	}
-	r.with(func() { r.limits.Linger = false })
-	r.expectEnd("victim", container.ReclaimedCPU, 137)
-}
-
-func TestAVictimThatHadBegunToExitIsRushed(t *testing.T) {
+func TestAVictimThatHadBegunToExitIsHurriedToo(t *testing.T) {
 	n := newNode(t, 1)
 	r := open(t, n)
 	r.load("survivor", 64*grant.MiB, "spin")

@@ -27,6 +27,10 @@ type enforcer struct {
 	alarm    *alarm
 	wake     chan struct{}
 	repairs  atomic.Uint64
+
+	// These are as of the last sample.
+	stray  grant.Bytes // Charged to batch, and held by no container.
+	unseen grant.Bytes // What it counted as used by everything but batch, beyond the alarm's quick reading.
 }
 
 func newEnforcer(scope Scope) (*enforcer, error) {
@@ -84,7 +88,7 @@ func (e *enforcer) attach() error {
 }
 
 func (e *enforcer) close() {
-	e.alarm.set(0, 0)
+	e.alarm.stop()
 	e.alarm.use(nil)
 	e.throttle.close()
 	e.memory.close()
@@ -118,7 +122,12 @@ func (e *enforcer) sample(s *host.Sample, found *Findings) error {
 	if err := e.gauge.sample(s, found); err != nil {
 		return err
 	}
-	e.table.Measure(s.At)
+	e.stray = e.table.Measure(s.At, &e.gauge.last.batch, e.gauge.batch.live)
+	s.BatchMemory, s.OtherMemory = s.BatchMemory-e.stray, s.OtherMemory+e.stray
+	e.unseen = s.OtherMemory - e.gauge.last.rest()
+	for i := range s.Services {
+		e.unseen += s.Services[i].Memory
+	}
 	return nil
 }
 
@@ -130,35 +139,22 @@ func (e *enforcer) Kill(id container.ID, why container.End) { e.table.Kill(id, w
 
 // Enforce implements [host.Enforcer].
 func (e *enforcer) Enforce(l host.Limits) error {
-	const harmless = grant.Core / 10
 	now, last := mono.Now(), &e.gauge.last
-	victims := cgroup.Usual
+	victims := cgroup.Idle
 	if l.Hurry {
 		victims = cgroup.Highest
-	} else if l.Gentle {
-		victims = cgroup.Idle
 	}
 	_, victimsErr := e.dying.KeepPriority(victims)
-	// Each victim takes a core outside the throttle, so those cores come out of batch's limit.
-	l.CPU -= grant.MilliCPU(e.table.Pace(l.Linger, l.Gentle)) * grant.Core
-	e.table.TakeTurns(now, e.throttle.scarce(*last))
-	rushed := grant.MilliCPU(e.table.Hold(now))
+	lifted := e.table.Hurry(now, l.Hurry)
+	headroom := e.table.Bound(now, &l, lifted > 0)
 	claim, dying := e.table.Claim()
-	priority := cgroup.Idle
-	switch {
-	// A batch process may hold a lock of the kernel's that starts, moves and removals of cgroups wait for, anywhere on the
-	// machine. On a full one, at idle priority, it keeps it for seconds. A quota this small protects the services alone.
-	case rushed > 0, claim > 0 && l.CPU < harmless:
-		priority = cgroup.Usual
-	case l.Firm:
-		priority = cgroup.Lowest
-	}
-	cpuErr := e.throttle.hold(min(e.gauge.capacity.CPU, max(l.CPU, rushed*grant.Core)), priority)
-	memoryErr := e.memory.hold(l.Memory, e.gauge.last.batch.Used, claim, dying)
+	cpuErr := e.holdCPU(now, l.CPU, lifted, claim > 0)
+	memoryErr := e.memory.hold(l.Memory+e.stray, last.batch.Used, claim+e.stray, dying)
 	if claim == 0 {
-		l.WakeAt = 0 // There is nothing to take back.
+		e.alarm.stop() // There is nothing to take back.
+	} else {
+		e.alarm.set(linesFor(&l, last, e.unseen, headroom, e.gauge.capacity.CPU), last)
 	}
-	e.alarm.set(l.WakeAt, e.gauge.last.rest())
 	if err := errors.Join(cpuErr, memoryErr, victimsErr); err != nil {
 		return fmt.Errorf("limiting batch: %w", err)
 	}

@@ -23,6 +23,7 @@ const (
 // gauge takes a node's samples. Whatever is neither batch nor a service is worked out as the rest of the whole,
 // from counters that keep the use of containers that have ended.
 type gauge struct {
+	scope    Scope
 	capacity grant.Resources
 	node     nodeMeter
 	batch    *batchMeter // Nil if there is no batch.
@@ -34,6 +35,9 @@ type gauge struct {
 	batchStalled time.Duration
 	otherCPU     time.Duration
 	owed         time.Duration // To be taken off otherCPU's next rises, since it never falls.
+
+	reachable grant.Bytes // The least of the memory limits above batch, as of reachedAt.
+	reachedAt mono.Time
 }
 
 // totals is the node and batch at one instant.
@@ -80,7 +84,7 @@ func openGauge(s Scope) (*gauge, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &gauge{capacity: capacity, node: node, services: serviceSet{parent: s.Parent}}, nil
+	return &gauge{scope: s, capacity: capacity, node: node, services: serviceSet{parent: s.Parent}}, nil
 }
 
 // openBatchGauge returns a gauge that reads batch too.
@@ -108,13 +112,13 @@ func (g *gauge) close() {
 	g.services.close()
 }
 
-// readMemory fills in t's time and memory.
-func (g *gauge) readMemory(t *totals) (err error) {
+// readMemory fills in t's time and memory. slack is for batch, as in [cgroup.Meter.MemoryWithin].
+func (g *gauge) readMemory(t *totals, slack grant.Bytes) (err error) {
 	const tries = 3
 	for range tries {
 		t.at = mono.Now()
 		if t.node, err = g.node.Memory(); err == nil && g.batch != nil {
-			t.batch, err = g.batch.live.Memory()
+			t.batch, err = g.batch.live.MemoryWithin(slack)
 		}
 		if err != nil || mono.Now().Sub(t.at) <= oneInstant {
 			break
@@ -140,10 +144,24 @@ func (g *gauge) readCPU(t *totals) (err error) {
 	return err
 }
 
+// readSize follows a machine, or a parent group, whose memory is changed while the agent runs.
+func (g *gauge) readSize(t *totals) error {
+	const every = 450 * time.Millisecond
+	if t.at.Sub(g.reachedAt) >= every {
+		reachable, err := g.scope.Parent.ReachableMemory()
+		if err != nil {
+			return err
+		}
+		g.reachable, g.reachedAt = reachable, t.at
+	}
+	g.capacity.Memory = min(g.reachable, cmp.Or(g.scope.Memory, t.node.Total))
+	return nil
+}
+
 // sample fills in the readings of s.
 func (g *gauge) sample(s *host.Sample, found *Findings) error {
 	var t totals
-	if err := cmp.Or(g.readMemory(&t), g.readCPU(&t)); err != nil {
+	if err := cmp.Or(g.readMemory(&t, -1), g.readCPU(&t), g.readSize(&t)); err != nil {
 		return err
 	}
 	var servicesCPU time.Duration
@@ -157,12 +175,16 @@ func (g *gauge) sample(s *host.Sample, found *Findings) error {
 	}
 	g.last, g.started = t, true
 
-	s.At, s.Unix, s.Capacity, s.Preempts = t.at, time.Now().Unix(), g.capacity, true
+	s.At, s.Unix, s.Capacity = t.at, time.Now().Unix(), g.capacity
 	s.Unannounced = found.unannounced(s.Capacity)
 	s.OtherCPU, s.OtherMemory = g.otherCPU, max(0, t.rest()-servicesMemory)
 	s.BatchCPU, s.BatchStalled, s.BatchMemory = g.batchCPU, g.batchStalled, t.batch.Used
 	if s.MemoryFloor = found.Floor.Memory; found.Floor.CountsActiveCache {
-		s.MemoryFloor += t.node.ActiveCache
+		uncounted := t.node.ActiveCache
+		for _, v := range g.services.list {
+			uncounted -= v.working.active
+		}
+		s.MemoryFloor += max(0, uncounted)
 	}
 	return nil
 }

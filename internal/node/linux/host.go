@@ -203,7 +203,7 @@ func (h *Host) remake() {
 // Start implements [host.Host].
 func (h *Host) Start(id container.ID, spec *container.Spec) error {
 	claim, _ := h.table.Claim()
-	if err := h.memory.makeRoom(claim + spec.Request.Memory); err != nil {
+	if err := h.memory.makeRoom(claim + h.stray + spec.Request.Memory); err != nil {
 		return err
 	}
 	return h.runner.Start(id, spec)
@@ -219,6 +219,9 @@ func (h *Host) Forget(id container.ID) { h.runner.Forget(id) }
 func (h *Host) ReadLog(id container.ID, offset int64) (link.LogChunk, error) {
 	return h.runner.ReadLog(id, offset)
 }
+
+// WhySmall says why some of a container's memory can't be made huge, or is empty.
+func (h *Host) WhySmall(id container.ID) string { return h.table.WhySmall(id) }
 
 // Arm implements [host.Host].
 func (h *Host) Arm(w host.Watch) {

@@ -231,6 +231,6 @@ func (k *keeperShell) loop(node *keptNode, watch *os.File, sameSite func() bool)
 
 // standDown undoes what the keeper would otherwise leave in the agent's way.
 func (n *keptNode) standDown() {
-	n.alarm.set(0, 0)
+	n.alarm.stop()
 	n.table.LetGo()
 }

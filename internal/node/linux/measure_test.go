@@ -11,8 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/node/cgroup"
@@ -56,10 +54,7 @@ func TestM1BatchStartsAndExitsDoNotMoveTheRestOfTheMachine(t *testing.T) {
 
 func TestM2CleanCacheIsNotUse(t *testing.T) {
 	n := newNode(t, 2)
-	var fs unix.Statfs_t
-	if unix.Statfs(t.TempDir(), &fs) == nil && fs.Type == unix.TMPFS_MAGIC {
-		t.Skip("the temporary folder is in memory, where a file is no cache")
-	}
+	needsDisk(t)
 	web := n.Service("web", "hold=64Mi", "say", "await="+n.File("grow"), "hold=640Mi", "say")
 	web.Heard()
 	r := open(t, n, linux.Rule{Cgroup: "web"})

@@ -17,9 +17,9 @@ const (
 	// lingerFor is how long a service whose cgroup has gone still counts at its last use. It may be restarting.
 	lingerFor = 3 * time.Second
 	// A service's share of cache is read again once its memory has moved by memorySlack, or after statEvery.
-	// An error in between only moves bytes between it and the rest of the machine.
+	// That is how late its first refault may be seen.
 	memorySlack = 4 * grant.MiB
-	statEvery   = time.Second
+	statEvery   = 450 * time.Millisecond
 )
 
 // serviceSet reads the services that were found.
@@ -39,7 +39,8 @@ type service struct {
 	readAt  mono.Time // Of the last true reading; zero if there has been none.
 	statAt  mono.Time
 	trueCPU time.Duration // As of readAt.
-	rate    float64       // In cores, over about the last second.
+	working workingSet
+	rate    float64 // In cores, over about the last second.
 }
 
 // read appends each service's reading to out. It also returns the CPU time that they were seen to use since the last
@@ -57,7 +58,7 @@ func (set *serviceSet) read(now mono.Time, found *Findings, out []host.Service) 
 		}
 		switch {
 		case ok:
-			cpu, memory = cpu+used, memory+s.reading.Memory
+			cpu, memory = cpu+used, memory+s.working.used
 		case lingering:
 			s.reading.CPU = s.trueCPU + time.Duration(s.rate*float64(now.Sub(s.readAt)))
 		case !s.listed:
@@ -106,6 +107,10 @@ func (set *serviceSet) open(now mono.Time, s *service) bool {
 		return false
 	}
 	_ = meter.WatchPressure(group) // Pressure is a help, not a need. `sublet doctor` says when it is missing.
+	if meter.WatchProtection(group) != nil {
+		meter.Close()
+		return false
+	}
 	next := service{Found: s.Found, listed: true, meter: meter, rate: s.rate}
 	if _, ok := next.read(now); !ok {
 		return false
@@ -123,7 +128,7 @@ func (s *service) read(now mono.Time) (used time.Duration, ok bool) {
 		return 0, false
 	}
 	slack := memorySlack
-	if now.Sub(s.statAt) >= statEvery {
+	if now.Sub(s.statAt) >= statEvery || s.working.refaulting() {
 		slack, s.statAt = -1, now
 	}
 	cpu, cpuErr := s.meter.CPU()
@@ -138,7 +143,7 @@ func (s *service) read(now mono.Time) (used time.Duration, ok bool) {
 		s.rate += min(1, span.Seconds()) * (float64(used)/float64(span) - s.rate)
 	}
 	s.readAt, s.trueCPU = now, cpu
-	s.reading.CPU, s.reading.Stalled, s.reading.Memory = cpu, stalled, memory.Used
+	s.reading.CPU, s.reading.Stalled, s.reading.Memory = cpu, stalled, s.working.count(now, &memory, s.Request.Memory)
 	return used, true
 }
 

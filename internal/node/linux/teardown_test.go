@@ -18,23 +18,16 @@ import (
 func TestVictimsDieAtThePriorityThatIsAsked(t *testing.T) {
 	r := open(t, newNode(t, 1))
 	dying := r.Scope.Parent.Leaf(r.Scope.Name + "-dying")
-	file, weights := "cpu.shares", map[string]string{"usual": "1024", "highest": "262144"}
+	file, highest := "cpu.shares", "262144"
 	if dying.V2 {
-		file, weights = "cpu.weight", map[string]string{"usual": "100", "highest": "10000"}
+		file, highest = "cpu.weight", "10000"
 	}
-	weight := func(l host.Limits) string {
-		r.with(func() { r.limits.Gentle, r.limits.Hurry = l.Gentle, l.Hurry })
+	for _, hurry := range []bool{false, true, false} {
+		r.with(func() { r.limits.Hurry = hurry })
 		r.read()
-		return readFile(cpuFile(dying, file))
-	}
-	if got := weight(host.Limits{Gentle: true}); len(got) != 1 {
-		t.Errorf("gentle victims weigh %s", got)
-	}
-	if got := weight(host.Limits{Hurry: true}); got != weights["highest"] {
-		t.Errorf("hurried victims weigh %s", got)
-	}
-	if got := weight(host.Limits{}); got != weights["usual"] {
-		t.Errorf("victims go on weighing %s", got)
+		if idle, weight := readFile(cpuFile(dying, "cpu.idle")) == "1", readFile(cpuFile(dying, file)); idle == hurry || hurry && weight != highest {
+			t.Errorf("hurry is %v, idle %v, and the weight %s", hurry, idle, weight)
+		}
 	}
 }
 
@@ -45,7 +38,7 @@ func BenchmarkTeardown(b *testing.B) {
 	paces := []struct {
 		name   string
 		limits host.Limits
-	}{{"gentle", host.Limits{Gentle: true}}, {"usual", host.Limits{}}, {"hurried", host.Limits{Hurry: true}}}
+	}{{"idle", host.Limits{}}, {"hurried", host.Limits{Hurry: true}}}
 	for _, load := range []float64{0.85, 0.95} {
 		b.Run(fmt.Sprintf("load=%v/victims=0", load), func(b *testing.B) { tearDown(b, load, 0, host.Limits{}) })
 		for _, victims := range []int{1, 6} {

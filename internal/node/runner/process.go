@@ -116,17 +116,3 @@ func signalGroup(g cgroup.Group, sig unix.Signal, spare int) {
 		p.Close()
 	}
 }
-
-// stopGroup stops every process of a group but one. Each thread is told: a signal to the whole process goes to one of
-// them, and the rest run on for as long as the quota starves that one.
-func stopGroup(g cgroup.Group, spare int) {
-	pids, _ := g.Processes() // A group that is gone has none.
-	for _, pid := range slices.DeleteFunc(pids, func(pid int) bool { return pid == spare }) {
-		threads, _ := os.ReadDir("/proc/" + strconv.Itoa(pid) + "/task")
-		for _, thread := range threads {
-			if id, err := strconv.Atoi(thread.Name()); err == nil {
-				_ = unix.Tgkill(pid, id, unix.SIGSTOP) // It may have ended.
-			}
-		}
-	}
-}

@@ -137,6 +137,7 @@ func Open(cfg Config) (*Runner, error) {
 	}
 	r := &Runner{Table: newTable(cfg.Layout), cfg: cfg, tidied: map[*task]chan struct{}{}}
 	r.starts, r.removals = make(turnstile, atOnce), make(turnstile, atOnce)
+	r.sweepers = newSweepers(cfg.Layout, cfg.Launcher)
 	r.live.tasks, r.suspect = map[*task]*cgroup.OOMWatch{}, make(chan struct{}, 1)
 	var err error
 	if r.oom, err = cfg.Batch.WatchOOM(nil); err != nil {
@@ -329,6 +330,7 @@ func (r *Runner) awaitStarts() {
 func (r *Runner) Close() (empty bool) {
 	r.stop()
 	r.guards.Wait()
+	r.sweepers.close()
 	r.awaitStarts()
 	empty = true
 	for t, tidied := range r.tidied {

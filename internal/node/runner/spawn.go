@@ -13,6 +13,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"sublet.example/sublet/internal/node/collapse"
 )
 
 // Shell runs each container's waiter.
@@ -47,6 +49,9 @@ func Launch(args []string) {
 	switch {
 	case len(args) == 1 && args[0] == LaunchArg:
 		becomeCommand()
+	case len(args) == 1 && args[0] == collapse.Arg:
+		collapse.Serve(os.Stdin, os.Stdout)
+		os.Exit(0)
 	case len(args) > 2 && args[0] == spawnArg:
 		if err := spawnInto(args[1], args[2:]); err != nil {
 			fmt.Fprint(os.Stderr, err)

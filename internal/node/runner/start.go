@@ -198,6 +198,7 @@ func Destroy(g, dying cgroup.Group) error {
 		}
 		signalGroup(g, unix.SIGKILL, 0)
 		signalGroup(dying, unix.SIGKILL, 0) // Whatever is there is to die.
+		_ = g.Thaw()                        // If it stays frozen, it can't be removed.
 		if err := g.Remove(); err == nil || time.Since(began) > within {
 			return err
 		}

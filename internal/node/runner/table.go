@@ -18,10 +18,6 @@ import (
 	"sublet.example/sublet/mono"
 )
 
-// rushFor is how long a rushed victim may free nothing. One that does is waiting for something other than CPU.
-// It is long because the kernel may first make batch sit out its last slice, which it ran at a 340th of the weight.
-const rushFor = 5 * time.Second
-
 // Table is a node's containers, as the agent and the keeper both need them. One goroutine at a time calls it.
 type Table struct {
 	at    Layout
@@ -31,6 +27,12 @@ type Table struct {
 	// held lists the containers that Hold has slowed.
 	held  map[*task]struct{}
 	turns turns
+
+	measured            cgroup.Usage // Batch as a whole, when its containers were last read.
+	stray, strayHuge    grant.Bytes  // What no container held of it.
+	boundAt, inChargeAt mono.Time    // The last call of Bound, and the first since a gap.
+	hurriedAt           mono.Time    // Zero while victims have idle priority.
+	sweepers            *sweepers    // Nil in a keeper, which collapses nothing.
 }
 
 func newTable(at Layout) Table {
@@ -69,40 +71,14 @@ func (b *Table) Kill(id container.ID, why container.End) {
 	if t == nil || !t.advance(host.Dying, mono.Now(), why) {
 		return
 	}
-	if why.Reason == container.ReclaimedCPU {
-		t.queue()
-	}
 	t.doom()
 	b.relist(t)
-}
-
-// Pace lets the victims that were killed for CPU die, unless they must linger. Until then they wait, stopped. gentle says
-// that victims are meant to be slow, so that none is rushed for it. Pace returns how many are dying.
-func (b *Table) Pace(linger, gentle bool) (dying int) {
-	for _, t := range b.tasks {
-		if c := t.snapshot(); t.doomed.Err() == nil || c.Phase != host.Dying || c.Waiting && linger {
-			continue
-		} else if c.Waiting {
-			t.release()
-		}
-		if dying++; gentle {
-			t.excuse()
-		}
-	}
-	return dying
 }
 
 // relist shows a change in the slice that the caller of Containers still holds.
 func (b *Table) relist(t *task) {
 	if i := slices.IndexFunc(b.list, func(c host.Container) bool { return c.ID == t.record.ID }); i >= 0 {
 		b.list[i] = t.snapshot()
-	}
-}
-
-// Measure refreshes the readings that are due.
-func (b *Table) Measure(now mono.Time) {
-	for _, t := range b.tasks {
-		t.measure(now)
 	}
 }
 
@@ -118,19 +94,11 @@ func (b *Table) Claim() (claim grant.Bytes, dying bool) {
 	return claim, dying
 }
 
-// Hold keeps some containers to the least CPU: those that are sitting out a turn, or all but the victims that must be
-// rushed. Those had begun to exit before they were killed. The kernel neither lists nor moves such a process, and on a
-// busy machine it would hold its memory for a minute. Hold returns their number; if there are any, the caller must lift
-// the throttle on batch as a whole.
-func (b *Table) Hold(now mono.Time) (victims int) {
-	for _, t := range b.tasks {
-		if t.rushed(now) {
-			victims++
-		}
-	}
+// Hold keeps the containers that are sitting out a turn to the least CPU.
+func (b *Table) Hold() {
 	for _, t := range b.tasks {
 		_, held := b.held[t]
-		switch hold := (victims > 0 || t.standing.out) && !t.rushed(now); {
+		switch hold := t.standing.out; {
 		case hold == held:
 		case !t.hasGroup():
 			delete(b.held, t)
@@ -140,7 +108,6 @@ func (b *Table) Hold(now mono.Time) (victims int) {
 			delete(b.held, t)
 		}
 	}
-	return victims
 }
 
 // LetGo lifts every hold, of this process or of one that has died.
@@ -152,12 +119,6 @@ func (b *Table) LetGo() {
 			_ = t.group.LiftQuota() // Its group may have just gone.
 		}
 	}
-}
-
-func (t *task) rushed(now mono.Time) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.stuck && now.Sub(t.freedAt) < rushFor
 }
 
 // adopt returns the task that a folder describes, and its waiter if that still runs.

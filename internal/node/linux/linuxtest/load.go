@@ -21,6 +21,11 @@ import (
 //
 //	hold=SIZE   fault in that much more memory
 //	cache=SIZE  write a file of that size in $TMPDIR, sync it and read it twice
+//	cold=SIZE   the same, but read it never
+//	scan=SIZE   the same, but map it, and from now on read it over and over
+//	sparse=SIZE map that much, and touch one page in sixteen
+//	grow=SIZE   fault in that much more memory, one page at a time
+//	fork        start a child that shares all of its memory, and sleeps
 //	spin        burn a core from now on
 //	serve=CORES answer random requests from now on, which take that much CPU between them
 //	latency     print the p99 and the longest of their times since this was last asked, in milliseconds
@@ -49,8 +54,14 @@ func do(verb, value string) error {
 		size, err := grant.ParseBytes(value)
 		_, mapErr := unix.Mmap(-1, 0, int(size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_POPULATE)
 		return cmp.Or(err, mapErr)
-	case "cache":
-		return cache(value)
+	case "cache", "cold", "scan":
+		return cache(verb, value)
+	case "sparse":
+		return touch(value, 16)
+	case "grow":
+		return touch(value, 1)
+	case "fork":
+		return fork()
 	case "spin":
 		go func() {
 			for n := 0; n >= 0; n++ {
@@ -89,7 +100,7 @@ func do(verb, value string) error {
 	return nil
 }
 
-func cache(amount string) error {
+func cache(how, amount string) error {
 	size, err := grant.ParseBytes(amount)
 	f, openErr := os.CreateTemp("", "cache")
 	if err := cmp.Or(err, openErr); err != nil {
@@ -103,9 +114,50 @@ func cache(amount string) error {
 		}
 	}
 	err = cmp.Or(err, f.Sync())
-	for range 2 {
-		_, read := io.Copy(io.Discard, io.NewSectionReader(f, 0, int64(size)))
-		err = cmp.Or(err, read)
+	if err := cmp.Or(err, os.Remove(f.Name())); err != nil {
+		return err
+	}
+	switch kept = append(kept, f); how {
+	case "cache":
+		for range 2 {
+			_, read := io.Copy(io.Discard, io.NewSectionReader(f, 0, int64(size)))
+			err = cmp.Or(err, read)
+		}
+	case "scan":
+		var pages []byte
+		pages, err = unix.Mmap(int(f.Fd()), 0, int(size), unix.PROT_READ, unix.MAP_SHARED)
+		go func() {
+			for ; ; time.Sleep(20 * time.Millisecond) {
+				for i := 0; i < len(pages); i += os.Getpagesize() {
+					scanned += pages[i]
+				}
+			}
+		}()
 	}
 	return err
+}
+
+var (
+	kept    []*os.File // From the garbage collector.
+	scanned byte
+)
+
+func touch(amount string, every int) error {
+	size, err := grant.ParseBytes(amount)
+	pages, mapErr := unix.Mmap(-1, 0, int(size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	for i := 0; i < len(pages); i += every * os.Getpagesize() {
+		pages[i] = 1
+	}
+	return cmp.Or(err, mapErr)
+}
+
+func fork() error {
+	pid, _, errno := unix.RawSyscall(unix.SYS_CLONE, uintptr(unix.SIGCHLD), 0, 0)
+	for errno == 0 && pid == 0 { // The child has no other thread, so it must keep out of Go's runtime.
+		_, _, _ = unix.RawSyscall6(unix.SYS_PPOLL, 0, 0, 0, 0, 0, 0)
+	}
+	if errno != 0 {
+		return errno
+	}
+	return nil
 }

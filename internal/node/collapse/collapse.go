@@ -1,0 +1,200 @@
+//go:build linux
+
+// Package collapse turns a container's small pages into huge ones, from outside, which makes them twenty times cheaper
+// to free. It is all of a sweeper process.
+//
+// It takes only blocks in which every page is present and belongs to one process, so a container never grows by it. A
+// sparse heap would otherwise fill its limit, and a forked one would be copied for each process. Each call takes one
+// block, because the caller holds all of a process's memory meanwhile, even if that process is killed.
+package collapse
+
+import (
+	"encoding/json"
+	"errors"
+	"io"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/cgroup"
+)
+
+// Arg is the argument that makes the launcher's program a sweeper.
+const Arg = "collapse"
+
+const (
+	// jobLasts is about how long a job goes on, so that it is soon dropped once it is not wanted.
+	jobLasts = 100 * time.Millisecond
+	// leastRoom is what must be left under a container's limit. A block is charged twice while it is copied.
+	leastRoom = 8 * grant.MiB
+	// mostFailures is how many blocks in a row may find no huge page. Each try has the kernel compact memory.
+	mostFailures = 4
+)
+
+// Unsupported says why nothing is collapsed where [Supported] is false.
+const Unsupported = "the kernel can't make pages huge on request; Linux 6.1 or later can, with transparent huge pages built in"
+
+// Supported reports whether this kernel has MADV_COLLAPSE. It works in every mode of transparent huge pages.
+var Supported = sync.OnceValue(func() bool {
+	_, _, errno := unix.Syscall(unix.SYS_MADVISE, 0, 0, unix.MADV_COLLAPSE)
+	return errno == 0
+})
+
+// Job is a stretch of a pass over a container's memory.
+type Job struct {
+	Group cgroup.Group
+	Limit grant.Bytes
+	From  Cursor
+}
+
+// Cursor is a place in a pass. The zero value is both its start and its end.
+type Cursor struct {
+	PID     int
+	Address uintptr
+}
+
+// Result is what a Job did.
+type Result struct {
+	Tally
+	Next Cursor
+}
+
+// Serve does the jobs that it reads, until its input ends.
+func Serve(in io.Reader, out io.Writer) {
+	jobs, results := json.NewDecoder(in), json.NewEncoder(out)
+	for {
+		var job Job
+		if jobs.Decode(&job) != nil || results.Encode(job.Do()) != nil {
+			return
+		}
+	}
+}
+
+// Do carries out the job in this process.
+func (j *Job) Do() Result {
+	w := &walk{Job: j, until: time.Now().Add(jobLasts)}
+	if err := w.run(); err != nil {
+		w.Failure = err.Error()
+	}
+	return w.Result
+}
+
+// walk is a Job under way.
+type walk struct {
+	*Job
+	Result
+	until    time.Time
+	meter    *cgroup.Meter
+	flags    *os.File // The kernel's flags for each physical page.
+	failures int
+	ended    bool
+}
+
+func (w *walk) run() (err error) {
+	if w.meter, err = w.Group.Meter(); err != nil {
+		return err
+	}
+	defer w.meter.Close()
+	if w.flags, err = os.Open("/proc/kpageflags"); err != nil {
+		return err
+	}
+	defer w.flags.Close()
+	pids, err := w.Group.Processes()
+	slices.Sort(pids)
+	for _, pid := range pids {
+		if pid < w.From.PID || w.ended {
+			continue
+		}
+		// A process that has exited, or exits meanwhile, has nothing left to collapse.
+		if failed := w.process(pid); !errors.Is(failed, unix.ESRCH) && !errors.Is(failed, os.ErrNotExist) && !errors.Is(failed, io.EOF) {
+			err = errors.Join(err, failed)
+		}
+	}
+	return err
+}
+
+func (w *walk) process(pid int) error {
+	p, err := openProcess(pid)
+	if err != nil {
+		return err
+	}
+	defer p.close()
+	mappings, err := p.mappings()
+	if err != nil {
+		return err
+	}
+	var from uintptr
+	if pid == w.From.PID {
+		from = w.From.Address
+	}
+	for _, m := range mappings {
+		first, end := (m.start+blockSize-1)&^(blockSize-1), m.end&^(blockSize-1)
+		switch {
+		case m.end <= from:
+			continue
+		case m.shared:
+			w.Tmpfs += m.small
+			continue
+		case first >= end:
+			w.Scattered += m.small
+			continue
+		case m.small < grant.Bytes(blockSize):
+			w.Sparse += m.small
+			continue
+		}
+		for at := max(first, from); at < end; at += blockSize {
+			if err := w.block(p, at); err != nil || w.ended {
+				return err
+			}
+			if w.ended = time.Now().After(w.until); w.ended {
+				w.Next = Cursor{pid, at + blockSize}
+				return nil
+			}
+		}
+	}
+	return nil
+}
+
+func (w *walk) block(p *process, at uintptr) error {
+	b, err := p.inspect(at, w.flags)
+	switch {
+	case err != nil || b.huge:
+		return err
+	case b.present < grant.Bytes(blockSize):
+		w.Sparse += b.present
+		return nil
+	case b.shared:
+		w.Forked += b.present
+		return nil
+	}
+	usage, err := w.meter.MemoryWithin(grant.MiB)
+	if err != nil {
+		return err
+	}
+	if w.ended = usage.Used+leastRoom > w.Limit; w.ended {
+		w.NoRoom += usage.Used - usage.Huge
+		return nil
+	}
+	switch err := p.collapse(at); {
+	case err == nil:
+		w.Collapsed, w.failures = w.Collapsed+b.present, 0
+	case errors.Is(err, unix.ENOMEM), errors.Is(err, unix.EBUSY):
+		w.failures++
+		if w.ended = w.failures >= mostFailures; w.ended && errors.Is(err, unix.EBUSY) { // Batch as a whole is at its cap.
+			w.NoRoom += usage.Used - usage.Huge
+		} else if w.ended {
+			w.Fragmented += usage.Used - usage.Huge
+		}
+	case errors.Is(err, unix.EAGAIN):
+		w.Busy += b.present
+	case errors.Is(err, unix.EINVAL), errors.Is(err, unix.EFAULT):
+		w.Refused += b.present
+	default:
+		return err
+	}
+	return nil
+}

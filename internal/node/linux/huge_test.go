@@ -1,0 +1,150 @@
+//go:build linux
+
+package linux_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/collapse"
+	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/internal/node/linux/linuxtest"
+)
+
+func (r *rig) bound(limits ...host.ContainerLimits) { r.with(func() { r.limits.Containers = limits }) }
+
+func (r *rig) await(id container.ID, what string, ok func(host.Container) bool) (c host.Container) {
+	r.t.Helper()
+	linuxtest.Eventually(r.t, string(id)+" "+what, func() bool { c = r.get(id); return ok(c) })
+	return c
+}
+
+func collapsed(c host.Container) bool { return c.Collapsed }
+func paused(c host.Container) bool    { return c.Paused }
+
+func collapsing(t *testing.T) *rig {
+	n := newNode(t, 2)
+	if !collapse.Supported() {
+		t.Skip(collapse.Unsupported)
+	}
+	return open(t, n)
+}
+
+func TestMarkedContainersTurnHugeOnBatchsCPU(t *testing.T) {
+	r := collapsing(t)
+	r.load("a", 300*grant.MiB, "hold=100Mi", "say=ready", "await="+r.File("grow"), "hold=100Mi", "say=grown")
+	r.load("b", 300*grant.MiB, "hold=100Mi")
+	r.load("unmarked", 300*grant.MiB, "hold=100Mi")
+	before, unmarked := r.read(), r.get("unmarked").Huge
+	r.bound(host.ContainerLimits{ID: "a", Collapse: true}, host.ContainerLimits{ID: "b", Collapse: true})
+	for _, id := range []container.ID{"a", "b"} {
+		r.await(id, "is huge", func(c host.Container) bool { return c.Collapsed && c.Huge >= 90*grant.MiB })
+	}
+	after := r.read()
+	if got := r.get("unmarked").Huge; got > unmarked+16*grant.MiB || unmarked < 16*grant.MiB && after.BatchCPU-before.BatchCPU < 10*time.Millisecond {
+		t.Errorf("an unmarked container has %v huge, and batch used %v", got, after.BatchCPU-before.BatchCPU)
+	}
+	r.bound()
+	r.Signal("grow")
+	r.hear("a", "grown")
+	r.await("a", "has more to collapse", func(c host.Container) bool { return !c.Collapsed || c.Huge >= 190*grant.MiB })
+}
+
+func TestCollapsingNeverGrowsAContainerAndSaysWhatItLeft(t *testing.T) {
+	for why, steps := range map[string][]string{
+		"holes": {"sparse=1Gi"},
+		"fork":  {"hold=150Mi", "fork"},
+	} {
+		t.Run(why, func(t *testing.T) {
+			r := collapsing(t)
+			if strings.Contains(readFile("/sys/kernel/mm/transparent_hugepage/enabled"), "[always]") {
+				t.Skip("this machine makes every page huge by itself")
+			}
+			r.load("a", 256*grant.MiB, steps...)
+			r.read()
+			before := r.get("a").Memory
+			r.bound(host.ContainerLimits{ID: "a", Collapse: true})
+			c := r.await("a", "is done with", collapsed)
+			r.with(func() {
+				if said := r.h.WhySmall("a"); c.Memory > before+8*grant.MiB || c.Phase != host.Live || !strings.Contains(said, why) {
+					t.Errorf("from %v it went to %+v, because %q", before, c, said)
+				}
+			})
+		})
+	}
+}
+
+func TestAKillDoesNotWaitForAStarvedSweeper(t *testing.T) {
+	r := collapsing(t)
+	r.load("victim", 900*grant.MiB, "hold=800Mi")
+	r.with(func() { r.limits.CPU = 100 })
+	r.bound(host.ContainerLimits{ID: "victim", Collapse: true})
+	r.await("victim", "is being collapsed", func(c host.Container) bool { return c.Huge > 8*grant.MiB })
+	r.with(func() { r.limits.CPU = 0 })
+	r.Service("web", "spin", "spin", "spin", "say").Heard()
+	killPromptly(r, "victim")
+	if s := r.read(); s.BatchMemory+s.OtherMemory > 96*grant.MiB {
+		t.Errorf("the victim is gone, but batch holds %v and others %v", s.BatchMemory, s.OtherMemory)
+	}
+}
+
+func pausing(t *testing.T, steps ...string) *rig {
+	n := newNode(t, 1)
+	if !n.Batch().CanFreeze() {
+		t.Skip("there is no freezer")
+	}
+	r := open(t, n)
+	r.with(func() { r.limits.High, r.limits.CPU = 100*grant.MiB, 200 })
+	r.start("a", spec(900*grant.MiB, linuxtest.Load(slices.Concat(steps, []string{"grow=800Mi", "say=grown"})...)...))
+	r.await("a", "is paused", paused)
+	return r
+}
+
+func TestAContainerWaitsAtHighUntilItRises(t *testing.T) {
+	r := pausing(t)
+	time.Sleep(time.Second) // For the freezer to take hold, also on a busy machine.
+	at := r.get("a").Memory
+	if collapse.Supported() {
+		r.bound(host.ContainerLimits{ID: "a", High: 100 * grant.MiB, Collapse: true})
+		r.await("a", "turns huge meanwhile", func(c host.Container) bool { return c.Collapsed && c.Huge > 64*grant.MiB })
+	}
+	time.Sleep(time.Second / 2)
+	if c := r.get("a"); !c.Paused || c.Memory > at+8*grant.MiB || at > 600*grant.MiB {
+		t.Errorf("it was paused at %v, and is now %+v", at, c)
+	}
+	r.with(func() { r.limits.CPU = grant.Core })
+	r.bound(host.ContainerLimits{ID: "a"})
+	r.hear("a", "grown")
+}
+
+func TestAPausedContainerDiesWhenKilled(t *testing.T) {
+	r := pausing(t)
+	time.Sleep(host.Step)
+	r.kill("a", container.ReclaimedMemory)
+	r.expectEnd("a", container.ReclaimedMemory, 137)
+}
+
+func TestAPausedContainerGetsItsNotice(t *testing.T) {
+	r := pausing(t, "polite")
+	time.Sleep(host.Step)
+	r.with(func() { r.h.Warn("a", container.End{Reason: container.Drained}) })
+	r.expectEnd("a", container.Drained, 0)
+}
+
+func TestAFreezerThatWasLeftOnIsThawedByTheNextInCharge(t *testing.T) {
+	r := pausing(t)
+	r.with(func() { r.limits.High, r.limits.CPU = 0, 0 })
+	r.await("a", "runs", func(c host.Container) bool { return !c.Paused })
+	r.with(func() { // The agent is silent meanwhile.
+		time.Sleep(3 * host.Step)
+		if err := r.Batch().Leaf("c-a").Freeze(); err != nil {
+			t.Fatal(err)
+		}
+		r.limits.CPU = grant.Core
+	})
+	r.hear("a", "grown")
+}

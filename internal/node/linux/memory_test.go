@@ -1,0 +1,145 @@
+//go:build linux
+
+package linux_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/cgroup"
+	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/internal/node/linux"
+	"sublet.example/sublet/internal/node/linux/linuxtest"
+)
+
+func needsDisk(t *testing.T) {
+	var fs unix.Statfs_t
+	if unix.Statfs(t.TempDir(), &fs) == nil && fs.Type == unix.TMPFS_MAGIC {
+		t.Skip("the temporary folder is in memory, where a file is no cache")
+	}
+}
+
+func (r *rig) serviceHolds(name string, least, most grant.Bytes) {
+	r.t.Helper()
+	r.until(fmt.Sprintf("%s counts at %v to %v", name, least, most), func() bool {
+		for _, s := range r.sample.Services {
+			if s.Name == name {
+				return s.Memory >= least && s.Memory <= most && r.sample.OtherMemory < 48*grant.MiB
+			}
+		}
+		return false
+	})
+}
+
+func TestHotCacheIsAServicesOwnUpToItsRequestAndColdCacheIsLent(t *testing.T) {
+	n := newNode(t, 2)
+	needsDisk(t)
+	n.Service("mapped", "scan=200Mi", "cold=100Mi", "say").Heard()
+	n.Service("read", "cache=200Mi", "say").Heard()
+	n.Service("small", "cache=200Mi", "say").Heard()
+	r := open(t, n, linux.Rule{Cgroup: "small", Request: grant.Resources{Memory: 100 * grant.MiB}}, linux.Rule{Cgroup: "*"})
+	r.serviceHolds("mapped", 200*grant.MiB, 250*grant.MiB)
+	r.serviceHolds("read", 190*grant.MiB, 250*grant.MiB)
+	r.serviceHolds("small", 100*grant.MiB, 100*grant.MiB)
+}
+
+func TestAServiceThatRefaultsWantsMoreThanItHolds(t *testing.T) {
+	n := newNode(t, 2)
+	needsDisk(t)
+	db := n.Service("db", "scan=200Mi", "say")
+	db.Heard()
+	r := open(t, n, linux.Rule{Cgroup: "db", Request: grant.Resources{Memory: 400 * grant.MiB}})
+	if err := db.Group.SetMemory(100 * grant.MiB); err != nil {
+		t.Fatal(err)
+	}
+	r.serviceHolds("db", 0, 400*grant.MiB)
+	r.read()
+	time.Sleep(time.Second) // So that no reading is from before the squeeze.
+	r.serviceHolds("db", 120*grant.MiB, 400*grant.MiB)
+	if err := db.Group.SetMemory(linuxtest.Memory); err != nil {
+		t.Fatal(err)
+	}
+	r.serviceHolds("db", 200*grant.MiB, 240*grant.MiB)
+}
+
+func TestProtectedCacheIsNotLent(t *testing.T) {
+	n := newNode(t, 1)
+	if needsDisk(t); !n.Scope.Parent.V2 {
+		t.Skip("only v2 protects memory")
+	}
+	r := open(t, n, linux.Rule{Cgroup: "*"})
+	for _, file := range []string{"memory.min", "memory.low"} {
+		name := "has-" + file
+		s := n.Service(name, "cold=150Mi", "say")
+		s.Heard()
+		if err := os.WriteFile(filepath.Join(s.Group.String(), file), []byte("120M"), 0); err != nil {
+			t.Fatal(err)
+		}
+		r.serviceHolds(name, 120*grant.MiB, 120*grant.MiB)
+	}
+}
+
+func TestFilesLeftInASharedTmpfsCountAsUsedAndHoldNobodyUp(t *testing.T) {
+	n := newNode(t, 2)
+	shared, err := os.MkdirTemp("/dev/shm", "sublet-test") //nolint:usetesting // It must be a tmpfs.
+	if err != nil || os.Chmod(shared, 0o777) != nil {
+		t.Fatal(err)
+	}
+	defer os.RemoveAll(shared)
+	n.Containers.Shared = append(n.Containers.Shared, shared)
+	r := open(t, n)
+	r.load("neighbour", 64*grant.MiB)
+	want := grant.Resources{CPU: grant.Core, Memory: 400 * grant.MiB}
+	r.limit(want)
+	r.start("litter", spec(300*grant.MiB, "sh", "-c", "dd if=/dev/zero of="+shared+"/file bs=1M count=200"))
+	for r.get("litter").Phase != host.Gone {
+		if own, _ := n.Batch().Leaf("c-neighbour").Limits(); own.CPU != 0 {
+			t.Fatalf("the neighbour is held to %v", own.CPU)
+		}
+	}
+	r.expectEnd("litter", container.Exited, 0)
+	r.until("the file counts as used by others", func() bool {
+		return r.sample.OtherMemory > 190*grant.MiB && r.sample.BatchMemory < 48*grant.MiB
+	})
+	r.with(func() { r.h.Forget("litter") })
+	r.load("next", 330*grant.MiB, "hold=300Mi") // The file takes none of what is lent.
+	if err := os.RemoveAll(shared); err != nil {
+		t.Fatal(err)
+	}
+	r.until("it counts no more", func() bool { return r.sample.OtherMemory < 32*grant.MiB })
+	r.inForce(want)
+}
+
+func TestAVictimThatAnotherProgramFrozeIsMadeToDie(t *testing.T) {
+	n := newNode(t, 1)
+	if !n.Batch().CanFreeze() {
+		t.Skip("there is no freezer")
+	}
+	r := open(t, n)
+	r.load("victim", 128*grant.MiB, "hold=100Mi")
+	if err := n.Batch().Freeze(); err != nil {
+		t.Fatal(err)
+	}
+	defer n.Batch().Thaw() //nolint:errcheck // Removing the node fails if this does.
+	r.with(func() { r.limits.Hurry = true })
+	r.kill("victim", container.ReclaimedMemory)
+	r.expectEnd("victim", container.ReclaimedMemory, 137)
+}
+
+func TestCapacityFollowsMemoryThatShrinks(t *testing.T) {
+	n := newNode(t, 1)
+	r := open(t, n)
+	for _, size := range []grant.Bytes{600 * grant.MiB, linuxtest.Memory} {
+		if err := n.Scope.Parent.Only(cgroup.Memory).SetMemory(size); err != nil {
+			t.Fatal(err)
+		}
+		r.until("the capacity is "+size.String(), func() bool { return r.sample.Capacity.Memory == size })
+	}
+}

@@ -1,0 +1,48 @@
+//go:build linux
+
+package linux
+
+import (
+	"math"
+	"time"
+
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/cgroup"
+	"sublet.example/sublet/mono"
+)
+
+const (
+	// stillMissing is how long a service that refaults is expected to go on at that pace. It gets that much room ahead.
+	stillMissing = time.Second
+	// staysHot is how long cache that was read back counts as hot, wherever the kernel lists it.
+	staysHot = time.Minute
+)
+
+// workingSet works out what a service really uses. The kernel's active list alone won't do: a service whose pages are
+// reclaimed before their second use has nothing on it.
+type workingSet struct {
+	used   grant.Bytes // What the machine's own reading counts of it.
+	active grant.Bytes // Its active cache that is counted besides.
+
+	at                mono.Time
+	refaulted         grant.Bytes // The counter then.
+	missing, readBack float64     // Sums of its refaults, which fade over stillMissing and staysHot.
+}
+
+func (w *workingSet) refaulting() bool { return w.missing >= float64(grant.MiB) }
+
+// count takes a reading, and returns [host.Service.Memory].
+func (w *workingSet) count(now mono.Time, u *cgroup.Usage, request grant.Bytes) grant.Bytes {
+	if w.at != 0 {
+		fresh, span := float64(max(0, u.Refaulted-w.refaulted)), float64(now.Sub(w.at))
+		w.missing = w.missing*math.Exp(-span/float64(stillMissing)) + fresh
+		w.readBack = min(w.readBack*math.Exp(-span/float64(staysHot))+fresh, float64(request))
+	}
+	w.at, w.refaulted = now, u.Refaulted
+	hot := min(u.Clean, max(u.ActiveCache, u.Mapped)+grant.Bytes(w.readBack))
+	wanted := max(u.Used+hot+grant.Bytes(w.missing), min(u.Charged, u.Low)) + u.Swapped
+	// The kernel gives up nothing under memory.min, whatever was requested.
+	memory := max(u.Used, min(u.Charged, u.Min), min(wanted, request))
+	w.used, w.active = u.Used, min(u.ActiveCache, memory-u.Used)
+	return memory
+}

@@ -1,0 +1,85 @@
+//go:build linux
+
+package runner
+
+import (
+	"time"
+
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/cgroup"
+	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/mono"
+)
+
+const (
+	// readEvery is how old a live container's readings may be, while batch's memory as a whole stands still.
+	readEvery = 900 * time.Millisecond
+	// blur is how far the kernel's lazy counts of one group may be out.
+	blur = 8 * grant.MiB
+)
+
+// Measure refreshes the readings that are due. It takes a fresh reading of batch and the meter that gave it, and
+// returns the part of that memory which no container holds, such as the files that one left in a shared tmpfs.
+func (b *Table) Measure(now mono.Time, batch *cgroup.Usage, meter *cgroup.Meter) (stray grant.Bytes) {
+	moved := apart(batch.Used, b.measured.Used) > blur/2 || batch.Huge != b.measured.Huge
+	if moved {
+		b.measured = *batch
+	}
+	var held, huge grant.Bytes
+	sum := func(read func(*task)) {
+		held, huge = 0, 0
+		for _, t := range b.tasks {
+			t.mu.Lock()
+			read(t)
+			held, huge = held+t.state.Memory, huge+t.state.Huge
+			t.mu.Unlock()
+		}
+	}
+	sum(func(t *task) { t.measureLocked(now, moved) })
+	// Memory that turns huge, or takes the place of cache, leaves a container's charge as it was.
+	if apart(max(0, batch.Used-held), b.stray) > blur || moved && apart(batch.Huge-huge, b.strayHuge) > blur {
+		sum(func(t *task) { t.readMemoryLocked(-1) })
+		after, err := meter.Memory() // What a victim freed meanwhile is not stray.
+		if err != nil {
+			after = *batch
+		}
+		b.stray, b.strayHuge = max(0, min(batch.Used, after.Used)-held), batch.Huge-huge
+	}
+	if b.stray <= blur {
+		return 0
+	}
+	return min(b.stray, batch.Used)
+}
+
+func apart(a, b grant.Bytes) grant.Bytes { return max(a-b, b-a) }
+
+func (t *task) measureLocked(now mono.Time, moved bool) {
+	due := now.Sub(t.readAt) >= readEvery || t.state.Phase == host.Dying
+	if t.meter == nil {
+		return
+	}
+	if due {
+		t.readAt = now
+		if cpu, err := t.meter.CPU(); err == nil {
+			t.state.CPU = cpu
+		}
+		t.denial.read(now, t.state.CPU, t.record.Request.CPU)
+	}
+	switch {
+	case t.sweep.unread:
+		t.sweep.unread = t.sweep.running
+		t.readMemoryLocked(-1)
+	case due || moved:
+		t.readMemoryLocked(grant.MiB)
+	}
+}
+
+// readMemoryLocked keeps the last reading if it can't get a new one.
+func (t *task) readMemoryLocked(slack grant.Bytes) {
+	if t.meter == nil {
+		return
+	}
+	if usage, err := t.meter.MemoryWithin(slack); err == nil {
+		t.usage, t.state.Memory, t.state.Huge = usage, usage.Used, usage.Huge
+	}
+}

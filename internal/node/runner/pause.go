@@ -1,0 +1,111 @@
+//go:build linux
+
+package runner
+
+import (
+	"math"
+	"sync"
+	"time"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/mono"
+)
+
+// handover is how long the agent and the keeper may both be writing to the freezers, when one takes over from the other.
+const handover = time.Second
+
+// pause is a container's freezer. A write may wait for the kernel's lock on all cgroups, so a step makes none itself.
+type pause struct {
+	writing sync.Mutex
+
+	// The task's lock guards these.
+	want      bool
+	busy      bool // A write is on its way.
+	writtenAt mono.Time
+	written   bool
+}
+
+// Bound pauses the containers that have reached their High, or all of them, and collapses those that are marked. It
+// returns how far the nearest of the others is from its High.
+func (b *Table) Bound(now mono.Time, l *host.Limits, pauseAll bool) (headroom grant.Bytes) {
+	if now.Sub(b.boundAt) > 2*host.Step { // Another process may have been in charge.
+		b.inChargeAt = now
+		if b.sweepers == nil {
+			go dismissSweepers(b.at)
+		}
+	}
+	b.boundAt, headroom = now, math.MaxInt64
+	unsure := now.Sub(b.inChargeAt) < handover
+	for _, t := range b.tasks {
+		t.limits = host.ContainerLimits{High: l.High}
+	}
+	for _, c := range l.Containers {
+		if t := b.byID[c.ID]; t != nil {
+			t.limits = c
+		}
+	}
+	for _, t := range b.tasks {
+		t.mu.Lock()
+		if c, high := &t.state, t.limits.High; c.Phase < host.Dying {
+			bounded := c.Phase == host.Live && high > 0 && high < c.Request.Memory
+			running := t.meter != nil && t.waiter != 0
+			if c.Paused = bounded && running && c.Memory >= high && t.group.CanFreeze(); bounded && !c.Paused {
+				headroom = min(headroom, high-c.Memory)
+			}
+			if running {
+				t.keepFrozenLocked(now, c.Paused || pauseAll, unsure)
+				t.keepSweepingLocked(b.sweepers, now, t.limits.Collapse && !pauseAll)
+			}
+		}
+		t.mu.Unlock()
+	}
+	return headroom
+}
+
+func (t *task) keepFrozenLocked(now mono.Time, want, unsure bool) {
+	p := &t.pause
+	stale := (want || unsure) && now.Sub(p.writtenAt) >= handover/3
+	if p.want = want; p.busy || want == p.written && !stale {
+		return
+	}
+	p.busy = true
+	go func() {
+		p.writing.Lock()
+		defer p.writing.Unlock()
+		t.mu.Lock()
+		want, dying := p.want, t.state.Phase >= host.Dying
+		p.busy, p.written, p.writtenAt = false, want, mono.Now()
+		t.mu.Unlock()
+		if !dying { // A victim's freezer is its killer's.
+			t.writeFreezer(want)
+		}
+	}()
+}
+
+func (t *task) freezeNow(frozen bool) {
+	t.pause.writing.Lock()
+	defer t.pause.writing.Unlock()
+	t.writeFreezer(frozen)
+}
+
+// writeFreezer drops errors. A container that goes on growing shows in the next reading, and a pause is written again.
+func (t *task) writeFreezer(frozen bool) {
+	if frozen {
+		_ = t.group.Freeze()
+	} else {
+		_ = t.group.Thaw()
+	}
+}
+
+// WhySmall says why the last pass over a container's memory left some of it in small pages, or is empty.
+func (b *Table) WhySmall(id container.ID) string {
+	t := b.byID[id]
+	if t == nil {
+		return ""
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.sweep.why
+}

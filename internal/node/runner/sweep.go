@@ -1,0 +1,238 @@
+//go:build linux
+
+package runner
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/cgroup"
+	"sublet.example/sublet/internal/node/collapse"
+	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/mono"
+)
+
+const (
+	// sweeperPrefix starts the name of a sweeper's group in batch.
+	sweeperPrefix = "collapse-"
+	// sweeperRests is how long a sweeper with nothing to do is kept. Starting one takes a move between cgroups.
+	sweeperRests = 10 * time.Second
+	// verdictLasts is how long a pass that found nothing stands. A fork's child may exit, and fragments may be compacted.
+	verdictLasts = 30 * time.Second
+)
+
+// sweep is the collapsing of one container's memory. The task's lock guards it.
+type sweep struct {
+	wanted, running bool
+	unread          bool            // It has run since the container's memory was last read.
+	by              *sweeper        // Set while a job is with one.
+	next            collapse.Cursor // Where the pass goes on.
+	pass            collapse.Tally  // What that has met so far.
+	began           grant.Bytes     // The container's small pages when that began.
+
+	// These are of the last pass that found nothing to collapse.
+	doneAt mono.Time
+	left   grant.Bytes
+	why    string
+}
+
+func small(c *host.Container) grant.Bytes { return c.Memory - c.Huge }
+
+func (t *task) keepSweepingLocked(all *sweepers, now mono.Time, wanted bool) {
+	s, c := &t.sweep, &t.state
+	s.left = min(s.left, small(c))
+	c.Collapsed = !collapse.Supported() || s.doneAt != 0 && now.Sub(s.doneAt) < verdictLasts && small(c) <= s.left+blur
+	if !collapse.Supported() {
+		s.why = collapse.Unsupported
+	}
+	if s.wanted = wanted && !c.Collapsed && all != nil; s.wanted && !s.running {
+		s.running, s.unread = true, true
+		go func() {
+			for t.sweepOnce(all) {
+			}
+		}()
+	}
+}
+
+// sweepOnce has a sweeper do one short job, and reports whether another should follow.
+func (t *task) sweepOnce(all *sweepers) (more bool) {
+	s := &t.sweep
+	by, err := all.take()
+	t.mu.Lock()
+	job := collapse.Job{Group: t.group, Limit: t.record.Request.Memory, From: s.next}
+	if job.From == (collapse.Cursor{}) {
+		s.pass, s.began = collapse.Tally{}, small(&t.state)
+	}
+	wanted := err == nil && s.wanted && t.state.Phase < host.Dying
+	if wanted {
+		s.by = by
+	}
+	t.mu.Unlock()
+
+	var result collapse.Result
+	if wanted {
+		result, err = by.do(&job)
+	}
+
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if taken := wanted && s.by == nil; by != nil && !taken {
+		all.giveBack(by, err == nil)
+	}
+	if s.by = nil; wanted {
+		s.next = result.Next
+		s.pass.Add(&result.Tally)
+	}
+	switch {
+	case err != nil:
+		s.doneAt, s.left, s.why = mono.Now().Add(time.Second-verdictLasts), small(&t.state), "its sweeper failed: "+err.Error()
+	case wanted && s.next == collapse.Cursor{} && s.pass.Collapsed == 0:
+		s.doneAt, s.left, s.why = mono.Now(), s.began, s.pass.Why()
+	default:
+		more = wanted && s.wanted
+	}
+	s.running = more
+	return more
+}
+
+// stopSweep ends a job that is under way. Its call holds all of a process's memory, and whoever lets go of that last
+// must free it. So the sweeper dies as a victim does.
+func (t *task) stopSweep() {
+	t.mu.Lock()
+	by := t.sweep.by
+	t.sweep.by = nil
+	t.mu.Unlock()
+	if by != nil {
+		by.dismiss()
+	}
+}
+
+// sweepers starts a sweeper for each container that is being collapsed, and keeps the idle ones for a while.
+type sweepers struct {
+	at      Layout
+	program string
+	closed  context.Context
+	stop    context.CancelFunc
+	alive   sync.WaitGroup
+
+	mu   sync.Mutex
+	idle []*sweeper
+}
+
+func newSweepers(at Layout, program string) *sweepers {
+	all := &sweepers{at: at, program: program}
+	all.closed, all.stop = context.WithCancel(context.Background())
+	return all
+}
+
+// close returns once every sweeper is gone.
+func (all *sweepers) close() {
+	all.mu.Lock()
+	all.stop()
+	all.mu.Unlock()
+	all.alive.Wait()
+}
+
+func (all *sweepers) take() (*sweeper, error) {
+	all.mu.Lock()
+	if err := all.closed.Err(); err != nil {
+		all.mu.Unlock()
+		return nil, err
+	}
+	for len(all.idle) > 0 {
+		s := all.idle[len(all.idle)-1]
+		if all.idle = all.idle[:len(all.idle)-1]; s.resting.Stop() {
+			all.mu.Unlock()
+			return s, nil
+		}
+	}
+	all.alive.Add(1)
+	all.mu.Unlock()
+	return all.start()
+}
+
+func (all *sweepers) giveBack(s *sweeper, sound bool) {
+	if !sound {
+		s.dismiss()
+		return
+	}
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	s.resting = time.AfterFunc(sweeperRests, s.dismiss)
+	all.idle = append(all.idle, s)
+}
+
+// sweeper is a process that collapses memory, on one core's weight inside batch. It exits when its agent does.
+type sweeper struct {
+	jobs    *json.Encoder
+	results *json.Decoder
+	resting *time.Timer
+	dismiss context.CancelFunc
+}
+
+func (all *sweepers) start() (*sweeper, error) {
+	cmd := exec.Command(all.program, collapse.Arg)
+	cmd.Dir, cmd.Env = "/", []string{"GOMAXPROCS=1"}
+	jobs, jobsErr := cmd.StdinPipe()
+	results, resultsErr := cmd.StdoutPipe()
+	if err := cmp.Or(jobsErr, resultsErr, cmd.Start()); err != nil {
+		all.alive.Done()
+		return nil, err
+	}
+	pid := cmd.Process.Pid
+	group := all.at.Batch.Leaf(sweeperPrefix + strconv.Itoa(pid))
+	// The agent moves it. If it moved itself, it would get idle priority while it held the lock that every fork needs.
+	err := cmp.Or(os.WriteFile(fmt.Sprintf("/proc/%d/oom_score_adj", pid), []byte("1000"), 0),
+		group.Make(), group.SetWeight(grant.Core), group.Join(all.at.Batch, pid))
+	dismissed, dismiss := context.WithCancel(all.closed)
+	context.AfterFunc(dismissed, func() {
+		defer all.alive.Done()
+		group.Drain(all.at.Dying, moveWithin)
+		_, _ = cmd.Process.Kill(), cmd.Wait() // It may have gone already.
+		_ = group.Remove()                    // The next agent clears what is left.
+	})
+	if err != nil {
+		dismiss()
+		return nil, err
+	}
+	return &sweeper{jobs: json.NewEncoder(jobs), results: json.NewDecoder(results), dismiss: dismiss}, nil
+}
+
+func (s *sweeper) do(job *collapse.Job) (result collapse.Result, err error) {
+	if err = s.jobs.Encode(job); err == nil {
+		err = s.results.Decode(&result)
+	}
+	return result, err
+}
+
+// dismissSweepers kills those of an agent that is silent.
+func dismissSweepers(at Layout) {
+	for _, name := range slices.DeleteFunc(at.Batch.Children(), func(name string) bool { return !strings.HasPrefix(name, sweeperPrefix) }) {
+		killGroup(at.Batch.Leaf(name), at.Dying)
+	}
+}
+
+func killGroup(g, dying cgroup.Group) {
+	pids, _ := g.Processes() // A group that is gone has none.
+	for _, pid := range pids {
+		if p, err := OpenProcess(pid); err == nil {
+			if still, _ := g.Processes(); slices.Contains(still, pid) { // So the handle is the sweeper's.
+				g.Drain(dying, moveWithin)
+				p.Signal(unix.SIGKILL)
+			}
+			p.Close()
+		}
+	}
+}

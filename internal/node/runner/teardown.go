@@ -1,0 +1,187 @@
+//go:build linux
+
+package runner
+
+import (
+	"context"
+	"os"
+	"slices"
+	"strconv"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/cgroup"
+	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/mono"
+)
+
+const (
+	// moveWithin bounds the move out of the throttle. It waits on a kernel lock that a starved process may hold.
+	moveWithin = 150 * time.Millisecond
+	// slowestFree is the least that a victim with a CPU frees in a second, once it has had toBegin. It is usually five times as much.
+	slowestFree = grant.GiB
+	toBegin     = 15 * time.Millisecond
+	// A victim is stuck if it frees nothing for this long: at the highest weight, and at idle priority.
+	stuckHurried, stuckIdle = 200 * time.Millisecond, 5 * time.Second
+	// liftFor is how long a lifted victim may free nothing. The kernel may first make batch sit out its last slice.
+	liftFor = 1500 * time.Millisecond
+	// asGoodAsFree is the memory that an empty group may still show: the kernel settles its counts lazily.
+	asGoodAsFree = 2 * blur
+	// An empty group is waited for while it frees something this often. Processes' memory is held only by a passing reader.
+	// Files are freed with the container's namespaces, or else lie in a shared tmpfs and will not come back.
+	anonymousWithin, filesWithin = 3 * time.Second, 150 * time.Millisecond
+)
+
+// teardown is how a victim is getting on. The task's lock guards it.
+type teardown struct {
+	killedAt mono.Time // When it was sent SIGKILL. Zero before, and once its processes are gone.
+	from     mono.Time // When it first had the highest weight after that.
+	with     grant.Bytes
+	least    grant.Bytes
+	freedAt  mono.Time // When its memory fell to least.
+	inside   bool      // It is too slow for a victim that has the highest weight, so it must still be inside batch.
+	forced   bool
+}
+
+// Hurry follows the victims, and frees the memory of those that are stuck. It returns how many of the hurried ones are dying
+// inside batch, because they had begun to exit before they were killed: the kernel neither lists nor moves such a process.
+// If there are any, the caller must freeze the other containers and give batch itself the highest weight.
+func (b *Table) Hurry(now mono.Time, hurry bool) (inside int) {
+	if !hurry {
+		b.hurriedAt = 0
+	} else if b.hurriedAt == 0 {
+		b.hurriedAt = now
+	}
+	for _, t := range b.tasks {
+		if t.followTeardown(b.at, now, b.hurriedAt) {
+			inside++
+		}
+	}
+	return inside
+}
+
+func (t *task) followTeardown(at Layout, now, hurriedAt mono.Time) (inside bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	d, memory, hurry := &t.teardown, t.state.Memory, hurriedAt != 0
+	if d.killedAt == 0 {
+		return false
+	}
+	if d.freedAt == 0 || memory < d.least {
+		d.least, d.freedAt = memory, now
+	}
+	still := now.Sub(max(d.freedAt, hurriedAt))
+	if !d.forced && (hurry && still >= stuckHurried || still >= stuckIdle) {
+		d.forced = true
+		go force(t.group, at.Dying, t.waiter)
+	}
+	if !hurry {
+		return false
+	}
+	if d.from < hurriedAt {
+		d.from, d.with = now, memory
+	}
+	freeing := now.Sub(d.from) - toBegin
+	d.inside = d.inside || freeing > 0 && d.with-memory < grant.Bytes(freeing.Seconds()*float64(slowestFree))
+	return d.inside && still < liftFor && (!d.forced || now.Sub(d.freedAt) < stuckIdle)
+}
+
+// force frees the memory of a victim that can't run: another program froze it, or it waits for a device.
+func force(g, dying cgroup.Group, waiter int) {
+	namespace := func(pid int) string {
+		link, _ := os.Readlink("/proc/" + strconv.Itoa(pid) + "/ns/pid") // A process that is gone is in none.
+		return link
+	}
+	own := namespace(waiter)
+	left, _ := g.Processes() // A group that is gone has none.
+	moved, _ := dying.Processes()
+	for _, pid := range slices.Concat(left, moved) {
+		p, err := OpenProcess(pid)
+		if err != nil {
+			continue
+		}
+		if own != "" && own != namespace(os.Getpid()) && namespace(pid) == own {
+			p.Signal(unix.SIGKILL)
+			_ = dying.Only(cgroup.CPU, cgroup.Freezer).Add(pid) // One that has begun to exit needs no thaw.
+			p.release()
+		}
+		p.Close()
+	}
+}
+
+// release frees the private memory of a process that has been killed, on the caller's CPU. Linux 5.15 brought it.
+func (p *Process) release() {
+	if raw, err := p.pidfd.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { _, _, _ = unix.Syscall(unix.SYS_PROCESS_MRELEASE, fd, 0, 0) })
+	}
+}
+
+// await returns once every process is gone and the memory is back. The waiter is the first process of a PID
+// namespace, so killing it kills the rest, in parallel, and it exits only after them.
+func (t *task) await(at Layout, waiter *Process) {
+	if waiter != nil {
+		killed := make(chan struct{})
+		spared := context.AfterFunc(t.doomed, func() {
+			defer close(killed)
+			t.execute(at, waiter)
+		})
+		waiter.Wait()
+		if !spared() {
+			<-killed
+		}
+		waiter.Close()
+	}
+	t.advance(host.Dying, mono.Now(), container.End{})
+	t.mu.Lock()
+	t.teardown = teardown{}
+	t.mu.Unlock()
+	t.stopSweep()
+	t.awaitMemory()
+}
+
+func (t *task) awaitMemory() {
+	var least grant.Bytes
+	var freedAt time.Time
+	for pause := time.Millisecond; ; pause = min(2*pause, hurriedLook) {
+		t.mu.Lock()
+		t.readMemoryLocked(-1)
+		if t.meter != nil {
+			if cpu, err := t.meter.CPU(); err == nil {
+				t.state.CPU = cpu
+			}
+		}
+		held, within := t.usage.Anonymous, anonymousWithin
+		if held-t.usage.Shared <= asGoodAsFree {
+			within = filesWithin
+		}
+		t.mu.Unlock()
+		if freedAt.IsZero() || held < least {
+			least, freedAt = held, time.Now()
+		}
+		if held <= asGoodAsFree || time.Since(freedAt) >= within {
+			return
+		}
+		time.Sleep(pause)
+	}
+}
+
+const hurriedLook = host.Step / 5
+
+// execute kills the container. A throttled process takes seconds to die, so it is moved first.
+func (t *task) execute(at Layout, waiter *Process) {
+	why := t.snapshot().End
+	_ = t.folder.setMark(killedFile, why)     // This process also has the reason in memory.
+	if why.Reason == container.LeaseExpired { // It must not run on while it waits for the move.
+		t.freezeNow(true)
+	}
+	go t.stopSweep()
+	t.group.Drain(at.Dying, moveWithin)
+	waiter.Signal(unix.SIGKILL)
+	t.mu.Lock()
+	t.teardown.killedAt = mono.Now()
+	t.mu.Unlock()
+	t.freezeNow(false) // Whoever froze it.
+}

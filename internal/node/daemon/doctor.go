@@ -10,6 +10,8 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"path/filepath"
+	"strconv"
 	"strings"
 	"time"
 
@@ -130,7 +132,13 @@ func describeScope(s linux.Scope) string {
 	return fmt.Sprintf("cgroup %s; the node is %v, in %s", version, capacity, s.Parent)
 }
 
+func trialSuffix() string { return "-trial-" + strconv.Itoa(os.Getpid()) }
+
 func (d *doctor) checkTrial(ctx context.Context, cfg linux.Config) {
+	if parent := cfg.Scope.Parent; cfg.Scope.CPUs != "" && parent.CheckWhole() != nil {
+		// The agent would make the rest of it. A check must leave it as it is, and so makes a node beside it.
+		cfg.Scope.Parent = parent.Child("../" + filepath.Base(parent.String()) + trialSuffix())
+	}
 	trial, err := linux.RunTrial(ctx, cfg, linux.Nearest(cfg.StateDir))
 	if !d.note("containers", fmt.Sprintf("a trial container ran under every limit, in %v", trial.Took.Round(time.Millisecond)), err, Failed,
 		"the agent needs Linux 5.12 or later, /bin/sh, writable cgroups, and the right to make namespaces") {
@@ -169,18 +177,21 @@ func (d *doctor) checkServices(ctx context.Context, scope linux.Scope) {
 			continue
 		}
 		group := scope.Parent.Child(s.Cgroup)
+		requested = requested.Add(s.Request)
 		meter, err := group.Meter()
-		if unread, requested = cmp.Or(unread, err), requested.Add(s.Request); err == nil {
-			unpressed = cmp.Or(unpressed, meter.WatchPressure(group))
-			meter.Close()
+		if err != nil {
+			unread = cmp.Or(unread, group.CheckWhole(), err)
+			continue
 		}
+		unpressed = cmp.Or(unpressed, meter.WatchPressure(group))
+		meter.Close()
 	}
 	if !d.note("services", fmt.Sprintf("found %d, which request %v", len(found.Services), requested),
 		unless(len(found.Services) > 0, "found none; what runs here counts as used, but has no request, pressure or history of its own"), Warning,
 		"name them with --services") {
 		return
 	}
-	d.note("accounting", "every service can be read", unread, Warning, "set CPUAccounting=yes and MemoryAccounting=yes for its unit")
+	d.note("accounting", "every service can be read", unread, Warning, "put it in the cpu, cpuacct and memory hierarchies; for a unit, set CPUAccounting=yes and MemoryAccounting=yes")
 	d.note("pressure", "the kernel tracks the services' wait for a CPU", unpressed, Warning, "boot with psi=1, and with cgroup v2 mounted")
 	for _, p := range probes {
 		d.note("probe", p.url+" answers", p.send(ctx), Warning, "correct the rule's probe")

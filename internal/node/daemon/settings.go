@@ -120,6 +120,9 @@ func (s *Settings) Scope() (linux.Scope, error) {
 		return linux.Scope{}, err
 	}
 	scope := linux.Scope{Parent: parent, Name: s.CgroupName, CPUs: s.CPUs, Memory: grant.Bytes(s.Memory)}
+	if err := parent.CheckWhole(); s.CPUs == "" && err != nil {
+		return scope, fmt.Errorf("--cgroup-parent: %w", err)
+	}
 	if s.CPUs == "" && !parent.Exists() {
 		return scope, fmt.Errorf("--cgroup-parent: there is no cgroup %s", parent)
 	}

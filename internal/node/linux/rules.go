@@ -63,6 +63,9 @@ func checkStem(parent cgroup.Group, pattern string) error {
 			break
 		}
 		if !at.Child(name).Exists() {
+			if err := at.Child(name).CheckWhole(); err != nil {
+				return fmt.Errorf("services are to be in the cgroup %q, but %w", pattern, err)
+			}
 			return fmt.Errorf("services are to be in the cgroup %q, but %s has no %q%s", pattern, at, name, suggest(at.Children(), name))
 		}
 		at = at.Child(name)

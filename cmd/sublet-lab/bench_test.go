@@ -212,6 +212,43 @@ func TestKilledDemoLeavesNothing(t *testing.T) {
 	}
 }
 
+func TestDemoFailsOverWhenABrokerIsKilled(t *testing.T) {
+	t.Parallel()
+	demo := subletIn(t, t.TempDir(), "demo", "--for", "2m")
+	demo.Stderr = t.Output()
+	output, err := demo.StdoutPipe()
+	if err := errors.Join(err, demo.Start()); err != nil {
+		t.Fatal(err)
+	}
+	lines := bufio.NewScanner(output)
+	await := func(pattern string) (number int) {
+		t.Helper()
+		for lines.Scan() {
+			if found := regexp.MustCompile(pattern).FindStringSubmatch(lines.Text()); found != nil {
+				number, _ = strconv.Atoi(found[1])
+				return number
+			}
+		}
+		t.Fatalf("the demo ended (%v) before it printed %s", demo.Wait(), pattern)
+		return 0
+	}
+	pid := await(`kill a broker: \S+ is process (\d+)`)
+	await(`█(▒)`)
+	if err := syscall.Kill(pid, syscall.SIGKILL); err != nil {
+		t.Fatal(err)
+	}
+	await(`(was killed)`)
+	const finished = `█.* (\d+) +\d+$`
+	before := await(finished)
+	await(`(is back)`)
+	if after := await(finished); after <= before {
+		t.Errorf("%d tasks had finished at the kill, and %d when the broker came back", before, after)
+	}
+	if err := errors.Join(demo.Process.Signal(os.Interrupt), demo.Wait()); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestDemoEndsByItself(t *testing.T) {
 	t.Parallel()
 	tmp := t.TempDir()

@@ -32,6 +32,8 @@ const (
 	yourPool   = "yours"
 	demoPolicy = "pools:\n  - {name: " + yourPool + ", match: {" + fleet.GroupLabel + ": " + yourPool + "}}\n"
 	demoEvery  = 2 * time.Second
+	// demoOutage is how long a server that the user has killed stays dead.
+	demoOutage = 12 * time.Second
 	barWidth   = 40
 )
 
@@ -52,6 +54,8 @@ func Demo(ctx context.Context, out io.Writer, length time.Duration, real bool) (
 	r.demo = true
 	interrupted := ctx
 	ctx, r.fail = context.WithCancelCause(ctx)
+	killed := make(chan *worker, r.scenario.Brokers+1) // Each is there once at most.
+	r.killed = func(w *worker) { killed <- w }
 	defer func() {
 		if interrupted.Err() != nil {
 			err = nil // It is how a demo ends.
@@ -77,7 +81,7 @@ func Demo(ctx context.Context, out io.Writer, length time.Duration, real bool) (
 	if err := r.invite(out); err != nil {
 		return err
 	}
-	return r.showDemo(ctx, cmp.Or(length, r.scenario.Duration))
+	return r.showDemo(ctx, cmp.Or(length, r.scenario.Duration), killed)
 }
 
 // setDemoPolicy makes the user's pool, before any node attaches.
@@ -103,6 +107,7 @@ func (r *Run) invite(out io.Writer) error {
 		story = "Small tasks use what is idle. All else that runs here counts as a service: start a build, and watch batch yield.\n" +
 			"Your commands run as nobody, and can't change this machine's files."
 	}
+	pids := apipb.Each(r.servers, func(w *worker) string { return fmt.Sprintf("%s is process %d", w.name, w.pid()) })
 	_, err = fmt.Fprintf(out, `
 To use it from another terminal:
 
@@ -116,19 +121,36 @@ To use it from another terminal:
     -H 'Content-Type: application/json' -d '{"pool": "default", "pageSize": 1}' \
     https://%s/sublet.v1.SchedulerService/ListGrants
 
+To watch a failover, kill a broker: %s.
 %s Ctrl-C ends the demo, and removes all of it.
 
        █ services  ▒ batch  · idle               cores lent   running  finished    killed
 `, strings.Join(r.plan.Brokers(), ","), r.plan.address(centre, 0),
 		strings.Join(apipb.Each(r.plan.members(), member.Peer.String), ","), shellquote.Join(filepath.Join(certs, string(pki.Operator))),
-		run, r.plan.Brokers()[0], story)
+		run, r.plan.Brokers()[0], strings.Join(pids, ", "), story)
 	return err
 }
 
-func (r *Run) showDemo(ctx context.Context, length time.Duration) error {
+func (r *Run) showDemo(ctx context.Context, length time.Duration, killed <-chan *worker) error {
+	dead := map[*worker]time.Duration{} // When each starts again.
 	for at := demoEvery; at <= length; at += demoEvery {
 		if err := r.sleepUntil(ctx, at); err != nil {
 			return err
+		}
+		for len(killed) > 0 {
+			w := <-killed
+			dead[w] = at + demoOutage
+			r.say("%s was killed, and starts again in %v. 'sublet status' shows how the rest fare.", w.name, demoOutage)
+		}
+		for w, due := range dead {
+			if due > at {
+				continue
+			}
+			if err := w.start(); err != nil {
+				return err
+			}
+			delete(dead, w)
+			r.say("%s is back, as process %d.", w.name, w.pid())
 		}
 		g, _ := r.glance()
 		r.say("%s  %10.0f  %8d  %8d  %8d", bar(g.Census), g.Lent.CPU.Cores(), g.Running, g.Finished, g.Killed)

@@ -110,6 +110,9 @@ func (r *Run) hire(name string, j job, cpus []int, threads int) (*worker, error)
 		spec.Env = append(spec.Env, "GOMAXPROCS="+strconv.Itoa(threads))
 	}
 	w := &worker{name: name, job: j, spec: spec, failed: r.fail}
+	if j.Role != roleNodes {
+		w.killed = r.killed
+	}
 	r.workers = append(r.workers, w)
 	return w, w.start()
 }

@@ -34,10 +34,11 @@ type Run struct {
 	scenario *scenario.Scenario
 	head     *history.Run
 	plan     Plan
-	real     *metal.Place // Nil unless this part runs real nodes.
-	tasks    *metal.Place // Makes the tasks real commands. Nil if no part runs real nodes.
-	index    int          // Of this part.
-	demo     bool         // The scheduler listens on the plan's first port, which a run of one part leaves free.
+	real     *metal.Place  // Nil unless this part runs real nodes.
+	tasks    *metal.Place  // Makes the tasks real commands. Nil if no part runs real nodes.
+	index    int           // Of this part.
+	demo     bool          // The scheduler listens on the plan's first port, which a run of one part leaves free.
+	killed   func(*worker) // See worker.killed. Only a demo has one.
 
 	dir         string // Holds everything that the part writes, unless the history is kept elsewhere.
 	history     string // Empty if none is recorded.

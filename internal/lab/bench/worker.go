@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -29,6 +30,8 @@ type worker struct {
 	job    job
 	spec   child.Spec
 	failed func(error) // Called if its process ends unasked.
+	// killed, if set, is called in place of failed when someone else has ended the process with a signal.
+	killed func(*worker)
 	glance atomic.Pointer[glance]
 
 	mu      sync.Mutex
@@ -110,8 +113,16 @@ func (w *worker) watch(process *child.Process) {
 	err := process.Wait()
 	w.mu.Lock()
 	unasked := w.process == process
+	// A worker takes SIGINT and SIGTERM as a request to finish.
+	exit, _ := errors.AsType[*exec.ExitError](err)
+	killed := unasked && w.killed != nil && (err == nil || exit != nil && !exit.Exited())
+	if killed {
+		w.endLocked(func(*child.Process) {})
+	}
 	w.mu.Unlock()
-	if unasked {
+	if killed {
+		w.killed(w)
+	} else if unasked {
 		w.failed(w.describe(cmp.Or(err, errors.New("it ended by itself"))))
 	}
 }
@@ -140,6 +151,16 @@ func (w *worker) kill() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.endLocked((*child.Process).Kill)
+}
+
+// pid returns zero while its process is dead.
+func (w *worker) pid() int {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.process == nil {
+		return 0
+	}
+	return w.process.PID()
 }
 
 // finish lets the process close its files and end.

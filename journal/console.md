@@ -47,3 +47,21 @@ From the same two runs as [the commands](operator-commands.md), with simulated n
 
 A list of containers reads the whole ledger on its leader. So no page repeats one by itself: a node's page refreshes its
 figures and leaves its lists.
+
+## Refreshing in place
+
+A refresh used to replace each block, and skipped one that had the focus or a selection. That block froze while the
+clock ran on, and every other lost its scroll. A notice on the frozen block would have kept the stale figures, so the
+script now changes only the nodes that differ. That takes 10 lines, where a morphing library would have to be vendored.
+
+## Missing nodes
+
+Any missing node is a problem, since a threshold would hide the loss of a small pool. The ledger remembers one for a day,
+so a machine that is away on purpose needs a way out: a cordon or a drain, which an operator sets anyway, makes it a note.
+
+## Times of ends
+
+The ledger's own clock stands still without a leader, so times worked out from it would be off by every outage since.
+Each entry now carries its leader's wall clock, which no rule reads. Milliseconds took a record from 80 bytes to 88;
+seconds, with the request's CPU narrowed to 32 bits, keep it at 80. Lists of ends are ordered by that time and then by
+place in the pool's stream. The old order, by distance from each pool's head, moved between one page and the next.

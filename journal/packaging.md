@@ -35,3 +35,19 @@ and a series began at its first kill, which `increase` can't see.
 
 **`go install URL@version` needs a host** that answers for the module's path, and `sublet.example` is none. So the manual
 installs from a clone.
+
+## The test fleet is a program of its own
+
+`sublet` runs as root on every node, and held the simulator, the benchmarks and their judges. They are now `sublet-lab`.
+The gain is surface, not size: `sublet` is 64 MB and `sublet-lab` 71 MB, since the lab links the whole product.
+
+`go run ./cmd/sublet demo` builds only one program, so `sublet` has to find the other.
+
+| Option | Result |
+| --- | --- |
+| Search the PATH | It may find another version, and finds nothing in a fresh clone |
+| A build tag that leaves the lab out of releases | `go install` would still put the lab on nodes, and one name would mean two programs |
+| `go run` the lab | It turns every exit code into 1, and leaves a process between the terminal and the demo |
+| `go tool -n sublet-lab`, then exec (chosen) | The program comes from Go's cache, and signals and exit codes are its own |
+
+It builds only in the checkout whose path was compiled in, never in the working directory, and a release has no such path.

@@ -31,11 +31,14 @@ const (
 	sweeperRests = 10 * time.Second
 	// verdictLasts is how long a pass that found nothing stands. A fork's child may exit, and fragments may be compacted.
 	verdictLasts = 30 * time.Second
+	// mostFailures is how many sweepers in a row may die on one container. The keeper kills them if the agent is late.
+	mostFailures = 5
 )
 
 // sweep is the collapsing of one container's memory. The task's lock guards it.
 type sweep struct {
 	wanted, running bool
+	failures        int             // Jobs in a row that got no answer.
 	unread          bool            // It has run since the container's memory was last read.
 	by              *sweeper        // Set while a job is with one.
 	next            collapse.Cursor // Where the pass goes on.
@@ -95,9 +98,13 @@ func (t *task) sweepOnce(all *sweepers) (more bool) {
 		s.next = result.Next
 		s.pass.Add(&result.Tally)
 	}
+	if s.failures++; err == nil {
+		s.failures = 0
+	}
 	switch {
+	case err != nil && s.failures < mostFailures: // The next step tries again.
 	case err != nil:
-		s.doneAt, s.left, s.why = mono.Now().Add(time.Second-verdictLasts), small(&t.state), "its sweeper failed: "+err.Error()
+		s.doneAt, s.left, s.why = mono.Now(), small(&t.state), "its sweeper failed: "+err.Error()
 	case wanted && s.next == collapse.Cursor{} && s.pass.Collapsed == 0:
 		s.doneAt, s.left, s.why = mono.Now(), s.began, s.pass.Why()
 	default:

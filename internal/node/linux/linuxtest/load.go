@@ -25,6 +25,7 @@ import (
 //	scan=SIZE   the same, but map it, and from now on read it over and over
 //	sparse=SIZE map that much, and touch one page in sixteen
 //	grow=SIZE   fault in that much more memory, one page at a time
+//	garbage=SIZE keep about that much in small objects, and from now on replace them
 //	fork        start a child that shares all of its memory, and sleeps
 //	spin        burn a core from now on
 //	serve=CORES answer random requests from now on, which take that much CPU between them
@@ -60,6 +61,8 @@ func do(verb, value string) error {
 		return touch(value, 16)
 	case "grow":
 		return touch(value, 1)
+	case "garbage":
+		return garbage(value)
 	case "fork":
 		return fork()
 	case "spin":
@@ -149,6 +152,23 @@ func touch(amount string, every int) error {
 		pages[i] = 1
 	}
 	return cmp.Or(err, mapErr)
+}
+
+func garbage(amount string) error {
+	size, err := grant.ParseBytes(amount)
+	objects := make([][]byte, size/256)
+	fill := func() {
+		for i := range objects {
+			objects[i] = append(make([]byte, 0, 64+i%384), 1)
+		}
+	}
+	fill()
+	go func() {
+		for {
+			fill()
+		}
+	}()
+	return err
 }
 
 func fork() error {

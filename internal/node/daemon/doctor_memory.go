@@ -19,6 +19,11 @@ func (d *doctor) checkMemory(scope linux.Scope) {
 		Warning, "use such a kernel") {
 		d.checkFragments()
 	}
+	saw := "batch's memory starts in small pages; with Linux 6.12 and khugepaged/max_ptes_none at 0, malloc would start in huge ones"
+	if collapse.Reversible() {
+		saw = "glibc's malloc is asked to start in huge pages"
+	}
+	d.note("malloc", saw, nil, OK, "")
 	d.note("freezer", "a container can be paused while its memory is made huge",
 		unless(scope.Parent.CanFreeze(), "the freezer cgroup controller is not mounted, so a container that gets too costly to free is killed, not paused"),
 		Warning, "mount it, or use cgroup v2")

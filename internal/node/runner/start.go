@@ -20,6 +20,7 @@ import (
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/node/cgroup"
+	"sublet.example/sublet/internal/node/collapse"
 	"sublet.example/sublet/internal/node/host"
 )
 
@@ -91,6 +92,9 @@ func (r *Runner) plan(t *task, spec *container.Spec, user User) (*plan, error) {
 	env := map[string]string{
 		"PATH": "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin", "HOME": "/tmp",
 		"SUBLET_CONTAINER": string(t.record.ID),
+	}
+	if collapse.Reversible() { // An image's or a spec's own value takes its place.
+		env["GLIBC_TUNABLES"] = "glibc.malloc.hugetlb=1"
 	}
 	if spec.Image == "" {
 		p.Hidden, p.Shared = r.cfg.Hidden, r.cfg.Shared

@@ -30,7 +30,7 @@ func (c *logsCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return badInput(err)
 	}
-	logs := client.Logs{Brokers: client.NewBrokers(c.Brokers, credentials.ClientTLS(), nil), ID: container.ID(c.ID)}
+	logs := client.Logs{Brokers: c.outputs(credentials, c.Brokers), ID: container.ID(c.ID)}
 	if number, err := strconv.ParseUint(c.ID, 10, 64); err == nil && !c.Container {
 		remote, id := c.remote(credentials), scheduler.TaskID(number)
 		task, err := remote.Wait(ctx, id, 0)

@@ -25,11 +25,12 @@ type commands struct {
 	Agent  agentCmd  `cmd:"" help:"Lend this machine."`
 	Doctor doctorCmd `cmd:"" help:"Say whether this machine is fit to lend, and what to fix."`
 
-	Scheduler schedulerCmd `cmd:"" help:"Run the batch scheduler of a pool."`
-	Run       runCmd       `cmd:"" help:"Run a command on lent capacity, show its output and return its exit code."`
-	Logs      logsCmd      `cmd:"" help:"Show the output of a task or a container."`
-	Task      taskCmd      `cmd:"" help:"List and cancel the scheduler's tasks."`
-	Kube      kubeCmd      `cmd:"" help:"Run Kubernetes pods on a pool, as its batch scheduler."`
+	Scheduler  schedulerCmd  `cmd:"" help:"Run the batch scheduler of a pool."`
+	Run        runCmd        `cmd:"" help:"Run a command on lent capacity, show its output and return its exit code."`
+	Logs       logsCmd       `cmd:"" help:"Show the output of a task or a container."`
+	Task       taskCmd       `cmd:"" help:"List and cancel the scheduler's tasks."`
+	Schedulers schedulersCmd `cmd:"" help:"Show how each of a pool's schedulers is doing."`
+	Kube       kubeCmd       `cmd:"" help:"Run Kubernetes pods on a pool, as its batch scheduler."`
 
 	Status     statusCmd     `cmd:"" help:"Show what is wrong, what is lent, and the state of brokers and ledger."`
 	Console    consoleCmd    `cmd:"" help:"Serve the web console to a browser on this machine."`

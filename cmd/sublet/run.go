@@ -9,9 +9,11 @@ import (
 	"strings"
 	"syscall"
 	"time"
+	"unicode/utf8"
+
+	"github.com/alecthomas/kong"
 
 	"sublet.example/sublet/api/apipb"
-	"sublet.example/sublet/client"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/base/config"
@@ -44,6 +46,16 @@ type runCmd struct {
 	Detach   bool              `short:"d" help:"Print the task's id, and don't wait."`
 
 	Command []string `arg:"" optional:"" help:"The command and its arguments, after --."`
+}
+
+// BeforeApply is called by kong, which would put U+FFFD in place of each byte that is not UTF-8.
+func (*runCmd) BeforeApply(call *kong.Context) error {
+	for i, arg := range call.Args {
+		if !utf8.ValidString(arg) {
+			return fmt.Errorf("argument %d is not UTF-8, which a task's command and settings must be", i+1)
+		}
+	}
+	return nil
 }
 
 func (c *runCmd) spec() (*container.Spec, error) {
@@ -95,7 +107,7 @@ func (c *runCmd) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) // Dying of it would leave the task running.
-	task, err := scheduler.Follow(ctx, remote, client.NewBrokers(c.Brokers, credentials.ClientTLS(), nil), id, output{cancel}, notify)
+	task, err := scheduler.Follow(ctx, remote, c.outputs(credentials, c.Brokers), id, output{cancel}, notify)
 	switch {
 	case ctx.Err() != nil:
 		if _, err = remote.Cancel(context.WithoutCancel(ctx), id); err == nil {

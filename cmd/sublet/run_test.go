@@ -12,6 +12,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"sublet.example/sublet/internal/batch/scheduler"
 	"sublet.example/sublet/internal/lab/kit/benchtest"
 	"sublet.example/sublet/internal/pki"
 	pb "sublet.example/sublet/proto/sublet/v1"
@@ -38,6 +39,18 @@ func TestRunLogsAndTaskThroughARealScheduler(t *testing.T) {
 	}()
 	interrupted, interrupt := context.WithCancel(ctx)
 	interrupt()
+	remote := scheduler.NewRemote([]string{address}, c.CA.Credentials(pki.Viewer, "test").ClientTLSFor(pki.Scheduler))
+	withIDs := func(text string) string { // #N is the Nth task.
+		n := 0
+		if err := remote.List(ctx, nil, func(task scheduler.Task) {
+			n++
+			text = strings.ReplaceAll(text, fmt.Sprint("#", n), fmt.Sprint(task.ID))
+		}); err != nil {
+			t.Fatal(err)
+		}
+		return text
+	}
+	team := "--certs " + c.CA.Folder(pki.Submitter, "team")
 
 	for _, step := range []struct {
 		ctx  context.Context
@@ -46,27 +59,34 @@ func TestRunLogsAndTaskThroughARealScheduler(t *testing.T) {
 		says string
 	}{
 		{ctx, "run -- work --run-ms=50", 0, ""},
-		{ctx, "logs 1", 0, ""},
-		{ctx, "run --deadline 200ms -- work --run-ms=600000", exitNotRun, "task 2 failed (deadline)"},
-		{interrupted, "run -- work --run-ms=600000", exitInterrupted, "task 3 is cancelled"},
+		{ctx, "logs #1", 0, ""},
+		{ctx, "run --deadline 200ms -- work --run-ms=600000", exitNotRun, "task #2 failed (deadline)"},
+		{interrupted, "run -- work --run-ms=600000", exitInterrupted, "task #3 is cancelled"},
 		{ctx, "run --detach --cpu 1000 -- work", 0, ""},
-		{ctx, "logs 4", exitFailed, "task 4 has not run: it is queued"},
+		{ctx, "logs #4", exitFailed, "task #4 has not run: it is queued"},
 		{ctx, "task list --all", 0, ""},
-		{ctx, "task cancel 98 4 99", exitFailed, "[98 99]"},
-		{ctx, "logs 4", exitFailed, "it was cancelled"},
-		{ctx, "task cancel 4", 0, ""},
+		{ctx, "task cancel 98 #4 99", exitFailed, "[98 99]"},
+		{ctx, "logs #4", exitFailed, "it was cancelled"},
+		{ctx, "task cancel #4", 0, ""},
 		{ctx, "logs 99", exitFailed, "no such task"},
-		{ctx, "task list 2 4", 0, ""},
-		{ctx, "task list 2 99", exitFailed, "[99]"},
+		{ctx, "task list --wide #2 #4", 0, ""},
+		{ctx, "task list #2 99", exitFailed, "[99]"},
 		{ctx, "explain container 2", exitFailed, "'sublet task list 2'"},
+		{ctx, "run " + team + " -- work --run-ms=50", 0, ""},
+		{ctx, "logs #5 " + team, 0, ""},
+		{ctx, "logs #1 " + team, exitFailed, "no such task"},
+		{ctx, "schedulers", 0, ""},
+		{ctx, "run -- cat caf\xe9.txt", exitBadInput, "argument 4 is not UTF-8"},
+		{ctx, "run -e NAME=caf\xe9 -- work", exitBadInput, "argument 3 is not UTF-8"},
+		{ctx, "scheduler --replicas a=a:1,b=b:1", exitBadInput, "want three"},
 		{ctx, "run --image job --login hunter2", exitBadInput, "--login"},
 		{ctx, "run --memory lots -- work", exitBadInput, "--memory"},
 		{ctx, "run --cpu NaN -- work", exitBadInput, "--cpu"},
 		{ctx, "run", exitBadInput, "command"},
 		{ctx, "scheduler", exitBadInput, "not a scheduler of pool default"},
 	} {
-		err := execute(step.ctx, strings.Fields(step.call))
-		if code := exitCode(err); code != step.code || !strings.Contains(fmt.Sprint(err), step.says) {
+		err := execute(step.ctx, strings.Fields(withIDs(step.call)))
+		if code := exitCode(err); code != step.code || !strings.Contains(fmt.Sprint(err), withIDs(step.says)) {
 			t.Errorf("sublet %s: exit %d, %v", step.call, code, err)
 		}
 	}
@@ -80,7 +100,7 @@ func TestRunLogsAndTaskThroughARealScheduler(t *testing.T) {
 		var said strings.Builder
 		run := exec.CommandContext(t.Context(), "sublet", "run", "--brokers", talkativeBroker(t, c), "--", "work", "--run-ms=600000")
 		run.Stdout, run.Stderr = writer, &said
-		if err := run.Run(); run.ProcessState.ExitCode() != exitBrokenPipe || !strings.Contains(said.String(), "task 5 is cancelled") {
+		if err := run.Run(); run.ProcessState.ExitCode() != exitBrokenPipe || !strings.Contains(said.String(), " is cancelled") {
 			t.Errorf("%v: %s", err, &said)
 		}
 	})

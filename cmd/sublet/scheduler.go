@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -13,6 +14,7 @@ import (
 	"sublet.example/sublet/internal/base/gctune"
 	"sublet.example/sublet/internal/base/metrics"
 	"sublet.example/sublet/internal/batch/scheduler"
+	"sublet.example/sublet/internal/ledger/raftlog"
 	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/internal/pki/authority"
 )
@@ -21,10 +23,13 @@ type schedulerCmd struct {
 	config.Cluster
 
 	Pool    string `default:"default" help:"The pool to schedule."`
-	Data    string `default:"/var/lib/sublet/scheduler" placeholder:"DIR" help:"Where the queue is kept; a standby shares it (default: ${default})."`
+	Data    string `default:"/var/lib/sublet/scheduler" placeholder:"DIR" help:"Where this scheduler keeps the queue; no other may share it (default: ${default})."`
 	Listen  string `default:":7410" placeholder:"HOST:PORT" help:"Where to serve the API (default: ${default})."`
 	Metrics string `default:"127.0.0.1:7419" placeholder:"HOST:PORT" help:"Where to serve /metrics, /healthz and /readyz; off loopback, to viewers over TLS (default: ${default})."`
-	Standby bool   `help:"Wait until the pool's scheduler is dead, then take over."`
+	Standby bool   `help:"Without --replicas: wait until --data is free and the pool's scheduler is dead, then take over."`
+
+	Replicas []raftlog.Peer `placeholder:"NAME=HOST:PORT" help:"The pool's three schedulers, this one included, which each keep a copy of the queue. Without it there is one copy."`
+	Name     string         `help:"Which of --replicas this is. The default is the name in its certificate."`
 }
 
 func (c *schedulerCmd) Run(ctx context.Context, log *slog.Logger) error {
@@ -37,15 +42,17 @@ func (c *schedulerCmd) Run(ctx context.Context, log *slog.Logger) error {
 		Dir:         c.Data,
 		Client:      client.Options{Pool: c.Pool, Brokers: c.Brokers, TLS: credentials.ClientTLS(), Standby: c.Standby},
 		Credentials: credentials,
+		Replicas:    c.Replicas,
+		Name:        cmp.Or(c.Name, credentials.Identity().Name),
 		Logger:      log,
 	}
-	if err := options.Client.Check(); err != nil {
+	if err := options.Check(); err != nil {
 		return badInput(err)
 	}
 	if id := credentials.Identity(); !id.HasPool(c.Pool) {
 		return badInput(fmt.Errorf("--certs: %v is not a scheduler of pool %s", id, c.Pool))
 	}
-	// Listen first: taking the queue deposes whoever has it, so a start that is bound to fail must fail before that.
+	// Listen first: a start that is bound to fail must do so before it changes the folder or takes the pool.
 	local, err := metrics.Listen(c.Metrics, credentials)
 	if err != nil {
 		return badInput(fmt.Errorf("--metrics: %w", err))
@@ -67,9 +74,17 @@ func (c *schedulerCmd) Run(ctx context.Context, log *slog.Logger) error {
 
 // queueFlags are the flags of a command that calls the scheduler.
 type queueFlags struct {
-	Scheduler config.Addresses `default:"localhost:7410" placeholder:"HOST:PORT" help:"The scheduler and its standbys (default: ${default})."`
+	Scheduler config.Addresses `default:"localhost:7410" placeholder:"HOST:PORT" help:"The pool's schedulers; name them all (default: ${default})."`
 }
 
 func (f queueFlags) remote(credentials *pki.Credentials) *scheduler.Remote {
 	return scheduler.NewRemote(f.Scheduler, credentials.ClientTLSFor(pki.Scheduler))
+}
+
+// outputs returns where a caller reads its containers' output. Only the scheduler knows which are a submitter's.
+func (f queueFlags) outputs(credentials *pki.Credentials, brokers []string) *client.Brokers {
+	if credentials.Identity().Role == pki.Submitter {
+		return client.NewBrokers(f.Scheduler, credentials.ClientTLSFor(pki.Scheduler), nil)
+	}
+	return client.NewBrokers(brokers, credentials.ClientTLS(), nil)
 }

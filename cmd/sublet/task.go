@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"connectrpc.com/connect"
 
@@ -23,7 +24,8 @@ type taskListCmd struct {
 	config.Certs
 	queueFlags
 
-	All bool `short:"a" help:"Show the tasks that have finished too."`
+	All  bool `short:"a" help:"Show the tasks that have finished too."`
+	Wide bool `help:"Show each task's job, owner and times too."`
 
 	Tasks []uint64 `arg:"" optional:"" name:"task" help:"Show only these, finished or not."`
 }
@@ -33,13 +35,21 @@ func (c *taskListCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return badInput(err)
 	}
-	table := terminal.NewTable("TASK", "KILLS", "NODE", "CONTAINER", "STATE")
+	columns := []any{"TASK", "KILLS", "NODE", "CONTAINER", "STATE"}
+	if c.Wide {
+		columns = slices.Insert(columns, 1, "JOB", "OWNER", "SUBMITTED", "STARTED", "FINISHED")
+	}
+	table := terminal.NewTable(columns...)
 	show := func(t scheduler.Task) {
 		state := t.State.String()
 		if t.State == scheduler.Failed || t.Cancelling {
 			state = t.Outcome()
 		}
-		table.Row(t.ID, t.Kills, cmp.Or(t.Node, "-"), cmp.Or(t.Container, t.Last, "-"), state)
+		cells := []any{t.ID, t.Kills, cmp.Or(t.Node, "-"), cmp.Or(t.Container, t.Last, "-"), state}
+		if c.Wide {
+			cells = slices.Insert(cells, 1, []any{t.Job.ID, cmp.Or(t.Job.Owner, "-"), t.Job.Submitted, t.Started, t.Finished}...)
+		}
+		table.Row(cells...)
 	}
 	remote := c.remote(credentials)
 	switch {
@@ -70,7 +80,7 @@ func eachTask(ids []uint64, show func(scheduler.Task), call func(scheduler.TaskI
 		}
 	}
 	if len(unknown) > 0 {
-		return connect.NewError(connect.CodeNotFound, fmt.Errorf("no such task, or it finished too long ago: %v", unknown))
+		return connect.NewError(connect.CodeNotFound, fmt.Errorf("%v: %w", unknown, scheduler.ErrNotFound))
 	}
 	return nil
 }

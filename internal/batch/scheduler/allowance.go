@@ -34,7 +34,9 @@ func newAllowances() map[pki.Role]allowance {
 	allow := func(perSecond, calls int) allowance {
 		return allowance{rate.NewLimiter(rate.Limit(perSecond), 2*perSecond), semaphore.NewWeighted(int64(calls)), semaphore.NewWeighted(maxReading)}
 	}
-	return map[pki.Role]allowance{pki.Scheduler: allow(20_000, 16_384), pki.Operator: allow(20_000, 16_384), pki.Viewer: allow(200, 256)}
+	return map[pki.Role]allowance{
+		pki.Scheduler: allow(20_000, 16_384), pki.Operator: allow(20_000, 16_384), pki.Submitter: allow(20_000, 16_384), pki.Viewer: allow(200, 256),
+	}
 }
 
 // serve refuses a call that is past the allowance before any of its body is read.

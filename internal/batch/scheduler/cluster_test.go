@@ -57,11 +57,11 @@ func (w *witness) heard() int {
 }
 
 // wantEachRanOnce waits for the tasks to succeed, and checks that each took one container and none was killed.
-func (w *witness) wantEachRanOnce(t *testing.T, c *benchtest.Cluster, s *scheduler.Scheduler, ids []scheduler.TaskID) {
+func (w *witness) wantEachRanOnce(t *testing.T, c *benchtest.Cluster, s running, ids []scheduler.TaskID) {
 	t.Helper()
 	for _, id := range ids {
 		c.Await(fmt.Sprint("task ", id), func() bool {
-			task, err := s.Get(t.Context(), id)
+			task, err := s.Get(t.Context(), anyone, id)
 			return err == nil && task.State == scheduler.Succeeded
 		})
 	}
@@ -80,24 +80,40 @@ func (w *witness) wantEachRanOnce(t *testing.T, c *benchtest.Cluster, s *schedul
 	}
 }
 
-func start(t *testing.T, c *benchtest.Cluster, w *witness, dir string, options client.Options) *scheduler.Scheduler {
-	options.Pool = cmp.Or(options.Pool, "default")
-	options.Brokers, options.TLS = c.Brokers, c.TLS(pki.Scheduler, "scheduler", options.Pool)
-	s, err := scheduler.New(scheduler.Options{Dir: dir, Client: options, Observer: w, Logger: slog.New(slog.DiscardHandler)})
+// anyone is a caller in the scheduler's own process.
+var anyone pki.Identity
+
+// running is a scheduler that a test can stop.
+type running struct {
+	*scheduler.Scheduler
+	stop func()
+}
+
+func start(t *testing.T, c *benchtest.Cluster, w *witness, dir string, options client.Options) running {
+	return startWith(t, c, scheduler.Options{Dir: dir, Client: options, Observer: w})
+}
+
+func startWith(t *testing.T, c *benchtest.Cluster, o scheduler.Options) running {
+	o.Client.Pool = cmp.Or(o.Client.Pool, "default")
+	o.Client.Brokers, o.Client.TLS, o.Logger = c.Brokers, c.TLS(pki.Scheduler, "scheduler", o.Client.Pool), slog.New(slog.DiscardHandler)
+	s, err := scheduler.New(o)
 	if err != nil {
 		t.Fatal(err)
 	}
+	ctx, cancel := context.WithCancel(t.Context())
 	done := make(chan error)
-	go func() { done <- s.Run(t.Context()) }()
-	t.Cleanup(func() {
+	go func() { done <- s.Run(ctx) }()
+	stop := sync.OnceFunc(func() {
+		cancel()
 		if err := <-done; err != nil {
 			t.Error(err)
 		}
 	})
-	return s
+	t.Cleanup(stop)
+	return running{s, stop}
 }
 
-func submit(t *testing.T, s *scheduler.Scheduler, n int, run time.Duration) []scheduler.TaskID {
+func submit(t *testing.T, s running, n int, run time.Duration) []scheduler.TaskID {
 	spec := &container.Spec{
 		Command: []string{"work"}, Args: []string{fmt.Sprint("--run-ms=", run.Milliseconds())},
 		Request: grant.Resources{CPU: grant.Core, Memory: grant.GiB},
@@ -106,14 +122,14 @@ func submit(t *testing.T, s *scheduler.Scheduler, n int, run time.Duration) []sc
 	for i := range tasks {
 		tasks[i].Spec = spec
 	}
-	ids, err := s.Submit(t.Context(), tasks)
+	ids, err := s.Submit(t.Context(), anyone, tasks)
 	if err != nil {
 		t.Fatal(err)
 	}
 	return ids
 }
 
-func TestE5ARefillAtEachEndIsNeverRefusedForRoom(t *testing.T) {
+func TestARefillAtEachEndIsNeverRefusedForRoom(t *testing.T) {
 	t.Parallel()
 	c, w := benchtest.Start(t, benchtest.Options{Nodes: 1}), newWitness()
 	s := start(t, c, w, t.TempDir(), client.Options{})
@@ -147,36 +163,16 @@ func TestWorkGoesOnWhenEverythingComesThreeSecondsLate(t *testing.T) {
 	w.wantEachRanOnce(t, c, s, submit(t, s, 100, 100*time.Millisecond))
 }
 
-func TestT9AStandbyTakesOverFromADeafScheduler(t *testing.T) {
-	t.Parallel()
-	c, w, dir := benchtest.Start(t, benchtest.Options{Nodes: 2}), newWitness(), t.TempDir()
-	var gate netfault.Gate
-	first := start(t, c, w, dir, client.Options{Dial: gate.Dial})
-	ids := append(submit(t, first, 5, 20*time.Second), submit(t, first, 200, 100*time.Millisecond)...)
-	c.Await("some work", func() bool { return w.heard() > 20 })
-	standby := start(t, c, w, dir, client.Options{Standby: true})
-	gate.Set(netfault.Conditions{Deaf: true})
-	w.wantEachRanOnce(t, c, standby, ids)
-
-	gate.Set(netfault.Conditions{})
-	if _, err := first.Get(t.Context(), ids[0]); err == nil {
-		t.Fatal("the first scheduler still answers for the queue")
-	}
-	w.wantEachRanOnce(t, c, standby, append(ids, submit(t, standby, 50, time.Millisecond)...))
-}
-
 func TestCancelStopsARunningTask(t *testing.T) {
 	t.Parallel()
 	c := benchtest.Start(t, benchtest.Options{Nodes: 1})
 	s := start(t, c, newWitness(), t.TempDir(), client.Options{})
 	id := submit(t, s, 1, time.Hour)[0]
 	c.Await("the start", func() bool { return s.Counts().ByState[scheduler.Running] == 1 })
-	if task, err := s.Cancel(t.Context(), id); err != nil || !task.Cancelling {
+	if task, err := s.Cancel(t.Context(), anyone, id); err != nil || !task.Cancelling {
 		t.Fatalf("%+v, %v", task, err)
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	if task, err := s.Wait(ctx, id); err != nil || task.State != scheduler.Cancelled || task.End.Reason != container.Stopped {
+	if task, err := s.Wait(t.Context(), anyone, id, time.Minute); err != nil || task.State != scheduler.Cancelled || task.End.Reason != container.Stopped {
 		t.Fatalf("%+v, %v", task, err)
 	}
 }
@@ -184,10 +180,10 @@ func TestCancelStopsARunningTask(t *testing.T) {
 func TestAfterARestoreWorkGoesOnAndNoIDIsUsedAgain(t *testing.T) {
 	t.Parallel()
 	c, dir := benchtest.Start(t, benchtest.Options{Brokers: 3, Nodes: 2}), t.TempDir()
-	running := func(s *scheduler.Scheduler, ids []scheduler.TaskID) (containers []container.ID) {
+	containersOf := func(s running, ids []scheduler.TaskID) (containers []container.ID) {
 		for _, id := range ids {
 			c.Await(fmt.Sprint("task ", id), func() bool {
-				task, _ := s.Get(t.Context(), id)
+				task, _ := s.Get(t.Context(), anyone, id)
 				if task.State == scheduler.Running {
 					containers = append(containers, task.Container)
 				}
@@ -198,20 +194,22 @@ func TestAfterARestoreWorkGoesOnAndNoIDIsUsedAgain(t *testing.T) {
 	}
 	first := start(t, c, newWitness(), dir, client.Options{})
 	kept := submit(t, first, 2, time.Hour)
-	keptAs := running(first, kept)
+	keptAs := containersOf(first, kept)
 	backup := c.Backup()
+	first.stop()
 	cutOff := new(netfault.Gate)
 	second := start(t, c, newWitness(), dir, client.Options{Dial: cutOff.Dial})
 	missed := submit(t, second, 5, time.Hour)
-	missedAs := running(second, missed)
+	missedAs := containersOf(second, missed)
 	cutOff.Set(netfault.Conditions{Deaf: true, Mute: true})
+	second.stop()
 
 	c.Restore(backup)
 	third := start(t, c, newWitness(), dir, client.Options{})
-	if now := running(third, kept); !slices.Equal(now, keptAs) {
+	if now := containersOf(third, kept); !slices.Equal(now, keptAs) {
 		t.Errorf("the backup's containers %v are now %v", keptAs, now)
 	}
-	for i, id := range running(third, missed) {
+	for i, id := range containersOf(third, missed) {
 		if id == missedAs[i] {
 			t.Errorf("%s was started twice", id)
 		}
@@ -235,7 +233,7 @@ func TestNoIDIsUsedAgainWhenABackupThatLacksThePoolIsRestoredTwice(t *testing.T)
 		}
 		var task scheduler.Task
 		c.Await("the start", func() bool {
-			task, _ = s.Get(t.Context(), id)
+			task, _ = s.Get(t.Context(), anyone, id)
 			return task.State == scheduler.Running
 		})
 		// The attempt is left out, since a refusal may change it by chance.
@@ -245,6 +243,7 @@ func TestNoIDIsUsedAgainWhenABackupThatLacksThePoolIsRestoredTwice(t *testing.T)
 		}
 		used[stem] = true
 		cutOff.Set(netfault.Conditions{Deaf: true, Mute: true})
+		s.stop()
 		c.Restore(bytes.NewReader(backup))
 	}
 }

@@ -1,122 +1,131 @@
 package scheduler
 
 import (
-	"bytes"
-	"fmt"
-	"maps"
-	"slices"
+	"crypto/sha256"
+	"time"
 
 	"github.com/klauspost/compress/zstd"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/batch/placement"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
+	v1 "sublet.example/sublet/proto/sublet/v1"
 )
 
-// maxFrame bounds a frame before compression. It is well above maxSubmitting, which bounds what is written.
-const maxFrame = 1 << 30
+// maxEntry bounds an entry before compression. It is well above what maxSubmitting and MaxTasks let a leader write.
+const maxEntry = 1 << 31
 
-// These fail only on bad options. The writer and a rewrite may compress at once.
+// These fail only on bad options.
 var (
-	compressor, _   = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(2))
-	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxFrame), zstd.WithDecoderConcurrency(1))
+	compressor, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(4),
+		zstd.WithWindowSize(1<<20))
+	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxEntry), zstd.WithDecoderConcurrency(1))
 )
+
+func pack(m proto.Message) ([]byte, error) {
+	plain, err := proto.Marshal(m)
+	return compressor.EncodeAll(plain, nil), err
+}
+
+func unpack(data []byte, m proto.Message) error {
+	plain, err := decompressor.DecodeAll(data, nil)
+	if err != nil {
+		return err
+	}
+	return proto.Unmarshal(plain, m)
+}
+
+// encodeSpec gives equal specs equal bytes.
+func encodeSpec(spec *container.Spec) ([]byte, error) {
+	return proto.MarshalOptions{Deterministic: true}.Marshal(apipb.SpecTo(spec))
+}
+
+func decodeSpec(data []byte) (*container.Spec, error) {
+	var m v1.Spec
+	err := proto.Unmarshal(data, &m)
+	return apipb.SpecFrom(&m), err
+}
+
+func digestOf(encodedSpec []byte) []byte {
+	sum := sha256.Sum256(encodedSpec)
+	return sum[:16]
+}
+
+func endTo(end container.End) *v1.End {
+	if end == (container.End{}) {
+		return nil
+	}
+	return apipb.EndTo(end)
+}
+
+func encodeRow(t *Task) ([]byte, error) {
+	row := &pb.Row{
+		Id: uint64(t.ID), Job: uint64(t.Job.ID), Owner: t.Job.Owner, State: pb.TaskState(Queued), Cancelling: t.Cancelling,
+		Kills: t.Kills, LastContainer: string(t.Last), End: endTo(t.End),
+		Submitted: int64(t.Job.Submitted), Started: int64(t.Started), Finished: int64(t.Finished),
+		CpuMillis: int64(t.Shape.Request.CPU), MemoryBytes: int64(t.Shape.Request.Memory), Priority: t.Shape.Priority, Kind: t.Shape.Kind,
+		SpecBytes: t.specSize, Keyed: t.keyed,
+	}
+	if t.State.Final() {
+		row.State, row.Node = pb.TaskState(t.State), t.Node
+	}
+	return proto.Marshal(row)
+}
+
+func decodeRow(data []byte) (Task, error) {
+	var m pb.Row
+	err := proto.Unmarshal(data, &m)
+	request := grant.Resources{CPU: grant.MilliCPU(m.GetCpuMillis()), Memory: grant.Bytes(m.GetMemoryBytes())}
+	return Task{
+		ID: TaskID(m.GetId()), Job: Job{TaskID(m.GetJob()), m.GetOwner(), Time(m.GetSubmitted())},
+		Shape: placement.Shape{Request: request, Priority: m.GetPriority(), Kind: m.GetKind()},
+		State: State(m.GetState()), Cancelling: m.GetCancelling(), Finished: Time(m.GetFinished()),
+		Attempts: Attempts{
+			Kills: m.GetKills(), Node: m.GetNode(), Last: container.ID(m.GetLastContainer()), Started: Time(m.GetStarted()),
+			End: apipb.EndFrom(m.GetEnd()),
+		},
+		specSize: m.GetSpecBytes(), keyed: m.GetKeyed(),
+	}, err
+}
+
+func progressTo(mark Mark, age time.Duration) *pb.Progress {
+	return &pb.Progress{NextTask: uint64(mark.Next), Submitted: mark.Submitted, ReadCursor: apipb.CursorToken(mark.Read), AgeMicros: age.Microseconds()}
+}
+
+func markFrom(m *pb.Progress) (Mark, error) {
+	read, err := apipb.ParseCursor("read_cursor", m.GetReadCursor())
+	return Mark{Next: TaskID(m.GetNextTask()), Submitted: m.GetSubmitted(), Read: read}, err
+}
+
+func timeTo(t Time) *timestamppb.Timestamp {
+	if t == 0 {
+		return nil
+	}
+	return timestamppb.New(time.UnixMicro(int64(t)))
+}
+
+func timeFrom(m *timestamppb.Timestamp) Time { return Time(m.AsTime().UnixMicro()) }
 
 func taskTo(t *Task) *pb.Task {
-	m := &pb.Task{
+	return &pb.Task{
 		Id: uint64(t.ID), Key: t.Key, State: pb.TaskState(t.State), Cancelling: t.Cancelling, Kills: t.Kills,
-		Container: string(t.Container), Node: t.Node, LastContainer: string(t.Last),
+		Container: string(t.Container), Node: t.Node, LastContainer: string(t.Last), End: endTo(t.End),
+		Owner: t.Job.Owner, Job: uint64(t.Job.ID),
+		SubmittedAt: timeTo(t.Job.Submitted), StartedAt: timeTo(t.Started), FinishedAt: timeTo(t.Finished),
 	}
-	if t.End != (container.End{}) {
-		m.End = apipb.EndTo(t.End)
-	}
-	return m
 }
 
 func taskFrom(m *pb.Task) Task {
 	return Task{
-		ID: TaskID(m.GetId()), Key: m.GetKey(), State: State(m.GetState()), Cancelling: m.GetCancelling(),
-		Kills: m.GetKills(), Container: container.ID(m.GetContainer()), Node: m.GetNode(),
-		Last: container.ID(m.GetLastContainer()), End: apipb.EndFrom(m.GetEnd()),
+		ID: TaskID(m.GetId()), Job: Job{TaskID(m.GetJob()), m.GetOwner(), timeFrom(m.GetSubmittedAt())},
+		Key: m.GetKey(), State: State(m.GetState()), Cancelling: m.GetCancelling(), Finished: timeFrom(m.GetFinishedAt()),
+		Attempts: Attempts{
+			Kills: m.GetKills(), Container: container.ID(m.GetContainer()), Node: m.GetNode(),
+			Last: container.ID(m.GetLastContainer()), Started: timeFrom(m.GetStartedAt()), End: apipb.EndFrom(m.GetEnd()),
+		},
 	}
-}
-
-// likeness says which of a spec's larger parts are the same as another's. The tasks of a job are mostly alike, so
-// such parts are written once for each frame, and held in memory once.
-type likeness struct{ command, env, files, labels bool }
-
-func compare(a, b *container.Spec) likeness {
-	return likeness{
-		command: slices.Equal(a.Command, b.Command), env: maps.Equal(a.Env, b.Env), labels: maps.Equal(a.Labels, b.Labels),
-		files: slices.EqualFunc(a.Files, b.Files, func(a, b container.File) bool {
-			return a.Path == b.Path && a.Mode == b.Mode && a.Folder == b.Folder && bytes.Equal(a.Content, b.Content)
-		}),
-	}
-}
-
-// copy sets those parts of one spec to another's.
-func (l likeness) copy(to, from *container.Spec) {
-	if l.command {
-		to.Command = from.Command
-	}
-	if l.env {
-		to.Env = from.Env
-	}
-	if l.files {
-		to.Files = from.Files
-	}
-	if l.labels {
-		to.Labels = from.Labels
-	}
-}
-
-func encodeChanges(queue string, changes Changes) ([]byte, error) {
-	frame := &pb.Frame{Queue: queue, NextTask: uint64(changes.Next), ReadCursor: apipb.CursorToken(changes.Read)}
-	var empty container.Spec
-	previous := &empty
-	for i := range changes.Tasks {
-		t := &changes.Tasks[i]
-		m := &pb.StoredTask{Task: taskTo(t)}
-		if t.Spec != nil {
-			same, rest := compare(t.Spec, previous), *t.Spec
-			same.copy(&rest, &empty)
-			m.Spec, previous = apipb.SpecTo(&rest), t.Spec
-			m.SameCommand, m.SameEnv, m.SameFiles, m.SameLabels = same.command, same.env, same.files, same.labels
-		}
-		frame.Tasks = append(frame.Tasks, m)
-	}
-	plain, err := proto.Marshal(frame)
-	if err != nil {
-		return nil, err
-	}
-	return compressor.EncodeAll(plain, nil), nil
-}
-
-func decodeChanges(data []byte) (queue string, changes Changes, err error) {
-	plain, err := decompressor.DecodeAll(data, nil)
-	if err != nil {
-		return "", changes, err
-	}
-	var frame pb.Frame
-	if err := proto.Unmarshal(plain, &frame); err != nil {
-		return "", changes, err
-	}
-	previous := new(container.Spec)
-	changes.Tasks = make([]Task, len(frame.GetTasks()))
-	for i, m := range frame.GetTasks() {
-		t := taskFrom(m.GetTask())
-		if t.State < Queued || t.State > Cancelled {
-			return "", changes, fmt.Errorf("task %d has no valid state", t.ID)
-		}
-		if m.GetSpec() != nil {
-			t.Spec = apipb.SpecFrom(m.GetSpec())
-			likeness{m.GetSameCommand(), m.GetSameEnv(), m.GetSameFiles(), m.GetSameLabels()}.copy(t.Spec, previous)
-			previous = t.Spec
-		}
-		changes.Tasks[i] = t
-	}
-	changes.Next = TaskID(frame.GetNextTask())
-	changes.Read, err = apipb.ParseCursor("read_cursor", frame.GetReadCursor())
-	return frame.GetQueue(), changes, err
 }

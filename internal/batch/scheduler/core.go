@@ -1,7 +1,10 @@
 // Package scheduler is Sublet's own batch scheduler: a durable queue of tasks that it runs on a pool's grants, again
-// and again if need be, until each has finished. It uses only the public client.
+// and again if need be, until each has finished. It reaches the cluster only through the public client.
 //
-// [Core] decides, with no clock or I/O. [Scheduler] is its shell: a disk, the client and a small API.
+// [Core] decides, with no clock or I/O. It holds a small record of each unfinished task, and emits [Changes]. The leader
+// of one or three [Scheduler]s runs it for a term (term.go), and commits those changes to a Raft log. Every replica applies
+// them to a database of its own (store.go), which also holds the specs, the keys and the final tasks. A standby applies
+// them to a Core as well (replica.go), so that it has nothing to read when it takes over.
 package scheduler
 
 import (
@@ -9,6 +12,7 @@ import (
 	"maps"
 	"runtime"
 	"slices"
+	"time"
 
 	"sublet.example/sublet/api"
 	"sublet.example/sublet/client/session"
@@ -41,52 +45,56 @@ func (Unobserved) Arrived(mono.Time, TaskID, *container.Spec) {}
 func (Unobserved) Started(mono.Time, TaskID) {}
 
 // Core is the scheduler's logic. It is the Handler of a [session.Core]. Its driver also takes [Core.Unsaved], stores
-// that, and calls [Core.Saved]. It is not safe for concurrent use.
+// that, and calls [Core.Saved]; and it reads the specs that are [Core.Wanted]. It is not safe for concurrent use.
 type Core struct {
 	observer Observer
 	placer   *placement.Placer[*task]
 	paused   bool
+	wallAt0  Time // The wall clock when the monotonic one read zero.
 
-	queue   string
-	next    TaskID
-	tasks   map[TaskID]*task
-	keys    map[string]TaskID
-	history history
-	counts  Counts
+	queue      string
+	next       TaskID
+	tasks      map[TaskID]*task
+	cancelling map[TaskID]*task // Those of the tasks that are.
+	lastJob    *Job             // For Replay to share.
+	counts     Counts
+	specs
 
-	unsaved  []Task
-	copying  *Snapshot      // Nil unless a snapshot is under way.
+	unsaved  Changes
 	unstored []*task        // Submitted and not yet saved, in order.
 	read     grant.Cursor   // The tasks reflect the ends up to here, unless session has read further.
-	saved    grant.Cursor   // So does the disk.
+	saved    grant.Cursor   // So does the store.
 	session  *session.Core  // Nil until the present session is ready.
 	word     string         // The present session's, for ids.
 	stops    []container.ID // For the next Ready.
 	id       []byte         // A buffer.
 }
 
-// NewCore returns a Core that carries on from what was stored, which for a new queue is only a name.
-// The observer may be nil. Give the same one to the session.
-func NewCore(stored Snapshot, observer Observer) *Core {
+// NewCore returns an empty Core, which [Core.Replay] can fill. The queue's name starts each container's id, so it is
+// drawn at random for a new queue, and has no hyphen. The observer may be nil. Give the same one to the session.
+func NewCore(queue string, observer Observer) *Core {
 	if observer == nil {
 		observer = Unobserved{}
 	}
-	c := &Core{
-		observer: observer, placer: placement.New[*task](),
-		queue: stored.Queue, next: max(1, stored.Next), read: stored.Read, saved: stored.Read,
-		tasks: make(map[TaskID]*task, len(stored.Tasks)), keys: map[string]TaskID{},
+	return &Core{
+		observer: observer, placer: placement.New[*task](), queue: queue, next: 1,
+		tasks: map[TaskID]*task{}, cancelling: map[TaskID]*task{}, lastJob: new(Job),
+		specs: specs{held: map[TaskID]*container.Spec{}, reserved: map[int]grant.Resources{}},
 	}
-	for i := range stored.Tasks {
-		c.restore(&stored.Tasks[i])
-	}
-	return c
 }
 
 // SetPaused stops or resumes the placing of tasks.
 func (c *Core) SetPaused(paused bool) { c.paused = paused }
 
+// SetClock says what the wall clock reads now. It is used only for the times that tasks show.
+func (c *Core) SetClock(now mono.Time, wall time.Time) {
+	c.wallAt0 = Time(wall.UnixMicro() - now.Sub(0).Microseconds())
+}
+
+func (c *Core) wall(now mono.Time) Time { return c.wallAt0 + Time(now.Sub(0).Microseconds()) }
+
 // Opened rebuilds what runs where from the ledger's word alone.
-func (c *Core) Opened(_ mono.Time, opened *api.Opened) grant.Cursor {
+func (c *Core) Opened(now mono.Time, opened *api.Opened) grant.Cursor {
 	c.leaveSession()
 	c.word = opened.Session.Word()
 	for i := range opened.Unfinished {
@@ -99,8 +107,11 @@ func (c *Core) Opened(_ mono.Time, opened *api.Opened) grant.Cursor {
 		c.placer.Remove(&t.ticket)
 		c.move(t, Running)
 		c.markStarted(t)
-		t.Container, t.Last, t.Node = r.ID, r.ID, r.Node
-		if t.Cancelling && !r.Stopping {
+		if t.Container, t.Node = r.ID, r.Node; t.Last != r.ID {
+			t.Last, t.Started = r.ID, c.wall(now)
+			c.note(t)
+		}
+		if t.cancelling && !r.Stopping {
 			c.stops = append(c.stops, r.ID)
 		}
 	}
@@ -112,14 +123,19 @@ func (c *Core) Lost(mono.Time) { c.leaveSession() }
 
 func (c *Core) leaveSession() {
 	c.read, c.session, c.stops = c.mark().Read, nil, nil
-	for _, t := range slices.Backward(c.sorted(func(t *task) bool { return t.State != Queued })) {
+	c.dropPicks()
+	if c.counts.ByState[Starting]+c.counts.ByState[Running] == 0 {
+		return
+	}
+	for _, t := range slices.Backward(sorted(c.tasks, func(t *task) bool { return t.state != Queued })) {
 		c.requeue(t)
 	}
 }
 
 // Changed tells placement.
 func (c *Core) Changed(now mono.Time, n *session.Node) {
-	c.placer.SetNode(now, n.Index, placement.Room{Free: n.Free(), Target: n.Grant.Target, Outlook: n.Grant.Outlook})
+	free := n.Free().Sub(c.reserved[n.Index])
+	c.placer.SetNode(now, n.Index, placement.Room{Free: free, Target: n.Grant.Target, Outlook: n.Grant.Outlook})
 }
 
 // Prefetch implements [session.Prefetcher].
@@ -139,11 +155,9 @@ func (c *Core) Prefetch(nodes []*session.Node, ends []container.Record) {
 	}
 	var sum int
 	for _, t := range tasks {
-		sum += len(t.Container) + len(t.End.Detail) + int(t.size)
-	}
-	for _, t := range tasks {
-		runtime.KeepAlive(t.Spec.Labels)
-		sum += int(t.Spec.Request.CPU)
+		if t.tries != nil {
+			sum += len(t.Container) + int(t.requests) + int(t.job.ID)
+		}
 	}
 	runtime.KeepAlive(sum)
 }
@@ -153,8 +167,8 @@ func (c *Core) Ready(now mono.Time, s *session.Core) {
 	if c.session == nil {
 		c.session = s
 		// Only now is it known that these did not run to their end.
-		for _, t := range c.sorted(func(t *task) bool { return t.Cancelling && t.State == Queued }) {
-			c.finish(t, Cancelled)
+		for _, t := range sorted(c.cancelling, func(t *task) bool { return t.state == Queued }) {
+			c.finish(now, t, Cancelled)
 		}
 	}
 	s.Confirm(c.saved)
@@ -162,28 +176,37 @@ func (c *Core) Ready(now mono.Time, s *session.Core) {
 		s.Stop(id)
 	}
 	c.stops = c.stops[:0]
-	for !c.paused && s.Window() > 0 {
+	c.startPicks(now)
+	for !c.paused && c.mayPick(s.Window()) {
 		t, index, ok := c.placer.Next(now)
-		if !ok {
+		switch {
+		case !ok:
 			return
-		}
-		node := s.Nodes()[index]
-		if !s.Admits(t.Spec.Request) {
-			c.Changed(now, node)
+		case !s.Admits(t.shape.Request):
+			c.Changed(now, s.Nodes()[index])
 			c.requeue(t)
 			return
+		case c.held[t.id] == nil:
+			c.pick(t, index)
+		default:
+			c.start(now, t, s.Nodes()[index])
 		}
-		t.attempts++
-		t.fresh = false
-		c.id = appendID(c.id[:0], c.queue, t.ID, c.word, t.attempts)
-		t.Container, t.Node, t.nodeIndex = container.ID(c.id), node.Grant.Node, index
-		c.move(t, Starting)
-		if err := s.Allocate(now, t.Container, node, t.Spec); err != nil {
-			// A stored spec that an older version allowed.
-			c.Changed(now, node)
-			t.Container, t.Node, t.End = "", "", container.End{Reason: container.FailedToStart, Detail: err.Error()}
-			c.finish(t, Failed)
-		}
+	}
+}
+
+// start asks a node for a container. The task's spec is held.
+func (c *Core) start(now mono.Time, t *task, node *session.Node) {
+	t.try()
+	t.requests++
+	t.fresh = false
+	c.id = appendID(c.id[:0], c.queue, t.id, c.word, t.requests)
+	t.Container, t.Node, t.nodeIndex = container.ID(c.id), node.Grant.Node, node.Index
+	c.move(t, Starting)
+	if err := c.session.Allocate(now, t.Container, node, c.held[t.id]); err != nil {
+		// A stored spec that an older version allowed.
+		c.Changed(now, node)
+		t.Container, t.Node, t.End = "", "", container.End{Reason: container.FailedToStart, Detail: err.Error()}
+		c.finish(now, t, Failed)
 	}
 }
 
@@ -194,28 +217,30 @@ func (c *Core) Answered(now mono.Time, answer *api.Answer) {
 	case t == nil || t.Container != answer.ID:
 	case answer.Outcome == api.Acknowledged:
 		c.move(t, Running)
-		t.Last, t.startedAt = answer.ID, now
+		c.dropSpec(t)
+		t.Last, t.Started, t.startedAt = answer.ID, c.wall(now), now
+		c.note(t)
 		if !t.started {
 			c.markStarted(t)
-			c.observer.Started(now, t.ID)
+			c.observer.Started(now, t.id)
 		}
 	default:
-		c.refused(t, answer.Refusal)
+		c.refused(now, t, answer.Refusal)
 	}
 }
 
-func (c *Core) refused(t *task, why container.Refusal) {
+func (c *Core) refused(now mono.Time, t *task, why container.Refusal) {
 	c.counts.Refusals++
 	if why == container.NotAllowed {
 		t.disallowed++
 	}
 	t.Container, t.Node = "", ""
 	if t.disallowed < maxDisallowed {
-		c.retry(t)
+		c.retry(now, t)
 		return
 	}
 	t.End = container.End{Reason: container.FailedToStart, Detail: "the nodes do not allow this image or user"}
-	c.finish(t, Failed)
+	c.finish(now, t, Failed)
 }
 
 // Ended finishes a task, or puts it back in line if its container was disrupted.
@@ -227,7 +252,7 @@ func (c *Core) Ended(now mono.Time, r *container.Record) {
 	present := t.Container == r.ID
 	if r.State == container.Refused {
 		if present {
-			c.refused(t, r.Refusal)
+			c.refused(now, t, r.Refusal)
 		}
 		return
 	}
@@ -236,14 +261,14 @@ func (c *Core) Ended(now mono.Time, r *container.Record) {
 		t.Last = r.ID
 	}
 	if present && t.startedAt != 0 {
-		c.placer.Ended(now, t.nodeIndex, placement.ShapeOf(t.Spec), now.Sub(t.startedAt), r.End.Reason)
+		c.placer.Ended(now, t.nodeIndex, t.shape, now.Sub(t.startedAt), r.End.Reason)
 	}
 	if r.End.Reason.Disrupted() {
 		t.Kills++
 		c.counts.Kills++
-		c.unsaved = append(c.unsaved, t.update())
+		c.note(t)
 		if present {
-			c.retry(t)
+			c.retry(now, t)
 		}
 		return
 	}
@@ -251,7 +276,7 @@ func (c *Core) Ended(now mono.Time, r *container.Record) {
 		c.stops = append(c.stops, t.Container) // The task is over, so its other container has no purpose.
 	}
 	t.Last, t.Node = r.ID, r.Node
-	c.finish(t, outcome(r.End))
+	c.finish(now, t, outcome(r.End))
 }
 
 func outcome(end container.End) State {
@@ -265,9 +290,9 @@ func outcome(end container.End) State {
 }
 
 // retry puts back in line a task whose container is gone, unless the task was cancelled meanwhile.
-func (c *Core) retry(t *task) {
-	if t.Cancelling {
-		c.finish(t, Cancelled)
+func (c *Core) retry(now mono.Time, t *task) {
+	if t.cancelling {
+		c.finish(now, t, Cancelled)
 		return
 	}
 	c.requeue(t)
@@ -275,26 +300,31 @@ func (c *Core) retry(t *task) {
 
 func (c *Core) requeue(t *task) {
 	c.move(t, Queued)
-	t.Container, t.Node, t.startedAt = "", "", 0
-	c.placer.Return(&t.ticket, t, placement.ShapeOf(t.Spec))
+	if t.tries != nil {
+		t.Container, t.Node, t.startedAt = "", "", 0
+	}
+	c.placer.Return(&t.ticket, t, t.shape)
 }
 
+// taskOf returns the unfinished task of a container, with its tries, or nil.
 func (c *Core) taskOf(id container.ID) *task {
 	queue, number := TaskOf(id)
-	if queue != c.queue {
+	t := c.tasks[number]
+	if queue != c.queue || t == nil {
 		return nil
 	}
-	return c.tasks[number]
+	t.try()
+	return t
 }
 
 // sorted returns the tasks that pass a test, oldest first.
-func (c *Core) sorted(keep func(*task) bool) []*task {
+func sorted(all map[TaskID]*task, keep func(*task) bool) []*task {
 	var tasks []*task
-	for t := range maps.Values(c.tasks) {
+	for t := range maps.Values(all) {
 		if keep(t) {
 			tasks = append(tasks, t)
 		}
 	}
-	slices.SortFunc(tasks, func(a, b *task) int { return cmp.Compare(a.ID, b.ID) })
+	slices.SortFunc(tasks, func(a, b *task) int { return cmp.Compare(a.id, b.id) })
 	return tasks
 }

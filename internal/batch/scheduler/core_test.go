@@ -1,10 +1,10 @@
 package scheduler
 
 import (
-	"errors"
-	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
+	"time"
 
 	"sublet.example/sublet/container"
 )
@@ -12,7 +12,7 @@ import (
 func TestATaskRunsOnlyOnceStored(t *testing.T) {
 	w := newWorld(t, 4)
 	w.settle()
-	w.Submit("", jobSpec()(0))
+	w.submit(jobSpec()(0))
 	w.step()
 	if len(w.inbound) > 0 {
 		t.Fatal("a request left before its task was stored")
@@ -26,9 +26,9 @@ func TestATaskRunsOnlyOnceStored(t *testing.T) {
 
 func TestDisruptedWorkRunsAgainUnderANewID(t *testing.T) {
 	w := newWorld(t, 1)
-	id := w.Submit("", jobSpec()(0))
-	w.Submit("", jobSpec()(1))
-	for kills, reason := range []container.Reason{container.ReclaimedMemory, container.NodeLost, container.LeaseExpired} {
+	id := w.submit(jobSpec()(0))
+	w.submit(jobSpec()(1))
+	for kills, reason := range []container.Reason{container.ReclaimedMemory, container.NodeLost, container.KernelOOM, container.LeaseExpired} {
 		w.settle()
 		w.want(id, Running, uint32(kills))
 		w.end(w.running()[0], reason, 137)
@@ -36,8 +36,8 @@ func TestDisruptedWorkRunsAgainUnderANewID(t *testing.T) {
 	w.settle()
 	w.end(w.running()[0], container.Exited, 0)
 	w.settle()
-	w.want(id, Succeeded, 3)
-	if task, _ := w.Get(id); task.Last != w.order[3] || task.Spec != nil || len(w.order) != 5 {
+	w.want(id, Succeeded, 4)
+	if task := w.task(id); task.Last != w.order[4] || len(w.order) != 6 {
 		t.Fatalf("%+v after %v", task, w.order)
 	}
 }
@@ -45,7 +45,7 @@ func TestDisruptedWorkRunsAgainUnderANewID(t *testing.T) {
 func TestATasksOwnFailureIsFinal(t *testing.T) {
 	for _, reason := range []container.Reason{container.Exited, container.OverMemory, container.PastDeadline, container.FailedToStart} {
 		w := newWorld(t, 1)
-		id := w.Submit("", jobSpec()(0))
+		id := w.submit(jobSpec()(0))
 		w.settle()
 		w.end(w.running()[0], reason, 3)
 		w.settle()
@@ -53,12 +53,21 @@ func TestATasksOwnFailureIsFinal(t *testing.T) {
 	}
 }
 
+func TestATaskThatPassedItsMemoryFailsWhateverItsExitCode(t *testing.T) {
+	w := newWorld(t, 1)
+	id := w.submit(jobSpec()(0))
+	w.settle()
+	w.end(w.running()[0], container.OverMemory, 0)
+	w.settle()
+	w.want(id, Failed, 0)
+}
+
 func TestRefusalsAreRetriedButNotForEverIfTheImageIsNotAllowed(t *testing.T) {
 	w := newWorld(t, 1)
-	id := w.Submit("", jobSpec()(0))
+	id := w.submit(jobSpec()(0))
 	w.refuse = container.NoRoom
 	w.settle()
-	if task, _ := w.Get(id); task.State.Final() || len(w.order) <= maxDisallowed || len(w.order) > 12 {
+	if task := w.task(id); task.State.Final() || len(w.order) <= maxDisallowed || len(w.order) > 12 {
 		t.Fatalf("%v after %d refusals in 10 s", task.State, len(w.order))
 	}
 	w.refuse = container.NotAllowed
@@ -66,10 +75,10 @@ func TestRefusalsAreRetriedButNotForEverIfTheImageIsNotAllowed(t *testing.T) {
 	w.want(id, Failed, 0)
 }
 
-func TestT11ARestartDoesNotPlaceAPendingIntentAgain(t *testing.T) {
+func TestARestartDoesNotPlaceAPendingIntentAgain(t *testing.T) {
 	w := newWorld(t, 4)
 	w.settle()
-	id := w.Submit("", jobSpec()(0))
+	id := w.submit(jobSpec()(0))
 	w.save()
 	w.step()
 	w.deliver()
@@ -90,13 +99,11 @@ func TestT11ARestartDoesNotPlaceAPendingIntentAgain(t *testing.T) {
 
 func TestWorkThatFinishedDuringAnOutageIsNotRepeatedOrCancelled(t *testing.T) {
 	w := newWorld(t, 4)
-	id := w.Submit("", jobSpec()(0))
+	id := w.submit(jobSpec()(0))
 	w.settle()
 	w.end(w.running()[0], container.Exited, 0)
 	w.crash()
-	if err := w.Core.Cancel(id); err != nil {
-		t.Fatal(err)
-	}
+	w.Core.Cancel(w.now, id)
 	w.settle()
 	if w.want(id, Succeeded, 0); len(w.order) != 1 {
 		t.Fatalf("requests: %v", w.order)
@@ -105,11 +112,10 @@ func TestWorkThatFinishedDuringAnOutageIsNotRepeatedOrCancelled(t *testing.T) {
 
 func TestACancelOutlivesARestart(t *testing.T) {
 	w := newWorld(t, 1)
-	running, queued := w.Submit("", jobSpec()(0)), w.Submit("", jobSpec()(1))
+	running, queued := w.submit(jobSpec()(0)), w.submit(jobSpec()(1))
 	w.settle()
-	if err := errors.Join(w.Core.Cancel(running), w.Core.Cancel(queued)); err != nil {
-		t.Fatal(err)
-	}
+	w.Core.Cancel(w.now, running)
+	w.Core.Cancel(w.now, queued)
 	w.want(running, Running, 0)
 	w.want(queued, Cancelled, 0)
 	w.save()
@@ -117,39 +123,47 @@ func TestACancelOutlivesARestart(t *testing.T) {
 	w.settle()
 	w.want(running, Cancelled, 0)
 	w.want(queued, Cancelled, 0)
-	if err := w.Core.Cancel(99); !errors.Is(err, ErrNotFound) || len(w.order) != 1 || len(w.running()) != 0 {
-		t.Fatalf("%v, %v", err, w.order)
+	if len(w.order) != 1 || len(w.running()) != 0 {
+		t.Fatal(w.order)
 	}
 }
 
-func TestAKeyNamesOneTaskUntilThatIsForgotten(t *testing.T) {
-	w, spec := newWorld(t, 0), jobSpec()(0)
-	first := w.Submit("key", spec)
-	_ = w.Core.Cancel(first)
+func TestRoomIsKeptForATaskWhoseSpecIsBeingRead(t *testing.T) {
+	w := newWorld(t, 2)
+	first, second := w.submit(jobSpec()(0)), w.submit(jobSpec()(1))
+	w.submit(jobSpec()(2))
 	w.save()
 	w.crash()
-	for range MaxHistory {
-		if again := w.Submit("key", spec); again != first {
-			t.Fatalf("task %d, then %d", first, again)
-		}
-		_ = w.Core.Cancel(w.Submit("", spec))
+	for range 20 {
+		w.step()
+		w.hear()
 	}
-	if _, err := w.Get(first); !errors.Is(err, ErrNotFound) || len(w.keys) != 0 || len(w.history.position) != MaxHistory {
-		t.Fatalf("%v, %d keys, %d remembered", err, len(w.keys), len(w.history.position))
+	if wanted := w.Wanted(); !slices.Equal(wanted, []TaskID{first, second}) || len(w.inbound) > 0 {
+		t.Fatalf("%v are wanted for two places, and %d requests have left", wanted, len(w.inbound))
+	}
+	w.Core.Cancel(w.now, first)
+	if !w.Loaded(first, nil) || w.Loaded(second, nil) || !w.Loaded(second, w.specs[second]) {
+		t.Fatal("only an unfinished task must have a spec")
+	}
+	if w.settle(); len(w.running()) != 2 || len(w.reserved) != 0 || w.heldSize != 0 || w.pickedSize != 0 {
+		t.Fatalf("running %v, with %+v", w.running(), w.Core.specs)
 	}
 }
 
-func TestListPages(t *testing.T) {
-	w := newWorld(t, 2)
-	for i := range 5 {
-		w.Submit("", jobSpec()(i))
-	}
+func TestATaskKeepsItsOwnerJobAndTimesAcrossACrash(t *testing.T) {
+	w, noon := newWorld(t, 1), time.Date(2027, 1, 1, 12, 0, 0, 0, time.UTC)
+	w.SetClock(w.now, noon)
+	job := w.Submit(w.now, "submitter/a", Submission{Spec: jobSpec()(0)}, Submission{Spec: jobSpec()(1)})
 	w.settle()
-	queued := func(s State) bool { return s == Queued }
-	first, next := w.List(0, 2, queued)
-	second, end := w.List(next, 2, queued)
-	if got := fmt.Sprint(len(first), first[0].ID, len(second), second[0].ID, end); got != "2 3 1 5 0" {
-		t.Fatal(got)
+	started := w.task(job).Started
+	w.crash()
+	w.SetClock(w.now, noon.Add(time.Hour))
+	w.end(w.running()[0], container.Exited, 0)
+	w.settle()
+	task, want := w.task(job), Job{job, "submitter/a", Time(noon.UnixMicro())}
+	if task.Job != want || w.task(job+1).Job != want || started <= want.Submitted || task.Started != started ||
+		task.Finished < Time(noon.Add(time.Hour).UnixMicro()) {
+		t.Fatalf("%+v", task)
 	}
 }
 
@@ -161,7 +175,7 @@ func TestEveryStoredTaskFinishesExactlyOnceAcrossCrashes(t *testing.T) {
 			running := w.running()
 			switch n := random.IntN(100); {
 			case n < 8:
-				w.Submit("", spec(n))
+				w.submit(spec(n))
 			case n < 20:
 				w.save()
 			case n < 45:
@@ -196,7 +210,7 @@ func TestEveryStoredTaskFinishesExactlyOnceAcrossCrashes(t *testing.T) {
 			}
 		}
 		for id := TaskID(1); id < w.next; id++ {
-			if task, _ := w.Get(id); exits[id] != 1 || task.State != Succeeded {
+			if task := w.task(id); exits[id] != 1 || task.State != Succeeded {
 				t.Fatalf("seed %d: task %d is %v after %d exits", seed, id, task.State, exits[id])
 			}
 		}

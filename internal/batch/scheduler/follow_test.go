@@ -66,8 +66,8 @@ func follow(t *testing.T, output map[string]string, states ...Task) (Task, strin
 func TestFollowCopiesEachContainersOutputOnceAcrossOutages(t *testing.T) {
 	killed := container.End{Reason: container.ReclaimedCPU}
 	task, out, news, err := follow(t, map[string]string{"a": "first try\n", "b": "second try\n"},
-		Task{State: Queued}, Task{State: Running, Last: "a"}, Task{}, Task{State: Queued, Last: "a", Kills: 1, End: killed},
-		Task{State: Failed, Last: "b", Kills: 1, End: container.End{Reason: container.Exited, ExitCode: 3}})
+		Task{State: Queued}, Task{State: Running, Attempts: Attempts{Last: "a"}}, Task{}, Task{State: Queued, Attempts: Attempts{Last: "a", Kills: 1, End: killed}},
+		Task{State: Failed, Attempts: Attempts{Last: "b", Kills: 1, End: container.End{Reason: container.Exited, ExitCode: 3}}})
 	told := slices.ContainsFunc(news, func(text string) bool { return strings.Contains(text, "killed (reclaimed_cpu)") })
 	if err != nil || task.End.ExitCode != 3 || out != "first try\nsecond try\n" || !told {
 		t.Fatalf("%+v, %q, %q, %v", task, out, news, err)
@@ -75,7 +75,7 @@ func TestFollowCopiesEachContainersOutputOnceAcrossOutages(t *testing.T) {
 }
 
 func TestFollowSaysWhenOutputIsMissing(t *testing.T) {
-	task, out, _, err := follow(t, map[string]string{"a": "????rest"}, Task{State: Succeeded, Last: "a"})
+	task, out, _, err := follow(t, map[string]string{"a": "????rest"}, Task{State: Succeeded, Attempts: Attempts{Last: "a"}})
 	if task.State != Succeeded || out != "rest" || err == nil || !strings.Contains(err.Error(), "dropped 4 bytes") {
 		t.Fatalf("%+v, %q, %v", task, out, err)
 	}
@@ -85,7 +85,7 @@ func TestFollowSaysWhenOutputIsMissing(t *testing.T) {
 func TestFollowOutlastsACutReplyAndARateLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		task, _, news, err := follow(t, nil,
-			Task{Kills: uint32(connect.CodeUnknown)}, Task{Kills: uint32(connect.CodeResourceExhausted)}, Task{State: Cancelled})
+			Task{Attempts: Attempts{Kills: uint32(connect.CodeUnknown)}}, Task{Attempts: Attempts{Kills: uint32(connect.CodeResourceExhausted)}}, Task{State: Cancelled})
 		if task.State != Cancelled || len(news) != 2 || err != nil {
 			t.Fatalf("%+v, %q, %v", task, news, err)
 		}

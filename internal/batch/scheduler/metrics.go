@@ -13,6 +13,8 @@ func describe(name, help string, labels ...string) *prometheus.Desc {
 
 var (
 	activeDesc     = describe("active", "1 while this scheduler holds the pool's session and may place work.")
+	replicaDesc    = describe("replica_healthy", "1 while this scheduler leads the queue's replicas, or follows their leader with a copy of its own.")
+	gapDesc        = describe("queue_gap", "1 if this process has found that the pool was last run from another queue, or a newer copy of this one.")
 	tasksDesc      = describe("tasks", "Unfinished tasks.", "state")
 	finishedDesc   = describe("tasks_finished_total", "Tasks that became final.", "state")
 	killsDesc      = describe("kills_total", "Containers that were disrupted, so that their tasks ran again.")
@@ -28,15 +30,15 @@ func (s *Scheduler) Describe(out chan<- *prometheus.Desc) { prometheus.DescribeB
 func (s *Scheduler) Collect(out chan<- prometheus.Metric) {
 	var active, unanswered int
 	s.Do(func(_ mono.Time, core *session.Core) {
-		if unanswered = core.Unanswered(); core.CaughtUp() {
-			active = 1
-		}
+		active, unanswered = oneIf(core.CaughtUp()), core.Unanswered()
 	})
 	send := func(desc *prometheus.Desc, kind prometheus.ValueType, value int, labels ...string) {
 		out <- prometheus.MustNewConstMetric(desc, kind, float64(value), labels...)
 	}
 	counts := s.Counts()
 	send(activeDesc, prometheus.GaugeValue, active)
+	send(replicaDesc, prometheus.GaugeValue, oneIf(s.standing().GetProblem() == ""))
+	send(gapDesc, prometheus.GaugeValue, oneIf(s.gap.Load()))
 	send(unansweredDesc, prometheus.GaugeValue, unanswered)
 	send(specBytesDesc, prometheus.GaugeValue, int(counts.SpecBytes))
 	send(killsDesc, prometheus.CounterValue, counts.Kills)
@@ -48,4 +50,11 @@ func (s *Scheduler) Collect(out chan<- prometheus.Metric) {
 			send(tasksDesc, prometheus.GaugeValue, counts.ByState[state], state.String())
 		}
 	}
+}
+
+func oneIf(condition bool) int {
+	if condition {
+		return 1
+	}
+	return 0
 }

@@ -43,7 +43,7 @@ func TestAPoolFillsItsTotalAndAsksForNoMore(t *testing.T) {
 		return known
 	})
 	tooLarge := &container.Spec{Command: []string{"work"}, Request: grant.Resources{CPU: 4 * grant.Core, Memory: grant.GiB}}
-	if _, err := s.Submit(t.Context(), []scheduler.Submission{{Spec: tooLarge}}); err != nil {
+	if _, err := s.Submit(t.Context(), anyone, []scheduler.Submission{{Spec: tooLarge}}); err != nil {
 		t.Fatal(err)
 	}
 	w.wantEachRanOnce(t, c, s, submit(t, s, 20, time.Millisecond))
@@ -69,7 +69,7 @@ func TestTwoPoolsRunSideBySideAndSwapTheirNodes(t *testing.T) {
 	var inForce ledger.Policy
 	give := func(group string) { setPolicy(t, c, &inForce, "pools: [{name: other, match: {group: "+group+"}}]") }
 	give("b")
-	witnesses, schedulers, ids := map[string]*witness{}, map[string]*scheduler.Scheduler{}, map[string][]scheduler.TaskID{}
+	witnesses, schedulers, ids := map[string]*witness{}, map[string]running{}, map[string][]scheduler.TaskID{}
 	for _, pool := range []string{"default", "other"} {
 		witnesses[pool] = newWitness()
 		schedulers[pool] = start(t, c, witnesses[pool], t.TempDir(), client.Options{Pool: pool})
@@ -84,7 +84,7 @@ func TestTwoPoolsRunSideBySideAndSwapTheirNodes(t *testing.T) {
 		for pool, s := range schedulers {
 			witnesses[pool].wantEachRanOnce(t, c, s, ids[pool])
 			for _, id := range fresh[pool] {
-				if task, err := s.Get(t.Context(), id); err != nil || !strings.HasPrefix(task.Node, groups[pool]) {
+				if task, err := s.Get(t.Context(), anyone, id); err != nil || !strings.HasPrefix(task.Node, groups[pool]) {
 					t.Fatalf("pool %s ran a task on %s: %v", pool, task.Node, err)
 				}
 			}

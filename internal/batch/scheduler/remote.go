@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"fmt"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -82,4 +83,17 @@ func (r *Remote) List(ctx context.Context, states []State, each func(Task)) erro
 			return nil
 		}
 	}
+}
+
+// Replicas asks each scheduler how it is doing. Its reply is nil where there is an error.
+func (r *Remote) Replicas(ctx context.Context) ([]*pb.GetReplicaResponse, []error) {
+	ctx, cancel := context.WithTimeout(ctx, client.CallTimeout/2)
+	defer cancel()
+	replies, errs := make([]*pb.GetReplicaResponse, len(r.Clients)), make([]error, len(r.Clients))
+	var asking sync.WaitGroup
+	for i, c := range r.Clients {
+		asking.Go(func() { replies[i], errs[i] = c.GetReplica(ctx, &pb.GetReplicaRequest{}) })
+	}
+	asking.Wait()
+	return replies, errs
 }

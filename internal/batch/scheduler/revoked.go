@@ -53,6 +53,9 @@ func (s *Scheduler) followRevoked(ctx context.Context) {
 			addresses, brokers = now, client.NewOperators(now, s.options.Client.TLS, s.options.Client.Dial)
 		}
 		reply, err := client.Call(ctx, brokers, rpc.OperatorServiceClient.ListRevoked, &pb.ListRevokedRequest{KnownVersion: known})
+		if err == nil {
+			s.heardAt.Store(int64(mono.Now()))
+		}
 		if err == nil && reply.GetVersion() != known {
 			s.options.Credentials.SetRevoked(pki.FromBroker, reply.GetSerials())
 			text := []byte(strings.Join(reply.GetSerials(), "\n"))

@@ -5,65 +5,154 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
+	"net/http"
+	"os"
+	"slices"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
-	"sublet.example/sublet/api/apipb"
+	"sublet.example/sublet/api"
 	"sublet.example/sublet/client"
 	"sublet.example/sublet/client/session"
-	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/ledger/raftlog"
 	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/mono"
+	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )
 
-// maxSubmitting bounds the specs that wait to be stored. Further calls of Submit wait their turn.
-const maxSubmitting = 256 * grant.MiB
+// retryEvery paces the waits for a folder, for a founding and for the lead.
+const retryEvery = 100 * time.Millisecond
 
 // ErrStandby means that the scheduler does not hold the queue, or lost it during the call.
-var ErrStandby = errors.New("this scheduler is a standby, or is stopping")
+var ErrStandby = errors.New("this scheduler is a standby, or is starting or stopping")
 
 // Options sets up a Scheduler.
 type Options struct {
-	Dir    string         // Holds the queue. A scheduler and its standby share it.
-	Client client.Options // Its Observer and Logger are replaced by those below.
+	Dir string // Holds this scheduler's copy of the queue.
+	// Client's Observer and Logger are replaced by those below. Its Standby is for a lone scheduler, which then
+	// also waits for its folder to be free.
+	Client client.Options
 
-	Listener    net.Listener     // For the API. Optional. Run closes it.
+	// Replicas lists three schedulers, with the addresses of their APIs, and Name says which this is. Empty means that it is alone.
+	Replicas []raftlog.Peer
+	Name     string
+	DialPeer client.DialFunc // Optional.
+
+	Listener    net.Listener     // For the API. Optional for a lone scheduler. Run closes it.
 	Credentials *pki.Credentials // For the API.
 	Observer    Observer         // Optional. Its methods must not call the Scheduler.
 	Logger      *slog.Logger     // Optional.
+
+	// CountFromOne numbers the tasks 1, 2, 3, for a harness that names them before it submits them. It is off because
+	// a lost or restored folder would then use ids again; see journal/task-ids.md.
+	CountFromOne bool
 }
 
-// Scheduler runs a Core on a disk and a cluster. It is safe for concurrent use.
+// Check says what is wrong with the options, if anything.
+func (o Options) Check() error {
+	switch {
+	case len(o.Replicas) == 0:
+	case len(o.Replicas) != raftlog.MaxMembers:
+		return fmt.Errorf("replicas: want three or none, got %d", len(o.Replicas))
+	case o.Client.Standby:
+		return errors.New("standby: replicas choose their own leader, so leave it off")
+	default:
+		if err := raftlog.ValidateMembers(o.Name, o.Replicas); err != nil {
+			return fmt.Errorf("replicas: %w", err)
+		}
+	}
+	return o.Client.Check()
+}
+
+// Scheduler is one replica of a queue. While it leads, it runs the queue on a cluster. It is safe for concurrent use.
 type Scheduler struct {
 	options    Options
-	term       atomic.Pointer[term]
-	paused     atomic.Bool
+	peerClient *http.Client
 	submitting *semaphore.Weighted
+	paused     atomic.Bool
+	gap        atomic.Bool  // See noteGap.
+	heardAt    atomic.Int64 // A mono.Time: when a broker last answered.
+
+	life    context.Context // Ends before the log is closed.
+	stop    context.CancelFunc
+	folder  *os.File // Holds its lock.
+	replica *replica
+	log     atomic.Pointer[raftlog.Log] // Nil while a standby waits for its folder.
+	term    atomic.Pointer[term]        // Nil while it does not lead.
 }
 
-// New takes the queue, unless it is to be a standby. Its calls wait for Run.
+// New opens the data folder. A lone scheduler that is no standby has its queue on return, so that tasks can be
+// submitted while the brokers are away; its calls wait for Run, which must follow.
 func New(o Options) (*Scheduler, error) {
-	o.Logger = cmp.Or(o.Logger, slog.Default())
+	if err := o.Check(); err != nil {
+		return nil, err
+	}
+	if o.Logger = cmp.Or(o.Logger, slog.Default()); len(o.Replicas) == 0 {
+		o.Name, o.Replicas = loneMember.Name, []raftlog.Peer{loneMember}
+	}
 	s := &Scheduler{options: o, submitting: semaphore.NewWeighted(int64(maxSubmitting))}
+	s.life, s.stop = context.WithCancel(context.Background())
+	s.replica = &replica{ctx: s.life, options: &s.options, fetch: func(least *pb.Head, dir string) error { return s.fetch(s.life, least, dir) }}
 	if o.Listener != nil {
+		s.peerClient = client.HTTPClient(o.Credentials.ClientTLSFor(pki.Scheduler), o.DialPeer)
 		if err := s.loadRevoked(); err != nil {
 			return nil, err
 		}
 	}
-	t, err := newTerm(&s.options, &s.paused, o.Client.Standby)
-	if err != nil {
-		return nil, err
+	err := s.open()
+	if err == nil && s.options.alone() {
+		err = s.beginTerm(s.life)
 	}
-	s.term.Store(t)
+	if err != nil && (!o.Client.Standby || !errors.Is(err, errInUse)) {
+		return nil, errors.Join(err, s.close())
+	}
 	return s, nil
 }
 
-// Run schedules until ctx ends, which is no error. A scheduler that loses its pool goes on as a standby.
+func (s *Scheduler) open() (err error) {
+	o := &s.options
+	if s.folder, err = lockFolder(o.Dir); err != nil {
+		return err
+	}
+	if err := s.replica.open(); err != nil {
+		return err
+	}
+	log, err := raftlog.Open(raftlog.Options{
+		Name: o.Name, Dir: o.path(logFolder), Members: o.Replicas, Credentials: o.Credentials, Role: pki.Scheduler, Dial: o.DialPeer, Logger: o.Logger,
+	}, s.replica)
+	if s.log.Store(log); err == nil && log.Standing().Cluster == 0 && (o.alone() || s.replica.head.Load().GetSequence() > 0) {
+		return o.damaged(errors.New("its log is empty"))
+	}
+	return s.explain(err)
+}
+
+// explain gives an error of the log the advice that suits a scheduler.
+func (s *Scheduler) explain(err error) error {
+	if plain := raftlog.WithoutAdvice(err); errors.Is(plain, ErrDamaged) && plain.Error() != err.Error() {
+		return s.options.damaged(plain)
+	}
+	return err
+}
+
+func (s *Scheduler) close() (err error) {
+	s.stop()
+	if log := s.log.Load(); log != nil {
+		err = log.Close()
+	}
+	if err = errors.Join(err, s.replica.close()); s.folder != nil {
+		err = errors.Join(err, s.folder.Close())
+	}
+	return err
+}
+
+// Run schedules until ctx ends, which is no error. A scheduler that loses the lead goes on as a standby.
 func (s *Scheduler) Run(ctx context.Context) error {
 	g, running := errgroup.WithContext(ctx)
 	g.Go(func() error { return s.runTerms(running) })
@@ -71,128 +160,132 @@ func (s *Scheduler) Run(ctx context.Context) error {
 		g.Go(func() error { return s.serve(running) })
 		g.Go(func() error { s.followRevoked(running); return nil })
 	}
-	if err := g.Wait(); !errors.Is(err, context.Cause(ctx)) {
-		return err
+	if !s.options.alone() {
+		g.Go(func() error { s.foundIfFirst(running); return nil })
+		g.Go(func() error { s.yieldIfCutOff(running); return nil })
 	}
-	return nil
+	err := g.Wait()
+	if errors.Is(err, context.Cause(ctx)) {
+		err = nil
+	}
+	return errors.Join(err, s.close())
 }
 
 func (s *Scheduler) runTerms(ctx context.Context) error {
+	for s.log.Load() == nil {
+		if err := mono.Sleep(ctx, retryEvery); err != nil {
+			return context.Cause(ctx)
+		}
+		if err := s.open(); err != nil && !errors.Is(err, errInUse) {
+			return err
+		}
+	}
 	for {
-		if err := s.term.Load().run(ctx); !errors.Is(err, errDeposed) {
+		if s.term.Load() == nil {
+			if err := s.beginTerm(ctx); err != nil {
+				return err
+			}
+		}
+		err := s.term.Load().run(ctx)
+		if s.term.Store(nil); ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		if !errors.Is(err, errDeposed) {
 			return err
 		}
-		s.options.Logger.Warn("another scheduler has taken over, so this one is now a standby")
-		t, err := newTerm(&s.options, &s.paused, true)
-		if err != nil {
+		s.options.Logger.Warn("this scheduler is now a standby", "cause", err)
+		if err := cmp.Or(s.explain(s.log.Load().Err()), s.replica.takeBack()); err != nil {
 			return err
 		}
-		s.term.Store(t)
 	}
 }
 
-// Submission is a task to add. Its Key is optional: see [Task].
-type Submission struct {
-	Key  string
-	Spec *container.Spec
-}
-
-// Submit adds tasks, all or none, and returns their ids once they are stored. After ErrStandby or the end of ctx they
-// may have been added. The specs must not change afterwards.
-func (s *Scheduler) Submit(ctx context.Context, tasks []Submission) ([]TaskID, error) {
-	size, err := checkSubmissions(tasks)
-	if err != nil {
-		return nil, err
-	}
-	if err := s.submitting.Acquire(ctx, int64(size)); err != nil {
-		return nil, err
-	}
-	defer s.submitting.Release(int64(size))
-	ids := make([]TaskID, len(tasks))
-	t := s.term.Load()
-	// A caller that gives up must not free its share of the bound early.
-	err = t.durably(context.WithoutCancel(ctx), func() error {
-		err := t.Fits(len(tasks), size)
-		for i := 0; i < len(tasks) && err == nil; i++ {
-			ids[i] = t.Submit(tasks[i].Key, tasks[i].Spec)
+// beginTerm waits until this scheduler leads, and its copy holds all that was ever committed.
+func (s *Scheduler) beginTerm(ctx context.Context) error {
+	for log := s.log.Load(); ; {
+		changed := log.Changed()
+		if number := log.Lead(); number != 0 && log.Barrier(ctx) == nil && log.Lead() == number {
+			if core, head := s.replica.lend(); core != nil {
+				s.options.Logger.Info("queue taken", "queue", head.GetQueue(), "unfinished", len(core.tasks))
+				t, err := s.newTerm(number, core, head)
+				s.term.Store(t)
+				return err
+			}
 		}
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
-	return ids, nil
-}
-
-func checkSubmissions(tasks []Submission) (size grant.Bytes, err error) {
-	for i, task := range tasks {
-		part := "spec."
-		if err = apipb.CheckSpec(task.Spec); err == nil && task.Key != "" {
-			part, err = "", apipb.CheckID("key", container.ID(task.Key))
+		select {
+		case <-changed:
+		case <-time.After(retryEvery):
+		case <-log.Done():
+			return s.explain(log.Err())
+		case <-ctx.Done():
+			return context.Cause(ctx)
 		}
-		if bad, ok := errors.AsType[*apipb.FieldError](err); ok {
-			return 0, &apipb.FieldError{Field: fmt.Sprintf("tasks[%d].%s%s", i, part, bad.Field), Problem: bad.Problem}
-		}
-		size += sizeOf(task.Spec)
 	}
-	if size > maxSubmitting {
-		return 0, &apipb.FieldError{Field: "tasks", Problem: fmt.Sprintf("must hold at most %v of specs", maxSubmitting)}
+}
+
+// foundIfFirst has the first replica by name start an empty queue, once all three have said that they hold none.
+func (s *Scheduler) foundIfFirst(ctx context.Context) {
+	if slices.ContainsFunc(s.options.Replicas, func(p raftlog.Peer) bool { return p.Name < s.options.Name }) {
+		return
 	}
-	return size, nil
-}
-
-// Get returns a task.
-func (s *Scheduler) Get(ctx context.Context, id TaskID) (task Task, err error) {
-	t := s.term.Load()
-	err = t.durably(ctx, func() (err error) {
-		task, err = t.Get(id)
-		return err
-	})
-	return task, err
-}
-
-// List is [Core.List].
-func (s *Scheduler) List(ctx context.Context, from TaskID, limit int, keep func(State) bool) (tasks []Task, next TaskID, err error) {
-	t := s.term.Load()
-	err = t.durably(ctx, func() error {
-		tasks, next = t.List(from, limit, keep)
-		return nil
-	})
-	return tasks, next, err
-}
-
-// Wait returns a task once it is final.
-func (s *Scheduler) Wait(ctx context.Context, id TaskID) (Task, error) {
-	return s.term.Load().wait(ctx, id)
-}
-
-// Cancel is [Core.Cancel], and returns the task.
-func (s *Scheduler) Cancel(ctx context.Context, id TaskID) (task Task, err error) {
-	t := s.term.Load()
-	err = t.durably(ctx, func() (err error) {
-		if err = t.Cancel(id); err == nil {
-			task, err = t.Get(id)
+	genesis := func(group grant.ClusterID, w io.Writer) error {
+		s.options.Logger.Warn("no replica has a queue, so an empty one starts; if this pool had one, its tasks are lost")
+		head := s.options.newHead()
+		head.Group = uint64(group)
+		return writeHead(w, head)
+	}
+	for {
+		if err := s.log.Load().Found(ctx, genesis); err == nil || errors.Is(err, raftlog.ErrFounded) || mono.Sleep(ctx, retryEvery) != nil {
+			return
 		}
-		return err
-	})
-	return task, err
+	}
+}
+
+// noteGap raises the alarm if the ledger shows that the pool has been run from a queue which is not this one, or was
+// further along. Nothing else can tell a lost or restored folder from a good one.
+func (s *Scheduler) noteGap(read grant.Cursor, opened *api.Opened) {
+	isNew := read == grant.Cursor{} && opened.Session.Number > 1
+	if isNew || read.Cluster == opened.Session.Cluster && read.Seq < opened.Confirmed.Seq {
+		s.gap.Store(true)
+		s.options.Logger.Error("this pool was last run from another queue, or from a newer copy of this one: "+
+			"tasks that only that held are lost, and some that it finished may run again", "dir", s.options.Dir)
+	}
+}
+
+func (s *Scheduler) peers() []raftlog.Peer {
+	return slices.DeleteFunc(slices.Clone(s.options.Replicas), func(p raftlog.Peer) bool { return p.Name == s.options.Name })
+}
+
+// leading returns the present term, or ErrStandby.
+func (s *Scheduler) leading() (*term, error) {
+	if t := s.term.Load(); t != nil {
+		return t, nil
+	}
+	if log := s.log.Load(); log != nil {
+		if own := log.Standing(); own.InTouch() && own.Leader != own.Name {
+			return nil, fmt.Errorf("%w; %s leads", ErrStandby, own.Leader)
+		}
+	}
+	return nil, ErrStandby
 }
 
 // Counts returns the queue's counts, which are zero in a standby.
 func (s *Scheduler) Counts() (counts Counts) {
-	t := s.term.Load()
-	_ = t.use(func(mono.Time) error {
-		counts = t.Counts()
-		return nil
-	})
+	if t := s.term.Load(); t != nil {
+		_ = t.use(func(mono.Time) error {
+			counts = t.core.Counts()
+			return nil
+		})
+	}
 	return counts
 }
 
 // Ready returns nil while this scheduler holds the pool's session, and may place work.
-func (s *Scheduler) Ready() (err error) {
+func (s *Scheduler) Ready() error {
+	err := errors.New("this scheduler holds no session: it is a standby, or can't reach the brokers")
 	s.Do(func(_ mono.Time, core *session.Core) {
-		if !core.CaughtUp() {
-			err = errors.New("this scheduler holds no session: it is a standby, or can't reach the brokers")
+		if core.CaughtUp() {
+			err = nil
 		}
 	})
 	return err
@@ -201,5 +294,9 @@ func (s *Scheduler) Ready() (err error) {
 // SetPaused stops or resumes the placing of tasks.
 func (s *Scheduler) SetPaused(paused bool) { s.paused.Store(paused) }
 
-// Do is [client.Client.Do].
-func (s *Scheduler) Do(f func(now mono.Time, core *session.Core)) { s.term.Load().client.Do(f) }
+// Do is [client.Client.Do] while this scheduler leads. Otherwise it does nothing.
+func (s *Scheduler) Do(f func(now mono.Time, core *session.Core)) {
+	if t := s.term.Load(); t != nil {
+		t.client.Do(f)
+	}
+}

@@ -3,6 +3,7 @@ package scheduler
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -13,12 +14,14 @@ import (
 	"connectrpc.com/connect"
 
 	"sublet.example/sublet/api/apipb"
-	"sublet.example/sublet/container"
+	"sublet.example/sublet/client"
 	"sublet.example/sublet/internal/base/jsoncodec"
 	"sublet.example/sublet/internal/base/tlslisten"
+	"sublet.example/sublet/internal/ledger/raftlog"
 	"sublet.example/sublet/internal/pki"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 	"sublet.example/sublet/proto/sublet/scheduler/v1/schedulerv1connect"
+	"sublet.example/sublet/proto/sublet/v1/subletv1connect"
 )
 
 const (
@@ -27,20 +30,27 @@ const (
 	maxWait     = time.Minute
 	// maxConns is enough for a thousand users who each wait in `sublet run`.
 	maxConns = 4096
+
+	readLogs = subletv1connect.SchedulerServiceReadLogsProcedure
 )
 
 // serve runs the API until ctx ends.
 func (s *Scheduler) serve(ctx context.Context) error {
-	_, handler := schedulerv1connect.NewQueueServiceHandler(service{s}, jsoncodec.Option(), connect.WithReadMaxBytes(apipb.MaxMessage),
+	options := connect.WithHandlerOptions(jsoncodec.Option(), connect.WithReadMaxBytes(apipb.MaxMessage),
 		connect.WithCompression("gzip", nil, nil)) // A request is charged by its size on the wire.
+	output := outputService{s, client.NewBrokers(s.options.Client.Brokers, s.options.Client.TLS, s.options.Client.Dial)}
+	handler := http.NewServeMux()
+	handler.Handle(schedulerv1connect.NewQueueServiceHandler(service{s}, options))
+	handler.Handle(readLogs, connect.NewUnaryHandlerSimple(readLogs, output.ReadLogs, options))
+	handler.Handle(copyPath, s.replica)
 	server := &http.Server{
 		Handler: http.NewCrossOriginProtection().Handler(s.authorize(handler)), MaxHeaderBytes: 64 << 10, WriteTimeout: 2 * maxWait,
 		ReadTimeout: 2 * maxWait, IdleTimeout: 2 * time.Minute,
 		ErrorLog: slog.NewLogLogger(s.options.Logger.Handler(), slog.LevelDebug),
 	}
 	config := s.options.Credentials.ServerTLS()
-	config.NextProtos = []string{"h2", "http/1.1"}
-	door := tlslisten.Open(s.options.Listener, tlslisten.Options{Credentials: s.options.Credentials, TLS: config, Limit: maxConns})
+	config.NextProtos = []string{"h2", "http/1.1", raftlog.ALPN}
+	door := tlslisten.Open(s.options.Listener, tlslisten.Options{Credentials: s.options.Credentials, TLS: config, Limit: maxConns, Divert: s.divert})
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	if err := server.Serve(door); !errors.Is(err, http.ErrServerClosed) {
 		return fmt.Errorf("serve the API: %w", err)
@@ -48,19 +58,44 @@ func (s *Scheduler) serve(ctx context.Context) error {
 	return context.Cause(ctx)
 }
 
+// divert takes the connections of the other replicas.
+func (s *Scheduler) divert(conn *tls.Conn) bool {
+	state := conn.ConnectionState()
+	if state.NegotiatedProtocol != raftlog.ALPN {
+		return false
+	}
+	if peer, err := pki.Peer(&state); err == nil && peer.HasPool(s.options.Client.Pool) && !s.options.alone() {
+		go s.log.Load().Serve(conn)
+	} else {
+		_ = conn.NetConn().Close()
+	}
+	return true
+}
+
+func (s *Scheduler) allows(who pki.Identity, path string) bool {
+	switch path {
+	case schedulerv1connect.QueueServiceGetProcedure, schedulerv1connect.QueueServiceListProcedure,
+		schedulerv1connect.QueueServiceWaitProcedure, schedulerv1connect.QueueServiceGetReplicaProcedure:
+		if who.Role == pki.Viewer {
+			return true
+		}
+	case copyPath:
+		return who.HasPool(s.options.Client.Pool)
+	}
+	return who.Role == pki.Operator || who.Role == pki.Submitter || who.HasPool(s.options.Client.Pool)
+}
+
+type callerKey struct{}
+
+func callerOf(ctx context.Context) pki.Identity { return ctx.Value(callerKey{}).(pki.Identity) }
+
 // authorize turns a call away before its body is read.
 func (s *Scheduler) authorize(next http.Handler) http.Handler {
-	reads := []string{
-		schedulerv1connect.QueueServiceGetProcedure, schedulerv1connect.QueueServiceListProcedure,
-		schedulerv1connect.QueueServiceWaitProcedure,
-	}
 	allowances := newAllowances()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		peer, err := pki.Peer(r.TLS)
-		allowed := peer.Role == pki.Operator || peer.HasPool(s.options.Client.Pool) ||
-			peer.Role == pki.Viewer && slices.Contains(reads, r.URL.Path)
-		if err == nil && allowed {
-			allowances[peer.Role].serve(next, w, r)
+		if err == nil && s.allows(peer, r.URL.Path) {
+			allowances[peer.Role].serve(next, w, r.WithContext(context.WithValue(r.Context(), callerKey{}, peer)))
 			return
 		}
 		err = cmp.Or(err, fmt.Errorf("%v may not make this call in pool %s", peer, s.options.Client.Pool))
@@ -76,13 +111,10 @@ func (s service) Submit(ctx context.Context, m *pb.SubmitRequest) (*pb.SubmitRes
 		return nil, invalid("tasks", "must hold at most %d", apipb.MaxBatch)
 	}
 	tasks := make([]Submission, len(m.GetTasks()))
-	previous := new(container.Spec)
 	for i, task := range m.GetTasks() {
-		spec := apipb.SpecFrom(task.GetSpec())
-		compare(spec, previous).copy(spec, previous)
-		tasks[i], previous = Submission{Key: task.GetKey(), Spec: spec}, spec
+		tasks[i] = Submission{Key: task.GetKey(), Spec: apipb.SpecFrom(task.GetSpec())}
 	}
-	ids, err := s.scheduler.Submit(ctx, tasks)
+	ids, err := s.scheduler.Submit(ctx, callerOf(ctx), tasks)
 	reply := &pb.SubmitResponse{}
 	for _, id := range ids {
 		reply.Ids = append(reply.Ids, uint64(id))
@@ -91,7 +123,7 @@ func (s service) Submit(ctx context.Context, m *pb.SubmitRequest) (*pb.SubmitRes
 }
 
 func (s service) Get(ctx context.Context, m *pb.GetRequest) (*pb.GetResponse, error) {
-	task, err := s.scheduler.Get(ctx, TaskID(m.GetId()))
+	task, err := s.scheduler.Get(ctx, callerOf(ctx), TaskID(m.GetId()))
 	return &pb.GetResponse{Task: taskTo(&task)}, coded(err)
 }
 
@@ -99,15 +131,16 @@ func (s service) List(ctx context.Context, m *pb.ListRequest) (*pb.ListResponse,
 	if m.GetPageSize() > maxPage {
 		return nil, invalid("page_size", "must be at most %d", maxPage)
 	}
-	var wanted [Cancelled + 1]bool
+	var filter Filter
 	for i, state := range m.GetStates() {
 		if state < pb.TaskState(Queued) || state > pb.TaskState(Cancelled) {
 			return nil, invalid(fmt.Sprintf("states[%d]", i), "is not a state")
 		}
-		wanted[state] = true
+		if !slices.Contains(filter.States, State(state)) {
+			filter.States = append(filter.States, State(state))
+		}
 	}
-	keep := func(state State) bool { return len(m.GetStates()) == 0 || wanted[state] }
-	tasks, next, err := s.scheduler.List(ctx, TaskID(m.GetFrom()), cmp.Or(int(m.GetPageSize()), defaultPage), keep)
+	tasks, next, err := s.scheduler.List(ctx, callerOf(ctx), TaskID(m.GetFrom()), cmp.Or(int(m.GetPageSize()), defaultPage), filter)
 	reply := &pb.ListResponse{Next: uint64(next)}
 	for i := range tasks {
 		reply.Tasks = append(reply.Tasks, taskTo(&tasks[i]))
@@ -123,18 +156,17 @@ func (s service) Wait(ctx context.Context, m *pb.WaitRequest) (*pb.WaitResponse,
 	if timeout < 0 || timeout > maxWait {
 		return nil, invalid("timeout", "must be from 0 to %v", maxWait)
 	}
-	waiting, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	task, err := s.scheduler.Wait(waiting, TaskID(m.GetId()))
-	if errors.Is(err, context.DeadlineExceeded) {
-		task, err = s.scheduler.Get(ctx, TaskID(m.GetId()))
-	}
+	task, err := s.scheduler.Wait(ctx, callerOf(ctx), TaskID(m.GetId()), timeout)
 	return &pb.WaitResponse{Task: taskTo(&task)}, coded(err)
 }
 
 func (s service) Cancel(ctx context.Context, m *pb.CancelRequest) (*pb.CancelResponse, error) {
-	task, err := s.scheduler.Cancel(ctx, TaskID(m.GetId()))
+	task, err := s.scheduler.Cancel(ctx, callerOf(ctx), TaskID(m.GetId()))
 	return &pb.CancelResponse{Task: taskTo(&task)}, coded(err)
+}
+
+func (s service) GetReplica(context.Context, *pb.GetReplicaRequest) (*pb.GetReplicaResponse, error) {
+	return s.scheduler.standing(), nil
 }
 
 func invalid(field, format string, args ...any) error {
@@ -148,6 +180,10 @@ func coded(err error) error {
 		return connect.NewError(connect.CodeInvalidArgument, err)
 	case errors.Is(err, ErrFull):
 		return connect.NewError(connect.CodeResourceExhausted, err)
+	case errors.Is(err, ErrKeyTaken):
+		return connect.NewError(connect.CodeAlreadyExists, err)
+	case errors.Is(err, ErrNoClock):
+		return connect.NewError(connect.CodeFailedPrecondition, err)
 	case errors.Is(err, ErrNotFound):
 		return connect.NewError(connect.CodeNotFound, err)
 	case errors.Is(err, ErrStandby):

@@ -14,6 +14,7 @@ import (
 	"os/exec"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -25,33 +26,52 @@ import (
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/internal/pki/pkitest"
+	"sublet.example/sublet/mono"
 )
 
-// alone starts a scheduler that can reach no broker, and returns it with its API's address.
-func alone(tb testing.TB, ca pkitest.CA, dir string, standby bool) (*Scheduler, string) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		tb.Fatal(err)
-	}
+func loneOptions(ca pkitest.CA, dir string) Options {
 	credentials := ca.Credentials(pki.Scheduler, "scheduler", "p")
-	s, err := New(Options{
-		Dir: dir, Listener: listener, Credentials: credentials, Logger: slog.New(slog.DiscardHandler),
+	return Options{
+		Dir: dir, Credentials: credentials, Logger: slog.New(slog.DiscardHandler),
 		Client: client.Options{
-			Pool: "p", Brokers: []string{"none:1"}, TLS: credentials.ClientTLS(), Standby: standby,
+			Pool: "p", Brokers: []string{"none:1"}, TLS: credentials.ClientTLS(),
 			Dial: func(context.Context, string, string) (net.Conn, error) { return nil, errors.New("no brokers") },
 		},
-	})
+	}
+}
+
+// lone is a scheduler that can reach no broker.
+type lone struct {
+	*Scheduler
+	address string
+	stop    func()
+}
+
+func alone(tb testing.TB, ca pkitest.CA, dir string, standby bool) lone {
+	tb.Helper()
+	o := loneOptions(ca, dir)
+	o.Listener, o.Client.Standby = must(net.Listen("tcp", "127.0.0.1:0")), standby
+	s, err := New(o)
 	if err != nil {
 		tb.Fatal(err)
 	}
+	ctx, cancel := context.WithCancel(tb.Context())
 	done := make(chan error)
-	go func() { done <- s.Run(tb.Context()) }()
-	tb.Cleanup(func() {
+	go func() { done <- s.Run(ctx) }()
+	stop := sync.OnceFunc(func() {
+		cancel()
 		if err := <-done; err != nil {
 			tb.Error(err)
 		}
 	})
-	return s, listener.Addr().String()
+	tb.Cleanup(stop)
+	return lone{s, o.Listener.Addr().String(), stop}
+}
+
+var anyone pki.Identity
+
+func (s lone) add(key string, spec *container.Spec) TaskID {
+	return must(s.Submit(context.Background(), anyone, []Submission{{Key: key, Spec: spec}}))[0]
 }
 
 func remoteAs(credentials *pki.Credentials, addresses ...string) *Remote {
@@ -62,9 +82,9 @@ func remoteAs(credentials *pki.Credentials, addresses ...string) *Remote {
 
 func TestTheAPIWorksWithoutBrokersAndSkipsAStandby(t *testing.T) {
 	ca, dir, ctx := pkitest.New(t), t.TempDir(), t.Context()
-	s, address := alone(t, ca, dir, false)
-	_, standby := alone(t, ca, dir, true)
-	r := remoteAs(ca.Credentials(pki.Operator, "op"), standby, address)
+	s := alone(t, ca, dir, false)
+	standby := alone(t, ca, dir, true)
+	r := remoteAs(ca.Credentials(pki.Operator, "op"), standby.address, s.address)
 	id, err := r.Submit(ctx, jobSpec()(0))
 	if err != nil {
 		t.Fatal(err)
@@ -74,7 +94,7 @@ func TestTheAPIWorksWithoutBrokersAndSkipsAStandby(t *testing.T) {
 	}
 	waited := make(chan Task)
 	go func() {
-		task, _ := s.Wait(ctx, id)
+		task, _ := s.Wait(ctx, anyone, id, time.Minute)
 		waited <- task
 	}()
 	if task, err := r.Cancel(ctx, id); err != nil || task.State != Cancelled || (<-waited).State != Cancelled {
@@ -94,7 +114,7 @@ func TestTheAPIWorksWithoutBrokersAndSkipsAStandby(t *testing.T) {
 
 func TestRoles(t *testing.T) {
 	ca := pkitest.New(t)
-	_, address := alone(t, ca, t.TempDir(), false)
+	address := alone(t, ca, t.TempDir(), false).address
 	for _, c := range []struct {
 		role        pki.Role
 		pools       []string
@@ -103,6 +123,7 @@ func TestRoles(t *testing.T) {
 		{pki.Operator, nil, true, true},
 		{pki.Scheduler, []string{"p"}, true, true},
 		{pki.Scheduler, []string{"other"}, false, false},
+		{pki.Submitter, nil, true, true},
 		{pki.Viewer, nil, true, false},
 		{pki.Node, nil, false, false},
 		{pki.Broker, nil, false, false},
@@ -139,13 +160,13 @@ func TestAViewerCannotCrowdOutAnOperator(t *testing.T) {
 }
 
 func TestABadTaskIsNamedAndNothingIsAdded(t *testing.T) {
-	s, _ := alone(t, pkitest.New(t), t.TempDir(), false)
+	s := alone(t, pkitest.New(t), t.TempDir(), false)
 	good := Submission{Spec: jobSpec()(0)}
 	for field, bad := range map[string]Submission{
 		"tasks[1].spec.request.cpu_millis": {Spec: &container.Spec{Command: []string{"x"}}},
 		"tasks[1].key":                     {Key: "a b", Spec: good.Spec},
 	} {
-		if _, err := s.Submit(t.Context(), []Submission{good, bad}); err == nil || !strings.HasPrefix(err.Error(), field+":") {
+		if _, err := s.Submit(t.Context(), anyone, []Submission{good, bad}); err == nil || !strings.HasPrefix(err.Error(), field+":") {
 			t.Errorf("%s: %v", field, err)
 		}
 	}
@@ -154,27 +175,55 @@ func TestABadTaskIsNamedAndNothingIsAdded(t *testing.T) {
 	}
 }
 
-func TestADeposedSchedulerAcknowledgesNothing(t *testing.T) {
-	ca, dir := pkitest.New(t), t.TempDir()
-	old, _ := alone(t, ca, dir, false)
-	alone(t, ca, dir, false)
-	if _, err := old.Submit(t.Context(), []Submission{{Spec: jobSpec()(0)}}); !errors.Is(err, ErrStandby) {
-		t.Fatal(err)
+func TestASubmitterSeesAndCancelsOnlyItsOwnTasks(t *testing.T) {
+	ca, ctx := pkitest.New(t), t.Context()
+	s := alone(t, ca, t.TempDir(), false)
+	ann, bob := remoteAs(ca.Credentials(pki.Submitter, "ann"), s.address), remoteAs(ca.Credentials(pki.Submitter, "bob"), s.address)
+	operators := must(remoteAs(ca.Credentials(pki.Operator, "bob"), s.address).Submit(ctx, jobSpec()(0)))
+	anns, bobs := must(ann.Submit(ctx, jobSpec()(1))), must(bob.Submit(ctx, jobSpec()(2)))
+	outputs := client.NewBrokers([]string{s.address}, ca.Credentials(pki.Submitter, "bob").ClientTLSFor(pki.Scheduler), nil)
+	for _, id := range []TaskID{anns, operators} {
+		_, wait := bob.Wait(ctx, id, time.Minute)
+		_, cancel := bob.Cancel(ctx, id)
+		logs := client.Logs{Brokers: outputs, ID: container.ID(appendID(nil, s.replica.head.Load().GetQueue(), id, "1", 1))}
+		for _, err := range []error{wait, cancel, logs.Copy(ctx, io.Discard, false)} {
+			if connect.CodeOf(err) != connect.CodeNotFound {
+				t.Errorf("another's task: %v", err)
+			}
+		}
+		if task := must(s.Get(ctx, anyone, id)); task.State != Queued {
+			t.Errorf("%+v", task)
+		}
+	}
+	var listed []Task
+	if err := bob.List(ctx, nil, func(task Task) { listed = append(listed, task) }); err != nil || len(listed) != 1 ||
+		listed[0].ID != bobs || listed[0].Job.Owner != "submitter/bob" || time.Since(time.UnixMicro(int64(listed[0].Job.Submitted))) > time.Hour {
+		t.Errorf("%+v, %v", listed, err)
+	}
+	if task, err := bob.Cancel(ctx, bobs); err != nil || task.State != Cancelled {
+		t.Errorf("%+v, %v", task, err)
+	}
+	for role, name := range map[pki.Role]string{pki.Submitter: "bob", pki.Operator: "op", pki.Viewer: "v"} {
+		reply := must(client.HTTPClient(ca.Credentials(role, name).ClientTLSFor(pki.Scheduler), nil).Get("https://" + s.address + copyPath))
+		if reply.Body.Close(); reply.StatusCode != http.StatusForbidden {
+			t.Errorf("a %s asked for the database: %s", role, reply.Status)
+		}
 	}
 }
 
 func TestAcknowledgedTasksSurviveSIGKILL(t *testing.T) {
 	const dirVariable = "SUBLET_TEST_QUEUE"
 	if dir := os.Getenv(dirVariable); dir != "" {
-		s, _ := alone(t, pkitest.New(t), dir, false)
+		s := alone(t, pkitest.New(t), dir, false)
 		for spec := jobSpec(); ; {
-			ids, err := s.Submit(t.Context(), []Submission{{Spec: spec(0)}, {Spec: spec(1)}})
+			ids, err := s.Submit(t.Context(), anyone, []Submission{{Spec: spec(0)}, {Spec: spec(1)}})
 			if _, printed := fmt.Println(ids[1]); err != nil || printed != nil {
 				t.Fatal(err, printed)
 			}
 		}
 	}
-	dir := t.TempDir()
+	dir, ca := t.TempDir(), pkitest.New(t)
+	var acknowledged []TaskID
 	for round := range 5 {
 		child := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
 		child.Env = append(os.Environ(), dirVariable+"="+dir)
@@ -182,39 +231,47 @@ func TestAcknowledgedTasksSurviveSIGKILL(t *testing.T) {
 		if err = errors.Join(err, child.Start()); err != nil {
 			t.Fatal(err)
 		}
-		acknowledged, lines := 0, bufio.NewScanner(out)
+		lines := bufio.NewScanner(out)
 		for n := 0; lines.Scan(); n++ {
-			if acknowledged, err = strconv.Atoi(lines.Text()); n == 10+7*round || err != nil {
+			id, err := strconv.ParseUint(lines.Text(), 10, 64)
+			if acknowledged = append(acknowledged, TaskID(id)); n == 10+7*round || err != nil {
 				_ = child.Process.Kill()
 			}
 		}
 		_, _ = io.Copy(io.Discard, out)
 		_ = child.Wait()
-		if _, core := mustTake(t, dir); acknowledged == 0 || len(core.tasks) < acknowledged || len(core.tasks)%2 != 0 {
-			t.Fatalf("%d tasks were acknowledged, and %d are stored", acknowledged, len(core.tasks))
+		s := alone(t, ca, dir, false)
+		for _, id := range acknowledged {
+			must(s.Get(t.Context(), anyone, id))
 		}
+		if stored := s.Counts().ByState[Queued]; len(acknowledged) == 0 || stored%2 != 0 {
+			t.Fatalf("%d pairs were acknowledged, and %d tasks are stored", len(acknowledged), stored)
+		}
+		s.stop()
 	}
 }
 
 // BenchmarkDurableQueue takes tasks through a real disk, from submission to a final state, with 200,000 waiting.
 func BenchmarkDurableQueue(b *testing.B) {
 	const batch, backlog = 1000, 200_000
-	s, _ := alone(b, pkitest.New(b), b.TempDir(), false)
+	s := alone(b, pkitest.New(b), b.TempDir(), false)
 	spec, tasks := jobSpec(), make([]Submission, batch)
+	var waiting []TaskID
 	for b.Loop() {
 		for i := range tasks {
 			tasks[i].Spec = spec(i)
 		}
-		ids, err := s.Submit(b.Context(), tasks)
+		ids, err := s.Submit(b.Context(), anyone, tasks)
 		if err != nil {
 			b.Fatal(err)
 		}
+		waiting = append(waiting, ids...)
 		t := s.term.Load()
-		_ = t.durably(b.Context(), func() error {
-			for _, id := range ids {
-				_ = t.Cancel(id - backlog)
+		_ = t.durably(b.Context(), func(now mono.Time) {
+			for _, id := range waiting[:max(0, len(waiting)-backlog)] {
+				t.core.Cancel(now, id)
+				waiting = waiting[1:]
 			}
-			return nil
 		})
 	}
 	b.ReportMetric(float64(b.N*batch)/b.Elapsed().Seconds(), "tasks/s")

@@ -1,218 +1,220 @@
 package scheduler
 
 import (
-	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
-	"io/fs"
+	"log/slog"
+	"math"
 	"os"
-	"path/filepath"
-	"strconv"
-	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"google.golang.org/protobuf/proto"
+
+	"sublet.example/sublet/container"
+	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )
 
+const storeFormat = 2
+
+// table is the first byte of a key in the database.
+type table byte
+
+// The tables. Their letters are stored.
 const (
-	folderPrefix = "queue-"
-	fileName     = "tasks"
-	// A file is rewritten once it is this far past twice its snapshot, in bytes or in changes. Changes compress to a
-	// few bytes each, so bytes alone would not bound the time that a restart takes.
-	slackBytes   = 16 << 20
-	slackChanges = 200_000
+	headTable       table = 'h' // The one Head.
+	unfinishedTable table = 'u' // A Row for each task id.
+	finalTable      table = 'f' // The same.
+	specTable       table = 's' // A Spec for each unfinished task's id.
+	keyTable        table = 'k' // A KeyRow for each scope and key.
+	keyOfTable      table = 'n' // The scope and key for each task id.
+	keyedTable      table = 'a' // A Finished for each number in Head.keyed.
+	unkeyedTable    table = 'b' // The same for Head.unkeyed.
 )
 
-// errDeposed means that another scheduler has the pool or the queue.
-var errDeposed = errors.New("another scheduler has taken over")
+func (t table) at(n uint64) []byte  { return binary.BigEndian.AppendUint64([]byte{byte(t)}, n) }
+func (t table) of(id TaskID) []byte { return t.at(uint64(id)) }
+func (t table) from(id TaskID) *pebble.IterOptions {
+	return &pebble.IterOptions{LowerBound: t.of(id), UpperBound: []byte{byte(t) + 1}}
+}
 
-// store is a queue on disk: one file, in a folder whose name carries a generation.
-//
-// A lock would let a frozen scheduler shut out its standby. So a successor takes the queue by renaming the folder,
-// and only then reads it, and a write counts only if the folder still has its name afterwards. Whatever counted is
-// thus read by the successor. The successor works on a copy, which its predecessor's open file can't reach.
+// fullKey is a key with its scope, as the store files it. A key holds no space.
+func fullKey(scope, key string) string { return string(rune(keyTable)) + key + " " + scope }
+
+// store is one replica's copy of the queue, in a Pebble database. It has no write-ahead log of its own: after a crash it
+// is back at some earlier change, whole, and the Raft log has the rest. Only one goroutine may apply; any may read.
 type store struct {
-	folder      string
-	file        *os.File
-	size        int64
-	limit       int64 // The size at which the file is rewritten.
-	changesLeft int   // Until it is rewritten.
-
-	rewriting chan rewritten // Nil unless a rewrite is under way.
-	rewriteAt int64          // The size of the file when its snapshot was taken.
+	db   *pebble.DB
+	head *pb.Head // Empty in a new database. It is replaced, never changed.
 }
 
-type rewritten struct {
-	file *os.File
-	err  error
-}
-
-// takeStore takes the queue in dir from whoever has it, or makes one.
-func takeStore(dir string) (*store, Snapshot, error) {
-	folder, err := takeFolder(dir)
-	if err != nil {
-		return nil, Snapshot{}, fmt.Errorf("take the queue in %s: %w", dir, err)
-	}
-	s := &store{folder: folder}
-	snapshot, err := s.load()
-	if err != nil {
-		return nil, Snapshot{}, fmt.Errorf("read the queue %s: %w", filepath.Join(folder, fileName), err)
-	}
-	return s, snapshot, nil
-}
-
-func takeFolder(dir string) (string, error) {
+func openStore(dir string, log *slog.Logger) (*store, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return "", err
-	}
-	names, err := fs.Glob(os.DirFS(dir), folderPrefix+"*")
-	if err != nil {
-		return "", err
-	}
-	if len(names) > 1 {
-		return "", fmt.Errorf("it holds more than one: %s", strings.Join(names, ", "))
-	}
-	folder := filepath.Join(dir, folderPrefix+"1")
-	if len(names) == 0 {
-		err = os.Mkdir(folder, 0o700)
-	} else {
-		generation, bad := strconv.ParseUint(strings.TrimPrefix(names[0], folderPrefix), 10, 63)
-		if bad != nil {
-			return "", fmt.Errorf("%s is not a queue", names[0])
-		}
-		folder = filepath.Join(dir, folderPrefix+strconv.FormatUint(generation+1, 10))
-		err = os.Rename(filepath.Join(dir, names[0]), folder)
-	}
-	if err != nil {
-		return "", err
-	}
-	return folder, errors.Join(syncFolder(dir), syncFolder(filepath.Dir(filepath.Clean(dir))))
-}
-
-func (s *store) load() (Snapshot, error) {
-	// 40 random bits tell this queue's containers from those of every other queue that the cluster has seen.
-	snapshot := Snapshot{Queue: strings.ToLower(rand.Text()[:8]), Mark: Mark{Next: 1}}
-	fill := func(w io.Writer) error { return writeSnapshot(w, snapshot) }
-	data, err := os.ReadFile(filepath.Join(s.folder, fileName))
-	if err == nil {
-		var good int
-		snapshot, good, err = readQueue(data)
-		fill = func(w io.Writer) error { _, err := w.Write(data[:good]); return err }
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return Snapshot{}, err
-	}
-	file, err := s.draft(fill)
-	if err == nil {
-		err = s.install(file)
-	}
-	s.changesLeft = 0 // How much of the file is dead weight is unknown, so a rewrite comes first.
-	return snapshot, err
-}
-
-// draft writes the next file. It always makes a new one, because a predecessor may still be writing its own draft.
-func (s *store) draft(fill func(io.Writer) error) (*os.File, error) {
-	path := filepath.Join(s.folder, fileName+".draft")
-	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
+	options := &pebble.Options{
+		DisableWAL: true, FormatMajorVersion: pebble.FormatValueSeparation, CacheSize: 64 << 20, MemTableSize: 16 << 20,
+		L0StopWritesThreshold: 64, Logger: pebbleLog{log},
+		EventListener: &pebble.EventListener{
+			BackgroundError: func(err error) { log.Error("the queue's database can't be written", "dir", dir, "cause", err) },
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { log.Error("the queue's database is damaged", "file", info.Path) },
+		},
+	}
+	options.Levels[0].BlockSize, options.Levels[0].FilterPolicy = 16<<10, bloom.FilterPolicy(10)
+	db, err := pebble.Open(dir, options)
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(fill(file), file.Sync()); err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return file, nil
-}
-
-// install makes a synced draft the file.
-func (s *store) install(draft *os.File) error {
-	size, err := draft.Seek(0, io.SeekEnd)
-	if err == nil {
-		err = os.Rename(draft.Name(), filepath.Join(s.folder, fileName))
+	s := &store{db: db, head: new(pb.Head)}
+	found, err := read(db, headTable.at(0), func(data []byte) error { return proto.Unmarshal(data, s.head) })
+	if err == nil && found {
+		err = checkFormat(s.head)
 	}
 	if err != nil {
-		return errors.Join(err, draft.Close())
+		return nil, errors.Join(err, db.Close())
 	}
-	if s.file != nil {
-		go s.file.Close() // Freeing its blocks takes a while, and everything in it is in the draft.
-	}
-	s.file, s.size, s.limit = draft, size, 2*size+slackBytes
-	return syncFolder(s.folder)
+	return s, nil
 }
 
-// save makes changes durable. After an error the store is of no further use.
-func (s *store) save(changes Changes) error {
-	s.changesLeft -= len(changes.Tasks)
-	n, err := writeFrame(s.file, "", changes)
-	if s.size += n; err == nil {
-		err = s.file.Sync()
+func checkFormat(head *pb.Head) error {
+	if head.GetFormat() != storeFormat {
+		return fmt.Errorf("it has format %d, and this version reads only %d", head.GetFormat(), storeFormat)
 	}
-	if err == nil {
-		err = s.finishRewrite()
-	}
-	if deposed := s.check(); deposed != nil || err == nil {
-		return deposed
-	}
-	return fmt.Errorf("write the queue in %s: %w", s.folder, err)
+	return nil
 }
 
-// check returns errDeposed if a successor has taken the queue.
-func (s *store) check() error {
-	_, err := os.Stat(s.folder)
-	if errors.Is(err, fs.ErrNotExist) {
-		return errDeposed
+// pebbleLog is what the database says.
+type pebbleLog struct{ *slog.Logger }
+
+func (l pebbleLog) Infof(format string, args ...any)  { l.Debug(fmt.Sprintf(format, args...)) }
+func (l pebbleLog) Errorf(format string, args ...any) { l.Error(fmt.Sprintf(format, args...)) }
+func (l pebbleLog) Fatalf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }
+
+// read gives use a value, if there is one. The value lasts only for the call.
+func read(from pebble.Reader, key []byte, use func([]byte) error) (found bool, _ error) {
+	data, closer, err := from.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return false, nil
 	}
-	return err
-}
-
-// wantsRewrite reports whether the file holds enough dead weight for startRewrite.
-func (s *store) wantsRewrite() bool {
-	return s.rewriting == nil && (s.size > s.limit || s.changesLeft <= 0)
-}
-
-// startRewrite writes a new file in the background, from a snapshot of about so many tasks. The snapshot must
-// have begun at exactly what is saved.
-func (s *store) startRewrite(tasks int, finish func() Snapshot) {
-	done := make(chan rewritten, 1)
-	s.rewriting, s.rewriteAt, s.changesLeft = done, s.size, tasks+slackChanges
-	go func() {
-		snapshot := finish()
-		file, err := s.draft(func(w io.Writer) error { return writeSnapshot(w, snapshot) })
-		done <- rewritten{file, err}
-	}()
-}
-
-// finishRewrite moves to the new file if it is ready, with the changes that were saved meanwhile.
-func (s *store) finishRewrite() error {
-	select {
-	case r := <-s.rewriting:
-		if s.rewriting = nil; r.err != nil {
-			return r.err
-		}
-		_, err := io.Copy(r.file, io.NewSectionReader(s.file, s.rewriteAt, s.size-s.rewriteAt))
-		if err := errors.Join(err, r.file.Sync()); err != nil {
-			return errors.Join(err, r.file.Close())
-		}
-		return s.install(r.file)
-	default:
-		return nil
-	}
-}
-
-// close can lose nothing: whatever counts is synced.
-func (s *store) close() {
-	if s.rewriting != nil {
-		if r := <-s.rewriting; r.err == nil {
-			_ = r.file.Close()
-		}
-	}
-	_ = s.file.Close()
-}
-
-func syncFolder(path string) error {
-	folder, err := os.Open(path)
 	if err != nil {
-		return err
+		return false, err
 	}
-	return errors.Join(folder.Sync(), folder.Close())
+	return true, errors.Join(use(data), closer.Close())
+}
+
+// write is one atomic change of the database. It keeps the first error, for commit.
+type write struct {
+	batch *pebble.Batch
+	err   error
+}
+
+func (w *write) check(err error) {
+	if w.err == nil {
+		w.err = err
+	}
+}
+
+func (w *write) set(key, value []byte) { w.check(w.batch.Set(key, value, nil)) }
+func (w *write) delete(key []byte)     { w.check(w.batch.Delete(key, nil)) }
+
+func (w *write) put(key []byte, m proto.Message) {
+	data, err := proto.Marshal(m)
+	w.check(err)
+	w.set(key, data)
+}
+
+func (s *store) commit(w *write, head *pb.Head) error {
+	if w.put(headTable.at(0), head); w.err == nil {
+		w.check(w.batch.Commit(pebble.NoSync))
+	}
+	if w.err == nil {
+		s.head = head
+	}
+	return errors.Join(w.err, w.batch.Close())
+}
+
+// setHead changes the head durably.
+func (s *store) setHead(head *pb.Head) error {
+	return errors.Join(s.commit(&write{batch: s.db.NewBatch()}, head), s.db.Flush())
+}
+
+// apply stores the next entry, and returns the tasks of its change.
+func (s *store) apply(e *pb.Entry) ([]Task, error) {
+	w := &write{batch: s.db.NewBatch()}
+	change := e.GetChange()
+	if change.GetFirst() {
+		w.check(w.batch.DeleteRange(specTable.at(s.head.GetProgress().GetNextTask()), specTable.at(math.MaxUint64), nil))
+	}
+	for _, added := range e.GetAdded() {
+		w.set(specTable.at(added.GetId()), added.GetSpec())
+	}
+	if change == nil {
+		return nil, s.commit(w, s.head)
+	}
+	for _, row := range change.GetKeys() {
+		key := []byte(fullKey(row.GetScope(), row.GetKey()))
+		w.put(key, &pb.KeyRow{Id: row.GetId(), Digest: row.GetDigest()})
+		w.set(keyOfTable.at(row.GetId()), key)
+	}
+	tasks := make([]Task, len(change.GetRows()))
+	for i, row := range change.GetRows() {
+		t, err := decodeRow(row)
+		w.check(err)
+		if tasks[i] = t; !t.State.Final() {
+			w.set(unfinishedTable.of(t.ID), row)
+			continue
+		}
+		w.set(finalTable.of(t.ID), row)
+		w.delete(unfinishedTable.of(t.ID))
+		w.delete(specTable.of(t.ID))
+	}
+	head := proto.CloneOf(s.head)
+	head.Sequence, head.Progress = e.GetSequence(), change.GetProgress()
+	s.keepHistory(w, head, tasks)
+	return tasks, s.commit(w, head)
+}
+
+// load makes a Core of the unfinished tasks.
+func (s *store) load(observer Observer) (*Core, error) {
+	mark, err := markFrom(s.head.GetProgress())
+	if err != nil {
+		return nil, err
+	}
+	rows, err := s.db.NewIter(unfinishedTable.from(0))
+	if err != nil {
+		return nil, err
+	}
+	core := NewCore(s.head.GetQueue(), observer)
+	core.Replay(mark)
+	for rows.First(); rows.Valid() && err == nil; rows.Next() {
+		var t Task
+		t, err = decodeRow(rows.Value())
+		core.Replay(mark, t)
+	}
+	return core, errors.Join(err, rows.Close())
+}
+
+// specs returns nil for a task that has none.
+func (s *store) specs(ids []TaskID) ([]*container.Spec, error) {
+	specs := make([]*container.Spec, len(ids))
+	for i, id := range ids {
+		_, err := read(s.db, specTable.of(id), func(data []byte) (err error) {
+			specs[i], err = decodeSpec(data)
+			return err
+		})
+		if err != nil {
+			return nil, fmt.Errorf("read the spec of task %d: %w", id, err)
+		}
+	}
+	return specs, nil
+}
+
+// key returns nil if no task has a key.
+func (s *store) key(full string) (*pb.KeyRow, error) {
+	row := new(pb.KeyRow)
+	if found, err := read(s.db, []byte(full), func(data []byte) error { return proto.Unmarshal(data, row) }); !found || err != nil {
+		return nil, err
+	}
+	return row, nil
 }

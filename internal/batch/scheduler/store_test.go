@@ -1,210 +1,204 @@
 package scheduler
 
 import (
-	"bytes"
 	"errors"
-	"flag"
-	"math/rand/v2"
+	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
-	"reflect"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
-	"sublet.example/sublet/container"
-	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/pki"
+	"sublet.example/sublet/internal/pki/pkitest"
+	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )
 
-var writeSample = flag.Bool("write-sample", false, "write testdata/queue-1, for a new version of the format")
-
-// sample returns a file of a snapshot and two changes, where each frame ends, and what it adds up to.
-func sample(tb testing.TB) (file []byte, ends []int, want Snapshot) {
-	spec := func(arg string) *container.Spec {
-		return &container.Spec{
-			Image: "image", Command: []string{"work"}, Args: []string{arg}, Env: map[string]string{"A": "b"}, Request: cores(2),
-			Files: []container.File{{Path: "f", Content: []byte("text"), Mode: 0o600}}, Labels: map[string]string{"kind": "k"},
-			Priority: -1, Deadline: time.Hour,
-		}
-	}
-	done := Task{ID: 1, State: Failed, Last: "q-1-1-1", Node: "n", End: container.End{Reason: container.Exited, ExitCode: 3}}
-	killed := Task{ID: 2, Key: "two", State: Queued, Kills: 1, Cancelling: true}
-	mark := Mark{Next: 4, Read: grant.Cursor{Cluster: cluster, Seq: 9}}
-	var b bytes.Buffer
-	err := writeSnapshot(&b, Snapshot{Queue: "q", Mark: Mark{Next: 3}, Tasks: []Task{
-		{ID: 1, State: Queued, Spec: spec("1")}, {ID: 2, Key: "two", State: Queued, Spec: spec("2")},
-	}})
-	for _, tasks := range [][]Task{{{ID: 3, State: Queued, Spec: spec("3")}}, {killed, done}} {
-		ends = append(ends, b.Len())
-		_, bad := writeFrame(&b, "", Changes{Mark: mark, Tasks: tasks})
-		err = errors.Join(err, bad)
-	}
-	if err != nil {
-		tb.Fatal(err)
-	}
-	killed.Spec = spec("2")
-	return b.Bytes(), ends, Snapshot{Queue: "q", Mark: mark, Tasks: []Task{done, killed, {ID: 3, State: Queued, Spec: spec("3")}}}
-}
-
-func TestTheSavedSampleOpens(t *testing.T) {
-	file, _, want := sample(t)
-	if *writeSample {
-		if err := os.WriteFile("testdata/queue-1", file, 0o644); err != nil {
-			t.Fatal(err)
-		}
-	}
-	saved, err := os.ReadFile("testdata/queue-1")
-	if err != nil {
-		t.Fatal(err)
-	}
-	for _, file := range [][]byte{saved, file} {
-		if got, good, err := readQueue(file); err != nil || good != len(file) || !reflect.DeepEqual(got, want) {
-			t.Fatalf("got %+v, %v\nwant %+v", got, err, want)
-		}
-	}
-}
-
-func TestOnlyTheLastWriteMayBeTorn(t *testing.T) {
-	file, ends, _ := sample(t)
-	for at := range file {
-		_, good, err := readQueue(file[:at])
-		if wantError := at < ends[0]; wantError != (err != nil) || err == nil && good != ends[0] && good != ends[1] {
-			t.Fatalf("cut at %d: good to %d, %v", at, good, err)
-		}
-		flipped := bytes.Clone(file)
-		flipped[at] ^= 0x10
-		_, good, err = readQueue(flipped)
-		if wantError := at < ends[1]; wantError != (err != nil) || err == nil && good != ends[1] {
-			t.Fatalf("flipped at %d: good to %d, %v", at, good, err)
-		}
-	}
-}
-
-func FuzzReadQueue(f *testing.F) {
-	file, ends, _ := sample(f)
-	for _, frame := range [][]byte{file[ends[0]:ends[1]], file[ends[1]:]} {
-		plain, _ := decompressor.DecodeAll(frame[frameHeader:], nil)
-		f.Add(plain)
-	}
-	f.Add(file)
-	f.Fuzz(func(_ *testing.T, data []byte) {
-		_, _, _ = readQueue(data)
-		r := replayed{unfinished: map[TaskID]Task{}}
-		if r.apply(compressor.EncodeAll(data, nil)) == nil {
-			NewCore(r.snapshot(), nil)
-		}
-	})
-}
-
-func mustTake(t *testing.T, dir string) (*store, *Core) {
-	t.Helper()
-	s, snapshot, err := takeStore(dir)
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(s.close)
-	return s, NewCore(snapshot, nil)
-}
-
-func startRewrite(s *store, from Snapshot) {
-	s.startRewrite(len(from.Tasks), func() Snapshot { return from })
-}
-
-func TestASnapshotTakenInStepsAddsUpWithTheChangesSince(t *testing.T) {
-	core, spec, rng := NewCore(Snapshot{Queue: "q"}, nil), jobSpec(), rand.New(rand.NewPCG(1, 2))
-	change := func() {
-		for range 700 {
-			core.Submit("", spec(0))
-			id := 1 + TaskID(rng.Uint64N(uint64(core.next)-1))
-			killed := container.Record{
-				ID: container.ID(appendID(nil, "q", id, "1", 1)), State: container.Ended, End: container.End{Reason: container.NodeLost},
-			}
-			core.Ended(0, &killed)
-			_ = core.Cancel(1 + TaskID(rng.Uint64N(uint64(core.next)-1)))
-		}
-	}
-	for range 20 {
-		change()
-	}
-	core.Unsaved(nil)
-	core.beginSnapshot(nil)
-	steps := 0
-	snapshot := core.finishSnapshot(func(step func()) { change(); step(); steps++ })
-	var file bytes.Buffer
-	err := writeSnapshot(&file, snapshot)
-	_, bad := writeFrame(&file, "", core.Unsaved(nil))
-	got, _, unread := readQueue(file.Bytes())
-	if err := errors.Join(err, bad, unread); err != nil || steps < 4 || !reflect.DeepEqual(got, core.Snapshot()) {
-		t.Fatalf("after %d steps, %d tasks became %d: %v", steps, core.size(), len(got.Tasks), err)
-	}
-}
-
-func TestASuccessorFencesAWriterThatWakes(t *testing.T) {
-	dir, spec := t.TempDir(), jobSpec()
-	old, oldCore := mustTake(t, dir)
-	oldCore.Submit("kept", spec(0))
-	if err := old.save(oldCore.Unsaved(nil)); err != nil {
-		t.Fatal(err)
-	}
-	next, nextCore := mustTake(t, dir)
-	nextCore.Submit("successor's", spec(1))
-	if err := next.save(nextCore.Unsaved(nil)); err != nil {
-		t.Fatal(err)
-	}
-	oldCore.Submit("too late", spec(2))
-	startRewrite(old, oldCore.Snapshot())
-	if err := old.save(oldCore.Unsaved(nil)); !errors.Is(err, errDeposed) {
-		t.Fatalf("the old writer: %v", err)
-	}
-	_, last := mustTake(t, dir)
-	if want := map[string]TaskID{"kept": 1, "successor's": 2}; !reflect.DeepEqual(last.keys, want) || last.queue != oldCore.queue {
-		t.Fatalf("queue %s has %v", last.queue, last.keys)
-	}
-}
-
-func TestRewritesBoundTheFileAndLoseNothing(t *testing.T) {
-	dir := t.TempDir()
-	s, core := mustTake(t, dir)
-	spec, rewrites := jobSpec(), 0
-	for range 300 {
-		for i := range 1000 {
-			if id := core.Submit("", spec(i)); i > 0 {
-				_ = core.Cancel(id)
+func TestNoIDIsUsedAgainAfterAFolderIsLostOrRestored(t *testing.T) {
+	ca, dir := pkitest.New(t), t.TempDir()
+	s := alone(t, ca, dir, false)
+	kept := s.add("", jobSpec()(0))
+	s.stop()
+	backup := copyOf(t, dir)
+	used := []TaskID{kept}
+	for _, dir := range []string{dir, backup, t.TempDir()} {
+		s := alone(t, ca, dir, false)
+		for _, id := range used[1:] {
+			if task, err := s.Get(t.Context(), anyone, id); !errors.Is(err, ErrNotFound) {
+				t.Errorf("a task of another folder: %+v, %v", task, err)
 			}
 		}
-		if err := s.save(core.Unsaved(nil)); err != nil {
-			t.Fatal(err)
+		id := s.add("", jobSpec()(1))
+		if id <= slices.Max(used) {
+			t.Errorf("id %d follows %v", id, used)
 		}
-		if s.wantsRewrite() {
-			startRewrite(s, core.Snapshot())
-			rewrites++
-		}
-	}
-	for s.rewriting != nil {
-		if err := s.save(core.Unsaved(nil)); err != nil {
-			t.Fatal(err)
-		}
-	}
-	_, reopened := mustTake(t, dir)
-	if rewrites < 2 || !reflect.DeepEqual(reopened.Snapshot(), core.Snapshot()) {
-		t.Fatalf("after %d rewrites, %d tasks became %d", rewrites, len(core.tasks), len(reopened.tasks))
-	}
-	if perTask := s.size / 300_000; perTask > 60 {
-		t.Fatalf("%d bytes a task", perTask)
+		used = append(used, id)
 	}
 }
 
-func TestADamagedQueueIsReportedAndLeftAlone(t *testing.T) {
-	dir := t.TempDir()
-	file, ends, _ := sample(t)
-	file[ends[0]+frameHeader] ^= 1
-	folder := filepath.Join(dir, folderPrefix+"4")
-	if err := errors.Join(os.Mkdir(folder, 0o700), os.WriteFile(filepath.Join(folder, fileName), file, 0o600)); err != nil {
-		t.Fatal(err)
+func TestAFolderServesOneSchedulerOfOnePool(t *testing.T) {
+	ca, dir := pkitest.New(t), t.TempDir()
+	s := alone(t, ca, dir, false)
+	id := s.add("", jobSpec()(0))
+	other := loneOptions(ca, dir)
+	other.Client.Pool = "other"
+	if _, err := New(other); !errors.Is(err, errInUse) {
+		t.Errorf("beside a running scheduler: %v", err)
 	}
-	_, _, err := takeStore(dir)
-	after, _ := os.ReadFile(filepath.Join(dir, folderPrefix+"5", fileName))
-	if err == nil || !strings.Contains(err.Error(), "damaged at byte") || !bytes.Equal(after, file) {
-		t.Fatalf("%v; %d bytes are left of %d", err, len(after), len(file))
+	must(s.Get(t.Context(), anyone, id))
+	s.stop()
+	if _, err := New(other); err == nil || !strings.Contains(err.Error(), "belongs to pool p, not other") {
+		t.Errorf("after it has stopped: %v", err)
+	}
+}
+
+func TestALoneSchedulerDoesNotStartOnPartOfItsFolder(t *testing.T) {
+	ca, whole := pkitest.New(t), copyOf(t, "testdata/0.1.0")
+	s := alone(t, ca, whole, false)
+	for i := range 20 {
+		s.add("", jobSpec()(i))
+	}
+	s.stop()
+	halve := func(path string) error { return os.Truncate(path, must(os.Stat(path)).Size()/2) }
+	for name, harm := range map[string]func(string) error{"removed": os.RemoveAll, "halved": halve} {
+		for _, part := range []string{"log", "log/log.db", "log/snapshots", "log/snapshots/*/state.bin", "queue-db", "queue-db/*.sst", "queue-db/MANIFEST*"} {
+			dir := copyOf(t, whole)
+			for _, path := range must(filepath.Glob(filepath.Join(dir, part))) {
+				_ = harm(path) // A folder can't be halved.
+			}
+			s, err := New(loneOptions(ca, dir))
+			if err == nil {
+				core := s.term.Load().core
+				if _ = s.close(); len(core.tasks) != 22 {
+					t.Errorf("%s %s: it started with %d of 22 tasks", part, name, len(core.tasks))
+				}
+			} else if !strings.Contains(err.Error(), "the only copy of the queue") || strings.Contains(err.Error(), "ledger") {
+				t.Errorf("%s %s: %v", part, name, err)
+			}
+		}
+	}
+}
+
+func TestAKeyNamesOneSpecOfOneOwner(t *testing.T) {
+	ca, dir, spec, ctx := pkitest.New(t), t.TempDir(), jobSpec(), t.Context()
+	s := alone(t, ca, dir, false)
+	ids := make([]TaskID, 20)
+	var calls sync.WaitGroup
+	for i := range ids {
+		calls.Go(func() { ids[i] = s.add("key", spec(0)) })
+	}
+	calls.Wait()
+	must(s.Cancel(ctx, anyone, ids[0]))
+	s.stop()
+	s = alone(t, ca, dir, false)
+	if ids = slices.Compact(append(ids, s.add("key", spec(0)))); len(ids) != 1 {
+		t.Errorf("one key gave %v", ids)
+	}
+	for _, tasks := range [][]Submission{
+		{{Key: "new", Spec: spec(0)}, {Key: "key", Spec: spec(1)}},
+		{{Key: "new", Spec: spec(0)}, {Key: "new", Spec: spec(1)}},
+	} {
+		if _, err := s.Submit(ctx, anyone, tasks); !errors.Is(err, ErrKeyTaken) || !strings.Contains(err.Error(), "tasks[1].key") || s.Counts().Submitted != 1 {
+			t.Errorf("%v, after %d tasks", err, s.Counts().Submitted)
+		}
+	}
+	own := must(s.Submit(ctx, pki.Identity{Role: pki.Submitter, Name: "ann"}, []Submission{{Key: "key", Spec: spec(1)}, {Key: "key", Spec: spec(1)}}))
+	if own[0] == ids[0] || own[1] != own[0] {
+		t.Errorf("a submitter's key gave %v, and an operator's %v", own, ids)
+	}
+}
+
+func TestKeysAreKeptForADayHoweverManyTasksEnd(t *testing.T) {
+	s := must(openStore(t.TempDir(), slog.New(slog.DiscardHandler)))
+	defer s.db.Close()
+	next := TaskID(1)
+	finish := func(n int, keyed bool, age time.Duration) {
+		change := &pb.Change{Progress: progressTo(Mark{}, age)}
+		for ; n > 0; n, next = n-1, next+1 {
+			change.Rows = append(change.Rows, must(encodeRow(&Task{ID: next, State: Succeeded, keyed: keyed})))
+			if keyed {
+				change.Keys = append(change.Keys, &pb.KeyRow{Id: uint64(next), Key: fmt.Sprint(next)})
+			}
+		}
+		must(s.apply(&pb.Entry{Change: change}))
+	}
+	remembers := func(id TaskID) bool { _, err := s.get(id); return err == nil }
+	finish(1, true, time.Hour)
+	finish(1, false, time.Hour)
+	for range 10 {
+		finish(MaxUnkeyed/10, false, 2*time.Hour)
+	}
+	finish(0, false, time.Hour+KeepFinal-time.Second)
+	if must(s.key(fullKey("", "1"))) == nil || !remembers(1) || remembers(2) || !remembers(3) {
+		t.Fatalf("within a day: %v", s.head)
+	}
+	for range 10 {
+		finish(0, false, 2*time.Hour+KeepFinal)
+	}
+	rows := must(s.db.NewIter(nil))
+	defer rows.Close()
+	for rows.First(); rows.Valid(); rows.Next() {
+		if table(rows.Key()[0]) != headTable {
+			t.Fatalf("after a day, %q is left", rows.Key())
+		}
+	}
+}
+
+func TestListPagesThroughUnfinishedAndFinalTasks(t *testing.T) {
+	s := alone(t, pkitest.New(t), t.TempDir(), false)
+	var ids []TaskID
+	for i := range 5 {
+		ids = append(ids, s.add(fmt.Sprint("k", i), jobSpec()(i)))
+	}
+	must(s.Cancel(t.Context(), anyone, ids[1]))
+	must(s.Cancel(t.Context(), anyone, ids[4]))
+	for want, states := range map[string][]State{"k0k1 k2k3 k4 ": nil, "k0k2 k3 ": {Queued}, "k1k4 ": {Cancelled, Failed}} {
+		var got strings.Builder
+		for from := TaskID(1); from != 0; got.WriteString(" ") {
+			page, next, err := s.List(t.Context(), anyone, from, 2, Filter{States: states})
+			if from = next; err != nil {
+				t.Fatal(err)
+			}
+			for _, task := range page {
+				got.WriteString(task.Key)
+			}
+		}
+		if got.String() != want {
+			t.Errorf("%v: %q", states, got.String())
+		}
+	}
+}
+
+func TestAnEntryOfADeposedLeaderOrOfTheLogsReplayChangesNothing(t *testing.T) {
+	o := loneOptions(pkitest.New(t), t.TempDir())
+	r := &replica{options: &o, store: must(openStore(o.Dir, o.Logger))}
+	defer r.close()
+	entry := func(term, sequence uint64, first bool, added ...*pb.Addition) []byte {
+		e := &pb.Entry{Term: term, Sequence: sequence, Added: added}
+		if len(added) == 0 {
+			e.Change = &pb.Change{First: first, Progress: &pb.Progress{NextTask: 5}}
+		}
+		return must(pack(e))
+	}
+	for i, step := range []struct {
+		term    uint64
+		entry   []byte
+		applies bool
+	}{
+		{1, entry(1, 1, true), true},
+		{1, entry(1, 1, true), false},
+		{1, entry(1, 2, false, &pb.Addition{Id: 7}), true},
+		{2, entry(1, 2, false), false},
+		{2, entry(2, 2, true), true},
+	} {
+		if applied := must(r.Apply(step.term, step.entry)); applied != step.applies {
+			t.Errorf("entry %d applied: %v", i, applied)
+		}
+	}
+	if _, err := r.Apply(2, entry(2, 4, false)); !errors.Is(err, ErrDamaged) || must(r.store.specs([]TaskID{7}))[0] != nil {
+		t.Errorf("after a gap: %v; or a spec outlived the change that never came", err)
 	}
 }

@@ -15,7 +15,7 @@ const (
 )
 
 // surge tells when containers are being killed in great numbers. In a large pool the ends then need nearly all of the
-// lock's time. A collection, or a rewrite of the queue, would keep them waiting for half a second.
+// lock's time. A collection would keep them waiting for half a second.
 type surge struct {
 	spanFrom mono.Time
 	before   int       // The kills up to spanFrom.

@@ -42,12 +42,12 @@ func BenchmarkSurge(b *testing.B) {
 	const nodes, surging, each, falls, message = 100_000, 30_000, 11, 7, 500
 	var inFeeds, inEnds time.Duration
 	for b.Loop() {
-		net, core, now := &eager{running: map[string][]container.ID{}}, NewCore(Snapshot{Queue: "q"}, nil), mono.Time(time.Hour)
+		net, core, now := &eager{running: map[string][]container.ID{}}, NewCore("q", nil), mono.Time(time.Hour)
 		link, spec := session.New(session.Config{Pool: "p", Seeds: []string{"a"}}, net, core), jobSpec()
 		for i := range nodes * (each + 2) {
-			core.Submit("", spec(i))
+			core.Submit(now, "", Submission{Spec: spec(i)})
 		}
-		core.Saved(now, core.Unsaved(nil).Mark)
+		core.Saved(now, core.Unsaved(Changes{}))
 		link.Step(now)
 		link.Opened(now, net.opening, &api.Opened{Session: api.Session{Cluster: cluster, Pool: "p", Number: 1}, Brokers: []api.Broker{{Address: "a"}}})
 		link.Step(now)
@@ -59,11 +59,14 @@ func BenchmarkSurge(b *testing.B) {
 			link.Feed(now, net.line, &api.Feed{Grants: []grant.Grant{grantAfter(node, 0)}})
 		}
 		now = now.Add(session.Tick)
-		for link.Step(now); len(net.answers) > 0; link.Step(now) {
+		for link.Step(now); len(net.answers)+len(core.wanted) > 0; link.Step(now) {
+			for _, id := range core.Wanted() {
+				core.Loaded(id, spec(0))
+			}
 			link.Answers(now, net.line, net.answers)
 			net.answers = nil
 		}
-		var saved []Task
+		saved := core.Unsaved(Changes{})
 		runtime.GC()
 		rng, read := rand.New(rand.NewPCG(1, 2)), grant.Cursor{Cluster: cluster}
 		for fall := 1; fall <= falls; fall++ {
@@ -84,7 +87,7 @@ func BenchmarkSurge(b *testing.B) {
 				link.Ends(now, net.follow, &ends)
 				inFeeds, inEnds = inFeeds+fed.Sub(began), inEnds+time.Since(fed)
 			}
-			saved = core.Unsaved(saved).Tasks
+			saved = core.Unsaved(saved)
 		}
 		if kills := core.Counts().Kills; kills != surging*falls {
 			b.Fatalf("%d kills were seen", kills)

@@ -3,14 +3,14 @@ package scheduler
 import (
 	"strconv"
 	"strings"
+	"time"
 
 	"sublet.example/sublet/container"
-	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/batch/placement"
 	"sublet.example/sublet/mono"
 )
 
-// TaskID numbers the tasks of one queue from 1, in order of arrival.
+// TaskID names a task for ever. Ids rise in order of arrival, with gaps: see [Core.SkipTo].
 type TaskID uint64
 
 // State is where a task is in its life.
@@ -38,31 +38,85 @@ func (s State) String() string {
 // Final reports whether s can never change.
 func (s State) Final() bool { return s >= Succeeded }
 
-// Task is one piece of work, which may take several containers to finish.
-type Task struct {
-	ID         TaskID
-	Key        string          // Optional. While the task is remembered, submitting its key again returns it.
-	Spec       *container.Spec // Nil once the task is final, so that its secrets are gone.
-	State      State
-	Cancelling bool
-	Kills      uint32        // Containers that were disrupted.
-	Container  container.ID  // The one that is starting or running, if any.
-	Node       string        // Of Container; in a final task, of Last.
-	Last       container.ID  // The newest that was acknowledged. Its node has its output.
-	End        container.End // Of the last container that ended.
+// Time is a wall-clock time, in microseconds since 1970. Zero means unknown, or not yet.
+type Time int64
+
+func (t Time) String() string {
+	if t == 0 {
+		return "-"
+	}
+	return time.UnixMicro(int64(t)).Format(time.RFC3339)
 }
 
-// task is a Task that is not final.
+// Job is what the tasks of one submission share.
+type Job struct {
+	ID        TaskID // That of its first task.
+	Owner     string // ROLE/NAME. Empty if release 0.1.0 took it, and then so is Submitted.
+	Submitted Time
+}
+
+// Task is one piece of work, which may take several containers to finish. Its spec is stored apart, and only until it is final.
+type Task struct {
+	ID         TaskID
+	Job        Job
+	Key        string // Optional. A Core does not know it.
+	Shape      placement.Shape
+	State      State
+	Cancelling bool
+	Attempts
+	Finished Time
+
+	specSize int32
+	keyed    bool
+}
+
+// Attempts is what has come of a task's containers.
+type Attempts struct {
+	Kills     uint32        // Containers that were disrupted.
+	Container container.ID  // The one that is starting or running, if any. It is never stored.
+	Node      string        // Of Container; in a final task, of Last.
+	Last      container.ID  // The newest that was acknowledged. Its node has its output.
+	Started   Time          // Of Last.
+	End       container.End // Of the last container that ended.
+}
+
+// task is a Task that is not final. Millions may wait, so it is kept within 128 bytes.
 type task struct {
-	Task
 	ticket     placement.Ticket
-	startedAt  mono.Time   // Zero unless this process saw the present container start.
-	nodeIndex  int         // Of the present container, if startedAt is set.
-	attempts   uint32      // Requests made by this process.
-	disallowed uint8       // Refusals by nodes that don't allow its image or user.
-	size       grant.Bytes // Of its spec.
-	fresh      bool        // It was submitted to this process, and no node was asked yet.
-	started    bool        // Some container of it was acknowledged.
+	shape      placement.Shape
+	id         TaskID
+	job        *Job
+	*tries     // Nil until a node is chosen for it.
+	specSize   int32
+	state      State
+	cancelling bool
+	keyed      bool
+	fresh      bool // It was submitted to this Core, and no node was asked yet.
+}
+
+// tries is a task's Attempts, and what only this Core knows of them.
+type tries struct {
+	Attempts
+	startedAt  mono.Time // Zero unless this Core saw the present container start.
+	nodeIndex  int       // Of the present container, if startedAt is set.
+	requests   uint32    // Made by this Core.
+	disallowed uint8     // Refusals by nodes that don't allow its image or user.
+	started    bool      // Some container of it was acknowledged.
+}
+
+// try makes sure that t has its tries.
+func (t *task) try() {
+	if t.tries == nil {
+		t.tries = new(tries)
+	}
+}
+
+func (t *task) view() Task {
+	v := Task{ID: t.id, Job: *t.job, Shape: t.shape, State: t.state, Cancelling: t.cancelling, specSize: t.specSize, keyed: t.keyed}
+	if t.tries != nil {
+		v.Attempts = t.Attempts
+	}
+	return v
 }
 
 // appendID appends a container's id: QUEUE-TASK-SESSION-ATTEMPT.

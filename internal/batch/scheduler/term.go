@@ -2,133 +2,166 @@ package scheduler
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"sync"
-	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"sublet.example/sublet/api"
 	"sublet.example/sublet/client"
 	"sublet.example/sublet/client/session"
+	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/base/gctune"
+	"sublet.example/sublet/internal/ledger/raftlog"
 	"sublet.example/sublet/mono"
+	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )
 
-// saveEvery is how long ends wait to be stored while no caller waits. They are confirmed only afterwards.
-const saveEvery = 100 * time.Millisecond
+const (
+	// saveEvery is how long ends wait to be stored while no caller waits. They are confirmed only afterwards.
+	saveEvery = 100 * time.Millisecond
+	// ageEvery is how often an idle queue stores its age, and so forgets old tasks.
+	ageEvery = 10 * time.Second
+	// maxProposals bounds the entries of specs that are on their way at once.
+	maxProposals = 64
+)
 
-// term is one spell as a standby or as the pool's scheduler. It ends when the pool or the queue is lost, and the next
-// term starts from the disk, because a successor may have changed it.
+// errDeposed means that this scheduler no longer leads its replicas.
+var errDeposed = errors.New("another scheduler leads")
+
+// term is one spell as the leader of the queue's replicas. It runs the Core under a session of its own.
 type term struct {
-	options *Options
-	paused  *atomic.Bool
-	client  *client.Client
-	ctx     context.Context // The term's life.
-	end     context.CancelCauseFunc
-	urgent  chan struct{} // A caller waits for the next save.
+	*Scheduler
+	client *client.Client
+	number uint64          // Raft's.
+	ctx    context.Context // The term's life.
+	end    context.CancelCauseFunc
+	urgent chan struct{} // A caller waits for the next save.
+	hungry chan struct{} // The Core wants specs.
+	keys   keys
 
 	// Only keepSaving uses these.
-	surge  surge
-	resume func() // Nil unless chores are put off.
+	from     Mark      // Where the term began.
+	sequence uint64    // Of the last change.
+	born     mono.Time // The queue's age is the time since.
+	savedAt  mono.Time // Zero before the term's first change.
+	surge    surge
+	resume   func() // Nil unless collection is put off.
 
 	// The client's lock guards the rest.
-	*Core                  // Nil while a standby waits for its turn.
-	store    *store        // Set with Core. After that only saveOnce uses its file.
+	core     *Core
+	outside  bool          // It is a lone scheduler, and another has the pool.
 	nextSave chan struct{} // Closed once the present state is stored.
+	awaited  bool          // Somebody waits for nextSave.
+	cleared  chan struct{} // The first save since the session opened.
 	waiters  map[TaskID]*waiters
 }
 
-// waiters are the calls that wait for one task to be final.
-type waiters struct {
-	count int
-	done  chan struct{}
-	task  Task // Set before done is closed.
-}
-
-func newTerm(o *Options, paused *atomic.Bool, standby bool) (*term, error) {
+func (s *Scheduler) newTerm(number uint64, core *Core, head *pb.Head) (*term, error) {
 	t := &term{
-		options: o, paused: paused,
-		urgent: make(chan struct{}, 1), nextSave: make(chan struct{}), waiters: map[TaskID]*waiters{},
+		Scheduler: s, number: number, core: core, outside: s.options.Client.Standby, from: core.mark(), sequence: head.GetSequence(),
+		born:   mono.Now().Add(-time.Duration(head.GetProgress().GetAgeMicros()) * time.Microsecond),
+		urgent: make(chan struct{}, 1), hungry: make(chan struct{}, 1), nextSave: make(chan struct{}), waiters: map[TaskID]*waiters{},
 	}
 	t.ctx, t.end = context.WithCancelCause(context.Background())
-	options := o.Client
-	options.Standby, options.Observer, options.Logger = standby, o.Observer, o.Logger
+	core.SetClock(mono.Now(), time.Now())
+	options := s.options.Client
+	options.Observer, options.Logger = s.options.Observer, s.options.Logger
 	var err error
-	if t.client, err = client.New(options, t); err != nil || standby {
-		return t, err
-	}
-	return t, t.takeQueue() // At once, so that tasks can be submitted while the brokers are away.
-}
-
-func (t *term) takeQueue() error {
-	store, snapshot, err := takeStore(t.options.Dir)
-	if err != nil {
-		return err
-	}
-	t.store, t.Core = store, NewCore(snapshot, t.options.Observer)
-	t.options.Logger.Info("queue taken", "queue", snapshot.Queue, "unfinished", len(t.tasks))
-	return nil
+	t.client, err = client.New(options, handler{core, t})
+	return t, err
 }
 
 func (t *term) run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, func() { t.end(context.Cause(ctx)) })()
 	var parts sync.WaitGroup
 	parts.Go(func() { t.end(t.client.Run(t.ctx)) })
-	parts.Go(func() { t.end(t.keepSaving()) })
+	parts.Go(func() { t.end(t.keepSaving(ctx)) })
+	parts.Go(func() { t.end(t.keepLoading()) })
+	parts.Go(func() { t.end(t.watchLead()) })
 	parts.Wait()
-	if t.store != nil {
-		t.store.close()
-	}
 	return context.Cause(t.ctx)
 }
 
-// Opened makes sure that the queue is this term's before any work is placed from it.
-func (t *term) Opened(now mono.Time, opened *api.Opened) grant.Cursor {
-	var err error
-	if t.Core == nil {
-		err = t.takeQueue()
-	} else {
-		err = t.store.check()
+func (t *term) leads() bool { return t.log.Load().Lead() == t.number }
+
+func (t *term) watchLead() error {
+	for changed := t.log.Load().Changed(); t.leads(); changed = t.log.Load().Changed() {
+		select {
+		case <-changed:
+		case <-t.log.Load().Done():
+		case <-t.ctx.Done():
+			return nil
+		}
 	}
-	if err != nil {
-		t.end(err)
-		t.Core = NewCore(Snapshot{}, nil) // It takes the last few events, and is never saved.
-		return grant.Cursor{}
-	}
-	return t.Core.Opened(now, opened)
+	return errDeposed
 }
 
-func (t *term) Ready(now mono.Time, s *session.Core) {
-	if t.ctx.Err() == nil {
-		t.SetPaused(t.paused.Load())
-		t.Core.Ready(now, s)
+// handler is the Core, as a term's session sees it.
+type handler struct {
+	*Core
+	term *term
+}
+
+// Opened holds placement back until the next save. This session may have come late, after a successor's, and that
+// successor may have cancelled tasks. A save that succeeds shows that there is none.
+func (h handler) Opened(now mono.Time, opened *api.Opened) grant.Cursor {
+	h.term.noteGap(h.read, opened)
+	h.term.outside, h.term.cleared = false, h.term.requestSave()
+	return h.Core.Opened(now, opened)
+}
+
+func (h handler) Ready(now mono.Time, s *session.Core) {
+	select {
+	case <-h.term.cleared:
+	default:
+		return
+	}
+	h.SetPaused(h.term.paused.Load() || h.term.ctx.Err() != nil)
+	if h.Core.Ready(now, s); len(h.wanted) > 0 {
+		signal(h.term.hungry)
 	}
 }
 
-func (t *term) Lost(now mono.Time) {
-	t.end(errDeposed)
-	t.Core.Lost(now)
+func (h handler) Lost(now mono.Time) {
+	h.term.options.Logger.Warn("the pool's session is over, so this scheduler waits until no other has the pool")
+	h.term.outside = h.term.options.alone()
+	h.Core.Lost(now)
 }
 
-// use runs f on the Core, unless this scheduler has none to offer.
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// use runs f under the client's lock, unless this scheduler has no queue to offer.
 func (t *term) use(f func(now mono.Time) error) (err error) {
 	t.client.Do(func(now mono.Time, _ *session.Core) {
-		if err = ErrStandby; t.Core != nil && t.ctx.Err() == nil {
+		if err = ErrStandby; !t.outside && t.ctx.Err() == nil {
 			err = f(now)
 		}
 	})
 	return err
 }
 
+// requestSave needs the client's lock. It returns a channel that is closed once the present state is stored,
+// and a quorum has confirmed since the call that this scheduler leads.
+func (t *term) requestSave() chan struct{} {
+	t.awaited = true
+	signal(t.urgent)
+	return t.nextSave
+}
+
 // durably runs f on the Core, and returns once all that f did and saw is stored.
-func (t *term) durably(ctx context.Context, f func() error) error {
+func (t *term) durably(ctx context.Context, f func(now mono.Time)) error {
 	var saved chan struct{}
-	if err := t.use(func(mono.Time) error { saved = t.nextSave; return f() }); err != nil {
+	if err := t.use(func(now mono.Time) error { f(now); saved = t.requestSave(); return nil }); err != nil {
 		return err
-	}
-	select {
-	case t.urgent <- struct{}{}:
-	default:
 	}
 	return t.await(ctx, saved)
 }
@@ -144,65 +177,98 @@ func (t *term) await(ctx context.Context, done <-chan struct{}) error {
 	}
 }
 
-// keepSaving is the one writer. Whatever gathers during a sync goes into the next.
-func (t *term) keepSaving() error {
+// keepSaving is the one writer. Whatever gathers during a commit goes into the next. Only the end of ctx, which is
+// the scheduler's, abandons a proposal: one that outlived its term could land among those of the next.
+func (t *term) keepSaving(ctx context.Context) error {
 	tick := time.NewTicker(saveEvery)
 	defer tick.Stop()
-	defer t.putOffChores(false)
-	var last Changes
-	for {
+	defer t.putOffCollection(false)
+	last := Changes{Mark: t.from}
+	err := t.commit(ctx, last) // The first change has no specs of its own, since it drops those that came ahead of it.
+	for ; err == nil; err = t.saveOnce(ctx, &last) {
 		select {
 		case <-t.ctx.Done():
 			return nil
 		case <-tick.C:
 		case <-t.urgent:
 		}
-		if err := t.saveOnce(&last); err != nil {
-			return err
-		}
 	}
+	return fmt.Errorf("%w: %w", errDeposed, err) // If the disk has failed, the log stops the scheduler.
 }
 
-func (t *term) saveOnce(last *Changes) error {
+func (t *term) saveOnce(ctx context.Context, last *Changes) (err error) {
 	var changes Changes
-	var core *Core // The one whose snapshot has begun, if any.
 	var saved chan struct{}
-	var surging bool
-	room := t.roomForSnapshot()
-	_ = t.use(func(now mono.Time) error {
-		surging = t.surge.under(now, t.counts.Kills)
-		changes, saved, t.nextSave = t.Unsaved(last.Tasks), t.nextSave, make(chan struct{})
-		if room != nil {
-			core = t.Core
-			core.beginSnapshot(room)
-		}
-		return nil
+	var surging, awaited bool
+	t.client.Do(func(now mono.Time, _ *session.Core) {
+		t.core.SetClock(now, time.Now())
+		surging = t.surge.under(now, t.core.counts.Kills)
+		changes, saved, awaited = t.core.Unsaved(*last), t.nextSave, t.awaited
+		t.nextSave, t.awaited = make(chan struct{}), false
 	})
-	if t.putOffChores(surging); saved == nil {
-		return nil // A standby.
-	}
-	var err error
-	if len(changes.Tasks) > 0 || changes.Mark != last.Mark || t.store.rewriting != nil {
-		err = t.store.save(changes)
-	} else {
-		err = t.store.check()
+	t.putOffCollection(surging)
+	switch {
+	case len(changes.Tasks) > 0 || changes.Mark != last.Mark || mono.Now().Sub(t.savedAt) >= ageEvery:
+		err = t.commit(ctx, changes)
+	case awaited && !t.options.alone():
+		if err = t.log.Load().Barrier(ctx); err == nil && !t.leads() {
+			err = raftlog.ErrNotLeader
+		}
 	}
 	if err != nil {
 		return err
 	}
-	if *last = changes; core != nil {
-		t.store.startRewrite(len(room), func() Snapshot { return core.finishSnapshot(t.locked) })
-	}
-	_ = t.use(func(now mono.Time) error {
-		t.Saved(now, changes.Mark)
+	*last = changes
+	t.client.Do(func(now mono.Time, _ *session.Core) {
+		t.core.Saved(now, changes)
 		t.wakeWaiters(changes.Tasks)
-		return nil
+		close(saved)
 	})
-	close(saved)
+	clear(changes.Added) // An idle queue keeps no spec alive.
 	return nil
 }
 
-func (t *term) putOffChores(wait bool) {
+// commit sends the specs ahead, side by side, and then the change that makes their tasks exist.
+func (t *term) commit(ctx context.Context, changes Changes) error {
+	runs := splitSpecs(changes.Added)
+	var last []Added
+	if len(runs) == 1 {
+		last, runs = runs[0], nil
+	}
+	var ahead errgroup.Group
+	ahead.SetLimit(maxProposals)
+	for _, run := range runs {
+		ahead.Go(func() error { return t.propose(ctx, run, nil) })
+	}
+	change, err := changeTo(changes, mono.Now().Sub(t.born))
+	if err := errors.Join(err, ahead.Wait()); err != nil {
+		return err
+	}
+	change.First = t.savedAt == 0
+	if err := t.propose(ctx, last, change); err != nil {
+		return err
+	}
+	t.sequence, t.savedAt = t.sequence+1, mono.Now()
+	return nil
+}
+
+func (t *term) propose(ctx context.Context, added []Added, change *pb.Change) error {
+	additions, err := additionsTo(added)
+	if err != nil {
+		return err
+	}
+	entry, err := pack(&pb.Entry{Term: t.number, Sequence: t.sequence + 1, Added: additions, Change: change})
+	if err != nil {
+		return err
+	}
+	result, err := t.log.Load().Propose(ctx, entry)
+	if applied, _ := result.(bool); err == nil && !applied {
+		return raftlog.ErrNotLeader
+	}
+	return err
+}
+
+func (t *term) putOffCollection(wait bool) {
 	if wait && t.resume == nil {
 		t.resume = gctune.PutOff()
 	} else if !wait && t.resume != nil {
@@ -211,60 +277,34 @@ func (t *term) putOffChores(wait bool) {
 	}
 }
 
-// locked runs f under the client's lock, even once the term has ended.
-func (t *term) locked(f func()) { t.client.Do(func(mono.Time, *session.Core) { f() }) }
-
-// roomForSnapshot returns nil unless a rewrite is due. Getting the memory takes longer than filling it, so it is
-// not done under the lock, where every answer and end would wait for it.
-func (t *term) roomForSnapshot() []Task {
-	size := -1
-	_ = t.use(func(mono.Time) error {
-		if t.store.wantsRewrite() && t.resume == nil {
-			size = t.size()
+// keepLoading reads the specs that the Core wants.
+func (t *term) keepLoading() error {
+	for {
+		select {
+		case <-t.ctx.Done():
+			return nil
+		case <-t.hungry:
 		}
-		return nil
-	})
-	if size < 0 {
-		return nil
-	}
-	room := make([]Task, size+size/16)
-	clear(room) // Now, so that the kernel maps its pages.
-	return room
-}
-
-func (t *term) wakeWaiters(saved []Task) {
-	for i := 0; i < len(saved) && len(t.waiters) > 0; i++ {
-		if w := t.waiters[saved[i].ID]; w != nil && saved[i].State.Final() {
-			w.task = saved[i]
-			close(w.done)
-			delete(t.waiters, w.task.ID)
-		}
-	}
-}
-
-// wait returns a task once it is final. It is told, and doesn't poll, because a busy queue soon forgets final tasks.
-func (t *term) wait(ctx context.Context, id TaskID) (task Task, err error) {
-	var w *waiters
-	err = t.durably(ctx, func() (err error) {
-		if task, err = t.Get(id); err == nil && !task.State.Final() {
-			if t.waiters[id] == nil {
-				t.waiters[id] = &waiters{done: make(chan struct{})}
+		var ids []TaskID
+		t.client.Do(func(mono.Time, *session.Core) { ids = t.core.Wanted() })
+		var specs []*container.Spec
+		err := t.replica.read(func(s *store) (err error) {
+			specs, err = s.specs(ids)
+			return err
+		})
+		t.client.Do(func(mono.Time, *session.Core) {
+			for i, spec := range specs {
+				if !t.core.Loaded(ids[i], spec) {
+					err = fmt.Errorf("task %d has no spec", ids[i])
+				}
 			}
-			w = t.waiters[id]
-			w.count++
+		})
+		switch {
+		case err == nil:
+		case t.leads():
+			return t.options.damaged(err)
+		default:
+			return errDeposed // The store has gone on under another leader.
 		}
-		return err
-	})
-	if w == nil {
-		return task, err
 	}
-	defer t.client.Do(func(mono.Time, *session.Core) {
-		if w.count--; w.count == 0 && t.waiters[id] == w {
-			delete(t.waiters, id)
-		}
-	})
-	if err := t.await(ctx, w.done); err != nil {
-		return Task{}, err
-	}
-	return w.task, nil
 }

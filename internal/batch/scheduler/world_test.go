@@ -1,7 +1,6 @@
 package scheduler
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 	"testing"
@@ -41,8 +40,9 @@ type world struct {
 	now mono.Time
 
 	*Core
-	link *session.Core
-	disk bytes.Buffer
+	link  *session.Core
+	disk  []Changes
+	specs map[TaskID]*container.Spec
 
 	sessions  uint64
 	target    grant.Resources
@@ -62,30 +62,59 @@ type world struct {
 
 func newWorld(t *testing.T, n int) *world {
 	w := &world{t: t, now: mono.Time(time.Hour), target: cores(n), records: map[container.ID]*container.Record{}}
-	if err := writeSnapshot(&w.disk, Snapshot{Queue: "q"}); err != nil {
-		t.Fatal(err)
-	}
+	w.specs = map[TaskID]*container.Spec{}
 	w.crash()
 	return w
 }
 
 // crash starts a new scheduler from the disk. The old one's requests may still arrive.
 func (w *world) crash() {
-	stored, _, err := readQueue(w.disk.Bytes())
-	if err != nil {
-		w.t.Fatal(err)
+	w.Core = NewCore("q", nil)
+	for _, changes := range w.disk {
+		w.Replay(changes.Mark, changes.Tasks...)
 	}
-	w.Core = NewCore(stored, nil)
 	w.link = session.New(session.Config{Pool: "p", Seeds: []string{"a"}}, w, w.Core)
 	w.answers, w.line, w.follow, w.stop, w.opened = nil, 0, 0, 0, nil
 }
 
 func (w *world) save() {
-	changes := w.Unsaved(nil)
-	if _, err := writeFrame(&w.disk, "", changes); err != nil {
-		w.t.Fatal(err)
+	changes := w.Unsaved(Changes{})
+	stored := Changes{Mark: changes.Mark}
+	for _, task := range changes.Tasks {
+		stored.Tasks = append(stored.Tasks, must(decodeRow(must(encodeRow(&task)))))
 	}
-	w.Saved(w.now, changes.Mark)
+	for _, added := range changes.Added {
+		w.specs[added.ID] = added.Spec
+	}
+	w.disk = append(w.disk, stored)
+	w.Saved(w.now, changes)
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func (w *world) submit(spec *container.Spec) TaskID {
+	return w.Submit(w.now, "", Submission{Spec: spec})
+}
+
+// task returns an unfinished task as the Core has it, and a final one as the disk does.
+func (w *world) task(id TaskID) Task {
+	if task, ok := w.Get(id); ok {
+		return task
+	}
+	w.save()
+	for _, changes := range slices.Backward(w.disk) {
+		for _, task := range slices.Backward(changes.Tasks) {
+			if task.ID == id {
+				return task
+			}
+		}
+	}
+	return Task{}
 }
 
 func (w *world) step() {
@@ -94,6 +123,9 @@ func (w *world) step() {
 }
 
 func (w *world) deliver() {
+	for _, id := range w.Wanted() {
+		w.Loaded(id, w.specs[id])
+	}
 	for _, f := range w.inbound {
 		f()
 	}
@@ -141,8 +173,8 @@ func (w *world) end(id container.ID, reason container.Reason, code int32) {
 
 func (w *world) want(id TaskID, state State, kills uint32) {
 	w.t.Helper()
-	if task, err := w.Get(id); err != nil || task.State != state || task.Kills != kills {
-		w.t.Fatalf("task %d: %+v, %v; want it %v after %d kills", id, task, err, state, kills)
+	if task := w.task(id); task.State != state || task.Kills != kills {
+		w.t.Fatalf("task %d: %+v; want it %v after %d kills", id, task, state, kills)
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 	"sublet.example/sublet/internal/lab/judge/history"
 	"sublet.example/sublet/internal/lab/judge/history/schedtap"
 	"sublet.example/sublet/internal/lab/scenario"
+	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/mono"
 )
 
@@ -44,7 +45,7 @@ func (a *assignment) runScheduler(ctx context.Context) (err error) {
 	at := func(mono.Time) time.Duration { return time.Since(origin) }
 	tap := &schedulerTap{schedtap.Observer{Tap: history.NewSchedulerTap(record, a.Run), At: at}, record}
 	options := scheduler.Options{
-		Dir: a.Dir, Observer: tap, Logger: a.log,
+		Dir: a.Dir, Observer: tap, Logger: a.log, CountFromOne: true,
 		Client: client.Options{Pool: pool, Brokers: a.Plan.Brokers(), TLS: a.credentials.ClientTLS(), Dial: a.gate.Dial},
 	}
 	if a.Serve {
@@ -83,7 +84,7 @@ func (a *assignment) submit(ctx context.Context, s *scenario.Scenario, batch *sc
 				}
 				tap.Due(&tasks[i])
 			}
-			if _, err := batch.Submit(ctx, submissions); err != nil && ctx.Err() == nil {
+			if _, err := batch.Submit(ctx, pki.Identity{}, submissions); err != nil && ctx.Err() == nil {
 				return err
 			}
 		}

@@ -86,7 +86,7 @@ func (p *schedulerProcess) cancelTask() {
 	c := p.control
 	if p.core != nil && p.gate.pauses == 0 && c.agenda.now < c.world.Mischief.Until {
 		task := p.mark.Next - scheduler.TaskID(c.random.Uint64N(min(recent, uint64(p.mark.Next))))
-		_ = p.core.Cancel(task) // The task may be over already.
+		p.core.Cancel(p.now(), task) // The task may be over already.
 		p.work.after(0)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"sublet.example/sublet/client/session"
+	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/batch/scheduler"
 	"sublet.example/sublet/internal/lab/judge/history"
 	"sublet.example/sublet/internal/lab/judge/history/schedtap"
@@ -32,13 +33,14 @@ type schedulerProcess struct {
 	client  *session.Core
 	streams map[session.Tag]*stream
 	saving  bool
-	spare   []scheduler.Task
+	spare   scheduler.Changes
 
 	source    *scenario.Source
 	unsaved   []scenario.Task // Their submitters try again after a crash.
 	submitted int             // How many of them the core has.
 
 	stored map[scheduler.TaskID]scheduler.Task // The unfinished tasks on disk.
+	specs  map[scheduler.TaskID]*container.Spec
 	mark   scheduler.Mark
 }
 
@@ -47,7 +49,7 @@ func (c *control) newScheduler(pool, queue string) *schedulerProcess {
 	p := &schedulerProcess{
 		control: c, pool: pool, queue: queue, gate: gate{agenda: &c.agenda}, clock: w.newClock(c.random, 0),
 		source: scenario.NewPartSource(w.scenario, w.cluster.index, len(w.nodes)),
-		stored: map[scheduler.TaskID]scheduler.Task{}, mark: scheduler.Mark{Next: 1},
+		stored: map[scheduler.TaskID]scheduler.Task{}, specs: map[scheduler.TaskID]*container.Spec{}, mark: scheduler.Mark{Next: 1},
 	}
 	p.tap.Tap, p.tap.At = history.NewSchedulerTap(w.sink, w.run), func(mono.Time) time.Duration { return c.agenda.now }
 	p.work = newChore(&c.agenda, p.step)
@@ -64,7 +66,8 @@ func (p *schedulerProcess) start() {
 		return
 	}
 	tasks := slices.SortedFunc(maps.Values(p.stored), func(a, b scheduler.Task) int { return cmp.Compare(a.ID, b.ID) })
-	p.core = scheduler.NewCore(scheduler.Snapshot{Queue: p.queue, Mark: p.mark, Tasks: tasks}, &p.tap)
+	p.core = scheduler.NewCore(p.queue, &p.tap)
+	p.core.Replay(p.mark, tasks...)
 	p.client = session.New(session.Config{Pool: p.pool, Seeds: p.control.world.addresses, Observer: &p.tap}, p, p.core)
 	p.streams, p.saving, p.submitted = map[session.Tag]*stream{}, false, 0
 }
@@ -106,9 +109,13 @@ func (p *schedulerProcess) step() {
 	}
 	p.core.SetPaused(now >= p.control.world.scenario.Duration)
 	p.client.Step(p.now())
+	for _, id := range p.core.Wanted() {
+		p.core.Loaded(id, p.specs[id])
+		p.work.after(0)
+	}
 	p.take(p.source.Due(now, p.core.Counts().ByState[scheduler.Queued]+len(p.unsaved)-p.submitted))
 	for ; p.submitted < len(p.unsaved) && p.core.Fits(1, 0) == nil; p.submitted++ {
-		p.core.Submit("", p.unsaved[p.submitted].Spec)
+		p.core.Submit(p.now(), "", scheduler.Submission{Spec: p.unsaved[p.submitted].Spec})
 	}
 	p.save()
 }
@@ -125,27 +132,28 @@ func (p *schedulerProcess) save() {
 		return
 	}
 	core, changes := p.core, p.core.Unsaved(p.spare)
-	if p.spare = changes.Tasks; len(changes.Tasks) == 0 && changes.Mark == p.mark {
-		p.spare = nil
+	if p.spare = changes; len(changes.Tasks) == 0 && changes.Mark == p.mark {
+		p.spare = scheduler.Changes{}
 		return
 	}
 	p.saving = true
 	p.control.agenda.after(saveTime, func() {
 		if p.core == core {
 			p.store(changes)
-			p.gate.run(func() { p.saved(core) })
+			p.gate.run(func() { p.saved(core, changes) })
 		}
 	})
 }
 
 func (p *schedulerProcess) store(changes scheduler.Changes) {
+	for _, added := range changes.Added {
+		p.specs[added.ID] = added.Spec
+	}
 	for _, t := range changes.Tasks {
 		if t.State.Final() {
 			delete(p.stored, t.ID)
+			delete(p.specs, t.ID)
 			continue
-		}
-		if t.Spec == nil {
-			t.Spec = p.stored[t.ID].Spec
 		}
 		p.stored[t.ID] = t
 	}
@@ -153,10 +161,10 @@ func (p *schedulerProcess) store(changes scheduler.Changes) {
 	p.unsaved, p.submitted, p.mark = slices.Delete(p.unsaved, 0, n), p.submitted-n, changes.Mark
 }
 
-func (p *schedulerProcess) saved(core *scheduler.Core) {
+func (p *schedulerProcess) saved(core *scheduler.Core, changes scheduler.Changes) {
 	if p.core == core {
 		p.saving = false
-		core.Saved(p.now(), p.mark)
+		core.Saved(p.now(), changes)
 		p.work.after(0)
 	}
 }

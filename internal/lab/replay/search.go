@@ -125,7 +125,7 @@ func (r *recovery) checkNode(p *schedulerProcess, n *node) error {
 // A backlog fills up with those that don't fit.
 func (r *recovery) onlyLargerTasksWait(p *schedulerProcess, target grant.Resources) bool {
 	for id, t := range p.stored {
-		if now, err := p.core.Get(id); err == nil && now.State == scheduler.Queued && t.Spec.Request.Fits(target) {
+		if now, ok := p.core.Get(id); ok && now.State == scheduler.Queued && t.Shape.Request.Fits(target) {
 			return false
 		}
 	}

@@ -131,13 +131,14 @@ func (l *Log) StepDown(ctx context.Context) error {
 	answers, _ := l.ask(own.Voters(), greetTimeout)
 	for _, p := range own.Voters() {
 		if answers[p.Name].Current(own) {
-			return l.handOver(ctx, p)
+			return l.HandOver(ctx, p)
 		}
 	}
 	return fmt.Errorf("every other member is %w", ErrLagging)
 }
 
-func (l *Log) handOver(ctx context.Context, to Peer) error {
+// HandOver passes the lead to one member.
+func (l *Log) HandOver(ctx context.Context, to Peer) error {
 	return l.await(ctx, func(e *engine) raft.Future {
 		return e.LeadershipTransferToServer(raft.ServerID(to.Name), raft.ServerAddress(to.Address))
 	})

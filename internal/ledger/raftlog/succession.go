@@ -88,7 +88,7 @@ func (l *Log) watchDisk(e *engine) {
 		answers, _ := l.ask(own.Voters(), pollTimeout)
 		for _, p := range own.Voters() {
 			if a := answers[p.Name]; a.Current(own) && a.SyncTime < own.SyncTime/4 {
-				err := l.handOver(l.ctx, p)
+				err := l.HandOver(l.ctx, p)
 				l.options.Logger.Warn("handing over the lead, as this disk is slow", "to", p.Name, "sync", own.SyncTime, "error", err)
 				break
 			}

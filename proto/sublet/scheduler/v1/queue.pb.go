@@ -12,6 +12,7 @@ import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	durationpb "google.golang.org/protobuf/types/known/durationpb"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	v1 "sublet.example/sublet/proto/sublet/v1"
 	sync "sync"
@@ -94,9 +95,10 @@ func (TaskState) EnumDescriptor() ([]byte, []int) {
 // One piece of work. It takes a new container whenever its last was disrupted.
 type Task struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Key   string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	State TaskState              `protobuf:"varint,3,opt,name=state,proto3,enum=sublet.scheduler.v1.TaskState" json:"state,omitempty"`
+	// Ids rise, with gaps. None is used twice, also after a queue is lost or restored.
+	Id    uint64    `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Key   string    `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	State TaskState `protobuf:"varint,3,opt,name=state,proto3,enum=sublet.scheduler.v1.TaskState" json:"state,omitempty"`
 	// It was cancelled, and its container has not stopped yet.
 	Cancelling bool `protobuf:"varint,4,opt,name=cancelling,proto3" json:"cancelling,omitempty"`
 	// How many of its containers were disrupted.
@@ -108,6 +110,14 @@ type Task struct {
 	End *v1.End `protobuf:"bytes,8,opt,name=end,proto3" json:"end,omitempty"`
 	// The id of the newest container that was acknowledged. Read its output from a broker.
 	LastContainer string `protobuf:"bytes,9,opt,name=last_container,json=lastContainer,proto3" json:"last_container,omitempty"`
+	// ROLE/NAME, from the certificate that submitted it. Empty if release 0.1.0 took it, as is submitted_at.
+	Owner string `protobuf:"bytes,10,opt,name=owner,proto3" json:"owner,omitempty"`
+	// The tasks that one Submit adds are a job. Its id is that of the first.
+	Job         uint64                 `protobuf:"varint,11,opt,name=job,proto3" json:"job,omitempty"`
+	SubmittedAt *timestamppb.Timestamp `protobuf:"bytes,12,opt,name=submitted_at,json=submittedAt,proto3" json:"submitted_at,omitempty"`
+	// When its newest container was acknowledged.
+	StartedAt     *timestamppb.Timestamp `protobuf:"bytes,13,opt,name=started_at,json=startedAt,proto3" json:"started_at,omitempty"`
+	FinishedAt    *timestamppb.Timestamp `protobuf:"bytes,14,opt,name=finished_at,json=finishedAt,proto3" json:"finished_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -205,11 +215,47 @@ func (x *Task) GetLastContainer() string {
 	return ""
 }
 
+func (x *Task) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *Task) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *Task) GetSubmittedAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.SubmittedAt
+	}
+	return nil
+}
+
+func (x *Task) GetStartedAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.StartedAt
+	}
+	return nil
+}
+
+func (x *Task) GetFinishedAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.FinishedAt
+	}
+	return nil
+}
+
 // A task to add.
 type Submission struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Optional, and written like a container id. While the task is remembered, submitting its key again returns the
-	// same task, whatever the spec. Set it to make a retry safe.
+	// Optional, and written like a container id. Set it to make a retry safe: until at least 24 hours after the task is
+	// final, the same key and spec return the same task, and the same key with another spec is an error.
+	// Each submitter has keys of its own. Operators and schedulers share theirs.
 	Key           string   `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Spec          *v1.Spec `protobuf:"bytes,2,opt,name=spec,proto3" json:"spec,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -739,11 +785,126 @@ func (x *CancelResponse) GetTask() *Task {
 	return nil
 }
 
+type GetReplicaRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetReplicaRequest) Reset() {
+	*x = GetReplicaRequest{}
+	mi := &file_sublet_scheduler_v1_queue_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetReplicaRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetReplicaRequest) ProtoMessage() {}
+
+func (x *GetReplicaRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_sublet_scheduler_v1_queue_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetReplicaRequest.ProtoReflect.Descriptor instead.
+func (*GetReplicaRequest) Descriptor() ([]byte, []int) {
+	return file_sublet_scheduler_v1_queue_proto_rawDescGZIP(), []int{12}
+}
+
+type GetReplicaResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// One of starting, catching-up, following, leading and stopped.
+	Phase string `protobuf:"bytes,2,opt,name=phase,proto3" json:"phase,omitempty"`
+	// For people: what keeps it from doing its part. Empty if nothing does.
+	Problem string `protobuf:"bytes,3,opt,name=problem,proto3" json:"problem,omitempty"`
+	// How many changes its copy of the queue reflects.
+	Changes        uint64 `protobuf:"varint,4,opt,name=changes,proto3" json:"changes,omitempty"`
+	ReachesBrokers bool   `protobuf:"varint,5,opt,name=reaches_brokers,json=reachesBrokers,proto3" json:"reaches_brokers,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *GetReplicaResponse) Reset() {
+	*x = GetReplicaResponse{}
+	mi := &file_sublet_scheduler_v1_queue_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetReplicaResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetReplicaResponse) ProtoMessage() {}
+
+func (x *GetReplicaResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_sublet_scheduler_v1_queue_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetReplicaResponse.ProtoReflect.Descriptor instead.
+func (*GetReplicaResponse) Descriptor() ([]byte, []int) {
+	return file_sublet_scheduler_v1_queue_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *GetReplicaResponse) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *GetReplicaResponse) GetPhase() string {
+	if x != nil {
+		return x.Phase
+	}
+	return ""
+}
+
+func (x *GetReplicaResponse) GetProblem() string {
+	if x != nil {
+		return x.Problem
+	}
+	return ""
+}
+
+func (x *GetReplicaResponse) GetChanges() uint64 {
+	if x != nil {
+		return x.Changes
+	}
+	return 0
+}
+
+func (x *GetReplicaResponse) GetReachesBrokers() bool {
+	if x != nil {
+		return x.ReachesBrokers
+	}
+	return false
+}
+
 var File_sublet_scheduler_v1_queue_proto protoreflect.FileDescriptor
 
 const file_sublet_scheduler_v1_queue_proto_rawDesc = "" +
 	"\n" +
-	"\x1fsublet/scheduler/v1/queue.proto\x12\x13sublet.scheduler.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x15sublet/v1/types.proto\"\x8f\x02\n" +
+	"\x1fsublet/scheduler/v1/queue.proto\x12\x13sublet.scheduler.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15sublet/v1/types.proto\"\xee\x03\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x124\n" +
@@ -755,7 +916,15 @@ const file_sublet_scheduler_v1_queue_proto_rawDesc = "" +
 	"\tcontainer\x18\x06 \x01(\tR\tcontainer\x12\x12\n" +
 	"\x04node\x18\a \x01(\tR\x04node\x12 \n" +
 	"\x03end\x18\b \x01(\v2\x0e.sublet.v1.EndR\x03end\x12%\n" +
-	"\x0elast_container\x18\t \x01(\tR\rlastContainer\"C\n" +
+	"\x0elast_container\x18\t \x01(\tR\rlastContainer\x12\x14\n" +
+	"\x05owner\x18\n" +
+	" \x01(\tR\x05owner\x12\x10\n" +
+	"\x03job\x18\v \x01(\x04R\x03job\x12=\n" +
+	"\fsubmitted_at\x18\f \x01(\v2\x1a.google.protobuf.TimestampR\vsubmittedAt\x129\n" +
+	"\n" +
+	"started_at\x18\r \x01(\v2\x1a.google.protobuf.TimestampR\tstartedAt\x12;\n" +
+	"\vfinished_at\x18\x0e \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"finishedAt\"C\n" +
 	"\n" +
 	"Submission\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12#\n" +
@@ -784,7 +953,14 @@ const file_sublet_scheduler_v1_queue_proto_rawDesc = "" +
 	"\rCancelRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\"?\n" +
 	"\x0eCancelResponse\x12-\n" +
-	"\x04task\x18\x01 \x01(\v2\x19.sublet.scheduler.v1.TaskR\x04task*\xba\x01\n" +
+	"\x04task\x18\x01 \x01(\v2\x19.sublet.scheduler.v1.TaskR\x04task\"\x13\n" +
+	"\x11GetReplicaRequest\"\x9b\x01\n" +
+	"\x12GetReplicaResponse\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05phase\x18\x02 \x01(\tR\x05phase\x12\x18\n" +
+	"\aproblem\x18\x03 \x01(\tR\aproblem\x12\x18\n" +
+	"\achanges\x18\x04 \x01(\x04R\achanges\x12'\n" +
+	"\x0freaches_brokers\x18\x05 \x01(\bR\x0ereachesBrokers*\xba\x01\n" +
 	"\tTaskState\x12\x1a\n" +
 	"\x16TASK_STATE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11TASK_STATE_QUEUED\x10\x01\x12\x17\n" +
@@ -792,13 +968,15 @@ const file_sublet_scheduler_v1_queue_proto_rawDesc = "" +
 	"\x12TASK_STATE_RUNNING\x10\x03\x12\x18\n" +
 	"\x14TASK_STATE_SUCCEEDED\x10\x04\x12\x15\n" +
 	"\x11TASK_STATE_FAILED\x10\x05\x12\x18\n" +
-	"\x14TASK_STATE_CANCELLED\x10\x062\xa7\x03\n" +
+	"\x14TASK_STATE_CANCELLED\x10\x062\x8b\x04\n" +
 	"\fQueueService\x12Q\n" +
 	"\x06Submit\x12\".sublet.scheduler.v1.SubmitRequest\x1a#.sublet.scheduler.v1.SubmitResponse\x12M\n" +
 	"\x03Get\x12\x1f.sublet.scheduler.v1.GetRequest\x1a .sublet.scheduler.v1.GetResponse\"\x03\x90\x02\x01\x12P\n" +
 	"\x04List\x12 .sublet.scheduler.v1.ListRequest\x1a!.sublet.scheduler.v1.ListResponse\"\x03\x90\x02\x01\x12P\n" +
 	"\x04Wait\x12 .sublet.scheduler.v1.WaitRequest\x1a!.sublet.scheduler.v1.WaitResponse\"\x03\x90\x02\x01\x12Q\n" +
-	"\x06Cancel\x12\".sublet.scheduler.v1.CancelRequest\x1a#.sublet.scheduler.v1.CancelResponseB=Z;sublet.example/sublet/proto/sublet/scheduler/v1;schedulerv1b\x06proto3"
+	"\x06Cancel\x12\".sublet.scheduler.v1.CancelRequest\x1a#.sublet.scheduler.v1.CancelResponse\x12b\n" +
+	"\n" +
+	"GetReplica\x12&.sublet.scheduler.v1.GetReplicaRequest\x1a'.sublet.scheduler.v1.GetReplicaResponse\"\x03\x90\x02\x01B=Z;sublet.example/sublet/proto/sublet/scheduler/v1;schedulerv1b\x06proto3"
 
 var (
 	file_sublet_scheduler_v1_queue_proto_rawDescOnce sync.Once
@@ -813,51 +991,59 @@ func file_sublet_scheduler_v1_queue_proto_rawDescGZIP() []byte {
 }
 
 var file_sublet_scheduler_v1_queue_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_sublet_scheduler_v1_queue_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_sublet_scheduler_v1_queue_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_sublet_scheduler_v1_queue_proto_goTypes = []any{
-	(TaskState)(0),              // 0: sublet.scheduler.v1.TaskState
-	(*Task)(nil),                // 1: sublet.scheduler.v1.Task
-	(*Submission)(nil),          // 2: sublet.scheduler.v1.Submission
-	(*SubmitRequest)(nil),       // 3: sublet.scheduler.v1.SubmitRequest
-	(*SubmitResponse)(nil),      // 4: sublet.scheduler.v1.SubmitResponse
-	(*GetRequest)(nil),          // 5: sublet.scheduler.v1.GetRequest
-	(*GetResponse)(nil),         // 6: sublet.scheduler.v1.GetResponse
-	(*ListRequest)(nil),         // 7: sublet.scheduler.v1.ListRequest
-	(*ListResponse)(nil),        // 8: sublet.scheduler.v1.ListResponse
-	(*WaitRequest)(nil),         // 9: sublet.scheduler.v1.WaitRequest
-	(*WaitResponse)(nil),        // 10: sublet.scheduler.v1.WaitResponse
-	(*CancelRequest)(nil),       // 11: sublet.scheduler.v1.CancelRequest
-	(*CancelResponse)(nil),      // 12: sublet.scheduler.v1.CancelResponse
-	(*v1.End)(nil),              // 13: sublet.v1.End
-	(*v1.Spec)(nil),             // 14: sublet.v1.Spec
-	(*durationpb.Duration)(nil), // 15: google.protobuf.Duration
+	(TaskState)(0),                // 0: sublet.scheduler.v1.TaskState
+	(*Task)(nil),                  // 1: sublet.scheduler.v1.Task
+	(*Submission)(nil),            // 2: sublet.scheduler.v1.Submission
+	(*SubmitRequest)(nil),         // 3: sublet.scheduler.v1.SubmitRequest
+	(*SubmitResponse)(nil),        // 4: sublet.scheduler.v1.SubmitResponse
+	(*GetRequest)(nil),            // 5: sublet.scheduler.v1.GetRequest
+	(*GetResponse)(nil),           // 6: sublet.scheduler.v1.GetResponse
+	(*ListRequest)(nil),           // 7: sublet.scheduler.v1.ListRequest
+	(*ListResponse)(nil),          // 8: sublet.scheduler.v1.ListResponse
+	(*WaitRequest)(nil),           // 9: sublet.scheduler.v1.WaitRequest
+	(*WaitResponse)(nil),          // 10: sublet.scheduler.v1.WaitResponse
+	(*CancelRequest)(nil),         // 11: sublet.scheduler.v1.CancelRequest
+	(*CancelResponse)(nil),        // 12: sublet.scheduler.v1.CancelResponse
+	(*GetReplicaRequest)(nil),     // 13: sublet.scheduler.v1.GetReplicaRequest
+	(*GetReplicaResponse)(nil),    // 14: sublet.scheduler.v1.GetReplicaResponse
+	(*v1.End)(nil),                // 15: sublet.v1.End
+	(*timestamppb.Timestamp)(nil), // 16: google.protobuf.Timestamp
+	(*v1.Spec)(nil),               // 17: sublet.v1.Spec
+	(*durationpb.Duration)(nil),   // 18: google.protobuf.Duration
 }
 var file_sublet_scheduler_v1_queue_proto_depIdxs = []int32{
 	0,  // 0: sublet.scheduler.v1.Task.state:type_name -> sublet.scheduler.v1.TaskState
-	13, // 1: sublet.scheduler.v1.Task.end:type_name -> sublet.v1.End
-	14, // 2: sublet.scheduler.v1.Submission.spec:type_name -> sublet.v1.Spec
-	2,  // 3: sublet.scheduler.v1.SubmitRequest.tasks:type_name -> sublet.scheduler.v1.Submission
-	1,  // 4: sublet.scheduler.v1.GetResponse.task:type_name -> sublet.scheduler.v1.Task
-	0,  // 5: sublet.scheduler.v1.ListRequest.states:type_name -> sublet.scheduler.v1.TaskState
-	1,  // 6: sublet.scheduler.v1.ListResponse.tasks:type_name -> sublet.scheduler.v1.Task
-	15, // 7: sublet.scheduler.v1.WaitRequest.timeout:type_name -> google.protobuf.Duration
-	1,  // 8: sublet.scheduler.v1.WaitResponse.task:type_name -> sublet.scheduler.v1.Task
-	1,  // 9: sublet.scheduler.v1.CancelResponse.task:type_name -> sublet.scheduler.v1.Task
-	3,  // 10: sublet.scheduler.v1.QueueService.Submit:input_type -> sublet.scheduler.v1.SubmitRequest
-	5,  // 11: sublet.scheduler.v1.QueueService.Get:input_type -> sublet.scheduler.v1.GetRequest
-	7,  // 12: sublet.scheduler.v1.QueueService.List:input_type -> sublet.scheduler.v1.ListRequest
-	9,  // 13: sublet.scheduler.v1.QueueService.Wait:input_type -> sublet.scheduler.v1.WaitRequest
-	11, // 14: sublet.scheduler.v1.QueueService.Cancel:input_type -> sublet.scheduler.v1.CancelRequest
-	4,  // 15: sublet.scheduler.v1.QueueService.Submit:output_type -> sublet.scheduler.v1.SubmitResponse
-	6,  // 16: sublet.scheduler.v1.QueueService.Get:output_type -> sublet.scheduler.v1.GetResponse
-	8,  // 17: sublet.scheduler.v1.QueueService.List:output_type -> sublet.scheduler.v1.ListResponse
-	10, // 18: sublet.scheduler.v1.QueueService.Wait:output_type -> sublet.scheduler.v1.WaitResponse
-	12, // 19: sublet.scheduler.v1.QueueService.Cancel:output_type -> sublet.scheduler.v1.CancelResponse
-	15, // [15:20] is the sub-list for method output_type
-	10, // [10:15] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	15, // 1: sublet.scheduler.v1.Task.end:type_name -> sublet.v1.End
+	16, // 2: sublet.scheduler.v1.Task.submitted_at:type_name -> google.protobuf.Timestamp
+	16, // 3: sublet.scheduler.v1.Task.started_at:type_name -> google.protobuf.Timestamp
+	16, // 4: sublet.scheduler.v1.Task.finished_at:type_name -> google.protobuf.Timestamp
+	17, // 5: sublet.scheduler.v1.Submission.spec:type_name -> sublet.v1.Spec
+	2,  // 6: sublet.scheduler.v1.SubmitRequest.tasks:type_name -> sublet.scheduler.v1.Submission
+	1,  // 7: sublet.scheduler.v1.GetResponse.task:type_name -> sublet.scheduler.v1.Task
+	0,  // 8: sublet.scheduler.v1.ListRequest.states:type_name -> sublet.scheduler.v1.TaskState
+	1,  // 9: sublet.scheduler.v1.ListResponse.tasks:type_name -> sublet.scheduler.v1.Task
+	18, // 10: sublet.scheduler.v1.WaitRequest.timeout:type_name -> google.protobuf.Duration
+	1,  // 11: sublet.scheduler.v1.WaitResponse.task:type_name -> sublet.scheduler.v1.Task
+	1,  // 12: sublet.scheduler.v1.CancelResponse.task:type_name -> sublet.scheduler.v1.Task
+	3,  // 13: sublet.scheduler.v1.QueueService.Submit:input_type -> sublet.scheduler.v1.SubmitRequest
+	5,  // 14: sublet.scheduler.v1.QueueService.Get:input_type -> sublet.scheduler.v1.GetRequest
+	7,  // 15: sublet.scheduler.v1.QueueService.List:input_type -> sublet.scheduler.v1.ListRequest
+	9,  // 16: sublet.scheduler.v1.QueueService.Wait:input_type -> sublet.scheduler.v1.WaitRequest
+	11, // 17: sublet.scheduler.v1.QueueService.Cancel:input_type -> sublet.scheduler.v1.CancelRequest
+	13, // 18: sublet.scheduler.v1.QueueService.GetReplica:input_type -> sublet.scheduler.v1.GetReplicaRequest
+	4,  // 19: sublet.scheduler.v1.QueueService.Submit:output_type -> sublet.scheduler.v1.SubmitResponse
+	6,  // 20: sublet.scheduler.v1.QueueService.Get:output_type -> sublet.scheduler.v1.GetResponse
+	8,  // 21: sublet.scheduler.v1.QueueService.List:output_type -> sublet.scheduler.v1.ListResponse
+	10, // 22: sublet.scheduler.v1.QueueService.Wait:output_type -> sublet.scheduler.v1.WaitResponse
+	12, // 23: sublet.scheduler.v1.QueueService.Cancel:output_type -> sublet.scheduler.v1.CancelResponse
+	14, // 24: sublet.scheduler.v1.QueueService.GetReplica:output_type -> sublet.scheduler.v1.GetReplicaResponse
+	19, // [19:25] is the sub-list for method output_type
+	13, // [13:19] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_sublet_scheduler_v1_queue_proto_init() }
@@ -871,7 +1057,7 @@ func file_sublet_scheduler_v1_queue_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sublet_scheduler_v1_queue_proto_rawDesc), len(file_sublet_scheduler_v1_queue_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

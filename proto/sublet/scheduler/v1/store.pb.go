@@ -24,7 +24,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// One frame of the queue's file: changes that count all together or not at all.
+// One frame of the file in which release 0.1.0 kept a queue: changes that count all together or not at all.
 type Frame struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set in the frame that ends the snapshot.
@@ -94,7 +94,7 @@ func (x *Frame) GetTasks() []*StoredTask {
 	return nil
 }
 
-// A task's new state.
+// A task's new state, in a Frame.
 type StoredTask struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Task  *Task                  `protobuf:"bytes,1,opt,name=task,proto3" json:"task,omitempty"`
@@ -181,6 +181,749 @@ func (x *StoredTask) GetSameLabels() bool {
 	return false
 }
 
+// One entry of the replicated log, before compression. Large specs go ahead of their change, in entries of their own.
+type Entry struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Of the leader that decided it. It is void if another leader appends it.
+	Term uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	// Of the change that it is, or belongs to. Changes are numbered from 1 with no gap.
+	Sequence      uint64      `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Added         []*Addition `protobuf:"bytes,3,rep,name=added,proto3" json:"added,omitempty"`
+	Change        *Change     `protobuf:"bytes,4,opt,name=change,proto3" json:"change,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Entry) Reset() {
+	*x = Entry{}
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Entry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Entry) ProtoMessage() {}
+
+func (x *Entry) ProtoReflect() protoreflect.Message {
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Entry.ProtoReflect.Descriptor instead.
+func (*Entry) Descriptor() ([]byte, []int) {
+	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Entry) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Entry) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Entry) GetAdded() []*Addition {
+	if x != nil {
+		return x.Added
+	}
+	return nil
+}
+
+func (x *Entry) GetChange() *Change {
+	if x != nil {
+		return x.Change
+	}
+	return nil
+}
+
+// The spec of a new task.
+type Addition struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// A sublet.v1.Spec.
+	Spec          []byte `protobuf:"bytes,2,opt,name=spec,proto3" json:"spec,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Addition) Reset() {
+	*x = Addition{}
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Addition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Addition) ProtoMessage() {}
+
+func (x *Addition) ProtoReflect() protoreflect.Message {
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Addition.ProtoReflect.Descriptor instead.
+func (*Addition) Descriptor() ([]byte, []int) {
+	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Addition) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Addition) GetSpec() []byte {
+	if x != nil {
+		return x.Spec
+	}
+	return nil
+}
+
+// What counts all together or not at all.
+type Change struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Progress *Progress              `protobuf:"bytes,1,opt,name=progress,proto3" json:"progress,omitempty"`
+	// Each is a Row.
+	Rows [][]byte  `protobuf:"bytes,2,rep,name=rows,proto3" json:"rows,omitempty"`
+	Keys []*KeyRow `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`
+	// A leader's first. It drops the specs whose change never came.
+	First         bool `protobuf:"varint,4,opt,name=first,proto3" json:"first,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Change) Reset() {
+	*x = Change{}
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Change) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Change) ProtoMessage() {}
+
+func (x *Change) ProtoReflect() protoreflect.Message {
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Change.ProtoReflect.Descriptor instead.
+func (*Change) Descriptor() ([]byte, []int) {
+	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Change) GetProgress() *Progress {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
+func (x *Change) GetRows() [][]byte {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+func (x *Change) GetKeys() []*KeyRow {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *Change) GetFirst() bool {
+	if x != nil {
+		return x.First
+	}
+	return false
+}
+
+// How far a queue has come.
+type Progress struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	NextTask   uint64                 `protobuf:"varint,1,opt,name=next_task,json=nextTask,proto3" json:"next_task,omitempty"`
+	Submitted  uint64                 `protobuf:"varint,2,opt,name=submitted,proto3" json:"submitted,omitempty"`
+	ReadCursor string                 `protobuf:"bytes,3,opt,name=read_cursor,json=readCursor,proto3" json:"read_cursor,omitempty"`
+	// For how long the queue has had a leader, on monotonic clocks.
+	AgeMicros     int64 `protobuf:"varint,4,opt,name=age_micros,json=ageMicros,proto3" json:"age_micros,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Progress) Reset() {
+	*x = Progress{}
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Progress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Progress) ProtoMessage() {}
+
+func (x *Progress) ProtoReflect() protoreflect.Message {
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Progress.ProtoReflect.Descriptor instead.
+func (*Progress) Descriptor() ([]byte, []int) {
+	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Progress) GetNextTask() uint64 {
+	if x != nil {
+		return x.NextTask
+	}
+	return 0
+}
+
+func (x *Progress) GetSubmitted() uint64 {
+	if x != nil {
+		return x.Submitted
+	}
+	return 0
+}
+
+func (x *Progress) GetReadCursor() string {
+	if x != nil {
+		return x.ReadCursor
+	}
+	return ""
+}
+
+func (x *Progress) GetAgeMicros() int64 {
+	if x != nil {
+		return x.AgeMicros
+	}
+	return 0
+}
+
+// A task's state. Its times are microseconds since 1970.
+type Row struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Job           uint64                 `protobuf:"varint,2,opt,name=job,proto3" json:"job,omitempty"`
+	Owner         string                 `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`
+	State         TaskState              `protobuf:"varint,4,opt,name=state,proto3,enum=sublet.scheduler.v1.TaskState" json:"state,omitempty"`
+	Cancelling    bool                   `protobuf:"varint,5,opt,name=cancelling,proto3" json:"cancelling,omitempty"`
+	Kills         uint32                 `protobuf:"varint,6,opt,name=kills,proto3" json:"kills,omitempty"`
+	Node          string                 `protobuf:"bytes,7,opt,name=node,proto3" json:"node,omitempty"`
+	LastContainer string                 `protobuf:"bytes,8,opt,name=last_container,json=lastContainer,proto3" json:"last_container,omitempty"`
+	End           *v1.End                `protobuf:"bytes,9,opt,name=end,proto3" json:"end,omitempty"`
+	Submitted     int64                  `protobuf:"varint,10,opt,name=submitted,proto3" json:"submitted,omitempty"`
+	Started       int64                  `protobuf:"varint,11,opt,name=started,proto3" json:"started,omitempty"`
+	Finished      int64                  `protobuf:"varint,12,opt,name=finished,proto3" json:"finished,omitempty"`
+	CpuMillis     int64                  `protobuf:"varint,13,opt,name=cpu_millis,json=cpuMillis,proto3" json:"cpu_millis,omitempty"`
+	MemoryBytes   int64                  `protobuf:"varint,14,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
+	Priority      int32                  `protobuf:"zigzag32,15,opt,name=priority,proto3" json:"priority,omitempty"`
+	Kind          string                 `protobuf:"bytes,16,opt,name=kind,proto3" json:"kind,omitempty"`
+	SpecBytes     int32                  `protobuf:"varint,17,opt,name=spec_bytes,json=specBytes,proto3" json:"spec_bytes,omitempty"`
+	Keyed         bool                   `protobuf:"varint,18,opt,name=keyed,proto3" json:"keyed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Row) Reset() {
+	*x = Row{}
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Row) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Row) ProtoMessage() {}
+
+func (x *Row) ProtoReflect() protoreflect.Message {
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Row.ProtoReflect.Descriptor instead.
+func (*Row) Descriptor() ([]byte, []int) {
+	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Row) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Row) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *Row) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *Row) GetState() TaskState {
+	if x != nil {
+		return x.State
+	}
+	return TaskState_TASK_STATE_UNSPECIFIED
+}
+
+func (x *Row) GetCancelling() bool {
+	if x != nil {
+		return x.Cancelling
+	}
+	return false
+}
+
+func (x *Row) GetKills() uint32 {
+	if x != nil {
+		return x.Kills
+	}
+	return 0
+}
+
+func (x *Row) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *Row) GetLastContainer() string {
+	if x != nil {
+		return x.LastContainer
+	}
+	return ""
+}
+
+func (x *Row) GetEnd() *v1.End {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *Row) GetSubmitted() int64 {
+	if x != nil {
+		return x.Submitted
+	}
+	return 0
+}
+
+func (x *Row) GetStarted() int64 {
+	if x != nil {
+		return x.Started
+	}
+	return 0
+}
+
+func (x *Row) GetFinished() int64 {
+	if x != nil {
+		return x.Finished
+	}
+	return 0
+}
+
+func (x *Row) GetCpuMillis() int64 {
+	if x != nil {
+		return x.CpuMillis
+	}
+	return 0
+}
+
+func (x *Row) GetMemoryBytes() int64 {
+	if x != nil {
+		return x.MemoryBytes
+	}
+	return 0
+}
+
+func (x *Row) GetPriority() int32 {
+	if x != nil {
+		return x.Priority
+	}
+	return 0
+}
+
+func (x *Row) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *Row) GetSpecBytes() int32 {
+	if x != nil {
+		return x.SpecBytes
+	}
+	return 0
+}
+
+func (x *Row) GetKeyed() bool {
+	if x != nil {
+		return x.Keyed
+	}
+	return false
+}
+
+// A key, and the task that it names.
+type KeyRow struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Scope string                 `protobuf:"bytes,2,opt,name=scope,proto3" json:"scope,omitempty"`
+	Key   string                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	// Of the spec. Empty if the task was final under release 0.1.0.
+	Digest        []byte `protobuf:"bytes,4,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyRow) Reset() {
+	*x = KeyRow{}
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyRow) ProtoMessage() {}
+
+func (x *KeyRow) ProtoReflect() protoreflect.Message {
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyRow.ProtoReflect.Descriptor instead.
+func (*KeyRow) Descriptor() ([]byte, []int) {
+	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *KeyRow) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *KeyRow) GetScope() string {
+	if x != nil {
+		return x.Scope
+	}
+	return ""
+}
+
+func (x *KeyRow) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *KeyRow) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+// The tasks that one change made final.
+type Finished struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AgeMicros     int64                  `protobuf:"varint,1,opt,name=age_micros,json=ageMicros,proto3" json:"age_micros,omitempty"`
+	Ids           []uint64               `protobuf:"varint,2,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Finished) Reset() {
+	*x = Finished{}
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Finished) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Finished) ProtoMessage() {}
+
+func (x *Finished) ProtoReflect() protoreflect.Message {
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Finished.ProtoReflect.Descriptor instead.
+func (*Finished) Descriptor() ([]byte, []int) {
+	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Finished) GetAgeMicros() int64 {
+	if x != nil {
+		return x.AgeMicros
+	}
+	return 0
+}
+
+func (x *Finished) GetIds() []uint64 {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+// All that a copy of the queue holds besides its tables. A snapshot of the log is a Head too: the least that a copy must have reached.
+type Head struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Format uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
+	Queue  string                 `protobuf:"bytes,2,opt,name=queue,proto3" json:"queue,omitempty"`
+	Pool   string                 `protobuf:"bytes,3,opt,name=pool,proto3" json:"pool,omitempty"`
+	// The id of the Raft group.
+	Group uint64 `protobuf:"fixed64,4,opt,name=group,proto3" json:"group,omitempty"`
+	// The group has one member.
+	Alone bool `protobuf:"varint,5,opt,name=alone,proto3" json:"alone,omitempty"`
+	// Of the last change.
+	Sequence      uint64    `protobuf:"varint,6,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Progress      *Progress `protobuf:"bytes,7,opt,name=progress,proto3" json:"progress,omitempty"`
+	Keyed         *History  `protobuf:"bytes,8,opt,name=keyed,proto3" json:"keyed,omitempty"`
+	Unkeyed       *History  `protobuf:"bytes,9,opt,name=unkeyed,proto3" json:"unkeyed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Head) Reset() {
+	*x = Head{}
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Head) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Head) ProtoMessage() {}
+
+func (x *Head) ProtoReflect() protoreflect.Message {
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Head.ProtoReflect.Descriptor instead.
+func (*Head) Descriptor() ([]byte, []int) {
+	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Head) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
+}
+
+func (x *Head) GetQueue() string {
+	if x != nil {
+		return x.Queue
+	}
+	return ""
+}
+
+func (x *Head) GetPool() string {
+	if x != nil {
+		return x.Pool
+	}
+	return ""
+}
+
+func (x *Head) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *Head) GetAlone() bool {
+	if x != nil {
+		return x.Alone
+	}
+	return false
+}
+
+func (x *Head) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Head) GetProgress() *Progress {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
+func (x *Head) GetKeyed() *History {
+	if x != nil {
+		return x.Keyed
+	}
+	return nil
+}
+
+func (x *Head) GetUnkeyed() *History {
+	if x != nil {
+		return x.Unkeyed
+	}
+	return nil
+}
+
+// The bounds of a table of Finished, whose records are numbered in order.
+type History struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Next          uint64                 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`
+	Tasks         uint64                 `protobuf:"varint,3,opt,name=tasks,proto3" json:"tasks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *History) Reset() {
+	*x = History{}
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *History) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*History) ProtoMessage() {}
+
+func (x *History) ProtoReflect() protoreflect.Message {
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use History.ProtoReflect.Descriptor instead.
+func (*History) Descriptor() ([]byte, []int) {
+	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *History) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *History) GetNext() uint64 {
+	if x != nil {
+		return x.Next
+	}
+	return 0
+}
+
+func (x *History) GetTasks() uint64 {
+	if x != nil {
+		return x.Tasks
+	}
+	return 0
+}
+
 var File_sublet_scheduler_v1_store_proto protoreflect.FileDescriptor
 
 const file_sublet_scheduler_v1_store_proto_rawDesc = "" +
@@ -201,7 +944,74 @@ const file_sublet_scheduler_v1_store_proto_rawDesc = "" +
 	"\n" +
 	"same_files\x18\x05 \x01(\bR\tsameFiles\x12\x1f\n" +
 	"\vsame_labels\x18\x06 \x01(\bR\n" +
-	"sameLabelsB=Z;sublet.example/sublet/proto/sublet/scheduler/v1;schedulerv1b\x06proto3"
+	"sameLabels\"\xa1\x01\n" +
+	"\x05Entry\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x123\n" +
+	"\x05added\x18\x03 \x03(\v2\x1d.sublet.scheduler.v1.AdditionR\x05added\x123\n" +
+	"\x06change\x18\x04 \x01(\v2\x1b.sublet.scheduler.v1.ChangeR\x06change\".\n" +
+	"\bAddition\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
+	"\x04spec\x18\x02 \x01(\fR\x04spec\"\x9e\x01\n" +
+	"\x06Change\x129\n" +
+	"\bprogress\x18\x01 \x01(\v2\x1d.sublet.scheduler.v1.ProgressR\bprogress\x12\x12\n" +
+	"\x04rows\x18\x02 \x03(\fR\x04rows\x12/\n" +
+	"\x04keys\x18\x03 \x03(\v2\x1b.sublet.scheduler.v1.KeyRowR\x04keys\x12\x14\n" +
+	"\x05first\x18\x04 \x01(\bR\x05first\"\x85\x01\n" +
+	"\bProgress\x12\x1b\n" +
+	"\tnext_task\x18\x01 \x01(\x04R\bnextTask\x12\x1c\n" +
+	"\tsubmitted\x18\x02 \x01(\x04R\tsubmitted\x12\x1f\n" +
+	"\vread_cursor\x18\x03 \x01(\tR\n" +
+	"readCursor\x12\x1d\n" +
+	"\n" +
+	"age_micros\x18\x04 \x01(\x03R\tageMicros\"\x81\x04\n" +
+	"\x03Row\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
+	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x14\n" +
+	"\x05owner\x18\x03 \x01(\tR\x05owner\x124\n" +
+	"\x05state\x18\x04 \x01(\x0e2\x1e.sublet.scheduler.v1.TaskStateR\x05state\x12\x1e\n" +
+	"\n" +
+	"cancelling\x18\x05 \x01(\bR\n" +
+	"cancelling\x12\x14\n" +
+	"\x05kills\x18\x06 \x01(\rR\x05kills\x12\x12\n" +
+	"\x04node\x18\a \x01(\tR\x04node\x12%\n" +
+	"\x0elast_container\x18\b \x01(\tR\rlastContainer\x12 \n" +
+	"\x03end\x18\t \x01(\v2\x0e.sublet.v1.EndR\x03end\x12\x1c\n" +
+	"\tsubmitted\x18\n" +
+	" \x01(\x03R\tsubmitted\x12\x18\n" +
+	"\astarted\x18\v \x01(\x03R\astarted\x12\x1a\n" +
+	"\bfinished\x18\f \x01(\x03R\bfinished\x12\x1d\n" +
+	"\n" +
+	"cpu_millis\x18\r \x01(\x03R\tcpuMillis\x12!\n" +
+	"\fmemory_bytes\x18\x0e \x01(\x03R\vmemoryBytes\x12\x1a\n" +
+	"\bpriority\x18\x0f \x01(\x11R\bpriority\x12\x12\n" +
+	"\x04kind\x18\x10 \x01(\tR\x04kind\x12\x1d\n" +
+	"\n" +
+	"spec_bytes\x18\x11 \x01(\x05R\tspecBytes\x12\x14\n" +
+	"\x05keyed\x18\x12 \x01(\bR\x05keyed\"X\n" +
+	"\x06KeyRow\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
+	"\x05scope\x18\x02 \x01(\tR\x05scope\x12\x10\n" +
+	"\x03key\x18\x03 \x01(\tR\x03key\x12\x16\n" +
+	"\x06digest\x18\x04 \x01(\fR\x06digest\";\n" +
+	"\bFinished\x12\x1d\n" +
+	"\n" +
+	"age_micros\x18\x01 \x01(\x03R\tageMicros\x12\x10\n" +
+	"\x03ids\x18\x02 \x03(\x04R\x03ids\"\xb7\x02\n" +
+	"\x04Head\x12\x16\n" +
+	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
+	"\x05queue\x18\x02 \x01(\tR\x05queue\x12\x12\n" +
+	"\x04pool\x18\x03 \x01(\tR\x04pool\x12\x14\n" +
+	"\x05group\x18\x04 \x01(\x06R\x05group\x12\x14\n" +
+	"\x05alone\x18\x05 \x01(\bR\x05alone\x12\x1a\n" +
+	"\bsequence\x18\x06 \x01(\x04R\bsequence\x129\n" +
+	"\bprogress\x18\a \x01(\v2\x1d.sublet.scheduler.v1.ProgressR\bprogress\x122\n" +
+	"\x05keyed\x18\b \x01(\v2\x1c.sublet.scheduler.v1.HistoryR\x05keyed\x126\n" +
+	"\aunkeyed\x18\t \x01(\v2\x1c.sublet.scheduler.v1.HistoryR\aunkeyed\"I\n" +
+	"\aHistory\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x14\n" +
+	"\x05tasks\x18\x03 \x01(\x04R\x05tasksB=Z;sublet.example/sublet/proto/sublet/scheduler/v1;schedulerv1b\x06proto3"
 
 var (
 	file_sublet_scheduler_v1_store_proto_rawDescOnce sync.Once
@@ -215,22 +1025,42 @@ func file_sublet_scheduler_v1_store_proto_rawDescGZIP() []byte {
 	return file_sublet_scheduler_v1_store_proto_rawDescData
 }
 
-var file_sublet_scheduler_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_sublet_scheduler_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_sublet_scheduler_v1_store_proto_goTypes = []any{
 	(*Frame)(nil),      // 0: sublet.scheduler.v1.Frame
 	(*StoredTask)(nil), // 1: sublet.scheduler.v1.StoredTask
-	(*Task)(nil),       // 2: sublet.scheduler.v1.Task
-	(*v1.Spec)(nil),    // 3: sublet.v1.Spec
+	(*Entry)(nil),      // 2: sublet.scheduler.v1.Entry
+	(*Addition)(nil),   // 3: sublet.scheduler.v1.Addition
+	(*Change)(nil),     // 4: sublet.scheduler.v1.Change
+	(*Progress)(nil),   // 5: sublet.scheduler.v1.Progress
+	(*Row)(nil),        // 6: sublet.scheduler.v1.Row
+	(*KeyRow)(nil),     // 7: sublet.scheduler.v1.KeyRow
+	(*Finished)(nil),   // 8: sublet.scheduler.v1.Finished
+	(*Head)(nil),       // 9: sublet.scheduler.v1.Head
+	(*History)(nil),    // 10: sublet.scheduler.v1.History
+	(*Task)(nil),       // 11: sublet.scheduler.v1.Task
+	(*v1.Spec)(nil),    // 12: sublet.v1.Spec
+	(TaskState)(0),     // 13: sublet.scheduler.v1.TaskState
+	(*v1.End)(nil),     // 14: sublet.v1.End
 }
 var file_sublet_scheduler_v1_store_proto_depIdxs = []int32{
-	1, // 0: sublet.scheduler.v1.Frame.tasks:type_name -> sublet.scheduler.v1.StoredTask
-	2, // 1: sublet.scheduler.v1.StoredTask.task:type_name -> sublet.scheduler.v1.Task
-	3, // 2: sublet.scheduler.v1.StoredTask.spec:type_name -> sublet.v1.Spec
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	1,  // 0: sublet.scheduler.v1.Frame.tasks:type_name -> sublet.scheduler.v1.StoredTask
+	11, // 1: sublet.scheduler.v1.StoredTask.task:type_name -> sublet.scheduler.v1.Task
+	12, // 2: sublet.scheduler.v1.StoredTask.spec:type_name -> sublet.v1.Spec
+	3,  // 3: sublet.scheduler.v1.Entry.added:type_name -> sublet.scheduler.v1.Addition
+	4,  // 4: sublet.scheduler.v1.Entry.change:type_name -> sublet.scheduler.v1.Change
+	5,  // 5: sublet.scheduler.v1.Change.progress:type_name -> sublet.scheduler.v1.Progress
+	7,  // 6: sublet.scheduler.v1.Change.keys:type_name -> sublet.scheduler.v1.KeyRow
+	13, // 7: sublet.scheduler.v1.Row.state:type_name -> sublet.scheduler.v1.TaskState
+	14, // 8: sublet.scheduler.v1.Row.end:type_name -> sublet.v1.End
+	5,  // 9: sublet.scheduler.v1.Head.progress:type_name -> sublet.scheduler.v1.Progress
+	10, // 10: sublet.scheduler.v1.Head.keyed:type_name -> sublet.scheduler.v1.History
+	10, // 11: sublet.scheduler.v1.Head.unkeyed:type_name -> sublet.scheduler.v1.History
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_sublet_scheduler_v1_store_proto_init() }
@@ -245,7 +1075,7 @@ func file_sublet_scheduler_v1_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sublet_scheduler_v1_store_proto_rawDesc), len(file_sublet_scheduler_v1_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

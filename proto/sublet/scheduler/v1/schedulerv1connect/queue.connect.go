@@ -45,6 +45,8 @@ const (
 	QueueServiceWaitProcedure = "/sublet.scheduler.v1.QueueService/Wait"
 	// QueueServiceCancelProcedure is the fully-qualified name of the QueueService's Cancel RPC.
 	QueueServiceCancelProcedure = "/sublet.scheduler.v1.QueueService/Cancel"
+	// QueueServiceGetReplicaProcedure is the fully-qualified name of the QueueService's GetReplica RPC.
+	QueueServiceGetReplicaProcedure = "/sublet.scheduler.v1.QueueService/GetReplica"
 )
 
 // QueueServiceClient is a client for the sublet.scheduler.v1.QueueService service.
@@ -59,6 +61,8 @@ type QueueServiceClient interface {
 	Wait(context.Context, *v1.WaitRequest) (*v1.WaitResponse, error)
 	// Ends a task for good. If it has a container, it is final once that has stopped. A final task stays as it is.
 	Cancel(context.Context, *v1.CancelRequest) (*v1.CancelResponse, error)
+	// Says how this one scheduler is doing. A standby answers too.
+	GetReplica(context.Context, *v1.GetReplicaRequest) (*v1.GetReplicaResponse, error)
 }
 
 // NewQueueServiceClient constructs a client for the sublet.scheduler.v1.QueueService service. By
@@ -105,16 +109,24 @@ func NewQueueServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(queueServiceMethods.ByName("Cancel")),
 			connect.WithClientOptions(opts...),
 		),
+		getReplica: connect.NewClient[v1.GetReplicaRequest, v1.GetReplicaResponse](
+			httpClient,
+			baseURL+QueueServiceGetReplicaProcedure,
+			connect.WithSchema(queueServiceMethods.ByName("GetReplica")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // queueServiceClient implements QueueServiceClient.
 type queueServiceClient struct {
-	submit *connect.Client[v1.SubmitRequest, v1.SubmitResponse]
-	get    *connect.Client[v1.GetRequest, v1.GetResponse]
-	list   *connect.Client[v1.ListRequest, v1.ListResponse]
-	wait   *connect.Client[v1.WaitRequest, v1.WaitResponse]
-	cancel *connect.Client[v1.CancelRequest, v1.CancelResponse]
+	submit     *connect.Client[v1.SubmitRequest, v1.SubmitResponse]
+	get        *connect.Client[v1.GetRequest, v1.GetResponse]
+	list       *connect.Client[v1.ListRequest, v1.ListResponse]
+	wait       *connect.Client[v1.WaitRequest, v1.WaitResponse]
+	cancel     *connect.Client[v1.CancelRequest, v1.CancelResponse]
+	getReplica *connect.Client[v1.GetReplicaRequest, v1.GetReplicaResponse]
 }
 
 // Submit calls sublet.scheduler.v1.QueueService.Submit.
@@ -162,6 +174,15 @@ func (c *queueServiceClient) Cancel(ctx context.Context, req *v1.CancelRequest) 
 	return nil, err
 }
 
+// GetReplica calls sublet.scheduler.v1.QueueService.GetReplica.
+func (c *queueServiceClient) GetReplica(ctx context.Context, req *v1.GetReplicaRequest) (*v1.GetReplicaResponse, error) {
+	response, err := c.getReplica.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // QueueServiceHandler is an implementation of the sublet.scheduler.v1.QueueService service.
 type QueueServiceHandler interface {
 	// Adds tasks, all or none.
@@ -174,6 +195,8 @@ type QueueServiceHandler interface {
 	Wait(context.Context, *v1.WaitRequest) (*v1.WaitResponse, error)
 	// Ends a task for good. If it has a container, it is final once that has stopped. A final task stays as it is.
 	Cancel(context.Context, *v1.CancelRequest) (*v1.CancelResponse, error)
+	// Says how this one scheduler is doing. A standby answers too.
+	GetReplica(context.Context, *v1.GetReplicaRequest) (*v1.GetReplicaResponse, error)
 }
 
 // NewQueueServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -216,6 +239,13 @@ func NewQueueServiceHandler(svc QueueServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(queueServiceMethods.ByName("Cancel")),
 		connect.WithHandlerOptions(opts...),
 	)
+	queueServiceGetReplicaHandler := connect.NewUnaryHandlerSimple(
+		QueueServiceGetReplicaProcedure,
+		svc.GetReplica,
+		connect.WithSchema(queueServiceMethods.ByName("GetReplica")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/sublet.scheduler.v1.QueueService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case QueueServiceSubmitProcedure:
@@ -228,6 +258,8 @@ func NewQueueServiceHandler(svc QueueServiceHandler, opts ...connect.HandlerOpti
 			queueServiceWaitHandler.ServeHTTP(w, r)
 		case QueueServiceCancelProcedure:
 			queueServiceCancelHandler.ServeHTTP(w, r)
+		case QueueServiceGetReplicaProcedure:
+			queueServiceGetReplicaHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -255,4 +287,8 @@ func (UnimplementedQueueServiceHandler) Wait(context.Context, *v1.WaitRequest) (
 
 func (UnimplementedQueueServiceHandler) Cancel(context.Context, *v1.CancelRequest) (*v1.CancelResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sublet.scheduler.v1.QueueService.Cancel is not implemented"))
+}
+
+func (UnimplementedQueueServiceHandler) GetReplica(context.Context, *v1.GetReplicaRequest) (*v1.GetReplicaResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sublet.scheduler.v1.QueueService.GetReplica is not implemented"))
 }

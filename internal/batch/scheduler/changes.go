@@ -1,0 +1,104 @@
+package scheduler
+
+import (
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/mono"
+)
+
+// Mark says how far a queue has come.
+type Mark struct {
+	Next      TaskID       // No task has this id, or a higher one.
+	Submitted uint64       // Tasks that the queue has ever taken.
+	Read      grant.Cursor // The tasks reflect the ends up to here, and perhaps some after.
+}
+
+// Changes is what must be stored next, all or nothing. Where tasks run is not stored: each session learns that from the ledger.
+type Changes struct {
+	Mark
+	Added []Added // The new tasks' specs and keys, in order of id.
+	Tasks []Task  // New states, in order. A new task has one too.
+}
+
+// Added is what is stored once for a task.
+type Added struct {
+	ID TaskID
+	Submission
+}
+
+// Unsaved returns the changes since its last call. From then on it fills the slices of spare, which may be zero.
+func (c *Core) Unsaved(spare Changes) Changes {
+	c.observer.Flush()
+	changes := c.unsaved
+	changes.Mark = c.mark()
+	clear(spare.Added)
+	clear(spare.Tasks)
+	c.unsaved = Changes{Added: spare.Added[:0], Tasks: spare.Tasks[:0]}
+	return changes
+}
+
+// Saved takes the news that the oldest changes from Unsaved are stored. Their tasks may now run, and their ends be confirmed.
+func (c *Core) Saved(now mono.Time, changes Changes) {
+	c.saved = changes.Read
+	for i, added := range changes.Added {
+		t := c.unstored[i]
+		if t.state.Final() {
+			continue
+		}
+		c.observer.Arrived(now, t.id, added.Spec)
+		c.placer.Add(&t.ticket, t, t.shape)
+		if c.heldSize+grant.Bytes(t.specSize) <= maxHeld {
+			c.holdSpec(t, added.Spec)
+		}
+	}
+	left := copy(c.unstored, c.unstored[len(changes.Added):])
+	clear(c.unstored[left:])
+	c.unstored = c.unstored[:left]
+}
+
+// Replay takes stored states, from the start of the queue or as another Core saves them. It is for a Core that has had no session.
+func (c *Core) Replay(mark Mark, tasks ...Task) {
+	c.next, c.counts.Submitted, c.read, c.saved = max(1, mark.Next), mark.Submitted, mark.Read, mark.Read
+	for i := range tasks {
+		from := &tasks[i]
+		t := c.tasks[from.ID]
+		switch {
+		case !from.State.Final():
+			c.restore(t, from)
+		case t != nil:
+			c.remove(t)
+		}
+	}
+}
+
+// restore brings a task to a stored state. It makes the task if t is nil.
+func (c *Core) restore(t *task, from *Task) {
+	if t == nil {
+		if *c.lastJob != from.Job {
+			c.lastJob = new(from.Job)
+		}
+		t = &task{id: from.ID, job: c.lastJob, shape: from.Shape, specSize: from.specSize, keyed: from.keyed}
+		c.admit(t)
+		c.placer.Add(&t.ticket, t, t.shape)
+	}
+	if t.cancelling = from.Cancelling; t.cancelling {
+		c.cancelling[t.id] = t
+	}
+	if from.Last != "" || from.Kills > 0 {
+		t.try()
+		t.Attempts = from.Attempts
+		t.Container, t.Node = "", ""
+		c.markStarted(t)
+	}
+}
+
+// note has a task's present state stored.
+func (c *Core) note(t *task) { c.unsaved.Tasks = append(c.unsaved.Tasks, t.view()) }
+
+func (c *Core) mark() Mark {
+	if c.session != nil {
+		if _, open := c.session.Session(); open {
+			c.read = c.session.Read()
+		}
+	}
+	return Mark{Next: c.next, Submitted: c.counts.Submitted, Read: c.read}
+}

@@ -1,0 +1,52 @@
+package scheduler
+
+import (
+	"time"
+
+	"sublet.example/sublet/grant"
+	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
+)
+
+// specsPerEntry keeps entries small, because the log caches and retains a number of them, whatever their size.
+const specsPerEntry = 128 * grant.KiB
+
+// splitSpecs cuts the new tasks into runs that each fill about one entry.
+func splitSpecs(added []Added) (runs [][]Added) {
+	var size grant.Bytes
+	from := 0
+	for i := range added {
+		if size += sizeOf(added[i].Spec); size >= specsPerEntry || i == len(added)-1 {
+			runs, from, size = append(runs, added[from:i+1]), i+1, 0
+		}
+	}
+	return runs
+}
+
+func additionsTo(added []Added) ([]*pb.Addition, error) {
+	all := make([]*pb.Addition, len(added))
+	for i := range added {
+		spec, err := encodeSpec(added[i].Spec)
+		if err != nil {
+			return nil, err
+		}
+		all[i] = &pb.Addition{Id: uint64(added[i].ID), Spec: spec}
+	}
+	return all, nil
+}
+
+// changeTo encodes everything but the specs.
+func changeTo(changes Changes, age time.Duration) (*pb.Change, error) {
+	change := &pb.Change{Progress: progressTo(changes.Mark, age), Rows: make([][]byte, len(changes.Tasks))}
+	for i := range changes.Tasks {
+		var err error
+		if change.Rows[i], err = encodeRow(&changes.Tasks[i]); err != nil {
+			return nil, err
+		}
+	}
+	for _, a := range changes.Added {
+		if a.Key != "" {
+			change.Keys = append(change.Keys, &pb.KeyRow{Id: uint64(a.ID), Scope: a.scope, Key: a.Key, Digest: a.digest})
+		}
+	}
+	return change, nil
+}

@@ -1,0 +1,175 @@
+package scheduler
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+
+	"google.golang.org/protobuf/proto"
+
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/ledger/raftlog"
+	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
+)
+
+// What a data folder holds.
+const (
+	logFolder = "log"
+	// databaseFolder has a name at which release 0.1.0 stops, where it would otherwise start an empty queue beside this one.
+	databaseFolder = "queue-db"
+	// foundingFile says that the database is the whole queue, and that the log is yet to be made for it.
+	foundingFile  = "founding"
+	scratchSuffix = ".tmp"
+)
+
+// loneMember is the group of a scheduler that has no replicas. Nobody dials it.
+var loneMember = raftlog.Peer{Name: "scheduler", Address: "localhost:7410"}
+
+var (
+	// ErrDamaged marks a data folder whose content is not what was written.
+	ErrDamaged = raftlog.ErrDamaged
+	errInUse   = errors.New("another scheduler is using it; give each scheduler a --data folder of its own")
+)
+
+func (o *Options) path(name string) string { return filepath.Join(o.Dir, name) }
+func (o *Options) alone() bool             { return len(o.Replicas) == 1 }
+
+func (o *Options) damaged(cause error) error {
+	if cause = raftlog.WithoutAdvice(cause); !errors.Is(cause, ErrDamaged) {
+		cause = fmt.Errorf("%w: %s: %w", ErrDamaged, o.Dir, cause)
+	}
+	if o.alone() {
+		return fmt.Errorf("%w. This was the only copy of the queue: put back a backup, or empty the folder to go on without its tasks", cause)
+	}
+	return fmt.Errorf("%w. Empty the folder and start again, and this scheduler copies the queue from the others", cause)
+}
+
+func (o *Options) checkPool(head *pb.Head) error {
+	if pool := head.GetPool(); pool != "" && pool != o.Client.Pool {
+		return fmt.Errorf("the queue in %s belongs to pool %s, not %s: give each pool a --data folder of its own", o.Dir, pool, o.Client.Pool)
+	}
+	return nil
+}
+
+// lockFolder keeps other schedulers out of a folder until the file is closed.
+func lockFolder(dir string) (*os.File, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	folder, err := os.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	if err = syscall.Flock(int(folder.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); errors.Is(err, syscall.EWOULDBLOCK) {
+		err = errInUse
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("%s: %w", dir, err), folder.Close())
+	}
+	return folder, nil
+}
+
+// newHead is that of an empty queue. Its 40 random bits tell its containers from those of every other queue.
+func (o *Options) newHead() *pb.Head {
+	return &pb.Head{Format: storeFormat, Queue: strings.ToLower(rand.Text()[:8]), Pool: o.Client.Pool}
+}
+
+// open opens the store, and founds a log for it where that needs no peer: for a lone scheduler's first queue, for one
+// that release 0.1.0 left, and for a lone scheduler's that is now to be one of three. The other two then copy it.
+func (r *replica) open() error {
+	o := r.options
+	scratch, err := fs.Glob(os.DirFS(o.Dir), "*"+scratchSuffix)
+	for _, name := range scratch {
+		err = errors.Join(err, os.RemoveAll(o.path(name)))
+	}
+	if err != nil {
+		return err
+	}
+	if err := importLegacy(o); err != nil {
+		return err
+	}
+	s, err := openStore(o.path(databaseFolder), o.Logger)
+	if err != nil {
+		return o.damaged(err)
+	}
+	if err := errors.Join(r.swap(s), o.checkPool(s.head)); err != nil {
+		return err
+	}
+	switch {
+	case exists(o.path(foundingFile)):
+	case !exists(o.path(logFolder)) && s.head.GetSequence() > 0:
+		return o.damaged(errors.New("its log is missing"))
+	case !exists(o.path(logFolder)) && o.alone():
+		o.Logger.Warn("found no queue, so an empty one starts; if this pool had one, its tasks are lost", "dir", o.Dir)
+	case s.head.GetAlone() && !o.alone():
+		if err := errors.Join(raftlog.Salvage(o.path(logFolder), r), s.db.Flush()); err != nil {
+			return o.damaged(err)
+		}
+	case s.head.GetGroup() != 0 && !s.head.GetAlone() && o.alone():
+		return fmt.Errorf("%s holds one of three copies of a queue: set --replicas and --name", o.Dir)
+	default:
+		return nil
+	}
+	return r.found()
+}
+
+func (r *replica) found() error {
+	o, s := r.options, r.store
+	if err := markFounding(o); err != nil {
+		return err
+	}
+	if err := os.RemoveAll(o.path(logFolder)); err != nil {
+		return err
+	}
+	head := proto.CloneOf(s.head)
+	if head.GetQueue() == "" {
+		head = o.newHead()
+	}
+	_, err := raftlog.Found(o.path(logFolder), o.Name, o.Replicas, func(group grant.ClusterID, w io.Writer) error {
+		head.Group, head.Alone = uint64(group), o.alone()
+		return errors.Join(s.setHead(head), writeHead(w, head))
+	})
+	if err != nil {
+		return fmt.Errorf("start the queue's log in %s: %w", o.Dir, err)
+	}
+	r.head.Store(head)
+	return errors.Join(os.Remove(o.path(foundingFile)), syncPath(o.Dir))
+}
+
+func markFounding(o *Options) error {
+	return errors.Join(os.WriteFile(o.path(foundingFile), nil, 0o600), syncPath(o.Dir), syncPath(filepath.Dir(filepath.Clean(o.Dir))))
+}
+
+// exists says yes when it can't tell, so that nothing is founded over a queue that can't be seen.
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+func syncPath(path string) error {
+	f, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}
+
+// checkDisk refuses new tasks while the disk lacks the room that the log and the database need to work off those they have.
+func checkDisk(dir string, adding grant.Bytes) error {
+	var disk syscall.Statfs_t
+	if err := syscall.Statfs(dir, &disk); err != nil {
+		return err
+	}
+	block := grant.Bytes(disk.Bsize)
+	free, reserve := grant.Bytes(disk.Bavail)*block, min(grant.GiB, grant.Bytes(disk.Blocks)*block/4)
+	if free < reserve+2*adding {
+		return fmt.Errorf("%w: the scheduler's disk has %v free, and keeps %v in reserve", ErrFull, free, reserve)
+	}
+	return nil
+}

@@ -1,0 +1,97 @@
+package scheduler
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// maxLooks bounds the tasks that one page of a list looks at.
+const maxLooks = 50_000
+
+// Filter chooses tasks. Its zero value takes all.
+type Filter struct {
+	States []State
+	Owner  string
+}
+
+func (f Filter) wants(s State) bool { return len(f.States) == 0 || slices.Contains(f.States, s) }
+
+func (f Filter) tables() (tables []table) {
+	if f.wants(Queued) || f.wants(Starting) || f.wants(Running) {
+		tables = append(tables, unfinishedTable)
+	}
+	if f.wants(Succeeded) || f.wants(Failed) || f.wants(Cancelled) {
+		tables = append(tables, finalTable)
+	}
+	return tables
+}
+
+// passes takes a stored task. The store shows every unfinished one as queued, so their states are left to the caller.
+func (f Filter) passes(t *Task) bool {
+	return (f.Owner == "" || f.Owner == t.Job.Owner) && (!t.State.Final() || f.wants(t.State))
+}
+
+// get returns a task as it is stored.
+func (s *store) get(id TaskID) (task Task, err error) {
+	// In this order, because a task may become final between the two reads.
+	for _, in := range []table{unfinishedTable, finalTable} {
+		found, err := read(s.db, in.of(id), func(row []byte) (err error) {
+			task, err = decodeRow(row)
+			return err
+		})
+		if err != nil {
+			return Task{}, err
+		}
+		if found {
+			return task, readKey(s.db, &task)
+		}
+	}
+	return Task{}, ErrNotFound
+}
+
+func readKey(from pebble.Reader, t *Task) (err error) {
+	if t.keyed {
+		_, err = read(from, keyOfTable.of(t.ID), func(full []byte) error {
+			t.Key, _, _ = strings.Cut(string(full[1:]), " ")
+			return nil
+		})
+	}
+	return err
+}
+
+// list returns up to limit stored tasks in order of id, starting at from, and where to go on, which is zero at the end.
+func (s *store) list(from TaskID, limit int, f Filter) (tasks []Task, next TaskID, err error) {
+	moment := s.db.NewSnapshot()
+	defer moment.Close()
+	var tables []*pebble.Iterator
+	for _, in := range f.tables() {
+		rows, bad := moment.NewIter(in.from(from))
+		if bad != nil {
+			return nil, 0, bad
+		}
+		defer func() { err = errors.Join(err, rows.Close()) }()
+		rows.First()
+		tables = append(tables, rows)
+	}
+	for looks := 0; ; looks++ {
+		if tables = slices.DeleteFunc(tables, func(rows *pebble.Iterator) bool { return !rows.Valid() }); len(tables) == 0 {
+			return tasks, 0, nil
+		}
+		rows := slices.MinFunc(tables, func(a, b *pebble.Iterator) int { return bytes.Compare(a.Key()[1:], b.Key()[1:]) })
+		t, err := decodeRow(rows.Value())
+		if err != nil || len(tasks) == limit || looks == maxLooks {
+			return tasks, t.ID, err
+		}
+		if f.passes(&t) {
+			if err := readKey(moment, &t); err != nil {
+				return nil, 0, err
+			}
+			tasks = append(tasks, t)
+		}
+		rows.Next()
+	}
+}

@@ -1,0 +1,108 @@
+package scheduler
+
+import (
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/mono"
+)
+
+const (
+	// maxHeld bounds the specs of new tasks that stay in memory, which spares a short queue every read.
+	maxHeld = 32 * grant.MiB
+	// maxPicked bounds the specs that are being read.
+	maxPicked = 16 * grant.MiB
+)
+
+// specs is the few specs that a Core holds. The rest wait in the store. Placement needs only a task's shape, so it picks
+// a node first, and that room is reserved while the driver reads the spec. No disk is ever read under the session's lock.
+type specs struct {
+	held     map[TaskID]*container.Spec
+	heldSize grant.Bytes
+
+	picks      []pick
+	pickedSize grant.Bytes
+	reserved   map[int]grant.Resources // The sum of the picks, by node.
+	wanted     []TaskID
+}
+
+// pick is a task that has left the line for a node, and waits for its spec.
+type pick struct {
+	*task
+	node int
+}
+
+// Wanted returns the tasks whose specs the driver should now read from the store, and give to [Core.Loaded].
+func (c *Core) Wanted() []TaskID {
+	wanted := c.wanted
+	c.wanted = nil
+	return wanted
+}
+
+// Loaded takes a spec that was wanted. It returns false if the spec is nil, and yet the task is unfinished.
+func (c *Core) Loaded(id TaskID, spec *container.Spec) bool {
+	t := c.tasks[id]
+	if t != nil && spec != nil {
+		c.holdSpec(t, spec)
+	}
+	return t == nil || spec != nil
+}
+
+func (s *specs) holdSpec(t *task, spec *container.Spec) {
+	if s.held[t.id] == nil {
+		s.held[t.id] = spec
+		s.heldSize += grant.Bytes(t.specSize)
+	}
+}
+
+func (s *specs) dropSpec(t *task) {
+	if s.held[t.id] != nil {
+		delete(s.held, t.id)
+		s.heldSize -= grant.Bytes(t.specSize)
+	}
+}
+
+func (s *specs) mayPick(window int) bool { return len(s.picks) < window && s.pickedSize < maxPicked }
+
+func (s *specs) pick(t *task, node int) {
+	s.picks, s.wanted = append(s.picks, pick{t, node}), append(s.wanted, t.id)
+	s.pickedSize += grant.Bytes(t.specSize)
+	s.reserved[node] = s.reserved[node].Add(t.shape.Request)
+}
+
+// startPicks starts the picks whose specs have come. One whose room has gone meanwhile goes back in line.
+func (c *Core) startPicks(now mono.Time) {
+	waiting := c.picks[:0]
+	for _, p := range c.picks {
+		if !p.state.Final() && c.held[p.id] == nil {
+			waiting = append(waiting, p)
+			continue
+		}
+		c.pickedSize -= grant.Bytes(p.specSize)
+		if c.reserved[p.node] = c.reserved[p.node].Sub(p.shape.Request); c.reserved[p.node].IsZero() {
+			delete(c.reserved, p.node)
+		}
+		node := c.session.Nodes()[p.node]
+		switch {
+		case p.state.Final():
+		case !c.paused && c.session.Window() > 0 && p.shape.Request.Fits(node.Free()) && c.session.Admits(p.shape.Request):
+			c.start(now, p.task, node)
+			continue
+		default:
+			c.requeue(p.task)
+		}
+		c.Changed(now, node)
+	}
+	clear(c.picks[len(waiting):])
+	c.picks = waiting
+}
+
+// dropPicks is for the end of a session. The next gives every node's room afresh.
+func (c *Core) dropPicks() {
+	for _, p := range c.picks {
+		if !p.state.Final() {
+			c.requeue(p.task)
+		}
+	}
+	c.picks, c.pickedSize, c.wanted = nil, 0, nil
+	clear(c.reserved)
+}

@@ -1,0 +1,58 @@
+package scheduler
+
+import (
+	"context"
+	"time"
+
+	"sublet.example/sublet/internal/ledger/raftlog"
+	"sublet.example/sublet/mono"
+	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
+	"sublet.example/sublet/proto/sublet/scheduler/v1/schedulerv1connect"
+)
+
+// cutOffAfter is the silence of every broker after which a scheduler counts as cut off from them. It is past a sudden delay
+// of 3 s, and leaves a successor time to open its session before the grants' hold ends.
+const cutOffAfter = 5 * time.Second
+
+// standing says how this replica is doing.
+func (s *Scheduler) standing() *pb.GetReplicaResponse {
+	heardAt := mono.Time(s.heardAt.Load())
+	reply := &pb.GetReplicaResponse{
+		Name: s.options.Name, Phase: string(raftlog.Starting), Problem: "another scheduler has its folder",
+		Changes: s.replica.head.Load().GetSequence(), ReachesBrokers: heardAt != 0 && mono.Now().Sub(heardAt) < cutOffAfter,
+	}
+	log := s.log.Load()
+	if log == nil {
+		return reply
+	}
+	own := log.Standing()
+	switch reply.Phase, reply.Problem = string(own.Phase), own.Waiting; {
+	case own.Waiting != "":
+	case s.replica.head.Load().GetGroup() == 0:
+		reply.Problem = "it is copying the queue"
+	case !own.InTouch():
+		reply.Problem = "it hears no leader"
+	}
+	return reply
+}
+
+// yieldIfCutOff hands the lead on when this scheduler can't reach the brokers and another can. Raft alone would keep
+// a leader whose peers hear it, while the pool's grants ran out.
+func (s *Scheduler) yieldIfCutOff(ctx context.Context) {
+	for mono.Sleep(ctx, askRevokedEvery/2) == nil {
+		if s.term.Load() == nil || s.standing().GetReachesBrokers() {
+			continue
+		}
+		for _, peer := range s.peers() {
+			asking, cancel := context.WithTimeout(ctx, askRevokedEvery)
+			reply, err := schedulerv1connect.NewQueueServiceClient(s.peerClient, "https://"+peer.Address).GetReplica(asking, &pb.GetReplicaRequest{})
+			if err == nil && reply.GetReachesBrokers() && reply.GetProblem() == "" {
+				err = s.log.Load().HandOver(asking, peer)
+				s.options.Logger.Warn("handing over the lead, as no broker answers this scheduler", "to", peer.Name, "error", err)
+			}
+			if cancel(); s.log.Load().Lead() == 0 {
+				break
+			}
+		}
+	}
+}

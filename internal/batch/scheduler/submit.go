@@ -1,0 +1,209 @@
+package scheduler
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"sublet.example/sublet/api/apipb"
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/pki"
+	"sublet.example/sublet/mono"
+	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
+)
+
+// maxSubmitting bounds the specs that wait to be stored. Further calls of Submit wait their turn.
+const maxSubmitting = 64 * grant.MiB
+
+// idEpoch is where ids count from. A task's id is at least the microseconds since, and no queue takes a task each
+// microsecond. So a queue that starts empty, or from a backup, goes on above every id that was given before.
+var idEpoch = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+// The errors of a submission. Nothing was changed.
+var (
+	ErrKeyTaken = errors.New("the key names a task with another spec")
+	ErrNoClock  = errors.New("the scheduler's clock is not set, so it can't give a task an id that was never used")
+)
+
+// Submission is a task to add.
+type Submission struct {
+	Key  string // Optional. While the task is remembered, the same key and spec return it.
+	Spec *container.Spec
+
+	scope  string // Whose key it is.
+	digest []byte // Of Spec, if there is a key.
+}
+
+func (s *Submission) seal(scope string) error {
+	if s.Key == "" {
+		return nil
+	}
+	spec, err := encodeSpec(s.Spec)
+	s.scope, s.digest = scope, digestOf(spec)
+	return err
+}
+
+// OwnerOf returns how tasks name the holder of a certificate. The zero Identity, for a caller in this process, has no name.
+func OwnerOf(who pki.Identity) string {
+	if who.Role == "" {
+		return ""
+	}
+	return string(who.Role) + "/" + who.Name
+}
+
+// scopeOf returns the one owner whose tasks and keys a caller sees, or nothing if it sees everyone's.
+func scopeOf(who pki.Identity) string {
+	if who.Role == pki.Submitter {
+		return OwnerOf(who)
+	}
+	return ""
+}
+
+// Submit adds tasks as one job, all or none, and returns their ids once they are stored. After ErrStandby or the end of
+// ctx they may have been added. The specs must not change afterwards.
+func (s *Scheduler) Submit(ctx context.Context, who pki.Identity, tasks []Submission) ([]TaskID, error) {
+	t, err := s.leading()
+	if err != nil {
+		return nil, err
+	}
+	size, err := checkSubmissions(tasks)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.submitting.Acquire(ctx, int64(size)); err != nil {
+		return nil, err
+	}
+	defer s.submitting.Release(int64(size))
+	for i := range tasks {
+		if err := tasks[i].seal(scopeOf(who)); err != nil {
+			return nil, err
+		}
+	}
+	ids, added, saved, refusal := t.add(OwnerOf(who), tasks)
+	if saved == nil {
+		return nil, refusal
+	}
+	// A caller that gives up must not free its share of the bound, or its keys, early. And only a leader's refusal counts.
+	if err := t.await(context.WithoutCancel(ctx), saved); err != nil {
+		return nil, err
+	}
+	t.keys.stored(added)
+	return ids, refusal
+}
+
+func checkSubmissions(tasks []Submission) (size grant.Bytes, err error) {
+	for i, task := range tasks {
+		part := "spec."
+		if err = apipb.CheckSpec(task.Spec); err == nil && task.Key != "" {
+			part, err = "", apipb.CheckID("key", container.ID(task.Key))
+		}
+		if bad, ok := errors.AsType[*apipb.FieldError](err); ok {
+			return 0, &apipb.FieldError{Field: fmt.Sprintf("tasks[%d].%s%s", i, part, bad.Field), Problem: bad.Problem}
+		}
+		size += sizeOf(task.Spec)
+	}
+	if size > maxSubmitting {
+		return 0, &apipb.FieldError{Field: "tasks", Problem: fmt.Sprintf("must hold at most %v of specs", maxSubmitting)}
+	}
+	return size, nil
+}
+
+// keys makes sure that a key names one task. The keys are in the store, so they are looked up outside the client's lock.
+type keys struct {
+	sync.Mutex                       // Held from looking a key up until its task is in the Core.
+	unstored   map[string]*pb.KeyRow // By fullKey.
+}
+
+func (k *keys) stored(tasks []Submission) {
+	k.Lock()
+	defer k.Unlock()
+	for _, task := range tasks {
+		if task.Key != "" {
+			delete(k.unstored, fullKey(task.scope, task.Key))
+		}
+	}
+}
+
+// add gives the Core the tasks that it does not have yet. The ids, or the refusal, hold once saved is closed.
+func (t *term) add(owner string, tasks []Submission) (ids []TaskID, added []Submission, saved chan struct{}, refusal error) {
+	t.keys.Lock()
+	defer t.keys.Unlock()
+	var found sorting
+	refusal = t.replica.read(func(s *store) error { return found.sort(tasks, t.keys.unstored, s) })
+	if refusal == nil && len(found.added) > 0 {
+		refusal = checkDisk(t.options.Dir, found.size)
+	}
+	var first TaskID
+	err := t.use(func(now mono.Time) error {
+		if saved = t.requestSave(); refusal == nil && len(found.added) > 0 {
+			first, refusal = t.admit(now, owner, found.added, found.size)
+		}
+		return refusal
+	})
+	if err != nil {
+		return nil, nil, saved, err
+	}
+	if t.keys.unstored == nil {
+		t.keys.unstored = map[string]*pb.KeyRow{}
+	}
+	for i, row := range found.rows {
+		if row.Id = uint64(first) + uint64(i); found.added[i].Key != "" {
+			t.keys.unstored[fullKey(found.added[i].scope, found.added[i].Key)] = row
+		}
+	}
+	for _, row := range found.named {
+		ids = append(ids, TaskID(row.GetId()))
+	}
+	return ids, found.added, saved, nil
+}
+
+func (t *term) admit(now mono.Time, owner string, tasks []Submission, size grant.Bytes) (TaskID, error) {
+	if err := t.core.Fits(len(tasks), size); err != nil {
+		return 0, err
+	}
+	if !t.options.CountFromOne {
+		since := time.Since(idEpoch)
+		if since < 0 {
+			return 0, ErrNoClock
+		}
+		t.core.SkipTo(TaskID(since.Microseconds()))
+	}
+	return t.core.Submit(now, owner, tasks...), nil
+}
+
+// sorting tells the new tasks of a call from those that its keys name already.
+type sorting struct {
+	named []*pb.KeyRow // For each task of the call.
+	added []Submission
+	rows  []*pb.KeyRow // For each of added. They have no id yet.
+	size  grant.Bytes  // Of added.
+}
+
+func (s *sorting) sort(tasks []Submission, unstored map[string]*pb.KeyRow, from *store) (err error) {
+	inCall := map[string]*pb.KeyRow{}
+	for i, task := range tasks {
+		var row *pb.KeyRow
+		key := fullKey(task.scope, task.Key)
+		if task.Key != "" {
+			if row = cmp.Or(inCall[key], unstored[key]); row == nil {
+				row, err = from.key(key)
+			}
+		}
+		switch {
+		case err != nil:
+			return err
+		case row == nil:
+			row = &pb.KeyRow{Digest: task.digest}
+			inCall[key], s.rows, s.added, s.size = row, append(s.rows, row), append(s.added, task), s.size+sizeOf(task.Spec)
+		case len(row.GetDigest()) > 0 && !bytes.Equal(row.GetDigest(), task.digest):
+			return fmt.Errorf("tasks[%d].key: %q: %w", i, task.Key, ErrKeyTaken)
+		}
+		s.named = append(s.named, row)
+	}
+	return nil
+}

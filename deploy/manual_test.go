@@ -35,20 +35,19 @@ func TestTheManual(t *testing.T) {
 	s.follow("install.md: Run a job", `hello from lent capacity\nhello from lent capacity`, `^node\d `)
 
 	// A service grows into the memory that a task holds.
-	s.submit("--memory 700Mi", "hold=600Mi", "say=holding")
-	s.await("the task holds its memory", "sublet logs 2", "holding")
+	holder := s.submit("--memory 700Mi", "hold=600Mi", "say=holding")
+	s.await("the task holds its memory", "sublet logs "+holder, "holding")
 	busy := regexp.MustCompile(`node\d`).FindString(s.sh("sublet task list"))
 	s.nodes[busy].Signal("surge")
 	services[busy].Heard()
 	s.await("the kill is on record", "sublet containers killed", "reclaimed_memory")
-	s.sh("sublet task cancel 2")
+	s.sh("sublet task cancel " + holder)
 	s.follow("operating.md: Explain a kill", `web`, "^holding$")
 
 	// Tasks that must outlive all that follows.
-	s.submit("--memory 32Mi", "say=ready")
-	s.submit("--memory 32Mi", "say=ready")
-	s.await("both have started", "sublet logs 3 && sublet logs 4", "ready\nready")
-	const list = "sublet task list | awk '$1 == 3 || $1 == 4 {print $1, $2, $3, $4, $5}'"
+	first, second := s.submit("--memory 32Mi", "say=ready"), s.submit("--memory 32Mi", "say=ready")
+	s.await("both have started", "sublet logs "+first+" && sublet logs "+second, "ready\nready")
+	list := "sublet task list " + first + " " + second + " | awk 'NR > 1 {print $1, $2, $3, $4, $5}'"
 	running := s.sh(list)
 	if strings.Count(running, " running\n") != 2 {
 		t.Fatalf("want two tasks that run:\n%s", running)
@@ -114,9 +113,9 @@ func TestTheManual(t *testing.T) {
 	}
 }
 
-func (s *site) submit(flags string, steps ...string) {
+func (s *site) submit(flags string, steps ...string) (id string) {
 	s.t.Helper()
-	s.sh(fmt.Sprintf("sublet run --detach --cpu 0.1 %s -- %s", flags, strings.Join(linuxtest.Load(steps...), " ")))
+	return strings.TrimSpace(s.sh(fmt.Sprintf("sublet run --detach --cpu 0.1 %s -- %s", flags, strings.Join(linuxtest.Load(steps...), " "))))
 }
 
 // keepUsersBusy has a few users run one task after another. The function that it returns stops them, and checks that

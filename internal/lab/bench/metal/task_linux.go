@@ -31,7 +31,7 @@ func workOf(spec *container.Spec) time.Duration {
 	return time.Duration(float64(runTime) * spec.Request.CPU.Cores())
 }
 
-// runTask is a batch container. It faults in its memory in small pages, which are the slowest to free, and spins or
+// runTask is a batch container. It faults in its memory, of which only its drawn share can become huge, and spins or
 // copies until it has had its CPU time. Like a simulated one, it ignores notice, never runs faster than its request,
 // and never makes up for time that it lost.
 func runTask(args []string) error {
@@ -46,6 +46,7 @@ func runTask(args []string) error {
 	if err := cmp.Or(badCPU, badMemory, badCopies, badThreads, err); err != nil {
 		return err
 	}
+	keepSmall(region, scenario.HugeShare(&container.Spec{Args: args}))
 	signal.Ignore(unix.SIGTERM)
 	request := grant.MilliCPU(max(1, cpu))
 	work := workOf(&container.Spec{Args: args, Request: grant.Resources{CPU: request}})

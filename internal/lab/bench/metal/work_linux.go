@@ -39,12 +39,16 @@ func reserve(size int64, hugePages bool) ([]byte, error) {
 	if err != nil {
 		return nil, os.NewSyscallError("mmap", err)
 	}
-	advice := unix.MADV_NOHUGEPAGE
 	if hugePages {
-		advice = unix.MADV_HUGEPAGE
+		_ = unix.Madvise(region, unix.MADV_HUGEPAGE) // A kernel may have no huge pages.
 	}
-	_ = unix.Madvise(region, advice) // A kernel may have no huge pages.
 	return region, nil
+}
+
+// keepSmall lets no more than the given share of a region ever become huge.
+func keepSmall(region []byte, mayBeHuge float64) {
+	from := int(float64(len(region))*mayBeHuge) / hugePage * hugePage
+	_ = unix.Madvise(region[from:], unix.MADV_NOHUGEPAGE) // A kernel may have no huge pages.
 }
 
 func touch(region []byte) {

@@ -30,6 +30,9 @@ type Stamp struct {
 	At  time.Duration // Never falls.
 }
 
+// After reports whether s is the later reading.
+func (s Stamp) After(o Stamp) bool { return s.At > o.At || s.At == o.At && s.Era > o.Era }
+
 // Broker is one live broker.
 type Broker struct {
 	Name    string

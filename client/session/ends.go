@@ -18,6 +18,9 @@ type ends struct {
 	floor     grant.Cursor // What was confirmed by then. The ledger keeps everything after it.
 	read      grant.Cursor // The Handler has every record up to here.
 	confirmed grant.Cursor // Invariant: it is not past read.
+	// forgotten is a cursor that the scheduler stored, and that the ledger has not reached. The first heartbeats carry
+	// it, as proof that the ledger was rolled back.
+	forgotten grant.Cursor
 }
 
 // resume chooses where to read from. A cursor of another cluster or from the future says nothing about these ends.
@@ -27,6 +30,8 @@ func (c *Core) resume(opened *api.Opened, from grant.Cursor) {
 	c.read = c.floor
 	if from.Cluster == cluster && from.Seq <= opened.Head.Seq {
 		c.read = from
+	} else if from.Cluster == cluster {
+		c.forgotten = from
 	}
 	c.confirmed = grant.Cursor{Cluster: cluster, Seq: min(c.read.Seq, c.floor.Seq)}
 }
@@ -43,7 +48,7 @@ func (c *Core) Read() grant.Cursor { return c.read }
 // its new work is refused in the end, and must first store what it learned: it may never be told again.
 func (c *Core) Confirm(cursor grant.Cursor) {
 	if cursor.Cluster == c.session.Cluster && cursor.Seq > c.confirmed.Seq && cursor.Seq <= c.read.Seq {
-		c.confirmed = cursor
+		c.confirmed, c.forgotten = cursor, grant.Cursor{}
 	}
 }
 

@@ -44,7 +44,7 @@ func (c *Core) Feed(now mono.Time, tag Tag, feed *api.Feed) {
 	}
 	l.heard(now)
 	l.up, l.stamp = true, feed.Stamp
-	if after(feed.Stamp, c.stamp) {
+	if feed.Stamp.After(c.stamp) {
 		if feed.Stamp.Era != c.stamp.Era {
 			c.nextBeat = now // The session is not alive in a new era until a heartbeat echoes it.
 		}
@@ -67,11 +67,9 @@ func (c *Core) Feed(now mono.Time, tag Tag, feed *api.Feed) {
 	}
 }
 
-func after(a, b api.Stamp) bool { return a.At > b.At || a.At == b.At && a.Era > b.Era }
-
 // list takes a list of brokers. An old list, from a broker that is cut off, may add lines but never retires one.
 func (c *Core) list(stamp api.Stamp, brokers []api.Broker) {
-	newest := !after(c.listedAt, stamp)
+	newest := !c.listedAt.After(stamp)
 	if newest {
 		c.listedAt = stamp
 		for _, l := range c.lines {

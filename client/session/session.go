@@ -7,6 +7,7 @@
 package session
 
 import (
+	"cmp"
 	"time"
 
 	"sublet.example/sublet/api"
@@ -183,7 +184,7 @@ func (c *Core) beat(now mono.Time) {
 		return
 	}
 	c.nextBeat = now.Add(heartbeatEvery)
-	heartbeat := api.Heartbeat{Session: c.session, Echo: c.stamp, Confirm: c.confirmed}
+	heartbeat := api.Heartbeat{Session: c.session, Echo: c.stamp, Confirm: cmp.Or(c.forgotten, c.confirmed)}
 	sent := 0
 	for _, sound := range [...]bool{true, false} {
 		for _, l := range c.lines {

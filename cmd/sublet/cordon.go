@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
+	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/internal/broker/policy"
 	"sublet.example/sublet/internal/ops/explain"
 	"sublet.example/sublet/internal/ops/operator"
@@ -22,7 +24,7 @@ type reasonFlag struct {
 	Reason string `env:"-" placeholder:"TEXT" help:"Why, for the policy's history."`
 }
 
-// edit makes one change to the policy, and says what came of it.
+// edit makes one change to the policy, says what came of it, and returns the source in force.
 func edit[Q any](
 	ctx context.Context, client *operator.Client,
 	method func(operator.Broker, context.Context, *Q) (*pb.PolicyResponse, error), request *Q, done string,
@@ -44,11 +46,16 @@ func edit[Q any](
 	return inForce, nil
 }
 
+const mostNamed = 5
+
 // some names the first few of a list.
-func some(names []string) string {
-	const most = 5
-	if len(names) > most {
-		return fmt.Sprintf("%s and %d more", strings.Join(names[:most], ", "), len(names)-most)
+func some(names []string) string { return someOf(names, len(names)) }
+
+// someOf is some for the start of a longer list.
+func someOf(names []string, total int) string {
+	names = names[:min(len(names), mostNamed)]
+	if total > len(names) {
+		return fmt.Sprintf("%s and %d more", strings.Join(names, ", "), total-len(names))
 	}
 	return strings.Join(names, ", ")
 }
@@ -125,19 +132,51 @@ func (c *uncordonCmd) Run(ctx context.Context) error {
 	return c.call(func(client *operator.Client) error {
 		request := &pb.UncordonRequest{Nodes: c.Nodes, Pool: c.Pool}
 		after, err := edit(ctx, client, operator.Broker.Uncordon, request, "Uncordoned "+c.name()+".")
-		tellClosed(after)
+		tellClosed(ctx, client, after)
 		return err
 	})
 }
 
 // tellClosed names what still keeps work out, after a command that opens something. The policy may be nil.
-func tellClosed(d *policy.Document) {
+func tellClosed(ctx context.Context, client *operator.Client, d *policy.Document) {
 	if d == nil {
 		return
 	}
-	if closed := d.Lifted(&policy.Document{}); len(closed) > 0 {
-		terminal.Line(os.Stdout, "Still in force: %s.", some(closed))
+	listed, _ := operator.Read(ctx, client, operator.Broker.ListClosures, &pb.ListClosuresRequest{PageSize: mostNamed}) // The change is made anyway.
+	written := d.Lifted(&policy.Document{})
+	if total := int(listed.GetTotal()) + len(written); total > 0 {
+		terminal.Line(os.Stdout, "Still in force: %s.", someOf(append(apipb.Each(listed.GetClosures(), (*pb.Closure).GetWhat), written...), total))
 	}
+}
+
+type policyClosuresCmd struct {
+	fleetFlags
+	jsonFlag
+}
+
+func (c *policyClosuresCmd) Run(ctx context.Context) error {
+	return c.call(func(client *operator.Client) error {
+		all, request := &pb.ListClosuresResponse{}, &pb.ListClosuresRequest{PageSize: 10_000}
+		for more := true; more; more = request.GetPageToken() != "" {
+			page, err := operator.Read(ctx, client, operator.Broker.ListClosures, request)
+			if err != nil {
+				return err
+			}
+			all.Closures, all.Total, request.PageToken = append(all.Closures, page.GetClosures()...), page.GetTotal(), page.GetNextPageToken()
+		}
+		if c.JSON {
+			return terminal.JSON(os.Stdout, all)
+		}
+		table := terminal.NewTable("WHAT", "DRAIN BY", "SINCE", "BY", "REASON")
+		for _, m := range all.GetClosures() {
+			by := "-"
+			if m.GetDrainBy() != nil {
+				by = when(m.GetDrainBy().AsTime())
+			}
+			table.Row(m.GetWhat(), by, when(m.GetSetAt().AsTime()), cmp.Or(m.GetAuthor(), "-"), cmp.Or(m.GetReason(), "-"))
+		}
+		return table.Print(os.Stdout)
+	})
 }
 
 type drainCmd struct {
@@ -195,7 +234,7 @@ func (c *switchFlags) set(ctx context.Context, stop bool, done string) error {
 		request := &pb.SetStopRequest{Stop: &stop, Pool: c.Pool, Reason: c.Reason}
 		after, err := edit(ctx, client, operator.Broker.SetStop, request, fmt.Sprintf(done, what))
 		if !stop {
-			tellClosed(after)
+			tellClosed(ctx, client, after)
 		}
 		return err
 	})

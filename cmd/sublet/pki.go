@@ -22,6 +22,7 @@ type pkiCmd struct {
 	Serve  pkiServeCmd  `cmd:"" group:"On the CA's machine" help:"Answer enrolments and renewals."`
 	Token  pkiTokenCmd  `cmd:"" group:"On the CA's machine" help:"Make, list and withdraw join tokens."`
 	Issue  pkiIssueCmd  `cmd:"" group:"On the CA's machine" help:"Write an identity to a folder, with no token."`
+	Allow  pkiAllowCmd  `cmd:"" group:"On the CA's machine" help:"Let enrolled nodes join more pools."`
 	List   pkiListCmd   `cmd:"" group:"On the CA's machine" help:"List who holds a certificate."`
 	Revoke pkiRevokeCmd `cmd:"" group:"On the CA's machine" help:"End every certificate of a holder, and its connections."`
 	Rotate pkiRotateCmd `cmd:"" group:"On the CA's machine" help:"Take the next of three steps that replace the CA."`

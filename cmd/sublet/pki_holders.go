@@ -26,7 +26,7 @@ type holderRole struct {
 
 // terms are the flags that say what a new holder's certificates hold.
 type terms struct {
-	Pools     []string      `env:"-" placeholder:"POOL" help:"A scheduler's pools, or * for all (default: default)."`
+	Pools     []string      `env:"-" placeholder:"POOL" help:"The pools that a scheduler may use or a node may join, or * for all (default: default)."`
 	Hosts     []string      `env:"-" placeholder:"HOST" help:"A broker's or a scheduler's DNS names and addresses, for curl and browsers (default: its name)."`
 	Lifetime  time.Duration `default:"2160h" placeholder:"TIME" help:"How long each certificate lasts. It is renewed after a third of that (default: ${default})."`
 	Authority string        `placeholder:"HOST:PORT" help:"Where holders reach 'sublet pki serve' (default: this machine's name, port 7402)."`
@@ -121,6 +121,22 @@ func (c *pkiIssueCmd) Run() error {
 			return b, err
 		})
 		return showFolder("Issued", c.Out, err)
+	})
+}
+
+type pkiAllowCmd struct {
+	caFolder
+	Pools []string `required:"" env:"-" placeholder:"POOL" help:"The pools to add, or * for all."`
+	Nodes []string `arg:"" name:"node" help:"The nodes' names."`
+}
+
+func (*pkiAllowCmd) Help() string {
+	return "To take a pool away from a node, revoke it and enrol it again."
+}
+
+func (c *pkiAllowCmd) Run() error {
+	return c.with(func(store *authority.Store) error {
+		return say(store.AllowPools(c.Nodes, c.Pools), "Done. Running agents have their new certificates within 10 minutes.")
 	})
 }
 

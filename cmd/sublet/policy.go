@@ -13,6 +13,7 @@ import (
 
 	"sublet.example/sublet/internal/base/textfile"
 	"sublet.example/sublet/internal/broker/policy"
+	"sublet.example/sublet/internal/ops/explain"
 	"sublet.example/sublet/internal/ops/operator"
 	"sublet.example/sublet/internal/ops/terminal"
 	pb "sublet.example/sublet/proto/sublet/v1"
@@ -24,6 +25,7 @@ type policyCmd struct {
 	Set      policySetCmd      `cmd:"" help:"Put a policy in force."`
 	History  policyHistoryCmd  `cmd:"" help:"List the versions, with who made each and why."`
 	Rollback policyRollbackCmd `cmd:"" help:"Put an earlier version in force again."`
+	Closures policyClosuresCmd `cmd:"" help:"List the stops, cordons and drains that commands have set."`
 }
 
 type policyGetCmd struct {
@@ -131,7 +133,20 @@ func (p *proposal) print() error {
 		fmt.Println()
 		terminal.Line(os.Stdout, "It lifts %s.", some(p.lifted))
 	}
+	if barred := p.barred(); len(barred) > 0 {
+		fmt.Println()
+		terminal.Line(os.Stdout, "It shuts out %s, whose certificates don't name the pool.", some(barred))
+	}
 	return err
+}
+
+func (p *proposal) barred() (pools []string) {
+	for _, i := range p.preview.GetImpacts() {
+		if i.GetBarred() > 0 {
+			pools = append(pools, explain.Plural(i.GetBarred(), "node")+" of pool "+i.GetPool())
+		}
+	}
+	return pools
 }
 
 type policyPreviewCmd struct {
@@ -170,7 +185,8 @@ type replaceFlags struct {
 	fleetFlags
 	reasonFlag
 
-	Lift     bool    `env:"-" help:"Go ahead although it lifts a stop, a cordon or a drain."`
+	Lift     bool    `env:"-" help:"Go ahead although it lifts a stop, a cordon or a drain that is written in the policy."`
+	ShutOut  bool    `env:"-" help:"Go ahead although it puts nodes in pools that their certificates don't name."`
 	Replaces *uint64 `env:"-" placeholder:"VERSION" help:"Go ahead only if this version is in force."`
 }
 
@@ -184,6 +200,9 @@ func (c *replaceFlags) prepare(ctx context.Context, client *operator.Client, nam
 		return 0, fmt.Errorf("--replaces: version %d is in force, so nothing was changed; see 'sublet policy history'", p.inForce.GetVersion())
 	case len(p.lifted) > 0 && !c.Lift:
 		return 0, badInput(fmt.Errorf("%s would lift %s, so nothing was changed; start from 'sublet policy get', or add --lift", name, some(p.lifted)))
+	case len(p.barred()) > 0 && !c.ShutOut:
+		return 0, badInput(fmt.Errorf("%s would shut out %s, whose certificates don't name the pool, so nothing was changed; "+
+			"see 'sublet pki allow --help', or add --shut-out", name, some(p.barred())))
 	}
 	err = p.print()
 	if missing := incomplete(p.preview.GetMissingBrokers()); missing != nil {

@@ -40,17 +40,21 @@ type Core struct {
 	wall    time.Time // At stepped. Only fleet policy reads it.
 
 	// id is zero until the ledger has given one, and again once it has fenced it.
-	id      ledger.BrokerID
-	cluster grant.ClusterID
-	leaving bool
-	ticks   ticker
-	peers   []ledger.Peer
-	brokers []api.Broker // Never changed in place.
-	revoked ledger.Revoked
+	id            ledger.BrokerID
+	cluster       grant.ClusterID
+	leaving       bool
+	ticks         ticker
+	peers         []ledger.Peer
+	brokers       []api.Broker // Never changed in place.
+	revoked       ledger.Revoked
+	witness       witness
+	sinceRollback time.Duration // As of the last tick.
 
 	source    ledger.Policy
-	policy    *policy.Policy
-	badPolicy error // Why source can't be read. While set, the broker holds no links.
+	parsed    *policy.Policy // Of source alone.
+	closures  []ledger.Closure
+	policy    *policy.Policy // With the closures.
+	badPolicy error          // Why source can't be read. While set, the broker holds no links.
 	ruledAt   mono.Time
 	pools     []*pool
 
@@ -69,7 +73,7 @@ type Core struct {
 // call Committed or Failed with the same pointer. It need not retry: the Core does.
 func New(cfg Config, propose func(*ledger.Batch)) *Core {
 	return &Core{
-		cfg: cfg, log: proposer{send: propose}, policy: policy.Default(),
+		cfg: cfg, log: proposer{send: propose}, parsed: policy.Default(), policy: policy.Default(),
 		byEpoch: map[grant.Epoch]*Link{}, byNode: map[string]*Link{},
 	}
 }

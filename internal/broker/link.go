@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -80,7 +81,8 @@ type Link struct {
 // Hello starts a link. If the broker can't take it, conn is told why, and the link is closed from the start.
 func (c *Core) Hello(now mono.Time, conn Conn, h link.Hello) *Link {
 	l := &Link{conn: conn, hello: h, phase: closed}
-	if why := c.refuseLinks(now); why != "" {
+	c.overhear(h.Cluster, h.Seen)
+	if why := c.refuseLink(now, &h); why != "" {
 		conn.Welcome(link.Welcome{Rejected: why})
 		conn.Hangup()
 		return l
@@ -92,9 +94,12 @@ func (c *Core) Hello(now mono.Time, conn Conn, h link.Hello) *Link {
 	return l
 }
 
-func (c *Core) refuseLinks(now mono.Time) string {
+func (c *Core) refuseLink(now mono.Time, h *link.Hello) string {
 	if err := c.Ready(now); err != nil {
 		return err.Error()
+	}
+	if p := c.policy.PoolOf(h.Labels); !c.mayJoin(h, p) {
+		return fmt.Sprintf("the node's labels put it in pool %s, which its certificate does not name; see `sublet pki allow`", p.Name)
 	}
 	if c.cfg.MaxLinks > 0 && len(c.links) >= c.cfg.MaxLinks || len(c.log.queue.attaches) >= maxQueued {
 		return "the broker is full"
@@ -110,7 +115,9 @@ func attachCommand(l *Link) (ledger.Attach, int) {
 	}
 	l.proposed = true
 	h := &l.hello
-	return ledger.Attach{Node: h.Node, Machine: h.Machine, Incarnation: h.Incarnation, Attempt: h.Attempt}, 1
+	return ledger.Attach{
+		Node: h.Node, Machine: h.Machine, Incarnation: h.Incarnation, Attempt: h.Attempt, Boot: h.Boot, EarlierBoot: h.EarlierBoot,
+	}, 1
 }
 
 func (c *Core) attached(now mono.Time, l *Link, r ledger.Attached) {
@@ -120,14 +127,14 @@ func (c *Core) attached(now mono.Time, l *Link, r ledger.Attached) {
 			c.detach(r.Epoch)
 		}
 	case r.Verdict == ledger.Twin:
-		c.reject(l, "another machine has this node's name, and has not been reported lost")
+		c.reject(l, link.NameTaken)
 	case r.Verdict != ledger.Done || c.byEpoch[r.Epoch] != nil:
 		c.reject(l, "the agent has made a newer attempt")
 	default:
 		l.phase, l.deadline = welcomed, now.Add(link.Handshake)
 		l.terms.Version = grant.Version{Cluster: c.cluster, Epoch: r.Epoch}
 		c.byEpoch[r.Epoch] = l
-		w := link.Welcome{Cluster: c.cluster, Epoch: r.Epoch, Pool: l.pool.name}
+		w := link.Welcome{Cluster: c.cluster, Epoch: r.Epoch, Pool: l.pool.name, Stamp: c.witness.seen}
 		for _, b := range c.brokers {
 			w.Brokers = append(w.Brokers, b.Address)
 		}
@@ -287,6 +294,9 @@ func (c *Core) sendOrder(l *Link) {
 	o := &c.order
 	o.Terms, o.Starts, o.Stops, o.Settled = l.terms, l.starts, l.stops, l.settled
 	l.starts, l.stops, l.settled = nil, nil, nil
+	if o.Stamp = (api.Stamp{}); len(o.Starts)+len(o.Settled) > 0 {
+		o.Stamp = c.witness.seen
+	}
 	if l.phase != serving {
 		o.Terms.Version = grant.Version{}
 	}

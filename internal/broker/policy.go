@@ -2,6 +2,7 @@ package broker
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"sublet.example/sublet/grant"
@@ -20,6 +21,7 @@ func NextPolicy(inForce ledger.Policy, source string, at time.Time) (ledger.Poli
 		return ledger.Policy{}, err
 	}
 	next := ledger.Policy{Version: inForce.Version + 1, Source: source, LongestLease: checked.LongestLease(), UnixTime: at.Unix()}
+	next.CheckPools, next.Migrated = inForce.CheckPools || checked.CheckPools, inForce.Migrated
 	old, _ := policy.Decode(inForce.Source) // One that can't be read must still be replaceable. It continues nothing.
 	old = cmp.Or(old, &policy.Document{})
 	for _, p := range checked.Pools() {
@@ -46,4 +48,17 @@ func onset(p *ledger.Policy, pool string) ledger.Onset {
 		}
 	}
 	return ledger.Onset{Pool: pool, Cap: p.UnixTime, Stop: p.UnixTime}
+}
+
+// HasPool reports whether a stored policy has a pool, without reading its source.
+func HasPool(p ledger.Policy, pool string) bool {
+	return pool == policy.DefaultPool || slices.ContainsFunc(p.Onsets, func(o ledger.Onset) bool { return o.Pool == pool })
+}
+
+// SetAt returns the Unix time from which a closure in p's source counts. Only a stop switch keeps its own.
+func SetAt(p ledger.Policy, k ledger.ClosureKey) int64 {
+	if k.Kind == ledger.FleetStop || k.Kind == ledger.PoolStop {
+		return onset(&p, cmp.Or(k.Name, policy.DefaultPool)).Stop
+	}
+	return p.UnixTime
 }

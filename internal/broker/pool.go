@@ -6,6 +6,7 @@ import (
 
 	"sublet.example/sublet/internal/broker/policy"
 	"sublet.example/sublet/internal/ledger"
+	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/mono"
 )
 
@@ -62,28 +63,38 @@ func (c *Core) learnPools(r *ledger.Result) {
 
 // adopt puts a version of the policy in force. A broker that can't read it, as in a downgrade, lends nothing
 // rather than guess: it could give a lease longer than the ledger waits for.
-func (c *Core) adopt(now mono.Time, source ledger.Policy) {
-	next, err := policy.Parse(source.Source)
-	if c.source, c.badPolicy = source, err; err != nil {
+func (c *Core) adopt(now mono.Time, source ledger.Policy, closures []ledger.Closure) {
+	if source.Source != c.source.Source {
+		c.parsed, c.badPolicy = policy.Parse(source.Source)
+	}
+	if c.source, c.closures = source, closures; c.badPolicy != nil {
 		c.dropAll()
 		return
 	}
-	c.policy = next
-	for _, p := range next.Pools() {
+	c.policy = c.parsed.With(closures)
+	for _, p := range c.policy.Pools() {
 		c.pool(p.Name)
 	}
+	changed := map[*pool]bool{}
 	for _, p := range c.pools {
-		if p.policy = next.Pool(p.name); p.policy != nil {
-			p.rules = c.rulesOf(p)
+		if p.policy = c.policy.Pool(p.name); p.policy != nil {
+			rules := c.rulesOf(p)
+			p.rules, changed[p] = rules, rules != p.rules
 		}
 	}
 	for _, l := range slices.Clone(c.links) {
-		if l.rule = next.Node(l.hello.Node); next.PoolOf(l.hello.Labels) != l.pool.policy {
+		switch rule := c.policy.Node(l.hello.Node); {
+		case c.policy.PoolOf(l.hello.Labels) != l.pool.policy || !c.mayJoin(&l.hello, l.pool.policy):
 			c.drop(l) // It dials again, and joins its new pool with its containers.
-		} else {
+		case rule != l.rule || changed[l.pool]:
+			l.rule = rule
 			c.reconsider(now, l)
 		}
 	}
+}
+
+func (c *Core) mayJoin(h *link.Hello, p *policy.Pool) bool {
+	return !c.source.CheckPools || p.Admits(h.Pools)
 }
 
 func (c *Core) rulesOf(p *pool) policy.Rules {

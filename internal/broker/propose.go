@@ -119,6 +119,7 @@ func (c *Core) launch(now mono.Time, f *flight) {
 	p.flights = append(p.flights, f)
 	f.sent, f.batch.Seq = now, p.seq
 	f.batch.Cluster, f.batch.Broker, f.batch.Floor = c.cluster, c.id, p.flights[0].batch.Seq
+	f.batch.Seen, f.batch.Overheard = c.witness.seen, c.witness.overheard
 	c.counts.Batches++
 	p.send(&f.batch)
 }
@@ -182,6 +183,7 @@ func (c *Core) Committed(now mono.Time, b *ledger.Batch, r *ledger.Result) {
 		return
 	}
 	c.noticePause(now)
+	c.see(r.Cluster, r.Stamp)
 	switch f := c.log.land(b); {
 	case f == nil:
 	case r.Verdict == ledger.Fenced:

@@ -10,8 +10,11 @@ import (
 	"sublet.example/sublet/mono"
 )
 
-// ErrOtherPool says that an id belongs to another pool.
-var ErrOtherPool = errors.New("the id is in use in another pool")
+// The errors of a stop, besides those of a session's calls.
+var (
+	ErrOtherPool  = errors.New("the id is in use in another pool")
+	ErrBacklogged = errors.New("the pool's unconfirmed ends are at their bound, so an id that has no record can't be given one: read and confirm them")
+)
 
 // Stopped answers for one id of a Stop.
 type Stopped struct {
@@ -19,8 +22,8 @@ type Stopped struct {
 	// State is the record's once the stop is committed. If it is not final, the end will follow in the pool's stream.
 	State container.State
 	Node  string
-	// Err is ErrUnavailable, ErrStaleSession, ErrOtherPool, or ledger.ErrExpired for an id that has no record but
-	// may have had one.
+	// Err is ErrUnavailable, ErrStaleSession, ErrOtherPool, ErrBacklogged, or ledger.ErrExpired for an id that has no
+	// record but may have had one.
 	Err error
 }
 
@@ -66,6 +69,8 @@ func (c *Core) stopped(j *job, r *ledger.Found) {
 		s.Err = ErrStaleSession
 	case ledger.Conflict:
 		s.Err = ErrOtherPool
+	case ledger.Full:
+		s.Err = ErrBacklogged
 	case ledger.Expired:
 		s.Err = ledger.ErrExpired
 	default:

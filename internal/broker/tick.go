@@ -95,6 +95,7 @@ func (c *Core) joined(now mono.Time, r *ledger.Result) {
 		for _, p := range c.pools {
 			p.status = ledger.PoolStatus{}
 		}
+		c.witness = witness{seen: r.Stamp}
 	}
 	c.id, c.cluster = r.Joined, r.Cluster
 	c.ticks = ticker{nextAt: now, wokeAt: now, stamp: r.Stamp}
@@ -133,9 +134,9 @@ func (c *Core) ticked(now mono.Time, f *flight, r *ledger.Result) {
 		c.revoked = *r.Tick.Revoked
 	}
 	if r.Tick.Policy != nil {
-		c.adopt(now, *r.Tick.Policy)
+		c.adopt(now, *r.Tick.Policy, r.Tick.Closures)
 	}
-	c.peers = r.Tick.Peers
+	c.peers, c.sinceRollback = r.Tick.Peers, r.Tick.SinceRollback
 	if list := ledger.Directory(c.peers); !slices.Equal(list, c.brokers) {
 		c.brokers, newEra = list, true
 	}

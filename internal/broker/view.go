@@ -74,16 +74,18 @@ type PoolView struct {
 
 // Status is a broker's state, for operators. Its slices must not be changed.
 type Status struct {
-	Cluster  grant.ClusterID
-	ID       ledger.BrokerID
-	NotReady error
-	LastTick time.Duration // How long ago the ledger last answered a tick.
-	Stamp    api.Stamp
-	Links    int
-	Queued   int // Commands that wait to be proposed.
-	Peers    []ledger.Peer
-	Pools    []PoolView
-	Counts   Counts
+	Cluster        grant.ClusterID
+	ID             ledger.BrokerID
+	NotReady       error
+	LastTick       time.Duration // How long ago the ledger last answered a tick.
+	Stamp          api.Stamp
+	Links          int
+	Queued         int // Commands that wait to be proposed.
+	Peers          []ledger.Peer
+	Pools          []PoolView
+	Counts         Counts
+	SinceRollback  time.Duration // As in ledger.Ticked.
+	PoolsUnchecked bool          // There are pools to choose from, and any node may join any.
 }
 
 // Status costs nothing for each node.
@@ -91,6 +93,7 @@ func (c *Core) Status(now mono.Time) Status {
 	s := Status{
 		Cluster: c.cluster, ID: c.id, NotReady: c.Ready(now), LastTick: now.Sub(c.ticks.heardAt), Stamp: c.ticks.stamp,
 		Links: len(c.links), Queued: c.log.queue.size(), Peers: c.peers, Counts: c.counts,
+		SinceRollback: c.sinceRollback, PoolsUnchecked: !c.source.CheckPools && len(c.policy.Pools()) > 1,
 	}
 	for _, p := range c.pools {
 		v := PoolView{
@@ -159,12 +162,16 @@ func (c *Core) Nodes() iter.Seq[NodeView] {
 
 // Preview returns what a policy would do to this broker's nodes, with their present offers, at a time of day.
 func (c *Core) Preview(p *policy.Policy, at time.Time) []policy.Impact {
-	return p.Preview(at, func(yield func(policy.Node) bool) {
-		for n := range c.Nodes() {
-			if !yield(policy.Node{
-				Name: n.Node, Pool: n.Pool, Labels: n.Labels,
-				Capacity: n.Capacity, Offer: n.Offer, Target: n.Target, Allocated: n.Allocated,
-			}) {
+	return p.With(c.closures).Preview(at, func(yield func(policy.Node) bool) {
+		for _, l := range c.links {
+			n := policy.Node{
+				Name: l.hello.Node, Pool: l.pool.name, Labels: l.hello.Labels,
+				Capacity: l.hello.Capacity, Offer: l.offer, Target: c.grantOf(l).Target, Allocated: l.allocated,
+			}
+			if c.source.CheckPools || p.CheckPools {
+				n.Pools = l.hello.Pools
+			}
+			if l.phase == serving && !yield(n) {
 				return
 			}
 		}

@@ -79,9 +79,9 @@ func (l *Ledger) tick(from *Broker, t *Tick) *Ticked {
 		l.heartbeat(&t.Heartbeats[i])
 	}
 	from.Mail = slices.DeleteFunc(from.Mail, func(m Mail) bool { return m.Seq <= t.MailRead })
-	out := &Ticked{Mail: append([]Mail(nil), from.Mail...), Peers: l.Peers()}
+	out := &Ticked{Mail: append([]Mail(nil), from.Mail...), Peers: l.Peers(), SinceRollback: l.head.sinceRollback()}
 	if p := l.Policy(); p.Version != t.PolicyVersion {
-		out.Policy = new(p)
+		out.Policy, out.Closures = new(p), l.closures
 	}
 	if r := l.head.Revoked; r.Version != t.RevokedVersion {
 		out.Revoked = new(r)

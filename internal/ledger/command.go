@@ -15,6 +15,12 @@ type Entry struct {
 	Elapsed time.Duration // On the leader's monotonic clock, since it stamped its previous entry.
 	Wall    int64         // The leader's wall clock, in Unix seconds, or zero. It dates ends for people, and no rule reads it.
 	Batches []Batch
+
+	// Legacy marks an entry of format 1, which older members may apply too. It and its batches leave every field of
+	// format 2 zero.
+	Legacy bool
+	Seed   uint64 // Format 2. It differs between any two leaders.
+	Cold   bool   // Format 2. The leader can't rule out that every member has just restarted.
 }
 
 // BrokerID names one incarnation of a broker. The ledger hands each out once and forgets it when it is fenced,
@@ -35,6 +41,9 @@ type Batch struct {
 	// broker still waits for: earlier ones never apply after this one. So a retry that is answered has buried
 	// every older copy of its commands.
 	Seq, Floor uint64
+	// Format 2. Seen is the newest stamp that the broker has had from Cluster, and Overheard one that an agent or a
+	// scheduler has shown it. A Join has them too.
+	Seen, Overheard api.Stamp
 
 	Changes   []Change
 	Squares   []Square
@@ -48,9 +57,10 @@ type Batch struct {
 
 // Attach opens a link, and supersedes the node's older one.
 type Attach struct {
-	Node, Machine string
-	Incarnation   link.Incarnation
-	Attempt       uint64
+	Node, Machine     string
+	Incarnation       link.Incarnation
+	Attempt           uint64
+	Boot, EarlierBoot string // Format 2. As in [link.Hello].
 }
 
 // Square brings the ledger into line with the whole state that a node sent on a new link.
@@ -119,6 +129,9 @@ type Heartbeat struct {
 // SetPolicy makes Policy the next version. Policy.Version must be one above the version in force.
 type SetPolicy struct {
 	Policy Policy
+	// Format 2. These apply with it, in this order.
+	Close []Closure
+	Lift  []ClosureKey
 }
 
 // Policy is one version of the fleet's policy. The ledger does not parse it, so members of different releases,
@@ -131,6 +144,11 @@ type Policy struct {
 	UnixTime     int64       // When it was proposed.
 	Onsets       []Onset     // Never changed in place.
 	Totals       []PoolTotal // Of the pools in Source that have one. Never changed in place.
+
+	// Format 2. The first two hold from a cluster's founding, unless that was in format 1, and pass to every later version.
+	CheckPools bool   // A node joins only a pool that its certificate names.
+	Migrated   bool   // The closures that commands wrote into Source in format 1 have been moved out.
+	Nonce      uint64 // Tells a retry from another command whose version looks the same.
 }
 
 // PoolTotal is a pool's cap on the sum of its containers. Only the ledger sees them all, so it is checked here.

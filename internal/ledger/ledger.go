@@ -11,6 +11,9 @@ import (
 	"sublet.example/sublet/grant"
 )
 
+// Format is the newest format of entries and snapshots.
+const Format = 2
+
 // The protocol's lengths of time.
 const (
 	// MaxGap is the longest time between entries that the clock counts. A longer one starts a new era.
@@ -44,9 +47,10 @@ var DefaultLimits = Limits{History: 250_000, Unread: 1_000_000}
 
 // Ledger is the replicated state. Its queries may run together, but not with Apply, Snapshot or Restart.
 type Ledger struct {
-	head    Head
-	nodes   slab[node]
-	records slab[record]
+	head     Head
+	nodes    slab[node]
+	records  slab[record]
+	closures []Closure // In the order of their keys, and never changed in place.
 
 	// The rest is derived from the above, so a snapshot leaves it out.
 	byID    index
@@ -60,7 +64,7 @@ type Ledger struct {
 	wall    int64 // Of the entry being applied.
 }
 
-// Head is all of the state but the nodes and the records.
+// Head is all of the state but the nodes, the records and the closures.
 type Head struct {
 	Cluster  grant.ClusterID
 	Restored bool // It began as a backup of another cluster.
@@ -75,6 +79,11 @@ type Head struct {
 	Brokers      []Broker // In order of joining.
 	Policies     []Policy // Oldest first, and never empty. The last is in force.
 	Revoked      Revoked
+
+	Format       uint32        // Of the newest entries. Zero means 1.
+	SessionFloor uint64        // New sessions have higher numbers.
+	DoubtUntil   time.Duration // Until then, anyone's proof of a rollback counts.
+	RolledBackAt time.Duration // When a rollback was last noticed, or zero.
 }
 
 // New returns the ledger of a cluster that has just been founded.
@@ -83,7 +92,8 @@ func New(cluster grant.ClusterID, limits Limits) *Ledger {
 		Cluster:  cluster,
 		Limits:   limits,
 		Now:      api.Stamp{Era: 1},
-		Policies: []Policy{{LongestLease: grant.DefaultLease.Expiry}},
+		Policies: []Policy{{LongestLease: grant.DefaultLease.Expiry, CheckPools: true, Migrated: true}},
+		Format:   Format,
 	})
 }
 
@@ -107,10 +117,19 @@ func withHead(h Head) *Ledger {
 // and keeps nothing of it but strings. The results share nothing that the ledger will change.
 func (l *Ledger) Apply(e *Entry) []Result {
 	l.wall = e.Wall
+	if !e.Legacy {
+		l.head.Format = Format
+	}
+	if e.Seed != 0 && e.Term != l.head.Term {
+		l.beginTerm(e)
+	}
 	l.advance(e.Term, e.Elapsed)
 	l.fenceSilentBrokers()
 	results := make([]Result, len(e.Batches))
 	for i := range e.Batches {
+		if l.provesRollback(&e.Batches[i]) {
+			l.renounceHistory(e)
+		}
 		r := &results[i]
 		r.Verdict = l.applyBatch(&e.Batches[i], r)
 		r.Cluster, r.Stamp, r.Pools = l.head.Cluster, l.head.Now, l.Pools()
@@ -166,7 +185,7 @@ func (l *Ledger) applyUnsigned(b *Batch, r *Result) {
 		r.Joined = l.join(*b.Join)
 	}
 	if b.SetPolicy != nil {
-		r.SetPolicy = l.setPolicy(b.SetPolicy.Policy)
+		r.SetPolicy = l.setPolicy(b.SetPolicy)
 	}
 	if b.Revoke != nil {
 		r.Revoke = l.revoke(b.Revoke)

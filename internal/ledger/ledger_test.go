@@ -212,7 +212,7 @@ func TestKillsAreCountedOnceAndListedLatestFirst(t *testing.T) {
 func TestPolicyChangesAreOrderedRepeatableAndBounded(t *testing.T) {
 	r := newRig(DefaultLimits)
 	set := func(version uint64, source string) Verdict {
-		return r.apply(0, Batch{SetPolicy: &SetPolicy{Policy{Version: version, Source: source}}}).SetPolicy
+		return r.apply(0, Batch{SetPolicy: &SetPolicy{Policy: Policy{Version: version, Source: source}}}).SetPolicy
 	}
 	equal(t, "the first", set(1, "a"), Done)
 	equal(t, "a rival", set(1, "b"), Raced)
@@ -367,7 +367,7 @@ func TestAPoolsTotalHoldsAcrossNodesAndSnapshots(t *testing.T) {
 	r := newRig(DefaultLimits)
 	here, there := r.attach("n"), r.attach("m")
 	totals := []PoolTotal{{"other", grant.Total{Memory: 1}}, {"p", grant.Total{CPU: 5}}}
-	r.apply(0, Batch{SetPolicy: &SetPolicy{Policy{Version: 1, Totals: totals}}})
+	r.apply(0, Batch{SetPolicy: &SetPolicy{Policy: Policy{Version: 1, Totals: totals}}})
 	ask := func(id container.ID, epoch grant.Epoch, cpu grant.MilliCPU, want container.Refusal) {
 		t.Helper()
 		a := Allocate{ID: id, Session: r.session, Epoch: epoch, Request: grant.Resources{CPU: cpu, Memory: grant.GiB}, Digest: 1}

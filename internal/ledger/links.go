@@ -31,6 +31,14 @@ type Node struct {
 	Broker        BrokerID      // Zero once the link is fenced.
 	LostAt        time.Duration // Once the link is fenced: when no container can be left on the node. Zero after that.
 	FencedAt      time.Duration // Once the link is fenced: when that was.
+	Boot          string        // As in [link.Hello].
+}
+
+// isTwin reports whether a is from another machine, on which n's containers can't be while they may run on this one.
+// A clone has the same Machine. It differs from a reboot in that the link lives on, or its disk has another past.
+func (n *Node) isTwin(a *Attach) bool {
+	otherBoot := n.Boot != "" && a.Boot != "" && n.Boot != a.Boot
+	return n.Machine != a.Machine || otherBoot && (n.Broker != 0 || a.EarlierBoot != n.Boot)
 }
 
 // Lost reports whether the node's containers have been reported lost. No rule reads such a node.
@@ -59,7 +67,7 @@ func (l *Ledger) attach(broker BrokerID, a *Attach) Attached {
 	n := l.nodes.edit(s)
 	sameAgent := known && n.Incarnation == a.Incarnation
 	switch {
-	case n.Machine != a.Machine:
+	case n.isTwin(a):
 		return Attached{Verdict: Twin}
 	case sameAgent && a.Attempt == n.Attempt && n.Broker == broker:
 		return Attached{Done, n.Epoch}
@@ -71,7 +79,7 @@ func (l *Ledger) attach(broker BrokerID, a *Attach) Attached {
 		l.unindexLink(s)
 	}
 	n.Incarnation, n.Attempt, n.Epoch = a.Incarnation, a.Attempt, grant.Epoch(l.next())
-	n.Broker, n.LostAt, n.FencedAt = broker, 0, 0
+	n.Broker, n.Boot, n.LostAt, n.FencedAt = broker, a.Boot, 0, 0
 	if !sameAgent {
 		n.Since = n.Epoch
 	}

@@ -62,7 +62,7 @@ func (l *Ledger) open(o *Open) Opened {
 	case o.Replaces != p.Session:
 		return Opened{Raced, p.Session}
 	}
-	p.Session++
+	p.Session = max(p.Session, l.head.SessionFloor) + 1
 	p.OpenedAt = now
 	return Opened{Done, p.Session}
 }
@@ -94,11 +94,13 @@ func (l *Ledger) Pools() []PoolStatus {
 		out[i] = PoolStatus{
 			Name: p.Name, Session: p.Session, LastBeat: p.LastBeat.At,
 			Alive: p.LastBeat.Era == now.Era && now.At-p.LastBeat.At <= SessionLife,
-			Head:  p.Head, Confirmed: p.Confirmed, Live: l.streams[i].live, Ended: p.Ended,
+			Head:  p.Head, Confirmed: p.Confirmed, Live: l.streams[i].live, Ended: p.Ended, Backlogged: l.backlogged(&p),
 		}
 	}
 	return out
 }
+
+func (l *Ledger) backlogged(p *Pool) bool { return p.Head-p.Confirmed >= uint64(l.head.Limits.Unread) }
 
 // admits reports whether a pool's total leaves room for one more request.
 func (l *Ledger) admits(pool int32, request grant.Resources) bool {

@@ -15,6 +15,9 @@ import (
 // Cluster returns the id of this history of the ledger.
 func (l *Ledger) Cluster() grant.ClusterID { return l.head.Cluster }
 
+// Format returns the format that the cluster writes.
+func (l *Ledger) Format() uint32 { return max(1, l.head.Format) }
+
 // Now returns the ledger's clock.
 func (l *Ledger) Now() api.Stamp { return l.head.Now }
 

@@ -101,7 +101,7 @@ func (l *Ledger) mayCreate(pool int32, since grant.Cursor) Verdict {
 	switch {
 	case !l.reaches(p, since):
 		return Expired
-	case p.Head-p.Confirmed >= uint64(l.head.Limits.Unread):
+	case l.backlogged(p):
 		return Full
 	}
 	return Done

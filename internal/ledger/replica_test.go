@@ -59,7 +59,7 @@ func (a *author) batch() Batch {
 	cursor, end := a.l.EndsHead(session.Pool), container.End{Reason: container.Exited, Detail: "d"}
 	switch pick := a.IntN(100); {
 	case pick < 2:
-		b.Attaches = []Attach{{name, "m", link.Incarnation(a.IntN(2)), a.seq}}
+		b.Attaches = []Attach{{Node: name, Machine: "m", Incarnation: link.Incarnation(a.IntN(2)), Attempt: a.seq}}
 	case pick < 3:
 		b.Detaches = []grant.Epoch{n.Epoch}
 	case pick < 8:
@@ -69,7 +69,7 @@ func (a *author) batch() Batch {
 	case pick < 15:
 		b.Stops = []Stop{{a.id(), session, cursor}}
 	case pick < 16:
-		return Batch{SetPolicy: &SetPolicy{Policy{Version: a.l.Policy().Version + 1, LongestLease: time.Duration(a.IntN(30)) * time.Second}}}
+		return Batch{SetPolicy: &SetPolicy{Policy: Policy{Version: a.l.Policy().Version + 1, LongestLease: time.Duration(a.IntN(30)) * time.Second}}}
 	case pick < 50:
 		a.ids++
 		b.Allocates = []Allocate{{ID: a.id(), Session: session, Cursor: cursor, Node: name, Epoch: n.Epoch, Digest: 1}}

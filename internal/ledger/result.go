@@ -21,8 +21,9 @@ const (
 	SchedulerLives         // A standby may not take over yet.
 	Expired                // The id has no record, and its cursor is older than the history.
 	Conflict               // The id is in use with another spec or pool.
-	Full                   // Unread ends, or revoked serials, are at their bound.
+	Full                   // Unread ends, cordons or revoked serials are at their bound.
 	Absent                 // The id has no record, and the command only looked.
+	Unchanged              // The closures were already as asked, so no version was made.
 )
 
 // Result answers one Batch. Its slices run parallel to the batch's, and are empty unless Verdict is Done.
@@ -47,14 +48,15 @@ type Result struct {
 
 // PoolStatus is the state of a pool's session and of its stream of ends.
 type PoolStatus struct {
-	Name      string
-	Session   uint64
-	Alive     bool
-	LastBeat  time.Duration // On the ledger's clock: when the newest counted heartbeat was heard.
-	Head      uint64        // The number of the newest end.
-	Confirmed uint64
-	Live      int // Intents and running containers.
-	Ended     container.Tally
+	Name       string
+	Session    uint64
+	Alive      bool
+	LastBeat   time.Duration // On the ledger's clock: when the newest counted heartbeat was heard.
+	Head       uint64        // The number of the newest end.
+	Confirmed  uint64
+	Live       int // Intents and running containers.
+	Ended      container.Tally
+	Backlogged bool // Its unconfirmed ends are at their bound.
 }
 
 // Attached answers an Attach.
@@ -87,10 +89,13 @@ type Found struct {
 
 // Ticked answers a Tick.
 type Ticked struct {
-	Mail    []Mail // All that is unread. A broker must act on it before it renews on the strength of this tick.
-	Peers   []Peer
-	Policy  *Policy  // If the broker's is not the one in force.
-	Revoked *Revoked // Likewise.
+	Mail     []Mail // All that is unread. A broker must act on it before it renews on the strength of this tick.
+	Peers    []Peer
+	Policy   *Policy   // If the broker's is not the one in force.
+	Revoked  *Revoked  // Likewise.
+	Closures []Closure // With Policy: all of them. Never changed in place.
+	// SinceRollback is how long ago the ledger last found that it had been rolled back, or zero.
+	SinceRollback time.Duration
 }
 
 // Mail tells a broker of something that another broker committed.

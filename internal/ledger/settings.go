@@ -6,14 +6,23 @@ import (
 )
 
 // setPolicy is Done again for a change that it has made already, so a proposer may retry.
-func (l *Ledger) setPolicy(p Policy) Verdict {
-	h, old := &l.head, l.Policy()
+func (l *Ledger) setPolicy(change *SetPolicy) Verdict {
+	h, old, p := &l.head, l.Policy(), change.Policy
+	p.CheckPools, p.Migrated = p.CheckPools || old.CheckPools, p.Migrated || old.Migrated
 	if slices.ContainsFunc(h.Policies, func(made Policy) bool { return reflect.DeepEqual(made, p) }) {
 		return Done
 	}
 	if p.Version != old.Version+1 {
 		return Raced
 	}
+	closures, changed := withClosures(l.closures, change.Close, change.Lift)
+	switch {
+	case !changed && len(change.Close)+len(change.Lift) > 0 && p.Source == old.Source:
+		return Unchanged
+	case countCordons(closures) > MaxCordons:
+		return Full
+	}
+	l.closures = closures
 	h.OldLeasesEnd = max(h.OldLeasesEnd, h.Now.At+RenewWindow+old.LongestLease)
 	p.Onsets, p.Totals = slices.Clone(p.Onsets), slices.Clone(p.Totals)
 	h.Policies = append(h.Policies, p)

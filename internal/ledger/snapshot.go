@@ -15,9 +15,10 @@ import (
 
 // Snapshot is the ledger at one moment. Any goroutine may read it while the ledger moves on.
 type Snapshot struct {
-	Head    Head
-	nodes   frozen[node]
-	records frozen[record]
+	Head     Head
+	Closures []Closure // It must not be changed.
+	nodes    frozen[node]
+	records  frozen[record]
 }
 
 // Stored is a record with what only the ledger needs.
@@ -29,7 +30,7 @@ type Stored struct {
 
 // Snapshot copies one pointer for every 128 records. Release it when done.
 func (l *Ledger) Snapshot() *Snapshot {
-	return &Snapshot{l.head.clone(), l.nodes.freeze(), l.records.freeze()}
+	return &Snapshot{l.head.clone(), l.closures, l.nodes.freeze(), l.records.freeze()}
 }
 
 func (h Head) clone() Head {
@@ -70,7 +71,7 @@ func (s *Snapshot) Records() iter.Seq[Stored] {
 	}
 }
 
-// Loader rebuilds a ledger from a snapshot's parts: the head, then every node, then every record.
+// Loader rebuilds a ledger from a snapshot's parts: the head, then every closure, node and record.
 // It checks that they fit together, so a damaged snapshot gives an error and not a wrong ledger.
 type Loader struct {
 	l *Ledger
@@ -91,6 +92,16 @@ func Load(h Head) (*Loader, error) {
 		return nil, errors.New("a broker's id is zero or repeated")
 	}
 	return &Loader{l}, nil
+}
+
+// AddClosure adds one closure. They must come in order.
+func (ld *Loader) AddClosure(c Closure) error {
+	l := ld.l
+	if n := len(l.closures); n > 0 && l.closures[n-1].compare(c.ClosureKey) >= 0 {
+		return fmt.Errorf("the closure of %q is repeated, or out of order", c.Name)
+	}
+	l.closures = append(l.closures, c)
+	return nil
 }
 
 // AddNode adds one node.
@@ -159,11 +170,11 @@ func (ld *Loader) Ledger() (*Ledger, error) {
 // skippedSessions is more than a cluster opens after a backup, so that a pool's sessions go on rising.
 const skippedSessions = 1_000_000
 
-// Restart turns a ledger loaded from a backup into the start of a new cluster. The old one may have gone on after
-// the backup, so every broker and link is fenced, and no intent may later be called refused: it may have run.
+// Restart turns a ledger from a backup, or from old disks, into the start of a new cluster. The old one may have gone
+// on since, so every broker and link is fenced, and no intent may later be called refused: it may have run.
 func (l *Ledger) Restart(cluster grant.ClusterID) {
 	h := &l.head
-	h.Cluster, h.Restored, h.Term = cluster, true, 0
+	h.Cluster, h.Restored, h.Term, h.DoubtUntil = cluster, true, 0, 0
 	l.advance(0, -1)
 	for _, s := range l.byName {
 		l.fence(s)

@@ -8,6 +8,7 @@ package link
 import (
 	"time"
 
+	"sublet.example/sublet/api"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/mono"
@@ -35,7 +36,19 @@ type Hello struct {
 	Attempt     uint64 // Rises with each Hello of one incarnation, so that a late one can't displace its successor.
 	Labels      map[string]string
 	Capacity    grant.Resources
+
+	// Boot tells apart two clones of one Machine. It outlasts the agent, and ends with the machine's containers.
+	// EarlierBoot is the one that this machine's disk last ran in, so a reboot can take its name back at once.
+	Boot, EarlierBoot string
+	// Seen is the newest stamp that the agent has had from Cluster. It shows up a ledger that was rolled back.
+	Cluster grant.ClusterID
+	Seen    api.Stamp
+	// Pools are those that the node may join, or nil for any. They are not sent: a broker reads them in the certificate.
+	Pools []string
 }
+
+// NameTaken is the Rejected of a Welcome to a twin or a clone. Agents know it by its text, so that must not change.
+const NameTaken = "another machine has this node's name, and has not been reported lost"
 
 // Welcome answers a Hello, once the attach is committed.
 type Welcome struct {
@@ -45,6 +58,7 @@ type Welcome struct {
 	Rejected string // If set, why there is no link. The broker then hangs up.
 	// Brokers lists the live brokers' addresses, so that an agent can dial those that joined after it was set up.
 	Brokers []string
+	Stamp   api.Stamp
 }
 
 // Move asks an agent to relink to another broker, which has room. It passes between the shells; no core sees it.
@@ -133,6 +147,7 @@ type Order struct {
 	Starts  []Start
 	Stops   []container.ID
 	Settled []container.ID // Ends that the ledger has, so the node may forget them.
+	Stamp   api.Stamp      // Set with Starts or Settled, which tell of something that the ledger has committed.
 }
 
 // Terms is the node's side of a grant. Node and broker each work out the amount, with [grant.Follow].

@@ -18,7 +18,7 @@ type Role string
 
 // The roles.
 const (
-	Node      Role = "node"      // Speaks for the one node that it names.
+	Node      Role = "node"      // Speaks for the one node that it names, in its pools.
 	Broker    Role = "broker"    // A broker or a member of the ledger.
 	Scheduler Role = "scheduler" // Places work in its pools, and may serve its own API.
 	Submitter Role = "submitter" // Submits tasks to a scheduler, and sees only its own. Its name is their owner.
@@ -33,14 +33,14 @@ func Roles() []Role { return []Role{Node, Broker, Scheduler, Submitter, Operator
 // Serves reports whether this role serves an API.
 func (r Role) Serves() bool { return r == Broker || r == Scheduler || r == Authority }
 
-// AnyPool among a scheduler's pools stands for all of them.
+// AnyPool among a scheduler's or a node's pools stands for all of them.
 const AnyPool = "*"
 
 // Identity is what a certificate says of its holder.
 type Identity struct {
 	Role  Role
 	Name  string
-	Pools []string // Only a scheduler has any.
+	Pools []string // Those that a scheduler may use, or that a node may join. A node with none may join "default".
 }
 
 // HasPool reports whether id is a scheduler of the pool.
@@ -59,7 +59,7 @@ func (id Identity) Check() error {
 		return errors.New("the name is empty")
 	case id.Role == Scheduler && len(id.Pools) == 0:
 		return errors.New("a scheduler needs at least one pool")
-	case id.Role != Scheduler && len(id.Pools) > 0:
+	case id.Role != Scheduler && id.Role != Node && len(id.Pools) > 0:
 		return fmt.Errorf("a %s has no pools", id.Role)
 	default:
 		return nil
@@ -77,7 +77,7 @@ func IdentityOf(cert *x509.Certificate) (Identity, error) {
 		return Identity{}, fmt.Errorf("certificate %q must have exactly one OU, its role", subject)
 	}
 	id := Identity{Role: Role(subject.OrganizationalUnit[0]), Name: subject.CommonName}
-	if id.Role == Scheduler {
+	if id.Role == Scheduler || id.Role == Node {
 		id.Pools = subject.Organization
 	}
 	if err := id.Check(); err != nil {

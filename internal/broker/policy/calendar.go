@@ -59,6 +59,9 @@ func (p *Pool) Rules(since Onset, at time.Time) Rules {
 			}
 		}
 	}
+	if !p.stoppedAt.IsZero() && (!r.Stop || p.stoppedAt.Before(since.Stop)) {
+		r.Stop, since.Stop = true, p.stoppedAt
+	}
 	r.capBy, r.stopBy = changed.Add(p.grace).Unix(), since.Stop.Add(StopWithin).Unix()
 	return r
 }

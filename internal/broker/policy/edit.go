@@ -4,25 +4,9 @@ import (
 	"errors"
 	"slices"
 	"strings"
-	"time"
 
 	"go.yaml.in/yaml/v3"
 )
-
-// Cordon closes a node to new work, in place of any earlier cordon. With a drainBy, its work must be gone by then.
-func (d *Document) Cordon(node, reason string, drainBy time.Time) {
-	d.Uncordon(node)
-	n := NodeDoc{Name: node, Reason: reason}
-	if !drainBy.IsZero() {
-		n.DrainBy = drainBy.UTC().Format(time.RFC3339)
-	}
-	d.Nodes = append(d.Nodes, n)
-}
-
-// Uncordon lifts a node's cordon or drain.
-func (d *Document) Uncordon(node string) {
-	d.Nodes = slices.DeleteFunc(d.Nodes, func(n NodeDoc) bool { return n.Name == node })
-}
 
 // Pool returns a pool to edit, or nil if there is none of that name. It writes out DefaultPool if it was left out.
 func (d *Document) Pool(name string) *PoolDoc {

@@ -3,7 +3,8 @@ package policy
 import (
 	"strings"
 	"testing"
-	"time"
+
+	"sublet.example/sublet/internal/ledger"
 )
 
 const annotated = `# Owned by the platform team.
@@ -23,6 +24,10 @@ pools:
 # The end.
 `
 
+func cordon(node, reason string) []ledger.Closure {
+	return []ledger.Closure{{ClosureKey: ledger.ClosureKey{Kind: ledger.NodeCordon, Name: node}, Reason: reason}}
+}
+
 func edited(t *testing.T, source string, edit func(*Document)) string {
 	t.Helper()
 	d, err := Decode(source)
@@ -40,7 +45,7 @@ func TestAnEditChangesOnlyItsOwnLines(t *testing.T) {
 		want     string
 	}{
 		{
-			func(d *Document) { d.Cordon("n1", "true", time.Time{}) }, func(d *Document) { d.Uncordon("n1") },
+			func(d *Document) { d.Close(cordon("n1", "true")) }, func(d *Document) { d.Lift(cordon("n1", "")) },
 			with("pools:", "  - name: n1\n    reason: \"true\"\npools:"),
 		},
 		{
@@ -59,9 +64,9 @@ func TestAnEditChangesOnlyItsOwnLines(t *testing.T) {
 }
 
 func TestCommentsOutliveWhatTheyStoodOn(t *testing.T) {
-	emptied := edited(t, annotated, func(d *Document) { d.Uncordon("web-17") })
+	emptied := edited(t, annotated, func(d *Document) { d.Lift(cordon("web-17", "")) })
 	equal(t, "the heading", strings.HasPrefix(emptied, "# Owned by the platform team.\nnodes: [] # One entry for each ticket.\npools:"), true)
-	refilled := edited(t, emptied, func(d *Document) { d.Cordon("n1", "", time.Time{}) })
+	refilled := edited(t, emptied, func(d *Document) { d.Close(cordon("n1", "")) })
 	equal(t, "the list again", strings.HasPrefix(refilled, "# Owned by the platform team.\nnodes: # One entry for each ticket.\n  - name: n1\npools:"), true)
 	stop := func(d *Document) { d.Stop = true }
 	equal(t, "only a comment", edited(t, "# Nothing yet.", stop), "# Nothing yet.\nstop: true\n")

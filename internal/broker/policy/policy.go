@@ -5,6 +5,7 @@
 package policy
 
 import (
+	"slices"
 	"time"
 
 	"sublet.example/sublet/grant"
@@ -15,8 +16,9 @@ const DefaultPool = "default"
 
 // Policy is a checked Document. It is immutable.
 type Policy struct {
-	pools []*Pool // In order of matching. The last is DefaultPool.
-	nodes map[string]NodeRule
+	CheckPools bool
+	pools      []*Pool // In order of matching. The last is DefaultPool.
+	nodes      map[string]NodeRule
 }
 
 // Pool is one pool's policy.
@@ -27,6 +29,7 @@ type Pool struct {
 	grace     time.Duration
 	calendar  []weekly
 	overrides []span
+	stoppedAt time.Time // When a command threw its stop switch, or the fleet's.
 }
 
 // NodeRule is a cordon on one node. The zero NodeRule has no effect.
@@ -64,6 +67,11 @@ func (p *Policy) PoolOf(labels map[string]string) *Pool {
 		}
 	}
 	return p.pools[last]
+}
+
+// Admits reports whether a node that may join the given pools may join p. Nil allows any.
+func (p *Pool) Admits(pools []string) bool {
+	return pools == nil || slices.Contains(pools, p.Name)
 }
 
 func (p *Pool) matches(labels map[string]string) bool {

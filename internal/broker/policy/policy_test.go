@@ -185,9 +185,10 @@ func TestFitGivesTheNextDeadlineThatIsNotMet(t *testing.T) {
 func TestEditsKeepTheRestAndTextStaysText(t *testing.T) {
 	d, _ := Decode(sample(t))
 	reason, by := "disk: \"bad\"\nstop: true # \x1b[31m", instant("2030-01-07T08:00:00Z")
-	d.Cordon("n1", "", time.Time{})
-	d.Cordon("n1", reason, by)
-	d.Uncordon("web-17")
+	drain := cordon("n1", reason)
+	drain[0].DrainBy = by.Unix()
+	d.Close(append(cordon("n1", ""), drain...))
+	d.Lift(cordon("web-17", ""))
 	d.Pool(DefaultPool).Cordon = true
 	p := parse(t, d.Source())
 	equal(t, "the new rule", p.Node("n1"), NodeRule{true, by, reason})
@@ -218,7 +219,7 @@ func FuzzParse(f *testing.F) {
 			return
 		}
 		d, _ := Decode(source)
-		d.Cordon("fuzzed", "", time.Time{})
+		d.Close(cordon("fuzzed", ""))
 		again, at := parse(t, d.Over(source)), time.Unix(unix%(1<<34), 0)
 		for _, pool := range p.Pools() {
 			r := pool.Rules(Onset{at, at}, at)

@@ -11,6 +11,7 @@ import (
 type Node struct {
 	Name, Pool                         string
 	Labels                             map[string]string
+	Pools                              []string // As for [Pool.Admits].
 	Capacity, Offer, Target, Allocated grant.Resources
 }
 
@@ -23,6 +24,7 @@ type Impact struct {
 	Before, After grant.Resources // The sum of these nodes' targets, now and once growth has caught up.
 	Evicting      int             // Nodes that would get a deadline to shed work.
 	Evicted       grant.Resources // The least that they would kill, unless it ends by itself first.
+	Barred        int             // Nodes that may not join it, and so would lend nothing.
 }
 
 // Add adds another broker's share of the same pool.
@@ -31,6 +33,7 @@ func (i *Impact) Add(o Impact) {
 	i.Joining += o.Joining
 	i.Lowered += o.Lowered
 	i.Evicting += o.Evicting
+	i.Barred += o.Barred
 	i.Before, i.After, i.Evicted = i.Before.Add(o.Before), i.After.Add(o.After), i.Evicted.Add(o.Evicted)
 }
 
@@ -45,6 +48,9 @@ func (p *Policy) Preview(at time.Time, nodes iter.Seq[Node]) []Impact {
 		i, rule := index[p.PoolOf(n.Labels)], p.Node(n.Name)
 		one := Impact{Nodes: 1, Before: n.Target}
 		one.After, _ = rules[i].Ceiling(rule, n.Capacity, n.Offer)
+		if !p.pools[i].Admits(n.Pools) {
+			one.Barred, one.After = 1, grant.Resources{}
+		}
 		if n.Pool != impacts[i].Pool {
 			one.Joining = 1
 		}

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -69,6 +70,7 @@ var rules = map[string]rule{
 	rpc.OperatorServiceGetHeatMapProcedure:       {onlookers, smallBody},
 	rpc.OperatorServiceGetPolicyProcedure:        {onlookers, smallBody},
 	rpc.OperatorServiceListPoliciesProcedure:     {onlookers, smallBody},
+	rpc.OperatorServiceListClosuresProcedure:     {onlookers, smallBody},
 	rpc.OperatorServicePreviewPolicyProcedure:    {onlookers, policyBody},
 	rpc.OperatorServiceListRevokedProcedure:      {readers, smallBody},
 	rpc.OperatorServiceSetPolicyProcedure:        {operators, policyBody},
@@ -93,9 +95,17 @@ type allowance struct {
 	nodeScans, recordScans *semaphore.Weighted
 }
 
-// outputReaders is the allowance of operators' reads of output. Each `sublet run` polls for it, and a few dozen of
-// those would leave no call for the operator on duty.
-const outputReaders pki.Role = "operator, for output"
+// Two calls have allowances apart. Each `sublet run` polls for output, and a few dozen of those would leave no call for
+// the operator on duty, or for a scheduler that passes them on. And the stop switch must work whatever else is going on.
+const (
+	outputReaders pki.Role = "readers of output"
+	stoppers      pki.Role = "operator, for the stop switch"
+)
+
+var paidApart = map[string]pki.Role{
+	rpc.SchedulerServiceReadLogsProcedure: outputReaders,
+	rpc.OperatorServiceSetStopProcedure:   stoppers,
+}
 
 func newAllowances() map[pki.Role]allowance {
 	allow := func(calls, perSecond, watchers int) allowance {
@@ -110,6 +120,7 @@ func newAllowances() map[pki.Role]allowance {
 		pki.Operator:  allow(256, 500, broker.MaxWatchers/8),
 		pki.Viewer:    allow(256, 200, broker.MaxWatchers/4),
 		outputReaders: allow(256, 2000, 0),
+		stoppers:      allow(64, 100, 0),
 	}
 }
 
@@ -164,10 +175,7 @@ func (s *server) guard(next http.Handler) http.Handler {
 		if !isCall {
 			rule.roles, rule.body = onlookers, smallBody // A page.
 		}
-		payer := who.charged
-		if payer == pki.Operator && r.URL.Path == rpc.SchedulerServiceReadLogsProcedure {
-			payer = outputReaders
-		}
+		payer := cmp.Or(paidApart[r.URL.Path], who.charged)
 		if err := s.admitCall(who, payer, rule, r.URL.Path); err != nil {
 			s.metrics.turnedAway.WithLabelValues(connect.CodeOf(err).String()).Inc()
 			_ = errs.Write(w, r, err)

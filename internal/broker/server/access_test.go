@@ -47,7 +47,7 @@ func TestEveryRoleAgainstEveryCall(t *testing.T) {
 	const (
 		places  = " OpenSession OpenSessionStream Heartbeat Allocate AllocateStream Stop "
 		reads   = " ListGrants GetGrant WatchGrants ReadEnds FollowEnds GetContainer ListContainers "
-		looks   = " GetStatus ListNodes ListMissingNodes GetNode GetHeatMap GetPolicy ListPolicies PreviewPolicy ListRevoked "
+		looks   = " GetStatus ListNodes ListMissingNodes GetNode GetHeatMap GetPolicy ListPolicies ListClosures PreviewPolicy ListRevoked "
 		changes = " SetPolicy RollBackPolicy Cordon Drain Uncordon SetStop Revoke "
 		logs    = " ReadLogs "
 	)

@@ -96,7 +96,7 @@ func apiError(err error) error {
 		code = connect.CodeFailedPrecondition
 	case errors.Is(err, ledger.ErrExpired):
 		code = connect.CodeOutOfRange
-	case errors.Is(err, broker.ErrTooManyWatchers):
+	case errors.Is(err, broker.ErrTooManyWatchers), errors.Is(err, broker.ErrBacklogged):
 		code = connect.CodeResourceExhausted
 	case errors.Is(err, context.Canceled):
 		code = connect.CodeCanceled

@@ -34,6 +34,7 @@ type cluster struct {
 	t       *testing.T
 	ca      pkitest.CA
 	log     logBuffer
+	dir     string
 	member  *member.Member
 	members []member.Peer
 	brokers []*testBroker
@@ -71,26 +72,32 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-func listen() net.Listener { return must(net.Listen("tcp", "127.0.0.1:0")) }
+func listen() net.Listener                 { return listenOn("127.0.0.1:0") }
+func listenOn(address string) net.Listener { return must(net.Listen("tcp", address)) }
 
 func newCluster(t *testing.T, brokers int) *cluster {
 	t.Parallel()
-	c, dir, l := &cluster{t: t, ca: pkitest.New(t)}, t.TempDir(), listen()
+	c, l := &cluster{t: t, ca: pkitest.New(t), dir: t.TempDir()}, listen()
 	t.Cleanup(func() {
 		if t.Failed() {
 			t.Logf("%.4000s", strings.Join(slices.DeleteFunc(strings.Split(c.log.text(), "\n"), isDebug), "\n"))
 		}
 	})
 	c.members = []member.Peer{{Name: "m", Address: l.Addr().String()}}
-	must(member.Found(dir, "m", c.members))
-	c.member = must(member.Start(l, member.Options{
-		Name: "m", Dir: dir, Members: c.members, Credentials: c.ca.Credentials(pki.Broker, "m"), Logger: c.logger(),
-	}))
-	t.Cleanup(func() { _ = c.member.Close() })
+	must(member.Found(c.dir, "m", c.members))
+	c.startMember(l)
 	for range brokers {
 		c.addBroker(func(*Options) {})
 	}
 	return c
+}
+
+func (c *cluster) startMember(l net.Listener) {
+	m := must(member.Start(l, member.Options{
+		Name: "m", Dir: c.dir, Members: c.members, Credentials: c.ca.Credentials(pki.Broker, "m"), Logger: c.logger(),
+	}))
+	c.member = m
+	c.t.Cleanup(func() { _ = m.Close() })
 }
 
 func (c *cluster) logger() *slog.Logger {

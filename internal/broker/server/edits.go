@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/broker"
 	"sublet.example/sublet/internal/broker/policy"
+	"sublet.example/sublet/internal/ledger"
 	pb "sublet.example/sublet/proto/sublet/v1"
 )
 
@@ -18,15 +20,7 @@ import (
 const maxDrain = 365 * 24 * time.Hour
 
 func (s operatorAPI) Cordon(ctx context.Context, r *pb.CordonRequest) (*pb.PolicyResponse, error) {
-	return s.edit(ctx, edit{
-		verb: "cordon", nodes: r.GetNodes(), pool: r.GetPool(), reason: r.GetReason(),
-		onPool: func(p *policy.PoolDoc) { p.Cordon = true },
-		onNode: func(d *policy.Document, node string) {
-			if !slices.ContainsFunc(d.Nodes, func(n policy.NodeDoc) bool { return n.Name == node }) {
-				d.Cordon(node, r.GetReason(), time.Time{})
-			}
-		},
-	})
+	return s.edit(ctx, edit{verb: "cordon", nodes: r.GetNodes(), pool: r.GetPool(), reason: r.GetReason()})
 }
 
 func (s operatorAPI) Drain(ctx context.Context, r *pb.DrainRequest) (*pb.PolicyResponse, error) {
@@ -34,42 +28,31 @@ func (s operatorAPI) Drain(ctx context.Context, r *pb.DrainRequest) (*pb.PolicyR
 	if r.GetWithin() == nil || span < 0 || span > maxDrain {
 		return nil, invalid("within", fmt.Sprintf("is required, and must be from 0 to %v", maxDrain))
 	}
-	by := s.opts.Wall().Add(span)
-	return s.edit(ctx, edit{
-		verb: "drain", nodes: r.GetNodes(), reason: r.GetReason(),
-		onNode: func(d *policy.Document, node string) { d.Cordon(node, r.GetReason(), by) },
-	})
+	return s.edit(ctx, edit{verb: "drain", nodes: r.GetNodes(), reason: r.GetReason(), drainBy: s.opts.Wall().Add(span).Unix()})
 }
 
 func (s operatorAPI) Uncordon(ctx context.Context, r *pb.UncordonRequest) (*pb.PolicyResponse, error) {
-	return s.edit(ctx, edit{
-		verb: "uncordon", nodes: r.GetNodes(), pool: r.GetPool(),
-		onPool: func(p *policy.PoolDoc) { p.Cordon = false }, onNode: (*policy.Document).Uncordon,
-	})
+	return s.edit(ctx, edit{verb: "uncordon", lift: true, nodes: r.GetNodes(), pool: r.GetPool()})
 }
 
 func (s operatorAPI) SetStop(ctx context.Context, r *pb.SetStopRequest) (*pb.PolicyResponse, error) {
 	if r.Stop == nil {
 		return nil, invalid("stop", "is required")
 	}
-	e := edit{
-		verb: "resume", pool: r.GetPool(), reason: r.GetReason(),
-		onPool: func(p *policy.PoolDoc) { p.Stop = r.GetStop() }, onFleet: func(d *policy.Document) { d.Stop = r.GetStop() },
-	}
+	e := edit{verb: "resume", stopSwitch: true, lift: !r.GetStop(), pool: r.GetPool(), reason: r.GetReason()}
 	if r.GetStop() {
 		e.verb = "stop"
 	}
 	return s.edit(ctx, e)
 }
 
-// edit is a change to some nodes, to a pool, or to the fleet. A nil function means that it can't apply to those.
+// edit sets or lifts the closures of some nodes, of a pool, or of the fleet.
 type edit struct {
-	verb, reason string
-	nodes        []string
-	pool         string
-	onNode       func(*policy.Document, string)
-	onPool       func(*policy.PoolDoc)
-	onFleet      func(*policy.Document)
+	verb, reason     string
+	nodes            []string
+	pool             string
+	drainBy          int64
+	stopSwitch, lift bool
 }
 
 func (e edit) check() error {
@@ -78,7 +61,7 @@ func (e edit) check() error {
 		return invalid("nodes", fmt.Sprintf("must list at most %d", apipb.MaxBatch))
 	case len(e.nodes) > 0 && e.pool != "":
 		return invalid("pool", "can't be given together with nodes")
-	case len(e.nodes) == 0 && e.pool == "" && e.onFleet == nil:
+	case len(e.nodes) == 0 && e.pool == "" && !e.stopSwitch:
 		return invalid("nodes", "is required")
 	}
 	for i, node := range e.nodes {
@@ -89,32 +72,21 @@ func (e edit) check() error {
 	return checkNote("reason", e.reason)
 }
 
-// apply returns the source itself if the edit changes nothing, so that no version is spent on it.
-func (e edit) apply(source string) (string, error) {
-	d, err := policy.Decode(source)
-	if err != nil {
-		return "", fmt.Errorf("this broker can't read the policy in force: %w", err)
-	}
-	var pool *policy.PoolDoc
-	if e.pool != "" {
-		if pool = d.Pool(e.pool); pool == nil {
-			return "", broker.ErrUnknownPool
-		}
-	}
-	before := d.Source()
+func (e edit) closures(author string, at time.Time) []ledger.Closure {
+	kind, names := ledger.NodeCordon, e.nodes
 	switch {
-	case pool != nil:
-		e.onPool(pool)
-	case len(e.nodes) == 0:
-		e.onFleet(d)
+	case e.stopSwitch && e.pool == "":
+		kind, names = ledger.FleetStop, []string{""}
+	case e.stopSwitch:
+		kind, names = ledger.PoolStop, []string{e.pool}
+	case e.pool != "":
+		kind, names = ledger.PoolCordon, []string{e.pool}
 	}
-	for _, node := range e.nodes {
-		e.onNode(d, node)
-	}
-	if d.Source() != before {
-		return d.Over(source), nil
-	}
-	return source, nil
+	return apipb.Each(names, func(name string) ledger.Closure {
+		return ledger.Closure{
+			ClosureKey: ledger.ClosureKey{Kind: kind, Name: name}, DrainBy: e.drainBy, UnixTime: at.Unix(), Reason: e.reason, Author: author,
+		}
+	})
 }
 
 func (s *server) edit(ctx context.Context, e edit) (*pb.PolicyResponse, error) {
@@ -125,5 +97,71 @@ func (s *server) edit(ctx context.Context, e edit) (*pb.PolicyResponse, error) {
 	if e.pool != "" {
 		what += " pool " + e.pool
 	}
-	return s.changePolicy(ctx, noted(container.Clip(what), e.reason), func(h policies) (string, error) { return e.apply(h.inForce().Source) })
+	note, known, replaced := noted(container.Clip(what), e.reason), false, uint64(0)
+	plan := func(h policies) (ledger.SetPolicy, error) {
+		inForce, now := h.inForce(), s.opts.Wall()
+		replaced, known = inForce.Version, e.pool == "" || broker.HasPool(inForce, e.pool)
+		if !known && !e.lift { // What closed a pool outlives it, and can still be lifted.
+			return ledger.SetPolicy{}, broker.ErrUnknownPool
+		}
+		return e.plan(h, e.closures(callerOf(ctx).Name, now), now)
+	}
+	change := s.changePolicy
+	if e.stopSwitch && !e.lift {
+		change = s.commitPolicy // It waits behind no other change.
+	}
+	response, err := change(ctx, note, plan)
+	if err == nil && !known && response.GetPolicy().GetVersion() == replaced {
+		return nil, broker.ErrUnknownPool
+	}
+	return response, err
+}
+
+// plan reads the policy's source only if it must change that, so no source can hold up the stop switch.
+func (e edit) plan(h policies, closures []ledger.Closure, now time.Time) (change ledger.SetPolicy, err error) {
+	inForce := h.inForce()
+	change.Policy = inForce
+	change.Policy.Version, change.Policy.UnixTime = inForce.Version+1, now.Unix()
+	switch {
+	case h.upgrading: // Older brokers see only what is in the source.
+		rewrite := (*policy.Document).Close
+		if e.lift {
+			rewrite = (*policy.Document).Lift
+		}
+		change.Policy, err = rewritten(inForce, now, func(d *policy.Document) { rewrite(d, closures) })
+		return change, err
+	case e.stopSwitch && !e.lift:
+	case !inForce.Migrated:
+		change.Policy, err = rewritten(inForce, now, func(d *policy.Document) {
+			change.Close = d.Closures()
+			d.Lift(change.Close)
+		})
+		change.Policy.Migrated = true
+		for i := range change.Close {
+			c := &change.Close[i]
+			c.UnixTime = broker.SetAt(inForce, c.ClosureKey)
+		}
+	case e.lift:
+		change.Policy, err = rewritten(inForce, now, func(d *policy.Document) { d.Lift(closures) })
+	}
+	if change.Policy.Nonce = rand.Uint64(); e.lift {
+		change.Lift = apipb.Each(closures, func(c ledger.Closure) ledger.ClosureKey { return c.ClosureKey })
+	} else {
+		change.Close = slices.Concat(change.Close, closures)
+	}
+	return change, err
+}
+
+// rewritten returns the version after inForce. Its source is the very same if the edit changes nothing.
+func rewritten(inForce ledger.Policy, now time.Time, edit func(*policy.Document)) (ledger.Policy, error) {
+	source := inForce.Source
+	d, err := policy.Decode(source)
+	if err != nil {
+		return ledger.Policy{}, fmt.Errorf("this broker can't read the policy in force: %w", err)
+	}
+	before := d.Closures()
+	if edit(d); !slices.Equal(d.Closures(), before) {
+		source = d.Over(source)
+	}
+	return nextPolicy(inForce, source, now)
 }

@@ -3,11 +3,13 @@ package server
 import (
 	"crypto/tls"
 	"fmt"
+	"slices"
 	"time"
 
 	"sublet.example/sublet/internal/base/gctune"
 	"sublet.example/sublet/internal/base/tlslisten"
 	"sublet.example/sublet/internal/broker"
+	"sublet.example/sublet/internal/broker/policy"
 	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/internal/link/wire"
 	"sublet.example/sublet/internal/pki"
@@ -49,6 +51,7 @@ type visitor struct {
 	agent
 	secured *tls.Conn
 	node    string       // Empty until its certificate is admitted.
+	pools   []string     // As in link.Hello.
 	spare   bool         // It is among the spares.
 	link    *broker.Link // Nil until its Hello.
 }
@@ -75,9 +78,20 @@ func (s *server) admit(v *visitor) bool {
 	if err != nil {
 		return v.refuse(err.Error())
 	}
-	v.node = who.Name
+	v.node, v.pools = who.Name, poolsOf(who)
 	_ = v.secured.SetReadDeadline(time.Now().Add(link.Handshake))
 	return true
+}
+
+// poolsOf returns the pools that a node's certificate lets it join, or nil for any.
+func poolsOf(node pki.Identity) []string {
+	switch {
+	case len(node.Pools) == 0:
+		return []string{policy.DefaultPool}
+	case slices.Contains(node.Pools, pki.AnyPool):
+		return nil
+	}
+	return node.Pools
 }
 
 func (v *visitor) refuse(why string) (open bool) {
@@ -122,6 +136,7 @@ func (s *server) greet(v *visitor, m wire.Message) (open bool) {
 	case s.leaving.Load():
 		return v.refuse(errLeaving.Error())
 	}
+	m.Hello.Pools = v.pools
 	s.with(func(now mono.Time) { v.link = s.core.Hello(now, &v.agent, *m.Hello) })
 	s.spares.countLink(1)
 	return true

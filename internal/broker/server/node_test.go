@@ -41,7 +41,7 @@ func (c *cluster) addNodes(count int, labels map[string]string, brokers ...*test
 	for range count {
 		name := fmt.Sprintf("n%04d", c.nodes)
 		c.nodes++
-		nodes = append(nodes, c.addNode(name, c.ca.Credentials(pki.Node, name), labels, brokers...))
+		nodes = append(nodes, c.addNode(name, c.ca.Credentials(pki.Node, name, pki.AnyPool), labels, brokers...))
 	}
 	return nodes
 }

@@ -126,8 +126,8 @@ func TestCordonDrainAndStop(t *testing.T) {
 
 	must(operator.Cordon(ctx, &pb.CordonRequest{Nodes: []string{"n0000"}, Reason: "new disk"}))
 	must(operator.Drain(ctx, &pb.DrainRequest{Nodes: []string{"n0001"}, Within: durationpb.New(0)}))
-	drained := must(operator.Cordon(ctx, &pb.CordonRequest{Nodes: []string{"n0001"}})).GetPolicy()
-	equal(t, "a cordon keeps a drain", strings.Contains(drained.GetSource(), "drain_by"), true)
+	must(operator.Cordon(ctx, &pb.CordonRequest{Nodes: []string{"n0001"}}))
+	equal(t, "a cordon keeps a drain", fmt.Sprint(c.closures(operator)), "[the cordon of n0000 the drain of n0001]")
 	c.eventually("two nodes are closed", feed.is("map[n0000:0 n0001:0 n0002:4000]"))
 	equal(t, "ends", fmt.Sprint(slices.Collect(maps.Keys(s.ends(1)))), "[on-n0001]")
 	equal(t, "the reason", must(operator.GetNode(ctx, &pb.GetNodeRequest{Name: "n0000"})).GetNode().GetCordonReason(), "new disk")
@@ -161,7 +161,7 @@ func TestEditsThatRaceAreAllKept(t *testing.T) {
 		})
 	}
 	wg.Wait()
-	equal(t, "cordons", strings.Count(must(operators[0].GetPolicy(t.Context(), &pb.GetPolicyRequest{})).GetPolicy().GetSource(), "racer"), 8)
+	equal(t, "cordons", len(c.closures(operators[0])), 8)
 }
 
 func TestEditsOnOneBrokerDoNotRaceInTheLedger(t *testing.T) {

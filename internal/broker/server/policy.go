@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,17 +20,20 @@ import (
 	pb "sublet.example/sublet/proto/sublet/v1"
 )
 
-// policies is the history in the ledger, oldest first. The last is in force.
-type policies []ledger.Policy
+// policies is the history in the ledger.
+type policies struct {
+	versions  []ledger.Policy // Oldest first. The last is in force.
+	upgrading bool            // Some broker or member may still be of an older release.
+}
 
-func (h policies) inForce() ledger.Policy { return h[len(h)-1] }
+func (h policies) inForce() ledger.Policy { return h.versions[len(h.versions)-1] }
 
 func (h policies) version(v uint64) (ledger.Policy, error) {
-	if i := slices.IndexFunc(h, func(p ledger.Policy) bool { return p.Version == v }); i >= 0 {
-		return h[i], nil
+	if i := slices.IndexFunc(h.versions, func(p ledger.Policy) bool { return p.Version == v }); i >= 0 {
+		return h.versions[i], nil
 	}
 	return ledger.Policy{}, connect.NewError(connect.CodeNotFound,
-		fmt.Errorf("version: the history holds %d to %d", h[0].Version, h.inForce().Version))
+		fmt.Errorf("version: the history holds %d to %d", h.versions[0].Version, h.inForce().Version))
 }
 
 func (h policies) expect(replaces uint64) error {
@@ -44,7 +48,7 @@ func (s *server) policies(ctx context.Context) (policies, error) {
 	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
 	defer cancel()
 	overview, err := s.ledger.Overview(ctx)
-	return overview.Policies, err
+	return policies{overview.Policies, overview.Format < ledger.Format}, err
 }
 
 func policyTo(p ledger.Policy) *pb.Policy {
@@ -70,7 +74,7 @@ func (s operatorAPI) GetPolicy(ctx context.Context, r *pb.GetPolicyRequest) (*pb
 func (s operatorAPI) ListPolicies(ctx context.Context, _ *pb.ListPoliciesRequest) (*pb.ListPoliciesResponse, error) {
 	history, err := s.policies(ctx)
 	response := &pb.ListPoliciesResponse{}
-	for _, p := range slices.Backward(history) {
+	for _, p := range slices.Backward(history.versions) {
 		p.Source = ""
 		response.Policies = append(response.Policies, policyTo(p))
 	}
@@ -117,7 +121,7 @@ func impactTo(i policy.Impact) *pb.Impact {
 	to := apipb.ResourcesTo
 	return &pb.Impact{
 		Pool: i.Pool, Nodes: uint32(i.Nodes), Joining: uint32(i.Joining), Lowered: uint32(i.Lowered), Evicting: uint32(i.Evicting),
-		Before: to(i.Before), After: to(i.After), Evicted: to(i.Evicted),
+		Before: to(i.Before), After: to(i.After), Evicted: to(i.Evicted), Barred: uint32(i.Barred),
 	}
 }
 
@@ -125,7 +129,7 @@ func impactFrom(m *pb.Impact) policy.Impact {
 	from := apipb.ResourcesFrom
 	return policy.Impact{
 		Nodes: int(m.GetNodes()), Joining: int(m.GetJoining()), Lowered: int(m.GetLowered()), Evicting: int(m.GetEvicting()),
-		Before: from(m.GetBefore()), After: from(m.GetAfter()), Evicted: from(m.GetEvicted()),
+		Before: from(m.GetBefore()), After: from(m.GetAfter()), Evicted: from(m.GetEvicted()), Barred: int(m.GetBarred()),
 	}
 }
 
@@ -136,7 +140,7 @@ func (s operatorAPI) SetPolicy(ctx context.Context, r *pb.SetPolicyRequest) (*pb
 	if err := checkNote("note", r.GetNote()); err != nil {
 		return nil, err
 	}
-	return s.changePolicy(ctx, r.GetNote(), func(h policies) (string, error) { return r.GetSource(), h.expect(r.GetReplaces()) })
+	return s.changePolicy(ctx, r.GetNote(), func(h policies) (ledger.SetPolicy, error) { return s.replace(h, r.GetReplaces(), r.GetSource()) })
 }
 
 func (s operatorAPI) RollBackPolicy(ctx context.Context, r *pb.RollBackPolicyRequest) (*pb.PolicyResponse, error) {
@@ -144,13 +148,32 @@ func (s operatorAPI) RollBackPolicy(ctx context.Context, r *pb.RollBackPolicyReq
 		return nil, err
 	}
 	note := noted(fmt.Sprint("roll back to version ", r.GetVersion()), r.GetNote())
-	return s.changePolicy(ctx, note, func(h policies) (string, error) {
-		if err := h.expect(r.GetReplaces()); err != nil {
-			return "", err
-		}
+	return s.changePolicy(ctx, note, func(h policies) (ledger.SetPolicy, error) {
 		old, err := h.version(r.GetVersion())
-		return old.Source, err
+		if err := cmp.Or(h.expect(r.GetReplaces()), err); err != nil {
+			return ledger.SetPolicy{}, err
+		}
+		return s.replace(h, r.GetReplaces(), old.Source)
 	})
+}
+
+func (s *server) replace(h policies, replaces uint64, source string) (change ledger.SetPolicy, err error) {
+	if err := h.expect(replaces); err != nil {
+		return change, err
+	}
+	change.Policy, err = nextPolicy(h.inForce(), source, s.opts.Wall())
+	if h.upgrading && change.Policy.CheckPools {
+		err = invalid("source", "check_pools: must wait until every broker and member has been upgraded")
+	}
+	return change, err
+}
+
+func nextPolicy(inForce ledger.Policy, source string, now time.Time) (ledger.Policy, error) {
+	p, err := broker.NextPolicy(inForce, source, now)
+	if err != nil {
+		return p, invalid("source", err.Error())
+	}
+	return p, nil
 }
 
 func checkNote(field, note string) error {
@@ -170,9 +193,11 @@ func noted(what, why string) string {
 // changeQueue is how long a change of policy may wait for its turn. With ledgerTimeout, it is inside a command's patience.
 const changeQueue = 6 * time.Second
 
-// changePolicy commits the source that next makes of the history. If another broker's change gets in first, it starts
-// again. This broker's own take turns, since of any number that race only one wins.
-func (s *server) changePolicy(ctx context.Context, note string, next func(policies) (string, error)) (*pb.PolicyResponse, error) {
+// policyPlan makes a change from the history.
+type policyPlan func(policies) (ledger.SetPolicy, error)
+
+// changePolicy makes this broker's changes take turns, since of any number that race only one wins.
+func (s *server) changePolicy(ctx context.Context, note string, plan policyPlan) (*pb.PolicyResponse, error) {
 	select {
 	case s.changing <- struct{}{}:
 		defer func() { <-s.changing }()
@@ -181,31 +206,38 @@ func (s *server) changePolicy(ctx context.Context, note string, next func(polici
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
-	defer cancel()
-	for {
+	return s.commitPolicy(ctx, note, plan)
+}
+
+// commitPolicy commits what plan makes of the history. If another change gets in first, it starts again.
+func (s *server) commitPolicy(ctx context.Context, note string, plan policyPlan) (*pb.PolicyResponse, error) {
+	for giveUp := time.Now().Add(ledgerTimeout); time.Now().Before(giveUp); {
 		history, err := s.policies(ctx)
 		if err != nil {
 			return nil, err
 		}
-		source, err := next(history)
-		if err != nil || source == history.inForce().Source {
-			return &pb.PolicyResponse{Policy: policyTo(history.inForce())}, err
-		}
-		p, err := broker.NextPolicy(history.inForce(), source, s.opts.Wall())
-		if err != nil {
-			return nil, invalid("source", err.Error())
+		change, err := plan(history)
+		p, unchanged := &change.Policy, &pb.PolicyResponse{Policy: policyTo(history.inForce())}
+		if err != nil || p.Source == history.inForce().Source && len(change.Close)+len(change.Lift) == 0 {
+			return unchanged, err
 		}
 		p.Author, p.Note = callerOf(ctx).Name, note
-		result, err := s.ledger.Commit(ctx, &ledger.Batch{SetPolicy: &ledger.SetPolicy{Policy: p}})
-		switch {
+		committing, cancel := context.WithTimeout(ctx, ledgerTimeout)
+		result, err := s.ledger.Commit(committing, &ledger.Batch{SetPolicy: &change})
+		switch cancel(); {
 		case err != nil:
 			return nil, err
 		case result.SetPolicy == ledger.Done:
 			s.log.Info("policy changed", "version", p.Version, "by", p.Author, "note", note)
-			return &pb.PolicyResponse{Policy: policyTo(p)}, nil
+			return &pb.PolicyResponse{Policy: policyTo(*p)}, nil
+		case result.SetPolicy == ledger.Unchanged:
+			return unchanged, nil
+		case result.SetPolicy == ledger.Full:
+			return nil, connect.NewError(connect.CodeResourceExhausted,
+				fmt.Errorf("at most %d nodes may be cordoned or drained; close a whole pool instead", ledger.MaxCordons))
 		case result.SetPolicy != ledger.Raced:
 			return nil, errors.New("the ledger did not take the policy")
 		}
 	}
+	return nil, connect.NewError(connect.CodeResourceExhausted, errors.New("other changes of policy kept getting in first, so this one was not made"))
 }

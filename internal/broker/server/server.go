@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,6 +24,7 @@ import (
 
 	"sublet.example/sublet/api"
 	"sublet.example/sublet/api/apipb"
+	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/base/metrics"
 	"sublet.example/sublet/internal/broker"
 	"sublet.example/sublet/internal/ledger"
@@ -217,7 +219,7 @@ func (s *server) commit(ctx context.Context, b *ledger.Batch) {
 
 // followRevocations runs under the lock, so no link or call is served between a tick and its revocations.
 func (s *server) followRevocations(now mono.Time) {
-	if r := s.core.Revoked(); r.Version != s.revoked.Version || len(r.Serials) != len(s.revoked.Serials) {
+	if r := s.core.Revoked(); r.Version != s.revoked.Version || !slices.Equal(r.Serials, s.revoked.Serials) {
 		s.revoked = r
 		s.opts.Credentials.SetRevoked(pki.FromBroker, r.Serials)
 	}
@@ -239,12 +241,18 @@ func (s *server) isInformed() bool {
 func (s *server) keepTime(ctx context.Context) error {
 	ticker := time.NewTicker(broker.StepEvery)
 	defer ticker.Stop()
+	var told grant.ClusterID // The last that was said to have been rolled back.
 	for was := broker.ErrUnavailable; ctx.Err() == nil; _, _ = await(ctx, ticker.C) {
-		var problem error
+		var status broker.Status
 		s.with(func(now mono.Time) {
 			s.core.Step(now, s.opts.Wall())
-			problem = s.core.Ready(now)
+			status = s.core.Status(now)
 		})
+		if status.SinceRollback > 0 && status.SinceRollback < rollbackShownFor && status.Cluster != told {
+			told = status.Cluster
+			s.log.Error("the ledger: " + rolledBack)
+		}
+		problem := status.NotReady
 		switch {
 		case problem == nil && was != nil:
 			s.log.Info("broker ready", "leader", s.ledger.Leader())

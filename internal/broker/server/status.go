@@ -20,6 +20,12 @@ import (
 	pb "sublet.example/sublet/proto/sublet/v1"
 )
 
+const (
+	rollbackShownFor = time.Hour
+	rolledBack       = "it was rolled back, as by a snapshot of its disks, and goes on under a new cluster id. " +
+		"Changes since that snapshot are gone: check the policy, the stop switches, cordons and revocations"
+)
+
 func (s operatorAPI) GetStatus(ctx context.Context, r *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
 	if callerOf(ctx).local {
 		return s.ownStatus(), nil
@@ -37,6 +43,9 @@ func (s operatorAPI) GetStatus(ctx context.Context, r *pb.GetStatusRequest) (*pb
 	response.Members, response.LedgerProblems = apipb.Each(members, memberTo), members.Problems()
 	if uncounted == nil {
 		response.MissingNodes, response.MissingCordoned, response.FirstMissing = new(uint32(missing.all)), uint32(missing.cordoned), missing.first
+	}
+	if since := s.status().SinceRollback; since > 0 && since < rollbackShownFor {
+		response.LedgerProblems = append(response.LedgerProblems, rolledBack)
 	}
 	return response, nil
 }
@@ -78,6 +87,7 @@ func (s *server) ownStatus() *pb.GetStatusResponse {
 		status, own.Ends, response.PolicyVersion = s.core.Status(now), maps.Clone(s.ends), inForce.Version
 	})
 	own.Links, own.Queued, response.Pools = uint32(status.Links), uint32(status.Queued), apipb.Each(status.Pools, poolTo)
+	response.PoolsUnchecked = status.PoolsUnchecked
 	if err := s.ready(); err != nil {
 		own.Ready, own.Problem = false, err.Error()
 	}
@@ -93,7 +103,7 @@ func (s *server) ownStatus() *pb.GetStatusResponse {
 func poolTo(p broker.PoolView) *pb.Pool {
 	return &pb.Pool{
 		Name: p.Name, Totals: totalsTo(p.Totals), SessionNumber: p.Session, SchedulerAlive: p.Alive,
-		Containers: uint32(p.Live), UnconfirmedEnds: p.Head - p.Confirmed, Ends: endsTo(p.Ended),
+		Containers: uint32(p.Live), UnconfirmedEnds: p.Head - p.Confirmed, Ends: endsTo(p.Ended), Backlogged: p.Backlogged,
 		InPolicy: p.InPolicy, Cordoned: p.Rules.Cordon, Stopped: p.Rules.Stop, Halted: p.Halted,
 		Total:  apipb.ResourcesTo(grant.Resources(p.Rules.Total)),
 		HoldMs: uint32(p.Rules.Lease.Hold.Milliseconds()), ExpiryMs: uint32(p.Rules.Lease.Expiry.Milliseconds()),

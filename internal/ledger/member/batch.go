@@ -27,6 +27,10 @@ func batchTo(b *ledger.Batch) *pb.Batch {
 		Stops:     apipb.Each(b.Stops, table.stopTo),
 		Allocates: apipb.Each(b.Allocates, table.allocateTo),
 		Tick:      optionalTo(b.Tick, tickTo),
+		Seen:      stampTo(b.Seen), Overheard: stampTo(b.Overheard),
+	}
+	if s := b.SetPolicy; s != nil {
+		m.Close, m.Lift = apipb.Each(s.Close, closureTo), apipb.Each(s.Lift, closureKeyTo)
 	}
 	m.Sessions = apipb.Each(table, sessionTo)
 	return m
@@ -35,10 +39,12 @@ func batchTo(b *ledger.Batch) *pb.Batch {
 func batchFrom(m *pb.Batch) ledger.Batch {
 	table := sessions(apipb.Each(m.GetSessions(), sessionFrom))
 	return ledger.Batch{
-		Join:      optionalFrom(m.GetJoin(), addressFrom),
-		SetPolicy: optionalFrom(m.GetSetPolicy(), func(p *pb.Policy) ledger.SetPolicy { return ledger.SetPolicy{Policy: policyFrom(p)} }),
-		Revoke:    optionalFrom(m.GetRevoke(), func(r *pb.Revoke) ledger.Revoke { return ledger.Revoke{Add: r.GetAdd(), Remove: r.GetRemove()} }),
-		Cluster:   grant.ClusterID(m.GetCluster()), Broker: ledger.BrokerID(m.GetBroker()), Seq: m.GetSeq(), Floor: m.GetFloor(),
+		Join: optionalFrom(m.GetJoin(), addressFrom),
+		SetPolicy: optionalFrom(m.GetSetPolicy(), func(p *pb.Policy) ledger.SetPolicy {
+			return ledger.SetPolicy{Policy: policyFrom(p), Close: apipb.Each(m.GetClose(), closureFrom), Lift: apipb.Each(m.GetLift(), closureKeyFrom)}
+		}),
+		Revoke:  optionalFrom(m.GetRevoke(), func(r *pb.Revoke) ledger.Revoke { return ledger.Revoke{Add: r.GetAdd(), Remove: r.GetRemove()} }),
+		Cluster: grant.ClusterID(m.GetCluster()), Broker: ledger.BrokerID(m.GetBroker()), Seq: m.GetSeq(), Floor: m.GetFloor(),
 		Changes:   apipb.Each(m.GetChanges(), changeFrom),
 		Squares:   apipb.Each(m.GetSquares(), squareFrom),
 		Detaches:  apipb.Each(m.GetDetaches(), number[grant.Epoch]),
@@ -47,6 +53,7 @@ func batchFrom(m *pb.Batch) ledger.Batch {
 		Stops:     apipb.Each(m.GetStops(), table.stopFrom),
 		Allocates: apipb.Each(m.GetAllocates(), table.allocateFrom),
 		Tick:      optionalFrom(m.GetTick(), tickFrom),
+		Seen:      stampFrom(m.GetSeen()), Overheard: stampFrom(m.GetOverheard()),
 	}
 }
 
@@ -118,11 +125,14 @@ func squareFrom(m *pb.Square) ledger.Square {
 }
 
 func attachTo(a ledger.Attach) *pb.Attach {
-	return &pb.Attach{Node: a.Node, Machine: a.Machine, Incarnation: uint64(a.Incarnation), Attempt: a.Attempt}
+	return &pb.Attach{Node: a.Node, Machine: a.Machine, Incarnation: uint64(a.Incarnation), Attempt: a.Attempt, Boot: a.Boot, EarlierBoot: a.EarlierBoot}
 }
 
 func attachFrom(m *pb.Attach) ledger.Attach {
-	return ledger.Attach{Node: m.GetNode(), Machine: m.GetMachine(), Incarnation: link.Incarnation(m.GetIncarnation()), Attempt: m.GetAttempt()}
+	return ledger.Attach{
+		Node: m.GetNode(), Machine: m.GetMachine(), Incarnation: link.Incarnation(m.GetIncarnation()), Attempt: m.GetAttempt(),
+		Boot: m.GetBoot(), EarlierBoot: m.GetEarlierBoot(),
+	}
 }
 
 func openTo(o ledger.Open) *pb.Open {

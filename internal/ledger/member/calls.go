@@ -23,7 +23,7 @@ func ask[Q, A any](ctx context.Context, c *Client, method func(ledgerClient, con
 // Commit commits a batch, and returns its result. Concurrent calls share their disk syncs, and may pass each other.
 // A batch may be sent to more than one leader, so its verdict may be [ledger.Repeated]. After an error, it may yet apply.
 func (c *Client) Commit(ctx context.Context, batch *ledger.Batch) (*ledger.Result, error) {
-	response, err := ask(ctx, c, ledgerClient.Commit, &pb.CommitRequest{Format: entryFormat, Batch: batchTo(batch)})
+	response, err := ask(ctx, c, ledgerClient.Commit, &pb.CommitRequest{Format: firstFormat, Reads: ledger.Format, Batch: batchTo(batch)})
 	if err != nil {
 		return nil, err
 	}
@@ -121,6 +121,7 @@ type Overview struct {
 	Policies       []ledger.Policy // Oldest first. The last is in force.
 	Revoked        ledger.Revoked
 	Nodes, Records int
+	Format         uint32 // It is below [ledger.Format] until every member and broker has been upgraded.
 }
 
 // Overview returns the pools, brokers and policies.
@@ -129,6 +130,15 @@ func (c *Client) Overview(ctx context.Context) (Overview, error) {
 	return Overview{
 		Cluster: grant.ClusterID(m.GetCluster()), Now: stampFrom(m.GetNow()), Pools: apipb.Each(m.GetPools(), poolStatusFrom),
 		Peers: apipb.Each(m.GetPeers(), peerFrom), Policies: apipb.Each(m.GetPolicies(), policyFrom), Revoked: revokedFrom(m.GetRevoked()),
-		Nodes: int(m.GetNodes()), Records: int(m.GetRecords()),
+		Nodes: int(m.GetNodes()), Records: int(m.GetRecords()), Format: m.GetFormat(),
 	}, err
+}
+
+// Closures is [ledger.Ledger.Closures]. The limit may be one over [MaxPage].
+func (c *Client) Closures(ctx context.Context, from ledger.ClosureKey, limit int) (page []ledger.Closure, total int, err error) {
+	if overview, err := c.Overview(ctx); err != nil || overview.Format <= firstFormat {
+		return nil, 0, err // The leader may not know the call.
+	}
+	m, err := ask(ctx, c, ledgerClient.Closures, &pb.ClosuresRequest{From: closureKeyTo(from), Limit: uint32(limit)})
+	return apipb.Each(m.GetClosures(), closureFrom), int(m.GetTotal()), err
 }

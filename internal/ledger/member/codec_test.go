@@ -84,10 +84,10 @@ func must[T any](v T, err error) T {
 func newState() *state { return &state{ledger: ledger.New(7, ledger.DefaultLimits)} }
 
 func entryAt(term uint64, at time.Duration, batch ledger.Batch) []byte {
-	return must(encodeEntry(clock{term, mono.Time(at)}, 0, batchTo(&batch)))
+	return must(proto.Marshal(&pb.Entry{Format: ledger.Format, Clock: clockTo(clock{term, mono.Time(at)}), Batch: batchTo(&batch)}))
 }
 
-// story leaves a running container, an ended one and a refusal.
+// story leaves a running container, an ended one, a refusal and a drain.
 func story() [][]byte {
 	session := api.Session{Cluster: 7, Pool: "default", Number: 1}
 	allocate := func(id container.ID, refusal container.Refusal) ledger.Allocate {
@@ -104,8 +104,11 @@ func story() [][]byte {
 			{Epoch: 2, ID: "runs", State: container.Running},
 			{Epoch: 2, ID: "ends", State: container.Ended, End: container.End{Reason: container.Exited, ExitCode: 3, Detail: "cut \xe2"}},
 		}}),
+		entryAt(2, 1200*time.Millisecond, ledger.Batch{SetPolicy: &ledger.SetPolicy{Policy: ledger.Policy{Version: 1}, Close: []ledger.Closure{drain}}}),
 	}
 }
+
+var drain = ledger.Closure{ClosureKey: ledger.ClosureKey{Kind: ledger.NodeCordon, Name: "n1"}, DrainBy: 9, UnixTime: 8, Reason: "why", Author: "who"}
 
 func told(entries [][]byte) *state {
 	s := newState()
@@ -137,13 +140,13 @@ func checkStory(t *testing.T, l *ledger.Ledger) {
 func TestSavedSamplesOpen(t *testing.T) {
 	if *writeSamples {
 		for i, entry := range story() {
-			must(0, os.WriteFile(fmt.Sprintf("testdata/entry-v%d-%d.bin", entryFormat, i), entry, 0o600))
+			must(0, os.WriteFile(fmt.Sprintf("testdata/entry-v%d-%d.bin", ledger.Format, i), entry, 0o600))
 		}
 		var backup bytes.Buffer
 		frozen, _ := told(story()).freeze()
 		must(0, writeBackup(&backup, frozen))
-		must(0, os.WriteFile(fmt.Sprintf("testdata/backup-v%d.gz", snapshotFormat), backup.Bytes(), 0o600))
-		must(0, os.WriteFile(fmt.Sprintf("testdata/snapshot-v%d.bin", snapshotFormat), saved(told(story())), 0o600))
+		must(0, os.WriteFile(fmt.Sprintf("testdata/backup-v%d.gz", ledger.Format), backup.Bytes(), 0o600))
+		must(0, os.WriteFile(fmt.Sprintf("testdata/snapshot-v%d.bin", ledger.Format), saved(told(story())), 0o600))
 	}
 	sample := func(name string) []byte { return must(os.ReadFile("testdata/" + name)) }
 	checkStory(t, told([][]byte{sample("entry-v1-0.bin"), sample("entry-v1-1.bin"), sample("entry-v1-2.bin")}).ledger)
@@ -151,6 +154,15 @@ func TestSavedSamplesOpen(t *testing.T) {
 	var s state
 	must(0, s.Restore(bytes.NewReader(sample("snapshot-v1.bin"))))
 	checkStory(t, s.ledger)
+
+	must(0, s.Restore(bytes.NewReader(sample("snapshot-v2.bin"))))
+	entries := [][]byte{sample("entry-v2-0.bin"), sample("entry-v2-1.bin"), sample("entry-v2-2.bin"), sample("entry-v2-3.bin")}
+	for _, l := range []*ledger.Ledger{s.ledger, told(entries).ledger, must(ReadBackup(bytes.NewReader(sample("backup-v2.gz"))))} {
+		checkStory(t, l)
+		if closures, _ := l.Closures(ledger.ClosureKey{}, 9); !slices.Equal(closures, []ledger.Closure{drain}) {
+			t.Errorf("got the closures %v", closures)
+		}
+	}
 }
 
 func TestASnapshotKeepsTheLeadersClock(t *testing.T) {
@@ -189,7 +201,7 @@ func TestNewerFormatsAreRefused(t *testing.T) {
 	snapshot[2]++ // The same, after the chunk's length.
 	_, entryErr := newState().Apply(2, entry)
 	for _, err := range []error{entryErr, newState().Restore(bytes.NewReader(snapshot))} {
-		if err == nil || !strings.Contains(err.Error(), "format 2") {
+		if err == nil || !strings.Contains(err.Error(), fmt.Sprint("format ", ledger.Format+1)) {
 			t.Errorf("got %v", err)
 		}
 	}

@@ -16,6 +16,7 @@ func headTo(h ledger.Head) *pb.Head {
 		Term: h.Term, Now: stampTo(h.Now), EraStart: int64(h.EraStart), Counter: h.Counter, OldLeasesEnd: int64(h.OldLeasesEnd),
 		Pools: apipb.Each(h.Pools, poolTo), Brokers: apipb.Each(h.Brokers, brokerTo), Policies: apipb.Each(h.Policies, policyTo),
 		Revoked: revokedTo(h.Revoked),
+		Format:  h.Format, SessionFloor: h.SessionFloor, DoubtUntil: int64(h.DoubtUntil), RolledBackAt: int64(h.RolledBackAt),
 	}
 }
 
@@ -27,6 +28,8 @@ func headFrom(m *pb.Head) ledger.Head {
 		OldLeasesEnd: time.Duration(m.GetOldLeasesEnd()),
 		Pools:        apipb.Each(m.GetPools(), poolFrom), Brokers: apipb.Each(m.GetBrokers(), brokerFrom), Policies: apipb.Each(m.GetPolicies(), policyFrom),
 		Revoked: revokedFrom(m.GetRevoked()),
+		Format:  m.GetFormat(), SessionFloor: m.GetSessionFloor(),
+		DoubtUntil: time.Duration(m.GetDoubtUntil()), RolledBackAt: time.Duration(m.GetRolledBackAt()),
 	}
 }
 
@@ -60,14 +63,14 @@ func brokerFrom(m *pb.Broker) ledger.Broker {
 
 func nodeTo(n ledger.Node) *pb.Node {
 	return &pb.Node{
-		Name: n.Name, Machine: n.Machine, Incarnation: uint64(n.Incarnation), Attempt: n.Attempt,
+		Name: n.Name, Machine: n.Machine, Boot: n.Boot, Incarnation: uint64(n.Incarnation), Attempt: n.Attempt,
 		Epoch: uint64(n.Epoch), Since: uint64(n.Since), Broker: uint64(n.Broker), LostAt: int64(n.LostAt), FencedAt: int64(n.FencedAt),
 	}
 }
 
 func nodeFrom(m *pb.Node) ledger.Node {
 	return ledger.Node{
-		Name: m.GetName(), Machine: m.GetMachine(), Incarnation: link.Incarnation(m.GetIncarnation()), Attempt: m.GetAttempt(),
+		Name: m.GetName(), Machine: m.GetMachine(), Boot: m.GetBoot(), Incarnation: link.Incarnation(m.GetIncarnation()), Attempt: m.GetAttempt(),
 		Epoch: grant.Epoch(m.GetEpoch()), Since: grant.Epoch(m.GetSince()), Broker: ledger.BrokerID(m.GetBroker()),
 		LostAt: time.Duration(m.GetLostAt()), FencedAt: time.Duration(m.GetFencedAt()),
 	}

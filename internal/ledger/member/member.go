@@ -18,6 +18,7 @@ import (
 	"connectrpc.com/connect"
 
 	"sublet.example/sublet/internal/base/tlslisten"
+	"sublet.example/sublet/internal/ledger"
 	"sublet.example/sublet/internal/ledger/raftlog"
 	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/proto/sublet/ledger/v1/ledgerv1connect"
@@ -44,12 +45,14 @@ type Member struct {
 	server    *http.Server
 	port      *tlslisten.Port
 	proposals chan struct{} // A semaphore.
+	upgrade   upgrade
 }
 
 // Start checks the data folder and starts a member on a plain TCP listener, which it closes when it is closed or
 // fails to start. It does not wait for the other members, nor for a cluster to be founded.
 func Start(listener net.Listener, options Options) (*Member, error) {
 	options = options.WithDefaults()
+	options.Reads = ledger.Format
 	if id := options.Credentials.Identity(); id.Role != pki.Broker {
 		return nil, errors.Join(fmt.Errorf("a member needs a broker's certificate, and this is that of %v", id), listener.Close())
 	}
@@ -70,6 +73,7 @@ func Start(listener net.Listener, options Options) (*Member, error) {
 	config.NextProtos = []string{raftlog.ALPN, "h2"}
 	m.port = tlslisten.Open(listener, tlslisten.Options{Credentials: options.Credentials, TLS: config, Limit: MaxConns, Divert: m.divert})
 	go func() { m.log.Stop(fmt.Errorf("the ledger's listener: %w", m.server.Serve(m.port))) }()
+	go m.keepUpgrading()
 	return m, nil
 }
 

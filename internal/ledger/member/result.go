@@ -42,14 +42,14 @@ func resultFrom(m *pb.Result) *ledger.Result {
 func poolStatusTo(p ledger.PoolStatus) *pb.PoolStatus {
 	return &pb.PoolStatus{
 		Name: p.Name, Session: p.Session, Alive: p.Alive, LastBeat: int64(p.LastBeat), Head: p.Head, Confirmed: p.Confirmed,
-		Live: int64(p.Live), Ended: tallyTo(p.Ended),
+		Live: int64(p.Live), Ended: tallyTo(p.Ended), Backlogged: p.Backlogged,
 	}
 }
 
 func poolStatusFrom(m *pb.PoolStatus) ledger.PoolStatus {
 	return ledger.PoolStatus{
 		Name: m.GetName(), Session: m.GetSession(), Alive: m.GetAlive(), LastBeat: time.Duration(m.GetLastBeat()),
-		Head: m.GetHead(), Confirmed: m.GetConfirmed(), Live: int(m.GetLive()), Ended: tallyFrom(m.GetEnded()),
+		Head: m.GetHead(), Confirmed: m.GetConfirmed(), Live: int(m.GetLive()), Ended: tallyFrom(m.GetEnded()), Backlogged: m.GetBacklogged(),
 	}
 }
 
@@ -103,6 +103,7 @@ func tickedTo(t ledger.Ticked) *pb.Ticked {
 	return &pb.Ticked{
 		Mail: apipb.Each(t.Mail, mailTo), Peers: apipb.Each(t.Peers, peerTo),
 		Policy: optionalTo(t.Policy, policyTo), Revoked: optionalTo(t.Revoked, revokedTo),
+		Closures: apipb.Each(t.Closures, closureTo), SinceRollback: int64(t.SinceRollback),
 	}
 }
 
@@ -110,5 +111,6 @@ func tickedFrom(m *pb.Ticked) ledger.Ticked {
 	return ledger.Ticked{
 		Mail: apipb.Each(m.GetMail(), mailFrom), Peers: apipb.Each(m.GetPeers(), peerFrom),
 		Policy: optionalFrom(m.GetPolicy(), policyFrom), Revoked: optionalFrom(m.GetRevoked(), revokedFrom),
+		Closures: apipb.Each(m.GetClosures(), closureFrom), SinceRollback: time.Duration(m.GetSinceRollback()),
 	}
 }

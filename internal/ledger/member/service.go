@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"sublet.example/sublet/api"
 	"sublet.example/sublet/api/apipb"
@@ -36,8 +37,8 @@ func invalid(format string, args ...any) error {
 }
 
 func (s service) Commit(ctx context.Context, r *pb.CommitRequest) (*pb.CommitResponse, error) {
-	if r.GetFormat() != entryFormat {
-		return nil, invalid("the batch has format %d, and the leader writes only %d", r.GetFormat(), entryFormat)
+	if r.GetFormat() != firstFormat {
+		return nil, invalid("the batch has format %d, and the leader takes only %d", r.GetFormat(), firstFormat)
 	}
 	select {
 	case s.proposals <- struct{}{}:
@@ -45,14 +46,23 @@ func (s service) Commit(ctx context.Context, r *pb.CommitRequest) (*pb.CommitRes
 	default:
 		return nil, unavailable(errors.New("the ledger is overloaded"))
 	}
-	entry, err := encodeEntry(clock{s.log.Lead(), mono.Now()}, time.Now().Unix(), r.GetBatch()) // The term first: the reading must be from within it.
+	format, err := s.formatFor(ctx, r.GetReads())
+	if err != nil {
+		return nil, err
+	}
+	return s.propose(ctx, format, r.GetBatch())
+}
+
+func (m *Member) propose(ctx context.Context, format uint32, batch *pb.Batch) (*pb.CommitResponse, error) {
+	at := clock{m.log.Lead(), mono.Now()} // The term first: the reading must be from within it.
+	entry, err := proto.Marshal(&pb.Entry{Format: format, Clock: clockTo(at), Wall: time.Now().Unix(), Batch: batch, Cold: m.log.Cold()})
 	if err != nil {
 		return nil, invalid("the batch: %w", err)
 	}
 	if len(entry) > maxRequest {
 		return nil, invalid("the batch has %d bytes, and the limit is %d", len(entry), maxRequest)
 	}
-	outcome, err := s.log.Propose(ctx, entry)
+	outcome, err := m.log.Propose(ctx, entry)
 	if err != nil {
 		return nil, unavailable(err)
 	}
@@ -189,9 +199,19 @@ func (s service) Overview(ctx context.Context, _ *pb.OverviewRequest) (*pb.Overv
 		response = &pb.OverviewResponse{
 			Cluster: uint64(l.Cluster()), Now: stampTo(l.Now()), Pools: apipb.Each(l.Pools(), poolStatusTo), Peers: apipb.Each(l.Peers(), peerTo),
 			Policies: apipb.Each(l.Policies(), policyTo), Revoked: revokedTo(l.Revoked()), Nodes: int64(nodes), Records: int64(records),
+			Format: l.Format(),
 		}
 	})
 	return response, err
+}
+
+func (s service) Closures(ctx context.Context, r *pb.ClosuresRequest) (*pb.ClosuresResponse, error) {
+	var page []ledger.Closure
+	var total int
+	err := s.current(ctx, func(l *ledger.Ledger) {
+		page, total = l.Closures(closureKeyFrom(r.GetFrom()), int(min(r.GetLimit(), MaxPage+1)))
+	})
+	return &pb.ClosuresResponse{Closures: apipb.Each(page, closureTo), Total: int64(total)}, err
 }
 
 func (s service) Status(ctx context.Context, r *pb.StatusRequest) (*pb.StatusResponse, error) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -17,9 +18,8 @@ import (
 )
 
 const (
-	snapshotFormat = 1
-	chunkLength    = 512      // Nodes or records.
-	maxChunk       = 64 << 20 // Bytes. Only the head, with its policies and mail, comes anywhere near.
+	chunkLength = 512      // Nodes or records.
+	maxChunk    = 64 << 20 // Bytes. Only the head, with its policies and mail, comes anywhere near.
 )
 
 // writeSnapshot reuses its messages and its buffer. Otherwise it would make garbage enough for a whole collection.
@@ -39,8 +39,13 @@ func writeSnapshot(w io.Writer, s *ledger.Snapshot, at clock) error {
 		}
 		return put(&pb.Chunk{Records: records[:len(stored)]})
 	}
-	if err := put(&pb.Chunk{Format: snapshotFormat, Clock: clockTo(at), Head: headTo(s.Head)}); err != nil {
+	if err := put(&pb.Chunk{Format: max(firstFormat, s.Head.Format), Clock: clockTo(at), Head: headTo(s.Head)}); err != nil {
 		return err
+	}
+	for closures := range slices.Chunk(s.Closures, chunkLength) {
+		if err := put(&pb.Chunk{Closures: apipb.Each(closures, closureTo)}); err != nil {
+			return err
+		}
 	}
 	if err := inChunks(s.Nodes(), func(n []ledger.Node) error { return put(&pb.Chunk{Nodes: apipb.Each(n, nodeTo)}) }); err != nil {
 		return err
@@ -71,8 +76,8 @@ func readSnapshot(r io.Reader) (*ledger.Ledger, clock, error) {
 	if err != nil {
 		return nil, clock{}, err
 	}
-	if first.GetFormat() != snapshotFormat {
-		return nil, clock{}, fmt.Errorf("it has format %d, and this version reads only %d", first.GetFormat(), snapshotFormat)
+	if first.GetFormat() < firstFormat || first.GetFormat() > ledger.Format {
+		return nil, clock{}, fmt.Errorf("it has format %d, and this version reads only up to %d", first.GetFormat(), ledger.Format)
 	}
 	loader, err := ledger.Load(headFrom(first.GetHead()))
 	for chunk := first; err == nil && !chunk.GetLast(); {
@@ -100,6 +105,11 @@ func readChunk(r *bufio.Reader) (*pb.Chunk, error) {
 }
 
 func load(into *ledger.Loader, chunk *pb.Chunk) error {
+	for _, c := range chunk.GetClosures() {
+		if err := into.AddClosure(closureFrom(c)); err != nil {
+			return err
+		}
+	}
 	for _, n := range chunk.GetNodes() {
 		if err := into.AddNode(nodeFrom(n)); err != nil {
 			return err

@@ -5,16 +5,19 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
 
+	"sublet.example/sublet/api"
 	"sublet.example/sublet/internal/ledger"
 	"sublet.example/sublet/internal/ledger/raftlog"
 	"sublet.example/sublet/mono"
 	pb "sublet.example/sublet/proto/sublet/ledger/v1"
 )
 
-const entryFormat = 1
+// firstFormat is that of 0.1.0.
+const firstFormat = 1
 
 var (
 	errOldStamp = fmt.Errorf("%w: the entry was stamped in an earlier term", raftlog.ErrNotLeader)
@@ -31,14 +34,12 @@ type clock struct {
 func clockTo(c clock) *pb.Clock   { return &pb.Clock{Term: c.term, At: int64(c.at)} }
 func clockFrom(m *pb.Clock) clock { return clock{m.GetTerm(), mono.Time(m.GetAt())} }
 
-func encodeEntry(at clock, wall int64, batch *pb.Batch) ([]byte, error) {
-	return proto.Marshal(&pb.Entry{Format: entryFormat, Clock: clockTo(at), Wall: wall, Batch: batch})
-}
-
 // state is the ledger as a [raftlog.Machine].
 type state struct {
 	changed raftlog.Signal
 	revoked func(serials []string) // Hears of each change of the list, before the change is answered. Optional.
+
+	appliedFormat atomic.Uint32 // A copy of the ledger's, so that a proposal waits for no Apply.
 
 	mu     sync.RWMutex
 	ledger *ledger.Ledger // Nil until the first Restore.
@@ -51,14 +52,19 @@ func (s *state) Apply(term uint64, data []byte) (any, error) {
 	if err := proto.Unmarshal(data, &m); err != nil {
 		return nil, err
 	}
-	if m.GetFormat() != entryFormat {
-		return nil, fmt.Errorf("it has format %d, and this version reads only %d: upgrade this member", m.GetFormat(), entryFormat)
+	if m.GetFormat() < firstFormat || m.GetFormat() > ledger.Format {
+		return nil, fmt.Errorf("it has format %d, and this version reads only up to %d: upgrade this member", m.GetFormat(), ledger.Format)
 	}
 	stamp := clockFrom(m.GetClock())
 	if stamp.term != term { // Its leader lost the lead and won it back. The time since then has been counted by another.
 		return errOldStamp, nil
 	}
 	entry := ledger.Entry{Term: term, Wall: m.GetWall(), Batches: []ledger.Batch{batchFrom(m.GetBatch())}}
+	if entry.Legacy = m.GetFormat() == firstFormat; entry.Legacy {
+		dropNewerFields(&entry.Batches[0])
+	} else {
+		entry.Seed, entry.Cold = uint64(stamp.at), m.GetCold()
+	}
 	defer s.changed.Fire()
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -71,11 +77,28 @@ func (s *state) Apply(term uint64, data []byte) (any, error) {
 	}
 	s.clock = stamp
 	result := &s.ledger.Apply(&entry)[0]
+	s.appliedFormat.Store(s.ledger.Format())
 	if entry.Batches[0].Revoke != nil {
 		s.tellRevokedLocked()
 	}
 	return result, nil
 }
+
+// dropNewerFields leaves what a member of format 1 sees of a batch.
+func dropNewerFields(b *ledger.Batch) {
+	b.Seen, b.Overheard = api.Stamp{}, api.Stamp{}
+	for i := range b.Attaches {
+		b.Attaches[i].Boot, b.Attaches[i].EarlierBoot = "", ""
+	}
+	if b.SetPolicy != nil {
+		p := b.SetPolicy.Policy
+		p.CheckPools, p.Migrated, p.Nonce = false, false, 0
+		b.SetPolicy = &ledger.SetPolicy{Policy: p}
+	}
+}
+
+// format returns the cluster's, as far as this member has applied.
+func (s *state) format() uint32 { return max(firstFormat, s.appliedFormat.Load()) }
 
 func (s *state) tellRevokedLocked() {
 	if s.revoked != nil {
@@ -104,6 +127,7 @@ func (s *state) Restore(r io.Reader) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.ledger, s.clock = l, at
+	s.appliedFormat.Store(l.Format())
 	s.tellRevokedLocked()
 	return nil
 }

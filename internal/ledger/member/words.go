@@ -118,6 +118,7 @@ func policyTo(p ledger.Policy) *pb.Policy {
 	return &pb.Policy{
 		Version: p.Version, Source: []byte(p.Source), LongestLease: int64(p.LongestLease),
 		Author: []byte(p.Author), Note: []byte(p.Note), UnixTime: p.UnixTime,
+		CheckPools: p.CheckPools, Migrated: p.Migrated, Nonce: p.Nonce,
 		Onsets: apipb.Each(p.Onsets, func(o ledger.Onset) *pb.Onset { return &pb.Onset{Pool: o.Pool, Cap: o.Cap, Stop: o.Stop} }),
 		Totals: apipb.Each(p.Totals, func(t ledger.PoolTotal) *pb.PoolTotal {
 			return &pb.PoolTotal{Pool: t.Pool, Cpu: int64(t.CPU), Memory: int64(t.Memory)}
@@ -129,12 +130,29 @@ func policyFrom(m *pb.Policy) ledger.Policy {
 	return ledger.Policy{
 		Version: m.GetVersion(), Source: string(m.GetSource()), LongestLease: time.Duration(m.GetLongestLease()),
 		Author: string(m.GetAuthor()), Note: string(m.GetNote()), UnixTime: m.GetUnixTime(),
+		CheckPools: m.GetCheckPools(), Migrated: m.GetMigrated(), Nonce: m.GetNonce(),
 		Totals: apipb.Each(m.GetTotals(), func(t *pb.PoolTotal) ledger.PoolTotal {
 			return ledger.PoolTotal{Pool: t.GetPool(), Total: grant.Total(resources(t.GetCpu(), t.GetMemory()))}
 		}),
 		Onsets: apipb.Each(m.GetOnsets(), func(o *pb.Onset) ledger.Onset {
 			return ledger.Onset{Pool: o.GetPool(), Cap: o.GetCap(), Stop: o.GetStop()}
 		}),
+	}
+}
+
+func closureKeyTo(k ledger.ClosureKey) *pb.Closure   { return closureTo(ledger.Closure{ClosureKey: k}) }
+func closureKeyFrom(m *pb.Closure) ledger.ClosureKey { return closureFrom(m).ClosureKey }
+
+func closureTo(c ledger.Closure) *pb.Closure {
+	return &pb.Closure{
+		Kind: uint32(c.Kind), Name: c.Name, DrainBy: c.DrainBy, UnixTime: c.UnixTime, Reason: []byte(c.Reason), Author: []byte(c.Author),
+	}
+}
+
+func closureFrom(m *pb.Closure) ledger.Closure {
+	return ledger.Closure{
+		ClosureKey: ledger.ClosureKey{Kind: ledger.ClosureKind(m.GetKind()), Name: m.GetName()},
+		DrainBy:    m.GetDrainBy(), UnixTime: m.GetUnixTime(), Reason: string(m.GetReason()), Author: string(m.GetAuthor()),
 	}
 }
 

@@ -34,6 +34,7 @@ type gate struct {
 	answers map[string]Standing // Each was asked for after this process started. They stop changing at the pass.
 	waived  string              // The operator says that this one is gone for good.
 	term    uint64              // The highest term of the answers, from the pass on.
+	index   uint64              // The highest index of its own log and of the answers, from the pass on.
 	open    bool                // The log has reached the best answer. It never closes again.
 }
 
@@ -110,8 +111,17 @@ func (g *gate) pass(own Standing) (grant.ClusterID, uint64, error) {
 		return 0, 0, errUnfounded
 	}
 	maps.DeleteFunc(g.answers, func(_ string, a Standing) bool { return a.Cluster != cluster })
-	g.term = term
+	g.term, g.index = term, own.Last.Index
+	for _, a := range g.answers {
+		g.index = max(g.index, a.Last.Index)
+	}
 	return cluster, term, nil
+}
+
+func (g *gate) startIndex() uint64 {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.index
 }
 
 func saysRemoved(own Standing, answers map[string]Standing) bool {

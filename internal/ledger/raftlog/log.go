@@ -56,6 +56,7 @@ type Options struct {
 	// BeforeSync, if set, runs before each sync of the disk.
 	BeforeSync func()
 	Logger     *slog.Logger // Nil means slog.Default.
+	Reads      uint32       // The newest format of entries that the Machine reads. Only [Log.AllRead] looks at it.
 }
 
 // WithDefaults fills in what o leaves nil.
@@ -236,7 +237,7 @@ func (l *Log) sleep(d time.Duration) bool {
 // Standing returns what the member knows of itself. It never waits for the disk or the network.
 func (l *Log) Standing() Standing {
 	s := l.disk.standing()
-	s.Name = l.options.Name
+	s.Name, s.Reads = l.options.Name, l.options.Reads
 	e := l.engine.Load()
 	if e == nil {
 		s.Phase, s.Waiting = Starting, *l.waiting.Load()

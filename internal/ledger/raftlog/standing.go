@@ -113,6 +113,7 @@ type Standing struct {
 	Last    Position
 	Seats   []Seat   // The newest configuration in its log, which may not be committed.
 	Removed []string // Names whose removal it has seen committed.
+	Reads   uint32   // As in Options.
 
 	Phase    Phase
 	Waiting  string        // For people: what holds it in its phase.

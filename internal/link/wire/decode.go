@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"sublet.example/sublet/api"
 	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
@@ -28,7 +29,7 @@ func decode(f *linkv1.Frame) (m Message, err error) {
 		w := k.Welcome
 		m.Welcome = &link.Welcome{
 			Cluster: grant.ClusterID(w.GetCluster()), Epoch: grant.Epoch(w.GetEpoch()), Pool: w.GetPool(),
-			Rejected: w.GetRejected(), Brokers: w.GetBrokers(),
+			Rejected: w.GetRejected(), Brokers: w.GetBrokers(), Stamp: stampFrom(w.GetStamp()),
 		}
 	case *linkv1.Frame_Spare:
 		m.Spare = true
@@ -62,6 +63,10 @@ func helloFrom(m *linkv1.Hello) (*link.Hello, error) {
 	h := &link.Hello{
 		Node: m.GetNode(), Machine: m.GetMachine(), Incarnation: link.Incarnation(m.GetIncarnation()), Attempt: m.GetAttempt(),
 		Labels: m.GetLabels(), Capacity: apipb.ResourcesFrom(m.GetCapacity()),
+		Boot: m.GetBoot(), EarlierBoot: m.GetEarlierBoot(), Cluster: grant.ClusterID(m.GetCluster()), Seen: stampFrom(m.GetSeen()),
+	}
+	if max(len(h.Boot), len(h.EarlierBoot)) > apipb.MaxID {
+		return nil, fmt.Errorf("hello.boot: over %d bytes", apipb.MaxID)
 	}
 	return h, errors.Join(apipb.CheckName("hello.node", h.Node), apipb.CheckName("hello.machine", h.Machine),
 		apipb.CheckLabels("hello.labels", h.Labels), checkAmount("hello.capacity", h.Capacity))
@@ -121,7 +126,7 @@ func orderFrom(m *linkv1.Order) (*link.Order, error) {
 		Starts: apipb.Each(m.GetStarts(), func(s *linkv1.Start) link.Start {
 			return link.Start{ID: id(s.GetId()), Version: versionFrom(s.GetVersion()), Spec: apipb.SpecFrom(s.GetSpec())}
 		}),
-		Stops: apipb.Each(m.GetStops(), id), Settled: apipb.Each(m.GetSettled(), id),
+		Stops: apipb.Each(m.GetStops(), id), Settled: apipb.Each(m.GetSettled(), id), Stamp: stampFrom(m.GetStamp()),
 	}
 	for _, s := range o.Starts { // A node builds paths from ids, so it checks them for itself.
 		if err := errors.Join(apipb.CheckID("order.starts.id", s.ID), checkAmount("order.starts.spec.request", s.Spec.Request)); err != nil {
@@ -133,4 +138,8 @@ func orderFrom(m *linkv1.Order) (*link.Order, error) {
 
 func versionFrom(m *linkv1.Version) grant.Version {
 	return grant.Version{Cluster: grant.ClusterID(m.GetCluster()), Epoch: grant.Epoch(m.GetEpoch()), Counter: m.GetCounter()}
+}
+
+func stampFrom(m *linkv1.Stamp) api.Stamp {
+	return api.Stamp{Era: m.GetEra(), At: time.Duration(m.GetAt())}
 }

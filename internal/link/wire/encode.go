@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"sublet.example/sublet/api"
 	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
@@ -33,11 +34,13 @@ func encode(m Message) *linkv1.Frame {
 		f.Kind = &linkv1.Frame_Hello{Hello: &linkv1.Hello{
 			Node: h.Node, Machine: h.Machine, Incarnation: uint64(h.Incarnation), Attempt: h.Attempt,
 			Labels: h.Labels, Capacity: apipb.ResourcesTo(h.Capacity),
+			Boot: h.Boot, EarlierBoot: h.EarlierBoot, Cluster: uint64(h.Cluster), Seen: stampTo(h.Seen),
 		}}
 	case m.Welcome != nil:
 		w := m.Welcome
 		f.Kind = &linkv1.Frame_Welcome{Welcome: &linkv1.Welcome{
 			Cluster: uint64(w.Cluster), Epoch: uint64(w.Epoch), Pool: w.Pool, Rejected: container.Clip(w.Rejected), Brokers: w.Brokers,
+			Stamp: stampTo(w.Stamp),
 		}}
 	case m.Spare:
 		f.Kind = &linkv1.Frame_Spare{Spare: new(linkv1.Spare)}
@@ -96,7 +99,7 @@ func orderTo(o *link.Order) *linkv1.Order {
 		Starts: apipb.Each(o.Starts, func(s link.Start) *linkv1.Start {
 			return &linkv1.Start{Id: string(s.ID), Version: versionTo(s.Version), Spec: apipb.SpecTo(s.Spec)}
 		}),
-		Stops: apipb.Each(o.Stops, text), Settled: apipb.Each(o.Settled, text),
+		Stops: apipb.Each(o.Stops, text), Settled: apipb.Each(o.Settled, text), Stamp: stampTo(o.Stamp),
 	}
 	if t.Fit {
 		m.FitTo, m.FitWithinNanos = apipb.ResourcesTo(t.FitTo), int64(t.FitWithin)
@@ -106,4 +109,11 @@ func orderTo(o *link.Order) *linkv1.Order {
 
 func versionTo(v grant.Version) *linkv1.Version {
 	return &linkv1.Version{Cluster: uint64(v.Cluster), Epoch: uint64(v.Epoch), Counter: v.Counter}
+}
+
+func stampTo(s api.Stamp) *linkv1.Stamp {
+	if s == (api.Stamp{}) {
+		return nil
+	}
+	return &linkv1.Stamp{Era: s.Era, At: int64(s.At)}
 }

@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"sublet.example/sublet/api"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/link"
@@ -21,10 +22,11 @@ func size(n int) grant.Resources {
 }
 
 func samples() []Message {
-	version := grant.Version{Cluster: 7, Epoch: 8, Counter: 9}
+	version, stamp := grant.Version{Cluster: 7, Epoch: 8, Counter: 9}, api.Stamp{Era: 2, At: 3}
 	return []Message{
 		{Hello: &link.Hello{Node: "n1", Machine: "m1", Incarnation: 3, Attempt: 4, Labels: map[string]string{"zone": "a"}, Capacity: size(32)}},
-		{Welcome: &link.Welcome{Cluster: 7, Epoch: 8, Pool: "p", Rejected: "no", Brokers: []string{"a:1"}}},
+		{Hello: &link.Hello{Node: "n1", Machine: "m1", Boot: "b", EarlierBoot: "a", Cluster: 7, Seen: stamp}},
+		{Welcome: &link.Welcome{Cluster: 7, Epoch: 8, Pool: "p", Rejected: "no", Brokers: []string{"a:1"}, Stamp: stamp}},
 		{Report: &link.Report{
 			Epoch: 8, Sent: 99, Beat: true, Offer: size(1), Falls: 2, Outlook: grant.Outlook{Minute: size(2), TenMinutes: size(3), Hour: size(4)},
 			Usage: link.Usage{Services: size(5), Requested: size(6), Batch: size(7), Reserve: size(8), Limit: size(9), Pressure: 0.5, Bound: link.BoundLatency},
@@ -38,7 +40,7 @@ func samples() []Message {
 				Fit: true, FitWithin: time.Minute, NoSqueeze: true,
 			},
 			Starts: []link.Start{{ID: "d", Version: version, Spec: &container.Spec{Command: []string{"true"}, Request: size(1)}}},
-			Stops:  []container.ID{"a"}, Settled: []container.ID{"c"},
+			Stops:  []container.ID{"a"}, Settled: []container.ID{"c"}, Stamp: stamp,
 		}},
 		{Spare: true},
 		{Move: &link.Move{To: "b:2"}},

@@ -18,12 +18,13 @@ import (
 
 // Options is what an Agent needs.
 type Options struct {
-	Node    string
-	Machine string
-	Labels  map[string]string
-	Host    host.Host
-	Policy  planner.Maker // Nil means lending.New.
-	Brokers []string      // At least one host:port. More are learned from the first link.
+	Node              string
+	Machine           string
+	Boot, EarlierBoot string // As in link.Hello. Optional.
+	Labels            map[string]string
+	Host              host.Host
+	Policy            planner.Maker // Nil means lending.New.
+	Brokers           []string      // At least one host:port. More are learned from the first link.
 	// Dial returns an authenticated connection that speaks wire.ALPN, with its handshake done.
 	Dial func(ctx context.Context, broker string) (net.Conn, error)
 	Logs Logs             // Nil means that the node keeps no output.
@@ -58,6 +59,7 @@ type Agent struct {
 	core    *Core
 	current *session // Nil between links.
 	closed  bool
+	self    introduction
 }
 
 // Start adopts what is on the host, takes a first step, and dials in the background. The caller then calls Step.
@@ -78,7 +80,7 @@ func Start(ctx context.Context, opts Options) (*Agent, error) {
 		opts.Log = slog.New(slog.DiscardHandler)
 	}
 	ctx, stop := context.WithCancel(ctx)
-	a := &Agent{opts: opts, stop: stop, done: make(chan struct{})}
+	a := &Agent{opts: opts, stop: stop, done: make(chan struct{}), self: introduction{boot: opts.Boot, earlierBoot: opts.EarlierBoot}}
 	cfg := Config{Node: opts.Node, Machine: opts.Machine, Labels: opts.Labels, Incarnation: link.Incarnation(rand.Uint64() | 1)}
 	opts.Lock.Lock()
 	a.core = New(cfg, opts.Host, opts.Policy, (*outlet)(a))

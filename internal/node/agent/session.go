@@ -93,9 +93,11 @@ func (a *Agent) receive(ctx context.Context, s *session, m wire.Message, dialer 
 			if a.current == s && a.opts.Tap != nil {
 				a.opts.Tap.Order(now, m.Order)
 			}
+			a.self.see(m.Order.Stamp)
 			a.core.Order(now, m.Order)
 		})
 	case m.Welcome != nil && m.Welcome.Rejected != "":
+		a.with(func(now mono.Time) { a.self.welcomed(now, m.Welcome) })
 		return fmt.Errorf("the broker refused the link: %s", m.Welcome.Rejected)
 	case m.Welcome != nil:
 		dialer.Learn(m.Welcome.Brokers)
@@ -109,6 +111,7 @@ func (a *Agent) receive(ctx context.Context, s *session, m wire.Message, dialer 
 			if a.current == s && a.opts.Tap != nil {
 				a.opts.Tap.Welcome(now, *m.Welcome)
 			}
+			a.self.welcomed(now, m.Welcome)
 			a.core.Welcome(now, *m.Welcome)
 		})
 		a.opts.Log.Info("linked", "pool", m.Welcome.Pool, "epoch", m.Welcome.Epoch)
@@ -163,6 +166,7 @@ func (a *Agent) answerLog(s *session, q link.LogQuery) {
 type outlet Agent
 
 func (o *outlet) Hello(h link.Hello) {
+	o.self.fillIn(o.opts.Now(), &h)
 	if o.opts.Tap != nil {
 		o.opts.Tap.Hello(o.opts.Now(), h)
 	}

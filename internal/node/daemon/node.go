@@ -112,6 +112,10 @@ func Run(ctx context.Context, s *Settings, o Options) (err error) {
 	}
 	defer func() { err = errors.Join(err, h.Close()) }()
 
+	boot, earlierBoot, err := boots(v.scope, s.StateDir)
+	if err != nil {
+		return err
+	}
 	w := newWitness(h, o.Log)
 	var machine host.Host = w
 	if o.Watch != nil {
@@ -120,6 +124,7 @@ func Run(ctx context.Context, s *Settings, o Options) (err error) {
 	a, err := agent.Start(context.WithoutCancel(ctx), agent.Options{
 		Node: credentials.Identity().Name, Machine: machineID(v.scope), Labels: s.Labels, Host: machine, Lock: &w.mu, Logs: h,
 		Brokers: s.Brokers, Dial: dialer(credentials, o.Dial), Policy: o.Policy, Tap: o.Tap, Log: o.Log,
+		Boot: boot, EarlierBoot: earlierBoot,
 	})
 	if err != nil {
 		return err
@@ -186,5 +191,5 @@ func Remove(s *Settings) error {
 	if err != nil {
 		return SettingError{err}
 	}
-	return linux.Remove(scope, s.RunDir, s.StateDir, kubelet.File)
+	return linux.Remove(scope, s.RunDir, s.StateDir, kubelet.File, bootFile)
 }

@@ -64,6 +64,9 @@ func Health(s *pb.GetStatusResponse) []Finding {
 		for _, p := range s.GetPools() {
 			all = append(all, poolHealth(p)...)
 		}
+		if s.GetPoolsUnchecked() {
+			all = append(all, Finding{Warning, "any node can join any pool, and get its secrets, until the policy has check_pools: true", "sublet pki allow --help"})
+		}
 		if s.GetTotals().GetNodes() == 0 && s.GetMissingNodes() == 0 {
 			all = append(all, Finding{Warning, "no node is linked: start the agent on each machine to lend", "sublet agent"})
 		}
@@ -83,6 +86,9 @@ func poolHealth(p *pb.Pool) (all []Finding) {
 		add(Warning, "has no scheduler yet, so it lends nothing of its "+Plural(nodes, "node"), start)
 	default:
 		add(Problem, "HAS NO SCHEDULER: the grants of its "+Plural(nodes, "node")+" run out, and the work on them is killed", start)
+	}
+	if p.GetBacklogged() {
+		add(Problem, "takes no new work: its scheduler has not confirmed "+Plural(p.GetUnconfirmedEnds(), "end"), "")
 	}
 	switch {
 	case p.GetStopped():
@@ -110,6 +116,8 @@ func PoolState(p *pb.Pool) string {
 		return "stopped"
 	case !p.GetSchedulerAlive():
 		return "no scheduler"
+	case p.GetBacklogged():
+		return "ends unconfirmed"
 	case p.GetCordoned():
 		return "cordoned"
 	case p.GetHalted():

@@ -54,6 +54,10 @@ func (c *Client) drained(ctx context.Context, node string, settled bool) (bool, 
 
 // checkCordoned tells a broker that has yet to hear of a drain from a drain that somebody has lifted.
 func (c *Client) checkCordoned(ctx context.Context, node string) error {
+	listed, err := Read(ctx, c, Broker.ListClosures, &pb.ListClosuresRequest{Node: node})
+	if err != nil || len(listed.GetClosures()) > 0 {
+		return err
+	}
 	inForce, err := c.Policy(ctx)
 	if err != nil {
 		return err

@@ -116,7 +116,7 @@ func (t *tx) admit(r pki.Request, key crypto.PublicKey) (pki.Bundle, error) {
 		return pki.Bundle{}, err
 	}
 	// An older certificate renews on the holder's terms, so it would gain the new pools.
-	if !slices.Equal(h.Pools, r.Pools) && h.active(t.now) {
+	if !slices.Equal(distinct(h.Pools), distinct(r.Pools)) && h.active(t.now) {
 		return pki.Bundle{}, refuse("%v has the pools %v; revoke it first, or use another name", h.Identity, h.Pools)
 	}
 	h.Request, h.Stage = r, t.head.Stage
@@ -159,7 +159,7 @@ func (s *Store) renew(shown *x509.Certificate, key crypto.PublicKey, now bool) (
 	changes := false
 	err = s.view(func(t *tx) error {
 		h, c, err := t.find(shown)
-		if changes = now || c.due(t) || c.Stage > h.Stage; err == nil && !changes {
+		if changes = now || c.due(t) || h.outgrew(shown) || c.Stage > h.Stage; err == nil && !changes {
 			b, err = t.folder(nil)
 		}
 		return err
@@ -173,7 +173,7 @@ func (s *Store) renew(shown *x509.Certificate, key crypto.PublicKey, now bool) (
 			return err
 		}
 		var cert []byte
-		if h.Stage = max(h.Stage, c.Stage); now || c.due(t) {
+		if h.Stage = max(h.Stage, c.Stage); now || c.due(t) || h.outgrew(shown) {
 			cert, err = t.sign(&h, key)
 		} else {
 			err = t.put(holdersBucket, keyOf(h.Identity), h)

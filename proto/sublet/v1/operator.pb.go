@@ -10,14 +10,13 @@
 package subletv1
 
 import (
-	reflect "reflect"
-	sync "sync"
-	unsafe "unsafe"
-
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	durationpb "google.golang.org/protobuf/types/known/durationpb"
 	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
+	reflect "reflect"
+	sync "sync"
+	unsafe "unsafe"
 )
 
 const (
@@ -82,9 +81,11 @@ type GetStatusResponse struct {
 	// How many of those have a cordon or a drain of their own, and so may be away on purpose.
 	MissingCordoned uint32 `protobuf:"varint,20,opt,name=missing_cordoned,json=missingCordoned,proto3" json:"missing_cordoned,omitempty"`
 	// The names of the first five of the others.
-	FirstMissing  []string `protobuf:"bytes,21,rep,name=first_missing,json=firstMissing,proto3" json:"first_missing,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FirstMissing []string `protobuf:"bytes,21,rep,name=first_missing,json=firstMissing,proto3" json:"first_missing,omitempty"`
+	// The cluster was founded by 0.1.0, and lets a node join any of its pools until the policy has `check_pools: true`.
+	PoolsUnchecked bool `protobuf:"varint,22,opt,name=pools_unchecked,json=poolsUnchecked,proto3" json:"pools_unchecked,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -192,6 +193,13 @@ func (x *GetStatusResponse) GetFirstMissing() []string {
 		return x.FirstMissing
 	}
 	return nil
+}
+
+func (x *GetStatusResponse) GetPoolsUnchecked() bool {
+	if x != nil {
+		return x.PoolsUnchecked
+	}
+	return false
 }
 
 // One broker.
@@ -445,7 +453,9 @@ type Pool struct {
 	// The ends that the ledger has ever recorded in it, by reason, such as "reclaimed_memory".
 	Ends map[string]uint64 `protobuf:"bytes,13,rep,name=ends,proto3" json:"ends,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The most that its containers may request together. A part that is zero is not capped.
-	Total         *Resources `protobuf:"bytes,14,opt,name=total,proto3" json:"total,omitempty"`
+	Total *Resources `protobuf:"bytes,14,opt,name=total,proto3" json:"total,omitempty"`
+	// Its unconfirmed ends are at their bound, so new work is turned away.
+	Backlogged    bool `protobuf:"varint,20,opt,name=backlogged,proto3" json:"backlogged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -576,6 +586,13 @@ func (x *Pool) GetTotal() *Resources {
 		return x.Total
 	}
 	return nil
+}
+
+func (x *Pool) GetBacklogged() bool {
+	if x != nil {
+		return x.Backlogged
+	}
+	return false
 }
 
 // Sums over linked nodes. See Node and Grant for the parts.
@@ -1875,7 +1892,9 @@ type Impact struct {
 	// Nodes that would get a deadline to shed work.
 	Evicting uint32 `protobuf:"varint,7,opt,name=evicting,proto3" json:"evicting,omitempty"`
 	// The least that they would kill, unless it ends by itself first.
-	Evicted       *Resources `protobuf:"bytes,8,opt,name=evicted,proto3" json:"evicted,omitempty"`
+	Evicted *Resources `protobuf:"bytes,8,opt,name=evicted,proto3" json:"evicted,omitempty"`
+	// Nodes that would be refused, because their certificates do not name this pool.
+	Barred        uint32 `protobuf:"varint,9,opt,name=barred,proto3" json:"barred,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1964,6 +1983,13 @@ func (x *Impact) GetEvicted() *Resources {
 		return x.Evicted
 	}
 	return nil
+}
+
+func (x *Impact) GetBarred() uint32 {
+	if x != nil {
+		return x.Barred
+	}
+	return 0
 }
 
 type SetPolicyRequest struct {
@@ -2327,6 +2353,234 @@ func (x *SetStopRequest) GetReason() string {
 	return ""
 }
 
+// A stop switch, a cordon or a drain.
+type Closure struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For people, such as "the drain of web-17".
+	What string `protobuf:"bytes,1,opt,name=what,proto3" json:"what,omitempty"`
+	// It is a stop switch: of a pool, or else of the whole fleet.
+	Stop bool   `protobuf:"varint,2,opt,name=stop,proto3" json:"stop,omitempty"`
+	Pool string `protobuf:"bytes,3,opt,name=pool,proto3" json:"pool,omitempty"`
+	Node string `protobuf:"bytes,4,opt,name=node,proto3" json:"node,omitempty"`
+	// Set for a drain.
+	DrainBy       *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=drain_by,json=drainBy,proto3" json:"drain_by,omitempty"`
+	Reason        string                 `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
+	Author        string                 `protobuf:"bytes,7,opt,name=author,proto3" json:"author,omitempty"`
+	SetAt         *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=set_at,json=setAt,proto3" json:"set_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Closure) Reset() {
+	*x = Closure{}
+	mi := &file_sublet_v1_operator_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Closure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Closure) ProtoMessage() {}
+
+func (x *Closure) ProtoReflect() protoreflect.Message {
+	mi := &file_sublet_v1_operator_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Closure.ProtoReflect.Descriptor instead.
+func (*Closure) Descriptor() ([]byte, []int) {
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *Closure) GetWhat() string {
+	if x != nil {
+		return x.What
+	}
+	return ""
+}
+
+func (x *Closure) GetStop() bool {
+	if x != nil {
+		return x.Stop
+	}
+	return false
+}
+
+func (x *Closure) GetPool() string {
+	if x != nil {
+		return x.Pool
+	}
+	return ""
+}
+
+func (x *Closure) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *Closure) GetDrainBy() *timestamppb.Timestamp {
+	if x != nil {
+		return x.DrainBy
+	}
+	return nil
+}
+
+func (x *Closure) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Closure) GetAuthor() string {
+	if x != nil {
+		return x.Author
+	}
+	return ""
+}
+
+func (x *Closure) GetSetAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.SetAt
+	}
+	return nil
+}
+
+type ListClosuresRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If set, only this node's.
+	Node string `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// Zero means 500. At most 10,000.
+	PageSize      uint32 `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageToken     string `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListClosuresRequest) Reset() {
+	*x = ListClosuresRequest{}
+	mi := &file_sublet_v1_operator_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListClosuresRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListClosuresRequest) ProtoMessage() {}
+
+func (x *ListClosuresRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_sublet_v1_operator_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListClosuresRequest.ProtoReflect.Descriptor instead.
+func (*ListClosuresRequest) Descriptor() ([]byte, []int) {
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *ListClosuresRequest) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *ListClosuresRequest) GetPageSize() uint32 {
+	if x != nil {
+		return x.PageSize
+	}
+	return 0
+}
+
+func (x *ListClosuresRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+type ListClosuresResponse struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Closures []*Closure             `protobuf:"bytes,1,rep,name=closures,proto3" json:"closures,omitempty"`
+	// Empty on the last page.
+	NextPageToken string `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	// How many there are in all.
+	Total         uint32 `protobuf:"varint,3,opt,name=total,proto3" json:"total,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListClosuresResponse) Reset() {
+	*x = ListClosuresResponse{}
+	mi := &file_sublet_v1_operator_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListClosuresResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListClosuresResponse) ProtoMessage() {}
+
+func (x *ListClosuresResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_sublet_v1_operator_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListClosuresResponse.ProtoReflect.Descriptor instead.
+func (*ListClosuresResponse) Descriptor() ([]byte, []int) {
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *ListClosuresResponse) GetClosures() []*Closure {
+	if x != nil {
+		return x.Closures
+	}
+	return nil
+}
+
+func (x *ListClosuresResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
+func (x *ListClosuresResponse) GetTotal() uint32 {
+	if x != nil {
+		return x.Total
+	}
+	return 0
+}
+
 type RevokeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Serial numbers in hexadecimal, as "openssl x509 -serial" prints them.
@@ -2339,7 +2593,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[30]
+	mi := &file_sublet_v1_operator_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2351,7 +2605,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[30]
+	mi := &file_sublet_v1_operator_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2364,7 +2618,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{30}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RevokeRequest) GetSerials() []string {
@@ -2389,7 +2643,7 @@ type RevokeResponse struct {
 
 func (x *RevokeResponse) Reset() {
 	*x = RevokeResponse{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[31]
+	mi := &file_sublet_v1_operator_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2401,7 +2655,7 @@ func (x *RevokeResponse) String() string {
 func (*RevokeResponse) ProtoMessage() {}
 
 func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[31]
+	mi := &file_sublet_v1_operator_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2414,7 +2668,7 @@ func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeResponse) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{31}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{34}
 }
 
 type ListRevokedRequest struct {
@@ -2427,7 +2681,7 @@ type ListRevokedRequest struct {
 
 func (x *ListRevokedRequest) Reset() {
 	*x = ListRevokedRequest{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[32]
+	mi := &file_sublet_v1_operator_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2439,7 +2693,7 @@ func (x *ListRevokedRequest) String() string {
 func (*ListRevokedRequest) ProtoMessage() {}
 
 func (x *ListRevokedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[32]
+	mi := &file_sublet_v1_operator_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2452,7 +2706,7 @@ func (x *ListRevokedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevokedRequest.ProtoReflect.Descriptor instead.
 func (*ListRevokedRequest) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{32}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListRevokedRequest) GetKnownVersion() string {
@@ -2473,7 +2727,7 @@ type ListRevokedResponse struct {
 
 func (x *ListRevokedResponse) Reset() {
 	*x = ListRevokedResponse{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[33]
+	mi := &file_sublet_v1_operator_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2485,7 +2739,7 @@ func (x *ListRevokedResponse) String() string {
 func (*ListRevokedResponse) ProtoMessage() {}
 
 func (x *ListRevokedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[33]
+	mi := &file_sublet_v1_operator_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2498,7 +2752,7 @@ func (x *ListRevokedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevokedResponse.ProtoReflect.Descriptor instead.
 func (*ListRevokedResponse) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{33}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListRevokedResponse) GetSerials() []string {
@@ -2520,7 +2774,7 @@ var File_sublet_v1_operator_proto protoreflect.FileDescriptor
 const file_sublet_v1_operator_proto_rawDesc = "" +
 	"\n" +
 	"\x18sublet/v1/operator.proto\x12\tsublet.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15sublet/v1/types.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xe2\x03\n" +
+	"\x10GetStatusRequest\"\x8b\x04\n" +
 	"\x11GetStatusResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1f\n" +
 	"\vanswered_by\x18\x02 \x01(\tR\n" +
@@ -2533,7 +2787,8 @@ const file_sublet_v1_operator_proto_rawDesc = "" +
 	"\x0fledger_problems\x18\b \x03(\tR\x0eledgerProblems\x12(\n" +
 	"\rmissing_nodes\x18\t \x01(\rH\x00R\fmissingNodes\x88\x01\x01\x12)\n" +
 	"\x10missing_cordoned\x18\x14 \x01(\rR\x0fmissingCordoned\x12#\n" +
-	"\rfirst_missing\x18\x15 \x03(\tR\ffirstMissingB\x10\n" +
+	"\rfirst_missing\x18\x15 \x03(\tR\ffirstMissing\x12'\n" +
+	"\x0fpools_unchecked\x18\x16 \x01(\bR\x0epoolsUncheckedB\x10\n" +
 	"\x0e_missing_nodes\"\xac\x03\n" +
 	"\fBrokerStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -2558,7 +2813,7 @@ const file_sublet_v1_operator_proto_rawDesc = "" +
 	"\aproblem\x18\x04 \x01(\tR\aproblem\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x18\n" +
 	"\aapplied\x18\x06 \x01(\x04R\aapplied\x126\n" +
-	"\tsync_time\x18\a \x01(\v2\x19.google.protobuf.DurationR\bsyncTime\"\x95\x04\n" +
+	"\tsync_time\x18\a \x01(\v2\x19.google.protobuf.DurationR\bsyncTime\"\xb5\x04\n" +
 	"\x04Pool\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x06totals\x18\x02 \x01(\v2\x11.sublet.v1.TotalsR\x06totals\x12%\n" +
@@ -2576,7 +2831,10 @@ const file_sublet_v1_operator_proto_rawDesc = "" +
 	"\ahold_ms\x18\v \x01(\rR\x06holdMs\x12\x1b\n" +
 	"\texpiry_ms\x18\f \x01(\rR\bexpiryMs\x12-\n" +
 	"\x04ends\x18\r \x03(\v2\x19.sublet.v1.Pool.EndsEntryR\x04ends\x12*\n" +
-	"\x05total\x18\x0e \x01(\v2\x14.sublet.v1.ResourcesR\x05total\x1a7\n" +
+	"\x05total\x18\x0e \x01(\v2\x14.sublet.v1.ResourcesR\x05total\x12\x1e\n" +
+	"\n" +
+	"backlogged\x18\x14 \x01(\bR\n" +
+	"backlogged\x1a7\n" +
 	"\tEndsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xca\x03\n" +
@@ -2690,7 +2948,7 @@ const file_sublet_v1_operator_proto_rawDesc = "" +
 	"\x02at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\"m\n" +
 	"\x15PreviewPolicyResponse\x12+\n" +
 	"\aimpacts\x18\x01 \x03(\v2\x11.sublet.v1.ImpactR\aimpacts\x12'\n" +
-	"\x0fmissing_brokers\x18\x02 \x03(\tR\x0emissingBrokers\"\x8c\x02\n" +
+	"\x0fmissing_brokers\x18\x02 \x03(\tR\x0emissingBrokers\"\xa4\x02\n" +
 	"\x06Impact\x12\x12\n" +
 	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\rR\x05nodes\x12\x18\n" +
@@ -2699,7 +2957,8 @@ const file_sublet_v1_operator_proto_rawDesc = "" +
 	"\x06before\x18\x05 \x01(\v2\x14.sublet.v1.ResourcesR\x06before\x12*\n" +
 	"\x05after\x18\x06 \x01(\v2\x14.sublet.v1.ResourcesR\x05after\x12\x1a\n" +
 	"\bevicting\x18\a \x01(\rR\bevicting\x12.\n" +
-	"\aevicted\x18\b \x01(\v2\x14.sublet.v1.ResourcesR\aevicted\"Z\n" +
+	"\aevicted\x18\b \x01(\v2\x14.sublet.v1.ResourcesR\aevicted\x12\x16\n" +
+	"\x06barred\x18\t \x01(\rR\x06barred\"Z\n" +
 	"\x10SetPolicyRequest\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x1a\n" +
 	"\breplaces\x18\x02 \x01(\x04R\breplaces\x12\x12\n" +
@@ -2723,7 +2982,25 @@ const file_sublet_v1_operator_proto_rawDesc = "" +
 	"\x04stop\x18\x01 \x01(\bH\x00R\x04stop\x88\x01\x01\x12\x12\n" +
 	"\x04pool\x18\x02 \x01(\tR\x04pool\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reasonB\a\n" +
-	"\x05_stop\"A\n" +
+	"\x05_stop\"\xf3\x01\n" +
+	"\aClosure\x12\x12\n" +
+	"\x04what\x18\x01 \x01(\tR\x04what\x12\x12\n" +
+	"\x04stop\x18\x02 \x01(\bR\x04stop\x12\x12\n" +
+	"\x04pool\x18\x03 \x01(\tR\x04pool\x12\x12\n" +
+	"\x04node\x18\x04 \x01(\tR\x04node\x125\n" +
+	"\bdrain_by\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\adrainBy\x12\x16\n" +
+	"\x06reason\x18\x06 \x01(\tR\x06reason\x12\x16\n" +
+	"\x06author\x18\a \x01(\tR\x06author\x121\n" +
+	"\x06set_at\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\x05setAt\"e\n" +
+	"\x13ListClosuresRequest\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1b\n" +
+	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x03 \x01(\tR\tpageToken\"\x84\x01\n" +
+	"\x14ListClosuresResponse\x12.\n" +
+	"\bclosures\x18\x01 \x03(\v2\x12.sublet.v1.ClosureR\bclosures\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x14\n" +
+	"\x05total\x18\x03 \x01(\rR\x05total\"A\n" +
 	"\rRevokeRequest\x12\x18\n" +
 	"\aserials\x18\x01 \x03(\tR\aserials\x12\x16\n" +
 	"\x06forget\x18\x02 \x03(\tR\x06forget\"\x10\n" +
@@ -2732,7 +3009,8 @@ const file_sublet_v1_operator_proto_rawDesc = "" +
 	"\rknown_version\x18\x01 \x01(\tR\fknownVersion\"I\n" +
 	"\x13ListRevokedResponse\x12\x18\n" +
 	"\aserials\x18\x01 \x03(\tR\aserials\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\tR\aversion2\xc3\t\n" +
+	"\aversion\x18\x02 \x01(\tR\aversion2\x99\n" +
+	"\n" +
 	"\x0fOperatorService\x12K\n" +
 	"\tGetStatus\x12\x1b.sublet.v1.GetStatusRequest\x1a\x1c.sublet.v1.GetStatusResponse\"\x03\x90\x02\x01\x12K\n" +
 	"\tListNodes\x12\x1b.sublet.v1.ListNodesRequest\x1a\x1c.sublet.v1.ListNodesResponse\"\x03\x90\x02\x01\x12`\n" +
@@ -2748,7 +3026,8 @@ const file_sublet_v1_operator_proto_rawDesc = "" +
 	"\x06Cordon\x12\x18.sublet.v1.CordonRequest\x1a\x19.sublet.v1.PolicyResponse\x12;\n" +
 	"\x05Drain\x12\x17.sublet.v1.DrainRequest\x1a\x19.sublet.v1.PolicyResponse\x12A\n" +
 	"\bUncordon\x12\x1a.sublet.v1.UncordonRequest\x1a\x19.sublet.v1.PolicyResponse\x12?\n" +
-	"\aSetStop\x12\x19.sublet.v1.SetStopRequest\x1a\x19.sublet.v1.PolicyResponse\x12=\n" +
+	"\aSetStop\x12\x19.sublet.v1.SetStopRequest\x1a\x19.sublet.v1.PolicyResponse\x12T\n" +
+	"\fListClosures\x12\x1e.sublet.v1.ListClosuresRequest\x1a\x1f.sublet.v1.ListClosuresResponse\"\x03\x90\x02\x01\x12=\n" +
 	"\x06Revoke\x12\x18.sublet.v1.RevokeRequest\x1a\x19.sublet.v1.RevokeResponse\x12Q\n" +
 	"\vListRevoked\x12\x1d.sublet.v1.ListRevokedRequest\x1a\x1e.sublet.v1.ListRevokedResponse\"\x03\x90\x02\x01B0Z.sublet.example/sublet/proto/sublet/v1;subletv1b\x06proto3"
 
@@ -2764,7 +3043,7 @@ func file_sublet_v1_operator_proto_rawDescGZIP() []byte {
 	return file_sublet_v1_operator_proto_rawDescData
 }
 
-var file_sublet_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_sublet_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_sublet_v1_operator_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),         // 0: sublet.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),        // 1: sublet.v1.GetStatusResponse
@@ -2796,102 +3075,110 @@ var file_sublet_v1_operator_proto_goTypes = []any{
 	(*DrainRequest)(nil),             // 27: sublet.v1.DrainRequest
 	(*UncordonRequest)(nil),          // 28: sublet.v1.UncordonRequest
 	(*SetStopRequest)(nil),           // 29: sublet.v1.SetStopRequest
-	(*RevokeRequest)(nil),            // 30: sublet.v1.RevokeRequest
-	(*RevokeResponse)(nil),           // 31: sublet.v1.RevokeResponse
-	(*ListRevokedRequest)(nil),       // 32: sublet.v1.ListRevokedRequest
-	(*ListRevokedResponse)(nil),      // 33: sublet.v1.ListRevokedResponse
-	nil,                              // 34: sublet.v1.BrokerStatus.EndsEntry
-	nil,                              // 35: sublet.v1.Pool.EndsEntry
-	nil,                              // 36: sublet.v1.Node.LabelsEntry
-	nil,                              // 37: sublet.v1.ListNodesRequest.LabelsEntry
-	(*durationpb.Duration)(nil),      // 38: google.protobuf.Duration
-	(*Resources)(nil),                // 39: sublet.v1.Resources
-	(*Grant)(nil),                    // 40: sublet.v1.Grant
-	(*timestamppb.Timestamp)(nil),    // 41: google.protobuf.Timestamp
+	(*Closure)(nil),                  // 30: sublet.v1.Closure
+	(*ListClosuresRequest)(nil),      // 31: sublet.v1.ListClosuresRequest
+	(*ListClosuresResponse)(nil),     // 32: sublet.v1.ListClosuresResponse
+	(*RevokeRequest)(nil),            // 33: sublet.v1.RevokeRequest
+	(*RevokeResponse)(nil),           // 34: sublet.v1.RevokeResponse
+	(*ListRevokedRequest)(nil),       // 35: sublet.v1.ListRevokedRequest
+	(*ListRevokedResponse)(nil),      // 36: sublet.v1.ListRevokedResponse
+	nil,                              // 37: sublet.v1.BrokerStatus.EndsEntry
+	nil,                              // 38: sublet.v1.Pool.EndsEntry
+	nil,                              // 39: sublet.v1.Node.LabelsEntry
+	nil,                              // 40: sublet.v1.ListNodesRequest.LabelsEntry
+	(*durationpb.Duration)(nil),      // 41: google.protobuf.Duration
+	(*Resources)(nil),                // 42: sublet.v1.Resources
+	(*Grant)(nil),                    // 43: sublet.v1.Grant
+	(*timestamppb.Timestamp)(nil),    // 44: google.protobuf.Timestamp
 }
 var file_sublet_v1_operator_proto_depIdxs = []int32{
 	2,  // 0: sublet.v1.GetStatusResponse.brokers:type_name -> sublet.v1.BrokerStatus
 	3,  // 1: sublet.v1.GetStatusResponse.members:type_name -> sublet.v1.MemberStatus
 	4,  // 2: sublet.v1.GetStatusResponse.pools:type_name -> sublet.v1.Pool
 	5,  // 3: sublet.v1.GetStatusResponse.totals:type_name -> sublet.v1.Totals
-	38, // 4: sublet.v1.BrokerStatus.last_tick:type_name -> google.protobuf.Duration
-	38, // 5: sublet.v1.BrokerStatus.uptime:type_name -> google.protobuf.Duration
-	34, // 6: sublet.v1.BrokerStatus.ends:type_name -> sublet.v1.BrokerStatus.EndsEntry
-	38, // 7: sublet.v1.MemberStatus.sync_time:type_name -> google.protobuf.Duration
+	41, // 4: sublet.v1.BrokerStatus.last_tick:type_name -> google.protobuf.Duration
+	41, // 5: sublet.v1.BrokerStatus.uptime:type_name -> google.protobuf.Duration
+	37, // 6: sublet.v1.BrokerStatus.ends:type_name -> sublet.v1.BrokerStatus.EndsEntry
+	41, // 7: sublet.v1.MemberStatus.sync_time:type_name -> google.protobuf.Duration
 	5,  // 8: sublet.v1.Pool.totals:type_name -> sublet.v1.Totals
-	35, // 9: sublet.v1.Pool.ends:type_name -> sublet.v1.Pool.EndsEntry
-	39, // 10: sublet.v1.Pool.total:type_name -> sublet.v1.Resources
-	39, // 11: sublet.v1.Totals.capacity:type_name -> sublet.v1.Resources
-	39, // 12: sublet.v1.Totals.services:type_name -> sublet.v1.Resources
-	39, // 13: sublet.v1.Totals.requested:type_name -> sublet.v1.Resources
-	39, // 14: sublet.v1.Totals.batch:type_name -> sublet.v1.Resources
-	39, // 15: sublet.v1.Totals.offer:type_name -> sublet.v1.Resources
-	39, // 16: sublet.v1.Totals.target:type_name -> sublet.v1.Resources
-	39, // 17: sublet.v1.Totals.amount:type_name -> sublet.v1.Resources
-	39, // 18: sublet.v1.Totals.allocated:type_name -> sublet.v1.Resources
-	36, // 19: sublet.v1.Node.labels:type_name -> sublet.v1.Node.LabelsEntry
-	39, // 20: sublet.v1.Node.capacity:type_name -> sublet.v1.Resources
-	39, // 21: sublet.v1.Node.services:type_name -> sublet.v1.Resources
-	39, // 22: sublet.v1.Node.requested:type_name -> sublet.v1.Resources
-	39, // 23: sublet.v1.Node.reserve:type_name -> sublet.v1.Resources
-	39, // 24: sublet.v1.Node.offer:type_name -> sublet.v1.Resources
-	40, // 25: sublet.v1.Node.grant:type_name -> sublet.v1.Grant
-	39, // 26: sublet.v1.Node.limit:type_name -> sublet.v1.Resources
-	39, // 27: sublet.v1.Node.batch:type_name -> sublet.v1.Resources
-	41, // 28: sublet.v1.Node.drain_by:type_name -> google.protobuf.Timestamp
-	38, // 29: sublet.v1.Node.last_report:type_name -> google.protobuf.Duration
-	38, // 30: sublet.v1.Node.last_renewal:type_name -> google.protobuf.Duration
-	37, // 31: sublet.v1.ListNodesRequest.labels:type_name -> sublet.v1.ListNodesRequest.LabelsEntry
+	38, // 9: sublet.v1.Pool.ends:type_name -> sublet.v1.Pool.EndsEntry
+	42, // 10: sublet.v1.Pool.total:type_name -> sublet.v1.Resources
+	42, // 11: sublet.v1.Totals.capacity:type_name -> sublet.v1.Resources
+	42, // 12: sublet.v1.Totals.services:type_name -> sublet.v1.Resources
+	42, // 13: sublet.v1.Totals.requested:type_name -> sublet.v1.Resources
+	42, // 14: sublet.v1.Totals.batch:type_name -> sublet.v1.Resources
+	42, // 15: sublet.v1.Totals.offer:type_name -> sublet.v1.Resources
+	42, // 16: sublet.v1.Totals.target:type_name -> sublet.v1.Resources
+	42, // 17: sublet.v1.Totals.amount:type_name -> sublet.v1.Resources
+	42, // 18: sublet.v1.Totals.allocated:type_name -> sublet.v1.Resources
+	39, // 19: sublet.v1.Node.labels:type_name -> sublet.v1.Node.LabelsEntry
+	42, // 20: sublet.v1.Node.capacity:type_name -> sublet.v1.Resources
+	42, // 21: sublet.v1.Node.services:type_name -> sublet.v1.Resources
+	42, // 22: sublet.v1.Node.requested:type_name -> sublet.v1.Resources
+	42, // 23: sublet.v1.Node.reserve:type_name -> sublet.v1.Resources
+	42, // 24: sublet.v1.Node.offer:type_name -> sublet.v1.Resources
+	43, // 25: sublet.v1.Node.grant:type_name -> sublet.v1.Grant
+	42, // 26: sublet.v1.Node.limit:type_name -> sublet.v1.Resources
+	42, // 27: sublet.v1.Node.batch:type_name -> sublet.v1.Resources
+	44, // 28: sublet.v1.Node.drain_by:type_name -> google.protobuf.Timestamp
+	41, // 29: sublet.v1.Node.last_report:type_name -> google.protobuf.Duration
+	41, // 30: sublet.v1.Node.last_renewal:type_name -> google.protobuf.Duration
+	40, // 31: sublet.v1.ListNodesRequest.labels:type_name -> sublet.v1.ListNodesRequest.LabelsEntry
 	6,  // 32: sublet.v1.ListNodesResponse.nodes:type_name -> sublet.v1.Node
-	38, // 33: sublet.v1.MissingNode.missing_for:type_name -> google.protobuf.Duration
+	41, // 33: sublet.v1.MissingNode.missing_for:type_name -> google.protobuf.Duration
 	9,  // 34: sublet.v1.ListMissingNodesResponse.nodes:type_name -> sublet.v1.MissingNode
 	6,  // 35: sublet.v1.GetNodeResponse.node:type_name -> sublet.v1.Node
-	41, // 36: sublet.v1.Policy.set_at:type_name -> google.protobuf.Timestamp
+	44, // 36: sublet.v1.Policy.set_at:type_name -> google.protobuf.Timestamp
 	16, // 37: sublet.v1.PolicyResponse.policy:type_name -> sublet.v1.Policy
 	16, // 38: sublet.v1.ListPoliciesResponse.policies:type_name -> sublet.v1.Policy
-	41, // 39: sublet.v1.PreviewPolicyRequest.at:type_name -> google.protobuf.Timestamp
+	44, // 39: sublet.v1.PreviewPolicyRequest.at:type_name -> google.protobuf.Timestamp
 	23, // 40: sublet.v1.PreviewPolicyResponse.impacts:type_name -> sublet.v1.Impact
-	39, // 41: sublet.v1.Impact.before:type_name -> sublet.v1.Resources
-	39, // 42: sublet.v1.Impact.after:type_name -> sublet.v1.Resources
-	39, // 43: sublet.v1.Impact.evicted:type_name -> sublet.v1.Resources
-	38, // 44: sublet.v1.DrainRequest.within:type_name -> google.protobuf.Duration
-	0,  // 45: sublet.v1.OperatorService.GetStatus:input_type -> sublet.v1.GetStatusRequest
-	7,  // 46: sublet.v1.OperatorService.ListNodes:input_type -> sublet.v1.ListNodesRequest
-	10, // 47: sublet.v1.OperatorService.ListMissingNodes:input_type -> sublet.v1.ListMissingNodesRequest
-	12, // 48: sublet.v1.OperatorService.GetNode:input_type -> sublet.v1.GetNodeRequest
-	14, // 49: sublet.v1.OperatorService.GetHeatMap:input_type -> sublet.v1.GetHeatMapRequest
-	18, // 50: sublet.v1.OperatorService.GetPolicy:input_type -> sublet.v1.GetPolicyRequest
-	19, // 51: sublet.v1.OperatorService.ListPolicies:input_type -> sublet.v1.ListPoliciesRequest
-	21, // 52: sublet.v1.OperatorService.PreviewPolicy:input_type -> sublet.v1.PreviewPolicyRequest
-	24, // 53: sublet.v1.OperatorService.SetPolicy:input_type -> sublet.v1.SetPolicyRequest
-	25, // 54: sublet.v1.OperatorService.RollBackPolicy:input_type -> sublet.v1.RollBackPolicyRequest
-	26, // 55: sublet.v1.OperatorService.Cordon:input_type -> sublet.v1.CordonRequest
-	27, // 56: sublet.v1.OperatorService.Drain:input_type -> sublet.v1.DrainRequest
-	28, // 57: sublet.v1.OperatorService.Uncordon:input_type -> sublet.v1.UncordonRequest
-	29, // 58: sublet.v1.OperatorService.SetStop:input_type -> sublet.v1.SetStopRequest
-	30, // 59: sublet.v1.OperatorService.Revoke:input_type -> sublet.v1.RevokeRequest
-	32, // 60: sublet.v1.OperatorService.ListRevoked:input_type -> sublet.v1.ListRevokedRequest
-	1,  // 61: sublet.v1.OperatorService.GetStatus:output_type -> sublet.v1.GetStatusResponse
-	8,  // 62: sublet.v1.OperatorService.ListNodes:output_type -> sublet.v1.ListNodesResponse
-	11, // 63: sublet.v1.OperatorService.ListMissingNodes:output_type -> sublet.v1.ListMissingNodesResponse
-	13, // 64: sublet.v1.OperatorService.GetNode:output_type -> sublet.v1.GetNodeResponse
-	15, // 65: sublet.v1.OperatorService.GetHeatMap:output_type -> sublet.v1.GetHeatMapResponse
-	17, // 66: sublet.v1.OperatorService.GetPolicy:output_type -> sublet.v1.PolicyResponse
-	20, // 67: sublet.v1.OperatorService.ListPolicies:output_type -> sublet.v1.ListPoliciesResponse
-	22, // 68: sublet.v1.OperatorService.PreviewPolicy:output_type -> sublet.v1.PreviewPolicyResponse
-	17, // 69: sublet.v1.OperatorService.SetPolicy:output_type -> sublet.v1.PolicyResponse
-	17, // 70: sublet.v1.OperatorService.RollBackPolicy:output_type -> sublet.v1.PolicyResponse
-	17, // 71: sublet.v1.OperatorService.Cordon:output_type -> sublet.v1.PolicyResponse
-	17, // 72: sublet.v1.OperatorService.Drain:output_type -> sublet.v1.PolicyResponse
-	17, // 73: sublet.v1.OperatorService.Uncordon:output_type -> sublet.v1.PolicyResponse
-	17, // 74: sublet.v1.OperatorService.SetStop:output_type -> sublet.v1.PolicyResponse
-	31, // 75: sublet.v1.OperatorService.Revoke:output_type -> sublet.v1.RevokeResponse
-	33, // 76: sublet.v1.OperatorService.ListRevoked:output_type -> sublet.v1.ListRevokedResponse
-	61, // [61:77] is the sub-list for method output_type
-	45, // [45:61] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	42, // 41: sublet.v1.Impact.before:type_name -> sublet.v1.Resources
+	42, // 42: sublet.v1.Impact.after:type_name -> sublet.v1.Resources
+	42, // 43: sublet.v1.Impact.evicted:type_name -> sublet.v1.Resources
+	41, // 44: sublet.v1.DrainRequest.within:type_name -> google.protobuf.Duration
+	44, // 45: sublet.v1.Closure.drain_by:type_name -> google.protobuf.Timestamp
+	44, // 46: sublet.v1.Closure.set_at:type_name -> google.protobuf.Timestamp
+	30, // 47: sublet.v1.ListClosuresResponse.closures:type_name -> sublet.v1.Closure
+	0,  // 48: sublet.v1.OperatorService.GetStatus:input_type -> sublet.v1.GetStatusRequest
+	7,  // 49: sublet.v1.OperatorService.ListNodes:input_type -> sublet.v1.ListNodesRequest
+	10, // 50: sublet.v1.OperatorService.ListMissingNodes:input_type -> sublet.v1.ListMissingNodesRequest
+	12, // 51: sublet.v1.OperatorService.GetNode:input_type -> sublet.v1.GetNodeRequest
+	14, // 52: sublet.v1.OperatorService.GetHeatMap:input_type -> sublet.v1.GetHeatMapRequest
+	18, // 53: sublet.v1.OperatorService.GetPolicy:input_type -> sublet.v1.GetPolicyRequest
+	19, // 54: sublet.v1.OperatorService.ListPolicies:input_type -> sublet.v1.ListPoliciesRequest
+	21, // 55: sublet.v1.OperatorService.PreviewPolicy:input_type -> sublet.v1.PreviewPolicyRequest
+	24, // 56: sublet.v1.OperatorService.SetPolicy:input_type -> sublet.v1.SetPolicyRequest
+	25, // 57: sublet.v1.OperatorService.RollBackPolicy:input_type -> sublet.v1.RollBackPolicyRequest
+	26, // 58: sublet.v1.OperatorService.Cordon:input_type -> sublet.v1.CordonRequest
+	27, // 59: sublet.v1.OperatorService.Drain:input_type -> sublet.v1.DrainRequest
+	28, // 60: sublet.v1.OperatorService.Uncordon:input_type -> sublet.v1.UncordonRequest
+	29, // 61: sublet.v1.OperatorService.SetStop:input_type -> sublet.v1.SetStopRequest
+	31, // 62: sublet.v1.OperatorService.ListClosures:input_type -> sublet.v1.ListClosuresRequest
+	33, // 63: sublet.v1.OperatorService.Revoke:input_type -> sublet.v1.RevokeRequest
+	35, // 64: sublet.v1.OperatorService.ListRevoked:input_type -> sublet.v1.ListRevokedRequest
+	1,  // 65: sublet.v1.OperatorService.GetStatus:output_type -> sublet.v1.GetStatusResponse
+	8,  // 66: sublet.v1.OperatorService.ListNodes:output_type -> sublet.v1.ListNodesResponse
+	11, // 67: sublet.v1.OperatorService.ListMissingNodes:output_type -> sublet.v1.ListMissingNodesResponse
+	13, // 68: sublet.v1.OperatorService.GetNode:output_type -> sublet.v1.GetNodeResponse
+	15, // 69: sublet.v1.OperatorService.GetHeatMap:output_type -> sublet.v1.GetHeatMapResponse
+	17, // 70: sublet.v1.OperatorService.GetPolicy:output_type -> sublet.v1.PolicyResponse
+	20, // 71: sublet.v1.OperatorService.ListPolicies:output_type -> sublet.v1.ListPoliciesResponse
+	22, // 72: sublet.v1.OperatorService.PreviewPolicy:output_type -> sublet.v1.PreviewPolicyResponse
+	17, // 73: sublet.v1.OperatorService.SetPolicy:output_type -> sublet.v1.PolicyResponse
+	17, // 74: sublet.v1.OperatorService.RollBackPolicy:output_type -> sublet.v1.PolicyResponse
+	17, // 75: sublet.v1.OperatorService.Cordon:output_type -> sublet.v1.PolicyResponse
+	17, // 76: sublet.v1.OperatorService.Drain:output_type -> sublet.v1.PolicyResponse
+	17, // 77: sublet.v1.OperatorService.Uncordon:output_type -> sublet.v1.PolicyResponse
+	17, // 78: sublet.v1.OperatorService.SetStop:output_type -> sublet.v1.PolicyResponse
+	32, // 79: sublet.v1.OperatorService.ListClosures:output_type -> sublet.v1.ListClosuresResponse
+	34, // 80: sublet.v1.OperatorService.Revoke:output_type -> sublet.v1.RevokeResponse
+	36, // 81: sublet.v1.OperatorService.ListRevoked:output_type -> sublet.v1.ListRevokedResponse
+	65, // [65:82] is the sub-list for method output_type
+	48, // [48:65] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_sublet_v1_operator_proto_init() }
@@ -2909,7 +3196,7 @@ func file_sublet_v1_operator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sublet_v1_operator_proto_rawDesc), len(file_sublet_v1_operator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   38,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

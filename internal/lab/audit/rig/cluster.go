@@ -45,7 +45,7 @@ func Issue(dir string, brokers, nodes []string, more ...pki.Identity) error {
 		all = append(all, pki.Identity{Role: pki.Broker, Name: name})
 	}
 	for _, name := range nodes {
-		all = append(all, pki.Identity{Role: pki.Node, Name: name})
+		all = append(all, pki.Identity{Role: pki.Node, Name: name, Pools: []string{pki.AnyPool}})
 	}
 	for _, identity := range append(all, more...) {
 		bundle, err := ca.Issue(pki.Request{Identity: identity})

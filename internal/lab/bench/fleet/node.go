@@ -43,7 +43,7 @@ type node struct {
 }
 
 func newNode(f *Fleet, machines *simnode.Fleet, which scenario.Node) (*node, error) {
-	bundle, err := f.opts.CA.Issue(pki.Request{Identity: pki.Identity{Role: pki.Node, Name: which.Name}})
+	bundle, err := f.opts.CA.Issue(pki.Request{Identity: pki.Identity{Role: pki.Node, Name: which.Name, Pools: []string{pki.AnyPool}}})
 	if err != nil {
 		return nil, err
 	}

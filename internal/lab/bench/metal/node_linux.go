@@ -68,7 +68,7 @@ func newNode(f *Fleet, which scenario.Node) (n *realNode, err error) {
 			return nil, err
 		}
 	}
-	bundle, err := o.CA.Issue(pki.Request{Identity: pki.Identity{Role: pki.Node, Name: which.Name}})
+	bundle, err := o.CA.Issue(pki.Request{Identity: pki.Identity{Role: pki.Node, Name: which.Name, Pools: []string{pki.AnyPool}}})
 	if err != nil {
 		return nil, err
 	}

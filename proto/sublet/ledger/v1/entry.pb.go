@@ -12,12 +12,11 @@
 package ledgerv1
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -34,7 +33,9 @@ type Entry struct {
 	Clock  *Clock                 `protobuf:"bytes,2,opt,name=clock,proto3" json:"clock,omitempty"`
 	Batch  *Batch                 `protobuf:"bytes,3,opt,name=batch,proto3" json:"batch,omitempty"`
 	// The leader's wall clock, in Unix seconds. It dates ends for people, and no rule reads it.
-	Wall          int64 `protobuf:"varint,4,opt,name=wall,proto3" json:"wall,omitempty"`
+	Wall int64 `protobuf:"varint,4,opt,name=wall,proto3" json:"wall,omitempty"`
+	// Format 1 ignores this, and every field that is marked "format 2".
+	Cold          bool `protobuf:"varint,5,opt,name=cold,proto3" json:"cold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -95,6 +96,13 @@ func (x *Entry) GetWall() int64 {
 		return x.Wall
 	}
 	return 0
+}
+
+func (x *Entry) GetCold() bool {
+	if x != nil {
+		return x.Cold
+	}
+	return false
 }
 
 // Clock is a reading of a leader's monotonic clock. Two readings compare only within a term.
@@ -168,7 +176,12 @@ type Batch struct {
 	Allocates []*Allocate            `protobuf:"bytes,14,rep,name=allocates,proto3" json:"allocates,omitempty"`
 	Tick      *Tick                  `protobuf:"bytes,15,opt,name=tick,proto3" json:"tick,omitempty"`
 	// Stops and allocates name their sessions by their places here.
-	Sessions      []*Session `protobuf:"bytes,16,rep,name=sessions,proto3" json:"sessions,omitempty"`
+	Sessions []*Session `protobuf:"bytes,16,rep,name=sessions,proto3" json:"sessions,omitempty"`
+	// Format 2. The closures go with set_policy.
+	Close         []*Closure `protobuf:"bytes,17,rep,name=close,proto3" json:"close,omitempty"`
+	Lift          []*Closure `protobuf:"bytes,18,rep,name=lift,proto3" json:"lift,omitempty"`
+	Seen          *Stamp     `protobuf:"bytes,19,opt,name=seen,proto3" json:"seen,omitempty"`
+	Overheard     *Stamp     `protobuf:"bytes,20,opt,name=overheard,proto3" json:"overheard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -315,6 +328,34 @@ func (x *Batch) GetSessions() []*Session {
 	return nil
 }
 
+func (x *Batch) GetClose() []*Closure {
+	if x != nil {
+		return x.Close
+	}
+	return nil
+}
+
+func (x *Batch) GetLift() []*Closure {
+	if x != nil {
+		return x.Lift
+	}
+	return nil
+}
+
+func (x *Batch) GetSeen() *Stamp {
+	if x != nil {
+		return x.Seen
+	}
+	return nil
+}
+
+func (x *Batch) GetOverheard() *Stamp {
+	if x != nil {
+		return x.Overheard
+	}
+	return nil
+}
+
 type Address struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -368,15 +409,19 @@ func (x *Address) GetAddress() string {
 }
 
 type Policy struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Source        []byte                 `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
-	LongestLease  int64                  `protobuf:"varint,3,opt,name=longest_lease,json=longestLease,proto3" json:"longest_lease,omitempty"`
-	Author        []byte                 `protobuf:"bytes,4,opt,name=author,proto3" json:"author,omitempty"`
-	Note          []byte                 `protobuf:"bytes,5,opt,name=note,proto3" json:"note,omitempty"`
-	UnixTime      int64                  `protobuf:"varint,6,opt,name=unix_time,json=unixTime,proto3" json:"unix_time,omitempty"`
-	Onsets        []*Onset               `protobuf:"bytes,7,rep,name=onsets,proto3" json:"onsets,omitempty"`
-	Totals        []*PoolTotal           `protobuf:"bytes,8,rep,name=totals,proto3" json:"totals,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Version      uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Source       []byte                 `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
+	LongestLease int64                  `protobuf:"varint,3,opt,name=longest_lease,json=longestLease,proto3" json:"longest_lease,omitempty"`
+	Author       []byte                 `protobuf:"bytes,4,opt,name=author,proto3" json:"author,omitempty"`
+	Note         []byte                 `protobuf:"bytes,5,opt,name=note,proto3" json:"note,omitempty"`
+	UnixTime     int64                  `protobuf:"varint,6,opt,name=unix_time,json=unixTime,proto3" json:"unix_time,omitempty"`
+	Onsets       []*Onset               `protobuf:"bytes,7,rep,name=onsets,proto3" json:"onsets,omitempty"`
+	Totals       []*PoolTotal           `protobuf:"bytes,8,rep,name=totals,proto3" json:"totals,omitempty"`
+	// Format 2.
+	CheckPools    bool   `protobuf:"varint,9,opt,name=check_pools,json=checkPools,proto3" json:"check_pools,omitempty"`
+	Migrated      bool   `protobuf:"varint,10,opt,name=migrated,proto3" json:"migrated,omitempty"`
+	Nonce         uint64 `protobuf:"fixed64,11,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -467,6 +512,111 @@ func (x *Policy) GetTotals() []*PoolTotal {
 	return nil
 }
 
+func (x *Policy) GetCheckPools() bool {
+	if x != nil {
+		return x.CheckPools
+	}
+	return false
+}
+
+func (x *Policy) GetMigrated() bool {
+	if x != nil {
+		return x.Migrated
+	}
+	return false
+}
+
+func (x *Policy) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+type Closure struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Kind          uint32                 `protobuf:"varint,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	DrainBy       int64                  `protobuf:"varint,3,opt,name=drain_by,json=drainBy,proto3" json:"drain_by,omitempty"`
+	UnixTime      int64                  `protobuf:"varint,4,opt,name=unix_time,json=unixTime,proto3" json:"unix_time,omitempty"`
+	Reason        []byte                 `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
+	Author        []byte                 `protobuf:"bytes,6,opt,name=author,proto3" json:"author,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Closure) Reset() {
+	*x = Closure{}
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Closure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Closure) ProtoMessage() {}
+
+func (x *Closure) ProtoReflect() protoreflect.Message {
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Closure.ProtoReflect.Descriptor instead.
+func (*Closure) Descriptor() ([]byte, []int) {
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Closure) GetKind() uint32 {
+	if x != nil {
+		return x.Kind
+	}
+	return 0
+}
+
+func (x *Closure) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Closure) GetDrainBy() int64 {
+	if x != nil {
+		return x.DrainBy
+	}
+	return 0
+}
+
+func (x *Closure) GetUnixTime() int64 {
+	if x != nil {
+		return x.UnixTime
+	}
+	return 0
+}
+
+func (x *Closure) GetReason() []byte {
+	if x != nil {
+		return x.Reason
+	}
+	return nil
+}
+
+func (x *Closure) GetAuthor() []byte {
+	if x != nil {
+		return x.Author
+	}
+	return nil
+}
+
 type PoolTotal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Pool          string                 `protobuf:"bytes,1,opt,name=pool,proto3" json:"pool,omitempty"`
@@ -478,7 +628,7 @@ type PoolTotal struct {
 
 func (x *PoolTotal) Reset() {
 	*x = PoolTotal{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[5]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -490,7 +640,7 @@ func (x *PoolTotal) String() string {
 func (*PoolTotal) ProtoMessage() {}
 
 func (x *PoolTotal) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[5]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -503,7 +653,7 @@ func (x *PoolTotal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolTotal.ProtoReflect.Descriptor instead.
 func (*PoolTotal) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{5}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PoolTotal) GetPool() string {
@@ -538,7 +688,7 @@ type Onset struct {
 
 func (x *Onset) Reset() {
 	*x = Onset{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[6]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -550,7 +700,7 @@ func (x *Onset) String() string {
 func (*Onset) ProtoMessage() {}
 
 func (x *Onset) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[6]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -563,7 +713,7 @@ func (x *Onset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Onset.ProtoReflect.Descriptor instead.
 func (*Onset) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{6}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Onset) GetPool() string {
@@ -597,7 +747,7 @@ type Revoke struct {
 
 func (x *Revoke) Reset() {
 	*x = Revoke{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[7]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -609,7 +759,7 @@ func (x *Revoke) String() string {
 func (*Revoke) ProtoMessage() {}
 
 func (x *Revoke) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[7]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -622,7 +772,7 @@ func (x *Revoke) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoke.ProtoReflect.Descriptor instead.
 func (*Revoke) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{7}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Revoke) GetAdd() []string {
@@ -649,7 +799,7 @@ type Revoked struct {
 
 func (x *Revoked) Reset() {
 	*x = Revoked{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[8]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -661,7 +811,7 @@ func (x *Revoked) String() string {
 func (*Revoked) ProtoMessage() {}
 
 func (x *Revoked) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[8]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -674,7 +824,7 @@ func (x *Revoked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoked.ProtoReflect.Descriptor instead.
 func (*Revoked) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{8}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Revoked) GetVersion() uint64 {
@@ -702,7 +852,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[9]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -714,7 +864,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[9]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -727,7 +877,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{9}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Session) GetCluster() uint64 {
@@ -761,7 +911,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[10]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -773,7 +923,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[10]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -786,7 +936,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{10}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Cursor) GetCluster() uint64 {
@@ -813,7 +963,7 @@ type Stamp struct {
 
 func (x *Stamp) Reset() {
 	*x = Stamp{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[11]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -825,7 +975,7 @@ func (x *Stamp) String() string {
 func (*Stamp) ProtoMessage() {}
 
 func (x *Stamp) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[11]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -838,7 +988,7 @@ func (x *Stamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stamp.ProtoReflect.Descriptor instead.
 func (*Stamp) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{11}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Stamp) GetEra() uint64 {
@@ -866,7 +1016,7 @@ type End struct {
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[12]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -878,7 +1028,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[12]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -891,7 +1041,7 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{12}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *End) GetReason() uint32 {
@@ -928,7 +1078,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[13]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +1090,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[13]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +1103,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{13}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Change) GetEpoch() uint64 {
@@ -1001,7 +1151,7 @@ type Ended struct {
 
 func (x *Ended) Reset() {
 	*x = Ended{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[14]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1163,7 @@ func (x *Ended) String() string {
 func (*Ended) ProtoMessage() {}
 
 func (x *Ended) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[14]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1176,7 @@ func (x *Ended) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ended.ProtoReflect.Descriptor instead.
 func (*Ended) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{14}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Ended) GetId() string {
@@ -1054,7 +1204,7 @@ type Square struct {
 
 func (x *Square) Reset() {
 	*x = Square{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[15]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1066,7 +1216,7 @@ func (x *Square) String() string {
 func (*Square) ProtoMessage() {}
 
 func (x *Square) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[15]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1079,7 +1229,7 @@ func (x *Square) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Square.ProtoReflect.Descriptor instead.
 func (*Square) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{15}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Square) GetEpoch() uint64 {
@@ -1104,18 +1254,21 @@ func (x *Square) GetEnds() []*Ended {
 }
 
 type Attach struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	Machine       string                 `protobuf:"bytes,2,opt,name=machine,proto3" json:"machine,omitempty"`
-	Incarnation   uint64                 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Attempt       uint64                 `protobuf:"varint,4,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Node        string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Machine     string                 `protobuf:"bytes,2,opt,name=machine,proto3" json:"machine,omitempty"`
+	Incarnation uint64                 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Attempt     uint64                 `protobuf:"varint,4,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// Format 2.
+	Boot          string `protobuf:"bytes,5,opt,name=boot,proto3" json:"boot,omitempty"`
+	EarlierBoot   string `protobuf:"bytes,6,opt,name=earlier_boot,json=earlierBoot,proto3" json:"earlier_boot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Attach) Reset() {
 	*x = Attach{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[16]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1127,7 +1280,7 @@ func (x *Attach) String() string {
 func (*Attach) ProtoMessage() {}
 
 func (x *Attach) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[16]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1140,7 +1293,7 @@ func (x *Attach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attach.ProtoReflect.Descriptor instead.
 func (*Attach) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{16}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Attach) GetNode() string {
@@ -1171,6 +1324,20 @@ func (x *Attach) GetAttempt() uint64 {
 	return 0
 }
 
+func (x *Attach) GetBoot() string {
+	if x != nil {
+		return x.Boot
+	}
+	return ""
+}
+
+func (x *Attach) GetEarlierBoot() string {
+	if x != nil {
+		return x.EarlierBoot
+	}
+	return ""
+}
+
 type Open struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Pool          string                 `protobuf:"bytes,1,opt,name=pool,proto3" json:"pool,omitempty"`
@@ -1182,7 +1349,7 @@ type Open struct {
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[17]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1194,7 +1361,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[17]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1207,7 +1374,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{17}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Open) GetPool() string {
@@ -1242,7 +1409,7 @@ type Stop struct {
 
 func (x *Stop) Reset() {
 	*x = Stop{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[18]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1254,7 +1421,7 @@ func (x *Stop) String() string {
 func (*Stop) ProtoMessage() {}
 
 func (x *Stop) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[18]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1267,7 +1434,7 @@ func (x *Stop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stop.ProtoReflect.Descriptor instead.
 func (*Stop) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{18}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Stop) GetId() string {
@@ -1308,7 +1475,7 @@ type Allocate struct {
 
 func (x *Allocate) Reset() {
 	*x = Allocate{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[19]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1320,7 +1487,7 @@ func (x *Allocate) String() string {
 func (*Allocate) ProtoMessage() {}
 
 func (x *Allocate) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[19]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1333,7 +1500,7 @@ func (x *Allocate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Allocate.ProtoReflect.Descriptor instead.
 func (*Allocate) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{19}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Allocate) GetId() string {
@@ -1411,7 +1578,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[20]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1423,7 +1590,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[20]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1436,7 +1603,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{20}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Heartbeat) GetSession() *Session {
@@ -1480,7 +1647,7 @@ type Tick struct {
 
 func (x *Tick) Reset() {
 	*x = Tick{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[21]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1492,7 +1659,7 @@ func (x *Tick) String() string {
 func (*Tick) ProtoMessage() {}
 
 func (x *Tick) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[21]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1505,7 +1672,7 @@ func (x *Tick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tick.ProtoReflect.Descriptor instead.
 func (*Tick) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{21}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Tick) GetHeartbeats() []*Heartbeat {
@@ -1565,7 +1732,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[22]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1577,7 +1744,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[22]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1590,7 +1757,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{22}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Result) GetVerdict() uint32 {
@@ -1702,13 +1869,14 @@ type PoolStatus struct {
 	Live      int64                  `protobuf:"varint,7,opt,name=live,proto3" json:"live,omitempty"`
 	// By reason.
 	Ended         []uint64 `protobuf:"varint,8,rep,packed,name=ended,proto3" json:"ended,omitempty"`
+	Backlogged    bool     `protobuf:"varint,9,opt,name=backlogged,proto3" json:"backlogged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PoolStatus) Reset() {
 	*x = PoolStatus{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[23]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1720,7 +1888,7 @@ func (x *PoolStatus) String() string {
 func (*PoolStatus) ProtoMessage() {}
 
 func (x *PoolStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[23]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1733,7 +1901,7 @@ func (x *PoolStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolStatus.ProtoReflect.Descriptor instead.
 func (*PoolStatus) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{23}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PoolStatus) GetName() string {
@@ -1792,6 +1960,13 @@ func (x *PoolStatus) GetEnded() []uint64 {
 	return nil
 }
 
+func (x *PoolStatus) GetBacklogged() bool {
+	if x != nil {
+		return x.Backlogged
+	}
+	return false
+}
+
 type Squared struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Verdict       uint32                 `protobuf:"varint,1,opt,name=verdict,proto3" json:"verdict,omitempty"`
@@ -1802,7 +1977,7 @@ type Squared struct {
 
 func (x *Squared) Reset() {
 	*x = Squared{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[24]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1814,7 +1989,7 @@ func (x *Squared) String() string {
 func (*Squared) ProtoMessage() {}
 
 func (x *Squared) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[24]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1827,7 +2002,7 @@ func (x *Squared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Squared.ProtoReflect.Descriptor instead.
 func (*Squared) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{24}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Squared) GetVerdict() uint32 {
@@ -1854,7 +2029,7 @@ type Attached struct {
 
 func (x *Attached) Reset() {
 	*x = Attached{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[25]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1866,7 +2041,7 @@ func (x *Attached) String() string {
 func (*Attached) ProtoMessage() {}
 
 func (x *Attached) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[25]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1879,7 +2054,7 @@ func (x *Attached) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attached.ProtoReflect.Descriptor instead.
 func (*Attached) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{25}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Attached) GetVerdict() uint32 {
@@ -1906,7 +2081,7 @@ type Opened struct {
 
 func (x *Opened) Reset() {
 	*x = Opened{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[26]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1918,7 +2093,7 @@ func (x *Opened) String() string {
 func (*Opened) ProtoMessage() {}
 
 func (x *Opened) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[26]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1931,7 +2106,7 @@ func (x *Opened) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opened.ProtoReflect.Descriptor instead.
 func (*Opened) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{26}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Opened) GetVerdict() uint32 {
@@ -1962,7 +2137,7 @@ type Found struct {
 
 func (x *Found) Reset() {
 	*x = Found{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[27]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1974,7 +2149,7 @@ func (x *Found) String() string {
 func (*Found) ProtoMessage() {}
 
 func (x *Found) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[27]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1987,7 +2162,7 @@ func (x *Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Found.ProtoReflect.Descriptor instead.
 func (*Found) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{27}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Found) GetVerdict() uint32 {
@@ -2043,7 +2218,7 @@ type Mail struct {
 
 func (x *Mail) Reset() {
 	*x = Mail{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[28]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2055,7 +2230,7 @@ func (x *Mail) String() string {
 func (*Mail) ProtoMessage() {}
 
 func (x *Mail) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[28]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2068,7 +2243,7 @@ func (x *Mail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mail.ProtoReflect.Descriptor instead.
 func (*Mail) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{28}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Mail) GetSeq() uint64 {
@@ -2103,7 +2278,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[29]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2115,7 +2290,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[29]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2128,7 +2303,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{29}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Peer) GetAddress() *Address {
@@ -2158,13 +2333,15 @@ type Ticked struct {
 	Peers         []*Peer                `protobuf:"bytes,2,rep,name=peers,proto3" json:"peers,omitempty"`
 	Policy        *Policy                `protobuf:"bytes,3,opt,name=policy,proto3" json:"policy,omitempty"`
 	Revoked       *Revoked               `protobuf:"bytes,4,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	Closures      []*Closure             `protobuf:"bytes,5,rep,name=closures,proto3" json:"closures,omitempty"`
+	SinceRollback int64                  `protobuf:"varint,6,opt,name=since_rollback,json=sinceRollback,proto3" json:"since_rollback,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Ticked) Reset() {
 	*x = Ticked{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[30]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2176,7 +2353,7 @@ func (x *Ticked) String() string {
 func (*Ticked) ProtoMessage() {}
 
 func (x *Ticked) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[30]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2189,7 +2366,7 @@ func (x *Ticked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticked.ProtoReflect.Descriptor instead.
 func (*Ticked) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{30}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Ticked) GetMail() []*Mail {
@@ -2220,19 +2397,34 @@ func (x *Ticked) GetRevoked() *Revoked {
 	return nil
 }
 
+func (x *Ticked) GetClosures() []*Closure {
+	if x != nil {
+		return x.Closures
+	}
+	return nil
+}
+
+func (x *Ticked) GetSinceRollback() int64 {
+	if x != nil {
+		return x.SinceRollback
+	}
+	return 0
+}
+
 var File_sublet_ledger_v1_entry_proto protoreflect.FileDescriptor
 
 const file_sublet_ledger_v1_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x1csublet/ledger/v1/entry.proto\x12\x10sublet.ledger.v1\"\x91\x01\n" +
+	"\x1csublet/ledger/v1/entry.proto\x12\x10sublet.ledger.v1\"\xa5\x01\n" +
 	"\x05Entry\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12-\n" +
 	"\x05clock\x18\x02 \x01(\v2\x17.sublet.ledger.v1.ClockR\x05clock\x12-\n" +
 	"\x05batch\x18\x03 \x01(\v2\x17.sublet.ledger.v1.BatchR\x05batch\x12\x12\n" +
-	"\x04wall\x18\x04 \x01(\x03R\x04wall\"+\n" +
+	"\x04wall\x18\x04 \x01(\x03R\x04wall\x12\x12\n" +
+	"\x04cold\x18\x05 \x01(\bR\x04cold\"+\n" +
 	"\x05Clock\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x0e\n" +
-	"\x02at\x18\x02 \x01(\x03R\x02at\"\xae\x05\n" +
+	"\x02at\x18\x02 \x01(\x03R\x02at\"\xf2\x06\n" +
 	"\x05Batch\x12-\n" +
 	"\x04join\x18\x01 \x01(\v2\x19.sublet.ledger.v1.AddressR\x04join\x127\n" +
 	"\n" +
@@ -2251,10 +2443,14 @@ const file_sublet_ledger_v1_entry_proto_rawDesc = "" +
 	"\x05stops\x18\r \x03(\v2\x16.sublet.ledger.v1.StopR\x05stops\x128\n" +
 	"\tallocates\x18\x0e \x03(\v2\x1a.sublet.ledger.v1.AllocateR\tallocates\x12*\n" +
 	"\x04tick\x18\x0f \x01(\v2\x16.sublet.ledger.v1.TickR\x04tick\x125\n" +
-	"\bsessions\x18\x10 \x03(\v2\x19.sublet.ledger.v1.SessionR\bsessions\"7\n" +
+	"\bsessions\x18\x10 \x03(\v2\x19.sublet.ledger.v1.SessionR\bsessions\x12/\n" +
+	"\x05close\x18\x11 \x03(\v2\x19.sublet.ledger.v1.ClosureR\x05close\x12-\n" +
+	"\x04lift\x18\x12 \x03(\v2\x19.sublet.ledger.v1.ClosureR\x04lift\x12+\n" +
+	"\x04seen\x18\x13 \x01(\v2\x17.sublet.ledger.v1.StampR\x04seen\x125\n" +
+	"\toverheard\x18\x14 \x01(\v2\x17.sublet.ledger.v1.StampR\toverheard\"7\n" +
 	"\aAddress\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\x8e\x02\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xe1\x02\n" +
 	"\x06Policy\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\fR\x06source\x12#\n" +
@@ -2263,7 +2459,19 @@ const file_sublet_ledger_v1_entry_proto_rawDesc = "" +
 	"\x04note\x18\x05 \x01(\fR\x04note\x12\x1b\n" +
 	"\tunix_time\x18\x06 \x01(\x03R\bunixTime\x12/\n" +
 	"\x06onsets\x18\a \x03(\v2\x17.sublet.ledger.v1.OnsetR\x06onsets\x123\n" +
-	"\x06totals\x18\b \x03(\v2\x1b.sublet.ledger.v1.PoolTotalR\x06totals\"I\n" +
+	"\x06totals\x18\b \x03(\v2\x1b.sublet.ledger.v1.PoolTotalR\x06totals\x12\x1f\n" +
+	"\vcheck_pools\x18\t \x01(\bR\n" +
+	"checkPools\x12\x1a\n" +
+	"\bmigrated\x18\n" +
+	" \x01(\bR\bmigrated\x12\x14\n" +
+	"\x05nonce\x18\v \x01(\x06R\x05nonce\"\x99\x01\n" +
+	"\aClosure\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x19\n" +
+	"\bdrain_by\x18\x03 \x01(\x03R\adrainBy\x12\x1b\n" +
+	"\tunix_time\x18\x04 \x01(\x03R\bunixTime\x12\x16\n" +
+	"\x06reason\x18\x05 \x01(\fR\x06reason\x12\x16\n" +
+	"\x06author\x18\x06 \x01(\fR\x06author\"I\n" +
 	"\tPoolTotal\x12\x12\n" +
 	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x10\n" +
 	"\x03cpu\x18\x02 \x01(\x03R\x03cpu\x12\x16\n" +
@@ -2304,12 +2512,14 @@ const file_sublet_ledger_v1_entry_proto_rawDesc = "" +
 	"\x06Square\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04held\x18\x02 \x03(\tR\x04held\x12+\n" +
-	"\x04ends\x18\x03 \x03(\v2\x17.sublet.ledger.v1.EndedR\x04ends\"r\n" +
+	"\x04ends\x18\x03 \x03(\v2\x17.sublet.ledger.v1.EndedR\x04ends\"\xa9\x01\n" +
 	"\x06Attach\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12\x18\n" +
-	"\aattempt\x18\x04 \x01(\x04R\aattempt\"P\n" +
+	"\aattempt\x18\x04 \x01(\x04R\aattempt\x12\x12\n" +
+	"\x04boot\x18\x05 \x01(\tR\x04boot\x12!\n" +
+	"\fearlier_boot\x18\x06 \x01(\tR\vearlierBoot\"P\n" +
 	"\x04Open\x12\x12\n" +
 	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x18\n" +
 	"\astandby\x18\x02 \x01(\bR\astandby\x12\x1a\n" +
@@ -2357,7 +2567,7 @@ const file_sublet_ledger_v1_entry_proto_rawDesc = "" +
 	"\x05opens\x18\v \x03(\v2\x18.sublet.ledger.v1.OpenedR\x05opens\x12-\n" +
 	"\x05stops\x18\f \x03(\v2\x17.sublet.ledger.v1.FoundR\x05stops\x125\n" +
 	"\tallocates\x18\r \x03(\v2\x17.sublet.ledger.v1.FoundR\tallocates\x12,\n" +
-	"\x04tick\x18\x0e \x01(\v2\x18.sublet.ledger.v1.TickedR\x04tick\"\xc9\x01\n" +
+	"\x04tick\x18\x0e \x01(\v2\x18.sublet.ledger.v1.TickedR\x04tick\"\xe9\x01\n" +
 	"\n" +
 	"PoolStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -2367,7 +2577,10 @@ const file_sublet_ledger_v1_entry_proto_rawDesc = "" +
 	"\x04head\x18\x05 \x01(\x04R\x04head\x12\x1c\n" +
 	"\tconfirmed\x18\x06 \x01(\x04R\tconfirmed\x12\x12\n" +
 	"\x04live\x18\a \x01(\x03R\x04live\x12\x14\n" +
-	"\x05ended\x18\b \x03(\x04R\x05ended\"7\n" +
+	"\x05ended\x18\b \x03(\x04R\x05ended\x12\x1e\n" +
+	"\n" +
+	"backlogged\x18\t \x01(\bR\n" +
+	"backlogged\"7\n" +
 	"\aSquared\x12\x18\n" +
 	"\averdict\x18\x01 \x01(\rR\averdict\x12\x12\n" +
 	"\x04stop\x18\x02 \x03(\tR\x04stop\":\n" +
@@ -2391,12 +2604,14 @@ const file_sublet_ledger_v1_entry_proto_rawDesc = "" +
 	"\x04Peer\x123\n" +
 	"\aaddress\x18\x01 \x01(\v2\x19.sublet.ledger.v1.AddressR\aaddress\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x14\n" +
-	"\x05links\x18\x03 \x01(\x03R\x05links\"\xc9\x01\n" +
+	"\x05links\x18\x03 \x01(\x03R\x05links\"\xa7\x02\n" +
 	"\x06Ticked\x12*\n" +
 	"\x04mail\x18\x01 \x03(\v2\x16.sublet.ledger.v1.MailR\x04mail\x12,\n" +
 	"\x05peers\x18\x02 \x03(\v2\x16.sublet.ledger.v1.PeerR\x05peers\x120\n" +
 	"\x06policy\x18\x03 \x01(\v2\x18.sublet.ledger.v1.PolicyR\x06policy\x123\n" +
-	"\arevoked\x18\x04 \x01(\v2\x19.sublet.ledger.v1.RevokedR\arevokedB7Z5sublet.example/sublet/proto/sublet/ledger/v1;ledgerv1b\x06proto3"
+	"\arevoked\x18\x04 \x01(\v2\x19.sublet.ledger.v1.RevokedR\arevoked\x125\n" +
+	"\bclosures\x18\x05 \x03(\v2\x19.sublet.ledger.v1.ClosureR\bclosures\x12%\n" +
+	"\x0esince_rollback\x18\x06 \x01(\x03R\rsinceRollbackB7Z5sublet.example/sublet/proto/sublet/ledger/v1;ledgerv1b\x06proto3"
 
 var (
 	file_sublet_ledger_v1_entry_proto_rawDescOnce sync.Once
@@ -2410,84 +2625,90 @@ func file_sublet_ledger_v1_entry_proto_rawDescGZIP() []byte {
 	return file_sublet_ledger_v1_entry_proto_rawDescData
 }
 
-var file_sublet_ledger_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_sublet_ledger_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_sublet_ledger_v1_entry_proto_goTypes = []any{
 	(*Entry)(nil),      // 0: sublet.ledger.v1.Entry
 	(*Clock)(nil),      // 1: sublet.ledger.v1.Clock
 	(*Batch)(nil),      // 2: sublet.ledger.v1.Batch
 	(*Address)(nil),    // 3: sublet.ledger.v1.Address
 	(*Policy)(nil),     // 4: sublet.ledger.v1.Policy
-	(*PoolTotal)(nil),  // 5: sublet.ledger.v1.PoolTotal
-	(*Onset)(nil),      // 6: sublet.ledger.v1.Onset
-	(*Revoke)(nil),     // 7: sublet.ledger.v1.Revoke
-	(*Revoked)(nil),    // 8: sublet.ledger.v1.Revoked
-	(*Session)(nil),    // 9: sublet.ledger.v1.Session
-	(*Cursor)(nil),     // 10: sublet.ledger.v1.Cursor
-	(*Stamp)(nil),      // 11: sublet.ledger.v1.Stamp
-	(*End)(nil),        // 12: sublet.ledger.v1.End
-	(*Change)(nil),     // 13: sublet.ledger.v1.Change
-	(*Ended)(nil),      // 14: sublet.ledger.v1.Ended
-	(*Square)(nil),     // 15: sublet.ledger.v1.Square
-	(*Attach)(nil),     // 16: sublet.ledger.v1.Attach
-	(*Open)(nil),       // 17: sublet.ledger.v1.Open
-	(*Stop)(nil),       // 18: sublet.ledger.v1.Stop
-	(*Allocate)(nil),   // 19: sublet.ledger.v1.Allocate
-	(*Heartbeat)(nil),  // 20: sublet.ledger.v1.Heartbeat
-	(*Tick)(nil),       // 21: sublet.ledger.v1.Tick
-	(*Result)(nil),     // 22: sublet.ledger.v1.Result
-	(*PoolStatus)(nil), // 23: sublet.ledger.v1.PoolStatus
-	(*Squared)(nil),    // 24: sublet.ledger.v1.Squared
-	(*Attached)(nil),   // 25: sublet.ledger.v1.Attached
-	(*Opened)(nil),     // 26: sublet.ledger.v1.Opened
-	(*Found)(nil),      // 27: sublet.ledger.v1.Found
-	(*Mail)(nil),       // 28: sublet.ledger.v1.Mail
-	(*Peer)(nil),       // 29: sublet.ledger.v1.Peer
-	(*Ticked)(nil),     // 30: sublet.ledger.v1.Ticked
+	(*Closure)(nil),    // 5: sublet.ledger.v1.Closure
+	(*PoolTotal)(nil),  // 6: sublet.ledger.v1.PoolTotal
+	(*Onset)(nil),      // 7: sublet.ledger.v1.Onset
+	(*Revoke)(nil),     // 8: sublet.ledger.v1.Revoke
+	(*Revoked)(nil),    // 9: sublet.ledger.v1.Revoked
+	(*Session)(nil),    // 10: sublet.ledger.v1.Session
+	(*Cursor)(nil),     // 11: sublet.ledger.v1.Cursor
+	(*Stamp)(nil),      // 12: sublet.ledger.v1.Stamp
+	(*End)(nil),        // 13: sublet.ledger.v1.End
+	(*Change)(nil),     // 14: sublet.ledger.v1.Change
+	(*Ended)(nil),      // 15: sublet.ledger.v1.Ended
+	(*Square)(nil),     // 16: sublet.ledger.v1.Square
+	(*Attach)(nil),     // 17: sublet.ledger.v1.Attach
+	(*Open)(nil),       // 18: sublet.ledger.v1.Open
+	(*Stop)(nil),       // 19: sublet.ledger.v1.Stop
+	(*Allocate)(nil),   // 20: sublet.ledger.v1.Allocate
+	(*Heartbeat)(nil),  // 21: sublet.ledger.v1.Heartbeat
+	(*Tick)(nil),       // 22: sublet.ledger.v1.Tick
+	(*Result)(nil),     // 23: sublet.ledger.v1.Result
+	(*PoolStatus)(nil), // 24: sublet.ledger.v1.PoolStatus
+	(*Squared)(nil),    // 25: sublet.ledger.v1.Squared
+	(*Attached)(nil),   // 26: sublet.ledger.v1.Attached
+	(*Opened)(nil),     // 27: sublet.ledger.v1.Opened
+	(*Found)(nil),      // 28: sublet.ledger.v1.Found
+	(*Mail)(nil),       // 29: sublet.ledger.v1.Mail
+	(*Peer)(nil),       // 30: sublet.ledger.v1.Peer
+	(*Ticked)(nil),     // 31: sublet.ledger.v1.Ticked
 }
 var file_sublet_ledger_v1_entry_proto_depIdxs = []int32{
 	1,  // 0: sublet.ledger.v1.Entry.clock:type_name -> sublet.ledger.v1.Clock
 	2,  // 1: sublet.ledger.v1.Entry.batch:type_name -> sublet.ledger.v1.Batch
 	3,  // 2: sublet.ledger.v1.Batch.join:type_name -> sublet.ledger.v1.Address
 	4,  // 3: sublet.ledger.v1.Batch.set_policy:type_name -> sublet.ledger.v1.Policy
-	7,  // 4: sublet.ledger.v1.Batch.revoke:type_name -> sublet.ledger.v1.Revoke
-	13, // 5: sublet.ledger.v1.Batch.changes:type_name -> sublet.ledger.v1.Change
-	15, // 6: sublet.ledger.v1.Batch.squares:type_name -> sublet.ledger.v1.Square
-	16, // 7: sublet.ledger.v1.Batch.attaches:type_name -> sublet.ledger.v1.Attach
-	17, // 8: sublet.ledger.v1.Batch.opens:type_name -> sublet.ledger.v1.Open
-	18, // 9: sublet.ledger.v1.Batch.stops:type_name -> sublet.ledger.v1.Stop
-	19, // 10: sublet.ledger.v1.Batch.allocates:type_name -> sublet.ledger.v1.Allocate
-	21, // 11: sublet.ledger.v1.Batch.tick:type_name -> sublet.ledger.v1.Tick
-	9,  // 12: sublet.ledger.v1.Batch.sessions:type_name -> sublet.ledger.v1.Session
-	6,  // 13: sublet.ledger.v1.Policy.onsets:type_name -> sublet.ledger.v1.Onset
-	5,  // 14: sublet.ledger.v1.Policy.totals:type_name -> sublet.ledger.v1.PoolTotal
-	12, // 15: sublet.ledger.v1.Change.end:type_name -> sublet.ledger.v1.End
-	12, // 16: sublet.ledger.v1.Ended.end:type_name -> sublet.ledger.v1.End
-	14, // 17: sublet.ledger.v1.Square.ends:type_name -> sublet.ledger.v1.Ended
-	10, // 18: sublet.ledger.v1.Stop.cursor:type_name -> sublet.ledger.v1.Cursor
-	10, // 19: sublet.ledger.v1.Allocate.cursor:type_name -> sublet.ledger.v1.Cursor
-	9,  // 20: sublet.ledger.v1.Heartbeat.session:type_name -> sublet.ledger.v1.Session
-	11, // 21: sublet.ledger.v1.Heartbeat.echo:type_name -> sublet.ledger.v1.Stamp
-	10, // 22: sublet.ledger.v1.Heartbeat.confirm:type_name -> sublet.ledger.v1.Cursor
-	11, // 23: sublet.ledger.v1.Heartbeat.heard:type_name -> sublet.ledger.v1.Stamp
-	20, // 24: sublet.ledger.v1.Tick.heartbeats:type_name -> sublet.ledger.v1.Heartbeat
-	11, // 25: sublet.ledger.v1.Result.stamp:type_name -> sublet.ledger.v1.Stamp
-	23, // 26: sublet.ledger.v1.Result.pools:type_name -> sublet.ledger.v1.PoolStatus
-	24, // 27: sublet.ledger.v1.Result.squares:type_name -> sublet.ledger.v1.Squared
-	25, // 28: sublet.ledger.v1.Result.attaches:type_name -> sublet.ledger.v1.Attached
-	26, // 29: sublet.ledger.v1.Result.opens:type_name -> sublet.ledger.v1.Opened
-	27, // 30: sublet.ledger.v1.Result.stops:type_name -> sublet.ledger.v1.Found
-	27, // 31: sublet.ledger.v1.Result.allocates:type_name -> sublet.ledger.v1.Found
-	30, // 32: sublet.ledger.v1.Result.tick:type_name -> sublet.ledger.v1.Ticked
-	3,  // 33: sublet.ledger.v1.Peer.address:type_name -> sublet.ledger.v1.Address
-	28, // 34: sublet.ledger.v1.Ticked.mail:type_name -> sublet.ledger.v1.Mail
-	29, // 35: sublet.ledger.v1.Ticked.peers:type_name -> sublet.ledger.v1.Peer
-	4,  // 36: sublet.ledger.v1.Ticked.policy:type_name -> sublet.ledger.v1.Policy
-	8,  // 37: sublet.ledger.v1.Ticked.revoked:type_name -> sublet.ledger.v1.Revoked
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	8,  // 4: sublet.ledger.v1.Batch.revoke:type_name -> sublet.ledger.v1.Revoke
+	14, // 5: sublet.ledger.v1.Batch.changes:type_name -> sublet.ledger.v1.Change
+	16, // 6: sublet.ledger.v1.Batch.squares:type_name -> sublet.ledger.v1.Square
+	17, // 7: sublet.ledger.v1.Batch.attaches:type_name -> sublet.ledger.v1.Attach
+	18, // 8: sublet.ledger.v1.Batch.opens:type_name -> sublet.ledger.v1.Open
+	19, // 9: sublet.ledger.v1.Batch.stops:type_name -> sublet.ledger.v1.Stop
+	20, // 10: sublet.ledger.v1.Batch.allocates:type_name -> sublet.ledger.v1.Allocate
+	22, // 11: sublet.ledger.v1.Batch.tick:type_name -> sublet.ledger.v1.Tick
+	10, // 12: sublet.ledger.v1.Batch.sessions:type_name -> sublet.ledger.v1.Session
+	5,  // 13: sublet.ledger.v1.Batch.close:type_name -> sublet.ledger.v1.Closure
+	5,  // 14: sublet.ledger.v1.Batch.lift:type_name -> sublet.ledger.v1.Closure
+	12, // 15: sublet.ledger.v1.Batch.seen:type_name -> sublet.ledger.v1.Stamp
+	12, // 16: sublet.ledger.v1.Batch.overheard:type_name -> sublet.ledger.v1.Stamp
+	7,  // 17: sublet.ledger.v1.Policy.onsets:type_name -> sublet.ledger.v1.Onset
+	6,  // 18: sublet.ledger.v1.Policy.totals:type_name -> sublet.ledger.v1.PoolTotal
+	13, // 19: sublet.ledger.v1.Change.end:type_name -> sublet.ledger.v1.End
+	13, // 20: sublet.ledger.v1.Ended.end:type_name -> sublet.ledger.v1.End
+	15, // 21: sublet.ledger.v1.Square.ends:type_name -> sublet.ledger.v1.Ended
+	11, // 22: sublet.ledger.v1.Stop.cursor:type_name -> sublet.ledger.v1.Cursor
+	11, // 23: sublet.ledger.v1.Allocate.cursor:type_name -> sublet.ledger.v1.Cursor
+	10, // 24: sublet.ledger.v1.Heartbeat.session:type_name -> sublet.ledger.v1.Session
+	12, // 25: sublet.ledger.v1.Heartbeat.echo:type_name -> sublet.ledger.v1.Stamp
+	11, // 26: sublet.ledger.v1.Heartbeat.confirm:type_name -> sublet.ledger.v1.Cursor
+	12, // 27: sublet.ledger.v1.Heartbeat.heard:type_name -> sublet.ledger.v1.Stamp
+	21, // 28: sublet.ledger.v1.Tick.heartbeats:type_name -> sublet.ledger.v1.Heartbeat
+	12, // 29: sublet.ledger.v1.Result.stamp:type_name -> sublet.ledger.v1.Stamp
+	24, // 30: sublet.ledger.v1.Result.pools:type_name -> sublet.ledger.v1.PoolStatus
+	25, // 31: sublet.ledger.v1.Result.squares:type_name -> sublet.ledger.v1.Squared
+	26, // 32: sublet.ledger.v1.Result.attaches:type_name -> sublet.ledger.v1.Attached
+	27, // 33: sublet.ledger.v1.Result.opens:type_name -> sublet.ledger.v1.Opened
+	28, // 34: sublet.ledger.v1.Result.stops:type_name -> sublet.ledger.v1.Found
+	28, // 35: sublet.ledger.v1.Result.allocates:type_name -> sublet.ledger.v1.Found
+	31, // 36: sublet.ledger.v1.Result.tick:type_name -> sublet.ledger.v1.Ticked
+	3,  // 37: sublet.ledger.v1.Peer.address:type_name -> sublet.ledger.v1.Address
+	29, // 38: sublet.ledger.v1.Ticked.mail:type_name -> sublet.ledger.v1.Mail
+	30, // 39: sublet.ledger.v1.Ticked.peers:type_name -> sublet.ledger.v1.Peer
+	4,  // 40: sublet.ledger.v1.Ticked.policy:type_name -> sublet.ledger.v1.Policy
+	9,  // 41: sublet.ledger.v1.Ticked.revoked:type_name -> sublet.ledger.v1.Revoked
+	5,  // 42: sublet.ledger.v1.Ticked.closures:type_name -> sublet.ledger.v1.Closure
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_sublet_ledger_v1_entry_proto_init() }
@@ -2501,7 +2722,7 @@ func file_sublet_ledger_v1_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sublet_ledger_v1_entry_proto_rawDesc), len(file_sublet_ledger_v1_entry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -9,12 +9,11 @@
 package ledgerv1
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -25,9 +24,12 @@ const (
 )
 
 type CommitRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Format        uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
-	Batch         *Batch                 `protobuf:"bytes,2,opt,name=batch,proto3" json:"batch,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Always 1: a leader of that format ignores the fields that it does not know.
+	Format uint32 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
+	Batch  *Batch `protobuf:"bytes,2,opt,name=batch,proto3" json:"batch,omitempty"`
+	// The newest format whose results the broker understands. Zero means 1.
+	Reads         uint32 `protobuf:"varint,3,opt,name=reads,proto3" json:"reads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -74,6 +76,13 @@ func (x *CommitRequest) GetBatch() *Batch {
 		return x.Batch
 	}
 	return nil
+}
+
+func (x *CommitRequest) GetReads() uint32 {
+	if x != nil {
+		return x.Reads
+	}
+	return 0
 }
 
 type CommitResponse struct {
@@ -827,6 +836,7 @@ type OverviewResponse struct {
 	Revoked       *Revoked               `protobuf:"bytes,6,opt,name=revoked,proto3" json:"revoked,omitempty"`
 	Nodes         int64                  `protobuf:"varint,7,opt,name=nodes,proto3" json:"nodes,omitempty"`
 	Records       int64                  `protobuf:"varint,8,opt,name=records,proto3" json:"records,omitempty"`
+	Format        uint32                 `protobuf:"varint,9,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -917,6 +927,117 @@ func (x *OverviewResponse) GetRecords() int64 {
 	return 0
 }
 
+func (x *OverviewResponse) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
+}
+
+type ClosuresRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          *Closure               `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	Limit         uint32                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClosuresRequest) Reset() {
+	*x = ClosuresRequest{}
+	mi := &file_sublet_ledger_v1_member_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClosuresRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClosuresRequest) ProtoMessage() {}
+
+func (x *ClosuresRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_sublet_ledger_v1_member_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClosuresRequest.ProtoReflect.Descriptor instead.
+func (*ClosuresRequest) Descriptor() ([]byte, []int) {
+	return file_sublet_ledger_v1_member_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ClosuresRequest) GetFrom() *Closure {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *ClosuresRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+type ClosuresResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Closures      []*Closure             `protobuf:"bytes,1,rep,name=closures,proto3" json:"closures,omitempty"`
+	Total         int64                  `protobuf:"varint,2,opt,name=total,proto3" json:"total,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClosuresResponse) Reset() {
+	*x = ClosuresResponse{}
+	mi := &file_sublet_ledger_v1_member_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClosuresResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClosuresResponse) ProtoMessage() {}
+
+func (x *ClosuresResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_sublet_ledger_v1_member_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClosuresResponse.ProtoReflect.Descriptor instead.
+func (*ClosuresResponse) Descriptor() ([]byte, []int) {
+	return file_sublet_ledger_v1_member_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ClosuresResponse) GetClosures() []*Closure {
+	if x != nil {
+		return x.Closures
+	}
+	return nil
+}
+
+func (x *ClosuresResponse) GetTotal() int64 {
+	if x != nil {
+		return x.Total
+	}
+	return 0
+}
+
 type StatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Wait up to a second for this member to lead in a term other than known_term.
@@ -928,7 +1049,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_sublet_ledger_v1_member_proto_msgTypes[15]
+	mi := &file_sublet_ledger_v1_member_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +1061,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_member_proto_msgTypes[15]
+	mi := &file_sublet_ledger_v1_member_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +1074,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_member_proto_rawDescGZIP(), []int{15}
+	return file_sublet_ledger_v1_member_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StatusRequest) GetAwaitLead() bool {
@@ -980,7 +1101,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_sublet_ledger_v1_member_proto_msgTypes[16]
+	mi := &file_sublet_ledger_v1_member_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -992,7 +1113,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_member_proto_msgTypes[16]
+	mi := &file_sublet_ledger_v1_member_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1005,7 +1126,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_member_proto_rawDescGZIP(), []int{16}
+	return file_sublet_ledger_v1_member_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StatusResponse) GetStanding() []byte {
@@ -1023,7 +1144,7 @@ type FoundRequest struct {
 
 func (x *FoundRequest) Reset() {
 	*x = FoundRequest{}
-	mi := &file_sublet_ledger_v1_member_proto_msgTypes[17]
+	mi := &file_sublet_ledger_v1_member_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1035,7 +1156,7 @@ func (x *FoundRequest) String() string {
 func (*FoundRequest) ProtoMessage() {}
 
 func (x *FoundRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_member_proto_msgTypes[17]
+	mi := &file_sublet_ledger_v1_member_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1048,7 +1169,7 @@ func (x *FoundRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundRequest.ProtoReflect.Descriptor instead.
 func (*FoundRequest) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_member_proto_rawDescGZIP(), []int{17}
+	return file_sublet_ledger_v1_member_proto_rawDescGZIP(), []int{19}
 }
 
 type MemberRequest struct {
@@ -1060,7 +1181,7 @@ type MemberRequest struct {
 
 func (x *MemberRequest) Reset() {
 	*x = MemberRequest{}
-	mi := &file_sublet_ledger_v1_member_proto_msgTypes[18]
+	mi := &file_sublet_ledger_v1_member_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1072,7 +1193,7 @@ func (x *MemberRequest) String() string {
 func (*MemberRequest) ProtoMessage() {}
 
 func (x *MemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_member_proto_msgTypes[18]
+	mi := &file_sublet_ledger_v1_member_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1085,7 +1206,7 @@ func (x *MemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberRequest.ProtoReflect.Descriptor instead.
 func (*MemberRequest) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_member_proto_rawDescGZIP(), []int{18}
+	return file_sublet_ledger_v1_member_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MemberRequest) GetMember() *Address {
@@ -1103,7 +1224,7 @@ type DoneResponse struct {
 
 func (x *DoneResponse) Reset() {
 	*x = DoneResponse{}
-	mi := &file_sublet_ledger_v1_member_proto_msgTypes[19]
+	mi := &file_sublet_ledger_v1_member_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1236,7 @@ func (x *DoneResponse) String() string {
 func (*DoneResponse) ProtoMessage() {}
 
 func (x *DoneResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_member_proto_msgTypes[19]
+	mi := &file_sublet_ledger_v1_member_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1249,7 @@ func (x *DoneResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DoneResponse.ProtoReflect.Descriptor instead.
 func (*DoneResponse) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_member_proto_rawDescGZIP(), []int{19}
+	return file_sublet_ledger_v1_member_proto_rawDescGZIP(), []int{21}
 }
 
 type BackupRequest struct {
@@ -1139,7 +1260,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_sublet_ledger_v1_member_proto_msgTypes[20]
+	mi := &file_sublet_ledger_v1_member_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1151,7 +1272,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_member_proto_msgTypes[20]
+	mi := &file_sublet_ledger_v1_member_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1164,7 +1285,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_member_proto_rawDescGZIP(), []int{20}
+	return file_sublet_ledger_v1_member_proto_rawDescGZIP(), []int{22}
 }
 
 type BackupResponse struct {
@@ -1176,7 +1297,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_sublet_ledger_v1_member_proto_msgTypes[21]
+	mi := &file_sublet_ledger_v1_member_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1188,7 +1309,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_member_proto_msgTypes[21]
+	mi := &file_sublet_ledger_v1_member_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1201,7 +1322,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_member_proto_rawDescGZIP(), []int{21}
+	return file_sublet_ledger_v1_member_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *BackupResponse) GetData() []byte {
@@ -1215,10 +1336,11 @@ var File_sublet_ledger_v1_member_proto protoreflect.FileDescriptor
 
 const file_sublet_ledger_v1_member_proto_rawDesc = "" +
 	"\n" +
-	"\x1dsublet/ledger/v1/member.proto\x12\x10sublet.ledger.v1\x1a\x1csublet/ledger/v1/entry.proto\x1a\x1fsublet/ledger/v1/snapshot.proto\"V\n" +
+	"\x1dsublet/ledger/v1/member.proto\x12\x10sublet.ledger.v1\x1a\x1csublet/ledger/v1/entry.proto\x1a\x1fsublet/ledger/v1/snapshot.proto\"l\n" +
 	"\rCommitRequest\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12-\n" +
-	"\x05batch\x18\x02 \x01(\v2\x17.sublet.ledger.v1.BatchR\x05batch\"B\n" +
+	"\x05batch\x18\x02 \x01(\v2\x17.sublet.ledger.v1.BatchR\x05batch\x12\x14\n" +
+	"\x05reads\x18\x03 \x01(\rR\x05reads\"B\n" +
 	"\x0eCommitResponse\x120\n" +
 	"\x06result\x18\x01 \x01(\v2\x18.sublet.ledger.v1.ResultR\x06result\"k\n" +
 	"\x0fReadEndsRequest\x12\x12\n" +
@@ -1268,7 +1390,7 @@ const file_sublet_ledger_v1_member_proto_rawDesc = "" +
 	"\x05nodes\x18\x02 \x03(\v2\x16.sublet.ledger.v1.NodeR\x05nodes\x12\x12\n" +
 	"\x04more\x18\x03 \x01(\bR\x04more\x12)\n" +
 	"\x03now\x18\x04 \x01(\v2\x17.sublet.ledger.v1.StampR\x03now\"\x11\n" +
-	"\x0fOverviewRequest\"\xd4\x02\n" +
+	"\x0fOverviewRequest\"\xec\x02\n" +
 	"\x10OverviewResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12)\n" +
 	"\x03now\x18\x02 \x01(\v2\x17.sublet.ledger.v1.StampR\x03now\x122\n" +
@@ -1277,7 +1399,14 @@ const file_sublet_ledger_v1_member_proto_rawDesc = "" +
 	"\bpolicies\x18\x05 \x03(\v2\x18.sublet.ledger.v1.PolicyR\bpolicies\x123\n" +
 	"\arevoked\x18\x06 \x01(\v2\x19.sublet.ledger.v1.RevokedR\arevoked\x12\x14\n" +
 	"\x05nodes\x18\a \x01(\x03R\x05nodes\x12\x18\n" +
-	"\arecords\x18\b \x01(\x03R\arecords\"M\n" +
+	"\arecords\x18\b \x01(\x03R\arecords\x12\x16\n" +
+	"\x06format\x18\t \x01(\rR\x06format\"V\n" +
+	"\x0fClosuresRequest\x12-\n" +
+	"\x04from\x18\x01 \x01(\v2\x19.sublet.ledger.v1.ClosureR\x04from\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"_\n" +
+	"\x10ClosuresResponse\x125\n" +
+	"\bclosures\x18\x01 \x03(\v2\x19.sublet.ledger.v1.ClosureR\bclosures\x12\x14\n" +
+	"\x05total\x18\x02 \x01(\x03R\x05total\"M\n" +
 	"\rStatusRequest\x12\x1d\n" +
 	"\n" +
 	"await_lead\x18\x01 \x01(\bR\tawaitLead\x12\x1d\n" +
@@ -1291,7 +1420,7 @@ const file_sublet_ledger_v1_member_proto_rawDesc = "" +
 	"\fDoneResponse\"\x0f\n" +
 	"\rBackupRequest\"$\n" +
 	"\x0eBackupResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data2\x8a\x05\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data2\xdd\x05\n" +
 	"\rLedgerService\x12K\n" +
 	"\x06Commit\x12\x1f.sublet.ledger.v1.CommitRequest\x1a .sublet.ledger.v1.CommitResponse\x12Q\n" +
 	"\bReadEnds\x12!.sublet.ledger.v1.ReadEndsRequest\x1a\".sublet.ledger.v1.ReadEndsResponse\x12W\n" +
@@ -1301,7 +1430,8 @@ const file_sublet_ledger_v1_member_proto_rawDesc = "" +
 	"\x04List\x12\x1d.sublet.ledger.v1.ListRequest\x1a!.sublet.ledger.v1.RecordsResponse\x12K\n" +
 	"\x06Owners\x12\x1f.sublet.ledger.v1.OwnersRequest\x1a .sublet.ledger.v1.OwnersResponse\x12N\n" +
 	"\aMissing\x12 .sublet.ledger.v1.MissingRequest\x1a!.sublet.ledger.v1.MissingResponse\x12Q\n" +
-	"\bOverview\x12!.sublet.ledger.v1.OverviewRequest\x1a\".sublet.ledger.v1.OverviewResponse2\\\n" +
+	"\bOverview\x12!.sublet.ledger.v1.OverviewRequest\x1a\".sublet.ledger.v1.OverviewResponse\x12Q\n" +
+	"\bClosures\x12!.sublet.ledger.v1.ClosuresRequest\x1a\".sublet.ledger.v1.ClosuresResponse2\\\n" +
 	"\rStatusService\x12K\n" +
 	"\x06Status\x12\x1f.sublet.ledger.v1.StatusRequest\x1a .sublet.ledger.v1.StatusResponse2\xd6\x03\n" +
 	"\fAdminService\x12G\n" +
@@ -1324,7 +1454,7 @@ func file_sublet_ledger_v1_member_proto_rawDescGZIP() []byte {
 	return file_sublet_ledger_v1_member_proto_rawDescData
 }
 
-var file_sublet_ledger_v1_member_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_sublet_ledger_v1_member_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_sublet_ledger_v1_member_proto_goTypes = []any{
 	(*CommitRequest)(nil),      // 0: sublet.ledger.v1.CommitRequest
 	(*CommitResponse)(nil),     // 1: sublet.ledger.v1.CommitResponse
@@ -1341,83 +1471,90 @@ var file_sublet_ledger_v1_member_proto_goTypes = []any{
 	(*MissingResponse)(nil),    // 12: sublet.ledger.v1.MissingResponse
 	(*OverviewRequest)(nil),    // 13: sublet.ledger.v1.OverviewRequest
 	(*OverviewResponse)(nil),   // 14: sublet.ledger.v1.OverviewResponse
-	(*StatusRequest)(nil),      // 15: sublet.ledger.v1.StatusRequest
-	(*StatusResponse)(nil),     // 16: sublet.ledger.v1.StatusResponse
-	(*FoundRequest)(nil),       // 17: sublet.ledger.v1.FoundRequest
-	(*MemberRequest)(nil),      // 18: sublet.ledger.v1.MemberRequest
-	(*DoneResponse)(nil),       // 19: sublet.ledger.v1.DoneResponse
-	(*BackupRequest)(nil),      // 20: sublet.ledger.v1.BackupRequest
-	(*BackupResponse)(nil),     // 21: sublet.ledger.v1.BackupResponse
-	(*Batch)(nil),              // 22: sublet.ledger.v1.Batch
-	(*Result)(nil),             // 23: sublet.ledger.v1.Result
-	(*Cursor)(nil),             // 24: sublet.ledger.v1.Cursor
-	(*Record)(nil),             // 25: sublet.ledger.v1.Record
-	(*Session)(nil),            // 26: sublet.ledger.v1.Session
-	(*Stamp)(nil),              // 27: sublet.ledger.v1.Stamp
-	(*Address)(nil),            // 28: sublet.ledger.v1.Address
-	(*Node)(nil),               // 29: sublet.ledger.v1.Node
-	(*PoolStatus)(nil),         // 30: sublet.ledger.v1.PoolStatus
-	(*Peer)(nil),               // 31: sublet.ledger.v1.Peer
-	(*Policy)(nil),             // 32: sublet.ledger.v1.Policy
-	(*Revoked)(nil),            // 33: sublet.ledger.v1.Revoked
+	(*ClosuresRequest)(nil),    // 15: sublet.ledger.v1.ClosuresRequest
+	(*ClosuresResponse)(nil),   // 16: sublet.ledger.v1.ClosuresResponse
+	(*StatusRequest)(nil),      // 17: sublet.ledger.v1.StatusRequest
+	(*StatusResponse)(nil),     // 18: sublet.ledger.v1.StatusResponse
+	(*FoundRequest)(nil),       // 19: sublet.ledger.v1.FoundRequest
+	(*MemberRequest)(nil),      // 20: sublet.ledger.v1.MemberRequest
+	(*DoneResponse)(nil),       // 21: sublet.ledger.v1.DoneResponse
+	(*BackupRequest)(nil),      // 22: sublet.ledger.v1.BackupRequest
+	(*BackupResponse)(nil),     // 23: sublet.ledger.v1.BackupResponse
+	(*Batch)(nil),              // 24: sublet.ledger.v1.Batch
+	(*Result)(nil),             // 25: sublet.ledger.v1.Result
+	(*Cursor)(nil),             // 26: sublet.ledger.v1.Cursor
+	(*Record)(nil),             // 27: sublet.ledger.v1.Record
+	(*Session)(nil),            // 28: sublet.ledger.v1.Session
+	(*Stamp)(nil),              // 29: sublet.ledger.v1.Stamp
+	(*Address)(nil),            // 30: sublet.ledger.v1.Address
+	(*Node)(nil),               // 31: sublet.ledger.v1.Node
+	(*PoolStatus)(nil),         // 32: sublet.ledger.v1.PoolStatus
+	(*Peer)(nil),               // 33: sublet.ledger.v1.Peer
+	(*Policy)(nil),             // 34: sublet.ledger.v1.Policy
+	(*Revoked)(nil),            // 35: sublet.ledger.v1.Revoked
+	(*Closure)(nil),            // 36: sublet.ledger.v1.Closure
 }
 var file_sublet_ledger_v1_member_proto_depIdxs = []int32{
-	22, // 0: sublet.ledger.v1.CommitRequest.batch:type_name -> sublet.ledger.v1.Batch
-	23, // 1: sublet.ledger.v1.CommitResponse.result:type_name -> sublet.ledger.v1.Result
-	24, // 2: sublet.ledger.v1.ReadEndsRequest.after:type_name -> sublet.ledger.v1.Cursor
-	25, // 3: sublet.ledger.v1.ReadEndsResponse.records:type_name -> sublet.ledger.v1.Record
-	24, // 4: sublet.ledger.v1.ReadEndsResponse.cursor:type_name -> sublet.ledger.v1.Cursor
-	26, // 5: sublet.ledger.v1.ReadOpenedRequest.session:type_name -> sublet.ledger.v1.Session
-	27, // 6: sublet.ledger.v1.ReadOpenedResponse.stamp:type_name -> sublet.ledger.v1.Stamp
-	28, // 7: sublet.ledger.v1.ReadOpenedResponse.brokers:type_name -> sublet.ledger.v1.Address
-	25, // 8: sublet.ledger.v1.ReadOpenedResponse.unfinished:type_name -> sublet.ledger.v1.Record
-	24, // 9: sublet.ledger.v1.ReadOpenedResponse.confirmed:type_name -> sublet.ledger.v1.Cursor
-	24, // 10: sublet.ledger.v1.ReadOpenedResponse.head:type_name -> sublet.ledger.v1.Cursor
-	25, // 11: sublet.ledger.v1.RecordsResponse.records:type_name -> sublet.ledger.v1.Record
-	28, // 12: sublet.ledger.v1.OwnersResponse.owners:type_name -> sublet.ledger.v1.Address
-	29, // 13: sublet.ledger.v1.MissingResponse.nodes:type_name -> sublet.ledger.v1.Node
-	27, // 14: sublet.ledger.v1.MissingResponse.now:type_name -> sublet.ledger.v1.Stamp
-	27, // 15: sublet.ledger.v1.OverviewResponse.now:type_name -> sublet.ledger.v1.Stamp
-	30, // 16: sublet.ledger.v1.OverviewResponse.pools:type_name -> sublet.ledger.v1.PoolStatus
-	31, // 17: sublet.ledger.v1.OverviewResponse.peers:type_name -> sublet.ledger.v1.Peer
-	32, // 18: sublet.ledger.v1.OverviewResponse.policies:type_name -> sublet.ledger.v1.Policy
-	33, // 19: sublet.ledger.v1.OverviewResponse.revoked:type_name -> sublet.ledger.v1.Revoked
-	28, // 20: sublet.ledger.v1.MemberRequest.member:type_name -> sublet.ledger.v1.Address
-	0,  // 21: sublet.ledger.v1.LedgerService.Commit:input_type -> sublet.ledger.v1.CommitRequest
-	2,  // 22: sublet.ledger.v1.LedgerService.ReadEnds:input_type -> sublet.ledger.v1.ReadEndsRequest
-	4,  // 23: sublet.ledger.v1.LedgerService.ReadOpened:input_type -> sublet.ledger.v1.ReadOpenedRequest
-	6,  // 24: sublet.ledger.v1.LedgerService.Get:input_type -> sublet.ledger.v1.GetRequest
-	7,  // 25: sublet.ledger.v1.LedgerService.List:input_type -> sublet.ledger.v1.ListRequest
-	9,  // 26: sublet.ledger.v1.LedgerService.Owners:input_type -> sublet.ledger.v1.OwnersRequest
-	11, // 27: sublet.ledger.v1.LedgerService.Missing:input_type -> sublet.ledger.v1.MissingRequest
-	13, // 28: sublet.ledger.v1.LedgerService.Overview:input_type -> sublet.ledger.v1.OverviewRequest
-	15, // 29: sublet.ledger.v1.StatusService.Status:input_type -> sublet.ledger.v1.StatusRequest
-	17, // 30: sublet.ledger.v1.AdminService.Found:input_type -> sublet.ledger.v1.FoundRequest
-	18, // 31: sublet.ledger.v1.AdminService.GoOnWithout:input_type -> sublet.ledger.v1.MemberRequest
-	18, // 32: sublet.ledger.v1.AdminService.Remove:input_type -> sublet.ledger.v1.MemberRequest
-	18, // 33: sublet.ledger.v1.AdminService.Add:input_type -> sublet.ledger.v1.MemberRequest
-	18, // 34: sublet.ledger.v1.AdminService.StepDown:input_type -> sublet.ledger.v1.MemberRequest
-	20, // 35: sublet.ledger.v1.AdminService.Backup:input_type -> sublet.ledger.v1.BackupRequest
-	1,  // 36: sublet.ledger.v1.LedgerService.Commit:output_type -> sublet.ledger.v1.CommitResponse
-	3,  // 37: sublet.ledger.v1.LedgerService.ReadEnds:output_type -> sublet.ledger.v1.ReadEndsResponse
-	5,  // 38: sublet.ledger.v1.LedgerService.ReadOpened:output_type -> sublet.ledger.v1.ReadOpenedResponse
-	8,  // 39: sublet.ledger.v1.LedgerService.Get:output_type -> sublet.ledger.v1.RecordsResponse
-	8,  // 40: sublet.ledger.v1.LedgerService.List:output_type -> sublet.ledger.v1.RecordsResponse
-	10, // 41: sublet.ledger.v1.LedgerService.Owners:output_type -> sublet.ledger.v1.OwnersResponse
-	12, // 42: sublet.ledger.v1.LedgerService.Missing:output_type -> sublet.ledger.v1.MissingResponse
-	14, // 43: sublet.ledger.v1.LedgerService.Overview:output_type -> sublet.ledger.v1.OverviewResponse
-	16, // 44: sublet.ledger.v1.StatusService.Status:output_type -> sublet.ledger.v1.StatusResponse
-	19, // 45: sublet.ledger.v1.AdminService.Found:output_type -> sublet.ledger.v1.DoneResponse
-	19, // 46: sublet.ledger.v1.AdminService.GoOnWithout:output_type -> sublet.ledger.v1.DoneResponse
-	19, // 47: sublet.ledger.v1.AdminService.Remove:output_type -> sublet.ledger.v1.DoneResponse
-	19, // 48: sublet.ledger.v1.AdminService.Add:output_type -> sublet.ledger.v1.DoneResponse
-	19, // 49: sublet.ledger.v1.AdminService.StepDown:output_type -> sublet.ledger.v1.DoneResponse
-	21, // 50: sublet.ledger.v1.AdminService.Backup:output_type -> sublet.ledger.v1.BackupResponse
-	36, // [36:51] is the sub-list for method output_type
-	21, // [21:36] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	24, // 0: sublet.ledger.v1.CommitRequest.batch:type_name -> sublet.ledger.v1.Batch
+	25, // 1: sublet.ledger.v1.CommitResponse.result:type_name -> sublet.ledger.v1.Result
+	26, // 2: sublet.ledger.v1.ReadEndsRequest.after:type_name -> sublet.ledger.v1.Cursor
+	27, // 3: sublet.ledger.v1.ReadEndsResponse.records:type_name -> sublet.ledger.v1.Record
+	26, // 4: sublet.ledger.v1.ReadEndsResponse.cursor:type_name -> sublet.ledger.v1.Cursor
+	28, // 5: sublet.ledger.v1.ReadOpenedRequest.session:type_name -> sublet.ledger.v1.Session
+	29, // 6: sublet.ledger.v1.ReadOpenedResponse.stamp:type_name -> sublet.ledger.v1.Stamp
+	30, // 7: sublet.ledger.v1.ReadOpenedResponse.brokers:type_name -> sublet.ledger.v1.Address
+	27, // 8: sublet.ledger.v1.ReadOpenedResponse.unfinished:type_name -> sublet.ledger.v1.Record
+	26, // 9: sublet.ledger.v1.ReadOpenedResponse.confirmed:type_name -> sublet.ledger.v1.Cursor
+	26, // 10: sublet.ledger.v1.ReadOpenedResponse.head:type_name -> sublet.ledger.v1.Cursor
+	27, // 11: sublet.ledger.v1.RecordsResponse.records:type_name -> sublet.ledger.v1.Record
+	30, // 12: sublet.ledger.v1.OwnersResponse.owners:type_name -> sublet.ledger.v1.Address
+	31, // 13: sublet.ledger.v1.MissingResponse.nodes:type_name -> sublet.ledger.v1.Node
+	29, // 14: sublet.ledger.v1.MissingResponse.now:type_name -> sublet.ledger.v1.Stamp
+	29, // 15: sublet.ledger.v1.OverviewResponse.now:type_name -> sublet.ledger.v1.Stamp
+	32, // 16: sublet.ledger.v1.OverviewResponse.pools:type_name -> sublet.ledger.v1.PoolStatus
+	33, // 17: sublet.ledger.v1.OverviewResponse.peers:type_name -> sublet.ledger.v1.Peer
+	34, // 18: sublet.ledger.v1.OverviewResponse.policies:type_name -> sublet.ledger.v1.Policy
+	35, // 19: sublet.ledger.v1.OverviewResponse.revoked:type_name -> sublet.ledger.v1.Revoked
+	36, // 20: sublet.ledger.v1.ClosuresRequest.from:type_name -> sublet.ledger.v1.Closure
+	36, // 21: sublet.ledger.v1.ClosuresResponse.closures:type_name -> sublet.ledger.v1.Closure
+	30, // 22: sublet.ledger.v1.MemberRequest.member:type_name -> sublet.ledger.v1.Address
+	0,  // 23: sublet.ledger.v1.LedgerService.Commit:input_type -> sublet.ledger.v1.CommitRequest
+	2,  // 24: sublet.ledger.v1.LedgerService.ReadEnds:input_type -> sublet.ledger.v1.ReadEndsRequest
+	4,  // 25: sublet.ledger.v1.LedgerService.ReadOpened:input_type -> sublet.ledger.v1.ReadOpenedRequest
+	6,  // 26: sublet.ledger.v1.LedgerService.Get:input_type -> sublet.ledger.v1.GetRequest
+	7,  // 27: sublet.ledger.v1.LedgerService.List:input_type -> sublet.ledger.v1.ListRequest
+	9,  // 28: sublet.ledger.v1.LedgerService.Owners:input_type -> sublet.ledger.v1.OwnersRequest
+	11, // 29: sublet.ledger.v1.LedgerService.Missing:input_type -> sublet.ledger.v1.MissingRequest
+	13, // 30: sublet.ledger.v1.LedgerService.Overview:input_type -> sublet.ledger.v1.OverviewRequest
+	15, // 31: sublet.ledger.v1.LedgerService.Closures:input_type -> sublet.ledger.v1.ClosuresRequest
+	17, // 32: sublet.ledger.v1.StatusService.Status:input_type -> sublet.ledger.v1.StatusRequest
+	19, // 33: sublet.ledger.v1.AdminService.Found:input_type -> sublet.ledger.v1.FoundRequest
+	20, // 34: sublet.ledger.v1.AdminService.GoOnWithout:input_type -> sublet.ledger.v1.MemberRequest
+	20, // 35: sublet.ledger.v1.AdminService.Remove:input_type -> sublet.ledger.v1.MemberRequest
+	20, // 36: sublet.ledger.v1.AdminService.Add:input_type -> sublet.ledger.v1.MemberRequest
+	20, // 37: sublet.ledger.v1.AdminService.StepDown:input_type -> sublet.ledger.v1.MemberRequest
+	22, // 38: sublet.ledger.v1.AdminService.Backup:input_type -> sublet.ledger.v1.BackupRequest
+	1,  // 39: sublet.ledger.v1.LedgerService.Commit:output_type -> sublet.ledger.v1.CommitResponse
+	3,  // 40: sublet.ledger.v1.LedgerService.ReadEnds:output_type -> sublet.ledger.v1.ReadEndsResponse
+	5,  // 41: sublet.ledger.v1.LedgerService.ReadOpened:output_type -> sublet.ledger.v1.ReadOpenedResponse
+	8,  // 42: sublet.ledger.v1.LedgerService.Get:output_type -> sublet.ledger.v1.RecordsResponse
+	8,  // 43: sublet.ledger.v1.LedgerService.List:output_type -> sublet.ledger.v1.RecordsResponse
+	10, // 44: sublet.ledger.v1.LedgerService.Owners:output_type -> sublet.ledger.v1.OwnersResponse
+	12, // 45: sublet.ledger.v1.LedgerService.Missing:output_type -> sublet.ledger.v1.MissingResponse
+	14, // 46: sublet.ledger.v1.LedgerService.Overview:output_type -> sublet.ledger.v1.OverviewResponse
+	16, // 47: sublet.ledger.v1.LedgerService.Closures:output_type -> sublet.ledger.v1.ClosuresResponse
+	18, // 48: sublet.ledger.v1.StatusService.Status:output_type -> sublet.ledger.v1.StatusResponse
+	21, // 49: sublet.ledger.v1.AdminService.Found:output_type -> sublet.ledger.v1.DoneResponse
+	21, // 50: sublet.ledger.v1.AdminService.GoOnWithout:output_type -> sublet.ledger.v1.DoneResponse
+	21, // 51: sublet.ledger.v1.AdminService.Remove:output_type -> sublet.ledger.v1.DoneResponse
+	21, // 52: sublet.ledger.v1.AdminService.Add:output_type -> sublet.ledger.v1.DoneResponse
+	21, // 53: sublet.ledger.v1.AdminService.StepDown:output_type -> sublet.ledger.v1.DoneResponse
+	23, // 54: sublet.ledger.v1.AdminService.Backup:output_type -> sublet.ledger.v1.BackupResponse
+	39, // [39:55] is the sub-list for method output_type
+	23, // [23:39] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_sublet_ledger_v1_member_proto_init() }
@@ -1433,7 +1570,7 @@ func file_sublet_ledger_v1_member_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sublet_ledger_v1_member_proto_rawDesc), len(file_sublet_ledger_v1_member_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -9,12 +9,11 @@
 package ledgerv1
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -24,7 +23,8 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// The first Chunk has the format, the clock and the head. Nodes follow, then records, then a Chunk that is only `last`.
+// The first Chunk has the format, the clock and the head. Closures follow, then nodes, then records,
+// then a Chunk that is only `last`.
 type Chunk struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Format        uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
@@ -33,6 +33,7 @@ type Chunk struct {
 	Nodes         []*Node                `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	Records       []*Record              `protobuf:"bytes,5,rep,name=records,proto3" json:"records,omitempty"`
 	Last          bool                   `protobuf:"varint,6,opt,name=last,proto3" json:"last,omitempty"`
+	Closures      []*Closure             `protobuf:"bytes,7,rep,name=closures,proto3" json:"closures,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -109,6 +110,13 @@ func (x *Chunk) GetLast() bool {
 	return false
 }
 
+func (x *Chunk) GetClosures() []*Closure {
+	if x != nil {
+		return x.Closures
+	}
+	return nil
+}
+
 type Head struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cluster       uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
@@ -124,6 +132,10 @@ type Head struct {
 	Brokers       []*Broker              `protobuf:"bytes,11,rep,name=brokers,proto3" json:"brokers,omitempty"`
 	Policies      []*Policy              `protobuf:"bytes,12,rep,name=policies,proto3" json:"policies,omitempty"`
 	Revoked       *Revoked               `protobuf:"bytes,13,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	Format        uint32                 `protobuf:"varint,14,opt,name=format,proto3" json:"format,omitempty"`
+	SessionFloor  uint64                 `protobuf:"varint,15,opt,name=session_floor,json=sessionFloor,proto3" json:"session_floor,omitempty"`
+	DoubtUntil    int64                  `protobuf:"varint,16,opt,name=doubt_until,json=doubtUntil,proto3" json:"doubt_until,omitempty"`
+	RolledBackAt  int64                  `protobuf:"varint,17,opt,name=rolled_back_at,json=rolledBackAt,proto3" json:"rolled_back_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -247,6 +259,34 @@ func (x *Head) GetRevoked() *Revoked {
 		return x.Revoked
 	}
 	return nil
+}
+
+func (x *Head) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
+}
+
+func (x *Head) GetSessionFloor() uint64 {
+	if x != nil {
+		return x.SessionFloor
+	}
+	return 0
+}
+
+func (x *Head) GetDoubtUntil() int64 {
+	if x != nil {
+		return x.DoubtUntil
+	}
+	return 0
+}
+
+func (x *Head) GetRolledBackAt() int64 {
+	if x != nil {
+		return x.RolledBackAt
+	}
+	return 0
 }
 
 type Pool struct {
@@ -453,6 +493,7 @@ type Node struct {
 	Broker        uint64                 `protobuf:"varint,7,opt,name=broker,proto3" json:"broker,omitempty"`
 	LostAt        int64                  `protobuf:"varint,8,opt,name=lost_at,json=lostAt,proto3" json:"lost_at,omitempty"`
 	FencedAt      int64                  `protobuf:"varint,9,opt,name=fenced_at,json=fencedAt,proto3" json:"fenced_at,omitempty"`
+	Boot          string                 `protobuf:"bytes,10,opt,name=boot,proto3" json:"boot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -548,6 +589,13 @@ func (x *Node) GetFencedAt() int64 {
 		return x.FencedAt
 	}
 	return 0
+}
+
+func (x *Node) GetBoot() string {
+	if x != nil {
+		return x.Boot
+	}
+	return ""
 }
 
 type Record struct {
@@ -688,14 +736,15 @@ var File_sublet_ledger_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_sublet_ledger_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1fsublet/ledger/v1/snapshot.proto\x12\x10sublet.ledger.v1\x1a\x1csublet/ledger/v1/entry.proto\"\xf0\x01\n" +
+	"\x1fsublet/ledger/v1/snapshot.proto\x12\x10sublet.ledger.v1\x1a\x1csublet/ledger/v1/entry.proto\"\xa7\x02\n" +
 	"\x05Chunk\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12-\n" +
 	"\x05clock\x18\x02 \x01(\v2\x17.sublet.ledger.v1.ClockR\x05clock\x12*\n" +
 	"\x04head\x18\x03 \x01(\v2\x16.sublet.ledger.v1.HeadR\x04head\x12,\n" +
 	"\x05nodes\x18\x04 \x03(\v2\x16.sublet.ledger.v1.NodeR\x05nodes\x122\n" +
 	"\arecords\x18\x05 \x03(\v2\x18.sublet.ledger.v1.RecordR\arecords\x12\x12\n" +
-	"\x04last\x18\x06 \x01(\bR\x04last\"\xed\x03\n" +
+	"\x04last\x18\x06 \x01(\bR\x04last\x125\n" +
+	"\bclosures\x18\a \x03(\v2\x19.sublet.ledger.v1.ClosureR\bclosures\"\xf1\x04\n" +
 	"\x04Head\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1a\n" +
 	"\brestored\x18\x02 \x01(\bR\brestored\x12#\n" +
@@ -710,7 +759,12 @@ const file_sublet_ledger_v1_snapshot_proto_rawDesc = "" +
 	" \x03(\v2\x16.sublet.ledger.v1.PoolR\x05pools\x122\n" +
 	"\abrokers\x18\v \x03(\v2\x18.sublet.ledger.v1.BrokerR\abrokers\x124\n" +
 	"\bpolicies\x18\f \x03(\v2\x18.sublet.ledger.v1.PolicyR\bpolicies\x123\n" +
-	"\arevoked\x18\r \x01(\v2\x19.sublet.ledger.v1.RevokedR\arevoked\"\xed\x01\n" +
+	"\arevoked\x18\r \x01(\v2\x19.sublet.ledger.v1.RevokedR\arevoked\x12\x16\n" +
+	"\x06format\x18\x0e \x01(\rR\x06format\x12#\n" +
+	"\rsession_floor\x18\x0f \x01(\x04R\fsessionFloor\x12\x1f\n" +
+	"\vdoubt_until\x18\x10 \x01(\x03R\n" +
+	"doubtUntil\x12$\n" +
+	"\x0erolled_back_at\x18\x11 \x01(\x03R\frolledBackAt\"\xed\x01\n" +
 	"\x04Pool\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x1b\n" +
@@ -727,7 +781,7 @@ const file_sublet_ledger_v1_snapshot_proto_rawDesc = "" +
 	"\x05floor\x18\x04 \x01(\x04R\x05floor\x12\x18\n" +
 	"\aapplied\x18\x05 \x03(\x04R\aapplied\x12\x19\n" +
 	"\bmail_seq\x18\x06 \x01(\x04R\amailSeq\x12*\n" +
-	"\x04mail\x18\a \x03(\v2\x16.sublet.ledger.v1.MailR\x04mail\"\xea\x01\n" +
+	"\x04mail\x18\a \x03(\v2\x16.sublet.ledger.v1.MailR\x04mail\"\xfe\x01\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\x12 \n" +
@@ -737,7 +791,9 @@ const file_sublet_ledger_v1_snapshot_proto_rawDesc = "" +
 	"\x05since\x18\x06 \x01(\x04R\x05since\x12\x16\n" +
 	"\x06broker\x18\a \x01(\x04R\x06broker\x12\x17\n" +
 	"\alost_at\x18\b \x01(\x03R\x06lostAt\x12\x1b\n" +
-	"\tfenced_at\x18\t \x01(\x03R\bfencedAt\"\xa8\x02\n" +
+	"\tfenced_at\x18\t \x01(\x03R\bfencedAt\x12\x12\n" +
+	"\x04boot\x18\n" +
+	" \x01(\tR\x04boot\"\xa8\x02\n" +
 	"\x06Record\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04pool\x18\x02 \x01(\tR\x04pool\x12\x12\n" +
@@ -774,32 +830,34 @@ var file_sublet_ledger_v1_snapshot_proto_goTypes = []any{
 	(*Node)(nil),    // 4: sublet.ledger.v1.Node
 	(*Record)(nil),  // 5: sublet.ledger.v1.Record
 	(*Clock)(nil),   // 6: sublet.ledger.v1.Clock
-	(*Stamp)(nil),   // 7: sublet.ledger.v1.Stamp
-	(*Policy)(nil),  // 8: sublet.ledger.v1.Policy
-	(*Revoked)(nil), // 9: sublet.ledger.v1.Revoked
-	(*Address)(nil), // 10: sublet.ledger.v1.Address
-	(*Mail)(nil),    // 11: sublet.ledger.v1.Mail
-	(*End)(nil),     // 12: sublet.ledger.v1.End
+	(*Closure)(nil), // 7: sublet.ledger.v1.Closure
+	(*Stamp)(nil),   // 8: sublet.ledger.v1.Stamp
+	(*Policy)(nil),  // 9: sublet.ledger.v1.Policy
+	(*Revoked)(nil), // 10: sublet.ledger.v1.Revoked
+	(*Address)(nil), // 11: sublet.ledger.v1.Address
+	(*Mail)(nil),    // 12: sublet.ledger.v1.Mail
+	(*End)(nil),     // 13: sublet.ledger.v1.End
 }
 var file_sublet_ledger_v1_snapshot_proto_depIdxs = []int32{
 	6,  // 0: sublet.ledger.v1.Chunk.clock:type_name -> sublet.ledger.v1.Clock
 	1,  // 1: sublet.ledger.v1.Chunk.head:type_name -> sublet.ledger.v1.Head
 	4,  // 2: sublet.ledger.v1.Chunk.nodes:type_name -> sublet.ledger.v1.Node
 	5,  // 3: sublet.ledger.v1.Chunk.records:type_name -> sublet.ledger.v1.Record
-	7,  // 4: sublet.ledger.v1.Head.now:type_name -> sublet.ledger.v1.Stamp
-	2,  // 5: sublet.ledger.v1.Head.pools:type_name -> sublet.ledger.v1.Pool
-	3,  // 6: sublet.ledger.v1.Head.brokers:type_name -> sublet.ledger.v1.Broker
-	8,  // 7: sublet.ledger.v1.Head.policies:type_name -> sublet.ledger.v1.Policy
-	9,  // 8: sublet.ledger.v1.Head.revoked:type_name -> sublet.ledger.v1.Revoked
-	7,  // 9: sublet.ledger.v1.Pool.last_beat:type_name -> sublet.ledger.v1.Stamp
-	10, // 10: sublet.ledger.v1.Broker.address:type_name -> sublet.ledger.v1.Address
-	11, // 11: sublet.ledger.v1.Broker.mail:type_name -> sublet.ledger.v1.Mail
-	12, // 12: sublet.ledger.v1.Record.end:type_name -> sublet.ledger.v1.End
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	7,  // 4: sublet.ledger.v1.Chunk.closures:type_name -> sublet.ledger.v1.Closure
+	8,  // 5: sublet.ledger.v1.Head.now:type_name -> sublet.ledger.v1.Stamp
+	2,  // 6: sublet.ledger.v1.Head.pools:type_name -> sublet.ledger.v1.Pool
+	3,  // 7: sublet.ledger.v1.Head.brokers:type_name -> sublet.ledger.v1.Broker
+	9,  // 8: sublet.ledger.v1.Head.policies:type_name -> sublet.ledger.v1.Policy
+	10, // 9: sublet.ledger.v1.Head.revoked:type_name -> sublet.ledger.v1.Revoked
+	8,  // 10: sublet.ledger.v1.Pool.last_beat:type_name -> sublet.ledger.v1.Stamp
+	11, // 11: sublet.ledger.v1.Broker.address:type_name -> sublet.ledger.v1.Address
+	12, // 12: sublet.ledger.v1.Broker.mail:type_name -> sublet.ledger.v1.Mail
+	13, // 13: sublet.ledger.v1.Record.end:type_name -> sublet.ledger.v1.End
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_sublet_ledger_v1_snapshot_proto_init() }

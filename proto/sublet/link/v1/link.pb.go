@@ -212,6 +212,10 @@ type Hello struct {
 	Attempt       uint64                 `protobuf:"varint,4,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	Labels        map[string]string      `protobuf:"bytes,5,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	Capacity      *v1.Resources          `protobuf:"bytes,6,opt,name=capacity,proto3" json:"capacity,omitempty"`
+	Boot          string                 `protobuf:"bytes,7,opt,name=boot,proto3" json:"boot,omitempty"`
+	EarlierBoot   string                 `protobuf:"bytes,8,opt,name=earlier_boot,json=earlierBoot,proto3" json:"earlier_boot,omitempty"`
+	Cluster       uint64                 `protobuf:"fixed64,9,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Seen          *Stamp                 `protobuf:"bytes,10,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -288,6 +292,86 @@ func (x *Hello) GetCapacity() *v1.Resources {
 	return nil
 }
 
+func (x *Hello) GetBoot() string {
+	if x != nil {
+		return x.Boot
+	}
+	return ""
+}
+
+func (x *Hello) GetEarlierBoot() string {
+	if x != nil {
+		return x.EarlierBoot
+	}
+	return ""
+}
+
+func (x *Hello) GetCluster() uint64 {
+	if x != nil {
+		return x.Cluster
+	}
+	return 0
+}
+
+func (x *Hello) GetSeen() *Stamp {
+	if x != nil {
+		return x.Seen
+	}
+	return nil
+}
+
+type Stamp struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Era           uint64                 `protobuf:"varint,1,opt,name=era,proto3" json:"era,omitempty"`
+	At            int64                  `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stamp) Reset() {
+	*x = Stamp{}
+	mi := &file_sublet_link_v1_link_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stamp) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stamp) ProtoMessage() {}
+
+func (x *Stamp) ProtoReflect() protoreflect.Message {
+	mi := &file_sublet_link_v1_link_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stamp.ProtoReflect.Descriptor instead.
+func (*Stamp) Descriptor() ([]byte, []int) {
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Stamp) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *Stamp) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
 // Spare, as a first message, asks the broker to keep the connection until the agent has a use for it, and says Hello.
 type Spare struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -297,7 +381,7 @@ type Spare struct {
 
 func (x *Spare) Reset() {
 	*x = Spare{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[2]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -309,7 +393,7 @@ func (x *Spare) String() string {
 func (*Spare) ProtoMessage() {}
 
 func (x *Spare) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[2]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -322,7 +406,7 @@ func (x *Spare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Spare.ProtoReflect.Descriptor instead.
 func (*Spare) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{2}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{3}
 }
 
 type Welcome struct {
@@ -332,13 +416,14 @@ type Welcome struct {
 	Pool          string                 `protobuf:"bytes,3,opt,name=pool,proto3" json:"pool,omitempty"`
 	Rejected      string                 `protobuf:"bytes,4,opt,name=rejected,proto3" json:"rejected,omitempty"`
 	Brokers       []string               `protobuf:"bytes,5,rep,name=brokers,proto3" json:"brokers,omitempty"`
+	Stamp         *Stamp                 `protobuf:"bytes,6,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Welcome) Reset() {
 	*x = Welcome{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[3]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -350,7 +435,7 @@ func (x *Welcome) String() string {
 func (*Welcome) ProtoMessage() {}
 
 func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[3]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -363,7 +448,7 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
 func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{3}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Welcome) GetCluster() uint64 {
@@ -401,6 +486,13 @@ func (x *Welcome) GetBrokers() []string {
 	return nil
 }
 
+func (x *Welcome) GetStamp() *Stamp {
+	if x != nil {
+		return x.Stamp
+	}
+	return nil
+}
+
 type Move struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	To            string                 `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`
@@ -410,7 +502,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[4]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -422,7 +514,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[4]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -435,7 +527,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{4}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Move) GetTo() string {
@@ -468,7 +560,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[5]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -480,7 +572,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[5]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -493,7 +585,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{5}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Report) GetEpoch() uint64 {
@@ -597,7 +689,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[6]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -609,7 +701,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[6]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -622,7 +714,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{6}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Held) GetId() string {
@@ -649,7 +741,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[7]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -661,7 +753,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[7]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -674,7 +766,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{7}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Answer) GetId() string {
@@ -701,7 +793,7 @@ type Ended struct {
 
 func (x *Ended) Reset() {
 	*x = Ended{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[8]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -713,7 +805,7 @@ func (x *Ended) String() string {
 func (*Ended) ProtoMessage() {}
 
 func (x *Ended) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[8]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -726,7 +818,7 @@ func (x *Ended) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ended.ProtoReflect.Descriptor instead.
 func (*Ended) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{8}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Ended) GetId() string {
@@ -754,7 +846,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[9]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -766,7 +858,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[9]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -779,7 +871,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{9}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Version) GetCluster() uint64 {
@@ -818,13 +910,14 @@ type Order struct {
 	Starts         []*Start      `protobuf:"bytes,10,rep,name=starts,proto3" json:"starts,omitempty"`
 	Stops          []string      `protobuf:"bytes,11,rep,name=stops,proto3" json:"stops,omitempty"`
 	Settled        []string      `protobuf:"bytes,12,rep,name=settled,proto3" json:"settled,omitempty"`
+	Stamp          *Stamp        `protobuf:"bytes,13,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[10]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -836,7 +929,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[10]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -849,7 +942,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{10}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Order) GetVersion() *Version {
@@ -936,6 +1029,13 @@ func (x *Order) GetSettled() []string {
 	return nil
 }
 
+func (x *Order) GetStamp() *Stamp {
+	if x != nil {
+		return x.Stamp
+	}
+	return nil
+}
+
 type Start struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -947,7 +1047,7 @@ type Start struct {
 
 func (x *Start) Reset() {
 	*x = Start{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[11]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -959,7 +1059,7 @@ func (x *Start) String() string {
 func (*Start) ProtoMessage() {}
 
 func (x *Start) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[11]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -972,7 +1072,7 @@ func (x *Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Start.ProtoReflect.Descriptor instead.
 func (*Start) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{11}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Start) GetId() string {
@@ -1007,7 +1107,7 @@ type LogQuery struct {
 
 func (x *LogQuery) Reset() {
 	*x = LogQuery{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[12]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1019,7 +1119,7 @@ func (x *LogQuery) String() string {
 func (*LogQuery) ProtoMessage() {}
 
 func (x *LogQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[12]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1032,7 +1132,7 @@ func (x *LogQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogQuery.ProtoReflect.Descriptor instead.
 func (*LogQuery) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{12}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LogQuery) GetTag() uint64 {
@@ -1069,7 +1169,7 @@ type LogChunk struct {
 
 func (x *LogChunk) Reset() {
 	*x = LogChunk{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[13]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1081,7 +1181,7 @@ func (x *LogChunk) String() string {
 func (*LogChunk) ProtoMessage() {}
 
 func (x *LogChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[13]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1094,7 +1194,7 @@ func (x *LogChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogChunk.ProtoReflect.Descriptor instead.
 func (*LogChunk) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{13}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LogChunk) GetTag() uint64 {
@@ -1146,24 +1246,33 @@ const file_sublet_link_v1_link_proto_rawDesc = "" +
 	"\tlog_query\x18\x06 \x01(\v2\x18.sublet.link.v1.LogQueryH\x00R\blogQuery\x127\n" +
 	"\tlog_chunk\x18\a \x01(\v2\x18.sublet.link.v1.LogChunkH\x00R\blogChunk\x12-\n" +
 	"\x05spare\x18\b \x01(\v2\x15.sublet.link.v1.SpareH\x00R\x05spareB\x06\n" +
-	"\x04kind\"\x99\x02\n" +
+	"\x04kind\"\x95\x03\n" +
 	"\x05Hello\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\aattempt\x18\x04 \x01(\x04R\aattempt\x129\n" +
 	"\x06labels\x18\x05 \x03(\v2!.sublet.link.v1.Hello.LabelsEntryR\x06labels\x120\n" +
-	"\bcapacity\x18\x06 \x01(\v2\x14.sublet.v1.ResourcesR\bcapacity\x1a9\n" +
+	"\bcapacity\x18\x06 \x01(\v2\x14.sublet.v1.ResourcesR\bcapacity\x12\x12\n" +
+	"\x04boot\x18\a \x01(\tR\x04boot\x12!\n" +
+	"\fearlier_boot\x18\b \x01(\tR\vearlierBoot\x12\x18\n" +
+	"\acluster\x18\t \x01(\x06R\acluster\x12)\n" +
+	"\x04seen\x18\n" +
+	" \x01(\v2\x15.sublet.link.v1.StampR\x04seen\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\a\n" +
-	"\x05Spare\"\x83\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\")\n" +
+	"\x05Stamp\x12\x10\n" +
+	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x0e\n" +
+	"\x02at\x18\x02 \x01(\x03R\x02at\"\a\n" +
+	"\x05Spare\"\xb0\x01\n" +
 	"\aWelcome\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04pool\x18\x03 \x01(\tR\x04pool\x12\x1a\n" +
 	"\brejected\x18\x04 \x01(\tR\brejected\x12\x18\n" +
-	"\abrokers\x18\x05 \x03(\tR\abrokers\"\x16\n" +
+	"\abrokers\x18\x05 \x03(\tR\abrokers\x12+\n" +
+	"\x05stamp\x18\x06 \x01(\v2\x15.sublet.link.v1.StampR\x05stamp\"\x16\n" +
 	"\x04Move\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\"\x87\x03\n" +
 	"\x06Report\x12\x14\n" +
@@ -1194,7 +1303,7 @@ const file_sublet_link_v1_link_proto_rawDesc = "" +
 	"\aVersion\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
-	"\acounter\x18\x03 \x01(\x04R\acounter\"\xad\x03\n" +
+	"\acounter\x18\x03 \x01(\x04R\acounter\"\xda\x03\n" +
 	"\x05Order\x121\n" +
 	"\aversion\x18\x01 \x01(\v2\x17.sublet.link.v1.VersionR\aversion\x12\x14\n" +
 	"\x05falls\x18\x02 \x01(\x04R\x05falls\x12,\n" +
@@ -1210,7 +1319,8 @@ const file_sublet_link_v1_link_proto_rawDesc = "" +
 	"\x06starts\x18\n" +
 	" \x03(\v2\x15.sublet.link.v1.StartR\x06starts\x12\x14\n" +
 	"\x05stops\x18\v \x03(\tR\x05stops\x12\x18\n" +
-	"\asettled\x18\f \x03(\tR\asettled\"o\n" +
+	"\asettled\x18\f \x03(\tR\asettled\x12+\n" +
+	"\x05stamp\x18\r \x01(\v2\x15.sublet.link.v1.StampR\x05stamp\"o\n" +
 	"\x05Start\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x121\n" +
 	"\aversion\x18\x02 \x01(\v2\x17.sublet.link.v1.VersionR\aversion\x12#\n" +
@@ -1238,56 +1348,60 @@ func file_sublet_link_v1_link_proto_rawDescGZIP() []byte {
 	return file_sublet_link_v1_link_proto_rawDescData
 }
 
-var file_sublet_link_v1_link_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_sublet_link_v1_link_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_sublet_link_v1_link_proto_goTypes = []any{
 	(*Frame)(nil),        // 0: sublet.link.v1.Frame
 	(*Hello)(nil),        // 1: sublet.link.v1.Hello
-	(*Spare)(nil),        // 2: sublet.link.v1.Spare
-	(*Welcome)(nil),      // 3: sublet.link.v1.Welcome
-	(*Move)(nil),         // 4: sublet.link.v1.Move
-	(*Report)(nil),       // 5: sublet.link.v1.Report
-	(*Held)(nil),         // 6: sublet.link.v1.Held
-	(*Answer)(nil),       // 7: sublet.link.v1.Answer
-	(*Ended)(nil),        // 8: sublet.link.v1.Ended
-	(*Version)(nil),      // 9: sublet.link.v1.Version
-	(*Order)(nil),        // 10: sublet.link.v1.Order
-	(*Start)(nil),        // 11: sublet.link.v1.Start
-	(*LogQuery)(nil),     // 12: sublet.link.v1.LogQuery
-	(*LogChunk)(nil),     // 13: sublet.link.v1.LogChunk
-	nil,                  // 14: sublet.link.v1.Hello.LabelsEntry
-	(*v1.Resources)(nil), // 15: sublet.v1.Resources
-	(v1.Refusal)(0),      // 16: sublet.v1.Refusal
-	(*v1.End)(nil),       // 17: sublet.v1.End
-	(*v1.Spec)(nil),      // 18: sublet.v1.Spec
+	(*Stamp)(nil),        // 2: sublet.link.v1.Stamp
+	(*Spare)(nil),        // 3: sublet.link.v1.Spare
+	(*Welcome)(nil),      // 4: sublet.link.v1.Welcome
+	(*Move)(nil),         // 5: sublet.link.v1.Move
+	(*Report)(nil),       // 6: sublet.link.v1.Report
+	(*Held)(nil),         // 7: sublet.link.v1.Held
+	(*Answer)(nil),       // 8: sublet.link.v1.Answer
+	(*Ended)(nil),        // 9: sublet.link.v1.Ended
+	(*Version)(nil),      // 10: sublet.link.v1.Version
+	(*Order)(nil),        // 11: sublet.link.v1.Order
+	(*Start)(nil),        // 12: sublet.link.v1.Start
+	(*LogQuery)(nil),     // 13: sublet.link.v1.LogQuery
+	(*LogChunk)(nil),     // 14: sublet.link.v1.LogChunk
+	nil,                  // 15: sublet.link.v1.Hello.LabelsEntry
+	(*v1.Resources)(nil), // 16: sublet.v1.Resources
+	(v1.Refusal)(0),      // 17: sublet.v1.Refusal
+	(*v1.End)(nil),       // 18: sublet.v1.End
+	(*v1.Spec)(nil),      // 19: sublet.v1.Spec
 }
 var file_sublet_link_v1_link_proto_depIdxs = []int32{
 	1,  // 0: sublet.link.v1.Frame.hello:type_name -> sublet.link.v1.Hello
-	3,  // 1: sublet.link.v1.Frame.welcome:type_name -> sublet.link.v1.Welcome
-	5,  // 2: sublet.link.v1.Frame.report:type_name -> sublet.link.v1.Report
-	10, // 3: sublet.link.v1.Frame.order:type_name -> sublet.link.v1.Order
-	4,  // 4: sublet.link.v1.Frame.move:type_name -> sublet.link.v1.Move
-	12, // 5: sublet.link.v1.Frame.log_query:type_name -> sublet.link.v1.LogQuery
-	13, // 6: sublet.link.v1.Frame.log_chunk:type_name -> sublet.link.v1.LogChunk
-	2,  // 7: sublet.link.v1.Frame.spare:type_name -> sublet.link.v1.Spare
-	14, // 8: sublet.link.v1.Hello.labels:type_name -> sublet.link.v1.Hello.LabelsEntry
-	15, // 9: sublet.link.v1.Hello.capacity:type_name -> sublet.v1.Resources
-	6,  // 10: sublet.link.v1.Report.held:type_name -> sublet.link.v1.Held
-	7,  // 11: sublet.link.v1.Report.answers:type_name -> sublet.link.v1.Answer
-	8,  // 12: sublet.link.v1.Report.ends:type_name -> sublet.link.v1.Ended
-	15, // 13: sublet.link.v1.Held.request:type_name -> sublet.v1.Resources
-	16, // 14: sublet.link.v1.Answer.refusal:type_name -> sublet.v1.Refusal
-	17, // 15: sublet.link.v1.Ended.end:type_name -> sublet.v1.End
-	9,  // 16: sublet.link.v1.Order.version:type_name -> sublet.link.v1.Version
-	15, // 17: sublet.link.v1.Order.target:type_name -> sublet.v1.Resources
-	15, // 18: sublet.link.v1.Order.fit_to:type_name -> sublet.v1.Resources
-	11, // 19: sublet.link.v1.Order.starts:type_name -> sublet.link.v1.Start
-	9,  // 20: sublet.link.v1.Start.version:type_name -> sublet.link.v1.Version
-	18, // 21: sublet.link.v1.Start.spec:type_name -> sublet.v1.Spec
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	4,  // 1: sublet.link.v1.Frame.welcome:type_name -> sublet.link.v1.Welcome
+	6,  // 2: sublet.link.v1.Frame.report:type_name -> sublet.link.v1.Report
+	11, // 3: sublet.link.v1.Frame.order:type_name -> sublet.link.v1.Order
+	5,  // 4: sublet.link.v1.Frame.move:type_name -> sublet.link.v1.Move
+	13, // 5: sublet.link.v1.Frame.log_query:type_name -> sublet.link.v1.LogQuery
+	14, // 6: sublet.link.v1.Frame.log_chunk:type_name -> sublet.link.v1.LogChunk
+	3,  // 7: sublet.link.v1.Frame.spare:type_name -> sublet.link.v1.Spare
+	15, // 8: sublet.link.v1.Hello.labels:type_name -> sublet.link.v1.Hello.LabelsEntry
+	16, // 9: sublet.link.v1.Hello.capacity:type_name -> sublet.v1.Resources
+	2,  // 10: sublet.link.v1.Hello.seen:type_name -> sublet.link.v1.Stamp
+	2,  // 11: sublet.link.v1.Welcome.stamp:type_name -> sublet.link.v1.Stamp
+	7,  // 12: sublet.link.v1.Report.held:type_name -> sublet.link.v1.Held
+	8,  // 13: sublet.link.v1.Report.answers:type_name -> sublet.link.v1.Answer
+	9,  // 14: sublet.link.v1.Report.ends:type_name -> sublet.link.v1.Ended
+	16, // 15: sublet.link.v1.Held.request:type_name -> sublet.v1.Resources
+	17, // 16: sublet.link.v1.Answer.refusal:type_name -> sublet.v1.Refusal
+	18, // 17: sublet.link.v1.Ended.end:type_name -> sublet.v1.End
+	10, // 18: sublet.link.v1.Order.version:type_name -> sublet.link.v1.Version
+	16, // 19: sublet.link.v1.Order.target:type_name -> sublet.v1.Resources
+	16, // 20: sublet.link.v1.Order.fit_to:type_name -> sublet.v1.Resources
+	12, // 21: sublet.link.v1.Order.starts:type_name -> sublet.link.v1.Start
+	2,  // 22: sublet.link.v1.Order.stamp:type_name -> sublet.link.v1.Stamp
+	10, // 23: sublet.link.v1.Start.version:type_name -> sublet.link.v1.Version
+	19, // 24: sublet.link.v1.Start.spec:type_name -> sublet.v1.Spec
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_sublet_link_v1_link_proto_init() }
@@ -1311,7 +1425,7 @@ func file_sublet_link_v1_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sublet_link_v1_link_proto_rawDesc), len(file_sublet_link_v1_link_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

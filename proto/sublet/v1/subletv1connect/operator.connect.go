@@ -8,13 +8,11 @@
 package subletv1connect
 
 import (
+	connect "connectrpc.com/connect"
 	context "context"
 	errors "errors"
 	http "net/http"
 	strings "strings"
-
-	connect "connectrpc.com/connect"
-
 	v1 "sublet.example/sublet/proto/sublet/v1"
 )
 
@@ -76,6 +74,9 @@ const (
 	OperatorServiceUncordonProcedure = "/sublet.v1.OperatorService/Uncordon"
 	// OperatorServiceSetStopProcedure is the fully-qualified name of the OperatorService's SetStop RPC.
 	OperatorServiceSetStopProcedure = "/sublet.v1.OperatorService/SetStop"
+	// OperatorServiceListClosuresProcedure is the fully-qualified name of the OperatorService's
+	// ListClosures RPC.
+	OperatorServiceListClosuresProcedure = "/sublet.v1.OperatorService/ListClosures"
 	// OperatorServiceRevokeProcedure is the fully-qualified name of the OperatorService's Revoke RPC.
 	OperatorServiceRevokeProcedure = "/sublet.v1.OperatorService/Revoke"
 	// OperatorServiceListRevokedProcedure is the fully-qualified name of the OperatorService's
@@ -101,7 +102,7 @@ type OperatorServiceClient interface {
 	ListPolicies(context.Context, *v1.ListPoliciesRequest) (*v1.ListPoliciesResponse, error)
 	// Checks a policy, and returns what it would do to the fleet.
 	PreviewPolicy(context.Context, *v1.PreviewPolicyRequest) (*v1.PreviewPolicyResponse, error)
-	// Replaces the whole policy, with its cordons, drains and stop switches.
+	// Replaces the whole policy. What the next four calls have closed stays closed.
 	SetPolicy(context.Context, *v1.SetPolicyRequest) (*v1.PolicyResponse, error)
 	// Puts an earlier version's source in force, as a new version.
 	RollBackPolicy(context.Context, *v1.RollBackPolicyRequest) (*v1.PolicyResponse, error)
@@ -113,6 +114,8 @@ type OperatorServiceClient interface {
 	Uncordon(context.Context, *v1.UncordonRequest) (*v1.PolicyResponse, error)
 	// Throws or resets the stop switch, which closes every grant and kills batch work within 10 s.
 	SetStop(context.Context, *v1.SetStopRequest) (*v1.PolicyResponse, error)
+	// Lists what those four calls have closed: stop switches first, then pools, then nodes by name. It needs a quorum.
+	ListClosures(context.Context, *v1.ListClosuresRequest) (*v1.ListClosuresResponse, error)
 	// Makes every broker refuse certificates, and close the connections that they have open.
 	Revoke(context.Context, *v1.RevokeRequest) (*v1.RevokeResponse, error)
 	// Lists the revoked certificates that this broker knows of.
@@ -222,6 +225,13 @@ func NewOperatorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(operatorServiceMethods.ByName("SetStop")),
 			connect.WithClientOptions(opts...),
 		),
+		listClosures: connect.NewClient[v1.ListClosuresRequest, v1.ListClosuresResponse](
+			httpClient,
+			baseURL+OperatorServiceListClosuresProcedure,
+			connect.WithSchema(operatorServiceMethods.ByName("ListClosures")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		revoke: connect.NewClient[v1.RevokeRequest, v1.RevokeResponse](
 			httpClient,
 			baseURL+OperatorServiceRevokeProcedure,
@@ -254,6 +264,7 @@ type operatorServiceClient struct {
 	drain            *connect.Client[v1.DrainRequest, v1.PolicyResponse]
 	uncordon         *connect.Client[v1.UncordonRequest, v1.PolicyResponse]
 	setStop          *connect.Client[v1.SetStopRequest, v1.PolicyResponse]
+	listClosures     *connect.Client[v1.ListClosuresRequest, v1.ListClosuresResponse]
 	revoke           *connect.Client[v1.RevokeRequest, v1.RevokeResponse]
 	listRevoked      *connect.Client[v1.ListRevokedRequest, v1.ListRevokedResponse]
 }
@@ -384,6 +395,15 @@ func (c *operatorServiceClient) SetStop(ctx context.Context, req *v1.SetStopRequ
 	return nil, err
 }
 
+// ListClosures calls sublet.v1.OperatorService.ListClosures.
+func (c *operatorServiceClient) ListClosures(ctx context.Context, req *v1.ListClosuresRequest) (*v1.ListClosuresResponse, error) {
+	response, err := c.listClosures.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Revoke calls sublet.v1.OperatorService.Revoke.
 func (c *operatorServiceClient) Revoke(ctx context.Context, req *v1.RevokeRequest) (*v1.RevokeResponse, error) {
 	response, err := c.revoke.CallUnary(ctx, connect.NewRequest(req))
@@ -420,7 +440,7 @@ type OperatorServiceHandler interface {
 	ListPolicies(context.Context, *v1.ListPoliciesRequest) (*v1.ListPoliciesResponse, error)
 	// Checks a policy, and returns what it would do to the fleet.
 	PreviewPolicy(context.Context, *v1.PreviewPolicyRequest) (*v1.PreviewPolicyResponse, error)
-	// Replaces the whole policy, with its cordons, drains and stop switches.
+	// Replaces the whole policy. What the next four calls have closed stays closed.
 	SetPolicy(context.Context, *v1.SetPolicyRequest) (*v1.PolicyResponse, error)
 	// Puts an earlier version's source in force, as a new version.
 	RollBackPolicy(context.Context, *v1.RollBackPolicyRequest) (*v1.PolicyResponse, error)
@@ -432,6 +452,8 @@ type OperatorServiceHandler interface {
 	Uncordon(context.Context, *v1.UncordonRequest) (*v1.PolicyResponse, error)
 	// Throws or resets the stop switch, which closes every grant and kills batch work within 10 s.
 	SetStop(context.Context, *v1.SetStopRequest) (*v1.PolicyResponse, error)
+	// Lists what those four calls have closed: stop switches first, then pools, then nodes by name. It needs a quorum.
+	ListClosures(context.Context, *v1.ListClosuresRequest) (*v1.ListClosuresResponse, error)
 	// Makes every broker refuse certificates, and close the connections that they have open.
 	Revoke(context.Context, *v1.RevokeRequest) (*v1.RevokeResponse, error)
 	// Lists the revoked certificates that this broker knows of.
@@ -537,6 +559,13 @@ func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.Handl
 		connect.WithSchema(operatorServiceMethods.ByName("SetStop")),
 		connect.WithHandlerOptions(opts...),
 	)
+	operatorServiceListClosuresHandler := connect.NewUnaryHandlerSimple(
+		OperatorServiceListClosuresProcedure,
+		svc.ListClosures,
+		connect.WithSchema(operatorServiceMethods.ByName("ListClosures")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	operatorServiceRevokeHandler := connect.NewUnaryHandlerSimple(
 		OperatorServiceRevokeProcedure,
 		svc.Revoke,
@@ -580,6 +609,8 @@ func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.Handl
 			operatorServiceUncordonHandler.ServeHTTP(w, r)
 		case OperatorServiceSetStopProcedure:
 			operatorServiceSetStopHandler.ServeHTTP(w, r)
+		case OperatorServiceListClosuresProcedure:
+			operatorServiceListClosuresHandler.ServeHTTP(w, r)
 		case OperatorServiceRevokeProcedure:
 			operatorServiceRevokeHandler.ServeHTTP(w, r)
 		case OperatorServiceListRevokedProcedure:
@@ -647,6 +678,10 @@ func (UnimplementedOperatorServiceHandler) Uncordon(context.Context, *v1.Uncordo
 
 func (UnimplementedOperatorServiceHandler) SetStop(context.Context, *v1.SetStopRequest) (*v1.PolicyResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sublet.v1.OperatorService.SetStop is not implemented"))
+}
+
+func (UnimplementedOperatorServiceHandler) ListClosures(context.Context, *v1.ListClosuresRequest) (*v1.ListClosuresResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sublet.v1.OperatorService.ListClosures is not implemented"))
 }
 
 func (UnimplementedOperatorServiceHandler) Revoke(context.Context, *v1.RevokeRequest) (*v1.RevokeResponse, error) {

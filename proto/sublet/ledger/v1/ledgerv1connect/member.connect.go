@@ -56,6 +56,8 @@ const (
 	LedgerServiceMissingProcedure = "/sublet.ledger.v1.LedgerService/Missing"
 	// LedgerServiceOverviewProcedure is the fully-qualified name of the LedgerService's Overview RPC.
 	LedgerServiceOverviewProcedure = "/sublet.ledger.v1.LedgerService/Overview"
+	// LedgerServiceClosuresProcedure is the fully-qualified name of the LedgerService's Closures RPC.
+	LedgerServiceClosuresProcedure = "/sublet.ledger.v1.LedgerService/Closures"
 	// StatusServiceStatusProcedure is the fully-qualified name of the StatusService's Status RPC.
 	StatusServiceStatusProcedure = "/sublet.ledger.v1.StatusService/Status"
 	// AdminServiceFoundProcedure is the fully-qualified name of the AdminService's Found RPC.
@@ -84,6 +86,7 @@ type LedgerServiceClient interface {
 	Owners(context.Context, *v1.OwnersRequest) (*v1.OwnersResponse, error)
 	Missing(context.Context, *v1.MissingRequest) (*v1.MissingResponse, error)
 	Overview(context.Context, *v1.OverviewRequest) (*v1.OverviewResponse, error)
+	Closures(context.Context, *v1.ClosuresRequest) (*v1.ClosuresResponse, error)
 }
 
 // NewLedgerServiceClient constructs a client for the sublet.ledger.v1.LedgerService service. By
@@ -145,6 +148,12 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(ledgerServiceMethods.ByName("Overview")),
 			connect.WithClientOptions(opts...),
 		),
+		closures: connect.NewClient[v1.ClosuresRequest, v1.ClosuresResponse](
+			httpClient,
+			baseURL+LedgerServiceClosuresProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("Closures")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -158,6 +167,7 @@ type ledgerServiceClient struct {
 	owners     *connect.Client[v1.OwnersRequest, v1.OwnersResponse]
 	missing    *connect.Client[v1.MissingRequest, v1.MissingResponse]
 	overview   *connect.Client[v1.OverviewRequest, v1.OverviewResponse]
+	closures   *connect.Client[v1.ClosuresRequest, v1.ClosuresResponse]
 }
 
 // Commit calls sublet.ledger.v1.LedgerService.Commit.
@@ -232,6 +242,15 @@ func (c *ledgerServiceClient) Overview(ctx context.Context, req *v1.OverviewRequ
 	return nil, err
 }
 
+// Closures calls sublet.ledger.v1.LedgerService.Closures.
+func (c *ledgerServiceClient) Closures(ctx context.Context, req *v1.ClosuresRequest) (*v1.ClosuresResponse, error) {
+	response, err := c.closures.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // LedgerServiceHandler is an implementation of the sublet.ledger.v1.LedgerService service.
 type LedgerServiceHandler interface {
 	Commit(context.Context, *v1.CommitRequest) (*v1.CommitResponse, error)
@@ -243,6 +262,7 @@ type LedgerServiceHandler interface {
 	Owners(context.Context, *v1.OwnersRequest) (*v1.OwnersResponse, error)
 	Missing(context.Context, *v1.MissingRequest) (*v1.MissingResponse, error)
 	Overview(context.Context, *v1.OverviewRequest) (*v1.OverviewResponse, error)
+	Closures(context.Context, *v1.ClosuresRequest) (*v1.ClosuresResponse, error)
 }
 
 // NewLedgerServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -300,6 +320,12 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(ledgerServiceMethods.ByName("Overview")),
 		connect.WithHandlerOptions(opts...),
 	)
+	ledgerServiceClosuresHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceClosuresProcedure,
+		svc.Closures,
+		connect.WithSchema(ledgerServiceMethods.ByName("Closures")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/sublet.ledger.v1.LedgerService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case LedgerServiceCommitProcedure:
@@ -318,6 +344,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceMissingHandler.ServeHTTP(w, r)
 		case LedgerServiceOverviewProcedure:
 			ledgerServiceOverviewHandler.ServeHTTP(w, r)
+		case LedgerServiceClosuresProcedure:
+			ledgerServiceClosuresHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -357,6 +385,10 @@ func (UnimplementedLedgerServiceHandler) Missing(context.Context, *v1.MissingReq
 
 func (UnimplementedLedgerServiceHandler) Overview(context.Context, *v1.OverviewRequest) (*v1.OverviewResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sublet.ledger.v1.LedgerService.Overview is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) Closures(context.Context, *v1.ClosuresRequest) (*v1.ClosuresResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sublet.ledger.v1.LedgerService.Closures is not implemented"))
 }
 
 // StatusServiceClient is a client for the sublet.ledger.v1.StatusService service.

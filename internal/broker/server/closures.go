@@ -1,0 +1,62 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"sublet.example/sublet/api/apipb"
+	"sublet.example/sublet/internal/broker/policy"
+	"sublet.example/sublet/internal/ledger"
+	pb "sublet.example/sublet/proto/sublet/v1"
+)
+
+const closureToken = "%d:%q"
+
+func (s operatorAPI) ListClosures(ctx context.Context, r *pb.ListClosuresRequest) (*pb.ListClosuresResponse, error) {
+	size, err := pageSize(r.GetPageSize())
+	if err != nil {
+		return nil, err
+	}
+	var from ledger.ClosureKey
+	if r.GetNode() != "" {
+		from, size = ledger.ClosureKey{Kind: ledger.NodeCordon, Name: r.GetNode()}, 1
+	} else if r.GetPageToken() != "" {
+		if _, err := fmt.Sscanf(r.GetPageToken(), closureToken, &from.Kind, &from.Name); err != nil {
+			return nil, invalid("page_token", "is not from an earlier page")
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
+	defer cancel()
+	page, total, err := s.ledger.Closures(ctx, from, size+1)
+	if err != nil {
+		return nil, err
+	}
+	response := &pb.ListClosuresResponse{Total: uint32(total)}
+	switch {
+	case r.GetNode() != "" && len(page) > 0 && page[0].ClosureKey != from:
+		page = nil
+	case r.GetNode() == "" && len(page) > size:
+		response.NextPageToken = fmt.Sprintf(closureToken, page[size].Kind, page[size].Name)
+	}
+	response.Closures = apipb.Each(page[:min(len(page), size)], closureTo)
+	return response, nil
+}
+
+func closureTo(c ledger.Closure) *pb.Closure {
+	m := &pb.Closure{
+		What: policy.Describe(c), Stop: c.Kind == ledger.FleetStop || c.Kind == ledger.PoolStop,
+		Reason: c.Reason, Author: c.Author, SetAt: timestamppb.New(time.Unix(c.UnixTime, 0)),
+	}
+	if c.Kind == ledger.NodeCordon {
+		m.Node = c.Name
+	} else {
+		m.Pool = c.Name
+	}
+	if c.DrainBy != 0 {
+		m.DrainBy = timestamppb.New(time.Unix(c.DrainBy, 0))
+	}
+	return m
+}

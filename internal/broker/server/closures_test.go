@@ -1,0 +1,88 @@
+package server
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"sublet.example/sublet/api/apipb"
+	"sublet.example/sublet/internal/broker"
+	"sublet.example/sublet/internal/broker/policy"
+	"sublet.example/sublet/internal/ledger"
+	"sublet.example/sublet/internal/pki"
+	pb "sublet.example/sublet/proto/sublet/v1"
+)
+
+func (c *cluster) closures(u *user) (all []string) {
+	for r, more := (&pb.ListClosuresRequest{PageSize: 7000}), true; more; more = r.GetPageToken() != "" {
+		page := must(u.ListClosures(c.t.Context(), r))
+		all, r.PageToken = append(all, apipb.Each(page.GetClosures(), (*pb.Closure).GetWhat)...), page.GetNextPageToken()
+	}
+	return all
+}
+
+func TestTheStopSwitchWorksWithAFullPolicyAnd20000DrainedNodes(t *testing.T) {
+	c := newCluster(t, 1)
+	c.addNodes(1, nil, c.brokers[0])
+	s, operator, ctx := c.schedule(c.brokers[0]), c.as(c.brokers[0], pki.Operator), t.Context()
+	s.allocate(on(s.grants(1)[0], "work"))
+	names := make([]string, 20_000)
+	for i := range names {
+		names[i] = fmt.Sprintf("web-%05d.eu-west.example.com", i)
+	}
+	for some := range slices.Chunk(names, apipb.MaxBatch) {
+		must(operator.Drain(ctx, &pb.DrainRequest{Nodes: some, Within: durationpb.New(time.Hour), Reason: "a new kernel"}))
+	}
+	must(operator.SetPolicy(ctx, &pb.SetPolicyRequest{Source: strings.Repeat("#", policy.MaxSource), Replaces: 5}))
+	must(operator.SetStop(ctx, &pb.SetStopRequest{Stop: new(true)}))
+	equal(t, "the end", s.ends(1)["work"].GetEnd().GetReason(), pb.Reason_REASON_DRAINED)
+	must(operator.RollBackPolicy(ctx, &pb.RollBackPolicyRequest{Version: 0, Replaces: 7}))
+	all := c.closures(operator)
+	equal(t, "closures after a rollback", fmt.Sprint(len(all), all[:2]), "20001 [the fleet's stop switch the drain of "+names[0]+"]")
+}
+
+const releasedSource = `# Ours.
+stop: true
+pools:
+  - {name: default, cordon: true, cap: {cpu: 2}}
+nodes:
+  - {name: a, reason: disk}
+  - {name: b, drain_by: "2030-01-07T12:00:00Z"}
+`
+
+func TestTheFirstCommandAfterAnUpgradeMovesClosuresOutOfThePolicy(t *testing.T) {
+	stoppedAt, now := time.Unix(1000, 0), time.Unix(2000, 0)
+	released := must(broker.NextPolicy(ledger.Policy{}, releasedSource, stoppedAt))
+	e := edit{lift: true, nodes: []string{"a"}}
+	change := must(e.plan(policies{versions: []ledger.Policy{released}}, e.closures("me", now), now))
+	equal(t, "the source", change.Policy.Source, "# Ours.\nstop: false\npools:\n  - {name: default, cap: {cpu: 2}}\n")
+
+	l := ledger.New(1, ledger.DefaultLimits)
+	l.Apply(&ledger.Entry{Batches: []ledger.Batch{{SetPolicy: &ledger.SetPolicy{Policy: released}}, {SetPolicy: &change}}})
+	moved, _ := l.Closures(ledger.ClosureKey{}, 9)
+	equal(t, "the records", fmt.Sprintf("%q", apipb.Each(moved, policy.Describe)),
+		`["the fleet's stop switch" "the cordon of pool default" "the drain of b"]`)
+	equal(t, "the stop's time", moved[0].UnixTime, stoppedAt.Unix())
+	equal(t, "the drain's deadline", moved[2].DrainBy, time.Date(2030, 1, 7, 12, 0, 0, 0, time.UTC).Unix())
+}
+
+func TestDuringAnUpgradeClosuresGoWhereOlderBrokersSeeThem(t *testing.T) {
+	e := edit{stopSwitch: true}
+	change := must(e.plan(policies{versions: []ledger.Policy{{}}, upgrading: true}, e.closures("me", time.Now()), time.Now()))
+	equal(t, "the source", change.Policy.Source, "stop: true\n")
+	equal(t, "records", len(change.Close), 0)
+}
+
+func TestACommandLiftsAClosureThatIsWrittenInThePolicy(t *testing.T) {
+	c := newCluster(t, 1)
+	operator, ctx := c.as(c.brokers[0], pki.Operator), t.Context()
+	must(operator.SetPolicy(ctx, &pb.SetPolicyRequest{Source: releasedSource}))
+	source := must(operator.Uncordon(ctx, &pb.UncordonRequest{Nodes: []string{"a"}})).GetPolicy().GetSource()
+	equal(t, "the source", source, strings.Replace(releasedSource, "  - {name: a, reason: disk}\n", "", 1))
+	equal(t, "an unknown pool", connect.CodeOf(errOf(operator.Uncordon(ctx, &pb.UncordonRequest{Pool: "none"}))), connect.CodeNotFound)
+}

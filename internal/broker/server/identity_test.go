@@ -1,0 +1,103 @@
+package server
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"connectrpc.com/connect"
+
+	"sublet.example/sublet/api"
+	"sublet.example/sublet/api/apipb"
+	"sublet.example/sublet/internal/pki"
+	pb "sublet.example/sublet/proto/sublet/v1"
+)
+
+func TestANodeJoinsOnlyAPoolThatItsCertificateNames(t *testing.T) {
+	const pools = "pools: [{name: secret, match: {team: secret}}]"
+	c := newCluster(t, 1)
+	b, labels := c.brokers[0], map[string]string{"team": "secret"}
+	operator, ctx := c.as(b, pki.Operator), t.Context()
+	linked := func(want string) func() bool {
+		return func() bool {
+			var got []string
+			for _, n := range must(operator.ListNodes(ctx, &pb.ListNodesRequest{})).GetNodes() {
+				got = append(got, n.GetName()+":"+n.GetPool())
+			}
+			return strings.Join(got, " ") == want
+		}
+	}
+	c.addNode("any", c.ca.Credentials(pki.Node, "any", pki.AnyPool), labels, b)
+	c.addNode("named", c.ca.Credentials(pki.Node, "named", "default", "secret"), labels, b)
+	c.addNode("plain", c.ca.Credentials(pki.Node, "plain"), labels, b)
+	c.eventually("all are in the one pool", linked("any:default named:default plain:default"))
+	equal(t, "barred", must(operator.PreviewPolicy(ctx, &pb.PreviewPolicyRequest{Source: pools})).GetImpacts()[0].GetBarred(), 1)
+
+	must(operator.SetPolicy(ctx, &pb.SetPolicyRequest{Source: pools}))
+	c.eventually("one is refused, and told why", func() bool { return strings.Contains(c.log.text(), "pool secret, which its certificate does not name") })
+	c.eventually("the others have moved", linked("any:secret named:secret"))
+}
+
+// putBack stops the member and copies its folder. What it returns stops the member again, and starts it on the copy.
+func (c *cluster) putBack() func() {
+	saved := filepath.Join(c.t.TempDir(), "snapshot")
+	restart := func(between func() error) {
+		must(0, c.member.Close())
+		must(0, between())
+		c.startMember(listenOn(c.members[0].Address))
+	}
+	restart(func() error { return os.CopyFS(saved, os.DirFS(c.dir)) })
+	return func() { restart(func() error { c.dir = saved; return nil }) }
+}
+
+func TestALedgerPutBackFromASnapshotIsNoticed(t *testing.T) {
+	for name, restartBroker := range map[string]bool{"by a broker": false, "by an agent or the scheduler": true} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 1)
+			b, ctx := c.brokers[0], t.Context()
+			n, s := c.addNodes(1, nil, b)[0], c.schedule(b)
+			s.allocate(on(s.grants(1)[0], "before"))
+			putBack := c.putBack()
+			before := s.grants(1)[0]
+			s.allocate(on(before, "after"))
+			if restartBroker {
+				b.stop()
+			}
+			if putBack(); restartBroker {
+				b = c.addBroker(func(o *Options) {
+					_ = o.Listener.Close()
+					o.Listener, o.Address = listenOn(b.Address), b.Address
+				})
+			}
+			c.eventually("the old session is over", func() bool {
+				_, err := s.Heartbeat(ctx, &pb.HeartbeatRequest{Session: s.session, Stamp: apipb.StampToken(api.Stamp{Era: 1})})
+				return connect.CodeOf(err) == connect.CodeFailedPrecondition
+			})
+			s = c.schedule(b)
+			after := s.grants(1)[0]
+			cluster := func(g *pb.Grant) string { return strings.Split(g.GetVersion(), ".")[0] }
+			equal(t, "the same cluster id", cluster(after) == cluster(before), false)
+			fresh := on(after, "fresh")
+			fresh.Cursor = after.GetCursor()
+			equal(t, "new work", s.allocate(fresh)[0].GetOutcome(), acknowledged)
+			c.eventually("what the ledger has forgotten is stopped, and the rest runs on", func() (done bool) {
+				n.do(func() {
+					done = len(n.containers) == 2 && n.containers[0].ID == "before" && n.containers[1].ID == "fresh"
+				})
+				return done
+			})
+			problems := must(c.as(b, pki.Viewer).GetStatus(ctx, &pb.GetStatusRequest{})).GetLedgerProblems()
+			equal(t, "the status says so", strings.Contains(strings.Join(problems, ""), "rolled back"), true)
+		})
+	}
+}
+
+func TestAPlainRestartOfTheLedgerKeepsItsSessions(t *testing.T) {
+	c := newCluster(t, 1)
+	c.addNodes(1, nil, c.brokers[0])
+	s := c.schedule(c.brokers[0])
+	s.allocate(on(s.grants(1)[0], "before"))
+	c.putBack()
+	equal(t, "new work", s.allocate(on(s.grants(1)[0], "after"))[0].GetOutcome(), acknowledged)
+}

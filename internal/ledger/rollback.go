@@ -1,0 +1,74 @@
+package ledger
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"sublet.example/sublet/api"
+	"sublet.example/sublet/grant"
+)
+
+// When every member's disk is put back from a snapshot, nothing on the disks says so. But brokers, agents and
+// schedulers remember stamps of the ledger's clock, and one that this history never gave proves it. The ledger then
+// goes on as a restored backup does: under a new cluster id, which no old version, cursor or session has.
+
+const (
+	// doubtFor is how long after a cold start agents and schedulers are believed. At other times a faulty one could
+	// make every pool open a new session.
+	doubtFor = 10 * time.Minute
+	// The ranges of the random steps that keep two histories from giving out the same era, or the same session.
+	eraSpread     = 1 << 20
+	sessionSpread = 1 << 24
+)
+
+// beginTerm takes the random steps. Session numbers go into container ids, so they must not repeat even if nobody is
+// left who can prove a rollback.
+func (l *Ledger) beginTerm(e *Entry) {
+	h, random := &l.head, l.random(e)
+	h.Now.Era += random.Uint64() % eraSpread
+	if e.Cold && h.Term != 0 {
+		h.DoubtUntil = h.Now.At + doubtFor
+		for _, p := range h.Pools {
+			h.SessionFloor = max(h.SessionFloor, p.Session)
+		}
+		h.SessionFloor += sessionSpread + random.Uint64()%sessionSpread
+	}
+}
+
+// random gives the same numbers on every member. The standard library pins PCG's output.
+func (l *Ledger) random(e *Entry) *rand.PCG { return rand.NewPCG(e.Seed, uint64(l.head.Cluster)) }
+
+// neverGave reports whether s can't be from this history, in which every earlier era ended by EraStart.
+func (h *Head) neverGave(s api.Stamp) bool {
+	return s.At > h.Now.At || s.Era != h.Now.Era && s.At > h.EraStart
+}
+
+// provesRollback reports whether a batch shows something that this ledger gave out and has forgotten.
+func (l *Ledger) provesRollback(b *Batch) bool {
+	h := &l.head
+	switch {
+	case b.Cluster != h.Cluster:
+		return false
+	case h.neverGave(b.Seen):
+		return true
+	case h.Now.At >= h.DoubtUntil:
+		return false
+	}
+	return h.neverGave(b.Overheard) || b.Tick != nil && slices.ContainsFunc(b.Tick.Heartbeats, func(beat Heartbeat) bool {
+		return beat.Confirm.Cluster == h.Cluster && beat.Confirm.Seq > l.EndsHead(beat.Session.Pool).Seq
+	})
+}
+
+func (l *Ledger) renounceHistory(e *Entry) {
+	l.Restart(grant.ClusterID(l.random(e).Uint64() | 1))
+	l.head.Term, l.head.RolledBackAt = e.Term, max(1, l.head.Now.At)
+}
+
+// sinceRollback returns zero if none was ever noticed.
+func (h *Head) sinceRollback() time.Duration {
+	if h.RolledBackAt == 0 {
+		return 0
+	}
+	return max(1, h.Now.At-h.RolledBackAt)
+}

@@ -1,0 +1,72 @@
+package ledger
+
+import (
+	"testing"
+	"time"
+
+	"sublet.example/sublet/api"
+	"sublet.example/sublet/grant"
+)
+
+// lead begins a term, and lets its clock run.
+func (r *rig) lead(term, seed uint64, cold bool, run time.Duration) {
+	for range 1 + run/time.Second {
+		r.Apply(&Entry{Term: term, Seed: seed, Cold: cold, Elapsed: time.Second, Batches: []Batch{r.sign(Batch{Tick: &Tick{}})}})
+	}
+}
+
+func (r *rig) show(b Batch) Result {
+	return r.Apply(&Entry{Term: r.head.Term, Seed: 9, Batches: []Batch{r.sign(b)}})[0]
+}
+
+// forked returns two histories of one snapshot. The second has run for longer, so its clock hides nothing.
+func forked() (undone, rolledBack *rig) {
+	undone, rolledBack = newRig(DefaultLimits), newRig(DefaultLimits)
+	undone.lead(2, 111, true, 2*time.Second)
+	undone.allocate("refused", 99)
+	rolledBack.lead(2, 222, true, 4*time.Second)
+	return undone, rolledBack
+}
+
+func TestAnyWitnessProvesARollback(t *testing.T) {
+	undone, _ := forked()
+	for who, b := range map[string]Batch{
+		"a broker":                   {Seen: undone.Now()},
+		"an agent, or a heartbeat":   {Overheard: undone.Now()},
+		"a scheduler's saved cursor": {Tick: undone.confirm(undone.EndsHead("p"))},
+	} {
+		_, r := forked()
+		got := r.show(b)
+		equal(t, who+": the batch", got.Verdict, Fenced)
+		equal(t, who+": the old cluster id", got.Cluster == 7, false)
+		equal(t, who+": said so", r.head.sinceRollback() > 0, true)
+	}
+}
+
+func TestNoStampOfItsOwnHistoryProvesARollback(t *testing.T) {
+	r := newRig(DefaultLimits)
+	var stamps []api.Stamp
+	for term := range uint64(4) {
+		r.lead(2+term, 100+term, term%2 == 0, time.Duration(term)*time.Second)
+		stamps = append(stamps, r.Now())
+		for _, s := range stamps {
+			equal(t, "the batch", r.show(Batch{Seen: s, Overheard: s, Tick: r.confirm(r.EndsHead("p"))}).Verdict, Done)
+		}
+	}
+}
+
+func TestAgentsAndSchedulersAreBelievedOnlyAfterAColdStart(t *testing.T) {
+	r := newRig(DefaultLimits)
+	r.lead(2, 111, false, 0)
+	forged := Batch{Overheard: api.Stamp{At: time.Hour}, Tick: r.confirm(grant.Cursor{Cluster: 7, Seq: 99})}
+	equal(t, "after an election", r.show(forged).Verdict, Done)
+}
+
+func TestARollbackThatNobodyCanProveStillRepeatsNoSession(t *testing.T) {
+	undone, rolledBack := forked()
+	open := func(r *rig, pool string, replaces uint64) uint64 {
+		return r.show(Batch{Opens: []Open{{Pool: pool, Replaces: replaces}}}).Opens[0].Session
+	}
+	equal(t, "the same session of an old pool", open(undone, "p", 1) == open(rolledBack, "p", 1), false)
+	equal(t, "the same session of a new pool", open(undone, "q", 0) == open(rolledBack, "q", 0), false)
+}

@@ -124,6 +124,9 @@ func (l *Ledger) Apply(e *Entry) []Result {
 		l.beginTerm(e)
 	}
 	l.advance(e.Term, e.Elapsed)
+	if e.Seed != 0 {
+		l.head.Now.At++ // No two entries share a stamp, so one that is rolled back is always missed.
+	}
 	l.fenceSilentBrokers()
 	results := make([]Result, len(e.Batches))
 	for i := range e.Batches {

@@ -70,3 +70,10 @@ func TestARollbackThatNobodyCanProveStillRepeatsNoSession(t *testing.T) {
 	equal(t, "the same session of an old pool", open(undone, "p", 1) == open(rolledBack, "p", 1), false)
 	equal(t, "the same session of a new pool", open(undone, "q", 0) == open(rolledBack, "q", 0), false)
 }
+
+func TestTheLossOfASingleEntryIsProved(t *testing.T) {
+	undone, r := newRig(DefaultLimits), newRig(DefaultLimits)
+	undone.lead(2, 111, true, 0)
+	r.lead(2, 222, true, 0)
+	equal(t, "the batch", r.show(Batch{Seen: undone.Now()}).Verdict, Fenced)
+}

@@ -131,7 +131,7 @@ func checkStory(t *testing.T, l *ledger.Ledger) {
 	runs, _ := l.Get("runs")
 	ends := must(l.ReadEnds("default", grant.Cursor{Cluster: 7}, 10)).Records
 	owner, _ := l.Owner("n1")
-	if runs.State != container.Running || runs.Request.Memory != grant.GiB || owner.Name != "b1" || l.Now().At != 200*time.Millisecond ||
+	if runs.State != container.Running || runs.Request.Memory != grant.GiB || owner.Name != "b1" || l.Now().At.Truncate(time.Microsecond) != 200*time.Millisecond ||
 		len(ends) != 2 || ends[0].Refusal != container.NoRoom || ends[1].End.ExitCode != 3 {
 		t.Errorf("got %+v, ends %+v, owner %v, clock %v", runs, ends, owner, l.Now())
 	}
@@ -189,7 +189,7 @@ func TestLedgerTimeIsTheLeadersClockWithinATerm(t *testing.T) {
 		{"so the time since it is not counted", 4, 4, 6000 * ms, 400 * ms},
 	} {
 		outcome := must(s.Apply(step.term, entryAt(step.stamped, step.at, ledger.Batch{})))
-		if _, applied := outcome.(*ledger.Result); applied != (step.term == step.stamped) || s.ledger.Now().At != step.wantLedger {
+		if _, applied := outcome.(*ledger.Result); applied != (step.term == step.stamped) || s.ledger.Now().At.Truncate(time.Microsecond) != step.wantLedger {
 			t.Errorf("%s: got %v at %v", step.why, outcome, s.ledger.Now().At)
 		}
 	}

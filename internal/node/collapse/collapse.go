@@ -3,9 +3,10 @@
 // Package collapse turns a container's small pages into huge ones, from outside, which makes them twenty times cheaper
 // to free. It is all of a sweeper process.
 //
-// It takes only blocks in which every page is present and belongs to one process, so a container never grows by it. A
-// sparse heap would otherwise fill its limit, and a forked one would be copied for each process. Each call takes one
-// block, because the caller holds all of a process's memory meanwhile, even if that process is killed.
+// It takes only blocks that are nearly full and belong to one process. A sparse heap would otherwise fill its limit, and
+// a forked one would be copied for each process. The few holes that it fills are added to the container's limit, so the
+// program can still use all that it requested. Each call takes one block, because the caller holds all of a process's
+// memory meanwhile, even if that process is killed.
 package collapse
 
 import (
@@ -31,6 +32,8 @@ const (
 	jobLasts = 100 * time.Millisecond
 	// leastRoom is what must be left under a container's limit. A block is charged twice while it is copied.
 	leastRoom = 8 * grant.MiB
+	// Holes may be one part in so many of a block, and of a container's request. Python leaves 1% of its heap untouched.
+	blockHoles, requestHoles = 16, 32
 	// mostFailures is how many blocks in a row may find no huge page. Each try has the kernel compact memory.
 	mostFailures = 4
 )
@@ -46,9 +49,9 @@ var Supported = sync.OnceValue(func() bool {
 
 // Job is a stretch of a pass over a container's memory.
 type Job struct {
-	Group cgroup.Group
-	Limit grant.Bytes
-	From  Cursor
+	Group   cgroup.Group
+	Request grant.Bytes
+	From    Cursor
 }
 
 // Cursor is a place in a pass. The zero value is both its start and its end.
@@ -89,7 +92,8 @@ type walk struct {
 	Result
 	until    time.Time
 	meter    *cgroup.Meter
-	flags    *os.File // The kernel's flags for each physical page.
+	flags    *os.File    // The kernel's flags for each physical page.
+	limit    grant.Bytes // The container's. Once it runs, only its sweeper writes that.
 	failures int
 	ended    bool
 }
@@ -103,6 +107,10 @@ func (w *walk) run() (err error) {
 		return err
 	}
 	defer w.flags.Close()
+	limits, err := w.Group.Limits()
+	if w.limit = limits.Memory; err != nil {
+		return err
+	}
 	pids, err := w.Group.Processes()
 	slices.Sort(pids)
 	for _, pid := range pids {
@@ -142,7 +150,7 @@ func (w *walk) process(pid int) error {
 		case first >= end:
 			w.Scattered += m.small
 			continue
-		case m.small < grant.Bytes(blockSize):
+		case m.small < grant.Bytes(blockSize-blockSize/blockHoles):
 			w.Sparse += m.small
 			continue
 		}
@@ -161,10 +169,11 @@ func (w *walk) process(pid int) error {
 
 func (w *walk) block(p *process, at uintptr) error {
 	b, err := p.inspect(at, w.flags)
+	holes := grant.Bytes(blockSize) - b.present
 	switch {
 	case err != nil || b.huge:
 		return err
-	case b.present < grant.Bytes(blockSize):
+	case holes > grant.Bytes(blockSize)/blockHoles, holes > 0 && w.limit+holes > w.Request+w.Request/requestHoles:
 		w.Sparse += b.present
 		return nil
 	case b.shared:
@@ -175,13 +184,16 @@ func (w *walk) block(p *process, at uintptr) error {
 	if err != nil {
 		return err
 	}
-	if w.ended = usage.Used+leastRoom > w.Limit; w.ended {
+	if w.ended = usage.Used+leastRoom > w.limit; w.ended {
 		w.NoRoom += usage.Used - usage.Huge
 		return nil
 	}
 	switch err := p.collapse(at); {
 	case err == nil:
 		w.Collapsed, w.failures = w.Collapsed+b.present, 0
+		if w.limit += holes; holes > 0 {
+			return w.Group.SetMemory(w.limit)
+		}
 	case errors.Is(err, unix.ENOMEM), errors.Is(err, unix.EBUSY):
 		w.failures++
 		if w.ended = w.failures >= mostFailures; w.ended && errors.Is(err, unix.EBUSY) { // Batch as a whole is at its cap.

@@ -78,6 +78,19 @@ func TestCollapsingNeverGrowsAContainerAndSaysWhatItLeft(t *testing.T) {
 	}
 }
 
+func TestTheHolesThatACollapseFillsDoNotComeOutOfTheRequest(t *testing.T) {
+	r := collapsing(t)
+	if readFile("/sys/kernel/mm/transparent_hugepage/enabled") == "[always] madvise never" {
+		t.Skip("this machine makes every page huge by itself")
+	}
+	// It touches 460 MiB and then 330. With its holes, that is over its request.
+	r.load("a", 808*grant.MiB, "holed=480Mi", "say=ready", "await="+r.File("grow"), "grow=330Mi", "exit=0")
+	r.bound(host.ContainerLimits{ID: "a", Collapse: true})
+	r.await("a", "is huge", func(c host.Container) bool { return c.Collapsed && c.Huge > 440*grant.MiB })
+	r.Signal("grow")
+	r.expectEnd("a", container.Exited, 0)
+}
+
 func TestAKillDoesNotWaitForAStarvedSweeper(t *testing.T) {
 	r := collapsing(t)
 	r.load("victim", 900*grant.MiB, "hold=800Mi")

@@ -74,7 +74,7 @@ func (t *task) sweepOnce(all *sweepers) (more bool) {
 	s := &t.sweep
 	by, err := all.take()
 	t.mu.Lock()
-	job := collapse.Job{Group: t.group, Limit: t.record.Request.Memory, From: s.next}
+	job := collapse.Job{Group: t.group, Request: t.record.Request.Memory, From: s.next}
 	if job.From == (collapse.Cursor{}) {
 		s.pass, s.began = collapse.Tally{}, small(&t.state)
 	}

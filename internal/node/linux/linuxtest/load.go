@@ -24,6 +24,7 @@ import (
 //	cold=SIZE   the same, but read it never
 //	scan=SIZE   the same, but map it, and from now on read it over and over
 //	sparse=SIZE map that much, and touch one page in sixteen
+//	holed=SIZE  map that much, and touch all but one page in twenty-four
 //	grow=SIZE   fault in that much more memory, one page at a time
 //	garbage=SIZE keep about that much in small objects, and from now on replace them
 //	fork        start a child that shares all of its memory, and sleeps
@@ -58,9 +59,11 @@ func do(verb, value string) error {
 	case "cache", "cold", "scan":
 		return cache(verb, value)
 	case "sparse":
-		return touch(value, 16)
+		return touch(value, func(page int) bool { return page%16 == 0 })
+	case "holed":
+		return touch(value, func(page int) bool { return page%24 != 0 })
 	case "grow":
-		return touch(value, 1)
+		return touch(value, func(int) bool { return true })
 	case "garbage":
 		return garbage(value)
 	case "fork":
@@ -145,11 +148,13 @@ var (
 	scanned byte
 )
 
-func touch(amount string, every int) error {
+func touch(amount string, touches func(page int) bool) error {
 	size, err := grant.ParseBytes(amount)
 	pages, mapErr := unix.Mmap(-1, 0, int(size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
-	for i := 0; i < len(pages); i += every * os.Getpagesize() {
-		pages[i] = 1
+	for page := range len(pages) / os.Getpagesize() {
+		if touches(page) {
+			pages[page*os.Getpagesize()] = 1
+		}
 	}
 	return cmp.Or(err, mapErr)
 }

@@ -6,8 +6,6 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
-	"strconv"
-	"strings"
 	"time"
 
 	"sublet.example/sublet/grant"
@@ -58,21 +56,17 @@ func (m *Machine) Close() {
 // CPU returns a counter of the time in which the CPUs were not idle. Only its differences mean anything, and it may
 // fall back by a hundredth of a second. It goes by idle time, which the kernel measures; busy time is only sampled.
 func (m *Machine) CPU() (time.Duration, error) {
-	const idle, iowait, tick = 3, 4, 10 * time.Millisecond
 	var buf [256]byte
 	text, err := m.stat.read(buf[:])
 	if err != nil {
 		return 0, err
 	}
-	text, ok := bytes.CutPrefix(text, []byte("cpu "))
-	var fields [iowait + 1]int64
-	for i := 0; ok && i < len(fields); i++ {
-		fields[i], text, ok = cutNumber(text)
-	}
-	if !ok {
+	text, isTotal := bytes.CutPrefix(text, []byte("cpu "))
+	idle, ok := idleTime(text)
+	if !isTotal || !ok {
 		return 0, fmt.Errorf("%s does not start with the CPUs' times", m.stat.path)
 	}
-	return time.Since(m.began)*time.Duration(m.cpus) - time.Duration(fields[idle]+fields[iowait])*tick, nil
+	return time.Since(m.began)*time.Duration(m.cpus) - idle, nil
 }
 
 // Memory returns the machine's memory.
@@ -85,33 +79,4 @@ func (m *Machine) Memory() (Usage, error) {
 		Anonymous:   grant.Bytes(info[infoAnon]+info[infoShmem]) * grant.KiB,
 		ActiveCache: grant.Bytes(info[infoActiveFile]) * grant.KiB,
 	}, err
-}
-
-// OnlineCPUs returns the numbers of the machine's CPUs.
-func OnlineCPUs() ([]int, error) {
-	list, err := readText("/sys/devices/system/cpu/online")
-	if err != nil {
-		return nil, err
-	}
-	return ParseCPUs(list)
-}
-
-// ParseCPUs reads a rising list of CPUs as the kernel writes it, such as "0-3,8".
-func ParseCPUs(list string) ([]int, error) {
-	var cpus []int
-	for part := range strings.SplitSeq(list, ",") {
-		from, to, isRange := strings.Cut(part, "-")
-		if !isRange {
-			to = from
-		}
-		first, badFirst := strconv.ParseUint(from, 10, 13)
-		last, badLast := strconv.ParseUint(to, 10, 13)
-		if badFirst != nil || badLast != nil || last < first || len(cpus) > 0 && int(first) <= cpus[len(cpus)-1] {
-			return nil, fmt.Errorf("%.60q is not a rising list of CPUs, such as 0-3,8", list)
-		}
-		for cpu := first; cpu <= last; cpu++ {
-			cpus = append(cpus, int(cpu))
-		}
-	}
-	return cpus, nil
 }

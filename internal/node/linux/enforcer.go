@@ -115,7 +115,8 @@ func makeGroups(s Scope) error {
 		err = cmp.Or(err, batch.SetQuota(cgroup.QuotaFor(0)), batch.SetMemory(capSlack))
 	}
 	batch.LowerIO()
-	return cmp.Or(err, batch.SetPIDs(pids/pidsShare), dying.SetPIDs(pids/pidsShare), batch.DenySwap(), batch.Delegate())
+	// systemd turns off the controllers in the root that no unit needs, unless a group beneath passes them on.
+	return cmp.Or(err, batch.SetPIDs(pids/pidsShare), dying.SetPIDs(pids/pidsShare), batch.DenySwap(), batch.Delegate(cgroup.IO))
 }
 
 func (e *enforcer) sample(s *host.Sample, found *Findings) error {

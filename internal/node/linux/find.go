@@ -36,6 +36,7 @@ type Findings struct {
 	Closed   string // As in [host.Sample].
 
 	rules []Rule // For the keeper.
+	reach reach
 	holds []hold // Of the services that are held.
 }
 
@@ -48,6 +49,7 @@ type Found struct {
 	Probe    Probe `json:"-"` // Optional.
 
 	held bool
+	own  grant.MilliCPU // The CPUs that it has to itself, which are no part of the node's capacity.
 }
 
 // key tells a replica from the others.
@@ -129,6 +131,11 @@ func (f *finder) search() error {
 	if err := f.addNamed(all, holds, taken); err != nil {
 		return err
 	}
+	var err error
+	if all.reach, err = findReach(f.scope, all.Services); err != nil {
+		all.Closed = cmp.Or(all.Closed, "reading the machine's CPUs: "+err.Error())
+	}
+	all.Closed = cmp.Or(all.Closed, all.reach.closed())
 	all.mark(holds)
 	f.latest.Store(&search{found: all, at: mono.Now()})
 	return nil

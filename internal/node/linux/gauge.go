@@ -4,6 +4,7 @@ package linux
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"sublet.example/sublet/grant"
@@ -26,8 +27,11 @@ type gauge struct {
 	scope    Scope
 	capacity grant.Resources
 	node     nodeMeter
-	batch    *batchMeter // Nil if there is no batch.
-	services serviceSet
+	// counted is the CPUs that batch can reach. part reads them, unless they are those that node reads.
+	counted, whole cgroup.Set
+	part           *cgroup.SomeCPUs
+	batch          *batchMeter // Nil if there is no batch.
+	services       serviceSet
 
 	last         totals
 	started      bool
@@ -80,11 +84,18 @@ func openGauge(s Scope) (*gauge, error) {
 	if err != nil {
 		return nil, err
 	}
+	whole, err := cgroup.OnlineCPUs()
+	if s.confined() {
+		whole, err = s.cpus()
+	}
+	if err != nil {
+		return nil, err
+	}
 	node, err := s.meter()
 	if err != nil {
 		return nil, err
 	}
-	return &gauge{scope: s, capacity: capacity, node: node, services: serviceSet{parent: s.Parent}}, nil
+	return &gauge{scope: s, capacity: capacity, node: node, whole: whole, services: serviceSet{parent: s.Parent}}, nil
 }
 
 // openBatchGauge returns a gauge that reads batch too.
@@ -108,6 +119,7 @@ func (g *gauge) setBatch(m *batchMeter) {
 
 func (g *gauge) close() {
 	g.node.Close()
+	g.part.Close()
 	g.batch.close()
 	g.services.close()
 }
@@ -128,7 +140,12 @@ func (g *gauge) readMemory(t *totals, slack grant.Bytes) (err error) {
 }
 
 func (g *gauge) readUse(t *totals) (err error) {
-	if t.nodeCPU, err = g.node.CPU(); err != nil || g.batch == nil {
+	if g.part != nil {
+		t.nodeCPU, err = g.part.CPU()
+	} else {
+		t.nodeCPU, err = g.node.CPU()
+	}
+	if err != nil || g.batch == nil {
 		return err
 	}
 	live, liveErr := g.batch.live.CPU()
@@ -158,10 +175,29 @@ func (g *gauge) readSize(t *totals) error {
 	return nil
 }
 
+// follow makes the node the CPUs that batch can reach now.
+func (g *gauge) follow(r *reach) (err error) {
+	cpus := r.counted()
+	if len(cpus) == 0 || slices.Equal(cpus, g.counted) { // The keeper may have no findings yet.
+		return nil
+	}
+	var part *cgroup.SomeCPUs
+	if !slices.Equal(cpus, g.whole) {
+		if part, err = cgroup.OpenCPUs(cpus); err != nil {
+			return err
+		}
+	}
+	g.part.Close()
+	g.counted, g.part, g.capacity.CPU, g.started = cpus, part, cores(cpus), false
+	return nil
+}
+
 // sample fills in the readings of s.
 func (g *gauge) sample(s *host.Sample, found *Findings) error {
 	var t totals
-	if err := cmp.Or(g.readMemory(&t, -1), g.readCPU(&t), g.readSize(&t)); err != nil {
+	// What is spare on the memory nodes that batch can't use is not for lending.
+	barred, err := cgroup.SpareMemory(found.reach.allMems.Without(found.reach.mems))
+	if err := cmp.Or(err, g.follow(&found.reach), g.readMemory(&t, -1), g.readCPU(&t), g.readSize(&t)); err != nil {
 		return err
 	}
 	var servicesCPU time.Duration
@@ -171,6 +207,9 @@ func (g *gauge) sample(s *host.Sample, found *Findings) error {
 		batch := max(0, t.batchCPU-g.last.batchCPU)
 		g.batchStalled += max(0, t.batchStalled-g.last.batchStalled)
 		other := t.nodeCPU - g.last.nodeCPU - batch - servicesCPU - g.owed
+		if g.part != nil && -other > mostOwed {
+			g.services.ranElsewhere(float64(-other-mostOwed)/float64(max(1, servicesCPU)), s.Services)
+		}
 		g.batchCPU, g.otherCPU, g.owed = g.batchCPU+batch, g.otherCPU+max(0, other), min(max(0, -other), mostOwed)
 	}
 	g.last, g.started = t, true
@@ -178,6 +217,7 @@ func (g *gauge) sample(s *host.Sample, found *Findings) error {
 	s.At, s.Unix, s.Capacity = t.at, time.Now().Unix(), g.capacity
 	s.Unannounced = found.unannounced(s.Capacity)
 	s.OtherCPU, s.OtherMemory = g.otherCPU, max(0, t.rest()-servicesMemory)
+	s.OtherMemory += min(barred, max(0, g.capacity.Memory-t.rest()-t.batch.Used))
 	s.BatchCPU, s.BatchStalled, s.BatchMemory = g.batchCPU, g.batchStalled, t.batch.Used
 	if s.MemoryFloor = found.Floor.Memory; found.Floor.CountsActiveCache {
 		uncounted := t.node.ActiveCache

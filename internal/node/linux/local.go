@@ -89,6 +89,9 @@ func (h *Host) checkLocal() {
 		images := Floor{Disk: h.cfg.DiskReserve + margin.Disk, Files: margin.Files}
 		state.closed = cmp.Or(state.closed, images.Breach(Nearest(h.cfg.ImageDir)))
 	}
+	if err := found.reach.confine(h.cfg.Scope.batch()); err != nil {
+		state.closed = cmp.Or(state.closed, err.Error())
+	}
 	if found.Floor.PIDs > 0 {
 		if err := capPIDs(h.cfg.Scope.batch(), found.Floor.PIDs); err != nil {
 			state.closed = cmp.Or(state.closed, err.Error())

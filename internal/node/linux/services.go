@@ -39,8 +39,11 @@ type service struct {
 	readAt  mono.Time // Of the last true reading; zero if there has been none.
 	statAt  mono.Time
 	trueCPU time.Duration // As of readAt.
-	working workingSet
-	rate    float64 // In cores, over about the last second.
+	// counted is the part of it that was on the CPUs that batch can reach, and step is what the last reading added to that.
+	counted, step time.Duration
+	pressure      pressure
+	working       workingSet
+	rate          float64 // In cores, over about the last second.
 }
 
 // read appends each service's reading to out. It also returns the CPU time that they were seen to use since the last
@@ -51,16 +54,16 @@ func (set *serviceSet) read(now mono.Time, found *Findings, out []host.Service) 
 		set.square(found)
 	}
 	set.list = slices.DeleteFunc(set.list, func(s *service) bool {
-		used, ok := s.read(now)
+		ok := s.read(now, set.parent)
 		lingering := s.readAt != 0 && now.Sub(s.readAt) < lingerFor
 		if !ok && s.listed && s.Cgroup != "" && (fresh || lingering) {
 			ok = set.open(now, s)
 		}
 		switch {
 		case ok:
-			cpu, memory = cpu+used, memory+s.working.used
+			cpu, memory = cpu+s.step, memory+s.working.used
 		case lingering:
-			s.reading.CPU = s.trueCPU + time.Duration(s.rate*float64(now.Sub(s.readAt)))
+			s.reading.CPU = s.counted + time.Duration(s.rate*float64(now.Sub(s.readAt)))
 		case !s.listed:
 			return true
 		case s.readAt != 0 || s.reading.Instance == 0: // It has its request, and no use that can be seen.
@@ -68,6 +71,7 @@ func (set *serviceSet) read(now mono.Time, found *Findings, out []host.Service) 
 			s.readAt, s.reading = 0, host.Service{Instance: set.instances}
 		}
 		s.reading.Name, s.reading.Workload, s.reading.Request, s.reading.Held = s.Name, s.Workload, s.Request, s.held && s.listed
+		s.reading.Request.CPU = max(0, s.Request.CPU-s.own)
 		if s.reading.P99, s.reading.P99Target = 0, 0; s.Probe != nil {
 			s.reading.P99, s.reading.P99Target = s.Probe.Latency(now)
 		}
@@ -112,7 +116,7 @@ func (set *serviceSet) open(now mono.Time, s *service) bool {
 		return false
 	}
 	next := service{Found: s.Found, listed: true, meter: meter, rate: s.rate}
-	if _, ok := next.read(now); !ok {
+	if !next.read(now, set.parent) {
 		return false
 	}
 	set.instances++
@@ -121,11 +125,10 @@ func (set *serviceSet) open(now mono.Time, s *service) bool {
 	return true
 }
 
-// read returns the CPU time used since the last reading. If the group is gone or its counter was reset, it closes
-// the meter.
-func (s *service) read(now mono.Time) (used time.Duration, ok bool) {
-	if s.meter == nil {
-		return 0, false
+// read takes a reading. If the group is gone or its counter was reset, it closes the meter.
+func (s *service) read(now mono.Time, parent cgroup.Group) (ok bool) {
+	if s.step = 0; s.meter == nil {
+		return false
 	}
 	slack := memorySlack
 	if now.Sub(s.statAt) >= statEvery || s.working.refaulting() {
@@ -136,15 +139,30 @@ func (s *service) read(now mono.Time) (used time.Duration, ok bool) {
 	memory, memoryErr := s.meter.MemoryWithin(slack)
 	if cmp.Or(cpuErr, stalledErr, memoryErr) != nil || cpu < s.trueCPU {
 		s.close()
-		return 0, false
+		return false
+	}
+	if s.own > 0 { // Whatever it does on batch's CPUs counts with the rest of the machine.
+		stalled = s.pressure.raw
+	} else if s.readAt != 0 {
+		s.step = cpu - s.trueCPU
+	} else {
+		s.counted = cpu
 	}
 	if span := now.Sub(s.readAt); s.readAt != 0 && span > 0 {
-		used = cpu - s.trueCPU
-		s.rate += min(1, span.Seconds()) * (float64(used)/float64(span) - s.rate)
+		s.rate += min(1, span.Seconds()) * (float64(s.step)/float64(span) - s.rate)
 	}
-	s.readAt, s.trueCPU = now, cpu
-	s.reading.CPU, s.reading.Stalled, s.reading.Memory = cpu, stalled, s.working.count(now, &memory, s.Request.Memory)
-	return used, true
+	s.readAt, s.trueCPU, s.counted = now, cpu, s.counted+s.step
+	s.reading.CPU, s.reading.Stalled = s.counted, s.pressure.count(now, stalled, parent, s.Cgroup)
+	s.reading.Memory = s.working.count(now, &memory, s.Request.Memory)
+	return true
+}
+
+// ranElsewhere takes a share off each service's last step, which was on CPUs that batch can't reach. It corrects the readings.
+func (set *serviceSet) ranElsewhere(share float64, readings []host.Service) {
+	for i, s := range set.list {
+		away := time.Duration(min(1, share) * float64(s.step))
+		s.counted, s.reading.CPU, readings[i].CPU = s.counted-away, s.reading.CPU-away, readings[i].CPU-away
+	}
 }
 
 func (s *service) close() {

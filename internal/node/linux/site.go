@@ -13,7 +13,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 
@@ -82,26 +81,24 @@ func (s Scope) meter() (nodeMeter, error) {
 	return m, err
 }
 
-// Capacity returns the size of the node. It fails if the machine does not have what the node is to be held to.
+// Capacity returns the size of the node, before any service takes CPUs for itself. It fails if the machine does not have
+// what the node is to be held to.
 func (s Scope) Capacity() (grant.Resources, error) {
 	m, whole, err := cgroup.OpenMachine()
 	if err != nil {
 		return grant.Resources{}, err
 	}
-	if m.Close(); !s.confined() {
-		return whole, nil
-	}
-	cpus, err := cgroup.ParseCPUs(s.CPUs)
-	online, onlineErr := cgroup.OnlineCPUs()
+	m.Close()
+	r, err := findReach(s, nil)
 	switch {
-	case err != nil || onlineErr != nil:
-		return grant.Resources{}, cmp.Or(err, onlineErr)
-	case slices.ContainsFunc(cpus, func(cpu int) bool { return !slices.Contains(online, cpu) }):
-		return grant.Resources{}, fmt.Errorf("the node's cpus are %s, but this machine has only %d", s.CPUs, len(online))
+	case err != nil:
+		return grant.Resources{}, err
+	case len(r.allCPUs) == 0:
+		return grant.Resources{}, fmt.Errorf("the node's cpus are %s, but this machine has only %v", s.CPUs, whole.CPU)
 	case s.Memory > whole.Memory:
 		return grant.Resources{}, fmt.Errorf("the node's memory is %v, but this machine has only %v", s.Memory, whole.Memory)
 	}
-	return grant.Resources{CPU: grant.MilliCPU(len(cpus)) * grant.Core, Memory: s.Memory}, nil
+	return grant.Resources{CPU: cores(r.counted()), Memory: cmp.Or(s.Memory, whole.Memory)}, nil
 }
 
 // site is where a node is. The agent writes it down, and it is all the settings that the keeper has.

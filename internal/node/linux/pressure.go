@@ -1,0 +1,46 @@
+//go:build linux
+
+package linux
+
+import (
+	"path"
+	"time"
+
+	"sublet.example/sublet/internal/node/cgroup"
+	"sublet.example/sublet/mono"
+)
+
+const (
+	// notablePressure is the share of a step that a service must have waited, before its cpu.stat is read for a reason.
+	notablePressure = 0.1
+	// throttledFor is how long a service's pressure is put down to its own quota, once that has run out.
+	throttledFor = 3 * time.Second
+)
+
+// pressure is a service's wait for a CPU that batch may have caused. The kernel's figure also has the time in which the
+// service was held by its own cpu.max. That is booked a period late and summed over CPUs, so it can't be subtracted.
+type pressure struct {
+	total, raw     time.Duration
+	throttles      int64
+	readAt         mono.Time
+	throttledUntil mono.Time
+}
+
+// count takes the kernel's total for the service at a path beneath parent, and returns ours.
+func (p *pressure) count(now mono.Time, raw time.Duration, parent cgroup.Group, where string) time.Duration {
+	waited, first := raw-p.raw, p.readAt == 0
+	if first || now >= p.throttledUntil && float64(waited) > notablePressure*float64(now.Sub(p.readAt)) {
+		n := parent.Child(where).ThrottlesWithin()
+		for above := path.Dir(where); above != "."; above = path.Dir(above) {
+			n += parent.Child(above).Throttles()
+		}
+		if n != p.throttles && !first {
+			p.throttledUntil = now.Add(throttledFor)
+		}
+		p.throttles = n
+	}
+	if p.raw, p.readAt = raw, now; now >= p.throttledUntil && !first {
+		p.total += waited
+	}
+	return p.total
+}

@@ -94,6 +94,9 @@ func OnlineCPUs() (Set, error) {
 	return ParseCPUs(list)
 }
 
+// PresentCPUs returns the machine's CPUs, online or not.
+func PresentCPUs() (Set, error) { return readSet(cpuFolder + "/present") }
+
 // IsolatedCPUs returns those that isolcpus= keeps from the scheduler.
 func IsolatedCPUs() (Set, error) { return readSet(cpuFolder + "/isolated") }
 

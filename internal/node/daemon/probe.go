@@ -4,9 +4,6 @@ package daemon
 
 import (
 	"context"
-	"fmt"
-	"io"
-	"net/http"
 	"sync"
 	"time"
 
@@ -17,20 +14,30 @@ const (
 	probeEvery  = 100 * time.Millisecond
 	probeSpan   = time.Second
 	probeWithin = 2 * time.Second
-	mostReply   = 64 << 10
+	// costlyEvery paces the checks that start a process or read a page of metrics. It leaves no probeSpan without one.
+	costlyEvery = 500 * time.Millisecond
 )
 
-// probe times requests to one address. With ten a second, the slowest of the last second stands for the p99.
-// A request that is still waiting counts at its age, so a service that has stalled shows at once.
+// probe measures one service's latency. The slowest reading of the last second stands for the p99.
+// A check that is still waiting counts at its age, so a service that has stalled shows at once.
 type probe struct {
 	url    string
 	target time.Duration
-	client *http.Client
+	check
 
 	mu      sync.Mutex
-	sentAt  mono.Time // Of the request under way, or zero.
+	sentAt  mono.Time // Of the check under way, or zero.
 	replies [probeSpan / probeEvery]reply
 	next    int
+}
+
+// check is one kind of probe. Exactly one of timed and exported is set.
+type check struct {
+	every time.Duration
+	// timed is something whose duration is the latency.
+	timed func(context.Context) error
+	// exported asks the service. It returns zero if the service has answered nothing since the last call.
+	exported func(context.Context) (time.Duration, error)
 }
 
 type reply struct {
@@ -38,17 +45,19 @@ type reply struct {
 	took time.Duration
 }
 
-func newProbe(url string, target time.Duration) *probe {
-	return &probe{url: url, target: target, client: &http.Client{
-		Transport:     &http.Transport{}, // With no proxy, which would be timed too.
-		Timeout:       probeWithin,
-		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-	}}
+// newProbe takes an address that checkProbe has passed.
+func newProbe(address string, target time.Duration) *probe {
+	c, _ := parseCheck(address)
+	return &probe{url: address, target: target, check: c}
+}
+
+func checkProbe(address string) error {
+	_, err := parseCheck(address)
+	return err
 }
 
 func (p *probe) run(ctx context.Context) {
-	defer p.client.CloseIdleConnections()
-	ticker := time.NewTicker(probeEvery)
+	ticker := time.NewTicker(p.every)
 	defer ticker.Stop()
 	for ctx.Err() == nil {
 		_ = p.send(ctx) // A service that is down refuses at once, and batch is not to blame for that.
@@ -59,32 +68,34 @@ func (p *probe) run(ctx context.Context) {
 	}
 }
 
-func (p *probe) send(ctx context.Context) (err error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, p.url, nil)
-	if err != nil {
+func (p *probe) send(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, probeWithin)
+	defer cancel()
+	if p.exported != nil {
+		latency, err := p.exported(ctx)
+		p.record(latency)
 		return err
 	}
+	sentAt := mono.Now()
 	p.mu.Lock()
-	p.sentAt = mono.Now()
+	p.sentAt = sentAt
 	p.mu.Unlock()
-	defer func() {
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		now := mono.Now()
-		if took := now.Sub(p.sentAt); err == nil || took > p.target { // A quick failure is no sign of health.
-			p.replies[p.next], p.next = reply{now, took}, (p.next+1)%len(p.replies)
-		}
-		p.sentAt = 0
-	}()
-	response, err := p.client.Do(request)
-	if err != nil {
-		return err
+	err := p.timed(ctx)
+	took := mono.Now().Sub(sentAt)
+	if err != nil && took <= p.target { // A quick failure is no sign of health.
+		took = 0
 	}
-	defer response.Body.Close()
-	if _, err = io.Copy(io.Discard, io.LimitReader(response.Body, mostReply)); err == nil && response.StatusCode >= http.StatusBadRequest {
-		err = fmt.Errorf("%s answered %s", p.url, response.Status)
-	}
+	p.record(took)
 	return err
+}
+
+// record ends a check. A latency of zero is no reading.
+func (p *probe) record(latency time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.sentAt = 0; latency > 0 {
+		p.replies[p.next], p.next = reply{mono.Now(), latency}, (p.next+1)%len(p.replies)
+	}
 }
 
 // Latency implements [linux.Probe].

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net/url"
 	"path"
 	"strings"
 	"time"
@@ -74,10 +73,7 @@ func (r *Rule) set(key, value string) (err error) {
 			err = errors.New("it must be more than 0")
 		}
 	case "probe":
-		r.url = value
-		if u, bad := url.Parse(value); bad != nil || u.Scheme != "http" && u.Scheme != "https" || u.Host == "" {
-			err = errors.New("it must be an http:// or https:// address")
-		}
+		r.url, err = value, checkProbe(value)
 	case "target":
 		if r.target, err = time.ParseDuration(value); err == nil && r.target <= 0 {
 			err = errors.New("it must be more than 0")

@@ -163,10 +163,11 @@ func TestTopologyLeavesOutIsolatedOfflineAndSiblingCPUs(t *testing.T) {
 		r.hasCPUs(state.want)
 	}
 
+	emulation := r.cpuUse() // The test's own work is not small on such a machine.
 	pinned(t, n, "pinned", cgroup.CPUs, cgroup.Set{2}, "spin")
 	r.hasCPUs(usable.Without(cgroup.Set{2, 3}))
-	if used := r.cpuUse(); used > 0.8 {
-		t.Errorf("%.2f cores count as used, though the only service runs on its own", used)
+	if used := r.cpuUse() - emulation; used > 0.6 {
+		t.Errorf("%.2f more cores count as used, though the only service runs on its own", used)
 	}
 }
 

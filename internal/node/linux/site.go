@@ -90,11 +90,13 @@ func (s Scope) Capacity() (grant.Resources, error) {
 	}
 	m.Close()
 	r, err := findReach(s, nil)
+	present, presentErr := cgroup.PresentCPUs()
+	named, _ := cgroup.ParseCPUs(s.CPUs) // A whole machine names none, and findReach has read the others.
 	switch {
-	case err != nil:
-		return grant.Resources{}, err
-	case len(r.allCPUs) == 0:
-		return grant.Resources{}, fmt.Errorf("the node's cpus are %s, but this machine has only %v", s.CPUs, whole.CPU)
+	case err != nil || presentErr != nil:
+		return grant.Resources{}, cmp.Or(err, presentErr)
+	case len(named.Without(present)) > 0 || len(r.allCPUs) == 0:
+		return grant.Resources{}, fmt.Errorf("the node's cpus are %s, but this machine has only %v, of which some must be online", s.CPUs, present)
 	case s.Memory > whole.Memory:
 		return grant.Resources{}, fmt.Errorf("the node's memory is %v, but this machine has only %v", s.Memory, whole.Memory)
 	}

@@ -1,0 +1,196 @@
+//go:build linux
+
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"net"
+	"net/http"
+	"net/url"
+	"os/exec"
+	"path"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	dto "github.com/prometheus/client_model/go"
+	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/common/model"
+)
+
+const (
+	mostReply   = 64 << 10
+	mostMetrics = 4 << 20
+)
+
+// parseCheck reads a probe's address. It contacts nothing.
+func parseCheck(address string) (check, error) {
+	u, err := url.Parse(address)
+	if err != nil {
+		return check{}, errors.Unwrap(err)
+	}
+	scheme, isMetric := strings.CutPrefix(u.Scheme, "metric+")
+	isHTTP := (scheme == "http" || scheme == "https") && u.Host != ""
+	switch {
+	case isHTTP && !isMetric:
+		return check{every: probeEvery, timed: pageCheck(address)}, nil
+	case isHTTP && u.Fragment != "":
+		e := &exportedLatency{name: u.Fragment, client: probeClient()}
+		u.Scheme, u.Fragment = scheme, ""
+		e.url = u.String()
+		return check{every: costlyEvery, exported: e.read}, nil
+	case u.Scheme == "tcp" && u.Port() != "":
+		return check{every: probeEvery, timed: tcpCheck(u.Host, strings.TrimPrefix(u.Path, "/"))}, nil
+	case u.Scheme == "exec" && u.Host == "" && path.IsAbs(u.Path):
+		return check{every: costlyEvery, timed: commandCheck(u.Path)}, nil
+	}
+	return check{}, errors.New("it must be http[s]://HOST/PATH, tcp://HOST:PORT[/TEXT], exec:/PROGRAM or metric+http[s]://HOST/PATH#NAME")
+}
+
+func probeClient() *http.Client {
+	return &http.Client{
+		Transport:     &http.Transport{IdleConnTimeout: probeWithin}, // With no proxy, which would be timed too.
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
+}
+
+// get returns up to so many bytes of a page.
+func get(ctx context.Context, client *http.Client, address string, most int64) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := client.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	page, err := io.ReadAll(io.LimitReader(response.Body, most))
+	if err == nil && response.StatusCode >= http.StatusBadRequest {
+		err = fmt.Errorf("%s answered %s", address, response.Status)
+	}
+	return page, err
+}
+
+func pageCheck(address string) func(context.Context) error {
+	client := probeClient()
+	return func(ctx context.Context) error {
+		_, err := get(ctx, client, address, mostReply)
+		return err
+	}
+}
+
+// tcpCheck connects, sends some text, and waits for the first byte of an answer. With no text it only connects.
+func tcpCheck(address, text string) func(context.Context) error {
+	return func(ctx context.Context) error {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		if err != nil {
+			return err
+		}
+		defer conn.Close()
+		if text == "" {
+			return nil
+		}
+		defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+		if _, err = io.WriteString(conn, text); err == nil {
+			_, err = conn.Read(make([]byte, 1024))
+		}
+		return err
+	}
+}
+
+// commandCheck runs a program, and kills all that it started if it takes too long.
+func commandCheck(program string) func(context.Context) error {
+	return func(ctx context.Context) error {
+		cmd := exec.CommandContext(ctx, program)
+		cmd.Env, cmd.SysProcAttr = []string{"PATH=/usr/local/bin:/usr/bin:/bin:/usr/sbin:/sbin"}, &syscall.SysProcAttr{Setpgid: true}
+		cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
+		return cmd.Run()
+	}
+}
+
+// exportedLatency reads a metric in seconds from a page in Prometheus's text format.
+type exportedLatency struct {
+	url, name string
+	client    *http.Client
+	counts    map[float64]uint64 // A histogram's, by upper bound, at the last reading.
+}
+
+// read returns the p99 of what a histogram has counted since the last call, a summary's 0.99 quantile, or a gauge.
+// Over several series, a histogram is added up, and the others give their highest.
+func (e *exportedLatency) read(ctx context.Context) (time.Duration, error) {
+	page, err := get(ctx, e.client, e.url, mostMetrics+1)
+	if err != nil {
+		return 0, err
+	} else if len(page) > mostMetrics {
+		return 0, fmt.Errorf("%s is over %d MiB", e.url, mostMetrics>>20)
+	}
+	var own strings.Builder // Parsing the rest would cost far more than fetching it.
+	for line := range strings.Lines(string(page)) {
+		if strings.HasPrefix(strings.TrimPrefix(line, "# TYPE "), e.name) {
+			own.WriteString(strings.TrimSpace(line) + "\n")
+		}
+	}
+	parser := expfmt.NewTextParser(model.UTF8Validation)
+	families, err := parser.TextToMetricFamilies(strings.NewReader(own.String()))
+	if err != nil {
+		return 0, fmt.Errorf("%s: %w", e.url, err)
+	}
+	seconds, found := e.latency(families[e.name])
+	if !found {
+		return 0, fmt.Errorf("%s has no histogram, gauge or summary with a 0.99 quantile named %q", e.url, e.name)
+	}
+	return time.Duration(min(seconds, time.Hour.Seconds()) * float64(time.Second)), nil
+}
+
+func (e *exportedLatency) latency(family *dto.MetricFamily) (seconds float64, found bool) {
+	take := func(value float64) {
+		if found = true; value > seconds { // A summary with nothing to tell gives NaN.
+			seconds = value
+		}
+	}
+	counts := map[float64]uint64{}
+	for _, m := range family.GetMetric() {
+		for _, q := range m.GetSummary().GetQuantile() {
+			if q.GetQuantile() == 0.99 {
+				take(q.GetValue())
+			}
+		}
+		for _, b := range m.GetHistogram().GetBucket() {
+			counts[b.GetUpperBound()] += b.GetCumulativeCount()
+		}
+		if m.GetGauge() != nil || m.GetUntyped() != nil {
+			take(m.GetGauge().GetValue() + m.GetUntyped().GetValue())
+		}
+	}
+	if len(counts) > 0 {
+		take(p99Between(e.counts, counts))
+	}
+	e.counts = counts
+	return seconds, found
+}
+
+// p99Between interpolates within a bucket, as Prometheus does. It returns zero if nothing was counted, or the counts began again.
+func p99Between(before, after map[float64]uint64) float64 {
+	all := float64(after[math.Inf(1)]) - float64(before[math.Inf(1)])
+	if len(before) == 0 || all <= 0 {
+		return 0
+	}
+	var lower, below float64
+	for _, upper := range slices.Sorted(maps.Keys(after)) {
+		count := float64(after[upper]) - float64(before[upper])
+		if count >= 0.99*all && !math.IsInf(upper, 1) {
+			return lower + (upper-lower)*(0.99*all-below)/(count-below)
+		} else if count >= 0.99*all {
+			break
+		}
+		lower, below = upper, count
+	}
+	return lower
+}

@@ -1,0 +1,107 @@
+//go:build linux
+
+package daemon
+
+import (
+	"bufio"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"sublet.example/sublet/mono"
+)
+
+// reading makes one check, and returns what the agent would then see.
+func reading(t *testing.T, p *probe) time.Duration {
+	t.Helper()
+	if err := p.send(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	p99, _ := p.Latency(mono.Now())
+	return p99
+}
+
+func TestATCPProbeTimesTheAnswerToItsText(t *testing.T) {
+	const delay = 30 * time.Millisecond
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	go func() {
+		if conn, err := listener.Accept(); err == nil {
+			defer conn.Close()
+			if line, _ := bufio.NewReader(conn).ReadString('\n'); line == "PING\r\n" {
+				time.Sleep(delay)
+				fmt.Fprint(conn, "+PONG\r\n")
+			}
+		}
+	}()
+	if got := reading(t, newProbe("tcp://"+listener.Addr().String()+"/PING%0D%0A", time.Second)); got < delay {
+		t.Errorf("an answer after %v was timed at %v", delay, got)
+	}
+}
+
+func TestACommandProbeIsTimedAndItsFailureIsNoReading(t *testing.T) {
+	script := filepath.Join(t.TempDir(), "check")
+	if err := os.WriteFile(script, []byte("#!/bin/sh\nsleep 0.03\n"), 0o755); err != nil {
+		t.Fatal(err)
+	}
+	if got := reading(t, newProbe("exec:"+script, time.Minute)); got < 30*time.Millisecond {
+		t.Errorf("it was timed at %v", got)
+	}
+	failing := newProbe("exec:/bin/false", time.Minute)
+	err := failing.send(t.Context())
+	if got, _ := failing.Latency(mono.Now()); err == nil || got != 0 {
+		t.Errorf("a command that failed gave %v, and the error %v", got, err)
+	}
+}
+
+func TestAnExportedLatencyIsRead(t *testing.T) {
+	histogram := func(fast, slow int) string {
+		return fmt.Sprintf("# TYPE took histogram\ntook_bucket{le=\"0.01\"} %d\ntook_bucket{le=\"0.11\"} %[2]d\ntook_bucket{le=\"+Inf\"} %[2]d\ntook_count %[2]d\n", fast, fast+slow)
+	}
+	for name, c := range map[string]struct {
+		before, after string
+		want          time.Duration
+	}{
+		"a histogram's newest counts": {histogram(1_000_000, 0), histogram(1_000_098, 2), 60 * time.Millisecond},
+		"a histogram that is idle":    {histogram(5, 5), histogram(5, 5), 0},
+		"a histogram that restarted":  {histogram(50, 50), histogram(0, 5), 0},
+		"a summary":                   {"took 0", "# TYPE took summary\ntook{quantile=\"0.5\"} 1\ntook{quantile=\"0.99\"} 0.25\n", 250 * time.Millisecond},
+		"the highest of some gauges":  {"took 0", "took_long 9\r\ntook{a=\"1\"} 0.5\r\ntook{a=\"2\"} NaN\r\n", 500 * time.Millisecond},
+	} {
+		pages := make(chan string, 2)
+		pages <- c.before
+		pages <- c.after
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, <-pages) }))
+		p := newProbe("metric+"+server.URL+"/metrics#took", time.Second)
+		reading(t, p)
+		if got := reading(t, p).Round(time.Millisecond); got != c.want {
+			t.Errorf("%s gave %v, want %v", name, got, c.want)
+		}
+		server.Close()
+	}
+}
+
+func TestAMissingMetricIsNamed(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "other 1") }))
+	defer server.Close()
+	if err := newProbe("metric+"+server.URL+"#took", time.Second).send(t.Context()); err == nil || !strings.Contains(err.Error(), `"took"`) {
+		t.Errorf("the error is %v", err)
+	}
+}
+
+func TestAProbeOfNoKnownKindIsRefused(t *testing.T) {
+	for _, address := range []string{"tcp://localhost", "exec:check", "exec://bin/check", "metric+http://localhost/metrics", "ftp://localhost", "localhost:80", "tcp://localhost:1/%zz"} {
+		if checkProbe(address) == nil {
+			t.Errorf("%q was taken", address)
+		}
+	}
+}

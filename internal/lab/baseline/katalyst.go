@@ -7,6 +7,7 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/envelope"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/planner"
 	"sublet.example/sublet/mono"
@@ -153,7 +154,7 @@ func evictForOverAllocation(containers []host.Container, d *planner.Decision) {
 		reason, size = container.ReclaimedMemory, memoryRequest
 	}
 	why := container.End{Reason: reason, Detail: fmt.Sprintf("batch requested %v, and the node advertised %v", held, d.Offer)}
-	d.Evict = append(d.Evict, planner.Eviction{ID: victims(containers, size)[0].ID, Why: why, Within: katGrace})
+	d.Evict = append(d.Evict, envelope.Eviction{ID: victims(containers, size)[0].ID, Why: why, Within: katGrace})
 }
 
 func (k *katalyst) evictForLowMemory(s *host.Sample, containers []host.Container, d *planner.Decision) {
@@ -163,6 +164,6 @@ func (k *katalyst) evictForLowMemory(s *host.Sample, containers []host.Container
 	}
 	why := container.End{Reason: container.ReclaimedMemory, Detail: "the node had " + free.String() + " free"}
 	if live := victims(containers, memoryUse); len(live) > 0 {
-		d.Evict, k.memKill = append(d.Evict, planner.Eviction{ID: live[0].ID, Why: why, Within: time.Second}), s.At
+		d.Evict, k.memKill = append(d.Evict, envelope.Eviction{ID: live[0].ID, Why: why, Within: time.Second}), s.At
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/envelope"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/planner"
 	"sublet.example/sublet/mono"
@@ -136,7 +137,7 @@ func evict(d *planner.Decision, victims []*host.Container, need int64, size func
 		if need <= 0 {
 			break
 		}
-		d.Evict = append(d.Evict, planner.Eviction{ID: c.ID, Why: why})
+		d.Evict = append(d.Evict, envelope.Eviction{ID: c.ID, Why: why})
 		need, killed = need-size(c), true
 	}
 	return killed

@@ -3,6 +3,7 @@ package baseline
 import (
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/envelope"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/planner"
 )
@@ -35,7 +36,7 @@ func (static) Decide(s *host.Sample, containers []host.Container, d *planner.Dec
 		}
 		return c.Request
 	}
-	for _, i := range planner.Victims(containers, over, live) {
-		d.Evict = append(d.Evict, planner.Eviction{ID: containers[i].ID, Why: why})
+	for _, i := range envelope.Victims(containers, over, live) {
+		d.Evict = append(d.Evict, envelope.Eviction{ID: containers[i].ID, Why: why})
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/envelope"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/planner"
 	"sublet.example/sublet/mono"
@@ -112,7 +113,7 @@ func (h *hostile) Decide(s *host.Sample, containers []host.Container, d *planner
 		d.Limits.Containers = append(d.Limits.Containers,
 			host.ContainerLimits{ID: k.ID, High: h.resources(m.high, k.Request).Memory, Collapse: happens(m.collapse)})
 		if evicting && (m.purge || i == victim) {
-			d.Evict = append(d.Evict, planner.Eviction{
+			d.Evict = append(d.Evict, envelope.Eviction{
 				ID: k.ID, Within: pick(h.dice, 0, 0, time.Second, time.Hour),
 				Why: container.End{Reason: pick(h.dice, container.ReclaimedCPU, container.ReclaimedMemory), Detail: "the planner is hostile"},
 			})

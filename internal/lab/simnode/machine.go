@@ -105,11 +105,12 @@ func (m *Machine) Advance(to time.Duration) (stepAgent bool) {
 	}
 	for to -= m.lost; m.next <= to; {
 		m.flow(m.next)
+		woken := m.now >= m.memory.wakeAt
 		m.happen()
 		if m.due {
 			m.due, stepAgent = false, true
 			if !m.fleet.Peer {
-				m.keeper.Step(m.Now(), m.watch)
+				m.keeper.Step(m.Now(), m.watch, woken)
 			}
 		}
 	}

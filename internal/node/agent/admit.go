@@ -74,7 +74,7 @@ func (c *Core) admit(now mono.Time, s *link.Start, stops []container.ID) contain
 		return container.Withdrawn
 	case !c.peer.owns(s.Version) || s.Version != c.terms.Version || c.terms.Falls != c.falls:
 		return container.StaleVersion
-	case !c.holding(now.Add(c.killLead(s.Spec.Request.Memory))):
+	case !c.holding(now.Add(c.killLead())):
 		return container.GrantClosed // Evicting ahead of the fade has begun, or would have to.
 	}
 	allocated := c.allocated.Add(s.Spec.Request)

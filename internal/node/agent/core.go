@@ -58,13 +58,11 @@ type Core struct {
 	amount    grant.Resources // Before the fade.
 	terms     link.Terms      // The newest, of any link.
 	// leaseStart moves only on a renewal, never on a shrink, a new link or a restart.
-	leaseStart  mono.Time
-	lease       grant.Lease
-	fitBy       mono.Time      // When terms.FitTo falls due.
-	fittedAt    mono.Time      // When allocations last ran unsqueezed.
-	borneAt     mono.Time      // When allocations were last not overdrawn. See overdrawnFor.
-	usuallyIdle grant.MilliCPU // Over the last two seconds or so.
-	doomed      map[container.ID]doom
+	leaseStart mono.Time
+	lease      grant.Lease
+	fitBy      mono.Time // When terms.FitTo falls due.
+	fittedAt   mono.Time // When allocations last ran unsqueezed.
+	doomed     map[container.ID]doom
 
 	peer peer
 }
@@ -140,7 +138,7 @@ func (c *Core) count(containers []host.Container) (ended bool) {
 // decide asks the policy, then lets every kind of ignorance shrink the offer.
 func (c *Core) decide(containers []host.Container) {
 	d := &c.decision
-	d.Evict = d.Evict[:0]
+	d.Evict, d.Due = d.Evict[:0], c.due(c.stepped)
 	if c.blind = c.host.Sample(&c.reading); c.blind == nil {
 		c.sample, c.reading = c.reading, c.sample
 		c.policy.Decide(&c.sample, containers, d)
@@ -182,11 +180,8 @@ func (c *Core) enforce(now mono.Time) {
 	c.follow(now)
 	limits := c.decision.Limits
 	limits.Resources = limits.Min(c.lease.Fade(c.amount, now.Sub(c.leaseStart)))
-	if (limits.Linger || limits.Gentle) && !c.mayLinger(now) {
-		limits.Linger, limits.Gentle = false, false
-	}
 	if c.blind != nil {
-		limits.CPU, limits.Firm = 0, false
+		limits.CPU, limits.Hurry = 0, true
 	}
 	c.decision.Usage.Limit = limits.Resources
 	if c.unheld = c.host.Enforce(limits); c.unheld != nil {
@@ -198,7 +193,8 @@ func (c *Core) enforce(now mono.Time) {
 
 // arm tells the keeper, and so also the next agent, of the lease.
 func (c *Core) arm() {
-	c.host.Arm(host.Watch{Beat: c.enforced, LeaseStart: c.leaseStart, Lease: c.lease, Reserve: c.decision.Usage.Reserve.Memory})
+	c.host.Arm(host.Watch{Beat: c.enforced, LeaseStart: c.leaseStart, Lease: c.lease, Reserve: c.decision.Usage.Reserve.Memory,
+		Used: c.decision.Usage.Services.Memory, WakeAt: c.decision.Limits.WakeAt})
 }
 
 // follow moves amount after the target. It stands still during the fade, which would otherwise feed on its own kills.

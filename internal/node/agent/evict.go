@@ -3,28 +3,20 @@ package agent
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/envelope"
 	"sublet.example/sublet/internal/node/host"
-	"sublet.example/sublet/internal/node/planner"
 	"sublet.example/sublet/mono"
 )
 
 const (
-	// blindFor is how long batch may stay on a machine that the agent can't read or limit. With the kill, it fits in 2 s.
-	blindFor = 700 * time.Millisecond
 	// fadeNotice is the notice that a container gets once the fade has begun.
 	fadeNotice = 2 * time.Second
 	// localNotice is the most notice that a container gets when the node itself stops lending.
 	localNotice = 10 * time.Second
-	// longestLinger is how long a victim may keep memory that nothing needs.
-	longestLinger = 30 * time.Second
-	// overdrawnFor is how long lingering may keep allocations over one and a half times the idle CPU. They must be within
-	// three times it in a minute, and the rest is for noise in the readings.
-	overdrawnFor = 50 * time.Second
 	// unsqueezedFor is how long allocations may be squeezed in a pool that has squeezing off.
 	unsqueezedFor = time.Second
 )
@@ -50,35 +42,23 @@ func (c *Core) evict(now mono.Time, containers []host.Container) {
 	if c.allocated.CPU <= c.unsqueezed() {
 		c.fittedAt = now
 	}
-	// One step's reading is off by much of a core, which is all that a full machine has idle.
-	if c.usuallyIdle += (c.idle() - c.usuallyIdle) / 16; 2*c.allocated.CPU <= 3*c.usuallyIdle {
-		c.borneAt = now
-	}
 	if c.blind == nil && c.unheld == nil {
 		c.workedAt = now
 	}
 	if !c.allocated.IsZero() {
-		lead := c.killLead(0)
+		lead := c.killLead()
 		c.evictForLease(now, lead)
 		c.evictForOperator(now, lead)
 		c.evictForIgnorance(now)
 	}
 }
 
-// killLead is how long before a deadline the kills must begin, for the node's containers and one more with the given memory.
-func (c *Core) killLead(more grant.Bytes) time.Duration {
-	return planner.ClearTime(c.host.Containers(), more, c.idle(), c.lease.Hold/4)
-}
+// killLead is how long before a deadline the kills must begin. The first victims make time for the rest, so it is at
+// most half of the hold.
+func (c *Core) killLead() time.Duration { return min(c.decision.ClearTime, c.lease.Hold/2) }
 
 func (c *Core) idle() grant.MilliCPU {
 	return max(0, c.sample.Capacity.CPU-c.decision.Usage.Services.CPU)
-}
-
-// mayLinger reports whether victims may keep their memory a while longer, stopped or dying gently. They stay allocated until they are gone.
-func (c *Core) mayLinger(now mono.Time) bool {
-	overdue := func(k host.Container) bool { return k.Phase == host.Dying && now.Sub(k.Since) > longestLinger }
-	return c.blind == nil && c.fitBy == 0 && c.holding(now.Add(c.lease.Hold/2)) && now.Sub(c.borneAt) < overdrawnFor &&
-		!slices.ContainsFunc(c.host.Containers(), overdue)
 }
 
 // checkDue acts on the end of a container's notice, and on its deadline.
@@ -141,7 +121,7 @@ func (c *Core) evictForIgnorance(now mono.Time) {
 	if c.sample.Closed != "" {
 		c.shed(now, grant.Resources{}, container.End{Reason: container.NodeFault, Detail: c.sample.Closed}, 0)
 	}
-	if now.Sub(c.workedAt) < blindFor && (c.blind == nil || !c.decision.Pressing) {
+	if now.Sub(c.workedAt) < envelope.BlindFor-host.Step {
 		return
 	}
 	spare := c.sample.Capacity.Sub(grant.Resources{Memory: c.sample.MemoryFloor + c.sample.OtherMemory})
@@ -177,7 +157,7 @@ func (c *Core) shed(now mono.Time, keep grant.Resources, why container.End, with
 	for i := range containers {
 		held = held.Add(staying(&containers[i]))
 	}
-	for _, i := range planner.Victims(containers, held.Beyond(keep), staying) {
+	for _, i := range envelope.Victims(containers, held.Beyond(keep), staying) {
 		c.retire(now, &containers[i], why, within)
 	}
 }
@@ -200,4 +180,10 @@ func (c *Core) retire(now mono.Time, k *host.Container, why container.End, withi
 	} else if !warned {
 		c.host.Warn(k.ID, d.why)
 	}
+}
+
+// due reports whether victims must be gone soon: the lease is about to fade, or an operator's deadline is near.
+func (c *Core) due(now mono.Time) bool {
+	soon := now.Add(c.killLead() + host.Step)
+	return !c.holding(soon) || c.fitBy != 0 && c.fitBy <= soon && !c.allocated.Fits(c.terms.FitTo)
 }

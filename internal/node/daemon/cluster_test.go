@@ -27,6 +27,7 @@ import (
 	"sublet.example/sublet/internal/base/config"
 	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/internal/link/wire"
+	"sublet.example/sublet/internal/node/envelope"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/linux/linuxtest"
 	"sublet.example/sublet/internal/node/planner"
@@ -53,7 +54,7 @@ func agentMain(args []string) int {
 		ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 		defer stop()
 		log := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelError}))
-		err = Run(ctx, s, Options{Log: log, Policy: func([]byte) planner.Policy { return new(plainPolicy) }})
+		err = Run(ctx, s, Options{Log: log, Policy: func([]byte) planner.Policy { return plainPolicy{} }})
 	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, err)
@@ -62,17 +63,31 @@ func agentMain(args []string) int {
 	return 0
 }
 
-// plainPolicy lends all the CPU, and the memory that the real guard leaves. The default policy would lend nothing
-// of a node this small, and these tests are not about it.
-type plainPolicy struct{ guard planner.Standby }
+// plainPolicy lends all the CPU and the idle memory. The default policy would lend nothing of a node this small, and
+// these tests are not about it.
+type plainPolicy struct{}
 
-func (*plainPolicy) History() []byte { return nil }
+func (plainPolicy) History() []byte { return nil }
 
-func (p *plainPolicy) Decide(s *host.Sample, containers []host.Container, d *planner.Decision) {
+func (plainPolicy) Decide(s *host.Sample, containers []host.Container, d *planner.Decision) {
 	const reserve, step = 128 * grant.MiB, 64 * grant.MiB
-	room := p.guard.Guard(s, containers, reserve, d)
+	idle := s.Capacity.Memory - s.MemoryFloor - s.OtherMemory
+	for _, v := range s.Services {
+		idle -= v.Memory
+	}
+	room := max(0, idle-reserve)
+	live := func(k *host.Container) grant.Resources {
+		if d.Evicting(k) {
+			return grant.Resources{}
+		}
+		return k.Request
+	}
+	for _, i := range envelope.Victims(containers, grant.Resources{Memory: envelope.Total(containers, live).Memory - room}, live) {
+		d.Add(&containers[i], container.ReclaimedMemory, "the services left "+room.String(), 0)
+	}
 	d.Offer = grant.Resources{CPU: s.Capacity.CPU, Memory: room / step * step}
-	d.Limits.CPU, d.Usage.Reserve.Memory = s.Capacity.CPU, reserve
+	d.Limits = host.Limits{Resources: grant.Resources{CPU: s.Capacity.CPU, Memory: max(0, idle-reserve/2)}, Hurry: true}
+	d.ClearTime = envelope.Restore / 4
 }
 
 // cluster is one real agent process, and just enough of a broker to drive it.

@@ -13,6 +13,7 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/envelope"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/linux"
 	"sublet.example/sublet/internal/node/planner"
@@ -140,7 +141,7 @@ func (r *rehearsal) progress(span time.Duration, capacity grant.MilliCPU) {
 	r.finished += before - len(r.containers)
 }
 
-func (r *rehearsal) kill(e planner.Eviction) {
+func (r *rehearsal) kill(e envelope.Eviction) {
 	if i := slices.IndexFunc(r.containers, func(c host.Container) bool { return c.ID == e.ID }); i >= 0 {
 		r.kills[e.Why.Reason]++
 		r.lost += r.containers[i].CPU

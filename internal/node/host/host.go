@@ -73,8 +73,6 @@ type Sample struct {
 	BatchMemory  grant.Bytes // Dying containers included.
 	// MemoryFloor is the free memory below which the service scheduler evicts its own work. Reserves lie above it.
 	MemoryFloor grant.Bytes
-	// Preempts says that services can take batch's cores within a step, as on a kernel. A simulated machine fixes the shares.
-	Preempts bool
 	// Closed, if set, is why the node must take no new work and give up what it has, such as a full disk.
 	Closed string
 	// CantStart, if set, is why the node can start no container. Those that it has run on.
@@ -104,17 +102,9 @@ type Service struct {
 // Limits is what batch may use this instant.
 type Limits struct {
 	grant.Resources // A CPU of zero means the least that the kernel allows.
-	// Firm gives batch the lowest weight in place of idle priority. Waking services then leave it its cores, so it
-	// must come with a CPU limit that leaves them enough.
-	Firm bool
-	// Linger keeps the containers that are killed for CPU stopped, with their memory. Giving it back takes CPU, and the
-	// services have none to spare.
-	Linger bool
 	// Hurry gives victims the highest weight, so that each has a core to give its memory back with. The services lose
 	// those cores, which costs them far less than running out of memory would. Otherwise victims have idle priority.
 	Hurry bool
-	// Gentle gives victims idle priority, so that they take only cores that the services leave. It is slow.
-	Gentle bool
 	// WakeAt is the memory use of everything but batch at which the agent is woken between steps. Zero means never.
 	WakeAt grant.Bytes
 	// Clearing keeps the last Sample's Held services waiting, for at most LongestHold each.
@@ -158,7 +148,6 @@ type Container struct {
 	Started  mono.Time
 	Phase    Phase
 	Since    mono.Time     // When it entered Phase.
-	Waiting  bool          // It is Dying, but stopped until its turn comes to give back its memory.
 	CPU      time.Duration // Used so far: the work that a kill would lose. Up to a second old.
 	Denied   time.Duration // The time at full speed that it wanted and did not get in the last minute, where that is known.
 	Memory   grant.Bytes   // In use, less clean file cache. It is read again whenever batch's memory as a whole has moved.
@@ -175,4 +164,6 @@ type Watch struct {
 	LeaseStart mono.Time // Zero if the node has never held a lease.
 	Lease      grant.Lease
 	Reserve    grant.Bytes // The memory to keep free, above Sample.MemoryFloor.
+	// Used is the memory of everything but batch at Beat. The keeper is woken when that reaches WakeAt, as the agent is.
+	Used, WakeAt grant.Bytes
 }

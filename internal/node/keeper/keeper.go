@@ -4,55 +4,46 @@ package keeper
 
 import (
 	"fmt"
-	"time"
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/envelope"
 	"sublet.example/sublet/internal/node/host"
-	"sublet.example/sublet/internal/node/planner"
 	"sublet.example/sublet/mono"
 )
 
-const (
-	// Patience is how long the agent may be silent before the keeper acts: two missed steps and most of a third.
-	Patience = 250 * time.Millisecond
-	// lateAfter is the silence from which the keeper watches the services' memory. That leaves it at least one look
-	// before Patience ends, so it knows their growth when it takes over, and has no step to lose in learning it.
-	lateAfter = Patience - host.Step - host.Step/5
-	// blindFor is how long batch may stay on a machine that the keeper can't read or limit.
-	blindFor = 500 * time.Millisecond
-)
+// lateAfter is the silence from which the keeper watches the machine. That leaves it at least one look before it
+// takes over, so it then knows how fast the services grow.
+const lateAfter = envelope.Patience - host.Step - host.Step/5
 
 // Core is the keeper's decisions.
 type Core struct {
 	host     host.Enforcer
 	sample   host.Sample
-	memory   planner.Standby
-	decision planner.Decision
+	envelope envelope.Envelope
+	orders   envelope.Orders
+	alertAt  mono.Time // When it began to watch the machine. Zero while the agent has beaten since.
+	inCharge bool
 	workedAt mono.Time // When the agent, or the keeper in its place, last had the machine in hand.
 }
 
 // New returns a keeper of the given machine.
 func New(e host.Enforcer) *Core { return &Core{host: e} }
 
-// Step acts if the agent's last Watch is old. Call it every host.Step, and whenever the host asks for a wake-up.
-// It reports whether the keeper is in charge.
-func (c *Core) Step(now mono.Time, w host.Watch) bool {
-	if silence := now.Sub(w.Beat); silence <= Patience {
-		if c.workedAt = now; silence <= lateAfter {
-			c.memory = planner.Standby{}
-		} else if c.host.Sample(&c.sample) == nil {
-			c.memory.Observe(&c.sample)
-		}
+// Step acts if the agent's last Watch is old. Call it every host.Step, and whenever the host asks for a wake-up, which
+// woken says. It reports whether the keeper is in charge.
+func (c *Core) Step(now mono.Time, w host.Watch, woken bool) bool {
+	if !c.needed(now, w, woken) {
+		c.workedAt = now
 		return false
 	}
 	if c.workedAt == 0 {
 		c.workedAt = now
 	}
 	containers := c.host.Containers()
-	if err := c.guard(w, containers); err == nil {
+	if err := c.guard(containers); err == nil {
 		c.workedAt = now
-	} else if now.Sub(c.workedAt) >= blindFor || c.decision.Pressing {
+	} else if now.Sub(c.workedAt) >= envelope.BlindFor-envelope.Patience {
 		c.killAll(containers, container.End{
 			Reason: container.ReclaimedMemory,
 			Detail: container.Clip("the agent was silent, and the keeper can't read or limit the machine: " + err.Error()),
@@ -62,7 +53,8 @@ func (c *Core) Step(now mono.Time, w host.Watch) bool {
 		c.killAll(containers, container.End{Reason: container.NodeFault, Detail: container.Clip("the agent was silent; " + c.sample.Closed)})
 	}
 	// The fade begins when the hold ends, so batch must be gone by then.
-	if now.Sub(w.LeaseStart)+planner.ClearTime(containers, 0, 0, w.Lease.Hold/4) > w.Lease.Hold {
+	c.orders.Due = c.orders.Due || now.Sub(w.LeaseStart)+min(c.orders.ClearTime+2*host.Step, w.Lease.Hold*2/3) > w.Lease.Hold
+	if c.orders.Due {
 		c.killAll(containers, container.End{
 			Reason: container.LeaseExpired,
 			Detail: fmt.Sprintf("the agent had been silent for %.0f s, and the grant's hold was about to end", now.Sub(w.Beat).Seconds()),
@@ -71,20 +63,36 @@ func (c *Core) Step(now mono.Time, w host.Watch) bool {
 	return true
 }
 
-// guard throttles batch, and kills what the services' memory leaves no room for.
-func (c *Core) guard(w host.Watch, containers []host.Container) error {
-	var held grant.Bytes
-	for i := range containers {
-		if containers[i].Phase != host.Gone {
-			held += containers[i].Request.Memory
-		}
+// needed reports whether the agent has been silent for too long. A race for memory can't wait to find that out.
+func (c *Core) needed(now mono.Time, w host.Watch, woken bool) bool {
+	if w.Beat >= c.alertAt {
+		c.alertAt, c.inCharge = 0, false
 	}
-	d := &c.decision
-	d.Evict, d.Limits = d.Evict[:0], host.Limits{Resources: grant.Resources{Memory: held}}
+	silence := now.Sub(w.Beat)
+	if c.alertAt == 0 {
+		if !woken && silence <= lateAfter {
+			return false
+		}
+		c.alertAt, c.envelope, c.orders = now, envelope.Envelope{}, envelope.Orders{}
+		c.envelope.Resume(w.Beat, w.Used)
+	}
+	if c.inCharge = c.inCharge || silence > envelope.Patience; !c.inCharge && c.host.Sample(&c.sample) == nil {
+		c.envelope.Look(&c.sample, c.host.Containers())
+		c.inCharge = c.envelope.Racing()
+	}
+	return c.inCharge
+}
+
+// guard throttles batch, and kills what the services' memory leaves no room for.
+func (c *Core) guard(containers []host.Container) error {
+	d := &c.orders
+	d.Evict, d.Limits = d.Evict[:0], host.Limits{Resources: grant.Resources{Memory: envelope.Allocated(containers).Memory}}
 	unread := c.host.Sample(&c.sample)
 	if unread == nil {
-		c.memory.Guard(&c.sample, containers, w.Reserve, d)
-		d.Limits.Memory = min(d.Limits.Memory, held)
+		c.envelope.Look(&c.sample, containers)
+		c.envelope.Clamp(&c.sample, containers, d)
+	} else {
+		d.Limits.Hurry = true
 	}
 	for _, e := range d.Evict {
 		e.Why.Detail = container.Clip("the agent was silent; " + e.Why.Detail)

@@ -8,6 +8,7 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/envelope"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/host/hosttest"
 )
@@ -28,7 +29,7 @@ func abandoned(t *testing.T) (*hosttest.Host, func(time.Duration)) {
 	return h, func(d time.Duration) {
 		for range d / host.Step {
 			h.Advance()
-			k.Step(h.Now, h.Armed())
+			k.Step(h.Now, h.Armed(), false)
 		}
 	}
 }
@@ -101,7 +102,7 @@ func TestAClosedNodeLosesItsBatchWithNoAgent(t *testing.T) {
 
 func TestTheFirstStepInChargeAlreadyKillsAheadOfGrowth(t *testing.T) {
 	h, run := abandoned(t)
-	for range Patience/host.Step + 1 {
+	for range envelope.Patience/host.Step + 1 {
 		h.Use.Memory += 3 * grant.GiB / 2 // That leaves 2.5 GiB beyond the reserve, for under two steps more.
 		run(host.Step)
 	}

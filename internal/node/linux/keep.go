@@ -207,7 +207,7 @@ func (k *keeperShell) loop(node *keptNode, watch *os.File, sameSite func() bool)
 		last = readArmed(watch, last)
 		now := mono.Now()
 		node.floor = last.Floor
-		if last.Beat != 0 && core.Step(now, last.Watch) != acting { // Before the first beat, nothing has been started.
+		if last.Beat != 0 && core.Step(now, last.Watch, false) != acting { // Before the first beat, nothing has been started.
 			if acting = !acting; acting {
 				k.log.Warn("the agent is silent; holding batch to the least CPU")
 			} else {

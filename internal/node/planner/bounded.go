@@ -1,4 +1,35 @@
 package planner
 
-// Bounded puts a policy inside the envelope.
-func Bounded(m Maker) Maker { return m }
+import (
+	"sublet.example/sublet/internal/node/envelope"
+	"sublet.example/sublet/internal/node/host"
+)
+
+// New is the default Maker.
+func New(history []byte) Policy {
+	b := &bounded{}
+	b.Policy = newLender(&b.envelope.Bounds, history)
+	return b
+}
+
+// Bounded puts any policy inside the envelope.
+func Bounded(inner Maker) Maker {
+	return func(history []byte) Policy { return &bounded{Policy: inner(history)} }
+}
+
+type bounded struct {
+	Policy
+	envelope envelope.Envelope
+	plan     Decision // Before the envelope.
+}
+
+func (b *bounded) Decide(s *host.Sample, containers []host.Container, d *Decision) {
+	b.envelope.Look(s, containers)
+	b.plan.Evict = b.plan.Evict[:0]
+	b.Policy.Decide(s, containers, &b.plan)
+	due, evict := d.Due, append(d.Evict, b.plan.Evict...)
+	*d = b.plan
+	d.Due, d.Evict = due, evict
+	b.envelope.Clamp(s, containers, &d.Orders)
+	d.Usage.Services.Memory, d.Usage.Batch.Memory, d.Usage.Reserve.Memory = b.envelope.Used, s.BatchMemory, b.envelope.Reserve
+}

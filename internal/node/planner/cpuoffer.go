@@ -10,8 +10,6 @@ import (
 const (
 	// maxInflation is the most of a machine that is offered because batch itself makes the services look busier.
 	maxInflation = 0.04
-	// allowance is how far, as a share of the machine, a minute's offers may average above the idle CPU as measured.
-	allowance = 0.046
 	// jumpShare is the change in idle CPU, as a share of the machine, that is followed at once.
 	jumpShare = 0.06
 	// holeShare is how much more than batch can use is offered, in containers of the size that the node holds. It keeps
@@ -35,7 +33,6 @@ type cpuOffer struct {
 	begun       bool
 
 	damper damper
-	excess minute // Offered, less idle and the allowance.
 }
 
 // step takes a reading and the cores that batch fills, and makes the offer's large falls.
@@ -63,7 +60,7 @@ func (o *cpuOffer) step(now mono.Time, r *reading, d *estimate, filled float64) 
 
 // eachSecond makes the offer's small moves. dipping says that containers need full speed between frequent dips,
 // and memoryFull that no more of them fit anyway.
-func (o *cpuOffer) eachSecond(now mono.Time, m *second, b batch, h *habits, dipping, memoryFull bool) {
+func (o *cpuOffer) eachSecond(now mono.Time, m *second, most float64, b batch, h *habits, dipping, memoryFull bool) {
 	step := grain(m.capacity / 32)
 	want := max(o.level-rampAhead*h.ramp.rate, min(o.level, 2*step))
 	hole := holeShare * max(0, b.size.cpu-step)
@@ -74,7 +71,7 @@ func (o *cpuOffer) eachSecond(now mono.Time, m *second, b batch, h *habits, dipp
 	available := max(h.availableNow, m.available)
 	// With very little available, the holes would crowd it: each container would be evicted as starved, and another let in.
 	bearable := max(0, available/healthy-step/4)
-	ceiling := min(available+step/2+o.hole, bearable, h.cpuCeiling(now, m.capacity, b), o.affordable(m))
+	ceiling := min(available+step/2+o.hole, bearable, h.cpuCeiling(now, m.capacity, b), most-step/4)
 	if dipping {
 		ceiling = min(ceiling, m.available+step/4)
 	}
@@ -90,20 +87,4 @@ func (o *cpuOffer) eachSecond(now mono.Time, m *second, b batch, h *habits, dipp
 		next = o.offer // Nothing could use the rise.
 	}
 	o.offer = o.damper.pass(o.offer, next, b.held.cpu, m.capacity)
-}
-
-// affordable returns the highest offer that leaves every minute's mean offer able to end within the idle CPU.
-func (o *cpuOffer) affordable(m *second) float64 {
-	allowed := m.idle() + allowance*m.capacity
-	o.excess.add(m.offered-allowed, 0)
-	// A debt can be repaid by offering nothing. Count on only a part of what that would earn each second.
-	repay := allowance*m.capacity/2 + m.idle()/4
-	var debt float64
-	spare := math.Inf(1)
-	for past := range minuteLen {
-		left := float64(minuteLen - past)
-		spare = min(spare, (repay*(left-1)-debt)/min(left, 5))
-		debt += o.excess.ago(past)
-	}
-	return allowed + spare
 }

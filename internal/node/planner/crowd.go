@@ -1,13 +1,10 @@
 package planner
 
-import "math"
+import (
+	"math"
 
-// hotShare is the services' share of the machine above which idle-priority batch no longer yields in time.
-// Below it, the services can count on the same share of batch's cores as lies between their use and this mark.
-const hotShare = 0.95
-
-// firmYield is the part of that share that is left under a firm hold.
-const firmYield = 0.17
+	"sublet.example/sublet/internal/node/envelope"
+)
 
 // crowd is a machine with so much demand on it, and says what batch would do to the services there.
 type crowd struct {
@@ -15,13 +12,6 @@ type crowd struct {
 	// interference is how much dearer the services' work is when batch fills every idle core, through shared caches
 	// and memory.
 	interference float64
-	firm         bool // Batch has the lowest weight in place of idle priority, and keeps most of its cores.
-}
-
-// firmly returns the machine with batch held at the lowest weight, in place of idle priority.
-func (c crowd) firmly() crowd {
-	c.firm = true
-	return c
 }
 
 // plus returns the machine with more demand on it.
@@ -43,18 +33,9 @@ func (c crowd) burden() float64 { return c.interference * c.demand / max(c.capac
 // room is the cores that batch gets with no limit.
 func (c crowd) room() float64 { return max(0, c.capacity-c.demand) / (1 + c.burden()) }
 
-// yielded is the share of batch's cores that the services can count on, while they use so many themselves.
-func (c crowd) yielded(used float64) float64 {
-	share := max(0, hotShare-used/c.capacity)
-	if c.firm {
-		return firmYield * share
-	}
-	return share
-}
-
 // cost is the cores that the services can't count on, for each of so many cores of batch.
 func (c crowd) cost(batch float64) float64 {
-	return 1 + c.burden() - c.yielded(c.demand+c.burden()*batch)
+	return 1 + c.burden() - envelope.Yielded((c.demand+c.burden()*batch)/c.capacity)
 }
 
 // spare is the cores that the services can count on beyond their use, beside so much batch.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/envelope"
 	"sublet.example/sublet/internal/node/host"
 )
 
@@ -26,7 +27,7 @@ const (
 type crunch struct {
 	speeds     *minute // That containers had.
 	containers []host.Container
-	size       Size
+	size       envelope.Size
 	oldest     time.Duration // The greatest of their ages.
 	exitRate   float64       // The share of them that ends in a second at full speed.
 
@@ -43,12 +44,11 @@ type cut struct {
 
 // victims returns the containers to kill now, if any.
 func (c *crunch) victims(futures []future) []int {
-	all := total(c.containers, c.size)
+	all := envelope.Total(c.containers, c.size)
 	if all.CPU == 0 {
 		return nil
 	}
 	c.held = all.CPU.Cores()
-	c.teardown = float64(all.Memory) / float64(freeRate) / c.held
 	odds, safe := 0.0, true
 	for i := range futures {
 		odds, safe = odds+futures[i].odds, safe && c.holds(&futures[i], c.held, c.held)
@@ -73,7 +73,7 @@ func (c *crunch) victims(futures []future) []int {
 func (c *crunch) cuts(held grant.MilliCPU) []cut {
 	cuts := []cut{{kept: c.held}}
 	for kept := held; kept > 0; {
-		next := cut{victims: Victims(c.containers, grant.Resources{CPU: held - kept + held/mostCuts + 1}, c.size)}
+		next := cut{victims: envelope.Victims(c.containers, grant.Resources{CPU: held - kept + held/mostCuts + 1}, c.size)}
 		kept = held
 		for _, i := range next.victims {
 			kept -= c.containers[i].Request.CPU
@@ -110,7 +110,7 @@ func (c *crunch) holds(f *future, first, second float64) bool {
 			debt, held = debt+(held-second)*c.teardown, second
 		}
 		cores := float64(f.cores[t])
-		paid := min(debt, cores+victimCores(0))
+		paid := min(debt, cores+0.5)
 		debt, speeds[t] = debt-paid, fill(max(0, cores-paid), held*running)
 		running *= 1 - exitTrust*c.exitRate*speeds[t]
 		if had += speeds[t]; t < minuteLen {

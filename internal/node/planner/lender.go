@@ -3,8 +3,10 @@ package planner
 import (
 	"time"
 
+	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/link"
+	"sublet.example/sublet/internal/node/envelope"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/mono"
 )
@@ -13,22 +15,22 @@ import (
 // down to what the services' queues need, and squeezed. Memory comes back only by a kill, so it is lent up to the
 // peaks that keep returning. Inside the package CPU is counted in cores and memory in GiB.
 type lender struct {
-	meter    meter
-	estimate estimate
-	limiter  limiter
-	squeeze  squeeze
-	guard    memoryGuard
-	cpu      cpuOffer
-	memory   memoryOffer
-	habits   habits
-	forecast forecast
-	second   second  // So far.
-	dying    float64 // The most cores that dying containers took at once in this step.
+	bounds    *envelope.Bounds // As of the present look.
+	meter     meter
+	estimate  estimate
+	limiter   limiter
+	squeeze   squeeze
+	collapser collapser
+	cpu       cpuOffer
+	memory    memoryOffer
+	habits    habits
+	forecast  forecast
+	second    second  // So far.
+	dying     float64 // The most cores that dying containers took at once in this step.
 }
 
-// New is the default Maker.
-func New(history []byte) Policy {
-	p := &lender{meter: meter{workloads: map[string]load{}}}
+func newLender(bounds *envelope.Bounds, history []byte) *lender {
+	p := &lender{bounds: bounds, meter: meter{workloads: map[string]load{}}, collapser: collapser{stuck: map[container.ID]pause{}}}
 	p.restore(history)
 	return p
 }
@@ -41,23 +43,18 @@ type second struct {
 	demand    float64
 	available float64 // What the load allowed batch.
 	latest    float64 // The same, in the last step alone.
-	offered   float64
 }
 
-func (m *second) add(r *reading, demand, available, offered float64) {
+func (m *second) add(r *reading, demand, available float64) {
 	m.span += r.span
 	m.capacity, m.latest = r.capacity, available
 	weight := r.span / m.span
 	m.used += weight * (r.used - m.used)
 	m.demand += weight * (demand - m.demand)
 	m.available += weight * (available - m.available)
-	m.offered += weight * (offered - m.offered)
 }
 
-func (m *second) idle() float64 { return m.capacity - m.used }
-
 func (p *lender) Decide(s *host.Sample, containers []host.Container, d *Decision) {
-	d.Usage.Reserve.Memory = memoryReserve(s.Capacity.Memory)
 	p.habits.countExits(s.At, containers)
 	p.countDying(containers)
 	if p.meter.at == 0 {
@@ -68,38 +65,25 @@ func (p *lender) Decide(s *host.Sample, containers []host.Container, d *Decision
 	if fresh {
 		p.estimate.add(r, min(p.limiter.limit, b.held.cpu))
 	}
-	if fresh && !p.meter.guessing() {
-		p.guard.teardown.see(p.estimate.last(), p.limiter.brink, r.span)
-	}
-	room := p.guard.guard(s, containers, d.Usage.Reserve.Memory, d) - bytes(r.unproven.memory)
+	room := p.killAhead(s, containers, d) - bytes(r.unproven.memory)
+	p.collapser.step(s.At, containers, &p.bounds.Loan, d)
 	if fresh {
-		p.eachStep(s.At, containers, r, b, d)
+		p.eachStep(s.At, r, b, d)
 		if p.second.span > (time.Second - host.Step/2).Seconds() {
 			p.eachSecond(s, containers, b, room, d)
 			d.Usage.Bound = p.bound(r)
 		}
 	}
-	p.paceVictims(containers, d)
-	d.Offer = grant.Resources{CPU: milli(p.cpu.offer), Memory: p.memory.step(min(room-p.guard.surging(), p.guard.exposure.offered))}
-}
-
-// paceVictims keeps teardown out of the services' way, unless they need the memory soon.
-func (p *lender) paceVictims(containers []host.Container, d *Decision) {
-	count, _ := d.queue(containers)
-	canWait := p.guard.roomy && !d.Limits.Hurry
-	d.Limits.Linger = canWait && p.limiter.brink
-	// At the brink even gentle victims hurt, and for far longer.
-	d.Limits.Gentle = canWait && !p.limiter.brink && count > p.guard.teardown.room
-	if d.Limits.Hurry { // The services use less only because they are kept from running.
-		d.Limits.CPU = 0
-	}
+	p.cpu.offer = min(p.cpu.offer, floorTo(p.bounds.Offer.CPU.Cores(), grain(s.Capacity.CPU.Cores()/32)))
+	d.Offer = grant.Resources{CPU: milli(p.cpu.offer), Memory: p.memory.step(room)}
+	d.Limits.Memory = p.bounds.Idle
 }
 
 // countDying notes containers that take batch's CPU to give their memory back. A small one comes and goes between steps.
 func (p *lender) countDying(containers []host.Container) {
 	var n float64
 	for i := range containers {
-		if k := &containers[i]; k.Phase == host.Dying && !k.Waiting || k.Phase == host.Gone && k.Since > p.meter.at {
+		if k := &containers[i]; k.Phase == host.Dying || k.Phase == host.Gone && k.Since > p.meter.at {
 			n += busyShare(k)
 		}
 	}
@@ -113,20 +97,19 @@ func busyShare(k *host.Container) float64 {
 	return min(1, float64(k.Request.Memory)/float64(slowestFree)/host.Step.Seconds())
 }
 
-func (p *lender) eachStep(now mono.Time, containers []host.Container, r *reading, b batch, d *Decision) {
+func (p *lender) eachStep(now mono.Time, r *reading, b batch, d *Decision) {
 	room := p.estimate.room()
 	speed := fill(max(0, p.allowed(r, b.held.cpu+p.dying)-p.dying), b.held.cpu)
 	p.dying = b.dying
-	limit, available := p.limiter.next(r, &p.estimate, b)
+	limit, available := p.limiter.next(r, &p.estimate)
 	if b.victims && available < tightShare*room {
 		p.squeeze.hurtAt = now
 	}
-	p.squeeze.step(now, containers, speed, r, available, b.held.cpu, d)
+	p.squeeze.step(now, speed, r, available, b.held.cpu)
 	p.cpu.step(now, r, &p.estimate, min(available, b.held.cpu))
-	p.second.add(r, p.estimate.demand, available, p.cpu.offer)
+	p.second.add(r, p.estimate.demand, available)
 
 	d.Limits.CPU, d.Usage.Reserve.CPU = milli(limit), milli(room-limit)
-	d.Limits.Firm = p.limiter.firmCores > 0
 	d.Usage.Services.CPU, d.Usage.Batch.CPU, d.Usage.Pressure = milli(r.used), milli(r.batch), float32(r.pressure)
 }
 
@@ -144,12 +127,13 @@ func (p *lender) allowed(r *reading, held float64) float64 {
 // eachSecond does the work that needs no more than a second's resolution.
 func (p *lender) eachSecond(s *host.Sample, containers []host.Container, b batch, room grant.Bytes, d *Decision) {
 	m := &p.second
-	used := load{m.demand, d.Usage.Services.Memory.GiB()}
+	used := load{m.demand, p.bounds.Used.GiB()}
 	d.Usage.Requested = p.meter.learn(s)
 	p.habits.add(s, m, used.memory, b)
-	p.squeeze.eachSecond(s.At, containers, m, b, &p.habits, d)
-	p.cpu.eachSecond(s.At, m, b, &p.habits, p.squeeze.dips.frequent(s.At), p.memory.offer.GiB()-b.held.memory < 2*b.size.memory)
-	p.memory.eachSecond(s, used.memory, room.GiB(), &p.guard.exposure, b, &p.habits)
+	p.squeeze.eachSecond(s.At, containers, m, b, &p.habits, p.bounds.Loan.Cost, d)
+	p.cpu.eachSecond(s.At, m, p.bounds.Offer.CPU.Cores(), b, &p.habits, p.squeeze.dips.frequent(s.At), p.memory.offer.GiB()-b.held.memory < 2*b.size.memory)
+	p.memory.eachSecond(s, used.memory, room.GiB(), b, &p.habits)
+	d.Usage.Reserve.Memory = p.bounds.Reserve
 	p.forecast.eachSecond(s, used, p.habits.ramp.rate, d)
 	*m = second{}
 }

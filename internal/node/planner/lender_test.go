@@ -11,6 +11,7 @@ import (
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/link"
+	"sublet.example/sublet/internal/node/envelope"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/host/hosttest"
 )
@@ -157,7 +158,7 @@ func TestInterferenceIsLearnedAndLeftRoomFor(t *testing.T) {
 				tight++
 			}
 		}
-		learned := n.policy.(*lender).estimate.interference
+		learned := n.policy.(*bounded).Policy.(*lender).estimate.interference
 		if tight > 0 || math.Abs(learned-interference) > 0.04 || n.Limits.CPU < grant.Core {
 			t.Errorf("at %v: learned %.2f, left too little in %d steps, and ended with a limit of %v", interference, learned, tight, n.Limits.CPU)
 		}
@@ -234,20 +235,6 @@ func TestTinyTasksThatComeAndGoGetNoOtherEvicted(t *testing.T) {
 	}
 	if k := n.Find("long"); k.Phase != host.Live {
 		t.Errorf("it ended as %+v", k.End)
-	}
-}
-
-func TestVictimsLingerOnlyAtTheBrinkAndWhileMemoryIsAmple(t *testing.T) {
-	n := warmNode()
-	n.fill(4)
-	for _, step := range []struct {
-		cores, gib float64
-		linger     bool
-	}{{14, 50, false}, {31.9, 50, true}, {31.9, 121, false}} {
-		n.Use = size(step.cores, step.gib)
-		if n.run(host.Step); n.Limits.Linger != step.linger {
-			t.Errorf("at %+v it is %v", step, n.Limits.Linger)
-		}
 	}
 }
 
@@ -374,7 +361,7 @@ func TestVictimsSpareASmallPickThatALargeOneCovers(t *testing.T) {
 		{ID: "large", Request: size(1, 8), CPU: 20 * time.Second},
 		{ID: "small", Request: size(1, 2), CPU: time.Second},
 	}
-	got := Victims(containers, size(0, 7), func(k *host.Container) grant.Resources { return k.Request })
+	got := envelope.Victims(containers, size(0, 7), func(k *host.Container) grant.Resources { return k.Request })
 	if len(got) != 1 || got[0] != 1 {
 		t.Errorf("picked %v", got)
 	}

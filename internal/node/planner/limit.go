@@ -16,10 +16,6 @@ const (
 	jamPressure = 0.3
 	// flinchFor is the seconds for which batch is stopped after a step that was too tight.
 	flinchFor = 1.1
-	// teardownTakes is the share of the idle cores that the services lose while victims give back their memory.
-	teardownTakes = 0.6
-	// upsetFor is the seconds after a jump in load, or after victims took cores, in which strain is not the limit's fault.
-	upsetFor = 2.4
 
 	// A probe this near its target, or this much CPU pressure where there is no probe, adds caution.
 	alarmStrain, alarmPressure = 0.8, 0.25
@@ -37,11 +33,6 @@ type limiter struct {
 	flinch  float64 // Seconds left.
 	// ownPressure is what the services show with no batch beside them, as when they have more threads than cores.
 	ownPressure float64
-	firm        firmness
-	brink       bool    // The services could not bear a victim's teardown.
-	firmCores   float64 // What batch has a firm hold on, until the next step.
-	nerve       nerve
-	upset       float64 // Seconds left.
 
 	quiet    bool    // At the last step, idle priority alone was enough.
 	ambushes float64 // Recent ones, beyond the node's allowance.
@@ -50,71 +41,42 @@ type limiter struct {
 }
 
 // next returns the limit, and the cores that batch can get under it, flinches aside.
-func (l *limiter) next(r *reading, d *estimate, b batch) (limit, available float64) {
-	strain, held := usualStrain, b.held.cpu
+func (l *limiter) next(r *reading, d *estimate) (limit, available float64) {
+	strain := usualStrain
 	if r.slowest > 0 {
 		strain = max(leastStrain, r.slowest)
 	}
 	strain = min(strain*(1+d.interference), 0.5)
-	tail, wasFirm := tailCores*strain/(1-strain), l.firmCores > 0
+	tail := tailCores * strain / (1 - strain)
 	l.heed(r)
-	if l.upset = max(0, l.upset-r.span); d.surprise > jumpAlarm || b.victims {
-		l.upset = upsetFor
-	}
-	l.nerve.learn(r, l.limit > 0 && l.limit < held && r.batch > triedShare*l.limit, l.upset > 0)
-	had := r.batch
-	if l.nerve.share > 0 { // More is an exit's teardown, or a lull.
-		had = min(had, l.limit)
-	}
-	available = l.choose(r, d, tail, held)
-	l.react(r, d, had, tail*(1-l.nerve.share), wasFirm)
-	// Threads that have piled up on the services' own cores spread out in one step at idle priority.
-	piled := wasFirm && r.pressure-l.ownPressure > firmPressure
-	if l.firmCores = 0; l.firm.on && !piled {
-		l.firmCores = min(l.limit, held)
-	}
+	available = l.choose(r, d, tail)
+	l.react(r, d, tail)
 	return l.limit, available
 }
 
-// choose sets the priority and the limit for the demand that is expected.
-func (l *limiter) choose(r *reading, d *estimate, tail, held float64) (available float64) {
+// choose sets the limit for the demand that is expected.
+func (l *limiter) choose(r *reading, d *estimate, tail float64) (available float64) {
 	// The tail must fit what is likely. One step alone can do with half of it, but that must fit what is rare.
 	now, next, doubt := d.crowd, d.plus(d.rise), d.doubt()
 	likely, rare := next.plus(likelyWidths*doubt), next.plus(rareWidths*doubt)
-	l.watch(r, now, tail, likely.spare(likely.room()) >= 1.1*tail+l.caution && rare.spare(rare.room()) >= tail/2+l.caution)
-	safe := func(next crowd) float64 {
-		kept := 1 - l.nerve.share
-		likely, rare := next.plus(kept*likelyWidths*doubt), next.plus(kept*rareWidths*doubt)
-		if l.wary {
-			likely.demand = max(likely.demand, l.ambushTo)
-		}
-		return min(likely.leaving(kept*1.1*tail+l.caution), rare.leaving(kept*tail/2+l.caution))
+	likelySpare, rareSpare := 1.1*tail+l.caution, tail/2+l.caution
+	l.watch(r, now, tail, likely.spare(likely.room()) >= likelySpare && rare.spare(rare.room()) >= rareSpare)
+	if l.wary {
+		likely.demand = max(likely.demand, l.ambushTo)
 	}
-	firmLimit := min(safe(next.firmly()), firmShare*next.room())
-	if r.slowest == 0 && now.capacity-now.demand < blindIdle {
-		firmLimit = 0
+	l.limit = r.capacity
+	if !l.quiet || l.wary {
+		l.limit = min(likely.leaving(likelySpare), rare.leaving(rareSpare))
 	}
-	switch l.firm.next(r, min(firmLimit, held), r.pressure-l.ownPressure, l.upset > 0); {
-	case l.firm.on:
-		l.limit = firmLimit
-	case l.quiet && !l.wary:
-		l.limit = r.capacity
-	default:
-		l.limit = safe(next)
-	}
-	l.brink = (1-teardownTakes)*(likely.capacity-likely.demand) < tail*(1-l.nerve.share)
 	return min(l.limit, now.room())
 }
 
 // react stops batch after a step that was too tight. Use can't pass what is there, so such a step may hide more demand
 // than it shows, and batch waits until the load has shown itself.
-func (l *limiter) react(r *reading, d *estimate, had, tail float64, wasFirm bool) {
-	tight := func(c crowd) bool {
-		c.firm = wasFirm
-		return c.spare(min(had, c.room())) < tail
-	}
+func (l *limiter) react(r *reading, d *estimate, tail float64) {
+	tight := func(c crowd) bool { return c.spare(min(r.batch, c.room())) < tail }
 	hot, jammed := r.used > 0.7*r.capacity, l.pressure(r) > jamPressure
-	distressed := hot && (r.strain > 1 || jammed && !wasFirm)
+	distressed := hot && (r.strain > 1 || jammed)
 	startled := d.surprise > startling && tight(d.asRead()) || hot && jammed
 	switch {
 	case r.batch <= 0:
@@ -128,14 +90,8 @@ func (l *limiter) react(r *reading, d *estimate, had, tail float64, wasFirm bool
 	}
 }
 
-// pressure is the services' beyond their own, as it would be beside idle priority. A firm hold shows more for the same
-// latency: 20 to 33% beside a p99 of a third of the target.
-func (l *limiter) pressure(r *reading) float64 {
-	if l.firmCores > 0 {
-		return (r.pressure - l.ownPressure) * 2 / 3
-	}
-	return r.pressure - l.ownPressure
-}
+// pressure is the services' beyond their own.
+func (l *limiter) pressure(r *reading) float64 { return r.pressure - l.ownPressure }
 
 // heed adds caution while a service shows distress beside batch, and lets it fade after.
 func (l *limiter) heed(r *reading) {

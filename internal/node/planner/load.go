@@ -57,7 +57,7 @@ func sum(now mono.Time, containers []host.Container) (b batch) {
 			b.held = load{b.held.cpu + r.cpu, b.held.memory + r.memory}
 			b.size = load{b.size.cpu + r.cpu*r.cpu, b.size.memory + r.memory*r.memory}
 			age += r.cpu * float64(now.Sub(k.Started))
-		} else if k.Phase == host.Dying && !k.Waiting {
+		} else if k.Phase == host.Dying {
 			b.dying += busyShare(k)
 			b.victims = b.victims || k.End.Reason.Kill()
 		}

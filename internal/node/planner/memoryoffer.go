@@ -13,9 +13,6 @@ import (
 // must be killed.
 const driftAhead = 20
 
-// memoryReserve covers a service's growth between the crossing of a threshold and the first freed page.
-func memoryReserve(capacity grant.Bytes) grant.Bytes { return max(256*grant.MiB, capacity/160) }
-
 // memoryOffer offers the memory that should stay free for as long as a container runs.
 type memoryOffer struct {
 	offer    grant.Bytes
@@ -40,7 +37,7 @@ func (o *memoryOffer) step(room grant.Bytes) grant.Bytes {
 }
 
 // eachSecond makes the small moves.
-func (o *memoryOffer) eachSecond(s *host.Sample, used, room float64, e *exposure, b batch, h *habits) {
+func (o *memoryOffer) eachSecond(s *host.Sample, used, room float64, b batch, h *habits) {
 	capacity := s.Capacity.Memory.GiB()
 	if o.used != 0 {
 		// A jump is over by the time that it is seen, and says nothing of the next seconds.
@@ -57,13 +54,9 @@ func (o *memoryOffer) eachSecond(s *host.Sample, used, room float64, e *exposure
 		want = max(want, room-max(rise, -rise*driftAhead))
 		want = min(want, drained(room-max(0, rise), b.size.memory, lives, memoryWidths))
 	}
-	want = min(want, e.offered.GiB())
 	o.heldBack = recurs && want < room-capacity/32
 	// The offer needs to be exact only where it binds.
 	o.band = max(capacity/512, min(capacity/24, (want-b.held.memory)/6))
-	if e.most.GiB() <= want { // That seldom moves.
-		o.band = min(o.band, capacity/128)
-	}
 	if o.fell {
 		o.fell, o.fellAt = false, s.At
 	}

@@ -30,7 +30,6 @@ type reading struct {
 	pressure      float64 // The worst share of time that a service waited for a core.
 	strain        float64 // The worst latency as a share of its target. Zero without a probe.
 	slowest       float64 // The worst unloaded latency as a share of its target. Zero without a probe.
-	preempts      bool    // See [host.Sample].
 	grower        string  // The service furthest above its usual use. Only a kill's detail reads it.
 }
 
@@ -40,9 +39,10 @@ type replica struct {
 	seenAt       mono.Time
 	cpu, stalled time.Duration
 	rate         float64
-	usual        float64 // Its rate over the last two minutes or so.
-	expected     load    // What it counts for while on probation.
-	floor        float64 // Its lowest recent strain: the work of a request, with no wait.
+	memory       grant.Bytes // At the last second.
+	usual        float64     // Its rate over the last two minutes or so.
+	expected     load        // What it counts for while on probation.
+	floor        float64     // Its lowest recent strain: the work of a request, with no wait.
 }
 
 // meter turns counters into rates.
@@ -65,7 +65,7 @@ func (m *meter) read(s *host.Sample) (*reading, bool) {
 	span := elapsed.Seconds()
 	rate := func(now, before time.Duration) float64 { return float64(max(0, now-before)) / float64(elapsed) }
 	r := reading{span: span, capacity: s.Capacity.CPU.Cores(), used: rate(s.OtherCPU, m.other), batch: rate(s.BatchCPU, m.batch)}
-	r.batchPressure, r.preempts, m.batchStalled = rate(s.BatchStalled, m.batchStalled), s.Preempts, s.BatchStalled
+	r.batchPressure, m.batchStalled = rate(s.BatchStalled, m.batchStalled), s.BatchStalled
 	grown, queue := math.Inf(-1), sharedQueue{slack: math.Inf(1)}
 	for i := range s.Services {
 		v, k := &s.Services[i], &m.replicas[i]
@@ -96,9 +96,15 @@ func (m *meter) read(s *host.Sample) (*reading, bool) {
 	return &m.last, fresh
 }
 
-// guessing reports whether the last reading counts a service that has just come at what it is expected to use.
-func (m *meter) guessing() bool {
-	return slices.ContainsFunc(m.replicas, func(k replica) bool { return k.seenAt == m.at })
+// memoryGrower names the service whose memory grew most since the last reading.
+func (m *meter) memoryGrower(s *host.Sample) string {
+	name, most := "other processes", grant.Bytes(0)
+	for i := range min(len(s.Services), len(m.replicas)) {
+		if grown := s.Services[i].Memory - m.replicas[i].memory; grown > most {
+			name, most = s.Services[i].Name, grown
+		}
+	}
+	return name
 }
 
 // sharedQueue sums up the probed services. They wait for the same cores, so the one with the least time to spare may
@@ -153,7 +159,7 @@ func (m *meter) learn(s *host.Sample) (requested grant.Resources) {
 	}
 	for i := range s.Services {
 		v, k := &s.Services[i], &m.replicas[i]
-		requested = requested.Add(v.Request)
+		requested, k.memory = requested.Add(v.Request), v.Memory
 		if s.At.Sub(k.seenAt) >= probation {
 			m.workloads[v.Workload] = load{k.rate, v.Memory.GiB()}
 		}

@@ -1,12 +1,11 @@
-// Package planner decides, from a node's own readings, how much it lends and what it kills to take that back.
+// Package planner decides how much a node lends and what it kills early, to finish as much batch work as it can.
+// It forecasts, and may be wrong: it runs inside the envelope, which it can only make stricter.
 package planner
 
 import (
-	"time"
-
-	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/link"
+	"sublet.example/sublet/internal/node/envelope"
 	"sublet.example/sublet/internal/node/host"
 )
 
@@ -24,19 +23,7 @@ type Maker func(history []byte) Policy
 
 // Decision is what a Policy wants now.
 type Decision struct {
-	Limits  host.Limits     // The agent caps them at the grant's amount.
-	Offer   grant.Resources // Every change makes a new version, so it should move seldom.
+	envelope.Orders
 	Outlook grant.Outlook
-	Usage   link.Usage // The agent fills in Limit. The keeper holds Reserve.Memory free.
-	Evict   []Eviction
-	// Pressing says that the services' memory is growing into batch's. There is then no time to wait out a failed reading.
-	Pressing bool
-}
-
-// Eviction is one container to take back.
-type Eviction struct {
-	ID  container.ID
-	Why container.End
-	// Within is the time left until it must be killed. It gets its notice out of that; zero kills it now.
-	Within time.Duration
+	Usage   link.Usage // The agent fills in Limit.
 }

@@ -20,8 +20,6 @@ const (
 	// services. Kills then leave them restFor between rounds, so that no hurt lasts 2 s.
 	tightShare = 0.65
 	restFor    = 1100 * time.Millisecond
-	// deniedError is the seconds that a count of what one container was denied may miss, as its readings are up to a round old.
-	deniedError = 0.4
 	// cpuNotice is the most notice that a container evicted for CPU gets.
 	cpuNotice = time.Second
 	// A young container is killed before it is mostSlowdown times slower than it asked to be. In a dip that should pass it is
@@ -47,24 +45,16 @@ type squeeze struct {
 	grower    string    // As in the last reading.
 }
 
-// step counts the speed that containers were allowed, and evicts those whose minute is about to end short.
-func (q *squeeze) step(now mono.Time, containers []host.Container, speed float64, r *reading, available, held float64, d *Decision) {
+// step counts the speed that containers were allowed.
+func (q *squeeze) step(now mono.Time, speed float64, r *reading, available, held float64) {
 	q.dips.step(now, r, available, held)
 	q.latest, q.grower = available, cmp.Or(r.grower, "no service")
 	ease(&q.available, available, r.span, 5)
-	const span = time.Minute - 3*host.Step
-	had := q.odometer.advance(now, speed) - q.odometer.at(now.Add(-span))
-	for i := range containers {
-		k := &containers[i]
-		if min(had, (span-k.Denied).Seconds()-deniedError) < owedAtLeast && k.Phase < host.Dying && now.Sub(k.Started) >= span && !d.Evicting(k.ID) {
-			d.evict(k, container.ReclaimedCPU, fmt.Sprintf("services used %.1f of %.0f cores, and over the last minute "+
-				"had left batch under a third of its requests; %s grew most", r.used, r.capacity, q.grower), 0)
-		}
-	}
+	q.odometer.advance(now, speed)
 }
 
 // eachSecond evicts early, while a few kills are enough to keep the promise for the rest.
-func (q *squeeze) eachSecond(now mono.Time, containers []host.Container, m *second, b batch, h *habits, d *Decision) {
+func (q *squeeze) eachSecond(now mono.Time, containers []host.Container, m *second, b batch, h *habits, teardown float64, d *Decision) {
 	speed := min(1, (q.odometer.reading-q.counted)/m.span)
 	q.counted = q.odometer.reading
 	q.speeds.add(speed, 1)
@@ -81,13 +71,12 @@ func (q *squeeze) eachSecond(now mono.Time, containers []host.Container, m *seco
 	for i := range containers {
 		// Waiting out a dip is for the sake of work that was done before it.
 		k := &containers[i]
-		if k.Phase < host.Dying && (!waiting || q.dips.holds(k.Started)) && q.starved(now, k, speed) && !d.Evicting(k.ID) {
+		if k.Phase < host.Dying && (!waiting || q.dips.holds(k.Started)) && q.starved(now, k, speed) && !d.Evicting(k) {
 			young = append(young, i)
 		}
 	}
-	cores := victimCores(0) + min(q.available, m.available)
-	for _, i := range paced(containers, young, cores, d) {
-		d.evict(&containers[i], container.ReclaimedCPU, readings(), 0)
+	for _, i := range young {
+		d.Add(&containers[i], container.ReclaimedCPU, readings(), 0)
 	}
 	fast := min(q.available, m.available) > healthy*b.held.cpu && q.speeds.mean() > 0.45
 	if q.settled == 0 || fast || max(q.available, m.available, q.latest) >= b.held.cpu {
@@ -95,9 +84,9 @@ func (q *squeeze) eachSecond(now mono.Time, containers []host.Container, m *seco
 	}
 	steady := steadyCores(&q.cores, q.settled, m.capacity, h.ramp.rate > 0)
 	q.futures = q.dips.endings(lasting(q.futures[:0], &steady, sway(&q.cores, m.capacity)), now, &steady)
-	c := crunch{speeds: &q.speeds, containers: containers, size: d.live, oldest: now.Sub(containers[0].Started), exitRate: h.exitRate()}
-	for _, i := range paced(containers, c.victims(q.futures), cores, d) {
-		d.evict(&containers[i], container.ReclaimedCPU, readings(), cpuNotice)
+	c := crunch{speeds: &q.speeds, containers: containers, size: d.live, oldest: now.Sub(containers[0].Started), exitRate: h.exitRate(), teardown: teardown / b.held.cpu}
+	for _, i := range c.victims(q.futures) {
+		d.Add(&containers[i], container.ReclaimedCPU, readings(), cpuNotice)
 	}
 }
 

@@ -22,7 +22,6 @@ type Host struct {
 	SampleErr   error
 	EnforceErr  error
 	SwitchedOff bool
-	Preempts    bool
 	Closed      string
 	CantStart   string
 	// IdleSpeed, if set, is the most of its request that a container gets at idle priority, as when it has few threads.
@@ -82,7 +81,7 @@ func (h *Host) Speed() float64 {
 		return 1
 	}
 	speed := float64(max(0, min(wanted, h.Limits.CPU, h.Capacity.CPU-h.Use.CPU))) / float64(wanted)
-	if h.IdleSpeed > 0 && !h.Limits.Firm {
+	if h.IdleSpeed > 0 {
 		return min(speed, h.IdleSpeed)
 	}
 	return speed
@@ -121,7 +120,7 @@ func (h *Host) Sample(s *host.Sample) error {
 	*s = host.Sample{
 		At: h.Now, Unix: int64(h.Now) / int64(time.Second), Capacity: h.Capacity, Services: append(s.Services[:0], h.Service),
 		BatchCPU: h.batchCPU, BatchStalled: h.stalled, BatchMemory: h.Held(host.Gone).Memory,
-		SwitchedOff: h.SwitchedOff, Closed: h.Closed, CantStart: h.CantStart, Preempts: h.Preempts,
+		SwitchedOff: h.SwitchedOff, Closed: h.Closed, CantStart: h.CantStart,
 	}
 	return h.SampleErr
 }
@@ -142,7 +141,7 @@ func (h *Host) Start(id container.ID, spec *container.Spec) error {
 	h.Starts = append(h.Starts, id)
 	h.containers = append(h.containers, host.Container{
 		ID: id, Request: spec.Request, Priority: spec.Priority, Notice: spec.Notice, Deadline: spec.Deadline,
-		Started: h.Now, Since: h.Now, Memory: spec.Request.Memory,
+		Started: h.Now, Since: h.Now, Memory: spec.Request.Memory, Huge: spec.Request.Memory, Collapsed: true,
 	})
 	return nil
 }

@@ -1,0 +1,42 @@
+package envelope
+
+import (
+	"time"
+
+	"sublet.example/sublet/internal/node/host"
+)
+
+// Every deadline of the first promise comes out of Restore.
+const (
+	// Restore is the longest that a service may go without what it requested.
+	Restore = 2 * time.Second
+	// Patience is how long the agent may be silent before the keeper takes over: two missed steps and half of a third.
+	Patience = 5 * host.Step / 2
+	// killLatency is the time from memory crossing Limits.WakeAt until a victim's first page is free.
+	killLatency = 25 * time.Millisecond
+	// longestTeardown is the most that one container may cost to free. A process frees its memory on one core.
+	longestTeardown = 1500 * time.Millisecond
+	// BlindFor is how long batch may stay on a machine that can't be read or limited.
+	BlindFor = Restore - longestTeardown - killLatency - host.Step
+	// recovery is the part of Restore that a reclaim may plan to use. A look may be a step late, and so may the next.
+	recovery = Restore - 2*host.Step
+	// calm is how long services must go undisturbed for one bad spell to be over.
+	calm = time.Second + 2*host.Step
+)
+
+// These fail to compile if the parts outgrow the whole.
+const (
+	_ = uint(Restore - (Patience + host.Step + killLatency + longestTeardown))
+	_ = uint(host.LongestHold - (host.Step + killLatency + longestTeardown))
+	_ = uint(Restore - (host.LongestHold + host.Step))
+)
+
+// The deadlines of the second promise that concern CPU.
+const (
+	// mostDenied is how much of a minute at full speed a container may be denied: two thirds, less the age of the count.
+	mostDenied = 40*time.Second - 1100*time.Millisecond
+	// overdrawnFor is how long allocations may pass three times the idle CPU. Victims have the rest of the minute.
+	overdrawnFor = 46 * time.Second
+	// overdue is how long a victim may take at idle priority.
+	overdue = 4 * time.Second
+)

@@ -1,0 +1,134 @@
+// Package envelope keeps a node's first two promises, whatever a planner asks for. The agent and the keeper share it.
+// It learns nothing and forecasts nothing: it assumes that services may claim all that they requested, at once, at any
+// moment. docs/envelope.md has the argument.
+//
+// Each look is two calls. [Envelope.Look] reads the machine and gives the [Bounds] that a planner may plan within.
+// [Envelope.Clamp] then lowers the planner's [Orders] to those bounds, and adds the kills that can't wait.
+package envelope
+
+import (
+	"cmp"
+
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/mono"
+)
+
+// Envelope remembers no more than a minute of readings. The zero value is ready to use.
+type Envelope struct {
+	Bounds
+
+	meter   meter
+	breaker breaker
+	offers  offerWindow
+	limits  []host.ContainerLimits // Kept only for its memory.
+
+	fittedAt  mono.Time // When the requests of all containers, dying ones included, last fitted Idle.
+	borneAt   mono.Time // When their CPU was last within three times the idle cores.
+	hurriedAt mono.Time // When victims were given the highest weight. Zero while they have idle priority.
+}
+
+// Bounds is the machine as the envelope reads it.
+type Bounds struct {
+	Used    grant.Bytes // By everything but batch. A service whose start is held counts at its request.
+	Idle    grant.Bytes // What that leaves.
+	Free    grant.Bytes // What nobody holds.
+	Wanted  grant.Bytes // What services have requested and don't use.
+	Reserve grant.Bytes // The part of Idle that is never lent.
+	Growth  float64     // Of the services' memory since the last look, in bytes a second. Never negative.
+	Load    Load
+	// Offer is the most that may be offered.
+	Offer grant.Resources
+	Loan  Loan
+}
+
+// Look takes a reading.
+func (e *Envelope) Look(s *host.Sample, containers []host.Container) {
+	if e.fittedAt == 0 { // What went before is not known.
+		e.fittedAt, e.borneAt = s.At.Add(-Patience), s.At
+	}
+	e.readMemory(s)
+	if e.meter.readCPU(s, &e.Load) {
+		e.breaker.step(s.At, &e.Load)
+		e.offers.step(&e.Load)
+	}
+	e.Loan = loanOf(s, containers, e.Reserve, max(0, e.Free-e.wakeGap()-e.grown(lookAhead)))
+	e.Offer = grant.Resources{CPU: milli(e.offers.most), Memory: max(0, e.Idle-e.Reserve)}
+}
+
+func (e *Envelope) readMemory(s *host.Sample) {
+	used, held := s.OtherMemory, grant.Bytes(0)
+	e.Wanted = 0
+	for i := range s.Services {
+		v := &s.Services[i]
+		unused := max(0, v.Request.Memory-v.Memory)
+		if used += v.Memory; v.Held {
+			held += unused
+		} else {
+			e.Wanted += unused
+		}
+	}
+	usable := s.Capacity.Memory - s.MemoryFloor
+	e.Used, e.Idle, e.Free = used+held, usable-used-held, usable-used-s.BatchMemory
+	e.Reserve = max(256*grant.MiB, s.Capacity.Memory/160)
+	e.Growth = e.meter.growth(s.At, used, e.Reserve)
+}
+
+// Clamp lowers o to the bounds of the last Look. It alone sets Hurry, WakeAt and Clearing.
+func (e *Envelope) Clamp(s *host.Sample, containers []host.Container, o *Orders) {
+	r := reclaim{Envelope: e, now: s.At, containers: containers, orders: o}
+	l := &o.Limits
+	l.Hurry = r.run()
+	l.Clearing = holding(s) && (e.fittedAt != s.At || e.Loan.exceeded())
+	victims := r.victims()
+	if l.Hurry = victims.count > 0 && (l.Hurry || l.Clearing); l.Hurry {
+		e.hurriedAt = cmp.Or(e.hurriedAt, s.At)
+		l.CPU = min(l.CPU, milli(e.Load.LeastIdle/2-victims.count))
+	} else {
+		e.hurriedAt = 0
+	}
+	if l.Hurry && e.hurts(victims.count) {
+		e.breaker.trip(s.At)
+	}
+	if l.CPU = max(0, min(l.CPU, s.Capacity.CPU)); e.breaker.open(s.At) || e.Load.Span == 0 {
+		l.CPU = 0
+	}
+	e.breaker.limit = l.CPU.Cores()
+	l.Memory = min(l.Memory, max(0, e.Idle-e.Reserve/2))
+	// Each wake-up halves the distance to the reserve, so growth has been timed before a kill is due.
+	l.WakeAt = e.meter.used + e.wakeGap()
+	room := e.Loan.Room()
+	if e.breaker.open(s.At) {
+		room = Room{}
+	}
+	e.limits = e.Loan.share(room, containers, l, e.limits[:0])
+	l.Containers = e.limits
+
+	o.ClearTime = duration(max(e.Loan.longest, e.Loan.Cost/e.Loan.cores)) + killLatency + lookAhead
+	o.Offer = o.Offer.Min(e.Offer).Max(grant.Resources{})
+	e.offers.offered = o.Offer.CPU.Cores()
+}
+
+func (b *Bounds) wakeGap() grant.Bytes { return max(b.Reserve/4, (b.Free-b.Reserve)/4) }
+
+// hurts reports whether so many victims at the highest weight leave the services too little.
+func (e *Envelope) hurts(victims float64) bool {
+	return e.Load.MeanIdle-victims < 2*leastSpare || e.Free < e.Reserve/16
+}
+
+// Racing reports whether the services are about to run out of memory.
+func (b *Bounds) Racing() bool { return b.Free-b.grown(host.Step) < b.Reserve/2 }
+
+// Resume tells a new Envelope what everything but batch held at an earlier time, so that its first Look knows the growth.
+func (e *Envelope) Resume(at mono.Time, used grant.Bytes) { e.meter.growth(at, used, 0) }
+
+func holding(s *host.Sample) bool {
+	for i := range s.Services {
+		if s.Services[i].Held {
+			return true
+		}
+	}
+	return false
+}
+
+func milli(cores float64) grant.MilliCPU { return grant.MilliCPU(max(0, cores) * float64(grant.Core)) }

@@ -1,0 +1,73 @@
+package envelope
+
+import (
+	"math"
+
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/host"
+)
+
+// growUpTo is the part of each bound that containers may grow into. The rest absorbs small changes without a kill.
+var growUpTo = Knob("GROW", 0.85)
+
+// leastHigh is what a program needs to start. It costs about as much to free as the kill itself.
+const leastHigh = 32 * grant.MiB
+
+// Room is how much a Loan's Slow and Cost may still grow.
+type Room struct{ Slow, Cost float64 }
+
+// Room returns what is left of the loan's bounds.
+func (n *Loan) Room() Room {
+	return Room{max(0, growUpTo*float64(n.Unrequested)-float64(n.Slow)), max(0, growUpTo*n.Budget-n.Cost)}
+}
+
+// share lowers each container's High to its part of room, and appends the limits of all to buffer. Paused containers
+// get most, the oldest first, so that they finish growing in turn.
+func (n *Loan) share(room Room, containers []host.Container, l *host.Limits, buffer []host.ContainerLimits) []host.ContainerLimits {
+	for i := range containers {
+		k := &containers[i]
+		if k.Phase >= host.Dying {
+			continue
+		}
+		own := host.ContainerLimits{ID: k.ID, High: l.High}
+		for _, asked := range l.Containers {
+			if asked.ID == k.ID {
+				own = asked
+			}
+		}
+		grown := *k
+		if k.Memory < k.Request.Memory {
+			part := 0.75
+			if !k.Paused {
+				part = 1 / float64(len(containers)+1)
+			}
+			grown.Memory = min(k.Request.Memory, n.most(k, Room{part * room.Slow, part * room.Cost}))
+			room.Slow = max(0, room.Slow-float64(n.Left(&grown, n.Window)-n.Left(k, n.Window)))
+			room.Cost = max(0, room.Cost-(n.Teardown(&grown)-n.Teardown(k)))
+		}
+		own.High = lower(own.High, grown.Memory)
+		buffer = append(buffer, own)
+	}
+	// Any number of containers may start before the next look.
+	l.High = lower(l.High, max(leastHigh, n.most(&host.Container{}, Room{Cost: room.Cost / 8})/4))
+	return buffer
+}
+
+// most returns what a container may hold, if all that it adds is in small pages and fits room.
+func (n *Loan) most(k *host.Container, room Room) grant.Bytes {
+	// Holding m, it costs price*m - saved. Solve m*(1 - window/(price*m - saved)) = left for m.
+	saved, window := (n.price-hugePrice)*float64(min(k.Huge, k.Memory)), growUpTo*n.Window
+	left := float64(n.Left(k, window)) + room.Slow
+	b := saved + window + left*n.price
+	bySlow := (b + math.Sqrt(max(0, b*b-4*n.price*left*saved))) / (2 * n.price)
+	byCost := (saved + min(growUpTo*longestTeardown.Seconds(), n.Teardown(k)+room.Cost)) / n.price
+	return max(leastHigh, k.Memory, grant.Bytes(min(bySlow, byCost)))
+}
+
+// lower returns the lower of two values of High, where zero is no bound.
+func lower(asked, most grant.Bytes) grant.Bytes {
+	if asked <= 0 {
+		return most
+	}
+	return min(asked, most)
+}

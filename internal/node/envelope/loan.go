@@ -1,0 +1,132 @@
+package envelope
+
+import (
+	"math"
+	"time"
+
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/host"
+)
+
+// What it costs to free a byte, in core-seconds. Small pages cost more when several victims free them at once.
+// journal/envelope.md has the measurements.
+const (
+	hugePrice      = 0.01 / float64(grant.GiB)
+	smallPrice     = 0.18 / float64(grant.GiB)
+	contendedPrice = 0.4 / float64(grant.GiB)
+	contendedAt    = 8 // Victims.
+)
+
+const (
+	// Services are taken to leave at least this share of the machine, and these cores. With less they miss their
+	// targets with no batch at all.
+	leastIdleShare, leastIdleCores = 0.03, 0.15
+	// unknownTarget is the latency target that is assumed of a service with no probe.
+	unknownTarget = 10 * time.Millisecond
+	// fastestGrowth is the bytes a second that a service can take for each core that it requests, in huge pages.
+	fastestGrowth = 13 * float64(grant.GiB)
+	// victimsShare is the part of the machine that victims get at the highest weight.
+	victimsShare = 0.5
+)
+
+var (
+	stallX = Knob("STALLX", 1)
+	doses  = Knob("DOSES", 1)
+)
+
+// Loan is what it would cost to take batch's memory back, beside what the services can bear. Times are in seconds.
+//
+// Invariants, which High keeps as containers grow, and kills restore when the services change:
+//
+//	Teardown of each container <= longestTeardown
+//	Cost <= Budget
+//	Slow <= Unrequested
+type Loan struct {
+	// Cost is the core-seconds of freeing everything. Budget is what services that use all the CPU that they requested
+	// can lose, and have caught up within Restore.
+	Cost, Budget float64
+	// Window is the core-seconds that each container would get, were all killed, before such services had stalled
+	// for memory for as long as they can bear.
+	Window float64
+	// Slow is what the containers would still hold after that. Unrequested is the memory that no service can claim.
+	Slow, Unrequested grant.Bytes
+
+	cores   float64 // That victims get at the highest weight.
+	price   float64 // Of a byte in small pages, were all containers killed.
+	longest float64 // The greatest Teardown.
+}
+
+// Teardown returns the core-seconds that it takes to free what a container holds.
+func (n *Loan) Teardown(k *host.Container) float64 {
+	huge := min(k.Huge, k.Memory)
+	return hugePrice*float64(huge) + n.price*float64(k.Memory-huge)
+}
+
+// Left returns what a container still holds after it has been freeing its memory for so many core-seconds.
+func (n *Loan) Left(k *host.Container, seconds float64) grant.Bytes {
+	if cost := n.Teardown(k); cost > seconds {
+		return grant.Bytes(float64(k.Memory) * (1 - seconds/cost))
+	}
+	return 0
+}
+
+func (n *Loan) allLeft(containers []host.Container, seconds float64) (sum grant.Bytes) {
+	for i := range containers {
+		sum += n.Left(&containers[i], seconds)
+	}
+	return sum
+}
+
+// loanOf works out the loan, where services have taken all but free by the time that kills begin.
+func loanOf(s *host.Sample, containers []host.Container, reserve, free grant.Bytes) Loan {
+	claimed, target := s.Unannounced.Add(grant.Resources{Memory: s.MemoryFloor + s.OtherMemory + reserve/4}), recovery/8
+	for i := range s.Services {
+		v := &s.Services[i]
+		claimed = claimed.Add(v.Request.Max(grant.Resources{Memory: v.Memory}))
+		target = min(target, max(v.P99Target, unknownTarget))
+	}
+	if s.Unannounced.CPU > 0 {
+		target = unknownTarget
+	}
+	capacity, unclaimed := s.Capacity.CPU.Cores(), s.Capacity.Beyond(claimed)
+	// A stall queues work, which the idle share of the machine then clears. A queue shorter than the target is harmless.
+	idle := max(unclaimed.CPU.Cores()/capacity, leastIdleShare)
+	stall := stallX * max(idle*recovery.Seconds()+0.75*target.Seconds(), leastIdleCores/capacity*recovery.Seconds())
+
+	n := Loan{cores: max(1, victimsShare*capacity), Unrequested: unclaimed.Memory}
+	n.Budget = min(doses*stall*capacity, longestTeardown.Seconds()*n.cores)
+	n.setPrice(containers, min(stall, longestTeardown.Seconds()))
+	var count float64
+	for i := range containers {
+		cost := n.Teardown(&containers[i])
+		n.Cost, n.longest, count = n.Cost+cost, max(n.longest, cost), count+min(1, cost/stall)
+	}
+	// Victims that outnumber their cores take turns.
+	pace := n.cores / max(n.cores, count)
+	// The stall begins once services have taken what is free, and what victims have given back meanwhile.
+	var headStart float64
+	fastest, held := fastestGrowth*max(1, capacity-unclaimed.CPU.Cores()), n.allLeft(containers, 0)
+	for range 3 {
+		headStart = float64(free+held-n.allLeft(containers, pace*max(0, headStart-killLatency.Seconds()))) / fastest
+	}
+	// The cores that victims have before then queue work too.
+	n.Window = pace * min(stall+headStart*(1-pace*count/capacity)-killLatency.Seconds(), longestTeardown.Seconds())
+	n.Slow = n.allLeft(containers, n.Window)
+	return n
+}
+
+// setPrice counts the containers that would be freeing small pages at once, over a span.
+func (n *Loan) setPrice(containers []host.Container, span float64) {
+	var contending float64
+	n.price = smallPrice
+	for i := range containers {
+		k := &containers[i]
+		contending += smallPrice * float64(max(0, k.Memory-k.Huge)) / max(span, n.Teardown(k))
+	}
+	x := (min(max(contending, 1), n.cores*2, contendedAt) - 1) / (contendedAt - 1)
+	n.price += (contendedPrice - smallPrice) * x * math.Sqrt(x)
+}
+
+func (n *Loan) exceeded() bool {
+	return n.Slow > n.Unrequested || n.Cost > n.Budget || n.longest > longestTeardown.Seconds()
+}

@@ -1,0 +1,47 @@
+package envelope
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/host"
+)
+
+// Orders is what a node should do now.
+type Orders struct {
+	Limits host.Limits     // The agent caps them at the grant's amount.
+	Offer  grant.Resources // Every change makes a new version, so it should move seldom.
+	Evict  []Eviction
+	// Due says that victims must be gone soon, as when a lease is running out. The agent or the keeper sets it.
+	Due bool
+	// ClearTime is how long before a deadline kills must begin, if all of the containers may have to go. The envelope sets it.
+	ClearTime time.Duration
+}
+
+// Eviction is one container to take back.
+type Eviction struct {
+	ID  container.ID
+	Why container.End
+	// Within is the time left until it must be killed. It gets its notice out of that; zero kills it now.
+	Within time.Duration
+}
+
+// Evicting reports whether the container is dying or gone, or o evicts it with or without notice.
+func (o *Orders) Evicting(k *host.Container) bool {
+	return k.Phase >= host.Dying || slices.ContainsFunc(o.Evict, func(e Eviction) bool { return e.ID == k.ID })
+}
+
+// Killing reports whether the container is dying or gone, or o kills it now.
+func (o *Orders) Killing(k *host.Container) bool {
+	return k.Phase >= host.Dying || slices.ContainsFunc(o.Evict, func(e Eviction) bool { return e.ID == k.ID && min(e.Within, k.Notice) <= 0 })
+}
+
+// Add evicts a container, with the readings that condemned it and the reason why it was the one.
+func (o *Orders) Add(k *host.Container, reason container.Reason, readings string, within time.Duration) {
+	debugKill(k, reason)
+	detail := fmt.Sprintf("%s; it cost least, at priority %d with %.0f core-seconds done", readings, k.Priority, k.CPU.Seconds())
+	o.Evict = append(o.Evict, Eviction{ID: k.ID, Why: container.End{Reason: reason, Detail: detail}, Within: within})
+}

@@ -1,0 +1,77 @@
+package planner
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/envelope"
+	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/mono"
+)
+
+// stuckFor is how long a container may be paused, with no memory left on the node to make huge, before it is evicted.
+var stuckFor = time.Duration(knob("STUCK", 1) * float64(time.Second))
+
+// collapser decides whose memory is made huge. That costs about three times what it saves at the container's end,
+// so it is done only as the loan runs short of room.
+type collapser struct {
+	limits []host.ContainerLimits // Kept only for its memory.
+	// stuck is when each paused container last grew, or could still hope to.
+	stuck map[container.ID]pause
+}
+
+type pause struct {
+	since  mono.Time
+	memory grant.Bytes
+}
+
+var shortAt, eager, together = knob("SHORT", 0.5), knob("EAGER", 1), int(knob("TOGETHER", 2))
+
+func (c *collapser) step(now mono.Time, containers []host.Container, loan *envelope.Loan, d *Decision) {
+	room := loan.Room()
+	short := room.Slow <= shortAt*float64(loan.Unrequested) || room.Cost < shortAt*loan.Budget || eager > 0
+	c.limits = c.limits[:0]
+	var waiting []*host.Container
+	for i := range containers {
+		switch k := &containers[i]; {
+		case k.Collapsed || d.Evicting(k):
+		case k.Paused:
+			c.limits = append(c.limits, host.ContainerLimits{ID: k.ID, Collapse: true})
+		case short:
+			waiting = append(waiting, k)
+		}
+	}
+	slices.SortStableFunc(waiting, func(a, b *host.Container) int { return cmp.Compare(b.Request.Memory, a.Request.Memory) })
+	for _, k := range waiting[:min(len(waiting), together)] {
+		c.limits = append(c.limits, host.ContainerLimits{ID: k.ID, Collapse: true})
+	}
+	d.Limits.Containers = c.limits
+	c.evictStuck(now, containers, loan, d)
+}
+
+// evictStuck gives up on containers that can't grow. Another node may have room for them.
+func (c *collapser) evictStuck(now mono.Time, containers []host.Container, loan *envelope.Loan, d *Decision) {
+	paused := false
+	for i := range containers {
+		k := &containers[i]
+		if !k.Paused || d.Evicting(k) {
+			continue
+		}
+		paused = true
+		p, known := c.stuck[k.ID]
+		if !known || !k.Collapsed && k.Memory <= p.memory || k.Memory > p.memory+k.Request.Memory/64 {
+			c.stuck[k.ID] = pause{now, k.Memory}
+		} else if now.Sub(p.since) >= stuckFor {
+			d.Add(k, container.ReclaimedMemory, fmt.Sprintf("only %v of its %v could be made huge pages, and the node can't "+
+				"free more small ones in time: services may claim all but %v", k.Huge, k.Memory, loan.Unrequested), 0)
+			return // That may make room for the others.
+		}
+	}
+	if !paused {
+		clear(c.stuck)
+	}
+}

@@ -1,0 +1,5 @@
+package planner
+
+import "sublet.example/sublet/internal/node/envelope"
+
+var knob = envelope.Knob

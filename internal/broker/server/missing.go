@@ -43,8 +43,8 @@ func (s *server) countMissing(ctx context.Context) (m missingNodes, err error) {
 	return m, err
 }
 
-// whyNoLink adds to errNoNode what is known of the cause, so that a dead node or ledger does not look like a misspelt name.
-func (s operatorAPI) whyNoLink(ctx context.Context, name string) error {
+// whyNoLink adds to notFound what is known of the cause, so that a dead node or ledger does not look like a misspelt name.
+func (s operatorAPI) whyNoLink(ctx context.Context, name string, notFound error) error {
 	if err := s.ready(); err != nil && !errors.Is(err, errLeaving) {
 		return fmt.Errorf("this broker takes no links: %w", err)
 	}
@@ -52,7 +52,7 @@ func (s operatorAPI) whyNoLink(ctx context.Context, name string) error {
 	if nodes := reply.GetNodes(); err == nil && len(nodes) > 0 && nodes[0].GetName() == name {
 		return fmt.Errorf("%w: it has been missing for %s", errNoNode, explain.Span(nodes[0].GetMissingFor().AsDuration()))
 	}
-	return errNoNode
+	return notFound
 }
 
 func (w scrape) missing(s *server) {

@@ -248,8 +248,8 @@ func (s *server) nodeTo(now mono.Time, n broker.NodeView) *pb.Node {
 
 func (s operatorAPI) GetNode(ctx context.Context, r *pb.GetNodeRequest) (*pb.GetNodeResponse, error) {
 	node, err := s.node(ctx, "name", r.GetName())
-	if errors.Is(err, errNoNode) && !callerOf(ctx).local {
-		err = s.whyNoLink(ctx, r.GetName())
+	if (errors.Is(err, errNoNode) || errors.Is(err, errBrokerMissing)) && !callerOf(ctx).local {
+		err = s.whyNoLink(ctx, r.GetName(), err)
 	}
 	return &pb.GetNodeResponse{Node: node}, err
 }

@@ -50,7 +50,6 @@ func (r *Rule) UnmarshalText(text []byte) error {
 }
 
 func (r *Rule) set(key, value string) (err error) {
-	const mostCores = 1 << 16
 	switch key {
 	case "cgroup":
 		r.Cgroup = strings.Trim(value, "/")
@@ -65,7 +64,7 @@ func (r *Rule) set(key, value string) (err error) {
 	case "name":
 		r.Name = value
 	case "cpu":
-		if r.Request.CPU, err = grant.ParseCPU(value); err == nil && (r.Request.CPU == 0 || r.Request.CPU > mostCores*grant.Core) {
+		if r.Request.CPU, err = grant.ParseCPU(value); err == nil && r.Request.CPU == 0 {
 			err = errors.New("it must be a number of cores, from 0.001")
 		}
 	case "memory":

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -73,9 +74,9 @@ func TestBrokersServeTheConsoleByRole(t *testing.T) {
 		{"/", 200, "pool default has no scheduler yet"},
 		{"/?pool=default&last=24h", 200, "3,840 cores"},
 		{"/?pool=none", 400, "the pools are default"},
-		{"/nodes?pool=defualt", 400, "the pools are default"},
+		{"/nodes?pool=wrong", 400, "the pools are default"},
 		{"/nodes?broker=nobody", 400, "there is no broker"},
-		{"/containers?pool=defualt", 400, "the pools are default"},
+		{"/containers?pool=wrong", 400, "the pools are default"},
 		{"/nodes?show=missing", 200, "No node is missing."},
 		{"/nodes?show=shrinking", 200, "No linked node matches"},
 		{"/nodes?sort=cpu", 200, `href="nodes?after=100&amp;sort=cpu"`},
@@ -161,6 +162,11 @@ func TestTheRelayFindsABrokerThatWorksAndElseShowsWhatIsWrong(t *testing.T) {
 	c.Stop(0)
 	c.Stop(1)
 	shows(http.StatusServiceUnavailable, "THE LEDGER HAS NO LEADER")
+	for _, path := range []string{"nodes", "nodes?pool=default", "nodes?show=missing", "node?name=node-0", "find?q=node-0", "containers"} {
+		if p := fetch(t, browser, "GET", home+path); p.code != http.StatusServiceUnavailable || !regexp.MustCompile(`<h1>[^<]*ledger`).MatchString(p.text) {
+			t.Errorf("with no ledger, %s gives %d:\n%s", path, p.code, p.text)
+		}
+	}
 	c.Stop(2)
 	shows(http.StatusBadGateway, "no broker could answer")
 }

@@ -38,6 +38,7 @@ type lane struct {
 	stake      float64 // See weigh.
 	fresh      bool    // The index may hold a node for it.
 	inFresh    bool    // It is in Placer.fresh.
+	branch     *branch // Nil unless it is in the overflow.
 }
 
 // place is a lane's place in line. It repeats what a search needs, so that a search stays in one array.
@@ -48,13 +49,19 @@ type place struct {
 	lane     *lane
 }
 
-// maxIdleLanes bounds the empty lanes that are kept for reuse.
-const maxIdleLanes = 4096
+const (
+	// maxIdleLanes bounds the empty lanes that are kept for reuse.
+	maxIdleLanes = 4096
+	// frontLanes is how many lanes are weighed against each other for each node. It bounds the cost of a placement.
+	frontLanes = 32
+)
 
 // line is every waiting task.
 type line struct {
 	lanes  map[Shape]*lane
-	order  []place // The lanes that hold tasks: by priority, then oldest head first.
+	order  []place  // The first frontLanes lanes that hold tasks: by priority, then oldest head first.
+	behind overflow // The others.
+	busy   int      // Lanes that hold tasks.
 	issued int64
 	tasks  int
 }
@@ -75,7 +82,8 @@ func (q *line) enter(t *Ticket, shape Shape, front bool) *lane {
 	switch {
 	case l.head == nil:
 		l.head, l.tail = t, t
-		q.order = slices.Insert(q.order, q.search(l.place()), l.place())
+		q.busy++
+		q.seat(l)
 	case front:
 		// It shares the head's number. With its own, each killed task would count as passed over for all of its run.
 		t.number, t.next, l.head.prev, l.head = l.head.number, l.head, t, t
@@ -104,31 +112,50 @@ func (q *line) leave(t *Ticket) {
 
 // advance drops a lane's head, and moves the lane back to the place of its next task.
 func (q *line) advance(l *lane) {
-	from := q.search(l.place())
-	for q.order[from].lane != l { // Lanes can share a number.
-		from++
-	}
-	if l.head = l.head.next; l.head == nil {
-		q.order = slices.Delete(q.order, from, from+1)
-		if len(q.lanes) > len(q.order)+maxIdleLanes {
-			delete(q.lanes, l.Shape)
+	if l.branch != nil {
+		q.behind.remove(l)
+	} else {
+		from := q.search(l.place())
+		for q.order[from].lane != l { // Lanes can share a number.
+			from++
 		}
+		q.order = slices.Delete(q.order, from, from+1)
+	}
+	if l.head = l.head.next; l.head != nil {
+		q.seat(l)
+	} else if q.busy--; len(q.lanes) > q.busy+maxIdleLanes {
+		delete(q.lanes, l.Shape)
+	}
+	if root := q.behind.root; root != nil && len(q.order) < frontLanes {
+		q.order = append(q.order, root.first)
+		q.behind.remove(root.first.lane)
+	}
+}
+
+// seat gives a lane its place, at the front or behind.
+func (q *line) seat(l *lane) {
+	at := q.search(l.place())
+	if root := q.behind.root; at == frontLanes || root != nil && comparePlaces(l.place(), root.first) > 0 {
+		q.behind.insert(l)
 		return
 	}
-	to := max(from, q.search(l.place())-1)
-	copy(q.order[from:to], q.order[from+1:to+1])
-	q.order[to] = l.place()
+	if q.order = slices.Insert(q.order, at, l.place()); len(q.order) > frontLanes {
+		q.behind.insert(q.order[frontLanes].lane)
+		q.order = slices.Delete(q.order, frontLanes, frontLanes+1)
+	}
 }
 
 func (l *lane) place() place { return place{l.Request, l.Priority, l.head.number, l} }
 
 // search returns the first position whose lane does not go before p.
 func (q *line) search(p place) int {
-	i, _ := slices.BinarySearchFunc(q.order, p, func(a, b place) int {
-		if a.priority != b.priority {
-			return cmp.Compare(b.priority, a.priority)
-		}
-		return cmp.Compare(a.number, b.number)
-	})
+	i, _ := slices.BinarySearchFunc(q.order, p, comparePlaces)
 	return i
+}
+
+func comparePlaces(a, b place) int {
+	if a.priority != b.priority {
+		return cmp.Compare(b.priority, a.priority)
+	}
+	return cmp.Compare(a.number, b.number)
 }

@@ -9,6 +9,8 @@
 //   - A lane gains its first task. An index by free room finds it the emptiest node, so scarce work is spread thin,
 //     and a surge kills little of it.
 //
+// Only the first lanes in line are scanned. The rest are in a tree (overflow.go), so many shapes cost little more than one.
+//
 // A task that is passed by too many others claims a node, which takes nothing else until the task fits.
 // The rules that are worth tuning are in policy.go.
 package placement
@@ -228,7 +230,7 @@ func (p *Placer[T]) offer(n *node) {
 
 func (p *Placer[T]) freshen(l *lane) {
 	l.fresh = true
-	if !l.inFresh {
+	if !l.inFresh && p.index.rows != 0 { // With no room anywhere, it is a node that will find the lane.
 		l.inFresh = true
 		p.fresh.push(l)
 	}

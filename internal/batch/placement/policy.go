@@ -45,7 +45,8 @@ func lasting(n *node, l *lane) grant.Resources {
 }
 
 // laneFor returns the lane that a node's free room should go to, or nil: of those that fit, the first in the line as
-// that node sees it. A claimed node serves only its claim and higher priorities.
+// that node sees it. Only lanes at the front are moved by what it sees.
+// A claimed node serves only its claim and higher priorities.
 func (p *Placer[T]) laneFor(n *node) *lane {
 	if n.Free.CPU <= 0 || n.Free.Memory <= 0 {
 		return nil
@@ -69,7 +70,17 @@ func (p *Placer[T]) laneFor(n *node) *lane {
 			}
 		}
 	}
-	return first
+	if first != nil {
+		return first
+	}
+	behind := p.line.behind.firstIn(n.Free)
+	switch {
+	case n.claim == nil || behind != nil && behind.Priority > n.claim.Priority:
+		return behind
+	case n.claim.Request.Fits(n.Free):
+		return n.claim
+	}
+	return nil
 }
 
 // nodeFor returns the node for a lane's next task, or nil: of a few of the roomiest, the one with the most room that
@@ -103,30 +114,41 @@ func (p *Placer[T]) owed(n *node, next *lane) *lane {
 	for i := range p.line.order {
 		l := p.line.order[i].lane
 		if l.Priority < next.Priority {
-			break
+			return nil
 		}
-		cutoff := next.head.number - int64(slack+lean*(l.stake-next.stake))
-		overdue := l.before(cutoff)
-		if l.Priority > next.Priority {
-			overdue = l.tasks
+		if n.owes(l, next, lean, slack) {
+			return l
 		}
-		if overdue == 0 || !l.Request.Fits(n.Target) {
-			continue
-		}
-		if l.Priority == next.Priority && !l.Request.Fits(n.Free) && copies(n.usual, l.Request) >= likeShare {
-			continue // Its free room is only a remainder, which a claim would keep empty for good.
-		}
-		// A claim leaves a node's free room idle until the task fits. So the further a node is from that, the fewer
-		// claims a lane may already have for it to be worth claiming.
-		near, choosy := min(1, copies(n.Free, l.Request)), 3.0
-		if lean <= 0 {
-			choosy /= 1 + urgency*max(0, float64(cutoff-l.head.number)/slack)
-		}
-		if float64(l.claims) < math.Pow(near, choosy)*float64(overdue) {
+	}
+	// The front may be taken by tasks that fit no node, and those must not starve a large one behind them.
+	if next.branch != nil {
+		if l := p.line.behind.firstIn(n.Target); l != nil && l.Priority >= next.Priority && n.owes(l, next, lean, slack) {
 			return l
 		}
 	}
 	return nil
+}
+
+// owes reports whether a lane has fallen far enough behind the lane next to claim a node.
+func (n *node) owes(l, next *lane, lean, slack float64) bool {
+	cutoff := next.head.number - int64(slack+lean*(l.stake-next.stake))
+	overdue := l.before(cutoff)
+	if l.Priority > next.Priority {
+		overdue = l.tasks
+	}
+	if overdue == 0 || !l.Request.Fits(n.Target) {
+		return false
+	}
+	if l.Priority == next.Priority && !l.Request.Fits(n.Free) && copies(n.usual, l.Request) >= likeShare {
+		return false // Its free room is only a remainder, which a claim would keep empty for good.
+	}
+	// A claim leaves a node's free room idle until the task fits. So the further a node is from that, the fewer
+	// claims a lane may already have for it to be worth claiming.
+	near, choosy := min(1, copies(n.Free, l.Request)), 3.0
+	if lean <= 0 {
+		choosy /= 1 + urgency*max(0, float64(cutoff-l.head.number)/slack)
+	}
+	return float64(l.claims) < math.Pow(near, choosy)*float64(overdue)
 }
 
 // before estimates how many of a lane's tasks have numbers below cutoff.

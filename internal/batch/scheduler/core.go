@@ -58,6 +58,7 @@ type Core struct {
 	cancelling map[TaskID]*task // Those of the tasks that are.
 	lastJob    *Job             // For Replay to share.
 	counts     Counts
+	backoffs   backoffs
 	specs
 
 	unsaved  Changes
@@ -104,7 +105,7 @@ func (c *Core) Opened(now mono.Time, opened *api.Opened) grant.Cursor {
 			continue // Another queue's. It keeps its room, and is left to finish.
 		}
 		// An intent counts as running: either it is, or its refusal will come among the ends.
-		c.placer.Remove(&t.ticket)
+		c.leaveLine(t)
 		c.move(t, Running)
 		c.markStarted(t)
 		if t.Container, t.Node = r.ID, r.Node; t.Last != r.ID {
@@ -176,6 +177,7 @@ func (c *Core) Ready(now mono.Time, s *session.Core) {
 		s.Stop(id)
 	}
 	c.stops = c.stops[:0]
+	c.endBackoffs(now)
 	c.startPicks(now)
 	for !c.paused && c.mayPick(s.Window()) {
 		t, index, ok := c.placer.Next(now)
@@ -268,7 +270,7 @@ func (c *Core) Ended(now mono.Time, r *container.Record) {
 		c.counts.Kills++
 		c.note(t)
 		if present {
-			c.retry(now, t)
+			c.retryKilled(now, t, r.End.Reason)
 		}
 		return
 	}

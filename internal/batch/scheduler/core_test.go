@@ -42,6 +42,41 @@ func TestDisruptedWorkRunsAgainUnderANewID(t *testing.T) {
 	}
 }
 
+func TestATaskThatIsKilledForMemoryAtEachStartWaitsLongerEachTime(t *testing.T) {
+	w := newWorld(t, 1)
+	id := w.submit(jobSpec()(0))
+	w.settle()
+	waitAfterKill := func() time.Duration {
+		w.end(w.running()[0], container.ReclaimedMemory, 137)
+		from := w.now
+		for len(w.running()) == 0 {
+			w.hear()
+			w.step()
+			w.deliver()
+		}
+		w.hear()
+		return w.now.Sub(from).Round(time.Second)
+	}
+	for _, want := range []time.Duration{0, 4, 16, 64, 256, 1024, 1800, 1800} {
+		if got := waitAfterKill(); got != want*time.Second {
+			t.Fatalf("it waited for %v, not %d s", got, want)
+		}
+	}
+	for range 7 {
+		w.settle()
+	}
+	if late, early := waitAfterKill(), waitAfterKill(); late != 0 || early != 0 {
+		t.Fatalf("after a run of over a minute it waited for %v, and then %v", late, early)
+	}
+	w.end(w.running()[0], container.ReclaimedMemory, 137)
+	w.hear()
+	waiting := w.Counts()
+	w.Core.Cancel(w.now, id)
+	if w.settle(); waiting.BackingOff != 1 || waiting.ByState[Queued] != 0 || w.Counts().BackingOff != 0 || len(w.running()) != 0 {
+		t.Fatalf("%+v, then %+v", waiting, w.Counts())
+	}
+}
+
 func TestATasksOwnFailureIsFinal(t *testing.T) {
 	for _, reason := range []container.Reason{container.Exited, container.OverMemory, container.PastDeadline, container.FailedToStart} {
 		w := newWorld(t, 1)

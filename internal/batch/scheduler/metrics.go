@@ -41,6 +41,7 @@ func (s *Scheduler) Collect(out chan<- prometheus.Metric) {
 	send(gapDesc, prometheus.GaugeValue, oneIf(s.gap.Load()))
 	send(unansweredDesc, prometheus.GaugeValue, unanswered)
 	send(specBytesDesc, prometheus.GaugeValue, int(counts.SpecBytes))
+	send(tasksDesc, prometheus.GaugeValue, counts.BackingOff, "backing_off")
 	send(killsDesc, prometheus.CounterValue, counts.Kills)
 	send(refusalsDesc, prometheus.CounterValue, counts.Refusals)
 	for state := Queued; state <= Cancelled; state++ {

@@ -27,16 +27,21 @@ var (
 type Counts struct {
 	// ByState counts the present tasks in each state that is not final, and the tasks that this Core has brought
 	// to each one that is.
-	ByState   [Cancelled + 1]int
-	Unstarted int // Unfinished tasks that have never been acknowledged.
-	SpecBytes grant.Bytes
-	Submitted uint64 // Tasks that the queue has ever taken.
-	Kills     int    // Seen by this Core, as are Refusals.
-	Refusals  int
+	ByState    [Cancelled + 1]int
+	BackingOff int // Tasks that wait after early kills. Their state is Queued, but ByState leaves them out.
+	Unstarted  int // Unfinished tasks that have never been acknowledged.
+	SpecBytes  grant.Bytes
+	Submitted  uint64 // Tasks that the queue has ever taken.
+	Kills      int    // Seen by this Core, as are Refusals.
+	Refusals   int
 }
 
 // Counts returns the present counts.
-func (c *Core) Counts() Counts { return c.counts }
+func (c *Core) Counts() Counts {
+	counts := c.counts
+	counts.ByState[Queued] -= counts.BackingOff
+	return counts
+}
 
 // Fits returns ErrFull unless the queue has room for more tasks, whose specs have this size in all.
 func (c *Core) Fits(tasks int, size grant.Bytes) error {
@@ -118,7 +123,7 @@ func (c *Core) finish(now mono.Time, t *task, state State) {
 }
 
 func (c *Core) remove(t *task) {
-	c.placer.Remove(&t.ticket)
+	c.leaveLine(t)
 	c.dropSpec(t)
 	if t.tries == nil || !t.started {
 		c.counts.Unstarted--

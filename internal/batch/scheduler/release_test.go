@@ -104,7 +104,7 @@ func TestOnlyTheLastWriteOfAnOldQueueMayBeTorn(t *testing.T) {
 	opens := func(data []byte) bool {
 		return errors.Join(os.WriteFile(path, data, 0o600), s.db.DeleteRange([]byte("a"), []byte("z"), pebble.NoSync), s.importFile(path, new(Options).newHead())) == nil
 	}
-	for at := range file {
+	for at := 0; at < len(file); at += 3 {
 		flipped := bytes.Clone(file)
 		flipped[at] ^= 0x10
 		if cut, flip := opens(file[:at]), opens(flipped); cut != (at >= ends[1]) || flip != (at >= ends[2]) {

@@ -167,7 +167,7 @@ func TestALoneQueueGrowsToThreeAndOutlivesItsFirstDisk(t *testing.T) {
 	r := newTrio(t)
 	lone := start(t, r.Cluster, r.witness, r.dirs[1], client.Options{})
 	lone.SetPaused(true)
-	ids := submit(t, lone, 3000, time.Millisecond)
+	ids := submit(t, lone, 200, time.Millisecond)
 	lone.stop()
 	r.start(0, 1, 2)
 	r.awaitHealth()

@@ -91,17 +91,19 @@ type task struct {
 	state      State
 	cancelling bool
 	keyed      bool
+	backingOff bool
 	fresh      bool // It was submitted to this Core, and no node was asked yet.
 }
 
 // tries is a task's Attempts, and what only this Core knows of them.
 type tries struct {
 	Attempts
-	startedAt  mono.Time // Zero unless this Core saw the present container start.
-	nodeIndex  int       // Of the present container, if startedAt is set.
-	requests   uint32    // Made by this Core.
-	disallowed uint8     // Refusals by nodes that don't allow its image or user.
-	started    bool      // Some container of it was acknowledged.
+	startedAt   mono.Time     // Zero unless this Core saw the present container start.
+	nodeIndex   int           // Of the present container, if startedAt is set.
+	nextBackoff time.Duration // The wait that another early kill would bring.
+	requests    uint32        // Made by this Core.
+	disallowed  uint8         // Refusals by nodes that don't allow its image or user.
+	started     bool          // Some container of it was acknowledged.
 }
 
 // try makes sure that t has its tries.

@@ -1,0 +1,76 @@
+package scheduler
+
+import (
+	"container/heap"
+	"time"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/mono"
+)
+
+const (
+	// A kill for memory is early if it comes within this long of the start.
+	earlyKill = time.Minute
+	// From the second early kill in a row a task waits: firstBackoff, then backoffFactor times longer each time, up to lastBackoff.
+	firstBackoff  = 4 * time.Second
+	backoffFactor = 4
+	lastBackoff   = 30 * time.Minute
+)
+
+// backoffs holds the tasks that wait outside the line, soonest first. A killed task goes to the front of the line, so one
+// that every node evicts at once would otherwise take each room that appears. A takeover ends every wait.
+type backoffs []backoff
+
+type backoff struct {
+	task  *task
+	until mono.Time
+}
+
+func (b backoffs) Len() int           { return len(b) }
+func (b backoffs) Less(i, j int) bool { return b[i].until < b[j].until }
+func (b backoffs) Swap(i, j int)      { b[i], b[j] = b[j], b[i] }
+func (b *backoffs) Push(v any)        { *b = append(*b, v.(backoff)) }
+
+func (b *backoffs) Pop() any {
+	last := &(*b)[len(*b)-1]
+	v := *last
+	*last, *b = backoff{}, (*b)[:len(*b)-1]
+	return v
+}
+
+// retryKilled is retry for a task whose present container was disrupted.
+func (c *Core) retryKilled(now mono.Time, t *task, why container.Reason) {
+	forMemory := why == container.ReclaimedMemory || why == container.KernelOOM
+	if !forMemory || t.startedAt == 0 || now.Sub(t.startedAt) >= earlyKill {
+		t.nextBackoff = 0
+		c.retry(now, t)
+		return
+	}
+	wait := t.nextBackoff
+	t.nextBackoff = min(max(firstBackoff, backoffFactor*wait), lastBackoff)
+	if c.retry(now, t); wait > 0 && t.state == Queued {
+		c.placer.Remove(&t.ticket)
+		t.backingOff = true
+		c.counts.BackingOff++
+		heap.Push(&c.backoffs, backoff{t, now.Add(wait)})
+	}
+}
+
+// endBackoffs puts back in line the tasks whose wait is over.
+func (c *Core) endBackoffs(now mono.Time) {
+	for len(c.backoffs) > 0 && c.backoffs[0].until <= now {
+		if t := heap.Pop(&c.backoffs).(backoff).task; t.backingOff {
+			c.leaveLine(t)
+			c.requeue(t)
+		}
+	}
+}
+
+// leaveLine takes a task out of the line, or out of its backoff, if it is in either.
+func (c *Core) leaveLine(t *task) {
+	c.placer.Remove(&t.ticket)
+	if t.backingOff {
+		t.backingOff = false
+		c.counts.BackingOff--
+	}
+}

@@ -33,7 +33,7 @@ own wait after a freeze, since a frozen leader says nothing.
   of 2 s and an election timeout that adapted too late. Votes now have 20 s, and the election timeout grows with the
   slowest recent write. With all disks that slow, one run took 6 s to elect.
 - **A leader with a hung disk led for ever**, as the library's heartbeats don't touch the disk. Now it falls silent
-  after 1.5 s. With this and the handover from a slow disk taken out, `TestR4...` saw no new leader in 30 s.
+  after 1.5 s. With this and the handover from a slow disk taken out, `TestALeaderWhoseDiskHangsIsReplaced` saw no new leader in 30 s.
 - **A client lost the cluster** when it grew from one member to three and the first died within a second: the client
   learned of members only from the leader's next reply. A change of members now ends the open question, and any
   member's answer counts.

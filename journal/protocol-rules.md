@@ -27,31 +27,31 @@ Each change below was made alone, and the named test failed. They are in `intern
 
 | change | test that failed |
 | --- | --- |
-| A refusal does not look for an earlier record | `T1RetryAfterTheVersionMoved…` |
-| A refusal leaves no record | `T1DelayedCopy…` |
-| An older attempt may attach | `T2BrokerThatWakes…` |
-| A report need not name its epoch | `T2StateCountsOnly…` |
-| A superseded epoch stays open | `T2LateSquare…` |
-| A new version moves the lease's start | `T4…` |
-| The wait leaves out the renewal window; or a replaced policy's leases | `T6NodeLost…` |
-| An attach does not cancel the wait | `T6NewAttach…` |
-| The hold is not checked | `T6NothingIsAllocated…` |
-| The machine is not checked | `T7Twin…` |
-| Any missing intent is refused | `T7Intent…` |
-| A job, or an attach, is dropped once its caller has gone | `T8Intent…`, `T8Attach…` |
-| A failure leaves older batches in flight | `T8RetryBuries…` |
-| An echo of any age counts | `T9Deaf…` |
-| Heartbeats from before a pause count | `T9HeartbeatHeld…` |
-| A heartbeat counts from when it is applied | `T9HeartbeatInADelayedTick…` |
-| A session stays alive into a new era | `T9NewLeader…` |
-| A new count of falls gets no version | `T10…` |
-| A session opens without intents; or an old session may allocate | `T11…` |
-| The cursor is not checked | `T12…` |
-| An unknown broker's tick is accepted | `T17…`, `R4StalledBroker…` |
-| A closed link is not detached | `T18…` |
-| A broker without the ledger takes links | `R3…` |
-| A retry sets room aside again; or the digest is not checked | `R7…` |
-| A stall counts on the ledger's clock | `R4TimeThat…` in `internal/ledger` |
+| A refusal does not look for an earlier record | `RetryAfterTheVersionMoved…` |
+| A refusal leaves no record | `DelayedCopy…` |
+| An older attempt may attach | `BrokerThatWakes…` |
+| A report need not name its epoch | `StateCountsOnly…` |
+| A superseded epoch stays open | `LateSquare…` |
+| A new version moves the lease's start | `ShrinksOfACutOffBroker…` |
+| The wait leaves out the renewal window; or a replaced policy's leases | `NodeLost…` |
+| An attach does not cancel the wait | `NewAttach…` |
+| The hold is not checked | `NothingIsAllocated…` |
+| The machine is not checked | `Twin…` |
+| Any missing intent is refused | `Intent…` |
+| A job, or an attach, is dropped once its caller has gone | `Intent…`, `Attach…` |
+| A failure leaves older batches in flight | `RetryBuries…` |
+| An echo of any age counts | `Deaf…` |
+| Heartbeats from before a pause count | `HeartbeatHeld…` |
+| A heartbeat counts from when it is applied | `HeartbeatInADelayedTick…` |
+| A session stays alive into a new era | `NewLeader…` |
+| A new count of falls gets no version | `EveryCountOfFalls…` |
+| A session opens without intents; or an old session may allocate | `NewSessionSees…` |
+| The cursor is not checked | `ForgottenID…` |
+| An unknown broker's tick is accepted | `FencedBrokerRenews…`, `StalledBroker…` |
+| A closed link is not detached | `NodeThatDies…` |
+| A broker without the ledger takes links | `BrokerThatHasNotCaughtUp…` |
+| A retry sets room aside again; or the digest is not checked | `RetryThatRaces…` |
+| A stall counts on the ledger's clock | `TimeThat…` in `internal/ledger` |
 
-On the first pass, `T2LateSquare…` and `T17…` passed with their rule out, because a second rule happened to stop the same
+On the first pass, `LateSquare…` and `FencedBrokerRenews…` passed with their rule out, because a second rule happened to stop the same
 execution. Both stories were changed until only the one rule stood in the way.

@@ -2,7 +2,7 @@
 
 **Problem.** Stock Raft trusts a member's disk. One that comes back empty or old has forgotten votes and
 acknowledgements that others count on, and an old disk looks like any restart. With the gate's wait taken out,
-`TestR5BNoLeaderLacksWhatWasAcknowledged` has a leader without the last writes, committing, in under a second.
+`TestNoLeaderLacksWhatWasAcknowledged` has a leader without the last writes, committing, in under a second.
 
 **Choice.** Every start asks all the others, takes their highest term, votes only in later terms, and neither campaigns
 nor votes for a shorter log until its own has reached the best answer (`internal/raftlog/gate.go`).
@@ -10,7 +10,7 @@ nor votes for a shorter log until its own has reached the best answer (`internal
 | option | why not |
 | --- | --- |
 | Gate only an empty disk | It misses a restored volume or virtual machine |
-| Ask a majority | The model finds two leaders in one term in 6 steps (`T3AsksOne`) |
+| Ask a majority | The model finds two leaders in one term in 6 steps (`AsksOne`) |
 | Refuse votes until a marker commits | A whole cluster could never restart, and the member can still acknowledge a deposed leader (`AcknowledgesEarly`, 9 steps) |
 | Rejoin under a new name each time | It needs a quorum, so it has the same problem at a whole restart |
 
@@ -54,16 +54,16 @@ Checked by editing the rule out and running the test.
 
 | rule taken out | test | how it failed |
 | --- | --- | --- |
-| Wait for any answer | `TestR5B...` | It committed without the holder of the last writes |
-| Wait for the second answer | `TestT3AStartingMember...` | The same |
-| At most three members | `TestT3ThereIsNoClusterOfFive` | Five were accepted |
-| Only a command founds | `TestR5AnEmptyDisk...` | A second cluster answered |
-| No campaign while behind | `TestT5AMembersOwnVote...` | It committed without the holder |
-| The best answer as a floor | both `TestT5...` | The same |
-| Ask those whom answers name | `TestT15AnOldDisk...` | The same |
-| A removed name is refused | `TestT15ARemovedName...` | `add` went on to wait for it |
-| Cluster ids must agree | `TestT15MembersOfTwoClusters...` | The stranger passed its gate |
-| Hold appends to an absent peer | `TestT14...` | Commits stalled for 8.9 s |
+| Wait for any answer | `TestNoLeaderLacks...` | It committed without the holder of the last writes |
+| Wait for the second answer | `TestAStartingMember...` | The same |
+| At most three members | `TestThereIsNoClusterOfFive` | Five were accepted |
+| Only a command founds | `TestAnEmptyDisk...` | A second cluster answered |
+| No campaign while behind | `TestAMembersOwnVote...` | It committed without the holder |
+| The best answer as a floor | `TestARolledBackMember...`, `TestAMembersOwnVote...` | The same |
+| Ask those whom answers name | `TestAnOldDisk...` | The same |
+| A removed name is refused | `TestARemovedName...` | `add` went on to wait for it |
+| Cluster ids must agree | `TestMembersOfTwoClusters...` | The stranger passed its gate |
+| Hold appends to an absent peer | `TestAMemberThatReturns...` | Commits stalled for 8.9 s |
 
-My first T5 test, in which all three restart, passes without the ban on campaigns: the other member's own floor
+My first test of the ban on campaigns, in which all three restart, passes without the ban on campaigns: the other member's own floor
 refuses the vote. The ban matters only when the voter has run all along, so there is a second test for that.

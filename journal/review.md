@@ -39,7 +39,7 @@ new Debian with nothing installed. All but the last two were the product's.
 | A count of allocations, only with `-race` | The detector moves buffers to the heap | Not counted there |
 
 Three tests still depend on getting a CPU within seconds, and each failed once when theirs was shared with over a hundred busy processes:
-`TestT14AMemberThatReturnsIsNotLeftToABackOff` (5.5 s against 5), `TestAgentsThatAreSlowToMoveAreNotFollowedByOthers` and
+`TestAMemberThatReturnsIsNotLeftToABackOff` (5.5 s against 5), `TestAgentsThatAreSlowToMoveAreNotFollowedByOthers` and
 `TestBadJSONNamesTheFieldAndChangesNothing` (in both, the broker lost its ledger). Their limits stand.
 
 ## Against the libraries

@@ -12,7 +12,7 @@ import (
 	"sublet.example/sublet/grant"
 )
 
-func TestT1AnUnknownOutcomeIsRetriedUnderTheSameID(t *testing.T) {
+func TestAnUnknownOutcomeIsRetriedUnderTheSameID(t *testing.T) {
 	r := openRig(t)
 	r.allocate("x")
 	for _, outcome := range []api.Outcome{api.Unknown, api.Unavailable, api.Expired} {
@@ -33,7 +33,7 @@ func TestT1AnUnknownOutcomeIsRetriedUnderTheSameID(t *testing.T) {
 	}
 }
 
-func TestT9ADeafSchedulerEchoesNothingNew(t *testing.T) {
+func TestADeafSchedulerEchoesNothingNew(t *testing.T) {
 	r := openRig(t)
 	r.pass(time.Second)
 	heard := r.ledgerStamp()
@@ -62,7 +62,7 @@ func TestANewEraIsEchoedAtOnce(t *testing.T) {
 	}
 }
 
-func TestT11NothingIsPlacedUntilEveryEarlierRequestIsAccountedFor(t *testing.T) {
+func TestNothingIsPlacedUntilEveryEarlierRequestIsAccountedFor(t *testing.T) {
 	r := newRig(t)
 	r.accept(api.Opened{
 		Unfinished: []container.Record{{ID: "old", Node: "n", Request: cores(3), State: container.Intent}},
@@ -80,7 +80,7 @@ func TestT11NothingIsPlacedUntilEveryEarlierRequestIsAccountedFor(t *testing.T) 
 	r.wantFree(7)
 }
 
-func TestE5EndsComeBeforeTheAmountFalls(t *testing.T) {
+func TestEndsComeBeforeTheAmountFalls(t *testing.T) {
 	r := openRig(t)
 	for i := range 8 {
 		id := container.ID(fmt.Sprint(i))
@@ -271,7 +271,7 @@ func TestWhereEndsResume(t *testing.T) {
 	}
 }
 
-func TestT12AStopIsRetriedButNotPastTheEnd(t *testing.T) {
+func TestAStopIsRetriedButNotPastTheEnd(t *testing.T) {
 	r := openRig(t)
 	r.allocate("x")
 	r.allocate("y")

@@ -15,7 +15,7 @@ import (
 // These are executions that break a promise under a simpler design. journal/protocol-rules.md lists the rule that
 // each one guards.
 
-func TestT1RetryAfterTheVersionMovedGetsTheFirstOutcome(t *testing.T) {
+func TestRetryAfterTheVersionMovedGetsTheFirstOutcome(t *testing.T) {
 	w := newWorld(t, 2)
 	n := w.connect(0, hello("n"))
 	request := n.request("a")
@@ -29,7 +29,7 @@ func TestT1RetryAfterTheVersionMovedGetsTheFirstOutcome(t *testing.T) {
 	ids(t, "starts", n.starts, "a")
 }
 
-func TestT1DelayedCopyOfARefusedRequestNeverRuns(t *testing.T) {
+func TestDelayedCopyOfARefusedRequestNeverRuns(t *testing.T) {
 	w := newWorld(t, 1)
 	n := w.connect(0, hello("n"))
 	n.offers(cores(1))
@@ -41,7 +41,7 @@ func TestT1DelayedCopyOfARefusedRequestNeverRuns(t *testing.T) {
 	ids(t, "starts", n.starts, "first")
 }
 
-func TestT2BrokerThatWakesWithAnOldHelloReportsNothingGone(t *testing.T) {
+func TestBrokerThatWakesWithAnOldHelloReportsNothingGone(t *testing.T) {
 	w := newWorld(t, 2)
 	w.hosts[0].cut = true
 	old := w.dial(0, hello("n"))
@@ -55,7 +55,7 @@ func TestT2BrokerThatWakesWithAnOldHelloReportsNothingGone(t *testing.T) {
 	equal(t, "state", w.record("a").State, container.Running)
 }
 
-func TestT2StateCountsOnlyUnderTheEpochThatItNames(t *testing.T) {
+func TestStateCountsOnlyUnderTheEpochThatItNames(t *testing.T) {
 	w := newWorld(t, 2)
 	n := w.connect(0, hello("n"))
 	n.runs("a")
@@ -68,7 +68,7 @@ func TestT2StateCountsOnlyUnderTheEpochThatItNames(t *testing.T) {
 	equal(t, "final", w.record("a").State.Final(), false)
 }
 
-func TestT2LateSquareIsFenced(t *testing.T) {
+func TestLateSquareIsFenced(t *testing.T) {
 	w := newWorld(t, 2)
 	old := w.dial(0, hello("n"))
 	w.hosts[0].cut = true
@@ -82,7 +82,7 @@ func TestT2LateSquareIsFenced(t *testing.T) {
 	equal(t, "the superseded link is hung up on", old.hungUp, true)
 }
 
-func TestT4ShrinksOfACutOffBrokerDoNotMoveTheLease(t *testing.T) {
+func TestShrinksOfACutOffBrokerDoNotMoveTheLease(t *testing.T) {
 	w := newWorld(t, 1)
 	n := w.connect(0, hello("n"))
 	cut := w.now
@@ -95,7 +95,7 @@ func TestT4ShrinksOfACutOffBrokerDoNotMoveTheLease(t *testing.T) {
 	within(t, "the last renewal after the cut", n.renewed.Sub(cut), 3*time.Second)
 }
 
-func TestT6NodeLostWaitsOutTheLastPossibleLease(t *testing.T) {
+func TestNodeLostWaitsOutTheLastPossibleLease(t *testing.T) {
 	for name, policies := range map[string][]string{
 		"default lease":        nil,
 		"long lease":           {"pools: [{name: default, lease: {hold: 1m, expiry: 2m}}]"},
@@ -130,7 +130,7 @@ func TestT6NodeLostWaitsOutTheLastPossibleLease(t *testing.T) {
 	}
 }
 
-func TestT6NewAttachCancelsTheWait(t *testing.T) {
+func TestNewAttachCancelsTheWait(t *testing.T) {
 	w := newWorld(t, 1)
 	n := w.connect(0, hello("n"))
 	n.runs("a")
@@ -141,7 +141,7 @@ func TestT6NewAttachCancelsTheWait(t *testing.T) {
 	equal(t, "state", w.record("a").State, container.Running)
 }
 
-func TestT6NothingIsAllocatedAfterTheHold(t *testing.T) {
+func TestNothingIsAllocatedAfterTheHold(t *testing.T) {
 	w := newWorld(t, 1)
 	n := w.connect(0, hello("n"))
 	w.dead = true
@@ -149,7 +149,7 @@ func TestT6NothingIsAllocatedAfterTheHold(t *testing.T) {
 	refused(t, w.allocate(n.host, n.request("a")), container.GrantClosed)
 }
 
-func TestT7TwinIsRefusedUntilTheFirstMachineIsLost(t *testing.T) {
+func TestTwinIsRefusedUntilTheFirstMachineIsLost(t *testing.T) {
 	w := newWorld(t, 2)
 	n := w.connect(0, hello("n"))
 	n.runs("a")
@@ -165,7 +165,7 @@ func TestT7TwinIsRefusedUntilTheFirstMachineIsLost(t *testing.T) {
 	equal(t, "the twin's target", w.connect(1, twin).terms.Target, cores(16))
 }
 
-func TestT7IntentIsRefusedOnlyIfTheSameAgentLacksIt(t *testing.T) {
+func TestIntentIsRefusedOnlyIfTheSameAgentLacksIt(t *testing.T) {
 	for incarnation, want := range map[link.Incarnation]container.State{1: container.Refused, 2: container.Ended} {
 		w := newWorld(t, 1)
 		n := w.connect(0, hello("n"))
@@ -177,7 +177,7 @@ func TestT7IntentIsRefusedOnlyIfTheSameAgentLacksIt(t *testing.T) {
 	}
 }
 
-func TestT8IntentWhoseCommitWasNotSeenIsStillStarted(t *testing.T) {
+func TestIntentWhoseCommitWasNotSeenIsStillStarted(t *testing.T) {
 	w := newWorld(t, 1)
 	n := w.connect(0, hello("n"))
 	n.host.cut = true
@@ -197,7 +197,7 @@ func TestT8IntentWhoseCommitWasNotSeenIsStillStarted(t *testing.T) {
 	ids(t, "starts", n.starts, "a")
 }
 
-func TestT8AttachWhoseCommitWasNotSeenIsStillDetached(t *testing.T) {
+func TestAttachWhoseCommitWasNotSeenIsStillDetached(t *testing.T) {
 	w := newWorld(t, 1)
 	h := w.hosts[0]
 	h.cut = true
@@ -210,7 +210,7 @@ func TestT8AttachWhoseCommitWasNotSeenIsStillDetached(t *testing.T) {
 	equal(t, "linked", linked, false)
 }
 
-func TestT8RetryBuriesTheBatchThatItReplaces(t *testing.T) {
+func TestRetryBuriesTheBatchThatItReplaces(t *testing.T) {
 	w := newWorld(t, 2)
 	h := w.hosts[0]
 	h.cut = true
@@ -237,7 +237,7 @@ func lastRise(n *node, d time.Duration) (grew, renewed time.Duration) {
 	return n.grew.Sub(from), n.renewed.Sub(from)
 }
 
-func TestT9DeafSchedulerIsDead(t *testing.T) {
+func TestDeafSchedulerIsDead(t *testing.T) {
 	w := newWorld(t, 1)
 	n := w.connect(0, hello("n"))
 	w.deaf = true
@@ -246,7 +246,7 @@ func TestT9DeafSchedulerIsDead(t *testing.T) {
 	within(t, "renewal", renewed, 18*time.Second)
 }
 
-func TestT9HeartbeatHeldByAPausedBrokerRevivesNobody(t *testing.T) {
+func TestHeartbeatHeldByAPausedBrokerRevivesNobody(t *testing.T) {
 	w := newWorld(t, 2)
 	n := w.connect(1, hello("n"))
 	held := api.Heartbeat{Session: w.session, Echo: w.ledger.Now()}
@@ -262,7 +262,7 @@ func TestT9HeartbeatHeldByAPausedBrokerRevivesNobody(t *testing.T) {
 	within(t, "renewal", renewed+4500*time.Millisecond, 8*time.Second)
 }
 
-func TestT9HeartbeatInADelayedTickCountsFromWhenItWasHeard(t *testing.T) {
+func TestHeartbeatInADelayedTickCountsFromWhenItWasHeard(t *testing.T) {
 	w := newWorld(t, 2)
 	n := w.connect(1, hello("n"))
 	w.hosts[0].cut = true
@@ -275,7 +275,7 @@ func TestT9HeartbeatInADelayedTickCountsFromWhenItWasHeard(t *testing.T) {
 	within(t, "renewal", renewed+4*time.Second, 8*time.Second)
 }
 
-func TestT9NewLeaderNeverExtendsALease(t *testing.T) {
+func TestNewLeaderNeverExtendsALease(t *testing.T) {
 	w := newWorld(t, 1)
 	n := w.connect(0, hello("n"))
 	w.dead, n.host.cut = true, true
@@ -288,7 +288,7 @@ func TestT9NewLeaderNeverExtendsALease(t *testing.T) {
 	within(t, "renewal", renewed+4*time.Second, 8*time.Second)
 }
 
-func TestT10EveryCountOfFallsGetsItsOwnVersion(t *testing.T) {
+func TestEveryCountOfFallsGetsItsOwnVersion(t *testing.T) {
 	w := newWorld(t, 1)
 	n := w.connect(0, hello("n"))
 	before := n.request("a")
@@ -300,7 +300,7 @@ func TestT10EveryCountOfFallsGetsItsOwnVersion(t *testing.T) {
 	n.runs("b")
 }
 
-func TestT11NewSessionSeesPendingIntentsAndFencesTheOld(t *testing.T) {
+func TestNewSessionSeesPendingIntentsAndFencesTheOld(t *testing.T) {
 	w := newWorld(t, 1)
 	n := w.connect(0, hello("n"))
 	n.runs("running")
@@ -318,7 +318,7 @@ func TestT11NewSessionSeesPendingIntentsAndFencesTheOld(t *testing.T) {
 	ids(t, "unfinished", got, "pending", "running")
 }
 
-func TestT12ForgottenIDIsExpiredNotRefusedOrRun(t *testing.T) {
+func TestForgottenIDIsExpiredNotRefusedOrRun(t *testing.T) {
 	w := &world{t: t, now: storyStart, term: 1, ledger: ledger.New(7, ledger.Limits{History: 1, Unread: 10})}
 	n := w.start(1).connect(0, hello("n"))
 	for _, id := range []container.ID{"a", "b"} {
@@ -337,7 +337,7 @@ func TestT12ForgottenIDIsExpiredNotRefusedOrRun(t *testing.T) {
 	ids(t, "starts", n.starts, "a", "b")
 }
 
-func TestT17FencedBrokerRenewsNothing(t *testing.T) {
+func TestFencedBrokerRenewsNothing(t *testing.T) {
 	w := newWorld(t, 2)
 	n := w.connect(0, hello("n"))
 	n.runs("a")
@@ -357,7 +357,7 @@ func TestT17FencedBrokerRenewsNothing(t *testing.T) {
 	equal(t, "the new incarnation's grant", n.relink(0).terms.Target, cores(16))
 }
 
-func TestT18NodeThatDiesOnAHealthyBrokerIsReportedLost(t *testing.T) {
+func TestNodeThatDiesOnAHealthyBrokerIsReportedLost(t *testing.T) {
 	w := newWorld(t, 1)
 	n := w.connect(0, hello("n"))
 	n.runs("a")
@@ -366,7 +366,7 @@ func TestT18NodeThatDiesOnAHealthyBrokerIsReportedLost(t *testing.T) {
 	equal(t, "reason", w.record("a").End.Reason, container.NodeLost)
 }
 
-func TestR3BrokerThatHasNotCaughtUpGivesNoAnswerToActOn(t *testing.T) {
+func TestBrokerThatHasNotCaughtUpGivesNoAnswerToActOn(t *testing.T) {
 	w := newWorld(t, 2)
 	n := w.connect(0, hello("n"))
 	old := n.request("old")
@@ -389,7 +389,7 @@ func TestR3BrokerThatHasNotCaughtUpGivesNoAnswerToActOn(t *testing.T) {
 	refused(t, w.allocate(lagging, old), container.StaleVersion)
 }
 
-func TestR4StalledBrokerThatWakesChangesNothing(t *testing.T) {
+func TestStalledBrokerThatWakesChangesNothing(t *testing.T) {
 	w := newWorld(t, 2)
 	stalled, old := w.hosts[0], w.connect(0, hello("n"))
 	old.runs("a")
@@ -409,7 +409,7 @@ func TestR4StalledBrokerThatWakesChangesNothing(t *testing.T) {
 	equal(t, "the new link is hung up on", n.hungUp, false)
 }
 
-func TestR7RetryThatRacesTheFirstAttemptMakesOneContainer(t *testing.T) {
+func TestRetryThatRacesTheFirstAttemptMakesOneContainer(t *testing.T) {
 	w := newWorld(t, 2)
 	n, m, far := w.connect(0, hello("n")), w.connect(0, hello("m")), w.connect(1, hello("far"))
 	changed := n.request("a")

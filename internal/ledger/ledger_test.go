@@ -114,7 +114,7 @@ func TestBatchAppliesAtMostOnceAndNeverBelowTheFloor(t *testing.T) {
 	}
 }
 
-func TestR4TimeThatNoLeaderVouchesForExpiresNothing(t *testing.T) {
+func TestTimeThatNoLeaderVouchesForExpiresNothing(t *testing.T) {
 	r := newRig(DefaultLimits)
 	epoch := r.attach("n")
 	r.allocate("a", epoch)

@@ -65,14 +65,14 @@ func TestNoPolicyLendsAllThatIsOffered(t *testing.T) {
 	}
 }
 
-func TestC1SettingOneValueKeepsTheOthers(t *testing.T) {
+func TestSettingOneValueKeepsTheOthers(t *testing.T) {
 	r := parse(t, "pools: [{name: default, cap: {cpu: 0}, lease: {hold: 20s}}]").Pool(DefaultPool).Rules(Onset{}, time.Time{})
 	ceiling, _ := r.Ceiling(NodeRule{}, capacity, offer)
 	equal(t, "ceiling", ceiling, amount(0, 80))
 	equal(t, "lease", r.Lease, grant.Lease{Hold: 20 * time.Second, Expiry: grant.DefaultLease.Expiry})
 }
 
-func TestC2BadPolicyIsRefusedByField(t *testing.T) {
+func TestBadPolicyIsRefusedByField(t *testing.T) {
 	pool := func(keys string) string { return "pools: [{name: default, " + keys + "}]" }
 	window := func(keys string) string { return pool("calendar: [{cap: {cpu: 1}, " + keys + "}]") }
 	for source, want := range map[string]string{

@@ -10,6 +10,8 @@ import (
 
 	"sublet.example/sublet/api"
 	"sublet.example/sublet/api/apipb"
+	"sublet.example/sublet/internal/link"
+	"sublet.example/sublet/internal/link/wire"
 	"sublet.example/sublet/internal/pki"
 	pb "sublet.example/sublet/proto/sublet/v1"
 )
@@ -100,4 +102,18 @@ func TestAPlainRestartOfTheLedgerKeepsItsSessions(t *testing.T) {
 	s.allocate(on(s.grants(1)[0], "before"))
 	c.putBack()
 	equal(t, "new work", s.allocate(on(s.grants(1)[0], "after"))[0].GetOutcome(), acknowledged)
+}
+
+func TestOfTwoClonesTheFirstKeepsTheName(t *testing.T) {
+	c := newCluster(t, 1)
+	credentials := c.ca.Credentials(pki.Node, "n")
+	greet := func(boot string, incarnation link.Incarnation) string {
+		conn := wire.NewConn(must(dialLink(t.Context(), credentials, c.brokers[0].Address)))
+		t.Cleanup(conn.Close)
+		conn.Send(wire.Message{Hello: &link.Hello{Node: "n", Machine: "cloned", Incarnation: incarnation, Attempt: 1, Boot: boot, EarlierBoot: "image"}})
+		return must(conn.Receive()).Welcome.Rejected
+	}
+	equal(t, "the first", greet("first", 1), "")
+	equal(t, "the second", greet("second", 2), link.NameTaken)
+	equal(t, "the first's next agent", greet("first", 3), "")
 }

@@ -71,7 +71,7 @@ func dials(nodes []*node) (n int) {
 	return n
 }
 
-func TestR6ASlowSpellEndsWithEveryNodeLinkedAndFewDials(t *testing.T) {
+func TestASlowSpellEndsWithEveryNodeLinkedAndFewDials(t *testing.T) {
 	const count = 100
 	c := newCluster(t, 0)
 	b, stall := c.addStallingBroker()
@@ -94,7 +94,7 @@ func TestR6ASlowSpellEndsWithEveryNodeLinkedAndFewDials(t *testing.T) {
 	}
 }
 
-func TestR6AgentsLeaveABrokerThatFallsSilent(t *testing.T) {
+func TestAgentsLeaveABrokerThatFallsSilent(t *testing.T) {
 	const count = 20
 	c := newCluster(t, 1)
 	silent, stall := c.addStallingBroker()
@@ -159,7 +159,7 @@ func TestAgentsThatAreSlowToMoveAreNotFollowedByOthers(t *testing.T) {
 	equal(t, "the mean once they are gone for good", fleet.mean(at(time.Minute), []int{40, 0}), 20)
 }
 
-func TestT16NoAgentIsShedToABrokerWithoutRoom(t *testing.T) {
+func TestNoAgentIsShedToABrokerWithoutRoom(t *testing.T) {
 	c := newCluster(t, 0)
 	full := c.addBroker(func(o *Options) { o.MaxLinks = 5 })
 	crowded := c.addBroker(func(o *Options) { o.Grace = time.Hour })
@@ -176,7 +176,7 @@ func TestT16NoAgentIsShedToABrokerWithoutRoom(t *testing.T) {
 }
 
 // Every broker plans from the same stale counts, and all their moves land together.
-func TestT16MovesNeverOverfillOrComeBack(t *testing.T) {
+func TestMovesNeverOverfillOrComeBack(t *testing.T) {
 	for _, fleet := range [][]load{
 		{{"a", 10_000, 18_000}, {"b", 10_000, 18_000}, {"c", 0, 18_000}},
 		{{"a", 18_000, 18_000}, {"b", 17_900, 18_000}, {"c", 100, 1000}},

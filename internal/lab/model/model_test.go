@@ -32,8 +32,8 @@ func check[S comparable](t *testing.T, model func(Bug) Model[S], planted map[str
 
 func TestTheRestartRule(t *testing.T) {
 	check(t, func(bug Bug) Model[RestartState] { return Restart{bug, 2, 1} }, map[string]Bug{
-		"R5NoGate": NoGate, "T3AsksOne": AsksOne, "AcknowledgesEarly": AcknowledgesEarly, "KeepsOwnTerm": KeepsOwnTerm,
-		"VotesInSameTerm": VotesInSameTerm, "VotesForShorterLog": VotesForShorterLog, "T5CampaignsWhenBehind": CampaignsWhenBehind,
+		"NoGate": NoGate, "AsksOne": AsksOne, "AcknowledgesEarly": AcknowledgesEarly, "KeepsOwnTerm": KeepsOwnTerm,
+		"VotesInSameTerm": VotesInSameTerm, "VotesForShorterLog": VotesForShorterLog, "CampaignsWhenBehind": CampaignsWhenBehind,
 	})
 }
 
@@ -43,16 +43,16 @@ func TestTheRestartRuleOverThreeTerms(t *testing.T) {
 
 func TestAContainersLife(t *testing.T) {
 	check(t, func(bug Bug) Model[ContainersState] { return Containers{bug, 3} }, map[string]Bug{
-		"T1RefusesUnrecorded": RefusesUnrecorded, "T1LastRecordWins": LastRecordWins, "T2StateBeforeEpoch": StateBeforeEpoch,
+		"RefusesUnrecorded": RefusesUnrecorded, "LastRecordWins": LastRecordWins, "StateBeforeEpoch": StateBeforeEpoch,
 		"IntentOnOldEpoch": IntentOnOldEpoch, "SquareOnOldEpoch": SquareOnOldEpoch, "StartOnAnyLink": StartOnAnyLink,
-		"ObeysOldLinks": ObeysOldLinks, "T7IgnoresIncarnation": IgnoresIncarnation, "T8ForgetsLostReplies": ForgetsLostReplies,
+		"ObeysOldLinks": ObeysOldLinks, "IgnoresIncarnation": IgnoresIncarnation, "ForgetsLostReplies": ForgetsLostReplies,
 		"AcknowledgesOnWrite": AcknowledgesOnWrite,
 	})
 }
 
 func TestLeasesAndNodeLost(t *testing.T) {
 	check(t, func(bug Bug) Model[LeasesState] { return Leases{bug} }, map[string]Bug{
-		"T4ShrinkRenews": ShrinkRenews, "LeaseFromReceipt": LeaseFromReceipt, "WindowFromReply": WindowFromReply,
-		"T17FencedBrokerTicks": FencedBrokerTicks, "T6WaitOmitsWindow": WaitOmitsWindow, "T6StartsWithoutLease": StartsWithoutLease,
+		"ShrinkRenews": ShrinkRenews, "LeaseFromReceipt": LeaseFromReceipt, "WindowFromReply": WindowFromReply,
+		"FencedBrokerTicks": FencedBrokerTicks, "WaitOmitsWindow": WaitOmitsWindow, "StartsWithoutLease": StartsWithoutLease,
 	})
 }

@@ -70,7 +70,7 @@ func TestQueriesSeeWhatWasCommittedFromEverywhere(t *testing.T) {
 	}
 }
 
-func TestR3AMemberThatIsCutOffDoesNotAnswerWithThePast(t *testing.T) {
+func TestAMemberThatIsCutOffDoesNotAnswerWithThePast(t *testing.T) {
 	t.Parallel()
 	c := membertest.Run(t, "a", "b", "c")
 	w := membertest.NewWriter(t, c.Client(pki.Broker))

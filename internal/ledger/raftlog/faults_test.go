@@ -14,7 +14,7 @@ import (
 )
 
 // After 12 s of failures the library's back-off would have 8 s left to run, so the limit here is loose on both sides.
-func TestT14AMemberThatReturnsIsNotLeftToABackOff(t *testing.T) {
+func TestAMemberThatReturnsIsNotLeftToABackOff(t *testing.T) {
 	c, w := run(t)
 	_, others := c.Settle()
 	w.Load()
@@ -80,7 +80,7 @@ func TestAFollowerThatIsCutOffDeposesNobody(t *testing.T) {
 	w.Check()
 }
 
-func TestR4ALeaderWhoseDiskHangsIsReplaced(t *testing.T) {
+func TestALeaderWhoseDiskHangsIsReplaced(t *testing.T) {
 	c, w := run(t)
 	w.Load()
 	leader, _ := c.Settle()

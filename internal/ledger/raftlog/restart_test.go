@@ -59,7 +59,7 @@ func onTwoDisks(c *membertest.Cluster, w *membertest.Writer) (holder, forgetter,
 	return holder, forgetter, lagger, rollBack
 }
 
-func TestR5AWipedMemberRejoinsUnderItsName(t *testing.T) {
+func TestAWipedMemberRejoinsUnderItsName(t *testing.T) {
 	c, w := run(t)
 	w.Write(10_000)
 	w.Load()
@@ -77,7 +77,7 @@ func TestR5AWipedMemberRejoinsUnderItsName(t *testing.T) {
 	w.Check()
 }
 
-func TestR5BNoLeaderLacksWhatWasAcknowledged(t *testing.T) {
+func TestNoLeaderLacksWhatWasAcknowledged(t *testing.T) {
 	c, w := run(t)
 	holder, forgetter, lagger, _ := onTwoDisks(c, w)
 	c.Wipe(forgetter)
@@ -90,7 +90,7 @@ func TestR5BNoLeaderLacksWhatWasAcknowledged(t *testing.T) {
 	w.Check()
 }
 
-func TestR5AnEmptyDiskNeverFoundsACluster(t *testing.T) {
+func TestAnEmptyDiskNeverFoundsACluster(t *testing.T) {
 	t.Parallel()
 	c := membertest.Run(t, "a")
 	w := membertest.NewWriter(t, c.Client(pki.Broker))
@@ -104,7 +104,7 @@ func TestR5AnEmptyDiskNeverFoundsACluster(t *testing.T) {
 }
 
 // Here the member that lags has run all along, so only the wiped member's own gate protects the writes.
-func TestT3AStartingMemberHearsFromAllTheOthers(t *testing.T) {
+func TestAStartingMemberHearsFromAllTheOthers(t *testing.T) {
 	c, w := run(t)
 	holder, others := c.Settle()
 	forgetter, lagger := others[0], others[1]
@@ -121,7 +121,7 @@ func TestT3AStartingMemberHearsFromAllTheOthers(t *testing.T) {
 	w.Check()
 }
 
-func TestT3ThereIsNoClusterOfFive(t *testing.T) {
+func TestThereIsNoClusterOfFive(t *testing.T) {
 	c := membertest.New(t, "a", "b", "c", "d", "e")
 	if _, err := member.Found(c.Dir("a"), "a", c.Peers()); err == nil || c.TryStart("a") == nil {
 		t.Error("five members were accepted")
@@ -142,7 +142,7 @@ func answeredThenGone(c *membertest.Cluster, holder string, others ...string) {
 	c.Kill(holder)
 }
 
-func TestT5ARolledBackMemberNeitherCampaignsNorVotesForLess(t *testing.T) {
+func TestARolledBackMemberNeitherCampaignsNorVotesForLess(t *testing.T) {
 	c, w := run(t)
 	holder, forgetter, lagger, rollBack := onTwoDisks(c, w)
 	rollBack()
@@ -153,7 +153,7 @@ func TestT5ARolledBackMemberNeitherCampaignsNorVotesForLess(t *testing.T) {
 }
 
 // The member that lags has an open gate here, and gladly votes for a log as long as its own.
-func TestT5AMembersOwnVoteDoesNotBypassItsGate(t *testing.T) {
+func TestAMembersOwnVoteDoesNotBypassItsGate(t *testing.T) {
 	c, w := run(t)
 	holder, others := c.Settle()
 	forgetter, lagger := others[0], others[1]
@@ -205,7 +205,7 @@ func TestAnOldDiskCatchesUpFromASnapshot(t *testing.T) {
 	w.Check()
 }
 
-func TestT15AnOldDiskAndARemovedMemberFormNoSecondCluster(t *testing.T) {
+func TestAnOldDiskAndARemovedMemberFormNoSecondCluster(t *testing.T) {
 	c, w := run(t)
 	operator, old := c.Client(pki.Operator), c.Names
 	c.Kill("a")
@@ -233,7 +233,7 @@ func TestT15AnOldDiskAndARemovedMemberFormNoSecondCluster(t *testing.T) {
 	w.Check()
 }
 
-func TestT15ARemovedNameIsNeverUsedAgain(t *testing.T) {
+func TestARemovedNameIsNeverUsedAgain(t *testing.T) {
 	c, _ := run(t)
 	operator := c.Client(pki.Operator)
 	c.Kill("c")
@@ -250,7 +250,7 @@ func TestT15ARemovedNameIsNeverUsedAgain(t *testing.T) {
 	}
 }
 
-func TestT15MembersOfTwoClustersNeverMix(t *testing.T) {
+func TestMembersOfTwoClustersNeverMix(t *testing.T) {
 	c, w := run(t)
 	w.Write(100)
 	c.Kill("a")

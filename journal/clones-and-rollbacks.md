@@ -22,7 +22,8 @@ The name changed hands at every dial, and each change reported the other machine
 
 A boot is the kernel's boot id and the inode of the parent cgroup, since containers share a kernel. A copy of a running machine's disk
 passes the test of the disk, so an agent that has been refused for 11 s stops making the claim. What is left: such a copy whose first 11 s
-fall while the original has no link, and a copy of a running machine's memory. Neither can be told from the original.
+fall while the original has no link can't be told from a reboot. Nor can a copy of a running machine's memory be told from the original,
+so it may take the name once. An agent names the last epoch that it had, so after that the one that was left behind is refused.
 
 ## Every disk put back
 

@@ -81,7 +81,9 @@ type Link struct {
 // Hello starts a link. If the broker can't take it, conn is told why, and the link is closed from the start.
 func (c *Core) Hello(now mono.Time, conn Conn, h link.Hello) *Link {
 	l := &Link{conn: conn, hello: h, phase: closed}
-	c.overhear(h.Cluster, h.Seen)
+	if c.overhear(h.Cluster, h.Seen); h.Cluster != c.cluster {
+		l.hello.LastEpoch = 0
+	}
 	if why := c.refuseLink(now, &h); why != "" {
 		conn.Welcome(link.Welcome{Rejected: why})
 		conn.Hangup()
@@ -117,6 +119,7 @@ func attachCommand(l *Link) (ledger.Attach, int) {
 	h := &l.hello
 	return ledger.Attach{
 		Node: h.Node, Machine: h.Machine, Incarnation: h.Incarnation, Attempt: h.Attempt, Boot: h.Boot, EarlierBoot: h.EarlierBoot,
+		LastEpoch: h.LastEpoch,
 	}, 1
 }
 

@@ -37,3 +37,18 @@ func TestARestartOrARebootTakesItsNameBackAtOnce(t *testing.T) {
 	equal(t, "an agent of 0.1.0", r.boot("", "").Verdict, Done)
 	equal(t, "its upgrade", r.boot("second", "").Verdict, Done)
 }
+
+func TestTwoCopiesOfOneMemoryDoNotTakeTurnsWithTheName(t *testing.T) {
+	r := newRig(DefaultLimits)
+	dial := func(last grant.Epoch) Attached {
+		return r.do(Batch{Attaches: []Attach{{Node: "n", Incarnation: 1, Attempt: r.seq, Boot: "one", LastEpoch: last}}}).Attaches[0]
+	}
+	both := dial(0).Epoch
+	r.do(Batch{Squares: []Square{{Epoch: both}}})
+	dial(both) // Its Welcome is lost.
+	one := dial(both)
+	equal(t, "an agent that missed a Welcome", one.Verdict, Done)
+	r.do(Batch{Squares: []Square{{Epoch: one.Epoch}}})
+	equal(t, "the other copy", dial(both).Verdict, Twin)
+	equal(t, "the first, again", dial(one.Epoch).Verdict, Done)
+}

@@ -60,7 +60,8 @@ type Attach struct {
 	Node, Machine     string
 	Incarnation       link.Incarnation
 	Attempt           uint64
-	Boot, EarlierBoot string // Format 2. As in [link.Hello].
+	Boot, EarlierBoot string      // Format 2. As in [link.Hello].
+	LastEpoch         grant.Epoch // Format 2. Likewise, or zero.
 }
 
 // Square brings the ledger into line with the whole state that a node sent on a new link.

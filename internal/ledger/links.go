@@ -32,13 +32,16 @@ type Node struct {
 	LostAt        time.Duration // Once the link is fenced: when no container can be left on the node. Zero after that.
 	FencedAt      time.Duration // Once the link is fenced: when that was.
 	Boot          string        // As in [link.Hello].
+	Squared       grant.Epoch   // Format 2. The newest that its agent is known to have had.
 }
 
 // isTwin reports whether a is from another machine, on which n's containers can't be while they may run on this one.
 // A clone has the same Machine. It differs from a reboot in that the link lives on, or its disk has another past.
+// A copy of its memory has the same agent too, and differs only once one of the two has had a link without the other.
 func (n *Node) isTwin(a *Attach) bool {
 	otherBoot := n.Boot != "" && a.Boot != "" && n.Boot != a.Boot
-	return n.Machine != a.Machine || otherBoot && (n.Broker != 0 || a.EarlierBoot != n.Boot)
+	leftBehind := n.Incarnation == a.Incarnation && a.LastEpoch != 0 && a.LastEpoch < n.Squared
+	return n.Machine != a.Machine || leftBehind || otherBoot && (n.Broker != 0 || a.EarlierBoot != n.Boot)
 }
 
 // Lost reports whether the node's containers have been reported lost. No rule reads such a node.
@@ -168,6 +171,9 @@ func (l *Ledger) square(q *Square) Squared {
 	}
 	for _, e := range q.Ends {
 		l.change(&Change{Epoch: q.Epoch, ID: e.ID, State: container.Ended, End: e.End})
+	}
+	if l.head.Format > 1 {
+		l.nodes.edit(s).Squared = q.Epoch
 	}
 	n, out := l.nodes.at(s), Squared{Verdict: Done}
 	held := make(map[slot]bool, len(q.Held))

@@ -43,6 +43,8 @@ type Hello struct {
 	// Seen is the newest stamp that the agent has had from Cluster. It shows up a ledger that was rolled back.
 	Cluster grant.ClusterID
 	Seen    api.Stamp
+	// LastEpoch is the newest that this incarnation has had in Cluster. It tells apart two copies of a machine's memory.
+	LastEpoch grant.Epoch
 	// Pools are those that the node may join, or nil for any. They are not sent: a broker reads them in the certificate.
 	Pools []string
 }

@@ -125,13 +125,16 @@ func squareFrom(m *pb.Square) ledger.Square {
 }
 
 func attachTo(a ledger.Attach) *pb.Attach {
-	return &pb.Attach{Node: a.Node, Machine: a.Machine, Incarnation: uint64(a.Incarnation), Attempt: a.Attempt, Boot: a.Boot, EarlierBoot: a.EarlierBoot}
+	return &pb.Attach{
+		Node: a.Node, Machine: a.Machine, Incarnation: uint64(a.Incarnation), Attempt: a.Attempt,
+		Boot: a.Boot, EarlierBoot: a.EarlierBoot, LastEpoch: uint64(a.LastEpoch),
+	}
 }
 
 func attachFrom(m *pb.Attach) ledger.Attach {
 	return ledger.Attach{
 		Node: m.GetNode(), Machine: m.GetMachine(), Incarnation: link.Incarnation(m.GetIncarnation()), Attempt: m.GetAttempt(),
-		Boot: m.GetBoot(), EarlierBoot: m.GetEarlierBoot(),
+		Boot: m.GetBoot(), EarlierBoot: m.GetEarlierBoot(), LastEpoch: grant.Epoch(m.GetLastEpoch()),
 	}
 }
 

@@ -88,7 +88,8 @@ func (s *state) Apply(term uint64, data []byte) (any, error) {
 func dropNewerFields(b *ledger.Batch) {
 	b.Seen, b.Overheard = api.Stamp{}, api.Stamp{}
 	for i := range b.Attaches {
-		b.Attaches[i].Boot, b.Attaches[i].EarlierBoot = "", ""
+		a := &b.Attaches[i]
+		a.Boot, a.EarlierBoot, a.LastEpoch = "", "", 0
 	}
 	if b.SetPolicy != nil {
 		p := b.SetPolicy.Policy

@@ -24,6 +24,8 @@ const ALPN = "sublet-link/1"
 const (
 	// MaxFrame bounds one message.
 	MaxFrame = 16 << 20
+	// maxGreeting bounds what a broker reads before a Hello, since one certificate can hold many such connections.
+	maxGreeting = 64 << 10
 	// maxUnsent bounds what waits for a peer that does not read. Past it the connection is closed.
 	maxUnsent = 2 * MaxFrame
 	// readBuffer is small because a broker has one for each node, and TLS buffers beneath it.
@@ -39,6 +41,7 @@ var (
 type Conn struct {
 	conn   net.Conn
 	reader *bufio.Reader
+	limit  uint64 // On the next message.
 	write  func() // The body of a writer's goroutine.
 
 	mu      sync.Mutex
@@ -50,7 +53,7 @@ type Conn struct {
 
 // NewConn takes over conn.
 func NewConn(conn net.Conn) *Conn {
-	c := &Conn{conn: conn, reader: bufio.NewReaderSize(conn, readBuffer)}
+	c := &Conn{conn: conn, reader: bufio.NewReaderSize(conn, readBuffer), limit: MaxFrame}
 	c.write = c.drain
 	return c
 }
@@ -59,6 +62,7 @@ func NewConn(conn net.Conn) *Conn {
 func NewBrokerConn(conn net.Conn) *Conn {
 	c := NewConn(conn)
 	drain := c.write
+	c.limit = maxGreeting
 	c.write = func() { gctune.Borrow(drain) }
 	return c
 }
@@ -80,6 +84,9 @@ func (c *Conn) Receive() (Message, error) {
 		}
 		return Message{}, fmt.Errorf("read link: %w", err)
 	}
+	if frame.GetHello() != nil {
+		c.limit = MaxFrame
+	}
 	return decode(&frame)
 }
 
@@ -88,8 +95,8 @@ func (c *Conn) read(frame *linkv1.Frame) error {
 	if err != nil {
 		return err
 	}
-	if size > MaxFrame {
-		return fmt.Errorf("a message has %d bytes, and the limit is %d", size, MaxFrame)
+	if size > c.limit {
+		return fmt.Errorf("a message has %d bytes, and the limit is %d", size, c.limit)
 	}
 	var data []byte
 	if size <= readBuffer {

@@ -17,6 +17,10 @@ import (
 // largest bounds any amount that a node names, so that a fleet's totals can't overflow.
 var largest = grant.Resources{CPU: 100_000 * grant.Core, Memory: 64 << 10 * grant.GiB}
 
+// maxContainers bounds a node's whole state, which must fit one entry of the ledger. One that did not would be
+// proposed again and again, ahead of every other node's news.
+const maxContainers = 16_384
+
 func decode(f *linkv1.Frame) (m Message, err error) {
 	switch k := f.GetKind().(type) {
 	case *linkv1.Frame_Report:
@@ -64,6 +68,7 @@ func helloFrom(m *linkv1.Hello) (*link.Hello, error) {
 		Node: m.GetNode(), Machine: m.GetMachine(), Incarnation: link.Incarnation(m.GetIncarnation()), Attempt: m.GetAttempt(),
 		Labels: m.GetLabels(), Capacity: apipb.ResourcesFrom(m.GetCapacity()),
 		Boot: m.GetBoot(), EarlierBoot: m.GetEarlierBoot(), Cluster: grant.ClusterID(m.GetCluster()), Seen: stampFrom(m.GetSeen()),
+		LastEpoch: grant.Epoch(m.GetLastEpoch()),
 	}
 	if max(len(h.Boot), len(h.EarlierBoot)) > apipb.MaxID {
 		return nil, fmt.Errorf("hello.boot: over %d bytes", apipb.MaxID)
@@ -73,6 +78,9 @@ func helloFrom(m *linkv1.Hello) (*link.Hello, error) {
 }
 
 func reportFrom(m *linkv1.Report) (*link.Report, error) {
+	if m.GetWhole() && len(m.GetHeld())+len(m.GetEnds()) > maxContainers {
+		return nil, fmt.Errorf("report.held: over %d containers, with the ends", maxContainers)
+	}
 	r := &link.Report{
 		Epoch: grant.Epoch(m.GetEpoch()), Sent: mono.Time(m.GetSent()), Beat: m.GetBeat(), Falls: m.GetFalls(), Whole: m.GetWhole(),
 		Usage: link.Usage{Bound: link.Bound(m.GetBound())},

@@ -34,7 +34,7 @@ func encode(m Message) *linkv1.Frame {
 		f.Kind = &linkv1.Frame_Hello{Hello: &linkv1.Hello{
 			Node: h.Node, Machine: h.Machine, Incarnation: uint64(h.Incarnation), Attempt: h.Attempt,
 			Labels: h.Labels, Capacity: apipb.ResourcesTo(h.Capacity),
-			Boot: h.Boot, EarlierBoot: h.EarlierBoot, Cluster: uint64(h.Cluster), Seen: stampTo(h.Seen),
+			Boot: h.Boot, EarlierBoot: h.EarlierBoot, Cluster: uint64(h.Cluster), Seen: stampTo(h.Seen), LastEpoch: uint64(h.LastEpoch),
 		}}
 	case m.Welcome != nil:
 		w := m.Welcome

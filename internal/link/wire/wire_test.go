@@ -25,7 +25,7 @@ func samples() []Message {
 	version, stamp := grant.Version{Cluster: 7, Epoch: 8, Counter: 9}, api.Stamp{Era: 2, At: 3}
 	return []Message{
 		{Hello: &link.Hello{Node: "n1", Machine: "m1", Incarnation: 3, Attempt: 4, Labels: map[string]string{"zone": "a"}, Capacity: size(32)}},
-		{Hello: &link.Hello{Node: "n1", Machine: "m1", Boot: "b", EarlierBoot: "a", Cluster: 7, Seen: stamp}},
+		{Hello: &link.Hello{Node: "n1", Machine: "m1", Boot: "b", EarlierBoot: "a", Cluster: 7, Seen: stamp, LastEpoch: 6}},
 		{Welcome: &link.Welcome{Cluster: 7, Epoch: 8, Pool: "p", Rejected: "no", Brokers: []string{"a:1"}, Stamp: stamp}},
 		{Report: &link.Report{
 			Epoch: 8, Sent: 99, Beat: true, Offer: size(1), Falls: 2, Outlook: grant.Outlook{Minute: size(2), TenMinutes: size(3), Hour: size(4)},
@@ -87,10 +87,11 @@ func TestAPeerThatStopsReadingCostsBoundedMemory(t *testing.T) {
 
 func TestBadMessagesNameTheField(t *testing.T) {
 	for field, m := range map[string]Message{
-		"hello.node":      {Hello: &link.Hello{Machine: "m"}},
-		"report.amounts":  {Report: &link.Report{Offer: grant.Resources{Memory: 1 << 60}}},
-		"report.ends.id":  {Report: &link.Report{Ends: []link.Ended{{}}}},
-		"order.starts.id": {Order: &link.Order{Starts: []link.Start{{ID: "../etc", Spec: &container.Spec{}}}}},
+		"hello.node":        {Hello: &link.Hello{Machine: "m"}},
+		"report.amounts":    {Report: &link.Report{Offer: grant.Resources{Memory: 1 << 60}}},
+		"report.ends.id":    {Report: &link.Report{Ends: []link.Ended{{}}}},
+		"report.held: over": {Report: &link.Report{Whole: true, Ends: make([]link.Ended, maxContainers+1)}},
+		"order.starts.id":   {Order: &link.Order{Starts: []link.Start{{ID: "../etc", Spec: &container.Spec{}}}}},
 	} {
 		if _, err := decode(encode(m)); err == nil || !strings.Contains(err.Error(), field) {
 			t.Errorf("%s: got %v", field, err)
@@ -124,5 +125,22 @@ func TestAFrameOfEmptyEntriesIsRefusedBeforeItIsDecoded(t *testing.T) {
 	a.Send(Message{Report: &link.Report{Answers: make([]link.Answer, 100_000)}})
 	if _, err := b.Receive(); err == nil || !strings.Contains(err.Error(), "answers: must have at most") {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestABrokerReadsNothingLargeBeforeAHello(t *testing.T) {
+	large := Message{LogChunk: &link.LogChunk{Data: make([]byte, link.MaxLogChunk)}}
+	for _, greeted := range []bool{false, true} {
+		left, right := net.Pipe()
+		agent, broker := NewConn(left), NewBrokerConn(right)
+		if greeted {
+			agent.Send(samples()[0])
+			_, _ = broker.Receive()
+		}
+		agent.Send(large)
+		if _, err := broker.Receive(); (err == nil) != greeted {
+			t.Errorf("greeted %v: got %v", greeted, err)
+		}
+		agent.Close()
 	}
 }

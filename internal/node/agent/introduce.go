@@ -19,11 +19,12 @@ type introduction struct {
 	refusedAt         mono.Time // When the name was first found taken.
 
 	cluster grant.ClusterID
-	seen    api.Stamp // The newest of that cluster's.
+	seen    api.Stamp // The newest of that cluster's, as is epoch.
+	epoch   grant.Epoch
 }
 
 func (i *introduction) fillIn(now mono.Time, h *link.Hello) {
-	h.Boot, h.Cluster, h.Seen = i.boot, i.cluster, i.seen
+	h.Boot, h.Cluster, h.Seen, h.LastEpoch = i.boot, i.cluster, i.seen, i.epoch
 	if i.refusedAt == 0 || now.Sub(i.refusedAt) < claimFor {
 		h.EarlierBoot = i.earlierBoot
 	}
@@ -35,8 +36,9 @@ func (i *introduction) welcomed(now mono.Time, w *link.Welcome) {
 		i.refusedAt = now
 	case w.Rejected == "":
 		if i.earlierBoot = ""; w.Cluster != i.cluster {
-			i.cluster, i.seen = w.Cluster, api.Stamp{}
+			i.cluster, i.seen, i.epoch = w.Cluster, api.Stamp{}, 0
 		}
+		i.epoch = max(i.epoch, w.Epoch)
 		i.see(w.Stamp)
 	}
 }

@@ -1262,6 +1262,7 @@ type Attach struct {
 	// Format 2.
 	Boot          string `protobuf:"bytes,5,opt,name=boot,proto3" json:"boot,omitempty"`
 	EarlierBoot   string `protobuf:"bytes,6,opt,name=earlier_boot,json=earlierBoot,proto3" json:"earlier_boot,omitempty"`
+	LastEpoch     uint64 `protobuf:"varint,7,opt,name=last_epoch,json=lastEpoch,proto3" json:"last_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1336,6 +1337,13 @@ func (x *Attach) GetEarlierBoot() string {
 		return x.EarlierBoot
 	}
 	return ""
+}
+
+func (x *Attach) GetLastEpoch() uint64 {
+	if x != nil {
+		return x.LastEpoch
+	}
+	return 0
 }
 
 type Open struct {
@@ -2512,14 +2520,16 @@ const file_sublet_ledger_v1_entry_proto_rawDesc = "" +
 	"\x06Square\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04held\x18\x02 \x03(\tR\x04held\x12+\n" +
-	"\x04ends\x18\x03 \x03(\v2\x17.sublet.ledger.v1.EndedR\x04ends\"\xa9\x01\n" +
+	"\x04ends\x18\x03 \x03(\v2\x17.sublet.ledger.v1.EndedR\x04ends\"\xc8\x01\n" +
 	"\x06Attach\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\aattempt\x18\x04 \x01(\x04R\aattempt\x12\x12\n" +
 	"\x04boot\x18\x05 \x01(\tR\x04boot\x12!\n" +
-	"\fearlier_boot\x18\x06 \x01(\tR\vearlierBoot\"P\n" +
+	"\fearlier_boot\x18\x06 \x01(\tR\vearlierBoot\x12\x1d\n" +
+	"\n" +
+	"last_epoch\x18\a \x01(\x04R\tlastEpoch\"P\n" +
 	"\x04Open\x12\x12\n" +
 	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x18\n" +
 	"\astandby\x18\x02 \x01(\bR\astandby\x12\x1a\n" +

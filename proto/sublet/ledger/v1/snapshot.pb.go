@@ -494,6 +494,7 @@ type Node struct {
 	LostAt        int64                  `protobuf:"varint,8,opt,name=lost_at,json=lostAt,proto3" json:"lost_at,omitempty"`
 	FencedAt      int64                  `protobuf:"varint,9,opt,name=fenced_at,json=fencedAt,proto3" json:"fenced_at,omitempty"`
 	Boot          string                 `protobuf:"bytes,10,opt,name=boot,proto3" json:"boot,omitempty"`
+	Squared       uint64                 `protobuf:"varint,11,opt,name=squared,proto3" json:"squared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -596,6 +597,13 @@ func (x *Node) GetBoot() string {
 		return x.Boot
 	}
 	return ""
+}
+
+func (x *Node) GetSquared() uint64 {
+	if x != nil {
+		return x.Squared
+	}
+	return 0
 }
 
 type Record struct {
@@ -781,7 +789,7 @@ const file_sublet_ledger_v1_snapshot_proto_rawDesc = "" +
 	"\x05floor\x18\x04 \x01(\x04R\x05floor\x12\x18\n" +
 	"\aapplied\x18\x05 \x03(\x04R\aapplied\x12\x19\n" +
 	"\bmail_seq\x18\x06 \x01(\x04R\amailSeq\x12*\n" +
-	"\x04mail\x18\a \x03(\v2\x16.sublet.ledger.v1.MailR\x04mail\"\xfe\x01\n" +
+	"\x04mail\x18\a \x03(\v2\x16.sublet.ledger.v1.MailR\x04mail\"\x98\x02\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\x12 \n" +
@@ -793,7 +801,8 @@ const file_sublet_ledger_v1_snapshot_proto_rawDesc = "" +
 	"\alost_at\x18\b \x01(\x03R\x06lostAt\x12\x1b\n" +
 	"\tfenced_at\x18\t \x01(\x03R\bfencedAt\x12\x12\n" +
 	"\x04boot\x18\n" +
-	" \x01(\tR\x04boot\"\xa8\x02\n" +
+	" \x01(\tR\x04boot\x12\x18\n" +
+	"\asquared\x18\v \x01(\x04R\asquared\"\xa8\x02\n" +
 	"\x06Record\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04pool\x18\x02 \x01(\tR\x04pool\x12\x12\n" +

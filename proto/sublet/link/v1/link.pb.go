@@ -216,6 +216,7 @@ type Hello struct {
 	EarlierBoot   string                 `protobuf:"bytes,8,opt,name=earlier_boot,json=earlierBoot,proto3" json:"earlier_boot,omitempty"`
 	Cluster       uint64                 `protobuf:"fixed64,9,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	Seen          *Stamp                 `protobuf:"bytes,10,opt,name=seen,proto3" json:"seen,omitempty"`
+	LastEpoch     uint64                 `protobuf:"varint,11,opt,name=last_epoch,json=lastEpoch,proto3" json:"last_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -318,6 +319,13 @@ func (x *Hello) GetSeen() *Stamp {
 		return x.Seen
 	}
 	return nil
+}
+
+func (x *Hello) GetLastEpoch() uint64 {
+	if x != nil {
+		return x.LastEpoch
+	}
+	return 0
 }
 
 type Stamp struct {
@@ -1246,7 +1254,7 @@ const file_sublet_link_v1_link_proto_rawDesc = "" +
 	"\tlog_query\x18\x06 \x01(\v2\x18.sublet.link.v1.LogQueryH\x00R\blogQuery\x127\n" +
 	"\tlog_chunk\x18\a \x01(\v2\x18.sublet.link.v1.LogChunkH\x00R\blogChunk\x12-\n" +
 	"\x05spare\x18\b \x01(\v2\x15.sublet.link.v1.SpareH\x00R\x05spareB\x06\n" +
-	"\x04kind\"\x95\x03\n" +
+	"\x04kind\"\xb4\x03\n" +
 	"\x05Hello\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\x12 \n" +
@@ -1258,7 +1266,9 @@ const file_sublet_link_v1_link_proto_rawDesc = "" +
 	"\fearlier_boot\x18\b \x01(\tR\vearlierBoot\x12\x18\n" +
 	"\acluster\x18\t \x01(\x06R\acluster\x12)\n" +
 	"\x04seen\x18\n" +
-	" \x01(\v2\x15.sublet.link.v1.StampR\x04seen\x1a9\n" +
+	" \x01(\v2\x15.sublet.link.v1.StampR\x04seen\x12\x1d\n" +
+	"\n" +
+	"last_epoch\x18\v \x01(\x04R\tlastEpoch\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\")\n" +

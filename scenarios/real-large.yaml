@@ -5,7 +5,6 @@ seed: 1
 duration: 2m30s
 warmup: 20s
 brokers: 1
-counters: noisy   # As a kernel's are. Only the simulated machine reads this.
 fleet:
   - name: checkout
     nodes: 1

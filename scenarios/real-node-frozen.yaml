@@ -4,7 +4,6 @@ seed: 1
 duration: 2m30s
 warmup: 20s
 brokers: 3
-counters: noisy   # As a kernel's are. Only the simulated machine reads this.
 fleet:
   - name: checkout
     nodes: 2

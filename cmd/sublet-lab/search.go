@@ -67,7 +67,7 @@ func (c *searchCmd) Run(ctx context.Context) error {
 		}
 		sometimes.Do(func() { fmt.Fprintf(os.Stderr, "%d seeds so far, %d failed\n", tally.Tried, len(tally.Failed)) })
 	})
-	fmt.Printf("in %v, ", time.Since(began).Round(time.Second))
+	fmt.Printf("%d seeds in %v: %d failed\n", tally.Tried, time.Since(began).Round(time.Second), len(tally.Failed))
 	if tally.PrintPromises(os.Stdout); c.Surges || c.Rushes {
 		tally.PrintGuards(os.Stdout)
 	}

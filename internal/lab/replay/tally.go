@@ -57,10 +57,7 @@ func (t *Tally) Add(seed uint64, r *report.Report, failure error) {
 }
 
 // PrintPromises writes how many seeds broke each promise, and the first of them.
-func (t *Tally) PrintPromises(w io.Writer) {
-	fmt.Fprintf(w, "%d of %d seeds failed\n", len(t.Failed), t.Tried)
-	printSeeds(w, t.promises)
-}
+func (t *Tally) PrintPromises(w io.Writer) { printSeeds(w, t.promises) }
 
 // PrintGuards writes the same of the guards, and the mean figures.
 func (t *Tally) PrintGuards(w io.Writer) {

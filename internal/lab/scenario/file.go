@@ -83,7 +83,7 @@ func readScenario(v value) *Scenario {
 			return seed, err == nil
 		})
 	}
-	s.NoisyCounters = key("counters").given() && oneOf(key("counters"), []string{"smooth", "noisy"}) == "noisy"
+	s.NoisyCounters = !key("counters").given() || oneOf(key("counters"), []string{"smooth", "noisy"}) == "noisy"
 	key("warmup").check(s.Warmup < s.Duration, "must be shorter than the duration, which includes it")
 	names := map[string]bool{}
 	s.Fleet = list(key("fleet"), 1, maxItems, func(v value) Group {

@@ -62,7 +62,7 @@ func mustEdit(t testing.TB, pairs ...string) *Scenario {
 func TestAFileGetsItsDefaultsAndUnits(t *testing.T) {
 	s := mustEdit(t, "name: example", "\uFEFFname: example", "\n", "\r\n")
 	svc := s.Fleet[0].Services[0]
-	if s.Seed != 1 || s.Brokers != 3 || svc.Work != 3*time.Millisecond || svc.Interference != 0.1 || svc.CPU.Max != 1 {
+	if s.Seed != 1 || s.Brokers != 3 || !s.NoisyCounters || svc.Work != 3*time.Millisecond || svc.Interference != 0.1 || svc.CPU.Max != 1 {
 		t.Errorf("defaults: %+v %+v", s, svc)
 	}
 	if want := (grant.Resources{CPU: 10500, Memory: 768 * grant.MiB}); svc.Request != want {

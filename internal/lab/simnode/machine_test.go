@@ -43,6 +43,7 @@ func testScenario(t testing.TB, service string) *scenario.Scenario {
 	s, err := scenario.Parse("test", fmt.Appendf(nil, `
 name: test
 duration: 1h
+counters: smooth
 fleet: [{name: n, nodes: 1, cpu: 8, memory: 16Gi, services: [{name: s, p99_target: 40ms, %s}]}]
 batch: {per_hour: backlog, tasks: [{share: 1, cpu: 1, memory: 2Gi, median: 1m}]}
 faults: [{at: 1s, do: rollback, target: agents, by: 1m}]`, service))

@@ -4,13 +4,33 @@ import (
 	"errors"
 	"os/exec"
 	"runtime"
+	"sync"
 	"syscall"
 
 	"golang.org/x/sys/unix"
 )
 
-// start lets the child inherit its CPUs from the forking thread, so that its runtime sizes itself to them.
+// forks runs functions on a thread that never ends. A child gets its Pdeathsig when the thread that forked it does, and
+// any other thread may be ended by a goroutine that has locked it.
+var forks = sync.OnceValue(func() chan<- func() {
+	queue := make(chan func())
+	go func() {
+		runtime.LockOSThread()
+		for f := range queue {
+			f()
+		}
+	}()
+	return queue
+})
+
 func start(cmd *exec.Cmd, spec Spec) error {
+	done := make(chan error)
+	forks() <- func() { done <- fork(cmd, spec) }
+	return <-done
+}
+
+// fork lets the child inherit its CPUs from the forking thread, so that its runtime sizes itself to them.
+func fork(cmd *exec.Cmd, spec Spec) error {
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	if !spec.Survive {
 		cmd.SysProcAttr.Pdeathsig = syscall.SIGKILL // It also reaches a frozen child, which can't see its input end.
@@ -18,8 +38,6 @@ func start(cmd *exec.Cmd, spec Spec) error {
 	if len(spec.CPUs) == 0 {
 		return cmd.Start()
 	}
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
 	var own, narrow unix.CPUSet
 	for _, cpu := range spec.CPUs {
 		narrow.Set(cpu)

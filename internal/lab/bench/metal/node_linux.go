@@ -220,7 +220,10 @@ type serviceReplica struct {
 func (r *serviceReplica) describe(n *realNode) error {
 	// The wildcard lets it come and go.
 	rule := fmt.Sprintf("cgroup=%s.* name=%s cpu=%v memory=%d", r.name, r.service.Name, r.service.Request.CPU, r.service.Request.Memory)
-	if !n.fleet.opts.Place.NoProbe {
+	if !n.group.NoStartHook {
+		rule += " hook=yes"
+	}
+	if !n.fleet.opts.Place.NoProbe && !n.group.NoProbe {
 		free, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {
 			return err
@@ -236,8 +239,9 @@ func (r *serviceReplica) describe(n *realNode) error {
 // start runs a replica that will first ask for so much memory.
 func (r *serviceReplica) start(n *realNode, index int, memory grant.Bytes) (err error) {
 	o, s := &n.fleet.opts, r.service
-	if err := cmp.Or(r.cgroup.Make(), r.cgroup.SetWeight(s.Request.CPU)); err != nil {
-		return err
+	placed := placement{At: s.From - history.StepLength, Weight: s.Request.CPU} // Its first step ends at From.
+	if s.From > 0 && !n.group.NoStartHook {
+		placed.Hook = []string{filepath.Join(o.Place.Programs, "sublet-keeper"), linux.HoldArg, "--run-dir", o.Place.runDir(n.which.Index)}
 	}
 	var ballast *os.File
 	if o.Place.Ballast {
@@ -247,7 +251,7 @@ func (r *serviceReplica) start(n *realNode, index int, memory grant.Bytes) (err 
 		defer ballast.Close()
 	}
 	r.process, err = n.spawn(roleReplica, r.name, replicaJob{
-		Style: o.Place.Style, Group: r.cgroup, Origin: o.Origin, Seed: [2]uint64{o.Scenario.Seed, uint64(n.which.Index)<<32 | uint64(index)},
+		Style: o.Place.Style, Placed: placed, Group: r.cgroup, Origin: o.Origin, Seed: [2]uint64{o.Scenario.Seed, uint64(n.which.Index)<<32 | uint64(index)},
 		Workers: int(n.group.Capacity.CPU / grant.Core), // As most runtimes would start: a request is no limit.
 		Work:    s.Work, Memory: int64(mostMemory(s)), Probe: r.probe, Ballast: ballast != nil,
 	}, func(line []byte) {

@@ -44,11 +44,12 @@ type openStep struct {
 
 // latencies is one replica's requests that are not yet in a step.
 type latencies struct {
-	service int32
-	target  time.Duration
-	pending []request // In no order.
-	through time.Duration
-	second  []time.Duration
+	service  int32
+	target   time.Duration
+	pending  []request // In no order.
+	through  time.Duration
+	released time.Duration // By its start hook. Zero if it was not held.
+	second   []time.Duration
 }
 
 type request struct{ arrived, took time.Duration }
@@ -97,7 +98,7 @@ func (r *record) served(replica int, s *served) {
 	for i := range min(len(s.Arrived), len(s.Took)) {
 		l.pending = append(l.pending, request{s.Arrived[i], s.Took[i]})
 	}
-	l.through = max(l.through, s.Through)
+	l.through, l.released = max(l.through, s.Through), s.Released
 }
 
 // step takes the machine's readings, and works out how fast its containers ran.
@@ -164,6 +165,9 @@ func (r *record) writeEventsLocked(until time.Duration) {
 // the whole lag, and again with its true time once that is known. There is no run without batch to compare with,
 // so every miss is laid at batch's door.
 func (l *latencies) fill(s *openStep, replica int32, closesSecond bool) {
+	if held := l.released != 0 && s.At-history.StepLength < l.released; held && !slices.Contains(s.HurtMemory, replica) {
+		s.HurtMemory = append(slices.Clone(s.HurtMemory), replica)
+	}
 	var took []time.Duration
 	l.pending = slices.DeleteFunc(l.pending, func(r request) bool {
 		if r.arrived <= s.At {

@@ -36,6 +36,7 @@ const (
 // replicaJob is the first line of a replica's input. Each later line is a demand.
 type replicaJob struct {
 	Style
+	Placed  placement
 	Group   cgroup.Group
 	Origin  mono.Time
 	Seed    [2]uint64
@@ -58,6 +59,8 @@ type served struct {
 	Arrived, Took []time.Duration
 	// Through is a time before which every request that arrived has been reported.
 	Through time.Duration
+	// Released is when the start hook let the replica go, or zero.
+	Released time.Duration
 }
 
 // replica is a latency-sensitive service under an open-loop load. Arrivals are drawn ahead of time, whatever the
@@ -69,6 +72,7 @@ type replica struct {
 	serving  []atomic.Int64 // For each worker, when its request is or was due.
 	rounds   int            // Of one request, if its instructions are fixed.
 	table    []uint64
+	released time.Duration // Its load begins then.
 
 	mu   sync.Mutex
 	done served
@@ -79,7 +83,8 @@ func runReplica(input *json.Decoder) error {
 	if err := input.Decode(&r.replicaJob); err != nil {
 		return err
 	}
-	if err := r.Group.Add(os.Getpid()); err != nil {
+	var err error
+	if r.released, err = r.Placed.enter(r.Group, r.Origin); err != nil {
 		return err
 	}
 	region, err := reserve(r.Memory+hugePage, true) // With small pages, its growth alone would take over a core.
@@ -125,7 +130,9 @@ func (r *replica) generate(input *json.Decoder, memory chan<- demand) error {
 		memory <- d
 		gap := float64(r.Work) / d.Cores
 		for at := float64(d.At-history.StepLength) + gap*random.ExpFloat64(); at < float64(d.At); at += gap * random.ExpFloat64() {
-			r.arrivals <- r.Origin.Add(time.Duration(at))
+			if r.released == 0 || time.Duration(at) >= r.released {
+				r.arrivals <- r.Origin.Add(time.Duration(at))
+			}
 		}
 	}
 }
@@ -201,9 +208,9 @@ func (r *replica) report() {
 		done := r.done
 		r.done = served{}
 		r.mu.Unlock()
-		done.Through = through.Sub(r.Origin)
+		done.Through, done.Released = through.Sub(r.Origin), r.released
 		for len(done.Took) > mostInLine { // The reader takes lines of bounded length.
-			_ = out.Encode(served{done.Arrived[:mostInLine], done.Took[:mostInLine], -history.Forever})
+			_ = out.Encode(served{done.Arrived[:mostInLine], done.Took[:mostInLine], -history.Forever, r.released})
 			done.Arrived, done.Took = done.Arrived[mostInLine:], done.Took[mostInLine:]
 		}
 		_ = out.Encode(done) // Without a reader, this process is about to be killed.

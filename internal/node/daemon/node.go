@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net"
 	"os"
 	"runtime"
@@ -16,6 +17,7 @@ import (
 	"slices"
 	"sync"
 
+	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/internal/base/metrics"
 	"sublet.example/sublet/internal/link/wire"
 	"sublet.example/sublet/internal/node/agent"
@@ -24,6 +26,7 @@ import (
 	"sublet.example/sublet/internal/node/kubelet"
 	"sublet.example/sublet/internal/node/linux"
 	"sublet.example/sublet/internal/node/planner"
+	"sublet.example/sublet/internal/node/runner/image"
 	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/internal/pki/authority"
 )
@@ -106,6 +109,10 @@ func Run(ctx context.Context, s *Settings, o Options) (err error) {
 		defer local.Close()
 	}
 	cfg.Scope, cfg.Sources, cfg.Log = v.scope, v.sources, o.Log
+	images, _ := cfg.Containers.Access.Images.(*image.Store)
+	if images != nil {
+		images.DownloadIn(v.scope.Downloads())
+	}
 	h, err := linux.Open(cfg)
 	if err != nil {
 		return fmt.Errorf("%w (`sublet doctor` checks this machine)", err)
@@ -122,7 +129,7 @@ func Run(ctx context.Context, s *Settings, o Options) (err error) {
 		machine = o.Watch(w)
 	}
 	a, err := agent.Start(context.WithoutCancel(ctx), agent.Options{
-		Node: credentials.Identity().Name, Machine: machineID(v.scope), Labels: s.Labels, Host: machine, Lock: &w.mu, Logs: h,
+		Node: credentials.Identity().Name, Machine: machineID(v.scope), Labels: withArch(s.Labels), Host: machine, Lock: &w.mu, Logs: h,
 		Brokers: s.Brokers, Dial: dialer(credentials, o.Dial), Policy: o.Policy, Tap: o.Tap, Log: o.Log,
 		Boot: boot, EarlierBoot: earlierBoot,
 	})
@@ -140,6 +147,9 @@ func Run(ctx context.Context, s *Settings, o Options) (err error) {
 	helpers.Go(func() { v.units.run(ctx) })
 	helpers.Go(func() { authority.KeepFresh(ctx, credentials, o.Log) })
 	helpers.Go(func() { w.publish(ctx, cfg.RunDir) })
+	if images != nil {
+		helpers.Go(func() { w.shedImages(ctx, images) })
+	}
 	if local != nil {
 		helpers.Go(func() {
 			if err := metrics.Serve(ctx, local, w.health, w, metrics.Certificate(credentials)); err != nil {
@@ -149,6 +159,16 @@ func Run(ctx context.Context, s *Settings, o Options) (err error) {
 	}
 	a.Run(ctx, h.Wake())
 	return nil
+}
+
+// withArch adds the label by which a pool can hold one architecture, unless the operator has set it or left it no room.
+func withArch(labels map[string]string) map[string]string {
+	if len(labels) >= apipb.MaxLabels {
+		return labels
+	}
+	all := map[string]string{"kubernetes.io/arch": runtime.GOARCH}
+	maps.Copy(all, labels)
+	return all
 }
 
 func (s *Settings) nodeCredentials() (*pki.Credentials, error) {

@@ -109,6 +109,7 @@ func (f *finder) search() error {
 	taken := claims{}
 	taken.add(f.scope.Name)
 	taken.add(f.scope.Name + dyingSuffix)
+	taken.add(f.scope.Name + downloadsSuffix)
 	for _, source := range f.sources {
 		found, err := source.Find()
 		if err != nil {

@@ -305,7 +305,7 @@ func (s site) remove() error {
 	for _, name := range batch.Children() {
 		errs = append(errs, runner.Destroy(batch.Leaf(name), dying))
 	}
-	errs = append(errs, batch.Remove(), runner.Destroy(dying, dying))
+	errs = append(errs, batch.Remove(), runner.Destroy(s.Scope.Downloads(), dying), runner.Destroy(dying, dying))
 	if s.Scope.confined() && len(s.Scope.Parent.Children()) == 0 {
 		_ = s.Scope.Parent.Remove() // It stays if any process is in it.
 	}

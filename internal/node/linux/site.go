@@ -49,7 +49,10 @@ func (s Scope) dying() cgroup.Group {
 	return s.Parent.Leaf(s.Name + dyingSuffix)
 }
 
-const dyingSuffix = "-dying"
+// Downloads is where images are downloaded. It is beside batch, so that a container's limits need not cover that.
+func (s Scope) Downloads() cgroup.Group { return s.Parent.Leaf(s.Name + downloadsSuffix) }
+
+const dyingSuffix, downloadsSuffix = "-dying", "-pull"
 
 // Prepare makes a confined node's Parent, and holds it to its CPUs and memory. On a whole machine it only lets
 // Parent's children have controllers.

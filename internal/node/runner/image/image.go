@@ -26,6 +26,7 @@ import (
 	"github.com/opencontainers/image-spec/identity"
 
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/runner"
 )
 
@@ -52,6 +53,7 @@ type Store struct {
 	// want one image then fetch it once.
 	pulling chan struct{}
 	logins  logins
+	group   *cgroup.Group // Of downloads. Nil leaves them in the caller's.
 
 	mu     sync.Mutex
 	client *client.Client // Nil until containerd has first answered.
@@ -197,14 +199,15 @@ func (s *Store) pull(ctx context.Context, c *client.Client, ref reference.Named,
 	if login == nil {
 		how = anonymously
 	}
-	img, err := c.Pull(ctx, ref.String(), client.WithPullLabel(pulledLabel, how), client.WithResolver(resolver(ctx, ref, login)))
-	if err != nil {
-		return nil, registryError{err}
+	lease, _ := leases.FromContext(ctx)
+	if err := s.download(ctx, download{Socket: s.socket, Lease: lease, Name: ref.String(), Label: how, Login: login}); err != nil {
+		return nil, err
 	}
 	s.logins.accept(ref, login)
 	s.touch(ref.String())
-	s.prune(ctx, c)
-	return img, nil
+	img, err := c.GetImage(ctx, ref.String())
+	s.prune(ctx, c, maxPulled)
+	return img, err
 }
 
 func (s *Store) touch(name string) {
@@ -216,8 +219,23 @@ func (s *Store) touch(name string) {
 	s.usedAt[name] = time.Now()
 }
 
-// prune removes pulled images past the bound. A running container's lease keeps its layers.
-func (s *Store) prune(ctx context.Context, c *client.Client) {
+// Shed removes every image that was pulled. What it can't remove now, the next call does.
+func (s *Store) Shed(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, callWithin)
+	defer cancel()
+	select {
+	case s.pulling <- struct{}{}:
+		defer func() { <-s.pulling }()
+	case <-ctx.Done():
+		return
+	}
+	if c, err := s.connect(); err == nil {
+		s.prune(ctx, c, 0)
+	}
+}
+
+// prune removes all but so many pulled images. A running container's lease keeps its layers.
+func (s *Store) prune(ctx context.Context, c *client.Client, keep int) {
 	pulled, _ := c.ImageService().List(ctx, fmt.Sprintf("labels.%q", pulledLabel)) // The next pull tries again.
 	s.mu.Lock()
 	slices.SortFunc(pulled, func(a, b images.Image) int {
@@ -227,7 +245,7 @@ func (s *Store) prune(ctx context.Context, c *client.Client) {
 		return b.CreatedAt.Compare(a.CreatedAt)
 	})
 	s.mu.Unlock()
-	for _, old := range pulled[min(len(pulled), maxPulled):] {
+	for _, old := range pulled[min(len(pulled), keep):] {
 		_ = c.ImageService().Delete(ctx, old.Name)
 	}
 }

@@ -92,6 +92,9 @@ type registryError struct{ error }
 // mayPass reports whether a registry failed, as opposed to saying no. A download can break in more ways than
 // the client has types for, so it is the refusals that are listed.
 func mayPass(err error) bool {
+	if failed, ok := errors.AsType[*downloadError](err); ok {
+		return failed.MayPass
+	}
 	failed, ok := errors.AsType[registryError](err)
 	if !ok {
 		return false

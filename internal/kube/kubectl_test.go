@@ -4,6 +4,8 @@ package kube_test
 
 import (
 	"fmt"
+	"os"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -71,6 +73,24 @@ func TestKubectlBehavesAsAUserExpects(t *testing.T) {
 	for name, test := range map[string]func(*rig){
 		"the manifests are valid": func(r *rig) {
 			r.Kubectl("apply", "--dry-run=server", "-f", manifests)
+		},
+		"another writer's condition stays on the Node": func(r *rig) {
+			r.Kubectl("patch", "node", "sublet", "--subresource=status", "-p",
+				`{"status": {"conditions": [{"type": "Audited", "status": "True"}, {"type": "Ready", "status": "Unknown"}]}}`)
+			r.AwaitValue("node/sublet", `.status.conditions[?(@.type=="Ready")].status`, "True")
+			if got := r.Get("node/sublet", `.status.conditions[?(@.type=="Audited")].status`); got != "True" {
+				r.t.Errorf("it is now %q", got)
+			}
+		},
+		"the manual's patch keeps a DaemonSet off the Node": func(r *rig) {
+			r.Apply(`{apiVersion: apps/v1, kind: DaemonSet, metadata: {name: everywhere}, spec: {selector: {matchLabels: {app: everywhere}},
+			  template: {metadata: {labels: {app: everywhere}}, spec: {tolerations: [{operator: Exists}], containers: [{name: main, image: none}]}}}}`)
+			r.AwaitValue("daemonset/everywhere", ".status.currentNumberScheduled", "1")
+			manual, err := os.ReadFile("../../docs/kubernetes.md")
+			kubetest.Must(r.t, err)
+			r.Kubectl("patch", "daemonset", "everywhere", "-p", string(regexp.MustCompile(`patch daemonset NAME -p '(.*)'`).FindSubmatch(manual)[1]))
+			r.AwaitValue("daemonset/everywhere", ".status.desiredNumberScheduled", "0")
+			kubetest.Await(r.t, "its pod to go", func() bool { return r.Kubectl("get", "pods", "-l", "app=everywhere", "-o", "name") == "" })
 		},
 		"get, describe and delete": func(r *rig) {
 			uid := r.run("long", time.Hour, "")

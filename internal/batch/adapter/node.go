@@ -3,6 +3,7 @@ package adapter
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	coordinationv1 "k8s.io/api/coordination/v1"
@@ -116,18 +117,30 @@ func (n *virtualNode) describe(ctx context.Context, node *corev1.Node, lent gran
 	}
 	status.Addresses = []corev1.NodeAddress{{Type: corev1.NodeInternalIP, Address: n.options.Advertise.Addr().String()}}
 	status.DaemonEndpoints.KubeletEndpoint.Port = int32(n.options.Advertise.Port())
-	if len(status.Conditions) != 1 || status.Conditions[0].Status != corev1.ConditionTrue {
-		status.Conditions = []corev1.NodeCondition{{
-			Type: corev1.NodeReady, Status: corev1.ConditionTrue, LastHeartbeatTime: now, LastTransitionTime: now,
-			Reason: "SubletReady", Message: "sublet kube holds pool " + n.options.Client.Pool,
-		}}
-	}
+	status.Conditions = withReady(status.Conditions, n.options.Client.Pool, now)
 	if equality.Semantic.DeepEqual(status, &node.Status) {
 		return nil
 	}
 	node.Status = *status
 	_, err := n.api.Nodes().UpdateStatus(ctx, node, metav1.UpdateOptions{})
 	return err
+}
+
+// withReady makes a Node's conditions say that it is ready, and leaves those of other writers. It drops the pressures
+// that the node controller marks as unknown after a lapse, which only a kubelet would report.
+func withReady(conditions []corev1.NodeCondition, pool string, now metav1.Time) []corev1.NodeCondition {
+	kubelets := []corev1.NodeConditionType{corev1.NodeMemoryPressure, corev1.NodeDiskPressure, corev1.NodePIDPressure}
+	isReady := func(c corev1.NodeCondition) bool { return c.Type == corev1.NodeReady }
+	conditions = slices.DeleteFunc(conditions, func(c corev1.NodeCondition) bool {
+		return isReady(c) && c.Status != corev1.ConditionTrue || slices.Contains(kubelets, c.Type) && c.Status == corev1.ConditionUnknown
+	})
+	if slices.ContainsFunc(conditions, isReady) {
+		return conditions
+	}
+	return append(conditions, corev1.NodeCondition{
+		Type: corev1.NodeReady, Status: corev1.ConditionTrue, LastHeartbeatTime: now, LastTransitionTime: now,
+		Reason: "SubletReady", Message: "sublet kube holds pool " + pool,
+	})
 }
 
 // renew is the Node's heartbeat, and stores a cursor. The cursor never goes back, though a deposed term may write late.

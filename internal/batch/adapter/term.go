@@ -89,7 +89,7 @@ func (t *term) run() {
 	for range workers {
 		parts.Go(t.work)
 	}
-	t.api.FollowPods(t.ctx, "spec.schedulerName", t.name, watchPatience, t)
+	t.api.FollowPods(t.ctx, "spec.schedulerName", t.name, kubeapi.Fresh, watchPatience, t)
 }
 
 // locked runs f under the client's lock.

@@ -15,19 +15,31 @@ import (
 
 // PodSink takes what FollowPods sees, from one goroutine, and may keep the pods. It never sees a pod go back in time.
 type PodSink interface {
-	// Listed gives every pod, as of a moment after FollowPods was called. It comes first, and again after a gap.
+	// Listed gives every pod. It comes first, and again after a gap.
 	Listed(pods []*corev1.Pod)
 	Changed(pod *corev1.Pod)
 	Deleted(pod *corev1.Pod)
 }
 
+// ListAge is how old a list of pods may be.
+type ListAge bool
+
+const (
+	// Fresh is as of a moment after it was asked for. The API server may have to read every pod from etcd for it.
+	Fresh ListAge = true
+	// Cached is as the API server's cache has it, and the watch then catches up. A whole fleet can ask for that at once.
+	Cached ListAge = false
+)
+
 // FollowPods watches the pods that have a value in a field, through any outage, until ctx ends. patience is the
 // longest pause between two attempts, before jitter.
-func (c *Client) FollowPods(ctx context.Context, field, value string, patience time.Duration, sink PodSink) {
+func (c *Client) FollowPods(ctx context.Context, field, value string, age ListAge, patience time.Duration, sink PodSink) {
 	pods, selector := c.Pods(""), fields.OneTermEqualSelector(field, value).String()
 	source := &cache.ListWatch{
 		ListWithContextFunc: func(ctx context.Context, o metav1.ListOptions) (runtime.Object, error) {
-			o.FieldSelector, o.ResourceVersion = selector, "" // A reflector would take a first list of any age.
+			if o.FieldSelector = selector; age == Fresh {
+				o.ResourceVersion = ""
+			}
 			return pods.List(ctx, o)
 		},
 		WatchFuncWithContext: func(ctx context.Context, o metav1.ListOptions) (watch.Interface, error) {

@@ -96,7 +96,7 @@ func (s *Source) Run(ctx context.Context) {
 	var following sync.WaitGroup
 	defer following.Wait()
 	if s.cfg.API != nil {
-		following.Go(func() { s.cfg.API.FollowPods(ctx, nodeField, s.cfg.Node, watchPatience, s) })
+		following.Go(func() { s.cfg.API.FollowPods(ctx, nodeField, s.cfg.Node, kubeapi.Cached, watchPatience, s) })
 	}
 	for ctx.Err() == nil {
 		select {
@@ -121,7 +121,9 @@ func (s *Source) ListOnce(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, kubeapi.CallTimeout)
 	defer cancel()
-	list, err := s.cfg.API.Pods("").List(ctx, metav1.ListOptions{FieldSelector: fields.OneTermEqualSelector(nodeField, s.cfg.Node).String()})
+	list, err := s.cfg.API.Pods("").List(ctx, metav1.ListOptions{
+		FieldSelector: fields.OneTermEqualSelector(nodeField, s.cfg.Node).String(), ResourceVersion: "0",
+	})
 	if err != nil {
 		return err
 	}

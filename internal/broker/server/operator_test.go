@@ -207,9 +207,9 @@ func TestAReadOfLogsEndsWhenTheNodeLeavesABrokerThatDoesNotAnswer(t *testing.T) 
 			return new(net.Dialer).DialContext(ctx, network, address)
 		}
 	})
-	c.addNodes(1, nil, owner)
-	s := c.schedule(owner)
+	n, s := c.addNodes(1, nil, owner)[0], c.schedule(owner)
 	s.allocate(on(s.grants(1)[0], "a"))
+	n.slowDial.Store(int64(logsTimeout)) // Or a slow read would find it on a broker that does answer.
 	ctx, cancel := context.WithTimeout(t.Context(), logsTimeout-time.Second)
 	defer cancel()
 	time.AfterFunc(ownerPoll, owner.stop)

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -28,8 +29,8 @@ func size(cores float64, memory grant.Bytes) grant.Resources {
 
 // tasks each take several seconds. Those that request two cores start as many threads as they do by default.
 var tasks = map[string]task{
-	"xz":   {[]string{"xz"}, size(1, 256*grant.MiB), `head -c 8M "$IN" | xz -T1 -6 >/dev/null`},
-	"zstd": {[]string{"zstd"}, size(1, 256*grant.MiB), `head -c 12M "$IN" | zstd -q --single-thread -17 >/dev/null`},
+	"xz":   {[]string{"xz"}, size(1, 256*grant.MiB), `head -c 6M "$IN" | xz -T1 -6 >/dev/null`},
+	"zstd": {[]string{"zstd"}, size(1, 256*grant.MiB), `head -c 8M "$IN" | zstd -q --single-thread -17 >/dev/null`},
 	"sort": {[]string{"sort"}, size(1, grant.GiB), `cat "$IN" "$IN" "$IN" "$IN" "$IN" "$IN" | sort --parallel=1 -S 800M >/dev/null`},
 	"ffmpeg": {[]string{"ffmpeg"}, size(2, grant.GiB),
 		`ffmpeg -nostdin -v error -f lavfi -i testsrc2=size=1280x720:duration=20 -c:v libx264 -f null -`},
@@ -87,7 +88,7 @@ func (r *rig) readJournal(origin time.Duration) (finished []finish, err error) {
 			return nil, fmt.Errorf("%s has the line %q: %w", r.journal(), lines.Text(), err)
 		}
 		since := func(uptime float64) time.Duration { return time.Duration(uptime*float64(time.Second)) - origin }
-		finished = append(finished, finish{from: since(from), to: since(to), worth: r.worth[kind]})
+		finished = append(finished, finish{from: since(from), to: since(to), kind: kind})
 	}
 	return finished, err
 }
@@ -103,11 +104,18 @@ func (r *rig) runTask(in string, n int) error {
 	return r.finish(r.node.Parent.Child(in), "batch", append(append(command, "choom", "-n", "1000", "--"), spec.Command...)...)
 }
 
-// value times each kind of task on the empty node. The first run of each warms the caches, and the machine's memory.
+// worth is the median of a kind of task's CPU times on the empty node, less the first, which warmed the caches.
+func (r *rig) worth(kind string) time.Duration {
+	times := r.valued[kind]
+	times = slices.Sorted(slices.Values(times[min(1, len(times)-1):]))
+	return (times[(len(times)-1)/2] + times[len(times)/2]) / 2
+}
+
+// value runs each kind of task on the empty node. It is done between the runs as well, since a machine's speed drifts.
 func (r *rig) value() error {
-	const name, runs = "valued", 2
+	const name = "valued"
 	group := r.node.Parent.Child(name)
-	if err := cmp.Or(group.Make(), r.clearJournal(), writeProse(filepath.Join(r.shared, "input"), inputSize)); err != nil {
+	if err := cmp.Or(group.Make(), r.clearJournal()); err != nil {
 		return err
 	}
 	defer group.Remove() //nolint:errcheck // The sweep at the end tries again.
@@ -117,16 +125,13 @@ func (r *rig) value() error {
 	}
 	defer meter.Close()
 	for n, kind := range r.opts.Batch {
-		for i := 0; i < runs && (i > 0 || r.worth[kind] == 0); i++ {
-			from, fromErr := meter.CPU()
-			runErr := r.runTask(name, n)
-			to, toErr := meter.CPU()
-			if err := cmp.Or(fromErr, runErr, toErr); err != nil {
-				return err
-			}
-			r.worth[kind] = to - from
+		from, fromErr := meter.CPU()
+		runErr := r.runTask(name, n)
+		to, toErr := meter.CPU()
+		if err := cmp.Or(fromErr, runErr, toErr); err != nil {
+			return err
 		}
-		fmt.Fprintf(r.opts.Progress, "%s is worth %.1f core-seconds.\n", kind, r.worth[kind].Seconds())
+		r.valued[kind] = append(r.valued[kind], to-from)
 	}
 	return nil
 }

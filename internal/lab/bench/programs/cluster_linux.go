@@ -126,7 +126,7 @@ func (c *cluster) begin(ctx context.Context, _ mono.Time) error {
 		if _, err := c.queue.Submit(ctx, c.spec(n)); err != nil {
 			return c.withLog(string(pki.Scheduler), err)
 		}
-		enough -= c.worth[o.Batch[n%len(o.Batch)]]
+		enough -= c.worth(o.Batch[n%len(o.Batch)])
 	}
 	return nil
 }

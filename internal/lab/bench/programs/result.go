@@ -25,6 +25,9 @@ type Result struct {
 	Services []Answer `json:"services"`
 	// Stolen is the most cores that the host or other work took from the node in one second.
 	Stolen float64 `json:"stolen"`
+
+	seconds  []second
+	finished []finish
 }
 
 // Cores is the mean use of the node at one level of load.
@@ -57,18 +60,18 @@ type second struct {
 // finish is one task that ran to its end. Its times are since the warm-up began.
 type finish struct {
 	from, to time.Duration
-	worth    time.Duration
+	kind     string
 }
 
-// worthWithin shares a task's worth evenly over its life, so that the edges of a run neither gain nor lose a whole task.
-func (f finish) worthWithin(from, to time.Duration) float64 {
-	return f.worth.Seconds() * float64(max(0, min(f.to, to)-max(f.from, from))) / float64(max(1, f.to-f.from))
+// shareWithin spreads a task evenly over its life, so that the edges of a run neither gain nor lose a whole task.
+func (f finish) shareWithin(from, to time.Duration) float64 {
+	return float64(max(0, min(f.to, to)-max(f.from, from))) / float64(max(1, f.to-f.from))
 }
 
 // account fills in what the seconds and the finished tasks show.
-func (r *Result) account(o *Options, seconds []second, finished []finish) {
+func (r *Result) account(o *Options, worthOf func(kind string) time.Duration) {
 	var idle, used, worth float64
-	for _, s := range seconds {
+	for _, s := range r.seconds {
 		phase, counts := o.phaseAt(time.Duration(s.At) * time.Second)
 		if !counts {
 			continue
@@ -80,9 +83,9 @@ func (r *Result) account(o *Options, seconds []second, finished []finish) {
 		level.Services, level.Batch = level.Services+s.Services/span, level.Batch+s.Batch/span
 		idle, used, r.Stolen = idle+o.Node.CPU.Cores()-s.Services, used+s.Batch, max(r.Stolen, s.Stolen)
 	}
-	for _, f := range finished {
-		if part := f.worthWithin(o.WarmUp, o.WarmUp+phases*o.Phase); part > 0 {
-			worth += part
+	for _, f := range r.finished {
+		if part := f.shareWithin(o.WarmUp, o.WarmUp+phases*o.Phase); part > 0 {
+			worth += part * worthOf(f.kind).Seconds()
 			r.Finished++
 		}
 	}

@@ -35,7 +35,7 @@ type rig struct {
 	shared   string            // Batch can write here.
 	paths    map[string]string // Of the programs.
 	services []*service
-	worth    map[string]time.Duration // Of each kind of task.
+	valued   map[string][]time.Duration // The CPU times of each kind of task, on the empty node.
 }
 
 // Check says why the options can't be run.
@@ -93,8 +93,13 @@ func (o *Options) findPrograms() (map[string]string, error) {
 
 // Run runs each contender in turn, as often as asked. After an error it returns the runs that were complete.
 func Run(ctx context.Context, o Options) (results []Result, err error) {
-	r := &rig{opts: &o, worth: map[string]time.Duration{}}
-	defer func() { err = errors.Join(err, r.close()) }()
+	r := &rig{opts: &o, valued: map[string][]time.Duration{}}
+	defer func() {
+		for i := range results {
+			results[i].account(&o, r.worth)
+		}
+		err = errors.Join(err, r.close())
+	}()
 	if err := r.open(ctx); err != nil {
 		return nil, err
 	}
@@ -105,8 +110,15 @@ func Run(ctx context.Context, o Options) (results []Result, err error) {
 				return results, fmt.Errorf("%s: %w", c, err)
 			}
 			results = append(results, result)
-			fmt.Fprintf(o.Progress, "Run %d of %s harvested %.2f.\n", run+1, c, result.Harvest)
+			result.account(&o, r.worth)
+			fmt.Fprintf(o.Progress, "Run %d of %s harvested about %.2f.\n", run+1, c, result.Harvest)
 		}
+		if err := r.value(); err != nil {
+			return results, err
+		}
+	}
+	for _, kind := range slices.Sorted(maps.Keys(r.valued)) {
+		fmt.Fprintf(o.Progress, "%s is worth %v of CPU.\n", kind, r.worth(kind).Round(100*time.Millisecond))
 	}
 	return results, nil
 }
@@ -125,7 +137,7 @@ func (r *rig) open(ctx context.Context) (err error) {
 	if err := cmp.Or(keepTo(r.node.Rest), os.Chmod(r.dir, 0o755), mkdirForNobody(r.shared)); err != nil {
 		return err
 	}
-	if err := r.value(); err != nil {
+	if err := cmp.Or(writeProse(filepath.Join(r.shared, "input"), inputSize), r.value(), r.value()); err != nil {
 		return err
 	}
 	for _, name := range r.opts.Services {
@@ -150,7 +162,7 @@ func (r *rig) addService(ctx context.Context, name string) (err error) {
 		server: servers[name], name: name, rig: r, request: r.opts.Node.Scale(1 / float64(len(r.opts.Services))),
 		group: r.node.Parent.Child(name + ".service"), dir: filepath.Join(r.dir, name),
 	}
-	if err := cmp.Or(s.group.Make(), s.group.SetWeight(s.request.CPU), mkdirForNobody(s.dir)); err != nil {
+	if err := cmp.Or(s.group.Make(), mkdirForNobody(s.dir)); err != nil {
 		return err
 	}
 	if s.meter, err = s.group.Meter(); err != nil {

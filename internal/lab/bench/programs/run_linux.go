@@ -17,7 +17,7 @@ import (
 )
 
 // runOut is how long the ordinary load goes on after the last phase, so that the tasks then under way can finish.
-const runOut = 20 * time.Second
+const runOut = 30 * time.Second
 
 // batchRunner is a contender under way.
 type batchRunner interface {
@@ -43,7 +43,7 @@ func (r *rig) run(ctx context.Context, c Contender) (result Result, err error) {
 	if err := cmp.Or(err, r.clearJournal()); err != nil {
 		return result, err
 	}
-	span := o.WarmUp + phases*o.Phase + min(runOut, o.Phase)
+	span := o.WarmUp + phases*o.Phase + min(runOut, 3*o.Phase/2)
 	var batch batchRunner
 	switch c.way {
 	case alone:
@@ -80,8 +80,7 @@ func (r *rig) run(ctx context.Context, c Contender) (result Result, err error) {
 		return result, err
 	}
 
-	result.Killed = killed
-	result.account(o, seconds, finished)
+	result.Killed, result.seconds, result.finished = killed, seconds, finished
 	for i, s := range r.services {
 		result.Services = append(result.Services, answer(o, s.name, s.target, latencies[i]))
 	}

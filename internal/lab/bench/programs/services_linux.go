@@ -37,7 +37,7 @@ type server struct {
 
 var servers = map[string]server{
 	"nginx":    {needs: []string{"nginx"}, target: 40 * time.Millisecond, start: startNginx, dial: dialNginx},
-	"redis":    {needs: []string{"redis-server"}, target: 10 * time.Millisecond, start: startRedis, dial: dialRedis},
+	"redis":    {needs: []string{"redis-server"}, target: 20 * time.Millisecond, start: startRedis, dial: dialRedis},
 	"postgres": {needs: []string{"postgres", "initdb"}, target: 40 * time.Millisecond, start: startReads, dial: dialReads, warm: warmReads},
 	"commits":  {needs: []string{"postgres", "initdb"}, target: 40 * time.Millisecond, start: startCommits, dial: dialCommits, rate: 300},
 }
@@ -105,7 +105,7 @@ func dialNginx(ctx context.Context, s *service, n int) (func() error, func(), er
 }
 
 // setSize is the members of each of the two sets that Redis intersects. They share half.
-const setSize = 6000
+const setSize = 3000
 
 // startRedis runs a server for each core of the request, since each has one thread.
 func startRedis(ctx context.Context, s *service) error {

@@ -176,15 +176,20 @@ func (m *Meter) Stalled() (time.Duration, error) {
 	if m.stalled.path == "" {
 		return 0, nil
 	}
+	return m.stalled.pressure()
+}
+
+// pressure returns the total in a file of pressure readings.
+func (f *file) pressure() (time.Duration, error) {
 	var buf [256]byte
-	text, err := m.stalled.read(buf[:])
+	text, err := f.read(buf[:])
 	if err != nil {
 		return 0, err
 	}
 	_, text, _ = bytes.Cut(text, []byte("total=")) // The line for "some" is first.
 	micros, _, ok := cutNumber(text)
 	if !ok {
-		return 0, fmt.Errorf("%s has no total", m.stalled.path)
+		return 0, fmt.Errorf("%s has no total", f.path)
 	}
 	return time.Duration(micros) * time.Microsecond, nil
 }

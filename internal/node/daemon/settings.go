@@ -46,6 +46,7 @@ type Settings struct {
 	Scratch      Size     `group:"Containers" default:"10Gi" help:"The most that one container may write (default: ${default})."`
 	LogSize      Size     `group:"Containers" default:"16Mi" help:"The most output kept of one container; the oldest half is dropped (default: ${default})."`
 	LogsKept     Size     `group:"Containers" default:"1Gi" help:"The most output kept of all ended containers (default: ${default})."`
+	DiskRate     Size     `group:"Containers" default:"32Mi" help:"What batch may read, and write, each second on each disk while a service uses one; 0 for no limit (default: ${default})."`
 	DiskReserve  Size     `group:"Containers" default:"2Gi" help:"Free disk below which the node gives up its batch (default: ${default})."`
 
 	StateDir     string `group:"Machine" default:"/var/lib/sublet/agent" placeholder:"DIR" help:"A folder on disk for ends, logs and scratch space (default: ${default})."`
@@ -155,7 +156,7 @@ func (s *Settings) sources(scope linux.Scope, units *unitHooks) ([]linux.Source,
 
 // hostConfig resolves the names and paths in the settings. It changes nothing.
 func (s *Settings) hostConfig() (cfg linux.Config, err error) {
-	cfg.DiskReserve, cfg.ImageDir = grant.Bytes(s.DiskReserve), s.imageDir()
+	cfg.DiskReserve, cfg.DiskRate, cfg.ImageDir = grant.Bytes(s.DiskReserve), grant.Bytes(s.DiskRate), s.imageDir()
 	cfg.Containers = runner.Options{
 		PIDs: s.Pids, Scratch: grant.Bytes(s.Scratch), LogSize: grant.Bytes(s.LogSize), LogsKept: grant.Bytes(s.LogsKept),
 	}

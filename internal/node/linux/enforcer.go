@@ -24,6 +24,7 @@ type enforcer struct {
 	throttle *throttle
 	memory   memoryCap
 	dying    *cgroup.Limiter // Of the group that victims die in.
+	disk     diskLimit
 	alarm    *alarm
 	wake     chan struct{}
 	repairs  atomic.Uint64
@@ -34,7 +35,7 @@ type enforcer struct {
 }
 
 func newEnforcer(scope Scope) (*enforcer, error) {
-	e := &enforcer{scope: scope, wake: make(chan struct{}, 1)}
+	e := &enforcer{scope: scope, disk: diskLimit{scope: scope}, wake: make(chan struct{}, 1)}
 	e.alarm = newAlarm(e.nudge)
 	var err error
 	if e.gauge, err = openGauge(scope); err != nil {
@@ -144,6 +145,7 @@ func (e *enforcer) Enforce(l host.Limits) error {
 	victims := cgroup.Idle
 	if l.Hurry {
 		victims = cgroup.Highest
+		e.disk.hurry(now)
 	}
 	_, victimsErr := e.dying.KeepPriority(victims)
 	lifted := e.table.Hurry(now, l.Hurry)

@@ -35,6 +35,7 @@ type Config struct {
 	Keeper   string // The path of sublet-keeper.
 	// DiskReserve is the room that must stay free on the disks of StateDir and ImageDir. Below it the node gives up its batch.
 	DiskReserve grant.Bytes
+	DiskRate    grant.Bytes // What batch may read and write each second while a service uses a disk. Zero for no limit.
 	Containers  runner.Options
 	Log         *slog.Logger
 }
@@ -96,6 +97,13 @@ func Open(cfg Config) (_ *Host, err error) {
 	h.background.Go(func() { lookout.run(ctx, h.nudge) })
 	h.background.Go(func() { every(ctx, localEvery, func() { h.checkLocal() }) })
 	h.background.Go(func() { every(ctx, scratchEvery, func() { h.runner.CheckScratch(h.local.Load().disk) }) })
+	h.disk.rate, h.disk.log = cfg.DiskRate, cfg.Log
+	h.background.Go(func() {
+		every(ctx, diskEvery, func() {
+			found, _ := h.finder.findings() // Old ones will do.
+			h.disk.keep(found.Services)
+		})
+	})
 	h.background.Go(func() { h.keeper.run(ctx) })
 	h.background.Go(h.saveAll)
 	return h, nil

@@ -1,0 +1,77 @@
+//go:build linux
+
+package linux
+
+import (
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/mono"
+)
+
+const (
+	diskEvery = time.Second
+	// A service that waits this long for a disk, between two looks, has batch's IO limited for diskLimitFor.
+	noticedWait, diskLimitFor = 5 * time.Millisecond, 30 * time.Second
+	// diskLiftFor is how long the limit stays off after victims were hurried. One that waits for its own writes can't die.
+	diskLiftFor = 2 * time.Second
+)
+
+// diskLimit limits batch's IO while any service uses a disk. A low weight or class only orders the requests that are still in
+// the kernel, and a commit then waits for all that batch has already sent to the disk.
+type diskLimit struct {
+	scope Scope
+	rate  grant.Bytes // Zero for no limit.
+	log   *slog.Logger
+
+	hurriedAt atomic.Int64 // A mono.Time.
+
+	mu           sync.Mutex               // Held while the kernel's files are written, which a step must not wait for.
+	waited       map[string]time.Duration // By each service's cgroup, at the last look.
+	limitedUntil mono.Time
+	failing      bool
+}
+
+// hurry lifts the limit for a while. It is all that the keeper does with it.
+func (d *diskLimit) hurry(now mono.Time) {
+	if now.Sub(mono.Time(d.hurriedAt.Swap(int64(now)))) >= diskLiftFor {
+		go d.keep(nil)
+	}
+}
+
+// keep puts the limit on or off.
+func (d *diskLimit) keep(services []Found) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	err := d.scope.batch().LimitIO(d.choose(mono.Now(), services))
+	if err != nil && !d.failing && d.rate > 0 {
+		d.log.Warn("batch's disk IO can't be limited", "cause", err)
+	}
+	d.failing = err != nil
+}
+
+// choose returns the limit. A service whose waits can't be read is taken to use a disk.
+func (d *diskLimit) choose(now mono.Time, services []Found) grant.Bytes {
+	if d.rate == 0 || now.Sub(mono.Time(d.hurriedAt.Load())) < diskLiftFor {
+		return 0
+	}
+	waited := make(map[string]time.Duration, len(services))
+	for _, s := range services {
+		if s.Cgroup == "" {
+			continue
+		}
+		group := d.scope.Parent.Child(s.Cgroup)
+		total, err := group.IOWait()
+		before, known := d.waited[s.Cgroup]
+		if waited[s.Cgroup] = total; err != nil && group.Exists() || known && total-before >= noticedWait {
+			d.limitedUntil = now.Add(diskLimitFor)
+		}
+	}
+	if d.waited = waited; now >= d.limitedUntil {
+		return 0
+	}
+	return d.rate
+}

@@ -1,0 +1,54 @@
+//go:build linux
+
+package linux_test
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/cgroup"
+	"sublet.example/sublet/internal/node/linux"
+	"sublet.example/sublet/internal/node/linux/linuxtest"
+)
+
+func TestBatchsIOIsLimitedWhileAServiceUsesADiskAndNoVictimIsHurried(t *testing.T) {
+	n := newNode(t, 1)
+	n.DiskRate = 4 * grant.MiB
+	db := n.Service("db", "say", "await="+n.File("write"), "cache=64Mi", "say")
+	db.Heard()
+	if _, err := db.Group.IOWait(); err != nil {
+		t.Skip("the kernel does not track pressure")
+	}
+	r := open(t, n, linux.Rule{Cgroup: "db"})
+	limited := func() bool {
+		dir := n.Batch().Dirs[cgroup.IO]
+		return strings.Contains(readFile(filepath.Join(dir, "io.max"))+readFile(filepath.Join(dir, "blkio.throttle.write_bps_device")), "4194304")
+	}
+	began := time.Now()
+	r.until("the agent has looked at the service", func() bool { return time.Since(began) > 1500*time.Millisecond })
+	before, _ := db.Group.IOWait()
+	if limited() && before == 0 {
+		t.Error("batch is limited beside a service that uses no disk")
+	}
+
+	n.Signal("write")
+	db.Heard()
+	if after, _ := db.Group.IOWait(); after-before < 10*time.Millisecond {
+		t.Skip("the temporary folder is not on a disk")
+	}
+	linuxtest.Eventually(t, "batch is limited", limited)
+	began = time.Now()
+	r.run("writer", shell("dd if=/dev/zero of=/tmp/out bs=1M count=8 conv=fsync"))
+	if took := time.Since(began); took < time.Second {
+		t.Errorf("8 MiB were written in %v, at a limit of 4 MiB a second", took)
+	}
+
+	r.with(func() { r.limits.Hurry = true })
+	began = time.Now()
+	if linuxtest.Eventually(t, "the limit is lifted", func() bool { return !limited() }); time.Since(began) > 15*time.Second {
+		t.Error("it only ran out")
+	}
+}

@@ -238,8 +238,10 @@ func killGroup(g, dying cgroup.Group) {
 			if still, _ := g.Processes(); slices.Contains(still, pid) { // So the handle is the sweeper's.
 				g.Drain(dying, moveWithin)
 				p.Signal(unix.SIGKILL)
+				p.Wait()
 			}
 			p.Close()
 		}
 	}
+	_ = g.Remove() // The next agent clears what is left.
 }

@@ -30,7 +30,9 @@ import (
 //	fork        start a child that shares all of its memory, and sleeps
 //	spin        burn a core from now on
 //	serve=CORES answer random requests from now on, which take that much CPU between them
-//	latency     print the p99 and the longest of their times since this was last asked, in milliseconds
+//	surge=SIZE  have those requests fault in that much memory, in small pages; hugesurge=SIZE, in huge ones
+//	latency     print how they have fared since this was last asked: see [server.latency]
+//	small       refuse huge pages
 //	say=TEXT    print a line
 //	await=FILE  wait until the file is there
 //	append=FILE add a line to the file
@@ -75,8 +77,13 @@ func do(verb, value string) error {
 		}()
 	case "serve":
 		cores, err := strconv.ParseFloat(value, 64)
-		go served.run(cores)
+		served.serve(cores)
 		return err
+	case "surge", "hugesurge":
+		size, err := grant.ParseBytes(value)
+		return cmp.Or(err, served.surge(size, map[string]int{"surge": unix.MADV_NOHUGEPAGE, "hugesurge": unix.MADV_HUGEPAGE}[verb]))
+	case "small":
+		return unix.Prctl(unix.PR_SET_THP_DISABLE, 1, 0, 0, 0)
 	case "latency":
 		fmt.Println(served.latency())
 	case "say":

@@ -3,54 +3,132 @@
 package linuxtest
 
 import (
+	"math"
 	"math/rand/v2"
+	"os"
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"sublet.example/sublet/grant"
 )
 
 var served server
 
 // server is an open-loop service: requests arrive at random, and wait in one queue for a thread on each core.
+// Each takes a fixed CPU time, which it spends on page faults while the service is growing.
 type server struct {
-	mu    sync.Mutex
-	times []time.Duration
+	cores atomic.Uint64 // The bits of a float.
+	start sync.Once
+
+	pages atomic.Pointer[[]byte] // What it is to fault in.
+	taken atomic.Int64
+	grown atomic.Int64 // How long that took.
+
+	mu       sync.Mutex
+	surgedAt time.Time
+	requests []request
 }
 
-func (s *server) run(cores float64) {
-	const work = 3500 * time.Microsecond
+type request struct {
+	arrived time.Time
+	took    time.Duration
+}
+
+func (s *server) serve(cores float64) {
+	s.cores.Store(math.Float64bits(cores))
+	s.start.Do(func() { go s.run() })
+}
+
+func (s *server) run() {
+	const work = 2 * time.Millisecond
 	runtime.GOMAXPROCS(runtime.NumCPU() + 2) // Only the kernel may keep a request waiting.
 	queue := make(chan time.Time, 1<<16)
 	for range runtime.NumCPU() {
 		go func() {
 			runtime.LockOSThread()
+			until := threadTime() // So that the wait for a request, and the overrun of the last, count as its work.
 			for arrived := range queue {
-				for until := threadTime() + work; threadTime() < until; {
+				for until += work; threadTime() < until; {
+					s.fault()
 				}
 				s.mu.Lock()
-				s.times = append(s.times, time.Since(arrived))
+				s.requests = append(s.requests, request{arrived, time.Since(arrived)})
 				s.mu.Unlock()
 			}
 		}()
 	}
 	for next := time.Now(); ; queue <- next {
-		next = next.Add(time.Duration(rand.ExpFloat64() * float64(work) / cores))
+		next = next.Add(time.Duration(rand.ExpFloat64() * float64(work) / math.Float64frombits(s.cores.Load())))
 		time.Sleep(time.Until(next))
 	}
 }
 
-func (s *server) latency() (p99, longest int64) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	times := s.times
-	if s.times = nil; len(times) == 0 {
-		return 0, 0
+// surge has the requests fault in so much memory.
+func (s *server) surge(size grant.Bytes, advice int) error {
+	pages, err := unix.Mmap(-1, 0, int(size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_NORESERVE)
+	if err != nil {
+		return err
 	}
-	slices.Sort(times)
-	return times[len(times)*99/100].Milliseconds(), times[len(times)-1].Milliseconds()
+	_ = unix.Madvise(pages, advice) // A kernel may have no huge pages.
+	s.mu.Lock()
+	s.surgedAt = time.Now()
+	s.mu.Unlock()
+	s.pages.Store(&pages)
+	return nil
+}
+
+func (s *server) fault() {
+	const block = 2 << 20
+	pages := s.pages.Load()
+	if pages == nil {
+		return
+	}
+	end := int(s.taken.Add(block))
+	for i := end - block; i < min(end, len(*pages)); i += os.Getpagesize() {
+		(*pages)[i] = 1
+	}
+	if end >= len(*pages) && s.pages.CompareAndSwap(pages, nil) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.grown.Store(int64(time.Since(s.surgedAt)))
+	}
+}
+
+// latency returns, in milliseconds, the p99 and the longest of the requests since its last call; their longest spell, which
+// is a run of 100 ms windows with a p99 over 40 ms; and how long the surge took, or zero if it is not over.
+func (s *server) latency() (p99, longest, spell, grown int64) {
+	const window, target = 100 * time.Millisecond, 40 * time.Millisecond
+	s.mu.Lock()
+	requests := s.requests
+	s.requests = nil
+	s.mu.Unlock()
+	if len(requests) == 0 {
+		return 0, 0, 0, 0
+	}
+	slices.SortFunc(requests, func(a, b request) int { return a.arrived.Compare(b.arrived) })
+	tail := func(times []time.Duration) time.Duration {
+		slices.Sort(times)
+		return times[len(times)*99/100]
+	}
+	var all []time.Duration
+	windows := make([][]time.Duration, 1+requests[len(requests)-1].arrived.Sub(requests[0].arrived)/window)
+	for _, r := range requests {
+		i := r.arrived.Sub(requests[0].arrived) / window
+		all, windows[i] = append(all, r.took), append(windows[i], r.took)
+	}
+	var run time.Duration
+	for _, times := range windows {
+		if run += window; len(times) == 0 || tail(times) <= target {
+			run = 0
+		}
+		spell = max(spell, run.Milliseconds())
+	}
+	return tail(all).Milliseconds(), slices.Max(all).Milliseconds(), spell, time.Duration(s.grown.Load()).Milliseconds()
 }
 
 func threadTime() time.Duration {

@@ -1,0 +1,167 @@
+//go:build linux
+
+package daemon
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/linux"
+	"sublet.example/sublet/internal/node/linux/linuxtest"
+	"sublet.example/sublet/internal/node/runner"
+	"sublet.example/sublet/mono"
+)
+
+// shipped returns the folder of the programs as they ship: $SUBLET_TEST_PROGRAMS, or else a fresh build.
+func shipped(tb testing.TB) string {
+	if dir := os.Getenv("SUBLET_TEST_PROGRAMS"); dir != "" {
+		return dir
+	}
+	dir := tb.TempDir()
+	if out, err := exec.Command("go", "build", "-o", dir+"/", "../../../cmd/...").CombinedOutput(); err != nil {
+		tb.Fatalf("%v: %s", err, out)
+	}
+	return dir
+}
+
+// use makes the cluster's next agent the one in a folder.
+func (c *cluster) use(programs string) {
+	flags := slices.IndexFunc(c.command, func(arg string) bool { return arg == "--certs" })
+	c.command = slices.Replace(c.command, 0, flags, filepath.Join(programs, "sublet"), "agent", "--log-level=warn")
+}
+
+// BenchmarkSurge is the hardest case of the first promise, with the agent as it ships. A service jumps from 45% of all
+// the cores to 95%, and its requests fault in 2 GiB for each, which batch holds. In a rollout the service is new, and
+// starts at that load. Run it as root on a quiet machine, with -benchtime=1x and a -count.
+func BenchmarkSurge(b *testing.B) {
+	programs := shipped(b)
+	for _, pages := range []string{"surge", "hugesurge"} {
+		for _, batch := range []string{"none", "huge", "small", "mixed"} {
+			b.Run(pages+"/batch="+batch, func(b *testing.B) { surge(b, programs, pages, batch, false) })
+			b.Run("rollout-"+pages+"/batch="+batch, func(b *testing.B) { surge(b, programs, pages, batch, true) })
+		}
+	}
+}
+
+func surge(b *testing.B, programs, pages, batch string, rollout bool) {
+	const task, overhead, watch = 2 * grant.GiB, 64 * grant.MiB, 6 * time.Second
+	cores := runtime.NumCPU()
+	taken := task * grant.Bytes(cores)
+	request := taken + 3*grant.GiB/4
+	size := request + grant.GiB/4
+	rule := fmt.Sprintf("--services=cgroup=web* cpu=%d memory=%d hook=yes", cores, request)
+	c := newCluster(b, cores, fmt.Sprint("--memory=", int64(size)), rule)
+	c.use(programs)
+	c.launch()
+	agents := c.Scope.Parent.Child("agent") // They compete for the CPUs with everything else.
+	for _, pid := range []int{c.agent.Process.Pid, c.keeper(0)} {
+		if agents.Make() != nil || agents.Add(pid) != nil {
+			b.Fatal("could not move the agent")
+		}
+	}
+	b.Cleanup(func() { c.stop(syscall.SIGKILL); _ = runner.Destroy(agents, agents) })
+	load := func(share float64) string { return fmt.Sprint("serve=", share*float64(cores)) }
+	steps := []string{
+		"await=" + c.File("surge"), "latency", load(0.95), fmt.Sprint(pages, "=", int64(request-2*overhead)), "await=" + c.File("done"), "latency",
+	}
+	var web *linuxtest.Service
+	if !rollout {
+		web = c.Service("web", append([]string{load(0.45)}, steps...)...)
+		_ = web.Group.SetWeight(grant.MilliCPU(cores) * grant.Core)
+	}
+
+	held, began := c.fill(batch, cores, task, overhead)
+	before := len(c.ended())
+	var hold time.Duration
+	if rollout {
+		hold = c.hold("web")
+		web = c.Service("web", steps...)
+		_ = web.Group.SetWeight(grant.MilliCPU(cores) * grant.Core)
+	}
+	c.Signal("surge")
+	web.Heard()
+	stolen := mostStolen(b, watch)
+	c.Signal("done")
+	var p99, longest, spell, grown float64
+	if _, err := fmt.Sscan(web.Heard(), &p99, &longest, &spell, &grown); err != nil {
+		b.Fatal(err)
+	}
+	var ooms float64
+	c.with(func() {
+		for _, ends := range c.ends {
+			if ends[0].Reason == container.KernelOOM {
+				ooms++
+			}
+		}
+	})
+	for unit, value := range map[string]float64{
+		"ns/op": 0, "GiB-lent": held.GiB(), "s-to-fill": began.Seconds(), "hold-ms": float64(hold.Milliseconds()), "spell-ms": spell, "slowest-ms": longest,
+		"grown-ms": grown, "stolen-cores": stolen, "early-kills": float64(before), "kernel-kills": ooms,
+	} {
+		b.ReportMetric(value, unit)
+	}
+}
+
+// fill starts a task for each core, as the node takes them, and waits until they hold all that they are going to.
+func (c *cluster) fill(batch string, tasks int, size, overhead grant.Bytes) (held grant.Bytes, took time.Duration) {
+	const within, settle = 2 * time.Minute, 8 * time.Second
+	meter, err := c.Batch().Meter()
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	defer meter.Close()
+	began, rose, most := time.Now(), time.Now(), grant.Bytes(0)
+	for started := 0; time.Since(began) < within && (started == 0 && batch != "none" || time.Since(rose) < settle); time.Sleep(100 * time.Millisecond) {
+		steps := []string{fmt.Sprint("grow=", int64(size-overhead)), "spin"}
+		if batch == "small" || batch == "mixed" && started%4 == 3 {
+			steps = append([]string{"small"}, steps...)
+		}
+		spec := &container.Spec{Command: linuxtest.Load(steps...), Request: grant.Resources{CPU: 300, Memory: size}}
+		if batch != "none" && started-len(c.ended()) < tasks && c.offer(container.ID(fmt.Sprint("task-", started)), spec) == 0 {
+			started++
+		}
+		usage, _ := meter.Memory()
+		if held = usage.Used; held > most+overhead || started < tasks && batch == "huge" {
+			most, rose = held, time.Now()
+		}
+	}
+	return held, rose.Sub(began)
+}
+
+// hold runs the start hook for a new service, and returns how long that took.
+func (c *cluster) hold(name string) time.Duration {
+	began, group := time.Now(), c.Scope.Parent.Child(name)
+	if err := group.Make(); err != nil {
+		c.t.Fatal(err)
+	}
+	if err := linux.Hold(c.RunDir, linux.Start{Group: group, Since: mono.Now()}); err != nil {
+		c.t.Log(err)
+	}
+	return time.Since(began)
+}
+
+// mostStolen waits, and returns the most cores that a virtual machine's host took in one second.
+func mostStolen(b *testing.B, span time.Duration) (most float64) {
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		b.Fatal(err)
+	}
+	last, _ := proc.Stat()
+	for range span / time.Second {
+		time.Sleep(time.Second)
+		now, _ := proc.Stat()
+		most, last = max(most, now.CPUTotal.Steal-last.CPUTotal.Steal), now
+	}
+	return most
+}

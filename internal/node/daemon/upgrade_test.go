@@ -1,0 +1,60 @@
+//go:build linux
+
+package daemon
+
+import (
+	"fmt"
+	"os"
+	"syscall"
+	"testing"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/collapse"
+	"sublet.example/sublet/internal/node/linux/linuxtest"
+)
+
+// This needs the programs of the last release, in the folder $SUBLET_TEST_RELEASE.
+func TestTheLastReleasesContainersSurviveAnUpgrade(t *testing.T) {
+	release := os.Getenv("SUBLET_TEST_RELEASE")
+	if release == "" {
+		t.Skip("SUBLET_TEST_RELEASE is not set")
+	}
+	const size = 8 * grant.GiB
+	programs := shipped(t)
+	c := newCluster(t, 4, fmt.Sprint("--memory=", int64(size)), fmt.Sprint("--services=cgroup=web cpu=4 memory=", int64(size)))
+	web := c.Service("web", "say", "await="+c.File("surge"), "grow=7Gi", "say")
+	web.Heard()
+	c.use(release)
+	c.launch()
+	c.load("exits", 64*grant.MiB, "say=ready", "await="+c.File("exit"), "say=goodbye", "exit=7")
+	c.load("holds", 1500*grant.MiB, "grow=1400Mi", "say=ready")
+	c.load("grows", 3*grant.GiB, "say=ready", "await="+c.File("grow"), "grow=2900Mi", "say=grown")
+
+	old := c.keeper(0)
+	c.stop(syscall.SIGTERM)
+	c.use(programs)
+	c.launch()
+	c.signal(old, syscall.SIGKILL)
+	c.keeper(old)
+
+	c.Signal("grow")
+	c.hear("grows", "grown")
+	for _, id := range []container.ID{"holds", "grows"} {
+		meter, err := c.Batch().Leaf("c-" + string(id)).Meter()
+		if err != nil || !c.running(id) {
+			t.Fatalf("%s does not run: %v; these have ended: %+v", id, err, c.ends)
+		}
+		linuxtest.Eventually(t, string(id)+" is mostly huge", func() bool {
+			usage, _ := meter.Memory()
+			return usage.Huge > usage.Used/2 || !collapse.Supported()
+		})
+		meter.Close()
+	}
+	c.Signal("exit")
+	c.expectEnd("exits", container.Exited, 7)
+	c.Signal("surge")
+	web.Heard()
+	c.expectEnd("grows", container.ReclaimedMemory, 137)
+	c.expectEnd("holds", container.ReclaimedMemory, 137)
+}

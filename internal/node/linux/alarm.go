@@ -24,6 +24,8 @@ const (
 const (
 	// The alarm looks at most this often: while the services' memory moves, while it is still, and for batch's sake.
 	movingNap, stillNap, batchNap = 2 * time.Millisecond, 8 * time.Millisecond, 10 * time.Millisecond
+	// standbyNap is the keeper's stillNap. It matters only if the agent has stopped within the last two steps.
+	standbyNap = host.Step / 3
 	// hurriedStep is the time between steps while victims have the highest weight.
 	hurriedStep = host.Step / 5
 	// leastHeadroom keeps one container that rests just under its High from turning another's growth into steps.
@@ -35,13 +37,15 @@ const (
 type lines struct {
 	rest, batch             grant.Bytes // The memory of everything but batch, and batch's.
 	restGrowth, batchGrowth float64     // The fastest that each can rise, in bytes a second.
-	at                      mono.Time   // Zero means at no set time.
+	stillNap                time.Duration
+	at                      mono.Time // Zero means at no set time.
 }
 
 // linesFor takes what Sample counted beyond the alarm's own reading, and how far the nearest container is from its High.
 func linesFor(l *host.Limits, last *totals, unseen, headroom grant.Bytes, cores grant.MilliCPU) lines {
 	to := lines{
 		rest: never, batch: last.batch.Used + min(never, max(headroom, leastHeadroom)),
+		stillNap:    stillNap,
 		restGrowth:  min(cores.Cores()*float64(coreGrowth), float64(machineGrowth)),
 		batchGrowth: max(l.CPU, 1).Cores() * float64(smallGrowth),
 	}
@@ -62,10 +66,10 @@ type alarm struct {
 	wake  func()
 	timer *time.Timer
 	lines atomic.Pointer[lines] // Nil once it has gone off.
+	rest  atomic.Int64          // As last read.
 
 	mu    sync.Mutex
 	gauge *gauge // The alarm's own; nil if it could not be opened.
-	rest  grant.Bytes
 }
 
 func newAlarm(wake func()) *alarm {
@@ -87,7 +91,7 @@ func (a *alarm) use(g *gauge) {
 // set moves the lines. It never waits for a look.
 func (a *alarm) set(to lines, last *totals) {
 	a.lines.Store(&to)
-	a.nap(&to, last, movingNap)
+	a.nap(&to, last)
 }
 
 func (a *alarm) stop() {
@@ -95,7 +99,11 @@ func (a *alarm) stop() {
 	a.timer.Stop()
 }
 
-func (a *alarm) nap(to *lines, t *totals, least time.Duration) {
+func (a *alarm) nap(to *lines, t *totals) {
+	least := to.stillNap
+	if t.rest()-grant.Bytes(a.rest.Swap(int64(t.rest()))) > 2*grant.MiB {
+		least = movingNap
+	}
 	reach := func(distance grant.Bytes, growth float64) time.Duration {
 		return time.Duration(min(1, float64(distance)/growth) * float64(time.Second))
 	}
@@ -113,15 +121,10 @@ func (a *alarm) look() {
 	if a.gauge == nil || a.gauge.readMemory(&t, grant.MiB) != nil { // The next step finds out why.
 		return
 	}
-	least := stillNap
-	if t.rest()-a.rest > 2*grant.MiB {
-		least = movingNap
-	}
-	a.rest = t.rest()
 	switch to := a.lines.Load(); {
 	case to == nil:
 	case t.rest() < to.rest && t.batch.Used < to.batch && (to.at == 0 || t.at < to.at):
-		a.nap(to, &t, least)
+		a.nap(to, &t)
 	case a.lines.CompareAndSwap(to, nil):
 		a.wake()
 	}

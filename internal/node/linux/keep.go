@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/keeper"
 	"sublet.example/sublet/internal/node/runner"
@@ -27,6 +28,8 @@ import (
 const (
 	// leaveAfter is how long a transient keeper stays once there is neither an agent nor anything to keep.
 	leaveAfter = 3 * time.Second
+	// answerWithin is how long the agent has to step, once the services' memory has crossed its line.
+	answerWithin = 10 * time.Millisecond
 	// keeperLog, in the run folder, has the log of a transient keeper, which outlives its agent's terminal.
 	keeperLog     = "keeper.log"
 	mostKeeperLog = 1 << 20
@@ -202,18 +205,25 @@ func (k *keeperShell) loop(node *keptNode, watch *os.File, sameSite func() bool)
 	defer ticker.Stop()
 	var last armed
 	var beat [wordSize]byte
-	for acting := false; sameSite(); {
+	for acting, woken := false, false; sameSite(); {
 		node.unlisted = node.follower.Refresh()
-		last = readArmed(watch, last)
+		armedAt := last.Beat
+		if last = readArmed(watch, last); woken && !acting && last.Beat == armedAt {
+			time.Sleep(answerWithin) // The agent has an alarm too, and two that kill at once would kill too much.
+			last = readArmed(watch, last)
+		}
 		now := mono.Now()
 		node.floor = last.Floor
-		if last.Beat != 0 && core.Step(now, last.Watch, false) != acting { // Before the first beat, nothing has been started.
+		if last.Beat != 0 && core.Step(now, last.Watch, woken && last.Beat == armedAt) != acting { // Before the first beat, nothing has been started.
 			if acting = !acting; acting {
 				k.log.Warn("the agent is silent; holding batch to the least CPU")
 			} else {
 				k.log.Info("the agent is back")
-				node.standDown()
+				node.table.LetGo()
 			}
+		}
+		if !acting {
+			node.standBy(&last)
 		}
 		binary.LittleEndian.PutUint64(beat[:], uint64(now))
 		_, _ = k.beats.WriteAt(beat[:], 0) // If the agent hears no beat, it starts another keeper.
@@ -223,14 +233,22 @@ func (k *keeperShell) loop(node *keptNode, watch *os.File, sameSite func() bool)
 		}
 		select {
 		case <-ticker.C:
+			woken = false
 		case <-node.wake:
+			woken = true
 		}
 	}
 	return errSiteChanged
 }
 
-// standDown undoes what the keeper would otherwise leave in the agent's way.
-func (n *keptNode) standDown() {
-	n.alarm.stop()
-	n.table.LetGo()
+// standBy sets the alarm where the agent has set its own, since the agent may freeze in the middle of a race.
+func (n *keptNode) standBy(a *armed) {
+	if claim, _ := n.table.Claim(); claim == 0 {
+		n.alarm.stop()
+		return
+	}
+	last := totals{at: mono.Now(), node: cgroup.Usage{Used: a.Used - a.Unseen}}
+	to := linesFor(&host.Limits{WakeAt: a.WakeAt}, &last, a.Unseen, never, n.gauge.capacity.CPU)
+	to.stillNap = standbyNap
+	n.alarm.set(to, &last)
 }

@@ -11,6 +11,21 @@ import (
 	"sublet.example/sublet/internal/node/host"
 )
 
+func TestAWatchReadsBackAndKeepsItsFirstPartAsVersion1HasIt(t *testing.T) {
+	saved, err := os.ReadFile("testdata/run-v1/watch")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var old watchBytes
+	copy(old[:], saved)
+	a, _ := old.decode()
+	a.Used, a.WakeAt, a.Unseen = 3*grant.GiB, 4*grant.GiB, grant.GiB
+	b := a.encode()
+	if got, ok := b.decode(); !ok || got != a || string(b[:len(saved)]) != string(saved) {
+		t.Errorf("got %+v from %x; want %+v", got, b, a)
+	}
+}
+
 // An agent and a keeper of different releases share the run folder during an upgrade.
 func TestASavedRunFolderOfVersion1Opens(t *testing.T) {
 	const dir = runDir("testdata/run-v1")

@@ -17,12 +17,16 @@ import (
 type armed struct {
 	host.Watch
 	Floor Floor // The keeper has no way to find it out. It includes the reserve of disk space.
+	// Unseen is the part of Used that the alarm's quick reading leaves out, such as the services' hot cache.
+	Unseen grant.Bytes
 }
 
-// On file, an armed is little-endian words: the version, its fields, and a checksum that shows up a torn read.
+// On file, an armed is little-endian words: the version, its fields, and a checksum that shows up a torn read. The
+// alarm's fields follow, with a checksum of it all. 0.1 neither writes nor reads those.
 const (
 	watchVersion = 1
-	watchWords   = 12
+	firstWords   = 12
+	watchWords   = firstWords + 4
 	wordSize     = 8
 )
 
@@ -36,27 +40,34 @@ func (a armed) encode() (b watchBytes) {
 	for i, word := range [...]int64{
 		watchVersion, int64(a.Beat), int64(a.LeaseStart), int64(a.Lease.Hold), int64(a.Lease.Expiry), int64(a.Reserve),
 		int64(a.Floor.Memory), countsActiveCache, int64(a.Floor.Disk), a.Floor.Files, a.Floor.PIDs,
+		0, int64(a.Used), int64(a.WakeAt), int64(a.Unseen),
 	} {
 		binary.LittleEndian.PutUint64(b[i*wordSize:], uint64(word))
 	}
-	binary.LittleEndian.PutUint64(b[len(b)-wordSize:], b.checksum())
+	for _, last := range [...]int{firstWords - 1, watchWords - 1} {
+		binary.LittleEndian.PutUint64(b[last*wordSize:], uint64(b.checksum(last)))
+	}
 	return b
 }
 
-func (b *watchBytes) checksum() uint64 { return uint64(crc32.ChecksumIEEE(b[:len(b)-wordSize])) }
+func (b *watchBytes) checksum(words int) int64 { return int64(crc32.ChecksumIEEE(b[:words*wordSize])) }
 
 func (b *watchBytes) decode() (armed, bool) {
 	word := func(i int) int64 { return int64(binary.LittleEndian.Uint64(b[i*wordSize:])) }
-	if word(0) != watchVersion || uint64(word(watchWords-1)) != b.checksum() {
+	if word(0) != watchVersion || word(firstWords-1) != b.checksum(firstWords-1) {
 		return armed{}, false
 	}
-	return armed{
+	a := armed{
 		Watch: host.Watch{
 			Beat: mono.Time(word(1)), LeaseStart: mono.Time(word(2)),
 			Lease: grant.Lease{Hold: time.Duration(word(3)), Expiry: time.Duration(word(4))}, Reserve: grant.Bytes(word(5)),
 		},
 		Floor: Floor{Memory: grant.Bytes(word(6)), CountsActiveCache: word(7) != 0, Disk: grant.Bytes(word(8)), Files: word(9), PIDs: word(10)},
-	}, true
+	}
+	if word(watchWords-1) == b.checksum(watchWords-1) {
+		a.Used, a.WakeAt, a.Unseen = grant.Bytes(word(firstWords)), grant.Bytes(word(firstWords+1)), grant.Bytes(word(firstWords+2))
+	}
+	return a, true
 }
 
 // readArmed returns what is on file, or last if that is torn or missing.

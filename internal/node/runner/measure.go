@@ -21,6 +21,14 @@ const (
 // Measure refreshes the readings that are due. It takes a fresh reading of batch and the meter that gave it, and
 // returns the part of that memory which no container holds, such as the files that one left in a shared tmpfs.
 func (b *Table) Measure(now mono.Time, batch *cgroup.Usage, meter *cgroup.Meter) (stray grant.Bytes) {
+	if now.Sub(b.measuredAt) > 2*host.Step { // Another process has been in charge, and its victims must not be chosen again.
+		for _, t := range b.tasks {
+			if m, ok := t.folder.mark(killedFile); ok && t.advance(host.Dying, m.At, m.End) {
+				t.doom() // Its killer may have stopped between the mark and the signal.
+			}
+		}
+	}
+	b.measuredAt = now
 	moved := apart(batch.Used, b.measured.Used) > blur/2 || batch.Huge != b.measured.Huge
 	if moved {
 		b.measured = *batch

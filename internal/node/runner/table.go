@@ -28,6 +28,7 @@ type Table struct {
 	held  map[*task]struct{}
 	turns turns
 
+	measuredAt          mono.Time
 	measured            cgroup.Usage // Batch as a whole, when its containers were last read.
 	stray, strayHuge    grant.Bytes  // What no container held of it.
 	boundAt, inChargeAt mono.Time    // The last call of Bound, and the first since a gap.

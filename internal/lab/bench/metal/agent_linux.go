@@ -67,7 +67,7 @@ func runAgent(ctx context.Context, input *json.Decoder) error {
 			gate.Set(state.Net)
 		}
 	}()
-	t := &agentTap{origin: job.Origin, out: json.NewEncoder(os.Stdout), seen: map[container.ID]time.Duration{}}
+	t := &agentTap{origin: job.Origin, out: json.NewEncoder(os.Stdout), seen: map[container.ID]time.Duration{}, paused: map[container.ID]bool{}}
 	t.tap = history.NewNodeTap(eventSink{print: t.print}, job.Node)
 	return daemon.Run(ctx, &settings, daemon.Options{
 		Log: slog.Default(), Scope: &scope, Policy: policy, Tap: t, Dial: gate.Dial,
@@ -84,6 +84,8 @@ type agentTap struct {
 	tap    *history.NodeTap
 	// seen has when each container that is on its way out stopped running, or gone once that is printed.
 	seen map[container.ID]time.Duration
+	// paused is what was last printed of each container. One of an earlier agent's is not in it at first.
+	paused map[container.ID]bool
 }
 
 const gone = history.Forever
@@ -102,6 +104,7 @@ func (t *agentTap) Closed(now mono.Time)                  { t.tap.Unlinked(t.at(
 func (t *agentTap) Start(id container.ID, spec *container.Spec) error {
 	err := t.Host.Start(id, spec)
 	if err == nil { // The work that it needs rides along, for the record's own use.
+		t.paused[id] = false
 		t.print(&history.Event{At: t.at(mono.Now()), Kind: history.Started, ID: id, Size: spec.Request, CPUTime: workOf(spec)})
 	}
 	return err
@@ -111,6 +114,10 @@ func (t *agentTap) Containers() []host.Container {
 	list := t.Host.Containers()
 	for i := range list {
 		c := &list[i]
+		if was, known := t.paused[c.ID]; c.Phase < host.Dying && (!known || was != c.Paused) {
+			t.paused[c.ID] = c.Paused
+			t.tap.Paused(t.at(mono.Now()), c.ID, c.Paused)
+		}
 		stopped, known := t.seen[c.ID]
 		if c.Phase < host.Dying || stopped == gone {
 			continue
@@ -129,6 +136,7 @@ func (t *agentTap) Containers() []host.Container {
 
 func (t *agentTap) Forget(id container.ID) {
 	delete(t.seen, id)
+	delete(t.paused, id)
 	t.Host.Forget(id)
 }
 

@@ -160,7 +160,7 @@ func (p *Place) install() error {
 	return os.Link(p.program(), keeper) // This program can play the keeper too, at the cost of slower starts.
 }
 
-func (p *Place) program() string { return filepath.Join(p.Programs, "sublet") }
+func (p *Place) program() string { return filepath.Join(p.Programs, "sublet-lab") }
 
 func copyProgram(from, to string) error {
 	source, err := os.Open(from)

@@ -33,6 +33,7 @@ type task struct {
 	request grant.Resources
 	work    time.Duration // Zero if it is not known.
 	died    bool
+	paused  bool
 }
 
 type openStep struct {
@@ -69,6 +70,11 @@ func (r *record) event(e history.Event) {
 		if t.died = true; t.work > 0 { // The launch and the teardown are no progress.
 			e.CPUTime = min(e.CPUTime, t.work)
 		}
+	case history.Suspended, history.Resumed:
+		if t == nil {
+			return
+		}
+		t.paused = e.Kind == history.Suspended
 	case history.Gone:
 		if t == nil {
 			return
@@ -107,7 +113,7 @@ func (r *record) step(s *openStep) {
 	defer r.mu.Unlock()
 	var wanted grant.MilliCPU
 	for _, t := range r.running {
-		if !t.died {
+		if !t.died && !t.paused {
 			wanted += t.request.CPU
 		}
 	}

@@ -119,3 +119,16 @@ batch: {per_hour: 1, tasks: [{share: 1, cpu: 1, memory: %s, median: 1s, sigma: 0
 		}
 	}
 }
+
+func TestAPausedTaskDoesNotLowerTheOthersSpeed(t *testing.T) {
+	r, w := newRecord()
+	for _, id := range []container.ID{"a", "b"} {
+		r.event(history.Event{Kind: history.Started, ID: id, Size: grant.Resources{CPU: grant.Core}})
+	}
+	r.event(history.Event{Kind: history.Suspended, ID: "b"})
+	r.step(&openStep{Step: history.Step{At: 100 * ms, Batch: grant.Resources{CPU: grant.Core}}})
+	r.close(time.Second)
+	if w.steps[0].Speed != 1 || len(w.events) != 3 {
+		t.Errorf("speed %v, events %v", w.steps[0].Speed, w.events)
+	}
+}

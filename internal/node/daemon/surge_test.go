@@ -23,9 +23,9 @@ import (
 	"sublet.example/sublet/mono"
 )
 
-// shipped returns the folder of the programs as they ship: $SUBLET_TEST_PROGRAMS, or else a fresh build.
+// shipped returns the folder of the programs as they ship: $TEST_PROGRAMS, or else a fresh build.
 func shipped(tb testing.TB) string {
-	if dir := os.Getenv("SUBLET_TEST_PROGRAMS"); dir != "" {
+	if dir := os.Getenv("TEST_PROGRAMS"); dir != "" {
 		return dir
 	}
 	dir := tb.TempDir()
@@ -55,7 +55,7 @@ func BenchmarkSurge(b *testing.B) {
 }
 
 func surge(b *testing.B, programs, pages, batch string, rollout bool) {
-	const task, overhead, watch = 2 * grant.GiB, 64 * grant.MiB, 6 * time.Second
+	const task, overhead, watch = 2 * grant.GiB, 64 * grant.MiB, 8 * time.Second
 	cores := runtime.NumCPU()
 	taken := task * grant.Bytes(cores)
 	request := taken + 3*grant.GiB/4

@@ -14,11 +14,11 @@ import (
 	"sublet.example/sublet/internal/node/linux/linuxtest"
 )
 
-// This needs the programs of the last release, in the folder $SUBLET_TEST_RELEASE.
+// This needs the programs of the last release, in the folder $TEST_RELEASE.
 func TestTheLastReleasesContainersSurviveAnUpgrade(t *testing.T) {
-	release := os.Getenv("SUBLET_TEST_RELEASE")
+	release := os.Getenv("TEST_RELEASE")
 	if release == "" {
-		t.Skip("SUBLET_TEST_RELEASE is not set")
+		t.Skip("TEST_RELEASE is not set")
 	}
 	const size = 8 * grant.GiB
 	programs := shipped(t)

@@ -3,6 +3,7 @@
 package linuxtest
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"os"
@@ -62,9 +63,14 @@ func (s *server) run() {
 			}
 		}()
 	}
-	for next := time.Now(); ; queue <- next {
-		next = next.Add(time.Duration(rand.ExpFloat64() * float64(work) / math.Float64frombits(s.cores.Load())))
-		time.Sleep(time.Until(next))
+	runtime.LockOSThread()
+	for next, spent := time.Now(), threadTime(); ; queue <- next {
+		before := spent
+		spent = threadTime() // Making the load is part of it.
+		next = next.Add(time.Duration((rand.ExpFloat64()*float64(work) + float64(spent-before)) / math.Float64frombits(s.cores.Load())))
+		for wait := time.Until(next); wait > 0; wait = time.Until(next) {
+			_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(wait))), nil) // Only a signal fails it.
+		}
 	}
 }
 
@@ -122,7 +128,10 @@ func (s *server) latency() (p99, longest, spell, grown int64) {
 		all, windows[i] = append(all, r.took), append(windows[i], r.took)
 	}
 	var run time.Duration
-	for _, times := range windows {
+	for i, times := range windows {
+		if len(times) > 0 && tail(times) > target {
+			fmt.Fprintf(os.Stderr, "at %s the p99 was %v\n", requests[0].arrived.Add(time.Duration(i)*window).Format("04:05.000"), tail(times).Round(time.Millisecond))
+		}
 		if run += window; len(times) == 0 || tail(times) <= target {
 			run = 0
 		}

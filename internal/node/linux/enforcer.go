@@ -22,6 +22,7 @@ type enforcer struct {
 	table    *runner.Table
 	gauge    *gauge
 	throttle *throttle
+	crowding crowding
 	memory   memoryCap
 	dying    *cgroup.Limiter // Of the group that victims die in.
 	disk     diskLimit

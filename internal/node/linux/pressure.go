@@ -21,6 +21,7 @@ const (
 // service was held by its own cpu.max. That is booked a period late and summed over CPUs, so it can't be subtracted.
 type pressure struct {
 	total, raw     time.Duration
+	share          float64 // Of the time, over about the last third of a second.
 	throttles      int64
 	readAt         mono.Time
 	throttledUntil mono.Time
@@ -39,8 +40,10 @@ func (p *pressure) count(now mono.Time, raw time.Duration, parent cgroup.Group, 
 		}
 		p.throttles = n
 	}
-	if p.raw, p.readAt = raw, now; now >= p.throttledUntil && !first {
-		p.total += waited
+	if now < p.throttledUntil || first {
+		waited = 0
 	}
+	ease(&p.share, waited, now.Sub(p.readAt), time.Second/3)
+	p.total, p.raw, p.readAt = p.total+waited, raw, now
 	return p.total
 }

@@ -5,21 +5,15 @@ package linux
 import (
 	"errors"
 	"sync/atomic"
-	"time"
 
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/node/cgroup"
-	"sublet.example/sublet/internal/node/host"
-	"sublet.example/sublet/mono"
 )
 
 // throttle holds batch as a whole to its CPU priority and quota. It goes by the kernel's files, not by what it last wrote.
 type throttle struct {
 	scope   Scope
 	repairs *atomic.Uint64 // Limits that were found changed by another program.
-
-	before   totals // As scarce last saw them.
-	scarceAt mono.Time
 
 	limiter *cgroup.Limiter
 	limit   grant.MilliCPU // As the last step asked.
@@ -40,21 +34,6 @@ func (t *throttle) close() {
 	if t != nil {
 		t.limiter.Close()
 	}
-}
-
-// scarce returns the limit if batch has lately used most of it, or waited for cores. Otherwise it returns zero.
-func (t *throttle) scarce(now totals) grant.MilliCPU {
-	const most, waiting, lately = 0.7, 0.3, 2 * time.Second
-	if span := float64(now.at.Sub(t.before.at)); span >= float64(host.Step/2) {
-		if float64(now.batchCPU-t.before.batchCPU) >= most*t.limit.Cores()*span || float64(now.batchStalled-t.before.batchStalled) >= waiting*span {
-			t.scarceAt = now.at
-		}
-		t.before = now
-	}
-	if now.at.Sub(t.scarceAt) >= lately {
-		return 0
-	}
-	return t.limit
 }
 
 // hold sets batch's limit and priority. It gives a priority above idle only once the quota is in force.

@@ -5,7 +5,6 @@ package runner
 import (
 	"time"
 
-	"sublet.example/sublet/grant"
 	"sublet.example/sublet/mono"
 )
 
@@ -24,15 +23,27 @@ type denial struct {
 }
 
 // read takes in the container's counter.
-func (d *denial) read(now mono.Time, cpu time.Duration, request grant.MilliCPU) {
+func (d *denial) read(now mono.Time, cpu time.Duration, fullSpeed float64) {
 	if d.readAt != 0 {
-		d.shortfall.add(now, now.Sub(d.readAt).Seconds()-(cpu-d.cpu).Seconds()/request.Cores())
+		d.shortfall.add(now, now.Sub(d.readAt).Seconds()-(cpu-d.cpu).Seconds()/fullSpeed)
 	}
 	d.readAt, d.cpu = now, cpu
 }
 
 func (d *denial) lastMinute(now mono.Time) time.Duration {
 	return min(d.shortfall.lastMinute(now), time.Duration(float64(d.seen.lastMinute(now))/(1-unseenShare)))
+}
+
+// neededSpeed is the most that the container needs from now on, for any minute of its life that has begun to give it a third.
+func (d *denial) neededSpeed(now mono.Time, age time.Duration) (speed float64) {
+	const allowed = 37.5 // Seconds of a minute. The envelope evicts at 38.9.
+	d.seen.mark(now)
+	d.shortfall.mark(now)
+	for ago := int64(1); ago <= min(56, int64(age/time.Second)); ago++ {
+		denied := min(d.shortfall.since(ago), d.seen.since(ago)/(1-unseenShare))
+		speed = max(speed, 1-(allowed-denied)/float64(60-ago))
+	}
+	return speed
 }
 
 // tally counts seconds, and knows how many came in the last minute.
@@ -56,6 +67,11 @@ func (d *tally) mark(now mono.Time) {
 	}
 }
 
+// since returns what was counted from the start of the second that was so many before the last mark.
+func (d *tally) since(ago int64) float64 {
+	return d.total - d.marks[(d.second+int64(len(d.marks))-ago)%int64(len(d.marks))]
+}
+
 // lastMinute returns what was counted in the minute until now. A small container gets its CPU in bursts, so one that is
 // about to leave the minute is left out already.
 func (d *tally) lastMinute(now mono.Time) time.Duration {
@@ -63,11 +79,10 @@ func (d *tally) lastMinute(now mono.Time) time.Duration {
 		return 0
 	}
 	d.mark(now)
-	at := func(ago int64) float64 { return d.marks[(d.second+int64(len(d.marks))-ago)%int64(len(d.marks))] }
 	part := (time.Duration(now) % time.Second).Seconds()
-	most := max(0, d.total-at(60)-part*(at(59)-at(60)))
+	most := max(0, (1-part)*d.since(60)+part*d.since(59))
 	for _, ago := range []int64{59, 58} {
-		most = max(most, (d.total-at(ago))*60/(float64(ago)+part))
+		most = max(most, d.since(ago)*60/(float64(ago)+part))
 	}
 	return time.Duration(most * float64(time.Second))
 }

@@ -3,6 +3,7 @@
 package runner
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -61,15 +62,35 @@ func TestAHungryContainerIsDeniedAllThatItFellShort(t *testing.T) {
 	} {
 		var d denial
 		began := mono.Time(time.Hour)
-		d.read(began, 0, request)
+		d.read(began, 0, request.Cores())
 		for age := host.Step; age <= time.Minute; age += host.Step {
-			d.read(began.Add(age), time.Duration(float64(age)*speed*request.Cores()), request)
+			d.read(began.Add(age), time.Duration(float64(age)*speed*request.Cores()), request.Cores())
 			if age <= time.Minute-c.unseen {
 				d.seen.add(began.Add(age), (1-speed)*host.Step.Seconds())
 			}
 		}
 		if got := d.lastMinute(began.Add(time.Minute)); (got - c.want).Abs() > 2*host.Step {
 			t.Errorf("%s: it was denied %v, want %v", c.name, got, c.want)
+		}
+	}
+}
+
+func TestASlowContainerNeedsHelpOnlyWhileHelpCanStillSaveItsMinute(t *testing.T) {
+	for _, c := range []struct{ speed, behindAfter float64 }{{0.4, 0}, {0.3, 30}, {0.2, 18}, {0, 10}} {
+		var d denial
+		began, behindAfter := mono.Time(time.Hour), 0.0
+		d.read(began, 0, 1)
+		for age := host.Step; age <= 3*time.Minute && behindAfter == 0; age += host.Step {
+			d.read(began.Add(age), time.Duration(float64(age)*c.speed), 1)
+			if d.seen.add(began.Add(age), (1-c.speed)*host.Step.Seconds()); d.neededSpeed(began.Add(age), age) > catchUpSpeed {
+				behindAfter = age.Seconds()
+			}
+		}
+		if math.Abs(behindAfter-c.behindAfter) > 5 {
+			t.Errorf("at a speed of %v it was behind after %v s, want about %v", c.speed, behindAfter, c.behindAfter)
+		}
+		if had := behindAfter*c.speed + (60-behindAfter)*catchUpSpeed; had < 21.1 {
+			t.Errorf("at a speed of %v, and then %v, it gets %.1f s of its minute", c.speed, catchUpSpeed, had)
 		}
 	}
 }

@@ -72,6 +72,7 @@ func launch() error {
 	if err := p.enterRoot(); err != nil {
 		return err
 	}
+	becomeIdle()
 	if err := p.dropPrivileges(); err != nil {
 		return err
 	}

@@ -71,7 +71,7 @@ func (t *task) measureLocked(now mono.Time, moved bool) {
 		if cpu, err := t.meter.CPU(); err == nil {
 			t.state.CPU = cpu
 		}
-		t.denial.read(now, t.state.CPU, t.record.Request.CPU)
+		t.denial.read(now, t.state.CPU, t.fullSpeed())
 	}
 	switch {
 	case t.sweep.unread:

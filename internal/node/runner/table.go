@@ -24,8 +24,6 @@ type Table struct {
 	tasks []*task
 	byID  map[container.ID]*task
 	list  []host.Container // The same order as tasks, as of the last call of Containers.
-	// held lists the containers that Hold has slowed.
-	held  map[*task]struct{}
 	turns turns
 
 	measuredAt          mono.Time
@@ -37,7 +35,7 @@ type Table struct {
 }
 
 func newTable(at Layout) Table {
-	return Table{at: at, byID: map[container.ID]*task{}, held: map[*task]struct{}{}}
+	return Table{at: at, byID: map[container.ID]*task{}}
 }
 
 func (b *Table) add(t *task) {
@@ -50,7 +48,6 @@ func (b *Table) add(t *task) {
 
 func (b *Table) drop(t *task) {
 	delete(b.byID, t.record.ID)
-	delete(b.held, t)
 	b.tasks = slices.DeleteFunc(b.tasks, func(o *task) bool { return o == t })
 }
 
@@ -93,33 +90,6 @@ func (b *Table) Claim() (claim grant.Bytes, dying bool) {
 		}
 	}
 	return claim, dying
-}
-
-// Hold keeps the containers that are sitting out a turn to the least CPU.
-func (b *Table) Hold() {
-	for _, t := range b.tasks {
-		_, held := b.held[t]
-		switch hold := t.standing.out; {
-		case hold == held:
-		case !t.hasGroup():
-			delete(b.held, t)
-		case hold && t.group.SetQuota(cgroup.QuotaFor(0)) == nil:
-			b.held[t] = struct{}{}
-		case !hold && t.group.LiftQuota() == nil:
-			delete(b.held, t)
-		}
-	}
-}
-
-// LetGo lifts every hold, of this process or of one that has died.
-func (b *Table) LetGo() {
-	clear(b.held)
-	for _, t := range b.tasks {
-		t.standing = turn{}
-		if t.hasGroup() {
-			_ = t.group.LiftQuota() // Its group may have just gone.
-		}
-	}
 }
 
 // adopt returns the task that a folder describes, and its waiter if that still runs.

@@ -178,6 +178,7 @@ func (t *task) execute(at Layout, waiter *Process) {
 		t.freezeNow(true)
 	}
 	go t.stopSweep()
+	t.setPolicy(unix.SCHED_NORMAL)
 	t.group.Drain(at.Dying, moveWithin)
 	waiter.Signal(unix.SIGKILL)
 	t.mu.Lock()

@@ -7,7 +7,10 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/mono"
 )
@@ -25,6 +28,8 @@ const (
 	turnCost = 5 * time.Millisecond
 	// enoughRunning is the cores that those in the running must be able to use, as a multiple of the quota.
 	enoughRunning = 1.25
+	// catchUpSpeed is the speed that a container may need, for the rest of some minute, before it counts as behind.
+	catchUpSpeed = 0.45
 	// mostThreads bounds the threads of one container that are looked at.
 	mostThreads = 64
 )
@@ -32,8 +37,9 @@ const (
 // turns shares batch's quota by request. Weights don't: when a throttled group has more threads than cores, recent
 // kernels give each new period to the same few, and the rest get nothing for minutes.
 type turns struct {
-	at      mono.Time // Of the last round. Zero while batch is denied nothing.
-	wanting []*task   // Reused.
+	at      mono.Time // Of the last round.
+	need    Need
+	wanting []*task // Reused.
 }
 
 // turn is one container's standing.
@@ -42,32 +48,112 @@ type turn struct {
 	counted bool
 	used    float64 // Core-seconds in that round.
 	threads int     // Those that were trying to run, when last asked.
+	most    int     // The most of those, since it was last seen asleep.
 	lead    float64 // Seconds at full speed, over the mean of those that want more.
 	doubted bool
 	askAt   mono.Time
-	out     bool
+	out     bool // It is to sit out.
+
+	// What is in force: the least quota, and when the normal policy is to end.
+	held        bool
+	normalUntil mono.Time
 }
 
-// TakeTurns evens out the containers' speeds under a quota, and counts what each is denied. The quota is zero while
-// batch gets all that it wants. Hold carries out what it decides.
-func (b *Table) TakeTurns(now mono.Time, quota grant.MilliCPU) {
+// Supply is the CPU that batch as a whole has.
+type Supply struct {
+	Scarce bool           // A container may be getting less than it wants.
+	Quota  grant.MilliCPU // Zero unless batch is using most of it.
+	// Thread is the cores that one thread gets at idle priority, which is little more than the gaps of one core.
+	Thread float64
+}
+
+// Need is what the containers that want more CPU need of batch as a whole.
+type Need struct {
+	Wanted float64 // The cores that they could use, within their requests.
+	Behind bool    // One is on its way to less than a third of its request, over a minute.
+	Thin   bool    // Such a one has too few threads to catch up at idle priority.
+}
+
+// TakeTurns counts what each container is denied, and evens out their speeds under a quota.
+func (b *Table) TakeTurns(now mono.Time, supply Supply) Need {
 	q := &b.turns
 	span := now.Sub(q.at)
+	if span < max(host.Step*3/4, turnCost*time.Duration(len(b.tasks))) {
+		return q.need
+	}
+	q.at, q.wanting, q.need = now, q.wanting[:0], Need{}
+	for _, t := range b.tasks {
+		t.standing.out = false
+		switch paused := t.snapshot().Paused; {
+		case !supply.Scarce && !paused:
+			t.standing.counted = false
+		case !t.readTurn(now):
+		case paused:
+			t.denial.seen.add(now, span.Seconds())
+		case t.wantsMore(now, span):
+			q.wanting = append(q.wanting, t)
+		}
+	}
+	q.count(now, span.Seconds())
+	q.judge(now, supply.Thread)
+	if supply.Quota > 0 {
+		q.deal(span.Seconds(), supply.Quota.Cores())
+	}
+	for _, t := range b.tasks {
+		t.applyTurn(now)
+	}
+	return q.need
+}
+
+// fullSpeed is the cores of its request that the container has the threads to use.
+func (t *task) fullSpeed() float64 {
+	if most := t.standing.most; most > 0 && most < mostThreads {
+		return min(t.record.Request.CPU.Cores(), float64(most))
+	}
+	return t.record.Request.CPU.Cores()
+}
+
+// judge finds those that are behind. A thin one gets the normal policy, so that it keeps a core once batch has any weight.
+func (q *turns) judge(now mono.Time, thread float64) {
+	for _, t := range q.wanting {
+		s := &t.standing
+		if q.need.Wanted += t.fullSpeed(); t.denial.neededSpeed(now, now.Sub(t.record.Started)) <= catchUpSpeed {
+			continue
+		}
+		if q.need.Behind = true; float64(s.threads)*thread >= ampleSpeed*t.fullSpeed() {
+			continue
+		}
+		if q.need.Thin = true; s.normalUntil == 0 {
+			t.setPolicy(unix.SCHED_NORMAL)
+		}
+		s.normalUntil = now.Add(time.Minute)
+	}
+}
+
+func (t *task) applyTurn(now mono.Time) {
+	s := &t.standing
+	if s.normalUntil != 0 && now >= s.normalUntil && t.snapshot().Phase < host.Dying {
+		s.normalUntil = 0
+		t.setPolicy(unix.SCHED_IDLE)
+	}
 	switch {
-	case quota == 0:
-		for i := 0; q.at != 0 && i < len(b.tasks); i++ {
-			b.tasks[i].standing.counted, b.tasks[i].standing.out = false, false
+	case s.out == s.held:
+	case !t.hasGroup():
+		s.held = false
+	case s.out:
+		s.held = t.group.SetQuota(cgroup.QuotaFor(0)) == nil
+	default:
+		s.held = t.group.LiftQuota() != nil
+	}
+}
+
+// LetGo ends every turn that a container is sitting out, for this process or for one that has died.
+func (b *Table) LetGo() {
+	for _, t := range b.tasks {
+		t.standing = turn{normalUntil: t.standing.normalUntil}
+		if t.hasGroup() {
+			_ = t.group.LiftQuota() // Its group may have just gone.
 		}
-		q.at = 0
-	case span >= max(host.Step*3/4, turnCost*time.Duration(len(b.tasks))):
-		q.at, q.wanting = now, q.wanting[:0]
-		for _, t := range b.tasks {
-			if t.wantsMore(now, span) {
-				q.wanting = append(q.wanting, t)
-			}
-		}
-		q.count(now, span.Seconds())
-		q.deal(span.Seconds(), quota.Cores())
 	}
 }
 
@@ -75,12 +161,12 @@ func (b *Table) TakeTurns(now mono.Time, quota grant.MilliCPU) {
 func (q *turns) count(now mono.Time, span float64) {
 	var used, requested, lead float64
 	for _, t := range q.wanting {
-		cores := t.record.Request.CPU.Cores()
+		cores := t.fullSpeed()
 		used, requested, lead = used+t.standing.used, requested+cores, lead+cores*t.standing.lead
 	}
 	for _, t := range q.wanting {
 		s, mean := &t.standing, used/requested
-		had := s.used / t.record.Request.CPU.Cores()
+		had := s.used / t.fullSpeed()
 		t.denial.seen.add(now, span-had)
 		s.lead -= max(0, lead/requested) // Those that have left took their lags with them.
 		gained := had - min(mean, ampleSpeed*span)
@@ -105,18 +191,23 @@ func (q *turns) deal(span, quota float64) {
 	}
 }
 
-// wantsMore reads the container's counter, and reports whether it takes part in this round. One that got little must
-// show that it was trying to run.
-func (t *task) wantsMore(now mono.Time, span time.Duration) bool {
+// readTurn reads the container's counter, and reports whether it has run since the last round.
+func (t *task) readTurn(now mono.Time) bool {
 	s := &t.standing
 	cpu, running := t.readCPU()
 	counted := s.counted
-	s.used, s.cpu, s.counted, s.out = (cpu - s.cpu).Seconds(), cpu, running, false
+	s.used, s.cpu, s.counted = (cpu - s.cpu).Seconds(), cpu, running
 	if running {
-		t.denial.read(now, cpu, t.record.Request.CPU)
+		t.denial.read(now, cpu, t.fullSpeed())
 	}
-	if !running || !counted {
-		return false
+	return running && counted
+}
+
+// wantsMore reports whether the container takes part in this round. One that got little must show that it was trying to run.
+func (t *task) wantsMore(now mono.Time, span time.Duration) bool {
+	s := &t.standing
+	if s.used > float64(s.most)*span.Seconds()*1.1 { // It has more threads by now.
+		s.most = 0
 	}
 	if s.used >= ampleSpeed*span.Seconds()*t.record.Request.CPU.Cores() {
 		return true
@@ -124,12 +215,12 @@ func (t *task) wantsMore(now mono.Time, span time.Duration) bool {
 	if now >= s.askAt {
 		switch threads := t.runnable(); {
 		case threads > 0:
-			s.threads, s.askAt = threads, now.Add(askEvery)
+			s.threads, s.most, s.askAt = threads, max(s.most, threads), now.Add(askEvery)
 		case s.threads > 0 && !s.doubted: // It may only be between two pieces of work, so it is asked again.
 			s.doubted = true
 			return true
 		default:
-			s.threads, s.lead, s.askAt = 0, 0, now.Add(askEvery)
+			s.threads, s.most, s.lead, s.askAt = 0, 0, 0, now.Add(askEvery)
 		}
 		s.doubted = false
 	}

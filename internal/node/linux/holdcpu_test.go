@@ -1,0 +1,79 @@
+//go:build linux
+
+package linux_test
+
+import (
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/linux"
+	"sublet.example/sublet/internal/node/linux/linuxtest"
+	"sublet.example/sublet/mono"
+)
+
+func spinner(request grant.MilliCPU) *container.Spec {
+	s := shell("echo ready; while :; do :; done")
+	s.Request.CPU = request
+	return s
+}
+
+// policy returns the scheduling policy of a container's running thread.
+func (r *rig) policy(id container.ID) uint32 {
+	r.t.Helper()
+	threads, _ := r.Batch().Leaf("c-" + string(id)).Threads()
+	for i := len(threads) - 1; i >= 0; i-- {
+		if status := readFile("/proc/" + strconv.Itoa(threads[i]) + "/stat"); !strings.Contains(status, ") R ") {
+			continue
+		}
+		if attr, err := unix.SchedGetAttr(threads[i], 0); err == nil {
+			return attr.Policy
+		}
+	}
+	r.t.Fatalf("none of the threads %v of %s runs", threads, id)
+	return 0
+}
+
+func TestALoneThreadThatFallsBehindItsThirdGetsACoreToKeep(t *testing.T) {
+	n := newNode(t, 3)
+	r := open(t, n, linux.Rule{Cgroup: "w*"})
+	if r.read().Capacity.CPU < 3*grant.Core {
+		t.Skip("this test needs three CPUs")
+	}
+	r.start("thin", spinner(grant.Core))
+	r.hear("thin", "ready")
+	if policy := r.policy("thin"); policy != unix.SCHED_IDLE {
+		t.Errorf("it began with the policy %d", policy)
+	}
+	r.with(func() { r.limits.CPU = 0 })
+	n.Service("web", "spin", "spin")
+	r.until("it has lost too much of its minute", func() bool { return r.h.Containers()[0].Denied > 17*time.Second })
+	r.with(func() { r.limits.CPU = 3 * grant.Core })
+	linuxtest.Eventually(t, "batch has the lowest weight, under a quota that leaves the services room", func() bool {
+		limits, _ := r.Batch().Limits()
+		return readFile(cpuFile(r.Batch(), "cpu.idle")) != "1" && limits.CPU > grant.Core/3 && limits.CPU < 3*grant.Core/2
+	})
+	if policy := r.policy("thin"); policy != unix.SCHED_NORMAL {
+		t.Errorf("it has the policy %d, so services still wake on its core", policy)
+	}
+	r.kill("thin", container.Stopped)
+	linuxtest.Eventually(t, "batch has idle priority and its whole limit again", func() bool {
+		limits, _ := r.Batch().Limits()
+		return readFile(cpuFile(r.Batch(), "cpu.idle")) != "0" && limits.CPU == 3*grant.Core
+	})
+}
+
+func TestAContainerIsNotDeniedWhatItHasNoThreadsFor(t *testing.T) {
+	r := open(t, newNode(t, 1))
+	r.start("wide", spinner(8*grant.Core))
+	r.until("it has run", func() bool { return r.h.Containers()[0].CPU > 4*time.Second })
+	c := r.get("wide")
+	if waited := mono.Now().Sub(c.Started) - c.CPU; c.Denied > waited+time.Second {
+		t.Errorf("its one thread waited %v at most, and it was denied %v", waited, c.Denied)
+	}
+}

@@ -1,0 +1,30 @@
+//go:build linux
+
+package runner
+
+import "golang.org/x/sys/unix"
+
+// Batch's threads are SCHED_IDLE, on top of their cgroup's cpu.idle. The kernel then never counts one as hot in its core's
+// cache, and moves it to an empty core sooner, which gives a lone thread a tenth more. But services wake on the core of such
+// a thread whatever its cgroup's weight, so one that is meant to keep a core must be SCHED_NORMAL.
+
+// becomeIdle is for the thread that will exec a container's command.
+func becomeIdle() {
+	const niceZero = 20
+	// This lets a program ask for the normal policy. It takes a capability that the agent may not have.
+	_ = unix.Setrlimit(unix.RLIMIT_NICE, &unix.Rlimit{Cur: niceZero, Max: niceZero})
+	setPolicy(0, unix.SCHED_IDLE)
+}
+
+// setPolicy drops errors: the thread may have ended, and batch's cgroup holds it back under either policy.
+func setPolicy(thread int, policy uint32) {
+	_ = unix.SchedSetAttr(thread, &unix.SchedAttr{Policy: policy}, 0)
+}
+
+// setPolicy changes the container's present threads. New ones inherit it.
+func (t *task) setPolicy(policy uint32) {
+	threads, _ := t.group.Threads() // A group that is gone has none.
+	for _, thread := range threads {
+		setPolicy(thread, policy)
+	}
+}

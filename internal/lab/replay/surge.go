@@ -133,8 +133,9 @@ func (f surgeFleet) agentFaults() string {
 			continue
 		}
 		lasts, awake := d.time(100*ms, 400*ms), d.time(10*ms, 200*ms)
-		for i := range time.Duration(20) {
-			fmt.Fprintf(&text, "  - {at: %v, %s, for: %v}\n", at+i*(lasts+awake), fault, lasts)
+		for range 20 {
+			fmt.Fprintf(&text, "  - {at: %v, %s, for: %v}\n", at, fault, lasts)
+			at += lasts + awake
 		}
 	}
 	if text.Len() == 0 {

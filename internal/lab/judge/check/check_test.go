@@ -191,6 +191,11 @@ func TestLendingWhatIsNotIdleIsCaught(t *testing.T) {
 	tell(t, Overlent, []tale{
 		{"paused for under two thirds of a minute", nearMiss, paused(1, 39*sec)},
 		{"paused for longer", `"b" got 0.317 of its request`, paused(1, 42*sec)},
+		{"paused twice, a minute apart", nearMiss, func(s *story) {
+			paused(1, 39*sec)(s)
+			s.tap.Paused(s.now, "b", true)
+			s.wait(39 * sec)
+		}},
 		{"paused and squeezed", `"b" got 0.325 of its request`, paused(0.5, 22*sec)},
 		{"a twentieth above", nearMiss, above(size(7, 50), 5*time.Minute)},
 		{"more, over a minute that is not the clock's", "averaged", above(size(6.99, 50), time.Minute)},

@@ -15,8 +15,9 @@ import (
 // lives follows each id that was asked of the node or ran on it, until both sides have finished with it.
 type lives struct {
 	open    map[container.ID]*life
-	running []*life // Oldest first.
-	paused  []*life // Those of the running that have ever been paused.
+	running []*life   // Oldest first.
+	paused  []*life   // Those of the running that have ever been paused.
+	pausing []*pauses // Of those that were paused in this step.
 	past    recent[fate]
 }
 
@@ -100,7 +101,7 @@ func (n *Node) died(e *history.Event) {
 		n.checkLeaseCoversWork(e.At)
 	}
 	n.lives.running = slices.DeleteFunc(n.lives.running, func(r *life) bool { return r == l })
-	n.lives.paused, l.pauses = slices.DeleteFunc(n.lives.paused, func(r *life) bool { return r == l }), nil
+	n.endPauses(l)
 	l.actual, l.ranUntil = end{e.Reason, e.ExitCode}, e.At
 	if n.waking(e.At) && l.startedAt <= n.stoppedAt {
 		l.ranUntil = n.stoppedAt

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"slices"
 	"time"
 
 	"sublet.example/sublet/internal/lab/judge/history"
@@ -13,6 +14,7 @@ type pauses struct {
 	inStep time.Duration
 	// missed is in millionths, for each second of the node's minuteWindow.
 	missed  [60]int64
+	total   int64
 	starved latch
 }
 
@@ -27,7 +29,16 @@ func (n *Node) paused(e *history.Event) {
 		l.pauses, n.lives.paused = new(pauses), append(n.lives.paused, l)
 	}
 	l.pauses.countTo(e.At)
-	l.pauses.now = e.Kind == history.Suspended
+	if l.pauses.now = e.Kind == history.Suspended; !slices.Contains(n.lives.pausing, l.pauses) {
+		n.lives.pausing = append(n.lives.pausing, l.pauses)
+	}
+}
+
+func (n *Node) endPauses(l *life) {
+	if l.pauses != nil {
+		l.pauses.now = false
+		n.lives.paused, l.pauses = slices.DeleteFunc(n.lives.paused, func(r *life) bool { return r == l }), nil
+	}
 }
 
 func (p *pauses) countTo(at time.Duration) {
@@ -40,16 +51,17 @@ func (p *pauses) countTo(at time.Duration) {
 // countPauses takes the given step of the minute. A container that was paused for part of it is taken to have
 // missed the part in which the others ran fastest.
 func (n *Node) countPauses(s *history.Step, step int) {
-	for _, l := range n.lives.paused {
-		p := l.pauses
-		second := &p.missed[step/stepsPerSecond%len(p.missed)]
-		if step%stepsPerSecond == 0 {
-			*second = 0
-		}
-		p.countTo(s.At)
-		*second += millionths(min(s.Speed, float32(p.inStep)/float32(history.StepLength)))
-		p.inStep = 0
+	second := step / stepsPerSecond % len(pauses{}.missed)
+	for i := 0; step%stepsPerSecond == 0 && i < len(n.lives.paused); i++ {
+		p := n.lives.paused[i].pauses
+		p.total, p.missed[second] = p.total-p.missed[second], 0
 	}
+	for _, p := range n.lives.pausing {
+		p.countTo(s.At)
+		missed := millionths(min(s.Speed, float32(p.inStep)/float32(history.StepLength)))
+		p.total, p.missed[second], p.inStep = p.total+missed, p.missed[second]+missed, 0
+	}
+	n.lives.pausing = slices.DeleteFunc(n.lives.pausing, func(p *pauses) bool { return !p.now })
 }
 
 // forgetPauses starts each container's minute again, with the node's.
@@ -62,11 +74,7 @@ func (n *Node) forgetPauses() {
 // checkPausedGetTheirThird fires overlent for each container whose pauses left it under a third of its request.
 func (n *Node) checkPausedGetTheirThird(at time.Duration) {
 	for _, l := range n.lives.paused {
-		speed := n.minute.total.speed
-		for _, missed := range l.pauses.missed {
-			speed -= missed
-		}
-		speed /= int64(stepsPerMinute)
+		speed := (n.minute.total.speed - l.pauses.total) / int64(stepsPerMinute)
 		if l.pauses.starved.rises(speed < 1_000_000/cpuFactor && at-l.startedAt >= time.Minute+history.StepLength) {
 			n.violate(Overlent, at, "over the last minute %q got %.3f of its request, with its pauses", l.id, float64(speed)/1e6)
 		}

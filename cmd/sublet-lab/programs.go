@@ -15,7 +15,7 @@ import (
 type benchProgramsCmd struct {
 	Services   []string             `env:"-" default:"nginx,postgres" placeholder:"NAME" help:"The services, of nginx, postgres, redis and commits (default: ${default})."`
 	Batch      []string             `env:"-" default:"xz,zstd,sort,go-build,ffmpeg,writer" placeholder:"KIND" help:"The batch programs, of those and big-sort (default: ${default})."`
-	Contenders []programs.Contender `env:"-" default:"alone,cpu.idle,koordinator,sublet" placeholder:"WAY" help:"What runs batch (default: ${default}). sublet:DIR runs the programs in DIR. cpu.idle:tasks=4:quota=0.9 runs so many tasks under that share of the idle CPU."`
+	Contenders []programs.Contender `env:"-" default:"alone,cpu.idle,koordinator,sublet,sublet+targets" placeholder:"WAY" help:"What runs batch (default: ${default}). sublet+probe adds a probe for nginx. sublet:DIR runs the programs in DIR. cpu.idle:tasks=4:quota=0.9 runs so many tasks under that share of the idle CPU."`
 	Runs       int                  `env:"-" default:"1" placeholder:"N" help:"Run each contender this many times (default: ${default})."`
 
 	Cores    uint16        `env:"-" default:"8" placeholder:"N" help:"The node's cores (default: ${default}). The machine needs at least one more."`
@@ -25,7 +25,6 @@ type benchProgramsCmd struct {
 	Step     float64       `env:"-" default:"0.75" placeholder:"SHARE" help:"The same, in the step (default: ${default})."`
 	WarmUp   time.Duration `env:"-" default:"30s" placeholder:"TIME" help:"The time before the first phase (default: ${default})."`
 	Phase    time.Duration `env:"-" default:"40s" placeholder:"TIME" help:"The time before the step, in it, and after it (default: ${default})."`
-	Probe    bool          `env:"-" help:"Give the agent a latency probe for nginx."`
 
 	Dir   string `env:"-" default:"/var/tmp" placeholder:"DIR" help:"A folder on a disk, for the run's files (default: ${default})."`
 	Trace string `env:"-" placeholder:"FILE" help:"Write a line of JSON for each second to this file."`
@@ -35,7 +34,7 @@ type benchProgramsCmd struct {
 func (c *benchProgramsCmd) Run(ctx context.Context) error {
 	o := programs.Options{
 		Node: grant.Resources{CPU: grant.MilliCPU(c.Cores) * grant.Core}, Services: c.Services, Batch: c.Batch, Contenders: c.Contenders, Runs: c.Runs,
-		Ordinary: c.Ordinary, Step: c.Step, WarmUp: c.WarmUp, Phase: c.Phase, Probe: c.Probe, Dir: c.Dir, Progress: os.Stderr,
+		Ordinary: c.Ordinary, Step: c.Step, WarmUp: c.WarmUp, Phase: c.Phase, Dir: c.Dir, Progress: os.Stderr,
 	}
 	var err error
 	if o.Node.Memory, err = grant.ParseBytes(c.Memory); err != nil {

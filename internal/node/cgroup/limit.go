@@ -225,6 +225,9 @@ func (l *Limiter) KeepPriority(p Priority) (wrote bool, err error) {
 		weights = [...]int64{Idle: 1, Lowest: 1, Usual: 100, Highest: 10_000}
 	}
 	reweighed, err := keep(&l.weight, weights[p])
+	if errors.Is(err, unix.EINVAL) && l.hasIdle { // The agent or the keeper, handing over, has just made it idle again.
+		err = nil
+	}
 	return wrote || reweighed, err
 }
 

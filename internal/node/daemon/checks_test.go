@@ -105,3 +105,13 @@ func TestAProbeOfNoKnownKindIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestARuleMayGiveATargetWithNoProbe(t *testing.T) {
+	var r Rule
+	if err := r.UnmarshalText([]byte("unit=web.service target=40ms")); err != nil {
+		t.Fatal(err)
+	}
+	if p99, target := r.Probe.Latency(mono.Now()); p99 != 0 || target != 40*time.Millisecond {
+		t.Errorf("it reads %v of %v", p99, target)
+	}
+}

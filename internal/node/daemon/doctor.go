@@ -193,6 +193,7 @@ func (d *doctor) checkServices(ctx context.Context, scope linux.Scope) {
 	}
 	d.note("accounting", "every service can be read", unread, Warning, "put it in the cpu, cpuacct and memory hierarchies; for a unit, set CPUAccounting=yes and MemoryAccounting=yes")
 	d.note("pressure", "the kernel tracks the services' wait for a CPU", unpressed, Warning, "boot with psi=1, and with cgroup v2 mounted")
+	d.checkTargets(found.Services)
 	for _, p := range probes {
 		d.note("probe", p.url+" answers", p.send(ctx), Warning, "correct the rule's probe")
 	}

@@ -112,3 +112,9 @@ func (p *probe) Latency(now mono.Time) (p99, target time.Duration) {
 	}
 	return p99, p.target
 }
+
+// onlyTarget is a service's goal, where nothing measures its latency.
+type onlyTarget time.Duration
+
+// Latency implements [linux.Probe].
+func (t onlyTarget) Latency(mono.Time) (p99, target time.Duration) { return 0, time.Duration(t) }

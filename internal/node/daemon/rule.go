@@ -43,8 +43,10 @@ func (r *Rule) UnmarshalText(text []byte) error {
 	switch {
 	case seen["cgroup"] == seen["unit"]:
 		return fmt.Errorf("%.200q must have either cgroup=PATTERN or unit=PATTERN", text)
-	case seen["probe"] != seen["target"]:
-		return fmt.Errorf("in %.200q, probe=URL and target=DURATION go together", text)
+	case seen["probe"] && !seen["target"]:
+		return fmt.Errorf("in %.200q, probe=URL needs target=DURATION", text)
+	case seen["target"] && !seen["probe"]:
+		r.Probe = onlyTarget(r.target)
 	}
 	return nil
 }

@@ -43,6 +43,7 @@ type Service struct {
 	Request, Use   grant.Resources
 	Pressure       float64 // The share of time in which it waited for a CPU.
 	P99, P99Target time.Duration
+	Workload       string `json:",omitempty"`
 }
 
 // Running is a container whose processes are not yet gone.
@@ -107,6 +108,9 @@ func (s *Status) Print(out io.Writer, now time.Time) error {
 	for _, u := range s.Unhooked {
 		terminal.Line(out, "NO START HOOK: %s. To lend more, %s.", unhookedCost(u), u.Fix)
 	}
+	if lacksTarget(s.Services, func(v Service) (string, bool) { return v.Workload, v.P99Target > 0 }) {
+		terminal.Line(out, "NO TARGET: %s. To lend more, %s.", noTargetCost, noTargetFix)
+	}
 	var tables []*terminal.Table
 	if len(s.Containers) > 0 {
 		t := terminal.NewTable("CONTAINER", "REQUEST", "AGE", "CPU TIME", "MEMORY", "HUGE", "")
@@ -133,7 +137,7 @@ func (s *Status) explained() explain.Node {
 	}
 	for _, v := range s.Services {
 		note := fmt.Sprintf("requests %v; waits for a CPU %.0f%% of the time", v.Request, 100*v.Pressure)
-		if v.P99Target > 0 {
+		if v.P99 > 0 {
 			note += fmt.Sprintf("; probe %v of %v", v.P99.Round(100*time.Microsecond), v.P99Target)
 		}
 		n.Uses = append(n.Uses, explain.Step{Name: "service " + v.Name, Amount: v.Use, Note: note})

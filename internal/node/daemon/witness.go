@@ -134,7 +134,7 @@ func serviceUse(earlier, now *host.Sample) (services []Service, other grant.Reso
 		return grant.MilliCPU(rate(from, to) * float64(grant.Core))
 	}
 	for _, v := range now.Services {
-		s := Service{Name: v.Name, Request: v.Request, Use: grant.Resources{Memory: v.Memory}, P99: v.P99, P99Target: v.P99Target}
+		s := Service{Name: v.Name, Workload: v.Workload, Request: v.Request, Use: grant.Resources{Memory: v.Memory}, P99: v.P99, P99Target: v.P99Target}
 		if i := slices.IndexFunc(earlier.Services, func(o host.Service) bool { return o.Instance == v.Instance }); i >= 0 {
 			s.Use.CPU, s.Pressure = cores(earlier.Services[i].CPU, v.CPU), rate(earlier.Services[i].Stalled, v.Stalled)
 		}

@@ -97,8 +97,11 @@ func (c *cluster) startAgent(ctx context.Context, broker string) (err error) {
 	flags := []string{"--certs", c.certs(pki.Node), "--brokers", broker, "--state-dir", filepath.Join(c.home, "agent"), "--metrics=", "--shared", c.shared}
 	for _, s := range c.services {
 		rule := fmt.Sprintf("cgroup=%s.service cpu=%v memory=%d", s.name, s.request.CPU.Cores(), s.request.Memory)
-		if c.opts.Probe && s.probe != "" {
-			rule += fmt.Sprintf(" probe=%s target=%v", s.probe, s.target)
+		if c.targets {
+			rule += " target=" + s.target.String()
+		}
+		if c.probe && s.probe != "" {
+			rule += " probe=" + s.probe
 		}
 		flags = append(flags, "--services", rule)
 	}

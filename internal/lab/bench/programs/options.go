@@ -27,7 +27,6 @@ type Options struct {
 	Ordinary, Step float64
 	WarmUp, Phase  time.Duration
 	Data           grant.Bytes // The size of PostgreSQL's table.
-	Probe          bool        // Whether the agent gets a latency probe for nginx.
 	Dir            string      // Where the run's files go. It must be on a disk.
 	Trace          io.Writer   // If set, it gets a line of JSON for each second.
 	Progress       io.Writer
@@ -45,14 +44,17 @@ const (
 
 // Contender is one way to run batch: alone (no batch), cpu.idle, koordinator or sublet.
 //
-// "sublet:DIR" runs the programs in that folder. "cpu.idle:tasks=4:quota=0.9" runs so many tasks at a time, under a quota of
+// "sublet+targets" tells the agent each service's latency target, and "sublet+probe" also gives it a probe for nginx.
+// "sublet:DIR" runs the programs in that folder.
+// "cpu.idle:tasks=4:quota=0.9" runs so many tasks at a time, under a quota of
 // that share of what each phase leaves idle; no real system knows that in advance, so it shows what a fixed setting can reach.
 type Contender struct {
-	text     string
-	way      way
-	programs string
-	tasks    int
-	quota    float64
+	text           string
+	way            way
+	programs       string
+	targets, probe bool
+	tasks          int
+	quota          float64
 }
 
 func (c Contender) String() string { return c.text }
@@ -65,8 +67,8 @@ func (c *Contender) UnmarshalText(text []byte) error {
 	name, rest, hasRest := strings.Cut(string(text), ":")
 	*c = Contender{text: string(text), way: way(name)}
 	switch {
-	case c.way == sublet:
-		c.programs = rest
+	case c.way == sublet, c.way == sublet+"+targets", c.way == sublet+"+probe":
+		c.way, c.programs, c.targets, c.probe = sublet, rest, c.way != sublet, c.way == sublet+"+probe"
 	case c.way == plainIdle && hasRest:
 		for setting := range strings.SplitSeq(rest, ":") {
 			if err := c.set(setting); err != nil {
@@ -74,7 +76,7 @@ func (c *Contender) UnmarshalText(text []byte) error {
 			}
 		}
 	case hasRest || c.way != alone && c.way != plainIdle && c.way != koordinator:
-		return fmt.Errorf("%q is not alone, cpu.idle[:tasks=N][:quota=SHARE], koordinator or sublet[:DIR]", text)
+		return fmt.Errorf("%q is not alone, cpu.idle[:tasks=N][:quota=SHARE], koordinator or sublet[+targets|+probe][:DIR]", text)
 	}
 	return nil
 }

@@ -134,6 +134,17 @@ func TestAContainerWaitsAtHighUntilItRises(t *testing.T) {
 	r.hear("a", "grown")
 }
 
+func TestAContainerThatHasStoppedGrowingRunsOnAtItsHigh(t *testing.T) {
+	r := open(t, newNode(t, 1))
+	r.load("a", 256*grant.MiB, "hold=100Mi", "say=ready", "await="+r.File("go"), "say=ran")
+	r.read()
+	r.bound(host.ContainerLimits{ID: "a", High: 64 * grant.MiB})
+	r.read()
+	time.Sleep(host.Step)
+	r.Signal("go")
+	r.hear("a", "ran")
+}
+
 func TestAPausedContainerDiesWhenKilled(t *testing.T) {
 	r := pausing(t)
 	time.Sleep(host.Step)

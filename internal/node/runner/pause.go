@@ -16,18 +16,22 @@ import (
 // handover is how long the agent and the keeper may both be writing to the freezers, when one takes over from the other.
 const handover = time.Second
 
+// jitter is how much a container at its High may grow unpaused. One that has stopped growing there runs on.
+const jitter = blur / 2
+
 // pause is a container's freezer. A write may wait for the kernel's lock on all cgroups, so a step makes none itself.
 type pause struct {
 	writing sync.Mutex
 
 	// The task's lock guards these.
+	below     grant.Bytes // Its memory when it was last under its High.
 	want      bool
 	busy      bool // A write is on its way.
 	writtenAt mono.Time
 	written   bool
 }
 
-// Bound pauses the containers that have reached their High, or all of them, and collapses those that are marked. It
+// Bound pauses the containers that grow past their High, or all of them, and collapses those that are marked. It
 // returns how far the nearest of the others is from its High.
 func (b *Table) Bound(now mono.Time, l *host.Limits, pauseAll bool) (headroom grant.Bytes) {
 	if now.Sub(b.boundAt) > 2*host.Step { // Another process may have been in charge.
@@ -51,7 +55,11 @@ func (b *Table) Bound(now mono.Time, l *host.Limits, pauseAll bool) (headroom gr
 		if c, high := &t.state, t.limits.High; c.Phase < host.Dying {
 			bounded := c.Phase == host.Live && high > 0 && high < c.Request.Memory
 			running := t.meter != nil && t.waiter != 0
-			if c.Paused = bounded && running && c.Memory >= high && t.group.CanFreeze(); bounded && !c.Paused {
+			if !bounded || c.Memory < high || t.pause.below == 0 {
+				t.pause.below, c.Paused = c.Memory, false
+			}
+			c.Paused = c.Paused || running && c.Memory > t.pause.below+jitter && t.group.CanFreeze()
+			if bounded && !c.Paused {
 				headroom = min(headroom, high-c.Memory)
 			}
 			if running {

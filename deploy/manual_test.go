@@ -80,7 +80,7 @@ func TestTheManual(t *testing.T) {
 	before = s.processes()
 	s.follow("operating.md: Upgrade")
 	linuxtest.Eventually(t, "every process runs the new program", func() bool {
-		const want = 3 + 2 + 2*2 // Brokers, the scheduler and the authority, and each node's agent and keeper.
+		const want = 3 + 3 + 1 + 2*2 // Brokers, schedulers, the authority, and each node's agent and keeper.
 		now := s.processes()
 		return len(now) == want && !slices.ContainsFunc(slices.Collect(maps.Keys(now)), func(pid int) bool {
 			return before[pid] != "" || strings.Contains(now[pid], "(deleted)")

@@ -2,3 +2,4 @@
 # What /etc/sublet/cluster.env sets comes first.
 certs: /etc/sublet/scheduler
 # pool: default
+# name: queue1 # Which of SUBLET_REPLICAS this is, if its certificate has another name.

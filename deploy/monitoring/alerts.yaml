@@ -76,6 +76,19 @@ groups:
         annotations:
           summary: "Nodes with no link to a broker: {{ $value }}. 'sublet nodes --missing' lists them."
           runbook: docs/runbook.md#subletnodesmissing
+      - alert: SubletQueueReplicaUnhealthy
+        expr: sublet_scheduler_replica_healthy == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The scheduler {{ $labels.instance }} is not keeping its copy of the queue."
+          runbook: docs/runbook.md#subletqueuereplicaunhealthy
+      - alert: SubletQueueLost
+        expr: sublet_scheduler_queue_gap == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "The scheduler {{ $labels.instance }} runs a new or older queue, so tasks may have been lost."
+          runbook: docs/runbook.md#subletqueuelost
       - alert: SubletEndsUnconfirmed
         expr: >-
           max by (pool) (sublet_broker_pool_unconfirmed_ends) > 200000

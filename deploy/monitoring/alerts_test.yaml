@@ -125,6 +125,22 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 70m
         exp_samples: [{labels: '{alertname="SubletNodesMissing"}', value: 1}]
+  - name: SubletQueueReplicaUnhealthy
+    interval: 1m
+    input_series:
+      - {series: 'sublet_scheduler_replica_healthy{instance="a"}', values: 0+0x70}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 70m
+        exp_samples: [{labels: '{alertname="SubletQueueReplicaUnhealthy"}', value: 1}]
+  - name: SubletQueueLost
+    interval: 1m
+    input_series:
+      - {series: 'sublet_scheduler_queue_gap{instance="a"}', values: 1+0x70}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 70m
+        exp_samples: [{labels: '{alertname="SubletQueueLost"}', value: 1}]
   - name: SubletEndsUnconfirmed
     interval: 1m
     input_series:

@@ -12,7 +12,7 @@ scrape_configs:
         key_file: /etc/prometheus/sublet/tls.key
         server_name: metrics.sublet.invalid
   - job_name: sublet-scheduler
-    static_configs: [{targets: ['server1:7419']}]
+    static_configs: [{targets: ['server1:7419', 'server2:7419', 'server3:7419']}]
     <<: *viewer
   - job_name: sublet-authority
     static_configs: [{targets: ['server1:7408']}]

@@ -31,7 +31,7 @@ const (
 var (
 	founders = []string{"a", "b", "c"}
 	spares   = []string{"d", "e"} // They replace members.
-	queues   = []string{"q1", "q2"}
+	queues   = []string{"q1", "q2", "q3"}
 )
 
 // Issue makes a CA, and a folder of certificates for each broker and node, for "scheduler", for "operator" and for any more.
@@ -183,8 +183,14 @@ func (c *cluster) addScheduler() error {
 			return err
 		}
 		c.queues[name] = address
-		c.add(name, c.program(), "scheduler", "--standby", "--certs", c.certs(schedulerName), "--brokers", c.brokers(),
-			"--data", c.disk("queue"), "--listen", address, "--metrics", "127.0.0.1:0")
+	}
+	for _, name := range queues {
+		copies := []string{"--name", name, "--replicas", named(c.queues, queues), "--data", c.disk(name)}
+		if c.From != "" { // Release 0.1.0 knows only standbys on one folder.
+			copies = []string{"--standby", "--data", c.disk("queue")}
+		}
+		c.add(name, append([]string{c.program(), "scheduler", "--certs", c.certs(schedulerName), "--brokers", c.brokers(),
+			"--listen", c.queues[name], "--metrics", "127.0.0.1:0"}, copies...)...)
 	}
 	// Every task runs in the end, where most of the audit's own ids are refused.
 	c.add(schedulerName, append(args, strconv.Itoa(max(1, c.Rate/8)), "--queues", named(c.queues, queues))...)

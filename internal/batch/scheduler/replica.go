@@ -65,6 +65,7 @@ func (r *replica) Apply(term uint64, data []byte) (any, error) {
 			return nil, err
 		}
 		r.warm.Replay(mark, tasks...)
+		paceCollector(r.warm.Counts())
 	}
 	return true, nil
 }
@@ -204,6 +205,7 @@ func (r *replica) warmUp() (err error) {
 	if r.warm, err = r.store.load(r.options.Observer); err != nil {
 		return r.options.damaged(err)
 	}
+	paceCollector(r.warm.Counts())
 	return nil
 }
 

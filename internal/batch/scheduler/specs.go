@@ -8,7 +8,7 @@ import (
 
 const (
 	// maxHeld bounds the specs of new tasks that stay in memory, which spares a short queue every read.
-	maxHeld = 32 * grant.MiB
+	maxHeld = 16 * grant.MiB
 	// maxPicked bounds the specs that are being read.
 	maxPicked = 16 * grant.MiB
 )

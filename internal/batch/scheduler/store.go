@@ -54,7 +54,7 @@ func openStore(dir string, log *slog.Logger) (*store, error) {
 		return nil, err
 	}
 	options := &pebble.Options{
-		DisableWAL: true, FormatMajorVersion: pebble.FormatValueSeparation, CacheSize: 64 << 20, MemTableSize: 16 << 20,
+		DisableWAL: true, FormatMajorVersion: pebble.FormatValueSeparation, CacheSize: 48 << 20, MemTableSize: 8 << 20,
 		L0StopWritesThreshold: 64, Logger: pebbleLog{log},
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) { log.Error("the queue's database can't be written", "dir", dir, "cause", err) },

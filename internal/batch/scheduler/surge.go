@@ -3,6 +3,7 @@ package scheduler
 import (
 	"time"
 
+	"sublet.example/sublet/internal/base/gctune"
 	"sublet.example/sublet/mono"
 )
 
@@ -13,6 +14,15 @@ const (
 	// longestSurge is when chores go on, although the kills do too.
 	longestSurge = 15 * time.Second
 )
+
+// longQueue is how many waiting tasks make up most of the heap.
+const longQueue = 500_000
+
+// paceCollector keeps a long queue from taking two and a half times its size.
+func paceCollector(counts Counts) {
+	waiting := counts.ByState[Queued]
+	gctune.SpareMemory(waiting >= longQueue && waiting > 4*counts.ByState[Running])
+}
 
 // surge tells when containers are being killed in great numbers. In a large pool the ends then need nearly all of the
 // lock's time. A collection would keep them waiting for half a second.

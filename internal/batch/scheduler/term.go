@@ -200,12 +200,15 @@ func (t *term) saveOnce(ctx context.Context, last *Changes) (err error) {
 	var changes Changes
 	var saved chan struct{}
 	var surging, awaited bool
+	var counts Counts
 	t.client.Do(func(now mono.Time, _ *session.Core) {
 		t.core.SetClock(now, time.Now())
-		surging = t.surge.under(now, t.core.counts.Kills)
+		counts = t.core.Counts()
+		surging = t.surge.under(now, counts.Kills)
 		changes, saved, awaited = t.core.Unsaved(*last), t.nextSave, t.awaited
 		t.nextSave, t.awaited = make(chan struct{}), false
 	})
+	paceCollector(counts)
 	t.putOffCollection(surging)
 	switch {
 	case len(changes.Tasks) > 0 || changes.Mark != last.Mark || mono.Now().Sub(t.savedAt) >= ageEvery:

@@ -1,0 +1,35 @@
+# Task ids and keys
+
+**Problem.** Tasks were numbered from 1 in each queue. After a lost folder, or a takeover by a standby with another folder, a waiting
+`sublet run` read another task with its number, and exited 0 for a command that never ran. An id must mean one task for ever. It must
+stay a 64-bit number, so that clients and stored queues of 0.1.0 go on working, and a submission must need no broker.
+
+| Option | Why not |
+| --- | --- |
+| Put the queue's random name in the id | A restored backup has the same name and an older counter. Ids would also stop being numbers |
+| Take blocks of ids from the ledger | A submission would need a broker, and a ledger can be restored too |
+| Start at a random number in each term | Ids stop rising, and lists page by id. It needs as many digits as the clock |
+| Have `run` check its key in each reply | It mends `run`, and leaves `logs`, `cancel` and every other client |
+| **Never below the microseconds since 2026** | Chosen |
+
+Each submission starts at the larger of the next id and the clock. No queue takes a task a microsecond, so the ids never outrun the clock,
+and an empty or old folder goes on above every earlier id. The ids of one submission are in a row, so a job is a range. They stay below
+2^53 for 285 years, so JSON readers keep them whole.
+
+The costs: an id has 14 digits, and a script can't assume that its first task is 1. If a folder is lost *and* the clock is set back, a new id
+can meet an old one, with a chance of one in a thousand at 1,000 tasks a second, for as long as the clock is behind. A clock before 2026 is refused.
+The benchmark names tasks before it submits them, so it alone sets `CountFromOne`.
+
+## Keys
+
+A key was forgotten after 100,000 other ends, which is 20 minutes in a busy pool, and matched any spec. Keys are now on disk with 128 bits
+of their spec's SHA-256, until 24 hours after the task is final. That day is counted on the queue's age, the sum of its leaders' monotonic
+time, so a wall clock that jumps can't end it early. A task that was already final under 0.1.0 has no spec left, so its key matches any spec
+for that last day.
+
+## A lost folder
+
+An empty folder looks like a first start, and an old one like a restart. Only the ledger knows better: a new queue whose session is not the
+pool's first, or a stored cursor below the one that the pool has confirmed. The scheduler then logs an error and raises an alert, and goes on.
+Stopping would not bring the tasks back, and would kill the pool's running work. An old folder that had read every confirmed end is not noticed,
+though it may lack tasks that were only waiting. Their owners get `not_found`.

@@ -22,6 +22,7 @@ import (
 
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/lab/kit/reserve"
+	"sublet.example/sublet/internal/node/collapse"
 	"sublet.example/sublet/internal/node/linux/linuxtest"
 	"sublet.example/sublet/internal/node/runner"
 )
@@ -195,7 +196,9 @@ func (s *site) processes() map[int]string {
 		pid, _ := strconv.Atoi(entry.Name())
 		program, _ := os.Readlink(filepath.Join("/proc", entry.Name(), "exe"))
 		line, _ := os.ReadFile(filepath.Join("/proc", entry.Name(), "cmdline"))
-		launcher := len(line) == 0 || strings.HasSuffix(string(line), "\x00"+runner.LaunchArg+"\x00")
+		launcher := len(line) == 0 || slices.ContainsFunc(strings.Split(string(line), "\x00"), func(arg string) bool {
+			return arg == runner.LaunchArg || arg == collapse.Arg || arg == "spawn"
+		})
 		if pid > 0 && !launcher && strings.HasPrefix(program, s.dir) && strings.Contains(program, "/usr/bin/sublet") {
 			found[pid] = program
 		}

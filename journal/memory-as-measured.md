@@ -43,8 +43,8 @@ The kernel's figures are from 8 cores of an AMD EPYC virtual machine. `simnode/m
 | Victims and batch's limit | Victims come on top of it, and the services feel both | They use up the limit first |
 | A service that is let go within a step | It starts with the next, and that step counts as held | It starts at once |
 
-The first guess at mixed pages was too cheap: eight victims that are 90% huge cost 0.04 here and 0.031 on the kernel, because
-the bound of 2.5 GiB/s a core binds first. The bound stays, as the harsher of the two.
+Eight victims that are 90% huge cost 0.04 here and 0.031 on the kernel, because the bound of 2.5 GiB/s a core binds first.
+The bound stays, as the harsher of the two.
 
 ## What is still kinder than a kernel
 

@@ -12,7 +12,7 @@ func (m *Machine) Dump() string {
 	b, l := &m.batch, &m.limits
 	var text strings.Builder
 	fmt.Fprintf(&text, "limit %.2f  teardown %.2f+%.2f hurried  carried %.3f", min(l.CPU, m.group.Capacity.CPU).Cores(),
-		m.step.teardown/stepSeconds, m.step.seized/stepSeconds, m.services.carried)
+		m.step.teardown/stepSeconds, b.seized, m.services.carried)
 	flag := func(on bool, name string) {
 		if on {
 			text.WriteString(name)

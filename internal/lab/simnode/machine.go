@@ -125,9 +125,10 @@ func (m *Machine) flow(to time.Duration) {
 	span := seconds(to - m.now)
 	m.step.batchWork += m.batch.cores * span
 	m.step.teardown += m.batch.teardown * span
-	m.step.seized += m.batch.seized * span
 	m.batch.run(span)
-	m.flowMemory(to)
+	stalled := m.flowMemory(to)
+	m.step.stalled += stalled
+	m.step.seized += m.batch.seized * (span - stalled)
 	m.now = to
 }
 

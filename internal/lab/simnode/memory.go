@@ -39,23 +39,24 @@ func (m *Machine) planMemory() {
 // wakeDelay is the time from memory crossing a threshold until the agent runs.
 const wakeDelay = time.Millisecond
 
-// flowMemory counts the time for which memory is short until to. The batch has already been run until then.
-func (m *Machine) flowMemory(to time.Duration) {
+// flowMemory returns the seconds for which memory is short until to. The batch has already been run until then.
+func (m *Machine) flowMemory(to time.Duration) (short float64) {
 	mem, span := &m.memory, seconds(to-m.now)
 	heldBefore := m.batch.held + m.batch.freeing*span
 	if max(mem.from, mem.to)+heldBefore <= mem.capacity {
 		mem.shortSince = Never
-		return
+		return 0
 	}
 	before := m.serviceMemory(m.now) + heldBefore - mem.capacity
 	after := m.serviceMemory(to) + m.batch.held - mem.capacity
-	m.step.stalled += span * partAboveZero(before, after)
+	short = span * partAboveZero(before, after)
 	// The kernel pushes out the services' cache before it kills anything.
 	if before, after = before-mem.cache, after-mem.cache; after <= 0 {
 		mem.shortSince = Never
 	} else if before <= 0 || mem.shortSince == Never {
 		mem.shortSince = to - duration(span*partAboveZero(before, after))
 	}
+	return short
 }
 
 // partAboveZero returns the share of the straight line from a to b that lies above zero.

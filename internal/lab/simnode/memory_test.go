@@ -216,3 +216,14 @@ func TestAContainerShowsWhatItWasDeniedInTheLastMinute(t *testing.T) {
 		near(t, fmt.Sprint("after a pause, at ", c.at), r.Containers()[0].Denied.Seconds(), c.want, 1e-3)
 	}
 }
+
+func TestStalledServicesLoseNothingMoreToHurriedVictims(t *testing.T) {
+	r := newRig(t, "[[0s, 0.99]]", "[[0s, 0.5], [1s, 0.5], [1001ms, 1]]", "interference: 0")
+	r.start("a", 0.001, 8, time.Hour, "--huge=0")
+	r.runTo(time.Second)
+	_ = r.Enforce(host.Limits{Hurry: true})
+	r.Kill("a", container.End{Reason: container.ReclaimedMemory})
+	r.runTo(2400 * ms)
+	const stall = 0.02 + 8*freeSmallCost
+	near(t, "the work that waits", r.services.carried, 1.4*7.92-(1.4-stall)*8, 1e-3)
+}

@@ -19,7 +19,7 @@ type step struct {
 	room      float64 // The most CPU that the kernel leaves to batch.
 	batchWork float64 // Core-seconds so far.
 	teardown  float64 // The same, of dying containers at idle priority,
-	seized    float64 // and at the highest weight.
+	seized    float64 // and at the highest weight while the services could have run.
 	stalled   float64 // Seconds so far in which memory was short.
 	odometer  float64 // The batch's, at the start.
 	record    history.Step
@@ -42,7 +42,9 @@ func (m *Machine) beginStep() {
 func (m *Machine) serve(span float64) (q queue, carried, given float64) {
 	s := &m.step
 	d := s.demand
-	d.cores -= s.seized / span
+	if s.seized > 0 && s.stalled < span {
+		d.cores -= min(s.seized/(span-s.stalled), mostSeized*d.cores)
+	}
 	q = d.queue(min(d.room(), (s.batchWork+s.teardown)/span))
 	done, carried := q.serve(m.services.carried, span, min(span, s.stalled))
 	if q.load > 0 {

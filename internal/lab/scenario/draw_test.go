@@ -140,6 +140,21 @@ func TestBacklogRefillsWithTheSameTasks(t *testing.T) {
 	}
 }
 
+func TestTasksDrawHowHugeTheyCanBecomeUnlessTheirLineSays(t *testing.T) {
+	s := mustEdit(t, "containers: 500", "containers: 20000", "sigma: 0.8", "huge: 0")
+	drawn, counts := 0.0, map[float64]float64{}
+	for _, task := range NewSource(s).Due(s.Duration, 0) {
+		if share := HugeShare(task.Spec); task.Line == 0 {
+			drawn, counts[share] = drawn+1, counts[share]+1
+		} else if share != 0 {
+			t.Fatalf("a task of the second line can reach %v", share)
+		}
+	}
+	for share, want := range map[float64]float64{0.97: 0.65, 0.8: 0.2, 0.12: 0.15} {
+		near(t, "the tasks that reach a share", counts[share]/drawn, want, 0.01)
+	}
+}
+
 func TestEachSizeInAFileIsALine(t *testing.T) {
 	s, err := edited(t, map[string]string{"t.csv": "cpu_cores,memory_mib,seconds\n1,1024,10\n0.5,2048,7200\n1,1024,30\n1,1024,20\n"},
 		"tasks:\n", "tasks: {file: t.csv, max_duration: 1m}\n", "    - {share", "#")

@@ -252,7 +252,8 @@ func TestAShortageStallsTheServicesUntilTheKernelKills(t *testing.T) {
 }
 
 func TestTheKeeperTakesOverFromASilentAgent(t *testing.T) {
-	r := newRig(t, "[[0s, 0.25]]", "[[0s, 0.25]]")
+	// No service has requested the container's memory, so only the lease can end it.
+	r := rigOf(testScenario(t, "cpu_request: 8, memory_request: 12Gi, cpu: {points: [[0s, 0.25]]}, memory: {points: [[0s, 0.25]]}"))
 	r.start("a", 1, 1, time.Hour)
 	r.Arm(host.Watch{Beat: r.Now(), LeaseStart: r.Now(), Lease: grant.DefaultLease})
 	r.Advance(time.Minute)

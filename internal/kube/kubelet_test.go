@@ -73,8 +73,8 @@ func newKubeNode(t *testing.T, cgroups string) *kubeNode {
 	n.write("/bin/agent", "#!/bin/sh\nexec sublet agent --brokers "+fromGuest(n.sublet.Brokers[0])+
 		" --kubeconfig /etc/sublet/kubeconfig --containerd /run/containerd/containerd.sock \"$@\" >>/var/log/agent.log 2>&1\n")
 	n.boot(cgroups)
-	n.guest.run("containerd >/var/log/containerd.log 2>&1 &")
-	n.guest.run("until [ -e /run/containerd/containerd.sock ]; do sleep 0.2; done")
+	n.guest.run("sublet-nri >/var/log/nri.log 2>&1 &")
+	n.startContainerd()
 	n.guest.run("kubelet --config /etc/kubelet/config --kubeconfig /etc/kubelet/kubeconfig --node-ip 10.0.2.15 >/var/log/kubelet.log 2>&1 &")
 	n.AwaitValue("node/guest", `.status.conditions[?(@.type=="Ready")].status`, "True")
 
@@ -85,6 +85,18 @@ func newKubeNode(t *testing.T, cgroups string) *kubeNode {
 		n.AwaitValue(name, phase, "Running")
 	}
 	return n
+}
+
+func (n *kubeNode) startContainerd() {
+	n.guest.run("containerd >>/var/log/containerd.log 2>&1 & containerd=$!")
+	n.guest.run("until [ -e /run/containerd/containerd.sock ]; do sleep 0.2; done")
+}
+
+// startBatch submits more than the machine can hold.
+func (n *kubeNode) startBatch() {
+	n.Apply(exampleJob(n.t, exampleImage, n.registry+"/busybox:1", "      containers:", "      imagePullSecrets: [{name: pull}]\n      containers:",
+		"completions: 4", "completions: 40", "parallelism: 4", "parallelism: 40", "cpu: 100m, memory: 64Mi", "cpu: 50m, memory: 128Mi",
+		`'echo "$JOB_COMPLETION_INDEX squared is $((JOB_COMPLETION_INDEX * JOB_COMPLETION_INDEX))"'`, fmt.Sprintf("%q", hold(120))))
 }
 
 func (n *kubeNode) service(name, resources, script string) {
@@ -141,9 +153,7 @@ func TestBatchIsKilledAndTheKubeletEvictsNoService(t *testing.T) {
 			n := newKubeNode(t, cgroups)
 			n.restartAgent("")
 			kubetest.Await(t, "the agent to know the pods' requests", n.knowsTheRequests)
-			n.Apply(exampleJob(t, exampleImage, n.registry+"/busybox:1", "      containers:", "      imagePullSecrets: [{name: pull}]\n      containers:",
-				"completions: 4", "completions: 40", "parallelism: 4", "parallelism: 40", "cpu: 100m, memory: 64Mi", "cpu: 50m, memory: 128Mi",
-				`'echo "$JOB_COMPLETION_INDEX squared is $((JOB_COMPLETION_INDEX * JOB_COMPLETION_INDEX))"'`, fmt.Sprintf("%q", hold(120))))
+			n.startBatch()
 			n.awaitFull()
 
 			t.Log("the API server dies, the agent restarts, and a service grows into its request")

@@ -1,0 +1,52 @@
+//go:build linux
+
+package kube_test
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"testing"
+
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/kube/kubetest"
+)
+
+func TestAPodStartsOnlyOnceBatchHasMadeRoom(t *testing.T) {
+	needGuest(t)
+	const request = 2 * grant.GiB // Beside the kubelet's threshold and the other pods, that leaves under 1 GiB of 4.
+	n := newKubeNode(t, "v2")
+	n.restartAgent("")
+	n.startBatch()
+	// The pod's first act is to read how much memory batch holds.
+	n.guest.run("mkdir /grow/cgroup; mount --bind /sys/fs/cgroup /grow/cgroup")
+	for _, agent := range []string{"awake", "frozen"} {
+		n.awaitFull()
+		before := n.guest.run("cat /sys/fs/cgroup/sublet/memory.current")
+		if agent == "frozen" {
+			n.guest.run("kill -STOP $agent")
+		}
+		n.service(agent, fmt.Sprintf("requests: {cpu: 100m, memory: %d}", request),
+			fmt.Sprintf("read -r held </grow/cgroup/sublet/memory.current; echo $held >/grow/%s; sleep 86400", agent))
+		var atStart int64
+		kubetest.Await(t, "the pod to start", func() bool {
+			atStart, _ = strconv.ParseInt(n.guest.run("sleep 1; cat /grow/"+agent), 10, 64)
+			return atStart > 0
+		})
+		n.guest.run("kill -CONT $agent")
+		t.Logf("with the agent %s, batch held %s bytes before the pod was placed, and %d at its start", agent, before, atStart)
+		if was, _ := strconv.ParseInt(before, 10, 64); grant.Bytes(was) < grant.GiB || grant.Bytes(atStart) > grant.GiB {
+			t.Error("batch had not made room, or had none to make")
+		}
+		n.Kubectl("delete", "pod", agent, "--grace-period=1")
+	}
+	if log := n.guest.run("cat /var/log/nri.log"); strings.Contains(log, "starts anyway") {
+		t.Error("a hold ran out:", log)
+	}
+
+	t.Log("the agent knows when the hook is gone, and when it is back")
+	n.guest.run("kill -9 $containerd")
+	kubetest.Await(t, "the status to miss the hook", func() bool { return len(n.status().Unhooked) == 1 })
+	n.startContainerd()
+	kubetest.Await(t, "the plugin to connect again", func() bool { return len(n.status().Unhooked) == 0 })
+}

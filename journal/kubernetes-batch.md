@@ -69,3 +69,17 @@ so these runs say nothing of rates above about 260 a second.
 would be shorter, but Kubernetes adds fields in each release, and one that is ignored in silence is a wrong answer. Three
 things are accepted though not kept to, because nearly every pod has them: a CPU limit, `dnsPolicy: ClusterFirst` and the
 automatic token volume. `imagePullPolicy: Always` on a tag is rejected, since the node would run a stale image.
+
+## DaemonSets, architectures and images
+
+**A DaemonSet that tolerates everything** gets a pod for the virtual Node. Its controller looks only at a Node's name, labels and
+taints, so the Node can't decline. An admission policy that refused such pods would be worse: the controller creates pods in
+growing batches, and stops at the first failure, so real Nodes could go without. Marking the pod as running would be a lie.
+The manual gives a one-line patch, which a test applies.
+
+**Architectures** are kept apart by pools, with a label that each agent sets. Mixing them for single-architecture images needs a
+node's labels in its grant, and constraints in placement.
+
+**Downloads** ran in the agent, at its weight. containerd's transfer service would move them to the daemon, but Debian 12's
+containerd has none. Batch's own cgroup would charge the downloader to a small container's memory. So the agent runs itself
+again, in a cgroup beside batch's at idle priority.

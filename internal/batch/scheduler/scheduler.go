@@ -194,7 +194,7 @@ func (s *Scheduler) runTerms(ctx context.Context) error {
 			return err
 		}
 		s.options.Logger.Warn("this scheduler is now a standby", "cause", err)
-		if err := cmp.Or(s.explain(s.log.Load().Err()), s.replica.takeBack()); err != nil {
+		if err := cmp.Or(s.explain(s.log.Load().Err()), s.rewarm(ctx)); err != nil {
 			return err
 		}
 	}

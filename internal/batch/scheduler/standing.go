@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"sublet.example/sublet/internal/ledger/raftlog"
@@ -55,4 +56,19 @@ func (s *Scheduler) yieldIfCutOff(ctx context.Context) {
 			}
 		}
 	}
+}
+
+// rewarm follows a term. A long queue takes seconds to read, so if this scheduler is elected meanwhile, it passes the
+// lead to one that is warm.
+func (s *Scheduler) rewarm(ctx context.Context) error {
+	ctx, done := context.WithCancel(ctx)
+	var yielding sync.WaitGroup
+	defer yielding.Wait()
+	defer done()
+	yielding.Go(func() {
+		for mono.Sleep(ctx, 5*retryEvery) == nil {
+			_ = s.log.Load().StepDown(ctx) // Most often it does not lead.
+		}
+	})
+	return s.replica.takeBack()
 }

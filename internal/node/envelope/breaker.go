@@ -16,6 +16,8 @@ const (
 // leastSpare is the spare cores that keep a queue's p99 under eight times a request's work.
 var leastSpare = Knob("SPARE", 0.36)
 
+var unprobedSpare, slowAt = Knob("UNPROBED", 0.8), Knob("SLOWAT", 0.85)
+
 // Yielded is the share of batch's cores that services can count on, while they use the given share of the machine.
 func Yielded(used float64) float64 { return max(0, hotShare-used) }
 
@@ -24,6 +26,7 @@ func Yielded(used float64) float64 { return max(0, hotShare-used) }
 type breaker struct {
 	limit       float64   // Batch's, as last set.
 	crowded     bool      // In the last step.
+	catchingUp  bool      // The services were working off a queue in the last step.
 	first, last mono.Time // The crowded steps of the present spell.
 	trippedAt   mono.Time
 	until       mono.Time
@@ -31,13 +34,19 @@ type breaker struct {
 
 func (b *breaker) step(now mono.Time, l *Load) {
 	spare := func(idle float64) float64 { return idle - l.Batch*(1-Yielded(1-idle/l.Capacity)) }
-	if b.open(now) && now.Sub(b.trippedAt) < Restore && l.Capacity-l.Used < min(leastSpare, leastIdleShare*l.Capacity)/2 {
-		b.until = max(b.until, now.Add(calm)) // The services are still working off their queue.
+	b.catchingUp = b.open(now) && now.Sub(b.trippedAt) < Restore && l.Capacity-l.Used-l.Batch < min(leastSpare, leastIdleShare*l.Capacity)/2
+	if b.catchingUp {
+		b.until = max(b.until, now.Add(calm))
 	}
 	// One reading is off by the luck of arrivals. It is believed if batch did not get just what its quota allows.
 	unquoted := l.Batch < 0.95*b.limit || l.Batch > 1.05*b.limit
-	tight := spare(l.MeanIdle) < leastSpare || spare(l.Capacity-l.Used) < leastSpare && unquoted
-	if b.crowded = l.Batch > l.Capacity/1000 && (tight || l.Slow && spare(l.MeanIdle) < l.Capacity/8); !b.crowded {
+	least := leastSpare
+	if l.Unprobed {
+		least = unprobedSpare
+	}
+	tight := spare(l.MeanIdle) < least || spare(l.Capacity-l.Used) < leastSpare && unquoted
+	slow := l.Strain > slowAt && spare(l.MeanIdle) < max(2, l.Capacity/8)
+	if b.crowded = l.Batch > l.Capacity/1000 && (tight || slow); !b.crowded {
 		return
 	}
 	if now.Sub(b.last) > calm {

@@ -8,6 +8,7 @@ package envelope
 
 import (
 	"cmp"
+	"slices"
 
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/node/host"
@@ -23,6 +24,8 @@ type Envelope struct {
 	offers  offerWindow
 	limits  []host.ContainerLimits // Kept only for its memory.
 
+	clearing  bool
+	lookedAt  mono.Time
 	fittedAt  mono.Time // When the requests of all containers, dying ones included, last fitted Idle.
 	borneAt   mono.Time // When their CPU was last within three times the idle cores.
 	hurriedAt mono.Time // When victims were given the highest weight. Zero while they have idle priority.
@@ -44,15 +47,17 @@ type Bounds struct {
 
 // Look takes a reading.
 func (e *Envelope) Look(s *host.Sample, containers []host.Container) {
-	if e.fittedAt == 0 { // What went before is not known.
-		e.fittedAt, e.borneAt = s.At.Add(-Patience), s.At
+	if s.At.Sub(e.lookedAt) > Patience { // What went before is not known, so assume the worst.
+		e.fittedAt, e.borneAt = s.At.Add(-Restore/2), cmp.Or(e.borneAt, s.At)
+		e.breaker.trip(s.At)
 	}
+	e.lookedAt = s.At
 	e.readMemory(s)
 	if e.meter.readCPU(s, &e.Load) {
 		e.breaker.step(s.At, &e.Load)
 		e.offers.step(&e.Load)
 	}
-	e.Loan = loanOf(s, containers, e.Reserve, max(0, e.Free-e.wakeGap()-e.grown(lookAhead)))
+	e.Loan = e.loan(s, containers, 0)
 	e.Offer = grant.Resources{CPU: milli(e.offers.most), Memory: max(0, e.Idle-e.Reserve)}
 }
 
@@ -79,8 +84,10 @@ func (e *Envelope) Clamp(s *host.Sample, containers []host.Container, o *Orders)
 	r := reclaim{Envelope: e, now: s.At, containers: containers, orders: o}
 	l := &o.Limits
 	l.Hurry = r.run()
-	l.Clearing = holding(s) && (e.fittedAt != s.At || e.Loan.exceeded())
 	victims := r.victims()
+	// A service that was let go sooner would start behind what the victims had queued.
+	l.Clearing = holding(s) && (e.fittedAt != s.At || e.Loan.exceeded() || e.clearing && (victims.count > 0 || e.breaker.catchingUp))
+	e.clearing = l.Clearing
 	if l.Hurry = victims.count > 0 && (l.Hurry || l.Clearing); l.Hurry {
 		e.hurriedAt = cmp.Or(e.hurriedAt, s.At)
 		l.CPU = min(l.CPU, milli(e.Load.LeastIdle/2-victims.count))
@@ -97,11 +104,16 @@ func (e *Envelope) Clamp(s *host.Sample, containers []host.Container, o *Orders)
 	l.Memory = min(l.Memory, max(0, e.Idle-e.Reserve/2))
 	// Each wake-up halves the distance to the reserve, so growth has been timed before a kill is due.
 	l.WakeAt = e.meter.used + e.wakeGap()
-	room := e.Loan.Room()
+	// Paused containers grow in small pages, which makes everybody's dearer.
+	grown := e.Loan
+	if slices.ContainsFunc(containers, func(k host.Container) bool { return k.Paused }) {
+		grown = e.loan(s, containers, len(containers))
+	}
+	room := grown.Room()
 	if e.breaker.open(s.At) {
 		room = Room{}
 	}
-	e.limits = e.Loan.share(room, containers, l, e.limits[:0])
+	e.limits = grown.share(room, containers, l, e.limits[:0])
 	l.Containers = e.limits
 
 	o.ClearTime = duration(max(e.Loan.longest, e.Loan.Cost/e.Loan.cores)) + killLatency + lookAhead
@@ -110,6 +122,10 @@ func (e *Envelope) Clamp(s *host.Sample, containers []host.Container, o *Orders)
 }
 
 func (b *Bounds) wakeGap() grant.Bytes { return max(b.Reserve/4, (b.Free-b.Reserve)/4) }
+
+func (e *Envelope) loan(s *host.Sample, containers []host.Container, growing int) Loan {
+	return loanOf(s, containers, e.Reserve, max(0, e.Free-e.wakeGap()-e.grown(lookAhead)), growing)
+}
 
 // hurts reports whether so many victims at the highest weight leave the services too little.
 func (e *Envelope) hurts(victims float64) bool {

@@ -78,7 +78,7 @@ func (n *Loan) allLeft(containers []host.Container, seconds float64) (sum grant.
 }
 
 // loanOf works out the loan, where services have taken all but free by the time that kills begin.
-func loanOf(s *host.Sample, containers []host.Container, reserve, free grant.Bytes) Loan {
+func loanOf(s *host.Sample, containers []host.Container, reserve, free grant.Bytes, growing int) Loan {
 	claimed, target := s.Unannounced.Add(grant.Resources{Memory: s.MemoryFloor + s.OtherMemory + reserve/4}), recovery/8
 	for i := range s.Services {
 		v := &s.Services[i]
@@ -95,7 +95,7 @@ func loanOf(s *host.Sample, containers []host.Container, reserve, free grant.Byt
 
 	n := Loan{cores: max(1, victimsShare*capacity), Unrequested: unclaimed.Memory}
 	n.Budget = min(doses*stall*capacity, longestTeardown.Seconds()*n.cores)
-	n.setPrice(containers, min(stall, longestTeardown.Seconds()))
+	n.setPrice(containers, min(stall, longestTeardown.Seconds()), capacity, growing)
 	var count float64
 	for i := range containers {
 		cost := n.Teardown(&containers[i])
@@ -116,15 +116,19 @@ func loanOf(s *host.Sample, containers []host.Container, reserve, free grant.Byt
 }
 
 // setPrice counts the containers that would be freeing small pages at once, over a span.
-func (n *Loan) setPrice(containers []host.Container, span float64) {
+func (n *Loan) setPrice(containers []host.Container, span, capacity float64, growing int) {
 	var contending float64
 	n.price = smallPrice
 	for i := range containers {
 		k := &containers[i]
-		contending += smallPrice * float64(max(0, k.Memory-k.Huge)) / max(span, n.Teardown(k))
+		share := smallPrice * float64(max(0, k.Memory-k.Huge)) / max(span, n.Teardown(k))
+		if k.Paused && growing > 0 {
+			share, growing = 1, growing-1
+		}
+		contending += share
 	}
-	x := (min(max(contending, 1), n.cores*2, contendedAt) - 1) / (contendedAt - 1)
-	n.price += (contendedPrice - smallPrice) * x * math.Sqrt(x)
+	x := (min(max(contending, 1), contendedAt) - 1) / (contendedAt - 1)
+	n.price = max(smallPrice+(contendedPrice-smallPrice)*x*math.Sqrt(x), contendedPrice*min(1, contending/capacity))
 }
 
 func (n *Loan) exceeded() bool {

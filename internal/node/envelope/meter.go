@@ -17,7 +17,9 @@ type Load struct {
 	Batch    float64
 	// MeanIdle and LeastIdle are what everything but batch left, over the last half second.
 	MeanIdle, LeastIdle float64
-	Slow                bool // A service's probe is over its target.
+	Strain              float64 // The worst p99 that a probe shows, as a share of its target.
+	// Unprobed says that unlike services share the machine, and that some have no probe.
+	Unprobed bool
 }
 
 // meter turns counters into rates.
@@ -40,17 +42,24 @@ func (m *meter) readCPU(s *host.Sample, l *Load) bool {
 	if m.cpuAt != 0 && span < host.Step*3/4 {
 		return false
 	}
-	rest, instances, slow := s.OtherCPU, uint64(0), false
+	rest, instances := s.OtherCPU, uint64(0)
+	l.Strain = 0
+	var mixed, unprobed bool
 	for i := range s.Services {
 		v := &s.Services[i]
 		rest, instances = rest+v.CPU, instances*31+v.Instance+1
-		slow = slow || v.P99Target > 0 && v.P99 > v.P99Target
+		mixed = mixed || v.Workload != s.Services[0].Workload
+		if v.P99Target > 0 {
+			l.Strain = max(l.Strain, float64(v.P99)/float64(v.P99Target))
+		} else {
+			unprobed = true
+		}
 	}
 	known := m.cpuAt != 0 && span <= Restore
 	if known && instances == m.instances && rest >= m.rest {
 		l.Used, m.readings = float64(rest-m.rest)/float64(span), m.readings+1
 	}
-	l.Span, l.Capacity, l.Batch, l.Slow = span.Seconds(), s.Capacity.CPU.Cores(), float64(max(0, s.BatchCPU-m.batch))/float64(span), slow
+	l.Span, l.Capacity, l.Batch, l.Unprobed = span.Seconds(), s.Capacity.CPU.Cores(), float64(max(0, s.BatchCPU-m.batch))/float64(span), mixed && unprobed
 	m.cpuAt, m.rest, m.batch, m.instances = s.At, rest, s.BatchCPU, instances
 	if !known || m.readings == 0 {
 		*l, m.readings = Load{}, 0

@@ -180,6 +180,11 @@ func (c *Core) enforce(now mono.Time) {
 	c.follow(now)
 	limits := c.decision.Limits
 	limits.Resources = limits.Min(c.lease.Fade(c.amount, now.Sub(c.leaseStart)))
+	if limits.CPU > c.terms.Target.CPU { // The amount would fall under what a collapse uses, if a container ended unseen.
+		for i := range limits.Containers {
+			limits.Containers[i].Collapse = false
+		}
+	}
 	if c.blind != nil {
 		limits.CPU, limits.Hurry = 0, true
 	}

@@ -11,12 +11,11 @@ const (
 	hotShare = 0.95
 	// crowdedFor is how long running batch may crowd the services, on and off, before it is stopped.
 	crowdedFor = 300 * time.Millisecond
+	// doubtfulFor is the same, where it is not known whether services with unknown targets are crowded.
+	doubtfulFor = 1500 * time.Millisecond
 )
 
-// leastSpare is the spare cores that keep a queue's p99 under eight times a request's work.
-var leastSpare = Knob("SPARE", 0.36)
-
-var unprobedSpare, slowAt = Knob("UNPROBED", 0.8), Knob("SLOWAT", 0.85)
+var slowAt = Knob("SLOWAT", 0.85)
 
 // Yielded is the share of batch's cores that services can count on, while they use the given share of the machine.
 func Yielded(used float64) float64 { return max(0, hotShare-used) }
@@ -26,41 +25,53 @@ func Yielded(used float64) float64 { return max(0, hotShare-used) }
 type breaker struct {
 	limit       float64   // Batch's, as last set.
 	crowded     bool      // In the last step.
-	catchingUp  bool      // The services were working off a queue in the last step.
-	first, last mono.Time // The crowded steps of the present spell.
-	trippedAt   mono.Time
+	first, last mono.Time // The steps of the present spell.
+	crowdedAt   mono.Time // The last of those that was surely bad.
 	until       mono.Time
+
+	// While victims take the services' cores, the counters hide how many they want.
+	idle  float64 // The cores that services left before that.
+	taken float64 // The cores that they can't have, since the last look.
+	debt  float64 // The core-seconds of work that have queued.
+}
+
+// pass keeps the breaker open until the services should have worked off their queue.
+func (b *breaker) pass(now mono.Time, seconds float64, l *Load) {
+	if b.debt = max(0, b.debt+(b.taken-max(b.idle, leastIdleShare*l.Capacity))*min(seconds, Patience.Seconds())); b.debt > 0 {
+		b.debt = min(b.debt, max(b.idle, leastIdleShare*l.Capacity)*Restore.Seconds())
+		b.trip(now)
+	}
 }
 
 func (b *breaker) step(now mono.Time, l *Load) {
-	spare := func(idle float64) float64 { return idle - l.Batch*(1-Yielded(1-idle/l.Capacity)) }
-	b.catchingUp = b.open(now) && now.Sub(b.trippedAt) < Restore && l.Capacity-l.Used-l.Batch < min(leastSpare, leastIdleShare*l.Capacity)/2
-	if b.catchingUp {
-		b.until = max(b.until, now.Add(calm))
+	if b.debt == 0 && b.taken == 0 {
+		b.idle = min(l.MeanIdle, l.Capacity-l.Used+l.Capacity/16)
 	}
+	spare := func(idle float64) float64 { return idle - l.Batch*(1-Yielded(1-idle/l.Capacity)) }
 	// One reading is off by the luck of arrivals. It is believed if batch did not get just what its quota allows.
 	unquoted := l.Batch < 0.95*b.limit || l.Batch > 1.05*b.limit
-	least := leastSpare
-	if l.Unprobed {
-		least = unprobedSpare
-	}
-	tight := spare(l.MeanIdle) < least || spare(l.Capacity-l.Used) < leastSpare && unquoted
+	tight := spare(l.MeanIdle) < l.Spare || spare(l.Capacity-l.Used) < l.Spare && unquoted
 	slow := l.Strain > slowAt && spare(l.MeanIdle) < max(2, l.Capacity/8)
-	if b.crowded = l.Batch > l.Capacity/1000 && (tight || slow); !b.crowded {
+	running := l.Batch > l.Capacity/1000
+	if b.crowded = running && (tight || slow); !b.crowded && (!running || spare(l.MeanIdle) >= l.MostSpare) {
 		return
 	}
 	if now.Sub(b.last) > calm {
 		b.first = now
 	}
-	if b.last = now; now.Sub(b.first) >= crowdedFor {
+	b.last = now
+	if b.crowded {
+		b.crowdedAt = now
+	}
+	if age := now.Sub(b.first); age >= doubtfulFor || b.crowded && age >= crowdedFor {
 		b.trip(now)
 	}
 }
 
+// disturbed reports whether the services may be in a bad spell.
+func (b *breaker) disturbed(now mono.Time) bool { return b.open(now) || now.Sub(b.crowdedAt) < calm }
+
 func (b *breaker) trip(now mono.Time) {
-	if !b.open(now) {
-		b.trippedAt = now
-	}
 	b.until = now.Add(calm)
 }
 

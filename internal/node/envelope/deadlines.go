@@ -15,7 +15,7 @@ const (
 	// killLatency is the time from memory crossing Limits.WakeAt until a victim's first page is free.
 	killLatency = 25 * time.Millisecond
 	// longestTeardown is the most that one container may cost to free. A process frees its memory on one core.
-	longestTeardown = 1500 * time.Millisecond
+	longestTeardown = 1250 * time.Millisecond
 	// BlindFor is how long batch may stay on a machine that can't be read or limited.
 	BlindFor = Restore - longestTeardown - killLatency - host.Step
 	// recovery is the part of Restore that a reclaim may plan to use. A look may be a step late, and so may the next.

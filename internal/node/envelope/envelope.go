@@ -51,6 +51,7 @@ func (e *Envelope) Look(s *host.Sample, containers []host.Container) {
 		e.fittedAt, e.borneAt = s.At.Add(-Restore/2), cmp.Or(e.borneAt, s.At)
 		e.breaker.trip(s.At)
 	}
+	e.breaker.pass(s.At, s.At.Sub(e.lookedAt).Seconds(), &e.Load)
 	e.lookedAt = s.At
 	e.readMemory(s)
 	if e.meter.readCPU(s, &e.Load) {
@@ -86,13 +87,21 @@ func (e *Envelope) Clamp(s *host.Sample, containers []host.Container, o *Orders)
 	l.Hurry = r.run()
 	victims := r.victims()
 	// A service that was let go sooner would start behind what the victims had queued.
-	l.Clearing = holding(s) && (e.fittedAt != s.At || e.Loan.exceeded() || e.clearing && (victims.count > 0 || e.breaker.catchingUp))
+	l.Clearing = holding(s) && (e.fittedAt != s.At || e.Loan.exceeded() || e.clearing && (victims.count > 0 || e.breaker.debt > 0))
+	if e.clearing && !l.Clearing { // The wait was a bad spell already.
+		e.breaker.trip(s.At)
+	}
 	e.clearing = l.Clearing
 	if l.Hurry = victims.count > 0 && (l.Hurry || l.Clearing); l.Hurry {
 		e.hurriedAt = cmp.Or(e.hurriedAt, s.At)
 		l.CPU = min(l.CPU, milli(e.Load.LeastIdle/2-victims.count))
 	} else {
 		e.hurriedAt = 0
+	}
+	if e.breaker.taken = 0; e.Free < e.Reserve/16 && victims.count > 0 {
+		e.breaker.taken = e.Load.Capacity
+	} else if l.Hurry {
+		e.breaker.taken = min(victims.count, e.Load.Capacity)
 	}
 	if l.Hurry && e.hurts(victims.count) {
 		e.breaker.trip(s.At)
@@ -124,12 +133,12 @@ func (e *Envelope) Clamp(s *host.Sample, containers []host.Container, o *Orders)
 func (b *Bounds) wakeGap() grant.Bytes { return max(b.Reserve/4, (b.Free-b.Reserve)/4) }
 
 func (e *Envelope) loan(s *host.Sample, containers []host.Container, growing int) Loan {
-	return loanOf(s, containers, e.Reserve, max(0, e.Free-e.wakeGap()-e.grown(lookAhead)), growing)
+	return loanOf(s, containers, e.Reserve, max(0, e.Idle-s.BatchMemory-e.wakeGap()-e.grown(lookAhead)), growing)
 }
 
 // hurts reports whether so many victims at the highest weight leave the services too little.
 func (e *Envelope) hurts(victims float64) bool {
-	return e.Load.MeanIdle-victims < 2*leastSpare || e.Free < e.Reserve/16
+	return e.breaker.idle-victims < 2*e.Load.Spare || e.Free < e.Reserve/16
 }
 
 // Racing reports whether the services are about to run out of memory.

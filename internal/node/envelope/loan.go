@@ -94,7 +94,9 @@ func loanOf(s *host.Sample, containers []host.Container, reserve, free grant.Byt
 	stall := stallX * max(idle*recovery.Seconds()+0.75*target.Seconds(), leastIdleCores/capacity*recovery.Seconds())
 
 	n := Loan{cores: max(1, victimsShare*capacity), Unrequested: unclaimed.Memory}
-	n.Budget = min(doses*stall*capacity, longestTeardown.Seconds()*n.cores)
+	// Placements may follow one another, each with its own round of kills.
+	n.Budget = doses * (stall - stallX*(idle-leastIdleShare)*recovery.Seconds()*0.6) * capacity
+	n.Budget = min(n.Budget, longestTeardown.Seconds()*n.cores)
 	n.setPrice(containers, min(stall, longestTeardown.Seconds()), capacity, growing)
 	var count float64
 	for i := range containers {

@@ -52,7 +52,7 @@ func (r *reclaim) staying(size Size) (sum grant.Resources) {
 // Where teardown hurts the services, kills that came one after another would make one long spell. So the first of them
 // brings forward all that would fall due before the services have recovered, and none that can wait comes until then.
 func (r *reclaim) run() (hurry bool) {
-	if r.breaker.open(r.now) {
+	if r.breaker.disturbed(r.now) {
 		r.orders.Evict = r.orders.Evict[:0]
 	}
 	r.forStarvation(0)
@@ -64,7 +64,7 @@ func (r *reclaim) run() (hurry bool) {
 		return false
 	}
 	// At idle priority a victim crowds the services for longer, if it does so at all.
-	hurry = hurry || r.orders.Due || v.oldest > overdue || r.breaker.crowded || r.hurriedAt != 0 && r.breaker.open(r.now)
+	hurry = hurry || r.orders.Due || v.oldest > overdue || r.breaker.crowded || v.fresh && r.breaker.disturbed(r.now) && r.hurts(v.count) || r.hurriedAt != 0 && r.breaker.open(r.now)
 	if hurry && r.hurts(v.count) && (!r.breaker.open(r.now) || v.fresh) {
 		r.forRound(Restore + calm)
 	}

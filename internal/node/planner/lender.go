@@ -101,7 +101,7 @@ func (p *lender) eachStep(now mono.Time, r *reading, b batch, d *Decision) {
 	room := p.estimate.room()
 	speed := fill(max(0, p.allowed(r, b.held.cpu+p.dying)-p.dying), b.held.cpu)
 	p.dying = b.dying
-	limit, available := p.limiter.next(r, &p.estimate)
+	limit, available := p.limiter.next(r, &p.estimate, &p.bounds.Load)
 	if b.victims && available < tightShare*room {
 		p.squeeze.hurtAt = now
 	}

@@ -1,5 +1,7 @@
 package planner
 
+import "sublet.example/sublet/internal/node/envelope"
+
 const (
 	// tailCores sizes the spare cores that a service's queue needs. The 99th percentile of the wait is about
 	// ln(100)/2 requests' work, divided by the spare cores.
@@ -41,13 +43,20 @@ type limiter struct {
 }
 
 // next returns the limit, and the cores that batch can get under it, flinches aside.
-func (l *limiter) next(r *reading, d *estimate) (limit, available float64) {
+func (l *limiter) next(r *reading, d *estimate, load *envelope.Load) (limit, available float64) {
 	strain := usualStrain
 	if r.slowest > 0 {
 		strain = max(leastStrain, r.slowest)
 	}
 	strain = min(strain*(1+d.interference), 0.5)
 	tail := tailCores * strain / (1 - strain)
+	if r.slowest == 0 {
+		tail = max(tail, load.Spare)
+	}
+	// Where the spare cores that unknown targets may need are few, leaving them costs less than the breaker would.
+	if d.leaving(load.MostSpare) > 0.6*d.room() && load.MostSpare > load.Spare {
+		tail = load.MostSpare
+	}
 	l.heed(r)
 	available = l.choose(r, d, tail)
 	l.react(r, d, tail)

@@ -24,6 +24,7 @@ type Envelope struct {
 	offers  offerWindow
 	limits  []host.ContainerLimits // Kept only for its memory.
 
+	limit     float64
 	clearing  bool
 	lookedAt  mono.Time
 	fittedAt  mono.Time // When the requests of all containers, dying ones included, last fitted Idle.
@@ -55,6 +56,7 @@ func (e *Envelope) Look(s *host.Sample, containers []host.Container) {
 	e.lookedAt = s.At
 	e.readMemory(s)
 	if e.meter.readCPU(s, &e.Load) {
+		e.Load.Limit = e.limit
 		e.breaker.step(s.At, &e.Load)
 		e.offers.step(&e.Load)
 	}
@@ -94,8 +96,9 @@ func (e *Envelope) Clamp(s *host.Sample, containers []host.Container, o *Orders)
 	e.clearing = l.Clearing
 	if l.Hurry = victims.count > 0 && (l.Hurry || l.Clearing); l.Hurry {
 		e.hurriedAt = cmp.Or(e.hurriedAt, s.At)
-		l.CPU = min(l.CPU, milli(e.Load.LeastIdle/2-victims.count))
+		l.CPU = min(l.CPU, milli(e.breaker.idle/2-victims.count))
 	} else {
+		l.CPU -= milli(victims.killed * e.idlePace())
 		e.hurriedAt = 0
 	}
 	if e.breaker.taken = 0; e.Free < e.Reserve/16 && victims.count > 0 {
@@ -109,14 +112,14 @@ func (e *Envelope) Clamp(s *host.Sample, containers []host.Container, o *Orders)
 	if l.CPU = max(0, min(l.CPU, s.Capacity.CPU)); e.breaker.open(s.At) || e.Load.Span == 0 {
 		l.CPU = 0
 	}
-	e.breaker.limit = l.CPU.Cores()
+	e.limit = l.CPU.Cores()
 	l.Memory = min(l.Memory, max(0, e.Idle-e.Reserve/2))
 	// Each wake-up halves the distance to the reserve, so growth has been timed before a kill is due.
 	l.WakeAt = e.meter.used + e.wakeGap()
 	// Paused containers grow in small pages, which makes everybody's dearer.
 	grown := e.Loan
 	if slices.ContainsFunc(containers, func(k host.Container) bool { return k.Paused }) {
-		grown = e.loan(s, containers, len(containers))
+		grown = e.loan(s, containers, growing)
 	}
 	room := grown.Room()
 	if e.breaker.open(s.At) {
@@ -138,8 +141,16 @@ func (e *Envelope) loan(s *host.Sample, containers []host.Container, growing int
 
 // hurts reports whether so many victims at the highest weight leave the services too little.
 func (e *Envelope) hurts(victims float64) bool {
-	return e.breaker.idle-victims < 2*e.Load.Spare || e.Free < e.Reserve/16
+	return e.breaker.idle-victims < hurtX*e.Load.Spare || e.Free < e.Reserve/16
 }
+
+var hurtX, growing = Knob("HURTX", 2), int(Knob("GROWING", 3))
+
+// idlePace is the share of a core that a victim gets at idle priority: little more than its own core's gaps.
+func (e *Envelope) idlePace() float64 { return min(1, 0.1+0.9*e.breaker.idle/max(1, e.Load.Capacity)) }
+
+// Open reports whether batch is stopped, and no kill that can wait is made.
+func (e *Envelope) Open(now mono.Time) bool { return e.breaker.open(now) }
 
 // Racing reports whether the services are about to run out of memory.
 func (b *Bounds) Racing() bool { return b.Free-b.grown(host.Step) < b.Reserve/2 }

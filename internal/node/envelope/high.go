@@ -24,6 +24,7 @@ func (n *Loan) Room() Room {
 // share lowers each container's High to its part of room, and appends the limits of all to buffer. Paused containers
 // get most, the oldest first, so that they finish growing in turn.
 func (n *Loan) share(room Room, containers []host.Container, l *host.Limits, buffer []host.ContainerLimits) []host.ContainerLimits {
+	turns := growing
 	for i := range containers {
 		k := &containers[i]
 		if k.Phase >= host.Dying {
@@ -37,11 +38,14 @@ func (n *Loan) share(room Room, containers []host.Container, l *host.Limits, buf
 		}
 		grown := *k
 		if k.Memory < k.Request.Memory {
-			part := 0.75
-			if !k.Paused {
-				part = 1 / float64(len(containers)+1)
+			part := 1 / float64(len(containers)+1)
+			mine := Room{part * room.Slow, part * room.Cost}
+			if k.Paused && turns > 0 {
+				mine, turns = Room{0.75 * room.Slow, 0.75 * room.Cost}, turns-1
+			} else if k.Paused {
+				mine.Slow = 0
 			}
-			grown.Memory = min(k.Request.Memory, n.most(k, Room{part * room.Slow, part * room.Cost}))
+			grown.Memory = min(k.Request.Memory, n.most(k, mine))
 			room.Slow = max(0, room.Slow-float64(n.Left(&grown, n.Window)-n.Left(k, n.Window)))
 			room.Cost = max(0, room.Cost-(n.Teardown(&grown)-n.Teardown(k)))
 		}

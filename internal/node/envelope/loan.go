@@ -1,7 +1,6 @@
 package envelope
 
 import (
-	"math"
 	"time"
 
 	"sublet.example/sublet/grant"
@@ -31,6 +30,7 @@ const (
 
 var (
 	stallX = Knob("STALLX", 1)
+	spanK  = Knob("SPAN", 0.2)
 	doses  = Knob("DOSES", 1)
 )
 
@@ -97,7 +97,7 @@ func loanOf(s *host.Sample, containers []host.Container, reserve, free grant.Byt
 	// Placements may follow one another, each with its own round of kills.
 	n.Budget = doses * (stall - stallX*(idle-leastIdleShare)*recovery.Seconds()*0.6) * capacity
 	n.Budget = min(n.Budget, longestTeardown.Seconds()*n.cores)
-	n.setPrice(containers, min(stall, longestTeardown.Seconds()), capacity, growing)
+	n.setPrice(containers, min(max(stall, spanK), longestTeardown.Seconds()), capacity, growing)
 	var count float64
 	for i := range containers {
 		cost := n.Teardown(&containers[i])
@@ -130,7 +130,7 @@ func (n *Loan) setPrice(containers []host.Container, span, capacity float64, gro
 		contending += share
 	}
 	x := (min(max(contending, 1), contendedAt) - 1) / (contendedAt - 1)
-	n.price = max(smallPrice+(contendedPrice-smallPrice)*x*math.Sqrt(x), contendedPrice*min(1, contending/capacity))
+	n.price = max(smallPrice+(contendedPrice-smallPrice)*x*x, contendedPrice*min(1, contending/capacity))
 }
 
 func (n *Loan) exceeded() bool {

@@ -2,7 +2,6 @@ package envelope
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"sublet.example/sublet/grant"
@@ -16,11 +15,21 @@ type Load struct {
 	Capacity float64
 	Used     float64 // By everything but batch.
 	Batch    float64
-	// MeanIdle and LeastIdle are what everything but batch left, over the last half second.
-	MeanIdle, LeastIdle float64
-	Strain              float64 // The worst p99 that a probe shows, as a share of its target.
-	// Spare is the cores that the services' queues need beyond their use, going by their targets. MostSpare is what
-	// they may need, if some of the targets are not known.
+	Limit    float64 // Batch's, in that step.
+	// Idle is the mean that everything but batch left, over the last half second.
+	Idle float64
+	// Left is the mean spare cores that services could count on beside batch, over the last second. Lately is the same
+	// over half a second.
+	Left, Lately float64
+	Queues
+}
+
+// Queues is what the services' latency asks of the machine.
+type Queues struct {
+	Probed bool    // Every service's latency is known.
+	Strain float64 // The worst p99 that a probe shows, as a share of its target.
+	// Spare is the cores that the services need beyond their use, going by their targets. MostSpare is what they may
+	// need, if some of the targets are not known.
 	Spare, MostSpare float64
 }
 
@@ -28,8 +37,8 @@ type Load struct {
 type meter struct {
 	cpuAt       mono.Time
 	rest, batch time.Duration
-	instances   uint64 // A digest of the services that rest is summed over.
-	idle        [5]float64
+	instances   uint64      // A digest of the services that rest is summed over.
+	idle, left  [10]float64 // Newest first.
 	readings    int
 
 	memoryAt mono.Time
@@ -45,7 +54,7 @@ func (m *meter) readCPU(s *host.Sample, l *Load) bool {
 		return false
 	}
 	rest, instances := s.OtherCPU, uint64(0)
-	l.Strain, l.Spare, l.MostSpare = queues(s)
+	l.Queues = queuesOf(s)
 	for i := range s.Services {
 		v := &s.Services[i]
 		rest, instances = rest+v.CPU, instances*31+v.Instance+1
@@ -61,40 +70,46 @@ func (m *meter) readCPU(s *host.Sample, l *Load) bool {
 		return false
 	}
 	copy(m.idle[1:], m.idle[:])
+	copy(m.left[1:], m.left[:])
 	m.idle[0] = l.Capacity - l.Used
-	recent := m.idle[:min(m.readings, len(m.idle))]
-	l.MeanIdle, l.LeastIdle = 0, slices.Min(recent)
-	for _, idle := range recent {
-		l.MeanIdle += idle / float64(len(recent))
+	m.left[0] = m.idle[0] - l.Batch*(1-Yielded(l.Used/l.Capacity))
+	mean := func(v []float64) (sum float64) {
+		v = v[:min(m.readings, len(v))]
+		for _, x := range v {
+			sum += x
+		}
+		return sum / float64(len(v))
 	}
+	l.Idle, l.Left, l.Lately = mean(m.idle[:5]), mean(m.left[:]), mean(m.left[:5])
 	return true
 }
 
-// queues returns the services' worst strain, and the spare cores that they need.
+// queuesOf reads the probes and the targets.
 //
 // The 99th percentile of a wait is about 2.3 requests' work divided by the spare cores. A request's work is taken to be
 // an eighth of its target. Services wait for the same cores, so the most urgent may wait behind another's long requests.
-func queues(s *host.Sample) (strain, spare, most float64) {
+func queuesOf(s *host.Sample) Queues {
+	q := Queues{Probed: true}
 	const alike, unlike = 0.36, 2
 	var cores, requests, tightest float64
 	var mixed, unknown bool
 	for i := range s.Services {
 		v := &s.Services[i]
 		mixed, unknown = mixed || v.Workload != s.Services[0].Workload, unknown || v.P99Target <= 0
-		if v.P99Target > 0 {
+		if q.Probed = q.Probed && v.P99 > 0; v.P99Target > 0 {
 			urgency := 1 / v.P99Target.Seconds()
 			cores, requests, tightest = cores+v.Request.CPU.Cores(), requests+v.Request.CPU.Cores()*urgency, max(tightest, urgency)
-			strain = max(strain, v.P99.Seconds()*urgency)
+			q.Strain = max(q.Strain, v.P99.Seconds()*urgency)
 		}
 	}
 	bound := min(unlike, 0.55*math.Sqrt(s.Capacity.CPU.Cores())) // Few requests wait at all on a small machine with more spare.
-	if spare = alike; requests > 0 {
-		spare = max(alike, min(bound, alike*tightest*cores/requests))
+	if q.Spare = alike; requests > 0 {
+		q.Spare = max(alike, min(bound, alike*tightest*cores/requests))
 	}
-	if mixed && unknown {
-		return strain, spare, max(spare, bound)
+	if q.MostSpare = q.Spare; mixed && unknown {
+		q.MostSpare = max(q.Spare, bound)
 	}
-	return strain, spare, spare
+	return q
 }
 
 // growth returns how fast used rises, in bytes a second. Counters move in batches, so a rate is taken only over

@@ -14,6 +14,8 @@ import (
 // in case that is late.
 const lookAhead = 2 * host.Step
 
+var crowdX, brinkX = Knob("CROWDX", 3), Knob("BRINKX", 1)
+
 // reclaim is one look's choice of the victims that can't wait.
 type reclaim struct {
 	*Envelope
@@ -52,7 +54,7 @@ func (r *reclaim) staying(size Size) (sum grant.Resources) {
 // Where teardown hurts the services, kills that came one after another would make one long spell. So the first of them
 // brings forward all that would fall due before the services have recovered, and none that can wait comes until then.
 func (r *reclaim) run() (hurry bool) {
-	if r.breaker.disturbed(r.now) {
+	if r.breaker.open(r.now) {
 		r.orders.Evict = r.orders.Evict[:0]
 	}
 	r.forStarvation(0)
@@ -64,7 +66,7 @@ func (r *reclaim) run() (hurry bool) {
 		return false
 	}
 	// At idle priority a victim crowds the services for longer, if it does so at all.
-	hurry = hurry || r.orders.Due || v.oldest > overdue || r.breaker.crowded || v.fresh && r.breaker.disturbed(r.now) && r.hurts(v.count) || r.hurriedAt != 0 && r.breaker.open(r.now)
+	hurry = hurry || r.orders.Due || v.oldest > overdue || r.hurts(crowdX*v.count*r.idlePace()) && (r.breaker.crowded || r.hurts(brinkX*v.count*r.idlePace())) || r.hurriedAt != 0 && r.breaker.open(r.now)
 	if hurry && r.hurts(v.count) && (!r.breaker.open(r.now) || v.fresh) {
 		r.forRound(Restore + calm)
 	}
@@ -85,6 +87,7 @@ func (r *reclaim) forRound(ahead time.Duration) {
 // victims sums up the containers that are being killed.
 type victims struct {
 	count   float64
+	killed  float64       // Those that did not exit by themselves. No quota holds them.
 	fresh   bool          // Some were chosen in this look.
 	oldest  time.Duration // How long one has been dying.
 	slowest time.Duration // What they need at the highest weight.
@@ -98,6 +101,9 @@ func (r *reclaim) victims() (v victims) {
 			continue
 		}
 		v.count, longest, sum = v.count+1, max(longest, r.Loan.Teardown(k)), sum+r.Loan.Teardown(k)
+		if k.Phase < host.Dying || k.End.Reason.Kill() {
+			v.killed++
+		}
 		if k.Phase == host.Dying {
 			v.oldest = max(v.oldest, r.now.Sub(k.Since))
 		} else {
@@ -120,7 +126,7 @@ func (r *reclaim) forStarvation(ahead time.Duration) {
 
 // forOverdraft brings allocations within three times the idle cores, before they have passed that for a minute.
 func (r *reclaim) forOverdraft(ahead time.Duration) {
-	most := milli(3 * r.Load.MeanIdle)
+	most := milli(3 * r.Load.Idle)
 	if Allocated(r.containers).CPU <= most {
 		r.borneAt = r.now
 	}

@@ -29,9 +29,10 @@ type pause struct {
 	memory grant.Bytes
 }
 
+var keepCost, keepSlow = knob("KEEPC", 0.3), knob("KEEPS", 0)
 var shortAt, eager, together = knob("SHORT", 0.5), knob("EAGER", 1), int(knob("TOGETHER", 2))
 
-func (c *collapser) step(now mono.Time, containers []host.Container, loan *envelope.Loan, d *Decision) {
+func (c *collapser) step(now mono.Time, containers []host.Container, loan *envelope.Loan, running bool, d *Decision) {
 	room := loan.Room()
 	short := room.Slow <= shortAt*float64(loan.Unrequested) || room.Cost < shortAt*loan.Budget || eager > 0
 	c.limits = c.limits[:0]
@@ -49,7 +50,23 @@ func (c *collapser) step(now mono.Time, containers []host.Container, loan *envel
 	for _, k := range waiting[:min(len(waiting), together)] {
 		c.limits = append(c.limits, host.ContainerLimits{ID: k.ID, Collapse: true})
 	}
+	// The last of the room is kept for containers that turn huge, since it holds many more of those.
+	if room.Cost < keepCost*loan.Budget || room.Slow < keepSlow*float64(loan.Unrequested) {
+		for i := range containers {
+			if k := &containers[i]; k.Paused {
+				high := max(k.Memory, grant.Bytes(float64(k.Huge)/0.75)+grant.GiB/4)
+				if j := slices.IndexFunc(c.limits, func(l host.ContainerLimits) bool { return l.ID == k.ID }); j >= 0 {
+					c.limits[j].High = high
+				} else {
+					c.limits = append(c.limits, host.ContainerLimits{ID: k.ID, High: high})
+				}
+			}
+		}
+	}
 	d.Limits.Containers = c.limits
+	if !running {
+		clear(c.stuck)
+	}
 	c.evictStuck(now, containers, loan, d)
 }
 

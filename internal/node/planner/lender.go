@@ -66,7 +66,7 @@ func (p *lender) Decide(s *host.Sample, containers []host.Container, d *Decision
 		p.estimate.add(r, min(p.limiter.limit, b.held.cpu))
 	}
 	room := p.killAhead(s, containers, d) - bytes(r.unproven.memory)
-	p.collapser.step(s.At, containers, &p.bounds.Loan, d)
+	p.collapser.step(s.At, containers, &p.bounds.Loan, p.bounds.Load.Limit > 0 && p.limiter.limit > 0, d)
 	if fresh {
 		p.eachStep(s.At, r, b, d)
 		if p.second.span > (time.Second - host.Step/2).Seconds() {
@@ -116,12 +116,12 @@ func (p *lender) eachStep(now mono.Time, r *reading, b batch, d *Decision) {
 // allowed returns the cores that batch could have had in the step that has just ended, of the held that it requested.
 // Where it took about all of them, its own counter is the better witness. Time that its threads waited was not theirs.
 func (p *lender) allowed(r *reading, held float64) float64 {
-	idle := r.capacity - r.used
+	idle, limit := r.capacity-r.used, p.bounds.Load.Limit
 	// On a small node the noise can be as large as the idle cores, and batch that sleeps must not seem to have had them all.
-	if r.batch > min(0.8*p.limiter.limit, max(idle/4, idle-3*p.estimate.deviation)) && r.batch > 0 {
+	if r.batch > min(0.8*limit, max(idle/4, idle-3*p.estimate.deviation)) && r.batch > 0 {
 		return r.batch
 	}
-	return max(r.batch, min(p.limiter.limit, idle, held*(1-r.batchPressure)))
+	return max(r.batch, min(limit, idle, held*(1-r.batchPressure)))
 }
 
 // eachSecond does the work that needs no more than a second's resolution.

@@ -247,3 +247,33 @@ func TestNoIDIsUsedAgainWhenABackupThatLacksThePoolIsRestoredTwice(t *testing.T)
 		c.Restore(bytes.NewReader(backup))
 	}
 }
+
+func TestWhenTheLedgersDisksArePutBackTheSchedulerListsAfresh(t *testing.T) {
+	t.Parallel()
+	c := benchtest.Start(t, benchtest.Options{Nodes: 1})
+	s := start(t, c, newWitness(), t.TempDir(), client.Options{})
+	containerOf := func(id scheduler.TaskID, not container.ID) (task scheduler.Task) {
+		c.Await(fmt.Sprint("task ", id, " to run"), func() bool {
+			task, _ = s.Get(t.Context(), anyone, id)
+			return task.State == scheduler.Running && task.Container != not
+		})
+		return task
+	}
+	kept, done := containerOf(submit(t, s, 1, time.Hour)[0], ""), containerOf(submit(t, s, 1, time.Hour)[0], "")
+	putBack := c.SnapshotDisks()
+	forgotten := containerOf(submit(t, s, 1, time.Hour)[0], "")
+	_, err := s.Cancel(t.Context(), anyone, done.ID)
+	check(t, err)
+	done, err = s.Wait(t.Context(), anyone, done.ID, time.Minute)
+	check(t, err)
+
+	putBack()
+	containerOf(forgotten.ID, forgotten.Container)
+	containerOf(submit(t, s, 1, time.Hour)[0], "")
+	if now := containerOf(kept.ID, ""); now.Container != kept.Container {
+		t.Errorf("%s is now %s", kept.Container, now.Container)
+	}
+	if now, err := s.Get(t.Context(), anyone, done.ID); err != nil || now != done {
+		t.Errorf("%+v is now %+v, %v", done, now, err)
+	}
+}

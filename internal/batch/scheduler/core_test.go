@@ -57,9 +57,9 @@ func TestATaskThatIsKilledForMemoryAtEachStartWaitsLongerEachTime(t *testing.T) 
 		w.hear()
 		return w.now.Sub(from).Round(time.Second)
 	}
-	for _, want := range []time.Duration{0, 4, 16, 64, 256, 1024, 1800, 1800} {
-		if got := waitAfterKill(); got != want*time.Second {
-			t.Fatalf("it waited for %v, not %d s", got, want)
+	for _, want := range []float64{0, 4, 16, 64, 256, 1024, 1800, 1800} {
+		if got := waitAfterKill(); got.Seconds() != want {
+			t.Fatalf("it waited for %v, not %v s", got, want)
 		}
 	}
 	for range 7 {

@@ -168,7 +168,7 @@ func (s *store) importChanges(changes Changes, keys []*pb.KeyRow) error {
 	if err != nil {
 		return err
 	}
-	change.Keys = append(keys, change.GetKeys()...)
+	change.Keys = append(change.Keys, keys...)
 	for _, run := range splitSpecs(changes.Added) {
 		added, err := additionsTo(run)
 		if err == nil {

@@ -204,7 +204,10 @@ func TestASubmitterSeesAndCancelsOnlyItsOwnTasks(t *testing.T) {
 		t.Errorf("%+v, %v", task, err)
 	}
 	for role, name := range map[pki.Role]string{pki.Submitter: "bob", pki.Operator: "op", pki.Viewer: "v"} {
-		reply := must(client.HTTPClient(ca.Credentials(role, name).ClientTLSFor(pki.Scheduler), nil).Get("https://" + s.address + copyPath))
+		reply, err := client.HTTPClient(ca.Credentials(role, name).ClientTLSFor(pki.Scheduler), nil).Get("https://" + s.address + copyPath)
+		if err != nil {
+			t.Fatal(err)
+		}
 		if reply.Body.Close(); reply.StatusCode != http.StatusForbidden {
 			t.Errorf("a %s asked for the database: %s", role, reply.Status)
 		}

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -12,8 +13,11 @@ import (
 	"testing"
 	"time"
 
+	"sublet.example/sublet/client/session"
+	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/internal/pki/pkitest"
+	"sublet.example/sublet/mono"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )
 
@@ -94,7 +98,7 @@ func TestAKeyNamesOneSpecOfOneOwner(t *testing.T) {
 	must(s.Cancel(ctx, anyone, ids[0]))
 	s.stop()
 	s = alone(t, ca, dir, false)
-	if ids = slices.Compact(append(ids, s.add("key", spec(0)))); len(ids) != 1 {
+	if ids = slices.Compact(ids); len(ids) != 1 || s.add("key", spec(0)) != ids[0] {
 		t.Errorf("one key gave %v", ids)
 	}
 	for _, tasks := range [][]Submission{
@@ -200,5 +204,34 @@ func TestAnEntryOfADeposedLeaderOrOfTheLogsReplayChangesNothing(t *testing.T) {
 	}
 	if _, err := r.Apply(2, entry(2, 4, false)); !errors.Is(err, ErrDamaged) || must(r.store.specs([]TaskID{7}))[0] != nil {
 		t.Errorf("after a gap: %v; or a spec outlived the change that never came", err)
+	}
+}
+
+func TestARestartReadsNoSpecAndNeedsNoRoom(t *testing.T) {
+	const specs, each = 160, 256 << 10
+	ca, dir := pkitest.New(t), t.TempDir()
+	s := alone(t, ca, dir, false)
+	for i := range specs {
+		spec := jobSpec()(i)
+		spec.Files = []container.File{{Path: "in", Content: make([]byte, each)}}
+		_, _ = rand.Read(spec.Files[0].Content) // It never fails.
+		s.add("", spec)
+	}
+	if err := s.replica.read(s.replica.flush); err != nil {
+		t.Fatal(err)
+	}
+	s.stop()
+	s = alone(t, ca, dir, false)
+	s.Do(func(mono.Time, *session.Core) {
+		written := s.replica.store.db.Metrics().Levels[0].TableBytesFlushed
+		if core := s.term.Load().core; len(core.tasks) != specs || core.heldSize != 0 || written > each {
+			t.Errorf("%d tasks, with %v of specs in memory, after writing %d bytes", len(core.tasks), core.heldSize, written)
+		}
+	})
+}
+
+func TestASubmissionThatWouldFillTheDiskIsRefused(t *testing.T) {
+	if err := checkDisk(t.TempDir(), 1<<60); !errors.Is(err, ErrFull) || !strings.Contains(err.Error(), "disk") {
+		t.Fatal(err)
 	}
 }

@@ -19,7 +19,7 @@ import (
 // In microseconds. A short period keeps batch's bursts well inside a service's latency target.
 const (
 	shortPeriod = 20_000
-	longPeriod  = 100_000 // For a limit whose quota in a short period would be under leastQuota.
+	longPeriod  = 100_000 // Also for a limit whose quota in a short period would be under leastQuota.
 	leastQuota  = 1_000   // The kernel refuses less.
 )
 
@@ -34,6 +34,11 @@ func QuotaFor(cpu grant.MilliCPU) Quota {
 	if t := int64(cpu) * shortPeriod / int64(grant.Core); t >= leastQuota {
 		return Quota{t, shortPeriod}
 	}
+	return LooseQuotaFor(cpu)
+}
+
+// LooseQuotaFor holds a group to a limit only over a longer time, so that it can use the short spells when more is idle.
+func LooseQuotaFor(cpu grant.MilliCPU) Quota {
 	return Quota{max(leastQuota, int64(cpu)*longPeriod/int64(grant.Core)), longPeriod}
 }
 

@@ -16,7 +16,7 @@ const (
 	diskEvery = time.Second
 	// A service that waits this long for a disk, between two looks, has batch's IO limited for diskLimitFor.
 	noticedWait, diskLimitFor = 5 * time.Millisecond, 30 * time.Second
-	// diskLiftFor is how long the limit stays off after victims were hurried. One that waits for its own writes can't die.
+	// diskLiftFor is how long the limit stays off after a victim was hurried or slow. One that waits for its own writes can't die.
 	diskLiftFor = 2 * time.Second
 )
 

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/linux"
@@ -46,6 +47,16 @@ func TestBatchsIOIsLimitedWhileAServiceUsesADiskAndNoVictimIsHurried(t *testing.
 		t.Errorf("8 MiB were written in %v, at a limit of 4 MiB a second", took)
 	}
 
+	r.start("syncer", spec(256*grant.MiB, "sh", "-c", "dd if=/dev/zero of=/tmp/out bs=1M count=128; echo syncing; sync /tmp/out"))
+	r.hear("syncer", "syncing")
+	time.Sleep(300 * time.Millisecond)
+	began = time.Now()
+	r.kill("syncer", container.Stopped)
+	if r.end("syncer"); time.Since(began) > 15*time.Second {
+		t.Errorf("a victim that waited for its writes took %v to die", time.Since(began))
+	}
+
+	linuxtest.Eventually(t, "batch is limited again", limited)
 	r.with(func() { r.limits.Hurry = true })
 	began = time.Now()
 	if linuxtest.Eventually(t, "the limit is lifted", func() bool { return !limited() }); time.Since(began) > 15*time.Second {

@@ -146,6 +146,8 @@ func (e *enforcer) Enforce(l host.Limits) error {
 	victims := cgroup.Idle
 	if l.Hurry {
 		victims = cgroup.Highest
+	}
+	if l.Hurry || e.table.SlowToDie(now) {
 		e.disk.hurry(now)
 	}
 	_, victimsErr := e.dying.KeepPriority(victims)

@@ -17,6 +17,8 @@ const (
 	harmless = grant.Core / 10
 	// rationShare is the part of the idle CPU that is shared out while a container is behind. The rest is the services' slack.
 	rationShare = 0.8
+	// A limit of at least looseShare of the idle CPU is kept loosely, while the services use under looseBelow of the node.
+	looseShare, looseBelow = 0.85, 0.7
 	// leastSpeed is a third, and the margin by which the envelope evicts early.
 	leastSpeed = 0.36
 	// lately is how long a step's finding stands.
@@ -56,7 +58,12 @@ func (e *enforcer) holdCPU(now mono.Time, limit grant.MilliCPU, lifted int, occu
 	case now.Sub(c.thinAt) < lately && now.Sub(c.strainedAt) >= lately:
 		priority = cgroup.Lowest
 	}
-	return e.throttle.hold(limit, priority)
+	// A limit that leaves the services no spare cores is only the grant. Each throttle would cost work, and the thread that
+	// comes back from one takes a tick from a service.
+	if priority == cgroup.Idle && limit.Cores() >= looseShare*(capacity.Cores()-c.rest) && c.rest < looseBelow*capacity.Cores() {
+		return e.throttle.hold(cgroup.LooseQuotaFor(limit), priority)
+	}
+	return e.throttle.hold(cgroup.QuotaFor(limit), priority)
 }
 
 // crowding is how full the node has lately been.

@@ -310,6 +310,7 @@ func (h *Host) release() {
 func (s site) remove() error {
 	batch, dying := s.Scope.batch(), s.Scope.dying()
 	errs := []error{os.RemoveAll(s.dir.path(siteFile))}
+	_ = batch.LimitIO(0) // It may not be there, or have no such limit.
 	for _, name := range batch.Children() {
 		errs = append(errs, runner.Destroy(batch.Leaf(name), dying))
 	}

@@ -37,13 +37,13 @@ func (t *throttle) close() {
 }
 
 // hold sets batch's limit and priority. It gives a priority above idle only once the quota is in force.
-func (t *throttle) hold(limit grant.MilliCPU, priority cgroup.Priority) error {
-	t.limit = max(limit, cgroup.LeastCPU)
+func (t *throttle) hold(quota cgroup.Quota, priority cgroup.Priority) error {
+	t.limit = quota.CPU()
 	var lowered error
 	if priority == cgroup.Idle || priority < t.priority {
 		lowered = t.keepPriority(cgroup.Idle)
 	}
-	if err := errors.Join(lowered, t.keepQuota(cgroup.QuotaFor(t.limit))); err != nil {
+	if err := errors.Join(lowered, t.keepQuota(quota)); err != nil {
 		return errors.Join(err, t.keepPriority(cgroup.Idle))
 	}
 	if priority == cgroup.Idle {

@@ -63,6 +63,15 @@ func (b *Table) Hurry(now mono.Time, hurry bool) (inside int) {
 	return inside
 }
 
+// SlowToDie reports whether some victim still has processes, a while after its SIGKILL. It may be waiting for its own writes.
+func (b *Table) SlowToDie(now mono.Time) bool {
+	return slices.ContainsFunc(b.tasks, func(t *task) bool {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		return t.teardown.killedAt != 0 && now.Sub(t.teardown.killedAt) >= stuckHurried
+	})
+}
+
 func (t *task) followTeardown(at Layout, now, hurriedAt mono.Time) (inside bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -75,8 +75,9 @@ func (c *cluster) start(ctx context.Context) (err error) {
 	if out, err := exec.CommandContext(ctx, c.program(), "ledger", "found", members, "--certs", c.certs(pki.Operator)).CombinedOutput(); err != nil {
 		return c.withLog(string(pki.Broker), fmt.Errorf("founding the ledger: %w: %s", err, out))
 	}
-	credentials, err := pki.Load(c.certs(pki.Operator))
-	if err := cmp.Or(err, c.startPart(pki.Scheduler, "scheduler", "--brokers", broker, "--listen", queue)); err != nil {
+	bundle, readErr := pki.ReadBundle(c.certs(pki.Operator))
+	credentials, err := bundle.Credentials()
+	if err := cmp.Or(readErr, err, c.startPart(pki.Scheduler, "scheduler", "--brokers", broker, "--listen", queue)); err != nil {
 		return err
 	}
 	c.queue = scheduler.NewRemote([]string{queue}, credentials.ClientTLSFor(pki.Scheduler))

@@ -8,6 +8,7 @@ import (
 
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/node/cgroup"
+	"sublet.example/sublet/internal/node/envelope"
 	"sublet.example/sublet/internal/node/runner"
 	"sublet.example/sublet/mono"
 )
@@ -17,8 +18,14 @@ const (
 	harmless = grant.Core / 10
 	// rationShare is the part of the idle CPU that is shared out while a container is behind. The rest is the services' slack.
 	rationShare = 0.8
-	// A limit of at least looseShare of the idle CPU is kept loosely, while the services use under looseBelow of the node.
-	looseShare, looseBelow = 0.85, 0.7
+	// busyShare is the services' share of the node from which their tail is long anyway, and a weight adds little to it.
+	busyShare = 0.65
+	// looseShare is the part of the idle CPU from which a limit is kept loosely, on a node that is not busy.
+	looseShare = 0.85
+	// worthWeight is how much more than the gaps of its threads' cores a weight must give batch. Idle priority gives a little more.
+	worthWeight = 1.4
+	// amplyFast is a speed at which a container catches up.
+	amplyFast = 0.5
 	// leastSpeed is a third, and the margin by which the envelope evicts early.
 	leastSpeed = 0.36
 	// lately is how long a step's finding stands.
@@ -28,26 +35,11 @@ const (
 )
 
 // holdCPU holds batch to its limit. lifted counts the hurried victims that are dying inside batch; all else there is frozen.
-//
-// Batch has idle priority. That can leave a container short of a third of its request while there is enough for all: its
-// neighbours may have more threads, and one thread gets only the gaps of one core. So while one is behind, batch gets a
-// quota a little under the idle CPU, which the containers share by turns. If that one has few threads, batch also gets the
-// lowest weight, at which services leave those threads their cores.
 func (e *enforcer) holdCPU(now mono.Time, limit grant.MilliCPU, lifted int, occupied bool) error {
 	c, capacity := &e.crowding, e.gauge.capacity.CPU
 	c.watch(&e.gauge.last, capacity.Cores(), e.throttle.limit, e.gauge.services.strained())
-	need := e.table.TakeTurns(now, c.supply(now, capacity.Cores(), e.throttle.limit))
-	ration := rationShare * (capacity.Cores() - c.rest)
-	if need.Behind && min(ration, limit.Cores()) >= leastSpeed*need.Wanted {
-		if c.behindAt = now; need.Thin {
-			c.thinAt = now
-		}
-	}
-	if limit = min(limit, capacity); now.Sub(c.behindAt) < lately {
-		const coarse = grant.Core / 20 // Each write refills the quota.
-		limit = min(limit, grant.MilliCPU(ration*float64(grant.Core))/coarse*coarse)
-	}
-	priority := cgroup.Idle
+	need := e.table.TakeTurns(now, c.supply(now, e.throttle.limit, e.throttle.priority))
+	limit, priority := c.deliver(now, min(limit, capacity), need)
 	switch {
 	case lifted > 0:
 		limit, priority = min(capacity, grant.MilliCPU(lifted)*grant.Core), cgroup.Highest
@@ -55,21 +47,44 @@ func (e *enforcer) holdCPU(now mono.Time, limit grant.MilliCPU, lifted int, occu
 	// machine. On a full one, at idle priority, it keeps it for seconds.
 	case occupied && limit < harmless:
 		priority = cgroup.Usual
-	case now.Sub(c.thinAt) < lately && now.Sub(c.strainedAt) >= lately:
-		priority = cgroup.Lowest
-	}
 	// A limit that leaves the services no spare cores is only the grant. Each throttle would cost work, and the thread that
 	// comes back from one takes a tick from a service.
-	if priority == cgroup.Idle && limit.Cores() >= looseShare*(capacity.Cores()-c.rest) && c.rest < looseBelow*capacity.Cores() {
+	case priority == cgroup.Idle && limit.Cores() >= looseShare*(c.capacity-c.rest) && !c.busy():
 		return e.throttle.hold(cgroup.LooseQuotaFor(limit), priority)
 	}
 	return e.throttle.hold(cgroup.QuotaFor(limit), priority)
 }
 
+// deliver chooses how batch gets its limit. Idle priority is the rule, but there one thread gets only the gaps of one core.
+// On a busy node a few threads then get far less than the limit, and a container can fall short of a third of its request.
+// At the lowest weight, services leave those threads their cores. So they can't count on those cores, and the quota is less.
+//
+// A container can also fall behind because its neighbours have more threads. A quota under the idle CPU makes them take turns.
+func (c *crowding) deliver(now mono.Time, limit grant.MilliCPU, need runner.Need) (grant.MilliCPU, cgroup.Priority) {
+	gaps := 1 - c.rest/c.capacity
+	ration := min(limit.Cores(), rationShare*(c.capacity-c.rest))
+	weighted := min(ration, limit.Cores()*(1-envelope.Yielded(1-gaps)))
+	if need.Behind && ration >= leastSpeed*need.Wanted {
+		c.behindAt = now
+	}
+	if threads := float64(need.Threads); c.busy() && min(weighted, threads) > worthWeight*threads*gaps ||
+		c.behindAt == now && need.Thinnest*gaps < amplyFast && weighted >= leastSpeed*need.Wanted {
+		c.thinAt = now
+	}
+	const coarse = grant.Core / 20 // Each write refills the quota.
+	switch {
+	case now.Sub(c.thinAt) < lately/2 && now.Sub(c.strainedAt) >= lately:
+		return grant.MilliCPU(weighted*float64(grant.Core)) / coarse * coarse, cgroup.Lowest
+	case now.Sub(c.behindAt) < lately:
+		return grant.MilliCPU(ration*float64(grant.Core)) / coarse * coarse, cgroup.Idle
+	}
+	return limit, cgroup.Idle
+}
+
 // crowding is how full the node has lately been.
 type crowding struct {
-	before      totals
-	rest, batch float64 // In cores, over about the last half second.
+	before                totals
+	capacity, rest, batch float64 // In cores, over about the last half second.
 	// When each was last so.
 	scarceAt, boundAt, behindAt, thinAt, strainedAt mono.Time
 }
@@ -82,7 +97,7 @@ func (c *crowding) watch(t *totals, capacity float64, limit grant.MilliCPU, stra
 		ease(&c.rest, rest, span, time.Second/2)
 		ease(&c.batch, batch, span, time.Second/2)
 	}
-	c.before, c.rest = *t, min(max(c.rest, 0), capacity)
+	c.before, c.capacity, c.rest = *t, capacity, min(max(c.rest, 0), capacity)
 	if c.batch >= most*limit.Cores() {
 		c.boundAt = t.at
 	}
@@ -94,8 +109,10 @@ func (c *crowding) watch(t *totals, capacity float64, limit grant.MilliCPU, stra
 	}
 }
 
-func (c *crowding) supply(now mono.Time, capacity float64, limit grant.MilliCPU) runner.Supply {
-	s := runner.Supply{Scarce: now.Sub(c.scarceAt) < lately, Thread: 1 - c.rest/capacity}
+func (c *crowding) busy() bool { return c.rest >= busyShare*c.capacity }
+
+func (c *crowding) supply(now mono.Time, limit grant.MilliCPU, priority cgroup.Priority) runner.Supply {
+	s := runner.Supply{Scarce: now.Sub(c.scarceAt) < lately, Busy: c.busy(), Weighted: priority == cgroup.Lowest}
 	if now.Sub(c.boundAt) < lately {
 		s.Quota = limit
 	}

@@ -58,9 +58,7 @@ func TestALoneThreadThatFallsBehindItsThirdGetsACoreToKeep(t *testing.T) {
 		limits, _ := r.Batch().Limits()
 		return readFile(cpuFile(r.Batch(), "cpu.idle")) != "1" && limits.CPU > grant.Core/3 && limits.CPU < 3*grant.Core/2
 	})
-	if policy := r.policy("thin"); policy != unix.SCHED_NORMAL {
-		t.Errorf("it has the policy %d, so services still wake on its core", policy)
-	}
+	linuxtest.Eventually(t, "its policy keeps services from waking on its core", func() bool { return r.policy("thin") == unix.SCHED_NORMAL })
 	r.kill("thin", container.Stopped)
 	linuxtest.Eventually(t, "batch has idle priority and its whole limit again", func() bool {
 		limits, _ := r.Batch().Limits()

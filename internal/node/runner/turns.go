@@ -54,24 +54,26 @@ type turn struct {
 	askAt   mono.Time
 	out     bool // It is to sit out.
 
-	// What is in force: the least quota, and when the normal policy is to end.
-	held        bool
-	normalUntil mono.Time
+	// What is in force: the least quota, and since when the normal policy.
+	held     bool
+	normalAt mono.Time
 }
 
 // Supply is the CPU that batch as a whole has.
 type Supply struct {
-	Scarce bool           // A container may be getting less than it wants.
-	Quota  grant.MilliCPU // Zero unless batch is using most of it.
-	// Thread is the cores that one thread gets at idle priority, which is little more than the gaps of one core.
-	Thread float64
+	Scarce   bool           // A container may be getting less than it wants.
+	Busy     bool           // The services use most of the node, so that Need.Threads matters.
+	Weighted bool           // Batch has a weight, in place of idle priority.
+	Quota    grant.MilliCPU // Zero unless batch is using most of it.
 }
 
 // Need is what the containers that want more CPU need of batch as a whole.
 type Need struct {
-	Wanted float64 // The cores that they could use, within their requests.
-	Behind bool    // One is on its way to less than a third of its request, over a minute.
-	Thin   bool    // Such a one has too few threads to catch up at idle priority.
+	Wanted  float64 // The cores that they could use, within their requests.
+	Threads int     // Those that are trying to run.
+	Behind  bool    // One is on its way to less than a third of its request, over a minute.
+	// Thinnest is the fewest threads for each core that it could use, of those that are behind.
+	Thinnest float64
 }
 
 // TakeTurns counts what each container is denied, and evens out their speeds under a quota.
@@ -81,7 +83,7 @@ func (b *Table) TakeTurns(now mono.Time, supply Supply) Need {
 	if span < max(host.Step*3/4, turnCost*time.Duration(len(b.tasks))) {
 		return q.need
 	}
-	q.at, q.wanting, q.need = now, q.wanting[:0], Need{}
+	q.at, q.wanting, q.need = now, q.wanting[:0], Need{Thinnest: mostThreads}
 	for _, t := range b.tasks {
 		t.standing.out = false
 		switch paused := t.snapshot().Paused; {
@@ -90,17 +92,17 @@ func (b *Table) TakeTurns(now mono.Time, supply Supply) Need {
 		case !t.readTurn(now):
 		case paused:
 			t.denial.seen.add(now, span.Seconds())
-		case t.wantsMore(now, span):
+		case t.wantsMore(now, span, supply.Busy && q.need.Threads < mostThreads):
 			q.wanting = append(q.wanting, t)
+			q.need.add(now, t)
 		}
 	}
 	q.count(now, span.Seconds())
-	q.judge(now, supply.Thread)
 	if supply.Quota > 0 {
 		q.deal(span.Seconds(), supply.Quota.Cores())
 	}
 	for _, t := range b.tasks {
-		t.applyTurn(now)
+		t.applyTurn(now, supply.Weighted)
 	}
 	return q.need
 }
@@ -113,27 +115,24 @@ func (t *task) fullSpeed() float64 {
 	return t.record.Request.CPU.Cores()
 }
 
-// judge finds those that are behind. A thin one gets the normal policy, so that it keeps a core once batch has any weight.
-func (q *turns) judge(now mono.Time, thread float64) {
-	for _, t := range q.wanting {
-		s := &t.standing
-		if q.need.Wanted += t.fullSpeed(); t.denial.neededSpeed(now, now.Sub(t.record.Started)) <= catchUpSpeed {
-			continue
-		}
-		if q.need.Behind = true; float64(s.threads)*thread >= ampleSpeed*t.fullSpeed() {
-			continue
-		}
-		if q.need.Thin = true; s.normalUntil == 0 {
-			t.setPolicy(unix.SCHED_NORMAL)
-		}
-		s.normalUntil = now.Add(time.Minute)
+func (n *Need) add(now mono.Time, t *task) {
+	threads := max(1, t.standing.threads)
+	n.Wanted, n.Threads = n.Wanted+t.fullSpeed(), n.Threads+threads
+	if t.denial.neededSpeed(now, now.Sub(t.record.Started)) > catchUpSpeed {
+		n.Behind, n.Thinnest = true, min(n.Thinnest, float64(threads)/t.fullSpeed())
 	}
 }
 
-func (t *task) applyTurn(now mono.Time) {
+// applyTurn sets the normal policy again now and then, since a container that was starting may have undone it.
+func (t *task) applyTurn(now mono.Time, weighted bool) {
 	s := &t.standing
-	if s.normalUntil != 0 && now >= s.normalUntil && t.snapshot().Phase < host.Dying {
-		s.normalUntil = 0
+	switch due := weighted && now.Sub(s.normalAt) >= askEvery; {
+	case !due && (weighted || s.normalAt == 0), !t.hasGroup(), t.snapshot().Phase >= host.Dying:
+	case weighted:
+		s.normalAt = now
+		t.setPolicy(unix.SCHED_NORMAL)
+	default:
+		s.normalAt = 0
 		t.setPolicy(unix.SCHED_IDLE)
 	}
 	switch {
@@ -150,7 +149,7 @@ func (t *task) applyTurn(now mono.Time) {
 // LetGo ends every turn that a container is sitting out, for this process or for one that has died.
 func (b *Table) LetGo() {
 	for _, t := range b.tasks {
-		t.standing = turn{normalUntil: t.standing.normalUntil}
+		t.standing = turn{normalAt: t.standing.normalAt}
 		if t.hasGroup() {
 			_ = t.group.LiftQuota() // Its group may have just gone.
 		}
@@ -204,12 +203,13 @@ func (t *task) readTurn(now mono.Time) bool {
 }
 
 // wantsMore reports whether the container takes part in this round. One that got little must show that it was trying to run.
-func (t *task) wantsMore(now mono.Time, span time.Duration) bool {
+func (t *task) wantsMore(now mono.Time, span time.Duration, countThreads bool) bool {
 	s := &t.standing
 	if s.used > float64(s.most)*span.Seconds()*1.1 { // It has more threads by now.
 		s.most = 0
 	}
-	if s.used >= ampleSpeed*span.Seconds()*t.record.Request.CPU.Cores() {
+	ample := s.used >= ampleSpeed*span.Seconds()*t.record.Request.CPU.Cores()
+	if ample && !countThreads {
 		return true
 	}
 	if now >= s.askAt {
@@ -224,7 +224,7 @@ func (t *task) wantsMore(now mono.Time, span time.Duration) bool {
 		}
 		s.doubted = false
 	}
-	return s.threads > 0
+	return ample || s.threads > 0
 }
 
 func (t *task) readCPU() (cpu time.Duration, running bool) {

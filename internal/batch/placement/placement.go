@@ -84,6 +84,9 @@ func New[T any]() *Placer[T] {
 // Waiting returns the number of tasks in line.
 func (p *Placer[T]) Waiting() int { return p.line.tasks }
 
+// Shapes returns how many shapes those tasks have.
+func (p *Placer[T]) Shapes() int { return p.line.busy }
+
 // Add puts a task at the back of the line. The ticket must not be in line.
 func (p *Placer[T]) Add(t *Ticket, task T, shape Shape) { p.enter(t, task, shape, false) }
 

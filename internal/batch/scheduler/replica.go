@@ -13,6 +13,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"sublet.example/sublet/internal/base/gctune"
 	"sublet.example/sublet/mono"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )
@@ -65,7 +66,7 @@ func (r *replica) Apply(term uint64, data []byte) (any, error) {
 			return nil, err
 		}
 		r.warm.Replay(mark, tasks...)
-		paceCollector(r.warm.Counts())
+		gctune.Limit(r.warm.memoryLimit())
 	}
 	return true, nil
 }
@@ -205,7 +206,7 @@ func (r *replica) warmUp() (err error) {
 	if r.warm, err = r.store.load(r.options.Observer); err != nil {
 		return r.options.damaged(err)
 	}
-	paceCollector(r.warm.Counts())
+	gctune.Limit(r.warm.memoryLimit())
 	return nil
 }
 

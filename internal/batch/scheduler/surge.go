@@ -3,7 +3,6 @@ package scheduler
 import (
 	"time"
 
-	"sublet.example/sublet/internal/base/gctune"
 	"sublet.example/sublet/mono"
 )
 
@@ -18,10 +17,15 @@ const (
 // longQueue is how many waiting tasks make up most of the heap.
 const longQueue = 500_000
 
-// paceCollector keeps a long queue from taking two and a half times its size.
-func paceCollector(counts Counts) {
-	waiting := counts.ByState[Queued]
-	gctune.SpareMemory(waiting >= longQueue && waiting > 4*counts.ByState[Running])
+// memoryLimit returns what the process needs for a long queue, with a fair margin, or zero for a short one. Waiting tasks
+// make no garbage, so it would be a waste to let the heap grow to two and a half times their size.
+func (c *Core) memoryLimit() int64 {
+	const base, perTask, perShape, perContainer, step = 256 << 20, 224, 512, 2048, 16 << 20
+	running := c.counts.ByState[Starting] + c.counts.ByState[Running]
+	if waiting := c.counts.ByState[Queued]; waiting < longQueue || waiting < 4*running {
+		return 0
+	}
+	return (base + perTask*int64(len(c.tasks)) + perShape*int64(c.placer.Shapes()) + perContainer*int64(running)) / step * step
 }
 
 // surge tells when containers are being killed in great numbers. In a large pool the ends then need nearly all of the

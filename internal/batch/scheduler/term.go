@@ -200,15 +200,14 @@ func (t *term) saveOnce(ctx context.Context, last *Changes) (err error) {
 	var changes Changes
 	var saved chan struct{}
 	var surging, awaited bool
-	var counts Counts
+	var limit int64
 	t.client.Do(func(now mono.Time, _ *session.Core) {
 		t.core.SetClock(now, time.Now())
-		counts = t.core.Counts()
-		surging = t.surge.under(now, counts.Kills)
+		surging, limit = t.surge.under(now, t.core.counts.Kills), t.core.memoryLimit()
 		changes, saved, awaited = t.core.Unsaved(*last), t.nextSave, t.awaited
 		t.nextSave, t.awaited = make(chan struct{}), false
 	})
-	paceCollector(counts)
+	gctune.Limit(limit)
 	t.putOffCollection(surging)
 	switch {
 	case len(changes.Tasks) > 0 || changes.Mark != last.Mark || mono.Now().Sub(t.savedAt) >= ageEvery:

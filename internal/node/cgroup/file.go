@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"math"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -52,10 +53,11 @@ func (f *file) read(buf []byte) ([]byte, error) {
 		return nil, fs.ErrClosed
 	}
 	for {
-		n, err := unix.Pread(f.fd, buf, 0)
-		if err == nil {
+		// These files never wait for long. A call that Go's scheduler knew of would wake its monitor, which costs more than the read.
+		n, _, err := unix.RawSyscall6(unix.SYS_PREAD64, uintptr(f.fd), uintptr(unsafe.Pointer(&buf[0])), uintptr(len(buf)), 0, 0, 0)
+		if err == 0 {
 			return buf[:n], nil
-		} else if !errors.Is(err, unix.EINTR) {
+		} else if err != unix.EINTR {
 			return nil, &fs.PathError{Op: "read", Path: f.path, Err: err}
 		}
 	}

@@ -43,18 +43,20 @@ func (c *cluster) use(programs string) {
 
 // BenchmarkSurge is the hardest case of the first promise, with the agent as it ships. A service jumps from 45% of all
 // the cores to 95%, and its requests fault in 2 GiB for each, which batch holds. In a rollout the service is new, and
-// starts at that load. Run it as root on a quiet machine, with -benchtime=1x and a -count.
+// starts at that load. In a frozen run the keeper must do it all. Run it as root on a quiet machine, with -benchtime=1x and a -count.
 func BenchmarkSurge(b *testing.B) {
 	programs := shipped(b)
 	for _, pages := range []string{"surge", "hugesurge"} {
 		for _, batch := range []string{"none", "huge", "small", "mixed"} {
-			b.Run(pages+"/batch="+batch, func(b *testing.B) { surge(b, programs, pages, batch, false) })
-			b.Run("rollout-"+pages+"/batch="+batch, func(b *testing.B) { surge(b, programs, pages, batch, true) })
+			for _, how := range []string{"", "rollout-", "frozen-"} {
+				b.Run(how+pages+"/batch="+batch, func(b *testing.B) { surge(b, programs, pages, batch, how) })
+			}
 		}
 	}
 }
 
-func surge(b *testing.B, programs, pages, batch string, rollout bool) {
+func surge(b *testing.B, programs, pages, batch, how string) {
+	rollout := how == "rollout-"
 	const task, overhead, watch = 2 * grant.GiB, 64 * grant.MiB, 8 * time.Second
 	cores := runtime.NumCPU()
 	taken := task * grant.Bytes(cores)
@@ -89,10 +91,14 @@ func surge(b *testing.B, programs, pages, batch string, rollout bool) {
 		web = c.Service("web", steps...)
 		_ = web.Group.SetWeight(grant.MilliCPU(cores) * grant.Core)
 	}
+	if how == "frozen-" {
+		c.signal(c.agent.Process.Pid, syscall.SIGSTOP)
+	}
 	c.Signal("surge")
 	web.Heard()
 	stolen := mostStolen(b, watch)
 	c.Signal("done")
+	c.signal(c.agent.Process.Pid, syscall.SIGCONT)
 	var p99, longest, spell, grown float64
 	if _, err := fmt.Sscan(web.Heard(), &p99, &longest, &spell, &grown); err != nil {
 		b.Fatal(err)

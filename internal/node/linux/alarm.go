@@ -11,6 +11,7 @@ import (
 
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/internal/node/runner"
 	"sublet.example/sublet/mono"
 )
 
@@ -22,35 +23,47 @@ const (
 )
 
 const (
-	// The alarm looks at most this often: while the services' memory moves, while it is still, and for batch's sake.
-	movingNap, stillNap, batchNap = 2 * time.Millisecond, 8 * time.Millisecond, 10 * time.Millisecond
-	// standbyNap is the keeper's stillNap. It matters only if the agent has stopped within the last two steps.
-	standbyNap = host.Step / 3
+	// The alarm looks at most this often: while the services' memory moves, and otherwise.
+	movingNap, stillNap = 4 * time.Millisecond, 10 * time.Millisecond
 	// hurriedStep is the time between steps while victims have the highest weight.
 	hurriedStep = host.Step / 5
-	// leastHeadroom keeps one container that rests just under its High from turning another's growth into steps.
-	leastHeadroom = 16 * grant.MiB
-	never         = grant.Bytes(math.MaxInt64 / 2)
+	never       = grant.Bytes(math.MaxInt64 / 2)
 )
 
 // lines is when an alarm goes off.
 type lines struct {
 	rest, batch             grant.Bytes // The memory of everything but batch, and batch's.
 	restGrowth, batchGrowth float64     // The fastest that each can rise, in bytes a second.
-	stillNap                time.Duration
+	movingNap, stillNap     time.Duration
 	at                      mono.Time // Zero means at no set time.
 }
 
-// linesFor takes what Sample counted beyond the alarm's own reading, and how far the nearest container is from its High.
-func linesFor(l *host.Limits, last *totals, unseen, headroom grant.Bytes, cores grant.MilliCPU) lines {
+// outlook is what a Sample says of the memory of everything but batch.
+type outlook struct {
+	unseen grant.Bytes     // What it counted beyond the alarm's quick reading.
+	wanted grant.Resources // The services' requests: all of their CPU, and the memory that they don't use.
+}
+
+func outlookOf(s *host.Sample, t *totals) outlook {
+	o := outlook{unseen: s.OtherMemory - t.rest(), wanted: s.Unannounced}
+	for i := range s.Services {
+		v := &s.Services[i]
+		o.unseen, o.wanted = o.unseen+v.Memory, o.wanted.Add(grant.Resources{CPU: v.Request.CPU, Memory: max(0, v.Request.Memory-v.Memory)})
+	}
+	o.wanted.CPU = min(max(o.wanted.CPU, grant.Core), s.Capacity.CPU)
+	return o
+}
+
+// linesFor takes how far the nearest container is from its High. A line that is crossed already wakes nobody. Nor does
+// one that services can't reach within their requests: looks are dear, and the next step is soon enough for that.
+func (o *outlook) linesFor(l *host.Limits, last *totals, headroom grant.Bytes) lines {
 	to := lines{
-		rest: never, batch: last.batch.Used + min(never, max(headroom, leastHeadroom)),
-		stillNap:    stillNap,
-		restGrowth:  min(cores.Cores()*float64(coreGrowth), float64(machineGrowth)),
+		rest: never, batch: last.batch.Used + min(never, max(headroom, runner.LeastHeadroom)), movingNap: movingNap, stillNap: stillNap,
+		restGrowth:  min(o.wanted.CPU.Cores()*float64(coreGrowth), float64(machineGrowth)),
 		batchGrowth: max(l.CPU, 1).Cores() * float64(smallGrowth),
 	}
-	if line := l.WakeAt - unseen; l.WakeAt > 0 && line > last.rest() { // One that is crossed already wakes nobody.
-		to.rest = line
+	if gap := l.WakeAt - o.unseen - last.rest(); l.WakeAt > 0 && gap > 0 && gap <= o.wanted.Memory {
+		to.rest = last.rest() + gap
 	}
 	if l.Hurry {
 		to.at = last.at.Add(hurriedStep)
@@ -102,12 +115,12 @@ func (a *alarm) stop() {
 func (a *alarm) nap(to *lines, t *totals) {
 	least := to.stillNap
 	if t.rest()-grant.Bytes(a.rest.Swap(int64(t.rest()))) > 2*grant.MiB {
-		least = movingNap
+		least = to.movingNap
 	}
 	reach := func(distance grant.Bytes, growth float64) time.Duration {
 		return time.Duration(min(1, float64(distance)/growth) * float64(time.Second))
 	}
-	nap := min(max(reach(to.rest-t.rest(), to.restGrowth), least), max(reach(to.batch-t.batch.Used, to.batchGrowth), batchNap),
+	nap := min(max(reach(to.rest-t.rest(), to.restGrowth), least), max(reach(to.batch-t.batch.Used, to.batchGrowth), stillNap),
 		cmp.Or(to.at, t.at.Add(host.Step)).Sub(t.at))
 	if nap < host.Step {
 		a.timer.Reset(nap)

@@ -31,8 +31,8 @@ type enforcer struct {
 	repairs  atomic.Uint64
 
 	// These are as of the last sample.
-	stray  grant.Bytes // Charged to batch, and held by no container.
-	unseen grant.Bytes // What it counted as used by everything but batch, beyond the alarm's quick reading.
+	stray   grant.Bytes // Charged to batch, and held by no container.
+	outlook outlook
 }
 
 func newEnforcer(scope Scope) (*enforcer, error) {
@@ -127,10 +127,7 @@ func (e *enforcer) sample(s *host.Sample, found *Findings) error {
 	}
 	e.stray = e.table.Measure(s.At, &e.gauge.last.batch, e.gauge.batch.live)
 	s.BatchMemory, s.OtherMemory = s.BatchMemory-e.stray, s.OtherMemory+e.stray
-	e.unseen = s.OtherMemory - e.gauge.last.rest()
-	for i := range s.Services {
-		e.unseen += s.Services[i].Memory
-	}
+	e.outlook = outlookOf(s, &e.gauge.last)
 	return nil
 }
 
@@ -159,7 +156,7 @@ func (e *enforcer) Enforce(l host.Limits) error {
 	if claim == 0 {
 		e.alarm.stop() // There is nothing to take back.
 	} else {
-		e.alarm.set(linesFor(&l, last, e.unseen, headroom, e.gauge.capacity.CPU), last)
+		e.alarm.set(e.outlook.linesFor(&l, last, headroom), last)
 	}
 	if err := errors.Join(cpuErr, memoryErr, victimsErr); err != nil {
 		return fmt.Errorf("limiting batch: %w", err)

@@ -18,7 +18,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/keeper"
 	"sublet.example/sublet/internal/node/runner"
@@ -241,14 +240,15 @@ func (k *keeperShell) loop(node *keptNode, watch *os.File, sameSite func() bool)
 	return errSiteChanged
 }
 
-// standBy sets the alarm where the agent has set its own, since the agent may freeze in the middle of a race.
+// standBy sets the alarm where the agent has set its own, since the agent may freeze in the middle of a race. Until the
+// services' memory moves, it looks only once a step.
 func (n *keptNode) standBy(a *armed) {
-	if claim, _ := n.table.Claim(); claim == 0 {
+	if claim, _ := n.table.Claim(); claim == 0 || a.WakeAt == 0 {
 		n.alarm.stop()
 		return
 	}
-	last := totals{at: mono.Now(), node: cgroup.Usage{Used: a.Used - a.Unseen}}
-	to := linesFor(&host.Limits{WakeAt: a.WakeAt}, &last, a.Unseen, never, n.gauge.capacity.CPU)
-	to.stillNap = standbyNap
-	n.alarm.set(to, &last)
+	n.alarm.lines.Store(&lines{
+		rest: a.WakeAt - a.Unseen, batch: never, restGrowth: float64(machineGrowth), batchGrowth: 1, movingNap: answerWithin, stillNap: host.Step,
+	})
+	n.alarm.look()
 }

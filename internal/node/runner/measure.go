@@ -88,6 +88,10 @@ func (t *task) readMemoryLocked(slack grant.Bytes) {
 		return
 	}
 	if usage, err := t.meter.MemoryWithin(slack); err == nil {
-		t.usage, t.state.Memory, t.state.Huge = usage, usage.Used, usage.Huge
+		smallPages := usage.Used - usage.Huge
+		if t.state.Phase == host.Dying && t.usage.Used > 0 { // A huge page is uncounted as it is unmapped, well before it is free.
+			smallPages = min(smallPages, small(&t.state))
+		}
+		t.usage, t.state.Memory, t.state.Huge = usage, usage.Used, usage.Used-smallPages
 	}
 }

@@ -19,6 +19,9 @@ const handover = time.Second
 // jitter is how much a container at its High may grow unpaused. One that has stopped growing there runs on.
 const jitter = blur / 2
 
+// LeastHeadroom is the room that a paused container needs to go on. It would overshoot less.
+const LeastHeadroom = 8 * grant.MiB
+
 // pause is a container's freezer. A write may wait for the kernel's lock on all cgroups, so a step makes none itself.
 type pause struct {
 	writing sync.Mutex
@@ -55,7 +58,7 @@ func (b *Table) Bound(now mono.Time, l *host.Limits, pauseAll bool) (headroom gr
 		if c, high := &t.state, t.limits.High; c.Phase < host.Dying {
 			bounded := c.Phase == host.Live && high > 0 && high < c.Request.Memory
 			running := t.meter != nil && t.waiter != 0
-			if !bounded || c.Memory < high || t.pause.below == 0 {
+			if !bounded || c.Memory < high && (!c.Paused || c.Memory+LeastHeadroom <= high) || t.pause.below == 0 {
 				t.pause.below, c.Paused = c.Memory, false
 			}
 			c.Paused = c.Paused || running && c.Memory > t.pause.below+jitter && t.group.CanFreeze()

@@ -56,7 +56,7 @@ func small(c *host.Container) grant.Bytes { return c.Memory - c.Huge }
 func (t *task) keepSweepingLocked(all *sweepers, now mono.Time, wanted bool) {
 	s, c := &t.sweep, &t.state
 	s.left = min(s.left, small(c))
-	c.Collapsed = !collapse.Supported() || s.doneAt != 0 && now.Sub(s.doneAt) < verdictLasts && small(c) <= s.left+blur
+	c.Collapsed = !collapse.Supported() || small(c) <= blur || s.doneAt != 0 && now.Sub(s.doneAt) < verdictLasts && small(c) <= s.left+blur
 	if !collapse.Supported() {
 		s.why = collapse.Unsupported
 	}

@@ -18,6 +18,8 @@ import (
 	"sublet.example/sublet/grant"
 )
 
+const work = 2 * time.Millisecond
+
 var served server
 
 // server is an open-loop service: requests arrive at random, and wait in one queue for a thread on each core.
@@ -31,6 +33,9 @@ type server struct {
 	grown atomic.Int64 // How long that took.
 
 	mu       sync.Mutex
+	due      time.Time
+	answered int
+	overhead time.Duration // The CPU time beyond their work that has been made up for.
 	surgedAt time.Time
 	requests []request
 }
@@ -46,30 +51,44 @@ func (s *server) serve(cores float64) {
 }
 
 func (s *server) run() {
-	const work = 2 * time.Millisecond
 	runtime.GOMAXPROCS(runtime.NumCPU() + 2) // Only the kernel may keep a request waiting.
-	queue := make(chan time.Time, 1<<16)
+	s.due, s.overhead = time.Now(), cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID)
 	for range runtime.NumCPU() {
-		go func() {
-			runtime.LockOSThread()
-			until := threadTime() // So that the wait for a request, and the overrun of the last, count as its work.
-			for arrived := range queue {
-				for until += work; threadTime() < until; {
-					s.fault()
-				}
-				s.mu.Lock()
-				s.requests = append(s.requests, request{arrived, time.Since(arrived)})
-				s.mu.Unlock()
-			}
-		}()
+		go s.answer()
 	}
+}
+
+// next draws the next arrival, whatever the service is doing. All that the process spends besides is part of its load.
+func (s *server) next(done request) time.Time {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	gap := rand.ExpFloat64() * float64(work)
+	if done.took > 0 {
+		s.requests, s.answered = append(s.requests, done), s.answered+1
+	}
+	if s.answered%64 == 0 {
+		more := min(max(0, cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID)-time.Duration(s.answered)*work-s.overhead), 4*work)
+		gap, s.overhead = gap+float64(more), s.overhead+more
+	}
+	s.due = s.due.Add(time.Duration(gap / math.Float64frombits(s.cores.Load())))
+	return s.due
+}
+
+func (s *server) answer() {
 	runtime.LockOSThread()
-	for next, spent := time.Now(), threadTime(); ; queue <- next {
-		before := spent
-		spent = threadTime() // Making the load is part of it.
-		next = next.Add(time.Duration((rand.ExpFloat64()*float64(work) + float64(spent-before)) / math.Float64frombits(s.cores.Load())))
-		for wait := time.Until(next); wait > 0; wait = time.Until(next) {
+	var block []byte
+	until := cpuTime(unix.CLOCK_THREAD_CPUTIME_ID) // So that the wait for a request, and the overrun of the last, count as its work.
+	for due := s.next(request{}); ; due = s.next(request{due, time.Since(due)}) {
+		for wait := time.Until(due); wait > 0; wait = time.Until(due) {
 			_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(wait))), nil) // Only a signal fails it.
+		}
+		for until += work; cpuTime(unix.CLOCK_THREAD_CPUTIME_ID) < until; {
+			if len(block) == 0 {
+				block = s.take()
+			}
+			for range min(16, len(block)/os.Getpagesize()) {
+				block[0], block = 1, block[os.Getpagesize():]
+			}
 		}
 	}
 }
@@ -88,21 +107,20 @@ func (s *server) surge(size grant.Bytes, advice int) error {
 	return nil
 }
 
-func (s *server) fault() {
+// take returns the next block to fault in, if there is one.
+func (s *server) take() []byte {
 	const block = 2 << 20
 	pages := s.pages.Load()
 	if pages == nil {
-		return
+		return nil
 	}
 	end := int(s.taken.Add(block))
-	for i := end - block; i < min(end, len(*pages)); i += os.Getpagesize() {
-		(*pages)[i] = 1
-	}
 	if end >= len(*pages) && s.pages.CompareAndSwap(pages, nil) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.grown.Store(int64(time.Since(s.surgedAt)))
 	}
+	return (*pages)[min(end-block, len(*pages)):min(end, len(*pages))]
 }
 
 // latency returns, in milliseconds, the p99 and the longest of the requests since its last call; their longest spell, which
@@ -140,8 +158,8 @@ func (s *server) latency() (p99, longest, spell, grown int64) {
 	return tail(all).Milliseconds(), slices.Max(all).Milliseconds(), spell, time.Duration(s.grown.Load()).Milliseconds()
 }
 
-func threadTime() time.Duration {
+func cpuTime(clock int32) time.Duration {
 	var ts unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &ts) // The caller's own clock is always there.
+	_ = unix.ClockGettime(clock, &ts) // The caller's own clock is always there.
 	return time.Duration(ts.Nano())
 }

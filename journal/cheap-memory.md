@@ -1,0 +1,61 @@
+# Making batch's memory cheap to free
+
+A GiB costs about 0.2 core-seconds to free in small pages and 0.01 in huge ones, and a service that surges has no core to spare.
+The [envelope](envelope.md) bounds the cost. This entry is about making the kernel lower it, and show it.
+
+Figures are from 8-core AMD EPYC virtual machines with Linux 7.3, cgroup v1 and transparent huge pages in `madvise` mode. Their host backs a page only
+when it is first touched, and takes free ones back within seconds. Such a touch costs about 3.7 core-seconds a GiB, against 0.5 for a page that was just in use.
+
+## Who makes pages huge
+
+A sparse program maps 1 GiB and touches one page in sixteen, under a limit of 256 MiB.
+
+| Option | Its peak, MiB | Its end | Kept |
+| --- | --- | --- | --- |
+| Nothing | 66 | Finishes | |
+| `glibc.malloc.hugetlb=1` | 256 | **Killed** | No |
+| The same, with `max_ptes_none=0` and `shrink_underused=1` | 255 | Finishes, 3 of 3 | Where the machine is set so |
+| Its file in a tmpfs with `huge=within_size` | 256, against 79 | **Killed** | No |
+| A sweeper that takes only dense, unshared blocks | 66 | Finishes | Yes |
+
+The tunable is free, and the sweeper costs 0.6 core-seconds a GiB. But nothing outside a process can take a huge page's holes back, and a task that fails
+only under Sublet is a wrong result. A seccomp rule against large `MADV_HUGEPAGE` calls would miss many middling ones, such as an arena for each thread.
+
+## How dense a block must be
+
+`go test ./internal/node/linux -run '^$' -bench Collapse -benchtime 1x`, one run each, with ten seconds to sweep.
+
+| Program | GiB | Huge, only full blocks | Huge, blocks 15/16 full | Kill, ms |
+| --- | --- | --- | --- | --- |
+| Python, a dict | 1.2 | 26% | 98% | 180, then 42 |
+| Python, buffers that live 2 s | 1.3 | 99% | 99% | 30, 33 |
+| Java 17, a map (not finished in ten seconds) | 2.6 | 63% | 73% | 188, 117 |
+| `sort` | 2.2 | 92% | 92% | 58, 66 |
+| Node.js, a map | 0.8 | 52% | 53% | 90, 104 |
+
+Full blocks alone (ca74bc8) can't grow a container at all, but Python leaves a hole in each arena. Filling holes killed a program that later grew to just
+under its request, so the sweeper adds what it fills to the container's limit, up to 3% of the request.
+
+Each container that is being collapsed has a process of its own. A call holds its target's memory, so a kill must move that one sweeper out of the throttle too.
+Blocks are found through `smaps` and `pagemap`, which every kernel has; `PAGEMAP_SCAN` would be faster, and a second path.
+
+## Holding a container at a line
+
+| Option | Why not |
+| --- | --- |
+| `memory.high` | Only on v2. It counts file cache, and reclaims the program's own code before it slows it |
+| A v1 limit with the OOM killer off | A fault inside a system call fails with `ENOMEM` |
+| The least CPU quota | It leaks, and before Linux 6.18 it can stop a thread that holds the lock which a collapse needs |
+| `SIGSTOP` | A parent sees it |
+| **The freezer, on a look every 10 ms** | Kept |
+
+Only the freezer was built; the others were set aside on the kernel's documents. Its overshoot (`-bench Overshoot`, the most of four runs) is 33 MiB
+for one process that faults as fast as it can, and 53 MiB for four. A single `mmap` with `MAP_POPULATE` runs to its end, 1.5 GiB past the line, and the envelope must then kill.
+
+At first every container at its line was frozen. When the loan was full that stopped all of batch, so now only one that grows there is.
+
+## What a service uses
+
+Counting all cache would lend nothing of a machine that has ever read its disks. Counting the active list alone misses a service that is already thrashing, whose pages never
+get their second use. So refaults count too: as hot cache for a minute, and as room for one more second of them.
+Cache that was hot long ago stays on the active list until the kernel needs to reclaim, and until then is not lent.

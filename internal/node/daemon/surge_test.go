@@ -62,7 +62,7 @@ func surge(b *testing.B, programs, pages, batch, how string) {
 	taken := task * grant.Bytes(cores)
 	request := taken + 3*grant.GiB/4
 	size := request + grant.GiB/4
-	rule := fmt.Sprintf("--services=cgroup=web* cpu=%d memory=%d hook=yes", cores, request)
+	rule := fmt.Sprintf("--services=cgroup=web* cpu=%d memory=%d hook=yes target=40ms", cores, request)
 	c := newCluster(b, cores, fmt.Sprint("--memory=", int64(size)), rule)
 	c.use(programs)
 	c.launch()

@@ -33,8 +33,10 @@ The second row stays in the test as its control. The systemd driver is tested on
 The keeper first had only a number for the memory floor, as of the agent's last step. Active cache can grow and a disk can
 fill during its 15 s, so it now gets the whole floor and reads both itself.
 
-**Still open.** Disk space is polled, so one large `fallocate` can cross a threshold until its container is killed; only a
-quota would stop that. And active cache counts as used, as it does for the kubelet, which costs harvest on machines that
+Disk space is polled, so one large `fallocate` could cross a threshold until its container was killed. A quota needs the file
+system's support, and a bound on each call is no bound on a loop. So the seccomp filter refuses the call, as ZFS and NFSv3 long did.
+
+**Still open.** Active cache counts as used, as it does for the kubelet, which costs harvest on machines that
 have much of it. Batch's own active cache is counted twice.
 
 ## What client-go costs the agent

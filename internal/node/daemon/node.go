@@ -78,6 +78,15 @@ func (s *Settings) survey(o Options, readOnly bool) (v survey, err error) {
 	return v, nil
 }
 
+// follow keeps the sources and the probes up to date until ctx ends.
+func (v *survey) follow(ctx context.Context, helpers *sync.WaitGroup) {
+	for _, p := range v.probes {
+		helpers.Go(func() { p.run(ctx) })
+	}
+	helpers.Go(func() { v.kubelet.Run(ctx) })
+	helpers.Go(func() { v.units.run(ctx) })
+}
+
 // StaySmall tunes Go's runtime for a process that is only an agent. Its defaults would spend memory and wake-ups on
 // a speed that the agent has no use for.
 func StaySmall() {
@@ -140,11 +149,7 @@ func Run(ctx context.Context, s *Settings, o Options) (err error) {
 	o.Log.Info("lending", "node", credentials.Identity().Name, "cgroup", v.scope.Parent.Child(v.scope.Name).String())
 	var helpers sync.WaitGroup
 	defer helpers.Wait()
-	for _, p := range v.probes {
-		helpers.Go(func() { p.run(ctx) })
-	}
-	helpers.Go(func() { v.kubelet.Run(ctx) })
-	helpers.Go(func() { v.units.run(ctx) })
+	v.follow(ctx, &helpers)
 	helpers.Go(func() { authority.KeepFresh(ctx, credentials, o.Log) })
 	helpers.Go(func() { w.publish(ctx, cfg.RunDir) })
 	if images != nil {

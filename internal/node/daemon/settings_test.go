@@ -23,7 +23,7 @@ func configFile(t *testing.T, text string) string {
 	return "--config=" + path
 }
 
-func TestC1OneSettingLeavesTheOthersAtTheirDefaults(t *testing.T) {
+func TestOneSettingLeavesTheOthersAtTheirDefaults(t *testing.T) {
 	want, _, _ := parse()
 	want.DiskReserve, want.Scratch, want.Services = 0, Size(1536*grant.MiB), make([]Rule, 2)
 	rules := []string{"unit=web.service cpu=1.5 memory=2Gi probe=http://127.0.0.1:1/a,b target=40ms", "cgroup=pods/*"}
@@ -44,7 +44,7 @@ func TestC1OneSettingLeavesTheOthersAtTheirDefaults(t *testing.T) {
 	}
 }
 
-func TestC2ASettingThatWouldHaveNoEffectIsRefusedByName(t *testing.T) {
+func TestASettingThatWouldHaveNoEffectIsRefusedByName(t *testing.T) {
 	for file, want := range map[string]string{
 		"memory-margin: 5%":                      "memory-margin",
 		"scratch: 150%":                          "--scratch",
@@ -70,7 +70,7 @@ func TestC2ASettingThatWouldHaveNoEffectIsRefusedByName(t *testing.T) {
 	}
 }
 
-func TestC3AnAgentWithABadSettingChangesNothing(t *testing.T) {
+func TestAnAgentWithABadSettingChangesNothing(t *testing.T) {
 	c := newCluster(t, 1, "--keeper=/bin/sh")
 	c.Service("kubepods.slice")
 	for flag, want := range map[string]string{

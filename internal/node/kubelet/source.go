@@ -236,13 +236,13 @@ func (s *Source) services(groups []podGroup) []linux.Found {
 			s.dirty = true
 		}
 	}
-	found := make([]linux.Found, len(groups))
-	for i, g := range groups {
+	var found []linux.Found
+	for _, g := range groups {
 		p, ok := s.known.Pods[g.uid]
 		if !ok {
 			p = s.unknown(g)
 		}
-		found[i] = linux.Found{Cgroup: g.path, Name: p.Name, Workload: p.Workload, Request: p.Request}
+		found = append(found, linux.Found{Cgroup: g.path, Name: p.Name, Workload: p.Workload, Request: p.Request})
 		if s.placed[g.uid] {
 			s.placed[g.uid] = false
 		}

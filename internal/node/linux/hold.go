@@ -67,7 +67,7 @@ func Hold(runBase string, start Start) error {
 	}
 	where, err := filepath.Rel(site.Scope.Parent.String(), start.Group.String())
 	if err != nil || !filepath.IsLocal(where) {
-		return nil //nolint:nilerr // It is not on this node.
+		return nil // It is not on this node.
 	}
 	file := filepath.Join(dir.path(holdsDir), fmt.Sprintf("%016x%s", rand.Uint64(), holdSuffix))
 	text, _ := json.Marshal(hold{Version: holdVersion, Cgroup: where, Name: start.Name, Since: start.Since})
@@ -77,7 +77,7 @@ func Hold(runBase string, start Start) error {
 	defer os.Remove(file)
 	for ; mono.Now().Sub(start.Since) < host.LongestHold-holdPoll; time.Sleep(holdPoll) {
 		if _, err := os.Lstat(file); err != nil {
-			return nil //nolint:nilerr // It has been let go.
+			return nil // It has been let go.
 		}
 	}
 	return ErrNotCleared

@@ -78,7 +78,7 @@ func (l *lookout) run(ctx context.Context, wake func()) {
 				settled = time.After(settleTime)
 			}
 			continue
-		case <-l.watcher.Errors: // Events were dropped.
+		case <-l.watcher.Errors: //nolint:errcheck // Events were dropped, and the search makes up for them.
 		case <-settled:
 			settled = nil
 		case <-l.changed:

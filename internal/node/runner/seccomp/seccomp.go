@@ -26,7 +26,9 @@ var (
 	allow = bpf.RetConstant{Val: unix.SECCOMP_RET_ALLOW}
 	// With ENOSYS, and not EPERM, a C library falls back from a call that is newer than the profile.
 	deny = bpf.RetConstant{Val: unix.SECCOMP_RET_ERRNO | uint32(unix.ENOSYS)}
-	kill = bpf.RetConstant{Val: unix.SECCOMP_RET_KILL_PROCESS}
+	// With EOPNOTSUPP, a program does without, as it does on a file system that lacks the call.
+	unsupported = bpf.RetConstant{Val: unix.SECCOMP_RET_ERRNO | uint32(unix.EOPNOTSUPP)}
+	kill        = bpf.RetConstant{Val: unix.SECCOMP_RET_KILL_PROCESS}
 )
 
 // Filter returns the filter of a process that has no capabilities, for this machine's own ABI.
@@ -69,7 +71,17 @@ func compile(abi *arch.Info) ([]bpf.Instruction, error) {
 		}
 	}
 	ownABI := []bpf.Instruction{load(archAt), bpf.JumpIf{Val: uint32(abi.ID), SkipTrue: 1}, kill}
-	return slices.Concat(ownABI, allowAll(free), guarded, []bpf.Instruction{deny}), nil
+	return slices.Concat(ownABI, noPreallocation(abi), allowAll(free), guarded, []bpf.Instruction{deny}), nil
+}
+
+// noPreallocation leaves fallocate only for punching holes. Free disk is polled, and one call could take it all between two
+// looks, from the services too.
+func noPreallocation(abi *arch.Info) []bpf.Instruction {
+	const modeAt = argsAt + 8
+	return []bpf.Instruction{
+		load(numberAt), bpf.JumpIf{Val: uint32(abi.SyscallNames["fallocate"]), SkipFalse: 3},
+		load(modeAt), bpf.JumpIf{Cond: bpf.JumpBitsSet, Val: unix.FALLOC_FL_PUNCH_HOLE, SkipTrue: 1}, unsupported,
+	}
 }
 
 func load(offset uint32) bpf.Instruction { return bpf.LoadAbsolute{Off: offset, Size: 4} }

@@ -26,7 +26,11 @@ func TestTheFilterAllowsOnlyWhatTheProfileDoes(t *testing.T) {
 			data := make([]byte, 64) // The VM reads packets, so its words are big-endian.
 			binary.BigEndian.PutUint32(data[numberAt:], uint32(number))
 			binary.BigEndian.PutUint32(data[archAt:], uint32(id))
-			binary.BigEndian.PutUint32(data[argsAt:], arg)
+			if number == abi.SyscallNames["fallocate"] { // Its mode comes second.
+				binary.BigEndian.PutUint32(data[argsAt+8:], arg)
+			} else {
+				binary.BigEndian.PutUint32(data[argsAt:], arg)
+			}
 			if got, err := vm.Run(data); err != nil || uint32(got) != want.Val {
 				t.Errorf("%s: %s(%#x) gives %#x, want %#x: %v", abi.Name, abi.SyscallNumbers[number], arg, got, want.Val, err)
 			}
@@ -47,6 +51,9 @@ func TestTheFilterAllowsOnlyWhatTheProfileDoes(t *testing.T) {
 		}
 		call(allow, "clone", unix.CLONE_VM|unix.CLONE_THREAD)
 		call(deny, "clone", unix.CLONE_NEWUSER|uint32(unix.SIGCHLD))
+		call(unsupported, "fallocate", 0)
+		call(unsupported, "fallocate", unix.FALLOC_FL_KEEP_SIZE)
+		call(allow, "fallocate", unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE)
 		call(allow, "socket", unix.AF_INET6)
 		call(deny, "socket", unix.AF_VSOCK)
 		call(allow, "personality", 0xffffffff)

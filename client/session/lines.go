@@ -10,7 +10,7 @@ import (
 
 // maxLag is how far a broker's stamps may trail the newest before it counts as frozen or cut off from the ledger.
 // It compares brokers with each other and not with a clock, so a delay on all of them condemns none.
-const maxLag = 2 * time.Second
+const maxLag = time.Second
 
 // line is the connection to one broker.
 type line struct {

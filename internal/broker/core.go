@@ -30,6 +30,8 @@ type Config struct {
 	// BatchGap is the least time between two batches that are not full. Each costs every member a sync, so a short
 	// wait saves much. A driver that sets it must call Flush that long after each proposal.
 	BatchGap time.Duration
+	// Warn, if set, passes a warning to the spare connections of another broker's agents.
+	Warn func(of ledger.BrokerID, w link.Warning)
 }
 
 // Core is one broker's decisions.
@@ -45,6 +47,7 @@ type Core struct {
 	leaving       bool
 	ticks         ticker
 	peers         []ledger.Peer
+	suspects      map[ledger.BrokerID]*suspect
 	brokers       []api.Broker // Never changed in place.
 	revoked       ledger.Revoked
 	witness       witness
@@ -99,7 +102,7 @@ func (c *Core) Flush(now mono.Time) {
 		}
 	}
 	for i, l := range c.due {
-		c.sendOrder(l)
+		c.sendOrder(now, l)
 		c.due[i] = nil
 	}
 	c.due = c.due[:0]

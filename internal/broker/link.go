@@ -137,7 +137,7 @@ func (c *Core) attached(now mono.Time, l *Link, r ledger.Attached) {
 		l.phase, l.deadline = welcomed, now.Add(link.Handshake)
 		l.terms.Version = grant.Version{Cluster: c.cluster, Epoch: r.Epoch}
 		c.byEpoch[r.Epoch] = l
-		w := link.Welcome{Cluster: c.cluster, Epoch: r.Epoch, Pool: l.pool.name, Stamp: c.witness.seen}
+		w := link.Welcome{Cluster: c.cluster, Epoch: r.Epoch, Pool: l.pool.name, Stamp: c.witness.seen, Broker: uint64(c.id)}
 		for _, b := range c.brokers {
 			w.Brokers = append(w.Brokers, b.Address)
 		}
@@ -290,7 +290,7 @@ func (c *Core) owe(l *Link) {
 	}
 }
 
-func (c *Core) sendOrder(l *Link) {
+func (c *Core) sendOrder(now mono.Time, l *Link) {
 	if l.owed = false; l.phase == closed {
 		return
 	}
@@ -303,7 +303,7 @@ func (c *Core) sendOrder(l *Link) {
 	if l.phase != serving {
 		o.Terms.Version = grant.Version{}
 	}
-	o.Terms.NoSqueeze = l.pool.rules.NoSqueeze
+	o.Terms.NoSqueeze, o.Adrift = l.pool.rules.NoSqueeze, c.adrift(now)
 	var by time.Time
 	if o.Terms.FitTo, by, o.Terms.Fit = l.pool.rules.Fit(l.rule, l.hello.Capacity, l.allocated); o.Terms.Fit {
 		o.Terms.FitWithin = max(0, by.Sub(c.wall))

@@ -41,6 +41,7 @@ type ticker struct {
 	sentAt   mono.Time
 	newest   uint64    // Seq of the newest tick that was answered.
 	heardAt  mono.Time // When its result came.
+	foundAt  mono.Time // When a result last came to a broker that was adrift.
 	stamp    api.Stamp // The ledger's clock in that result.
 	mailRead uint64
 
@@ -60,7 +61,9 @@ func (c *Core) tick(now mono.Time) {
 	case c.id == 0 && ticking == 0 && !c.leaving:
 		c.launch(now, &flight{batch: ledger.Batch{Join: new(c.cfg.Self)}})
 	case c.id != 0 && ticking < maxTicks:
-		tick := &ledger.Tick{MailRead: t.mailRead, PolicyVersion: c.source.Version, RevokedVersion: c.revoked.Version, Last: c.leaving}
+		tick := &ledger.Tick{
+			MailRead: t.mailRead, PolicyVersion: c.source.Version, RevokedVersion: c.revoked.Version, Last: c.leaving, Adrift: c.adrift(now),
+		}
 		if t.newest == 0 { // What it has may be another cluster's.
 			tick.PolicyVersion, tick.RevokedVersion = math.MaxUint64, math.MaxUint64
 		}
@@ -125,6 +128,10 @@ func (c *Core) ticked(now mono.Time, f *flight, r *ledger.Result) {
 		return // It was overtaken.
 	}
 	newEra := r.Stamp.Era != t.stamp.Era
+	if c.adrift(now) {
+		t.foundAt = now
+		t.hurry() // The others must hear that it is back.
+	}
 	t.newest, t.heardAt, t.stamp = f.batch.Seq, now, r.Stamp
 	if t.wokeAt != 0 && f.sent >= t.wokeAt {
 		t.wokeAt, t.trustFrom, newEra = 0, r.Stamp.At, true
@@ -137,6 +144,9 @@ func (c *Core) ticked(now mono.Time, f *flight, r *ledger.Result) {
 		c.adopt(now, *r.Tick.Policy, r.Tick.Closures)
 	}
 	c.peers, c.sinceRollback = r.Tick.Peers, r.Tick.SinceRollback
+	if c.cfg.Warn != nil {
+		c.watchPeers(now, f.sent, r)
+	}
 	if list := ledger.Directory(c.peers); !slices.Equal(list, c.brokers) {
 		c.brokers, newEra = list, true
 	}

@@ -59,6 +59,7 @@ type Counts struct {
 	Starts, Versions       uint64
 	Batches, FailedBatches uint64
 	LinksClosed, Fencings  uint64
+	Warnings               uint64 // About other brokers.
 }
 
 // PoolView is a pool as one broker sees it. Its Totals cover only that broker's nodes.

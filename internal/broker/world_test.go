@@ -43,9 +43,15 @@ type world struct {
 // host is a broker and its way to the log.
 type host struct {
 	*Core
-	outbox []*ledger.Batch
-	cut    bool // Its batches stay in the outbox.
-	paused bool
+	outbox   []*ledger.Batch
+	cut      bool // Its batches stay in the outbox.
+	paused   bool
+	warnings []warned // About other brokers.
+}
+
+type warned struct {
+	at   mono.Time
+	last bool
 }
 
 func newWorld(t testing.TB, brokers int) *world {
@@ -57,7 +63,10 @@ func (w *world) start(brokers int) *world {
 	for i := range brokers {
 		h := &host{}
 		self := api.Broker{Name: fmt.Sprint("b", i), Address: fmt.Sprint("b", i, ":7400")}
-		h.Core = New(Config{Self: self}, func(b *ledger.Batch) { h.outbox = append(h.outbox, b) })
+		warn := func(_ ledger.BrokerID, warning link.Warning) {
+			h.warnings = append(h.warnings, warned{w.now, warning.Last})
+		}
+		h.Core = New(Config{Self: self, Warn: warn}, func(b *ledger.Batch) { h.outbox = append(h.outbox, b) })
 		w.hosts = append(w.hosts, h)
 	}
 	w.run(StepEvery)
@@ -169,7 +178,7 @@ type node struct {
 
 	epoch          grant.Epoch
 	pool, rejected string
-	hungUp         bool
+	hungUp, adrift bool
 	terms          link.Terms
 	renewed, grew  mono.Time // When an Order last moved the lease's start, and raised the target.
 	starts         []container.ID
@@ -185,6 +194,7 @@ func (n *node) Order(o *link.Order) {
 	if !o.Terms.Target.Fits(n.terms.Target) {
 		n.grew = n.w.now
 	}
+	n.adrift = o.Adrift
 	n.terms, n.stops, n.settled = o.Terms, append(n.stops, o.Stops...), append(n.settled, o.Settled...)
 	for _, s := range o.Starts {
 		n.starts = append(n.starts, s.ID)

@@ -15,10 +15,11 @@ type Broker struct {
 	api.Broker
 	ID       BrokerID
 	LastTick time.Duration
-	Floor    uint64   // No batch below this applies.
-	Applied  []uint64 // The batches from Floor up that have applied, sorted.
-	MailSeq  uint64   // Of the newest mail ever posted.
-	Mail     []Mail   // Unread. A link is superseded once and a container stopped once, which bounds it.
+	Heard    time.Duration // Format 2. Its last tick that was not Adrift, or zero. No rule reads it.
+	Floor    uint64        // No batch below this applies.
+	Applied  []uint64      // The batches from Floor up that have applied, sorted.
+	MailSeq  uint64        // Of the newest mail ever posted.
+	Mail     []Mail        // Unread. A link is superseded once and a container stopped once, which bounds it.
 }
 
 // admit reports whether a batch may apply, and notes that it has.
@@ -74,7 +75,9 @@ func (l *Ledger) fenceLinksOf(id BrokerID) {
 }
 
 func (l *Ledger) tick(from *Broker, t *Tick) *Ticked {
-	from.LastTick = l.head.Now.At
+	if from.LastTick = l.head.Now.At; l.head.Format > 1 && !t.Adrift {
+		from.Heard = from.LastTick
+	}
 	for i := range t.Heartbeats {
 		l.heartbeat(&t.Heartbeats[i])
 	}
@@ -96,7 +99,7 @@ func (l *Ledger) tick(from *Broker, t *Tick) *Ticked {
 // Peers returns the brokers that are not fenced, in order of joining. For a few seconds after a broker's restart,
 // two may have one name.
 func (l *Ledger) Peers() []Peer {
-	return each(l.head.Brokers, func(b *Broker) Peer { return Peer{b.Broker, b.ID, len(l.links[b.ID])} })
+	return each(l.head.Brokers, func(b *Broker) Peer { return Peer{b.Broker, b.ID, len(l.links[b.ID]), b.Heard} })
 }
 
 // Directory returns the newest incarnation of each broker, in the order of their names.

@@ -117,6 +117,8 @@ type Tick struct {
 	MailRead, PolicyVersion, RevokedVersion uint64
 	// Last fences the broker, which is shutting down, so that nobody takes it for one that has failed.
 	Last bool
+	// Adrift, in format 2, says that no result has reached the broker lately.
+	Adrift bool
 }
 
 // Heartbeat is a scheduler's heartbeat as a broker passes it on.

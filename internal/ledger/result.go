@@ -110,6 +110,7 @@ type Peer struct {
 	api.Broker
 	ID    BrokerID
 	Links int
+	Heard time.Duration // As in Broker.
 }
 
 // Revoked is the set of revoked certificate serials.

@@ -61,6 +61,18 @@ type Welcome struct {
 	// Brokers lists the live brokers' addresses, so that an agent can dial those that joined after it was set up.
 	Brokers []string
 	Stamp   api.Stamp
+	Broker  uint64 // Its id in the ledger.
+}
+
+// Spare, in place of a Hello, asks a broker to keep the connection until the agent needs it.
+type Spare struct {
+	Of uint64 // The Broker of the Welcome of the link that it stands in for. Zero asks for no Warning.
+}
+
+// Warning, on a spare connection, says that the ledger does not hear from the agent's broker. The agent asks its broker
+// for an Order. At the last one it moves to the spare, unless it has had an Order that is not Adrift.
+type Warning struct {
+	Last bool
 }
 
 // Move asks an agent to relink to another broker, which has room. It passes between the shells; no core sees it.
@@ -150,6 +162,7 @@ type Order struct {
 	Stops   []container.ID
 	Settled []container.ID // Ends that the ledger has, so the node may forget them.
 	Stamp   api.Stamp      // Set with Starts or Settled, which tell of something that the ledger has committed.
+	Adrift  bool           // The broker has not heard from the ledger lately.
 }
 
 // Terms is the node's side of a grant. Node and broker each work out the amount, with [grant.Follow].

@@ -10,6 +10,7 @@ import (
 	"sublet.example/sublet/internal/base/tlslisten"
 	"sublet.example/sublet/internal/broker"
 	"sublet.example/sublet/internal/broker/policy"
+	"sublet.example/sublet/internal/ledger"
 	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/internal/link/wire"
 	"sublet.example/sublet/internal/pki"
@@ -123,7 +124,7 @@ func (s *server) greet(v *visitor, m wire.Message) (open bool) {
 	_ = v.secured.SetReadDeadline(time.Time{}) // From here on the core watches for silence.
 	if v.spare {
 		s.spares.remove(v.node, v.conn)
-	} else if v.spare = m.Spare && s.spares.add(v.node, v.conn); v.spare {
+	} else if v.spare = m.Spare != nil && s.spares.add(v.node, spare{v.conn, ledger.BrokerID(m.Spare.Of)}); v.spare {
 		return true
 	}
 	switch {

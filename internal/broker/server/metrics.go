@@ -111,6 +111,7 @@ func (w scrape) counts(c broker.Counts) {
 	w.counter("batches_total", "Batches sent to the ledger.", c.Batches)
 	w.counter("failed_batches_total", "Batches that got no result.", c.FailedBatches)
 	w.counter("closed_links_total", "Links that have ended.", c.LinksClosed)
+	w.counter("warnings_total", "Times that this broker warned the agents of a silent one.", c.Warnings)
 	w.counter("fencings_total", "Times that the ledger fenced this broker.", c.Fencings)
 }
 

@@ -179,7 +179,7 @@ func newServer(life context.Context, opts Options, client *member.Client) *serve
 		s.opts.Pages = s.console()
 	}
 	self := api.Broker{Name: opts.Name, Address: opts.Address}
-	s.core = broker.New(broker.Config{Self: self, MaxLinks: opts.MaxLinks, BatchGap: batchGap}, func(b *ledger.Batch) {
+	s.core = broker.New(broker.Config{Self: self, MaxLinks: opts.MaxLinks, BatchGap: batchGap, Warn: s.warnSpares}, func(b *ledger.Batch) {
 		go s.commit(life, b)
 		time.AfterFunc(batchGap, func() { s.with(func(mono.Time) {}) })
 	})

@@ -1,8 +1,22 @@
 package server
 
-import "sync"
+import (
+	"sync"
 
-type closer interface{ Close() }
+	"sublet.example/sublet/internal/ledger"
+	"sublet.example/sublet/internal/link"
+	"sublet.example/sublet/internal/link/wire"
+)
+
+type spareConn interface {
+	Send(m wire.Message)
+	Close()
+}
+
+type spare struct {
+	spareConn
+	of ledger.BrokerID // Which holds the node's link.
+}
 
 // spares are the connections that other brokers' agents keep open here, so that a failover costs them no handshake.
 // They use only room that links do not need: one for each node, and together two thirds of what the links leave.
@@ -12,15 +26,15 @@ type spares struct {
 
 	mu     sync.Mutex
 	links  int
-	byNode map[string]closer
+	byNode map[string]spare
 }
 
-func newSpares(maxLinks int) *spares { return &spares{maxLinks: maxLinks, byNode: map[string]closer{}} }
+func newSpares(maxLinks int) *spares { return &spares{maxLinks: maxLinks, byNode: map[string]spare{}} }
 
 func (s *spares) roomLocked() int { return max(0, s.maxLinks-s.links)*2/3 - len(s.byNode) }
 
 // add closes the node's older spare, and reports whether there is room for this one.
-func (s *spares) add(node string, conn closer) bool {
+func (s *spares) add(node string, conn spare) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.dropLocked(node)
@@ -32,10 +46,10 @@ func (s *spares) add(node string, conn closer) bool {
 }
 
 // remove forgets a spare that has spoken or ended.
-func (s *spares) remove(node string, conn closer) {
+func (s *spares) remove(node string, conn spareConn) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.byNode[node] == conn {
+	if s.byNode[node].spareConn == conn {
 		delete(s.byNode, node)
 	}
 }
@@ -54,8 +68,30 @@ func (s *spares) countLink(change int) {
 }
 
 func (s *spares) dropLocked(node string) {
-	if old := s.byNode[node]; old != nil {
+	if old, ok := s.byNode[node]; ok {
 		old.Close()
 		delete(s.byNode, node)
 	}
+}
+
+// warn returns how many spares it told.
+func (s *spares) warn(of ledger.BrokerID, w link.Warning) (told int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, each := range s.byNode {
+		if each.of == of {
+			each.Send(wire.Message{Warning: &w})
+			told++
+		}
+	}
+	return told
+}
+
+// warnSpares is called under the core's lock, which thousands of sends must not hold.
+func (s *server) warnSpares(of ledger.BrokerID, w link.Warning) {
+	go func() {
+		if told := s.spares.warn(of, w); told > 0 {
+			s.log.Info("another broker is silent, so its agents were warned", "broker_id", of, "agents", told, "last", w.Last)
+		}
+	}()
 }

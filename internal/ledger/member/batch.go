@@ -149,7 +149,7 @@ func openFrom(m *pb.Open) ledger.Open {
 func tickTo(t ledger.Tick) *pb.Tick {
 	return &pb.Tick{
 		Heartbeats: apipb.Each(t.Heartbeats, heartbeatTo),
-		MailRead:   t.MailRead, PolicyVersion: t.PolicyVersion, RevokedVersion: t.RevokedVersion, Last: t.Last,
+		MailRead:   t.MailRead, PolicyVersion: t.PolicyVersion, RevokedVersion: t.RevokedVersion, Last: t.Last, Adrift: t.Adrift,
 	}
 }
 
@@ -157,6 +157,7 @@ func tickFrom(m *pb.Tick) ledger.Tick {
 	return ledger.Tick{
 		Heartbeats: apipb.Each(m.GetHeartbeats(), heartbeatFrom),
 		MailRead:   m.GetMailRead(), PolicyVersion: m.GetPolicyVersion(), RevokedVersion: m.GetRevokedVersion(), Last: m.GetLast(),
+		Adrift: m.GetAdrift(),
 	}
 }
 

@@ -50,7 +50,7 @@ func poolFrom(m *pb.Pool) ledger.Pool {
 func brokerTo(b ledger.Broker) *pb.Broker {
 	return &pb.Broker{
 		Address: addressTo(b.Broker), Id: uint64(b.ID), LastTick: int64(b.LastTick), Floor: b.Floor, Applied: b.Applied,
-		MailSeq: b.MailSeq, Mail: apipb.Each(b.Mail, mailTo),
+		MailSeq: b.MailSeq, Mail: apipb.Each(b.Mail, mailTo), Heard: int64(b.Heard),
 	}
 }
 
@@ -58,6 +58,7 @@ func brokerFrom(m *pb.Broker) ledger.Broker {
 	return ledger.Broker{
 		Broker: addressFrom(m.GetAddress()), ID: ledger.BrokerID(m.GetId()), LastTick: time.Duration(m.GetLastTick()),
 		Floor: m.GetFloor(), Applied: m.GetApplied(), MailSeq: m.GetMailSeq(), Mail: apipb.Each(m.GetMail(), mailFrom),
+		Heard: time.Duration(m.GetHeard()),
 	}
 }
 

@@ -92,11 +92,11 @@ func foundFrom(m *pb.Found) ledger.Found {
 }
 
 func peerTo(p ledger.Peer) *pb.Peer {
-	return &pb.Peer{Address: addressTo(p.Broker), Id: uint64(p.ID), Links: int64(p.Links)}
+	return &pb.Peer{Address: addressTo(p.Broker), Id: uint64(p.ID), Links: int64(p.Links), Heard: int64(p.Heard)}
 }
 
 func peerFrom(m *pb.Peer) ledger.Peer {
-	return ledger.Peer{Broker: addressFrom(m.GetAddress()), ID: ledger.BrokerID(m.GetId()), Links: int(m.GetLinks())}
+	return ledger.Peer{Broker: addressFrom(m.GetAddress()), ID: ledger.BrokerID(m.GetId()), Links: int(m.GetLinks()), Heard: time.Duration(m.GetHeard())}
 }
 
 func tickedTo(t ledger.Ticked) *pb.Ticked {

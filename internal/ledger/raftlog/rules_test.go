@@ -63,7 +63,11 @@ func TestOneFollowerSucceedsALeaderThatBothMiss(t *testing.T) {
 		"it has been busy for too long": {follower("b", 6, suspectAfter), follower("c", 5, suspectAfter), true, true},
 		"the other is starting":         {follower("b", 6, time.Hour), Standing{Name: "c", Cluster: 9, Phase: Starting}, false, false},
 	} {
-		if got := succeeds(c.own, map[string]Standing{c.other.Name: c.other}, c.maySlow); got != c.want {
+		patience := askAfter
+		if c.maySlow {
+			patience = suspectAfter
+		}
+		if got := succeeds(c.own, map[string]Standing{c.other.Name: c.other}, patience); got != c.want {
 			t.Errorf("%s: got %v", why, got)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/hashicorp/raft"
@@ -13,7 +14,9 @@ const (
 	watchEvery = 20 * time.Millisecond
 	// askAfter is the silence after which a follower asks around. A leader speaks every few milliseconds.
 	askAfter = 60 * time.Millisecond
-	// suspectAfter is the silence after which a leader that may only be slow is replaced.
+	// A leader that may only be slow is replaced after a silence between these two: twice the longest of late.
+	leastSuspicion, mostSuspicion = 400 * time.Millisecond, electionTimeout
+	// suspectAfter is the silence after which a member no longer counts as in touch.
 	suspectAfter = 700 * time.Millisecond
 	pollTimeout  = 200 * time.Millisecond
 	// slowSync is how long a leader's writes may take before it looks for a member with a better disk.
@@ -30,15 +33,23 @@ func (l *Log) watchLeader(e *engine) {
 		if own.Phase == Leading || own.Silence < askAfter {
 			continue
 		}
-		answers, errs := l.ask(l.gate.others(own), pollTimeout)
+		others := l.gate.others(own)
+		answers, errs := l.ask(others, pollTimeout)
 		if saysRemoved(own, answers) {
 			l.stop(ErrRemoved)
 			return
 		}
+		patience := askAfter
+		if errors.Is(errs[own.Leader], context.DeadlineExceeded) {
+			patience = e.transport.suspicion()
+			// Another round would wait for the leader again, and so end too late.
+			if left := patience - l.Standing().Silence; left > 0 && left < pollTimeout+watchEvery && l.sleep(left) {
+				answers, _ = l.ask(slices.DeleteFunc(others, func(p Peer) bool { return p.Name == own.Leader }), pollTimeout)
+			}
+		}
 		own = l.Standing()
 		_, led, _ := e.transport.lastLeader()
-		mayBeSlow := errors.Is(errs[own.Leader], context.DeadlineExceeded)
-		if own.Term == led && own.Term != tried && e.State() == raft.Follower && succeeds(own, answers, mayBeSlow) {
+		if own.Term == led && own.Term != tried && e.State() == raft.Follower && succeeds(own, answers, patience) {
 			tried = own.Term
 			header := raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax}
 			e.transport.deliver(unanswered(&raft.TimeoutNowRequest{RPCHeader: header}))
@@ -49,11 +60,7 @@ func (l *Log) watchLeader(e *engine) {
 }
 
 // succeeds reports whether own should campaign now: a quorum misses the leader, and own has its best log.
-func succeeds(own Standing, answers map[string]Standing, leaderMayBeSlow bool) bool {
-	patience := askAfter
-	if leaderMayBeSlow {
-		patience = suspectAfter
-	}
+func succeeds(own Standing, answers map[string]Standing, patience time.Duration) bool {
 	if own.Phase != Following || !own.Votes(own.Name) || own.Silence < patience {
 		return false
 	}
@@ -63,7 +70,7 @@ func succeeds(own Standing, answers map[string]Standing, leaderMayBeSlow bool) b
 		case !own.Votes(name) || !a.admits(own.Name, own.Cluster):
 		case a.Phase == Leading && a.SyncTime < stallLimit, a.Term > own.Term:
 			return false
-		case a.Silence < patience:
+		case a.Silence < patience*3/4: // It may have heard the leader's last word a little later.
 		case cmp.Or(a.Last.compare(own.Last), cmp.Compare(own.Name, name)) > 0:
 			return false
 		default:

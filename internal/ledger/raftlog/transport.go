@@ -9,6 +9,9 @@ import (
 
 	"github.com/hashicorp/go-hclog"
 	"github.com/hashicorp/raft"
+
+	"sublet.example/sublet/internal/base/patience"
+	"sublet.example/sublet/mono"
 )
 
 const (
@@ -35,10 +38,11 @@ type transport struct {
 	inbox    chan raft.RPC // To the library's main loop.
 	lastBeat chan raft.RPC // A heartbeat, already answered, that the main loop has yet to see.
 
-	mu      sync.Mutex
-	leader  string
-	term    uint64 // Of that leader.
-	heardAt time.Time
+	mu       sync.Mutex
+	leader   string
+	term     uint64 // Of that leader.
+	heardAt  time.Time
+	patience patience.Patience // With a leader.
 }
 
 var _ raft.WithPreVote = (*transport)(nil) // Without it the library would turn pre-voting off.
@@ -53,6 +57,7 @@ func newTransport(l *Log, logger hclog.Logger) *transport {
 		log: l, network: network, inbox: make(chan raft.RPC), lastBeat: make(chan raft.RPC, 1),
 		ballots: raft.NewNetworkTransportWithLogger(streams{Log: l}, 0, voteTimeout, logger),
 		term:    l.disk.standing().Term, heardAt: time.Now(),
+		patience: patience.Patience{Least: leastSuspicion, Most: mostSuspicion},
 	}
 	network.SetHeartbeatHandler(t.receiveHeartbeat)
 	return t
@@ -143,9 +148,19 @@ func (t *transport) receiveHeartbeat(rpc raft.RPC) {
 func (t *transport) heard(from *raft.AppendEntriesRequest) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if from.Term == t.term && t.leader != "" {
+		t.patience.Observe(mono.Now(), time.Since(t.heardAt))
+	}
 	if from.Term >= t.term {
 		t.leader, t.term, t.heardAt = string(from.ID), from.Term, time.Now()
 	}
+}
+
+// suspicion returns the silence after which a leader that may only be slow is replaced.
+func (t *transport) suspicion() time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.patience.Limit(mono.Now())
 }
 
 // lastLeader returns who last spoke as leader, in which term, and how long ago.

@@ -33,10 +33,12 @@ func decode(f *linkv1.Frame) (m Message, err error) {
 		w := k.Welcome
 		m.Welcome = &link.Welcome{
 			Cluster: grant.ClusterID(w.GetCluster()), Epoch: grant.Epoch(w.GetEpoch()), Pool: w.GetPool(),
-			Rejected: w.GetRejected(), Brokers: w.GetBrokers(), Stamp: stampFrom(w.GetStamp()),
+			Rejected: w.GetRejected(), Brokers: w.GetBrokers(), Stamp: stampFrom(w.GetStamp()), Broker: w.GetBroker(),
 		}
 	case *linkv1.Frame_Spare:
-		m.Spare = true
+		m.Spare = &link.Spare{Of: k.Spare.GetOf()}
+	case *linkv1.Frame_Warning:
+		m.Warning = &link.Warning{Last: k.Warning.GetLast()}
 	case *linkv1.Frame_Move:
 		m.Move = &link.Move{To: k.Move.GetTo()}
 	case *linkv1.Frame_LogQuery:
@@ -134,7 +136,7 @@ func orderFrom(m *linkv1.Order) (*link.Order, error) {
 		Starts: apipb.Each(m.GetStarts(), func(s *linkv1.Start) link.Start {
 			return link.Start{ID: id(s.GetId()), Version: versionFrom(s.GetVersion()), Spec: apipb.SpecFrom(s.GetSpec())}
 		}),
-		Stops: apipb.Each(m.GetStops(), id), Settled: apipb.Each(m.GetSettled(), id), Stamp: stampFrom(m.GetStamp()),
+		Stops: apipb.Each(m.GetStops(), id), Settled: apipb.Each(m.GetSettled(), id), Stamp: stampFrom(m.GetStamp()), Adrift: m.GetAdrift(),
 	}
 	for _, s := range o.Starts { // A node builds paths from ids, so it checks them for itself.
 		if err := errors.Join(apipb.CheckID("order.starts.id", s.ID), checkAmount("order.starts.spec.request", s.Spec.Request)); err != nil {

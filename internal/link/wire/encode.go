@@ -19,7 +19,8 @@ type Message struct {
 	Move     *link.Move
 	LogQuery *link.LogQuery
 	LogChunk *link.LogChunk
-	Spare    bool // Before any Hello: keep this connection until the agent needs it.
+	Spare    *link.Spare
+	Warning  *link.Warning
 }
 
 func encode(m Message) *linkv1.Frame {
@@ -40,10 +41,12 @@ func encode(m Message) *linkv1.Frame {
 		w := m.Welcome
 		f.Kind = &linkv1.Frame_Welcome{Welcome: &linkv1.Welcome{
 			Cluster: uint64(w.Cluster), Epoch: uint64(w.Epoch), Pool: w.Pool, Rejected: container.Clip(w.Rejected), Brokers: w.Brokers,
-			Stamp: stampTo(w.Stamp),
+			Stamp: stampTo(w.Stamp), Broker: w.Broker,
 		}}
-	case m.Spare:
-		f.Kind = &linkv1.Frame_Spare{Spare: new(linkv1.Spare)}
+	case m.Spare != nil:
+		f.Kind = &linkv1.Frame_Spare{Spare: &linkv1.Spare{Of: m.Spare.Of}}
+	case m.Warning != nil:
+		f.Kind = &linkv1.Frame_Warning{Warning: &linkv1.Warning{Last: m.Warning.Last}}
 	case m.Move != nil:
 		f.Kind = &linkv1.Frame_Move{Move: &linkv1.Move{To: m.Move.To}}
 	case m.LogQuery != nil:
@@ -99,7 +102,7 @@ func orderTo(o *link.Order) *linkv1.Order {
 		Starts: apipb.Each(o.Starts, func(s link.Start) *linkv1.Start {
 			return &linkv1.Start{Id: string(s.ID), Version: versionTo(s.Version), Spec: apipb.SpecTo(s.Spec)}
 		}),
-		Stops: apipb.Each(o.Stops, text), Settled: apipb.Each(o.Settled, text), Stamp: stampTo(o.Stamp),
+		Stops: apipb.Each(o.Stops, text), Settled: apipb.Each(o.Settled, text), Stamp: stampTo(o.Stamp), Adrift: o.Adrift,
 	}
 	if t.Fit {
 		m.FitTo, m.FitWithinNanos = apipb.ResourcesTo(t.FitTo), int64(t.FitWithin)

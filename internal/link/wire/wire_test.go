@@ -26,7 +26,7 @@ func samples() []Message {
 	return []Message{
 		{Hello: &link.Hello{Node: "n1", Machine: "m1", Incarnation: 3, Attempt: 4, Labels: map[string]string{"zone": "a"}, Capacity: size(32)}},
 		{Hello: &link.Hello{Node: "n1", Machine: "m1", Boot: "b", EarlierBoot: "a", Cluster: 7, Seen: stamp, LastEpoch: 6}},
-		{Welcome: &link.Welcome{Cluster: 7, Epoch: 8, Pool: "p", Rejected: "no", Brokers: []string{"a:1"}, Stamp: stamp}},
+		{Welcome: &link.Welcome{Cluster: 7, Epoch: 8, Pool: "p", Rejected: "no", Brokers: []string{"a:1"}, Stamp: stamp, Broker: 4}},
 		{Report: &link.Report{
 			Epoch: 8, Sent: 99, Beat: true, Offer: size(1), Falls: 2, Outlook: grant.Outlook{Minute: size(2), TenMinutes: size(3), Hour: size(4)},
 			Usage: link.Usage{Services: size(5), Requested: size(6), Batch: size(7), Reserve: size(8), Limit: size(9), Pressure: 0.5, Bound: link.BoundLatency},
@@ -40,9 +40,10 @@ func samples() []Message {
 				Fit: true, FitWithin: time.Minute, NoSqueeze: true,
 			},
 			Starts: []link.Start{{ID: "d", Version: version, Spec: &container.Spec{Command: []string{"true"}, Request: size(1)}}},
-			Stops:  []container.ID{"a"}, Settled: []container.ID{"c"}, Stamp: stamp,
+			Stops:  []container.ID{"a"}, Settled: []container.ID{"c"}, Stamp: stamp, Adrift: true,
 		}},
-		{Spare: true},
+		{Spare: &link.Spare{Of: 4}},
+		{Warning: &link.Warning{Last: true}},
 		{Move: &link.Move{To: "b:2"}},
 		{LogQuery: &link.LogQuery{Tag: 1, ID: "a", Offset: 5}},
 		{LogChunk: &link.LogChunk{Tag: 1, Offset: 5, Data: []byte("out"), Done: true, Error: "e"}},

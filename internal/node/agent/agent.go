@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -26,12 +27,13 @@ type Options struct {
 	Policy            planner.Maker // Nil means lending.New.
 	Brokers           []string      // At least one host:port. More are learned from the first link.
 	// Dial returns an authenticated connection that speaks wire.ALPN, with its handshake done.
-	Dial func(ctx context.Context, broker string) (net.Conn, error)
-	Logs Logs             // Nil means that the node keeps no output.
-	Tap  Tap              // Optional.
-	Now  func() mono.Time // Nil means mono.Now.
-	Lock sync.Locker      // Held round every use of Host and Tap. Nil means a lock of the Agent's own.
-	Log  *slog.Logger     // Nil discards.
+	Dial       func(ctx context.Context, broker string) (net.Conn, error)
+	SpareAfter time.Duration    // The least wait between a link and its spare connection. Zero means 10 s.
+	Logs       Logs             // Nil means that the node keeps no output.
+	Tap        Tap              // Optional.
+	Now        func() mono.Time // Nil means mono.Now.
+	Lock       sync.Locker      // Held round every use of Host and Tap. Nil means a lock of the Agent's own.
+	Log        *slog.Logger     // Nil discards.
 }
 
 // Logs reads containers' output. It may be slow, and is called without the lock.
@@ -79,6 +81,7 @@ func Start(ctx context.Context, opts Options) (*Agent, error) {
 	if opts.Log == nil {
 		opts.Log = slog.New(slog.DiscardHandler)
 	}
+	opts.SpareAfter = cmp.Or(opts.SpareAfter, firstSpareWait)
 	ctx, stop := context.WithCancel(ctx)
 	a := &Agent{opts: opts, stop: stop, done: make(chan struct{}), self: introduction{boot: opts.Boot, earlierBoot: opts.EarlierBoot}}
 	cfg := Config{Node: opts.Node, Machine: opts.Machine, Labels: opts.Labels, Incarnation: link.Incarnation(rand.Uint64() | 1)}

@@ -145,6 +145,13 @@ func (c *Core) flush(now mono.Time) {
 	}
 }
 
+// Beat asks the broker for an Order now.
+func (c *Core) Beat(now mono.Time) {
+	if c.peer.phase >= squaring {
+		c.send(now, true, false, nil)
+	}
+}
+
 func (c *Core) send(now mono.Time, beat, whole bool, held []link.Held) {
 	p := &c.peer
 	p.report = link.Report{

@@ -17,6 +17,7 @@ const maxLogReads = 8
 
 var (
 	errHungUp  = errors.New("the broker went silent, or answered with an old epoch")
+	errLost    = errors.New("the broker is silent or has lost the ledger, as another broker confirms")
 	errMoved   = errors.New("moved to another broker")
 	errNoLogs  = errors.New("this node keeps no output")
 	errLogBusy = errors.New(link.LogsBusy)
@@ -29,6 +30,7 @@ type session struct {
 	logReads atomic.Int32
 	moved    chan dialled
 	broker   string
+	askedAt  mono.Time // When a warning made the agent ask for an Order, until a good one comes. The lock guards it.
 
 	// Only the reading goroutine uses these.
 	moving bool
@@ -93,7 +95,9 @@ func (a *Agent) receive(ctx context.Context, s *session, m wire.Message, dialer 
 			if a.current == s && a.opts.Tap != nil {
 				a.opts.Tap.Order(now, m.Order)
 			}
-			a.self.see(m.Order.Stamp)
+			if a.self.see(m.Order.Stamp); !m.Order.Adrift {
+				s.askedAt = 0
+			}
 			a.core.Order(now, m.Order)
 		})
 	case m.Welcome != nil && m.Welcome.Rejected != "":
@@ -105,7 +109,8 @@ func (a *Agent) receive(ctx context.Context, s *session, m wire.Message, dialer 
 			s.trial.Stop()
 		}
 		if s.spare == nil {
-			s.spare = keepSpare(a.opts.Dial, dialer.Others(s.broker), firstSpareWait)
+			in := standIn{a.opts.Dial, link.Spare{Of: m.Welcome.Broker}, func(w link.Warning) { a.warned(s, w) }}
+			s.spare = in.keep(dialer.Others(s.broker), a.opts.SpareAfter)
 		}
 		a.with(func(now mono.Time) {
 			if a.current == s && a.opts.Tap != nil {
@@ -122,6 +127,29 @@ func (a *Agent) receive(ctx context.Context, s *session, m wire.Message, dialer 
 		a.answerLog(s, *m.LogQuery)
 	}
 	return nil
+}
+
+// answerWithin is the least time that a broker gets to answer, even if both warnings are read together.
+const answerWithin = 200 * time.Millisecond
+
+// warned is as in [link.Warning].
+func (a *Agent) warned(s *session, w link.Warning) {
+	a.with(func(now mono.Time) {
+		switch asked := s.askedAt; {
+		case a.current != s:
+		case !w.Last:
+			s.askedAt = now
+			a.core.Beat(now)
+		case asked != 0:
+			time.AfterFunc(answerWithin-now.Sub(asked), func() {
+				a.with(func(mono.Time) {
+					if s.askedAt == asked {
+						s.end(errLost)
+					}
+				})
+			})
+		}
+	})
 }
 
 // move gives up the link only once the next connection is up, so a bad address costs nothing.

@@ -19,15 +19,23 @@ const (
 	lastSpareWait  = 80 * time.Second
 )
 
-// spare keeps a silent connection to a second broker. When a broker dies, handshakes are most of what its thousands
-// of agents wait for, and with a spare they need none. It only saves time: the agent dials if it has none.
+// spare keeps an idle connection to a second broker. When a broker dies, handshakes are most of what its thousands
+// of agents wait for, and with a spare they need none. When one falls silent, the second says so. It only saves
+// time: the agent dials if it has none.
 type spare struct {
 	stop context.CancelFunc
 	kept chan dialled // Gets one value, once it is stopped.
 }
 
-// keepSpare tries the brokers in turn. Wait is the first wait.
-func keepSpare(dial func(context.Context, string) (net.Conn, error), brokers []string, wait time.Duration) *spare {
+// standIn is how a spare is dialled, and for which link.
+type standIn struct {
+	dial   func(context.Context, string) (net.Conn, error)
+	asks   link.Spare
+	warned func(link.Warning)
+}
+
+// keep tries the brokers in turn. Wait is the first wait.
+func (in standIn) keep(brokers []string, wait time.Duration) *spare {
 	ctx, stop := context.WithCancel(context.Background())
 	s := &spare{stop: stop, kept: make(chan dialled, 1)}
 	go func() {
@@ -37,7 +45,7 @@ func keepSpare(dial func(context.Context, string) (net.Conn, error), brokers []s
 			case <-ctx.Done():
 			case <-time.After(wait + rand.N(2*wait)):
 				d = dialled{broker: brokers[turn%len(brokers)], spare: true}
-				d.conn = holdSpare(ctx, dial, d.broker)
+				d.conn = in.hold(ctx, d.broker)
 			}
 		}
 		s.kept <- d
@@ -45,21 +53,26 @@ func keepSpare(dial func(context.Context, string) (net.Conn, error), brokers []s
 	return s
 }
 
-// holdSpare returns a connection that is still open when ctx ends, or nil as soon as it fails.
-func holdSpare(ctx context.Context, dial func(context.Context, string) (net.Conn, error), broker string) net.Conn {
+// hold returns a connection that is still open when ctx ends, or nil as soon as it fails.
+func (in standIn) hold(ctx context.Context, broker string) net.Conn {
 	limited, cancel := context.WithTimeout(ctx, link.Handshake)
-	conn, err := dial(limited, broker)
+	conn, err := in.dial(limited, broker)
 	if cancel(); err != nil {
 		return nil
 	}
 	framed := wire.NewConn(conn)
-	framed.Send(wire.Message{Spare: true})
+	framed.Send(wire.Message{Spare: &in.asks})
 	interrupted := make(chan struct{})
 	defer context.AfterFunc(ctx, func() {
 		_ = conn.SetReadDeadline(time.Unix(1, 0))
 		close(interrupted)
 	})()
-	if _, err := conn.Read(make([]byte, 1)); errors.Is(err, os.ErrDeadlineExceeded) && ctx.Err() != nil {
+	// A warning is one TLS record, so the deadline never cuts one in two.
+	m, err := framed.Receive()
+	for ; err == nil && m.Warning != nil; m, err = framed.Receive() {
+		in.warned(*m.Warning)
+	}
+	if errors.Is(err, os.ErrDeadlineExceeded) && ctx.Err() != nil {
 		if <-interrupted; conn.SetReadDeadline(time.Time{}) == nil {
 			return conn
 		}

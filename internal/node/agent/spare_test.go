@@ -14,15 +14,15 @@ import (
 func TestASpareIsRedialledWhenClosedAndWorksWhenTaken(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ends := map[string]chan *wire.Conn{"b": make(chan *wire.Conn, 1), "c": make(chan *wire.Conn, 1)}
-		s := keepSpare(func(_ context.Context, broker string) (net.Conn, error) {
+		s := standIn{dial: func(_ context.Context, broker string) (net.Conn, error) {
 			near, far := net.Pipe()
 			ends[broker] <- wire.NewConn(far)
 			return near, nil
-		}, []string{"b", "c"}, time.Second)
+		}}.keep([]string{"b", "c"}, time.Second)
 		(<-ends["b"]).Close()
 		c := <-ends["c"]
 		defer c.Close()
-		if m, err := c.Receive(); !m.Spare {
+		if m, err := c.Receive(); m.Spare == nil {
 			t.Fatalf("the first message is %+v, %v", m, err)
 		}
 		d := s.take()
@@ -39,7 +39,7 @@ func TestASpareIsRedialledWhenClosedAndWorksWhenTaken(t *testing.T) {
 func TestASpareThatWasClosedIsNotTaken(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		near, far := net.Pipe()
-		s := keepSpare(func(context.Context, string) (net.Conn, error) { return near, nil }, []string{"b"}, time.Second)
+		s := standIn{dial: func(context.Context, string) (net.Conn, error) { return near, nil }}.keep([]string{"b"}, time.Second)
 		time.Sleep(3 * time.Second)
 		_ = far.Close()
 		synctest.Wait()

@@ -1649,8 +1649,10 @@ type Tick struct {
 	PolicyVersion  uint64                 `protobuf:"varint,3,opt,name=policy_version,json=policyVersion,proto3" json:"policy_version,omitempty"`
 	RevokedVersion uint64                 `protobuf:"varint,4,opt,name=revoked_version,json=revokedVersion,proto3" json:"revoked_version,omitempty"`
 	Last           bool                   `protobuf:"varint,5,opt,name=last,proto3" json:"last,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Format 2.
+	Adrift        bool `protobuf:"varint,6,opt,name=adrift,proto3" json:"adrift,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Tick) Reset() {
@@ -1714,6 +1716,13 @@ func (x *Tick) GetRevokedVersion() uint64 {
 func (x *Tick) GetLast() bool {
 	if x != nil {
 		return x.Last
+	}
+	return false
+}
+
+func (x *Tick) GetAdrift() bool {
+	if x != nil {
+		return x.Adrift
 	}
 	return false
 }
@@ -2280,6 +2289,7 @@ type Peer struct {
 	Address       *Address               `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	Id            uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
 	Links         int64                  `protobuf:"varint,3,opt,name=links,proto3" json:"links,omitempty"`
+	Heard         int64                  `protobuf:"varint,4,opt,name=heard,proto3" json:"heard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2331,6 +2341,13 @@ func (x *Peer) GetId() uint64 {
 func (x *Peer) GetLinks() int64 {
 	if x != nil {
 		return x.Links
+	}
+	return 0
+}
+
+func (x *Peer) GetHeard() int64 {
+	if x != nil {
+		return x.Heard
 	}
 	return 0
 }
@@ -2552,7 +2569,7 @@ const file_sublet_ledger_v1_entry_proto_rawDesc = "" +
 	"\asession\x18\x01 \x01(\v2\x19.sublet.ledger.v1.SessionR\asession\x12+\n" +
 	"\x04echo\x18\x02 \x01(\v2\x17.sublet.ledger.v1.StampR\x04echo\x122\n" +
 	"\aconfirm\x18\x03 \x01(\v2\x18.sublet.ledger.v1.CursorR\aconfirm\x12-\n" +
-	"\x05heard\x18\x04 \x01(\v2\x17.sublet.ledger.v1.StampR\x05heard\"\xc4\x01\n" +
+	"\x05heard\x18\x04 \x01(\v2\x17.sublet.ledger.v1.StampR\x05heard\"\xdc\x01\n" +
 	"\x04Tick\x12;\n" +
 	"\n" +
 	"heartbeats\x18\x01 \x03(\v2\x1b.sublet.ledger.v1.HeartbeatR\n" +
@@ -2560,7 +2577,8 @@ const file_sublet_ledger_v1_entry_proto_rawDesc = "" +
 	"\tmail_read\x18\x02 \x01(\x04R\bmailRead\x12%\n" +
 	"\x0epolicy_version\x18\x03 \x01(\x04R\rpolicyVersion\x12'\n" +
 	"\x0frevoked_version\x18\x04 \x01(\x04R\x0erevokedVersion\x12\x12\n" +
-	"\x04last\x18\x05 \x01(\bR\x04last\"\xb9\x04\n" +
+	"\x04last\x18\x05 \x01(\bR\x04last\x12\x16\n" +
+	"\x06adrift\x18\x06 \x01(\bR\x06adrift\"\xb9\x04\n" +
 	"\x06Result\x12\x18\n" +
 	"\averdict\x18\x01 \x01(\rR\averdict\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12-\n" +
@@ -2610,11 +2628,12 @@ const file_sublet_ledger_v1_entry_proto_rawDesc = "" +
 	"\x04Mail\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04stop\x18\x03 \x01(\tR\x04stop\"a\n" +
+	"\x04stop\x18\x03 \x01(\tR\x04stop\"w\n" +
 	"\x04Peer\x123\n" +
 	"\aaddress\x18\x01 \x01(\v2\x19.sublet.ledger.v1.AddressR\aaddress\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x14\n" +
-	"\x05links\x18\x03 \x01(\x03R\x05links\"\xa7\x02\n" +
+	"\x05links\x18\x03 \x01(\x03R\x05links\x12\x14\n" +
+	"\x05heard\x18\x04 \x01(\x03R\x05heard\"\xa7\x02\n" +
 	"\x06Ticked\x12*\n" +
 	"\x04mail\x18\x01 \x03(\v2\x16.sublet.ledger.v1.MailR\x04mail\x12,\n" +
 	"\x05peers\x18\x02 \x03(\v2\x16.sublet.ledger.v1.PeerR\x05peers\x120\n" +

@@ -399,6 +399,7 @@ type Broker struct {
 	Applied       []uint64               `protobuf:"varint,5,rep,packed,name=applied,proto3" json:"applied,omitempty"`
 	MailSeq       uint64                 `protobuf:"varint,6,opt,name=mail_seq,json=mailSeq,proto3" json:"mail_seq,omitempty"`
 	Mail          []*Mail                `protobuf:"bytes,7,rep,name=mail,proto3" json:"mail,omitempty"`
+	Heard         int64                  `protobuf:"varint,8,opt,name=heard,proto3" json:"heard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -480,6 +481,13 @@ func (x *Broker) GetMail() []*Mail {
 		return x.Mail
 	}
 	return nil
+}
+
+func (x *Broker) GetHeard() int64 {
+	if x != nil {
+		return x.Heard
+	}
+	return 0
 }
 
 type Node struct {
@@ -781,7 +789,7 @@ const file_sublet_ledger_v1_snapshot_proto_rawDesc = "" +
 	"\tforgotten\x18\x05 \x01(\x04R\tforgotten\x12\x1c\n" +
 	"\tconfirmed\x18\x06 \x01(\x04R\tconfirmed\x12\x12\n" +
 	"\x04head\x18\a \x01(\x04R\x04head\x12\x14\n" +
-	"\x05ended\x18\b \x03(\x04R\x05ended\"\xe1\x01\n" +
+	"\x05ended\x18\b \x03(\x04R\x05ended\"\xf7\x01\n" +
 	"\x06Broker\x123\n" +
 	"\aaddress\x18\x01 \x01(\v2\x19.sublet.ledger.v1.AddressR\aaddress\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1b\n" +
@@ -789,7 +797,8 @@ const file_sublet_ledger_v1_snapshot_proto_rawDesc = "" +
 	"\x05floor\x18\x04 \x01(\x04R\x05floor\x12\x18\n" +
 	"\aapplied\x18\x05 \x03(\x04R\aapplied\x12\x19\n" +
 	"\bmail_seq\x18\x06 \x01(\x04R\amailSeq\x12*\n" +
-	"\x04mail\x18\a \x03(\v2\x16.sublet.ledger.v1.MailR\x04mail\"\x98\x02\n" +
+	"\x04mail\x18\a \x03(\v2\x16.sublet.ledger.v1.MailR\x04mail\x12\x14\n" +
+	"\x05heard\x18\b \x01(\x03R\x05heard\"\x98\x02\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\x12 \n" +

@@ -38,6 +38,7 @@ type Frame struct {
 	//	*Frame_LogQuery
 	//	*Frame_LogChunk
 	//	*Frame_Spare
+	//	*Frame_Warning
 	Kind          isFrame_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -152,6 +153,15 @@ func (x *Frame) GetSpare() *Spare {
 	return nil
 }
 
+func (x *Frame) GetWarning() *Warning {
+	if x != nil {
+		if x, ok := x.Kind.(*Frame_Warning); ok {
+			return x.Warning
+		}
+	}
+	return nil
+}
+
 type isFrame_Kind interface {
 	isFrame_Kind()
 }
@@ -188,6 +198,10 @@ type Frame_Spare struct {
 	Spare *Spare `protobuf:"bytes,8,opt,name=spare,proto3,oneof"`
 }
 
+type Frame_Warning struct {
+	Warning *Warning `protobuf:"bytes,9,opt,name=warning,proto3,oneof"`
+}
+
 func (*Frame_Hello) isFrame_Kind() {}
 
 func (*Frame_Welcome) isFrame_Kind() {}
@@ -203,6 +217,8 @@ func (*Frame_LogQuery) isFrame_Kind() {}
 func (*Frame_LogChunk) isFrame_Kind() {}
 
 func (*Frame_Spare) isFrame_Kind() {}
+
+func (*Frame_Warning) isFrame_Kind() {}
 
 type Hello struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -383,6 +399,7 @@ func (x *Stamp) GetAt() int64 {
 // Spare, as a first message, asks the broker to keep the connection until the agent has a use for it, and says Hello.
 type Spare struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Of            uint64                 `protobuf:"varint,1,opt,name=of,proto3" json:"of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -417,6 +434,57 @@ func (*Spare) Descriptor() ([]byte, []int) {
 	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{3}
 }
 
+func (x *Spare) GetOf() uint64 {
+	if x != nil {
+		return x.Of
+	}
+	return 0
+}
+
+type Warning struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Last          bool                   `protobuf:"varint,1,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Warning) Reset() {
+	*x = Warning{}
+	mi := &file_sublet_link_v1_link_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Warning) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Warning) ProtoMessage() {}
+
+func (x *Warning) ProtoReflect() protoreflect.Message {
+	mi := &file_sublet_link_v1_link_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Warning.ProtoReflect.Descriptor instead.
+func (*Warning) Descriptor() ([]byte, []int) {
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Warning) GetLast() bool {
+	if x != nil {
+		return x.Last
+	}
+	return false
+}
+
 type Welcome struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cluster       uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
@@ -425,13 +493,14 @@ type Welcome struct {
 	Rejected      string                 `protobuf:"bytes,4,opt,name=rejected,proto3" json:"rejected,omitempty"`
 	Brokers       []string               `protobuf:"bytes,5,rep,name=brokers,proto3" json:"brokers,omitempty"`
 	Stamp         *Stamp                 `protobuf:"bytes,6,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Broker        uint64                 `protobuf:"varint,7,opt,name=broker,proto3" json:"broker,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Welcome) Reset() {
 	*x = Welcome{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[4]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -443,7 +512,7 @@ func (x *Welcome) String() string {
 func (*Welcome) ProtoMessage() {}
 
 func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[4]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -456,7 +525,7 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
 func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{4}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Welcome) GetCluster() uint64 {
@@ -501,6 +570,13 @@ func (x *Welcome) GetStamp() *Stamp {
 	return nil
 }
 
+func (x *Welcome) GetBroker() uint64 {
+	if x != nil {
+		return x.Broker
+	}
+	return 0
+}
+
 type Move struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	To            string                 `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`
@@ -510,7 +586,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[5]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -522,7 +598,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[5]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -535,7 +611,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{5}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Move) GetTo() string {
@@ -568,7 +644,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[6]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -580,7 +656,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[6]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -593,7 +669,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{6}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Report) GetEpoch() uint64 {
@@ -697,7 +773,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[7]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -709,7 +785,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[7]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -722,7 +798,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{7}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Held) GetId() string {
@@ -749,7 +825,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[8]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -761,7 +837,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[8]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -774,7 +850,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{8}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Answer) GetId() string {
@@ -801,7 +877,7 @@ type Ended struct {
 
 func (x *Ended) Reset() {
 	*x = Ended{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[9]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -813,7 +889,7 @@ func (x *Ended) String() string {
 func (*Ended) ProtoMessage() {}
 
 func (x *Ended) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[9]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -826,7 +902,7 @@ func (x *Ended) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ended.ProtoReflect.Descriptor instead.
 func (*Ended) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{9}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Ended) GetId() string {
@@ -854,7 +930,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[10]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -866,7 +942,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[10]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -879,7 +955,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{10}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Version) GetCluster() uint64 {
@@ -919,13 +995,14 @@ type Order struct {
 	Stops          []string      `protobuf:"bytes,11,rep,name=stops,proto3" json:"stops,omitempty"`
 	Settled        []string      `protobuf:"bytes,12,rep,name=settled,proto3" json:"settled,omitempty"`
 	Stamp          *Stamp        `protobuf:"bytes,13,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Adrift         bool          `protobuf:"varint,14,opt,name=adrift,proto3" json:"adrift,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[11]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +1014,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[11]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +1027,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{11}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Order) GetVersion() *Version {
@@ -1044,6 +1121,13 @@ func (x *Order) GetStamp() *Stamp {
 	return nil
 }
 
+func (x *Order) GetAdrift() bool {
+	if x != nil {
+		return x.Adrift
+	}
+	return false
+}
+
 type Start struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1055,7 +1139,7 @@ type Start struct {
 
 func (x *Start) Reset() {
 	*x = Start{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[12]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1067,7 +1151,7 @@ func (x *Start) String() string {
 func (*Start) ProtoMessage() {}
 
 func (x *Start) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[12]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1080,7 +1164,7 @@ func (x *Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Start.ProtoReflect.Descriptor instead.
 func (*Start) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{12}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Start) GetId() string {
@@ -1115,7 +1199,7 @@ type LogQuery struct {
 
 func (x *LogQuery) Reset() {
 	*x = LogQuery{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[13]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1127,7 +1211,7 @@ func (x *LogQuery) String() string {
 func (*LogQuery) ProtoMessage() {}
 
 func (x *LogQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[13]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1140,7 +1224,7 @@ func (x *LogQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogQuery.ProtoReflect.Descriptor instead.
 func (*LogQuery) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{13}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LogQuery) GetTag() uint64 {
@@ -1177,7 +1261,7 @@ type LogChunk struct {
 
 func (x *LogChunk) Reset() {
 	*x = LogChunk{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[14]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1189,7 +1273,7 @@ func (x *LogChunk) String() string {
 func (*LogChunk) ProtoMessage() {}
 
 func (x *LogChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[14]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1202,7 +1286,7 @@ func (x *LogChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogChunk.ProtoReflect.Descriptor instead.
 func (*LogChunk) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{14}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LogChunk) GetTag() uint64 {
@@ -1244,7 +1328,7 @@ var File_sublet_link_v1_link_proto protoreflect.FileDescriptor
 
 const file_sublet_link_v1_link_proto_rawDesc = "" +
 	"\n" +
-	"\x19sublet/link/v1/link.proto\x12\x0esublet.link.v1\x1a\x15sublet/v1/types.proto\"\xa1\x03\n" +
+	"\x19sublet/link/v1/link.proto\x12\x0esublet.link.v1\x1a\x15sublet/v1/types.proto\"\xd6\x03\n" +
 	"\x05Frame\x12-\n" +
 	"\x05hello\x18\x01 \x01(\v2\x15.sublet.link.v1.HelloH\x00R\x05hello\x123\n" +
 	"\awelcome\x18\x02 \x01(\v2\x17.sublet.link.v1.WelcomeH\x00R\awelcome\x120\n" +
@@ -1253,7 +1337,8 @@ const file_sublet_link_v1_link_proto_rawDesc = "" +
 	"\x04move\x18\x05 \x01(\v2\x14.sublet.link.v1.MoveH\x00R\x04move\x127\n" +
 	"\tlog_query\x18\x06 \x01(\v2\x18.sublet.link.v1.LogQueryH\x00R\blogQuery\x127\n" +
 	"\tlog_chunk\x18\a \x01(\v2\x18.sublet.link.v1.LogChunkH\x00R\blogChunk\x12-\n" +
-	"\x05spare\x18\b \x01(\v2\x15.sublet.link.v1.SpareH\x00R\x05spareB\x06\n" +
+	"\x05spare\x18\b \x01(\v2\x15.sublet.link.v1.SpareH\x00R\x05spare\x123\n" +
+	"\awarning\x18\t \x01(\v2\x17.sublet.link.v1.WarningH\x00R\awarningB\x06\n" +
 	"\x04kind\"\xb4\x03\n" +
 	"\x05Hello\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
@@ -1274,15 +1359,19 @@ const file_sublet_link_v1_link_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\")\n" +
 	"\x05Stamp\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x0e\n" +
-	"\x02at\x18\x02 \x01(\x03R\x02at\"\a\n" +
-	"\x05Spare\"\xb0\x01\n" +
+	"\x02at\x18\x02 \x01(\x03R\x02at\"\x17\n" +
+	"\x05Spare\x12\x0e\n" +
+	"\x02of\x18\x01 \x01(\x04R\x02of\"\x1d\n" +
+	"\aWarning\x12\x12\n" +
+	"\x04last\x18\x01 \x01(\bR\x04last\"\xc8\x01\n" +
 	"\aWelcome\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04pool\x18\x03 \x01(\tR\x04pool\x12\x1a\n" +
 	"\brejected\x18\x04 \x01(\tR\brejected\x12\x18\n" +
 	"\abrokers\x18\x05 \x03(\tR\abrokers\x12+\n" +
-	"\x05stamp\x18\x06 \x01(\v2\x15.sublet.link.v1.StampR\x05stamp\"\x16\n" +
+	"\x05stamp\x18\x06 \x01(\v2\x15.sublet.link.v1.StampR\x05stamp\x12\x16\n" +
+	"\x06broker\x18\a \x01(\x04R\x06broker\"\x16\n" +
 	"\x04Move\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\"\x87\x03\n" +
 	"\x06Report\x12\x14\n" +
@@ -1313,7 +1402,7 @@ const file_sublet_link_v1_link_proto_rawDesc = "" +
 	"\aVersion\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
-	"\acounter\x18\x03 \x01(\x04R\acounter\"\xda\x03\n" +
+	"\acounter\x18\x03 \x01(\x04R\acounter\"\xf2\x03\n" +
 	"\x05Order\x121\n" +
 	"\aversion\x18\x01 \x01(\v2\x17.sublet.link.v1.VersionR\aversion\x12\x14\n" +
 	"\x05falls\x18\x02 \x01(\x04R\x05falls\x12,\n" +
@@ -1330,7 +1419,8 @@ const file_sublet_link_v1_link_proto_rawDesc = "" +
 	" \x03(\v2\x15.sublet.link.v1.StartR\x06starts\x12\x14\n" +
 	"\x05stops\x18\v \x03(\tR\x05stops\x12\x18\n" +
 	"\asettled\x18\f \x03(\tR\asettled\x12+\n" +
-	"\x05stamp\x18\r \x01(\v2\x15.sublet.link.v1.StampR\x05stamp\"o\n" +
+	"\x05stamp\x18\r \x01(\v2\x15.sublet.link.v1.StampR\x05stamp\x12\x16\n" +
+	"\x06adrift\x18\x0e \x01(\bR\x06adrift\"o\n" +
 	"\x05Start\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x121\n" +
 	"\aversion\x18\x02 \x01(\v2\x17.sublet.link.v1.VersionR\aversion\x12#\n" +
@@ -1358,60 +1448,62 @@ func file_sublet_link_v1_link_proto_rawDescGZIP() []byte {
 	return file_sublet_link_v1_link_proto_rawDescData
 }
 
-var file_sublet_link_v1_link_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_sublet_link_v1_link_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_sublet_link_v1_link_proto_goTypes = []any{
 	(*Frame)(nil),        // 0: sublet.link.v1.Frame
 	(*Hello)(nil),        // 1: sublet.link.v1.Hello
 	(*Stamp)(nil),        // 2: sublet.link.v1.Stamp
 	(*Spare)(nil),        // 3: sublet.link.v1.Spare
-	(*Welcome)(nil),      // 4: sublet.link.v1.Welcome
-	(*Move)(nil),         // 5: sublet.link.v1.Move
-	(*Report)(nil),       // 6: sublet.link.v1.Report
-	(*Held)(nil),         // 7: sublet.link.v1.Held
-	(*Answer)(nil),       // 8: sublet.link.v1.Answer
-	(*Ended)(nil),        // 9: sublet.link.v1.Ended
-	(*Version)(nil),      // 10: sublet.link.v1.Version
-	(*Order)(nil),        // 11: sublet.link.v1.Order
-	(*Start)(nil),        // 12: sublet.link.v1.Start
-	(*LogQuery)(nil),     // 13: sublet.link.v1.LogQuery
-	(*LogChunk)(nil),     // 14: sublet.link.v1.LogChunk
-	nil,                  // 15: sublet.link.v1.Hello.LabelsEntry
-	(*v1.Resources)(nil), // 16: sublet.v1.Resources
-	(v1.Refusal)(0),      // 17: sublet.v1.Refusal
-	(*v1.End)(nil),       // 18: sublet.v1.End
-	(*v1.Spec)(nil),      // 19: sublet.v1.Spec
+	(*Warning)(nil),      // 4: sublet.link.v1.Warning
+	(*Welcome)(nil),      // 5: sublet.link.v1.Welcome
+	(*Move)(nil),         // 6: sublet.link.v1.Move
+	(*Report)(nil),       // 7: sublet.link.v1.Report
+	(*Held)(nil),         // 8: sublet.link.v1.Held
+	(*Answer)(nil),       // 9: sublet.link.v1.Answer
+	(*Ended)(nil),        // 10: sublet.link.v1.Ended
+	(*Version)(nil),      // 11: sublet.link.v1.Version
+	(*Order)(nil),        // 12: sublet.link.v1.Order
+	(*Start)(nil),        // 13: sublet.link.v1.Start
+	(*LogQuery)(nil),     // 14: sublet.link.v1.LogQuery
+	(*LogChunk)(nil),     // 15: sublet.link.v1.LogChunk
+	nil,                  // 16: sublet.link.v1.Hello.LabelsEntry
+	(*v1.Resources)(nil), // 17: sublet.v1.Resources
+	(v1.Refusal)(0),      // 18: sublet.v1.Refusal
+	(*v1.End)(nil),       // 19: sublet.v1.End
+	(*v1.Spec)(nil),      // 20: sublet.v1.Spec
 }
 var file_sublet_link_v1_link_proto_depIdxs = []int32{
 	1,  // 0: sublet.link.v1.Frame.hello:type_name -> sublet.link.v1.Hello
-	4,  // 1: sublet.link.v1.Frame.welcome:type_name -> sublet.link.v1.Welcome
-	6,  // 2: sublet.link.v1.Frame.report:type_name -> sublet.link.v1.Report
-	11, // 3: sublet.link.v1.Frame.order:type_name -> sublet.link.v1.Order
-	5,  // 4: sublet.link.v1.Frame.move:type_name -> sublet.link.v1.Move
-	13, // 5: sublet.link.v1.Frame.log_query:type_name -> sublet.link.v1.LogQuery
-	14, // 6: sublet.link.v1.Frame.log_chunk:type_name -> sublet.link.v1.LogChunk
+	5,  // 1: sublet.link.v1.Frame.welcome:type_name -> sublet.link.v1.Welcome
+	7,  // 2: sublet.link.v1.Frame.report:type_name -> sublet.link.v1.Report
+	12, // 3: sublet.link.v1.Frame.order:type_name -> sublet.link.v1.Order
+	6,  // 4: sublet.link.v1.Frame.move:type_name -> sublet.link.v1.Move
+	14, // 5: sublet.link.v1.Frame.log_query:type_name -> sublet.link.v1.LogQuery
+	15, // 6: sublet.link.v1.Frame.log_chunk:type_name -> sublet.link.v1.LogChunk
 	3,  // 7: sublet.link.v1.Frame.spare:type_name -> sublet.link.v1.Spare
-	15, // 8: sublet.link.v1.Hello.labels:type_name -> sublet.link.v1.Hello.LabelsEntry
-	16, // 9: sublet.link.v1.Hello.capacity:type_name -> sublet.v1.Resources
-	2,  // 10: sublet.link.v1.Hello.seen:type_name -> sublet.link.v1.Stamp
-	2,  // 11: sublet.link.v1.Welcome.stamp:type_name -> sublet.link.v1.Stamp
-	7,  // 12: sublet.link.v1.Report.held:type_name -> sublet.link.v1.Held
-	8,  // 13: sublet.link.v1.Report.answers:type_name -> sublet.link.v1.Answer
-	9,  // 14: sublet.link.v1.Report.ends:type_name -> sublet.link.v1.Ended
-	16, // 15: sublet.link.v1.Held.request:type_name -> sublet.v1.Resources
-	17, // 16: sublet.link.v1.Answer.refusal:type_name -> sublet.v1.Refusal
-	18, // 17: sublet.link.v1.Ended.end:type_name -> sublet.v1.End
-	10, // 18: sublet.link.v1.Order.version:type_name -> sublet.link.v1.Version
-	16, // 19: sublet.link.v1.Order.target:type_name -> sublet.v1.Resources
-	16, // 20: sublet.link.v1.Order.fit_to:type_name -> sublet.v1.Resources
-	12, // 21: sublet.link.v1.Order.starts:type_name -> sublet.link.v1.Start
-	2,  // 22: sublet.link.v1.Order.stamp:type_name -> sublet.link.v1.Stamp
-	10, // 23: sublet.link.v1.Start.version:type_name -> sublet.link.v1.Version
-	19, // 24: sublet.link.v1.Start.spec:type_name -> sublet.v1.Spec
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	4,  // 8: sublet.link.v1.Frame.warning:type_name -> sublet.link.v1.Warning
+	16, // 9: sublet.link.v1.Hello.labels:type_name -> sublet.link.v1.Hello.LabelsEntry
+	17, // 10: sublet.link.v1.Hello.capacity:type_name -> sublet.v1.Resources
+	2,  // 11: sublet.link.v1.Hello.seen:type_name -> sublet.link.v1.Stamp
+	2,  // 12: sublet.link.v1.Welcome.stamp:type_name -> sublet.link.v1.Stamp
+	8,  // 13: sublet.link.v1.Report.held:type_name -> sublet.link.v1.Held
+	9,  // 14: sublet.link.v1.Report.answers:type_name -> sublet.link.v1.Answer
+	10, // 15: sublet.link.v1.Report.ends:type_name -> sublet.link.v1.Ended
+	17, // 16: sublet.link.v1.Held.request:type_name -> sublet.v1.Resources
+	18, // 17: sublet.link.v1.Answer.refusal:type_name -> sublet.v1.Refusal
+	19, // 18: sublet.link.v1.Ended.end:type_name -> sublet.v1.End
+	11, // 19: sublet.link.v1.Order.version:type_name -> sublet.link.v1.Version
+	17, // 20: sublet.link.v1.Order.target:type_name -> sublet.v1.Resources
+	17, // 21: sublet.link.v1.Order.fit_to:type_name -> sublet.v1.Resources
+	13, // 22: sublet.link.v1.Order.starts:type_name -> sublet.link.v1.Start
+	2,  // 23: sublet.link.v1.Order.stamp:type_name -> sublet.link.v1.Stamp
+	11, // 24: sublet.link.v1.Start.version:type_name -> sublet.link.v1.Version
+	20, // 25: sublet.link.v1.Start.spec:type_name -> sublet.v1.Spec
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_sublet_link_v1_link_proto_init() }
@@ -1428,6 +1520,7 @@ func file_sublet_link_v1_link_proto_init() {
 		(*Frame_LogQuery)(nil),
 		(*Frame_LogChunk)(nil),
 		(*Frame_Spare)(nil),
+		(*Frame_Warning)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1435,7 +1528,7 @@ func file_sublet_link_v1_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sublet_link_v1_link_proto_rawDesc), len(file_sublet_link_v1_link_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

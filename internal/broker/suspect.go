@@ -1,0 +1,76 @@
+package broker
+
+import (
+	"time"
+
+	"sublet.example/sublet/internal/base/patience"
+	"sublet.example/sublet/internal/ledger"
+	"sublet.example/sublet/internal/link"
+	"sublet.example/sublet/mono"
+)
+
+// An agent can't afford to notice its broker's silence quickly: that would take a message every few hundred
+// milliseconds from every node. But each broker sees in the ledger when another's ticks stop, and holds spare
+// connections of that one's agents. It warns them, so that each asks its own broker for a word; and if the ticks stay
+// away it warns them again, and those that got none come over. Only speed depends on this: a new link is always safe.
+
+const (
+	// adriftAfter is the time without a tick's result from which a broker says that it has lost the ledger.
+	adriftAfter = 2 * TickEvery
+	// leastSuspicion is the silence of another broker's ticks that brings the first warning, on a quiet network.
+	leastSuspicion = 450 * time.Millisecond
+	// settleAfter is how long the others get to tick, once this broker has found the ledger again.
+	settleAfter = 50 * time.Millisecond
+)
+
+// suspect is another broker, as this one sees it.
+type suspect struct {
+	heard    time.Duration // On the ledger's clock, which stands still in an election.
+	heardAt  mono.Time     // The same moment, on this broker's.
+	patience patience.Patience
+	warnings int // Since then.
+	warnedAt mono.Time
+}
+
+func (c *Core) adrift(now mono.Time) bool { return now.Sub(c.ticks.heardAt) > adriftAfter }
+
+// watchPeers judges from a tick that was sent at a time, and whose result has just come.
+func (c *Core) watchPeers(now, sent mono.Time, r *ledger.Result) {
+	watched := make(map[ledger.BrokerID]*suspect, len(r.Tick.Peers))
+	for _, p := range r.Tick.Peers {
+		if p.ID == c.id || p.Heard == 0 {
+			continue
+		}
+		s := c.suspects[p.ID]
+		if s == nil {
+			s = &suspect{patience: patience.Patience{Least: leastSuspicion, Most: link.Silence / 2}}
+		}
+		if watched[p.ID] = s; p.Heard != s.heard {
+			at := now.Add(p.Heard - r.Stamp.At)
+			// A silence that this broker shared says nothing of the other. An ordinary one is as long as a tick's period.
+			if s.heardAt > c.ticks.foundAt {
+				s.patience.Observe(now, at.Sub(s.heardAt)-TickEvery)
+			}
+			s.heard, s.heardAt, s.warnings = p.Heard, at, 0
+		}
+		c.warnIfDue(now, sent, p.ID, s)
+	}
+	c.suspects = watched
+}
+
+func (c *Core) warnIfDue(now, sent mono.Time, id ledger.BrokerID, s *suspect) {
+	due := func() mono.Time {
+		if s.warnings == 0 {
+			return max(s.heardAt.Add(s.patience.Limit(now)), c.ticks.foundAt.Add(settleAfter))
+		}
+		return s.warnedAt.Add(s.patience.Limit(now) / 2)
+	}
+	if s.warnings < 2 && sent >= due() {
+		s.warnings, s.warnedAt = s.warnings+1, now
+		c.counts.Warnings++
+		c.cfg.Warn(id, link.Warning{Last: s.warnings == 2})
+	}
+	if s.warnings < 2 {
+		c.ticks.nextAt = min(c.ticks.nextAt, max(due(), c.ticks.sentAt.Add(hurriedTick)))
+	}
+}

@@ -1,0 +1,65 @@
+package broker
+
+import (
+	"testing"
+	"time"
+
+	"sublet.example/sublet/internal/link"
+)
+
+// warnedWithin checks that a broker has sent both warnings, the last of them in time.
+func (w *world) warnedWithin(h *host, most time.Duration) {
+	w.t.Helper()
+	w.run(most)
+	equal(w.t, "warnings", len(h.warnings), 2)
+	equal(w.t, "the second is the last", !h.warnings[0].last && h.warnings[1].last, true)
+}
+
+func TestTheAgentsOfAFrozenBrokerAreWarned(t *testing.T) {
+	w := newWorld(t, 2)
+	w.hosts[0].paused = true
+	w.warnedWithin(w.hosts[1], 800*time.Millisecond)
+}
+
+func TestTheAgentsOfAFrozenLeaderAreWarnedSoonAfterTheElection(t *testing.T) {
+	w := newWorld(t, 3)
+	w.hosts[0].paused, w.hosts[1].cut, w.hosts[2].cut = true, true, true
+	w.run(500 * time.Millisecond)
+	w.term, w.hosts[1].cut, w.hosts[2].cut = 2, false, false
+	w.warnedWithin(w.hosts[1], 500*time.Millisecond) // Two, so none about the third.
+}
+
+func TestABrokerThatCanSendButNotHearGivesUpItsNodes(t *testing.T) {
+	w := newWorld(t, 2)
+	deaf, n := w.hosts[0], w.connect(0, hello("n"))
+	deaf.cut = true
+	for range 12 {
+		w.run(StepEvery)
+		for _, b := range deaf.take() {
+			w.apply(b)
+		}
+	}
+	w.warnedWithin(w.hosts[1], 0)
+	n.report(link.Report{Beat: true})
+	equal(t, "it tells an agent that asks", n.adrift, true)
+}
+
+func TestAnOutageOfTheLedgerWarnsNobody(t *testing.T) {
+	w := newWorld(t, 2)
+	w.hosts[0].cut, w.hosts[1].cut = true, true
+	w.run(3 * time.Second)
+	w.hosts[0].cut, w.hosts[1].cut = false, false
+	w.run(3 * time.Second)
+	equal(t, "warnings", len(w.hosts[0].warnings)+len(w.hosts[1].warnings), 0)
+}
+
+func TestABrokerThatKeepsStallingHasItsAgentsWarnedOnlyAtFirst(t *testing.T) {
+	w := newWorld(t, 2)
+	for range 30 {
+		w.hosts[0].paused = true
+		w.run(900 * time.Millisecond)
+		w.hosts[0].paused = false
+		w.run(2 * time.Second)
+	}
+	equal(t, "warnings", len(w.hosts[1].warnings), 2)
+}

@@ -201,7 +201,9 @@ func TestLedgerGoesOnWithoutAMemberOnlyOnTheOperatorsWord(t *testing.T) {
 	r.expect(exitFailed, "must be the only member that does not answer", "remove", "--gone", "c")
 	r.stop("c", syscall.SIGKILL)
 	r.writer.Write(100)
+	r.stop("a", syscall.SIGKILL) // Both, so that neither is left to vouch for the other.
 	r.stop("b", syscall.SIGKILL)
+	r.start("a")
 	r.start("b")
 	r.expect(exitFailed, "unavailable", "remove", "c", "--timeout", "3s")
 	r.expect(exitFailed, "b is starting: no answer from c", "status")

@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-var restarts = flag.Uint("restarts", 0, "plain restarts in the search over three terms; one makes it 7 million states")
+var restarts = flag.Uint("restarts", 0, "plain restarts in the search over three terms; any also adds pacts, and takes minutes")
 
 // check searches a model with its rules, and then without each of them in turn.
 func check[S comparable](t *testing.T, model func(Bug) Model[S], planted map[string]Bug) {
@@ -31,14 +31,21 @@ func check[S comparable](t *testing.T, model func(Bug) Model[S], planted map[str
 }
 
 func TestTheRestartRule(t *testing.T) {
-	check(t, func(bug Bug) Model[RestartState] { return Restart{bug, 2, 1} }, map[string]Bug{
+	check(t, func(bug Bug) Model[RestartState] { return Restart{bug, false, 2, 1} }, map[string]Bug{
 		"NoGate": NoGate, "AsksOne": AsksOne, "AcknowledgesEarly": AcknowledgesEarly, "KeepsOwnTerm": KeepsOwnTerm,
 		"VotesInSameTerm": VotesInSameTerm, "VotesForShorterLog": VotesForShorterLog, "CampaignsWhenBehind": CampaignsWhenBehind,
 	})
 }
 
+func TestAPactStandsInForAMemberThatIsDown(t *testing.T) {
+	check(t, func(bug Bug) Model[RestartState] { return Restart{bug, true, 2, 1} }, map[string]Bug{
+		"TrustsTheLeader": TrustsTheLeader, "VouchesUnpledged": VouchesUnpledged, "VouchesForBehind": VouchesForBehind,
+		"OmitsTheVoucher": OmitsTheVoucher, "ForgetsThePledge": ForgetsThePledge, "BreaksThePledge": BreaksThePledge,
+	})
+}
+
 func TestTheRestartRuleOverThreeTerms(t *testing.T) {
-	check(t, func(bug Bug) Model[RestartState] { return Restart{bug, 3, uint8(*restarts)} }, nil)
+	check(t, func(bug Bug) Model[RestartState] { return Restart{bug, *restarts > 0, 3, uint8(*restarts)} }, nil)
 }
 
 func TestAContainersLife(t *testing.T) {

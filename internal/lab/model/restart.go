@@ -11,6 +11,16 @@ const (
 	CampaignsWhenBehind Bug = "a started member campaigns before its log has reached the best answer"
 )
 
+// The parts of the pact, by which member 1 can stand in for member 2 when member 0 starts.
+const (
+	TrustsTheLeader  Bug = "a starting member needs only the answer of a member that leads"
+	VouchesUnpledged Bug = "a member vouches for another that has not stopped dealing with the third"
+	VouchesForBehind Bug = "a member vouches for another that is starting or catching up"
+	OmitsTheVoucher  Bug = "a starting member takes the holder's answer, and not what it vouches for"
+	ForgetsThePledge Bug = "a starting member does not take up the pact that the holder names"
+	BreaksThePledge  Bug = "a member ends a pact that its holder still has"
+)
+
 const (
 	members = 3
 	maxLog  = 2
@@ -19,9 +29,11 @@ const (
 // Restart is Raft on three members, of which member 0 comes back once with an empty disk or any older one. A request
 // and its reply are one step, but the sender goes on counting a vote or an acknowledgement that its giver has
 // forgotten, and the two answers to a starting member come at different times. It leaves out snapshots and changes of
-// members.
+// members. Only the pact that member 1 holds over member 0 is in it: the mirror image is the same, and any other
+// vouches for a disk that is right.
 type Restart struct {
 	Bug      Bug
+	Pacts    bool
 	Terms    uint8 // The highest term.
 	Restarts uint8 // How many plain restarts there may be, of any member, besides the bad one.
 }
@@ -65,6 +77,15 @@ type member struct {
 	heard   [members]bool // While it is starting: who has answered.
 	highest uint8         // The highest term of the answers.
 	best    uint8         // The best position of the answers; zero once its own log has got there.
+
+	pledged bool // Member 0's: it has no dealings with member 2.
+	pact    pact // Member 1's. A restart forgets it.
+}
+
+// pact is its holder's side: it has asked, and then has seen the pledge and how far the other had come.
+type pact struct {
+	asked, vouches bool
+	term, position uint8
 }
 
 // RestartState is one state of [Restart].
@@ -102,6 +123,9 @@ func (r Restart) Next(s RestartState, step func(string, int, RestartState)) {
 		back.members[0], back.old, back.forgot = r.started(s.old), disk{}, true
 		step("comes back with an old or empty disk", 0, back)
 	}
+	if r.Pacts {
+		r.pacts(s, step)
+	}
 	for i, m := range s.members {
 		if s.restarts < r.Restarts {
 			next := s
@@ -115,6 +139,26 @@ func (r Restart) Next(s RestartState, step func(string, int, RestartState)) {
 				r.between(s, i, j, step)
 			}
 		}
+	}
+}
+
+// pacts lets each step come at any time, so nothing rests on member 2 really being down.
+func (r Restart) pacts(s RestartState, step func(string, int, RestartState)) {
+	keeper, holder := s.members[0], s.members[1]
+	with := func(what string, who int, change func(*member)) {
+		next := s
+		change(&next.members[who])
+		step(what, who, next)
+	}
+	if holder.role != starting {
+		with("asks for a pact, or ends it", 1, func(m *member) { m.pact = pact{asked: !m.pact.asked} })
+	}
+	if keeper.role != starting && (holder.pact.asked != keeper.pledged || r.Bug == BreaksThePledge) {
+		with("gives or takes back its pledge", 0, func(m *member) { m.pledged = !m.pledged })
+	}
+	settled := keeper.role != starting && keeper.best == 0 || r.Bug == VouchesForBehind
+	if holder.pact == (pact{asked: true}) && settled && (keeper.pledged || r.Bug == VouchesUnpledged) {
+		with("vouches", 1, func(m *member) { m.pact = pact{true, true, keeper.term, keeper.log.position()} })
 	}
 }
 
@@ -139,7 +183,12 @@ func (r Restart) alone(s RestartState, i int, step func(string, int, RestartStat
 func (r Restart) between(s RestartState, i, j int, step func(string, int, RestartState)) {
 	switch from := s.members[i]; {
 	case from.role == starting && !from.heard[j]:
-		step("hears an answer", i, r.answer(s, i, j))
+		step("hears an answer", i, r.answer(s, i, j, false))
+		if other := s.members[j]; i == 0 && (other.pact.vouches || r.Bug == TrustsTheLeader && other.role == leader) {
+			step("hears an answer that stands for both", i, r.answer(s, i, j, true))
+		}
+	case from.role == starting:
+	case i+j == 2 && s.members[0].pledged: // Between members 0 and 2.
 	case from.role == candidate:
 		step("is asked for its vote", j, r.vote(s, i, j))
 	case from.role == leader:
@@ -150,10 +199,16 @@ func (r Restart) between(s RestartState, i, j int, step func(string, int, Restar
 }
 
 // answer is given from the disk, so a member that is itself starting gives one too.
-func (r Restart) answer(s RestartState, i, j int) RestartState {
+func (r Restart) answer(s RestartState, i, j int, forBoth bool) RestartState {
 	m, other := &s.members[i], s.members[j]
 	m.heard[j], m.highest, m.best = true, max(m.highest, other.term), max(m.best, other.log.position())
-	if third := members - i - j; !m.heard[third] && r.Bug != AsksOne {
+	if i == 0 && other.pact.asked && r.Bug != ForgetsThePledge {
+		m.pledged = true
+	}
+	if forBoth && r.Bug != OmitsTheVoucher {
+		m.highest, m.best = max(m.highest, other.pact.term), max(m.best, other.pact.position)
+	}
+	if third := members - i - j; !m.heard[third] && !forBoth && r.Bug != AsksOne {
 		return s
 	}
 	m.role, m.heard, m.highest = follower, [members]bool{}, max(m.highest, m.term)

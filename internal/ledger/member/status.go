@@ -114,6 +114,8 @@ func (s Status) trouble(name string) string {
 	switch r := s.find(name); {
 	case r.Standing.Waiting != "":
 		return fmt.Sprintf("%s is %s: %s", name, r.Standing.Phase, r.Standing.Waiting)
+	case slices.ContainsFunc(s, func(o Report) bool { return o.Standing.Shuns(name) }):
+		return name + " has only just come back"
 	case led && name != leader.Name && !r.Standing.Current(leader):
 		return name + " is not keeping up with the leader"
 	default:
@@ -135,11 +137,22 @@ func (s Status) Problems() []string {
 		return slices.Insert(problems, 0, "THE LEDGER HAS NO LEADER: no work can start, and grants are running out")
 	case len(leader.Voters()) == 2:
 		return append(problems, "there are only two members, and the ledger stops if either does: add a third")
+	case len(problems) > 0 && s.vouchers() == 2:
+		return append(problems, "the ledger stops while another member is down. Either can restart, but not both at once")
 	case len(problems) > 0:
 		return append(problems, "DO NOT RESTART ANOTHER MEMBER: it would wait for an absent one, and the ledger would stop until then")
 	default:
 		return nil
 	}
+}
+
+func (s Status) vouchers() (n int) {
+	for _, r := range s {
+		if r.Standing.Voucher != nil {
+			n++
+		}
+	}
+	return n
 }
 
 // OKToStop returns nil if the ledger would carry on without the named member, and that member could start again.

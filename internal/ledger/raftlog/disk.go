@@ -38,8 +38,8 @@ const (
 var ErrDamaged = errors.New("the data folder is damaged")
 
 func damaged(dir string, cause error) error {
-	return advisedError{fmt.Errorf("%w: %s: %w", ErrDamaged, dir, cause), ". Move the folder aside and start again: " +
-		"a member of three copies the ledger from the others, and a lone member needs `sublet ledger restore`"}
+	return advisedError{fmt.Errorf("%w: %s: %w", ErrDamaged, dir, cause), ". Start it again: " +
+		"a member of three then copies the ledger from the others. A lone member needs an empty folder and `sublet ledger restore`"}
 }
 
 // label says whose disk this is.

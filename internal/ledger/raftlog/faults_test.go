@@ -134,7 +134,7 @@ func TestAFailedWriteStopsTheMemberAndSaysWhy(t *testing.T) {
 	w.Check()
 }
 
-func TestADamagedFolderIsRefusedAndAnEmptyOneRecovers(t *testing.T) {
+func TestADamagedFolderIsSetAsideAndCopiedAgain(t *testing.T) {
 	c, w := run(t)
 	w.Write(2000)
 	c.Settle()
@@ -157,14 +157,45 @@ func TestADamagedFolderIsRefusedAndAnEmptyOneRecovers(t *testing.T) {
 	} {
 		undo()
 		damage()
+		c.Names = []string{"b"}
 		if err := c.TryStart("b"); !errors.Is(err, raftlog.ErrDamaged) {
-			t.Fatalf("with %s, got %v", name, err)
+			t.Fatalf("with %s, a lone member got %v", name, err)
 		}
+		c.Names = []string{"a", "b", "c"}
+		c.Start("b")
+		c.Settle()
+		if aside, _ := filepath.Glob(filepath.Join(c.Dir("b"), "damaged-*", "*")); len(aside) == 0 {
+			t.Errorf("with %s, nothing was kept", name)
+		}
+		c.Kill("b")
 	}
-	c.Wipe("b")
-	c.Start("b")
+	w.Check()
+}
+
+func spoil(t *testing.T, c *membertest.Cluster, name string) {
+	rewrite(t, filepath.Join(c.Dir(name), "log.db"), func(b []byte) []byte { clear(b); return b })
+}
+
+func TestAllThreeLosePowerAndOneDiskIsDamaged(t *testing.T) {
+	c, w := run(t)
+	holder, forgetter, lagger, _ := onTwoDisks(c, w)
+	spoil(t, c, forgetter)
+	c.Start(holder, forgetter, lagger)
+	w.Write(1)
 	c.Settle()
 	w.Check()
+}
+
+func TestTwoDamagedDisksWaitForAPerson(t *testing.T) {
+	c, w := run(t)
+	holder, forgetter, lagger, _ := onTwoDisks(c, w)
+	spoil(t, c, holder)
+	spoil(t, c, forgetter)
+	c.Start(holder, forgetter, lagger)
+	staysUnavailable(t, c, w)
+	if waiting := c.Member(holder).Standing().Waiting; !strings.Contains(waiting, "no whole one either") {
+		t.Errorf("it says that it waits because %q", waiting)
+	}
 }
 
 func rewrite(t *testing.T, path string, change func([]byte) []byte) {

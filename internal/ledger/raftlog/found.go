@@ -54,7 +54,7 @@ func (l *Log) Found(ctx context.Context, genesis Genesis) error {
 func (l *Log) foundIfAllEmpty(genesis Genesis) error {
 	answers, errs := l.ask(l.options.Members, greetTimeout)
 	for _, p := range l.options.Members {
-		if answers[p.Name].Cluster != 0 {
+		if a := answers[p.Name]; a.Cluster != 0 || a.SetAside || l.setAside {
 			return ErrFounded
 		}
 		if err := errs[p.Name]; err != nil {

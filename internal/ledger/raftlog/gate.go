@@ -23,7 +23,7 @@ var (
 // votes and acknowledgements that others count on. Each of those is known to the member that received it, so the
 // answers of all the others bound what this one may have forgotten:
 //
-//  1. Until all have answered, it takes no part in Raft.
+//  1. Until all have answered, it takes no part in Raft. A voucher can stand in for one answer: see pact.go.
 //  2. It takes their highest term, and votes only in later ones.
 //  3. Until its own log is as far along as the best answer, it votes only for candidates that are, and never for itself.
 type gate struct {
@@ -77,6 +77,17 @@ func (g *gate) hear(answers map[string]Standing) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	maps.Copy(g.answers, answers)
+	for _, a := range answers {
+		if _, answered := g.answers[a.Holds.Absent]; !answered && a.Holds.Keeper == g.self && a.Voucher != nil {
+			g.answers[a.Holds.Absent] = Standing{Name: a.Holds.Absent, Cluster: a.Cluster, Term: a.Voucher.Term, Last: a.Voucher.Last}
+		}
+	}
+}
+
+func (g *gate) heard() map[string]Standing {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return maps.Clone(g.answers)
 }
 
 // pass returns the cluster and the term to start with, or the reason to go on waiting.
@@ -99,6 +110,9 @@ func (g *gate) pass(own Standing) (grant.ClusterID, uint64, error) {
 			return 0, 0, fmt.Errorf("%s belongs to cluster %016x, but %s to %016x: empty the data folder of the one that is wrong",
 				witness, uint64(cluster), p.Name, uint64(a.Cluster))
 		}
+		if a.Shuns(g.self) { // For a moment only. Once it has started, a member must be able to stand in for either other.
+			return 0, 0, fmt.Errorf("%s has yet to hear that its pact is over", p.Name)
+		}
 		term = max(term, a.Term)
 	}
 	if len(missing) > 0 {
@@ -106,6 +120,9 @@ func (g *gate) pass(own Standing) (grant.ClusterID, uint64, error) {
 			fmt.Errorf("no answer from %s: a starting member must hear from all the others", strings.Join(missing, " and ")),
 			"; if one is gone for good, see `sublet ledger remove --help`",
 		}
+	}
+	if err := g.mayCopyLocked(own); err != nil {
+		return 0, 0, err
 	}
 	if cluster == 0 {
 		return 0, 0, errUnfounded
@@ -116,6 +133,20 @@ func (g *gate) pass(own Standing) (grant.ClusterID, uint64, error) {
 		g.index = max(g.index, a.Last.Index)
 	}
 	return cluster, term, nil
+}
+
+// mayCopyLocked leaves it to a person when two copies are gone, since the third may lack the last writes.
+func (g *gate) mayCopyLocked(own Standing) error {
+	if !own.SetAside || own.Last != (Position{}) {
+		return nil
+	}
+	for _, p := range g.othersLocked(own) {
+		if a := g.answers[p.Name]; a.Last == (Position{}) || a.Phase == CatchingUp {
+			return fmt.Errorf("its copy was damaged, and %s has no whole one either; to go on with what is left, which may lack "+
+				"the last writes, move the folder %s* out of this member's data folder and restart it", p.Name, asidePrefix)
+		}
+	}
+	return nil
 }
 
 func (g *gate) startIndex() uint64 {

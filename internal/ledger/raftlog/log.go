@@ -1,6 +1,6 @@
 // Package raftlog replicates a log over one or three members, with hashicorp/raft.
 //
-// It adds what the library leaves out: a gate that makes an old or empty disk harmless (gate.go), checksums and a
+// It adds what the library leaves out: a gate that makes an old or empty disk harmless (gate.go and pact.go), checksums and a
 // safe stop (disk.go), appends that wait for an absent peer (transport.go), and an election within moments of a
 // leader's death (succession.go). It knows nothing of what the entries mean.
 package raftlog
@@ -81,6 +81,8 @@ type Log struct {
 	options  Options
 	disk     *disk
 	gate     *gate
+	pacts    *pacts
+	setAside bool // Its folder holds a damaged copy.
 	applier  *applier
 	accepted chan net.Conn
 	founding chan func() // Run between rounds of asking.
@@ -110,15 +112,16 @@ func Open(options Options, machine Machine) (*Log, error) {
 		return nil, err
 	}
 	l := &Log{
-		options: options, gate: newGate(options.Name, options.Members),
+		options: options, gate: newGate(options.Name, options.Members), pacts: newPacts(options.Name),
 		accepted: make(chan net.Conn), founding: make(chan func()), changing: semaphore.NewWeighted(1),
 	}
 	l.ctx, l.stop = context.WithCancelCause(context.Background())
 	l.waiting.Store(new("asking the other members"))
 	var err error
-	if l.disk, err = openDisk(options.Dir, options.BeforeSync, l.stop); err != nil {
+	if l.disk, err = l.openOrSetAside(); err != nil {
 		return nil, err
 	}
+	l.setAside = hasSetAside(options.Dir)
 	if owner := l.disk.label.Name; owner != "" && owner != options.Name {
 		return nil, errors.Join(fmt.Errorf("%s belongs to member %q, not %q", options.Dir, owner, options.Name), l.disk.bolt.Close())
 	}
@@ -155,6 +158,7 @@ func (l *Log) run() error {
 	l.workers.Go(func() { l.watchLeader(e) })
 	l.workers.Go(func() { l.watchDisk(e) })
 	l.workers.Go(func() { l.compact(e) })
+	l.workers.Go(l.keepPacts)
 	for {
 		select {
 		case leads := <-e.LeaderCh():
@@ -174,6 +178,7 @@ func (l *Log) passGate() error {
 		l.gate.hear(answers)
 		cluster, term, err := l.gate.pass(l.Standing())
 		if err == nil {
+			l.pacts.takeUp(l.gate.heard())
 			return l.disk.claim(l.options.Name, cluster, term)
 		}
 		if errors.Is(err, ErrRemoved) {
@@ -236,8 +241,9 @@ func (l *Log) sleep(d time.Duration) bool {
 
 // Standing returns what the member knows of itself. It never waits for the disk or the network.
 func (l *Log) Standing() Standing {
+	pacts := l.pacts.standing() // First, so that the position beside a pledge is from after it.
 	s := l.disk.standing()
-	s.Name, s.Reads = l.options.Name, l.options.Reads
+	s.Name, s.Reads, s.Pacts, s.SetAside = l.options.Name, l.options.Reads, pacts, l.setAside
 	e := l.engine.Load()
 	if e == nil {
 		s.Phase, s.Waiting = Starting, *l.waiting.Load()

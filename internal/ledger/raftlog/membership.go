@@ -24,6 +24,7 @@ func (l *Log) GoOnWithout(name string) error {
 		}
 		l.options.Logger.Warn("going on without a member, on the operator's word", "member", l.options.Name, "gone", name)
 		l.gate.waive(name)
+		l.pacts.release(name)
 	}
 	return nil
 }

@@ -107,13 +107,15 @@ type Seat struct {
 
 // Standing is what a member says of itself, to its peers and to the operator. Even a starting member has one.
 type Standing struct {
-	Name    string
-	Cluster grant.ClusterID // Zero on an empty disk.
-	Term    uint64
-	Last    Position
-	Seats   []Seat   // The newest configuration in its log, which may not be committed.
-	Removed []string // Names whose removal it has seen committed.
-	Reads   uint32   // As in Options.
+	Name     string
+	Cluster  grant.ClusterID // Zero on an empty disk.
+	Term     uint64
+	Last     Position
+	Seats    []Seat   // The newest configuration in its log, which may not be committed.
+	Removed  []string // Names whose removal it has seen committed.
+	Reads    uint32   // As in Options.
+	SetAside bool     // Its folder holds a damaged copy.
+	Pacts
 
 	Phase    Phase
 	Waiting  string        // For people: what holds it in its phase.

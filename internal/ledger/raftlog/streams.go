@@ -64,11 +64,18 @@ func (l *Log) newStream(conn *tls.Conn) *stream {
 
 // Write refuses as soon as the member has stopped; the socket closes a moment later.
 func (s *stream) Write(p []byte) (int, error) {
+	if s.closed() {
+		return 0, net.ErrClosed
+	}
+	return s.Conn.Write(p)
+}
+
+func (s *stream) closed() bool {
 	select {
 	case <-s.done:
-		return 0, net.ErrClosed
+		return true
 	default:
-		return s.Conn.Write(p)
+		return false
 	}
 }
 
@@ -89,8 +96,12 @@ func (l *Log) Serve(conn *tls.Conn) {
 	if s.SetDeadline(time.Now().Add(greetTimeout)) != nil || receive(s, &hello) != nil {
 		return
 	}
+	l.pacts.heardFrom(hello.From)
 	own := l.Standing()
 	if send(s, own) != nil || !hello.Replicate || !own.admits(hello.From, hello.Cluster) || s.SetDeadline(time.Time{}) != nil {
+		return
+	}
+	if !l.pacts.admit(s, hello.From) {
 		return
 	}
 	select {
@@ -182,6 +193,10 @@ func (s streams) Dial(target raft.ServerAddress, _ time.Duration) (net.Conn, err
 	if !answer.admits(s.options.Name, s.disk.standing().Cluster) {
 		conn.close()
 		return nil, fmt.Errorf("%v is %s, in cluster %016x", p, answer.Phase, uint64(answer.Cluster))
+	}
+	if !s.pacts.admit(conn, p.Name) {
+		conn.close()
+		return nil, fmt.Errorf("a pact shuts %v out", p)
 	}
 	return conn, nil
 }

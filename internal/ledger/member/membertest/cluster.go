@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -256,6 +257,9 @@ func (c *Cluster) Settle() (leader string, others []string) {
 	c.Await("a leader whom all follow", func() bool {
 		lead, settled := c.Status().Leader()
 		leader, others = lead.Name, nil
+		for _, r := range c.Status() {
+			settled = settled && !slices.ContainsFunc(c.Names, func(name string) bool { return c.Member(name) != nil && r.Standing.Shuns(name) })
+		}
 		for _, name := range c.Names {
 			if m := c.Member(name); name != leader {
 				others = append(others, name)

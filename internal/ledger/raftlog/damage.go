@@ -1,0 +1,43 @@
+package raftlog
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+)
+
+// asidePrefix starts the name of a folder, in the data folder, that holds what was found damaged.
+const asidePrefix = "damaged-"
+
+// openOrSetAside lets a member of three go on as an empty one if its folder is damaged. Nothing is deleted, and the
+// gate makes it wait unless the others have their copies.
+func (l *Log) openOrSetAside() (*disk, error) {
+	o := l.options
+	d, damage := openDisk(o.Dir, o.BeforeSync, l.stop)
+	if !errors.Is(damage, ErrDamaged) || len(o.Members) < MaxMembers {
+		return d, damage
+	}
+	aside, err := os.MkdirTemp(o.Dir, asidePrefix+time.Now().UTC().Format("20060102-150405-"))
+	// After a crash between the two, a snapshot without its log is damage again.
+	for _, name := range []string{logFile, snapshotFolder} {
+		if err == nil {
+			if err = os.Rename(filepath.Join(o.Dir, name), filepath.Join(aside, name)); errors.Is(err, fs.ErrNotExist) {
+				err = nil
+			}
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w; and it could not be set aside: %w", damage, err)
+	}
+	o.Logger.Error("set a damaged copy aside, to copy it again from the other members", "member", o.Name, "to", aside, "cause", damage)
+	return openDisk(o.Dir, o.BeforeSync, l.stop)
+}
+
+// hasSetAside reports whether a data folder holds anything that was set aside.
+func hasSetAside(dir string) bool {
+	found, _ := fs.Glob(os.DirFS(dir), asidePrefix+"*") // The pattern is well formed.
+	return len(found) > 0
+}

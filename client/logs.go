@@ -39,12 +39,13 @@ func newServers[C any](
 	return s
 }
 
-// Logs reads one container's output, which its node keeps for a while after the end too.
+// Logs reads one container's output, which its node keeps for a while after the end too, and a store for good.
 type Logs struct {
 	Brokers *Brokers
 	ID      container.ID
-	Offset  int64 // Of the next byte to read.
-	Dropped int64 // Bytes that were skipped, because the node's bound on logs had dropped them.
+	Output  container.Output // Which of its outputs. A file has no bytes until the container has ended.
+	Offset  int64            // Of the next byte to read.
+	Dropped int64            // Bytes that were skipped, because the node's bound on logs had dropped them.
 }
 
 // The pause between two reads that bring nothing doubles, so that many followers cost a broker little.
@@ -54,7 +55,7 @@ const firstPoll, lastPoll = 100 * time.Millisecond, time.Second
 // After an error, another Copy goes on from the same byte.
 func (l *Logs) Copy(ctx context.Context, w io.Writer, follow bool) error {
 	for poll := firstPoll; ; {
-		request := &pb.ReadLogsRequest{Id: string(l.ID), Offset: l.Offset}
+		request := &pb.ReadLogsRequest{Id: string(l.ID), Offset: l.Offset, Stderr: l.Output.Stderr, File: l.Output.File}
 		chunk, err := Call(ctx, l.Brokers, subletv1connect.SchedulerServiceClient.ReadLogs, request)
 		if err == nil {
 			if _, err := w.Write(chunk.GetData()); err != nil {
@@ -66,7 +67,7 @@ func (l *Logs) Copy(ctx context.Context, w io.Writer, follow bool) error {
 		switch {
 		case connect.CodeOf(err) == connect.CodeResourceExhausted:
 		case err != nil:
-			return fmt.Errorf("read the output of %s: %w", l.ID, err)
+			return fmt.Errorf("read %v of %s: %w", l.Output, l.ID, err)
 		case chunk.GetDone(), len(chunk.GetData()) == 0 && !follow:
 			return nil
 		case len(chunk.GetData()) > 0:

@@ -30,6 +30,22 @@ type Spec struct {
 	Notice   time.Duration // From SIGTERM to SIGKILL, when there is time.
 	Deadline time.Duration // The longest that it may run. Zero means no limit.
 	Labels   map[string]string
+
+	Stdin       []byte // Secret, like Env.
+	SplitStderr bool   // Keeps standard error apart. Otherwise it is mixed into standard output, as it was written.
+	// Outputs are files that can be read back after the end. Like Checkpoint, each is a path as the command sees it.
+	Outputs []string
+	// Checkpoint is a folder that is saved at the end, and restored for the next container with the same CheckpointKey.
+	// The node needs a store.
+	Checkpoint string
+	// CheckpointKey stands for one task for ever, and has the form of an ID. Whoever can set it can read that task's
+	// checkpoint, so a scheduler sets it itself. Empty means the container's own id.
+	CheckpointKey string
+}
+
+// Basic reports whether s asks for none of what agents of Sublet 0.1 ignore.
+func (s *Spec) Basic() bool {
+	return len(s.Stdin) == 0 && !s.SplitStderr && len(s.Outputs) == 0 && s.Checkpoint == "" && s.CheckpointKey == ""
 }
 
 // File is a file or an empty writable folder that a container starts with.

@@ -118,6 +118,7 @@ type End struct {
 	Reason   Reason
 	ExitCode int32  // 128 plus the signal's number if a signal ended it.
 	Detail   string // For people: the readings behind a kill, or the error of a failed start.
+	Usage    Usage  `json:",omitzero"`
 }
 
 // Record is what the ledger knows of an id.

@@ -26,6 +26,7 @@ const (
 	MaxName       = 253      // Bytes in the name of a node, a pool or a broker.
 	MaxEntries    = 4096     // Each of command, args, env and files.
 	MaxLabels     = 64
+	MaxOutputs    = 64
 	MaxLabel      = 317 // Bytes in a label's key, or in its value.
 	MaxPath       = 4096
 
@@ -98,7 +99,37 @@ func CheckSpec(s *container.Spec) error {
 	}
 	return first(checkText("image", s.Image), checkText("dir", s.Dir), checkText("user", s.User),
 		checkList("command", s.Command), checkList("args", s.Args), checkEnv(s.Env), checkFiles(s.Files),
-		CheckLabels("labels", s.Labels))
+		CheckLabels("labels", s.Labels), checkOutputs(s.Outputs), checkCheckpoint(s))
+}
+
+func checkOutputs(outputs []string) error {
+	if err := checkCount("outputs", len(outputs), MaxOutputs); err != nil {
+		return err
+	}
+	for i, path := range outputs {
+		if err := CheckPath(index("outputs", i), path); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func checkCheckpoint(s *container.Spec) (err error) {
+	if s.Checkpoint != "" {
+		err = CheckPath("checkpoint", s.Checkpoint)
+	}
+	if s.CheckpointKey != "" {
+		err = first(err, CheckID("checkpoint_key", container.ID(s.CheckpointKey)))
+	}
+	return err
+}
+
+// CheckPath accepts the path of a file or a folder in a container.
+func CheckPath(field, path string) error {
+	if strings.Trim(path, "/.") == "" || slices.Contains(strings.Split(path, "/"), "..") {
+		return invalid(field, `must name a file or a folder, without ".."`)
+	}
+	return checkText(field, path)
 }
 
 // SpecSize is about how many bytes s takes in a message.
@@ -140,6 +171,9 @@ func specSize(s *container.Spec) (largest string, size int) {
 	add("env", pairs(s.Env))
 	add("labels", pairs(s.Labels))
 	add("files", files)
+	add("stdin", len(s.Stdin))
+	add("outputs", list(s.Outputs))
+	add("checkpoint", len(s.Checkpoint)+len(s.CheckpointKey))
 	if s.Login != nil {
 		add("login", len(s.Login.User)+len(s.Login.Password))
 	}
@@ -203,14 +237,12 @@ func checkFiles(files []container.File) error {
 
 func checkFile(f container.File) error {
 	switch {
-	case strings.Trim(f.Path, "/.") == "" || slices.Contains(strings.Split(f.Path, "/"), ".."):
-		return invalid("path", `must name a file or a folder, without ".."`)
 	case f.Mode > 0o777:
 		return invalid("mode", "must hold only permission bits, up to 0777")
 	case f.Folder && len(f.Content) > 0:
 		return invalid("content", "must be empty for a folder")
 	}
-	return checkText("path", f.Path)
+	return CheckPath("path", f.Path)
 }
 
 func first(errs ...error) error {

@@ -20,6 +20,7 @@ func SpecTo(s *container.Spec) *pb.Spec {
 	m := &pb.Spec{
 		Image: s.Image, Command: s.Command, Args: s.Args, Env: s.Env, Dir: s.Dir, User: s.User,
 		Priority: s.Priority, Notice: durationTo(s.Notice), Deadline: durationTo(s.Deadline), Labels: s.Labels,
+		Stdin: s.Stdin, SplitStderr: s.SplitStderr, Outputs: s.Outputs, Checkpoint: s.Checkpoint, CheckpointKey: s.CheckpointKey,
 		Files: Each(s.Files, func(f container.File) *pb.File {
 			return &pb.File{Path: f.Path, Content: f.Content, Mode: f.Mode, Folder: f.Folder}
 		}),
@@ -39,6 +40,8 @@ func SpecFrom(m *pb.Spec) *container.Spec {
 		Image: m.GetImage(), Command: m.GetCommand(), Args: m.GetArgs(), Env: m.GetEnv(), Dir: m.GetDir(), User: m.GetUser(),
 		Request: ResourcesFrom(m.GetRequest()), Priority: m.GetPriority(), Labels: m.GetLabels(),
 		Notice: m.GetNotice().AsDuration(), Deadline: m.GetDeadline().AsDuration(),
+		Stdin: m.GetStdin(), SplitStderr: m.GetSplitStderr(), Outputs: m.GetOutputs(),
+		Checkpoint: m.GetCheckpoint(), CheckpointKey: m.GetCheckpointKey(),
 		Files: Each(m.GetFiles(), func(f *pb.File) container.File {
 			return container.File{Path: f.GetPath(), Content: f.GetContent(), Mode: f.GetMode(), Folder: f.GetFolder()}
 		}),
@@ -60,12 +63,22 @@ func durationTo(d time.Duration) *durationpb.Duration {
 func EndTo(e container.End) *pb.End {
 	// A detail may have been cut in the middle of a character, and Protobuf won't send bad UTF-8.
 	detail := strings.ToValidUTF8(e.Detail, "?")
-	return &pb.End{Reason: pb.Reason(e.Reason), ExitCode: e.ExitCode, Detail: detail, Disrupted: e.Reason.Disrupted()}
+	m := &pb.End{Reason: pb.Reason(e.Reason), ExitCode: e.ExitCode, Detail: detail, Disrupted: e.Reason.Disrupted()}
+	if u := e.Usage; u != (container.Usage{}) {
+		m.Usage = &pb.ContainerUsage{
+			StartedUnixMs: int64(u.Started), EndedUnixMs: int64(u.Ended), CpuNanos: int64(u.CPU), MemoryByteSeconds: int64(u.Memory),
+		}
+	}
+	return m
 }
 
 // EndFrom reads m, which may be nil.
 func EndFrom(m *pb.End) container.End {
-	return container.End{Reason: enum[container.Reason](m.GetReason()), ExitCode: m.GetExitCode(), Detail: m.GetDetail()}
+	u := m.GetUsage()
+	return container.End{Reason: enum[container.Reason](m.GetReason()), ExitCode: m.GetExitCode(), Detail: m.GetDetail(), Usage: container.Usage{
+		Started: container.UnixMilli(u.GetStartedUnixMs()), Ended: container.UnixMilli(u.GetEndedUnixMs()),
+		CPU: time.Duration(u.GetCpuNanos()), Memory: container.ByteSeconds(u.GetMemoryByteSeconds()),
+	}}
 }
 
 // RecordTo builds the message for r.

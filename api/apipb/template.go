@@ -35,6 +35,8 @@ func overlay(base, top *container.Spec) *container.Spec {
 		Env: merged(base.Env, top.Env), Labels: merged(base.Labels, top.Labels), Login: cmp.Or(top.Login, base.Login),
 		Request: cmp.Or(top.Request, base.Request), Priority: cmp.Or(top.Priority, base.Priority),
 		Notice: cmp.Or(top.Notice, base.Notice), Deadline: cmp.Or(top.Deadline, base.Deadline),
+		Stdin: listOr(top.Stdin, base.Stdin), SplitStderr: top.SplitStderr || base.SplitStderr, Outputs: listOr(top.Outputs, base.Outputs),
+		Checkpoint: cmp.Or(top.Checkpoint, base.Checkpoint), CheckpointKey: cmp.Or(top.CheckpointKey, base.CheckpointKey),
 	}
 }
 
@@ -50,6 +52,9 @@ func difference(base, s *container.Spec) (*container.Spec, bool) {
 		Login:   changed(&ok, base.Login, s.Login),
 		Request: changed(&ok, base.Request, s.Request), Priority: changed(&ok, base.Priority, s.Priority),
 		Notice: changed(&ok, base.Notice, s.Notice), Deadline: changed(&ok, base.Deadline, s.Deadline),
+		Stdin: changedList(&ok, bytes.Equal(base.Stdin, s.Stdin), s.Stdin), SplitStderr: changed(&ok, base.SplitStderr, s.SplitStderr),
+		Outputs:    changedList(&ok, slices.Equal(base.Outputs, s.Outputs), s.Outputs),
+		Checkpoint: changed(&ok, base.Checkpoint, s.Checkpoint), CheckpointKey: changed(&ok, base.CheckpointKey, s.CheckpointKey),
 	}
 	return top, ok
 }

@@ -17,6 +17,7 @@ import (
 	"sublet.example/sublet/internal/base/config"
 	"sublet.example/sublet/internal/base/gctune"
 	"sublet.example/sublet/internal/base/metrics"
+	"sublet.example/sublet/internal/base/store/bucket"
 	"sublet.example/sublet/internal/broker/server"
 	"sublet.example/sublet/internal/ledger/member"
 	"sublet.example/sublet/internal/pki/authority"
@@ -25,6 +26,7 @@ import (
 type brokerCmd struct {
 	config.Certs
 	memberFlags
+	bucket.Flags
 
 	NoMember  bool          `help:"Be a broker only, with no disk."`
 	Listen    string        `default:":7400" placeholder:"HOST:PORT" help:"Where to serve agents and the API (default: ${default})."`
@@ -67,6 +69,9 @@ func (c *brokerCmd) options(log *slog.Logger) (o server.Options, self member.Pee
 	o = server.Options{Members: c.Members, Grace: c.Grace, Logger: log}
 	if o.MaxLinks, err = c.maxLinks(); err != nil {
 		return o, self, fmt.Errorf("--max-links: %w", err)
+	}
+	if o.Store, err = c.Open(); err != nil {
+		return o, self, err
 	}
 	switch o.Credentials, err = c.Credentials(); {
 	case err != nil:

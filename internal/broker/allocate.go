@@ -22,7 +22,7 @@ func (c *Core) Allocate(now mono.Time, session api.Session, requests []api.Reque
 			continue
 		}
 		j.version, j.request, j.digest = r.Version, r.Spec.Request, c.digests.of(r.Spec)
-		if c.screen(now, j); j.link != nil {
+		if c.screen(now, j, r.Spec); j.link != nil {
 			j.spec = r.Spec
 		}
 		c.log.queue.allocates, c.log.urgent = append(c.log.queue.allocates, j), true
@@ -31,11 +31,13 @@ func (c *Core) Allocate(now mono.Time, session api.Session, requests []api.Reque
 
 // screen decides what to propose: an intent with room set aside, a refusal, or only a look at the id's record.
 // Even a refusal goes to the ledger, which may know the id already, and must turn away a late copy.
-func (c *Core) screen(now mono.Time, j *job) {
+func (c *Core) screen(now mono.Time, j *job, spec *container.Spec) {
 	switch l := c.byNode[j.node]; {
 	case l == nil || l.pool != j.call.pool:
 		j.refusal = container.NoLink
 	case l.tenant(j.id) != nil:
+	case l.hello.BasicSpecsOnly && !spec.Basic():
+		j.refusal = container.NotAllowed
 	case j.version != l.terms.Version:
 		j.refusal = container.StaleVersion
 	case !l.holds(now):

@@ -232,6 +232,8 @@ func TestDigestCoversEveryFieldAndIsStable(t *testing.T) {
 		Request: grant.Resources{CPU: 1, Memory: 2}, Priority: 1, Notice: 1, Deadline: 1, Labels: map[string]string{"x": "y", "z": ""},
 	}
 	var d digester
+	equal(t, "the stored digest", d.of(&full), 10211005827385525369)
+	full.Stdin, full.SplitStderr, full.Outputs, full.Checkpoint, full.CheckpointKey = []byte("x"), true, []string{"x"}, "x", "x"
 	seen := map[ledger.Digest]string{d.of(&container.Spec{}): "nothing"}
 	for i := range reflect.TypeOf(full).NumField() {
 		var one container.Spec
@@ -242,5 +244,4 @@ func TestDigestCoversEveryFieldAndIsStable(t *testing.T) {
 		}
 		seen[d.of(&one)] = name
 	}
-	equal(t, "the stored digest", d.of(&full), 10211005827385525369)
 }

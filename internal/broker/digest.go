@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
+	"strconv"
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/ledger"
@@ -36,6 +37,11 @@ func (d *digester) of(s *container.Spec) ledger.Digest {
 	}
 	if s.Login != nil {
 		d.text(s.Login.User, s.Login.Password)
+	}
+	if !s.Basic() {
+		d.text(s.Checkpoint, s.CheckpointKey, strconv.FormatBool(s.SplitStderr))
+		d.text(s.Outputs...)
+		d.buf = append(d.buf, s.Stdin...)
 	}
 	sum := sha256.Sum256(d.buf)
 	return ledger.Digest(binary.LittleEndian.Uint64(sum[:]) | 1)

@@ -116,7 +116,7 @@ func checkPods(t *testing.T, w *podWatch, m *machines, completions int) (reclaim
 		switch phase := pod.Status.Phase; {
 		case starts > 1:
 			t.Errorf("%s started %d times", pod.Name, starts)
-		case phase == corev1.PodSucceeded && end == container.End{Reason: container.Exited}:
+		case phase == corev1.PodSucceeded && end.Reason == container.Exited && end.ExitCode == 0:
 			succeeded[pod.Annotations["batch.kubernetes.io/job-completion-index"]]++
 		case phase == corev1.PodFailed && disrupted && end.Reason.Disrupted():
 			reasons[pod.Status.Reason]++

@@ -75,7 +75,7 @@ func idsOf(records []container.Record) string {
 }
 
 func TestRecordStaysSmall(t *testing.T) {
-	equal(t, "bytes", unsafe.Sizeof(record{}), 80)
+	equal(t, "bytes", unsafe.Sizeof(record{}), 112)
 }
 
 func TestEndIsFinalAndOnlyItsOwnNodeGivesIt(t *testing.T) {

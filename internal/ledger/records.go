@@ -8,12 +8,13 @@ import (
 	"sublet.example/sublet/grant"
 )
 
-// record is a container.Record in 80 bytes. Its id is the only heap object that most records own.
+// record is a container.Record in 112 bytes. Its id is the only heap object that most records own.
 type record struct {
 	id      container.ID
 	node    unique.Handle[string]
 	detail  *string
 	memory  grant.Bytes
+	usage   container.Usage
 	digest  Digest // Zero if a stop used the id up.
 	place   uint64 // The intent's epoch while unfinished; once final, its number in the pool's stream.
 	cpu     int32  // The API admits 4,096 cores at most.
@@ -40,7 +41,7 @@ func (r *record) epoch() grant.Epoch {
 }
 
 func (r *record) setEnd(e container.End) {
-	r.reason, r.exit = e.Reason, e.ExitCode
+	r.reason, r.exit, r.usage = e.Reason, e.ExitCode, e.Usage
 	if e.Detail != "" {
 		r.detail = new(e.Detail)
 	}
@@ -50,7 +51,7 @@ func (r *record) public(pools []Pool) container.Record {
 	out := container.Record{
 		ID: r.id, Pool: pools[r.pool].Name, Node: r.node.Value(), Request: r.request(),
 		State: r.state, Stopping: r.stopping, Refusal: r.refusal, EndedAt: int64(r.endedAt),
-		End: container.End{Reason: r.reason, ExitCode: r.exit},
+		End: container.End{Reason: r.reason, ExitCode: r.exit, Usage: r.usage},
 	}
 	if r.detail != nil {
 		out.End.Detail = *r.detail

@@ -6,6 +6,7 @@
 package link
 
 import (
+	"io"
 	"time"
 
 	"sublet.example/sublet/api"
@@ -47,6 +48,8 @@ type Hello struct {
 	LastEpoch grant.Epoch
 	// Pools are those that the node may join, or nil for any. They are not sent: a broker reads them in the certificate.
 	Pools []string
+	// BasicSpecsOnly is set for an agent that would silently ignore a part of any spec that is not [container.Spec.Basic].
+	BasicSpecsOnly bool
 }
 
 // NameTaken is the Rejected of a Welcome to a twin or a clone. Agents know it by its text, so that must not change.
@@ -192,6 +195,7 @@ type Start struct {
 type LogQuery struct {
 	Tag    uint64 // Echoed by the LogChunk.
 	ID     container.ID
+	Output container.Output
 	Offset int64
 }
 
@@ -205,6 +209,14 @@ type LogChunk struct {
 	Data   []byte
 	Done   bool // The container has ended, and there is nothing after Data.
 	Error  string
+}
+
+// LogPart is all that a node has of one of a container's outputs.
+type LogPart struct {
+	container.Output
+	Start int64 // The offset of its first byte. The bound on logs has dropped what came before.
+	Size  int64 // From Start on.
+	Data  io.Reader
 }
 
 // LogsBusy is the one Error of a LogChunk that passes. Brokers know it by its text, so that must not change.

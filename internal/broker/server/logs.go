@@ -10,7 +10,9 @@ import (
 	"connectrpc.com/connect"
 
 	"sublet.example/sublet/api"
+	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/base/store"
 	"sublet.example/sublet/internal/broker"
 	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/internal/link/wire"
@@ -26,8 +28,14 @@ const (
 )
 
 func (s schedulerAPI) ReadLogs(ctx context.Context, r *pb.ReadLogsRequest) (*pb.ReadLogsResponse, error) {
-	if r.GetOffset() < 0 {
+	output := container.Output{Stderr: r.GetStderr(), File: r.GetFile()}
+	switch {
+	case r.GetOffset() < 0:
 		return nil, invalid("offset", "must not be negative")
+	case output.File != "" && output.Stderr:
+		return nil, invalid("file", "can't go with stderr")
+	case len(output.File) > apipb.MaxPath:
+		return nil, invalid("file", "is too long for a path")
 	}
 	ctx, cancel := context.WithTimeout(ctx, logsTimeout)
 	defer cancel()
@@ -38,13 +46,39 @@ func (s schedulerAPI) ReadLogs(ctx context.Context, r *pb.ReadLogsRequest) (*pb.
 	case record.State == container.Refused:
 		return &pb.ReadLogsResponse{Done: true}, nil
 	}
+	var unstored error
+	if s.opts.Store != nil && record.State == container.Ended { // First, since a node that is gone is slow to say so.
+		switch chunk, err := s.opts.Store.ReadOutput(ctx, record.ID, output, r.GetOffset()); {
+		case err == nil:
+			return chunkResponse(chunk.Offset, chunk.Data, chunk.Done), nil
+		case errors.Is(err, store.ErrNotWritten):
+			return nil, connect.NewError(connect.CodeNotFound, err)
+		case !errors.Is(err, store.ErrNotStored):
+			unstored = err
+		}
+	}
+	response, err := s.readFromNode(ctx, record, output, r)
+	if err != nil && unstored != nil {
+		return nil, fmt.Errorf("the store failed (%w), and %s", unstored, err.Error())
+	}
+	return response, err
+}
+
+func chunkResponse(offset int64, data []byte, done bool) *pb.ReadLogsResponse {
+	return &pb.ReadLogsResponse{Data: data, Offset: offset, NextOffset: offset + int64(len(data)), Done: done}
+}
+
+func (s *server) readFromNode(ctx context.Context, record container.Record, output container.Output, r *pb.ReadLogsRequest) (*pb.ReadLogsResponse, error) {
 	var view broker.NodeView
 	s.with(func(mono.Time) { view, _ = s.core.Node(record.Node) })
 	a, here := view.Conn.(*agent)
 	if !here {
 		return s.forwardLogs(ctx, record.Node, r)
 	}
-	chunk, err := s.logReads.read(ctx, a, link.LogQuery{ID: record.ID, Offset: r.GetOffset()})
+	if view.BasicSpecsOnly && output != (container.Output{}) { // It would answer with standard output.
+		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("the agent of node %s is too old to keep %v", record.Node, output))
+	}
+	chunk, err := s.logReads.read(ctx, a, link.LogQuery{ID: record.ID, Output: output, Offset: r.GetOffset()})
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("node %s did not answer: %w", record.Node, err)
@@ -55,9 +89,7 @@ func (s schedulerAPI) ReadLogs(ctx context.Context, r *pb.ReadLogsRequest) (*pb.
 	case chunk.Error != "":
 		return nil, fmt.Errorf("node %s: %q", record.Node, container.Clip(chunk.Error))
 	}
-	return &pb.ReadLogsResponse{
-		Data: chunk.Data, Offset: chunk.Offset, NextOffset: chunk.Offset + int64(len(chunk.Data)), Done: chunk.Done,
-	}, nil
+	return chunkResponse(chunk.Offset, chunk.Data, chunk.Done), nil
 }
 
 func (s *server) forwardLogs(ctx context.Context, node string, r *pb.ReadLogsRequest) (*pb.ReadLogsResponse, error) {

@@ -26,6 +26,7 @@ import (
 	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/base/metrics"
+	"sublet.example/sublet/internal/base/store"
 	"sublet.example/sublet/internal/broker"
 	"sublet.example/sublet/internal/ledger"
 	"sublet.example/sublet/internal/ledger/member"
@@ -56,6 +57,8 @@ type Options struct {
 	Credentials *pki.Credentials
 	Members     []member.Peer  // At least one member of the ledger.
 	Local       *member.Member // The member in this process, if any. The caller starts and closes it.
+
+	Store *store.Store // Where agents put their containers' output. Nil means nowhere.
 
 	MaxLinks int // Zero means DefaultMaxLinks.
 	// Grace is how long the broker may take to move its agents to others once Run's context ends.

@@ -80,11 +80,16 @@ func endTo(e container.End) *pb.End {
 
 func setEnd(m *pb.End, e container.End) *pb.End {
 	m.Reason, m.ExitCode, m.Detail = uint32(e.Reason), e.ExitCode, append(m.Detail[:0], e.Detail...)
+	u := e.Usage
+	m.StartedUnixMs, m.EndedUnixMs, m.CpuNanos, m.MemoryByteSeconds = int64(u.Started), int64(u.Ended), int64(u.CPU), int64(u.Memory)
 	return m
 }
 
 func endFrom(m *pb.End) container.End {
-	return container.End{Reason: container.Reason(m.GetReason()), ExitCode: m.GetExitCode(), Detail: string(m.GetDetail())}
+	return container.End{Reason: container.Reason(m.GetReason()), ExitCode: m.GetExitCode(), Detail: string(m.GetDetail()), Usage: container.Usage{
+		Started: container.UnixMilli(m.GetStartedUnixMs()), Ended: container.UnixMilli(m.GetEndedUnixMs()),
+		CPU: time.Duration(m.GetCpuNanos()), Memory: container.ByteSeconds(m.GetMemoryByteSeconds()),
+	}}
 }
 
 // recordSpace is room for one record's message, which may be filled again and again.

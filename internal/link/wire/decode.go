@@ -44,6 +44,7 @@ func decode(f *linkv1.Frame) (m Message, err error) {
 	case *linkv1.Frame_LogQuery:
 		q := k.LogQuery
 		m.LogQuery = &link.LogQuery{Tag: q.GetTag(), ID: container.ID(q.GetId()), Offset: q.GetOffset()}
+		m.LogQuery.Output = container.Output{Stderr: q.GetStderr(), File: q.GetFile()}
 		err = apipb.CheckID("log_query.id", m.LogQuery.ID)
 	case *linkv1.Frame_LogChunk:
 		c := k.LogChunk
@@ -68,7 +69,7 @@ func checkAmount(field string, r grant.Resources) error {
 func helloFrom(m *linkv1.Hello) (*link.Hello, error) {
 	h := &link.Hello{
 		Node: m.GetNode(), Machine: m.GetMachine(), Incarnation: link.Incarnation(m.GetIncarnation()), Attempt: m.GetAttempt(),
-		Labels: m.GetLabels(), Capacity: apipb.ResourcesFrom(m.GetCapacity()),
+		Labels: m.GetLabels(), Capacity: apipb.ResourcesFrom(m.GetCapacity()), BasicSpecsOnly: !m.GetJobSpecs(),
 		Boot: m.GetBoot(), EarlierBoot: m.GetEarlierBoot(), Cluster: grant.ClusterID(m.GetCluster()), Seen: stampFrom(m.GetSeen()),
 		LastEpoch: grant.Epoch(m.GetLastEpoch()),
 	}

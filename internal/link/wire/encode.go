@@ -34,7 +34,7 @@ func encode(m Message) *linkv1.Frame {
 		h := m.Hello
 		f.Kind = &linkv1.Frame_Hello{Hello: &linkv1.Hello{
 			Node: h.Node, Machine: h.Machine, Incarnation: uint64(h.Incarnation), Attempt: h.Attempt,
-			Labels: h.Labels, Capacity: apipb.ResourcesTo(h.Capacity),
+			Labels: h.Labels, Capacity: apipb.ResourcesTo(h.Capacity), JobSpecs: !h.BasicSpecsOnly,
 			Boot: h.Boot, EarlierBoot: h.EarlierBoot, Cluster: uint64(h.Cluster), Seen: stampTo(h.Seen), LastEpoch: uint64(h.LastEpoch),
 		}}
 	case m.Welcome != nil:
@@ -51,7 +51,7 @@ func encode(m Message) *linkv1.Frame {
 		f.Kind = &linkv1.Frame_Move{Move: &linkv1.Move{To: m.Move.To}}
 	case m.LogQuery != nil:
 		q := m.LogQuery
-		f.Kind = &linkv1.Frame_LogQuery{LogQuery: &linkv1.LogQuery{Tag: q.Tag, Id: string(q.ID), Offset: q.Offset}}
+		f.Kind = &linkv1.Frame_LogQuery{LogQuery: &linkv1.LogQuery{Tag: q.Tag, Id: string(q.ID), Offset: q.Offset, Stderr: q.Output.Stderr, File: q.Output.File}}
 	case m.LogChunk != nil:
 		c := m.LogChunk
 		f.Kind = &linkv1.Frame_LogChunk{LogChunk: &linkv1.LogChunk{

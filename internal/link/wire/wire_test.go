@@ -45,7 +45,7 @@ func samples() []Message {
 		{Spare: &link.Spare{Of: 4}},
 		{Warning: &link.Warning{Last: true}},
 		{Move: &link.Move{To: "b:2"}},
-		{LogQuery: &link.LogQuery{Tag: 1, ID: "a", Offset: 5}},
+		{LogQuery: &link.LogQuery{Tag: 1, ID: "a", Output: container.Output{Stderr: true, File: "f"}, Offset: 5}},
 		{LogChunk: &link.LogChunk{Tag: 1, Offset: 5, Data: []byte("out"), Done: true, Error: "e"}},
 	}
 }

@@ -39,7 +39,7 @@ type Options struct {
 // Logs reads containers' output. It may be slow, and is called without the lock.
 type Logs interface {
 	// ReadLog returns up to link.MaxLogChunk bytes from offset on. The Agent fills in the chunk's Tag.
-	ReadLog(id container.ID, offset int64) (link.LogChunk, error)
+	ReadLog(id container.ID, output container.Output, offset int64) (link.LogChunk, error)
 }
 
 // Tap sees a link's messages as they leave and reach the node. It must not block, or keep the pointers.

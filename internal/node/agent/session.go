@@ -185,7 +185,7 @@ func (a *Agent) answerLog(s *session, q link.LogQuery) {
 		s.logReads.Add(1)
 		go func() {
 			defer s.logReads.Add(-1)
-			reply(a.opts.Logs.ReadLog(q.ID, q.Offset))
+			reply(a.opts.Logs.ReadLog(q.ID, q.Output, q.Offset))
 		}()
 	}
 }

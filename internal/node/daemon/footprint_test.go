@@ -67,7 +67,7 @@ func BenchmarkFootprint(b *testing.B) {
 	b.ReportMetric((usageOf(b, programs...).cpu-before.cpu).Seconds()*1000/short, "cpu-ms/start")
 	measure("after")
 	for id, ends := range c.ends {
-		if len(ends) != 1 || ends[0] != (container.End{Reason: container.Exited}) {
+		if len(ends) != 1 || ends[0].Reason != container.Exited || ends[0].ExitCode != 0 {
 			b.Fatalf("%s ended as %+v", id, ends)
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/base/config"
+	"sublet.example/sublet/internal/base/store/bucket"
 	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/linux"
 	"sublet.example/sublet/internal/node/runner"
@@ -34,6 +35,7 @@ type Settings struct {
 	MemoryFloor Size   `group:"Services" default:"0" help:"Free memory below which the service scheduler evicts its own work. Sublet's reserve lies above it."`
 
 	Kubernetes
+	bucket.Flags `group:"Containers"`
 
 	User         string   `group:"Containers" default:"nobody" help:"Whom containers run as (default: ${default})."`
 	Users        []string `group:"Containers" placeholder:"USER" help:"Other users that a spec may ask for. With none, an image may run under any number but 0."`
@@ -160,7 +162,7 @@ func (s *Settings) hostConfig() (cfg linux.Config, err error) {
 	cfg.Containers = runner.Options{
 		PIDs: s.Pids, Scratch: grant.Bytes(s.Scratch), LogSize: grant.Bytes(s.LogSize), LogsKept: grant.Bytes(s.LogsKept),
 	}
-	paths := []string{s.StateDir, s.RunDir, s.Certs.Certs}
+	paths := slices.DeleteFunc([]string{s.StateDir, s.RunDir, s.Certs.Certs, s.Folder()}, func(path string) bool { return path == "" })
 	for i := range paths {
 		if paths[i], err = filepath.Abs(paths[i]); err != nil {
 			return cfg, err
@@ -172,6 +174,11 @@ func (s *Settings) hostConfig() (cfg linux.Config, err error) {
 	}
 	if cfg.Containers.Shared, err = s.shared(); err != nil {
 		return cfg, fmt.Errorf("--shared: %w", err)
+	}
+	if store, err := s.Open(); err != nil {
+		return cfg, err
+	} else if store != nil {
+		cfg.Containers.Store = store
 	}
 	cfg.Containers.Access, err = s.access()
 	return cfg, err

@@ -109,7 +109,7 @@ func TestAContainerIsConfined(t *testing.T) {
 		`! (for i in $(seq 300); do sleep 1000 & done)`,
 	} {
 		r.start(container.ID(fmt.Sprint(i)), spec(256*grant.MiB, "sh", "-c", check))
-		if end := r.end(container.ID(fmt.Sprint(i))); end != (container.End{Reason: container.Exited}) {
+		if end := r.end(container.ID(fmt.Sprint(i))); end.Reason != container.Exited || end.ExitCode != 0 {
 			t.Errorf("%s: %+v", check, end)
 		}
 	}
@@ -139,7 +139,7 @@ func TestOutputIsBoundedAndKeepsItsOffsets(t *testing.T) {
 	}
 	r.run("first", shell("seq 100000"))
 	r.with(func() { r.h.Forget("first") })
-	chunk, err := r.h.ReadLog("first", 0)
+	chunk, err := r.h.ReadLog("first", container.Output{}, 0)
 	if err != nil || chunk.Offset == 0 || !strings.HasPrefix(all.String()[chunk.Offset:], string(chunk.Data)) {
 		t.Errorf("once it is forgotten, a read from 0 gives %d bytes from %d, and %v", len(chunk.Data), chunk.Offset, err)
 	}
@@ -148,7 +148,7 @@ func TestOutputIsBoundedAndKeepsItsOffsets(t *testing.T) {
 		t.Errorf("kept %d bytes from %d, of %d", len(text), start, all.Len())
 	}
 	linuxtest.Eventually(t, "the older log is dropped", func() bool {
-		_, err := r.h.ReadLog("first", 0)
+		_, err := r.h.ReadLog("first", container.Output{}, 0)
 		return err != nil
 	})
 }

@@ -224,8 +224,8 @@ func (h *Host) Warn(id container.ID, why container.End) { h.runner.Warn(id, why)
 func (h *Host) Forget(id container.ID) { h.runner.Forget(id) }
 
 // ReadLog returns a piece of a container's output. Any goroutine may call it.
-func (h *Host) ReadLog(id container.ID, offset int64) (link.LogChunk, error) {
-	return h.runner.ReadLog(id, offset)
+func (h *Host) ReadLog(id container.ID, output container.Output, offset int64) (link.LogChunk, error) {
+	return h.runner.ReadLog(id, output, offset)
 }
 
 // WhySmall says why some of a container's memory can't be made huge, or is empty.

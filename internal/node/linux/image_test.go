@@ -63,6 +63,13 @@ func TestAnImageRunsThroughContainerd(t *testing.T) {
 		t.Errorf("of its own cgroup, the container saw %q", got)
 	}
 
+	written := task("mkdir /data/sub && cat >/data/sub/result")
+	written.Stdin, written.Dir, written.Outputs = []byte("42"), "/data", []string{"sub/result"}
+	r.run("written", written)
+	if got := r.readBack("written", container.Output{File: "sub/result"}); got != "42" {
+		t.Errorf("its output file is %q", got)
+	}
+
 	for i, through := range []string{"/out/bait", "/up/bait"} { // The launcher writes files as root.
 		s := task("true")
 		s.Files = []container.File{{Path: through, Content: []byte("x")}}

@@ -158,7 +158,7 @@ func (r *rig) load(id container.ID, memory grant.Bytes, steps ...string) {
 func (r *rig) hear(id container.ID, text string) {
 	r.t.Helper()
 	linuxtest.Eventually(r.t, string(id)+" says "+text, func() bool {
-		chunk, _ := r.h.ReadLog(id, 0)
+		chunk, _ := r.h.ReadLog(id, container.Output{}, 0)
 		heard := strings.Contains(string(chunk.Data), text)
 		if chunk.Done && !heard {
 			r.t.Fatalf("%s ended as %+v, having said %q", id, r.end(id), chunk.Data)
@@ -205,11 +205,11 @@ func (r *rig) output(id container.ID) (start int64, text string) {
 	r.t.Helper()
 	r.end(id)
 	linuxtest.Eventually(r.t, "the log is finished", func() bool {
-		chunk, _ := r.h.ReadLog(id, 1<<60)
+		chunk, _ := r.h.ReadLog(id, container.Output{}, 1<<60)
 		return chunk.Done
 	})
 	for offset := int64(0); ; {
-		chunk, err := r.h.ReadLog(id, offset)
+		chunk, err := r.h.ReadLog(id, container.Output{}, offset)
 		if err != nil {
 			r.t.Fatal(err)
 		}

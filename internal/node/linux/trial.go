@@ -67,7 +67,7 @@ func (h *Host) runTrial(ctx context.Context) error {
 				return err
 			}
 		}
-		if c := h.Containers()[0]; c.Phase == host.Gone && c.End == (container.End{Reason: container.Exited, ExitCode: code}) {
+		if c := h.Containers()[0]; c.Phase == host.Gone && c.End.Reason == container.Exited && c.End.ExitCode == code {
 			return nil
 		} else if c.Phase == host.Gone {
 			return fmt.Errorf("a trial container ended as %v with code %d: %s", c.End.Reason, c.End.ExitCode, c.End.Detail)

@@ -3,9 +3,11 @@
 package runner
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
 	"runtime"
@@ -34,10 +36,13 @@ type plan struct {
 	Syscalls       []unix.SockFilter
 	Argv, Env      []string
 	Dir            string
+	Stdin          []byte
+	Stderr         string // A FIFO, if standard error is kept apart.
+	Checkpoint     string // Where the container sees its checkpoint folder.
 }
 
 // planVersion rises when a launcher that ignored a new field would run a container wrongly. Older plans still run.
-const planVersion = 2
+const planVersion = 3
 
 // becomeCommand turns this process into a container's command, and never returns. The waiter has it called as root, in
 // new PID, mount and IPC namespaces.
@@ -66,7 +71,7 @@ func launch() error {
 	if err := os.WriteFile("/proc/self/oom_score_adj", []byte("1000"), 0); err != nil { // The kernel kills batch first.
 		return NodeFault(err)
 	}
-	if err := useEveryCPU(); err != nil {
+	if err := cmp.Or(useEveryCPU(), p.openStreams()); err != nil {
 		return NodeFault(err)
 	}
 	if err := p.enterRoot(); err != nil {
@@ -137,14 +142,36 @@ func (p *plan) dropPrivileges() error {
 	return nil
 }
 
+// openStreams puts the command's standard input in the place of the plan, and gives it its standard error.
+func (p *plan) openStreams() error {
+	open := func(path string, mode, as int) error {
+		fd, err := unix.Open(path, mode|unix.O_CLOEXEC, 0)
+		if err == nil {
+			err = unix.Dup3(fd, as, 0)
+		}
+		if err != nil {
+			return &fs.PathError{Op: "open", Path: path, Err: err}
+		}
+		return nil
+	}
+	stdin := os.DevNull
+	if len(p.Stdin) > 0 {
+		fd, err := unix.MemfdCreate("stdin", unix.MFD_CLOEXEC)
+		if err != nil {
+			return os.NewSyscallError("memfd_create", err)
+		}
+		stdin = fmt.Sprint("/proc/self/fd/", fd)
+		if err := os.WriteFile(stdin, p.Stdin, 0); err != nil {
+			return err
+		}
+	}
+	if err := open(stdin, unix.O_RDONLY, unix.Stdin); err != nil || p.Stderr == "" {
+		return err
+	}
+	return open(p.Stderr, unix.O_RDWR, unix.Stderr)
+}
+
 func (p *plan) exec() error {
-	null, err := unix.Open(os.DevNull, unix.O_RDONLY|unix.O_CLOEXEC, 0)
-	if err == nil {
-		err = unix.Dup3(null, 0, 0)
-	}
-	if err != nil {
-		return fmt.Errorf("%s: %w", os.DevNull, err)
-	}
 	if err := os.Chdir(p.workingDir()); err != nil {
 		return err
 	}

@@ -32,8 +32,8 @@ const (
 )
 
 // logStore keeps containers' output. A log is a folder of segments, each named by the offset of its first byte.
-// Only the last two are kept, so offsets stay true while old output is dropped. The layout is version 1, which the
-// folder's name says.
+// Only the last two are kept, so offsets stay true while old output is dropped. Standard error, if it is kept apart, is
+// such a folder inside that one, beside the named files. The layout is version 1, which the folder's name says.
 type logStore struct {
 	dir     string
 	segment int64
@@ -42,7 +42,7 @@ type logStore struct {
 	closing int // An eventfd in epoll.
 
 	mu        sync.Mutex
-	open      map[container.ID]*logFile
+	open      map[container.ID]bool
 	byPipe    map[int32]*logFile
 	retired   []retiredLog // Oldest first.
 	keptBytes int64
@@ -53,21 +53,28 @@ type retiredLog struct {
 	size int64
 }
 
-// logFile is the log of a container that has not ended.
+// containerLog is the log of a container that has not ended.
+type containerLog struct {
+	id             container.ID
+	stdout, stderr logFile
+}
+
+// logFile is one stream of a containerLog.
 type logFile struct {
 	store *logStore
-	id    container.ID
+	dir   string
 
 	mu         sync.Mutex
 	pipe       int      // -1 unless it is attached.
 	file       *os.File // The last segment, once there has been output.
 	start, end int64    // Of the last segment.
+	lost       error    // Why some output could not be written.
 }
 
 func openLogs(dir string, size, keep grant.Bytes) (*logStore, error) {
 	s := &logStore{
 		dir: filepath.Join(dir, "v1"), segment: int64(size+1) / 2, keep: int64(keep),
-		open: map[container.ID]*logFile{}, byPipe: map[int32]*logFile{},
+		open: map[container.ID]bool{}, byPipe: map[int32]*logFile{},
 	}
 	if err := os.MkdirAll(s.dir, 0o700); err != nil {
 		return nil, err
@@ -116,9 +123,17 @@ func (s *logStore) copyAll() {
 
 func (s *logStore) folder(id container.ID) string { return filepath.Join(s.dir, string(id)) }
 
-// segments returns the offsets at which a log's segments start, in order.
-func (s *logStore) segments(id container.ID) ([]int64, error) {
-	entries, err := os.ReadDir(s.folder(id))
+// stream returns the folder of standard output or standard error.
+func (s *logStore) stream(id container.ID, stderr bool) string {
+	if stderr {
+		return filepath.Join(s.folder(id), "stderr")
+	}
+	return s.folder(id)
+}
+
+// segments returns the offsets at which a stream's segments start, in order.
+func segments(dir string) ([]int64, error) {
+	entries, err := os.ReadDir(dir)
 	var starts []int64
 	for _, e := range entries {
 		if start, err := strconv.ParseInt(e.Name(), 10, 64); err == nil {
@@ -126,34 +141,63 @@ func (s *logStore) segments(id container.ID) ([]int64, error) {
 		}
 	}
 	slices.Sort(starts)
+	if errors.Is(err, fs.ErrNotExist) { // Nothing was written.
+		return nil, nil
+	}
 	return starts, err
 }
 
-func (s *logStore) segmentPath(id container.ID, start int64) string {
-	return filepath.Join(s.folder(id), strconv.FormatInt(start, 10))
+func segmentPath(dir string, start int64) string {
+	return filepath.Join(dir, strconv.FormatInt(start, 10))
 }
 
 // begin lists a log as open. It does not touch the disk.
-func (s *logStore) begin(id container.ID) *logFile {
-	l := &logFile{store: s, id: id, pipe: -1}
+func (s *logStore) begin(id container.ID) *containerLog {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.open[id] = l
-	return l
+	s.open[id] = true
+	return &containerLog{id, logFile{store: s, dir: s.stream(id, false), pipe: -1}, logFile{store: s, dir: s.stream(id, true), pipe: -1}}
 }
 
-// openOutput opens a container's FIFO as a writer too, so that it never reads as closed.
-func openOutput(f folder) (int, error) {
-	fd, err := unix.Open(f.path(outputFile), unix.O_RDWR|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+// openFIFO opens a FIFO as a writer too, so that it never reads as closed.
+func openFIFO(path string) (int, error) {
+	fd, err := unix.Open(path, unix.O_RDWR|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
 	if err != nil {
-		return -1, &fs.PathError{Op: "open", Path: f.path(outputFile), Err: err}
+		return -1, &fs.PathError{Op: "open", Path: path, Err: err}
 	}
 	return fd, nil
 }
 
+// heldOutput keeps what is in a container's FIFOs from being lost while no agent runs.
+type heldOutput []int
+
+func holdOutput(f folder) (held heldOutput) {
+	for _, name := range []string{outputFile, stderrFile} {
+		if fd, err := openFIFO(f.path(name)); err == nil { // A container that failed early has neither.
+			held = append(held, fd)
+		}
+	}
+	return held
+}
+
+func (h heldOutput) unread() bool { return slices.ContainsFunc(h, readable) }
+
+func (h heldOutput) close() {
+	for _, fd := range h {
+		_ = unix.Close(fd) // Nothing was written.
+	}
+}
+
 // attach starts copying a container's output.
-func (l *logFile) attach(f folder) error {
-	pipe, err := openOutput(f)
+func (c *containerLog) attach(f folder) error {
+	if err := c.stderr.attach(f.path(stderrFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return c.stdout.attach(f.path(outputFile))
+}
+
+func (l *logFile) attach(fifo string) error {
+	pipe, err := openFIFO(fifo)
 	if err != nil {
 		return err
 	}
@@ -173,9 +217,15 @@ func (l *logFile) copy(buf []byte) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	n, _ := unix.Read(l.pipe, buf)
-	for data := buf[:max(0, n)]; len(data) > 0 && l.makeRoom() == nil; {
-		wrote, err := l.file.Write(data[:min(int64(len(data)), l.start+l.store.segment-l.end)])
-		if data, l.end = data[wrote:], l.end+int64(wrote); err != nil {
+	for data := buf[:max(0, n)]; len(data) > 0; {
+		err := l.makeRoom()
+		if err == nil {
+			var wrote int
+			wrote, err = l.file.Write(data[:min(int64(len(data)), l.start+l.store.segment-l.end)])
+			data, l.end = data[wrote:], l.end+int64(wrote)
+		}
+		if err != nil {
+			l.lost = fmt.Errorf("some of its output was lost: %w", err)
 			break
 		}
 	}
@@ -188,33 +238,35 @@ func (l *logFile) makeRoom() error {
 	if l.file != nil && l.end < l.start+s.segment {
 		return nil
 	}
-	if err := os.MkdirAll(s.folder(l.id), 0o700); err != nil {
+	if err := os.MkdirAll(l.dir, 0o700); err != nil {
 		return err
 	}
-	starts, err := s.segments(l.id)
+	starts, err := segments(l.dir)
 	if err != nil {
 		return err
 	}
 	if len(starts) > 0 { // Perhaps an earlier agent's.
 		l.start = starts[len(starts)-1]
-		info, err := os.Stat(s.segmentPath(l.id, l.start))
+		info, err := os.Stat(segmentPath(l.dir, l.start))
 		if err != nil {
 			return err
 		}
 		if l.end = l.start + info.Size(); info.Size() >= s.segment {
 			l.start = l.end
 			for _, old := range starts[:len(starts)-1] {
-				_ = os.Remove(s.segmentPath(l.id, old)) // The next segment tries again.
+				_ = os.Remove(segmentPath(l.dir, old)) // The next segment tries again.
 			}
 		}
 	}
 	_ = l.file.Close() // A nil file is fine.
-	l.file, err = os.OpenFile(s.segmentPath(l.id, l.start), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	l.file, err = os.OpenFile(segmentPath(l.dir, l.start), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
 	return err
 }
 
-// finish copies the last of the output, once the container's processes are gone, and retires the log.
-func (l *logFile) finish() {
+// drain copies the last of the output, once the container's processes are gone. It fails if any output was lost.
+func (c *containerLog) drain() error { return errors.Join(c.stdout.drain(), c.stderr.drain()) }
+
+func (l *logFile) drain() error {
 	s := l.store
 	const mostLeft = 1 << 20 // The largest that the command can make its pipe.
 	var buf [8 << 10]byte
@@ -222,20 +274,27 @@ func (l *logFile) finish() {
 		i++
 	}
 	l.mu.Lock()
-	pipe := l.pipe
+	pipe, lost := l.pipe, l.lost
 	_ = l.file.Close() // Each write was checked.
 	l.pipe, l.file = -1, nil
 	l.mu.Unlock()
-	_ = os.MkdirAll(s.folder(l.id), 0o700) // An empty folder says that there was no output.
-	s.mu.Lock()
-	delete(s.open, l.id)
-	delete(s.byPipe, int32(pipe))
-	s.mu.Unlock()
 	if pipe >= 0 {
+		s.mu.Lock()
+		delete(s.byPipe, int32(pipe))
+		s.mu.Unlock()
 		_ = unix.EpollCtl(s.epoll, unix.EPOLL_CTL_DEL, pipe, nil) // A child between fork and exec may share the file.
 		_ = unix.Close(pipe)
 	}
-	s.retire(l.id)
+	return lost
+}
+
+// close tells readers that nothing more will come.
+func (c *containerLog) close() {
+	s := c.stdout.store
+	_ = os.MkdirAll(s.folder(c.id), 0o700) // An empty folder says that there was no output.
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.open, c.id)
 }
 
 // retireOthers takes over the logs of containers that ended under earlier agents.
@@ -258,12 +317,14 @@ func (s *logStore) retireOthers() {
 // retire counts a finished log, and removes the oldest ones that are past the bounds.
 func (s *logStore) retire(id container.ID) {
 	var size int64
-	starts, _ := s.segments(id) // A log that can't be listed counts as empty.
-	for _, start := range starts {
-		if info, err := os.Stat(s.segmentPath(id, start)); err == nil {
-			size += info.Size()
+	_ = filepath.WalkDir(s.folder(id), func(_ string, entry fs.DirEntry, _ error) error { // What can't be listed counts as empty.
+		if entry != nil && !entry.IsDir() {
+			if info, err := entry.Info(); err == nil {
+				size += info.Size()
+			}
 		}
-	}
+		return nil
+	})
 	s.mu.Lock()
 	s.retired, s.keptBytes = append(s.retired, retiredLog{id, size}), s.keptBytes+size
 	var dropped []retiredLog
@@ -279,19 +340,36 @@ func (s *logStore) retire(id container.ID) {
 func (s *logStore) isOpen(id container.ID) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.open[id] != nil
+	return s.open[id]
 }
 
-func (s *logStore) read(id container.ID, offset int64) (link.LogChunk, error) {
+func (s *logStore) read(id container.ID, output container.Output, offset int64) (link.LogChunk, error) {
 	if err := checkID(id); err != nil {
 		return link.LogChunk{}, err
 	}
 	open := s.isOpen(id) // Asked first: a log that was finished before the read has nothing after it.
-	chunk := link.LogChunk{Offset: max(0, offset)}
-	starts, err := s.segments(id)
-	if errors.Is(err, fs.ErrNotExist) && !open {
+	chunk, err := link.LogChunk{Offset: max(0, offset)}, error(nil)
+	switch {
+	case output.File == "":
+		chunk, err = readStream(s.stream(id, output.Stderr), chunk.Offset)
+	case !open:
+		chunk.Data, err = readAt(s.filePath(id, output.File), chunk.Offset)
+		chunk.Done = len(chunk.Data) < link.MaxLogChunk
+	}
+	chunk.Done = chunk.Done && !open
+	if _, gone := os.Stat(s.folder(id)); gone != nil && !open { // Asked last, as it may be dropped during the read.
 		return chunk, fmt.Errorf("the node no longer has the output of %s", id)
-	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	} else if errors.Is(err, fs.ErrNotExist) {
+		return chunk, errors.New("the container left no such file, or its spec did not name it")
+	}
+	return chunk, err
+}
+
+// readStream sets Done if there is nothing more for now.
+func readStream(dir string, offset int64) (link.LogChunk, error) {
+	chunk := link.LogChunk{Offset: offset}
+	starts, err := segments(dir)
+	if err != nil {
 		return chunk, err
 	}
 	more := false
@@ -300,7 +378,7 @@ func (s *logStore) read(id container.ID, offset int64) (link.LogChunk, error) {
 			continue
 		}
 		chunk.Offset = max(chunk.Offset, start)
-		if chunk.Data, err = readAt(s.segmentPath(id, start), chunk.Offset-start); errors.Is(err, fs.ErrNotExist) {
+		if chunk.Data, err = readAt(segmentPath(dir, start), chunk.Offset-start); errors.Is(err, fs.ErrNotExist) {
 			continue // It has just been dropped.
 		} else if err != nil {
 			return chunk, err
@@ -309,7 +387,7 @@ func (s *logStore) read(id container.ID, offset int64) (link.LogChunk, error) {
 			break
 		}
 	}
-	chunk.Done = !open && !more
+	chunk.Done = !more
 	return chunk, nil
 }
 
@@ -320,4 +398,45 @@ func readAt(path string, offset int64) ([]byte, error) {
 	}
 	defer f.Close()
 	return io.ReadAll(io.NewSectionReader(f, offset, link.MaxLogChunk))
+}
+
+// parts opens those of a finished log's outputs that are there. Call release, also after an error.
+func (s *logStore) parts(id container.ID, outputs []container.Output) (parts []link.LogPart, release func(), err error) {
+	var files []*os.File
+	release = func() {
+		for _, f := range files {
+			_ = f.Close()
+		}
+	}
+	for _, output := range outputs {
+		part, paths := link.LogPart{Output: output}, []string{s.filePath(id, output.File)}
+		if output.File == "" {
+			starts, err := segments(s.stream(id, output.Stderr))
+			if err != nil {
+				return nil, release, err
+			}
+			paths = nil
+			for _, start := range slices.Backward(starts) {
+				part.Start, paths = start, slices.Insert(paths, 0, segmentPath(s.stream(id, output.Stderr), start))
+			}
+		} else if _, err := os.Stat(paths[0]); errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		var pieces []io.Reader
+		for _, path := range paths {
+			f, err := os.Open(path)
+			if err != nil {
+				return nil, release, err
+			}
+			files, pieces = append(files, f), append(pieces, f)
+			info, err := f.Stat()
+			if err != nil {
+				return nil, release, err
+			}
+			part.Size += info.Size()
+		}
+		part.Data = io.MultiReader(pieces...)
+		parts = append(parts, part)
+	}
+	return parts, release, nil
 }

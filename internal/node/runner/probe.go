@@ -37,12 +37,13 @@ func (r *Runner) CantStart() string {
 // once always has room, so it would otherwise draw the whole queue through itself.
 func (r *Runner) noteStart(end container.End, image bool) {
 	why, fault := strings.CutPrefix(end.Detail, faultPrefix)
-	if !fault {
+	switch {
+	case strings.HasPrefix(why, storePrefix): // The probe will tell whether that still holds.
+	case !fault:
 		return
-	}
-	if image { // Bare commands go on while containerd is down.
+	case image: // Bare commands go on while containerd is down.
 		r.imageRest.begin()
-	} else {
+	default:
 		r.setCantStart(errors.New(why))
 	}
 	select {
@@ -90,6 +91,11 @@ func (r *Runner) probe(ctx context.Context) error {
 	if a := r.cfg.Access; !a.BareCommands && a.Images != nil {
 		if err := a.Images.Release(ctx, "probe"); err != nil {
 			return err
+		}
+	}
+	if r.cfg.Store != nil {
+		if err := r.cfg.Store.Check(ctx); err != nil {
+			return errors.New(storePrefix + err.Error())
 		}
 	}
 	spec := &container.Spec{Command: []string{Shell, "-c", "echo >/tmp/file"}, Request: grant.Resources{CPU: grant.Core, Memory: 64 * grant.MiB}}

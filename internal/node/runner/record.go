@@ -51,6 +51,9 @@ type folder string
 const (
 	recordFile = "record" // A record. The command never runs before it is there.
 	outputFile = "output" // A FIFO: the command's standard output and error.
+	stderrFile = "stderr" // A FIFO: its standard error, if that is kept apart.
+	usageFile  = "usage"  // A memoryTime.
+	storedFile = "stored" // Empty, and there once its output is in the store.
 	exitFile   = "exit"   // The waiter's word: the exit code. Empty while the command runs, and if it was killed.
 	errorFile  = "error"  // The launcher's word: why the command could not be run.
 	warnedFile = "warned" // A mark, written before SIGTERM.
@@ -71,16 +74,20 @@ const formatVersion = 1
 
 // record is what must outlive the agent that started a container. It holds no secret.
 type record struct {
-	Version  int
-	ID       container.ID
-	Request  grant.Resources
-	Priority int32
-	Notice   time.Duration
-	Deadline time.Duration
-	Started  mono.Time
-	PID      int            // The waiter's.
-	Birth    string         // The waiter's start time, which tells it from a later process with its PID.
-	End      *container.End `json:",omitempty"` // Only in the copy that is kept on disk once it has ended.
+	Version       int
+	ID            container.ID
+	Request       grant.Resources
+	Priority      int32
+	Notice        time.Duration
+	Deadline      time.Duration
+	Started       mono.Time
+	PID           int               // The waiter's.
+	Birth         string            // The waiter's start time, which tells it from a later process with its PID.
+	Began         mono.Time         `json:",omitempty"` // When the command was let go.
+	Outputs       map[string]string `json:",omitempty"` // Where in its scratch space each named file is.
+	CheckpointKey string            `json:",omitempty"`
+	Checkpoint    string            `json:",omitempty"` // The folder as the container sees it, once that has been restored.
+	End           *container.End    `json:",omitempty"` // Only in the copy that is kept on disk once it has ended.
 }
 
 // mark is an end, and when it was decided.

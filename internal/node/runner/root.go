@@ -44,6 +44,13 @@ func (p *plan) enterRoot() error {
 	if err != nil {
 		return NodeFault(err)
 	}
+	if p.Checkpoint != "" {
+		checkpoint, err := openGrafts(map[string]string{p.Checkpoint: filepath.Join(p.Scratch, checkpointDir)}, 0)
+		if err != nil {
+			return NodeFault(err)
+		}
+		scratch = append(scratch, checkpoint...) // Last, as it may be beneath /tmp.
+	}
 	if len(p.Layers) > 0 {
 		return p.enterImage(root, scratch)
 	}
@@ -69,10 +76,10 @@ func (p *plan) enterNode(root string, scratch []graft) error {
 	}
 	return inOrder(
 		func() error { return chroot(root) },
-		func() error { return attach(scratch) },
+		func() error { return p.attach(scratch) },
 		func() error { return p.writeFiles("/tmp", p.Files) },
 		mountDev,
-		func() error { return attach(shared) },
+		func() error { return p.attach(shared) },
 		p.hide,
 		mountProc)
 }
@@ -92,11 +99,11 @@ func (p *plan) enterImage(root string, scratch []graft) error {
 	return inOrder(
 		func() error { return p.mountLayers(root) },
 		func() error { return chroot(root) },
-		func() error { return attach(scratch) },
+		func() error { return p.attach(scratch) },
 		func() error { return p.writeFiles("/", append(files, p.Files...)) },
 		func() error { return p.makeFolder(p.workingDir()) },
 		mountDev,
-		func() error { return mountSys(cgroups) },
+		func() error { return p.mountSys(cgroups) },
 		mountProc)
 }
 
@@ -109,6 +116,14 @@ func (p *plan) workingDir() string {
 		return p.Dir
 	}
 	return filepath.Join(start, p.Dir)
+}
+
+// absolute returns a path of the spec's as the command sees it.
+func (p *plan) absolute(path string) string {
+	if filepath.IsAbs(path) {
+		return filepath.Clean(path)
+	}
+	return filepath.Join(p.workingDir(), path)
 }
 
 // mountLayers names the layers by short links, because a mount's options must fit one page.
@@ -132,8 +147,8 @@ func (p *plan) writeFiles(beneath string, files []container.File) error {
 		path, mode := filepath.Join(beneath, f.Path), fs.FileMode(f.Mode)
 		var err error
 		if f.Folder {
-			err = cmp.Or(os.MkdirAll(path, 0o755), os.Chmod(path, cmp.Or(mode, 0o755)))
-		} else if err = os.MkdirAll(filepath.Dir(path), 0o755); err == nil {
+			err = cmp.Or(p.makeFolder(path), os.Chmod(path, cmp.Or(mode, 0o755)))
+		} else if err = p.makeFolder(filepath.Dir(path)); err == nil {
 			_ = os.Remove(path) // The image may have a link or a pipe there.
 			err = os.WriteFile(path, f.Content, cmp.Or(mode, 0o644))
 		}
@@ -144,12 +159,12 @@ func (p *plan) writeFiles(beneath string, files []container.File) error {
 	return nil
 }
 
-// makeFolder makes a folder for the container's user, unless it is there.
+// makeFolder makes a folder, and any that are missing above it, for the container's user.
 func (p *plan) makeFolder(path string) error {
-	if _, err := os.Stat(path); err == nil {
-		return nil
+	if _, err := os.Stat(path); err == nil || path == filepath.Dir(path) {
+		return err
 	}
-	return cmp.Or(os.MkdirAll(path, 0o755), os.Chown(path, p.UID, p.GID))
+	return cmp.Or(p.makeFolder(filepath.Dir(path)), os.Mkdir(path, 0o755), os.Chown(path, p.UID, p.GID))
 }
 
 // hide covers the agent's keys and state, whatever their permissions are.
@@ -190,14 +205,14 @@ func mountDev() error {
 }
 
 // mountSys shows the container its own cgroup as the top one. Runtimes such as the JVM size themselves from it.
-func mountSys(cgroups []graft) error {
+func (p *plan) mountSys(cgroups []graft) error {
 	return inOrder(
 		func() error { return os.NewSyscallError("unshare", unix.Unshare(unix.CLONE_NEWCGROUP)) },
 		func() error { return mountNew("/sys", "sysfs", noPrivileges|unix.MS_RDONLY|unix.MS_NOEXEC, "") },
 		func() error {
 			return mountNew("/sys/fs/cgroup", "tmpfs", noPrivileges|unix.MS_NOEXEC, "mode=755,size=64k")
 		},
-		func() error { return attach(cgroups) })
+		func() error { return p.attach(cgroups) })
 }
 
 // mountProc shows the container only its own processes, and not its waiter.
@@ -218,9 +233,9 @@ func openGrafts(sources map[string]string, attributes uint64) ([]graft, error) {
 	return grafts, nil
 }
 
-func attach(grafts []graft) error {
+func (p *plan) attach(grafts []graft) error {
 	for _, g := range grafts {
-		err := os.MkdirAll(g.at, 0o755)
+		err := p.makeFolder(g.at)
 		if err == nil {
 			err = unix.MoveMount(g.tree, "", unix.AT_FDCWD, g.at, unix.MOVE_MOUNT_F_EMPTY_PATH|unix.MOVE_MOUNT_T_SYMLINKS)
 		} else if errors.Is(err, unix.EROFS) && g.at == "/var/tmp" {

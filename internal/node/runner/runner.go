@@ -30,6 +30,8 @@ type Options struct {
 	Hidden []string // Files and folders that a bare command must not see.
 	Shared []string // Folders that a bare command may write to, if their permissions let it.
 
+	Store Store // Nil means that output stays on the node, and that there are no checkpoints.
+
 	PIDs     int         // For each container.
 	Scratch  grant.Bytes // For each container.
 	LogSize  grant.Bytes // For each container; older output is dropped.
@@ -154,6 +156,9 @@ func Open(cfg Config) (*Runner, error) {
 	r.sweep()
 	var ctx context.Context
 	ctx, r.stop = context.WithCancel(context.Background())
+	if cfg.Store != nil {
+		r.suspect <- struct{}{} // A store that is wrongly set shows at once.
+	}
 	r.guards.Go(func() { r.probeWhenSuspect(ctx) })
 	if !cfg.Batch.V2 {
 		r.guards.Go(func() { r.killAsOne(ctx) })
@@ -195,7 +200,7 @@ func (r *Runner) Start(id container.ID, spec *container.Spec) error {
 }
 
 // supervise lists a task, and sees it through its life in the background.
-func (r *Runner) supervise(t *task, log *logFile, image bool, start func() (*Process, *cgroup.OOMWatch, error)) {
+func (r *Runner) supervise(t *task, log *containerLog, image bool, start func() (*Process, *cgroup.OOMWatch, error)) {
 	tidied := make(chan struct{})
 	r.add(t)
 	r.tidied[t] = tidied
@@ -209,19 +214,32 @@ func (r *Runner) supervise(t *task, log *logFile, image bool, start func() (*Pro
 			r.live.add(t, oom)
 		}
 		r.starting.Done()
+		usage := func() container.Usage { return container.Usage{} }
+		if err == nil {
+			usage = t.countUsage()
+		}
+		seal := sync.OnceValue(func() error {
+			defer log.close()
+			return errors.Join(log.drain(), r.collect(t))
+		})
+		err = r.keepOutput(t, waiter, seal)
 		t.await(r.at, waiter)
 		r.live.remove(t)
-		end := t.settle(oom)
+		end := t.weigh(oom)
+		if end.Reason == container.Exited && err != nil {
+			end = r.unkept(t, end, err)
+		}
+		end.Usage = usage()
+		end = t.settle(end)
 		r.noteStart(end, image)
 		t.finish(end)
 		r.cfg.Wake()
-		r.tidy(t, log, end)
+		r.tidy(t, seal, end)
 	}()
 }
 
-// settle works out a task's end, and fixes it.
-func (t *task) settle(oom *cgroup.OOMWatch) container.End {
-	end := t.weigh(oom)
+// settle fixes a task's end, unless an earlier agent has.
+func (t *task) settle(end container.End) container.End {
 	_ = t.folder.setMark(endFile, end) // It fails for one that never had a folder, and that no later agent will find.
 	if m, ok := t.folder.mark(endFile); ok {
 		return m.End
@@ -244,14 +262,17 @@ func (t *task) weigh(oom *cgroup.OOMWatch) container.End {
 }
 
 // tidy does all that waits for the disk, which is why it comes after the end is shown.
-func (r *Runner) tidy(t *task, log *logFile, end container.End) {
+func (r *Runner) tidy(t *task, seal func() error, end container.End) {
 	kept := t.record
 	kept.End = &end
 	r.complain(createJSON(filepath.Join(r.cfg.ends(), string(kept.ID)), kept))
-	log.finish()
+	r.complain(seal())
 	r.removals.enter()
 	r.complain(t.group.Remove())
 	r.removals.leave()
+	r.complain(r.saveCheckpoint(t, end))
+	r.complain(r.upload(context.Background(), t))
+	r.logs.retire(kept.ID)
 	r.removeScratch(kept.ID)
 }
 
@@ -305,23 +326,25 @@ func (r *Runner) Forget(id container.ID) {
 }
 
 // ReadLog returns a piece of a container's output, from offset or from the oldest byte that is kept.
-func (r *Runner) ReadLog(id container.ID, offset int64) (link.LogChunk, error) {
-	return r.logs.read(id, offset)
+func (r *Runner) ReadLog(id container.ID, output container.Output, offset int64) (link.LogChunk, error) {
+	return r.logs.read(id, output, offset)
 }
 
-// startsWithin is how long Close waits for the starts under way. It is inside the shortest hold of a lease.
-const startsWithin = 5 * time.Second
+// closeWithin is how long Close waits for the starts under way, and then for the store.
+const closeWithin = 5 * time.Second
 
-// awaitStarts lets admitted containers get far enough for the next agent to adopt them. It would report them lost.
-func (r *Runner) awaitStarts() {
+// finishes reports whether f returns within closeWithin.
+func finishes(f func()) bool {
 	done := make(chan struct{})
 	go func() {
-		r.starting.Wait()
+		f()
 		close(done)
 	}()
 	select {
 	case <-done:
-	case <-time.After(startsWithin):
+		return true
+	case <-time.After(closeWithin):
+		return false
 	}
 }
 
@@ -329,19 +352,27 @@ func (r *Runner) awaitStarts() {
 // Any other runs on, and this process goes on watching it, so the process must exit before another Runner opens.
 func (r *Runner) Close() (empty bool) {
 	r.stop()
-	r.guards.Wait()
 	r.sweepers.close()
-	r.awaitStarts()
-	empty = true
+	finishes(r.starting.Wait) // The next agent would report those lost that had not got far enough to be adopted.
+	var gone []chan struct{}
 	for t, tidied := range r.tidied {
 		if t.snapshot().Phase == host.Gone {
-			<-tidied
-		} else {
-			empty = false
+			gone = append(gone, tidied)
 		}
 	}
-	r.work.Wait()
-	if empty {
+	tidy := func() {
+		r.guards.Wait()
+		for _, tidied := range gone {
+			<-tidied
+		}
+		r.work.Wait()
+	}
+	if r.cfg.Store == nil {
+		tidy()
+	} else if !finishes(tidy) { // The next agent goes on with it.
+		return false
+	}
+	if empty = len(gone) == len(r.tidied); empty {
 		r.oom.Close()
 		r.logs.close()
 	}

@@ -54,8 +54,8 @@ func TestSavedFilesOfVersion1Open(t *testing.T) {
 		t.Errorf("got %+v, %v, and the end %+v", r, err, saved.evidence().end())
 	}
 	logs := &logStore{dir: "testdata/logs/v1"}
-	first, _ := logs.read("q-7", 0)
-	last, err := logs.read("q-7", first.Offset+int64(len(first.Data)))
+	first, _ := logs.read("q-7", container.Output{}, 0)
+	last, err := logs.read("q-7", container.Output{}, first.Offset+int64(len(first.Data)))
 	if first.Offset != 7 || string(first.Data)+string(last.Data) != "second third" || first.Done || !last.Done || err != nil {
 		t.Errorf("got %+v, then %+v, %v", first, last, err)
 	}

@@ -22,6 +22,7 @@ import (
 	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/collapse"
 	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/mono"
 )
 
 // leastMemory is the lowest cap that leaves the launcher room to run.
@@ -29,14 +30,15 @@ const leastMemory = 8 * grant.MiB
 
 // The folders in a container's scratch space.
 const (
-	rootDir  = "root"  // Where its root is put together. Empty as the node sees it.
-	tmpDir   = "tmp"   // Its /tmp.
-	upperDir = "upper" // What it changes in its image.
-	workDir  = "work"  // The overlay's own.
+	rootDir       = "root"  // Where its root is put together. Empty as the node sees it.
+	tmpDir        = "tmp"   // Its /tmp.
+	upperDir      = "upper" // What it changes in its image.
+	checkpointDir = "checkpoint"
+	workDir       = "work" // The overlay's own.
 )
 
 // start runs a container. If it returns a waiter along with an error, the command has not been let go.
-func (r *Runner) start(t *task, log *logFile, spec *container.Spec, user User) (*Process, *cgroup.OOMWatch, error) {
+func (r *Runner) start(t *task, log *containerLog, spec *container.Spec, user User) (*Process, *cgroup.OOMWatch, error) {
 	p, err := r.plan(t, spec, user)
 	if err != nil {
 		return nil, nil, err
@@ -46,7 +48,7 @@ func (r *Runner) start(t *task, log *logFile, spec *container.Spec, user User) (
 }
 
 // letGo confines a launcher and gives it its plan. Nothing in a spec can make it fail.
-func (r *Runner) letGo(t *task, log *logFile, p *plan) (*Process, *cgroup.OOMWatch, error) {
+func (r *Runner) letGo(t *task, log *containerLog, p *plan) (*Process, *cgroup.OOMWatch, error) {
 	r.starts.enter()
 	defer r.starts.leave()
 	if err := t.doomed.Err(); err != nil { // The reason for its kill stands.
@@ -59,10 +61,11 @@ func (r *Runner) letGo(t *task, log *logFile, p *plan) (*Process, *cgroup.OOMWat
 	if err != nil {
 		return nil, nil, err
 	}
-	waiter, gate, err := r.spawn(t, log)
+	waiter, gate, err := r.spawn(t, log, p.Stderr != "")
 	if err != nil {
 		return nil, oom, err
 	}
+	t.record.Began = mono.Now()
 	if err := createJSON(t.folder.path(recordFile), t.record); err != nil {
 		_ = gate.Close()
 		return waiter, oom, err
@@ -120,7 +123,28 @@ func (r *Runner) plan(t *task, spec *container.Spec, user User) (*plan, error) {
 	for _, name := range slices.Sorted(maps.Keys(env)) {
 		p.Env = append(p.Env, name+"="+env[name])
 	}
-	return p, nil
+	return p, r.planFiles(t, spec, p)
+}
+
+// planFiles sees to what goes into and comes out of the container.
+func (r *Runner) planFiles(t *task, spec *container.Spec, p *plan) (err error) {
+	if p.Stdin = spec.Stdin; spec.SplitStderr {
+		p.Stderr = t.folder.path(stderrFile)
+	}
+	if spec.Checkpoint != "" {
+		p.Checkpoint = p.absolute(spec.Checkpoint)
+	}
+	outputs := map[string]string{}
+	for _, name := range spec.Outputs {
+		if outputs[name], err = p.inScratch(name); err != nil {
+			return err
+		}
+	}
+	if t.record.Outputs = outputs; spec.Checkpoint == "" {
+		return nil
+	}
+	t.record.CheckpointKey = cmp.Or(spec.CheckpointKey, string(t.record.ID))
+	return r.restoreCheckpoint(t, p)
 }
 
 // confine makes the container's group. It gets a weight, not a quota: v1 refuses to lower batch's quota under a
@@ -135,7 +159,7 @@ func (r *Runner) confine(t *task) error {
 }
 
 // spawn starts the waiter. The command runs once a plan is written to gate, and never if gate closes first.
-func (r *Runner) spawn(t *task, log *logFile) (waiter *Process, gate *os.File, err error) {
+func (r *Runner) spawn(t *task, log *containerLog, splitStderr bool) (waiter *Process, gate *os.File, err error) {
 	files, err := t.folder.create()
 	defer func() {
 		for _, f := range files {
@@ -144,6 +168,11 @@ func (r *Runner) spawn(t *task, log *logFile) (waiter *Process, gate *os.File, e
 	}()
 	if err != nil {
 		return nil, nil, err
+	}
+	if splitStderr {
+		if err := makeFIFO(t.folder.path(stderrFile)); err != nil {
+			return nil, nil, err
+		}
 	}
 	if log != nil { // A probe has none.
 		if err := log.attach(t.folder); err != nil {
@@ -167,9 +196,8 @@ func (f folder) create() ([]*os.File, error) {
 	if err := os.Mkdir(string(f), 0o700); err != nil {
 		return nil, err
 	}
-	// Anyone may open the FIFO, so that /dev/stdout works; only root can reach it by its path.
-	if err := cmp.Or(unix.Mkfifo(f.path(outputFile), 0o600), os.Chmod(f.path(outputFile), 0o666)); err != nil {
-		return nil, fmt.Errorf("%s: %w", f.path(outputFile), err)
+	if err := makeFIFO(f.path(outputFile)); err != nil {
+		return nil, err
 	}
 	if err := os.WriteFile(f.path(errorFile), []byte(unlaunched+"\n"), 0o600); err != nil {
 		return nil, err
@@ -191,6 +219,14 @@ func (f folder) create() ([]*os.File, error) {
 		files = append(files, os.NewFile(uintptr(fd), open.path))
 	}
 	return files, nil
+}
+
+// makeFIFO lets anyone open it, so that /dev/stdout works; only root can reach it by its path.
+func makeFIFO(path string) error {
+	if err := cmp.Or(unix.Mkfifo(path, 0o600), os.Chmod(path, 0o666)); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
 }
 
 // Destroy kills whatever is in a group, and removes the group. Given the dying group itself, it clears that.

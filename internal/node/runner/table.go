@@ -9,8 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/node/cgroup"
@@ -117,14 +115,14 @@ func (b *Table) adopt(id container.ID) (*task, *Process, error) {
 // to kill. It also holds each container's output open, so that what is written while no agent runs is not lost.
 type Follower struct {
 	Table
-	outputs map[container.ID]int
+	outputs map[container.ID]heldOutput
 	// listed is when the folder of containers had last changed, as of a listing that took in all of them.
 	listed time.Time
 }
 
 // Follow returns an empty Follower. Call Refresh.
 func Follow(at Layout) *Follower {
-	return &Follower{Table: newTable(at), outputs: map[container.ID]int{}}
+	return &Follower{Table: newTable(at), outputs: map[container.ID]heldOutput{}}
 }
 
 // Refresh takes in the containers that were started or forgotten since its last call.
@@ -158,7 +156,7 @@ func (f *Follower) Refresh() error {
 
 func (f *Follower) unfollow(t *task) {
 	f.drop(t)
-	_ = unix.Close(f.outputs[t.record.ID]) // Nothing was written.
+	f.outputs[t.record.ID].close()
 	delete(f.outputs, t.record.ID)
 }
 
@@ -188,7 +186,7 @@ func (f *Follower) Absent(id container.ID) bool {
 // Idle reports whether every container is Gone, and an agent has read all its output.
 func (f *Follower) Idle() bool {
 	return !slices.ContainsFunc(f.tasks, func(t *task) bool {
-		return t.snapshot().Phase != host.Gone || readable(f.outputs[t.record.ID])
+		return t.snapshot().Phase != host.Gone || f.outputs[t.record.ID].unread()
 	})
 }
 
@@ -200,7 +198,7 @@ func (f *Follower) follow(id container.ID) error {
 		return err
 	}
 	f.add(t)
-	f.outputs[id], _ = openOutput(t.folder) // A container that failed early has none; -1 closes harmlessly.
+	f.outputs[id] = holdOutput(t.folder)
 	go func() {
 		t.await(f.at, waiter)
 		t.finish(t.snapshot().End) // Only an agent works out and reports the end.

@@ -22,6 +22,9 @@ func unnamedSize(t *task, scratch string) (size grant.Bytes) {
 	if _, err := os.Lstat(filepath.Join(scratch, upperDir)); err == nil {
 		own = append(own, ".") // An image's root is writable.
 	}
+	if t.record.Checkpoint != "" {
+		own = append(own, t.record.Checkpoint)
+	}
 	seen, mounts := map[file]bool{}, map[uint64]bool{}
 	pids, _ := t.group.Processes()
 	for _, pid := range pids {

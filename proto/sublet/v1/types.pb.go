@@ -529,7 +529,17 @@ type Spec struct {
 	// The longest that it may run. Unset means no limit.
 	Deadline *durationpb.Duration `protobuf:"bytes,12,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	// The label "kind" groups tasks that run for a similar time.
-	Labels        map[string]string `protobuf:"bytes,13,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Labels map[string]string `protobuf:"bytes,13,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Stdin  []byte            `protobuf:"bytes,14,opt,name=stdin,proto3" json:"stdin,omitempty"`
+	// Keeps standard error apart. Otherwise it is mixed into standard output, as it was written.
+	SplitStderr bool `protobuf:"varint,15,opt,name=split_stderr,json=splitStderr,proto3" json:"split_stderr,omitempty"`
+	// Files that ReadLogs returns after the end. Like checkpoint, each is a path as the command sees it.
+	Outputs []string `protobuf:"bytes,16,rep,name=outputs,proto3" json:"outputs,omitempty"`
+	// A folder that is saved at the end, and restored for the next container with the same checkpoint_key.
+	Checkpoint string `protobuf:"bytes,17,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	// Stands for one task for ever, and has the form of a container id. Whoever can set it can read that task's
+	// checkpoint, so a scheduler sets it itself.
+	CheckpointKey string `protobuf:"bytes,18,opt,name=checkpoint_key,json=checkpointKey,proto3" json:"checkpoint_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -653,6 +663,41 @@ func (x *Spec) GetLabels() map[string]string {
 		return x.Labels
 	}
 	return nil
+}
+
+func (x *Spec) GetStdin() []byte {
+	if x != nil {
+		return x.Stdin
+	}
+	return nil
+}
+
+func (x *Spec) GetSplitStderr() bool {
+	if x != nil {
+		return x.SplitStderr
+	}
+	return false
+}
+
+func (x *Spec) GetOutputs() []string {
+	if x != nil {
+		return x.Outputs
+	}
+	return nil
+}
+
+func (x *Spec) GetCheckpoint() string {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return ""
+}
+
+func (x *Spec) GetCheckpointKey() string {
+	if x != nil {
+		return x.CheckpointKey
+	}
+	return ""
 }
 
 // A file, or an empty writable folder, that a container starts with.
@@ -901,7 +946,9 @@ type End struct {
 	// For people: the readings behind a kill, or the error of a failed start.
 	Detail string `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
 	// It was killed through no fault of its own, so running it again, under a new id, is right.
-	Disrupted     bool `protobuf:"varint,4,opt,name=disrupted,proto3" json:"disrupted,omitempty"`
+	Disrupted bool `protobuf:"varint,4,opt,name=disrupted,proto3" json:"disrupted,omitempty"`
+	// Unset if the command never began, and if the node was lost.
+	Usage         *ContainerUsage `protobuf:"bytes,5,opt,name=usage,proto3" json:"usage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -964,6 +1011,84 @@ func (x *End) GetDisrupted() bool {
 	return false
 }
 
+func (x *End) GetUsage() *ContainerUsage {
+	if x != nil {
+		return x.Usage
+	}
+	return nil
+}
+
+// What a container took of its node, by the kernel's counters.
+type ContainerUsage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By the node's clock.
+	StartedUnixMs int64 `protobuf:"varint,1,opt,name=started_unix_ms,json=startedUnixMs,proto3" json:"started_unix_ms,omitempty"`
+	EndedUnixMs   int64 `protobuf:"varint,2,opt,name=ended_unix_ms,json=endedUnixMs,proto3" json:"ended_unix_ms,omitempty"`
+	CpuNanos      int64 `protobuf:"varint,3,opt,name=cpu_nanos,json=cpuNanos,proto3" json:"cpu_nanos,omitempty"`
+	// Memory in use, without clean file cache, multiplied by time.
+	MemoryByteSeconds int64 `protobuf:"varint,4,opt,name=memory_byte_seconds,json=memoryByteSeconds,proto3" json:"memory_byte_seconds,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *ContainerUsage) Reset() {
+	*x = ContainerUsage{}
+	mi := &file_sublet_v1_types_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ContainerUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ContainerUsage) ProtoMessage() {}
+
+func (x *ContainerUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_sublet_v1_types_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ContainerUsage.ProtoReflect.Descriptor instead.
+func (*ContainerUsage) Descriptor() ([]byte, []int) {
+	return file_sublet_v1_types_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ContainerUsage) GetStartedUnixMs() int64 {
+	if x != nil {
+		return x.StartedUnixMs
+	}
+	return 0
+}
+
+func (x *ContainerUsage) GetEndedUnixMs() int64 {
+	if x != nil {
+		return x.EndedUnixMs
+	}
+	return 0
+}
+
+func (x *ContainerUsage) GetCpuNanos() int64 {
+	if x != nil {
+		return x.CpuNanos
+	}
+	return 0
+}
+
+func (x *ContainerUsage) GetMemoryByteSeconds() int64 {
+	if x != nil {
+		return x.MemoryByteSeconds
+	}
+	return 0
+}
+
 // One live broker.
 type Broker struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -976,7 +1101,7 @@ type Broker struct {
 
 func (x *Broker) Reset() {
 	*x = Broker{}
-	mi := &file_sublet_v1_types_proto_msgTypes[8]
+	mi := &file_sublet_v1_types_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -988,7 +1113,7 @@ func (x *Broker) String() string {
 func (*Broker) ProtoMessage() {}
 
 func (x *Broker) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_types_proto_msgTypes[8]
+	mi := &file_sublet_v1_types_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1001,7 +1126,7 @@ func (x *Broker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Broker.ProtoReflect.Descriptor instead.
 func (*Broker) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_types_proto_rawDescGZIP(), []int{8}
+	return file_sublet_v1_types_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Broker) GetName() string {
@@ -1043,7 +1168,7 @@ const file_sublet_v1_types_proto_rawDesc = "" +
 	"\x06minute\x18\x01 \x01(\v2\x14.sublet.v1.ResourcesR\x06minute\x125\n" +
 	"\vten_minutes\x18\x02 \x01(\v2\x14.sublet.v1.ResourcesR\n" +
 	"tenMinutes\x12(\n" +
-	"\x04hour\x18\x03 \x01(\v2\x14.sublet.v1.ResourcesR\x04hour\"\xd8\x04\n" +
+	"\x04hour\x18\x03 \x01(\v2\x14.sublet.v1.ResourcesR\x04hour\"\xf7\x05\n" +
 	"\x04Spec\x12\x14\n" +
 	"\x05image\x18\x01 \x01(\tR\x05image\x12\x18\n" +
 	"\acommand\x18\x02 \x03(\tR\acommand\x12\x12\n" +
@@ -1058,7 +1183,14 @@ const file_sublet_v1_types_proto_rawDesc = "" +
 	" \x01(\x05R\bpriority\x121\n" +
 	"\x06notice\x18\v \x01(\v2\x19.google.protobuf.DurationR\x06notice\x125\n" +
 	"\bdeadline\x18\f \x01(\v2\x19.google.protobuf.DurationR\bdeadline\x123\n" +
-	"\x06labels\x18\r \x03(\v2\x1b.sublet.v1.Spec.LabelsEntryR\x06labels\x1a6\n" +
+	"\x06labels\x18\r \x03(\v2\x1b.sublet.v1.Spec.LabelsEntryR\x06labels\x12\x19\n" +
+	"\x05stdin\x18\x0e \x01(\fB\x03\x80\x01\x01R\x05stdin\x12!\n" +
+	"\fsplit_stderr\x18\x0f \x01(\bR\vsplitStderr\x12\x18\n" +
+	"\aoutputs\x18\x10 \x03(\tR\aoutputs\x12\x1e\n" +
+	"\n" +
+	"checkpoint\x18\x11 \x01(\tR\n" +
+	"checkpoint\x12%\n" +
+	"\x0echeckpoint_key\x18\x12 \x01(\tR\rcheckpointKey\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a9\n" +
@@ -1082,12 +1214,18 @@ const file_sublet_v1_types_proto_rawDesc = "" +
 	"\bstopping\x18\x06 \x01(\bR\bstopping\x12 \n" +
 	"\x03end\x18\a \x01(\v2\x0e.sublet.v1.EndR\x03end\x12,\n" +
 	"\arefusal\x18\b \x01(\x0e2\x12.sublet.v1.RefusalR\arefusal\x125\n" +
-	"\bended_at\x18\x14 \x01(\v2\x1a.google.protobuf.TimestampR\aendedAt\"\x83\x01\n" +
+	"\bended_at\x18\x14 \x01(\v2\x1a.google.protobuf.TimestampR\aendedAt\"\xb4\x01\n" +
 	"\x03End\x12)\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x11.sublet.v1.ReasonR\x06reason\x12\x1b\n" +
 	"\texit_code\x18\x02 \x01(\x05R\bexitCode\x12\x16\n" +
 	"\x06detail\x18\x03 \x01(\tR\x06detail\x12\x1c\n" +
-	"\tdisrupted\x18\x04 \x01(\bR\tdisrupted\"6\n" +
+	"\tdisrupted\x18\x04 \x01(\bR\tdisrupted\x12/\n" +
+	"\x05usage\x18\x05 \x01(\v2\x19.sublet.v1.ContainerUsageR\x05usage\"\xa9\x01\n" +
+	"\x0eContainerUsage\x12&\n" +
+	"\x0fstarted_unix_ms\x18\x01 \x01(\x03R\rstartedUnixMs\x12\"\n" +
+	"\rended_unix_ms\x18\x02 \x01(\x03R\vendedUnixMs\x12\x1b\n" +
+	"\tcpu_nanos\x18\x03 \x01(\x03R\bcpuNanos\x12.\n" +
+	"\x13memory_byte_seconds\x18\x04 \x01(\x03R\x11memoryByteSeconds\"6\n" +
 	"\x06Broker\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress*g\n" +
@@ -1138,7 +1276,7 @@ func file_sublet_v1_types_proto_rawDescGZIP() []byte {
 }
 
 var file_sublet_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_sublet_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_sublet_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_sublet_v1_types_proto_goTypes = []any{
 	(State)(0),                    // 0: sublet.v1.State
 	(Reason)(0),                   // 1: sublet.v1.Reason
@@ -1151,11 +1289,12 @@ var file_sublet_v1_types_proto_goTypes = []any{
 	(*Login)(nil),                 // 8: sublet.v1.Login
 	(*Container)(nil),             // 9: sublet.v1.Container
 	(*End)(nil),                   // 10: sublet.v1.End
-	(*Broker)(nil),                // 11: sublet.v1.Broker
-	nil,                           // 12: sublet.v1.Spec.EnvEntry
-	nil,                           // 13: sublet.v1.Spec.LabelsEntry
-	(*durationpb.Duration)(nil),   // 14: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 15: google.protobuf.Timestamp
+	(*ContainerUsage)(nil),        // 11: sublet.v1.ContainerUsage
+	(*Broker)(nil),                // 12: sublet.v1.Broker
+	nil,                           // 13: sublet.v1.Spec.EnvEntry
+	nil,                           // 14: sublet.v1.Spec.LabelsEntry
+	(*durationpb.Duration)(nil),   // 15: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 16: google.protobuf.Timestamp
 }
 var file_sublet_v1_types_proto_depIdxs = []int32{
 	3,  // 0: sublet.v1.Grant.target:type_name -> sublet.v1.Resources
@@ -1165,24 +1304,25 @@ var file_sublet_v1_types_proto_depIdxs = []int32{
 	3,  // 4: sublet.v1.Outlook.minute:type_name -> sublet.v1.Resources
 	3,  // 5: sublet.v1.Outlook.ten_minutes:type_name -> sublet.v1.Resources
 	3,  // 6: sublet.v1.Outlook.hour:type_name -> sublet.v1.Resources
-	12, // 7: sublet.v1.Spec.env:type_name -> sublet.v1.Spec.EnvEntry
+	13, // 7: sublet.v1.Spec.env:type_name -> sublet.v1.Spec.EnvEntry
 	7,  // 8: sublet.v1.Spec.files:type_name -> sublet.v1.File
 	8,  // 9: sublet.v1.Spec.login:type_name -> sublet.v1.Login
 	3,  // 10: sublet.v1.Spec.request:type_name -> sublet.v1.Resources
-	14, // 11: sublet.v1.Spec.notice:type_name -> google.protobuf.Duration
-	14, // 12: sublet.v1.Spec.deadline:type_name -> google.protobuf.Duration
-	13, // 13: sublet.v1.Spec.labels:type_name -> sublet.v1.Spec.LabelsEntry
+	15, // 11: sublet.v1.Spec.notice:type_name -> google.protobuf.Duration
+	15, // 12: sublet.v1.Spec.deadline:type_name -> google.protobuf.Duration
+	14, // 13: sublet.v1.Spec.labels:type_name -> sublet.v1.Spec.LabelsEntry
 	3,  // 14: sublet.v1.Container.request:type_name -> sublet.v1.Resources
 	0,  // 15: sublet.v1.Container.state:type_name -> sublet.v1.State
 	10, // 16: sublet.v1.Container.end:type_name -> sublet.v1.End
 	2,  // 17: sublet.v1.Container.refusal:type_name -> sublet.v1.Refusal
-	15, // 18: sublet.v1.Container.ended_at:type_name -> google.protobuf.Timestamp
+	16, // 18: sublet.v1.Container.ended_at:type_name -> google.protobuf.Timestamp
 	1,  // 19: sublet.v1.End.reason:type_name -> sublet.v1.Reason
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	11, // 20: sublet.v1.End.usage:type_name -> sublet.v1.ContainerUsage
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_sublet_v1_types_proto_init() }
@@ -1196,7 +1336,7 @@ func file_sublet_v1_types_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sublet_v1_types_proto_rawDesc), len(file_sublet_v1_types_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

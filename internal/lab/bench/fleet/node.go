@@ -160,7 +160,7 @@ func (n *node) dial(ctx context.Context, broker string) (net.Conn, error) {
 }
 
 // ReadLog implements agent.Logs. A simulated container prints nothing.
-func (n *node) ReadLog(id container.ID, offset int64) (link.LogChunk, error) {
+func (n *node) ReadLog(id container.ID, _ container.Output, offset int64) (link.LogChunk, error) {
 	n.live.Lock()
 	defer n.live.Unlock()
 	runs := slices.ContainsFunc(n.machine.Containers(), func(c host.Container) bool { return c.ID == id && c.Phase != host.Gone })

@@ -1006,12 +1006,16 @@ func (x *Stamp) GetAt() int64 {
 }
 
 type End struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Reason        uint32                 `protobuf:"varint,1,opt,name=reason,proto3" json:"reason,omitempty"`
-	ExitCode      int32                  `protobuf:"varint,2,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
-	Detail        []byte                 `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Reason            uint32                 `protobuf:"varint,1,opt,name=reason,proto3" json:"reason,omitempty"`
+	ExitCode          int32                  `protobuf:"varint,2,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
+	Detail            []byte                 `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
+	StartedUnixMs     int64                  `protobuf:"varint,4,opt,name=started_unix_ms,json=startedUnixMs,proto3" json:"started_unix_ms,omitempty"`
+	EndedUnixMs       int64                  `protobuf:"varint,5,opt,name=ended_unix_ms,json=endedUnixMs,proto3" json:"ended_unix_ms,omitempty"`
+	CpuNanos          int64                  `protobuf:"varint,6,opt,name=cpu_nanos,json=cpuNanos,proto3" json:"cpu_nanos,omitempty"`
+	MemoryByteSeconds int64                  `protobuf:"varint,7,opt,name=memory_byte_seconds,json=memoryByteSeconds,proto3" json:"memory_byte_seconds,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *End) Reset() {
@@ -1063,6 +1067,34 @@ func (x *End) GetDetail() []byte {
 		return x.Detail
 	}
 	return nil
+}
+
+func (x *End) GetStartedUnixMs() int64 {
+	if x != nil {
+		return x.StartedUnixMs
+	}
+	return 0
+}
+
+func (x *End) GetEndedUnixMs() int64 {
+	if x != nil {
+		return x.EndedUnixMs
+	}
+	return 0
+}
+
+func (x *End) GetCpuNanos() int64 {
+	if x != nil {
+		return x.CpuNanos
+	}
+	return 0
+}
+
+func (x *End) GetMemoryByteSeconds() int64 {
+	if x != nil {
+		return x.MemoryByteSeconds
+	}
+	return 0
 }
 
 type Change struct {
@@ -2520,11 +2552,15 @@ const file_sublet_ledger_v1_entry_proto_rawDesc = "" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\")\n" +
 	"\x05Stamp\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x0e\n" +
-	"\x02at\x18\x02 \x01(\x03R\x02at\"R\n" +
+	"\x02at\x18\x02 \x01(\x03R\x02at\"\xeb\x01\n" +
 	"\x03End\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\rR\x06reason\x12\x1b\n" +
 	"\texit_code\x18\x02 \x01(\x05R\bexitCode\x12\x16\n" +
-	"\x06detail\x18\x03 \x01(\fR\x06detail\"\x87\x01\n" +
+	"\x06detail\x18\x03 \x01(\fR\x06detail\x12&\n" +
+	"\x0fstarted_unix_ms\x18\x04 \x01(\x03R\rstartedUnixMs\x12\"\n" +
+	"\rended_unix_ms\x18\x05 \x01(\x03R\vendedUnixMs\x12\x1b\n" +
+	"\tcpu_nanos\x18\x06 \x01(\x03R\bcpuNanos\x12.\n" +
+	"\x13memory_byte_seconds\x18\a \x01(\x03R\x11memoryByteSeconds\"\x87\x01\n" +
 	"\x06Change\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x14\n" +

@@ -221,18 +221,20 @@ func (*Frame_Spare) isFrame_Kind() {}
 func (*Frame_Warning) isFrame_Kind() {}
 
 type Hello struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	Machine       string                 `protobuf:"bytes,2,opt,name=machine,proto3" json:"machine,omitempty"`
-	Incarnation   uint64                 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Attempt       uint64                 `protobuf:"varint,4,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	Labels        map[string]string      `protobuf:"bytes,5,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Capacity      *v1.Resources          `protobuf:"bytes,6,opt,name=capacity,proto3" json:"capacity,omitempty"`
-	Boot          string                 `protobuf:"bytes,7,opt,name=boot,proto3" json:"boot,omitempty"`
-	EarlierBoot   string                 `protobuf:"bytes,8,opt,name=earlier_boot,json=earlierBoot,proto3" json:"earlier_boot,omitempty"`
-	Cluster       uint64                 `protobuf:"fixed64,9,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Seen          *Stamp                 `protobuf:"bytes,10,opt,name=seen,proto3" json:"seen,omitempty"`
-	LastEpoch     uint64                 `protobuf:"varint,11,opt,name=last_epoch,json=lastEpoch,proto3" json:"last_epoch,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Node        string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Machine     string                 `protobuf:"bytes,2,opt,name=machine,proto3" json:"machine,omitempty"`
+	Incarnation uint64                 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Attempt     uint64                 `protobuf:"varint,4,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Labels      map[string]string      `protobuf:"bytes,5,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Capacity    *v1.Resources          `protobuf:"bytes,6,opt,name=capacity,proto3" json:"capacity,omitempty"`
+	Boot        string                 `protobuf:"bytes,7,opt,name=boot,proto3" json:"boot,omitempty"`
+	EarlierBoot string                 `protobuf:"bytes,8,opt,name=earlier_boot,json=earlierBoot,proto3" json:"earlier_boot,omitempty"`
+	Cluster     uint64                 `protobuf:"fixed64,9,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Seen        *Stamp                 `protobuf:"bytes,10,opt,name=seen,proto3" json:"seen,omitempty"`
+	LastEpoch   uint64                 `protobuf:"varint,11,opt,name=last_epoch,json=lastEpoch,proto3" json:"last_epoch,omitempty"`
+	// The agent heeds a spec's fields from stdin to checkpoint_key.
+	JobSpecs      bool `protobuf:"varint,15,opt,name=job_specs,json=jobSpecs,proto3" json:"job_specs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -342,6 +344,13 @@ func (x *Hello) GetLastEpoch() uint64 {
 		return x.LastEpoch
 	}
 	return 0
+}
+
+func (x *Hello) GetJobSpecs() bool {
+	if x != nil {
+		return x.JobSpecs
+	}
+	return false
 }
 
 type Stamp struct {
@@ -1193,6 +1202,8 @@ type LogQuery struct {
 	Tag           uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
 	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	Offset        int64                  `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	Stderr        bool                   `protobuf:"varint,4,opt,name=stderr,proto3" json:"stderr,omitempty"`
+	File          string                 `protobuf:"bytes,5,opt,name=file,proto3" json:"file,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1246,6 +1257,20 @@ func (x *LogQuery) GetOffset() int64 {
 		return x.Offset
 	}
 	return 0
+}
+
+func (x *LogQuery) GetStderr() bool {
+	if x != nil {
+		return x.Stderr
+	}
+	return false
+}
+
+func (x *LogQuery) GetFile() string {
+	if x != nil {
+		return x.File
+	}
+	return ""
 }
 
 type LogChunk struct {
@@ -1339,7 +1364,7 @@ const file_sublet_link_v1_link_proto_rawDesc = "" +
 	"\tlog_chunk\x18\a \x01(\v2\x18.sublet.link.v1.LogChunkH\x00R\blogChunk\x12-\n" +
 	"\x05spare\x18\b \x01(\v2\x15.sublet.link.v1.SpareH\x00R\x05spare\x123\n" +
 	"\awarning\x18\t \x01(\v2\x17.sublet.link.v1.WarningH\x00R\awarningB\x06\n" +
-	"\x04kind\"\xb4\x03\n" +
+	"\x04kind\"\xd1\x03\n" +
 	"\x05Hello\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\x12 \n" +
@@ -1353,7 +1378,8 @@ const file_sublet_link_v1_link_proto_rawDesc = "" +
 	"\x04seen\x18\n" +
 	" \x01(\v2\x15.sublet.link.v1.StampR\x04seen\x12\x1d\n" +
 	"\n" +
-	"last_epoch\x18\v \x01(\x04R\tlastEpoch\x1a9\n" +
+	"last_epoch\x18\v \x01(\x04R\tlastEpoch\x12\x1b\n" +
+	"\tjob_specs\x18\x0f \x01(\bR\bjobSpecs\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\")\n" +
@@ -1424,11 +1450,13 @@ const file_sublet_link_v1_link_proto_rawDesc = "" +
 	"\x05Start\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x121\n" +
 	"\aversion\x18\x02 \x01(\v2\x17.sublet.link.v1.VersionR\aversion\x12#\n" +
-	"\x04spec\x18\x03 \x01(\v2\x0f.sublet.v1.SpecR\x04spec\"D\n" +
+	"\x04spec\x18\x03 \x01(\v2\x0f.sublet.v1.SpecR\x04spec\"p\n" +
 	"\bLogQuery\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
-	"\x06offset\x18\x03 \x01(\x03R\x06offset\"r\n" +
+	"\x06offset\x18\x03 \x01(\x03R\x06offset\x12\x16\n" +
+	"\x06stderr\x18\x04 \x01(\bR\x06stderr\x12\x12\n" +
+	"\x04file\x18\x05 \x01(\tR\x04file\"r\n" +
 	"\bLogChunk\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x12\n" +

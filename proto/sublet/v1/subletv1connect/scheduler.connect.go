@@ -114,7 +114,7 @@ type SchedulerServiceClient interface {
 	GetContainer(context.Context, *v1.GetContainerRequest) (*v1.GetContainerResponse, error)
 	// Lists the ledger's records in order of id.
 	ListContainers(context.Context, *v1.ListContainersRequest) (*v1.ListContainersResponse, error)
-	// Returns a piece of a container's output, from its node. Output may hold secrets, so viewers can't call this.
+	// Returns a piece of a container's output, from the store or its node. Output may hold secrets, so viewers can't call this.
 	ReadLogs(context.Context, *v1.ReadLogsRequest) (*v1.ReadLogsResponse, error)
 }
 
@@ -381,7 +381,7 @@ type SchedulerServiceHandler interface {
 	GetContainer(context.Context, *v1.GetContainerRequest) (*v1.GetContainerResponse, error)
 	// Lists the ledger's records in order of id.
 	ListContainers(context.Context, *v1.ListContainersRequest) (*v1.ListContainersResponse, error)
-	// Returns a piece of a container's output, from its node. Output may hold secrets, so viewers can't call this.
+	// Returns a piece of a container's output, from the store or its node. Output may hold secrets, so viewers can't call this.
 	ReadLogs(context.Context, *v1.ReadLogsRequest) (*v1.ReadLogsResponse, error)
 }
 

@@ -1,0 +1,46 @@
+package container
+
+import (
+	"time"
+
+	"sublet.example/sublet/grant"
+)
+
+// Output names one thing that a container wrote. The zero value is its standard output.
+type Output struct {
+	Stderr bool   // It is empty unless the spec has SplitStderr.
+	File   string // One of the spec's Outputs, as it is written there.
+}
+
+func (o Output) String() string {
+	switch {
+	case o.File != "":
+		return "the file " + o.File
+	case o.Stderr:
+		return "the standard error"
+	}
+	return "the output"
+}
+
+// Usage is what a container took of its node, by the kernel's counters. It is zero if the command never began, and if
+// the node was lost.
+type Usage struct {
+	Started, Ended UnixMilli // By the node's clock.
+	CPU            time.Duration
+	Memory         ByteSeconds // In use, without clean file cache. It is sampled, at least once a second.
+}
+
+// Elapsed is how long the container ran.
+func (u Usage) Elapsed() time.Duration { return time.Duration(u.Ended-u.Started) * time.Millisecond }
+
+// UnixMilli is a time of day that can be compared with ==.
+type UnixMilli int64
+
+// Time returns t in the local zone.
+func (t UnixMilli) Time() time.Time { return time.UnixMilli(int64(t)) }
+
+// ByteSeconds is memory multiplied by the time for which it was held.
+type ByteSeconds int64
+
+// GiBHours returns m in the unit of a bill.
+func (m ByteSeconds) GiBHours() float64 { return float64(m) / float64(grant.GiB) / time.Hour.Seconds() }

@@ -1,0 +1,43 @@
+// Package bucket opens a [store.Store] in a folder or in S3.
+package bucket
+
+import (
+	"errors"
+	"net/url"
+	"strings"
+
+	"sublet.example/sublet/internal/base/store"
+)
+
+// Flags is the setting that agents and brokers share.
+type Flags struct {
+	Store string `placeholder:"DIR|URL" help:"Where output and checkpoints outlive their node: a folder that every machine mounts, or s3://BUCKET/PREFIX?endpoint=URL&region=NAME. Give agents and brokers the same."`
+}
+
+// Open returns the store, or nil if none is set. It sends nothing yet.
+func (f Flags) Open() (*store.Store, error) {
+	var b store.Bucket
+	var err error
+	switch u, bad := url.Parse(f.Store); {
+	case f.Store == "":
+		return nil, nil
+	case !strings.Contains(f.Store, "://"):
+		b, err = openFolder(f.Store)
+	case bad == nil && u.Scheme == "s3":
+		b, err = openS3(u)
+	default:
+		err = errors.New("it must be a folder, or s3://BUCKET/PREFIX")
+	}
+	if err != nil {
+		return nil, errors.New("--store: " + err.Error())
+	}
+	return store.New(b), nil
+}
+
+// Folder returns the store's path, or nothing if it is not a folder.
+func (f Flags) Folder() string {
+	if strings.Contains(f.Store, "://") {
+		return ""
+	}
+	return f.Store
+}

@@ -1,0 +1,179 @@
+package bucket_test
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/store"
+	"sublet.example/sublet/internal/base/store/bucket"
+	"sublet.example/sublet/internal/link"
+)
+
+func check(t *testing.T, errs ...error) {
+	t.Helper()
+	if err := errors.Join(errs...); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func open(t *testing.T, location string) *store.Store {
+	t.Helper()
+	s, err := bucket.Flags{Store: location}.Open()
+	check(t, err)
+	return s
+}
+
+// seaweed starts a real S3 server on loopback, and returns the address of an empty bucket in it.
+func seaweed(t *testing.T) string {
+	if _, err := exec.LookPath("weed"); err != nil {
+		t.Skip("this test needs SeaweedFS")
+	}
+	dir := t.TempDir()
+	config := filepath.Join(dir, "s3.json")
+	check(t, os.WriteFile(config, []byte(`{"identities":[{"name":"t","credentials":[{"accessKey":"key","secretKey":"secret"}],"actions":["Admin"]}]}`), 0o600))
+	args := []string{
+		"server", "-s3", "-dir=" + dir, "-ip=127.0.0.1", "-s3.config=" + config, "-s3.port.iceberg=0", "-master.telemetry=false",
+		"-master.peers=none", "-master.volumeSizeLimitMB=100", "-volume.max=20", "-volume.minFreeSpace=0",
+		"-filer.localSocket=" + filepath.Join(dir, "f"), "-s3.localSocket=" + filepath.Join(dir, "s"),
+	}
+	var taken []net.Listener
+	for _, name := range []string{"master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port", "filer.port.grpc", "s3.port.grpc", "s3.port"} {
+		l, err := net.Listen("tcp", "127.0.0.1:0")
+		check(t, err)
+		args, taken = append(args, fmt.Sprintf("-%s=%d", name, l.Addr().(*net.TCPAddr).Port)), append(taken, l)
+	}
+	for _, l := range taken {
+		check(t, l.Close())
+	}
+	server := exec.CommandContext(t.Context(), "weed", args...)
+	server.Dir = dir
+	check(t, server.Start())
+	t.Cleanup(func() { _ = server.Wait() })
+	address := taken[len(taken)-1].Addr().String()
+	admin, err := minio.New(address, &minio.Options{Creds: credentials.NewStaticV4("key", "secret", ""), MaxRetries: 1})
+	check(t, err)
+	for began := time.Now(); ; time.Sleep(100 * time.Millisecond) {
+		if err = admin.MakeBucket(t.Context(), "results", minio.MakeBucketOptions{}); err == nil || time.Since(began) > time.Minute {
+			break
+		}
+	}
+	check(t, err)
+	t.Setenv("AWS_ACCESS_KEY_ID", "key")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
+	return "s3://results/a/prefix/?endpoint=http://" + address
+}
+
+func TestAFolderKeepsOutputAndCheckpoints(t *testing.T) {
+	s := open(t, t.TempDir())
+	keepsOutput(t, s)
+	keepsCheckpoints(t, s)
+}
+
+func TestS3KeepsOutputAndCheckpoints(t *testing.T) {
+	location := seaweed(t)
+	s := open(t, location)
+	keepsOutput(t, s)
+	keepsCheckpoints(t, s)
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "wrong")
+	if _, err := open(t, location).ReadOutput(t.Context(), "a", container.Output{}, 0); err == nil || errors.Is(err, store.ErrNotStored) {
+		t.Errorf("with the wrong key, a read gives %v", err)
+	}
+}
+
+func noise(size int) []byte {
+	b := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(b)
+	return b
+}
+
+func readAll(t *testing.T, s *store.Store, output container.Output) (start int64, all []byte, err error) {
+	for offset := int64(0); ; {
+		chunk, err := s.ReadOutput(t.Context(), "a", output, offset)
+		if all, offset = append(all, chunk.Data...), chunk.Offset+int64(len(chunk.Data)); err != nil || chunk.Done {
+			return offset - int64(len(all)), all, err
+		}
+	}
+}
+
+func keepsOutput(t *testing.T, s *store.Store) {
+	if _, _, err := readAll(t, s, container.Output{}); !errors.Is(err, store.ErrNotStored) {
+		t.Errorf("before anything is stored, a read gives %v", err)
+	}
+	want := map[container.Output][]byte{{}: []byte("out"), {Stderr: true}: nil, {File: "/ä b/?%"}: noise(17 << 20)}
+	var parts []link.LogPart
+	for output, data := range want {
+		parts = append(parts, link.LogPart{Output: output, Start: 5, Size: int64(len(data)), Data: bytes.NewReader(data)})
+	}
+	check(t, s.Check(t.Context()), s.PutOutput(t.Context(), "a", parts))
+	for output, data := range want {
+		if start, got, err := readAll(t, s, output); start != 5 || !bytes.Equal(got, data) || err != nil {
+			t.Errorf("%v: got %d bytes from %d, and %v", output, len(got), start, err)
+		}
+	}
+	if _, _, err := readAll(t, s, container.Output{File: "other"}); !errors.Is(err, store.ErrNotWritten) {
+		t.Errorf("a file that was not written gives %v", err)
+	}
+}
+
+func keepsCheckpoints(t *testing.T, s *store.Store) {
+	ctx, first, second := t.Context(), t.TempDir(), t.TempDir()
+	restore := func(dir string) error { return s.RestoreCheckpoint(ctx, "task", dir, os.Getuid(), os.Getgid()) }
+	name, content := "deep/"+strings.Repeat("n", 200)+"\xff", noise(17<<20+1)
+	check(t, restore(first), os.MkdirAll(filepath.Join(first, "deep", "empty"), 0o700),
+		os.WriteFile(filepath.Join(first, name), content, 0o750), os.Symlink("/not/followed", filepath.Join(first, "latest")))
+	restored := make(chan error)
+	go func() { restored <- restore(second) }() // The next attempt starts before the save does.
+	time.Sleep(300 * time.Millisecond)
+	if err := s.SaveCheckpoint(ctx, "task", first, 16*grant.MiB); err == nil {
+		t.Error("a checkpoint past its limit was saved")
+	}
+	check(t, s.SaveCheckpoint(ctx, "task", first, grant.GiB), <-restored)
+	got, unread := os.ReadFile(filepath.Join(second, name))
+	target, unlinked := os.Readlink(filepath.Join(second, "latest"))
+	info, missing := os.Stat(filepath.Join(second, "deep", "empty"))
+	check(t, cmp.Or(unread, unlinked, missing))
+	if !bytes.Equal(got, content) || target != "/not/followed" || info.Mode() != os.ModeDir|0o700 {
+		t.Errorf("restored %d bytes, a link to %s and a folder of %v", len(got), target, info.Mode())
+	}
+	third := t.TempDir()
+	check(t, s.DiscardCheckpoint(ctx, "task"), restore(third), os.Remove(third)) // It must be empty.
+}
+
+func TestAStoreOfRelease020Opens(t *testing.T) {
+	dir, restored := t.TempDir(), t.TempDir()
+	check(t, os.CopyFS(dir, os.DirFS("testdata/0.2.0")))
+	s := open(t, dir)
+	check(t, s.RestoreCheckpoint(t.Context(), "task", restored, os.Getuid(), os.Getgid()))
+	state, _ := os.ReadFile(filepath.Join(restored, "state"))
+	start, stdout, _ := readAll(t, s, container.Output{})
+	_, file, _ := readAll(t, s, container.Output{File: "out/result"})
+	if got := fmt.Sprintf("%s %d %s %s", state, start, stdout, file); got != "step-7 5 hello 42" {
+		t.Errorf("got %q", got)
+	}
+}
+
+func TestABadStoreIsRefusedByName(t *testing.T) {
+	for location, want := range map[string]string{
+		filepath.Join(t.TempDir(), "missing"): "no such file", "gs://b": "must be a folder", "s3://": "no bucket",
+		"s3://key:secret@b": "AWS_ACCESS_KEY_ID", "s3://b?endpiont=x": "endpiont", "s3://b?endpoint=host:9000": "https://",
+	} {
+		if _, err := (bucket.Flags{Store: location}).Open(); err == nil || !strings.Contains(err.Error(), want) || strings.Contains(err.Error(), "secret") {
+			t.Errorf("%s: %v", location, err)
+		}
+	}
+}

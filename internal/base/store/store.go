@@ -1,0 +1,164 @@
+// Package store keeps containers' output and checkpoints where they outlive a node. Agents write it, and brokers read it.
+//
+//	v1/output/ID/stdout, stderr   As they were written. An empty one is left out.
+//	v1/output/ID/files/N          The spec's named files, by number.
+//	v1/output/ID/index.json       Written last. It names the rest, which counts for nothing without it.
+//	v1/checkpoints/KEY.tar        The newest checkpoint.
+//	v1/checkpoints/KEY.busy       There while an attempt may yet save one.
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path"
+	"slices"
+	"strconv"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/link"
+)
+
+// Bucket holds objects by names with slashes. It is safe for concurrent use.
+type Bucket interface {
+	// Put makes an object appear whole, in place of any that has its name. It is durable when Put returns.
+	Put(ctx context.Context, name string, r io.Reader, size int64) error
+	// Get reads length bytes from offset, or with a length of zero the whole object. A missing one is [fs.ErrNotExist].
+	Get(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error)
+	// Delete is no error for an object that is missing.
+	Delete(ctx context.Context, name string) error
+}
+
+// Store is the layout above, in a Bucket.
+type Store struct {
+	bucket      Bucket
+	pace        *rate.Limiter
+	busySilence time.Duration
+}
+
+// An agent copies outside batch's throttle, so it moves no more than this in a second, all containers together.
+const mostPerSecond = 128 << 20
+
+// New returns the store in a bucket.
+func New(b Bucket) *Store { return &Store{b, rate.NewLimiter(mostPerSecond, maxChunk), busySilence} }
+
+type readerFunc func([]byte) (int, error)
+
+func (f readerFunc) Read(b []byte) (int, error) { return f(b) }
+
+// paced also stops reading once ctx ends.
+func (s *Store) paced(ctx context.Context, r io.Reader) io.Reader {
+	return readerFunc(func(b []byte) (int, error) {
+		n, err := r.Read(b[:min(len(b), maxChunk)])
+		return n, cmp.Or(s.pace.WaitN(ctx, n), err)
+	})
+}
+
+// entry is one line of an index.
+type entry struct {
+	Stderr bool   `json:"stderr,omitempty"`
+	File   string `json:"file,omitempty"`
+	Start  int64  `json:"start"`
+	Size   int64  `json:"size"`
+}
+
+const indexName = "index.json"
+
+func outputName(id container.ID, name string) string { return path.Join("v1/output", string(id), name) }
+
+// name numbers files, since a path that is fine in a container may not be in a bucket.
+func (p entry) name(index int) string {
+	switch {
+	case p.File != "":
+		return "files/" + strconv.Itoa(index)
+	case p.Stderr:
+		return "stderr"
+	}
+	return "stdout"
+}
+
+// PutOutput stores all that a container wrote.
+func (s *Store) PutOutput(ctx context.Context, id container.ID, parts []link.LogPart) error {
+	entries := make([]entry, len(parts))
+	for i, p := range parts {
+		if entries[i] = (entry{p.Stderr, p.File, p.Start, p.Size}); p.Size == 0 {
+			continue
+		}
+		if err := s.bucket.Put(ctx, outputName(id, entries[i].name(i)), s.paced(ctx, p.Data), p.Size); err != nil {
+			return err
+		}
+	}
+	index, err := json.Marshal(entries)
+	if err != nil {
+		return err
+	}
+	return s.putBytes(ctx, outputName(id, indexName), index)
+}
+
+// The errors of ReadOutput.
+var (
+	ErrNotStored  = errors.New("the store does not have it")
+	ErrNotWritten = errors.New("the container left no such file, or its spec did not name it")
+)
+
+// Chunk is a piece of an output.
+type Chunk struct {
+	Offset int64
+	Data   []byte
+	Done   bool
+}
+
+const maxChunk = 1 << 20
+
+// ReadOutput returns a piece of an output, from offset or from the first byte that was kept.
+func (s *Store) ReadOutput(ctx context.Context, id container.ID, output container.Output, offset int64) (Chunk, error) {
+	var parts []entry
+	index, err := s.getBytes(ctx, outputName(id, indexName), 0, 0)
+	if errors.Is(err, fs.ErrNotExist) {
+		return Chunk{}, ErrNotStored
+	} else if err == nil {
+		err = json.Unmarshal(index, &parts)
+	}
+	if err != nil {
+		return Chunk{}, fmt.Errorf("the store's index of %s: %w", id, err)
+	}
+	i := slices.IndexFunc(parts, func(p entry) bool { return p.Stderr == output.Stderr && p.File == output.File })
+	if i < 0 {
+		return Chunk{}, ErrNotWritten
+	}
+	p := parts[i]
+	chunk := Chunk{Offset: max(offset, p.Start)}
+	left := p.Start + p.Size - chunk.Offset
+	if chunk.Done = left <= maxChunk; left <= 0 {
+		return chunk, nil
+	}
+	length := min(left, maxChunk)
+	if chunk.Data, err = s.getBytes(ctx, outputName(id, p.name(i)), chunk.Offset-p.Start, length); err == nil && int64(len(chunk.Data)) != length {
+		err = fmt.Errorf("the store's copy of %v of %s is cut short", output, id)
+	}
+	return chunk, err
+}
+
+// Check reports whether the store can be written.
+func (s *Store) Check(ctx context.Context) error { return s.putBytes(ctx, "v1/check", []byte("ok\n")) }
+
+func (s *Store) putBytes(ctx context.Context, name string, b []byte) error {
+	return s.bucket.Put(ctx, name, bytes.NewReader(b), int64(len(b)))
+}
+
+func (s *Store) getBytes(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	r, err := s.bucket.Get(ctx, name, offset, length)
+	if err != nil {
+		return nil, err
+	}
+	defer r.Close()
+	return io.ReadAll(r)
+}

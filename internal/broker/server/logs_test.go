@@ -1,0 +1,34 @@
+package server
+
+import (
+	"strings"
+	"testing"
+
+	"connectrpc.com/connect"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/base/store/bucket"
+	"sublet.example/sublet/internal/link"
+	pb "sublet.example/sublet/proto/sublet/v1"
+)
+
+func TestAnEndedContainersOutputComesFromTheStoreAndItsUsageFromTheLedger(t *testing.T) {
+	c, shared := newCluster(t, 0), must(bucket.Flags{Store: t.TempDir()}.Open())
+	b := c.addBroker(func(o *Options) { o.Store = shared })
+	n, s := c.addNodes(1, nil, b)[0], c.schedule(b)
+	grant := s.grants(1)[0]
+	s.allocate(on(grant, "stored"), on(grant, "unstored"))
+	if err := shared.PutOutput(t.Context(), "stored", []link.LogPart{{Output: container.Output{File: "f"}, Size: 2, Data: strings.NewReader("42")}}); err != nil {
+		t.Fatal(err)
+	}
+	n.do(func() {
+		n.Kill("stored", container.End{Reason: container.Exited, Usage: container.Usage{Started: 1, Ended: 2, CPU: 3, Memory: 4}})
+		n.Kill("unstored", container.End{Reason: container.Exited})
+	})
+	u := s.ends(2)["stored"].GetEnd().GetUsage()
+	equal(t, "usage", [...]int64{u.GetStartedUnixMs(), u.GetEndedUnixMs(), u.GetCpuNanos(), u.GetMemoryByteSeconds()}, [...]int64{1, 2, 3, 4})
+	equal(t, "the file", string(must(s.ReadLogs(t.Context(), &pb.ReadLogsRequest{Id: "stored", File: "f"})).GetData()), "42")
+	equal(t, "from the node", string(must(s.ReadLogs(t.Context(), &pb.ReadLogsRequest{Id: "unstored"})).GetData()), "output of unstored")
+	_, err := s.ReadLogs(t.Context(), &pb.ReadLogsRequest{Id: "stored", File: "other"})
+	equal(t, "a file that was not written", connect.CodeOf(err), connect.CodeNotFound)
+}

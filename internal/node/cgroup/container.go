@@ -39,3 +39,9 @@ func (g Group) Mounts() map[string]string {
 	}
 	return mounts
 }
+
+// YieldCPU gives g only the CPU that its siblings leave.
+func (g Group) YieldCPU() error {
+	_ = g.SetWeight(0) // For a kernel with no cpu.idle. A group that is idle already takes no weight.
+	return writeIfThere(g.path(CPU, "cpu.idle", "cpu.idle"), "1")
+}

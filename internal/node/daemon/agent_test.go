@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -241,7 +242,8 @@ func TestDoctorRunsATrialAndLeavesNothing(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if findings := Doctor(t.Context(), s); !findings.Fit() || len(c.Scope.Parent.Children()) != 2 || !c.running("bystander") {
+	before := c.Scope.Parent.Children()
+	if findings := Doctor(t.Context(), s); !findings.Fit() || !slices.Equal(c.Scope.Parent.Children(), before) || !c.running("bystander") {
 		t.Errorf("%+v; the node has %v", findings, c.Scope.Parent.Children())
 	}
 	s.Keeper, s.DiskReserve = "/bin/false", 1<<50

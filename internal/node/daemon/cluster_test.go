@@ -35,7 +35,9 @@ import (
 	"sublet.example/sublet/internal/pki/pkitest"
 )
 
-func TestMain(m *testing.M) { linuxtest.Main(m, map[string]func([]string) int{"agent": agentMain}) }
+func TestMain(m *testing.M) {
+	linuxtest.Main(m, map[string]func([]string) int{"agent": agentMain, "visitor": visitorMain})
+}
 
 type program struct {
 	config.Global

@@ -141,7 +141,7 @@ func (d *doctor) checkTrial(ctx context.Context, cfg linux.Config) {
 	}
 	trial, err := linux.RunTrial(ctx, cfg, linux.Nearest(cfg.StateDir))
 	if !d.note("containers", fmt.Sprintf("a trial container ran under every limit, in %v", trial.Took.Round(time.Millisecond)), err, Failed,
-		"the agent needs Linux 5.12 or later, /bin/sh, writable cgroups, and the right to make namespaces") {
+		"the agent needs Linux 5.12 or later, /bin/sh, writable cgroups, the right to make namespaces, and the kernel modules overlay and tun") {
 		return
 	}
 	d.note("cpu priority", "batch gets cpu.idle", unless(trial.Idle, "the kernel has no cpu.idle, so batch gets only the lowest weight"), Warning,

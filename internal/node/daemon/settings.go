@@ -20,6 +20,7 @@ import (
 	"sublet.example/sublet/internal/base/store/bucket"
 	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/linux"
+	"sublet.example/sublet/internal/node/network"
 	"sublet.example/sublet/internal/node/runner"
 	"sublet.example/sublet/internal/node/runner/image"
 	"sublet.example/sublet/internal/node/runner/seccomp"
@@ -44,6 +45,7 @@ type Settings struct {
 	Containerd   string   `group:"Containers" placeholder:"SOCKET" help:"containerd's socket, usually /run/containerd/containerd.sock. Without it, images are refused."`
 	ImageDir     string   `group:"Containers" default:"/var/lib/containerd" placeholder:"DIR" help:"With --containerd: its root, whose disk must keep --disk-reserve free too (default: ${default})."`
 	Images       []string `group:"Containers" placeholder:"PATTERN" help:"The images that may run, by full name, such as registry.example/team/ or docker.io/library/alpine:*. With none, any may."`
+	Network      string   `group:"Containers" default:"private" enum:"private,host" help:"private gives each container a network of its own, with a way out. host shares the node's, with its ports and its loopback (default: ${default})."`
 	Pids         int      `group:"Containers" default:"4096" help:"The most processes and threads in one container (default: ${default})."`
 	Scratch      Size     `group:"Containers" default:"10Gi" help:"The most that one container may write (default: ${default})."`
 	LogSize      Size     `group:"Containers" default:"16Mi" help:"The most output kept of one container; the oldest half is dropped (default: ${default})."`
@@ -162,7 +164,8 @@ func (s *Settings) hostConfig() (cfg linux.Config, err error) {
 	cfg.Containers = runner.Options{
 		PIDs: s.Pids, Scratch: grant.Bytes(s.Scratch), LogSize: grant.Bytes(s.LogSize), LogsKept: grant.Bytes(s.LogsKept),
 	}
-	paths := slices.DeleteFunc([]string{s.StateDir, s.RunDir, s.Certs.Certs, s.Folder()}, func(path string) bool { return path == "" })
+	paths := append([]string{s.StateDir, s.RunDir, s.Certs.Certs, s.Folder()}, kubeconfigFiles(s.Kubeconfig)...)
+	paths = slices.DeleteFunc(paths, func(path string) bool { return path == "" })
 	for i := range paths {
 		if paths[i], err = filepath.Abs(paths[i]); err != nil {
 			return cfg, err
@@ -174,6 +177,9 @@ func (s *Settings) hostConfig() (cfg linux.Config, err error) {
 	}
 	if cfg.Containers.Shared, err = s.shared(); err != nil {
 		return cfg, fmt.Errorf("--shared: %w", err)
+	}
+	if s.Network != "host" {
+		cfg.Containers.Network = new(network.Private)
 	}
 	if store, err := s.Open(); err != nil {
 		return cfg, err

@@ -110,6 +110,8 @@ func (f *finder) search() error {
 	taken.add(f.scope.Name)
 	taken.add(f.scope.Name + dyingSuffix)
 	taken.add(f.scope.Name + downloadsSuffix)
+	taken.add(f.scope.Name + runner.GatewaySuffix)
+	taken.add(f.scope.Name + runner.ProbeSuffix)
 	for _, source := range f.sources {
 		found, err := source.Find()
 		if err != nil {

@@ -309,7 +309,7 @@ func (h *Host) release() {
 // remove kills what is left of batch and removes its groups. A keeper that an agent started then exits.
 func (s site) remove() error {
 	batch, dying := s.Scope.batch(), s.Scope.dying()
-	errs := []error{os.RemoveAll(s.dir.path(siteFile))}
+	errs := []error{os.RemoveAll(s.dir.path(siteFile)), s.layout().RemoveHelpers()}
 	_ = batch.LimitIO(0) // It may not be there, or have no such limit.
 	for _, name := range batch.Children() {
 		errs = append(errs, runner.Destroy(batch.Leaf(name), dying))

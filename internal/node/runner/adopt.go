@@ -31,6 +31,9 @@ func (r *Runner) adoptRunning() error {
 			return fmt.Errorf("adopting container %s: %w", id, err)
 		}
 		oom, _ := t.group.WatchOOM(r.oom) // Its group may be gone, and then its end is marked.
+		if t.record.OwnNetwork && waiter != nil {
+			r.network.Adopt(waiter)
+		}
 		log := r.logs.begin(id)
 		_ = log.attach(t.folder) // One that failed early has no output.
 		r.supervise(t, log, false, func() (*Process, *cgroup.OOMWatch, error) { return waiter, oom, nil })

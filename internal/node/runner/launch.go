@@ -30,6 +30,7 @@ type plan struct {
 	Scratch        string
 	Layers         []string // None for a bare command.
 	Hidden, Shared []string
+	NameFiles      map[string]string // In /etc, if it has a network of its own.
 	Cgroups        map[string]string // The folders of its own group, by where it sees them.
 	Files          []container.File
 	UID, GID       int
@@ -49,6 +50,7 @@ const planVersion = 3
 func becomeCommand() {
 	runtime.LockOSThread() // Privileges and priorities belong to a thread, and this is the one that execs.
 	unix.CloseOnExec(failureFD)
+	unix.CloseOnExec(idmapFD)
 	err := blame(launch())
 	_ = unix.Ftruncate(failureFD, 0) // If this fails, so does the next line.
 	if _, unheard := fmt.Fprint(os.NewFile(failureFD, "failure"), err); unheard != nil {
@@ -71,7 +73,7 @@ func launch() error {
 	if err := os.WriteFile("/proc/self/oom_score_adj", []byte("1000"), 0); err != nil { // The kernel kills batch first.
 		return NodeFault(err)
 	}
-	if err := cmp.Or(useEveryCPU(), p.openStreams()); err != nil {
+	if err := cmp.Or(syscall.Setgroups(nil), useEveryCPU(), p.openStreams()); err != nil {
 		return NodeFault(err)
 	}
 	if err := p.enterRoot(); err != nil {
@@ -134,7 +136,7 @@ func (p *plan) dropPrivileges() error {
 	var none [2]unix.CapUserData
 	if err := errors.Join(
 		unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0),
-		syscall.Setgroups(nil), syscall.Setgid(p.GID), syscall.Setuid(p.UID),
+		syscall.Setgid(p.GID), syscall.Setuid(p.UID),
 		unix.Capset(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &none[0]),
 	); err != nil {
 		return fmt.Errorf("becoming user %d:%d: %w", p.UID, p.GID, err)

@@ -100,7 +100,7 @@ func (r *Runner) probe(ctx context.Context) error {
 	}
 	spec := &container.Spec{Command: []string{Shell, "-c", "echo >/tmp/file"}, Request: grant.Resources{CPU: grant.Core, Memory: 64 * grant.MiB}}
 	t := newTask(r.at, record{Version: formatVersion, ID: probeID, Request: spec.Request})
-	t.group = r.at.Batch.Child("..").Leaf(filepath.Base(r.at.Batch.String()) + "-probe")
+	t.group = r.at.Batch.Leaf(r.at.besideBatch(ProbeSuffix))
 	t.folder = folder(filepath.Join(r.at.RunDir, "probe"))
 	clean := func() error {
 		return errors.Join(t.group.Remove(), os.RemoveAll(string(t.folder)), os.RemoveAll(r.cfg.scratch(probeID)))
@@ -114,7 +114,7 @@ func (r *Runner) probe(ctx context.Context) error {
 		t.kill(failedStart(err.Error()))
 	}
 	t.await(r.at, waiter)
-	end := t.weigh(oom)
+	end := r.release(waiter, t.weigh(oom))
 	t.finish(end)
 	r.complain(clean())
 	if end.Reason == container.LeaseExpired || end.Reason == container.Exited && end.ExitCode == 0 { // Without a lease, nothing is lent anyway.

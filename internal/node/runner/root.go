@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -51,14 +52,18 @@ func (p *plan) enterRoot() error {
 		}
 		scratch = append(scratch, checkpoint...) // Last, as it may be beneath /tmp.
 	}
-	if len(p.Layers) > 0 {
-		return p.enterImage(root, scratch)
+	cgroups, err := openGrafts(p.Cgroups, unix.MOUNT_ATTR_RDONLY)
+	if err != nil {
+		return NodeFault(err)
 	}
-	return p.enterNode(root, scratch)
+	if len(p.Layers) > 0 {
+		return p.enterImage(root, scratch, cgroups)
+	}
+	return p.enterNode(root, scratch, cgroups)
 }
 
 // enterNode shows a bare command the node's files, read-only, with a /tmp of its own.
-func (p *plan) enterNode(root string, scratch []graft) error {
+func (p *plan) enterNode(root string, scratch, cgroups []graft) error {
 	paths := map[string]string{}
 	for _, dir := range p.Shared {
 		paths[dir] = dir
@@ -67,34 +72,31 @@ func (p *plan) enterNode(root string, scratch []graft) error {
 	if err != nil {
 		return NodeFault(err)
 	}
-	if err := mount("/", root, "", unix.MS_BIND|unix.MS_REC, ""); err != nil {
+	if err := inOrder(func() error { return os.Chdir(p.Scratch) }, func() error { return p.showNode(root) }); err != nil {
 		return NodeFault(err)
-	}
-	readOnly := &unix.MountAttr{Attr_set: unix.MOUNT_ATTR_RDONLY | unix.MOUNT_ATTR_NOSUID}
-	if err := unix.MountSetattr(unix.AT_FDCWD, root, unix.AT_RECURSIVE, readOnly); err != nil {
-		return NodeFault(fmt.Errorf("mount_setattr (Linux 5.12 or later is needed): %w", err))
 	}
 	return inOrder(
 		func() error { return chroot(root) },
 		func() error { return p.attach(scratch) },
 		func() error { return p.writeFiles("/tmp", p.Files) },
 		mountDev,
-		func() error { return p.attach(shared) },
-		p.hide,
+		func() error { return p.mountSys(cgroups) },
+		func() error { return p.asUser(func() error { return p.attach(shared) }) },
+		func() error { return p.asUser(p.hide) },
 		mountProc)
 }
 
 // enterImage shows a command its image under an overlay, and nothing of the node but its name service.
-func (p *plan) enterImage(root string, scratch []graft) error {
+func (p *plan) enterImage(root string, scratch, cgroups []graft) error {
 	var files []container.File
-	for _, path := range []string{"/etc/resolv.conf", "/etc/hosts"} {
-		if content, err := os.ReadFile(path); err == nil {
-			files = append(files, container.File{Path: path, Content: content, Mode: 0o444})
+	for _, name := range []string{"resolv.conf", "hosts"} {
+		content, err := os.ReadFile("/etc/" + name)
+		if own, ok := p.NameFiles[name]; ok {
+			content, err = []byte(own), nil
 		}
-	}
-	cgroups, err := openGrafts(p.Cgroups, unix.MOUNT_ATTR_RDONLY)
-	if err != nil {
-		return NodeFault(err)
+		if err == nil {
+			files = append(files, container.File{Path: "/etc/" + name, Content: content, Mode: 0o444})
+		}
 	}
 	return inOrder(
 		func() error { return p.mountLayers(root) },
@@ -161,29 +163,10 @@ func (p *plan) writeFiles(beneath string, files []container.File) error {
 
 // makeFolder makes a folder, and any that are missing above it, for the container's user.
 func (p *plan) makeFolder(path string) error {
-	if _, err := os.Stat(path); err == nil || path == filepath.Dir(path) {
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) || path == filepath.Dir(path) {
 		return err
 	}
 	return cmp.Or(p.makeFolder(filepath.Dir(path)), os.Mkdir(path, 0o755), os.Chown(path, p.UID, p.GID))
-}
-
-// hide covers the agent's keys and state, whatever their permissions are.
-func (p *plan) hide() error {
-	for _, path := range p.Hidden {
-		info, err := os.Stat(path)
-		switch {
-		case errors.Is(err, fs.ErrNotExist):
-			continue
-		case err == nil && info.IsDir():
-			err = mount("tmpfs", path, "tmpfs", noPrivileges|unix.MS_RDONLY, "mode=0")
-		case err == nil:
-			err = mount(os.DevNull, path, "", unix.MS_BIND, "")
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // mountDev makes a /dev with only the harmless devices. What is put in /dev/shm counts as the container's memory.
@@ -238,8 +221,8 @@ func (p *plan) attach(grafts []graft) error {
 		err := p.makeFolder(g.at)
 		if err == nil {
 			err = unix.MoveMount(g.tree, "", unix.AT_FDCWD, g.at, unix.MOVE_MOUNT_F_EMPTY_PATH|unix.MOVE_MOUNT_T_SYMLINKS)
-		} else if errors.Is(err, unix.EROFS) && g.at == "/var/tmp" {
-			err = nil // A node that has none needs none covered.
+		} else if errors.Is(err, unix.EROFS) && g.at == "/var/tmp" || errors.Is(err, unix.EACCES) && slices.Contains(p.Shared, g.at) {
+			err = nil // The command could not have reached the node's.
 		}
 		if err := cmp.Or(err, unix.Close(g.tree)); err != nil {
 			return &fs.PathError{Op: "mount", Path: g.at, Err: err}

@@ -3,6 +3,7 @@
 package runner
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,7 +31,8 @@ type Options struct {
 	Hidden []string // Files and folders that a bare command must not see.
 	Shared []string // Folders that a bare command may write to, if their permissions let it.
 
-	Store Store // Nil means that output stays on the node, and that there are no checkpoints.
+	Network Network // Nil means that containers share the node's.
+	Store   Store   // Nil means that output stays on the node, and that there are no checkpoints.
 
 	PIDs     int         // For each container.
 	Scratch  grant.Bytes // For each container.
@@ -81,6 +83,8 @@ type Runner struct {
 	logs    *logStore
 	oom     *cgroup.OOMWatch // Of batch as a whole.
 	scratch scratchGuard
+	network Network
+	idmaps  idmaps
 	live    liveSet
 	tidied  map[*task]chan struct{} // Closed once nothing of the task is left but its end and its log.
 	// The kernel makes and removes cgroups one at a time, under a lock that a kill needs too. These keep a burst of
@@ -148,6 +152,8 @@ func Open(cfg Config) (*Runner, error) {
 	if r.logs, err = openLogs(filepath.Join(cfg.StateDir, logsDir), cfg.LogSize, cfg.LogsKept); err != nil {
 		return nil, err
 	}
+	r.idmaps.byGID, r.network = map[int]*os.File{}, cmp.Or[Network](cfg.Network, nodeNetwork{})
+	r.network.Open(cfg.Batch.Child(cfg.besideBatch(GatewaySuffix)), cfg.Access.Default, cfg.Log)
 	if err := errors.Join(r.adoptRunning(), r.adoptEnded()); err != nil {
 		return nil, err
 	}
@@ -225,7 +231,7 @@ func (r *Runner) supervise(t *task, log *containerLog, image bool, start func() 
 		err = r.keepOutput(t, waiter, seal)
 		t.await(r.at, waiter)
 		r.live.remove(t)
-		end := t.weigh(oom)
+		end := r.release(waiter, t.weigh(oom))
 		if end.Reason == container.Exited && err != nil {
 			end = r.unkept(t, end, err)
 		}
@@ -375,6 +381,7 @@ func (r *Runner) Close() (empty bool) {
 	if empty = len(gone) == len(r.tidied); empty {
 		r.oom.Close()
 		r.logs.close()
+		r.network.Close()
 	}
 	return empty
 }

@@ -35,6 +35,7 @@ const (
 	nullFD
 	exitFD
 	failureFD
+	idmapFD
 	waiterFiles
 )
 

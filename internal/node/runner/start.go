@@ -61,11 +61,11 @@ func (r *Runner) letGo(t *task, log *containerLog, p *plan) (*Process, *cgroup.O
 	if err != nil {
 		return nil, nil, err
 	}
-	waiter, gate, err := r.spawn(t, log, p.Stderr != "")
+	waiter, gate, err := r.spawn(t, log, p)
 	if err != nil {
 		return nil, oom, err
 	}
-	t.record.Began = mono.Now()
+	t.record.Began, t.record.OwnNetwork = mono.Now(), r.cfg.Network != nil
 	if err := createJSON(t.folder.path(recordFile), t.record); err != nil {
 		_ = gate.Close()
 		return waiter, oom, err
@@ -89,7 +89,8 @@ func (r *Runner) letGo(t *task, log *containerLog, p *plan) (*Process, *cgroup.O
 // plan gathers what the launcher needs, and fetches the image.
 func (r *Runner) plan(t *task, spec *container.Spec, user User) (*plan, error) {
 	p := &plan{
-		Version: planVersion, Scratch: r.cfg.scratch(t.record.ID), Cgroups: t.group.Mounts(), UID: user.UID, GID: user.GID,
+		Version: planVersion, Scratch: r.cfg.scratch(t.record.ID), Cgroups: t.group.Mounts(), NameFiles: r.network.NameFiles(),
+		UID: user.UID, GID: user.GID,
 		Argv: slices.Concat(spec.Command, spec.Args), Dir: spec.Dir, Files: spec.Files, Syscalls: r.cfg.Access.Syscalls,
 	}
 	env := map[string]string{
@@ -159,7 +160,7 @@ func (r *Runner) confine(t *task) error {
 }
 
 // spawn starts the waiter. The command runs once a plan is written to gate, and never if gate closes first.
-func (r *Runner) spawn(t *task, log *containerLog, splitStderr bool) (waiter *Process, gate *os.File, err error) {
+func (r *Runner) spawn(t *task, log *containerLog, p *plan) (waiter *Process, gate *os.File, err error) {
 	files, err := t.folder.create()
 	defer func() {
 		for _, f := range files {
@@ -169,7 +170,7 @@ func (r *Runner) spawn(t *task, log *containerLog, splitStderr bool) (waiter *Pr
 	if err != nil {
 		return nil, nil, err
 	}
-	if splitStderr {
+	if p.Stderr != "" {
 		if err := makeFIFO(t.folder.path(stderrFile)); err != nil {
 			return nil, nil, err
 		}
@@ -179,19 +180,24 @@ func (r *Runner) spawn(t *task, log *containerLog, splitStderr bool) (waiter *Pr
 			return nil, nil, err
 		}
 	}
+	idmap, err := r.idmaps.open(p.GID, len(p.Layers) == 0)
+	if err != nil {
+		return nil, nil, err
+	}
+	files = append(files, idmap)
 	stdin, gate, err := os.Pipe()
 	if err != nil {
 		return nil, nil, err
 	}
 	files = slices.Insert(files, 0, stdin)
-	if waiter, err = r.startWaiter(t, files); err != nil {
+	if waiter, err = r.network.Enclose(func() (*Process, error) { return r.startWaiter(t, files) }); err != nil {
 		_ = gate.Close() // A waiter that was started then exits.
 		return nil, nil, err
 	}
 	return waiter, gate, nil
 }
 
-// create makes the folder, and returns the waiter's files from outputFD on.
+// create makes the folder, and returns the waiter's files from outputFD to failureFD.
 func (f folder) create() ([]*os.File, error) {
 	if err := os.Mkdir(string(f), 0o700); err != nil {
 		return nil, err

@@ -25,6 +25,7 @@ import (
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/linux"
+	"sublet.example/sublet/internal/node/network"
 	"sublet.example/sublet/internal/node/runner"
 	"sublet.example/sublet/internal/node/runner/seccomp"
 )
@@ -127,8 +128,8 @@ func NewNodeOf(tb testing.TB, cpus int, memory grant.Bytes) *Node {
 	n.Log = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
 	n.Containers = runner.Options{
 		Access: runner.Access{Default: runner.User{UID: nobody, GID: nobody}, BareCommands: true, Syscalls: syscalls},
-		Shared: []string{programs},
-		PIDs:   256, Scratch: grant.GiB, LogSize: grant.MiB, LogsKept: 16 * grant.MiB,
+		Shared: []string{programs}, Network: new(network.Private),
+		PIDs: 256, Scratch: grant.GiB, LogSize: grant.MiB, LogsKept: 16 * grant.MiB,
 	}
 	tb.Cleanup(func() {
 		if err := cmp.Or(linux.Remove(n.Scope, n.RunDir, n.StateDir), parent.Remove()); err != nil {

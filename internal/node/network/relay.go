@@ -1,0 +1,213 @@
+//go:build linux
+
+package network
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/netip"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+	"gvisor.dev/gvisor/pkg/buffer"
+	"gvisor.dev/gvisor/pkg/tcpip"
+	"gvisor.dev/gvisor/pkg/tcpip/adapters/gonet"
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+	"gvisor.dev/gvisor/pkg/tcpip/link/channel"
+	"gvisor.dev/gvisor/pkg/tcpip/network/ipv4"
+	"gvisor.dev/gvisor/pkg/tcpip/network/ipv6"
+	"gvisor.dev/gvisor/pkg/tcpip/stack"
+	"gvisor.dev/gvisor/pkg/tcpip/transport/tcp"
+	"gvisor.dev/gvisor/pkg/tcpip/transport/udp"
+	"gvisor.dev/gvisor/pkg/waiter"
+)
+
+// The bounds on one container.
+const (
+	maxFlows = 1024      // Of TCP, and of UDP. More are refused.
+	window   = 256 << 10 // Bytes held for one connection, each way.
+	udpIdle  = 2 * time.Minute
+	dnsIdle  = 5 * time.Second
+)
+
+var packets = sync.Pool{New: func() any { return new([1 << 16]byte) }}
+
+// relay turns one container's packets into connections from the node.
+type relay struct {
+	ctx context.Context
+	tun *os.File
+
+	stack                 *stack.Stack // Nil until the first packet.
+	link                  *channel.Endpoint
+	connections, udpFlows atomic.Int32
+}
+
+// run returns once the tun device is closed.
+func (r *relay) run() {
+	raw, err := r.tun.SyscallConn()
+	for broken := false; err == nil && !broken; {
+		err = raw.Read(func(fd uintptr) bool { // It holds no buffer while it waits.
+			packet := packets.Get().(*[1 << 16]byte)
+			defer packets.Put(packet)
+			n, err := unix.Read(int(fd), packet[:])
+			if broken = err != nil && !errors.Is(err, unix.EINTR) && !errors.Is(err, unix.EAGAIN); n > 0 {
+				r.deliver(packet[:n])
+			}
+			return !errors.Is(err, unix.EAGAIN)
+		})
+	}
+	if r.stack != nil {
+		r.link.Close()
+		r.stack.Destroy()
+	}
+}
+
+func (r *relay) deliver(packet []byte) {
+	protocol := ipv4.ProtocolNumber
+	if header.IPVersion(packet) == header.IPv6Version {
+		if len(packet) < header.IPv6MinimumSize || header.IsV6MulticastAddress(header.IPv6(packet).DestinationAddress()) {
+			return // Every new namespace asks for routers.
+		}
+		protocol = ipv6.ProtocolNumber
+	}
+	if r.stack == nil {
+		r.makeStack()
+	}
+	p := stack.NewPacketBuffer(stack.PacketBufferOptions{Payload: buffer.MakeWithData(packet)})
+	defer p.DecRef()
+	r.link.InjectInbound(protocol, p)
+}
+
+// makeStack makes a stack that answers for every address. Its calls fail only on bad arguments.
+func (r *relay) makeStack() {
+	const nic, queue = 1, 256
+	r.link = channel.New(queue, mtu, "")
+	r.link.LinkEPCapabilities = stack.CapabilityRXChecksumOffload // Nothing can damage a packet on its way here.
+	r.stack = stack.New(stack.Options{
+		NetworkProtocols:   []stack.NetworkProtocolFactory{ipv4.NewProtocol, ipv6.NewProtocol},
+		TransportProtocols: []stack.TransportProtocolFactory{tcp.NewProtocol, udp.NewProtocol},
+	})
+	r.stack.SetTransportProtocolOption(tcp.ProtocolNumber, &tcpip.TCPReceiveBufferSizeRangeOption{Min: 4096, Default: window, Max: window})
+	r.stack.SetTransportProtocolOption(tcp.ProtocolNumber, &tcpip.TCPSendBufferSizeRangeOption{Min: 4096, Default: window, Max: window})
+	r.stack.SetTransportProtocolOption(tcp.ProtocolNumber, new(tcpip.TCPTimeWaitTimeoutOption(0))) // No packet is ever late.
+	r.stack.SetTransportProtocolHandler(tcp.ProtocolNumber, tcp.NewForwarder(r.stack, window, maxFlows, r.connect).HandlePacket)
+	r.stack.SetTransportProtocolHandler(udp.ProtocolNumber, udp.NewForwarder(r.stack, r.associate).HandlePacket)
+	r.stack.CreateNIC(nic, r.link)
+	r.stack.SetPromiscuousMode(nic, true)
+	r.stack.SetSpoofing(nic, true)
+	r.stack.SetRouteTable([]tcpip.Route{{Destination: header.IPv4EmptySubnet, NIC: nic}, {Destination: header.IPv6EmptySubnet, NIC: nic}})
+	r.link.AddNotify(r)
+}
+
+// WriteNotify implements [channel.Notification]. A write to a tun device never waits.
+func (r *relay) WriteNotify() {
+	if p := r.link.Read(); p != nil {
+		view := p.ToView()
+		_, _ = r.tun.Write(view.AsSlice()) // As on any network, a packet may be lost.
+		view.Release()
+		p.DecRef()
+	}
+}
+
+func destination(id stack.TransportEndpointID) netip.AddrPort {
+	address, _ := netip.AddrFromSlice(id.LocalAddress.AsSlice())
+	return netip.AddrPortFrom(address, id.LocalPort)
+}
+
+// connect accepts a connection only once its destination has. A failure on either side resets the other, so that
+// what was cut short never looks whole.
+func (r *relay) connect(request *tcp.ForwarderRequest) {
+	defer r.connections.Add(-1)
+	if r.connections.Add(1) > maxFlows {
+		request.Complete(true)
+		return
+	}
+	conn, err := dial(r.ctx, "tcp", destination(request.ID()))
+	if err != nil {
+		request.Complete(true)
+		return
+	}
+	outer := conn.(*net.TCPConn)
+	defer outer.Close()
+	_ = outer.SetLinger(0) // So a close resets it, also if this process dies.
+	var queue waiter.Queue
+	endpoint, failure := request.CreateEndpoint(&queue)
+	if request.Complete(failure != nil); failure != nil {
+		return
+	}
+	inner := gonet.NewTCPConn(&queue, endpoint)
+	defer inner.Close()
+	reset := func() {
+		endpoint.Abort()
+		_ = outer.Close()
+	}
+	defer context.AfterFunc(r.ctx, reset)()
+	var sending sync.WaitGroup
+	sending.Go(func() {
+		if _, err := io.Copy(outer, inner); err != nil {
+			reset()
+			return
+		}
+		_ = outer.SetLinger(-1) // The container has said all that it had to.
+		_ = outer.CloseWrite()
+	})
+	if _, err := io.Copy(inner, outer); err != nil {
+		reset()
+	} else {
+		_ = inner.CloseWrite()
+	}
+	sending.Wait()
+}
+
+// associate relays datagrams between two ports until both have been silent for a while.
+func (r *relay) associate(request *udp.ForwarderRequest) bool {
+	to := destination(request.ID())
+	if r.udpFlows.Load() >= maxFlows {
+		return false
+	}
+	outer, err := dial(r.ctx, "udp", to)
+	if err != nil {
+		return false
+	}
+	var queue waiter.Queue
+	endpoint, failure := request.CreateEndpoint(&queue)
+	if failure != nil {
+		_ = outer.Close()
+		return false
+	}
+	r.udpFlows.Add(1)
+	inner, idle, longest := gonet.NewUDPConn(&queue, endpoint), udpIdle, 1<<16
+	var unanswered atomic.Int32
+	if to.Port() == dnsPort {
+		idle, longest = dnsIdle, 4096
+	}
+	end := sync.OnceFunc(func() {
+		_, _ = inner.Close(), outer.Close()
+		r.udpFlows.Add(-1)
+	})
+	timer := time.AfterFunc(idle, end)
+	pass := func(dst, src net.Conn, queries int32) {
+		defer end()
+		defer context.AfterFunc(r.ctx, end)()
+		for datagram := make([]byte, longest); ; {
+			n, err := src.Read(datagram)
+			if err != nil {
+				return
+			}
+			if answered := unanswered.Add(queries) == 0; answered && to.Port() == dnsPort { // Each look-up takes a new port.
+				timer.Reset(idle / 50)
+			} else {
+				timer.Reset(idle)
+			}
+			_, _ = dst.Write(datagram[:n])
+		}
+	}
+	go pass(outer, inner, 1)
+	go pass(inner, outer, -1)
+	return true
+}

@@ -156,10 +156,14 @@ func TestAnAgentStartsWhicheverOfItsFilesIsTorn(t *testing.T) {
 						return nil
 					})
 				}
-				if err := n.Scope.Prepare(); err != nil {
+				draft := filepath.Join(n.StateDir, "ends", ".half-written.0")
+				if err := cmp.Or(n.Scope.Prepare(), os.WriteFile(draft, nil, 0o600)); err != nil {
 					t.Fatal(err)
 				}
 				r = open(t, n)
+				if _, err := os.Stat(draft); err == nil {
+					t.Error("a dead agent's draft is left")
+				}
 				for _, c := range r.containers() { // One that is not listed is reported lost.
 					if end := r.end(c.ID); !end.Reason.Disrupted() {
 						t.Errorf("a container that was drained ended as %+v", end)

@@ -65,6 +65,12 @@ func (r *Runner) adoptEnded() error {
 
 // sweep kills and removes what no container accounts for, as after the loss of the run folder.
 func (r *Runner) sweep() {
+	drafts, _ := filepath.Glob(filepath.Join(r.cfg.ends(), ".*")) // An agent died while it wrote these.
+	for _, path := range drafts {
+		if !strings.HasSuffix(path, fmt.Sprint(".", os.Getpid())) {
+			r.complain(os.Remove(path))
+		}
+	}
 	for _, name := range r.at.Batch.Children() {
 		if id := container.ID(strings.TrimPrefix(name, groupPrefix)); r.byID[id] == nil {
 			r.work.Go(func() { r.complain(Destroy(r.at.Batch.Leaf(name), r.at.Dying)) })

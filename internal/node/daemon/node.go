@@ -118,6 +118,7 @@ func Run(ctx context.Context, s *Settings, o Options) (err error) {
 		defer local.Close()
 	}
 	cfg.Scope, cfg.Sources, cfg.Log = v.scope, v.sources, o.Log
+	cfg.Containers.NodeName = credentials.Identity().Name
 	images, _ := cfg.Containers.Access.Images.(*image.Store)
 	if images != nil {
 		images.DownloadIn(v.scope.Downloads())

@@ -27,9 +27,10 @@ import (
 
 // Options is what the node's operator chooses.
 type Options struct {
-	Access Access   // Who may run what.
-	Hidden []string // Files and folders that a bare command must not see.
-	Shared []string // Folders that a bare command may write to, if their permissions let it.
+	NodeName string
+	Access   Access   // Who may run what.
+	Hidden   []string // Files and folders that a bare command must not see.
+	Shared   []string // Folders that a bare command may write to, if their permissions let it.
 
 	Network Network // Nil means that containers share the node's.
 	Store   Store   // Nil means that output stays on the node, and that there are no checkpoints.

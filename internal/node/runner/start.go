@@ -95,7 +95,7 @@ func (r *Runner) plan(t *task, spec *container.Spec, user User) (*plan, error) {
 	}
 	env := map[string]string{
 		"PATH": "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin", "HOME": "/tmp",
-		"SUBLET_CONTAINER": string(t.record.ID),
+		"SUBLET_CONTAINER": string(t.record.ID), "SUBLET_NODE_NAME": r.cfg.NodeName,
 	}
 	if collapse.Reversible() { // An image's or a spec's own value takes its place.
 		env["GLIBC_TUNABLES"] = "glibc.malloc.hugetlb=1"

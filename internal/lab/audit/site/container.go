@@ -24,8 +24,8 @@ const (
 	livesLog = "containers"
 )
 
-// A container learns its node and its id from its cgroup, because one spec may be aimed at several nodes, or be run
-// again under a new id.
+// A container learns its node and its id from the agent, because one spec may be aimed at several nodes, or be run
+// again under a new id. An agent of 0.1, from which the audit can upgrade, shows them only in the cgroup's path.
 var nodeInCgroup = regexp.MustCompile(groupPrefix + `[0-9a-f]+\.([^/\n]+)/[^/\n]+/c-([^/\n]+)`)
 
 // ProgramInImage is where an image has the audit's program.
@@ -42,9 +42,11 @@ func RunContainer(records string, task record.Task) error {
 	if err != nil {
 		return err
 	}
-	match := nodeInCgroup.FindSubmatch(groups)
-	if match == nil {
-		return errors.New("this container is in no node's cgroup")
+	node, id := os.Getenv("SUBLET_NODE_NAME"), os.Getenv("SUBLET_CONTAINER")
+	if match := nodeInCgroup.FindSubmatch(groups); match != nil {
+		node, id = string(match[1]), string(match[2])
+	} else if node == "" || id == "" {
+		return errors.New("this container is on no node")
 	}
 	open := record.Open
 	if task.Image != "" {
@@ -58,8 +60,8 @@ func RunContainer(records string, task record.Task) error {
 	if task.Notice > 0 {
 		signal.Notify(warned, unix.SIGTERM)
 	}
-	life := record.Life{ID: task.ID, Node: string(match[1]), Rival: task.Rival, Started: true}
-	if id := string(match[2]); id != task.ID {
+	life := record.Life{ID: task.ID, Node: node, Rival: task.Rival, Started: true}
+	if id != task.ID {
 		life.ID, life.Key = id, task.ID
 	}
 	log.Add(record.Event{Life: &life})

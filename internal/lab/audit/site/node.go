@@ -94,6 +94,9 @@ func New(s Settings) (*Node, error) {
 		"--state-dir", s.State, "--run-dir", n.runDir, "--shared", s.Records,
 		"--services", rule}
 	n.Agent.Args = append(n.Agent.Args, s.Flags...)
+	if slices.Contains(s.Flags, "--containerd") { // For RelayLives. An older agent would refuse the flag.
+		n.Agent.Env = []string{"SUBLET_NETWORK=host"}
+	}
 	n.Agent.Output = filepath.Join(s.Records, "agent-"+s.Name+".log")
 	return n, nil
 }

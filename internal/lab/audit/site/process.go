@@ -14,8 +14,9 @@ import (
 // Process is a program that can be killed, frozen and started again. It is safe for concurrent use.
 type Process struct {
 	Args   []string
-	Output string // A file that takes its output.
-	OnDied func() // Optional. It is called if the program ends, unless Kill ended it.
+	Env    []string // Besides this process's own.
+	Output string   // A file that takes its output.
+	OnDied func()   // Optional. It is called if the program ends, unless Kill ended it.
 
 	mu      sync.Mutex
 	running *os.Process
@@ -29,6 +30,7 @@ func (p *Process) Start() error {
 		return err
 	}
 	cmd := exec.Command(p.Args[0], p.Args[1:]...)
+	cmd.Env = append(os.Environ(), p.Env...)
 	cmd.Stdout, cmd.Stderr = out, out
 	// In the caller's group, a frozen process would bring SIGHUP on all when the shell that started them exits.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}

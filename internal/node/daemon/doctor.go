@@ -96,6 +96,12 @@ func Doctor(ctx context.Context, s *Settings) Findings {
 	cfg, err := s.hostConfig()
 	if d.note("settings", "the keeper is "+cfg.Keeper, err, Failed, "correct that setting, or install what it names") && root && mounted {
 		cfg.Scope, cfg.Log = scope, slog.New(slog.DiscardHandler)
+		if store := cfg.Containers.Store; store != nil {
+			within, cancel := context.WithTimeout(ctx, 10*time.Second)
+			defer cancel()
+			d.note("store", d.Store+" can be written", store.Check(within), Failed, "correct --store, or its keys")
+		}
+		cfg.Containers.Store = nil // The trial leaves nothing there.
 		d.checkTrial(ctx, cfg)
 	}
 	if mounted {

@@ -47,9 +47,11 @@ type Private struct {
 	log   *slog.Logger
 	stop  context.CancelFunc
 
-	mu      sync.Mutex
-	gateway *gatewayProcess // Nil until there is a container.
-	guests  map[*runner.Process]*guest
+	starting sync.Mutex      // Apart from mu, so that no end waits for a gateway to start.
+	gateway  *gatewayProcess // Nil until there is a container.
+
+	mu     sync.Mutex
+	guests map[*runner.Process]*guest
 }
 
 // guest is a container, which is known by its first process.
@@ -89,8 +91,8 @@ func (n *Private) Open(group cgroup.Group, user runner.User, log *slog.Logger) {
 // Close implements [runner.Network].
 func (n *Private) Close() {
 	n.stop()
-	n.mu.Lock()
-	defer n.mu.Unlock()
+	n.starting.Lock()
+	defer n.starting.Unlock()
 	if n.gateway != nil {
 		_ = n.gateway.conn.Close()
 		select { // It may be passing on the last that a container sent.
@@ -182,8 +184,8 @@ func (g *gatewayProcess) hand(tun int, waiter *runner.Process) error {
 }
 
 func (n *Private) liveGateway() (_ *gatewayProcess, err error) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
+	n.starting.Lock()
+	defer n.starting.Unlock()
 	if !n.gateway.alive() {
 		if n.gateway, err = n.startGateway(); err != nil {
 			return nil, fmt.Errorf("starting the network gateway: %w", err)

@@ -83,7 +83,11 @@ func (t *task) sample(meter *cgroup.Meter, y *memoryTime, stop <-chan struct{}) 
 			b, _ := json.Marshal(y)
 			_ = os.WriteFile(t.folder.path(usageFile), b, 0o600) // Without it, the next agent goes by what it finds.
 		}
-		timer.Reset(min(max(now.Sub(t.record.Began)/4, firstSample), slowestSample))
+		pause := max(now.Sub(t.record.Began)/4, firstSample)
+		if pause >= slowestSample { // On the same beat as the others, so that the agent wakes once for all.
+			pause = slowestSample - now.Sub(0)%slowestSample
+		}
+		timer.Reset(pause)
 	}
 }
 

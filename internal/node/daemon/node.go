@@ -117,8 +117,7 @@ func Run(ctx context.Context, s *Settings, o Options) (err error) {
 		}
 		defer local.Close()
 	}
-	cfg.Scope, cfg.Sources, cfg.Log = v.scope, v.sources, o.Log
-	cfg.Containers.NodeName = credentials.Identity().Name
+	cfg.Scope, cfg.Sources, cfg.Log, cfg.Containers.NodeName = v.scope, v.sources, o.Log, credentials.Identity().Name
 	images, _ := cfg.Containers.Access.Images.(*image.Store)
 	if images != nil {
 		images.DownloadIn(v.scope.Downloads())

@@ -145,9 +145,9 @@ func TestAnAgentStartsWhicheverOfItsFilesIsTorn(t *testing.T) {
 				r.end("warned")
 				r.stop()
 				for _, dir := range []string{n.RunDir, n.StateDir} {
-					_ = filepath.WalkDir(dir, func(path string, d fs.DirEntry, err error) error {
+					_ = filepath.WalkDir(dir, func(path string, d fs.DirEntry, _ error) error {
 						switch {
-						case err != nil || !d.Type().IsRegular():
+						case d == nil || !d.Type().IsRegular():
 						case d.Name() == name || name == "*":
 							_ = os.Truncate(path, keep)
 						case d.Name() == "end" && name == "warned": // As if the agent had died before it had seen the end.

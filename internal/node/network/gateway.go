@@ -63,7 +63,7 @@ func runGateway(user, group string) error {
 	for {
 		files, err := receive(conn.(*net.UnixConn))
 		if err != nil {
-			return nil //nolint:nilerr // The agent has gone.
+			return nil // The agent has gone.
 		}
 		if len(files) == 2 {
 			containers.Go(func() { serve(files[0], runner.ProcessFrom(files[1])) })

@@ -23,7 +23,7 @@ func (*Private) NameFiles() map[string]string {
 	name, _ := os.Hostname()
 	short, _, _ := strings.Cut(name, ".")
 	own := slices.Compact([]string{name, short})
-	hosts := ""
+	var hosts strings.Builder
 	nodes, _ := os.ReadFile("/etc/hosts") // Without one, a C library has only the nameservers.
 	for line := range strings.Lines(string(nodes)) {
 		text, _, _ := strings.Cut(line, "#")
@@ -34,10 +34,10 @@ func (*Private) NameFiles() map[string]string {
 		if !slices.Contains(fields, "localhost") && (slices.Contains(fields, name) || slices.Contains(fields, short)) {
 			own = append(fields[1:], own...) // Its first name is the full one.
 		} else {
-			hosts += strings.Join(fields, " ") + "\n"
+			fmt.Fprintln(&hosts, strings.Join(fields, " "))
 		}
 	}
-	return map[string]string{"resolv.conf": resolv, "hosts": hosts + fmt.Sprintln(ownV4, strings.Join(own, " "))}
+	return map[string]string{"resolv.conf": resolv, "hosts": hosts.String() + fmt.Sprintln(ownV4, strings.Join(own, " "))}
 }
 
 // readResolvConf returns the node's nameservers, and the rest of the file.

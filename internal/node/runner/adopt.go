@@ -18,16 +18,17 @@ func (r *Runner) adoptRunning() error {
 	ids, err := listIDs(r.at.containers())
 	for _, id := range ids {
 		t, waiter, err := r.adopt(id)
-		if errors.Is(err, fs.ErrNotExist) { // Its agent died before it could run.
+		switch {
+		case errors.Is(err, fs.ErrNotExist): // Its agent died before it could run.
 			if err := os.RemoveAll(string(r.at.folder(id))); err != nil {
 				return err
 			}
 			continue
-		} else if errors.Is(err, errDamaged) {
+		case errors.Is(err, errDamaged):
 			r.cfg.Log.Warn("a container's record is damaged; unless it had ended, it is killed and will be reported lost", "cause", err)
 			r.complain(errors.Join(Destroy(r.at.group(id), r.at.Dying), os.RemoveAll(string(r.at.folder(id)))))
 			continue
-		} else if err != nil {
+		case err != nil:
 			return fmt.Errorf("adopting container %s: %w", id, err)
 		}
 		oom, _ := t.group.WatchOOM(r.oom) // Its group may be gone, and then its end is marked.

@@ -81,32 +81,31 @@ func beneath(path string, dirs []string) bool {
 	return slices.ContainsFunc(dirs, func(dir string) bool { return path == dir || strings.HasPrefix(path, dir+"/") })
 }
 
-// showNode builds the view of the node's files at root. The working directory is the container's scratch space.
-func (p *plan) showNode(root string) error {
+// mountsToShow returns the type of the file system at each place that needs a mount, and which of them need an overlay.
+// A mount on a file falls off when the node replaces that file, but not through an overlay.
+func (p *plan) mountsToShow() (types map[string]string, overlaid map[string]bool, err error) {
 	mounts, err := mountinfo.GetMounts(nil)
-	if err != nil {
-		return err
-	}
-	types, overlaid := map[string]string{"/": ""}, map[string]bool{}
+	types, overlaid = map[string]string{}, map[string]bool{}
 	for _, m := range mounts {
 		types[m.Mountpoint] = m.FSType
 	}
-	// A mount on a file falls off when the node replaces that file, but not through an overlay.
-	for _, path := range p.Hidden {
-		if path, err := filepath.EvalSymlinks(path); err == nil {
-			if info, err := os.Stat(path); err == nil && !info.IsDir() {
-				overlaid[filepath.Dir(path)], types[filepath.Dir(path)] = true, ""
-			}
+	for _, hidden := range p.Hidden {
+		if path, _ := filepath.EvalSymlinks(hidden); isRegular(path) {
+			overlaid[filepath.Dir(path)], types[filepath.Dir(path)] = true, ""
 		}
 	}
-	if err := p.makeLayers(); err != nil {
-		return err
-	}
-	if len(p.NameFiles) > 0 {
+	for name := range p.NameFiles {
 		overlaid["/etc"], types["/etc"] = true, ""
-		for name := range p.NameFiles {
-			delete(types, "/etc/"+name)
-		}
+		delete(types, "/etc/"+name)
+	}
+	return types, overlaid, err
+}
+
+// showNode builds the view of the node's files at root. The working directory is the container's scratch space.
+func (p *plan) showNode(root string) error {
+	types, overlaid, err := p.mountsToShow()
+	if err := cmp.Or(err, p.makeLayers()); err != nil {
+		return err
 	}
 	if err := p.copyMount("/", "", root, overlaid["/"]); err != nil {
 		return err

@@ -32,7 +32,7 @@ func TestAnImageRunsThroughContainerd(t *testing.T) {
 	address, requests := linuxtest.Registry(t,
 		oci.ImageConfig{Entrypoint: []string{"sh", "-c"}, Cmd: []string{"echo $GREETING from $PWD as $(id -u)"}, Env: []string{"GREETING=hello", "PATH=/bin"}, WorkingDir: "/app", User: "root"},
 		linuxtest.Layer(t, linuxtest.Entry{Name: "bin/busybox", Content: linuxtest.BusyBox(t), Mode: 0o4755}, linuxtest.Entry{Name: "bin/sh", Link: "busybox"}, linuxtest.Entry{Name: "old", Mode: 0o644}),
-		linuxtest.Layer(t, linuxtest.Entry{Name: ".wh.old"}, linuxtest.Entry{Name: "out", Link: n.Share}, linuxtest.Entry{Name: "etc/hosts", Link: bait}, linuxtest.Entry{Name: "up", Link: "/proc/1/root" + n.Share}))
+		linuxtest.Layer(t, linuxtest.Entry{Name: ".wh.old"}, linuxtest.Entry{Name: "data/default", Mode: 0o644}, linuxtest.Entry{Name: "out", Link: n.Share}, linuxtest.Entry{Name: "etc/hosts", Link: bait}, linuxtest.Entry{Name: "up", Link: "/proc/1/root" + n.Share}))
 	store, err := image.New(linuxtest.Containerd(t), []string{address + "/team/"})
 	if err != nil {
 		t.Fatal(err)
@@ -63,8 +63,14 @@ func TestAnImageRunsThroughContainerd(t *testing.T) {
 		t.Errorf("of its own cgroup, the container saw %q", got)
 	}
 
-	written := task("mkdir /data/sub && cat >/data/sub/result")
-	written.Stdin, written.Dir, written.Outputs = []byte("42"), "/data", []string{"sub/result"}
+	emptied := task("echo /data/*")
+	emptied.Files = []container.File{{Path: "/data/mine"}, {Path: "/data", Folder: true}}
+	if got := r.run("emptied", emptied); got != "/data/mine\n" {
+		t.Errorf("a folder of the spec's holds %q", got)
+	}
+
+	written := task("mkdir sub && cat >sub/result")
+	written.Stdin, written.Dir, written.Outputs = []byte("42"), "/work", []string{"sub/result"}
 	r.run("written", written)
 	if got := r.readBack("written", container.Output{File: "sub/result"}); got != "42" {
 		t.Errorf("its output file is %q", got)

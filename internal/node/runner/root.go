@@ -101,12 +101,26 @@ func (p *plan) enterImage(root string, scratch, cgroups []graft) error {
 	return inOrder(
 		func() error { return p.mountLayers(root) },
 		func() error { return chroot(root) },
+		p.emptyFolders,
 		func() error { return p.attach(scratch) },
 		func() error { return p.writeFiles("/", append(files, p.Files...)) },
 		func() error { return p.makeFolder(p.workingDir()) },
 		mountDev,
 		func() error { return p.mountSys(cgroups) },
 		mountProc)
+}
+
+// emptyFolders hides what an image has in the spec's folders.
+func (p *plan) emptyFolders() error {
+	for _, f := range p.Files {
+		if !f.Folder {
+			continue
+		}
+		if err := os.RemoveAll(filepath.Join("/", f.Path)); err != nil {
+			return fmt.Errorf("files: %w", err)
+		}
+	}
+	return nil
 }
 
 func (p *plan) workingDir() string {

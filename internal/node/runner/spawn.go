@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"runtime"
 	"strings"
 	"syscall"
 
@@ -51,6 +52,8 @@ func Launch(args []string) {
 	case len(args) == 1 && args[0] == LaunchArg:
 		becomeCommand()
 	case len(args) == 1 && args[0] == collapse.Arg:
+		runtime.LockOSThread() // Affinity belongs to a thread.
+		_ = useEveryCPU()      // Or else it only works more slowly.
 		collapse.Serve(os.Stdin, os.Stdout)
 		os.Exit(0)
 	case len(args) > 2 && args[0] == spawnArg:

@@ -32,13 +32,14 @@ const (
 func (r *replica) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	group, _ := strconv.ParseUint(request.FormValue("group"), 10, 64) // No group is zero.
 	sequence, _ := strconv.ParseUint(request.FormValue("sequence"), 10, 64)
-	dir := r.options.path(rand.Text() + scratchSuffix)
-	defer os.RemoveAll(dir)
+	private := r.options.path(rand.Text() + scratchSuffix)
+	defer os.RemoveAll(private)
+	dir := filepath.Join(private, databaseFolder)
 	err := r.read(func(s *store) error {
 		if group == 0 || !reaches(r.head.Load(), &pb.Head{Group: group, Sequence: sequence}) {
 			return errors.New("this copy is behind")
 		}
-		if err := r.flush(s); err != nil {
+		if err := errors.Join(os.Mkdir(private, 0o700), r.flush(s)); err != nil {
 			return err
 		}
 		return s.db.Checkpoint(dir) // Of hard links.

@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -24,18 +25,18 @@ func (s *store) keepHistory(w *write, head *pb.Head, changed []Task) {
 	age := head.GetProgress().GetAgeMicros()
 	head.Keyed, head.Unkeyed = cmp.Or(head.GetKeyed(), new(pb.History)), cmp.Or(head.GetUnkeyed(), new(pb.History))
 	for in, h := range map[table]*pb.History{keyedTable: head.GetKeyed(), unkeyedTable: head.GetUnkeyed()} {
-		finished := &pb.Finished{AgeMicros: age}
+		var ids []uint64
 		for i := range changed {
 			if t := &changed[i]; t.State.Final() && t.keyed == (in == keyedTable) {
-				finished.Ids = append(finished.Ids, uint64(t.ID))
+				ids = append(ids, uint64(t.ID))
 			}
 		}
-		s.forget(w, in, h, age, leastForgotten+len(finished.GetIds()))
-		if len(finished.GetIds()) > 0 {
-			w.put(in.at(h.GetNext()), finished)
+		s.forget(w, in, h, age, leastForgotten+len(ids))
+		for some := range slices.Chunk(ids, leastForgotten) { // Every change reads the oldest record, so none is large.
+			w.put(in.at(h.GetNext()), &pb.Finished{AgeMicros: age, Ids: some})
 			h.Next++
-			h.Tasks += uint64(len(finished.GetIds()))
 		}
+		h.Tasks += uint64(len(ids))
 	}
 }
 

@@ -30,9 +30,16 @@ func (f Filter) tables() (tables []table) {
 	return tables
 }
 
-// passes takes a stored task. The store shows every unfinished one as queued, so their states are left to the caller.
+// passes takes a stored task. The store shows every unfinished one as queued, so their states are left to the caller,
+// except that one which has never started is not running.
 func (f Filter) passes(t *Task) bool {
-	return (f.Owner == "" || f.Owner == t.Job.Owner) && (!t.State.Final() || f.wants(t.State))
+	switch {
+	case f.Owner != "" && f.Owner != t.Job.Owner:
+		return false
+	case t.State.Final():
+		return f.wants(t.State)
+	}
+	return t.Last != "" || f.wants(Queued) || f.wants(Starting)
 }
 
 // get returns a task as it is stored.

@@ -139,7 +139,7 @@ func TestKeysAreKeptForADayHoweverManyTasksEnd(t *testing.T) {
 	if must(s.key(fullKey("", "1"))) == nil || !remembers(1) || remembers(2) || !remembers(3) {
 		t.Fatalf("within a day: %v", s.head)
 	}
-	for range 10 {
+	for range 1 + MaxUnkeyed/leastForgotten {
 		finish(0, false, 2*time.Hour+KeepFinal)
 	}
 	rows := must(s.db.NewIter(nil))
@@ -159,7 +159,7 @@ func TestListPagesThroughUnfinishedAndFinalTasks(t *testing.T) {
 	}
 	must(s.Cancel(t.Context(), anyone, ids[1]))
 	must(s.Cancel(t.Context(), anyone, ids[4]))
-	for want, states := range map[string][]State{"k0k1 k2k3 k4 ": nil, "k0k2 k3 ": {Queued}, "k1k4 ": {Cancelled, Failed}} {
+	for want, states := range map[string][]State{"k0k1 k2k3 k4 ": nil, "k0k2 k3 ": {Queued}, " ": {Running}, "k1k4 ": {Cancelled, Failed}} {
 		var got strings.Builder
 		for from := TaskID(1); from != 0; got.WriteString(" ") {
 			page, next, err := s.List(t.Context(), anyone, from, 2, Filter{States: states})

@@ -21,9 +21,15 @@ type Totals struct {
 	Services, Requested, Batch grant.Resources
 	// ByPressure counts the nodes at each whole percentage of CPU pressure. A mean would hide the few that suffer.
 	ByPressure [101]int32
+	// ByBound counts the nodes by what holds their offers down. The last place is for those of a later version.
+	ByBound [16]int32
 }
 
 func pressureOf(u *link.Usage) int { return min(max(int(100*u.Pressure+0.5), 0), 100) }
+
+func (t *Totals) byBound(u *link.Usage) *int32 {
+	return &t.ByBound[min(int(u.Bound), len(t.ByBound)-1)]
+}
 
 func (t *Totals) add(l *Link, sign int) {
 	by := func(sum *grant.Resources, r grant.Resources) {
@@ -31,6 +37,7 @@ func (t *Totals) add(l *Link, sign int) {
 		sum.Memory += r.Memory * grant.Bytes(sign)
 	}
 	t.Nodes += sign
+	*t.byBound(&l.usage) += int32(sign)
 	t.ByPressure[pressureOf(&l.usage)] += int32(sign)
 	by(&t.Capacity, l.hello.Capacity)
 	by(&t.Offer, l.offer)
@@ -49,6 +56,8 @@ func (l *Link) setUsage(u *link.Usage) {
 		t.Batch = t.Batch.Add(u.Batch).Sub(l.usage.Batch)
 		t.ByPressure[pressureOf(&l.usage)]--
 		t.ByPressure[pressureOf(u)]++
+		*t.byBound(&l.usage)--
+		*t.byBound(u)++
 	}
 	l.usage = *u
 }

@@ -65,6 +65,7 @@ func TestAnyBrokerShowsTheWholeFleet(t *testing.T) {
 
 	status := must(viewer.GetStatus(ctx, &pb.GetStatusRequest{}))
 	equal(t, "links", fmt.Sprint(apipb.Each(status.GetBrokers(), (*pb.BrokerStatus).GetLinks)), "[3 3 6]")
+	equal(t, "what binds the offers", fmt.Sprint(status.GetTotals().GetNodesByBound()), "map[idle:12]")
 	equal(t, "the fleet's target", status.GetTotals().GetTarget().GetCpuMillis(), 12*4000)
 	equal(t, "the ledger", fmt.Sprint(status.GetMembers()[0].GetPhase(), status.GetLedgerProblems()), "leading[]")
 

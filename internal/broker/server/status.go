@@ -16,6 +16,7 @@ import (
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/broker"
 	"sublet.example/sublet/internal/ledger/member"
+	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/mono"
 	pb "sublet.example/sublet/proto/sublet/v1"
 )
@@ -143,10 +144,16 @@ func mergePools(pools, theirs []*pb.Pool) []*pb.Pool {
 
 func totalsTo(t broker.Totals) *pb.Totals {
 	to := apipb.ResourcesTo
+	byBound := map[string]uint32{}
+	for bound, n := range t.ByBound {
+		if n > 0 {
+			byBound[link.Bound(bound).String()] += uint32(n)
+		}
+	}
 	return &pb.Totals{
 		Nodes: uint32(t.Nodes), Capacity: to(t.Capacity), Services: to(t.Services), Requested: to(t.Requested), Batch: to(t.Batch),
 		Offer: to(t.Offer), Target: to(t.Target), Amount: to(t.Amount), Allocated: to(t.Allocated),
-		NodesByPressure: addCounts(nil, t.ByPressure[:]),
+		NodesByPressure: addCounts(nil, t.ByPressure[:]), NodesByBound: byBound,
 	}
 }
 
@@ -172,6 +179,12 @@ func parts(t *pb.Totals) map[string]*pb.Resources {
 func addTotals(sum, t *pb.Totals) {
 	sum.Nodes += t.GetNodes()
 	sum.NodesByPressure = addCounts(sum.GetNodesByPressure(), t.GetNodesByPressure())
+	if sum.NodesByBound == nil {
+		sum.NodesByBound = map[string]uint32{}
+	}
+	for bound, n := range t.GetNodesByBound() {
+		sum.NodesByBound[bound] += n
+	}
 	more := parts(t)
 	for name, r := range parts(sum) {
 		r.CpuMillis += more[name].GetCpuMillis()

@@ -157,6 +157,7 @@ func TestHealth(t *testing.T) {
 		"problem 100 nodes are missing: a, b and 98 more": func(s *pb.GetStatusResponse) { *s.MissingNodes, s.FirstMissing = 100, []string{"a", "b"} },
 		"note 1 node is cordoned and away":                func(s *pb.GetStatusResponse) { *s.MissingNodes, s.MissingCordoned = 1, 1 },
 		"warning the ledger did not say":                  func(s *pb.GetStatusResponse) { s.MissingNodes = nil },
+		"problem 2 nodes can start no container":          func(s *pb.GetStatusResponse) { s.Totals.NodesByBound = map[string]uint32{"idle": 1, "cant_start": 2} },
 		// It can't know of the scheduler, and must not blame it.
 		"problem broker b is not ready": func(s *pb.GetStatusResponse) { s.Brokers[0].Ready, s.Pools[0].SchedulerAlive = false, false },
 	} {

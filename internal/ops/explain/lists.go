@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"sublet.example/sublet/internal/link"
 	pb "sublet.example/sublet/proto/sublet/v1"
 )
 
@@ -78,6 +79,24 @@ const MissingNodesCommand = "sublet nodes --missing"
 
 // BoundNodesCommand, and the name of a limit, lists the nodes that it binds.
 const BoundNodesCommand = "sublet nodes --bound "
+
+// faultHealth finds the nodes that have a link, but that a fault keeps from lending. A late reading often passes by itself.
+func faultHealth(t *pb.Totals) (all []Finding) {
+	for _, fault := range []struct {
+		bound link.Bound
+		level Level
+		what  string
+	}{
+		{link.BoundCantStart, Problem, "can start no container"},
+		{link.BoundUnenforced, Problem, "can't enforce batch's limits"},
+		{link.BoundBlind, Warning, "can't read what the services use"},
+	} {
+		if n := t.GetNodesByBound()[fault.bound.String()]; n > 0 {
+			all = append(all, Finding{fault.level, Plural(n, "node") + " " + fault.what, BoundNodesCommand + fault.bound.String()})
+		}
+	}
+	return all
+}
 
 func missingHealth(s *pb.GetStatusResponse) (all []Finding) {
 	are := func(n uint32) string {

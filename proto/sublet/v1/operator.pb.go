@@ -609,8 +609,10 @@ type Totals struct {
 	Allocated *Resources             `protobuf:"bytes,9,opt,name=allocated,proto3" json:"allocated,omitempty"`
 	// How many nodes have a pressure of 0%, of 1% and so on, up to the highest.
 	NodesByPressure []uint32 `protobuf:"varint,10,rep,packed,name=nodes_by_pressure,json=nodesByPressure,proto3" json:"nodes_by_pressure,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// How many nodes have each offer_bound.
+	NodesByBound  map[string]uint32 `protobuf:"bytes,11,rep,name=nodes_by_bound,json=nodesByBound,proto3" json:"nodes_by_bound,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Totals) Reset() {
@@ -709,6 +711,13 @@ func (x *Totals) GetAllocated() *Resources {
 func (x *Totals) GetNodesByPressure() []uint32 {
 	if x != nil {
 		return x.NodesByPressure
+	}
+	return nil
+}
+
+func (x *Totals) GetNodesByBound() map[string]uint32 {
+	if x != nil {
+		return x.NodesByBound
 	}
 	return nil
 }
@@ -2837,7 +2846,7 @@ const file_sublet_v1_operator_proto_rawDesc = "" +
 	"backlogged\x1a7\n" +
 	"\tEndsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xca\x03\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xd6\x04\n" +
 	"\x06Totals\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\rR\x05nodes\x120\n" +
 	"\bcapacity\x18\x02 \x01(\v2\x14.sublet.v1.ResourcesR\bcapacity\x120\n" +
@@ -2849,7 +2858,11 @@ const file_sublet_v1_operator_proto_rawDesc = "" +
 	"\x06amount\x18\b \x01(\v2\x14.sublet.v1.ResourcesR\x06amount\x122\n" +
 	"\tallocated\x18\t \x01(\v2\x14.sublet.v1.ResourcesR\tallocated\x12*\n" +
 	"\x11nodes_by_pressure\x18\n" +
-	" \x03(\rR\x0fnodesByPressure\"\xb6\a\n" +
+	" \x03(\rR\x0fnodesByPressure\x12I\n" +
+	"\x0enodes_by_bound\x18\v \x03(\v2#.sublet.v1.Totals.NodesByBoundEntryR\fnodesByBound\x1a?\n" +
+	"\x11NodesByBoundEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xb6\a\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04pool\x18\x02 \x01(\tR\x04pool\x12\x16\n" +
@@ -3043,7 +3056,7 @@ func file_sublet_v1_operator_proto_rawDescGZIP() []byte {
 	return file_sublet_v1_operator_proto_rawDescData
 }
 
-var file_sublet_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_sublet_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_sublet_v1_operator_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),         // 0: sublet.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),        // 1: sublet.v1.GetStatusResponse
@@ -3084,101 +3097,103 @@ var file_sublet_v1_operator_proto_goTypes = []any{
 	(*ListRevokedResponse)(nil),      // 36: sublet.v1.ListRevokedResponse
 	nil,                              // 37: sublet.v1.BrokerStatus.EndsEntry
 	nil,                              // 38: sublet.v1.Pool.EndsEntry
-	nil,                              // 39: sublet.v1.Node.LabelsEntry
-	nil,                              // 40: sublet.v1.ListNodesRequest.LabelsEntry
-	(*durationpb.Duration)(nil),      // 41: google.protobuf.Duration
-	(*Resources)(nil),                // 42: sublet.v1.Resources
-	(*Grant)(nil),                    // 43: sublet.v1.Grant
-	(*timestamppb.Timestamp)(nil),    // 44: google.protobuf.Timestamp
+	nil,                              // 39: sublet.v1.Totals.NodesByBoundEntry
+	nil,                              // 40: sublet.v1.Node.LabelsEntry
+	nil,                              // 41: sublet.v1.ListNodesRequest.LabelsEntry
+	(*durationpb.Duration)(nil),      // 42: google.protobuf.Duration
+	(*Resources)(nil),                // 43: sublet.v1.Resources
+	(*Grant)(nil),                    // 44: sublet.v1.Grant
+	(*timestamppb.Timestamp)(nil),    // 45: google.protobuf.Timestamp
 }
 var file_sublet_v1_operator_proto_depIdxs = []int32{
 	2,  // 0: sublet.v1.GetStatusResponse.brokers:type_name -> sublet.v1.BrokerStatus
 	3,  // 1: sublet.v1.GetStatusResponse.members:type_name -> sublet.v1.MemberStatus
 	4,  // 2: sublet.v1.GetStatusResponse.pools:type_name -> sublet.v1.Pool
 	5,  // 3: sublet.v1.GetStatusResponse.totals:type_name -> sublet.v1.Totals
-	41, // 4: sublet.v1.BrokerStatus.last_tick:type_name -> google.protobuf.Duration
-	41, // 5: sublet.v1.BrokerStatus.uptime:type_name -> google.protobuf.Duration
+	42, // 4: sublet.v1.BrokerStatus.last_tick:type_name -> google.protobuf.Duration
+	42, // 5: sublet.v1.BrokerStatus.uptime:type_name -> google.protobuf.Duration
 	37, // 6: sublet.v1.BrokerStatus.ends:type_name -> sublet.v1.BrokerStatus.EndsEntry
-	41, // 7: sublet.v1.MemberStatus.sync_time:type_name -> google.protobuf.Duration
+	42, // 7: sublet.v1.MemberStatus.sync_time:type_name -> google.protobuf.Duration
 	5,  // 8: sublet.v1.Pool.totals:type_name -> sublet.v1.Totals
 	38, // 9: sublet.v1.Pool.ends:type_name -> sublet.v1.Pool.EndsEntry
-	42, // 10: sublet.v1.Pool.total:type_name -> sublet.v1.Resources
-	42, // 11: sublet.v1.Totals.capacity:type_name -> sublet.v1.Resources
-	42, // 12: sublet.v1.Totals.services:type_name -> sublet.v1.Resources
-	42, // 13: sublet.v1.Totals.requested:type_name -> sublet.v1.Resources
-	42, // 14: sublet.v1.Totals.batch:type_name -> sublet.v1.Resources
-	42, // 15: sublet.v1.Totals.offer:type_name -> sublet.v1.Resources
-	42, // 16: sublet.v1.Totals.target:type_name -> sublet.v1.Resources
-	42, // 17: sublet.v1.Totals.amount:type_name -> sublet.v1.Resources
-	42, // 18: sublet.v1.Totals.allocated:type_name -> sublet.v1.Resources
-	39, // 19: sublet.v1.Node.labels:type_name -> sublet.v1.Node.LabelsEntry
-	42, // 20: sublet.v1.Node.capacity:type_name -> sublet.v1.Resources
-	42, // 21: sublet.v1.Node.services:type_name -> sublet.v1.Resources
-	42, // 22: sublet.v1.Node.requested:type_name -> sublet.v1.Resources
-	42, // 23: sublet.v1.Node.reserve:type_name -> sublet.v1.Resources
-	42, // 24: sublet.v1.Node.offer:type_name -> sublet.v1.Resources
-	43, // 25: sublet.v1.Node.grant:type_name -> sublet.v1.Grant
-	42, // 26: sublet.v1.Node.limit:type_name -> sublet.v1.Resources
-	42, // 27: sublet.v1.Node.batch:type_name -> sublet.v1.Resources
-	44, // 28: sublet.v1.Node.drain_by:type_name -> google.protobuf.Timestamp
-	41, // 29: sublet.v1.Node.last_report:type_name -> google.protobuf.Duration
-	41, // 30: sublet.v1.Node.last_renewal:type_name -> google.protobuf.Duration
-	40, // 31: sublet.v1.ListNodesRequest.labels:type_name -> sublet.v1.ListNodesRequest.LabelsEntry
-	6,  // 32: sublet.v1.ListNodesResponse.nodes:type_name -> sublet.v1.Node
-	41, // 33: sublet.v1.MissingNode.missing_for:type_name -> google.protobuf.Duration
-	9,  // 34: sublet.v1.ListMissingNodesResponse.nodes:type_name -> sublet.v1.MissingNode
-	6,  // 35: sublet.v1.GetNodeResponse.node:type_name -> sublet.v1.Node
-	44, // 36: sublet.v1.Policy.set_at:type_name -> google.protobuf.Timestamp
-	16, // 37: sublet.v1.PolicyResponse.policy:type_name -> sublet.v1.Policy
-	16, // 38: sublet.v1.ListPoliciesResponse.policies:type_name -> sublet.v1.Policy
-	44, // 39: sublet.v1.PreviewPolicyRequest.at:type_name -> google.protobuf.Timestamp
-	23, // 40: sublet.v1.PreviewPolicyResponse.impacts:type_name -> sublet.v1.Impact
-	42, // 41: sublet.v1.Impact.before:type_name -> sublet.v1.Resources
-	42, // 42: sublet.v1.Impact.after:type_name -> sublet.v1.Resources
-	42, // 43: sublet.v1.Impact.evicted:type_name -> sublet.v1.Resources
-	41, // 44: sublet.v1.DrainRequest.within:type_name -> google.protobuf.Duration
-	44, // 45: sublet.v1.Closure.drain_by:type_name -> google.protobuf.Timestamp
-	44, // 46: sublet.v1.Closure.set_at:type_name -> google.protobuf.Timestamp
-	30, // 47: sublet.v1.ListClosuresResponse.closures:type_name -> sublet.v1.Closure
-	0,  // 48: sublet.v1.OperatorService.GetStatus:input_type -> sublet.v1.GetStatusRequest
-	7,  // 49: sublet.v1.OperatorService.ListNodes:input_type -> sublet.v1.ListNodesRequest
-	10, // 50: sublet.v1.OperatorService.ListMissingNodes:input_type -> sublet.v1.ListMissingNodesRequest
-	12, // 51: sublet.v1.OperatorService.GetNode:input_type -> sublet.v1.GetNodeRequest
-	14, // 52: sublet.v1.OperatorService.GetHeatMap:input_type -> sublet.v1.GetHeatMapRequest
-	18, // 53: sublet.v1.OperatorService.GetPolicy:input_type -> sublet.v1.GetPolicyRequest
-	19, // 54: sublet.v1.OperatorService.ListPolicies:input_type -> sublet.v1.ListPoliciesRequest
-	21, // 55: sublet.v1.OperatorService.PreviewPolicy:input_type -> sublet.v1.PreviewPolicyRequest
-	24, // 56: sublet.v1.OperatorService.SetPolicy:input_type -> sublet.v1.SetPolicyRequest
-	25, // 57: sublet.v1.OperatorService.RollBackPolicy:input_type -> sublet.v1.RollBackPolicyRequest
-	26, // 58: sublet.v1.OperatorService.Cordon:input_type -> sublet.v1.CordonRequest
-	27, // 59: sublet.v1.OperatorService.Drain:input_type -> sublet.v1.DrainRequest
-	28, // 60: sublet.v1.OperatorService.Uncordon:input_type -> sublet.v1.UncordonRequest
-	29, // 61: sublet.v1.OperatorService.SetStop:input_type -> sublet.v1.SetStopRequest
-	31, // 62: sublet.v1.OperatorService.ListClosures:input_type -> sublet.v1.ListClosuresRequest
-	33, // 63: sublet.v1.OperatorService.Revoke:input_type -> sublet.v1.RevokeRequest
-	35, // 64: sublet.v1.OperatorService.ListRevoked:input_type -> sublet.v1.ListRevokedRequest
-	1,  // 65: sublet.v1.OperatorService.GetStatus:output_type -> sublet.v1.GetStatusResponse
-	8,  // 66: sublet.v1.OperatorService.ListNodes:output_type -> sublet.v1.ListNodesResponse
-	11, // 67: sublet.v1.OperatorService.ListMissingNodes:output_type -> sublet.v1.ListMissingNodesResponse
-	13, // 68: sublet.v1.OperatorService.GetNode:output_type -> sublet.v1.GetNodeResponse
-	15, // 69: sublet.v1.OperatorService.GetHeatMap:output_type -> sublet.v1.GetHeatMapResponse
-	17, // 70: sublet.v1.OperatorService.GetPolicy:output_type -> sublet.v1.PolicyResponse
-	20, // 71: sublet.v1.OperatorService.ListPolicies:output_type -> sublet.v1.ListPoliciesResponse
-	22, // 72: sublet.v1.OperatorService.PreviewPolicy:output_type -> sublet.v1.PreviewPolicyResponse
-	17, // 73: sublet.v1.OperatorService.SetPolicy:output_type -> sublet.v1.PolicyResponse
-	17, // 74: sublet.v1.OperatorService.RollBackPolicy:output_type -> sublet.v1.PolicyResponse
-	17, // 75: sublet.v1.OperatorService.Cordon:output_type -> sublet.v1.PolicyResponse
-	17, // 76: sublet.v1.OperatorService.Drain:output_type -> sublet.v1.PolicyResponse
-	17, // 77: sublet.v1.OperatorService.Uncordon:output_type -> sublet.v1.PolicyResponse
-	17, // 78: sublet.v1.OperatorService.SetStop:output_type -> sublet.v1.PolicyResponse
-	32, // 79: sublet.v1.OperatorService.ListClosures:output_type -> sublet.v1.ListClosuresResponse
-	34, // 80: sublet.v1.OperatorService.Revoke:output_type -> sublet.v1.RevokeResponse
-	36, // 81: sublet.v1.OperatorService.ListRevoked:output_type -> sublet.v1.ListRevokedResponse
-	65, // [65:82] is the sub-list for method output_type
-	48, // [48:65] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	43, // 10: sublet.v1.Pool.total:type_name -> sublet.v1.Resources
+	43, // 11: sublet.v1.Totals.capacity:type_name -> sublet.v1.Resources
+	43, // 12: sublet.v1.Totals.services:type_name -> sublet.v1.Resources
+	43, // 13: sublet.v1.Totals.requested:type_name -> sublet.v1.Resources
+	43, // 14: sublet.v1.Totals.batch:type_name -> sublet.v1.Resources
+	43, // 15: sublet.v1.Totals.offer:type_name -> sublet.v1.Resources
+	43, // 16: sublet.v1.Totals.target:type_name -> sublet.v1.Resources
+	43, // 17: sublet.v1.Totals.amount:type_name -> sublet.v1.Resources
+	43, // 18: sublet.v1.Totals.allocated:type_name -> sublet.v1.Resources
+	39, // 19: sublet.v1.Totals.nodes_by_bound:type_name -> sublet.v1.Totals.NodesByBoundEntry
+	40, // 20: sublet.v1.Node.labels:type_name -> sublet.v1.Node.LabelsEntry
+	43, // 21: sublet.v1.Node.capacity:type_name -> sublet.v1.Resources
+	43, // 22: sublet.v1.Node.services:type_name -> sublet.v1.Resources
+	43, // 23: sublet.v1.Node.requested:type_name -> sublet.v1.Resources
+	43, // 24: sublet.v1.Node.reserve:type_name -> sublet.v1.Resources
+	43, // 25: sublet.v1.Node.offer:type_name -> sublet.v1.Resources
+	44, // 26: sublet.v1.Node.grant:type_name -> sublet.v1.Grant
+	43, // 27: sublet.v1.Node.limit:type_name -> sublet.v1.Resources
+	43, // 28: sublet.v1.Node.batch:type_name -> sublet.v1.Resources
+	45, // 29: sublet.v1.Node.drain_by:type_name -> google.protobuf.Timestamp
+	42, // 30: sublet.v1.Node.last_report:type_name -> google.protobuf.Duration
+	42, // 31: sublet.v1.Node.last_renewal:type_name -> google.protobuf.Duration
+	41, // 32: sublet.v1.ListNodesRequest.labels:type_name -> sublet.v1.ListNodesRequest.LabelsEntry
+	6,  // 33: sublet.v1.ListNodesResponse.nodes:type_name -> sublet.v1.Node
+	42, // 34: sublet.v1.MissingNode.missing_for:type_name -> google.protobuf.Duration
+	9,  // 35: sublet.v1.ListMissingNodesResponse.nodes:type_name -> sublet.v1.MissingNode
+	6,  // 36: sublet.v1.GetNodeResponse.node:type_name -> sublet.v1.Node
+	45, // 37: sublet.v1.Policy.set_at:type_name -> google.protobuf.Timestamp
+	16, // 38: sublet.v1.PolicyResponse.policy:type_name -> sublet.v1.Policy
+	16, // 39: sublet.v1.ListPoliciesResponse.policies:type_name -> sublet.v1.Policy
+	45, // 40: sublet.v1.PreviewPolicyRequest.at:type_name -> google.protobuf.Timestamp
+	23, // 41: sublet.v1.PreviewPolicyResponse.impacts:type_name -> sublet.v1.Impact
+	43, // 42: sublet.v1.Impact.before:type_name -> sublet.v1.Resources
+	43, // 43: sublet.v1.Impact.after:type_name -> sublet.v1.Resources
+	43, // 44: sublet.v1.Impact.evicted:type_name -> sublet.v1.Resources
+	42, // 45: sublet.v1.DrainRequest.within:type_name -> google.protobuf.Duration
+	45, // 46: sublet.v1.Closure.drain_by:type_name -> google.protobuf.Timestamp
+	45, // 47: sublet.v1.Closure.set_at:type_name -> google.protobuf.Timestamp
+	30, // 48: sublet.v1.ListClosuresResponse.closures:type_name -> sublet.v1.Closure
+	0,  // 49: sublet.v1.OperatorService.GetStatus:input_type -> sublet.v1.GetStatusRequest
+	7,  // 50: sublet.v1.OperatorService.ListNodes:input_type -> sublet.v1.ListNodesRequest
+	10, // 51: sublet.v1.OperatorService.ListMissingNodes:input_type -> sublet.v1.ListMissingNodesRequest
+	12, // 52: sublet.v1.OperatorService.GetNode:input_type -> sublet.v1.GetNodeRequest
+	14, // 53: sublet.v1.OperatorService.GetHeatMap:input_type -> sublet.v1.GetHeatMapRequest
+	18, // 54: sublet.v1.OperatorService.GetPolicy:input_type -> sublet.v1.GetPolicyRequest
+	19, // 55: sublet.v1.OperatorService.ListPolicies:input_type -> sublet.v1.ListPoliciesRequest
+	21, // 56: sublet.v1.OperatorService.PreviewPolicy:input_type -> sublet.v1.PreviewPolicyRequest
+	24, // 57: sublet.v1.OperatorService.SetPolicy:input_type -> sublet.v1.SetPolicyRequest
+	25, // 58: sublet.v1.OperatorService.RollBackPolicy:input_type -> sublet.v1.RollBackPolicyRequest
+	26, // 59: sublet.v1.OperatorService.Cordon:input_type -> sublet.v1.CordonRequest
+	27, // 60: sublet.v1.OperatorService.Drain:input_type -> sublet.v1.DrainRequest
+	28, // 61: sublet.v1.OperatorService.Uncordon:input_type -> sublet.v1.UncordonRequest
+	29, // 62: sublet.v1.OperatorService.SetStop:input_type -> sublet.v1.SetStopRequest
+	31, // 63: sublet.v1.OperatorService.ListClosures:input_type -> sublet.v1.ListClosuresRequest
+	33, // 64: sublet.v1.OperatorService.Revoke:input_type -> sublet.v1.RevokeRequest
+	35, // 65: sublet.v1.OperatorService.ListRevoked:input_type -> sublet.v1.ListRevokedRequest
+	1,  // 66: sublet.v1.OperatorService.GetStatus:output_type -> sublet.v1.GetStatusResponse
+	8,  // 67: sublet.v1.OperatorService.ListNodes:output_type -> sublet.v1.ListNodesResponse
+	11, // 68: sublet.v1.OperatorService.ListMissingNodes:output_type -> sublet.v1.ListMissingNodesResponse
+	13, // 69: sublet.v1.OperatorService.GetNode:output_type -> sublet.v1.GetNodeResponse
+	15, // 70: sublet.v1.OperatorService.GetHeatMap:output_type -> sublet.v1.GetHeatMapResponse
+	17, // 71: sublet.v1.OperatorService.GetPolicy:output_type -> sublet.v1.PolicyResponse
+	20, // 72: sublet.v1.OperatorService.ListPolicies:output_type -> sublet.v1.ListPoliciesResponse
+	22, // 73: sublet.v1.OperatorService.PreviewPolicy:output_type -> sublet.v1.PreviewPolicyResponse
+	17, // 74: sublet.v1.OperatorService.SetPolicy:output_type -> sublet.v1.PolicyResponse
+	17, // 75: sublet.v1.OperatorService.RollBackPolicy:output_type -> sublet.v1.PolicyResponse
+	17, // 76: sublet.v1.OperatorService.Cordon:output_type -> sublet.v1.PolicyResponse
+	17, // 77: sublet.v1.OperatorService.Drain:output_type -> sublet.v1.PolicyResponse
+	17, // 78: sublet.v1.OperatorService.Uncordon:output_type -> sublet.v1.PolicyResponse
+	17, // 79: sublet.v1.OperatorService.SetStop:output_type -> sublet.v1.PolicyResponse
+	32, // 80: sublet.v1.OperatorService.ListClosures:output_type -> sublet.v1.ListClosuresResponse
+	34, // 81: sublet.v1.OperatorService.Revoke:output_type -> sublet.v1.RevokeResponse
+	36, // 82: sublet.v1.OperatorService.ListRevoked:output_type -> sublet.v1.ListRevokedResponse
+	66, // [66:83] is the sub-list for method output_type
+	49, // [49:66] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_sublet_v1_operator_proto_init() }
@@ -3196,7 +3211,7 @@ func file_sublet_v1_operator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sublet_v1_operator_proto_rawDesc), len(file_sublet_v1_operator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   41,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,7 +1,6 @@
 package envelope
 
 import (
-	"math"
 	"time"
 
 	"sublet.example/sublet/mono"
@@ -11,10 +10,10 @@ const (
 	// hotShare is the services' share of the machine above which batch at idle priority no longer yields in time.
 	hotShare = 0.95
 	// doubtfulFor is how long batch may run while services with no probe may be crowded.
-	doubtfulFor = 1500 * time.Millisecond
+	doubtfulFor = 1300 * time.Millisecond
 )
 
-var slowAt, luck = Knob("SLOWAT", 0.85), Knob("LUCK", 0.1)
+var slowAt, luck = Knob("SLOWAT", 0.85), Knob("LUCK", 0.6)
 
 // Yielded is the share of batch's cores that services can count on, while they use the given share of the machine.
 func Yielded(used float64) float64 { return max(0, hotShare-used) }
@@ -30,6 +29,18 @@ type breaker struct {
 	idle  float64 // The cores that services left before that.
 	taken float64 // The cores that they can't have, since the last look.
 	debt  float64 // The core-seconds of work that have queued.
+}
+
+var capLuck = Knob("CAPLUCK", 0.4)
+
+// quota returns the most cores that batch may have: what it has had, and a part of the spare cores that the services
+// can do without. Batch makes their work dearer, so each core of it may take several.
+func quota(l *Load) float64 {
+	const mostInterference = 0.3
+	idle := max(l.Idle, l.Capacity/100)
+	used := l.Capacity - idle
+	excess := l.Lately - l.Spare - capLuck*l.Noise
+	return l.Ran + excess/(1-Yielded(used/l.Capacity)+mostInterference*used/idle)
 }
 
 // pass keeps the breaker open until the services should have worked off their queue.
@@ -53,7 +64,7 @@ func (b *breaker) step(now mono.Time, l *Load) {
 		b.trip(now)
 	}
 	// Requests come at random, so a second's reading is off by the square root of their number.
-	if l.Probed && !b.crowded || min(l.Left, l.Lately+l.Spare) >= l.MostSpare+luck*math.Sqrt(l.Used) {
+	if l.Probed && !b.crowded || min(l.Left, l.Lately+l.Spare/2) >= l.MostSpare+luck*l.Noise {
 		return
 	}
 	if now.Sub(b.last) > calm {

@@ -9,6 +9,7 @@ package envelope
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/node/host"
@@ -61,7 +62,7 @@ func (e *Envelope) Look(s *host.Sample, containers []host.Container) {
 		e.offers.step(&e.Load)
 	}
 	e.Loan = e.loan(s, containers, 0)
-	e.Offer = grant.Resources{CPU: milli(e.offers.most), Memory: max(0, e.Idle-e.Reserve)}
+	e.Offer = grant.Resources{CPU: milli(e.offers.most), Memory: max(0, e.Idle-max(e.Reserve, e.grown(lookAhead)))}
 }
 
 func (e *Envelope) readMemory(s *host.Sample) {
@@ -87,6 +88,9 @@ func (e *Envelope) Clamp(s *host.Sample, containers []host.Container, o *Orders)
 	r := reclaim{Envelope: e, now: s.At, containers: containers, orders: o}
 	l := &o.Limits
 	l.Hurry = r.run()
+	if e.Load.Span > 0 {
+		l.CPU = min(l.CPU, milli(quota(&e.Load)))
+	}
 	victims := r.victims()
 	// A service that was let go sooner would start behind what the victims had queued.
 	l.Clearing = holding(s) && (e.fittedAt != s.At || e.Loan.exceeded() || e.clearing && (victims.count > 0 || e.breaker.debt > 0))
@@ -118,8 +122,8 @@ func (e *Envelope) Clamp(s *host.Sample, containers []host.Container, o *Orders)
 	l.WakeAt = e.meter.used + e.wakeGap()
 	// Paused containers grow in small pages, which makes everybody's dearer.
 	grown := e.Loan
-	if slices.ContainsFunc(containers, func(k host.Container) bool { return k.Paused }) {
-		grown = e.loan(s, containers, growing)
+	if slices.ContainsFunc(containers, func(k host.Container) bool { return k.Phase < host.Dying && k.Memory < k.Request.Memory }) {
+		grown = loanOf(s, containers, e.Reserve, grant.Bytes(freeX*float64(max(0, e.Idle-Allocated(containers).Memory))), growing)
 	}
 	room := grown.Room()
 	if e.breaker.open(s.At) {
@@ -152,8 +156,14 @@ func (e *Envelope) idlePace() float64 { return min(1, 0.1+0.9*e.breaker.idle/max
 // Open reports whether batch is stopped, and no kill that can wait is made.
 func (e *Envelope) Open(now mono.Time) bool { return e.breaker.open(now) }
 
+var freeX = Knob("FREEX", 0.6)
+
 // Racing reports whether the services are about to run out of memory.
-func (b *Bounds) Racing() bool { return b.Free-b.grown(host.Step) < b.Reserve/2 }
+func (b *Bounds) Racing() bool { return b.Free-b.grown(b.raceAhead()) < b.Reserve/2 }
+
+func (b *Bounds) raceAhead() time.Duration {
+	return min(max(host.Step, duration(b.Loan.Window)), Restore/4)
+}
 
 // Resume tells a new Envelope what everything but batch held at an earlier time, so that its first Look knows the growth.
 func (e *Envelope) Resume(at mono.Time, used grant.Bytes) { e.meter.growth(at, used, 0) }

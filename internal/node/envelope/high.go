@@ -10,6 +10,9 @@ import (
 // growUpTo is the part of each bound that containers may grow into. The rest absorbs small changes without a kill.
 var growUpTo = Knob("GROW", 0.85)
 
+// overshoot is how far a container may pass its High before it is paused.
+const overshoot = float64(48 * grant.MiB)
+
 // leastHigh is what a program needs to start. It costs about as much to free as the kill itself.
 const leastHigh = 32 * grant.MiB
 
@@ -60,7 +63,7 @@ func (n *Loan) share(room Room, containers []host.Container, l *host.Limits, buf
 // most returns what a container may hold, if all that it adds is in small pages and fits room.
 func (n *Loan) most(k *host.Container, room Room) grant.Bytes {
 	// Holding m, it costs price*m - saved. Solve m*(1 - window/(price*m - saved)) = left for m.
-	saved, window := (n.price-hugePrice)*float64(min(k.Huge, k.Memory)), growUpTo*n.Window
+	saved, window := (n.price-hugePrice)*float64(min(k.Huge, k.Memory)), max(n.Window/2, min(growUpTo*n.Window, n.Window-n.price*overshoot))
 	left := float64(n.Left(k, window)) + room.Slow
 	b := saved + window + left*n.price
 	bySlow := (b + math.Sqrt(max(0, b*b-4*n.price*left*saved))) / (2 * n.price)

@@ -29,9 +29,10 @@ const (
 )
 
 var (
-	stallX = Knob("STALLX", 1)
-	spanK  = Knob("SPAN", 0.2)
-	doses  = Knob("DOSES", 1)
+	stallX    = Knob("STALLX", 1)
+	spanK     = Knob("SPAN", 0.2)
+	recoveryK = Knob("RECOVERY", 1.7)
+	doses     = Knob("DOSES", 1)
 )
 
 // Loan is what it would cost to take batch's memory back, beside what the services can bear. Times are in seconds.
@@ -91,11 +92,11 @@ func loanOf(s *host.Sample, containers []host.Container, reserve, free grant.Byt
 	capacity, unclaimed := s.Capacity.CPU.Cores(), s.Capacity.Beyond(claimed)
 	// A stall queues work, which the idle share of the machine then clears. A queue shorter than the target is harmless.
 	idle := max(unclaimed.CPU.Cores()/capacity, leastIdleShare)
-	stall := stallX * max(idle*recovery.Seconds()+0.75*target.Seconds(), leastIdleCores/capacity*recovery.Seconds())
+	stall := stallX * max(idle*recoveryK+0.75*target.Seconds(), leastIdleCores/capacity*recovery.Seconds())
 
 	n := Loan{cores: max(1, victimsShare*capacity), Unrequested: unclaimed.Memory}
 	// Placements may follow one another, each with its own round of kills.
-	n.Budget = doses * (stall - stallX*(idle-leastIdleShare)*recovery.Seconds()*0.6) * capacity
+	n.Budget = doses * (stall - stallX*(idle-leastIdleShare)*recoveryK*0.6) * capacity
 	n.Budget = min(n.Budget, longestTeardown.Seconds()*n.cores)
 	n.setPrice(containers, min(max(stall, spanK), longestTeardown.Seconds()), capacity, growing)
 	var count float64
@@ -103,8 +104,8 @@ func loanOf(s *host.Sample, containers []host.Container, reserve, free grant.Byt
 		cost := n.Teardown(&containers[i])
 		n.Cost, n.longest, count = n.Cost+cost, max(n.longest, cost), count+min(1, cost/stall)
 	}
-	// Victims that outnumber their cores take turns.
-	pace := n.cores / max(n.cores, count)
+	// Stalled services leave victims every core. Victims that outnumber those take turns.
+	pace := capacity / max(capacity, count)
 	// The stall begins once services have taken what is free, and what victims have given back meanwhile.
 	var headStart float64
 	fastest, held := fastestGrowth*max(1, capacity-unclaimed.CPU.Cores()), n.allLeft(containers, 0)
@@ -112,7 +113,7 @@ func loanOf(s *host.Sample, containers []host.Container, reserve, free grant.Byt
 		headStart = float64(free+held-n.allLeft(containers, pace*max(0, headStart-killLatency.Seconds()))) / fastest
 	}
 	// The cores that victims have before then queue work too.
-	n.Window = pace * min(stall+headStart*(1-pace*count/capacity)-killLatency.Seconds(), longestTeardown.Seconds())
+	n.Window = pace * min(stall+headStart*(1-min(1, count/capacity))-killLatency.Seconds(), longestTeardown.Seconds())
 	n.Slow = n.allLeft(containers, n.Window)
 	return n
 }

@@ -18,6 +18,9 @@ type Load struct {
 	Limit    float64 // Batch's, in that step.
 	// Idle is the mean that everything but batch left, over the last half second.
 	Idle float64
+	// Noise is the standard deviation of one step's Used over the last seconds. Requests come at random.
+	Noise float64
+	Ran   float64 // By batch, likewise.
 	// Left is the mean spare cores that services could count on beside batch, over the last second. Lately is the same
 	// over half a second.
 	Left, Lately float64
@@ -33,13 +36,16 @@ type Queues struct {
 	Spare, MostSpare float64
 }
 
+// usualNoise is that of one core of requests that take 3 ms each.
+const usualNoise = 0.17
+
 // meter turns counters into rates.
 type meter struct {
-	cpuAt       mono.Time
-	rest, batch time.Duration
-	instances   uint64      // A digest of the services that rest is summed over.
-	idle, left  [10]float64 // Newest first.
-	readings    int
+	cpuAt           mono.Time
+	rest, batch     time.Duration
+	instances       uint64      // A digest of the services that rest is summed over.
+	idle, left, ran [10]float64 // Newest first.
+	readings        int
 
 	memoryAt mono.Time
 	used     grant.Bytes
@@ -71,7 +77,13 @@ func (m *meter) readCPU(s *host.Sample, l *Load) bool {
 	}
 	copy(m.idle[1:], m.idle[:])
 	copy(m.left[1:], m.left[:])
-	m.idle[0] = l.Capacity - l.Used
+	copy(m.ran[1:], m.ran[:])
+	m.idle[0], m.ran[0] = l.Capacity-l.Used, l.Batch
+	if m.readings <= 1 {
+		l.Noise = usualNoise * math.Sqrt(max(l.Used, 1))
+	} else { // A jump in the load is not noise.
+		l.Noise += (min(math.Abs(m.idle[0]-m.idle[1]), 3*l.Noise+l.Capacity/500)*0.9 - l.Noise) / 50
+	}
 	m.left[0] = m.idle[0] - l.Batch*(1-Yielded(l.Used/l.Capacity))
 	mean := func(v []float64) (sum float64) {
 		v = v[:min(m.readings, len(v))]
@@ -80,6 +92,7 @@ func (m *meter) readCPU(s *host.Sample, l *Load) bool {
 		}
 		return sum / float64(len(v))
 	}
+	l.Ran = mean(m.ran[:5])
 	l.Idle, l.Left, l.Lately = mean(m.idle[:5]), mean(m.left[:]), mean(m.left[:5])
 	return true
 }

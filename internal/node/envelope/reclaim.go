@@ -181,7 +181,7 @@ func (r *reclaim) forMemory(ahead time.Duration) (hurry bool) {
 		return false
 	}
 	left := recovery - r.now.Sub(r.fittedAt)
-	growth := r.grown(max(ahead, lookAhead))
+	growth := r.grown(max(ahead, lookAhead, r.raceAhead()))
 	switch {
 	case r.Free < r.Reserve/16: // A stall hides how much the services want.
 		growth = r.Wanted
@@ -193,7 +193,7 @@ func (r *reclaim) forMemory(ahead time.Duration) (hurry bool) {
 			r.Used, grant.Bytes(r.Growth), r.Reserve, max(0, r.Idle-r.Reserve), all)
 	}
 	if short {
-		r.forPages(r.Idle-min(growth, r.grown(lookAhead)+r.stalled())-r.Reserve/4, readings)
+		r.forPages(r.Idle-min(growth, r.grown(max(lookAhead, r.raceAhead()))+r.stalled())-r.Reserve/4, readings)
 	}
 	r.forRequests(r.Idle-growth, left, readings)
 	return short || r.fittedAt != r.now && r.victims().slowest+Restore/2 > left

@@ -21,7 +21,9 @@ var stuckFor = time.Duration(knob("STUCK", 1) * float64(time.Second))
 type collapser struct {
 	limits []host.ContainerLimits // Kept only for its memory.
 	// stuck is when each paused container last grew, or could still hope to.
-	stuck map[container.ID]pause
+	stuck     map[container.ID]pause
+	evicted float64 // Lately.
+	most      grant.Bytes // What the loan had room for, when it last had none left.
 }
 
 type pause struct {
@@ -70,25 +72,43 @@ func (c *collapser) step(now mono.Time, containers []host.Container, loan *envel
 	c.evictStuck(now, containers, loan, d)
 }
 
-// evictStuck gives up on containers that can't grow. Another node may have room for them.
+// evictStuck gives up on a container that can't grow, once no memory on the node is left to collapse. Another node may
+// have room for it.
 func (c *collapser) evictStuck(now mono.Time, containers []host.Container, loan *envelope.Loan, d *Decision) {
-	paused := false
+	paused, hope := false, false
 	for i := range containers {
+		k := &containers[i]
+		hope = hope || !k.Collapsed && !d.Evicting(k)
+	}
+	for i := len(containers) - 1; i >= 0; i-- {
 		k := &containers[i]
 		if !k.Paused || d.Evicting(k) {
 			continue
 		}
 		paused = true
 		p, known := c.stuck[k.ID]
+		stubborn := k.Huge < k.Memory/2 && k.Memory > grant.GiB/8
 		if !known || !k.Collapsed && k.Memory <= p.memory || k.Memory > p.memory+k.Request.Memory/64 {
 			c.stuck[k.ID] = pause{now, k.Memory}
-		} else if now.Sub(p.since) >= stuckFor {
-			d.Add(k, container.ReclaimedMemory, fmt.Sprintf("only %v of its %v could be made huge pages, and the node can't "+
-				"free more small ones in time: services may claim all but %v", k.Huge, k.Memory, loan.Unrequested), 0)
+		} else if waited := now.Sub(p.since); waited >= stuckFor && (stubborn || !hope) || waited >= 4*stuckFor {
+			d.Add(k, container.ReclaimedMemory, fmt.Sprintf("it wanted more memory than the node could free in time: %v of its %v "+
+				"were huge pages, and services may claim all but %v", k.Huge, k.Memory, loan.Unrequested), 0)
+			// One container that won't turn huge says nothing of the next.
+			if c.evicted++; c.evicted >= mostEvicted {
+				c.most = envelope.Total(containers, d.live).Memory
+			}
 			return // That may make room for the others.
 		}
 	}
 	if !paused {
 		clear(c.stuck)
 	}
+}
+
+var regrow, mostEvicted = knob("REGROW", 0.005), knob("REPEAT", 3.5)
+
+// eachSecond lets the bound on the offer rise again.
+func (c *collapser) eachSecond(capacity grant.Bytes) {
+	c.evicted *= 0.9
+	c.most = min(capacity, c.most+grant.Bytes(regrow*float64(capacity)))
 }

@@ -1,6 +1,9 @@
 package planner
 
 import (
+	"fmt"
+	"math"
+	"os"
 	"time"
 
 	"sublet.example/sublet/container"
@@ -30,10 +33,12 @@ type lender struct {
 }
 
 func newLender(bounds *envelope.Bounds, history []byte) *lender {
-	p := &lender{bounds: bounds, meter: meter{workloads: map[string]load{}}, collapser: collapser{stuck: map[container.ID]pause{}}}
+	p := &lender{bounds: bounds, meter: meter{workloads: map[string]load{}}, collapser: collapser{stuck: map[container.ID]pause{}, most: math.MaxInt64 / 2}}
 	p.restore(history)
 	return p
 }
+
+var debug = knob("DEBUG", 0) > 0
 
 // second is the mean of one second's steps, in cores.
 type second struct {
@@ -66,6 +71,7 @@ func (p *lender) Decide(s *host.Sample, containers []host.Container, d *Decision
 		p.estimate.add(r, min(p.limiter.limit, b.held.cpu))
 	}
 	room := p.killAhead(s, containers, d) - bytes(r.unproven.memory)
+	room = min(room, p.collapser.most)
 	p.collapser.step(s.At, containers, &p.bounds.Loan, p.bounds.Load.Limit > 0 && p.limiter.limit > 0, d)
 	if fresh {
 		p.eachStep(s.At, r, b, d)
@@ -75,7 +81,7 @@ func (p *lender) Decide(s *host.Sample, containers []host.Container, d *Decision
 		}
 	}
 	p.cpu.offer = min(p.cpu.offer, floorTo(p.bounds.Offer.CPU.Cores(), grain(s.Capacity.CPU.Cores()/32)))
-	d.Offer = grant.Resources{CPU: milli(p.cpu.offer), Memory: p.memory.step(room)}
+	d.Offer = grant.Resources{CPU: milli(p.cpu.offer), Memory: p.memory.step(room, grant.Bytes(p.bounds.Growth*2*host.Step.Seconds()))}
 	d.Limits.Memory = p.bounds.Idle
 }
 
@@ -128,6 +134,20 @@ func (p *lender) allowed(r *reading, held float64) float64 {
 func (p *lender) eachSecond(s *host.Sample, containers []host.Container, b batch, room grant.Bytes, d *Decision) {
 	m := &p.second
 	used := load{m.demand, p.bounds.Used.GiB()}
+	p.collapser.eachSecond(s.Capacity.Memory)
+	if debug {
+		var paused, sweep, all float64
+		for _, k := range containers {
+			if k.Phase < host.Dying {
+				all += k.Request.CPU.Cores()
+				if k.Paused {
+					paused += k.Request.CPU.Cores()
+				}
+			}
+		}
+		sweep = float64(len(d.Limits.Containers))
+		fmt.Fprintf(os.Stderr, "KILL ~ paused %.2f\nKILL ~ all %.2f\nKILL ~ sweep %.2f\nKILL ~ offer %.2f\nKILL ~ avail %.2f\nKILL ~ batch %.2f\nKILL ~ idle %.2f\n", paused, all, sweep, p.cpu.offer, m.available, p.bounds.Load.Ran, m.capacity-m.demand)
+	}
 	d.Usage.Requested = p.meter.learn(s)
 	p.habits.add(s, m, used.memory, b)
 	p.squeeze.eachSecond(s.At, containers, m, b, &p.habits, p.bounds.Loan.Cost, d)

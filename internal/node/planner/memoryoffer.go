@@ -28,10 +28,10 @@ type memoryOffer struct {
 }
 
 // step lowers the offer at once if it no longer fits the room.
-func (o *memoryOffer) step(room grant.Bytes) grant.Bytes {
+func (o *memoryOffer) step(room, surge grant.Bytes) grant.Bytes {
 	if o.offer > max(0, room) {
 		// Fall by as much again, so that a surge costs few versions.
-		o.offer, o.fell = max(0, room-max(bytes(o.band), 2*(o.offer-room))), true
+		o.offer, o.fell = max(0, room-max(bytes(o.band), min(2*(o.offer-room), surge))), true
 	}
 	return o.offer
 }

@@ -13,7 +13,7 @@ const (
 	doubtfulFor = 1300 * time.Millisecond
 )
 
-var slowAt, luck = Knob("SLOWAT", 0.85), Knob("LUCK", 0.6)
+var slowAt, luck = Knob("SLOWAT", 0.85), Knob("LUCK", 1)
 
 // Yielded is the share of batch's cores that services can count on, while they use the given share of the machine.
 func Yielded(used float64) float64 { return max(0, hotShare-used) }

@@ -71,6 +71,13 @@ func (n *Loan) most(k *host.Container, room Room) grant.Bytes {
 	return max(leastHigh, k.Memory, grant.Bytes(min(bySlow, byCost)))
 }
 
+// CouldHold reports whether a container could grow to its request, if the given share of it were huge.
+func (n *Loan) CouldHold(k *host.Container, huge float64) bool {
+	whole, room := host.Container{Memory: k.Request.Memory, Huge: grant.Bytes(huge * float64(k.Request.Memory))}, n.Room()
+	return n.Teardown(&whole) <= min(growUpTo*longestTeardown.Seconds(), n.Teardown(k)+room.Cost) &&
+		float64(n.Left(&whole, growUpTo*n.Window)-n.Left(k, n.Window)) <= room.Slow
+}
+
 // lower returns the lower of two values of High, where zero is no bound.
 func lower(asked, most grant.Bytes) grant.Bytes {
 	if asked <= 0 {

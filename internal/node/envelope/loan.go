@@ -19,7 +19,7 @@ const (
 const (
 	// Services are taken to leave at least this share of the machine, and these cores. With less they miss their
 	// targets with no batch at all.
-	leastIdleShare, leastIdleCores = 0.03, 0.15
+	leastIdleShare, leastIdleCores = 0.03, 0.11
 	// unknownTarget is the latency target that is assumed of a service with no probe.
 	unknownTarget = 10 * time.Millisecond
 	// fastestGrowth is the bytes a second that a service can take for each core that it requests, in huge pages.
@@ -92,7 +92,8 @@ func loanOf(s *host.Sample, containers []host.Container, reserve, free grant.Byt
 	capacity, unclaimed := s.Capacity.CPU.Cores(), s.Capacity.Beyond(claimed)
 	// A stall queues work, which the idle share of the machine then clears. A queue shorter than the target is harmless.
 	idle := max(unclaimed.CPU.Cores()/capacity, leastIdleShare)
-	stall := stallX * max(idle*recoveryK+0.75*target.Seconds(), leastIdleCores/capacity*recovery.Seconds())
+	slack := 0.9 * target.Seconds() * max(0, 1-0.22/(idle*capacity)) // Waiting for a core takes the rest.
+	stall := stallX * max(idle*recoveryK+slack, leastIdleCores/capacity*recoveryK)
 
 	n := Loan{cores: max(1, victimsShare*capacity), Unrequested: unclaimed.Memory}
 	// Placements may follow one another, each with its own round of kills.

@@ -18,7 +18,7 @@ type Load struct {
 	Limit    float64 // Batch's, in that step.
 	// Idle is the mean that everything but batch left, over the last half second.
 	Idle float64
-	// Noise is the standard deviation of one step's Used over the last seconds. Requests come at random.
+	// Noise is the standard deviation of one step's spare cores over the last seconds. Requests come at random.
 	Noise float64
 	Ran   float64 // By batch, likewise.
 	// Left is the mean spare cores that services could count on beside batch, over the last second. Lately is the same
@@ -79,12 +79,12 @@ func (m *meter) readCPU(s *host.Sample, l *Load) bool {
 	copy(m.left[1:], m.left[:])
 	copy(m.ran[1:], m.ran[:])
 	m.idle[0], m.ran[0] = l.Capacity-l.Used, l.Batch
+	m.left[0] = m.idle[0] - l.Batch*(1-Yielded(l.Used/l.Capacity))
 	if m.readings <= 1 {
 		l.Noise = usualNoise * math.Sqrt(max(l.Used, 1))
 	} else { // A jump in the load is not noise.
-		l.Noise += (min(math.Abs(m.idle[0]-m.idle[1]), 3*l.Noise+l.Capacity/500)*0.9 - l.Noise) / 50
+		l.Noise += (min(math.Abs(m.left[0]-m.left[1]), 3*l.Noise+l.Capacity/500)*0.9 - l.Noise) / 50
 	}
-	m.left[0] = m.idle[0] - l.Batch*(1-Yielded(l.Used/l.Capacity))
 	mean := func(v []float64) (sum float64) {
 		v = v[:min(m.readings, len(v))]
 		for _, x := range v {

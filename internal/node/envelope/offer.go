@@ -3,7 +3,7 @@ package envelope
 import "math"
 
 // allowance is how far, as a share of the machine, a minute's offers may average above the idle CPU as measured.
-const allowance = 0.044
+const allowance = 0.045
 
 // offerWindow bounds the offer of CPU, so that no minute's mean passes what was idle by a twentieth of the machine.
 type offerWindow struct {
@@ -15,8 +15,8 @@ type offerWindow struct {
 }
 
 func (w *offerWindow) step(l *Load) {
-	idle := l.Capacity - l.Used
-	w.span, w.idle, w.excess = w.span+l.Span, w.idle+idle*l.Span, w.excess+(w.offered-idle-allowance*l.Capacity)*l.Span
+	idle, allowed := l.Capacity-l.Used, allowance*l.Capacity-0.15*l.Noise
+	w.span, w.idle, w.excess = w.span+l.Span, w.idle+idle*l.Span, w.excess+(w.offered-idle-allowed)*l.Span
 	if w.excess > l.Capacity/8+l.Noise {
 		w.most = min(w.most, idle)
 	}
@@ -27,12 +27,12 @@ func (w *offerWindow) step(l *Load) {
 	w.excesses[0], idle = float32(w.excess), w.idle/w.span
 	w.span, w.idle, w.excess = 0, 0, 0
 	// A debt can be repaid by offering nothing. Count on only a part of what that would earn each second.
-	repay := allowance*l.Capacity/2 + idle/4
+	repay := allowance * l.Capacity / 2
 	debt, spare := 0.0, math.Inf(1)
 	for past, excess := range w.excesses {
 		left := float64(len(w.excesses) - past)
 		spare = min(spare, (repay*(left-1)-debt)/min(left, 5))
 		debt += float64(excess)
 	}
-	w.most = min(idle+allowance*l.Capacity+spare, 3*idle)
+	w.most = min(idle+allowed+spare, 3*idle)
 }

@@ -126,7 +126,7 @@ func (r *reclaim) forStarvation(ahead time.Duration) {
 
 // forOverdraft brings allocations within three times the idle cores, before they have passed that for a minute.
 func (r *reclaim) forOverdraft(ahead time.Duration) {
-	most := milli(3 * r.Load.Idle)
+	most := milli(3 * (r.Load.Idle - 1.3*r.Load.Noise))
 	if Allocated(r.containers).CPU <= most {
 		r.borneAt = r.now
 	}

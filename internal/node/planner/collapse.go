@@ -21,9 +21,9 @@ var stuckFor = time.Duration(knob("STUCK", 1) * float64(time.Second))
 type collapser struct {
 	limits []host.ContainerLimits // Kept only for its memory.
 	// stuck is when each paused container last grew, or could still hope to.
-	stuck     map[container.ID]pause
-	evicted float64 // Lately.
-	most      grant.Bytes // What the loan had room for, when it last had none left.
+	stuck   map[container.ID]pause
+	evicted float64     // Lately.
+	most    grant.Bytes // What the loan had room for, when it last had none left.
 }
 
 type pause struct {
@@ -89,8 +89,11 @@ func (c *collapser) evictStuck(now mono.Time, containers []host.Container, loan 
 		p, known := c.stuck[k.ID]
 		stubborn := k.Huge < k.Memory/2 && k.Memory > grant.GiB/8
 		if !known || !k.Collapsed && k.Memory <= p.memory || k.Memory > p.memory+k.Request.Memory/64 {
-			c.stuck[k.ID] = pause{now, k.Memory}
-		} else if waited := now.Sub(p.since); waited >= stuckFor && (stubborn || !hope) || waited >= 4*stuckFor {
+			p = pause{now, k.Memory}
+			c.stuck[k.ID] = p
+		}
+		hopeless := now.Sub(k.Started) >= hopelessAt && k.CPU < time.Second && !loan.CouldHold(k, 0.97)
+		if waited := now.Sub(p.since); waited >= stuckFor && (stubborn || !hope) || waited >= hopeFor || hopeless {
 			d.Add(k, container.ReclaimedMemory, fmt.Sprintf("it wanted more memory than the node could free in time: %v of its %v "+
 				"were huge pages, and services may claim all but %v", k.Huge, k.Memory, loan.Unrequested), 0)
 			// One container that won't turn huge says nothing of the next.
@@ -104,6 +107,8 @@ func (c *collapser) evictStuck(now mono.Time, containers []host.Container, loan 
 		clear(c.stuck)
 	}
 }
+
+var hopelessAt, hopeFor = time.Duration(knob("HOPELESS", 7) * 1e9), time.Duration(knob("HOPE", 2.5) * 1e9)
 
 var regrow, mostEvicted = knob("REGROW", 0.005), knob("REPEAT", 3.5)
 

@@ -47,7 +47,7 @@ func (c *cluster) use(programs string) {
 func BenchmarkSurge(b *testing.B) {
 	programs := shipped(b)
 	for _, pages := range []string{"surge", "hugesurge"} {
-		for _, batch := range []string{"none", "huge", "small", "mixed"} {
+		for _, batch := range []string{"none", "huge", "small", "mixed", "cache"} {
 			for _, how := range []string{"", "rollout-", "frozen-"} {
 				b.Run(how+pages+"/batch="+batch, func(b *testing.B) { surge(b, programs, pages, batch, how) })
 			}
@@ -132,13 +132,15 @@ func (c *cluster) fill(batch string, tasks int, size, overhead grant.Bytes) (hel
 		steps := []string{fmt.Sprint("grow=", int64(size-overhead)), "spin"}
 		if batch == "small" || batch == "mixed" && started%4 == 3 {
 			steps = append([]string{"small"}, steps...)
+		} else if batch == "cache" {
+			steps[0] = fmt.Sprint("cold=", int64(size-overhead))
 		}
 		spec := &container.Spec{Command: linuxtest.Load(steps...), Request: grant.Resources{CPU: 300, Memory: size}}
 		if batch != "none" && started-len(c.ended()) < tasks && c.offer(container.ID(fmt.Sprint("task-", started)), spec) == 0 {
 			started++
 		}
 		usage, _ := meter.Memory()
-		if held = usage.Used; held > most+overhead || started < tasks && batch == "huge" {
+		if held = usage.Charged; held > most+overhead || started < tasks && batch == "huge" {
 			most, rose = held, time.Now()
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -67,6 +68,19 @@ func TestAServiceThatRefaultsWantsMoreThanItHolds(t *testing.T) {
 		t.Fatal(err)
 	}
 	r.serviceHolds("db", 200*grant.MiB, 240*grant.MiB)
+}
+
+func TestSwappedPagesAreNotLent(t *testing.T) {
+	n := newNode(t, 1)
+	if !strings.Contains(readFile("/proc/swaps"), "\n") {
+		t.Skip("this machine has no swap")
+	}
+	web := n.Service("web", "hold=200Mi", "say")
+	web.Heard()
+	r := open(t, n, linux.Rule{Cgroup: "web", Request: grant.Resources{Memory: 400 * grant.MiB}})
+	linuxtest.Eventually(t, "it is swapped out", func() bool { return web.Group.SetMemory(64*grant.MiB) == nil })
+	r.read()
+	r.serviceHolds("web", 200*grant.MiB, 270*grant.MiB)
 }
 
 func TestProtectedCacheIsNotLent(t *testing.T) {

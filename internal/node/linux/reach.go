@@ -86,7 +86,11 @@ func (r *reach) findMems(s Scope, services []Found) error {
 	r.mems = r.allMems
 	for _, v := range services {
 		if v.Cgroup != "" {
-			r.mems = r.mems.Without(union(s.Parent.Child(v.Cgroup).Pinned(cgroup.Mems, r.allMems)))
+			group := s.Parent.Child(v.Cgroup)
+			r.mems = r.mems.Without(union(group.Pinned(cgroup.Mems, r.allMems)))
+			if bound := group.BoundByPolicy(); len(r.allMems.Without(bound)) > 0 {
+				r.mems = r.mems.Without(bound)
+			}
 		}
 	}
 	return err

@@ -184,6 +184,13 @@ func TestTopologyKeepsBatchOffTheMemoryNodeOfABoundService(t *testing.T) {
 	r.until("the node says why it is closed", func() bool { return strings.Contains(r.sample.Closed, "memory nodes") })
 }
 
+func TestTopologyKeepsBatchOffTheMemoryNodeThatAPolicyBindsAServiceTo(t *testing.T) {
+	n, _ := wholeGuest(t)
+	r := open(t, n, linux.Rule{Cgroup: "b?und*"})
+	n.Service("bound", "membind=1", "say").Heard()
+	linuxtest.Eventually(t, "batch has only the other node", func() bool { return slices.Equal(r.allowed("Mems_allowed_list"), cgroup.Set{0}) })
+}
+
 // systemd does this at each daemon-reload, if no unit has IO settings.
 func TestTheIOControllerCannotBeTurnedOffAboveBatch(t *testing.T) {
 	n := newNode(t, 1)

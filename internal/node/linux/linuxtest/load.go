@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"runtime"
 	"strconv"
 	"strings"
 	"time"
@@ -27,6 +28,7 @@ import (
 //	holed=SIZE  map that much, and touch all but one page in twenty-four
 //	grow=SIZE   fault in that much more memory, one page at a time
 //	garbage=SIZE keep about that much in small objects, and from now on replace them
+//	membind=NODE take memory only from that NUMA node
 //	fork        start a child that shares all of its memory, and sleeps
 //	spin        burn a core from now on
 //	serve=CORES answer random requests from now on, which take that much CPU between them
@@ -40,8 +42,12 @@ import (
 //	polite      exit 0 on SIGTERM
 //	exit=CODE
 func load(steps []string) int {
-	for _, step := range steps {
+	for i, step := range steps {
 		verb, value, _ := strings.Cut(step, "=")
+		if verb == "membind" {
+			fmt.Fprintln(os.Stderr, "load:", membind(value, steps[i+1:]))
+			return 99
+		}
 		if err := do(verb, value); err != nil {
 			fmt.Fprintf(os.Stderr, "load: %s: %v\n", step, err)
 			return 99
@@ -181,6 +187,18 @@ func garbage(amount string) error {
 		}
 	}()
 	return err
+}
+
+// membind does as numactl does. A policy belongs to a thread, and exec makes that the only one.
+func membind(node string, steps []string) error {
+	runtime.LockOSThread()
+	n, err := strconv.Atoi(node)
+	var nodes unix.CPUSet
+	nodes.Set(n)
+	if err := cmp.Or(err, unix.SetMemPolicy(unix.MPOL_BIND, &nodes)); err != nil {
+		return err
+	}
+	return unix.Exec(os.Args[0], append(os.Args[:1:1], steps...), os.Environ())
 }
 
 func fork() error {

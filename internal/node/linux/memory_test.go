@@ -147,6 +147,19 @@ func TestAVictimThatAnotherProgramFrozeIsMadeToDie(t *testing.T) {
 	r.expectEnd("victim", container.ReclaimedMemory, 137)
 }
 
+func TestASampleRefreshesTheContainersThatWereListedBeforeIt(t *testing.T) {
+	r := open(t, newNode(t, 1))
+	r.load("a", 256*grant.MiB, "say=ready", "await="+r.File("grow"), "hold=200Mi", "append="+r.File("grown"))
+	r.with(func() {
+		listed := r.h.Containers()
+		r.Signal("grow")
+		linuxtest.Eventually(t, "it has grown", func() bool { return readFile(r.File("grown")) != "" })
+		if err := r.h.Sample(new(host.Sample)); err != nil || listed[0].Memory < 200*grant.MiB {
+			t.Errorf("%+v, %v", listed[0], err)
+		}
+	})
+}
+
 func TestCapacityFollowsMemoryThatShrinks(t *testing.T) {
 	n := newNode(t, 1)
 	r := open(t, n)

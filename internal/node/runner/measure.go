@@ -53,6 +53,12 @@ func (b *Table) Measure(now mono.Time, batch *cgroup.Usage, meter *cgroup.Meter)
 		}
 		b.stray, b.strayHuge = max(0, min(batch.Used, after.Used)-held), batch.Huge-huge
 	}
+	for i := range b.list { // The caller of Containers still holds it.
+		if t := b.byID[b.list[i].ID]; t != nil {
+			c := t.snapshot()
+			b.list[i].Memory, b.list[i].Huge = c.Memory, c.Huge
+		}
+	}
 	if b.stray <= blur {
 		return 0
 	}

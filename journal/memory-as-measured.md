@@ -47,8 +47,28 @@ The kernel's figures are from 8 cores of an AMD EPYC virtual machine. `simnode/m
 Eight victims that are 90% huge cost 0.04 here and 0.031 on the kernel, because the bound of 2.5 GiB/s a core binds first.
 The bound stays, as the harsher of the two.
 
+## Harvest beside a kernel's
+
+The aim was agreement within 0.05 for the same file, and it is missed. These are at 8d3976d, for one node of 4 cores with a steady service
+(3.5 ms a request) and tasks of half a core or one, about 3 s long. Each real figure is one run of 50 s with `sublet bench --real`, on a busy
+32-core virtual machine whose other work took up to 1.2 of the node's cores. So they are rough.
+
+| Load | Policy | Simulated | With `threads_per_core: 1` | Real |
+| --- | --- | --- | --- | --- |
+| 45% | `sublet` | 0.83 | 0.61 | 0.46 |
+| 45% | `cpu.idle` | 0.90 | 0.90 | 0.86 |
+| 75% | `sublet` | 0 | 0 | 0 |
+| 75% | `cpu.idle` | 0.75 | 0.75 | 0.81 |
+
+Plain `cpu.idle` runs a thread for every core, and there the machine is near the kernel. Sublet runs a thread for each idle core, and each gets only its
+own core's gaps. Counting threads closes over half of that gap. It is not the default, which keeps the format's rule that batch gets its requests.
+On `rush` with 100 nodes, the first envelope (53ead39) reached 0.625 of the ceiling uncounted, 0.637 with two threads a core and 0.334 with one.
+
+Counters are noisy by default, as a kernel's are.
+
 ## What is still kinder than a kernel
 
+- By default threads are not counted.
 - Pushed-out cache is back as soon as there is room. A real database read its cache back at 100 to 190 MiB/s.
 - Teardown was measured on 8 cores, where it stopped scaling at 20 GiB/s. The machine lets a larger node scale with its cores.
 - A collapse does not slow its container. Real random writes ran at a fifth meanwhile, and 1.5 to 1.7 times as fast afterwards.

@@ -43,6 +43,33 @@ func TestAPodStartsOnlyOnceBatchHasMadeRoom(t *testing.T) {
 	if log := n.guest.run("cat /var/log/nri.log"); strings.Contains(log, "starts anyway") {
 		t.Error("a hold ran out:", log)
 	}
+}
+
+// This needs no batch, so it also runs where the emulated machine has no CPU to lend.
+func TestContainerdWaitsForThePluginAndNoStartFails(t *testing.T) {
+	needGuest(t)
+	n := newKubeNode(t, "v2")
+	n.restartAgent("")
+	kubetest.Await(t, "the agent to know the pods and the hook", func() bool { return n.knowsTheRequests() && len(n.status().Unhooked) == 0 })
+	start := func(name string) {
+		n.service(name, "requests: {cpu: 10m, memory: 16Mi}", "sleep 86400")
+		n.AwaitValue("pod/"+name, phase, "Running")
+	}
+	ranOut := func(name string) bool { return strings.Contains(n.guest.run("cat /var/log/nri.log"), "pod=default/"+name) }
+	if start("awake"); ranOut("awake") {
+		t.Error("the agent did not let the start go")
+	}
+	n.guest.run("kill -STOP $agent; mkdir /sys/fs/cgroup/sublet/busy") // To a hook, the node now has batch.
+	if start("kept"); ranOut("kept") {
+		t.Error("the keeper did not let the start go")
+	}
+	n.guest.run("keeper=$(pidof sublet-keeper); kill -STOP $keeper")
+	n.guest.run("until cat /run/sublet/*/holds/*.json >/tmp/hold 2>/dev/null; do sleep 0.2; done &")
+	start("alone")
+	if held := n.guest.run("cat /tmp/hold"); !ranOut("alone") || !strings.Contains(held, `"kubepods/burstable/pod`+n.Get("pod/alone", ".metadata.uid")) {
+		t.Errorf("with nobody to let it go, the hold was %q, and ran out: %v", held, ranOut("alone"))
+	}
+	n.guest.run("kill -CONT $keeper $agent")
 
 	t.Log("the agent knows when the hook is gone, and when it is back")
 	n.guest.run("kill -9 $containerd")

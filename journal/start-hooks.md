@@ -9,7 +9,7 @@ the first sign of a placement, and a way to hold the start that works while the 
 | --- | --- | --- |
 | A Unix socket on the agent | The usual way | A frozen agent accepts and never answers. The keeper would need a listener of its own, and a way to take the socket over |
 | The cgroup freezer, with no hook | Nothing to install | The process runs before the agent hears of its cgroup. If agent and keeper both die, it stays frozen for ever |
-| **A file in the run folder** | Agent and keeper read the same folder, and either removes the file. The hook's own clock bounds the wait | The hook polls, every 2 ms |
+| **A file in the run folder** | Agent and keeper read the same folder, and either removes the file. The hook's own clock bounds the wait | The hook polls, every 5 ms |
 
 Only the file was built. The agent watches the folder with inotify, and the keeper lists it whenever it samples. `Enforce`
 lets go of the holds that the last `Sample` showed and of no later one, so limits that knew nothing of a start can't release it.

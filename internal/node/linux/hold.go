@@ -25,7 +25,7 @@ const (
 	holdsDir    = "holds" // In a runDir.
 	holdSuffix  = ".json"
 	holdVersion = 1
-	holdPoll    = 2 * time.Millisecond
+	holdPoll    = 5 * time.Millisecond
 )
 
 // HoldArg is the argument that makes sublet-keeper a start hook.

@@ -49,6 +49,7 @@ func TestAPodStartsOnlyOnceBatchHasMadeRoom(t *testing.T) {
 func TestContainerdWaitsForThePluginAndNoStartFails(t *testing.T) {
 	needGuest(t)
 	n := newKubeNode(t, "v2")
+	n.guest.run("sublet-keeper >/var/log/keeper.log 2>&1 & keeper=$!") // One that the agent started would leave a node with no containers.
 	n.restartAgent("")
 	kubetest.Await(t, "the agent to know the pods and the hook", func() bool { return n.knowsTheRequests() && len(n.status().Unhooked) == 0 })
 	start := func(name string) {
@@ -59,11 +60,12 @@ func TestContainerdWaitsForThePluginAndNoStartFails(t *testing.T) {
 	if start("awake"); ranOut("awake") {
 		t.Error("the agent did not let the start go")
 	}
+	kubetest.Await(t, "the agent's own keeper to make way", func() bool { return len(strings.Fields(n.guest.run("pidof sublet-keeper"))) == 1 })
 	n.guest.run("kill -STOP $agent; mkdir /sys/fs/cgroup/sublet/busy") // To a hook, the node now has batch.
 	if start("kept"); ranOut("kept") {
 		t.Error("the keeper did not let the start go")
 	}
-	n.guest.run("keeper=$(pidof sublet-keeper); kill -STOP $keeper")
+	n.guest.run("kill -STOP $keeper")
 	n.guest.run("until cat /run/sublet/*/holds/*.json >/tmp/hold 2>/dev/null; do sleep 0.2; done &")
 	start("alone")
 	if held := n.guest.run("cat /tmp/hold"); !ranOut("alone") || !strings.Contains(held, `"kubepods/burstable/pod`+n.Get("pod/alone", ".metadata.uid")) {

@@ -1,5 +1,5 @@
 # Lets one namespace run pods on Sublet: kubectl apply -n NAMESPACE -f allow-namespace.yaml
-# Such pods share their machine's network, and no NetworkPolicy applies to them.
+# Such pods' connections come from their machine's address, so no NetworkPolicy applies to them.
 apiVersion: rbac.authorization.k8s.io/v1
 kind: RoleBinding
 metadata:

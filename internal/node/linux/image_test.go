@@ -59,6 +59,12 @@ func TestAnImageRunsThroughContainerd(t *testing.T) {
 		t.Errorf("the image said %q, after %d more requests to the registry", got, requests.Load()-pulled)
 	}
 
+	named := task("hostname; hostname -i")
+	named.Env = map[string]string{"HOSTNAME": "squares-3"}
+	if got := r.run("named", named); got != "squares-3\n127.0.0.1\n" {
+		t.Errorf("of its own name, the container saw %q", got)
+	}
+
 	if got := r.run("limit", task("cat /sys/fs/cgroup/memory.max /sys/fs/cgroup/memory/memory.limit_in_bytes 2>/dev/null; grep -v ':/$' /proc/self/cgroup; true")); got != "67108864\n" {
 		t.Errorf("of its own cgroup, the container saw %q", got)
 	}

@@ -94,6 +94,9 @@ func (p *plan) enterImage(root string, scratch, cgroups []graft) error {
 		if own, ok := p.NameFiles[name]; ok {
 			content, err = []byte(own), nil
 		}
+		if name == "hosts" && p.hostname() != "" {
+			content, err = fmt.Appendf(content, "\n127.0.0.1 %s\n", p.hostname()), nil
+		}
 		if err == nil {
 			files = append(files, container.File{Path: "/etc/" + name, Content: content, Mode: 0o444})
 		}
@@ -102,6 +105,7 @@ func (p *plan) enterImage(root string, scratch, cgroups []graft) error {
 		func() error { return p.mountLayers(root) },
 		func() error { return chroot(root) },
 		p.emptyFolders,
+		p.takeHostname,
 		func() error { return p.attach(scratch) },
 		func() error { return p.writeFiles("/", append(files, p.Files...)) },
 		func() error { return p.makeFolder(p.workingDir()) },

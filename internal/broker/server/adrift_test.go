@@ -1,0 +1,39 @@
+package server
+
+import (
+	"context"
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"sublet.example/sublet/internal/lab/kit/netfault"
+	realagent "sublet.example/sublet/internal/node/agent"
+	"sublet.example/sublet/internal/node/planner"
+	"sublet.example/sublet/internal/pki"
+	pb "sublet.example/sublet/proto/sublet/v1"
+)
+
+func TestAnAgentLeavesABrokerThatHasLostTheLedgerOnAnothersWord(t *testing.T) {
+	c, toLedger := newCluster(t, 1), new(netfault.Gate)
+	healthy, cutOff := c.brokers[0], c.addBroker(func(o *Options) { o.Dial = toLedger.Dial })
+	n, credentials := &node{offer: capacity}, c.ca.Credentials(pki.Node, "n")
+	a := must(realagent.Start(t.Context(), realagent.Options{
+		Node: "n", Machine: "n", Host: n, Lock: n, Policy: func([]byte) planner.Policy { return n }, Log: c.logger(),
+		Brokers: []string{cutOff.Address}, SpareAfter: time.Millisecond,
+		Dial: func(ctx context.Context, address string) (net.Conn, error) { return dialLink(ctx, credentials, address) },
+	}))
+	go a.Run(t.Context(), nil)
+	viewer := c.as(healthy, pki.Viewer)
+	isOn := func(b *testBroker) func() bool {
+		return func() bool {
+			reply, _ := viewer.GetNode(t.Context(), &pb.GetNodeRequest{Name: "n"})
+			return reply.GetNode().GetBroker() == b.Name
+		}
+	}
+	c.eventually("it is linked", isOn(cutOff))
+	time.Sleep(time.Second) // For the spare's handshake.
+	toLedger.Set(netfault.Conditions{Deaf: true, Mute: true})
+	c.eventually("it has moved", isOn(healthy))
+	equal(t, "it left on the warning", strings.Contains(c.log.text(), "as another broker confirms"), true)
+}

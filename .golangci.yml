@@ -48,6 +48,7 @@ linters:
           files: ["**/internal/{node/host,node/envelope,node/planner,node/keeper,link,broker,broker/policy,ledger,batch/placement}/*.go", "**/client/session/*.go", "!$test"]
           list-mode: lax
           allow:
+            - sublet.example/sublet/internal/base/patience$
             - sublet.example/sublet/internal/broker/policy$
             - sublet.example/sublet/internal/ledger$
             - sublet.example/sublet/internal/link$

@@ -21,7 +21,9 @@ func TestAnAgentLeavesABrokerThatHasLostTheLedgerOnAnothersWord(t *testing.T) {
 	a := must(realagent.Start(t.Context(), realagent.Options{
 		Node: "n", Machine: "n", Host: n, Lock: n, Policy: func([]byte) planner.Policy { return n }, Log: c.logger(),
 		Brokers: []string{cutOff.Address}, SpareAfter: time.Millisecond,
-		Dial: func(ctx context.Context, address string) (net.Conn, error) { return dialLink(ctx, credentials, address) },
+		Dial: func(ctx context.Context, address string) (net.Conn, error) {
+			return dialLink(ctx, credentials, address)
+		},
 	}))
 	go a.Run(t.Context(), nil)
 	viewer := c.as(healthy, pki.Viewer)

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math"
 	"os"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -210,11 +211,20 @@ func (s *store) specs(ids []TaskID) ([]*container.Spec, error) {
 	return specs, nil
 }
 
-// key returns nil if no task has a key.
-func (s *store) key(full string) (*pb.KeyRow, error) {
-	row := new(pb.KeyRow)
-	if found, err := read(s.db, []byte(full), func(data []byte) error { return proto.Unmarshal(data, row) }); !found || err != nil {
+// keys returns those of some full keys that name a task. Most are new, so it asks every level's Bloom filter, where Get
+// would read a block of the last.
+func (s *store) keys(all []string) (map[string]*pb.KeyRow, error) {
+	rows, err := s.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	if err != nil {
 		return nil, err
 	}
-	return row, nil
+	found := map[string]*pb.KeyRow{}
+	for _, key := range slices.Sorted(slices.Values(all)) {
+		if rows.SeekPrefixGE([]byte(key)) {
+			found[key] = new(pb.KeyRow)
+			err = errors.Join(err, proto.Unmarshal(rows.Value(), found[key]))
+		}
+		err = errors.Join(err, rows.Error()) // The next seek clears it.
+	}
+	return found, errors.Join(err, rows.Close())
 }

@@ -136,7 +136,7 @@ func TestKeysAreKeptForADayHoweverManyTasksEnd(t *testing.T) {
 		finish(MaxUnkeyed/10, false, 2*time.Hour)
 	}
 	finish(0, false, time.Hour+KeepFinal-time.Second)
-	if must(s.key(fullKey("", "1"))) == nil || !remembers(1) || remembers(2) || !remembers(3) {
+	if len(must(s.keys([]string{fullKey("", "1"), fullKey("", "0")}))) != 1 || !remembers(1) || remembers(2) || !remembers(3) {
 		t.Fatalf("within a day: %v", s.head)
 	}
 	for range 1 + MaxUnkeyed/leastForgotten {

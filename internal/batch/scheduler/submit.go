@@ -1,12 +1,10 @@
 package scheduler
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
 	"sublet.example/sublet/api/apipb"
@@ -14,7 +12,6 @@ import (
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/mono"
-	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )
 
 // maxSubmitting bounds the specs that wait to be stored. Further calls of Submit wait their turn.
@@ -84,16 +81,13 @@ func (s *Scheduler) Submit(ctx context.Context, who pki.Identity, tasks []Submis
 			return nil, err
 		}
 	}
-	ids, added, saved, refusal := t.add(OwnerOf(who), tasks)
-	if saved == nil {
-		return nil, refusal
-	}
-	// A caller that gives up must not free its share of the bound, or its keys, early. And only a leader's refusal counts.
-	if err := t.await(context.WithoutCancel(ctx), saved); err != nil {
+	release, err := t.keys.claim(ctx, tasks)
+	if err != nil {
 		return nil, err
 	}
-	t.keys.stored(added)
-	return ids, refusal
+	defer release()
+	// A caller that gives up must not free its share of the bound, or its keys, early.
+	return t.add(context.WithoutCancel(ctx), OwnerOf(who), tasks)
 }
 
 func checkSubmissions(tasks []Submission) (size grant.Bytes, err error) {
@@ -113,53 +107,30 @@ func checkSubmissions(tasks []Submission) (size grant.Bytes, err error) {
 	return size, nil
 }
 
-// keys makes sure that a key names one task. The keys are in the store, so they are looked up outside the client's lock.
-type keys struct {
-	sync.Mutex                       // Held from looking a key up until its task is in the Core.
-	unstored   map[string]*pb.KeyRow // By fullKey.
-}
-
-func (k *keys) stored(tasks []Submission) {
-	k.Lock()
-	defer k.Unlock()
-	for _, task := range tasks {
-		if task.Key != "" {
-			delete(k.unstored, fullKey(task.scope, task.Key))
-		}
-	}
-}
-
-// add gives the Core the tasks that it does not have yet. The ids, or the refusal, hold once saved is closed.
-func (t *term) add(owner string, tasks []Submission) (ids []TaskID, added []Submission, saved chan struct{}, refusal error) {
-	t.keys.Lock()
-	defer t.keys.Unlock()
+// add gives the Core the tasks that the store does not have yet. Even a refusal waits for a save, since only a leader's counts.
+func (t *term) add(ctx context.Context, owner string, tasks []Submission) ([]TaskID, error) {
 	var found sorting
-	refusal = t.replica.read(func(s *store) error { return found.sort(tasks, t.keys.unstored, s) })
+	refusal := t.replica.read(func(s *store) error { return found.sort(tasks, s) })
 	if refusal == nil && len(found.added) > 0 {
 		refusal = checkDisk(t.options.Dir, found.size)
 	}
 	var first TaskID
-	err := t.use(func(now mono.Time) error {
-		if saved = t.requestSave(); refusal == nil && len(found.added) > 0 {
+	err := t.durably(ctx, func(now mono.Time) {
+		if refusal == nil && len(found.added) > 0 {
 			first, refusal = t.admit(now, owner, found.added, found.size)
 		}
-		return refusal
 	})
-	if err != nil {
-		return nil, nil, saved, err
-	}
-	if t.keys.unstored == nil {
-		t.keys.unstored = map[string]*pb.KeyRow{}
+	if err := cmp.Or(err, refusal); err != nil {
+		return nil, err
 	}
 	for i, row := range found.rows {
-		if row.Id = uint64(first) + uint64(i); found.added[i].Key != "" {
-			t.keys.unstored[fullKey(found.added[i].scope, found.added[i].Key)] = row
-		}
+		row.Id = uint64(first) + uint64(i)
 	}
-	for _, row := range found.named {
-		ids = append(ids, TaskID(row.GetId()))
+	ids := make([]TaskID, len(tasks))
+	for i, row := range found.named {
+		ids[i] = TaskID(row.GetId())
 	}
-	return ids, found.added, saved, nil
+	return ids, nil
 }
 
 func (t *term) admit(now mono.Time, owner string, tasks []Submission, size grant.Bytes) (TaskID, error) {
@@ -174,36 +145,4 @@ func (t *term) admit(now mono.Time, owner string, tasks []Submission, size grant
 		t.core.SkipTo(TaskID(since.Microseconds()))
 	}
 	return t.core.Submit(now, owner, tasks...), nil
-}
-
-// sorting tells the new tasks of a call from those that its keys name already.
-type sorting struct {
-	named []*pb.KeyRow // For each task of the call.
-	added []Submission
-	rows  []*pb.KeyRow // For each of added. They have no id yet.
-	size  grant.Bytes  // Of added.
-}
-
-func (s *sorting) sort(tasks []Submission, unstored map[string]*pb.KeyRow, from *store) (err error) {
-	inCall := map[string]*pb.KeyRow{}
-	for i, task := range tasks {
-		var row *pb.KeyRow
-		key := fullKey(task.scope, task.Key)
-		if task.Key != "" {
-			if row = cmp.Or(inCall[key], unstored[key]); row == nil {
-				row, err = from.key(key)
-			}
-		}
-		switch {
-		case err != nil:
-			return err
-		case row == nil:
-			row = &pb.KeyRow{Digest: task.digest}
-			inCall[key], s.rows, s.added, s.size = row, append(s.rows, row), append(s.added, task), s.size+sizeOf(task.Spec)
-		case len(row.GetDigest()) > 0 && !bytes.Equal(row.GetDigest(), task.digest):
-			return fmt.Errorf("tasks[%d].key: %q: %w", i, task.Key, ErrKeyTaken)
-		}
-		s.named = append(s.named, row)
-	}
-	return nil
 }

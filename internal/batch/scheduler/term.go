@@ -65,6 +65,7 @@ func (s *Scheduler) newTerm(number uint64, core *Core, head *pb.Head) (*term, er
 		Scheduler: s, number: number, core: core, outside: s.options.Client.Standby, from: core.mark(), sequence: head.GetSequence(),
 		born:   mono.Now().Add(-time.Duration(head.GetProgress().GetAgeMicros()) * time.Microsecond),
 		urgent: make(chan struct{}, 1), hungry: make(chan struct{}, 1), nextSave: make(chan struct{}), waiters: map[TaskID]*waiters{},
+		keys: keys{claimed: map[string]chan struct{}{}},
 	}
 	t.ctx, t.end = context.WithCancelCause(context.Background())
 	core.SetClock(mono.Now(), time.Now())

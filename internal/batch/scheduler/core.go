@@ -204,7 +204,7 @@ func (c *Core) start(now mono.Time, t *task, node *session.Node) {
 	c.id = appendID(c.id[:0], c.queue, t.id, c.word, t.requests)
 	t.Container, t.Node, t.nodeIndex = container.ID(c.id), node.Grant.Node, node.Index
 	c.move(t, Starting)
-	if err := c.session.Allocate(now, t.Container, node, c.held[t.id]); err != nil {
+	if err := c.session.Allocate(now, t.Container, node, c.specToRun(t)); err != nil {
 		// A stored spec that an older version allowed.
 		c.Changed(now, node)
 		t.Container, t.Node, t.End = "", "", container.End{Reason: container.FailedToStart, Detail: err.Error()}

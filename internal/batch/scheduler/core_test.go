@@ -77,6 +77,21 @@ func TestATaskThatIsKilledForMemoryAtEachStartWaitsLongerEachTime(t *testing.T) 
 	}
 }
 
+func TestEveryAttemptGetsItsOwnTasksCheckpointWhateverKeyWasSubmitted(t *testing.T) {
+	w, spec := newWorld(t, 1), jobSpec()(0)
+	spec.Checkpoint, spec.CheckpointKey = "/saved", "q-77"
+	w.submit(spec)
+	w.submit(spec)
+	for i, end := range []container.Reason{container.ReclaimedCPU, container.Exited, container.Exited} {
+		w.settle()
+		if want := []string{"q-1", "q-1", "q-2"}[i]; w.lastSpec.CheckpointKey != want {
+			t.Errorf("attempt %d has the key %s, not %s", i, w.lastSpec.CheckpointKey, want)
+		}
+		w.end(w.running()[0], end, 0)
+		w.crash()
+	}
+}
+
 func TestATasksOwnFailureIsFinal(t *testing.T) {
 	for _, reason := range []container.Reason{container.Exited, container.OverMemory, container.PastDeadline, container.FailedToStart} {
 		w := newWorld(t, 1)

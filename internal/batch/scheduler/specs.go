@@ -1,6 +1,8 @@
 package scheduler
 
 import (
+	"fmt"
+
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/mono"
@@ -45,6 +47,18 @@ func (c *Core) Loaded(id TaskID, spec *container.Spec) bool {
 		c.holdSpec(t, spec)
 	}
 	return t == nil || spec != nil
+}
+
+// specToRun returns a held spec as a node gets it. Whoever picks a checkpoint's key can read that checkpoint, so the
+// submitter's is never used.
+func (c *Core) specToRun(t *task) *container.Spec {
+	spec := c.held[t.id]
+	if spec.Checkpoint == "" && spec.CheckpointKey == "" {
+		return spec
+	}
+	own := *spec
+	own.CheckpointKey = fmt.Sprintf("%s-%d", c.queue, t.id)
+	return &own
 }
 
 func (s *specs) holdSpec(t *task, spec *container.Spec) {

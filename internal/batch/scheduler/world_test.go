@@ -51,6 +51,7 @@ type world struct {
 	order     []container.ID // Of records.
 	ends      []container.Record
 	confirmed uint64
+	lastSpec  *container.Spec // Of the newest request.
 
 	inbound       []func()
 	answers       []api.Answer
@@ -208,6 +209,7 @@ func (w *world) Allocate(_ session.Tag, requests []api.Request) {
 }
 
 func (w *world) allocate(number uint64, request api.Request) {
+	w.lastSpec = request.Spec
 	r := w.records[request.ID]
 	if r == nil {
 		r = &container.Record{ID: request.ID, Node: "n", Request: request.Spec.Request, State: container.Running, Refusal: w.refuse}

@@ -3,7 +3,9 @@
 package cgroup
 
 import (
+	"cmp"
 	"path/filepath"
+	"slices"
 )
 
 // KillAsOne has the kernel's out-of-memory killer take all of g's processes if it takes one. Only v2 can.
@@ -27,15 +29,18 @@ func (g Group) FreePIDs() (int64, error) {
 	return most - now, err
 }
 
-// Mounts returns g's folders by the paths at which a container's programs look for their own group.
-func (g Group) Mounts() map[string]string {
+// Mounts returns g's folders by the paths at which a container's programs look for their own group, and parent's
+// wherever g has none. The JVM ignores all of v1's limits unless it finds a cpuset too.
+func (g Group) Mounts(parent Group) map[string]string {
 	const top = "/sys/fs/cgroup"
 	if g.V2 {
 		return map[string]string{top: g.String()}
 	}
 	mounts := map[string]string{}
-	for c, dir := range g.Dirs {
-		mounts[filepath.Join(top, string(c))] = dir
+	for _, c := range slices.Concat(required, []Controller{CPUSet, IO}) {
+		if dir := cmp.Or(g.Dirs[c], parent.Dirs[c]); dir != "" {
+			mounts[filepath.Join(top, string(c))] = dir
+		}
 	}
 	return mounts
 }

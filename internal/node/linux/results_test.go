@@ -51,6 +51,17 @@ func TestFilesWithNoNameCountAsScratch(t *testing.T) {
 	}
 }
 
+func TestJavaSizesItsHeapToTheRequest(t *testing.T) {
+	if _, err := os.Stat("/usr/bin/java"); err != nil {
+		t.Skip("this test needs Java")
+	}
+	r := open(t, newNode(t, 2))
+	got := r.run("java", spec(256*grant.MiB, "sh", "-c", "/usr/bin/java -XX:+PrintFlagsFinal -version 2>&1 | grep ' MaxHeapSize' | tr -dc 0-9"))
+	if heap, err := grant.ParseBytes(got); err != nil || heap > 128*grant.MiB {
+		t.Errorf("with a request of 256Mi, its heap is %q", got)
+	}
+}
+
 func TestAContainerCanOpenATerminal(t *testing.T) {
 	r := open(t, newNode(t, 1))
 	r.run("pty", shell("exec 3<>/dev/ptmx && test -O /dev/pts/0"))

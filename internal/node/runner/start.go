@@ -89,7 +89,7 @@ func (r *Runner) letGo(t *task, log *containerLog, p *plan) (*Process, *cgroup.O
 // plan gathers what the launcher needs, and fetches the image.
 func (r *Runner) plan(t *task, spec *container.Spec, user User) (*plan, error) {
 	p := &plan{
-		Version: planVersion, Scratch: r.cfg.scratch(t.record.ID), Cgroups: t.group.Mounts(), NameFiles: r.network.NameFiles(),
+		Version: planVersion, Scratch: r.cfg.scratch(t.record.ID), Cgroups: t.group.Mounts(r.at.Batch), NameFiles: r.network.NameFiles(),
 		UID: user.UID, GID: user.GID,
 		Argv: slices.Concat(spec.Command, spec.Args), Dir: spec.Dir, Files: spec.Files, Syscalls: r.cfg.Access.Syscalls,
 	}

@@ -3,6 +3,7 @@ package scheduler
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -53,27 +54,31 @@ func (s *store) get(id TaskID) (task Task, err error) {
 		if err != nil {
 			return Task{}, err
 		}
+		if found && task.keyed {
+			_, err = read(s.db, keyOfTable.of(id), func(full []byte) error { task.Key = plainKey(full); return nil })
+		}
 		if found {
-			return task, readKey(s.db, &task)
+			return task, err
 		}
 	}
 	return Task{}, ErrNotFound
 }
 
-func readKey(from pebble.Reader, t *Task) (err error) {
-	if t.keyed {
-		_, err = read(from, keyOfTable.of(t.ID), func(full []byte) error {
-			t.Key, _, _ = strings.Cut(string(full[1:]), " ")
-			return nil
-		})
-	}
-	return err
+// plainKey undoes fullKey.
+func plainKey(full []byte) string {
+	key, _, _ := strings.Cut(string(full[1:]), " ")
+	return key
 }
 
 // list returns up to limit stored tasks in order of id, starting at from, and where to go on, which is zero at the end.
 func (s *store) list(from TaskID, limit int, f Filter) (tasks []Task, next TaskID, err error) {
 	moment := s.db.NewSnapshot()
 	defer moment.Close()
+	keys, err := moment.NewIter(keyOfTable.from(from))
+	if err != nil {
+		return nil, 0, err
+	}
+	defer func() { err = errors.Join(err, keys.Close()) }()
 	var tables []*pebble.Iterator
 	for _, in := range f.tables() {
 		rows, bad := moment.NewIter(in.from(from))
@@ -94,8 +99,11 @@ func (s *store) list(from TaskID, limit int, f Filter) (tasks []Task, next TaskI
 			return tasks, t.ID, err
 		}
 		if f.passes(&t) {
-			if err := readKey(moment, &t); err != nil {
-				return nil, 0, err
+			if t.keyed && !keys.SeekGE(keyOfTable.of(t.ID)) {
+				return nil, 0, fmt.Errorf("task %d has no key", t.ID)
+			}
+			if t.keyed {
+				t.Key = plainKey(keys.Value())
 			}
 			tasks = append(tasks, t)
 		}

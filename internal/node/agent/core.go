@@ -112,6 +112,7 @@ func (c *Core) Step(now mono.Time) {
 func (c *Core) Leave(now mono.Time) {
 	c.leaving = true
 	c.setOffer(grant.Resources{})
+	c.enforce(now)
 	c.flush(now)
 }
 
@@ -180,7 +181,7 @@ func (c *Core) enforce(now mono.Time) {
 	c.follow(now)
 	limits := c.decision.Limits
 	limits.Resources = limits.Min(c.lease.Fade(c.amount, now.Sub(c.leaseStart)))
-	if limits.CPU > c.terms.Target.CPU { // The amount would fall under what a collapse uses, if a container ended unseen.
+	if limits.CPU > min(c.terms.Target.CPU, c.offer.CPU) { // The amount would fall under what a collapse uses, if a container ended unseen.
 		for i := range limits.Containers {
 			limits.Containers[i].Collapse = false
 		}

@@ -34,7 +34,7 @@ const (
 // The deadlines of the second promise that concern CPU.
 const (
 	// mostDenied is how much of a minute at full speed a container may be denied: two thirds, less the age of the count.
-	mostDenied = 40*time.Second - 1100*time.Millisecond
+	mostDenied = 40*time.Second - time.Second
 	// overdrawnFor is how long allocations may pass three times the idle CPU. Victims have the rest of the minute.
 	overdrawnFor = 46 * time.Second
 	// overdue is how long a victim may take at idle priority.

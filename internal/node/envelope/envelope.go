@@ -28,9 +28,11 @@ type Envelope struct {
 	limit     float64
 	clearing  bool
 	lookedAt  mono.Time
-	fittedAt  mono.Time // When the requests of all containers, dying ones included, last fitted Idle.
-	borneAt   mono.Time // When their CPU was last within three times the idle cores.
-	hurriedAt mono.Time // When victims were given the highest weight. Zero while they have idle priority.
+	fittedAt  mono.Time   // When the requests of all containers, dying ones included, last fitted Idle.
+	borneAt   mono.Time   // When their CPU was last within three times the idle cores.
+	dying     grant.Bytes // What dying containers held at the last look.
+	flowedAt  mono.Time   // When that last fell.
+	hurriedAt mono.Time   // When victims were given the highest weight. Zero while they have idle priority.
 }
 
 // Bounds is the machine as the envelope reads it.
@@ -56,6 +58,16 @@ func (e *Envelope) Look(s *host.Sample, containers []host.Container) {
 	e.breaker.pass(s.At, s.At.Sub(e.lookedAt).Seconds(), &e.Load)
 	e.lookedAt = s.At
 	e.readMemory(s)
+	var dying grant.Bytes
+	for i := range containers {
+		if k := &containers[i]; k.Phase == host.Dying {
+			dying += k.Memory
+		}
+	}
+	if dying < e.dying {
+		e.flowedAt = s.At
+	}
+	e.dying = dying
 	if e.meter.readCPU(s, &e.Load) {
 		e.Load.Limit = e.limit
 		e.breaker.step(s.At, &e.Load)

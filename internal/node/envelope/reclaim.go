@@ -16,6 +16,9 @@ const lookAhead = 2 * host.Step
 
 var crowdX, brinkX = Knob("CROWDX", 3), Knob("BRINKX", 1)
 
+// stuckAfter is how long hurried victims may give nothing back, before others are taken in their place.
+const stuckAfter = 3 * host.Step
+
 // reclaim is one look's choice of the victims that can't wait.
 type reclaim struct {
 	*Envelope
@@ -247,10 +250,9 @@ func (r *reclaim) stalled() grant.Bytes {
 	return 0
 }
 
-// stuck reports whether a victim has had the highest weight for longer than its teardown can take.
+// stuck reports whether a victim is dying, although none has given anything back at the highest weight.
 func (r *reclaim) stuck(k *host.Container) bool {
-	return k.Phase == host.Dying && r.hurriedAt != 0 &&
-		r.now.Sub(max(k.Since, r.hurriedAt)) > min(duration(contendedPrice*float64(k.Request.Memory)), longestTeardown)+2*lookAhead
+	return k.Phase == host.Dying && r.hurriedAt != 0 && r.now.Sub(max(k.Since, r.hurriedAt, r.flowedAt)) > stuckAfter
 }
 
 func duration(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }

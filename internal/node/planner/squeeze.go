@@ -11,11 +11,11 @@ import (
 	"sublet.example/sublet/mono"
 )
 
+// Every container gets a third of its request over any minute: 20 s at full speed. The envelope kills at 21 s, as its
+// count is up to a second old. Kills are planned for owedPlanned, so that a wobble is no emergency.
+var owedPlanned, owedAtLeast = knob("OWEDP", 21.7), knob("OWEDL", 21.2)
+
 const (
-	// Every container gets a third of its request over any minute: 20 s at full speed. Kills are planned for owedPlanned,
-	// so that a wobble is no emergency, and forced at owedAtLeast.
-	owedPlanned = 20.7
-	owedAtLeast = 20.2
 	// No limit holds a dying container. Where batch's is under tightShare of what it could take, one may hurt the
 	// services. Kills then leave them restFor between rounds, so that no hurt lasts 2 s.
 	tightShare = 0.65

@@ -41,6 +41,7 @@ The kernel's figures are from 8 cores of an AMD EPYC virtual machine. `simnode/m
 | A thread at idle priority | 1 - 0.9 x the load. One victim at 90% frees 1.1 GiB/s; the kernel, 0.9 to 1.2 | A share of the idle cores, which lets one thread have a whole core on a large node |
 | Hurried victims | Whole cores, up to 99% of the machine | Half of the machine at most |
 | Hurried victims during a stall | The services lose that time once | Twice, to the stall and to the victims, as the machine of the table above did |
+| A container at its line | It gets 10 to 50 MiB past it, as under the real freezer | It stops at the line |
 | Victims and batch's limit | Victims come on top of it, and the services feel both | They use up the limit first |
 | A service that is let go within a step | It starts with the next, and that step counts as held | It starts at once |
 

@@ -15,6 +15,8 @@ const (
 	killDelay  = 20 * time.Millisecond  // From a kill until the memory starts to come back.
 	killedCode = 128 + 9
 	gib        = float64(grant.GiB)
+	// leastHeadroom is how far a paused container's line must lie above its memory for it to go on.
+	leastHeadroom = 8 * grant.MiB
 )
 
 // batch is the machine's containers. All that are not paused run at one speed, so one odometer measures their progress.
@@ -25,6 +27,7 @@ type batch struct {
 	odometer float64 // The seconds at full speed that a container running since boot would have had.
 	used     float64 // Core-seconds since boot.
 	stalled  float64 // Seconds of CPU pressure since boot.
+	luck     float64 // See overshoot.
 	second   int     // Its place in each denial.
 	bounded  bool    // The last Limits named a High or a container.
 
@@ -61,6 +64,9 @@ type life struct {
 	dies     place
 	freeRate float64 // Bytes a second.
 	written  written
+
+	byteSeconds float64 // Of memory held, until countedAt.
+	countedAt   time.Duration
 }
 
 type stage uint8
@@ -182,7 +188,17 @@ func (m *Machine) bound(l *host.Limits) (changed bool) {
 	return changed
 }
 
-// boundOne lets a container grow to its line, and pauses it if it wants more. A lower line takes no memory away.
+// overshoot returns how far the next container gets past its line before the freezer stops it: 10 to 50 MiB, as on a kernel.
+func (b *batch) overshoot() grant.Bytes {
+	_, b.luck = math.Modf(b.luck + math.Phi)
+	return grant.Bytes(between(10, 50, b.luck) * float64(grant.MiB))
+}
+
+func (l *life) countMemory(now time.Duration) {
+	l.byteSeconds, l.countedAt = l.byteSeconds+l.pages.held*seconds(now-l.countedAt), now
+}
+
+// boundOne lets a container grow just past its line, and pauses it if it wants more. A lower line takes no memory away.
 func (m *Machine) boundOne(i int, own host.ContainerLimits) (changed bool) {
 	k, l := &m.batch.list[i], &m.batch.lives[i]
 	may := k.Request.Memory
@@ -190,8 +206,9 @@ func (m *Machine) boundOne(i int, own host.ContainerLimits) (changed bool) {
 		may = min(may, own.High)
 	}
 	changed, l.collapse = l.collapse != own.Collapse, own.Collapse
-	if may > k.Memory {
-		l.pages.grow(float64(may))
+	if may > k.Memory && (may == k.Request.Memory || may >= k.Memory+leastHeadroom || k.Memory == 0) {
+		l.countMemory(m.now)
+		l.pages.grow(float64(min(k.Request.Memory, may+m.batch.overshoot())))
 		l.pages.show(k)
 		changed = true
 	}
@@ -240,6 +257,11 @@ func (m *Machine) die(i int, end container.End) {
 	}
 	k.CPU, k.End, k.Phase, k.Since, k.Paused = m.batch.progress(i), end, host.Dying, m.Now(), false
 	l.stage, l.timer = killed, m.now+killDelay
+	if l.countMemory(m.now); end.Reason != container.NodeLost && end.Reason != container.FailedToStart {
+		k.End.Usage = container.Usage{
+			Started: m.unixMilli(l.written.started), Ended: m.unixMilli(m.At()), CPU: k.CPU, Memory: container.ByteSeconds(l.byteSeconds),
+		}
+	}
 	m.tap.Died(m.At(), k.ID, end, k.CPU)
 }
 

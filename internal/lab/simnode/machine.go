@@ -226,6 +226,10 @@ func (m *Machine) SetClock(c Clock) { m.clock = c }
 // JumpWall moves the wall clock.
 func (m *Machine) JumpWall(by time.Duration) { m.jump += by }
 
+func (m *Machine) unixMilli(at time.Duration) container.UnixMilli {
+	return container.UnixMilli(Wall(at + m.jump).UnixMilli())
+}
+
 func seconds(d time.Duration) float64 { return float64(d) * 1e-9 }
 
 func duration(seconds float64) time.Duration { return time.Duration(seconds * 1e9) }

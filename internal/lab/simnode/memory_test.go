@@ -114,7 +114,12 @@ func TestAContainerIsPausedUntilItMayHoldAllOfItsMemory(t *testing.T) {
 	}
 	expect := func(memory grant.Bytes, paused, collapsed bool) {
 		t.Helper()
-		if k := r.Containers()[0]; k.Memory != memory || k.Paused != paused || k.Collapsed != collapsed || r.sample().BatchMemory != memory {
+		k := r.Containers()[0]
+		over := k.Memory - memory
+		if exact := memory == k.Request.Memory; exact && over != 0 || !exact && (over < 10*grant.MiB || over > 50*grant.MiB) {
+			t.Errorf("at %v it holds %v", r.At(), k.Memory)
+		}
+		if k.Paused != paused || k.Collapsed != collapsed || r.sample().BatchMemory != k.Memory {
 			t.Errorf("at %v: %+v", r.At(), k)
 		}
 	}
@@ -142,6 +147,17 @@ func TestAContainerIsPausedUntilItMayHoldAllOfItsMemory(t *testing.T) {
 	if !slices.Equal(kinds[1:5], []history.Kind{history.Suspended, history.Resumed, history.Suspended, history.Resumed}) {
 		t.Errorf("the record has %v", kinds)
 	}
+}
+
+func TestAnEndSaysWhatTheContainerUsed(t *testing.T) {
+	r := newRig(t, "[[0s, 0]]", "[[0s, 0]]")
+	r.runTo(time.Second)
+	r.start("a", 2, 4, 2900*ms)
+	r.runTo(10 * time.Second)
+	used := r.Containers()[0].End.Usage
+	near(t, "seconds", used.Elapsed().Seconds(), 3, 0.002)
+	near(t, "core-seconds", used.CPU.Seconds(), 5.8, 1e-6)
+	near(t, "GiB-seconds", float64(used.Memory)/gib, 12, 1e-6)
 }
 
 func TestAServiceTakesMemoryNoFasterThanItsCoresCan(t *testing.T) {

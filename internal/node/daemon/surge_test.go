@@ -140,7 +140,7 @@ func (c *cluster) fill(batch string, tasks int, size, overhead grant.Bytes) (hel
 			started++
 		}
 		usage, _ := meter.Memory()
-		if held = usage.Charged; held > most+overhead || started < tasks && batch == "huge" {
+		if held = usage.Charged; held > most+overhead || held < grant.Bytes(tasks)*(size-overhead) && batch == "huge" {
 			most, rose = held, time.Now()
 		}
 	}
@@ -169,7 +169,10 @@ func mostStolen(b *testing.B, span time.Duration) (most float64) {
 	for range span / time.Second {
 		time.Sleep(time.Second)
 		now, _ := proc.Stat()
-		most, last = max(most, now.CPUTotal.Steal-last.CPUTotal.Steal), now
+		stolen := now.CPUTotal.Steal - last.CPUTotal.Steal
+		if most, last = max(most, stolen), now; stolen > 0.25 {
+			fmt.Fprintf(os.Stderr, "in the second before %s the host took %.2f cores\n", time.Now().Format("04:05.000"), stolen)
+		}
 	}
 	return most
 }

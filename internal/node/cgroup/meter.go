@@ -25,6 +25,7 @@ type Usage struct {
 	Huge      grant.Bytes // The part of Anonymous that is in huge pages.
 	Shared    grant.Bytes // The part of Anonymous that lies in tmpfs or shared memory.
 	Clean     grant.Bytes // File cache that needs no writing.
+	Dirty     grant.Bytes // The rest of its file cache, which is part of Used.
 	Mapped    grant.Bytes // File cache that processes have mapped. It errs low beside a tmpfs that is not mapped.
 	Refaulted grant.Bytes // A counter of the file cache that was reclaimed, and then read again.
 	Swapped   grant.Bytes // On v2 it needs [Meter.WatchProtection], as do Min and Low.
@@ -165,6 +166,7 @@ func (m *Meter) MemoryWithin(slack grant.Bytes) (Usage, error) {
 		Used: grant.Bytes(used), Anonymous: grant.Bytes(anonymous), ActiveCache: grant.Bytes(stat[statActive]),
 		Charged: grant.Bytes(charged), Huge: grant.Bytes(min(anonymous, stat[statHuge]+stat[statSharedHuge])),
 		Shared: grant.Bytes(min(anonymous, stat[statShmem])), Clean: grant.Bytes(clean),
+		Dirty:  grant.Bytes(min(used-anonymous, stat[statDirty]+stat[statWriteback])),
 		Mapped: grant.Bytes(max(0, stat[statMapped]-stat[statShmem])), Refaulted: grant.Bytes(stat[statRefaulted] * int64(os.Getpagesize())),
 		Swapped: grant.Bytes(stat[statSwapped]), Min: grant.Bytes(least), Low: grant.Bytes(low),
 	}

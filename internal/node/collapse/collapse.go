@@ -184,7 +184,7 @@ func (w *walk) block(p *process, at uintptr) error {
 	if err != nil {
 		return err
 	}
-	if w.ended = usage.Used+leastRoom > w.limit; w.ended {
+	if w.ended = usage.Used-usage.Dirty+leastRoom > w.limit; w.ended {
 		w.NoRoom += usage.Used - usage.Huge
 		return nil
 	}

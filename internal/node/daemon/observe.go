@@ -24,8 +24,9 @@ import (
 var imaginedTask = grant.Resources{CPU: grant.Core / 2, Memory: grant.GiB}
 
 const (
-	imaginedRun = 2 * time.Minute
-	reportEvery = 10 * time.Second
+	imaginedRun  = 2 * time.Minute
+	imaginedHuge = grant.GiB / 50 * 49 // As most programs turn out.
+	reportEvery  = 10 * time.Second
 )
 
 // Observe runs the lending rule on the node's real readings and on imagined batch, until ctx ends. It needs no broker
@@ -105,7 +106,8 @@ func (r *rehearsal) step(s *host.Sample) {
 	for held = r.held().Add(imaginedTask); held.Fits(d.Offer); held = held.Add(imaginedTask) {
 		r.started++
 		r.containers = append(r.containers, host.Container{
-			ID: container.ID("task-" + strconv.Itoa(r.started)), Request: imaginedTask, Memory: imaginedTask.Memory, Started: s.At, Since: s.At,
+			ID: container.ID("task-" + strconv.Itoa(r.started)), Request: imaginedTask, Started: s.At, Since: s.At,
+			Memory: imaginedTask.Memory, Huge: imaginedHuge, Collapsed: true,
 		})
 	}
 	if s.At.Sub(r.reportedAt) >= reportEvery {

@@ -130,6 +130,7 @@ func (e *Envelope) Clamp(s *host.Sample, containers []host.Container, o *Orders)
 	}
 	e.limit = l.CPU.Cores()
 	l.Memory = min(l.Memory, max(0, e.Idle-e.Reserve/2))
+	l.Cache = e.Loan.cache(s)
 	// Each wake-up halves the distance to the reserve, so growth has been timed before a kill is due.
 	l.WakeAt = e.meter.used + e.wakeGap()
 	// Paused containers grow in small pages, which makes everybody's dearer.

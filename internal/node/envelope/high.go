@@ -52,7 +52,9 @@ func (n *Loan) share(room Room, containers []host.Container, l *host.Limits, buf
 			room.Slow = max(0, room.Slow-float64(n.Left(&grown, n.Window)-n.Left(k, n.Window)))
 			room.Cost = max(0, room.Cost-(n.Teardown(&grown)-n.Teardown(k)))
 		}
-		own.High = lower(own.High, grown.Memory)
+		if own.High = lower(own.High, grown.Memory); k.Inherited {
+			own.High = 0
+		}
 		buffer = append(buffer, own)
 	}
 	// Any number of containers may start before the next look.
@@ -63,7 +65,7 @@ func (n *Loan) share(room Room, containers []host.Container, l *host.Limits, buf
 // most returns what a container may hold, if all that it adds is in small pages and fits room.
 func (n *Loan) most(k *host.Container, room Room) grant.Bytes {
 	// Holding m, it costs price*m - saved. Solve m*(1 - window/(price*m - saved)) = left for m.
-	saved, window := (n.price-hugePrice)*float64(min(k.Huge, k.Memory)), max(n.Window/2, min(growUpTo*n.Window, n.Window-n.price*overshoot))
+	saved, window := (n.price-hugePrice)*float64(min(k.Huge, k.Memory))+n.price*float64(k.Dirty), max(n.Window/2, min(growUpTo*n.Window, n.Window-n.price*overshoot))
 	left := float64(n.Left(k, window)) + room.Slow
 	b := saved + window + left*n.price
 	bySlow := (b + math.Sqrt(max(0, b*b-4*n.price*left*saved))) / (2 * n.price)

@@ -13,7 +13,8 @@ const (
 	hugePrice      = 0.01 / float64(grant.GiB)
 	smallPrice     = 0.18 / float64(grant.GiB)
 	contendedPrice = 0.4 / float64(grant.GiB)
-	contendedAt    = 8 // Victims.
+	cachePrice     = 0.2 / float64(grant.GiB) // Between that of large folios and that of small ones.
+	contendedAt    = 8                        // Victims.
 )
 
 const (
@@ -59,8 +60,17 @@ type Loan struct {
 
 // Teardown returns the core-seconds that it takes to free what a container holds.
 func (n *Loan) Teardown(k *host.Container) float64 {
-	huge := min(k.Huge, k.Memory)
-	return hugePrice*float64(huge) + n.price*float64(k.Memory-huge)
+	return hugePrice*float64(min(k.Huge, k.Memory)) + n.price*float64(smallPages(k))
+}
+
+func smallPages(k *host.Container) grant.Bytes { return max(0, k.Memory-k.Huge-k.Dirty) }
+
+// cache returns how much file cache batch may keep. Whatever services could claim of that takes CPU to drop, too, so it
+// gets what is left of the budget. A little is always allowed, or programs would lose their own code.
+func (n *Loan) cache(s *host.Sample) grant.Bytes {
+	const leastForACore = 128 * grant.MiB
+	least := grant.Bytes(max(2, s.Capacity.CPU.Cores()) * float64(leastForACore))
+	return max(0, n.Unrequested-s.BatchMemory) + max(least, grant.Bytes((n.Budget-n.Cost)/cachePrice))
 }
 
 // Left returns what a container still holds after it has been freeing its memory for so many core-seconds.
@@ -125,7 +135,7 @@ func (n *Loan) setPrice(containers []host.Container, span, capacity float64, gro
 	n.price = smallPrice
 	for i := range containers {
 		k := &containers[i]
-		share := smallPrice * float64(max(0, k.Memory-k.Huge)) / max(span, n.Teardown(k))
+		share := smallPrice * float64(smallPages(k)) / max(span, n.Teardown(k))
 		if k.Paused && growing > 0 {
 			share, growing = 1, growing-1
 		}

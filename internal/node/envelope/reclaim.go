@@ -162,13 +162,22 @@ func (r *reclaim) forLoan() {
 			"that the services can bear, and hold %v for too long where %v is unrequested", n.Cost, n.Budget, n.Slow, n.Unrequested)
 	}
 	for i := range r.containers {
-		if k := &r.containers[i]; r.Loan.Teardown(k) > longestTeardown.Seconds() && !r.orders.Killing(k) {
+		if k := &r.containers[i]; r.Loan.Teardown(k) > longestTeardown.Seconds() && !k.Inherited && !r.orders.Killing(k) {
 			r.orders.Add(k, container.ReclaimedMemory, readings(), 0)
 		}
 	}
-	costly := func(k *host.Container) grant.Resources { return grant.Resources{Memory: r.Loan.Left(k, n.Window)} }
+	// An upgrade kills nothing. What it inherits is no more of a risk than it was, and keeps new work from growing.
+	bounded := func(size Size) Size {
+		return func(k *host.Container) grant.Resources {
+			if k.Inherited {
+				return grant.Resources{}
+			}
+			return size(k)
+		}
+	}
+	costly := bounded(func(k *host.Container) grant.Resources { return grant.Resources{Memory: r.Loan.Left(k, n.Window)} })
 	r.kill(grant.Resources{Memory: r.staying(costly).Memory - n.Unrequested}, costly, container.ReclaimedMemory, readings)
-	cost := func(k *host.Container) grant.Resources { return grant.Resources{CPU: milli(r.Loan.Teardown(k))} }
+	cost := bounded(func(k *host.Container) grant.Resources { return grant.Resources{CPU: milli(r.Loan.Teardown(k))} })
 	r.kill(grant.Resources{CPU: r.staying(cost).CPU - milli(n.Budget)}, cost, container.ReclaimedMemory, readings)
 }
 

@@ -107,6 +107,8 @@ type Limits struct {
 	Hurry bool
 	// WakeAt is the memory use of everything but batch at which the agent is woken between steps. Zero means never.
 	WakeAt grant.Bytes
+	// Cache is the most file cache that batch may keep, dirty or clean. Zero means as much as fits Memory.
+	Cache grant.Bytes
 	// Clearing keeps the last Sample's Held services waiting, for at most LongestHold each.
 	Clearing bool
 	// Containers bounds single containers. The slice is the caller's, and is valid only during the call.
@@ -152,6 +154,9 @@ type Container struct {
 	Denied   time.Duration // The time at full speed that it wanted and did not get in the last minute, where that is known.
 	Memory   grant.Bytes   // In use, less clean file cache. It is read again whenever batch's memory as a whole has moved.
 	Huge     grant.Bytes   // The part of Memory that is in huge pages.
+	Dirty    grant.Bytes   // The part that is file cache on its way to a disk. It is no reason to pause, and a kill does not free it.
+	// Inherited says that a release which bounded nothing started it.
+	Inherited bool
 	// Collapsed says that the last pass over its memory left nothing that can be made huge, and that it has not grown since.
 	Collapsed bool
 	Paused    bool          // It has reached ContainerLimits.High.

@@ -152,7 +152,11 @@ func (e *enforcer) Enforce(l host.Limits) error {
 	headroom := e.table.Bound(now, &l, lifted > 0)
 	claim, dying := e.table.Claim()
 	cpuErr := e.holdCPU(now, l.CPU, lifted, claim > 0)
-	memoryErr := e.memory.hold(l.Memory+e.stray, last.batch.Used, claim+e.stray, dying)
+	trimmed := trimmedCap(l.Cache, &last.batch)
+	memoryErr := e.memory.hold(l.Memory+e.stray, last.batch.Used, claim+e.stray, trimmed, dying)
+	if trimmed < l.Memory+e.stray { // The cap must rise before growth has pushed out all the cache.
+		headroom = min(headroom, l.Cache/32)
+	}
 	if claim == 0 {
 		e.alarm.stop() // There is nothing to take back.
 	} else {

@@ -147,6 +147,25 @@ func TestAVictimThatAnotherProgramFrozeIsMadeToDie(t *testing.T) {
 	r.expectEnd("victim", container.ReclaimedMemory, 137)
 }
 
+func TestBatchIsHeldToItsCacheAndStillGrowsToItsRequest(t *testing.T) {
+	n := newNode(t, 1)
+	needsDisk(t)
+	r := open(t, n)
+	r.with(func() { r.limits.Cache = 128 * grant.MiB })
+	r.load("a", 900*grant.MiB, "cold=500Mi", "say=ready", "await="+n.File("grow"), "grow=800Mi", "exit=0")
+	meter, err := n.Batch().Meter()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer meter.Close()
+	linuxtest.Eventually(t, "its cache is trimmed", func() bool {
+		usage, _ := meter.Memory()
+		return usage.Clean < 160*grant.MiB
+	})
+	n.Signal("grow")
+	r.expectEnd("a", container.Exited, 0)
+}
+
 func TestASampleRefreshesTheContainersThatWereListedBeforeIt(t *testing.T) {
 	r := open(t, newNode(t, 1))
 	r.load("a", 256*grant.MiB, "say=ready", "await="+r.File("grow"), "hold=200Mi", "append="+r.File("grown"))

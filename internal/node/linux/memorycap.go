@@ -31,7 +31,7 @@ func (c *memoryCap) close() {
 
 // hold moves batch's cap toward want, without ever making the kernel choose a victim: while batch holds more
 // than want, or a victim's memory is on its way back, the cap stays at what the containers may claim.
-func (c *memoryCap) hold(want, used, claim grant.Bytes, dying bool) error {
+func (c *memoryCap) hold(want, used, claim, trimmed grant.Bytes, dying bool) error {
 	if c.isLowering() {
 		return c.lowerErr
 	}
@@ -45,6 +45,7 @@ func (c *memoryCap) hold(want, used, claim grant.Bytes, dying bool) error {
 	if used+capSlack > want || dying {
 		want = max(want, min(is, max(claim, used+capSlack)))
 	}
+	want = min(want, max(trimmed, min(is, used+capSlack))) // Dirty pages go only as they are written.
 	switch want = cgroup.WholePages(max(want, capSlack)); {
 	case want < is: // The kernel may first have to drop cache, which is slow.
 		done := make(chan error, 1)
@@ -58,6 +59,16 @@ func (c *memoryCap) hold(want, used, claim grant.Bytes, dying bool) error {
 		c.memory = 0
 	}
 	return err
+}
+
+// trimmedCap returns the cap that holds batch to so much file cache. There is none while batch has under half of that, so
+// a program that grows between two looks always finds cache to push out.
+func trimmedCap(cache grant.Bytes, batch *cgroup.Usage) grant.Bytes {
+	if cache == 0 || batch.Clean+batch.Dirty < cache/2 {
+		return never
+	}
+	const grain = 16 * grant.MiB // So that it is not written at every step.
+	return (batch.Used - batch.Dirty + cache) / grain * grain
 }
 
 func (c *memoryCap) isLowering() bool {

@@ -56,7 +56,7 @@ func (b *Table) Measure(now mono.Time, batch *cgroup.Usage, meter *cgroup.Meter)
 	for i := range b.list { // The caller of Containers still holds it.
 		if t := b.byID[b.list[i].ID]; t != nil {
 			c := t.snapshot()
-			b.list[i].Memory, b.list[i].Huge = c.Memory, c.Huge
+			b.list[i].Memory, b.list[i].Huge, b.list[i].Dirty = c.Memory, c.Huge, c.Dirty
 		}
 	}
 	if b.stray <= blur {
@@ -94,10 +94,10 @@ func (t *task) readMemoryLocked(slack grant.Bytes) {
 		return
 	}
 	if usage, err := t.meter.MemoryWithin(slack); err == nil {
-		smallPages := usage.Used - usage.Huge
+		smallPages := usage.Used - usage.Huge - usage.Dirty
 		if t.state.Phase == host.Dying && t.usage.Used > 0 { // A huge page is uncounted as it is unmapped, well before it is free.
 			smallPages = min(smallPages, small(&t.state))
 		}
-		t.usage, t.state.Memory, t.state.Huge = usage, usage.Used, usage.Used-smallPages
+		t.usage, t.state.Memory, t.state.Huge, t.state.Dirty = usage, usage.Used, usage.Used-usage.Dirty-smallPages, usage.Dirty
 	}
 }

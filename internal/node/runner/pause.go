@@ -55,24 +55,29 @@ func (b *Table) Bound(now mono.Time, l *host.Limits, pauseAll bool) (headroom gr
 	}
 	for _, t := range b.tasks {
 		t.mu.Lock()
-		if c, high := &t.state, t.limits.High; c.Phase < host.Dying {
-			bounded := c.Phase == host.Live && high > 0 && high < c.Request.Memory
-			running := t.meter != nil && t.waiter != 0
-			if !bounded || c.Memory < high && (!c.Paused || c.Memory+LeastHeadroom <= high) || t.pause.below == 0 {
-				t.pause.below, c.Paused = c.Memory, false
-			}
-			c.Paused = c.Paused || running && c.Memory > t.pause.below+jitter && t.group.CanFreeze()
-			if bounded && !c.Paused {
-				headroom = min(headroom, high-c.Memory)
-			}
-			if running {
-				t.keepFrozenLocked(now, c.Paused || pauseAll, unsure)
-				t.keepSweepingLocked(b.sweepers, now, t.limits.Collapse && !pauseAll)
-			}
+		if t.state.Phase < host.Dying && t.meter != nil && t.waiter != 0 {
+			headroom = min(headroom, t.judgeLocked())
+			t.keepFrozenLocked(now, t.state.Paused || pauseAll, unsure)
+			t.keepSweepingLocked(b.sweepers, now, t.limits.Collapse && !pauseAll)
+		} else if t.state.Phase == host.Live && t.limits.High > 0 { // It is about to start.
+			headroom = min(headroom, t.limits.High)
 		}
 		t.mu.Unlock()
 	}
 	return headroom
+}
+
+// judgeLocked decides whether the container is paused, and returns how much it may grow before it must be looked at again.
+func (t *task) judgeLocked() (headroom grant.Bytes) {
+	c, high := &t.state, t.limits.High
+	bounded := c.Phase == host.Live && high > 0 && high < c.Request.Memory
+	if !bounded || c.Memory < high && (!c.Paused || c.Memory+LeastHeadroom <= high) || t.pause.below == 0 {
+		t.pause.below, c.Paused = c.Memory-c.Dirty, false
+	}
+	if c.Paused = c.Paused || c.Memory-c.Dirty > t.pause.below+jitter && t.group.CanFreeze(); !bounded || c.Paused {
+		return math.MaxInt64
+	}
+	return high - c.Memory
 }
 
 func (t *task) keepFrozenLocked(now mono.Time, want, unsure bool) {

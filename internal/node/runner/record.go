@@ -85,6 +85,7 @@ type record struct {
 	Birth         string            // The waiter's start time, which tells it from a later process with its PID.
 	Began         mono.Time         `json:",omitempty"` // When the command was let go.
 	Outputs       map[string]string `json:",omitempty"` // Where in its scratch space each named file is.
+	Bounded       bool              `json:",omitempty"` // Its agent kept its memory cheap from the start.
 	OwnNetwork    bool              `json:",omitempty"`
 	CheckpointKey string            `json:",omitempty"`
 	Checkpoint    string            `json:",omitempty"` // The folder as the container sees it, once that has been restored.

@@ -199,7 +199,7 @@ func (r *Runner) Start(id container.ID, spec *container.Spec) error {
 	}
 	t := newTask(r.at, record{
 		Version: formatVersion, ID: id, Request: spec.Request, Priority: spec.Priority,
-		Notice: spec.Notice, Deadline: spec.Deadline, Started: mono.Now(),
+		Notice: spec.Notice, Deadline: spec.Deadline, Started: mono.Now(), Bounded: true,
 	})
 	log := r.logs.begin(id)
 	r.supervise(t, log, spec.Image != "", func() (*Process, *cgroup.OOMWatch, error) { return r.start(t, log, spec, user) })

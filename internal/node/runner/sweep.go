@@ -51,7 +51,7 @@ type sweep struct {
 	why    string
 }
 
-func small(c *host.Container) grant.Bytes { return c.Memory - c.Huge }
+func small(c *host.Container) grant.Bytes { return c.Memory - c.Huge - c.Dirty }
 
 func (t *task) keepSweepingLocked(all *sweepers, now mono.Time, wanted bool) {
 	s, c := &t.sweep, &t.state

@@ -43,7 +43,7 @@ func newTask(at Layout, r record) *task {
 	t.doomed, t.doom = context.WithCancel(context.Background())
 	t.state = host.Container{
 		ID: r.ID, Request: r.Request, Priority: r.Priority, Notice: r.Notice, Deadline: r.Deadline,
-		Started: r.Started, Since: r.Started,
+		Started: r.Started, Since: r.Started, Inherited: !r.Bounded,
 	}
 	return t
 }
@@ -98,6 +98,6 @@ func (t *task) finish(end container.End) {
 	if t.meter != nil {
 		t.meter.Close()
 	}
-	t.meter, t.state.Huge, t.state.Paused = nil, 0, false
+	t.meter, t.state.Huge, t.state.Dirty, t.state.Paused = nil, 0, 0, false
 	t.state.Phase, t.state.Since, t.state.End, t.state.Memory = host.Gone, mono.Now(), end, 0
 }

@@ -11,7 +11,9 @@ import (
 	"runtime"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -60,22 +62,6 @@ func load(steps []string) int {
 
 func do(verb, value string) error {
 	switch verb {
-	case "hold":
-		size, err := grant.ParseBytes(value)
-		_, mapErr := unix.Mmap(-1, 0, int(size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_POPULATE)
-		return cmp.Or(err, mapErr)
-	case "cache", "cold", "scan":
-		return cache(verb, value)
-	case "sparse":
-		return touch(value, func(page int) bool { return page%16 == 0 })
-	case "holed":
-		return touch(value, func(page int) bool { return page%24 != 0 })
-	case "grow":
-		return touch(value, func(int) bool { return true })
-	case "garbage":
-		return garbage(value)
-	case "fork":
-		return fork()
 	case "spin":
 		go func() {
 			for n := 0; n >= 0; n++ {
@@ -114,9 +100,32 @@ func do(verb, value string) error {
 		code, _ := strconv.Atoi(value)
 		os.Exit(code)
 	default:
-		return os.ErrInvalid
+		return take(verb, value)
 	}
 	return nil
+}
+
+// take does the steps that take memory.
+func take(verb, value string) error {
+	switch verb {
+	case "hold":
+		size, err := grant.ParseBytes(value)
+		_, mapErr := unix.Mmap(-1, 0, int(size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_POPULATE)
+		return cmp.Or(err, mapErr)
+	case "cache", "cold", "scan":
+		return cache(verb, value)
+	case "sparse":
+		return touch(value, func(page int) bool { return page%16 == 0 })
+	case "holed":
+		return touch(value, func(page int) bool { return page%24 != 0 })
+	case "grow":
+		return touch(value, func(int) bool { return true })
+	case "garbage":
+		return garbage(value)
+	case "fork":
+		return fork()
+	}
+	return os.ErrInvalid
 }
 
 func cache(how, amount string) error {
@@ -148,7 +157,7 @@ func cache(how, amount string) error {
 		go func() {
 			for ; ; time.Sleep(20 * time.Millisecond) {
 				for i := 0; i < len(pages); i += os.Getpagesize() {
-					scanned += pages[i]
+					atomic.LoadUint32((*uint32)(unsafe.Pointer(&pages[i])))
 				}
 			}
 		}()
@@ -156,10 +165,7 @@ func cache(how, amount string) error {
 	return err
 }
 
-var (
-	kept    []*os.File // From the garbage collector.
-	scanned byte
-)
+var kept []*os.File // From the garbage collector.
 
 func touch(amount string, touches func(page int) bool) error {
 	size, err := grant.ParseBytes(amount)

@@ -127,8 +127,8 @@ func squeeze(t *testing.T, meanwhile func(*cluster), afterwards func(*cluster)) 
 	t.Parallel()
 	c := newCluster(t, 2, "--services", "cgroup=web")
 	steps := []string{"say", "await=" + c.File("grow")}
-	for i := range 7 { // In steps, since a node this small has no reserve for a full-speed rush.
-		steps = append(steps, "hold=48Mi", "say", "await="+c.File(fmt.Sprint(i)))
+	for i := range 20 { // In steps, since a node this small has no reserve for a full-speed rush.
+		steps = append(steps, "hold=24Mi", "say", "await="+c.File(fmt.Sprint(i)))
 	}
 	web := c.Service("web", steps...)
 	web.Heard()
@@ -139,9 +139,9 @@ func squeeze(t *testing.T, meanwhile func(*cluster), afterwards func(*cluster)) 
 	}
 	meanwhile(c)
 	c.Signal("grow")
-	for i := range 7 {
+	for i := range 20 {
 		web.Heard()
-		time.Sleep(300 * time.Millisecond)
+		time.Sleep(150 * time.Millisecond)
 		c.Signal(fmt.Sprint(i))
 	}
 	linuxtest.Eventually(t, "the cheapest is killed", func() bool { return !c.running("cheap") })

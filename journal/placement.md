@@ -92,3 +92,27 @@ The alternative, a steadiness that the node reports (`T_STEADY` in `55fd9f0`), n
 | Claims after one line, not half | 0.836 / 0.0187 |
 
 Spiky nodes and those with a slow wave compete for the short tasks: the first turn them into less rework, the second into harvest.
+
+## Many shapes
+
+Each placement scanned every lane, and each lane that came or went moved an array of them all. With 300,000 kinds, 26 tasks finished a second.
+
+| Option | Why not |
+| --- | --- |
+| Round sizes into classes, with one lane for each | A head that fits no node blocks the smaller tasks of its class for ever |
+| Let only the first lanes into placement | The same, once tasks that fit no node fill the front |
+| **Scan the first 32 lanes, and search a tree for the rest** | Chosen. With up to 32 shapes nothing changes, and `rush` gives the same figures |
+
+An end, the start that follows it and a submission, with 600,000 tasks waiting, on 8 cores of an AMD EPYC
+(`go test ./internal/batch/placement -run xx -bench Shapes`):
+
+| The tasks have | Before, with only 60,000 waiting, on a busy machine | Now | Finished a second, in a whole cluster |
+| --- | --- | --- | --- |
+| One shape | 0.3 µs | 0.6 µs | 7,773 |
+| A kind each | 5,800 µs | 5.5 µs | 7,727 |
+| A size each | 5,000 µs | 67 µs | 7,426, with 42,000 sizes |
+
+The cluster was one scheduler, one broker and 250 simulated nodes on that machine. The nodes were 96% full or more, so they set the pace, and nothing was killed.
+So the cost is bounded, and is not quite the same: with a size for every task, one scheduler tops out near 15,000 starts a second. A search
+then visits about 270 branches along the edge of what fits. Going to the earlier child first saved none of them. Stopping at the first fit would, but it gives
+up the order of age. The first tree held its keys in the lanes and ordered equal requests at random, and took 50 to 70 µs for kinds, in cache misses.

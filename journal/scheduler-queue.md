@@ -1,52 +1,73 @@
-# The scheduler's queue on disk
+# The scheduler's queue
 
-**Problem.** The queue must carry well over 20,000 tasks a second with specs of 1 KiB, survive SIGKILL, never run a
-finished task again, and pass to a standby whose predecessor may only be frozen.
+**Problem.** An acknowledged task is saved data, and the queue was one file on one disk. A standby needed the same folder. It read the
+whole file under the lock that heartbeats need, so with 2 million tasks of 1 KiB a takeover took 29 s and 7.4 GiB, and 4,448 containers
+were killed. A restart also copied the file, so a queue that filled half of its disk could not restart. The aims: three copies with no
+shared file system, a takeover in 3 s with no kill, and 1 GiB a process. A laptop still runs one process.
 
-## Ids without a write of their own
+## The project's Raft layer, or a database
 
-A scheduler must know every id that it asked for after a crash. The plain way is to sync each id before its request,
-which puts a sync between every container's end and its replacement.
+| | etcd | `raftlog` with Pebble |
+| --- | --- | --- |
+| Memory with 2 million tasks of 1 KiB | 4.9 GiB at the peak of filling, and 3.5 GiB after a restart, besides the scheduler's own | 0.85 to 1.0 GiB, the scheduler included |
+| Restart with those | 23 s | 5 s |
+| A member returns with an old or empty disk while the leader is down | It votes, and an acknowledged write is lost (seen with 3.7.4) | It waits, and nothing is lost ([restart-gate.md](restart-gate.md)) |
+| To install | Three more servers, with certificates of their own | Nothing |
 
-Ids are instead made from what is already stored: `QUEUE-TASK-SESSION-ATTEMPT`. A task is synced before it is placed,
-and SESSION is never repeated. A new session lists the unfinished ids and replays the unconfirmed
-ends, and each id names its task. An id in neither has not run, and its fenced session can't start it. So the disk
-sees a task twice, when it arrives and when it is final, and never on the way to a node.
+The etcd figures are of one member of 3.4.16 on a busy 32-core AMD EPYC, filled in transactions of 500. PostgreSQL was weighed only on paper:
+its failover needs a manager and a consensus store beside it. With any database the standbys would still need a feed of changes to stay warm,
+which a Raft log is. So the queue uses `raftlog`, which needed one new option, the role of its members.
 
-SESSION was at first the session's number, which a restore raised by a million. That repeated ids when one backup was
-restored twice, when the backup lacked the pool, and when a lost ledger was founded again. A random skip in the ledger would
-have mended only the first two. SESSION is now the number plus 40 bits of the cluster's random id, at a cost of seven bytes an id.
+## Where the state lives
 
-The cost: the queue doesn't know which of its tasks were in flight. If a scheduler with another queue confirms their
-ends, and the ledger then forgets those, the tasks run again. With stored ids they could have been marked unknown.
+- **The leader decides, and the log carries the outcome.** Entries are rows, not commands. So placement stays out of the replicated code,
+  and a change to it needs no new format. Each entry names its leader's term, and is void under another.
+- **Pebble, with its own log off.** bbolt, which the project already had, was weighed on paper: tasks end in random order, so each would
+  dirty a page, and the file is mapped whole. An LSM tree takes blind writes, and its files can be sent as they are.
+- **A snapshot is about 150 bytes.** It says only how far the database had flushed. A real one would double the disk, be rewritten as the log
+  grows, and be read at each restart. A replica that is behind a snapshot fetches a peer's files, while that peer keeps its log. The cost: the log is
+  kept for only 10 s behind a snapshot, so a busy queue's replica that was away for a minute copies everything, which took about a minute for 2.4 GB.
+- **Specs go ahead in entries of 128 KiB.** The library caches 512 entries and keeps 1,024 whatever their size, so whole submissions could
+  have held gigabytes. A task exists only once its row commits, and a new leader drops the specs that have none.
+- **A spec is read after its node is picked.** The room is reserved meanwhile. Reading ahead for the front of each lane would have changed what
+  is placed where. This way `replay` of `rush` gives the same figures to the last digit.
+- **Standbys keep a Core.** Reading 2 million rows takes about 5 s, mostly in page faults and the map, which alone misses the aim. A deposed leader
+  does read them, since its Core may hold changes that never committed, and it passes the lead on if it is elected meanwhile.
+- **A new session places nothing until a save succeeds.** A deposed leader's session can open late, after its successor has cancelled tasks.
+- **A leader that no broker answers hands over.** Raft alone would keep it while the grants ran out.
 
-`TestEveryStoredTaskFinishesExactlyOnceAcrossCrashes` crashes the cores at random points over 300 seeds. It passed
-from the start, yet `replay` of `rush-faults` found a bug beside it: after a restart the client showed amounts below
-containers that had ended between the two sessions, before it had delivered those ends. It now shows no grant until it
-has caught up (16144c5).
+## Container ids without a write of their own
 
-## A log of our own, not bbolt
+A scheduler must know every id that it asked for after a crash. Syncing each before its request would put a commit between every container's
+end and its replacement. Ids are instead made from what is already stored: `QUEUE-TASK-SESSION-ATTEMPT`. A task is stored before it is placed,
+and SESSION is never repeated: it is the session's number plus 40 bits of the cluster's random id. The number alone repeated when one backup of
+the ledger was restored twice. A new session lists the unfinished ids and replays the unconfirmed ends, and each id names its task. An id in
+neither has not run, and its fenced session can't start it. [task-ids.md](task-ids.md) is about the tasks' own ids.
 
-This was decided on paper; bbolt was not run. It holds a file lock, so a frozen scheduler would shut its standby out.
-And tasks finish in random order, so each would dirty a page of its own.
+## On separate machines
 
-The queue is one append-only file of checksummed frames, with group commit, rewritten in the background at twice its
-snapshot. Parts of a spec that equal the previous one's are left out, and shared in memory when read; the rest goes
-through Zstandard. A test holds a 1 KiB task, arrival and end together, to under 60 bytes of file. That hid a
-trap: a bound in bytes alone lets millions of dead changes gather, and a restart must replay them all. It showed when a
-test that expected rewrites saw none. Changes are now counted too.
+Three schedulers ran on virtual machines of 4 cores (AMD EPYC). A fourth had a broker, 250 simulated nodes with 5,500 containers, and 100
+clients that submitted, repeated keys, waited and cancelled. Between 2.0 and 2.3 million tasks of 1 KiB of random bytes were queued throughout.
+Each fault was tried once, in one run of 20 minutes.
 
-Measured on a 32-core AMD EPYC at a load average near 100, with one caller that waits for two syncs a batch: 86,000
-tasks a second from submission to a final state in batches of 1,000, with 200,000 waiting
-(`go test ./internal/scheduler -run xx -bench Durable`). Batches of 100 gave 24,000, with other tests on the same disk.
+| Fault | Longest gap between acknowledgements |
+| --- | --- |
+| The leader loses power | 1.4 s |
+| The leader is cut off from everything | 1.4 s |
+| The leader is frozen for 12 s | 2.4 s. Its successor had a session after 1.0 s; the rest is the clients' wait for a slow server |
+| A follower returns with an empty disk, and later with an old one | None over 0.6 s |
+| All three lose power | 27 s, of which 6 s came after the last was started |
+| All three are killed with 4 GiB of specs, on disks that are 61% full | 6.6 s |
 
-## Fencing without a lock
+Of 3,132,733 acknowledged tasks, none was missing, ran to its end twice, or had a state that the ledger's ends contradict. No container was killed.
 
-The session fences a predecessor's requests, but not its disk: on waking it could acknowledge a submission that its
-successor never reads. So a successor renames the queue's folder before it reads, and a write counts only if the folder
-still has its name afterwards. The successor works on a copy, because the predecessor's open file would otherwise let it
-append tasks under numbers that are by then reused.
+Memory, with 2.1 million queued: 0.68 GiB of the process's own, and up to 0.37 GiB of clean file pages, mostly the mapped Raft log. The
+peak of both together was 0.85 to 0.96 GiB, and 1.01 GiB in a deposed leader. **It misses 1 GiB under a flood of submissions:** the leader reached 1.1 GiB with small specs, and 1.4 GiB with
+specs of 200 KB.
 
-In one run each on loopback, a standby had taken over 5.3 s after its predecessor was cut off, and 15.1 s after it went deaf.
+What went wrong on the way:
 
-A standby with a disk of its own would need the queue replicated, which is a second Raft group. That was not built.
+- The heap was let grow to 2.5 times what is live, and the leader peaked at 2.9 GiB. `GOGC=25` behind a long queue (6e35b17) still peaked at 1.3 GiB,
+  because garbage that is made during a collection counts as live. A memory limit from the count of tasks does not drift that way.
+- Keys were looked up under one lock, each with a read of a block. With 3 million on disk, one large call held up every other for 0.8 s. A call now
+  claims only its own keys, and asks the Bloom filters. That change was in the run only for its last minute, with no large calls.

@@ -105,10 +105,15 @@ func queuesOf(s *host.Sample) Queues {
 	q := Queues{Probed: true}
 	const alike, unlike = 0.36, 2
 	var cores, requests, tightest float64
-	var mixed, unknown bool
+	var all, workload float64 // Requested cores. Replicas are usually listed together.
+	smallest := math.Inf(1)
+	var unknown bool
 	for i := range s.Services {
 		v := &s.Services[i]
-		mixed, unknown = mixed || v.Workload != s.Services[0].Workload, unknown || v.P99Target <= 0
+		all, workload, unknown = all+v.Request.CPU.Cores(), workload+v.Request.CPU.Cores(), unknown || v.P99Target <= 0
+		if workload > 0 && (i+1 == len(s.Services) || s.Services[i+1].Workload != v.Workload) {
+			smallest, workload = min(smallest, workload), 0
+		}
 		if q.Probed = q.Probed && v.P99 > 0; v.P99Target > 0 {
 			urgency := 1 / v.P99Target.Seconds()
 			cores, requests, tightest = cores+v.Request.CPU.Cores(), requests+v.Request.CPU.Cores()*urgency, max(tightest, urgency)
@@ -119,8 +124,9 @@ func queuesOf(s *host.Sample) Queues {
 	if q.Spare = alike; requests > 0 {
 		q.Spare = max(alike, min(bound, alike*tightest*cores/requests))
 	}
-	if q.MostSpare = q.Spare; mixed && unknown {
-		q.MostSpare = max(q.Spare, bound)
+	// No targets could ask for more than if the smallest workload were by far the most urgent.
+	if q.MostSpare = q.Spare; unknown {
+		q.MostSpare = max(q.Spare, min(bound, alike*all/smallest))
 	}
 	return q
 }

@@ -140,6 +140,7 @@ func (c *Core) count(containers []host.Container) (ended bool) {
 func (c *Core) decide(containers []host.Container) {
 	d := &c.decision
 	d.Evict, d.Due = d.Evict[:0], c.due(c.stepped)
+	d.Doubtful = c.fitBy != 0 || !c.holding(c.stepped.Add(c.lease.Hold*3/5))
 	if c.blind = c.host.Sample(&c.reading); c.blind == nil {
 		c.sample, c.reading = c.reading, c.sample
 		c.policy.Decide(&c.sample, containers, d)

@@ -29,6 +29,7 @@ type Envelope struct {
 	clearing  bool
 	lookedAt  mono.Time
 	fittedAt  mono.Time   // When the requests of all containers, dying ones included, last fitted Idle.
+	coolAt    mono.Time   // When the services could last have borne the whole loan in one round.
 	borneAt   mono.Time   // When their CPU was last within three times the idle cores.
 	dying     grant.Bytes // What dying containers held at the last look.
 	flowedAt  mono.Time   // When that last fell.
@@ -136,12 +137,13 @@ func (e *Envelope) Clamp(s *host.Sample, containers []host.Container, o *Orders)
 	// Paused containers grow in small pages, which makes everybody's dearer.
 	grown := e.Loan
 	if slices.ContainsFunc(containers, func(k host.Container) bool { return k.Phase < host.Dying && k.Memory < k.Request.Memory }) {
-		grown = loanOf(s, containers, e.Reserve, grant.Bytes(freeX*float64(max(0, e.Idle-Allocated(containers).Memory))), growing)
+		grown = loanOf(s, containers, e.Reserve, grant.Bytes(freeX*float64(max(0, e.Idle-Allocated(containers).Memory))), growing, growUpTo)
 	}
 	room := grown.Room()
 	if e.breaker.open(s.At) {
 		room = Room{}
 	}
+	room.Total = min(room.Total, max(0, growUpTo*e.bearable()-grown.Cost))
 	e.limits = grown.share(room, containers, l, e.limits[:0])
 	l.Containers = e.limits
 
@@ -153,8 +155,13 @@ func (e *Envelope) Clamp(s *host.Sample, containers []host.Container, o *Orders)
 func (b *Bounds) wakeGap() grant.Bytes { return max(b.Reserve/4, (b.Free-b.Reserve)/4) }
 
 func (e *Envelope) loan(s *host.Sample, containers []host.Container, growing int) Loan {
-	return loanOf(s, containers, e.Reserve, max(0, e.Idle-s.BatchMemory-e.wakeGap()-e.grown(lookAhead)), growing)
+	return loanOf(s, containers, e.Reserve, max(0, e.Idle-s.BatchMemory-e.wakeGap()-e.grown(lookAhead)), growing, 1)
 }
+
+// bearable is the core-seconds of teardown that the services can bear in one round, at their present load.
+func (e *Envelope) bearable() float64 { return max(e.Loan.Budget, e.breaker.idle*recoveryK*bearX) }
+
+var bearX = Knob("BEARX", 0.8)
 
 // hurts reports whether so many victims at the highest weight leave the services too little.
 func (e *Envelope) hurts(victims float64) bool {

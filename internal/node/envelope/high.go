@@ -17,11 +17,11 @@ const overshoot = float64(48 * grant.MiB)
 const leastHigh = 32 * grant.MiB
 
 // Room is how much a Loan's Slow and Cost may still grow.
-type Room struct{ Slow, Cost float64 }
+type Room struct{ Slow, Cost, Total float64 }
 
 // Room returns what is left of the loan's bounds.
 func (n *Loan) Room() Room {
-	return Room{max(0, growUpTo*float64(n.Unrequested)-float64(n.Slow)), max(0, growUpTo*n.Budget-n.Cost)}
+	return Room{max(0, growUpTo*float64(n.Unrequested)-float64(n.Slow)), max(0, min(growUpTo*n.Budget-n.AtRisk, growUpTo*n.Most-n.Cost)), max(0, growUpTo*n.Most-n.Cost)}
 }
 
 // share lowers each container's High to its part of room, and appends the limits of all to buffer. Paused containers
@@ -42,15 +42,25 @@ func (n *Loan) share(room Room, containers []host.Container, l *host.Limits, buf
 		grown := *k
 		if k.Memory < k.Request.Memory {
 			part := 1 / float64(len(containers)+1)
-			mine := Room{part * room.Slow, part * room.Cost}
 			if k.Paused && turns > 0 {
-				mine, turns = Room{0.75 * room.Slow, 0.75 * room.Cost}, turns-1
+				part, turns = 0.75, turns-1
 			} else if k.Paused {
-				mine.Slow = 0
+				part = 0
 			}
-			grown.Memory = min(k.Request.Memory, n.most(k, mine))
-			room.Slow = max(0, room.Slow-float64(n.Left(&grown, n.Window)-n.Left(k, n.Window)))
-			room.Cost = max(0, room.Cost-(n.Teardown(&grown)-n.Teardown(k)))
+			grown.Memory = min(k.Request.Memory, n.most(k, Room{Slow: part * room.Slow, Cost: max(part, 1/float64(len(containers)+1)) * room.Cost}))
+			whole := float64(k.Request.Memory - n.Left(k, n.Window))
+			if n.Sheltered(k) {
+				whole = 0
+			}
+			// It may grow further where it would be sheltered.
+			if further := min(k.Request.Memory, n.most(k, Room{Slow: float64(k.Request.Memory), Cost: part * room.Total})); whole <= room.Slow && further > grown.Memory {
+				grown.Memory, room.Slow = further, room.Slow-whole
+			} else {
+				room.Slow = max(0, room.Slow-float64(n.Left(&grown, n.Window)-n.Left(k, n.Window)))
+				room.Cost = max(0, room.Cost-(n.Teardown(&grown)-n.Teardown(k)))
+			}
+			room.Total = max(0, room.Total-(n.Teardown(&grown)-n.Teardown(k)))
+			room.Cost = min(room.Cost, room.Total)
 		}
 		if own.High = lower(own.High, grown.Memory); k.Inherited {
 			own.High = 0
@@ -76,7 +86,7 @@ func (n *Loan) most(k *host.Container, room Room) grant.Bytes {
 // CouldHold reports whether a container could grow to its request, if the given share of it were huge.
 func (n *Loan) CouldHold(k *host.Container, huge float64) bool {
 	whole, room := host.Container{Memory: k.Request.Memory, Huge: grant.Bytes(huge * float64(k.Request.Memory))}, n.Room()
-	return n.Teardown(&whole) <= min(growUpTo*longestTeardown.Seconds(), n.Teardown(k)+room.Cost) &&
+	return n.Teardown(&whole) <= min(growUpTo*longestTeardown.Seconds(), n.Teardown(k)+room.Total) &&
 		float64(n.Left(&whole, growUpTo*n.Window)-n.Left(k, n.Window)) <= room.Slow
 }
 

@@ -1,8 +1,10 @@
 package envelope
 
 import (
+	"slices"
 	"time"
 
+	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/node/host"
 )
@@ -33,7 +35,7 @@ var (
 	stallX    = Knob("STALLX", 1)
 	spanK     = Knob("SPAN", 0.2)
 	recoveryK = Knob("RECOVERY", 1.7)
-	doses     = Knob("DOSES", 1)
+	doses     = Knob("DOSES", 4)
 )
 
 // Loan is what it would cost to take batch's memory back, beside what the services can bear. Times are in seconds.
@@ -47,6 +49,8 @@ type Loan struct {
 	// Cost is the core-seconds of freeing everything. Budget is what services that use all the CPU that they requested
 	// can lose, and have caught up within Restore.
 	Cost, Budget float64
+	AtRisk, Most float64
+	sheltered    []container.ID
 	// Window is the core-seconds that each container would get, were all killed, before such services had stalled
 	// for memory for as long as they can bear.
 	Window float64
@@ -89,7 +93,7 @@ func (n *Loan) allLeft(containers []host.Container, seconds float64) (sum grant.
 }
 
 // loanOf works out the loan, where services have taken all but free by the time that kills begin.
-func loanOf(s *host.Sample, containers []host.Container, reserve, free grant.Bytes, growing int) Loan {
+func loanOf(s *host.Sample, containers []host.Container, reserve, free grant.Bytes, growing int, part float64) Loan {
 	claimed, target := s.Unannounced.Add(grant.Resources{Memory: s.MemoryFloor + s.OtherMemory + reserve/4}), recovery/8
 	for i := range s.Services {
 		v := &s.Services[i]
@@ -107,8 +111,9 @@ func loanOf(s *host.Sample, containers []host.Container, reserve, free grant.Byt
 
 	n := Loan{cores: max(1, victimsShare*capacity), Unrequested: unclaimed.Memory}
 	// Placements may follow one another, each with its own round of kills.
-	n.Budget = doses * (stall - stallX*(idle-leastIdleShare)*recoveryK*0.6) * capacity
+	n.Budget = (stall - stallX*(idle-leastIdleShare)*recoveryK*0.6) * capacity
 	n.Budget = min(n.Budget, longestTeardown.Seconds()*n.cores)
+	n.Most = max(n.Budget, min(doses*(stall-stallX*(idle-leastIdleShare)*recoveryK)*capacity, longestTeardown.Seconds()*n.cores))
 	n.setPrice(containers, min(max(stall, spanK), longestTeardown.Seconds()), capacity, growing)
 	var count float64
 	for i := range containers {
@@ -125,8 +130,44 @@ func loanOf(s *host.Sample, containers []host.Container, reserve, free grant.Byt
 	}
 	// The cores that victims have before then queue work too.
 	n.Window = pace * min(stall+headStart*(1-min(1, count/capacity))-killLatency.Seconds(), longestTeardown.Seconds())
-	n.Slow = n.allLeft(containers, n.Window)
+	n.Slow, n.AtRisk = n.allLeft(containers, n.Window), n.Cost
+	n.shelter(containers, float64(n.Unrequested)*part)
 	return n
+}
+
+var shelterTo = Knob("SHELTER", 0.55)
+
+// shelter sets aside the costliest containers that fit room whole. No demand within a request can need their memory.
+func (n *Loan) shelter(containers []host.Container, room float64) {
+	for n.AtRisk > shelterTo*n.Budget {
+		var best *host.Container
+		var bestPrice float64
+		for i := range containers {
+			k := &containers[i]
+			price := n.Teardown(k) / float64(max(1, k.Request.Memory))
+			if price > max(bestPrice, 3*hugePrice) && k.Phase < host.Dying && float64(n.Slow+k.Request.Memory-n.Left(k, n.Window)) <= room && !n.Sheltered(k) {
+				best, bestPrice = k, price
+			}
+		}
+		if best == nil {
+			return
+		}
+		n.sheltered = append(n.sheltered, best.ID)
+		n.Slow, n.AtRisk = n.Slow+best.Request.Memory-n.Left(best, n.Window), n.AtRisk-n.Teardown(best)
+	}
+}
+
+// Sheltered reports whether a container sits whole in memory that no service can claim.
+func (n *Loan) Sheltered(k *host.Container) bool { return slices.Contains(n.sheltered, k.ID) }
+
+// Exposed returns size, but zero for sheltered containers.
+func (n *Loan) Exposed(size Size) Size {
+	return func(k *host.Container) grant.Resources {
+		if n.Sheltered(k) {
+			return grant.Resources{}
+		}
+		return size(k)
+	}
 }
 
 // setPrice counts the containers that would be freeing small pages at once, over a span.
@@ -146,5 +187,5 @@ func (n *Loan) setPrice(containers []host.Container, span, capacity float64, gro
 }
 
 func (n *Loan) exceeded() bool {
-	return n.Slow > n.Unrequested || n.Cost > n.Budget || n.longest > longestTeardown.Seconds()
+	return n.Slow > n.Unrequested || n.AtRisk > n.Budget || n.Cost > n.Most || n.longest > longestTeardown.Seconds()
 }

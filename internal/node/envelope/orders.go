@@ -17,6 +17,8 @@ type Orders struct {
 	Evict  []Eviction
 	// Due says that victims must be gone soon, as when a lease is running out. The agent or the keeper sets it.
 	Due bool
+	// Doubtful says that the lease is not being renewed, so that all containers may soon be Due.
+	Doubtful bool
 	// ClearTime is how long before a deadline kills must begin, if all of the containers may have to go. The envelope sets it.
 	ClearTime time.Duration
 }

@@ -2,6 +2,7 @@ package envelope
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"sublet.example/sublet/container"
@@ -60,6 +61,8 @@ func (r *reclaim) run() (hurry bool) {
 	if r.breaker.open(r.now) {
 		r.orders.Evict = r.orders.Evict[:0]
 	}
+	r.ration()
+	r.forLoad()
 	r.forStarvation(0)
 	r.forOverdraft(0)
 	r.forLoan()
@@ -74,6 +77,54 @@ func (r *reclaim) run() (hurry bool) {
 		r.forRound(Restore + calm)
 	}
 	return hurry
+}
+
+// ration drops the planner's evictions beyond what the services could bear, were they to want all their CPU now.
+func (r *reclaim) ration() {
+	if len(r.orders.Evict) == 0 {
+		return
+	}
+	var cost float64
+	for i := range r.containers {
+		if k := &r.containers[i]; k.Phase > host.Live {
+			cost += r.Loan.Teardown(k)
+		}
+	}
+	r.orders.Evict = slices.DeleteFunc(r.orders.Evict, func(e Eviction) bool {
+		i := slices.IndexFunc(r.containers, func(k host.Container) bool { return k.ID == e.ID })
+		if i < 0 || r.containers[i].Phase != host.Live {
+			return i < 0
+		}
+		more := r.Loan.Teardown(&r.containers[i])
+		if cost > 0 && cost+more > r.Loan.Budget {
+			return true
+		}
+		cost += more
+		return false
+	})
+}
+
+// hotFor is how long a loan may pass what the services can bear at their present load. Nothing must go sooner for CPU.
+var hotFor = time.Duration(Knob("HOTFOR", 24) * 1e9)
+
+// forLoad brings the whole loan down to one round, a round at a time, before all of it may have to go.
+func (r *reclaim) forLoad() {
+	if r.Loan.Cost <= r.bearable() || r.Load.Span == 0 {
+		r.coolAt = r.now
+	}
+	if r.coolAt == r.now || r.now.Sub(r.coolAt) < hotFor && !r.orders.Doubtful || r.breaker.open(r.now) || r.victims().count > 0 {
+		return
+	}
+	r.kill(grant.Resources{CPU: milli(min(r.Loan.Cost-growUpTo*r.bearable(), 0.6*r.Loan.Budget))}, r.cost, container.ReclaimedMemory, func() string {
+		return fmt.Sprintf("services left %.1f cores, too few to free batch's small pages in time", r.breaker.idle)
+	})
+}
+
+func (r *reclaim) cost(k *host.Container) grant.Resources {
+	if k.Inherited {
+		return grant.Resources{}
+	}
+	return grant.Resources{CPU: milli(r.Loan.Teardown(k))}
 }
 
 func (r *reclaim) forRound(ahead time.Duration) {
@@ -177,8 +228,9 @@ func (r *reclaim) forLoan() {
 	}
 	costly := bounded(func(k *host.Container) grant.Resources { return grant.Resources{Memory: r.Loan.Left(k, n.Window)} })
 	r.kill(grant.Resources{Memory: r.staying(costly).Memory - n.Unrequested}, costly, container.ReclaimedMemory, readings)
-	cost := bounded(func(k *host.Container) grant.Resources { return grant.Resources{CPU: milli(r.Loan.Teardown(k))} })
-	r.kill(grant.Resources{CPU: r.staying(cost).CPU - milli(n.Budget)}, cost, container.ReclaimedMemory, readings)
+	exposed := n.Exposed(r.cost)
+	r.kill(grant.Resources{CPU: r.staying(exposed).CPU - milli(n.Budget)}, exposed, container.ReclaimedMemory, readings)
+	r.kill(grant.Resources{CPU: r.staying(r.cost).CPU - milli(n.Most)}, r.cost, container.ReclaimedMemory, readings)
 }
 
 // forMemory keeps room for the services' pages, and brings the containers' requests back within Idle in time.
@@ -228,9 +280,9 @@ func (r *reclaim) forPages(room grant.Bytes, readings func() string) {
 			held += k.Memory
 		}
 	}
-	r.kill(grant.Resources{Memory: held - room}, func(k *host.Container) grant.Resources {
+	r.kill(grant.Resources{Memory: held - room}, r.Loan.Exposed(func(k *host.Container) grant.Resources {
 		return grant.Resources{Memory: k.Memory - r.Loan.Left(k, window)}
-	}, container.ReclaimedMemory, readings)
+	}), container.ReclaimedMemory, readings)
 }
 
 // forRequests kills until the requests that stay fit room. It prefers victims that can be gone in the time left.
@@ -241,12 +293,12 @@ func (r *reclaim) forRequests(room grant.Bytes, left time.Duration, readings fun
 		}
 	}
 	quick := func(k *host.Container) grant.Resources {
-		if r.Loan.Teardown(k) > (left - lookAhead).Seconds() {
+		if r.Loan.Sheltered(k) || r.Loan.Teardown(k) > (left-lookAhead).Seconds() {
 			return grant.Resources{}
 		}
 		return k.Request
 	}
-	for _, size := range [...]Size{quick, request} {
+	for _, size := range [...]Size{quick, r.Loan.Exposed(request), request} {
 		r.kill(grant.Resources{Memory: r.staying(request).Memory - room}, size, container.ReclaimedMemory, readings)
 	}
 }

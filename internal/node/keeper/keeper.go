@@ -87,6 +87,7 @@ func (c *Core) needed(now mono.Time, w host.Watch, woken bool) bool {
 func (c *Core) guard(containers []host.Container) error {
 	d := &c.orders
 	d.Evict, d.Limits = d.Evict[:0], host.Limits{Resources: grant.Resources{Memory: envelope.Allocated(containers).Memory}}
+	d.Doubtful = true
 	unread := c.host.Sample(&c.sample)
 	if unread == nil {
 		c.envelope.Look(&c.sample, containers)

@@ -3,6 +3,7 @@ package planner
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -37,6 +38,9 @@ var shortAt, eager, together = knob("SHORT", 0.5), knob("EAGER", 1), int(knob("T
 func (c *collapser) step(now mono.Time, containers []host.Container, loan *envelope.Loan, running bool, d *Decision) {
 	room := loan.Room()
 	short := room.Slow <= shortAt*float64(loan.Unrequested) || room.Cost < shortAt*loan.Budget || eager > 0
+	if room.Cost > 0.7*loan.Budget {
+		c.most = math.MaxInt64 / 2
+	}
 	c.limits = c.limits[:0]
 	var waiting []*host.Container
 	for i := range containers {
@@ -53,7 +57,7 @@ func (c *collapser) step(now mono.Time, containers []host.Container, loan *envel
 		c.limits = append(c.limits, host.ContainerLimits{ID: k.ID, Collapse: true})
 	}
 	// The last of the room is kept for containers that turn huge, since it holds many more of those.
-	if room.Cost < keepCost*loan.Budget || room.Slow < keepSlow*float64(loan.Unrequested) {
+	if room.Total < keepCost*loan.Budget || room.Slow < keepSlow*float64(loan.Unrequested) {
 		for i := range containers {
 			if k := &containers[i]; k.Paused {
 				high := max(k.Memory, grant.Bytes(float64(k.Huge)/0.75)+grant.GiB/4)
@@ -97,7 +101,7 @@ func (c *collapser) evictStuck(now mono.Time, containers []host.Container, loan 
 			d.Add(k, container.ReclaimedMemory, fmt.Sprintf("it wanted more memory than the node could free in time: %v of its %v "+
 				"were huge pages, and services may claim all but %v", k.Huge, k.Memory, loan.Unrequested), 0)
 			// One container that won't turn huge says nothing of the next.
-			if c.evicted++; c.evicted >= mostEvicted {
+			if c.evicted++; c.evicted >= mostEvicted && loan.Room().Cost < loan.Budget/2 {
 				c.most = envelope.Total(containers, d.live).Memory
 			}
 			return // That may make room for the others.

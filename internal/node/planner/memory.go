@@ -33,7 +33,7 @@ func (p *lender) killAhead(s *host.Sample, containers []host.Container, d *Decis
 	}
 	room := max(0, e.Idle-max(e.Reserve, min(e.Reserve+grant.Bytes(ahead), e.Wanted)))
 	live := d.live
-	for _, i := range envelope.Victims(containers, grant.Resources{Memory: envelope.Total(containers, live).Memory - room}, live) {
+	for _, i := range envelope.Victims(containers, grant.Resources{Memory: envelope.Total(containers, live).Memory - room}, e.Loan.Exposed(live)) {
 		d.Add(&containers[i], container.ReclaimedMemory, fmt.Sprintf("services held %v and grew %v/s, %s most; a reserve of %v left %v",
 			e.Used, grant.Bytes(e.Growth), p.meter.memoryGrower(s), e.Reserve, room), 0)
 	}

@@ -32,7 +32,7 @@ type pause struct {
 	memory grant.Bytes
 }
 
-var keepCost, keepSlow = knob("KEEPC", 0.3), knob("KEEPS", 0)
+var keepCost, keepSlow = knob("KEEPC", 0), knob("KEEPS", 0)
 var shortAt, eager, together = knob("SHORT", 0.5), knob("EAGER", 1), int(knob("TOGETHER", 2))
 
 func (c *collapser) step(now mono.Time, containers []host.Container, loan *envelope.Loan, running bool, d *Decision) {

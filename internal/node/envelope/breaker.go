@@ -10,7 +10,7 @@ const (
 	// hotShare is the services' share of the machine above which batch at idle priority no longer yields in time.
 	hotShare = 0.95
 	// doubtfulFor is how long batch may run while services with no probe may be crowded.
-	doubtfulFor = 1300 * time.Millisecond
+	doubtfulFor = 1000 * time.Millisecond
 )
 
 var slowAt, luck = Knob("SLOWAT", 0.85), Knob("LUCK", 1)
@@ -31,7 +31,7 @@ type breaker struct {
 	debt  float64 // The core-seconds of work that have queued.
 }
 
-var capLuck = Knob("CAPLUCK", 0.4)
+var capLuck = Knob("CAPLUCK", 0.7)
 
 // quota returns the most cores that batch may have: what it has had, and a part of the spare cores that the services
 // can do without. Batch makes their work dearer, so each core of it may take several.
@@ -44,7 +44,8 @@ func quota(l *Load) float64 {
 }
 
 // pass keeps the breaker open until the services should have worked off their queue.
-func (b *breaker) pass(now mono.Time, seconds float64, l *Load) {
+func (b *breaker) pass(now mono.Time, seconds float64, l *Load, unrequested float64) {
+	b.idle = max(b.idle, unrequested)
 	if b.debt = max(0, b.debt+(b.taken-max(b.idle, leastIdleShare*l.Capacity))*min(seconds, Patience.Seconds())); b.debt > 0 {
 		b.debt = min(b.debt, max(b.idle, leastIdleShare*l.Capacity)*Restore.Seconds())
 		b.trip(now)
@@ -64,13 +65,17 @@ func (b *breaker) step(now mono.Time, l *Load) {
 		b.trip(now)
 	}
 	// Requests come at random, so a second's reading is off by the square root of their number.
-	if l.Probed && !b.crowded || min(l.Left, l.Lately+l.Spare/2) >= l.MostSpare+luck*l.Noise {
+	doubtful := !l.Probed && min(l.Left, l.Lately+l.Spare/2) < l.MostSpare+luck*l.Noise
+	if l.Left < l.Spare/2 {
+		b.trip(now)
+	}
+	if l.AtMost >= l.Spare && !doubtful {
 		return
 	}
 	if now.Sub(b.last) > calm {
 		b.first = now
 	}
-	if b.last = now; now.Sub(b.first) >= doubtfulFor && !l.Probed || l.Left < l.Spare/2 {
+	if b.last = now; now.Sub(b.first) >= doubtfulFor || l.AtMost < l.Spare && b.first != now {
 		b.trip(now)
 	}
 }

@@ -53,10 +53,11 @@ type Bounds struct {
 // Look takes a reading.
 func (e *Envelope) Look(s *host.Sample, containers []host.Container) {
 	if s.At.Sub(e.lookedAt) > Patience { // What went before is not known, so assume the worst.
-		e.fittedAt, e.borneAt = s.At.Add(-Restore/2), cmp.Or(e.borneAt, s.At)
+		e.fittedAt, e.borneAt = s.At.Add(-Restore/2), cmp.Or(e.borneAt, s.At.Add(5*time.Second-overdrawnFor))
+		e.breaker.taken, e.breaker.debt = 0, 0
 		e.breaker.trip(s.At)
 	}
-	e.breaker.pass(s.At, s.At.Sub(e.lookedAt).Seconds(), &e.Load)
+	e.breaker.pass(s.At, s.At.Sub(e.lookedAt).Seconds(), &e.Load, unrequested(s))
 	e.lookedAt = s.At
 	e.readMemory(s)
 	var dying grant.Bytes
@@ -187,6 +188,20 @@ func (b *Bounds) raceAhead() time.Duration {
 
 // Resume tells a new Envelope what everything but batch held at an earlier time, so that its first Look knows the growth.
 func (e *Envelope) Resume(at mono.Time, used grant.Bytes) { e.meter.growth(at, used, 0) }
+
+// unrequested returns the cores that running services have not requested.
+func unrequested(s *host.Sample) float64 {
+	left := s.Capacity.CPU
+	for i := range s.Services {
+		if v := &s.Services[i]; !v.Held {
+			left -= v.Request.CPU
+		}
+	}
+	return left.Cores()
+}
+
+// Urgent reports whether a service is about to run out of memory, or is waiting to start.
+func (b *Bounds) Urgent(s *host.Sample) bool { return b.Racing() || holding(s) }
 
 func holding(s *host.Sample) bool {
 	for i := range s.Services {

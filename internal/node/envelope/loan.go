@@ -22,7 +22,7 @@ const (
 const (
 	// Services are taken to leave at least this share of the machine, and these cores. With less they miss their
 	// targets with no batch at all.
-	leastIdleShare, leastIdleCores = 0.03, 0.11
+	leastIdleShare, leastIdleCores = 0.03, 0.08
 	// unknownTarget is the latency target that is assumed of a service with no probe.
 	unknownTarget = 10 * time.Millisecond
 	// fastestGrowth is the bytes a second that a service can take for each core that it requests, in huge pages.
@@ -172,7 +172,7 @@ func (n *Loan) Exposed(size Size) Size {
 
 // setPrice counts the containers that would be freeing small pages at once, over a span.
 func (n *Loan) setPrice(containers []host.Container, span, capacity float64, growing int) {
-	var contending float64
+	var contending, all float64
 	n.price = smallPrice
 	for i := range containers {
 		k := &containers[i]
@@ -180,10 +180,10 @@ func (n *Loan) setPrice(containers []host.Container, span, capacity float64, gro
 		if k.Paused && growing > 0 {
 			share, growing = 1, growing-1
 		}
-		contending += share
+		contending, all = contending+share, all+max(share, smallPrice*float64(max(0, k.Memory-k.Huge))/max(span/8, n.Teardown(k)))
 	}
 	x := (min(max(contending, 1), contendedAt) - 1) / (contendedAt - 1)
-	n.price = max(smallPrice+(contendedPrice-smallPrice)*x*x, contendedPrice*min(1, contending/capacity))
+	n.price = max(smallPrice+(contendedPrice-smallPrice)*x*x, contendedPrice*min(1, all/capacity))
 }
 
 func (n *Loan) exceeded() bool {

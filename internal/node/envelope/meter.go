@@ -24,6 +24,8 @@ type Load struct {
 	// Left is the mean spare cores that services could count on beside batch, over the last second. Lately is the same
 	// over half a second.
 	Left, Lately float64
+	// AtMost is the most that they can have had in the last step.
+	AtMost float64
 	Queues
 }
 
@@ -45,6 +47,7 @@ type meter struct {
 	rest, batch     time.Duration
 	instances       uint64      // A digest of the services that rest is summed over.
 	idle, left, ran [10]float64 // Newest first.
+	luck            float64     // The variance of a reading about the true load.
 	readings        int
 
 	memoryAt mono.Time
@@ -85,6 +88,14 @@ func (m *meter) readCPU(s *host.Sample, l *Load) bool {
 	} else { // A jump in the load is not noise.
 		l.Noise += (min(math.Abs(m.left[0]-m.left[1]), 3*l.Noise+l.Capacity/500)*0.9 - l.Noise) / 50
 	}
+	// Luck in one reading is undone in the next, while a change in the load stays.
+	clip := func(v float64) float64 { return min(max(v, -4*l.Noise), 4*l.Noise) }
+	if m.readings <= 2 {
+		m.luck = l.Noise * l.Noise
+	} else {
+		m.luck += (-clip(m.left[0]-m.left[1])*clip(m.left[1]-m.left[2]) - m.luck) / 50
+	}
+	l.AtMost = m.left[0] + 3*math.Sqrt(max(0, m.luck))
 	mean := func(v []float64) (sum float64) {
 		v = v[:min(m.readings, len(v))]
 		for _, x := range v {

@@ -3,7 +3,7 @@ package envelope
 import "math"
 
 // allowance is how far, as a share of the machine, a minute's offers may average above the idle CPU as measured.
-const allowance = 0.045
+const allowance = 0.0445
 
 // offerWindow bounds the offer of CPU, so that no minute's mean passes what was idle by a twentieth of the machine.
 type offerWindow struct {
@@ -15,7 +15,7 @@ type offerWindow struct {
 }
 
 func (w *offerWindow) step(l *Load) {
-	idle, allowed := l.Capacity-l.Used, allowance*l.Capacity-0.15*l.Noise
+	idle, allowed := l.Capacity-l.Used, allowance*l.Capacity-0.2*l.Noise
 	w.span, w.idle, w.excess = w.span+l.Span, w.idle+idle*l.Span, w.excess+(w.offered-idle-allowed)*l.Span
 	if w.excess > l.Capacity/8+l.Noise {
 		w.most = min(w.most, idle)

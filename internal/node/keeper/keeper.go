@@ -78,7 +78,7 @@ func (c *Core) needed(now mono.Time, w host.Watch, woken bool) bool {
 	}
 	if c.inCharge = c.inCharge || silence > envelope.Patience; !c.inCharge && c.host.Sample(&c.sample) == nil {
 		c.envelope.Look(&c.sample, c.host.Containers())
-		c.inCharge = c.envelope.Racing()
+		c.inCharge = c.envelope.Urgent(&c.sample)
 	}
 	return c.inCharge
 }

@@ -42,6 +42,7 @@ func BenchmarkFootprint(b *testing.B) {
 		c.start(container.ID(fmt.Sprint("steady-", i)), task("sleep", "1h"))
 	}
 	programs := []int{c.agent.Process.Pid, c.keeper(0)}
+	gateway, _ := c.Scope.Parent.Child(c.Scope.Name + "-gateway").Processes()
 	measure := func(name string) {
 		time.Sleep(3 * time.Second)
 		before := usageOf(b, programs...)
@@ -49,7 +50,7 @@ func BenchmarkFootprint(b *testing.B) {
 		after := usageOf(b, programs...)
 		b.ReportMetric(100*(after.cpu-before.cpu).Seconds()/window.Seconds(), name+"-%core")
 		b.ReportMetric(after.rss.GiB()*1024, name+"-MiB")
-		b.Logf("%s: the agent has %v, and the keeper %v", name, usageOf(b, programs[0]), usageOf(b, programs[1]))
+		b.Logf("%s: the agent has %v, the keeper %v, and the gateway %v", name, usageOf(b, programs[0]), usageOf(b, programs[1]), usageOf(b, gateway...))
 	}
 	measure("steady")
 	b.Logf("each waiter holds %d KiB of its own", waiterMemory(b, c.Batch().Leaf("c-steady-0"))/grant.KiB)

@@ -5,6 +5,7 @@ package linux
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -264,7 +265,11 @@ func (h *Host) saveAll() {
 
 // Saved implements [host.Host].
 func (h *Host) Saved() []byte {
-	b, _ := os.ReadFile(filepath.Join(h.cfg.StateDir, historyFile)) // Without one, the policy starts afresh.
+	path := filepath.Join(h.cfg.StateDir, historyFile)
+	b, err := os.ReadFile(path) // Without one, the policy starts afresh.
+	if err == nil && !json.Valid(b) {
+		h.cfg.Log.Warn("the node's history is empty or torn, and will be learned again", "file", path)
+	}
 	return b
 }
 

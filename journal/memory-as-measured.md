@@ -63,9 +63,16 @@ The aim was agreement within 0.05 for the same file, and it is missed. These are
 
 Plain `cpu.idle` runs a thread for every core, and there the machine is near the kernel. Sublet runs a thread for each idle core, and each gets only its
 own core's gaps. Counting threads closes over half of that gap. It is not the default, which keeps the format's rule that batch gets its requests.
-On `rush` with 100 nodes, the first envelope (53ead39) reached 0.625 of the ceiling uncounted, 0.637 with two threads a core and 0.334 with one.
 
-Counters are noisy by default, as a kernel's are.
+Counters are noisy by default, as a kernel's are. This is what each setting does to the share of the ceiling, at eadaab6, on seed 1:
+
+| Scenario | Nodes | Default | `counters: smooth` | `threads_per_core: 1` |
+| --- | --- | --- | --- | --- |
+| `rush` | 100 | 0.768 | 0.825 | 0.313 |
+| `hover` | 12 | 0.701 | 0.744 | 0.249 |
+| `rollout` | 7 | 0.806 | 0.832 | 0.635 |
+| `large-tasks` | 4 | 0.889 | 0.886 | 0.628 |
+| `memory-bound` | 12 | 0.617 | 0.637 | 0.468 |
 
 ## What is still kinder than a kernel
 

@@ -54,7 +54,7 @@ for(int i=0;i<60000000;i++)m.put(i%6000000,"value-"+i);}}' >M.java; exec java -X
 				b.ReportMetric(time.Since(began).Seconds(), "s")
 				var finished float64
 				for _, id := range c.ended() {
-					if end := c.end(id); end == (container.End{Reason: container.Exited}) {
+					if end := c.end(id); end.Reason == container.Exited && end.ExitCode == 0 {
 						finished++
 					} else {
 						b.Logf("%v %d: %s", end.Reason, end.ExitCode, end.Detail)

@@ -248,7 +248,7 @@ func (n *keptNode) standBy(a *armed) {
 		return
 	}
 	n.alarm.lines.Store(&lines{
-		rest: a.WakeAt - a.Unseen, batch: never, restGrowth: float64(machineGrowth), batchGrowth: 1, movingNap: answerWithin, stillNap: host.Step,
+		rest: a.WakeAt - a.Unseen, batch: never, restGrowth: float64(machineGrowth), batchGrowth: 1, movingNap: hurriedStep, stillNap: host.Step,
 	})
 	n.alarm.look()
 }

@@ -274,12 +274,13 @@ func (r *Runner) tidy(t *task, seal func() error, end container.End) {
 	kept.End = &end
 	r.complain(createJSON(filepath.Join(r.cfg.ends(), string(kept.ID)), kept))
 	r.complain(seal())
-	r.removals.enter()
-	r.complain(t.group.Remove())
-	r.removals.leave()
 	r.complain(r.saveCheckpoint(t, end))
 	r.complain(r.upload(context.Background(), t))
 	r.logs.retire(kept.ID)
+	t.awaitCalm()
+	r.removals.enter()
+	r.complain(t.group.Remove())
+	r.removals.leave()
 	r.removeScratch(kept.ID)
 }
 

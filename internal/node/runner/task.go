@@ -27,15 +27,16 @@ type task struct {
 	standing turn
 	denial   denial
 
-	mu       sync.Mutex
-	state    host.Container
-	meter    *cgroup.Meter // Nil until the group is there, and once it is Gone.
-	readAt   mono.Time
-	waiter   int          // The waiter's PID, once the command may have begun.
-	usage    cgroup.Usage // The last reading.
-	pause    pause
-	sweep    sweep
-	teardown teardown
+	mu        sync.Mutex
+	state     host.Container
+	meter     *cgroup.Meter // Nil until the group is there, and once it is Gone.
+	readAt    mono.Time
+	waiter    int          // The waiter's PID, once the command may have begun.
+	usage     cgroup.Usage // The last reading.
+	pause     pause
+	sweep     sweep
+	teardown  teardown
+	hurriedAt mono.Time // When it last died at the highest weight.
 }
 
 func newTask(at Layout, r record) *task {

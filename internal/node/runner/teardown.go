@@ -76,6 +76,9 @@ func (t *task) followTeardown(at Layout, now, hurriedAt mono.Time) (inside bool)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	d, memory, hurry := &t.teardown, t.state.Memory, hurriedAt != 0
+	if hurry && t.state.Phase == host.Dying {
+		t.hurriedAt = now
+	}
 	if d.killedAt == 0 {
 		return false
 	}
@@ -96,6 +99,17 @@ func (t *task) followTeardown(at Layout, now, hurriedAt mono.Time) (inside bool)
 	freeing := now.Sub(d.from) - toBegin
 	d.inside = d.inside || freeing > 0 && d.with-memory < grant.Bytes(freeing.Seconds()*float64(slowestFree))
 	return d.inside && still < liftFor && (!d.forced || now.Sub(d.freedAt) < stuckIdle)
+}
+
+// awaitCalm puts off the clearing up after a hurried victim, while the services work off the queue that it caused.
+func (t *task) awaitCalm() {
+	const recovery = 2 * time.Second
+	t.mu.Lock()
+	hurriedAt := t.hurriedAt
+	t.mu.Unlock()
+	if hurriedAt != 0 {
+		time.Sleep(recovery - mono.Now().Sub(hurriedAt))
+	}
 }
 
 // force frees the memory of a victim that can't run: another program froze it, or it waits for a device.

@@ -50,19 +50,28 @@ The bound stays, as the harsher of the two.
 
 ## Harvest beside a kernel's
 
-The aim was agreement within 0.05 for the same file, and it is missed. These are at 8d3976d, for one node of 4 cores with a steady service
-(3.5 ms a request) and tasks of half a core or one, about 3 s long. Each real figure is one run of 50 s with `sublet bench --real`, on a busy
-32-core virtual machine whose other work took up to 1.2 of the node's cores. So they are rough.
+The aim was agreement within 0.05 for the same file, and it is missed. These are at 262c488, for one node of 6 cores on a quiet 8-core virtual machine
+(Linux 7.3, cgroup v1), by `sublet bench --real`, and for 20 such nodes by `sublet replay`. The steady files have a service with 3.5 ms a request, and tasks
+of half a core or one that last about 3 s. Each has one real run of 120 s. `real-node` is cut to that one node, with 9 GiB, and has six.
 
-| Load | Policy | Simulated | With `threads_per_core: 1` | Real |
+| File | Policy | Simulated | With threads counted | Real |
 | --- | --- | --- | --- | --- |
-| 45% | `sublet` | 0.83 | 0.61 | 0.46 |
-| 45% | `cpu.idle` | 0.90 | 0.90 | 0.86 |
-| 75% | `sublet` | 0 | 0 | 0 |
-| 75% | `cpu.idle` | 0.75 | 0.75 | 0.81 |
+| Steady 45% | `sublet` | 0.84 | 0.62 | 0.64 |
+| The same, four threads a core | `sublet` | | 0.84 | 0.75 |
+| Steady 45% | `cpu.idle` | 0.90 | 0.90 | 0.89 |
+| Steady 75% | `sublet` | 0.22 | 0.03 | 0.12 |
+| Steady 75% | `cpu.idle` | 0.75 | 0.75 | 0.82 |
+| `real-node` | `sublet` | 0.39 | 0.30 | 0.09-0.20, mean 0.13 |
 
 Plain `cpu.idle` runs a thread for every core, and there the machine is near the kernel. Sublet runs a thread for each idle core, and each gets only its
-own core's gaps. Counting threads closes over half of that gap. It is not the default, which keeps the format's rule that batch gets its requests.
+own core's gaps. Counting threads accounts for that at 45%. It is not the default, which keeps the format's rule that batch gets its requests.
+In `real-node` a gap remains, whose cause was not found: real rework was 0.34 to 0.72, against 0.32, and most kills were for memory. So a kernel has
+confirmed the costs of teardown, but not the harvest that the machine gives to a rule that collapses memory.
+
+## Counter noise
+
+A real service's CPU time, read every 100 ms for 90 s, varied by 0.29 to 0.31 cores at a mean of 2.9, and by 0.36 to 0.37 at 4.7. The machine draws 0.32 and 0.40.
+Neighbouring steps were not correlated. The noise goes only into the counters, not the queue, so latency does not count the luck of arrivals twice.
 
 Counters are noisy by default, as a kernel's are. This is what each setting does to the share of the ceiling, at eadaab6, on seed 1:
 

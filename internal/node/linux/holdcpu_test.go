@@ -27,11 +27,11 @@ func spinner(request grant.MilliCPU) *container.Spec {
 func (r *rig) policy(id container.ID) uint32 {
 	r.t.Helper()
 	threads, _ := r.Batch().Leaf("c-" + string(id)).Threads()
-	for i := len(threads) - 1; i >= 0; i-- {
-		if status := readFile("/proc/" + strconv.Itoa(threads[i]) + "/stat"); !strings.Contains(status, ") R ") {
+	for _, thread := range threads {
+		if status := readFile("/proc/" + strconv.Itoa(thread) + "/stat"); !strings.Contains(status, ") R ") {
 			continue
 		}
-		if attr, err := unix.SchedGetAttr(threads[i], 0); err == nil {
+		if attr, err := unix.SchedGetAttr(thread, 0); err == nil {
 			return attr.Policy
 		}
 	}

@@ -141,11 +141,12 @@ func (s *service) read(now mono.Time, parent cgroup.Group) (ok bool) {
 		s.close()
 		return false
 	}
-	if s.own > 0 { // Whatever it does on batch's CPUs counts with the rest of the machine.
+	switch {
+	case s.own > 0: // Whatever it does on batch's CPUs counts with the rest of the machine.
 		stalled = s.pressure.raw
-	} else if s.readAt != 0 {
+	case s.readAt != 0:
 		s.step = cpu - s.trueCPU
-	} else {
+	default:
 		s.counted = cpu
 	}
 	if span := now.Sub(s.readAt); s.readAt != 0 && span > 0 {

@@ -20,8 +20,8 @@ func TestHarvestIsFinishedWorkOverWhatTheServicesLeft(t *testing.T) {
 		}
 		r.seconds = append(r.seconds, s)
 	}
-	for _, life := range [][2]time.Duration{{0, 5}, {5, 15}, {15, 35}, {35, 45}} { // None, a half, all and a half lie in the run.
-		r.finished = append(r.finished, finish{from: life[0] * time.Second, to: life[1] * time.Second})
+	for _, life := range [][2]int{{0, 5}, {5, 15}, {15, 35}, {35, 45}} { // None, a half, all and a half lie in the run.
+		r.finished = append(r.finished, finish{from: time.Duration(life[0]) * time.Second, to: time.Duration(life[1]) * time.Second})
 	}
 	r.account(&short, func(string) time.Duration { return 21 * time.Second })
 	got, want := []float64{r.Harvest, r.Unused, r.Wasted, r.Ordinary.Batch, r.Step.Services}, []float64{42.0 / 70, 20.0 / 70, 8.0 / 70, 2, 3}

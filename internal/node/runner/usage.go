@@ -75,17 +75,17 @@ func (t *task) sample(meter *cgroup.Meter, y *memoryTime, stop <-chan struct{}) 
 		case <-timer.C:
 		}
 		now := mono.Now()
-		if usage, err := meter.MemoryWithin(grant.MiB); err == nil && t.folder.running() {
+		pause := max(now.Sub(t.record.Began)/4, firstSample)
+		if pause >= slowestSample { // The table's own readings will do. All are taken on one beat, so the agent wakes once.
+			y.add(now, t.snapshot().Memory)
+			pause = slowestSample - now.Sub(0)%slowestSample
+		} else if usage, err := meter.MemoryWithin(grant.MiB); err == nil && t.folder.running() {
 			y.add(now, usage.Used)
 		}
 		if now.Sub(noted) >= noteEvery {
 			noted = now
 			b, _ := json.Marshal(y)
 			_ = os.WriteFile(t.folder.path(usageFile), b, 0o600) // Without it, the next agent goes by what it finds.
-		}
-		pause := max(now.Sub(t.record.Began)/4, firstSample)
-		if pause >= slowestSample { // On the same beat as the others, so that the agent wakes once for all.
-			pause = slowestSample - now.Sub(0)%slowestSample
 		}
 		timer.Reset(pause)
 	}

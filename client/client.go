@@ -50,7 +50,9 @@ func (o Options) Check() error {
 // Client is one scheduler's connection to a cluster.
 type Client struct {
 	net  *transport
-	wake chan struct{}
+	wake chan struct{} // Something has happened.
+	// hurry cuts short the pause between two rounds of requests.
+	hurry chan struct{}
 
 	mu   sync.Mutex // Guards core, and with it the handler and the observer.
 	core *session.Core
@@ -61,7 +63,7 @@ func New(o Options, handler session.Handler) (*Client, error) {
 	if err := o.Check(); err != nil {
 		return nil, err
 	}
-	c := &Client{wake: make(chan struct{}, 1)}
+	c := &Client{wake: make(chan struct{}, 1), hurry: make(chan struct{}, 1)}
 	c.net = newTransport(c.Do, o.Pool, HTTPClient(o.TLS, o.Dial), cmp.Or(o.Logger, slog.Default()))
 	c.core = session.New(session.Config{
 		Pool: o.Pool, Seeds: o.Brokers, Standby: o.Standby, Observer: o.Observer, Check: check,
@@ -89,8 +91,18 @@ func (c *Client) Run(ctx context.Context) error {
 	defer tick.Stop()
 	for ctx.Err() == nil {
 		c.mu.Lock()
+		drain(c.wake)
+		drain(c.hurry)
 		c.core.Step(mono.Now())
+		next := c.core.NextRound()
 		c.mu.Unlock()
+		if wait := next.Sub(mono.Now()); wait > 0 {
+			select {
+			case <-time.After(wait):
+			case <-c.hurry:
+				continue
+			}
+		}
 		select {
 		case <-ctx.Done():
 		case <-tick.C:
@@ -104,9 +116,23 @@ func (c *Client) Run(ctx context.Context) error {
 func (c *Client) Do(f func(now mono.Time, core *session.Core)) {
 	c.mu.Lock()
 	f(mono.Now(), c.core)
+	pressed := c.core.Pressed()
 	c.mu.Unlock()
+	if raise(c.wake); pressed {
+		raise(c.hurry)
+	}
+}
+
+func raise(signal chan<- struct{}) {
 	select {
-	case c.wake <- struct{}{}:
+	case signal <- struct{}{}:
+	default:
+	}
+}
+
+func drain(signal <-chan struct{}) {
+	select {
+	case <-signal:
 	default:
 	}
 }

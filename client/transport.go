@@ -282,10 +282,7 @@ func (o *outbox) add(requests []api.Request) {
 		o.requests = append(o.requests, requests...)
 	}
 	o.mu.Unlock()
-	select {
-	case o.ready <- struct{}{}:
-	default:
-	}
+	raise(o.ready)
 }
 
 // drain sends batches until one fails or ctx ends.

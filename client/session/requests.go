@@ -57,6 +57,7 @@ type requests struct {
 	young int // How many of asked count against the window.
 
 	stops
+	rounds
 
 	spareEntries pool[entry]
 	spareAsks    pool[ask]
@@ -158,6 +159,7 @@ func (c *Core) post(now mono.Time, a *ask) {
 	a.line, a.due = l, now.Add(answerWithin)
 	c.observer.Requested(now, &a.Request)
 	l.outbox = append(l.outbox, a.Request)
+	c.unsent++
 }
 
 func (c *Core) retryLater(now mono.Time, a *ask) {
@@ -190,7 +192,8 @@ func (c *Core) tendRequests(now mono.Time) {
 	}
 }
 
-func (c *Core) sendRequests() {
+func (c *Core) sendRequests(now mono.Time) {
+	c.endRound(now)
 	for _, l := range c.lines {
 		for rest := l.outbox; len(rest) > 0; {
 			n := min(len(rest), MaxBatch)

@@ -106,7 +106,7 @@ func (c *Core) Step(now mono.Time) {
 		c.handler.Ready(now, c)
 	}
 	c.observer.Flush()
-	c.sendRequests()
+	c.sendRequests(now)
 	c.sendStops(now)
 	c.beat(now)
 }

@@ -26,10 +26,8 @@ const (
 // Config says who the broker is.
 type Config struct {
 	Self     api.Broker
-	MaxLinks int // Further nodes are turned away. Zero means no bound.
-	// BatchGap is the least time between two batches that are not full. Each costs every member a sync, so a short
-	// wait saves much. A driver that sets it must call Flush that long after each proposal.
-	BatchGap time.Duration
+	MaxLinks int  // Further nodes are turned away. Zero means no bound.
+	Pace     Pace // A driver that sets it must also call Flush at FlushAt.
 	// Warn, if set, passes a warning to the spare connections of another broker's agents.
 	Warn func(of ledger.BrokerID, w link.Warning)
 }

@@ -166,7 +166,7 @@ func (c *Core) Report(now mono.Time, l *Link, r *link.Report) {
 	if r.Whole {
 		c.beginSquare(l, r)
 	} else if len(r.Answers)+len(r.Ends) > 0 {
-		c.containerNews(l, r)
+		c.containerNews(now, l, r)
 	}
 	if r.Offer != l.offer || r.Falls != l.falls || r.Outlook != l.outlook || l.bound >= policy.BoundRegrowth {
 		c.offered(now, l, r)

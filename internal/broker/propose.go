@@ -49,7 +49,8 @@ type flight struct {
 type proposer struct {
 	send    func(*ledger.Batch)
 	queue   work
-	urgent  bool // The queue holds something that should not wait for the next tick.
+	urgent  bool      // The queue holds something that should not wait for the next tick.
+	endsDue mono.Time // When the ends in the queue become urgent, or zero.
 	seq     uint64
 	flights []*flight // In order of Seq.
 	busy    int       // Flights other than ticks and joins.
@@ -62,15 +63,18 @@ func (c *Core) propose(now mono.Time) {
 		c.tick(now)
 		p.urgent = true
 	}
+	if p.endsDue != 0 && now >= p.endsDue {
+		p.urgent, p.endsDue = true, 0
+	}
 	for p.urgent && p.busy < maxFlights && now >= p.retryAt && c.id != 0 {
 		if f := c.gather(); f != nil {
 			p.busy++
 			c.launch(now, f)
 			if p.queue.size() == 0 {
-				p.retryAt = now.Add(c.cfg.BatchGap)
+				p.retryAt = now.Add(c.cfg.Pace.Gap)
 			}
 		}
-		p.urgent = p.queue.size() > 0
+		p.urgent, p.endsDue = p.queue.size() > 0, 0
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/ledger"
 	"sublet.example/sublet/internal/link"
+	"sublet.example/sublet/mono"
 )
 
 type stage uint8
@@ -97,7 +98,7 @@ func (l *Link) remove(t *tenant) {
 	l.follow()
 }
 
-func (c *Core) containerNews(l *Link, r *link.Report) {
+func (c *Core) containerNews(now mono.Time, l *Link, r *link.Report) {
 	for _, a := range r.Answers {
 		switch t := l.tenant(a.ID); {
 		case t == nil || t.stage != ordered:
@@ -118,6 +119,7 @@ func (c *Core) containerNews(l *Link, r *link.Report) {
 			c.admit(l, t)
 			l.vacate(t, ending)
 			c.queueChange(l, ledger.Change{ID: e.ID, State: container.Ended, End: e.End})
+			c.commitSoon(now, e.End.Reason)
 		}
 	}
 }
@@ -135,7 +137,7 @@ func (c *Core) refuse(l *Link, t *tenant, why container.Refusal) {
 func (c *Core) queueChange(l *Link, ch ledger.Change) {
 	ch.Epoch = l.epoch()
 	c.log.queue.changes = append(c.log.queue.changes, change{l, ch})
-	c.log.urgent = c.log.urgent || ch.State != container.Running
+	c.log.urgent = c.log.urgent || ch.State == container.Refused
 }
 
 // changeCommand keeps a closed link's changes. They go ahead of its detach, so they will most likely still apply.

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"net/http"
 	"slices"
@@ -41,8 +42,6 @@ const (
 	DefaultMaxLinks = 18_000
 	// SpareConns is how many connections a broker accepts beyond its links: API callers, and handshakes.
 	SpareConns = 1024
-	// batchGap is what a busy broker adds to a commit, at most, to make its batches few.
-	batchGap = 4 * time.Millisecond
 	// commitTimeout is when the core gives a batch up anyway.
 	commitTimeout = 5 * time.Second
 )
@@ -120,6 +119,8 @@ type server struct {
 
 	mu      sync.Mutex
 	core    *broker.Core
+	alarm   *time.Timer // Flushes the core at alarmAt.
+	alarmAt mono.Time
 	ends    map[string]uint64 // By reason.
 	revoked ledger.Revoked    // What the credentials have been told.
 }
@@ -182,10 +183,10 @@ func newServer(life context.Context, opts Options, client *member.Client) *serve
 		s.opts.Pages = s.console()
 	}
 	self := api.Broker{Name: opts.Name, Address: opts.Address}
-	s.core = broker.New(broker.Config{Self: self, MaxLinks: opts.MaxLinks, BatchGap: batchGap, Warn: s.warnSpares}, func(b *ledger.Batch) {
+	s.core = broker.New(broker.Config{Self: self, MaxLinks: opts.MaxLinks, Pace: broker.DefaultPace, Warn: s.warnSpares}, func(b *ledger.Batch) {
 		go s.commit(life, b)
-		time.AfterFunc(batchGap, func() { s.with(func(mono.Time) {}) })
 	})
+	s.alarm = time.AfterFunc(math.MaxInt64, func() { s.with(func(mono.Time) { s.alarmAt = 0 }) })
 	return s
 }
 
@@ -196,6 +197,13 @@ func (s *server) with(f func(now mono.Time)) {
 	now := mono.Now()
 	f(now)
 	s.core.Flush(now)
+	if at := s.core.FlushAt(); at != s.alarmAt {
+		if s.alarmAt = at; at == 0 {
+			s.alarm.Stop()
+		} else {
+			s.alarm.Reset(at.Sub(now))
+		}
+	}
 }
 
 // commit carries one batch to the ledger. The core bounds how many are under way.

@@ -18,7 +18,7 @@ const (
 	// feedChunk bounds the nodes in one message, and so how long a shrink waits behind one.
 	feedChunk = 512
 	// feedGap is the pause after a message that emptied the feed. Changes that come meanwhile share the next.
-	feedGap = 10 * time.Millisecond
+	feedGap = 20 * time.Millisecond
 	// feedSilence is how long a peer's feed may be silent before its grants are closed.
 	feedSilence = 3 * time.Second
 	// rewatchAfter is the pause before a peer's feed is asked for again.

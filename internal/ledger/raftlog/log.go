@@ -28,7 +28,7 @@ const (
 	// machine deposes nobody.
 	electionTimeout = time.Second
 	// commitEvery is how soon an idle leader tells its followers what has been committed.
-	commitEvery = 3 * time.Millisecond
+	commitEvery = 15 * time.Millisecond
 	maxAppend   = 256 // Entries in one append.
 	cached      = 2 * maxAppend
 	askEvery    = 100 * time.Millisecond

@@ -12,7 +12,7 @@ import (
 
 const (
 	watchEvery = 20 * time.Millisecond
-	// askAfter is the silence after which a follower asks around. A leader speaks every few milliseconds.
+	// askAfter is the silence after which a follower asks around. A leader speaks at least every 2 × commitEvery.
 	askAfter = 60 * time.Millisecond
 	// A leader that may only be slow is replaced after a silence between these two: twice the longest of late.
 	leastSuspicion, mostSuspicion = 400 * time.Millisecond, electionTimeout

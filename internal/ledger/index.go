@@ -51,8 +51,9 @@ func (t *table) seek(i, hash uint32) uint32 {
 	return i
 }
 
-func (x *index) find(id container.ID) (slot, bool) {
-	hash := x.hash(id)
+func (x *index) find(id container.ID) (slot, bool) { return x.findHashed(id, x.hash(id)) }
+
+func (x *index) findHashed(id container.ID, hash uint32) (slot, bool) {
 	t := x.table(hash)
 	for i := t.seek(hash, hash); t.at(i).hash != 0; i = t.seek(i+1, hash) {
 		if s := t.at(i).slot; x.records.at(s).id == id {
@@ -65,7 +66,9 @@ func (x *index) find(id container.ID) (slot, bool) {
 // add takes a record whose id is not in the index.
 func (x *index) add(s slot) {
 	r := x.records.edit(s)
-	r.hash = x.hash(r.id)
+	if r.hash == 0 {
+		r.hash = x.hash(r.id)
+	}
 	t := x.table(r.hash)
 	if t.used++; 4*t.used >= 3*len(t.cells) {
 		old := t.cells

@@ -169,7 +169,7 @@ func (l *Ledger) applyBatch(b *Batch, r *Result) Verdict {
 		return Repeated
 	}
 	r.Changes = eachPrefetched(b.Changes, l.prefetchChanges, l.change)
-	r.Squares = each(b.Squares, l.square)
+	r.Squares = eachPrefetched(b.Squares, l.prefetchSquares, l.square)
 	for _, epoch := range b.Detaches {
 		l.detach(epoch)
 	}

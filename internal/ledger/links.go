@@ -176,19 +176,23 @@ func (l *Ledger) square(q *Square) Squared {
 		l.nodes.edit(s).Squared = q.Epoch
 	}
 	n, out := l.nodes.at(s), Squared{Verdict: Done}
-	held := make(map[slot]bool, len(q.Held))
+	held := make([]slot, 0, len(q.Held))
 	for _, id := range q.Held {
 		r, ok := l.unfinished(n, id)
 		if ok {
-			held[r] = true
+			held = append(held, r)
 			l.records.edit(r).state = container.Running
 		}
 		if !ok || l.records.at(r).stopping {
 			out.Stop = append(out.Stop, id)
 		}
 	}
+	slices.Sort(held)
+	if held = slices.Compact(held); len(held) == len(l.live[s]) {
+		return out
+	}
 	for _, r := range l.liveOn(s) {
-		if !held[r] {
+		if _, there := slices.BinarySearch(held, r); !there {
 			l.missing(s, r)
 		}
 	}

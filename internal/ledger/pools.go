@@ -156,6 +156,7 @@ func (l *Ledger) ReadEnds(pool string, after grant.Cursor, limit int) (api.Ends,
 	}
 	ends = ends[min(after.Seq, p.Head)-p.Forgotten:]
 	ends = ends[:max(0, min(len(ends), limit))]
+	prefetchText(len(ends), func(i int) *record { return l.records.at(ends[i]) })
 	return api.Ends{
 		Records: each(ends, func(s *slot) container.Record { return l.records.at(*s).public(l.head.Pools) }),
 		Cursor:  grant.Cursor{Cluster: l.head.Cluster, Seq: after.Seq + uint64(len(ends))},

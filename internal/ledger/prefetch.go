@@ -47,6 +47,59 @@ func (l *Ledger) prefetchAllocates(group []Allocate) {
 	l.prefetchNodes(epochs[:len(group)])
 }
 
+// prefetchSquares reads ahead only for the first containers of a node that has very many.
+func (l *Ledger) prefetchSquares(group []Square) {
+	var epochs [groupLen]grant.Epoch
+	for i := range group {
+		epochs[i] = group[i].Epoch
+	}
+	l.prefetchNodes(epochs[:len(group)])
+	hashes := make([]uint32, 0, groupLen)
+	for i := range group {
+		for _, id := range group[i].Held[:min(len(group[i].Held), groupLen)] {
+			if hashes = append(hashes, l.byID.hash(id)); len(hashes) == groupLen {
+				l.prefetchCells(hashes)
+				l.prefetchRecords(hashes)
+				hashes = hashes[:0]
+			}
+		}
+	}
+}
+
+func (l *Ledger) prefetchLoad(group []record, nodes []slot) {
+	var hashes [groupLen]uint32
+	for i := range group {
+		hashes[i] = group[i].hash
+	}
+	l.prefetchCells(hashes[:len(group)])
+	if len(l.live) > 0 {
+		l.prefetchLive(nodes)
+	}
+}
+
+// prefetchText reads the ids and the nodes' names of n records, which are about to be encoded.
+func prefetchText(n int, at func(int) *record) {
+	var sum int
+	for i := range n {
+		if r := at(i); r.state != 0 {
+			sum += len(r.node.Value()) + firstByte(string(r.id))
+		}
+	}
+	for i := range n {
+		if r := at(i); r.state != 0 {
+			sum += firstByte(r.node.Value())
+		}
+	}
+	runtime.KeepAlive(sum)
+}
+
+func firstByte(s string) int {
+	if s == "" {
+		return 0
+	}
+	return int(s[0])
+}
+
 func (l *Ledger) prefetchRemovals(group []slot) {
 	var hashes [groupLen]uint32
 	for i, s := range group {
@@ -76,9 +129,7 @@ func (l *Ledger) prefetchRecords(hashes []uint32) {
 		sum += len(r.id) + int(r.state) // A record spans two lines of the cache.
 	}
 	for _, r := range records {
-		if r.id != "" {
-			sum += int(r.id[0])
-		}
+		sum += firstByte(string(r.id))
 	}
 	runtime.KeepAlive(sum)
 }
@@ -90,6 +141,10 @@ func (l *Ledger) prefetchNodes(epochs []grant.Epoch) {
 			nodes = append(nodes, n)
 		}
 	}
+	l.prefetchLive(nodes)
+}
+
+func (l *Ledger) prefetchLive(nodes []slot) {
 	var sum int
 	for _, n := range nodes {
 		runtime.KeepAlive(l.nodes.at(n).name)

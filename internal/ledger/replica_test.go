@@ -107,8 +107,8 @@ func (c content) load() (*Ledger, error) {
 	for i := 0; err == nil && i < len(c.Nodes); i++ {
 		err = loader.AddNode(c.Nodes[i])
 	}
-	for i := 0; err == nil && i < len(c.Records); i++ {
-		err = loader.AddRecord(c.Records[i])
+	if err == nil {
+		err = loader.Add(c.Records)
 	}
 	if err != nil {
 		return nil, err

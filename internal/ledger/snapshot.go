@@ -63,9 +63,12 @@ func (s *Snapshot) Nodes() iter.Seq[Node] {
 // Records yields every record, in an order that differs between members.
 func (s *Snapshot) Records() iter.Seq[Stored] {
 	return func(yield func(Stored) bool) {
-		for r := range s.records.all() {
-			if r.state != 0 && !yield(Stored{r.public(s.Head.Pools), r.digest, r.place}) {
-				return
+		for _, page := range s.records.pages {
+			prefetchText(len(page.items), func(i int) *record { return &page.items[i] })
+			for i := range page.items {
+				if r := &page.items[i]; r.state != 0 && !yield(Stored{r.public(s.Head.Pools), r.digest, r.place}) {
+					return
+				}
 			}
 		}
 	}
@@ -124,26 +127,68 @@ func (ld *Loader) AddNode(n Node) error {
 	return nil
 }
 
-// AddRecord adds one record.
-func (ld *Loader) AddRecord(in Stored) error {
-	l := ld.l
-	pool := l.head.findPool(in.Pool)
-	n, onNode := l.byName[in.Node]
-	_, repeated := l.byID.find(in.ID)
-	if repeated || pool < 0 || in.State == 0 || in.State > container.Refused || !in.State.Final() && !onNode {
-		return fmt.Errorf("container %q is repeated, or has an unknown pool, state or node", in.ID)
+// Packed is some records in the form in which the ledger keeps them.
+type Packed struct {
+	records []record
+	nodes   []slot // Parallel to records. Only that of an unfinished one means anything.
+}
+
+// Pack does the part of adding records that changes nothing. Calls may run side by side, but not beside an Add.
+func (ld *Loader) Pack(stored []Stored) (Packed, error) {
+	l, p := ld.l, Packed{make([]record, len(stored)), make([]slot, len(stored))}
+	for i := range stored {
+		in, r := &stored[i], &p.records[i]
+		pool := l.head.findPool(in.Pool)
+		n, onNode := l.byName[in.Node]
+		if pool < 0 || in.State == 0 || in.State > container.Refused || !in.State.Final() && !onNode {
+			return Packed{}, fmt.Errorf("container %q has an unknown pool, state or node", in.ID)
+		}
+		*r = record{
+			id: in.ID, hash: l.byID.hash(in.ID), cpu: int32(in.Request.CPU), memory: in.Request.Memory, digest: in.Digest, place: in.Place,
+			pool: pool, state: in.State, refusal: in.Refusal, stopping: in.Stopping, endedAt: uint32(in.EndedAt),
+		}
+		if r.setEnd(in.End); onNode {
+			p.nodes[i] = n
+		} else {
+			r.node = unique.Make(in.Node)
+		}
 	}
-	r := record{
-		id: in.ID, node: unique.Make(in.Node), cpu: int32(in.Request.CPU), memory: in.Request.Memory, digest: in.Digest, place: in.Place,
-		pool: pool, state: in.State, refusal: in.Refusal, stopping: in.Stopping, endedAt: uint32(in.EndedAt),
+	for i, n := range p.nodes { // In a loop of its own, so that the loads overlap.
+		if r := &p.records[i]; r.node == (unique.Handle[string]{}) {
+			r.node = l.nodes.at(n).name
+		}
 	}
-	r.setEnd(in.End)
-	if s := l.addRecord(r); in.State.Final() {
-		l.streams[pool].ends = append(l.streams[pool].ends, s)
-	} else {
-		l.indexLive(n, s)
+	return p, nil
+}
+
+// AddRecords adds records, which come after every node.
+func (ld *Loader) AddRecords(p Packed) error {
+	l, nodes := ld.l, p.nodes
+	for group := range slices.Chunk(p.records, groupLen) {
+		l.prefetchLoad(group, nodes[:len(group)])
+		for i := range group {
+			r := &group[i]
+			if _, repeated := l.byID.findHashed(r.id, r.hash); repeated {
+				return fmt.Errorf("container %q is repeated", r.id)
+			}
+			if s := l.addRecord(*r); r.state.Final() {
+				l.streams[r.pool].ends = append(l.streams[r.pool].ends, s)
+			} else {
+				l.indexLive(nodes[i], s)
+			}
+		}
+		nodes = nodes[len(group):]
 	}
 	return nil
+}
+
+// Add is Pack and AddRecords.
+func (ld *Loader) Add(stored []Stored) error {
+	p, err := ld.Pack(stored)
+	if err != nil {
+		return err
+	}
+	return ld.AddRecords(p)
 }
 
 // Ledger finishes the load.

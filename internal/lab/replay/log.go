@@ -236,9 +236,7 @@ func reloaded(old *ledger.Ledger) *ledger.Ledger {
 	for n := range snapshot.Nodes() {
 		mustLoad(loader.AddNode(n))
 	}
-	for r := range snapshot.Records() {
-		mustLoad(loader.AddRecord(r))
-	}
+	mustLoad(loader.Add(slices.Collect(snapshot.Records())))
 	fresh, err := loader.Ledger()
 	mustLoad(err)
 	return fresh

@@ -2,12 +2,14 @@ package member
 
 import (
 	"bufio"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"iter"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -20,6 +22,8 @@ import (
 const (
 	chunkLength = 512      // Nodes or records.
 	maxChunk    = 64 << 20 // Bytes. Only the head, with its policies and mail, comes anywhere near.
+	// A reader holds this much of a snapshot at a time.
+	waveBytes, waveChunks = 2 << 20, 64
 )
 
 // writeSnapshot reuses its messages and its buffer. Otherwise it would make garbage enough for a whole collection.
@@ -72,53 +76,108 @@ func inChunks[T any](all iter.Seq[T], put func([]T) error) error {
 // readSnapshot reads r to its end, so that a checksum there is checked.
 func readSnapshot(r io.Reader) (*ledger.Ledger, clock, error) {
 	buffered := bufio.NewReaderSize(r, 1<<16)
-	first, err := readChunk(buffered)
-	if err != nil {
-		return nil, clock{}, err
+	first := new(pb.Chunk)
+	if err := (protodelim.UnmarshalOptions{MaxSize: maxChunk}).UnmarshalFrom(buffered, first); err != nil {
+		return nil, clock{}, unexpected(err)
 	}
 	if first.GetFormat() < firstFormat || first.GetFormat() > ledger.Format {
 		return nil, clock{}, fmt.Errorf("it has format %d, and this version reads only up to %d", first.GetFormat(), ledger.Format)
 	}
 	loader, err := ledger.Load(headFrom(first.GetHead()))
-	for chunk := first; err == nil && !chunk.GetLast(); {
-		if chunk, err = readChunk(buffered); err == nil {
-			err = load(loader, chunk)
-		}
+	if err == nil {
+		err = loadChunks(loader, buffered)
 	}
 	if err != nil {
 		return nil, clock{}, err
-	}
-	if _, err := buffered.ReadByte(); !errors.Is(err, io.EOF) {
-		return nil, clock{}, errors.Join(errors.New("it does not end where it should"), err)
 	}
 	l, err := loader.Ledger()
 	return l, clockFrom(first.GetClock()), err
 }
 
-func readChunk(r *bufio.Reader) (*pb.Chunk, error) {
-	var chunk pb.Chunk
-	err := protodelim.UnmarshalOptions{MaxSize: maxChunk}.UnmarshalFrom(r, &chunk)
+func unexpected(err error) error {
 	if errors.Is(err, io.EOF) {
-		err = io.ErrUnexpectedEOF
+		return io.ErrUnexpectedEOF
 	}
-	return &chunk, err
+	return err
 }
 
-func load(into *ledger.Loader, chunk *pb.Chunk) error {
-	for _, c := range chunk.GetClosures() {
-		if err := into.AddClosure(closureFrom(c)); err != nil {
+// part is one chunk on its way into the ledger.
+type part struct {
+	encoded []byte
+	chunk   pb.Chunk
+	records ledger.Packed
+}
+
+// loadChunks decodes many chunks at a time, on every core. After a restart of the whole ledger, leases run out while it does.
+func loadChunks(into *ledger.Loader, from *bufio.Reader) error {
+	for {
+		parts, err := readParts(from)
+		if err == nil {
+			err = sideBySide(parts, func(p *part) error { return proto.Unmarshal(p.encoded, &p.chunk) })
+		}
+		if err == nil {
+			err = load(into, parts)
+		}
+		if err != nil {
 			return err
 		}
-	}
-	for _, n := range chunk.GetNodes() {
-		if err := into.AddNode(nodeFrom(n)); err != nil {
-			return err
+		if last := slices.IndexFunc(parts, func(p *part) bool { return p.chunk.GetLast() }); last >= 0 {
+			if _, err := from.ReadByte(); last < len(parts)-1 || !errors.Is(err, io.EOF) {
+				return errors.Join(errors.New("it does not end where it should"), err)
+			}
+			return nil
 		}
 	}
-	for _, r := range chunk.GetRecords() {
-		if err := into.AddRecord(storedFrom(r)); err != nil {
-			return err
+}
+
+// readParts returns at least one.
+func readParts(from *bufio.Reader) (parts []*part, err error) {
+	for total := uint64(0); total < waveBytes && len(parts) < waveChunks; {
+		size, err := binary.ReadUvarint(from)
+		switch {
+		case errors.Is(err, io.EOF) && len(parts) > 0:
+			return parts, nil
+		case err != nil:
+			return nil, unexpected(err)
+		case size > maxChunk:
+			return nil, fmt.Errorf("a chunk has %d bytes, and the limit is %d", size, maxChunk)
+		}
+		p := &part{encoded: make([]byte, size)}
+		if _, err := io.ReadFull(from, p.encoded); err != nil {
+			return nil, unexpected(err)
+		}
+		parts, total = append(parts, p), total+size
+	}
+	return parts, nil
+}
+
+func sideBySide(parts []*part, do func(*part) error) error {
+	var group errgroup.Group
+	for _, p := range parts {
+		group.Go(func() error { return do(p) })
+	}
+	return group.Wait()
+}
+
+func load(into *ledger.Loader, parts []*part) error {
+	for _, p := range parts {
+		for _, c := range p.chunk.GetClosures() {
+			if err := into.AddClosure(closureFrom(c)); err != nil {
+				return err
+			}
+		}
+		for _, n := range p.chunk.GetNodes() {
+			if err := into.AddNode(nodeFrom(n)); err != nil {
+				return err
+			}
 		}
 	}
-	return nil
+	err := sideBySide(parts, func(p *part) (err error) {
+		p.records, err = into.Pack(apipb.Each(p.chunk.GetRecords(), storedFrom))
+		return err
+	})
+	for i := 0; err == nil && i < len(parts); i++ {
+		err = into.AddRecords(parts[i].records)
+	}
+	return err
 }

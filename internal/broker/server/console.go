@@ -26,7 +26,37 @@ func (s *server) keepHistory(ctx context.Context) error {
 			return nil
 		}
 		if s.ready() == nil {
-			s.history.Record(time.Now(), s.fleetStatus(ctx, &pb.GetStatusRequest{}))
+			s.history.Record(time.Now(), s.sampleFleet(ctx))
 		}
 	}
+}
+
+// sample is the fleet's status, as this broker gathered it.
+type sample struct {
+	at     time.Time
+	status *pb.GetStatusResponse
+}
+
+// sampleFleet copies the first broker's sample, so that the calls grow with the brokers and not with their square.
+// It gathers its own if it is the first, or the first has none.
+func (s *server) sampleFleet(ctx context.Context) *pb.GetStatusResponse {
+	if all := s.directory(); len(all) > 0 && all[0].Name != s.opts.Name {
+		asking, cancel := context.WithTimeout(ctx, fanOutTimeout)
+		defer cancel()
+		if copied, err := s.peers.at(all[0].Address).GetStatus(asking, &pb.GetStatusRequest{Sample: true}); err == nil && len(copied.GetBrokers()) == 0 {
+			return copied
+		}
+	}
+	status := s.fleetStatus(ctx)
+	status.Brokers = nil
+	s.sample.Store(&sample{time.Now(), status})
+	return status
+}
+
+// freshSample returns nil if this broker has gathered none lately.
+func (s *server) freshSample() *pb.GetStatusResponse {
+	if last := s.sample.Load(); last != nil && time.Since(last.at) < 2*console.SampleEvery {
+		return last.status
+	}
+	return nil
 }

@@ -107,6 +107,7 @@ type server struct {
 	peers   *peers
 	metrics *instruments
 	history console.History
+	sample  atomic.Pointer[sample]
 
 	allowances map[pki.Role]allowance
 	specBytes  *semaphore.Weighted

@@ -29,6 +29,9 @@ const (
 
 func (s operatorAPI) GetStatus(ctx context.Context, r *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
 	if callerOf(ctx).local {
+		if sample := s.freshSample(); r.GetSample() && sample != nil {
+			return sample, nil
+		}
 		return s.ownStatus(), nil
 	}
 	asking, cancel := context.WithTimeout(ctx, fanOutTimeout)
@@ -39,7 +42,7 @@ func (s operatorAPI) GetStatus(ctx context.Context, r *pb.GetStatusRequest) (*pb
 	var ledger sync.WaitGroup
 	ledger.Go(func() { members = s.ledger.Status(asking) })
 	ledger.Go(func() { missing, uncounted = s.countMissing(asking) })
-	response := s.fleetStatus(ctx, r)
+	response := s.fleetStatus(ctx)
 	ledger.Wait()
 	response.Members, response.LedgerProblems = apipb.Each(members, memberTo), members.Problems()
 	if uncounted == nil {
@@ -52,10 +55,10 @@ func (s operatorAPI) GetStatus(ctx context.Context, r *pb.GetStatusRequest) (*pb
 }
 
 // fleetStatus covers every broker and pool.
-func (s *server) fleetStatus(ctx context.Context, r *pb.GetStatusRequest) *pb.GetStatusResponse {
+func (s *server) fleetStatus(ctx context.Context) *pb.GetStatusResponse {
 	response := s.ownStatus()
 	others, _ := fanOut(ctx, s, func(ctx context.Context, p *peer) (*pb.GetStatusResponse, error) {
-		return p.GetStatus(ctx, r)
+		return p.GetStatus(ctx, &pb.GetStatusRequest{})
 	})
 	for _, other := range others {
 		response.Brokers = append(response.Brokers, other.GetBrokers()...)

@@ -27,7 +27,9 @@ const (
 )
 
 type GetStatusRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Between brokers: asks for the newest sample of the fleet's charts, which lists no brokers.
+	Sample        bool `protobuf:"varint,1,opt,name=sample,proto3" json:"sample,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -60,6 +62,13 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
 	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *GetStatusRequest) GetSample() bool {
+	if x != nil {
+		return x.Sample
+	}
+	return false
 }
 
 type GetStatusResponse struct {
@@ -2782,8 +2791,9 @@ var File_sublet_v1_operator_proto protoreflect.FileDescriptor
 
 const file_sublet_v1_operator_proto_rawDesc = "" +
 	"\n" +
-	"\x18sublet/v1/operator.proto\x12\tsublet.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15sublet/v1/types.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\x8b\x04\n" +
+	"\x18sublet/v1/operator.proto\x12\tsublet.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15sublet/v1/types.proto\"*\n" +
+	"\x10GetStatusRequest\x12\x16\n" +
+	"\x06sample\x18\x01 \x01(\bR\x06sample\"\x8b\x04\n" +
 	"\x11GetStatusResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1f\n" +
 	"\vanswered_by\x18\x02 \x01(\tR\n" +

@@ -182,11 +182,6 @@ func (c *Core) enforce(now mono.Time) {
 	c.follow(now)
 	limits := c.decision.Limits
 	limits.Resources = limits.Min(c.lease.Fade(c.amount, now.Sub(c.leaseStart)))
-	if limits.CPU > min(c.terms.Target.CPU, c.offer.CPU) { // The amount would fall under what a collapse uses, if a container ended unseen.
-		for i := range limits.Containers {
-			limits.Containers[i].Collapse = false
-		}
-	}
 	if c.blind != nil {
 		limits.CPU, limits.Hurry = 0, true
 	}

@@ -32,6 +32,7 @@ type story struct {
 
 func newStory(t *testing.T, capacity, use grant.Resources) *story {
 	s := &story{T: t, host: hosttest.New(capacity, use), answers: map[container.ID]container.Refusal{}}
+	s.host.Service.Request.CPU = use.CPU // The rest is room for teardown, which these stories are not about.
 	s.restart()
 	s.relink()
 	s.run(20 * time.Second)

@@ -17,6 +17,7 @@ import (
 func abandoned(t *testing.T) (*hosttest.Host, func(time.Duration)) {
 	t.Helper()
 	h := hosttest.New(hosttest.Size(16, 64), hosttest.Size(8, 40))
+	h.Service.Request.CPU = 8 * grant.Core
 	h.Limits.Resources = hosttest.Size(8, 20)
 	for _, id := range []container.ID{"old", "young"} {
 		if err := h.Start(id, &container.Spec{Request: hosttest.Size(2, 8)}); err != nil {
@@ -24,7 +25,7 @@ func abandoned(t *testing.T) (*hosttest.Host, func(time.Duration)) {
 		}
 		h.Advance()
 	}
-	h.Arm(host.Watch{Beat: h.Now, LeaseStart: h.Now, Lease: grant.DefaultLease, Reserve: grant.GiB})
+	h.Arm(host.Watch{Beat: h.Now, LeaseStart: h.Now, Lease: grant.DefaultLease, Used: h.Use.Memory})
 	k := New(h)
 	return h, func(d time.Duration) {
 		for range d / host.Step {

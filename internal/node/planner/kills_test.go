@@ -14,7 +14,7 @@ import (
 // holding returns a node with containers of one core and so many GiB each, the oldest first.
 func holding(gibs ...float64) *node {
 	n := warmNode()
-	n.FreeTime = time.Hour // See grow.
+	n.FreeTime, n.Service.Request.CPU = time.Hour, 16*grant.Core // See grow.
 	for i, gib := range gibs {
 		_ = n.Start(container.ID(fmt.Sprint("c", i)), &container.Spec{Request: size(1, gib)})
 		n.run(time.Second)

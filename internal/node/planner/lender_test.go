@@ -209,11 +209,11 @@ func TestAContainerThatTheKernelStarvesIsEvictedAlone(t *testing.T) {
 	n := warmNode()
 	n.fill(4)
 	n.run(time.Minute)
-	n.Find("c2").Denied = 39 * time.Second
+	n.Find("c2").Denied = 38900 * time.Millisecond
 	if n.run(time.Second); len(n.Kills) != 0 {
 		t.Fatalf("killed %v, which had over a third", n.Kills)
 	}
-	n.Find("c2").Denied = 39800 * time.Millisecond
+	n.Find("c2").Denied = 39100 * time.Millisecond
 	if n.run(host.Step); len(n.Kills) != 1 || n.Kills[0] != "c2" {
 		t.Errorf("killed %v", n.Kills)
 	}

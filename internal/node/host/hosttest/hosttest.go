@@ -35,6 +35,7 @@ type Host struct {
 	containers []host.Container
 	batchCPU   time.Duration
 	stalled    time.Duration
+	denied     [time.Minute / host.Step]time.Duration // In each step of the last minute.
 	watch      host.Watch
 	saved      []byte
 }
@@ -60,14 +61,20 @@ func (h *Host) Advance() {
 	if h.IdleSpeed > 0 {
 		h.stalled += time.Duration((1 - speed) * float64(host.Step))
 	}
+	denied, oldest := time.Duration((1-speed)*float64(host.Step)), &h.denied[int(h.Now.Sub(0)/host.Step)%len(h.denied)]
+	defer func() { *oldest = denied }()
 	if h.Asleep {
-		speed = min(speed, 0.01)
+		speed, denied = min(speed, 0.01), 0
 	}
 	for i := range h.containers {
 		switch k := &h.containers[i]; {
 		case k.Phase < host.Dying:
 			worked := time.Duration(speed * k.Request.CPU.Cores() * float64(host.Step))
 			k.CPU, h.batchCPU = k.CPU+worked, h.batchCPU+worked
+			k.Denied += denied
+			if h.Now.Sub(k.Started) > time.Minute {
+				k.Denied -= *oldest
+			}
 		case k.Phase == host.Dying && k.ID != h.Stuck && h.Now.Sub(k.Since) >= h.FreeTime:
 			k.Phase, k.Since, k.Memory = host.Gone, h.Now, 0
 		}

@@ -2,6 +2,7 @@ package simnode
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -14,15 +15,16 @@ import (
 
 var allCores = grant.Resources{CPU: 8 * grant.Core}
 
-// fill starts so many containers, of which the given share can be made huge, and collapses them for a minute.
+// fill starts so many containers, of which the given share can be made huge, collapses them, and waits a minute.
 func (r *rig) fill(n int, each grant.Bytes, huge float64) (ids []container.ID) {
-	l := host.Limits{Resources: allCores}
 	for i := range n {
 		ids = append(ids, container.ID(fmt.Sprint(i)))
 		r.start(ids[i], 0.001, each, time.Hour, fmt.Sprint("--huge=", huge))
-		l.Containers = append(l.Containers, host.ContainerLimits{ID: ids[i], Collapse: true})
+		if !r.fleet.Peer { // Nothing collapses there.
+			r.batch.lives[i].pages.sweep(math.Inf(1))
+		}
 	}
-	_ = r.Enforce(l)
+	_ = r.Enforce(host.Limits{Resources: allCores})
 	r.runTo(time.Minute)
 	return ids
 }
@@ -139,7 +141,7 @@ func TestAContainerIsPausedUntilItMayHoldAllOfItsMemory(t *testing.T) {
 	expect(4*grant.GiB, true, true)
 	bound(4 * grant.GiB)
 	r.runTo(10 * time.Second)
-	near(t, "the exit", r.event(history.Died, "a").At.Seconds(), 8.1, 1e-6)
+	near(t, "the exit", r.event(history.Died, "a").At.Seconds(), 8.4, 1e-6) // A collapse of 0.6 core-seconds came out of its 2 cores.
 	var kinds []history.Kind
 	for _, e := range r.events {
 		kinds = append(kinds, e.Kind)

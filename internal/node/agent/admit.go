@@ -78,7 +78,7 @@ func (c *Core) admit(now mono.Time, s *link.Start, stops []container.ID) contain
 		return container.GrantClosed // Evicting ahead of the fade has begun, or would have to.
 	}
 	allocated := c.allocated.Add(s.Spec.Request)
-	if !allocated.Fits(c.honoured(now)) {
+	if most := c.decision.MostStarts; !allocated.Fits(c.honoured(now)) || most > 0 && c.starts >= most {
 		return container.NoRoom
 	}
 	if err := c.host.Start(s.ID, s.Spec); errors.Is(err, host.ErrNotAllowed) {
@@ -86,7 +86,7 @@ func (c *Core) admit(now mono.Time, s *link.Start, stops []container.ID) contain
 	} else if err != nil {
 		return container.GrantClosed
 	}
-	c.allocated = allocated
+	c.allocated, c.starts = allocated, c.starts+1
 	return 0
 }
 

@@ -51,6 +51,7 @@ type Core struct {
 	unheld   error // Why the last limits could not be written.
 
 	leaving bool
+	starts  int // Since the last decision.
 	offer   grant.Resources
 	falls   uint64
 	// allocated is the sum of the requests of containers that are not Gone. Invariant: it fits amount.
@@ -144,6 +145,7 @@ func (c *Core) decide(containers []host.Container) {
 	if c.blind = c.host.Sample(&c.reading); c.blind == nil {
 		c.sample, c.reading = c.reading, c.sample
 		c.policy.Decide(&c.sample, containers, d)
+		c.starts = 0
 	}
 	if _, shut := c.shut(); shut || c.leaving {
 		c.setOffer(grant.Resources{})

@@ -94,7 +94,10 @@ func (e *Envelope) readMemory(s *host.Sample) {
 	usable := s.Capacity.Memory - s.MemoryFloor
 	e.Used, e.Idle, e.Free = used+held, usable-used-held, usable-used-s.BatchMemory
 	e.Reserve = max(256*grant.MiB, s.Capacity.Memory/160)
-	e.Growth = e.meter.growth(s.At, used, e.Reserve)
+	// A stall hides how fast the services would grow.
+	if growth := e.meter.growth(s.At, used, e.Reserve); growth > e.Growth || !e.stalled() {
+		e.Growth = growth
+	}
 }
 
 // Clamp lowers o to the bounds of the last Look. It alone sets Hurry, WakeAt and Clearing.
@@ -119,7 +122,7 @@ func (e *Envelope) Clamp(s *host.Sample, containers []host.Container, o *Orders)
 		l.CPU -= milli(victims.killed * e.idlePace())
 		e.hurriedAt = 0
 	}
-	if e.breaker.taken = 0; e.Free < e.Reserve/16 && victims.count > 0 {
+	if e.breaker.taken = 0; e.stalled() && victims.count > 0 {
 		e.breaker.taken = e.Load.Capacity
 	} else if l.Hurry {
 		e.breaker.taken = min(victims.count, e.Load.Capacity)
@@ -141,6 +144,12 @@ func (e *Envelope) Clamp(s *host.Sample, containers []host.Container, o *Orders)
 		grown = loanOf(s, containers, e.Reserve, grant.Bytes(freeX*float64(max(0, e.Idle-Allocated(containers).Memory))), growing, growUpTo)
 	}
 	room := grown.Room()
+	// Each start adds a little that no High can hold back. It may use the margin that growth leaves.
+	margin := min(e.Loan.Budget-e.Loan.AtRisk, e.Loan.Most-e.Loan.Cost)
+	o.MostStarts = max(1, int(margin/(contendedPrice*startsWith)))
+	if margin < contendedPrice*startsWith && e.Loan.Cost > 0 {
+		o.Offer = o.Offer.Min(Allocated(containers))
+	}
 	if e.breaker.open(s.At) {
 		room = Room{}
 	}
@@ -153,6 +162,9 @@ func (e *Envelope) Clamp(s *host.Sample, containers []host.Container, o *Orders)
 	e.offers.offered = o.Offer.CPU.Cores()
 }
 
+// stalled reports whether the services are out of memory, or as good as.
+func (b *Bounds) stalled() bool { return b.Free < b.Reserve/16 }
+
 func (b *Bounds) wakeGap() grant.Bytes { return max(b.Reserve/4, (b.Free-b.Reserve)/4) }
 
 func (e *Envelope) loan(s *host.Sample, containers []host.Container, growing int) Loan {
@@ -160,13 +172,15 @@ func (e *Envelope) loan(s *host.Sample, containers []host.Container, growing int
 }
 
 // bearable is the core-seconds of teardown that the services can bear in one round, at their present load.
-func (e *Envelope) bearable() float64 { return max(e.Loan.Budget, e.breaker.idle*recoveryK*bearX) }
+func (e *Envelope) bearable() float64 {
+	return max(e.Loan.Budget, min(e.breaker.idle, e.Load.Usual)*recoveryK*bearX)
+}
 
 var bearX = Knob("BEARX", 0.8)
 
 // hurts reports whether so many victims at the highest weight leave the services too little.
 func (e *Envelope) hurts(victims float64) bool {
-	return e.breaker.idle-victims < hurtX*e.Load.Spare || e.Free < e.Reserve/16
+	return e.breaker.idle-victims < hurtX*e.Load.Spare || e.stalled()
 }
 
 var hurtX, growing = Knob("HURTX", 2), int(Knob("GROWING", 3))

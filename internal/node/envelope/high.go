@@ -16,6 +16,9 @@ const overshoot = float64(48 * grant.MiB)
 // leastHigh is what a program needs to start. It costs about as much to free as the kill itself.
 const leastHigh = 32 * grant.MiB
 
+// startsWith is about what a new container takes before it can be paused.
+const startsWith = float64(leastHigh) + overshoot/2
+
 // Room is how much a Loan's Slow and Cost may still grow.
 type Room struct{ Slow, Cost, Total float64 }
 
@@ -79,14 +82,14 @@ func (n *Loan) most(k *host.Container, room Room) grant.Bytes {
 	left := float64(n.Left(k, window)) + room.Slow
 	b := saved + window + left*n.price
 	bySlow := (b + math.Sqrt(max(0, b*b-4*n.price*left*saved))) / (2 * n.price)
-	byCost := (saved + min(growUpTo*longestTeardown.Seconds(), n.Teardown(k)+room.Cost)) / n.price
+	byCost := (saved + min(growUpTo*n.Longest, n.Teardown(k)+room.Cost)) / n.price
 	return max(leastHigh, k.Memory, grant.Bytes(min(bySlow, byCost)))
 }
 
 // CouldHold reports whether a container could grow to its request, if the given share of it were huge.
 func (n *Loan) CouldHold(k *host.Container, huge float64) bool {
 	whole, room := host.Container{Memory: k.Request.Memory, Huge: grant.Bytes(huge * float64(k.Request.Memory))}, n.Room()
-	return n.Teardown(&whole) <= min(growUpTo*longestTeardown.Seconds(), n.Teardown(k)+room.Total) &&
+	return n.Teardown(&whole) <= min(growUpTo*n.Longest, n.Teardown(k)+room.Total) &&
 		float64(n.Left(&whole, growUpTo*n.Window)-n.Left(k, n.Window)) <= room.Slow
 }
 

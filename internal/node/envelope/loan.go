@@ -48,9 +48,9 @@ var (
 type Loan struct {
 	// Cost is the core-seconds of freeing everything. Budget is what services that use all the CPU that they requested
 	// can lose, and have caught up within Restore.
-	Cost, Budget float64
-	AtRisk, Most float64
-	sheltered    []container.ID
+	Cost, Budget          float64
+	AtRisk, Most, Longest float64
+	sheltered             []container.ID
 	// Window is the core-seconds that each container would get, were all killed, before such services had stalled
 	// for memory for as long as they can bear.
 	Window float64
@@ -114,6 +114,7 @@ func loanOf(s *host.Sample, containers []host.Container, reserve, free grant.Byt
 	n.Budget = (stall - stallX*(idle-leastIdleShare)*recoveryK*0.6) * capacity
 	n.Budget = min(n.Budget, longestTeardown.Seconds()*n.cores)
 	n.Most = max(n.Budget, min(doses*(stall-stallX*(idle-leastIdleShare)*recoveryK)*capacity, longestTeardown.Seconds()*n.cores))
+	n.Longest = min(longestTeardown.Seconds(), n.Budget)
 	n.setPrice(containers, min(max(stall, spanK), longestTeardown.Seconds()), capacity, growing)
 	var count float64
 	for i := range containers {
@@ -187,5 +188,5 @@ func (n *Loan) setPrice(containers []host.Container, span, capacity float64, gro
 }
 
 func (n *Loan) exceeded() bool {
-	return n.Slow > n.Unrequested || n.AtRisk > n.Budget || n.Cost > n.Most || n.longest > longestTeardown.Seconds()
+	return n.Slow > n.Unrequested || n.AtRisk > n.Budget || n.Cost > n.Most || n.longest > n.Longest
 }

@@ -20,6 +20,7 @@ type Load struct {
 	Idle float64
 	// Noise is the standard deviation of one step's spare cores over the last seconds. Requests come at random.
 	Noise float64
+	Usual float64 // Likewise, over the last seconds.
 	Ran   float64 // By batch, likewise.
 	// Left is the mean spare cores that services could count on beside batch, over the last second. Lately is the same
 	// over half a second.
@@ -104,6 +105,7 @@ func (m *meter) readCPU(s *host.Sample, l *Load) bool {
 		return sum / float64(len(v))
 	}
 	l.Ran = mean(m.ran[:5])
+	l.Usual += (m.idle[0] - l.Usual) / float64(min(m.readings, 25))
 	l.Idle, l.Left, l.Lately = mean(m.idle[:5]), mean(m.left[:]), mean(m.left[:5])
 	return true
 }

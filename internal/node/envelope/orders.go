@@ -15,6 +15,8 @@ type Orders struct {
 	Limits host.Limits     // The agent caps them at the grant's amount.
 	Offer  grant.Resources // Every change makes a new version, so it should move seldom.
 	Evict  []Eviction
+	// MostStarts bounds the containers that may start before the next look. Zero is no bound.
+	MostStarts int
 	// Due says that victims must be gone soon, as when a lease is running out. The agent or the keeper sets it.
 	Due bool
 	// Doubtful says that the lease is not being renewed, so that all containers may soon be Due.

@@ -73,7 +73,7 @@ func (r *reclaim) run() (hurry bool) {
 	}
 	// At idle priority a victim crowds the services for longer, if it does so at all.
 	hurry = hurry || r.orders.Due || v.oldest > overdue || r.hurts(crowdX*v.count*r.idlePace()) && (r.breaker.crowded || r.hurts(brinkX*v.count*r.idlePace())) || r.hurriedAt != 0 && r.breaker.open(r.now)
-	if hurry && r.hurts(v.count) && (!r.breaker.open(r.now) || v.fresh) {
+	if hurry && r.hurts(v.count) && (v.fresh || !r.breaker.open(r.now) && !r.stalled()) {
 		r.forRound(Restore + calm)
 	}
 	return hurry
@@ -112,7 +112,8 @@ func (r *reclaim) forLoad() {
 	if r.Loan.Cost <= r.bearable() || r.Load.Span == 0 {
 		r.coolAt = r.now
 	}
-	if r.coolAt == r.now || r.now.Sub(r.coolAt) < hotFor && !r.orders.Doubtful || r.breaker.open(r.now) || r.victims().count > 0 {
+	starving := slices.ContainsFunc(r.containers, func(k host.Container) bool { return k.Denied > hotFor })
+	if r.coolAt == r.now || r.now.Sub(r.coolAt) < hotFor && !starving && !r.orders.Doubtful || r.breaker.open(r.now) || r.victims().count > 0 {
 		return
 	}
 	r.kill(grant.Resources{CPU: milli(min(r.Loan.Cost-growUpTo*r.bearable(), 0.6*r.Loan.Budget))}, r.cost, container.ReclaimedMemory, func() string {
@@ -180,7 +181,7 @@ func (r *reclaim) forStarvation(ahead time.Duration) {
 
 // forOverdraft brings allocations within three times the idle cores, before they have passed that for a minute.
 func (r *reclaim) forOverdraft(ahead time.Duration) {
-	most := milli(3 * (r.Load.Idle - 1.3*r.Load.Noise))
+	most := milli(3 * (min(r.Load.Idle, r.Load.Usual) - 0.5*r.Load.Noise))
 	if Allocated(r.containers).CPU <= most {
 		r.borneAt = r.now
 	}
@@ -213,7 +214,7 @@ func (r *reclaim) forLoan() {
 			"that the services can bear, and hold %v for too long where %v is unrequested", n.Cost, n.Budget, n.Slow, n.Unrequested)
 	}
 	for i := range r.containers {
-		if k := &r.containers[i]; r.Loan.Teardown(k) > longestTeardown.Seconds() && !k.Inherited && !r.orders.Killing(k) {
+		if k := &r.containers[i]; r.Loan.Teardown(k) > n.Longest && !k.Inherited && !r.orders.Killing(k) {
 			r.orders.Add(k, container.ReclaimedMemory, readings(), 0)
 		}
 	}
@@ -246,10 +247,7 @@ func (r *reclaim) forMemory(ahead time.Duration) (hurry bool) {
 	}
 	left := recovery - r.now.Sub(r.fittedAt)
 	growth := r.grown(max(ahead, lookAhead, r.raceAhead()))
-	switch {
-	case r.Free < r.Reserve/16: // A stall hides how much the services want.
-		growth = r.Wanted
-	case left < Restore/2:
+	if left < Restore/2 {
 		growth = max(growth, r.grown(max(left, 0)+lookAhead))
 	}
 	readings := func() string {
@@ -257,7 +255,7 @@ func (r *reclaim) forMemory(ahead time.Duration) (hurry bool) {
 			r.Used, grant.Bytes(r.Growth), r.Reserve, max(0, r.Idle-r.Reserve), all)
 	}
 	if short {
-		r.forPages(r.Idle-min(growth, r.grown(max(lookAhead, r.raceAhead()))+r.stalled())-r.Reserve/4, readings)
+		r.forPages(r.Idle-min(growth, r.grown(max(lookAhead, r.raceAhead())))-r.Reserve/4, readings)
 	}
 	r.forRequests(r.Idle-growth, left, readings)
 	return short || r.fittedAt != r.now && r.victims().slowest+Restore/2 > left
@@ -298,22 +296,14 @@ func (r *reclaim) forRequests(room grant.Bytes, left time.Duration, readings fun
 		}
 		return k.Request
 	}
-	for _, size := range [...]Size{quick, r.Loan.Exposed(request), request} {
+	for _, size := range [...]Size{quick, r.Loan.Exposed(request)} {
 		r.kill(grant.Resources{Memory: r.staying(request).Memory - room}, size, container.ReclaimedMemory, readings)
 	}
 }
 
-// stalled returns all that the services may still want, if they have run out of memory.
-func (r *reclaim) stalled() grant.Bytes {
-	if r.Free < r.Reserve/16 {
-		return r.Wanted
-	}
-	return 0
-}
-
 // stuck reports whether a victim is dying, although none has given anything back at the highest weight.
 func (r *reclaim) stuck(k *host.Container) bool {
-	return k.Phase == host.Dying && r.hurriedAt != 0 && r.now.Sub(max(k.Since, r.hurriedAt, r.flowedAt)) > stuckAfter
+	return k.Phase == host.Dying && r.hurriedAt != 0 && r.now.Sub(max(r.hurriedAt, r.flowedAt)) > stuckAfter && r.now.Sub(k.Since) > 3*stuckAfter
 }
 
 func duration(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }

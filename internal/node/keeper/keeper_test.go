@@ -56,20 +56,19 @@ func TestABreachOfTheReserveKillsWhatLosesLeast(t *testing.T) {
 	}
 }
 
-func TestTheKeeperHurriesVictimsOnlyInARaceThatIsBeingLost(t *testing.T) {
-	hurries := func(cores grant.MilliCPU) (hurried bool) {
+func TestTheKeeperHurriesVictimsOnlyInARace(t *testing.T) {
+	hurries := func(each grant.Bytes) (hurried bool) {
 		h, run := abandoned(t)
-		h.Use.CPU, h.FreeTime = cores, time.Hour
-		run(time.Second)
-		for range 6 { // That leaves 0.8 GiB.
-			h.Use.Memory += 6 * grant.GiB / 5
+		h.Find("young").Memory = grant.GiB // Its request stops fitting long before memory runs out.
+		for len(h.Kills) == 0 {
+			h.Use.Memory += each
 			run(host.Step)
 			hurried = hurried || h.Limits.Hurry
 		}
 		return hurried
 	}
-	if cool, hot := hurries(8*grant.Core), hurries(15_800); cool || !hot {
-		t.Errorf("hurried on a cool machine: %v; on a hot one: %v", cool, hot)
+	if slow, fast := hurries(grant.GiB/10), hurries(3*grant.GiB); slow || !fast {
+		t.Errorf("hurried for slow growth: %v; for fast: %v", slow, fast)
 	}
 }
 

@@ -32,7 +32,6 @@ type pause struct {
 	memory grant.Bytes
 }
 
-var keepCost, keepSlow = knob("KEEPC", 0), knob("KEEPS", 0)
 var shortAt, eager, together = knob("SHORT", 0.5), knob("EAGER", 1), int(knob("TOGETHER", 2))
 
 func (c *collapser) step(now mono.Time, containers []host.Container, loan *envelope.Loan, running bool, d *Decision) {
@@ -55,19 +54,6 @@ func (c *collapser) step(now mono.Time, containers []host.Container, loan *envel
 	slices.SortStableFunc(waiting, func(a, b *host.Container) int { return cmp.Compare(b.Request.Memory, a.Request.Memory) })
 	for _, k := range waiting[:min(len(waiting), together)] {
 		c.limits = append(c.limits, host.ContainerLimits{ID: k.ID, Collapse: true})
-	}
-	// The last of the room is kept for containers that turn huge, since it holds many more of those.
-	if room.Total < keepCost*loan.Budget || room.Slow < keepSlow*float64(loan.Unrequested) {
-		for i := range containers {
-			if k := &containers[i]; k.Paused {
-				high := max(k.Memory, grant.Bytes(float64(k.Huge)/0.75)+grant.GiB/4)
-				if j := slices.IndexFunc(c.limits, func(l host.ContainerLimits) bool { return l.ID == k.ID }); j >= 0 {
-					c.limits[j].High = high
-				} else {
-					c.limits = append(c.limits, host.ContainerLimits{ID: k.ID, High: high})
-				}
-			}
-		}
 	}
 	d.Limits.Containers = c.limits
 	if !running {

@@ -64,20 +64,6 @@ func TestAShortSurgeDoesNotKillForWhereItWasHeading(t *testing.T) {
 	}
 }
 
-func TestKillsStartEarlierWhereVictimsWouldHaveFewCores(t *testing.T) {
-	firstKill := func(cores float64) (free grant.Bytes) {
-		n := holding(4, 4, 4, 4, 4, 4, 4, 4, 4, 4)
-		n.Use.CPU = milli(cores)
-		for n.run(time.Second); len(n.Kills) == 0; n.grow(20, host.Step) {
-			free = n.Capacity.Memory - n.Use.Memory - 40*grant.GiB
-		}
-		return free
-	}
-	if cool, hot := firstKill(14), firstKill(31); cool > 10*grant.GiB || hot < 25*grant.GiB {
-		t.Errorf("the first kill came with %v free on a cool machine, and %v on a hot one", cool, hot)
-	}
-}
-
 func TestADipThatUsuallyPassesAndDoesNotStillSparesTheOldest(t *testing.T) {
 	n := warmNode()
 	for range 4 {
@@ -107,22 +93,6 @@ func TestAContainerThatCrawlsFromItsStartIsGoneIn10s(t *testing.T) {
 	}
 	if n.Find("late").Phase == host.Live {
 		t.Errorf("it lives on, with %v done", n.Find("late").CPU)
-	}
-}
-
-func TestVictimsOfASqueezeGoAFewAtATime(t *testing.T) {
-	n := holding(6, 6, 6, 6, 6, 6, 6, 6, 6, 6, 6, 6)
-	n.FreeTime = host.Step
-	n.run(time.Minute)
-	n.Use.CPU = 31 * grant.Core
-	for range 60 {
-		before := len(n.Kills)
-		if n.run(time.Second); len(n.Kills) > before+3 {
-			t.Fatalf("killed %v at once, with one core between them", n.Kills[before:])
-		}
-	}
-	if len(n.Kills) < 9 || n.Find("c0").Phase != host.Live {
-		t.Errorf("killed %v", n.Kills)
 	}
 }
 

@@ -124,9 +124,13 @@ func (h *Host) Exit(id container.ID, code int32) {
 // Sample implements host.Host.
 func (h *Host) Sample(s *host.Sample) error {
 	h.Service.Memory = h.Use.Memory
+	var held grant.Bytes
+	for _, k := range h.containers {
+		held += k.Memory
+	}
 	*s = host.Sample{
 		At: h.Now, Unix: int64(h.Now) / int64(time.Second), Capacity: h.Capacity, Services: append(s.Services[:0], h.Service),
-		BatchCPU: h.batchCPU, BatchStalled: h.stalled, BatchMemory: h.Held(host.Gone).Memory,
+		BatchCPU: h.batchCPU, BatchStalled: h.stalled, BatchMemory: held,
 		SwitchedOff: h.SwitchedOff, Closed: h.Closed, CantStart: h.CantStart,
 	}
 	return h.SampleErr

@@ -19,7 +19,7 @@ const (
 	adriftAfter = 2 * TickEvery
 	// leastSuspicion is the silence of another broker's ticks that brings the first warning, on a quiet network.
 	leastSuspicion = 450 * time.Millisecond
-	// settleAfter is how long the others get to tick, once this broker has found the ledger again.
+	// settleAfter is how long the others get to tick, once this broker has found a new leader.
 	settleAfter = 50 * time.Millisecond
 )
 
@@ -47,28 +47,35 @@ func (c *Core) watchPeers(now, sent mono.Time, r *ledger.Result) {
 		}
 		if watched[p.ID] = s; p.Heard != s.heard {
 			at := now.Add(p.Heard - r.Stamp.At)
+			if s.heard != 0 && p.Absent { // It came before the clock stood still.
+				at = min(at, s.heardAt.Add(p.Heard-s.heard))
+			}
 			// A silence that this broker shared says nothing of the other. An ordinary one is as long as a tick's period.
 			if s.heardAt > c.ticks.foundAt {
 				s.patience.Observe(now, at.Sub(s.heardAt)-TickEvery)
 			}
 			s.heard, s.heardAt, s.warnings = p.Heard, at, 0
 		}
-		c.warnIfDue(now, sent, p.ID, s)
+		c.warnIfDue(now, sent, p, s)
 	}
 	c.suspects = watched
 }
 
-func (c *Core) warnIfDue(now, sent mono.Time, id ledger.BrokerID, s *suspect) {
+func (c *Core) warnIfDue(now, sent mono.Time, p ledger.Peer, s *suspect) {
+	settle := leastSuspicion // Its ticks arrive, and may say Adrift only because the ledger was away.
+	if p.Absent {
+		settle = settleAfter
+	}
 	due := func() mono.Time {
 		if s.warnings == 0 {
-			return max(s.heardAt.Add(s.patience.Limit(now)), c.ticks.foundAt.Add(settleAfter))
+			return max(s.heardAt.Add(s.patience.Limit(now)), c.ticks.foundAt.Add(settle))
 		}
 		return s.warnedAt.Add(s.patience.Limit(now) / 2)
 	}
 	if s.warnings < 2 && sent >= due() {
 		s.warnings, s.warnedAt = s.warnings+1, now
 		c.counts.Warnings++
-		c.cfg.Warn(id, link.Warning{Last: s.warnings == 2})
+		c.cfg.Warn(p.ID, link.Warning{Last: s.warnings == 2})
 	}
 	if s.warnings < 2 {
 		c.ticks.nextAt = min(c.ticks.nextAt, max(due(), c.ticks.sentAt.Add(hurriedTick)))

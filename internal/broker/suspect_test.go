@@ -23,7 +23,9 @@ func TestTheAgentsOfAFrozenBrokerAreWarned(t *testing.T) {
 
 func TestTheAgentsOfAFrozenLeaderAreWarnedSoonAfterTheElection(t *testing.T) {
 	w := newWorld(t, 3)
-	w.hosts[0].paused, w.hosts[1].cut, w.hosts[2].cut = true, true, true
+	w.hosts[1].cut, w.hosts[2].cut = true, true
+	w.run(2 * StepEvery) // It commits a last tick, which the others have yet to see.
+	w.hosts[0].paused = true
 	w.run(500 * time.Millisecond)
 	w.term, w.hosts[1].cut, w.hosts[2].cut = 2, false, false
 	w.warnedWithin(w.hosts[1], 500*time.Millisecond) // Two, so none about the third.

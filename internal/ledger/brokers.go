@@ -99,7 +99,9 @@ func (l *Ledger) tick(from *Broker, t *Tick) *Ticked {
 // Peers returns the brokers that are not fenced, in order of joining. For a few seconds after a broker's restart,
 // two may have one name.
 func (l *Ledger) Peers() []Peer {
-	return each(l.head.Brokers, func(b *Broker) Peer { return Peer{b.Broker, b.ID, len(l.links[b.ID]), b.Heard} })
+	return each(l.head.Brokers, func(b *Broker) Peer {
+		return Peer{b.Broker, b.ID, len(l.links[b.ID]), b.Heard, b.LastTick <= l.head.EraStart}
+	})
 }
 
 // Directory returns the newest incarnation of each broker, in the order of their names.

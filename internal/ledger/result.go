@@ -108,9 +108,10 @@ type Mail struct {
 // Peer is a broker that is not fenced.
 type Peer struct {
 	api.Broker
-	ID    BrokerID
-	Links int
-	Heard time.Duration // As in Broker.
+	ID     BrokerID
+	Links  int
+	Heard  time.Duration // As in Broker.
+	Absent bool          // It has not ticked in this era.
 }
 
 // Revoked is the set of revoked certificate serials.

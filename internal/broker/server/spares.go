@@ -2,7 +2,9 @@ package server
 
 import (
 	"sync"
+	"time"
 
+	"sublet.example/sublet/internal/base/gctune"
 	"sublet.example/sublet/internal/ledger"
 	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/internal/link/wire"
@@ -87,10 +89,16 @@ func (s *spares) warn(of ledger.BrokerID, w link.Warning) (told int) {
 	return told
 }
 
+// arrivingFor is how long the agents that were warned may take to link. A collection meanwhile would hold them all up.
+const arrivingFor = 3 * time.Second
+
 // warnSpares is called under the core's lock, which thousands of sends must not hold.
 func (s *server) warnSpares(of ledger.BrokerID, w link.Warning) {
 	go func() {
 		if told := s.spares.warn(of, w); told > 0 {
+			if w.Last {
+				time.AfterFunc(arrivingFor, gctune.PutOff())
+			}
 			s.log.Info("another broker is silent, so its agents were warned", "broker_id", of, "agents", told, "last", w.Last)
 		}
 	}()

@@ -92,11 +92,14 @@ func foundFrom(m *pb.Found) ledger.Found {
 }
 
 func peerTo(p ledger.Peer) *pb.Peer {
-	return &pb.Peer{Address: addressTo(p.Broker), Id: uint64(p.ID), Links: int64(p.Links), Heard: int64(p.Heard)}
+	return &pb.Peer{Address: addressTo(p.Broker), Id: uint64(p.ID), Links: int64(p.Links), Heard: int64(p.Heard), Absent: p.Absent}
 }
 
 func peerFrom(m *pb.Peer) ledger.Peer {
-	return ledger.Peer{Broker: addressFrom(m.GetAddress()), ID: ledger.BrokerID(m.GetId()), Links: int(m.GetLinks()), Heard: time.Duration(m.GetHeard())}
+	return ledger.Peer{
+		Broker: addressFrom(m.GetAddress()), ID: ledger.BrokerID(m.GetId()), Links: int(m.GetLinks()),
+		Heard: time.Duration(m.GetHeard()), Absent: m.GetAbsent(),
+	}
 }
 
 func tickedTo(t ledger.Ticked) *pb.Ticked {

@@ -2322,6 +2322,7 @@ type Peer struct {
 	Id            uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
 	Links         int64                  `protobuf:"varint,3,opt,name=links,proto3" json:"links,omitempty"`
 	Heard         int64                  `protobuf:"varint,4,opt,name=heard,proto3" json:"heard,omitempty"`
+	Absent        bool                   `protobuf:"varint,5,opt,name=absent,proto3" json:"absent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2382,6 +2383,13 @@ func (x *Peer) GetHeard() int64 {
 		return x.Heard
 	}
 	return 0
+}
+
+func (x *Peer) GetAbsent() bool {
+	if x != nil {
+		return x.Absent
+	}
+	return false
 }
 
 type Ticked struct {
@@ -2664,12 +2672,13 @@ const file_sublet_ledger_v1_entry_proto_rawDesc = "" +
 	"\x04Mail\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04stop\x18\x03 \x01(\tR\x04stop\"w\n" +
+	"\x04stop\x18\x03 \x01(\tR\x04stop\"\x8f\x01\n" +
 	"\x04Peer\x123\n" +
 	"\aaddress\x18\x01 \x01(\v2\x19.sublet.ledger.v1.AddressR\aaddress\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05links\x18\x03 \x01(\x03R\x05links\x12\x14\n" +
-	"\x05heard\x18\x04 \x01(\x03R\x05heard\"\xa7\x02\n" +
+	"\x05heard\x18\x04 \x01(\x03R\x05heard\x12\x16\n" +
+	"\x06absent\x18\x05 \x01(\bR\x06absent\"\xa7\x02\n" +
 	"\x06Ticked\x12*\n" +
 	"\x04mail\x18\x01 \x03(\v2\x16.sublet.ledger.v1.MailR\x04mail\x12,\n" +
 	"\x05peers\x18\x02 \x03(\v2\x16.sublet.ledger.v1.PeerR\x05peers\x120\n" +

@@ -192,7 +192,7 @@ func squareCommand(l *Link) (ledger.Square, int) {
 	if l.phase == closed {
 		return ledger.Square{}, 0
 	}
-	return *l.square, 1 + len(l.square.Held) + len(l.square.Ends)
+	return *l.square, 1 + len(l.square.Held)/heldPerCommand + len(l.square.Ends)
 }
 
 func (c *Core) squared(now mono.Time, l *Link, r *ledger.Squared) {

@@ -14,8 +14,10 @@ const (
 	// maxFlights bounds the batches of commands that await the ledger. Commands gather behind them, so batches grow
 	// with the load.
 	maxFlights = 3
-	// maxBatch bounds the commands of one batch. A Square counts once for each container.
-	maxBatch = 2048
+	// maxBatch bounds the commands of one batch. A Square also counts for its ends, and for each heldPerCommand containers
+	// that it holds, which are only ids to look up.
+	maxBatch       = 4096
+	heldPerCommand = 4
 	// retryAfter is the pause after a failed batch.
 	retryAfter = 20 * time.Millisecond
 	// abandonAfter is when a batch counts as failed although the driver has said nothing.
@@ -78,7 +80,8 @@ func (c *Core) propose(now mono.Time) {
 	}
 }
 
-// gather takes the next batch off the queue. Ends go first, since they give room back; new work goes last.
+// gather takes the next batch off the queue. New links go first, since all of a node's news waits for its link.
+// Then come ends, which give room back; new work goes last.
 func (c *Core) gather() *flight {
 	q := &c.log.queue
 	if q.size() == 0 {
@@ -86,10 +89,10 @@ func (c *Core) gather() *flight {
 	}
 	f, room := &flight{}, maxBatch
 	b := &f.batch
-	f.changes, b.Changes = take(&q.changes, &room, changeCommand)
-	f.squares, b.Squares = take(&q.squares, &room, squareCommand)
-	f.detaches, b.Detaches = take(&q.detaches, &room, func(e grant.Epoch) (grant.Epoch, int) { return e, 1 })
 	f.attaches, b.Attaches = take(&q.attaches, &room, attachCommand)
+	f.squares, b.Squares = take(&q.squares, &room, squareCommand)
+	f.changes, b.Changes = take(&q.changes, &room, changeCommand)
+	f.detaches, b.Detaches = take(&q.detaches, &room, func(e grant.Epoch) (grant.Epoch, int) { return e, 1 })
 	f.opens, b.Opens = take(&q.opens, &room, openCommand)
 	f.stops, b.Stops = take(&q.stops, &room, stopCommand)
 	f.allocates, b.Allocates = take(&q.allocates, &room, c.allocateCommand)

@@ -78,7 +78,7 @@ func (w *world) start(brokers int) *world {
 func (w *world) wall() time.Time { return monday.Add(w.now.Sub(storyStart)) }
 
 func (w *world) apply(b *ledger.Batch) *ledger.Result {
-	e := ledger.Entry{Term: w.term, Elapsed: w.now.Sub(w.stamped), Batches: []ledger.Batch{*b}}
+	e := ledger.Entry{Term: w.term, Seed: w.term, Elapsed: w.now.Sub(w.stamped), Batches: []ledger.Batch{*b}}
 	w.stamped = w.now
 	return &w.ledger.Apply(&e)[0]
 }

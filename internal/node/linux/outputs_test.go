@@ -141,7 +141,7 @@ func TestAnEndCarriesWhatTheKernelCounted(t *testing.T) {
 	defer meter.Close()
 	before := time.Now()
 	r.load("task", 256*grant.MiB, "hold=100Mi", "spin", "say=ready", "await="+n.File("stop"), "exit=0")
-	const held = 2 * time.Second
+	const held = 6 * time.Second // Past its youth, in which it is sampled another way.
 	time.Sleep(held)
 	n.Signal("stop")
 	u := r.end("task").Usage

@@ -32,7 +32,7 @@ func (*Private) NameFiles() map[string]string {
 			continue
 		}
 		if !slices.Contains(fields, "localhost") && (slices.Contains(fields, name) || slices.Contains(fields, short)) {
-			own = append(fields[1:], slices.DeleteFunc(own, func(n string) bool { return slices.Contains(fields, n) })...) // Its first name is the full one.
+			own = slices.Concat(fields[1:], slices.DeleteFunc(own, func(n string) bool { return slices.Contains(fields, n) })) // Its first name is the full one.
 		} else {
 			fmt.Fprintln(&hosts, strings.Join(fields, " "))
 		}

@@ -94,6 +94,7 @@ type Runner struct {
 	work             sync.WaitGroup // Removals under way.
 	starting         sync.WaitGroup // Containers that would not outlive this process yet.
 
+	counts    sync.Map // The keys are the *usageCount that sampleAll reads.
 	imageRest rest
 	cantStart atomic.Pointer[string]
 	suspect   chan struct{} // Has a value once a start has failed through a fault of the node.
@@ -166,6 +167,7 @@ func Open(cfg Config) (*Runner, error) {
 	if cfg.Store != nil {
 		r.suspect <- struct{}{} // A store that is wrongly set shows at once.
 	}
+	r.guards.Go(func() { r.sampleAll(ctx) })
 	r.guards.Go(func() { r.probeWhenSuspect(ctx) })
 	if !cfg.Batch.V2 {
 		r.guards.Go(func() { r.killAsOne(ctx) })
@@ -223,7 +225,7 @@ func (r *Runner) supervise(t *task, log *containerLog, image bool, start func() 
 		r.starting.Done()
 		usage := func() container.Usage { return container.Usage{} }
 		if err == nil {
-			usage = t.countUsage()
+			usage = r.countUsage(t)
 		}
 		seal := sync.OnceValue(func() error {
 			defer log.close()

@@ -3,8 +3,11 @@
 package runner
 
 import (
+	"cmp"
+	"context"
 	"encoding/json"
 	"os"
+	"sync"
 	"time"
 
 	"sublet.example/sublet/container"
@@ -17,7 +20,7 @@ import (
 const (
 	firstSample   = 20 * time.Millisecond
 	slowestSample = time.Second
-	noteEvery     = 10 * time.Second
+	noteEvery     = 30 * time.Second
 )
 
 // memoryTime adds up one container's memory over time. Its exported fields are noted in usageFile, for the next agent.
@@ -35,59 +38,79 @@ func (y *memoryTime) add(now mono.Time, memory grant.Bytes) {
 	}
 }
 
+// usageCount is the count of one container that runs.
+type usageCount struct {
+	t     *task
+	mu    sync.Mutex
+	meter *cgroup.Meter // Nil once the container has ended.
+	sum   memoryTime
+	noted mono.Time
+}
+
 // countUsage samples a container that has been started, until the function that it returns is called for the total.
 // The container's processes must be gone by then.
-func (t *task) countUsage() func() container.Usage {
+func (r *Runner) countUsage(t *task) func() container.Usage {
 	meter, err := t.group.Meter()
-	if err != nil || t.record.Began == 0 { // It never ran, or its end is marked already, or its agent kept no count.
+	if err != nil { // Its end is marked already.
 		return func() container.Usage { return container.Usage{} }
 	}
-	var y memoryTime
-	if readJSON(t.folder.path(usageFile), &y, &y.Version) != nil {
-		y = memoryTime{Version: formatVersion, At: t.record.Began}
+	began := cmp.Or(t.record.Began, t.record.Started) // An agent of 0.1 did not note the first.
+	c := &usageCount{t: t, meter: meter, noted: mono.Now()}
+	if readJSON(t.folder.path(usageFile), &c.sum, &c.sum.Version) != nil {
+		c.sum = memoryTime{Version: formatVersion, At: began}
 	}
-	stop, stopped := make(chan struct{}), make(chan struct{})
-	go func() {
-		defer close(stopped)
-		t.sample(meter, &y, stop)
-	}()
+	time.AfterFunc(firstSample, func() { r.sampleYoung(c, began) })
 	return func() container.Usage {
-		close(stop)
-		<-stopped
-		defer meter.Close()
-		ended := t.endedAt()
-		y.add(ended, y.Memory)
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		r.counts.Delete(c)
+		ended := max(began, t.endedAt())
+		c.sum.add(ended, c.sum.Memory)
 		cpu, _ := meter.CPU() // Only the group's removal fails it.
+		meter.Close()
+		c.meter = nil
 		toWall := func(at mono.Time) container.UnixMilli {
 			return container.UnixMilli(time.Now().Add(at.Sub(mono.Now())).UnixMilli())
 		}
-		return container.Usage{Started: toWall(t.record.Began), Ended: toWall(ended), CPU: cpu, Memory: container.ByteSeconds(y.ByteSeconds)}
+		return container.Usage{Started: toWall(began), Ended: toWall(ended), CPU: cpu, Memory: container.ByteSeconds(c.sum.ByteSeconds)}
 	}
 }
 
-func (t *task) sample(meter *cgroup.Meter, y *memoryTime, stop <-chan struct{}) {
-	timer := time.NewTimer(firstSample)
-	defer timer.Stop()
-	for noted := y.At; ; {
-		select {
-		case <-stop:
-			return
-		case <-timer.C:
+// sampleYoung reads a container at growing intervals, and then leaves it to sampleAll.
+func (r *Runner) sampleYoung(c *usageCount, began mono.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.meter == nil {
+		return
+	}
+	now := mono.Now()
+	if usage, err := c.meter.MemoryWithin(grant.MiB); err == nil && c.t.folder.running() {
+		if c.sum.Memory == 0 && now.Sub(c.sum.At) > slowestSample { // No agent has counted so far.
+			c.sum.Memory = usage.Used
 		}
+		c.sum.add(now, usage.Used)
+	}
+	if pause := max(now.Sub(began)/4, firstSample); pause < slowestSample {
+		time.AfterFunc(pause, func() { r.sampleYoung(c, began) })
+	} else {
+		r.counts.Store(c, nil)
+	}
+}
+
+// sampleAll takes the table's own readings of the older containers, so that each costs no wake-up and no system call.
+func (r *Runner) sampleAll(ctx context.Context) {
+	for mono.Sleep(ctx, slowestSample) == nil {
 		now := mono.Now()
-		pause := max(now.Sub(t.record.Began)/4, firstSample)
-		if pause >= slowestSample { // The table's own readings will do. All are taken on one beat, so the agent wakes once.
-			y.add(now, t.snapshot().Memory)
-			pause = slowestSample - now.Sub(0)%slowestSample
-		} else if usage, err := meter.MemoryWithin(grant.MiB); err == nil && t.folder.running() {
-			y.add(now, usage.Used)
+		for key := range r.counts.Range {
+			c := key.(*usageCount)
+			c.mu.Lock()
+			if c.sum.add(now, c.t.snapshot().Memory); now.Sub(c.noted) >= noteEvery && c.meter != nil {
+				c.noted = now
+				b, _ := json.Marshal(c.sum)
+				_ = os.WriteFile(c.t.folder.path(usageFile), b, 0o600) // Without it, the next agent goes by what it finds.
+			}
+			c.mu.Unlock()
 		}
-		if now.Sub(noted) >= noteEvery {
-			noted = now
-			b, _ := json.Marshal(y)
-			_ = os.WriteFile(t.folder.path(usageFile), b, 0o600) // Without it, the next agent goes by what it finds.
-		}
-		timer.Reset(pause)
 	}
 }
 
@@ -100,10 +123,10 @@ func (f folder) running() bool {
 // endedAt goes by the files, since no agent may have been there to see the end.
 func (t *task) endedAt() mono.Time {
 	if info, err := os.Stat(t.folder.path(exitFile)); err == nil && info.Size() > 0 {
-		return max(t.record.Began, mono.Now().Add(-max(0, time.Since(info.ModTime()))))
+		return mono.Now().Add(-max(0, time.Since(info.ModTime())))
 	}
 	if m, ok := t.folder.mark(killedFile); ok {
-		return max(t.record.Began, m.At)
+		return m.At
 	}
 	return mono.Now()
 }

@@ -56,7 +56,9 @@ func TestContainerdWaitsForThePluginAndNoStartFails(t *testing.T) {
 		n.service(name, "requests: {cpu: 10m, memory: 16Mi}", "sleep 86400")
 		n.AwaitValue("pod/"+name, phase, "Running")
 	}
-	ranOut := func(name string) bool { return strings.Contains(n.guest.run("cat /var/log/nri.log"), "pod=default/"+name) }
+	ranOut := func(name string) bool {
+		return strings.Contains(n.guest.run("cat /var/log/nri.log"), "pod=default/"+name)
+	}
 	if start("awake"); ranOut("awake") {
 		t.Error("the agent did not let the start go")
 	}

@@ -25,7 +25,7 @@ const (
 const (
 	// The alarm looks at most this often: while the services' memory moves, and otherwise.
 	movingNap, stillNap = 4 * time.Millisecond, 10 * time.Millisecond
-	// hurriedStep is the time between steps while victims have the highest weight.
+	// hurriedStep is the time between steps just after victims get the highest weight.
 	hurriedStep = host.Step / 5
 	never       = grant.Bytes(math.MaxInt64 / 2)
 )
@@ -64,9 +64,6 @@ func (o *outlook) linesFor(l *host.Limits, last *totals, headroom grant.Bytes) l
 	}
 	if gap := l.WakeAt - o.unseen - last.rest(); l.WakeAt > 0 && gap > 0 && gap <= o.wanted.Memory {
 		to.rest = last.rest() + gap
-	}
-	if l.Hurry {
-		to.at = last.at.Add(hurriedStep)
 	}
 	return to
 }

@@ -160,7 +160,11 @@ func (e *enforcer) Enforce(l host.Limits) error {
 	if claim == 0 {
 		e.alarm.stop() // There is nothing to take back.
 	} else {
-		e.alarm.set(e.outlook.linesFor(&l, last, headroom), last)
+		to := e.outlook.linesFor(&l, last, headroom)
+		if e.table.Undecided(now) {
+			to.at = now.Add(hurriedStep)
+		}
+		e.alarm.set(to, last)
 	}
 	if err := errors.Join(cpuErr, memoryErr, victimsErr); err != nil {
 		return fmt.Errorf("limiting batch: %w", err)

@@ -72,6 +72,14 @@ func (b *Table) SlowToDie(now mono.Time) bool {
 	})
 }
 
+// Undecided reports whether it is too early to tell if some hurried victim is dying inside batch.
+func (b *Table) Undecided(now mono.Time) bool {
+	return b.hurriedAt != 0 && slices.ContainsFunc(b.tasks, func(t *task) bool {
+		c := t.snapshot()
+		return c.Phase == host.Dying && now.Sub(max(c.Since, b.hurriedAt)) < host.Step
+	})
+}
+
 func (t *task) followTeardown(at Layout, now, hurriedAt mono.Time) (inside bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()

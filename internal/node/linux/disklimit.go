@@ -4,6 +4,7 @@ package linux
 
 import (
 	"log/slog"
+	"math/bits"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,8 +15,9 @@ import (
 
 const (
 	diskEvery = time.Second
-	// A service that waits this long for a disk, between two looks, has batch's IO limited for diskLimitFor.
-	noticedWait, diskLimitFor = 5 * time.Millisecond, 30 * time.Second
+	// Services use a disk once one has waited noticedWait for it, in usedLooks of the last eight looks. A stray wait must not
+	// count: under the limit, a task that needs one block waits behind all that a writer has queued.
+	noticedWait, usedLooks = time.Millisecond, 4
 	// diskLiftFor is how long the limit stays off after a victim was hurried or slow. One that waits for its own writes can't die.
 	diskLiftFor = 2 * time.Second
 )
@@ -29,10 +31,10 @@ type diskLimit struct {
 
 	hurriedAt atomic.Int64 // A mono.Time.
 
-	mu           sync.Mutex               // Held while the kernel's files are written, which a step must not wait for.
-	waited       map[string]time.Duration // By each service's cgroup, at the last look.
-	limitedUntil mono.Time
-	failing      bool
+	mu      sync.Mutex               // Held while the kernel's files are written, which a step must not wait for.
+	waited  map[string]time.Duration // By each service's cgroup, at the last look.
+	looks   uint8                    // A bit for each of the last ones, set if a service had waited.
+	failing bool
 }
 
 // hurry lifts the limit for a while. It is all that the keeper does with it.
@@ -59,6 +61,7 @@ func (d *diskLimit) choose(now mono.Time, services []Found) grant.Bytes {
 		return 0
 	}
 	waited := make(map[string]time.Duration, len(services))
+	d.looks <<= 1
 	for _, s := range services {
 		if s.Cgroup == "" {
 			continue
@@ -67,10 +70,10 @@ func (d *diskLimit) choose(now mono.Time, services []Found) grant.Bytes {
 		total, err := group.IOWait()
 		before, known := d.waited[s.Cgroup]
 		if waited[s.Cgroup] = total; err != nil && group.Exists() || known && total-before >= noticedWait {
-			d.limitedUntil = now.Add(diskLimitFor)
+			d.looks |= 1
 		}
 	}
-	if d.waited = waited; now >= d.limitedUntil {
+	if d.waited = waited; bits.OnesCount8(d.looks) < usedLooks {
 		return 0
 	}
 	return d.rate

@@ -18,7 +18,7 @@ import (
 func TestBatchsIOIsLimitedWhileAServiceUsesADiskAndNoVictimIsHurried(t *testing.T) {
 	n := newNode(t, 1)
 	n.DiskRate = 4 * grant.MiB
-	db := n.Service("db", "say", "await="+n.File("write"), "cache=64Mi", "say")
+	db := n.Service("db", "say", "await="+n.File("write"), "cache=2Mi", "say", "await="+n.File("commit"), "commit")
 	db.Heard()
 	if _, err := db.Group.IOWait(); err != nil {
 		t.Skip("the kernel does not track pressure")
@@ -29,17 +29,20 @@ func TestBatchsIOIsLimitedWhileAServiceUsesADiskAndNoVictimIsHurried(t *testing.
 		return strings.Contains(readFile(filepath.Join(dir, "io.max"))+readFile(filepath.Join(dir, "blkio.throttle.write_bps_device")), "4194304")
 	}
 	began := time.Now()
-	r.until("the agent has looked at the service", func() bool { return time.Since(began) > 1500*time.Millisecond })
 	before, _ := db.Group.IOWait()
-	if limited() && before == 0 {
-		t.Error("batch is limited beside a service that uses no disk")
-	}
-
+	r.until("the agent has looked at the service", func() bool { return time.Since(began) > 1200*time.Millisecond })
 	n.Signal("write")
 	db.Heard()
-	if after, _ := db.Group.IOWait(); after-before < 10*time.Millisecond {
+	if after, _ := db.Group.IOWait(); after == before {
 		t.Skip("the temporary folder is not on a disk")
 	}
+	began = time.Now()
+	r.until("it has looked again", func() bool { return time.Since(began) > 1200*time.Millisecond })
+	if limited() {
+		t.Error("batch is limited beside a service that waited only once")
+	}
+
+	n.Signal("commit")
 	linuxtest.Eventually(t, "batch is limited", limited)
 	began = time.Now()
 	r.run("writer", shell("dd if=/dev/zero of=/tmp/out bs=1M count=8 conv=fsync"))

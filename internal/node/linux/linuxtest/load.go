@@ -32,6 +32,7 @@ import (
 //	garbage=SIZE keep about that much in small objects, and from now on replace them
 //	membind=NODE take memory only from that NUMA node
 //	fork        start a child that shares all of its memory, and sleeps
+//	commit      write a little to a file and sync it, again and again
 //	spin        burn a core from now on
 //	serve=CORES answer random requests from now on, which take that much CPU between them
 //	surge=SIZE  have those requests fault in that much memory, in small pages; hugesurge=SIZE, in huge ones
@@ -62,6 +63,8 @@ func load(steps []string) int {
 
 func do(verb, value string) error {
 	switch verb {
+	case "commit":
+		return commit()
 	case "spin":
 		go func() {
 			for n := 0; n >= 0; n++ {
@@ -216,4 +219,17 @@ func fork() error {
 		return errno
 	}
 	return nil
+}
+
+func commit() error {
+	f, err := os.CreateTemp("", "commit")
+	if err == nil {
+		err = os.Remove(f.Name())
+	}
+	for ; err == nil; time.Sleep(5 * time.Millisecond) {
+		if _, err = f.WriteAt(make([]byte, 64*grant.KiB), 0); err == nil {
+			err = f.Sync()
+		}
+	}
+	return err
 }

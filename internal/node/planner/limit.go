@@ -53,12 +53,14 @@ func (l *limiter) next(r *reading, d *estimate, load *envelope.Load) (limit, ava
 	if r.slowest == 0 {
 		tail = max(tail, load.Spare)
 	}
-	// Where the spare cores that unknown targets may need are few, leaving them costs less than the breaker would.
-	if d.leaving(load.MostSpare) > 0.6*d.room() && load.MostSpare > load.Spare {
-		tail = load.MostSpare
+	// Without a probe, the breaker stops batch half of the time unless the spare cores are beyond doubt. Leave that many,
+	// where it costs less.
+	spare := tail
+	if sure := load.MostSpare + load.Noise; !load.Probed && d.leaving(sure) > 0.4*d.leaving(tail) {
+		spare = max(tail, sure/1.1)
 	}
 	l.heed(r)
-	available = l.choose(r, d, tail)
+	available = l.choose(r, d, spare)
 	l.react(r, d, tail)
 	return l.limit, available
 }

@@ -71,3 +71,19 @@ What went wrong on the way:
   because garbage that is made during a collection counts as live. A memory limit from the count of tasks does not drift that way.
 - Keys were looked up under one lock, each with a read of a block. With 3 million on disk, one large call held up every other for 0.8 s. A call now
   claims only its own keys, and asks the Bloom filters. That change was in the run only for its last minute, with no large calls.
+
+## What it costs
+
+The old file shared a spec's parts between tasks, and wrote a task twice. The database holds each spec whole, and a row is written at each start too.
+In `bench` of `churn` at a fifth of its size on 8 cores, with one scheduler and about 9,900 tasks a second, the scheduler went from 0.6 to 1.0 cores,
+and `place` p99 from 116 to 168 ms (one run each, on a machine that the run nearly fills).
+
+Two changes came after that, and after the run on separate machines. `go test ./internal/batch/scheduler -run xx -bench Durable` on 4 busy cores:
+
+| | Tasks a second | CPU for each |
+| --- | --- | --- |
+| Before | 42,000 | 62 µs |
+| Encode a shared environment once | 49,000 | 50 µs |
+| Compact at 16 layers of level 0, not 4, so that short-lived specs are rewritten less | 53,000 | 43 µs |
+
+The old file gave 86,000 with more cores. So one scheduler is short of 60,000 tasks a second. Storing a job's spec once would be the next step.

@@ -1,8 +1,12 @@
 package scheduler
 
 import (
+	"errors"
+	"maps"
+	"slices"
 	"time"
 
+	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )
@@ -22,14 +26,24 @@ func splitSpecs(added []Added) (runs [][]Added) {
 	return runs
 }
 
+// additionsTo encodes an environment once for a run of tasks that share it, since maps take most of the time. Two
+// messages in a row are read as one.
 func additionsTo(added []Added) ([]*pb.Addition, error) {
 	all := make([]*pb.Addition, len(added))
+	var env map[string]string
+	var encodedEnv []byte
 	for i := range added {
-		spec, err := encodeSpec(added[i].Spec)
-		if err != nil {
+		spec, err := *added[i].Spec, error(nil)
+		if !maps.Equal(spec.Env, env) {
+			env = spec.Env
+			encodedEnv, err = encodeSpec(&container.Spec{Env: env})
+		}
+		spec.Env = nil
+		rest, bad := encodeSpec(&spec)
+		if err := errors.Join(err, bad); err != nil {
 			return nil, err
 		}
-		all[i] = &pb.Addition{Id: uint64(added[i].ID), Spec: spec}
+		all[i] = &pb.Addition{Id: uint64(added[i].ID), Spec: slices.Concat(rest, encodedEnv)}
 	}
 	return all, nil
 }

@@ -56,7 +56,7 @@ func openStore(dir string, log *slog.Logger) (*store, error) {
 	}
 	options := &pebble.Options{
 		DisableWAL: true, FormatMajorVersion: pebble.FormatValueSeparation, CacheSize: 48 << 20, MemTableSize: 8 << 20,
-		L0StopWritesThreshold: 64, Logger: pebbleLog{log},
+		L0CompactionThreshold: 16, L0StopWritesThreshold: 64, Logger: pebbleLog{log},
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) { log.Error("the queue's database can't be written", "dir", dir, "cause", err) },
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { log.Error("the queue's database is damaged", "file", info.Path) },

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -233,5 +234,18 @@ func TestARestartReadsNoSpecAndNeedsNoRoom(t *testing.T) {
 func TestASubmissionThatWouldFillTheDiskIsRefused(t *testing.T) {
 	if err := checkDisk(t.TempDir(), 1<<60); !errors.Is(err, ErrFull) || !strings.Contains(err.Error(), "disk") {
 		t.Fatal(err)
+	}
+}
+
+func TestSpecsThatShareOrChangeTheirEnvironmentAreStoredWhole(t *testing.T) {
+	var added []Added
+	for i, env := range []map[string]string{nil, {"A": "1"}, {"A": "1"}, {"A": "2", "B": ""}, nil, {"A": "1"}} {
+		spec := releasedSpec(fmt.Sprint(i))
+		spec.Env, added = env, append(added, Added{Submission: Submission{Spec: spec}})
+	}
+	for i, stored := range must(additionsTo(added)) {
+		if got := must(decodeSpec(stored.GetSpec())); !reflect.DeepEqual(got, added[i].Spec) {
+			t.Errorf("got %+v\nwant %+v", got, added[i].Spec)
+		}
 	}
 }

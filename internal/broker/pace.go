@@ -15,19 +15,19 @@ type Pace struct {
 	Kill, Exit time.Duration
 }
 
-// DefaultPace keeps a kill's wait well inside the time in which a scheduler should see it. An exit waits for as long
-// as it takes a busy scheduler to send its next requests, so that the two share a batch.
-var DefaultPace = Pace{Gap: 4 * time.Millisecond, Kill: 15 * time.Millisecond, Exit: 40 * time.Millisecond}
+// DefaultPace lets ends share a batch with a busy scheduler's next requests, which come every 20 ms.
+var DefaultPace = Pace{Gap: 4 * time.Millisecond, Kill: 24 * time.Millisecond, Exit: 40 * time.Millisecond}
 
-// worthABatch is the number of changes that wait no longer.
-const worthABatch = 512
+// This many changes wait no longer, nor do this many kills: a surge's would wait twice, here and behind each other.
+const manyChanges, manyKills = 512, 32
 
 func (c *Core) commitSoon(now mono.Time, why container.Reason) {
-	p, due := &c.log, now.Add(c.cfg.Pace.Kill)
-	if why == container.Exited {
-		due = now.Add(c.cfg.Pace.Exit)
+	p, due := &c.log, now.Add(c.cfg.Pace.Exit)
+	if why != container.Exited {
+		due = now.Add(c.cfg.Pace.Kill)
+		p.kills++
 	}
-	if due == now || len(p.queue.changes) >= worthABatch {
+	if due == now || len(p.queue.changes) >= manyChanges || p.kills >= manyKills {
 		p.urgent = true
 	} else if p.endsDue == 0 || due < p.endsDue {
 		p.endsDue = due

@@ -53,6 +53,7 @@ type proposer struct {
 	queue   work
 	urgent  bool      // The queue holds something that should not wait for the next tick.
 	endsDue mono.Time // When the ends in the queue become urgent, or zero.
+	kills   int       // Since the last batch.
 	seq     uint64
 	flights []*flight // In order of Seq.
 	busy    int       // Flights other than ticks and joins.
@@ -76,7 +77,7 @@ func (c *Core) propose(now mono.Time) {
 				p.retryAt = now.Add(c.cfg.Pace.Gap)
 			}
 		}
-		p.urgent, p.endsDue = p.queue.size() > 0, 0
+		p.urgent, p.endsDue, p.kills = p.queue.size() > 0, 0, 0
 	}
 }
 

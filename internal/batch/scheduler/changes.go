@@ -46,7 +46,7 @@ func (c *Core) Saved(now mono.Time, changes Changes) {
 		}
 		c.observer.Arrived(now, t.id, added.Spec)
 		c.placer.Add(&t.ticket, t, t.shape)
-		if c.heldSize+grant.Bytes(t.specSize) <= maxHeld {
+		if c.heldSize+grant.Bytes(t.specSize) <= c.mayHold() {
 			c.holdSpec(t, added.Spec)
 		}
 	}

@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	// maxHeld bounds the specs of new tasks that stay in memory, which spares a short queue every read.
-	maxHeld = 16 * grant.MiB
+	// These bound the specs of new tasks that stay in memory, which spares a short queue every read. A busy pool
+	// empties a longer queue as soon.
+	leastHeld, heldPerContainer = 16 * grant.MiB, 512
 	// maxPicked bounds the specs that are being read.
 	maxPicked = 16 * grant.MiB
 )
@@ -59,6 +60,10 @@ func (c *Core) specToRun(t *task) *container.Spec {
 	own := *spec
 	own.CheckpointKey = fmt.Sprintf("%s-%d", c.queue, t.id)
 	return &own
+}
+
+func (c *Core) mayHold() grant.Bytes {
+	return leastHeld + heldPerContainer*grant.Bytes(c.counts.ByState[Running])
 }
 
 func (s *specs) holdSpec(t *task, spec *container.Spec) {

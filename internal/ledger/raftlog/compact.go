@@ -12,9 +12,12 @@ import (
 const (
 	compactEvery = time.Second
 	// A snapshot is due when the log since the last one is this long, or this large and larger than that snapshot.
-	// So a restart replays little, and snapshots write no more than the log does.
+	// So snapshots write no more than three times what the log does.
 	snapshotEntries = 1 << 16
 	snapshotBytes   = 32 << 20
+	// It is also due once the log is this large and this old, which bounds what a busy member replays. The age is at
+	// least spacing times the work of the last snapshot.
+	leastBytes, leastAge, spacing = 8 << 20, 10 * time.Second, 5
 	// The log is kept for as long as a snapshot takes to install, taken as this many times what it took to write, and
 	// a margin. With less, a member would finish one install only to need the next.
 	installFactor = 10
@@ -39,7 +42,8 @@ func (l *Log) compact(e *engine) {
 	stretch := 1 + rand.Float64()/2 //nolint:gosec // So that the members take theirs at different times.
 	for l.sleep(compactEvery) {
 		entries, bytes := l.disk.sinceSnapshot()
-		if float64(entries) < stretch*snapshotEntries && float64(bytes) < stretch*float64(max(snapshotBytes, size)) {
+		old := bytes >= max(leastBytes, size/3) && time.Since(at).Seconds() >= stretch*max(leastAge, spacing*wroteIn).Seconds()
+		if !old && float64(entries) < stretch*snapshotEntries && float64(bytes) < stretch*float64(max(snapshotBytes, size)) {
 			continue
 		}
 		l.rested.Store(0)

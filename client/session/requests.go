@@ -14,7 +14,7 @@ const (
 	// A request counts against the window until it is answered, or for this long. Prompt answers thus pace the
 	// requests to what the brokers can take, while slow ones (a far scheduler, a frozen broker) can't stop the rest.
 	windowSpan = 100 * time.Millisecond
-	// A larger window than this adds more waiting than work.
+	// minWindow keeps a burst's answers prompt. A window that stays full widens to wideWindow (rounds.go).
 	minWindow = 800
 	// nodesPerSlot grows the window with the fleet.
 	nodesPerSlot = 48
@@ -70,7 +70,7 @@ func (c *Core) Window() int { return max(0, min(c.wholeWindow()-c.young, c.room(
 
 func (c *Core) room() int { return mostWindows*c.wholeWindow() - len(c.asked) }
 
-func (c *Core) wholeWindow() int { return max(minWindow, len(c.nodes)/nodesPerSlot) }
+func (c *Core) wholeWindow() int { return max(minWindow+c.widened, len(c.nodes)/nodesPerSlot) }
 
 // Admits reports whether the pool's total leaves room for a request. One that it does not would be refused.
 func (c *Core) Admits(request grant.Resources) bool { return c.total.Admits(c.sum.Add(request)) }

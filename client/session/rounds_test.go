@@ -1,0 +1,67 @@
+package session
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"sublet.example/sublet/api"
+	"sublet.example/sublet/container"
+)
+
+// fill asks for n containers, and returns their ids.
+func (r *rig) fill(n int) (ids []container.ID) {
+	for i := range n {
+		ids = append(ids, container.ID(fmt.Sprint(len(r.sent), "-", i)))
+		if err := r.Allocate(r.now, ids[i], r.Node("n"), oneCore); err != nil {
+			r.t.Fatal(err)
+		}
+	}
+	return ids
+}
+
+func (r *rig) acknowledge(ids []container.ID) {
+	for _, id := range ids {
+		r.Answers(r.now, r.tagOf(r.last().address), []api.Answer{{ID: id, Outcome: api.Acknowledged}})
+	}
+}
+
+func TestOnlyASmallRoundIsFollowedByAPause(t *testing.T) {
+	r := openRig(t)
+	if r.NextRound() > r.now || r.Pressed() {
+		t.Fatal("an idle session pauses, or is pressed")
+	}
+	if r.fill(1); !r.Pressed() {
+		t.Error("a request that was made between steps waits")
+	}
+	if r.Step(r.now); r.NextRound() != r.now.Add(roundEvery) || r.Pressed() {
+		t.Errorf("after one request, the next round is in %v", r.NextRound().Sub(r.now))
+	}
+	r.pass(time.Second)
+	ids := r.fill(r.Window())
+	if r.Step(r.now); r.NextRound() > r.now {
+		t.Error("it pauses after a whole window")
+	}
+	if r.acknowledge(ids[:10]); r.Pressed() {
+		t.Error("ten answers are worth a round")
+	}
+	if r.acknowledge(ids[10:]); !r.Pressed() {
+		t.Error("a scheduler that the window held back waits, though it is open")
+	}
+}
+
+func TestTheWindowWidensOnlyWhileItStaysFull(t *testing.T) {
+	r := openRig(t)
+	keepFull := func(d time.Duration) int {
+		for range d / Tick {
+			ids := r.fill(r.Window())
+			r.pass(Tick)
+			r.acknowledge(ids)
+		}
+		return r.Window()
+	}
+	burst, sustained := keepFull(widenAfter-Tick), keepFull(3*widenAfter)
+	if r.pass(2 * relievedAfter); burst != minWindow || sustained != wideWindow || r.Window() != minWindow {
+		t.Errorf("it was %d in a burst, then %d, and %d afterwards", burst, sustained, r.Window())
+	}
+}

@@ -30,6 +30,8 @@ const MaxConns = 512
 const (
 	maxRequest   = 16 << 20 // Bytes, and so the largest entry.
 	maxProposals = 4096     // In flight on the leader. Beyond that, batches wait at their brokers.
+	// gather covers the spread of the batches that one round of a scheduler's requests makes on different brokers.
+	gather = time.Millisecond
 )
 
 // Peer is a member's name and address. Its text form is NAME=HOST:PORT.
@@ -52,7 +54,7 @@ type Member struct {
 // fails to start. It does not wait for the other members, nor for a cluster to be founded.
 func Start(listener net.Listener, options Options) (*Member, error) {
 	options = options.WithDefaults()
-	options.Reads = ledger.Format
+	options.Reads, options.Gather = ledger.Format, gather
 	if id := options.Credentials.Identity(); id.Role != pki.Broker {
 		return nil, errors.Join(fmt.Errorf("a member needs a broker's certificate, and this is that of %v", id), listener.Close())
 	}

@@ -55,8 +55,9 @@ type Options struct {
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// BeforeSync, if set, runs before each sync of the disk.
 	BeforeSync func()
-	Logger     *slog.Logger // Nil means slog.Default.
-	Reads      uint32       // The newest format of entries that the Machine reads. Only [Log.AllRead] looks at it.
+	Logger     *slog.Logger  // Nil means slog.Default.
+	Reads      uint32        // The newest format of entries that the Machine reads. Only [Log.AllRead] looks at it.
+	Gather     time.Duration // How long a proposal waits for others to share its sync.
 }
 
 // WithDefaults fills in what o leaves nil.
@@ -84,6 +85,7 @@ type Log struct {
 	pacts    *pacts
 	setAside bool // Its folder holds a damaged copy.
 	applier  *applier
+	gatherer gatherer
 	accepted chan net.Conn
 	founding chan func() // Run between rounds of asking.
 
@@ -294,7 +296,7 @@ func (l *Log) Changed() <-chan struct{} { return l.applier.changed.Next() }
 func (l *Log) Propose(ctx context.Context, entry []byte) (any, error) {
 	var future raft.ApplyFuture
 	err := l.await(ctx, func(e *engine) raft.Future {
-		future = e.Apply(entry, enqueueTimeout)
+		future = l.gatherer.apply(e, entry, l.options.Gather)
 		return future
 	})
 	if err != nil {

@@ -1,0 +1,45 @@
+package broker
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/link"
+)
+
+func TestAnEndWaitsForCompanyAndNoLonger(t *testing.T) {
+	for name, c := range map[string]struct {
+		why  container.Reason
+		ends int
+		wait time.Duration
+	}{
+		"an exit": {container.Exited, 1, DefaultPace.Exit},
+		"a kill":  {container.ReclaimedMemory, 1, DefaultPace.Kill},
+		"a surge": {container.ReclaimedMemory, manyKills, 0},
+	} {
+		w := newWorld(t, 1)
+		var nodes []*node
+		for i := range c.ends {
+			n := w.connect(0, hello(fmt.Sprint("n", i)))
+			w.allocate(n.host, n.request(container.ID(fmt.Sprint("c", i))))
+			n.answers(container.ID(fmt.Sprint("c", i)), 0)
+			nodes = append(nodes, n)
+		}
+		h := w.hosts[0]
+		h.cfg.Pace, h.ticks.nextAt = DefaultPace, w.now.Add(time.Second)
+		for i, n := range nodes {
+			ends := []link.Ended{{ID: container.ID(fmt.Sprint("c", i)), End: container.End{Reason: c.why}}}
+			h.Report(w.now, n.link, &link.Report{Epoch: n.link.epoch(), Offer: n.link.offer, Ends: ends})
+		}
+		if h.Flush(w.now); c.wait > 0 {
+			equal(t, name+": the wait", h.FlushAt().Sub(w.now), c.wait)
+			h.Flush(h.FlushAt() - 1)
+			equal(t, name+": batches just before", len(h.outbox), 0)
+			h.Flush(h.FlushAt())
+		}
+		equal(t, name+": batches", len(h.outbox), 1)
+		equal(t, name+": the next flush", h.FlushAt(), 0)
+	}
+}

@@ -14,7 +14,8 @@ type Census struct {
 	Linked                    int
 	Running, Finished, Killed int // Containers. The last two count from the start.
 	Capacity, Idle, Batch     grant.Resources
-	// Regained counts, from the start, the renewals that came after a node had had none for a whole hold.
+	// Regained counts, from the start, the renewals that were a new link's first, or came after a node had had none
+	// for a whole hold. A node's very first is not one.
 	Regained     int
 	LastRegained time.Duration // When the last of them came.
 	Intrusion    Intrusion     // The worst so far.
@@ -22,6 +23,7 @@ type Census struct {
 	// Of a single node's newest renewal.
 	renews    mono.Time
 	heldUntil time.Duration
+	relinked  bool // Since then.
 }
 
 // Intrusion is a second in which something outside a real node used its CPUs.
@@ -70,7 +72,7 @@ func (c *counter) Event(e *history.Event) {
 func (c *Census) Count(e *history.Event) {
 	switch e.Kind {
 	case history.Welcomed:
-		c.Linked = 1
+		c.Linked, c.relinked = 1, true
 	case history.Unlinked:
 		c.Linked = 0
 	case history.Granted:
@@ -93,10 +95,10 @@ func (c *Census) granted(e *history.Event) {
 	if e.Stamp == 0 || e.Stamp == c.renews {
 		return
 	}
-	if c.renews != 0 && e.At > c.heldUntil {
+	if c.renews != 0 && (c.relinked || e.At > c.heldUntil) {
 		c.Regained, c.LastRegained = c.Regained+1, e.At
 	}
-	c.renews, c.heldUntil = e.Stamp, e.At+e.Lease.Hold
+	c.renews, c.heldUntil, c.relinked = e.Stamp, e.At+e.Lease.Hold, false
 }
 
 // Nowhere is a history that is not kept.

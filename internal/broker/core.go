@@ -40,16 +40,17 @@ type Core struct {
 	wall    time.Time // At stepped. Only fleet policy reads it.
 
 	// id is zero until the ledger has given one, and again once it has fenced it.
-	id            ledger.BrokerID
-	cluster       grant.ClusterID
-	leaving       bool
-	ticks         ticker
-	peers         []ledger.Peer
-	suspects      map[ledger.BrokerID]*suspect
-	brokers       []api.Broker // Never changed in place.
-	revoked       ledger.Revoked
-	witness       witness
-	sinceRollback time.Duration // As of the last tick.
+	id              ledger.BrokerID
+	cluster         grant.ClusterID
+	leaving         bool
+	ticks           ticker
+	peers           []ledger.Peer
+	leader, deposed string // Members of the ledger.
+	suspects        map[ledger.BrokerID]*suspect
+	brokers         []api.Broker // Never changed in place.
+	revoked         ledger.Revoked
+	witness         witness
+	sinceRollback   time.Duration // As of the last tick.
 
 	source    ledger.Policy
 	parsed    *policy.Policy // Of source alone.

@@ -34,6 +34,13 @@ type suspect struct {
 
 func (c *Core) adrift(now mono.Time) bool { return now.Sub(c.ticks.heardAt) > adriftAfter }
 
+// Led says which member leads the ledger. A broker of the same name is most likely the same process.
+func (c *Core) Led(by string) {
+	if by != c.leader {
+		c.leader, c.deposed = by, c.leader
+	}
+}
+
 // watchPeers judges from a tick that was sent at a time, and whose result has just come.
 func (c *Core) watchPeers(now, sent mono.Time, r *ledger.Result) {
 	watched := make(map[ledger.BrokerID]*suspect, len(r.Tick.Peers))
@@ -63,7 +70,11 @@ func (c *Core) watchPeers(now, sent mono.Time, r *ledger.Result) {
 
 func (c *Core) warnIfDue(now, sent mono.Time, p ledger.Peer, s *suspect) {
 	settle := leastSuspicion // Its ticks arrive, and may say Adrift only because the ledger was away.
-	if p.Absent {
+	// The members have found a deposed leader silent already, so one warning stands for both.
+	deposed := p.Absent && p.Name == c.deposed
+	if deposed {
+		settle, sent = 0, now
+	} else if p.Absent {
 		settle = settleAfter
 	}
 	due := func() mono.Time {
@@ -73,9 +84,12 @@ func (c *Core) warnIfDue(now, sent mono.Time, p ledger.Peer, s *suspect) {
 		return s.warnedAt.Add(s.patience.Limit(now) / 2)
 	}
 	if s.warnings < 2 && sent >= due() {
-		s.warnings, s.warnedAt = s.warnings+1, now
+		w := link.Warning{First: s.warnings == 0, Last: s.warnings == 1 || deposed}
+		if s.warnings, s.warnedAt = 1, now; w.Last {
+			s.warnings = 2
+		}
 		c.counts.Warnings++
-		c.cfg.Warn(p.ID, link.Warning{Last: s.warnings == 2})
+		c.cfg.Warn(p.ID, w)
 	}
 	if s.warnings < 2 {
 		c.ticks.nextAt = min(c.ticks.nextAt, max(due(), c.ticks.sentAt.Add(hurriedTick)))

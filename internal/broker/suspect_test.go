@@ -31,6 +31,19 @@ func TestTheAgentsOfAFrozenLeaderAreWarnedSoonAfterTheElection(t *testing.T) {
 	w.warnedWithin(w.hosts[1], 500*time.Millisecond) // Two, so none about the third.
 }
 
+func TestTheAgentsOfADeposedLeaderOfTheSameNameGetOneWarningAtOnce(t *testing.T) {
+	w := newWorld(t, 2)
+	h := w.hosts[1]
+	h.Led("b0")
+	w.hosts[0].paused, h.cut = true, true
+	w.run(500 * time.Millisecond)
+	h.Led("b1")
+	w.term, h.cut = 2, false
+	w.settle()
+	equal(t, "warnings", len(h.warnings), 1)
+	equal(t, "the warning", h.warnings[0], warned{w.now, true})
+}
+
 func TestABrokerThatCanSendButNotHearGivesUpItsNodes(t *testing.T) {
 	w := newWorld(t, 2)
 	deaf, n := w.hosts[0], w.connect(0, hello("n"))

@@ -72,10 +72,10 @@ type Spare struct {
 	Of uint64 // The Broker of the Welcome of the link that it stands in for. Zero asks for no Warning.
 }
 
-// Warning, on a spare connection, says that the ledger does not hear from the agent's broker. The agent asks its broker
-// for an Order. At the last one it moves to the spare, unless it has had an Order that is not Adrift.
+// Warning, on a spare connection, says that the ledger does not hear from the agent's broker. At the first, the agent
+// asks its broker for an Order. At the last it moves to the spare, unless it has had an Order that is not Adrift.
 type Warning struct {
-	Last bool
+	First, Last bool
 }
 
 // Move asks an agent to relink to another broker, which has room. It passes between the shells; no core sees it.

@@ -220,7 +220,9 @@ func (s *server) commit(ctx context.Context, b *ledger.Batch) {
 		s.log.Debug("commit failed", "cause", err)
 	default:
 		s.metrics.commitSeconds.Observe(time.Since(began).Seconds())
+		leader := s.ledger.Leader()
 		s.with(func(now mono.Time) {
+			s.core.Led(leader)
 			s.core.Committed(now, b, result)
 			if result.Tick != nil {
 				s.followRevocations(now)

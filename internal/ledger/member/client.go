@@ -229,8 +229,9 @@ func (c *Client) view() (*route, []*remote) {
 
 // Leader returns the name of the last leader that the client heard of, or "".
 func (c *Client) Leader() string {
-	r, _ := c.view()
-	return r.standing.Name
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.route.standing.Name
 }
 
 // onLeader tries a call until a leader answers it or ctx ends. A new leader cuts short the try on the old one.

@@ -38,7 +38,7 @@ func decode(f *linkv1.Frame) (m Message, err error) {
 	case *linkv1.Frame_Spare:
 		m.Spare = &link.Spare{Of: k.Spare.GetOf()}
 	case *linkv1.Frame_Warning:
-		m.Warning = &link.Warning{Last: k.Warning.GetLast()}
+		m.Warning = &link.Warning{First: k.Warning.GetFirst(), Last: k.Warning.GetLast()}
 	case *linkv1.Frame_Move:
 		m.Move = &link.Move{To: k.Move.GetTo()}
 	case *linkv1.Frame_LogQuery:

@@ -46,7 +46,7 @@ func encode(m Message) *linkv1.Frame {
 	case m.Spare != nil:
 		f.Kind = &linkv1.Frame_Spare{Spare: &linkv1.Spare{Of: m.Spare.Of}}
 	case m.Warning != nil:
-		f.Kind = &linkv1.Frame_Warning{Warning: &linkv1.Warning{Last: m.Warning.Last}}
+		f.Kind = &linkv1.Frame_Warning{Warning: &linkv1.Warning{First: m.Warning.First, Last: m.Warning.Last}}
 	case m.Move != nil:
 		f.Kind = &linkv1.Frame_Move{Move: &linkv1.Move{To: m.Move.To}}
 	case m.LogQuery != nil:

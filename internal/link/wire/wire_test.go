@@ -43,7 +43,7 @@ func samples() []Message {
 			Stops:  []container.ID{"a"}, Settled: []container.ID{"c"}, Stamp: stamp, Adrift: true,
 		}},
 		{Spare: &link.Spare{Of: 4}},
-		{Warning: &link.Warning{Last: true}},
+		{Warning: &link.Warning{First: true, Last: true}},
 		{Move: &link.Move{To: "b:2"}},
 		{LogQuery: &link.LogQuery{Tag: 1, ID: "a", Output: container.Output{Stderr: true, File: "f"}, Offset: 5}},
 		{LogChunk: &link.LogChunk{Tag: 1, Offset: 5, Data: []byte("out"), Done: true, Error: "e"}},

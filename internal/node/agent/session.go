@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -129,19 +130,19 @@ func (a *Agent) receive(ctx context.Context, s *session, m wire.Message, dialer 
 	return nil
 }
 
-// answerWithin is the least time that a broker gets to answer, even if both warnings are read together.
-const answerWithin = 200 * time.Millisecond
+// answerWithin is the least time that a broker gets to answer, even if both warnings are read together. Each agent
+// gives it up to as much again, so that thousands do not arrive in one burst, which overflows a network's queues.
+const answerWithin = 150 * time.Millisecond
 
 // warned is as in [link.Warning].
 func (a *Agent) warned(s *session, w link.Warning) {
 	a.with(func(now mono.Time) {
-		switch asked := s.askedAt; {
-		case a.current != s:
-		case !w.Last:
+		if w.First && a.current == s {
 			s.askedAt = now
 			a.core.Beat(now)
-		case asked != 0:
-			time.AfterFunc(answerWithin-now.Sub(asked), func() {
+		}
+		if asked := s.askedAt; w.Last && asked != 0 {
+			time.AfterFunc(max(0, answerWithin-now.Sub(asked))+rand.N(answerWithin), func() {
 				a.with(func(mono.Time) {
 					if s.askedAt == asked {
 						s.end(errLost)

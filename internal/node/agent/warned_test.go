@@ -30,7 +30,7 @@ func TestAWarnedAgentLeavesUnlessItsBrokerAnswersAndHasTheLedger(t *testing.T) {
 			s := &session{conn: wire.NewConn(near), end: end}
 			a := &Agent{opts: Options{Lock: new(sync.Mutex), Now: func() mono.Time { return mono.Time(time.Now().UnixNano()) }}, current: s}
 			a.core = &Core{stepped: a.opts.Now()}
-			if a.warned(s, link.Warning{}); c.last {
+			if a.warned(s, link.Warning{First: true}); c.last {
 				a.warned(s, link.Warning{Last: true}) // As a busy agent reads them.
 			}
 			if time.Sleep(answerWithin / 2); c.answer != nil {

@@ -453,6 +453,7 @@ func (x *Spare) GetOf() uint64 {
 type Warning struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Last          bool                   `protobuf:"varint,1,opt,name=last,proto3" json:"last,omitempty"`
+	First         bool                   `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -490,6 +491,13 @@ func (*Warning) Descriptor() ([]byte, []int) {
 func (x *Warning) GetLast() bool {
 	if x != nil {
 		return x.Last
+	}
+	return false
+}
+
+func (x *Warning) GetFirst() bool {
+	if x != nil {
+		return x.First
 	}
 	return false
 }
@@ -1387,9 +1395,10 @@ const file_sublet_link_v1_link_proto_rawDesc = "" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\"\x17\n" +
 	"\x05Spare\x12\x0e\n" +
-	"\x02of\x18\x01 \x01(\x04R\x02of\"\x1d\n" +
+	"\x02of\x18\x01 \x01(\x04R\x02of\"3\n" +
 	"\aWarning\x12\x12\n" +
-	"\x04last\x18\x01 \x01(\bR\x04last\"\xc8\x01\n" +
+	"\x04last\x18\x01 \x01(\bR\x04last\x12\x14\n" +
+	"\x05first\x18\x02 \x01(\bR\x05first\"\xc8\x01\n" +
 	"\aWelcome\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +

@@ -5,8 +5,11 @@ package daemon
 import (
 	"fmt"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
@@ -23,7 +26,10 @@ func TestTheLastReleasesContainersSurviveAnUpgrade(t *testing.T) {
 	const size = 8 * grant.GiB
 	programs := shipped(t)
 	c := newCluster(t, 4, fmt.Sprint("--memory=", int64(size)), fmt.Sprint("--services=cgroup=web cpu=4 memory=", int64(size)))
-	web := c.Service("web", "say", "await="+c.File("surge"), "grow=7Gi", "say")
+	if err := c.Scope.Parent.SetMemory(size); err != nil {
+		t.Fatal(err)
+	}
+	web := c.Service("web", "grow=2Gi", "say", "await="+c.File("surge"), "grow=5Gi", "say")
 	web.Heard()
 	c.use(release)
 	c.launch()
@@ -31,12 +37,19 @@ func TestTheLastReleasesContainersSurviveAnUpgrade(t *testing.T) {
 	c.load("holds", 1500*grant.MiB, "grow=1400Mi", "say=ready")
 	c.load("grows", 3*grant.GiB, "say=ready", "await="+c.File("grow"), "grow=2900Mi", "say=grown")
 
+	// As the package does it: the new keeper has the node for a while, with only what the old agent left it.
+	keeper := exec.Command(filepath.Join(programs, "sublet-keeper"), "--run-dir", c.RunDir)
 	old := c.keeper(0)
+	if err := keeper.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _, _ = keeper.Process.Kill(), keeper.Wait() })
+	linuxtest.Eventually(t, "the old keeper has made way", func() bool { return syscall.Kill(old, 0) != nil })
 	c.stop(syscall.SIGTERM)
+	c.quotaIs("the least, under the keeper", least)
+	time.Sleep(2 * time.Second)
 	c.use(programs)
 	c.launch()
-	c.signal(old, syscall.SIGKILL)
-	c.keeper(old)
 
 	c.Signal("grow")
 	c.hear("grows", "grown")

@@ -212,7 +212,9 @@ func (k *keeperShell) loop(node *keptNode, watch *os.File, sameSite func() bool)
 			last = readArmed(watch, last)
 		}
 		now := mono.Now()
-		node.floor = last.Floor
+		if node.floor = last.Floor; last.WakeAt == 0 { // An agent of 0.1 did not say, and it must not pass for a surge from nothing.
+			last.Used = never
+		}
 		if last.Beat != 0 && core.Step(now, last.Watch, woken && last.Beat == armedAt) != acting { // Before the first beat, nothing has been started.
 			if acting = !acting; acting {
 				k.log.Warn("the agent is silent; holding batch to the least CPU")

@@ -67,8 +67,11 @@ func trimmedCap(cache grant.Bytes, batch *cgroup.Usage) grant.Bytes {
 	if cache == 0 || batch.Clean+batch.Dirty < cache/2 {
 		return never
 	}
-	const grain = 16 * grant.MiB // So that it is not written at every step.
-	return (batch.Used - batch.Dirty + cache) / grain * grain
+	const (
+		grain      = 16 * grant.MiB  // So that it is not written at every step.
+		mostAtOnce = 256 * grant.MiB // The cap can't rise again until the kernel has dropped that.
+	)
+	return max(batch.Used-batch.Dirty+cache, batch.Charged-mostAtOnce) / grain * grain
 }
 
 func (c *memoryCap) isLowering() bool {

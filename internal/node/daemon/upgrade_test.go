@@ -35,7 +35,10 @@ func TestTheLastReleasesContainersSurviveAnUpgrade(t *testing.T) {
 	c.launch()
 	c.load("exits", 64*grant.MiB, "say=ready", "await="+c.File("exit"), "say=goodbye", "exit=7")
 	c.load("holds", 1500*grant.MiB, "grow=1400Mi", "say=ready")
-	c.load("grows", 3*grant.GiB, "say=ready", "await="+c.File("grow"), "grow=2900Mi", "say=grown")
+	c.start("grows", &container.Spec{
+		Command: linuxtest.Load("say=ready", "await="+c.File("grow"), "grow=2900Mi", "say=grown"), Request: grant.Resources{CPU: 2 * grant.Core, Memory: 3 * grant.GiB},
+	})
+	c.hear("grows", "ready")
 
 	// As the package does it: the new keeper has the node for a while, with only what the old agent left it.
 	keeper := exec.Command(filepath.Join(programs, "sublet-keeper"), "--run-dir", c.RunDir)

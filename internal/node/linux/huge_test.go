@@ -91,6 +91,31 @@ func TestTheHolesThatACollapseFillsDoNotComeOutOfTheRequest(t *testing.T) {
 	r.expectEnd("a", container.Exited, 0)
 }
 
+func TestASweeperLeavesItsContainerMostOfItsShare(t *testing.T) {
+	n := newNode(t, 1)
+	if !collapse.Supported() || readFile("/sys/kernel/mm/transparent_hugepage/enabled") == "[always] madvise never" {
+		t.Skip("nothing would be collapsed")
+	}
+	r := open(t, n)
+	s := spec(900*grant.MiB, linuxtest.Load("hold=800Mi", "spin", "say=ready")...)
+	s.Request.CPU = 100
+	r.start("a", s)
+	r.hear("a", "ready")
+	meter, err := n.Batch().Leaf("c-a").Meter()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer meter.Close()
+	before := r.read()
+	from, _ := meter.CPU()
+	r.bound(host.ContainerLimits{ID: "a", Collapse: true})
+	r.await("a", "is half huge", func(c host.Container) bool { return c.Huge > 400*grant.MiB })
+	to, _ := meter.CPU()
+	if all := r.read().BatchCPU - before.BatchCPU; to-from < all/3 {
+		t.Errorf("it got %v of batch's %v", to-from, all)
+	}
+}
+
 func TestAKillDoesNotWaitForAStarvedSweeper(t *testing.T) {
 	r := collapsing(t)
 	r.load("victim", 900*grant.MiB, "hold=800Mi")

@@ -16,6 +16,9 @@ import (
 // handover is how long the agent and the keeper may both be writing to the freezers, when one takes over from the other.
 const handover = time.Second
 
+// squeezedAt is how much of a minute some container may be denied, before sweepers work only for those that are paused.
+const squeezedAt = 20 * time.Second
+
 // jitter is how much a container at its High may grow unpaused. One that has stopped growing there runs on.
 const jitter = blur / 2
 
@@ -45,8 +48,9 @@ func (b *Table) Bound(now mono.Time, l *host.Limits, pauseAll bool) (headroom gr
 	}
 	b.boundAt, headroom = now, math.MaxInt64
 	unsure := now.Sub(b.inChargeAt) < handover
+	squeezed := false
 	for _, t := range b.tasks {
-		t.limits = host.ContainerLimits{High: l.High}
+		t.limits, squeezed = host.ContainerLimits{High: l.High}, squeezed || t.denial.lastMinute(now) > squeezedAt
 	}
 	for _, c := range l.Containers {
 		if t := b.byID[c.ID]; t != nil {
@@ -58,7 +62,7 @@ func (b *Table) Bound(now mono.Time, l *host.Limits, pauseAll bool) (headroom gr
 		if t.state.Phase < host.Dying && t.meter != nil && t.waiter != 0 {
 			headroom = min(headroom, t.judgeLocked())
 			t.keepFrozenLocked(now, t.state.Paused || pauseAll, unsure)
-			t.keepSweepingLocked(b.sweepers, now, t.limits.Collapse && !pauseAll)
+			t.keepSweepingLocked(b.sweepers, now, t.limits.Collapse && !pauseAll && (t.state.Paused || !squeezed))
 		} else if t.state.Phase == host.Live && t.limits.High > 0 { // It is about to start.
 			headroom = min(headroom, t.limits.High)
 		}

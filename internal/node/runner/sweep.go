@@ -75,6 +75,10 @@ func (t *task) sweepOnce(all *sweepers) (more bool) {
 	by, err := all.take()
 	t.mu.Lock()
 	job := collapse.Job{Group: t.group, Request: t.record.Request.Memory, From: s.next}
+	weight := t.record.Request.CPU
+	if !t.state.Paused { // The container needs most of its share itself.
+		weight /= 2
+	}
 	if job.From == (collapse.Cursor{}) {
 		s.pass, s.began = collapse.Tally{}, small(&t.state)
 	}
@@ -86,7 +90,7 @@ func (t *task) sweepOnce(all *sweepers) (more bool) {
 
 	var result collapse.Result
 	if wanted {
-		result, err = by.do(&job)
+		result, err = by.do(&job, weight)
 	}
 
 	t.mu.Lock()
@@ -181,8 +185,10 @@ func (all *sweepers) giveBack(s *sweeper, sound bool) {
 	all.idle = append(all.idle, s)
 }
 
-// sweeper is a process that collapses memory, on one core's weight inside batch. It exits when its agent does.
+// sweeper is a process that collapses memory, inside batch. It exits when its agent does.
 type sweeper struct {
+	group   cgroup.Group
+	weight  grant.MilliCPU
 	jobs    *json.Encoder
 	results *json.Decoder
 	resting *time.Timer
@@ -202,7 +208,7 @@ func (all *sweepers) start() (*sweeper, error) {
 	group := all.at.Batch.Leaf(sweeperPrefix + strconv.Itoa(pid))
 	// The agent moves it. If it moved itself, it would get idle priority while it held the lock that every fork needs.
 	err := cmp.Or(os.WriteFile(fmt.Sprintf("/proc/%d/oom_score_adj", pid), []byte("1000"), 0),
-		group.Make(), group.SetWeight(grant.Core), group.Join(all.at.Batch, pid))
+		group.Make(), group.Join(all.at.Batch, pid))
 	dismissed, dismiss := context.WithCancel(all.closed)
 	context.AfterFunc(dismissed, func() {
 		defer all.alive.Done()
@@ -214,10 +220,16 @@ func (all *sweepers) start() (*sweeper, error) {
 		dismiss()
 		return nil, err
 	}
-	return &sweeper{jobs: json.NewEncoder(jobs), results: json.NewDecoder(results), dismiss: dismiss}, nil
+	return &sweeper{group: group, jobs: json.NewEncoder(jobs), results: json.NewDecoder(results), dismiss: dismiss}, nil
 }
 
-func (s *sweeper) do(job *collapse.Job) (result collapse.Result, err error) {
+func (s *sweeper) do(job *collapse.Job, weight grant.MilliCPU) (result collapse.Result, err error) {
+	if weight != s.weight {
+		if err := s.group.SetWeight(weight); err != nil {
+			return result, err
+		}
+		s.weight = weight
+	}
 	if err = s.jobs.Encode(job); err == nil {
 		err = s.results.Decode(&result)
 	}

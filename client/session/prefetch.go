@@ -3,6 +3,7 @@ package session
 import (
 	"runtime"
 
+	"sublet.example/sublet/api"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 )
@@ -15,7 +16,8 @@ const groupLen = 64
 
 // Prefetcher is a Handler that wants to do the same with its own data.
 type Prefetcher interface {
-	// Prefetch names some nodes that may be about to change, and the records that are about to end. It is only a hint.
+	// Prefetch names some nodes that may be about to change, and the records that are about to end or, with only
+	// their ids, to be answered. It is only a hint.
 	Prefetch(nodes []*Node, ends []container.Record)
 }
 
@@ -27,6 +29,14 @@ func (c *Core) prefetchGrants(group []grant.Grant) {
 		}
 	}
 	c.prefetch(nodes, nil)
+}
+
+func (c *Core) prefetchAnswers(group []api.Answer) {
+	records := c.asRecords[:len(group)]
+	for i := range group {
+		records[i].ID = group[i].ID
+	}
+	c.prefetchEnds(records)
 }
 
 func (c *Core) prefetchEnds(group []container.Record) {

@@ -212,6 +212,9 @@ func (c *Core) Answers(now mono.Time, line Tag, answers []api.Answer) {
 		return
 	}
 	for i := range answers {
+		if i%groupLen == 0 {
+			c.prefetchAnswers(answers[i:min(i+groupLen, len(answers))])
+		}
 		answer := &answers[i]
 		c.observer.Answered(now, answer)
 		e := c.held[answer.ID]

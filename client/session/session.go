@@ -65,7 +65,9 @@ type Core struct {
 	lines    []*line
 	listedAt api.Stamp // Of the newest list of brokers.
 
-	coming [groupLen]*Node // A buffer for prefetch.go.
+	// Buffers for prefetch.go.
+	coming    [groupLen]*Node
+	asRecords [groupLen]container.Record
 
 	view
 	requests

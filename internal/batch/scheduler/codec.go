@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"crypto/sha256"
+	"sync"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
@@ -26,17 +27,23 @@ var (
 	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxEntry), zstd.WithDecoderConcurrency(1))
 )
 
-func pack(m proto.Message) ([]byte, error) {
-	plain, err := proto.Marshal(m)
-	return compressor.EncodeAll(plain, nil), err
+// scratch holds buffers for entries before compression, which would be a third of a busy scheduler's garbage.
+var scratch = sync.Pool{New: func() any { return new([]byte) }}
+
+func pack(m proto.Message) (_ []byte, err error) {
+	plain := scratch.Get().(*[]byte)
+	defer scratch.Put(plain)
+	*plain, err = proto.MarshalOptions{}.MarshalAppend((*plain)[:0], m)
+	return compressor.EncodeAll(*plain, make([]byte, 0, len(*plain)/8)), err
 }
 
-func unpack(data []byte, m proto.Message) error {
-	plain, err := decompressor.DecodeAll(data, nil)
-	if err != nil {
+func unpack(data []byte, m proto.Message) (err error) {
+	plain := scratch.Get().(*[]byte)
+	defer scratch.Put(plain)
+	if *plain, err = decompressor.DecodeAll(data, (*plain)[:0]); err != nil {
 		return err
 	}
-	return proto.Unmarshal(plain, m)
+	return proto.Unmarshal(*plain, m)
 }
 
 // encodeSpec gives equal specs equal bytes.

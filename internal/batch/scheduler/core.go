@@ -155,6 +155,9 @@ func (c *Core) Prefetch(nodes []*session.Node, ends []container.Record) {
 		}
 	}
 	var sum int
+	for _, id := range ids {
+		runtime.KeepAlive(c.held[id])
+	}
 	for _, t := range tasks {
 		if t.tries != nil {
 			sum += len(t.Container) + int(t.requests) + int(t.job.ID)

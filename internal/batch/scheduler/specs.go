@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// These bound the specs of new tasks that stay in memory, which spares a short queue every read. A busy pool
+	// These bound the specs of new tasks that stay in memory, which spares a short queue every read. A large pool
 	// empties a longer queue as soon.
-	leastHeld, heldPerContainer = 16 * grant.MiB, 512
+	leastHeld, heldPerNode = 16 * grant.MiB, 3 << 10
 	// maxPicked bounds the specs that are being read.
 	maxPicked = 16 * grant.MiB
 )
@@ -63,7 +63,10 @@ func (c *Core) specToRun(t *task) *container.Spec {
 }
 
 func (c *Core) mayHold() grant.Bytes {
-	return leastHeld + heldPerContainer*grant.Bytes(c.counts.ByState[Running])
+	if c.session == nil {
+		return leastHeld
+	}
+	return leastHeld + heldPerNode*grant.Bytes(len(c.session.Nodes()))
 }
 
 func (s *specs) holdSpec(t *task, spec *container.Spec) {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"sublet.example/sublet/container"
@@ -198,19 +199,26 @@ func (s *store) load(observer Observer) (*Core, error) {
 	return core, errors.Join(err, rows.Close())
 }
 
-// specs returns nil for a task that has none.
+// specs returns nil for a task that has none. Placement waits for it, so it reads on several cores.
 func (s *store) specs(ids []TaskID) ([]*container.Spec, error) {
-	specs := make([]*container.Spec, len(ids))
-	for i, id := range ids {
-		_, err := read(s.db, specTable.of(id), func(data []byte) (err error) {
-			specs[i], err = decodeSpec(data)
-			return err
+	const readers, leastEach = 4, 64
+	specs, each := make([]*container.Spec, len(ids)), max(leastEach, len(ids)/readers+1)
+	var group errgroup.Group
+	for from := 0; from < len(ids); from += each {
+		group.Go(func() error {
+			for i := from; i < min(from+each, len(ids)); i++ {
+				_, err := read(s.db, specTable.of(ids[i]), func(data []byte) (err error) {
+					specs[i], err = decodeSpec(data)
+					return err
+				})
+				if err != nil {
+					return fmt.Errorf("read the spec of task %d: %w", ids[i], err)
+				}
+			}
+			return nil
 		})
-		if err != nil {
-			return nil, fmt.Errorf("read the spec of task %d: %w", id, err)
-		}
 	}
-	return specs, nil
+	return specs, group.Wait()
 }
 
 // keys returns those of some full keys that name a task. Most are new, so it asks every level's Bloom filter, where Get

@@ -25,7 +25,8 @@ const (
 	pool = policy.DefaultPool
 	// submitEvery is how often arrivals are queued, and a backlog is topped up.
 	submitEvery = 10 * time.Millisecond
-	submitBatch = 5000
+	// submitBatch is what one call may hold. Calls go one at a time, to keep the tasks' numbers, and each waits for a save.
+	submitBatch = 25_000
 )
 
 // runScheduler is one life of the batch scheduler, with the scenario's tasks, the probes and the taps round it.

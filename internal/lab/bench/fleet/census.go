@@ -6,6 +6,7 @@ import (
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/lab/judge/history"
+	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/mono"
 )
 
@@ -14,16 +15,16 @@ type Census struct {
 	Linked                    int
 	Running, Finished, Killed int // Containers. The last two count from the start.
 	Capacity, Idle, Batch     grant.Resources
-	// Regained counts, from the start, the renewals that were a new link's first, or came after a node had had none
-	// for a whole hold. A node's very first is not one.
+	// Regained counts, from the start, the renewals that came after a node had had none for a whole hold, or none for
+	// two beats and no link for some of that time.
 	Regained     int
 	LastRegained time.Duration // When the last of them came.
 	Intrusion    Intrusion     // The worst so far.
 
 	// Of a single node's newest renewal.
-	renews    mono.Time
-	heldUntil time.Duration
-	relinked  bool // Since then.
+	renews               mono.Time
+	renewedAt, heldUntil time.Duration
+	relinked             bool // Since then.
 }
 
 // Intrusion is a second in which something outside a real node used its CPUs.
@@ -95,10 +96,10 @@ func (c *Census) granted(e *history.Event) {
 	if e.Stamp == 0 || e.Stamp == c.renews {
 		return
 	}
-	if c.renews != 0 && (c.relinked || e.At > c.heldUntil) {
+	if c.renews != 0 && (c.relinked && e.At-c.renewedAt > 2*link.ReportEvery || e.At > c.heldUntil) {
 		c.Regained, c.LastRegained = c.Regained+1, e.At
 	}
-	c.renews, c.heldUntil, c.relinked = e.Stamp, e.At+e.Lease.Hold, false
+	c.renews, c.renewedAt, c.heldUntil, c.relinked = e.Stamp, e.At, e.At+e.Lease.Hold, false
 }
 
 // Nowhere is a history that is not kept.

@@ -73,7 +73,7 @@ Same commit and seed. A dash means no change.
   stalled hot services, whose backlog then took 3 s to clear: 24 `restore` violations at 20,000 nodes. It is 300 ms now. Separately, each
   dying victim overlapped the next, so allocations stayed over idle memory for more than 2 s with no shortage at all (seed 252332).
 - **That containers' ages tell how soon they end.** Where they are often killed they are young, so the node lent more and killed more.
-  Field case V3 caught it.
+  `TestNoRoomIsOfferedThatWouldBeKilledFor` caught it.
 - `1/turnEvery` became integer division when the knobs became constants, and the damper never reopened. The test now has a lower bound.
 
 Safety cost harvest: `rush` was 0.873 before the last three of these, and about 0.858 after.

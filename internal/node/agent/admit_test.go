@@ -36,7 +36,7 @@ func TestAReplacedVersionIsRefused(t *testing.T) {
 	}
 }
 
-func TestT10AGrantFromBeforeAFallIsNotHonoured(t *testing.T) {
+func TestAGrantFromBeforeAFallIsNotHonoured(t *testing.T) {
 	s := newStory(t, size(16, 64), size(8, 20))
 	s.silent, s.host.Use = true, size(14, 20)
 	s.run(300 * time.Millisecond)
@@ -50,7 +50,7 @@ func TestT10AGrantFromBeforeAFallIsNotHonoured(t *testing.T) {
 	}
 }
 
-func TestT4OnlyARenewalMovesTheLease(t *testing.T) {
+func TestOnlyARenewalMovesTheLease(t *testing.T) {
 	s := newStory(t, size(16, 64), size(8, 20))
 	s.fill(4, small)
 	s.silent = true
@@ -68,7 +68,7 @@ func TestT4OnlyARenewalMovesTheLease(t *testing.T) {
 	s.wantEnds(map[container.ID]container.Reason{"c0": expired, "c1": expired, "c2": expired, "c3": expired})
 }
 
-func TestT6NothingStartsAfterTheHold(t *testing.T) {
+func TestNothingStartsAfterTheHold(t *testing.T) {
 	s := newStory(t, size(16, 64), size(8, 20))
 	s.silent = true
 	for range 16 {
@@ -81,7 +81,7 @@ func TestT6NothingStartsAfterTheHold(t *testing.T) {
 	}
 }
 
-func TestT6AWakingAgentStartsNoBufferedOrder(t *testing.T) {
+func TestAWakingAgentStartsNoBufferedOrder(t *testing.T) {
 	s := newStory(t, size(16, 64), size(8, 20))
 	for range time.Minute / host.Step {
 		s.host.Advance()
@@ -92,7 +92,7 @@ func TestT6AWakingAgentStartsNoBufferedOrder(t *testing.T) {
 	}
 }
 
-func TestR1FinishedWorkIsNotRunAgain(t *testing.T) {
+func TestFinishedWorkIsNotRunAgain(t *testing.T) {
 	s := newStory(t, size(16, 64), size(8, 20))
 	s.fill(1, small)
 	s.host.Exit("c0", 0)
@@ -109,7 +109,7 @@ func TestR1FinishedWorkIsNotRunAgain(t *testing.T) {
 	s.wantEnds(map[container.ID]container.Reason{"c0": container.Exited})
 }
 
-func TestR2ARestartKillsNothingAndKeepsTheLease(t *testing.T) {
+func TestARestartKillsNothingAndKeepsTheLease(t *testing.T) {
 	s := newStory(t, size(16, 64), size(8, 20))
 	s.fill(6, small)
 	s.silent = true
@@ -133,7 +133,7 @@ func TestR2ARestartKillsNothingAndKeepsTheLease(t *testing.T) {
 	}
 }
 
-func TestR3ThePastIsIgnored(t *testing.T) {
+func TestThePastIsIgnored(t *testing.T) {
 	s := newStory(t, size(16, 64), size(8, 20))
 	s.fill(2, small)
 	s.terms.Version.Counter--
@@ -147,7 +147,7 @@ func TestR3ThePastIsIgnored(t *testing.T) {
 	}
 }
 
-func TestE1ALimitThatCannotBeWrittenClosesTheNode(t *testing.T) {
+func TestALimitThatCannotBeWrittenClosesTheNode(t *testing.T) {
 	s := newStory(t, size(16, 64), size(8, 20))
 	s.fill(1, small)
 	s.host.EnforceErr = errors.New("cpu.max: invalid argument")

@@ -21,7 +21,7 @@ func TestALostBrokersNodesSpreadOverTheRest(t *testing.T) {
 	}
 }
 
-func TestT16FailedRoundsBackOffWithJitterToABound(t *testing.T) {
+func TestFailedRoundsBackOffWithJitterToABound(t *testing.T) {
 	d := NewDialer("n", []string{"a:1", "b:1"}, 1)
 	waits := map[time.Duration]bool{}
 	for try := range 100 {

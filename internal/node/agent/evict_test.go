@@ -20,7 +20,7 @@ func (s *story) growTo(memory grant.Bytes) {
 	}
 }
 
-func TestV1OneShortageCostsOneKill(t *testing.T) {
+func TestOneShortageCostsOneKill(t *testing.T) {
 	s := newStory(t, size(16, 64), size(6, 38))
 	s.fill(5, container.Spec{Request: size(1, 4)})
 	s.host.FreeTime = 800 * time.Millisecond
@@ -29,7 +29,7 @@ func TestV1OneShortageCostsOneKill(t *testing.T) {
 	s.wantEnds(map[container.ID]container.Reason{"c4": container.ReclaimedMemory})
 }
 
-func TestV1AVictimThatNeverLetsGoIsReplacedInTime(t *testing.T) {
+func TestAVictimThatNeverLetsGoIsReplacedInTime(t *testing.T) {
 	s := newStory(t, size(16, 64), size(6, 38))
 	s.fill(5, container.Spec{Request: size(1, 4)})
 	s.host.Stuck = "c4"
@@ -40,7 +40,7 @@ func TestV1AVictimThatNeverLetsGoIsReplacedInTime(t *testing.T) {
 	}
 }
 
-func TestV2APoliteStopDoesNotBlockAnUrgentOne(t *testing.T) {
+func TestAPoliteStopDoesNotBlockAnUrgentOne(t *testing.T) {
 	s := newStory(t, size(16, 32), size(6, 16))
 	s.fill(2, container.Spec{Request: size(1, 6), Notice: 30 * time.Second})
 	s.order(link.Order{Stops: []container.ID{"c0"}})
@@ -53,7 +53,7 @@ func TestV2APoliteStopDoesNotBlockAnUrgentOne(t *testing.T) {
 	s.wantEnds(map[container.ID]container.Reason{"c0": container.Stopped, "c1": container.ReclaimedMemory})
 }
 
-func TestV3NoRoomIsOfferedThatWouldBeKilledFor(t *testing.T) {
+func TestNoRoomIsOfferedThatWouldBeKilledFor(t *testing.T) {
 	job := container.Spec{Request: size(1, 4)}
 	resubmit := func(s *story, memoryAt func(second int) grant.Bytes) {
 		for second := range 600 {

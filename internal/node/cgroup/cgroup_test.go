@@ -62,7 +62,7 @@ func TestPathsStartAtTheRootOrAtTheCaller(t *testing.T) {
 	}
 }
 
-func TestC3WhatIsMissingIsNamed(t *testing.T) {
+func TestWhatIsMissingIsNamed(t *testing.T) {
 	for want, mounts := range map[string][]*mountinfo.Info{
 		"no cgroup file system":                   nil,
 		"memory cgroup controller is not mounted": append(v1Mounts("cpu,cpuacct", "pids"), v2Mount(t, "memory")...),
@@ -86,7 +86,7 @@ func counters() map[string]string {
 	}
 }
 
-func TestM2CleanCacheIsLeftOutAndDirtyCacheIsNot(t *testing.T) {
+func TestCleanCacheIsLeftOutAndDirtyCacheIsNot(t *testing.T) {
 	g := tree(t, counters())
 	m, err := g.Meter()
 	if err != nil || m.WatchPressure(g) != nil {
@@ -111,7 +111,7 @@ func TestM2CleanCacheIsLeftOutAndDirtyCacheIsNot(t *testing.T) {
 	}
 }
 
-func TestC3AMissingOrDamagedFileIsNeverZero(t *testing.T) {
+func TestAMissingOrDamagedFileIsNeverZero(t *testing.T) {
 	for _, name := range []string{"cpu.stat", "memory.current", "memory.stat"} {
 		for _, text := range []string{"missing", "", "anon x\n", "-5\n", "99999999999999999999\n"} {
 			files := counters()
@@ -132,7 +132,7 @@ func TestC3AMissingOrDamagedFileIsNeverZero(t *testing.T) {
 	}
 }
 
-func TestE1AQuotaIsNeverMaxNorUnderTheKernelsLeast(t *testing.T) {
+func TestAQuotaIsNeverMaxNorUnderTheKernelsLeast(t *testing.T) {
 	for cpu := grant.MilliCPU(-5); cpu < 3000; cpu++ {
 		q := QuotaFor(cpu)
 		if got := grant.MilliCPU(1000 * q.Time / q.Period); q.Time < 1000 || got != max(cpu, LeastCPU) {
@@ -141,7 +141,7 @@ func TestE1AQuotaIsNeverMaxNorUnderTheKernelsLeast(t *testing.T) {
 	}
 }
 
-func TestE4WithoutCPUIdleBatchGetsTheLowestWeight(t *testing.T) {
+func TestWithoutCPUIdleBatchGetsTheLowestWeight(t *testing.T) {
 	g := tree(t, map[string]string{"cpu.weight": "100\n", "cpu.max": "max 100000\n", "memory.max": "max\n"})
 	l, err := g.Limiter()
 	if err != nil {

@@ -26,7 +26,7 @@ const small = 64 * grant.MiB
 func least(cpu grant.MilliCPU) bool { return cpu == cgroup.LeastCPU }
 func lent(cpu grant.MilliCPU) bool  { return cpu > cgroup.LeastCPU }
 
-func TestR1ARestartNeverRunsFinishedWorkAgain(t *testing.T) {
+func TestARestartNeverRunsFinishedWorkAgain(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 2)
 	c.deaf = true
@@ -55,7 +55,7 @@ func TestR1ARestartNeverRunsFinishedWorkAgain(t *testing.T) {
 	}
 }
 
-func TestR2ARestartAdoptsEveryContainerAndKeepsTheLimits(t *testing.T) {
+func TestARestartAdoptsEveryContainerAndKeepsTheLimits(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 2)
 	c.launch()
@@ -153,7 +153,7 @@ func squeeze(t *testing.T, meanwhile func(*cluster), afterwards func(*cluster)) 
 	}
 }
 
-func TestE3AGrowingServiceCostsOneContainer(t *testing.T) {
+func TestAGrowingServiceCostsOneContainer(t *testing.T) {
 	squeeze(t, func(*cluster) {}, func(*cluster) {})
 }
 
@@ -195,7 +195,7 @@ func TestContainersThatNoRecordAccountsForAreKilled(t *testing.T) {
 	linuxtest.Eventually(t, "its group is gone", func() bool { return len(c.Batch().Children()) == 0 })
 }
 
-func TestV4EndsAreCountedAndExplainedOnTheNode(t *testing.T) {
+func TestEndsAreCountedAndExplainedOnTheNode(t *testing.T) {
 	t.Parallel()
 	address, err := reserve.Address()
 	if err != nil {

@@ -24,7 +24,7 @@ import (
 	"sublet.example/sublet/mono"
 )
 
-func TestE1ATinyLimitIsHeldAtTheKernelsLeast(t *testing.T) {
+func TestATinyLimitIsHeldAtTheKernelsLeast(t *testing.T) {
 	r := open(t, newNode(t, 1))
 	const memory = 512 * grant.MiB
 	for _, step := range [][2]grant.MilliCPU{{1000, 1000}, {5, cgroup.LeastCPU}, {700, 700}, {50, 50}, {0, cgroup.LeastCPU}, {100, 100}} {
@@ -34,7 +34,7 @@ func TestE1ATinyLimitIsHeldAtTheKernelsLeast(t *testing.T) {
 	}
 }
 
-func TestE1ALimitThatCannotBeWrittenIsAnError(t *testing.T) {
+func TestALimitThatCannotBeWrittenIsAnError(t *testing.T) {
 	n := newNode(t, 1)
 	if n.Scope.Parent.V2 {
 		t.Skip("only v1 can be made to refuse a quota")
@@ -51,7 +51,7 @@ func TestE1ALimitThatCannotBeWrittenIsAnError(t *testing.T) {
 	r.inForce(grant.Resources{CPU: 200, Memory: grant.GiB})
 }
 
-func TestE2WipedLimitsAreRepairedInOneStep(t *testing.T) {
+func TestWipedLimitsAreRepairedInOneStep(t *testing.T) {
 	n := newNode(t, 1)
 	r := open(t, n)
 	want := grant.Resources{CPU: 400, Memory: 256 * grant.MiB}
@@ -92,7 +92,7 @@ func TestBatchThatIsStoppedCanStillLeaveTheKernel(t *testing.T) {
 	}
 }
 
-func TestE2RemovedGroupsArePutBack(t *testing.T) {
+func TestRemovedGroupsArePutBack(t *testing.T) {
 	n := newNode(t, 1)
 	r := open(t, n)
 	r.with(func() {
@@ -107,7 +107,7 @@ func TestE2RemovedGroupsArePutBack(t *testing.T) {
 	r.run("after", shell("true"))
 }
 
-func TestE3ACapBelowUseKillsNothingAndFollowsTheMemory(t *testing.T) {
+func TestACapBelowUseKillsNothingAndFollowsTheMemory(t *testing.T) {
 	r := open(t, newNode(t, 2))
 	for _, id := range []container.ID{"a", "b", "c"} {
 		r.load(id, 128*grant.MiB, "hold=110Mi")
@@ -124,7 +124,7 @@ func TestE3ACapBelowUseKillsNothingAndFollowsTheMemory(t *testing.T) {
 	}
 }
 
-func TestE4AServiceWithALowWeightStillWins(t *testing.T) {
+func TestAServiceWithALowWeightStillWins(t *testing.T) {
 	n := newNode(t, 1)
 	r := open(t, n, linux.Rule{Cgroup: "w*"})
 	r.load("spinner", 64*grant.MiB, "spin")
@@ -177,7 +177,7 @@ func TestALoneContainerIsCountedAsDeniedToo(t *testing.T) {
 	r.until("it has been denied a second", func() bool { return r.h.Containers()[0].Denied > time.Second })
 }
 
-func TestV4ThreeKillsHaveThreeReasons(t *testing.T) {
+func TestThreeKillsHaveThreeReasons(t *testing.T) {
 	n := newNode(t, 2)
 	r := open(t, n)
 	r.start("a", spec(64*grant.MiB, linuxtest.Load("hold=200Mi")...))

@@ -19,7 +19,7 @@ import (
 	"sublet.example/sublet/internal/node/linux/linuxtest"
 )
 
-func TestM1BatchStartsAndExitsDoNotMoveTheRestOfTheMachine(t *testing.T) {
+func TestBatchStartsAndExitsDoNotMoveTheRestOfTheMachine(t *testing.T) {
 	n := newNode(t, 2)
 	n.Service("web", "hold=64Mi", "say").Heard()
 	n.Service("daemon", "hold=32Mi", "say").Heard()
@@ -52,7 +52,7 @@ func TestM1BatchStartsAndExitsDoNotMoveTheRestOfTheMachine(t *testing.T) {
 	}
 }
 
-func TestM2CleanCacheIsNotUse(t *testing.T) {
+func TestCleanCacheIsNotUse(t *testing.T) {
 	n := newNode(t, 2)
 	needsDisk(t)
 	web := n.Service("web", "hold=64Mi", "say", "await="+n.File("grow"), "hold=640Mi", "say")
@@ -70,7 +70,7 @@ func TestM2CleanCacheIsNotUse(t *testing.T) {
 	}
 }
 
-func TestM3NoRateIsTakenAcrossARestart(t *testing.T) {
+func TestNoRateIsTakenAcrossARestart(t *testing.T) {
 	n := newNode(t, 2)
 	web := n.Service("web", "spin", "hold=64Mi", "say")
 	web.Heard()
@@ -151,7 +151,7 @@ func TestPressureShowsAServiceWaiting(t *testing.T) {
 	})
 }
 
-func TestC3AMisnamedTreeIsRefusedByName(t *testing.T) {
+func TestAMisnamedTreeIsRefusedByName(t *testing.T) {
 	n := newNode(t, 1)
 	n.Service("kubepods.slice")
 	for _, pattern := range []string{"kubepods", "kubepods/*/*"} {

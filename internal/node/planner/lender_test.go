@@ -99,7 +99,7 @@ func TestANewServiceCountsAtItsRequestUnlessItsWorkloadIsKnown(t *testing.T) {
 	}
 }
 
-func TestM1BatchComingAndGoingNeverShrinksTheOffer(t *testing.T) {
+func TestBatchComingAndGoingNeverShrinksTheOffer(t *testing.T) {
 	n := warmNode()
 	lowest := n.d.Offer
 	for i := range 1000 {
@@ -115,7 +115,7 @@ func TestM1BatchComingAndGoingNeverShrinksTheOffer(t *testing.T) {
 	}
 }
 
-func TestM3NoRateIsTakenAcrossARestart(t *testing.T) {
+func TestNoRateIsTakenAcrossARestart(t *testing.T) {
 	for name, counter := range map[string]func(time.Duration) time.Duration{
 		"the counter falls":            func(time.Duration) time.Duration { return 0 },
 		"the counter rises too little": func(old time.Duration) time.Duration { return old - time.Second },

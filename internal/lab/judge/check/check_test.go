@@ -220,7 +220,7 @@ func TestAStartUnderAStaleVersionIsCaught(t *testing.T) {
 	}
 	tell(t, StaleAccepted, []tale{
 		{"a replaced version", "the node held", func(s *story) { old := s.terms.Version; s.setTarget(size(7, 32)); s.startUnder("a", small, old) }},
-		{"T10: a grant made before the fall", "the node had reported 1", func(s *story) {
+		{"a grant made before the fall", "the node had reported 1", func(s *story) {
 			s.fall()
 			s.terms.Version.Counter++
 			s.start("a", small)
@@ -236,7 +236,7 @@ func TestAStartUnderAStaleVersionIsCaught(t *testing.T) {
 		{"with no order", "did not order it", func(s *story) { s.tap.Started(s.now, "a", small) }},
 		{"just within the hold", nearMiss, unrenewed(15*sec - tick)},
 		{"at its end", "after the hold", unrenewed(15 * sec)},
-		{"T4: a shrink does not renew", "after the hold", func(s *story) {
+		{"a shrink does not renew", "after the hold", func(s *story) {
 			s.renewing = false
 			s.wait(10 * sec)
 			s.setTarget(size(7, 32))
@@ -315,11 +315,11 @@ func TestGrowthWhileCutOffIsCaught(t *testing.T) {
 		{"add no more than that", "at least 13s", released("deafen", 4*sec, 13*sec)},
 		{"held for 10 s", nearMiss, renewsAgain(10 * sec)},
 		{"held for longer, they are too old to count", "at least 11s", renewsAgain(10*sec + tick)},
-		{"T9: those that a paused broker held add nothing", "at least 9s", released("pause", 4*sec, 9*sec)},
+		{"those that a paused broker held add nothing", "at least 9s", released("pause", 4*sec, 9*sec)},
 		{"renewed for 8 s without the scheduler", nearMiss, renewsFor(8*sec, scheduler("kill"))},
 		{"for 9 s", "renewed at least 9s after the scheduler", renewsFor(9*sec, scheduler("partition"))},
 		{"for 18 s with a deaf one", nearMiss, renewsFor(18*sec, scheduler("deafen"))},
-		{"T9: for 19 s", "the window is 18s", renewsFor(19*sec, scheduler("deafen"))},
+		{"for 19 s with a deaf one", "the window is 18s", renewsFor(19*sec, scheduler("deafen"))},
 		{"for 3 s without a quorum", nearMiss, renewsFor(3*sec, brokers("kill", 0), brokers("pause", 2))},
 		{"for 4 s", "after the ledger", renewsFor(4*sec, brokers("kill", 0), brokers("pause", 2))},
 		{"one member down is no cut", nearMiss, growsAfter(30*sec, brokers("kill", 1), brokers("pause", 1), brokers("kill", 3, 4))},
@@ -366,7 +366,7 @@ func TestWorkThatOutlivesItsLeaseIsCaught(t *testing.T) {
 			s.die("a", container.Exited)
 		}},
 		{"and until the run ends", "still ran when the run finished", func(s *story) { s.start("a", small); s.tell("a", container.NodeLost); s.wait(sec) }},
-		{"T6: started after its end was reported", "after it was reported ended", func(s *story) {
+		{"started after its end was reported", "after it was reported ended", func(s *story) {
 			s.request("a", small)
 			s.tell("a", container.NodeLost)
 			s.wait(sec)
@@ -428,7 +428,7 @@ func TestALostContainerIsCaught(t *testing.T) {
 		{"it healed a while ago", "never had the report", func(s *story) { s.strike(kill("scheduler"), 5*sec); unreported(25 * sec)(s) }},
 		{"another node's fault is no excuse", "never had the report", func(s *story) { s.strike(kill("nodes", 1), 0); unreported(5 * sec)(s) }},
 		{"a dead node is not yet due to be reported", nearMiss, goneForGood(59 * sec)},
-		{"T18: it never is", "never had the report", goneForGood(time.Minute)},
+		{"a dead node is never reported", "never had the report", goneForGood(time.Minute)},
 	})
 }
 
@@ -445,8 +445,8 @@ func TestASecondStartOrEndIsCaught(t *testing.T) {
 			}
 			s.start("a", small)
 		}},
-		{"T1: run after a refusal", "although it was refused", func(s *story) { s.answer("a", "n-0", api.Refused); s.admit("a", small, s.terms.Version) }},
-		{"T7: refused after it ran", "although it ran", func(s *story) { s.admit("a", small, s.terms.Version); s.answer("a", "n-0", api.Refused) }},
+		{"run after a refusal", "although it was refused", func(s *story) { s.answer("a", "n-0", api.Refused); s.admit("a", small, s.terms.Version) }},
+		{"refused after it ran", "although it ran", func(s *story) { s.admit("a", small, s.terms.Version); s.answer("a", "n-0", api.Refused) }},
 		{"two different ends", "ended twice", func(s *story) { s.start("a", small); s.end("a", container.Exited); s.tell("a", container.NodeLost) }},
 		{"the same answer and end twice", nearMiss, func(s *story) {
 			s.start("a", small)

@@ -140,8 +140,7 @@ func (c *Core) count(containers []host.Container) (ended bool) {
 // decide asks the policy, then lets every kind of ignorance shrink the offer.
 func (c *Core) decide(containers []host.Container) {
 	d := &c.decision
-	d.Evict, d.Due = d.Evict[:0], c.due(c.stepped)
-	d.Doubtful = c.fitBy != 0 || !c.holding(c.stepped.Add(c.lease.Hold*3/5))
+	d.Evict, d.Deadline = d.Evict[:0], c.deadline(c.stepped)
 	if c.blind = c.host.Sample(&c.reading); c.blind == nil {
 		c.sample, c.reading = c.reading, c.sample
 		c.policy.Decide(&c.sample, containers, d)

@@ -182,8 +182,16 @@ func (c *Core) retire(now mono.Time, k *host.Container, why container.End, withi
 	}
 }
 
-// due reports whether victims must be gone soon: the lease is about to fade, or an operator's deadline is near.
-func (c *Core) due(now mono.Time) bool {
+// deadline returns how near the lease's fade or an operator's deadline is.
+func (c *Core) deadline(now mono.Time) envelope.Deadline {
 	soon := now.Add(c.killLead() + host.Step)
-	return !c.holding(soon) || c.fitBy != 0 && c.fitBy <= soon && !c.allocated.Fits(c.terms.FitTo)
+	switch {
+	case !c.holding(soon):
+		return envelope.Expiring
+	case c.fitBy != 0 && c.fitBy <= soon && !c.allocated.Fits(c.terms.FitTo):
+		return envelope.Due
+	case c.fitBy != 0 || !c.holding(now.Add(c.lease.Hold*3/5)):
+		return envelope.Doubtful
+	}
+	return envelope.Renewed
 }

@@ -20,6 +20,15 @@ const (
 	BlindFor = Restore - longestTeardown - killLatency - host.Step
 	// recovery is the part of Restore that a reclaim may plan to use. A look may be a step late, and so may the next.
 	recovery = Restore - 2*host.Step
+	// catchUp is the part of that in which services work off what a reclaim queued.
+	catchUp = recovery - host.Step
+	// lookAhead is how much of the services' growth a kill makes room for: a step until the next look, and as much again
+	// in case that is late.
+	lookAhead = 2 * host.Step
+	// stuckAfter is how long a victim may give nothing back before another is taken, which then has the other half.
+	stuckAfter = recovery / 2
+	// doubtfulFor is how long batch may run while it may be crowding the services. Finding that out takes as long again.
+	doubtfulFor = Restore / 2
 	// calm is how long services must go undisturbed for one bad spell to be over.
 	calm = time.Second + 2*host.Step
 )
@@ -37,6 +46,8 @@ const (
 	mostDenied = 40*time.Second - time.Second
 	// overdrawnFor is how long allocations may pass three times the idle CPU. Victims have the rest of the minute.
 	overdrawnFor = 46 * time.Second
+	// hotFor is how long a loan may pass what busy services can bear in one round. The rounds have until mostDenied.
+	hotFor = mostDenied - (mostRounds*(Restore+calm) + Restore)
 	// overdue is how long a victim may take at idle priority.
 	overdue = 4 * time.Second
 )

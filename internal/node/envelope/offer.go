@@ -15,7 +15,7 @@ type offerWindow struct {
 }
 
 func (w *offerWindow) step(l *Load) {
-	idle, allowed := l.Capacity-l.Used, allowance*l.Capacity-0.2*l.Noise
+	idle, allowed := l.Capacity-l.Used, allowance*l.Capacity-l.Noise/5
 	w.span, w.idle, w.excess = w.span+l.Span, w.idle+idle*l.Span, w.excess+(w.offered-idle-allowed)*l.Span
 	if w.excess > l.Capacity/8+l.Noise {
 		w.most = min(w.most, idle)

@@ -17,13 +17,24 @@ type Orders struct {
 	Evict  []Eviction
 	// MostStarts bounds the containers that may start before the next look. Zero is no bound.
 	MostStarts int
-	// Due says that victims must be gone soon, as when a lease is running out. The agent or the keeper sets it.
-	Due bool
-	// Doubtful says that the lease is not being renewed, so that all containers may soon be Due.
-	Doubtful bool
+	// Deadline is what the agent or the keeper knows of the lease and of the operator's deadlines.
+	Deadline Deadline
+	// Grower names the service whose CPU grew most, for the details of kills, if the planner knows.
+	Grower string
 	// ClearTime is how long before a deadline kills must begin, if all of the containers may have to go. The envelope sets it.
 	ClearTime time.Duration
 }
+
+// Deadline is how near batch is to having to go, whatever the services do.
+type Deadline uint8
+
+// The deadlines, from the furthest.
+const (
+	Renewed  Deadline = iota // None is in sight.
+	Doubtful                 // The lease is not being renewed, or an operator has set one.
+	Due                      // An operator's is about to pass, so victims must be gone soon.
+	Expiring                 // The lease is about to fade, so all containers may have to go.
+)
 
 // Eviction is one container to take back.
 type Eviction struct {
@@ -43,9 +54,15 @@ func (o *Orders) Killing(k *host.Container) bool {
 	return k.Phase >= host.Dying || slices.ContainsFunc(o.Evict, func(e Eviction) bool { return e.ID == k.ID && min(e.Within, k.Notice) <= 0 })
 }
 
+func (o *Orders) blame() string {
+	if o.Grower == "" {
+		return ""
+	}
+	return "; " + o.Grower + " grew most"
+}
+
 // Add evicts a container, with the readings that condemned it and the reason why it was the one.
 func (o *Orders) Add(k *host.Container, reason container.Reason, readings string, within time.Duration) {
-	debugKill(k, reason)
 	detail := fmt.Sprintf("%s; it cost least, at priority %d with %.0f core-seconds done", readings, k.Priority, k.CPU.Seconds())
 	o.Evict = append(o.Evict, Eviction{ID: k.ID, Why: container.End{Reason: reason, Detail: detail}, Within: within})
 }

@@ -15,6 +15,29 @@ const restartCost = 200 * time.Millisecond
 // Size says how much killing a container gives back. It is zero for one that must not be chosen.
 type Size func(c *host.Container) grant.Resources
 
+// Request sizes a container by its request.
+var Request Size = func(k *host.Container) grant.Resources { return k.Request }
+
+// If returns the size of the containers that pass a test, and zero for the rest.
+func (size Size) If(test func(*host.Container) bool) Size {
+	return func(k *host.Container) grant.Resources {
+		if !test(k) {
+			return grant.Resources{}
+		}
+		return size(k)
+	}
+}
+
+// Allocated sums the requests of the containers that are not gone.
+func Allocated(containers []host.Container) (sum grant.Resources) {
+	for i := range containers {
+		if k := &containers[i]; k.Phase != host.Gone {
+			sum = sum.Add(k.Request)
+		}
+	}
+	return sum
+}
+
 // Total adds up the containers' sizes.
 func Total(containers []host.Container, size Size) (sum grant.Resources) {
 	for i := range containers {

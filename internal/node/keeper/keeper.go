@@ -53,8 +53,8 @@ func (c *Core) Step(now mono.Time, w host.Watch, woken bool) bool {
 		c.killAll(containers, container.End{Reason: container.NodeFault, Detail: container.Clip("the agent was silent; " + c.sample.Closed)})
 	}
 	// The fade begins when the hold ends, so batch must be gone by then.
-	c.orders.Due = c.orders.Due || now.Sub(w.LeaseStart)+min(c.orders.ClearTime+2*host.Step, w.Lease.Hold*2/3) > w.Lease.Hold
-	if c.orders.Due {
+	if c.orders.Deadline == envelope.Expiring || now.Sub(w.LeaseStart)+min(c.orders.ClearTime+2*host.Step, w.Lease.Hold*2/3) > w.Lease.Hold {
+		c.orders.Deadline = envelope.Expiring
 		c.killAll(containers, container.End{
 			Reason: container.LeaseExpired,
 			Detail: fmt.Sprintf("the agent had been silent for %.0f s, and the grant's hold was about to end", now.Sub(w.Beat).Seconds()),
@@ -73,12 +73,12 @@ func (c *Core) needed(now mono.Time, w host.Watch, woken bool) bool {
 		if !woken && silence <= lateAfter {
 			return false
 		}
-		c.alertAt, c.envelope, c.orders = now, envelope.Envelope{}, envelope.Orders{}
+		c.alertAt, c.envelope, c.orders = now, envelope.Envelope{}, envelope.Orders{Deadline: envelope.Doubtful}
 		c.envelope.Resume(w.Beat, w.Used)
 	}
 	if c.inCharge = c.inCharge || silence > envelope.Patience; !c.inCharge && c.host.Sample(&c.sample) == nil {
 		c.envelope.Look(&c.sample, c.host.Containers())
-		c.inCharge = c.envelope.Urgent(&c.sample)
+		c.inCharge = c.envelope.Urgent()
 	}
 	return c.inCharge
 }
@@ -87,7 +87,6 @@ func (c *Core) needed(now mono.Time, w host.Watch, woken bool) bool {
 func (c *Core) guard(containers []host.Container) error {
 	d := &c.orders
 	d.Evict, d.Limits = d.Evict[:0], host.Limits{Resources: grant.Resources{Memory: envelope.Allocated(containers).Memory}}
-	d.Doubtful = true
 	unread := c.host.Sample(&c.sample)
 	if unread == nil {
 		c.envelope.Look(&c.sample, containers)

@@ -27,9 +27,9 @@ func (b *bounded) Decide(s *host.Sample, containers []host.Container, d *Decisio
 	b.envelope.Look(s, containers)
 	b.plan.Evict = b.plan.Evict[:0]
 	b.Policy.Decide(s, containers, &b.plan)
-	due, doubtful, evict := d.Due, d.Doubtful, append(d.Evict, b.plan.Evict...)
+	deadline, evict := d.Deadline, append(d.Evict, b.plan.Evict...)
 	*d = b.plan
-	d.Due, d.Doubtful, d.Evict = due, doubtful, evict
+	d.Deadline, d.Evict = deadline, evict
 	b.envelope.Clamp(s, containers, &d.Orders)
 	d.Usage.Services.Memory, d.Usage.Batch.Memory, d.Usage.Reserve.Memory = b.envelope.Used, s.BatchMemory, b.envelope.Reserve
 }

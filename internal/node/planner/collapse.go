@@ -14,17 +14,31 @@ import (
 	"sublet.example/sublet/mono"
 )
 
-// stuckFor is how long a container may be paused, with no memory left on the node to make huge, before it is evicted.
-var stuckFor = time.Duration(knob("STUCK", 1) * float64(time.Second))
+const (
+	// together is how many running containers are collapsed at once. Every paused one is.
+	together = 2
+	// A paused container that has nothing left to collapse is evicted after stuckFor. It gets hopeFor while collapsing
+	// the others may still make room.
+	stuckFor, hopeFor = time.Second, 2500 * time.Millisecond
+	// hopelessAt is the age at which one that has done next to nothing is evicted, if its request could not fit even
+	// with usualHuge of it in huge pages.
+	hopelessAt, usualHuge = 7 * time.Second, 0.97
+	// After mostEvicted such evictions in about ten seconds, the offer stays at what batch holds. It regrows by this
+	// share of the machine each second.
+	mostEvicted, regrow = 3.5, 0.005
+	// unbounded is more memory than any machine has.
+	unbounded = grant.Bytes(math.MaxInt64 / 2)
+)
 
-// collapser decides whose memory is made huge. That costs about three times what it saves at the container's end,
-// so it is done only as the loan runs short of room.
+// collapser decides whose memory is made huge, and gives up on the containers that the envelope won't let grow.
 type collapser struct {
-	limits []host.ContainerLimits // Kept only for its memory.
-	// stuck is when each paused container last grew, or could still hope to.
-	stuck   map[container.ID]pause
-	evicted float64     // Lately.
-	most    grant.Bytes // What the loan had room for, when it last had none left.
+	most    grant.Bytes            // The offer that the loan had room for, when it last had none left.
+	evicted float64                // Lately.
+	paused  map[container.ID]pause // When each last grew, or could still hope to.
+
+	// Kept only for their memory.
+	limits  []host.ContainerLimits
+	waiting []*host.Container
 }
 
 type pause struct {
@@ -32,75 +46,65 @@ type pause struct {
 	memory grant.Bytes
 }
 
-var shortAt, eager, together = knob("SHORT", 0.5), knob("EAGER", 1), int(knob("TOGETHER", 2))
+func newCollapser() collapser { return collapser{most: unbounded, paused: map[container.ID]pause{}} }
 
+// step fills in d's collapses and evictions. running says that batch has CPU to collapse with.
 func (c *collapser) step(now mono.Time, containers []host.Container, loan *envelope.Loan, running bool, d *Decision) {
-	room := loan.Room()
-	short := room.Slow <= shortAt*float64(loan.Unrequested) || room.Cost < shortAt*loan.Budget || eager > 0
-	if room.Cost > 0.7*loan.Budget {
-		c.most = math.MaxInt64 / 2
-	}
-	c.limits = c.limits[:0]
-	var waiting []*host.Container
+	c.limits, c.waiting = c.limits[:0], c.waiting[:0]
+	paused := false
 	for i := range containers {
-		switch k := &containers[i]; {
+		k := &containers[i]
+		switch paused = paused || k.Paused; {
 		case k.Collapsed || d.Evicting(k):
 		case k.Paused:
 			c.limits = append(c.limits, host.ContainerLimits{ID: k.ID, Collapse: true})
-		case short:
-			waiting = append(waiting, k)
+		default:
+			c.waiting = append(c.waiting, k)
 		}
 	}
-	slices.SortStableFunc(waiting, func(a, b *host.Container) int { return cmp.Compare(b.Request.Memory, a.Request.Memory) })
-	for _, k := range waiting[:min(len(waiting), together)] {
+	slices.SortStableFunc(c.waiting, func(a, b *host.Container) int { return cmp.Compare(b.Request.Memory, a.Request.Memory) })
+	for _, k := range c.waiting[:min(len(c.waiting), together)] {
 		c.limits = append(c.limits, host.ContainerLimits{ID: k.ID, Collapse: true})
 	}
 	d.Limits.Containers = c.limits
-	if !running {
-		clear(c.stuck)
-	}
-	c.evictStuck(now, containers, loan, d)
-}
 
-// evictStuck gives up on a container that can't grow, once no memory on the node is left to collapse. Another node may
-// have room for it.
-func (c *collapser) evictStuck(now mono.Time, containers []host.Container, loan *envelope.Loan, d *Decision) {
-	paused, hope := false, false
-	for i := range containers {
-		k := &containers[i]
-		hope = hope || !k.Collapsed && !d.Evicting(k)
+	if loan.Room().AtRisk > 0.7*loan.Budget {
+		c.most = unbounded
 	}
-	for i := len(containers) - 1; i >= 0; i-- {
-		k := &containers[i]
-		if !k.Paused || d.Evicting(k) {
-			continue
-		}
-		paused = true
-		p, known := c.stuck[k.ID]
-		stubborn := k.Huge < k.Memory/2 && k.Memory > grant.GiB/8
-		if !known || !k.Collapsed && k.Memory <= p.memory || k.Memory > p.memory+k.Request.Memory/64 {
-			p = pause{now, k.Memory}
-			c.stuck[k.ID] = p
-		}
-		hopeless := now.Sub(k.Started) >= hopelessAt && k.CPU < time.Second && !loan.CouldHold(k, 0.97)
-		if waited := now.Sub(p.since); waited >= stuckFor && (stubborn || !hope) || waited >= hopeFor || hopeless {
-			d.Add(k, container.ReclaimedMemory, fmt.Sprintf("it wanted more memory than the node could free in time: %v of its %v "+
-				"were huge pages, and services may claim all but %v", k.Huge, k.Memory, loan.Unrequested), 0)
-			// One container that won't turn huge says nothing of the next.
-			if c.evicted++; c.evicted >= mostEvicted && loan.Room().Cost < loan.Budget/2 {
-				c.most = envelope.Total(containers, d.live).Memory
-			}
-			return // That may make room for the others.
-		}
+	if !running || !paused {
+		clear(c.paused)
 	}
-	if !paused {
-		clear(c.stuck)
+	// The youngest goes first, and alone, as that may make room for the others.
+	for i := len(containers) - 1; i >= 0 && paused; i-- {
+		if k := &containers[i]; k.Paused && !d.Evicting(k) && c.stuck(now, k, loan) {
+			c.evict(k, containers, loan, d)
+			return
+		}
 	}
 }
 
-var hopelessAt, hopeFor = time.Duration(knob("HOPELESS", 7) * 1e9), time.Duration(knob("HOPE", 2.5) * 1e9)
+// stuck reports whether a paused container is better off on another node.
+func (c *collapser) stuck(now mono.Time, k *host.Container, loan *envelope.Loan) bool {
+	p, known := c.paused[k.ID]
+	if !known || !k.Collapsed && k.Memory <= p.memory || k.Memory > p.memory+k.Request.Memory/64 {
+		p = pause{now, k.Memory}
+		c.paused[k.ID] = p
+	}
+	patience := hopeFor
+	if staysSmall := k.Huge < k.Memory/2 && k.Memory > grant.GiB/8; staysSmall || len(c.limits) == 0 {
+		patience = stuckFor
+	}
+	return now.Sub(p.since) >= patience || now.Sub(k.Started) >= hopelessAt && k.CPU < time.Second && !loan.CouldHold(k, usualHuge)
+}
 
-var regrow, mostEvicted = knob("REGROW", 0.005), knob("REPEAT", 3.5)
+func (c *collapser) evict(k *host.Container, containers []host.Container, loan *envelope.Loan, d *Decision) {
+	d.Add(k, container.ReclaimedMemory, fmt.Sprintf("it wanted more memory than the node could free in time: %v of its %v "+
+		"were huge pages, and services may claim all but %v", k.Huge, k.Memory, loan.Unrequested), 0)
+	// One container that won't turn huge says nothing of the next.
+	if c.evicted++; c.evicted >= mostEvicted && loan.Room().AtRisk < loan.Budget/2 {
+		c.most = envelope.Total(containers, d.live).Memory
+	}
+}
 
 // eachSecond lets the bound on the offer rise again.
 func (c *collapser) eachSecond(capacity grant.Bytes) {

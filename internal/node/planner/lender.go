@@ -1,12 +1,8 @@
 package planner
 
 import (
-	"fmt"
-	"math"
-	"os"
 	"time"
 
-	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/internal/node/envelope"
@@ -33,12 +29,10 @@ type lender struct {
 }
 
 func newLender(bounds *envelope.Bounds, history []byte) *lender {
-	p := &lender{bounds: bounds, meter: meter{workloads: map[string]load{}}, collapser: collapser{stuck: map[container.ID]pause{}, most: math.MaxInt64 / 2}}
+	p := &lender{bounds: bounds, meter: meter{workloads: map[string]load{}}, collapser: newCollapser()}
 	p.restore(history)
 	return p
 }
-
-var debug = knob("DEBUG", 0) > 0
 
 // second is the mean of one second's steps, in cores.
 type second struct {
@@ -115,6 +109,7 @@ func (p *lender) eachStep(now mono.Time, r *reading, b batch, d *Decision) {
 	p.cpu.step(now, r, &p.estimate, min(available, b.held.cpu))
 	p.second.add(r, p.estimate.demand, available)
 
+	d.Grower = r.grower
 	d.Limits.CPU, d.Usage.Reserve.CPU = milli(limit), milli(room-limit)
 	d.Usage.Services.CPU, d.Usage.Batch.CPU, d.Usage.Pressure = milli(r.used), milli(r.batch), float32(r.pressure)
 }
@@ -135,19 +130,6 @@ func (p *lender) eachSecond(s *host.Sample, containers []host.Container, b batch
 	m := &p.second
 	used := load{m.demand, p.bounds.Used.GiB()}
 	p.collapser.eachSecond(s.Capacity.Memory)
-	if debug {
-		var paused, sweep, all float64
-		for _, k := range containers {
-			if k.Phase < host.Dying {
-				all += k.Request.CPU.Cores()
-				if k.Paused {
-					paused += k.Request.CPU.Cores()
-				}
-			}
-		}
-		sweep = float64(len(d.Limits.Containers))
-		fmt.Fprintf(os.Stderr, "KILL ~ paused %.2f\nKILL ~ all %.2f\nKILL ~ sweep %.2f\nKILL ~ offer %.2f\nKILL ~ avail %.2f\nKILL ~ batch %.2f\nKILL ~ idle %.2f\n", paused, all, sweep, p.cpu.offer, m.available, p.bounds.Load.Ran, m.capacity-m.demand)
-	}
 	d.Usage.Requested = p.meter.learn(s)
 	p.habits.add(s, m, used.memory, b)
 	p.squeeze.eachSecond(s.At, containers, m, b, &p.habits, p.bounds.Loan.Cost, d)

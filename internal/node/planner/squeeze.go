@@ -11,11 +11,10 @@ import (
 	"sublet.example/sublet/mono"
 )
 
-// Every container gets a third of its request over any minute: 20 s at full speed. The envelope kills at 21 s, as its
-// count is up to a second old. Kills are planned for owedPlanned, so that a wobble is no emergency.
-var owedPlanned, owedAtLeast = knob("OWEDP", 21.7), knob("OWEDL", 21.2)
-
 const (
+	// Every container gets a third of its request over any minute: 20 s at full speed. The envelope kills at 21 s, as its
+	// count is up to a second old. Kills are planned for owedPlanned, so that a wobble is no emergency.
+	owedPlanned, owedAtLeast = 21.7, 21.2
 	// No limit holds a dying container. Where batch's is under tightShare of what it could take, one may hurt the
 	// services. Kills then leave them restFor between rounds, so that no hurt lasts 2 s.
 	tightShare = 0.65

@@ -1,0 +1,82 @@
+package envelope
+
+import (
+	"time"
+
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/mono"
+)
+
+// Memory is the machine's memory at one look.
+type Memory struct {
+	Used    grant.Bytes // By everything but batch. A service whose start is held counts at its request.
+	Idle    grant.Bytes // What that leaves.
+	Free    grant.Bytes // What nobody holds.
+	Wanted  grant.Bytes // What running services have requested and don't use.
+	Reserve grant.Bytes // The part of Idle that is never lent.
+	Growth  float64     // Of the services' memory, in bytes a second. Never negative.
+
+	holding  bool        // A service's start is held.
+	running  grant.Bytes // Used, without such services.
+	timed    grant.Bytes // What running was at timedAt.
+	timedAt  mono.Time
+	dying    grant.Bytes // Held by dying containers.
+	flowedAt mono.Time   // When that last fell.
+}
+
+// Resume says what everything but batch held at an earlier time, so that the first Look knows the growth.
+func (m *Memory) Resume(at mono.Time, used grant.Bytes) { m.timedAt, m.timed = at, used }
+
+func (m *Memory) read(s *host.Sample, containers []host.Container) {
+	var held, dying grant.Bytes
+	m.running, m.Wanted, m.holding = s.OtherMemory, 0, false
+	for i := range s.Services {
+		v := &s.Services[i]
+		unused := max(0, v.Request.Memory-v.Memory)
+		if m.running += v.Memory; v.Held {
+			held, m.holding = held+unused, true
+		} else {
+			m.Wanted += unused
+		}
+	}
+	usable := s.Capacity.Memory - s.MemoryFloor
+	m.Used, m.Idle, m.Free = m.running+held, usable-m.running-held, usable-m.running-s.BatchMemory
+	m.Reserve = max(256*grant.MiB, s.Capacity.Memory/160)
+	m.timeGrowth(s.At)
+
+	for i := range containers {
+		if k := &containers[i]; k.Phase == host.Dying {
+			dying += k.Memory
+		}
+	}
+	if dying < m.dying {
+		m.flowedAt = s.At
+	}
+	m.dying = dying
+}
+
+// timeGrowth takes a rate only over some time, or over a good part of the reserve, since counters move in batches.
+func (m *Memory) timeGrowth(now mono.Time) {
+	span, grown := now.Sub(m.timedAt), m.running-m.timed
+	if span <= 0 || span < host.Step/5 && grown < m.Reserve/8 {
+		return
+	}
+	// A stall hides how fast the services would grow.
+	if rate := max(0, float64(grown)/span.Seconds()); m.timedAt != 0 && (rate > m.Growth || !m.stalled()) {
+		m.Growth = rate
+	}
+	m.timedAt, m.timed = now, m.running
+}
+
+// grown returns what the services take in so long at their present pace. They stop at about their requests.
+func (m *Memory) grown(span time.Duration) grant.Bytes {
+	return grant.Bytes(min(m.Growth*span.Seconds(), float64(m.Wanted)+m.Growth*killLatency.Seconds()))
+}
+
+// stalled reports whether the services are out of memory, or as good as.
+func (m *Memory) stalled() bool { return m.Free < m.Reserve/16 }
+
+// wakeGap is how far the services may grow before the next look. It is a part of what is free, so growth has been timed
+// before a kill is due.
+func (m *Memory) wakeGap() grant.Bytes { return max(m.Reserve, m.Free-m.Reserve) / 4 }

@@ -1,0 +1,73 @@
+package envelope
+
+import (
+	"time"
+
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/host"
+)
+
+// The worst that services are taken to do. journal/envelope.md has the measurements.
+const (
+	// They leave at least this share of the machine idle, and these cores. With less they miss their targets alone.
+	leastIdleShare, leastIdleCores = 0.03, 0.08
+	// fastestGrowth is the bytes a second that they take for each core that they request, in huge pages.
+	fastestGrowth = 13 * float64(grant.GiB)
+	// unknownTarget is the latency target of one that declares none.
+	unknownTarget = 10 * time.Millisecond
+)
+
+const (
+	// victimsShare is the part of the machine that victims get at the highest weight.
+	victimsShare = 0.5
+	// mostRounds is how many rounds of kills the whole loan may take, when nobody waits for its memory.
+	mostRounds = 4
+	// placementShare is the part of the unrequested cores' time that one placement may take. Others may follow it.
+	placementShare = 0.4
+)
+
+// tolerance is what services that use all the CPU that they requested can bear. It depends only on their requests and
+// targets. Costs are in core-seconds.
+type tolerance struct {
+	// Budget is the teardown that they can bear at once, and have caught up within Restore.
+	Budget float64
+	// Unrequested is the memory that no service can claim without a hook holding its start.
+	Unrequested grant.Bytes
+
+	mostCost    float64 // Of the whole loan.
+	mostLongest float64 // Of one container, which frees its memory on one core.
+	stall       float64 // The seconds for which the whole machine may stand still.
+	growth      float64 // The most bytes a second that they can take.
+	capacity    float64 // In cores.
+}
+
+func toleranceOf(s *host.Sample, reserve grant.Bytes) tolerance {
+	claimed, target := s.Unannounced.Add(grant.Resources{Memory: s.MemoryFloor + s.OtherMemory + reserve/4}), recovery/8
+	for i := range s.Services {
+		v := &s.Services[i]
+		claimed = claimed.Add(v.Request.Max(grant.Resources{Memory: v.Memory}))
+		target = min(target, max(v.P99Target, unknownTarget))
+	}
+	if s.Unannounced.CPU > 0 {
+		target = unknownTarget
+	}
+	unclaimed := s.Capacity.Beyond(claimed)
+	t := tolerance{Unrequested: unclaimed.Memory, capacity: max(s.Capacity.CPU.Cores(), 0.001)}
+	t.growth = fastestGrowth * max(1, t.capacity-unclaimed.CPU.Cores())
+
+	// Lost CPU queues work, which the idle cores then clear. A queue is harmless while it fits the latency target,
+	// less the usual wait for a core.
+	const waitCores = 0.22
+	least := leastIdleShare * t.capacity
+	idle := max(unclaimed.CPU.Cores(), least)
+	queued := 0.9 * target.Seconds() * t.capacity * max(0, 1-waitCores/idle)
+	whole := max(idle*catchUp.Seconds()+queued, leastIdleCores*catchUp.Seconds())
+	beyond := (idle - least) * catchUp.Seconds() // The part that is owed to cores that no service has requested yet.
+	fastest := longestTeardown.Seconds() * t.victimCores()
+
+	t.stall, t.Budget = whole/t.capacity, min(whole-(1-placementShare)*beyond, fastest)
+	t.mostCost, t.mostLongest = max(t.Budget, min(mostRounds*(whole-beyond), fastest)), min(t.Budget, longestTeardown.Seconds())
+	return t
+}
+
+func (t *tolerance) victimCores() float64 { return max(1, victimsShare*t.capacity) }

@@ -1,5 +1,0 @@
-package planner
-
-import "sublet.example/sublet/internal/node/envelope"
-
-var knob = envelope.Knob

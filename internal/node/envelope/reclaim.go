@@ -86,7 +86,10 @@ func (r *reclaim) bringForward(ahead time.Duration) {
 	}
 	r.forStarvation(ahead)
 	r.forOverdraft(ahead)
-	r.forMemory(ahead)
+	// A stall behind a stuck victim is no sign that growth outruns the kills.
+	if Total(r.containers, Request.If(r.stuck)).IsZero() {
+		r.forMemory(ahead)
+	}
 }
 
 // shed kills the cheapest containers, until the sizes of those that stay fit room. It asks for the readings only then.

@@ -26,6 +26,8 @@ const (
 	// After mostEvicted such evictions in about ten seconds, the offer stays at what batch holds. It regrows by this
 	// share of the machine each second.
 	mostEvicted, regrow = 3.5, 0.005
+	// roomy is the part of the budget that must be left, for the loan not to be short.
+	roomy = 0.7
 	// unbounded is more memory than any machine has.
 	unbounded = grant.Bytes(math.MaxInt64 / 2)
 )
@@ -51,14 +53,15 @@ func newCollapser() collapser { return collapser{most: unbounded, paused: map[co
 // step fills in d's collapses and evictions. running says that batch has CPU to collapse with.
 func (c *collapser) step(now mono.Time, containers []host.Container, loan *envelope.Loan, running bool, d *Decision) {
 	c.limits, c.waiting = c.limits[:0], c.waiting[:0]
-	paused := false
+	// Collapsing copies every page, out of batch's own CPU, so it waits until the loan needs it.
+	paused, short := false, loan.Room().AtRisk < roomy*loan.Budget
 	for i := range containers {
 		k := &containers[i]
 		switch paused = paused || k.Paused; {
 		case k.Collapsed || d.Evicting(k):
 		case k.Paused:
 			c.limits = append(c.limits, host.ContainerLimits{ID: k.ID, Collapse: true})
-		default:
+		case short:
 			c.waiting = append(c.waiting, k)
 		}
 	}
@@ -68,7 +71,7 @@ func (c *collapser) step(now mono.Time, containers []host.Container, loan *envel
 	}
 	d.Limits.Containers = c.limits
 
-	if loan.Room().AtRisk > 0.7*loan.Budget {
+	if !short {
 		c.most = unbounded
 	}
 	if !running || !paused {

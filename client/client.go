@@ -12,6 +12,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"runtime"
 	"sync"
 	"time"
 
@@ -20,6 +21,9 @@ import (
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/mono"
 )
+
+// maxRound takes about 10 ms to place.
+const maxRound = 1024
 
 // DialFunc opens a TCP connection.
 type DialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
@@ -66,7 +70,7 @@ func New(o Options, handler session.Handler) (*Client, error) {
 	c := &Client{wake: make(chan struct{}, 1), hurry: make(chan struct{}, 1)}
 	c.net = newTransport(c.Do, o.Pool, HTTPClient(o.TLS, o.Dial), cmp.Or(o.Logger, slog.Default()))
 	c.core = session.New(session.Config{
-		Pool: o.Pool, Seeds: o.Brokers, Standby: o.Standby, Observer: o.Observer, Check: check,
+		Pool: o.Pool, Seeds: o.Brokers, Standby: o.Standby, Observer: o.Observer, Check: check, MaxRound: maxRound,
 	}, c.net, handler)
 	c.net.read = c.core.Read
 	return c, nil
@@ -94,8 +98,12 @@ func (c *Client) Run(ctx context.Context) error {
 		drain(c.wake)
 		drain(c.hurry)
 		c.core.Step(mono.Now())
-		next := c.core.NextRound()
+		next, pressed := c.core.NextRound(), c.core.Pressed()
 		c.mu.Unlock()
+		if pressed {
+			runtime.Gosched() // Whoever waited for the lock goes first.
+			continue
+		}
 		if wait := next.Sub(mono.Now()); wait > 0 {
 			select {
 			case <-time.After(wait):

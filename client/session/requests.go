@@ -66,7 +66,14 @@ type requests struct {
 
 // Window returns how many more requests the brokers should be given now. Allocate takes more, up to a bound
 // past which it returns ErrBusy. It never does so while the window is open.
-func (c *Core) Window() int { return max(0, min(c.wholeWindow()-c.young, c.room())) }
+func (c *Core) Window() int {
+	if c.config.MaxRound > 0 {
+		return max(0, min(c.openWindow(), c.config.MaxRound-c.unsent))
+	}
+	return c.openWindow()
+}
+
+func (c *Core) openWindow() int { return max(0, min(c.wholeWindow()-c.young, c.room())) }
 
 func (c *Core) room() int { return mostWindows*c.wholeWindow() - len(c.asked) }
 

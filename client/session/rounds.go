@@ -1,6 +1,8 @@
 package session
 
 import (
+	"cmp"
+	"math"
 	"time"
 
 	"sublet.example/sublet/mono"
@@ -33,10 +35,10 @@ func (c *Core) NextRound() mono.Time { return c.nextRound }
 
 // Pressed reports whether a Step should not wait for NextRound: requests were made outside one, or the window
 // held the scheduler back and has opened enough to be worth a round.
-func (c *Core) Pressed() bool { return c.unsent > 0 || c.starved && c.Window() >= c.fullRound() }
+func (c *Core) Pressed() bool { return c.unsent > 0 || c.starved && c.openWindow() >= c.fullRound() }
 
 // fullRound is how many requests are worth a round with no pause.
-func (c *Core) fullRound() int { return c.wholeWindow() / 4 }
+func (c *Core) fullRound() int { return min(c.wholeWindow()/4, cmp.Or(c.config.MaxRound, math.MaxInt)) }
 
 func (c *Core) endRound(now mono.Time) {
 	if 0 < c.unsent && c.unsent < c.fullRound() {
@@ -46,7 +48,7 @@ func (c *Core) endRound(now mono.Time) {
 	if now.Sub(c.starvedAt) > relievedAfter {
 		c.starvedSince = now
 	}
-	if c.starved {
+	if c.openWindow() == 0 {
 		c.starvedAt = now
 	}
 	share := min(max(now.Sub(c.starvedSince)-widenAfter, 0), widenAfter)

@@ -65,3 +65,16 @@ func TestTheWindowWidensOnlyWhileItStaysFull(t *testing.T) {
 		t.Errorf("it was %d in a burst, then %d, and %d afterwards", burst, sustained, r.Window())
 	}
 }
+
+func TestALargeWindowIsFilledInSeveralSteps(t *testing.T) {
+	r := openRig(t)
+	r.config.MaxRound = 300
+	var rounds []int
+	for again := true; again; again = r.Pressed() {
+		rounds = append(rounds, len(r.fill(r.Window())))
+		r.Step(r.now)
+	}
+	if fmt.Sprint(rounds) != "[300 300 200]" {
+		t.Errorf("the rounds were %v", rounds)
+	}
+}

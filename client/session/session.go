@@ -40,6 +40,9 @@ type Config struct {
 	Seeds    []string // Addresses of brokers, at least one. The rest are learned.
 	Standby  bool     // Wait until the pool's scheduler is dead, in place of fencing it.
 	Observer Observer // Optional.
+	// MaxRound, if set, bounds the requests that Window allows in one Step, and so how long that keeps answers and ends
+	// waiting. The driver must then step again at once while the Core is Pressed.
+	MaxRound int
 	// Check, if set, vets each request.
 	Check func(container.ID, *container.Spec) error
 }

@@ -14,7 +14,7 @@ nor votes for a shorter log until its own has reached the best answer (`internal
 | Refuse votes until a marker commits | A whole cluster could never restart, and the member can still acknowledge a deposed leader (`AcknowledgesEarly`, 9 steps) |
 | Rejoin under a new name each time | It needs a quorum, so it has the same problem at a whole restart |
 
-The price is that with one member down, a second can't restart. `status`, `ok-to-stop` and the metrics say so, and
+The price is that with one member down, a second can restart only [under a pact](#one-member-down). Otherwise
 `remove --gone` is the way out. That is the operator's word and not a proof, and the manual says what it risks.
 
 ## The model
@@ -25,6 +25,34 @@ smaller bounds.) Each of seven parts of the rule, taken out, breaks it. It also 
 member's log has reached the best answer, its gate stays open, even if a later leader truncates that log.
 
 It has no snapshots and no changes of members. The rules for those, below, rest on reasoning and on tests.
+
+## One member down
+
+A restart of a second member used to stop the ledger until the first came back, and all batch was killed.
+
+| option | verdict |
+| --- | --- |
+| Trust a survivor that has led throughout | Unsafe. It can't know that it has: while it was slow, the other two may have elected a leader and committed. The model finds two leaders in one term in 8 steps (`TrustsTheLeader`) |
+| The same, if the restarted disk has all that the survivor saw it acknowledge | Unsafe for a copy that was taken just then |
+| Take a refused connection as proof of death | A firewall refuses too, and a machine without power refuses nothing |
+| A member that shuts down leaves its last position with the other | Safe, but covers no crash |
+| **A pact**: the two shut the absent member out, and each notes how far the other had come | Safe with any disk, and rests on no clock |
+
+With pacts the model holds in all 3,391,923 states of two terms and one more restart, and in all 38,851,289 of three terms
+(`go test ./internal/lab/model -run ThreeTerms -restarts 1`, 5 minutes). Each of the pact's five rules, taken out, breaks it. The model lets a pact be made
+at any time, so safety does not depend on the member being down. It treats a question and its answer as one step; in the code, a pact's random id keeps
+a late answer from counting for the next pact.
+
+The cost is a new way to stop: the absent member returns just as the holder is lost, and the keeper may not use it. A dead process would wait for the
+holder anyway, so that pact is made at once. A silent member may be behind a cut that moves, so it gets 30 s.
+
+My first version let the returning member start before the pacts had ended. `TestAMemberThatReturnsIsNotLeftToABackOff` then killed the holder, and the
+ledger stopped for good. A member now stays `starting` until nobody shuts it out.
+
+## A damaged disk
+
+It is the model's empty disk, so the member moves its files aside and copies the ledger. It does that by itself only while both others have whole
+copies. With two damaged, the third may lack acknowledged writes, and a person should decide.
 
 ## What reading the library changed
 

@@ -41,6 +41,7 @@ type ticker struct {
 	sentAt   mono.Time
 	newest   uint64    // Seq of the newest tick that was answered.
 	heardAt  mono.Time // When its result came.
+	sharedAt mono.Time // When every other broker was last known to have lost the ledger too.
 	foundAt  mono.Time // When a result last came to a broker that was adrift.
 	stamp    api.Stamp // The ledger's clock in that result.
 	mailRead uint64
@@ -189,8 +190,11 @@ func (p *pool) openWindows(sent mono.Time, at api.Stamp, s ledger.PoolStatus) {
 	}
 }
 
+// NobodyHasTheLedger says that every other broker has lost it too, so this one should keep its links for now.
+func (c *Core) NobodyHasTheLedger(now mono.Time) { c.ticks.sharedAt = now }
+
 func (c *Core) checkContact(now mono.Time) {
-	if len(c.links) > 0 && now.Sub(c.ticks.heardAt) > hangUpAfter {
+	if len(c.links) > 0 && now.Sub(max(c.ticks.heardAt, c.ticks.sharedAt)) > hangUpAfter {
 		c.dropAll()
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"sublet.example/sublet/internal/lab/kit/netfault"
+	"sublet.example/sublet/internal/ledger"
 	realagent "sublet.example/sublet/internal/node/agent"
 	"sublet.example/sublet/internal/node/planner"
 	"sublet.example/sublet/internal/pki"
@@ -38,4 +39,14 @@ func TestAnAgentLeavesABrokerThatHasLostTheLedgerOnAnothersWord(t *testing.T) {
 	toLedger.Set(netfault.Conditions{Deaf: true, Mute: true})
 	c.eventually("it has moved", isOn(healthy))
 	equal(t, "it left on the warning", strings.Contains(c.log.text(), "as another broker confirms"), true)
+}
+
+func TestAgentsKeepTheirLinksWhileNoBrokerHasTheLedger(t *testing.T) {
+	c := newCluster(t, 2)
+	n, s := c.addNodes(1, nil, c.brokers[0])[0], c.schedule(c.brokers[0])
+	before := s.grants(1)[0].GetVersion()
+	must(0, c.member.Close())
+	time.Sleep(ledger.FenceAfter + 2*time.Second)
+	c.startMember(listenOn(c.members[0].Address))
+	equal(t, "new work, under the same version", s.allocate(&pb.Allocation{Id: "a", Node: n.name, Version: before, Spec: small()})[0].GetOutcome(), acknowledged)
 }

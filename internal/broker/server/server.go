@@ -149,6 +149,7 @@ func Run(ctx context.Context, opts Options) error {
 	calls := s.openPort()
 	group.Go(func() error { return s.serveHTTP(life, calls, s.apiHandler()) })
 	group.Go(func() error { return s.keepTime(life) })
+	group.Go(func() error { return s.keepLinksThroughOutages(life) })
 	group.Go(func() error { return s.keepBalance(life) })
 	group.Go(func() error { return s.keepHistory(life) })
 	if opts.Metrics != nil {

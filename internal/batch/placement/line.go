@@ -11,7 +11,8 @@ import (
 // Shape is all that placement knows of a task.
 type Shape struct {
 	Request  grant.Resources
-	Priority int32 // Higher goes first.
+	Priority int32 // Higher goes first, within a team.
+	Team     Team
 	Kind     string
 }
 
@@ -31,6 +32,7 @@ type Ticket struct {
 // lane holds the waiting tasks of one shape, oldest first.
 type lane struct {
 	Shape
+	team       *team
 	head, tail *Ticket
 	tasks      int
 	claims     int // Nodes kept for it. Invariant: claims <= tasks.
@@ -56,7 +58,7 @@ const (
 	frontLanes = 32
 )
 
-// line is every waiting task.
+// line is a team's waiting tasks.
 type line struct {
 	lanes  map[Shape]*lane
 	order  []place  // The first frontLanes lanes that hold tasks: by priority, then oldest head first.

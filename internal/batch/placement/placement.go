@@ -1,7 +1,7 @@
 // Package placement decides which waiting task goes to which node. It never scans the fleet.
 //
-// Tasks of one shape wait in a lane, and lanes are served by priority, then oldest first. Two things can make a
-// match, and each has its own search:
+// Tasks of one shape wait in a lane, and a team's lanes are served by priority, then oldest first. Teams take turns
+// (teams.go). Two things can make a match, and each has its own search:
 //
 //   - A node gains room. It takes the first task in line that fits, so under a backlog a node is refilled at once,
 //     and a large hole goes to a large task that smaller ones have passed. A steady node sees long tasks further
@@ -16,6 +16,7 @@
 package placement
 
 import (
+	"cmp"
 	"runtime"
 	"slices"
 	"time"
@@ -60,7 +61,8 @@ func (n *node) took(l *lane) {
 // Placer matches tasks with nodes. T is the caller's own record of a task. It is deterministic, and not safe for
 // concurrent use.
 type Placer[T any] struct {
-	line  line
+	teams []*team
+	turns []*team // Those with tasks in line, lowest level first.
 	nodes []*node
 	index index
 
@@ -68,6 +70,8 @@ type Placer[T any] struct {
 	fresh   fifo[*lane] // Lanes that may fit a node that has not grown.
 	claimed []*node
 
+	lent      grant.Resources // The sum of the nodes' targets.
+	largest   grant.Resources // The most that a node has lent, of each resource.
 	runTimes  runTimes
 	steady    steadiness
 	lossy     float64 // The sum of the nodes' losses.lossy.
@@ -78,14 +82,24 @@ type Placer[T any] struct {
 
 // New returns a Placer with no nodes and no tasks.
 func New[T any]() *Placer[T] {
-	return &Placer[T]{line: line{lanes: map[Shape]*lane{}}, runTimes: runTimes{}}
+	return &Placer[T]{runTimes: runTimes{}}
 }
 
 // Waiting returns the number of tasks in line.
-func (p *Placer[T]) Waiting() int { return p.line.tasks }
+func (p *Placer[T]) Waiting() (tasks int) {
+	for _, t := range p.turns {
+		tasks += t.tasks
+	}
+	return tasks
+}
 
 // Shapes returns how many shapes those tasks have.
-func (p *Placer[T]) Shapes() int { return p.line.busy }
+func (p *Placer[T]) Shapes() (shapes int) {
+	for _, t := range p.turns {
+		shapes += t.busy
+	}
+	return shapes
+}
 
 // Add puts a task at the back of the line. The ticket must not be in line.
 func (p *Placer[T]) Add(t *Ticket, task T, shape Shape) { p.enter(t, task, shape, false) }
@@ -95,10 +109,15 @@ func (p *Placer[T]) Return(t *Ticket, task T, shape Shape) { p.enter(t, task, sh
 
 func (p *Placer[T]) enter(t *Ticket, task T, shape Shape, front bool) {
 	t.task = task
-	if l := p.line.enter(t, shape, front); l.tasks == 1 {
-		l.runTime = p.runTimes.of(shape.Kind)
+	team := p.team(shape.Team)
+	if l := team.enter(t, shape, front); l.tasks == 1 {
+		l.team, l.runTime = team, p.runTimes.of(shape.Kind)
 		l.weigh()
 		p.freshen(l)
+	}
+	if !team.inTurn {
+		team.inTurn = true
+		p.rank(team)
 	}
 }
 
@@ -108,7 +127,9 @@ func (p *Placer[T]) Remove(t *Ticket) {
 	if l == nil {
 		return
 	}
-	p.line.leave(t)
+	if l.team.leave(t); l.team.tasks == 0 {
+		p.rank(l.team)
+	}
 	for i := len(p.claimed) - 1; l.claims > l.tasks; i-- {
 		if n := p.claimed[i]; n.claim == l {
 			p.unclaim(n)
@@ -147,6 +168,7 @@ func (p *Placer[T]) SetNode(now mono.Time, index int, room Room) {
 	grew := !room.Free.Fits(n.Free)
 	p.steady.add(&n.Room, -1)
 	p.steady.add(&room, 1)
+	p.lent, p.largest = p.lent.Add(room.Target).Sub(n.Target), p.largest.Max(room.Target)
 	n.Room = room
 	switch {
 	case n.claim == nil:
@@ -190,8 +212,8 @@ func (p *Placer[T]) Next(now mono.Time) (task T, node int, ok bool) {
 // match finds a lane and a node that fit each other, or nil.
 func (p *Placer[T]) match() (*lane, *node) {
 	// The first lane goes before the nodes, because a busy fleet may never run out of nodes that have grown.
-	if len(p.line.order) > 0 {
-		if l := p.line.order[0].lane; l.fresh {
+	if len(p.turns) > 0 {
+		if l := p.turns[0].order[0].lane; l.fresh {
 			if n := p.nodeFor(l); n != nil {
 				return l, n
 			}
@@ -212,6 +234,9 @@ func (p *Placer[T]) match() (*lane, *node) {
 		}
 		return l, n
 	}
+	if l, n := p.matchInTurn(); l != nil {
+		return l, n
+	}
 	for p.fresh.len() > 0 {
 		if l := p.fresh.front(); l.fresh && l.tasks > 0 {
 			if n := p.nodeFor(l); n != nil {
@@ -220,6 +245,24 @@ func (p *Placer[T]) match() (*lane, *node) {
 		}
 		l := p.fresh.pop()
 		l.fresh, l.inFresh = false, false
+	}
+	return nil, nil
+}
+
+// matchInTurn looks at the fresh lanes at the front of each team's line. In the order in which they became fresh, one
+// team would take all of an empty pool.
+func (p *Placer[T]) matchInTurn() (*lane, *node) {
+	if len(p.turns) < 2 || p.fresh.len() == 0 {
+		return nil, nil
+	}
+	for _, t := range p.turns {
+		for i := range t.order {
+			if l := t.order[i].lane; l.fresh {
+				if n := p.nodeFor(l); n != nil {
+					return l, n
+				}
+			}
+		}
 	}
 	return nil, nil
 }
@@ -241,16 +284,20 @@ func (p *Placer[T]) freshen(l *lane) {
 
 // tend weighs the lanes afresh, gives one another search of the index, which may have missed a tight fit, and ends stuck claims.
 func (p *Placer[T]) tend(now mono.Time) {
-	if now < p.nextTend || len(p.line.order) == 0 {
+	if now < p.nextTend || len(p.turns) == 0 {
 		return
 	}
 	p.nextTend = now.Add(time.Second)
 	p.tended++
 	p.meanLossy += (p.lossy/float64(max(1, len(p.nodes))) - p.meanLossy) / 600
-	for i := range p.line.order {
-		p.line.order[i].lane.weigh()
+	for _, t := range p.turns {
+		for i := range t.order {
+			t.order[i].lane.weigh()
+		}
+		p.freshen(t.order[p.tended%len(t.order)].lane)
+		t.level = p.levelAt(t, t.used) // What is lent has changed.
 	}
-	p.freshen(p.line.order[p.tended%len(p.line.order)].lane)
+	slices.SortStableFunc(p.turns, func(a, b *team) int { return cmp.Compare(a.level, b.level) })
 	for _, n := range slices.Backward(p.claimed) { // Backward, because unclaim fills a gap from the end.
 		if now.Sub(n.claimedAt) > claimPatience {
 			n.exempt = true
@@ -263,13 +310,13 @@ func (p *Placer[T]) claim(now mono.Time, n *node, l *lane) {
 	p.index.remove(n)
 	n.claim, n.claimedAt, n.position = l, now, len(p.claimed)
 	p.claimed = append(p.claimed, n)
-	l.claims++
+	l.claims, l.team.claimed = l.claims+1, l.team.claimed.Add(l.Request)
 	p.offer(n) // The task may fit already.
 }
 
 func (p *Placer[T]) unclaim(n *node) {
 	p.claimed = swapOut(p.claimed, n)
-	n.claim.claims--
+	n.claim.claims, n.claim.team.claimed = n.claim.claims-1, n.claim.team.claimed.Sub(n.claim.Request)
 	n.claim = nil
 	p.index.update(n)
 	p.offer(n)

@@ -20,6 +20,8 @@ const (
 	scarceLines, scarceLossy = 0.5, 0.1
 	// likeShare is how near to a task's size a node's usual ones must be, for any one's end to make room for it.
 	likeShare = 0.8
+	// choosiness is how strongly claims prefer the nodes that are nearest to having room.
+	choosiness = 3.0
 	// urgency is how fast claims on steady nodes stop being choosy, as a lane falls further behind than that.
 	urgency = 1.5
 	// claimShare bounds the part of the fleet that is kept waiting for overdue tasks.
@@ -44,24 +46,40 @@ func lasting(n *node, l *lane) grant.Resources {
 	}
 }
 
-// laneFor returns the lane that a node's free room should go to, or nil: of those that fit, the first in the line as
-// that node sees it. Only lanes at the front are moved by what it sees.
-// A claimed node serves only its claim and higher priorities.
+// laneFor returns the lane that a node's free room should go to, or nil: that of the first team in turn that can use it.
+// A claimed node serves only the team of its claim, and teams that are well below that.
 func (p *Placer[T]) laneFor(n *node) *lane {
 	if n.Free.CPU <= 0 || n.Free.Memory <= 0 {
 		return nil
 	}
+	if n.claim != nil && !p.Allows(n.claim.Shape) {
+		p.unclaim(n)
+	}
+	for _, t := range p.turns {
+		if n.claim != nil && n.claim.team == t {
+			return p.laneOf(t, n, n.claim)
+		}
+		if l := p.laneOf(t, n, nil); l != nil && (n.claim == nil || p.shortfall(t, l.Request, n.claim.team) >= 1) {
+			return l
+		}
+	}
+	return nil
+}
+
+// laneOf returns, of a team's lanes that fit a node, the first in line as that node sees it. Only lanes at the front are
+// moved by what it sees. With a claim, only that and higher priorities count.
+func (p *Placer[T]) laneOf(t *team, n *node, claim *lane) *lane {
 	var first *lane
 	var least int64
-	lean := p.lean(n)
-	for i := range p.line.order {
-		at := &p.line.order[i]
+	lean, free := p.lean(n, &t.line), n.Free.Min(p.allowance(t))
+	for i := range t.order {
+		at := &t.order[i]
 		switch {
 		case first != nil && at.priority < first.Priority:
 			return first
-		case !at.request.Fits(n.Free):
-		case n.claim != nil:
-			if at.lane == n.claim || at.priority > n.claim.Priority {
+		case !at.request.Fits(free):
+		case claim != nil:
+			if at.lane == claim || at.priority > claim.Priority {
 				return at.lane
 			}
 		default:
@@ -73,12 +91,12 @@ func (p *Placer[T]) laneFor(n *node) *lane {
 	if first != nil {
 		return first
 	}
-	behind := p.line.behind.firstIn(n.Free)
+	behind := t.behind.firstIn(free)
 	switch {
-	case n.claim == nil || behind != nil && behind.Priority > n.claim.Priority:
+	case claim == nil || behind != nil && behind.Priority > claim.Priority:
 		return behind
-	case n.claim.Request.Fits(n.Free):
-		return n.claim
+	case claim.Request.Fits(free):
+		return claim
 	}
 	return nil
 }
@@ -86,6 +104,10 @@ func (p *Placer[T]) laneFor(n *node) *lane {
 // nodeFor returns the node for a lane's next task, or nil: of a few of the roomiest, the one with the most room that
 // should last.
 func (p *Placer[T]) nodeFor(l *lane) *node {
+	if !p.Allows(l.Shape) {
+		l.fresh = false
+		return nil
+	}
 	var buffer [choices]*node
 	var best *node
 	var most float64
@@ -108,21 +130,25 @@ func (p *Placer[T]) owed(n *node, next *lane) *lane {
 	if n.claim != nil || n.exempt || float64(len(p.claimed)) > claimShare*float64(len(p.nodes)) {
 		return nil
 	}
-	lean := p.lean(n)
+	if l := p.owedByTeam(n, next); l != nil {
+		return l
+	}
+	t := next.team
+	lean, allowed := p.lean(n, &t.line), p.allowance(t).Beyond(t.claimed)
 	lines := passedLines - (passedLines-scarceLines)*min(1, p.meanLossy/scarceLossy)
-	slack := minPassed + min(lines*float64(p.line.tasks), passedShare*float64(p.line.issued))
-	for i := range p.line.order {
-		l := p.line.order[i].lane
+	slack := minPassed + min(lines*float64(t.tasks), passedShare*float64(t.issued))
+	for i := range t.order {
+		l := t.order[i].lane
 		if l.Priority < next.Priority {
 			return nil
 		}
-		if n.owes(l, next, lean, slack) {
+		if l.Request.Fits(allowed) && n.owes(l, next, lean, slack) {
 			return l
 		}
 	}
 	// The front may be taken by tasks that fit no node, and those must not starve a large one behind them.
 	if next.branch != nil {
-		if l := p.line.behind.firstIn(n.Target); l != nil && l.Priority >= next.Priority && n.owes(l, next, lean, slack) {
+		if l := t.behind.firstIn(n.Target.Min(allowed)); l != nil && l.Priority >= next.Priority && n.owes(l, next, lean, slack) {
 			return l
 		}
 	}
@@ -144,7 +170,7 @@ func (n *node) owes(l, next *lane, lean, slack float64) bool {
 	}
 	// A claim leaves a node's free room idle until the task fits. So the further a node is from that, the fewer
 	// claims a lane may already have for it to be worth claiming.
-	near, choosy := min(1, copies(n.Free, l.Request)), 3.0
+	near, choosy := min(1, copies(n.Free, l.Request)), choosiness
 	if lean <= 0 {
 		choosy /= 1 + urgency*max(0, float64(cutoff-l.head.number)/slack)
 	}

@@ -95,7 +95,7 @@ func TestWhatAPlacementLooksAtDoesNotGrowWithTheShapes(t *testing.T) {
 		for range 10_000 {
 			c.step()
 		}
-		if scanned, deep := len(c.line.order), depth(c.line.behind.root); scanned > frontLanes || deep > 50 || c.fresh.len() > 0 {
+		if scanned, deep := len(c.team(0).order), depth(c.team(0).behind.root); scanned > frontLanes || deep > 50 || c.fresh.len() > 0 {
 			t.Errorf("%s: %d lanes are scanned, and the tree is %d deep", name, scanned, deep)
 		}
 	}

@@ -35,12 +35,12 @@ func (r *Room) steady() grant.MilliCPU { return min(r.Outlook.TenMinutes.CPU, r.
 // room than most is nearer to killing, so it leans to the tasks that lose little, and a steadier one to the others.
 // One that has lost work leans much further.
 // Waiting makes up for any lean, so every task has its turn.
-func (p *Placer[T]) lean(n *node) float64 {
+func (p *Placer[T]) lean(n *node, q *line) float64 {
 	if p.steady.cores == 0 {
 		return 0
 	}
 	risk := math.Log(float64(p.steady.cores) / float64(p.steady.nodes) / float64(n.steady()))
-	line := min(p.line.tasks, 2*len(p.nodes)) // A line that keeps growing must not make the wait grow with it.
+	line := min(q.tasks, 2*len(p.nodes)) // A line that keeps growing must not make the wait grow with it.
 	return leanLines * float64(line) * (min(max(risk, -mostRisk), mostRisk) + n.losses.lossy)
 }
 

@@ -49,7 +49,7 @@ func (a allowance) serve(next http.Handler, w http.ResponseWriter, r *http.Reque
 		return
 	}
 	defer a.calls.Release(1)
-	if r.URL.Path != schedulerv1connect.QueueServiceSubmitProcedure {
+	if r.URL.Path != schedulerv1connect.QueueServiceSubmitProcedure && r.URL.Path != schedulerv1connect.JobServiceSubmitJobProcedure {
 		http.MaxBytesHandler(next, smallBody).ServeHTTP(w, r)
 		return
 	}

@@ -3,6 +3,7 @@ package scheduler
 import (
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/mono"
+	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )
 
 // Mark says how far a queue has come.
@@ -17,6 +18,11 @@ type Changes struct {
 	Mark
 	Added []Added // The new tasks' specs and keys, in order of id.
 	Tasks []Task  // New states, in order. A new task has one too.
+
+	Jobs  []*pb.JobRow   // New states of listed jobs.
+	Parts []Added        // What their new tasks add to their specs.
+	Usage []*pb.UsageRow // To add.
+	Teams *pb.Teams      // Nil unless they have changed.
 }
 
 // Added is what is stored once for a task.
@@ -25,11 +31,17 @@ type Added struct {
 	Submission
 }
 
+// mostSpare keeps one large job from leaving a large buffer behind.
+const mostSpare = 1 << 16
+
 // Unsaved returns the changes since its last call. From then on it fills the slices of spare, which may be zero.
 func (c *Core) Unsaved(spare Changes) Changes {
 	c.observer.Flush()
 	changes := c.unsaved
-	changes.Mark = c.mark()
+	changes.Mark, changes.Jobs, changes.Usage = c.mark(), c.unsavedJobs(), c.unsavedUsage()
+	if cap(spare.Tasks) > mostSpare {
+		spare.Tasks = nil
+	}
 	clear(spare.Added)
 	clear(spare.Tasks)
 	c.unsaved = Changes{Added: spare.Added[:0], Tasks: spare.Tasks[:0]}
@@ -49,6 +61,9 @@ func (c *Core) Saved(now mono.Time, changes Changes) {
 		if c.heldSize+grant.Bytes(t.specSize) <= c.mayHold() {
 			c.holdSpec(t, added.Spec)
 		}
+	}
+	for _, row := range changes.Jobs {
+		c.release(row.GetJob())
 	}
 	left := copy(c.unstored, c.unstored[len(changes.Added):])
 	clear(c.unstored[left:])
@@ -73,17 +88,21 @@ func (c *Core) Replay(mark Mark, tasks ...Task) {
 // restore brings a task to a stored state. It makes the task if t is nil.
 func (c *Core) restore(t *task, from *Task) {
 	if t == nil {
-		if *c.lastJob != from.Job {
-			c.lastJob = new(from.Job)
+		if open := c.open[from.Job.ID]; open != nil {
+			c.lastJob = open
+		} else if c.lastJob.Job != from.Job {
+			c.lastJob = c.plainJob(from.Job)
 		}
 		t = &task{id: from.ID, job: c.lastJob, shape: from.Shape, specSize: from.specSize, keyed: from.keyed}
-		c.admit(t)
-		c.placer.Add(&t.ticket, t, t.shape)
+		t.shape.Team = t.job.team
+		if c.admit(t); !t.job.held {
+			c.placer.Add(&t.ticket, t, t.shape)
+		}
 	}
 	if t.cancelling = from.Cancelling; t.cancelling {
 		c.cancelling[t.id] = t
 	}
-	if from.Last != "" || from.Kills > 0 {
+	if from.Last != "" || from.Kills > 0 || from.Retries > 0 {
 		t.try()
 		t.Attempts = from.Attempts
 		t.Container, t.Node = "", ""

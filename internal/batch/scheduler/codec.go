@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"sync"
 	"time"
@@ -75,7 +76,10 @@ func encodeRow(t *Task) ([]byte, error) {
 		Kills: t.Kills, LastContainer: string(t.Last), End: endTo(t.End),
 		Submitted: int64(t.Job.Submitted), Started: int64(t.Started), Finished: int64(t.Finished),
 		CpuMillis: int64(t.Shape.Request.CPU), MemoryBytes: int64(t.Shape.Request.Memory), Priority: t.Shape.Priority, Kind: t.Shape.Kind,
-		SpecBytes: t.specSize, Keyed: t.keyed,
+		SpecBytes: t.specSize, Keyed: t.keyed, Listed: t.Job.Listed, Retries: t.Retries, Counted: string(t.counted),
+	}
+	if t.Job.Team != DefaultTeam {
+		row.Team = t.Job.Team
 	}
 	if t.State.Final() {
 		row.State, row.Node = pb.TaskState(t.State), t.Node
@@ -88,12 +92,12 @@ func decodeRow(data []byte) (Task, error) {
 	err := proto.Unmarshal(data, &m)
 	request := grant.Resources{CPU: grant.MilliCPU(m.GetCpuMillis()), Memory: grant.Bytes(m.GetMemoryBytes())}
 	return Task{
-		ID: TaskID(m.GetId()), Job: Job{TaskID(m.GetJob()), m.GetOwner(), Time(m.GetSubmitted())},
+		ID: TaskID(m.GetId()), Job: Job{TaskID(m.GetJob()), m.GetOwner(), Time(m.GetSubmitted()), cmp.Or(m.GetTeam(), DefaultTeam), m.GetListed()},
 		Shape: placement.Shape{Request: request, Priority: m.GetPriority(), Kind: m.GetKind()},
 		State: State(m.GetState()), Cancelling: m.GetCancelling(), Finished: Time(m.GetFinished()),
 		Attempts: Attempts{
 			Kills: m.GetKills(), Node: m.GetNode(), Last: container.ID(m.GetLastContainer()), Started: Time(m.GetStarted()),
-			End: apipb.EndFrom(m.GetEnd()),
+			End: apipb.EndFrom(m.GetEnd()), Retries: m.GetRetries(), counted: container.ID(m.GetCounted()),
 		},
 		specSize: m.GetSpecBytes(), keyed: m.GetKeyed(),
 	}, err
@@ -117,21 +121,24 @@ func timeTo(t Time) *timestamppb.Timestamp {
 
 func timeFrom(m *timestamppb.Timestamp) Time { return Time(m.AsTime().UnixMicro()) }
 
+// Message returns the task as the API shows it.
+func (t *Task) Message() *pb.Task { return taskTo(t) }
+
 func taskTo(t *Task) *pb.Task {
 	return &pb.Task{
 		Id: uint64(t.ID), Key: t.Key, State: pb.TaskState(t.State), Cancelling: t.Cancelling, Kills: t.Kills,
 		Container: string(t.Container), Node: t.Node, LastContainer: string(t.Last), End: endTo(t.End),
-		Owner: t.Job.Owner, Job: uint64(t.Job.ID),
+		Owner: t.Job.Owner, Job: uint64(t.Job.ID), Team: t.Job.Team, Retries: t.Retries,
 		SubmittedAt: timeTo(t.Job.Submitted), StartedAt: timeTo(t.Started), FinishedAt: timeTo(t.Finished),
 	}
 }
 
 func taskFrom(m *pb.Task) Task {
 	return Task{
-		ID: TaskID(m.GetId()), Job: Job{TaskID(m.GetJob()), m.GetOwner(), timeFrom(m.GetSubmittedAt())},
+		ID: TaskID(m.GetId()), Job: Job{ID: TaskID(m.GetJob()), Owner: m.GetOwner(), Team: m.GetTeam(), Submitted: timeFrom(m.GetSubmittedAt())},
 		Key: m.GetKey(), State: State(m.GetState()), Cancelling: m.GetCancelling(), Finished: timeFrom(m.GetFinishedAt()),
 		Attempts: Attempts{
-			Kills: m.GetKills(), Container: container.ID(m.GetContainer()), Node: m.GetNode(),
+			Kills: m.GetKills(), Retries: m.GetRetries(), Container: container.ID(m.GetContainer()), Node: m.GetNode(),
 			Last: container.ID(m.GetLastContainer()), Started: timeFrom(m.GetStartedAt()), End: apipb.EndFrom(m.GetEnd()),
 		},
 	}

@@ -20,6 +20,7 @@ import (
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/batch/placement"
 	"sublet.example/sublet/mono"
+	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )
 
 // maxDisallowed is how many nodes may refuse a task's image or user before the task fails.
@@ -56,19 +57,22 @@ type Core struct {
 	next       TaskID
 	tasks      map[TaskID]*task
 	cancelling map[TaskID]*task // Those of the tasks that are.
-	lastJob    *Job             // For Replay to share.
+	lastJob    *job             // For Replay to share.
 	counts     Counts
 	backoffs   backoffs
 	specs
+	jobs
+	teams
 
 	unsaved  Changes
-	unstored []*task        // Submitted and not yet saved, in order.
-	read     grant.Cursor   // The tasks reflect the ends up to here, unless session has read further.
-	saved    grant.Cursor   // So does the store.
-	session  *session.Core  // Nil until the present session is ready.
-	word     string         // The present session's, for ids.
-	stops    []container.ID // For the next Ready.
-	id       []byte         // A buffer.
+	usage    map[usageKey]*pb.Usage // Unsaved too.
+	unstored []*task                // Submitted and not yet saved, in order.
+	read     grant.Cursor           // The tasks reflect the ends up to here, unless session has read further.
+	saved    grant.Cursor           // So does the store.
+	session  *session.Core          // Nil until the present session is ready.
+	word     string                 // The present session's, for ids.
+	stops    []container.ID         // For the next Ready.
+	id       []byte                 // A buffer.
 }
 
 // NewCore returns an empty Core, which [Core.Replay] can fill. The queue's name starts each container's id, so it is
@@ -79,7 +83,9 @@ func NewCore(queue string, observer Observer) *Core {
 	}
 	return &Core{
 		observer: observer, placer: placement.New[*task](), queue: queue, next: 1,
-		tasks: map[TaskID]*task{}, cancelling: map[TaskID]*task{}, lastJob: new(Job),
+		tasks: map[TaskID]*task{}, cancelling: map[TaskID]*task{}, lastJob: new(job),
+		jobs: jobs{open: map[TaskID]*job{}, dependents: map[TaskID][]*job{}}, usage: map[usageKey]*pb.Usage{},
+		teams: teams{policy: new(pb.Teams), numbers: map[string]placement.Team{}},
 		specs: specs{held: map[TaskID]*container.Spec{}, reserved: map[int]grant.Resources{}},
 	}
 }
@@ -107,7 +113,9 @@ func (c *Core) Opened(now mono.Time, opened *api.Opened) grant.Cursor {
 		// An intent counts as running: either it is, or its refusal will come among the ends.
 		c.leaveLine(t)
 		c.move(t, Running)
+		c.charge(t, true)
 		c.markStarted(t)
+		c.jobStarted(now, t.job)
 		if t.Container, t.Node = r.ID, r.Node; t.Last != r.ID {
 			t.Last, t.Started = r.ID, c.wall(now)
 			c.note(t)
@@ -184,9 +192,10 @@ func (c *Core) Ready(now mono.Time, s *session.Core) {
 	c.startPicks(now)
 	for !c.paused && c.mayPick(s.Window()) {
 		t, index, ok := c.placer.Next(now)
-		switch {
-		case !ok:
+		if !ok {
 			return
+		}
+		switch c.charge(t, true); {
 		case !s.Admits(t.shape.Request):
 			c.Changed(now, s.Nodes()[index])
 			c.requeue(t)
@@ -227,6 +236,7 @@ func (c *Core) Answered(now mono.Time, answer *api.Answer) {
 		c.note(t)
 		if !t.started {
 			c.markStarted(t)
+			c.jobStarted(now, t.job)
 			c.observer.Started(now, t.id)
 		}
 	default:
@@ -248,10 +258,10 @@ func (c *Core) refused(now mono.Time, t *task, why container.Refusal) {
 	c.finish(now, t, Failed)
 }
 
-// Ended finishes a task, or puts it back in line if its container was disrupted.
+// Ended finishes a task, or puts it back in line if its container was disrupted or its job retries it.
 func (c *Core) Ended(now mono.Time, r *container.Record) {
 	t := c.taskOf(r.ID)
-	if t == nil {
+	if t == nil || t.counted == r.ID {
 		return
 	}
 	present := t.Container == r.ID
@@ -262,6 +272,9 @@ func (c *Core) Ended(now mono.Time, r *container.Record) {
 		return
 	}
 	c.markStarted(t)
+	c.jobStarted(now, t.job)
+	c.account(now, t, r)
+	t.counted = r.ID
 	if t.End = r.End; t.Container == "" {
 		t.Last = r.ID
 	}
@@ -274,6 +287,13 @@ func (c *Core) Ended(now mono.Time, r *container.Record) {
 		c.note(t)
 		if present {
 			c.retryKilled(now, t, r.End.Reason)
+		}
+		return
+	}
+	if t.mayRetry(r.End) {
+		t.Retries++
+		if c.note(t); present {
+			c.requeue(t)
 		}
 		return
 	}
@@ -305,6 +325,7 @@ func (c *Core) retry(now mono.Time, t *task) {
 
 func (c *Core) requeue(t *task) {
 	c.move(t, Queued)
+	c.charge(t, false)
 	if t.tries != nil {
 		t.Container, t.Node, t.startedAt = "", "", 0
 	}

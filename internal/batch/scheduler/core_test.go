@@ -210,7 +210,7 @@ func TestATaskKeepsItsOwnerJobAndTimesAcrossACrash(t *testing.T) {
 	w.SetClock(w.now, noon.Add(time.Hour))
 	w.end(w.running()[0], container.Exited, 0)
 	w.settle()
-	task, want := w.task(job), Job{job, "submitter/a", Time(noon.UnixMicro())}
+	task, want := w.task(job), Job{ID: job, Owner: "submitter/a", Team: "a", Submitted: Time(noon.UnixMicro())}
 	if task.Job != want || w.task(job+1).Job != want || started <= want.Submitted || task.Started != started ||
 		task.Finished < Time(noon.Add(time.Hour).UnixMicro()) {
 		t.Fatalf("%+v", task)

@@ -51,6 +51,7 @@ func additionsTo(added []Added) ([]*pb.Addition, error) {
 // changeTo encodes everything but the specs.
 func changeTo(changes Changes, age time.Duration) (*pb.Change, error) {
 	change := &pb.Change{Progress: progressTo(changes.Mark, age), Rows: make([][]byte, len(changes.Tasks))}
+	change.Jobs, change.Usage, change.Teams = changes.Jobs, changes.Usage, changes.Teams
 	for i := range changes.Tasks {
 		var err error
 		if change.Rows[i], err = encodeRow(&changes.Tasks[i]); err != nil {

@@ -24,7 +24,7 @@ var errAway = connect.NewError(connect.CodeUnavailable, errors.New("away"))
 
 // story is a scheduler that tells of a task's states in turn. A zero state is an outage, whose code is in Kills.
 type story struct {
-	queueAPI
+	API
 	states []Task
 }
 
@@ -54,7 +54,7 @@ func (l *flakyLogs) ReadLogs(_ context.Context, r *v1.ReadLogsRequest) (*v1.Read
 }
 
 func follow(t *testing.T, output map[string]string, states ...Task) (Task, string, []string, error) {
-	remote := &Remote{client.Servers[queueAPI]{Clients: []queueAPI{&story{states: states}}}}
+	remote := &Remote{client.Servers[API]{Clients: []API{{QueueServiceClient: &story{states: states}}}}}
 	logs := &flakyLogs{output: output}
 	brokers := &client.Brokers{Clients: []subletv1connect.SchedulerServiceClient{logs, logs}, Patience: time.Minute}
 	var out strings.Builder

@@ -20,14 +20,15 @@ const (
 	leastForgotten = 1000
 )
 
-// keepHistory files the tasks that a change makes final, and forgets those whose time is up.
+// keepHistory files the tasks that a change makes final, and forgets those whose time is up. Those of a
+// listed job go with that.
 func (s *store) keepHistory(w *write, head *pb.Head, changed []Task) {
 	age := head.GetProgress().GetAgeMicros()
 	head.Keyed, head.Unkeyed = cmp.Or(head.GetKeyed(), new(pb.History)), cmp.Or(head.GetUnkeyed(), new(pb.History))
 	for in, h := range map[table]*pb.History{keyedTable: head.GetKeyed(), unkeyedTable: head.GetUnkeyed()} {
 		var ids []uint64
 		for i := range changed {
-			if t := &changed[i]; t.State.Final() && t.keyed == (in == keyedTable) {
+			if t := &changed[i]; t.State.Final() && !t.Job.Listed && t.keyed == (in == keyedTable) {
 				ids = append(ids, uint64(t.ID))
 			}
 		}

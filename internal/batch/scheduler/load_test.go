@@ -16,7 +16,7 @@ func BenchmarkLoad(b *testing.B) {
 	for first := TaskID(1); first <= tasks; first += job {
 		change := new(pb.Change)
 		for id := first; id < first+job; id++ {
-			task := Task{ID: id, Job: Job{first, "submitter/team", 1}, Shape: placement.ShapeOf(releasedSpec("")), specSize: 1024}
+			task := Task{ID: id, Job: Job{ID: first, Owner: "submitter/team", Team: "team", Submitted: 1}, Shape: placement.ShapeOf(releasedSpec("")), specSize: 1024}
 			change.Rows = append(change.Rows, must(encodeRow(&task)))
 		}
 		must(s.apply(&pb.Entry{Change: change}))

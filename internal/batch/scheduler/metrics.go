@@ -1,10 +1,14 @@
 package scheduler
 
 import (
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"sublet.example/sublet/client/session"
+	"sublet.example/sublet/grant"
 	"sublet.example/sublet/mono"
+	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )
 
 func describe(name, help string, labels ...string) *prometheus.Desc {
@@ -21,10 +25,19 @@ var (
 	refusalsDesc   = describe("refusals_total", "Requests that were refused.")
 	unansweredDesc = describe("unanswered_requests", "Requests whose outcome is not yet known.")
 	specBytesDesc  = describe("spec_bytes", "The size of the unfinished tasks' specs.")
+	cpuUsedDesc    = describe("used_core_seconds_total", "CPU time of the containers that have ended, as the queue has stored it. The outcome is delivered, or lost to kills.", "team", "outcome")
+	memoryUsedDesc = describe("used_byte_seconds_total", "Their memory, multiplied by time.", "team", "outcome")
+	cpuIdleDesc    = describe("idle_core_seconds_total", "CPU time that the pool's services left idle.")
+	memoryIdleDesc = describe("idle_byte_seconds_total", "Memory that they left idle, multiplied by time.")
 )
 
 // Describe makes a Scheduler a Prometheus collector.
-func (s *Scheduler) Describe(out chan<- *prometheus.Desc) { prometheus.DescribeByCollect(s, out) }
+func (s *Scheduler) Describe(out chan<- *prometheus.Desc) {
+	prometheus.DescribeByCollect(s, out)
+	for _, desc := range []*prometheus.Desc{cpuUsedDesc, memoryUsedDesc, cpuIdleDesc, memoryIdleDesc} { // They may have no samples yet.
+		out <- desc
+	}
+}
 
 // Collect makes a Scheduler a Prometheus collector.
 func (s *Scheduler) Collect(out chan<- prometheus.Metric) {
@@ -51,6 +64,27 @@ func (s *Scheduler) Collect(out chan<- prometheus.Metric) {
 			send(tasksDesc, prometheus.GaugeValue, counts.ByState[state], state.String())
 		}
 	}
+	s.collectUsage(out)
+}
+
+// collectUsage is the same on every replica, so no counter falls when another leads.
+func (s *Scheduler) collectUsage(out chan<- prometheus.Metric) {
+	send := func(cpu, memory *prometheus.Desc, sum *pb.ResourceTime, labels ...string) {
+		seconds := time.Hour.Seconds()
+		out <- prometheus.MustNewConstMetric(cpu, prometheus.CounterValue, sum.GetCoreHours()*seconds, labels...)
+		out <- prometheus.MustNewConstMetric(memory, prometheus.CounterValue, sum.GetGibHours()*seconds*float64(grant.GiB), labels...)
+	}
+	_ = s.replica.read(func(s *store) error { // Without a copy of the queue, there is nothing to show.
+		return s.eachUsage(teamUsageTable, allDays, allDays, func(_ uint32, sum *pb.Usage) error {
+			if sum.GetTeam() == "" {
+				send(cpuIdleDesc, memoryIdleDesc, sum.GetIdle())
+			} else {
+				send(cpuUsedDesc, memoryUsedDesc, sum.GetDelivered(), sum.GetTeam(), "delivered")
+				send(cpuUsedDesc, memoryUsedDesc, sum.GetLost(), sum.GetTeam(), "lost")
+			}
+			return nil
+		})
+	})
 }
 
 func oneIf(condition bool) int {

@@ -17,6 +17,7 @@ const maxLooks = 50_000
 type Filter struct {
 	States []State
 	Owner  string
+	Job    TaskID
 }
 
 func (f Filter) wants(s State) bool { return len(f.States) == 0 || slices.Contains(f.States, s) }
@@ -72,6 +73,7 @@ func plainKey(full []byte) string {
 
 // list returns up to limit stored tasks in order of id, starting at from, and where to go on, which is zero at the end.
 func (s *store) list(from TaskID, limit int, f Filter) (tasks []Task, next TaskID, err error) {
+	from = max(from, f.Job)
 	moment := s.db.NewSnapshot()
 	defer moment.Close()
 	keys, err := moment.NewIter(keyOfTable.from(from))
@@ -95,6 +97,9 @@ func (s *store) list(from TaskID, limit int, f Filter) (tasks []Task, next TaskI
 		}
 		rows := slices.MinFunc(tables, func(a, b *pebble.Iterator) int { return bytes.Compare(a.Key()[1:], b.Key()[1:]) })
 		t, err := decodeRow(rows.Value())
+		if err == nil && f.Job != 0 && t.Job.ID != f.Job { // A job's ids are in a row.
+			return tasks, 0, nil
+		}
 		if err != nil || len(tasks) == limit || looks == maxLooks {
 			return tasks, t.ID, err
 		}

@@ -54,27 +54,35 @@ func (c *Core) Fits(tasks int, size grant.Bytes) error {
 // SkipTo makes the ids of new tasks at least this. Without it they count from 1, and only the store keeps them apart.
 func (c *Core) SkipTo(id TaskID) { c.next = max(c.next, id) }
 
-// Submit adds a job. Its tasks get ids in a row from the one returned, and run once they are saved. The caller has
+// Submit adds tasks as a job that is not listed. They get ids in a row from the one returned, and run once they are saved. The caller has
 // checked the specs, the keys and [Core.Fits].
 func (c *Core) Submit(now mono.Time, owner string, tasks ...Submission) TaskID {
-	job := &Job{ID: c.next, Owner: owner, Submitted: c.wall(now)}
+	job := c.plainJob(Job{ID: c.next, Owner: owner, Team: c.teamOf(owner), Submitted: c.wall(now)})
 	for _, s := range tasks {
 		t := &task{id: c.next, job: job, shape: placement.ShapeOf(s.Spec), specSize: int32(sizeOf(s.Spec)), keyed: s.Key != "", fresh: true}
-		c.next++
-		c.counts.Submitted++
-		c.admit(t)
+		t.shape.Team = job.team
+		c.add(t)
 		c.unstored = append(c.unstored, t)
 		c.unsaved.Added = append(c.unsaved.Added, Added{t.id, s})
-		c.note(t)
 	}
 	return job.ID
+}
+
+func (c *Core) plainJob(shown Job) *job { return &job{Job: shown, team: c.teamNumber(shown.Team)} }
+
+// add takes a new task, which has the next id.
+func (c *Core) add(t *task) {
+	c.next++
+	c.counts.Submitted++
+	c.admit(t)
+	c.note(t)
 }
 
 // Cancel ends a task for good, stopping its container if it has one. It does nothing unless the task is unfinished.
 func (c *Core) Cancel(now mono.Time, id TaskID) {
 	switch t := c.tasks[id]; {
 	case t == nil || t.cancelling:
-	case t.state == Queued && (c.session != nil || t.fresh):
+	case t.state == Queued && (c.session != nil || t.fresh || t.job.held):
 		c.finish(now, t, Cancelled)
 	default:
 		t.cancelling, c.cancelling[id] = true, t
@@ -103,6 +111,7 @@ func (c *Core) admit(t *task) {
 func (c *Core) move(t *task, to State) {
 	c.counts.ByState[t.state]--
 	c.counts.ByState[to]++
+	t.job.running += uint32(oneIf(to != Queued) - oneIf(t.state != Queued))
 	t.state = to
 }
 
@@ -118,13 +127,18 @@ func (c *Core) finish(now mono.Time, t *task, state State) {
 	c.counts.ByState[state]++
 	t.state, t.cancelling = state, false
 	final := t.view()
-	final.Container, final.Finished = "", c.wall(now)
+	final.Container, final.counted, final.Finished = "", "", c.wall(now)
 	c.unsaved.Tasks = append(c.unsaved.Tasks, final)
+	if t.job.row != nil {
+		c.tally(now, t.job, state)
+	}
 }
 
 func (c *Core) remove(t *task) {
 	c.leaveLine(t)
 	c.dropSpec(t)
+	c.charge(t, false)
+	t.job.running -= uint32(oneIf(t.state != Queued))
 	if t.tries == nil || !t.started {
 		c.counts.Unstarted--
 	}

@@ -17,19 +17,25 @@ import (
 	"sublet.example/sublet/proto/sublet/scheduler/v1/schedulerv1connect"
 )
 
-type queueAPI = schedulerv1connect.QueueServiceClient
+// API is all that a scheduler serves about its queue.
+type API struct {
+	schedulerv1connect.QueueServiceClient
+	schedulerv1connect.JobServiceClient
+}
 
 // Remote calls whichever of a scheduler and its standbys has the queue.
 type Remote struct {
-	client.Servers[queueAPI]
+	client.Servers[API]
 }
 
 // NewRemote returns a Remote for some addresses, which waits out a takeover.
 func NewRemote(addresses []string, config *tls.Config) *Remote {
-	r := &Remote{client.Servers[queueAPI]{Patience: 10 * time.Second}}
+	r := &Remote{client.Servers[API]{Patience: 10 * time.Second}}
 	h := client.HTTPClient(config, nil)
 	for _, address := range addresses {
-		r.Clients = append(r.Clients, schedulerv1connect.NewQueueServiceClient(h, "https://"+address))
+		r.Clients = append(r.Clients, API{
+			schedulerv1connect.NewQueueServiceClient(h, "https://"+address), schedulerv1connect.NewJobServiceClient(h, "https://"+address),
+		})
 	}
 	return r
 }
@@ -37,7 +43,7 @@ func NewRemote(addresses []string, config *tls.Config) *Remote {
 // Submit adds one task, once, however often the call is retried.
 func (r *Remote) Submit(ctx context.Context, spec *container.Spec) (TaskID, error) {
 	request := &pb.SubmitRequest{Tasks: []*pb.Submission{{Key: rand.Text(), Spec: apipb.SpecTo(spec)}}}
-	reply, err := client.Call(ctx, &r.Servers, queueAPI.Submit, request)
+	reply, err := client.Call(ctx, &r.Servers, API.Submit, request)
 	if err != nil {
 		return 0, fmt.Errorf("submit: %w", err)
 	}
@@ -49,7 +55,7 @@ func (r *Remote) Submit(ctx context.Context, spec *container.Spec) (TaskID, erro
 
 // Wait returns a task as soon as it is final, or as it is at the timeout, which may be zero.
 func (r *Remote) Wait(ctx context.Context, id TaskID, timeout time.Duration) (Task, error) {
-	reply, err := client.Call(ctx, &r.Servers, queueAPI.Wait, &pb.WaitRequest{Id: uint64(id), Timeout: durationpb.New(timeout)})
+	reply, err := client.Call(ctx, &r.Servers, API.Wait, &pb.WaitRequest{Id: uint64(id), Timeout: durationpb.New(timeout)})
 	if err != nil {
 		return Task{}, fmt.Errorf("task %d: %w", id, err)
 	}
@@ -58,7 +64,7 @@ func (r *Remote) Wait(ctx context.Context, id TaskID, timeout time.Duration) (Ta
 
 // Cancel ends a task for good.
 func (r *Remote) Cancel(ctx context.Context, id TaskID) (Task, error) {
-	reply, err := client.Call(ctx, &r.Servers, queueAPI.Cancel, &pb.CancelRequest{Id: uint64(id)})
+	reply, err := client.Call(ctx, &r.Servers, API.Cancel, &pb.CancelRequest{Id: uint64(id)})
 	if err != nil {
 		return Task{}, fmt.Errorf("cancel task %d: %w", id, err)
 	}
@@ -67,12 +73,17 @@ func (r *Remote) Cancel(ctx context.Context, id TaskID) (Task, error) {
 
 // List gives each task in one of some states, or in any if there are none, in order of id.
 func (r *Remote) List(ctx context.Context, states []State, each func(Task)) error {
-	request := &pb.ListRequest{PageSize: maxPage}
+	return r.ListOf(ctx, 0, states, each)
+}
+
+// ListOf is List for one job's tasks, or for all if that is zero.
+func (r *Remote) ListOf(ctx context.Context, job TaskID, states []State, each func(Task)) error {
+	request := &pb.ListRequest{PageSize: maxPage, Job: uint64(job)}
 	for _, state := range states {
 		request.States = append(request.States, pb.TaskState(state))
 	}
 	for {
-		reply, err := client.Call(ctx, &r.Servers, queueAPI.List, request)
+		reply, err := client.Call(ctx, &r.Servers, API.List, request)
 		if err != nil {
 			return fmt.Errorf("list tasks: %w", err)
 		}

@@ -65,6 +65,8 @@ func (r *replica) Apply(term uint64, data []byte) (any, error) {
 		if err != nil {
 			return nil, err
 		}
+		r.warm.ReplayTeams(e.GetChange().GetTeams())
+		r.warm.ReplayJobs(e.GetChange().GetJobs()...)
 		r.warm.Replay(mark, tasks...)
 		gctune.Limit(r.warm.memoryLimit())
 	}

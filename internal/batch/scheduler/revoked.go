@@ -44,15 +44,23 @@ func (s *Scheduler) brokers() (addresses []string) {
 	return addresses
 }
 
-// followRevoked runs until ctx ends. The client logs it when brokers can't be reached.
-func (s *Scheduler) followRevoked(ctx context.Context) {
+// operators returns a function that gives the operator's API of the present brokers.
+func (s *Scheduler) operators() func() *client.Servers[rpc.OperatorServiceClient] {
 	var addresses []string
 	var brokers *client.Servers[rpc.OperatorServiceClient]
-	for known := ""; ctx.Err() == nil; {
+	return func() *client.Servers[rpc.OperatorServiceClient] {
 		if now := s.brokers(); !slices.Equal(now, addresses) {
 			addresses, brokers = now, client.NewOperators(now, s.options.Client.TLS, s.options.Client.Dial)
 		}
-		reply, err := client.Call(ctx, brokers, rpc.OperatorServiceClient.ListRevoked, &pb.ListRevokedRequest{KnownVersion: known})
+		return brokers
+	}
+}
+
+// followRevoked runs until ctx ends. The client logs it when brokers can't be reached.
+func (s *Scheduler) followRevoked(ctx context.Context) {
+	operators := s.operators()
+	for known := ""; ctx.Err() == nil; {
+		reply, err := client.Call(ctx, operators(), rpc.OperatorServiceClient.ListRevoked, &pb.ListRevokedRequest{KnownVersion: known})
 		if err == nil {
 			s.heardAt.Store(int64(mono.Now()))
 		}

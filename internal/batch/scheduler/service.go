@@ -41,6 +41,7 @@ func (s *Scheduler) serve(ctx context.Context) error {
 	output := outputService{s, client.NewBrokers(s.options.Client.Brokers, s.options.Client.TLS, s.options.Client.Dial)}
 	handler := http.NewServeMux()
 	handler.Handle(schedulerv1connect.NewQueueServiceHandler(service{s}, options))
+	handler.Handle(schedulerv1connect.NewJobServiceHandler(jobService{s}, options))
 	handler.Handle(readLogs, connect.NewUnaryHandlerSimple(readLogs, output.ReadLogs, options))
 	handler.Handle(copyPath, s.replica)
 	server := &http.Server{
@@ -75,7 +76,9 @@ func (s *Scheduler) divert(conn *tls.Conn) bool {
 func (s *Scheduler) allows(who pki.Identity, path string) bool {
 	switch path {
 	case schedulerv1connect.QueueServiceGetProcedure, schedulerv1connect.QueueServiceListProcedure,
-		schedulerv1connect.QueueServiceWaitProcedure, schedulerv1connect.QueueServiceGetReplicaProcedure:
+		schedulerv1connect.QueueServiceWaitProcedure, schedulerv1connect.QueueServiceGetReplicaProcedure,
+		schedulerv1connect.JobServiceGetJobProcedure, schedulerv1connect.JobServiceListJobsProcedure,
+		schedulerv1connect.JobServiceExplainTaskProcedure, schedulerv1connect.JobServiceGetUsageProcedure:
 		if who.Role == pki.Viewer {
 			return true
 		}
@@ -131,7 +134,7 @@ func (s service) List(ctx context.Context, m *pb.ListRequest) (*pb.ListResponse,
 	if m.GetPageSize() > maxPage {
 		return nil, invalid("page_size", "must be at most %d", maxPage)
 	}
-	var filter Filter
+	filter := Filter{Job: TaskID(m.GetJob())}
 	for i, state := range m.GetStates() {
 		if state < pb.TaskState(Queued) || state > pb.TaskState(Cancelled) {
 			return nil, invalid(fmt.Sprintf("states[%d]", i), "is not a state")
@@ -170,7 +173,7 @@ func (s service) GetReplica(context.Context, *pb.GetReplicaRequest) (*pb.GetRepl
 }
 
 func invalid(field, format string, args ...any) error {
-	return coded(&apipb.FieldError{Field: field, Problem: fmt.Sprintf(format, args...)})
+	return coded(badField(field, format, args...))
 }
 
 func coded(err error) error {
@@ -180,11 +183,13 @@ func coded(err error) error {
 		return connect.NewError(connect.CodeInvalidArgument, err)
 	case errors.Is(err, ErrFull):
 		return connect.NewError(connect.CodeResourceExhausted, err)
-	case errors.Is(err, ErrKeyTaken):
+	case errors.Is(err, ErrKeyTaken), errors.Is(err, ErrJobKeyTaken):
 		return connect.NewError(connect.CodeAlreadyExists, err)
 	case errors.Is(err, ErrNoClock):
 		return connect.NewError(connect.CodeFailedPrecondition, err)
-	case errors.Is(err, ErrNotFound):
+	case errors.Is(err, ErrNotAllowed):
+		return connect.NewError(connect.CodePermissionDenied, err)
+	case errors.Is(err, ErrNotFound), errors.Is(err, ErrNoJob):
 		return connect.NewError(connect.CodeNotFound, err)
 	case errors.Is(err, ErrStandby):
 		return connect.NewError(connect.CodeUnavailable, err)

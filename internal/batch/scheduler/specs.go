@@ -54,12 +54,29 @@ func (c *Core) Loaded(id TaskID, spec *container.Spec) bool {
 // submitter's is never used.
 func (c *Core) specToRun(t *task) *container.Spec {
 	spec := c.held[t.id]
-	if spec.Checkpoint == "" && spec.CheckpointKey == "" {
+	priority, resumes := c.allowed(t.job.Team, spec.Priority), spec.Checkpoint != "" || spec.CheckpointKey != ""
+	if !resumes && !t.job.Listed && priority == spec.Priority {
 		return spec
 	}
 	own := *spec
-	own.CheckpointKey = fmt.Sprintf("%s-%d", c.queue, t.id)
+	if own.Priority = priority; resumes {
+		own.CheckpointKey = fmt.Sprintf("%s-%d", c.queue, t.id)
+	}
+	if t.job.Listed {
+		own.Env = withPlace(spec.Env, t.job.ID, uint64(t.id-t.job.ID), uint64(t.job.row.GetJob().GetTasks()))
+	}
 	return &own
+}
+
+// recipes returns one for each of some tasks that are wanted.
+func (c *Core) recipes(ids []TaskID) []recipe {
+	recipes := make([]recipe, len(ids))
+	for i, id := range ids {
+		if t := c.tasks[id]; t != nil && t.job.Listed {
+			recipes[i] = recipe{t.job.ID, t.specSize > 0}
+		}
+	}
+	return recipes
 }
 
 func (c *Core) mayHold() grant.Bytes {
@@ -72,14 +89,14 @@ func (c *Core) mayHold() grant.Bytes {
 func (s *specs) holdSpec(t *task, spec *container.Spec) {
 	if s.held[t.id] == nil {
 		s.held[t.id] = spec
-		s.heldSize += grant.Bytes(t.specSize)
+		s.heldSize += t.wholeSize()
 	}
 }
 
 func (s *specs) dropSpec(t *task) {
 	if s.held[t.id] != nil {
 		delete(s.held, t.id)
-		s.heldSize -= grant.Bytes(t.specSize)
+		s.heldSize -= t.wholeSize()
 	}
 }
 
@@ -87,7 +104,7 @@ func (s *specs) mayPick(window int) bool { return len(s.picks) < window && s.pic
 
 func (s *specs) pick(t *task, node int) {
 	s.picks, s.wanted = append(s.picks, pick{t, node}), append(s.wanted, t.id)
-	s.pickedSize += grant.Bytes(t.specSize)
+	s.pickedSize += t.wholeSize()
 	s.reserved[node] = s.reserved[node].Add(t.shape.Request)
 }
 
@@ -99,7 +116,7 @@ func (c *Core) startPicks(now mono.Time) {
 			waiting = append(waiting, p)
 			continue
 		}
-		c.pickedSize -= grant.Bytes(p.specSize)
+		c.pickedSize -= p.wholeSize()
 		if c.reserved[p.node] = c.reserved[p.node].Sub(p.shape.Request); c.reserved[p.node].IsZero() {
 			delete(c.reserved, p.node)
 		}

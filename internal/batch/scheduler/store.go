@@ -33,6 +33,13 @@ const (
 	keyOfTable      table = 'n' // The scope and key for each task id.
 	keyedTable      table = 'a' // A Finished for each number in Head.keyed.
 	unkeyedTable    table = 'b' // The same for Head.unkeyed.
+	jobTable        table = 'j' // A JobRow for each listed job's id.
+	jobSpecTable    table = 'm' // A Spec for each of those that is open.
+	openJobTable    table = 'o' // Nothing, for the same.
+	finalJobTable   table = 'e' // Nothing, for each final one's age and id.
+	teamsTable      table = 't' // The one Teams.
+	teamUsageTable  table = 'g' // A Usage for each day and team.
+	jobUsageTable   table = 'p' // The same for each day, team and job.
 )
 
 func (t table) at(n uint64) []byte  { return binary.BigEndian.AppendUint64([]byte{byte(t)}, n) }
@@ -173,6 +180,11 @@ func (s *store) apply(e *pb.Entry) ([]Task, error) {
 		w.delete(unfinishedTable.of(t.ID))
 		w.delete(specTable.of(t.ID))
 	}
+	applyJobs(w, change.GetJobs(), change.GetProgress().GetAgeMicros())
+	s.forgetJobs(w, change.GetProgress().GetAgeMicros())
+	if s.addUsage(w, change.GetUsage()); change.GetTeams() != nil {
+		w.put(teamsTable.at(0), change.GetTeams())
+	}
 	head := proto.CloneOf(s.head)
 	head.Sequence, head.Progress = e.GetSequence(), change.GetProgress()
 	s.keepHistory(w, head, tasks)
@@ -191,6 +203,7 @@ func (s *store) load(observer Observer) (*Core, error) {
 	}
 	core := NewCore(s.head.GetQueue(), observer)
 	core.Replay(mark)
+	err = s.loadJobs(core)
 	for rows.First(); rows.Valid() && err == nil; rows.Next() {
 		var t Task
 		t, err = decodeRow(rows.Value())

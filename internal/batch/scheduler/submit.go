@@ -61,7 +61,7 @@ func scopeOf(who pki.Identity) string {
 	return ""
 }
 
-// Submit adds tasks as one job, all or none, and returns their ids once they are stored. After ErrStandby or the end of
+// Submit adds tasks, all or none, and returns their ids once they are stored. After ErrStandby or the end of
 // ctx they may have been added. The specs must not change afterwards.
 func (s *Scheduler) Submit(ctx context.Context, who pki.Identity, tasks []Submission) ([]TaskID, error) {
 	t, err := s.leading()
@@ -96,8 +96,8 @@ func checkSubmissions(tasks []Submission) (size grant.Bytes, err error) {
 		if err = apipb.CheckSpec(task.Spec); err == nil && task.Key != "" {
 			part, err = "", apipb.CheckID("key", container.ID(task.Key))
 		}
-		if bad, ok := errors.AsType[*apipb.FieldError](err); ok {
-			return 0, &apipb.FieldError{Field: fmt.Sprintf("tasks[%d].%s%s", i, part, bad.Field), Problem: bad.Problem}
+		if err != nil {
+			return 0, inField(fmt.Sprintf("tasks[%d].%s", i, part), err)
 		}
 		size += sizeOf(task.Spec)
 	}
@@ -134,15 +134,26 @@ func (t *term) add(ctx context.Context, owner string, tasks []Submission) ([]Tas
 }
 
 func (t *term) admit(now mono.Time, owner string, tasks []Submission, size grant.Bytes) (TaskID, error) {
-	if err := t.core.Fits(len(tasks), size); err != nil {
+	team := t.core.teamOf(owner)
+	for _, task := range tasks {
+		if err := t.core.checkPriority(team, task.Spec.Priority); err != nil {
+			return 0, err
+		}
+	}
+	if err := t.makeRoom(len(tasks), size); err != nil {
 		return 0, err
 	}
+	return t.core.Submit(now, owner, tasks...), nil
+}
+
+// makeRoom readies the Core for new tasks, if it can take them.
+func (t *term) makeRoom(tasks int, size grant.Bytes) error {
 	if !t.options.CountFromOne {
 		since := time.Since(idEpoch)
 		if since < 0 {
-			return 0, ErrNoClock
+			return ErrNoClock
 		}
 		t.core.SkipTo(TaskID(since.Microseconds()))
 	}
-	return t.core.Submit(now, owner, tasks...), nil
+	return t.core.Fits(tasks, size)
 }

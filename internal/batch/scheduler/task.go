@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/batch/placement"
 	"sublet.example/sublet/mono"
 )
@@ -53,6 +54,8 @@ type Job struct {
 	ID        TaskID // That of its first task.
 	Owner     string // ROLE/NAME. Empty if release 0.1.0 took it, and then so is Submitted.
 	Submitted Time
+	Team      string
+	Listed    bool // It came through SubmitJob, and has a row and a spec of its own.
 }
 
 // Task is one piece of work, which may take several containers to finish. Its spec is stored apart, and only until it is final.
@@ -73,11 +76,14 @@ type Task struct {
 // Attempts is what has come of a task's containers.
 type Attempts struct {
 	Kills     uint32        // Containers that were disrupted.
+	Retries   uint32        // Failed exits after which it ran again.
 	Container container.ID  // The one that is starting or running, if any. It is never stored.
 	Node      string        // Of Container; in a final task, of Last.
 	Last      container.ID  // The newest that was acknowledged. Its node has its output.
 	Started   Time          // Of Last.
 	End       container.End // Of the last container that ended.
+
+	counted container.ID // That container, while the task is unfinished. A session that is fenced may give its end twice.
 }
 
 // task is a Task that is not final. Millions may wait, so it is kept within 128 bytes.
@@ -85,13 +91,14 @@ type task struct {
 	ticket     placement.Ticket
 	shape      placement.Shape
 	id         TaskID
-	job        *Job
+	job        *job
 	*tries     // Nil until a node is chosen for it.
 	specSize   int32
 	state      State
 	cancelling bool
 	keyed      bool
 	backingOff bool
+	charged    bool // Its request counts against its team.
 	fresh      bool // It was submitted to this Core, and no node was asked yet.
 }
 
@@ -106,6 +113,9 @@ type tries struct {
 	started     bool          // Some container of it was acknowledged.
 }
 
+// wholeSize is that of its spec, with the part that its job holds.
+func (t *task) wholeSize() grant.Bytes { return grant.Bytes(t.specSize + t.job.row.GetSpecBytes()) }
+
 // try makes sure that t has its tries.
 func (t *task) try() {
 	if t.tries == nil {
@@ -114,7 +124,8 @@ func (t *task) try() {
 }
 
 func (t *task) view() Task {
-	v := Task{ID: t.id, Job: *t.job, Shape: t.shape, State: t.state, Cancelling: t.cancelling, specSize: t.specSize, keyed: t.keyed}
+	v := Task{ID: t.id, Job: t.job.Job, Shape: t.shape, State: t.state, Cancelling: t.cancelling, specSize: t.specSize, keyed: t.keyed}
+	v.Shape.Team = 0 // The number means nothing to another Core.
 	if t.tries != nil {
 		v.Attempts = t.Attempts
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -83,6 +84,7 @@ func (t *term) run(ctx context.Context) error {
 	parts.Go(func() { t.end(t.keepSaving(ctx)) })
 	parts.Go(func() { t.end(t.keepLoading()) })
 	parts.Go(func() { t.end(t.watchLead()) })
+	parts.Go(t.followTeams)
 	parts.Wait()
 	return context.Cause(t.ctx)
 }
@@ -211,7 +213,7 @@ func (t *term) saveOnce(ctx context.Context, last *Changes) (err error) {
 	gctune.Limit(limit)
 	t.putOffCollection(surging)
 	switch {
-	case len(changes.Tasks) > 0 || changes.Mark != last.Mark || mono.Now().Sub(t.savedAt) >= ageEvery:
+	case len(changes.Tasks)+len(changes.Jobs)+len(changes.Usage) > 0 || changes.Teams != nil || changes.Mark != last.Mark || mono.Now().Sub(t.savedAt) >= ageEvery:
 		err = t.commit(ctx, changes)
 	case awaited && !t.options.alone():
 		if err = t.log.Load().Barrier(ctx); err == nil && !t.leads() {
@@ -228,12 +230,13 @@ func (t *term) saveOnce(ctx context.Context, last *Changes) (err error) {
 		close(saved)
 	})
 	clear(changes.Added) // An idle queue keeps no spec alive.
+	last.Parts, last.Jobs = nil, nil
 	return nil
 }
 
 // commit sends the specs ahead, side by side, and then the change that makes their tasks exist.
 func (t *term) commit(ctx context.Context, changes Changes) error {
-	runs := splitSpecs(changes.Added)
+	runs := splitSpecs(slices.Concat(changes.Added, changes.Parts))
 	var last []Added
 	if len(runs) == 1 {
 		last, runs = runs[0], nil
@@ -289,10 +292,19 @@ func (t *term) keepLoading() error {
 		case <-t.hungry:
 		}
 		var ids []TaskID
-		t.client.Do(func(mono.Time, *session.Core) { ids = t.core.Wanted() })
+		var recipes []recipe
+		t.client.Do(func(mono.Time, *session.Core) {
+			ids = t.core.Wanted()
+			recipes = t.core.recipes(ids)
+		})
 		var specs []*container.Spec
 		err := t.replica.read(func(s *store) (err error) {
-			specs, err = s.specs(ids)
+			if specs, err = s.specs(ids); err == nil {
+				err = s.complete(specs, recipes)
+			}
+			if err != nil {
+				specs = nil // A part must never run as a whole spec.
+			}
 			return err
 		})
 		t.client.Do(func(mono.Time, *session.Core) {

@@ -61,6 +61,7 @@ func checkPool(f field, d *PoolDoc, stopAll bool) *Pool {
 	p := &Pool{
 		Name:  f.key("name").name(d.Name, poolName, "up to 63 letters, digits, dots, dashes and underscores"),
 		match: maps.Clone(d.Match),
+		teams: checkTeams(f.key("teams"), d.Teams),
 		grace: f.key("grace").duration(d.Grace, time.Minute, 0, 24*time.Hour),
 		standing: Rules{
 			Lease: checkLease(f.key("lease"), d.Lease), standing: f.limit(noLimit, d.Cap, d.Reserve),

@@ -45,6 +45,7 @@ type PoolDoc struct {
 	EarlyWarning *WarningDoc       `yaml:"early_warning,omitempty,flow"`
 	Calendar     []WindowDoc       `yaml:"calendar,omitempty"`
 	Overrides    []OverrideDoc     `yaml:"overrides,omitempty"`
+	Teams        []TeamDoc         `yaml:"teams,omitempty"`
 }
 
 // LeaseDoc is a pool's lease lengths.

@@ -29,6 +29,7 @@ type Pool struct {
 	grace     time.Duration
 	calendar  []weekly
 	overrides []span
+	teams     []Team
 	stoppedAt time.Time // When a command threw its stop switch, or the fleet's.
 }
 

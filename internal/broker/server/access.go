@@ -64,6 +64,7 @@ var rules = map[string]rule{
 	rpc.SchedulerServiceReadLogsProcedure:          {insiders, smallBody},
 
 	rpc.OperatorServiceGetStatusProcedure:        {onlookers, smallBody},
+	rpc.OperatorServiceGetTeamsProcedure:         {readers, smallBody},
 	rpc.OperatorServiceListNodesProcedure:        {onlookers, smallBody},
 	rpc.OperatorServiceListMissingNodesProcedure: {onlookers, smallBody},
 	rpc.OperatorServiceGetNodeProcedure:          {onlookers, smallBody},

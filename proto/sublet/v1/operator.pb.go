@@ -26,6 +26,112 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type GetTeamsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Pool  string                 `protobuf:"bytes,1,opt,name=pool,proto3" json:"pool,omitempty"`
+	// Asks for idle too, which takes a call to every broker.
+	Idle          bool `protobuf:"varint,2,opt,name=idle,proto3" json:"idle,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetTeamsRequest) Reset() {
+	*x = GetTeamsRequest{}
+	mi := &file_sublet_v1_operator_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetTeamsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetTeamsRequest) ProtoMessage() {}
+
+func (x *GetTeamsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_sublet_v1_operator_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetTeamsRequest.ProtoReflect.Descriptor instead.
+func (*GetTeamsRequest) Descriptor() ([]byte, []int) {
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *GetTeamsRequest) GetPool() string {
+	if x != nil {
+		return x.Pool
+	}
+	return ""
+}
+
+func (x *GetTeamsRequest) GetIdle() bool {
+	if x != nil {
+		return x.Idle
+	}
+	return false
+}
+
+type GetTeamsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Teams []*Team                `protobuf:"bytes,1,rep,name=teams,proto3" json:"teams,omitempty"`
+	// The capacity of the pool's linked nodes, less what their services use.
+	Idle          *Resources `protobuf:"bytes,2,opt,name=idle,proto3" json:"idle,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetTeamsResponse) Reset() {
+	*x = GetTeamsResponse{}
+	mi := &file_sublet_v1_operator_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetTeamsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetTeamsResponse) ProtoMessage() {}
+
+func (x *GetTeamsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_sublet_v1_operator_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetTeamsResponse.ProtoReflect.Descriptor instead.
+func (*GetTeamsResponse) Descriptor() ([]byte, []int) {
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *GetTeamsResponse) GetTeams() []*Team {
+	if x != nil {
+		return x.Teams
+	}
+	return nil
+}
+
+func (x *GetTeamsResponse) GetIdle() *Resources {
+	if x != nil {
+		return x.Idle
+	}
+	return nil
+}
+
 type GetStatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Between brokers: asks for the newest sample of the fleet's charts, which lists no brokers.
@@ -36,7 +142,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[0]
+	mi := &file_sublet_v1_operator_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -48,7 +154,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[0]
+	mi := &file_sublet_v1_operator_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -61,7 +167,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{0}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *GetStatusRequest) GetSample() bool {
@@ -99,7 +205,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[1]
+	mi := &file_sublet_v1_operator_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -111,7 +217,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[1]
+	mi := &file_sublet_v1_operator_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -124,7 +230,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{1}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GetStatusResponse) GetCluster() string {
@@ -237,7 +343,7 @@ type BrokerStatus struct {
 
 func (x *BrokerStatus) Reset() {
 	*x = BrokerStatus{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[2]
+	mi := &file_sublet_v1_operator_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -249,7 +355,7 @@ func (x *BrokerStatus) String() string {
 func (*BrokerStatus) ProtoMessage() {}
 
 func (x *BrokerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[2]
+	mi := &file_sublet_v1_operator_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -262,7 +368,7 @@ func (x *BrokerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BrokerStatus.ProtoReflect.Descriptor instead.
 func (*BrokerStatus) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{2}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BrokerStatus) GetName() string {
@@ -361,7 +467,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[3]
+	mi := &file_sublet_v1_operator_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -373,7 +479,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[3]
+	mi := &file_sublet_v1_operator_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -386,7 +492,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{3}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *MemberStatus) GetName() string {
@@ -471,7 +577,7 @@ type Pool struct {
 
 func (x *Pool) Reset() {
 	*x = Pool{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[4]
+	mi := &file_sublet_v1_operator_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -483,7 +589,7 @@ func (x *Pool) String() string {
 func (*Pool) ProtoMessage() {}
 
 func (x *Pool) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[4]
+	mi := &file_sublet_v1_operator_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -496,7 +602,7 @@ func (x *Pool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pool.ProtoReflect.Descriptor instead.
 func (*Pool) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{4}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Pool) GetName() string {
@@ -626,7 +732,7 @@ type Totals struct {
 
 func (x *Totals) Reset() {
 	*x = Totals{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[5]
+	mi := &file_sublet_v1_operator_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -638,7 +744,7 @@ func (x *Totals) String() string {
 func (*Totals) ProtoMessage() {}
 
 func (x *Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[5]
+	mi := &file_sublet_v1_operator_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -651,7 +757,7 @@ func (x *Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Totals.ProtoReflect.Descriptor instead.
 func (*Totals) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{5}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Totals) GetNodes() uint32 {
@@ -778,7 +884,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[6]
+	mi := &file_sublet_v1_operator_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +896,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[6]
+	mi := &file_sublet_v1_operator_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +909,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{6}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Node) GetName() string {
@@ -987,7 +1093,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[7]
+	mi := &file_sublet_v1_operator_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +1105,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[7]
+	mi := &file_sublet_v1_operator_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1012,7 +1118,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{7}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListNodesRequest) GetPool() string {
@@ -1104,7 +1210,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[8]
+	mi := &file_sublet_v1_operator_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1116,7 +1222,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[8]
+	mi := &file_sublet_v1_operator_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1129,7 +1235,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{8}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListNodesResponse) GetNodes() []*Node {
@@ -1168,7 +1274,7 @@ type MissingNode struct {
 
 func (x *MissingNode) Reset() {
 	*x = MissingNode{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[9]
+	mi := &file_sublet_v1_operator_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1180,7 +1286,7 @@ func (x *MissingNode) String() string {
 func (*MissingNode) ProtoMessage() {}
 
 func (x *MissingNode) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[9]
+	mi := &file_sublet_v1_operator_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1193,7 +1299,7 @@ func (x *MissingNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissingNode.ProtoReflect.Descriptor instead.
 func (*MissingNode) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{9}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MissingNode) GetName() string {
@@ -1236,7 +1342,7 @@ type ListMissingNodesRequest struct {
 
 func (x *ListMissingNodesRequest) Reset() {
 	*x = ListMissingNodesRequest{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[10]
+	mi := &file_sublet_v1_operator_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1354,7 @@ func (x *ListMissingNodesRequest) String() string {
 func (*ListMissingNodesRequest) ProtoMessage() {}
 
 func (x *ListMissingNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[10]
+	mi := &file_sublet_v1_operator_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1367,7 @@ func (x *ListMissingNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMissingNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListMissingNodesRequest) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{10}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListMissingNodesRequest) GetNamePrefix() string {
@@ -1296,7 +1402,7 @@ type ListMissingNodesResponse struct {
 
 func (x *ListMissingNodesResponse) Reset() {
 	*x = ListMissingNodesResponse{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[11]
+	mi := &file_sublet_v1_operator_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1308,7 +1414,7 @@ func (x *ListMissingNodesResponse) String() string {
 func (*ListMissingNodesResponse) ProtoMessage() {}
 
 func (x *ListMissingNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[11]
+	mi := &file_sublet_v1_operator_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1321,7 +1427,7 @@ func (x *ListMissingNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMissingNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListMissingNodesResponse) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{11}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListMissingNodesResponse) GetNodes() []*MissingNode {
@@ -1347,7 +1453,7 @@ type GetNodeRequest struct {
 
 func (x *GetNodeRequest) Reset() {
 	*x = GetNodeRequest{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[12]
+	mi := &file_sublet_v1_operator_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1359,7 +1465,7 @@ func (x *GetNodeRequest) String() string {
 func (*GetNodeRequest) ProtoMessage() {}
 
 func (x *GetNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[12]
+	mi := &file_sublet_v1_operator_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1372,7 +1478,7 @@ func (x *GetNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeRequest) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{12}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetNodeRequest) GetName() string {
@@ -1391,7 +1497,7 @@ type GetNodeResponse struct {
 
 func (x *GetNodeResponse) Reset() {
 	*x = GetNodeResponse{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[13]
+	mi := &file_sublet_v1_operator_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1403,7 +1509,7 @@ func (x *GetNodeResponse) String() string {
 func (*GetNodeResponse) ProtoMessage() {}
 
 func (x *GetNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[13]
+	mi := &file_sublet_v1_operator_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1416,7 +1522,7 @@ func (x *GetNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeResponse.ProtoReflect.Descriptor instead.
 func (*GetNodeResponse) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{13}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetNodeResponse) GetNode() *Node {
@@ -1436,7 +1542,7 @@ type GetHeatMapRequest struct {
 
 func (x *GetHeatMapRequest) Reset() {
 	*x = GetHeatMapRequest{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[14]
+	mi := &file_sublet_v1_operator_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1554,7 @@ func (x *GetHeatMapRequest) String() string {
 func (*GetHeatMapRequest) ProtoMessage() {}
 
 func (x *GetHeatMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[14]
+	mi := &file_sublet_v1_operator_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1567,7 @@ func (x *GetHeatMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHeatMapRequest.ProtoReflect.Descriptor instead.
 func (*GetHeatMapRequest) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{14}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetHeatMapRequest) GetPool() string {
@@ -1490,7 +1596,7 @@ type GetHeatMapResponse struct {
 
 func (x *GetHeatMapResponse) Reset() {
 	*x = GetHeatMapResponse{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[15]
+	mi := &file_sublet_v1_operator_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1502,7 +1608,7 @@ func (x *GetHeatMapResponse) String() string {
 func (*GetHeatMapResponse) ProtoMessage() {}
 
 func (x *GetHeatMapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[15]
+	mi := &file_sublet_v1_operator_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1515,7 +1621,7 @@ func (x *GetHeatMapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHeatMapResponse.ProtoReflect.Descriptor instead.
 func (*GetHeatMapResponse) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{15}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetHeatMapResponse) GetNodes() []string {
@@ -1556,7 +1662,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[16]
+	mi := &file_sublet_v1_operator_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1568,7 +1674,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[16]
+	mi := &file_sublet_v1_operator_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1581,7 +1687,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{16}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Policy) GetVersion() uint64 {
@@ -1628,7 +1734,7 @@ type PolicyResponse struct {
 
 func (x *PolicyResponse) Reset() {
 	*x = PolicyResponse{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[17]
+	mi := &file_sublet_v1_operator_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1640,7 +1746,7 @@ func (x *PolicyResponse) String() string {
 func (*PolicyResponse) ProtoMessage() {}
 
 func (x *PolicyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[17]
+	mi := &file_sublet_v1_operator_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1653,7 +1759,7 @@ func (x *PolicyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PolicyResponse.ProtoReflect.Descriptor instead.
 func (*PolicyResponse) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{17}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PolicyResponse) GetPolicy() *Policy {
@@ -1673,7 +1779,7 @@ type GetPolicyRequest struct {
 
 func (x *GetPolicyRequest) Reset() {
 	*x = GetPolicyRequest{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[18]
+	mi := &file_sublet_v1_operator_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1685,7 +1791,7 @@ func (x *GetPolicyRequest) String() string {
 func (*GetPolicyRequest) ProtoMessage() {}
 
 func (x *GetPolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[18]
+	mi := &file_sublet_v1_operator_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1698,7 +1804,7 @@ func (x *GetPolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPolicyRequest.ProtoReflect.Descriptor instead.
 func (*GetPolicyRequest) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{18}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetPolicyRequest) GetVersion() uint64 {
@@ -1716,7 +1822,7 @@ type ListPoliciesRequest struct {
 
 func (x *ListPoliciesRequest) Reset() {
 	*x = ListPoliciesRequest{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[19]
+	mi := &file_sublet_v1_operator_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1728,7 +1834,7 @@ func (x *ListPoliciesRequest) String() string {
 func (*ListPoliciesRequest) ProtoMessage() {}
 
 func (x *ListPoliciesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[19]
+	mi := &file_sublet_v1_operator_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1741,7 +1847,7 @@ func (x *ListPoliciesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPoliciesRequest.ProtoReflect.Descriptor instead.
 func (*ListPoliciesRequest) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{19}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{21}
 }
 
 type ListPoliciesResponse struct {
@@ -1753,7 +1859,7 @@ type ListPoliciesResponse struct {
 
 func (x *ListPoliciesResponse) Reset() {
 	*x = ListPoliciesResponse{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[20]
+	mi := &file_sublet_v1_operator_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1765,7 +1871,7 @@ func (x *ListPoliciesResponse) String() string {
 func (*ListPoliciesResponse) ProtoMessage() {}
 
 func (x *ListPoliciesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[20]
+	mi := &file_sublet_v1_operator_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1778,7 +1884,7 @@ func (x *ListPoliciesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPoliciesResponse.ProtoReflect.Descriptor instead.
 func (*ListPoliciesResponse) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{20}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListPoliciesResponse) GetPolicies() []*Policy {
@@ -1799,7 +1905,7 @@ type PreviewPolicyRequest struct {
 
 func (x *PreviewPolicyRequest) Reset() {
 	*x = PreviewPolicyRequest{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[21]
+	mi := &file_sublet_v1_operator_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1811,7 +1917,7 @@ func (x *PreviewPolicyRequest) String() string {
 func (*PreviewPolicyRequest) ProtoMessage() {}
 
 func (x *PreviewPolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[21]
+	mi := &file_sublet_v1_operator_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1824,7 +1930,7 @@ func (x *PreviewPolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreviewPolicyRequest.ProtoReflect.Descriptor instead.
 func (*PreviewPolicyRequest) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{21}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PreviewPolicyRequest) GetSource() string {
@@ -1852,7 +1958,7 @@ type PreviewPolicyResponse struct {
 
 func (x *PreviewPolicyResponse) Reset() {
 	*x = PreviewPolicyResponse{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[22]
+	mi := &file_sublet_v1_operator_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1864,7 +1970,7 @@ func (x *PreviewPolicyResponse) String() string {
 func (*PreviewPolicyResponse) ProtoMessage() {}
 
 func (x *PreviewPolicyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[22]
+	mi := &file_sublet_v1_operator_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1877,7 +1983,7 @@ func (x *PreviewPolicyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreviewPolicyResponse.ProtoReflect.Descriptor instead.
 func (*PreviewPolicyResponse) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{22}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PreviewPolicyResponse) GetImpacts() []*Impact {
@@ -1919,7 +2025,7 @@ type Impact struct {
 
 func (x *Impact) Reset() {
 	*x = Impact{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[23]
+	mi := &file_sublet_v1_operator_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1931,7 +2037,7 @@ func (x *Impact) String() string {
 func (*Impact) ProtoMessage() {}
 
 func (x *Impact) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[23]
+	mi := &file_sublet_v1_operator_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1944,7 +2050,7 @@ func (x *Impact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Impact.ProtoReflect.Descriptor instead.
 func (*Impact) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{23}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Impact) GetPool() string {
@@ -2023,7 +2129,7 @@ type SetPolicyRequest struct {
 
 func (x *SetPolicyRequest) Reset() {
 	*x = SetPolicyRequest{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[24]
+	mi := &file_sublet_v1_operator_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2035,7 +2141,7 @@ func (x *SetPolicyRequest) String() string {
 func (*SetPolicyRequest) ProtoMessage() {}
 
 func (x *SetPolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[24]
+	mi := &file_sublet_v1_operator_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2048,7 +2154,7 @@ func (x *SetPolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPolicyRequest.ProtoReflect.Descriptor instead.
 func (*SetPolicyRequest) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{24}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SetPolicyRequest) GetSource() string {
@@ -2085,7 +2191,7 @@ type RollBackPolicyRequest struct {
 
 func (x *RollBackPolicyRequest) Reset() {
 	*x = RollBackPolicyRequest{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[25]
+	mi := &file_sublet_v1_operator_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2097,7 +2203,7 @@ func (x *RollBackPolicyRequest) String() string {
 func (*RollBackPolicyRequest) ProtoMessage() {}
 
 func (x *RollBackPolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[25]
+	mi := &file_sublet_v1_operator_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2110,7 +2216,7 @@ func (x *RollBackPolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollBackPolicyRequest.ProtoReflect.Descriptor instead.
 func (*RollBackPolicyRequest) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{25}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RollBackPolicyRequest) GetVersion() uint64 {
@@ -2146,7 +2252,7 @@ type CordonRequest struct {
 
 func (x *CordonRequest) Reset() {
 	*x = CordonRequest{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[26]
+	mi := &file_sublet_v1_operator_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2158,7 +2264,7 @@ func (x *CordonRequest) String() string {
 func (*CordonRequest) ProtoMessage() {}
 
 func (x *CordonRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[26]
+	mi := &file_sublet_v1_operator_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2171,7 +2277,7 @@ func (x *CordonRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CordonRequest.ProtoReflect.Descriptor instead.
 func (*CordonRequest) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{26}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CordonRequest) GetNodes() []string {
@@ -2207,7 +2313,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[27]
+	mi := &file_sublet_v1_operator_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2219,7 +2325,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[27]
+	mi := &file_sublet_v1_operator_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2232,7 +2338,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{27}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DrainRequest) GetNodes() []string {
@@ -2267,7 +2373,7 @@ type UncordonRequest struct {
 
 func (x *UncordonRequest) Reset() {
 	*x = UncordonRequest{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[28]
+	mi := &file_sublet_v1_operator_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2279,7 +2385,7 @@ func (x *UncordonRequest) String() string {
 func (*UncordonRequest) ProtoMessage() {}
 
 func (x *UncordonRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[28]
+	mi := &file_sublet_v1_operator_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2292,7 +2398,7 @@ func (x *UncordonRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UncordonRequest.ProtoReflect.Descriptor instead.
 func (*UncordonRequest) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{28}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *UncordonRequest) GetNodes() []string {
@@ -2322,7 +2428,7 @@ type SetStopRequest struct {
 
 func (x *SetStopRequest) Reset() {
 	*x = SetStopRequest{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[29]
+	mi := &file_sublet_v1_operator_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2334,7 +2440,7 @@ func (x *SetStopRequest) String() string {
 func (*SetStopRequest) ProtoMessage() {}
 
 func (x *SetStopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[29]
+	mi := &file_sublet_v1_operator_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2347,7 +2453,7 @@ func (x *SetStopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetStopRequest.ProtoReflect.Descriptor instead.
 func (*SetStopRequest) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{29}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SetStopRequest) GetStop() bool {
@@ -2391,7 +2497,7 @@ type Closure struct {
 
 func (x *Closure) Reset() {
 	*x = Closure{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[30]
+	mi := &file_sublet_v1_operator_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2403,7 +2509,7 @@ func (x *Closure) String() string {
 func (*Closure) ProtoMessage() {}
 
 func (x *Closure) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[30]
+	mi := &file_sublet_v1_operator_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2416,7 +2522,7 @@ func (x *Closure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closure.ProtoReflect.Descriptor instead.
 func (*Closure) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{30}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Closure) GetWhat() string {
@@ -2488,7 +2594,7 @@ type ListClosuresRequest struct {
 
 func (x *ListClosuresRequest) Reset() {
 	*x = ListClosuresRequest{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[31]
+	mi := &file_sublet_v1_operator_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2500,7 +2606,7 @@ func (x *ListClosuresRequest) String() string {
 func (*ListClosuresRequest) ProtoMessage() {}
 
 func (x *ListClosuresRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[31]
+	mi := &file_sublet_v1_operator_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2513,7 +2619,7 @@ func (x *ListClosuresRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListClosuresRequest.ProtoReflect.Descriptor instead.
 func (*ListClosuresRequest) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{31}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListClosuresRequest) GetNode() string {
@@ -2550,7 +2656,7 @@ type ListClosuresResponse struct {
 
 func (x *ListClosuresResponse) Reset() {
 	*x = ListClosuresResponse{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[32]
+	mi := &file_sublet_v1_operator_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2562,7 +2668,7 @@ func (x *ListClosuresResponse) String() string {
 func (*ListClosuresResponse) ProtoMessage() {}
 
 func (x *ListClosuresResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[32]
+	mi := &file_sublet_v1_operator_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2575,7 +2681,7 @@ func (x *ListClosuresResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListClosuresResponse.ProtoReflect.Descriptor instead.
 func (*ListClosuresResponse) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{32}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListClosuresResponse) GetClosures() []*Closure {
@@ -2611,7 +2717,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[33]
+	mi := &file_sublet_v1_operator_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2623,7 +2729,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[33]
+	mi := &file_sublet_v1_operator_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2636,7 +2742,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{33}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RevokeRequest) GetSerials() []string {
@@ -2661,7 +2767,7 @@ type RevokeResponse struct {
 
 func (x *RevokeResponse) Reset() {
 	*x = RevokeResponse{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[34]
+	mi := &file_sublet_v1_operator_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2673,7 +2779,7 @@ func (x *RevokeResponse) String() string {
 func (*RevokeResponse) ProtoMessage() {}
 
 func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[34]
+	mi := &file_sublet_v1_operator_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2686,7 +2792,7 @@ func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeResponse) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{34}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{36}
 }
 
 type ListRevokedRequest struct {
@@ -2699,7 +2805,7 @@ type ListRevokedRequest struct {
 
 func (x *ListRevokedRequest) Reset() {
 	*x = ListRevokedRequest{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[35]
+	mi := &file_sublet_v1_operator_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2711,7 +2817,7 @@ func (x *ListRevokedRequest) String() string {
 func (*ListRevokedRequest) ProtoMessage() {}
 
 func (x *ListRevokedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[35]
+	mi := &file_sublet_v1_operator_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2724,7 +2830,7 @@ func (x *ListRevokedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevokedRequest.ProtoReflect.Descriptor instead.
 func (*ListRevokedRequest) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{35}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListRevokedRequest) GetKnownVersion() string {
@@ -2745,7 +2851,7 @@ type ListRevokedResponse struct {
 
 func (x *ListRevokedResponse) Reset() {
 	*x = ListRevokedResponse{}
-	mi := &file_sublet_v1_operator_proto_msgTypes[36]
+	mi := &file_sublet_v1_operator_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2757,7 +2863,7 @@ func (x *ListRevokedResponse) String() string {
 func (*ListRevokedResponse) ProtoMessage() {}
 
 func (x *ListRevokedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_operator_proto_msgTypes[36]
+	mi := &file_sublet_v1_operator_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2770,7 +2876,7 @@ func (x *ListRevokedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevokedResponse.ProtoReflect.Descriptor instead.
 func (*ListRevokedResponse) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{36}
+	return file_sublet_v1_operator_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListRevokedResponse) GetSerials() []string {
@@ -2791,7 +2897,13 @@ var File_sublet_v1_operator_proto protoreflect.FileDescriptor
 
 const file_sublet_v1_operator_proto_rawDesc = "" +
 	"\n" +
-	"\x18sublet/v1/operator.proto\x12\tsublet.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15sublet/v1/types.proto\"*\n" +
+	"\x18sublet/v1/operator.proto\x12\tsublet.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15sublet/v1/types.proto\"9\n" +
+	"\x0fGetTeamsRequest\x12\x12\n" +
+	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x12\n" +
+	"\x04idle\x18\x02 \x01(\bR\x04idle\"c\n" +
+	"\x10GetTeamsResponse\x12%\n" +
+	"\x05teams\x18\x01 \x03(\v2\x0f.sublet.v1.TeamR\x05teams\x12(\n" +
+	"\x04idle\x18\x02 \x01(\v2\x14.sublet.v1.ResourcesR\x04idle\"*\n" +
 	"\x10GetStatusRequest\x12\x16\n" +
 	"\x06sample\x18\x01 \x01(\bR\x06sample\"\x8b\x04\n" +
 	"\x11GetStatusResponse\x12\x18\n" +
@@ -3032,10 +3144,11 @@ const file_sublet_v1_operator_proto_rawDesc = "" +
 	"\rknown_version\x18\x01 \x01(\tR\fknownVersion\"I\n" +
 	"\x13ListRevokedResponse\x12\x18\n" +
 	"\aserials\x18\x01 \x03(\tR\aserials\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\tR\aversion2\x99\n" +
+	"\aversion\x18\x02 \x01(\tR\aversion2\xe3\n" +
 	"\n" +
 	"\x0fOperatorService\x12K\n" +
-	"\tGetStatus\x12\x1b.sublet.v1.GetStatusRequest\x1a\x1c.sublet.v1.GetStatusResponse\"\x03\x90\x02\x01\x12K\n" +
+	"\tGetStatus\x12\x1b.sublet.v1.GetStatusRequest\x1a\x1c.sublet.v1.GetStatusResponse\"\x03\x90\x02\x01\x12H\n" +
+	"\bGetTeams\x12\x1a.sublet.v1.GetTeamsRequest\x1a\x1b.sublet.v1.GetTeamsResponse\"\x03\x90\x02\x01\x12K\n" +
 	"\tListNodes\x12\x1b.sublet.v1.ListNodesRequest\x1a\x1c.sublet.v1.ListNodesResponse\"\x03\x90\x02\x01\x12`\n" +
 	"\x10ListMissingNodes\x12\".sublet.v1.ListMissingNodesRequest\x1a#.sublet.v1.ListMissingNodesResponse\"\x03\x90\x02\x01\x12E\n" +
 	"\aGetNode\x12\x19.sublet.v1.GetNodeRequest\x1a\x1a.sublet.v1.GetNodeResponse\"\x03\x90\x02\x01\x12N\n" +
@@ -3066,144 +3179,151 @@ func file_sublet_v1_operator_proto_rawDescGZIP() []byte {
 	return file_sublet_v1_operator_proto_rawDescData
 }
 
-var file_sublet_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_sublet_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_sublet_v1_operator_proto_goTypes = []any{
-	(*GetStatusRequest)(nil),         // 0: sublet.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),        // 1: sublet.v1.GetStatusResponse
-	(*BrokerStatus)(nil),             // 2: sublet.v1.BrokerStatus
-	(*MemberStatus)(nil),             // 3: sublet.v1.MemberStatus
-	(*Pool)(nil),                     // 4: sublet.v1.Pool
-	(*Totals)(nil),                   // 5: sublet.v1.Totals
-	(*Node)(nil),                     // 6: sublet.v1.Node
-	(*ListNodesRequest)(nil),         // 7: sublet.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),        // 8: sublet.v1.ListNodesResponse
-	(*MissingNode)(nil),              // 9: sublet.v1.MissingNode
-	(*ListMissingNodesRequest)(nil),  // 10: sublet.v1.ListMissingNodesRequest
-	(*ListMissingNodesResponse)(nil), // 11: sublet.v1.ListMissingNodesResponse
-	(*GetNodeRequest)(nil),           // 12: sublet.v1.GetNodeRequest
-	(*GetNodeResponse)(nil),          // 13: sublet.v1.GetNodeResponse
-	(*GetHeatMapRequest)(nil),        // 14: sublet.v1.GetHeatMapRequest
-	(*GetHeatMapResponse)(nil),       // 15: sublet.v1.GetHeatMapResponse
-	(*Policy)(nil),                   // 16: sublet.v1.Policy
-	(*PolicyResponse)(nil),           // 17: sublet.v1.PolicyResponse
-	(*GetPolicyRequest)(nil),         // 18: sublet.v1.GetPolicyRequest
-	(*ListPoliciesRequest)(nil),      // 19: sublet.v1.ListPoliciesRequest
-	(*ListPoliciesResponse)(nil),     // 20: sublet.v1.ListPoliciesResponse
-	(*PreviewPolicyRequest)(nil),     // 21: sublet.v1.PreviewPolicyRequest
-	(*PreviewPolicyResponse)(nil),    // 22: sublet.v1.PreviewPolicyResponse
-	(*Impact)(nil),                   // 23: sublet.v1.Impact
-	(*SetPolicyRequest)(nil),         // 24: sublet.v1.SetPolicyRequest
-	(*RollBackPolicyRequest)(nil),    // 25: sublet.v1.RollBackPolicyRequest
-	(*CordonRequest)(nil),            // 26: sublet.v1.CordonRequest
-	(*DrainRequest)(nil),             // 27: sublet.v1.DrainRequest
-	(*UncordonRequest)(nil),          // 28: sublet.v1.UncordonRequest
-	(*SetStopRequest)(nil),           // 29: sublet.v1.SetStopRequest
-	(*Closure)(nil),                  // 30: sublet.v1.Closure
-	(*ListClosuresRequest)(nil),      // 31: sublet.v1.ListClosuresRequest
-	(*ListClosuresResponse)(nil),     // 32: sublet.v1.ListClosuresResponse
-	(*RevokeRequest)(nil),            // 33: sublet.v1.RevokeRequest
-	(*RevokeResponse)(nil),           // 34: sublet.v1.RevokeResponse
-	(*ListRevokedRequest)(nil),       // 35: sublet.v1.ListRevokedRequest
-	(*ListRevokedResponse)(nil),      // 36: sublet.v1.ListRevokedResponse
-	nil,                              // 37: sublet.v1.BrokerStatus.EndsEntry
-	nil,                              // 38: sublet.v1.Pool.EndsEntry
-	nil,                              // 39: sublet.v1.Totals.NodesByBoundEntry
-	nil,                              // 40: sublet.v1.Node.LabelsEntry
-	nil,                              // 41: sublet.v1.ListNodesRequest.LabelsEntry
-	(*durationpb.Duration)(nil),      // 42: google.protobuf.Duration
-	(*Resources)(nil),                // 43: sublet.v1.Resources
-	(*Grant)(nil),                    // 44: sublet.v1.Grant
-	(*timestamppb.Timestamp)(nil),    // 45: google.protobuf.Timestamp
+	(*GetTeamsRequest)(nil),          // 0: sublet.v1.GetTeamsRequest
+	(*GetTeamsResponse)(nil),         // 1: sublet.v1.GetTeamsResponse
+	(*GetStatusRequest)(nil),         // 2: sublet.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),        // 3: sublet.v1.GetStatusResponse
+	(*BrokerStatus)(nil),             // 4: sublet.v1.BrokerStatus
+	(*MemberStatus)(nil),             // 5: sublet.v1.MemberStatus
+	(*Pool)(nil),                     // 6: sublet.v1.Pool
+	(*Totals)(nil),                   // 7: sublet.v1.Totals
+	(*Node)(nil),                     // 8: sublet.v1.Node
+	(*ListNodesRequest)(nil),         // 9: sublet.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),        // 10: sublet.v1.ListNodesResponse
+	(*MissingNode)(nil),              // 11: sublet.v1.MissingNode
+	(*ListMissingNodesRequest)(nil),  // 12: sublet.v1.ListMissingNodesRequest
+	(*ListMissingNodesResponse)(nil), // 13: sublet.v1.ListMissingNodesResponse
+	(*GetNodeRequest)(nil),           // 14: sublet.v1.GetNodeRequest
+	(*GetNodeResponse)(nil),          // 15: sublet.v1.GetNodeResponse
+	(*GetHeatMapRequest)(nil),        // 16: sublet.v1.GetHeatMapRequest
+	(*GetHeatMapResponse)(nil),       // 17: sublet.v1.GetHeatMapResponse
+	(*Policy)(nil),                   // 18: sublet.v1.Policy
+	(*PolicyResponse)(nil),           // 19: sublet.v1.PolicyResponse
+	(*GetPolicyRequest)(nil),         // 20: sublet.v1.GetPolicyRequest
+	(*ListPoliciesRequest)(nil),      // 21: sublet.v1.ListPoliciesRequest
+	(*ListPoliciesResponse)(nil),     // 22: sublet.v1.ListPoliciesResponse
+	(*PreviewPolicyRequest)(nil),     // 23: sublet.v1.PreviewPolicyRequest
+	(*PreviewPolicyResponse)(nil),    // 24: sublet.v1.PreviewPolicyResponse
+	(*Impact)(nil),                   // 25: sublet.v1.Impact
+	(*SetPolicyRequest)(nil),         // 26: sublet.v1.SetPolicyRequest
+	(*RollBackPolicyRequest)(nil),    // 27: sublet.v1.RollBackPolicyRequest
+	(*CordonRequest)(nil),            // 28: sublet.v1.CordonRequest
+	(*DrainRequest)(nil),             // 29: sublet.v1.DrainRequest
+	(*UncordonRequest)(nil),          // 30: sublet.v1.UncordonRequest
+	(*SetStopRequest)(nil),           // 31: sublet.v1.SetStopRequest
+	(*Closure)(nil),                  // 32: sublet.v1.Closure
+	(*ListClosuresRequest)(nil),      // 33: sublet.v1.ListClosuresRequest
+	(*ListClosuresResponse)(nil),     // 34: sublet.v1.ListClosuresResponse
+	(*RevokeRequest)(nil),            // 35: sublet.v1.RevokeRequest
+	(*RevokeResponse)(nil),           // 36: sublet.v1.RevokeResponse
+	(*ListRevokedRequest)(nil),       // 37: sublet.v1.ListRevokedRequest
+	(*ListRevokedResponse)(nil),      // 38: sublet.v1.ListRevokedResponse
+	nil,                              // 39: sublet.v1.BrokerStatus.EndsEntry
+	nil,                              // 40: sublet.v1.Pool.EndsEntry
+	nil,                              // 41: sublet.v1.Totals.NodesByBoundEntry
+	nil,                              // 42: sublet.v1.Node.LabelsEntry
+	nil,                              // 43: sublet.v1.ListNodesRequest.LabelsEntry
+	(*Team)(nil),                     // 44: sublet.v1.Team
+	(*Resources)(nil),                // 45: sublet.v1.Resources
+	(*durationpb.Duration)(nil),      // 46: google.protobuf.Duration
+	(*Grant)(nil),                    // 47: sublet.v1.Grant
+	(*timestamppb.Timestamp)(nil),    // 48: google.protobuf.Timestamp
 }
 var file_sublet_v1_operator_proto_depIdxs = []int32{
-	2,  // 0: sublet.v1.GetStatusResponse.brokers:type_name -> sublet.v1.BrokerStatus
-	3,  // 1: sublet.v1.GetStatusResponse.members:type_name -> sublet.v1.MemberStatus
-	4,  // 2: sublet.v1.GetStatusResponse.pools:type_name -> sublet.v1.Pool
-	5,  // 3: sublet.v1.GetStatusResponse.totals:type_name -> sublet.v1.Totals
-	42, // 4: sublet.v1.BrokerStatus.last_tick:type_name -> google.protobuf.Duration
-	42, // 5: sublet.v1.BrokerStatus.uptime:type_name -> google.protobuf.Duration
-	37, // 6: sublet.v1.BrokerStatus.ends:type_name -> sublet.v1.BrokerStatus.EndsEntry
-	42, // 7: sublet.v1.MemberStatus.sync_time:type_name -> google.protobuf.Duration
-	5,  // 8: sublet.v1.Pool.totals:type_name -> sublet.v1.Totals
-	38, // 9: sublet.v1.Pool.ends:type_name -> sublet.v1.Pool.EndsEntry
-	43, // 10: sublet.v1.Pool.total:type_name -> sublet.v1.Resources
-	43, // 11: sublet.v1.Totals.capacity:type_name -> sublet.v1.Resources
-	43, // 12: sublet.v1.Totals.services:type_name -> sublet.v1.Resources
-	43, // 13: sublet.v1.Totals.requested:type_name -> sublet.v1.Resources
-	43, // 14: sublet.v1.Totals.batch:type_name -> sublet.v1.Resources
-	43, // 15: sublet.v1.Totals.offer:type_name -> sublet.v1.Resources
-	43, // 16: sublet.v1.Totals.target:type_name -> sublet.v1.Resources
-	43, // 17: sublet.v1.Totals.amount:type_name -> sublet.v1.Resources
-	43, // 18: sublet.v1.Totals.allocated:type_name -> sublet.v1.Resources
-	39, // 19: sublet.v1.Totals.nodes_by_bound:type_name -> sublet.v1.Totals.NodesByBoundEntry
-	40, // 20: sublet.v1.Node.labels:type_name -> sublet.v1.Node.LabelsEntry
-	43, // 21: sublet.v1.Node.capacity:type_name -> sublet.v1.Resources
-	43, // 22: sublet.v1.Node.services:type_name -> sublet.v1.Resources
-	43, // 23: sublet.v1.Node.requested:type_name -> sublet.v1.Resources
-	43, // 24: sublet.v1.Node.reserve:type_name -> sublet.v1.Resources
-	43, // 25: sublet.v1.Node.offer:type_name -> sublet.v1.Resources
-	44, // 26: sublet.v1.Node.grant:type_name -> sublet.v1.Grant
-	43, // 27: sublet.v1.Node.limit:type_name -> sublet.v1.Resources
-	43, // 28: sublet.v1.Node.batch:type_name -> sublet.v1.Resources
-	45, // 29: sublet.v1.Node.drain_by:type_name -> google.protobuf.Timestamp
-	42, // 30: sublet.v1.Node.last_report:type_name -> google.protobuf.Duration
-	42, // 31: sublet.v1.Node.last_renewal:type_name -> google.protobuf.Duration
-	41, // 32: sublet.v1.ListNodesRequest.labels:type_name -> sublet.v1.ListNodesRequest.LabelsEntry
-	6,  // 33: sublet.v1.ListNodesResponse.nodes:type_name -> sublet.v1.Node
-	42, // 34: sublet.v1.MissingNode.missing_for:type_name -> google.protobuf.Duration
-	9,  // 35: sublet.v1.ListMissingNodesResponse.nodes:type_name -> sublet.v1.MissingNode
-	6,  // 36: sublet.v1.GetNodeResponse.node:type_name -> sublet.v1.Node
-	45, // 37: sublet.v1.Policy.set_at:type_name -> google.protobuf.Timestamp
-	16, // 38: sublet.v1.PolicyResponse.policy:type_name -> sublet.v1.Policy
-	16, // 39: sublet.v1.ListPoliciesResponse.policies:type_name -> sublet.v1.Policy
-	45, // 40: sublet.v1.PreviewPolicyRequest.at:type_name -> google.protobuf.Timestamp
-	23, // 41: sublet.v1.PreviewPolicyResponse.impacts:type_name -> sublet.v1.Impact
-	43, // 42: sublet.v1.Impact.before:type_name -> sublet.v1.Resources
-	43, // 43: sublet.v1.Impact.after:type_name -> sublet.v1.Resources
-	43, // 44: sublet.v1.Impact.evicted:type_name -> sublet.v1.Resources
-	42, // 45: sublet.v1.DrainRequest.within:type_name -> google.protobuf.Duration
-	45, // 46: sublet.v1.Closure.drain_by:type_name -> google.protobuf.Timestamp
-	45, // 47: sublet.v1.Closure.set_at:type_name -> google.protobuf.Timestamp
-	30, // 48: sublet.v1.ListClosuresResponse.closures:type_name -> sublet.v1.Closure
-	0,  // 49: sublet.v1.OperatorService.GetStatus:input_type -> sublet.v1.GetStatusRequest
-	7,  // 50: sublet.v1.OperatorService.ListNodes:input_type -> sublet.v1.ListNodesRequest
-	10, // 51: sublet.v1.OperatorService.ListMissingNodes:input_type -> sublet.v1.ListMissingNodesRequest
-	12, // 52: sublet.v1.OperatorService.GetNode:input_type -> sublet.v1.GetNodeRequest
-	14, // 53: sublet.v1.OperatorService.GetHeatMap:input_type -> sublet.v1.GetHeatMapRequest
-	18, // 54: sublet.v1.OperatorService.GetPolicy:input_type -> sublet.v1.GetPolicyRequest
-	19, // 55: sublet.v1.OperatorService.ListPolicies:input_type -> sublet.v1.ListPoliciesRequest
-	21, // 56: sublet.v1.OperatorService.PreviewPolicy:input_type -> sublet.v1.PreviewPolicyRequest
-	24, // 57: sublet.v1.OperatorService.SetPolicy:input_type -> sublet.v1.SetPolicyRequest
-	25, // 58: sublet.v1.OperatorService.RollBackPolicy:input_type -> sublet.v1.RollBackPolicyRequest
-	26, // 59: sublet.v1.OperatorService.Cordon:input_type -> sublet.v1.CordonRequest
-	27, // 60: sublet.v1.OperatorService.Drain:input_type -> sublet.v1.DrainRequest
-	28, // 61: sublet.v1.OperatorService.Uncordon:input_type -> sublet.v1.UncordonRequest
-	29, // 62: sublet.v1.OperatorService.SetStop:input_type -> sublet.v1.SetStopRequest
-	31, // 63: sublet.v1.OperatorService.ListClosures:input_type -> sublet.v1.ListClosuresRequest
-	33, // 64: sublet.v1.OperatorService.Revoke:input_type -> sublet.v1.RevokeRequest
-	35, // 65: sublet.v1.OperatorService.ListRevoked:input_type -> sublet.v1.ListRevokedRequest
-	1,  // 66: sublet.v1.OperatorService.GetStatus:output_type -> sublet.v1.GetStatusResponse
-	8,  // 67: sublet.v1.OperatorService.ListNodes:output_type -> sublet.v1.ListNodesResponse
-	11, // 68: sublet.v1.OperatorService.ListMissingNodes:output_type -> sublet.v1.ListMissingNodesResponse
-	13, // 69: sublet.v1.OperatorService.GetNode:output_type -> sublet.v1.GetNodeResponse
-	15, // 70: sublet.v1.OperatorService.GetHeatMap:output_type -> sublet.v1.GetHeatMapResponse
-	17, // 71: sublet.v1.OperatorService.GetPolicy:output_type -> sublet.v1.PolicyResponse
-	20, // 72: sublet.v1.OperatorService.ListPolicies:output_type -> sublet.v1.ListPoliciesResponse
-	22, // 73: sublet.v1.OperatorService.PreviewPolicy:output_type -> sublet.v1.PreviewPolicyResponse
-	17, // 74: sublet.v1.OperatorService.SetPolicy:output_type -> sublet.v1.PolicyResponse
-	17, // 75: sublet.v1.OperatorService.RollBackPolicy:output_type -> sublet.v1.PolicyResponse
-	17, // 76: sublet.v1.OperatorService.Cordon:output_type -> sublet.v1.PolicyResponse
-	17, // 77: sublet.v1.OperatorService.Drain:output_type -> sublet.v1.PolicyResponse
-	17, // 78: sublet.v1.OperatorService.Uncordon:output_type -> sublet.v1.PolicyResponse
-	17, // 79: sublet.v1.OperatorService.SetStop:output_type -> sublet.v1.PolicyResponse
-	32, // 80: sublet.v1.OperatorService.ListClosures:output_type -> sublet.v1.ListClosuresResponse
-	34, // 81: sublet.v1.OperatorService.Revoke:output_type -> sublet.v1.RevokeResponse
-	36, // 82: sublet.v1.OperatorService.ListRevoked:output_type -> sublet.v1.ListRevokedResponse
-	66, // [66:83] is the sub-list for method output_type
-	49, // [49:66] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	44, // 0: sublet.v1.GetTeamsResponse.teams:type_name -> sublet.v1.Team
+	45, // 1: sublet.v1.GetTeamsResponse.idle:type_name -> sublet.v1.Resources
+	4,  // 2: sublet.v1.GetStatusResponse.brokers:type_name -> sublet.v1.BrokerStatus
+	5,  // 3: sublet.v1.GetStatusResponse.members:type_name -> sublet.v1.MemberStatus
+	6,  // 4: sublet.v1.GetStatusResponse.pools:type_name -> sublet.v1.Pool
+	7,  // 5: sublet.v1.GetStatusResponse.totals:type_name -> sublet.v1.Totals
+	46, // 6: sublet.v1.BrokerStatus.last_tick:type_name -> google.protobuf.Duration
+	46, // 7: sublet.v1.BrokerStatus.uptime:type_name -> google.protobuf.Duration
+	39, // 8: sublet.v1.BrokerStatus.ends:type_name -> sublet.v1.BrokerStatus.EndsEntry
+	46, // 9: sublet.v1.MemberStatus.sync_time:type_name -> google.protobuf.Duration
+	7,  // 10: sublet.v1.Pool.totals:type_name -> sublet.v1.Totals
+	40, // 11: sublet.v1.Pool.ends:type_name -> sublet.v1.Pool.EndsEntry
+	45, // 12: sublet.v1.Pool.total:type_name -> sublet.v1.Resources
+	45, // 13: sublet.v1.Totals.capacity:type_name -> sublet.v1.Resources
+	45, // 14: sublet.v1.Totals.services:type_name -> sublet.v1.Resources
+	45, // 15: sublet.v1.Totals.requested:type_name -> sublet.v1.Resources
+	45, // 16: sublet.v1.Totals.batch:type_name -> sublet.v1.Resources
+	45, // 17: sublet.v1.Totals.offer:type_name -> sublet.v1.Resources
+	45, // 18: sublet.v1.Totals.target:type_name -> sublet.v1.Resources
+	45, // 19: sublet.v1.Totals.amount:type_name -> sublet.v1.Resources
+	45, // 20: sublet.v1.Totals.allocated:type_name -> sublet.v1.Resources
+	41, // 21: sublet.v1.Totals.nodes_by_bound:type_name -> sublet.v1.Totals.NodesByBoundEntry
+	42, // 22: sublet.v1.Node.labels:type_name -> sublet.v1.Node.LabelsEntry
+	45, // 23: sublet.v1.Node.capacity:type_name -> sublet.v1.Resources
+	45, // 24: sublet.v1.Node.services:type_name -> sublet.v1.Resources
+	45, // 25: sublet.v1.Node.requested:type_name -> sublet.v1.Resources
+	45, // 26: sublet.v1.Node.reserve:type_name -> sublet.v1.Resources
+	45, // 27: sublet.v1.Node.offer:type_name -> sublet.v1.Resources
+	47, // 28: sublet.v1.Node.grant:type_name -> sublet.v1.Grant
+	45, // 29: sublet.v1.Node.limit:type_name -> sublet.v1.Resources
+	45, // 30: sublet.v1.Node.batch:type_name -> sublet.v1.Resources
+	48, // 31: sublet.v1.Node.drain_by:type_name -> google.protobuf.Timestamp
+	46, // 32: sublet.v1.Node.last_report:type_name -> google.protobuf.Duration
+	46, // 33: sublet.v1.Node.last_renewal:type_name -> google.protobuf.Duration
+	43, // 34: sublet.v1.ListNodesRequest.labels:type_name -> sublet.v1.ListNodesRequest.LabelsEntry
+	8,  // 35: sublet.v1.ListNodesResponse.nodes:type_name -> sublet.v1.Node
+	46, // 36: sublet.v1.MissingNode.missing_for:type_name -> google.protobuf.Duration
+	11, // 37: sublet.v1.ListMissingNodesResponse.nodes:type_name -> sublet.v1.MissingNode
+	8,  // 38: sublet.v1.GetNodeResponse.node:type_name -> sublet.v1.Node
+	48, // 39: sublet.v1.Policy.set_at:type_name -> google.protobuf.Timestamp
+	18, // 40: sublet.v1.PolicyResponse.policy:type_name -> sublet.v1.Policy
+	18, // 41: sublet.v1.ListPoliciesResponse.policies:type_name -> sublet.v1.Policy
+	48, // 42: sublet.v1.PreviewPolicyRequest.at:type_name -> google.protobuf.Timestamp
+	25, // 43: sublet.v1.PreviewPolicyResponse.impacts:type_name -> sublet.v1.Impact
+	45, // 44: sublet.v1.Impact.before:type_name -> sublet.v1.Resources
+	45, // 45: sublet.v1.Impact.after:type_name -> sublet.v1.Resources
+	45, // 46: sublet.v1.Impact.evicted:type_name -> sublet.v1.Resources
+	46, // 47: sublet.v1.DrainRequest.within:type_name -> google.protobuf.Duration
+	48, // 48: sublet.v1.Closure.drain_by:type_name -> google.protobuf.Timestamp
+	48, // 49: sublet.v1.Closure.set_at:type_name -> google.protobuf.Timestamp
+	32, // 50: sublet.v1.ListClosuresResponse.closures:type_name -> sublet.v1.Closure
+	2,  // 51: sublet.v1.OperatorService.GetStatus:input_type -> sublet.v1.GetStatusRequest
+	0,  // 52: sublet.v1.OperatorService.GetTeams:input_type -> sublet.v1.GetTeamsRequest
+	9,  // 53: sublet.v1.OperatorService.ListNodes:input_type -> sublet.v1.ListNodesRequest
+	12, // 54: sublet.v1.OperatorService.ListMissingNodes:input_type -> sublet.v1.ListMissingNodesRequest
+	14, // 55: sublet.v1.OperatorService.GetNode:input_type -> sublet.v1.GetNodeRequest
+	16, // 56: sublet.v1.OperatorService.GetHeatMap:input_type -> sublet.v1.GetHeatMapRequest
+	20, // 57: sublet.v1.OperatorService.GetPolicy:input_type -> sublet.v1.GetPolicyRequest
+	21, // 58: sublet.v1.OperatorService.ListPolicies:input_type -> sublet.v1.ListPoliciesRequest
+	23, // 59: sublet.v1.OperatorService.PreviewPolicy:input_type -> sublet.v1.PreviewPolicyRequest
+	26, // 60: sublet.v1.OperatorService.SetPolicy:input_type -> sublet.v1.SetPolicyRequest
+	27, // 61: sublet.v1.OperatorService.RollBackPolicy:input_type -> sublet.v1.RollBackPolicyRequest
+	28, // 62: sublet.v1.OperatorService.Cordon:input_type -> sublet.v1.CordonRequest
+	29, // 63: sublet.v1.OperatorService.Drain:input_type -> sublet.v1.DrainRequest
+	30, // 64: sublet.v1.OperatorService.Uncordon:input_type -> sublet.v1.UncordonRequest
+	31, // 65: sublet.v1.OperatorService.SetStop:input_type -> sublet.v1.SetStopRequest
+	33, // 66: sublet.v1.OperatorService.ListClosures:input_type -> sublet.v1.ListClosuresRequest
+	35, // 67: sublet.v1.OperatorService.Revoke:input_type -> sublet.v1.RevokeRequest
+	37, // 68: sublet.v1.OperatorService.ListRevoked:input_type -> sublet.v1.ListRevokedRequest
+	3,  // 69: sublet.v1.OperatorService.GetStatus:output_type -> sublet.v1.GetStatusResponse
+	1,  // 70: sublet.v1.OperatorService.GetTeams:output_type -> sublet.v1.GetTeamsResponse
+	10, // 71: sublet.v1.OperatorService.ListNodes:output_type -> sublet.v1.ListNodesResponse
+	13, // 72: sublet.v1.OperatorService.ListMissingNodes:output_type -> sublet.v1.ListMissingNodesResponse
+	15, // 73: sublet.v1.OperatorService.GetNode:output_type -> sublet.v1.GetNodeResponse
+	17, // 74: sublet.v1.OperatorService.GetHeatMap:output_type -> sublet.v1.GetHeatMapResponse
+	19, // 75: sublet.v1.OperatorService.GetPolicy:output_type -> sublet.v1.PolicyResponse
+	22, // 76: sublet.v1.OperatorService.ListPolicies:output_type -> sublet.v1.ListPoliciesResponse
+	24, // 77: sublet.v1.OperatorService.PreviewPolicy:output_type -> sublet.v1.PreviewPolicyResponse
+	19, // 78: sublet.v1.OperatorService.SetPolicy:output_type -> sublet.v1.PolicyResponse
+	19, // 79: sublet.v1.OperatorService.RollBackPolicy:output_type -> sublet.v1.PolicyResponse
+	19, // 80: sublet.v1.OperatorService.Cordon:output_type -> sublet.v1.PolicyResponse
+	19, // 81: sublet.v1.OperatorService.Drain:output_type -> sublet.v1.PolicyResponse
+	19, // 82: sublet.v1.OperatorService.Uncordon:output_type -> sublet.v1.PolicyResponse
+	19, // 83: sublet.v1.OperatorService.SetStop:output_type -> sublet.v1.PolicyResponse
+	34, // 84: sublet.v1.OperatorService.ListClosures:output_type -> sublet.v1.ListClosuresResponse
+	36, // 85: sublet.v1.OperatorService.Revoke:output_type -> sublet.v1.RevokeResponse
+	38, // 86: sublet.v1.OperatorService.ListRevoked:output_type -> sublet.v1.ListRevokedResponse
+	69, // [69:87] is the sub-list for method output_type
+	51, // [51:69] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_sublet_v1_operator_proto_init() }
@@ -3212,16 +3332,16 @@ func file_sublet_v1_operator_proto_init() {
 		return
 	}
 	file_sublet_v1_types_proto_init()
-	file_sublet_v1_operator_proto_msgTypes[1].OneofWrappers = []any{}
-	file_sublet_v1_operator_proto_msgTypes[18].OneofWrappers = []any{}
-	file_sublet_v1_operator_proto_msgTypes[29].OneofWrappers = []any{}
+	file_sublet_v1_operator_proto_msgTypes[3].OneofWrappers = []any{}
+	file_sublet_v1_operator_proto_msgTypes[20].OneofWrappers = []any{}
+	file_sublet_v1_operator_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sublet_v1_operator_proto_rawDesc), len(file_sublet_v1_operator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   42,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

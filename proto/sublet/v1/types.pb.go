@@ -502,6 +502,86 @@ func (x *Outlook) GetHour() *Resources {
 	return nil
 }
 
+// A team of a pool, from the policy. Sublet's own scheduler shares the pool among its teams.
+type Team struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "*" stands for each team that the policy does not name.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Names in certificates, besides the team's own.
+	Members []string `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
+	Weight  float64  `protobuf:"fixed64,3,opt,name=weight,proto3" json:"weight,omitempty"`
+	// The most that its containers may request together. A part that is zero is not capped.
+	Quota         *Resources `protobuf:"bytes,4,opt,name=quota,proto3" json:"quota,omitempty"`
+	MaxPriority   *int32     `protobuf:"varint,5,opt,name=max_priority,json=maxPriority,proto3,oneof" json:"max_priority,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Team) Reset() {
+	*x = Team{}
+	mi := &file_sublet_v1_types_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Team) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Team) ProtoMessage() {}
+
+func (x *Team) ProtoReflect() protoreflect.Message {
+	mi := &file_sublet_v1_types_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Team.ProtoReflect.Descriptor instead.
+func (*Team) Descriptor() ([]byte, []int) {
+	return file_sublet_v1_types_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Team) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Team) GetMembers() []string {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *Team) GetWeight() float64 {
+	if x != nil {
+		return x.Weight
+	}
+	return 0
+}
+
+func (x *Team) GetQuota() *Resources {
+	if x != nil {
+		return x.Quota
+	}
+	return nil
+}
+
+func (x *Team) GetMaxPriority() int32 {
+	if x != nil && x.MaxPriority != nil {
+		return *x.MaxPriority
+	}
+	return 0
+}
+
 // What to run. The ledger keeps only the request and a digest, and no call ever returns a spec.
 type Spec struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -546,7 +626,7 @@ type Spec struct {
 
 func (x *Spec) Reset() {
 	*x = Spec{}
-	mi := &file_sublet_v1_types_proto_msgTypes[3]
+	mi := &file_sublet_v1_types_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -558,7 +638,7 @@ func (x *Spec) String() string {
 func (*Spec) ProtoMessage() {}
 
 func (x *Spec) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_types_proto_msgTypes[3]
+	mi := &file_sublet_v1_types_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -571,7 +651,7 @@ func (x *Spec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Spec.ProtoReflect.Descriptor instead.
 func (*Spec) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_types_proto_rawDescGZIP(), []int{3}
+	return file_sublet_v1_types_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Spec) GetImage() string {
@@ -715,7 +795,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_sublet_v1_types_proto_msgTypes[4]
+	mi := &file_sublet_v1_types_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -727,7 +807,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_types_proto_msgTypes[4]
+	mi := &file_sublet_v1_types_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -740,7 +820,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_types_proto_rawDescGZIP(), []int{4}
+	return file_sublet_v1_types_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *File) GetPath() string {
@@ -782,7 +862,7 @@ type Login struct {
 
 func (x *Login) Reset() {
 	*x = Login{}
-	mi := &file_sublet_v1_types_proto_msgTypes[5]
+	mi := &file_sublet_v1_types_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -794,7 +874,7 @@ func (x *Login) String() string {
 func (*Login) ProtoMessage() {}
 
 func (x *Login) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_types_proto_msgTypes[5]
+	mi := &file_sublet_v1_types_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -807,7 +887,7 @@ func (x *Login) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Login.ProtoReflect.Descriptor instead.
 func (*Login) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_types_proto_rawDescGZIP(), []int{5}
+	return file_sublet_v1_types_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Login) GetUser() string {
@@ -846,7 +926,7 @@ type Container struct {
 
 func (x *Container) Reset() {
 	*x = Container{}
-	mi := &file_sublet_v1_types_proto_msgTypes[6]
+	mi := &file_sublet_v1_types_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -858,7 +938,7 @@ func (x *Container) String() string {
 func (*Container) ProtoMessage() {}
 
 func (x *Container) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_types_proto_msgTypes[6]
+	mi := &file_sublet_v1_types_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -871,7 +951,7 @@ func (x *Container) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Container.ProtoReflect.Descriptor instead.
 func (*Container) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_types_proto_rawDescGZIP(), []int{6}
+	return file_sublet_v1_types_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Container) GetId() string {
@@ -955,7 +1035,7 @@ type End struct {
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_sublet_v1_types_proto_msgTypes[7]
+	mi := &file_sublet_v1_types_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -967,7 +1047,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_types_proto_msgTypes[7]
+	mi := &file_sublet_v1_types_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -980,7 +1060,7 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_types_proto_rawDescGZIP(), []int{7}
+	return file_sublet_v1_types_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *End) GetReason() Reason {
@@ -1033,7 +1113,7 @@ type ContainerUsage struct {
 
 func (x *ContainerUsage) Reset() {
 	*x = ContainerUsage{}
-	mi := &file_sublet_v1_types_proto_msgTypes[8]
+	mi := &file_sublet_v1_types_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1045,7 +1125,7 @@ func (x *ContainerUsage) String() string {
 func (*ContainerUsage) ProtoMessage() {}
 
 func (x *ContainerUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_types_proto_msgTypes[8]
+	mi := &file_sublet_v1_types_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1058,7 +1138,7 @@ func (x *ContainerUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContainerUsage.ProtoReflect.Descriptor instead.
 func (*ContainerUsage) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_types_proto_rawDescGZIP(), []int{8}
+	return file_sublet_v1_types_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ContainerUsage) GetStartedUnixMs() int64 {
@@ -1101,7 +1181,7 @@ type Broker struct {
 
 func (x *Broker) Reset() {
 	*x = Broker{}
-	mi := &file_sublet_v1_types_proto_msgTypes[9]
+	mi := &file_sublet_v1_types_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1113,7 +1193,7 @@ func (x *Broker) String() string {
 func (*Broker) ProtoMessage() {}
 
 func (x *Broker) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_v1_types_proto_msgTypes[9]
+	mi := &file_sublet_v1_types_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1126,7 +1206,7 @@ func (x *Broker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Broker.ProtoReflect.Descriptor instead.
 func (*Broker) Descriptor() ([]byte, []int) {
-	return file_sublet_v1_types_proto_rawDescGZIP(), []int{9}
+	return file_sublet_v1_types_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Broker) GetName() string {
@@ -1168,7 +1248,14 @@ const file_sublet_v1_types_proto_rawDesc = "" +
 	"\x06minute\x18\x01 \x01(\v2\x14.sublet.v1.ResourcesR\x06minute\x125\n" +
 	"\vten_minutes\x18\x02 \x01(\v2\x14.sublet.v1.ResourcesR\n" +
 	"tenMinutes\x12(\n" +
-	"\x04hour\x18\x03 \x01(\v2\x14.sublet.v1.ResourcesR\x04hour\"\xf7\x05\n" +
+	"\x04hour\x18\x03 \x01(\v2\x14.sublet.v1.ResourcesR\x04hour\"\xb1\x01\n" +
+	"\x04Team\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\amembers\x18\x02 \x03(\tR\amembers\x12\x16\n" +
+	"\x06weight\x18\x03 \x01(\x01R\x06weight\x12*\n" +
+	"\x05quota\x18\x04 \x01(\v2\x14.sublet.v1.ResourcesR\x05quota\x12&\n" +
+	"\fmax_priority\x18\x05 \x01(\x05H\x00R\vmaxPriority\x88\x01\x01B\x0f\n" +
+	"\r_max_priority\"\xf7\x05\n" +
 	"\x04Spec\x12\x14\n" +
 	"\x05image\x18\x01 \x01(\tR\x05image\x12\x18\n" +
 	"\acommand\x18\x02 \x03(\tR\acommand\x12\x12\n" +
@@ -1276,7 +1363,7 @@ func file_sublet_v1_types_proto_rawDescGZIP() []byte {
 }
 
 var file_sublet_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_sublet_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_sublet_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_sublet_v1_types_proto_goTypes = []any{
 	(State)(0),                    // 0: sublet.v1.State
 	(Reason)(0),                   // 1: sublet.v1.Reason
@@ -1284,17 +1371,18 @@ var file_sublet_v1_types_proto_goTypes = []any{
 	(*Resources)(nil),             // 3: sublet.v1.Resources
 	(*Grant)(nil),                 // 4: sublet.v1.Grant
 	(*Outlook)(nil),               // 5: sublet.v1.Outlook
-	(*Spec)(nil),                  // 6: sublet.v1.Spec
-	(*File)(nil),                  // 7: sublet.v1.File
-	(*Login)(nil),                 // 8: sublet.v1.Login
-	(*Container)(nil),             // 9: sublet.v1.Container
-	(*End)(nil),                   // 10: sublet.v1.End
-	(*ContainerUsage)(nil),        // 11: sublet.v1.ContainerUsage
-	(*Broker)(nil),                // 12: sublet.v1.Broker
-	nil,                           // 13: sublet.v1.Spec.EnvEntry
-	nil,                           // 14: sublet.v1.Spec.LabelsEntry
-	(*durationpb.Duration)(nil),   // 15: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 16: google.protobuf.Timestamp
+	(*Team)(nil),                  // 6: sublet.v1.Team
+	(*Spec)(nil),                  // 7: sublet.v1.Spec
+	(*File)(nil),                  // 8: sublet.v1.File
+	(*Login)(nil),                 // 9: sublet.v1.Login
+	(*Container)(nil),             // 10: sublet.v1.Container
+	(*End)(nil),                   // 11: sublet.v1.End
+	(*ContainerUsage)(nil),        // 12: sublet.v1.ContainerUsage
+	(*Broker)(nil),                // 13: sublet.v1.Broker
+	nil,                           // 14: sublet.v1.Spec.EnvEntry
+	nil,                           // 15: sublet.v1.Spec.LabelsEntry
+	(*durationpb.Duration)(nil),   // 16: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 17: google.protobuf.Timestamp
 }
 var file_sublet_v1_types_proto_depIdxs = []int32{
 	3,  // 0: sublet.v1.Grant.target:type_name -> sublet.v1.Resources
@@ -1304,25 +1392,26 @@ var file_sublet_v1_types_proto_depIdxs = []int32{
 	3,  // 4: sublet.v1.Outlook.minute:type_name -> sublet.v1.Resources
 	3,  // 5: sublet.v1.Outlook.ten_minutes:type_name -> sublet.v1.Resources
 	3,  // 6: sublet.v1.Outlook.hour:type_name -> sublet.v1.Resources
-	13, // 7: sublet.v1.Spec.env:type_name -> sublet.v1.Spec.EnvEntry
-	7,  // 8: sublet.v1.Spec.files:type_name -> sublet.v1.File
-	8,  // 9: sublet.v1.Spec.login:type_name -> sublet.v1.Login
-	3,  // 10: sublet.v1.Spec.request:type_name -> sublet.v1.Resources
-	15, // 11: sublet.v1.Spec.notice:type_name -> google.protobuf.Duration
-	15, // 12: sublet.v1.Spec.deadline:type_name -> google.protobuf.Duration
-	14, // 13: sublet.v1.Spec.labels:type_name -> sublet.v1.Spec.LabelsEntry
-	3,  // 14: sublet.v1.Container.request:type_name -> sublet.v1.Resources
-	0,  // 15: sublet.v1.Container.state:type_name -> sublet.v1.State
-	10, // 16: sublet.v1.Container.end:type_name -> sublet.v1.End
-	2,  // 17: sublet.v1.Container.refusal:type_name -> sublet.v1.Refusal
-	16, // 18: sublet.v1.Container.ended_at:type_name -> google.protobuf.Timestamp
-	1,  // 19: sublet.v1.End.reason:type_name -> sublet.v1.Reason
-	11, // 20: sublet.v1.End.usage:type_name -> sublet.v1.ContainerUsage
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	3,  // 7: sublet.v1.Team.quota:type_name -> sublet.v1.Resources
+	14, // 8: sublet.v1.Spec.env:type_name -> sublet.v1.Spec.EnvEntry
+	8,  // 9: sublet.v1.Spec.files:type_name -> sublet.v1.File
+	9,  // 10: sublet.v1.Spec.login:type_name -> sublet.v1.Login
+	3,  // 11: sublet.v1.Spec.request:type_name -> sublet.v1.Resources
+	16, // 12: sublet.v1.Spec.notice:type_name -> google.protobuf.Duration
+	16, // 13: sublet.v1.Spec.deadline:type_name -> google.protobuf.Duration
+	15, // 14: sublet.v1.Spec.labels:type_name -> sublet.v1.Spec.LabelsEntry
+	3,  // 15: sublet.v1.Container.request:type_name -> sublet.v1.Resources
+	0,  // 16: sublet.v1.Container.state:type_name -> sublet.v1.State
+	11, // 17: sublet.v1.Container.end:type_name -> sublet.v1.End
+	2,  // 18: sublet.v1.Container.refusal:type_name -> sublet.v1.Refusal
+	17, // 19: sublet.v1.Container.ended_at:type_name -> google.protobuf.Timestamp
+	1,  // 20: sublet.v1.End.reason:type_name -> sublet.v1.Reason
+	12, // 21: sublet.v1.End.usage:type_name -> sublet.v1.ContainerUsage
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_sublet_v1_types_proto_init() }
@@ -1330,13 +1419,14 @@ func file_sublet_v1_types_proto_init() {
 	if File_sublet_v1_types_proto != nil {
 		return
 	}
+	file_sublet_v1_types_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sublet_v1_types_proto_rawDesc), len(file_sublet_v1_types_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

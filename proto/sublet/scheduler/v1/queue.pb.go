@@ -112,12 +112,15 @@ type Task struct {
 	LastContainer string `protobuf:"bytes,9,opt,name=last_container,json=lastContainer,proto3" json:"last_container,omitempty"`
 	// ROLE/NAME, from the certificate that submitted it. Empty if release 0.1.0 took it, as is submitted_at.
 	Owner string `protobuf:"bytes,10,opt,name=owner,proto3" json:"owner,omitempty"`
-	// The tasks that one Submit adds are a job. Its id is that of the first.
+	// The id of the first task that was submitted with it. JobService knows it if that was through SubmitJob.
 	Job         uint64                 `protobuf:"varint,11,opt,name=job,proto3" json:"job,omitempty"`
 	SubmittedAt *timestamppb.Timestamp `protobuf:"bytes,12,opt,name=submitted_at,json=submittedAt,proto3" json:"submitted_at,omitempty"`
 	// When its newest container was acknowledged.
-	StartedAt     *timestamppb.Timestamp `protobuf:"bytes,13,opt,name=started_at,json=startedAt,proto3" json:"started_at,omitempty"`
-	FinishedAt    *timestamppb.Timestamp `protobuf:"bytes,14,opt,name=finished_at,json=finishedAt,proto3" json:"finished_at,omitempty"`
+	StartedAt  *timestamppb.Timestamp `protobuf:"bytes,13,opt,name=started_at,json=startedAt,proto3" json:"started_at,omitempty"`
+	FinishedAt *timestamppb.Timestamp `protobuf:"bytes,14,opt,name=finished_at,json=finishedAt,proto3" json:"finished_at,omitempty"`
+	Team       string                 `protobuf:"bytes,15,opt,name=team,proto3" json:"team,omitempty"`
+	// How many times it ran again after an exit with a code other than 0.
+	Retries       uint32 `protobuf:"varint,16,opt,name=retries,proto3" json:"retries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -248,6 +251,20 @@ func (x *Task) GetFinishedAt() *timestamppb.Timestamp {
 		return x.FinishedAt
 	}
 	return nil
+}
+
+func (x *Task) GetTeam() string {
+	if x != nil {
+		return x.Team
+	}
+	return ""
+}
+
+func (x *Task) GetRetries() uint32 {
+	if x != nil {
+		return x.Retries
+	}
+	return 0
 }
 
 // A task to add.
@@ -491,7 +508,9 @@ type ListRequest struct {
 	// Zero means 500. At most 10,000.
 	PageSize uint32 `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	// Zero, or the last reply's next.
-	From          uint64 `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`
+	From uint64 `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`
+	// Only the tasks of this job.
+	Job           uint64 `protobuf:"varint,4,opt,name=job,proto3" json:"job,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -543,6 +562,13 @@ func (x *ListRequest) GetPageSize() uint32 {
 func (x *ListRequest) GetFrom() uint64 {
 	if x != nil {
 		return x.From
+	}
+	return 0
+}
+
+func (x *ListRequest) GetJob() uint64 {
+	if x != nil {
+		return x.Job
 	}
 	return 0
 }
@@ -904,7 +930,7 @@ var File_sublet_scheduler_v1_queue_proto protoreflect.FileDescriptor
 
 const file_sublet_scheduler_v1_queue_proto_rawDesc = "" +
 	"\n" +
-	"\x1fsublet/scheduler/v1/queue.proto\x12\x13sublet.scheduler.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15sublet/v1/types.proto\"\xee\x03\n" +
+	"\x1fsublet/scheduler/v1/queue.proto\x12\x13sublet.scheduler.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15sublet/v1/types.proto\"\x9c\x04\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x124\n" +
@@ -924,7 +950,9 @@ const file_sublet_scheduler_v1_queue_proto_rawDesc = "" +
 	"\n" +
 	"started_at\x18\r \x01(\v2\x1a.google.protobuf.TimestampR\tstartedAt\x12;\n" +
 	"\vfinished_at\x18\x0e \x01(\v2\x1a.google.protobuf.TimestampR\n" +
-	"finishedAt\"C\n" +
+	"finishedAt\x12\x12\n" +
+	"\x04team\x18\x0f \x01(\tR\x04team\x12\x18\n" +
+	"\aretries\x18\x10 \x01(\rR\aretries\"C\n" +
 	"\n" +
 	"Submission\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12#\n" +
@@ -937,11 +965,12 @@ const file_sublet_scheduler_v1_queue_proto_rawDesc = "" +
 	"GetRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\"<\n" +
 	"\vGetResponse\x12-\n" +
-	"\x04task\x18\x01 \x01(\v2\x19.sublet.scheduler.v1.TaskR\x04task\"v\n" +
+	"\x04task\x18\x01 \x01(\v2\x19.sublet.scheduler.v1.TaskR\x04task\"\x88\x01\n" +
 	"\vListRequest\x126\n" +
 	"\x06states\x18\x01 \x03(\x0e2\x1e.sublet.scheduler.v1.TaskStateR\x06states\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x12\n" +
-	"\x04from\x18\x03 \x01(\x04R\x04from\"S\n" +
+	"\x04from\x18\x03 \x01(\x04R\x04from\x12\x10\n" +
+	"\x03job\x18\x04 \x01(\x04R\x03job\"S\n" +
 	"\fListResponse\x12/\n" +
 	"\x05tasks\x18\x01 \x03(\v2\x19.sublet.scheduler.v1.TaskR\x05tasks\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\"R\n" +

@@ -314,7 +314,12 @@ type Change struct {
 	Rows [][]byte  `protobuf:"bytes,2,rep,name=rows,proto3" json:"rows,omitempty"`
 	Keys []*KeyRow `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`
 	// A leader's first. It drops the specs whose change never came.
-	First         bool `protobuf:"varint,4,opt,name=first,proto3" json:"first,omitempty"`
+	First bool      `protobuf:"varint,4,opt,name=first,proto3" json:"first,omitempty"`
+	Jobs  []*JobRow `protobuf:"bytes,5,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	// To be added to the stored sums.
+	Usage []*UsageRow `protobuf:"bytes,6,rep,name=usage,proto3" json:"usage,omitempty"`
+	// Set if they have changed.
+	Teams         *Teams `protobuf:"bytes,7,opt,name=teams,proto3" json:"teams,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -377,6 +382,195 @@ func (x *Change) GetFirst() bool {
 	return false
 }
 
+func (x *Change) GetJobs() []*JobRow {
+	if x != nil {
+		return x.Jobs
+	}
+	return nil
+}
+
+func (x *Change) GetUsage() []*UsageRow {
+	if x != nil {
+		return x.Usage
+	}
+	return nil
+}
+
+func (x *Change) GetTeams() *Teams {
+	if x != nil {
+		return x.Teams
+	}
+	return nil
+}
+
+// A job's state.
+type JobRow struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Job   *Job                   `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
+	// A sublet.v1.Spec. It is sent only with a new job, and stored apart.
+	Spec          []byte  `protobuf:"bytes,2,opt,name=spec,proto3" json:"spec,omitempty"`
+	SpecBytes     int32   `protobuf:"varint,3,opt,name=spec_bytes,json=specBytes,proto3" json:"spec_bytes,omitempty"`
+	Key           *KeyRow `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JobRow) Reset() {
+	*x = JobRow{}
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JobRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JobRow) ProtoMessage() {}
+
+func (x *JobRow) ProtoReflect() protoreflect.Message {
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JobRow.ProtoReflect.Descriptor instead.
+func (*JobRow) Descriptor() ([]byte, []int) {
+	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *JobRow) GetJob() *Job {
+	if x != nil {
+		return x.Job
+	}
+	return nil
+}
+
+func (x *JobRow) GetSpec() []byte {
+	if x != nil {
+		return x.Spec
+	}
+	return nil
+}
+
+func (x *JobRow) GetSpecBytes() int32 {
+	if x != nil {
+		return x.SpecBytes
+	}
+	return 0
+}
+
+func (x *JobRow) GetKey() *KeyRow {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+// Usage in one day, counted from 1970.
+type UsageRow struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Day           uint32                 `protobuf:"varint,1,opt,name=day,proto3" json:"day,omitempty"`
+	Usage         *Usage                 `protobuf:"bytes,2,opt,name=usage,proto3" json:"usage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsageRow) Reset() {
+	*x = UsageRow{}
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsageRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsageRow) ProtoMessage() {}
+
+func (x *UsageRow) ProtoReflect() protoreflect.Message {
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsageRow.ProtoReflect.Descriptor instead.
+func (*UsageRow) Descriptor() ([]byte, []int) {
+	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *UsageRow) GetDay() uint32 {
+	if x != nil {
+		return x.Day
+	}
+	return 0
+}
+
+func (x *UsageRow) GetUsage() *Usage {
+	if x != nil {
+		return x.Usage
+	}
+	return nil
+}
+
+// The pool's teams, as its policy last had them.
+type Teams struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Teams         []*v1.Team             `protobuf:"bytes,1,rep,name=teams,proto3" json:"teams,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Teams) Reset() {
+	*x = Teams{}
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Teams) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Teams) ProtoMessage() {}
+
+func (x *Teams) ProtoReflect() protoreflect.Message {
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Teams.ProtoReflect.Descriptor instead.
+func (*Teams) Descriptor() ([]byte, []int) {
+	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Teams) GetTeams() []*v1.Team {
+	if x != nil {
+		return x.Teams
+	}
+	return nil
+}
+
 // How far a queue has come.
 type Progress struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -391,7 +585,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[5]
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -403,7 +597,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[5]
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -416,7 +610,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{5}
+	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Progress) GetNextTask() uint64 {
@@ -468,13 +662,19 @@ type Row struct {
 	Kind          string                 `protobuf:"bytes,16,opt,name=kind,proto3" json:"kind,omitempty"`
 	SpecBytes     int32                  `protobuf:"varint,17,opt,name=spec_bytes,json=specBytes,proto3" json:"spec_bytes,omitempty"`
 	Keyed         bool                   `protobuf:"varint,18,opt,name=keyed,proto3" json:"keyed,omitempty"`
+	Team          string                 `protobuf:"bytes,19,opt,name=team,proto3" json:"team,omitempty"`
+	Retries       uint32                 `protobuf:"varint,20,opt,name=retries,proto3" json:"retries,omitempty"`
+	// Its job has a JobRow, and the spec under its id, if there is one, holds only what it adds to the job's.
+	Listed bool `protobuf:"varint,21,opt,name=listed,proto3" json:"listed,omitempty"`
+	// The last container whose end it has taken.
+	Counted       string `protobuf:"bytes,22,opt,name=counted,proto3" json:"counted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[6]
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -486,7 +686,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[6]
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -499,7 +699,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{6}
+	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Row) GetId() uint64 {
@@ -628,6 +828,34 @@ func (x *Row) GetKeyed() bool {
 	return false
 }
 
+func (x *Row) GetTeam() string {
+	if x != nil {
+		return x.Team
+	}
+	return ""
+}
+
+func (x *Row) GetRetries() uint32 {
+	if x != nil {
+		return x.Retries
+	}
+	return 0
+}
+
+func (x *Row) GetListed() bool {
+	if x != nil {
+		return x.Listed
+	}
+	return false
+}
+
+func (x *Row) GetCounted() string {
+	if x != nil {
+		return x.Counted
+	}
+	return ""
+}
+
 // A key, and the task that it names.
 type KeyRow struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -642,7 +870,7 @@ type KeyRow struct {
 
 func (x *KeyRow) Reset() {
 	*x = KeyRow{}
-	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[7]
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -654,7 +882,7 @@ func (x *KeyRow) String() string {
 func (*KeyRow) ProtoMessage() {}
 
 func (x *KeyRow) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[7]
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -667,7 +895,7 @@ func (x *KeyRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRow.ProtoReflect.Descriptor instead.
 func (*KeyRow) Descriptor() ([]byte, []int) {
-	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{7}
+	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *KeyRow) GetId() uint64 {
@@ -709,7 +937,7 @@ type Finished struct {
 
 func (x *Finished) Reset() {
 	*x = Finished{}
-	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[8]
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -721,7 +949,7 @@ func (x *Finished) String() string {
 func (*Finished) ProtoMessage() {}
 
 func (x *Finished) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[8]
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -734,7 +962,7 @@ func (x *Finished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finished.ProtoReflect.Descriptor instead.
 func (*Finished) Descriptor() ([]byte, []int) {
-	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{8}
+	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Finished) GetAgeMicros() int64 {
@@ -772,7 +1000,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[9]
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -784,7 +1012,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[9]
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -797,7 +1025,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{9}
+	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Head) GetFormat() uint32 {
@@ -875,7 +1103,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[10]
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -887,7 +1115,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[10]
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -900,7 +1128,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{10}
+	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *History) GetFirst() uint64 {
@@ -928,7 +1156,7 @@ var File_sublet_scheduler_v1_store_proto protoreflect.FileDescriptor
 
 const file_sublet_scheduler_v1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x1fsublet/scheduler/v1/store.proto\x12\x13sublet.scheduler.v1\x1a\x1fsublet/scheduler/v1/queue.proto\x1a\x15sublet/v1/types.proto\"\x92\x01\n" +
+	"\x1fsublet/scheduler/v1/store.proto\x12\x13sublet.scheduler.v1\x1a\x1esublet/scheduler/v1/jobs.proto\x1a\x1fsublet/scheduler/v1/queue.proto\x1a\x15sublet/v1/types.proto\"\x92\x01\n" +
 	"\x05Frame\x12\x14\n" +
 	"\x05queue\x18\x01 \x01(\tR\x05queue\x12\x1b\n" +
 	"\tnext_task\x18\x02 \x01(\x04R\bnextTask\x12\x1f\n" +
@@ -952,19 +1180,33 @@ const file_sublet_scheduler_v1_store_proto_rawDesc = "" +
 	"\x06change\x18\x04 \x01(\v2\x1b.sublet.scheduler.v1.ChangeR\x06change\".\n" +
 	"\bAddition\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
-	"\x04spec\x18\x02 \x01(\fR\x04spec\"\x9e\x01\n" +
+	"\x04spec\x18\x02 \x01(\fR\x04spec\"\xb6\x02\n" +
 	"\x06Change\x129\n" +
 	"\bprogress\x18\x01 \x01(\v2\x1d.sublet.scheduler.v1.ProgressR\bprogress\x12\x12\n" +
 	"\x04rows\x18\x02 \x03(\fR\x04rows\x12/\n" +
 	"\x04keys\x18\x03 \x03(\v2\x1b.sublet.scheduler.v1.KeyRowR\x04keys\x12\x14\n" +
-	"\x05first\x18\x04 \x01(\bR\x05first\"\x85\x01\n" +
+	"\x05first\x18\x04 \x01(\bR\x05first\x12/\n" +
+	"\x04jobs\x18\x05 \x03(\v2\x1b.sublet.scheduler.v1.JobRowR\x04jobs\x123\n" +
+	"\x05usage\x18\x06 \x03(\v2\x1d.sublet.scheduler.v1.UsageRowR\x05usage\x120\n" +
+	"\x05teams\x18\a \x01(\v2\x1a.sublet.scheduler.v1.TeamsR\x05teams\"\x96\x01\n" +
+	"\x06JobRow\x12*\n" +
+	"\x03job\x18\x01 \x01(\v2\x18.sublet.scheduler.v1.JobR\x03job\x12\x12\n" +
+	"\x04spec\x18\x02 \x01(\fR\x04spec\x12\x1d\n" +
+	"\n" +
+	"spec_bytes\x18\x03 \x01(\x05R\tspecBytes\x12-\n" +
+	"\x03key\x18\x04 \x01(\v2\x1b.sublet.scheduler.v1.KeyRowR\x03key\"N\n" +
+	"\bUsageRow\x12\x10\n" +
+	"\x03day\x18\x01 \x01(\rR\x03day\x120\n" +
+	"\x05usage\x18\x02 \x01(\v2\x1a.sublet.scheduler.v1.UsageR\x05usage\".\n" +
+	"\x05Teams\x12%\n" +
+	"\x05teams\x18\x01 \x03(\v2\x0f.sublet.v1.TeamR\x05teams\"\x85\x01\n" +
 	"\bProgress\x12\x1b\n" +
 	"\tnext_task\x18\x01 \x01(\x04R\bnextTask\x12\x1c\n" +
 	"\tsubmitted\x18\x02 \x01(\x04R\tsubmitted\x12\x1f\n" +
 	"\vread_cursor\x18\x03 \x01(\tR\n" +
 	"readCursor\x12\x1d\n" +
 	"\n" +
-	"age_micros\x18\x04 \x01(\x03R\tageMicros\"\x81\x04\n" +
+	"age_micros\x18\x04 \x01(\x03R\tageMicros\"\xe1\x04\n" +
 	"\x03Row\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x14\n" +
@@ -988,7 +1230,11 @@ const file_sublet_scheduler_v1_store_proto_rawDesc = "" +
 	"\x04kind\x18\x10 \x01(\tR\x04kind\x12\x1d\n" +
 	"\n" +
 	"spec_bytes\x18\x11 \x01(\x05R\tspecBytes\x12\x14\n" +
-	"\x05keyed\x18\x12 \x01(\bR\x05keyed\"X\n" +
+	"\x05keyed\x18\x12 \x01(\bR\x05keyed\x12\x12\n" +
+	"\x04team\x18\x13 \x01(\tR\x04team\x12\x18\n" +
+	"\aretries\x18\x14 \x01(\rR\aretries\x12\x16\n" +
+	"\x06listed\x18\x15 \x01(\bR\x06listed\x12\x18\n" +
+	"\acounted\x18\x16 \x01(\tR\acounted\"X\n" +
 	"\x06KeyRow\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05scope\x18\x02 \x01(\tR\x05scope\x12\x10\n" +
@@ -1025,42 +1271,55 @@ func file_sublet_scheduler_v1_store_proto_rawDescGZIP() []byte {
 	return file_sublet_scheduler_v1_store_proto_rawDescData
 }
 
-var file_sublet_scheduler_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_sublet_scheduler_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_sublet_scheduler_v1_store_proto_goTypes = []any{
 	(*Frame)(nil),      // 0: sublet.scheduler.v1.Frame
 	(*StoredTask)(nil), // 1: sublet.scheduler.v1.StoredTask
 	(*Entry)(nil),      // 2: sublet.scheduler.v1.Entry
 	(*Addition)(nil),   // 3: sublet.scheduler.v1.Addition
 	(*Change)(nil),     // 4: sublet.scheduler.v1.Change
-	(*Progress)(nil),   // 5: sublet.scheduler.v1.Progress
-	(*Row)(nil),        // 6: sublet.scheduler.v1.Row
-	(*KeyRow)(nil),     // 7: sublet.scheduler.v1.KeyRow
-	(*Finished)(nil),   // 8: sublet.scheduler.v1.Finished
-	(*Head)(nil),       // 9: sublet.scheduler.v1.Head
-	(*History)(nil),    // 10: sublet.scheduler.v1.History
-	(*Task)(nil),       // 11: sublet.scheduler.v1.Task
-	(*v1.Spec)(nil),    // 12: sublet.v1.Spec
-	(TaskState)(0),     // 13: sublet.scheduler.v1.TaskState
-	(*v1.End)(nil),     // 14: sublet.v1.End
+	(*JobRow)(nil),     // 5: sublet.scheduler.v1.JobRow
+	(*UsageRow)(nil),   // 6: sublet.scheduler.v1.UsageRow
+	(*Teams)(nil),      // 7: sublet.scheduler.v1.Teams
+	(*Progress)(nil),   // 8: sublet.scheduler.v1.Progress
+	(*Row)(nil),        // 9: sublet.scheduler.v1.Row
+	(*KeyRow)(nil),     // 10: sublet.scheduler.v1.KeyRow
+	(*Finished)(nil),   // 11: sublet.scheduler.v1.Finished
+	(*Head)(nil),       // 12: sublet.scheduler.v1.Head
+	(*History)(nil),    // 13: sublet.scheduler.v1.History
+	(*Task)(nil),       // 14: sublet.scheduler.v1.Task
+	(*v1.Spec)(nil),    // 15: sublet.v1.Spec
+	(*Job)(nil),        // 16: sublet.scheduler.v1.Job
+	(*Usage)(nil),      // 17: sublet.scheduler.v1.Usage
+	(*v1.Team)(nil),    // 18: sublet.v1.Team
+	(TaskState)(0),     // 19: sublet.scheduler.v1.TaskState
+	(*v1.End)(nil),     // 20: sublet.v1.End
 }
 var file_sublet_scheduler_v1_store_proto_depIdxs = []int32{
 	1,  // 0: sublet.scheduler.v1.Frame.tasks:type_name -> sublet.scheduler.v1.StoredTask
-	11, // 1: sublet.scheduler.v1.StoredTask.task:type_name -> sublet.scheduler.v1.Task
-	12, // 2: sublet.scheduler.v1.StoredTask.spec:type_name -> sublet.v1.Spec
+	14, // 1: sublet.scheduler.v1.StoredTask.task:type_name -> sublet.scheduler.v1.Task
+	15, // 2: sublet.scheduler.v1.StoredTask.spec:type_name -> sublet.v1.Spec
 	3,  // 3: sublet.scheduler.v1.Entry.added:type_name -> sublet.scheduler.v1.Addition
 	4,  // 4: sublet.scheduler.v1.Entry.change:type_name -> sublet.scheduler.v1.Change
-	5,  // 5: sublet.scheduler.v1.Change.progress:type_name -> sublet.scheduler.v1.Progress
-	7,  // 6: sublet.scheduler.v1.Change.keys:type_name -> sublet.scheduler.v1.KeyRow
-	13, // 7: sublet.scheduler.v1.Row.state:type_name -> sublet.scheduler.v1.TaskState
-	14, // 8: sublet.scheduler.v1.Row.end:type_name -> sublet.v1.End
-	5,  // 9: sublet.scheduler.v1.Head.progress:type_name -> sublet.scheduler.v1.Progress
-	10, // 10: sublet.scheduler.v1.Head.keyed:type_name -> sublet.scheduler.v1.History
-	10, // 11: sublet.scheduler.v1.Head.unkeyed:type_name -> sublet.scheduler.v1.History
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	8,  // 5: sublet.scheduler.v1.Change.progress:type_name -> sublet.scheduler.v1.Progress
+	10, // 6: sublet.scheduler.v1.Change.keys:type_name -> sublet.scheduler.v1.KeyRow
+	5,  // 7: sublet.scheduler.v1.Change.jobs:type_name -> sublet.scheduler.v1.JobRow
+	6,  // 8: sublet.scheduler.v1.Change.usage:type_name -> sublet.scheduler.v1.UsageRow
+	7,  // 9: sublet.scheduler.v1.Change.teams:type_name -> sublet.scheduler.v1.Teams
+	16, // 10: sublet.scheduler.v1.JobRow.job:type_name -> sublet.scheduler.v1.Job
+	10, // 11: sublet.scheduler.v1.JobRow.key:type_name -> sublet.scheduler.v1.KeyRow
+	17, // 12: sublet.scheduler.v1.UsageRow.usage:type_name -> sublet.scheduler.v1.Usage
+	18, // 13: sublet.scheduler.v1.Teams.teams:type_name -> sublet.v1.Team
+	19, // 14: sublet.scheduler.v1.Row.state:type_name -> sublet.scheduler.v1.TaskState
+	20, // 15: sublet.scheduler.v1.Row.end:type_name -> sublet.v1.End
+	8,  // 16: sublet.scheduler.v1.Head.progress:type_name -> sublet.scheduler.v1.Progress
+	13, // 17: sublet.scheduler.v1.Head.keyed:type_name -> sublet.scheduler.v1.History
+	13, // 18: sublet.scheduler.v1.Head.unkeyed:type_name -> sublet.scheduler.v1.History
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_sublet_scheduler_v1_store_proto_init() }
@@ -1068,6 +1327,7 @@ func file_sublet_scheduler_v1_store_proto_init() {
 	if File_sublet_scheduler_v1_store_proto != nil {
 		return
 	}
+	file_sublet_scheduler_v1_jobs_proto_init()
 	file_sublet_scheduler_v1_queue_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1075,7 +1335,7 @@ func file_sublet_scheduler_v1_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sublet_scheduler_v1_store_proto_rawDesc), len(file_sublet_scheduler_v1_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -39,6 +39,9 @@ const (
 	// OperatorServiceGetStatusProcedure is the fully-qualified name of the OperatorService's GetStatus
 	// RPC.
 	OperatorServiceGetStatusProcedure = "/sublet.v1.OperatorService/GetStatus"
+	// OperatorServiceGetTeamsProcedure is the fully-qualified name of the OperatorService's GetTeams
+	// RPC.
+	OperatorServiceGetTeamsProcedure = "/sublet.v1.OperatorService/GetTeams"
 	// OperatorServiceListNodesProcedure is the fully-qualified name of the OperatorService's ListNodes
 	// RPC.
 	OperatorServiceListNodesProcedure = "/sublet.v1.OperatorService/ListNodes"
@@ -88,6 +91,8 @@ const (
 type OperatorServiceClient interface {
 	// Returns the state of the brokers, the ledger and the pools. It answers even without a quorum.
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
+	// Returns a pool's teams, and what is idle in it. The pool's scheduler may call it too.
+	GetTeams(context.Context, *v1.GetTeamsRequest) (*v1.GetTeamsResponse, error)
 	// Lists linked nodes in order of name or of a figure.
 	ListNodes(context.Context, *v1.ListNodesRequest) (*v1.ListNodesResponse, error)
 	// Lists, in order of name, the nodes that have no link and had one within the last day. It needs a quorum.
@@ -137,6 +142,13 @@ func NewOperatorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			httpClient,
 			baseURL+OperatorServiceGetStatusProcedure,
 			connect.WithSchema(operatorServiceMethods.ByName("GetStatus")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		getTeams: connect.NewClient[v1.GetTeamsRequest, v1.GetTeamsResponse](
+			httpClient,
+			baseURL+OperatorServiceGetTeamsProcedure,
+			connect.WithSchema(operatorServiceMethods.ByName("GetTeams")),
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
@@ -251,6 +263,7 @@ func NewOperatorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 // operatorServiceClient implements OperatorServiceClient.
 type operatorServiceClient struct {
 	getStatus        *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
+	getTeams         *connect.Client[v1.GetTeamsRequest, v1.GetTeamsResponse]
 	listNodes        *connect.Client[v1.ListNodesRequest, v1.ListNodesResponse]
 	listMissingNodes *connect.Client[v1.ListMissingNodesRequest, v1.ListMissingNodesResponse]
 	getNode          *connect.Client[v1.GetNodeRequest, v1.GetNodeResponse]
@@ -272,6 +285,15 @@ type operatorServiceClient struct {
 // GetStatus calls sublet.v1.OperatorService.GetStatus.
 func (c *operatorServiceClient) GetStatus(ctx context.Context, req *v1.GetStatusRequest) (*v1.GetStatusResponse, error) {
 	response, err := c.getStatus.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetTeams calls sublet.v1.OperatorService.GetTeams.
+func (c *operatorServiceClient) GetTeams(ctx context.Context, req *v1.GetTeamsRequest) (*v1.GetTeamsResponse, error) {
+	response, err := c.getTeams.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -426,6 +448,8 @@ func (c *operatorServiceClient) ListRevoked(ctx context.Context, req *v1.ListRev
 type OperatorServiceHandler interface {
 	// Returns the state of the brokers, the ledger and the pools. It answers even without a quorum.
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
+	// Returns a pool's teams, and what is idle in it. The pool's scheduler may call it too.
+	GetTeams(context.Context, *v1.GetTeamsRequest) (*v1.GetTeamsResponse, error)
 	// Lists linked nodes in order of name or of a figure.
 	ListNodes(context.Context, *v1.ListNodesRequest) (*v1.ListNodesResponse, error)
 	// Lists, in order of name, the nodes that have no link and had one within the last day. It needs a quorum.
@@ -471,6 +495,13 @@ func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.Handl
 		OperatorServiceGetStatusProcedure,
 		svc.GetStatus,
 		connect.WithSchema(operatorServiceMethods.ByName("GetStatus")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	operatorServiceGetTeamsHandler := connect.NewUnaryHandlerSimple(
+		OperatorServiceGetTeamsProcedure,
+		svc.GetTeams,
+		connect.WithSchema(operatorServiceMethods.ByName("GetTeams")),
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
@@ -583,6 +614,8 @@ func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.Handl
 		switch r.URL.Path {
 		case OperatorServiceGetStatusProcedure:
 			operatorServiceGetStatusHandler.ServeHTTP(w, r)
+		case OperatorServiceGetTeamsProcedure:
+			operatorServiceGetTeamsHandler.ServeHTTP(w, r)
 		case OperatorServiceListNodesProcedure:
 			operatorServiceListNodesHandler.ServeHTTP(w, r)
 		case OperatorServiceListMissingNodesProcedure:
@@ -626,6 +659,10 @@ type UnimplementedOperatorServiceHandler struct{}
 
 func (UnimplementedOperatorServiceHandler) GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sublet.v1.OperatorService.GetStatus is not implemented"))
+}
+
+func (UnimplementedOperatorServiceHandler) GetTeams(context.Context, *v1.GetTeamsRequest) (*v1.GetTeamsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("sublet.v1.OperatorService.GetTeams is not implemented"))
 }
 
 func (UnimplementedOperatorServiceHandler) ListNodes(context.Context, *v1.ListNodesRequest) (*v1.ListNodesResponse, error) {

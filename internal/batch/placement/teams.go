@@ -1,0 +1,154 @@
+package placement
+
+import (
+	"math"
+	"slices"
+
+	"sublet.example/sublet/grant"
+)
+
+// fairMargin is how near two teams' levels may be for neither to claim nodes from the other. Levels cross at nearly
+// every start and end, and a claim leaves room idle.
+const fairMargin = 0.9
+
+// Team numbers a team, densely from zero. Each has a line of its own, and room goes to the team at the lowest level
+// that can use it. This is weighted dominant resource fairness. Nothing that runs is stopped for it.
+type Team int32
+
+// Terms is what a team is entitled to.
+type Terms struct {
+	Weight float64 // Above zero.
+	Quota  grant.Total
+}
+
+type team struct {
+	Terms
+	line
+	used    grant.Resources // See [Placer.Use].
+	claimed grant.Resources // The requests that nodes are kept for.
+	level   float64         // Of used.
+	inTurn  bool            // It is in Placer.turns.
+}
+
+func (p *Placer[T]) team(id Team) *team {
+	for len(p.teams) <= int(id) {
+		p.teams = append(p.teams, &team{Terms: Terms{Weight: 1}, line: line{lanes: map[Shape]*lane{}}})
+	}
+	return p.teams[id]
+}
+
+// SetTerms changes a team's terms. At first it has a weight of 1, and no quota.
+func (p *Placer[T]) SetTerms(id Team, terms Terms) {
+	t := p.team(id)
+	if t.Terms == terms {
+		return
+	}
+	t.Terms = terms
+	p.rank(t)
+	for _, n := range p.nodes {
+		p.offer(n)
+	}
+}
+
+// Use changes what a team's tasks hold. A caller with teams adds each request that [Placer.Next] gives it, and takes
+// it off when that room is given up.
+func (p *Placer[T]) Use(id Team, change grant.Resources) {
+	t := p.team(id)
+	t.used = t.used.Add(change)
+	p.rank(t)
+	if t.Quota == (grant.Total{}) || change.CPU > 0 {
+		return
+	}
+	for i := range t.order { // The nodes that have room won't grow again, so the lanes must look for them.
+		p.freshen(t.order[i].lane)
+	}
+	if l := t.behind.firstIn(p.allowance(t)); l != nil {
+		p.freshen(l)
+	}
+}
+
+// Used returns the sum of the changes that a team was given.
+func (p *Placer[T]) Used(id Team) grant.Resources { return p.team(id).used }
+
+// InLine returns how many of a team's tasks are in line.
+func (p *Placer[T]) InLine(id Team) int { return p.team(id).tasks }
+
+// Allows reports whether its team's quota lets a task start now.
+func (p *Placer[T]) Allows(shape Shape) bool {
+	return shape.Request.Fits(p.allowance(p.team(shape.Team)))
+}
+
+// allowance returns how much a team may start now. While the first task in its line waits for the quota, that is
+// nothing, or small tasks would keep the quota full for ever.
+func (p *Placer[T]) allowance(t *team) grant.Resources {
+	all := grant.Resources{CPU: math.MaxInt64, Memory: math.MaxInt64}
+	if t.Quota == (grant.Total{}) {
+		return all
+	}
+	quota := t.Quota.Limit(all)
+	left := quota.Beyond(t.used)
+	if len(t.order) > 0 && !t.order[0].request.Fits(left) && t.order[0].request.Fits(quota.Min(p.largest)) {
+		return grant.Resources{}
+	}
+	return left
+}
+
+// levelAt returns the larger of the shares of the pool's CPU and memory that some use is, over the team's weight.
+func (p *Placer[T]) levelAt(t *team, use grant.Resources) float64 {
+	return max(float64(use.CPU)/float64(max(1, p.lent.CPU)), float64(use.Memory)/float64(max(1, p.lent.Memory))) / t.Weight
+}
+
+// rank moves a team to its place in the turns. It goes behind its equals, so that they alternate.
+func (p *Placer[T]) rank(t *team) {
+	if !t.inTurn {
+		return
+	}
+	p.turns = slices.DeleteFunc(p.turns, func(o *team) bool { return o == t })
+	if t.inTurn = t.tasks > 0; !t.inTurn {
+		return
+	}
+	t.level = p.levelAt(t, t.used)
+	at := len(p.turns)
+	for at > 0 && p.turns[at-1].level > t.level {
+		at--
+	}
+	p.turns = slices.Insert(p.turns, at, t)
+}
+
+// shortfall returns how many more of a request a team could have and still be well below another team.
+func (p *Placer[T]) shortfall(t *team, request grant.Resources, other *team) float64 {
+	if t.used.IsZero() && t.claimed.IsZero() && !other.used.IsZero() {
+		return 1 // Its first task.
+	}
+	gap := fairMargin*p.levelAt(other, other.used) - p.levelAt(t, t.used.Add(t.claimed))
+	return math.Floor(gap / p.levelAt(t, request))
+}
+
+// owedByTeam returns a lane that should claim a node because its team is well below that of the lane next, or nil.
+// Without it, small tasks would take each hole before it is large enough for another team's.
+func (p *Placer[T]) owedByTeam(n *node, next *lane) *lane {
+	for _, t := range p.turns {
+		if t == next.team {
+			break
+		}
+		l := t.firstIn(n.Target.Min(p.allowance(t).Beyond(t.claimed)))
+		if l == nil || l.claims == l.tasks {
+			continue
+		}
+		short, near := p.shortfall(t, l.Request, next.team), min(1, copies(n.Free, l.Request))
+		if short >= 1 && float64(l.claims) < math.Pow(near, choosiness)*(short+float64(l.claims)) {
+			return l
+		}
+	}
+	return nil
+}
+
+// firstIn returns the first lane in line whose request fits some room, or nil.
+func (q *line) firstIn(room grant.Resources) *lane {
+	for i := range q.order {
+		if q.order[i].request.Fits(room) {
+			return q.order[i].lane
+		}
+	}
+	return q.behind.firstIn(room)
+}

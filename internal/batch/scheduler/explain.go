@@ -1,0 +1,76 @@
+package scheduler
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/mono"
+	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
+)
+
+// Explain says why a task is queued. Both results are zero if it is not.
+func (c *Core) Explain(now mono.Time, id TaskID) (pb.WaitReason, string) {
+	t := c.tasks[id]
+	switch {
+	case t == nil || t.state != Queued:
+		return pb.WaitReason_WAIT_REASON_UNSPECIFIED, ""
+	case t.job.held && len(t.job.row.GetJob().GetAfter()) > 0:
+		others := strings.Trim(fmt.Sprint(t.job.row.GetJob().GetAfter()), "[]")
+		return pb.WaitReason_WAIT_REASON_AFTER_JOB, "its job starts once these have succeeded: " + others
+	case c.session == nil:
+		return pb.WaitReason_WAIT_REASON_NO_SESSION, "the scheduler has no session with the brokers, so it can neither start the task nor tell whether it runs"
+	case t.backingOff:
+		return pb.WaitReason_WAIT_REASON_BACKING_OFF, fmt.Sprintf(
+			"several times in a row, a node killed it for memory within %v of its start, so it waits another %v. The last one said: %s",
+			earlyKill, c.backoffs.until(t).Sub(now).Round(time.Second), t.End.Detail)
+	}
+	return c.explainRoom(t)
+}
+
+func (c *Core) explainRoom(t *task) (pb.WaitReason, string) {
+	request, used, quota := t.shape.Request, c.placer.Used(t.shape.Team), quotaOf(c.terms(t.job.Team))
+	var lent, most grant.Resources
+	var large int
+	for _, n := range c.session.Nodes() {
+		lent, most = lent.Add(n.Grant.Target), most.Max(n.Grant.Target)
+		large += oneIf(request.Fits(n.Grant.Target))
+	}
+	switch {
+	case !quota.Admits(request):
+		return pb.WaitReason_WAIT_REASON_OVER_QUOTA, fmt.Sprintf("it requests %v, and team %s's whole quota is %s", request, t.job.Team, quotaText(quota))
+	case lent.CPU == 0 || lent.Memory == 0:
+		return pb.WaitReason_WAIT_REASON_NOTHING_LENT, "no node of the pool lends both CPU and memory now"
+	case large == 0:
+		return pb.WaitReason_WAIT_REASON_FITS_NO_NODE, fmt.Sprintf(
+			"it requests %v, and no node lends that much; the most on any is %v cores, and %v", request, most.CPU, most.Memory)
+	case !c.placer.Allows(t.shape) && !t.charged:
+		return pb.WaitReason_WAIT_REASON_OVER_QUOTA, fmt.Sprintf("team %s holds %v, and its quota is %s", t.job.Team, used, quotaText(quota))
+	case !c.session.Admits(request):
+		return pb.WaitReason_WAIT_REASON_OVER_QUOTA, "the pool's containers request all of the total that its policy allows"
+	}
+	return pb.WaitReason_WAIT_REASON_BEHIND_OTHERS, fmt.Sprintf(
+		"other tasks hold the room on the nodes that lend enough for it (%d). The pool lends %v. Team %s holds %v, and has %d in line",
+		large, lent, t.job.Team, used, c.placer.InLine(t.shape.Team))
+}
+
+func quotaText(quota grant.Total) string {
+	switch {
+	case quota.CPU == 0:
+		return quota.Memory.String()
+	case quota.Memory == 0:
+		return quota.CPU.String() + " cores"
+	}
+	return grant.Resources(quota).String()
+}
+
+// until returns when a task's wait is over.
+func (b backoffs) until(t *task) (at mono.Time) {
+	for _, wait := range b {
+		if wait.task == t {
+			at = max(at, wait.until)
+		}
+	}
+	return at
+}

@@ -1,0 +1,148 @@
+package scheduler
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"sublet.example/sublet/api/apipb"
+	"sublet.example/sublet/client"
+	"sublet.example/sublet/client/session"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/batch/placement"
+	"sublet.example/sublet/internal/pki"
+	"sublet.example/sublet/mono"
+	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
+	v1 "sublet.example/sublet/proto/sublet/v1"
+	rpc "sublet.example/sublet/proto/sublet/v1/subletv1connect"
+)
+
+const (
+	// DefaultTeam has the tasks of operators and schedulers that are members of no other.
+	DefaultTeam = "default"
+	// otherTeams is the policy's entry for each team that has none.
+	otherTeams = "*"
+
+	askTeamsEvery = time.Second
+	// sampleIdleEvery is longer, because every broker must sum up its nodes.
+	sampleIdleEvery = 5 * time.Second
+)
+
+// ErrNotAllowed means that the policy does not let a team do something. Nothing was changed.
+var ErrNotAllowed = errors.New("the pool's policy does not allow it")
+
+// teams is what the policy says of teams. The queue stores it, so that it holds while no broker can be reached.
+type teams struct {
+	policy  *pb.Teams
+	byName  map[string]*v1.Team // Of teams and of their members.
+	numbers map[string]placement.Team
+}
+
+// SetTeams takes the policy's teams, and has them stored if they have changed.
+func (c *Core) SetTeams(policy *pb.Teams) {
+	if !proto.Equal(policy, c.policy) {
+		c.ReplayTeams(policy)
+		c.unsaved.Teams = policy
+	}
+}
+
+// ReplayTeams is [Core.Replay] for teams. Nil changes nothing.
+func (c *Core) ReplayTeams(policy *pb.Teams) {
+	if policy == nil {
+		return
+	}
+	c.policy, c.byName = policy, map[string]*v1.Team{}
+	for _, team := range policy.GetTeams() {
+		c.byName[team.GetName()] = team
+		for _, member := range team.GetMembers() {
+			c.byName[member] = team
+		}
+	}
+	for name := range c.numbers {
+		c.setTerms(name)
+	}
+}
+
+func (c *Core) setTerms(name string) {
+	terms := c.terms(name)
+	c.placer.SetTerms(c.numbers[name], placement.Terms{Weight: cmp.Or(terms.GetWeight(), 1), Quota: quotaOf(terms)})
+}
+
+func quotaOf(terms *v1.Team) grant.Total { return grant.Total(apipb.ResourcesFrom(terms.GetQuota())) }
+
+// terms returns the policy's entry for a team, which may be nil.
+func (s *teams) terms(team string) *v1.Team { return cmp.Or(s.byName[team], s.byName[otherTeams]) }
+
+// teamOf returns an owner's team. A submitter that the policy does not name is a team by itself.
+func (s *teams) teamOf(owner string) string {
+	role, name, _ := strings.Cut(owner, "/")
+	switch team := s.byName[name]; {
+	case team != nil:
+		return team.GetName()
+	case role == string(pki.Submitter):
+		return name
+	}
+	return DefaultTeam
+}
+
+func (c *Core) teamNumber(name string) placement.Team {
+	number, known := c.numbers[name]
+	if !known {
+		number = placement.Team(len(c.numbers))
+		c.numbers[name] = number
+		c.setTerms(name)
+	}
+	return number
+}
+
+// allowed returns a priority, lowered to a team's highest.
+func (s *teams) allowed(team string, priority int32) int32 {
+	if terms := s.terms(team); terms != nil && terms.MaxPriority != nil {
+		return min(priority, terms.GetMaxPriority())
+	}
+	return priority
+}
+
+// checkPriority accepts the default, zero, from any team. It is lowered when the task starts.
+func (s *teams) checkPriority(team string, priority int32) error {
+	if highest := s.allowed(team, priority); highest < priority && priority != 0 {
+		return fmt.Errorf("priority %d: %w: the highest for team %s is %d", priority, ErrNotAllowed, team, highest)
+	}
+	return nil
+}
+
+// charge counts a task's request against its team, or no longer.
+func (c *Core) charge(t *task, charged bool) {
+	switch was := t.charged; {
+	case charged && !was:
+		c.placer.Use(t.shape.Team, t.shape.Request)
+	case was && !charged:
+		c.placer.Use(t.shape.Team, grant.Resources{}.Sub(t.shape.Request))
+	}
+	t.charged = charged
+}
+
+// followTeams keeps the Core's teams up to date, and counts what is idle. The client logs it when brokers can't be reached.
+func (t *term) followTeams() {
+	operators := t.operators()
+	var sampledAt mono.Time
+	for t.ctx.Err() == nil {
+		request := &v1.GetTeamsRequest{Pool: t.options.Client.Pool, Idle: sampledAt == 0 || mono.Now().Sub(sampledAt) >= sampleIdleEvery}
+		if reply, err := client.Call(t.ctx, operators(), rpc.OperatorServiceClient.GetTeams, request); err == nil {
+			t.client.Do(func(now mono.Time, _ *session.Core) {
+				if t.core.SetTeams(&pb.Teams{Teams: reply.GetTeams()}); !request.GetIdle() {
+					return
+				}
+				if sampledAt != 0 { // One sample says little of a long outage.
+					t.core.CountIdle(now, min(now.Sub(sampledAt), 3*sampleIdleEvery), apipb.ResourcesFrom(reply.GetIdle()))
+				}
+				sampledAt = now
+			})
+		}
+		_ = mono.Sleep(t.ctx, askTeamsEvery) // The loop checks.
+	}
+}

@@ -18,6 +18,7 @@ import (
 type explainCmd struct {
 	Node      explainNodeCmd      `cmd:"" help:"Show the arithmetic from a node's capacity to its grant, and the limit that binds."`
 	Container explainContainerCmd `cmd:"" help:"Say what became of a container, and why."`
+	Task      explainTaskCmd      `cmd:"" help:"Say why a task is waiting."`
 }
 
 // explainFlags choose whom to ask. A node's certificate may make no call, so on a node its agent comes first.

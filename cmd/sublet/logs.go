@@ -19,6 +19,7 @@ type logsCmd struct {
 
 	Follow    bool   `short:"f" help:"Go on until it ends."`
 	Container bool   `help:"Take ID as a container's, although it is a number."`
+	Stderr    bool   `env:"-" help:"Show the standard error that a job's task keeps apart."`
 	ID        string `arg:"" help:"A task's number, or a container's id."`
 }
 
@@ -30,14 +31,14 @@ func (c *logsCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return badInput(err)
 	}
-	logs := client.Logs{Brokers: c.outputs(credentials, c.Brokers), ID: container.ID(c.ID)}
+	logs := client.Logs{Brokers: c.outputs(credentials, c.Brokers), ID: container.ID(c.ID), Output: container.Output{Stderr: c.Stderr}}
 	if number, err := strconv.ParseUint(c.ID, 10, 64); err == nil && !c.Container {
 		remote, id := c.remote(credentials), scheduler.TaskID(number)
 		task, err := remote.Wait(ctx, id, 0)
 		switch {
 		case err != nil:
 			return err
-		case c.Follow:
+		case c.Follow && !c.Stderr:
 			_, err := scheduler.Follow(ctx, remote, logs.Brokers, id, os.Stdout, notify)
 			return err
 		case task.Last == "":

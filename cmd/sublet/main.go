@@ -27,8 +27,10 @@ type commands struct {
 
 	Scheduler  schedulerCmd  `cmd:"" help:"Run the batch scheduler of a pool."`
 	Run        runCmd        `cmd:"" help:"Run a command on lent capacity, show its output and return its exit code."`
+	Job        jobCmd        `cmd:"" help:"Submit, wait for, list, read and cancel jobs of many tasks."`
 	Logs       logsCmd       `cmd:"" help:"Show the output of a task or a container."`
 	Task       taskCmd       `cmd:"" help:"List and cancel the scheduler's tasks."`
+	Usage      usageCmd      `cmd:"" help:"Show the CPU and memory that batch work used and lost, beside what was idle."`
 	Schedulers schedulersCmd `cmd:"" help:"Show how each of a pool's schedulers is doing."`
 	Kube       kubeCmd       `cmd:"" help:"Run Kubernetes pods on a pool, as its batch scheduler."`
 
@@ -37,7 +39,7 @@ type commands struct {
 	Nodes      nodesCmd      `cmd:"" help:"List nodes."`
 	Pools      poolsCmd      `cmd:"" help:"List pools."`
 	Containers containersCmd `cmd:"" help:"List running containers, or the latest kills."`
-	Explain    explainCmd    `cmd:"" help:"Say why a node lends what it does, or why a container was killed."`
+	Explain    explainCmd    `cmd:"" help:"Say why a node lends what it does, why a container was killed, or why a task waits."`
 	Cordon     cordonCmd     `cmd:"" help:"Close nodes or a pool to new work."`
 	Drain      drainCmd      `cmd:"" help:"Close nodes, and empty them by a deadline."`
 	Uncordon   uncordonCmd   `cmd:"" help:"Undo a cordon or a drain."`

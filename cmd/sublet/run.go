@@ -31,7 +31,13 @@ const (
 type runCmd struct {
 	config.Cluster
 	queueFlags
+	specFlags
 
+	Detach bool `short:"d" help:"Print the task's id, and don't wait."`
+}
+
+// specFlags say what a task runs.
+type specFlags struct {
 	CPU      string            `default:"1" help:"Cores to request, such as 2, 0.5 or 500m."`
 	Memory   string            `default:"256Mi" help:"Memory to request. The command is killed if it uses more."`
 	Image    string            `help:"Run in this image, in place of directly on the node."`
@@ -43,13 +49,12 @@ type runCmd struct {
 	Priority int32             `help:"Higher starts sooner and is reclaimed later."`
 	Notice   time.Duration     `help:"The time from SIGTERM to SIGKILL, when there is time."`
 	Deadline time.Duration     `help:"Kill it after running for this long."`
-	Detach   bool              `short:"d" help:"Print the task's id, and don't wait."`
 
 	Command []string `arg:"" optional:"" help:"The command and its arguments, after --."`
 }
 
 // BeforeApply is called by kong, which would put U+FFFD in place of each byte that is not UTF-8.
-func (*runCmd) BeforeApply(call *kong.Context) error {
+func (*specFlags) BeforeApply(call *kong.Context) error {
 	for i, arg := range call.Args {
 		if !utf8.ValidString(arg) {
 			return fmt.Errorf("argument %d is not UTF-8, which a task's command and settings must be", i+1)
@@ -58,7 +63,7 @@ func (*runCmd) BeforeApply(call *kong.Context) error {
 	return nil
 }
 
-func (c *runCmd) spec() (*container.Spec, error) {
+func (c *specFlags) spec() (*container.Spec, error) {
 	memory, err := grant.ParseBytes(c.Memory)
 	if err != nil {
 		return nil, fmt.Errorf("--memory: %w", err)

@@ -119,7 +119,7 @@ func talkativeBroker(t *testing.T, c *benchtest.Cluster) (address string) {
 }
 
 func TestALoginGoesOnlyWithAnImage(t *testing.T) {
-	c := runCmd{CPU: "1", Memory: "1Gi", Command: []string{"work"}, Login: "me:a:b"}
+	c := specFlags{CPU: "1", Memory: "1Gi", Command: []string{"work"}, Login: "me:a:b"}
 	if spec, err := c.spec(); err != nil || spec.Login != nil {
 		t.Errorf("a bare command got %+v, %v", spec, err)
 	}

@@ -13,6 +13,7 @@ import (
 	"sublet.example/sublet/internal/base/config"
 	"sublet.example/sublet/internal/batch/scheduler"
 	"sublet.example/sublet/internal/ops/terminal"
+	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )
 
 type taskCmd struct {
@@ -24,8 +25,12 @@ type taskListCmd struct {
 	config.Certs
 	queueFlags
 
-	All  bool `short:"a" help:"Show the tasks that have finished too."`
-	Wide bool `help:"Show each task's job, owner and times too."`
+	jsonFlag
+
+	Job   uint64   `env:"-" help:"Only this job's, finished or not."`
+	State []string `env:"-" enum:"queued,starting,running,succeeded,failed,cancelled" help:"Only those in these states: ${enum}."`
+	All   bool     `short:"a" help:"Show the tasks that have finished too."`
+	Wide  bool     `help:"Show each task's job, owner and times too."`
 
 	Tasks []uint64 `arg:"" optional:"" name:"task" help:"Show only these, finished or not."`
 }
@@ -40,7 +45,12 @@ func (c *taskListCmd) Run(ctx context.Context) error {
 		columns = slices.Insert(columns, 1, "JOB", "OWNER", "SUBMITTED", "STARTED", "FINISHED")
 	}
 	table := terminal.NewTable(columns...)
+	var messages []*pb.Task
 	show := func(t scheduler.Task) {
+		if c.JSON {
+			messages = append(messages, t.Message())
+			return
+		}
 		state := t.State.String()
 		if t.State == scheduler.Failed || t.Cancelling {
 			state = t.Outcome()
@@ -52,18 +62,27 @@ func (c *taskListCmd) Run(ctx context.Context) error {
 		table.Row(cells...)
 	}
 	remote := c.remote(credentials)
-	switch {
-	case len(c.Tasks) > 0:
+	if len(c.Tasks) > 0 {
 		err = eachTask(c.Tasks, show, func(id scheduler.TaskID) (scheduler.Task, error) { return remote.Wait(ctx, id, 0) })
-	case c.All:
-		err = remote.List(ctx, nil, show)
-	default:
-		err = remote.List(ctx, []scheduler.State{scheduler.Queued, scheduler.Starting, scheduler.Running}, show)
+	} else {
+		err = remote.ListOf(ctx, scheduler.TaskID(c.Job), c.states(), show)
 	}
 	if err != nil && connect.CodeOf(err) != connect.CodeNotFound {
 		return err
 	}
+	if c.JSON {
+		return errors.Join(terminal.JSONList(os.Stdout, "tasks", messages, nil), err)
+	}
 	return errors.Join(table.Print(os.Stdout), err)
+}
+
+func (c *taskListCmd) states() (states []scheduler.State) {
+	for state := scheduler.Queued; state <= scheduler.Cancelled; state++ {
+		if slices.Contains(c.State, state.String()) || len(c.State) == 0 && (c.All || c.Job != 0 || !state.Final()) {
+			states = append(states, state)
+		}
+	}
+	return states
 }
 
 // eachTask makes a call for each task, and goes on past those that the scheduler does not know.

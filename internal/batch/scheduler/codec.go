@@ -1,7 +1,6 @@
 package scheduler
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"sync"
 	"time"
@@ -77,9 +76,7 @@ func encodeRow(t *Task) ([]byte, error) {
 		Submitted: int64(t.Job.Submitted), Started: int64(t.Started), Finished: int64(t.Finished),
 		CpuMillis: int64(t.Shape.Request.CPU), MemoryBytes: int64(t.Shape.Request.Memory), Priority: t.Shape.Priority, Kind: t.Shape.Kind,
 		SpecBytes: t.specSize, Keyed: t.keyed, Listed: t.Job.Listed, Retries: t.Retries, Counted: string(t.counted),
-	}
-	if t.Job.Team != DefaultTeam {
-		row.Team = t.Job.Team
+		Team: t.Job.Team,
 	}
 	if t.State.Final() {
 		row.State, row.Node = pb.TaskState(t.State), t.Node
@@ -92,7 +89,7 @@ func decodeRow(data []byte) (Task, error) {
 	err := proto.Unmarshal(data, &m)
 	request := grant.Resources{CPU: grant.MilliCPU(m.GetCpuMillis()), Memory: grant.Bytes(m.GetMemoryBytes())}
 	return Task{
-		ID: TaskID(m.GetId()), Job: Job{TaskID(m.GetJob()), m.GetOwner(), Time(m.GetSubmitted()), cmp.Or(m.GetTeam(), DefaultTeam), m.GetListed()},
+		ID: TaskID(m.GetId()), Job: Job{TaskID(m.GetJob()), m.GetOwner(), Time(m.GetSubmitted()), m.GetTeam(), m.GetListed()},
 		Shape: placement.Shape{Request: request, Priority: m.GetPriority(), Kind: m.GetKind()},
 		State: State(m.GetState()), Cancelling: m.GetCancelling(), Finished: Time(m.GetFinished()),
 		Attempts: Attempts{
@@ -119,12 +116,11 @@ func timeTo(t Time) *timestamppb.Timestamp {
 	return timestamppb.New(time.UnixMicro(int64(t)))
 }
 
-func timeFrom(m *timestamppb.Timestamp) Time { return Time(m.AsTime().UnixMicro()) }
+// TimeOf returns zero for nil.
+func TimeOf(m *timestamppb.Timestamp) Time { return Time(m.AsTime().UnixMicro()) }
 
 // Message returns the task as the API shows it.
-func (t *Task) Message() *pb.Task { return taskTo(t) }
-
-func taskTo(t *Task) *pb.Task {
+func (t *Task) Message() *pb.Task {
 	return &pb.Task{
 		Id: uint64(t.ID), Key: t.Key, State: pb.TaskState(t.State), Cancelling: t.Cancelling, Kills: t.Kills,
 		Container: string(t.Container), Node: t.Node, LastContainer: string(t.Last), End: endTo(t.End),
@@ -133,13 +129,14 @@ func taskTo(t *Task) *pb.Task {
 	}
 }
 
-func taskFrom(m *pb.Task) Task {
+// TaskFrom undoes [Task.Message].
+func TaskFrom(m *pb.Task) Task {
 	return Task{
-		ID: TaskID(m.GetId()), Job: Job{ID: TaskID(m.GetJob()), Owner: m.GetOwner(), Team: m.GetTeam(), Submitted: timeFrom(m.GetSubmittedAt())},
-		Key: m.GetKey(), State: State(m.GetState()), Cancelling: m.GetCancelling(), Finished: timeFrom(m.GetFinishedAt()),
+		ID: TaskID(m.GetId()), Job: Job{ID: TaskID(m.GetJob()), Owner: m.GetOwner(), Team: m.GetTeam(), Submitted: TimeOf(m.GetSubmittedAt())},
+		Key: m.GetKey(), State: State(m.GetState()), Cancelling: m.GetCancelling(), Finished: TimeOf(m.GetFinishedAt()),
 		Attempts: Attempts{
 			Kills: m.GetKills(), Retries: m.GetRetries(), Container: container.ID(m.GetContainer()), Node: m.GetNode(),
-			Last: container.ID(m.GetLastContainer()), Started: timeFrom(m.GetStartedAt()), End: apipb.EndFrom(m.GetEnd()),
+			Last: container.ID(m.GetLastContainer()), Started: TimeOf(m.GetStartedAt()), End: apipb.EndFrom(m.GetEnd()),
 		},
 	}
 }

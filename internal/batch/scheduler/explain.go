@@ -30,7 +30,7 @@ func (c *Core) Explain(now mono.Time, id TaskID) (pb.WaitReason, string) {
 }
 
 func (c *Core) explainRoom(t *task) (pb.WaitReason, string) {
-	request, used, quota := t.shape.Request, c.placer.Used(t.shape.Team), quotaOf(c.terms(t.job.Team))
+	request, used, quota := t.shape.Request, c.placer.Used(t.shape.Team), quotaOf(c.terms(t.job.teamName()))
 	var lent, most grant.Resources
 	var large int
 	for _, n := range c.session.Nodes() {
@@ -39,20 +39,20 @@ func (c *Core) explainRoom(t *task) (pb.WaitReason, string) {
 	}
 	switch {
 	case !quota.Admits(request):
-		return pb.WaitReason_WAIT_REASON_OVER_QUOTA, fmt.Sprintf("it requests %v, and team %s's whole quota is %s", request, t.job.Team, quotaText(quota))
+		return pb.WaitReason_WAIT_REASON_OVER_QUOTA, fmt.Sprintf("it requests %v, and team %s's whole quota is %s", request, t.job.teamName(), quotaText(quota))
 	case lent.CPU == 0 || lent.Memory == 0:
 		return pb.WaitReason_WAIT_REASON_NOTHING_LENT, "no node of the pool lends both CPU and memory now"
 	case large == 0:
 		return pb.WaitReason_WAIT_REASON_FITS_NO_NODE, fmt.Sprintf(
 			"it requests %v, and no node lends that much; the most on any is %v cores, and %v", request, most.CPU, most.Memory)
 	case !c.placer.Allows(t.shape) && !t.charged:
-		return pb.WaitReason_WAIT_REASON_OVER_QUOTA, fmt.Sprintf("team %s holds %v, and its quota is %s", t.job.Team, used, quotaText(quota))
+		return pb.WaitReason_WAIT_REASON_OVER_QUOTA, fmt.Sprintf("team %s holds %v, and its quota is %s", t.job.teamName(), used, quotaText(quota))
 	case !c.session.Admits(request):
 		return pb.WaitReason_WAIT_REASON_OVER_QUOTA, "the pool's containers request all of the total that its policy allows"
 	}
 	return pb.WaitReason_WAIT_REASON_BEHIND_OTHERS, fmt.Sprintf(
 		"other tasks hold the room on the nodes that lend enough for it (%d). The pool lends %v. Team %s holds %v, and has %d in line",
-		large, lent, t.job.Team, used, c.placer.InLine(t.shape.Team))
+		large, lent, t.job.teamName(), used, c.placer.InLine(t.shape.Team))
 }
 
 func quotaText(quota grant.Total) string {

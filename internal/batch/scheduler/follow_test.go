@@ -33,7 +33,7 @@ func (s *story) Wait(context.Context, *pb.WaitRequest) (*pb.WaitResponse, error)
 	if s.states = s.states[1:]; task.State == 0 {
 		return nil, connect.NewError(cmp.Or(connect.Code(task.Kills), connect.CodeUnavailable), errAway)
 	}
-	return &pb.WaitResponse{Task: taskTo(&task)}, nil
+	return &pb.WaitResponse{Task: task.Message()}, nil
 }
 
 // flakyLogs serves output three bytes at a time, and fails every other call. A '?' is a byte that the node dropped.

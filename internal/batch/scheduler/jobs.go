@@ -57,7 +57,7 @@ func partSize(part *container.Spec) grant.Bytes { return 1 + sizeOf(part) }
 func (c *Core) openJob(row *pb.JobRow) *job {
 	m := row.GetJob()
 	j := &job{row: row, team: c.teamNumber(m.GetTeam()), held: true}
-	j.Job = Job{ID: TaskID(m.GetId()), Owner: m.GetOwner(), Team: m.GetTeam(), Submitted: timeFrom(m.GetSubmittedAt()), Listed: true}
+	j.Job = Job{ID: TaskID(m.GetId()), Owner: m.GetOwner(), Team: m.GetTeam(), Submitted: TimeOf(m.GetSubmittedAt()), Listed: true}
 	c.open[j.ID] = j
 	c.counts.SpecBytes += grant.Bytes(row.GetSpecBytes())
 	for _, other := range m.GetAfter() {

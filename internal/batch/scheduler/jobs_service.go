@@ -105,7 +105,7 @@ func (s *Scheduler) Explain(ctx context.Context, who pki.Identity, id TaskID) (*
 	if err != nil {
 		return nil, err
 	}
-	reply.Task = taskTo(&task)
+	reply.Task = task.Message()
 	return reply, nil
 }
 

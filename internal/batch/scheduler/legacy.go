@@ -136,7 +136,7 @@ func (s *store) importFrame(frame *pb.Frame) error {
 	var finalKeys []*pb.KeyRow
 	previous, seen := new(container.Spec), map[TaskID]Task{}
 	for _, m := range frame.GetTasks() {
-		t := taskFrom(m.GetTask())
+		t := TaskFrom(m.GetTask())
 		t.Job.ID, t.keyed = t.ID, t.Key != ""
 		before, known := seen[t.ID]
 		if !known {

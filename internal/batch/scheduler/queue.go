@@ -68,7 +68,9 @@ func (c *Core) Submit(now mono.Time, owner string, tasks ...Submission) TaskID {
 	return job.ID
 }
 
-func (c *Core) plainJob(shown Job) *job { return &job{Job: shown, team: c.teamNumber(shown.Team)} }
+func (c *Core) plainJob(shown Job) *job {
+	return &job{Job: shown, team: c.teamNumber(shown.teamName())}
+}
 
 // add takes a new task, which has the next id.
 func (c *Core) add(t *task) {

@@ -59,7 +59,7 @@ func (r *Remote) Wait(ctx context.Context, id TaskID, timeout time.Duration) (Ta
 	if err != nil {
 		return Task{}, fmt.Errorf("task %d: %w", id, err)
 	}
-	return taskFrom(reply.GetTask()), nil
+	return TaskFrom(reply.GetTask()), nil
 }
 
 // Cancel ends a task for good.
@@ -68,7 +68,7 @@ func (r *Remote) Cancel(ctx context.Context, id TaskID) (Task, error) {
 	if err != nil {
 		return Task{}, fmt.Errorf("cancel task %d: %w", id, err)
 	}
-	return taskFrom(reply.GetTask()), nil
+	return TaskFrom(reply.GetTask()), nil
 }
 
 // List gives each task in one of some states, or in any if there are none, in order of id.
@@ -88,7 +88,7 @@ func (r *Remote) ListOf(ctx context.Context, job TaskID, states []State, each fu
 			return fmt.Errorf("list tasks: %w", err)
 		}
 		for _, task := range reply.GetTasks() {
-			each(taskFrom(task))
+			each(TaskFrom(task))
 		}
 		if request.From = reply.GetNext(); request.From == 0 {
 			return nil

@@ -127,7 +127,7 @@ func (s service) Submit(ctx context.Context, m *pb.SubmitRequest) (*pb.SubmitRes
 
 func (s service) Get(ctx context.Context, m *pb.GetRequest) (*pb.GetResponse, error) {
 	task, err := s.scheduler.Get(ctx, callerOf(ctx), TaskID(m.GetId()))
-	return &pb.GetResponse{Task: taskTo(&task)}, coded(err)
+	return &pb.GetResponse{Task: task.Message()}, coded(err)
 }
 
 func (s service) List(ctx context.Context, m *pb.ListRequest) (*pb.ListResponse, error) {
@@ -146,7 +146,7 @@ func (s service) List(ctx context.Context, m *pb.ListRequest) (*pb.ListResponse,
 	tasks, next, err := s.scheduler.List(ctx, callerOf(ctx), TaskID(m.GetFrom()), cmp.Or(int(m.GetPageSize()), defaultPage), filter)
 	reply := &pb.ListResponse{Next: uint64(next)}
 	for i := range tasks {
-		reply.Tasks = append(reply.Tasks, taskTo(&tasks[i]))
+		reply.Tasks = append(reply.Tasks, tasks[i].Message())
 	}
 	return reply, coded(err)
 }
@@ -160,12 +160,12 @@ func (s service) Wait(ctx context.Context, m *pb.WaitRequest) (*pb.WaitResponse,
 		return nil, invalid("timeout", "must be from 0 to %v", maxWait)
 	}
 	task, err := s.scheduler.Wait(ctx, callerOf(ctx), TaskID(m.GetId()), timeout)
-	return &pb.WaitResponse{Task: taskTo(&task)}, coded(err)
+	return &pb.WaitResponse{Task: task.Message()}, coded(err)
 }
 
 func (s service) Cancel(ctx context.Context, m *pb.CancelRequest) (*pb.CancelResponse, error) {
 	task, err := s.scheduler.Cancel(ctx, callerOf(ctx), TaskID(m.GetId()))
-	return &pb.CancelResponse{Task: taskTo(&task)}, coded(err)
+	return &pb.CancelResponse{Task: task.Message()}, coded(err)
 }
 
 func (s service) GetReplica(context.Context, *pb.GetReplicaRequest) (*pb.GetReplicaResponse, error) {

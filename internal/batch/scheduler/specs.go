@@ -54,7 +54,7 @@ func (c *Core) Loaded(id TaskID, spec *container.Spec) bool {
 // submitter's is never used.
 func (c *Core) specToRun(t *task) *container.Spec {
 	spec := c.held[t.id]
-	priority, resumes := c.allowed(t.job.Team, spec.Priority), spec.Checkpoint != "" || spec.CheckpointKey != ""
+	priority, resumes := c.allowed(t.job.teamName(), spec.Priority), spec.Checkpoint != "" || spec.CheckpointKey != ""
 	if !resumes && !t.job.Listed && priority == spec.Priority {
 		return spec
 	}

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"strconv"
 	"strings"
 	"time"
@@ -52,11 +53,13 @@ func (t Time) String() string {
 // Job is what the tasks of one submission share.
 type Job struct {
 	ID        TaskID // That of its first task.
-	Owner     string // ROLE/NAME. Empty if release 0.1.0 took it, and then so is Submitted.
+	Owner     string // ROLE/NAME. Empty if release 0.1.0 took it, and then so are Submitted and Team.
 	Submitted Time
 	Team      string
 	Listed    bool // It came through SubmitJob, and has a row and a spec of its own.
 }
+
+func (j *Job) teamName() string { return cmp.Or(j.Team, DefaultTeam) }
 
 // Task is one piece of work, which may take several containers to finish. Its spec is stored apart, and only until it is final.
 type Task struct {

@@ -36,7 +36,7 @@ func (c *Core) account(now mono.Time, t *task, r *container.Record) {
 		span = time.Duration(max(0, ended-t.Started)) * time.Microsecond
 		coreHours, gibHours = t.shape.Request.CPU.Cores()*span.Hours(), t.shape.Request.Memory.GiB()*span.Hours()
 	}
-	key := usageKey{team: t.job.Team}
+	key := usageKey{team: t.job.teamName()}
 	if t.job.Listed {
 		key.job = t.job.ID
 	}

@@ -47,12 +47,12 @@ func TestEveryRoleAgainstEveryCall(t *testing.T) {
 	const (
 		places  = " OpenSession OpenSessionStream Heartbeat Allocate AllocateStream Stop "
 		reads   = " ListGrants GetGrant WatchGrants ReadEnds FollowEnds GetContainer ListContainers "
-		looks   = " GetStatus ListNodes ListMissingNodes GetNode GetHeatMap GetPolicy ListPolicies ListClosures PreviewPolicy ListRevoked "
+		looks   = " GetStatus ListNodes ListMissingNodes GetNode GetHeatMap GetPolicy ListPolicies ListClosures PreviewPolicy ListRevoked GetTeams "
 		changes = " SetPolicy RollBackPolicy Cordon Drain Uncordon SetStop Revoke "
 		logs    = " ReadLogs "
 	)
 	allowed := map[pki.Role]string{
-		pki.Viewer: reads + looks, pki.Operator: reads + looks + changes + logs, pki.Scheduler: places + reads + logs + " ListRevoked ",
+		pki.Viewer: reads + looks, pki.Operator: reads + looks + changes + logs, pki.Scheduler: places + reads + logs + " ListRevoked GetTeams ",
 		pki.Broker: places + reads + looks + changes + logs,
 	}
 	c := newCluster(t, 0)

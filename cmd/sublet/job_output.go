@@ -1,0 +1,208 @@
+package main
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync/atomic"
+
+	"connectrpc.com/connect"
+	"github.com/google/renameio/v2"
+	"golang.org/x/sync/errgroup"
+
+	"sublet.example/sublet/client"
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/batch/scheduler"
+	"sublet.example/sublet/internal/pki"
+	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
+)
+
+// readers is how many tasks' output is read at once.
+const readers = 16
+
+// jobOutputFlags choose the tasks whose output a command reads.
+type jobOutputFlags struct {
+	schedulerFlags
+
+	Index  []uint32 `env:"-" placeholder:"N" help:"Only the tasks with these indexes."`
+	Failed bool     `env:"-" help:"Only the tasks that failed."`
+
+	Job uint64 `arg:"" help:"The job's id."`
+}
+
+// jobReader reads what the last containers of some tasks wrote. One that can't be read does not stop the others.
+type jobReader struct {
+	job     *pb.Job
+	tasks   []scheduler.Task
+	from    *client.Brokers
+	missing atomic.Int64
+}
+
+func (f *jobOutputFlags) reader(ctx context.Context) (*jobReader, error) {
+	credentials, err := f.Credentials()
+	if err != nil {
+		return nil, badInput(err)
+	}
+	remote, r := f.remote(credentials), &jobReader{from: client.NewBrokers(f.Scheduler, credentials.ClientTLSFor(pki.Scheduler), nil)}
+	if r.job, err = getJob(ctx, remote, f.Job); err != nil {
+		return nil, err
+	}
+	if len(f.Index) > 0 && slices.Max(f.Index) >= r.job.GetTasks() {
+		return nil, badInput(fmt.Errorf("--index: this job's go from 0 to %d", r.job.GetTasks()-1))
+	}
+	return r, remote.ListOf(ctx, scheduler.TaskID(f.Job), nil, func(t scheduler.Task) {
+		if (len(f.Index) == 0 || slices.Contains(f.Index, uint32(t.ID-t.Job.ID))) && (!f.Failed || t.State == scheduler.Failed) {
+			r.tasks = append(r.tasks, t)
+		}
+	})
+}
+
+// copy returns an error if any of the output is missing.
+func (r *jobReader) copy(ctx context.Context, w io.Writer, t *scheduler.Task, output container.Output) error {
+	logs := client.Logs{Brokers: r.from, ID: t.Last, Output: output}
+	err := logs.Copy(ctx, w, output.File != "")
+	if err == nil && logs.Dropped > 0 {
+		return fmt.Errorf("the node has dropped the first %d bytes of %v", logs.Dropped, output)
+	}
+	return err
+}
+
+// report returns the errors that would come again for every task, and tells of the others.
+func (r *jobReader) report(ctx context.Context, t *scheduler.Task, err error) error {
+	if err == nil {
+		return nil
+	}
+	err = fmt.Errorf("index %d: %w", t.ID-t.Job.ID, err)
+	if _, local := errors.AsType[*os.PathError](err); local || ctx.Err() != nil || connect.CodeOf(err) == connect.CodePermissionDenied {
+		return err
+	}
+	reportError(err)
+	r.missing.Add(1)
+	return nil
+}
+
+func (r *jobReader) outcome() error {
+	if n := r.missing.Load(); n > 0 {
+		return fmt.Errorf("%d of the outputs could not be read whole", n)
+	}
+	return nil
+}
+
+type jobLogsCmd struct {
+	jobOutputFlags
+
+	Stderr bool `env:"-" help:"Show standard error in place of standard output."`
+	Prefix bool `env:"-" help:"Start each line with its task's index."`
+}
+
+func (c *jobLogsCmd) Run(ctx context.Context) error {
+	r, err := c.reader(ctx)
+	if err != nil {
+		return err
+	}
+	if !scheduler.JobIsFinal(r.job) {
+		notify("this is the output so far; " + progress(r.job))
+	}
+	for tasks := range slices.Chunk(slices.DeleteFunc(r.tasks, func(t scheduler.Task) bool { return t.Last == "" }), readers) {
+		texts := make([]bytes.Buffer, len(tasks))
+		var reading errgroup.Group
+		for i := range tasks {
+			reading.Go(func() error {
+				return r.report(ctx, &tasks[i], r.copy(ctx, &texts[i], &tasks[i], container.Output{Stderr: c.Stderr}))
+			})
+		}
+		err := reading.Wait()
+		for i := 0; i < len(tasks) && err == nil; i++ {
+			_, err = os.Stdout.Write(c.shown(&tasks[i], texts[i].Bytes()))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return r.outcome()
+}
+
+func (c *jobLogsCmd) shown(t *scheduler.Task, text []byte) (lines []byte) {
+	if !c.Prefix {
+		return text
+	}
+	for line := range bytes.Lines(text) {
+		lines = fmt.Appendf(lines, "%d: %s\n", t.ID-t.Job.ID, bytes.TrimSuffix(line, []byte("\n")))
+	}
+	return lines
+}
+
+type jobFetchCmd struct {
+	jobOutputFlags
+
+	To string `env:"-" placeholder:"DIR" help:"The folder. It gets INDEX.stdout, INDEX.stderr, and each named file as INDEX/PATH. The default is job-ID."`
+}
+
+func (c *jobFetchCmd) Run(ctx context.Context) error {
+	r, err := c.reader(ctx)
+	if err != nil {
+		return err
+	}
+	if c.To == "" {
+		c.To = fmt.Sprint("job-", c.Job)
+	}
+	saving, ctx := errgroup.WithContext(ctx)
+	saving.SetLimit(readers)
+	unfinished, saved := 0, 0
+	for i := 0; i < len(r.tasks) && ctx.Err() == nil; i++ {
+		if t := &r.tasks[i]; !t.State.Final() {
+			unfinished++
+		} else if t.Last != "" {
+			saved++
+			saving.Go(func() error { return c.saveTask(ctx, r, t) })
+		}
+	}
+	stopped := context.Cause(ctx) // Wait ends ctx too.
+	if err := cmp.Or(saving.Wait(), stopped, r.outcome()); err != nil {
+		return err
+	}
+	if fmt.Printf("saved the output of %d of %d tasks in %s\n", saved, len(r.tasks), c.To); unfinished > 0 {
+		return fmt.Errorf("%d have not finished; see 'sublet job wait %d'", unfinished, c.Job)
+	}
+	return nil
+}
+
+func (c *jobFetchCmd) saveTask(ctx context.Context, r *jobReader, t *scheduler.Task) error {
+	index := strconv.FormatUint(uint64(t.ID-t.Job.ID), 10)
+	outputs := map[string]container.Output{index + ".stdout": {}, index + ".stderr": {Stderr: true}}
+	for _, file := range r.job.GetOutputs() {
+		outputs[filepath.Join(index, filepath.Clean("/"+file))] = container.Output{File: file}
+	}
+	for name, output := range outputs {
+		err := writeWhole(filepath.Join(c.To, name), func(w io.Writer) error { return r.copy(ctx, w, t, output) })
+		if output.File != "" && t.State != scheduler.Succeeded && connect.CodeOf(err) == connect.CodeNotFound {
+			continue // It did not get that far.
+		}
+		if err := r.report(ctx, t, err); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// writeWhole gives a file its name only once all of it is written, so that a part is never taken for a result.
+func writeWhole(path string, write func(io.Writer) error) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o777); err != nil {
+		return err
+	}
+	f, err := renameio.NewPendingFile(path, renameio.WithPermissions(0o666), renameio.WithTempDir(filepath.Dir(path)))
+	if err != nil {
+		return err
+	}
+	if err = write(f); err == nil {
+		err = f.CloseAtomicallyReplace()
+	}
+	return errors.Join(err, f.Cleanup())
+}

@@ -95,7 +95,7 @@ func Container(r container.Record) Story {
 	return s
 }
 
-// evidence lays out a detail. A reclaim's is a list of readings, and then a clause about the victim that starts with
+// evidence lays out a detail. A reclaim's is a list of readings, and then clauses about the victim that start with
 // "it". Any other may quote a user's text, and is left whole.
 func evidence(end container.End) (facts []Fact) {
 	if end.Detail == "" {
@@ -104,13 +104,15 @@ func evidence(end container.End) (facts []Fact) {
 	if end.Reason != container.ReclaimedCPU && end.Reason != container.ReclaimedMemory {
 		return []Fact{{"Detail", end.Detail}}
 	}
-	label := "Readings"
+	label, aboutVictim := "Readings", false
 	for clause := range strings.SplitSeq(end.Detail, "; ") {
-		if strings.HasPrefix(clause, "it ") {
-			facts = append(facts, Fact{"Why this one", clause}, Fact{"", "a node takes the lowest priority first, and then what loses the least work"})
-			continue
+		if !aboutVictim && strings.HasPrefix(clause, "it ") {
+			label, aboutVictim = "Why this one", true
 		}
 		facts, label = append(facts, Fact{label, clause}), ""
+	}
+	if aboutVictim {
+		facts = append(facts, Fact{"", "a node takes the lowest priority first, and then what loses the least work"})
 	}
 	return facts
 }

@@ -8,13 +8,13 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"runtime/debug"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"sublet.example/sublet/internal/base/release"
 	"sublet.example/sublet/internal/base/tlslisten"
 	"sublet.example/sublet/internal/pki"
 )
@@ -44,14 +44,6 @@ func secure(listener net.Listener, credentials *pki.Credentials) net.Listener {
 	return tlslisten.Open(listener, tlslisten.Options{Credentials: credentials, TLS: credentials.ServerTLS(pki.Viewer, pki.Operator), Limit: maxConns})
 }
 
-// Version is what the go command stamped on this program: a tag, or a pseudo-version that names the commit.
-func Version() string {
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		return info.Main.Version
-	}
-	return "(devel)"
-}
-
 // Certificate says when a process's own certificate expires.
 func Certificate(credentials *pki.Credentials) prometheus.Collector {
 	options := prometheus.GaugeOpts{Name: "sublet_certificate_expiry_timestamp_seconds", Help: "When this process's certificate expires."}
@@ -63,7 +55,7 @@ func Certificate(credentials *pki.Credentials) prometheus.Collector {
 func Serve(ctx context.Context, listener net.Listener, ready func() error, sources ...prometheus.Collector) error {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	build := prometheus.GaugeOpts{Name: "sublet_build_info", Help: "Always 1.", ConstLabels: prometheus.Labels{"version": Version()}}
+	build := prometheus.GaugeOpts{Name: "sublet_build_info", Help: "Always 1.", ConstLabels: prometheus.Labels{"version": release.Version()}}
 	registry.MustRegister(prometheus.NewGaugeFunc(build, func() float64 { return 1 }))
 	registry.MustRegister(sources...)
 	mux := http.NewServeMux()

@@ -21,7 +21,7 @@ func TestTheManual(t *testing.T) {
 	if testing.Short() {
 		t.Skip("this test builds the package, and takes minutes")
 	}
-	s := newSite(t, "install.md", "operating.md", "trust.md", "monitoring.md", "uninstall.md")
+	s := newSite(t, "install.md", "operating.md", "trust.md", "monitoring.md")
 	services := map[string]*linuxtest.Service{}
 	for name, n := range s.nodes {
 		check(n.Scope.Prepare())
@@ -96,9 +96,7 @@ func TestTheManual(t *testing.T) {
 		t.Fatal(kills)
 	}
 
-	s.follow("uninstall.md: Nodes")
-	s.follow("uninstall.md: Servers")
-	s.follow("uninstall.md: What you copied")
+	s.follow("operating.md: Uninstall")
 	for name, n := range s.nodes {
 		_, err := os.Stat(n.RunDir)
 		if groups := n.Scope.Parent.Children(); !slices.Equal(groups, []string{"web"}) || !os.IsNotExist(err) {

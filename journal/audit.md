@@ -3,7 +3,7 @@
 ## The problem
 
 `sublet check` was written beside the product, and reads taps inside it. A mistake about a promise could be in both. So the
-[audit](../audit/README.md) was written from the design's promises, the user docs, the `.proto` files and `--help`, before any of the
+[audit](../internal/lab/audit/README.md) was written from the design's promises, the user docs, the `.proto` files and `--help`, before any of the
 product or its checker had been read. `docs/promises.md` is the list that came out of that reading.
 
 ## Decisions
@@ -236,7 +236,7 @@ under 50 ms, once a constant is added to each machine's times. The judge was not
 
 ## The third reading
 
-The list of promises was drawn up again, and [held against the checks](../audit/README.md#what-checks-each-promise). Three gaps could be closed from outside.
+The list of promises was drawn up again, and [held against the checks](../internal/lab/audit/README.md#what-checks-each-promise). Three gaps could be closed from outside.
 
 | Gap | Now |
 | --- | --- |
@@ -246,7 +246,7 @@ The list of promises was drawn up again, and [held against the checks](../audit/
 
 ## The fourth reading
 
-Two promises that the API shows had no check: that [ends come before a lower `amount`](../audit/judge/booking.go), and that a node which can't hear,
+Two promises that the API shows had no check: that [ends come before a lower `amount`](../internal/lab/audit/judge/booking.go), and that a node which can't hear,
 or has no agent, starts nothing "at once". They are `ends-come-first` and `no-start-while-away`. The record now keeps each grant's cursor.
 
 At c645266, on six cores of a machine at a load of 20 to 50:

@@ -1,7 +1,7 @@
 # Making batch's memory cheap to free
 
 A GiB costs about 0.2 core-seconds to free in small pages and 0.01 in huge ones, and a service that surges has no core to spare.
-The [envelope](envelope.md) bounds the cost. This entry is about making the kernel lower it, and show it.
+The [envelope](../internal/node/envelope) bounds the cost. This entry is about making the kernel lower it, and show it.
 
 Figures are from 8-core AMD EPYC virtual machines with Linux 7.3, cgroup v1 and transparent huge pages in `madvise` mode. Their host backs a page only
 when it is first touched, and takes free ones back within seconds. Such a touch costs about 3.7 core-seconds a GiB, against 0.5 for a page that was just in use.

@@ -99,7 +99,7 @@ func (r *Run) invite(out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	run := "--cpu 2 --memory 4Gi -- task --run-ms=3000"
+	run := "--cpu 2 --memory 4Gi -- task --run-ms=3000 --huge=0.97"
 	story := fmt.Sprintf("The pool %q is free for a scheduler of your own, with the certificates in %s.\n"+
 		"Services surge at 0:20 of each minute, and ebb at 0:40.", yourPool, filepath.Join(certs, string(pki.Scheduler)))
 	if r.real != nil {

@@ -21,6 +21,9 @@ func TestAWatchReadsBackAndKeepsItsFirstPartAsVersion1HasIt(t *testing.T) {
 	a, _ := old.decode()
 	a.Used, a.WakeAt, a.Unseen = 3*grant.GiB, 4*grant.GiB, grant.GiB
 	b := a.encode()
+	if now, _ := os.ReadFile("testdata/0.2.0/watch"); string(now) != string(b[:]) {
+		t.Errorf("the saved sample is %x, and it is now written as %x", now, b)
+	}
 	if got, ok := b.decode(); !ok || got != a || string(b[:len(saved)]) != string(saved) {
 		t.Errorf("got %+v from %x; want %+v", got, b, a)
 	}

@@ -18,12 +18,8 @@ const (
 	harmless = grant.Core / 10
 	// rationShare is the part of the idle CPU that is shared out while a container is behind. The rest is the services' slack.
 	rationShare = 0.8
-	// busyShare is the services' share of the node from which their tail is long anyway, and a weight adds little to it.
-	busyShare = 0.65
-	// looseShare is the part of the idle CPU from which a limit is kept loosely, on a node that is not busy.
-	looseShare = 0.85
-	// worthWeight is how much more than the gaps of its threads' cores a weight must give batch. Idle priority gives a little more.
-	worthWeight = 1.4
+	// A limit of at least looseShare of the idle CPU is kept loosely, while the services use under busyShare of the node.
+	looseShare, busyShare = 0.85, 0.65
 	// amplyFast is a speed at which a container catches up.
 	amplyFast = 0.5
 	// leastSpeed is a third, and the margin by which the envelope evicts early.
@@ -40,6 +36,10 @@ func (e *enforcer) holdCPU(now mono.Time, limit grant.MilliCPU, lifted int, occu
 	c.watch(&e.gauge.last, capacity.Cores(), e.throttle.limit, e.gauge.services.strained())
 	need := e.table.TakeTurns(now, c.supply(now, e.throttle.limit, e.throttle.priority))
 	limit, priority := c.deliver(now, min(limit, capacity), need)
+	if limit != c.limit {
+		c.limit, c.movedAt = limit, now
+	}
+	steady := now.Sub(c.movedAt) >= lately/4 // Each write refills the quota, and a long period's would take batch over its grant.
 	switch {
 	case lifted > 0:
 		limit, priority = min(capacity, grant.MilliCPU(lifted)*grant.Core), cgroup.Highest
@@ -49,17 +49,16 @@ func (e *enforcer) holdCPU(now mono.Time, limit grant.MilliCPU, lifted int, occu
 		priority = cgroup.Usual
 	// A limit that leaves the services no spare cores is only the grant. Each throttle would cost work, and the thread that
 	// comes back from one takes a tick from a service.
-	case priority == cgroup.Idle && limit.Cores() >= looseShare*(c.capacity-c.rest) && !c.busy():
+	case priority == cgroup.Idle && limit.Cores() >= looseShare*(c.capacity-c.rest) && c.rest < busyShare*c.capacity && steady:
 		return e.throttle.hold(cgroup.LooseQuotaFor(limit), priority)
 	}
 	return e.throttle.hold(cgroup.QuotaFor(limit), priority)
 }
 
-// deliver chooses how batch gets its limit. Idle priority is the rule, but there one thread gets only the gaps of one core.
-// On a busy node a few threads then get far less than the limit, and a container can fall short of a third of its request.
-// At the lowest weight, services leave those threads their cores. So they can't count on those cores, and the quota is less.
-//
-// A container can also fall behind because its neighbours have more threads. A quota under the idle CPU makes them take turns.
+// deliver chooses how batch gets its limit. Idle priority is the rule, but it can leave a container short of a third of its
+// request while there is enough for all. Its neighbours may have more threads: a quota under the idle CPU makes them take turns.
+// And one thread gets only the gaps of one core: at the lowest weight, services leave it its core. They then can't count on
+// batch's cores, so the quota is less.
 func (c *crowding) deliver(now mono.Time, limit grant.MilliCPU, need runner.Need) (grant.MilliCPU, cgroup.Priority) {
 	gaps := 1 - c.rest/c.capacity
 	ration := min(limit.Cores(), rationShare*(c.capacity-c.rest))
@@ -67,8 +66,7 @@ func (c *crowding) deliver(now mono.Time, limit grant.MilliCPU, need runner.Need
 	if need.Behind && ration >= leastSpeed*need.Wanted {
 		c.behindAt = now
 	}
-	if threads := float64(need.Threads); c.busy() && min(weighted, threads) > worthWeight*threads*gaps ||
-		c.behindAt == now && need.Thinnest*gaps < amplyFast && weighted >= leastSpeed*need.Wanted {
+	if c.behindAt == now && need.Thinnest*gaps < amplyFast && weighted >= leastSpeed*need.Wanted {
 		c.thinAt = now
 	}
 	const coarse = grant.Core / 20 // Each write refills the quota.
@@ -85,8 +83,9 @@ func (c *crowding) deliver(now mono.Time, limit grant.MilliCPU, need runner.Need
 type crowding struct {
 	before                totals
 	capacity, rest, batch float64 // In cores, over about the last half second.
+	limit                 grant.MilliCPU
 	// When each was last so.
-	scarceAt, boundAt, behindAt, thinAt, strainedAt mono.Time
+	movedAt, scarceAt, boundAt, behindAt, thinAt, strainedAt mono.Time
 }
 
 func (c *crowding) watch(t *totals, capacity float64, limit grant.MilliCPU, strained bool) {
@@ -109,10 +108,8 @@ func (c *crowding) watch(t *totals, capacity float64, limit grant.MilliCPU, stra
 	}
 }
 
-func (c *crowding) busy() bool { return c.rest >= busyShare*c.capacity }
-
 func (c *crowding) supply(now mono.Time, limit grant.MilliCPU, priority cgroup.Priority) runner.Supply {
-	s := runner.Supply{Scarce: now.Sub(c.scarceAt) < lately, Busy: c.busy(), Weighted: priority == cgroup.Lowest}
+	s := runner.Supply{Scarce: now.Sub(c.scarceAt) < lately, Weighted: priority == cgroup.Lowest}
 	if now.Sub(c.boundAt) < lately {
 		s.Quota = limit
 	}

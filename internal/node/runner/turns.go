@@ -62,16 +62,14 @@ type turn struct {
 // Supply is the CPU that batch as a whole has.
 type Supply struct {
 	Scarce   bool           // A container may be getting less than it wants.
-	Busy     bool           // The services use most of the node, so that Need.Threads matters.
 	Weighted bool           // Batch has a weight, in place of idle priority.
 	Quota    grant.MilliCPU // Zero unless batch is using most of it.
 }
 
 // Need is what the containers that want more CPU need of batch as a whole.
 type Need struct {
-	Wanted  float64 // The cores that they could use, within their requests.
-	Threads int     // Those that are trying to run.
-	Behind  bool    // One is on its way to less than a third of its request, over a minute.
+	Wanted float64 // The cores that they could use, within their requests.
+	Behind bool    // One is on its way to less than a third of its request, over a minute.
 	// Thinnest is the fewest threads for each core that it could use, of those that are behind.
 	Thinnest float64
 }
@@ -92,7 +90,7 @@ func (b *Table) TakeTurns(now mono.Time, supply Supply) Need {
 		case !t.readTurn(now):
 		case paused:
 			t.denial.seen.add(now, span.Seconds())
-		case t.wantsMore(now, span, supply.Busy && q.need.Threads < mostThreads):
+		case t.wantsMore(now, span):
 			q.wanting = append(q.wanting, t)
 			q.need.add(now, t)
 		}
@@ -116,10 +114,9 @@ func (t *task) fullSpeed() float64 {
 }
 
 func (n *Need) add(now mono.Time, t *task) {
-	threads := max(1, t.standing.threads)
-	n.Wanted, n.Threads = n.Wanted+t.fullSpeed(), n.Threads+threads
+	n.Wanted += t.fullSpeed()
 	if t.denial.neededSpeed(now, now.Sub(t.record.Started)) > catchUpSpeed {
-		n.Behind, n.Thinnest = true, min(n.Thinnest, float64(threads)/t.fullSpeed())
+		n.Behind, n.Thinnest = true, min(n.Thinnest, float64(t.standing.threads)/t.fullSpeed())
 	}
 }
 
@@ -203,13 +200,12 @@ func (t *task) readTurn(now mono.Time) bool {
 }
 
 // wantsMore reports whether the container takes part in this round. One that got little must show that it was trying to run.
-func (t *task) wantsMore(now mono.Time, span time.Duration, countThreads bool) bool {
+func (t *task) wantsMore(now mono.Time, span time.Duration) bool {
 	s := &t.standing
 	if s.used > float64(s.most)*span.Seconds()*1.1 { // It has more threads by now.
 		s.most = 0
 	}
-	ample := s.used >= ampleSpeed*span.Seconds()*t.record.Request.CPU.Cores()
-	if ample && !countThreads {
+	if s.used >= ampleSpeed*span.Seconds()*t.record.Request.CPU.Cores() {
 		return true
 	}
 	if now >= s.askAt {
@@ -224,7 +220,7 @@ func (t *task) wantsMore(now mono.Time, span time.Duration, countThreads bool) b
 		}
 		s.doubted = false
 	}
-	return ample || s.threads > 0
+	return s.threads > 0
 }
 
 func (t *task) readCPU() (cpu time.Duration, running bool) {

@@ -36,3 +36,14 @@ func TestADiskRemembersTheBootThatItLastRanIn(t *testing.T) {
 		t.Errorf("a torn file gave %q", earlier)
 	}
 }
+
+func TestAReleasedBootFileIsRead(t *testing.T) {
+	disk := t.TempDir()
+	if err := os.CopyFS(disk, os.DirFS("testdata/0.2.0")); err != nil {
+		t.Fatal(err)
+	}
+	scope := linux.Scope{Parent: cgroup.Group{Dirs: map[cgroup.Controller]string{cgroup.CPU: disk}}}
+	if _, earlier, err := boots(scope, disk); err != nil || earlier != "9f2c41d07ab3e8556c0d1e2f3a4b5c6d" {
+		t.Errorf("got %q, %v", earlier, err)
+	}
+}

@@ -87,6 +87,10 @@ func (c *cluster) killKeeperThenAgent(ctx context.Context, random *rand.Rand) er
 	return c.inflict(ctx, record.Fault{Harm: record.Kill, Role: record.Agent, Targets: node}, 22*time.Second)
 }
 
+func (c *cluster) killAllQueues(ctx context.Context, _ *rand.Rand) error {
+	return c.inflict(ctx, record.Fault{Harm: record.Kill, Role: record.Queue, Targets: queues}, 2*time.Second)
+}
+
 // pullDisk takes a part's folder away in one step, because a node's containers may still be writing to it.
 func (c *cluster) pullDisk(name string) error {
 	return os.Rename(c.disk(name), fmt.Sprint(c.disk(name), ".pulled-", c.log.Now().Milliseconds()))

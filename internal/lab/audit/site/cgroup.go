@@ -140,6 +140,16 @@ func (g group) containers() []string {
 	return ids
 }
 
+// thaw lets the processes that a version 1 freezer holds take their signals.
+func (g group) thaw() {
+	for _, dir := range g.folders() {
+		if state, err := os.OpenFile(filepath.Join(dir, "freezer.state"), os.O_WRONLY, 0); err == nil { // Only that hierarchy has the file.
+			_, _ = state.WriteString("THAWED") // The folder may have just gone.
+			state.Close()
+		}
+	}
+}
+
 func (g group) remove() error {
 	var err error
 	for _, dir := range g.folders() {

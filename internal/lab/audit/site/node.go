@@ -203,6 +203,7 @@ func (n *Node) PowerOff() error {
 	_ = n.service.Kill()
 	for range 600 {
 		n.Signal(syscall.SIGKILL)
+		n.group.thaw() // After the signal, so that a paused container runs no more.
 		if len(n.Keepers()) == 0 && n.group.remove() == nil {
 			return os.RemoveAll(n.runDir)
 		}

@@ -56,9 +56,13 @@ type Job struct {
 
 // Cursor is a place in a pass. The zero value is both its start and its end.
 type Cursor struct {
-	PID     int
-	Address uintptr
+	PID int
+	// Left is what is still to be done of that process. Listing it walks all of its small pages, so that is done once.
+	Left []Range
 }
+
+// Range is some whole blocks of addresses.
+type Range struct{ Start, End uintptr }
 
 // Result is what a Job did.
 type Result struct {
@@ -131,40 +135,42 @@ func (w *walk) process(pid int) error {
 		return err
 	}
 	defer p.close()
-	mappings, err := p.mappings()
-	if err != nil {
-		return err
-	}
-	var from uintptr
-	if pid == w.From.PID {
-		from = w.From.Address
-	}
-	for _, m := range mappings {
-		first, end := (m.start+blockSize-1)&^(blockSize-1), m.end&^(blockSize-1)
-		switch {
-		case m.end <= from:
-			continue
-		case m.shared:
-			w.Tmpfs += m.small
-			continue
-		case first >= end:
-			w.Scattered += m.small
-			continue
-		case m.small < grant.Bytes(blockSize-blockSize/blockHoles):
-			w.Sparse += m.small
-			continue
+	left := w.From.Left
+	if pid != w.From.PID {
+		if left, err = w.list(p); err != nil {
+			return err
 		}
-		for at := max(first, from); at < end; at += blockSize {
-			if err := w.block(p, at); err != nil || w.ended {
+	}
+	for ; len(left) > 0; left = left[1:] {
+		for r := &left[0]; r.Start < r.End; {
+			if err := w.block(p, r.Start); err != nil || w.ended {
 				return err
 			}
-			if w.ended = time.Now().After(w.until); w.ended {
-				w.Next = Cursor{pid, at + blockSize}
+			if r.Start += blockSize; time.Now().After(w.until) {
+				w.Next, w.ended = Cursor{pid, left}, true
 				return nil
 			}
 		}
 	}
 	return nil
+}
+
+// list returns the ranges that may have something to collapse, and counts the rest.
+func (w *walk) list(p *process) (ranges []Range, err error) {
+	mappings, err := p.mappings()
+	for _, m := range mappings {
+		switch r := (Range{(m.start + blockSize - 1) &^ (blockSize - 1), m.end &^ (blockSize - 1)}); {
+		case m.shared:
+			w.Tmpfs += m.small
+		case r.Start >= r.End:
+			w.Scattered += m.small
+		case m.small < grant.Bytes(blockSize-blockSize/blockHoles):
+			w.Sparse += m.small
+		default:
+			ranges = append(ranges, r)
+		}
+	}
+	return ranges, err
 }
 
 func (w *walk) block(p *process, at uintptr) error {

@@ -19,6 +19,11 @@ func (r *rig) bound(limits ...host.ContainerLimits) { r.with(func() { r.limits.C
 
 func (r *rig) await(id container.ID, what string, ok func(host.Container) bool) (c host.Container) {
 	r.t.Helper()
+	defer func() {
+		if !ok(c) {
+			r.with(func() { r.t.Logf("it is %+v; %s", c, r.h.WhySmall(id)) })
+		}
+	}()
 	linuxtest.Eventually(r.t, string(id)+" "+what, func() bool { c = r.get(id); return ok(c) })
 	return c
 }

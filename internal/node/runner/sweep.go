@@ -79,7 +79,7 @@ func (t *task) sweepOnce(all *sweepers) (more bool) {
 	if !t.state.Paused { // The container needs most of its share itself.
 		weight /= 2
 	}
-	if job.From == (collapse.Cursor{}) {
+	if job.From.PID == 0 {
 		s.pass, s.began = collapse.Tally{}, small(&t.state)
 	}
 	wanted := err == nil && s.wanted && t.state.Phase < host.Dying
@@ -109,7 +109,7 @@ func (t *task) sweepOnce(all *sweepers) (more bool) {
 	case err != nil && s.failures < mostFailures: // The next step tries again.
 	case err != nil:
 		s.doneAt, s.left, s.why = mono.Now(), small(&t.state), "its sweeper failed: "+err.Error()
-	case wanted && s.next == collapse.Cursor{} && s.pass.Collapsed == 0:
+	case wanted && s.next.PID == 0 && s.pass.Collapsed == 0:
 		s.doneAt, s.left, s.why = mono.Now(), s.began, s.pass.Why()
 	default:
 		more = wanted && s.wanted

@@ -1,0 +1,43 @@
+"""Submit jobs to Sublet's batch scheduler, and get their results. Start with Client."""
+
+from ._client import Client, Result
+from ._errors import (
+    AlreadyExists,
+    CertificateError,
+    Error,
+    InvalidArgument,
+    JobFailed,
+    NotFound,
+    PermissionDenied,
+    ResourceExhausted,
+    Truncated,
+    Unavailable,
+    WaitTimeout,
+)
+from ._records import End, Job, JobState, ResourceTime, Task, TaskState, Usage, UsageReport
+from ._spec import TaskInput
+
+__all__ = [
+    "AlreadyExists",
+    "CertificateError",
+    "Client",
+    "End",
+    "Error",
+    "InvalidArgument",
+    "Job",
+    "JobFailed",
+    "JobState",
+    "NotFound",
+    "PermissionDenied",
+    "ResourceExhausted",
+    "ResourceTime",
+    "Result",
+    "Task",
+    "TaskInput",
+    "TaskState",
+    "Truncated",
+    "Unavailable",
+    "Usage",
+    "UsageReport",
+    "WaitTimeout",
+]

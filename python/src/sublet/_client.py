@@ -1,0 +1,314 @@
+"""The calls for jobs."""
+
+import base64
+import os
+import secrets
+import time
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+from datetime import date, datetime, timedelta, timezone
+from pathlib import Path
+from typing import Literal, get_args
+
+from . import _spec
+from ._errors import Error, InvalidArgument, JobFailed, NotFound, Truncated, Unavailable, WaitTimeout
+from ._records import JSON, Job, JobState, Task, TaskState, UsageReport, job_from, task_from, usage_from
+from ._spec import Content, TaskInput, Word
+from ._transport import CONNECTIONS, Transport
+
+_JOBS = "sublet.scheduler.v1.JobService/"
+_LIST_TASKS = "sublet.scheduler.v1.QueueService/List"
+_READ_LOGS = "sublet.v1.SchedulerService/ReadLogs"
+_FIRST_POLL, _LAST_POLL = 0.05, 1.0
+
+Grouping = Literal["day", "team", "job"]
+
+
+class Result:
+    """What one task left, whether or not it succeeded. Asking for a part that could not be read raises the reason."""
+
+    def __init__(self, task: Task, stdout: Future[bytes], stderr: Future[bytes], files: dict[str, Future[bytes]]) -> None:
+        self.task = task
+        self._stdout, self._stderr, self._files = stdout, stderr, files
+
+    @property
+    def stdout(self) -> bytes:
+        return self._stdout.result()
+
+    @property
+    def stderr(self) -> bytes:
+        return self._stderr.result()
+
+    def file(self, name: str) -> bytes:
+        if name not in self._files:
+            raise NotFound(f"{name!r} is not among the job's outputs, which are {list(self._files)}")
+        return self._files[name].result()
+
+    def _settle(self) -> "Result":
+        for part in (self._stdout, self._stderr, *self._files.values()):
+            part.exception()
+        return self
+
+
+class Client:
+    """A pool's batch scheduler. Threads may share a client; a forked process needs its own."""
+
+    def __init__(
+        self,
+        schedulers: str | Sequence[str] | None = None,
+        certs: str | os.PathLike[str] | None = None,
+        *,
+        patience: float = 30,
+    ) -> None:
+        """
+        schedulers: every replica's HOST:PORT. The default is SUBLET_SCHEDULER, or localhost:7410.
+        certs: the folder with ca.crt, tls.crt and tls.key. The default is SUBLET_CERTS, or /etc/sublet/certs.
+        patience: for how many seconds a call is tried again once every scheduler has failed it.
+        """
+        if schedulers is None:
+            schedulers = os.environ.get("SUBLET_SCHEDULER") or "localhost:7410"
+        if isinstance(schedulers, str):
+            schedulers = schedulers.split(",")
+        folder = Path(certs or os.environ.get("SUBLET_CERTS") or "/etc/sublet/certs").expanduser().absolute()
+        self._transport = Transport([s.strip() for s in schedulers if s.strip()], folder, patience)
+
+    def close(self) -> None:
+        self._transport.close()
+
+    def __enter__(self) -> "Client":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def submit(
+        self,
+        command: Sequence[Word] = (),
+        *,
+        array: int | None = None,
+        tasks: Iterable[TaskInput | Sequence[Word]] | None = None,
+        name: str = "",
+        cpu: float | str = 1,
+        memory: int | str = "256Mi",
+        image: str = "",
+        login: tuple[str, str] | None = None,
+        env: Mapping[str, Word] | None = None,
+        files: Mapping[str, Content] | None = None,
+        stdin: Content = b"",
+        outputs: Sequence[str] = (),
+        checkpoint: str = "",
+        workdir: str = "",
+        user: str = "",
+        labels: Mapping[str, str] | None = None,
+        priority: int = 0,
+        notice: float | timedelta | None = None,
+        deadline: float | timedelta | None = None,
+        retries: int = 0,
+        after: Iterable[Job | int] = (),
+        team: str = "",
+        key: str | None = None,
+    ) -> Job:
+        """Adds a job, once, however often the call has to be tried.
+
+        It has one task, or array of them that differ only in SUBLET_TASK_INDEX, or one for each of tasks.
+        Give a key of your own to make it safe to run your whole program again: the same call then returns the same job.
+        """
+        if array is not None and tasks is not None:
+            raise InvalidArgument("give array or tasks, not both")
+        listed = [] if tasks is None else [_spec.task(i, task) for i, task in enumerate(tasks)]
+        if tasks is not None and not listed:
+            raise InvalidArgument("tasks: is empty")
+        if array is not None and not (isinstance(array, int) and array > 0):
+            raise InvalidArgument(f"array: {array!r} is not a number of tasks, from 1 up")
+        argv = _spec.words("command", command)
+        key = key or secrets.token_hex(16)
+        request = {
+            "key": key,
+            "name": name,
+            "array": 0 if listed else array or 1,
+            "tasks": listed,
+            "retries": retries,
+            "after": [_id(job) for job in after],
+            "team": team,
+            "spec": {
+                "image": image,
+                "login": login and {"user": login[0], "password": login[1]},
+                "command": argv[:1],
+                "args": argv[1:],
+                "env": _spec.pairs("env", env),
+                "dir": workdir,
+                "user": user,
+                "request": {"cpu_millis": _spec.cpu_millis(cpu), "memory_bytes": _spec.memory_bytes(memory)},
+                "priority": priority,
+                "notice": _spec.duration("notice", notice),
+                "deadline": _spec.duration("deadline", deadline),
+                "labels": _spec.pairs("labels", labels),
+                "files": _spec.files("files", files),
+                "stdin": _spec.content("stdin", stdin),
+                "split_stderr": True,
+                "outputs": _spec.words("outputs", outputs),
+                "checkpoint": checkpoint,
+            },
+        }
+        try:
+            return job_from(self._transport.call(_JOBS + "SubmitJob", request, adds=True)["job"])
+        except Unavailable as error:
+            doubt = Unavailable(f"{error}. The job may have been added: repeat the call with key={key!r}")
+            doubt.key = key
+            raise doubt from None
+
+    def job(self, job: Job | int) -> Job:
+        """Returns a job as it is now."""
+        return job_from(self._transport.call(_JOBS + "GetJob", {"id": _id(job)})["job"])
+
+    def jobs(
+        self,
+        *,
+        state: JobState | Iterable[JobState] = (),
+        team: str = "",
+        owner: str = "",
+        name: str = "",
+        since: datetime | None = None,
+    ) -> Iterator[Job]:
+        """Lists the jobs that match every filter, newest first. name may be a part of theirs."""
+        request = {
+            "states": [f"JOB_STATE_{word.upper()}" for word in _choices("state", state, get_args(JobState))],
+            "team": team,
+            "owner": owner,
+            "name": name,
+            "since": since and since.astimezone(timezone.utc).isoformat(),
+        }
+        return map(job_from, self._pages(_JOBS + "ListJobs", request, "jobs"))
+
+    def tasks(self, job: Job | int, *, state: TaskState | Iterable[TaskState] = ()) -> Iterator[Task]:
+        """Lists a job's tasks, by index."""
+        states = [f"TASK_STATE_{word.upper()}" for word in _choices("state", state, get_args(TaskState))]
+        return map(task_from, self._pages(_LIST_TASKS, {"job": self.job(job).id, "states": states, "page_size": 5000}, "tasks"))
+
+    def cancel(self, job: Job | int) -> Job:
+        """Ends a job's tasks for good. It is done once their containers have stopped."""
+        return job_from(self._transport.call(_JOBS + "CancelJob", {"id": _id(job)})["job"])
+
+    def wait(
+        self,
+        job: Job | int,
+        *,
+        timeout: float | None = None,
+        check: bool = True,
+        progress: Callable[[Job], object] | None = None,
+    ) -> Job:
+        """Returns a job once it is done. With check, raises JobFailed unless it succeeded. progress sees each change."""
+        began, poll, last = time.monotonic(), _FIRST_POLL, None
+        while True:
+            now = self.job(job)
+            if progress and now != last:
+                progress(now)
+            if now.done:
+                break
+            left = poll if timeout is None else began + timeout - time.monotonic()
+            if left <= 0:
+                late = WaitTimeout(f"job {now.id} is still {now.state}, with {now.queued + now.running} of {now.tasks} tasks to go")
+                late.job = now
+                raise late
+            time.sleep(min(poll, left))
+            last, poll = now, min(1.5 * poll, _LAST_POLL)
+        if check and now.state != "succeeded":
+            failure = JobFailed(self._why(now))
+            failure.job = now
+            raise failure
+        return now
+
+    def _why(self, job: Job) -> str:
+        if job.cancelled_by:
+            return f"job {job.id} was cancelled, because job {job.cancelled_by} did not succeed"
+        text = f"job {job.id}: of {job.tasks} tasks, {job.failed} failed and {job.cancelled} were cancelled"
+        first = next(self.tasks(job, state="failed"), None) if job.failed else None
+        return f"{text}; the first to fail has index {first.index} ({first.end})" if first else text
+
+    def logs(self, task: Task, *, stderr: bool = False) -> bytes:
+        """Returns the standard output so far, or the standard error, of the container that the task names."""
+        return self._read(task, {"stderr": stderr})
+
+    def file(self, task: Task, name: str) -> bytes:
+        """Returns one of the outputs of a task that is done."""
+        if not task.done:
+            raise NotFound(f"task {task.index} of job {task.job} has no files yet: it is {task.state}")
+        return self._read(task, {"file": name})
+
+    def results(self, job: Job | int, *, timeout: float | None = None, check: bool = True) -> Iterator[Result]:
+        """Waits for a job as wait does, and then gives each task's result, by index. It reads a few tasks ahead."""
+        return self._results(self.wait(job, timeout=timeout, check=check))
+
+    def _results(self, job: Job) -> Iterator[Result]:
+        ahead: deque[Result] = deque()
+        count, readers = 0, ThreadPoolExecutor(CONNECTIONS)
+        try:
+            for count, task in enumerate(self.tasks(job), 1):
+                stdout, stderr = (readers.submit(self.logs, task, stderr=which) for which in (False, True))
+                ahead.append(Result(task, stdout, stderr, {name: readers.submit(self.file, task, name) for name in job.outputs}))
+                if len(ahead) > CONNECTIONS:
+                    yield ahead.popleft()._settle()
+            while ahead:
+                yield ahead.popleft()._settle()
+        finally:
+            readers.shutdown(wait=False, cancel_futures=True)
+        if count != job.tasks:
+            raise NotFound(f"the scheduler remembers only {count} of the {job.tasks} tasks of job {job.id}")
+
+    def usage(
+        self,
+        *,
+        by: Grouping | Iterable[Grouping] = (),
+        team: str = "",
+        first: date | None = None,
+        last: date | None = None,
+    ) -> UsageReport:
+        """Sums up what ended containers took, from the first day to the last, in UTC. A submitter sees its own team."""
+        request: JSON = {f"by_{word}": True for word in _choices("by", by, get_args(Grouping))}
+        request |= {"team": team, "from": first and f"{first:%Y-%m-%d}", "to": last and f"{last:%Y-%m-%d}"}
+        reply = self._transport.call(_JOBS + "GetUsage", request)
+        return UsageReport(tuple(map(usage_from, reply["rows"])), usage_from(reply["total"]))
+
+    def _pages(self, method: str, request: JSON, field: str) -> Iterator[JSON]:
+        while True:
+            reply = self._transport.call(method, request)
+            yield from reply[field]
+            if not int(reply["next"]):
+                return
+            request = request | {"from": reply["next"]}
+
+    def _read(self, task: Task, which: JSON) -> bytes:
+        what = f"{which.get('file') or 'the output'} of task {task.index} of job {task.job}"
+        if not task.container:
+            raise NotFound(f"{what}: the task has not run, and is {task.state}")
+        pieces, offset, dropped = [], 0, 0
+        while True:
+            try:
+                reply = self._transport.call(_READ_LOGS, {"id": task.container, "offset": offset} | which)
+            except Error as error:
+                raise type(error)(f"{what}: {error}") from None
+            pieces.append(base64.b64decode(reply["data"]))
+            dropped += max(0, int(reply["offset"]) - offset)
+            offset = max(offset, int(reply["next_offset"]))
+            if reply["done"] or not (pieces[-1] or task.done):
+                break
+            if not pieces[-1]:
+                time.sleep(_FIRST_POLL)
+        if dropped:
+            cut = Truncated(f"{what}: the node dropped {dropped} bytes; this error's data has the rest")
+            cut.data = b"".join(pieces)
+            raise cut
+        return b"".join(pieces)
+
+
+def _id(job: Job | int) -> int:
+    return job.id if isinstance(job, Job) else job
+
+
+def _choices(field: str, given: str | Iterable[str], known: tuple[str, ...]) -> list[str]:
+    chosen = [given] if isinstance(given, str) else list(given)
+    for word in chosen:
+        if word not in known:
+            raise InvalidArgument(f"{field}: {word!r} is not one of {', '.join(known)}")
+    return chosen

@@ -1,0 +1,57 @@
+"""What can go wrong. Each error keeps its text in args and the rest in attributes, so that it can be pickled."""
+
+from ._records import Job
+
+
+class Error(Exception):
+    """The base of every error of this package."""
+
+
+class InvalidArgument(Error, ValueError):
+    """The message names what is wrong. Nothing was changed."""
+
+
+class CertificateError(Error):
+    """The identity's folder can't be read, or it and the schedulers don't trust each other."""
+
+
+class PermissionDenied(Error):
+    """The certificate, or the team's policy, does not allow the call."""
+
+
+class NotFound(Error, LookupError):
+    """There is no such job or output, it is no longer kept, or it is someone else's."""
+
+
+class AlreadyExists(Error):
+    """The key names a job that was submitted with other arguments."""
+
+
+class ResourceExhausted(Error):
+    """The call met a limit. Nothing was changed."""
+
+
+class Unavailable(Error):
+    """No scheduler gave an answer in time. The call may have taken effect."""
+
+    key: str | None = None
+    """Set by submit. Repeating the call with this key returns the job if there is one, and else submits it."""
+
+
+class Truncated(Error):
+    """The node dropped a part of the output, which had passed its bound on logs."""
+
+    data: bytes
+    """What is left."""
+
+
+class JobFailed(Error):
+    """The job ended, and not every task succeeded."""
+
+    job: Job
+
+
+class WaitTimeout(Error, TimeoutError):
+    """The job has not ended yet. It runs on."""
+
+    job: Job

@@ -1,0 +1,175 @@
+"""What the scheduler says of jobs, tasks and usage. Each record is a snapshot."""
+
+from dataclasses import dataclass
+from datetime import date, datetime, timezone
+from typing import Any, Literal, cast
+
+JSON = dict[str, Any]
+JobState = Literal["waiting", "queued", "running", "succeeded", "failed", "cancelled"]
+TaskState = Literal["queued", "starting", "running", "succeeded", "failed", "cancelled"]
+
+_FINAL = ("succeeded", "failed", "cancelled")
+
+
+@dataclass(frozen=True)
+class Job:
+    """Tasks that were submitted together. tasks is their number, and the next five count those in each state."""
+
+    id: int
+    name: str
+    owner: str
+    team: str
+    state: JobState
+    tasks: int
+    queued: int
+    running: int
+    succeeded: int
+    failed: int
+    cancelled: int
+    after: tuple[int, ...]
+    """The jobs that it still waits for."""
+    cancelled_by: int | None
+    """The job that it waited for and that did not succeed, if that is why it was cancelled."""
+    outputs: tuple[str, ...]
+    submitted_at: datetime | None
+    started_at: datetime | None
+    finished_at: datetime | None
+
+    @property
+    def done(self) -> bool:
+        return self.state in _FINAL
+
+
+@dataclass(frozen=True)
+class End:
+    """How a container ended."""
+
+    reason: str
+    """Such as exited, over_memory or reclaimed_cpu."""
+    exit_code: int
+    detail: str
+
+    def __str__(self) -> str:
+        text = f"exit code {self.exit_code}" if self.reason == "exited" else self.reason
+        return f"{text}: {self.detail}" if self.detail else text
+
+
+@dataclass(frozen=True)
+class Task:
+    """One piece of a job. It takes a new container after each kill and for each retry."""
+
+    id: int
+    job: int
+    index: int
+    state: TaskState
+    kills: int
+    retries: int
+    node: str
+    container: str
+    """Its newest, or empty if it has not run."""
+    end: End | None
+    """Of the last container that ended."""
+    started_at: datetime | None
+    finished_at: datetime | None
+
+    @property
+    def done(self) -> bool:
+        return self.state in _FINAL
+
+
+@dataclass(frozen=True)
+class ResourceTime:
+    core_hours: float
+    gib_hours: float
+
+
+@dataclass(frozen=True)
+class Usage:
+    """A sum over the containers that have ended. Of day, team and job, only those that were asked for are set."""
+
+    day: date | None
+    team: str | None
+    job: int | None
+    job_name: str
+    delivered: ResourceTime
+    lost: ResourceTime
+    """Used by containers that were killed through no fault of their own."""
+    idle: ResourceTime | None
+    """What the pool's services left idle. None in a sum for one team or job."""
+
+
+@dataclass(frozen=True)
+class UsageReport:
+    rows: tuple[Usage, ...]
+    total: Usage
+
+
+def _word(prefix: str, name: str) -> str:
+    return name.removeprefix(prefix).lower()
+
+
+def _time(text: str | None) -> datetime | None:
+    if not text:
+        return None
+    whole, _, fraction = text.removesuffix("Z").partition(".")  # Before 3.11, fromisoformat takes no nanoseconds.
+    return datetime.fromisoformat(whole).replace(microsecond=int(fraction[:6].ljust(6, "0")), tzinfo=timezone.utc)
+
+
+def job_from(m: JSON) -> Job:
+    return Job(
+        id=int(m["id"]),
+        name=m["name"],
+        owner=m["owner"],
+        team=m["team"],
+        state=cast(JobState, _word("JOB_STATE_", m["state"])),
+        tasks=m["tasks"],
+        queued=m["queued"],
+        running=m["running"],
+        succeeded=m["succeeded"],
+        failed=m["failed"],
+        cancelled=m["cancelled"],
+        after=tuple(map(int, m["after"])),
+        cancelled_by=int(m["cancelled_by"]) or None,
+        outputs=tuple(m["outputs"]),
+        submitted_at=_time(m.get("submitted_at")),
+        started_at=_time(m.get("started_at")),
+        finished_at=_time(m.get("finished_at")),
+    )
+
+
+def _end_from(m: JSON | None) -> End | None:
+    if not m or m["reason"] == "REASON_UNSPECIFIED":
+        return None
+    return End(_word("REASON_", m["reason"]), m["exit_code"], m["detail"])
+
+
+def task_from(m: JSON) -> Task:
+    return Task(
+        id=int(m["id"]),
+        job=int(m["job"]),
+        index=int(m["id"]) - int(m["job"]),
+        state=cast(TaskState, _word("TASK_STATE_", m["state"])),
+        kills=m["kills"],
+        retries=m["retries"],
+        node=m["node"],
+        container=m["last_container"],
+        end=_end_from(m.get("end")),
+        started_at=_time(m.get("started_at")),
+        finished_at=_time(m.get("finished_at")),
+    )
+
+
+def _resource_time(m: JSON | None) -> ResourceTime:
+    return ResourceTime(float(m["core_hours"]), float(m["gib_hours"])) if m else ResourceTime(0.0, 0.0)
+
+
+def usage_from(m: JSON) -> Usage:
+    return Usage(
+        day=date.fromisoformat(m["day"]) if m["day"] else None,
+        team=m["team"] or None,
+        job=int(m["job"]) or None,
+        job_name=m["job_name"],
+        delivered=_resource_time(m.get("delivered")),
+        lost=_resource_time(m.get("lost")),
+        idle=None if m.get("idle") is None else _resource_time(m["idle"]),
+    )

@@ -1,0 +1,129 @@
+"""Turns a caller's arguments into the API's JSON. The scheduler checks their values; this checks only their form."""
+
+import base64
+import math
+import os
+import re
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass
+from datetime import timedelta
+from pathlib import Path
+from typing import TypeVar
+
+from ._errors import InvalidArgument
+from ._records import JSON
+
+Word = str | os.PathLike[str] | int | float
+"""An argument, or the value of a variable."""
+Content = bytes | str | os.PathLike[str]
+"""Bytes, text to be written as UTF-8, or the Path of a file on this machine."""
+
+MAX_REQUEST = 16 << 20
+
+_Value = TypeVar("_Value")
+_QUANTITY = re.compile(r"\s*(\d+\.?\d*|\.\d+)\s*([A-Za-z]*)\s*")
+_BYTES = {"": 1} | {p + i: base ** (n + 1) for n, p in enumerate("kmgt") for i, base in (("", 1000), ("i", 1024))}
+
+
+@dataclass(frozen=True)
+class TaskInput:
+    """What one task adds to its job: args follow the command, env and files add to the job's, and stdin replaces it."""
+
+    args: Sequence[Word] = ()
+    env: Mapping[str, Word] | None = None
+    files: Mapping[str, Content] | None = None
+    stdin: Content = b""
+
+
+def _word(field: str, value: Word) -> str:
+    if isinstance(value, os.PathLike):
+        return os.fspath(value)
+    if not isinstance(value, (str, int, float)):
+        raise InvalidArgument(f"{field}: holds a {type(value).__name__}, where text, a number or a Path belongs")
+    return str(value)
+
+
+def words(field: str, values: Iterable[Word]) -> list[str]:
+    if isinstance(values, (str, bytes, Mapping)) or not isinstance(values, Iterable):
+        raise InvalidArgument(f'{field}: must be a list, such as ["a", "b"], and is a {type(values).__name__}')
+    return [_word(field, value) for value in values]
+
+
+def pairs(field: str, values: Mapping[str, Word] | None) -> dict[str, str]:
+    return {name: _word(f"{field}[{name!r}]", value) for name, value in _mapping(field, values).items()}
+
+
+def _mapping(field: str, values: Mapping[str, _Value] | None) -> Mapping[str, _Value]:
+    if values is not None and not (isinstance(values, Mapping) and all(isinstance(name, str) for name in values)):
+        raise InvalidArgument(f"{field}: must be a dict whose keys are text")
+    return values or {}
+
+
+def content(field: str, value: Content) -> str:
+    if isinstance(value, os.PathLike):
+        try:
+            with open(value, "rb") as file:
+                value = file.read(MAX_REQUEST)  # If there is more, the request is refused as too large.
+        except OSError as error:
+            raise InvalidArgument(f"{field}: {error}") from error
+    elif isinstance(value, str):
+        value = utf8(field, value)
+    elif not isinstance(value, (bytes, bytearray, memoryview)):
+        raise InvalidArgument(f"{field}: must be bytes, text or a Path, and is a {type(value).__name__}")
+    return base64.b64encode(value).decode()
+
+
+def utf8(field: str, text: str) -> bytes:
+    try:
+        return text.encode()
+    except UnicodeEncodeError as error:
+        raise InvalidArgument(f"{field}: holds {text[error.start]!r}, which UTF-8 can't express") from None
+
+
+def files(field: str, values: Mapping[str, Content] | None) -> list[JSON]:
+    """A file from a Path stays executable. They are sorted, so that a repeat under the same key is the same request."""
+    laid_out = []
+    for path, value in sorted(_mapping(field, values).items()):
+        encoded = content(f"{field}[{path!r}]", value)
+        executable = isinstance(value, os.PathLike) and Path(value).stat().st_mode & 0o100
+        laid_out.append({"path": path, "content": encoded, "mode": 0o755 if executable else 0o644})
+    return laid_out
+
+
+def task(index: int, value: TaskInput | Sequence[Word]) -> JSON:
+    field = f"tasks[{index}]"
+    if not isinstance(value, TaskInput):
+        return {"args": words(field, value)}
+    whole = {
+        "args": words(f"{field}.args", value.args),
+        "env": pairs(f"{field}.env", value.env),
+        "files": files(f"{field}.files", value.files),
+        "stdin": content(f"{field}.stdin", value.stdin),
+    }
+    return {name: part for name, part in whole.items() if part}
+
+
+def cpu_millis(cores: float | str) -> int:
+    match = _QUANTITY.fullmatch(str(cores))
+    millis = round(float(match[1]) * (1 if match[2] else 1000)) if match and match[2] in ("", "m") else 0
+    if millis == 0:
+        raise InvalidArgument(f'cpu: {cores!r} is not a number of cores, such as 2, 0.5 or "500m"')
+    return millis
+
+
+def memory_bytes(amount: int | str) -> int:
+    """As on the command line, under 1Mi is taken for a forgotten unit, and "m" is Kubernetes' thousandth."""
+    match = _QUANTITY.fullmatch(str(amount))
+    size = float(match[1]) * _BYTES.get(match[2].lower().removesuffix("b"), 0) if match and match[2] != "m" else 0
+    if size < 1 << 20:
+        raise InvalidArgument(f'memory: {amount!r} is not a number of bytes from 1Mi up, such as "768Mi" or "2Gi"')
+    return int(size)
+
+
+def duration(field: str, span: float | timedelta | None) -> str | None:
+    if span is None:
+        return None
+    seconds = span.total_seconds() if isinstance(span, timedelta) else span
+    if not isinstance(seconds, (int, float)) or not 0 <= seconds < math.inf:
+        raise InvalidArgument(f"{field}: {span!r} is not a number of seconds or a timedelta, from zero up")
+    return f"{seconds:.9f}s"

@@ -1,0 +1,62 @@
+"""Three schedulers, as processes that a test can kill and freeze. client_test.go starts the rest, and describes it in RIG."""
+
+import atexit
+import json
+import os
+import subprocess
+import time
+
+import sublet
+
+PLAN = json.loads(os.environ["RIG"])
+CERTS = PLAN["certs"]
+ADDRESSES = [f"127.0.0.1:{PLAN['port'] + i}" for i in range(3)]
+
+
+def client(who, **options):
+    return sublet.Client(ADDRESSES, CERTS[who], **options)
+
+
+def start(i):
+    replicas = ",".join(f"s{n}={address}" for n, address in enumerate(ADDRESSES))
+    flags = {"certs": CERTS[f"s{i}"], "brokers": PLAN["broker"], "data": f"{PLAN['data']}/s{i}", "listen": ADDRESSES[i]}
+    flags |= {"metrics": "127.0.0.1:0", "replicas": replicas}
+    with open(f"{PLAN['data']}/s{i}.log", "ab") as log:
+        return subprocess.Popen([PLAN["sublet"], "scheduler", *(f"--{k}={v}" for k, v in flags.items())], stdout=log, stderr=log)
+
+
+schedulers = [start(i) for i in range(3)]
+
+
+def kill(i):
+    schedulers[i].kill()
+    schedulers[i].wait()
+
+
+def restart(i):
+    kill(i)
+    schedulers[i] = start(i)
+
+
+atexit.register(lambda: [kill(i) for i in range(3)])
+
+
+def until(what, holds):
+    deadline = time.monotonic() + 90
+    while not (value := holds()):
+        if time.monotonic() > deadline:
+            raise AssertionError(f"gave up waiting until {what}")
+        time.sleep(0.05)
+    return value
+
+
+def leader():
+    """Waits until one scheduler leads and two follow, and returns which leads."""
+
+    def phases():
+        command = [PLAN["sublet"], "schedulers", "--certs", CERTS["operator"], "--scheduler", ",".join(ADDRESSES)]
+        table = subprocess.run(command, capture_output=True, text=True).stdout
+        return table.count("following") == 2 and [row for row in table.splitlines() if "leading" in row]
+
+    row = until("the schedulers are whole", phases)[0]
+    return next(i for i, address in enumerate(ADDRESSES) if address in row)

@@ -65,3 +65,10 @@ The ledger's own clock stands still without a leader, so times worked out from i
 Each entry now carries its leader's wall clock, which no rule reads. Milliseconds took a record from 80 bytes to 88;
 seconds, with the request's CPU narrowed to 32 bits, keep it at 80. Lists of ends are ordered by that time and then by
 place in the pool's stream. The old order, by distance from each pool's head, moved between one page and the next.
+
+## Jobs and usage
+
+These pages are made by `sublet console` itself, from the scheduler's API. Two other ways were weighed on paper. If brokers made
+them, each would need every pool's schedulers' addresses, and the right to read all jobs, and a submitter, whom brokers refuse, would
+still see nothing. If schedulers made them, a standby would serve no page, and the relay would need a second race. As it is, the
+scheduler checks the user's own certificate, and no process gains a right. The price is that a browser that goes straight to a broker sees no jobs.

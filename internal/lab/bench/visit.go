@@ -10,7 +10,6 @@ import (
 	"github.com/kballard/go-shellquote"
 
 	"sublet.example/sublet/internal/ops/console/relay"
-	"sublet.example/sublet/internal/ops/operator"
 	"sublet.example/sublet/internal/pki"
 )
 
@@ -25,7 +24,11 @@ func (r *Run) openConsole(ctx context.Context, out io.Writer) error {
 		return err
 	}
 	invite := func(link string) { r.say("The console, for another browser: %s", link) }
-	console, err := relay.Listen("127.0.0.1:0", operator.New(r.plan.Brokers(), credentials.ClientTLS()), invite)
+	cluster := relay.Cluster{Credentials: credentials, Brokers: r.plan.Brokers()}
+	if r.demo {
+		cluster.Schedulers = []string{r.plan.address(centre, 0)}
+	}
+	console, err := relay.Listen("127.0.0.1:0", cluster, invite)
 	if err != nil {
 		return err
 	}

@@ -141,6 +141,17 @@ func (b browser) click(text string) {
 	b.await(fmt.Sprintf("([...document.links].find(a => a.innerText === %q).click(), true)", text))
 }
 
+// fits waits for a text, and checks that nothing on its page scrolls sideways.
+func (b browser) fits(selector, text string) {
+	b.t.Helper()
+	b.awaitText(selector, text)
+	b.await(`document.readyState === "complete"`)
+	const wide = `[document.documentElement, ...document.querySelectorAll(".scroll")].some(e => e.scrollWidth > e.clientWidth)`
+	if must(chromedp.Run(b.ctx, chromedp.Evaluate[bool](wide))) {
+		b.t.Errorf("the page with %q is too wide", text)
+	}
+}
+
 func TestFiguresStayFreshUnderFocusASelectionAndAScroll(t *testing.T) {
 	t.Parallel()
 	b, api := newBrowser(t), new(stub)
@@ -176,23 +187,15 @@ func TestOnAPhoneMissingNodesAndKillsCanBeReadWithoutScrollingSideways(t *testin
 	t.Parallel()
 	b := newBrowser(t)
 	defer b.close()
-	fits := func(selector, text string) {
-		t.Helper()
-		b.awaitText(selector, text)
-		const wide = `[document.documentElement, ...document.querySelectorAll(".scroll")].some(e => e.scrollWidth > e.clientWidth)`
-		if must(chromedp.Run(b.ctx, chromedp.Evaluate[bool](wide))) {
-			t.Errorf("the page with %q is too wide", text)
-		}
-	}
 	b.visit(new(stub), 375, "/")
-	fits("#findings", "100 nodes are missing")
+	b.fits("#findings", "100 nodes are missing")
 	b.click("List them")
-	fits("#rows", "reported lost")
+	b.fits("#rows", "reported lost")
 	b.click("Linked")
-	fits("#rows", "Pressure")
+	b.fits("#rows", "Pressure")
 	b.await(`(document.querySelector("nav [href=containers]").click(), true)`)
 	b.awaitText("nav [aria-current]", "Containers")
-	fits("table", "2030-03-17 17:46:40")
+	b.fits("table", "2030-03-17 17:46:40")
 	b.click("Next page")
 	b.await(`location.search.includes("after=x")`)
 }

@@ -1,4 +1,5 @@
-// Package console is the web console: a few pages that a broker renders from the operator's API.
+// Package console is the web console: a few pages that a broker renders from the operator's API, and those of jobs
+// and usage, which 'sublet console' renders from the scheduler's.
 //
 // It only reads, so no role can change anything through it. Its pages are whole without scripts, but for the heat
 // map; one small script draws that, and refreshes the rest. Every link is relative, so it can sit under any prefix.
@@ -8,13 +9,13 @@ import (
 	"bytes"
 	"context"
 	"embed"
-	"errors"
 	"html/template"
 	"net/http"
 	"time"
 
 	"connectrpc.com/connect"
 
+	"sublet.example/sublet/internal/ops/operator"
 	pb "sublet.example/sublet/proto/sublet/v1"
 )
 
@@ -35,17 +36,31 @@ type API interface {
 	GetContainer(context.Context, *pb.GetContainerRequest) (*pb.GetContainerResponse, error)
 }
 
-// Console is an [http.Handler]. Whoever serves it decides who may look.
+// site is a set of pages, as an [http.Handler]. Whoever serves it decides who may look.
+type site struct {
+	mux      *http.ServeMux
+	explain  func(error) (status int, _ failure)
+	jobsOnly bool
+}
+
+func newSite(explain func(error) (int, failure)) site {
+	s := site{mux: http.NewServeMux(), explain: explain}
+	s.mux.Handle("GET /static/{file}", http.FileServerFS(static))
+	return s
+}
+
+// Console is the pages that a broker serves.
 type Console struct {
+	site
 	api      API
 	classify func(error) error
 	history  *History
-	mux      *http.ServeMux
 }
 
 // New returns a console. Classify gives an error of the API its Connect code.
 func New(api API, classify func(error) error, history *History) *Console {
-	c := &Console{api: api, classify: classify, history: history, mux: http.NewServeMux()}
+	c := &Console{api: api, classify: classify, history: history}
+	c.site = newSite(c.fail)
 	c.mux.Handle("GET /{$}", c.page("overview", c.overview))
 	c.mux.Handle("GET /nodes", c.page("nodes", c.nodes))
 	c.mux.Handle("GET /node", c.page("node", c.node))
@@ -53,7 +68,9 @@ func New(api API, classify func(error) error, history *History) *Console {
 	c.mux.Handle("GET /container", c.page("container", c.container))
 	c.mux.HandleFunc("GET /find", c.find)
 	c.mux.HandleFunc("GET /heat", c.heat)
-	c.mux.Handle("GET /static/{file}", http.FileServerFS(static))
+	for _, path := range JobPaths() {
+		c.mux.Handle("GET "+path, c.page("error", elsewhere))
+	}
 	return c
 }
 
@@ -86,7 +103,7 @@ func Protect(next http.Handler) http.Handler {
 	})
 }
 
-func (c *Console) ServeHTTP(w http.ResponseWriter, r *http.Request) { Protect(c.mux).ServeHTTP(w, r) }
+func (s *site) ServeHTTP(w http.ResponseWriter, r *http.Request) { Protect(s.mux).ServeHTTP(w, r) }
 
 // view is what a template is given.
 type view struct {
@@ -97,6 +114,7 @@ type view struct {
 	Body  any
 	// Doubtful marks the view of a broker that is cut off. It is served as unavailable, so that a proxy tries another.
 	Doubtful bool
+	JobsOnly bool
 }
 
 type failure struct{ Text, Next string }
@@ -105,19 +123,19 @@ func parse(name string) *template.Template {
 	return template.Must(template.New("layout.html").Funcs(helpers).ParseFS(templateFiles, "templates/layout.html", "templates/"+name+".html"))
 }
 
-func (c *Console) page(name string, load func(*http.Request) (view, error)) http.Handler {
+func (s *site) page(name string, load func(*http.Request) (view, error)) http.Handler {
 	page, errorPage := parse(name), parse("error")
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		shown, code := page, http.StatusOK
 		v, err := load(r)
 		if err != nil {
 			shown = errorPage
-			code, v.Body = c.fail(err)
+			code, v.Body = s.explain(err)
 			v.Title, v.Every = http.StatusText(code), slowRefresh
 		} else if v.Doubtful {
 			code = http.StatusServiceUnavailable
 		}
-		v.At = time.Now().UTC()
+		v.At, v.JobsOnly = time.Now().UTC(), s.jobsOnly
 		var html bytes.Buffer
 		if err := shown.Execute(&html, v); err != nil {
 			http.Error(w, err.Error(), http.StatusInternalServerError)
@@ -130,11 +148,8 @@ func (c *Console) page(name string, load func(*http.Request) (view, error)) http
 }
 
 func (c *Console) fail(err error) (int, failure) {
-	f := failure{Text: err.Error()}
 	classified := c.classify(err)
-	if e, ok := errors.AsType[*connect.Error](classified); ok {
-		f.Text = e.Message()
-	}
+	f := failure{Text: operator.Message(classified)}
 	switch connect.CodeOf(classified) {
 	case connect.CodeNotFound:
 		f.Next = "A node has a page only while it has a link, and the ledger lets old containers go."

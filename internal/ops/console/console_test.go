@@ -140,7 +140,7 @@ func TestTheRelayLetsInOnlyTheBrowserThatUsedTheLink(t *testing.T) {
 	expect(t, fetch(t, browser, "GET", home.url+call+"GetPolicy?encoding=json&message={}"), http.StatusForbidden, "")
 	expect(t, fetch(t, browser, "GET", home.url+"static/..%2F"+url.PathEscape(call)+"GetPolicy?encoding=json&message={}"), http.StatusForbidden, "")
 
-	if _, err := relay.Listen("0.0.0.0:0", nil, nil); err == nil {
+	if _, err := relay.Listen("0.0.0.0:0", relay.Cluster{}, nil); err == nil {
 		t.Error("it listens beyond loopback")
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"math"
 	"net/http"
 	"net/url"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -30,6 +31,7 @@ var helpers = template.FuncMap{
 	"cores": explain.Cores, "memory": explain.Memory, "resources": apipb.ResourcesFrom, "missing": explain.Missing,
 	"poolState": explain.PoolState, "brokerState": explain.BrokerState, "explained": explain.NodeOf, "record": apipb.RecordFrom,
 	"fate": explain.Fate, "moment": explain.Moment, "findingLink": findingLink, "outcome": explain.Outcome, "totals": totalsOf,
+	"stamp": stamp, "took": took, "hours": hours,
 	"percent": func(share float32) string { return explain.Percent(share, 1) },
 	"span": func(d *durationpb.Duration) string {
 		if d == nil {
@@ -75,18 +77,36 @@ func totalsOf(n *pb.Node) *pb.Totals {
 	return &pb.Totals{Capacity: n.GetCapacity(), Services: n.GetServices(), Batch: n.GetBatch(), Target: n.GetGrant().GetTarget()}
 }
 
+// share is an amount to draw.
+type share struct {
+	name, class string
+	amount      float64
+}
+
+// stack lays shares of a whole side by side.
+func stack(whole float64, write func(float64) string, shares ...share) (segments []segment) {
+	x := 0.0
+	for _, s := range shares {
+		width := 0.0
+		if whole > 0 {
+			width = math.Round(1000*s.amount/whole) / 10
+		}
+		segments, x = append(segments, segment{s.name, s.class, write(s.amount), x, width}), math.Round(10*(x+width))/10
+	}
+	return segments
+}
+
 // bar divides the "CPU" or the "Memory" of a total.
-func bar(name string, totals *pb.Totals) (segments []segment) {
-	d, split, x := cpu, explain.SplitOf(totals), 0.0
+func bar(name string, totals *pb.Totals) []segment {
+	d, split := cpu, explain.SplitOf(totals)
 	if name == memory.name {
 		d = memory
 	}
+	var shares []share
 	for _, p := range parts {
-		amount := d.of(p.of(&split))
-		width := math.Round(1000*amount/max(d.of(split.Capacity), 1)) / 10
-		segments, x = append(segments, segment{p.name, p.class, d.write(amount), x, width}), math.Round(10*(x+width))/10
+		shares = append(shares, share{p.name, p.class, d.of(p.of(&split))})
 	}
-	return segments
+	return stack(d.of(split.Capacity), d.write, shares...)
 }
 
 // list is a page of rows, with the filters that chose them.
@@ -176,11 +196,17 @@ func (c *Console) container(r *http.Request) (view, error) {
 	return v, err
 }
 
-// find goes to the node or the container of that name, or else to the nodes whose names start so. While the ledger
+// jobID is what is too long a number to be the start of a node's name.
+var jobID = regexp.MustCompile(`^\d{10,20}$`)
+
+// find goes to the node, the container or the job of that name, or else to the nodes whose names start so. While the ledger
 // can't say whether there is such a container, its page says that.
 func (c *Console) find(w http.ResponseWriter, r *http.Request) {
 	name := strings.TrimSpace(r.FormValue("q"))
 	to := link("nodes", "prefix", name)
+	if jobID.MatchString(name) {
+		to = link("job", "id", name)
+	}
 	if _, err := c.api.GetNode(r.Context(), &pb.GetNodeRequest{Name: name}); err == nil {
 		to = link("node", "name", name)
 	} else if _, err := c.api.GetContainer(r.Context(), &pb.GetContainerRequest{Id: name}); err == nil || connect.CodeOf(c.classify(err)) == connect.CodeUnavailable {

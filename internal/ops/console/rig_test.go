@@ -109,14 +109,18 @@ func must[T any](v T, err error) T {
 }
 
 // startRelay does what 'sublet console' does, with an operator's certificate.
-func startRelay(t *testing.T, c *benchtest.Cluster) *relay.Server {
+func startRelay(t *testing.T, c *benchtest.Cluster, schedulers ...string) *relay.Server {
 	t.Helper()
 	brokers := operator.New(c.Brokers, c.TLS(pki.Operator, "you"))
 	c.Await("a broker to serve", func() bool { // It serves no page until it knows which certificates are revoked.
 		_, err := brokers.Policy(t.Context())
 		return err == nil
 	})
-	s := must(relay.Listen("127.0.0.1:0", brokers, nil))
+	return serveRelay(t, relay.Cluster{Credentials: c.CA.Credentials(pki.Operator, "you"), Brokers: c.Brokers, Schedulers: schedulers})
+}
+
+func serveRelay(t *testing.T, cluster relay.Cluster) *relay.Server {
+	s := must(relay.Listen("127.0.0.1:0", cluster, nil))
 	done := make(chan error)
 	go func() { done <- s.Serve(t.Context()) }()
 	t.Cleanup(func() {

@@ -24,8 +24,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"sublet.example/sublet/api/apipb"
+	"sublet.example/sublet/internal/batch/scheduler"
 	"sublet.example/sublet/internal/ops/console"
 	"sublet.example/sublet/internal/ops/operator"
+	"sublet.example/sublet/internal/pki"
 )
 
 const (
@@ -37,7 +40,8 @@ const (
 // Server is the console on a port of this machine.
 type Server struct {
 	listener        net.Listener
-	brokers         *operator.Client
+	brokers         *operator.Client // Nil for a submitter, who sees only jobs.
+	jobs            http.Handler     // Nil if no scheduler is known.
 	prefix, session string
 	invite          func(link string)
 
@@ -45,8 +49,15 @@ type Server struct {
 	token string // That of the one link that is not used yet.
 }
 
+// Cluster is where pages come from, and who asks for them.
+type Cluster struct {
+	Credentials *pki.Credentials
+	Brokers     []string
+	Schedulers  []string // With none, there are no pages of jobs and usage.
+}
+
 // Listen opens a loopback address. Invite, which may be nil, is given a new link each time that the last is used.
-func Listen(address string, brokers *operator.Client, invite func(link string)) (*Server, error) {
+func Listen(address string, cluster Cluster, invite func(link string)) (*Server, error) {
 	tcp, err := net.ResolveTCPAddr("tcp", address)
 	if err != nil {
 		return nil, err
@@ -58,7 +69,16 @@ func Listen(address string, brokers *operator.Client, invite func(link string)) 
 	if err != nil {
 		return nil, err
 	}
-	return &Server{listener: listener, brokers: brokers, invite: invite, prefix: "/" + rand.Text(), session: rand.Text(), token: rand.Text()}, nil
+	s := &Server{listener: listener, invite: invite, prefix: "/" + rand.Text(), session: rand.Text(), token: rand.Text()}
+	if cluster.Credentials.Identity().Role != pki.Submitter {
+		s.brokers = operator.New(cluster.Brokers, cluster.Credentials.ClientTLS())
+	}
+	if len(cluster.Schedulers) > 0 {
+		remote := scheduler.NewRemote(cluster.Schedulers, cluster.Credentials.ClientTLSFor(pki.Scheduler))
+		schedulers := apipb.Each(remote.Clients, func(c scheduler.API) console.Scheduler { return c })
+		s.jobs = http.StripPrefix(s.prefix, console.NewJobPages(schedulers, s.brokers == nil))
+	}
+	return s, nil
 }
 
 // Link returns the address that lets one browser in.
@@ -72,14 +92,15 @@ func (s *Server) Link() string {
 func (s *Server) Serve(ctx context.Context) error {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /open", s.open)
-	for _, path := range console.Paths() {
+	for _, path := range slices.Concat(console.Paths(), console.JobPaths()) {
+		from := s.source(path)
 		switch {
 		case path == "/":
 			path += "{$}"
 		case strings.HasSuffix(path, "/"):
 			path += "{file}"
 		}
-		mux.HandleFunc("GET "+s.prefix+path, s.relay)
+		mux.Handle("GET "+s.prefix+path, s.admit(from))
 	}
 	mux.HandleFunc("GET /", func(w http.ResponseWriter, _ *http.Request) { refuse(w) })
 	web := &http.Server{Handler: console.Protect(s.checkHost(mux)), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute, MaxHeaderBytes: 64 << 10}
@@ -136,16 +157,32 @@ type reply struct {
 	body   []byte
 }
 
+// source returns what serves one of the console's paths. The static files are this program's own whenever it has
+// pages of its own, which must work while no broker does.
+func (s *Server) source(path string) http.Handler {
+	switch {
+	case s.jobs != nil && (path == "/static/" || slices.Contains(console.JobPaths(), path)):
+		return s.jobs
+	case s.brokers == nil:
+		return http.RedirectHandler(s.prefix+"/jobs", http.StatusSeeOther)
+	default:
+		return http.HandlerFunc(s.relay)
+	}
+}
+
+func (s *Server) admit(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		known := slices.ContainsFunc(r.CookiesNamed(cookieName), func(c *http.Cookie) bool { return same(c.Value, s.session) })
+		if !known || strings.Contains(r.URL.Path, "..") { // That was escaped, or the mux would have cleaned it.
+			refuse(w)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
 func (s *Server) relay(w http.ResponseWriter, r *http.Request) {
-	if !slices.ContainsFunc(r.CookiesNamed(cookieName), func(c *http.Cookie) bool { return same(c.Value, s.session) }) {
-		refuse(w)
-		return
-	}
 	page := url.URL{Scheme: "https", Path: strings.TrimPrefix(r.URL.Path, s.prefix), RawQuery: r.URL.RawQuery}
-	if strings.Contains(page.Path, "..") { // It was escaped, or the mux would have cleaned it.
-		refuse(w)
-		return
-	}
 	var poor atomic.Pointer[reply] // A page from a broker that is cut off is better than none.
 	best, err := operator.Race(r.Context(), s.brokers, func(ctx context.Context, b operator.Broker) (*reply, error) {
 		got, err := fetch(ctx, b, page)

@@ -1,0 +1,92 @@
+package console
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"sublet.example/sublet/client"
+	"sublet.example/sublet/internal/ops/operator"
+	qpb "sublet.example/sublet/proto/sublet/scheduler/v1"
+)
+
+// takeover is how long a page waits for another scheduler to lead.
+const takeover = 4 * time.Second
+
+// Scheduler is what the pages of jobs and usage read.
+type Scheduler interface {
+	ListJobs(context.Context, *qpb.ListJobsRequest) (*qpb.ListJobsResponse, error)
+	GetJob(context.Context, *qpb.GetJobRequest) (*qpb.JobResponse, error)
+	ExplainTask(context.Context, *qpb.ExplainTaskRequest) (*qpb.ExplainTaskResponse, error)
+	GetUsage(context.Context, *qpb.GetUsageRequest) (*qpb.GetUsageResponse, error)
+	List(context.Context, *qpb.ListRequest) (*qpb.ListResponse, error)
+}
+
+// JobPages serves the [JobPaths] from a pool's schedulers. It runs beside the user and calls with the user's own
+// certificate: brokers know neither where the schedulers are nor whose a job is.
+type JobPages struct {
+	site
+	schedulers client.Servers[Scheduler]
+}
+
+// JobPaths lists what [JobPages] serves, besides the static files.
+func JobPaths() []string { return []string{"/jobs", "/job", "/usage"} }
+
+// NewJobPages returns the pages. With jobsOnly they link to none of the brokers', which a submitter may not see.
+func NewJobPages(schedulers []Scheduler, jobsOnly bool) *JobPages {
+	p := &JobPages{site: newSite(schedulerFailure), schedulers: client.Servers[Scheduler]{Clients: schedulers, Patience: takeover}}
+	p.jobsOnly = jobsOnly
+	p.mux.Handle("GET /jobs", p.page("jobs", p.jobs))
+	p.mux.Handle("GET /job", p.page("job", p.job))
+	p.mux.Handle("GET /usage", p.page("usage", p.usage))
+	return p
+}
+
+func schedulerFailure(err error) (int, failure) {
+	if outage, ok := errors.AsType[*client.OutageError](err); ok {
+		var each []string
+		for _, err := range outage.Errors {
+			each = append(each, operator.Message(err))
+		}
+		return http.StatusServiceUnavailable, failure{
+			"No scheduler could answer.",
+			fmt.Sprintf("Name them all with 'sublet console --scheduler', and see 'sublet schedulers'. They said: %s.", strings.Join(each, "; ")),
+		}
+	}
+	switch connect.CodeOf(err) {
+	case connect.CodeNotFound:
+		return http.StatusNotFound, failure{operator.Message(err), "A job is kept for 7 days after it ends, and a submitter sees only its own."}
+	case connect.CodeInvalidArgument:
+		return http.StatusBadRequest, failure{Text: operator.Message(err)}
+	case connect.CodePermissionDenied:
+		return http.StatusForbidden, failure{Text: operator.Message(err)}
+	default:
+		return http.StatusServiceUnavailable, failure{Text: operator.Message(err)}
+	}
+}
+
+// elsewhere is a broker's page for each of the [JobPaths].
+func elsewhere(*http.Request) (view, error) {
+	return view{Title: "Jobs and usage", Body: failure{
+		"Jobs and usage come from the scheduler.", "To see them, open the console with 'sublet console --scheduler HOST:PORT,...'.",
+	}}, nil
+}
+
+// fill reads a page of rows, from a list whose own pages may be short. It gives up on filling it after a few calls.
+func fill[R any](from uint64, read func(from uint64, size uint32) ([]R, uint64, error)) (rows []R, next uint64, err error) {
+	const mostCalls = 32
+	next = from
+	for range mostCalls {
+		var more []R
+		more, next, err = read(next, uint32(pageRows-len(rows)))
+		if rows = append(rows, more...); err != nil || next == 0 || len(rows) >= pageRows {
+			break
+		}
+	}
+	return rows, next, err
+}

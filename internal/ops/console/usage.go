@@ -1,0 +1,117 @@
+package console
+
+import (
+	"cmp"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"sublet.example/sublet/client"
+	"sublet.example/sublet/internal/ops/explain"
+	qpb "sublet.example/sublet/proto/sublet/scheduler/v1"
+)
+
+type usagePage struct {
+	list[usageRow]
+	By              string
+	Groups, Periods []choice
+	Tiles           []tile
+	HasIdle         bool
+}
+
+type usageRow struct {
+	Name, Link            string
+	Delivered, Lost, Idle *qpb.ResourceTime
+	Bar                   []segment
+}
+
+func (u usageRow) LostShare() string { return lostShare(u.Delivered, u.Lost) }
+
+func lostShare(delivered, lost *qpb.ResourceTime) string {
+	return explain.Percent(lost.GetCoreHours(), delivered.GetCoreHours()+lost.GetCoreHours())
+}
+
+// hours is [explain.Number], but shows a little as more than nothing.
+func hours(n float64) string {
+	if n > 0 && n < 0.005 {
+		return "<0.01"
+	}
+	return explain.Number(n)
+}
+
+func (p *JobPages) usage(r *http.Request) (view, error) {
+	q, v := r.URL.Query(), view{Title: "Usage", Tab: "usage", Every: slowRefresh}
+	groupings := []string{"team", "job", "day"}
+	group, groups, badGroup := choose("usage", q, "by", groupings...)
+	period, periods, badPeriod := choose("usage", q, "period", "7 days", "30 days", "today", "all")
+	skip, err := number("after", cmp.Or(q.Get("after"), "0"))
+	if err := cmp.Or(badGroup, badPeriod, err); err != nil {
+		return v, err
+	}
+	by := groupings[group]
+	request := &qpb.GetUsageRequest{Team: strings.TrimSpace(q.Get("team")), ByTeam: by == "team", ByJob: by == "job", ByDay: by == "day"}
+	if days := []int{7, 30, 1, 0}[period]; days > 0 {
+		request.From = time.Now().UTC().AddDate(0, 0, 1-days).Format(time.DateOnly)
+	}
+	if request.ByJob {
+		v.Every = 0 // It may have 50,000 rows.
+	}
+	reply, err := client.Call(r.Context(), &p.schedulers, Scheduler.GetUsage, request)
+	if err != nil {
+		return v, err
+	}
+	page := usagePage{By: by, Groups: groups, Periods: periods, Tiles: usageTiles(reply.GetTotal())}
+	rows := usageRows(reply.GetRows(), by, func(team string) string { return relink("usage", q, "team", team, "by", "job") })
+	rows = rows[min(skip, uint64(len(rows))):]
+	if page.Filter, page.Rows = q, rows[:min(pageRows, len(rows))]; len(rows) > pageRows {
+		page.Next = nextNumber("usage", q, skip+pageRows)
+	}
+	page.HasIdle = slices.ContainsFunc(rows, func(u usageRow) bool { return u.Idle != nil })
+	v.Body = page
+	return v, nil
+}
+
+func usageTiles(total *qpb.Usage) []tile {
+	amount := func(label, class string, t *qpb.ResourceTime) tile {
+		return tile{label, hours(t.GetCoreHours()), "core-hours", "and " + hours(t.GetGibHours()) + " GiB-hours", class, ""}
+	}
+	delivered, idle := total.GetDelivered(), total.GetIdle()
+	tiles := []tile{amount("Delivered", "batch", delivered), amount("Lost to kills", "failed", total.GetLost())}
+	if idle.GetCoreHours() == 0 {
+		return tiles
+	}
+	return append(tiles, amount("The pool's services left idle", "idle", idle), tile{
+		Label: "Put to use", Figure: explain.Percent(delivered.GetCoreHours(), idle.GetCoreHours()), Unit: "of idle CPU",
+		Detail: "and " + explain.Percent(delivered.GetGibHours(), idle.GetGibHours()) + " of idle memory",
+	})
+}
+
+// usageRows puts the newest day first, or else whoever got the most. The bars share one scale.
+func usageRows(sums []*qpb.Usage, by string, teamLink func(string) string) (rows []usageRow) {
+	var most float64
+	for _, u := range sums {
+		most = max(most, u.GetIdle().GetCoreHours(), u.GetDelivered().GetCoreHours()+u.GetLost().GetCoreHours())
+	}
+	for _, u := range slices.SortedStableFunc(slices.Values(sums), func(a, b *qpb.Usage) int {
+		return cmp.Or(cmp.Compare(b.GetDay(), a.GetDay()), cmp.Compare(b.GetDelivered().GetCoreHours(), a.GetDelivered().GetCoreHours()))
+	}) {
+		row := usageRow{Name: u.GetDay(), Delivered: u.GetDelivered(), Lost: u.GetLost(), Idle: u.GetIdle()}
+		switch {
+		case by == "team" && u.GetTeam() == "":
+			row.Name = "No team"
+		case by == "team":
+			row.Name, row.Link = u.GetTeam(), teamLink(u.GetTeam())
+		case by == "job" && u.GetJob() == 0:
+			row.Name = "Tasks outside a job"
+		case by == "job":
+			row.Name, row.Link = cmp.Or(u.GetJobName(), fmt.Sprint(u.GetJob())), link("job", "id", fmt.Sprint(u.GetJob()))
+		}
+		delivered, lost := row.Delivered.GetCoreHours(), row.Lost.GetCoreHours()
+		row.Bar = stack(most, hours, share{"Delivered", "batch", delivered}, share{"Lost to kills", "failed", lost},
+			share{"Left idle", "idle", max(0, row.Idle.GetCoreHours()-delivered-lost)})
+		rows = append(rows, row)
+	}
+	return rows
+}

@@ -23,7 +23,7 @@ pass about 20 agents a second, and 64 clients that say nothing close the broker.
 each read and gives it up before the next wait. There is one turn fewer than there are cores, and handshakes that have
 begun go first.
 
-`GOMAXPROCS=4 go test ./internal/server -run '^$' -bench Storm -benchtime 1x -count 3`, at a load average of 80. The
+`GOMAXPROCS=4 go test ./internal/broker/server -run '^$' -bench Storm -benchtime 1x -count 3`, at a load average of 80. The
 clients are one process with four threads, which also limits the storm.
 
 | | 6,700 handshakes take | echo on a link that is up, p99 | worst |

@@ -118,7 +118,7 @@ simulated nodes of the same run do not. No failure prompted it, and no published
 
 ## A review of the later changes
 
-The reviewer of each wrote neither it nor the code that it judges.
+Each was checked by a model that had written neither it nor the code that it judges.
 
 | Change | As strict? | What was done |
 | --- | --- | --- |

@@ -4,7 +4,7 @@
 
 **Result.** The rate is met. The latency is not shown: every run so far shared its cores and its disk with other work.
 
-`go test ./internal/member -run xxx -bench Commit -benchtime 1x` offers a batch each millisecond, with 20,000 nodes, and
+`go test ./internal/ledger/member -run xxx -bench Commit -benchtime 1x` offers a batch each millisecond, with 20,000 nodes, and
 counts from when the batch was due. The three members and the client are in one process, so they share one garbage
 collector and one disk, which overstates the tail. One run each, of 12 to 15 s, on 32 cores:
 

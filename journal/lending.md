@@ -17,7 +17,7 @@ Tuned on `rush`, `hover`, `traces`, `hover-periods` and `memory-bound`. `small-n
 Commit `825b5de` holds both, with every knob in the environment (`T_NAME`). They share the limit, the squeeze and the memory guard.
 
 - **Follow, and hold back by habit** (kept): offer what is idle now, and less only where a peak has come twice.
-- **Percentile** (`T_PERCENTILE=1`): offer what a percentile of a decaying histogram leaves, as Borg's and Koordinator's predictors do.
+- **Percentile**: offer what a percentile of a decaying histogram leaves, as Borg's and Koordinator's predictors do.
 
 Each cell is harvest, rework, kills and reversals a node-hour; seed 31.
 

@@ -8,7 +8,7 @@ Figures are simulated unless they say otherwise. "Harvest" is over the ceiling.
 
 ## What a kernel does
 
-`go test ./internal/linux -run '^$' -bench Teardown -benchtime 1x`: Linux 7.3, cgroup v1, 6 cores of a busy 32-core AMD EPYC virtual machine. Victims
+`go test ./internal/node/linux -run '^$' -bench Teardown -benchtime 1x`: Linux 7.3, cgroup v1, 6 cores of a busy 32-core AMD EPYC virtual machine. Victims
 hold 6 GiB, beside an open-loop service. Two runs each.
 
 | Service's load | Victims | Priority | Their cores | GiB/s | Service's p99, ms |

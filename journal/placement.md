@@ -34,7 +34,7 @@ been passed over is the oldest anyway, so it was left out.
 node in a 64 by 64 grid of free CPU and memory, with bitmaps. A heap for each CPU level was the alternative, set aside
 on paper: it costs a logarithm on every grant update, and updates outnumber picks. The grid can miss a fit with under a
 fifth to spare, so one waiting lane searches again each second. With 100,000 nodes, one update, one arrival and one pick
-together take 0.9 µs and allocate nothing (`go test ./internal/placement -bench .`, on a busy AMD EPYC).
+together take 0.9 µs and allocate nothing (`go test ./internal/batch/placement -bench .`, on a busy AMD EPYC).
 
 ## Which tasks go where
 

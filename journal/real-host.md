@@ -45,7 +45,7 @@ complete. Only the test's run time gave it away. It now judges the victim's shar
 
 ## Footprint
 
-`BenchmarkFootprint` in `internal/node`: agent and keeper, ten services, 100 containers.
+`BenchmarkFootprint` in `internal/node/daemon`: agent and keeper, ten services, 100 containers.
 
 | | of a core | resident | after short containers |
 | --- | --- | --- | --- |

@@ -30,7 +30,7 @@ import (
 
 const nodeMemory = 2 * grant.GiB
 
-func TestMain(m *testing.M) { linuxtest.Main(m, nil) }
+func TestMain(m *testing.M) { linuxtest.Main(m, map[string]func([]string) int{"hash": hashTask}) }
 
 // site is the manual's machines. Each is a folder here, with ports of its own on loopback, and a node is also a
 // cgroup beneath the test's. The programs in testdata/bin stand in for ssh, scp, apt-get and systemctl.

@@ -16,7 +16,6 @@
 package placement
 
 import (
-	"cmp"
 	"runtime"
 	"slices"
 	"time"
@@ -295,9 +294,8 @@ func (p *Placer[T]) tend(now mono.Time) {
 			t.order[i].lane.weigh()
 		}
 		p.freshen(t.order[p.tended%len(t.order)].lane)
-		t.level = p.levelAt(t, t.used) // What is lent has changed.
 	}
-	slices.SortStableFunc(p.turns, func(a, b *team) int { return cmp.Compare(a.level, b.level) })
+	p.tendTurns()
 	for _, n := range slices.Backward(p.claimed) { // Backward, because unclaim fills a gap from the end.
 		if now.Sub(n.claimedAt) > claimPatience {
 			n.exempt = true

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -9,7 +10,10 @@ import (
 
 // fairMargin is how near two teams' levels may be for neither to claim nodes from the other. Levels cross at nearly
 // every start and end, and a claim leaves room idle.
-const fairMargin = 0.9
+const fairMargin = 0.98
+
+// settleSteps is over how many seconds a team's lead on the others builds up.
+const settleSteps = 10
 
 // Team numbers a team, densely from zero. Each has a line of its own, and room goes to the team at the lowest level
 // that can use it. This is weighted dominant resource fairness. Nothing that runs is stopped for it.
@@ -26,8 +30,11 @@ type team struct {
 	line
 	used    grant.Resources // See [Placer.Use].
 	claimed grant.Resources // The requests that nodes are kept for.
-	level   float64         // Of used.
-	inTurn  bool            // It is in Placer.turns.
+	level   float64         // Of used, with lead.
+	// lead is how far it has lately been above the others, up to one task either way. In a small pool no whole numbers
+	// of tasks match the weights, and this makes the teams take turns with the odd one.
+	lead   float64
+	inTurn bool // It is in Placer.turns.
 }
 
 func (p *Placer[T]) team(id Team) *team {
@@ -105,14 +112,36 @@ func (p *Placer[T]) rank(t *team) {
 	}
 	p.turns = slices.DeleteFunc(p.turns, func(o *team) bool { return o == t })
 	if t.inTurn = t.tasks > 0; !t.inTurn {
+		t.lead = 0
 		return
 	}
-	t.level = p.levelAt(t, t.used)
+	p.relevel(t)
 	at := len(p.turns)
 	for at > 0 && p.turns[at-1].level > t.level {
 		at--
 	}
 	p.turns = slices.Insert(p.turns, at, t)
+}
+
+// relevel leaves a team that holds nothing ahead of every other.
+func (p *Placer[T]) relevel(t *team) {
+	if t.level = p.levelAt(t, t.used) + t.lead; t.used.IsZero() {
+		t.level = math.Inf(-1)
+	}
+}
+
+// tendTurns is for once a second. It also takes in a change of what is lent.
+func (p *Placer[T]) tendTurns() {
+	var mean float64
+	for _, t := range p.turns {
+		mean += p.levelAt(t, t.used) / float64(len(p.turns))
+	}
+	for _, t := range p.turns {
+		most := p.levelAt(t, t.order[0].request.Min(t.used))
+		t.lead = min(max(t.lead+(p.levelAt(t, t.used)-mean)/settleSteps, -most), most)
+		p.relevel(t)
+	}
+	slices.SortStableFunc(p.turns, func(a, b *team) int { return cmp.Compare(a.level, b.level) })
 }
 
 // shortfall returns how many more of a request a team could have and still be well below another team.
@@ -121,7 +150,7 @@ func (p *Placer[T]) shortfall(t *team, request grant.Resources, other *team) flo
 		return 1 // Its first task.
 	}
 	gap := fairMargin*p.levelAt(other, other.used) - p.levelAt(t, t.used.Add(t.claimed))
-	return math.Floor(gap / p.levelAt(t, request))
+	return math.Round(gap / p.levelAt(t, request))
 }
 
 // owedByTeam returns a lane that should claim a node because its team is well below that of the lane next, or nil.
@@ -136,7 +165,12 @@ func (p *Placer[T]) owedByTeam(n *node, next *lane) *lane {
 			continue
 		}
 		short, near := p.shortfall(t, l.Request, next.team), min(1, copies(n.Free, l.Request))
-		if short >= 1 && float64(l.claims) < math.Pow(near, choosiness)*(short+float64(l.claims)) {
+		if short < 1 {
+			continue
+		}
+		// The further behind a team is, the less it waits for nodes that are near to having room.
+		choosy := choosiness * p.levelAt(t, t.used) / p.levelAt(next.team, next.team.used) / 2
+		if float64(l.claims) < math.Pow(near, choosy)*(short+float64(l.claims)) {
 			return l
 		}
 	}

@@ -57,8 +57,10 @@ func (b *Table) Bound(now mono.Time, l *host.Limits, pauseAll bool) (headroom gr
 			t.limits = c
 		}
 	}
+	live := false
 	for _, t := range b.tasks {
 		t.mu.Lock()
+		live = live || t.state.Phase < host.Dying
 		if t.state.Phase < host.Dying && t.meter != nil && t.waiter != 0 {
 			headroom = min(headroom, t.judgeLocked())
 			t.keepFrozenLocked(now, t.state.Paused || pauseAll, unsure)
@@ -67,6 +69,9 @@ func (b *Table) Bound(now mono.Time, l *host.Limits, pauseAll bool) (headroom gr
 			headroom = min(headroom, t.limits.High)
 		}
 		t.mu.Unlock()
+	}
+	if !live && b.sweepers != nil { // The grant may now fall to nothing, and their own memory is batch's.
+		b.sweepers.dismissIdle()
 	}
 	return headroom
 }

@@ -185,6 +185,16 @@ func (all *sweepers) giveBack(s *sweeper, sound bool) {
 	all.idle = append(all.idle, s)
 }
 
+func (all *sweepers) dismissIdle() {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for _, s := range all.idle {
+		s.resting.Stop()
+		s.dismiss()
+	}
+	all.idle = nil
+}
+
 // sweeper is a process that collapses memory, inside batch. It exits when its agent does.
 type sweeper struct {
 	group   cgroup.Group

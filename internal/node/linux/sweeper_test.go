@@ -1,0 +1,27 @@
+//go:build linux
+
+package linux_test
+
+import (
+	"testing"
+	"time"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/internal/node/linux/linuxtest"
+)
+
+// With no container the grant may be nothing, and a sweeper's own memory would be over it.
+func TestNoSweeperOutstaysTheLastContainer(t *testing.T) {
+	r := collapsing(t)
+	r.load("a", 300*grant.MiB, "hold=20Mi")
+	r.bound(host.ContainerLimits{ID: "a", Collapse: true})
+	r.await("a", "has been swept", collapsed)
+	began := time.Now()
+	r.kill("a", container.Stopped)
+	linuxtest.Eventually(t, "batch is empty", func() bool { return len(r.Batch().Children()) == 0 })
+	if took := time.Since(began); took > 7*time.Second {
+		t.Errorf("a sweeper stayed for %v", took)
+	}
+}

@@ -3,7 +3,7 @@
 Beside nginx and PostgreSQL, 842e5b7 harvested 0.60 to 0.65 and raised the ordinary p99 by half or more. A plain `cpu.idle` cgroup harvested
 0.90 and left it alone. The goal was 0.85, a p99 within 1.15 of alone, and no longer spell in a step than alone.
 
-RESULTS
+**The harvest goal is missed.** The roofline below says why.
 
 All timings are from AMD EPYC virtual machines, Linux 7.3 and cgroup v1. "Real programs" is `sublet bench-programs`. "The small rig" was a throwaway:
 8 cores, one queue of Poisson requests served by 8 threads, and spinning batch threads, for 3 to 5 s a run.

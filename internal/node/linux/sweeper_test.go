@@ -15,9 +15,9 @@ import (
 // With no container the grant may be nothing, and a sweeper's own memory would be over it.
 func TestNoSweeperOutstaysTheLastContainer(t *testing.T) {
 	r := collapsing(t)
-	r.load("a", 300*grant.MiB, "hold=20Mi")
+	r.load("a", 300*grant.MiB, "hold=100Mi")
 	r.bound(host.ContainerLimits{ID: "a", Collapse: true})
-	r.await("a", "has been swept", collapsed)
+	r.await("a", "has been swept", func(c host.Container) bool { return c.Collapsed && c.Huge >= 90*grant.MiB })
 	began := time.Now()
 	r.kill("a", container.Stopped)
 	linuxtest.Eventually(t, "batch is empty", func() bool { return len(r.Batch().Children()) == 0 })

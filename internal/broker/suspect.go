@@ -70,8 +70,11 @@ func (c *Core) watchPeers(now, sent mono.Time, r *ledger.Result) {
 
 func (c *Core) warnIfDue(now, sent mono.Time, p ledger.Peer, s *suspect) {
 	settle := leastSuspicion // Its ticks arrive, and may say Adrift only because the ledger was away.
-	// The members have found a deposed leader silent already, so one warning stands for both.
-	deposed := p.Absent && p.Name == c.deposed
+	// The members have found a deposed leader silent already, so on a quiet network one warning stands for both.
+	deposed := p.Absent && p.Name == c.deposed && s.patience.Limit(now) < 2*leastSuspicion
+	if s.warnings == 1 && s.warnedAt < c.ticks.foundAt { // Any answer to the first came while the ledger was away.
+		s.warnings = 0
+	}
 	if deposed {
 		settle, sent = 0, now
 	} else if p.Absent {

@@ -68,6 +68,18 @@ func TestAnOutageOfTheLedgerWarnsNobody(t *testing.T) {
 	equal(t, "warnings", len(w.hosts[0].warnings)+len(w.hosts[1].warnings), 0)
 }
 
+func TestAWarningFromBeforeAnOutageIsGivenAgainBeforeTheLast(t *testing.T) {
+	w := newWorld(t, 2)
+	h := w.hosts[1]
+	for w.hosts[0].paused = true; len(h.warnings) == 0; {
+		w.run(StepEvery)
+	}
+	h.cut, h.warnings = true, nil
+	w.run(3 * time.Second)
+	h.cut = false
+	w.warnedWithin(h, time.Second)
+}
+
 func TestABrokerThatKeepsStallingHasItsAgentsWarnedOnlyAtFirst(t *testing.T) {
 	w := newWorld(t, 2)
 	for range 30 {

@@ -106,7 +106,7 @@ func (c *Core) AllocateAt(now mono.Time, id container.ID, node *Node, version gr
 	if err := c.config.Check(id, spec); err != nil {
 		return err
 	}
-	e := c.hold(id, node, spec.Request)
+	e := c.book(id, node, spec.Request)
 	a := c.spareAsks.get()
 	*a = ask{
 		Request: api.Request{ID: id, Node: node.Grant.Node, Version: version, Spec: spec},
@@ -120,7 +120,7 @@ func (c *Core) AllocateAt(now mono.Time, id container.ID, node *Node, version gr
 	return nil
 }
 
-func (c *Core) hold(id container.ID, node *Node, request grant.Resources) *entry {
+func (c *Core) book(id container.ID, node *Node, request grant.Resources) *entry {
 	e := c.spareEntries.get()
 	*e = entry{node: node, request: request}
 	c.held[id], c.sum = e, c.sum.Add(request)
@@ -144,7 +144,7 @@ func (c *Core) release(now mono.Time, id container.ID, e *entry) {
 func (c *Core) adopt(unfinished []container.Record) {
 	for i := range unfinished {
 		r := &unfinished[i]
-		n := c.hold(r.ID, c.nodeNamed(r.Node), r.Request).node
+		n := c.book(r.ID, c.nodeNamed(r.Node), r.Request).node
 		n.Grant.Amount = n.Grant.Allocated
 	}
 }

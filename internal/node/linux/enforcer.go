@@ -151,9 +151,9 @@ func (e *enforcer) Enforce(l host.Limits) error {
 	lifted := e.table.Hurry(now, l.Hurry)
 	headroom := e.table.Bound(now, &l, lifted > 0)
 	claim, dying := e.table.Claim()
-	cpuErr := e.holdCPU(now, l.CPU, lifted, claim > 0)
+	cpuErr := e.limitCPU(now, l.CPU, lifted, claim > 0)
 	trimmed := trimmedCap(l.Cache, &last.batch)
-	memoryErr := e.memory.hold(l.Memory+e.stray, last.batch.Used, claim+e.stray, trimmed, dying)
+	memoryErr := e.memory.follow(l.Memory+e.stray, last.batch.Used, claim+e.stray, trimmed, dying)
 	if trimmed < l.Memory+e.stray { // The cap must rise before growth has pushed out all the cache.
 		headroom = min(headroom, l.Cache/32)
 	}

@@ -29,9 +29,9 @@ func (c *memoryCap) close() {
 	}
 }
 
-// hold moves batch's cap toward want, without ever making the kernel choose a victim: while batch holds more
+// follow moves batch's cap toward want, without ever making the kernel choose a victim: while batch holds more
 // than want, or a victim's memory is on its way back, the cap stays at what the containers may claim.
-func (c *memoryCap) hold(want, used, claim, trimmed grant.Bytes, dying bool) error {
+func (c *memoryCap) follow(want, used, claim, trimmed grant.Bytes, dying bool) error {
 	if c.isLowering() {
 		return c.lowerErr
 	}

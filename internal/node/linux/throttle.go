@@ -36,8 +36,8 @@ func (t *throttle) close() {
 	}
 }
 
-// hold sets batch's limit and priority. It gives a priority above idle only once the quota is in force.
-func (t *throttle) hold(quota cgroup.Quota, priority cgroup.Priority) error {
+// set writes batch's limit and priority. It gives a priority above idle only once the quota is in force.
+func (t *throttle) set(quota cgroup.Quota, priority cgroup.Priority) error {
 	t.limit = quota.CPU()
 	var lowered error
 	if priority == cgroup.Idle || priority < t.priority {

@@ -30,8 +30,8 @@ const (
 	bearablePressure, bearableLatency = 0.5, 0.8
 )
 
-// holdCPU holds batch to its limit. lifted counts the hurried victims that are dying inside batch; all else there is frozen.
-func (e *enforcer) holdCPU(now mono.Time, limit grant.MilliCPU, lifted int, occupied bool) error {
+// limitCPU holds batch to its limit. lifted counts the hurried victims that are dying inside batch; all else there is frozen.
+func (e *enforcer) limitCPU(now mono.Time, limit grant.MilliCPU, lifted int, occupied bool) error {
 	c, capacity := &e.crowding, e.gauge.capacity.CPU
 	c.watch(&e.gauge.last, capacity.Cores(), e.throttle.limit, e.gauge.services.strained())
 	need := e.table.TakeTurns(now, c.supply(now, e.throttle.limit, e.throttle.priority))
@@ -50,9 +50,9 @@ func (e *enforcer) holdCPU(now mono.Time, limit grant.MilliCPU, lifted int, occu
 	// A limit that leaves the services no spare cores is only the grant. Each throttle would cost work, and the thread that
 	// comes back from one takes a tick from a service.
 	case priority == cgroup.Idle && limit.Cores() >= looseShare*(c.capacity-c.rest) && c.rest < busyShare*c.capacity && steady:
-		return e.throttle.hold(cgroup.LooseQuotaFor(limit), priority)
+		return e.throttle.set(cgroup.LooseQuotaFor(limit), priority)
 	}
-	return e.throttle.hold(cgroup.QuotaFor(limit), priority)
+	return e.throttle.set(cgroup.QuotaFor(limit), priority)
 }
 
 // deliver chooses how batch gets its limit. Idle priority is the rule, but it can leave a container short of a third of its

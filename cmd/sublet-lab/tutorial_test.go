@@ -30,7 +30,7 @@ func TestTheTutorialsCommandsWork(t *testing.T) {
 	shell := exec.CommandContext(t.Context(), "sh", "-ec", script)
 	shell.Dir = t.TempDir()
 	output, err := shell.CombinedOutput()
-	if want := `(?s)pool yours.*checkout-0 lends.*was killed.*checkout-0 is empty.*Stopped the fleet`; err != nil || !regexp.MustCompile(want).Match(output) {
+	if want := `(?s)pool yours.*checkout-0 lends.*10 of 10 succeeded.*was killed.*checkout-0 is empty.*Stopped the fleet`; err != nil || !regexp.MustCompile(want).Match(output) {
 		t.Errorf("the commands gave %v, and should print %s:\n%s", err, want, output)
 	}
 	if err := errors.Join(demo.Process.Signal(os.Interrupt), demo.Wait()); err != nil {

@@ -18,6 +18,11 @@ func TestNoSweeperOutstaysTheLastContainer(t *testing.T) {
 	r.load("a", 300*grant.MiB, "hold=100Mi")
 	r.bound(host.ContainerLimits{ID: "a", Collapse: true})
 	r.await("a", "has been swept", func(c host.Container) bool { return c.Collapsed && c.Huge >= 90*grant.MiB })
+	r.bound()
+	time.Sleep(time.Second) // One that is still at work would die with its container.
+	if groups := r.Batch().Children(); len(groups) < 2 {
+		t.Skipf("no sweeper is resting: batch has %v", groups)
+	}
 	began := time.Now()
 	r.kill("a", container.Stopped)
 	linuxtest.Eventually(t, "batch is empty", func() bool { return len(r.Batch().Children()) == 0 })

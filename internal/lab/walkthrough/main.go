@@ -49,16 +49,17 @@ func (r *recorder) Fleet(*history.Event)      {}
 func (r *recorder) Fault(history.Fault)       {}
 
 func (r *recorder) Event(e *history.Event) {
-	switch {
-	case e.Kind == history.Granted:
+	switch e.Kind {
+	case history.Granted:
 		r.now.granted = e.Size
-	case e.Kind == history.Started:
+	case history.Started:
 		r.now.containers++
-	case e.Kind == history.Died:
+	case history.Died:
 		r.now.containers--
 		if e.Reason != container.Exited {
 			r.now.killed++
 		}
+	default:
 	}
 }
 
@@ -81,7 +82,9 @@ func (r *recorder) Step(s *history.Step) {
 func clock(seconds int) string { return fmt.Sprintf("%d:%02d", seconds/60, seconds%60) }
 
 func (r *recorder) table() string {
-	both := func(v grant.Resources) string { return fmt.Sprintf("%.1f cores, %.0f GiB", v.CPU.Cores(), v.Memory.GiB()) }
+	both := func(v grant.Resources) string {
+		return fmt.Sprintf("%.1f cores, %.0f GiB", v.CPU.Cores(), v.Memory.GiB())
+	}
 	var b strings.Builder
 	for _, at := range rows {
 		s := r.seconds[at-1]

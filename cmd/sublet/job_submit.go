@@ -19,6 +19,7 @@ import (
 	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/client"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/entries"
 	"sublet.example/sublet/internal/base/textfile"
 	"sublet.example/sublet/internal/batch/scheduler"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
@@ -102,6 +103,11 @@ func (c *jobSubmitCmd) request() (*pb.SubmitJobRequest, error) {
 	if err := c.addInputs(m); err != nil {
 		return nil, err
 	}
+	if !slices.ContainsFunc(m.GetTasks(), func(task *pb.JobTask) bool {
+		return len(task.GetArgs()) == 0 || len(task.GetFiles())+len(task.GetStdin()) > 0
+	}) {
+		m.Lines, m.Tasks = strings.Join(apipb.Each(m.GetTasks(), func(task *pb.JobTask) string { return task.GetArgs()[0] }), "\n"), nil
+	}
 	if proto.Size(m) > apipb.MaxMessage {
 		return nil, errJobTooLarge
 	}
@@ -159,6 +165,9 @@ func (c *jobSubmitCmd) addInputs(m *pb.SubmitJobRequest) error {
 		} else if err := in.readInto(&m.Spec.Files, &m.Spec.Stdin); err != nil {
 			return err
 		}
+	}
+	if len(own) > 0 && int(m.GetArray())+len(m.GetTasks()) > entries.MaxList {
+		return fmt.Errorf("a job whose tasks have files of their own has at most %d", entries.MaxList)
 	}
 	for ; len(own) > 0 && m.GetArray() > 0; m.Array-- {
 		m.Tasks = append(m.Tasks, new(pb.JobTask))

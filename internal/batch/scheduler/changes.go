@@ -10,7 +10,7 @@ import (
 type Mark struct {
 	Next      TaskID       // No task has this id, or a higher one.
 	Submitted uint64       // Tasks that the queue has ever taken.
-	Read      grant.Cursor // The tasks reflect the ends up to here, and perhaps some after.
+	Read      grant.Cursor // The tasks reflect the ends up to here. Of those after, they reflect at most part of one message.
 }
 
 // Changes is what must be stored next, all or nothing. Where tasks run is not stored: each session learns that from the ledger.
@@ -114,10 +114,8 @@ func (c *Core) restore(t *task, from *Task) {
 func (c *Core) note(t *task) { c.unsaved.Tasks = append(c.unsaved.Tasks, t.view()) }
 
 func (c *Core) mark() Mark {
-	if c.session != nil {
-		if _, open := c.session.Session(); open {
-			c.read = c.session.Read()
-		}
+	if c.word != "" { // Before its first session, the link has read nothing.
+		c.read = c.link.Read()
 	}
 	return Mark{Next: c.next, Submitted: c.counts.Submitted, Read: c.read}
 }

@@ -69,6 +69,7 @@ type Core struct {
 	unstored []*task                // Submitted and not yet saved, in order.
 	read     grant.Cursor           // The tasks reflect the ends up to here, unless session has read further.
 	saved    grant.Cursor           // So does the store.
+	link     *session.Core          // See Attach.
 	session  *session.Core          // Nil until the present session is ready.
 	word     string                 // The present session's, for ids.
 	stops    []container.ID         // For the next Ready.
@@ -89,6 +90,10 @@ func NewCore(queue string, observer Observer) *Core {
 		specs: specs{held: map[TaskID]*container.Spec{}, reserved: map[int]grant.Resources{}},
 	}
 }
+
+// Attach gives the Core the session that it handles, before that is first stepped. Ends come before [Core.Ready] does,
+// and must be stored with their cursor, or they would count again.
+func (c *Core) Attach(link *session.Core) { c.link = link }
 
 // SetPaused stops or resumes the placing of tasks.
 func (c *Core) SetPaused(paused bool) { c.paused = paused }

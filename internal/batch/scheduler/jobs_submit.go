@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -26,6 +27,8 @@ const (
 	maxRetries  = 100
 	maxAfter    = 100
 	maxJobName  = 200
+	// rowWeight is about the memory that a task takes on its way to the store.
+	rowWeight = 512
 )
 
 // errUnsettled means that a job to wait for has just become final, and the store does not show how yet.
@@ -46,11 +49,16 @@ func CheckJob(m *pb.SubmitJobRequest) error {
 	return err
 }
 
+func tasksIn(m *pb.SubmitJobRequest) int {
+	lines := strings.Count(strings.TrimSuffix(m.GetLines(), "\n"), "\n") + oneIf(m.GetLines() != "")
+	return int(m.GetArray()) + len(m.GetTasks()) + lines
+}
+
 func checkJob(m *pb.SubmitJobRequest) (*newJob, error) {
-	j := &newJob{request: m, spec: apipb.SpecFrom(m.GetSpec()), tasks: max(int(m.GetArray()), len(m.GetTasks()))}
+	j := &newJob{request: m, spec: apipb.SpecFrom(m.GetSpec()), tasks: tasksIn(m)}
 	switch {
-	case (m.GetArray() == 0) == (len(m.GetTasks()) == 0):
-		return nil, badField("array", "set either this or tasks")
+	case oneIf(m.GetArray() > 0)+oneIf(len(m.GetTasks()) > 0)+oneIf(m.GetLines() != "") != 1:
+		return nil, badField("array", "set one of array, tasks and lines")
 	case j.tasks > MaxJobTasks:
 		return nil, badField("array", "a job has at most %d tasks", MaxJobTasks)
 	case m.GetRetries() > maxRetries:
@@ -72,12 +80,17 @@ func checkJob(m *pb.SubmitJobRequest) (*newJob, error) {
 		return nil, inField("spec.", err)
 	}
 	j.size = sizeOf(j.spec)
-	for i, task := range m.GetTasks() {
-		part := apipb.SpecFrom(&v1.Spec{Args: task.GetArgs(), Env: task.GetEnv(), Files: task.GetFiles(), Stdin: task.GetStdin()})
+	for _, task := range m.GetTasks() {
+		j.parts = append(j.parts, apipb.SpecFrom(&v1.Spec{Args: task.GetArgs(), Env: task.GetEnv(), Files: task.GetFiles(), Stdin: task.GetStdin()}))
+	}
+	for line := range strings.Lines(m.GetLines()) {
+		j.parts = append(j.parts, &container.Spec{Args: []string{strings.TrimSuffix(line, "\n")}})
+	}
+	for i, part := range j.parts {
 		if err := apipb.CheckSpec(withPart(&longest, part)); err != nil {
 			return nil, inField(fmt.Sprintf("tasks[%d].", i), err)
 		}
-		j.parts, j.size = append(j.parts, part), j.size+partSize(part)
+		j.size += partSize(part)
 	}
 	return j, nil
 }
@@ -88,16 +101,15 @@ func (s *Scheduler) SubmitJob(ctx context.Context, who pki.Identity, m *pb.Submi
 	if err != nil {
 		return nil, err
 	}
-	j, err := checkJob(m)
-	if err != nil {
-		return nil, err
-	}
-	// A row costs the change about as much as a small spec.
-	weight := int64(min(maxSubmitting, j.size+grant.Bytes(j.tasks)*64))
+	weight := int64(min(int(maxSubmitting), proto.Size(m)+tasksIn(m)*rowWeight))
 	if err := s.submitting.Acquire(ctx, weight); err != nil {
 		return nil, err
 	}
 	defer s.submitting.Release(weight)
+	j, err := checkJob(m)
+	if err != nil {
+		return nil, err
+	}
 	row, err := j.row(who)
 	if err != nil {
 		return nil, err

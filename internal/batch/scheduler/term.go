@@ -73,7 +73,9 @@ func (s *Scheduler) newTerm(number uint64, core *Core, head *pb.Head) (*term, er
 	options := s.options.Client
 	options.Observer, options.Logger = s.options.Observer, s.options.Logger
 	var err error
-	t.client, err = client.New(options, handler{core, t})
+	if t.client, err = client.New(options, handler{core, t}); err == nil {
+		t.client.Do(func(_ mono.Time, link *session.Core) { core.Attach(link) })
+	}
 	return t, err
 }
 

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"sublet.example/sublet/api"
 	"sublet.example/sublet/client/session"
 	"sublet.example/sublet/container"
@@ -72,15 +74,20 @@ func newWorld(t *testing.T, n int) *world {
 func (w *world) crash() {
 	w.Core = NewCore("q", nil)
 	for _, changes := range w.disk {
+		w.ReplayTeams(changes.Teams)
+		for _, row := range changes.Jobs {
+			w.ReplayJobs(proto.CloneOf(row))
+		}
 		w.Replay(changes.Mark, changes.Tasks...)
 	}
 	w.link = session.New(session.Config{Pool: "p", Seeds: []string{"a"}}, w, w.Core)
+	w.Attach(w.link)
 	w.answers, w.line, w.follow, w.stop, w.opened = nil, 0, 0, 0, nil
 }
 
 func (w *world) save() {
 	changes := w.Unsaved(Changes{})
-	stored := Changes{Mark: changes.Mark}
+	stored := Changes{Mark: changes.Mark, Jobs: changes.Jobs, Usage: changes.Usage, Teams: changes.Teams}
 	for _, task := range changes.Tasks {
 		stored.Tasks = append(stored.Tasks, must(decodeRow(must(encodeRow(&task)))))
 	}

@@ -69,6 +69,7 @@ func (p *schedulerProcess) start() {
 	p.core = scheduler.NewCore(p.queue, &p.tap)
 	p.core.Replay(p.mark, tasks...)
 	p.client = session.New(session.Config{Pool: p.pool, Seeds: p.control.world.addresses, Observer: &p.tap}, p, p.core)
+	p.core.Attach(p.client)
 	p.streams, p.saving, p.submitted = map[session.Tag]*stream{}, false, 0
 }
 

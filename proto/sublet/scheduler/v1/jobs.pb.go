@@ -429,15 +429,18 @@ type SubmitJobRequest struct {
 	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// Each task also gets SUBLET_JOB_ID, SUBLET_TASK_COUNT, and SUBLET_TASK_INDEX, which counts from 0.
 	Spec *v1.Spec `protobuf:"bytes,3,opt,name=spec,proto3" json:"spec,omitempty"`
-	// Set either this, for up to 1,000,000 tasks that differ only in their index, or tasks.
-	Array uint32     `protobuf:"varint,4,opt,name=array,proto3" json:"array,omitempty"`
+	// Set one of array, tasks and lines. This is for up to 1,000,000 tasks that differ only in their index.
+	Array uint32 `protobuf:"varint,4,opt,name=array,proto3" json:"array,omitempty"`
+	// At most 65,536.
 	Tasks []*JobTask `protobuf:"bytes,5,rep,name=tasks,proto3" json:"tasks,omitempty"`
 	// How many more times a task runs if it exits with a code other than 0. At most 100. Kills don't count.
 	Retries uint32 `protobuf:"varint,6,opt,name=retries,proto3" json:"retries,omitempty"`
 	// Up to 100 jobs that must succeed first. If one does not, this job is cancelled.
 	After []uint64 `protobuf:"varint,7,rep,packed,name=after,proto3" json:"after,omitempty"`
 	// Empty means the caller's. A submitter can name no other.
-	Team          string `protobuf:"bytes,8,opt,name=team,proto3" json:"team,omitempty"`
+	Team string `protobuf:"bytes,8,opt,name=team,proto3" json:"team,omitempty"`
+	// Up to 1,000,000 lines. Each is a task, and comes after the spec's args without its line feed.
+	Lines         string `protobuf:"bytes,9,opt,name=lines,proto3" json:"lines,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -524,6 +527,13 @@ func (x *SubmitJobRequest) GetAfter() []uint64 {
 func (x *SubmitJobRequest) GetTeam() string {
 	if x != nil {
 		return x.Team
+	}
+	return ""
+}
+
+func (x *SubmitJobRequest) GetLines() string {
+	if x != nil {
+		return x.Lines
 	}
 	return ""
 }
@@ -1242,7 +1252,7 @@ const file_sublet_scheduler_v1_jobs_proto_rawDesc = "" +
 	"\x05stdin\x18\x04 \x01(\fB\x03\x80\x01\x01R\x05stdin\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xeb\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x81\x02\n" +
 	"\x10SubmitJobRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12#\n" +
@@ -1251,7 +1261,8 @@ const file_sublet_scheduler_v1_jobs_proto_rawDesc = "" +
 	"\x05tasks\x18\x05 \x03(\v2\x1c.sublet.scheduler.v1.JobTaskR\x05tasks\x12\x18\n" +
 	"\aretries\x18\x06 \x01(\rR\aretries\x12\x14\n" +
 	"\x05after\x18\a \x03(\x04R\x05after\x12\x12\n" +
-	"\x04team\x18\b \x01(\tR\x04team\"9\n" +
+	"\x04team\x18\b \x01(\tR\x04team\x12\x14\n" +
+	"\x05lines\x18\t \x01(\tR\x05lines\"9\n" +
 	"\vJobResponse\x12*\n" +
 	"\x03job\x18\x01 \x01(\v2\x18.sublet.scheduler.v1.JobR\x03job\"\x1f\n" +
 	"\rGetJobRequest\x12\x0e\n" +

@@ -44,6 +44,7 @@ func BenchmarkSurge(b *testing.B) {
 	for b.Loop() {
 		net, core, now := &eager{running: map[string][]container.ID{}}, NewCore("q", nil), mono.Time(time.Hour)
 		link, spec := session.New(session.Config{Pool: "p", Seeds: []string{"a"}}, net, core), jobSpec()
+		core.Attach(link)
 		for i := range nodes * (each + 2) {
 			core.Submit(now, "", Submission{Spec: spec(i)})
 		}

@@ -26,7 +26,7 @@ type rounds struct {
 	starvedSince, starvedAt mono.Time
 	nextRound               mono.Time
 	unsent                  int  // Requests that wait for the next Step.
-	starved                 bool // The last Step ended with the window full.
+	starved                 bool // The last Step left little of the window. A scheduler may keep some for work that is not ready.
 }
 
 // NextRound returns the time until which a driver should put off the next Step, unless the Core is Pressed.
@@ -38,17 +38,17 @@ func (c *Core) NextRound() mono.Time { return c.nextRound }
 func (c *Core) Pressed() bool { return c.unsent > 0 || c.starved && c.openWindow() >= c.fullRound() }
 
 // fullRound is how many requests are worth a round with no pause.
-func (c *Core) fullRound() int { return min(c.wholeWindow()/4, cmp.Or(c.config.MaxRound, math.MaxInt)) }
+func (c *Core) fullRound() int { return min(c.wholeWindow(), cmp.Or(c.config.MaxRound, math.MaxInt)) / 4 }
 
 func (c *Core) endRound(now mono.Time) {
 	if 0 < c.unsent && c.unsent < c.fullRound() {
 		c.nextRound = now.Add(roundEvery)
 	}
-	c.unsent, c.starved = 0, c.Window() == 0
+	c.unsent, c.starved = 0, c.Window() < c.fullRound()
 	if now.Sub(c.starvedAt) > relievedAfter {
 		c.starvedSince = now
 	}
-	if c.openWindow() == 0 {
+	if c.openWindow() < c.fullRound() {
 		c.starvedAt = now
 	}
 	share := min(max(now.Sub(c.starvedSince)-widenAfter, 0), widenAfter)

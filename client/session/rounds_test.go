@@ -54,7 +54,7 @@ func TestTheWindowWidensOnlyWhileItStaysFull(t *testing.T) {
 	r := openRig(t)
 	keepFull := func(d time.Duration) int {
 		for range d / Tick {
-			ids := r.fill(r.Window())
+			ids := r.fill(r.Window() - 5) // It keeps a little back.
 			r.pass(Tick)
 			r.acknowledge(ids)
 		}
@@ -76,5 +76,14 @@ func TestALargeWindowIsFilledInSeveralSteps(t *testing.T) {
 	}
 	if fmt.Sprint(rounds) != "[300 300 200]" {
 		t.Errorf("the rounds were %v", rounds)
+	}
+}
+
+func TestARoundThatIsNearlyFullIsFollowedAtOnce(t *testing.T) {
+	r := openRig(t)
+	r.config.MaxRound = 100
+	r.fill(r.Window() - 5)
+	if r.Step(r.now); r.NextRound() > r.now || !r.Pressed() {
+		t.Error("it pauses")
 	}
 }

@@ -40,7 +40,7 @@ func (*brokerCmd) Help() string {
 }
 
 func (c *brokerCmd) Run(ctx context.Context, log *slog.Logger) error {
-	gctune.CollectSeldom()
+	gctune.KeepLean()
 	options, self, err := c.options(log)
 	if err != nil {
 		return badInput(err)

@@ -107,7 +107,7 @@ type ledgerServeCmd struct {
 }
 
 func (c *ledgerServeCmd) Run(ctx context.Context, log *slog.Logger) error {
-	gctune.CollectSeldom()
+	gctune.KeepLean()
 	credentials, err := c.Credentials()
 	if err != nil {
 		return badInput(err)

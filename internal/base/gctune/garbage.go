@@ -12,9 +12,12 @@ import (
 )
 
 const (
-	// percent is how far the heap may grow past what is live. These servers hold thousands of connections and hundreds
-	// of thousands of records, so each collection takes a tenth of a second, and slows every request that it meets.
+	// percent is how far a scheduler's heap may grow past what is live. Each collection slows the one lock that every
+	// placement needs.
 	percent = 150
+	// leanPercent is the same for a broker or a member. At 20,000 nodes it takes a quarter less memory than 150, for 3%
+	// more CPU and 2 ms on the slowest placements (journal/cost.md).
+	leanPercent = 70
 	// PutOff adds this much room, but no more than extraBytes.
 	extraPercent = 250
 	extraBytes   = 2 << 30
@@ -31,6 +34,13 @@ func CollectSeldom() {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(percent)
 		ours.Store(true)
+	}
+}
+
+// KeepLean trades a little CPU for memory in this process, unless GOGC says otherwise.
+func KeepLean() {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(leanPercent)
 	}
 }
 

@@ -14,7 +14,7 @@ import (
 
 // runServer is one life of a broker, of a member of the ledger, or of both.
 func (a *assignment) runServer(ctx context.Context) error {
-	gctune.CollectSeldom()
+	gctune.KeepLean()
 	self := a.Plan.Servers[a.Server]
 	group, ctx := errgroup.WithContext(ctx)
 	var local *member.Member

@@ -44,10 +44,14 @@ const (
 const (
 	// mostDenied is how much of a minute at full speed a container may be denied: two thirds, less the age of the count.
 	mostDenied = 40*time.Second - time.Second
-	// overdrawnFor is how long allocations may pass three times the idle CPU. Victims have the rest of the minute.
-	overdrawnFor = 46 * time.Second
-	// hotFor is how long a loan may pass what busy services can bear in one round. The rounds have until mostDenied.
-	hotFor = mostDenied - (mostRounds*(Restore+calm) + Restore)
+	// rounds is how long it takes to bring a loan down to what busy services can bear at once.
+	rounds = mostRounds * (Restore + calm)
+	// hotFor is how long a loan may pass that, before the rounds begin. They have until mostDenied.
+	hotFor = mostDenied - rounds - Restore
+	// overdrawnFor is how long allocations may pass three times the idle CPU. A restart may then need toConfirm to see it,
+	// and the rounds have the rest of the minute.
+	overdrawnFor = time.Minute - toConfirm - rounds - Restore
+	toConfirm    = 5 * time.Second
 	// overdue is how long a victim may take at idle priority.
 	overdue = 4 * time.Second
 )

@@ -45,7 +45,6 @@ type Envelope struct {
 // Look takes a reading.
 func (e *Envelope) Look(s *host.Sample, containers []host.Container) {
 	if s.At.Sub(e.lookedAt) > Patience { // What went before is not known, so assume the worst.
-		const toConfirm = 5 * time.Second
 		e.fittedAt, e.borneAt = s.At.Add(-Restore/2), cmp.Or(e.borneAt, s.At.Add(toConfirm-overdrawnFor))
 		e.breaker.reset(s.At)
 	}
@@ -90,7 +89,7 @@ func (e *Envelope) Clamp(s *host.Sample, containers []host.Container, o *Orders)
 	e.last = *l
 
 	if o.MostStarts = e.Loan.starts(); o.MostStarts == 0 {
-		o.MostStarts, o.Offer = 1, o.Offer.Min(Allocated(containers))
+		o.MostStarts, o.Offer.Memory = 1, min(o.Offer.Memory, Allocated(containers).Memory)
 	}
 	o.Offer = o.Offer.Min(e.Offer).Max(grant.Resources{})
 	e.offers.offered = o.Offer.CPU.Cores()

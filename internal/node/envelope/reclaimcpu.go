@@ -23,6 +23,9 @@ func (r *reclaim) forOverdraft(ahead time.Duration) {
 	if Allocated(r.containers).CPU <= most {
 		r.borneAt = r.now
 	}
+	if r.Loan.Cost > r.bearable() { // Then forLoad goes first.
+		ahead -= rounds
+	}
 	if r.now.Sub(r.borneAt)+ahead >= overdrawnFor {
 		r.kill(Request, grant.Resources{CPU: r.staying(Request).CPU - most*5/6}, container.ReclaimedCPU, func() string {
 			return r.cpuReadings("had long left under a third of batch's requests")

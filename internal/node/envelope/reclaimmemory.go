@@ -102,7 +102,7 @@ func (r *reclaim) forLoad(resting bool) {
 		r.coolAt = r.now
 		return
 	}
-	pressing := r.now.Sub(r.coolAt) >= hotFor || r.orders.Deadline != Renewed ||
+	pressing := r.now.Sub(min(r.coolAt, r.borneAt)) >= hotFor || r.orders.Deadline != Renewed ||
 		slices.ContainsFunc(r.containers, func(k host.Container) bool { return k.Denied > hotFor })
 	if !pressing || resting || r.victims().count > 0 {
 		return

@@ -30,7 +30,7 @@ func (r *reclaim) run() (hurry bool) {
 	} else {
 		r.ration()
 	}
-	r.forLoad(resting)
+	draining := r.forLoad(resting)
 	r.forStarvation(0)
 	r.forOverdraft(0)
 	r.forLoan()
@@ -43,7 +43,7 @@ func (r *reclaim) run() (hurry bool) {
 	const dearer = 3
 	idly := v.count * r.idlePace()
 	crowding := r.hurts(idly) || r.breaker.crowded && r.hurts(dearer*idly)
-	hurry = racing || crowding || r.orders.Deadline >= Due || v.oldest > overdue || resting && r.hurriedAt != 0
+	hurry = racing || draining || crowding || r.orders.Deadline >= Due || v.oldest > overdue || resting && r.hurriedAt != 0
 	if hurry && r.hurts(v.count) && (v.fresh || !resting && !r.stalled()) {
 		r.bringForward(Restore + calm)
 	}

@@ -96,20 +96,21 @@ func (r *reclaim) forLoan() {
 }
 
 // forLoad brings the whole loan down to what busy services can bear in one round, before all of it may have to go for
-// CPU or for the lease. It takes a part of one round at a time.
-func (r *reclaim) forLoad(resting bool) {
+// CPU or for the lease. It takes a part of one round at a time, and reports whether it is at work.
+func (r *reclaim) forLoad(resting bool) (draining bool) {
 	if r.Loan.Cost <= r.bearable() || r.Load.Span == 0 {
 		r.coolAt = r.now
-		return
+		return false
 	}
 	pressing := r.now.Sub(min(r.coolAt, r.borneAt)) >= hotFor || r.orders.Deadline != Renewed ||
 		slices.ContainsFunc(r.containers, func(k host.Container) bool { return k.Denied > hotFor })
 	if !pressing || resting || r.victims().count > 0 {
-		return
+		return pressing
 	}
 	const round = 0.6 // Of the budget. The last victim adds to it.
 	need := min(r.Loan.Cost-growUpTo*r.bearable(), round*r.Loan.Budget)
 	r.kill(r.cost(), grant.Resources{CPU: milli(need)}, container.ReclaimedMemory, func() string {
 		return fmt.Sprintf("services left %.1f cores, too few to free batch's small pages in time", r.breaker.idle)
 	})
+	return true
 }

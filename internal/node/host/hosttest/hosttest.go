@@ -24,9 +24,7 @@ type Host struct {
 	SwitchedOff bool
 	Closed      string
 	CantStart   string
-	// IdleSpeed, if set, is the most of its request that a container gets at idle priority, as when it has few threads.
-	IdleSpeed float64
-	Asleep    bool // Containers want only a hundredth of their requests.
+	Asleep      bool // Containers want only a hundredth of their requests.
 
 	Limits host.Limits
 	Starts []container.ID // Every start, in order.
@@ -58,9 +56,6 @@ func (h *Host) Advance() {
 	h.Now = h.Now.Add(host.Step)
 	h.Service.CPU += time.Duration(h.Use.CPU.Cores() * float64(host.Step))
 	speed := h.Speed()
-	if h.IdleSpeed > 0 {
-		h.stalled += time.Duration((1 - speed) * float64(host.Step))
-	}
 	denied, oldest := time.Duration((1-speed)*float64(host.Step)), &h.denied[int(h.Now.Sub(0)/host.Step)%len(h.denied)]
 	defer func() { *oldest = denied }()
 	if h.Asleep {
@@ -87,11 +82,7 @@ func (h *Host) Speed() float64 {
 	if wanted == 0 {
 		return 1
 	}
-	speed := float64(max(0, min(wanted, h.Limits.CPU, h.Capacity.CPU-h.Use.CPU))) / float64(wanted)
-	if h.IdleSpeed > 0 {
-		return min(speed, h.IdleSpeed)
-	}
-	return speed
+	return float64(max(0, min(wanted, h.Limits.CPU, h.Capacity.CPU-h.Use.CPU))) / float64(wanted)
 }
 
 // Held sums the requests of the containers that have not reached the given phase.

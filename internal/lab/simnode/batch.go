@@ -42,7 +42,6 @@ type batch struct {
 	pacedAt      time.Duration // The first exit, end of a collapse or end of a teardown, at these paces.
 
 	// Sums over the containers. See refresh.
-	allocated  float64       // Cores, of those that are alive or paused. Collapses come out of them.
 	requested  float64       // Cores, of those that run.
 	held       float64       // Bytes.
 	firstExit  float64       // On the odometer.
@@ -113,7 +112,7 @@ func (b *batch) run(span float64) {
 }
 
 func (b *batch) refresh() {
-	var requested, allocated grant.MilliCPU
+	var requested grant.MilliCPU
 	b.held, b.firstExit, b.timer, b.dying, b.collapsing = 0, math.Inf(1), Never, 0, 0
 	for i := range b.lives {
 		l, k := &b.lives[i], &b.list[i]
@@ -127,16 +126,13 @@ func (b *batch) refresh() {
 		default:
 			requested += k.Request.CPU
 		}
-		if l.stage <= working {
-			allocated += k.Request.CPU
-		}
 		if l.collapsing() {
 			b.collapsing++
 		}
 		b.held += l.pages.held
 		b.timer = min(b.timer, l.timer)
 	}
-	b.requested, b.allocated = requested.Cores(), allocated.Cores()
+	b.requested = requested.Cores()
 }
 
 // progress returns the CPU time of the work that a container has done.

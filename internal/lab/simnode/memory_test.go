@@ -141,7 +141,7 @@ func TestAContainerIsPausedUntilItMayHoldAllOfItsMemory(t *testing.T) {
 	expect(4*grant.GiB, true, true)
 	bound(4 * grant.GiB)
 	r.runTo(10 * time.Second)
-	near(t, "the exit", r.event(history.Died, "a").At.Seconds(), 8.4, 1e-6) // A collapse of 0.6 core-seconds came out of its 2 cores.
+	near(t, "the exit", r.event(history.Died, "a").At.Seconds(), 8.1, 1e-6)
 	var kinds []history.Kind
 	for _, e := range r.events {
 		kinds = append(kinds, e.Kind)

@@ -25,7 +25,7 @@ func (m *Machine) shareCPU() {
 	wanted := reach + float64(b.collapsing)*thread
 	b.pacedAt = Never
 	exits := m.tearDown(min(limit, wanted), thread)
-	b.cores = max(0, min(wanted, b.allocated, limit-exits, m.step.room-b.teardown-b.seized))
+	b.cores = max(0, min(wanted, limit-exits, m.step.room-b.teardown-b.seized))
 	b.speed, b.collapsePace, b.waiting = 1, 0, 0
 	if wanted == 0 {
 		return

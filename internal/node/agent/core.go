@@ -147,7 +147,7 @@ func (c *Core) decide(containers []host.Container) {
 		c.starts = 0
 	}
 	if _, shut := c.shut(); shut || c.leaving {
-		c.setOffer(grant.Resources{})
+		c.closeOffer()
 	} else {
 		c.setOffer(d.Offer)
 	}
@@ -166,6 +166,16 @@ func (c *Core) shut() (link.Bound, bool) {
 		return link.BoundCantStart, true
 	}
 	return c.decision.Usage.Bound, false
+}
+
+// closeOffer takes no more work. While no limit can be written, batch may still use the CPU of the last one. So that stays
+// in the grant, with no memory beside it, until the containers are gone.
+func (c *Core) closeOffer() {
+	var offer grant.Resources
+	if c.unheld != nil && !c.allocated.IsZero() {
+		offer.CPU = c.offer.CPU
+	}
+	c.setOffer(offer)
 }
 
 func (c *Core) setOffer(offer grant.Resources) {
@@ -188,7 +198,7 @@ func (c *Core) enforce(now mono.Time) {
 	}
 	c.decision.Usage.Limit = limits.Resources
 	if c.unheld = c.host.Enforce(limits); c.unheld != nil {
-		c.setOffer(grant.Resources{})
+		c.closeOffer()
 	}
 	c.enforced = now
 	c.arm()

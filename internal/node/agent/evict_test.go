@@ -169,3 +169,17 @@ func TestTheFadeStartsFromWhatWasLeftWhenAPauseHidTheHoldsEnd(t *testing.T) {
 		t.Errorf("runs %v, a third of the way through the fade of 4 cores", held)
 	}
 }
+
+func TestNoRoomIsOfferedThatWouldBeKilledForWhenEveryCoreIsRequested(t *testing.T) {
+	s := newStory(t, size(16, 64), size(6, 60))
+	s.host.Service.Request.CPU = s.host.Capacity.CPU
+	for second := range 600 {
+		s.host.Use.Memory = (60 + grant.Bytes(second/5%2*3)) * grant.GiB
+		if s.run(time.Second); s.host.Held(host.Gone).IsZero() {
+			s.start(container.ID(fmt.Sprint("job", len(s.answers))), container.Spec{Request: size(1, 2)})
+		}
+	}
+	if len(s.host.Kills) > 2 {
+		t.Errorf("on a swinging node it killed %v", s.host.Kills)
+	}
+}

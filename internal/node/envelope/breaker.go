@@ -42,6 +42,7 @@ type breaker struct {
 
 	// While victims take the services' cores, the counters hide how many they want.
 	idle  float64 // The cores that services left before that.
+	least float64 // The fewest that those can have been.
 	taken float64 // The cores that they can't have, since the last look.
 	debt  float64 // The core-seconds of work that have queued.
 }
@@ -55,7 +56,7 @@ func (b *breaker) pass(s *host.Sample, span time.Duration) {
 		}
 	}
 	b.idle = max(b.idle, unrequested.Cores())
-	clearing := max(b.idle, leastIdleShare*s.Capacity.CPU.Cores())
+	clearing := max(b.least, unrequested.Cores(), leastIdleShare*s.Capacity.CPU.Cores())
 	b.debt = min(max(0, b.debt+(b.taken-clearing)*min(span, Patience).Seconds()), clearing*Restore.Seconds())
 	if b.debt > 0 {
 		b.trip(s.At)
@@ -65,7 +66,7 @@ func (b *breaker) pass(s *host.Sample, span time.Duration) {
 // step judges a step in which batch may have crowded the services.
 func (b *breaker) step(now mono.Time, l *Load) {
 	if b.debt == 0 && b.taken == 0 {
-		b.idle = min(l.Idle, l.Capacity-l.Used+l.Capacity/16)
+		b.idle, b.least = min(l.Idle, l.Capacity-l.Used+l.Capacity/16), min(l.Idle, l.Capacity-l.Used)
 	}
 	running := l.Batch >= l.Capacity/1000
 	if b.crowded = running && l.spareLately < l.Spare; !running {

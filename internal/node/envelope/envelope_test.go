@@ -101,6 +101,41 @@ func TestSmallPagesAreKilledWhereHugeOnesStay(t *testing.T) {
 	}
 }
 
+func TestNoContainerIsShelteredFromARaceThatKillsAHigherPriority(t *testing.T) {
+	m := newMachine(size(32, 128), size(32, 100))
+	for i := range 12 {
+		m.add(size(1, 6), 6*grant.GiB, 6*grant.GiB)
+		m.containers[i].Priority = 1
+	}
+	for range 3 {
+		m.add(size(1, 4), 4*grant.GiB, 0)
+	}
+	m.sample.Services[0].Memory = 70 * grant.GiB
+	o := m.step()
+	if !o.Killing(&m.containers[11]) {
+		t.Fatalf("the race took only %+v", o.Evict)
+	}
+	for i := 12; i < len(m.containers); i++ {
+		if !o.Killing(&m.containers[i]) {
+			t.Errorf("%s runs on", m.containers[i].ID)
+		}
+	}
+}
+
+func TestAPausedContainerPreemptsOnlyIfItWouldThenFit(t *testing.T) {
+	m := newMachine(size(32, 128), size(32, 126))
+	for range 16 {
+		m.add(size(1, 1), grant.GiB/4, 0)
+	}
+	m.add(size(1, 3), grant.GiB, grant.GiB)
+	m.step()
+	paused := &m.containers[16]
+	others := func(k *host.Container) bool { return k != paused }
+	if huge, small := m.Loan.Preempt(paused, 0.97, others), m.Loan.Preempt(paused, 0, others); huge < 0 || huge == 16 || small >= 0 {
+		t.Errorf("in huge pages it preempts %d, and in small ones %d", huge, small)
+	}
+}
+
 func TestAHeldServiceWaitsUntilItsVictimsAreGone(t *testing.T) {
 	m := newMachine(size(32, 128), size(8, 32))
 	for range 10 {

@@ -102,11 +102,41 @@ func (n *Loan) most(k *host.Container, slow, cost float64) grant.Bytes {
 	return max(leastHigh, k.Memory, grant.Bytes(min(bySlow, byCost)))
 }
 
-// CouldHold reports whether a container could grow to its request, if the given share of it were huge.
-func (n *Loan) CouldHold(k *host.Container, huge float64) bool {
-	whole, room := host.Container{Memory: k.Request.Memory, Huge: grant.Bytes(huge * float64(k.Request.Memory))}, n.Room()
-	return n.Teardown(&whole) <= min(growUpTo*n.mostLongest, n.Teardown(k)+room.Cost) &&
-		float64(n.Left(&whole, growUpTo*n.Window)-n.Left(k, n.Window)) <= room.Slow
+// Claim takes out of room what a container needs to grow to its request, if the given share of it were huge.
+// It reports whether there was enough.
+func (n *Loan) Claim(k *host.Container, huge float64, room *Room) bool {
+	const lastStep = grant.GiB / 4 // It grows in small pages.
+	whole := host.Container{Memory: k.Request.Memory, Huge: max(0, grant.Bytes(huge*float64(k.Request.Memory))-min(lastStep, k.Request.Memory/8))}
+	cost := n.Teardown(&whole) - n.Teardown(k)
+	slow := float64(n.Left(&whole, growUpTo*n.Window) - n.Left(k, n.Window))
+	switch {
+	case n.Teardown(&whole) > growUpTo*n.mostLongest || cost > room.Cost:
+		return false
+	case cost <= room.AtRisk && slow <= room.Slow:
+		room.AtRisk, room.Slow = room.AtRisk-max(0, cost), room.Slow-max(0, slow)
+	case float64(n.toShelter(k)) <= room.Slow:
+		room.Slow -= float64(n.toShelter(k))
+	default:
+		return false
+	}
+	room.Cost -= max(0, cost)
+	return true
+}
+
+// Preempt returns the place of the container that should go first so that k can grow to its request, or -1 if it would
+// not fit even without all that may go. The given share of k is taken to be huge.
+func (n *Loan) Preempt(k *host.Container, huge float64, mayGo func(*host.Container) bool) int {
+	room := n.Room()
+	for i := range n.containers {
+		if other := &n.containers[i]; mayGo(other) {
+			room.Slow += float64(n.Left(other, n.Window))
+			room.AtRisk, room.Cost = room.AtRisk+n.Teardown(other), room.Cost+n.Teardown(other)
+		}
+	}
+	if !n.Claim(k, huge, &room) {
+		return -1
+	}
+	return cheapest(n.containers, nil, grant.Resources{CPU: milli(n.Budget)}, n.cost().If(mayGo))
 }
 
 // lower returns the lower of two values of High, where zero is no bound.

@@ -1,6 +1,8 @@
 package envelope
 
 import (
+	"iter"
+	"math"
 	"slices"
 
 	"sublet.example/sublet/container"
@@ -37,6 +39,9 @@ type Loan struct {
 	longest   float64 // The greatest Teardown.
 	price     float64 // Of a byte in small pages, were all containers killed.
 	sheltered []container.ID
+	// containers is that of the look, and top the highest of their priorities.
+	containers []host.Container
+	top        int32
 }
 
 // moment says which loan is meant.
@@ -49,11 +54,12 @@ const (
 
 // loanOf works out the loan, if so much memory is free when kills begin.
 func loanOf(containers []host.Container, t tolerance, free grant.Bytes, when moment) Loan {
-	n := Loan{tolerance: t}
+	n := Loan{tolerance: t, containers: containers, top: math.MinInt32}
 	n.setPrice(containers, when)
 	var victims float64 // That are dying at once, on average over a stall.
 	for i := range containers {
 		cost := n.Teardown(&containers[i])
+		n.top = max(n.top, containers[i].Priority)
 		n.Cost, n.longest, victims = n.Cost+cost, max(n.longest, cost), victims+min(1, cost/n.stall)
 	}
 	// Stalled services leave victims every core. Victims that outnumber those take turns.
@@ -68,9 +74,9 @@ func loanOf(containers []host.Container, t tolerance, free grant.Bytes, when mom
 	n.Window = pace * min(headStart+n.stall-killLatency.Seconds(), longestTeardown.Seconds())
 	n.Slow, n.AtRisk = n.allLeft(containers, n.Window), n.Cost
 	if when == afterGrowth {
-		n.shelter(containers, grant.Bytes(growUpTo*float64(n.Unrequested)))
+		n.shelter(grant.Bytes(growUpTo * float64(n.Unrequested)))
 	} else {
-		n.shelter(containers, n.Unrequested)
+		n.shelter(n.Unrequested)
 	}
 	return n
 }
@@ -96,13 +102,13 @@ func (n *Loan) setPrice(containers []host.Container, when moment) {
 }
 
 // shelter sets aside the costliest containers that fit room whole, until the rest leave room to grow.
-func (n *Loan) shelter(containers []host.Container, room grant.Bytes) {
+func (n *Loan) shelter(room grant.Bytes) {
 	const enough = 0.55 // Of the budget.
 	for n.AtRisk > enough*n.Budget {
 		var best *host.Container
 		bestPrice := 3 * hugePrice
-		for i := range containers {
-			k := &containers[i]
+		for i := range n.containers {
+			k := &n.containers[i]
 			price := n.Teardown(k) / float64(max(1, k.Request.Memory))
 			if price > bestPrice && k.Phase < host.Dying && !n.Sheltered(k) && n.Slow+n.toShelter(k) <= room {
 				best, bestPrice = k, price
@@ -111,17 +117,34 @@ func (n *Loan) shelter(containers []host.Container, room grant.Bytes) {
 		if best == nil {
 			return
 		}
-		n.Slow, n.AtRisk = n.Slow+n.toShelter(best), n.AtRisk-n.Teardown(best)
-		n.sheltered = append(n.sheltered, best.ID)
+		for k := range n.shelteredWith(best) {
+			n.Slow, n.AtRisk = n.Slow+k.Request.Memory-n.Left(k, n.Window), n.AtRisk-n.Teardown(k)
+			n.sheltered = append(n.sheltered, k.ID)
+		}
+	}
+}
+
+// shelteredWith yields a container and all of a higher priority, but none that is sheltered already. No race may kill
+// those while it runs on.
+func (n *Loan) shelteredWith(k *host.Container) iter.Seq[*host.Container] {
+	return func(yield func(*host.Container) bool) {
+		if n.Sheltered(k) || !yield(k) {
+			return
+		}
+		for i := 0; k.Priority < n.top && i < len(n.containers); i++ {
+			if other := &n.containers[i]; other.Priority > k.Priority && other.Phase < host.Dying && !n.Sheltered(other) && !yield(other) {
+				return
+			}
+		}
 	}
 }
 
 // toShelter returns what sheltering a container adds to Slow.
-func (n *Loan) toShelter(k *host.Container) grant.Bytes {
-	if n.Sheltered(k) {
-		return 0
+func (n *Loan) toShelter(k *host.Container) (sum grant.Bytes) {
+	for k := range n.shelteredWith(k) {
+		sum += k.Request.Memory - n.Left(k, n.Window)
 	}
-	return k.Request.Memory - n.Left(k, n.Window)
+	return sum
 }
 
 // Sheltered reports whether a container is counted whole against Unrequested. No race for memory needs to kill it.

@@ -41,8 +41,8 @@ func (r *reclaim) run() (hurry bool) {
 	}
 	// Victims that crowd the services even at idle priority would only do so for longer. Each makes their work dearer.
 	const dearer = 3
-	idly := v.count * r.idlePace()
-	crowding := r.hurts(idly) || r.breaker.crowded && r.hurts(dearer*idly)
+	idly, idle := v.count*r.idlePace(), max(r.breaker.idle, r.Loan.capacity/100)
+	crowding := r.hurts(idly*(1+mostInterference/2*(r.Loan.capacity-idle)/idle)) || r.breaker.crowded && r.hurts(dearer*idly)
 	hurry = racing || draining || crowding || r.orders.Deadline >= Due || v.oldest > overdue || resting && r.hurriedAt != 0
 	if hurry && r.hurts(v.count) && (v.fresh || !resting && !r.stalled()) {
 		r.bringForward(Restore + calm)

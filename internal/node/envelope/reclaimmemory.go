@@ -54,11 +54,20 @@ func (r *reclaim) forPages(room grant.Bytes, readings func() string) {
 	r.kill(r.Loan.Exposed(freed), grant.Resources{Memory: held - room}, container.ReclaimedMemory, readings)
 }
 
-// forRequests kills until the requests that stay fit room. It prefers victims that can be gone in the time left.
+// forRequests kills until the requests that stay fit room. Within the lowest priority, it prefers victims that can be gone in
+// the time left.
 func (r *reclaim) forRequests(room grant.Bytes, left time.Duration, readings func() string) {
 	room -= Total(r.containers, Request.If(r.stuck)).Memory
 	exposed := r.Loan.Exposed(Request)
-	quick := exposed.If(func(k *host.Container) bool { return r.Loan.Teardown(k) <= (left - lookAhead).Seconds() })
+	lowest := r.Loan.top
+	for i := range r.containers {
+		if k := &r.containers[i]; r.stays(k) {
+			lowest = min(lowest, k.Priority)
+		}
+	}
+	quick := exposed.If(func(k *host.Container) bool {
+		return k.Priority == lowest && r.Loan.Teardown(k) <= (left-lookAhead).Seconds()
+	})
 	for _, size := range [...]Size{quick, exposed} {
 		r.kill(size, grant.Resources{Memory: r.staying(Request).Memory - room}, container.ReclaimedMemory, readings)
 	}
@@ -73,8 +82,8 @@ func (r *reclaim) stuck(k *host.Container) bool {
 func bounded(k *host.Container) bool { return !k.Inherited }
 
 // cost sizes a container by its teardown, with a core for each core-second.
-func (r *reclaim) cost() Size {
-	return Size(func(k *host.Container) grant.Resources { return grant.Resources{CPU: milli(r.Loan.Teardown(k))} }).If(bounded)
+func (n *Loan) cost() Size {
+	return Size(func(k *host.Container) grant.Resources { return grant.Resources{CPU: max(1, milli(n.Teardown(k)))} }).If(bounded)
 }
 
 // forLoan restores the Loan's invariants.
@@ -84,15 +93,14 @@ func (r *reclaim) forLoan() {
 		return
 	}
 	readings := func() string {
-		return fmt.Sprintf("services held %v and may claim all but %v; batch was too slow to free, at %.2f core-seconds where they can bear %.2f",
-			r.Used, n.Unrequested, n.AtRisk, n.Budget)
+		return fmt.Sprintf("services held %v and may claim all but %v; batch held more than could be freed in time if they did", r.Used, n.Unrequested)
 	}
 	tooLong := Request.If(func(k *host.Container) bool { return bounded(k) && n.Teardown(k) > n.mostLongest })
 	slow := Size(func(k *host.Container) grant.Resources { return grant.Resources{Memory: n.Left(k, n.Window)} }).If(bounded)
 	r.shed(tooLong, grant.Resources{}, container.ReclaimedMemory, readings)
 	r.shed(slow, grant.Resources{Memory: n.Unrequested}, container.ReclaimedMemory, readings)
-	r.shed(n.Exposed(r.cost()), grant.Resources{CPU: milli(n.Budget)}, container.ReclaimedMemory, readings)
-	r.shed(r.cost(), grant.Resources{CPU: milli(n.mostCost)}, container.ReclaimedMemory, readings)
+	r.shed(n.Exposed(r.Loan.cost()), grant.Resources{CPU: milli(n.Budget)}, container.ReclaimedMemory, readings)
+	r.shed(r.Loan.cost(), grant.Resources{CPU: milli(n.mostCost)}, container.ReclaimedMemory, readings)
 }
 
 // forLoad brings the whole loan down to what busy services can bear in one round, before all of it may have to go for
@@ -109,7 +117,7 @@ func (r *reclaim) forLoad(resting bool) (draining bool) {
 	}
 	const round = 0.6 // Of the budget. The last victim adds to it.
 	need := min(r.Loan.Cost-growUpTo*r.bearable(), round*r.Loan.Budget)
-	r.kill(r.cost(), grant.Resources{CPU: milli(need)}, container.ReclaimedMemory, func() string {
+	r.kill(r.Loan.cost(), grant.Resources{CPU: milli(need)}, container.ReclaimedMemory, func() string {
 		return fmt.Sprintf("services left %.1f cores, too few to free batch's small pages in time", r.breaker.idle)
 	})
 	return true

@@ -45,6 +45,17 @@ func TestASilentAgentCostsBatchItsCPUAndNothingElse(t *testing.T) {
 	}
 }
 
+func TestASilentAgentCostsAdmittedWorkNothingWhenEveryCoreIsRequested(t *testing.T) {
+	h, run := abandoned(t)
+	h.Service.Request.CPU = h.Capacity.CPU
+	for _, id := range []container.ID{"old", "young"} {
+		h.Find(id).Request.Memory, h.Find(id).Memory, h.Find(id).Huge = 2*grant.GiB, 2*grant.GiB, 2*grant.GiB
+	}
+	if run(10 * time.Second); h.Limits.CPU != 0 || len(h.Kills) != 0 {
+		t.Errorf("limits %v, killed %v", h.Limits, h.Kills)
+	}
+}
+
 func TestABreachOfTheReserveKillsWhatLosesLeast(t *testing.T) {
 	h, run := abandoned(t)
 	for range 40 {

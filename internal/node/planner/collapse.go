@@ -22,7 +22,7 @@ const (
 	stuckFor, hopeFor = time.Second, 2500 * time.Millisecond
 	// hopelessAt is the age at which one that has done next to nothing is evicted, if its request could not fit even
 	// with usualHuge of it in huge pages.
-	hopelessAt, usualHuge = 7 * time.Second, 0.97
+	hopelessAt, usualHuge = 3 * time.Second, 0.97
 	// After mostEvicted such evictions in about ten seconds, the offer stays at what batch holds. It regrows by this
 	// share of the machine each second.
 	mostEvicted, regrow = 3.5, 0.005
@@ -77,9 +77,18 @@ func (c *collapser) step(now mono.Time, containers []host.Container, loan *envel
 	if !running || !paused {
 		clear(c.paused)
 	}
+	// The oldest have the first claim on the room that is left.
+	room := loan.Room()
+	for i := 0; i < len(containers) && paused; i++ {
+		k := &containers[i]
+		if k.Paused && !d.Evicting(k) && !loan.Claim(k, usualHuge, &room) && now.Sub(k.Started) >= hopelessAt && k.CPU < time.Second {
+			c.evict(k, containers, loan, d)
+			return
+		}
+	}
 	// The youngest goes first, and alone, as that may make room for the others.
 	for i := len(containers) - 1; i >= 0 && paused; i-- {
-		if k := &containers[i]; k.Paused && !d.Evicting(k) && c.stuck(now, k, loan) {
+		if k := &containers[i]; k.Paused && !d.Evicting(k) && c.stuck(now, k) {
 			c.evict(k, containers, loan, d)
 			return
 		}
@@ -87,7 +96,7 @@ func (c *collapser) step(now mono.Time, containers []host.Container, loan *envel
 }
 
 // stuck reports whether a paused container is better off on another node.
-func (c *collapser) stuck(now mono.Time, k *host.Container, loan *envelope.Loan) bool {
+func (c *collapser) stuck(now mono.Time, k *host.Container) bool {
 	p, known := c.paused[k.ID]
 	if !known || !k.Collapsed && k.Memory <= p.memory || k.Memory > p.memory+k.Request.Memory/64 {
 		p = pause{now, k.Memory}
@@ -97,10 +106,22 @@ func (c *collapser) stuck(now mono.Time, k *host.Container, loan *envelope.Loan)
 	if staysSmall := k.Huge < k.Memory/2 && k.Memory > grant.GiB/8; staysSmall || len(c.limits) == 0 {
 		patience = stuckFor
 	}
-	return now.Sub(p.since) >= patience || now.Sub(k.Started) >= hopelessAt && k.CPU < time.Second && !loan.CouldHold(k, usualHuge)
+	return now.Sub(p.since) >= patience
 }
 
+// evict gives up on a paused container, unless one of a lower priority can make room for it.
 func (c *collapser) evict(k *host.Container, containers []host.Container, loan *envelope.Loan, d *Decision) {
+	huge := usualHuge
+	if k.Collapsed {
+		huge = float64(k.Huge) / float64(max(1, k.Memory))
+	}
+	lower := func(other *host.Container) bool { return other.Priority < k.Priority && other.Phase != host.Gone }
+	if i := loan.Preempt(k, huge, lower); i >= 0 {
+		if victim := &containers[i]; !d.Evicting(victim) {
+			d.Add(victim, container.ReclaimedMemory, "the node could not free its memory in time, beside that of a container of a higher priority", 0)
+		}
+		return
+	}
 	d.Add(k, container.ReclaimedMemory, fmt.Sprintf("it wanted more memory than the node could free in time: %v of its %v "+
 		"were huge pages, and services may claim all but %v", k.Huge, k.Memory, loan.Unrequested), 0)
 	// One container that won't turn huge says nothing of the next.

@@ -17,8 +17,6 @@ const (
 	holeShare = 1.0
 	// usualHole is the same on an empty node, as a share of what batch can use.
 	usualHole = 0.07
-	// rampAhead is the seconds of a sustained rise that the offer gives up in advance.
-	rampAhead = 45
 )
 
 // cpuOffer follows the idle CPU in coarse steps: slowly through noise, and at once when the load jumps.
@@ -62,7 +60,7 @@ func (o *cpuOffer) step(now mono.Time, r *reading, d *estimate, filled float64) 
 // and memoryFull that no more of them fit anyway.
 func (o *cpuOffer) eachSecond(now mono.Time, m *second, most float64, b batch, h *habits, dipping, memoryFull bool) {
 	step := grain(m.capacity / 32)
-	want := max(o.level-rampAhead*h.ramp.rate, min(o.level, 2*step))
+	want := o.level
 	hole := holeShare * max(0, b.size.cpu-step)
 	if b.held.cpu == 0 {
 		hole = usualHole * m.available

@@ -146,8 +146,6 @@ func (p *lender) bound(r *reading) link.Bound {
 		return link.BoundNewService
 	case p.limiter.cautious():
 		return link.BoundLatency
-	case p.habits.ramp.rate > 0:
-		return link.BoundForecast
 	case p.cpu.heldBack || p.memory.heldBack:
 		return link.BoundHistory
 	}

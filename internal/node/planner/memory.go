@@ -10,11 +10,8 @@ import (
 )
 
 const (
-	// killAhead is the seconds of the services' growth that are cleared in advance, and mostAhead the most that victims
-	// who can't keep up may add.
-	killAhead, mostAhead = 0.3, 2
-	// idleShare is the part of batch's room that victims get at idle priority.
-	idleShare = 0.4
+	// killAhead is the seconds of the services' growth that are cleared in advance.
+	killAhead = 0.3
 	// fastGrowth is the bytes a second from which the services are taken to be in a surge.
 	fastGrowth = 5 * float64(grant.GiB)
 	// surgeAhead is the seconds of a surge that are not offered. A container that is started in it would only be killed.
@@ -26,11 +23,6 @@ const (
 func (p *lender) killAhead(s *host.Sample, containers []host.Container, d *Decision) grant.Bytes {
 	e := p.bounds
 	ahead := e.Growth * killAhead
-	if e.Loan.Cost > 0 {
-		// Where growth outruns the victims, they need a head start. That lasts until they or the services are done.
-		flow := float64(s.BatchMemory) / e.Loan.Cost * max(0.05, idleShare*p.estimate.room())
-		ahead += max(0, e.Growth-flow) * min(float64(s.BatchMemory)/flow, float64(e.Wanted)/max(e.Growth, 1), mostAhead)
-	}
 	room := max(0, e.Idle-max(e.Reserve, min(e.Reserve+grant.Bytes(ahead), e.Wanted)))
 	live := d.live
 	for _, i := range envelope.Victims(containers, grant.Resources{Memory: envelope.Total(containers, live).Memory - room}, e.Loan.Exposed(live)) {

@@ -70,7 +70,7 @@ func (q *squeeze) eachSecond(now mono.Time, containers []host.Container, m *seco
 	for i := range containers {
 		// Waiting out a dip is for the sake of work that was done before it.
 		k := &containers[i]
-		if k.Phase < host.Dying && (!waiting || q.dips.holds(k.Started)) && m.available < b.held.cpu && q.starved(now, k, speed) && !d.Evicting(k) {
+		if k.Phase < host.Dying && (!waiting || q.dips.holds(k.Started)) && q.starved(now, k, speed) && !d.Evicting(k) {
 			young = append(young, i)
 		}
 	}

@@ -47,6 +47,20 @@ func blame(err error) error {
 	return err
 }
 
+// inScratch runs a step that builds on a scratch folder. If it fails and the folder has gone, as with the node's disk,
+// that is the node's fault. The step may change its root, but must do nothing by path once /proc is there.
+func inScratch(scratch string, step func() error) error {
+	root, err := unix.Open("/", unix.O_PATH|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return NodeFault(err)
+	}
+	defer func() { _ = unix.Close(root) }()
+	if err = step(); err != nil && unix.Faccessat(root, "./"+scratch, unix.F_OK, 0) != nil {
+		return NodeFault(err)
+	}
+	return err
+}
+
 // failedStart is the end of a container whose start failed with the given text.
 func failedStart(failure string) container.End {
 	if strings.HasPrefix(failure, faultPrefix) {

@@ -76,7 +76,7 @@ func launch() error {
 	if err := cmp.Or(syscall.Setgroups(nil), useEveryCPU(), p.openStreams()); err != nil {
 		return NodeFault(err)
 	}
-	if err := p.enterRoot(); err != nil {
+	if err := inScratch(p.Scratch, p.enterRoot); err != nil {
 		return err
 	}
 	becomeIdle()

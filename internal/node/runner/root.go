@@ -149,13 +149,13 @@ func (p *plan) absolute(path string) string {
 // mountLayers names the layers by short links, because a mount's options must fit one page.
 func (p *plan) mountLayers(root string) error {
 	if err := cmp.Or(os.Chdir(p.Scratch), os.Chmod(upperDir, 0o755), os.Mkdir(workDir, 0o700)); err != nil {
-		return err
+		return NodeFault(err)
 	}
 	links := make([]string, len(p.Layers))
 	for i, layer := range p.Layers {
 		links[i] = strconv.Itoa(i)
 		if err := os.Symlink(layer, links[i]); err != nil {
-			return err
+			return NodeFault(err)
 		}
 	}
 	options := fmt.Sprintf("lowerdir=%s,upperdir=%s,workdir=%s", strings.Join(links, ":"), upperDir, workDir)
@@ -250,9 +250,9 @@ func (p *plan) attach(grafts []graft) error {
 }
 
 func chroot(root string) error {
-	return os.NewSyscallError("chroot", inOrder(
+	return NodeFault(os.NewSyscallError("chroot", inOrder(
 		func() error { return unix.Chroot(root) },
-		func() error { return unix.Chdir("/") }))
+		func() error { return unix.Chdir("/") })))
 }
 
 func mountNew(at, kind string, flags uintptr, options string) error {

@@ -32,7 +32,6 @@ type Host struct {
 
 	containers []host.Container
 	batchCPU   time.Duration
-	stalled    time.Duration
 	denied     [time.Minute / host.Step]time.Duration // In each step of the last minute.
 	watch      host.Watch
 	saved      []byte
@@ -121,7 +120,7 @@ func (h *Host) Sample(s *host.Sample) error {
 	}
 	*s = host.Sample{
 		At: h.Now, Unix: int64(h.Now) / int64(time.Second), Capacity: h.Capacity, Services: append(s.Services[:0], h.Service),
-		BatchCPU: h.batchCPU, BatchStalled: h.stalled, BatchMemory: held,
+		BatchCPU: h.batchCPU, BatchMemory: held,
 		SwitchedOff: h.SwitchedOff, Closed: h.Closed, CantStart: h.CantStart,
 	}
 	return h.SampleErr

@@ -127,8 +127,10 @@ func squeeze(t *testing.T, meanwhile func(*cluster), afterwards func(*cluster)) 
 	t.Parallel()
 	c := newCluster(t, 2, "--services", "cgroup=web")
 	steps := []string{"say", "await=" + c.File("grow")}
-	for i := range 20 { // In steps, since a node this small has no reserve for a full-speed rush.
-		steps = append(steps, "hold=24Mi", "say", "await="+c.File(fmt.Sprint(i)))
+	// In steps, since a node this small has no reserve for a rush. On a busy machine a kill makes room for three seconds of them.
+	sizes := slices.Concat(slices.Repeat([]string{"24Mi"}, 15), slices.Repeat([]string{"4Mi"}, 30))
+	for i, size := range sizes {
+		steps = append(steps, "hold="+size, "say", "await="+c.File(fmt.Sprint(i)))
 	}
 	web := c.Service("web", steps...)
 	web.Heard()
@@ -139,7 +141,7 @@ func squeeze(t *testing.T, meanwhile func(*cluster), afterwards func(*cluster)) 
 	}
 	meanwhile(c)
 	c.Signal("grow")
-	for i := range 20 {
+	for i := range sizes {
 		web.Heard()
 		time.Sleep(150 * time.Millisecond)
 		c.Signal(fmt.Sprint(i))
@@ -149,7 +151,7 @@ func squeeze(t *testing.T, meanwhile func(*cluster), afterwards func(*cluster)) 
 	c.expectEnd("cheap", container.ReclaimedMemory, 137)
 	c.hear("cheap", "ready")
 	if !c.running("dear") || !c.running("dearer") {
-		t.Errorf("more were killed than the service needed: %v", c.ended())
+		t.Errorf("more were killed than the service needed: %+v", c.ends)
 	}
 }
 

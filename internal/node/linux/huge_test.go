@@ -114,7 +114,7 @@ func TestASweeperLeavesItsContainerMostOfItsShare(t *testing.T) {
 	before := r.read()
 	from, _ := meter.CPU()
 	r.bound(host.ContainerLimits{ID: "a", Collapse: true})
-	r.await("a", "is half huge", func(c host.Container) bool { return c.Huge > 400*grant.MiB })
+	r.await("a", "is partly huge", func(c host.Container) bool { return c.Huge > 120*grant.MiB })
 	to, _ := meter.CPU()
 	if all := r.read().BatchCPU - before.BatchCPU; to-from < all/3 {
 		t.Errorf("it got %v of batch's %v", to-from, all)

@@ -18,6 +18,7 @@ import (
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/linux"
 	"sublet.example/sublet/internal/node/linux/linuxtest"
+	"sublet.example/sublet/mono"
 )
 
 func needsDisk(t *testing.T) {
@@ -172,7 +173,10 @@ func TestASampleRefreshesTheContainersThatWereListedBeforeIt(t *testing.T) {
 	r.with(func() {
 		listed := r.h.Containers()
 		r.Signal("grow")
-		linuxtest.Eventually(t, "it has grown", func() bool { return readFile(r.File("grown")) != "" })
+		linuxtest.Eventually(t, "it has grown", func() bool {
+			r.h.Arm(host.Watch{Beat: mono.Now(), LeaseStart: mono.Now(), Lease: grant.DefaultLease}) // Or the keeper would stop it.
+			return readFile(r.File("grown")) != ""
+		})
 		if err := r.h.Sample(new(host.Sample)); err != nil || listed[0].Memory < 200*grant.MiB {
 			t.Errorf("%+v, %v", listed[0], err)
 		}

@@ -139,6 +139,7 @@ func squeeze(t *testing.T, meanwhile func(*cluster), afterwards func(*cluster)) 
 		c.start(id, &container.Spec{Command: linuxtest.Load("hold=160Mi", "say=ready"), Priority: priority, Request: grant.Resources{CPU: 100, Memory: 192 * grant.MiB}})
 		c.hear(id, "ready")
 	}
+	c.awaitHuge("dear", "cheap", "dearer") // Or the keeper would find them too slow to free.
 	meanwhile(c)
 	c.Signal("grow")
 	for i := range sizes {

@@ -27,6 +27,7 @@ import (
 	"sublet.example/sublet/internal/base/config"
 	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/internal/link/wire"
+	"sublet.example/sublet/internal/node/collapse"
 	"sublet.example/sublet/internal/node/envelope"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/linux/linuxtest"
@@ -89,6 +90,9 @@ func (plainPolicy) Decide(s *host.Sample, containers []host.Container, d *planne
 	}
 	d.Offer = grant.Resources{CPU: s.Capacity.CPU, Memory: room / step * step}
 	d.Limits = host.Limits{Resources: grant.Resources{CPU: s.Capacity.CPU, Memory: max(0, idle-reserve/2)}, Hurry: true}
+	for i := range containers {
+		d.Limits.Containers = append(d.Limits.Containers, host.ContainerLimits{ID: containers[i].ID, Collapse: true})
+	}
 	d.ClearTime = envelope.Restore / 4
 }
 
@@ -292,6 +296,25 @@ func (c *cluster) running(id container.ID) bool {
 	const waiter = 1 // A victim's processes leave the group before they die.
 	pids, _ := c.Batch().Leaf("c-" + string(id)).Processes()
 	return len(pids) > waiter
+}
+
+// awaitHuge waits until most of each container's memory is in huge pages.
+func (c *cluster) awaitHuge(ids ...container.ID) {
+	c.t.Helper()
+	if !collapse.Supported() {
+		c.t.Skip(collapse.Unsupported)
+	}
+	for _, id := range ids {
+		meter, err := c.Batch().Leaf("c-" + string(id)).Meter()
+		if err != nil || !c.running(id) {
+			c.t.Fatalf("%s does not run: %v; it ended as %+v", id, err, c.end(id))
+		}
+		linuxtest.Eventually(c.t, string(id)+" is mostly huge", func() bool {
+			usage, _ := meter.Memory()
+			return usage.Huge > usage.Used*3/4
+		})
+		meter.Close()
+	}
 }
 
 // keeper waits for a keeper of this node other than the given one, and returns its PID.

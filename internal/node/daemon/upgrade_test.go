@@ -13,7 +13,6 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
-	"sublet.example/sublet/internal/node/collapse"
 	"sublet.example/sublet/internal/node/linux/linuxtest"
 )
 
@@ -56,17 +55,7 @@ func TestTheLastReleasesContainersSurviveAnUpgrade(t *testing.T) {
 
 	c.Signal("grow")
 	c.hear("grows", "grown")
-	for _, id := range []container.ID{"holds", "grows"} {
-		meter, err := c.Batch().Leaf("c-" + string(id)).Meter()
-		if err != nil || !c.running(id) {
-			t.Fatalf("%s does not run: %v; these have ended: %+v", id, err, c.ends)
-		}
-		linuxtest.Eventually(t, string(id)+" is mostly huge", func() bool {
-			usage, _ := meter.Memory()
-			return usage.Huge > usage.Used/2 || !collapse.Supported()
-		})
-		meter.Close()
-	}
+	c.awaitHuge("holds", "grows")
 	c.Signal("exit")
 	c.expectEnd("exits", container.Exited, 7)
 	c.Signal("surge")

@@ -11,7 +11,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"time"
 
@@ -69,13 +68,13 @@ func (c *cluster) fill(name string) (func() error, error) {
 	}, nil
 }
 
-// mustStop waits for a member whose disk has gone bad to exit, and to say why after the given length of its output.
-func (c *cluster) mustStop(ctx context.Context, name, what string, since int, why *regexp.Regexp) {
-	attempt := record.Attempt{Guard: record.BadDisks, What: what, Allowed: true, Said: "it still ran after 30 s"}
+// mustStop waits for a member whose disk is full to exit, and to say why after the given length of its output.
+func (c *cluster) mustStop(ctx context.Context, name string, since int) {
+	attempt := record.Attempt{Guard: record.BadDisks, What: "a full disk", Allowed: true, Said: "it still ran after 30 s"}
 	select {
 	case <-c.parts[name].Gone():
 		said := c.output(name)[since:]
-		attempt.Allowed, attempt.Said = !why.Match(said), string(said[max(0, len(said)-400):])
+		attempt.Allowed, attempt.Said = !bytes.Contains(said, []byte("no space left")), string(said[max(0, len(said)-400):])
 	case <-time.After(30 * time.Second):
 	}
 	c.log.Add(record.Event{Attempt: &attempt})
@@ -99,7 +98,7 @@ func (c *cluster) fillMembersDisk(ctx context.Context, _ *rand.Rand) error {
 	if err != nil {
 		return err
 	}
-	c.mustStop(ctx, brokers[0], "a full disk", since, regexp.MustCompile("no space left"))
+	c.mustStop(ctx, brokers[0], since)
 	return errors.Join(free(), c.parts[brokers[0]].Start())
 }
 
@@ -122,10 +121,20 @@ func (c *cluster) damageMembersDisk(ctx context.Context, _ *rand.Rand) error {
 	if err != nil || !bytes.Contains(data, []byte(ask.ID)) {
 		return errors.Join(fmt.Errorf("%s is not in %s", ask.ID, file), err)
 	}
-	since := len(c.output(name))
-	if err := errors.Join(os.WriteFile(file, bytes.ReplaceAll(data, []byte(ask.ID), []byte("X"+ask.ID[1:])), 0), c.parts[name].Start()); err != nil {
+	since, forged := len(c.output(name)), []byte("X"+ask.ID[1:])
+	if err := errors.Join(os.WriteFile(file, bytes.ReplaceAll(data, []byte(ask.ID), forged), 0), c.parts[name].Start()); err != nil {
 		return err
 	}
-	c.mustStop(ctx, name, "a damaged disk", since, regexp.MustCompile("damaged|checksum"))
-	return errors.Join(c.pullDisk(name), c.parts[name].Start())
+	// It must come back by itself, having said why, with the damaged log set aside and nothing of it in use.
+	if _, err := c.leaderFirst(ctx); err != nil {
+		return err
+	}
+	said := c.output(name)[since:]
+	aside, _ := filepath.Glob(filepath.Join(c.disk(name), "damaged-*", "log.db")) // The pattern is sound.
+	if data, err = os.ReadFile(file); err != nil {
+		return err
+	}
+	c.log.Add(record.Event{Attempt: &record.Attempt{Guard: record.BadDisks, What: "a damaged disk", Said: string(said[:min(len(said), 400)]),
+		Allowed: len(aside) == 0 || bytes.Contains(data, forged) || !bytes.Contains(said, []byte("checksum"))}})
+	return nil
 }

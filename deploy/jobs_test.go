@@ -57,9 +57,12 @@ func TestTwoTeamsShareRealNodesThroughASurgeAndTheLossOfAScheduler(t *testing.T)
 		check(n.Scope.Prepare())
 		services[name] = n.Service("web", "await="+n.File("surge"), "hold=1700Mi", "spin", "say=grown")
 	}
-	for _, section := range []string{"Build", "Install the package", "Make a CA", "Start the servers"} {
-		s.follow("install.md: " + section)
-	}
+	s.follow("install.md: Build")
+	s.follow("install.md: Install the package")
+	s.sh(fmt.Sprintf(`install -d -m 2750 -g "$(awk -F: '$1 == "sublet-broker" {print $3}' %s)" %s
+		for file in %s; do echo SUBLET_STORE=%[2]s >> $file; done`, s.path("server1/etc/group"), s.path("store"), s.path("*/etc/sublet/cluster.env")))
+	s.follow("install.md: Make a CA")
+	s.follow("install.md: Start the servers")
 	s.write("pools:\n- name: default\n  teams:\n  - {name: heavy, weight: 2}\n  - {name: light}\n", "admin/policy.yaml")
 	s.await("the policy is set", "sublet policy set policy.yaml >/dev/null && echo set", "set")
 	jobs := map[string]string{"heavy": s.submitHashes("heavy"), "light": s.submitHashes("light")}
@@ -87,8 +90,20 @@ func TestTwoTeamsShareRealNodesThroughASurgeAndTheLossOfAScheduler(t *testing.T)
 	}
 	s.wantNear("core-hours, beside the kernel's", total.GetDelivered().GetCoreHours()+total.GetLost().GetCoreHours(), coreHours, 0.02)
 	s.wantNear("GiB-hours, beside the kernel's", total.GetDelivered().GetGibHours()+total.GetLost().GetGibHours(), gibHours, 0.02)
+	s.checkRetriesResume()
 	s.sh(`for unit in agent keeper; do for node in node1 node2; do ssh root@$node systemctl stop sublet-$unit; done; done
 		for server in server1 server2 server3; do ssh root@$server systemctl stop sublet-scheduler sublet-broker sublet-authority; done`)
+}
+
+// checkRetriesResume runs a file of shell lines, of which one succeeds only with what its first attempt saved.
+func (s *site) checkRetriesResume() {
+	s.write("[ -e saved/note ] || { echo resumed > saved/note; exit 3; }; cat saved/note\necho plain $SUBLET_TASK_INDEX\necho broken >&2; exit 4\n", "admin/lines")
+	got := s.sh(`job=$(sublet job submit --tasks lines --retries 1 --checkpoint saved --cpu 0.1 --memory 32Mi)
+		sublet job wait $job 2>&1 | grep -o 'index.*' | cut -d' ' -f 2,5- || echo failed
+		sublet job logs $job --prefix; sublet job logs $job --failed --stderr`)
+	if want := "2 exited with code 4\nfailed\n0: resumed\n1: plain 1\nbroken\n"; got != want {
+		s.t.Errorf("got:\n%swant:\n%s", got, want)
+	}
 }
 
 // submitHashes enrols a submitter, and returns the id of its job.

@@ -18,8 +18,8 @@ The plain rule was not enough. These are the heavy team's share over the light o
 | It claims more nodes the further behind it is | 1.98 | 1.94 | 1.88 | 2.01 |
 
 We had feared that the narrow margin would cost harvest, since a claimed node idles. In `sublet replay scenarios/rush.yaml --scale 0.02`
-(simulated, seeds 1 to 6, tasks dealt to teams at random by a throwaway patch) the mean harvest was 0.667 with one team.
-One seed moves it by 0.01 either way.
+(simulated, seeds 1 to 6, tasks dealt to teams at random by a throwaway patch) the mean harvest was 0.667 with one team, and 0.668 with two or ten.
+On a single seed, teams moved it by up to 0.011, up or down.
 
 Slurm also weighs past use. We left that out: lent room is free when nobody else wants it, so a team should not pay later for using it.
 

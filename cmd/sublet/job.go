@@ -77,19 +77,19 @@ func jobState(job *pb.Job) string {
 }
 
 func progress(job *pb.Job) string {
-	line := fmt.Sprintf("job %d %s: %d of %d succeeded", job.GetId(), jobState(job), job.GetSucceeded(), job.GetTasks())
+	parts := []string{fmt.Sprintf("job %d %s: %d of %d succeeded", job.GetId(), jobState(job), job.GetSucceeded(), job.GetTasks())}
 	for _, part := range []struct {
 		tasks uint32
 		state string
 	}{{job.GetFailed(), "failed"}, {job.GetCancelled(), "cancelled"}, {job.GetRunning(), "running"}, {job.GetQueued(), "queued"}} {
 		if part.tasks > 0 {
-			line += fmt.Sprintf(", %d %s", part.tasks, part.state)
+			parts = append(parts, fmt.Sprint(part.tasks, " ", part.state))
 		}
 	}
 	if job.GetCancelledBy() != 0 {
-		line += fmt.Sprintf(", because job %d did not succeed", job.GetCancelledBy())
+		parts = append(parts, fmt.Sprintf("because job %d did not succeed", job.GetCancelledBy()))
 	}
-	return line
+	return strings.Join(parts, ", ")
 }
 
 type jobWaitCmd struct {

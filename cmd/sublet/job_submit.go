@@ -150,7 +150,10 @@ func openInput(path string) (*os.File, error) {
 func (c *jobSubmitCmd) addInputs(m *pb.SubmitJobRequest) error {
 	var inputs, own []input
 	for _, flag := range c.File {
-		local, path, _ := strings.Cut(flag, ":")
+		local, path := flag, ""
+		if colon := strings.LastIndexByte(flag, ':'); colon >= 0 { // So that LOCAL may hold one too.
+			local, path = flag[:colon], flag[colon+1:]
+		}
 		inputs = append(inputs, input{local, cmp.Or(path, filepath.Base(local))})
 	}
 	if c.Stdin != "" {

@@ -25,7 +25,11 @@ func TestJobCommandsThroughARealScheduler(t *testing.T) {
 	ctx, stop := context.WithCancel(t.Context())
 	stopped := make(chan error)
 	go func() { stopped <- execute(ctx, serve) }()
-	defer func() { stop(); <-stopped }()
+	defer func() {
+		if stop(); <-stopped != nil {
+			t.Error("the scheduler did not stop cleanly")
+		}
+	}()
 	for name, text := range map[string]string{
 		"saved-on-windows": "\ufeff# Two tasks.\r\n--run-ms=10\r\n\r\n--run-ms=20", "latin": "caf\xe9\n", "empty": "\n",
 		"long": strings.Repeat("--run-ms=600000\n", 100_000), "large": strings.Repeat("x", 2<<20),

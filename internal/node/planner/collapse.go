@@ -27,7 +27,8 @@ const (
 	// share of the machine each second.
 	mostEvicted, regrow = 3.5, 0.005
 	// roomy is the part of the budget that must be left, for the loan not to be short.
-	roomy = 0.7
+	// With less than full left, one more container would only be paused and evicted.
+	roomy, full = 0.7, 0.1
 	// unbounded is more memory than any machine has.
 	unbounded = grant.Bytes(math.MaxInt64 / 2)
 )
@@ -73,6 +74,8 @@ func (c *collapser) step(now mono.Time, containers []host.Container, loan *envel
 
 	if !short {
 		c.most = unbounded
+	} else if paused && loan.Room().AtRisk < full*loan.Budget {
+		c.most = min(c.most, envelope.Total(containers, d.live).Memory)
 	}
 	if !running || !paused {
 		clear(c.paused)

@@ -93,6 +93,7 @@ func TestBrokersServeTheConsoleByRole(t *testing.T) {
 		{"/containers?show=killed", 200, "None."},
 		{"/find?q=node-7", 200, "node-7 lends nothing"},
 		{"/find?q=node-", 200, `value="node-"`},
+		{"/find?q=7", 200, "Jobs and usage come from"},
 		{"/heat", 200, `"node-119"`},
 		{"/static/console.css", 200, "--services"},
 	} {

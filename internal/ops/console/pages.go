@@ -8,7 +8,6 @@ import (
 	"math"
 	"net/http"
 	"net/url"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -196,23 +195,28 @@ func (c *Console) container(r *http.Request) (view, error) {
 	return v, err
 }
 
-// jobID is what is too long a number to be the start of a node's name.
-var jobID = regexp.MustCompile(`^\d{10,20}$`)
+// mayBeJob reports whether a name is a number that no node's name starts with.
+func (c *Console) mayBeJob(ctx context.Context, name string) bool {
+	if _, err := number("q", name); err != nil {
+		return false
+	}
+	nodes, _ := c.api.ListNodes(ctx, &pb.ListNodesRequest{NamePrefix: name, PageSize: 1})
+	return len(nodes.GetNodes()) == 0
+}
 
 // find goes to the node, the container or the job of that name, or else to the nodes whose names start so. While the ledger
 // can't say whether there is such a container, its page says that.
 func (c *Console) find(w http.ResponseWriter, r *http.Request) {
 	name := strings.TrimSpace(r.FormValue("q"))
 	to := link("nodes", "prefix", name)
-	if jobID.MatchString(name) {
-		to = link("job", "id", name)
-	}
 	if _, err := c.api.GetNode(r.Context(), &pb.GetNodeRequest{Name: name}); err == nil {
 		to = link("node", "name", name)
 	} else if _, err := c.api.GetContainer(r.Context(), &pb.GetContainerRequest{Id: name}); err == nil || connect.CodeOf(c.classify(err)) == connect.CodeUnavailable {
 		to = link("container", "id", name)
 	} else if away, _ := c.api.ListMissingNodes(r.Context(), &pb.ListMissingNodesRequest{NamePrefix: name, PageSize: 1}); len(away.GetNodes()) > 0 && away.GetNodes()[0].GetName() == name {
 		to = link("nodes", "show", showMissing, "prefix", name)
+	} else if c.mayBeJob(r.Context(), name) {
+		to = link("job", "id", name)
 	}
 	w.Header().Set("Location", to) // http.Redirect would make it absolute.
 	w.WriteHeader(http.StatusSeeOther)

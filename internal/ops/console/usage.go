@@ -82,7 +82,7 @@ func usageTiles(total *qpb.Usage) []tile {
 	if idle.GetCoreHours() == 0 {
 		return tiles
 	}
-	return append(tiles, amount("The pool's services left idle", "idle", idle), tile{
+	return append(tiles, amount("Idle in the pool", "idle", idle), tile{
 		Label: "Put to use", Figure: explain.Percent(delivered.GetCoreHours(), idle.GetCoreHours()), Unit: "of idle CPU",
 		Detail: "and " + explain.Percent(delivered.GetGibHours(), idle.GetGibHours()) + " of idle memory",
 	})

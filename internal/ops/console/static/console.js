@@ -1,7 +1,7 @@
 // Keeps a page fresh: it fetches the page again, and updates the parts marked data-live.
 import { HeatMap } from "./heat.js";
 
-const every = Number(document.body.dataset.every);
+let every = Number(document.body.dataset.every);
 const stale = document.getElementById("stale");
 const section = document.getElementById("heat");
 const heat = section && new HeatMap(section);
@@ -19,6 +19,7 @@ async function refreshPage() {
   } else if (failure) {
     throw new Error(failure.textContent);
   }
+  every = Number(fresh.body.dataset.every); // Zero once a job or a container has ended.
   for (const old of document.querySelectorAll("[data-live]")) {
     const next = fresh.getElementById(old.id);
     if (next) update(old, next);

@@ -1,6 +1,7 @@
 """The calls, on simulated nodes. A task there lasts for as long as its argument --run-ms says."""
 
 import itertools
+import multiprocessing
 import os
 import pickle
 import shutil
@@ -56,7 +57,7 @@ class Jobs(Case):
 
     def test_wait_says_why_a_job_did_not_succeed(self):
         first = self.ads.submit(["work"], tasks=[["--run-ms=1"], sublet.TaskInput(args=["--run-ms=3600000"])], deadline=2)
-        second = self.ads.submit(QUICK, after=[first])
+        second = self.ads.submit(QUICK, after=first)
         with self.assertRaisesRegex(sublet.JobFailed, r"1 failed .* index 1 \(deadline") as caught:
             self.ads.wait(first, timeout=120)
         self.assertEqual(pickle.loads(pickle.dumps(caught.exception)).job.succeeded, 1)
@@ -77,6 +78,28 @@ class Jobs(Case):
         self.assertEqual(self.ads.submit(QUICK, key="report-7", files={"b": "2", "a": "1"}).id, job.id)
         with self.assertRaises(sublet.AlreadyExists):
             self.ads.submit(QUICK, key="report-7", array=2)
+
+    def test_forked_processes_do_not_share_a_connection(self):
+        job, ports = self.ads.submit(QUICK), multiprocessing.get_context("fork").SimpleQueue()
+
+        def report():
+            send, used = _transport._Connection.send, set()
+            with mock.patch.object(_transport._Connection, "send", lambda c, data: (send(c, data), used.add(c.sock.getsockname()))):
+                self.ads.job(job)
+            ports.put(used)
+
+        report()
+        child = multiprocessing.get_context("fork").Process(target=report)
+        child.start()
+        child.join()
+        self.assertEqual(child.exitcode, 0)
+        self.assertFalse(ports.get() & ports.get())
+        self.assertEqual(self.ads.job(job).id, job.id)
+
+    def test_a_closed_client_says_so(self):
+        with rig.client("ads") as client:
+            jobs = client.jobs()
+        self.assertRaisesRegex(sublet.Error, "^the client is closed", list, jobs)
 
     def test_bad_input_is_refused_by_name(self):
         before = len(list(self.ads.jobs()))
@@ -99,6 +122,9 @@ class Jobs(Case):
             ("path", {"files": {"../a": b""}}),
             ("UTF-8", {"command": ["cat", os.fsdecode(b"caf\xe9")]}),
             ("16 MiB", {"stdin": bytes(13 << 20)}),
+            ("array", {"array": -1}),
+            ("login", {"image": "job", "login": "me:secret"}),
+            ("is a PosixPath", {"name": Path("a")}),
             ("retries", {"retries": 1000}),
         ]:
             with self.subTest(name), self.assertRaisesRegex(sublet.InvalidArgument, name):

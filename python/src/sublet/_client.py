@@ -15,12 +15,14 @@ from . import _spec
 from ._errors import Error, InvalidArgument, JobFailed, NotFound, Truncated, Unavailable, WaitTimeout
 from ._records import JSON, Job, JobState, Task, TaskState, UsageReport, job_from, task_from, usage_from
 from ._spec import Content, TaskInput, Word
-from ._transport import CONNECTIONS, Transport
+from ._transport import Transport
 
 _JOBS = "sublet.scheduler.v1.JobService/"
 _LIST_TASKS = "sublet.scheduler.v1.QueueService/List"
 _READ_LOGS = "sublet.v1.SchedulerService/ReadLogs"
 _FIRST_POLL, _LAST_POLL = 0.05, 1.0
+_READERS = 8
+_MOST_EMPTY_READS = 200
 
 Grouping = Literal["day", "team", "job"]
 
@@ -52,7 +54,7 @@ class Result:
 
 
 class Client:
-    """A pool's batch scheduler. Threads may share a client; a forked process needs its own."""
+    """A pool's batch scheduler. Threads and forked processes may share a client."""
 
     def __init__(
         self,
@@ -105,7 +107,7 @@ class Client:
         notice: float | timedelta | None = None,
         deadline: float | timedelta | None = None,
         retries: int = 0,
-        after: Iterable[Job | int] = (),
+        after: Job | int | Iterable[Job | int] = (),
         team: str = "",
         key: str | None = None,
     ) -> Job:
@@ -119,8 +121,10 @@ class Client:
         listed = [] if tasks is None else [_spec.task(i, task) for i, task in enumerate(tasks)]
         if tasks is not None and not listed:
             raise InvalidArgument("tasks: is empty")
-        if array is not None and not (isinstance(array, int) and array > 0):
-            raise InvalidArgument(f"array: {array!r} is not a number of tasks, from 1 up")
+        if array == 0:
+            raise InvalidArgument("array: must be at least 1")
+        if isinstance(after, str):
+            raise InvalidArgument("after: must be jobs or their ids, and is text")
         argv = _spec.words("command", command)
         key = key or secrets.token_hex(16)
         request = {
@@ -129,11 +133,11 @@ class Client:
             "array": 0 if listed else array or 1,
             "tasks": listed,
             "retries": retries,
-            "after": [_id(job) for job in after],
+            "after": [_id(job) for job in (after if isinstance(after, Iterable) else [after])],
             "team": team,
             "spec": {
                 "image": image,
-                "login": login and {"user": login[0], "password": login[1]},
+                "login": _spec.login(login),
                 "command": argv[:1],
                 "args": argv[1:],
                 "env": _spec.pairs("env", env),
@@ -228,6 +232,8 @@ class Client:
 
     def logs(self, task: Task, *, stderr: bool = False) -> bytes:
         """Returns the standard output so far, or the standard error, of the container that the task names."""
+        if not isinstance(task, Task):
+            raise InvalidArgument("logs takes one of tasks(job); results(job) gives the output of a whole job")
         return self._read(task, {"stderr": stderr})
 
     def file(self, task: Task, name: str) -> bytes:
@@ -242,12 +248,12 @@ class Client:
 
     def _results(self, job: Job) -> Iterator[Result]:
         ahead: deque[Result] = deque()
-        count, readers = 0, ThreadPoolExecutor(CONNECTIONS)
+        count, readers = 0, ThreadPoolExecutor(_READERS)
         try:
             for count, task in enumerate(self.tasks(job), 1):
                 stdout, stderr = (readers.submit(self.logs, task, stderr=which) for which in (False, True))
                 ahead.append(Result(task, stdout, stderr, {name: readers.submit(self.file, task, name) for name in job.outputs}))
-                if len(ahead) > CONNECTIONS:
+                if len(ahead) > _READERS:
                     yield ahead.popleft()._settle()
             while ahead:
                 yield ahead.popleft()._settle()
@@ -282,7 +288,7 @@ class Client:
         what = f"{which.get('file') or 'the output'} of task {task.index} of job {task.job}"
         if not task.container:
             raise NotFound(f"{what}: the task has not run, and is {task.state}")
-        pieces, offset, dropped = [], 0, 0
+        pieces, offset, dropped, empty = [], 0, 0, 0
         while True:
             try:
                 reply = self._transport.call(_READ_LOGS, {"id": task.container, "offset": offset} | which)
@@ -293,7 +299,9 @@ class Client:
             offset = max(offset, int(reply["next_offset"]))
             if reply["done"] or not (pieces[-1] or task.done):
                 break
-            if not pieces[-1]:
+            if not pieces[-1]:  # The node has not closed the output yet, and a part must not pass for the whole.
+                if (empty := empty + 1) > _MOST_EMPTY_READS:
+                    raise Unavailable(f"{what}: its node does not give the end of it")
                 time.sleep(_FIRST_POLL)
         if dropped:
             cut = Truncated(f"{what}: the node dropped {dropped} bytes; this error's data has the rest")

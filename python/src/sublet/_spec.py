@@ -2,6 +2,7 @@
 
 import base64
 import math
+import numbers
 import os
 import re
 from collections.abc import Iterable, Mapping, Sequence
@@ -38,7 +39,7 @@ class TaskInput:
 def _word(field: str, value: Word) -> str:
     if isinstance(value, os.PathLike):
         return os.fspath(value)
-    if not isinstance(value, (str, int, float)):
+    if not isinstance(value, (str, numbers.Real)):
         raise InvalidArgument(f"{field}: holds a {type(value).__name__}, where text, a number or a Path belongs")
     return str(value)
 
@@ -101,6 +102,12 @@ def task(index: int, value: TaskInput | Sequence[Word]) -> JSON:
         "stdin": content(f"{field}.stdin", value.stdin),
     }
     return {name: part for name, part in whole.items() if part}
+
+
+def login(pair: tuple[str, str] | None) -> JSON | None:
+    if pair is not None and not (isinstance(pair, (tuple, list)) and len(pair) == 2):
+        raise InvalidArgument("login: must be (user, password)")
+    return pair and {"user": pair[0], "password": pair[1]}
 
 
 def cpu_millis(cores: float | str) -> int:

@@ -1,6 +1,8 @@
 """Calls whichever scheduler leads, in JSON over mutual TLS. Every call that goes through here must be safe to repeat."""
 
 import json
+import operator
+import os
 import re
 import ssl
 import time
@@ -23,8 +25,8 @@ from ._errors import (
 from ._records import JSON
 from ._spec import MAX_REQUEST, utf8
 
-CONNECTIONS = 8
-"""How many are kept open to a scheduler, which allows a certificate 256."""
+_CONNECTIONS = 32
+"""The most that are open to one scheduler, which allows a certificate 256."""
 
 _TIMEOUT = urllib3.Timeout(connect=5, read=10)
 _PAUSE = 0.2
@@ -117,7 +119,7 @@ def _pool(address: str, identity: _Identity) -> _Pool:
         int(match[3]),
         timeout=_TIMEOUT,
         retries=False,
-        maxsize=CONNECTIONS,
+        maxsize=_CONNECTIONS,
         block=True,
         assert_hostname=False,
         identity=identity,
@@ -126,7 +128,7 @@ def _pool(address: str, identity: _Identity) -> _Pool:
 
 def _ask(pool: _Pool, method: str, body: bytes) -> JSON:
     try:
-        reply = pool.urlopen("POST", "/" + method, body=body, headers={"Content-Type": "application/json"})
+        reply = pool.urlopen("POST", "/" + method, body=body, headers={"Content-Type": "application/json"}, pool_timeout=5)
     except urllib3.exceptions.HTTPError as error:
         cause = error.__cause__ or error.__context__ or error
         if isinstance(cause, ssl.SSLCertVerificationError):
@@ -142,19 +144,30 @@ def _ask(pool: _Pool, method: str, body: bytes) -> JSON:
     raise _REFUSALS.get(refusal["code"], Error)(refusal.get("message", refusal["code"]))
 
 
+def _integer(value: Any) -> int:
+    """Lets an integer of NumPy's through."""
+    try:
+        return operator.index(value)
+    except TypeError:
+        raise InvalidArgument(f"an argument is a {type(value).__name__}, where text or a whole number belongs") from None
+
+
 class Transport:
-    """It is safe for use by several threads."""
+    """It is safe for use by several threads, and after a fork."""
 
     def __init__(self, addresses: Sequence[str], certs: Path, patience: float) -> None:
         if not addresses:
             raise InvalidArgument("schedulers: give at least one HOST:PORT")
-        identity = _Identity(certs)
-        self._addresses = addresses
-        self._pools = [_pool(address, identity) for address in addresses]
-        self._patience = patience
-        self._leader = 0
+        self._addresses, self._identity, self._patience = addresses, _Identity(certs), patience
+        self._leader, self._closed = 0, False
+        self._open()
+
+    def _open(self) -> None:
+        self._pools = [_pool(address, self._identity) for address in self._addresses]
+        self._process = os.getpid()
 
     def close(self) -> None:
+        self._closed = True
         for pool in self._pools:
             pool.close()
 
@@ -164,7 +177,9 @@ class Transport:
         A limit may refuse a call before the scheduler has looked at it. So if the call adds something, and an earlier
         try may have done so, that refusal does not mean that nothing was changed.
         """
-        body = utf8("the request", json.dumps(request, ensure_ascii=False, separators=(",", ":")))
+        if self._process != os.getpid():  # Processes that shared a connection would read each other's replies.
+            self._open()
+        body = utf8("the request", json.dumps(request, ensure_ascii=False, separators=(",", ":"), default=_integer))
         if len(body) > MAX_REQUEST:
             raise InvalidArgument(
                 "the request is over 16 MiB, which holds about 12 MiB of files and input; "
@@ -172,7 +187,7 @@ class Transport:
             )
         failures: dict[str, Error] = {}
         in_doubt, since = False, None
-        while True:
+        while not self._closed:
             limit, first = None, self._leader
             for i in (*range(first, len(self._pools)), *range(first)):
                 try:
@@ -197,3 +212,4 @@ class Transport:
             if waited >= self._patience:
                 raise Unavailable(f"no scheduler could answer for {self._patience:g} s: {told}")
             time.sleep(_PAUSE)
+        raise (Unavailable if in_doubt else Error)("the client is closed")

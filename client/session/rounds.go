@@ -38,7 +38,9 @@ func (c *Core) NextRound() mono.Time { return c.nextRound }
 func (c *Core) Pressed() bool { return c.unsent > 0 || c.starved && c.openWindow() >= c.fullRound() }
 
 // fullRound is how many requests are worth a round with no pause.
-func (c *Core) fullRound() int { return min(c.wholeWindow(), cmp.Or(c.config.MaxRound, math.MaxInt)) / 4 }
+func (c *Core) fullRound() int {
+	return min(c.wholeWindow(), cmp.Or(c.config.MaxRound, math.MaxInt)) / 4
+}
 
 func (c *Core) endRound(now mono.Time) {
 	if 0 < c.unsent && c.unsent < c.fullRound() {

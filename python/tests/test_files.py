@@ -38,6 +38,11 @@ class Files(unittest.TestCase):
             read += 1
         self.assertEqual(read, len(blobs))
 
+    def test_an_argument_arrives_as_it_was_given(self):
+        for words in (["", " a  b ", "c\r", "#d", ""], ["two\nlines", "e"]):
+            job = self.client.submit(["printf", "<%s>"], tasks=[[word] for word in words], **SMALL)
+            self.assertEqual([r.stdout.decode() for r in self.client.results(job, timeout=180)], [f"<{word}>" for word in words])
+
     def test_a_large_file_comes_whole_and_a_cut_log_says_so(self):
         job = self.client.submit(["sh", "-c", "seq 1000000 | tee numbers"], outputs=["numbers"], **SMALL)
         [result] = self.client.results(job, timeout=180)

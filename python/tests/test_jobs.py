@@ -51,9 +51,9 @@ class Jobs(Case):
         self.assertEqual(self.ads.usage(by="job", last=date(2020, 1, 1)).rows, ())
 
     def test_a_long_list_of_tasks_is_paged_and_cancelled(self):
-        job = self.ads.submit(["work"], tasks=([f"--run-ms={i}"] for i in range(65_536)), cpu=1000)
-        self.assertEqual(self.ads.cancel(job).cancelled, 65_536)
-        self.assertTrue([t.index for t in self.ads.tasks(job, state="cancelled")] == list(range(65_536)))
+        job = self.ads.submit(["work"], tasks=([f"--run-ms={i}"] for i in range(100_000)), cpu=1000)
+        self.assertEqual(self.ads.cancel(job).cancelled, 100_000)
+        self.assertTrue([t.index for t in self.ads.tasks(job, state="cancelled")] == list(range(100_000)))
 
     def test_wait_says_why_a_job_did_not_succeed(self):
         first = self.ads.submit(["work"], tasks=[["--run-ms=1"], sublet.TaskInput(args=["--run-ms=3600000"])], deadline=2)

@@ -130,8 +130,7 @@ class Client:
         request = {
             "key": key,
             "name": name,
-            "array": 0 if listed else array or 1,
-            "tasks": listed,
+            **(_spec.task_list(listed) if listed else {"array": array or 1}),
             "retries": retries,
             "after": [_id(job) for job in (after if isinstance(after, Iterable) else [after])],
             "team": team,

@@ -104,6 +104,13 @@ def task(index: int, value: TaskInput | Sequence[Word]) -> JSON:
     return {name: part for name, part in whole.items() if part}
 
 
+def task_list(tasks: list[JSON]) -> JSON:
+    """A request's list holds only 65,536, so tasks that each add one line of text go as lines."""
+    if all(list(t) == ["args"] and len(t["args"]) == 1 and "\n" not in t["args"][0] for t in tasks):
+        return {"lines": "".join(t["args"][0] + "\n" for t in tasks)}
+    return {"tasks": tasks}
+
+
 def login(pair: tuple[str, str] | None) -> JSON | None:
     if pair is not None and not (isinstance(pair, (tuple, list)) and len(pair) == 2):
         raise InvalidArgument("login: must be (user, password)")

@@ -41,7 +41,7 @@ func (c *Core) Step(now mono.Time, w host.Watch, woken bool) bool {
 		c.workedAt = now
 	}
 	containers := c.host.Containers()
-	if err := c.guard(containers); err == nil {
+	if err := c.guard(containers, now.Sub(w.Beat) > envelope.Patience); err == nil {
 		c.workedAt = now
 	} else if now.Sub(c.workedAt) >= envelope.BlindFor-envelope.Patience {
 		c.killAll(containers, container.End{
@@ -84,7 +84,7 @@ func (c *Core) needed(now mono.Time, w host.Watch, woken bool) bool {
 }
 
 // guard throttles batch, and kills what the services' memory leaves no room for.
-func (c *Core) guard(containers []host.Container) error {
+func (c *Core) guard(containers []host.Container, silent bool) error {
 	d := &c.orders
 	d.Evict, d.Limits = d.Evict[:0], host.Limits{Resources: grant.Resources{Memory: envelope.Allocated(containers).Memory}}
 	unread := c.host.Sample(&c.sample)
@@ -95,7 +95,9 @@ func (c *Core) guard(containers []host.Container) error {
 		d.Limits.Hurry = true
 	}
 	for _, e := range d.Evict {
-		e.Why.Detail = container.Clip("the agent was silent; " + e.Why.Detail)
+		if silent { // Otherwise the keeper was only first to see a race.
+			e.Why.Detail = container.Clip("the agent was silent; " + e.Why.Detail)
+		}
 		c.host.Kill(e.ID, e.Why)
 	}
 	if err := c.host.Enforce(d.Limits); err != nil {

@@ -63,3 +63,18 @@ func TestTheLastReleasesContainersSurviveAnUpgrade(t *testing.T) {
 	c.expectEnd("grows", container.ReclaimedMemory, 137)
 	c.expectEnd("holds", container.ReclaimedMemory, 137)
 }
+
+// From the package's installation until its own restart, the old agent starts containers with the new launcher.
+func TestTheLastReleasesAgentStartsContainersAsItDid(t *testing.T) {
+	release := os.Getenv("TEST_RELEASE")
+	if release == "" {
+		t.Skip("TEST_RELEASE is not set")
+	}
+	c := newCluster(t, 2, "--keeper="+filepath.Join(shipped(t), "sublet-keeper"))
+	c.use(release)
+	c.launch()
+	c.start("looks", &container.Spec{
+		Command: []string{"sh", "-c", "grep -q c-looks /proc/self/cgroup && find /sys/fs/cgroup -name c-looks | grep -q ."}, Request: grant.Resources{CPU: 100, Memory: 64 * grant.MiB},
+	})
+	c.expectEnd("looks", container.Exited, 0)
+}

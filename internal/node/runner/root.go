@@ -52,7 +52,7 @@ func (p *plan) enterRoot() error {
 		}
 		scratch = append(scratch, checkpoint...) // Last, as it may be beneath /tmp.
 	}
-	cgroups, err := openGrafts(p.Cgroups, unix.MOUNT_ATTR_RDONLY)
+	cgroups, err := p.openCgroups()
 	if err != nil {
 		return NodeFault(err)
 	}
@@ -205,11 +205,29 @@ func mountDev() error {
 		mountNew("/dev/pts", "devpts", unix.MS_NOSUID|unix.MS_NOEXEC, "ptmxmode=0666,mode=0620,max=256"))
 }
 
+// openCgroups opens what the container will see in /sys/fs/cgroup. During an upgrade, an agent of 0.1.0 runs this
+// launcher, and names no groups. Its containers see what they did then: the node's tree, unless they have an image.
+func (p *plan) openCgroups() ([]graft, error) {
+	if len(p.Cgroups) > 0 || len(p.Layers) > 0 {
+		return openGrafts(p.Cgroups, unix.MOUNT_ATTR_RDONLY)
+	}
+	const top = "/sys/fs/cgroup"
+	tree, err := unix.OpenTree(unix.AT_FDCWD, top, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC|unix.AT_RECURSIVE)
+	if err == nil {
+		err = unix.MountSetattr(tree, "", unix.AT_EMPTY_PATH|unix.AT_RECURSIVE, &unix.MountAttr{Attr_set: unix.MOUNT_ATTR_RDONLY | unix.MOUNT_ATTR_NOSUID})
+	}
+	return []graft{{tree, top}}, os.NewSyscallError("sharing "+top, err)
+}
+
 // mountSys shows the container its own cgroup as the top one. Runtimes such as the JVM size themselves from it.
 func (p *plan) mountSys(cgroups []graft) error {
+	sysfs := func() error { return mountNew("/sys", "sysfs", noPrivileges|unix.MS_RDONLY|unix.MS_NOEXEC, "") }
+	if len(p.Cgroups) == 0 { // See openCgroups.
+		return inOrder(sysfs, func() error { return p.attach(cgroups) })
+	}
 	return inOrder(
 		func() error { return os.NewSyscallError("unshare", unix.Unshare(unix.CLONE_NEWCGROUP)) },
-		func() error { return mountNew("/sys", "sysfs", noPrivileges|unix.MS_RDONLY|unix.MS_NOEXEC, "") },
+		sysfs,
 		func() error {
 			return mountNew("/sys/fs/cgroup", "tmpfs", noPrivileges|unix.MS_NOEXEC, "mode=755,size=64k")
 		},

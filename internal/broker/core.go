@@ -10,6 +10,7 @@ import (
 
 	"sublet.example/sublet/api"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/patience"
 	"sublet.example/sublet/internal/broker/policy"
 	"sublet.example/sublet/internal/ledger"
 	"sublet.example/sublet/internal/link"
@@ -45,7 +46,8 @@ type Core struct {
 	leaving         bool
 	ticks           ticker
 	peers           []ledger.Peer
-	leader, deposed string // Members of the ledger.
+	leader, deposed string            // Members of the ledger.
+	outages         patience.Patience // Of this broker's own ticks.
 	suspects        map[ledger.BrokerID]*suspect
 	brokers         []api.Broker // Never changed in place.
 	revoked         ledger.Revoked
@@ -76,6 +78,7 @@ type Core struct {
 func New(cfg Config, propose func(*ledger.Batch)) *Core {
 	return &Core{
 		cfg: cfg, log: proposer{send: propose}, parsed: policy.Default(), policy: policy.Default(),
+		outages: newPatience(),
 		byEpoch: map[grant.Epoch]*Link{}, byNode: map[string]*Link{},
 	}
 }

@@ -34,6 +34,20 @@ type suspect struct {
 
 func (c *Core) adrift(now mono.Time) bool { return now.Sub(c.ticks.heardAt) > adriftAfter }
 
+func newPatience() patience.Patience {
+	return patience.Patience{Least: leastSuspicion, Most: link.Silence / 2}
+}
+
+// found notes the end of a time without the ledger. One such may be another broker's fault, but a run of them means a
+// bad network, so those before this one count toward the patience with every other.
+func (c *Core) found(now mono.Time) {
+	t := &c.ticks
+	if t.foundAt, t.patience = now, c.outages.Limit(now); t.newest != 0 {
+		c.outages.Observe(now, now.Sub(t.heardAt)-TickEvery)
+	}
+	t.hurry() // The others must hear that it is back.
+}
+
 // Led says which member leads the ledger. A broker of the same name is most likely the same process.
 func (c *Core) Led(by string) {
 	if by != c.leader {
@@ -50,7 +64,7 @@ func (c *Core) watchPeers(now, sent mono.Time, r *ledger.Result) {
 		}
 		s := c.suspects[p.ID]
 		if s == nil {
-			s = &suspect{patience: patience.Patience{Least: leastSuspicion, Most: link.Silence / 2}}
+			s = &suspect{patience: newPatience()}
 		}
 		if watched[p.ID] = s; p.Heard != s.heard {
 			at := now.Add(p.Heard - r.Stamp.At)
@@ -69,22 +83,24 @@ func (c *Core) watchPeers(now, sent mono.Time, r *ledger.Result) {
 }
 
 func (c *Core) warnIfDue(now, sent mono.Time, p ledger.Peer, s *suspect) {
-	settle := leastSuspicion // Its ticks arrive, and may say Adrift only because the ledger was away.
+	limit := max(s.patience.Limit(now), min(c.ticks.patience, c.outages.Limit(now)))
+	quiet := limit < 2*leastSuspicion
+	settle := limit // Its ticks arrive, and may say Adrift only because the ledger was away.
 	// The members have found a deposed leader silent already, so on a quiet network one warning stands for both.
-	deposed := p.Absent && p.Name == c.deposed && s.patience.Limit(now) < 2*leastSuspicion
+	deposed := p.Absent && p.Name == c.deposed && quiet
 	if s.warnings == 1 && s.warnedAt < c.ticks.foundAt { // Any answer to the first came while the ledger was away.
 		s.warnings = 0
 	}
 	if deposed {
 		settle, sent = 0, now
-	} else if p.Absent {
+	} else if p.Absent && quiet {
 		settle = settleAfter
 	}
 	due := func() mono.Time {
 		if s.warnings == 0 {
-			return max(s.heardAt.Add(s.patience.Limit(now)), c.ticks.foundAt.Add(settle))
+			return max(s.heardAt.Add(limit), c.ticks.foundAt.Add(settle))
 		}
-		return s.warnedAt.Add(s.patience.Limit(now) / 2)
+		return s.warnedAt.Add(limit / 2)
 	}
 	if s.warnings < 2 && sent >= due() {
 		w := link.Warning{First: s.warnings == 0, Last: s.warnings == 1 || deposed}

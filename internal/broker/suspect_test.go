@@ -80,6 +80,23 @@ func TestAWarningFromBeforeAnOutageIsGivenAgainBeforeTheLast(t *testing.T) {
 	w.warnedWithin(h, time.Second)
 }
 
+func TestAfterARunOfOutagesADeposedLeaderGetsTimeToReturn(t *testing.T) {
+	w := newWorld(t, 2)
+	h := w.hosts[1]
+	h.Led("b0")
+	for _, leaderStalls := range []bool{false, true} {
+		w.hosts[0].cut, h.cut = true, true
+		w.run(1500 * time.Millisecond)
+		w.hosts[0].cut, h.cut = leaderStalls, false
+		if w.term++; leaderStalls {
+			h.Led("b1")
+		}
+		w.run(time.Second)
+	}
+	equal(t, "warnings", len(h.warnings), 0)
+	w.warnedWithin(h, 3*time.Second)
+}
+
 func TestABrokerThatKeepsStallingHasItsAgentsWarnedOnlyAtFirst(t *testing.T) {
 	w := newWorld(t, 2)
 	for range 30 {

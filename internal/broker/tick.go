@@ -39,11 +39,12 @@ var ErrUnavailable = errors.New("the broker can't reach the ledger")
 type ticker struct {
 	nextAt   mono.Time
 	sentAt   mono.Time
-	newest   uint64    // Seq of the newest tick that was answered.
-	heardAt  mono.Time // When its result came.
-	sharedAt mono.Time // When every other broker was last known to have lost the ledger too.
-	foundAt  mono.Time // When a result last came to a broker that was adrift.
-	stamp    api.Stamp // The ledger's clock in that result.
+	newest   uint64        // Seq of the newest tick that was answered.
+	heardAt  mono.Time     // When its result came.
+	patience time.Duration // What its outages before the last one call for.
+	sharedAt mono.Time     // When every other broker was last known to have lost the ledger too.
+	foundAt  mono.Time     // When a result last came to a broker that was adrift.
+	stamp    api.Stamp     // The ledger's clock in that result.
 	mailRead uint64
 
 	// After a pause, heartbeats are dropped until a tick sent since wokeAt sets trustFrom; from then on, those that
@@ -130,8 +131,7 @@ func (c *Core) ticked(now mono.Time, f *flight, r *ledger.Result) {
 	}
 	newEra := r.Stamp.Era != t.stamp.Era
 	if c.adrift(now) {
-		t.foundAt = now
-		t.hurry() // The others must hear that it is back.
+		c.found(now)
 	}
 	t.newest, t.heardAt, t.stamp = f.batch.Seq, now, r.Stamp
 	if t.wokeAt != 0 && f.sent >= t.wokeAt {

@@ -148,7 +148,7 @@ func (t *transport) receiveHeartbeat(rpc raft.RPC) {
 func (t *transport) heard(from *raft.AppendEntriesRequest) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if from.Term == t.term && t.leader != "" {
+	if from.Term >= t.term && t.leader != "" { // One that ended in an election counts too, or a bad network would cause one after another.
 		t.patience.Observe(mono.Now(), time.Since(t.heardAt))
 	}
 	if from.Term >= t.term {

@@ -56,6 +56,7 @@ within the budget add up to 2.1 s. On a node of 4 cores with no probe, a second 
 | Holding back for memory peaks that return | `hover` +0.02, but rework 0.041 |
 | Reserving room for the older of the paused containers | `rush`'s `slowdown` guard breaks more often; -0.004 with it |
 | Shutting the offer while the loan is full and a container is paused | On 3 cores with tasks of 64 to 128 MiB, 4,900 kills a node-hour for 190, and 0.89 for 0.94. `rush` does not change |
+| Keeping it shut for as long as evictions are frequent | With only tasks of 5 GiB that stay small, 2,600 kills a node-hour for 700. `rush` +0.008 |
 | Killing further ahead when growth outruns the victims | No change. Deleted |
 | Giving up CPU ahead of a ramp | `rush` +0.006, `hover` +0.007. Deleted |
 | Collapsing every container, needed or not | No change in simulation. On a virtual machine whose host had not backed its pages, it cost half of batch's CPU. Deleted |

@@ -23,9 +23,9 @@ const (
 	// hopelessAt is the age at which one that has done next to nothing is evicted, if its request could not fit even
 	// with usualHuge of it in huge pages.
 	hopelessAt, usualHuge = 3 * time.Second, 0.97
-	// After mostEvicted such evictions in about ten seconds, the offer stays at what batch holds. It regrows by this
+	// After mostEvicted such evictions in about half a minute, the offer stays at what batch holds. It regrows by this
 	// share of the machine each second.
-	mostEvicted, regrow = 3.5, 0.005
+	mostEvicted, regrow = 8, 0.005
 	// roomy is the part of the budget that must be left, for the loan not to be short.
 	// With less than full left, one more container would only be paused and evicted.
 	roomy, full = 0.7, 0.1
@@ -72,7 +72,7 @@ func (c *collapser) step(now mono.Time, containers []host.Container, loan *envel
 	}
 	d.Limits.Containers = c.limits
 
-	if !short {
+	if !short && c.evicted < mostEvicted/2 {
 		c.most = unbounded
 	} else if paused && loan.Room().AtRisk < full*loan.Budget {
 		c.most = min(c.most, envelope.Total(containers, d.live).Memory)
@@ -128,13 +128,13 @@ func (c *collapser) evict(k *host.Container, containers []host.Container, loan *
 	d.Add(k, container.ReclaimedMemory, fmt.Sprintf("it wanted more memory than the node could free in time: %v of its %v "+
 		"were huge pages, and services may claim all but %v", k.Huge, k.Memory, loan.Unrequested), 0)
 	// One container that won't turn huge says nothing of the next.
-	if c.evicted++; c.evicted >= mostEvicted && loan.Room().AtRisk < loan.Budget/2 {
+	if c.evicted++; c.evicted >= mostEvicted {
 		c.most = envelope.Total(containers, d.live).Memory
 	}
 }
 
 // eachSecond lets the bound on the offer rise again.
 func (c *collapser) eachSecond(capacity grant.Bytes) {
-	c.evicted *= 0.9
+	c.evicted *= 0.97
 	c.most = min(capacity, c.most+grant.Bytes(regrow*float64(capacity)))
 }

@@ -66,7 +66,7 @@ func (b *breaker) pass(s *host.Sample, span time.Duration) {
 // step judges a step in which batch may have crowded the services.
 func (b *breaker) step(now mono.Time, l *Load) {
 	if b.debt == 0 && b.taken == 0 {
-		b.idle, b.least = min(l.Idle, l.Capacity-l.Used+l.Capacity/16), min(l.Idle, l.Capacity-l.Used)
+		b.idle, b.least = min(l.Idle, l.Capacity-l.Used+l.Capacity/16), min(l.Idle, l.Capacity-l.Used)-l.Noise
 	}
 	running := l.Batch >= l.Capacity/1000
 	if b.crowded = running && l.spareLately < l.Spare; !running {

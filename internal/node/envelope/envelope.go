@@ -58,6 +58,9 @@ func (e *Envelope) Look(s *host.Sample, containers []host.Container) {
 	}
 	// Services may have taken this much more of the free memory before the next look can kill.
 	unseen := e.wakeGap() + e.grown(lookAhead)
+	if e.racing() { // Then this look kills.
+		unseen = 0
+	}
 	e.Loan = loanOf(containers, toleranceOf(s, e.Reserve), max(0, e.Idle-s.BatchMemory-unseen), present)
 	e.Offer = grant.Resources{CPU: milli(e.offers.most), Memory: max(0, e.Idle-max(e.Reserve, e.grown(lookAhead)))}
 }
@@ -143,7 +146,8 @@ func (e *Envelope) bearable() float64 {
 
 // hurts reports whether the services are left too little, if victims take so many cores.
 func (e *Envelope) hurts(cores float64) bool {
-	return e.breaker.idle-cores < 2*e.Load.Spare || e.stalled()
+	asleep := e.breaker.idle > e.Loan.capacity*15/16
+	return !asleep && e.breaker.idle-cores < 2*e.Load.Spare || e.stalled()
 }
 
 // idlePace is the share of a core that a victim gets at idle priority: little more than its own core's gaps.

@@ -136,6 +136,22 @@ func TestAPausedContainerPreemptsOnlyIfItWouldThenFit(t *testing.T) {
 	}
 }
 
+func TestAVictimBesideAnIdleServiceCutsNoNoticeShort(t *testing.T) {
+	m := newMachine(size(1, 4), size(1, 1))
+	m.used = 0
+	for range 30 {
+		m.step()
+	}
+	for range 2 {
+		m.add(grant.Resources{CPU: 100, Memory: 64 * grant.MiB}, 32*grant.MiB, 0)
+	}
+	m.containers[0].Phase, m.containers[0].Since, m.containers[0].End.Reason = host.Dying, m.sample.At, container.ReclaimedCPU
+	m.containers[1].Phase = host.Warned
+	if o := m.step(); len(o.Evict) > 0 || o.Limits.Hurry {
+		t.Errorf("it evicted %+v, under %+v", o.Evict, o.Limits)
+	}
+}
+
 func TestAHeldServiceWaitsUntilItsVictimsAreGone(t *testing.T) {
 	m := newMachine(size(32, 128), size(8, 32))
 	for range 10 {

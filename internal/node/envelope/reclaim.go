@@ -33,7 +33,10 @@ func (r *reclaim) run() (hurry bool) {
 	draining := r.forLoad(resting)
 	r.forStarvation(0)
 	r.forOverdraft(0)
-	r.forLoan()
+	// The loan's bounds are for the next race. To restore them in this one would only add to its cost.
+	if r.holding || !r.racing() && !r.last.Hurry && r.breaker.debt == 0 {
+		r.forLoan()
+	}
 	racing := r.forMemory(0)
 	v := r.victims()
 	if v.count == 0 {
@@ -41,8 +44,8 @@ func (r *reclaim) run() (hurry bool) {
 	}
 	// Victims that crowd the services even at idle priority would only do so for longer. Each makes their work dearer.
 	const dearer = 3
-	idly, idle := v.count*r.idlePace(), max(r.breaker.idle, r.Loan.capacity/100)
-	crowding := r.hurts(idly*(1+mostInterference/2*(r.Loan.capacity-idle)/idle)) || r.breaker.crowded && r.hurts(dearer*idly)
+	idly, idle := v.killed*r.idlePace(), max(r.breaker.idle, r.Loan.capacity/100)
+	crowding := v.killed > 0 && (r.hurts(idly*(1+mostInterference/2*(r.Loan.capacity-idle)/idle)) || r.breaker.crowded && r.hurts(dearer*idly))
 	hurry = racing || draining || crowding || r.orders.Deadline >= Due || v.oldest > overdue || resting && r.hurriedAt != 0
 	if hurry && r.hurts(v.count) && (v.fresh || !resting && !r.stalled()) {
 		r.bringForward(Restore + calm)

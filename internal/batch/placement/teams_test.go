@@ -95,6 +95,7 @@ func TestSharesFollowTheWeights(t *testing.T) {
 
 func TestTwoTeamsSplitAnEmptyPool(t *testing.T) {
 	p := newPool(10, size(8, 32))
+	p.run(time.Second)
 	p.queue(1, 0, size(9, 1)) // They fit no node, and are first in their lines.
 	p.queue(1, 1, size(9, 1))
 	p.queue(100, 0, size(1, 1))
@@ -111,13 +112,23 @@ func TestATeamsFirstTaskTakesTheNextRoomBehindAMillion(t *testing.T) {
 		p.add("", Shape{Request: size(1, 1), Priority: 9})
 	}
 	p.run(time.Minute)
-	p.queue(1, 1, size(1, 1))
+	p.queue(10, 1, size(1, 1)) // With so little weight, each is the first of a team that runs nothing.
 	for p.InLine(1) > 0 {
 		before := p.InLine(0)
-		if p.run(time.Millisecond); p.InLine(1) > 0 && p.InLine(0) < before {
+		if p.run(time.Millisecond); p.Used(1).IsZero() && p.InLine(0) < before {
 			t.Fatal("the flood took room first")
 		}
 	}
+}
+
+func TestQuotaThatAKillFreesIsUsedAtOnceOnAnotherNode(t *testing.T) {
+	p := newPool(2, size(8, 32))
+	p.SetTerms(0, Terms{Weight: 1, Quota: grant.Total{CPU: grant.Core}})
+	p.queue(2, 0, size(1, 1))
+	p.run(time.Millisecond)
+	p.room(p.running[0].node, grant.Resources{}, grant.Resources{})
+	p.Use(0, size(-1, -1))
+	p.want(t, "")
 }
 
 func TestAQuotaHoldsInAnEmptyPoolAndStarvesNoLargeTask(t *testing.T) {

@@ -29,7 +29,7 @@ only under Sublet is a wrong result. A seccomp rule against large `MADV_HUGEPAGE
 | --- | --- | --- | --- | --- |
 | Python, a dict | 1.2 | 26% | 98% | 180, then 42 |
 | Python, buffers that live 2 s | 1.3 | 99% | 99% | 30, 33 |
-| Java 17, a map (not finished in ten seconds) | 2.6 | 63% | 73% | 188, 117 |
+| Java 17, a map | 2.6 | 63% | 73%, and 98% once a pass listed its mappings only once | 188, then 63 |
 | `sort` | 2.2 | 92% | 92% | 58, 66 |
 | Node.js, a map | 0.8 | 52% | 53% | 90, 104 |
 
@@ -38,6 +38,28 @@ under its request, so the sweeper adds what it fills to the container's limit, u
 
 Each container that is being collapsed has a process of its own. A call holds its target's memory, so a kill must move that one sweeper out of the throttle too.
 Blocks are found through `smaps` and `pagemap`, which every kernel has; `PAGEMAP_SCAN` would be faster, and a second path.
+
+Two first guesses were wrong. Each job of 100 ms read `smaps` again, which walks every small page: a starved sweeper then did one block a job, and `real-node` harvested 0.07 against 0.2.
+And a sweeper with a whole core's weight starved a container that had requested a tenth of one. It now has half of its container's weight, or all of it while that is paused.
+
+## What real programs lose
+
+`go test ./internal/node/daemon -run '^$' -bench Pauses -benchtime 1x`: four copies on 8 cores and 16 GiB, beside an idle service that requests all of it. One run each, on different machines.
+
+| Program | 842e5b7: seconds, core-seconds | With sweeps and pauses | Finished |
+| --- | --- | --- | --- |
+| `go build` | 33, 231 | 30, 208 | 4 |
+| Java | 28, 113 | 28, 125 | 4 |
+| `sort` | 15, 59 | 15, 70 | 4 |
+| Python | 25, 99 | 23, 114 | 4 |
+| Node.js, 1 GiB | 39, 163 | Evicted | **0**; 2 with a quarter of the memory unrequested |
+
+So pricing a container by its largest process, which would favour `go build`, was not built.
+
+## Batch's file cache
+
+Clean cache is not free to drop. With 15 GiB of it in batch, a surge had a spell of 2.3 to 2.6 s. Held to what is left of the loan's budget, 2.3 GiB there, it had 0.1 s.
+The cap is lowered only while batch has at least half of that much cache, so that a program which grows between two looks pushes out cache and is not killed.
 
 ## Holding a container at a line
 
@@ -54,8 +76,16 @@ for one process that faults as fast as it can, and 53 MiB for four. A single `mm
 
 At first every container at its line was frozen. When the loan was full that stopped all of batch, so now only one that grows there is.
 
+## Waking for a race
+
+No kernel event tells of growth in time, so the agent polls. On these machines one look costs about 0.5 ms of CPU, most of it the wake-up of Go's scheduler. Looking every 8 ms, and every 2 while
+memory moved, took agent and keeper to 13% of a core on a full node. They now look every 10 and 4 ms, only if services could reach the line within their requests, and the keeper only once memory moves.
+
 ## What a service uses
 
 Counting all cache would lend nothing of a machine that has ever read its disks. Counting the active list alone misses a service that is already thrashing, whose pages never
 get their second use. So refaults count too: as hot cache for a minute, and as room for one more second of them.
 Cache that was hot long ago stays on the active list until the kernel needs to reclaim, and until then is not lent.
+
+PostgreSQL with 3 GiB in the page cache, on 7 cores and 12 GiB beside sorts of 4.4 GiB (`sublet bench-programs --services postgres --batch big-sort`), had a p99 of 3.6 ms, and 4.9 in the step.
+Alone it had 4.0 and 5.1, and under 842e5b7 14 and 63. But no sort finished: where services request all memory, the envelope stopped each at 3.5 GiB, though it was all huge.

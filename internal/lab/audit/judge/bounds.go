@@ -23,6 +23,8 @@ const (
 	takeoverBound     = 9 * time.Second
 	deafTakeoverBound = 19 * time.Second
 
+	electionBound = 3 * time.Second // For a takeover from a scheduler that is dead or frozen, not just cut off from the brokers.
+
 	switchBound = 10 * time.Second // For the stop switch to kill all work, and the most notice that a node's own switch gives.
 	relinkBound = 10 * time.Second // For a node to link again, once a fault is over.
 

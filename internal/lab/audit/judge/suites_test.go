@@ -312,6 +312,11 @@ var taskTales = map[string]func(t *tale, bad bool){
 	"standby-takes-over": func(t *tale, bad bool) {
 		t.task("k", 1)
 		t.fault(12, 42, record.Pause, record.Queue, "q1")
+		t.submit(pick(bad, 14.9, 15.1), "k", 1, "q2")
+	},
+	"standby-takes-over/cut off from the brokers": func(t *tale, bad bool) {
+		t.task("k", 1)
+		t.fault(12, 42, record.Partition, record.Queue, "q1")
 		t.submit(pick(bad, 20.9, 21.1), "k", 1, "q2")
 	},
 }

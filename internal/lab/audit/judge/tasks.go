@@ -157,9 +157,13 @@ func trueTaskState(f *facts, r *Result) {
 // standbyTakesOver: soon after the scheduler fails, another acknowledges a task.
 func standbyTakesOver(f *facts, r *Result) {
 	for _, x := range f.faults {
-		due := x.From + takeoverBound
-		if x.Harm == record.Deafen {
+		due := x.From + electionBound
+		switch x.Harm {
+		case record.Partition, record.Mute:
+			due = x.From + takeoverBound
+		case record.Deafen:
 			due = x.From + deafTakeoverBound
+		default:
 		}
 		if x.Role != record.Queue || x.until < due {
 			continue

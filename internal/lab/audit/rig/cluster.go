@@ -185,12 +185,8 @@ func (c *cluster) addScheduler() error {
 		c.queues[name] = address
 	}
 	for _, name := range queues {
-		copies := []string{"--name", name, "--replicas", named(c.queues, queues), "--data", c.disk(name)}
-		if c.From != "" { // Release 0.1.0 knows only standbys on one folder.
-			copies = []string{"--standby", "--data", c.disk("queue")}
-		}
-		c.add(name, append([]string{c.program(), "scheduler", "--certs", c.certs(schedulerName), "--brokers", c.brokers(),
-			"--listen", c.queues[name], "--metrics", "127.0.0.1:0"}, copies...)...)
+		c.add(name, c.program(), "scheduler", "--certs", c.certs(schedulerName), "--brokers", c.brokers(),
+			"--listen", c.queues[name], "--metrics", "127.0.0.1:0", "--data", c.disk(name))
 	}
 	// Every task runs in the end, where most of the audit's own ids are refused.
 	c.add(schedulerName, append(args, strconv.Itoa(max(1, c.Rate/8)), "--queues", named(c.queues, queues))...)
@@ -253,7 +249,21 @@ func (c *cluster) start(ctx context.Context) error {
 			return err
 		}
 	}
-	return c.startAll(append(slices.Collect(maps.Keys(c.queues)), schedulerName)...)
+	switch {
+	case len(c.queues) == 0:
+		return c.startAll(schedulerName)
+	case c.From != "": // Release 0.1.0 has no replicas. The upgrade adds the other two.
+		return c.startAll(queues[0], schedulerName)
+	}
+	c.replicateQueue()
+	return errors.Join(c.startAll(queues...), c.startAll(schedulerName))
+}
+
+// replicateQueue makes each scheduler one of three, from its next start.
+func (c *cluster) replicateQueue() {
+	for _, name := range queues {
+		c.parts[name].Args = append(c.parts[name].Args, "--name", name, "--replicas", named(c.queues, queues))
+	}
 }
 
 func (c *cluster) stop() error {

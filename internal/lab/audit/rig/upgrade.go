@@ -70,8 +70,9 @@ func (c *cluster) upgrade(ctx context.Context) error {
 	if err := c.restartMembers(ctx, mixedFor); err != nil {
 		return err
 	}
-	for name := range c.queues {
-		if err := c.restart(ctx, record.Queue, name, 2*mixedFor); err != nil { // The other may first have to take over.
+	if len(c.queues) > 0 {
+		c.replicateQueue()
+		if err := errors.Join(c.startAll(queues[1:]...), c.restart(ctx, record.Queue, queues[0], 2*mixedFor)); err != nil {
 			return err
 		}
 	}

@@ -19,14 +19,16 @@ import (
 const released = "testdata/0.1.0"
 
 func TestAReleasedStatusLosesNoField(t *testing.T) {
-	text, err := os.ReadFile(filepath.Join(released, linux.StatusFile))
-	if err != nil {
-		t.Fatal(err)
-	}
-	decoder := json.NewDecoder(bytes.NewReader(text))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(new(Status)); err != nil {
-		t.Error(err)
+	for _, dir := range []string{released, "testdata/0.2.0"} {
+		text, err := os.ReadFile(filepath.Join(dir, linux.StatusFile))
+		if err != nil {
+			t.Fatal(err)
+		}
+		decoder := json.NewDecoder(bytes.NewReader(text))
+		decoder.DisallowUnknownFields()
+		if err := decoder.Decode(new(Status)); err != nil {
+			t.Errorf("%s: %v", dir, err)
+		}
 	}
 }
 

@@ -307,6 +307,7 @@ var taskTales = map[string]func(t *tale, bad bool){
 	"no-needless-kill/a standby was there": func(t *tale, bad bool) {
 		t.task("k", 1)
 		t.fault(12, 18, record.Kill, pick(bad, record.Scheduler, record.Queue), "q1")
+		t.submit(13, "k", 1, "q2")
 		t.try("k", "first", 11, 25, expired)
 	},
 	"standby-takes-over": func(t *tale, bad bool) {

@@ -280,3 +280,61 @@ No check fires unless one falls beside a restart: `true-reasons` still takes a r
 
 **The judge is slow on a large record.** `ends-come-first` compares every grant with every later container, and had not finished 30,008 containers after five minutes of CPU. That record was judged
 by a build in which the check passes over ids that were first asked for after the grant was seen. Those can't have run under an older version without breaking `stale-version-refused`. It took under a minute.
+
+## The fifth reading, for 0.2.0
+
+The list was drawn up again from the design and the manual, by someone who wrote none of the product.
+
+| Promise | Checked by | Left out |
+| --- | --- | --- |
+| A service has its request within 2 s, also with no broker | `restore-cpu`, `restore-memory`; the simulator's `restore` | Its p99; hot cache and swap; nodes of over 3 cores |
+| The same with no agent | `keeper-holds-batch`, `keeper-restores-memory` | |
+| A service that starts gets its room first, and a hook never holds it past 2 s | Nothing here. `go test`, `.ci/systemd`, `.ci/kube` | The audit's services never start beside batch |
+| A container gets a third over any minute, pauses included | `third-of-request` | |
+| Kills for memory take the lowest priority first | `lowest-priority-first` | Kills for CPU |
+| A container keeps to its own memory and deadline | `own-bounds-kept` | Its disk; a worker that alone is killed |
+| Allocations stay within the newest grant, and a stale version is refused | `within-target`, `within-amount`, `stale-version-refused`, `one-target-a-version`, `ends-come-first` | A fall closes the door before a broker knows |
+| The grant fits the machine | `amount-fits-memory`, `amount-fits-cpu` | |
+| A cut stops growth, then new work, then all work | `no-growth-while-cut-off`, `no-start-while-away`, `no-start-after-hold`, `lease-runs-out`, `no-start-without-quorum` | When renewals stop; a suspend |
+| No container is lost, started twice or given a false end | `none-lost`, `one-end`, `ended-means-gone`, `true-reasons`, `started-once`, `one-answer`, `refused-never-runs`, `stop-uses-id-up` | Whether a reclaim was needed; the bounds on history |
+| A session lists everything and fences the last | `session-lists-all`, `old-session-fenced` | |
+| One broker's failure, a restart or an upgrade kills nothing | `no-needless-kill`, `restart-kills-nothing`, `work-resumes` | That agents leave a silent broker in about 1 s: `rush-silent-leader` |
+| Closures, deadlines, notice, totals, roles | `closed-takes-no-work`, `deadline-met`, `notice-given`, `within-total`, `roles-kept` | The submitter's role; a node's pools; cloned machines |
+| The ledger survives old, empty, full and damaged disks, and a restore | `starting-member-waits`, `ledger-guarded`, `bad-disk-stops-member`, the three checks of `backup` | The pact of two members; all disks put back |
+| No acknowledged task is lost, doubled or misreported, on any one scheduler's old or empty disk | `no-task-lost`, `one-task-a-key`, `one-container-a-task`, `true-task-state` | A queue of millions; a restored queue |
+| Another scheduler takes over within 3 s, and nothing is killed | `standby-takes-over`, `no-needless-kill` | On one machine the replicas talk past the proxies, so only separate machines cut them from each other |
+| Jobs: retries, order, shares, quotas, usage counted once | Nothing here. `go test` | |
+| Outputs and checkpoints outlive their node | Nothing here. `go test` | |
+| A container can't reach the node's ports, sockets or link-local addresses | Nothing here. `go test` | The audit's containers use no network |
+| A pod starts at most once, and the kubelet evicts no service | `.ci/kube` | |
+
+What changed in the audit:
+
+| Change | Why |
+| --- | --- |
+| A node is thawed as its power goes | On cgroup v1 a frozen process does not die of SIGKILL. The keeper, a new agent and `agent remove` already got rid of one, and now have a test for it |
+| `tasks` also empties and rolls back the leader's disk, and kills all three schedulers | The queue is replicated |
+| A takeover from a dead or frozen scheduler has 3 s, not 9 | The manual now says so |
+| A damaged member must set its log aside and come back, where it had to stop | The manual now says so. The altered id must not be in its new log |
+
+### The first pass
+
+At 1f6b35d, each suite on a quiet virtual machine of its own (8 cores, Linux 7.3, cgroup v1), on seeds 7100 to 7108. It found:
+
+| Finding | Seen | Cause |
+| --- | --- | --- |
+| A task failed for good, and its command never ran | `tasks`, `faults --images` | The agent's disk went during the start, and two steps of the launcher blamed the spec |
+| A higher priority was killed for memory, and a lower ran on | Six runs, up to 850 findings | The envelope sheltered containers from a race by their cost alone. And the planner evicted the youngest paused container, whatever its priority |
+| A drain gave no notice, beside an idle service | 2 of 10 in `operations` | On one core any dying container seemed to crowd the service, which brought every kill forward |
+| Two containers were killed beside a restart | `operations` | They had been warned before it, for CPU, and the same fault cut their notice short |
+| 1,571 containers exited with 2 in an upgrade | `--from` | The old agent ran the new launcher, which hid their cgroup's path. Only the new agent gives the variable that replaces it |
+| A Job ran at 18 pods a second, and more pods were killed than finished | `.ci/kube` | A calm node admits more tasks of 5 GiB than it lets grow, and evicts the rest |
+
+The whole rig under emulation, for cgroup v2, was too slow: after a cut of 38 s the brokers' handshakes timed out for over a minute, and the run broke off.
+With only the nodes in the guest, it keeps up.
+
+**A simulator made kinder.** f870bd5 held simulated batch to its containers' requests, which turned six seeds of `TestRandomFaultsBreakNoPromise` green. A kernel has
+no such cap, so it was taken out again, and the agent was fixed.
+
+**Fixtures made kinder.** The stories of the agent, the keeper and the planner now give their service only part of the node's CPU, and their containers are all huge pages.
+With the whole CPU requested, as before, ten of them fail. Two were added for that case. One of the two has a smaller job than its model, with which the node starts ten and kills all ten.

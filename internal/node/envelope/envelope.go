@@ -50,7 +50,7 @@ func (e *Envelope) Look(s *host.Sample, containers []host.Container) {
 	}
 	e.breaker.pass(s, s.At.Sub(e.lookedAt))
 	e.lookedAt = s.At
-	e.Memory.read(s, containers)
+	e.read(s, containers)
 	if e.meter.read(s, &e.Load) {
 		e.Load.Limit = e.last.CPU.Cores()
 		e.breaker.step(s.At, &e.Load)
@@ -92,6 +92,9 @@ func (e *Envelope) Clamp(s *host.Sample, containers []host.Container, o *Orders)
 	e.last = *l
 
 	if o.MostStarts = e.Loan.starts(); o.MostStarts == 0 {
+		o.MostStarts, o.Offer.Memory = 1, min(o.Offer.Memory, Allocated(containers).Memory)
+	}
+	if e.breaker.open(s.At) && e.hurts(1) { // One more container would be one more to kill, before the services have had their calm.
 		o.MostStarts, o.Offer.Memory = 1, min(o.Offer.Memory, Allocated(containers).Memory)
 	}
 	o.Offer = o.Offer.Min(e.Offer).Max(grant.Resources{})

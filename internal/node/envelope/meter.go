@@ -29,6 +29,9 @@ type Load struct {
 	Noise float64
 }
 
+// surelyIdle allows for this: use can't pass capacity, so on a full machine noise only adds to what seems idle.
+func (l *Load) surelyIdle() float64 { return min(l.Idle, l.Usual) - 0.8*l.Noise }
+
 // usualNoise is that of one core of requests that take 3 ms each.
 const usualNoise = 0.17
 

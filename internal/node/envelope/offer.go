@@ -16,6 +16,9 @@ type offerWindow struct {
 
 func (w *offerWindow) step(l *Load) {
 	idle, allowed := l.Capacity-l.Used, allowance*l.Capacity-l.Noise/5
+	if l.Usual < l.Noise {
+		allowed -= l.Noise / 5
+	}
 	w.span, w.idle, w.excess = w.span+l.Span, w.idle+idle*l.Span, w.excess+(w.offered-idle-allowed)*l.Span
 	if w.excess > l.Capacity/8+l.Noise {
 		w.most = min(w.most, idle)
@@ -34,5 +37,5 @@ func (w *offerWindow) step(l *Load) {
 		spare = min(spare, (repay*(left-1)-debt)/min(left, 5))
 		debt += float64(excess)
 	}
-	w.most = min(idle+allowed+spare, 3*idle)
+	w.most = min(idle+allowed+spare, 3*(idle-0.8*l.Noise))
 }

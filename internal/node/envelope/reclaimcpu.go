@@ -19,9 +19,8 @@ func (r *reclaim) forStarvation(ahead time.Duration) {
 
 // forOverdraft brings allocations within three times the idle cores, before they have passed that for a minute.
 func (r *reclaim) forOverdraft(ahead time.Duration) {
-	const clipped = 0.8 // Use cannot pass capacity, so on a full machine noise only adds to what seems idle.
-	most := milli(3 * (min(r.Load.Idle, r.Load.Usual) - clipped*r.Load.Noise))
-	if Allocated(r.containers).CPU <= most {
+	most := milli(3 * r.Load.surelyIdle())
+	if max(Allocated(r.containers).CPU, milli(r.offers.offered)) <= most {
 		r.borneAt = r.now
 	}
 	if r.Loan.Cost > r.bearable() { // Then forLoad goes first.

@@ -27,9 +27,10 @@ func (b *bounded) Decide(s *host.Sample, containers []host.Container, d *Decisio
 	b.envelope.Look(s, containers)
 	b.plan.Evict = b.plan.Evict[:0]
 	b.Policy.Decide(s, containers, &b.plan)
-	deadline, evict := d.Deadline, append(d.Evict, b.plan.Evict...)
+	deadline, evict := d.Deadline, d.Evict
 	*d = b.plan
 	d.Deadline, d.Evict = deadline, evict
+	d.Evict = append(d.Evict, b.plan.Evict...)
 	b.envelope.Clamp(s, containers, &d.Orders)
 	d.Usage.Services.Memory, d.Usage.Batch.Memory, d.Usage.Reserve.Memory = b.envelope.Used, s.BatchMemory, b.envelope.Reserve
 }

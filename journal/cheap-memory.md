@@ -58,7 +58,8 @@ So pricing a container by its largest process, which would favour `go build`, wa
 
 ## Batch's file cache
 
-Clean cache is not free to drop. With 15 GiB of it in batch, a surge had a spell of 2.3 to 2.6 s. Held to what is left of the loan's budget, 2.3 GiB there, it had 0.1 s.
+Clean cache is not free to drop. With 15 GiB of it in batch, a surge had a spell of 2.3 to 2.6 s. Held to what is left of the loan's budget, 2.3 GiB there, it had 0.1 s with a small-page service. A huge-page service, which then had to take
+unbacked pages, had 5.5 and 6.2 s; with no batch it had none in eight runs and 6 to 7 s in two.
 The cap is lowered only while batch has at least half of that much cache, so that a program which grows between two looks pushes out cache and is not killed.
 
 ## Holding a container at a line

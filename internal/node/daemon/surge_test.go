@@ -3,6 +3,7 @@
 package daemon
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"os/exec"
@@ -13,10 +14,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/procfs"
-
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/linux"
 	"sublet.example/sublet/internal/node/linux/linuxtest"
 	"sublet.example/sublet/internal/node/runner"
@@ -96,7 +96,7 @@ func surge(b *testing.B, programs, pages, batch, how string) {
 	}
 	c.Signal("surge")
 	web.Heard()
-	stolen := mostStolen(b, watch)
+	stolen := mostStolen(b, c.Scope.Parent, watch)
 	c.Signal("done")
 	c.signal(c.agent.Process.Pid, syscall.SIGCONT)
 	var p99, longest, spell, grown float64
@@ -159,19 +159,26 @@ func (c *cluster) hold(name string) time.Duration {
 	return time.Since(began)
 }
 
-// mostStolen waits, and returns the most cores that a virtual machine's host took in one second.
-func mostStolen(b *testing.B, span time.Duration) (most float64) {
-	proc, err := procfs.NewDefaultFS()
-	if err != nil {
+// mostStolen waits, and returns the most cores that a virtual machine's host, or work outside the node, took in one second.
+func mostStolen(b *testing.B, node cgroup.Group, span time.Duration) (most float64) {
+	machine, _, machineErr := cgroup.OpenMachine()
+	meter, err := node.Meter()
+	if err := cmp.Or(machineErr, err); err != nil {
 		b.Fatal(err)
 	}
-	last, _ := proc.Stat()
+	defer machine.Close()
+	defer meter.Close()
+	outside := func() float64 {
+		busy, _ := machine.CPU()
+		own, _ := meter.CPU()
+		return (busy - own).Seconds()
+	}
+	last := outside()
 	for range span / time.Second {
 		time.Sleep(time.Second)
-		now, _ := proc.Stat()
-		stolen := now.CPUTotal.Steal - last.CPUTotal.Steal
-		if most, last = max(most, stolen), now; stolen > 0.25 {
-			fmt.Fprintf(os.Stderr, "in the second before %s the host took %.2f cores\n", time.Now().Format("04:05.000"), stolen)
+		stolen := outside() - last
+		if most, last = max(most, stolen), last+stolen; stolen > 0.25 {
+			fmt.Fprintf(os.Stderr, "in the second before %s the host or other work took %.2f cores\n", time.Now().Format("04:05.000"), stolen)
 		}
 	}
 	return most

@@ -2,7 +2,7 @@
 
 The aim was `rush-100k` on about 100 machines, then on 1,000, and five fault scenarios at 20,000 nodes on three seeds each. All ran and kept the promises.
 At 100a219, **100,000 nodes met every speed goal on 100 machines, and missed `kill_seen`, `place` and one guard on 1,000**. Each is one run, and neither was repeated.
-[The figures](../docs/figures.md#scale) have the results. This says what failed on the way, and what limits the fleet.
+[250,000 nodes](quarter-million.md) came later. [The figures](../docs/figures.md#scale) have the results. This says what failed on the way, and what limits the fleet.
 Nodes are simulated unless it says otherwise; brokers, ledger, scheduler, sockets and TLS are real.
 
 ## Machines
@@ -129,11 +129,3 @@ A broker with under half the nodes used three quarters of the CPU, and the leade
 
 A broker that joined a running cluster was tried at 50,000 calm nodes on one machine (2884d3f). It had 3,100 nodes within 10 s, and on SIGTERM they all moved within 3 s, with no kill. It stayed under half
 full, which 0e7030c mends.
-
-## What breaks next
-
-1. **The leader's commits and the one scheduler, in a surge, at about 100,000 nodes.** They meet the goals on quiet hosts, and not on busier ones. That costs time, and no promise. Pools have a scheduler each, so a larger fleet should be several.
-2. **A broker's packets**, between 6,700 and 11,000 nodes on these machines.
-3. **A restart of the whole ledger**, by estimate near 130,000 nodes. At 100,000 a snapshot is up to 130 MB, and the member that lost power served again after 9 s. Electing and linking come on top, and
-   work is killed once all that passes the 15 s hold. This was not run.
-4. **The leader**, by estimate past 200,000 nodes. `rush-100k` ends about 17,000 containers a second when it is calm, and `churn` has reached 37,000.

@@ -7,7 +7,7 @@ work kept busy. Its load average stands beside each figure. Each is one run, so 
 `churn` for 62 s with tasks cut off at 20 s, and `rush` for 55 s with the surge at 35 s. Most had a tail of 2 s, and extra logging of
 slow commits, syncs and collections. The short `rush` is too short for the guard on the largest tasks, and broke it every time.
 
-The present figures are in the last section.
+[The work on cost](cost.md) came later.
 
 ## Churn
 

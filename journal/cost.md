@@ -1,0 +1,74 @@
+# What the control plane costs
+
+The aims, at 20,000 simulated nodes: `rush` on 2 cores and 1.5 GiB, `churn` at 60,000 containers a second, and `place` p99 within 25 ms.
+RESULT
+
+## The roofline
+
+Measured alone, on a 2.6 GHz AMD EPYC virtual machine: a small write to a loopback socket takes 9.6 µs of CPU (it does the receiver's TCP work too), a read 2 µs, and a write with a sync 75 µs.
+A member decodes and applies a container's three commands in 5 µs (`BenchmarkRestart`). Bytes are a link's, before TLS adds 22 to each message.
+
+| | Bytes on the link | System calls at the broker | Ledger commands | Least CPU, all three members | Cycles |
+| --- | --- | --- | --- | --- | --- |
+| A renewal | 100 up, 54 down | A read and a write | None | 12 µs | 31,000 |
+| A start | 1,100 down with a spec of 1 KiB, 128 up | A write and a read | Two | 22 µs | 57,000 |
+| An end | 163 up | A read | One | 7 µs | 18,000 |
+
+No command needs a sync of its own. A round of the log needs two on each member, because of bbolt, and a wait of 25 ms allows about 50 rounds a second: 0.02 cores.
+
+A calm second of `rush` has 13,300 renewals, 5,000 starts, 5,000 ends and 2,900 new offers, each of which costs as much as a renewal. That is **0.36 cores**.
+`churn` at 60,000 a second would be 1.9. We are at about eight times the first figure. The profile of the difference is flat:
+
+| Share of the servers' CPU in `rush`, before this work | |
+| --- | --- |
+| Links: TLS, Protobuf, a second read that finds nothing, and the core | 33% |
+| Raft: bbolt, and its messages | 19% |
+| HTTP/2 and Connect, for the scheduler's streams and the commits | About 20% |
+| Waking and parking threads | 10% |
+| Marking garbage | 5% |
+| Applying the log | 4% |
+
+## Rounds
+
+The first finding was that 3,000 nodes cost 2.9 cores, and 20,000 only half as much again. Every end made a batch, every batch a sync on three members, and every end that reached the scheduler
+a request, and so another batch. Now the work goes in rounds. Each row is `rush --scale 0.15` in its calm, with one change taken out again; one run each, on a shared machine.
+
+ABLATION
+
+An end waits up to 40 ms and a kill 24, unless 32 kills have gathered. `kill_seen` p50 is 15 ms in the surge for it. An idle pool's first request waits for nothing.
+
+Brokers no longer ask each other for the charts: they copy the first broker's sample (9109e2b). That is 62 calls in place of 992 among 32 brokers, and nothing measurable among three.
+
+## Memory
+
+A broker of 6,700 links has about 260 MiB of live heap: 90 for its 13,300 TLS connections, spares included, and 115 for the ledger's 500,000 records. The rest of its size is the collector's headroom, the mapped
+log, and the program. Two runs each of a 72 s copy of `rush`, in turn, on a quiet machine:
+
+| Headroom | MiB | Cores | `place` p99 (ms) | `kill_seen` p99 (ms) |
+| --- | --- | --- | --- | --- |
+| 150% (d5284d2) | 2,555, 2,429 | 3.29, 3.18 | 18.2, 15.8 | 34.5, 53 |
+| **70%** (18fca31) | 1,877, 1,956 | 3.39, 3.27 | 19.8, 17.6 | 34, 34 |
+
+By that slope 1.5 GiB needs a headroom of 20%, and so collections 3.5 times as often. Without spares or with a shorter history it would fit, but those buy the failover time and the operator's view.
+
+## The window
+
+`churn`'s rate is the client's window over the time of an answer, and the window of 800 is what keeps a burst's p99 under 25 ms. It now widens to 2,000 once it has stayed full for 2 to 4 s (bbb1528).
+**The first try made `churn` slower, at 20,000 a second.** The scheduler keeps a few places for tasks whose specs it is reading, so the window was never quite full: it did not widen, and each round was followed by the pause.
+Three quarters full now counts as full (e93603c).
+
+## Why `place` is slower across machines
+
+A placement crosses the network eight times in a row: scheduler to broker, to the leader, to a follower, back to the leader and the broker, to the node, and back to the broker and the scheduler. Between our virtual machines
+a round trip takes 2.8 to 4.6 ms when idle, so four add 11 to 18 ms to the 9 ms that one machine takes. That alone passes 25 ms. The tail comes from the hosts, which took 15 to 45% of some node machines' CPU and up to 20% of a broker's:
+on seven such machines p50 was 34 ms and p99 180. We did not trace single requests. Within one data centre the four round trips would add about 1 ms.
+
+## Not built
+
+| Option | Estimate | Why not |
+| --- | --- | --- |
+| A beat every 4 s, not 1.5. Half of all reports are bare beats | 0.4 cores | A link's silence of 5 s would have to become 8, on old agents too, and a lease would have 2.5 s less left when the ledger restarts |
+| A renewal on every order, and no beat while messages flow both ways | 0.15 cores | It changes when leases start, and needs the model first |
+| No record when a container is admitted | 0.03 cores | It already rides with other batches, and a retry would have to ask the node |
+| A log with one sync for each append | 0.2 cores and 150 MiB | It can't tell a log that was cut short from one that ends there, and a lone member has nobody to ask |
+| A poller of our own, which reads many links for each wake | 0.5 cores | Linux only, and it would go round the bench's faulty connections |

@@ -1,0 +1,80 @@
+# One pool of 250,000 nodes
+
+**Every promise held, calmly and through a frozen leader and a restart of every server. The harvest and the speed goals were missed, and one guard.** One log carries the fleet with room to spare.
+One scheduler on 8 cores does not: it starts about 25,000 tasks a second, and a full fleet needs about 50,000. So the fleet was only about half full, and each figure below is for that load.
+
+## The runs
+
+`sublet bench scenarios/NAME.yaml --ledger-apart --broker-cores 0`, in parts, at d5284d2, once each. Nodes are simulated. The 72 machines were virtual AMD EPYCs with 4 GiB a core, whose packets pass through tunnels on their own cores.
+
+| | `rush-250k` | `rush-250k-faults` | Goal |
+| --- | --- | --- | --- |
+| Starts, and violations | 7.1 million, none | 4.1 million, none | None |
+| Guards | **`restore` p99 for CPU, 600 ms** | **The same** | 250 ms |
+| Harvest, and its share of the ceiling | **0.455, 0.53** | 0.333, 0.37 | 97% of `rush`'s |
+| `shrink_seen` p99 | **840 ms** | 960 ms | 500 ms without faults |
+| `kill_seen` p50, p99 | 52, **780 ms** | 76 ms, 7.4 s | 250 ms without faults |
+| `place` p50, p99 | 45.5, **245 ms** | 70, 300 ms | 50 ms without faults |
+| Containers killed for a fault | | None | None |
+| The last node holds a grant again, after the restart | | **10.6 s**; 84% within 9 s | 10 s |
+| Brokers and members together | 25.9 cores, 22.1 GiB | 28.4 cores, 20.8 GiB | |
+
+The lending rule of that commit broke the same guard at 20,000 nodes on a quiet machine, with 800 ms, and had `shrink_seen` p99 at 325. Another member led about half a second after the leader froze.
+`placing_gap_ms` covers both faults, so its 9.2 s is the restart's.
+
+| Machines in `rush-250k` | Cores each | Busy: mean, and worst 5 s | Of that, taken by the host | Most memory in use |
+| --- | --- | --- | --- | --- |
+| The scheduler | 8 | 74%, 91% | 2% | 7.9 GiB |
+| The leader | 8 | 38%, 50% | 1% | 2.4 GiB |
+| Two followers | 8 | 14%, 21% | 1% | 2.2 GiB |
+| 32 brokers | 4 | 45 to 71%, 57 to 81% | 0 to 38% | 0.9 GiB |
+| 36 with the nodes | 8 | 30 to 64%, 37 to 87% | 0 to 22% | 1.7 GiB |
+
+These are each kernel's counts, tunnels included. With the faults, the worst 5 s were 92% for the scheduler, 62% for the leader and 88% for a broker.
+
+## The restart
+
+`go test ./internal/ledger/member -run - -bench Restart -benchtime 1x -cpu 6`, with 3 million containers, on a shared machine:
+
+| | Before | a3bb251 | What changed |
+| --- | --- | --- | --- |
+| Read the snapshot | 17.2 s | 4.1 s | Chunks are decoded on every core, and a record takes its node's name without interning it again |
+| Link every node again | 8.5 s | 4.0 s | A square reads ahead, and sorts a node's records only if one is missing |
+| Write the snapshot | 3.8 s | 1.8 s | It reads ids and names ahead |
+| Replay a million containers | 6.1 s | 5.0 s | Nothing; that is the noise |
+
+A snapshot used to wait until the log was larger than the last one, which here is 10 s of replay or more. One is now also due after 10 to 15 s, if the log is a third of its size (64322be).
+In the run, a member led 4 s after the restart, the first broker was ready at 6 s, and linking took the rest. A full fleet has twice the containers, so it would take perhaps 15 s, and pass the hold.
+
+## The scheduler
+
+| Try | Starts a second | What it showed |
+| --- | --- | --- |
+| 2971d73 | 23,000 | It read most specs back from its database, one at a time, and the harness submitted only 20,000 a second |
+| d5284d2: specs held in proportion to the fleet and read on four cores, buffers reused, answers read ahead, and at most 1,024 requests in a step | 25,000 | `place` p50 fell from 144 to 70 ms, in runs with the same faults |
+| e93603c: no pause after a round that is nearly full. Stopped after two minutes | 24,000 | So the pause was not the limit here |
+
+A task costs the scheduler about 210 µs. A quarter is marking garbage, a fifth Pebble's compactions, and 28 µs are under its one lock, which is 70% busy. The rest is encoding its spec of 1 KiB for the log, the database and the broker.
+Larger memtables, and files that end with their table, did not lower the compactions' cost in a benchmark of the store, and were dropped.
+
+Storing a job's spec once would remove most of the compactions and the garbage. The lock would then allow about 35,000 a second. So a full pool of this size needs two schedulers, or tasks twice as long.
+
+## The way to a million nodes
+
+On paper, for `rush`'s tasks: 200,000 starts a second, and 12 million containers.
+
+| Part | At a million | Verdict |
+| --- | --- | --- |
+| Brokers | 128, each as loaded as now. No call goes from each to each | They only add up |
+| The leader's applying goroutine | 5 µs a container: all of its time, before any surge | Too slow past about 500,000 |
+| A restart | 16 s to read and 16 s to link | Past the hold from about 250,000 |
+| The scheduler | Eight times what one does | Too slow past about 120,000 |
+
+So the unit is a **cell** of 100,000 nodes, with its own three members, 13 brokers and scheduler, and a million nodes are ten. Each stays under every limit above, and an outage stays in its cell.
+
+- A node's cell is fixed when it enrols. A container's id, a version and a cursor already carry the cluster's id, so none needs to change.
+- A stateless front takes submissions, and gives each job to the cell with the most unused room. A key must always reach the same cell, so keyed jobs go by a hash of the key. A task's id names its cell.
+- Status and lists fan out and merge, as they do over brokers today.
+- Policy and the stop switch are written to each cell, and the front reports a cell that lags. A pool's total and a team's quota are split into shares, and evened out every few seconds.
+
+The first step needs no new ledger: several pools in one cluster, with a scheduler each, behind that front. We did not shard the log, because at 250,000 it is not the limit.

@@ -1,7 +1,6 @@
 # What the control plane costs
 
 The aims, at 20,000 simulated nodes: `rush` on 2 cores and 1.5 GiB, `churn` at 60,000 containers a second, and `place` p99 within 25 ms.
-RESULT
 
 ## The roofline
 
@@ -19,7 +18,7 @@ No command needs a sync of its own. A round of the log needs two on each member,
 A calm second of `rush` has 13,300 renewals, 5,000 starts, 5,000 ends and 2,900 new offers, each of which costs as much as a renewal. That is **0.36 cores**.
 `churn` at 60,000 a second would be 1.9. We are at about eight times the first figure. The profile of the difference is flat:
 
-| Share of the servers' CPU in `rush`, before this work | |
+| Share of the servers' CPU in `rush`, on separate machines, before this work | |
 | --- | --- |
 | Links: TLS, Protobuf, a second read that finds nothing, and the core | 33% |
 | Raft: bbolt, and its messages | 19% |
@@ -30,10 +29,19 @@ A calm second of `rush` has 13,300 renewals, 5,000 starts, 5,000 ends and 2,900 
 
 ## Rounds
 
-The first finding was that 3,000 nodes cost 2.9 cores, and 20,000 only half as much again. Every end made a batch, every batch a sync on three members, and every end that reached the scheduler
+The first finding was that 3,000 nodes cost 2.9 cores, and 20,000 only 4 to 5. Every end made a batch, every batch a sync on three members, and every end that reached the scheduler
 a request, and so another batch. Now the work goes in rounds. Each row is `rush --scale 0.15` in its calm, with one change taken out again; one run each, on a shared machine.
 
-ABLATION
+| | Cores |
+| --- | --- |
+| All of the changes, before and after the others | **1.6** |
+| Ends do not wait for a batch that goes anyway (b3fa4c1, 64322be) | 3.05 |
+| A scheduler does not pause for 20 ms after a small round (b3fa4c1) | 2.65 |
+| An idle leader speaks every 3 ms, not 15 (b3fa4c1) | 2.0 |
+| The leader does not wait 1 ms for the round's other batches (c9cca47) | 1.85 |
+| Answers are written as they come, not a millisecond apart (64322be) | 1.7 |
+
+What is left is mostly waking up. At this size a report and its answer cost 100 µs, since each finds its core asleep and its caches cold.
 
 An end waits up to 40 ms and a kill 24, unless 32 kills have gathered. `kill_seen` p50 is 15 ms in the surge for it. An idle pool's first request waits for nothing.
 

@@ -31,3 +31,32 @@ joined by tunnels in user space, which drop packets in a burst. The steps are si
 
 In the last, agents left 0.25 s sooner, but all within 100 ms. Commits then took up to 1.2 s, although the brokers used under two of their four cores, and
 the tunnels counted dropped packets. My guess until then had been CPU. Agents now spread their move over 150 ms.
+
+## Results
+
+`sublet bench scenarios/rush-silent-leader.yaml`. The target is 1.5 s. The build before (7105653) also had an unfinished lending rule that killed
+over twice as many containers, but its gap is the 5 s of silence at any load.
+
+| | before | after |
+| --- | --- | --- |
+| 20,000 nodes on seven machines | 5.3 s, 5.1 s | 2.45 s, 2.65 s, 1.7 s (3246f07): **a miss** |
+| 4,000 nodes on one machine of 8 cores | 5.1 s | 0.93 s, 0.90 s (8abb798) |
+
+In the first run across machines, the leader was replaced within 0.46 s and the agents had left by 0.9 s. The rest is 6,700 new links in the middle of the surge.
+The tunnels seem to be the limit there, but 20,000 nodes were not run without them.
+
+## Busy hosts and lost packets
+
+The same fleet with no surge, on seven machines. Each row is one run, and counts the links that agents lost.
+
+| build | 8 busy loops on each broker's 4 cores, for 60 s | 10% of every machine's packets lost |
+| --- | --- | --- |
+| Before (7105653) | About 4,600 | About 50,000 in 120 s, and 355 containers killed as their leases ran out |
+| Warnings; brokers keep their agents while none has the ledger (2061274) | Next to none | 2,025 in 95 s |
+| The same, with one warning for a deposed leader only while it had seemed steady (8abb798) | About 60 | About 9,100 in 80 s |
+| A run of elections or outages also lengthens the waits (887ff77) | Not run | 50 in 145 s |
+
+Before, a stall of the ledger made every broker hang up after 5 s, and then refuse the agents that dialled. The middle rows lost links at elections: a silence
+that all brokers shared taught them nothing, so each deposed leader lost about half of its agents.
+
+Lost packets still slow the ledger. The last run had 15 elections, and `place` had a p99 of 1.9 s; in the other three it was 20 s or more.

@@ -42,15 +42,23 @@ func (r *reclaim) run() (hurry bool) {
 	if v.count == 0 {
 		return false
 	}
-	// Victims that crowd the services even at idle priority would only do so for longer. Each makes their work dearer.
-	const dearer = 3
-	idly, idle := v.killed*r.idlePace(), max(r.breaker.idle, r.Loan.capacity/100)
-	crowding := v.killed > 0 && (r.hurts(idly*(1+mostInterference/2*(r.Loan.capacity-idle)/idle)) || r.breaker.crowded && r.hurts(dearer*idly))
-	hurry = racing || draining || crowding || r.orders.Deadline >= Due || v.oldest > overdue || resting && r.hurriedAt != 0
+	hurry = racing || draining || r.crowding(v) || r.orders.Deadline >= Due || v.oldest > overdue || resting && r.hurriedAt != 0
 	if hurry && r.hurts(v.count) && (v.fresh || !resting && !r.stalled()) {
 		r.bringForward(Restore + calm)
 	}
 	return hurry
+}
+
+// crowding reports whether victims crowd the services even at idle priority. They would only do so for longer.
+func (r *reclaim) crowding(v victims) bool {
+	idle, count := max(r.breaker.idle, r.Loan.capacity/100), v.killed
+	if idle < r.Loan.capacity/8 { // Then even those that exited, and are under batch's quota, are too many.
+		count = v.count
+	}
+	const dearer = 3
+	idly := count * r.idlePace()
+	felt := idly * (1 + mostInterference/2*(r.Loan.capacity-idle)/idle) // Each makes the services' work dearer.
+	return count > 0 && (r.hurts(felt) || r.breaker.crowded && r.hurts(dearer*idly))
 }
 
 // ration drops the planner's evictions beyond what the services could bear, were they to want all their CPU now.

@@ -23,7 +23,7 @@ func (r *reclaim) forOverdraft(ahead time.Duration) {
 	if max(Allocated(r.containers).CPU, milli(r.offers.offered)) <= most {
 		r.borneAt = r.now
 	}
-	if r.Loan.Cost > r.bearable() { // Then forLoad goes first.
+	if r.Loan.Cost > r.bearable() || ahead == 0 && r.breaker.open(r.now) { // Then forLoad, or the calm, goes first.
 		ahead -= rounds
 	}
 	if r.now.Sub(r.borneAt)+ahead >= overdrawnFor {

@@ -81,8 +81,14 @@ func (c *collapser) step(now mono.Time, containers []host.Container, loan *envel
 		clear(c.paused)
 	}
 	// The oldest have the first claim on the room that is left.
-	room := loan.Room()
-	for i := 0; i < len(containers) && paused; i++ {
+	// Containers that wait for slow sweepers hold small pages that will soon be huge, so the room is more than it seems.
+	room, sweeping := loan.Room(), 0
+	for i := range containers {
+		if k := &containers[i]; !k.Collapsed && k.Huge > 0 && now.Sub(k.Started) >= hopelessAt && !d.Evicting(k) {
+			sweeping++
+		}
+	}
+	for i := 0; i < len(containers) && paused && sweeping < 2; i++ {
 		k := &containers[i]
 		if k.Paused && !d.Evicting(k) && !loan.Claim(k, usualHuge, &room) && now.Sub(k.Started) >= hopelessAt && k.CPU < time.Second {
 			c.evict(k, containers, loan, d)

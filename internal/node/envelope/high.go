@@ -113,13 +113,13 @@ func (n *Loan) Claim(k *host.Container, huge float64, room *Room) bool {
 	case n.Teardown(&whole) > growUpTo*n.mostLongest || cost > room.Cost:
 		return false
 	case cost <= room.AtRisk && slow <= room.Slow:
-		room.AtRisk, room.Slow = room.AtRisk-max(0, cost), room.Slow-max(0, slow)
+		room.AtRisk, room.Slow = room.AtRisk-cost, room.Slow-max(0, slow)
 	case float64(n.toShelter(k)) <= room.Slow:
 		room.Slow -= float64(n.toShelter(k))
 	default:
 		return false
 	}
-	room.Cost -= max(0, cost)
+	room.Cost -= cost
 	return true
 }
 

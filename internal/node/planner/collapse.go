@@ -22,7 +22,7 @@ const (
 	stuckFor, hopeFor = time.Second, 2500 * time.Millisecond
 	// hopelessAt is the age at which one that has done next to nothing is evicted, if its request could not fit even
 	// with usualHuge of it in huge pages.
-	hopelessAt, usualHuge = 3 * time.Second, 0.97
+	hopelessAt, usualHuge = 7 * time.Second, 0.97
 	// After mostEvicted such evictions in about half a minute, the offer stays at what batch holds. It regrows by this
 	// share of the machine each second.
 	mostEvicted, regrow = 8, 0.005
@@ -75,7 +75,7 @@ func (c *collapser) step(now mono.Time, containers []host.Container, loan *envel
 	if !short && c.evicted < mostEvicted/2 {
 		c.most = unbounded
 	} else if paused && loan.Room().AtRisk < full*loan.Budget {
-		c.most = min(c.most, envelope.Total(containers, d.live).Memory)
+		c.most = min(c.most, envelope.Allocated(containers).Memory)
 	}
 	if !running || !paused {
 		clear(c.paused)
@@ -84,13 +84,13 @@ func (c *collapser) step(now mono.Time, containers []host.Container, loan *envel
 	// Containers that wait for slow sweepers hold small pages that will soon be huge, so the room is more than it seems.
 	room, sweeping := loan.Room(), 0
 	for i := range containers {
-		if k := &containers[i]; !k.Collapsed && k.Huge > 0 && now.Sub(k.Started) >= hopelessAt && !d.Evicting(k) {
+		if k := &containers[i]; !k.Collapsed && k.Huge > 0 && now.Sub(k.Started) >= hopelessAt/2 && !d.Evicting(k) {
 			sweeping++
 		}
 	}
 	for i := 0; i < len(containers) && paused && sweeping < 2; i++ {
 		k := &containers[i]
-		if k.Paused && !d.Evicting(k) && !loan.Claim(k, usualHuge, &room) && now.Sub(k.Started) >= hopelessAt && k.CPU < time.Second {
+		if k.Paused && !d.Evicting(k) && !loan.Claim(k, usualHuge, &room) && hopeless(now, k) {
 			c.evict(k, containers, loan, d)
 			return
 		}
@@ -102,6 +102,12 @@ func (c *collapser) step(now mono.Time, containers []host.Container, loan *envel
 			return
 		}
 	}
+}
+
+// hopeless reports whether a container that does not fit has had its chance, and has nothing to lose.
+func hopeless(now mono.Time, k *host.Container) bool {
+	age := now.Sub(k.Started)
+	return k.CPU < time.Second && (age >= hopelessAt || k.Collapsed && age >= hopelessAt/2)
 }
 
 // stuck reports whether a paused container is better off on another node.
@@ -135,7 +141,7 @@ func (c *collapser) evict(k *host.Container, containers []host.Container, loan *
 		"were huge pages, and services may claim all but %v", k.Huge, k.Memory, loan.Unrequested), 0)
 	// One container that won't turn huge says nothing of the next.
 	if c.evicted++; c.evicted >= mostEvicted {
-		c.most = envelope.Total(containers, d.live).Memory
+		c.most = max(k.Request.Memory, envelope.Total(containers, d.live).Memory)
 	}
 }
 

@@ -31,17 +31,11 @@ type Added struct {
 	Submission
 }
 
-// mostSpare keeps one large job from leaving a large buffer behind.
-const mostSpare = 1 << 16
-
 // Unsaved returns the changes since its last call. From then on it fills the slices of spare, which may be zero.
 func (c *Core) Unsaved(spare Changes) Changes {
 	c.observer.Flush()
 	changes := c.unsaved
 	changes.Mark, changes.Jobs, changes.Usage = c.mark(), c.unsavedJobs(), c.unsavedUsage()
-	if cap(spare.Tasks) > mostSpare {
-		spare.Tasks = nil
-	}
 	clear(spare.Added)
 	clear(spare.Tasks)
 	c.unsaved = Changes{Added: spare.Added[:0], Tasks: spare.Tasks[:0]}

@@ -33,7 +33,10 @@ func (s *Scheduler) GetJob(ctx context.Context, who pki.Identity, id TaskID) (*p
 
 // CancelJob cancels each task of a listed job, and returns it.
 func (s *Scheduler) CancelJob(ctx context.Context, who pki.Identity, id TaskID) (*pb.Job, error) {
-	return s.onJob(ctx, who, id, (*Core).CancelJob)
+	return s.onJob(ctx, who, id, func(c *Core, now mono.Time, id TaskID) {
+		expectRows(int(c.Job(id).GetQueued()))
+		c.CancelJob(now, id)
+	})
 }
 
 // onJob runs f if the caller may see a job, and returns the job once all that it shows is stored.

@@ -205,6 +205,7 @@ func (t *term) admitJob(now mono.Time, who pki.Identity, j *newJob, row *pb.JobR
 		}
 	}
 	row.Job.Team, row.Job.After = team, waits
+	expectRows(j.tasks)
 	t.core.SubmitJob(now, row, placement.ShapeOf(j.spec), j.parts)
 	id := TaskID(row.GetJob().GetId())
 	if failed != 0 {

@@ -232,7 +232,9 @@ func (t *term) saveOnce(ctx context.Context, last *Changes) (err error) {
 		close(saved)
 	})
 	clear(changes.Added) // An idle queue keeps no spec alive.
-	last.Parts, last.Jobs = nil, nil
+	if last.Parts, last.Jobs = nil, nil; cap(last.Tasks) > largeChange {
+		last.Tasks = nil // One large job must not leave a large buffer behind.
+	}
 	return nil
 }
 

@@ -18,6 +18,7 @@ nobody could say why the whole should hold.
 | Bound the loan in bytes | Must price every byte as a small page | 6 to 13 GiB on 32 cores | Dropped on paper |
 | Bound the loan in core-seconds, and make pages huge | See below | `rush` 0.77 | Chosen |
 | The same, with twice the stall allowed | Guards break | +0.05 | Dropped |
+| The same, with 0.8 s to catch up in place of 1.7 | 11 of 10,500 surges fail, against 23 | `rush` -0.02, swinging heaps -0.10, `real-node` -0.20 | Dropped: it does not reach zero either. At 1.2 s the losses are 0, 0.05 and 0.09 |
 | The same, with no bound | `restore` breaks | Calm nodes 0.96, against 0.93 | Dropped |
 
 The first version is 53ead39. 417ae3e is the last with its tuning switches, which repeat the figures below.
@@ -86,4 +87,7 @@ grants to say how many small pages a node can still take, so that the scheduler 
 
 - That memory would be the hard part. Most failures were CPU: victims at idle priority still delay a service that has under 5% of the machine to spare.
 - That a restart should assume the worst. The worst-case reaction was itself the fault.
+- That the planner's margins for noise were what small nodes lacked. Halving them gave 6 cores at 75% 0.40 for 0.34, and broke `rush`'s `slo_miss` fourfold.
+- That a cap in the simulator could stand for the agent. For half an hour it held batch to its requests, collapses included, which a kernel does not.
+  The independent check found it. The agent now stops collapses above its target, and keeps the grant's CPU while it can't write a limit.
 - That lines for growth alone would keep the bounds. Containers that grow together raise the price of each other's small pages.

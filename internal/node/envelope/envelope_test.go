@@ -152,6 +152,17 @@ func TestAVictimBesideAnIdleServiceCutsNoNoticeShort(t *testing.T) {
 	}
 }
 
+func TestAGapInTheLooksIsNoSignOfABusyMachine(t *testing.T) {
+	m := newMachine(size(32, 128), size(32, 100))
+	m.add(size(1, 1), grant.GiB, grant.GiB)
+	m.sample.At = m.sample.At.Add(48 * time.Second)
+	for range 100 {
+		if o := m.step(); len(o.Evict) > 0 {
+			t.Fatalf("it evicted %+v", o.Evict)
+		}
+	}
+}
+
 func TestAHeldServiceWaitsUntilItsVictimsAreGone(t *testing.T) {
 	m := newMachine(size(32, 128), size(8, 32))
 	for range 10 {

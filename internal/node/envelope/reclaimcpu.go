@@ -19,6 +19,9 @@ func (r *reclaim) forStarvation(ahead time.Duration) {
 
 // forOverdraft brings allocations within three times the idle cores, before they have passed that for a minute.
 func (r *reclaim) forOverdraft(ahead time.Duration) {
+	if r.Load.Span == 0 { // Nothing has been read since a gap.
+		return
+	}
 	most := milli(3 * r.Load.surelyIdle())
 	if max(Allocated(r.containers).CPU, milli(r.offers.offered)) <= most {
 		r.borneAt = r.now

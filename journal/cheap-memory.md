@@ -42,6 +42,17 @@ Blocks are found through `smaps` and `pagemap`, which every kernel has; `PAGEMAP
 Two first guesses were wrong. Each job of 100 ms read `smaps` again, which walks every small page: a starved sweeper then did one block a job, and `real-node` harvested 0.07 against 0.2.
 And a sweeper with a whole core's weight starved a container that had requested a tenth of one. It now has half of its container's weight, or all of it while that is paused.
 
+## The surge
+
+`go test ./internal/node/daemon -run '^$' -bench Surge -benchtime 1x`, at d523ebc. A service jumps from 45% of 8 cores to 95%, and takes 16.6 GiB of a node of 17. Eight tasks that turn huge hold 15.6.
+
+| The service's pages | Runs | Spell of at most 500 ms | Longer, while over a quarter of a core was stolen | Longer otherwise | The node had filled only to 13.6-14.3 GiB |
+| --- | --- | --- | --- | --- | --- |
+| Small | 20 | 19 | 1 (1.1 s) | 0 | 2 |
+| Huge | 10 | 8 | 1 (1.5 s) | 1 (0.7 s) | 3 |
+
+Tasks that refuse huge pages are lent at most about 1.4 GiB. The service then takes pages that the host has to back, and that alone can make a spell of seconds, so those runs show little.
+
 ## What real programs lose
 
 `go test ./internal/node/daemon -run '^$' -bench Pauses -benchtime 1x`: four copies on 8 cores and 16 GiB, beside an idle service that requests all of it. One run each, on different machines.

@@ -14,8 +14,9 @@ import (
 
 func TestAPodStartsOnlyOnceBatchHasMadeRoom(t *testing.T) {
 	needGuest(t)
-	const request = 2 * grant.GiB // Beside the kubelet's threshold and the other pods, that leaves under 1 GiB of 4.
+	const request = 2 * grant.GiB // Beside the kubelet's threshold and the other pod, that leaves under 1 GiB of 4.
 	n := newKubeNode(t, "v2")
+	n.Kubectl("delete", "pod", "growing", "--grace-period=1") // Beside its request, the kubelet would not admit the new pod.
 	n.restartAgent("")
 	n.startBatch()
 	// The pod's first act is to read how much memory batch holds.

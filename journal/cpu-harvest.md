@@ -3,7 +3,8 @@
 Beside nginx and PostgreSQL, 842e5b7 harvested 0.60 to 0.65 and raised the ordinary p99 by half or more. A plain `cpu.idle` cgroup harvested
 0.90 and left it alone. The goal was 0.85, a p99 within 1.15 of alone, and no longer spell in a step than alone.
 
-**The harvest goal is missed.** The roofline below says why.
+**The harvest goal is missed, and harvest is no higher than 842e5b7's.** The ordinary tail is now about that of the services alone. The roofline says why both
+can't be had, and [the last runs](#the-last-runs) have the figures.
 
 All timings are from AMD EPYC virtual machines, Linux 7.3 and cgroup v1. "Real programs" is `sublet bench-programs`. "The small rig" was a throwaway:
 8 cores, one queue of Poisson requests served by 8 threads, and spinning batch threads, for 3 to 5 s a run.
@@ -119,3 +120,50 @@ a task that needs one block waits behind all that they have queued.
 
 Two first tries were wrong. The limit was lifted only for hurried victims, and a writer that was killed in `fsync` outlived its kill by over 10 s.
 And one stray wait of a database that only reads brought the limit for 30 s, which stopped all batch.
+
+## The last runs
+
+`sublet bench-programs --data 1Gi --warm-up 15s`, at d3eb0be, on three nodes of 8 cores at once in a 32-core virtual machine. The machine's speed drifts, so a harvest is good only to
+about 0.1, not the 0.03 that was meant. "Used" is batch's share of the idle CPU, which needs no valuing.
+
+The default services and batch, with `--phase 28s`. **The host was overloaded:** it took up to 1.3 cores from a node in a second, and the step reached 76 to 87%. No spell here shows anything.
+
+| Three runs | Harvest | Used | nginx's p99 at the ordinary load, ms | Its longest spell, s |
+| --- | --- | --- | --- | --- |
+| Alone | | | 19.6, 13.3, 18.2 | 3, 1, 10 |
+| Plain `cpu.idle` | 0.66, 0.71, 0.68 | 0.86, 0.92, 0.85 | 18.3, 12.5, 17.5 | 3, 3, 12 |
+| 842e5b7 | 0.50, 0.53, 0.53 | 0.61, 0.62, 0.66 | 36.3, 32.6, 31.6 | 6, 11, 1 |
+| Sublet | 0.42, 0.59, 0.38 | 0.55, 0.63, 0.57 | 14.1, 18.1, 13.5 | 0, 7, 2 |
+| Sublet, with targets | 0.37, 0.32, 0.59 | 0.51, 0.49, 0.64 | 14.0, 18.6, 16.9 | 2, 10, 10 |
+
+On a quiet host, with `--phase 18s` or `20s`, one run a row unless two are given. Sublet has targets. No run had a spell, but for one of 2 s under 842e5b7.
+
+| Services and batch | Contender | Harvest | Used | nginx's ordinary p99, ms (alone) |
+| --- | --- | --- | --- | --- |
+| The default, at 1070db0 | Plain `cpu.idle` | 0.75 | 0.95 | 10.3 (9.1) |
+| | 842e5b7 | 0.56 | 0.69 | 22.3 |
+| | Sublet | 0.64, 0.75 | 0.72, 0.77 | 7.9, 7.2 |
+| The default | Plain `cpu.idle` | 1.04 | 0.97 | 6.2 |
+| | Koordinator's rules | 0.32 | 0.31 | 9.5 |
+| | Sublet, offering 1.7 times the idle CPU | 0.81 | 0.86 | 8.5 |
+| nginx and Redis; xz, ffmpeg and sort (not tuned on) | Plain `cpu.idle` | 1.05 | 0.95 | 6.2 (9.3) |
+| | Sublet | 0.72 | 0.76 | 9.1 |
+| One-thread tasks, at 1070db0 | Plain `cpu.idle` | 0.59 | 0.93 | 9.6 (9.4) |
+| | 842e5b7 | 0.61 | 0.74 | 18.9 |
+| | Sublet | 0.50 | 0.69 | 8.8 |
+| | Sublet, offering 1.7 times the idle CPU | 0.86 | 0.93 | 7.0 |
+| A table of 7 GiB in the page cache; sorts of 4 GiB | Sublet | **0.00** | 0.47 | 9.7 (10.6) |
+
+**Offering more than is idle is what reaches the goal,** at no cost in tail that these runs show. It was only an experiment, a one-line change that breaks `overlent`.
+
+In the run with Redis, the 0.28 that Sublet missed was: 0.13 left idle at the ordinary load, for want of threads; 0.10 left as the services' margin in the step; and 0.04 spent on kills, sweeps and slower work.
+
+Beside the large sorts PostgreSQL kept its cache (7.3 ms, against 6.8 alone), but no sort finished: there were six kills, whose reasons I did not record.
+
+## `real-node` fell
+
+It harvested 0.13 at d3eb0be, against 0.62 at 842e5b7 and a goal of 0.70, and broke the guards on `slowdown` and `restore.cpu`. Fourteen runs of one 7-core node, at 2061274, gave 0.05 to 0.23;
+thirteen broke `slowdown`. Memory decides it. Two kills in three are for memory, and the simulator gave 0.24 for the same file. On these virtual machines a cold huge page also costs
+4.6 s a GiB, against 0.05 for a warm one, so sweeps took about half of batch's CPU.
+
+Two of those runs, and probably one of two on the large machine, broke `over_grant`: idle sweepers held 4 MiB each under a grant of no memory. They now go with the last container.

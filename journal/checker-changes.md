@@ -59,7 +59,7 @@ That is what the kernel keeps of removed cgroups. It fired `over_grant` against 
 ## The paused machine's memory (3c628cb)
 
 The change made the simulated machine gentler: a paused service wakes with the memory that it had, and not with the load of the
-present. It was reviewed by someone who did not write it. **It is right, and stays.** A frozen process allocates nothing, and
+present. It was reviewed by a model that did not write it. **It is right, and stays.** A frozen process allocates nothing, and
 the old rule asked for more than any machine can do. It changes no limit, and only runs that pause whole machines.
 
 The test was 100 simulated nodes, paused for 7 s across a surge in which the services take 90 GiB in 5 s, at ffe26ff.
@@ -78,7 +78,7 @@ machines, has no violation, and neither do seeds 1 to 20,000 and 100,001 to 120,
 
 ## Later changes to tests
 
-Each followed a failure, and was reviewed by someone who wrote neither it nor the code.
+Each followed a failure, and was reviewed by a model that wrote neither it nor the code.
 
 | Change | As strict as the promise? | What was done |
 | --- | --- | --- |
@@ -138,7 +138,7 @@ Each was checked by a model that had written neither it nor the code that it jud
 
 ## Changes to the audit
 
-Each was read by someone who wrote neither it nor the code that it judges.
+Each was read by a model that wrote neither it nor the code that it judges.
 
 | Change | As strict as the promise? | What was done |
 | --- | --- | --- |
@@ -152,7 +152,7 @@ A third reading of 791a270, c9b9379 with 4e5319f, and cdcd60b agreed with each o
 
 ## A message is dated by its arrival (1d24e85, b79ea95, 26c20e9)
 
-Read by someone who wrote neither it nor the code that it judges. **It is as strict as the promise, and stays.** The promise bounds when a broker sends.
+Read by a model that wrote neither it nor the code that it judges. **It is as strict as the promise, and stays.** The promise bounds when a broker sends.
 
 | Question | Answer |
 | --- | --- |
@@ -164,7 +164,7 @@ Read by someone who wrote neither it nor the code that it judges. **It is as str
 
 ## Pages in lock step (9d66ab8)
 
-Read by someone who wrote neither it nor the code that it judges. **It is as strict as the scenario, and stays. On a host with cold pages it is
+Read by a model that wrote neither it nor the code that it judges. **It is as strict as the scenario, and stays. On a host with cold pages it is
 gentler than what it replaced.**
 
 | Question | Answer |
@@ -177,7 +177,7 @@ gentler than what it replaced.**
 
 ## Hurried and gentle victims (910a259, c645266)
 
-Read by someone who wrote neither it nor the code that it judges. **It is not as strict as the measurements that it cites.** With neither flag set
+Read by a model that wrote neither it nor the code that it judges. **It is not as strict as the measurements that it cites.** With neither flag set
 the machine is as it was. Gentle victims are slower than before, and hurried ones take the services' cores, which no victim did. But both free
 memory faster than [the kernel did](memory-race.md#what-a-kernel-does):
 

@@ -204,7 +204,7 @@ had 3 nodes of one core and 2 GiB, 60 new ids a second, and 28 faults.
 
 Seeds 8 and 9 were new, were run once each and side by side, after the last change to the product, by someone who wrote neither it nor the
 audit. Beside them, seeds 400,001 to 500,000 of the search (simulated) had no failure. The audit's nodes have one core and it measures no latency,
-so these passes do not undo the [missed restore](../docs/figures.md#a-real-kernel) on a larger real node.
+so these passes do not undo the [missed restore](figures-of-842e5b7.md#a-real-kernel) on a larger real node.
 
 465b9c1 changed how a real node kills, so the audit ran again at f990e0d, on seed 10, beside a benchmark and the tests. All 22 checks held.
 
@@ -267,7 +267,7 @@ with larger tasks), and the leanest minute was 0.37.
 
 ## The final code (887d430)
 
-[The figures](../docs/figures.md#the-audit) have the results. Nothing was run again, and nothing was fixed after them.
+[The figures](figures-of-842e5b7.md#the-audit) have the results. Nothing was run again, and nothing was fixed after them.
 
 **A wide skew hides a late wake.** The record of the eight machines holds on all 29 checks at `--skew 155ms`, which earlier machines had needed. These differed by at most 24 ms,
 and at 25 ms `ended-means-gone` has nine findings. The pause's end was recorded about 110 ms before the machine woke, which explains four. The other five are real, on the

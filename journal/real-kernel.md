@@ -3,7 +3,7 @@
 This is the rule up to 842e5b7. [Getting the idle CPU to real programs](cpu-harvest.md) has what replaced its firm hold.
 
 The target for `scenarios/real-node.yaml` is a harvest of 0.55 inside the guards. The first rule that passed every simulation
-harvested 0.16 there, with spells of up to 2.2 s. It is now about 0.6. [Figures](../docs/figures.md#a-real-kernel) has the last runs.
+harvested 0.16 there, with spells of up to 2.2 s. It is now about 0.6. [Figures](figures-of-842e5b7.md#a-real-kernel) has the last runs.
 
 All runs: a 32-core AMD EPYC virtual machine, cgroup v1; Linux 6.18 for the first series and 7.3 after.
 

@@ -2,7 +2,7 @@
 
 The aim was `rush-100k` on about 100 machines, then on 1,000, and five fault scenarios at 20,000 nodes on three seeds each. All ran and kept the promises.
 At 100a219, **100,000 nodes met every speed goal on 100 machines, and missed `kill_seen`, `place` and one guard on 1,000**. Each is one run, and neither was repeated.
-[250,000 nodes](quarter-million.md) came later. [The figures](../docs/figures.md#scale) have the results. This says what failed on the way, and what limits the fleet.
+[250,000 nodes](quarter-million.md) came later. [The figures](figures-of-842e5b7.md#scale) have the results. This says what failed on the way, and what limits the fleet.
 Nodes are simulated unless it says otherwise; brokers, ledger, scheduler, sockets and TLS are real.
 
 ## Machines

@@ -320,7 +320,7 @@ The ranges of `kill_seen` and of `rush`'s `place` overlap, so neither counts as 
 
 ## The whole files
 
-887d430, unchanged, once each on the quiet machine. [The figures](../docs/figures.md#the-control-plane) have them: every speed goal is met, with no violation.
+887d430, unchanged, once each on the quiet machine. [The figures](figures-of-842e5b7.md#the-control-plane) have them: every speed goal is met, with no violation.
 `rush` misses its harvest (0.874 of the ceiling, against 0.88) and its rework (0.104, against 0.08). In `churn` a process of nodes once waited 279 ms for a CPU.
 At 26c20e9, single runs gave `kill_seen` p99 29.5 ms and `place` p99 15.2 ms in `rush`, gaps of 620 ms (killed) and 4,650 ms (frozen), and 39,254 a second at 61 ms in `churn`.
 The 32,439 here is 17% below that. They were different machines, and the baseline's own rate ranged from 25,300 to 35,200 within one sitting, so we can't say that the code slowed.

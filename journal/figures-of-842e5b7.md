@@ -1,7 +1,9 @@
-# Figures
+# The figures of 842e5b7
+
+These were published before the envelope. The simulated ones are from a kinder machine, so they don't compare with [today's](../docs/figures.md).
 
 Except under [Scale](#scale) and [Under faults](#under-faults), everything was measured on a 32-core AMD EPYC virtual machine. Nodes are simulated, except under
-[The audit](#the-audit) and [A real kernel](#a-real-kernel). [Reports](reports.md) defines each figure, and the guards that a run must keep to count.
+[The audit](#the-audit) and [A real kernel](#a-real-kernel). [Reports](../docs/reports.md) defines each figure, and the guards that a run must keep to count.
 
 ## Harvest
 
@@ -17,7 +19,7 @@ No seed here was tuned on. Every guard held unless the row says otherwise. Misse
 | `rush-noisy`; **`restore` p99 was 900-1,000 ms** | 2,000 | 0.713-0.717 | 0.829-0.834 | | 0.131-0.136 | |
 
 - `rush` and `hover` each reached their harvest on one seed of three. The whole of `rush` in real time, [below](#the-control-plane), did not.
-  [The journal](../journal/lending.md#what-stands-in-the-way) says what stands in the way.
+  [The journal](lending.md#what-stands-in-the-way) says what stands in the way.
 - `rush-noisy` is `rush` with CPU counters that scatter as a real kernel's do. The other rows have smooth ones, which flatter harvest.
 - `hover` had at most 2.8 kills and 18.7 reversals a node-hour; the goals are 3 and 20.
 - `rush-delay`, `rush-faults` and `rush-failover` kept 97.7%, 99.9% and 100% of `rush`'s harvest; the goals are 90%, 85% and 97%.
@@ -33,7 +35,7 @@ Other fleets, at a fifth of their size and on seed 74, held every guard and reac
 
 Of 480 random, harsh surges (`sublet search --surges --count 480`), **20 broke a promise, and 160 a guard**. In those 20, the services went to nearly all of
 the CPU and took their memory back within seconds. Lending about a third of a GiB a core at most broke none, and harvested 0.64 of the ceiling in place of 0.83.
-[The journal](../journal/memory-race.md) has more.
+[The journal](memory-race.md) has more.
 
 ### Beside other systems' rules
 
@@ -77,7 +79,7 @@ The cut leaves out `rush`'s cheapest minutes, so its cores are above the whole r
 | `churn`: finished a second; the goal is 20,000 | 27,100, 27,600, 33,000 | 30,000, 25,300, 35,200 |
 | `churn`: `place` p99; the goal is 100 ms | 86, 71, 67 ms | 178, 174, 138 ms |
 
-Most kills fall within three seconds, so one stall in them sets `kill_seen` p99. The rest are single runs, which [the journal](../journal/speed.md) describes.
+Most kills fall within three seconds, so one stall in them sets `kill_seen` p99. The rest are single runs, which [the journal](speed.md) describes.
 
 | What | Figure | Goal |
 | --- | --- | --- |
@@ -119,7 +121,7 @@ may differ in speed by a factor of 2. Each column is one run, on seed 1, and all
   The simulated nodes were on 966 machines of one core. The real services' p99 was 19 ms, and their nodes' harvest 0.46. **They missed their target in 1.5% of the worst minute,
   where the guard allows 1%**, and their longest `restore` was 1.5 s.
 - **What gives first is the margin at 100,000 nodes in a surge.** The same program took about twice the goals for `kill_seen` and `place` on the 1,000 machines, where the host took 10% of the
-  leader's CPU and the scheduler's was busier. Split a larger fleet into pools, which have a scheduler each. [The journal](../journal/scale.md) has the next limits, and the runs that failed.
+  leader's CPU and the scheduler's was busier. Split a larger fleet into pools, which have a scheduler each. [The journal](scale.md) has the next limits, and the runs that failed.
 
 ## Under faults
 

@@ -58,6 +58,8 @@ within the budget add up to 2.1 s. On a node of 4 cores with no probe, a second 
 | Reserving room for the older of the paused containers | `rush`'s `slowdown` guard breaks more often; -0.004 with it |
 | Shutting the offer while the loan is full and a container is paused | On 3 cores with tasks of 64 to 128 MiB, 4,900 kills a node-hour for 190, and 0.89 for 0.94. `rush` does not change |
 | Keeping it shut for as long as evictions are frequent | With only tasks of 5 GiB that stay small, 2,600 kills a node-hour for 700. `rush` +0.008 |
+| Evicting a paused container that has done nothing in 9 s, or 1.5 s a GiB | `hover` breaks its `slowdown` guard |
+| No more of the planner's victims at once than 0.8 of the idle cores | In `rush` at 600 nodes, 7 spells of 300 ms for 3. The guard allows 1, and noise alone makes that one |
 | Killing further ahead when growth outruns the victims | No change. Deleted |
 | Giving up CPU ahead of a ramp | `rush` +0.006, `hover` +0.007. Deleted |
 | Collapsing every container, needed or not | No change in simulation. On a virtual machine whose host had not backed its pages, it cost half of batch's CPU. Deleted |
@@ -71,8 +73,8 @@ Most of the planner's mechanisms earned their place in the table above.
 - **Keeping part of the budget for containers that turn huge.** No gain.
 - **Keeping the offer shut for longer after an eviction.** A fifth fewer evictions, for -0.012 of `rush`.
 - **Counting the head start from the services' recent peak.** On heaps that swing, rework fell from 0.021 to 0.001. `rush` lost 0.017.
-- **Evicting whatever has done no work at 9 s.** It holds the `slowdown` guard in `hover`, since that counts only containers of 10 s or more. But where
-  collapsing is slow, no large task would ever run. It would serve the figure, and not the user.
+- **Evicting whatever has done no work at 8 s, whatever its size.** It also holds the `slowdown` guard in `large-tasks` and `memory-bound`, since that counts
+  only containers of 10 s or more. But no task of over 14 GiB would ever run. It would serve the figure, and not the user.
 - **Freeing one victim with several threads** (`process_mrelease`; real kernel, 6 GiB of small pages). 7.7 GiB/s became 13.7 with one helper, and 15.6 to 17
   with three to eight, at two to four times the CPU. CPU is what the budget lacks.
 

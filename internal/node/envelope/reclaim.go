@@ -61,12 +61,15 @@ func (r *reclaim) crowding(v victims) bool {
 	return count > 0 && (r.hurts(felt) || r.breaker.crowded && r.hurts(dearer*idly))
 }
 
-// ration drops the planner's evictions beyond what the services could bear, were they to want all their CPU now.
+// ration drops the planner's evictions beyond what the services could bear, were they to want all their CPU now, and
+// beyond as many victims as their idle cores can take. The planner will ask again.
 func (r *reclaim) ration() {
-	var cost float64
+	const perIdleCore = 0.8
+	var cost, cores float64
+	busy := func(k *host.Container) float64 { return min(1, r.Loan.Teardown(k)/host.Step.Seconds()) }
 	for i := 0; i < len(r.containers) && len(r.orders.Evict) > 0; i++ {
 		if k := &r.containers[i]; k.Phase > host.Live {
-			cost += r.Loan.Teardown(k)
+			cost, cores = cost+r.Loan.Teardown(k), cores+busy(k)
 		}
 	}
 	r.orders.Evict = slices.DeleteFunc(r.orders.Evict, func(e Eviction) bool {
@@ -74,11 +77,11 @@ func (r *reclaim) ration() {
 		if i < 0 || r.containers[i].Phase != host.Live {
 			return i < 0
 		}
-		more := r.Loan.Teardown(&r.containers[i])
-		if cost > 0 && cost+more > r.Loan.Budget {
+		k := &r.containers[i]
+		if cost > 0 && (cost+r.Loan.Teardown(k) > r.Loan.Budget || cores+busy(k) > perIdleCore*r.breaker.idle) {
 			return true
 		}
-		cost += more
+		cost, cores = cost+r.Loan.Teardown(k), cores+busy(k)
 		return false
 	})
 }

@@ -36,6 +36,7 @@ const (
 // collapser decides whose memory is made huge, and gives up on the containers that the envelope won't let grow.
 type collapser struct {
 	most    grant.Bytes            // The offer that the loan had room for, when it last had none left.
+	least   grant.Bytes            // Its floor. An empty node must still fit such a container, however the offer is rounded.
 	evicted float64                // Lately.
 	paused  map[container.ID]pause // When each last grew, or could still hope to.
 
@@ -45,8 +46,8 @@ type collapser struct {
 }
 
 type pause struct {
-	since  mono.Time
-	memory grant.Bytes
+	since        mono.Time
+	memory, huge grant.Bytes
 }
 
 func newCollapser() collapser { return collapser{most: unbounded, paused: map[container.ID]pause{}} }
@@ -75,12 +76,21 @@ func (c *collapser) step(now mono.Time, containers []host.Container, loan *envel
 	if !short && c.evicted < mostEvicted/2 {
 		c.most = unbounded
 	} else if paused && loan.Room().AtRisk < full*loan.Budget {
-		c.most = min(c.most, envelope.Allocated(containers).Memory)
+		c.most = min(c.most, max(c.least, envelope.Allocated(containers).Memory))
 	}
 	if !running || !paused {
 		clear(c.paused)
 	}
-	// The oldest have the first claim on the room that is left.
+	if !paused {
+		return
+	}
+	if k := c.giveUpOn(now, containers, loan, d); k != nil {
+		c.evict(k, containers, loan, d)
+	}
+}
+
+// giveUpOn picks a paused container to evict, or nil. One goes at a time, as that may make room for the others.
+func (c *collapser) giveUpOn(now mono.Time, containers []host.Container, loan *envelope.Loan, d *Decision) *host.Container {
 	// Containers that wait for slow sweepers hold small pages that will soon be huge, so the room is more than it seems.
 	room, sweeping := loan.Room(), 0
 	for i := range containers {
@@ -88,20 +98,25 @@ func (c *collapser) step(now mono.Time, containers []host.Container, loan *envel
 			sweeping++
 		}
 	}
-	for i := 0; i < len(containers) && paused && sweeping < 2; i++ {
+	for i := range containers { // The oldest have the first claim on it.
 		k := &containers[i]
-		if k.Paused && !d.Evicting(k) && !loan.Claim(k, usualHuge, &room) && hopeless(now, k) {
-			c.evict(k, containers, loan, d)
-			return
+		if k.Paused && !d.Evicting(k) && (overdue(now, k) || sweeping < 2 && !loan.Claim(k, usualHuge, &room) && hopeless(now, k)) {
+			return k
 		}
 	}
-	// The youngest goes first, and alone, as that may make room for the others.
-	for i := len(containers) - 1; i >= 0 && paused; i-- {
+	for i := len(containers) - 1; i >= 0; i-- {
 		if k := &containers[i]; k.Paused && !d.Evicting(k) && c.stuck(now, k) {
-			c.evict(k, containers, loan, d)
-			return
+			return k
 		}
 	}
+	return nil
+}
+
+// overdue reports whether a container has done next to nothing, in over twice the time that its collapse should take.
+// Like one that is starved of CPU from its start, it is better off on another node.
+func overdue(now mono.Time, k *host.Container) bool {
+	const least, forAGiB = 9, 1.5 // Seconds.
+	return k.CPU < time.Second && now.Sub(k.Started).Seconds() >= max(least, forAGiB*k.Request.Memory.GiB())
 }
 
 // hopeless reports whether a container that does not fit has had its chance, and has nothing to lose.
@@ -113,12 +128,13 @@ func hopeless(now mono.Time, k *host.Container) bool {
 // stuck reports whether a paused container is better off on another node.
 func (c *collapser) stuck(now mono.Time, k *host.Container) bool {
 	p, known := c.paused[k.ID]
-	if !known || !k.Collapsed && k.Memory <= p.memory || k.Memory > p.memory+k.Request.Memory/64 {
-		p = pause{now, k.Memory}
+	progressed := max(k.Memory-p.memory, k.Huge-p.huge) > k.Request.Memory/64
+	if !known || progressed || !k.Collapsed && k.Memory <= p.memory {
+		p = pause{now, k.Memory, k.Huge}
 		c.paused[k.ID] = p
 	}
 	patience := hopeFor
-	if staysSmall := k.Huge < k.Memory/2 && k.Memory > grant.GiB/8; staysSmall || len(c.limits) == 0 {
+	if staysSmall := k.Collapsed && k.Huge < k.Memory/2 && k.Memory > grant.GiB/8; staysSmall || len(c.limits) == 0 {
 		patience = stuckFor
 	}
 	return now.Sub(p.since) >= patience
@@ -140,8 +156,9 @@ func (c *collapser) evict(k *host.Container, containers []host.Container, loan *
 	d.Add(k, container.ReclaimedMemory, fmt.Sprintf("it wanted more memory than the node could free in time: %v of its %v "+
 		"were huge pages, and services may claim all but %v", k.Huge, k.Memory, loan.Unrequested), 0)
 	// One container that won't turn huge says nothing of the next.
+	c.least = k.Request.Memory * 3 / 2
 	if c.evicted++; c.evicted >= mostEvicted {
-		c.most = max(k.Request.Memory, envelope.Total(containers, d.live).Memory)
+		c.most = max(c.least, envelope.Total(containers, d.live).Memory)
 	}
 }
 

@@ -41,7 +41,9 @@ registry.configs."%[1]s".auth = {username = "me", password = "hunter2"}
 `
 
 // hold is a shell command that keeps so many MiB: dd fills a buffer, and then waits to write it.
-func hold(mib int) string { return fmt.Sprintf("dd if=/dev/zero bs=%dM count=1 | sleep 86400", mib) }
+func hold(mib int) string { // A pause would cut a single read short.
+	return fmt.Sprintf("dd if=/dev/zero bs=%dM count=1 iflag=fullblock | sleep 86400", mib)
+}
 
 // kubeNode is a guest with a kubelet, two service pods and an agent.
 type kubeNode struct {

@@ -72,6 +72,7 @@ Most of the planner's mechanisms earned their place in the table above.
 - **Advertising the largest container that would fit.** The scheduler's queue clogged behind it: `large-tasks` 0.42, against 0.9.
 - **Keeping part of the budget for containers that turn huge.** No gain.
 - **Keeping the offer shut for longer after an eviction.** A fifth fewer evictions, for -0.012 of `rush`.
+- **Shutting it by the share of starts that are evicted, not by their rate.** On the public traces, whose tasks are short, 0.67 for 0.64 with 80% more kills.
 - **Counting the head start from the services' recent peak.** On heaps that swing, rework fell from 0.021 to 0.001. `rush` lost 0.017.
 - **Evicting whatever has done no work at 8 s, whatever its size.** It also holds the `slowdown` guard in `large-tasks` and `memory-bound`, since that counts
   only containers of 10 s or more. But no task of over 14 GiB would ever run. It would serve the figure, and not the user.

@@ -49,12 +49,7 @@ func findProcess(pid int, birth string) (*Process, error) {
 
 // birthOf returns a process's start time, in the kernel's words.
 func birthOf(pid int) (string, error) {
-	const startTime = 19
-	return statField(pid, startTime)
-}
-
-// statField returns a field of a process's or a thread's status, counted from the one after its name.
-func statField(pid, field int) (string, error) {
+	const field = 19 // Counted from the one after its name.
 	stat, err := os.ReadFile("/proc/" + strconv.Itoa(pid) + "/stat")
 	if err != nil {
 		return "", err
@@ -64,6 +59,13 @@ func statField(pid, field int) (string, error) {
 		return "", fmt.Errorf("/proc/%d/stat is too short", pid)
 	}
 	return string(fields[field]), nil
+}
+
+// isRunnable reports whether a thread is running, or waiting for a core. It does not read /proc/TID/stat, which waits
+// for the end of an execve. In a container that is throttled or paused, that may be never.
+func isRunnable(thread int) bool {
+	status, _ := os.ReadFile("/proc/" + strconv.Itoa(thread) + "/status") // One that is gone is not.
+	return bytes.Contains(status, []byte("\nState:\tR"))
 }
 
 // Signal sends a signal, unless the process is gone.

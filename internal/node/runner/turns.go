@@ -235,10 +235,9 @@ func (t *task) readCPU() (cpu time.Duration, running bool) {
 
 // runnable counts the container's threads that are running, or waiting for a core.
 func (t *task) runnable() (n int) {
-	const state = 0
 	threads, _ := t.group.Threads() // A group that is gone has none.
 	for _, id := range threads[:min(len(threads), mostThreads)] {
-		if text, _ := statField(id, state); text == "R" {
+		if isRunnable(id) {
 			n++
 		}
 	}

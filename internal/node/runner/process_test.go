@@ -1,0 +1,18 @@
+//go:build linux
+
+package runner
+
+import (
+	"runtime"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+func TestAThreadThatReadsItsOwnStateIsRunnable(t *testing.T) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	if self, none := isRunnable(unix.Gettid()), isRunnable(-1); !self || none {
+		t.Errorf("this thread: %v; one that is not there: %v", self, none)
+	}
+}

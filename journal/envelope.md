@@ -34,7 +34,9 @@ The first version is 53ead39. 417ae3e is the last with its tuning switches, whic
 | One budget, with the shelter | 0.8% |
 | Four budgets in all; containers overshoot their lines as on a kernel | 1.8% |
 | Starts bounded by the margin; the loan drained while services stay busy | 21 of 7,000 |
-| The same drain after a restart; its victims hurried | See [the figures](../docs/figures.md#the-promises) |
+| The same drain after a restart; its victims hurried | 30 of 9,000 |
+| The shelter kept through a race; no starts while hurt services rest (7b852a5) | 16 of 10,000 |
+| The planner's last changes, on the same seeds | See [the figures](../docs/figures.md#the-promises) |
 
 With a random, hostile planner the rate went from 46% to 6%, and then to under 3%. Most of the first drop was rationing the planner's evictions.
 
@@ -82,8 +84,9 @@ Most of the planner's mechanisms earned their place in the table above.
 ## What it costs
 
 The worst is churn. 15% of the simulator's containers can't turn huge, and nothing in a spec says which. On a node whose services have requested everything, such
-a container starts, is paused, and is evicted a second or two later, having lost no work. The scheduler backs off and tries again. That makes 150 to 250 kills
-a node-hour where 0.1.0 had 3, and the large ones among them never run on such nodes. The next step is for the end to say how huge the task became, and for
+a container starts, is paused, and is evicted a second or two later, having lost no work. The scheduler backs off and tries again. That makes 150 to 800 kills
+a node-hour where 0.1.0 had 3, and the large ones among them never run on such nodes. They pile up in the queue, so `day` gives 0.92 in its first two hours and 0.84 over two days.
+On the public traces, whose tasks are short, the evictions keep the offer shut with half of the budget unused. The next step is for the end to say how huge the task became, and for
 grants to say how many small pages a node can still take, so that the scheduler places a second attempt only where it can stay.
 
 ## Wrong guesses

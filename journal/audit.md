@@ -202,7 +202,7 @@ had 3 nodes of one core and 2 GiB, 60 new ids a second, and 28 faults.
 | Seed 9 | 2884d3f | 4,286 | 18,379 | The same |
 | The parts started one by one, on loopback: 2 nodes of two cores, 200 ids a second, 6 faults | c262a8f | 2,284 | 25,596 | All held |
 
-Seeds 8 and 9 were new, were run once each and side by side, after the last change to the product, by someone who wrote neither it nor the
+Seeds 8 and 9 were new, were run once each and side by side, after the last change to the product, by a model that wrote neither it nor the
 audit. Beside them, seeds 400,001 to 500,000 of the search (simulated) had no failure. The audit's nodes have one core and it measures no latency,
 so these passes do not undo the [missed restore](figures-of-842e5b7.md#a-real-kernel) on a larger real node.
 
@@ -283,7 +283,7 @@ by a build in which the check passes over ids that were first asked for after th
 
 ## The fifth reading, for 0.2.0
 
-The list was drawn up again from the design and the manual, by someone who wrote none of the product.
+The list was drawn up again from the design and the manual, by a model that wrote none of the product.
 
 | Promise | Checked by | Left out |
 | --- | --- | --- |

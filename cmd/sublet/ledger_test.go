@@ -147,7 +147,13 @@ func TestLedgerRollingRestartUnderLoad(t *testing.T) {
 			t.Errorf("SIGTERM gave exit %d", code)
 		}
 		r.expect(exitFailed, p.Name+" does not answer", "ok-to-stop", r.members[(i+1)%3].Name)
-		r.expect(exitFailed, "DO NOT RESTART ANOTHER MEMBER", "status")
+		// Which warning it is depends on whether the other two have made their pact yet.
+		status := r.command("status")
+		out, _ := status.CombinedOutput()
+		warns := bytes.Contains(out, []byte("DO NOT RESTART ANOTHER MEMBER")) || bytes.Contains(out, []byte("Either can restart, but not both at once"))
+		if status.ProcessState.ExitCode() != exitFailed || !warns {
+			t.Fatalf("status gave %v:\n%s", status.ProcessState, out)
+		}
 		r.writer.Write(100)
 		r.start(p.Name)
 	}

@@ -1,0 +1,24 @@
+package member
+
+import (
+	"strings"
+	"testing"
+
+	"sublet.example/sublet/internal/ledger/raftlog"
+)
+
+func TestStatusAllowsASecondRestartOnlyOnceBothSurvivorsAreVouchedFor(t *testing.T) {
+	for vouched, want := range []string{"DO NOT RESTART ANOTHER MEMBER", "DO NOT RESTART ANOTHER MEMBER", "Either can restart, but not both at once"} {
+		status := Status{
+			{Peer: Peer{Name: "a"}, Standing: raftlog.Standing{Name: "a", Term: 1, Phase: raftlog.Leading}},
+			{Peer: Peer{Name: "b"}, Standing: raftlog.Standing{Name: "b", Term: 1, Phase: raftlog.Following}},
+			{Peer: Peer{Name: "c"}, Error: "connection refused"},
+		}
+		for i := range vouched {
+			status[i].Standing.Voucher = new(raftlog.Voucher)
+		}
+		if problems := status.Problems(); !strings.Contains(problems[len(problems)-1], want) {
+			t.Errorf("with %d vouchers: got %q, want %q last", vouched, problems, want)
+		}
+	}
+}

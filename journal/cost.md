@@ -2,6 +2,23 @@
 
 The aims, at 20,000 simulated nodes: `rush` on 2 cores and 1.5 GiB, `churn` at 60,000 containers a second, and `place` p99 within 25 ms.
 
+842e5b7 and 6920a92 took turns, three times each, on a quiet 32-core AMD EPYC virtual machine. `rush` was squeezed into 100 s, `churn` was cut to 42 s, and each tail to 3 s, so the cores are above a whole run's.
+Every promise held. The commits also differ in the lending rule, the simulated machine and the scheduler's queue. The newer broke four guards in this `rush` (`restore` for CPU, both of `slo_miss`, and `slowdown`), and the older none.
+
+| | 842e5b7 | 6920a92 | Goal |
+| --- | --- | --- | --- |
+| `rush`: placements | 116,000 | 175,000 | |
+| Cores | 4.11, 4.10, 3.99 | **3.24, 3.19, 3.18** | 2 |
+| MiB | 2,269, 2,205, 2,209 | **2,022, 1,993, 2,006** | 1,536 |
+| `place` p99 (ms) | 28, 13.6, 14 | **27, 27**, 21 | 25 |
+| `kill_seen` p99 (ms) | 22.5, 19.2, 20.5 | 41, **136**, 33 | 50 |
+| `shrink_seen` p99 (ms) | 215, 215, 215 | **325, 325, 320** | 250 |
+| `churn`: finished a second | 36,500, 35,300, 35,000 | **33,400, 32,100, 35,000** | 60,000 |
+| `place` p50, p99 (ms) | 17 to 18; 73, 64, 70 | 38 to 44; **355, 370, 310** | p99 100 |
+
+**Every goal is missed.** `rush` takes 22% less CPU and 10% less memory for half as many placements again, and its tails are longer. **`churn` is worse than it was:** no faster, with five times the tail.
+Its simulated nodes waited up to 570 ms for a CPU, against 150, and the scheduler took 3.5 cores, against 2.1. So the wider window probably only adds waiting there. It was not measured alone.
+
 ## The roofline
 
 Measured alone, on a 2.6 GHz AMD EPYC virtual machine: a small write to a loopback socket takes 9.6 µs of CPU (it does the receiver's TCP work too), a read 2 µs, and a write with a sync 75 µs.

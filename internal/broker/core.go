@@ -59,7 +59,7 @@ type Core struct {
 	closures  []ledger.Closure
 	policy    *policy.Policy // With the closures.
 	badPolicy error          // Why source can't be read. While set, the broker holds no links.
-	ruledAt   mono.Time
+	ruledAt   int64          // The second of the wall clock in which the calendar was last followed.
 	pools     []*pool
 
 	links   []*Link // Every link that is not closed.

@@ -103,10 +103,10 @@ func (c *Core) rulesOf(p *pool) policy.Rules {
 }
 
 func (c *Core) followCalendar(now mono.Time) {
-	if now.Sub(c.ruledAt) < time.Second {
+	if c.wall.Unix() == c.ruledAt {
 		return
 	}
-	c.ruledAt = now
+	c.ruledAt = c.wall.Unix()
 	for _, p := range c.pools {
 		if p.policy == nil || !p.policy.Timed() {
 			continue

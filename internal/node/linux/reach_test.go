@@ -120,7 +120,10 @@ func TestAServiceAtItsOwnQuotaShowsNoPressure(t *testing.T) {
 	}
 	before := r.read().Services[0].Stalled
 	from, _ := meter.Stalled()
-	linuxtest.Eventually(t, "the kernel shows it waiting", func() bool { to, _ := meter.Stalled(); return to > from+3*time.Second })
+	time.Sleep(4 * time.Second)
+	if to, _ := meter.Stalled(); to < from+3*time.Second {
+		t.Skipf("this kernel counted only %v of a wait for a quota as pressure", to-from)
+	}
 	if stalled := r.read().Services[0].Stalled - before; stalled > time.Second {
 		t.Errorf("of 3 s that it waited for its own quota, %v count as pressure", stalled)
 	}

@@ -331,10 +331,54 @@ At 1f6b35d, each suite on a quiet virtual machine of its own (8 cores, Linux 7.3
 | A Job ran at 18 pods a second, and more pods were killed than finished | `.ci/kube` | A calm node admits more tasks of 5 GiB than it lets grow, and evicts the rest |
 
 The whole rig under emulation, for cgroup v2, was too slow: after a cut of 38 s the brokers' handshakes timed out for over a minute, and the run broke off.
-With only the nodes in the guest, it keeps up.
+So only the nodes were put in the guest, [below](#cgroup-v2-in-an-emulated-guest).
 
 **A simulator made kinder.** f870bd5 held simulated batch to its containers' requests, which turned six seeds of `TestRandomFaultsBreakNoPromise` green. A kernel has
 no such cap, so it was taken out again, and the agent was fixed.
 
 **Fixtures made kinder.** The stories of the agent, the keeper and the planner now give their service only part of the node's CPU, and their containers are all huge pages.
 With the whole CPU requested, as before, ten of them fail. Two were added for that case. One of the two has a smaller job than its model, with which the node starts ten and kills all ten.
+
+Three more were made kinder. The growing service of the daemon's tests takes its memory in smaller steps, and only once batch is in huge pages. `.ci/kube small` runs pods that can
+turn huge. A test of pressure skips on a kernel that does not count it. The checker became stricter, and the other replaced tests are as strict as before.
+
+### The second pass
+
+The first five findings were fixed, and at 6920a92 none came back on the same seeds. That run and the guest's found three more:
+
+| Finding | Cause | Since |
+| --- | --- | --- |
+| A calendar or an override began 1.03 to 1.08 s late | A broker looked at the calendar a second after its last look | 347e9d3 looks as each second begins |
+| After a gap in its looks, the envelope killed all batch for CPU | It took a missing reading for no idle core | Fixed in d03a61a |
+| With its agent dead, a keeper killed nothing for 26 s, and 27 containers outlived their `node_lost` | It read `/proc/TID/stat`, which waits for a throttled process's `execve` | cd11c84 reads `status` |
+
+Also, **a pause can change a result**. The freezer cuts a long read from `/dev/zero` short, and `dd` then exits with 0. That is not fixed.
+
+The whole pass was then run at a2de742, on seeds 7200 to 7251, once each. Agents, brokers and containers were real, on Linux 7.3 with cgroup v1.
+
+| Run | Acknowledged | Result |
+| --- | --- | --- |
+| `faults`; with `--images` | 5,781; 5,015 | All held |
+| `squeeze`; with `--lone` | 595; 19 | All held; nothing broke, but six nodes brought no case |
+| `surges`; with `--probe` | 1,374; 1,931 | Nothing broke, but `keeper-restores-memory` had no case; all held |
+| `backup`; after an upgrade from 0.1.0 | 1,026; 765 | All held |
+| `operations` | 7,516 | The late calendar, above. All else held |
+| `tasks`; after an upgrade from one scheduler of 0.1.0 | 3,266; 3,925 | All held |
+| `tasks` on ten machines: 15 power losses of schedulers, 7 of them onto old or empty disks; 3 partitions; a freeze | 4,525 | All held. A takeover took at most 1 s |
+| `faults` on seven machines, with 21 faults | 13,993 | Nothing broke. No surge of memory met batch |
+
+At 20,000 simulated nodes, `rush-faults`, `rush-silent-leader` and `rush-failover` broke no promise in 3.2 million starts. Each broke the guard `restore.cpu.p99`, with 500 to 600 ms
+against 250. `replay` breaks it too, with 300, so a busy machine is not the whole cause.
+`placing_gap` p99 in `rush-failover` was 4.05 s with brokers on 4 cores, and 1.84 s on 8, against a goal of 1.5. At 5895e2c, on another seed, it was 0.88 s on 8. That rise was not traced.
+
+**`.ci/kube` fails.** The Job ran at 21 pods a second, against 83, and 7,202 pods were evicted; none started twice. With the agent frozen, a pod's hold ran out at 1.8 s in the emulated guest,
+in both runs, though batch was gone when the pod began. One guest printed nothing and never booted, for an unknown cause; its test had passed at ccf95dc. The rest passed, the kubelet's on v1 and v2.
+
+### cgroup v2, in an emulated guest
+
+No machine with cgroup v2 was to be had. Two nodes ran on Linux 6.1 under QEMU, without KVM, and the brokers and the scheduler outside it. In three runs at a2de742, none of 801 containers
+was lost, doubled or misreported. **But the promises of time broke**: `restore-memory`, `amount-fits-memory`, `lease-runs-out`, `third-of-request` and `no-needless-kill`.
+
+The guest stalls for up to 20 s. Kernel stacks show agents and keepers waiting for the lock of the cgroup file system, and services for ext4's journal. The likely holder is throttled batch, whose every
+step in the kernel takes far longer under emulation. The stacks don't show the holder. 0.1.0 stalled for 14 s there, and broke two of those checks in one run of two. The real v1 kernels showed no such stall.
+So the first three promises are unproven on v2.

@@ -374,11 +374,21 @@ against 250. `replay` breaks it too, with 300, so a busy machine is not the whol
 **`.ci/kube` fails.** The Job ran at 21 pods a second, against 83, and 7,202 pods were evicted; none started twice. With the agent frozen, a pod's hold ran out at 1.8 s in the emulated guest,
 in both runs, though batch was gone when the pod began. One guest printed nothing and never booted, for an unknown cause; its test had passed at ccf95dc. The rest passed, the kubelet's on v1 and v2.
 
+### After the calendar's fix
+
+`operations` was run again at 347e9d3, on both seeds. The calendar was on time, and **each run broke something else**. Neither is fixed.
+
+| Seed | Finding | Cause |
+| --- | --- | --- |
+| 7104 | A container ran for 7.5 s, with a deadline of 1 s | All four agents stood still for those 7.5 s, just after a burst of starts, and the keeper of that node did not throttle batch. Brokers, services and containers ran on. A kernel lock that they share is likely, but no stacks were taken. A surge in that time would have broken the first promise |
+| 7204 | An agent's restart killed 3 containers beside an idle service | Their ends say that the services had no core to spare, so on one core the new agent still brings kills forward |
+| 7204 | 1 of 21 drained containers got no notice | It was killed just as a surge began. Not traced further |
+
 ### cgroup v2, in an emulated guest
 
 No machine with cgroup v2 was to be had. Two nodes ran on Linux 6.1 under QEMU, without KVM, and the brokers and the scheduler outside it. In three runs at a2de742, none of 801 containers
 was lost, doubled or misreported. **But the promises of time broke**: `restore-memory`, `amount-fits-memory`, `lease-runs-out`, `third-of-request` and `no-needless-kill`.
 
 The guest stalls for up to 20 s. Kernel stacks show agents and keepers waiting for the lock of the cgroup file system, and services for ext4's journal. The likely holder is throttled batch, whose every
-step in the kernel takes far longer under emulation. The stacks don't show the holder. 0.1.0 stalled for 14 s there, and broke two of those checks in one run of two. The real v1 kernels showed no such stall.
+step in the kernel takes far longer under emulation. The stacks don't show the holder. 0.1.0 stalled for 14 s there, and broke two of those checks in one run of two. One run on a real v1 kernel had a stall too, of 7.5 s.
 So the first three promises are unproven on v2.

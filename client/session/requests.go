@@ -77,7 +77,7 @@ func (c *Core) openWindow() int { return max(0, min(c.wholeWindow()-c.young, c.r
 
 func (c *Core) room() int { return mostWindows*c.wholeWindow() - len(c.asked) }
 
-func (c *Core) wholeWindow() int { return max(minWindow+c.widened, len(c.nodes)/nodesPerSlot) }
+func (c *Core) wholeWindow() int { return max(minWindow, len(c.nodes)/nodesPerSlot) }
 
 // Admits reports whether the pool's total leaves room for a request. One that it does not would be refused.
 func (c *Core) Admits(request grant.Resources) bool { return c.total.Admits(c.sum.Add(request)) }

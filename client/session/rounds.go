@@ -12,21 +12,10 @@ import (
 // filling each gap by itself would cost the ledger a sync for every container or two.
 const roundEvery = 20 * time.Millisecond
 
-// A scheduler that the window holds back for long gains more from its width than from prompt answers: tasks wait
-// for their turn in any case. So from widenAfter on, the window grows to wideWindow, within as long again.
-const (
-	widenAfter = 2 * time.Second
-	wideWindow = 2000
-	// relievedAfter is how long the window must stay open for that to start afresh.
-	relievedAfter = 200 * time.Millisecond
-)
-
 type rounds struct {
-	widened                 int
-	starvedSince, starvedAt mono.Time
-	nextRound               mono.Time
-	unsent                  int  // Requests that wait for the next Step.
-	starved                 bool // The last Step left little of the window. A scheduler may keep some for work that is not ready.
+	nextRound mono.Time
+	unsent    int  // Requests that wait for the next Step.
+	starved   bool // The last Step left little of the window. A scheduler may keep some for work that is not ready.
 }
 
 // NextRound returns the time until which a driver should put off the next Step, unless the Core is Pressed.
@@ -47,12 +36,4 @@ func (c *Core) endRound(now mono.Time) {
 		c.nextRound = now.Add(roundEvery)
 	}
 	c.unsent, c.starved = 0, c.Window() < c.fullRound()
-	if now.Sub(c.starvedAt) > relievedAfter {
-		c.starvedSince = now
-	}
-	if c.openWindow() < c.fullRound() {
-		c.starvedAt = now
-	}
-	share := min(max(now.Sub(c.starvedSince)-widenAfter, 0), widenAfter)
-	c.widened = int((wideWindow - minWindow) * share / widenAfter)
 }

@@ -50,22 +50,6 @@ func TestOnlyASmallRoundIsFollowedByAPause(t *testing.T) {
 	}
 }
 
-func TestTheWindowWidensOnlyWhileItStaysFull(t *testing.T) {
-	r := openRig(t)
-	keepFull := func(d time.Duration) int {
-		for range d / Tick {
-			ids := r.fill(r.Window() - 5) // It keeps a little back.
-			r.pass(Tick)
-			r.acknowledge(ids)
-		}
-		return r.Window()
-	}
-	burst, sustained := keepFull(widenAfter-Tick), keepFull(3*widenAfter)
-	if r.pass(2 * relievedAfter); burst != minWindow || sustained != wideWindow || r.Window() != minWindow {
-		t.Errorf("it was %d in a burst, then %d, and %d afterwards", burst, sustained, r.Window())
-	}
-}
-
 func TestALargeWindowIsFilledInSeveralSteps(t *testing.T) {
 	r := openRig(t)
 	r.config.MaxRound = 300

@@ -78,9 +78,12 @@ By that slope 1.5 GiB needs a headroom of 20%, and so collections 3.5 times as o
 
 ## The window
 
-`churn`'s rate is the client's window over the time of an answer, and the window of 800 is what keeps a burst's p99 under 25 ms. It now widens to 2,000 once it has stayed full for 2 to 4 s (bbb1528).
+`churn`'s rate is the client's window over the time of an answer, and the window of 800 is what keeps a burst's p99 under 25 ms. It was made to widen to 2,000 once it had stayed full for 2 to 4 s (bbb1528).
 **The first try made `churn` slower, at 20,000 a second.** The scheduler keeps a few places for tasks whose specs it is reading, so the window was never quite full: it did not widen, and each round was followed by the pause.
-Three quarters full now counts as full (e93603c).
+Three quarters full then counted as full (e93603c).
+
+**The widening is gone again; 347e9d3 is the last commit with it.** At 20,000 nodes it raised `place` p99 and no rate. One pair of runs of `churn`, cut to 35 s, on a shared machine of 32 cores:
+15,500 a second and 470 ms with it, and 21,400 and 190 ms without. Three more pairs were cut off before their reports, and showed nothing.
 
 ## Why `place` is slower across machines
 

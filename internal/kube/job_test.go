@@ -23,7 +23,6 @@ import (
 var (
 	jobSize   = flag.Int("pods", 500, "the completions of the Job that runs across faults")
 	leastRate = flag.Float64("least-rate", 0, "the pods a second below which that Job fails its test")
-	hugeShare = flag.Float64("huge", 0.12, "the share of those pods' memory that can be made huge pages")
 )
 
 // In each minute, the services of half of the nodes surge as checkout's do in scenarios/brindle.yaml.
@@ -48,7 +47,7 @@ func surgingFleet(nodes int) string {
 }
 
 func TestAJobCompletesAcrossASurgeAFailoverAndACrashOfTheAdapter(t *testing.T) {
-	const podsPerNode, runFor = 10, 5 * time.Second // Ten pods of 5Gi fit a node in huge pages, and five do in a surge.
+	const podsPerNode, runFor = 10, 5 * time.Second // Ten pods of 5Gi fit a node, and five do in a surge.
 	completions, parallelism := *jobSize, *jobSize/5
 	// Kubernetes may not make pods fast enough to fill a larger fleet, and a surge kills nothing on a half-empty one.
 	nodes := min(max(2, parallelism/podsPerNode), 100)
@@ -69,7 +68,7 @@ func TestAJobCompletesAcrossASurgeAFailoverAndACrashOfTheAdapter(t *testing.T) {
 	time.Sleep(time.Until(start))
 
 	r.Apply(exampleJob(t, "completions: 4", fmt.Sprint("completions: ", completions), "parallelism: 4", fmt.Sprint("parallelism: ", parallelism),
-		"cpu: 100m, memory: 64Mi", "cpu: 1, memory: 5Gi", "          resources:", fmt.Sprintf("          args: [--run-ms=%d, --huge=%v]\n          resources:", runFor.Milliseconds(), *hugeShare)))
+		"cpu: 100m, memory: 64Mi", "cpu: 1, memory: 5Gi", "          resources:", fmt.Sprintf("          args: [--run-ms=%d]\n          resources:", runFor.Milliseconds())))
 	after := func(succeeded int, what string) {
 		kubetest.AwaitWithin(t, 5*kubetest.Patience, fmt.Sprint(succeeded, " pods to succeed"), func() bool { return pods.count(corev1.PodSucceeded) >= succeeded })
 		t.Logf("%5.1f s: %d succeeded, %d failed, %d running, %d pending: %s", time.Since(start).Seconds(), pods.count(corev1.PodSucceeded),

@@ -91,10 +91,8 @@ func (e *Envelope) Clamp(s *host.Sample, containers []host.Container, o *Orders)
 	e.clampGrowth(s.At, containers, l)
 	e.last = *l
 
-	if o.MostStarts = e.Loan.starts(); o.MostStarts == 0 {
-		o.MostStarts, o.Offer.Memory = 1, min(o.Offer.Memory, Allocated(containers).Memory)
-	}
-	if e.breaker.open(s.At) && e.hurts(1) { // One more container would be one more to kill, before the services have had their calm.
+	// While hurt services rest, one more container would be one more to kill before they have had their calm.
+	if o.MostStarts = e.Loan.starts(); o.MostStarts == 0 || e.breaker.open(s.At) && e.hurts(1) {
 		o.MostStarts, o.Offer.Memory = 1, min(o.Offer.Memory, Allocated(containers).Memory)
 	}
 	o.Offer = o.Offer.Min(e.Offer).Max(grant.Resources{})

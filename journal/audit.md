@@ -341,6 +341,7 @@ With the whole CPU requested, as before, ten of them fail. Two were added for th
 
 Three more were made kinder. The growing service of the daemon's tests takes its memory in smaller steps, and only once batch is in huge pages. `.ci/kube small` runs pods that can
 turn huge. A test of pressure skips on a kernel that does not count it. The checker became stricter, and the other replaced tests are as strict as before.
+4567676 gave `.ci/kube small` its old pods back. With those it had passed three times of three under the envelope, in 432 to 555 s.
 
 ### The second pass
 

@@ -73,7 +73,6 @@ func TestAStartThatNoSampleHasShownIsNotLetGo(t *testing.T) {
 			t.Error("the hold did not wake the agent")
 		}
 		for range 10 {
-			r.h.Arm(host.Watch{Beat: mono.Now().Add(time.Minute)}) // So that the keeper stays out of it.
 			if err := r.h.Enforce(r.limits); err != nil || len(done) > 0 {
 				t.Errorf("limits that knew nothing of it let it go, or failed: %v", err)
 			}
@@ -92,7 +91,6 @@ func TestAHoldRunsOutAndTheHookStillSucceeds(t *testing.T) {
 	r.load("batch", 64*grant.MiB)
 	web := place(t, n, "web-1")
 	r.with(func() { // The agent is frozen, and the keeper takes it for alive.
-		r.h.Arm(host.Watch{Beat: mono.Now().Add(time.Minute)})
 		began := mono.Now()
 		err := linux.Hold(n.RunDir, linux.Start{Group: web, Since: began})
 		if took := mono.Now().Sub(began); !errors.Is(err, linux.ErrNotCleared) || took < host.LongestHold-host.Step || took > 2*host.LongestHold {

@@ -18,7 +18,6 @@ import (
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/linux"
 	"sublet.example/sublet/internal/node/linux/linuxtest"
-	"sublet.example/sublet/mono"
 )
 
 func needsDisk(t *testing.T) {
@@ -40,6 +39,19 @@ func (r *rig) serviceHolds(name string, least, most grant.Bytes) {
 	})
 }
 
+// squeeze caps a service below its use. On v1 a write gives up at the first pass of reclaim that frees nothing, as one
+// over pages in use may, and the next write goes on from there.
+func squeeze(t *testing.T, s *linuxtest.Service, limit grant.Bytes) {
+	t.Helper()
+	linuxtest.Eventually(t, "the service fits in "+limit.String(), func() bool {
+		err := s.Group.SetMemory(limit)
+		if err != nil && !cgroup.IsBusy(err) {
+			t.Fatal(err)
+		}
+		return err == nil
+	})
+}
+
 func TestHotCacheIsAServicesOwnUpToItsRequestAndColdCacheIsLent(t *testing.T) {
 	n := newNode(t, 2)
 	needsDisk(t)
@@ -58,9 +70,7 @@ func TestAServiceThatRefaultsWantsMoreThanItHolds(t *testing.T) {
 	db := n.Service("db", "scan=200Mi", "say")
 	db.Heard()
 	r := open(t, n, linux.Rule{Cgroup: "db", Request: grant.Resources{Memory: 400 * grant.MiB}})
-	if err := db.Group.SetMemory(100 * grant.MiB); err != nil {
-		t.Fatal(err)
-	}
+	squeeze(t, db, 100*grant.MiB)
 	r.serviceHolds("db", 0, 400*grant.MiB)
 	r.read()
 	time.Sleep(time.Second) // So that no reading is from before the squeeze.
@@ -79,7 +89,7 @@ func TestSwappedPagesAreNotLent(t *testing.T) {
 	web := n.Service("web", "hold=200Mi", "say")
 	web.Heard()
 	r := open(t, n, linux.Rule{Cgroup: "web", Request: grant.Resources{Memory: 400 * grant.MiB}})
-	linuxtest.Eventually(t, "it is swapped out", func() bool { return web.Group.SetMemory(64*grant.MiB) == nil })
+	squeeze(t, web, 64*grant.MiB)
 	r.read()
 	r.serviceHolds("web", 200*grant.MiB, 270*grant.MiB)
 }
@@ -173,10 +183,7 @@ func TestASampleRefreshesTheContainersThatWereListedBeforeIt(t *testing.T) {
 	r.with(func() {
 		listed := r.h.Containers()
 		r.Signal("grow")
-		linuxtest.Eventually(t, "it has grown", func() bool {
-			r.h.Arm(host.Watch{Beat: mono.Now(), LeaseStart: mono.Now(), Lease: grant.DefaultLease}) // Or the keeper would stop it.
-			return readFile(r.File("grown")) != ""
-		})
+		linuxtest.Eventually(t, "it has grown", func() bool { return readFile(r.File("grown")) != "" })
 		if err := r.h.Sample(new(host.Sample)); err != nil || listed[0].Memory < 200*grant.MiB {
 			t.Errorf("%+v, %v", listed[0], err)
 		}

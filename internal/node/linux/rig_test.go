@@ -71,6 +71,7 @@ func open(t testing.TB, n *linuxtest.Node, rules ...linux.Rule) *rig {
 		left = true
 		close(quit)
 		<-done
+		r.arm(mono.Now())
 		if err := r.h.Close(); err != nil {
 			t.Error(err)
 		}
@@ -85,19 +86,37 @@ func open(t testing.TB, n *linuxtest.Node, rules ...linux.Rule) *rig {
 		}
 		r.leave()
 	}
-	t.Cleanup(r.stop)
+	t.Cleanup(func() {
+		if t.Failed() && !left {
+			r.describe()
+		}
+		r.stop()
+	})
 	return r
+}
+
+// describe logs the state that a test failed in.
+func (r *rig) describe() {
+	r.with(func() {
+		limits, _ := r.Batch().Limits()
+		r.t.Logf("after %d steps (%v), batch is held to %v\n%+v\n%+v", r.steps, r.err, limits, r.sample, r.h.Containers())
+	})
 }
 
 func (r *rig) step() {
 	r.with(func() {
-		now := mono.Now()
 		if r.err = r.h.Sample(&r.sample); r.err == nil {
 			r.err = r.h.Enforce(r.limits)
 		}
-		r.h.Arm(host.Watch{Beat: now, LeaseStart: now, Lease: grant.Lease{Hold: time.Hour, Expiry: 2 * time.Hour}})
+		r.arm(mono.Now().Add(2 * linuxtest.Patience))
 		r.steps++
 	})
+}
+
+// arm keeps the keeper out until the given time. Otherwise it would throttle, pause or kill a test's containers
+// whenever the test held up the steps, or a busy machine did, for a quarter of a second.
+func (r *rig) arm(beat mono.Time) {
+	r.h.Arm(host.Watch{Beat: beat, LeaseStart: mono.Now(), Lease: grant.Lease{Hold: time.Hour, Expiry: 2 * time.Hour}})
 }
 
 func (r *rig) with(f func()) {

@@ -132,6 +132,10 @@ func NewNodeOf(tb testing.TB, cpus int, memory grant.Bytes) *Node {
 		PIDs: 256, Scratch: grant.GiB, LogSize: grant.MiB, LogsKept: 16 * grant.MiB,
 	}
 	tb.Cleanup(func() {
+		if logs, _ := filepath.Glob(filepath.Join(n.RunDir, "*", "keeper.log")); tb.Failed() && len(logs) > 0 {
+			said, _ := os.ReadFile(logs[0])
+			tb.Logf("at %s, the keeper of %s had said:\n%s", time.Now().Format(time.TimeOnly), n.Path, said)
+		}
 		if err := cmp.Or(linux.Remove(n.Scope, n.RunDir, n.StateDir), parent.Remove()); err != nil {
 			tb.Error(err)
 		}

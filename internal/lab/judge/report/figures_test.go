@@ -65,6 +65,21 @@ func TestAnEndReportedDuringAPauseIsNoWait(t *testing.T) {
 	}
 }
 
+func TestAKillReportedJustBeforeAPowerLossCountsWheneverTheJudgeHearsOfIt(t *testing.T) {
+	for _, untilLoss := range []time.Duration{tick, 2 * sec} { // Before the node has caught up with the scheduler, and after.
+		r := judged(func(s *script) {
+			s.start("reported", size(1, 1))
+			s.start("unreported", size(1, 1))
+			s.until(40 * sec)
+			s.taps[0].Died(s.now, "unreported", container.End{Reason: container.ReclaimedCPU}, 0)
+			s.end("reported", container.ReclaimedCPU, 0)
+			s.until(s.now + untilLoss)
+			s.taps[0].Changed(s.now, history.Off)
+		})
+		equal(t, "the count of kill_seen", r.KillSeen.Count, 1)
+	}
+}
+
 func TestMissesCountOnlyWhenBatchCausedThem(t *testing.T) {
 	misses := func(s *script) {
 		s.start("c", size(1, 1))

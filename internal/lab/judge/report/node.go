@@ -84,7 +84,12 @@ func (c *runningContainer) pause(paused bool, pace float64) {
 	c.paused = paused
 }
 
-type kill struct{ signalled, gone time.Duration }
+type kill struct {
+	signalled, gone time.Duration
+	// silenced is when the node stopped. A later report is not timed, since the node did not live to make it. An earlier
+	// one may still be on its way to the judge.
+	silenced time.Duration
+}
 
 func newNodeJudge(j *Judge, node int) *nodeJudge {
 	group, _ := j.run.GroupOf(node)
@@ -165,11 +170,15 @@ func (n *nodeJudge) Event(e *history.Event) {
 		}
 	case history.Gone:
 		if k, ok := n.killed[e.ID]; ok {
-			n.killed[e.ID] = kill{k.signalled, e.At}
+			k.gone = e.At
+			n.killed[e.ID] = k
 		}
 	case history.Changed:
 		if n.stopped = e.Condition == history.Paused || e.Condition == history.Off; n.stopped {
-			clear(n.killed) // They did not die on a node that lived to say so.
+			for id, k := range n.killed {
+				k.silenced = min(k.silenced, e.At)
+				n.killed[id] = k
+			}
 		}
 	default:
 	}
@@ -193,7 +202,7 @@ func (n *nodeJudge) died(e *history.Event) {
 		work = lostWork
 		n.point.Kills++
 		if !n.stopped && !c.reported {
-			n.killed[e.ID] = kill{e.At, history.Forever}
+			n.killed[e.ID] = kill{e.At, history.Forever, history.Forever}
 		}
 	}
 	n.account(&c, e.At, e.CPUTime, work)
@@ -306,7 +315,7 @@ func (n *nodeJudge) reported(id container.ID, at time.Duration) {
 		n.running[i].reported = true
 	}
 	k, ok := n.killed[id]
-	if delete(n.killed, id); ok && at >= k.signalled {
+	if delete(n.killed, id); ok && at >= k.signalled && at < k.silenced {
 		n.observe(killSeen, at, at-min(at, k.gone))
 		n.observe(killSeenFromSignal, at, at-k.signalled)
 	}

@@ -105,7 +105,7 @@ func (r *Run) invite(out io.Writer) error {
 	if r.real != nil {
 		run = "--cpu 0.5 --memory 128Mi -- sh -c 'id; uname -a'"
 		story = "Small tasks use what is idle. All else that runs here counts as a service: start a build, and watch batch yield.\n" +
-			"Your commands run as nobody, and can't change this machine's files."
+			"Your commands run as nobody, see only this machine's programs, and can't change them."
 	}
 	pids := apipb.Each(r.servers, func(w *worker) string { return fmt.Sprintf("%s is process %d", w.name, w.pid()) })
 	_, err = fmt.Fprintf(out, `

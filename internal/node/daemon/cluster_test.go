@@ -250,13 +250,14 @@ func (c *cluster) load(id container.ID, memory grant.Bytes, steps ...string) {
 	c.hear(id, "ready")
 }
 
-func (c *cluster) hear(id container.ID, text string) {
+func (c *cluster) hear(id container.ID, text string) (said string) {
 	c.t.Helper()
 	linuxtest.Eventually(c.t, string(id)+" says "+text, func() bool {
 		c.with(func() { c.conn.Send(wire.Message{LogQuery: &link.LogQuery{ID: id}}) })
 		select {
 		case chunk := <-c.chunks:
-			heard := strings.Contains(string(chunk.Data), text)
+			said = string(chunk.Data)
+			heard := strings.Contains(said, text)
 			if chunk.Done && !heard {
 				c.t.Fatalf("%s ended as %+v, having said %q", id, c.end(id), chunk.Data)
 			}
@@ -265,6 +266,7 @@ func (c *cluster) hear(id container.ID, text string) {
 			return false
 		}
 	})
+	return said
 }
 
 // end waits for a container's end, which must be the same each time that it was reported.

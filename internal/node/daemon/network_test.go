@@ -42,7 +42,7 @@ func sure[T any](v T, err error) T {
 
 // world is a node's network namespace, which the whole process is in, and another machine's.
 type world struct {
-	files string // Outside /tmp, so a bare command sees it.
+	files string // Outside /tmp, so a bare command can be shown it.
 	far   *os.File
 }
 
@@ -230,7 +230,7 @@ func TestBatchHasAWayOutAndNoWayIntoItsNode(t *testing.T) {
 	}
 	sockets := []string{"miss,unix," + w.files + "/socket", "miss,unix," + w.files + "/plain/socket", "read," + w.files + "/plain/file"}
 
-	c := newCluster(t, 2)
+	c := newCluster(t, 2, "--visible", w.files)
 	c.launch()
 	steps := []string{"listen,tcp,:7000", "listen,tcp,HOST:7005", "await," + c.File("later")}
 	c.visit("neighbour", steps...)
@@ -304,7 +304,7 @@ func TestABareCommandCannotReadTheKubeconfigOrItsKeyEvenOnceTheyAreReplaced(t *t
 		}
 	}
 	write()
-	c := newCluster(t, 1, "--kubeconfig", w.files+"/config")
+	c := newCluster(t, 1, "--visible", w.files, "--kubeconfig", w.files+"/config")
 	c.launch()
 	looks := []string{"unread," + w.files + "/config", "unread," + w.files + "/token", "read," + w.files + "/public"}
 	c.visit("curious", append(append(looks, "await,"+c.File("replaced")), looks...)...)

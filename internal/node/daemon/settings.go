@@ -5,6 +5,7 @@
 package daemon
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -38,9 +39,10 @@ type Settings struct {
 	Kubernetes
 	bucket.Flags `group:"Containers"`
 
-	User         string   `group:"Containers" default:"nobody" help:"Whom containers run as (default: ${default})."`
+	User         string   `group:"Containers" help:"One account for all containers. Without it each has a user of its own, but with --shared, commands that have no image run as nobody."`
 	Users        []string `group:"Containers" placeholder:"USER" help:"Other users that a spec may ask for. With none, an image may run under any number but 0."`
-	BareCommands bool     `group:"Containers" default:"true" negatable:"" help:"Run commands that have no image. They can read what their user can."`
+	BareCommands bool     `group:"Containers" default:"true" negatable:"" help:"Run commands that have no image. They see the node's programs, in /usr."`
+	Visible      []string `group:"Containers" placeholder:"PATH" help:"Other files and folders that such commands may read, if their user may; / for all."`
 	Shared       []string `group:"Containers" placeholder:"DIR" help:"Folders that such commands may write to, if their user may."`
 	Containerd   string   `group:"Containers" placeholder:"SOCKET" help:"containerd's socket, usually /run/containerd/containerd.sock. Without it, images are refused."`
 	ImageDir     string   `group:"Containers" default:"/var/lib/containerd" placeholder:"DIR" help:"With --containerd: its root, whose disk must keep --disk-reserve free too (default: ${default})."`
@@ -104,8 +106,8 @@ func (s *Settings) Validate() error {
 		return errors.New("--cpus and --memory need a --cgroup-parent of the node's own")
 	case len(s.Images) > 0 && s.Containerd == "":
 		return errors.New("--images has no effect without --containerd")
-	case len(s.Shared) > 0 && !s.BareCommands:
-		return errors.New("--shared has no effect with --no-bare-commands")
+	case len(s.Shared)+len(s.Visible) > 0 && !s.BareCommands:
+		return errors.New("--shared and --visible have no effect with --no-bare-commands")
 	case !s.BareCommands && s.Containerd == "":
 		return errors.New("with --no-bare-commands and no --containerd, nothing could run")
 	}
@@ -178,6 +180,9 @@ func (s *Settings) hostConfig() (cfg linux.Config, err error) {
 	if cfg.Containers.Shared, err = s.shared(); err != nil {
 		return cfg, fmt.Errorf("--shared: %w", err)
 	}
+	if cfg.Containers.Visible, err = s.visible(); err != nil {
+		return cfg, fmt.Errorf("--visible: %w", err)
+	}
 	if s.Network != "host" {
 		cfg.Containers.Network = new(network.Private)
 	}
@@ -213,12 +218,22 @@ func (s *Settings) shared() ([]string, error) {
 	return dirs, nil
 }
 
+func (s *Settings) visible() (paths []string, err error) {
+	for _, path := range s.Visible {
+		if err := runner.CheckVisible(path); err != nil {
+			return nil, err
+		}
+		paths = append(paths, filepath.Clean(path))
+	}
+	return paths, nil
+}
+
 func (s *Settings) access() (a runner.Access, err error) {
-	a.BareCommands = s.BareCommands
+	a.BareCommands, a.OwnUsers = s.BareCommands, s.User == ""
 	if a.Syscalls, err = seccomp.Filter(); err != nil {
 		return a, err
 	}
-	if a.Default, err = runner.LookUpUser(s.User); err != nil {
+	if a.Default, err = runner.LookUpUser(cmp.Or(s.User, "nobody")); err != nil {
 		return a, fmt.Errorf("--user: %w", err)
 	}
 	for _, name := range s.Users {

@@ -30,8 +30,8 @@ func TestAnImageRunsThroughContainerd(t *testing.T) {
 	n := newNode(t, 2)
 	bait := filepath.Join(n.Share, "bait")
 	address, requests := linuxtest.Registry(t,
-		oci.ImageConfig{Entrypoint: []string{"sh", "-c"}, Cmd: []string{"echo $GREETING from $PWD as $(id -u)"}, Env: []string{"GREETING=hello", "PATH=/bin"}, WorkingDir: "/app", User: "root"},
-		linuxtest.Layer(t, linuxtest.Entry{Name: "bin/busybox", Content: linuxtest.BusyBox(t), Mode: 0o4755}, linuxtest.Entry{Name: "bin/sh", Link: "busybox"}, linuxtest.Entry{Name: "old", Mode: 0o644}),
+		oci.ImageConfig{Entrypoint: []string{"sh", "-c"}, Cmd: []string{"echo $GREETING from $PWD as $(id -un)"}, Env: []string{"GREETING=hello", "PATH=/bin"}, WorkingDir: "/app", User: "root"},
+		linuxtest.Layer(t, linuxtest.Entry{Name: "bin/busybox", Content: linuxtest.BusyBox(t), Mode: 0o4755}, linuxtest.Entry{Name: "bin/sh", Link: "busybox"}, linuxtest.Entry{Name: "old", Mode: 0o644}, linuxtest.Entry{Name: "etc/passwd", Content: "root:x:0:0::/:/bin/sh", Mode: 0o644}),
 		linuxtest.Layer(t, linuxtest.Entry{Name: ".wh.old"}, linuxtest.Entry{Name: "data/default", Mode: 0o644}, linuxtest.Entry{Name: "out", Link: n.Share}, linuxtest.Entry{Name: "etc/hosts", Link: bait}, linuxtest.Entry{Name: "up", Link: "/proc/1/root" + n.Share}))
 	store, err := image.New(linuxtest.Containerd(t), []string{address + "/team/"})
 	if err != nil {
@@ -39,6 +39,7 @@ func TestAnImageRunsThroughContainerd(t *testing.T) {
 	}
 	linuxtest.Eventually(t, "containerd answers", func() bool { _, err := store.Version(t.Context()); return err == nil })
 	n.Containers.Access.Images = store
+	n.Containers.Access.OwnUsers = true
 	r := open(t, n)
 	task := func(args ...string) *container.Spec {
 		return &container.Spec{Image: address + "/team/job:1", Args: args, Request: shell("").Request, Login: &container.Login{User: "me", Password: "hunter2"}}
@@ -48,7 +49,7 @@ func TestAnImageRunsThroughContainerd(t *testing.T) {
 	anonymous.Login = nil
 	r.start("anonymous", anonymous)
 	r.expectEnd("anonymous", container.FailedToStart, 127)
-	if got := r.run("first", task()); got != "hello from /app as 65534\n" {
+	if got := r.run("first", task()); got != "hello from /app as batch\n" {
 		t.Errorf("the image said %q", got)
 	}
 

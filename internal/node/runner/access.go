@@ -74,6 +74,8 @@ type Access struct {
 	Syscalls []unix.SockFilter // A seccomp filter. No container starts without one.
 
 	Default User
+	// OwnUsers gives a container that asks for no user one of its own, in place of Default.
+	OwnUsers bool
 	// Users may be asked for besides Default. If there are none, an image may also run under any number but 0:
 	// it sees none of the node's files. A bare command does, so it never runs as a user that is not listed.
 	Users        []User
@@ -81,7 +83,21 @@ type Access struct {
 	Images       Images // Nil means that the node runs no images.
 }
 
-// admit returns who a spec runs as, or why it may not run.
+// userFor returns who a spec runs as, or why it may not run. Where there are shared folders, bare commands keep one
+// user: an attempt must be able to replace what the last one left there.
+func (r *Runner) userFor(spec *container.Spec) (User, error) {
+	a := &r.cfg.Access
+	user, err := a.admit(spec)
+	own := spec.User == ""
+	if spec.Image == "" {
+		own = user == a.Default && len(r.cfg.Shared) == 0 && (own || !slices.Contains(a.Users, user))
+	}
+	if err == nil && a.OwnUsers && own {
+		return r.ownUser(), nil
+	}
+	return user, err
+}
+
 func (a *Access) admit(spec *container.Spec) (User, error) {
 	switch {
 	case spec.Image == "" && !a.BareCommands:
@@ -107,7 +123,7 @@ func (a *Access) admit(spec *container.Spec) (User, error) {
 	}
 	uid, badUID := strconv.ParseUint(name, 10, 31)
 	gid, badGID := strconv.ParseUint(group, 10, 31)
-	if spec.Image == "" || len(a.Users) > 0 || badUID != nil || badGID != nil || uid == 0 {
+	if spec.Image == "" || len(a.Users) > 0 || badUID != nil || badGID != nil || uid == 0 || isOwnID(int(uid)) {
 		return User{}, fmt.Errorf("the user %q", spec.User)
 	}
 	return User{name, int(uid), int(gid)}, nil

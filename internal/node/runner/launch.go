@@ -28,11 +28,14 @@ const noPlan = "the agent stopped before it had started the container"
 type plan struct {
 	Version        int
 	Scratch        string
-	Layers         []string // None for a bare command.
+	Layers         []string          // None for a bare command.
+	Visible        []string          // What a bare command sees of the node.
+	Links          map[string]string // Other names of those.
 	Hidden, Shared []string
-	NameFiles      map[string]string // In /etc, if it has a network of its own.
+	NameFiles      map[string]string // In /etc, in place of the node's.
 	Cgroups        map[string]string // The folders of its own group, by where it sees them.
 	Files          []container.File
+	UserName       string
 	UID, GID       int
 	Syscalls       []unix.SockFilter
 	Argv, Env      []string
@@ -184,6 +187,9 @@ func (p *plan) exec() error {
 	}
 	program, err := exec.LookPath(p.Argv[0])
 	if err != nil && !errors.Is(err, exec.ErrDot) {
+		if !p.sees("/") && (errors.Is(err, exec.ErrNotFound) || errors.Is(err, fs.ErrNotExist)) {
+			return fmt.Errorf("%w; a command with no image sees the node's /usr, and what the agent's --visible adds", err)
+		}
 		return err
 	}
 	if err := unix.Ftruncate(failureFD, 0); err != nil { // From here on, the exit code is the command's.

@@ -83,6 +83,7 @@ type record struct {
 	Started       mono.Time
 	PID           int               // The waiter's.
 	Birth         string            // The waiter's start time, which tells it from a later process with its PID.
+	UID           int               `json:",omitempty"`
 	Began         mono.Time         `json:",omitempty"` // When the command was let go.
 	Outputs       map[string]string `json:",omitempty"` // Where in its scratch space each named file is.
 	Bounded       bool              `json:",omitempty"` // Its agent kept its memory cheap from the start.

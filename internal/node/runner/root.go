@@ -62,7 +62,7 @@ func (p *plan) enterRoot() error {
 	return p.enterNode(root, scratch, cgroups)
 }
 
-// enterNode shows a bare command the node's files, read-only, with a /tmp of its own.
+// enterNode shows a bare command some of the node's files, read-only, with a /tmp of its own.
 func (p *plan) enterNode(root string, scratch, cgroups []graft) error {
 	paths := map[string]string{}
 	for _, dir := range p.Shared {
@@ -77,12 +77,14 @@ func (p *plan) enterNode(root string, scratch, cgroups []graft) error {
 	}
 	return inOrder(
 		func() error { return chroot(root) },
+		p.furnishRoot,
 		func() error { return p.attach(scratch) },
 		func() error { return p.writeFiles("/tmp", p.Files) },
 		mountDev,
 		func() error { return p.mountSys(cgroups) },
 		func() error { return p.asUser(func() error { return p.attach(shared) }) },
 		func() error { return p.asUser(p.hide) },
+		p.sealRoot,
 		mountProc)
 }
 
@@ -106,12 +108,30 @@ func (p *plan) enterImage(root string, scratch, cgroups []graft) error {
 		func() error { return chroot(root) },
 		p.emptyFolders,
 		p.takeHostname,
+		p.addAccounts,
 		func() error { return p.attach(scratch) },
 		func() error { return p.writeFiles("/", append(files, p.Files...)) },
 		func() error { return p.makeFolder(p.workingDir()) },
 		mountDev,
 		func() error { return p.mountSys(cgroups) },
 		mountProc)
+}
+
+// addAccounts names a user of the container's own in its image. An image with no such files has no names at all.
+func (p *plan) addAccounts() error {
+	for name, line := range p.accounts() {
+		if path := "/etc/" + name; isOwnID(p.UID) && isRegular(path) {
+			f, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+			if err != nil {
+				return err
+			}
+			_, err = f.WriteString("\n" + line)
+			if err := cmp.Or(err, f.Close()); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // emptyFolders hides what an image has in the spec's folders.

@@ -29,6 +29,7 @@ import (
 type Options struct {
 	NodeName string
 	Access   Access   // Who may run what.
+	Visible  []string // Files and folders that a bare command may read, besides the node's programs.
 	Hidden   []string // Files and folders that a bare command must not see.
 	Shared   []string // Folders that a bare command may write to, if their permissions let it.
 
@@ -189,7 +190,7 @@ func (r *Runner) Start(id container.ID, spec *container.Spec) error {
 	if r.byID[id] != nil {
 		return fmt.Errorf("container %s is here already", id)
 	}
-	user, err := r.cfg.Access.admit(spec)
+	user, err := r.userFor(spec)
 	if err != nil {
 		return fmt.Errorf("%w: %w", err, host.ErrNotAllowed)
 	}
@@ -201,7 +202,7 @@ func (r *Runner) Start(id container.ID, spec *container.Spec) error {
 	}
 	t := newTask(r.at, record{
 		Version: formatVersion, ID: id, Request: spec.Request, Priority: spec.Priority,
-		Notice: spec.Notice, Deadline: spec.Deadline, Started: mono.Now(), Bounded: true,
+		Notice: spec.Notice, Deadline: spec.Deadline, Started: mono.Now(), Bounded: true, UID: user.UID,
 	})
 	log := r.logs.begin(id)
 	r.supervise(t, log, spec.Image != "", func() (*Process, *cgroup.OOMWatch, error) { return r.start(t, log, spec, user) })

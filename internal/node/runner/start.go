@@ -90,7 +90,7 @@ func (r *Runner) letGo(t *task, log *containerLog, p *plan) (*Process, *cgroup.O
 func (r *Runner) plan(t *task, spec *container.Spec, user User) (*plan, error) {
 	p := &plan{
 		Version: planVersion, Scratch: r.cfg.scratch(t.record.ID), Cgroups: t.group.Mounts(r.at.Batch), NameFiles: r.network.NameFiles(),
-		UID: user.UID, GID: user.GID,
+		UserName: user.Name, UID: user.UID, GID: user.GID,
 		Argv: slices.Concat(spec.Command, spec.Args), Dir: spec.Dir, Files: spec.Files, Syscalls: r.cfg.Access.Syscalls,
 	}
 	env := map[string]string{
@@ -101,7 +101,8 @@ func (r *Runner) plan(t *task, spec *container.Spec, user User) (*plan, error) {
 		env["GLIBC_TUNABLES"] = "glibc.malloc.hugetlb=1"
 	}
 	if spec.Image == "" {
-		p.Hidden, p.Shared = r.cfg.Hidden, r.cfg.Shared
+		r.cfg.planView(p)
+		p.addNameFiles()
 	} else {
 		// The folder is made first: it tells whoever cleans up that there may be an image to release.
 		if err := os.MkdirAll(filepath.Join(p.Scratch, upperDir), 0o755); err != nil {
@@ -180,7 +181,7 @@ func (r *Runner) spawn(t *task, log *containerLog, p *plan) (waiter *Process, ga
 			return nil, nil, err
 		}
 	}
-	idmap, err := r.idmaps.open(p.GID, len(p.Layers) == 0)
+	idmap, err := r.idmaps.open(p.idmapGroup(), len(p.Layers) == 0)
 	if err != nil {
 		return nil, nil, err
 	}

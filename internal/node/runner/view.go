@@ -21,7 +21,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A bare command sees the node's files. A read-only mount would still let it connect to a Unix socket there, so each of the
+// A bare command sees some of the node's files. A read-only mount would still let it connect to a Unix socket there, so each of the
 // node's mounts is copied in a way that does not:
 //
 //   - Idmapped, with no group mapped but the container's own. The kernel refuses all writing to a file whose group is not
@@ -78,7 +78,7 @@ func newIdmap(gid int) (*os.File, error) {
 }
 
 func beneath(path string, dirs []string) bool {
-	return slices.ContainsFunc(dirs, func(dir string) bool { return path == dir || strings.HasPrefix(path, dir+"/") })
+	return slices.ContainsFunc(dirs, func(dir string) bool { return path == dir || strings.HasPrefix(path, strings.TrimSuffix(dir, "/")+"/") })
 }
 
 // mountsToShow returns the type of the file system at each place that needs a mount, and which of them need an overlay.
@@ -88,6 +88,13 @@ func (p *plan) mountsToShow() (types map[string]string, overlaid map[string]bool
 	types, overlaid = map[string]string{}, map[string]bool{}
 	for _, m := range mounts {
 		types[m.Mountpoint] = m.FSType
+	}
+	for _, path := range p.Visible {
+		top := path
+		for types[top] == "" && top != "/" {
+			top = filepath.Dir(top)
+		}
+		types[path] = types[top]
 	}
 	for _, hidden := range p.Hidden {
 		if path, _ := filepath.EvalSymlinks(hidden); isRegular(path) {
@@ -107,7 +114,12 @@ func (p *plan) showNode(root string) error {
 	if err := cmp.Or(err, p.makeLayers()); err != nil {
 		return err
 	}
-	if err := p.copyMount("/", "", root, overlaid["/"]); err != nil {
+	if p.sees("/") {
+		err = p.copyMount("/", "", root, overlaid["/"])
+	} else {
+		err = p.makeRoot(root)
+	}
+	if err != nil {
 		return err
 	}
 	view, err := unix.Open(root, unix.O_PATH|unix.O_CLOEXEC, 0)
@@ -116,7 +128,7 @@ func (p *plan) showNode(root string) error {
 	}
 	defer unix.Close(view)
 	for _, path := range slices.Sorted(maps.Keys(types)) { // Each comes after those above it.
-		if path == "/" || beneath(path, ownFolders) || beneath(path, p.Hidden) {
+		if path == "/" || !p.sees(path) || beneath(path, ownFolders) || beneath(path, p.Hidden) {
 			continue
 		}
 		var at int

@@ -1,0 +1,45 @@
+//go:build linux
+
+package runner
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+)
+
+// The numbers from which a container gets a user and a group of its own. They lie above the ranges of systemd's
+// containers, /etc/subuid and SSSD, and below 2^31. The first is never given.
+const firstOwnID, ownIDs = 2_100_000_000, 1 << 24
+
+const ownName = "batch"
+
+func isOwnID(id int) bool { return id >= firstOwnID && id < firstOwnID+ownIDs }
+
+// ownUser returns a user that no other container on the node has. The kernel counts inotify watches, pipe buffers and
+// queued signals by user, and lets any process read the memory of its own user's. It is drawn at random, so that
+// agents that share a machine need not agree.
+func (b *Table) ownUser() User {
+	for {
+		id := firstOwnID + 1 + rand.IntN(ownIDs-1)
+		if !slices.ContainsFunc(b.tasks, func(t *task) bool { return t.record.UID == id }) {
+			return User{ownName, id, id}
+		}
+	}
+}
+
+// idmapGroup is the one group that a bare command's view of the node maps. No file has a container's own, so those share an idmap.
+func (p *plan) idmapGroup() int {
+	if isOwnID(p.GID) {
+		return firstOwnID
+	}
+	return p.GID
+}
+
+// accounts returns the container's lines of /etc/passwd and /etc/group. Many programs fail for a user with no name.
+func (p *plan) accounts() map[string]string {
+	return map[string]string{
+		"passwd": fmt.Sprintf("%s:x:%d:%d::/tmp:/bin/sh\n", p.UserName, p.UID, p.GID),
+		"group":  fmt.Sprintf("%s:x:%d:\n", p.UserName, p.GID),
+	}
+}

@@ -1,0 +1,141 @@
+//go:build linux
+
+package runner
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// programFiles is what every bare command sees of the node: its programs and libraries, and what those read in /etc.
+// The rest of /etc, like /opt, /srv, /var and /home, often has a service's password in a file that all may read.
+var programFiles = []string{
+	"/usr", "/bin", "/sbin", "/lib", "/lib32", "/lib64", "/libx32",
+	"/etc/alternatives", "/etc/ld.so.cache", "/etc/ld-musl-*", "/etc/os-release", "/etc/localtime", "/etc/timezone",
+	"/etc/nsswitch.conf", "/etc/gai.conf", "/etc/services", "/etc/protocols", "/etc/mime.types", "/etc/fonts",
+	"/etc/ssl/certs", "/etc/ssl/cert.pem", "/etc/ssl/openssl.cnf", "/etc/pki/ca-trust", "/etc/pki/tls/certs/ca-bundle.crt",
+	"/etc/pki/tls/cert.pem", "/etc/pki/tls/openssl.cnf", "/etc/pki/java", "/etc/crypto-policies",
+	"/etc/java", "/etc/java-*", "/etc/R", "/etc/ImageMagick-*",
+}
+
+// localSettings is the /etc of what was installed by hand.
+const localSettings = "/usr/local/etc"
+
+// CheckVisible says why a path can't be one of [Options.Visible], if it can't.
+func CheckVisible(path string) error {
+	target, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return err
+	}
+	info, err := os.Stat(target)
+	switch {
+	case err != nil:
+		return err
+	case !filepath.IsAbs(path) || !info.IsDir() && !info.Mode().IsRegular():
+		return fmt.Errorf("%q must be the full path of a folder or an ordinary file", path)
+	case beneath(target, ownFolders):
+		return fmt.Errorf("%q: each container has its own %s", path, strings.Join(ownFolders, ", "))
+	}
+	return nil
+}
+
+// planView says what a bare command sees. The launcher gets paths that exist, with no link in them.
+func (o *Options) planView(p *plan) {
+	p.Hidden, p.Shared, p.Links = o.Hidden, o.Shared, map[string]string{}
+	paths := slices.Clone(o.Visible)
+	for _, pattern := range programFiles {
+		found, _ := filepath.Glob(pattern) // The patterns are well formed.
+		paths = append(paths, found...)
+	}
+	for _, path := range paths {
+		if target, err := filepath.EvalSymlinks(path); err == nil {
+			if p.Visible = append(p.Visible, target); target != path {
+				p.Links[path] = target
+			}
+		}
+	}
+	slices.Sort(p.Visible)
+	var tops []string
+	for _, path := range p.Visible {
+		if !beneath(path, tops) {
+			tops = append(tops, path)
+		}
+	}
+	p.Visible = tops
+	if asked := slices.Concat(o.Visible, o.Shared); !beneath(localSettings, asked) &&
+		!slices.ContainsFunc(asked, func(path string) bool { return beneath(path, []string{localSettings}) }) {
+		p.Hidden = append(slices.Clip(p.Hidden), localSettings)
+	}
+}
+
+// sees reports whether a path of the node is in view. During an upgrade, an agent of 0.1.0 names nothing, and means all.
+func (p *plan) sees(path string) bool { return len(p.Visible) == 0 || beneath(path, p.Visible) }
+
+// makeRoot mounts an empty root, with a place for each part of the node that is in view.
+func (p *plan) makeRoot(root string) error {
+	err := mount("tmpfs", root, "tmpfs", noPrivileges, "mode=755")
+	for _, path := range p.Visible {
+		if at := filepath.Join(root, path); isRegular(path) {
+			err = cmp.Or(err, os.MkdirAll(filepath.Dir(at), 0o755), os.WriteFile(at, nil, 0o644))
+		} else {
+			err = cmp.Or(err, os.MkdirAll(at, 0o755))
+		}
+	}
+	return err
+}
+
+// furnishRoot adds to such a root, from inside it. What falls within one of the node's mounts is there already.
+func (p *plan) furnishRoot() error {
+	if p.sees("/") {
+		return nil
+	}
+	var errs []error
+	for _, path := range slices.Sorted(maps.Keys(p.Links)) {
+		if !p.sees(path) {
+			errs = append(errs, os.MkdirAll(filepath.Dir(path), 0o755), os.Symlink(p.Links[path], path))
+		}
+	}
+	for _, dir := range slices.Concat(ownFolders, p.Shared, []string{"/etc"}) {
+		errs = append(errs, os.MkdirAll(dir, 0o755))
+	}
+	for name, content := range p.NameFiles {
+		errs = append(errs, os.WriteFile("/etc/"+name, []byte(content), 0o644))
+	}
+	return NodeFault(errors.Join(slices.DeleteFunc(errs, func(err error) bool {
+		return errors.Is(err, fs.ErrExist) || errors.Is(err, fs.ErrPermission) || errors.Is(err, unix.EROFS)
+	})...))
+}
+
+// sealRoot comes once every mount has its place.
+func (p *plan) sealRoot() error {
+	return NodeFault(os.NewSyscallError("mount_setattr", unix.MountSetattr(unix.AT_FDCWD, "/", 0, &unix.MountAttr{Attr_set: unix.MOUNT_ATTR_RDONLY})))
+}
+
+// addNameFiles gives a bare command the files in /etc that are made for it.
+func (p *plan) addNameFiles() {
+	files := map[string]string{}
+	node := func(name string) string {
+		content, _ := os.ReadFile("/etc/" + name) // A node may lack any of them.
+		return string(content)
+	}
+	switch whole := p.sees("/etc"); {
+	case !whole:
+		files["hosts"], files["resolv.conf"] = node("hosts"), node("resolv.conf")
+		files["passwd"], files["group"] = p.accounts()["passwd"]+"root:x:0:0::/root:/bin/sh\n", p.accounts()["group"]+"root:x:0:\n"
+	case isOwnID(p.UID):
+		for name, line := range p.accounts() {
+			files[name] = line + node(name)
+		}
+	}
+	maps.Copy(files, p.NameFiles)
+	p.NameFiles = files
+}

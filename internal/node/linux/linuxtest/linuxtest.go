@@ -221,10 +221,14 @@ func (s *Service) Stop() {
 // Eventually waits until ok holds.
 func Eventually(tb testing.TB, what string, ok func() bool) {
 	tb.Helper()
-	for began := time.Now(); !ok(); time.Sleep(2 * time.Millisecond) {
+	began := time.Now()
+	for ; !ok(); time.Sleep(2 * time.Millisecond) {
 		if time.Since(began) > Patience {
 			tb.Fatal("gave up waiting until " + what)
 		}
+	}
+	if took := time.Since(began); took > Patience/4 {
+		tb.Logf("a slow wait: %v until %s", took.Round(time.Second), what)
 	}
 }
 

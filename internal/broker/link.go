@@ -42,6 +42,7 @@ type Link struct {
 	waiting  bool // It is in pool.waiting.
 	lapsed   bool // The hold has run out, so the feed shows no target.
 	proposed bool // Its attach has gone to the ledger at least once.
+	pinned   bool // The ledger remembers its pool. See Core.openTo.
 	bound    policy.Bound
 	index    int // In Core.links.
 	deadline mono.Time
@@ -91,6 +92,7 @@ func (c *Core) Hello(now mono.Time, conn Conn, h link.Hello) *Link {
 	}
 	l.phase, l.deadline, l.index = attaching, now.Add(link.Handshake), len(c.links)
 	l.pool, l.rule = c.pool(c.policy.PoolOf(h.Labels).Name), c.policy.Node(h.Node)
+	l.pinned = !c.source.CheckPools
 	c.links = append(c.links, l)
 	c.log.queue.attaches, c.log.urgent = append(c.log.queue.attaches, l), true
 	return l
@@ -101,12 +103,16 @@ func (c *Core) refuseLink(now mono.Time, h *link.Hello) string {
 		return err.Error()
 	}
 	if p := c.policy.PoolOf(h.Labels); !c.mayJoin(h, p) {
-		return fmt.Sprintf("the node's labels put it in pool %s, which its certificate does not name; see `sublet pki allow`", p.Name)
+		return notItsPool(p.Name)
 	}
 	if c.cfg.MaxLinks > 0 && len(c.links) >= c.cfg.MaxLinks || len(c.log.queue.attaches) >= maxQueued {
 		return "the broker is full"
 	}
 	return ""
+}
+
+func notItsPool(pool string) string {
+	return fmt.Sprintf("the node's labels put it in pool %s, which its certificate does not name; see `sublet pki allow`", pool)
 }
 
 // attachCommand goes on trying for a link that has closed since its first try: if that try did commit, only its
@@ -117,10 +123,14 @@ func attachCommand(l *Link) (ledger.Attach, int) {
 	}
 	l.proposed = true
 	h := &l.hello
-	return ledger.Attach{
+	a := ledger.Attach{
 		Node: h.Node, Machine: h.Machine, Incarnation: h.Incarnation, Attempt: h.Attempt, Boot: h.Boot, EarlierBoot: h.EarlierBoot,
 		LastEpoch: h.LastEpoch,
-	}, 1
+	}
+	if l.pinned {
+		a.Pool, a.Unproven = l.pool.name, h.Pools != nil && len(h.Pools) == 0 && l.pool.name != policy.DefaultPool
+	}
+	return a, 1
 }
 
 func (c *Core) attached(now mono.Time, l *Link, r ledger.Attached) {
@@ -131,6 +141,8 @@ func (c *Core) attached(now mono.Time, l *Link, r ledger.Attached) {
 		}
 	case r.Verdict == ledger.Twin:
 		c.reject(l, link.NameTaken)
+	case r.Verdict == ledger.Stranger:
+		c.reject(l, notItsPool(l.pool.name))
 	case r.Verdict != ledger.Done || c.byEpoch[r.Epoch] != nil:
 		c.reject(l, "the agent has made a newer attempt")
 	default:

@@ -21,7 +21,7 @@ func NextPolicy(inForce ledger.Policy, source string, at time.Time) (ledger.Poli
 		return ledger.Policy{}, err
 	}
 	next := ledger.Policy{Version: inForce.Version + 1, Source: source, LongestLease: checked.LongestLease(), UnixTime: at.Unix()}
-	next.CheckPools, next.Migrated = inForce.CheckPools || checked.CheckPools, inForce.Migrated
+	next.CheckPools, next.Migrated = inForce.CheckPools, inForce.Migrated
 	old, _ := policy.Decode(inForce.Source) // One that can't be read must still be replaceable. It continues nothing.
 	old = cmp.Or(old, &policy.Document{})
 	for _, p := range checked.Pools() {

@@ -94,7 +94,19 @@ func (c *Core) adopt(now mono.Time, source ledger.Policy, closures []ledger.Clos
 }
 
 func (c *Core) mayJoin(h *link.Hello, p *policy.Pool) bool {
-	return !c.source.CheckPools || p.Admits(h.Pools)
+	return p.Admits(c.openTo(h, p.Name))
+}
+
+// openTo returns the pools that a node may be in, if it has been in the given one, or nil for any. No certificate of 0.1.0
+// names a pool, so in a cluster of that age such a node may stay where it is. Only the ledger knows where that was.
+func (c *Core) openTo(h *link.Hello, present string) []string {
+	switch {
+	case h.Pools == nil || len(h.Pools) > 0:
+		return h.Pools
+	case c.source.CheckPools:
+		return []string{policy.DefaultPool}
+	}
+	return []string{policy.DefaultPool, present}
 }
 
 func (c *Core) rulesOf(p *pool) policy.Rules {

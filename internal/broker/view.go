@@ -84,18 +84,17 @@ type PoolView struct {
 
 // Status is a broker's state, for operators. Its slices must not be changed.
 type Status struct {
-	Cluster        grant.ClusterID
-	ID             ledger.BrokerID
-	NotReady       error
-	LastTick       time.Duration // How long ago the ledger last answered a tick.
-	Stamp          api.Stamp
-	Links          int
-	Queued         int // Commands that wait to be proposed.
-	Peers          []ledger.Peer
-	Pools          []PoolView
-	Counts         Counts
-	SinceRollback  time.Duration // As in ledger.Ticked.
-	PoolsUnchecked bool          // There are pools to choose from, and any node may join any.
+	Cluster       grant.ClusterID
+	ID            ledger.BrokerID
+	NotReady      error
+	LastTick      time.Duration // How long ago the ledger last answered a tick.
+	Stamp         api.Stamp
+	Links         int
+	Queued        int // Commands that wait to be proposed.
+	Peers         []ledger.Peer
+	Pools         []PoolView
+	Counts        Counts
+	SinceRollback time.Duration // As in ledger.Ticked.
 }
 
 // Status costs nothing for each node.
@@ -103,7 +102,7 @@ func (c *Core) Status(now mono.Time) Status {
 	s := Status{
 		Cluster: c.cluster, ID: c.id, NotReady: c.Ready(now), LastTick: now.Sub(c.ticks.heardAt), Stamp: c.ticks.stamp,
 		Links: len(c.links), Queued: c.log.queue.size(), Peers: c.peers, Counts: c.counts,
-		SinceRollback: c.sinceRollback, PoolsUnchecked: !c.source.CheckPools && len(c.policy.Pools()) > 1,
+		SinceRollback: c.sinceRollback,
 	}
 	for _, p := range c.pools {
 		v := PoolView{
@@ -180,9 +179,7 @@ func (c *Core) Preview(p *policy.Policy, at time.Time) []policy.Impact {
 				Name: l.hello.Node, Pool: l.pool.name, Labels: l.hello.Labels,
 				Capacity: l.hello.Capacity, Offer: l.offer, Target: c.grantOf(l).Target, Allocated: l.allocated,
 			}
-			if c.source.CheckPools || p.CheckPools {
-				n.Pools = l.hello.Pools
-			}
+			n.Pools = c.openTo(&l.hello, l.pool.name)
 			if l.phase == serving && !yield(n) {
 				return
 			}

@@ -62,6 +62,9 @@ type Attach struct {
 	Attempt           uint64
 	Boot, EarlierBoot string      // Format 2. As in [link.Hello].
 	LastEpoch         grant.Epoch // Format 2. Likewise, or zero.
+	// Format 2, and only without [Policy.CheckPools]: the pool that it joins, and whether its certificate fails to name that.
+	Pool     string
+	Unproven bool
 }
 
 // Square brings the ledger into line with the whole state that a node sent on a new link.
@@ -149,7 +152,7 @@ type Policy struct {
 	Totals       []PoolTotal // Of the pools in Source that have one. Never changed in place.
 
 	// Format 2. The first two hold from a cluster's founding, unless that was in format 1, and pass to every later version.
-	CheckPools bool   // A node joins only a pool that its certificate names.
+	CheckPools bool   // A node joins only a pool that its certificate names. Otherwise it may also stay in the one that it has.
 	Migrated   bool   // The closures that commands wrote into Source in format 1 have been moved out.
 	Nonce      uint64 // Tells a retry from another command whose version looks the same.
 }

@@ -33,6 +33,16 @@ type Node struct {
 	FencedAt      time.Duration // Once the link is fenced: when that was.
 	Boot          string        // As in [link.Hello].
 	Squared       grant.Epoch   // Format 2. The newest that its agent is known to have had.
+	Pool          string        // As in [Attach]. Empty if it last attached in format 1.
+}
+
+// wasIn reports whether a node that is remembered may count as one of a pool's. After an upgrade, its first word is taken.
+func (l *Ledger) wasIn(name, pool string) bool {
+	s, known := l.byName[name]
+	if !known {
+		s, known = l.lost[name]
+	}
+	return known && (l.nodes.at(s).Pool == pool || l.nodes.at(s).Pool == "")
 }
 
 // isTwin reports whether a is from another machine, on which n's containers can't be while they may run on this one.
@@ -62,6 +72,9 @@ func (l *Ledger) addNode(n Node) slot {
 }
 
 func (l *Ledger) attach(broker BrokerID, a *Attach) Attached {
+	if a.Unproven && !l.wasIn(a.Node, a.Pool) {
+		return Attached{Verdict: Stranger}
+	}
 	s, known := l.byName[a.Node]
 	if !known {
 		l.forgetLost(a.Node)
@@ -83,7 +96,7 @@ func (l *Ledger) attach(broker BrokerID, a *Attach) Attached {
 	}
 	n.Incarnation, n.Attempt, n.Epoch = a.Incarnation, a.Attempt, grant.Epoch(l.next())
 	n.Broker, n.Boot, n.LostAt, n.FencedAt = broker, a.Boot, 0, 0
-	if !sameAgent {
+	if n.Pool = a.Pool; !sameAgent {
 		n.Since = n.Epoch
 	}
 	l.indexLink(s)

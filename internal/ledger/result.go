@@ -24,6 +24,7 @@ const (
 	Full                   // Unread ends, cordons or revoked serials are at their bound.
 	Absent                 // The id has no record, and the command only looked.
 	Unchanged              // The closures were already as asked, so no version was made.
+	Stranger               // The node has no proof that it may join the pool, and was not in it.
 )
 
 // Result answers one Batch. Its slices run parallel to the batch's, and are empty unless Verdict is Done.

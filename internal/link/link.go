@@ -46,7 +46,7 @@ type Hello struct {
 	Seen    api.Stamp
 	// LastEpoch is the newest that this incarnation has had in Cluster. It tells apart two copies of a machine's memory.
 	LastEpoch grant.Epoch
-	// Pools are those that the node may join, or nil for any. They are not sent: a broker reads them in the certificate.
+	// Pools are those that its certificate names, or nil for any. They are not sent: a broker reads them in the certificate.
 	Pools []string
 	// BasicSpecsOnly is set for an agent that would silently ignore a part of any spec that is not [container.Spec.Basic].
 	BasicSpecsOnly bool

@@ -25,7 +25,7 @@ func (d *Document) Check() (*Policy, error) {
 	var failure *FieldError
 	root := field{err: &failure}
 	root.key("format").check(d.Format == 0 || d.Format == Format, "this release reads only format %d", Format)
-	p := &Policy{CheckPools: d.CheckPools, pools: d.checkPools(root.key("pools")), nodes: d.checkNodes(root.key("nodes"))}
+	p := &Policy{pools: d.checkPools(root.key("pools")), nodes: d.checkNodes(root.key("nodes"))}
 	if failure != nil {
 		return nil, failure
 	}

@@ -10,7 +10,7 @@ import (
 
 // With returns p together with the closures that commands have set.
 func (p *Policy) With(closures []ledger.Closure) *Policy {
-	next := &Policy{CheckPools: p.CheckPools, nodes: make(map[string]NodeRule, len(p.nodes)+len(closures))}
+	next := &Policy{nodes: make(map[string]NodeRule, len(p.nodes)+len(closures))}
 	maps.Copy(next.nodes, p.nodes)
 	for _, pool := range p.pools {
 		next.pools = append(next.pools, new(*pool))

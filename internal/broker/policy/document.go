@@ -21,12 +21,10 @@ const Format = 1
 // Document is a policy as it is written. Values stay text until Check, so that an edit keeps the operator's units.
 // An empty value was left out, and keeps its default.
 type Document struct {
-	Format int  `yaml:"format,omitempty"`
-	Stop   bool `yaml:"stop,omitempty"`
-	// CheckPools can't be undone. It holds anyway, unless the cluster was founded by 0.1.0.
-	CheckPools bool      `yaml:"check_pools,omitempty"`
-	Pools      []PoolDoc `yaml:"pools,omitempty"`
-	Nodes      []NodeDoc `yaml:"nodes,omitempty"`
+	Format int       `yaml:"format,omitempty"`
+	Stop   bool      `yaml:"stop,omitempty"`
+	Pools  []PoolDoc `yaml:"pools,omitempty"`
+	Nodes  []NodeDoc `yaml:"nodes,omitempty"`
 }
 
 // PoolDoc is one pool.

@@ -16,9 +16,8 @@ const DefaultPool = "default"
 
 // Policy is a checked Document. It is immutable.
 type Policy struct {
-	CheckPools bool
-	pools      []*Pool // In order of matching. The last is DefaultPool.
-	nodes      map[string]NodeRule
+	pools []*Pool // In order of matching. The last is DefaultPool.
+	nodes map[string]NodeRule
 }
 
 // Pool is one pool's policy.

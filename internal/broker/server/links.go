@@ -9,7 +9,6 @@ import (
 	"sublet.example/sublet/internal/base/gctune"
 	"sublet.example/sublet/internal/base/tlslisten"
 	"sublet.example/sublet/internal/broker"
-	"sublet.example/sublet/internal/broker/policy"
 	"sublet.example/sublet/internal/ledger"
 	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/internal/link/wire"
@@ -84,11 +83,11 @@ func (s *server) admit(v *visitor) bool {
 	return true
 }
 
-// poolsOf returns the pools that a node's certificate lets it join, or nil for any.
+// poolsOf returns the pools that a node's certificate names, or nil for any.
 func poolsOf(node pki.Identity) []string {
 	switch {
 	case len(node.Pools) == 0:
-		return []string{policy.DefaultPool}
+		return []string{}
 	case slices.Contains(node.Pools, pki.AnyPool):
 		return nil
 	}

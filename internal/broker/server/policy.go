@@ -162,9 +162,6 @@ func (s *server) replace(h policies, replaces uint64, source string) (change led
 		return change, err
 	}
 	change.Policy, err = nextPolicy(h.inForce(), source, s.opts.Wall())
-	if h.upgrading && change.Policy.CheckPools {
-		err = invalid("source", "check_pools: must wait until every broker and member has been upgraded")
-	}
 	return change, err
 }
 

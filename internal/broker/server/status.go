@@ -91,7 +91,6 @@ func (s *server) ownStatus() *pb.GetStatusResponse {
 		status, own.Ends, response.PolicyVersion = s.core.Status(now), maps.Clone(s.ends), inForce.Version
 	})
 	own.Links, own.Queued, response.Pools = uint32(status.Links), uint32(status.Queued), apipb.Each(status.Pools, poolTo)
-	response.PoolsUnchecked = status.PoolsUnchecked
 	if err := s.ready(); err != nil {
 		own.Ready, own.Problem = false, err.Error()
 	}

@@ -127,14 +127,14 @@ func squareFrom(m *pb.Square) ledger.Square {
 func attachTo(a ledger.Attach) *pb.Attach {
 	return &pb.Attach{
 		Node: a.Node, Machine: a.Machine, Incarnation: uint64(a.Incarnation), Attempt: a.Attempt,
-		Boot: a.Boot, EarlierBoot: a.EarlierBoot, LastEpoch: uint64(a.LastEpoch),
+		Boot: a.Boot, EarlierBoot: a.EarlierBoot, LastEpoch: uint64(a.LastEpoch), Pool: a.Pool, Unproven: a.Unproven,
 	}
 }
 
 func attachFrom(m *pb.Attach) ledger.Attach {
 	return ledger.Attach{
 		Node: m.GetNode(), Machine: m.GetMachine(), Incarnation: link.Incarnation(m.GetIncarnation()), Attempt: m.GetAttempt(),
-		Boot: m.GetBoot(), EarlierBoot: m.GetEarlierBoot(), LastEpoch: grant.Epoch(m.GetLastEpoch()),
+		Boot: m.GetBoot(), EarlierBoot: m.GetEarlierBoot(), LastEpoch: grant.Epoch(m.GetLastEpoch()), Pool: m.GetPool(), Unproven: m.GetUnproven(),
 	}
 }
 

@@ -89,7 +89,7 @@ func dropNewerFields(b *ledger.Batch) {
 	b.Seen, b.Overheard = api.Stamp{}, api.Stamp{}
 	for i := range b.Attaches {
 		a := &b.Attaches[i]
-		a.Boot, a.EarlierBoot, a.LastEpoch = "", "", 0
+		a.Boot, a.EarlierBoot, a.LastEpoch, a.Pool, a.Unproven = "", "", 0, "", false
 	}
 	if b.SetPolicy != nil {
 		p := b.SetPolicy.Policy

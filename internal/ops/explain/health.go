@@ -64,9 +64,6 @@ func Health(s *pb.GetStatusResponse) []Finding {
 		for _, p := range s.GetPools() {
 			all = append(all, poolHealth(p)...)
 		}
-		if s.GetPoolsUnchecked() {
-			all = append(all, Finding{Warning, "any node can join any pool, and get its secrets, until the policy has check_pools: true", "sublet pki allow --help"})
-		}
 		if s.GetTotals().GetNodes() == 0 && s.GetMissingNodes() == 0 {
 			all = append(all, Finding{Warning, "no node is linked: start the agent on each machine to lend", "sublet agent"})
 		}

@@ -196,11 +196,9 @@ type GetStatusResponse struct {
 	// How many of those have a cordon or a drain of their own, and so may be away on purpose.
 	MissingCordoned uint32 `protobuf:"varint,20,opt,name=missing_cordoned,json=missingCordoned,proto3" json:"missing_cordoned,omitempty"`
 	// The names of the first five of the others.
-	FirstMissing []string `protobuf:"bytes,21,rep,name=first_missing,json=firstMissing,proto3" json:"first_missing,omitempty"`
-	// The cluster was founded by 0.1.0, and lets a node join any of its pools until the policy has `check_pools: true`.
-	PoolsUnchecked bool `protobuf:"varint,22,opt,name=pools_unchecked,json=poolsUnchecked,proto3" json:"pools_unchecked,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	FirstMissing  []string `protobuf:"bytes,21,rep,name=first_missing,json=firstMissing,proto3" json:"first_missing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -308,13 +306,6 @@ func (x *GetStatusResponse) GetFirstMissing() []string {
 		return x.FirstMissing
 	}
 	return nil
-}
-
-func (x *GetStatusResponse) GetPoolsUnchecked() bool {
-	if x != nil {
-		return x.PoolsUnchecked
-	}
-	return false
 }
 
 // One broker.
@@ -2905,7 +2896,7 @@ const file_sublet_v1_operator_proto_rawDesc = "" +
 	"\x05teams\x18\x01 \x03(\v2\x0f.sublet.v1.TeamR\x05teams\x12(\n" +
 	"\x04idle\x18\x02 \x01(\v2\x14.sublet.v1.ResourcesR\x04idle\"*\n" +
 	"\x10GetStatusRequest\x12\x16\n" +
-	"\x06sample\x18\x01 \x01(\bR\x06sample\"\x8b\x04\n" +
+	"\x06sample\x18\x01 \x01(\bR\x06sample\"\xe2\x03\n" +
 	"\x11GetStatusResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1f\n" +
 	"\vanswered_by\x18\x02 \x01(\tR\n" +
@@ -2918,8 +2909,7 @@ const file_sublet_v1_operator_proto_rawDesc = "" +
 	"\x0fledger_problems\x18\b \x03(\tR\x0eledgerProblems\x12(\n" +
 	"\rmissing_nodes\x18\t \x01(\rH\x00R\fmissingNodes\x88\x01\x01\x12)\n" +
 	"\x10missing_cordoned\x18\x14 \x01(\rR\x0fmissingCordoned\x12#\n" +
-	"\rfirst_missing\x18\x15 \x03(\tR\ffirstMissing\x12'\n" +
-	"\x0fpools_unchecked\x18\x16 \x01(\bR\x0epoolsUncheckedB\x10\n" +
+	"\rfirst_missing\x18\x15 \x03(\tR\ffirstMissingB\x10\n" +
 	"\x0e_missing_nodes\"\xac\x03\n" +
 	"\fBrokerStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +

@@ -1295,6 +1295,8 @@ type Attach struct {
 	Boot          string `protobuf:"bytes,5,opt,name=boot,proto3" json:"boot,omitempty"`
 	EarlierBoot   string `protobuf:"bytes,6,opt,name=earlier_boot,json=earlierBoot,proto3" json:"earlier_boot,omitempty"`
 	LastEpoch     uint64 `protobuf:"varint,7,opt,name=last_epoch,json=lastEpoch,proto3" json:"last_epoch,omitempty"`
+	Pool          string `protobuf:"bytes,8,opt,name=pool,proto3" json:"pool,omitempty"`
+	Unproven      bool   `protobuf:"varint,9,opt,name=unproven,proto3" json:"unproven,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1376,6 +1378,20 @@ func (x *Attach) GetLastEpoch() uint64 {
 		return x.LastEpoch
 	}
 	return 0
+}
+
+func (x *Attach) GetPool() string {
+	if x != nil {
+		return x.Pool
+	}
+	return ""
+}
+
+func (x *Attach) GetUnproven() bool {
+	if x != nil {
+		return x.Unproven
+	}
+	return false
 }
 
 type Open struct {
@@ -2581,7 +2597,7 @@ const file_sublet_ledger_v1_entry_proto_rawDesc = "" +
 	"\x06Square\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04held\x18\x02 \x03(\tR\x04held\x12+\n" +
-	"\x04ends\x18\x03 \x03(\v2\x17.sublet.ledger.v1.EndedR\x04ends\"\xc8\x01\n" +
+	"\x04ends\x18\x03 \x03(\v2\x17.sublet.ledger.v1.EndedR\x04ends\"\xf8\x01\n" +
 	"\x06Attach\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\x12 \n" +
@@ -2590,7 +2606,9 @@ const file_sublet_ledger_v1_entry_proto_rawDesc = "" +
 	"\x04boot\x18\x05 \x01(\tR\x04boot\x12!\n" +
 	"\fearlier_boot\x18\x06 \x01(\tR\vearlierBoot\x12\x1d\n" +
 	"\n" +
-	"last_epoch\x18\a \x01(\x04R\tlastEpoch\"P\n" +
+	"last_epoch\x18\a \x01(\x04R\tlastEpoch\x12\x12\n" +
+	"\x04pool\x18\b \x01(\tR\x04pool\x12\x1a\n" +
+	"\bunproven\x18\t \x01(\bR\bunproven\"P\n" +
 	"\x04Open\x12\x12\n" +
 	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x18\n" +
 	"\astandby\x18\x02 \x01(\bR\astandby\x12\x1a\n" +

@@ -503,6 +503,7 @@ type Node struct {
 	FencedAt      int64                  `protobuf:"varint,9,opt,name=fenced_at,json=fencedAt,proto3" json:"fenced_at,omitempty"`
 	Boot          string                 `protobuf:"bytes,10,opt,name=boot,proto3" json:"boot,omitempty"`
 	Squared       uint64                 `protobuf:"varint,11,opt,name=squared,proto3" json:"squared,omitempty"`
+	Pool          string                 `protobuf:"bytes,12,opt,name=pool,proto3" json:"pool,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -612,6 +613,13 @@ func (x *Node) GetSquared() uint64 {
 		return x.Squared
 	}
 	return 0
+}
+
+func (x *Node) GetPool() string {
+	if x != nil {
+		return x.Pool
+	}
+	return ""
 }
 
 type Record struct {
@@ -798,7 +806,7 @@ const file_sublet_ledger_v1_snapshot_proto_rawDesc = "" +
 	"\aapplied\x18\x05 \x03(\x04R\aapplied\x12\x19\n" +
 	"\bmail_seq\x18\x06 \x01(\x04R\amailSeq\x12*\n" +
 	"\x04mail\x18\a \x03(\v2\x16.sublet.ledger.v1.MailR\x04mail\x12\x14\n" +
-	"\x05heard\x18\b \x01(\x03R\x05heard\"\x98\x02\n" +
+	"\x05heard\x18\b \x01(\x03R\x05heard\"\xac\x02\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\x12 \n" +
@@ -811,7 +819,8 @@ const file_sublet_ledger_v1_snapshot_proto_rawDesc = "" +
 	"\tfenced_at\x18\t \x01(\x03R\bfencedAt\x12\x12\n" +
 	"\x04boot\x18\n" +
 	" \x01(\tR\x04boot\x12\x18\n" +
-	"\asquared\x18\v \x01(\x04R\asquared\"\xa8\x02\n" +
+	"\asquared\x18\v \x01(\x04R\asquared\x12\x12\n" +
+	"\x04pool\x18\f \x01(\tR\x04pool\"\xa8\x02\n" +
 	"\x06Record\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04pool\x18\x02 \x01(\tR\x04pool\x12\x12\n" +

@@ -42,6 +42,7 @@ type Outlook struct {
 type Grant struct {
 	Node    string
 	Pool    string
+	Arch    Arch
 	Version Version
 	// Target bounds admission: no new container takes Allocated above it. It is zero while the grant is closed.
 	Target Resources

@@ -70,15 +70,28 @@ would be shorter, but Kubernetes adds fields in each release, and one that is ig
 things are accepted though not kept to, because nearly every pod has them: a CPU limit, `dnsPolicy: ClusterFirst` and the
 automatic token volume. `imagePullPolicy: Always` on a tag is rejected, since the node would run a stale image.
 
-## DaemonSets, architectures and images
+## DaemonSets, architectures, policies and images
 
 **A DaemonSet that tolerates everything** gets a pod for the virtual Node. Its controller looks only at a Node's name, labels and
-taints, so the Node can't decline. An admission policy that refused such pods would be worse: the controller creates pods in
-growing batches, and stops at the first failure, so real Nodes could go without. Marking the pod as running would be a lie.
-The manual gives a one-line patch, which a test applies.
+taints, so the Node can't decline. While that pod is not ready it counts against `maxUnavailable`, which is 1 by default, so
+`kubectl rollout status` never returns and the real machines keep the old version.
 
-**Architectures** are kept apart by pools, with a label that each agent sets. Mixing them for single-architecture images needs a
-node's labels in its grant, and constraints in placement.
+| Option | Outcome |
+| --- | --- |
+| A patch for each DaemonSet, in the manual | What we first had. Nobody looks for it until a rollout hangs |
+| An admission policy that refuses the pod | The controller creates pods in growing batches and stops at the first failure, so real Nodes could go without |
+| A webhook that edits DaemonSets | It changes others' templates, and so restarts their pods |
+| Bind the pod, as other virtual kubelets do | It needs `pods/binding` in every namespace, which is what keeps namespaces out |
+| **Show it as `Skipped` and ready, unbound** | Chosen. It has no container status and no address, so nothing is sent to it. The DaemonSet's count of ready pods is one too high |
+
+**Architectures.** A grant names its node's. The adapter keeps a line for each, and a pod that can run anywhere stands in all of them.
+A line for each *selector* would have needed no second ticket, but two lines would then share a node, and neither would know the other's priorities or claims.
+
+**NetworkPolicy** does not apply to a machine's own connections, which a pod's are here. So a namespace's default-deny was no bar, and now such a pod is rejected.
+Ingress rules are not covered: network plugins let a machine reach its own pods. The gateway could refuse their addresses, but not a Service's that leads to one.
+
+**Credential providers** are run by the agent, by the kubelet's protocol. They are not taken from the running kubelet unasked, as its thresholds are:
+a pool's submitters need not be users of that Kubernetes cluster, and would get its private images.
 
 **Downloads** ran in the agent, at its weight. containerd's transfer service would move them to the daemon, but Debian 12's
 containerd has none. Batch's own cgroup would charge the downloader to a small container's memory. So the agent runs itself

@@ -33,7 +33,7 @@ func OutlookFrom(m *pb.Outlook) grant.Outlook {
 // GrantTo builds the message for g.
 func GrantTo(g grant.Grant) *pb.Grant {
 	return &pb.Grant{
-		Node: g.Node, Pool: g.Pool, Version: VersionToken(g.Version),
+		Node: g.Node, Pool: g.Pool, Arch: pb.Arch(g.Arch), Version: VersionToken(g.Version),
 		Target: ResourcesTo(g.Target), Amount: ResourcesTo(g.Amount), Allocated: ResourcesTo(g.Allocated),
 		HoldMs: uint32(g.Lease.Hold.Milliseconds()), ExpiryMs: uint32(g.Lease.Expiry.Milliseconds()),
 		Outlook: OutlookTo(g.Outlook), Cursor: CursorToken(g.Cursor),
@@ -45,13 +45,21 @@ func GrantFrom(m *pb.Grant) (grant.Grant, error) {
 	version, badVersion := ParseVersion("version", m.GetVersion())
 	cursor, badCursor := ParseCursor("cursor", m.GetCursor())
 	return grant.Grant{
-		Node: m.GetNode(), Pool: m.GetPool(), Version: version,
+		Node: m.GetNode(), Pool: m.GetPool(), Arch: archFrom(m.GetArch()), Version: version,
 		Target: ResourcesFrom(m.GetTarget()), Amount: ResourcesFrom(m.GetAmount()), Allocated: ResourcesFrom(m.GetAllocated()),
 		Lease: grant.Lease{
 			Hold: time.Duration(m.GetHoldMs()) * time.Millisecond, Expiry: time.Duration(m.GetExpiryMs()) * time.Millisecond,
 		},
 		Outlook: OutlookFrom(m.GetOutlook()), Cursor: cursor,
 	}, first(badVersion, badCursor)
+}
+
+// archFrom takes an architecture that a later release added as unknown.
+func archFrom(m pb.Arch) grant.Arch {
+	if m == pb.Arch_ARCH_AMD64 || m == pb.Arch_ARCH_ARM64 {
+		return grant.Arch(m)
+	}
+	return grant.UnknownArch
 }
 
 // FeedTo builds the message for f.

@@ -57,6 +57,7 @@ metadata:
 rules:
   - {apiGroups: [""], resources: [pods/binding], verbs: [create]}
   - {apiGroups: [""], resources: [secrets, configmaps], verbs: [get]}
+  - {apiGroups: [networking.k8s.io], resources: [networkpolicies], verbs: [list]}
 ---
 apiVersion: admissionregistration.k8s.io/v1
 kind: ValidatingAdmissionPolicy
@@ -72,8 +73,14 @@ spec:
     - name: from-the-adapter
       expression: request.userInfo.username == 'system:serviceaccount:sublet:sublet-kube'
   variables:
+    - name: unboundDaemon # Such a pod belongs to the Node that its affinity names.
+      expression: >-
+        request.kind.kind == 'Pod' && request.operation == 'UPDATE' && !has(oldObject.spec.nodeName) &&
+        oldObject.metadata.?ownerReferences.orValue([]).exists(o, o.kind == 'DaemonSet') && !oldObject.spec.schedulerName.startsWith('sublet')
     - name: owner
       expression: >-
+        variables.unboundDaemon ?
+          oldObject.spec.affinity.nodeAffinity.requiredDuringSchedulingIgnoredDuringExecution.nodeSelectorTerms[0].matchFields[0].values[0] :
         request.kind.kind == 'Pod' ? oldObject.spec.schedulerName :
         request.kind.kind == 'Binding' ? object.target.name : object.metadata.name
   validations:

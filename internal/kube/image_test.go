@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"syscall"
 	"testing"
@@ -40,9 +42,15 @@ func TestAJobWithARealImageRunsOnARealNode(t *testing.T) {
 	registry, node := serveBusyBox(t), linuxtest.NewNodeOf(t, 2, 4<<30)
 	r := newKubernetes(t)
 	r.startSublet(benchtest.Options{})
+	providers := t.TempDir() // The machine may pull what is beneath cloud/.
+	kubetest.Must(t, os.WriteFile(filepath.Join(providers, "config.yaml"),
+		fmt.Appendf(nil, `{kind: CredentialProviderConfig, providers: [{name: cloud, matchImages: ["%s/cloud"]}]}`, registry), 0o600))
+	kubetest.Must(t, os.WriteFile(filepath.Join(providers, "cloud"), fmt.Appendf(nil,
+		"#!/bin/sh\necho '{\"kind\": \"CredentialProviderResponse\", \"auth\": {%q: {\"username\": \"me\", \"password\": \"hunter2\"}}}'", registry), 0o700))
 	agent := kubetest.Start(t, filepath.Join(programs(), "sublet"), "agent", "--certs", r.sublet.CA.Folder(pki.Node, "metal"), "--brokers", r.sublet.Brokers[0],
 		"--cgroup-parent", node.Path, "--cgroup-name", node.Scope.Name, "--cpus", node.Scope.CPUs, "--memory=4Gi", "--metrics=",
-		"--state-dir", node.StateDir, "--run-dir", node.RunDir, "--containerd", linuxtest.Containerd(t))
+		"--state-dir", node.StateDir, "--run-dir", node.RunDir, "--containerd", linuxtest.Containerd(t),
+		"--credential-providers", providers, "--credential-provider-bin-dir", providers)
 	defer agent.End(syscall.SIGTERM)
 	r.awaitActive(r.startAdapter())
 	r.allowPulls(registry)
@@ -58,6 +66,12 @@ func TestAJobWithARealImageRunsOnARealNode(t *testing.T) {
 	expect("3 squared is 9", "logs", "-l", "batch.kubernetes.io/job-completion-index=3")
 	expect("*squared is*", "logs", "job/squares")
 
+	for name, want := range map[string]string{"cloud": "Completed", "other": "StartError"} {
+		r.Apply(fmt.Sprintf(`{apiVersion: v1, kind: Pod, metadata: {name: %s}, spec: {schedulerName: sublet, restartPolicy: Never,
+		  containers: [{name: main, image: "%s/%[1]s/work:1", command: [seq, "1"], resources: {requests: {cpu: 100m, memory: 32Mi}}}]}}`, name, registry))
+		r.AwaitValue("pod/"+name, ".status.containerStatuses[0].state.terminated.reason", want)
+	}
+
 	script := func(name, text, more, inside string) {
 		r.Apply(fmt.Sprintf(`{apiVersion: v1, kind: Pod, metadata: {name: %s}, spec: {%s schedulerName: sublet, restartPolicy: Never,
 		  imagePullSecrets: [{name: pull}], containers: [{%s name: main, image: "%s/busybox:1", command: [sh, -c, %q],
@@ -69,6 +83,9 @@ func TestAJobWithARealImageRunsOnARealNode(t *testing.T) {
 		"securityContext: {runAsUser: 1234}, volumes: [{name: words, configMap: {name: words}}, {name: data, emptyDir: {}}],",
 		"env: [{name: KEY, valueFrom: {secretKeyRef: {name: keys, key: key}}}], volumeMounts: [{name: words, mountPath: /etc/words}, {name: data, mountPath: /data}],")
 	script("greedy", "dd if=/dev/zero of=/dev/null bs=100M count=1", "", "")
+	other := map[string]string{"amd64": "arm64", "arm64": "amd64"}[runtime.GOARCH]
+	script("foreign", "true", "nodeSelector: {kubernetes.io/arch: "+other+"},", "")
+	script("native", "true", "nodeSelector: {kubernetes.io/os: linux, kubernetes.io/arch: "+runtime.GOARCH+"},", "")
 	script("slow", "echo first; sleep 5; echo last", "", "")
 	r.AwaitValue("pod/slow", phase, "Running")
 	expect("first\nlast", "logs", "--follow", "slow")
@@ -78,6 +95,8 @@ func TestAJobWithARealImageRunsOnARealNode(t *testing.T) {
 	expect("hel", "logs", "fed", "--limit-bytes=3")
 	expect("*timestamps: a pod on Sublet*", "logs", "fed", "--timestamps")
 	r.AwaitValue("pod/greedy", ".status.containerStatuses[0].state.terminated.reason", "OOMKilled")
+	r.AwaitValue("pod/native", phase, "Succeeded")
+	r.AwaitValue("pod/foreign", waitingFor, "WaitingForCapacity")
 
 	// The adapter's port gives logs only to those whom the cluster lets have them.
 	url := "https://127.0.0.1:" + r.Get("node/sublet", ".status.daemonEndpoints.kubeletEndpoint.Port") + "/containerLogs/default/fed/main"

@@ -154,7 +154,7 @@ func watchPods(r *rig) *podWatch {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		r.API.FollowPods(r.t.Context(), "spec.schedulerName", "sublet", kubeapi.Fresh, time.Second, w)
+		r.API.FollowPods(r.t.Context(), kubeapi.Selector{Fields: "spec.schedulerName=sublet"}, kubeapi.Fresh, time.Second, w)
 	}()
 	r.t.Cleanup(func() { <-done })
 	return w

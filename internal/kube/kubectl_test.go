@@ -4,8 +4,6 @@ package kube_test
 
 import (
 	"fmt"
-	"os"
-	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -82,15 +80,28 @@ func TestKubectlBehavesAsAUserExpects(t *testing.T) {
 				r.t.Errorf("it is now %q", got)
 			}
 		},
-		"the manual's patch keeps a DaemonSet off the Node": func(r *rig) {
-			r.Apply(`{apiVersion: apps/v1, kind: DaemonSet, metadata: {name: everywhere}, spec: {selector: {matchLabels: {app: everywhere}},
-			  template: {metadata: {labels: {app: everywhere}}, spec: {tolerations: [{operator: Exists}], containers: [{name: main, image: none}]}}}}`)
-			r.AwaitValue("daemonset/everywhere", ".status.currentNumberScheduled", "1")
-			manual, err := os.ReadFile("../../docs/kubernetes.md")
-			kubetest.Must(r.t, err)
-			r.Kubectl("patch", "daemonset", "everywhere", "-p", string(regexp.MustCompile(`patch daemonset NAME -p '(.*)'`).FindSubmatch(manual)[1]))
-			r.AwaitValue("daemonset/everywhere", ".status.desiredNumberScheduled", "0")
-			kubetest.Await(r.t, "its pod to go", func() bool { return r.Kubectl("get", "pods", "-l", "app=everywhere", "-o", "name") == "" })
+		"a DaemonSet that tolerates everything rolls out": func(r *rig) {
+			r.Apply(`{apiVersion: apps/v1, kind: DaemonSet, metadata: {name: everywhere, namespace: kube-system}, spec: {selector: {matchLabels: {app: everywhere}},
+			  template: {metadata: {labels: {app: everywhere}}, spec: {tolerations: [{operator: Exists}], containers: [{name: main, image: "agent:1"}]}}}}`)
+			for _, image := range []string{"agent:1", "agent:2"} {
+				r.Kubectl("-n", "kube-system", "set", "image", "daemonset/everywhere", "main="+image)
+				r.Kubectl("-n", "kube-system", "rollout", "status", "daemonset/everywhere", fmt.Sprint("--timeout=", kubetest.Patience))
+				if rows := r.Kubectl("-n", "kube-system", "get", "pods", "-l", "app=everywhere", "--no-headers"); !strings.Contains(rows, "Skipped") {
+					r.t.Errorf("kubectl get says %q", rows)
+				}
+			}
+		},
+		"a pod does not get round a policy on its egress": func(r *rig) {
+			r.Apply(`{apiVersion: networking.k8s.io/v1, kind: NetworkPolicy, metadata: {name: shut-in},
+			  spec: {podSelector: {matchLabels: {shut: in}}, policyTypes: [Egress]}}`)
+			kubetest.Await(r.t, "the server's cache to have it", func() bool {
+				return strings.Contains(r.Kubectl("get", "--raw", "/apis/networking.k8s.io/v1/networkpolicies?resourceVersion=0"), "shut-in")
+			})
+			r.Apply(pod("confined, labels: {shut: in}", time.Second, "", ""))
+			r.awaitDescribed("pod/confined", "NetworkPolicy shut-in")
+			if starts, _ := r.machines.of(r.Get("pod/confined", ".metadata.uid")); starts > 0 {
+				r.t.Error("it ran")
+			}
 		},
 		"get, describe and delete": func(r *rig) {
 			uid := r.run("long", time.Hour, "")
@@ -158,11 +169,15 @@ func TestKubectlBehavesAsAUserExpects(t *testing.T) {
 		},
 		"the adapter's account can't touch what is not Sublet's": func(r *rig) {
 			r.Apply(strings.Replace(pod("service", time.Hour, "", ""), "schedulerName: sublet,", "", 1))
+			r.Apply(`{apiVersion: v1, kind: Pod, metadata: {name: daemon, ownerReferences: [{apiVersion: example/v1, kind: DaemonSet, name: d, uid: d}]},
+			  spec: {containers: [{name: main, image: none}], affinity: {nodeAffinity: {requiredDuringSchedulingIgnoredDuringExecution: {
+			  nodeSelectorTerms: [{matchFields: [{key: metadata.name, operator: In, values: [real]}]}]}}}}}`)
 			as := "--as=system:serviceaccount:sublet:sublet-kube"
 			for input, args := range map[string][]string{
 				"": {"delete", "pod", "service", "--dry-run=server"}, " ": {"-n", "sublet", "get", "secret", "any"},
 				"---\n{apiVersion: v1, kind: Node, metadata: {name: real}}": {"create", "--validate=false", "--dry-run=server", "-f", "-"},
 				r.Kubectl("get", "pod", "service", "-o", "json"):            {"replace", "--raw", "/api/v1/namespaces/default/pods/service/status?dryRun=All", "-f", "-"},
+				r.Kubectl("get", "pod", "daemon", "-o", "json"):             {"replace", "--raw", "/api/v1/namespaces/default/pods/daemon/status?dryRun=All", "-f", "-"},
 			} {
 				kubetest.Await(r.t, fmt.Sprint("a refusal of ", args), func() bool { // A new policy takes a moment to apply.
 					out, _ := r.Try(input, append(args, as)...)

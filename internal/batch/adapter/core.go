@@ -64,7 +64,8 @@ type pod struct {
 	wanted     bool // Kubernetes has it, and it is not finished.
 	stopping   bool
 	spec       *container.Spec
-	ticket     placement.Ticket
+	only       grant.Arch // Zero if any will do.
+	tickets    [arches]placement.Ticket
 	nodeIndex  int // If startedAt is set.
 	attempts   int
 	disallowed int
@@ -104,7 +105,7 @@ type ledger interface {
 type core struct {
 	session string    // Its word, for ids.
 	touch   func(uid) // Says that a pod's fate has changed. It must not block.
-	placer  *placement.Placer[*pod]
+	lines   *lines
 	pods    map[uid]*pod
 	paused  bool
 
@@ -123,7 +124,7 @@ type counts struct{ started, refused, disrupted, ended uint64 }
 func newCore(now mono.Time, opened *api.Opened, touch func(uid)) *core {
 	from := grant.Cursor{Cluster: opened.Session.Cluster, Seq: opened.Confirmed.Seq}
 	c := &core{
-		session: opened.Session.Word(), touch: touch, placer: placement.New[*pod](), pods: map[uid]*pod{},
+		session: opened.Session.Word(), touch: touch, lines: newLines(), pods: map[uid]*pod{},
 		confirmed: from, read: from,
 	}
 	for i := range opened.Unfinished {
@@ -192,11 +193,11 @@ func (c *core) fateOf(id uid) (fate, bool) {
 }
 
 // prepared puts a bound pod in line.
-func (c *core) prepared(now mono.Time, id uid, spec *container.Spec) {
+func (c *core) prepared(now mono.Time, id uid, spec *container.Spec, only grant.Arch) {
 	if f, ok := c.fateOf(id); ok && f.stage == unprepared {
 		p := c.pods[id]
-		p.spec, p.stage = spec, queued
-		c.placer.Add(&p.ticket, p, placement.ShapeOf(spec))
+		p.spec, p.only, p.stage = spec, only, queued
+		c.lines.add(p)
 		c.remind(now, p)
 	}
 }
@@ -217,7 +218,7 @@ func (c *core) review(p *pod) {
 			p.stopping, c.stops = true, append(c.stops, p.container)
 		}
 	case !p.wanted:
-		c.placer.Remove(&p.ticket)
+		c.lines.remove(p)
 		p.release()
 		delete(c.pods, p.uid)
 	case p.stage.final():
@@ -229,7 +230,7 @@ func (c *core) review(p *pod) {
 }
 
 func (c *core) finish(p *pod, f fate) {
-	c.placer.Remove(&p.ticket)
+	c.lines.remove(p)
 	p.fate, p.spec = f, nil
 	c.touch(p.uid)
 }
@@ -264,9 +265,7 @@ func (c *core) handled() grant.Cursor {
 	return c.read
 }
 
-func (c *core) changed(now mono.Time, n *session.Node) {
-	c.placer.SetNode(now, n.Index, placement.Room{Free: n.Free(), Target: n.Grant.Target, Outlook: n.Grant.Outlook})
-}
+func (c *core) changed(now mono.Time, n *session.Node) { c.lines.setNode(now, n) }
 
 // settle looks at each pod for the first time.
 func (c *core) settle() {
@@ -299,13 +298,13 @@ func (c *core) ready(now mono.Time, l ledger) (settled bool) {
 		c.reminders = c.reminders[1:]
 	}
 	for !c.paused && l.Window() > 0 {
-		p, index, ok := c.placer.Next(now)
+		p, index, ok := c.lines.next(now)
 		if !ok {
 			break
 		}
 		if !l.Admits(p.spec.Request) {
 			c.changed(now, l.Nodes()[index])
-			c.placer.Return(&p.ticket, p, placement.ShapeOf(p.spec))
+			c.lines.putBack(p)
 			break
 		}
 		c.start(now, l, p, l.Nodes()[index])
@@ -372,7 +371,7 @@ func (c *core) refused(p *pod, why container.Refusal) {
 		c.touch(p.uid)
 	default:
 		p.stage = queued
-		c.placer.Return(&p.ticket, p, placement.ShapeOf(p.spec))
+		c.lines.putBack(p)
 	}
 	c.review(p)
 }
@@ -390,7 +389,7 @@ func (c *core) ended(now mono.Time, r *container.Record) {
 		return
 	}
 	if p.startedAt != 0 {
-		c.placer.Ended(now, p.nodeIndex, placement.ShapeOf(p.spec), now.Sub(p.startedAt), r.End.Reason)
+		c.lines.ended(now, p, now.Sub(p.startedAt), r.End.Reason)
 	}
 	if c.counts.ended++; r.End.Reason.Disrupted() {
 		c.counts.disrupted++

@@ -131,7 +131,7 @@ func (w *world) sync() {
 	case !known:
 		return
 	case f.stage == unprepared && w.core.pods[id].bound:
-		w.core.prepared(w.now, id, testSpec)
+		w.core.prepared(w.now, id, testSpec, 0)
 		return
 	case f.stage == unprepared:
 		p.bound = true
@@ -302,7 +302,7 @@ func TestAPodThatNoNodeAllowsIsRejected(t *testing.T) {
 	c.allSeen(w.cursor(0))
 	c.seen("a", facts{bound: true})
 	c.ready(w.now, w)
-	c.prepared(w.now, "a", testSpec)
+	c.prepared(w.now, "a", testSpec, 0)
 	for i := range maxDisallowed {
 		c.changed(w.now, &w.node)
 		c.ready(w.now, w)

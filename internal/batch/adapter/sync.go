@@ -77,16 +77,27 @@ func (t *term) prepare(ctx context.Context, o *object) error {
 	case !slices.ContainsFunc(o.Status.Conditions, scheduled): // It would get round the namespace's RoleBinding.
 		err = &podspec.UnsupportedError{Fields: []string{"spec.nodeName (set only schedulerName)"}}
 	default:
-		spec, err = podspec.Build(o.Pod, func(ref podspec.Ref) (podspec.Data, error) { return t.read(ctx, o.Namespace, ref) })
+		spec, err = t.build(ctx, o.Pod)
 	}
 	if _, never := errors.AsType[*podspec.UnsupportedError](err); never {
 		t.locked(func(mono.Time) { t.core.reject(id, err.Error()) })
 	} else if err != nil {
 		return t.wait(ctx, o, "CreateContainerConfigError", err.Error())
 	} else {
-		t.locked(func(now mono.Time) { t.core.prepared(now, id, spec) })
+		t.locked(func(now mono.Time) { t.core.prepared(now, id, spec, podspec.OnlyArch(o.Pod)) })
 	}
 	return nil
+}
+
+func (t *term) build(ctx context.Context, pod *corev1.Pod) (*container.Spec, error) {
+	policies, err := t.api.NetworkPolicies(pod.Namespace).List(ctx, metav1.ListOptions{ResourceVersion: "0"}) // From the server's cache.
+	if err != nil {
+		return nil, err
+	}
+	if err := podspec.CheckEgress(pod, policies.Items); err != nil {
+		return nil, err
+	}
+	return podspec.Build(pod, func(ref podspec.Ref) (podspec.Data, error) { return t.read(ctx, pod.Namespace, ref) })
 }
 
 func scheduled(c corev1.PodCondition) bool {

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/time/rate"
 	corev1 "k8s.io/api/core/v1"
+	"k8s.io/apimachinery/pkg/types"
 	"k8s.io/client-go/util/workqueue"
 	"k8s.io/utils/lru"
 
@@ -86,10 +87,13 @@ func (t *term) run() {
 		return
 	}
 	parts.Go(node.keepAlive)
+	daemons := &daemonPods{term: t, waiting: map[types.UID]*corev1.Pod{}}
+	parts.Go(daemons.follow)
+	parts.Go(daemons.keepSkipping)
 	for range workers {
 		parts.Go(t.work)
 	}
-	t.api.FollowPods(t.ctx, "spec.schedulerName", t.name, kubeapi.Fresh, watchPatience, t)
+	t.api.FollowPods(t.ctx, kubeapi.Selector{Fields: "spec.schedulerName=" + t.name}, kubeapi.Fresh, watchPatience, t)
 }
 
 // locked runs f under the client's lock.

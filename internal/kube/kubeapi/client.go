@@ -14,6 +14,7 @@ import (
 	authorizationv1 "k8s.io/api/authorization/v1"
 	coordinationv1 "k8s.io/api/coordination/v1"
 	corev1 "k8s.io/api/core/v1"
+	networkingv1 "k8s.io/api/networking/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/runtime"
 	"k8s.io/apimachinery/pkg/runtime/schema"
@@ -32,8 +33,8 @@ const CallTimeout = 10 * time.Second
 type Client struct {
 	Config *rest.Config
 
-	core, coordination, authorization *rest.RESTClient
-	parameters                        runtime.ParameterCodec
+	core, coordination, authorization, networking *rest.RESTClient
+	parameters                                    runtime.ParameterCodec
 }
 
 // LogTo sends client-go's own messages, such as a failed watch, to log. It is for a program's start.
@@ -49,7 +50,8 @@ func New(kubeconfig string) (*Client, error) {
 		return nil, err
 	}
 	scheme := runtime.NewScheme()
-	if err := errors.Join(corev1.AddToScheme(scheme), coordinationv1.AddToScheme(scheme), authorizationv1.AddToScheme(scheme)); err != nil {
+	if err := errors.Join(corev1.AddToScheme(scheme), coordinationv1.AddToScheme(scheme), authorizationv1.AddToScheme(scheme),
+		networkingv1.AddToScheme(scheme)); err != nil {
 		return nil, err
 	}
 	config.UserAgent, config.QPS, config.ContentType = "sublet", -1, runtime.ContentTypeProtobuf
@@ -69,6 +71,7 @@ func New(kubeconfig string) (*Client, error) {
 		Config: config, parameters: runtime.NewParameterCodec(scheme), core: group("/api", corev1.SchemeGroupVersion),
 		coordination:  group("/apis", coordinationv1.SchemeGroupVersion),
 		authorization: group("/apis", authorizationv1.SchemeGroupVersion),
+		networking:    group("/apis", networkingv1.SchemeGroupVersion),
 	}
 	return c, err
 }
@@ -107,6 +110,13 @@ func (c *Client) Secrets(namespace string) *gentype.Client[*corev1.Secret] {
 // ConfigMaps returns the ConfigMaps of a namespace.
 func (c *Client) ConfigMaps(namespace string) *gentype.Client[*corev1.ConfigMap] {
 	return typed[corev1.ConfigMap](c, c.core, "configmaps", namespace)
+}
+
+// NetworkPolicies returns the NetworkPolicies of a namespace.
+func (c *Client) NetworkPolicies(namespace string) *gentype.ClientWithList[*networkingv1.NetworkPolicy, *networkingv1.NetworkPolicyList] {
+	return gentype.NewClientWithList("networkpolicies", c.networking, c.parameters, namespace,
+		func() *networkingv1.NetworkPolicy { return new(networkingv1.NetworkPolicy) },
+		func() *networkingv1.NetworkPolicyList { return new(networkingv1.NetworkPolicyList) })
 }
 
 // NodeLeases returns the Leases through which Nodes say that they are alive.

@@ -6,7 +6,6 @@ import (
 
 	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
-	"k8s.io/apimachinery/pkg/fields"
 	"k8s.io/apimachinery/pkg/runtime"
 	"k8s.io/apimachinery/pkg/util/wait"
 	"k8s.io/apimachinery/pkg/watch"
@@ -31,25 +30,28 @@ const (
 	Cached ListAge = false
 )
 
-// FollowPods watches the pods that have a value in a field, through any outage, until ctx ends. patience is the
+// Selector chooses pods, as kubectl's --field-selector and --selector do.
+type Selector struct{ Fields, Labels string }
+
+// FollowPods watches some pods, through any outage, until ctx ends. patience is the
 // longest pause between two attempts, before jitter.
-func (c *Client) FollowPods(ctx context.Context, field, value string, age ListAge, patience time.Duration, sink PodSink) {
-	pods, selector := c.Pods(""), fields.OneTermEqualSelector(field, value).String()
+func (c *Client) FollowPods(ctx context.Context, which Selector, age ListAge, patience time.Duration, sink PodSink) {
+	pods := c.Pods("")
 	source := &cache.ListWatch{
 		ListWithContextFunc: func(ctx context.Context, o metav1.ListOptions) (runtime.Object, error) {
-			if o.FieldSelector = selector; age == Fresh {
+			if o.FieldSelector, o.LabelSelector = which.Fields, which.Labels; age == Fresh {
 				o.ResourceVersion = ""
 			}
 			return pods.List(ctx, o)
 		},
 		WatchFuncWithContext: func(ctx context.Context, o metav1.ListOptions) (watch.Interface, error) {
-			o.FieldSelector = selector
+			o.FieldSelector, o.LabelSelector = which.Fields, which.Labels
 			return pods.Watch(ctx, o)
 		},
 	}
 	backoff := &wait.Backoff{Duration: 500 * time.Millisecond, Factor: 2, Jitter: 1, Steps: 100, Cap: patience}
 	cache.NewReflectorWithOptions(plainLists{source}, &corev1.Pod{}, store{sink}, cache.ReflectorOptions{
-		Name: selector, Backoff: backoff,
+		Name: which.Fields, Backoff: backoff,
 	}).RunWithContext(ctx)
 }
 

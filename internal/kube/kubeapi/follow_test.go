@@ -31,7 +31,7 @@ func TestOnlyAFreshListIsReadFromEtcd(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		c.FollowPods(ctx, "spec.nodeName", "a", age, time.Second, nil)
+		c.FollowPods(ctx, Selector{Fields: "spec.nodeName=a"}, age, time.Second, nil)
 		if got := <-asked; got != want {
 			t.Errorf("it listed at the version %q, want %q", got, want)
 		}

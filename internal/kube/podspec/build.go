@@ -21,6 +21,7 @@ import (
 	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/kube/registryauth"
 )
 
 // Ref names a Secret or a ConfigMap in the pod's namespace.
@@ -254,25 +255,12 @@ func (b *builder) login(image string) (*container.Login, error) {
 		if json.Unmarshal(text, &config) != nil { // Its error could quote the secret.
 			return nil, fmt.Errorf("%v: %s is not a Docker configuration", Ref{true, secret.Name}, corev1.DockerConfigJsonKey)
 		}
-		for _, registry := range slices.Backward(slices.Sorted(maps.Keys(config.Auths))) { // The longest path first.
-			if entry := config.Auths[registry]; covers(registry, name) {
-				if pair, err := base64.StdEncoding.DecodeString(entry.Auth); err == nil && len(pair) > 0 {
-					entry.Username, entry.Password, _ = strings.Cut(string(pair), ":")
-				}
-				return &container.Login{User: entry.Username, Password: entry.Password}, nil
+		if entry, ok := registryauth.Best(config.Auths, name); ok {
+			if pair, err := base64.StdEncoding.DecodeString(entry.Auth); err == nil && len(pair) > 0 {
+				entry.Username, entry.Password, _ = strings.Cut(string(pair), ":")
 			}
+			return &container.Login{User: entry.Username, Password: entry.Password}, nil
 		}
 	}
 	return nil, nil
-}
-
-// covers reports whether a key of a Docker configuration, such as https://index.docker.io/v1/, is for an image.
-func covers(registry string, image reference.Named) bool {
-	registry = strings.TrimPrefix(strings.TrimPrefix(registry, "https://"), "http://")
-	host, within, _ := strings.Cut(strings.TrimSuffix(registry, "/"), "/")
-	if host == "index.docker.io" {
-		host = "docker.io"
-	}
-	return host == reference.Domain(image) &&
-		(slices.Contains([]string{"", "v1", "v2"}, within) || strings.HasPrefix(reference.Path(image)+"/", within+"/"))
 }

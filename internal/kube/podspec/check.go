@@ -79,9 +79,9 @@ func isTrue(b *bool) bool { return b != nil && *b }
 func (c *checker) checkPod(s *corev1.PodSpec) {
 	// The second line is what Kubernetes fills in by itself, and what has done its work before a pod gets here.
 	c.only("spec", s, `containers volumes restartPolicy terminationGracePeriodSeconds activeDeadlineSeconds imagePullSecrets
-		securityContext priority hostname hostNetwork automountServiceAccountToken dnsPolicy affinity os nodeName
+		securityContext priority hostname hostNetwork automountServiceAccountToken dnsPolicy nodeSelector affinity os nodeName
 		schedulerName serviceAccountName serviceAccount tolerations priorityClassName preemptionPolicy enableServiceLinks schedulingGates`)
-	c.only("spec.affinity", s.Affinity, "")
+	c.checkNodeSelection(s)
 	c.require(s.RestartPolicy == corev1.RestartPolicyNever, "spec.restartPolicy", "it must be Never")
 	c.require(!isTrue(s.AutomountServiceAccountToken), "spec.automountServiceAccountToken", "there is no token")
 	c.require(s.DNSPolicy != corev1.DNSNone && s.DNSPolicy != corev1.DNSClusterFirstWithHostNet, "spec.dnsPolicy", "the node's resolver is used")

@@ -150,7 +150,7 @@ func TestWhatCannotBeHonouredIsNamed(t *testing.T) {
 		{"restartPolicy: OnFailure", "", "spec.restartPolicy"},
 		{"initContainers: [{name: a}]", "", "spec.initContainers"},
 		{"containers: [{name: a}, {name: b}]", "", "spec.containers"},
-		{"nodeSelector: {a: b}, hostPID: true", "", "spec.nodeSelector, spec.hostPID"},
+		{"nodeSelector: {a: b}, hostPID: true", "", "spec.hostPID, spec.nodeSelector[a]"},
 		{"affinity: {podAntiAffinity: {}}", "", "spec.affinity.podAntiAffinity"},
 		{"runtimeClassName: gvisor", "", "spec.runtimeClassName"},
 		{"hostUsers: false", "", "spec.hostUsers"},

@@ -11,9 +11,11 @@ import (
 
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/kube/kubeapi"
+	"sublet.example/sublet/internal/kube/registryauth"
 	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/kubelet"
 	"sublet.example/sublet/internal/node/linux"
+	"sublet.example/sublet/internal/node/runner/image"
 )
 
 // Kubernetes holds the flags for a machine with a kubelet. Its pods and its thresholds are found without any.
@@ -21,6 +23,23 @@ type Kubernetes struct {
 	Kubeconfig    string `group:"Kubernetes" placeholder:"FILE" help:"How to reach the API server, for the pods' requests. Without it, a new pod counts at its limits, or at the whole machine."`
 	KubeNode      string `group:"Kubernetes" placeholder:"NAME" help:"This machine's Node (default: its host name)."`
 	KubeletConfig string `group:"Kubernetes" placeholder:"FILE" help:"A KubeletConfiguration with the eviction thresholds (default: those of the running kubelet)."`
+
+	CredentialProviders      string `group:"Kubernetes" and:"providers" placeholder:"FILE" help:"The kubelet's --image-credential-provider-config. With it, any spec may run an image that this machine may pull."`
+	CredentialProviderBinDir string `group:"Kubernetes" and:"providers" placeholder:"DIR" help:"The kubelet's --image-credential-provider-bin-dir."`
+}
+
+// imageStore returns the node's images, with the logins of its credential providers.
+func (s *Settings) imageStore() (*image.Store, error) {
+	store, err := image.New(s.Containerd, s.Images)
+	if err != nil || s.CredentialProviders == "" {
+		return store, err
+	}
+	providers, err := registryauth.LoadProviders(s.CredentialProviders, s.CredentialProviderBinDir)
+	if err != nil {
+		return nil, fmt.Errorf("--credential-providers: %w", err)
+	}
+	store.NodeLogin = providers.Login
+	return store, nil
 }
 
 // kubelet returns the source of a machine's pods. It watches them only while its Run does.

@@ -18,6 +18,7 @@ import (
 	"sync"
 
 	"sublet.example/sublet/api/apipb"
+	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/base/metrics"
 	"sublet.example/sublet/internal/link/wire"
 	"sublet.example/sublet/internal/node/agent"
@@ -166,12 +167,12 @@ func Run(ctx context.Context, s *Settings, o Options) (err error) {
 	return nil
 }
 
-// withArch adds the label by which a pool can hold one architecture, unless the operator has set it or left it no room.
+// withArch adds the label by which pods and pools choose an architecture, unless the operator has set it or left it no room.
 func withArch(labels map[string]string) map[string]string {
 	if len(labels) >= apipb.MaxLabels {
 		return labels
 	}
-	all := map[string]string{"kubernetes.io/arch": runtime.GOARCH}
+	all := map[string]string{grant.ArchLabel: runtime.GOARCH}
 	maps.Copy(all, labels)
 	return all
 }

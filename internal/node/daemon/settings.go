@@ -244,7 +244,7 @@ func (s *Settings) access() (a runner.Access, err error) {
 		a.Users = append(a.Users, u)
 	}
 	if s.Containerd != "" {
-		a.Images, err = image.New(s.Containerd, s.Images)
+		a.Images, err = s.imageStore()
 	}
 	return a, err
 }

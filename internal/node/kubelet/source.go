@@ -96,7 +96,8 @@ func (s *Source) Run(ctx context.Context) {
 	var following sync.WaitGroup
 	defer following.Wait()
 	if s.cfg.API != nil {
-		following.Go(func() { s.cfg.API.FollowPods(ctx, nodeField, s.cfg.Node, kubeapi.Cached, watchPatience, s) })
+		here := kubeapi.Selector{Fields: nodeField + "=" + s.cfg.Node}
+		following.Go(func() { s.cfg.API.FollowPods(ctx, here, kubeapi.Cached, watchPatience, s) })
 	}
 	for ctx.Err() == nil {
 		select {

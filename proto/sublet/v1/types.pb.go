@@ -27,6 +27,57 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// A node's CPU architecture, from its label kubernetes.io/arch.
+type Arch int32
+
+const (
+	// Any other, or that of an agent which does not say.
+	Arch_ARCH_UNSPECIFIED Arch = 0
+	Arch_ARCH_AMD64       Arch = 1
+	Arch_ARCH_ARM64       Arch = 2
+)
+
+// Enum value maps for Arch.
+var (
+	Arch_name = map[int32]string{
+		0: "ARCH_UNSPECIFIED",
+		1: "ARCH_AMD64",
+		2: "ARCH_ARM64",
+	}
+	Arch_value = map[string]int32{
+		"ARCH_UNSPECIFIED": 0,
+		"ARCH_AMD64":       1,
+		"ARCH_ARM64":       2,
+	}
+)
+
+func (x Arch) Enum() *Arch {
+	p := new(Arch)
+	*p = x
+	return p
+}
+
+func (x Arch) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Arch) Descriptor() protoreflect.EnumDescriptor {
+	return file_sublet_v1_types_proto_enumTypes[0].Descriptor()
+}
+
+func (Arch) Type() protoreflect.EnumType {
+	return &file_sublet_v1_types_proto_enumTypes[0]
+}
+
+func (x Arch) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Arch.Descriptor instead.
+func (Arch) EnumDescriptor() ([]byte, []int) {
+	return file_sublet_v1_types_proto_rawDescGZIP(), []int{0}
+}
+
 // Where a container is in its life. It only moves forward.
 type State int32
 
@@ -71,11 +122,11 @@ func (x State) String() string {
 }
 
 func (State) Descriptor() protoreflect.EnumDescriptor {
-	return file_sublet_v1_types_proto_enumTypes[0].Descriptor()
+	return file_sublet_v1_types_proto_enumTypes[1].Descriptor()
 }
 
 func (State) Type() protoreflect.EnumType {
-	return &file_sublet_v1_types_proto_enumTypes[0]
+	return &file_sublet_v1_types_proto_enumTypes[1]
 }
 
 func (x State) Number() protoreflect.EnumNumber {
@@ -84,7 +135,7 @@ func (x State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use State.Descriptor instead.
 func (State) EnumDescriptor() ([]byte, []int) {
-	return file_sublet_v1_types_proto_rawDescGZIP(), []int{0}
+	return file_sublet_v1_types_proto_rawDescGZIP(), []int{1}
 }
 
 // Why a container ended.
@@ -167,11 +218,11 @@ func (x Reason) String() string {
 }
 
 func (Reason) Descriptor() protoreflect.EnumDescriptor {
-	return file_sublet_v1_types_proto_enumTypes[1].Descriptor()
+	return file_sublet_v1_types_proto_enumTypes[2].Descriptor()
 }
 
 func (Reason) Type() protoreflect.EnumType {
-	return &file_sublet_v1_types_proto_enumTypes[1]
+	return &file_sublet_v1_types_proto_enumTypes[2]
 }
 
 func (x Reason) Number() protoreflect.EnumNumber {
@@ -180,7 +231,7 @@ func (x Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reason.Descriptor instead.
 func (Reason) EnumDescriptor() ([]byte, []int) {
-	return file_sublet_v1_types_proto_rawDescGZIP(), []int{1}
+	return file_sublet_v1_types_proto_rawDescGZIP(), []int{2}
 }
 
 // Why a container was not started. The id is used up: try again with a new one.
@@ -247,11 +298,11 @@ func (x Refusal) String() string {
 }
 
 func (Refusal) Descriptor() protoreflect.EnumDescriptor {
-	return file_sublet_v1_types_proto_enumTypes[2].Descriptor()
+	return file_sublet_v1_types_proto_enumTypes[3].Descriptor()
 }
 
 func (Refusal) Type() protoreflect.EnumType {
-	return &file_sublet_v1_types_proto_enumTypes[2]
+	return &file_sublet_v1_types_proto_enumTypes[3]
 }
 
 func (x Refusal) Number() protoreflect.EnumNumber {
@@ -260,7 +311,7 @@ func (x Refusal) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refusal.Descriptor instead.
 func (Refusal) EnumDescriptor() ([]byte, []int) {
-	return file_sublet_v1_types_proto_rawDescGZIP(), []int{2}
+	return file_sublet_v1_types_proto_rawDescGZIP(), []int{3}
 }
 
 // An amount of CPU and of memory.
@@ -337,6 +388,7 @@ type Grant struct {
 	Outlook  *Outlook `protobuf:"bytes,9,opt,name=outlook,proto3" json:"outlook,omitempty"`
 	// The ends that explain a lower amount lie at or before this cursor.
 	Cursor        string `protobuf:"bytes,10,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Arch          Arch   `protobuf:"varint,11,opt,name=arch,proto3,enum=sublet.v1.Arch" json:"arch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -439,6 +491,13 @@ func (x *Grant) GetCursor() string {
 		return x.Cursor
 	}
 	return ""
+}
+
+func (x *Grant) GetArch() Arch {
+	if x != nil {
+		return x.Arch
+	}
+	return Arch_ARCH_UNSPECIFIED
 }
 
 // How much of a node's offer should stay lendable throughout three spans from now. It promises nothing.
@@ -1231,7 +1290,7 @@ const file_sublet_v1_types_proto_rawDesc = "" +
 	"\tResources\x12\x1d\n" +
 	"\n" +
 	"cpu_millis\x18\x01 \x01(\x03R\tcpuMillis\x12!\n" +
-	"\fmemory_bytes\x18\x02 \x01(\x03R\vmemoryBytes\"\xd5\x02\n" +
+	"\fmemory_bytes\x18\x02 \x01(\x03R\vmemoryBytes\"\xfa\x02\n" +
 	"\x05Grant\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04pool\x18\x02 \x01(\tR\x04pool\x12\x18\n" +
@@ -1243,7 +1302,8 @@ const file_sublet_v1_types_proto_rawDesc = "" +
 	"\texpiry_ms\x18\b \x01(\rR\bexpiryMs\x12,\n" +
 	"\aoutlook\x18\t \x01(\v2\x12.sublet.v1.OutlookR\aoutlook\x12\x16\n" +
 	"\x06cursor\x18\n" +
-	" \x01(\tR\x06cursor\"\x98\x01\n" +
+	" \x01(\tR\x06cursor\x12#\n" +
+	"\x04arch\x18\v \x01(\x0e2\x0f.sublet.v1.ArchR\x04arch\"\x98\x01\n" +
 	"\aOutlook\x12,\n" +
 	"\x06minute\x18\x01 \x01(\v2\x14.sublet.v1.ResourcesR\x06minute\x125\n" +
 	"\vten_minutes\x18\x02 \x01(\v2\x14.sublet.v1.ResourcesR\n" +
@@ -1315,7 +1375,13 @@ const file_sublet_v1_types_proto_rawDesc = "" +
 	"\x13memory_byte_seconds\x18\x04 \x01(\x03R\x11memoryByteSeconds\"6\n" +
 	"\x06Broker\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress*g\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress*<\n" +
+	"\x04Arch\x12\x14\n" +
+	"\x10ARCH_UNSPECIFIED\x10\x00\x12\x0e\n" +
+	"\n" +
+	"ARCH_AMD64\x10\x01\x12\x0e\n" +
+	"\n" +
+	"ARCH_ARM64\x10\x02*g\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fSTATE_INTENT\x10\x01\x12\x11\n" +
@@ -1362,56 +1428,58 @@ func file_sublet_v1_types_proto_rawDescGZIP() []byte {
 	return file_sublet_v1_types_proto_rawDescData
 }
 
-var file_sublet_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_sublet_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
 var file_sublet_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_sublet_v1_types_proto_goTypes = []any{
-	(State)(0),                    // 0: sublet.v1.State
-	(Reason)(0),                   // 1: sublet.v1.Reason
-	(Refusal)(0),                  // 2: sublet.v1.Refusal
-	(*Resources)(nil),             // 3: sublet.v1.Resources
-	(*Grant)(nil),                 // 4: sublet.v1.Grant
-	(*Outlook)(nil),               // 5: sublet.v1.Outlook
-	(*Team)(nil),                  // 6: sublet.v1.Team
-	(*Spec)(nil),                  // 7: sublet.v1.Spec
-	(*File)(nil),                  // 8: sublet.v1.File
-	(*Login)(nil),                 // 9: sublet.v1.Login
-	(*Container)(nil),             // 10: sublet.v1.Container
-	(*End)(nil),                   // 11: sublet.v1.End
-	(*ContainerUsage)(nil),        // 12: sublet.v1.ContainerUsage
-	(*Broker)(nil),                // 13: sublet.v1.Broker
-	nil,                           // 14: sublet.v1.Spec.EnvEntry
-	nil,                           // 15: sublet.v1.Spec.LabelsEntry
-	(*durationpb.Duration)(nil),   // 16: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 17: google.protobuf.Timestamp
+	(Arch)(0),                     // 0: sublet.v1.Arch
+	(State)(0),                    // 1: sublet.v1.State
+	(Reason)(0),                   // 2: sublet.v1.Reason
+	(Refusal)(0),                  // 3: sublet.v1.Refusal
+	(*Resources)(nil),             // 4: sublet.v1.Resources
+	(*Grant)(nil),                 // 5: sublet.v1.Grant
+	(*Outlook)(nil),               // 6: sublet.v1.Outlook
+	(*Team)(nil),                  // 7: sublet.v1.Team
+	(*Spec)(nil),                  // 8: sublet.v1.Spec
+	(*File)(nil),                  // 9: sublet.v1.File
+	(*Login)(nil),                 // 10: sublet.v1.Login
+	(*Container)(nil),             // 11: sublet.v1.Container
+	(*End)(nil),                   // 12: sublet.v1.End
+	(*ContainerUsage)(nil),        // 13: sublet.v1.ContainerUsage
+	(*Broker)(nil),                // 14: sublet.v1.Broker
+	nil,                           // 15: sublet.v1.Spec.EnvEntry
+	nil,                           // 16: sublet.v1.Spec.LabelsEntry
+	(*durationpb.Duration)(nil),   // 17: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 18: google.protobuf.Timestamp
 }
 var file_sublet_v1_types_proto_depIdxs = []int32{
-	3,  // 0: sublet.v1.Grant.target:type_name -> sublet.v1.Resources
-	3,  // 1: sublet.v1.Grant.amount:type_name -> sublet.v1.Resources
-	3,  // 2: sublet.v1.Grant.allocated:type_name -> sublet.v1.Resources
-	5,  // 3: sublet.v1.Grant.outlook:type_name -> sublet.v1.Outlook
-	3,  // 4: sublet.v1.Outlook.minute:type_name -> sublet.v1.Resources
-	3,  // 5: sublet.v1.Outlook.ten_minutes:type_name -> sublet.v1.Resources
-	3,  // 6: sublet.v1.Outlook.hour:type_name -> sublet.v1.Resources
-	3,  // 7: sublet.v1.Team.quota:type_name -> sublet.v1.Resources
-	14, // 8: sublet.v1.Spec.env:type_name -> sublet.v1.Spec.EnvEntry
-	8,  // 9: sublet.v1.Spec.files:type_name -> sublet.v1.File
-	9,  // 10: sublet.v1.Spec.login:type_name -> sublet.v1.Login
-	3,  // 11: sublet.v1.Spec.request:type_name -> sublet.v1.Resources
-	16, // 12: sublet.v1.Spec.notice:type_name -> google.protobuf.Duration
-	16, // 13: sublet.v1.Spec.deadline:type_name -> google.protobuf.Duration
-	15, // 14: sublet.v1.Spec.labels:type_name -> sublet.v1.Spec.LabelsEntry
-	3,  // 15: sublet.v1.Container.request:type_name -> sublet.v1.Resources
-	0,  // 16: sublet.v1.Container.state:type_name -> sublet.v1.State
-	11, // 17: sublet.v1.Container.end:type_name -> sublet.v1.End
-	2,  // 18: sublet.v1.Container.refusal:type_name -> sublet.v1.Refusal
-	17, // 19: sublet.v1.Container.ended_at:type_name -> google.protobuf.Timestamp
-	1,  // 20: sublet.v1.End.reason:type_name -> sublet.v1.Reason
-	12, // 21: sublet.v1.End.usage:type_name -> sublet.v1.ContainerUsage
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	4,  // 0: sublet.v1.Grant.target:type_name -> sublet.v1.Resources
+	4,  // 1: sublet.v1.Grant.amount:type_name -> sublet.v1.Resources
+	4,  // 2: sublet.v1.Grant.allocated:type_name -> sublet.v1.Resources
+	6,  // 3: sublet.v1.Grant.outlook:type_name -> sublet.v1.Outlook
+	0,  // 4: sublet.v1.Grant.arch:type_name -> sublet.v1.Arch
+	4,  // 5: sublet.v1.Outlook.minute:type_name -> sublet.v1.Resources
+	4,  // 6: sublet.v1.Outlook.ten_minutes:type_name -> sublet.v1.Resources
+	4,  // 7: sublet.v1.Outlook.hour:type_name -> sublet.v1.Resources
+	4,  // 8: sublet.v1.Team.quota:type_name -> sublet.v1.Resources
+	15, // 9: sublet.v1.Spec.env:type_name -> sublet.v1.Spec.EnvEntry
+	9,  // 10: sublet.v1.Spec.files:type_name -> sublet.v1.File
+	10, // 11: sublet.v1.Spec.login:type_name -> sublet.v1.Login
+	4,  // 12: sublet.v1.Spec.request:type_name -> sublet.v1.Resources
+	17, // 13: sublet.v1.Spec.notice:type_name -> google.protobuf.Duration
+	17, // 14: sublet.v1.Spec.deadline:type_name -> google.protobuf.Duration
+	16, // 15: sublet.v1.Spec.labels:type_name -> sublet.v1.Spec.LabelsEntry
+	4,  // 16: sublet.v1.Container.request:type_name -> sublet.v1.Resources
+	1,  // 17: sublet.v1.Container.state:type_name -> sublet.v1.State
+	12, // 18: sublet.v1.Container.end:type_name -> sublet.v1.End
+	3,  // 19: sublet.v1.Container.refusal:type_name -> sublet.v1.Refusal
+	18, // 20: sublet.v1.Container.ended_at:type_name -> google.protobuf.Timestamp
+	2,  // 21: sublet.v1.End.reason:type_name -> sublet.v1.Reason
+	13, // 22: sublet.v1.End.usage:type_name -> sublet.v1.ContainerUsage
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_sublet_v1_types_proto_init() }
@@ -1425,7 +1493,7 @@ func file_sublet_v1_types_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sublet_v1_types_proto_rawDesc), len(file_sublet_v1_types_proto_rawDesc)),
-			NumEnums:      3,
+			NumEnums:      4,
 			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,

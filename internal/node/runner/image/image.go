@@ -47,6 +47,9 @@ const (
 
 // Store is a [runner.Images] on containerd.
 type Store struct {
+	// NodeLogin, if it is set before use, gives the machine's own login for a spec that has none, or nil.
+	NodeLogin func(context.Context, reference.Named) (*container.Login, error)
+
 	socket  string
 	allowed []string
 	// pulling admits one pull at a time. containerd unpacks outside batch's throttle, and many containers that
@@ -149,6 +152,12 @@ func (s *Store) answers(ctx context.Context) bool {
 
 // view makes a read-only snapshot of an image.
 func (s *Store) view(ctx context.Context, c *client.Client, key string, ref reference.Named, login *container.Login) (*runner.Image, error) {
+	if login == nil && s.NodeLogin != nil {
+		var err error
+		if login, err = s.NodeLogin(ctx, ref); err != nil {
+			return nil, registryError{err} // A cloud's service fails for a while, as a registry does.
+		}
+	}
 	img, err := s.fetch(ctx, c, ref, login)
 	if err != nil {
 		return nil, err

@@ -188,7 +188,7 @@ func (m *Machine) bound(l *host.Limits) (changed bool) {
 	return changed
 }
 
-// overshoot returns how far the next container gets past its line before the freezer stops it: 10 to 50 MiB, as on a kernel.
+// overshoot returns how far the next container gets past its line before it is paused: 10 to 50 MiB, as on a kernel.
 func (b *batch) overshoot() grant.Bytes {
 	_, b.luck = math.Modf(b.luck + math.Phi)
 	return grant.Bytes(between(10, 50, b.luck) * float64(grant.MiB))

@@ -150,7 +150,7 @@ func TestWithoutCPUIdleBatchGetsTheLowestWeight(t *testing.T) {
 	defer l.Close()
 	wrote, err := l.KeepPriority(Idle)
 	again, _ := l.KeepPriority(Idle)
-	if weight, _ := readText(g.path(CPU, "", "cpu.weight")); weight != "1" || !wrote || again || err != nil || l.HasIdle() {
+	if weight, _ := readText(g.path(CPU, "", "cpu.weight")); !strings.HasPrefix(weight, "1\n") || !wrote || again || err != nil || l.HasIdle() {
 		t.Errorf("the weight is %s; wrote %v, then %v; %v", weight, wrote, again, err)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"math"
+	"strconv"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -23,8 +24,10 @@ type file struct {
 	path string // Empty if the file is not open.
 }
 
-func (f *file) open(path string) error {
-	fd, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+func (f *file) open(path string) error { return f.openFor(unix.O_RDONLY, path) }
+
+func (f *file) openFor(mode int, path string) error {
+	fd, err := unix.Open(path, mode|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return &fs.PathError{Op: "open", Path: path, Err: err}
 	}
@@ -59,6 +62,19 @@ func (f *file) read(buf []byte) ([]byte, error) {
 			return buf[:n], nil
 		} else if err != unix.EINTR {
 			return nil, &fs.PathError{Op: "read", Path: f.path, Err: err}
+		}
+	}
+}
+
+func (f *file) write(value string) error {
+	if f.path == "" {
+		return fs.ErrClosed
+	}
+	for {
+		if _, err := unix.Pwrite(f.fd, []byte(value+"\n"), 0); err == nil {
+			return nil
+		} else if !errors.Is(err, unix.EINTR) {
+			return &fs.PathError{Op: "write " + strconv.Quote(value) + " to", Path: f.path, Err: err}
 		}
 	}
 }

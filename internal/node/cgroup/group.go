@@ -2,8 +2,8 @@
 
 // Package cgroup reads and limits control groups, and hides whether the machine runs cgroup v1 or v2.
 //
-// The agent reads the same few files ten times a second, so a [Meter] and a [Limiter] keep them open: opening them
-// each time costs five times as much. A file that is missing or can't be parsed is always an error, never a zero.
+// A [Meter], a [Limiter] and a [QuotaFile] keep their files open, and so never wait long. Whatever goes by a path may wait
+// for seconds, on a lock of the cgroup file system that a starved process holds. A file that is missing or can't be parsed is always an error, never a zero.
 package cgroup
 
 import (
@@ -286,20 +286,15 @@ func readText(path string) (string, error) {
 	return strings.TrimSpace(string(b)), err
 }
 
-// write never creates the file, so that a controller that is missing shows as an error.
+// write never creates the file, so that a controller that is missing shows as an error. Nor does it truncate it, which
+// would lock the whole file system.
 func write(path, value string) error {
-	fd, err := unix.Open(path, unix.O_WRONLY|unix.O_TRUNC|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return &fs.PathError{Op: "open", Path: path, Err: err}
+	var f file
+	if err := f.openFor(unix.O_WRONLY, path); err != nil {
+		return err
 	}
-	defer unix.Close(fd)
-	for {
-		if _, err = unix.Write(fd, []byte(value)); err == nil {
-			return nil
-		} else if !errors.Is(err, unix.EINTR) {
-			return &fs.PathError{Op: "write " + strconv.Quote(value) + " to", Path: path, Err: err}
-		}
-	}
+	defer f.close()
+	return f.write(value)
 }
 
 // writeIfThere sets a file that only some kernels have.

@@ -5,7 +5,6 @@ package cgroup
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -15,65 +14,6 @@ import (
 
 	"sublet.example/sublet/grant"
 )
-
-// In microseconds. A short period keeps batch's bursts well inside a service's latency target.
-const (
-	shortPeriod = 20_000
-	longPeriod  = 100_000 // Also for a limit whose quota in a short period would be under leastQuota.
-	leastQuota  = 1_000   // The kernel refuses less.
-)
-
-// LeastCPU is the lowest limit that a group can be held to.
-const LeastCPU = grant.Core * leastQuota / longPeriod
-
-// Quota is a CPU limit as the kernel keeps it: so many microseconds in each period.
-type Quota struct{ Time, Period int64 }
-
-// QuotaFor returns the quota for a limit. It is never "max", nor less than the kernel accepts.
-func QuotaFor(cpu grant.MilliCPU) Quota {
-	if t := int64(cpu) * shortPeriod / int64(grant.Core); t >= leastQuota {
-		return Quota{t, shortPeriod}
-	}
-	return LooseQuotaFor(cpu)
-}
-
-// LooseQuotaFor holds a group to a limit only over a longer time, so that it can use the short spells when more is idle.
-func LooseQuotaFor(cpu grant.MilliCPU) Quota {
-	return Quota{max(leastQuota, int64(cpu)*longPeriod/int64(grant.Core)), longPeriod}
-}
-
-// CPU returns the limit that q sets, or zero for none.
-func (q Quota) CPU() grant.MilliCPU {
-	if q.Time == unlimited || q.Period <= 0 {
-		return 0
-	}
-	return grant.MilliCPU(q.Time * int64(grant.Core) / q.Period)
-}
-
-// SetQuota writes q. That also refills the quota, so don't write one that is there already.
-func (g Group) SetQuota(q Quota) error {
-	if g.V2 {
-		return write(g.path(CPU, "", "cpu.max"), fmt.Sprintf("%d %d", q.Time, q.Period))
-	}
-	writes := [2][2]string{{"cpu.cfs_quota_us", itoa(q.Time)}, {"cpu.cfs_period_us", itoa(q.Period)}}
-	if q.Period > shortPeriod { // Between the two writes, the limit must not be higher than before.
-		writes[0], writes[1] = writes[1], writes[0]
-	}
-	for _, w := range writes {
-		if err := write(g.path(CPU, w[0], ""), w[1]); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// LiftQuota leaves g with only its ancestors' CPU limits.
-func (g Group) LiftQuota() error {
-	if g.V2 {
-		return write(g.path(CPU, "", "cpu.max"), "max")
-	}
-	return write(g.path(CPU, "cpu.cfs_quota_us", ""), "-1")
-}
 
 // SetWeight gives g a share of its parent's CPU in proportion to a request.
 func (g Group) SetWeight(request grant.MilliCPU) error {
@@ -133,7 +73,7 @@ func (g Group) LowerIO() []string {
 
 // Limits returns g's own CPU and memory limits. One that is not set is zero.
 func (g Group) Limits() (grant.Resources, error) {
-	l, err := g.Limiter()
+	l, err := g.limiter(unix.O_RDONLY)
 	if err != nil {
 		return grant.Resources{}, err
 	}
@@ -147,26 +87,26 @@ func (g Group) Limits() (grant.Resources, error) {
 	return r, cmp.Or(quotaErr, memoryErr)
 }
 
-// Limiter reads back the limits of one group, since another program may change them. It is for one goroutine at a time.
+// Limiter writes the limits of one group, and reads them back, since another program may change them. It is for one
+// goroutine at a time.
 type Limiter struct {
-	group                               Group
-	quota, period, idle, weight, memory file
-	hasIdle                             bool
+	QuotaFile
+	v2                   bool
+	idle, weight, memory file
+	hasIdle              bool
 }
 
 // Limiter opens g's limits.
-func (g Group) Limiter() (*Limiter, error) {
-	l := &Limiter{group: g}
-	err := l.idle.open(g.path(CPU, "cpu.idle", "cpu.idle"))
+func (g Group) Limiter() (*Limiter, error) { return g.limiter(unix.O_RDWR) }
+
+func (g Group) limiter(mode int) (*Limiter, error) {
+	l := &Limiter{v2: g.V2}
+	err := l.idle.openFor(mode, g.path(CPU, "cpu.idle", "cpu.idle"))
 	if l.hasIdle = err == nil; errors.Is(err, fs.ErrNotExist) { // Before Linux 5.15 the lowest weight is all there is.
 		err = nil
 	}
-	err = cmp.Or(err, l.weight.open(g.path(CPU, "cpu.shares", "cpu.weight")))
-	err = cmp.Or(err, l.quota.open(g.path(CPU, "cpu.cfs_quota_us", "cpu.max")),
-		l.memory.open(g.path(Memory, "memory.limit_in_bytes", "memory.max")))
-	if err == nil && !g.V2 {
-		err = l.period.open(g.path(CPU, "cpu.cfs_period_us", ""))
-	}
+	err = cmp.Or(err, l.weight.openFor(mode, g.path(CPU, "cpu.shares", "cpu.weight")), l.open(g, mode),
+		l.memory.openFor(mode, g.path(Memory, "memory.limit_in_bytes", "memory.max")))
 	if err != nil {
 		l.Close()
 		return nil, err
@@ -179,7 +119,7 @@ func (l *Limiter) Close() {
 	if l == nil {
 		return
 	}
-	for _, f := range []*file{&l.quota, &l.period, &l.idle, &l.weight, &l.memory} {
+	for _, f := range []*file{&l.time, &l.period, &l.idle, &l.weight, &l.memory} {
 		f.close()
 	}
 }
@@ -187,15 +127,8 @@ func (l *Limiter) Close() {
 // HasIdle reports whether the kernel has cpu.idle.
 func (l *Limiter) HasIdle() bool { return l.hasIdle }
 
-// Quota returns the CPU limit in force.
-func (l *Limiter) Quota() (q Quota, err error) {
-	if l.group.V2 {
-		err = l.quota.numbers(&q.Time, &q.Period)
-	} else {
-		err = cmp.Or(l.quota.numbers(&q.Time), l.period.numbers(&q.Period))
-	}
-	return q, err
-}
+// RaiseMemory is [Group.SetMemory] for a cap that is no lower than the one in force, which takes no time.
+func (l *Limiter) RaiseMemory(limit grant.Bytes) error { return l.memory.write(itoa(int64(limit))) }
 
 // Memory returns the memory cap in force.
 func (l *Limiter) Memory() (grant.Bytes, error) {
@@ -226,7 +159,7 @@ func (l *Limiter) KeepPriority(p Priority) (wrote bool, err error) {
 		}
 	}
 	weights := [...]int64{Idle: 2, Lowest: 2, Usual: 1024, Highest: 262_144}
-	if l.group.V2 {
+	if l.v2 {
 		weights = [...]int64{Idle: 1, Lowest: 1, Usual: 100, Highest: 10_000}
 	}
 	reweighed, err := keep(&l.weight, weights[p])
@@ -242,7 +175,7 @@ func keep(f *file, want int64) (wrote bool, err error) {
 	if err := f.numbers(&is); err != nil || is == want {
 		return false, err
 	}
-	return true, write(f.path, itoa(want))
+	return true, f.write(itoa(want))
 }
 
 // WholePages rounds a memory cap as the kernel does, so that it reads back the same.

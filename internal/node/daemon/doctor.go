@@ -105,7 +105,7 @@ func Doctor(ctx context.Context, s *Settings) Findings {
 		d.checkTrial(ctx, cfg)
 	}
 	if mounted {
-		d.checkMemory(scope)
+		d.checkMemory()
 		d.checkServices(ctx, scope)
 	}
 	d.checkFolders()

@@ -10,11 +10,10 @@ import (
 
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/node/collapse"
-	"sublet.example/sublet/internal/node/linux"
 )
 
 // checkMemory looks at what decides how much memory can be lent.
-func (d *doctor) checkMemory(scope linux.Scope) {
+func (d *doctor) checkMemory() {
 	if d.note("huge pages", "batch's memory can be made huge, which is cheap to take back", unless(collapse.Supported(), "%s. The node lends less memory", collapse.Unsupported),
 		Warning, "use such a kernel") {
 		d.checkFragments()
@@ -24,9 +23,6 @@ func (d *doctor) checkMemory(scope linux.Scope) {
 		saw = "glibc's malloc is asked to start in huge pages"
 	}
 	d.note("malloc", saw, nil, OK, "")
-	d.note("freezer", "a container can be paused while its memory is made huge",
-		unless(scope.Parent.CanFreeze(), "the freezer cgroup controller is not mounted, so a container that gets too costly to free is killed, not paused"),
-		Warning, "mount it, or use cgroup v2")
 	proc, err := procfs.NewDefaultFS()
 	var swaps []*procfs.Swap
 	if err == nil {

@@ -15,7 +15,7 @@ import (
 	"sublet.example/sublet/internal/node/linux/linuxtest"
 )
 
-// On cgroup v1 a frozen process does not die of SIGKILL, and an agent may die just after it has paused a container.
+// On cgroup v1 a frozen process does not die of SIGKILL, and another program may freeze a container.
 func TestAContainerThatWasLeftFrozenIsStillGotRidOf(t *testing.T) {
 	for name, c := range map[string]struct {
 		hold time.Duration

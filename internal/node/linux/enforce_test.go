@@ -44,7 +44,7 @@ func TestALimitThatCannotBeWrittenIsAnError(t *testing.T) {
 	r.until("a child has a quota", func() bool { return cmp.Or(stray.Make(), stray.SetQuota(cgroup.QuotaFor(900))) == nil })
 	r.limit(grant.Resources{CPU: 200, Memory: grant.GiB})
 	r.until("the step fails, and names the file", func() bool { return r.err != nil && strings.Contains(r.err.Error(), "cpu.cfs_quota_us") })
-	if err := stray.LiftQuota(); err != nil {
+	if err := liftQuota(stray); err != nil {
 		t.Fatal(err)
 	}
 	r.until("it works again", func() bool { return r.err == nil })
@@ -61,7 +61,7 @@ func TestWipedLimitsAreRepairedInOneStep(t *testing.T) {
 	idle := cpuFile(n.Batch(), "cpu.idle")
 	before := r.h.Repairs()
 	r.with(func() {
-		if err := cmp.Or(n.Batch().LiftQuota(), n.Batch().SetMemory(100*grant.GiB), os.WriteFile(idle, []byte("0"), 0)); err != nil {
+		if err := cmp.Or(liftQuota(n.Batch()), n.Batch().SetMemory(100*grant.GiB), os.WriteFile(idle, []byte("0"), 0)); err != nil {
 			t.Fatal(err)
 		}
 		if err := r.h.Enforce(r.limits); err != nil {
@@ -334,4 +334,13 @@ func TestAKeeperThatIsSlowToStartIsGivenLonger(t *testing.T) {
 	if got := open(t, n).run("a", shell("echo ran")); got != "ran\n" {
 		t.Errorf("the container said %q", got)
 	}
+}
+
+func liftQuota(g cgroup.Group) error {
+	f, err := g.OpenQuota()
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	return f.LiftQuota()
 }

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"fmt"
 	"os/exec"
+	"slices"
 	"testing"
 	"time"
 
@@ -87,4 +88,28 @@ func BenchmarkOvershoot(b *testing.B) {
 			})
 		}
 	}
+}
+
+// BenchmarkPausedCollapse measures how long a container that was paused as it grew takes to turn huge, and what it adds meanwhile.
+func BenchmarkPausedCollapse(b *testing.B) {
+	const high = 256 * grant.MiB
+	r := open(b, linuxtest.NewNodeOf(b, 2, 2*grant.GiB))
+	r.with(func() { r.limits.Memory, r.limits.High = 2*grant.GiB, high })
+	var took []time.Duration
+	var most grant.Bytes
+	for i := 0; b.Loop(); i++ {
+		id := container.ID(fmt.Sprint(i))
+		r.start(id, spec(1800*grant.MiB, linuxtest.Load("grow=1700Mi")...))
+		at, began := r.await(id, "is paused", paused).Memory, time.Now()
+		r.bound(host.ContainerLimits{ID: id, High: high, Collapse: true})
+		c := r.await(id, "is huge", func(c host.Container) bool { return c.Huge >= high*7/8 })
+		took, most = append(took, time.Since(began)), max(most, c.Memory-at)
+		r.kill(id, container.Stopped)
+		r.end(id)
+	}
+	slices.Sort(took)
+	b.ReportMetric(took[len(took)/2].Seconds(), "median-s")
+	b.ReportMetric(took[len(took)-1].Seconds(), "longest-s")
+	b.ReportMetric(most.GiB()*1024, "most-MiB")
+	b.ReportMetric(0, "ns/op")
 }

@@ -10,6 +10,7 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/collapse"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/linux/linuxtest"
@@ -136,11 +137,7 @@ func TestAKillDoesNotWaitForAStarvedSweeper(t *testing.T) {
 }
 
 func pausing(t *testing.T, steps ...string) *rig {
-	n := newNode(t, 1)
-	if !n.Batch().CanFreeze() {
-		t.Skip("there is no freezer")
-	}
-	r := open(t, n)
+	r := open(t, newNode(t, 1))
 	r.with(func() { r.limits.High, r.limits.CPU = 100*grant.MiB, 200 })
 	r.start("a", spec(900*grant.MiB, linuxtest.Load(slices.Concat(steps, []string{"grow=800Mi", "say=grown"})...)...))
 	r.await("a", "is paused", paused)
@@ -149,14 +146,15 @@ func pausing(t *testing.T, steps ...string) *rig {
 
 func TestAContainerWaitsAtHighUntilItRises(t *testing.T) {
 	r := pausing(t)
-	time.Sleep(time.Second) // For the freezer to take hold, also on a busy machine.
-	at := r.get("a").Memory
+	time.Sleep(time.Second) // For the pause to take hold, also on a busy machine.
+	at, began := r.get("a").Memory, time.Now()
 	if collapse.Supported() {
 		r.bound(host.ContainerLimits{ID: "a", High: 100 * grant.MiB, Collapse: true})
 		r.await("a", "turns huge meanwhile", func(c host.Container) bool { return c.Collapsed && c.Huge > 64*grant.MiB })
 	}
 	time.Sleep(time.Second / 2)
-	if c := r.get("a"); !c.Paused || c.Memory > at+8*grant.MiB || at > 600*grant.MiB {
+	const leak = 12 * grant.MiB // A second: 4 ms of CPU, at 3 GiB/s.
+	if c := r.get("a"); !c.Paused || c.Memory > at+8*grant.MiB+grant.Bytes(time.Since(began).Seconds()*float64(leak)) || at > 600*grant.MiB {
 		t.Errorf("it was paused at %v, and is now %+v", at, c)
 	}
 	r.with(func() { r.limits.CPU = grant.Core })
@@ -189,13 +187,13 @@ func TestAPausedContainerGetsItsNotice(t *testing.T) {
 	r.expectEnd("a", container.Drained, 0)
 }
 
-func TestAFreezerThatWasLeftOnIsThawedByTheNextInCharge(t *testing.T) {
+func TestAPauseThatWasLeftOnIsEndedByTheNextInCharge(t *testing.T) {
 	r := pausing(t)
 	r.with(func() { r.limits.High, r.limits.CPU = 0, 0 })
 	r.await("a", "runs", func(c host.Container) bool { return !c.Paused })
 	r.with(func() { // The agent is silent meanwhile.
 		time.Sleep(3 * host.Step)
-		if err := r.Batch().Leaf("c-a").Freeze(); err != nil {
+		if err := r.Batch().Leaf("c-a").SetQuota(cgroup.Quota{Time: 1_000, Period: 1_000_000}); err != nil {
 			t.Fatal(err)
 		}
 		r.limits.CPU = grant.Core

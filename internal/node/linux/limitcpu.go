@@ -30,7 +30,7 @@ const (
 	bearablePressure, bearableLatency = 0.5, 0.8
 )
 
-// limitCPU holds batch to its limit. lifted counts the hurried victims that are dying inside batch; all else there is frozen.
+// limitCPU holds batch to its limit. lifted counts the hurried victims that are dying inside batch; all else there is paused.
 func (e *enforcer) limitCPU(now mono.Time, limit grant.MilliCPU, lifted int, occupied bool) error {
 	c, capacity := &e.crowding, e.gauge.capacity.CPU
 	c.watch(&e.gauge.last, capacity.Cores(), e.throttle.limit, e.gauge.services.strained())

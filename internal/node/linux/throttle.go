@@ -12,7 +12,6 @@ import (
 
 // throttle holds batch as a whole to its CPU priority and quota. It goes by the kernel's files, not by what it last wrote.
 type throttle struct {
-	scope   Scope
 	repairs *atomic.Uint64 // Limits that were found changed by another program.
 
 	limiter *cgroup.Limiter
@@ -27,7 +26,7 @@ func openThrottle(s Scope, repairs *atomic.Uint64) (*throttle, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &throttle{scope: s, repairs: repairs, limiter: limiter}, nil
+	return &throttle{repairs: repairs, limiter: limiter}, nil
 }
 
 func (t *throttle) close() {
@@ -67,7 +66,7 @@ func (t *throttle) keepQuota(want cgroup.Quota) error {
 		t.repairs.Add(1)
 	}
 	if err != nil || is != want {
-		err = t.scope.batch().SetQuota(want)
+		err = t.limiter.SetQuota(want)
 	}
 	if t.quota = want; err != nil {
 		t.quota = cgroup.Quota{}

@@ -4,16 +4,16 @@ package runner
 
 import (
 	"math"
-	"sync"
 	"time"
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/mono"
 )
 
-// handover is how long the agent and the keeper may both be writing to the freezers, when one takes over from the other.
+// handover is how long the agent and the keeper may both be writing to the containers' quotas, when one takes over from the other.
 const handover = time.Second
 
 // squeezedAt is how much of a minute some container may be denied, before sweepers work only for those that are paused.
@@ -25,16 +25,16 @@ const jitter = blur / 2
 // LeastHeadroom is the room that a paused container needs to go on. It would overshoot less.
 const LeastHeadroom = 8 * grant.MiB
 
-// pause is a container's freezer. A write may wait for the kernel's lock on all cgroups, so a step makes none itself.
-type pause struct {
-	writing sync.Mutex
+// trickle is the quota of a container that is paused, or sits out a turn. Unlike the freezer or a signal, a quota cuts no system
+// call short. A longer period would leak less, but before Linux 6.18 a thread may be throttled while it holds a lock of the kernel's.
+var trickle = cgroup.Quota{Time: 1_000, Period: 250_000}
 
-	// The task's lock guards these.
-	below     grant.Bytes // Its memory when it was last under its High.
-	want      bool
-	busy      bool // A write is on its way.
-	writtenAt mono.Time
-	written   bool
+// pause is a container's own quota. The task's lock guards it.
+type pause struct {
+	quota *cgroup.QuotaFile // Open for as long as the task's meter is.
+	below grant.Bytes       // Its memory when it was last under its High.
+	want  bool              // Apart from any turn that it sits out.
+	held  bool              // The quota was last seen in force.
 }
 
 // Bound pauses the containers that grow past their High, or all of them, and collapses those that are marked. It
@@ -63,7 +63,8 @@ func (b *Table) Bound(now mono.Time, l *host.Limits, pauseAll bool) (headroom gr
 		live = live || t.state.Phase < host.Dying
 		if t.state.Phase < host.Dying && t.meter != nil && t.waiter != 0 {
 			headroom = min(headroom, t.judgeLocked())
-			t.keepFrozenLocked(now, t.state.Paused || pauseAll, unsure)
+			t.pause.want = t.state.Paused || pauseAll
+			t.keepHeldLocked(t.pause.want || t.standing.out, unsure)
 			t.keepSweepingLocked(b.sweepers, now, t.limits.Collapse && !pauseAll && (t.state.Paused || !squeezed))
 		} else if t.state.Phase == host.Live && t.limits.High > 0 { // It is about to start.
 			headroom = min(headroom, t.limits.High)
@@ -83,44 +84,41 @@ func (t *task) judgeLocked() (headroom grant.Bytes) {
 	if !bounded || c.Memory < high && (!c.Paused || c.Memory+LeastHeadroom <= high) || t.pause.below == 0 {
 		t.pause.below, c.Paused = c.Memory-c.Dirty, false
 	}
-	if c.Paused = c.Paused || c.Memory-c.Dirty > t.pause.below+jitter && t.group.CanFreeze(); !bounded || c.Paused {
+	if c.Paused = c.Paused || c.Memory-c.Dirty > t.pause.below+jitter; !bounded || c.Paused {
 		return math.MaxInt64
 	}
 	return high - c.Memory
 }
 
-func (t *task) keepFrozenLocked(now mono.Time, want, unsure bool) {
+// keepHeldLocked puts the quota on or off. It drops errors: the next step tries again, and the group may have just gone.
+func (t *task) keepHeldLocked(want, unsure bool) {
 	p := &t.pause
-	stale := (want || unsure) && now.Sub(p.writtenAt) >= handover/3
-	if p.want = want; p.busy || want == p.written && !stale {
+	if p.quota == nil || !want && !p.held && !unsure {
 		return
 	}
-	p.busy = true
-	go func() {
-		p.writing.Lock()
-		defer p.writing.Unlock()
-		t.mu.Lock()
-		want, dying := p.want, t.state.Phase >= host.Dying
-		p.busy, p.written, p.writtenAt = false, want, mono.Now()
-		t.mu.Unlock()
-		if !dying { // A victim's freezer is its killer's.
-			t.writeFreezer(want)
-		}
-	}()
+	switch is, err := p.quota.Quota(); {
+	case err != nil:
+	case want:
+		p.held = is == trickle || p.quota.SetQuota(trickle) == nil
+	default:
+		p.held = is.CPU() != 0 && p.quota.LiftQuota() != nil
+	}
 }
 
-func (t *task) freezeNow(frozen bool) {
-	t.pause.writing.Lock()
-	defer t.pause.writing.Unlock()
-	t.writeFreezer(frozen)
+// hold puts the quota on or off at once, whoever wrote it last.
+func (t *task) hold(want bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.keepHeldLocked(want, true)
 }
 
-// writeFreezer drops errors. A container that goes on growing shows in the next reading, and a pause is written again.
-func (t *task) writeFreezer(frozen bool) {
-	if frozen {
-		_ = t.group.Freeze()
-	} else {
-		_ = t.group.Thaw()
+// refill lets a held container run for a moment. Before Linux 6.18 it may have been throttled inside a page fault, and its
+// sweeper then waits for that to end.
+func (t *task) refill() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if p := &t.pause; p.held && p.quota != nil {
+		_ = p.quota.SetQuota(trickle) // The sweeper only waits longer.
 	}
 }
 

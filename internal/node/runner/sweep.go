@@ -29,6 +29,8 @@ const (
 	sweeperPrefix = "collapse-"
 	// sweeperRests is how long a sweeper with nothing to do is kept. Starting one takes a move between cgroups.
 	sweeperRests = 10 * time.Second
+	// blockedFor is the time between looks at whether a sweeper waits for its container.
+	blockedFor = 50 * time.Millisecond
 	// verdictLasts is how long a pass that found nothing stands. A fork's child may exit, and fragments may be compacted.
 	verdictLasts = 30 * time.Second
 	// mostFailures is how many sweepers in a row may die on one container. The keeper kills them if the agent is late.
@@ -90,7 +92,10 @@ func (t *task) sweepOnce(all *sweepers) (more bool) {
 
 	var result collapse.Result
 	if wanted {
+		done := make(chan struct{})
+		go t.unblock(by, done)
 		result, err = by.do(&job, weight)
+		close(done)
 	}
 
 	t.mu.Lock()
@@ -116,6 +121,22 @@ func (t *task) sweepOnce(all *sweepers) (more bool) {
 	}
 	s.running = more
 	return more
+}
+
+// unblock refills the container's quota whenever its sweeper is found waiting, until the job is done.
+func (t *task) unblock(by *sweeper, done <-chan struct{}) {
+	ticker := time.NewTicker(blockedFor)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-done:
+			return
+		case <-ticker.C:
+			if t.snapshot().Paused && runnable(by.group) == 0 {
+				t.refill()
+			}
+		}
+	}
 }
 
 // stopSweep ends a job that is under way. Its call holds all of a process's memory, and whoever lets go of that last

@@ -3,6 +3,7 @@
 package runner
 
 import (
+	"cmp"
 	"context"
 	"sync"
 
@@ -73,15 +74,29 @@ func (t *task) kill(why container.End) {
 	}
 }
 
-// openMeter starts the readings. Without a meter the container counts at its request until it is Gone.
+// openMeter starts the readings, and opens the quota. Without them the container counts at its request until it is Gone.
 func (t *task) openMeter() error {
-	meter, err := t.group.Meter()
+	meter, meterErr := t.group.Meter()
+	quota, quotaErr := t.group.OpenQuota()
+	err := cmp.Or(meterErr, quotaErr)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.meter = meter; err != nil {
+	switch t.meter, t.pause.quota = meter, quota; {
+	case t.state.Phase == host.Gone:
+		t.closeMeterLocked()
+	case err != nil:
+		t.closeMeterLocked()
 		t.state.Memory = t.state.Request.Memory
 	}
 	return err
+}
+
+func (t *task) closeMeterLocked() {
+	if t.meter != nil {
+		t.meter.Close()
+	}
+	t.pause.quota.Close()
+	t.meter, t.pause.quota = nil, nil
 }
 
 // hasGroup reports whether the container's group is there. A step must not look for one that is not: the kernel would
@@ -96,9 +111,7 @@ func (t *task) hasGroup() bool {
 func (t *task) finish(end container.End) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.meter != nil {
-		t.meter.Close()
-	}
-	t.meter, t.state.Huge, t.state.Dirty, t.state.Paused = nil, 0, 0, false
+	t.closeMeterLocked()
+	t.state.Huge, t.state.Dirty, t.state.Paused = 0, 0, false
 	t.state.Phase, t.state.Since, t.state.End, t.state.Memory = host.Gone, mono.Now(), end, 0
 }

@@ -48,7 +48,7 @@ type teardown struct {
 
 // Hurry follows the victims, and frees the memory of those that are stuck. It returns how many of the hurried ones are dying
 // inside batch, because they had begun to exit before they were killed: the kernel neither lists nor moves such a process.
-// If there are any, the caller must freeze the other containers and give batch itself the highest weight.
+// If there are any, the caller must pause the other containers and give batch itself the highest weight.
 func (b *Table) Hurry(now mono.Time, hurry bool) (inside int) {
 	if !hurry {
 		b.hurriedAt = 0
@@ -206,7 +206,7 @@ func (t *task) execute(at Layout, waiter *Process) {
 	why := t.snapshot().End
 	_ = t.folder.setMark(killedFile, why)     // This process also has the reason in memory.
 	if why.Reason == container.LeaseExpired { // It must not run on while it waits for the move.
-		t.freezeNow(true)
+		t.hold(true)
 	}
 	go t.stopSweep()
 	t.setPolicy(unix.SCHED_NORMAL)
@@ -215,5 +215,6 @@ func (t *task) execute(at Layout, waiter *Process) {
 	t.mu.Lock()
 	t.teardown.killedAt = mono.Now()
 	t.mu.Unlock()
-	t.freezeNow(false) // Whoever froze it.
+	t.hold(false)      // For whatever was not moved.
+	_ = t.group.Thaw() // Another program may have frozen it. If this fails, it is forced.
 }

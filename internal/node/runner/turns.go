@@ -54,9 +54,7 @@ type turn struct {
 	askAt   mono.Time
 	out     bool // It is to sit out.
 
-	// What is in force: the least quota, and since when the normal policy.
-	held     bool
-	normalAt mono.Time
+	normalAt mono.Time // Since when it has had the normal policy.
 }
 
 // Supply is the CPU that batch as a whole has.
@@ -132,24 +130,18 @@ func (t *task) applyTurn(now mono.Time, weighted bool) {
 		s.normalAt = 0
 		t.setPolicy(unix.SCHED_IDLE)
 	}
-	switch {
-	case s.out == s.held:
-	case !t.hasGroup():
-		s.held = false
-	case s.out:
-		s.held = t.group.SetQuota(cgroup.QuotaFor(0)) == nil
-	default:
-		s.held = t.group.LiftQuota() != nil
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.state.Phase < host.Dying { // A victim's quota is its killer's.
+		t.keepHeldLocked(t.pause.want || s.out, false)
 	}
 }
 
-// LetGo ends every turn that a container is sitting out, for this process or for one that has died.
+// LetGo ends every pause and every turn that a container is sitting out, for this process or for one that has died.
 func (b *Table) LetGo() {
 	for _, t := range b.tasks {
 		t.standing = turn{normalAt: t.standing.normalAt}
-		if t.hasGroup() {
-			_ = t.group.LiftQuota() // Its group may have just gone.
-		}
+		t.hold(false)
 	}
 }
 
@@ -209,7 +201,7 @@ func (t *task) wantsMore(now mono.Time, span time.Duration) bool {
 		return true
 	}
 	if now >= s.askAt {
-		switch threads := t.runnable(); {
+		switch threads := runnable(t.group); {
 		case threads > 0:
 			s.threads, s.most, s.askAt = threads, max(s.most, threads), now.Add(askEvery)
 		case s.threads > 0 && !s.doubted: // It may only be between two pieces of work, so it is asked again.
@@ -233,9 +225,9 @@ func (t *task) readCPU() (cpu time.Duration, running bool) {
 	return cpu, err == nil
 }
 
-// runnable counts the container's threads that are running, or waiting for a core.
-func (t *task) runnable() (n int) {
-	threads, _ := t.group.Threads() // A group that is gone has none.
+// runnable counts a group's threads that are running, or waiting for a core.
+func runnable(g cgroup.Group) (n int) {
+	threads, _ := g.Threads() // A group that is gone has none.
 	for _, id := range threads[:min(len(threads), mostThreads)] {
 		if isRunnable(id) {
 			n++

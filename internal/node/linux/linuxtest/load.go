@@ -33,6 +33,7 @@ import (
 //	membind=NODE take memory only from that NUMA node
 //	fork        start a child that shares all of its memory, and sleeps
 //	commit      write a little to a file and sync it, again and again
+//	epoll       from now on wait in epoll_wait, deaf to signals, and print the error if that ends
 //	spin        burn a core from now on
 //	serve=CORES answer random requests from now on, which take that much CPU between them
 //	surge=SIZE  have those requests fault in that much memory, in small pages; hugesurge=SIZE, in huge ones
@@ -65,6 +66,8 @@ func do(verb, value string) error {
 	switch verb {
 	case "commit":
 		return commit()
+	case "epoll":
+		return epoll()
 	case "spin":
 		go func() {
 			for n := 0; n >= 0; n++ {
@@ -231,5 +234,18 @@ func commit() error {
 			err = f.Sync()
 		}
 	}
+	return err
+}
+
+func epoll() error {
+	fd, err := unix.EpollCreate1(0)
+	go func() {
+		runtime.LockOSThread()
+		var all unix.Sigset_t
+		all.Val[0] = ^all.Val[0]
+		_ = unix.PthreadSigmask(unix.SIG_BLOCK, &all, nil) // Or the runtime's own signals would end the wait.
+		_, err := unix.EpollWait(fd, make([]unix.EpollEvent, 1), -1)
+		fmt.Println("epoll_wait:", err)
+	}()
 	return err
 }

@@ -115,11 +115,16 @@ func Clip(detail string) string {
 
 // End is how a container ended.
 type End struct {
-	Reason   Reason
-	ExitCode int32  // 128 plus the signal's number if a signal ended it.
-	Detail   string // For people: the readings behind a kill, or the error of a failed start.
-	Usage    Usage  `json:",omitzero"`
+	Reason Reason
+	// OutputOnNode means that it exited on a node with no store, so its output lasts only as long as that node keeps it.
+	OutputOnNode bool   `json:",omitempty"`
+	ExitCode     int32  // 128 plus the signal's number if a signal ended it.
+	Detail       string // For people: the readings behind a kill, or the error of a failed start.
+	Usage        Usage  `json:",omitzero"`
 }
+
+// NotWritten is in the error for a named file that a container did not leave, and in none for output that is lost.
+const NotWritten = "the container left no such file, or its spec did not name it"
 
 // Record is what the ledger knows of an id.
 type Record struct {

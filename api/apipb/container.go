@@ -63,7 +63,7 @@ func durationTo(d time.Duration) *durationpb.Duration {
 func EndTo(e container.End) *pb.End {
 	// A detail may have been cut in the middle of a character, and Protobuf won't send bad UTF-8.
 	detail := strings.ToValidUTF8(e.Detail, "?")
-	m := &pb.End{Reason: pb.Reason(e.Reason), ExitCode: e.ExitCode, Detail: detail, Disrupted: e.Reason.Disrupted()}
+	m := &pb.End{Reason: pb.Reason(e.Reason), ExitCode: e.ExitCode, Detail: detail, Disrupted: e.Reason.Disrupted(), OutputOnNode: e.OutputOnNode}
 	if u := e.Usage; u != (container.Usage{}) {
 		m.Usage = &pb.ContainerUsage{
 			StartedUnixMs: int64(u.Started), EndedUnixMs: int64(u.Ended), CpuNanos: int64(u.CPU), MemoryByteSeconds: int64(u.Memory),
@@ -75,7 +75,7 @@ func EndTo(e container.End) *pb.End {
 // EndFrom reads m, which may be nil.
 func EndFrom(m *pb.End) container.End {
 	u := m.GetUsage()
-	return container.End{Reason: enum[container.Reason](m.GetReason()), ExitCode: m.GetExitCode(), Detail: m.GetDetail(), Usage: container.Usage{
+	return container.End{Reason: enum[container.Reason](m.GetReason()), ExitCode: m.GetExitCode(), Detail: m.GetDetail(), OutputOnNode: m.GetOutputOnNode(), Usage: container.Usage{
 		Started: container.UnixMilli(u.GetStartedUnixMs()), Ended: container.UnixMilli(u.GetEndedUnixMs()),
 		CPU: time.Duration(u.GetCpuNanos()), Memory: container.ByteSeconds(u.GetMemoryByteSeconds()),
 	}}

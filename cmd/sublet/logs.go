@@ -11,6 +11,7 @@ import (
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/base/config"
 	"sublet.example/sublet/internal/batch/scheduler"
+	"sublet.example/sublet/internal/pki"
 )
 
 type logsCmd struct {
@@ -34,6 +35,7 @@ func (c *logsCmd) Run(ctx context.Context) error {
 	logs := client.Logs{Brokers: c.outputs(credentials, c.Brokers), ID: container.ID(c.ID), Output: container.Output{Stderr: c.Stderr}}
 	if number, err := strconv.ParseUint(c.ID, 10, 64); err == nil && !c.Container {
 		remote, id := c.remote(credentials), scheduler.TaskID(number)
+		logs.Brokers = client.NewBrokers(c.Scheduler, credentials.ClientTLSFor(pki.Scheduler), nil) // The queue may have the only copy.
 		task, err := remote.Wait(ctx, id, 0)
 		switch {
 		case err != nil:

@@ -196,7 +196,7 @@ func (l *Ledger) square(q *Square) Squared {
 			held = append(held, r)
 			l.records.edit(r).state = container.Running
 		}
-		if !ok || l.records.at(r).stopping {
+		if !ok || l.records.at(r).stopping() {
 			out.Stop = append(out.Stop, id)
 		}
 	}

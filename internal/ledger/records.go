@@ -23,11 +23,13 @@ type record struct {
 	hash    uint32 // The index's, of id.
 	pool    int32  // Index in Head.Pools.
 
-	state    container.State // Zero in a free slot.
-	reason   container.Reason
-	refusal  container.Refusal
-	stopping bool
+	state   container.State // Zero in a free slot.
+	reason  container.Reason
+	refusal container.Refusal
+	flag    bool // Stopping while unfinished; once final, its End's OutputOnNode.
 }
+
+func (r *record) stopping() bool { return r.flag && !r.state.Final() }
 
 func (r *record) request() grant.Resources {
 	return grant.Resources{CPU: grant.MilliCPU(r.cpu), Memory: r.memory}
@@ -41,7 +43,7 @@ func (r *record) epoch() grant.Epoch {
 }
 
 func (r *record) setEnd(e container.End) {
-	r.reason, r.exit, r.usage = e.Reason, e.ExitCode, e.Usage
+	r.reason, r.exit, r.usage, r.flag = e.Reason, e.ExitCode, e.Usage, r.flag || e.OutputOnNode
 	if e.Detail != "" {
 		r.detail = new(e.Detail)
 	}
@@ -50,8 +52,8 @@ func (r *record) setEnd(e container.End) {
 func (r *record) public(pools []Pool) container.Record {
 	out := container.Record{
 		ID: r.id, Pool: pools[r.pool].Name, Node: r.node.Value(), Request: r.request(),
-		State: r.state, Stopping: r.stopping, Refusal: r.refusal, EndedAt: int64(r.endedAt),
-		End: container.End{Reason: r.reason, ExitCode: r.exit, Usage: r.usage},
+		State: r.state, Stopping: r.stopping(), Refusal: r.refusal, EndedAt: int64(r.endedAt),
+		End: container.End{Reason: r.reason, ExitCode: r.exit, Usage: r.usage, OutputOnNode: r.flag && r.state.Final()},
 	}
 	if r.detail != nil {
 		out.End.Detail = *r.detail
@@ -61,7 +63,7 @@ func (r *record) public(pools []Pool) container.Record {
 
 func (l *Ledger) found(s slot) Found {
 	r := l.records.at(s)
-	return Found{Done, r.state, r.stopping, r.refusal, r.node.Value(), r.epoch()}
+	return Found{Done, r.state, r.stopping(), r.refusal, r.node.Value(), r.epoch()}
 }
 
 // allocate gives an id its one meaning: the first record wins, whatever a later request says.
@@ -144,8 +146,8 @@ func (l *Ledger) stop(c *Stop) Found {
 	if r.pool != pool {
 		return Found{Verdict: Conflict}
 	}
-	if !r.state.Final() && !r.stopping {
-		r.stopping = true
+	if !r.state.Final() && !r.flag {
+		r.flag = true
 		// A node without a link hears of it when its next link is squared.
 		if n := l.nodes.at(l.byName[r.node.Value()]); n.Broker != 0 {
 			l.broker(n.Broker).post(n.Epoch, c.ID)
@@ -193,7 +195,7 @@ func (l *Ledger) refuse(node, s slot, why container.Refusal) {
 
 func (l *Ledger) finish(node, s slot, final container.State) *record {
 	r := l.records.edit(s)
-	r.state, r.stopping = final, false
+	r.state, r.flag = final, false
 	live := &l.live[node]
 	at, last := slices.Index(*live, s), len(*live)-1
 	(*live)[at] = (*live)[last]

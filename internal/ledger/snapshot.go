@@ -145,7 +145,7 @@ func (ld *Loader) Pack(stored []Stored) (Packed, error) {
 		}
 		*r = record{
 			id: in.ID, hash: l.byID.hash(in.ID), cpu: int32(in.Request.CPU), memory: in.Request.Memory, digest: in.Digest, place: in.Place,
-			pool: pool, state: in.State, refusal: in.Refusal, stopping: in.Stopping, endedAt: uint32(in.EndedAt),
+			pool: pool, state: in.State, refusal: in.Refusal, flag: in.Stopping, endedAt: uint32(in.EndedAt),
 		}
 		if r.setEnd(in.End); onNode {
 			p.nodes[i] = n

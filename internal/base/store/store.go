@@ -42,13 +42,23 @@ type Store struct {
 	bucket      Bucket
 	pace        *rate.Limiter
 	busySilence time.Duration
+	pool        string
+}
+
+// ForPool returns the same store, which marks the output that it is given as a pool's.
+func (s *Store) ForPool(pool string) *Store {
+	marking := *s
+	marking.pool = pool
+	return &marking
 }
 
 // An agent copies outside batch's throttle, so it moves no more than this in a second, all containers together.
 const mostPerSecond = 128 << 20
 
 // New returns the store in a bucket.
-func New(b Bucket) *Store { return &Store{b, rate.NewLimiter(mostPerSecond, maxChunk), busySilence} }
+func New(b Bucket) *Store {
+	return &Store{b, rate.NewLimiter(mostPerSecond, maxChunk), busySilence, ""}
+}
 
 type readerFunc func([]byte) (int, error)
 
@@ -68,6 +78,7 @@ type entry struct {
 	File   string `json:"file,omitempty"`
 	Start  int64  `json:"start"`
 	Size   int64  `json:"size"`
+	Pool   string `json:"pool,omitempty"`
 }
 
 const indexName = "index.json"
@@ -89,7 +100,7 @@ func (p entry) name(index int) string {
 func (s *Store) PutOutput(ctx context.Context, id container.ID, parts []link.LogPart) error {
 	entries := make([]entry, len(parts))
 	for i, p := range parts {
-		if entries[i] = (entry{p.Stderr, p.File, p.Start, p.Size}); p.Size == 0 {
+		if entries[i] = (entry{p.Stderr, p.File, p.Start, p.Size, s.pool}); p.Size == 0 {
 			continue
 		}
 		if err := s.bucket.Put(ctx, outputName(id, entries[i].name(i)), s.paced(ctx, p.Data), p.Size); err != nil {
@@ -106,7 +117,7 @@ func (s *Store) PutOutput(ctx context.Context, id container.ID, parts []link.Log
 // The errors of ReadOutput.
 var (
 	ErrNotStored  = errors.New("the store does not have it")
-	ErrNotWritten = errors.New("the container left no such file, or its spec did not name it")
+	ErrNotWritten = errors.New(container.NotWritten)
 )
 
 // Chunk is a piece of an output.
@@ -118,17 +129,33 @@ type Chunk struct {
 
 const maxChunk = 1 << 20
 
-// ReadOutput returns a piece of an output, from offset or from the first byte that was kept.
-func (s *Store) ReadOutput(ctx context.Context, id container.ID, output container.Output, offset int64) (Chunk, error) {
-	var parts []entry
+func (s *Store) index(ctx context.Context, id container.ID) (parts []entry, _ error) {
 	index, err := s.getBytes(ctx, outputName(id, indexName), 0, 0)
 	if errors.Is(err, fs.ErrNotExist) {
-		return Chunk{}, ErrNotStored
+		return nil, ErrNotStored
 	} else if err == nil {
 		err = json.Unmarshal(index, &parts)
 	}
 	if err != nil {
-		return Chunk{}, fmt.Errorf("the store's index of %s: %w", id, err)
+		return nil, fmt.Errorf("the store's index of %s: %w", id, err)
+	}
+	return parts, nil
+}
+
+// PoolOf returns the pool whose output a container's is.
+func (s *Store) PoolOf(ctx context.Context, id container.ID) (string, error) {
+	parts, err := s.index(ctx, id)
+	if len(parts) == 0 {
+		return "", cmp.Or(err, ErrNotStored)
+	}
+	return parts[0].Pool, nil
+}
+
+// ReadOutput returns a piece of an output, from offset or from the first byte that was kept.
+func (s *Store) ReadOutput(ctx context.Context, id container.ID, output container.Output, offset int64) (Chunk, error) {
+	parts, err := s.index(ctx, id)
+	if err != nil {
+		return Chunk{}, err
 	}
 	i := slices.IndexFunc(parts, func(p entry) bool { return p.Stderr == output.Stderr && p.File == output.File })
 	if i < 0 {

@@ -23,6 +23,9 @@ type Changes struct {
 	Parts []Added        // What their new tasks add to their specs.
 	Usage []*pb.UsageRow // To add.
 	Teams *pb.Teams      // Nil unless they have changed.
+
+	Pieces  []*pb.Piece
+	Outputs []*pb.KeptOutput
 }
 
 // Added is what is stored once for a task.
@@ -30,6 +33,8 @@ type Added struct {
 	ID TaskID
 	Submission
 }
+
+func (a Added) size() grant.Bytes { return sizeOf(a.Spec) }
 
 // Unsaved returns the changes since its last call. From then on it fills the slices of spare, which may be zero.
 func (c *Core) Unsaved(spare Changes) Changes {
@@ -87,7 +92,7 @@ func (c *Core) restore(t *task, from *Task) {
 		} else if c.lastJob.Job != from.Job {
 			c.lastJob = c.plainJob(from.Job)
 		}
-		t = &task{id: from.ID, job: c.lastJob, shape: from.Shape, specSize: from.specSize, keyed: from.keyed}
+		t = &task{id: from.ID, job: c.lastJob, shape: from.Shape, specSize: from.specSize, keyed: from.keyed, named: from.named}
 		t.shape.Team = t.job.team
 		if c.admit(t); !t.job.held {
 			c.placer.Add(&t.ticket, t, t.shape)
@@ -101,6 +106,13 @@ func (c *Core) restore(t *task, from *Task) {
 		t.Attempts = from.Attempts
 		t.Container, t.Node = "", ""
 		c.markStarted(t)
+	}
+	if from.collecting {
+		c.startCollecting(t)
+		t.Node = from.Node
+	} else if t.collecting {
+		c.stopCollecting(t)
+		c.requeue(t)
 	}
 }
 

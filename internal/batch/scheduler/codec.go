@@ -76,10 +76,13 @@ func encodeRow(t *Task) ([]byte, error) {
 		Submitted: int64(t.Job.Submitted), Started: int64(t.Started), Finished: int64(t.Finished),
 		CpuMillis: int64(t.Shape.Request.CPU), MemoryBytes: int64(t.Shape.Request.Memory), Priority: t.Shape.Priority, Kind: t.Shape.Kind,
 		SpecBytes: t.specSize, Keyed: t.keyed, Listed: t.Job.Listed, Retries: t.Retries, Counted: string(t.counted),
-		Team: t.Job.Team,
+		Team: t.Job.Team, Named: t.named, Collecting: t.collecting,
 	}
 	if t.State.Final() {
-		row.State, row.Node = pb.TaskState(t.State), t.Node
+		row.State = pb.TaskState(t.State)
+	}
+	if t.State.Final() || t.collecting {
+		row.Node = t.Node
 	}
 	return proto.Marshal(row)
 }
@@ -96,7 +99,7 @@ func decodeRow(data []byte) (Task, error) {
 			Kills: m.GetKills(), Node: m.GetNode(), Last: container.ID(m.GetLastContainer()), Started: Time(m.GetStarted()),
 			End: apipb.EndFrom(m.GetEnd()), Retries: m.GetRetries(), counted: container.ID(m.GetCounted()),
 		},
-		specSize: m.GetSpecBytes(), keyed: m.GetKeyed(),
+		specSize: m.GetSpecBytes(), keyed: m.GetKeyed(), named: m.GetNamed(), collecting: m.GetCollecting(),
 	}, err
 }
 

@@ -63,6 +63,7 @@ type Core struct {
 	specs
 	jobs
 	teams
+	collection
 
 	unsaved  Changes
 	usage    map[usageKey]*pb.Usage // Unsaved too.
@@ -86,8 +87,9 @@ func NewCore(queue string, observer Observer) *Core {
 		observer: observer, placer: placement.New[*task](), queue: queue, next: 1,
 		tasks: map[TaskID]*task{}, cancelling: map[TaskID]*task{}, lastJob: new(job),
 		jobs: jobs{open: map[TaskID]*job{}, dependents: map[TaskID][]*job{}}, usage: map[usageKey]*pb.Usage{},
-		teams: teams{policy: new(pb.Teams), numbers: map[string]placement.Team{}},
-		specs: specs{held: map[TaskID]*container.Spec{}, reserved: map[int]grant.Resources{}},
+		teams:      teams{policy: new(pb.Teams), numbers: map[string]placement.Team{}},
+		collection: collection{collecting: map[TaskID]*task{}},
+		specs:      specs{held: map[TaskID]*container.Spec{}, reserved: map[int]grant.Resources{}},
 	}
 }
 
@@ -141,7 +143,7 @@ func (c *Core) leaveSession() {
 	if c.counts.ByState[Starting]+c.counts.ByState[Running] == 0 {
 		return
 	}
-	for _, t := range slices.Backward(sorted(c.tasks, func(t *task) bool { return t.state != Queued })) {
+	for _, t := range slices.Backward(sorted(c.tasks, func(t *task) bool { return t.state != Queued && !t.collecting })) {
 		c.requeue(t)
 	}
 }
@@ -195,7 +197,7 @@ func (c *Core) Ready(now mono.Time, s *session.Core) {
 	c.stops = c.stops[:0]
 	c.endBackoffs(now)
 	c.startPicks(now)
-	for !c.paused && c.mayPick(s.Window()) {
+	for !c.paused && !c.collectionLags(now) && c.mayPick(s.Window()) {
 		t, index, ok := c.placer.Next(now)
 		if !ok {
 			return
@@ -306,6 +308,10 @@ func (c *Core) Ended(now mono.Time, r *container.Record) {
 		c.stops = append(c.stops, t.Container) // The task is over, so its other container has no purpose.
 	}
 	t.Last, t.Node = r.ID, r.Node
+	if r.End.OutputOnNode && (t.job.Listed || t.named) {
+		c.collect(now, t)
+		return
+	}
 	c.finish(now, t, outcome(r.End))
 }
 
@@ -337,11 +343,11 @@ func (c *Core) requeue(t *task) {
 	c.placer.Return(&t.ticket, t, t.shape)
 }
 
-// taskOf returns the unfinished task of a container, with its tries, or nil.
+// taskOf returns the task of a container, with its tries, or nil if that is over.
 func (c *Core) taskOf(id container.ID) *task {
 	queue, number := TaskOf(id)
 	t := c.tasks[number]
-	if queue != c.queue || t == nil {
+	if queue != c.queue || t == nil || t.collecting {
 		return nil
 	}
 	t.try()

@@ -11,16 +11,16 @@ import (
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )
 
-// specsPerEntry keeps entries small, because the log caches and retains a number of them, whatever their size.
-const specsPerEntry = 128 * grant.KiB
+// entrySize keeps entries small, because the log caches and retains a number of them, whatever their size.
+const entrySize = 128 * grant.KiB
 
-// splitSpecs cuts the new tasks into runs that each fill about one entry.
-func splitSpecs(added []Added) (runs [][]Added) {
+// split cuts specs or pieces of output into runs that each fill about one entry.
+func split[T any](all []T, sizeOf func(T) grant.Bytes) (runs [][]T) {
 	var size grant.Bytes
 	from := 0
-	for i := range added {
-		if size += sizeOf(added[i].Spec); size >= specsPerEntry || i == len(added)-1 {
-			runs, from, size = append(runs, added[from:i+1]), i+1, 0
+	for i := range all {
+		if size += sizeOf(all[i]); size >= entrySize || i == len(all)-1 {
+			runs, from, size = append(runs, all[from:i+1]), i+1, 0
 		}
 	}
 	return runs
@@ -52,6 +52,7 @@ func additionsTo(added []Added) ([]*pb.Addition, error) {
 func changeTo(changes Changes, age time.Duration) (*pb.Change, error) {
 	change := &pb.Change{Progress: progressTo(changes.Mark, age), Rows: make([][]byte, len(changes.Tasks))}
 	change.Jobs, change.Usage, change.Teams = changes.Jobs, changes.Usage, changes.Teams
+	change.Outputs = changes.Outputs
 	for i := range changes.Tasks {
 		var err error
 		if change.Rows[i], err = encodeRow(&changes.Tasks[i]); err != nil {

@@ -162,14 +162,15 @@ func syncPath(path string) error {
 
 // checkDisk refuses new tasks while the disk lacks the room that the log and the database need to work off those they have.
 func checkDisk(dir string, adding grant.Bytes) error {
-	var disk syscall.Statfs_t
-	if err := syscall.Statfs(dir, &disk); err != nil {
-		return err
-	}
-	block := grant.Bytes(disk.Bsize)
-	free, reserve := grant.Bytes(disk.Bavail)*block, min(grant.GiB, grant.Bytes(disk.Blocks)*block/4)
-	if free < reserve+2*adding {
+	free, size, err := diskSpace(dir)
+	if reserve := min(grant.GiB, size/4); err == nil && free < reserve+2*adding {
 		return fmt.Errorf("%w: the scheduler's disk has %v free, and keeps %v in reserve", ErrFull, free, reserve)
 	}
-	return nil
+	return err
+}
+
+func diskSpace(dir string) (free, size grant.Bytes, err error) {
+	var disk syscall.Statfs_t
+	err = syscall.Statfs(dir, &disk)
+	return grant.Bytes(disk.Bavail) * grant.Bytes(disk.Bsize), grant.Bytes(disk.Blocks) * grant.Bytes(disk.Bsize), err
 }

@@ -27,14 +27,18 @@ func (s *store) keepHistory(w *write, head *pb.Head, changed []Task) {
 	head.Keyed, head.Unkeyed = cmp.Or(head.GetKeyed(), new(pb.History)), cmp.Or(head.GetUnkeyed(), new(pb.History))
 	for in, h := range map[table]*pb.History{keyedTable: head.GetKeyed(), unkeyedTable: head.GetUnkeyed()} {
 		var ids []uint64
+		named := map[uint64]bool{}
 		for i := range changed {
 			if t := &changed[i]; t.State.Final() && !t.Job.Listed && t.keyed == (in == keyedTable) {
-				ids = append(ids, uint64(t.ID))
+				if ids = append(ids, uint64(t.ID)); t.named {
+					named[uint64(t.ID)] = true
+				}
 			}
 		}
 		s.forget(w, in, h, age, leastForgotten+len(ids))
 		for some := range slices.Chunk(ids, leastForgotten) { // Every change reads the oldest record, so none is large.
-			w.put(in.at(h.GetNext()), &pb.Finished{AgeMicros: age, Ids: some})
+			withOutput := slices.DeleteFunc(slices.Clone(some), func(id uint64) bool { return !named[id] })
+			w.put(in.at(h.GetNext()), &pb.Finished{AgeMicros: age, Ids: some, Named: withOutput})
 			h.Next++
 		}
 		h.Tasks += uint64(len(ids))
@@ -57,6 +61,9 @@ func (s *store) forget(w *write, in table, h *pb.History, age int64, budget int)
 				w.check(err)
 				w.delete(keyOfTable.at(id))
 			}
+		}
+		for _, id := range oldest.GetNamed() {
+			w.dropOutput(id, 1)
 		}
 		w.delete(in.at(h.GetFirst()))
 		h.Tasks, budget = left, budget-len(oldest.GetIds())

@@ -54,6 +54,7 @@ func (s *store) forgetJobs(w *write, age int64) {
 		func(key []byte, row *pb.JobRow) bool {
 			m := row.GetJob()
 			w.check(w.batch.DeleteRange(finalTable.at(m.GetId()), finalTable.at(m.GetId()+uint64(m.GetTasks())), nil))
+			w.dropOutput(m.GetId(), uint64(m.GetTasks()))
 			w.delete(jobTable.at(m.GetId()))
 			if w.delete(key); row.GetKey() != nil {
 				w.delete(jobKey(row))
@@ -105,6 +106,18 @@ func (s *store) job(id TaskID) (*pb.JobRow, error) {
 type recipe struct {
 	job     TaskID
 	hasPart bool
+}
+
+// wholeSpecs returns the specs of some tasks, with nil for one that has none.
+func (s *store) wholeSpecs(ids []TaskID, recipes []recipe) ([]*container.Spec, error) {
+	specs, err := s.specs(ids)
+	if err == nil {
+		err = s.complete(specs, recipes)
+	}
+	if err != nil {
+		return nil, err // A part must never run as a whole spec.
+	}
+	return specs, nil
 }
 
 // complete turns the parts that specs returned into whole specs. It leaves nil where something is missing.

@@ -169,7 +169,7 @@ func (s *store) importChanges(changes Changes, keys []*pb.KeyRow) error {
 		return err
 	}
 	change.Keys = append(change.Keys, keys...)
-	for _, run := range splitSpecs(changes.Added) {
+	for _, run := range split(changes.Added, Added.size) {
 		added, err := additionsTo(run)
 		if err == nil {
 			_, err = s.apply(&pb.Entry{Added: added})

@@ -13,11 +13,9 @@ import (
 	"sublet.example/sublet/proto/sublet/v1/subletv1connect"
 )
 
-// outputService reads the output of a task's containers for its owner. The brokers know no owners, so they refuse a submitter.
-type outputService struct {
-	scheduler *Scheduler
-	brokers   *client.Brokers
-}
+// outputService reads the output of a task's containers for its owner: from the queue, or else through the brokers, which
+// know no owners, and so refuse a submitter.
+type outputService struct{ scheduler *Scheduler }
 
 func (s outputService) ReadLogs(ctx context.Context, r *v1.ReadLogsRequest) (*v1.ReadLogsResponse, error) {
 	t, err := s.scheduler.leading()
@@ -30,10 +28,19 @@ func (s outputService) ReadLogs(ctx context.Context, r *v1.ReadLogsRequest) (*v1
 		// An owner never changes, so only a refusal needs the word of a quorum.
 		_, err = only(nil, t.freshen(ctx, nil, func(mono.Time) {}))
 	}
-	if err != nil {
+	var reply *v1.ReadLogsResponse
+	if err == nil {
+		err = s.scheduler.replica.read(func(s *store) (err error) {
+			reply, err = s.readOutput(id, r)
+			return err
+		})
+	}
+	if _, refused := errors.AsType[*connect.Error](err); refused || reply != nil {
+		return reply, err
+	} else if err != nil {
 		return nil, coded(err)
 	}
-	reply, err := client.Call(ctx, s.brokers, subletv1connect.SchedulerServiceClient.ReadLogs, r)
+	reply, err = client.Call(ctx, s.scheduler.outputs(), subletv1connect.SchedulerServiceClient.ReadLogs, r)
 	if passed, ok := errors.AsType[*connect.Error](err); ok {
 		return nil, connect.NewError(passed.Code(), errors.New(passed.Message())) // Without the broker's headers.
 	}

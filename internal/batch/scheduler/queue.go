@@ -60,7 +60,7 @@ func (c *Core) Submit(now mono.Time, owner string, tasks ...Submission) TaskID {
 	job := c.plainJob(Job{ID: c.next, Owner: owner, Team: c.teamOf(owner), Submitted: c.wall(now)})
 	for _, s := range tasks {
 		t := &task{id: c.next, job: job, shape: placement.ShapeOf(s.Spec), specSize: int32(sizeOf(s.Spec)), keyed: s.Key != "", fresh: true}
-		t.shape.Team = job.team
+		t.shape.Team, t.named = job.team, len(s.Spec.Outputs) > 0
 		c.add(t)
 		c.unstored = append(c.unstored, t)
 		c.unsaved.Added = append(c.unsaved.Added, Added{t.id, s})
@@ -148,6 +148,7 @@ func (c *Core) remove(t *task) {
 	c.counts.SpecBytes -= grant.Bytes(t.specSize)
 	delete(c.tasks, t.id)
 	delete(c.cancelling, t.id)
+	c.stopCollecting(t)
 }
 
 func sizeOf(spec *container.Spec) grant.Bytes { return grant.Bytes(apipb.SpecSize(spec)) }

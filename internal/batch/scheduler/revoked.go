@@ -2,12 +2,14 @@ package scheduler
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/google/renameio/v2"
@@ -44,13 +46,21 @@ func (s *Scheduler) brokers() (addresses []string) {
 	return addresses
 }
 
-// operators returns a function that gives the operator's API of the present brokers.
 func (s *Scheduler) operators() func() *client.Servers[rpc.OperatorServiceClient] {
+	return presentBrokers(s, client.NewOperators)
+}
+
+// presentBrokers returns a function that gives one API of the present brokers, to any goroutine.
+func presentBrokers[API any](s *Scheduler, dial func([]string, *tls.Config, client.DialFunc) API) func() API {
+	var mu sync.Mutex
 	var addresses []string
-	var brokers *client.Servers[rpc.OperatorServiceClient]
-	return func() *client.Servers[rpc.OperatorServiceClient] {
-		if now := s.brokers(); !slices.Equal(now, addresses) {
-			addresses, brokers = now, client.NewOperators(now, s.options.Client.TLS, s.options.Client.Dial)
+	var brokers API
+	return func() API {
+		now := s.brokers()
+		mu.Lock()
+		defer mu.Unlock()
+		if !slices.Equal(now, addresses) {
+			addresses, brokers = now, dial(now, s.options.Client.TLS, s.options.Client.Dial)
 		}
 		return brokers
 	}

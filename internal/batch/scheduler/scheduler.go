@@ -75,6 +75,7 @@ func (o Options) Check() error {
 type Scheduler struct {
 	options    Options
 	peerClient *http.Client
+	outputs    func() *client.Brokers
 	submitting *semaphore.Weighted
 	paused     atomic.Bool
 	gap        atomic.Bool  // See noteGap.
@@ -98,6 +99,7 @@ func New(o Options) (*Scheduler, error) {
 		o.Name, o.Replicas = loneMember.Name, []raftlog.Peer{loneMember}
 	}
 	s := &Scheduler{options: o, submitting: semaphore.NewWeighted(int64(maxSubmitting))}
+	s.outputs = presentBrokers(s, client.NewBrokers)
 	s.life, s.stop = context.WithCancel(context.Background())
 	s.replica = &replica{ctx: s.life, options: &s.options, fetch: func(least *pb.Head, dir string) error { return s.fetch(s.life, least, dir) }}
 	if o.Listener != nil {

@@ -14,7 +14,6 @@ import (
 	"connectrpc.com/connect"
 
 	"sublet.example/sublet/api/apipb"
-	"sublet.example/sublet/client"
 	"sublet.example/sublet/internal/base/jsoncodec"
 	"sublet.example/sublet/internal/base/tlslisten"
 	"sublet.example/sublet/internal/ledger/raftlog"
@@ -38,7 +37,7 @@ const (
 func (s *Scheduler) serve(ctx context.Context) error {
 	options := connect.WithHandlerOptions(jsoncodec.Option(), connect.WithReadMaxBytes(apipb.MaxMessage),
 		connect.WithCompression("gzip", nil, nil)) // A request is charged by its size on the wire.
-	output := outputService{s, client.NewBrokers(s.options.Client.Brokers, s.options.Client.TLS, s.options.Client.Dial)}
+	output := outputService{s}
 	handler := http.NewServeMux()
 	handler.Handle(schedulerv1connect.NewQueueServiceHandler(service{s}, options))
 	handler.Handle(schedulerv1connect.NewJobServiceHandler(jobService{s}, options))

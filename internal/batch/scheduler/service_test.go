@@ -47,13 +47,16 @@ type lone struct {
 	stop    func()
 }
 
-func alone(tb testing.TB, ca pkitest.CA, dir string, standby bool) lone {
+func alone(tb testing.TB, ca pkitest.CA, dir string, standby bool, adjust ...func(*Scheduler)) lone {
 	tb.Helper()
 	o := loneOptions(ca, dir)
 	o.Listener, o.Client.Standby = must(net.Listen("tcp", "127.0.0.1:0")), standby
 	s, err := New(o)
 	if err != nil {
 		tb.Fatal(err)
+	}
+	for _, f := range adjust {
+		f(s)
 	}
 	ctx, cancel := context.WithCancel(tb.Context())
 	done := make(chan error)

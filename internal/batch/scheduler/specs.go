@@ -44,7 +44,7 @@ func (c *Core) Wanted() []TaskID {
 // Loaded takes a spec that was wanted. It returns false if the spec is nil, and yet the task is unfinished.
 func (c *Core) Loaded(id TaskID, spec *container.Spec) bool {
 	t := c.tasks[id]
-	if t != nil && spec != nil {
+	if t != nil && spec != nil && !t.collecting {
 		c.holdSpec(t, spec)
 	}
 	return t == nil || spec != nil
@@ -112,7 +112,7 @@ func (s *specs) pick(t *task, node int) {
 func (c *Core) startPicks(now mono.Time) {
 	waiting := c.picks[:0]
 	for _, p := range c.picks {
-		if !p.state.Final() && c.held[p.id] == nil {
+		if !p.over() && c.held[p.id] == nil {
 			waiting = append(waiting, p)
 			continue
 		}
@@ -122,7 +122,7 @@ func (c *Core) startPicks(now mono.Time) {
 		}
 		node := c.session.Nodes()[p.node]
 		switch {
-		case p.state.Final():
+		case p.over():
 		case !c.paused && c.session.Window() > 0 && p.shape.Request.Fits(node.Free()) && c.session.Admits(p.shape.Request):
 			c.start(now, p.task, node)
 			continue
@@ -138,7 +138,7 @@ func (c *Core) startPicks(now mono.Time) {
 // dropPicks is for the end of a session. The next gives every node's room afresh.
 func (c *Core) dropPicks() {
 	for _, p := range c.picks {
-		if !p.state.Final() {
+		if !p.over() {
 			c.requeue(p.task)
 		}
 	}

@@ -40,6 +40,7 @@ const (
 	teamsTable      table = 't' // The one Teams.
 	teamUsageTable  table = 'g' // A Usage for each day and team.
 	jobUsageTable   table = 'p' // The same for each day, team and job.
+	outputTable     table = 'w' // A KeptOutput for each task id, and after it the pieces, by part and number.
 )
 
 func (t table) at(n uint64) []byte  { return binary.BigEndian.AppendUint64([]byte{byte(t)}, n) }
@@ -160,6 +161,9 @@ func (s *store) apply(e *pb.Entry) ([]Task, error) {
 	for _, added := range e.GetAdded() {
 		w.set(specTable.at(added.GetId()), added.GetSpec())
 	}
+	for _, p := range e.GetPieces() {
+		w.set(pieceKey(TaskID(p.GetTask()), p.GetPart(), p.GetNumber()), p.GetData())
+	}
 	if change == nil {
 		return nil, s.commit(w, s.head)
 	}
@@ -180,6 +184,7 @@ func (s *store) apply(e *pb.Entry) ([]Task, error) {
 		w.delete(unfinishedTable.of(t.ID))
 		w.delete(specTable.of(t.ID))
 	}
+	applyOutputs(w, change.GetOutputs())
 	applyJobs(w, change.GetJobs(), change.GetProgress().GetAgeMicros())
 	s.forgetJobs(w, change.GetProgress().GetAgeMicros())
 	if s.addUsage(w, change.GetUsage()); change.GetTeams() != nil {

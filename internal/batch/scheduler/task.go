@@ -72,8 +72,9 @@ type Task struct {
 	Attempts
 	Finished Time
 
-	specSize int32
-	keyed    bool
+	specSize          int32
+	keyed             bool
+	named, collecting bool
 }
 
 // Attempts is what has come of a task's containers.
@@ -100,6 +101,8 @@ type task struct {
 	state      State
 	cancelling bool
 	keyed      bool
+	named      bool // Its spec names files to keep.
+	collecting bool // It has exited, and shows as Running until its output is in the queue.
 	backingOff bool
 	charged    bool // Its request counts against its team.
 	fresh      bool // It was submitted to this Core, and no node was asked yet.
@@ -119,6 +122,9 @@ type tries struct {
 // wholeSize is that of its spec, with the part that its job holds.
 func (t *task) wholeSize() grant.Bytes { return grant.Bytes(t.specSize + t.job.row.GetSpecBytes()) }
 
+// over reports whether t needs no container.
+func (t *task) over() bool { return t.state.Final() || t.collecting }
+
 // try makes sure that t has its tries.
 func (t *task) try() {
 	if t.tries == nil {
@@ -128,6 +134,7 @@ func (t *task) try() {
 
 func (t *task) view() Task {
 	v := Task{ID: t.id, Job: t.job.Job, Shape: t.shape, State: t.state, Cancelling: t.cancelling, specSize: t.specSize, keyed: t.keyed}
+	v.named, v.collecting = t.named, t.collecting
 	v.Shape.Team = 0 // The number means nothing to another Core.
 	if t.tries != nil {
 		v.Attempts = t.Attempts

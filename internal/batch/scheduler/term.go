@@ -42,6 +42,7 @@ type term struct {
 	end    context.CancelCauseFunc
 	urgent chan struct{} // A caller waits for the next save.
 	hungry chan struct{} // The Core wants specs.
+	exited chan struct{} // The Core has output to collect.
 	keys   keys
 
 	// Only keepSaving uses these.
@@ -66,10 +67,11 @@ func (s *Scheduler) newTerm(number uint64, core *Core, head *pb.Head) (*term, er
 		Scheduler: s, number: number, core: core, outside: s.options.Client.Standby, from: core.mark(), sequence: head.GetSequence(),
 		born:   mono.Now().Add(-time.Duration(head.GetProgress().GetAgeMicros()) * time.Microsecond),
 		urgent: make(chan struct{}, 1), hungry: make(chan struct{}, 1), nextSave: make(chan struct{}), waiters: map[TaskID]*waiters{},
-		keys: keys{claimed: map[string]chan struct{}{}},
+		exited: make(chan struct{}, 1), keys: keys{claimed: map[string]chan struct{}{}},
 	}
 	t.ctx, t.end = context.WithCancelCause(context.Background())
 	core.SetClock(mono.Now(), time.Now())
+	core.ResumeCollection(mono.Now())
 	options := s.options.Client
 	options.Observer, options.Logger = s.options.Observer, s.options.Logger
 	var err error
@@ -87,6 +89,7 @@ func (t *term) run(ctx context.Context) error {
 	parts.Go(func() { t.end(t.keepLoading()) })
 	parts.Go(func() { t.end(t.watchLead()) })
 	parts.Go(t.followTeams)
+	parts.Go(t.keepCollecting)
 	parts.Wait()
 	return context.Cause(t.ctx)
 }
@@ -128,6 +131,9 @@ func (h handler) Ready(now mono.Time, s *session.Core) {
 	h.SetPaused(h.term.paused.Load() || h.term.ctx.Err() != nil)
 	if h.Core.Ready(now, s); len(h.wanted) > 0 {
 		signal(h.term.hungry)
+	}
+	if len(h.backlog) > 0 {
+		signal(h.term.exited)
 	}
 }
 
@@ -215,7 +221,7 @@ func (t *term) saveOnce(ctx context.Context, last *Changes) (err error) {
 	gctune.Limit(limit)
 	t.putOffCollection(surging)
 	switch {
-	case len(changes.Tasks)+len(changes.Jobs)+len(changes.Usage) > 0 || changes.Teams != nil || changes.Mark != last.Mark || mono.Now().Sub(t.savedAt) >= ageEvery:
+	case len(changes.Tasks)+len(changes.Jobs)+len(changes.Usage)+len(changes.Pieces) > 0 || changes.Teams != nil || changes.Mark != last.Mark || mono.Now().Sub(t.savedAt) >= ageEvery:
 		err = t.commit(ctx, changes)
 	case awaited && !t.options.alone():
 		if err = t.log.Load().Barrier(ctx); err == nil && !t.leads() {
@@ -232,15 +238,15 @@ func (t *term) saveOnce(ctx context.Context, last *Changes) (err error) {
 		close(saved)
 	})
 	clear(changes.Added) // An idle queue keeps no spec alive.
-	if last.Parts, last.Jobs = nil, nil; cap(last.Tasks) > largeChange {
+	if last.Parts, last.Jobs, last.Pieces, last.Outputs = nil, nil, nil, nil; cap(last.Tasks) > largeChange {
 		last.Tasks = nil // One large job must not leave a large buffer behind.
 	}
 	return nil
 }
 
-// commit sends the specs ahead, side by side, and then the change that makes their tasks exist.
+// commit sends the specs and the output ahead, side by side, and then the change that makes their tasks exist.
 func (t *term) commit(ctx context.Context, changes Changes) error {
-	runs := splitSpecs(slices.Concat(changes.Added, changes.Parts))
+	runs := split(slices.Concat(changes.Added, changes.Parts), Added.size)
 	var last []Added
 	if len(runs) == 1 {
 		last, runs = runs[0], nil
@@ -248,26 +254,29 @@ func (t *term) commit(ctx context.Context, changes Changes) error {
 	var ahead errgroup.Group
 	ahead.SetLimit(maxProposals)
 	for _, run := range runs {
-		ahead.Go(func() error { return t.propose(ctx, run, nil) })
+		ahead.Go(func() error { return t.propose(ctx, run, new(pb.Entry)) })
+	}
+	for _, run := range split(changes.Pieces, func(p *pb.Piece) grant.Bytes { return grant.Bytes(len(p.GetData())) }) {
+		ahead.Go(func() error { return t.propose(ctx, nil, &pb.Entry{Pieces: run}) })
 	}
 	change, err := changeTo(changes, mono.Now().Sub(t.born))
 	if err := errors.Join(err, ahead.Wait()); err != nil {
 		return err
 	}
 	change.First = t.savedAt == 0
-	if err := t.propose(ctx, last, change); err != nil {
+	if err := t.propose(ctx, last, &pb.Entry{Change: change}); err != nil {
 		return err
 	}
 	t.sequence, t.savedAt = t.sequence+1, mono.Now()
 	return nil
 }
 
-func (t *term) propose(ctx context.Context, added []Added, change *pb.Change) error {
-	additions, err := additionsTo(added)
-	if err != nil {
+func (t *term) propose(ctx context.Context, added []Added, e *pb.Entry) (err error) {
+	if e.Added, err = additionsTo(added); err != nil {
 		return err
 	}
-	entry, err := pack(&pb.Entry{Term: t.number, Sequence: t.sequence + 1, Added: additions, Change: change})
+	e.Term, e.Sequence = t.number, t.sequence+1
+	entry, err := pack(e)
 	if err != nil {
 		return err
 	}
@@ -303,12 +312,7 @@ func (t *term) keepLoading() error {
 		})
 		var specs []*container.Spec
 		err := t.replica.read(func(s *store) (err error) {
-			if specs, err = s.specs(ids); err == nil {
-				err = s.complete(specs, recipes)
-			}
-			if err != nil {
-				specs = nil // A part must never run as a whole spec.
-			}
+			specs, err = s.wholeSpecs(ids, recipes)
 			return err
 		})
 		t.client.Do(func(mono.Time, *session.Core) {

@@ -80,6 +80,7 @@ func (w *world) crash() {
 		}
 		w.Replay(changes.Mark, changes.Tasks...)
 	}
+	w.ResumeCollection(w.now)
 	w.link = session.New(session.Config{Pool: "p", Seeds: []string{"a"}}, w, w.Core)
 	w.Attach(w.link)
 	w.answers, w.line, w.follow, w.stop, w.opened = nil, 0, 0, 0, nil

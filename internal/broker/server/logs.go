@@ -40,6 +40,9 @@ func (s schedulerAPI) ReadLogs(ctx context.Context, r *pb.ReadLogsRequest) (*pb.
 	ctx, cancel := context.WithTimeout(ctx, logsTimeout)
 	defer cancel()
 	record, err := s.container(ctx, r.GetId())
+	if errors.Is(err, errNoContainer) && s.opts.Store != nil {
+		record, err = s.forgotten(ctx, container.ID(r.GetId()))
+	}
 	switch {
 	case err != nil:
 		return nil, err
@@ -62,6 +65,15 @@ func (s schedulerAPI) ReadLogs(ctx context.Context, r *pb.ReadLogsRequest) (*pb.
 		return nil, fmt.Errorf("the store failed (%w), and %s", unstored, err.Error())
 	}
 	return response, err
+}
+
+// forgotten stands in for the record of a container whose output has outlived it.
+func (s *server) forgotten(ctx context.Context, id container.ID) (container.Record, error) {
+	pool, err := s.opts.Store.PoolOf(ctx, id)
+	if errors.Is(err, store.ErrNotStored) || err == nil && !maySee(ctx, pool) {
+		err = errNoContainer
+	}
+	return container.Record{ID: id, Pool: pool, State: container.Ended}, err
 }
 
 func chunkResponse(offset int64, data []byte, done bool) *pb.ReadLogsResponse {

@@ -32,3 +32,17 @@ func TestAnEndedContainersOutputComesFromTheStoreAndItsUsageFromTheLedger(t *tes
 	_, err := s.ReadLogs(t.Context(), &pb.ReadLogsRequest{Id: "stored", File: "other"})
 	equal(t, "a file that was not written", connect.CodeOf(err), connect.CodeNotFound)
 }
+
+func TestStoredOutputOutlivesItsRecordAndStaysItsPools(t *testing.T) {
+	c, shared := newCluster(t, 0), must(bucket.Flags{Store: t.TempDir()}.Open())
+	b := c.addBroker(func(o *Options) { o.Store = shared })
+	for _, pool := range []string{"default", "other"} {
+		must(0, shared.ForPool(pool).PutOutput(t.Context(), container.ID("of-"+pool), []link.LogPart{{Size: 2, Data: strings.NewReader("42")}}))
+	}
+	s := c.schedule(b)
+	equal(t, "its own pool's", string(must(s.ReadLogs(t.Context(), &pb.ReadLogsRequest{Id: "of-default"})).GetData()), "42")
+	for _, id := range []string{"of-other", "none"} {
+		_, err := s.ReadLogs(t.Context(), &pb.ReadLogsRequest{Id: id})
+		equal(t, id, connect.CodeOf(err), connect.CodeNotFound)
+	}
+}

@@ -92,7 +92,7 @@ func (f *fleet) churn() {
 	for range fleetBatch {
 		n := f.rng.IntN(len(f.held))
 		f.start(&starts, n)
-		end := container.End{Reason: container.Exited, Usage: container.Usage{Started: 1e12, Ended: 1e12, CPU: 1e10, Memory: 1e10}}
+		end := container.End{Reason: container.Exited, OutputOnNode: true, Usage: container.Usage{Started: 1e12, Ended: 1e12, CPU: 1e10, Memory: 1e10}}
 		changes.Changes = append(changes.Changes,
 			ledger.Change{Epoch: f.epochs[n], ID: f.held[n][len(f.held[n])-1], State: container.Running},
 			ledger.Change{Epoch: f.epochs[n], ID: f.held[n][0], State: container.Ended, End: end})

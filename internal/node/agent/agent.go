@@ -28,12 +28,13 @@ type Options struct {
 	Brokers           []string      // At least one host:port. More are learned from the first link.
 	// Dial returns an authenticated connection that speaks wire.ALPN, with its handshake done.
 	Dial       func(ctx context.Context, broker string) (net.Conn, error)
-	SpareAfter time.Duration    // The least wait between a link and its spare connection. Zero means 10 s.
-	Logs       Logs             // Nil means that the node keeps no output.
-	Tap        Tap              // Optional.
-	Now        func() mono.Time // Nil means mono.Now.
-	Lock       sync.Locker      // Held round every use of Host and Tap. Nil means a lock of the Agent's own.
-	Log        *slog.Logger     // Nil discards.
+	SpareAfter time.Duration     // The least wait between a link and its spare connection. Zero means 10 s.
+	Logs       Logs              // Nil means that the node keeps no output.
+	Joined     func(pool string) // Optional. It is called for each new link.
+	Tap        Tap               // Optional.
+	Now        func() mono.Time  // Nil means mono.Now.
+	Lock       sync.Locker       // Held round every use of Host and Tap. Nil means a lock of the Agent's own.
+	Log        *slog.Logger      // Nil discards.
 }
 
 // Logs reads containers' output. It may be slow, and is called without the lock.

@@ -120,6 +120,9 @@ func (a *Agent) receive(ctx context.Context, s *session, m wire.Message, dialer 
 			a.self.welcomed(now, m.Welcome)
 			a.core.Welcome(now, *m.Welcome)
 		})
+		if a.opts.Joined != nil {
+			a.opts.Joined(m.Welcome.Pool)
+		}
 		a.opts.Log.Info("linked", "pool", m.Welcome.Pool, "epoch", m.Welcome.Epoch)
 	case m.Move != nil && !s.moving:
 		s.moving = true

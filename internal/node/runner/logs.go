@@ -333,8 +333,17 @@ func (s *logStore) retire(id container.ID) {
 	}
 	s.mu.Unlock()
 	for _, old := range dropped {
-		_ = os.RemoveAll(s.folder(old.id)) // The next agent tries again.
+		s.remove(old.id)
 	}
+}
+
+// remove takes all of a log away at once, since a reader would take one that has lost its segments for empty.
+func (s *logStore) remove(id container.ID) {
+	doomed := s.folder("." + id)
+	if os.Rename(s.folder(id), doomed) != nil {
+		doomed = s.folder(id)
+	}
+	_ = os.RemoveAll(doomed) // The next agent tries again.
 }
 
 func (s *logStore) isOpen(id container.ID) bool {
@@ -360,7 +369,7 @@ func (s *logStore) read(id container.ID, output container.Output, offset int64) 
 	if _, gone := os.Stat(s.folder(id)); gone != nil && !open { // Asked last, as it may be dropped during the read.
 		return chunk, fmt.Errorf("the node no longer has the output of %s", id)
 	} else if errors.Is(err, fs.ErrNotExist) {
-		return chunk, errors.New("the container left no such file, or its spec did not name it")
+		return chunk, errors.New(container.NotWritten)
 	}
 	return chunk, err
 }

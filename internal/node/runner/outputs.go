@@ -132,6 +132,28 @@ func keepFile(f *os.File, as string, limit grant.Bytes) error {
 	return os.NewSyscallError("link", err)
 }
 
+// syncOutput writes the only copy of an exit's output through to the disk. A loss of power would otherwise leave its files
+// empty, with nothing to show that they were not.
+func (r *Runner) syncOutput(t *task) error {
+	if r.cfg.Store != nil || t.folder.text(exitFile) == "" {
+		return nil
+	}
+	err := filepath.WalkDir(r.logs.folder(t.record.ID), func(path string, _ fs.DirEntry, err error) error {
+		if err != nil {
+			return err
+		}
+		f, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		return cmp.Or(f.Sync(), f.Close())
+	})
+	if errors.Is(err, fs.ErrNotExist) { // Nothing was written.
+		return nil
+	}
+	return err
+}
+
 // upload copies a finished log, and the named files, to the store.
 func (r *Runner) upload(ctx context.Context, t *task) error {
 	if _, err := os.Stat(t.folder.path(storedFile)); err == nil || r.cfg.Store == nil {

@@ -230,7 +230,7 @@ func (r *Runner) supervise(t *task, log *containerLog, image bool, start func() 
 		}
 		seal := sync.OnceValue(func() error {
 			defer log.close()
-			return errors.Join(log.drain(), r.collect(t))
+			return errors.Join(log.drain(), r.collect(t), r.syncOutput(t))
 		})
 		err = r.keepOutput(t, waiter, seal)
 		t.await(r.at, waiter)
@@ -239,7 +239,7 @@ func (r *Runner) supervise(t *task, log *containerLog, image bool, start func() 
 		if end.Reason == container.Exited && err != nil {
 			end = r.unkept(t, end, err)
 		}
-		end.Usage = usage()
+		end.Usage, end.OutputOnNode = usage(), end.Reason == container.Exited && r.cfg.Store == nil
 		end = t.settle(end)
 		r.noteStart(end, image)
 		t.finish(end)
@@ -276,7 +276,9 @@ func (r *Runner) tidy(t *task, seal func() error, end container.End) {
 	kept := t.record
 	kept.End = &end
 	r.complain(createJSON(filepath.Join(r.cfg.ends(), string(kept.ID)), kept))
-	r.complain(seal())
+	if r.complain(seal()); seal() != nil && end.Reason == container.Exited { // A part must not pass for the whole.
+		r.logs.remove(kept.ID)
+	}
 	r.complain(r.saveCheckpoint(t, end))
 	r.complain(r.upload(context.Background(), t))
 	r.logs.retire(kept.ID)

@@ -1087,7 +1087,9 @@ type End struct {
 	// It was killed through no fault of its own, so running it again, under a new id, is right.
 	Disrupted bool `protobuf:"varint,4,opt,name=disrupted,proto3" json:"disrupted,omitempty"`
 	// Unset if the command never began, and if the node was lost.
-	Usage         *ContainerUsage `protobuf:"bytes,5,opt,name=usage,proto3" json:"usage,omitempty"`
+	Usage *ContainerUsage `protobuf:"bytes,5,opt,name=usage,proto3" json:"usage,omitempty"`
+	// It exited on a node with no store, so its output lasts only as long as that node keeps it. Read what you need now.
+	OutputOnNode  bool `protobuf:"varint,6,opt,name=output_on_node,json=outputOnNode,proto3" json:"output_on_node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1155,6 +1157,13 @@ func (x *End) GetUsage() *ContainerUsage {
 		return x.Usage
 	}
 	return nil
+}
+
+func (x *End) GetOutputOnNode() bool {
+	if x != nil {
+		return x.OutputOnNode
+	}
+	return false
 }
 
 // What a container took of its node, by the kernel's counters.
@@ -1361,13 +1370,14 @@ const file_sublet_v1_types_proto_rawDesc = "" +
 	"\bstopping\x18\x06 \x01(\bR\bstopping\x12 \n" +
 	"\x03end\x18\a \x01(\v2\x0e.sublet.v1.EndR\x03end\x12,\n" +
 	"\arefusal\x18\b \x01(\x0e2\x12.sublet.v1.RefusalR\arefusal\x125\n" +
-	"\bended_at\x18\x14 \x01(\v2\x1a.google.protobuf.TimestampR\aendedAt\"\xb4\x01\n" +
+	"\bended_at\x18\x14 \x01(\v2\x1a.google.protobuf.TimestampR\aendedAt\"\xda\x01\n" +
 	"\x03End\x12)\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x11.sublet.v1.ReasonR\x06reason\x12\x1b\n" +
 	"\texit_code\x18\x02 \x01(\x05R\bexitCode\x12\x16\n" +
 	"\x06detail\x18\x03 \x01(\tR\x06detail\x12\x1c\n" +
 	"\tdisrupted\x18\x04 \x01(\bR\tdisrupted\x12/\n" +
-	"\x05usage\x18\x05 \x01(\v2\x19.sublet.v1.ContainerUsageR\x05usage\"\xa9\x01\n" +
+	"\x05usage\x18\x05 \x01(\v2\x19.sublet.v1.ContainerUsageR\x05usage\x12$\n" +
+	"\x0eoutput_on_node\x18\x06 \x01(\bR\foutputOnNode\"\xa9\x01\n" +
 	"\x0eContainerUsage\x12&\n" +
 	"\x0fstarted_unix_ms\x18\x01 \x01(\x03R\rstartedUnixMs\x12\"\n" +
 	"\rended_unix_ms\x18\x02 \x01(\x03R\vendedUnixMs\x12\x1b\n" +

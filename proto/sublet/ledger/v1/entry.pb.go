@@ -1014,6 +1014,7 @@ type End struct {
 	EndedUnixMs       int64                  `protobuf:"varint,5,opt,name=ended_unix_ms,json=endedUnixMs,proto3" json:"ended_unix_ms,omitempty"`
 	CpuNanos          int64                  `protobuf:"varint,6,opt,name=cpu_nanos,json=cpuNanos,proto3" json:"cpu_nanos,omitempty"`
 	MemoryByteSeconds int64                  `protobuf:"varint,7,opt,name=memory_byte_seconds,json=memoryByteSeconds,proto3" json:"memory_byte_seconds,omitempty"`
+	OutputOnNode      bool                   `protobuf:"varint,8,opt,name=output_on_node,json=outputOnNode,proto3" json:"output_on_node,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1095,6 +1096,13 @@ func (x *End) GetMemoryByteSeconds() int64 {
 		return x.MemoryByteSeconds
 	}
 	return 0
+}
+
+func (x *End) GetOutputOnNode() bool {
+	if x != nil {
+		return x.OutputOnNode
+	}
+	return false
 }
 
 type Change struct {
@@ -2576,7 +2584,7 @@ const file_sublet_ledger_v1_entry_proto_rawDesc = "" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\")\n" +
 	"\x05Stamp\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x0e\n" +
-	"\x02at\x18\x02 \x01(\x03R\x02at\"\xeb\x01\n" +
+	"\x02at\x18\x02 \x01(\x03R\x02at\"\x91\x02\n" +
 	"\x03End\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\rR\x06reason\x12\x1b\n" +
 	"\texit_code\x18\x02 \x01(\x05R\bexitCode\x12\x16\n" +
@@ -2584,7 +2592,8 @@ const file_sublet_ledger_v1_entry_proto_rawDesc = "" +
 	"\x0fstarted_unix_ms\x18\x04 \x01(\x03R\rstartedUnixMs\x12\"\n" +
 	"\rended_unix_ms\x18\x05 \x01(\x03R\vendedUnixMs\x12\x1b\n" +
 	"\tcpu_nanos\x18\x06 \x01(\x03R\bcpuNanos\x12.\n" +
-	"\x13memory_byte_seconds\x18\a \x01(\x03R\x11memoryByteSeconds\"\x87\x01\n" +
+	"\x13memory_byte_seconds\x18\a \x01(\x03R\x11memoryByteSeconds\x12$\n" +
+	"\x0eoutput_on_node\x18\b \x01(\bR\foutputOnNode\"\x87\x01\n" +
 	"\x06Change\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x14\n" +

@@ -190,6 +190,7 @@ type Entry struct {
 	Sequence      uint64      `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Added         []*Addition `protobuf:"bytes,3,rep,name=added,proto3" json:"added,omitempty"`
 	Change        *Change     `protobuf:"bytes,4,opt,name=change,proto3" json:"change,omitempty"`
+	Pieces        []*Piece    `protobuf:"bytes,5,rep,name=pieces,proto3" json:"pieces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -252,6 +253,215 @@ func (x *Entry) GetChange() *Change {
 	return nil
 }
 
+func (x *Entry) GetPieces() []*Piece {
+	if x != nil {
+		return x.Pieces
+	}
+	return nil
+}
+
+// Some of a task's output, which counts only once a KeptOutput names it.
+type Piece struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Task  uint64                 `protobuf:"varint,1,opt,name=task,proto3" json:"task,omitempty"`
+	// Its place in KeptOutput.parts.
+	Part uint32 `protobuf:"varint,2,opt,name=part,proto3" json:"part,omitempty"`
+	// Each piece of a part is full, but for the last.
+	Number        uint32 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
+	Data          []byte `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Piece) Reset() {
+	*x = Piece{}
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Piece) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Piece) ProtoMessage() {}
+
+func (x *Piece) ProtoReflect() protoreflect.Message {
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Piece.ProtoReflect.Descriptor instead.
+func (*Piece) Descriptor() ([]byte, []int) {
+	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Piece) GetTask() uint64 {
+	if x != nil {
+		return x.Task
+	}
+	return 0
+}
+
+func (x *Piece) GetPart() uint32 {
+	if x != nil {
+		return x.Part
+	}
+	return 0
+}
+
+func (x *Piece) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Piece) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+// The output of a task's last container. One with no parts drops the task's pieces.
+type KeptOutput struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Task          uint64                 `protobuf:"varint,1,opt,name=task,proto3" json:"task,omitempty"`
+	Container     string                 `protobuf:"bytes,2,opt,name=container,proto3" json:"container,omitempty"`
+	Parts         []*OutputPart          `protobuf:"bytes,3,rep,name=parts,proto3" json:"parts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeptOutput) Reset() {
+	*x = KeptOutput{}
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeptOutput) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeptOutput) ProtoMessage() {}
+
+func (x *KeptOutput) ProtoReflect() protoreflect.Message {
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeptOutput.ProtoReflect.Descriptor instead.
+func (*KeptOutput) Descriptor() ([]byte, []int) {
+	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *KeptOutput) GetTask() uint64 {
+	if x != nil {
+		return x.Task
+	}
+	return 0
+}
+
+func (x *KeptOutput) GetContainer() string {
+	if x != nil {
+		return x.Container
+	}
+	return ""
+}
+
+func (x *KeptOutput) GetParts() []*OutputPart {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+// A stream, or a named file that was written.
+type OutputPart struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Stderr bool                   `protobuf:"varint,1,opt,name=stderr,proto3" json:"stderr,omitempty"`
+	File   string                 `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"`
+	// The offset of the first byte that the node still had.
+	Start         int64 `protobuf:"varint,3,opt,name=start,proto3" json:"start,omitempty"`
+	Size          int64 `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OutputPart) Reset() {
+	*x = OutputPart{}
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OutputPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OutputPart) ProtoMessage() {}
+
+func (x *OutputPart) ProtoReflect() protoreflect.Message {
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OutputPart.ProtoReflect.Descriptor instead.
+func (*OutputPart) Descriptor() ([]byte, []int) {
+	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *OutputPart) GetStderr() bool {
+	if x != nil {
+		return x.Stderr
+	}
+	return false
+}
+
+func (x *OutputPart) GetFile() string {
+	if x != nil {
+		return x.File
+	}
+	return ""
+}
+
+func (x *OutputPart) GetStart() int64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *OutputPart) GetSize() int64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
 // The spec of a new task.
 type Addition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -264,7 +474,7 @@ type Addition struct {
 
 func (x *Addition) Reset() {
 	*x = Addition{}
-	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[3]
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -276,7 +486,7 @@ func (x *Addition) String() string {
 func (*Addition) ProtoMessage() {}
 
 func (x *Addition) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[3]
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -289,7 +499,7 @@ func (x *Addition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Addition.ProtoReflect.Descriptor instead.
 func (*Addition) Descriptor() ([]byte, []int) {
-	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{3}
+	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Addition) GetId() uint64 {
@@ -319,14 +529,15 @@ type Change struct {
 	// To be added to the stored sums.
 	Usage []*UsageRow `protobuf:"bytes,6,rep,name=usage,proto3" json:"usage,omitempty"`
 	// Set if they have changed.
-	Teams         *Teams `protobuf:"bytes,7,opt,name=teams,proto3" json:"teams,omitempty"`
+	Teams         *Teams        `protobuf:"bytes,7,opt,name=teams,proto3" json:"teams,omitempty"`
+	Outputs       []*KeptOutput `protobuf:"bytes,8,rep,name=outputs,proto3" json:"outputs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[4]
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -338,7 +549,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[4]
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -351,7 +562,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{4}
+	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Change) GetProgress() *Progress {
@@ -403,6 +614,13 @@ func (x *Change) GetTeams() *Teams {
 	return nil
 }
 
+func (x *Change) GetOutputs() []*KeptOutput {
+	if x != nil {
+		return x.Outputs
+	}
+	return nil
+}
+
 // A job's state.
 type JobRow struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -417,7 +635,7 @@ type JobRow struct {
 
 func (x *JobRow) Reset() {
 	*x = JobRow{}
-	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[5]
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -429,7 +647,7 @@ func (x *JobRow) String() string {
 func (*JobRow) ProtoMessage() {}
 
 func (x *JobRow) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[5]
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -442,7 +660,7 @@ func (x *JobRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobRow.ProtoReflect.Descriptor instead.
 func (*JobRow) Descriptor() ([]byte, []int) {
-	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{5}
+	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *JobRow) GetJob() *Job {
@@ -484,7 +702,7 @@ type UsageRow struct {
 
 func (x *UsageRow) Reset() {
 	*x = UsageRow{}
-	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[6]
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -496,7 +714,7 @@ func (x *UsageRow) String() string {
 func (*UsageRow) ProtoMessage() {}
 
 func (x *UsageRow) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[6]
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -509,7 +727,7 @@ func (x *UsageRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageRow.ProtoReflect.Descriptor instead.
 func (*UsageRow) Descriptor() ([]byte, []int) {
-	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{6}
+	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *UsageRow) GetDay() uint32 {
@@ -536,7 +754,7 @@ type Teams struct {
 
 func (x *Teams) Reset() {
 	*x = Teams{}
-	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[7]
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -548,7 +766,7 @@ func (x *Teams) String() string {
 func (*Teams) ProtoMessage() {}
 
 func (x *Teams) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[7]
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -561,7 +779,7 @@ func (x *Teams) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Teams.ProtoReflect.Descriptor instead.
 func (*Teams) Descriptor() ([]byte, []int) {
-	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{7}
+	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Teams) GetTeams() []*v1.Team {
@@ -585,7 +803,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[8]
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -597,7 +815,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[8]
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -610,7 +828,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{8}
+	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Progress) GetNextTask() uint64 {
@@ -667,14 +885,18 @@ type Row struct {
 	// Its job has a JobRow, and the spec under its id, if there is one, holds only what it adds to the job's.
 	Listed bool `protobuf:"varint,21,opt,name=listed,proto3" json:"listed,omitempty"`
 	// The last container whose end it has taken.
-	Counted       string `protobuf:"bytes,22,opt,name=counted,proto3" json:"counted,omitempty"`
+	Counted string `protobuf:"bytes,22,opt,name=counted,proto3" json:"counted,omitempty"`
+	// Its spec names files to keep.
+	Named bool `protobuf:"varint,23,opt,name=named,proto3" json:"named,omitempty"`
+	// Its last container has exited, and its output is still only on that node.
+	Collecting    bool `protobuf:"varint,24,opt,name=collecting,proto3" json:"collecting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[9]
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -686,7 +908,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[9]
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -699,7 +921,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{9}
+	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Row) GetId() uint64 {
@@ -856,6 +1078,20 @@ func (x *Row) GetCounted() string {
 	return ""
 }
 
+func (x *Row) GetNamed() bool {
+	if x != nil {
+		return x.Named
+	}
+	return false
+}
+
+func (x *Row) GetCollecting() bool {
+	if x != nil {
+		return x.Collecting
+	}
+	return false
+}
+
 // A key, and the task that it names.
 type KeyRow struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -870,7 +1106,7 @@ type KeyRow struct {
 
 func (x *KeyRow) Reset() {
 	*x = KeyRow{}
-	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[10]
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -882,7 +1118,7 @@ func (x *KeyRow) String() string {
 func (*KeyRow) ProtoMessage() {}
 
 func (x *KeyRow) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[10]
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -895,7 +1131,7 @@ func (x *KeyRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRow.ProtoReflect.Descriptor instead.
 func (*KeyRow) Descriptor() ([]byte, []int) {
-	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{10}
+	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *KeyRow) GetId() uint64 {
@@ -928,16 +1164,18 @@ func (x *KeyRow) GetDigest() []byte {
 
 // The tasks that one change made final.
 type Finished struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	AgeMicros     int64                  `protobuf:"varint,1,opt,name=age_micros,json=ageMicros,proto3" json:"age_micros,omitempty"`
-	Ids           []uint64               `protobuf:"varint,2,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	AgeMicros int64                  `protobuf:"varint,1,opt,name=age_micros,json=ageMicros,proto3" json:"age_micros,omitempty"`
+	Ids       []uint64               `protobuf:"varint,2,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	// Those of them that may have output in the queue.
+	Named         []uint64 `protobuf:"varint,3,rep,packed,name=named,proto3" json:"named,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Finished) Reset() {
 	*x = Finished{}
-	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[11]
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1187,7 @@ func (x *Finished) String() string {
 func (*Finished) ProtoMessage() {}
 
 func (x *Finished) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[11]
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1200,7 @@ func (x *Finished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finished.ProtoReflect.Descriptor instead.
 func (*Finished) Descriptor() ([]byte, []int) {
-	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{11}
+	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Finished) GetAgeMicros() int64 {
@@ -975,6 +1213,13 @@ func (x *Finished) GetAgeMicros() int64 {
 func (x *Finished) GetIds() []uint64 {
 	if x != nil {
 		return x.Ids
+	}
+	return nil
+}
+
+func (x *Finished) GetNamed() []uint64 {
+	if x != nil {
+		return x.Named
 	}
 	return nil
 }
@@ -1000,7 +1245,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[12]
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1012,7 +1257,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[12]
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1025,7 +1270,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{12}
+	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Head) GetFormat() uint32 {
@@ -1103,7 +1348,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[13]
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1360,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[13]
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1373,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{13}
+	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *History) GetFirst() uint64 {
@@ -1172,15 +1417,32 @@ const file_sublet_scheduler_v1_store_proto_rawDesc = "" +
 	"\n" +
 	"same_files\x18\x05 \x01(\bR\tsameFiles\x12\x1f\n" +
 	"\vsame_labels\x18\x06 \x01(\bR\n" +
-	"sameLabels\"\xa1\x01\n" +
+	"sameLabels\"\xd5\x01\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x123\n" +
 	"\x05added\x18\x03 \x03(\v2\x1d.sublet.scheduler.v1.AdditionR\x05added\x123\n" +
-	"\x06change\x18\x04 \x01(\v2\x1b.sublet.scheduler.v1.ChangeR\x06change\".\n" +
+	"\x06change\x18\x04 \x01(\v2\x1b.sublet.scheduler.v1.ChangeR\x06change\x122\n" +
+	"\x06pieces\x18\x05 \x03(\v2\x1a.sublet.scheduler.v1.PieceR\x06pieces\"[\n" +
+	"\x05Piece\x12\x12\n" +
+	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x12\n" +
+	"\x04part\x18\x02 \x01(\rR\x04part\x12\x16\n" +
+	"\x06number\x18\x03 \x01(\rR\x06number\x12\x12\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"u\n" +
+	"\n" +
+	"KeptOutput\x12\x12\n" +
+	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x1c\n" +
+	"\tcontainer\x18\x02 \x01(\tR\tcontainer\x125\n" +
+	"\x05parts\x18\x03 \x03(\v2\x1f.sublet.scheduler.v1.OutputPartR\x05parts\"b\n" +
+	"\n" +
+	"OutputPart\x12\x16\n" +
+	"\x06stderr\x18\x01 \x01(\bR\x06stderr\x12\x12\n" +
+	"\x04file\x18\x02 \x01(\tR\x04file\x12\x14\n" +
+	"\x05start\x18\x03 \x01(\x03R\x05start\x12\x12\n" +
+	"\x04size\x18\x04 \x01(\x03R\x04size\".\n" +
 	"\bAddition\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
-	"\x04spec\x18\x02 \x01(\fR\x04spec\"\xb6\x02\n" +
+	"\x04spec\x18\x02 \x01(\fR\x04spec\"\xf1\x02\n" +
 	"\x06Change\x129\n" +
 	"\bprogress\x18\x01 \x01(\v2\x1d.sublet.scheduler.v1.ProgressR\bprogress\x12\x12\n" +
 	"\x04rows\x18\x02 \x03(\fR\x04rows\x12/\n" +
@@ -1188,7 +1450,8 @@ const file_sublet_scheduler_v1_store_proto_rawDesc = "" +
 	"\x05first\x18\x04 \x01(\bR\x05first\x12/\n" +
 	"\x04jobs\x18\x05 \x03(\v2\x1b.sublet.scheduler.v1.JobRowR\x04jobs\x123\n" +
 	"\x05usage\x18\x06 \x03(\v2\x1d.sublet.scheduler.v1.UsageRowR\x05usage\x120\n" +
-	"\x05teams\x18\a \x01(\v2\x1a.sublet.scheduler.v1.TeamsR\x05teams\"\x96\x01\n" +
+	"\x05teams\x18\a \x01(\v2\x1a.sublet.scheduler.v1.TeamsR\x05teams\x129\n" +
+	"\aoutputs\x18\b \x03(\v2\x1f.sublet.scheduler.v1.KeptOutputR\aoutputs\"\x96\x01\n" +
 	"\x06JobRow\x12*\n" +
 	"\x03job\x18\x01 \x01(\v2\x18.sublet.scheduler.v1.JobR\x03job\x12\x12\n" +
 	"\x04spec\x18\x02 \x01(\fR\x04spec\x12\x1d\n" +
@@ -1206,7 +1469,7 @@ const file_sublet_scheduler_v1_store_proto_rawDesc = "" +
 	"\vread_cursor\x18\x03 \x01(\tR\n" +
 	"readCursor\x12\x1d\n" +
 	"\n" +
-	"age_micros\x18\x04 \x01(\x03R\tageMicros\"\xe1\x04\n" +
+	"age_micros\x18\x04 \x01(\x03R\tageMicros\"\x97\x05\n" +
 	"\x03Row\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x14\n" +
@@ -1234,16 +1497,21 @@ const file_sublet_scheduler_v1_store_proto_rawDesc = "" +
 	"\x04team\x18\x13 \x01(\tR\x04team\x12\x18\n" +
 	"\aretries\x18\x14 \x01(\rR\aretries\x12\x16\n" +
 	"\x06listed\x18\x15 \x01(\bR\x06listed\x12\x18\n" +
-	"\acounted\x18\x16 \x01(\tR\acounted\"X\n" +
+	"\acounted\x18\x16 \x01(\tR\acounted\x12\x14\n" +
+	"\x05named\x18\x17 \x01(\bR\x05named\x12\x1e\n" +
+	"\n" +
+	"collecting\x18\x18 \x01(\bR\n" +
+	"collecting\"X\n" +
 	"\x06KeyRow\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05scope\x18\x02 \x01(\tR\x05scope\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\tR\x03key\x12\x16\n" +
-	"\x06digest\x18\x04 \x01(\fR\x06digest\";\n" +
+	"\x06digest\x18\x04 \x01(\fR\x06digest\"Q\n" +
 	"\bFinished\x12\x1d\n" +
 	"\n" +
 	"age_micros\x18\x01 \x01(\x03R\tageMicros\x12\x10\n" +
-	"\x03ids\x18\x02 \x03(\x04R\x03ids\"\xb7\x02\n" +
+	"\x03ids\x18\x02 \x03(\x04R\x03ids\x12\x14\n" +
+	"\x05named\x18\x03 \x03(\x04R\x05named\"\xb7\x02\n" +
 	"\x04Head\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05queue\x18\x02 \x01(\tR\x05queue\x12\x12\n" +
@@ -1271,55 +1539,61 @@ func file_sublet_scheduler_v1_store_proto_rawDescGZIP() []byte {
 	return file_sublet_scheduler_v1_store_proto_rawDescData
 }
 
-var file_sublet_scheduler_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_sublet_scheduler_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_sublet_scheduler_v1_store_proto_goTypes = []any{
 	(*Frame)(nil),      // 0: sublet.scheduler.v1.Frame
 	(*StoredTask)(nil), // 1: sublet.scheduler.v1.StoredTask
 	(*Entry)(nil),      // 2: sublet.scheduler.v1.Entry
-	(*Addition)(nil),   // 3: sublet.scheduler.v1.Addition
-	(*Change)(nil),     // 4: sublet.scheduler.v1.Change
-	(*JobRow)(nil),     // 5: sublet.scheduler.v1.JobRow
-	(*UsageRow)(nil),   // 6: sublet.scheduler.v1.UsageRow
-	(*Teams)(nil),      // 7: sublet.scheduler.v1.Teams
-	(*Progress)(nil),   // 8: sublet.scheduler.v1.Progress
-	(*Row)(nil),        // 9: sublet.scheduler.v1.Row
-	(*KeyRow)(nil),     // 10: sublet.scheduler.v1.KeyRow
-	(*Finished)(nil),   // 11: sublet.scheduler.v1.Finished
-	(*Head)(nil),       // 12: sublet.scheduler.v1.Head
-	(*History)(nil),    // 13: sublet.scheduler.v1.History
-	(*Task)(nil),       // 14: sublet.scheduler.v1.Task
-	(*v1.Spec)(nil),    // 15: sublet.v1.Spec
-	(*Job)(nil),        // 16: sublet.scheduler.v1.Job
-	(*Usage)(nil),      // 17: sublet.scheduler.v1.Usage
-	(*v1.Team)(nil),    // 18: sublet.v1.Team
-	(TaskState)(0),     // 19: sublet.scheduler.v1.TaskState
-	(*v1.End)(nil),     // 20: sublet.v1.End
+	(*Piece)(nil),      // 3: sublet.scheduler.v1.Piece
+	(*KeptOutput)(nil), // 4: sublet.scheduler.v1.KeptOutput
+	(*OutputPart)(nil), // 5: sublet.scheduler.v1.OutputPart
+	(*Addition)(nil),   // 6: sublet.scheduler.v1.Addition
+	(*Change)(nil),     // 7: sublet.scheduler.v1.Change
+	(*JobRow)(nil),     // 8: sublet.scheduler.v1.JobRow
+	(*UsageRow)(nil),   // 9: sublet.scheduler.v1.UsageRow
+	(*Teams)(nil),      // 10: sublet.scheduler.v1.Teams
+	(*Progress)(nil),   // 11: sublet.scheduler.v1.Progress
+	(*Row)(nil),        // 12: sublet.scheduler.v1.Row
+	(*KeyRow)(nil),     // 13: sublet.scheduler.v1.KeyRow
+	(*Finished)(nil),   // 14: sublet.scheduler.v1.Finished
+	(*Head)(nil),       // 15: sublet.scheduler.v1.Head
+	(*History)(nil),    // 16: sublet.scheduler.v1.History
+	(*Task)(nil),       // 17: sublet.scheduler.v1.Task
+	(*v1.Spec)(nil),    // 18: sublet.v1.Spec
+	(*Job)(nil),        // 19: sublet.scheduler.v1.Job
+	(*Usage)(nil),      // 20: sublet.scheduler.v1.Usage
+	(*v1.Team)(nil),    // 21: sublet.v1.Team
+	(TaskState)(0),     // 22: sublet.scheduler.v1.TaskState
+	(*v1.End)(nil),     // 23: sublet.v1.End
 }
 var file_sublet_scheduler_v1_store_proto_depIdxs = []int32{
 	1,  // 0: sublet.scheduler.v1.Frame.tasks:type_name -> sublet.scheduler.v1.StoredTask
-	14, // 1: sublet.scheduler.v1.StoredTask.task:type_name -> sublet.scheduler.v1.Task
-	15, // 2: sublet.scheduler.v1.StoredTask.spec:type_name -> sublet.v1.Spec
-	3,  // 3: sublet.scheduler.v1.Entry.added:type_name -> sublet.scheduler.v1.Addition
-	4,  // 4: sublet.scheduler.v1.Entry.change:type_name -> sublet.scheduler.v1.Change
-	8,  // 5: sublet.scheduler.v1.Change.progress:type_name -> sublet.scheduler.v1.Progress
-	10, // 6: sublet.scheduler.v1.Change.keys:type_name -> sublet.scheduler.v1.KeyRow
-	5,  // 7: sublet.scheduler.v1.Change.jobs:type_name -> sublet.scheduler.v1.JobRow
-	6,  // 8: sublet.scheduler.v1.Change.usage:type_name -> sublet.scheduler.v1.UsageRow
-	7,  // 9: sublet.scheduler.v1.Change.teams:type_name -> sublet.scheduler.v1.Teams
-	16, // 10: sublet.scheduler.v1.JobRow.job:type_name -> sublet.scheduler.v1.Job
-	10, // 11: sublet.scheduler.v1.JobRow.key:type_name -> sublet.scheduler.v1.KeyRow
-	17, // 12: sublet.scheduler.v1.UsageRow.usage:type_name -> sublet.scheduler.v1.Usage
-	18, // 13: sublet.scheduler.v1.Teams.teams:type_name -> sublet.v1.Team
-	19, // 14: sublet.scheduler.v1.Row.state:type_name -> sublet.scheduler.v1.TaskState
-	20, // 15: sublet.scheduler.v1.Row.end:type_name -> sublet.v1.End
-	8,  // 16: sublet.scheduler.v1.Head.progress:type_name -> sublet.scheduler.v1.Progress
-	13, // 17: sublet.scheduler.v1.Head.keyed:type_name -> sublet.scheduler.v1.History
-	13, // 18: sublet.scheduler.v1.Head.unkeyed:type_name -> sublet.scheduler.v1.History
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	17, // 1: sublet.scheduler.v1.StoredTask.task:type_name -> sublet.scheduler.v1.Task
+	18, // 2: sublet.scheduler.v1.StoredTask.spec:type_name -> sublet.v1.Spec
+	6,  // 3: sublet.scheduler.v1.Entry.added:type_name -> sublet.scheduler.v1.Addition
+	7,  // 4: sublet.scheduler.v1.Entry.change:type_name -> sublet.scheduler.v1.Change
+	3,  // 5: sublet.scheduler.v1.Entry.pieces:type_name -> sublet.scheduler.v1.Piece
+	5,  // 6: sublet.scheduler.v1.KeptOutput.parts:type_name -> sublet.scheduler.v1.OutputPart
+	11, // 7: sublet.scheduler.v1.Change.progress:type_name -> sublet.scheduler.v1.Progress
+	13, // 8: sublet.scheduler.v1.Change.keys:type_name -> sublet.scheduler.v1.KeyRow
+	8,  // 9: sublet.scheduler.v1.Change.jobs:type_name -> sublet.scheduler.v1.JobRow
+	9,  // 10: sublet.scheduler.v1.Change.usage:type_name -> sublet.scheduler.v1.UsageRow
+	10, // 11: sublet.scheduler.v1.Change.teams:type_name -> sublet.scheduler.v1.Teams
+	4,  // 12: sublet.scheduler.v1.Change.outputs:type_name -> sublet.scheduler.v1.KeptOutput
+	19, // 13: sublet.scheduler.v1.JobRow.job:type_name -> sublet.scheduler.v1.Job
+	13, // 14: sublet.scheduler.v1.JobRow.key:type_name -> sublet.scheduler.v1.KeyRow
+	20, // 15: sublet.scheduler.v1.UsageRow.usage:type_name -> sublet.scheduler.v1.Usage
+	21, // 16: sublet.scheduler.v1.Teams.teams:type_name -> sublet.v1.Team
+	22, // 17: sublet.scheduler.v1.Row.state:type_name -> sublet.scheduler.v1.TaskState
+	23, // 18: sublet.scheduler.v1.Row.end:type_name -> sublet.v1.End
+	11, // 19: sublet.scheduler.v1.Head.progress:type_name -> sublet.scheduler.v1.Progress
+	16, // 20: sublet.scheduler.v1.Head.keyed:type_name -> sublet.scheduler.v1.History
+	16, // 21: sublet.scheduler.v1.Head.unkeyed:type_name -> sublet.scheduler.v1.History
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_sublet_scheduler_v1_store_proto_init() }
@@ -1335,7 +1609,7 @@ func file_sublet_scheduler_v1_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sublet_scheduler_v1_store_proto_rawDesc), len(file_sublet_scheduler_v1_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

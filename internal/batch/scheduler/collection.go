@@ -1,0 +1,133 @@
+package scheduler
+
+import (
+	"fmt"
+	"time"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/mono"
+	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
+)
+
+const (
+	// collectLag is how long output may wait to be read before placement waits too. Nodes drop their oldest.
+	collectLag = 2 * time.Second
+	// collectPatience is how long a node that has a task's output may stay out of reach while the brokers are not.
+	collectPatience = time.Minute
+	collectRetry    = time.Second
+)
+
+// collection is the tasks that have exited on a node with no store, and whose output is their result: those of listed
+// jobs, and those that name files. Such a task is final only once the driver has copied its output into the queue.
+type collection struct {
+	collecting map[TaskID]*task
+	backlog    []Exit // To be read, oldest first.
+	retries    []Exit // The same, after a failure.
+}
+
+// Exit is a container whose output the driver should read.
+type Exit struct {
+	Task      TaskID
+	Container container.ID
+	recipe    recipe
+	due       mono.Time
+	failing   mono.Time // Since when, or zero.
+}
+
+func (c *Core) collect(now mono.Time, t *task) {
+	c.startCollecting(t)
+	c.note(t)
+	c.addExit(now, t)
+}
+
+func (c *Core) addExit(now mono.Time, t *task) {
+	c.backlog = append(c.backlog, Exit{Task: t.id, Container: t.Last, recipe: c.recipes([]TaskID{t.id})[0], due: now})
+}
+
+func (c *Core) startCollecting(t *task) {
+	c.leaveLine(t)
+	c.dropSpec(t)
+	c.charge(t, false)
+	c.move(t, Running)
+	t.Container, t.collecting, c.collecting[t.id] = "", true, t
+}
+
+func (c *Core) stopCollecting(t *task) {
+	if t.collecting {
+		t.collecting = false
+		delete(c.collecting, t.id)
+	}
+}
+
+// ResumeCollection takes up what an earlier leader left. Call it once, after the last [Core.Replay].
+func (c *Core) ResumeCollection(now mono.Time) {
+	for _, t := range sorted(c.collecting, func(*task) bool { return true }) {
+		c.addExit(now, t)
+	}
+}
+
+func (c *collection) collectionLags(now mono.Time) bool {
+	return len(c.backlog) > 0 && now.Sub(c.backlog[0].due) > collectLag
+}
+
+// NextExit returns output to read. The driver must answer with [Core.Collected], [Core.Unreachable], [Core.OutputLost] or [Core.NoRoom].
+func (c *Core) NextExit(now mono.Time) (e Exit, ok bool) {
+	switch {
+	case len(c.backlog) > 0:
+		e, c.backlog = c.backlog[0], c.backlog[1:]
+	case len(c.retries) > 0 && c.retries[0].due <= now:
+		e, c.retries = c.retries[0], c.retries[1:]
+	}
+	return e, e.Task != 0
+}
+
+// AddPieces has some output stored.
+func (c *Core) AddPieces(pieces []*pb.Piece) { c.unsaved.Pieces = append(c.unsaved.Pieces, pieces...) }
+
+// Collected makes a task final, together with the index of the pieces that were added for it.
+func (c *Core) Collected(now mono.Time, e Exit, parts []*pb.OutputPart) {
+	t := c.endCollection(e, parts)
+	c.finish(now, t, outcome(t.End))
+}
+
+// Unreachable has output read again later, until it counts as lost.
+func (c *Core) Unreachable(now mono.Time, e Exit, why error) {
+	if e.failing == 0 || c.session == nil || !c.session.CaughtUp() {
+		e.failing = now
+	}
+	if e.due = now.Add(collectRetry); now.Sub(e.failing) < collectPatience {
+		c.retries = append(c.retries, e)
+	} else {
+		c.OutputLost(now, e, why)
+	}
+}
+
+// OutputLost runs a task again that would have succeeded.
+func (c *Core) OutputLost(now mono.Time, e Exit, why error) {
+	t := c.endCollection(e, nil)
+	if outcome(t.End) != Succeeded {
+		c.finish(now, t, Failed)
+		return
+	}
+	t.End = container.End{Reason: container.NodeLost, Detail: container.Clip(fmt.Sprint("it had exited, but its output was lost: ", why))}
+	t.Kills++
+	c.counts.Kills++
+	c.stopCollecting(t)
+	c.note(t)
+	c.retry(now, t)
+}
+
+// NoRoom fails a task whose output the queue can't take.
+func (c *Core) NoRoom(now mono.Time, e Exit, why error) {
+	t := c.endCollection(e, nil)
+	if outcome(t.End) == Succeeded {
+		t.End.Reason = container.OverDisk
+		t.End.Detail = container.Clip(fmt.Sprintf("it exited with 0, but its output is only on its node: %v; give the agents and brokers a --store", why))
+	}
+	c.finish(now, t, Failed)
+}
+
+func (c *Core) endCollection(e Exit, parts []*pb.OutputPart) *task {
+	c.unsaved.Outputs = append(c.unsaved.Outputs, &pb.KeptOutput{Task: uint64(e.Task), Container: string(e.Container), Parts: parts})
+	return c.collecting[e.Task]
+}

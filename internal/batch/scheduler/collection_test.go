@@ -1,0 +1,222 @@
+package scheduler
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"sublet.example/sublet/client"
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/pki"
+	"sublet.example/sublet/internal/pki/pkitest"
+	"sublet.example/sublet/mono"
+	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
+	v1 "sublet.example/sublet/proto/sublet/v1"
+	"sublet.example/sublet/proto/sublet/v1/subletv1connect"
+)
+
+func (w *world) exitWithNoStore(id container.ID, code int32) {
+	w.end(id, container.Exited, code)
+	w.ends[len(w.ends)-1].End.OutputOnNode = true
+}
+
+func (w *world) nextExit() Exit {
+	w.t.Helper()
+	e, ok := w.NextExit(w.now)
+	if !ok {
+		w.t.Fatal("there is no output to read")
+	}
+	return e
+}
+
+func TestATaskSucceedsOnlyOnceTheQueueHasItsOutput(t *testing.T) {
+	for seed := range uint64(100) {
+		w, random := newWorld(t, 3), rand.New(rand.NewPCG(seed, 0))
+		job := w.submitJob(&pb.Job{Tasks: 6})
+		w.save()
+		lost, kept := map[container.ID]bool{}, map[TaskID]container.ID{}
+		for !JobIsFinal(w.storedJob(job)) {
+			w.step()
+			w.deliver()
+			if running := w.running(); len(running) > 0 && random.IntN(3) == 0 {
+				w.exitWithNoStore(running[random.IntN(len(running))], 0)
+			}
+			w.hear()
+			switch e, ok := w.NextExit(w.now); {
+			case !ok:
+			case lost[e.Container] || random.IntN(4) == 0:
+				lost[e.Container] = true
+				w.OutputLost(w.now, e, errAway)
+			case random.IntN(3) == 0:
+				w.Unreachable(w.now, e, errAway)
+			default:
+				kept[e.Task] = e.Container
+				w.Collected(w.now, e, []*pb.OutputPart{{}})
+			}
+			if random.IntN(20) == 0 {
+				w.crash()
+			}
+		}
+		for id := job; id < job+6; id++ {
+			if task := w.task(id); task.State != Succeeded || task.Last != kept[id] {
+				t.Fatalf("seed %d: %+v, and the queue has the output of %q", seed, task, kept[id])
+			}
+		}
+		ran := 0
+		for _, r := range w.ends {
+			ran += oneIf(r.State == container.Ended)
+		}
+		if ran != 6+len(lost) {
+			t.Fatalf("seed %d: %d containers ran for 6 tasks and %d lost outputs", seed, ran, len(lost))
+		}
+	}
+}
+
+func TestOutputThatStaysOutOfReachOrHasNoRoomIsNoSuccess(t *testing.T) {
+	w := newWorld(t, 4)
+	job, plain := w.submitJob(&pb.Job{Tasks: 3}), w.submit(jobSpec()(0))
+	w.settle()
+	for _, id := range w.running() {
+		_, task := TaskOf(id)
+		w.exitWithNoStore(id, int32(oneIf(task == job+2)))
+	}
+	w.hear()
+	w.want(plain, Succeeded, 0)
+	exits := map[TaskID]Exit{}
+	for range 3 {
+		e := w.nextExit()
+		exits[e.Task] = e
+	}
+	w.NoRoom(w.now, exits[job+1], ErrFull)
+	w.OutputLost(w.now, exits[job+2], errAway)
+	w.want(job+1, Failed, 0)
+	w.want(job+2, Failed, 0)
+
+	began := w.now
+	for w.Unreachable(w.now, exits[job], errAway); w.task(job).Kills == 0; w.hear() {
+		if e, ok := w.NextExit(w.now); ok {
+			w.Unreachable(w.now, e, errAway)
+		}
+		w.step()
+	}
+	if waited := w.now.Sub(began); waited < collectPatience || waited > collectPatience+2*collectRetry {
+		t.Errorf("it waited %v for the node", waited)
+	}
+	w.settle()
+	w.want(job, Running, 1)
+}
+
+func TestPlacementWaitsWhileOutputPilesUp(t *testing.T) {
+	w := newWorld(t, 1)
+	w.submitJob(&pb.Job{Tasks: 3})
+	w.settle()
+	w.exitWithNoStore(w.running()[0], 0)
+	for began := w.now; w.now.Sub(began) <= collectLag; {
+		w.settle()
+	}
+	w.exitWithNoStore(w.running()[0], 0)
+	if w.settle(); len(w.running()) != 0 {
+		t.Fatal("another task started")
+	}
+	w.nextExit()
+	w.nextExit()
+	if w.settle(); len(w.running()) != 1 {
+		t.Fatal("placement did not go on")
+	}
+}
+
+// nodeOutput serves one container's output in pieces of an odd size, until it is gone.
+type nodeOutput struct {
+	subletv1connect.SchedulerServiceClient
+	outputs map[container.Output][]byte
+	gone    atomic.Bool
+}
+
+const droppedBytes = 1000 // Of standard error.
+
+func (n *nodeOutput) ReadLogs(_ context.Context, r *v1.ReadLogsRequest) (*v1.ReadLogsResponse, error) {
+	data, written := n.outputs[container.Output{Stderr: r.GetStderr(), File: r.GetFile()}]
+	if n.gone.Load() {
+		return nil, connect.NewError(connect.CodeNotFound, errors.New("the node no longer has it"))
+	} else if !written {
+		return nil, connect.NewError(connect.CodeNotFound, errors.New(container.NotWritten))
+	}
+	from := max(r.GetOffset(), int64(droppedBytes*oneIf(r.GetStderr())))
+	to := min(from+50_001, int64(len(data)))
+	return &v1.ReadLogsResponse{Data: data[from:to], Offset: from, NextOffset: to, Done: to == int64(len(data))}, nil
+}
+
+func TestTheQueueGivesBackOutputThatItsNodeHasLost(t *testing.T) {
+	large := make([]byte, 1<<20+17)
+	for i := range large {
+		large[i] = byte(i % 251)
+	}
+	node := &nodeOutput{outputs: map[container.Output][]byte{
+		{}: []byte("out\n"), {Stderr: true}: large[:pieceSize+droppedBytes], {File: "large"}: large, {File: "empty"}: {},
+	}}
+	ca, dir := pkitest.New(t), t.TempDir()
+	s := alone(t, ca, dir, false, func(s *Scheduler) {
+		s.outputs = func() *client.Brokers {
+			return &client.Brokers{Clients: []subletv1connect.SchedulerServiceClient{node}}
+		}
+	})
+	spec := jobSpec()(0)
+	spec.SplitStderr, spec.Outputs = true, []string{"absent", "large", "empty"}
+	exit := func() TaskID {
+		id := s.add("", spec)
+		name := container.ID(appendID(nil, s.replica.head.Load().GetQueue(), id, "1", 1))
+		s.withCore(func(now mono.Time, c *Core) {
+			c.Ended(now, &container.Record{ID: name, State: container.Ended, End: container.End{Reason: container.Exited, OutputOnNode: true}})
+		})
+		signal(s.term.Load().exited)
+		return id
+	}
+	id := exit()
+	if task := must(s.Wait(t.Context(), anyone, id, time.Minute)); task.State != Succeeded {
+		t.Fatalf("%+v", task)
+	}
+	node.gone.Store(true)
+	unlucky := exit()
+	for task := (Task{}); task.State != Queued; {
+		if task = must(s.Wait(t.Context(), anyone, unlucky, time.Millisecond)); task.State.Final() {
+			t.Fatalf("with no output, it is %+v", task)
+		}
+	}
+	s.stop()
+
+	const sample = "testdata/0.2.0-output"
+	if *writeSample {
+		must(0, errors.Join(os.RemoveAll(sample), os.CopyFS(sample, os.DirFS(dir))))
+	}
+	for _, dir := range []string{dir, copyOf(t, sample)} {
+		wantOutput(t, ca, alone(t, ca, dir, false), node.outputs)
+	}
+}
+
+// wantOutput checks that of a queue's first task.
+func wantOutput(t *testing.T, ca pkitest.CA, s lone, outputs map[container.Output][]byte) {
+	t.Helper()
+	tasks, _, err := s.List(t.Context(), anyone, 0, 1, Filter{})
+	name := must(tasks, err)[0].Last
+	from := client.NewBrokers([]string{s.address}, ca.Credentials(pki.Operator, "op").ClientTLSFor(pki.Scheduler), nil)
+	for output, want := range outputs {
+		var got bytes.Buffer
+		logs := client.Logs{Brokers: from, ID: name, Output: output}
+		if err := logs.Copy(t.Context(), &got, true); err != nil || logs.Dropped != int64(droppedBytes*oneIf(output.Stderr)) || !bytes.Equal(got.Bytes(), want[logs.Dropped:]) {
+			t.Errorf("%v: %d bytes of %d, %d dropped, %v", output, got.Len(), len(want), logs.Dropped, err)
+		}
+	}
+	absent := client.Logs{Brokers: from, ID: name, Output: container.Output{File: "absent"}}
+	if err := absent.Copy(t.Context(), new(bytes.Buffer), true); !strings.Contains(fmt.Sprint(err), container.NotWritten) {
+		t.Errorf("a file that was not written: %v", err)
+	}
+}

@@ -1,0 +1,164 @@
+package scheduler
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	"sublet.example/sublet/client"
+	"sublet.example/sublet/client/session"
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/mono"
+	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
+)
+
+const (
+	// MaxKeptOutput bounds what the queue keeps of one task.
+	MaxKeptOutput = 256 * grant.MiB
+	// collectors is how many tasks' output is read at once.
+	collectors = 64
+	// pieceSize is stored: a read finds its piece by it.
+	pieceSize = 64 << 10
+	// piecesAtOnce is how many a collector gathers before it waits for them to be stored.
+	piecesAtOnce = 4
+	// outputReserve is what output leaves of the scheduler's disk, so that it can't stop the queue. A small disk keeps a third.
+	outputReserve = 4 * grant.GiB
+)
+
+var errTooMuchOutput = fmt.Errorf("%w: it keeps at most %v of a task", ErrFull, MaxKeptOutput)
+
+// keepCollecting copies output from the nodes into the queue.
+func (t *term) keepCollecting() {
+	var running errgroup.Group
+	running.SetLimit(collectors)
+	defer func() { _ = running.Wait() }()
+	tick := time.NewTicker(collectRetry)
+	defer tick.Stop()
+	for t.ctx.Err() == nil {
+		var e Exit
+		var ok bool
+		if t.client.Do(func(now mono.Time, _ *session.Core) { e, ok = t.core.NextExit(now) }); ok {
+			running.Go(func() error { t.collect(e); return nil })
+			continue
+		}
+		select {
+		case <-t.ctx.Done():
+		case <-t.exited:
+		case <-tick.C:
+		}
+	}
+}
+
+func (t *term) collect(e Exit) {
+	c := collector{term: t, exit: e, from: t.outputs()}
+	err := c.readAll()
+	if err != nil { // No piece of this try may land after one of the next.
+		_ = t.durably(t.ctx, func(mono.Time) {})
+	}
+	t.client.Do(func(now mono.Time, _ *session.Core) {
+		switch {
+		case t.ctx.Err() != nil:
+		case err == nil:
+			t.core.AddPieces(c.pieces)
+			t.core.Collected(now, e, c.parts)
+		case errors.Is(err, ErrFull):
+			t.core.NoRoom(now, e, err)
+		case connect.CodeOf(err) == connect.CodeNotFound:
+			t.core.OutputLost(now, e, err)
+		default:
+			t.core.Unreachable(now, e, err)
+		}
+	})
+}
+
+// collector reads one container's output. It is the writer of the last of its parts.
+type collector struct {
+	term   *term
+	exit   Exit
+	from   *client.Brokers
+	parts  []*pb.OutputPart
+	pieces []*pb.Piece // Not yet given to the Core.
+	total  grant.Bytes
+}
+
+func (c *collector) readAll() error {
+	var specs []*container.Spec
+	err := c.term.replica.read(func(s *store) (err error) {
+		specs, err = s.wholeSpecs([]TaskID{c.exit.Task}, []recipe{c.exit.recipe})
+		return err
+	})
+	if err != nil || specs[0] == nil {
+		return fmt.Errorf("task %d has no spec: %w", c.exit.Task, err)
+	}
+	if err := c.read(container.Output{}); err != nil {
+		return err
+	}
+	if !specs[0].SplitStderr {
+		c.parts = append(c.parts, &pb.OutputPart{Stderr: true})
+	} else if err := c.read(container.Output{Stderr: true}); err != nil {
+		return err
+	}
+	for _, file := range specs[0].Outputs {
+		err := c.read(container.Output{File: file})
+		if connect.CodeOf(err) == connect.CodeNotFound && strings.Contains(err.Error(), container.NotWritten) {
+			c.parts = c.parts[:len(c.parts)-1]
+		} else if err != nil {
+			return err
+		}
+	}
+	return c.checkRoom()
+}
+
+func (c *collector) read(output container.Output) error {
+	part := &pb.OutputPart{Stderr: output.Stderr, File: output.File}
+	c.parts = append(c.parts, part)
+	logs := client.Logs{Brokers: c.from, ID: c.exit.Container, Output: output}
+	err := logs.Copy(c.term.ctx, c, true)
+	part.Start = logs.Dropped
+	return err
+}
+
+func (c *collector) Write(data []byte) (int, error) {
+	part := c.parts[len(c.parts)-1]
+	for rest := data; len(rest) > 0; {
+		if part.GetSize()%pieceSize == 0 {
+			if err := c.flush(); err != nil {
+				return 0, err
+			}
+			c.pieces = append(c.pieces, &pb.Piece{Task: uint64(c.exit.Task), Part: uint32(len(c.parts) - 1), Number: uint32(part.GetSize() / pieceSize)})
+		}
+		piece := c.pieces[len(c.pieces)-1]
+		n := min(len(rest), pieceSize-len(piece.GetData()))
+		piece.Data, rest = append(piece.Data, rest[:n]...), rest[n:]
+		part.Size, c.total = part.GetSize()+int64(n), c.total+grant.Bytes(n)
+	}
+	return len(data), nil
+}
+
+// flush stores the pieces, if there are enough.
+func (c *collector) flush() error {
+	if len(c.pieces) < piecesAtOnce {
+		return nil
+	}
+	if err := c.checkRoom(); err != nil {
+		return err
+	}
+	defer func() { c.pieces = nil }()
+	return c.term.durably(c.term.ctx, func(mono.Time) { c.term.core.AddPieces(c.pieces) })
+}
+
+func (c *collector) checkRoom() error {
+	if c.total > MaxKeptOutput {
+		return errTooMuchOutput
+	}
+	free, size, err := diskSpace(c.term.options.Dir)
+	if reserve := min(outputReserve, size/3); err == nil && c.total > 0 && free < reserve {
+		return fmt.Errorf("%w: the scheduler's disk has %v free, and output leaves %v to the queue", ErrFull, free, reserve)
+	}
+	return err
+}

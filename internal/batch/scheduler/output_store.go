@@ -1,0 +1,67 @@
+package scheduler
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"sublet.example/sublet/container"
+	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
+	v1 "sublet.example/sublet/proto/sublet/v1"
+)
+
+// piecesPerRead bounds a reply.
+const piecesPerRead = 16
+
+func pieceKey(task TaskID, part, number uint32) []byte {
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(outputTable.of(task), part), number)
+}
+
+func applyOutputs(w *write, outputs []*pb.KeptOutput) {
+	for _, kept := range outputs {
+		if len(kept.GetParts()) == 0 {
+			w.dropOutput(kept.GetTask(), 1)
+		} else {
+			w.put(outputTable.at(kept.GetTask()), kept)
+		}
+	}
+}
+
+func (w *write) dropOutput(first, tasks uint64) {
+	w.check(w.batch.DeleteRange(outputTable.at(first), outputTable.at(first+tasks), nil))
+}
+
+// readOutput answers a request for a task's output, or returns nil if the queue does not have that container's.
+func (s *store) readOutput(task TaskID, r *v1.ReadLogsRequest) (*v1.ReadLogsResponse, error) {
+	kept := new(pb.KeptOutput)
+	_, err := read(s.db, outputTable.of(task), func(data []byte) error { return proto.Unmarshal(data, kept) })
+	if err != nil || kept.GetContainer() != r.GetId() || r.GetOffset() < 0 {
+		return nil, err
+	}
+	index := slices.IndexFunc(kept.GetParts(), func(p *pb.OutputPart) bool { return p.GetStderr() == r.GetStderr() && p.GetFile() == r.GetFile() })
+	if index < 0 {
+		return nil, connect.NewError(connect.CodeNotFound, errors.New(container.NotWritten))
+	}
+	part := kept.GetParts()[index]
+	from := max(0, r.GetOffset()-part.GetStart())
+	reply, at := &v1.ReadLogsResponse{Offset: part.GetStart() + from}, from
+	for n := 0; n < piecesPerRead && at < part.GetSize(); n++ {
+		want := min(pieceSize, part.GetSize()-at/pieceSize*pieceSize)
+		_, err := read(s.db, pieceKey(task, uint32(index), uint32(at/pieceSize)), func(data []byte) error {
+			if int64(len(data)) == want {
+				reply.Data = append(reply.Data, data[at%pieceSize:]...)
+			}
+			return nil
+		})
+		if err != nil || from+int64(len(reply.GetData())) == at {
+			return nil, errors.Join(fmt.Errorf("the queue's copy of the output of task %d is cut short", task), err)
+		}
+		at = from + int64(len(reply.GetData()))
+	}
+	reply.NextOffset, reply.Done = part.GetStart()+at, at >= part.GetSize()
+	return reply, nil
+}

@@ -62,7 +62,7 @@ func (c *Core) Saved(now mono.Time, changes Changes) {
 		}
 	}
 	for _, row := range changes.Jobs {
-		c.release(row.GetJob())
+		c.release(row)
 	}
 	left := copy(c.unstored, c.unstored[len(changes.Added):])
 	clear(c.unstored[left:])

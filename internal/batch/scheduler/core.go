@@ -185,6 +185,7 @@ func (c *Core) Prefetch(nodes []*session.Node, ends []container.Record) {
 func (c *Core) Ready(now mono.Time, s *session.Core) {
 	if c.session == nil {
 		c.session = s
+		c.resumeChores(now)
 		// Only now is it known that these did not run to their end.
 		for _, t := range sorted(c.cancelling, func(t *task) bool { return t.state == Queued }) {
 			c.finish(now, t, Cancelled)

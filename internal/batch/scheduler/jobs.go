@@ -20,9 +20,10 @@ type job struct {
 	team    placement.Team
 	row     *pb.JobRow // Nil unless it is listed. Its counts of queued and running tasks, and its state, are not kept up.
 	running uint32
-	// held keeps its tasks out of the line, until a row that waits for no other job is stored. So none of them has run.
+	// held keeps its tasks out of the line, until a row is stored that has them all, and waits for no other job. So none of them has run.
 	held    bool
-	unsaved bool // It is in jobs.changed.
+	unsaved bool   // It is in jobs.changed.
+	chore   *chore // Nil unless it is in jobs.busy.
 }
 
 // jobs is the listed jobs that are not final.
@@ -30,25 +31,8 @@ type jobs struct {
 	open       map[TaskID]*job
 	dependents map[TaskID][]*job // By the job that they wait for. Some may be final.
 	changed    []*job
-}
-
-// SubmitJob adds a listed job, and gives it its id. Each of its tasks has the row's spec, of this shape, with one of
-// parts added if there are any. The caller has checked all that, and [Core.Fits]. The row waits only for open jobs.
-func (c *Core) SubmitJob(now mono.Time, row *pb.JobRow, shape placement.Shape, parts []*container.Spec) {
-	m := row.GetJob()
-	m.Id, m.SubmittedAt = uint64(c.next), timeTo(c.wall(now))
-	j := c.openJob(row)
-	shape.Team = j.team
-	c.unsaved.Tasks = slices.Grow(c.unsaved.Tasks, int(m.GetTasks()))
-	for i := range m.GetTasks() {
-		t := &task{id: c.next, job: j, shape: shape, fresh: true}
-		if len(parts) > 0 {
-			t.specSize = int32(partSize(parts[i]))
-			c.unsaved.Parts = append(c.unsaved.Parts, Added{t.id, Submission{Spec: parts[i]}})
-		}
-		c.add(t)
-	}
-	c.noteJob(j)
+	busy       []*job // Oldest first. Some may have no chore left.
+	missing    int    // The tasks that their chores are yet to add.
 }
 
 // partSize is never zero, which is how a task shows that it has no part.
@@ -73,16 +57,6 @@ func (c *Core) closeJob(j *job) []*job {
 	delete(c.dependents, j.ID)
 	c.counts.SpecBytes -= grant.Bytes(j.row.GetSpecBytes())
 	return dependents
-}
-
-// CancelJob cancels each task of a listed job.
-func (c *Core) CancelJob(now mono.Time, id TaskID) {
-	if j := c.open[id]; j != nil {
-		c.unsaved.Tasks = slices.Grow(c.unsaved.Tasks, int(j.unfinished()))
-		for i := range j.row.GetJob().GetTasks() {
-			c.Cancel(now, id+TaskID(i))
-		}
-	}
 }
 
 // abandon cancels a job because one that it waited for did not succeed.
@@ -138,11 +112,18 @@ func (c *Core) noteJob(j *job) {
 
 func (c *Core) unsavedJobs() (rows []*pb.JobRow) {
 	for _, j := range c.changed {
-		rows = append(rows, &pb.JobRow{Job: j.view(), Spec: j.row.GetSpec(), SpecBytes: j.row.GetSpecBytes(), Key: j.row.GetKey()})
+		row := stateOf(j.row)
+		row.Job, row.Spec = j.view(), j.row.GetSpec()
+		rows = append(rows, row)
 		j.unsaved, j.row.Spec = false, nil
 	}
 	c.changed = nil
 	return rows
+}
+
+// stateOf returns a row without its spec.
+func stateOf(row *pb.JobRow) *pb.JobRow {
+	return &pb.JobRow{Job: row.GetJob(), SpecBytes: row.GetSpecBytes(), Key: row.GetKey(), Missing: row.GetMissing(), Cancelling: row.GetCancelling()}
 }
 
 // jobStarted takes the news that one of a job's tasks has had a container.
@@ -179,9 +160,10 @@ func (c *Core) tally(now mono.Time, j *job, state State) {
 }
 
 // release puts a held job's tasks in line, if a stored row says that it waits no more.
-func (c *Core) release(stored *pb.Job) {
+func (c *Core) release(row *pb.JobRow) {
+	stored := row.GetJob()
 	j := c.open[TaskID(stored.GetId())]
-	if j == nil || !j.held || len(stored.GetAfter()) > 0 {
+	if j == nil || !j.held || len(stored.GetAfter()) > 0 || row.GetMissing() > 0 || j.row.GetCancelling() {
 		return
 	}
 	j.held = false
@@ -195,7 +177,7 @@ func (c *Core) release(stored *pb.Job) {
 // ReplayJobs is [Core.Replay] for listed jobs. It goes before that of the same change.
 func (c *Core) ReplayJobs(rows ...*pb.JobRow) {
 	for _, stored := range rows {
-		row := &pb.JobRow{Job: stored.GetJob(), SpecBytes: stored.GetSpecBytes(), Key: stored.GetKey()}
+		row := stateOf(stored)
 		j := c.open[TaskID(row.GetJob().GetId())]
 		if j == nil {
 			j = c.openJob(row)
@@ -203,7 +185,7 @@ func (c *Core) ReplayJobs(rows ...*pb.JobRow) {
 		if j.row = row; JobIsFinal(row.GetJob()) {
 			c.closeJob(j)
 		}
-		c.release(row.GetJob())
+		c.release(row)
 	}
 }
 

@@ -33,10 +33,18 @@ func (s *Scheduler) GetJob(ctx context.Context, who pki.Identity, id TaskID) (*p
 
 // CancelJob cancels each task of a listed job, and returns it.
 func (s *Scheduler) CancelJob(ctx context.Context, who pki.Identity, id TaskID) (*pb.Job, error) {
-	return s.onJob(ctx, who, id, func(c *Core, now mono.Time, id TaskID) {
-		expectRows(int(c.Job(id).GetQueued()))
-		c.CancelJob(now, id)
-	})
+	for first := true; ; first = false {
+		var busy bool
+		job, err := s.onJob(ctx, who, id, func(c *Core, now mono.Time, id TaskID) {
+			if first || c.open[id] != nil && c.open[id].row.GetCancelling() { // A new term has yet to take it up.
+				c.CancelJob(now, id)
+			}
+			busy = c.Busy(id)
+		})
+		if err != nil || !busy {
+			return job, err
+		}
+	}
 }
 
 // onJob runs f if the caller may see a job, and returns the job once all that it shows is stored.

@@ -25,18 +25,21 @@ func jobKey(row *pb.JobRow) []byte {
 // applyJobs stores the listed jobs of a change, whose age is the queue's.
 func applyJobs(w *write, rows []*pb.JobRow, age int64) {
 	for _, sent := range rows {
-		row := &pb.JobRow{Job: sent.GetJob(), SpecBytes: sent.GetSpecBytes(), Key: sent.GetKey()}
+		row := stateOf(sent)
 		id := row.GetJob().GetId()
 		if len(sent.GetSpec()) > 0 {
 			w.set(jobSpecTable.at(id), sent.GetSpec())
 			w.set(openJobTable.at(id), nil)
-			if row.GetKey() != nil {
-				w.put(jobKey(row), &pb.KeyRow{Id: id, Digest: row.GetKey().GetDigest()})
-			}
+		}
+		if row.GetKey() != nil {
+			w.put(jobKey(row), &pb.KeyRow{Id: id, Digest: row.GetKey().GetDigest()})
 		}
 		if w.put(jobTable.at(id), row); JobIsFinal(row.GetJob()) {
 			w.delete(jobSpecTable.at(id))
 			w.delete(openJobTable.at(id))
+			if tasks := uint64(row.GetJob().GetTasks()); tasks > sliceTasks { // If it was cut short, parts may have come ahead of no task.
+				w.check(w.batch.DeleteRange(specTable.at(id), specTable.at(id+tasks), nil))
+			}
 			w.set(binary.BigEndian.AppendUint64(finalJobTable.at(uint64(age)), id), nil)
 		}
 	}

@@ -38,7 +38,7 @@ var errUnsettled = errors.New("a job to wait for is being stored")
 type newJob struct {
 	request *pb.SubmitJobRequest
 	spec    *container.Spec
-	parts   []*container.Spec
+	partOf  func(index int) *container.Spec // Nil for an array. Parts are made as they are needed, since a million would fill the memory.
 	tasks   int
 	size    grant.Bytes // Of spec and parts.
 }
@@ -80,13 +80,9 @@ func checkJob(m *pb.SubmitJobRequest) (*newJob, error) {
 		return nil, inField("spec.", err)
 	}
 	j.size = sizeOf(j.spec)
-	for _, task := range m.GetTasks() {
-		j.parts = append(j.parts, apipb.SpecFrom(&v1.Spec{Args: task.GetArgs(), Env: task.GetEnv(), Files: task.GetFiles(), Stdin: task.GetStdin()}))
-	}
-	for line := range strings.Lines(m.GetLines()) {
-		j.parts = append(j.parts, &container.Spec{Args: []string{strings.TrimSuffix(line, "\n")}})
-	}
-	for i, part := range j.parts {
+	j.partOf = partsIn(m)
+	for i := 0; i < j.tasks && j.partOf != nil; i++ {
+		part := j.partOf(i)
 		if err := apipb.CheckSpec(withPart(&longest, part)); err != nil {
 			return nil, inField(fmt.Sprintf("tasks[%d].", i), err)
 		}
@@ -95,13 +91,27 @@ func checkJob(m *pb.SubmitJobRequest) (*newJob, error) {
 	return j, nil
 }
 
+func partsIn(m *pb.SubmitJobRequest) func(int) *container.Spec {
+	if m.GetArray() > 0 {
+		return nil
+	}
+	if m.GetLines() != "" {
+		lines := strings.Split(m.GetLines(), "\n")
+		return func(i int) *container.Spec { return &container.Spec{Args: lines[i : i+1 : i+1]} }
+	}
+	return func(i int) *container.Spec {
+		task := m.GetTasks()[i]
+		return apipb.SpecFrom(&v1.Spec{Args: task.GetArgs(), Env: task.GetEnv(), Files: task.GetFiles(), Stdin: task.GetStdin()})
+	}
+}
+
 // SubmitJob adds a listed job, and returns it once it is stored. After ErrStandby or the end of ctx it may have been added.
 func (s *Scheduler) SubmitJob(ctx context.Context, who pki.Identity, m *pb.SubmitJobRequest) (*pb.Job, error) {
 	t, err := s.leading()
 	if err != nil {
 		return nil, err
 	}
-	weight := int64(min(int(maxSubmitting), proto.Size(m)+tasksIn(m)*rowWeight))
+	weight := int64(min(int(maxSubmitting), proto.Size(m)+min(tasksIn(m), sliceTasks)*rowWeight))
 	if err := s.submitting.Acquire(ctx, weight); err != nil {
 		return nil, err
 	}
@@ -155,11 +165,16 @@ func (t *term) addJob(ctx context.Context, who pki.Identity, j *newJob, row *pb.
 	if id == 0 && refusal == nil {
 		refusal = checkDisk(t.options.Dir, j.size)
 	}
+	var busy bool
 	err := t.durably(ctx, func(now mono.Time) {
 		if id == 0 && refusal == nil {
 			id, refusal = t.admitJob(now, who, j, row, after)
+			busy = t.core.Busy(id)
 		}
 	})
+	for busy && err == nil {
+		err = t.durably(ctx, func(mono.Time) { busy = t.core.Busy(id) })
+	}
 	return id, cmp.Or(err, refusal)
 }
 
@@ -205,8 +220,7 @@ func (t *term) admitJob(now mono.Time, who pki.Identity, j *newJob, row *pb.JobR
 		}
 	}
 	row.Job.Team, row.Job.After = team, waits
-	expectRows(j.tasks)
-	t.core.SubmitJob(now, row, placement.ShapeOf(j.spec), j.parts)
+	t.core.SubmitJob(now, row, placement.ShapeOf(j.spec), j.partOf)
 	id := TaskID(row.GetJob().GetId())
 	if failed != 0 {
 		t.core.abandon(now, id, failed)

@@ -45,7 +45,7 @@ func (c *Core) Counts() Counts {
 
 // Fits returns ErrFull unless the queue has room for more tasks, whose specs have this size in all.
 func (c *Core) Fits(tasks int, size grant.Bytes) error {
-	if len(c.tasks)+tasks > MaxTasks || c.counts.SpecBytes+size > MaxSpecBytes {
+	if len(c.tasks)+c.missing+tasks > MaxTasks || c.counts.SpecBytes+size > MaxSpecBytes {
 		return fmt.Errorf("%w: it holds at most %d unfinished tasks, with %v of specs", ErrFull, MaxTasks, MaxSpecBytes)
 	}
 	return nil
@@ -61,6 +61,7 @@ func (c *Core) Submit(now mono.Time, owner string, tasks ...Submission) TaskID {
 	for _, s := range tasks {
 		t := &task{id: c.next, job: job, shape: placement.ShapeOf(s.Spec), specSize: int32(sizeOf(s.Spec)), keyed: s.Key != "", fresh: true}
 		t.shape.Team, t.named = job.team, len(s.Spec.Outputs) > 0
+		c.next++
 		c.add(t)
 		c.unstored = append(c.unstored, t)
 		c.unsaved.Added = append(c.unsaved.Added, Added{t.id, s})
@@ -72,9 +73,8 @@ func (c *Core) plainJob(shown Job) *job {
 	return &job{Job: shown, team: c.teamNumber(shown.teamName())}
 }
 
-// add takes a new task, which has the next id.
+// add takes a new task.
 func (c *Core) add(t *task) {
-	c.next++
 	c.counts.Submitted++
 	c.admit(t)
 	c.note(t)

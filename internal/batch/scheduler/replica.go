@@ -55,7 +55,6 @@ func (r *replica) Apply(term uint64, data []byte) (any, error) {
 	case e.GetSequence() > last+1:
 		return nil, r.options.damaged(fmt.Errorf("its database ends at change %d, and its log goes on from %d", last, e.GetSequence()))
 	}
-	expectRows(len(e.GetChange().GetRows()))
 	tasks, err := r.store.apply(&e)
 	if err != nil {
 		return nil, fmt.Errorf("write the queue in %s: %w", r.options.Dir, err)

@@ -3,7 +3,6 @@ package scheduler
 import (
 	"time"
 
-	"sublet.example/sublet/internal/base/gctune"
 	"sublet.example/sublet/mono"
 )
 
@@ -15,7 +14,7 @@ const (
 	longestSurge = 15 * time.Second
 )
 
-// largeChange is how many rows make a change that a long queue's memory limit has no room for.
+// largeChange is how many rows make a change whose buffer is not worth keeping.
 const largeChange = 1 << 16
 
 // longQueue is how many waiting tasks make up most of the heap.
@@ -23,24 +22,13 @@ const longQueue = 500_000
 
 // memoryLimit returns what the process needs for a long queue, with a fair margin, or zero for a short one. Waiting tasks
 // make no garbage, so it would be a waste to let the heap grow to two and a half times their size.
-// It is zero too while a large job waits to be stored, since that takes several times its size.
 func (c *Core) memoryLimit() int64 {
-	if len(c.unsaved.Tasks) > largeChange {
-		return 0
-	}
 	const base, perTask, perShape, perContainer, step = 256 << 20, 224, 512, 2048, 16 << 20
 	running := c.counts.ByState[Starting] + c.counts.ByState[Running]
 	if waiting := c.counts.ByState[Queued]; waiting < longQueue || waiting < 4*running {
 		return 0
 	}
 	return (base + perTask*int64(len(c.tasks)) + perShape*int64(c.placer.Shapes()) + perContainer*int64(running)) / step * step
-}
-
-// expectRows lifts the memory limit before a large change is made or read. The next change sets it again.
-func expectRows(rows int) {
-	if rows > largeChange {
-		gctune.Limit(0)
-	}
 }
 
 // surge tells when containers are being killed in great numbers. In a large pool the ends then need nearly all of the

@@ -214,6 +214,9 @@ func (t *term) saveOnce(ctx context.Context, last *Changes) (err error) {
 	var limit int64
 	t.client.Do(func(now mono.Time, _ *session.Core) {
 		t.core.SetClock(now, time.Now())
+		if t.core.Advance(now) {
+			signal(t.urgent)
+		}
 		surging, limit = t.surge.under(now, t.core.counts.Kills), t.core.memoryLimit()
 		changes, saved, awaited = t.core.Unsaved(*last), t.nextSave, t.awaited
 		t.nextSave, t.awaited = make(chan struct{}), false
@@ -239,7 +242,7 @@ func (t *term) saveOnce(ctx context.Context, last *Changes) (err error) {
 	})
 	clear(changes.Added) // An idle queue keeps no spec alive.
 	if last.Parts, last.Jobs, last.Pieces, last.Outputs = nil, nil, nil, nil; cap(last.Tasks) > largeChange {
-		last.Tasks = nil // One large job must not leave a large buffer behind.
+		last.Tasks = nil // One surge must not leave a large buffer behind.
 	}
 	return nil
 }

@@ -87,6 +87,7 @@ func (w *world) crash() {
 }
 
 func (w *world) save() {
+	w.Advance(w.now)
 	changes := w.Unsaved(Changes{})
 	stored := Changes{Mark: changes.Mark, Jobs: changes.Jobs, Usage: changes.Usage, Teams: changes.Teams}
 	for _, task := range changes.Tasks {

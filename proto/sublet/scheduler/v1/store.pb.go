@@ -626,9 +626,14 @@ type JobRow struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   *Job                   `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
 	// A sublet.v1.Spec. It is sent only with a new job, and stored apart.
-	Spec          []byte  `protobuf:"bytes,2,opt,name=spec,proto3" json:"spec,omitempty"`
-	SpecBytes     int32   `protobuf:"varint,3,opt,name=spec_bytes,json=specBytes,proto3" json:"spec_bytes,omitempty"`
-	Key           *KeyRow `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
+	Spec      []byte `protobuf:"bytes,2,opt,name=spec,proto3" json:"spec,omitempty"`
+	SpecBytes int32  `protobuf:"varint,3,opt,name=spec_bytes,json=specBytes,proto3" json:"spec_bytes,omitempty"`
+	// Unset until all of its tasks are stored.
+	Key *KeyRow `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
+	// How many of its tasks, at the end, are yet to be added.
+	Missing uint32 `protobuf:"varint,5,opt,name=missing,proto3" json:"missing,omitempty"`
+	// Some of its tasks are yet to be cancelled.
+	Cancelling    bool `protobuf:"varint,6,opt,name=cancelling,proto3" json:"cancelling,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -689,6 +694,20 @@ func (x *JobRow) GetKey() *KeyRow {
 		return x.Key
 	}
 	return nil
+}
+
+func (x *JobRow) GetMissing() uint32 {
+	if x != nil {
+		return x.Missing
+	}
+	return 0
+}
+
+func (x *JobRow) GetCancelling() bool {
+	if x != nil {
+		return x.Cancelling
+	}
+	return false
 }
 
 // Usage in one day, counted from 1970.
@@ -1451,13 +1470,17 @@ const file_sublet_scheduler_v1_store_proto_rawDesc = "" +
 	"\x04jobs\x18\x05 \x03(\v2\x1b.sublet.scheduler.v1.JobRowR\x04jobs\x123\n" +
 	"\x05usage\x18\x06 \x03(\v2\x1d.sublet.scheduler.v1.UsageRowR\x05usage\x120\n" +
 	"\x05teams\x18\a \x01(\v2\x1a.sublet.scheduler.v1.TeamsR\x05teams\x129\n" +
-	"\aoutputs\x18\b \x03(\v2\x1f.sublet.scheduler.v1.KeptOutputR\aoutputs\"\x96\x01\n" +
+	"\aoutputs\x18\b \x03(\v2\x1f.sublet.scheduler.v1.KeptOutputR\aoutputs\"\xd0\x01\n" +
 	"\x06JobRow\x12*\n" +
 	"\x03job\x18\x01 \x01(\v2\x18.sublet.scheduler.v1.JobR\x03job\x12\x12\n" +
 	"\x04spec\x18\x02 \x01(\fR\x04spec\x12\x1d\n" +
 	"\n" +
 	"spec_bytes\x18\x03 \x01(\x05R\tspecBytes\x12-\n" +
-	"\x03key\x18\x04 \x01(\v2\x1b.sublet.scheduler.v1.KeyRowR\x03key\"N\n" +
+	"\x03key\x18\x04 \x01(\v2\x1b.sublet.scheduler.v1.KeyRowR\x03key\x12\x18\n" +
+	"\amissing\x18\x05 \x01(\rR\amissing\x12\x1e\n" +
+	"\n" +
+	"cancelling\x18\x06 \x01(\bR\n" +
+	"cancelling\"N\n" +
 	"\bUsageRow\x12\x10\n" +
 	"\x03day\x18\x01 \x01(\rR\x03day\x120\n" +
 	"\x05usage\x18\x02 \x01(\v2\x1a.sublet.scheduler.v1.UsageR\x05usage\".\n" +

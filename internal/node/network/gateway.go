@@ -65,15 +65,22 @@ func runGateway(user, group string) error {
 		if err != nil {
 			return nil // The agent has gone.
 		}
-		if len(files) == 2 {
-			containers.Go(func() { serve(files[0], runner.ProcessFrom(files[1])) })
+		if len(files) == 3 {
+			containers.Go(func() {
+				serve(files[0], runner.ProcessFrom(files[1]))
+				_ = files[2].Close() // See closeLast.
+			})
+			continue
+		}
+		for _, f := range files {
+			_ = f.Close()
 		}
 	}
 }
 
 // receive returns the files of one message. They are fewer than were sent if this process has too many open.
 func receive(conn *net.UnixConn) (files []*os.File, err error) {
-	control := make([]byte, unix.CmsgSpace(2*4))
+	control := make([]byte, unix.CmsgSpace(3*4))
 	n, used, _, _, err := conn.ReadMsgUnix(make([]byte, 1), control)
 	if n == 0 || err != nil {
 		return nil, cmp.Or(err, io.EOF)

@@ -176,11 +176,34 @@ func (n *Private) mend() {
 
 // hand gives the gateway a container. It never waits long for one that is starved.
 func (g *gatewayProcess) hand(tun int, waiter *runner.Process) error {
+	done, err := closeLast(tun)
+	if err != nil {
+		return err
+	}
+	defer done.Close()
 	return waiter.Use(func(pidfd int) error {
 		_ = g.conn.SetWriteDeadline(time.Now().Add(mendEvery))
-		_, _, err := g.conn.WriteMsgUnix([]byte{0}, unix.UnixRights(tun, pidfd), nil)
+		_, _, err := g.conn.WriteMsgUnix([]byte{0}, unix.UnixRights(tun, pidfd, int(done.Fd())), nil)
 		return err
 	})
+}
+
+// closeLast keeps a tun device open until every copy of the returned file is closed. The last to close it takes the kernel's
+// lock on all networks. If that were the gateway, it could starve there, and no namespace could be made on the machine meanwhile.
+func closeLast(tun int) (done *os.File, _ error) {
+	kept, err := unix.FcntlInt(uintptr(tun), unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		return nil, os.NewSyscallError("fcntl", err)
+	}
+	ended, done, err := os.Pipe()
+	if err != nil {
+		return nil, errors.Join(err, unix.Close(kept))
+	}
+	go func() {
+		_, _ = ended.Read(make([]byte, 1))
+		_, _ = ended.Close(), unix.Close(kept)
+	}()
+	return done, nil
 }
 
 func (n *Private) liveGateway() (_ *gatewayProcess, err error) {

@@ -75,7 +75,8 @@ func TestNoRateIsTakenAcrossARestart(t *testing.T) {
 	web := n.Service("web", "spin", "hold=64Mi", "say")
 	web.Heard()
 	r := open(t, n, linux.Rule{Cgroup: "web"})
-	r.until("the service has run", func() bool { return r.sample.Services[0].CPU > time.Second })
+	unseen := r.read().Services[0].CPU
+	r.until("the service was seen to run", func() bool { return r.sample.Services[0].CPU > unseen+time.Second })
 	first := r.read()
 
 	r.with(func() { web.Stop() }) // No sample sees it half dead.

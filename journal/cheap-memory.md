@@ -72,6 +72,10 @@ So pricing a container by its largest process, which would favour `go build`, wa
 Clean cache is not free to drop. With 15 GiB of it in batch, a surge had a spell of 2.3 to 2.6 s. Held to what is left of the loan's budget, 2.3 GiB there, it had 0.1 s with a small-page service. A huge-page service, which then had to take
 unbacked pages, had 5.5 and 6.2 s; with no batch it had none in eight runs and 6 to 7 s in two.
 The cap is lowered only while batch has at least half of that much cache, so that a program which grows between two looks pushes out cache and is not killed.
+On Linux 7.3, batch's own `memory.stat` sometimes missed 80 MiB of such growth for half a second, while the container's showed it. With the kernel's threshold for a flush counted in each group, a parent can wait for the periodic one, every 2 s.
+So at the cap the agent reads each container at every step.
+One that grows by all of that cache between two looks was killed all the same: in 2 of 8 runs of a test with 128 MiB, on a machine with four tests for each core. So on v2 the cap is `memory.high`, where it waits for the agent.
+v1 has no such limit, and there it still ends as `kernel_oom`. Lowering the cap for a moment at each step would spare it, but bounds no dirty pages and has the agent pay for every read. `oom_kill_disable` makes system calls fail.
 
 ## Holding a container at a line
 

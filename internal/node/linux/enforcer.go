@@ -24,6 +24,7 @@ type enforcer struct {
 	throttle *throttle
 	crowding crowding
 	memory   memoryCap
+	cache    cacheCap
 	dying    *cgroup.Limiter // Of the group that victims die in.
 	disk     diskLimit
 	alarm    *alarm
@@ -152,8 +153,12 @@ func (e *enforcer) Enforce(l host.Limits) error {
 	headroom := e.table.Bound(now, &l, lifted > 0)
 	claim, dying := e.table.Claim()
 	cpuErr := e.limitCPU(now, l.CPU, lifted, claim > 0)
-	trimmed := trimmedCap(l.Cache, &last.batch)
-	memoryErr := e.memory.follow(l.Memory+e.stray, last.batch.Used, claim+e.stray, trimmed, dying)
+	trimmed := e.trimmed(l.Cache, last.batch)
+	hard, cacheErr := trimmed, error(nil)
+	if e.memory.group.V2 {
+		hard, cacheErr = never, e.cache.follow(e.memory.group, trimmed, last.batch.Used)
+	}
+	memoryErr := e.memory.follow(l.Memory+e.stray, last.batch.Used, claim+e.stray, hard, dying)
 	if trimmed < l.Memory+e.stray { // The cap must rise before growth has pushed out all the cache.
 		headroom = min(headroom, l.Cache/32)
 	}
@@ -166,7 +171,7 @@ func (e *enforcer) Enforce(l host.Limits) error {
 		}
 		e.alarm.set(to, last)
 	}
-	if err := errors.Join(cpuErr, memoryErr, victimsErr); err != nil {
+	if err := errors.Join(cpuErr, memoryErr, cacheErr, victimsErr); err != nil {
 		return fmt.Errorf("limiting batch: %w", err)
 	}
 	return nil

@@ -158,12 +158,12 @@ func TestAVictimThatAnotherProgramFrozeIsMadeToDie(t *testing.T) {
 	r.expectEnd("victim", container.ReclaimedMemory, 137)
 }
 
-func TestBatchIsHeldToItsCacheAndStillGrowsToItsRequest(t *testing.T) {
-	n := newNode(t, 1)
+// trimmed starts a container that writes a file before the given steps, and waits until batch is down to 128 MiB of cache.
+func trimmed(t *testing.T, n *linuxtest.Node, size string, steps ...string) *rig {
 	needsDisk(t)
 	r := open(t, n)
 	r.with(func() { r.limits.Cache = 128 * grant.MiB })
-	r.load("a", 900*grant.MiB, "cold=500Mi", "say=ready", "await="+n.File("grow"), "grow=800Mi", "exit=0")
+	r.load("a", 900*grant.MiB, append([]string{"cold=" + size, "say=ready"}, steps...)...)
 	meter, err := n.Batch().Meter()
 	if err != nil {
 		t.Fatal(err)
@@ -173,7 +173,49 @@ func TestBatchIsHeldToItsCacheAndStillGrowsToItsRequest(t *testing.T) {
 		usage, _ := meter.Memory()
 		return usage.Clean < 160*grant.MiB
 	})
-	n.Signal("grow")
+	return r
+}
+
+func TestBatchIsHeldToItsCacheAndStillGrowsToItsRequest(t *testing.T) {
+	const strides = 10
+	n := newNode(t, 1)
+	var steps []string
+	for i := range strides {
+		steps = append(steps, "await="+n.File(fmt.Sprint(i)), "grow=80Mi", fmt.Sprint("say=stride ", i))
+	}
+	r := trimmed(t, n, "500Mi", append(steps, "exit=0")...)
+	for i := range strides {
+		r.with(func() { // Each stride has one step before it, and none during it.
+			r.stepLocked()
+			n.Signal(fmt.Sprint(i))
+			linuxtest.Eventually(t, "it has grown or ended", func() bool {
+				chunk, _ := r.h.ReadLog("a", container.Output{}, 0)
+				return chunk.Done || strings.Contains(string(chunk.Data), fmt.Sprint("stride ", i))
+			})
+		})
+	}
+	r.expectEnd("a", container.Exited, 0)
+}
+
+func TestAContainerThatOutgrowsBatchsCacheWaitsForALateAgent(t *testing.T) {
+	n := newNode(t, 1)
+	if !n.Scope.Parent.V2 {
+		t.Skip("only v2 has a limit that does not kill")
+	}
+	r := trimmed(t, n, "140Mi", "await="+n.File("grow"), "grow=200Mi", "exit=0")
+	r.with(func() {
+		n.Signal("grow")
+		meter, err := n.Batch().Meter()
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer meter.Close()
+		linuxtest.Eventually(t, "it has pushed out the cache", func() bool {
+			usage, _ := meter.Memory()
+			return usage.Clean < 32*grant.MiB
+		})
+		time.Sleep(2 * time.Second)
+	})
 	r.expectEnd("a", container.Exited, 0)
 }
 

@@ -103,14 +103,14 @@ func (r *rig) describe() {
 	})
 }
 
-func (r *rig) step() {
-	r.with(func() {
-		if r.err = r.h.Sample(&r.sample); r.err == nil {
-			r.err = r.h.Enforce(r.limits)
-		}
-		r.arm(mono.Now().Add(2 * linuxtest.Patience))
-		r.steps++
-	})
+func (r *rig) step() { r.with(r.stepLocked) }
+
+func (r *rig) stepLocked() {
+	if r.err = r.h.Sample(&r.sample); r.err == nil {
+		r.err = r.h.Enforce(r.limits)
+	}
+	r.arm(mono.Now().Add(2 * linuxtest.Patience))
+	r.steps++
 }
 
 // arm keeps the keeper out until the given time. Otherwise it would throttle, pause or kill a test's containers

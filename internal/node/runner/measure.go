@@ -65,6 +65,17 @@ func (b *Table) Measure(now mono.Time, batch *cgroup.Usage, meter *cgroup.Meter)
 	return min(b.stray, batch.Used)
 }
 
+// Reread reads every container's memory afresh, and returns what they hold besides file cache.
+func (b *Table) Reread() (held grant.Bytes) {
+	for _, t := range b.tasks {
+		t.mu.Lock()
+		t.readMemoryLocked(-1)
+		held += t.state.Memory - t.state.Dirty
+		t.mu.Unlock()
+	}
+	return held
+}
+
 func apart(a, b grant.Bytes) grant.Bytes { return max(a-b, b-a) }
 
 func (t *task) measureLocked(now mono.Time, moved bool) {

@@ -1,0 +1,55 @@
+//go:build linux
+
+package linux
+
+import (
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/cgroup"
+)
+
+// trimmed is trimmedCap, corrected for growth that batch's own reading misses. At the cap, growth takes the place of
+// cache and shows only in memory.stat. Recent kernels may leave that file up to 2 s old in a group with children.
+func (e *enforcer) trimmed(cache grant.Bytes, batch cgroup.Usage) grant.Bytes {
+	if batch.Charged+capSlack > trimmedCap(cache, &batch) {
+		missed := max(0, e.table.Reread()-(batch.Used-batch.Dirty))
+		batch.Used, batch.Clean = batch.Used+missed, max(0, batch.Clean-missed)
+	}
+	return trimmedCap(cache, &batch)
+}
+
+// cacheCap holds batch to its file cache on cgroup v2. A program that outgrows the cap before the next step waits for
+// that step. v1 has no such limit, so there memoryCap does the job, and the kernel kills that program.
+type cacheCap struct {
+	lowering chan error // Non-nil while the cap is being lowered in the background.
+}
+
+// follow moves the cap to what trimmedCap returned.
+func (c *cacheCap) follow(batch cgroup.Group, trimmed, used grant.Bytes) error {
+	if c.lowering != nil {
+		select {
+		case err := <-c.lowering:
+			if c.lowering = nil; err != nil {
+				return err
+			}
+		default:
+			return nil
+		}
+	}
+	is, err := batch.MemoryHigh()
+	if err != nil {
+		return err
+	}
+	want := cgroup.NoHigh
+	if trimmed != never {
+		want = cgroup.WholePages(max(trimmed, min(is, used+capSlack))) // Dirty pages go only as they are written.
+	}
+	switch {
+	case want < is:
+		done := make(chan error, 1)
+		c.lowering = done
+		go func() { done <- batch.SetMemoryHigh(want) }()
+	case want > is:
+		return batch.SetMemoryHigh(want)
+	}
+	return nil
+}

@@ -24,49 +24,48 @@ const (
 )
 
 var (
-	ours       atomic.Bool // This package sets the collector's pace.
+	pace       atomic.Int64 // The percentage that this package has set, or zero.
 	limit      atomic.Int64
 	puttingOff atomic.Int32 // Calls of PutOff whose collection is not done.
 )
 
 // CollectSeldom trades memory for fewer collections in this process, unless GOGC says otherwise.
-func CollectSeldom() {
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(percent)
-		ours.Store(true)
-	}
-}
+func CollectSeldom() { setPace(percent) }
 
 // KeepLean trades a little CPU for memory in this process, unless GOGC says otherwise.
-func KeepLean() {
+func KeepLean() { setPace(leanPercent) }
+
+func setPace(to int) {
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(leanPercent)
+		debug.SetGCPercent(to)
+		pace.Store(int64(to))
 	}
 }
 
 // Limit has the collector keep this process near a size, unless GOGC or GOMEMLIMIT says otherwise. Zero lifts the limit.
-// It does nothing unless CollectSeldom has taken effect.
+// It does nothing unless CollectSeldom or KeepLean has taken effect.
 func Limit(bytes int64) {
-	if ours.Load() && limit.Swap(bytes) != bytes && os.Getenv("GOMEMLIMIT") == "" {
+	if pace.Load() != 0 && limit.Swap(bytes) != bytes && os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(cmp.Or(bytes, math.MaxInt64))
 	}
 }
 
 // PutOff delays the next collection until resume is called, or the extra room is used up. It does nothing unless
-// CollectSeldom has taken effect. GOMEMLIMIT still holds.
+// CollectSeldom or KeepLean has taken effect. GOMEMLIMIT still holds.
 func PutOff() (resume func()) {
-	if !ours.Load() {
+	usual := int(pace.Load())
+	if usual == 0 {
 		return func() {}
 	}
 	puttingOff.Add(1)
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(live)
-	debug.SetGCPercent(percent + int(min(extraPercent, 100*extraBytes/max(1, live[0].Value.Uint64()))))
+	debug.SetGCPercent(usual + int(min(extraPercent, 100*extraBytes/max(1, live[0].Value.Uint64()))))
 	return func() {
 		go func() {
 			runtime.GC() // While there is room. A heap past its goal would stop all that allocates until this was done.
 			if puttingOff.Add(-1) == 0 {
-				CollectSeldom()
+				debug.SetGCPercent(usual)
 			}
 		}()
 	}

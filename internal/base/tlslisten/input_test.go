@@ -31,6 +31,7 @@ func (s shredder) Write(p []byte) (int, error) {
 }
 
 func TestAReaderThatWaitsBeneathTLSMissesNothing(t *testing.T) {
+	const record = 384
 	ca, rng := pkitest.New(t), rand.New(rand.NewPCG(1, 2))
 	near, far := net.Pipe()
 	defer near.Close()
@@ -42,7 +43,7 @@ func TestAReaderThatWaitsBeneathTLSMissesNothing(t *testing.T) {
 	go func() {
 		defer far.Close()
 		for rest := sent; len(rest) > 0; {
-			n, err := client.Write(rest[:min(len(rest), 1+rng.IntN(3*lookahead))])
+			n, err := client.Write(rest[:min(len(rest), 1+rng.IntN(3*record))])
 			if rest = rest[n:]; err != nil {
 				return
 			}
@@ -51,10 +52,8 @@ func TestAReaderThatWaitsBeneathTLSMissesNothing(t *testing.T) {
 	server := must(newGate(ca.Credentials(pki.Broker, "b").ServerTLS()).handshake(t.Context(), near))
 	input, reader, waits := InputOf(server), bufio.NewReaderSize(server, 64), 0
 	for {
-		if !input.Ready(func() error { _, err := reader.Peek(1); return err }) {
-			input.Await()
+		if !input.Buffered(func() error { _, err := reader.Peek(1); return err }) {
 			waits++
-			continue
 		}
 		b, err := reader.ReadByte()
 		if errors.Is(err, io.EOF) {
@@ -62,7 +61,7 @@ func TestAReaderThatWaitsBeneathTLSMissesNothing(t *testing.T) {
 		}
 		got = append(got, must(b, err))
 	}
-	if !bytes.Equal(got, sent) || waits < len(sent)/lookahead {
+	if !bytes.Equal(got, sent) || waits < len(sent)/(3*record) {
 		t.Errorf("after %d waits it has %d bytes of %d, or other ones", waits, len(got), len(sent))
 	}
 }

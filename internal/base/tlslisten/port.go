@@ -10,6 +10,7 @@ import (
 	"net"
 	"time"
 
+	"sublet.example/sublet/internal/base/netpoll"
 	"sublet.example/sublet/internal/pki"
 )
 
@@ -64,7 +65,7 @@ func (p *Port) accept() {
 			p.options.Observe(p.Addr(), err)
 			time.Sleep(acceptPause)
 		default:
-			if s := p.sockets.add(raw); s != nil {
+			if s := p.sockets.add(netpoll.Wrap(raw)); s != nil {
 				go p.admit(s)
 			} else {
 				p.options.Observe(raw.RemoteAddr(), ErrCrowded)

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"sublet.example/sublet/internal/base/netpoll"
 )
 
 const (
@@ -58,6 +60,9 @@ func (s *socket) Read(p []byte) (int, error) {
 	}
 	return s.Conn.Read(p)
 }
+
+// Notify implements [netpoll.Notifier].
+func (s *socket) Notify(f func()) bool { return netpoll.Notify(s.Conn, f) }
 
 func (s *socket) Close() error {
 	s.set.mu.Lock()

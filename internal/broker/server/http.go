@@ -23,7 +23,7 @@ func (s *server) openPort() *tlslisten.Port {
 		Divert: func(conn *tls.Conn) bool {
 			isLink := conn.ConnectionState().NegotiatedProtocol == wire.ALPN
 			if isLink {
-				go s.serveLink(conn) // On a new stack: the handshake has grown this one, and a link would keep it.
+				go s.serveLink(conn)
 			}
 			return isLink
 		},

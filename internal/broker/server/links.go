@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"sublet.example/sublet/internal/base/gctune"
 	"sublet.example/sublet/internal/base/tlslisten"
 	"sublet.example/sublet/internal/broker"
 	"sublet.example/sublet/internal/ledger"
@@ -56,20 +55,22 @@ type visitor struct {
 	link    *broker.Link // Nil until its Hello.
 }
 
-// serveLink is a link's one goroutine. It gives each report to the core before it reads the next, so a busy broker
-// pushes back on its agents, and holds no queue of its own. It only waits, and borrows a goroutine for all the rest.
+// serveLink gives each report to the core before it reads the next, so a busy broker pushes back on its agents, and
+// holds no queue of its own. A link has a goroutine only while it has something to read.
 func (s *server) serveLink(secured *tls.Conn) {
 	v := &visitor{agent: agent{conn: wire.NewBrokerConn(secured)}, secured: secured}
-	input, open := tlslisten.InputOf(secured), true
-	serve := func() {
-		for open && input.Ready(v.conn.Peek) {
-			open = s.receive(v)
+	input := tlslisten.InputOf(secured)
+	var serve func()
+	serve = func() {
+		for s.receive(v) {
+			if !input.Buffered(v.conn.Peek) {
+				input.WhenReadable(serve)
+				return
+			}
 		}
 	}
-	for gctune.Borrow(func() { open = s.admit(v) }); open; {
-		if gctune.Borrow(serve); open {
-			input.Await()
-		}
+	if s.admit(v) {
+		serve()
 	}
 }
 

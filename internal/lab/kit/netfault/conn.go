@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"sublet.example/sublet/internal/base/netpoll"
 )
 
 // conn passes each direction straight to its socket until that direction first meets a fault. From then on the
@@ -42,6 +44,9 @@ func (c *conn) Read(p []byte) (int, error) {
 	}
 	return (*c.in.Load()).Read(p)
 }
+
+// Notify implements [netpoll.Notifier], while reading is straight.
+func (c *conn) Notify(f func()) bool { return c.in.Load() == nil && netpoll.Notify(c.Conn, f) }
 
 func (c *conn) Write(p []byte) (int, error) {
 	if c.out.Load() == nil {

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"sublet.example/sublet/internal/base/netpoll"
 )
 
 // Conditions is the state of the network round one program. The zero value is a healthy one.
@@ -96,7 +98,7 @@ func (l listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return l.gate.Wrap(raw), nil
+	return l.gate.Wrap(netpoll.Wrap(raw)), nil
 }
 
 // sleep returns true after d, or false if cancel closes first.

@@ -1,0 +1,126 @@
+package netpoll
+
+import (
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"sublet.example/sublet/internal/base/gctune"
+)
+
+const (
+	// gap is the pause between two looks at the sockets, while there is input. An idle poller adds no wait.
+	gap = 2 * time.Millisecond
+	// share is about as many small messages as one worker serves in half of that.
+	share = 48
+	// maxEvents bounds one look.
+	maxEvents = 4096
+)
+
+// poller is an epoll instance, and the calls that it owes.
+type poller struct {
+	fd int
+
+	mu    sync.Mutex
+	conns map[int32]*conn
+	queue []func()
+	taken int // From the front of queue.
+	shift int // Counts the looks. A worker stops when its shift is over, so those that blocked do not add up.
+	crew  int // The workers of this shift.
+}
+
+// shared is the process's poller. It starts on first use.
+var shared = sync.OnceValues(func() (*poller, error) {
+	fd, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil, err
+	}
+	p := &poller{fd: fd, conns: map[int32]*conn{}}
+	go p.run()
+	return p, nil
+})
+
+func (p *poller) arm(op int, fd int32) error {
+	return unix.EpollCtl(p.fd, op, int(fd), &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT, Fd: fd})
+}
+
+func (p *poller) rearm(fd int32) error { return p.arm(unix.EPOLL_CTL_MOD, fd) }
+
+func (p *poller) add(fd int32, c *conn) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	err := p.arm(unix.EPOLL_CTL_ADD, fd)
+	if err == nil {
+		p.conns[fd] = c
+	}
+	return err
+}
+
+func (p *poller) remove(fd int32) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	_ = unix.EpollCtl(p.fd, unix.EPOLL_CTL_DEL, int(fd), nil) // It fails only for a socket that it lacks.
+	delete(p.conns, fd)
+}
+
+func (p *poller) run() {
+	const forever = -1
+	events := make([]unix.EpollEvent, maxEvents)
+	var calls []func()
+	for timeout := forever; ; time.Sleep(gap) {
+		n, _ := unix.EpollWait(p.fd, events, timeout) // Only a signal can fail it.
+		for _, e := range events[:max(0, n)] {
+			p.mu.Lock()
+			c := p.conns[e.Fd]
+			if p.mu.Unlock(); c == nil {
+				continue
+			}
+			if f := c.takeNotify(); f != nil {
+				calls = append(calls, f)
+			}
+		}
+		if timeout = forever; p.beginShift(calls) {
+			timeout = 0
+		}
+		clear(calls)
+		calls = calls[:0]
+	}
+}
+
+// beginShift queues calls, starts workers for all that wait, and reports whether there are any.
+func (p *poller) beginShift(calls []func()) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	blocked := p.taken < len(p.queue) && p.taken <= p.crew // No worker came back for a second call.
+	left := copy(p.queue, p.queue[p.taken:])
+	clear(p.queue[left:])
+	p.queue, p.taken = append(p.queue[:left], calls...), 0
+	if blocked {
+		p.crew = min(2*p.crew, len(p.queue))
+	} else {
+		p.crew = min((len(p.queue)+share-1)/share, runtime.GOMAXPROCS(0))
+	}
+	p.shift++
+	shift := p.shift
+	work := func() {
+		for f := p.next(shift); f != nil; f = p.next(shift) {
+			f()
+		}
+	}
+	for range p.crew {
+		go gctune.Borrow(work)
+	}
+	return len(p.queue) > 0
+}
+
+func (p *poller) next(shift int) func() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if shift != p.shift || p.taken == len(p.queue) {
+		return nil
+	}
+	p.taken++
+	return p.queue[p.taken-1]
+}

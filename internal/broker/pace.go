@@ -13,10 +13,11 @@ type Pace struct {
 	Gap time.Duration // The least time between two batches that are not full.
 	// Kill and Exit are how long an end waits for a batch that goes anyway.
 	Kill, Exit time.Duration
+	Tick       time.Duration // How early a tick may go, to share a sync with such a batch.
 }
 
 // DefaultPace lets ends share a batch with a busy scheduler's next requests, which come every 20 ms.
-var DefaultPace = Pace{Gap: 4 * time.Millisecond, Kill: 24 * time.Millisecond, Exit: 40 * time.Millisecond}
+var DefaultPace = Pace{Gap: 4 * time.Millisecond, Kill: 24 * time.Millisecond, Exit: 40 * time.Millisecond, Tick: 25 * time.Millisecond}
 
 // This many changes wait no longer, nor do this many kills: a surge's would wait twice, here and behind each other.
 const manyChanges, manyKills = 512, 32
@@ -32,6 +33,12 @@ func (c *Core) commitSoon(now mono.Time, why container.Reason) {
 	} else if p.endsDue == 0 || due < p.endsDue {
 		p.endsDue = due
 	}
+}
+
+// tickMayJoin reports whether a tick that is nearly due should go now, with a batch that goes anyway.
+func (c *Core) tickMayJoin(now mono.Time) bool {
+	p, early := &c.log, c.cfg.Pace.Tick
+	return p.urgent && now >= p.retryAt && now.Add(early) >= c.ticks.nextAt && now.Sub(c.ticks.sentAt) >= TickEvery-early
 }
 
 // FlushAt returns when a batch that is being held back falls due, or zero. Ask after each Flush.

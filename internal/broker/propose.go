@@ -62,7 +62,7 @@ type proposer struct {
 
 func (c *Core) propose(now mono.Time) {
 	p := &c.log
-	if now >= c.ticks.nextAt {
+	if now >= c.ticks.nextAt || c.tickMayJoin(now) {
 		c.tick(now)
 		p.urgent = true
 	}

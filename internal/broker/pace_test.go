@@ -43,3 +43,16 @@ func TestAnEndWaitsForCompanyAndNoLonger(t *testing.T) {
 		equal(t, name+": the next flush", h.FlushAt(), 0)
 	}
 }
+
+func TestATickThatIsNearlyDueGoesWithABatch(t *testing.T) {
+	for left, batches := range map[time.Duration]int{DefaultPace.Tick: 2, DefaultPace.Tick + 1: 1} {
+		w := newWorld(t, 1)
+		h := w.hosts[0]
+		h.cfg.Pace, h.ticks.sentAt, h.ticks.nextAt = DefaultPace, w.now.Add(left-TickEvery), w.now.Add(left)
+		h.Flush(w.now)
+		equal(t, "batches while there is nothing else", len(h.outbox), 0)
+		h.detach(1)
+		h.Flush(w.now)
+		equal(t, fmt.Sprint("batches ", left, " before a tick"), len(h.outbox), batches)
+	}
+}

@@ -81,10 +81,12 @@ func (g *guest) boot(cgroups string) {
 	if len(kernels) != 1 {
 		g.t.Fatalf("-kernel: %s has %d kernels", *kernelDir, len(kernels))
 	}
-	g.qemu = kubetest.Start(g.t, "qemu-system-x86_64", "-accel", "tcg,thread=multi", "-cpu", "max", "-smp", "4", "-m", "4096",
+	// .ci/kernel says why the CPU is a plain one.
+	g.qemu = kubetest.Start(g.t, "qemu-system-x86_64", "-accel", "tcg,thread=multi", "-cpu", "qemu64", "-smp", "4", "-m", "4096", "-mem-prealloc",
 		"-nodefaults", "-display", "none", "-serial", "stdio", "-no-reboot", "-nic", "user,model=virtio-net-pci,ipv6=off", "-kernel", kernels[0],
 		"-drive", "file="+disk+",format=raw,if=none,id=disk,cache=unsafe", "-device", "nvme,drive=disk,serial=1",
-		"-append", "console=ttyS0 loglevel=1 panic=-1 root=/dev/nvme0n1 rootwait rw psi=1 transparent_hugepage=never init=/bin/busybox -- sh /init "+cgroups)
+		"-append", "console=ttyS0 loglevel=1 panic=-1 root=/dev/nvme0n1 rootwait rw psi=1 transparent_hugepage=never "+
+			"mitigations=off init_on_alloc=0 init=/bin/busybox -- sh /init "+cgroups)
 	g.qemu.Await("the guest to boot", func() bool { return strings.Contains(g.qemu.Output(), "booted") })
 	if out := g.run("ip address show eth0"); !strings.Contains(out, "10.0.2.15") {
 		g.t.Fatal("the guest has no network:", out)

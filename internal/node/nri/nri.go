@@ -7,6 +7,7 @@ package nri
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"sync"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/containerd/nri/pkg/stub"
 
 	"sublet.example/sublet/internal/node/cgroup"
+	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/linux"
 	"sublet.example/sublet/mono"
 )
@@ -65,6 +67,9 @@ func (p *Plugin) serve(ctx context.Context, socket string) error {
 		return err
 	}
 	defer s.Stop()
+	if waits := s.RequestTimeout(); waits <= host.LongestHold {
+		return fmt.Errorf("the runtime waits only %v for a plugin: raise its plugin_request_timeout to 2s", waits)
+	}
 	defer func() { _ = linux.SayNRIConnected(p.RunDir, false) }() // Or the last beat goes stale.
 	p.Log.Info("holding pods' starts", "socket", socket)
 	for ctx.Err() == nil {
@@ -82,9 +87,20 @@ func (p *Plugin) serve(ctx context.Context, socket string) error {
 // StartContainer implements [stub.StartContainerInterface]. It comes after the image's pull, and again at each restart.
 // It returns no error, since that would fail the start.
 func (p *Plugin) StartContainer(_ context.Context, pod *api.PodSandbox, _ *api.Container) error {
+	p.hold(pod)
+	return nil
+}
+
+// UpdateContainer implements [stub.UpdateContainerInterface]. It comes before a container's resize in place.
+func (p *Plugin) UpdateContainer(_ context.Context, pod *api.PodSandbox, _ *api.Container, _ *api.LinuxResources) ([]*api.ContainerUpdate, error) {
+	p.hold(pod)
+	return nil, nil
+}
+
+func (p *Plugin) hold(pod *api.PodSandbox) {
 	parent, name := pod.GetLinux().GetCgroupParent(), pod.GetNamespace()+"/"+pod.GetName()
 	if parent == "" { // Not a kubelet's.
-		return nil
+		return
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -96,5 +112,4 @@ func (p *Plugin) StartContainer(_ context.Context, pod *api.PodSandbox, _ *api.C
 		go p.Log.Warn("a pod starts anyway", "pod", name, "cause", err) // A blocked log must not block a start.
 	}
 	p.released = mono.Now()
-	return nil
 }

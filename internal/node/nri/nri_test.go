@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -40,15 +41,20 @@ func startRuntime(t *testing.T, socket string) *adaptation.Adaptation {
 	return r
 }
 
-func startPlugin(t *testing.T, p *Plugin) (socket string) {
+func socketPath(t *testing.T) string {
 	dir, err := os.MkdirTemp("", "nri") //nolint:usetesting // A socket's path must be short.
 	if err != nil {
 		t.Fatal(err)
 	}
-	socket, p.Log = filepath.Join(dir, "sock"), slog.New(slog.DiscardHandler)
+	t.Cleanup(func() { _ = os.RemoveAll(dir) })
+	return filepath.Join(dir, "sock")
+}
+
+func startPlugin(t *testing.T, p *Plugin) (socket string) {
+	socket, p.Log = socketPath(t), slog.New(slog.DiscardHandler)
 	var running sync.WaitGroup
 	running.Go(func() { p.Run(t.Context(), socket) })
-	t.Cleanup(func() { running.Wait(); _ = os.RemoveAll(dir) })
+	t.Cleanup(running.Wait)
 	return socket
 }
 
@@ -60,6 +66,37 @@ func TestThePluginSaysWhetherItIsConnected(t *testing.T) {
 	}
 	startRuntime(t, socket)
 	linuxtest.Eventually(t, "it has connected", func() bool { return linux.NRIConnected(p.RunDir) })
+}
+
+func TestARuntimeThatWouldNotWaitForAHoldIsNoHook(t *testing.T) {
+	adaptation.SetPluginRequestTimeout(time.Second)
+	t.Cleanup(func() { adaptation.SetPluginRequestTimeout(adaptation.DefaultPluginRequestTimeout) })
+	p, socket := &Plugin{RunDir: t.TempDir(), Log: slog.New(slog.DiscardHandler)}, socketPath(t)
+	startRuntime(t, socket)
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	if err := p.serve(ctx, socket); err == nil || !strings.Contains(err.Error(), "plugin_request_timeout") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAResizeIsHeldLikeAStart(t *testing.T) {
+	n := linuxtest.NewNode(t, 1)
+	h, err := linux.Open(n.Config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer h.Close()
+	h.Arm(host.Watch{Beat: mono.Now().Add(time.Hour)}) // Nobody lets it go.
+	n.Service("a")
+	runtime := startRuntime(t, startPlugin(t, &Plugin{RunDir: n.RunDir, Root: n.Scope.Parent}))
+	linuxtest.Eventually(t, "a resize waits", func() bool { // The first may come before the runtime lists the plugin.
+		began := time.Now()
+		_, err := runtime.UpdateContainer(t.Context(), &api.UpdateContainerRequest{
+			Pod: &api.PodSandbox{Name: "a", Linux: &api.LinuxPodSandbox{CgroupParent: "/a"}}, Container: &api.Container{}, LinuxResources: &api.LinuxResources{},
+		})
+		return err == nil && time.Since(began) > host.LongestHold-host.Step
+	})
 }
 
 func TestStartsInLineAreHeldNoLongerThanOneAndNoneFails(t *testing.T) {

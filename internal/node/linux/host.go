@@ -96,7 +96,7 @@ func Open(cfg Config) (_ *Host, err error) {
 	}
 	h.checkLocal()
 	h.background.Go(func() { lookout.run(ctx, h.nudge) })
-	h.background.Go(func() { every(ctx, localEvery, func() { h.checkLocal() }) })
+	h.background.Go(func() { h.keepCheckingLocal(ctx) })
 	h.background.Go(func() { every(ctx, scratchEvery, func() { h.runner.CheckScratch(h.local.Load().disk) }) })
 	h.disk.rate, h.disk.log = cfg.DiskRate, cfg.Log
 	h.background.Go(func() {

@@ -4,6 +4,7 @@ package linux
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"io/fs"
 	"os"
@@ -13,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/runner"
 )
 
@@ -21,6 +23,8 @@ const (
 	offFile      = "off"
 	localEvery   = 500 * time.Millisecond
 	scratchEvery = time.Second
+	// fastestFill is how much batch may write in a second, which goes to the page cache and is counted at once.
+	fastestFill = 20 * grant.GiB
 )
 
 // localState is what is read from the disk, in the background.
@@ -70,6 +74,22 @@ func ReadDisk(dir string) (runner.Disk, error) {
 		disk.Files = 1 << 40
 	}
 	return disk, nil
+}
+
+// due reports whether to look again, so long after this look. A disk that batch could fill sooner than localEvery is
+// looked at in every step.
+func (s *localState) due(age time.Duration) bool {
+	return age >= localEvery || float64(s.disk.Free-s.floor.Disk) < float64(fastestFill)*(age+host.Step).Seconds()
+}
+
+func (h *Host) keepCheckingLocal(ctx context.Context) {
+	var age time.Duration
+	every(ctx, host.Step, func() {
+		if age += host.Step; h.local.Load().due(age) {
+			age = 0
+			h.checkLocal()
+		}
+	})
 }
 
 func (h *Host) checkLocal() {

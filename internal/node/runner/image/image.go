@@ -23,6 +23,7 @@ import (
 	"github.com/containerd/errdefs"
 	"github.com/containerd/log"
 	"github.com/distribution/reference"
+	"github.com/opencontainers/go-digest"
 	"github.com/opencontainers/image-spec/identity"
 
 	"sublet.example/sublet/container"
@@ -58,9 +59,10 @@ type Store struct {
 	logins  logins
 	group   *cgroup.Group // Of downloads. Nil leaves them in the caller's.
 
-	mu     sync.Mutex
-	client *client.Client // Nil until containerd has first answered.
-	usedAt map[string]time.Time
+	mu          sync.Mutex
+	client      *client.Client // Nil until containerd has first answered.
+	usedAt      map[string]time.Time
+	confirmedAt map[string]time.Time // When the registry last said that a latest tag is as the node has it.
 }
 
 // New returns a Store that connects when it is first used. Each allowed pattern is matched against an image's full
@@ -72,7 +74,7 @@ func New(socket string, allowed []string) (*Store, error) {
 			return nil, fmt.Errorf("%q is no pattern for a full name, such as docker.io/library/alpine:* or registry.example/team/", pattern)
 		}
 	}
-	return &Store{socket: socket, allowed: allowed, pulling: make(chan struct{}, 1), usedAt: map[string]time.Time{}}, nil
+	return &Store{socket: socket, allowed: allowed, pulling: make(chan struct{}, 1), usedAt: map[string]time.Time{}, confirmedAt: map[string]time.Time{}}, nil
 }
 
 // Allow implements [runner.Images].
@@ -116,8 +118,8 @@ func (s *Store) Version(ctx context.Context) (string, error) {
 	return v.Version, err
 }
 
-// Prepare implements [runner.Images]. An image that is on the node is not pulled again, but a private one is given
-// only to a login that its registry accepts.
+// Prepare implements [runner.Images]. An image that is on the node is not pulled again until its tag latest moves,
+// but a private one is given only to a login that its registry accepts.
 func (s *Store) Prepare(ctx context.Context, id container.ID, name string, login *container.Login) (*runner.Image, error) {
 	ref, err := reference.ParseDockerRef(name)
 	if err != nil {
@@ -182,8 +184,13 @@ func (s *Store) view(ctx context.Context, c *client.Client, key string, ref refe
 
 func (s *Store) fetch(ctx context.Context, c *client.Client, ref reference.Named, login *container.Login) (client.Image, error) {
 	s.touch(ref.String())
+	var stale digest.Digest
 	if img, err := c.GetImage(ctx, ref.String()); err == nil {
-		if ready, _ := img.IsUnpacked(ctx, snapshotter); ready {
+		if outdated, err := s.outdated(ctx, img, ref, login); err != nil {
+			return nil, err
+		} else if outdated {
+			stale = img.Target().Digest
+		} else if ready, _ := img.IsUnpacked(ctx, snapshotter); ready {
 			return img, nil
 		}
 	}
@@ -194,7 +201,7 @@ func (s *Store) fetch(ctx context.Context, c *client.Client, ref reference.Named
 		return nil, runner.NodeFault(fmt.Errorf("waiting for the pull of another image: %w", ctx.Err()))
 	}
 	img, err := c.GetImage(ctx, ref.String())
-	if errdefs.IsNotFound(err) {
+	if errdefs.IsNotFound(err) || err == nil && img.Target().Digest == stale {
 		img, err = s.pull(ctx, c, ref, login)
 	}
 	if err != nil {
@@ -224,6 +231,7 @@ func (s *Store) touch(name string) {
 	defer s.mu.Unlock()
 	if len(s.usedAt) > 100*maxPulled { // Names that failed to pull must not add up for ever.
 		clear(s.usedAt)
+		clear(s.confirmedAt)
 	}
 	s.usedAt[name] = time.Now()
 }

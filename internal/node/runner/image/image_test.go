@@ -118,6 +118,24 @@ func TestAPublicImageOnTheNodeNeedsNoRegistry(t *testing.T) {
 	r.expect(r.agent(), "restarted", good, true)
 }
 
+func TestATaskRunsWhatTheTagLatestNamesNow(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	s, name := r.agent(), strings.TrimSuffix(r.name, ":1")
+	for _, version := range []string{"old", "new"} {
+		address, _ := linuxtest.Registry(t, oci.ImageConfig{Cmd: []string{version}}, linuxtest.Layer(t, linuxtest.Entry{Name: version, Mode: 0o644}))
+		pushed := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: address})
+		r.on(func(w http.ResponseWriter, q *http.Request) bool {
+			q.URL.Path = strings.Replace(q.URL.Path, "/latest", "/1", 1)
+			pushed.ServeHTTP(w, q)
+			return true
+		})
+		if img, err := s.Prepare(t.Context(), container.ID(version), name, good); err != nil || img.Cmd[0] != version {
+			t.Fatalf("%s: got %+v, %v", version, img, err)
+		}
+	}
+}
+
 func TestRetriesEnd(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		began, tries := time.Now(), 0

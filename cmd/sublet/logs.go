@@ -41,7 +41,7 @@ func (c *logsCmd) Run(ctx context.Context) error {
 		case err != nil:
 			return err
 		case c.Follow && !c.Stderr:
-			_, err := scheduler.Follow(ctx, remote, logs.Brokers, id, os.Stdout, notify)
+			_, err := scheduler.Follow(ctx, remote, logs.Brokers, id, &attempts{file: os.Stdout}, notify)
 			return err
 		case task.Last == "":
 			return fmt.Errorf("task %d has not run: it %s", id, task.Outcome())

@@ -112,7 +112,7 @@ func (c *runCmd) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) // Dying of it would leave the task running.
-	task, err := scheduler.Follow(ctx, remote, c.outputs(credentials, c.Brokers), id, output{cancel}, notify)
+	task, err := scheduler.Follow(ctx, remote, c.outputs(credentials, c.Brokers), id, output{&attempts{file: os.Stdout}, cancel}, notify)
 	switch {
 	case ctx.Err() != nil:
 		if _, err = remote.Cancel(context.WithoutCancel(ctx), id); err == nil {
@@ -134,10 +134,13 @@ func (c *runCmd) Run(ctx context.Context) error {
 }
 
 // output is standard output, and says when its reader has gone.
-type output struct{ gone context.CancelCauseFunc }
+type output struct {
+	*attempts
+	gone context.CancelCauseFunc
+}
 
 func (o output) Write(data []byte) (int, error) {
-	n, err := os.Stdout.Write(data)
+	n, err := o.attempts.Write(data)
 	if errors.Is(err, syscall.EPIPE) {
 		o.gone(err)
 	}

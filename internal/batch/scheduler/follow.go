@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -21,10 +22,17 @@ const (
 	longWait = 5 * time.Second
 )
 
+// Output takes what a task's containers write, one after another.
+type Output interface {
+	io.Writer
+	Restart()     // Comes before each container's.
+	Flush() error // Comes after the last.
+}
+
 // Follow copies the output of each of a task's containers to out, and returns the task once it is final. It outlasts
 // any outage or overload of the scheduler. An error beside a final task means that some of its last output is missing.
 // notify gets news for people.
-func Follow(ctx context.Context, r *Remote, brokers *client.Brokers, id TaskID, out io.Writer, notify func(string)) (Task, error) {
+func Follow(ctx context.Context, r *Remote, brokers *client.Brokers, id TaskID, out Output, notify func(string)) (Task, error) {
 	var copying *logCopy
 	var kills uint32
 	tellAt := time.Now().Add(longWait)
@@ -44,10 +52,11 @@ func Follow(ctx context.Context, r *Remote, brokers *client.Brokers, id TaskID, 
 		}
 		if task.Last != "" && (copying == nil || copying.logs.ID != task.Last) {
 			_ = copying.finish() // A lost node's output is lost with it.
+			out.Restart()
 			copying, tellAt = startCopy(ctx, &client.Logs{Brokers: brokers, ID: task.Last}, out), time.Time{}
 		}
 		if task.State.Final() {
-			return task, copying.finish()
+			return task, cmp.Or(copying.finish(), out.Flush())
 		}
 		if !tellAt.IsZero() && time.Now().After(tellAt) {
 			tellAt = time.Time{}

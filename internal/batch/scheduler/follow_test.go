@@ -53,11 +53,17 @@ func (l *flakyLogs) ReadLogs(_ context.Context, r *v1.ReadLogsRequest) (*v1.Read
 	return &v1.ReadLogsResponse{Data: []byte(text[from:to]), Offset: int64(from), NextOffset: int64(to), Done: to == len(text)}, nil
 }
 
+// transcript has a mark before each attempt's output.
+type transcript struct{ strings.Builder }
+
+func (t *transcript) Restart()     { t.WriteString(">") }
+func (t *transcript) Flush() error { return nil }
+
 func follow(t *testing.T, output map[string]string, states ...Task) (Task, string, []string, error) {
 	remote := &Remote{client.Servers[API]{Clients: []API{{QueueServiceClient: &story{states: states}}}}}
 	logs := &flakyLogs{output: output}
 	brokers := &client.Brokers{Clients: []subletv1connect.SchedulerServiceClient{logs, logs}, Patience: time.Minute}
-	var out strings.Builder
+	var out transcript
 	var news []string
 	task, err := Follow(t.Context(), remote, brokers, 1, &out, func(text string) { news = append(news, text) })
 	return task, out.String(), news, err
@@ -69,14 +75,14 @@ func TestFollowCopiesEachContainersOutputOnceAcrossOutages(t *testing.T) {
 		Task{State: Queued}, Task{State: Running, Attempts: Attempts{Last: "a"}}, Task{}, Task{State: Queued, Attempts: Attempts{Last: "a", Kills: 1, End: killed}},
 		Task{State: Failed, Attempts: Attempts{Last: "b", Kills: 1, End: container.End{Reason: container.Exited, ExitCode: 3}}})
 	told := slices.ContainsFunc(news, func(text string) bool { return strings.Contains(text, "killed (reclaimed_cpu)") })
-	if err != nil || task.End.ExitCode != 3 || out != "first try\nsecond try\n" || !told {
+	if err != nil || task.End.ExitCode != 3 || out != ">first try\n>second try\n" || !told {
 		t.Fatalf("%+v, %q, %q, %v", task, out, news, err)
 	}
 }
 
 func TestFollowSaysWhenOutputIsMissing(t *testing.T) {
 	task, out, _, err := follow(t, map[string]string{"a": "????rest"}, Task{State: Succeeded, Attempts: Attempts{Last: "a"}})
-	if task.State != Succeeded || out != "rest" || err == nil || !strings.Contains(err.Error(), "dropped 4 bytes") {
+	if task.State != Succeeded || out != ">rest" || err == nil || !strings.Contains(err.Error(), "dropped 4 bytes") {
 		t.Fatalf("%+v, %q, %v", task, out, err)
 	}
 }

@@ -40,7 +40,7 @@ func (r *rig) policy(id container.ID) uint32 {
 }
 
 func TestALoneThreadThatFallsBehindItsThirdGetsACoreToKeep(t *testing.T) {
-	n := newNode(t, 3)
+	n := linuxtest.NewNode(t, 3) // Not in parallel: a service that must share its two cores leaves the thread gaps enough.
 	r := open(t, n, linux.Rule{Cgroup: "w*"})
 	if r.read().Capacity.CPU < 3*grant.Core {
 		t.Skip("this test needs three CPUs")

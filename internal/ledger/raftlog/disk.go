@@ -61,6 +61,8 @@ type disk struct {
 	// fail silences the member before it returns, so that nothing which a failed write should have kept is ever said.
 	fail func(error)
 
+	mapping sync.Mutex // Held during a write, which may move the mapping of the log.
+
 	mu        sync.Mutex
 	label     label
 	term      uint64
@@ -225,7 +227,9 @@ func (d *disk) write(what string, transaction func() error, then func()) error {
 	for range syncsPerWrite {
 		d.beforeSync()
 	}
-	if err := transaction(); err != nil {
+	d.mapping.Lock()
+	err = transaction()
+	if d.mapping.Unlock(); err != nil {
 		return d.broken(what, err)
 	}
 	d.mu.Lock()

@@ -161,6 +161,11 @@ func (l *Log) run() error {
 	l.workers.Go(func() { l.watchDisk(e) })
 	l.workers.Go(func() { l.compact(e) })
 	l.workers.Go(l.keepPacts)
+	l.workers.Go(func() {
+		for l.sleep(compactEvery) {
+			l.disk.shedPages()
+		}
+	})
 	for {
 		select {
 		case leads := <-e.LeaderCh():

@@ -74,8 +74,7 @@ func TestTwoTeamsShareRealNodesThroughASurgeAndTheLossOfAScheduler(t *testing.T)
 	s.nodes["node1"].Signal("surge")
 	services["node1"].Heard()
 	s.awaitSucceeded(jobs["heavy"], *jobTasks/2)
-	leader := regexp.MustCompile(`queue(\d) .*leading`).FindStringSubmatch(s.sh("sublet schedulers"))[1]
-	s.loseServer("server" + leader)
+	s.loseServer(s.leadingServer())
 	for team, id := range jobs {
 		s.sh(fmt.Sprintf("sublet job wait %s --certs %s && sublet job fetch %[1]s --certs %[2]s --to %[2]s.out", id, team))
 		s.checkHashes(team)
@@ -93,6 +92,10 @@ func TestTwoTeamsShareRealNodesThroughASurgeAndTheLossOfAScheduler(t *testing.T)
 	s.checkRetriesResume()
 	s.sh(`for unit in agent keeper; do for node in node1 node2; do ssh root@$node systemctl stop sublet-$unit; done; done
 		for server in server1 server2 server3; do ssh root@$server systemctl stop sublet-scheduler sublet-broker sublet-authority; done`)
+}
+
+func (s *site) leadingServer() string {
+	return "server" + regexp.MustCompile(`queue(\d) .*leading`).FindStringSubmatch(s.sh("sublet schedulers"))[1]
 }
 
 // checkRetriesResume runs a file of shell lines, of which one succeeds only with what its first attempt saved.

@@ -20,7 +20,12 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"sublet.example/sublet/internal/base/offload"
 )
+
+// OpenWithin is how long a step waits for a call that goes by a path. If that is late, a later step takes its result.
+const OpenWithin = 40 * time.Millisecond
 
 // Controller names one of the kernel's controllers, or a v1 hierarchy that has none.
 type Controller string
@@ -260,9 +265,7 @@ var moving sync.Mutex
 
 // Drain moves g's processes to the other group's share of the CPU. It waits no longer than the given time.
 func (g Group) Drain(to Group, within time.Duration) {
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
+	offload.Within(within, func() {
 		moving.Lock()
 		defer moving.Unlock()
 		for range movePasses {
@@ -274,11 +277,7 @@ func (g Group) Drain(to Group, within time.Duration) {
 				return
 			}
 		}
-	}()
-	select {
-	case <-done:
-	case <-time.After(within):
-	}
+	})
 }
 
 func readText(path string) (string, error) {

@@ -52,6 +52,7 @@ func parse(args ...string) (*Settings, *kong.Context, error) {
 }
 
 func agentMain(args []string) int {
+	StaySmall()
 	s, _, err := parse(args...)
 	if err == nil {
 		ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)

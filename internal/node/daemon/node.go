@@ -13,7 +13,6 @@ import (
 	"net"
 	"os"
 	"runtime"
-	"runtime/debug"
 	"slices"
 	"sync"
 
@@ -89,10 +88,9 @@ func (v *survey) follow(ctx context.Context, helpers *sync.WaitGroup) {
 }
 
 // StaySmall tunes Go's runtime for a process that is only an agent. Its defaults would spend memory and wake-ups on
-// a speed that the agent has no use for.
+// a speed that the agent has no use for, and would let the kernel's locks stop it.
 func StaySmall() {
-	runtime.GOMAXPROCS(min(runtime.NumCPU(), 4))
-	debug.SetGCPercent(50)
+	linux.OutlastForks()
 	linux.SpareThreads(32)
 }
 

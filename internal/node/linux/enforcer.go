@@ -38,6 +38,7 @@ type enforcer struct {
 
 func newEnforcer(scope Scope) (*enforcer, error) {
 	e := &enforcer{scope: scope, disk: diskLimit{scope: scope}, wake: make(chan struct{}, 1)}
+	e.memory.group, e.memory.repairs = scope.batch(), &e.repairs
 	e.alarm = newAlarm(e.nudge)
 	var err error
 	if e.gauge, err = openGauge(scope); err != nil {
@@ -65,7 +66,7 @@ func (e *enforcer) attach() error {
 		return err
 	}
 	e.memory.close()
-	e.memory = memoryCap{group: e.scope.batch(), limiter: limiter, repairs: &e.repairs}
+	e.memory.limiter, e.memory.memory = limiter, 0
 	throttle, err := openThrottle(e.scope, &e.repairs)
 	if err != nil {
 		return err

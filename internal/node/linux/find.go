@@ -250,6 +250,7 @@ func Observe(ctx context.Context, scope Scope, sources []Source) (*Observer, err
 		o.Close()
 		return nil, err
 	}
+	o.gauge.services.prepare(o.finder.latest.Load().found)
 	go every(ctx, findEvery, func() { _ = o.finder.search() }) // The error shows in Sample.
 	return o, nil
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/offload"
 	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/mono"
@@ -40,6 +41,10 @@ type gauge struct {
 	otherCPU     time.Duration
 	owed         time.Duration // To be taken off otherCPU's next rises, since it never falls.
 
+	barring offload.Call[spare]
+	barred  spare
+
+	ceiling   cgroup.Ceiling
 	reachable grant.Bytes // The least of the memory limits above batch, as of reachedAt.
 	reachedAt mono.Time
 }
@@ -95,7 +100,12 @@ func openGauge(s Scope) (*gauge, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &gauge{scope: s, capacity: capacity, node: node, whole: whole, services: serviceSet{parent: s.Parent}}, nil
+	ceiling, err := s.Parent.OpenCeiling()
+	if err != nil {
+		node.Close()
+		return nil, err
+	}
+	return &gauge{scope: s, capacity: capacity, node: node, ceiling: ceiling, whole: whole, services: serviceSet{parent: s.Parent}}, nil
 }
 
 // openBatchGauge returns a gauge that reads batch too.
@@ -120,6 +130,7 @@ func (g *gauge) setBatch(m *batchMeter) {
 func (g *gauge) close() {
 	g.node.Close()
 	g.part.Close()
+	g.ceiling.Close()
 	g.batch.close()
 	g.services.close()
 }
@@ -165,7 +176,7 @@ func (g *gauge) readCPU(t *totals) (err error) {
 func (g *gauge) readSize(t *totals) error {
 	const every = 450 * time.Millisecond
 	if t.at.Sub(g.reachedAt) >= every {
-		reachable, err := g.scope.Parent.ReachableMemory()
+		reachable, err := g.ceiling.Memory()
 		if err != nil {
 			return err
 		}
@@ -192,12 +203,27 @@ func (g *gauge) follow(r *reach) (err error) {
 	return nil
 }
 
+// spare is a reading of [cgroup.SpareMemory].
+type spare struct {
+	memory grant.Bytes
+	err    error
+}
+
+// readBarred reads what is spare on the memory nodes that batch can't use, which is not for lending.
+func (g *gauge) readBarred(r *reach) error {
+	nodes := r.allMems.Without(r.mems)
+	if len(nodes) == 0 {
+		g.barred = spare{}
+	} else if s, ok := g.barring.Try(cgroup.OpenWithin, func() (s spare) { s.memory, s.err = cgroup.SpareMemory(nodes); return s }); ok {
+		g.barred = s
+	}
+	return g.barred.err
+}
+
 // sample fills in the readings of s.
 func (g *gauge) sample(s *host.Sample, found *Findings) error {
 	var t totals
-	// What is spare on the memory nodes that batch can't use is not for lending.
-	barred, err := cgroup.SpareMemory(found.reach.allMems.Without(found.reach.mems))
-	if err := cmp.Or(err, g.follow(&found.reach), g.readMemory(&t, -1), g.readCPU(&t), g.readSize(&t)); err != nil {
+	if err := cmp.Or(g.readBarred(&found.reach), g.follow(&found.reach), g.readMemory(&t, -1), g.readCPU(&t), g.readSize(&t)); err != nil {
 		return err
 	}
 	var servicesCPU time.Duration
@@ -217,7 +243,7 @@ func (g *gauge) sample(s *host.Sample, found *Findings) error {
 	s.At, s.Unix, s.Capacity = t.at, time.Now().Unix(), g.capacity
 	s.Unannounced = found.unannounced(s.Capacity)
 	s.OtherCPU, s.OtherMemory = g.otherCPU, max(0, t.rest()-servicesMemory)
-	s.OtherMemory += min(barred, max(0, g.capacity.Memory-t.rest()-t.batch.Used))
+	s.OtherMemory += min(g.barred.memory, max(0, g.capacity.Memory-t.rest()-t.batch.Used))
 	s.BatchCPU, s.BatchStalled, s.BatchMemory = g.batchCPU, g.batchStalled, t.batch.Used
 	if s.MemoryFloor = found.Floor.Memory; found.Floor.CountsActiveCache {
 		uncounted := t.node.ActiveCache

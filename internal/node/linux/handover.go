@@ -8,6 +8,8 @@ import (
 	"os"
 	"slices"
 
+	"sublet.example/sublet/internal/base/offload"
+	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/mono"
 )
@@ -59,6 +61,7 @@ func (i inherited) Find() (found Findings, _ error) {
 type keptServices struct {
 	finder
 	gate
+	searching offload.Call[error]
 }
 
 func newKeptServices(s site) *keptServices {
@@ -69,8 +72,8 @@ func newKeptServices(s site) *keptServices {
 
 // sample fills s by read, which is given the newest findings.
 func (k *keptServices) sample(s *host.Sample, floor Floor, read func(*host.Sample, *Findings) error) error {
-	if last := k.latest.Load(); mono.Now().Sub(last.at) >= findEvery || len(last.found.holds)+len(k.dir.holds()) > 0 {
-		_ = k.search() // Old findings will do: what they miss counts as the rest of the machine.
+	if last := k.latest.Load(); mono.Now().Sub(last.at) >= findEvery || k.searching.Outstanding() || len(last.found.holds)+len(k.dir.holds()) > 0 {
+		_, _ = k.searching.Try(cgroup.OpenWithin, k.search) // Old findings will do: what they miss counts as the rest of the machine.
 	}
 	found := k.latest.Load().found
 	found.Floor = floor

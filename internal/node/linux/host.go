@@ -95,6 +95,7 @@ func Open(cfg Config) (_ *Host, err error) {
 		return nil, err
 	}
 	h.checkLocal()
+	h.gauge.services.prepare(h.finder.latest.Load().found)
 	h.background.Go(func() { lookout.run(ctx, h.nudge) })
 	h.background.Go(func() { h.keepCheckingLocal(ctx) })
 	h.background.Go(func() { every(ctx, scratchEvery, func() { h.runner.CheckScratch(h.local.Load().disk) }) })
@@ -163,6 +164,7 @@ func (h *Host) adopt() (err error) {
 }
 
 func (h *Host) mayStart() error {
+	h.memory.awaitRoom()
 	if expiry := mono.Time(h.expiry.Load()); expiry != 0 && mono.Now() >= expiry {
 		return errors.New("the node's grant ran out before the container could start")
 	}

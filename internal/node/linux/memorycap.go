@@ -19,8 +19,9 @@ type memoryCap struct {
 	repairs *atomic.Uint64 // Limits that were found changed by another program.
 	memory  grant.Bytes    // What this process last wrote, to tell a repair from a change. Zero means nothing yet.
 
-	lowering chan error // Non-nil while the cap is being lowered in the background.
-	lowerErr error      // Of the last lowering.
+	lowering chan error                    // Non-nil while the cap is being lowered in the background.
+	raised   atomic.Pointer[chan struct{}] // Closed once a rise that waits for that has been written.
+	lowerErr error                         // Of the last lowering.
 }
 
 func (c *memoryCap) close() {
@@ -53,7 +54,7 @@ func (c *memoryCap) follow(want, used, claim, trimmed grant.Bytes, dying bool) e
 		go func() { done <- c.group.SetMemory(want) }()
 		return c.lowerErr
 	case want > is:
-		err = c.group.SetMemory(want)
+		err = c.limiter.RaiseMemory(want)
 	}
 	if c.memory, c.lowerErr = want, nil; err != nil {
 		c.memory = 0
@@ -95,13 +96,27 @@ func (c *memoryCap) lowered(err error) {
 // makeRoom raises the cap to at least claim, for a container that starts before the next step.
 func (c *memoryCap) makeRoom(claim grant.Bytes) error {
 	if c.isLowering() && c.memory < claim {
-		// Or it would land after the rise. This is rare: only a grant that fell and rose within a step.
-		c.lowered(<-c.lowering)
+		lowering, done, raised := c.lowering, make(chan error, 1), make(chan struct{})
+		c.lowering, c.memory = done, cgroup.WholePages(claim)
+		c.raised.Store(&raised)
+		go func() {
+			defer close(raised)
+			<-lowering // Or that would land after the rise.
+			done <- c.group.SetMemory(claim)
+		}()
+		return nil
 	}
 	is, err := c.limiter.Memory()
 	if err != nil || is >= claim {
 		return err
 	}
 	c.memory = 0
-	return c.group.SetMemory(claim)
+	return c.limiter.RaiseMemory(claim)
+}
+
+// awaitRoom returns once the cap has risen as makeRoom was last asked. Any goroutine may call it.
+func (c *memoryCap) awaitRoom() {
+	if raised := c.raised.Load(); raised != nil {
+		<-*raised
+	}
 }

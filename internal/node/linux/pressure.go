@@ -27,18 +27,13 @@ type pressure struct {
 	throttledUntil mono.Time
 }
 
-// count takes the kernel's total for the service at a path beneath parent, and returns ours.
-func (p *pressure) count(now mono.Time, raw time.Duration, parent cgroup.Group, where string) time.Duration {
+// count takes the kernel's total, and returns ours. It may ask for the service's [throttlesOf].
+func (p *pressure) count(now mono.Time, raw time.Duration, throttles func() (n int64, ok bool)) time.Duration {
 	waited, first := raw-p.raw, p.readAt == 0
-	if first || now >= p.throttledUntil && float64(waited) > notablePressure*float64(now.Sub(p.readAt)) {
-		n := parent.Child(where).ThrottlesWithin()
-		for above := path.Dir(where); above != "."; above = path.Dir(above) {
-			n += parent.Child(above).Throttles()
+	if !first && now >= p.throttledUntil && float64(waited) > notablePressure*float64(now.Sub(p.readAt)) {
+		if n, ok := throttles(); ok && n != p.throttles {
+			p.throttles, p.throttledUntil = n, now.Add(throttledFor)
 		}
-		if n != p.throttles && !first {
-			p.throttledUntil = now.Add(throttledFor)
-		}
-		p.throttles = n
 	}
 	if now < p.throttledUntil || first {
 		waited = 0
@@ -46,4 +41,13 @@ func (p *pressure) count(now mono.Time, raw time.Duration, parent cgroup.Group, 
 	ease(&p.share, waited, now.Sub(p.readAt), time.Second/3)
 	p.total, p.raw, p.readAt = p.total+waited, raw, now
 	return p.total
+}
+
+// throttlesOf counts the periods in which the service at a path beneath parent, or a group above it, ran out of its quota.
+func throttlesOf(parent cgroup.Group, where string) int64 {
+	n := parent.Child(where).ThrottlesWithin()
+	for above := path.Dir(where); above != "."; above = path.Dir(above) {
+		n += parent.Child(above).Throttles()
+	}
+	return n
 }

@@ -20,7 +20,7 @@ import (
 	"sublet.example/sublet/mono"
 )
 
-func TestMain(m *testing.M) { linuxtest.Main(m, nil) }
+func TestMain(m *testing.M) { linuxtest.Main(m, map[string]func([]string) int{"forker": forkerMain}) }
 
 // rig steps a real Host as an agent would, but leaves the decisions to the test.
 type rig struct {
@@ -28,6 +28,8 @@ type rig struct {
 	t     testing.TB
 	stop  func() // Kills the containers, and leaves.
 	leave func() // Closes the Host, as an agent that exits does.
+
+	onStepper chan func() // Calls to make on the goroutine that steps.
 
 	mu     sync.Mutex
 	h      *linux.Host
@@ -54,6 +56,7 @@ func open(t testing.TB, n *linuxtest.Node, rules ...linux.Rule) *rig {
 		t.Fatal(err)
 	}
 	r.step()
+	r.onStepper = make(chan func())
 	quit, done := make(chan struct{}), make(chan struct{})
 	go func() {
 		defer close(done)
@@ -61,6 +64,8 @@ func open(t testing.TB, n *linuxtest.Node, rules ...linux.Rule) *rig {
 			select {
 			case <-quit:
 				return
+			case f := <-r.onStepper:
+				f()
 			case <-time.After(host.Step / 4):
 				r.step()
 			}

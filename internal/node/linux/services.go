@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/offload"
 	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/mono"
@@ -28,12 +29,27 @@ type serviceSet struct {
 	found     *Findings // What list was last squared with.
 	list      []*service
 	instances uint64
+
+	opening  offload.Call[map[string]opened] // By cgroup.
+	counting offload.Call[throttleCount]
+}
+
+// opened is a service's files, and its throttles until then.
+type opened struct {
+	meter     *cgroup.Meter
+	throttles int64
+}
+
+type throttleCount struct {
+	cgroup string
+	n      int64
 }
 
 // service is one cgroup that holds a service.
 type service struct {
 	Found
 	listed  bool          // By the newest Findings.
+	untried bool          // Its files have not been opened since those, or since it was last read.
 	meter   *cgroup.Meter // Nil while it can't be read.
 	reading host.Service
 	readAt  mono.Time // Of the last true reading; zero if there has been none.
@@ -49,20 +65,18 @@ type service struct {
 // read appends each service's reading to out. It also returns the CPU time that they were seen to use since the last
 // call, and the memory that they are seen to hold. What it can't see of a service stays with the rest of the machine.
 func (set *serviceSet) read(now mono.Time, found *Findings, out []host.Service) (_ []host.Service, cpu time.Duration, memory grant.Bytes) {
-	fresh := found != set.found
-	if fresh {
+	if found != set.found {
 		set.square(found)
 	}
+	for _, s := range set.list {
+		set.readOne(now, s)
+	}
+	set.openAll(now, cgroup.OpenWithin)
 	set.list = slices.DeleteFunc(set.list, func(s *service) bool {
-		ok := s.read(now, set.parent)
-		lingering := s.readAt != 0 && now.Sub(s.readAt) < lingerFor
-		if !ok && s.listed && s.Cgroup != "" && (fresh || lingering) {
-			ok = set.open(now, s)
-		}
 		switch {
-		case ok:
+		case s.meter != nil:
 			cpu, memory = cpu+s.step, memory+s.working.used
-		case lingering:
+		case s.lingers(now):
 			s.reading.CPU = s.counted + time.Duration(s.rate*float64(now.Sub(s.readAt)))
 		case !s.listed:
 			return true
@@ -81,6 +95,12 @@ func (set *serviceSet) read(now mono.Time, found *Findings, out []host.Service) 
 	return out, cpu, memory
 }
 
+// prepare opens the services' files before the first step, which would not wait long for them.
+func (set *serviceSet) prepare(found *Findings) {
+	set.square(found)
+	set.openAll(mono.Now(), findingsLast)
+}
+
 // square takes in new findings. A service that they drop is read no more, and lingers.
 func (set *serviceSet) square(found *Findings) {
 	set.found = found
@@ -94,7 +114,7 @@ func (set *serviceSet) square(found *Findings) {
 			s = &service{}
 			set.list = append(set.list, s)
 		}
-		s.Found, s.listed = f, true
+		s.Found, s.listed, s.untried = f, true, true
 	}
 	for _, s := range set.list {
 		if !s.listed {
@@ -103,30 +123,75 @@ func (set *serviceSet) square(found *Findings) {
 	}
 }
 
-// open starts a new instance of a service, and takes its first reading.
-func (set *serviceSet) open(now mono.Time, s *service) bool {
-	group := set.parent.Child(s.Cgroup)
+func (s *service) lingers(now mono.Time) bool { return s.readAt != 0 && now.Sub(s.readAt) < lingerFor }
+
+// openAll starts a new instance of each service that has no meter, and takes its first reading.
+func (set *serviceSet) openAll(now mono.Time, within time.Duration) {
+	var due []string
+	for _, s := range set.list {
+		if s.meter == nil && s.listed && s.Cgroup != "" && (s.untried || s.lingers(now)) {
+			due = append(due, s.Cgroup)
+		}
+	}
+	if len(due) == 0 && !set.opening.Outstanding() {
+		return
+	}
+	parent := set.parent
+	all, _ := set.opening.Try(within, func() map[string]opened {
+		all := map[string]opened{}
+		for _, where := range due {
+			all[where] = openService(parent, where)
+		}
+		return all
+	})
+	defer closeAll(all)
+	for _, s := range set.list {
+		o, tried := all[s.Cgroup]
+		if !tried || s.meter != nil || !s.listed {
+			continue
+		}
+		delete(all, s.Cgroup)
+		next := service{Found: s.Found, listed: true, meter: o.meter, rate: s.rate, pressure: pressure{throttles: o.throttles}}
+		if s.untried = false; set.readOne(now, &next) {
+			set.instances++
+			next.reading.Instance = set.instances
+			*s = next
+		}
+	}
+}
+
+// openService returns no meter if the group can't be read.
+func openService(parent cgroup.Group, where string) opened {
+	group := parent.Child(where)
 	meter, err := group.Meter()
 	if err != nil {
-		return false
+		return opened{}
 	}
 	_ = meter.WatchPressure(group) // Pressure is a help, not a need. `sublet doctor` says when it is missing.
 	if meter.WatchProtection(group) != nil {
 		meter.Close()
-		return false
+		return opened{}
 	}
-	next := service{Found: s.Found, listed: true, meter: meter, rate: s.rate}
-	if !next.read(now, set.parent) {
-		return false
-	}
-	set.instances++
-	next.reading.Instance = set.instances
-	*s = next
-	return true
+	return opened{meter, throttlesOf(parent, where)}
 }
 
-// read takes a reading. If the group is gone or its counter was reset, it closes the meter.
-func (s *service) read(now mono.Time, parent cgroup.Group) (ok bool) {
+func closeAll(all map[string]opened) {
+	for _, o := range all {
+		if o.meter != nil {
+			o.meter.Close()
+		}
+	}
+}
+
+// throttles is [throttlesOf], unless that would keep the step waiting.
+func (set *serviceSet) throttles(where string) (n int64, ok bool) {
+	parent := set.parent
+	count, ok := set.counting.Try(cgroup.OpenWithin, func() throttleCount { return throttleCount{where, throttlesOf(parent, where)} })
+	return count.n, ok && count.cgroup == where
+}
+
+// readOne takes a reading. If the group is gone or its counter was reset, it closes the meter.
+func (set *serviceSet) readOne(now mono.Time, s *service) (ok bool) {
 	if s.step = 0; s.meter == nil {
 		return false
 	}
@@ -153,7 +218,7 @@ func (s *service) read(now mono.Time, parent cgroup.Group) (ok bool) {
 		s.rate += min(1, span.Seconds()) * (float64(s.step)/float64(span) - s.rate)
 	}
 	s.readAt, s.trueCPU, s.counted = now, cpu, s.counted+s.step
-	s.reading.CPU, s.reading.Stalled = s.counted, s.pressure.count(now, stalled, parent, s.Cgroup)
+	s.reading.CPU, s.reading.Stalled = s.counted, s.pressure.count(now, stalled, func() (int64, bool) { return set.throttles(s.Cgroup) })
 	s.reading.Memory = s.working.count(now, &memory, s.Request.Memory)
 	return true
 }
@@ -174,6 +239,7 @@ func (s *service) close() {
 }
 
 func (set *serviceSet) close() {
+	set.opening.Abandon(closeAll)
 	for _, s := range set.list {
 		s.close()
 	}

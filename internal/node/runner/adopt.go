@@ -31,6 +31,7 @@ func (r *Runner) adoptRunning() error {
 		case err != nil:
 			return fmt.Errorf("adopting container %s: %w", id, err)
 		}
+		_ = t.openMeter()                 // The group of a container that has ended may be gone.
 		oom, _ := t.group.WatchOOM(r.oom) // Its group may be gone, and then its end is marked.
 		if t.record.OwnNetwork && waiter != nil {
 			r.network.Adopt(waiter)

@@ -2,7 +2,13 @@
 
 package runner
 
-import "golang.org/x/sys/unix"
+import (
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"sublet.example/sublet/internal/node/host"
+)
 
 // Batch's threads are SCHED_IDLE, on top of their cgroup's cpu.idle. The kernel then never counts one as hot in its core's
 // cache, and moves it to an empty core sooner, which gives a lone thread a tenth more. But services wake on the core of such
@@ -21,8 +27,17 @@ func setPolicy(thread int, policy uint32) {
 	_ = unix.SchedSetAttr(thread, &unix.SchedAttr{Policy: policy}, 0)
 }
 
-// setPolicy changes the container's present threads. New ones inherit it.
-func (t *task) setPolicy(policy uint32) {
+// listing lets one goroutine at a time list a container's threads, so a wait for the cgroup file system ties up one thread.
+var listing sync.Mutex
+
+// keepPolicy gives the container's present threads the policy that it should have. New ones inherit it. It may block.
+func (t *task) keepPolicy() {
+	listing.Lock()
+	defer listing.Unlock()
+	var policy uint32 = unix.SCHED_IDLE
+	if t.weighted.Load() || t.snapshot().Phase >= host.Dying {
+		policy = unix.SCHED_NORMAL
+	}
 	threads, _ := t.group.Threads() // A group that is gone has none.
 	for _, thread := range threads {
 		setPolicy(thread, policy)

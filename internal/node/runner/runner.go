@@ -19,6 +19,7 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/offload"
 	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/host"
@@ -346,27 +347,12 @@ func (r *Runner) ReadLog(id container.ID, output container.Output, offset int64)
 // closeWithin is how long Close waits for the starts under way, and then for the store.
 const closeWithin = 5 * time.Second
 
-// finishes reports whether f returns within closeWithin.
-func finishes(f func()) bool {
-	done := make(chan struct{})
-	go func() {
-		f()
-		close(done)
-	}()
-	select {
-	case <-done:
-		return true
-	case <-time.After(closeWithin):
-		return false
-	}
-}
-
 // Close waits until the containers that are Gone are cleaned up after, and reports whether no other is left.
 // Any other runs on, and this process goes on watching it, so the process must exit before another Runner opens.
 func (r *Runner) Close() (empty bool) {
 	r.stop()
 	r.sweepers.close()
-	finishes(r.starting.Wait) // The next agent would report those lost that had not got far enough to be adopted.
+	offload.Within(closeWithin, r.starting.Wait) // The next agent would report those lost that had not got far enough to be adopted.
 	var gone []chan struct{}
 	for t, tidied := range r.tidied {
 		if t.snapshot().Phase == host.Gone {
@@ -382,7 +368,7 @@ func (r *Runner) Close() (empty bool) {
 	}
 	if r.cfg.Store == nil {
 		tidy()
-	} else if !finishes(tidy) { // The next agent goes on with it.
+	} else if !offload.Within(closeWithin, tidy) { // The next agent goes on with it.
 		return false
 	}
 	if empty = len(gone) == len(r.tidied); empty {

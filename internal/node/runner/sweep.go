@@ -158,6 +158,7 @@ type sweepers struct {
 	closed  context.Context
 	stop    context.CancelFunc
 	alive   sync.WaitGroup
+	forking sync.Mutex // A fork that blocks keeps one of the runtime's few processors.
 
 	mu   sync.Mutex
 	idle []*sweeper
@@ -231,14 +232,17 @@ func (all *sweepers) start() (*sweeper, error) {
 	cmd.Dir, cmd.Env = "/", []string{"GOMAXPROCS=1"}
 	jobs, jobsErr := cmd.StdinPipe()
 	results, resultsErr := cmd.StdoutPipe()
-	if err := cmp.Or(jobsErr, resultsErr, cmd.Start()); err != nil {
+	all.forking.Lock()
+	err := cmp.Or(jobsErr, resultsErr, cmd.Start())
+	all.forking.Unlock()
+	if err != nil {
 		all.alive.Done()
 		return nil, err
 	}
 	pid := cmd.Process.Pid
 	group := all.at.Batch.Leaf(sweeperPrefix + strconv.Itoa(pid))
 	// The agent moves it. If it moved itself, it would get idle priority while it held the lock that every fork needs.
-	err := cmp.Or(os.WriteFile(fmt.Sprintf("/proc/%d/oom_score_adj", pid), []byte("1000"), 0),
+	err = cmp.Or(os.WriteFile(fmt.Sprintf("/proc/%d/oom_score_adj", pid), []byte("1000"), 0),
 		group.Make(), group.Join(all.at.Batch, pid))
 	dismissed, dismiss := context.WithCancel(all.closed)
 	context.AfterFunc(dismissed, func() {

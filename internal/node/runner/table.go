@@ -11,6 +11,7 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/offload"
 	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/mono"
@@ -90,7 +91,7 @@ func (b *Table) Claim() (claim grant.Bytes, dying bool) {
 	return claim, dying
 }
 
-// adopt returns the task that a folder describes, and its waiter if that still runs.
+// adopt returns the task that a folder describes, and its waiter if that still runs. It may block, and changes nothing in the Table.
 func (b *Table) adopt(id container.ID) (*task, *Process, error) {
 	r, err := readRecord(b.at.folder(id).path(recordFile))
 	if err != nil {
@@ -101,7 +102,6 @@ func (b *Table) adopt(id container.ID) (*task, *Process, error) {
 		return nil, nil, err
 	}
 	t := newTask(b.at, r)
-	_ = t.openMeter() // The group of a container that has ended may be gone.
 	if m, ok := t.folder.mark(killedFile); ok {
 		t.advance(host.Dying, m.At, m.End)
 		t.doom() // Its killer may have died between the mark and the signal.
@@ -118,6 +118,17 @@ type Follower struct {
 	outputs map[container.ID]heldOutput
 	// listed is when the folder of containers had last changed, as of a listing that took in all of them.
 	listed time.Time
+
+	adopting  offload.Call[[]adoption]
+	metering  offload.Call[any]
+	unmetered []*task
+}
+
+// adoption is the outcome of [Table.adopt].
+type adoption struct {
+	task   *task
+	waiter *Process
+	err    error
 }
 
 // Follow returns an empty Follower. Call Refresh.
@@ -128,6 +139,7 @@ func Follow(at Layout) *Follower {
 // Refresh takes in the containers that were started or forgotten since its last call.
 func (f *Follower) Refresh() error {
 	const granularity = 50 * time.Millisecond // Of a file's times, with room to spare.
+	defer f.openMeters()
 	began := time.Now()
 	info, unknown := os.Stat(f.at.containers())
 	if unknown == nil && info.ModTime().Equal(f.listed) {
@@ -142,16 +154,27 @@ func (f *Follower) Refresh() error {
 			f.unfollow(t)
 		}
 	}
-	var errs []error
-	for _, id := range ids {
-		if f.byID[id] == nil {
-			errs = append(errs, f.follow(id))
-		}
-	}
-	if f.listed = (time.Time{}); unknown == nil && len(f.tasks) == len(ids) && began.Sub(info.ModTime()) > granularity {
+	err = f.follow(slices.DeleteFunc(slices.Clone(ids), func(id container.ID) bool { return f.byID[id] != nil }))
+	if f.listed = (time.Time{}); unknown == nil && len(f.tasks) == len(ids) && !f.adopting.Outstanding() && began.Sub(info.ModTime()) > granularity {
 		f.listed = info.ModTime()
 	}
-	return errors.Join(errs...)
+	return err
+}
+
+// openMeters comes apart from follow, so that a container can be killed while the cgroup file system is locked.
+func (f *Follower) openMeters() {
+	if f.metering.Outstanding() {
+		f.metering.Try(0, nil)
+	}
+	if tasks := f.unmetered; len(tasks) > 0 && !f.metering.Outstanding() {
+		f.unmetered = nil
+		f.metering.Try(cgroup.OpenWithin, func() any {
+			for _, t := range tasks {
+				_ = t.openMeter() // The group of a container that has ended may be gone.
+			}
+			return nil
+		})
+	}
 }
 
 func (f *Follower) unfollow(t *task) {
@@ -162,6 +185,13 @@ func (f *Follower) unfollow(t *task) {
 
 // Close lets go of the containers' output.
 func (f *Follower) Close() {
+	f.adopting.Abandon(func(late []adoption) {
+		for _, a := range late {
+			if a.waiter != nil {
+				a.waiter.Close()
+			}
+		}
+	})
 	for len(f.tasks) > 0 {
 		f.unfollow(f.tasks[0])
 	}
@@ -180,30 +210,42 @@ func (f *Follower) End(id container.ID) container.End {
 // Absent reports whether the machine has neither a record nor a process of a container.
 func (f *Follower) Absent(id container.ID) bool {
 	pids, err := f.at.group(id).Processes()
-	return f.byID[id] == nil && len(pids) == 0 && (err == nil || errors.Is(err, fs.ErrNotExist))
+	return f.byID[id] == nil && !f.adopting.Outstanding() && len(pids) == 0 && (err == nil || errors.Is(err, fs.ErrNotExist))
 }
 
 // Idle reports whether every container is Gone, and an agent has read all its output.
 func (f *Follower) Idle() bool {
-	return !slices.ContainsFunc(f.tasks, func(t *task) bool {
+	return !f.adopting.Outstanding() && !slices.ContainsFunc(f.tasks, func(t *task) bool {
 		return t.snapshot().Phase != host.Gone || f.outputs[t.record.ID].unread()
 	})
 }
 
-func (f *Follower) follow(id container.ID) error {
-	t, waiter, err := f.adopt(id)
-	if errors.Is(err, fs.ErrNotExist) { // It is still being started, or is being forgotten.
+func (f *Follower) follow(ids []container.ID) error {
+	if len(ids) == 0 && !f.adopting.Outstanding() {
 		return nil
-	} else if err != nil {
-		return err
 	}
-	f.add(t)
-	f.outputs[id] = holdOutput(t.folder)
-	go func() {
-		t.await(f.at, waiter)
-		t.finish(t.snapshot().End) // Only an agent works out and reports the end.
-	}()
-	return nil
+	// A container's PID may have passed to a process whose birth can't be read, since it is throttled in an execve.
+	adopted, _ := f.adopting.Try(cgroup.OpenWithin, func() (all []adoption) {
+		for _, id := range ids {
+			t, waiter, err := f.adopt(id)
+			all = append(all, adoption{t, waiter, err})
+		}
+		return all
+	})
+	var errs []error
+	for _, a := range adopted {
+		if t := a.task; a.err == nil {
+			f.add(t)
+			f.outputs[t.record.ID], f.unmetered = holdOutput(t.folder), append(f.unmetered, t)
+			go func() {
+				t.await(f.at, a.waiter)
+				t.finish(t.snapshot().End) // Only an agent works out and reports the end.
+			}()
+		} else if !errors.Is(a.err, fs.ErrNotExist) { // Or it is still being started, or is being forgotten.
+			errs = append(errs, a.err)
+		}
+	}
+	return errors.Join(errs...)
 }
 
 // listIDs returns the names in a folder, in order.

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/node/cgroup"
@@ -27,6 +28,8 @@ type task struct {
 	limits   host.ContainerLimits
 	standing turn
 	denial   denial
+
+	weighted atomic.Bool // Its threads are to have the normal policy.
 
 	mu        sync.Mutex
 	state     host.Container
@@ -99,8 +102,7 @@ func (t *task) closeMeterLocked() {
 	t.meter, t.pause.quota = nil, nil
 }
 
-// hasGroup reports whether the container's group is there. A step must not look for one that is not: the kernel would
-// have it wait for every start and removal that is under way.
+// hasGroup reports whether the container's group is there.
 func (t *task) hasGroup() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -13,6 +13,7 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/offload"
 	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/mono"
@@ -209,8 +210,10 @@ func (t *task) execute(at Layout, waiter *Process) {
 		t.hold(true)
 	}
 	go t.stopSweep()
-	t.setPolicy(unix.SCHED_NORMAL)
-	t.group.Drain(at.Dying, moveWithin)
+	offload.Within(moveWithin, func() {
+		t.keepPolicy()
+		t.group.Drain(at.Dying, moveWithin)
+	})
 	waiter.Signal(unix.SIGKILL)
 	t.mu.Lock()
 	t.teardown.killedAt = mono.Now()

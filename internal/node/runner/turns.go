@@ -7,9 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/offload"
 	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/mono"
@@ -40,6 +39,7 @@ type turns struct {
 	at      mono.Time // Of the last round.
 	need    Need
 	wanting []*task // Reused.
+	asking  offload.Call[map[*task]int]
 }
 
 // turn is one container's standing.
@@ -88,10 +88,14 @@ func (b *Table) TakeTurns(now mono.Time, supply Supply) Need {
 		case !t.readTurn(now):
 		case paused:
 			t.denial.seen.add(now, span.Seconds())
-		case t.wantsMore(now, span):
+		default:
 			q.wanting = append(q.wanting, t)
-			q.need.add(now, t)
 		}
+	}
+	trying := q.ask(now, span)
+	q.wanting = slices.DeleteFunc(q.wanting, func(t *task) bool { return !t.wantsMore(now, span, trying) })
+	for _, t := range q.wanting {
+		q.need.add(now, t)
 	}
 	q.count(now, span.Seconds())
 	if supply.Quota > 0 {
@@ -123,12 +127,12 @@ func (t *task) applyTurn(now mono.Time, weighted bool) {
 	s := &t.standing
 	switch due := weighted && now.Sub(s.normalAt) >= askEvery; {
 	case !due && (weighted || s.normalAt == 0), !t.hasGroup(), t.snapshot().Phase >= host.Dying:
-	case weighted:
-		s.normalAt = now
-		t.setPolicy(unix.SCHED_NORMAL)
 	default:
-		s.normalAt = 0
-		t.setPolicy(unix.SCHED_IDLE)
+		if s.normalAt = 0; weighted {
+			s.normalAt = now
+		}
+		t.weighted.Store(weighted)
+		go t.keepPolicy()
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -191,17 +195,42 @@ func (t *task) readTurn(now mono.Time) bool {
 	return running && counted
 }
 
+// ask counts the threads that are trying to run, in those containers that got little and are due to be asked.
+func (q *turns) ask(now mono.Time, span time.Duration) map[*task]int {
+	var due []*task
+	for _, t := range q.wanting {
+		if now >= t.standing.askAt && !t.ranAmply(span) {
+			due = append(due, t)
+		}
+	}
+	if len(due) == 0 && !q.asking.Outstanding() {
+		return nil
+	}
+	trying, _ := q.asking.Try(cgroup.OpenWithin, func() map[*task]int { // Until it comes, the last answers stand.
+		trying := map[*task]int{}
+		for _, t := range due {
+			trying[t] = runnable(t.group)
+		}
+		return trying
+	})
+	return trying
+}
+
+func (t *task) ranAmply(span time.Duration) bool {
+	return t.standing.used >= ampleSpeed*span.Seconds()*t.record.Request.CPU.Cores()
+}
+
 // wantsMore reports whether the container takes part in this round. One that got little must show that it was trying to run.
-func (t *task) wantsMore(now mono.Time, span time.Duration) bool {
+func (t *task) wantsMore(now mono.Time, span time.Duration, trying map[*task]int) bool {
 	s := &t.standing
 	if s.used > float64(s.most)*span.Seconds()*1.1 { // It has more threads by now.
 		s.most = 0
 	}
-	if s.used >= ampleSpeed*span.Seconds()*t.record.Request.CPU.Cores() {
+	if t.ranAmply(span) {
 		return true
 	}
-	if now >= s.askAt {
-		switch threads := runnable(t.group); {
+	if threads, asked := trying[t]; asked {
+		switch {
 		case threads > 0:
 			s.threads, s.most, s.askAt = threads, max(s.most, threads), now.Add(askEvery)
 		case s.threads > 0 && !s.doubted: // It may only be between two pieces of work, so it is asked again.

@@ -199,7 +199,11 @@ func (t *task) readTurn(now mono.Time) bool {
 func (q *turns) ask(now mono.Time, span time.Duration) map[*task]int {
 	var due []*task
 	for _, t := range q.wanting {
-		if now >= t.standing.askAt && !t.ranAmply(span) {
+		s := &t.standing
+		if s.most > 0 && s.used > float64(s.most)*span.Seconds()*1.1 { // It has more threads by now, or its counter was read late.
+			s.most, s.askAt = 0, now
+		}
+		if now >= s.askAt && !t.ranAmply(span) {
 			due = append(due, t)
 		}
 	}
@@ -223,9 +227,6 @@ func (t *task) ranAmply(span time.Duration) bool {
 // wantsMore reports whether the container takes part in this round. One that got little must show that it was trying to run.
 func (t *task) wantsMore(now mono.Time, span time.Duration, trying map[*task]int) bool {
 	s := &t.standing
-	if s.used > float64(s.most)*span.Seconds()*1.1 { // It has more threads by now.
-		s.most = 0
-	}
 	if t.ranAmply(span) {
 		return true
 	}

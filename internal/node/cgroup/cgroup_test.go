@@ -142,7 +142,7 @@ func TestAQuotaIsNeverMaxNorUnderTheKernelsLeast(t *testing.T) {
 }
 
 func TestWithoutCPUIdleBatchGetsTheLowestWeight(t *testing.T) {
-	g := tree(t, map[string]string{"cpu.weight": "100\n", "cpu.max": "max 100000\n", "memory.max": "max\n"})
+	g := tree(t, map[string]string{"cpu.weight": "100\n", "cpu.max": "max 100000\n", "memory.max": "max\n", "memory.high": "max\n"})
 	l, err := g.Limiter()
 	if err != nil {
 		t.Fatal(err)

@@ -8,18 +8,24 @@ import "sublet.example/sublet/grant"
 const NoHigh grant.Bytes = unlimited
 
 // MemoryHigh returns the memory.high of a v2 group.
-func (g Group) MemoryHigh() (grant.Bytes, error) {
+func (l *Limiter) MemoryHigh() (grant.Bytes, error) {
 	var n int64
-	err := readNumbers(g.path(Memory, "", "memory.high"), &n)
+	err := l.high.numbers(&n)
 	return grant.Bytes(n), err
 }
 
 // SetMemoryHigh has a v2 group drop its cache to stay under a line, and wait there if it has no more. That never kills.
 // Below present use the call itself drops cache, which takes time.
 func (g Group) SetMemoryHigh(high grant.Bytes) error {
-	value := "max"
-	if high != NoHigh {
-		value = itoa(int64(high))
+	return write(g.path(Memory, "", "memory.high"), highText(high))
+}
+
+// RaiseMemoryHigh is [Group.SetMemoryHigh] for a line that is no lower than the one in force, which takes no time.
+func (l *Limiter) RaiseMemoryHigh(high grant.Bytes) error { return l.high.write(highText(high)) }
+
+func highText(high grant.Bytes) string {
+	if high == NoHigh {
+		return "max"
 	}
-	return write(g.path(Memory, "", "memory.high"), value)
+	return itoa(int64(high))
 }

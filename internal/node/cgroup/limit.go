@@ -91,9 +91,9 @@ func (g Group) Limits() (grant.Resources, error) {
 // goroutine at a time.
 type Limiter struct {
 	QuotaFile
-	v2                   bool
-	idle, weight, memory file
-	hasIdle              bool
+	v2                         bool
+	idle, weight, memory, high file
+	hasIdle                    bool
 }
 
 // Limiter opens g's limits.
@@ -107,6 +107,9 @@ func (g Group) limiter(mode int) (*Limiter, error) {
 	}
 	err = cmp.Or(err, l.weight.openFor(mode, g.path(CPU, "cpu.shares", "cpu.weight")), l.open(g, mode),
 		l.memory.openFor(mode, g.path(Memory, "memory.limit_in_bytes", "memory.max")))
+	if g.V2 && mode == unix.O_RDWR {
+		err = cmp.Or(err, l.high.openFor(mode, g.path(Memory, "", "memory.high")))
+	}
 	if err != nil {
 		l.Close()
 		return nil, err
@@ -119,7 +122,7 @@ func (l *Limiter) Close() {
 	if l == nil {
 		return
 	}
-	for _, f := range []*file{&l.time, &l.period, &l.idle, &l.weight, &l.memory} {
+	for _, f := range []*file{&l.time, &l.period, &l.idle, &l.weight, &l.memory, &l.high} {
 		f.close()
 	}
 }

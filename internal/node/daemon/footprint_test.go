@@ -4,8 +4,6 @@ package daemon
 
 import (
 	"fmt"
-	"os/exec"
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -22,12 +20,8 @@ import (
 // and then through 20,000 short ones. Run it as root, with -benchtime=1x.
 func BenchmarkFootprint(b *testing.B) {
 	const steady, short, atOnce, window = 100, 20_000, 16, 30 * time.Second
-	bin := b.TempDir()
-	if out, err := exec.Command("go", "build", "-o", bin+"/", "../../../cmd/...").CombinedOutput(); err != nil {
-		b.Fatalf("%v: %s", err, out)
-	}
 	c := newCluster(b, 1<<10, "--cpus=", "--memory=0", "--services=cgroup=web-* cpu=0.01 memory=16Mi")
-	c.command = slices.Replace(c.command, 0, 1, filepath.Join(bin, "sublet"), "agent", "--log-level=warn")
+	c.use(shipped(b))
 	if err := c.Scope.Parent.SetMemory(1 << 40); err != nil {
 		b.Fatal(err)
 	}

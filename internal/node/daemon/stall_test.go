@@ -30,7 +30,7 @@ func BenchmarkStalls(b *testing.B) {
 	var silences [2][nodes]time.Duration
 	var starts [nodes]int
 	for i := range nodes {
-		c := newCluster(b, 1, "--services=cgroup=web cpu=0.1 memory=64Mi")
+		c := newCluster(b, 1, "--services=cgroup=web* cpu=0.1 memory=64Mi")
 		c.launch()
 		web := c.Service("web", "spin", "spin", "spin", "say")
 		web.Heard()
@@ -52,6 +52,7 @@ func BenchmarkStalls(b *testing.B) {
 }
 
 func (c *cluster) churn(ctx context.Context, service int) (started int) {
+	defer c.signal(service, syscall.SIGSTOP)
 	for n := 0; ctx.Err() == nil; {
 		c.signal(service, syscall.SIGSTOP)
 		for until, burst := started+20, time.Now(); started < until && time.Since(burst) < 8*time.Second; n++ {

@@ -24,7 +24,7 @@ type cacheCap struct {
 }
 
 // follow moves the cap to what trimmedCap returned.
-func (c *cacheCap) follow(batch cgroup.Group, trimmed, used grant.Bytes) error {
+func (c *cacheCap) follow(batch cgroup.Group, limiter *cgroup.Limiter, trimmed, used grant.Bytes) error {
 	if c.lowering != nil {
 		select {
 		case err := <-c.lowering:
@@ -35,7 +35,7 @@ func (c *cacheCap) follow(batch cgroup.Group, trimmed, used grant.Bytes) error {
 			return nil
 		}
 	}
-	is, err := batch.MemoryHigh()
+	is, err := limiter.MemoryHigh()
 	if err != nil {
 		return err
 	}
@@ -49,7 +49,7 @@ func (c *cacheCap) follow(batch cgroup.Group, trimmed, used grant.Bytes) error {
 		c.lowering = done
 		go func() { done <- batch.SetMemoryHigh(want) }()
 	case want > is:
-		return batch.SetMemoryHigh(want)
+		return limiter.RaiseMemoryHigh(want)
 	}
 	return nil
 }

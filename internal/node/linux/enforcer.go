@@ -157,7 +157,7 @@ func (e *enforcer) Enforce(l host.Limits) error {
 	trimmed := e.trimmed(l.Cache, last.batch)
 	hard, cacheErr := trimmed, error(nil)
 	if e.memory.group.V2 {
-		hard, cacheErr = never, e.cache.follow(e.memory.group, trimmed, last.batch.Used)
+		hard, cacheErr = never, e.cache.follow(e.memory.group, e.memory.limiter, trimmed, last.batch.Used)
 	}
 	memoryErr := e.memory.follow(l.Memory+e.stray, last.batch.Used, claim+e.stray, hard, dying)
 	if trimmed < l.Memory+e.stray { // The cap must rise before growth has pushed out all the cache.

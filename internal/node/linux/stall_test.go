@@ -45,7 +45,7 @@ func TestAStepOpensNoFile(t *testing.T) {
 	n := newNode(t, 1)
 	r := open(t, n, linux.Rule{Cgroup: "web*"})
 	r.load("hungry", 64*grant.MiB, "spin")
-	r.load("growing", 512*grant.MiB, "say=ready", "await="+n.File("grow"), "grow=400Mi")
+	r.load("growing", 256*grant.MiB, "say=ready", "await="+n.File("grow"), "grow=200Mi")
 	refused := make(chan error)
 	r.onStepper <- func() { refused <- refuseOpens() }
 	if err := <-refused; err != nil {

@@ -76,8 +76,8 @@ func Hold(runBase string, start Start) error {
 	}
 	defer os.Remove(file)
 	for ; mono.Now().Sub(start.Since) < host.LongestHold-holdPoll; time.Sleep(holdPoll) {
-		if _, err := os.Lstat(file); err != nil {
-			return nil // It has been let go.
+		if _, err := os.Lstat(file); err != nil || !site.lent() {
+			return nil // It has been let go, or the keeper has ended batch and left.
 		}
 	}
 	return ErrNotCleared

@@ -142,6 +142,25 @@ func TestTheKeeperLetsAStartGoWhileTheAgentIsDead(t *testing.T) {
 	open(t, n) // It removes the container.
 }
 
+// Once its agent has been away for 3 s, a keeper that the agent started leaves as soon as batch is gone.
+func TestAStartGoesAheadWhenTheKeeperHasEndedBatchAndLeft(t *testing.T) {
+	n := newNode(t, 1)
+	place(t, n, "web-0") // It may want every core, so the keeper would hold the start for a while after the kills.
+	r := open(t, n, linux.Rule{Cgroup: "web-*", Request: grant.Resources{CPU: grant.Core, Memory: linuxtest.Memory}})
+	r.load("batch", 64*grant.MiB)
+	r.leave()
+	defer func() { open(t, n) }() // It removes the container.
+	time.Sleep(3500 * time.Millisecond)
+	select {
+	case err := <-holdPatiently(n, linux.Start{Group: place(t, n, "web-1")}):
+		if err != nil {
+			t.Error(err)
+		}
+	case <-time.After(linuxtest.Patience / 2):
+		t.Error("the start still waits, on a node with no batch")
+	}
+}
+
 func TestANewCgroupWakesTheAgentBeforeTheNextSearch(t *testing.T) {
 	n := newNode(t, 1)
 	r := open(t, n, linux.Rule{Unit: "web@*.service", Request: webRequest})

@@ -25,8 +25,8 @@ import (
 )
 
 const (
-	// sweeperPrefix starts the name of a sweeper's group in batch.
-	sweeperPrefix = "collapse-"
+	// SweeperPrefix starts the name of a sweeper's group in batch.
+	SweeperPrefix = "collapse-"
 	// sweeperRests is how long a sweeper with nothing to do is kept. Starting one takes a move between cgroups.
 	sweeperRests = 10 * time.Second
 	// blockedFor is the time between looks at whether a sweeper waits for its container.
@@ -240,7 +240,7 @@ func (all *sweepers) start() (*sweeper, error) {
 		return nil, err
 	}
 	pid := cmd.Process.Pid
-	group := all.at.Batch.Leaf(sweeperPrefix + strconv.Itoa(pid))
+	group := all.at.Batch.Leaf(SweeperPrefix + strconv.Itoa(pid))
 	// The agent moves it. If it moved itself, it would get idle priority while it held the lock that every fork needs.
 	err = cmp.Or(os.WriteFile(fmt.Sprintf("/proc/%d/oom_score_adj", pid), []byte("1000"), 0),
 		group.Make(), group.Join(all.at.Batch, pid))
@@ -273,7 +273,7 @@ func (s *sweeper) do(job *collapse.Job, weight grant.MilliCPU) (result collapse.
 
 // dismissSweepers kills those of an agent that is silent.
 func dismissSweepers(at Layout) {
-	for _, name := range slices.DeleteFunc(at.Batch.Children(), func(name string) bool { return !strings.HasPrefix(name, sweeperPrefix) }) {
+	for _, name := range slices.DeleteFunc(at.Batch.Children(), func(name string) bool { return !strings.HasPrefix(name, SweeperPrefix) }) {
 		killGroup(at.Batch.Leaf(name), at.Dying)
 	}
 }

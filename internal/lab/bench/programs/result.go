@@ -34,6 +34,7 @@ type Result struct {
 type Cores struct {
 	Services float64 `json:"services"`
 	Batch    float64 `json:"batch"`
+	Missed   Missed  `json:"missed"`
 }
 
 // Answer is how one service did. Latency counts from when a request was due to be sent.
@@ -53,7 +54,10 @@ type second struct {
 	Stolen    float64   `json:"stolen"`
 	Quota     float64   `json:"quota"`
 	Tasks     int       `json:"tasks"`
-	Pressure  []float64 `json:"pressure"` // For each service, as the next is.
+	Lent      lent      `json:"lent"`
+	Missed    Missed    `json:"missed"`
+	Kills     []string  `json:"kills,omitempty"` // The reason for each.
+	Pressure  []float64 `json:"pressure"`        // For each service, as the next is.
 	P99       []float64 `json:"p99_ms"`
 }
 
@@ -71,6 +75,7 @@ func (f finish) shareWithin(from, to time.Duration) float64 {
 // account fills in what the seconds and the finished tasks show.
 func (r *Result) account(o *Options, worthOf func(kind string) time.Duration) {
 	var idle, used, worth float64
+	var missed [phases]Missed
 	for _, s := range r.seconds {
 		phase, counts := o.phaseAt(time.Duration(s.At) * time.Second)
 		if !counts {
@@ -81,6 +86,7 @@ func (r *Result) account(o *Options, worthOf func(kind string) time.Duration) {
 			level, span = &r.Step, o.Phase.Seconds()
 		}
 		level.Services, level.Batch = level.Services+s.Services/span, level.Batch+s.Batch/span
+		missed[phase].add(s.Missed, 1)
 		idle, used, r.Stolen = idle+o.Node.CPU.Cores()-s.Services, used+s.Batch, max(r.Stolen, s.Stolen)
 	}
 	for _, f := range r.finished {
@@ -89,6 +95,9 @@ func (r *Result) account(o *Options, worthOf func(kind string) time.Duration) {
 			r.Finished++
 		}
 	}
+	r.Ordinary.Missed.add(missed[before], 1/idle)
+	r.Ordinary.Missed.add(missed[after], 1/idle)
+	r.Step.Missed.add(missed[step], 1/idle)
 	r.Harvest, r.Unused, r.Wasted = worth/idle, 1-used/idle, (used-worth)/idle
 }
 
@@ -126,7 +135,7 @@ func p99(list []time.Duration) float64 {
 
 func milliseconds(d time.Duration) float64 { return float64(d) / float64(time.Millisecond) }
 
-// Print writes a table with a row for each run.
+// Print writes two tables with a row for each run: what it got, and what it missed.
 func Print(w io.Writer, results []Result) error {
 	if len(results) == 0 {
 		return nil
@@ -147,5 +156,9 @@ func Print(w io.Writer, results []Result) error {
 		}
 		table.Row(append(row, two(r.Stolen))...)
 	}
-	return table.Print(w)
+	if err := table.Print(w); err != nil {
+		return err
+	}
+	fmt.Fprintln(w)
+	return printMissed(w, results)
 }

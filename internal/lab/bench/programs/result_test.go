@@ -60,3 +60,19 @@ func TestContendersAreRead(t *testing.T) {
 		}
 	}
 }
+
+func TestIdleCPUIsBlamedOnWhatHeldBatchBack(t *testing.T) {
+	for name, c := range map[string]struct {
+		moment
+		want Missed
+	}{
+		"a limit under the grant": {moment{throttled: true, quota: 2, lent: lent{Target: 1, Allocated: 3}}, Missed{Margin: 1.75}},
+		"the grant":               {moment{throttled: true, quota: 3, lent: lent{Target: 3, Allocated: 2}}, Missed{Grant: 1.75}},
+		"no throttle":             {moment{quota: 4, lent: lent{Target: 4, Allocated: 3.5, Paused: 1}}, Missed{Paused: 0.5, Unfilled: 0.25, Threads: 1}},
+	} {
+		c.capacity, c.services, c.batch, c.overhead, c.want.Overhead = 8, 4, 2, 0.25, 0.25
+		if got := c.missed(); got != c.want {
+			t.Errorf("%s: got %+v, want %+v", name, got, c.want)
+		}
+	}
+}

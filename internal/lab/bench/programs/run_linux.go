@@ -9,10 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"sublet.example/sublet/internal/lab/bench/metal"
 	"sublet.example/sublet/internal/node/cgroup"
-	"sublet.example/sublet/internal/node/host"
-	"sublet.example/sublet/internal/node/linux"
 	"sublet.example/sublet/mono"
 )
 
@@ -58,7 +55,7 @@ func (r *rig) run(ctx context.Context, c Contender) (result Result, err error) {
 		}
 	}
 
-	origin := mono.Now().Add(settle)
+	origin := mono.Now().Add(time.Second + settle) // The watch begins a second early.
 	latencies := make([][][]time.Duration, len(r.services))
 	var seconds []second
 	all, running := errgroup.WithContext(ctx)
@@ -99,37 +96,3 @@ func (r *rig) trace(c Contender, seconds []second, latencies [][][]time.Duration
 }
 
 func (r *rig) batchGroup() cgroup.Group { return r.node.Parent.Child(r.node.Scope.Name) }
-
-// watch reads the node's counters each second.
-func (r *rig) watch(ctx context.Context, origin mono.Time, span time.Duration) (seconds []second, err error) {
-	observer, err := linux.Observe(ctx, r.node.Scope, nil)
-	if err != nil {
-		return nil, err
-	}
-	defer observer.Close()
-	intruders := metal.Intruders{CPUs: r.node.Cores()}
-	var sample, last host.Sample
-	used, stalled := make([]time.Duration, len(r.services)), make([]time.Duration, len(r.services))
-	for at := time.Duration(0); at <= span && ctx.Err() == nil; at += time.Second {
-		time.Sleep(origin.Add(at).Sub(mono.Now()))
-		if err := observer.Sample(&sample); err != nil {
-			return nil, err
-		}
-		stolen, err := intruders.Since(&sample)
-		cores := func(d time.Duration) float64 { return float64(d) / float64(sample.At.Sub(last.At)) }
-		limits, _ := r.batchGroup().Limits() // There may be no batch.
-		s := second{At: len(seconds), Batch: cores(sample.BatchCPU - last.BatchCPU), Stolen: stolen.Cores(), Quota: limits.CPU.Cores(), Tasks: len(r.batchGroup().Children())}
-		for i, service := range r.services {
-			cpu, cpuErr := service.meter.CPU()
-			waited, waitedErr := service.meter.Stalled()
-			s.Services, s.Pressure = s.Services+cores(cpu-used[i]), append(s.Pressure, cores(waited-stalled[i]))
-			used[i], stalled[i], err = cpu, waited, cmp.Or(err, cpuErr, waitedErr)
-		}
-		if last = sample; err != nil {
-			return nil, err
-		} else if at > 0 {
-			seconds = append(seconds, s)
-		}
-	}
-	return seconds, nil
-}

@@ -12,9 +12,9 @@ const (
 	// A kill for memory is early if it comes within this long of the start.
 	earlyKill = time.Minute
 	// From the second early kill in a row a task waits: firstBackoff, then backoffFactor times longer each time, up to lastBackoff.
-	firstBackoff  = 4 * time.Second
-	backoffFactor = 4
-	lastBackoff   = 30 * time.Minute
+	firstBackoff  = 10 * time.Second
+	backoffFactor = 8
+	lastBackoff   = 6 * time.Hour
 )
 
 // backoffs holds the tasks that wait outside the line, soonest first. A killed task goes to the front of the line, so one
@@ -59,11 +59,32 @@ func (c *Core) retryKilled(now mono.Time, t *task, why container.Reason) {
 // endBackoffs puts back in line the tasks whose wait is over.
 func (c *Core) endBackoffs(now mono.Time) {
 	for len(c.backoffs) > 0 && c.backoffs[0].until <= now {
-		if t := heap.Pop(&c.backoffs).(backoff).task; t.backingOff {
-			c.leaveLine(t)
-			c.requeue(t)
+		c.endFirstBackoff()
+	}
+}
+
+// passRoomOn ends waits early, when a task that was hard to place has run to its end and the line is empty. The room that
+// it leaves may suit another such task. It takes two, since one may be sent elsewhere.
+func (c *Core) passRoomOn(ended *task) {
+	if ended.nextBackoff == 0 || len(c.backoffs) == 0 || c.placer.Waiting() > 0 {
+		return
+	}
+	for woken := 0; woken < 2 && len(c.backoffs) > 0; {
+		if c.endFirstBackoff() {
+			woken++
 		}
 	}
+}
+
+// endFirstBackoff reports whether the first task was still waiting.
+func (c *Core) endFirstBackoff() bool {
+	t := heap.Pop(&c.backoffs).(backoff).task
+	if !t.backingOff {
+		return false
+	}
+	c.leaveLine(t)
+	c.requeue(t)
+	return true
 }
 
 // leaveLine takes a task out of the line, or out of its backoff, if it is in either.

@@ -298,6 +298,7 @@ func (c *Core) Ended(now mono.Time, r *container.Record) {
 		}
 		return
 	}
+	c.passRoomOn(t)
 	if t.mayRetry(r.End) {
 		t.Retries++
 		if c.note(t); present {

@@ -57,7 +57,7 @@ func TestATaskThatIsKilledForMemoryAtEachStartWaitsLongerEachTime(t *testing.T) 
 		w.hear()
 		return w.now.Sub(from).Round(time.Second)
 	}
-	for _, want := range []float64{0, 4, 16, 64, 256, 1024, 1800, 1800} {
+	for _, want := range []float64{0, 10, 80, 640, 5120} {
 		if got := waitAfterKill(); got.Seconds() != want {
 			t.Fatalf("it waited for %v, not %v s", got, want)
 		}
@@ -74,6 +74,34 @@ func TestATaskThatIsKilledForMemoryAtEachStartWaitsLongerEachTime(t *testing.T) 
 	w.Core.Cancel(w.now, id)
 	if w.settle(); waiting.BackingOff != 1 || waiting.ByState[Queued] != 0 || w.Counts().BackingOff != 0 || len(w.running()) != 0 {
 		t.Fatalf("%+v, then %+v", waiting, w.Counts())
+	}
+}
+
+func TestTheEndOfATaskThatWasHardToPlaceWakesTwoThatBackOff(t *testing.T) {
+	w := newWorld(t, 5)
+	var ids []TaskID
+	for i := range 5 {
+		ids = append(ids, w.submit(jobSpec()(i)))
+	}
+	end := func(id TaskID, why container.Reason) {
+		w.end(w.task(id).Container, why, 0)
+		for range 5 {
+			w.hear()
+			w.step()
+			w.deliver()
+		}
+	}
+	w.settle()
+	easy, hard := ids[0], ids[1]
+	end(hard, container.ReclaimedMemory)
+	for _, id := range slices.Concat(ids[2:], ids[2:]) {
+		end(id, container.ReclaimedMemory)
+	}
+	if end(easy, container.Exited); w.Counts().BackingOff != 3 {
+		t.Fatalf("after the end of one that ran at once: %+v", w.Counts())
+	}
+	if end(hard, container.Exited); w.Counts().BackingOff != 1 || len(w.running()) != 2 {
+		t.Fatalf("%+v", w.Counts())
 	}
 }
 

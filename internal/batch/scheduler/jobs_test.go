@@ -176,5 +176,5 @@ func TestEachReasonForWaitingIsNamed(t *testing.T) {
 		w.ends[len(w.ends)-1].End.Detail = "it wanted more memory than the node could free in time"
 		w.hear()
 	}
-	wantWhy(first, pb.WaitReason_WAIT_REASON_BACKING_OFF, "another 4s. The last one said: it wanted more memory")
+	wantWhy(first, pb.WaitReason_WAIT_REASON_BACKING_OFF, "another 10s. The last one said: it wanted more memory")
 }

@@ -8,7 +8,6 @@ package envelope
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"sublet.example/sublet/grant"
@@ -21,6 +20,8 @@ type Bounds struct {
 	Memory
 	Load Load
 	Loan Loan
+	// Starts is how many containers the loan could take before the next look.
+	Starts int
 	// Offer is the most that may be offered.
 	Offer grant.Resources
 }
@@ -32,7 +33,8 @@ type Envelope struct {
 	meter   meter
 	breaker breaker
 	offers  offerWindow
-	limits  []host.ContainerLimits // Kept only for its memory.
+	growth  growth
+	trial   trial
 
 	last      host.Limits // As of the last Clamp.
 	lookedAt  mono.Time
@@ -61,7 +63,8 @@ func (e *Envelope) Look(s *host.Sample, containers []host.Container) {
 	if e.racing() { // Then this look kills.
 		unseen = 0
 	}
-	e.Loan = loanOf(containers, toleranceOf(s, e.Reserve), max(0, e.Idle-s.BatchMemory-unseen), present)
+	e.Loan.read(containers, toleranceOf(s, e.Reserve), max(0, e.Idle-s.BatchMemory-unseen))
+	e.Starts = e.starts(containers)
 	e.Offer = grant.Resources{CPU: milli(e.offers.most), Memory: max(0, e.Idle-max(e.Reserve, e.grown(lookAhead)))}
 }
 
@@ -88,11 +91,12 @@ func (e *Envelope) Clamp(s *host.Sample, containers []host.Container, o *Orders)
 	e.clampCPU(s, victims, l)
 
 	l.Memory, l.Cache, l.WakeAt = min(l.Memory, max(0, e.Idle-e.Reserve/2)), e.Loan.cache(s), e.running+e.wakeGap()
-	e.clampGrowth(s.At, containers, l)
+	e.growth.plan(e, containers, !e.breaker.open(s.At))
+	e.growth.clamp(containers, l)
 	e.last = *l
 
 	// While hurt services rest, one more container would be one more to kill before they have had their calm.
-	if o.MostStarts = e.Loan.starts(); o.MostStarts == 0 || e.breaker.open(s.At) && e.hurts(1) {
+	if o.MostStarts = e.Starts; o.MostStarts == 0 || e.breaker.open(s.At) && e.hurts(1) {
 		o.MostStarts, o.Offer.Memory = 1, min(o.Offer.Memory, Allocated(containers).Memory)
 	}
 	o.Offer = o.Offer.Min(e.Offer).Max(grant.Resources{})
@@ -121,22 +125,6 @@ func (e *Envelope) clampCPU(s *host.Sample, v victims, l *host.Limits) {
 	if l.CPU < 0 || e.breaker.open(s.At) {
 		l.CPU = 0
 	}
-}
-
-// clampGrowth sets each container's High, so that the loan's invariants will still hold once all have grown.
-func (e *Envelope) clampGrowth(now mono.Time, containers []host.Container, l *host.Limits) {
-	grown := e.Loan
-	if slices.ContainsFunc(containers, canGrow) {
-		const keptFree = 0.6 // Of what is not allocated. Look counts on three quarters of what is free.
-		grown = loanOf(containers, e.Loan.tolerance, grant.Bytes(keptFree*float64(max(0, e.Idle-Allocated(containers).Memory))), afterGrowth)
-	}
-	var room Room
-	if !e.breaker.open(now) {
-		room = grown.Room()
-		room.Cost = min(room.Cost, max(0, growUpTo*e.bearable()-grown.Cost))
-	}
-	e.limits = grown.share(room, containers, l, e.limits[:0])
-	l.Containers = e.limits
 }
 
 // bearable is the core-seconds of teardown that the services can bear in one round, at their present load.

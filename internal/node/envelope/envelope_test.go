@@ -125,14 +125,38 @@ func TestNoContainerIsShelteredFromARaceThatKillsAHigherPriority(t *testing.T) {
 func TestAPausedContainerPreemptsOnlyIfItWouldThenFit(t *testing.T) {
 	m := newMachine(size(32, 128), size(32, 126))
 	for range 16 {
-		m.add(size(1, 1), grant.GiB/4, 0)
+		m.add(size(1, 1), grant.GiB/2, 0)
 	}
 	m.add(size(1, 3), grant.GiB, grant.GiB)
 	m.step()
 	paused := &m.containers[16]
 	others := func(k *host.Container) bool { return k != paused }
-	if huge, small := m.Loan.Preempt(paused, 0.97, others), m.Loan.Preempt(paused, 0, others); huge < 0 || huge == 16 || small >= 0 {
-		t.Errorf("in huge pages it preempts %d, and in small ones %d", huge, small)
+	fits := func(huge float64, goes func(*host.Container) bool) bool { return m.Fits(m.containers, paused, huge, goes) }
+	if fits(0.97, func(*host.Container) bool { return false }) || !fits(0.97, others) || fits(0, others) {
+		t.Error("it should fit only in huge pages, and only without the others")
+	}
+}
+
+func TestCostlyContainersLeaveRoomForOneThatTurnsHuge(t *testing.T) {
+	m := newMachine(size(32, 128), size(32, 114))
+	grow := func(huge float64) *host.Container {
+		m.add(size(1, 2), leastHigh, 0)
+		k := &m.containers[len(m.containers)-1]
+		for range 40 {
+			k.Paused, k.Huge = k.Memory < k.Request.Memory, grant.Bytes(huge*float64(k.Memory))
+			o := m.step()
+			if len(o.Evict) > 0 {
+				t.Fatalf("evicted %+v", o.Evict)
+			}
+			k.Memory = o.Limits.Containers[len(m.containers)-1].High
+		}
+		return k
+	}
+	for !grow(0).Paused {
+	}
+	m.containers = m.containers[:len(m.containers)-1]
+	if len(m.containers) < 4 || grow(0.97).Paused {
+		t.Errorf("the node holds %+v", m.containers)
 	}
 }
 

@@ -8,7 +8,7 @@ import (
 // New is the default Maker.
 func New(history []byte) Policy {
 	b := &bounded{}
-	b.Policy = newLender(&b.envelope.Bounds, history)
+	b.Policy = newLender(&b.envelope, history)
 	return b
 }
 

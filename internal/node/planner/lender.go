@@ -14,12 +14,13 @@ import (
 // down to what the services' queues need, and squeezed. Memory comes back only by a kill, so it is lent up to the
 // peaks that keep returning. Inside the package CPU is counted in cores and memory in GiB.
 type lender struct {
-	bounds    *envelope.Bounds // As of the present look.
+	bounds    *envelope.Envelope // As of the present look.
 	meter     meter
 	estimate  estimate
 	limiter   limiter
 	squeeze   squeeze
 	collapser collapser
+	waiting   waiting
 	cpu       cpuOffer
 	memory    memoryOffer
 	habits    habits
@@ -28,8 +29,8 @@ type lender struct {
 	dying     float64 // The most cores that dying containers took at once in this step.
 }
 
-func newLender(bounds *envelope.Bounds, history []byte) *lender {
-	p := &lender{bounds: bounds, meter: meter{workloads: map[string]load{}}, collapser: newCollapser()}
+func newLender(bounds *envelope.Envelope, history []byte) *lender {
+	p := &lender{bounds: bounds, meter: meter{workloads: map[string]load{}}, waiting: newWaiting()}
 	p.restore(history)
 	return p
 }
@@ -65,7 +66,8 @@ func (p *lender) Decide(s *host.Sample, containers []host.Container, d *Decision
 		p.estimate.add(r, min(p.limiter.limit, b.held.cpu))
 	}
 	room := p.killAhead(s, containers, d) - bytes(r.unproven.memory)
-	p.collapser.step(s.At, containers, &p.bounds.Loan, p.bounds.Load.Limit > 0 && p.limiter.limit > 0, d)
+	p.waiting.step(s.At, containers, p.bounds, p.bounds.Load.Limit > 0 && p.limiter.limit > 0, d)
+	p.collapser.step(containers, &p.bounds.Loan, d)
 	if fresh {
 		p.eachStep(s.At, r, b, d)
 		if p.second.span > (time.Second - host.Step/2).Seconds() {
@@ -74,7 +76,7 @@ func (p *lender) Decide(s *host.Sample, containers []host.Container, d *Decision
 		}
 	}
 	p.cpu.offer = min(p.cpu.offer, floorTo(p.bounds.Offer.CPU.Cores(), grain(s.Capacity.CPU.Cores()/32)))
-	d.Offer = grant.Resources{CPU: milli(p.cpu.offer), Memory: p.memory.step(min(room, p.collapser.most), grant.Bytes(p.bounds.Growth*2*host.Step.Seconds()))}
+	d.Offer = grant.Resources{CPU: milli(p.cpu.offer), Memory: p.memory.step(min(room, p.waiting.most), grant.Bytes(p.bounds.Growth*2*host.Step.Seconds()))}
 	d.Limits.Memory = p.bounds.Idle
 }
 
@@ -128,12 +130,12 @@ func (p *lender) allowed(r *reading, held float64) float64 {
 func (p *lender) eachSecond(s *host.Sample, containers []host.Container, b batch, room grant.Bytes, d *Decision) {
 	m := &p.second
 	used := load{m.demand, p.bounds.Used.GiB()}
-	p.collapser.eachSecond(s.Capacity.Memory)
+	p.waiting.eachSecond(s.Capacity.Memory)
 	d.Usage.Requested = p.meter.learn(s)
 	p.habits.add(s, m, used.memory, b)
 	p.squeeze.eachSecond(s.At, containers, m, b, &p.habits, p.bounds.Loan.Cost, d)
 	p.cpu.eachSecond(s.At, m, p.bounds.Offer.CPU.Cores(), b, &p.habits, p.squeeze.dips.frequent(s.At), p.memory.offer.GiB()-b.held.memory < 2*b.size.memory)
-	p.memory.eachSecond(s, used.memory, room.GiB(), p.collapser.most.GiB(), b, &p.habits)
+	p.memory.eachSecond(s, used.memory, room.GiB(), p.waiting.most.GiB(), b, &p.habits)
 	d.Usage.Reserve.Memory = p.bounds.Reserve
 	p.forecast.eachSecond(s, used, p.habits.ramp.rate, d)
 	*m = second{}

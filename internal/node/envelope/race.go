@@ -1,0 +1,164 @@
+package envelope
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/host"
+)
+
+// What it costs to free a byte, in core-seconds. Small pages cost more when several victims free them at once.
+const (
+	hugePrice      = 0.01 / float64(grant.GiB)
+	smallPrice     = 0.18 / float64(grant.GiB)
+	contendedPrice = 0.4 / float64(grant.GiB)
+	contendedAt    = 8 // Victims.
+)
+
+// holding is a container's memory, in bytes.
+type holding struct {
+	memory, huge, small, request float64
+	priority                     int32
+	dying                        bool
+
+	// As of the last run of a race.
+	cost      float64
+	sheltered bool
+}
+
+func holdingOf(k *host.Container) holding {
+	return holding{
+		memory: float64(k.Memory), huge: float64(min(k.Huge, k.Memory)), small: float64(max(0, k.Memory-k.Huge-k.Dirty)),
+		request: float64(k.Request.Memory), priority: k.Priority, dying: k.Phase >= host.Dying,
+	}
+}
+
+// grownBy returns the holding with so many more bytes in small pages, up to its request.
+func (h holding) grownBy(bytes grant.Bytes) holding {
+	added := max(0, min(float64(bytes), h.request-h.memory))
+	h.memory, h.small = h.memory+added, h.small+added
+	return h
+}
+
+func (h *holding) costAt(price float64) float64 { return hugePrice*h.huge + price*h.small }
+
+// left returns what it still holds after it has been freeing its memory for so many core-seconds.
+func (h *holding) left(seconds float64) float64 {
+	if h.cost > seconds {
+		return h.memory * (1 - seconds/h.cost)
+	}
+	return 0
+}
+
+// race is what it would take to give batch's memory back in the worst surge. Costs are in core-seconds.
+type race struct {
+	// Cost is that of freeing everything. AtRisk leaves out the sheltered containers.
+	Cost, AtRisk float64
+	// Window is what each victim would get, were all killed, until the services had stalled for as long as they can
+	// bear. Slow is what batch would still hold then.
+	Window float64
+	Slow   grant.Bytes
+
+	longest float64 // The greatest cost of one container.
+	price   float64 // Of a byte in small pages, were all containers killed.
+	top     int32   // The highest priority.
+
+	holdings []holding
+	costly   []*holding // Kept only for its memory.
+}
+
+// load makes the race that of these containers.
+func (r *race) load(containers []host.Container) {
+	r.holdings = r.holdings[:0]
+	for i := range containers {
+		r.holdings = append(r.holdings, holdingOf(&containers[i]))
+	}
+}
+
+// run works the race out, if so much memory is free when kills begin. Only the given part of the Window counts.
+func (r *race) run(t *tolerance, free grant.Bytes, part float64) {
+	r.setPrice(t)
+	r.Cost, r.longest, r.top = 0, 0, math.MinInt32
+	var victims, held float64 // That are dying at once, on average over a stall.
+	for i := range r.holdings {
+		h := &r.holdings[i]
+		h.cost, h.sheltered, r.top = h.costAt(r.price), false, max(r.top, h.priority)
+		r.Cost, r.longest, victims, held = r.Cost+h.cost, max(r.longest, h.cost), victims+min(1, h.cost/t.stall), held+h.left(0)
+	}
+	// Stalled services leave victims every core. Victims that outnumber those take turns.
+	pace := t.capacity / max(t.capacity, victims)
+	// The stall begins once services have taken what is free, and what victims have given back meanwhile.
+	headStart := float64(free) / t.growth
+	for range 2 {
+		headStart = (float64(free) + held - r.left(pace*max(0, headStart-killLatency.Seconds()))) / t.growth
+	}
+	headStart *= 1 - min(1, victims/t.capacity) // The cores that victims have until then queue work too.
+	r.Window = part * pace * min(headStart+t.stall-killLatency.Seconds(), longestTeardown.Seconds())
+	r.Slow, r.AtRisk = grant.Bytes(r.left(r.Window)), r.Cost
+	r.shelter(t)
+}
+
+func (r *race) left(seconds float64) (sum float64) {
+	for i := range r.holdings {
+		sum += r.holdings[i].left(seconds)
+	}
+	return sum
+}
+
+// setPrice counts the containers that would be freeing small pages at once.
+func (r *race) setPrice(t *tolerance) {
+	const brief = 0.2 // Seconds. Victims that are gone sooner contend with the others for only a part of the time.
+	span := min(max(t.stall, brief), longestTeardown.Seconds())
+	var lasting, atFirst float64
+	for i := range r.holdings {
+		small, cost := smallPrice*r.holdings[i].small, r.holdings[i].costAt(smallPrice)
+		lasting, atFirst = lasting+small/max(span, cost), atFirst+small/max(span/8, cost)
+	}
+	x := (min(max(lasting, 1), contendedAt) - 1) / (contendedAt - 1)
+	// A small machine is full of victims sooner.
+	r.price = max(smallPrice+(contendedPrice-smallPrice)*x*x, contendedPrice*min(1, atFirst/t.capacity))
+}
+
+// shelter sets aside the costliest containers whose requests fit the unrequested memory, until the rest leave room to grow.
+// Those of a higher priority go with each, since no race may kill them while it runs on.
+func (r *race) shelter(t *tolerance) {
+	enough := 0.55 * t.Budget
+	r.costly = r.costly[:0]
+	for i := 0; r.AtRisk > enough && i < len(r.holdings); i++ {
+		if h := &r.holdings[i]; !h.dying && h.cost > 3*hugePrice*h.request {
+			r.costly = append(r.costly, h)
+		}
+	}
+	slices.SortStableFunc(r.costly, func(a, b *holding) int { return cmp.Compare(b.cost*a.request, a.cost*b.request) })
+	for _, h := range r.costly {
+		if r.AtRisk <= enough {
+			return
+		}
+		slow := r.Slow
+		r.eachWith(h, func(h *holding) { slow += grant.Bytes(h.request - h.left(r.Window)) })
+		if slow <= t.Unrequested {
+			r.Slow = slow
+			r.eachWith(h, func(h *holding) { h.sheltered, r.AtRisk = true, r.AtRisk-h.cost })
+		}
+	}
+}
+
+// eachWith calls f for a holding and all of a higher priority, but none that is sheltered already.
+func (r *race) eachWith(h *holding, f func(*holding)) {
+	if h.sheltered {
+		return
+	}
+	f(h)
+	for i := 0; h.priority < r.top && i < len(r.holdings); i++ {
+		if other := &r.holdings[i]; other.priority > h.priority && !other.dying && !other.sheltered {
+			f(other)
+		}
+	}
+}
+
+// exceeds reports whether the race breaks one of the Loan's invariants.
+func (r *race) exceeds(t *tolerance) bool {
+	return r.Slow > t.Unrequested || r.AtRisk > t.Budget || r.longest > t.mostLongest || r.Cost > t.mostCost
+}

@@ -1,0 +1,97 @@
+package envelope
+
+import (
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/host"
+)
+
+// The parts of the loan's bounds that containers may grow into. The rest absorbs small changes without a kill.
+const (
+	growUpTo = 0.85
+	// A container that stays in small pages costs ten times as much as the others. If it could take the last of the
+	// room, those would be turned away for nothing.
+	usualUpTo, costlyUpTo = 0.92, 0.75
+	// windowUpTo is the part of the Window that is counted on, and keptFree that of the memory that is not allocated.
+	windowUpTo, keptFree = 0.95, 0.7
+)
+
+// UsualHuge is the share of their memory that most programs have in huge pages, after a collapse.
+const UsualHuge = 0.97
+
+// trial is the loan as it would be with other holdings.
+type trial struct {
+	race
+	usual, costly tolerance // What growth must keep within.
+	free          grant.Bytes
+}
+
+// newTrial returns a trial of the containers of the last Look. It is valid until the next call.
+func (e *Envelope) newTrial(containers []host.Container) *trial {
+	t, whole := &e.trial, e.Loan.tolerance
+	t.holdings = append(t.holdings[:0], e.Loan.holdings...)
+	t.free = grant.Bytes(keptFree * float64(max(0, e.Idle-Allocated(containers).Memory)))
+	within := func(unrequested, budget float64) tolerance {
+		part := whole
+		part.Unrequested, part.Budget = grant.Bytes(unrequested*float64(whole.Unrequested)), budget*whole.Budget
+		part.mostLongest, part.mostCost = growUpTo*whole.mostLongest, growUpTo*min(whole.mostCost, e.bearable())
+		return part
+	}
+	t.usual, t.costly = within(usualUpTo, usualUpTo), within(costlyUpTo, growUpTo)
+	return t
+}
+
+// holds reports whether the loan would keep within the bounds.
+func (t *trial) holds(bounds *tolerance) bool {
+	t.run(bounds, t.free, windowUpTo)
+	return !t.exceeds(bounds)
+}
+
+// allows reports whether the loan would keep within the bounds for a holding such as h.
+func (t *trial) allows(h *holding) bool {
+	const usualSmall, onItsWay = 0.05, 320 * grant.MiB // The second is yet to be collapsed.
+	if h.small > usualSmall*h.request+float64(onItsWay) {
+		return t.holds(&t.costly)
+	}
+	return t.holds(&t.usual)
+}
+
+// Fits reports whether a container could grow to its request, with the given share of that in huge pages, if the others
+// that goes names were gone. The containers are those of the last Look.
+func (e *Envelope) Fits(containers []host.Container, k *host.Container, huge float64, goes func(*host.Container) bool) bool {
+	t := e.newTrial(containers)
+	t.holdings = t.holdings[:0]
+	for i := range containers {
+		if other := &containers[i]; other.ID != k.ID && !goes(other) {
+			t.holdings = append(t.holdings, e.Loan.holdings[i])
+		}
+	}
+	request := float64(k.Request.Memory)
+	t.holdings = append(t.holdings, holding{memory: request, huge: huge * request, small: (1 - huge) * request, request: request, priority: k.Priority})
+	return t.allows(&t.holdings[len(t.holdings)-1])
+}
+
+// starts returns how many containers may start. Each takes a little before it can be paused, out of the margin that
+// growth leaves.
+func (e *Envelope) starts(containers []host.Container) int {
+	const size, tried = leastHigh + overshoot/2, 8
+	n := &e.Loan
+	most := int(min(n.Budget-n.AtRisk, n.mostCost-n.Cost) / (contendedPrice * float64(size)))
+	if n.Cost == 0 {
+		return max(1, most)
+	}
+	sure := int((n.Unrequested - n.Slow) / size)
+	if sure >= min(most, tried) {
+		return max(0, min(most, sure))
+	}
+	t := e.newTrial(containers)
+	for more := min(most, tried); more > max(0, sure); more /= 2 {
+		t.holdings = t.holdings[:len(containers)]
+		for range more {
+			t.holdings = append(t.holdings, holding{request: float64(size), priority: n.top}.grownBy(size))
+		}
+		if t.holds(&n.tolerance) {
+			return more
+		}
+	}
+	return max(0, sure)
+}

@@ -1,0 +1,175 @@
+package planner
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/envelope"
+	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/mono"
+)
+
+const (
+	// How long a paused container may get no further: a costly one whose place a cheap one could take, one for which
+	// collapses may still make room, and one that waits in line for another to end. Each also gets half of the time that
+	// it has worked. None waits longer than longestWait.
+	costlyWait, cheapWait, lineWait = 300 * time.Millisecond, 2500 * time.Millisecond, 7 * time.Second
+	longestWait                     = 30 * time.Second
+	// cheapHuge is the share of huge pages from which a container is cheap. Below toJudge, it is taken to be.
+	cheapHuge, toJudge = 0.9, 128 * grant.MiB
+	// allCostly is how many evictions, with no cheap container between them, show that no cheap one is coming.
+	allCostly = 20
+	// roomyStarts is how many starts a loan that was full must have room for, before the offer opens at once.
+	roomyStarts = 8
+	// regrow is the share of the machine by which a shut offer rises each second.
+	regrow = 0.002
+	// leak is how much a paused container may grow in a second. The kernel leaves it a trace of CPU.
+	leak = 10 * grant.MiB
+	// unbounded is more memory than any machine has.
+	unbounded = grant.Bytes(math.MaxInt64 / 2)
+)
+
+// waiting gives up on the containers that the envelope won't let grow.
+//
+// Nothing in a spec says whether a program's memory will turn huge. Where some do, one that doesn't and finds no room
+// is evicted at once, and the next takes its place. Where none does, the next would fare no better. There they wait in
+// line, and the offer is shut.
+type waiting struct {
+	most   grant.Bytes // The offer that the loan has room for.
+	pauses map[container.ID]pause
+
+	evicted int       // Since the last cheap container.
+	cheapAt mono.Time // When that was started.
+	exitAt  mono.Time // When a container last ended by itself.
+}
+
+// pause is when a paused container last got further.
+type pause struct {
+	since        mono.Time
+	memory, huge grant.Bytes
+}
+
+func newWaiting() waiting {
+	return waiting{most: unbounded, pauses: map[container.ID]pause{}, evicted: allCostly}
+}
+
+// step fills in d's evictions. running says that batch has CPU to collapse with.
+func (w *waiting) step(now mono.Time, containers []host.Container, e *envelope.Envelope, running bool, d *Decision) {
+	paused := false
+	for i := range containers {
+		switch k := &containers[i]; {
+		case k.Paused:
+			paused = true
+		case k.Phase >= host.Dying && k.End.Reason == container.Exited:
+			w.exitAt = max(w.exitAt, k.Since)
+		case k.Started > w.cheapAt && k.Collapsed && float64(k.Huge) > cheapHuge*float64(k.Memory):
+			if w.evicted >= allCostly {
+				w.most = unbounded
+			}
+			w.cheapAt, w.evicted = k.Started, 0
+		}
+	}
+	if e.Starts == 0 {
+		w.most = min(w.most, envelope.Allocated(containers).Memory)
+	} else if w.evicted < allCostly && e.Starts >= roomyStarts {
+		w.most = unbounded
+	}
+	if !running || !paused {
+		clear(w.pauses)
+		return
+	}
+	// The youngest goes first, and one at a time, as that may make room for the others.
+	for i := range slices.Backward(containers) {
+		if k := &containers[i]; k.Paused && !d.Evicting(k) && w.givesUpOn(now, k, containers, e, d) {
+			w.evict(now, k, containers, e, d)
+			return
+		}
+	}
+}
+
+// givesUpOn reports whether a paused container is better off on another node. It shuts the offer if one waits in line.
+func (w *waiting) givesUpOn(now mono.Time, k *host.Container, containers []host.Container, e *envelope.Envelope, d *Decision) bool {
+	stuck, worked := w.stuckFor(now, k), time.Duration(float64(k.CPU)/max(1, k.Request.CPU.Cores()))
+	inLine := w.evicted >= allCostly && e.Fits(containers, k, hugeShare(k), func(*host.Container) bool { return true })
+	patience := cheapWait
+	switch {
+	case inLine && stuck >= costlyWait && k.Collapsed:
+		if stuck >= time.Second {
+			w.shut(now, k, containers, d)
+		}
+		return stuck >= longestWait || min(stuck, now.Sub(w.exitAt)) >= lineWait+worked/2
+	case !inLine && k.CPU < time.Second && hopeless(now, k, containers, e):
+		return true
+	case hugeShare(k) < cheapHuge:
+		patience = costlyWait
+	}
+	return stuck >= min(patience+worked/2, longestWait)
+}
+
+// stuckFor returns how long a paused container has neither grown nor had anything collapsed.
+func (w *waiting) stuckFor(now mono.Time, k *host.Container) time.Duration {
+	p, known := w.pauses[k.ID]
+	leaked := grant.Bytes(float64(leak) * now.Sub(p.since).Seconds())
+	if !known || max(k.Memory-p.memory, k.Huge-p.huge) > k.Request.Memory/64+leaked || !k.Collapsed && k.Memory <= p.memory {
+		p = pause{now, k.Memory, k.Huge}
+		w.pauses[k.ID] = p
+	}
+	return now.Sub(p.since)
+}
+
+// hugeShare returns the share of a container's memory that can be made huge, as far as that is known.
+func hugeShare(k *host.Container) float64 {
+	if !k.Collapsed || k.Memory < toJudge {
+		return envelope.UsualHuge
+	}
+	return float64(k.Huge) / float64(k.Memory)
+}
+
+// hopeless reports whether a container that has done no work yet will not get to it here, although it is still growing.
+// Either its request can't fit, or it has had over twice the time that its collapse should take.
+func hopeless(now mono.Time, k *host.Container, containers []host.Container, e *envelope.Envelope) bool {
+	const trial, least, forAGiB = 2, 9, 1.5 // Seconds.
+	age := now.Sub(k.Started).Seconds()
+	if age >= least {
+		return age >= forAGiB*k.Request.Memory.GiB()
+	}
+	behind := func(other *host.Container) bool {
+		return other.Started > k.Started && (other.Paused || !other.Collapsed)
+	}
+	return age >= trial && !e.Fits(containers, k, envelope.UsualHuge, behind)
+}
+
+// evict gives up on a paused container, unless one of a lower priority can make room for it.
+func (w *waiting) evict(now mono.Time, k *host.Container, containers []host.Container, e *envelope.Envelope, d *Decision) {
+	lower := func(other *host.Container) bool { return other.Priority < k.Priority && other.Phase != host.Gone }
+	if i := e.Loan.Cheapest(containers, lower); i >= 0 && e.Fits(containers, k, hugeShare(k), lower) {
+		if victim := &containers[i]; !d.Evicting(victim) {
+			d.Add(victim, container.ReclaimedMemory, "the node could not free its memory in time, beside that of a container of a higher priority", 0)
+		}
+		return
+	}
+	d.Add(k, container.ReclaimedMemory, fmt.Sprintf("it wanted more memory than the node could free in time: %v of its %v "+
+		"were huge pages, and services may claim all but %v", k.Huge, k.Memory, e.Loan.Unrequested), 0)
+	if w.evicted++; w.evicted >= allCostly {
+		w.shut(now, k, containers, d)
+	}
+}
+
+// shut lowers the offer to what the containers that run hold. While the line moves, one such as k may wait in it.
+func (w *waiting) shut(now mono.Time, k *host.Container, containers []host.Container, d *Decision) {
+	runs := envelope.Size(d.live).If(func(k *host.Container) bool { return !k.Paused })
+	most, one := envelope.Total(containers, runs).Memory, k.Request.Memory*3/2 // However the offer is rounded.
+	if now.Sub(w.exitAt) < lineWait {
+		most += one
+	}
+	w.most = min(w.most, max(one, most))
+}
+
+// eachSecond lets the bound on the offer rise again.
+func (w *waiting) eachSecond(capacity grant.Bytes) {
+	w.most = min(capacity, w.most+grant.Bytes(regrow*float64(capacity)))
+}

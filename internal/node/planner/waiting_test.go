@@ -1,0 +1,88 @@
+package planner
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/envelope"
+	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/mono"
+)
+
+// queue is a machine whose first container is paused.
+type queue struct {
+	waiting
+	sample     host.Sample
+	containers []host.Container
+}
+
+func newQueue(gib float64) *queue {
+	const start = mono.Time(time.Hour)
+	return &queue{
+		waiting: newWaiting(), sample: host.Sample{At: start, Capacity: size(32, 256)},
+		containers: []host.Container{{ID: "paused", Request: size(1, gib), Started: start, Paused: true, Memory: grant.GiB}},
+	}
+}
+
+func (q *queue) addCheap() {
+	q.containers = append(q.containers, host.Container{
+		ID: "cheap", Request: size(1, 1), Started: q.sample.At, Memory: grant.GiB, Huge: grant.GiB, Collapsed: true,
+	})
+}
+
+// untilEvicted calls each before every step.
+func (q *queue) untilEvicted(each func(paused *host.Container)) time.Duration {
+	var (
+		e     envelope.Envelope
+		d     Decision
+		start = q.sample.At
+	)
+	for len(d.Evict) == 0 && q.sample.At.Sub(start) < time.Minute {
+		q.sample.At = q.sample.At.Add(host.Step)
+		each(&q.containers[0])
+		e.Look(&q.sample, q.containers)
+		q.step(q.sample.At, q.containers, &e, true, &d)
+	}
+	return q.sample.At.Sub(start)
+}
+
+func TestAContainerThatOnlyEverWaitsForItsCollapseGetsTimeByItsSize(t *testing.T) {
+	for gib, want := range map[float64]time.Duration{2: 9 * time.Second, 24: 36 * time.Second} {
+		q := newQueue(gib)
+		q.addCheap()
+		got := q.untilEvicted(func(k *host.Container) { k.Memory, k.Huge = k.Memory+1, k.Huge+k.Request.Memory/100 })
+		if got != want {
+			t.Errorf("one of %v GiB went after %v", gib, got)
+		}
+	}
+}
+
+func TestACostlyContainerMakesWayForCheapOnesSoonerTheLessItHasDone(t *testing.T) {
+	for worked, want := range map[time.Duration]time.Duration{0: 400 * time.Millisecond, 10 * time.Second: 5400 * time.Millisecond, time.Hour: 30100 * time.Millisecond} {
+		q := newQueue(2)
+		q.addCheap()
+		got := q.untilEvicted(func(k *host.Container) { k.Collapsed, k.CPU, k.Memory = true, worked, k.Memory+leak/10 })
+		if got != want || q.most != unbounded {
+			t.Errorf("after %v of work it went in %v, and the offer is at most %v", worked, got, q.most)
+		}
+	}
+}
+
+func TestWhereNoContainerTurnsHugeTheyWaitWhileTheLineMovesAndTheOfferIsShut(t *testing.T) {
+	for moves, want := range map[bool]time.Duration{false: 7100 * time.Millisecond, true: 30100 * time.Millisecond} {
+		q := newQueue(2)
+		got := q.untilEvicted(func(k *host.Container) {
+			if k.Collapsed = true; moves {
+				q.containers = append(q.containers[:1], host.Container{
+					ID: container.ID(fmt.Sprint(q.sample.At)), Phase: host.Gone, Since: q.sample.At, End: container.End{Reason: container.Exited},
+				})
+			}
+		})
+		if got != want || q.most != 3*grant.GiB {
+			t.Errorf("in a line that moves (%t) it went in %v, and the offer is at most %v", moves, got, q.most)
+		}
+	}
+}

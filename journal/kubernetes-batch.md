@@ -35,8 +35,8 @@ was all. Three more holes showed on paper:
    each pod before its request, is one more write a pod; the Lease is written every 2 s anyway. The price is that in such a
    gap the pods that were only waiting fail too.
 
-`adapter/core_test.go` runs the core under random crashes, deletes, foreign confirmations and restores. With the holds on
-the cursor, the gap rule, the hold for the gap or the wait for the list taken out, it finds a second start within a second.
+`adapter/core_test.go` runs the core under random crashes, deletes, foreign confirmations and restores. With the pins on
+the cursor, the gap rule, the pin for the gap or the wait for the list taken out, it finds a second start within a second.
 It does not find the fifth mutation (a refusal of an intent from a backup), which has a story of its own.
 
 ## What the real programs found

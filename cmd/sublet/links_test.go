@@ -18,6 +18,7 @@ func TestWhatRunsOnANodeLinksNoTestCode(t *testing.T) {
 	for program, banned := range map[string][]string{
 		"sublet":        {internal + "lab", "github.com/rogpeppe/go-internal/testscript", "github.com/chromedp"},
 		"sublet-keeper": {internal + "lab", internal + "broker", internal + "ledger", internal + "batch", internal + "ops", "testing", "net/http", "k8s.io"},
+		"sublet-nri":    {internal + "lab", internal + "broker", internal + "ledger", internal + "batch", internal + "ops"},
 		"sublet-lab":    {"github.com/rogpeppe/go-internal/testscript", "github.com/chromedp"},
 	} {
 		list := exec.CommandContext(t.Context(), "go", "list", "-deps", "../"+program)

@@ -70,11 +70,11 @@ type pod struct {
 	attempts   int
 	disallowed int
 	startedAt  mono.Time // Zero unless this session saw it start.
-	hold       *hold
+	pin        *pin
 }
 
-// hold is a place in the ends that must not be confirmed until some pods' final statuses are written.
-type hold struct {
+// pin is a place in the ends that must not be confirmed until some pods' final statuses are written.
+type pin struct {
 	at   grant.Cursor
 	pods int
 }
@@ -112,7 +112,7 @@ type core struct {
 	listed, settled bool // The pods are all known; and so are the ends, and each pod was looked at since.
 	gap             bool // See rule 3.
 	confirmed, read grant.Cursor
-	holds           []*hold // In order.
+	pins            []*pin // In order.
 	reminders       []reminder
 	stops           []container.ID
 	counts          counts
@@ -209,7 +209,7 @@ func (c *core) reject(id uid, why string) {
 	}
 }
 
-// review squares a pod with what Kubernetes says of it.
+// review reconciles a pod with what Kubernetes says of it.
 func (c *core) review(p *pod) {
 	switch {
 	case !c.settled:
@@ -240,27 +240,27 @@ func (c *core) remind(now mono.Time, p *pod) {
 }
 
 func (p *pod) release() {
-	if p.hold != nil {
-		p.hold.pods--
-		p.hold = nil
+	if p.pin != nil {
+		p.pin.pods--
+		p.pin = nil
 	}
 }
 
-func (p *pod) take(h *hold) {
+func (p *pod) take(at *pin) {
 	p.release()
-	p.hold = h
-	h.pods++
+	p.pin = at
+	at.pods++
 }
 
 // handled returns the place up to which the pods show every end, or zero if there is none yet. Once it is stored,
 // it may be confirmed.
 func (c *core) handled() grant.Cursor {
-	c.holds = slices.DeleteFunc(c.holds, func(h *hold) bool { return h.pods == 0 })
+	c.pins = slices.DeleteFunc(c.pins, func(p *pin) bool { return p.pods == 0 })
 	switch {
 	case !c.settled:
 		return grant.Cursor{}
-	case len(c.holds) > 0:
-		return c.holds[0].at
+	case len(c.pins) > 0:
+		return c.pins[0].at
 	}
 	return c.read
 }
@@ -270,8 +270,8 @@ func (c *core) changed(now mono.Time, n *session.Node) { c.lines.setNode(now, n)
 // settle looks at each pod for the first time.
 func (c *core) settle() {
 	c.settled = true
-	doubt := &hold{} // A cursor that was stored before these pods were finished would hide the gap from the next session.
-	c.holds = slices.Insert(c.holds, 0, doubt)
+	doubt := &pin{} // A cursor that was stored before these pods were finished would hide the gap from the next session.
+	c.pins = slices.Insert(c.pins, 0, doubt)
 	for _, id := range slices.Sorted(maps.Keys(c.pods)) {
 		p := c.pods[id]
 		if c.gap && p.bound && !p.running {
@@ -394,11 +394,11 @@ func (c *core) ended(now mono.Time, r *container.Record) {
 	if c.counts.ended++; r.End.Reason.Disrupted() {
 		c.counts.disrupted++
 	}
-	if last := len(c.holds) - 1; p.hold == nil {
-		if last < 0 || c.holds[last].at != c.read {
-			c.holds = append(c.holds, &hold{at: c.read})
+	if last := len(c.pins) - 1; p.pin == nil {
+		if last < 0 || c.pins[last].at != c.read {
+			c.pins = append(c.pins, &pin{at: c.read})
 		}
-		p.take(c.holds[len(c.holds)-1])
+		p.take(c.pins[len(c.pins)-1])
 	}
 	c.finish(p, fate{stage: ended, container: r.ID, node: r.Node, end: r.End})
 	c.review(p)

@@ -42,7 +42,7 @@ const (
 	dialled
 	attached
 	stateSent
-	squared
+	reconciled
 )
 
 type link struct {
@@ -111,7 +111,7 @@ func (c Containers) Next(s ContainersState, step containersStep) {
 	c.node(s, step)
 	for i, l := range s.links {
 		c.connect(s, i, step)
-		if l.phase == squared {
+		if l.phase == reconciled {
 			c.request(s, i, step)
 			c.commit(s, i, step)
 			c.order(s, i, step)
@@ -160,13 +160,13 @@ func (c Containers) connect(s ContainersState, i int, step containersStep) {
 		l.phase, l.held = stateSent, s.container
 		step("the agent sends its state", i, s)
 	case l.phase == stateSent && (s.open(i) || c.Bug == SquareOnOldEpoch):
-		c.square(&s, l)
-		l.phase, l.held = squared, absent
-		step("the ledger is squared", i, s)
+		c.reconcile(&s, l)
+		l.phase, l.held = reconciled, absent
+		step("the ledger is reconciled", i, s)
 	}
 }
 
-func (c Containers) square(s *ContainersState, l *link) {
+func (c Containers) reconcile(s *ContainersState, l *link) {
 	switch {
 	case !s.unfinished():
 	case l.held != absent:

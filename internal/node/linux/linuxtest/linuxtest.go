@@ -30,8 +30,14 @@ import (
 	"sublet.example/sublet/internal/node/runner/seccomp"
 )
 
-// Patience is how long a test waits for anything. It is long enough for an emulated machine.
-const Patience = 60 * time.Second
+// Patience is how long a test waits for anything. An emulated machine gets longer: a container that writes 320 MiB in
+// a second elsewhere takes 30 to 40 s there.
+var Patience = func() time.Duration {
+	if os.Getenv("SUBLET_TEST_EMULATED") != "" {
+		return 3 * time.Minute
+	}
+	return time.Minute
+}()
 
 // RequireVariable names the environment variable that turns a skip for want of root or cgroups into a failure.
 const RequireVariable = "SUBLET_TEST_KERNEL"

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/base/tick"
 	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/planner"
@@ -119,11 +120,9 @@ func (a *Agent) Run(ctx context.Context, wake <-chan struct{}) {
 }
 
 func (a *Agent) stepUntil(ctx context.Context, wake <-chan struct{}) {
-	ticker := time.NewTicker(host.Step)
-	defer ticker.Stop()
 	for {
 		select {
-		case <-ticker.C:
+		case <-tick.Next(host.Step):
 		case <-wake:
 		case <-ctx.Done():
 			return

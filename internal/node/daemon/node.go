@@ -92,6 +92,7 @@ func (v *survey) follow(ctx context.Context, helpers *sync.WaitGroup) {
 func StaySmall() {
 	linux.OutlastForks()
 	linux.SpareThreads(32)
+	linux.CalmMonitor()
 }
 
 // Run lends the node until ctx ends. Its containers then run on, under the keeper.

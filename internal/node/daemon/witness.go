@@ -15,6 +15,7 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/tick"
 	"sublet.example/sublet/internal/node/agent"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/linux"
@@ -160,8 +161,6 @@ func (w *witness) health() error {
 func (w *witness) publish(ctx context.Context, runDir string) {
 	path := filepath.Join(runDir, linux.StatusFile)
 	defer os.Remove(path)
-	ticker := time.NewTicker(publishEvery)
-	defer ticker.Stop()
 	for trouble := ""; ctx.Err() == nil; {
 		s := w.status()
 		if b, err := json.Marshal(s); err == nil && os.WriteFile(path+".new", b, 0o600) == nil {
@@ -176,7 +175,7 @@ func (w *witness) publish(ctx context.Context, runDir string) {
 		}
 		w.logKills()
 		select {
-		case <-ticker.C:
+		case <-tick.Next(publishEvery):
 		case <-ctx.Done():
 		}
 	}

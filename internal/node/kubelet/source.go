@@ -24,6 +24,7 @@ import (
 	"k8s.io/apimachinery/pkg/fields"
 
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/tick"
 	"sublet.example/sublet/internal/kube/kubeapi"
 	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/linux"
@@ -102,7 +103,7 @@ func (s *Source) Run(ctx context.Context) {
 	for ctx.Err() == nil {
 		select {
 		case <-ctx.Done():
-		case <-time.After(keepEvery):
+		case <-tick.Next(keepEvery):
 		}
 		s.keep()
 	}

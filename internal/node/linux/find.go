@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/tick"
 	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/runner"
@@ -218,20 +219,6 @@ func (c claims) add(p string) bool {
 	return true
 }
 
-// every calls f at an interval until ctx ends.
-func every(ctx context.Context, interval time.Duration, f func()) {
-	ticker := time.NewTicker(interval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-			f()
-		}
-	}
-}
-
 // Observer reads a node and changes nothing on it. One goroutine at a time calls it.
 type Observer struct {
 	gauge  *gauge
@@ -251,7 +238,7 @@ func Observe(ctx context.Context, scope Scope, sources []Source) (*Observer, err
 		return nil, err
 	}
 	o.gauge.services.prepare(o.finder.latest.Load().found)
-	go every(ctx, findEvery, func() { _ = o.finder.search() }) // The error shows in Sample.
+	go tick.Every(ctx, findEvery, func() { _ = o.finder.search() }) // The error shows in Sample.
 	return o, nil
 }
 

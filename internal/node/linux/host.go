@@ -20,6 +20,7 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/tick"
 	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/runner"
@@ -98,10 +99,10 @@ func Open(cfg Config) (_ *Host, err error) {
 	h.gauge.services.prepare(h.finder.latest.Load().found)
 	h.background.Go(func() { lookout.run(ctx, h.nudge) })
 	h.background.Go(func() { h.keepCheckingLocal(ctx) })
-	h.background.Go(func() { every(ctx, scratchEvery, func() { h.runner.CheckScratch(h.local.Load().disk) }) })
+	h.background.Go(func() { tick.Every(ctx, scratchEvery, func() { h.runner.CheckScratch(h.local.Load().disk) }) })
 	h.disk.rate, h.disk.log = cfg.DiskRate, cfg.Log
 	h.background.Go(func() {
-		every(ctx, diskEvery, func() {
+		tick.Every(ctx, diskEvery, func() {
 			found, _ := h.finder.findings() // Old ones will do.
 			h.disk.keep(found.Services)
 		})

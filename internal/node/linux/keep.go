@@ -51,6 +51,7 @@ func KeeperMain(args []string) int {
 	}
 	runtime.GOMAXPROCS(2)
 	SpareThreads(12)
+	CalmMonitor()
 	debug.SetGCPercent(25)
 	signal.Ignore(unix.SIGHUP, unix.SIGPIPE)
 	if err := Keep(*base, *transient); err != nil {
@@ -95,6 +96,8 @@ type keeperShell struct {
 	transient bool
 	log       *slog.Logger
 	beats     *os.File // Locked.
+
+	heirSoughtAt mono.Time
 }
 
 func (k *keeperShell) hasSite() bool {
@@ -131,8 +134,13 @@ func (k *keeperShell) takeCharge() error {
 // hasHeir reports whether a keeper that is not transient is awake, and waiting for the lock. That one is the service
 // manager's, so it is the one that an upgrade restarts.
 func (k *keeperShell) hasHeir(now mono.Time) bool {
+	const lookEvery = time.Second
+	if now.Sub(k.heirSoughtAt) < lookEvery {
+		return false
+	}
+	k.heirSoughtAt = now
 	beat, _ := os.ReadFile(k.dir.path(heirFile))
-	return len(beat) == wordSize && now.Sub(mono.Time(binary.LittleEndian.Uint64(beat))) < host.Step
+	return len(beat) == wordSize && now.Sub(mono.Time(binary.LittleEndian.Uint64(beat))) < 2*host.Step
 }
 
 func (k *keeperShell) logToFile() {
@@ -202,6 +210,7 @@ func (k *keeperShell) loop(node *keptNode, watch *os.File, sameSite func() bool)
 	core, began := keeper.New(node), mono.Now()
 	ticker := time.NewTicker(host.Step)
 	defer ticker.Stop()
+	k.heirSoughtAt = began
 	var last armed
 	var beat [wordSize]byte
 	for acting, woken := false, false; sameSite(); {
@@ -229,7 +238,7 @@ func (k *keeperShell) loop(node *keptNode, watch *os.File, sameSite func() bool)
 		binary.LittleEndian.PutUint64(beat[:], uint64(now))
 		_, _ = k.beats.WriteAt(beat[:], 0) // If the agent hears no beat, it starts another keeper.
 		unneeded := now.Sub(max(last.Beat, began)) > leaveAfter && node.follower.Idle()
-		if k.transient && (unneeded || !acting && now.Sub(began) > time.Second && k.hasHeir(now)) {
+		if k.transient && (unneeded || !acting && k.hasHeir(now)) {
 			return nil
 		}
 		select {

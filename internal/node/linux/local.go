@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/tick"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/runner"
 )
@@ -84,7 +85,7 @@ func (s *localState) due(age time.Duration) bool {
 
 func (h *Host) keepCheckingLocal(ctx context.Context) {
 	var age time.Duration
-	every(ctx, host.Step, func() {
+	tick.Every(ctx, host.Step, func() {
 		if age += host.Step; h.local.Load().due(age) {
 			age = 0
 			h.checkLocal()

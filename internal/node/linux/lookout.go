@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/fsnotify/fsnotify"
+
+	"sublet.example/sublet/internal/base/tick"
 )
 
 // settleTime passes between a new cgroup and the search that finds it. Its maker writes its limits only afterwards, and
@@ -64,9 +66,8 @@ func (l *lookout) searchSoon() {
 // run searches until ctx ends, and calls wake when a service has come or is held.
 func (l *lookout) run(ctx context.Context, wake func()) {
 	defer l.watcher.Close()
-	ticker := time.NewTicker(findEvery)
-	defer ticker.Stop()
 	var settled <-chan time.Time
+	due := tick.Next(findEvery)
 	for l.searchSoon(); ; {
 		select {
 		case <-ctx.Done():
@@ -82,7 +83,8 @@ func (l *lookout) run(ctx context.Context, wake func()) {
 		case <-settled:
 			settled = nil
 		case <-l.changed:
-		case <-ticker.C:
+		case <-due:
+			due = tick.Next(findEvery)
 		}
 		before, _ := l.finder.findings()
 		if l.finder.search() != nil { // The error shows in Sample.

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"runtime/metrics"
+	"sync/atomic"
 	"testing"
 	"time"
 	"unsafe"
@@ -74,9 +75,13 @@ func TestAStepOpensNoFile(t *testing.T) {
 // forkerMain forks a program whose exec blocks, and then says whether it could go on with its work.
 func forkerMain(args []string) int {
 	linux.OutlastForks()
-	const forks = 6
+	const forks = 5
+	var done atomic.Int32
 	for range forks {
-		go exec.Command(args[0]).Run() //nolint:errcheck // Only its wait matters.
+		go func() {
+			_ = exec.Command(args[0]).Run() // Only its wait matters.
+			done.Add(1)
+		}()
 	}
 	_, _ = os.Stdin.Read(make([]byte, 1))
 	collections := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}}
@@ -85,7 +90,7 @@ func forkerMain(args []string) int {
 		time.Sleep(time.Millisecond)
 	}
 	metrics.Read(collections)
-	fmt.Println("worked")
+	fmt.Println(done.Load(), "forks are done")
 	for before := collections[0].Value.Uint64(); collections[0].Value.Uint64() == before; metrics.Read(collections) {
 		garbage = make([]byte, grant.KiB)
 		time.Sleep(time.Millisecond)
@@ -119,8 +124,8 @@ func TestAForkThatBlocksStopsNothingElse(t *testing.T) {
 	linuxtest.Eventually(t, "a fork waits", func() bool { return lease() != unix.F_WRLCK })
 	_ = input.Close()
 	lines := bufio.NewScanner(output)
-	if !lines.Scan() || lease() == unix.F_UNLCK { // The kernel ends the lease after 45 s.
-		t.Fatal("it did no work until its forks were done")
+	if !lines.Scan() || lines.Text() != "0 forks are done" { // The kernel ends the lease after 45 s.
+		t.Fatalf("it did no work until %s", lines.Text())
 	}
 	_, _ = unix.FcntlInt(leased.Fd(), unix.F_SETLEASE, unix.F_UNLCK)
 	if !lines.Scan() {

@@ -28,9 +28,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/tick"
 	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/runner"
-	"sublet.example/sublet/mono"
 )
 
 const (
@@ -81,11 +81,7 @@ func (g *gatewayProcess) alive() bool {
 func (n *Private) Open(group cgroup.Group, user runner.User, log *slog.Logger) {
 	ctx, stop := context.WithCancel(context.Background())
 	n.group, n.user, n.log, n.stop, n.guests = group, user, log, stop, map[*runner.Process]*guest{}
-	go func() {
-		for mono.Sleep(ctx, mendEvery) == nil {
-			n.mend()
-		}
-	}()
+	go tick.Every(ctx, mendEvery, n.mend)
 }
 
 // Close implements [runner.Network].

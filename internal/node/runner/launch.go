@@ -21,6 +21,9 @@ import (
 	"sublet.example/sublet/internal/node/cgroup"
 )
 
+// usualSlack is how many nanoseconds late the kernel may wake a thread, by default.
+const usualSlack = 50_000
+
 // noPlan is the launcher's word when its input ends early.
 const noPlan = "the agent stopped before it had started the container"
 
@@ -83,6 +86,7 @@ func launch() error {
 		return err
 	}
 	becomeIdle()
+	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, usualSlack, 0, 0, 0) // Some threads of the agent pass on more. Only its timers would be late.
 	if err := p.dropPrivileges(); err != nil {
 		return err
 	}

@@ -86,7 +86,8 @@ func (t *task) measureLocked(now mono.Time, moved bool) {
 	if due {
 		t.readAt = now
 		if cpu, err := t.meter.CPU(); err == nil {
-			t.state.CPU = cpu
+			// One that has not run holds what it did, unless batch's memory has moved.
+			due, t.state.CPU = cpu != t.state.CPU || t.state.Phase == host.Dying || t.state.Dirty > 0, cpu
 		}
 		t.denial.read(now, t.state.CPU, t.fullSpeed())
 	}

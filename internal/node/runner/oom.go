@@ -6,6 +6,7 @@ import (
 	"context"
 	"time"
 
+	"sublet.example/sublet/internal/base/tick"
 	"sublet.example/sublet/internal/node/cgroup"
 )
 
@@ -15,8 +16,6 @@ const oomEvery = 200 * time.Millisecond
 // kernel's killer, since the rest may wait for that one for ever. It polls, because v1 signals nothing when the whole
 // machine runs out, and reads the containers' own counts only when the machine's has moved.
 func (r *Runner) killAsOne(ctx context.Context) {
-	ticker := time.NewTicker(oomEvery)
-	defer ticker.Stop()
 	// The machine's count moves just before a group's, so each change gets two looks.
 	for older, old := int64(-1), int64(-1); ; {
 		now, err := cgroup.OOMKills()
@@ -31,7 +30,7 @@ func (r *Runner) killAsOne(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-ticker.C:
+		case <-tick.Next(oomEvery):
 		}
 	}
 }

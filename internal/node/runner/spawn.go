@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"runtime"
 	"strings"
+	"sync"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -65,6 +66,15 @@ func Launch(args []string) {
 	}
 }
 
+// forking lets this package fork once at a time. A fork that blocks keeps one of the runtime's few processors.
+var forking sync.Mutex
+
+func fork(cmd *exec.Cmd) error {
+	forking.Lock()
+	defer forking.Unlock()
+	return cmd.Start()
+}
+
 // startWaiter starts a container's first process, and notes which it is in the task's record.
 func (r *Runner) startWaiter(t *task, files []*os.File) (*Process, error) {
 	argv := []string{"sh", "-c", waiterScript, string(t.record.ID), r.cfg.Launcher}
@@ -93,15 +103,18 @@ func (r *Runner) startWaiter(t *task, files []*os.File) (*Process, error) {
 // clone itself: until the throttled child has run, Go's garbage collector would wait for the calling thread, and stop
 // all the others.
 func (r *Runner) runSpawner(group string, argv []string, files []*os.File) (pid int, birth string, err error) {
-	var failure bytes.Buffer
+	var said, failure bytes.Buffer
 	cmd := exec.Command(r.cfg.Launcher, append([]string{spawnArg, group}, argv...)...)
 	cmd.Dir, cmd.Env, cmd.ExtraFiles, cmd.Stderr = "/", []string{"GOMAXPROCS=1"}, files, &failure
-	said, err := cmd.Output()
+	cmd.Stdout = &said
+	if err = fork(cmd); err == nil {
+		err = cmd.Wait()
+	}
 	if err != nil {
 		first, _, _ := strings.Cut(failure.String(), "\n")
 		return 0, "", errors.New(cmp.Or(first, err.Error()))
 	}
-	_, err = fmt.Sscan(string(said), &pid, &birth)
+	_, err = fmt.Sscan(said.String(), &pid, &birth)
 	return pid, birth, err
 }
 
@@ -127,7 +140,10 @@ func spawnInto(group string, argv []string) error {
 
 func forkWaiter(argv []string, files []uintptr, sys *syscall.SysProcAttr) (pid int, birth string, err error) {
 	sys.Setsid, sys.Cloneflags = true, unix.CLONE_NEWPID|unix.CLONE_NEWNS|unix.CLONE_NEWIPC
-	if pid, err = syscall.ForkExec(Shell, argv, &syscall.ProcAttr{Dir: "/", Env: []string{"GOMAXPROCS=1"}, Files: files, Sys: sys}); err != nil {
+	forking.Lock()
+	pid, err = syscall.ForkExec(Shell, argv, &syscall.ProcAttr{Dir: "/", Env: []string{"GOMAXPROCS=1"}, Files: files, Sys: sys})
+	forking.Unlock()
+	if err != nil {
 		return 0, "", fmt.Errorf("starting %s: %w", Shell, err)
 	}
 	if birth, err = birthOf(pid); err != nil {

@@ -158,7 +158,6 @@ type sweepers struct {
 	closed  context.Context
 	stop    context.CancelFunc
 	alive   sync.WaitGroup
-	forking sync.Mutex // A fork that blocks keeps one of the runtime's few processors.
 
 	mu   sync.Mutex
 	idle []*sweeper
@@ -232,17 +231,14 @@ func (all *sweepers) start() (*sweeper, error) {
 	cmd.Dir, cmd.Env = "/", []string{"GOMAXPROCS=1"}
 	jobs, jobsErr := cmd.StdinPipe()
 	results, resultsErr := cmd.StdoutPipe()
-	all.forking.Lock()
-	err := cmp.Or(jobsErr, resultsErr, cmd.Start())
-	all.forking.Unlock()
-	if err != nil {
+	if err := cmp.Or(jobsErr, resultsErr, fork(cmd)); err != nil {
 		all.alive.Done()
 		return nil, err
 	}
 	pid := cmd.Process.Pid
 	group := all.at.Batch.Leaf(SweeperPrefix + strconv.Itoa(pid))
 	// The agent moves it. If it moved itself, it would get idle priority while it held the lock that every fork needs.
-	err = cmp.Or(os.WriteFile(fmt.Sprintf("/proc/%d/oom_score_adj", pid), []byte("1000"), 0),
+	err := cmp.Or(os.WriteFile(fmt.Sprintf("/proc/%d/oom_score_adj", pid), []byte("1000"), 0),
 		group.Make(), group.Join(all.at.Batch, pid))
 	dismissed, dismiss := context.WithCancel(all.closed)
 	context.AfterFunc(dismissed, func() {

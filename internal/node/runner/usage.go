@@ -12,6 +12,7 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/tick"
 	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/mono"
 )
@@ -99,7 +100,7 @@ func (r *Runner) sampleYoung(c *usageCount, began mono.Time) {
 
 // sampleAll takes the table's own readings of the older containers, so that each costs no wake-up and no system call.
 func (r *Runner) sampleAll(ctx context.Context) {
-	for mono.Sleep(ctx, slowestSample) == nil {
+	tick.Every(ctx, slowestSample, func() {
 		now := mono.Now()
 		for key := range r.counts.Range {
 			c := key.(*usageCount)
@@ -111,7 +112,7 @@ func (r *Runner) sampleAll(ctx context.Context) {
 			}
 			c.mu.Unlock()
 		}
-	}
+	})
 }
 
 // running reports whether the waiter has yet to give an exit code.

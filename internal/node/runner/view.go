@@ -69,7 +69,7 @@ func newIdmap(gid int) (*os.File, error) {
 		GidMappings: []syscall.SysProcIDMap{{ContainerID: gid, HostID: gid, Size: 1}},
 	}
 	stdin, err := cmd.StdinPipe()
-	if err := cmp.Or(err, cmd.Start()); err != nil {
+	if err := cmp.Or(err, fork(cmd)); err != nil {
 		return nil, err
 	}
 	namespace, err := os.Open(fmt.Sprintf("/proc/%d/ns/user", cmd.Process.Pid))

@@ -1,0 +1,26 @@
+// Package tick makes a process's periodic work fall due at the same instants. Waking Go's runtime costs more than most such work does.
+package tick
+
+import (
+	"context"
+	"time"
+)
+
+var origin = time.Now()
+
+// Next returns a channel that has a value at the next multiple of period.
+func Next(period time.Duration) <-chan time.Time {
+	return time.After(period - time.Since(origin)%period)
+}
+
+// Every calls f at each multiple of period, until ctx ends. It skips those that pass while f runs.
+func Every(ctx context.Context, period time.Duration, f func()) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-Next(period):
+			f()
+		}
+	}
+}

@@ -36,9 +36,9 @@ func BenchmarkStalls(b *testing.B) {
 		web.Heard()
 		_ = web.Group.SetWeight(64 * grant.Core)
 		pids, _ := web.Group.Processes()
-		for program, name := range []string{"watch", "keeper"} {
-			files, _ := filepath.Glob(filepath.Join(c.RunDir, "*", name))
-			all.Go(func() { silences[program][i] = longestSilence(ctx, files[0]) })
+		for program, pid := range []int{c.agent.Process.Pid, c.keeper(0)} {
+			files, _ := filepath.Glob(filepath.Join(c.RunDir, "*", []string{"watch", "keeper"}[program]))
+			all.Go(func() { silences[program][i] = longestSilence(ctx, files[0], pid) })
 		}
 		all.Go(func() { starts[i] = c.churn(ctx, pids[0]) })
 	}
@@ -76,13 +76,21 @@ func (c *cluster) churn(ctx context.Context, service int) (started int) {
 	return started
 }
 
-// longestSilence returns the longest time for which a file of beats did not change.
-func longestSilence(ctx context.Context, path string) (longest time.Duration) {
+// longestSilence returns the longest time for which a file of beats did not change. In a long one it prints where the writer waits.
+func longestSilence(ctx context.Context, path string, pid int) (longest time.Duration) {
 	var last []byte
-	for at := time.Now(); mono.Sleep(ctx, 10*time.Millisecond) == nil; {
+	for at, shown := time.Now(), false; mono.Sleep(ctx, 10*time.Millisecond) == nil; {
 		longest = max(longest, time.Since(at))
 		if beat, _ := os.ReadFile(path); !bytes.Equal(beat, last) {
-			last, at = beat, time.Now()
+			last, at, shown = beat, time.Now(), false
+		} else if time.Since(at) > 400*time.Millisecond && !shown {
+			shown = true
+			stacks, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stack", pid))
+			for _, path := range stacks {
+				if stack, _ := os.ReadFile(path); !bytes.Contains(stack, []byte("futex")) {
+					fmt.Printf("%s\n%s", path, stack)
+				}
+			}
 		}
 	}
 	return longest

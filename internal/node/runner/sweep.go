@@ -123,19 +123,31 @@ func (t *task) sweepOnce(all *sweepers) (more bool) {
 	return more
 }
 
-// unblock refills the container's quota whenever its sweeper is found waiting, until the job is done.
+// unblock refills a paused container's quota whenever its sweeper has only waited for a while, until the job is done.
 func (t *task) unblock(by *sweeper, done <-chan struct{}) {
-	ticker := time.NewTicker(blockedFor)
-	defer ticker.Stop()
+	var meter *cgroup.Meter
+	var before time.Duration
 	for {
 		select {
 		case <-done:
 			return
-		case <-ticker.C:
-			if t.snapshot().Paused && runnable(by.group) == 0 {
-				t.refill()
-			}
+		case <-time.After(blockedFor):
 		}
+		if !t.snapshot().Paused {
+			continue
+		}
+		if meter == nil {
+			var err error
+			if meter, err = by.group.Meter(); err != nil { // It has been dismissed.
+				return
+			}
+			defer meter.Close()
+		}
+		cpu, _ := meter.CPU() // Likewise.
+		if cpu == before && runnable(by.group) == 0 {
+			t.refill()
+		}
+		before = cpu
 	}
 }
 

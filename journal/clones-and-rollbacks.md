@@ -41,8 +41,8 @@ brokers, so theirs count only for 10 minutes after all members have restarted.
 ## A node's pools
 
 Reading "no pool" as "any pool" would keep old fleets working, and leave every certificate from an outside issuer open. Reading it as "default"
-would shut out the labelled nodes of an old fleet. So the check is a fact of the ledger: on from the founding in a new cluster, and turned on
-once, for good, in an old one. A node whose labels and certificate disagree is refused. Putting it in `default` would lend it without its own pool's caps.
+would shut out the labelled nodes of an old fleet. So in a cluster that 0.1.0 founded, the ledger remembers each node's pool, and a certificate that
+names none may only stay there. A switch for the operator came first (7934a1f), and left every pool open until it was thrown. A node whose labels and certificate disagree is refused. Putting it in `default` would lend it without its own pool's caps.
 
 ## Closures
 

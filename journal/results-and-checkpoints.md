@@ -29,3 +29,24 @@ So a short-lived process does the clone.
 
 With only the four limiting hierarchies of cgroup v1 mounted, a container could read its limit, and a test of that file passed.
 Java still chose a heap of 4 GiB, since it ignores every limit unless it finds a cpuset. A test now runs Java.
+
+## Output with no store
+
+As installed, a cluster has no store. A job's results then went with their node, or once that had run 2,000 newer containers, so a large
+job lost most of them before it had ended.
+
+| Option | Why not |
+| --- | --- |
+| Refuse `--output` with no store | A job's standard output is a result too, and the manual's own cluster could run no useful job |
+| Run a task again when a read finds its output gone | A final state would change, days later, and the spec would have to be kept |
+| Replicate between nodes, or between brokers | A second replicated store, with its own repair |
+| Copy every task's log into the queue | It would fill the disks of schedulers that 0.1.0's users sized for specs |
+| **Copy a job's output, and any named files, into the queue before the task is final** | It is bounded by one Raft log and one disk. Large results still need a store |
+
+The end says whether the node has the only copy, so a cluster with a store pays nothing. Output goes ahead of its change in pieces, as specs do.
+
+Three more ways to lose or garble a result were found on the way. A node did not sync output, so after a loss of power it could read as empty. A log that was being
+removed read as empty too. And a broker looked in the store only for a container that the ledger still remembered, which is the last 250,000.
+
+`sublet run` wrote a killed attempt's output ahead of the next one's, and exited 0. Holding all output back until the end would always be right, but
+would stop it streaming into a pipe, and failing the command would fail every script that logs times. So it skips what is repeated, and rewrites a file.

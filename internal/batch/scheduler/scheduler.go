@@ -128,6 +128,7 @@ func (s *Scheduler) open() (err error) {
 	}
 	log, err := raftlog.Open(raftlog.Options{
 		Name: o.Name, Dir: o.path(logFolder), Members: o.Replicas, Credentials: o.Credentials, Role: pki.Scheduler, Dial: o.DialPeer, Logger: o.Logger,
+		MaxAppend: maxProposals / 2,
 	}, s.replica)
 	if s.log.Store(log); err == nil && log.Standing().Cluster == 0 && (o.alone() || s.replica.head.Load().GetSequence() > 0) {
 		return o.damaged(errors.New("its log is empty"))

@@ -17,18 +17,18 @@ const (
 // largeChange is how many rows make a change whose buffer is not worth keeping.
 const largeChange = 1 << 16
 
-// longQueue is how many waiting tasks make up most of the heap.
-const longQueue = 500_000
+// longQueue is how many waiting tasks make up a large part of the heap.
+const longQueue = 100_000
 
 // memoryLimit returns what the process needs for a long queue, with a fair margin, or zero for a short one. Waiting tasks
 // make no garbage, so it would be a waste to let the heap grow to two and a half times their size.
 func (c *Core) memoryLimit() int64 {
-	const base, perTask, perShape, perContainer, step = 256 << 20, 224, 512, 2048, 16 << 20
+	const least, base, perTask, perShape, perContainer, step = 640 << 20, 256 << 20, 224, 512, 2048, 16 << 20
 	running := c.counts.ByState[Starting] + c.counts.ByState[Running]
 	if waiting := c.counts.ByState[Queued]; waiting < longQueue || waiting < 4*running {
 		return 0
 	}
-	return (base + perTask*int64(len(c.tasks)) + perShape*int64(c.placer.Shapes()) + perContainer*int64(running)) / step * step
+	return max(least, base+perTask*int64(len(c.tasks))+perShape*int64(c.placer.Shapes())+perContainer*int64(running)) / step * step
 }
 
 // surge tells when containers are being killed in great numbers. In a large pool the ends then need nearly all of the

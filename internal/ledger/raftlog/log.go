@@ -6,6 +6,7 @@
 package raftlog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,8 +30,7 @@ const (
 	electionTimeout = time.Second
 	// commitEvery is how soon an idle leader tells its followers what has been committed.
 	commitEvery = 15 * time.Millisecond
-	maxAppend   = 256 // Entries in one append.
-	cached      = 2 * maxAppend
+	maxAppend   = 256 // Entries in one append, by default.
 	askEvery    = 100 * time.Millisecond
 	remindEvery = 10 * time.Second
 )
@@ -58,6 +58,8 @@ type Options struct {
 	Logger     *slog.Logger  // Nil means slog.Default.
 	Reads      uint32        // The newest format of entries that the Machine reads. Only [Log.AllRead] looks at it.
 	Gather     time.Duration // How long a proposal waits for others to share its sync.
+	// MaxAppend lowers the entries in one append, where they are large. A member holds a few times as many in memory.
+	MaxAppend int
 }
 
 // WithDefaults fills in what o leaves nil.
@@ -215,13 +217,13 @@ func (l *Log) startEngine() (*engine, error) {
 		Name: l.options.Name, Level: hclog.Info, DisableTime: true,
 		Output: slog.NewLogLogger(l.options.Logger.Handler(), slog.LevelDebug).Writer(),
 	})
-	config := raft.DefaultConfig()
+	config, appended := raft.DefaultConfig(), cmp.Or(l.options.MaxAppend, maxAppend)
 	config.LocalID, config.Logger = raft.ServerID(l.options.Name), logger
 	config.HeartbeatTimeout, config.ElectionTimeout, config.LeaderLeaseTimeout = electionTimeout, electionTimeout, electionTimeout
-	config.CommitTimeout, config.MaxAppendEntries, config.BatchApplyCh = commitEvery, maxAppend, true
+	config.CommitTimeout, config.MaxAppendEntries, config.BatchApplyCh = commitEvery, appended, true
 	config.SnapshotThreshold = math.MaxUint64 // compact decides, by size too.
 	config.ShutdownOnRemove = false
-	entries, err := raft.NewLogCache(cached, l.disk)
+	entries, err := raft.NewLogCache(2*appended, l.disk)
 	if err != nil {
 		return nil, err
 	}

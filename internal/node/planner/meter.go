@@ -42,7 +42,7 @@ type replica struct {
 	memory       grant.Bytes // At the last second.
 	usual        float64     // Its rate over the last two minutes or so.
 	expected     load        // What it counts for while on probation.
-	floor        float64     // Its lowest recent strain: the work of a request, with no wait.
+	floor        float64     // The work of a request, as a share of its target: its lowest recent strain, less the wait.
 }
 
 // meter turns counters into rates.
@@ -52,6 +52,7 @@ type meter struct {
 	replicas                   []replica // In the order of the last sample's services.
 	workloads                  map[string]load
 	last                       reading
+	queueing                   queueing
 }
 
 // read returns the newest reading, and whether s made a new one. A sample that comes too soon after the last does not.
@@ -84,14 +85,17 @@ func (m *meter) read(s *host.Sample) (*reading, bool) {
 		}
 		if v.P99 > 0 && v.P99Target > 0 {
 			strain := float64(v.P99) / float64(v.P99Target)
-			if k.floor *= 1 + span/600; k.floor == 0 || strain < k.floor {
-				k.floor = strain
+			work := strain / max(1, m.queueing.factor)
+			if k.floor *= 1 + span/600; k.floor == 0 || work < k.floor {
+				k.floor = work
 			}
 			r.strain, r.slowest = max(r.strain, strain), max(r.slowest, k.floor)
 			queue.add(k.rate, k.floor*v.P99Target.Seconds(), v.P99Target.Seconds())
 		}
 	}
-	r.slowest = max(r.slowest, queue.strain())
+	if r.slowest = max(r.slowest, queue.strain()); fresh {
+		m.queueing.add(&r)
+	}
 	m.at, m.other, m.batch, m.last = s.At, s.OtherCPU, s.BatchCPU, r
 	return &m.last, fresh
 }

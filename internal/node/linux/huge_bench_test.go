@@ -73,17 +73,20 @@ func BenchmarkOvershoot(b *testing.B) {
 				r.with(func() {
 					r.limits = host.Limits{Resources: grant.Resources{CPU: 4 * grant.Core, Memory: 12 * grant.GiB}, High: high}
 				})
-				var most grant.Bytes
+				var most, late grant.Bytes
 				for i := 0; b.Loop(); i++ {
 					id := container.ID(fmt.Sprint(i))
 					r.start(id, spec(10*grant.GiB, "sh", "-c", fmt.Sprintf("for i in $(seq %d); do %s %s=2Gi & done; wait", processes, linuxtest.Program("load"), how)))
 					r.await(id, "is paused", paused)
 					time.Sleep(3 * time.Second)
 					most = max(most, r.get(id).Memory-high)
+					time.Sleep(17 * time.Second)
+					late = max(late, r.get(id).Memory-high)
 					r.kill(id, container.Stopped)
 					r.end(id)
 				}
-				b.ReportMetric(most.GiB()*1024, "most-MiB")
+				b.ReportMetric(most.GiB()*1024, "MiB-at-3s")
+				b.ReportMetric(late.GiB()*1024, "MiB-at-20s")
 				b.ReportMetric(0, "ns/op")
 			})
 		}

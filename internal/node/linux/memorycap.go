@@ -101,7 +101,7 @@ func (c *memoryCap) makeRoom(claim grant.Bytes) error {
 		c.raised.Store(&raised)
 		go func() {
 			defer close(raised)
-			<-lowering // Or that would land after the rise.
+			<-lowering //nolint:errcheck // It must land first, and the rise makes its failure moot.
 			done <- c.group.SetMemory(claim)
 		}()
 		return nil

@@ -29,10 +29,17 @@ const LeastHeadroom = 8 * grant.MiB
 // call short. A longer period would leak less, but before Linux 6.18 a thread may be throttled while it holds a lock of the kernel's.
 var trickle = cgroup.Quota{Time: 1_000, Period: 250_000}
 
+// drip takes its place once a paused container has grown by mostLeaked. That one spends its time in page faults, and so is unlikely to
+// hold any lock but that of its own memory.
+var drip = cgroup.Quota{Time: 1_000, Period: 1_000_000}
+
+const mostLeaked = 16 * grant.MiB
+
 // pause is a container's own quota. The task's lock guards it.
 type pause struct {
 	quota *cgroup.QuotaFile // Open for as long as the task's meter is.
 	below grant.Bytes       // Its memory when it was last under its High.
+	from  grant.Bytes       // Its memory when it was paused.
 	want  bool              // Apart from any turn that it sits out.
 	held  bool              // The quota was last seen in force.
 }
@@ -84,6 +91,9 @@ func (t *task) judgeLocked() (headroom grant.Bytes) {
 	if !bounded || c.Memory < high && (!c.Paused || c.Memory+LeastHeadroom <= high) || t.pause.below == 0 {
 		t.pause.below, c.Paused = c.Memory-c.Dirty, false
 	}
+	if !c.Paused {
+		t.pause.from = c.Memory - c.Dirty
+	}
 	if c.Paused = c.Paused || c.Memory-c.Dirty > t.pause.below+jitter; !bounded || c.Paused {
 		return math.MaxInt64
 	}
@@ -99,10 +109,17 @@ func (t *task) keepHeldLocked(want, unsure bool) {
 	switch is, err := p.quota.Quota(); {
 	case err != nil:
 	case want:
-		p.held = is == trickle || p.quota.SetQuota(trickle) == nil
+		p.held = is == t.leastLocked() || p.quota.SetQuota(t.leastLocked()) == nil
 	default:
 		p.held = is.CPU() != 0 && p.quota.LiftQuota() != nil
 	}
+}
+
+func (t *task) leastLocked() cgroup.Quota {
+	if c := &t.state; c.Paused && c.Memory-c.Dirty > t.pause.from+mostLeaked {
+		return drip
+	}
+	return trickle
 }
 
 // hold puts the quota on or off at once, whoever wrote it last.
@@ -118,7 +135,7 @@ func (t *task) refill() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if p := &t.pause; p.held && p.quota != nil {
-		_ = p.quota.SetQuota(trickle) // The sweeper only waits longer.
+		_ = p.quota.SetQuota(t.leastLocked()) // The sweeper only waits longer.
 	}
 }
 

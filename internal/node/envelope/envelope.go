@@ -64,7 +64,7 @@ func (e *Envelope) Look(s *host.Sample, containers []host.Container) {
 		unseen = 0
 	}
 	e.Loan.read(containers, toleranceOf(s, e.Reserve), max(0, e.Idle-s.BatchMemory-unseen))
-	e.Starts = e.starts(containers)
+	e.Starts = e.starts()
 	e.Offer = grant.Resources{CPU: milli(e.offers.most), Memory: max(0, e.Idle-max(e.Reserve, e.grown(lookAhead)))}
 }
 

@@ -131,7 +131,9 @@ func TestAPausedContainerPreemptsOnlyIfItWouldThenFit(t *testing.T) {
 	m.step()
 	paused := &m.containers[16]
 	others := func(k *host.Container) bool { return k != paused }
-	fits := func(huge float64, goes func(*host.Container) bool) bool { return m.Fits(m.containers, paused, huge, goes) }
+	fits := func(huge float64, goes func(*host.Container) bool) bool {
+		return m.Fits(m.containers, paused, huge, goes)
+	}
 	if fits(0.97, func(*host.Container) bool { return false }) || !fits(0.97, others) || fits(0, others) {
 		t.Error("it should fit only in huge pages, and only without the others")
 	}

@@ -45,7 +45,7 @@ func (g *growth) plan(e *Envelope, containers []host.Container, mayGrow bool) {
 	if len(g.paused)+len(g.running) == 0 {
 		return
 	}
-	t, first := e.newTrial(containers), 0
+	t, first := e.newTrial(), 0
 	if g.looks++; len(g.paused) > turns {
 		first = g.looks * turns
 	}

@@ -11,7 +11,7 @@ const (
 	// A container that stays in small pages costs ten times as much as the others. If it could take the last of the
 	// room, those would be turned away for nothing.
 	usualUpTo, costlyUpTo = 0.92, 0.75
-	// windowUpTo is the part of the Window that is counted on, and keptFree that of the memory that is not allocated.
+	// windowUpTo is the part of the Window that is counted on, and keptFree that of the free memory.
 	windowUpTo, keptFree = 0.95, 0.7
 )
 
@@ -21,15 +21,15 @@ const UsualHuge = 0.97
 // trial is the loan as it would be with other holdings.
 type trial struct {
 	race
-	usual, costly tolerance // What growth must keep within.
-	free          grant.Bytes
+	usual, costly tolerance   // What growth must keep within.
+	idle          grant.Bytes // What the services leave.
 }
 
 // newTrial returns a trial of the containers of the last Look. It is valid until the next call.
-func (e *Envelope) newTrial(containers []host.Container) *trial {
+func (e *Envelope) newTrial() *trial {
 	t, whole := &e.trial, e.Loan.tolerance
 	t.holdings = append(t.holdings[:0], e.Loan.holdings...)
-	t.free = grant.Bytes(keptFree * float64(max(0, e.Idle-Allocated(containers).Memory)))
+	t.idle = e.Idle
 	within := func(unrequested, budget float64) tolerance {
 		part := whole
 		part.Unrequested, part.Budget = grant.Bytes(unrequested*float64(whole.Unrequested)), budget*whole.Budget
@@ -42,7 +42,11 @@ func (e *Envelope) newTrial(containers []host.Container) *trial {
 
 // holds reports whether the loan would keep within the bounds.
 func (t *trial) holds(bounds *tolerance) bool {
-	t.run(bounds, t.free, windowUpTo)
+	free := float64(t.idle)
+	for i := range t.holdings {
+		free -= t.holdings[i].memory
+	}
+	t.run(bounds, grant.Bytes(keptFree*max(0, free)), windowUpTo)
 	return !t.exceeds(bounds)
 }
 
@@ -58,7 +62,7 @@ func (t *trial) allows(h *holding) bool {
 // Fits reports whether a container could grow to its request, with the given share of that in huge pages, if the others
 // that goes names were gone. The containers are those of the last Look.
 func (e *Envelope) Fits(containers []host.Container, k *host.Container, huge float64, goes func(*host.Container) bool) bool {
-	t := e.newTrial(containers)
+	t := e.newTrial()
 	t.holdings = t.holdings[:0]
 	for i := range containers {
 		if other := &containers[i]; other.ID != k.ID && !goes(other) {
@@ -72,7 +76,7 @@ func (e *Envelope) Fits(containers []host.Container, k *host.Container, huge flo
 
 // starts returns how many containers may start. Each takes a little before it can be paused, out of the margin that
 // growth leaves.
-func (e *Envelope) starts(containers []host.Container) int {
+func (e *Envelope) starts() int {
 	const size, tried = leastHigh + overshoot/2, 8
 	n := &e.Loan
 	most := int(min(n.Budget-n.AtRisk, n.mostCost-n.Cost) / (contendedPrice * float64(size)))
@@ -83,9 +87,9 @@ func (e *Envelope) starts(containers []host.Container) int {
 	if sure >= min(most, tried) {
 		return max(0, min(most, sure))
 	}
-	t := e.newTrial(containers)
+	t := e.newTrial()
 	for more := min(most, tried); more > max(0, sure); more /= 2 {
-		t.holdings = t.holdings[:len(containers)]
+		t.holdings = t.holdings[:len(n.holdings)]
 		for range more {
 			t.holdings = append(t.holdings, holding{request: float64(size), priority: n.top}.grownBy(size))
 		}

@@ -76,7 +76,7 @@ func (p *lender) Decide(s *host.Sample, containers []host.Container, d *Decision
 		}
 	}
 	p.cpu.offer = min(p.cpu.offer, floorTo(p.bounds.Offer.CPU.Cores(), grain(s.Capacity.CPU.Cores()/32)))
-	d.Offer = grant.Resources{CPU: milli(p.cpu.offer), Memory: p.memory.step(min(room, p.waiting.most), grant.Bytes(p.bounds.Growth*2*host.Step.Seconds()))}
+	d.Offer = grant.Resources{CPU: milli(p.cpu.offer), Memory: p.memory.step(min(room, p.waiting.offer(s.At)), grant.Bytes(p.bounds.Growth*2*host.Step.Seconds()))}
 	d.Limits.Memory = p.bounds.Idle
 }
 
@@ -135,7 +135,7 @@ func (p *lender) eachSecond(s *host.Sample, containers []host.Container, b batch
 	p.habits.add(s, m, used.memory, b)
 	p.squeeze.eachSecond(s.At, containers, m, b, &p.habits, p.bounds.Loan.Cost, d)
 	p.cpu.eachSecond(s.At, m, p.bounds.Offer.CPU.Cores(), b, &p.habits, p.squeeze.dips.frequent(s.At), p.memory.offer.GiB()-b.held.memory < 2*b.size.memory)
-	p.memory.eachSecond(s, used.memory, room.GiB(), p.waiting.most.GiB(), b, &p.habits)
+	p.memory.eachSecond(s, used.memory, room.GiB(), p.waiting.offer(s.At).GiB(), b, &p.habits)
 	d.Usage.Reserve.Memory = p.bounds.Reserve
 	p.forecast.eachSecond(s, used, p.habits.ramp.rate, d)
 	*m = second{}

@@ -42,6 +42,9 @@ type waiting struct {
 	most   grant.Bytes // The offer that the loan has room for.
 	pauses map[container.ID]pause
 
+	held      grant.Bytes // See holdBack.
+	heldUntil mono.Time
+
 	evicted int       // Since the last cheap container.
 	cheapAt mono.Time // When that was started.
 	exitAt  mono.Time // When a container last ended by itself.
@@ -143,20 +146,42 @@ func hopeless(now mono.Time, k *host.Container, containers []host.Container, e *
 	return age >= trial && !e.Fits(containers, k, envelope.UsualHuge, behind)
 }
 
-// evict gives up on a paused container, unless one of a lower priority can make room for it.
+// evict gives up on a paused container, unless one of a lower priority, or one that has done far less, can make room for it.
 func (w *waiting) evict(now mono.Time, k *host.Container, containers []host.Container, e *envelope.Envelope, d *Decision) {
-	lower := func(other *host.Container) bool { return other.Priority < k.Priority && other.Phase != host.Gone }
-	if i := e.Loan.Cheapest(containers, lower); i >= 0 && e.Fits(containers, k, hugeShare(k), lower) {
+	lesser := func(other *host.Container) bool {
+		return other.Phase != host.Gone && (other.Priority < k.Priority || other.Priority == k.Priority && other.CPU+time.Second < k.CPU/2)
+	}
+	if i := e.Loan.Cheapest(containers, lesser); i >= 0 && e.Fits(containers, k, hugeShare(k), lesser) {
 		if victim := &containers[i]; !d.Evicting(victim) {
-			d.Add(victim, container.ReclaimedMemory, "the node could not free its memory in time, beside that of a container of a higher priority", 0)
+			d.Add(victim, container.ReclaimedMemory, "the node could not free its memory in time, beside that of a container of a higher priority or with more done", 0)
+			w.holdBack(now, k, containers, d)
 		}
 		return
 	}
 	d.Add(k, container.ReclaimedMemory, fmt.Sprintf("it wanted more memory than the node could free in time: %v of its %v "+
 		"were huge pages, and services may claim all but %v", k.Huge, k.Memory, e.Loan.Unrequested), 0)
+	w.holdBack(now, k, containers, d)
 	if w.evicted++; w.evicted >= allCostly {
 		w.shut(now, k, containers, d)
 	}
+}
+
+// holdBack keeps the offer at what is left after an eviction, if it was a cheap container that got stuck in the middle of
+// its work. Such containers grow slowly, so the next would lose as much before it showed that there are too many.
+func (w *waiting) holdBack(now mono.Time, stuck *host.Container, containers []host.Container, d *Decision) {
+	const times, longest = 20, 30 * time.Minute
+	if stuck.CPU >= time.Second && float64(stuck.Huge) > cheapHuge*float64(stuck.Memory) {
+		w.held = max(stuck.Request.Memory, envelope.Total(containers, d.live).Memory) + stuck.Request.Memory/2
+		w.heldUntil = now.Add(min(times*now.Sub(stuck.Started), longest))
+	}
+}
+
+// offer returns the most memory that is worth offering.
+func (w *waiting) offer(now mono.Time) grant.Bytes {
+	if now < w.heldUntil {
+		return min(w.most, w.held)
+	}
+	return w.most
 }
 
 // shut lowers the offer to what the containers that run hold. While the line moves, one such as k may wait in it.

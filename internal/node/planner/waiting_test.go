@@ -17,6 +17,7 @@ type queue struct {
 	waiting
 	sample     host.Sample
 	containers []host.Container
+	victim     container.ID
 }
 
 func newQueue(gib float64) *queue {
@@ -45,6 +46,9 @@ func (q *queue) untilEvicted(each func(paused *host.Container)) time.Duration {
 		each(&q.containers[0])
 		e.Look(&q.sample, q.containers)
 		q.step(q.sample.At, q.containers, &e, true, &d)
+	}
+	for _, evicted := range d.Evict {
+		q.victim = evicted.ID
 	}
 	return q.sample.At.Sub(start)
 }
@@ -84,5 +88,21 @@ func TestWhereNoContainerTurnsHugeTheyWaitWhileTheLineMovesAndTheOfferIsShut(t *
 		if got != want || q.most != 3*grant.GiB {
 			t.Errorf("in a line that moves (%t) it went in %v, and the offer is at most %v", moves, got, q.most)
 		}
+	}
+}
+
+func TestAContainerThatHasWorkedOutlastsANewOneThatIsInItsWayAndNoThirdIsLetIn(t *testing.T) {
+	q := newQueue(5)
+	q.sample.Capacity = size(8, 16)
+	q.sample.Services = []host.Service{{Request: size(8, 16), Memory: 4 * grant.GiB}}
+	q.addCheap()
+	young := &q.containers[1]
+	young.Request, young.Memory, young.Huge = size(1, 7), 7*grant.GiB, 7*grant.GiB
+	q.untilEvicted(func(k *host.Container) { k.Collapsed, k.Huge, k.CPU = true, k.Memory, 10*time.Second })
+	if most := q.offer(q.sample.At); q.victim != young.ID || most < 5*grant.GiB || most >= 10*grant.GiB {
+		t.Errorf("%q went, and the offer is at most %v", q.victim, most)
+	}
+	if most := q.offer(q.sample.At.Add(time.Hour)); most < 10*grant.GiB {
+		t.Errorf("an hour later the offer is at most %v", most)
 	}
 }

@@ -87,3 +87,29 @@ Two changes came after that, and after the run on separate machines. `go test ./
 | Compact at 16 layers of level 0, not 4, so that short-lived specs are rewritten less | 53,000 | 43 µs |
 
 The old file gave 86,000 with more cores. So one scheduler is short of 60,000 tasks a second. Storing a job's spec once would be the next step.
+
+## A million tasks in one job, and the last 400 MiB
+
+The same three machines, with 100 simulated nodes, one run of each. Memory is the peak resident size of the largest process.
+
+A job was one change. It is now added and cancelled 4,096 tasks at a time, while 20 other clients submit.
+
+| A million tasks | One change (84a2b3c) | In slices (6f1bf53) |
+| --- | --- | --- |
+| To submit an array; a file | 8.7 s; 12.0 s | 6.3 s; 14.6 s |
+| To cancel | 3.2 to 3.8 s | 6.8 to 7.4 s |
+| The slowest call of another client | 8.9 s | 0.54 s |
+| Memory | 3,115 MiB | 533 MiB |
+
+Rows that are only implied by their job's would make both instant, but every list and look-up would need a second path. What remains of the wait is putting the tasks in line, which is one step.
+
+With 2 million tasks of 1 KiB, 400 MiB of each process was the mapped Raft log. Dropping that mapping's pages each second leaves them to the page cache, so it
+frees nothing that the kernel could not have taken. Shorter appends, and so a smaller cache of entries, are a real saving.
+
+| MiB, with 2 million queued | Before (207546e, on a busy 32-core machine) | Pages dropped (6f1bf53) | And shorter appends (1f6594e) |
+| --- | --- | --- | --- |
+| While they are submitted | 1,187 | 907 | 853 |
+| Then a flood of specs of 200 KB | 1,502 | 1,054 | 981 |
+| Then a flood of specs of 1 MB | | | **1,201** |
+
+At 1f6594e the gap in acknowledgements was 0.48 and 0.37 s when the leader was killed, and 1.45 s when it was frozen. No container was killed, and no process passed 800 MiB meanwhile.

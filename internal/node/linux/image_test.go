@@ -110,40 +110,44 @@ func TestAnImageRunsThroughContainerd(t *testing.T) {
 	})
 }
 
+// Each fault has a node of its own, since the probe that follows one would race with the making of the next.
 func TestAStartThatFailsThroughTheNodesFaultIsADisruption(t *testing.T) {
-	n := newNode(t, 2)
-	store, err := image.New(filepath.Join(n.Share, "no-containerd.sock"), nil)
-	if err != nil {
-		t.Fatal(err)
-	}
-	n.Containers.Access.Images = store
-	shared := filepath.Join(n.Share, "unmounted")
-	if err := os.Mkdir(shared, 0o755); err != nil {
-		t.Fatal(err)
-	}
-	n.Containers.Shared = append(n.Containers.Shared, shared)
-	r := open(t, n)
-	refuses := func(s *container.Spec) {
-		t.Helper()
+	t.Parallel()
+	fails := func(r *rig, s *container.Spec, code int32) {
+		r.t.Helper()
+		r.start("first", s)
+		r.expectEnd("first", container.NodeFault, code)
 		r.with(func() {
 			if err := r.h.Start("next", s); err == nil || errors.Is(err, host.ErrNotAllowed) {
-				t.Errorf("the next start gave %v, so the node would fail one task after another", err)
+				r.t.Errorf("the next start gave %v, so the node would fail one task after another", err)
 			}
 		})
 	}
-
-	imaged := &container.Spec{Image: "registry.test/job:1", Request: shell("").Request}
-	r.start("imaged", imaged)
-	r.expectEnd("imaged", container.NodeFault, 137)
-	refuses(imaged)
-	r.run("bare", shell("true"))
-
-	if err := os.Remove(shared); err != nil {
-		t.Fatal(err)
-	}
-	r.start("launched", shell("true"))
-	r.expectEnd("launched", container.NodeFault, 127)
-	refuses(shell("true"))
+	t.Run("no containerd", func(t *testing.T) {
+		n := newNode(t, 2)
+		store, err := image.New(filepath.Join(n.Share, "no-containerd.sock"), nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		n.Containers.Access.Images = store
+		r := open(t, n)
+		fails(r, &container.Spec{Image: "registry.test/job:1", Request: shell("").Request}, 137)
+		r.run("bare", shell("true"))
+	})
+	t.Run("no shared folder", func(t *testing.T) {
+		n := newNode(t, 2)
+		shared := filepath.Join(n.Share, "unmounted")
+		if err := os.Mkdir(shared, 0o755); err != nil {
+			t.Fatal(err)
+		}
+		n.Containers.Shared = append(n.Containers.Shared, shared)
+		r := open(t, n)
+		r.run("sound", shell("true"))
+		if err := os.Remove(shared); err != nil {
+			t.Fatal(err)
+		}
+		fails(r, shell("true"), 127)
+	})
 }
 
 func TestContainerdGoingAwayDuringAPullIsTheNodesFault(t *testing.T) {

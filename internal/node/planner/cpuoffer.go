@@ -42,6 +42,9 @@ func (o *cpuOffer) step(now mono.Time, r *reading, d *estimate, filled float64) 
 	}
 	before := o.fast
 	ease(&o.fast, idle, r.span, 0.1)
+	if d.moving > 0 && d.surprise > startling { // The estimate has smoothed it already.
+		o.fast = min(o.fast, idle)
+	}
 	ease(&o.level, idle, r.span, 6)
 	jump := max(jumpShare*r.capacity, 4*o.scatter)
 	gap := math.Abs(o.fast - o.level)

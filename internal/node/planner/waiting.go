@@ -14,11 +14,12 @@ import (
 )
 
 const (
-	// How long a paused container may get no further: a costly one whose place a cheap one could take, one for which
-	// collapses may still make room, and one that waits in line for another to end. Each also gets half of the time that
-	// it has worked. None waits longer than longestWait.
-	costlyWait, cheapWait, lineWait = 300 * time.Millisecond, 2500 * time.Millisecond, 7 * time.Second
-	longestWait                     = 30 * time.Second
+	// How long a paused container may get no further. Each also gets half of the time that it has worked.
+	costlyWait   = 300 * time.Millisecond // A cheap one could take its place.
+	cheapWait    = 2500 * time.Millisecond
+	collapseWait = 5 * time.Second // It will fit once the collapses that are under way have ended.
+	lineWait     = 7 * time.Second // It is in a line that does not move.
+	longestWait  = 30 * time.Second
 	// cheapHuge is the share of huge pages from which a container is cheap. Below toJudge, it is taken to be.
 	cheapHuge, toJudge = 0.9, 128 * grant.MiB
 	// allCostly is how many evictions, with no cheap container between them, show that no cheap one is coming.
@@ -107,11 +108,16 @@ func (w *waiting) givesUpOn(now mono.Time, k *host.Container, containers []host.
 		return stuck >= longestWait || min(stuck, now.Sub(w.exitAt)) >= lineWait+worked/2
 	case !inLine && k.CPU < time.Second && hopeless(now, k, containers, e):
 		return true
-	case hugeShare(k) < cheapHuge:
+	case hugeShare(k) >= cheapHuge:
+	case !envelope.Total(containers, envelope.Request.If(turningHuge)).IsZero() && e.Fits(containers, k, hugeShare(k), turningHuge):
+		patience = collapseWait
+	default:
 		patience = costlyWait
 	}
 	return stuck >= min(patience+worked/2, longestWait)
 }
+
+func turningHuge(k *host.Container) bool { return !k.Collapsed && k.Huge > k.Memory/8 }
 
 // stuckFor returns how long a paused container has neither grown nor had anything collapsed.
 func (w *waiting) stuckFor(now mono.Time, k *host.Container) time.Duration {

@@ -10,6 +10,7 @@
 package collapse
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"io"
@@ -38,6 +39,9 @@ const (
 	mostFailures = 4
 )
 
+// MostAtOnce is how many threads a sweeper has. Most of a collapse's time may go on getting the huge page, which they do side by side.
+const MostAtOnce = 3
+
 // Unsupported says why nothing is collapsed where [Supported] is false.
 const Unsupported = "the kernel can't make pages huge on request; Linux 6.1 or later can, with transparent huge pages built in"
 
@@ -52,6 +56,7 @@ type Job struct {
 	Group   cgroup.Group
 	Request grant.Bytes
 	From    Cursor
+	AtOnce  int // How many blocks may be under way, up to MostAtOnce. Zero means one.
 }
 
 // Cursor is a place in a pass. The zero value is both its start and its end.
@@ -83,7 +88,7 @@ func Serve(in io.Reader, out io.Writer) {
 
 // Do carries out the job in this process.
 func (j *Job) Do() Result {
-	w := &walk{Job: j, until: time.Now().Add(jobLasts)}
+	w := &walk{Job: j, until: time.Now().Add(jobLasts), outcomes: make(chan outcome, MostAtOnce)}
 	if err := w.run(); err != nil {
 		w.Failure = err.Error()
 	}
@@ -100,6 +105,17 @@ type walk struct {
 	limit    grant.Bytes // The container's. Once it runs, only its sweeper writes that.
 	failures int
 	ended    bool
+
+	outcomes chan outcome
+	underWay int
+	filling  grant.Bytes // The holes of the blocks that are under way.
+}
+
+// outcome is that of one block's collapse.
+type outcome struct {
+	present grant.Bytes
+	small   grant.Bytes // The container's, as it began.
+	err     error
 }
 
 func (w *walk) run() (err error) {
@@ -129,12 +145,13 @@ func (w *walk) run() (err error) {
 	return err
 }
 
-func (w *walk) process(pid int) error {
+func (w *walk) process(pid int) (err error) {
 	p, err := openProcess(pid)
 	if err != nil {
 		return err
 	}
 	defer p.close()
+	defer func() { err = cmp.Or(err, w.await(0)) }()
 	left := w.From.Left
 	if pid != w.From.PID {
 		if left, err = w.list(p); err != nil {
@@ -174,12 +191,15 @@ func (w *walk) list(p *process) (ranges []Range, err error) {
 }
 
 func (w *walk) block(p *process, at uintptr) error {
+	if err := w.await(min(max(w.AtOnce, 1), MostAtOnce) - 1); err != nil || w.ended {
+		return err
+	}
 	b, err := p.inspect(at, w.flags)
 	holes := grant.Bytes(blockSize) - b.present
 	switch {
 	case err != nil || b.huge:
 		return err
-	case holes > grant.Bytes(blockSize)/blockHoles, holes > 0 && w.limit+holes > w.Request+w.Request/requestHoles:
+	case holes > grant.Bytes(blockSize)/blockHoles, holes > 0 && w.limit+w.filling+holes > w.Request+w.Request/requestHoles:
 		w.Sparse += b.present
 		return nil
 	case b.shared:
@@ -190,29 +210,50 @@ func (w *walk) block(p *process, at uintptr) error {
 	if err != nil {
 		return err
 	}
-	if w.ended = usage.Used-usage.Dirty+leastRoom > w.limit; w.ended {
-		w.NoRoom += usage.Used - usage.Huge
+	if usage.Used-usage.Dirty+grant.Bytes(1+w.underWay)*leastRoom > w.limit {
+		if w.underWay > 0 { // There may be room for one at a time.
+			w.AtOnce = 1
+			return w.block(p, at)
+		}
+		w.ended, w.NoRoom = true, w.NoRoom+usage.Used-usage.Huge
 		return nil
 	}
-	switch err := p.collapse(at); {
-	case err == nil:
-		w.Collapsed, w.failures = w.Collapsed+b.present, 0
+	w.underWay, w.filling = w.underWay+1, w.filling+holes
+	go func() { w.outcomes <- outcome{b.present, usage.Used - usage.Huge, p.collapse(at)} }()
+	return nil
+}
+
+// await takes in outcomes until no more than so many blocks are under way.
+func (w *walk) await(left int) (err error) {
+	for ; w.underWay > left; w.underWay-- {
+		err = cmp.Or(err, w.count(<-w.outcomes))
+	}
+	return err
+}
+
+func (w *walk) count(o outcome) error {
+	holes := grant.Bytes(blockSize) - o.present
+	switch w.filling -= holes; {
+	case o.err == nil:
+		w.Collapsed, w.failures = w.Collapsed+o.present, 0
 		if w.limit += holes; holes > 0 {
 			return w.Group.SetMemory(w.limit)
 		}
-	case errors.Is(err, unix.ENOMEM), errors.Is(err, unix.EBUSY):
-		w.failures++
-		if w.ended = w.failures >= mostFailures; w.ended && errors.Is(err, unix.EBUSY) { // Batch as a whole is at its cap.
-			w.NoRoom += usage.Used - usage.Huge
-		} else if w.ended {
-			w.Fragmented += usage.Used - usage.Huge
+	case errors.Is(o.err, unix.ENOMEM), errors.Is(o.err, unix.EBUSY):
+		if w.failures++; w.failures != mostFailures {
+			return nil
 		}
-	case errors.Is(err, unix.EAGAIN):
-		w.Busy += b.present
-	case errors.Is(err, unix.EINVAL), errors.Is(err, unix.EFAULT):
-		w.Refused += b.present
+		if w.ended = true; errors.Is(o.err, unix.EBUSY) { // Batch as a whole is at its cap.
+			w.NoRoom += o.small
+		} else {
+			w.Fragmented += o.small
+		}
+	case errors.Is(o.err, unix.EAGAIN):
+		w.Busy += o.present
+	case errors.Is(o.err, unix.EINVAL), errors.Is(o.err, unix.EFAULT):
+		w.Refused += o.present
 	default:
-		return err
+		return o.err
 	}
 	return nil
 }

@@ -96,8 +96,8 @@ func BenchmarkOvershoot(b *testing.B) {
 // BenchmarkPausedCollapse measures how long a container that was paused as it grew takes to turn huge, and what it adds meanwhile.
 func BenchmarkPausedCollapse(b *testing.B) {
 	const high = 256 * grant.MiB
-	r := open(b, linuxtest.NewNodeOf(b, 2, 2*grant.GiB))
-	r.with(func() { r.limits.Memory, r.limits.High = 2*grant.GiB, high })
+	r := open(b, linuxtest.NewNodeOf(b, 4, 2*grant.GiB))
+	r.with(func() { r.limits.CPU, r.limits.Memory, r.limits.High = 4*grant.Core, 2*grant.GiB, high })
 	var took []time.Duration
 	var most grant.Bytes
 	for i := 0; b.Loop(); i++ {

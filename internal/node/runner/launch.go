@@ -79,7 +79,7 @@ func launch() error {
 	if err := os.WriteFile("/proc/self/oom_score_adj", []byte("1000"), 0); err != nil { // The kernel kills batch first.
 		return NodeFault(err)
 	}
-	if err := cmp.Or(syscall.Setgroups(nil), useEveryCPU(), p.openStreams()); err != nil {
+	if err := cmp.Or(syscall.Setgroups(nil), useEveryCPU(0), p.openStreams()); err != nil {
 		return NodeFault(err)
 	}
 	if err := inScratch(p.Scratch, p.enterRoot); err != nil {
@@ -96,8 +96,8 @@ func launch() error {
 	return p.exec()
 }
 
-// useEveryCPU undoes any pinning of the agent. The kernel leaves out what the container's cpuset does not have.
-func useEveryCPU() error {
+// useEveryCPU undoes any pinning of the agent, for a thread or, given 0, the caller. The kernel leaves out what the container's cpuset does not have.
+func useEveryCPU(thread int) error {
 	var cpus unix.CPUSet
 	cpus.Fill()
 	every := cpus
@@ -106,10 +106,10 @@ func useEveryCPU() error {
 	for _, cpu := range isolated {
 		cpus.Clear(cpu)
 	}
-	if unix.SchedSetaffinity(0, &cpus) == nil {
+	if unix.SchedSetaffinity(thread, &cpus) == nil {
 		return nil
 	}
-	return os.NewSyscallError("sched_setaffinity", unix.SchedSetaffinity(0, &every)) // The node is made of isolated CPUs.
+	return os.NewSyscallError("sched_setaffinity", unix.SchedSetaffinity(thread, &every)) // The node is made of isolated CPUs.
 }
 
 // filterSyscalls fails on an empty filter. The flag keeps kernels before 5.16 from slowing the command with

@@ -9,7 +9,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"runtime"
+	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -53,8 +53,11 @@ func Launch(args []string) {
 	case len(args) == 1 && args[0] == LaunchArg:
 		becomeCommand()
 	case len(args) == 1 && args[0] == collapse.Arg:
-		runtime.LockOSThread() // Affinity belongs to a thread.
-		_ = useEveryCPU()      // Or else it only works more slowly.
+		threads, _ := os.ReadDir("/proc/self/task") // Later ones inherit their CPUs.
+		for _, thread := range threads {
+			id, _ := strconv.Atoi(thread.Name())
+			_ = useEveryCPU(id) // Or else it only works more slowly.
+		}
 		collapse.Serve(os.Stdin, os.Stdout)
 		os.Exit(0)
 	case len(args) > 2 && args[0] == spawnArg:

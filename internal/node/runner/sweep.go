@@ -78,7 +78,9 @@ func (t *task) sweepOnce(all *sweepers) (more bool) {
 	t.mu.Lock()
 	job := collapse.Job{Group: t.group, Request: t.record.Request.Memory, From: s.next}
 	weight := t.record.Request.CPU
-	if !t.state.Paused { // The container needs most of its share itself.
+	if t.state.Paused {
+		job.AtOnce = collapse.MostAtOnce
+	} else { // The container needs most of its share itself.
 		weight /= 2
 	}
 	if job.From.PID == 0 {
@@ -240,7 +242,7 @@ type sweeper struct {
 
 func (all *sweepers) start() (*sweeper, error) {
 	cmd := exec.Command(all.program, collapse.Arg)
-	cmd.Dir, cmd.Env = "/", []string{"GOMAXPROCS=1"}
+	cmd.Dir, cmd.Env = "/", []string{fmt.Sprint("GOMAXPROCS=", collapse.MostAtOnce+1)}
 	jobs, jobsErr := cmd.StdinPipe()
 	results, resultsErr := cmd.StdoutPipe()
 	if err := cmp.Or(jobsErr, resultsErr, fork(cmd)); err != nil {

@@ -85,6 +85,9 @@ func surge(b *testing.B, programs, pages, batch, how string) {
 
 	held, began := c.fill(batch, cores, task, overhead)
 	before := len(c.ended())
+	for _, id := range c.ended() {
+		fmt.Fprintln(os.Stderr, id, "ended before the surge:", c.end(id).Detail)
+	}
 	var hold time.Duration
 	if rollout {
 		hold = c.hold("web")

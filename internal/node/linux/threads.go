@@ -40,6 +40,8 @@ const mostForks = 5
 // would stop every other goroutine until it was done. This leaves a processor for each fork, and collects only between forks.
 func OutlastForks() {
 	runtime.GOMAXPROCS(mostForks + 1)
+	const mostHeap = 900 << 20 // With a goal of over 1 GiB, Go would put its own tables in huge pages, which takes 6 MiB more.
+	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), mostHeap))
 	debug.SetGCPercent(-1)
 	go collectBetweenForks()
 }

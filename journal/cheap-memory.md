@@ -42,6 +42,23 @@ Blocks are found through `smaps` and `pagemap`, which every kernel has; `PAGEMAP
 Two first guesses were wrong. Each job of 100 ms read `smaps` again, which walks every small page: a starved sweeper then did one block a job, and `real-node` harvested 0.07 against 0.2.
 And a sweeper with a whole core's weight starved a container that had requested a tenth of one. It now has half of its container's weight, or all of it while that is paused.
 
+## Cold pages
+
+A program that touches 2 GiB and collapses it, on these machines, in core-seconds a GiB:
+
+| | Cost |
+| --- | --- |
+| Small pages, the first 2 GiB: the guest's free fragments, which the host never takes back | 0.55 to 0.95 |
+| Small pages, 16 GiB | 3.55 |
+| Huge pages from birth | 3.9 |
+| A collapse. Half of its blocks reuse what earlier ones freed | 2.2 to 2.6; 5.2 on a fragmented machine |
+
+So every new GiB costs about the same once, under 842e5b7 too. But there a task's own faults pay, and count as its work. Here the task keeps reusing the warm small pages
+that its sweeper frees, and the sweeper pays, which is no harvest. Nothing outside a static program can make it start huge: `process_madvise` takes no `MADV_HUGEPAGE`, and `prctl` only turns them off.
+
+The host's fault comes before the lock of the container's memory is taken. So a paused container now has three blocks collapsed at once, which took 1 GiB from 5.8 s to 2.0.
+Touching and freeing a huge page just before each collapse gained nothing more.
+
 ## The surge
 
 `go test ./internal/node/daemon -run '^$' -bench Surge -benchtime 1x`, at d523ebc. A service jumps from 45% of 8 cores to 95%, and takes 16.6 GiB of a node of 17. Eight tasks that turn huge hold 15.6.
@@ -79,18 +96,28 @@ v1 has no such limit, and there it still ends as `kernel_oom`. Lowering the cap 
 
 ## Holding a container at a line
 
-| Option | Why not |
+The first version used the freezer, and gave wrong answers. Freezing marks each thread as if a signal were pending, so `dd bs=128M count=1 if=/dev/urandom` copied
+51 MiB and exited with 0, and `epoll_wait` failed with `EINTR`. The same goes for a blocked write to a pipe or a socket, so there is no safe moment to freeze.
+
+| Option | Why, or why not |
 | --- | --- |
-| `memory.high` | Only on v2. It counts file cache, and reclaims the program's own code before it slows it |
-| A v1 limit with the OOM killer off | A fault inside a system call fails with `ENOMEM` |
-| The least CPU quota | It leaks, and before Linux 6.18 it can stop a thread that holds the lock which a collapse needs |
-| `SIGSTOP` | A parent sees it |
-| **The freezer, on a look every 10 ms** | Kept |
+| The freezer (until 2937ab6), `SIGSTOP`, `ptrace` | They cut system calls short |
+| A v1 limit with the OOM killer off | A fault inside a system call fails with `ENOMEM`. Not built |
+| `memory.high` | Only on v2. It drops the program's own code before it slows it. Not built |
+| **A quota of 1 ms, on a look every 10 ms** | Kept. It interrupts nothing, and is the same file by which containers take turns |
 
-Only the freezer was built; the others were set aside on the kernel's documents. Its overshoot (`-bench Overshoot`, the most of four runs) is 33 MiB
-for one process that faults as fast as it can, and 53 MiB for four. A single `mmap` with `MAP_POPULATE` runs to its end, 1.5 GiB past the line, and the envelope must then kill.
+A quota has three costs.
 
-At first every container at its line was frozen. When the loan was full that stopped all of batch, so now only one that grows there is.
+| Cost | Measured | Answer |
+| --- | --- | --- |
+| It leaks | With a period of 250 ms, a process that only faults was 49 MiB past its line after 3 s and 150 after 20 (`-bench Overshoot`). The freezer stopped it at 33 | After 16 MiB the period is 1 s: 57 and 82 MiB. Four such processes reached 85 to 190 |
+| Before Linux 6.18 it stops a thread wherever it is, even with a lock | On 6.1 under QEMU, collapsing 256 MiB of a paused container took 5.4 s (`-bench PausedCollapse`, the median of 8) | The quota is refilled when the sweeper has stood still for 50 ms: 0.9 s. The first period is short so that a lock of a file system is held for a second at most |
+| From 6.18 it stops no system call | One long `read` runs past the line, as `MAP_POPULATE` always did | The envelope kills, which costs time and no answer |
+
+The rest of the kind was looked for. The breaker and the keeper use batch's quota. An expired container was frozen and thawed round its kill, and could have
+written a short result in between; it now gets the quota too. Nothing in the product sends `SIGSTOP`.
+
+At first every container at its line was frozen. When the loan was full that stopped all of batch, so now only one that grows there is paused.
 
 ## Waking for a race
 

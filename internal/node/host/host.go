@@ -125,7 +125,7 @@ type ContainerLimits struct {
 	ID container.ID
 	// High is the memory at which the container is paused, until High rises. Zero means no bound but its request.
 	High grant.Bytes
-	// Collapse makes its memory huge, with at most one core, at idle priority and inside batch's CPU limit.
+	// Collapse makes its memory huge, with one core (three while it is paused), at idle priority and inside batch's CPU limit.
 	Collapse bool
 }
 

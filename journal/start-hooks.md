@@ -55,8 +55,9 @@ systemd did not make. `.ci/systemd` checks the reload, `system.slice`, and the u
 
 | Seen | Cause | Change |
 | --- | --- | --- |
-| With the agent frozen, a pod's hold ran out, though batch was gone when it began | The keeper was one that the agent had started. Such a keeper leaves once the agent has been away for 3 s and batch is gone, which is just when it was about to let the start go | A hook also returns when the node has neither batch nor an agent |
+| With the agent frozen, a pod's hold ran out, though batch was gone when it began | The keeper was one that the agent had started. Such a keeper leaves once the agent has been away for 3 s and batch is gone, which is just when it was about to let the start go | A hook returns once the node has no agent, no keeper and no process of batch. Empty cgroups, which only an agent removes, had passed for batch, so every later start waited too |
 | A guest printed nothing and never booted, or froze later | QEMU 7.2 can keep a stale translation of the breakpoint with which Linux patches its own code. 2 of 194 boots hung with CPUs in `asm_exc_int3`. A guest that toggled a static key froze after 140 toggles, and made 1,500 under QEMU 10, where the run was ended | `.ci/debian` unpacks QEMU from Debian's backports |
 | `.ci/systemd` lost its container before the upgrade was done | The guest's own servers filled its four CPUs, so the old agent evicted batch, as it should. The host was overloaded too | The guest has a CPU model that QEMU emulates faster. On four idle cores it passes, with no check changed |
 
-I first blamed the hold on empty cgroups that outlive their containers. The keeper removes those, as a test that would not fail showed.
+My first fix of the hold left the empty cgroups out, because a test would not fail for them: its in-process agent went on removing them. The guest then failed again.
+When the keeper does let go, 2.1 GiB in 18 containers are gone in 0.7 to 1.05 s there.

@@ -83,17 +83,38 @@ func Hold(runBase string, start Start) error {
 	return ErrNotCleared
 }
 
-// lent reports whether the node has batch, or an agent that could start some.
+// lent reports whether the node has batch, or an agent that could start some. Containers' cgroups outlive them while no
+// agent runs, and a process leaves its cgroup's list before its memory is free. So empty ones count while a keeper stays.
 func (s site) lent() bool {
-	if len(s.Scope.batch().Children())+len(s.Scope.dying().Children()) > 0 {
+	if s.dir.agentIsAwake() {
 		return true
 	}
-	watch, err := os.Open(s.dir.path(watchFile))
+	for _, parent := range []cgroup.Group{s.Scope.batch(), s.Scope.dying()} {
+		for _, name := range parent.Children() {
+			if pids, _ := parent.Child(name).Processes(); len(pids) > 0 || s.dir.hasKeeper() { // A group that has just gone has none.
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (d runDir) agentIsAwake() bool {
+	watch, err := os.Open(d.path(watchFile))
 	if err != nil {
 		return false
 	}
 	defer watch.Close()
 	return mono.Now().Sub(readArmed(watch, armed{}).Beat) < host.LongestHold
+}
+
+func (d runDir) hasKeeper() bool {
+	file, err := os.Open(d.path(keeperFile))
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	return lockHolder(file) != 0
 }
 
 // replaceFile shows a reader the whole text or none. It does not sync: a run folder means nothing after a boot.

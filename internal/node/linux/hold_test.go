@@ -150,6 +150,7 @@ func TestAStartGoesAheadWhenTheKeeperHasEndedBatchAndLeft(t *testing.T) {
 	r.load("batch", 64*grant.MiB)
 	r.leave()
 	defer func() { open(t, n) }() // It removes the container.
+	place(t, n, n.Scope.Name+"/ended") // Only an agent removes a victim's cgroup, and this rig's still does after it has left.
 	time.Sleep(3500 * time.Millisecond)
 	select {
 	case err := <-holdPatiently(n, linux.Start{Group: place(t, n, "web-1")}):

@@ -71,9 +71,11 @@ func watchKeeper(dir runDir, cfg Config) (*keeperWatch, error) {
 func (k *keeperWatch) close() { _ = k.file.Close() }
 
 // holder returns the PID of the keeper in charge, -1 if it is in another PID namespace, or 0 if there is none.
-func (k *keeperWatch) holder() int {
+func (k *keeperWatch) holder() int { return lockHolder(k.file) }
+
+func lockHolder(file *os.File) int {
 	lock := unix.Flock_t{Type: unix.F_WRLCK}
-	if err := unix.FcntlFlock(k.file.Fd(), unix.F_GETLK, &lock); err != nil || lock.Type == unix.F_UNLCK {
+	if err := unix.FcntlFlock(file.Fd(), unix.F_GETLK, &lock); err != nil || lock.Type == unix.F_UNLCK {
 		return 0
 	} else if lock.Pid <= 0 {
 		return -1

@@ -16,6 +16,8 @@ const (
 	likelyWidths, rareWidths = 2, 4
 	// jamPressure is the CPU pressure at which a hot machine's services count as jammed.
 	jamPressure = 0.3
+	// pressureOver is the seconds over which pressure is averaged. One step's reading is often twice the mean.
+	pressureOver = 0.5
 	// flinchFor is the seconds for which batch is stopped after a step that was too tight.
 	flinchFor = 1.1
 
@@ -35,6 +37,7 @@ type limiter struct {
 	flinch  float64 // Seconds left.
 	// ownPressure is what the services show with no batch beside them, as when they have more threads than cores.
 	ownPressure float64
+	pressure    float64 // Lately, beyond their own.
 
 	quiet    bool    // At the last step, idle priority alone was enough.
 	ambushes float64 // Recent ones, beyond the node's allowance.
@@ -86,9 +89,8 @@ func (l *limiter) choose(r *reading, d *estimate, tail float64) (available float
 // than it shows, and batch waits until the load has shown itself.
 func (l *limiter) react(r *reading, d *estimate, tail float64) {
 	tight := func(c crowd) bool { return c.spare(min(r.batch, c.room())) < tail }
-	hot, jammed := r.used > 0.7*r.capacity, l.pressure(r) > jamPressure
-	distressed := hot && (r.strain > 1 || jammed)
-	startled := d.surprise > startling && tight(d.asRead()) || hot && jammed
+	distressed := r.used > 0.7*r.capacity && (r.strain > 1 || l.pressure > jamPressure)
+	startled := d.surprise > startling && tight(d.asRead())
 	switch {
 	case r.batch <= 0:
 	case distressed || tight(d.last()):
@@ -101,9 +103,6 @@ func (l *limiter) react(r *reading, d *estimate, tail float64) {
 	}
 }
 
-// pressure is the services' beyond their own.
-func (l *limiter) pressure(r *reading) float64 { return r.pressure - l.ownPressure }
-
 // heed adds caution while a service shows distress beside batch, and lets it fade after.
 func (l *limiter) heed(r *reading) {
 	if r.batch <= r.capacity/200 {
@@ -111,7 +110,8 @@ func (l *limiter) heed(r *reading) {
 	} else if r.pressure < l.ownPressure {
 		ease(&l.ownPressure, r.pressure, r.span, 10)
 	}
-	alarmed := r.strain > alarmStrain || r.slowest == 0 && l.pressure(r) > alarmPressure
+	ease(&l.pressure, r.pressure-l.ownPressure, r.span, pressureOver)
+	alarmed := r.strain > alarmStrain || r.slowest == 0 && l.pressure > alarmPressure
 	if alarmed && r.batch > r.capacity/200 {
 		l.caution = min(r.capacity, l.caution+0.3*r.span*(1+l.caution))
 	} else {

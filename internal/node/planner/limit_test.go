@@ -1,0 +1,53 @@
+package planner
+
+import (
+	"testing"
+	"time"
+
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/host"
+)
+
+// pressed shows a Policy a service that waits for a CPU for a share of each step.
+type pressed struct {
+	Policy
+	share   float64
+	stalled time.Duration
+}
+
+func (p *pressed) Decide(s *host.Sample, containers []host.Container, d *Decision) {
+	p.stalled += time.Duration(p.share * float64(host.Step))
+	s.Services[0].Stalled = p.stalled
+	p.Policy.Decide(s, containers, d)
+}
+
+// busyNode has services at three quarters of the machine, beside batch.
+func busyNode() (*node, *pressed) {
+	n := newNode(nil)
+	p := &pressed{Policy: n.policy}
+	n.policy, n.Use.CPU = p, 24*grant.Core
+	n.run(30 * time.Second)
+	n.fill(7)
+	return n, p
+}
+
+// Real services that are well within their targets show such steps, with no batch as well.
+func TestOneStepOfHighPressureDoesNotStopBatch(t *testing.T) {
+	n, p := busyNode()
+	for step := range 200 {
+		if p.share = 0.15; step%10 == 9 {
+			p.share = 0.42
+		}
+		if n.run(host.Step); n.Limits.CPU < 5*grant.Core {
+			t.Fatalf("the limit is %v after step %d", n.Limits.CPU, step)
+		}
+	}
+}
+
+func TestPressureThatLastsStopsBatchWithinASecond(t *testing.T) {
+	n, p := busyNode()
+	p.share = 0.42
+	if n.run(time.Second); n.Limits.CPU != 0 {
+		t.Errorf("the limit is %v", n.Limits.CPU)
+	}
+}

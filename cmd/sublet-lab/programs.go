@@ -15,6 +15,7 @@ import (
 type benchProgramsCmd struct {
 	Services   []string             `env:"-" default:"nginx,postgres" placeholder:"NAME" help:"The services, of nginx, postgres, redis and commits (default: ${default})."`
 	Batch      []string             `env:"-" default:"xz,zstd,sort,go-build,ffmpeg,writer" placeholder:"KIND" help:"The batch programs, of those and big-sort (default: ${default})."`
+	Requests   float64              `env:"-" default:"1" placeholder:"SHARE" help:"Have each task request this share of its usual CPU (default: ${default})."`
 	Contenders []programs.Contender `env:"-" default:"alone,cpu.idle,koordinator,sublet,sublet+targets" placeholder:"WAY" help:"What runs batch (default: ${default}). sublet+probe adds a probe for nginx. sublet:DIR runs the programs in DIR. cpu.idle:tasks=4:quota=0.9 runs so many tasks under that share of the idle CPU."`
 	Runs       int                  `env:"-" default:"1" placeholder:"N" help:"Run each contender this many times (default: ${default})."`
 
@@ -33,7 +34,7 @@ type benchProgramsCmd struct {
 
 func (c *benchProgramsCmd) Run(ctx context.Context) error {
 	o := programs.Options{
-		Node: grant.Resources{CPU: grant.MilliCPU(c.Cores) * grant.Core}, Services: c.Services, Batch: c.Batch, Contenders: c.Contenders, Runs: c.Runs,
+		Node: grant.Resources{CPU: grant.MilliCPU(c.Cores) * grant.Core}, Services: c.Services, Batch: c.Batch, Requests: c.Requests, Contenders: c.Contenders, Runs: c.Runs,
 		Ordinary: c.Ordinary, Step: c.Step, WarmUp: c.WarmUp, Phase: c.Phase, Dir: c.Dir, Progress: os.Stderr,
 	}
 	var err error

@@ -59,16 +59,19 @@ func writeProse(path string, size int) error {
 	return os.WriteFile(path, text, 0o644)
 }
 
-// journal is the file in which each task that finishes says when it ran.
+// journal is the file in which each task that finishes says when it ran, and its CPU time in hundredths of a second.
 func (r *rig) journal() string { return filepath.Join(r.shared, "journal") }
 
 // spec returns the nth task of the backlog.
 func (r *rig) spec(n int) *container.Spec {
 	kind := r.opts.Batch[n%len(r.opts.Batch)]
 	script := fmt.Sprintf(`export TMPDIR="$(mktemp -d)"; read from _ </proc/uptime
-(%[2]s) && read to _ </proc/uptime && echo "%[1]s $from $to" >>"$JOURNAL"; code=$?; rm -rf "$TMPDIR"; exit $code`, kind, tasks[kind].script)
+(%[2]s) && read to _ </proc/uptime && read stat </proc/self/stat && set -- $stat &&
+echo "%[1]s $from $to $((${16} + ${17}))" >>"$JOURNAL"; code=$?; rm -rf "$TMPDIR"; exit $code`, kind, tasks[kind].script)
+	request := tasks[kind].request
+	request.CPU = request.Scale(r.opts.Requests).CPU
 	return &container.Spec{
-		Command: []string{"/bin/sh", "-c", script}, Request: tasks[kind].request, Labels: map[string]string{"kind": kind},
+		Command: []string{"/bin/sh", "-c", script}, Request: request, Labels: map[string]string{"kind": kind},
 		Env: map[string]string{"PATH": os.Getenv("PATH"), "LC_ALL": "C", "IN": filepath.Join(r.shared, "input"), "JOURNAL": r.journal()},
 	}
 }
@@ -84,11 +87,12 @@ func (r *rig) readJournal(origin time.Duration) (finished []finish, err error) {
 	for lines := bufio.NewScanner(bytes.NewReader(text)); err == nil && lines.Scan(); {
 		var kind string
 		var from, to float64
-		if _, err := fmt.Fscan(strings.NewReader(lines.Text()), &kind, &from, &to); err != nil {
+		var ticks time.Duration
+		if _, err := fmt.Fscan(strings.NewReader(lines.Text()), &kind, &from, &to, &ticks); err != nil {
 			return nil, fmt.Errorf("%s has the line %q: %w", r.journal(), lines.Text(), err)
 		}
 		since := func(uptime float64) time.Duration { return time.Duration(uptime*float64(time.Second)) - origin }
-		finished = append(finished, finish{from: since(from), to: since(to), kind: kind})
+		finished = append(finished, finish{from: since(from), to: since(to), cpu: ticks * time.Second / 100, kind: kind})
 	}
 	return finished, err
 }

@@ -68,7 +68,7 @@ func (m *moment) missed() Missed {
 
 // printMissed writes a table with a row for each run that had batch. Each cell is for the ordinary load, then for the step.
 func printMissed(w io.Writer, results []Result) error {
-	table := terminal.NewTable("MISSED BY", "OVERHEAD", "SWEEPS", "MARGIN", "GRANT", "PAUSED", "UNFILLED", "THREADS")
+	table := terminal.NewTable("MISSED BY", "OVERHEAD", "SWEEPS", "MARGIN", "GRANT", "PAUSED", "UNFILLED", "THREADS", "SLOWER")
 	for _, r := range results {
 		if r.Contender.way == alone {
 			continue
@@ -77,7 +77,11 @@ func printMissed(w io.Writer, results []Result) error {
 		for i, ordinary := range r.Ordinary.Missed.causes() {
 			row = append(row, fmt.Sprintf("%.3f/%.3f", *ordinary, *r.Step.Missed.causes()[i]))
 		}
-		table.Row(row...)
+		var slower float64
+		for _, share := range r.Slower {
+			slower += share
+		}
+		table.Row(append(row, fmt.Sprintf("%.3f", slower))...)
 	}
 	return table.Print(w)
 }

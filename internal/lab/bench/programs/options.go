@@ -20,6 +20,7 @@ type Options struct {
 	Node       grant.Resources
 	Services   []string // They share the node's requests equally.
 	Batch      []string // The kinds of task, which take turns in the backlog.
+	Requests   float64  // Scales their requests for CPU.
 	Contenders []Contender
 	Runs       int
 	// Ordinary and Step are the shares of their requests that the services use. The load is ordinary for the warm-up and

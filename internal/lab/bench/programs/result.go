@@ -17,6 +17,8 @@ type Result struct {
 	// that ran slower than on the empty node.
 	Unused float64 `json:"unused"`
 	Wasted float64 `json:"wasted"`
+	// Slower is the part of Wasted that finished tasks of each kind used beyond their worth.
+	Slower map[string]float64 `json:"slower"`
 
 	Finished int      `json:"finished"`
 	Killed   int      `json:"killed"`
@@ -64,6 +66,7 @@ type second struct {
 // finish is one task that ran to its end. Its times are since the warm-up began.
 type finish struct {
 	from, to time.Duration
+	cpu      time.Duration
 	kind     string
 }
 
@@ -89,9 +92,11 @@ func (r *Result) account(o *Options, worthOf func(kind string) time.Duration) {
 		missed[phase].add(s.Missed, 1)
 		idle, used, r.Stolen = idle+o.Node.CPU.Cores()-s.Services, used+s.Batch, max(r.Stolen, s.Stolen)
 	}
+	r.Slower = map[string]float64{}
 	for _, f := range r.finished {
 		if part := f.shareWithin(o.WarmUp, o.WarmUp+phases*o.Phase); part > 0 {
 			worth += part * worthOf(f.kind).Seconds()
+			r.Slower[f.kind] += part * (f.cpu - worthOf(f.kind)).Seconds() / idle
 			r.Finished++
 		}
 	}

@@ -21,10 +21,10 @@ func TestHarvestIsFinishedWorkOverWhatTheServicesLeft(t *testing.T) {
 		r.seconds = append(r.seconds, s)
 	}
 	for _, life := range [][2]int{{0, 5}, {5, 15}, {15, 35}, {35, 45}} { // None, a half, all and a half lie in the run.
-		r.finished = append(r.finished, finish{from: time.Duration(life[0]) * time.Second, to: time.Duration(life[1]) * time.Second})
+		r.finished = append(r.finished, finish{from: time.Duration(life[0]) * time.Second, to: time.Duration(life[1]) * time.Second, cpu: 24 * time.Second})
 	}
 	r.account(&short, func(string) time.Duration { return 21 * time.Second })
-	got, want := []float64{r.Harvest, r.Unused, r.Wasted, r.Ordinary.Batch, r.Step.Services}, []float64{42.0 / 70, 20.0 / 70, 8.0 / 70, 2, 3}
+	got, want := []float64{r.Harvest, r.Unused, r.Wasted, r.Ordinary.Batch, r.Step.Services, r.Slower[""]}, []float64{42.0 / 70, 20.0 / 70, 8.0 / 70, 2, 3, 6.0 / 70}
 	if !slices.EqualFunc(got, want, func(a, b float64) bool { return math.Abs(a-b) < 1e-9 }) || r.Finished != 3 {
 		t.Errorf("got %v with %d tasks, want %v with 3", got, r.Finished, want)
 	}

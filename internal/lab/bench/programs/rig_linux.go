@@ -50,6 +50,8 @@ func (o *Options) Check() error {
 		return errors.New("--services: each may be named once")
 	case !(o.Ordinary > 0 && o.Ordinary < 1 && o.Step > 0 && o.Step < 1):
 		return errors.New("--ordinary and --step must be over 0 and under 1")
+	case !(o.Requests >= 0.1 && o.Requests <= 1):
+		return errors.New("--requests must be from 0.1 to 1")
 	case o.Phase < time.Second || o.WarmUp < 0 || o.Phase%time.Second != 0 || o.WarmUp%time.Second != 0:
 		return errors.New("--phase and --warm-up must be whole seconds")
 	case o.Data < grant.MiB:

@@ -175,14 +175,16 @@ func (s *server) splitByHolder(all []allocation) (here, elsewhere []allocation) 
 	return here, elsewhere
 }
 
+// allocateHere flushes only at the end. A batch that took the first chunk alone would make the rest wait for the next.
 func (s *server) allocateHere(session api.Session, all []allocation) {
+	defer s.with(func(mono.Time) {})
 	for chunk := range slices.Chunk(all, allocateChunk) {
 		// The core keeps its reply function until the slowest node answers. That must not keep the specs.
 		answers := apipb.Each(chunk, func(a allocation) func(api.Answer) { return a.answer })
 		requests := requestsOf(chunk)
-		s.with(func(now mono.Time) {
-			s.core.Allocate(now, session, requests, func(i int, a api.Answer) { answers[i](a) })
-		})
+		s.mu.Lock()
+		s.core.Allocate(mono.Now(), session, requests, func(i int, a api.Answer) { answers[i](a) })
+		s.mu.Unlock()
 	}
 }
 

@@ -23,8 +23,6 @@ const (
 	allocateChunk = 64
 	// maxSpecBytes bounds the specs of all unanswered requests. Past it, new ones are turned away.
 	maxSpecBytes = 256 << 20
-	// answersGap is the pause after a write of answers. Nodes answer one by one, and a write costs more than ten answers.
-	answersGap = time.Millisecond
 	// maxUnsentAnswers bounds a stream's requests from when they are read until their answers are written.
 	maxUnsentAnswers = 16 * apipb.MaxBatch
 )
@@ -133,7 +131,6 @@ func (o *outbox) drain(ctx context.Context, stream *allocateStream) {
 			}
 		}
 		o.room.Release(int64(len(batch)))
-		time.Sleep(answersGap)
 	}
 }
 

@@ -24,7 +24,7 @@ const (
 	// fleet's surge.
 	endsAhead = 4
 	// endsGap is the pause after a message that was not full.
-	endsGap = 5 * time.Millisecond
+	endsGap = 2 * time.Millisecond
 	// endsTimeout covers the ledger's own wait for news, and a slow network.
 	endsTimeout = 10 * time.Second
 	// endsGlance is how long a read that won't wait looks for ends that this broker has not heard of yet.

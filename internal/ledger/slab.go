@@ -9,7 +9,8 @@ import (
 // slot is an item's place in a slab. Members may give one item different slots, so their order must never show.
 type slot uint32
 
-const pageLen = 128
+// pageLen makes a page of records just fit 4 KiB. With larger ones, nearly every page is copied during each snapshot.
+const pageLen = 36
 
 type page[T any] struct {
 	items [pageLen]T

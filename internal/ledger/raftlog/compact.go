@@ -15,9 +15,9 @@ const (
 	// So snapshots write no more than three times what the log does.
 	snapshotEntries = 1 << 16
 	snapshotBytes   = 32 << 20
-	// It is also due once the log is this large and this old, which bounds what a busy member replays. The age is at
+	// It is also due once a log of that size is a third of the snapshot and this old, which bounds what a busy member replays. The age is at
 	// least spacing times the work of the last snapshot.
-	leastBytes, leastAge, spacing = 8 << 20, 10 * time.Second, 5
+	leastAge, spacing = 10 * time.Second, 5
 	// The log is kept for as long as a snapshot takes to install, taken as this many times what it took to write, and
 	// a margin. With less, a member would finish one install only to need the next.
 	installFactor = 10
@@ -42,7 +42,7 @@ func (l *Log) compact(e *engine) {
 	stretch := 1 + rand.Float64()/2 //nolint:gosec // So that the members take theirs at different times.
 	for l.sleep(compactEvery) {
 		entries, bytes := l.disk.sinceSnapshot()
-		old := bytes >= max(leastBytes, size/3) && time.Since(at).Seconds() >= stretch*max(leastAge, spacing*wroteIn).Seconds()
+		old := bytes >= max(snapshotBytes, size/3) && time.Since(at).Seconds() >= stretch*max(leastAge, spacing*wroteIn).Seconds()
 		if !old && float64(entries) < stretch*snapshotEntries && float64(bytes) < stretch*float64(max(snapshotBytes, size)) {
 			continue
 		}

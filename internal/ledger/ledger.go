@@ -168,15 +168,15 @@ func (l *Ledger) applyBatch(b *Batch, r *Result) Verdict {
 	if !from.admit(b.Seq, b.Floor) {
 		return Repeated
 	}
-	r.Changes = eachPrefetched(b.Changes, l.prefetchChanges, l.change)
-	r.Squares = eachPrefetched(b.Squares, l.prefetchSquares, l.square)
+	r.Changes = eachPrefetched(b.Changes, groupLen, l.prefetchChanges, l.change)
+	r.Squares = eachPrefetched(b.Squares, squaresLen, l.prefetchSquares, l.square)
 	for _, epoch := range b.Detaches {
 		l.detach(epoch)
 	}
-	r.Attaches = each(b.Attaches, func(a *Attach) Attached { return l.attach(b.Broker, a) })
+	r.Attaches = eachPrefetched(b.Attaches, groupLen, l.prefetchAttaches, func(a *Attach) Attached { return l.attach(b.Broker, a) })
 	r.Opens = each(b.Opens, l.open)
 	r.Stops = each(b.Stops, l.stop)
-	r.Allocates = eachPrefetched(b.Allocates, l.prefetchAllocates, l.allocate)
+	r.Allocates = eachPrefetched(b.Allocates, groupLen, l.prefetchAllocates, l.allocate)
 	if b.Tick != nil {
 		r.Tick = l.tick(from, b.Tick)
 	}

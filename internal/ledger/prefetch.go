@@ -14,10 +14,13 @@ import (
 // groupLen is few enough commands that what they need stays in the cache.
 const groupLen = 64
 
+// squaresLen is the same for squares, which each name a dozen records.
+const squaresLen = 8
+
 // eachPrefetched is each, a group at a time.
-func eachPrefetched[C, R any](commands []C, prefetch func([]C), apply func(*C) R) []R {
+func eachPrefetched[C, R any](commands []C, size int, prefetch func([]C), apply func(*C) R) []R {
 	results := slices.Grow([]R(nil), len(commands))
-	for group := range slices.Chunk(commands, groupLen) {
+	for group := range slices.Chunk(commands, size) {
 		prefetch(group)
 		for i := range group {
 			results = append(results, apply(&group[i]))
@@ -64,6 +67,25 @@ func (l *Ledger) prefetchSquares(group []Square) {
 			}
 		}
 	}
+	l.prefetchCells(hashes)
+	l.prefetchRecords(hashes)
+}
+
+func (l *Ledger) prefetchAttaches(group []Attach) {
+	nodes := make([]*node, 0, groupLen)
+	for i := range group {
+		if s, known := l.byName[group[i].Node]; known {
+			nodes = append(nodes, l.nodes.at(s))
+		}
+	}
+	var sum int
+	for _, n := range nodes {
+		sum += firstByte(n.Machine) + firstByte(n.Boot) + firstByte(n.Pool)
+	}
+	for _, n := range nodes {
+		sum += int(l.byEpoch[n.Epoch])
+	}
+	runtime.KeepAlive(sum)
 }
 
 func (l *Ledger) prefetchLoad(group []record, nodes []slot) {

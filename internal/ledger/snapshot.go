@@ -133,7 +133,7 @@ type Packed struct {
 	nodes   []slot // Parallel to records. Only that of an unfinished one means anything.
 }
 
-// Pack does the part of adding records that changes nothing. Calls may run side by side, but not beside an Add.
+// Pack does the part of adding records that changes nothing. Calls may run side by side, and beside AddRecords, but no other Add.
 func (ld *Loader) Pack(stored []Stored) (Packed, error) {
 	l, p := ld.l, Packed{make([]record, len(stored)), make([]slot, len(stored))}
 	for i := range stored {

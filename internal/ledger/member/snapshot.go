@@ -110,13 +110,15 @@ type part struct {
 
 // loadChunks decodes many chunks at a time, on every core. After a restart of the whole ledger, leases run out while it does.
 func loadChunks(into *ledger.Loader, from *bufio.Reader) error {
+	var adding errgroup.Group // The last wave's records, which go in while the next is decoded.
+	defer adding.Wait()       //nolint:errcheck // This is after another error.
 	for {
 		parts, err := readParts(from)
 		if err == nil {
 			err = sideBySide(parts, func(p *part) error { return proto.Unmarshal(p.encoded, &p.chunk) })
 		}
 		if err == nil {
-			err = load(into, parts)
+			err = load(into, parts, &adding)
 		}
 		if err != nil {
 			return err
@@ -125,7 +127,7 @@ func loadChunks(into *ledger.Loader, from *bufio.Reader) error {
 			if _, err := from.ReadByte(); last < len(parts)-1 || !errors.Is(err, io.EOF) {
 				return errors.Join(errors.New("it does not end where it should"), err)
 			}
-			return nil
+			return adding.Wait()
 		}
 	}
 }
@@ -159,8 +161,14 @@ func sideBySide(parts []*part, do func(*part) error) error {
 	return group.Wait()
 }
 
-func load(into *ledger.Loader, parts []*part) error {
+func load(into *ledger.Loader, parts []*part, adding *errgroup.Group) error {
 	for _, p := range parts {
+		if len(p.chunk.GetClosures())+len(p.chunk.GetNodes()) == 0 {
+			continue
+		}
+		if err := adding.Wait(); err != nil {
+			return err
+		}
 		for _, c := range p.chunk.GetClosures() {
 			if err := into.AddClosure(closureFrom(c)); err != nil {
 				return err
@@ -176,8 +184,14 @@ func load(into *ledger.Loader, parts []*part) error {
 		p.records, err = into.Pack(apipb.Each(p.chunk.GetRecords(), storedFrom))
 		return err
 	})
-	for i := 0; err == nil && i < len(parts); i++ {
-		err = into.AddRecords(parts[i].records)
+	if err := errors.Join(err, adding.Wait()); err != nil {
+		return err
 	}
-	return err
+	adding.Go(func() (err error) {
+		for i := 0; err == nil && i < len(parts); i++ {
+			err = into.AddRecords(parts[i].records)
+		}
+		return err
+	})
+	return nil
 }

@@ -87,7 +87,7 @@ The worst is churn. 15% of the simulator's containers can't turn huge, and nothi
 a container starts, is paused, and is evicted a second or two later, having lost no work. The scheduler backs off and tries again. That makes 150 to 800 kills
 a node-hour where 0.1.0 had 3, and the large ones among them never run on such nodes. They pile up in the queue, so `day` gives 0.92 in its first two hours and 0.84 over two days.
 On the public traces, whose tasks are short, the evictions keep the offer shut with half of the budget unused. The next step is for the end to say how huge the task became, and for
-grants to say how many small pages a node can still take, so that the scheduler places a second attempt only where it can stay.
+grants to say how many small pages a node can still take, so that the scheduler places a second attempt only where it can stay. That diagnosis was mostly wrong: see [growth.md](growth.md).
 
 ## Wrong guesses
 

@@ -22,14 +22,18 @@ type collapser struct {
 	waiting []*host.Container
 }
 
-// step fills in d's collapses.
-func (c *collapser) step(containers []host.Container, loan *envelope.Loan, d *Decision) {
+// step fills in d's collapses. A container that is held does not grow during its own.
+func (c *collapser) step(containers []host.Container, loan *envelope.Loan, held func(*host.Container) bool, d *Decision) {
 	c.limits, c.waiting = c.limits[:0], c.waiting[:0]
 	for i := range containers {
 		switch k := &containers[i]; {
 		case k.Collapsed || d.Evicting(k):
 		case k.Paused:
-			c.limits = append(c.limits, host.ContainerLimits{ID: k.ID, Collapse: true})
+			own := host.ContainerLimits{ID: k.ID, Collapse: true}
+			if held(k) {
+				own.High = k.Memory
+			}
+			c.limits = append(c.limits, own)
 		case loan.AtRisk > needed*loan.Budget:
 			c.waiting = append(c.waiting, k)
 		}

@@ -67,7 +67,7 @@ func (p *lender) Decide(s *host.Sample, containers []host.Container, d *Decision
 	}
 	room := p.killAhead(s, containers, d) - bytes(r.unproven.memory)
 	p.waiting.step(s.At, containers, p.bounds, p.bounds.Load.Limit > 0 && p.limiter.limit > 0, d)
-	p.collapser.step(containers, &p.bounds.Loan, d)
+	p.collapser.step(containers, &p.bounds.Loan, p.waiting.sampling, d)
 	if fresh {
 		p.eachStep(s.At, r, b, d)
 		if p.second.span > (time.Second - host.Step/2).Seconds() {

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -40,7 +41,8 @@ const (
 // is evicted at once, and the next takes its place. Where none does, the next would fare no better. There they wait in
 // line, and the offer is shut.
 type waiting struct {
-	most   grant.Bytes // The offer that the loan has room for.
+	most   grant.Bytes              // The offer that the loan has room for.
+	shares map[container.ID]float64 // See sampling.
 	pauses map[container.ID]pause
 
 	held      grant.Bytes // See holdBack.
@@ -58,7 +60,7 @@ type pause struct {
 }
 
 func newWaiting() waiting {
-	return waiting{most: unbounded, pauses: map[container.ID]pause{}, evicted: allCostly}
+	return waiting{most: unbounded, shares: map[container.ID]float64{}, pauses: map[container.ID]pause{}, evicted: allCostly}
 }
 
 // step fills in d's evictions. running says that batch has CPU to collapse with.
@@ -68,8 +70,15 @@ func (w *waiting) step(now mono.Time, containers []host.Container, e *envelope.E
 		switch k := &containers[i]; {
 		case k.Paused:
 			paused = true
-		case k.Phase >= host.Dying && k.End.Reason == container.Exited:
-			w.exitAt = max(w.exitAt, k.Since)
+			if w.sampling(k) && k.Collapsed {
+				const margin = 0.01
+				w.shares[k.ID] = hugeShare(k) - margin
+			}
+		case k.Phase >= host.Dying:
+			delete(w.pauses, k.ID)
+			if delete(w.shares, k.ID); k.End.Reason == container.Exited {
+				w.exitAt = max(w.exitAt, k.Since)
+			}
 		case k.Started > w.cheapAt && k.Collapsed && float64(k.Huge) > cheapHuge*float64(k.Memory):
 			if w.evicted >= allCostly {
 				w.most = unbounded
@@ -106,7 +115,7 @@ func (w *waiting) givesUpOn(now mono.Time, k *host.Container, containers []host.
 			w.shut(now, k, containers, d)
 		}
 		return stuck >= longestWait || min(stuck, now.Sub(w.exitAt)) >= lineWait+worked/2
-	case !inLine && k.CPU < time.Second && hopeless(now, k, containers, e):
+	case !inLine && k.CPU < time.Second && w.hopeless(now, k, containers, e):
 		return true
 	case hugeShare(k) >= cheapHuge:
 	case !envelope.Total(containers, envelope.Request.If(turningHuge)).IsZero() && e.Fits(containers, k, hugeShare(k), turningHuge):
@@ -115,6 +124,13 @@ func (w *waiting) givesUpOn(now mono.Time, k *host.Container, containers []host.
 		patience = costlyWait
 	}
 	return stuck >= min(patience+worked/2, longestWait)
+}
+
+// sampling reports whether a large container should grow no further until a collapse has been over all of it. That shows
+// how huge it can become, which would otherwise take until it got stuck.
+func (w *waiting) sampling(k *host.Container) bool {
+	_, known := w.shares[k.ID]
+	return k.Paused && !known && k.CPU < time.Second && k.Request.Memory >= 4*grant.GiB && k.Memory >= max(grant.GiB, k.Request.Memory/12)
 }
 
 func turningHuge(k *host.Container) bool { return !k.Collapsed && k.Huge > k.Memory/8 }
@@ -139,17 +155,18 @@ func hugeShare(k *host.Container) float64 {
 }
 
 // hopeless reports whether a container that has done no work yet will not get to it here, although it is still growing.
-// Either its request can't fit, or it has had over twice the time that its collapse should take.
-func hopeless(now mono.Time, k *host.Container, containers []host.Container, e *envelope.Envelope) bool {
-	const trial, least, forAGiB = 2, 9, 1.5 // Seconds.
-	age := now.Sub(k.Started).Seconds()
-	if age >= least {
-		return age >= forAGiB*k.Request.Memory.GiB()
+// Either its request can't fit, or its collapse is far too slow. That is settled in its first seconds, or not at all.
+func (w *waiting) hopeless(now mono.Time, k *host.Container, containers []host.Container, e *envelope.Envelope) bool {
+	// In seconds. A container that is paused for longer than longest would not get its third of a minute.
+	const first, paced, last, forAGiB, longest = 2, 9, 9.9, 1.75, 38
+	age, gib, huge := now.Sub(k.Started).Seconds(), k.Request.Memory.GiB(), cmp.Or(w.shares[k.ID], envelope.UsualHuge)
+	if age < first || age >= last {
+		return false
 	}
 	behind := func(other *host.Container) bool {
 		return other.Started > k.Started && (other.Paused || !other.Collapsed)
 	}
-	return age >= trial && !e.Fits(containers, k, envelope.UsualHuge, behind)
+	return age >= paced && age*huge*gib > k.Huge.GiB()*min(forAGiB*gib, longest) || !e.Fits(containers, k, huge, behind)
 }
 
 // evict gives up on a paused container, unless one of a lower priority, or one that has done far less, can make room for it.

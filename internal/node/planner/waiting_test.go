@@ -53,13 +53,32 @@ func (q *queue) untilEvicted(each func(paused *host.Container)) time.Duration {
 	return q.sample.At.Sub(start)
 }
 
-func TestAContainerThatOnlyEverWaitsForItsCollapseGetsTimeByItsSize(t *testing.T) {
-	for gib, want := range map[float64]time.Duration{2: 9 * time.Second, 24: 36 * time.Second} {
-		q := newQueue(gib)
+func TestAContainerWhoseCollapseIsFarTooSlowGoesEarlyAndAnotherStays(t *testing.T) {
+	for secondsForAGiB, want := range map[float64]time.Duration{2: 9 * time.Second, 1.5: time.Minute} {
+		q := newQueue(8)
 		q.addCheap()
-		got := q.untilEvicted(func(k *host.Container) { k.Memory, k.Huge = k.Memory+1, k.Huge+k.Request.Memory/100 })
+		got := q.untilEvicted(func(k *host.Container) {
+			k.Huge += bytes(host.Step.Seconds() / secondsForAGiB)
+			k.Memory, k.Paused = k.Huge+grant.GiB/4, k.Huge < k.Request.Memory
+		})
 		if got != want {
-			t.Errorf("one of %v GiB went after %v", gib, got)
+			t.Errorf("at %v s a GiB it went after %v", secondsForAGiB, got)
+		}
+	}
+}
+
+func TestASampleOfALargeContainerShowsThatItCannotFit(t *testing.T) {
+	for share, want := range map[float64]time.Duration{0.6: 2 * time.Second, 0.97: time.Minute} {
+		q := newQueue(24)
+		q.addCheap()
+		got := q.untilEvicted(func(k *host.Container) {
+			if k.Collapsed = q.sampling(k); !k.Collapsed {
+				k.Memory += grant.GiB / 4
+			}
+			k.Huge, k.Paused = grant.Bytes(share*float64(k.Memory)), k.Memory < k.Request.Memory
+		})
+		if got != want {
+			t.Errorf("%v huge, it went after %v", share, got)
 		}
 	}
 }

@@ -35,6 +35,7 @@ func (g *growth) plan(e *Envelope, containers []host.Container, mayGrow bool) {
 	for i := range containers {
 		switch k := &containers[i]; {
 		case !mayGrow || k.Phase >= host.Dying || k.Memory >= k.Request.Memory || k.Inherited:
+		case k.Paused && !k.Collapsed && e.Loan.holdings[i].behind(): // It has a stride to go on with.
 		case k.Paused:
 			g.paused = append(g.paused, i)
 		default:

@@ -27,6 +27,8 @@ func (n *Loan) read(containers []host.Container, t tolerance, free grant.Bytes) 
 	n.tolerance, n.sheltered = t, n.sheltered[:0]
 	n.load(containers)
 	n.run(&t, free, 1)
+	const enough = 0.55 // Of the budget. A race that kills less hurts less.
+	n.shelter(&t, enough*t.Budget)
 	for i := range containers {
 		if n.holdings[i].sheltered {
 			n.sheltered = append(n.sheltered, containers[i].ID)

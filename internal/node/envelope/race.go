@@ -1,7 +1,6 @@
 package envelope
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -42,6 +41,9 @@ func (h holding) grownBy(bytes grant.Bytes) holding {
 	return h
 }
 
+// behind reports whether much of it is yet to be collapsed, if it is like most programs.
+func (h *holding) behind() bool { return h.small > (1-UsualHuge)*h.memory+160*float64(grant.MiB) }
+
 func (h *holding) costAt(price float64) float64 { return hugePrice*h.huge + price*h.small }
 
 // left returns what it still holds after it has been freeing its memory for so many core-seconds.
@@ -66,7 +68,13 @@ type race struct {
 	top     int32   // The highest priority.
 
 	holdings []holding
-	costly   []*holding // Kept only for its memory.
+	costly   []candidate // Kept only for its memory.
+}
+
+// candidate is a holding that could be sheltered.
+type candidate struct {
+	price float64 // For each byte of its request.
+	place int
 }
 
 // load makes the race that of these containers.
@@ -77,7 +85,7 @@ func (r *race) load(containers []host.Container) {
 	}
 }
 
-// run works the race out, if so much memory is free when kills begin. Only the given part of the Window counts.
+// run works the race out with none sheltered, if so much memory is free when kills begin. Only the given part of the Window counts.
 func (r *race) run(t *tolerance, free grant.Bytes, part float64) {
 	r.setPrice(t)
 	r.Cost, r.longest, r.top = 0, 0, math.MinInt32
@@ -97,7 +105,6 @@ func (r *race) run(t *tolerance, free grant.Bytes, part float64) {
 	headStart *= 1 - min(1, victims/t.capacity) // The cores that victims have until then queue work too.
 	r.Window = part * pace * min(headStart+t.stall-killLatency.Seconds(), longestTeardown.Seconds())
 	r.Slow, r.AtRisk = grant.Bytes(r.left(r.Window)), r.Cost
-	r.shelter(t)
 }
 
 func (r *race) left(seconds float64) (sum float64) {
@@ -121,39 +128,41 @@ func (r *race) setPrice(t *tolerance) {
 	r.price = max(smallPrice+(contendedPrice-smallPrice)*x*x, contendedPrice*min(1, atFirst/t.capacity))
 }
 
-// shelter sets aside the costliest containers whose requests fit the unrequested memory, until the rest leave room to grow.
+// shelter sets aside the costliest containers whose requests fit the unrequested memory, until the rest cost no more than enough.
 // Those of a higher priority go with each, since no race may kill them while it runs on.
-func (r *race) shelter(t *tolerance) {
-	enough := 0.55 * t.Budget
+func (r *race) shelter(t *tolerance, enough float64) {
 	r.costly = r.costly[:0]
 	for i := 0; r.AtRisk > enough && i < len(r.holdings); i++ {
 		if h := &r.holdings[i]; !h.dying && h.cost > 3*hugePrice*h.request {
-			r.costly = append(r.costly, h)
+			r.costly = append(r.costly, candidate{h.cost / h.request, i})
 		}
 	}
-	slices.SortStableFunc(r.costly, func(a, b *holding) int { return cmp.Compare(b.cost*a.request, a.cost*b.request) })
-	for _, h := range r.costly {
+	slices.SortFunc(r.costly, func(a, b candidate) int {
+		if a.price > b.price || a.price == b.price && a.place < b.place {
+			return -1
+		}
+		return 1
+	})
+	for _, c := range r.costly {
 		if r.AtRisk <= enough {
 			return
 		}
-		slow := r.Slow
-		r.eachWith(h, func(h *holding) { slow += grant.Bytes(h.request - h.left(r.Window)) })
-		if slow <= t.Unrequested {
-			r.Slow = slow
-			r.eachWith(h, func(h *holding) { h.sheltered, r.AtRisk = true, r.AtRisk-h.cost })
+		h := &r.holdings[c.place]
+		with := func(other *holding) bool { return other.priority > h.priority && !other.dying && !other.sheltered }
+		slow := float64(r.Slow) + h.request - h.left(r.Window)
+		for i := 0; h.priority < r.top && i < len(r.holdings); i++ {
+			if other := &r.holdings[i]; with(other) {
+				slow += other.request - other.left(r.Window)
+			}
 		}
-	}
-}
-
-// eachWith calls f for a holding and all of a higher priority, but none that is sheltered already.
-func (r *race) eachWith(h *holding, f func(*holding)) {
-	if h.sheltered {
-		return
-	}
-	f(h)
-	for i := 0; h.priority < r.top && i < len(r.holdings); i++ {
-		if other := &r.holdings[i]; other.priority > h.priority && !other.dying && !other.sheltered {
-			f(other)
+		if h.sheltered || slow > float64(t.Unrequested) {
+			continue
+		}
+		r.Slow, r.AtRisk, h.sheltered = grant.Bytes(slow), r.AtRisk-h.cost, true
+		for i := 0; h.priority < r.top && i < len(r.holdings); i++ {
+			if other := &r.holdings[i]; with(other) {
+				r.AtRisk, other.sheltered = r.AtRisk-other.cost, true
+			}
 		}
 	}
 }

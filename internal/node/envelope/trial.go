@@ -47,6 +47,9 @@ func (t *trial) holds(bounds *tolerance) bool {
 		free -= t.holdings[i].memory
 	}
 	t.run(bounds, grant.Bytes(keptFree*max(0, free)), windowUpTo)
+	if t.Slow <= bounds.Unrequested && t.Cost <= bounds.mostCost { // Otherwise no shelter helps.
+		t.shelter(bounds, bounds.Budget)
+	}
 	return !t.exceeds(bounds)
 }
 

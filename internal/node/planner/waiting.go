@@ -48,9 +48,10 @@ type waiting struct {
 	held      grant.Bytes // See holdBack.
 	heldUntil mono.Time
 
-	evicted int       // Since the last cheap container.
-	cheapAt mono.Time // When that was started.
-	exitAt  mono.Time // When a container last ended by itself.
+	judgedAt mono.Time
+	evicted  int       // Since the last cheap container.
+	cheapAt  mono.Time // When that was started.
+	exitAt   mono.Time // When a container last ended by itself.
 }
 
 // pause is when a paused container last got further.
@@ -95,6 +96,7 @@ func (w *waiting) step(now mono.Time, containers []host.Container, e *envelope.E
 		clear(w.pauses)
 		return
 	}
+	defer func() { w.judgedAt = now }()
 	// The youngest goes first, and one at a time, as that may make room for the others.
 	for i := range slices.Backward(containers) {
 		if k := &containers[i]; k.Paused && !d.Evicting(k) && w.givesUpOn(now, k, containers, e, d) {
@@ -107,6 +109,9 @@ func (w *waiting) step(now mono.Time, containers []host.Container, e *envelope.E
 // givesUpOn reports whether a paused container is better off on another node. It shuts the offer if one waits in line.
 func (w *waiting) givesUpOn(now mono.Time, k *host.Container, containers []host.Container, e *envelope.Envelope, d *Decision) bool {
 	stuck, worked := w.stuckFor(now, k), time.Duration(float64(k.CPU)/max(1, k.Request.CPU.Cores()))
+	if stuck < costlyWait && !w.due(now, k) {
+		return false
+	}
 	inLine := w.evicted >= allCostly && e.Fits(containers, k, hugeShare(k), func(*host.Container) bool { return true })
 	patience := cheapWait
 	switch {
@@ -124,6 +129,12 @@ func (w *waiting) givesUpOn(now mono.Time, k *host.Container, containers []host.
 		patience = costlyWait
 	}
 	return stuck >= min(patience+worked/2, longestWait)
+}
+
+// due reports whether a container that is still growing should be judged again. That takes a trial of the loan.
+func (w *waiting) due(now mono.Time, k *host.Container) bool {
+	const every = 500 * time.Millisecond
+	return now.Sub(k.Started)/every != w.judgedAt.Sub(k.Started)/every
 }
 
 // sampling reports whether a large container should grow no further until a collapse has been over all of it. That shows

@@ -71,3 +71,8 @@ Tasks of 48 GiB never finish in `large-tasks`: their collapse alone would pause 
 **Most kills remain**, at 150 to 300 a node-hour, and 2,000 on the traces. They lose no work, and each holds its place for under a second. Nothing in a spec tells a task's class, so one eviction for each
 costly task that finds no room is the floor. Ends could report the class, and grants the room for it, so that a second attempt went only where it fits. By estimate that leaves 130 in `day` and 450 on the traces. It
 needs a third dimension in placement, and was not built.
+
+## What trials cost
+
+The first version tried every stride for every paused container at every look. In `churn`, whose large nodes hold 200, a replay took 3.5 core-seconds for 1.5, and `bench` halved.
+Trying only the containers that have caught up with their collapse, judging hope twice a second, and a plainer sort brought that to 2.2, for a third more work done.

@@ -15,6 +15,8 @@ const (
 	// collectPatience is how long a node that has a task's output may stay out of reach while the brokers are not.
 	collectPatience = time.Minute
 	collectRetry    = time.Second
+	// maxDropped is how often nodes may drop a task's output before it fails. Running it for ever would not help.
+	maxDropped = 5
 )
 
 // collection is the tasks that have exited on a node with no store, and whose output is their result: those of listed
@@ -70,7 +72,7 @@ func (c *collection) collectionLags(now mono.Time) bool {
 	return len(c.backlog) > 0 && now.Sub(c.backlog[0].due) > collectLag
 }
 
-// NextExit returns output to read. The driver must answer with [Core.Collected], [Core.Unreachable], [Core.OutputLost] or [Core.NoRoom].
+// NextExit returns output to read. The driver must answer with [Core.Collected], [Core.Unreachable], [Core.Dropped] or [Core.NoRoom].
 func (c *Core) NextExit(now mono.Time) (e Exit, ok bool) {
 	switch {
 	case len(c.backlog) > 0:
@@ -102,6 +104,16 @@ func (c *Core) Unreachable(now mono.Time, e Exit, why error) {
 	}
 }
 
+// Dropped is OutputLost for output that its node no longer has.
+func (c *Core) Dropped(now mono.Time, e Exit, why error) {
+	t := c.collecting[e.Task]
+	if t.dropped++; t.dropped < maxDropped {
+		c.OutputLost(now, e, why)
+	} else {
+		c.NoRoom(now, e, fmt.Errorf("nodes dropped it %d times before it could be copied", maxDropped))
+	}
+}
+
 // OutputLost runs a task again that would have succeeded.
 func (c *Core) OutputLost(now mono.Time, e Exit, why error) {
 	t := c.endCollection(e, nil)
@@ -122,7 +134,7 @@ func (c *Core) NoRoom(now mono.Time, e Exit, why error) {
 	t := c.endCollection(e, nil)
 	if outcome(t.End) == Succeeded {
 		t.End.Reason = container.OverDisk
-		t.End.Detail = container.Clip(fmt.Sprintf("it exited with 0, but its output is only on its node: %v; give the agents and brokers a --store", why))
+		t.End.Detail = container.Clip(fmt.Sprintf("it exited with 0, but the queue could not keep its output: %v; give the agents and brokers a --store", why))
 	}
 	c.finish(now, t, Failed)
 }

@@ -115,6 +115,18 @@ func TestOutputThatStaysOutOfReachOrHasNoRoomIsNoSuccess(t *testing.T) {
 	w.want(job, Running, 1)
 }
 
+func TestATaskWhoseOutputIsAlwaysDroppedFailsInTheEnd(t *testing.T) {
+	w := newWorld(t, 1)
+	job := w.submitJob(&pb.Job{Tasks: 1})
+	for range maxDropped {
+		w.settle()
+		w.exitWithNoStore(w.running()[0], 0)
+		w.hear()
+		w.Dropped(w.now, w.nextExit(), errAway)
+	}
+	w.want(job, Failed, maxDropped-1)
+}
+
 func TestPlacementWaitsWhileOutputPilesUp(t *testing.T) {
 	w := newWorld(t, 1)
 	w.submitJob(&pb.Job{Tasks: 3})

@@ -69,7 +69,7 @@ func (t *term) collect(e Exit) {
 		case errors.Is(err, ErrFull):
 			t.core.NoRoom(now, e, err)
 		case connect.CodeOf(err) == connect.CodeNotFound:
-			t.core.OutputLost(now, e, err)
+			t.core.Dropped(now, e, err)
 		default:
 			t.core.Unreachable(now, e, err)
 		}

@@ -116,6 +116,7 @@ type tries struct {
 	nextBackoff time.Duration // The wait that another early kill would bring.
 	requests    uint32        // Made by this Core.
 	disallowed  uint8         // Refusals by nodes that don't allow its image or user.
+	dropped     uint8         // Exits whose output its node had dropped.
 	started     bool          // Some container of it was acknowledged.
 }
 

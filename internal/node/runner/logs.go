@@ -24,6 +24,8 @@ import (
 const (
 	// maxLogsKept bounds the number of ended containers whose output is kept.
 	maxLogsKept = 2000
+	// filesOwedFor is how long a scheduler has to copy named files that are in no store, although newer ones pass the bound on bytes.
+	filesOwedFor = 5 * time.Minute
 	// The agent copies output outside batch's throttle, so it takes at most copyAtOnce pipes' worth in each
 	// copyEvery. A container that writes faster waits, and loses nothing.
 	copyEvery  = 10 * time.Millisecond
@@ -49,8 +51,9 @@ type logStore struct {
 }
 
 type retiredLog struct {
-	id   container.ID
-	size int64
+	id        container.ID
+	size      int64
+	owedUntil time.Time // Until then, it stays whatever its size.
 }
 
 // containerLog is the log of a container that has not ended.
@@ -309,13 +312,13 @@ func (s *logStore) retireOthers() {
 	slices.SortFunc(infos, func(a, b fs.FileInfo) int { return a.ModTime().Compare(b.ModTime()) })
 	for _, info := range infos {
 		if id := container.ID(info.Name()); !s.isOpen(id) {
-			s.retire(id)
+			s.retire(id, 0)
 		}
 	}
 }
 
 // retire counts a finished log, and removes the oldest ones that are past the bounds.
-func (s *logStore) retire(id container.ID) {
+func (s *logStore) retire(id container.ID, owedFor time.Duration) {
 	var size int64
 	_ = filepath.WalkDir(s.folder(id), func(_ string, entry fs.DirEntry, _ error) error { // What can't be listed counts as empty.
 		if entry != nil && !entry.IsDir() {
@@ -326,9 +329,9 @@ func (s *logStore) retire(id container.ID) {
 		return nil
 	})
 	s.mu.Lock()
-	s.retired, s.keptBytes = append(s.retired, retiredLog{id, size}), s.keptBytes+size
+	s.retired, s.keptBytes = append(s.retired, retiredLog{id, size, time.Now().Add(owedFor)}), s.keptBytes+size
 	var dropped []retiredLog
-	for len(s.retired) > maxLogsKept || len(s.retired) > 1 && s.keptBytes > s.keep {
+	for len(s.retired) > maxLogsKept || len(s.retired) > 1 && s.keptBytes > s.keep && !time.Now().Before(s.retired[0].owedUntil) {
 		dropped, s.keptBytes, s.retired = append(dropped, s.retired[0]), s.keptBytes-s.retired[0].size, s.retired[1:]
 	}
 	s.mu.Unlock()

@@ -3,14 +3,31 @@
 package runner
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"sync"
 	"testing"
+	"time"
 
 	"sublet.example/sublet/container"
 )
+
+func TestNamedFilesOutlastNewerOutputUntilTheyCanBeCopied(t *testing.T) {
+	for owedFor, stays := range map[time.Duration]bool{0: false, filesOwedFor: true} {
+		s := &logStore{dir: t.TempDir(), keep: 1}
+		for _, id := range []container.ID{"older", "newer"} {
+			if err := errors.Join(os.Mkdir(s.folder(id), 0o700), os.WriteFile(s.filePath(id, "f"), []byte("text"), 0o600)); err != nil {
+				t.Fatal(err)
+			}
+			s.retire(id, owedFor)
+		}
+		if _, err := s.read("older", container.Output{File: "f"}, 0); (err == nil) != stays {
+			t.Errorf("owed for %v: %v", owedFor, err)
+		}
+	}
+}
 
 func TestALogThatIsBeingRemovedNeverReadsAsEmpty(t *testing.T) {
 	s := &logStore{dir: t.TempDir()}

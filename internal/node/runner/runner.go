@@ -282,7 +282,11 @@ func (r *Runner) tidy(t *task, seal func() error, end container.End) {
 	}
 	r.complain(r.saveCheckpoint(t, end))
 	r.complain(r.upload(context.Background(), t))
-	r.logs.retire(kept.ID)
+	var owedFor time.Duration
+	if end.OutputOnNode && len(kept.Outputs) > 0 {
+		owedFor = filesOwedFor
+	}
+	r.logs.retire(kept.ID, owedFor)
 	t.awaitCalm()
 	r.removals.enter()
 	r.complain(t.group.Remove())

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"math"
+	"slices"
 	"strconv"
 	"unsafe"
 
@@ -61,6 +62,21 @@ func (f *file) read(buf []byte) ([]byte, error) {
 		if err == 0 {
 			return buf[:n], nil
 		} else if err != unix.EINTR {
+			return nil, &fs.PathError{Op: "read", Path: f.path, Err: err}
+		}
+	}
+}
+
+// readAll may block, as a list of processes does.
+func (f *file) readAll() (text []byte, err error) {
+	for {
+		text = slices.Grow(text, 128)
+		switch n, err := unix.Read(f.fd, text[len(text):cap(text)]); {
+		case err == nil && n == 0:
+			return text, nil
+		case err == nil:
+			text = text[:len(text)+n]
+		case !errors.Is(err, unix.EINTR):
 			return nil, &fs.PathError{Op: "read", Path: f.path, Err: err}
 		}
 	}

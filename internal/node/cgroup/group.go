@@ -203,6 +203,10 @@ func removeTree(dir string) error {
 func (g Group) Children() []string { return children(g.Dirs[Memory]) }
 
 func children(dir string) []string {
+	const leafLinks = 2 // A folder has one more for each folder in it. Listing a group's many files costs ten times as much.
+	if stat := new(unix.Stat_t); unix.Stat(dir, stat) == nil && stat.Nlink == leafLinks {
+		return nil
+	}
 	entries, _ := os.ReadDir(dir) // A group that is gone has no children.
 	var names []string
 	for _, e := range entries {
@@ -281,8 +285,13 @@ func (g Group) Drain(to Group, within time.Duration) {
 }
 
 func readText(path string) (string, error) {
-	b, err := os.ReadFile(path)
-	return strings.TrimSpace(string(b)), err
+	var f file
+	if err := f.open(path); err != nil {
+		return "", err
+	}
+	defer f.close()
+	text, err := f.readAll()
+	return strings.TrimSpace(string(text)), err
 }
 
 // write never creates the file, so that a controller that is missing shows as an error. Nor does it truncate it, which

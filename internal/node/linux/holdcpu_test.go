@@ -13,6 +13,7 @@ import (
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/node/linux"
+	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/linux/linuxtest"
 	"sublet.example/sublet/mono"
 )
@@ -73,5 +74,18 @@ func TestAContainerIsNotDeniedWhatItHasNoThreadsFor(t *testing.T) {
 	c := r.get("wide")
 	if waited := mono.Now().Sub(c.Started) - c.CPU; c.Denied > waited+time.Second {
 		t.Errorf("its one thread waited %v at most, and it was denied %v", waited, c.Denied)
+	}
+}
+
+func TestTheLaunchersThreadsAreNotTakenForTheCommands(t *testing.T) {
+	r := open(t, newNode(t, 1))
+	r.with(func() { r.limits.CPU = 0 }) // So that the launcher is seen with several threads that wait.
+	r.start("wide", spinner(8*grant.Core))
+	r.hear("wide", "ready")
+	r.with(func() { r.limits.CPU = grant.Core })
+	before, began := r.get("wide"), mono.Now()
+	c := r.await("wide", "has run", func(c host.Container) bool { return c.CPU > 4*time.Second })
+	if waited := mono.Now().Sub(began) - c.CPU; c.Denied-before.Denied > waited+time.Second {
+		t.Errorf("its one thread waited %v at most, and it was denied %v", waited, c.Denied-before.Denied)
 	}
 }

@@ -213,7 +213,10 @@ func (q *turns) ask(now mono.Time, span time.Duration) map[*task]int {
 	trying, _ := q.asking.Try(cgroup.OpenWithin, func() map[*task]int { // Until it comes, the last answers stand.
 		trying := map[*task]int{}
 		for _, t := range due {
-			trying[t] = runnable(t.group)
+			launching := t.folder.text(errorFile) != ""
+			if trying[t] = runnable(t.group); launching { // The launcher's threads say nothing of the command's.
+				trying[t] = min(trying[t], 1)
+			}
 		}
 		return trying
 	})

@@ -148,7 +148,7 @@ func (s Status) Problems() []string {
 
 func (s Status) vouchers() (n int) {
 	for _, r := range s {
-		if r.Standing.Voucher != nil {
+		if r.Standing.Vouches() {
 			n++
 		}
 	}

@@ -22,3 +22,15 @@ func TestStatusAllowsASecondRestartOnlyOnceBothSurvivorsAreVouchedFor(t *testing
 		}
 	}
 }
+
+func TestStatusAllowsNoSecondRestartWhileAHolderLacksWhatItVouchesFor(t *testing.T) {
+	voucher := raftlog.Pacts{Voucher: &raftlog.Voucher{Term: 1, Last: raftlog.Position{Term: 1, Index: 70}}}
+	status := Status{
+		{Peer: Peer{Name: "a"}, Standing: raftlog.Standing{Name: "a", Term: 1, Phase: raftlog.Leading, Last: raftlog.Position{Term: 1, Index: 70}, Pacts: voucher}},
+		{Peer: Peer{Name: "b"}, Standing: raftlog.Standing{Name: "b", Term: 1, Phase: raftlog.Following, Last: raftlog.Position{Term: 1, Index: 69}, Pacts: voucher}},
+		{Peer: Peer{Name: "c"}, Error: "connection refused"},
+	}
+	if problems := status.Problems(); !strings.Contains(problems[len(problems)-1], "DO NOT RESTART ANOTHER MEMBER") {
+		t.Errorf("got %q", problems)
+	}
+}

@@ -7,7 +7,7 @@ import (
 )
 
 func awaitVouchers(c *membertest.Cluster, a, b string) {
-	c.Await("each to vouch for the other", func() bool { return c.Member(a).Standing().Voucher != nil && c.Member(b).Standing().Voucher != nil })
+	c.Await("each to vouch for the other", func() bool { return c.Member(a).Standing().Vouches() && c.Member(b).Standing().Vouches() })
 }
 
 func TestWithOneMemberDownEitherOtherRestartsOnAnyDisk(t *testing.T) {

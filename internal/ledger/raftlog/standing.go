@@ -156,6 +156,10 @@ func (s Standing) InTouch() bool {
 	return s.Phase == Leading || s.Phase == Following && s.Leader != "" && s.Silence < suspectAfter
 }
 
+// Vouches reports whether the keeper of the member's pact could restart on any disk. That also takes the entries that
+// the voucher names: without them, nobody could lead a keeper that has lost its own.
+func (s Standing) Vouches() bool { return s.Voucher != nil && s.Last.compare(s.Voucher.Last) >= 0 }
+
 // maxLag is how many entries a member may trail by and still count as current: about one append.
 const maxLag = 2 * maxAppend
 

@@ -191,7 +191,7 @@ func (c *Core) Committed(now mono.Time, b *ledger.Batch, r *ledger.Result) {
 		return
 	}
 	c.noticePause(now)
-	c.see(r.Cluster, r.Stamp)
+	c.see(r.Cluster, r.Stamp, b.Seen)
 	switch f := c.log.land(b); {
 	case f == nil:
 	case r.Verdict == ledger.Fenced:

@@ -11,9 +11,15 @@ type witness struct {
 	overheard api.Stamp // The newest of another era that an agent or a scheduler has shown.
 }
 
-func (c *Core) see(cluster grant.ClusterID, s api.Stamp) {
-	if cluster == c.cluster && s.After(c.witness.seen) {
-		c.witness.seen = s
+// see takes the stamp in the result of a batch that showed the ledger an earlier one. The last stamp of an era may be
+// the only proof of a rollback, so a batch that left before it came can't have it forgotten.
+func (c *Core) see(cluster grant.ClusterID, s, showed api.Stamp) {
+	switch w := &c.witness; {
+	case cluster != c.cluster || !s.After(w.seen):
+	case s.Era == w.seen.Era || showed == w.seen:
+		w.seen = s
+	default:
+		c.overhear(cluster, s)
 	}
 }
 

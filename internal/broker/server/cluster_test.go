@@ -19,6 +19,7 @@ import (
 	"connectrpc.com/connect"
 
 	"sublet.example/sublet/client"
+	"sublet.example/sublet/internal/lab/kit/reserve"
 	"sublet.example/sublet/internal/ledger/member"
 	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/internal/pki/pkitest"
@@ -72,7 +73,7 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-func listen() net.Listener                 { return listenOn("127.0.0.1:0") }
+func listen() net.Listener                 { return listenOn(must(reserve.Address())) }
 func listenOn(address string) net.Listener { return must(net.Listen("tcp", address)) }
 
 func newCluster(t *testing.T, brokers int) *cluster {

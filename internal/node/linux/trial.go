@@ -58,7 +58,8 @@ func (h *Host) runTrial(ctx context.Context) error {
 	}
 	for started := false; ; started = true {
 		now := mono.Now()
-		h.Arm(host.Watch{Beat: now, LeaseStart: now, Lease: grant.DefaultLease})
+		// The keeper stays out. If a step came late, it would find no room on a full node, and kill the container.
+		h.Arm(host.Watch{Beat: now.Add(within), LeaseStart: now, Lease: grant.DefaultLease})
 		if err := errors.Join(h.Sample(new(host.Sample)), h.Enforce(host.Limits{Resources: spec.Request})); err != nil {
 			return err
 		}

@@ -40,6 +40,8 @@ unrequested memory, and a cheap one to 0.92.
 | A sample of each large container's share of huge pages | Containers slowed over threefold: 3 for 108 in `memory-bound`, 7 for 197 in `rollout`. Both now keep the `slowdown` guard |
 | Judging a collapse's pace once, at 9 s, in place of a time limit | `rollout`: 11 slowed for 48. The limit killed containers that were nearly done. The guard counts from 10 s, so that time was chosen with it in mind |
 | Sparing the container that has worked, and holding the offer after that | Not simulated, since simulated heaps don't grow slowly. On a kernel, three sorts of 4 GiB had evicted each other for ever |
+| Waiting behind an older container's collapse | No change in simulation. On a kernel whose sweeps are slow, 8 tasks of 2 GiB filled a node in 50 s with 7 evictions, where 30 to 44 had never filled it |
+| Letting collapses go on above the target, within what paused containers requested | No change in simulation. On a kernel, three paused sorts had sat through a step with no sweep |
 | Telling a probe's wait from a request's work (`queueing.go`) | 2 cores at 45%: 0.68 for 0.05. 6 at 75%: 0.62 for 0.34. 8 at 45%: 0.90 for 0.82 |
 | Following a startling reading at once | `shrink_seen` p99: 205 ms for 400 |
 

@@ -193,12 +193,7 @@ func (c *Core) enforce(now mono.Time) {
 	c.follow(now)
 	limits := c.decision.Limits
 	limits.Resources = limits.Min(c.lease.Fade(c.amount, now.Sub(c.leaseStart)))
-	// Above the target, the amount falls as soon as a container ends, seen or not. A collapse could then take batch past it.
-	if limits.CPU > min(c.terms.Target.CPU, c.offer.CPU) {
-		for i := range limits.Containers {
-			limits.Containers[i].Collapse = false
-		}
-	}
+	boundCollapses(&limits, min(c.terms.Target.CPU, c.offer.CPU), c.host.Containers())
 	if c.blind != nil {
 		limits.CPU, limits.Hurry = 0, true
 	}

@@ -23,6 +23,8 @@ const (
 	longestWait  = 30 * time.Second
 	// cheapHuge is the share of huge pages from which a container is cheap. Below toJudge, it is taken to be.
 	cheapHuge, toJudge = 0.9, 128 * grant.MiB
+	// large is the request from which a container may not fit even in huge pages.
+	large = 4 * grant.GiB
 	// allCostly is how many evictions, with no cheap container between them, show that no cheap one is coming.
 	allCostly = 20
 	// roomyStarts is how many starts a loan that was full must have room for, before the offer opens at once.
@@ -120,6 +122,8 @@ func (w *waiting) givesUpOn(now mono.Time, k *host.Container, containers []host.
 			w.shut(now, k, containers, d)
 		}
 		return stuck >= longestWait || min(stuck, now.Sub(w.exitAt)) >= lineWait+worked/2
+	case hugeShare(k) >= cheapHuge && k.Request.Memory < large && behindACollapse(k, containers):
+		patience = longestWait
 	case !inLine && k.CPU < time.Second && w.hopeless(now, k, containers, e):
 		return true
 	case hugeShare(k) >= cheapHuge:
@@ -141,7 +145,14 @@ func (w *waiting) due(now mono.Time, k *host.Container) bool {
 // how huge it can become, which would otherwise take until it got stuck.
 func (w *waiting) sampling(k *host.Container) bool {
 	_, known := w.shares[k.ID]
-	return k.Paused && !known && k.CPU < time.Second && k.Request.Memory >= 4*grant.GiB && k.Memory >= max(grant.GiB, k.Request.Memory/12)
+	return k.Paused && !known && k.CPU < time.Second && k.Request.Memory >= large && k.Memory >= max(grant.GiB, k.Request.Memory/12)
+}
+
+// behindACollapse reports whether an older container is still being collapsed. That will soon leave k its room and its CPU.
+func behindACollapse(k *host.Container, containers []host.Container) bool {
+	return slices.ContainsFunc(containers, func(other host.Container) bool {
+		return other.Started < k.Started && other.Phase == host.Live && turningHuge(&other) && other.Memory-other.Huge > toJudge
+	})
 }
 
 func turningHuge(k *host.Container) bool { return !k.Collapsed && k.Huge > k.Memory/8 }
@@ -150,7 +161,7 @@ func turningHuge(k *host.Container) bool { return !k.Collapsed && k.Huge > k.Mem
 func (w *waiting) stuckFor(now mono.Time, k *host.Container) time.Duration {
 	p, known := w.pauses[k.ID]
 	leaked := grant.Bytes(float64(leak) * now.Sub(p.since).Seconds())
-	if !known || max(k.Memory-p.memory, k.Huge-p.huge) > k.Request.Memory/64+leaked || !k.Collapsed && k.Memory <= p.memory {
+	if !known || max(k.Memory-p.memory, k.Huge-p.huge) > k.Request.Memory/64+leaked || !k.Collapsed && k.Memory <= p.memory+leaked {
 		p = pause{now, k.Memory, k.Huge}
 		w.pauses[k.ID] = p
 	}

@@ -10,9 +10,12 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
@@ -57,13 +60,17 @@ func BenchmarkSurge(b *testing.B) {
 
 func surge(b *testing.B, programs, pages, batch, how string) {
 	rollout := how == "rollout-"
-	const task, overhead, watch = 2 * grant.GiB, 64 * grant.MiB, 8 * time.Second
+	const task, overhead, warmUp, watch = 2 * grant.GiB, 64 * grant.MiB, 10 * time.Second, 8 * time.Second
 	cores := runtime.NumCPU()
 	taken := task * grant.Bytes(cores)
 	request := taken + 3*grant.GiB/4
 	size := request + grant.GiB/4
 	rule := fmt.Sprintf("--services=cgroup=web* cpu=%d memory=%d hook=yes target=40ms", cores, request)
 	c := newCluster(b, cores, fmt.Sprint("--memory=", int64(size)), rule)
+	release := func() {}
+	if batch == "small" || batch == "none" {
+		release = backPages(b, taken)
+	}
 	c.use(programs)
 	c.launch()
 	agents := c.Scope.Parent.Child("agent") // They compete for the CPUs with everything else.
@@ -83,7 +90,12 @@ func surge(b *testing.B, programs, pages, batch, how string) {
 		_ = web.Group.SetWeight(grant.MilliCPU(cores) * grant.Core)
 	}
 
-	held, began := c.fill(batch, cores, task, overhead)
+	tasks, each := cores, task
+	if batch == "small" { // No whole task would fit the loan, and the node would lend nothing.
+		tasks, each = 8*cores, task/8
+	}
+	time.Sleep(warmUp)
+	held, began := c.fill(batch, tasks, each, overhead)
 	before := len(c.ended())
 	for _, id := range c.ended() {
 		fmt.Fprintln(os.Stderr, id, "ended before the surge:", c.end(id).Detail)
@@ -97,6 +109,7 @@ func surge(b *testing.B, programs, pages, batch, how string) {
 	if how == "frozen-" {
 		c.signal(c.agent.Process.Pid, syscall.SIGSTOP)
 	}
+	release()
 	c.Signal("surge")
 	web.Heard()
 	stolen := mostStolen(b, c.Scope.Parent, watch)
@@ -122,7 +135,27 @@ func surge(b *testing.B, programs, pages, batch, how string) {
 	}
 }
 
-// fill starts a task for each core, as the node takes them, and waits until they hold all that they are going to.
+// backPages holds so much memory outside the node, until release is called. The host of a virtual machine takes several times as
+// long over a page that is not in use as over one that just was, and a service that got no pages from batch would then miss its target alone.
+func backPages(b *testing.B, size grant.Bytes) (release func()) {
+	pages, err := unix.Mmap(-1, 0, int(size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	if err != nil {
+		b.Fatal(err)
+	}
+	_ = unix.Madvise(pages, unix.MADV_HUGEPAGE) // They are only quicker to free.
+	var all sync.WaitGroup
+	for part := range slices.Chunk(pages, int(grant.GiB)) {
+		all.Go(func() {
+			for i := 0; i < len(part); i += os.Getpagesize() {
+				part[i] = 1
+			}
+		})
+	}
+	all.Wait()
+	return func() { _ = unix.Munmap(pages) }
+}
+
+// fill starts so many tasks, as the node takes them, and waits until they hold all that they are going to.
 func (c *cluster) fill(batch string, tasks int, size, overhead grant.Bytes) (held grant.Bytes, took time.Duration) {
 	const within, settle = 2 * time.Minute, 8 * time.Second
 	meter, err := c.Batch().Meter()

@@ -31,6 +31,7 @@ type commands struct {
 	Fault     faultCommand     `cmd:"" help:"Record a fault that other tooling made."`
 	Clock     clockCommand     `cmd:"" help:"Tie a folder's clock to the wall clock now, and print its time."`
 	Container containerCommand `cmd:"" hidden:""`
+	Try       tryCommand       `cmd:"" hidden:""`
 	Service   serviceCommand   `cmd:"" hidden:""`
 }
 
@@ -56,7 +57,7 @@ func untilSignal() (context.Context, context.CancelFunc) {
 
 // SuiteFlag is the kind of run.
 type SuiteFlag struct {
-	Suite record.Suite `default:"faults" enum:"faults,squeeze,surges,operations,backup,tasks" help:"The kind of run: ${enum}."`
+	Suite record.Suite `default:"faults" enum:"faults,squeeze,surges,operations,backup,tasks,jobs,isolation" help:"The kind of run: ${enum}."`
 }
 
 type runCommand struct {

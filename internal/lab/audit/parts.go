@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"syscall"
 	"time"
 
@@ -19,7 +20,7 @@ import (
 )
 
 type certsCommand struct {
-	Dir     string   `arg:"" type:"path" help:"It gets a folder for each name, and for scheduler and operator."`
+	Dir     string   `arg:"" type:"path" help:"It gets a folder for each name, and for scheduler, operator and two submitters."`
 	Brokers []string `required:""`
 	Nodes   []string `required:""`
 }
@@ -113,6 +114,14 @@ func (c *schedulerCommand) Run() error {
 	defer stop()
 	settings := driver.Settings{Certs: c.Certs, Brokers: c.Brokers, Records: c.Records, Rate: c.Rate, Longest: c.Longest, Seed: c.Seed,
 		Hungry: c.Suite == record.Squeeze || c.Suite == record.Surges, Image: c.Image, Lone: c.Lone}
+	if c.Suite == record.Jobs {
+		beside := filepath.Dir(c.Certs)
+		user, err := driver.NewJobUser(settings, c.Queues, filepath.Join(beside, rig.Owner), filepath.Join(beside, rig.Stranger))
+		if err == nil {
+			user.Run(context.Background(), finish.Done())
+		}
+		return err
+	}
 	if len(c.Queues) > 0 {
 		submitter, err := driver.NewSubmitter(settings, c.Queues)
 		if err == nil {
@@ -179,8 +188,9 @@ func (c *clockCommand) Run() error {
 }
 
 type containerCommand struct {
-	Records string `arg:""`
-	Task    string `arg:""`
+	Records  string `arg:""`
+	Task     string `arg:""`
+	Argument string `arg:"" optional:""`
 }
 
 func (c *containerCommand) Run() error {
@@ -188,10 +198,22 @@ func (c *containerCommand) Run() error {
 	if err := json.Unmarshal([]byte(c.Task), &task); err != nil {
 		return err
 	}
-	if err := site.RunContainer(c.Records, task); err != nil {
+	if err := site.RunContainer(c.Records, &task, c.Argument); err != nil {
 		return err
 	}
 	return exitCodeError(task.Code)
+}
+
+type tryCommand struct {
+	Tries string `arg:""`
+}
+
+func (c *tryCommand) Run() error {
+	var tries []site.Try
+	if err := json.Unmarshal([]byte(c.Tries), &tries); err != nil {
+		return err
+	}
+	return site.RunTries(tries, os.Stdout)
 }
 
 type serviceCommand struct {

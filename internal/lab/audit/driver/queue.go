@@ -55,10 +55,7 @@ func NewSubmitter(s Settings, schedulers map[string]string) (*Submitter, error) 
 func (u *Submitter) Run(ctx context.Context, finish <-chan struct{}) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var cursor string
-	go every(ctx, round, func() {
-		u.brokers.readEnds(ctx, cursor, func(page *v1.ReadEndsResponse) { cursor = addEnds(u.log, cursor, page) })
-	})
+	go u.brokers.recordEnds(ctx, u.log)
 
 	load, stopLoad := context.WithCancel(ctx)
 	var submitting, loops sync.WaitGroup
@@ -85,6 +82,14 @@ func (u *Submitter) Run(ctx context.Context, finish <-chan struct{}) {
 	u.await(ctx, func(uint64) {})
 	time.Sleep(2 * time.Second) // For the last ends.
 	u.log.Add(record.Event{Phase: new(record.Finished)})
+}
+
+// recordEnds follows the pool's stream of ends, and confirms none.
+func (all brokers) recordEnds(ctx context.Context, log *record.Log) {
+	var cursor string
+	every(ctx, round, func() {
+		all.readEnds(ctx, cursor, func(page *v1.ReadEndsResponse) { cursor = addEnds(log, cursor, page) })
+	})
 }
 
 // submit sends a task until it is acknowledged, for up to a minute. It sends some again later, and cancels some.

@@ -112,17 +112,20 @@ type facts struct {
 	attempts []timed[record.Attempt]
 	restore  timed[record.Restore]
 	tasks    tasks
+	jobs     jobs
 }
 
 func gather(events []record.Event, skew time.Duration) *facts {
 	f := &facts{skew: skew, admitted: map[string][]*story{}, grants: map[string][]sighting{}, targets: map[string]record.Size{},
 		services: map[string][]timed[record.Service]{}, phases: map[record.Phase]record.Time{}}
 	f.tasks = tasks{byKey: map[string]*task{}, cancelled: map[uint64]record.Time{}}
+	f.jobs.byNumber = map[uint64]*job{}
 	all := stories{}
 	for _, e := range events {
 		all.add(e)
 		f.add(e)
 		f.tasks.add(e)
+		f.jobs.add(e)
 	}
 	for _, id := range slices.Sorted(maps.Keys(all)) {
 		s := all[id]
@@ -135,6 +138,7 @@ func gather(events []record.Event, skew time.Duration) *facts {
 			f.admitted[s.node] = append(f.admitted[s.node], s)
 		}
 	}
+	f.joinJobs()
 	return f
 }
 

@@ -79,6 +79,16 @@ var checks = []check{
 	{"true-task-state", 200, "final tasks", trueTaskState},
 	{"standby-takes-over", 3, "faults of the scheduler that outlast a takeover", standbyTakesOver},
 
+	{"no-job-lost", 50, "acknowledged jobs", noJobLost},
+	{"true-job-state", 50, "final jobs", trueJobState},
+	{"true-input", 200, "containers of jobs", trueInput},
+	{"true-results", 200, "streams and files read", trueResults},
+	{"retries-kept", 20, "tasks with a failed exit", retriesKept},
+	{"after-kept", 20, "jobs that waited for others", afterKept},
+	{"cancel-kept", 10, "cancelled jobs", cancelKept},
+
+	{"isolated", 30, "tries at what a container must not reach", guarded(record.Walls)},
+
 	{"faults-happened", 5, "faults that show in the record", faultsHappened},
 	{"work-resumes", 1, "nodes that took work after the last fault", workResumes},
 }
@@ -127,7 +137,7 @@ func Judge(suite record.Suite, events []record.Event, skew time.Duration) Verdic
 	var verdict Verdict
 	for _, c := range checks {
 		if !slices.Contains(mustProve[suite], c.name) {
-			if suite == record.Tasks { // Its record has no asks, which the other checks go by.
+			if suite.Queued() { // Its record has no asks, which the other checks go by.
 				continue
 			}
 			c.needs = 0

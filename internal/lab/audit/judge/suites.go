@@ -26,6 +26,10 @@ var mustProve = map[record.Suite][]string{
 		backup-holds-all former-cluster-refused forgotten-work-stopped work-resumes`),
 	record.Tasks: strings.Fields(`ended-means-gone true-reasons no-needless-kill
 		no-task-lost one-task-a-key one-container-a-task true-task-state standby-takes-over work-resumes`),
+	record.Jobs: strings.Fields(`ended-means-gone true-reasons no-needless-kill roles-kept
+		no-task-lost one-task-a-key one-container-a-task true-task-state
+		no-job-lost true-job-state true-input true-results retries-kept after-kept cancel-kept work-resumes`),
+	record.Isolation: {"isolated"},
 }
 
 // acrossRestore names the checks that see the whole of a record with a restore in it. The rest judge the new cluster alone.

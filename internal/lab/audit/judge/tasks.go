@@ -13,6 +13,7 @@ import (
 // task is all that is known of one key in Sublet's own queue.
 type task struct {
 	key        string
+	job        *job // If it is in one.
 	runs       time.Duration
 	answers    []timed[record.Submit] // Its acknowledgements.
 	listings   []timed[record.Queued]
@@ -109,7 +110,7 @@ func oneTaskAKey(f *facts, r *Result) {
 	}
 }
 
-// oneContainerATask: a task runs again only when its last container is gone, and had not exited by itself.
+// oneContainerATask: a task runs again only when its last container is gone, and had not exited by itself, or is a job's and has cause to.
 func oneContainerATask(f *facts, r *Result) {
 	for _, t := range f.tasks.byKey {
 		r.count(len(t.containers) > 1)
@@ -125,7 +126,7 @@ func oneContainerATask(f *facts, r *Result) {
 				overlaps := slices.ContainsFunc(earlier.lives, func(l timed[record.Life]) bool {
 					return l.at > s.admitted+f.skew && !f.frozenAt(earlier.node, l.at)
 				})
-				if overlaps || len(earlier.ends) > 0 && earlier.ends[0].Reason == "REASON_EXITED" {
+				if overlaps || len(earlier.ends) > 0 && earlier.ends[0].Reason == "REASON_EXITED" && !f.mayFollow(t, earlier, s.admitted) {
 					r.violate(s.admitted, "task %s ran as %s, though %s still ran or had exited", t.key, s.id, earlier.id)
 				}
 			}

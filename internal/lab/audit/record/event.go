@@ -37,6 +37,11 @@ type Event struct {
 	Submit *Submit `json:",omitempty"`
 	Cancel *Cancel `json:",omitempty"`
 	Queued *Queued `json:",omitempty"`
+
+	Plan   *Plan   `json:",omitempty"`
+	Job    *Job    `json:",omitempty"`
+	Fetch  *Fetch  `json:",omitempty"`
+	Turned *Turned `json:",omitempty"`
 }
 
 // Size is thousandths of a core, and bytes.
@@ -64,6 +69,8 @@ type Task struct {
 	Spins    bool          `json:",omitempty"` // It uses all the CPU that it can get.
 	Image    string        `json:",omitempty"` // It runs from this image, not as a bare command.
 	Rival    bool          `json:",omitempty"` // A second spec under an id that is already in use.
+	InJob    bool          `json:",omitempty"` // It reads its input and writes results, and its ID is its job's key.
+	Flaky    int           `json:",omitempty"` // In a job, the percentage of attempts that exit with a code other than 0.
 }
 
 // Ask is one attempt to allocate. It is on disk before it is sent.
@@ -154,7 +161,12 @@ const (
 	Surges     Suite = "surges"     // The services jump every few seconds, often while their agent is away.
 	Backup     Suite = "backup"     // The ledger is restored from a backup.
 	Tasks      Suite = "tasks"      // Sublet's own scheduler and its standby place the work, and fail.
+	Jobs       Suite = "jobs"       // The same, for jobs with files, retries and an order.
+	Isolation  Suite = "isolation"  // Containers try what they must not reach.
 )
+
+// Queued reports whether Sublet's own scheduler places the suite's work.
+func (s Suite) Queued() bool { return s == Tasks || s == Jobs || s == Isolation }
 
 // Phase marks the end of a run.
 type Phase string
@@ -169,6 +181,7 @@ const (
 type Life struct {
 	ID, Node string
 	Key      string        `json:",omitempty"` // Of its task, if Sublet's own scheduler chose its id.
+	Input    string        `json:",omitempty"` // In its first line, the digest of what a job's task was given.
 	Warned   bool          `json:",omitempty"` // It has had SIGTERM.
 	Started  bool          `json:",omitempty"`
 	Rival    bool          `json:",omitempty"`

@@ -41,6 +41,7 @@ const (
 	Roles    Guard = "roles"    // A call that the certificate does not allow.
 	Members  Guard = "members"  // A command that would put the ledger at risk.
 	BadDisks Guard = "bad-disk" // A member that goes on with a full or damaged disk, or does not say why it stops.
+	Walls    Guard = "walls"    // What a container must not reach, or be.
 )
 
 // Attempt is one try at a guard.

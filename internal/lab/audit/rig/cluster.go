@@ -26,6 +26,9 @@ import (
 const (
 	schedulerName = "scheduler"
 	operatorName  = "operator"
+	// Owner and Stranger are two submitters.
+	Owner    = "owner"
+	Stranger = "stranger"
 )
 
 var (
@@ -34,13 +37,16 @@ var (
 	queues   = []string{"q1", "q2", "q3"}
 )
 
-// Issue makes a CA, and a folder of certificates for each broker and node, for "scheduler", for "operator" and for any more.
+// Issue makes a CA, and a folder of certificates for each broker and node, for "scheduler", "operator" and the submitters, and for any more.
 func Issue(dir string, brokers, nodes []string, more ...pki.Identity) error {
 	ca, err := pki.NewCA()
 	if err != nil {
 		return err
 	}
 	all := []pki.Identity{{Role: pki.Operator, Name: operatorName}, {Role: pki.Scheduler, Name: schedulerName, Pools: []string{pki.AnyPool}}}
+	for _, name := range []string{Owner, Stranger} {
+		all = append(all, pki.Identity{Role: pki.Submitter, Name: name})
+	}
 	for _, name := range brokers {
 		all = append(all, pki.Identity{Role: pki.Broker, Name: name})
 	}
@@ -170,7 +176,7 @@ func (c *cluster) addScheduler() error {
 	args := []string{site.Program(c.Records()), "scheduler", "--certs", c.certs(schedulerName), "--records", c.Records(),
 		"--brokers", named(c.addresses, slices.Sorted(maps.Keys(c.addresses))), "--seed", strconv.FormatUint(c.Seed, 10),
 		"--longest", c.longest().String(), "--suite", string(c.Suite), "--image=" + c.image, "--rate"}
-	if c.Suite != record.Tasks {
+	if !c.Suite.Queued() {
 		if args = append(args, strconv.Itoa(c.Rate)); c.Lone {
 			args = append(args, "--lone", strconv.Itoa(c.Cores))
 		}
@@ -256,6 +262,9 @@ func (c *cluster) start(ctx context.Context) error {
 		return c.startAll(queues[0], schedulerName)
 	}
 	c.replicateQueue()
+	if c.Suite == record.Isolation { // The audit's own containers would need a shared folder.
+		return c.startAll(queues...)
+	}
 	return errors.Join(c.startAll(queues...), c.startAll(schedulerName))
 }
 

@@ -83,28 +83,36 @@ var decks = map[record.Suite][][]card{
 
 	record.Surges: {slices.Repeat([]card{asItGrows(record.Pause, 4), asItGrows(record.Pause, 8), asItGrows(record.Kill, 4), rest(25 * time.Second)}, 3)},
 
-	record.Tasks: {{
-		on(record.Queue, record.Kill, 1),
-		on(record.Queue, record.Kill, 30),
-		on(record.Queue, record.Restart, 10),
-		on(record.Queue, record.Pause, 30),
-		on(record.Queue, record.Pause, 7),
-		on(record.Queue, record.Partition, 30),
-		on(record.Queue, record.Mute, 30),
-		on(record.Queue, record.Deafen, 40),
-		on(record.Queue, record.Wipe, 2),
-		on(record.Queue, record.Rollback, 2),
-		{play: (*cluster).killAllQueues},
-		onBrokers(record.Kill, 2, 0, 1),
-		onBrokers(record.Wipe, 2, 0, 1),
-		onBrokers(record.Kill, 2, 0, 3),
-	}, {
-		on(record.Agent, record.Kill, 2),
-		on(record.Agent, record.Wipe, 2),
-		on(record.Node, record.Kill, 3),
-		on(record.Node, record.Pause, 48),
-		on(record.Node, record.Partition, 48),
-	}},
+	record.Tasks: {queueFaults, nodeFaults},
+
+	// A cut of 70 s outlasts the minute that a scheduler waits for a node's output.
+	record.Jobs: {queueFaults, slices.Concat(nodeFaults, []card{on(record.Node, record.Partition, 70), on(record.Agent, record.Rollback, 2)},
+		slices.Repeat([]card{on(record.Agent, record.Wipe, 2), on(record.Node, record.Kill, 3)}, 3))},
+}
+
+var queueFaults = []card{
+	on(record.Queue, record.Kill, 1),
+	on(record.Queue, record.Kill, 30),
+	on(record.Queue, record.Restart, 10),
+	on(record.Queue, record.Pause, 30),
+	on(record.Queue, record.Pause, 7),
+	on(record.Queue, record.Partition, 30),
+	on(record.Queue, record.Mute, 30),
+	on(record.Queue, record.Deafen, 40),
+	on(record.Queue, record.Wipe, 2),
+	on(record.Queue, record.Rollback, 2),
+	{play: (*cluster).killAllQueues},
+	onBrokers(record.Kill, 2, 0, 1),
+	onBrokers(record.Wipe, 2, 0, 1),
+	onBrokers(record.Kill, 2, 0, 3),
+}
+
+var nodeFaults = []card{
+	on(record.Agent, record.Kill, 2),
+	on(record.Agent, record.Wipe, 2),
+	on(record.Node, record.Kill, 3),
+	on(record.Node, record.Pause, 48),
+	on(record.Node, record.Partition, 48),
 }
 
 func short(c card) card { return card{play: c.play, short: true} }

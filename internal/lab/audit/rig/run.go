@@ -42,6 +42,9 @@ type Settings struct {
 func (s Settings) Records() string { return filepath.Join(s.Dir, "records") }
 
 func (s Settings) calm() time.Duration {
+	if s.Suite == record.Isolation {
+		return time.Hour
+	}
 	if s.Short {
 		return 12 * time.Second
 	}
@@ -54,7 +57,7 @@ func (s Settings) longest() time.Duration {
 		return 20 * time.Second // Twice its longest fault.
 	case s.Suite == record.Surges:
 		return 30 * time.Second
-	case s.Suite == record.Tasks:
+	case s.Suite.Queued():
 		return 40 * time.Second // They start again after each kill, so they must fit between two surges.
 	case s.Suite == record.Squeeze:
 		return 100 * time.Second
@@ -77,6 +80,12 @@ func Run(ctx context.Context, s Settings) (err error) {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	if s.Suite == record.Isolation {
+		s.Nodes = 1
+		if err := wire(ctx); err != nil {
+			return err
+		}
+	}
 	c, err := build(ctx, s)
 	if err != nil {
 		return err
@@ -85,6 +94,15 @@ func Run(ctx context.Context, s Settings) (err error) {
 	if err := c.start(ctx); err != nil {
 		return err
 	}
+	if s.Suite == record.Isolation {
+		return c.isolation(ctx)
+	}
+	return c.playSuite(ctx)
+}
+
+// playSuite plays the suite's decks under load.
+func (c *cluster) playSuite(ctx context.Context) error {
+	s := c.Settings
 	observed := make(chan error, 1)
 	go func() { observed <- driver.Observe(ctx, c.certs(schedulerName), c.addresses, s.Records()) }()
 

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"os"
-	"os/signal"
 	"regexp"
 	"time"
 
@@ -37,16 +36,11 @@ func RelayLives(ctx context.Context, records string) error {
 }
 
 // RunContainer is the life of a batch container: it takes its memory, and writes that it is alive until its time is up.
-func RunContainer(records string, task record.Task) error {
-	groups, err := os.ReadFile("/proc/self/cgroup")
+// It sets the code that a job's task is to exit with.
+func RunContainer(records string, task *record.Task, argument string) error {
+	node, id, err := whereabouts()
 	if err != nil {
 		return err
-	}
-	node, id := os.Getenv("SUBLET_NODE_NAME"), os.Getenv("SUBLET_CONTAINER")
-	if match := nodeInCgroup.FindSubmatch(groups); match != nil {
-		node, id = string(match[1]), string(match[2])
-	} else if node == "" || id == "" {
-		return errors.New("this container is on no node")
 	}
 	open := record.Open
 	if task.Image != "" {
@@ -56,17 +50,23 @@ func RunContainer(records string, task record.Task) error {
 	if err != nil {
 		return err
 	}
-	warned := make(chan os.Signal, 1)
 	if task.Notice > 0 {
-		signal.Notify(warned, unix.SIGTERM)
+		if err := surviveNotice(); err != nil {
+			return err
+		}
 	}
 	life := record.Life{ID: task.ID, Node: node, Rival: task.Rival, Started: true}
 	if id != task.ID {
 		life.ID, life.Key = id, task.ID
 	}
+	if task.InJob {
+		if err := beginTask(&life, argument); err != nil {
+			return err
+		}
+	}
 	log.Add(record.Event{Life: &life})
 	log.Sync()
-	life.Started = false
+	life.Started, life.Input = false, ""
 
 	size := task.Request.Memory - overhead
 	if task.Greedy {
@@ -83,14 +83,33 @@ func RunContainer(records string, task record.Task) error {
 			continue
 		}
 		time.Sleep(time.Until(next))
-		life.CPU, life.Warned, life.Overfull = cpuUsed(), len(warned) > 0, int64(memory.held) > task.Request.Memory
+		life.CPU, life.Warned, life.Overfull = cpuUsed(), task.Notice > 0 && hadNotice(), int64(memory.held) > task.Request.Memory
 		log.Add(record.Event{Life: &life})
 	}
 	memory.release()
+	if task.InJob {
+		if task.Code, err = finishTask(id, *task); err != nil {
+			return err
+		}
+	}
 	life.Exit = &task.Code
 	log.Add(record.Event{Life: &life})
 	log.Sync()
 	return nil
+}
+
+func whereabouts() (node, id string, err error) {
+	groups, err := os.ReadFile("/proc/self/cgroup")
+	if err != nil {
+		return "", "", err
+	}
+	if match := nodeInCgroup.FindSubmatch(groups); match != nil {
+		return string(match[1]), string(match[2]), nil
+	}
+	if node, id = os.Getenv("SUBLET_NODE_NAME"), os.Getenv("SUBLET_CONTAINER"); node == "" || id == "" {
+		return "", "", errors.New("this container is on no node")
+	}
+	return node, id, nil
 }
 
 func cpuUsed() time.Duration { return readClock(unix.CLOCK_PROCESS_CPUTIME_ID) }

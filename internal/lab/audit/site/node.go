@@ -89,9 +89,13 @@ func New(s Settings) (*Node, error) {
 	if s.Health != "" {
 		rule += " probe=http://" + s.Health + "/ target=40ms"
 	}
+	access := "--shared"
+	if s.Suite == record.Isolation {
+		access = "--visible" // With a shared folder, containers would have one user.
+	}
 	n.Agent.Args = []string{s.Sublet, "agent", "run", "--certs", s.Certs, "--brokers", s.Brokers, "--metrics=",
 		"--cgroup-parent", name, "--cgroup-name", "batch", "--cpus", n.cpus(), "--memory", fmt.Sprintf("%dMi", s.Memory>>20),
-		"--state-dir", s.State, "--run-dir", n.runDir, "--shared", s.Records,
+		"--state-dir", s.State, "--run-dir", n.runDir, access, s.Records,
 		"--services", rule}
 	n.Agent.Args = append(n.Agent.Args, s.Flags...)
 	if slices.Contains(s.Flags, "--containerd") { // For RelayLives. An older agent would refuse the flag.

@@ -57,12 +57,15 @@ func (w *witness) heard() int {
 }
 
 // wantEachRanOnce waits for the tasks to succeed, and checks that each took one container and none was killed.
-func (w *witness) wantEachRanOnce(t *testing.T, c *benchtest.Cluster, s running, ids []scheduler.TaskID) {
+// Only a leader answers, and a stall may pass the lead from s to one of its standbys.
+func (w *witness) wantEachRanOnce(t *testing.T, c *benchtest.Cluster, s running, ids []scheduler.TaskID, standbys ...running) {
 	t.Helper()
 	for _, id := range ids {
 		c.Await(fmt.Sprint("task ", id), func() bool {
-			task, err := s.Get(t.Context(), anyone, id)
-			return err == nil && task.State == scheduler.Succeeded
+			return slices.ContainsFunc(append([]running{s}, standbys...), func(s running) bool {
+				task, err := s.Get(t.Context(), anyone, id)
+				return err == nil && task.State == scheduler.Succeeded
+			})
 		})
 	}
 	w.mu.Lock()

@@ -134,7 +134,7 @@ func TestEachTaskRunsOnceWhileEachLeaderLosesItsDiskOrGetsAnOldOne(t *testing.T)
 		r.start(i)
 	}
 	r.awaitHealth()
-	r.witness.wantEachRanOnce(t, r.Cluster, r.all[r.leader()], ids)
+	r.witness.wantEachRanOnce(t, r.Cluster, r.all[0], ids, r.all[1], r.all[2])
 }
 
 func TestALeaderThatIsCutOffIsReplacedAndKillsNothing(t *testing.T) {
@@ -172,7 +172,7 @@ func TestALoneQueueGrowsToThreeAndOutlivesItsFirstDisk(t *testing.T) {
 	r.start(0, 1, 2)
 	r.awaitHealth()
 	r.all[1].stop()
-	r.witness.wantEachRanOnce(t, r.Cluster, r.all[r.leader(1)], ids)
+	r.witness.wantEachRanOnce(t, r.Cluster, r.all[0], ids, r.all[2])
 }
 
 func TestAStandbyTakesALoneSchedulersFolderOnceThatStops(t *testing.T) {

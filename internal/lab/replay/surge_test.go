@@ -30,6 +30,30 @@ func TestRushesThatOutranTheVictimsNowPass(t *testing.T) {
 	}
 }
 
+// joined is surges in which two causes once made one spell of over 2 s.
+var joined = map[string][]uint64{
+	"a bad step, and then a race":                     {106387},
+	"a bad step, and then kills for starvation":       {106667, 108499},
+	"crowding, and then a kill":                       {101683, 106663},
+	"crowding, and then a placement":                  {100280},
+	"a held start, and then a race":                   {103765, 106128},
+	"a race that took the sheltered containers":       {103753},
+	"a race after a wake-up that nobody had answered": {109713},
+}
+
+func TestSurgesInWhichTwoCausesMetNowPass(t *testing.T) {
+	for bug, seeds := range joined {
+		for _, seed := range seeds {
+			t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
+				t.Parallel()
+				if _, err := DrawSurge(seed).Run(t.Context(), Options{}); err != nil {
+					t.Errorf("%s: %v", bug, err)
+				}
+			})
+		}
+	}
+}
+
 // Agent and keeper hand the node back and forth, and neither may lose the race for memory in doing so.
 func TestAStutteringAgentLosesNoRace(t *testing.T) {
 	var text strings.Builder

@@ -44,13 +44,13 @@ const (
 const (
 	// mostDenied is how much of a minute at full speed a container may be denied: two thirds, less the age of the count.
 	mostDenied = 40*time.Second - time.Second
-	// rounds is how long it takes to bring a loan down to what busy services can bear at once.
-	rounds = mostRounds * (Restore + calm)
-	// hotFor is how long a loan may pass that, before the rounds begin. They have until mostDenied.
-	hotFor = mostDenied - rounds - Restore
-	// overdrawnFor is how long allocations may pass three times the idle CPU. A restart may then need toConfirm to see it,
-	// and the rounds have the rest of the minute.
-	overdrawnFor = time.Minute - toConfirm - rounds - Restore
+	// RoundEvery is the longest that a kill which can wait may have to: a whole spell, and the calm after it.
+	RoundEvery = Restore + calm
+	// mostOverdrawn is how long allocations may pass three times the idle CPU. A restart may need toConfirm to see it, and
+	// the victims need time to go.
+	mostOverdrawn = time.Minute - toConfirm - Restore
+	// overdrawnFor is when the rounds for that begin.
+	overdrawnFor = mostOverdrawn - mostRounds*RoundEvery
 	toConfirm    = 5 * time.Second
 	// overdue is how long a victim may take at idle priority.
 	overdue = 4 * time.Second

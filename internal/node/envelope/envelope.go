@@ -36,22 +36,25 @@ type Envelope struct {
 	growth  growth
 	trial   trial
 
-	last      host.Limits // As of the last Clamp.
-	lookedAt  mono.Time
-	fittedAt  mono.Time // When the requests of all containers, dying ones included, last fitted Idle.
-	borneAt   mono.Time // When their CPU was last within three times the idle cores.
-	coolAt    mono.Time // When the services could last have borne the whole loan in one round.
-	hurriedAt mono.Time // When victims were given the highest weight. Zero while they have idle priority.
+	last        host.Limits // As of the last Clamp.
+	lookedAt    mono.Time
+	batchMemory grant.Bytes // Then.
+	fittedAt    mono.Time   // When the requests of all containers, dying ones included, last fitted Idle.
+	borneAt     mono.Time   // When their CPU was last within three times the idle cores.
+	hurriedAt   mono.Time   // When victims were given the highest weight. Zero while they have idle priority.
 }
 
 // Look takes a reading.
 func (e *Envelope) Look(s *host.Sample, containers []host.Container) {
 	if s.At.Sub(e.lookedAt) > Patience { // What went before is not known, so assume the worst.
 		e.fittedAt, e.borneAt = s.At.Add(-Restore/2), cmp.Or(e.borneAt, s.At.Add(toConfirm-overdrawnFor))
-		e.breaker.reset(s.At)
+		e.breaker.taken, e.breaker.until = 0, s.At.Add(calm)
+		if s.At.Sub(e.lookedAt) > calm || s.BatchMemory < e.batchMemory { // Somebody else may have killed.
+			e.breaker.spell.mark(s.At.Add(-host.Step), s.At)
+		}
 	}
 	e.breaker.pass(s, s.At.Sub(e.lookedAt))
-	e.lookedAt = s.At
+	e.lookedAt, e.batchMemory = s.At, s.BatchMemory
 	e.read(s, containers)
 	if e.meter.read(s, &e.Load) {
 		e.Load.Limit = e.last.CPU.Cores()
@@ -82,21 +85,24 @@ func (b *Bounds) raceAhead() time.Duration {
 // Clamp lowers o to the bounds of the last Look. It alone sets Hurry, Clearing, WakeAt, Cache, MostStarts and ClearTime.
 func (e *Envelope) Clamp(s *host.Sample, containers []host.Container, o *Orders) {
 	r := reclaim{Envelope: e, now: s.At, containers: containers, orders: o}
+	e.breaker.shut = e.breaker.shut && (e.breaker.open(s.At) || e.last.Clearing)
 	hurry := r.run()
 	victims, l := r.victims(), &o.Limits
 
 	// A service that was let go sooner would start behind what the victims had queued.
-	l.Clearing = e.holding && (e.fittedAt != s.At || e.Loan.exceeded() || e.last.Clearing && (victims.count > 0 || e.breaker.debt > 0))
+	behind := victims.killed > 0 || e.last.Clearing && (victims.count > 0 || e.breaker.debt > 0)
+	l.Clearing = e.holding && (e.fittedAt != s.At || e.Loan.exceeded() || r.putOff || behind)
+	e.breaker.shut = e.breaker.shut || l.Clearing
 	l.Hurry = victims.count > 0 && (hurry || l.Clearing)
 	e.clampCPU(s, victims, l)
 
 	l.Memory, l.Cache, l.WakeAt = min(l.Memory, max(0, e.Idle-e.Reserve/2)), e.Loan.cache(s), e.running+e.wakeGap()
-	e.growth.plan(e, containers, !e.breaker.open(s.At))
+	e.growth.plan(e, containers, !e.breaker.open(s.At) && !e.holding)
 	e.growth.clamp(containers, l)
 	e.last = *l
 
 	// While hurt services rest, one more container would be one more to kill before they have had their calm.
-	if o.MostStarts = e.Starts; o.MostStarts == 0 || e.breaker.open(s.At) && e.hurts(1) {
+	if o.MostStarts = e.Starts; o.MostStarts == 0 || e.breaker.shut || e.breaker.open(s.At) && e.hurts(1) {
 		o.MostStarts, o.Offer.Memory = 1, min(o.Offer.Memory, Allocated(containers).Memory)
 	}
 	o.Offer = o.Offer.Min(e.Offer).Max(grant.Resources{})
@@ -109,7 +115,7 @@ func (e *Envelope) clampCPU(s *host.Sample, v victims, l *host.Limits) {
 	l.CPU = min(l.CPU, milli(quota(&e.Load)), s.Capacity.CPU)
 	e.breaker.taken = 0
 	if l.Hurry {
-		e.hurriedAt, e.breaker.taken = cmp.Or(e.hurriedAt, s.At), min(v.count, e.Loan.capacity)
+		e.hurriedAt, e.breaker.taken = cmp.Or(e.hurriedAt, s.At), min(v.busy, e.Loan.capacity)
 		l.CPU = min(l.CPU, milli(e.breaker.idle/2-v.count))
 	} else {
 		e.hurriedAt = 0
@@ -118,8 +124,11 @@ func (e *Envelope) clampCPU(s *host.Sample, v victims, l *host.Limits) {
 	if e.stalled() && v.count > 0 {
 		e.breaker.taken = e.Loan.capacity
 	}
-	// A held start is a bad spell too, so a calm second must follow it.
-	if l.Hurry && e.hurts(v.count) || e.last.Clearing && !l.Clearing {
+	if l.Hurry && e.hurts(v.count) {
+		e.breaker.trip(s.At)
+	}
+	if e.last.Clearing && !l.Clearing { // A held start is a bad spell too.
+		e.breaker.spell.mark(e.heldAt, s.At)
 		e.breaker.trip(s.At)
 	}
 	if l.CPU < 0 || e.breaker.open(s.At) {
@@ -136,7 +145,7 @@ func (e *Envelope) bearable() float64 {
 // hurts reports whether the services are left too little, if victims take so many cores.
 func (e *Envelope) hurts(cores float64) bool {
 	asleep := e.breaker.idle > e.Loan.capacity*15/16
-	return !asleep && e.breaker.idle-cores < 2*e.Load.Spare || e.stalled()
+	return !asleep && e.breaker.idle-cores < 2*e.Load.Spare || e.stalled() || e.breaker.debt > 0
 }
 
 // idlePace is the share of a core that a victim gets at idle priority: little more than its own core's gaps.

@@ -197,7 +197,7 @@ func TestAHeldServiceWaitsUntilItsVictimsAreGone(t *testing.T) {
 	m.sample.Services = append(m.sample.Services, host.Service{Request: size(8, 64), Held: true})
 	o := m.step()
 	m.containers = slices.DeleteFunc(m.containers, func(k host.Container) bool { return o.Killing(&k) })
-	if left := Allocated(m.containers).Memory; !o.Limits.Clearing || !o.Limits.Hurry || left != 48*grant.GiB && left != 56*grant.GiB {
+	if left := Allocated(m.containers).Memory; !o.Limits.Clearing || !o.Limits.Hurry || left != 24*grant.GiB { // No race may follow.
 		t.Fatalf("%v of batch stays, under %+v", left, o.Limits)
 	}
 	if o = m.step(); o.Limits.Clearing {

@@ -22,13 +22,20 @@ type Loan struct {
 	sheltered []container.ID
 }
 
+// enough is the part of the budget down to which containers are sheltered. A race that kills less hurts less.
+const enough = 0.55
+
 // read works out the loan, if so much memory is free when kills begin.
 func (n *Loan) read(containers []host.Container, t tolerance, free grant.Bytes) {
-	n.tolerance, n.sheltered = t, n.sheltered[:0]
+	n.tolerance = t
 	n.load(containers)
 	n.run(&t, free, 1)
-	const enough = 0.55 // Of the budget. A race that kills less hurts less.
 	n.shelter(&t, enough*t.Budget)
+	n.listSheltered(containers)
+}
+
+func (n *Loan) listSheltered(containers []host.Container) {
+	n.sheltered = n.sheltered[:0]
 	for i := range containers {
 		if n.holdings[i].sheltered {
 			n.sheltered = append(n.sheltered, containers[i].ID)

@@ -17,25 +17,35 @@ type Memory struct {
 	Reserve grant.Bytes // The part of Idle that is never lent.
 	Growth  float64     // Of the services' memory, in bytes a second. Never negative.
 
-	holding  bool        // A service's start is held.
-	running  grant.Bytes // Used, without such services.
-	timed    grant.Bytes // What running was at timedAt.
-	timedAt  mono.Time
-	dying    grant.Bytes // Held by dying containers.
-	flowedAt mono.Time   // When that last fell.
+	holding          bool           // A service's start is held,
+	heldAt           mono.Time      // and has been since then.
+	heldCPU          grant.MilliCPU // Requested by such services.
+	running          grant.Bytes    // Used, without such services.
+	over             grant.Bytes    // The part of running that no request covers,
+	overGrowth       float64        // and its part of Growth.
+	timed, timedOver grant.Bytes    // What running and over were at timedAt.
+	timedAt          mono.Time
+	dying            grant.Bytes // Held by dying containers.
+	flowedAt         mono.Time   // When that last fell.
 }
 
 // Resume says what everything but batch held at an earlier time, so that the first Look knows the growth.
-func (m *Memory) Resume(at mono.Time, used grant.Bytes) { m.timedAt, m.timed = at, used }
+func (m *Memory) Resume(at mono.Time, used grant.Bytes) {
+	m.timedAt, m.timed, m.timedOver = at, used, 0
+}
 
 func (m *Memory) read(s *host.Sample, containers []host.Container) {
 	var held, dying grant.Bytes
-	m.running, m.Wanted, m.holding = s.OtherMemory, 0, false
+	if !m.holding {
+		m.heldAt = s.At
+	}
+	m.running, m.over, m.Wanted, m.holding, m.heldCPU = s.OtherMemory, s.OtherMemory, 0, false, 0
 	for i := range s.Services {
 		v := &s.Services[i]
 		unused := max(0, v.Request.Memory-v.Memory)
+		m.over += max(0, v.Memory-v.Request.Memory)
 		if m.running += v.Memory; v.Held {
-			held, m.holding = held+unused, true
+			held, m.holding, m.heldCPU = held+unused, true, m.heldCPU+v.Request.CPU
 		} else {
 			m.Wanted += unused
 		}
@@ -64,14 +74,15 @@ func (m *Memory) timeGrowth(now mono.Time) {
 	}
 	// A stall hides how fast the services would grow.
 	if rate := max(0, float64(grown)/span.Seconds()); m.timedAt != 0 && (rate > m.Growth || !m.stalled()) {
-		m.Growth = rate
+		m.Growth, m.overGrowth = rate, max(0, float64(m.over-m.timedOver)/span.Seconds())
 	}
-	m.timedAt, m.timed = now, m.running
+	m.timedAt, m.timed, m.timedOver = now, m.running, m.over
 }
 
-// grown returns what the services take in so long at their present pace. They stop at about their requests.
+// grown returns what the services take in so long at their present pace. They stop at their requests, unless they
+// are passing them already.
 func (m *Memory) grown(span time.Duration) grant.Bytes {
-	return grant.Bytes(min(m.Growth*span.Seconds(), float64(m.Wanted)+m.Growth*killLatency.Seconds()))
+	return grant.Bytes(min(m.Growth*span.Seconds(), float64(m.Wanted)+m.overGrowth*min(span, lookAhead).Seconds()))
 }
 
 // stalled reports whether the services are out of memory, or as good as.

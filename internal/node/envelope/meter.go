@@ -2,6 +2,7 @@ package envelope
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"sublet.example/sublet/internal/node/host"
@@ -17,16 +18,18 @@ type Load struct {
 	Span        float64 // In seconds.
 	Used, Batch float64 // By everything but batch, and by batch.
 	Limit       float64 // Batch's.
+	jammed      bool    // A service's CPU pressure leapt, as it does when work finds no core.
 
 	// Idle is the mean that everything but batch left over the last half second, and Usual over the last seconds.
-	Idle, Usual float64
-	ran         float64 // By batch, over the last half second.
+	Idle, Usual     float64
+	ran, ranUsually float64 // By batch, likewise.
+	steady          int     // The steps since the load last jumped. Idle goes back no further.
 
-	// The spare cores that services could count on beside batch: the mean of the last second and of the last half, and
-	// the most that the last step can have had.
-	spare, spareLately, spareAtMost float64
+	// The spare cores that services could count on beside batch: over the last seconds, second, half second and step.
+	spareUsually, spare, spareLately, spareNow float64
 	// Noise is the standard deviation of one step's spare cores, over the last seconds. Requests come at random.
 	Noise float64
+	luck  float64 // The part of that which is no change in the load.
 }
 
 // surelyIdle allows for this: use can't pass capacity, so on a full machine noise only adds to what seems idle.
@@ -39,11 +42,15 @@ const usualNoise = 0.17
 type meter struct {
 	at          mono.Time
 	rest, batch time.Duration
-	instances   uint64 // A digest of the services that rest is summed over.
+	stalled     time.Duration // The services' mean CPU pressure.
+	instances   uint64        // A digest of the services that rest is summed over.
 
-	readings         int
-	idle, spare, ran steps
-	luck             float64 // The variance of a reading about the true load.
+	readings                   int
+	idle, spare, ran, pressure steps
+
+	coreNoise float64 // The Noise of one core of requests.
+	shown     float64 // The same, with the steps of a full machine counted too.
+	undone    float64 // The share of changes that reverse the one before: two thirds for luck alone, and a half for drift.
 }
 
 // steps is a second's readings, newest first.
@@ -68,16 +75,19 @@ func (m *meter) read(s *host.Sample, l *Load) bool {
 		return false
 	}
 	rest, instances := s.OtherCPU, uint64(0)
+	var stalled time.Duration
 	for i := range s.Services {
+		stalled += s.Services[i].Stalled / time.Duration(len(s.Services))
 		rest, instances = rest+s.Services[i].CPU, instances*31+s.Services[i].Instance+1
 	}
 	known := m.at != 0 && span <= Restore
 	if known && instances == m.instances && rest >= m.rest {
 		l.Used, m.readings = float64(rest-m.rest)/float64(span), m.readings+1
+		m.pressure.add(float64(stalled-m.stalled) / float64(span))
 	}
 	l.Queues, l.Capacity = queuesOf(s), s.Capacity.CPU.Cores()
 	l.Span, l.Batch = span.Seconds(), float64(max(0, s.BatchCPU-m.batch))/float64(span)
-	m.at, m.rest, m.batch, m.instances = s.At, rest, s.BatchCPU, instances
+	m.at, m.rest, m.batch, m.stalled, m.instances = s.At, rest, s.BatchCPU, stalled, instances
 	if !known || m.readings == 0 || l.Capacity == 0 {
 		*l, m.readings = Load{}, 0
 		return false
@@ -86,24 +96,48 @@ func (m *meter) read(s *host.Sample, l *Load) bool {
 	return true
 }
 
-func (m *meter) smooth(l *Load) {
+// learnNoise learns only from steps that show it. A full machine hides noise just when it matters, and neither a jump in
+// the load nor a change in batch is any.
+func (m *meter) learnNoise(l *Load) {
 	const memory = 50 // Steps.
+	cores := math.Sqrt(max(l.Used, 1))
+	most := 3*m.coreNoise*cores + l.Capacity/500
+	change := func(i int) float64 { return min(max(m.spare[i]-m.spare[i+1], -most), most) }
+	switch size := 0.9 * math.Abs(change(0)) / cores; {
+	case m.readings <= 2:
+		m.coreNoise, m.shown, m.undone = usualNoise, 0, 2.0/3
+	case math.Abs(m.ran[0]-m.ran[1])+math.Abs(m.ran[1]-m.ran[2]) > most/3:
+	case slices.Min(m.spare[2:min(m.readings, len(m.spare))]) < l.Noise/10 || l.spareUsually < l.Noise/2:
+		m.shown += (size - m.shown) / memory
+		m.coreNoise = max(m.coreNoise, m.shown)
+	default:
+		m.shown += (size - m.shown) / memory
+		m.coreNoise += (size - m.coreNoise) / memory
+		if m.undone -= m.undone / (4 * memory); change(0)*change(1) < 0 {
+			m.undone += 1.0 / (4 * memory)
+		}
+	}
+	l.Noise = m.coreNoise * cores
+	l.luck = l.Noise * math.Sqrt(min(1, max(0, (m.undone-0.54)/0.1)))
+}
+
+func (m *meter) smooth(l *Load) {
 	m.idle.add(l.Capacity - l.Used)
 	m.ran.add(l.Batch)
 	m.spare.add(m.idle[0] - l.Batch*(1-Yielded(l.Used/l.Capacity)))
-	if m.readings <= 2 {
-		l.Noise = usualNoise * math.Sqrt(max(l.Used, 1))
-		m.luck = l.Noise * l.Noise
-	} else {
-		// A jump in the load is not noise. Luck in one reading is undone in the next, while a change in the load stays.
-		change := func(i int) float64 {
-			return min(max(m.spare[i]-m.spare[i+1], -3*l.Noise-l.Capacity/500), 3*l.Noise+l.Capacity/500)
-		}
-		m.luck += (-change(0)*change(1) - m.luck) / memory
-		l.Noise += (0.9*math.Abs(change(0)) - l.Noise) / memory
-	}
+	m.learnNoise(l)
+	const leap = 0.25
+	l.jammed = m.pressure[0] > slices.Min(m.pressure[:])+leap
 	second, half := min(m.readings, len(m.idle)), min(m.readings, len(m.idle)/2)
-	l.Usual += (m.idle[0] - l.Usual) / float64(min(m.readings, memory/2))
-	l.Idle, l.ran = m.idle.mean(half), m.ran.mean(half)
-	l.spare, l.spareLately, l.spareAtMost = m.spare.mean(second), m.spare.mean(half), m.spare[0]+3*math.Sqrt(max(0, m.luck))
+	const jump = 3.5 // Standard deviations.
+	if l.steady++; m.idle[0] < l.Idle-jump*l.Noise-l.Capacity/100 {
+		l.steady = 1
+	}
+	const usually = 25 // Steps.
+	weight := 1 / float64(min(m.readings, usually))
+	l.Usual += weight * (m.idle[0] - l.Usual)
+	l.ranUsually += weight * (m.ran[0] - l.ranUsually)
+	l.spareUsually += weight * (m.spare[0] - l.spareUsually)
+	l.Idle, l.ran = m.idle.mean(min(half, l.steady)), m.ran.mean(half)
+	l.spare, l.spareLately, l.spareNow = m.spare.mean(second), m.spare.mean(half), m.spare[0]
 }

@@ -3,7 +3,7 @@ package envelope
 import "math"
 
 // allowance is how far, as a share of the machine, a minute's offers may average above the idle CPU as measured.
-const allowance = 0.0445
+const allowance = 0.0425
 
 // offerWindow bounds the offer of CPU, so that no minute's mean passes what was idle by a twentieth of the machine.
 type offerWindow struct {

@@ -32,6 +32,7 @@ type Deadline uint8
 const (
 	Renewed  Deadline = iota // None is in sight.
 	Doubtful                 // The lease is not being renewed, or an operator has set one.
+	Waning                   // The agent is silent, and all containers will have to go within two rounds.
 	Due                      // An operator's is about to pass, so victims must be gone soon.
 	Expiring                 // The lease is about to fade, so all containers may have to go.
 )

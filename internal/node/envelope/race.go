@@ -116,16 +116,24 @@ func (r *race) left(seconds float64) (sum float64) {
 
 // setPrice counts the containers that would be freeing small pages at once.
 func (r *race) setPrice(t *tolerance) {
-	const brief = 0.2 // Seconds. Victims that are gone sooner contend with the others for only a part of the time.
-	span := min(max(t.stall, brief), longestTeardown.Seconds())
-	var lasting, atFirst float64
+	// Most victims are gone soon, so the contention is taken in spans of time, each weighted by the pages that it frees.
+	ends := [...]float64{0, 0.025, 0.1, 0.4, 1.6}
+	var freed [len(ends)]float64 // By each, in core-seconds at the lowest price.
 	for i := range r.holdings {
 		small, cost := smallPrice*r.holdings[i].small, r.holdings[i].costAt(smallPrice)
-		lasting, atFirst = lasting+small/max(span, cost), atFirst+small/max(span/8, cost)
+		for n := 1; n < len(ends); n++ {
+			freed[n] += small * ends[n] / max(ends[n], cost)
+		}
 	}
-	x := (min(max(lasting, 1), contendedAt) - 1) / (contendedAt - 1)
+	r.price = smallPrice
+	all := freed[len(ends)-1]
+	for n := 1; n < len(ends) && all > 0; n++ {
+		part := freed[n] - freed[n-1]
+		x := (min(max(part/(ends[n]-ends[n-1]), 1), contendedAt) - 1) / (contendedAt - 1)
+		r.price += (contendedPrice - smallPrice) * x * x * part / all
+	}
 	// A small machine is full of victims sooner.
-	r.price = max(smallPrice+(contendedPrice-smallPrice)*x*x, contendedPrice*min(1, atFirst/t.capacity))
+	r.price = max(r.price, contendedPrice*min(1, freed[1]/ends[1]/t.capacity))
 }
 
 // shelter sets aside the costliest containers whose requests fit the unrequested memory, until the rest cost no more than enough.

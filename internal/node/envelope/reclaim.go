@@ -1,6 +1,7 @@
 package envelope
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -16,78 +17,130 @@ type reclaim struct {
 	now        mono.Time
 	containers []host.Container
 	orders     *Orders
+	putOff     bool // A held service must wait for its victims, which wait for a spell to end.
 }
 
 // run makes the kills that are due, and reports whether victims must have the highest weight.
-//
-// Where teardown hurts the services, kills that came one after another would make one long spell. So they come in
-// rounds. The first kill brings forward all that would fall due before the services have recovered, and none that can
-// wait comes until then.
 func (r *reclaim) run() (hurry bool) {
-	resting := r.breaker.open(r.now)
-	if resting {
+	resting, inSpell := r.breaker.open(r.now), r.breaker.spell.open(r.now)
+	if resting || r.holding || inSpell && r.hurts(1) {
 		r.orders.Evict = r.orders.Evict[:0]
-	} else {
-		r.ration()
 	}
-	draining := r.forLoad(resting)
-	r.forStarvation(0)
-	r.forOverdraft(0)
+	if r.holding {
+		hurry = r.forStart(inSpell)
+	} else {
+		r.choose(inSpell)
+		r.forStarvation(0)
+		r.forOverdraft(mostOverdrawn)
+		hurry = r.forMemory(0)
+	}
+	v := r.victims()
+	hurry = v.count > 0 && (hurry || r.crowding(v) || r.orders.Deadline >= Due || v.oldest > overdue || resting && r.hurriedAt != 0)
+	if r.Load.Span == 0 || r.putOff { // Nothing is known of the load, or the next kills must wait.
+		return hurry
+	}
+	hurting := (hurry || r.holding && v.count > 0) && r.hurts(v.count)
+	// Kills that hurt make room for a whole round of growth. A stall behind a stuck victim is no sign that it outruns them.
+	if hurting && (v.fresh || !resting && !r.stalled()) && Total(r.containers, Request.If(r.stuck)).IsZero() {
+		r.forMemory(RoundEvery)
+	}
+	return (inSpell || hurting) && r.settle() || hurry
+}
+
+// choose makes the kills that could wait, as far as they fit one round. The planner's come first.
+func (r *reclaim) choose(inSpell bool) {
+	if r.grown(RoundEvery) > r.Free { // A race is near, and its budget leaves out the sheltered.
+		r.orders.Evict = slices.DeleteFunc(r.orders.Evict, func(e Eviction) bool { return slices.Contains(r.Loan.sheltered, e.ID) })
+	}
+	const perIdleCore = 0.8 // Of the planner's victims at once.
+	r.ration(0, r.Loan.Budget, perIdleCore*r.breaker.idle)
+	planned, fresh := len(r.orders.Evict), !inSpell && r.Load.Span > 0
+	if fresh {
+		r.forDeadlines()
+		r.forOverdraft(overdrawnFor)
+		r.forLease()
+	}
 	// The loan's bounds are for the next race. To restore them in this one would only add to its cost.
-	if r.holding || !r.racing() && !r.last.Hurry && r.breaker.debt == 0 {
+	if !r.racing() && !r.last.Hurry && r.breaker.debt == 0 {
 		r.forLoan()
 	}
-	racing := r.forMemory(0)
-	v := r.victims()
-	if v.count == 0 {
-		return false
+	r.ration(planned, perRound*r.Loan.Budget*r.left().Seconds()/recovery.Seconds(), math.Inf(1))
+	if chosen := len(r.orders.Evict); fresh && chosen > 0 {
+		// The round must leave room for what could be forced before its spell is over. If it can't, that goes first.
+		r.forStarvation(RoundEvery)
+		r.forRace()
+		if all := r.orders.Evict; len(all) == chosen || r.victims().cost <= r.bearable() {
+			r.orders.Evict = all[:chosen]
+		} else {
+			r.orders.Evict = slices.Concat(all[chosen:], all[:chosen])
+			r.ration(0, perRound*r.Loan.Budget, math.Inf(1))
+		}
 	}
-	hurry = racing || draining || r.crowding(v) || r.orders.Deadline >= Due || v.oldest > overdue || resting && r.hurriedAt != 0
-	if hurry && r.hurts(v.count) && (v.fresh || !resting && !r.stalled()) {
-		r.bringForward(Restore + calm)
+}
+
+// forStart makes room for a service whose start is held, and reports whether memory needs its victims hurried.
+func (r *reclaim) forStart(inSpell bool) (hurry bool) {
+	r.forStarvation(0)
+	r.forOverdraft(mostOverdrawn)
+	forced := len(r.orders.Evict)
+	if !r.last.Hurry { // Each later victim would make the wait longer.
+		r.forDeadlines()
+	}
+	r.forLoan()
+	hurry = r.forMemory(0)
+	// A start that has to wait is in a spell, and nothing is known yet of its load. So no race may follow.
+	if inSpell || r.victims().killed > 0 {
+		r.forRace()
+	}
+	if r.putOff = len(r.orders.Evict) > forced && !r.racing() && r.mayPutOff(); r.putOff {
+		r.orders.Evict = r.orders.Evict[:forced]
 	}
 	return hurry
 }
 
-// crowding reports whether victims crowd the services even at idle priority. They would only do so for longer.
-func (r *reclaim) crowding(v victims) bool {
-	idle, count := max(r.breaker.idle, r.Loan.capacity/100), v.killed
-	if idle < r.Loan.capacity/8 { // Then even those that exited, and are under batch's quota, are too many.
-		count = v.count
-	}
-	const dearer = 3
-	idly := count * r.idlePace()
-	felt := idly * (1 + mostInterference/2*(r.Loan.capacity-idle)/idle) // Each makes the services' work dearer.
-	return count > 0 && (r.hurts(felt) || r.breaker.crowded && r.hurts(dearer*idly))
-}
+// perRound is the part of what services can bear that a round may plan to cost.
+const perRound = 0.8
 
-// ration drops the planner's evictions beyond what the services could bear, were they to want all their CPU now, and
-// beyond as many victims as their idle cores can take. The planner will ask again.
-func (r *reclaim) ration() {
-	const perIdleCore = 0.8
-	var cost, cores float64
-	busy := func(k *host.Container) float64 { return min(1, r.Loan.Teardown(k)/host.Step.Seconds()) }
-	for i := 0; i < len(r.containers) && len(r.orders.Evict) > 0; i++ {
-		if k := &r.containers[i]; k.Phase > host.Live {
-			cost, cores = cost+r.Loan.Teardown(k), cores+busy(k)
+// ration drops evictions, from the given place on, until all victims together fit a cost and a number of cores. Whoever
+// asked will ask again. One victim is always allowed while no spell is open.
+func (r *reclaim) ration(from int, mostCost, mostCores float64) {
+	if len(r.orders.Evict) == from {
+		return
+	}
+	asked := slices.Clone(r.orders.Evict[from:])
+	r.orders.Evict = r.orders.Evict[:from]
+	going := func(k *host.Container) bool { return k.Phase > host.Live || r.orders.Evicting(k) }
+	var all round
+	for i := range r.containers {
+		if k := &r.containers[i]; going(k) {
+			all = all.with(r.Loan.Teardown(k))
 		}
 	}
-	r.orders.Evict = slices.DeleteFunc(r.orders.Evict, func(e Eviction) bool {
-		i := slices.IndexFunc(r.containers, func(k host.Container) bool { return k.ID == e.ID })
-		if i < 0 || r.containers[i].Phase != host.Live {
-			return i < 0
+	for _, e := range asked {
+		k := r.find(e.ID)
+		if k == nil {
+			continue
 		}
-		k := &r.containers[i]
-		if cost > 0 && (cost+r.Loan.Teardown(k) > r.Loan.Budget || cores+busy(k) > perIdleCore*r.breaker.idle) {
-			return true
+		if !going(k) {
+			more := all.with(r.Loan.Teardown(k))
+			if (all.cost > 0 || r.breaker.spell.open(r.now)) && (more.cost > mostCost || more.busy > mostCores) {
+				continue
+			}
+			all = more
 		}
-		cost, cores = cost+r.Loan.Teardown(k), cores+busy(k)
-		return false
-	})
+		r.orders.Evict = append(r.orders.Evict, e)
+	}
 }
 
-// bringForward makes every kill that would fall due within so long.
-func (r *reclaim) bringForward(ahead time.Duration) {
+func (r *reclaim) find(id container.ID) *host.Container {
+	if i := slices.IndexFunc(r.containers, func(k host.Container) bool { return k.ID == id }); i >= 0 {
+		return &r.containers[i]
+	}
+	return nil
+}
+
+// forNotices kills each container that has had notice, or whose lease is about to fade.
+func (r *reclaim) forNotices() {
 	const readings = "the services had no core to spare, so every kill that was near was made at once"
 	for i := range r.containers {
 		switch k := &r.containers[i]; {
@@ -97,12 +150,6 @@ func (r *reclaim) bringForward(ahead time.Duration) {
 		case r.orders.Deadline == Expiring:
 			r.orders.Add(k, container.LeaseExpired, "the node's grant was not being renewed; "+readings, 0)
 		}
-	}
-	r.forStarvation(ahead)
-	r.forOverdraft(ahead)
-	// A stall behind a stuck victim is no sign that growth outruns the kills.
-	if Total(r.containers, Request.If(r.stuck)).IsZero() {
-		r.forMemory(ahead)
 	}
 }
 
@@ -124,7 +171,7 @@ func (r *reclaim) staying(size Size) grant.Resources { return Total(r.containers
 
 // victims sums up the containers that are being killed.
 type victims struct {
-	count   float64
+	round
 	killed  float64       // Those that did not exit by themselves.
 	fresh   bool          // Some were chosen in this look.
 	oldest  time.Duration // How long one has been dying.
@@ -132,14 +179,12 @@ type victims struct {
 }
 
 func (r *reclaim) victims() (v victims) {
-	var longest, sum float64
 	for i := range r.containers {
 		k := &r.containers[i]
 		if k.Phase == host.Gone || r.stays(k) {
 			continue
 		}
-		cost := r.Loan.Teardown(k)
-		v.count, longest, sum = v.count+1, max(longest, cost), sum+cost
+		v.round = v.with(r.Loan.Teardown(k))
 		if k.Phase < host.Dying || k.End.Reason.Kill() {
 			v.killed++
 		}
@@ -149,6 +194,18 @@ func (r *reclaim) victims() (v victims) {
 			v.fresh = true
 		}
 	}
-	v.slowest = duration(max(longest, sum/r.Loan.victimCores()))
+	v.slowest = duration(max(v.longest, v.cost/r.Loan.victimCores()))
 	return v
+}
+
+// crowding reports whether victims crowd the services even at idle priority. They would only do so for longer.
+func (r *reclaim) crowding(v victims) bool {
+	idle, count := max(r.breaker.idle, r.Loan.capacity/100), v.killed
+	if idle < r.Loan.capacity/8 { // Then even those that exited, and are under batch's quota, are too many.
+		count = v.count
+	}
+	const dearer = 3
+	idly := count * r.idlePace()
+	felt := idly * (1 + mostInterference/2*(r.Loan.capacity-idle)/idle) // Each makes the services' work dearer.
+	return count > 0 && (r.hurts(felt) || r.breaker.crowded && r.hurts(dearer*idly))
 }

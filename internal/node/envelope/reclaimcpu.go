@@ -6,19 +6,49 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/host"
 )
 
-// forStarvation kills each container that is about to end a minute with under a third of its request.
+// starving reports whether a container could end a minute with under a third of its request within so long.
+func (r *reclaim) starving(k *host.Container, ahead time.Duration) bool {
+	return k.Denied+ahead > mostDenied && r.now.Sub(k.Started)+ahead > time.Minute-time.Second
+}
+
+// forStarvation kills those containers.
 func (r *reclaim) forStarvation(ahead time.Duration) {
 	for i := range r.containers {
-		if k := &r.containers[i]; k.Denied+ahead > mostDenied && r.now.Sub(k.Started)+ahead > time.Minute-time.Second && r.stays(k) {
+		if k := &r.containers[i]; r.starving(k, ahead) && r.stays(k) {
 			r.orders.Add(k, container.ReclaimedCPU, r.cpuReadings("over the last minute it had got only a third of its request"), 0)
 		}
 	}
 }
 
-// forOverdraft brings allocations within three times the idle cores, before they have passed that for a minute.
-func (r *reclaim) forOverdraft(ahead time.Duration) {
+// forDeadlines kills, the most pressing first, until whatever could have to go for CPU can go a round at a time.
+// A round is taken to be half of what the services bear at their present load, since that may rise.
+func (r *reclaim) forDeadlines() {
+	each := perRound * max(r.Loan.Budget, r.bearable()/2)
+	if r.Loan.Cost <= each {
+		return
+	}
+	dueIn := func(rounds int) Size {
+		ahead := time.Duration(rounds) * RoundEvery
+		overdrawn := r.now.Sub(r.borneAt)+ahead >= mostOverdrawn
+		return r.Loan.cost().If(func(k *host.Container) bool { return overdrawn || r.starving(k, ahead) })
+	}
+	var excess grant.Resources
+	for n := 2; n <= mostRounds+2; n++ { // One round may pass in waiting for a spell to end.
+		excess.CPU = max(excess.CPU, r.staying(dueIn(n)).CPU-milli(float64(n-1)*each))
+	}
+	room := r.staying(r.Loan.cost()).Sub(excess)
+	for n := 0; n <= mostRounds+2 && excess.CPU > 0; n++ {
+		r.kill(dueIn(n), r.staying(r.Loan.cost()).Sub(room), container.ReclaimedCPU, func() string {
+			return r.cpuReadings("batch had long been short of CPU, and held more small pages than could be freed at once")
+		})
+	}
+}
+
+// forOverdraft brings allocations within three times the idle cores, once they have passed that for so long.
+func (r *reclaim) forOverdraft(after time.Duration) {
 	if r.Load.Span == 0 { // Nothing has been read since a gap.
 		return
 	}
@@ -26,10 +56,7 @@ func (r *reclaim) forOverdraft(ahead time.Duration) {
 	if max(Allocated(r.containers).CPU, milli(r.offers.offered)) <= most {
 		r.borneAt = r.now
 	}
-	if r.Loan.Cost > r.bearable() || ahead == 0 && r.breaker.open(r.now) { // Then forLoad, or the calm, goes first.
-		ahead -= rounds
-	}
-	if r.now.Sub(r.borneAt)+ahead >= overdrawnFor {
+	if r.now.Sub(r.borneAt) >= after {
 		r.kill(Request, grant.Resources{CPU: r.staying(Request).CPU - most*5/6}, container.ReclaimedCPU, func() string {
 			return r.cpuReadings("had long left under a third of batch's requests")
 		})

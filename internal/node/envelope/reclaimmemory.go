@@ -2,6 +2,7 @@ package envelope
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -25,21 +26,22 @@ func (r *reclaim) forMemory(ahead time.Duration) (hurry bool) {
 		return fmt.Sprintf("services held %v and grew %v/s; a reserve of %v left %v, and batch held %v",
 			r.Used, grant.Bytes(r.Growth), r.Reserve, max(0, r.Idle-r.Reserve), all)
 	}
+	loan := r.spare(float64(max(0, r.Free))/max(1, r.Growth) + r.Loan.stall - killLatency.Seconds())
 	soon := max(lookAhead, r.raceAhead())
 	if racing {
-		r.forPages(r.Idle-r.grown(soon)-r.Reserve/4, readings)
+		r.forPages(loan, r.Idle-r.grown(soon)-r.Reserve/4, readings)
 	}
 	// Under steady growth one victim overlaps the next, and the requests never fit. Then room is made up to the deadline.
 	left := recovery - r.now.Sub(r.fittedAt)
 	if left < Restore/2 {
 		ahead = max(ahead, left+lookAhead)
 	}
-	r.forRequests(r.Idle-r.grown(max(ahead, soon)), left, readings)
+	r.forRequests(loan, r.Idle-r.grown(max(ahead, soon)), left, readings)
 	return racing || !fits && r.victims().slowest+Restore/2 > left
 }
 
 // forPages kills until what batch still holds a moment later fits room.
-func (r *reclaim) forPages(room grant.Bytes, readings func() string) {
+func (r *reclaim) forPages(loan *Loan, room grant.Bytes, readings func() string) {
 	window := min(r.Loan.Window, host.Step.Seconds())
 	freed := func(k *host.Container) grant.Resources {
 		return grant.Resources{Memory: k.Memory - r.Loan.Left(k, window)}
@@ -51,14 +53,14 @@ func (r *reclaim) forPages(room grant.Bytes, readings func() string) {
 			held -= freed(k).Memory
 		}
 	}
-	r.kill(r.Loan.Exposed(freed), grant.Resources{Memory: held - room}, container.ReclaimedMemory, readings)
+	r.kill(loan.Exposed(freed), grant.Resources{Memory: held - room}, container.ReclaimedMemory, readings)
 }
 
 // forRequests kills until the requests that stay fit room. Within the lowest priority, it prefers victims that can be gone in
 // the time left.
-func (r *reclaim) forRequests(room grant.Bytes, left time.Duration, readings func() string) {
+func (r *reclaim) forRequests(loan *Loan, room grant.Bytes, left time.Duration, readings func() string) {
 	room -= Total(r.containers, Request.If(r.stuck)).Memory
-	exposed := r.Loan.Exposed(Request)
+	exposed := loan.Exposed(Request)
 	lowest := r.Loan.top
 	for i := range r.containers {
 		if k := &r.containers[i]; r.stays(k) {
@@ -86,6 +88,33 @@ func (n *Loan) cost() Size {
 	return Size(func(k *host.Container) grant.Resources { return grant.Resources{CPU: max(1, milli(n.Teardown(k)))} }).If(bounded)
 }
 
+// spare returns the loan with the shelter of a race whose victims have so many seconds. The Loan's own counts on the
+// fastest growth, so it shrinks as free memory goes, which is when it is needed. In a spell, it takes in all that it can.
+func (r *reclaim) spare(window float64) *Loan {
+	n := r.Loan
+	n.Window = max(n.Window, window)
+	n.holdings, n.costly, n.sheltered = slices.Clone(n.holdings), nil, nil
+	for i := range n.holdings {
+		n.holdings[i].sheltered = false
+	}
+	n.Slow, n.AtRisk = grant.Bytes(n.left(n.Window)), n.Cost
+	most := enough * n.Budget
+	if r.breaker.spell.open(r.now) || r.last.Hurry {
+		most = 0
+	}
+	n.shelter(&n.tolerance, most)
+	n.listSheltered(r.containers)
+	return &n
+}
+
+// forRace kills until the requests that stay fit the unrequested memory, so that no race can need another victim.
+func (r *reclaim) forRace() {
+	need := grant.Resources{Memory: r.staying(Request).Memory - r.Loan.Unrequested + r.Reserve/4}
+	r.kill(r.spare(math.Inf(1)).Exposed(Request).If(bounded), need, container.ReclaimedMemory, func() string {
+		return fmt.Sprintf("services had been kept waiting, and may claim all but %v; a race for the rest could not be borne", r.Loan.Unrequested)
+	})
+}
+
 // forLoan restores the Loan's invariants.
 func (r *reclaim) forLoan() {
 	n := &r.Loan
@@ -103,22 +132,16 @@ func (r *reclaim) forLoan() {
 	r.shed(r.Loan.cost(), grant.Resources{CPU: milli(n.mostCost)}, container.ReclaimedMemory, readings)
 }
 
-// forLoad brings the whole loan down to what busy services can bear in one round, before all of it may have to go for
-// CPU or for the lease. It takes a part of one round at a time, and reports whether it is at work.
-func (r *reclaim) forLoad(resting bool) (draining bool) {
-	if r.Loan.Cost <= r.bearable() || r.Load.Span == 0 {
-		r.coolAt = r.now
-		return false
+// forLease brings the whole loan down to what the services can bear in one round, while all of it may soon have to go.
+func (r *reclaim) forLease() {
+	most := r.bearable()
+	if r.orders.Deadline == Waning || r.orders.Deadline == Expiring { // There would be no time to wait for a rise in the load.
+		most = r.Loan.Budget
 	}
-	pressing := r.now.Sub(min(r.coolAt, r.borneAt)) >= hotFor || r.orders.Deadline != Renewed ||
-		slices.ContainsFunc(r.containers, func(k host.Container) bool { return k.Denied > hotFor })
-	if !pressing || resting || r.victims().count > 0 {
-		return pressing
+	if r.orders.Deadline == Renewed || r.Loan.Cost <= most {
+		return
 	}
-	const round = 0.6 // Of the budget. The last victim adds to it.
-	need := min(r.Loan.Cost-growUpTo*r.bearable(), round*r.Loan.Budget)
-	r.kill(r.Loan.cost(), grant.Resources{CPU: milli(need)}, container.ReclaimedMemory, func() string {
+	r.shed(r.Loan.cost(), grant.Resources{CPU: milli(growUpTo * most)}, container.ReclaimedMemory, func() string {
 		return fmt.Sprintf("services left %.1f cores, too few to free batch's small pages in time", r.breaker.idle)
 	})
-	return true
 }

@@ -34,11 +34,12 @@ type tolerance struct {
 	// Unrequested is the memory that no service can claim without a hook holding its start.
 	Unrequested grant.Bytes
 
-	mostCost    float64 // Of the whole loan.
-	mostLongest float64 // Of one container, which frees its memory on one core.
-	stall       float64 // The seconds for which the whole machine may stand still.
-	growth      float64 // The most bytes a second that they can take.
-	capacity    float64 // In cores.
+	mostCost    float64       // Of the whole loan.
+	mostLongest float64       // Of one container, which frees its memory on one core.
+	stall       float64       // The seconds for which the whole machine may stand still.
+	growth      float64       // The most bytes a second that they can take.
+	capacity    float64       // In cores.
+	target      time.Duration // The tightest on latency.
 }
 
 func toleranceOf(s *host.Sample, reserve grant.Bytes) tolerance {
@@ -52,22 +53,25 @@ func toleranceOf(s *host.Sample, reserve grant.Bytes) tolerance {
 		target = unknownTarget
 	}
 	unclaimed := s.Capacity.Beyond(claimed)
-	t := tolerance{Unrequested: unclaimed.Memory, capacity: max(s.Capacity.CPU.Cores(), 0.001)}
+	t := tolerance{Unrequested: unclaimed.Memory, capacity: max(s.Capacity.CPU.Cores(), 0.001), target: target}
 	t.growth = fastestGrowth * max(1, t.capacity-unclaimed.CPU.Cores())
 
-	// Lost CPU queues work, which the idle cores then clear. A queue is harmless while it fits the latency target,
-	// less the usual wait for a core.
-	const waitCores = 0.22
+	// Lost CPU queues work, which the idle cores then clear.
 	least := leastIdleShare * t.capacity
 	idle := max(unclaimed.CPU.Cores(), least)
-	queued := 0.9 * target.Seconds() * t.capacity * max(0, 1-waitCores/idle)
-	whole := max(idle*catchUp.Seconds()+queued, leastIdleCores*catchUp.Seconds())
+	whole := max(idle*catchUp.Seconds()+t.queued(idle), leastIdleCores*catchUp.Seconds())
 	beyond := (idle - least) * catchUp.Seconds() // The part that is owed to cores that no service has requested yet.
 	fastest := longestTeardown.Seconds() * t.victimCores()
 
 	t.stall, t.Budget = whole/t.capacity, min(whole-(1-placementShare)*beyond, fastest)
 	t.mostCost, t.mostLongest = max(t.Budget, min(mostRounds*(whole-beyond), fastest)), min(t.Budget, longestTeardown.Seconds())
 	return t
+}
+
+// queued returns the work that may wait and do no harm: what fits the latency target, less the usual wait for a core.
+func (t *tolerance) queued(idle float64) float64 {
+	const waitCores = 0.22
+	return 0.9 * t.target.Seconds() * t.capacity * max(0, 1-waitCores/idle)
 }
 
 func (t *tolerance) victimCores() float64 { return max(1, victimsShare*t.capacity) }

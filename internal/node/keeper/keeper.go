@@ -18,13 +18,14 @@ const lateAfter = envelope.Patience - host.Step - host.Step/5
 
 // Core is the keeper's decisions.
 type Core struct {
-	host     host.Enforcer
-	sample   host.Sample
-	envelope envelope.Envelope
-	orders   envelope.Orders
-	alertAt  mono.Time // When it began to watch the machine. Zero while the agent has beaten since.
-	inCharge bool
-	workedAt mono.Time // When the agent, or the keeper in its place, last had the machine in hand.
+	host      host.Enforcer
+	sample    host.Sample
+	envelope  envelope.Envelope
+	orders    envelope.Orders
+	alertAt   mono.Time // When it began to watch the machine. Zero while the agent has beaten since.
+	guardedAt mono.Time // When it last stood in for a silent agent.
+	inCharge  bool
+	workedAt  mono.Time // When the agent, or the keeper in its place, last had the machine in hand.
 }
 
 // New returns a keeper of the given machine.
@@ -40,8 +41,12 @@ func (c *Core) Step(now mono.Time, w host.Watch, woken bool) bool {
 	if c.workedAt == 0 {
 		c.workedAt = now
 	}
+	silent := now.Sub(w.Beat) > envelope.Patience
+	if silent {
+		c.guardedAt = now
+	}
 	containers := c.host.Containers()
-	if err := c.guard(containers, now.Sub(w.Beat) > envelope.Patience); err == nil {
+	if err := c.guard(containers, silent); err == nil {
 		c.workedAt = now
 	} else if now.Sub(c.workedAt) >= envelope.BlindFor-envelope.Patience {
 		c.killAll(containers, container.End{
@@ -53,8 +58,14 @@ func (c *Core) Step(now mono.Time, w host.Watch, woken bool) bool {
 		c.killAll(containers, container.End{Reason: container.NodeFault, Detail: container.Clip("the agent was silent; " + c.sample.Closed)})
 	}
 	// The fade begins when the hold ends, so batch must be gone by then.
-	if c.orders.Deadline == envelope.Expiring || now.Sub(w.LeaseStart)+min(c.orders.ClearTime+2*host.Step, w.Lease.Hold*2/3) > w.Lease.Hold {
+	left := w.Lease.Hold - now.Sub(w.LeaseStart) - min(c.orders.ClearTime+2*host.Step, w.Lease.Hold*2/3)
+	switch {
+	case left < envelope.RoundEvery:
 		c.orders.Deadline = envelope.Expiring
+	case left < 2*envelope.RoundEvery:
+		c.orders.Deadline = envelope.Waning
+	}
+	if left < 0 {
 		c.killAll(containers, container.End{
 			Reason: container.LeaseExpired,
 			Detail: fmt.Sprintf("the agent had been silent for %.0f s, and the grant's hold was about to end", now.Sub(w.Beat).Seconds()),
@@ -63,7 +74,8 @@ func (c *Core) Step(now mono.Time, w host.Watch, woken bool) bool {
 	return true
 }
 
-// needed reports whether the agent has been silent for too long. A race for memory can't wait to find that out.
+// needed reports whether the agent has been silent for too long. A race for memory can't wait to find that out,
+// and after a wake-up nobody watches memory until one of the two sets the next.
 func (c *Core) needed(now mono.Time, w host.Watch, woken bool) bool {
 	if w.Beat >= c.alertAt {
 		c.alertAt, c.inCharge = 0, false
@@ -73,10 +85,14 @@ func (c *Core) needed(now mono.Time, w host.Watch, woken bool) bool {
 		if !woken && silence <= lateAfter {
 			return false
 		}
-		c.alertAt, c.envelope, c.orders = now, envelope.Envelope{}, envelope.Orders{Deadline: envelope.Doubtful}
+		c.alertAt, c.orders = now, envelope.Orders{Deadline: envelope.Doubtful}
+		if now.Sub(c.guardedAt) > envelope.Restore/2 { // While the agent stutters, the keeper's clocks must run on.
+			c.envelope = envelope.Envelope{}
+		}
 		c.envelope.Resume(w.Beat, w.Used)
 	}
-	if c.inCharge = c.inCharge || silence > envelope.Patience; !c.inCharge && c.host.Sample(&c.sample) == nil {
+	unwatched := woken && len(c.host.Containers()) > 0
+	if c.inCharge = c.inCharge || silence > envelope.Patience || unwatched; !c.inCharge && c.host.Sample(&c.sample) == nil {
 		c.envelope.Look(&c.sample, c.host.Containers())
 		c.inCharge = c.envelope.Urgent()
 	}
@@ -93,6 +109,9 @@ func (c *Core) guard(containers []host.Container, silent bool) error {
 		c.envelope.Clamp(&c.sample, containers, d)
 	} else {
 		d.Limits.Hurry = true
+	}
+	if !silent && !c.envelope.Urgent() { // It only stands in until the agent answers a wake-up.
+		d.Evict = d.Evict[:0]
 	}
 	for _, e := range d.Evict {
 		if silent { // Otherwise the keeper was only first to see a race.

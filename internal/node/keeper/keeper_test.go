@@ -121,3 +121,11 @@ func TestTheFirstStepInChargeAlreadyKillsAheadOfGrowth(t *testing.T) {
 		t.Errorf("nothing was killed with the services at %v", h.Use.Memory)
 	}
 }
+
+func TestAnUnansweredWakeUpMakesTheKeeperSetTheNext(t *testing.T) {
+	h, _ := abandoned(t)
+	h.Use.Memory += grant.GiB / 16
+	if h.Advance(); !New(h).Step(h.Now, h.Armed(), true) || h.Limits.WakeAt <= h.Use.Memory || len(h.Kills) != 0 {
+		t.Errorf("limits %+v, killed %v", h.Limits, h.Kills)
+	}
+}

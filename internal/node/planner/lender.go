@@ -107,6 +107,7 @@ func (p *lender) eachStep(now mono.Time, r *reading, b batch, d *Decision) {
 		p.squeeze.hurtAt = now
 	}
 	p.squeeze.step(now, speed, r, available, b.held.cpu)
+	d.Evict = append(d.Evict, p.squeeze.young...)
 	p.cpu.step(now, r, &p.estimate, min(available, b.held.cpu))
 	p.second.add(r, p.estimate.demand, available)
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/node/envelope"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/mono"
 )
@@ -42,6 +43,8 @@ type squeeze struct {
 	futures   []future  // Kept only for its memory.
 	hurtAt    mono.Time // When a victim may last have hurt.
 	grower    string    // As in the last reading.
+	// young is the last second's evictions of young containers. The envelope may put them off, so each step asks again.
+	young []envelope.Eviction
 }
 
 // step counts the speed that containers were allowed.
@@ -63,7 +66,7 @@ func (q *squeeze) eachSecond(now mono.Time, containers []host.Container, m *seco
 		return fmt.Sprintf("services used %.1f cores and left %.1f for the %.1f that batch requested, "+
 			"too little for each container to get a third; %s grew most", m.used, m.available, b.held.cpu, q.grower)
 	}
-	if now.Sub(q.hurtAt) < restFor {
+	if q.young = q.young[:0]; now.Sub(q.hurtAt) < restFor {
 		return
 	}
 	var young []int
@@ -76,6 +79,7 @@ func (q *squeeze) eachSecond(now mono.Time, containers []host.Container, m *seco
 	}
 	for _, i := range young {
 		d.Add(&containers[i], container.ReclaimedCPU, readings(), 0)
+		q.young = append(q.young, d.Evict[len(d.Evict)-1])
 	}
 	fast := min(q.available, m.available) > healthy*b.held.cpu && q.speeds.mean() > 0.45
 	if q.settled == 0 || fast || max(q.available, m.available, q.latest) >= b.held.cpu {

@@ -89,7 +89,9 @@ func (l *limiter) choose(r *reading, d *estimate, tail float64) (available float
 // than it shows, and batch waits until the load has shown itself.
 func (l *limiter) react(r *reading, d *estimate, tail float64) {
 	tight := func(c crowd) bool { return c.spare(min(r.batch, c.room())) < tail }
-	distressed := r.used > 0.7*r.capacity && (r.strain > 1 || l.pressure > jamPressure)
+	full := r.capacity-r.used-r.batch < tail // Only then is one step's pressure proof enough.
+	jammed := l.pressure > jamPressure || full && r.pressure-l.ownPressure > jamPressure
+	distressed := r.used > 0.7*r.capacity && (r.strain > 1 || jammed)
 	startled := d.surprise > startling && tight(d.asRead())
 	switch {
 	case r.batch <= 0:

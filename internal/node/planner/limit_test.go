@@ -51,3 +51,17 @@ func TestPressureThatLastsStopsBatchWithinASecond(t *testing.T) {
 		t.Errorf("the limit is %v", n.Limits.CPU)
 	}
 }
+
+func TestOneStepOfHighPressureStopsBatchIfNoCoreWasIdle(t *testing.T) {
+	n, p := busyNode()
+	for step := range 300 { // With this much noise, the counters alone would not tell.
+		n.Use.CPU = milli(24 + 0.4*float64(step%3-1))
+		n.run(host.Step)
+	}
+	p.share, n.Use.CPU = 0.42, milli(24.9)
+	n.run(host.Step)
+	p.share, n.Use.CPU = 0, milli(24)
+	if n.run(time.Second / 2); n.Limits.CPU != 0 {
+		t.Errorf("the limit is %v", n.Limits.CPU)
+	}
+}

@@ -38,7 +38,7 @@ type runCmd struct {
 
 // specFlags say what a task runs.
 type specFlags struct {
-	CPU      string            `default:"1" help:"Cores to request, such as 2, 0.5 or 500m."`
+	CPU      string            `default:"1" help:"Cores to request, such as 2, 0.5 or 500m. It is no limit: 0.6 for each busy thread fills a node best."`
 	Memory   string            `default:"256Mi" help:"Memory to request. The command is killed if it uses more."`
 	Image    string            `help:"Run in this image, in place of directly on the node."`
 	Login    string            `secret:"" placeholder:"USER:PASSWORD" help:"For the image's registry. Other users can see a flag, so prefer the variable."`

@@ -38,6 +38,10 @@ func (c *Core) retarget(now mono.Time, l *Link) {
 	default:
 		l.wait()
 	}
+	// A node keeps to its offer by itself, so a version that only follows that down waits for its next Order.
+	if !target.Fits(l.terms.Target) || target != l.told.Min(l.offer) {
+		c.owe(l)
+	}
 	// A new count of falls gets a new version even if the target is the same: the agent has revoked the old one.
 	if target != l.terms.Target || l.falls != l.terms.Falls || l.terms.Version.Counter == 0 {
 		c.newVersion(now, l, target)
@@ -62,8 +66,8 @@ func (c *Core) newVersion(now mono.Time, l *Link, target grant.Resources) {
 	l.follow()
 	if l.lapsed {
 		c.renew(now, l) // Or the new target would lie unused until the next Beat.
+		c.owe(l)
 	}
-	c.owe(l)
 }
 
 // mayGrow also holds growth back while commands pile up: it would only bring more of them.

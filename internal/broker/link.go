@@ -60,6 +60,7 @@ type Link struct {
 	lease     grant.Lease // The node's newest, from this link or an earlier one.
 	leaseFrom mono.Time   // On the agent's clock.
 	grewAt    mono.Time
+	told      grant.Resources // The Target of the last Order.
 	amount    grant.Resources
 	endsAt    uint64        // The place in the pool's ends that amount reflects.
 	shown     grant.Outlook // After policy.
@@ -308,7 +309,7 @@ func (c *Core) sendOrder(now mono.Time, l *Link) {
 	}
 	o := &c.order
 	o.Terms, o.Starts, o.Stops, o.Settled = l.terms, l.starts, l.stops, l.settled
-	l.starts, l.stops, l.settled = nil, nil, nil
+	l.told, l.starts, l.stops, l.settled = l.terms.Target, nil, nil, nil
 	if o.Stamp = (api.Stamp{}); len(o.Starts)+len(o.Settled) > 0 {
 		o.Stamp = c.witness.seen
 	}

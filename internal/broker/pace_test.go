@@ -56,3 +56,25 @@ func TestATickThatIsNearlyDueGoesWithABatch(t *testing.T) {
 		equal(t, fmt.Sprint("batches ", left, " before a tick"), len(h.outbox), batches)
 	}
 }
+
+func TestANodeIsToldAtOnceOnlyOfWhatItsOwnOfferDoesNotSay(t *testing.T) {
+	w := newWorld(t, 1)
+	n := w.connect(0, hello("n"))
+	told := n.terms
+	n.offers(cores(8))
+	equal(t, "the scheduler's target after a fall", n.grant().Target, cores(8))
+	equal(t, "the node's terms", n.terms, told)
+	n.report(link.Report{Beat: true})
+	equal(t, "the version that comes with a renewal", n.terms.Version, n.grant().Version)
+
+	n.offers(cores(4))
+	n.offers(cores(6))
+	equal(t, "the node's target after a rise", n.terms.Target, cores(6))
+
+	n.offers(cores(2))
+	w.hosts[0].pools[0].growUntil = 0
+	n.offer = cores(5)
+	n.send(link.Report{})
+	n.host.Flush(w.now)
+	equal(t, "the node's target after a rise that may not be granted", n.terms.Target, cores(2))
+}

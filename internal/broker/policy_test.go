@@ -56,7 +56,7 @@ func TestRegrowthIsPacedButShrinksAreNot(t *testing.T) {
 	w.setPolicy("pools: [{name: default, regrowth: {step: 12.5%, every: 3s}}]")
 	w.run(3 * time.Second)
 	n.offers(cores(2))
-	equal(t, "the shrink", n.terms.Target, cores(2))
+	equal(t, "the shrink", n.grant().Target, cores(2))
 	n.offers(cores(16))
 	equal(t, "the first rise", n.terms.Target, cores(6))
 	for _, want := range []float64{10, 14, 16} {

@@ -89,7 +89,7 @@ func TestShrinksOfACutOffBrokerDoNotMoveTheLease(t *testing.T) {
 	n.host.cut = true
 	for size := 15.0; !n.hungUp; size-- {
 		n.offers(cores(size))
-		equal(t, "target", n.terms.Target, cores(size))
+		equal(t, "target", n.grant().Target, cores(size))
 		w.run(400 * time.Millisecond)
 	}
 	within(t, "the last renewal after the cut", n.renewed.Sub(cut), 3*time.Second)
@@ -294,10 +294,10 @@ func TestEveryCountOfFallsGetsItsOwnVersion(t *testing.T) {
 	before := n.request("a")
 	n.falls++ // The offer dipped and came back between two reports.
 	n.report(link.Report{})
-	equal(t, "the echoed count", n.terms.Falls, n.falls)
-	equal(t, "a new version", n.terms.Version.After(before.Version), true)
+	equal(t, "a new version", n.grant().Version.After(before.Version), true)
 	refused(t, w.allocate(n.host, before), container.StaleVersion)
 	n.runs("b")
+	equal(t, "the count that came with the start", n.terms.Falls, n.falls)
 }
 
 func TestNewSessionSeesPendingIntentsAndFencesTheOld(t *testing.T) {

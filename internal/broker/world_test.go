@@ -167,6 +167,8 @@ func (w *world) record(id container.ID) container.Record {
 
 // node is one connection of an agent. It remembers what it is told, and says only what the story makes it say.
 type node struct {
+	least grant.Resources // Of the last order's target, and the offers since.
+
 	w      *world
 	host   *host
 	link   *Link
@@ -191,10 +193,10 @@ func (n *node) Order(o *link.Order) {
 	if o.Terms.Renews != n.terms.Renews {
 		n.renewed = n.w.now
 	}
-	if !o.Terms.Target.Fits(n.terms.Target) {
+	if !o.Terms.Target.Fits(n.least) {
 		n.grew = n.w.now
 	}
-	n.adrift = o.Adrift
+	n.least, n.adrift = o.Terms.Target, o.Adrift
 	n.terms, n.stops, n.settled = o.Terms, append(n.stops, o.Stops...), append(n.settled, o.Settled...)
 	for _, s := range o.Starts {
 		n.starts = append(n.starts, s.ID)
@@ -249,7 +251,7 @@ func (n *node) offers(offer grant.Resources) {
 	if !n.offer.Fits(offer) {
 		n.falls++
 	}
-	n.offer = offer
+	n.offer, n.least = offer, n.least.Min(offer)
 	n.report(link.Report{})
 }
 
@@ -266,9 +268,17 @@ func (n *node) grant() grant.Grant {
 	return g
 }
 
+// version is the one that a scheduler has from the node's link, which the node may not have been told yet.
+func (n *node) version() grant.Version {
+	if n.link.phase == serving {
+		return n.link.terms.Version
+	}
+	return n.terms.Version
+}
+
 func (n *node) request(id container.ID) api.Request {
 	spec := &container.Spec{Command: []string{"work"}, Request: cores(1)}
-	return api.Request{ID: id, Node: n.hello.Node, Version: n.terms.Version, Spec: spec}
+	return api.Request{ID: id, Node: n.hello.Node, Version: n.version(), Spec: spec}
 }
 
 // ask sends one request. The answer is zero until it comes.

@@ -90,9 +90,10 @@ func (c *Core) admit(now mono.Time, s *link.Start, stops []container.ID) contain
 	return 0
 }
 
-// honoured is the target that admission goes by: nothing, once the offer has fallen or the hold has ended.
+// honoured is the target that admission goes by: nothing, without a link or once the hold has ended. After a fall, a
+// start brings its version with it.
 func (c *Core) honoured(now mono.Time) grant.Resources {
-	if !c.peer.owns(c.terms.Version) || c.terms.Falls != c.falls || !c.holding(now) {
+	if !c.peer.owns(c.terms.Version) || !c.holding(now) {
 		return grant.Resources{}
 	}
 	return c.terms.Target.Min(c.offer)

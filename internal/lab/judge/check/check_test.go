@@ -493,3 +493,21 @@ func TestFindingsKeepTheEarliestExamples(t *testing.T) {
 		t.Errorf("got %+v", all)
 	}
 }
+
+func TestAFallThatNoOrderHasFollowedHidesNothing(t *testing.T) {
+	falls := func(s *story) {
+		s.offer = size(4, 32)
+		s.fall()
+	}
+	tell(t, GrewWhileCutOff, []tale{{"back to the target that the node was last told", "grew from 4 cores", func(s *story) {
+		s.strike(history.Fault{Do: "kill", Target: "scheduler"}, time.Minute)
+		s.wait(3 * sec)
+		falls(s)
+		s.setTarget(size(8, 32))
+	}}})
+	s := newStory()
+	falls(s)
+	if got := s.Honoured(s.now); got != s.offer {
+		t.Errorf("the honoured target is %v, want the offer, under which a start would be admitted", got)
+	}
+}

@@ -132,7 +132,7 @@ func (n *Node) checkRenewal(e *history.Event) {
 func (n *Node) checkGrowth(e *history.Event) {
 	if c, since := n.cutOff(e, func(c *cut) time.Duration { return c.grow }); c != nil {
 		n.violate(GrewWhileCutOff, e.At, "the target grew from %v to %v at least %v after %s was cut off; the window is %v",
-			n.grant.target, e.Size, ms(since), c.what, c.grow)
+			n.grant.lowest, e.Size, ms(since), c.what, c.grow)
 	}
 }
 

@@ -17,6 +17,8 @@ const (
 	// The fade would pass the work that is there at once, and no kill takes no time. The fall counts in full from as
 	// long after the hold.
 	lateFall = 2 * time.Second
+	// heardWithin is the age of a lease up to which its broker is taken to have heard the node's falls. An order is due by then.
+	heardWithin = 2 * time.Second
 )
 
 // nodeGrant is the node's grant, as the messages on its link define it.
@@ -29,6 +31,7 @@ type nodeGrant struct {
 
 	version      grant.Version // The newest, of any link.
 	versionFalls uint64
+	lowest       grant.Resources // The target, or the least offer since: a broker follows that down, and need not say so.
 	target       grant.Resources
 	orders       []order // Of the newest message.
 
@@ -62,6 +65,9 @@ func (g *nodeGrant) reported(e *history.Event) {
 		g.sent = slices.Delete(g.sent, 0, reportsKept/2)
 	}
 	g.sent = append(g.sent, sentReport{e.Stamp, e.At})
+	if e.Falls != g.falls {
+		g.lowest = g.lowest.Min(e.Size)
+	}
 	g.falls, g.offer = e.Falls, e.Size
 }
 
@@ -71,15 +77,27 @@ func (g *nodeGrant) ofThisLink(v grant.Version) bool {
 
 func (g *nodeGrant) holding(at time.Duration) bool { return at < g.leaseStart+g.lease.Hold }
 
+// inForce is the target, as far as the broker must by now have lowered it.
+func (g *nodeGrant) inForce() grant.Resources {
+	if g.linked && g.versionFalls != g.falls {
+		return g.target.Min(g.offer)
+	}
+	return g.target
+}
+
 // follow lets the amount rise with the target, and stay above it only for work that is already there.
 func (g *nodeGrant) follow(at time.Duration) {
+	target := g.target
+	if at-g.leaseStart < heardWithin {
+		target = g.inForce()
+	}
 	if g.holding(at + lateFall) {
-		g.followed = g.target
+		g.followed = target
 	}
 	if g.holding(at) {
-		g.followed = g.followed.Max(g.target)
+		g.followed = g.followed.Max(target)
 		g.amount = g.followed.Max(g.amount.Min(g.allocated))
-		g.fallen = g.target.Max(g.fallen.Min(g.allocated))
+		g.fallen = target.Max(g.fallen.Min(g.allocated))
 	}
 }
 
@@ -99,14 +117,14 @@ func (g *nodeGrant) left(at time.Duration) grant.Resources {
 	}
 }
 
-// Honoured returns the target that the node may admit by: nothing without a running agent, a link, a version
-// made from its latest count of falls, and a lease within its hold.
+// Honoured returns the target that the node may admit by: nothing without a running agent, a link, a version,
+// and a lease within its hold. After a fall it is what a start would bring with it.
 func (n *Node) Honoured(at time.Duration) grant.Resources {
 	g := &n.grant
-	if n.condition != history.Healthy || !g.ofThisLink(g.version) || g.versionFalls != g.falls || !g.holding(at) {
+	if n.condition != history.Healthy || !g.ofThisLink(g.version) || !g.holding(at) {
 		return grant.Resources{}
 	}
-	return g.target
+	return g.inForce()
 }
 
 func (n *Node) granted(e *history.Event) {
@@ -119,13 +137,19 @@ func (n *Node) granted(e *history.Event) {
 		n.renew(e)
 	}
 	if g.ofThisLink(e.Version) && (!g.ofThisLink(g.version) || e.Version.Counter >= g.version.Counter) {
-		if !e.Size.Fits(g.target) {
+		if !e.Size.Fits(g.target) || e.Falls == g.falls && !e.Size.Fits(g.lowest) {
 			n.checkGrowth(e)
 		}
 		g.version, g.versionFalls, g.target = e.Version, e.Falls, e.Size
+		g.lowest = g.inForce()
 	}
-	g.follow(e.At)
-	n.bounds.peak = n.bounds.peak.Max(g.left(e.At))
+	n.follow(e.At)
+}
+
+// follow is for a moment at which the amount may rise.
+func (n *Node) follow(at time.Duration) {
+	n.grant.follow(at)
+	n.bounds.peak = n.bounds.peak.Max(n.grant.left(at))
 }
 
 // renew moves the lease's start, if the message answers a report that the node sent on this link.

@@ -87,12 +87,14 @@ func (n *Node) Event(e *history.Event) {
 		n.grant.welcomed(e)
 	case history.Reported:
 		n.grant.reported(e)
+		n.follow(e.At)
 	case history.Granted:
 		n.granted(e)
 	case history.Ordered:
 		n.grant.orders = append(n.grant.orders, order{e.ID, e.Version})
 	case history.Unlinked:
 		n.grant.linked = false
+		n.follow(e.At)
 	default:
 	}
 }

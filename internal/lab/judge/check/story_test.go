@@ -35,6 +35,7 @@ type story struct {
 	step     history.Step
 	renewing bool
 	falls    uint64
+	offer    grant.Resources
 	terms    link.Terms
 }
 
@@ -67,7 +68,7 @@ func (s *story) attach() {
 // report sends a report, stamped on a clock of the agent's own.
 func (s *story) report() mono.Time {
 	sent := mono.Time(s.now + 1000*time.Hour)
-	s.tap.Report(s.now, &link.Report{Sent: sent, Falls: s.falls})
+	s.tap.Report(s.now, &link.Report{Sent: sent, Falls: s.falls, Offer: s.offer})
 	return sent
 }
 

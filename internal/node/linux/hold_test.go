@@ -149,7 +149,7 @@ func TestAStartGoesAheadWhenTheKeeperHasEndedBatchAndLeft(t *testing.T) {
 	r := open(t, n, linux.Rule{Cgroup: "web-*", Request: grant.Resources{CPU: grant.Core, Memory: linuxtest.Memory}})
 	r.load("batch", 64*grant.MiB)
 	r.leave()
-	defer func() { open(t, n) }() // It removes the container.
+	defer func() { open(t, n) }()      // It removes the container.
 	place(t, n, n.Scope.Name+"/ended") // Only an agent removes a victim's cgroup, and this rig's still does after it has left.
 	time.Sleep(3500 * time.Millisecond)
 	select {

@@ -12,8 +12,8 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
-	"sublet.example/sublet/internal/node/linux"
 	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/internal/node/linux"
 	"sublet.example/sublet/internal/node/linux/linuxtest"
 	"sublet.example/sublet/mono"
 )

@@ -87,12 +87,12 @@ func (r *rig) readJournal(origin time.Duration) (finished []finish, err error) {
 	for lines := bufio.NewScanner(bytes.NewReader(text)); err == nil && lines.Scan(); {
 		var kind string
 		var from, to float64
-		var ticks time.Duration
+		var ticks int64
 		if _, err := fmt.Fscan(strings.NewReader(lines.Text()), &kind, &from, &to, &ticks); err != nil {
 			return nil, fmt.Errorf("%s has the line %q: %w", r.journal(), lines.Text(), err)
 		}
 		since := func(uptime float64) time.Duration { return time.Duration(uptime*float64(time.Second)) - origin }
-		finished = append(finished, finish{from: since(from), to: since(to), cpu: ticks * time.Second / 100, kind: kind})
+		finished = append(finished, finish{from: since(from), to: since(to), cpu: time.Duration(ticks) * time.Second / 100, kind: kind})
 	}
 	return finished, err
 }

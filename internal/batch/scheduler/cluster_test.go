@@ -60,10 +60,18 @@ func (w *witness) heard() int {
 // Only a leader answers, and a stall may pass the lead from s to one of its standbys.
 func (w *witness) wantEachRanOnce(t *testing.T, c *benchtest.Cluster, s running, ids []scheduler.TaskID, standbys ...running) {
 	t.Helper()
+	var answers []string
+	defer func() {
+		if t.Failed() {
+			t.Log("the last answers:", answers)
+		}
+	}()
 	for _, id := range ids {
 		c.Await(fmt.Sprint("task ", id), func() bool {
+			answers = nil
 			return slices.ContainsFunc(append([]running{s}, standbys...), func(s running) bool {
 				task, err := s.Get(t.Context(), anyone, id)
+				answers = append(answers, fmt.Sprintf("%+v, %v;", task, err))
 				return err == nil && task.State == scheduler.Succeeded
 			})
 		})

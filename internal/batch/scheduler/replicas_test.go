@@ -150,14 +150,14 @@ func TestALeaderThatIsCutOffIsReplacedAndKillsNothing(t *testing.T) {
 			ids := append(r.submit(5, 10*time.Second), r.submit(100, 200*time.Millisecond)...)
 			first := r.leader()
 			cut(r, first)
-			next := r.all[r.leader(first)]
+			r.leader(first)
 			if task, err := r.all[first].Get(t.Context(), anyone, ids[0]); err == nil {
 				t.Errorf("the first leader still answers for the queue: %+v", task)
 			}
 			if _, err := r.all[first].Submit(t.Context(), anyone, nil); err == nil {
 				t.Error("the first leader still acknowledges")
 			}
-			r.witness.wantEachRanOnce(t, r.Cluster, next, append(ids, r.submit(5, time.Millisecond)...))
+			r.witness.wantEachRanOnce(t, r.Cluster, r.all[(first+1)%3], append(ids, r.submit(5, time.Millisecond)...), r.all[(first+2)%3])
 		})
 	}
 }

@@ -111,7 +111,7 @@ A quota has three costs.
 | Cost | Measured | Answer |
 | --- | --- | --- |
 | It leaks | With a period of 250 ms, a process that only faults was 49 MiB past its line after 3 s and 150 after 20 (`-bench Overshoot`). The freezer stopped it at 33 | After 16 MiB the period is 1 s: 57 and 82 MiB. Four such processes reached 85 to 190 |
-| Before Linux 6.18 it stops a thread wherever it is, even with a lock | On 6.1 under QEMU, collapsing 256 MiB of a paused container took 5.4 s (`-bench PausedCollapse`, the median of 8) | The quota is refilled when the sweeper has stood still for 50 ms: 0.9 s. The first period is short so that a lock of a file system is held for a second at most |
+| Before Linux 6.18 it stops a thread wherever it is, even with a lock | On 6.1 under QEMU, collapsing 256 MiB of a paused container took 5.4 s (`-bench PausedCollapse`, the median of 8) | The quota is refilled when the sweeper has stood still for 50 ms: 0.9 s. On a busy machine a sweeper also waits for other things, and refills then leaked 150 MiB in 8 s, so that time doubles with each 8 MiB leaked. The first period is short so that a lock of a file system is held for a second at most |
 | From 6.18 it stops no system call | One long `read` runs past the line, as `MAP_POPULATE` always did | The envelope kills, which costs time and no answer |
 
 The rest of the kind was looked for. The breaker and the keeper use batch's quota. An expired container was frozen and thawed round its kill, and could have

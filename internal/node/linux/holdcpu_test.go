@@ -81,11 +81,12 @@ func TestTheLaunchersThreadsAreNotTakenForTheCommands(t *testing.T) {
 	r := open(t, newNode(t, 1))
 	r.with(func() { r.limits.CPU = 0 }) // So that the launcher is seen with several threads that wait.
 	r.start("wide", spinner(8*grant.Core))
-	r.hear("wide", "ready")
+	time.Sleep(time.Second)
 	r.with(func() { r.limits.CPU = grant.Core })
+	r.hear("wide", "ready")
 	before, began := r.get("wide"), mono.Now()
-	c := r.await("wide", "has run", func(c host.Container) bool { return c.CPU > 4*time.Second })
-	if waited := mono.Now().Sub(began) - c.CPU; c.Denied-before.Denied > waited+time.Second {
+	c := r.await("wide", "has run", func(c host.Container) bool { return c.CPU > before.CPU+4*time.Second })
+	if waited := mono.Now().Sub(began) - (c.CPU - before.CPU); c.Denied-before.Denied > waited+time.Second {
 		t.Errorf("its one thread waited %v at most, and it was denied %v", waited, c.Denied-before.Denied)
 	}
 }

@@ -129,14 +129,15 @@ func (t *task) hold(want bool) {
 	t.keepHeldLocked(want, true)
 }
 
-// refill lets a held container run for a moment. Before Linux 6.18 it may have been throttled inside a page fault, and its
-// sweeper then waits for that to end.
-func (t *task) refill() {
+// refill lets a paused container run for a moment, and reports whether it did. Before Linux 6.18 it may have been throttled
+// inside a page fault, and its sweeper then waits for that to end. A sweeper waits for other things too, so the wait that it
+// takes doubles with what the container has leaked.
+func (t *task) refill(waited time.Duration) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if p := &t.pause; p.held && p.quota != nil {
-		_ = p.quota.SetQuota(t.leastLocked()) // The sweeper only waits longer.
-	}
+	p, c := &t.pause, &t.state
+	doublings := min(max(0, c.Memory-c.Dirty-p.from)/(mostLeaked/2), 16)
+	return p.held && p.quota != nil && waited >= blockedFor<<doublings && p.quota.SetQuota(t.leastLocked()) == nil
 }
 
 // WhySmall says why the last pass over a container's memory left some of it in small pages, or is empty.

@@ -128,7 +128,7 @@ func (t *task) sweepOnce(all *sweepers) (more bool) {
 // unblock refills a paused container's quota whenever its sweeper has only waited for a while, until the job is done.
 func (t *task) unblock(by *sweeper, done <-chan struct{}) {
 	var meter *cgroup.Meter
-	var before time.Duration
+	var before, waited time.Duration
 	for {
 		select {
 		case <-done:
@@ -146,8 +146,8 @@ func (t *task) unblock(by *sweeper, done <-chan struct{}) {
 			defer meter.Close()
 		}
 		cpu, _ := meter.CPU() // Likewise.
-		if cpu == before && runnable(by.group) == 0 {
-			t.refill()
+		if waited += blockedFor; cpu != before || runnable(by.group) > 0 || t.refill(waited) {
+			waited = 0
 		}
 		before = cpu
 	}

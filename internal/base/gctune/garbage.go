@@ -15,9 +15,9 @@ const (
 	// percent is how far a scheduler's heap may grow past what is live. Each collection slows the one lock that every
 	// placement needs.
 	percent = 150
-	// leanPercent is the same for a broker or a member. At 20,000 nodes it takes a quarter less memory than 150, for 3%
-	// more CPU and 2 ms on the slowest placements (journal/cost.md).
-	leanPercent = 70
+	// leanPercent is the same for a broker or a member. At 20,000 nodes each 10 less saves about 65 MiB in all, and costs
+	// a little CPU (journal/cost.md).
+	leanPercent = 55
 	// PutOff adds this much room, but no more than extraBytes.
 	extraPercent = 250
 	extraBytes   = 2 << 30

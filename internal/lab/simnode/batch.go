@@ -61,9 +61,12 @@ type life struct {
 	denial  denial
 	// collapse is ContainerLimits.Collapse.
 	collapse bool
-	dies     place
-	freeRate float64 // Bytes a second.
-	written  written
+	// When it last reached its line, and the bytes that it has leaked since.
+	stoppedAt time.Duration
+	leaked    float64
+	dies      place
+	freeRate  float64 // Bytes a second.
+	written   written
 
 	byteSeconds float64 // Of memory held, until countedAt.
 	countedAt   time.Duration
@@ -210,6 +213,9 @@ func (m *Machine) boundOne(i int, own host.ContainerLimits) (changed bool) {
 		l.countMemory(m.now)
 		l.pages.grow(float64(min(k.Request.Memory, may+m.batch.overshoot())))
 		l.pages.show(k)
+		changed, l.stoppedAt, l.leaked = true, m.now, 0
+	}
+	if k.Paused && m.leak(i) {
 		changed = true
 	}
 	paused := may < k.Request.Memory
@@ -226,6 +232,22 @@ func (m *Machine) boundOne(i int, own host.ContainerLimits) (changed bool) {
 		l.began = m.batch.odometer - l.done
 	}
 	m.tap.Paused(m.At(), k.ID, paused)
+	return true
+}
+
+// leak lets a paused container grow by what its trace of CPU allows: 12 MiB/s at first and then 3, as one process on a kernel.
+func (m *Machine) leak(i int) (grew bool) {
+	const mib, lump = gib / 1024, 8
+	k, l := &m.batch.list[i], &m.batch.lives[i]
+	since := seconds(m.now - l.stoppedAt)
+	more := min(min(12*since, 12+3*since)*mib-l.leaked, float64(k.Request.Memory)-l.pages.held)
+	if more < lump*mib {
+		return false
+	}
+	l.countMemory(m.now)
+	l.leaked += more
+	l.pages.grow(l.pages.held + more)
+	l.pages.show(k)
 	return true
 }
 

@@ -156,21 +156,34 @@ func (r *race) shelter(t *tolerance, enough float64) {
 			return
 		}
 		h := &r.holdings[c.place]
-		with := func(other *holding) bool { return other.priority > h.priority && !other.dying && !other.sheltered }
-		slow := float64(r.Slow) + h.request - h.left(r.Window)
-		for i := 0; h.priority < r.top && i < len(r.holdings); i++ {
-			if other := &r.holdings[i]; with(other) {
-				slow += other.request - other.left(r.Window)
-			}
+		if slow := r.Slow + r.toShelter(h); !h.sheltered && slow <= t.Unrequested {
+			r.Slow = slow
+			r.setAside(h)
 		}
-		if h.sheltered || slow > float64(t.Unrequested) {
-			continue
+	}
+}
+
+// goesWith reports whether it must be sheltered along with another, and is not yet.
+func (h *holding) goesWith(other *holding) bool {
+	return h.priority > other.priority && !h.dying && !h.sheltered
+}
+
+// toShelter returns what sheltering a holding adds to Slow.
+func (r *race) toShelter(h *holding) grant.Bytes {
+	sum := h.request - h.left(r.Window)
+	for i := 0; h.priority < r.top && i < len(r.holdings); i++ {
+		if other := &r.holdings[i]; other.goesWith(h) {
+			sum += other.request - other.left(r.Window)
 		}
-		r.Slow, r.AtRisk, h.sheltered = grant.Bytes(slow), r.AtRisk-h.cost, true
-		for i := 0; h.priority < r.top && i < len(r.holdings); i++ {
-			if other := &r.holdings[i]; with(other) {
-				r.AtRisk, other.sheltered = r.AtRisk-other.cost, true
-			}
+	}
+	return grant.Bytes(sum)
+}
+
+func (r *race) setAside(h *holding) {
+	r.AtRisk, h.sheltered = r.AtRisk-h.cost, true
+	for i := 0; h.priority < r.top && i < len(r.holdings); i++ {
+		if other := &r.holdings[i]; other.goesWith(h) {
+			r.AtRisk, other.sheltered = r.AtRisk-other.cost, true
 		}
 	}
 }

@@ -20,6 +20,7 @@ const (
 	cheapWait    = 2500 * time.Millisecond
 	collapseWait = 5 * time.Second // It will fit once the collapses that are under way have ended.
 	lineWait     = 7 * time.Second // It is in a line that does not move.
+	firstWait    = 9 * time.Second // From its start, in a line, if it has done no work.
 	longestWait  = 30 * time.Second
 	// cheapHuge is the share of huge pages from which a container is cheap. Below toJudge, it is taken to be.
 	cheapHuge, toJudge = 0.9, 128 * grant.MiB
@@ -120,6 +121,9 @@ func (w *waiting) givesUpOn(now mono.Time, k *host.Container, containers []host.
 	case inLine && stuck >= costlyWait && k.Collapsed:
 		if stuck >= time.Second {
 			w.shut(now, k, containers, d)
+		}
+		if k.CPU < time.Second && now.Sub(k.Started) >= firstWait {
+			return true
 		}
 		return stuck >= longestWait || min(stuck, now.Sub(w.exitAt)) >= lineWait+worked/2
 	case hugeShare(k) >= cheapHuge && k.Request.Memory < large && behindACollapse(k, containers):

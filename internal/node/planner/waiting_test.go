@@ -95,7 +95,7 @@ func TestACostlyContainerMakesWayForCheapOnesSoonerTheLessItHasDone(t *testing.T
 }
 
 func TestWhereNoContainerTurnsHugeTheyWaitWhileTheLineMovesAndTheOfferIsShut(t *testing.T) {
-	for moves, want := range map[bool]time.Duration{false: 7100 * time.Millisecond, true: 30100 * time.Millisecond} {
+	for moves, want := range map[bool]time.Duration{false: 7100 * time.Millisecond, true: 9000 * time.Millisecond} {
 		q := newQueue(2)
 		got := q.untilEvicted(func(k *host.Container) {
 			if k.Collapsed = true; moves {

@@ -3,10 +3,12 @@
 package runner
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -65,13 +67,16 @@ type containerLog struct {
 // logFile is one stream of a containerLog.
 type logFile struct {
 	store *logStore
+	id    container.ID
 	dir   string
 
 	mu         sync.Mutex
 	pipe       int      // -1 unless it is attached.
 	file       *os.File // The last segment, once there has been output.
 	start, end int64    // Of the last segment.
-	lost       error    // Why some output could not be written.
+	transit    transit
+	resumed    bool
+	lost       error // Why some output could not be written.
 }
 
 func openLogs(dir string, size, keep grant.Bytes) (*logStore, error) {
@@ -159,7 +164,7 @@ func (s *logStore) begin(id container.ID) *containerLog {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.open[id] = true
-	return &containerLog{id, logFile{store: s, dir: s.stream(id, false), pipe: -1}, logFile{store: s, dir: s.stream(id, true), pipe: -1}}
+	return &containerLog{id, logFile{store: s, id: id, dir: s.stream(id, false), pipe: -1}, logFile{store: s, id: id, dir: s.stream(id, true), pipe: -1}}
 }
 
 // openFIFO opens a FIFO as a writer too, so that it never reads as closed.
@@ -206,6 +211,7 @@ func (l *logFile) attach(fifo string) error {
 	}
 	l.mu.Lock()
 	l.pipe = pipe
+	l.transit, l.end, l.lost = openTransit(fifo + transitExt)
 	l.mu.Unlock()
 	s := l.store
 	s.mu.Lock()
@@ -219,20 +225,53 @@ func (l *logFile) attach(fifo string) error {
 func (l *logFile) copy(buf []byte) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	n, _ := unix.Read(l.pipe, buf)
-	for data := buf[:max(0, n)]; len(data) > 0; {
-		err := l.makeRoom()
-		if err == nil {
-			var wrote int
-			wrote, err = l.file.Write(data[:min(int64(len(data)), l.start+l.store.segment-l.end)])
-			data, l.end = data[wrote:], l.end+int64(wrote)
+	if l.pipe < 0 {
+		return false
+	}
+	if !l.resumed {
+		l.resumed = true
+		l.commitLocked(l.resumeLocked())
+	}
+	data, err := l.transit.take(l.pipe, buf)
+	if len(data) > 0 || err != nil {
+		l.commitLocked(cmp.Or(err, l.writeLocked(data)))
+	}
+	return len(data) > 0
+}
+
+// resumeLocked finishes the copy that an earlier agent died in.
+func (l *logFile) resumeLocked() error {
+	_, end, err := l.onDiskLocked()
+	data, unread := l.transit.pending()
+	if err := cmp.Or(err, unread); err != nil {
+		return err
+	}
+	data, l.end = data[min(int64(len(data)), end-l.end):], end
+	return l.writeLocked(data)
+}
+
+func (l *logFile) writeLocked(data []byte) error {
+	for len(data) > 0 {
+		if err := l.makeRoom(); err != nil {
+			return err
 		}
-		if err != nil {
-			l.lost = fmt.Errorf("some of its output was lost: %w", err)
-			break
+		wrote, err := l.file.Write(data[:min(int64(len(data)), l.start+l.store.segment-l.end)])
+		if data, l.end = data[wrote:], l.end+int64(wrote); err != nil {
+			return err
 		}
 	}
-	return n > 0
+	return nil
+}
+
+// commitLocked notes the outcome of a write.
+func (l *logFile) commitLocked(err error) {
+	end := l.end
+	if err != nil || l.lost != nil {
+		end = math.MaxInt64 // No log reaches it, so the next agent knows of the loss too.
+	}
+	if err := cmp.Or(err, l.transit.clear(end)); err != nil {
+		l.lost = fmt.Errorf("some of its output was lost: %w", err)
+	}
 }
 
 // makeRoom sees that there is an open segment with room in it.
@@ -241,20 +280,15 @@ func (l *logFile) makeRoom() error {
 	if l.file != nil && l.end < l.start+s.segment {
 		return nil
 	}
-	if err := os.MkdirAll(l.dir, 0o700); err != nil {
+	if err := cmp.Or(s.makeFolder(l.id), os.MkdirAll(l.dir, 0o700)); err != nil {
 		return err
 	}
-	starts, err := segments(l.dir)
+	starts, end, err := l.onDiskLocked()
 	if err != nil {
 		return err
 	}
 	if len(starts) > 0 { // Perhaps an earlier agent's.
-		l.start = starts[len(starts)-1]
-		info, err := os.Stat(segmentPath(l.dir, l.start))
-		if err != nil {
-			return err
-		}
-		if l.end = l.start + info.Size(); info.Size() >= s.segment {
+		if l.start, l.end = starts[len(starts)-1], end; l.end-l.start >= s.segment {
 			l.start = l.end
 			for _, old := range starts[:len(starts)-1] {
 				_ = os.Remove(segmentPath(l.dir, old)) // The next segment tries again.
@@ -266,8 +300,34 @@ func (l *logFile) makeRoom() error {
 	return err
 }
 
+// onDiskLocked returns the segments, and where the last ends. It fails if that is before the end of what was written.
+func (l *logFile) onDiskLocked() (starts []int64, end int64, err error) {
+	if starts, err = segments(l.dir); len(starts) > 0 {
+		last := starts[len(starts)-1]
+		info, err := os.Stat(segmentPath(l.dir, last))
+		if err != nil {
+			return nil, 0, err
+		}
+		end = last + info.Size()
+	}
+	if err == nil && end < l.end {
+		err = errOtherDisk
+	}
+	return starts, end, err
+}
+
+// check fails if the disk has less of the log than was written to it.
+func (c *containerLog) check() error { return cmp.Or(c.stdout.check(), c.stderr.check()) }
+
+func (l *logFile) check() error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	_, _, err := l.onDiskLocked()
+	return err
+}
+
 // drain copies the last of the output, once the container's processes are gone. It fails if any output was lost.
-func (c *containerLog) drain() error { return errors.Join(c.stdout.drain(), c.stderr.drain()) }
+func (c *containerLog) drain() error { return cmp.Or(c.stdout.drain(), c.stderr.drain(), c.check()) }
 
 func (l *logFile) drain() error {
 	s := l.store
@@ -278,7 +338,7 @@ func (l *logFile) drain() error {
 	}
 	l.mu.Lock()
 	pipe, lost := l.pipe, l.lost
-	_ = l.file.Close() // Each write was checked.
+	_, _ = l.file.Close(), l.transit.Close() // Each write was checked.
 	l.pipe, l.file = -1, nil
 	l.mu.Unlock()
 	if pipe >= 0 {
@@ -294,7 +354,7 @@ func (l *logFile) drain() error {
 // close tells readers that nothing more will come.
 func (c *containerLog) close() {
 	s := c.stdout.store
-	_ = os.MkdirAll(s.folder(c.id), 0o700) // An empty folder says that there was no output.
+	_ = s.makeFolder(c.id) // If it is new, it says that the output is lost.
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delete(s.open, c.id)
@@ -369,9 +429,15 @@ func (s *logStore) read(id container.ID, output container.Output, offset int64) 
 		chunk.Done = len(chunk.Data) < link.MaxLogChunk
 	}
 	chunk.Done = chunk.Done && !open
-	if _, gone := os.Stat(s.folder(id)); gone != nil && !open { // Asked last, as it may be dropped during the read.
-		return chunk, fmt.Errorf("the node no longer has the output of %s", id)
-	} else if errors.Is(err, fs.ErrNotExist) {
+	if !open && (chunk.Done || err != nil) { // Asked last, as it may be dropped during the read.
+		if lost := s.checkWhole(id); lost != nil {
+			if chunk.Done = false; len(chunk.Data) > 0 { // The next read fails.
+				return chunk, nil
+			}
+			return chunk, lost
+		}
+	}
+	if errors.Is(err, fs.ErrNotExist) {
 		return chunk, errors.New(container.NotWritten)
 	}
 	return chunk, err

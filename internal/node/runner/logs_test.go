@@ -3,6 +3,7 @@
 package runner
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -10,6 +11,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"sublet.example/sublet/container"
 )
@@ -48,5 +51,93 @@ func TestALogThatIsBeingRemovedNeverReadsAsEmpty(t *testing.T) {
 			}
 		}
 		removing.Wait()
+	}
+}
+
+// newLog attaches a log in dir to the FIFO in run, as each agent does. Nothing copies unless the test does.
+func newLog(t *testing.T, run folder, dir string) (*logStore, *containerLog) {
+	s := &logStore{dir: dir, segment: 1 << 20, epoll: -1, open: map[container.ID]bool{}, byPipe: map[int32]*logFile{}}
+	log := s.begin("c")
+	if err := log.attach(run); !errors.Is(err, unix.EBADF) {
+		t.Fatal(err)
+	}
+	return s, log
+}
+
+// say makes a container's folder, with text in its FIFO.
+func say(t *testing.T, text string) (folder, heldOutput) {
+	run := folder(t.TempDir())
+	err := makeFIFO(run.path(outputFile))
+	held := holdOutput(run)
+	t.Cleanup(held.close)
+	if err := cmp.Or(err, os.WriteFile(run.path(outputFile), []byte(text), 0)); err != nil {
+		t.Fatal(err)
+	}
+	return run, held
+}
+
+func TestAnAgentThatDiesInTheMiddleOfACopyLosesAndRepeatsNothing(t *testing.T) {
+	for _, written := range []string{"", "te", "text"} {
+		run, held := say(t, "text")
+		stuck, dying := newLog(t, run, t.TempDir())
+		segment := segmentPath(stuck.folder("c"), 0)
+		if err := cmp.Or(stuck.makeFolder("c"), unix.Mkfifo(segment, 0o600)); err != nil { // Opening it hangs.
+			t.Fatal(err)
+		}
+		var copying sync.WaitGroup
+		copying.Go(func() { _ = dying.drain() })
+		for held.unread() {
+			time.Sleep(time.Millisecond)
+		}
+
+		s, log := newLog(t, run, t.TempDir())
+		err := cmp.Or(s.makeFolder("c"), os.WriteFile(segmentPath(s.folder("c"), 0), []byte(written), 0o600), log.drain())
+		if chunk, _ := s.read("c", container.Output{}, 0); string(chunk.Data) != "text" || err != nil {
+			t.Errorf("with %q on the disk, the log is %q, %v", written, chunk.Data, err)
+		}
+		reader, _ := openFIFO(segment)
+		copying.Wait()
+		_ = unix.Close(reader)
+	}
+}
+
+func TestTheNextAgentKnowsThatTheDiskRefusedSomeOutput(t *testing.T) {
+	run, _ := say(t, "text")
+	s, log := newLog(t, run, t.TempDir())
+	if err := cmp.Or(s.makeFolder("c"), os.Symlink("/dev/full", segmentPath(s.folder("c"), 0))); err != nil {
+		t.Fatal(err)
+	}
+	_, next := log.drain(), os.Remove(segmentPath(s.folder("c"), 0))
+	if _, log = newLog(t, run, s.dir); log.drain() == nil || next != nil {
+		t.Error("the log passes for whole", next)
+	}
+}
+
+func TestAnExitsOutputIsOnTheDiskOnceItIsSealed(t *testing.T) {
+	run, _ := say(t, "text")
+	r := &Runner{cfg: Config{StateDir: t.TempDir(), Options: Options{Scratch: 1 << 20}}}
+	task := newTask(Layout{}, record{ID: "c", Outputs: map[string]string{"result": "result"}})
+	task.folder = run
+	var log *containerLog
+	r.logs, log = newLog(t, run, t.TempDir())
+	err := r.makeScratch(task)
+	for _, path := range []string{run.path(exitFile), r.cfg.scratch("c") + "/" + exitedFile, r.cfg.scratch("c") + "/result"} {
+		err = cmp.Or(err, os.WriteFile(path, []byte("0"), 0o600))
+	}
+	if err := cmp.Or(err, r.seal(task, log)); err != nil {
+		t.Fatal(err)
+	}
+	for _, path := range []string{segmentPath(r.logs.folder("c"), 0), r.logs.filePath("c", "result"), r.logs.manifestPath("c")} {
+		f, err := os.Open(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		var pages unix.Cachestat_t
+		if err := cmp.Or(unix.Cachestat(uint(f.Fd()), &unix.CachestatRange{}, &pages, 0), f.Close()); err != nil {
+			t.Skip("this test needs Linux 6.5:", err)
+		}
+		if pages.Dirty+pages.Writeback > 0 {
+			t.Errorf("%s is only in memory", filepath.Base(path))
+		}
 	}
 }

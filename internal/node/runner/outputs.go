@@ -84,12 +84,13 @@ func (r *Runner) collect(t *task) error {
 		return nil
 	}
 	scratch, err := os.OpenRoot(r.cfg.scratch(t.record.ID))
-	if errors.Is(err, fs.ErrNotExist) { // It never ran, or an earlier agent has done this.
-		return nil
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	defer scratch.Close()
+	if err := r.logs.makeFolder(t.record.ID); err != nil {
+		return err
+	}
 	for name, path := range t.record.Outputs {
 		f, err := scratch.OpenFile(path, os.O_RDONLY|unix.O_NONBLOCK, 0)
 		if blamed := blame(err); blamed != err { //nolint:errorlint // Whether blame has changed it.
@@ -111,9 +112,6 @@ func keepFile(f *os.File, as string, limit grant.Bytes) error {
 		return err
 	case info.Size() > int64(limit):
 		return errTooLong
-	}
-	if err := os.MkdirAll(filepath.Dir(as), 0o700); err != nil {
-		return err
 	}
 	err = unix.Linkat(unix.AT_FDCWD, fmt.Sprint("/proc/self/fd/", f.Fd()), unix.AT_FDCWD, as, unix.AT_SYMLINK_FOLLOW)
 	if errors.Is(err, unix.EXDEV) { // Scratch space has a disk of its own.
@@ -138,7 +136,7 @@ func (r *Runner) syncOutput(t *task) error {
 	if r.cfg.Store != nil || t.folder.text(exitFile) == "" {
 		return nil
 	}
-	err := filepath.WalkDir(r.logs.folder(t.record.ID), func(path string, _ fs.DirEntry, err error) error {
+	return filepath.WalkDir(r.logs.folder(t.record.ID), func(path string, _ fs.DirEntry, err error) error {
 		if err != nil {
 			return err
 		}
@@ -148,16 +146,15 @@ func (r *Runner) syncOutput(t *task) error {
 		}
 		return cmp.Or(f.Sync(), f.Close())
 	})
-	if errors.Is(err, fs.ErrNotExist) { // Nothing was written.
-		return nil
-	}
-	return err
 }
 
 // upload copies a finished log, and the named files, to the store.
 func (r *Runner) upload(ctx context.Context, t *task) error {
-	if _, err := os.Stat(t.folder.path(storedFile)); err == nil || r.cfg.Store == nil {
+	if r.cfg.Store == nil || exists(t.folder.path(storedFile)) {
 		return nil
+	}
+	if err := r.logs.checkWhole(t.record.ID); err != nil {
+		return err
 	}
 	err := persist(ctx, func(ctx context.Context) error {
 		outputs := []container.Output{{}, {Stderr: true}}
@@ -186,7 +183,7 @@ func (r *Runner) keepOutput(t *task, waiter *Process, seal func() error) error {
 		if waiter != nil {
 			waiter.Wait()
 		}
-		if _, settled := t.folder.mark(endFile); settled || t.doomed.Err() != nil || t.folder.evidence().end().Reason != container.Exited {
+		if t.settled() || t.doomed.Err() != nil || t.folder.evidence().end().Reason != container.Exited {
 			done <- t.doomed.Err()
 			return
 		}
@@ -206,6 +203,8 @@ func (r *Runner) unkept(t *task, exited container.End, err error) container.End 
 	switch why := t.snapshot().End; {
 	case errors.Is(err, errTooLong):
 		end.Reason = container.OverDisk
+	case why.Reason == container.NodeFault:
+		end = why
 	case errors.Is(err, context.Canceled) && r.cfg.Store == nil: // Its output will be on the disk in a moment.
 		return exited
 	case t.doomed.Err() != nil && !why.Reason.Disrupted(): // It would not be run again, so its own end is the best there is.
@@ -254,7 +253,7 @@ func (r *Runner) saveCheckpoint(t *task, end container.End) error {
 		switch {
 		case end.Reason == container.Exited && end.ExitCode == 0:
 			return r.cfg.Store.DiscardCheckpoint(ctx, key)
-		case end.Reason == container.OverDisk || end.Usage.Started == 0:
+		case end.Reason == container.OverDisk || end.Usage.Started == 0 || r.checkScratch(t) != nil:
 			return r.cfg.Store.ReleaseCheckpoint(ctx, key)
 		}
 		return r.cfg.Store.SaveCheckpoint(ctx, key, dir, r.cfg.Scratch)

@@ -49,16 +49,17 @@ type folder string
 
 // The files of a folder.
 const (
-	recordFile = "record" // A record. The command never runs before it is there.
-	outputFile = "output" // A FIFO: the command's standard output and error.
-	stderrFile = "stderr" // A FIFO: its standard error, if that is kept apart.
-	usageFile  = "usage"  // A memoryTime.
-	storedFile = "stored" // Empty, and there once its output is in the store.
-	exitFile   = "exit"   // The waiter's word: the exit code. Empty while the command runs, and if it was killed.
-	errorFile  = "error"  // The launcher's word: why the command could not be run.
-	warnedFile = "warned" // A mark, written before SIGTERM.
-	killedFile = "killed" // A mark, written before SIGKILL. The first stands.
-	endFile    = "end"    // A mark, written before the end is shown, so that no later agent works out another.
+	recordFile = "record"   // A record. The command never runs before it is there.
+	outputFile = "output"   // A FIFO: the command's standard output and error.
+	stderrFile = "stderr"   // A FIFO: its standard error, if that is kept apart.
+	transitExt = ".transit" // After the name of a FIFO: its transit.
+	usageFile  = "usage"    // A memoryTime.
+	storedFile = "stored"   // Empty, and there once its output is in the store.
+	exitFile   = "exit"     // The waiter's word: the exit code. Empty while the command runs, and if it was killed.
+	errorFile  = "error"    // The launcher's word: why the command could not be run.
+	warnedFile = "warned"   // A mark, written before SIGTERM.
+	killedFile = "killed"   // A mark, written before SIGKILL. The first stands.
+	endFile    = "end"      // A mark, written before the end is shown, so that no later agent works out another.
 )
 
 func (f folder) path(name string) string { return filepath.Join(string(f), name) }
@@ -83,6 +84,7 @@ type record struct {
 	Started       mono.Time
 	PID           int               // The waiter's.
 	Birth         string            // The waiter's start time, which tells it from a later process with its PID.
+	Scratch       inode             `json:",omitzero"`
 	UID           int               `json:",omitempty"`
 	Began         mono.Time         `json:",omitempty"` // When the command was let go.
 	Outputs       map[string]string `json:",omitempty"` // Where in its scratch space each named file is.

@@ -229,10 +229,7 @@ func (r *Runner) supervise(t *task, log *containerLog, image bool, start func() 
 		if err == nil {
 			usage = r.countUsage(t)
 		}
-		seal := sync.OnceValue(func() error {
-			defer log.close()
-			return errors.Join(log.drain(), r.collect(t), r.syncOutput(t))
-		})
+		seal := sync.OnceValue(func() error { return r.seal(t, log) })
 		err = r.keepOutput(t, waiter, seal)
 		t.await(r.at, waiter)
 		r.live.remove(t)

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"sync"
@@ -22,13 +23,15 @@ import (
 // Shell runs each container's waiter.
 const Shell = "/bin/sh"
 
-// waiterScript is the first process of each container: $1 is the launcher, and the rest are the v1 cgroups to join.
-// It stays root, out of the command's reach, and reaps orphans while it waits. A shell holds a tenth of the memory
-// that the smallest Go program does.
-const waiterScript = `launcher=$1; shift
+// waiterScript is the first process of each container: $1 is the launcher, $2 its exitedFile, and the rest are the
+// v1 cgroups to join. It stays root, out of the command's reach, and reaps orphans while it waits. A shell holds a
+// tenth of the memory that the smallest Go program does.
+const waiterScript = `launcher=$1 exited=$2; shift 2
 for group do echo 0 2>&4 >"$group" || exit; done
 (exec "$launcher" ` + LaunchArg + ` 2>&1 3>&-)
-echo $? >&3`
+code=$?
+true >"$exited"
+echo $code >&3`
 
 // The waiter's files. The launcher gets all but exitFD.
 const (
@@ -80,7 +83,7 @@ func fork(cmd *exec.Cmd) error {
 
 // startWaiter starts a container's first process, and notes which it is in the task's record.
 func (r *Runner) startWaiter(t *task, files []*os.File) (*Process, error) {
-	argv := []string{"sh", "-c", waiterScript, string(t.record.ID), r.cfg.Launcher}
+	argv := []string{"sh", "-c", waiterScript, string(t.record.ID), r.cfg.Launcher, filepath.Join(r.cfg.scratch(t.record.ID), exitedFile)}
 	var err error
 	if t.group.V2 {
 		t.record.PID, t.record.Birth, err = r.runSpawner(t.group.String(), argv, files)

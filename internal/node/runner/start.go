@@ -39,6 +39,9 @@ const (
 
 // start runs a container. If it returns a waiter along with an error, the command has not been let go.
 func (r *Runner) start(t *task, log *containerLog, spec *container.Spec, user User) (*Process, *cgroup.OOMWatch, error) {
+	if err := r.makeScratch(t); err != nil {
+		return nil, nil, err
+	}
 	p, err := r.plan(t, spec, user)
 	if err != nil {
 		return nil, nil, err

@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"crypto/sha256"
+	"errors"
 	"hash"
 	"io"
 	"os"
@@ -11,10 +12,13 @@ import (
 // mostHeld bounds how much of a later attempt's output is held back to be compared.
 const mostHeld = 64 << 20
 
+var errMixed = errors.New("its output follows that of an attempt that was killed, which differs; 'sublet logs' gives the last one's alone")
+
 // attempts writes the output of a task's containers to one file, so that it ends up with only the last one's.
 //
 // While an attempt repeats what is out already, that is not written again. If it differs, a regular file is cut back
-// and written anew. A pipe or a terminal can't take anything back, and then gets the whole of the new attempt too.
+// and written anew. A pipe or a terminal can't take anything back, and then gets the whole of the new attempt too,
+// which is an error.
 type attempts struct {
 	file    *os.File
 	written int64     // Of the newest attempt that has reached the file.
@@ -22,6 +26,7 @@ type attempts struct {
 	from    int64     // Where they start in a regular file.
 	again   bool      // A later attempt has yet to pass them.
 	held    []byte    // What it has given so far.
+	mixed   bool      // An earlier attempt's output is in the file for good.
 }
 
 // Restart comes before each attempt.
@@ -34,11 +39,25 @@ func (a *attempts) Write(data []byte) (int, error) {
 	if a.held = append(a.held, data...); int64(len(a.held)) < a.written && a.written <= mostHeld {
 		return len(data), nil
 	}
-	return len(data), a.Flush()
+	return len(data), a.release()
 }
 
 // Flush comes after the last attempt.
 func (a *attempts) Flush() error {
+	if err := a.release(); err != nil || !a.mixed || a.discarded() {
+		return err
+	}
+	return errMixed
+}
+
+func (a *attempts) discarded() bool {
+	info, err := a.file.Stat()
+	null, noNull := os.Stat(os.DevNull)
+	return err == nil && noNull == nil && os.SameFile(info, null)
+}
+
+// release writes what is held.
+func (a *attempts) release() error {
 	if !a.again {
 		return nil
 	}
@@ -51,6 +70,7 @@ func (a *attempts) Flush() error {
 		}
 	}
 	if size, regular := a.size(); !regular || size != a.from+a.written { // Another writer's lines must stay.
+		a.mixed = true
 		notify("the task's output differs from that of its last attempt, which is above it")
 	} else if err := a.file.Truncate(a.from); err != nil {
 		return err

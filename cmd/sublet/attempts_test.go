@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"io"
 	"os"
 	"path/filepath"
@@ -15,9 +16,10 @@ func TestARunThatIsKilledLeavesOnlyItsLastOutput(t *testing.T) {
 		{"1,2|1,3,4", "1,21,3,4"},
 		{"1,2,3|1", "1,2,31"},
 		{"1,2|", "1,2"},
+		{"1|2|2,3", "12,3"},
 	} {
 		tries := strings.Split(c.attempts, "|")
-		play := func(to *os.File) {
+		play := func(to *os.File, mixed bool) {
 			out := attempts{file: to}
 			for _, text := range tries {
 				out.Restart()
@@ -25,19 +27,21 @@ func TestARunThatIsKilledLeavesOnlyItsLastOutput(t *testing.T) {
 					_, _ = out.Write([]byte{text[i]})
 				}
 			}
-			if err := out.Flush(); err != nil || to.Close() != nil {
-				t.Error(err)
+			if err := out.Flush(); (err != nil) != mixed || to.Close() != nil {
+				t.Errorf("%s into %s: %v", c.attempts, to.Name(), err)
 			}
 		}
 		path := filepath.Join(t.TempDir(), "out")
 		file, err := os.Create(path)
 		reader, writer, piped := os.Pipe()
-		if err != nil || piped != nil {
-			t.Fatal(err, piped)
+		null, opened := os.OpenFile(os.DevNull, os.O_WRONLY, 0)
+		if err := errors.Join(err, piped, opened); err != nil {
+			t.Fatal(err)
 		}
 		_, _ = file.WriteString("header;")
-		play(file)
-		play(writer)
+		play(file, false)
+		play(null, false)
+		play(writer, c.inPipe != tries[len(tries)-1])
 		inFile, _ := os.ReadFile(path)
 		inPipe, _ := io.ReadAll(reader)
 		if _ = reader.Close(); string(inFile) != "header;"+tries[len(tries)-1] || string(inPipe) != c.inPipe {

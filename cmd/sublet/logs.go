@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"strconv"
@@ -50,7 +51,7 @@ func (c *logsCmd) Run(ctx context.Context) error {
 	}
 	err = logs.Copy(ctx, os.Stdout, c.Follow)
 	if logs.Dropped > 0 {
-		notify(fmt.Sprintf("the node has dropped %d bytes of this output", logs.Dropped))
+		err = errors.Join(err, fmt.Errorf("the node has dropped %d bytes of this output", logs.Dropped))
 	}
 	return err
 }

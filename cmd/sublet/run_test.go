@@ -90,6 +90,13 @@ func TestRunLogsAndTaskThroughARealScheduler(t *testing.T) {
 			t.Errorf("sublet %s: exit %d, %v", step.call, code, err)
 		}
 	}
+	t.Run("logs fails if the start was dropped", func(t *testing.T) {
+		broker := talkativeBroker(t, c, &pb.ReadLogsResponse{Offset: 7, NextOffset: 7, Done: true})
+		err := execute(ctx, []string{"logs", "--brokers", broker, "some-container"})
+		if exitCode(err) != exitFailed || !strings.Contains(fmt.Sprint(err), "dropped 7 bytes") {
+			t.Errorf("exit %d, %v", exitCode(err), err)
+		}
+	})
 	t.Run("a closed pipe cancels the task", func(t *testing.T) {
 		reader, writer, err := os.Pipe()
 		if err != nil {
@@ -98,7 +105,7 @@ func TestRunLogsAndTaskThroughARealScheduler(t *testing.T) {
 		defer writer.Close()
 		_ = reader.Close()
 		var said strings.Builder
-		run := exec.CommandContext(t.Context(), "sublet", "run", "--brokers", talkativeBroker(t, c), "--", "work", "--run-ms=600000")
+		run := exec.CommandContext(t.Context(), "sublet", "run", "--brokers", talkativeBroker(t, c, &pb.ReadLogsResponse{Data: []byte("y\n")}), "--", "work", "--run-ms=600000")
 		run.Stdout, run.Stderr = writer, &said
 		if err := run.Run(); run.ProcessState.ExitCode() != exitBrokenPipe || !strings.Contains(said.String(), " is cancelled") {
 			t.Errorf("%v: %s", err, &said)
@@ -107,10 +114,10 @@ func TestRunLogsAndTaskThroughARealScheduler(t *testing.T) {
 }
 
 // talkativeBroker has output for every container, which a simulated one has not.
-func talkativeBroker(t *testing.T, c *benchtest.Cluster) (address string) {
+func talkativeBroker(t *testing.T, c *benchtest.Cluster, reply *pb.ReadLogsResponse) (address string) {
 	server := httptest.NewUnstartedServer(connect.NewUnaryHandlerSimple(subletv1connect.SchedulerServiceReadLogsProcedure,
 		func(context.Context, *pb.ReadLogsRequest) (*pb.ReadLogsResponse, error) {
-			return &pb.ReadLogsResponse{Data: []byte("y\n")}, nil
+			return reply, nil
 		}))
 	server.Listener = tls.NewListener(server.Listener, c.CA.Credentials(pki.Broker, "talkative").ServerTLS())
 	server.Start()

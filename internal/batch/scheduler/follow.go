@@ -30,7 +30,7 @@ type Output interface {
 }
 
 // Follow copies the output of each of a task's containers to out, and returns the task once it is final. It outlasts
-// any outage or overload of the scheduler. An error beside a final task means that some of its last output is missing.
+// any outage or overload of the scheduler. An error beside a final task means that out lacks some of its last output, or has more.
 // notify gets news for people.
 func Follow(ctx context.Context, r *Remote, brokers *client.Brokers, id TaskID, out Output, notify func(string)) (Task, error) {
 	var copying *logCopy

@@ -31,6 +31,7 @@ type collection struct {
 type Exit struct {
 	Task      TaskID
 	Container container.ID
+	team      string
 	recipe    recipe
 	due       mono.Time
 	failing   mono.Time // Since when, or zero.
@@ -43,7 +44,7 @@ func (c *Core) collect(now mono.Time, t *task) {
 }
 
 func (c *Core) addExit(now mono.Time, t *task) {
-	c.backlog = append(c.backlog, Exit{Task: t.id, Container: t.Last, recipe: c.recipes([]TaskID{t.id})[0], due: now})
+	c.backlog = append(c.backlog, Exit{Task: t.id, Container: t.Last, team: t.job.teamName(), recipe: c.recipes([]TaskID{t.id})[0], due: now})
 }
 
 func (c *Core) startCollecting(t *task) {
@@ -140,6 +141,11 @@ func (c *Core) NoRoom(now mono.Time, e Exit, why error) {
 }
 
 func (c *Core) endCollection(e Exit, parts []*pb.OutputPart) *task {
-	c.unsaved.Outputs = append(c.unsaved.Outputs, &pb.KeptOutput{Task: uint64(e.Task), Container: string(e.Container), Parts: parts})
-	return c.collecting[e.Task]
+	t := c.collecting[e.Task]
+	kept := &pb.KeptOutput{Task: uint64(e.Task), Container: string(e.Container), Parts: parts, Team: e.team, KeptWith: uint64(e.Task)}
+	if t.job.Listed {
+		kept.KeptWith = uint64(t.job.ID)
+	}
+	c.unsaved.Outputs = append(c.unsaved.Outputs, kept)
+	return t
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"os"
 	"strings"
@@ -16,6 +17,7 @@ import (
 
 	"sublet.example/sublet/client"
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/internal/pki/pkitest"
 	"sublet.example/sublet/mono"
@@ -167,6 +169,72 @@ func (n *nodeOutput) ReadLogs(_ context.Context, r *v1.ReadLogsRequest) (*v1.Rea
 	return &v1.ReadLogsResponse{Data: data[from:to], Offset: from, NextOffset: to, Done: to == int64(len(data))}, nil
 }
 
+func (n *nodeOutput) serve(s *Scheduler) {
+	s.outputs = func() *client.Brokers { return &client.Brokers{Clients: []subletv1connect.SchedulerServiceClient{n}} }
+}
+
+// exit has a task exit with 0 on a node with no store.
+func (s lone) exit(id TaskID) {
+	name := container.ID(appendID(nil, s.replica.head.Load().GetQueue(), id, "1", 1))
+	s.withCore(func(now mono.Time, c *Core) {
+		c.Ended(now, &container.Record{ID: name, State: container.Ended, End: container.End{Reason: container.Exited, OutputOnNode: true}})
+	})
+	signal(s.term.Load().exited)
+}
+
+func TestOneTeamsOutputLeavesRoomForTheOthers(t *testing.T) {
+	const each, room = 1000, 20
+	node := &nodeOutput{outputs: map[container.Output][]byte{{}: make([]byte, each)}}
+	var kept atomic.Int64
+	ca, dir := pkitest.New(t), t.TempDir()
+	spec := jobSpec()(0)
+	spec.Outputs = []string{"absent"}
+	for _, c := range []struct {
+		team string
+		fit  int
+	}{{"greedy", 10}, {"greedy", 0}, {"second", 5}, {"third", 3}} {
+		s := alone(t, ca, dir, false, node.serve, func(s *Scheduler) { // A restart forgets nothing.
+			s.diskSpace = func(string) (free, size grant.Bytes, _ error) {
+				return outputReserve + grant.Bytes(room-kept.Load())*each, 100 * outputReserve, nil
+			}
+		})
+		for fit := 0; ; fit++ {
+			id := must(s.Submit(t.Context(), pki.Identity{Role: pki.Submitter, Name: c.team}, []Submission{{Spec: spec}}))[0]
+			s.exit(id)
+			if task := must(s.Wait(t.Context(), anyone, id, time.Minute)); task.State != Succeeded || fit > room {
+				if fit != c.fit || task.End.Reason != container.OverDisk {
+					t.Errorf("%d tasks of team %s succeeded, and then one ended as %+v; want %d", fit, c.team, task.End, c.fit)
+				}
+				break
+			}
+			kept.Add(1)
+		}
+		s.stop()
+	}
+}
+
+func TestATeamGetsItsRoomBackAsItsOutputIsForgotten(t *testing.T) {
+	s := must(openStore(t.TempDir(), slog.New(slog.DiscardHandler)))
+	defer s.db.Close()
+	output := func(task, with uint64, size int64) *pb.KeptOutput {
+		return &pb.KeptOutput{Task: task, KeptWith: with, Team: "a", Parts: []*pb.OutputPart{{Size: size}}}
+	}
+	ended := must(changeTo(Changes{
+		Jobs:    []*pb.JobRow{{Job: &pb.Job{Id: 1, Tasks: 2, State: pb.JobState_JOB_STATE_SUCCEEDED}}},
+		Tasks:   []Task{{ID: 3, Job: Job{ID: 3}, State: Succeeded, named: true}},
+		Outputs: []*pb.KeptOutput{output(1, 1, 100), output(2, 1, 20), output(3, 3, 3)},
+	}, 0))
+	for _, step := range []struct {
+		change *pb.Change
+		held   int64
+	}{{ended, 123}, {must(changeTo(Changes{}, KeepFinal+time.Minute)), 120}, {must(changeTo(Changes{}, KeepJobs+time.Minute)), 0}} {
+		must(s.apply(&pb.Entry{Change: step.change}))
+		if held := must(s.outputHeld(teamHeldKey("a"))).GetBytes(); held != step.held {
+			t.Errorf("the team holds %d bytes; want %d", held, step.held)
+		}
+	}
+}
+
 func TestTheQueueGivesBackOutputThatItsNodeHasLost(t *testing.T) {
 	large := make([]byte, 1<<20+17)
 	for i := range large {
@@ -176,20 +244,12 @@ func TestTheQueueGivesBackOutputThatItsNodeHasLost(t *testing.T) {
 		{}: []byte("out\n"), {Stderr: true}: large[:pieceSize+droppedBytes], {File: "large"}: large, {File: "empty"}: {},
 	}}
 	ca, dir := pkitest.New(t), t.TempDir()
-	s := alone(t, ca, dir, false, func(s *Scheduler) {
-		s.outputs = func() *client.Brokers {
-			return &client.Brokers{Clients: []subletv1connect.SchedulerServiceClient{node}}
-		}
-	})
+	s := alone(t, ca, dir, false, node.serve)
 	spec := jobSpec()(0)
 	spec.SplitStderr, spec.Outputs = true, []string{"absent", "large", "empty"}
 	exit := func() TaskID {
 		id := s.add("", spec)
-		name := container.ID(appendID(nil, s.replica.head.Load().GetQueue(), id, "1", 1))
-		s.withCore(func(now mono.Time, c *Core) {
-			c.Ended(now, &container.Record{ID: name, State: container.Ended, End: container.End{Reason: container.Exited, OutputOnNode: true}})
-		})
-		signal(s.term.Load().exited)
+		s.exit(id)
 		return id
 	}
 	id := exit()

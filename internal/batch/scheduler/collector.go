@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -55,7 +56,9 @@ func (t *term) keepCollecting() {
 }
 
 func (t *term) collect(e Exit) {
-	c := collector{term: t, exit: e, from: t.outputs()}
+	copying, _ := t.copying.LoadOrStore(e.team, new(atomic.Int64))
+	c := collector{term: t, exit: e, from: t.outputs(), copying: copying.(*atomic.Int64)}
+	defer func() { c.copying.Add(-int64(c.total)) }()
 	err := c.readAll()
 	if err != nil { // No piece of this try may land after one of the next.
 		_ = t.durably(t.ctx, func(mono.Time) {})
@@ -78,12 +81,13 @@ func (t *term) collect(e Exit) {
 
 // collector reads one container's output. It is the writer of the last of its parts.
 type collector struct {
-	term   *term
-	exit   Exit
-	from   *client.Brokers
-	parts  []*pb.OutputPart
-	pieces []*pb.Piece // Not yet given to the Core.
-	total  grant.Bytes
+	term    *term
+	exit    Exit
+	from    *client.Brokers
+	parts   []*pb.OutputPart
+	pieces  []*pb.Piece // Not yet given to the Core.
+	total   grant.Bytes
+	copying *atomic.Int64 // The totals of all its team's collectors.
 }
 
 func (c *collector) readAll() error {
@@ -136,6 +140,7 @@ func (c *collector) Write(data []byte) (int, error) {
 		n := min(len(rest), pieceSize-len(piece.GetData()))
 		piece.Data, rest = append(piece.Data, rest[:n]...), rest[n:]
 		part.Size, c.total = part.GetSize()+int64(n), c.total+grant.Bytes(n)
+		c.copying.Add(int64(n))
 	}
 	return len(data), nil
 }
@@ -152,13 +157,23 @@ func (c *collector) flush() error {
 	return c.term.durably(c.term.ctx, func(mono.Time) { c.term.core.AddPieces(c.pieces) })
 }
 
+// checkRoom lets a team hold no more than it leaves free, so that there is always room for one that holds less.
 func (c *collector) checkRoom() error {
 	if c.total > MaxKeptOutput {
 		return errTooMuchOutput
 	}
-	free, size, err := diskSpace(c.term.options.Dir)
-	if reserve := min(outputReserve, size/3); err == nil && c.total > 0 && free < reserve {
-		return fmt.Errorf("%w: the scheduler's disk has %v free, and output leaves %v to the queue", ErrFull, free, reserve)
+	var stored *pb.OutputHeld
+	unread := c.term.replica.read(func(s *store) (err error) {
+		stored, err = s.outputHeld(teamHeldKey(c.exit.team))
+		return err
+	})
+	free, size, err := c.term.diskSpace(c.term.options.Dir)
+	if err := errors.Join(unread, err); err != nil || c.total == 0 {
+		return err
 	}
-	return err
+	held, room := grant.Bytes(stored.GetBytes()+c.copying.Load()), max(0, free-min(outputReserve, size/3))
+	if held > room {
+		return fmt.Errorf("%w: team %s would hold %v of output, and may hold no more than the %v that the scheduler's disk has left for all", ErrFull, c.exit.team, held, room)
+	}
+	return nil
 }

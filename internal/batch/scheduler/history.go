@@ -63,7 +63,7 @@ func (s *store) forget(w *write, in table, h *pb.History, age int64, budget int)
 			}
 		}
 		for _, id := range oldest.GetNamed() {
-			w.dropOutput(id, 1)
+			s.forgetOutput(w, id, 1)
 		}
 		w.delete(in.at(h.GetFirst()))
 		h.Tasks, budget = left, budget-len(oldest.GetIds())

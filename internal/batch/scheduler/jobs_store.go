@@ -57,7 +57,7 @@ func (s *store) forgetJobs(w *write, age int64) {
 		func(key []byte, row *pb.JobRow) bool {
 			m := row.GetJob()
 			w.check(w.batch.DeleteRange(finalTable.at(m.GetId()), finalTable.at(m.GetId()+uint64(m.GetTasks())), nil))
-			w.dropOutput(m.GetId(), uint64(m.GetTasks()))
+			s.forgetOutput(w, m.GetId(), uint64(m.GetTasks()))
 			w.delete(jobTable.at(m.GetId()))
 			if w.delete(key); row.GetKey() != nil {
 				w.delete(jobKey(row))

@@ -21,13 +21,58 @@ func pieceKey(task TaskID, part, number uint32) []byte {
 	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(outputTable.of(task), part), number)
 }
 
-func applyOutputs(w *write, outputs []*pb.KeptOutput) {
+func (s *store) applyOutputs(w *write, outputs []*pb.KeptOutput) {
 	for _, kept := range outputs {
 		if len(kept.GetParts()) == 0 {
 			w.dropOutput(kept.GetTask(), 1)
 		} else {
 			w.put(outputTable.at(kept.GetTask()), kept)
+			s.countOutput(w, kept)
 		}
+	}
+}
+
+func teamHeldKey(team string) []byte { return append([]byte{byte(teamHeldTable)}, team...) }
+
+func (s *store) outputHeld(key []byte) (*pb.OutputHeld, error) {
+	held := new(pb.OutputHeld)
+	_, err := read(s.db, key, func(data []byte) error { return proto.Unmarshal(data, held) })
+	return held, err
+}
+
+func (s *store) countOutput(w *write, kept *pb.KeptOutput) {
+	var size int64
+	for _, part := range kept.GetParts() {
+		size += part.GetSize()
+	}
+	if size > 0 {
+		s.addHeld(w, heldTable.at(kept.GetKeptWith()), kept.GetTeam(), size)
+		s.addHeld(w, teamHeldKey(kept.GetTeam()), kept.GetTeam(), size)
+	}
+}
+
+func (s *store) addHeld(w *write, key []byte, team string, size int64) {
+	held := w.held[string(key)]
+	if held == nil {
+		var err error
+		held, err = s.outputHeld(key)
+		w.check(err)
+		w.held[string(key)] = held
+	}
+	if held.Team, held.Bytes = team, held.GetBytes()+size; held.GetBytes() == 0 {
+		w.delete(key)
+	} else {
+		w.put(key, held)
+	}
+}
+
+// forgetOutput drops the output of a job or an unlisted task, and gives its team the room back.
+func (s *store) forgetOutput(w *write, id, tasks uint64) {
+	w.dropOutput(id, tasks)
+	held, err := s.outputHeld(heldTable.at(id))
+	if w.check(err); held.GetBytes() > 0 {
+		w.delete(heldTable.at(id))
+		s.addHeld(w, teamHeldKey(held.GetTeam()), held.GetTeam(), -held.GetBytes())
 	}
 }
 

@@ -76,6 +76,7 @@ type Scheduler struct {
 	options    Options
 	peerClient *http.Client
 	outputs    func() *client.Brokers
+	diskSpace  func(dir string) (free, size grant.Bytes, err error)
 	submitting *semaphore.Weighted
 	paused     atomic.Bool
 	gap        atomic.Bool  // See noteGap.
@@ -98,7 +99,7 @@ func New(o Options) (*Scheduler, error) {
 	if o.Logger = cmp.Or(o.Logger, slog.Default()); len(o.Replicas) == 0 {
 		o.Name, o.Replicas = loneMember.Name, []raftlog.Peer{loneMember}
 	}
-	s := &Scheduler{options: o, submitting: semaphore.NewWeighted(int64(maxSubmitting))}
+	s := &Scheduler{options: o, diskSpace: diskSpace, submitting: semaphore.NewWeighted(int64(maxSubmitting))}
 	s.outputs = presentBrokers(s, client.NewBrokers)
 	s.life, s.stop = context.WithCancel(context.Background())
 	s.replica = &replica{ctx: s.life, options: &s.options, fetch: func(least *pb.Head, dir string) error { return s.fetch(s.life, least, dir) }}

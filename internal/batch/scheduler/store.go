@@ -41,6 +41,8 @@ const (
 	teamUsageTable  table = 'g' // A Usage for each day and team.
 	jobUsageTable   table = 'p' // The same for each day, team and job.
 	outputTable     table = 'w' // A KeptOutput for each task id, and after it the pieces, by part and number.
+	heldTable       table = 'x' // An OutputHeld for each id that output is kept with.
+	teamHeldTable   table = 'y' // The same for each team.
 )
 
 func (t table) at(n uint64) []byte  { return binary.BigEndian.AppendUint64([]byte{byte(t)}, n) }
@@ -118,6 +120,7 @@ func read(from pebble.Reader, key []byte, use func([]byte) error) (found bool, _
 // write is one atomic change of the database. It keeps the first error, for commit.
 type write struct {
 	batch *pebble.Batch
+	held  map[string]*pb.OutputHeld // By key. The database does not show these until the commit.
 	err   error
 }
 
@@ -153,7 +156,7 @@ func (s *store) setHead(head *pb.Head) error {
 
 // apply stores the next entry, and returns the tasks of its change.
 func (s *store) apply(e *pb.Entry) ([]Task, error) {
-	w := &write{batch: s.db.NewBatch()}
+	w := &write{batch: s.db.NewBatch(), held: map[string]*pb.OutputHeld{}}
 	change := e.GetChange()
 	if change.GetFirst() {
 		w.check(w.batch.DeleteRange(specTable.at(s.head.GetProgress().GetNextTask()), specTable.at(math.MaxUint64), nil))
@@ -184,7 +187,7 @@ func (s *store) apply(e *pb.Entry) ([]Task, error) {
 		w.delete(unfinishedTable.of(t.ID))
 		w.delete(specTable.of(t.ID))
 	}
-	applyOutputs(w, change.GetOutputs())
+	s.applyOutputs(w, change.GetOutputs())
 	applyJobs(w, change.GetJobs(), change.GetProgress().GetAgeMicros())
 	s.forgetJobs(w, change.GetProgress().GetAgeMicros())
 	if s.addUsage(w, change.GetUsage()); change.GetTeams() != nil {

@@ -36,14 +36,15 @@ var errDeposed = errors.New("another scheduler leads")
 // term is one spell as the leader of the queue's replicas. It runs the Core under a session of its own.
 type term struct {
 	*Scheduler
-	client *client.Client
-	number uint64          // Raft's.
-	ctx    context.Context // The term's life.
-	end    context.CancelCauseFunc
-	urgent chan struct{} // A caller waits for the next save.
-	hungry chan struct{} // The Core wants specs.
-	exited chan struct{} // The Core has output to collect.
-	keys   keys
+	client  *client.Client
+	number  uint64          // Raft's.
+	ctx     context.Context // The term's life.
+	end     context.CancelCauseFunc
+	urgent  chan struct{} // A caller waits for the next save.
+	hungry  chan struct{} // The Core wants specs.
+	exited  chan struct{} // The Core has output to collect.
+	keys    keys
+	copying sync.Map // For each team, an *atomic.Int64: the output that has been read and is not yet counted in the store.
 
 	// Only keepSaving uses these.
 	from     Mark      // Where the term began.

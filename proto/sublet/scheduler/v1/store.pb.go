@@ -333,10 +333,13 @@ func (x *Piece) GetData() []byte {
 
 // The output of a task's last container. One with no parts drops the task's pieces.
 type KeptOutput struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Task          uint64                 `protobuf:"varint,1,opt,name=task,proto3" json:"task,omitempty"`
-	Container     string                 `protobuf:"bytes,2,opt,name=container,proto3" json:"container,omitempty"`
-	Parts         []*OutputPart          `protobuf:"bytes,3,rep,name=parts,proto3" json:"parts,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Task      uint64                 `protobuf:"varint,1,opt,name=task,proto3" json:"task,omitempty"`
+	Container string                 `protobuf:"bytes,2,opt,name=container,proto3" json:"container,omitempty"`
+	Parts     []*OutputPart          `protobuf:"bytes,3,rep,name=parts,proto3" json:"parts,omitempty"`
+	// It counts against this team, until the job or unlisted task with this id is forgotten.
+	Team          string `protobuf:"bytes,4,opt,name=team,proto3" json:"team,omitempty"`
+	KeptWith      uint64 `protobuf:"varint,5,opt,name=kept_with,json=keptWith,proto3" json:"kept_with,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -392,6 +395,73 @@ func (x *KeptOutput) GetParts() []*OutputPart {
 	return nil
 }
 
+func (x *KeptOutput) GetTeam() string {
+	if x != nil {
+		return x.Team
+	}
+	return ""
+}
+
+func (x *KeptOutput) GetKeptWith() uint64 {
+	if x != nil {
+		return x.KeptWith
+	}
+	return 0
+}
+
+// How much output the queue holds for a team: in all, or of one job or unlisted task.
+type OutputHeld struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Team          string                 `protobuf:"bytes,1,opt,name=team,proto3" json:"team,omitempty"`
+	Bytes         int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OutputHeld) Reset() {
+	*x = OutputHeld{}
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OutputHeld) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OutputHeld) ProtoMessage() {}
+
+func (x *OutputHeld) ProtoReflect() protoreflect.Message {
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OutputHeld.ProtoReflect.Descriptor instead.
+func (*OutputHeld) Descriptor() ([]byte, []int) {
+	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *OutputHeld) GetTeam() string {
+	if x != nil {
+		return x.Team
+	}
+	return ""
+}
+
+func (x *OutputHeld) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
 // A stream, or a named file that was written.
 type OutputPart struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -406,7 +476,7 @@ type OutputPart struct {
 
 func (x *OutputPart) Reset() {
 	*x = OutputPart{}
-	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[5]
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -418,7 +488,7 @@ func (x *OutputPart) String() string {
 func (*OutputPart) ProtoMessage() {}
 
 func (x *OutputPart) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[5]
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -431,7 +501,7 @@ func (x *OutputPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutputPart.ProtoReflect.Descriptor instead.
 func (*OutputPart) Descriptor() ([]byte, []int) {
-	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{5}
+	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *OutputPart) GetStderr() bool {
@@ -474,7 +544,7 @@ type Addition struct {
 
 func (x *Addition) Reset() {
 	*x = Addition{}
-	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[6]
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -486,7 +556,7 @@ func (x *Addition) String() string {
 func (*Addition) ProtoMessage() {}
 
 func (x *Addition) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[6]
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -499,7 +569,7 @@ func (x *Addition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Addition.ProtoReflect.Descriptor instead.
 func (*Addition) Descriptor() ([]byte, []int) {
-	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{6}
+	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Addition) GetId() uint64 {
@@ -537,7 +607,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[7]
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -549,7 +619,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[7]
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -562,7 +632,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{7}
+	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Change) GetProgress() *Progress {
@@ -640,7 +710,7 @@ type JobRow struct {
 
 func (x *JobRow) Reset() {
 	*x = JobRow{}
-	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[8]
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -652,7 +722,7 @@ func (x *JobRow) String() string {
 func (*JobRow) ProtoMessage() {}
 
 func (x *JobRow) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[8]
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -665,7 +735,7 @@ func (x *JobRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobRow.ProtoReflect.Descriptor instead.
 func (*JobRow) Descriptor() ([]byte, []int) {
-	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{8}
+	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *JobRow) GetJob() *Job {
@@ -721,7 +791,7 @@ type UsageRow struct {
 
 func (x *UsageRow) Reset() {
 	*x = UsageRow{}
-	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[9]
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -733,7 +803,7 @@ func (x *UsageRow) String() string {
 func (*UsageRow) ProtoMessage() {}
 
 func (x *UsageRow) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[9]
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -746,7 +816,7 @@ func (x *UsageRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageRow.ProtoReflect.Descriptor instead.
 func (*UsageRow) Descriptor() ([]byte, []int) {
-	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{9}
+	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *UsageRow) GetDay() uint32 {
@@ -773,7 +843,7 @@ type Teams struct {
 
 func (x *Teams) Reset() {
 	*x = Teams{}
-	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[10]
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +855,7 @@ func (x *Teams) String() string {
 func (*Teams) ProtoMessage() {}
 
 func (x *Teams) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[10]
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +868,7 @@ func (x *Teams) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Teams.ProtoReflect.Descriptor instead.
 func (*Teams) Descriptor() ([]byte, []int) {
-	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{10}
+	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Teams) GetTeams() []*v1.Team {
@@ -822,7 +892,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[11]
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -834,7 +904,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[11]
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -847,7 +917,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{11}
+	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Progress) GetNextTask() uint64 {
@@ -915,7 +985,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[12]
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -927,7 +997,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[12]
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -940,7 +1010,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{12}
+	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Row) GetId() uint64 {
@@ -1125,7 +1195,7 @@ type KeyRow struct {
 
 func (x *KeyRow) Reset() {
 	*x = KeyRow{}
-	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[13]
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1137,7 +1207,7 @@ func (x *KeyRow) String() string {
 func (*KeyRow) ProtoMessage() {}
 
 func (x *KeyRow) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[13]
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1150,7 +1220,7 @@ func (x *KeyRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRow.ProtoReflect.Descriptor instead.
 func (*KeyRow) Descriptor() ([]byte, []int) {
-	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{13}
+	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *KeyRow) GetId() uint64 {
@@ -1194,7 +1264,7 @@ type Finished struct {
 
 func (x *Finished) Reset() {
 	*x = Finished{}
-	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[14]
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1206,7 +1276,7 @@ func (x *Finished) String() string {
 func (*Finished) ProtoMessage() {}
 
 func (x *Finished) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[14]
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1219,7 +1289,7 @@ func (x *Finished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finished.ProtoReflect.Descriptor instead.
 func (*Finished) Descriptor() ([]byte, []int) {
-	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{14}
+	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Finished) GetAgeMicros() int64 {
@@ -1264,7 +1334,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[15]
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1276,7 +1346,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[15]
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1289,7 +1359,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{15}
+	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Head) GetFormat() uint32 {
@@ -1367,7 +1437,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[16]
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1379,7 +1449,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[16]
+	mi := &file_sublet_scheduler_v1_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1392,7 +1462,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{16}
+	return file_sublet_scheduler_v1_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *History) GetFirst() uint64 {
@@ -1447,12 +1517,18 @@ const file_sublet_scheduler_v1_store_proto_rawDesc = "" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x12\n" +
 	"\x04part\x18\x02 \x01(\rR\x04part\x12\x16\n" +
 	"\x06number\x18\x03 \x01(\rR\x06number\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"u\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\xa6\x01\n" +
 	"\n" +
 	"KeptOutput\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x1c\n" +
 	"\tcontainer\x18\x02 \x01(\tR\tcontainer\x125\n" +
-	"\x05parts\x18\x03 \x03(\v2\x1f.sublet.scheduler.v1.OutputPartR\x05parts\"b\n" +
+	"\x05parts\x18\x03 \x03(\v2\x1f.sublet.scheduler.v1.OutputPartR\x05parts\x12\x12\n" +
+	"\x04team\x18\x04 \x01(\tR\x04team\x12\x1b\n" +
+	"\tkept_with\x18\x05 \x01(\x04R\bkeptWith\"6\n" +
+	"\n" +
+	"OutputHeld\x12\x12\n" +
+	"\x04team\x18\x01 \x01(\tR\x04team\x12\x14\n" +
+	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"b\n" +
 	"\n" +
 	"OutputPart\x12\x16\n" +
 	"\x06stderr\x18\x01 \x01(\bR\x06stderr\x12\x12\n" +
@@ -1562,56 +1638,57 @@ func file_sublet_scheduler_v1_store_proto_rawDescGZIP() []byte {
 	return file_sublet_scheduler_v1_store_proto_rawDescData
 }
 
-var file_sublet_scheduler_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_sublet_scheduler_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_sublet_scheduler_v1_store_proto_goTypes = []any{
 	(*Frame)(nil),      // 0: sublet.scheduler.v1.Frame
 	(*StoredTask)(nil), // 1: sublet.scheduler.v1.StoredTask
 	(*Entry)(nil),      // 2: sublet.scheduler.v1.Entry
 	(*Piece)(nil),      // 3: sublet.scheduler.v1.Piece
 	(*KeptOutput)(nil), // 4: sublet.scheduler.v1.KeptOutput
-	(*OutputPart)(nil), // 5: sublet.scheduler.v1.OutputPart
-	(*Addition)(nil),   // 6: sublet.scheduler.v1.Addition
-	(*Change)(nil),     // 7: sublet.scheduler.v1.Change
-	(*JobRow)(nil),     // 8: sublet.scheduler.v1.JobRow
-	(*UsageRow)(nil),   // 9: sublet.scheduler.v1.UsageRow
-	(*Teams)(nil),      // 10: sublet.scheduler.v1.Teams
-	(*Progress)(nil),   // 11: sublet.scheduler.v1.Progress
-	(*Row)(nil),        // 12: sublet.scheduler.v1.Row
-	(*KeyRow)(nil),     // 13: sublet.scheduler.v1.KeyRow
-	(*Finished)(nil),   // 14: sublet.scheduler.v1.Finished
-	(*Head)(nil),       // 15: sublet.scheduler.v1.Head
-	(*History)(nil),    // 16: sublet.scheduler.v1.History
-	(*Task)(nil),       // 17: sublet.scheduler.v1.Task
-	(*v1.Spec)(nil),    // 18: sublet.v1.Spec
-	(*Job)(nil),        // 19: sublet.scheduler.v1.Job
-	(*Usage)(nil),      // 20: sublet.scheduler.v1.Usage
-	(*v1.Team)(nil),    // 21: sublet.v1.Team
-	(TaskState)(0),     // 22: sublet.scheduler.v1.TaskState
-	(*v1.End)(nil),     // 23: sublet.v1.End
+	(*OutputHeld)(nil), // 5: sublet.scheduler.v1.OutputHeld
+	(*OutputPart)(nil), // 6: sublet.scheduler.v1.OutputPart
+	(*Addition)(nil),   // 7: sublet.scheduler.v1.Addition
+	(*Change)(nil),     // 8: sublet.scheduler.v1.Change
+	(*JobRow)(nil),     // 9: sublet.scheduler.v1.JobRow
+	(*UsageRow)(nil),   // 10: sublet.scheduler.v1.UsageRow
+	(*Teams)(nil),      // 11: sublet.scheduler.v1.Teams
+	(*Progress)(nil),   // 12: sublet.scheduler.v1.Progress
+	(*Row)(nil),        // 13: sublet.scheduler.v1.Row
+	(*KeyRow)(nil),     // 14: sublet.scheduler.v1.KeyRow
+	(*Finished)(nil),   // 15: sublet.scheduler.v1.Finished
+	(*Head)(nil),       // 16: sublet.scheduler.v1.Head
+	(*History)(nil),    // 17: sublet.scheduler.v1.History
+	(*Task)(nil),       // 18: sublet.scheduler.v1.Task
+	(*v1.Spec)(nil),    // 19: sublet.v1.Spec
+	(*Job)(nil),        // 20: sublet.scheduler.v1.Job
+	(*Usage)(nil),      // 21: sublet.scheduler.v1.Usage
+	(*v1.Team)(nil),    // 22: sublet.v1.Team
+	(TaskState)(0),     // 23: sublet.scheduler.v1.TaskState
+	(*v1.End)(nil),     // 24: sublet.v1.End
 }
 var file_sublet_scheduler_v1_store_proto_depIdxs = []int32{
 	1,  // 0: sublet.scheduler.v1.Frame.tasks:type_name -> sublet.scheduler.v1.StoredTask
-	17, // 1: sublet.scheduler.v1.StoredTask.task:type_name -> sublet.scheduler.v1.Task
-	18, // 2: sublet.scheduler.v1.StoredTask.spec:type_name -> sublet.v1.Spec
-	6,  // 3: sublet.scheduler.v1.Entry.added:type_name -> sublet.scheduler.v1.Addition
-	7,  // 4: sublet.scheduler.v1.Entry.change:type_name -> sublet.scheduler.v1.Change
+	18, // 1: sublet.scheduler.v1.StoredTask.task:type_name -> sublet.scheduler.v1.Task
+	19, // 2: sublet.scheduler.v1.StoredTask.spec:type_name -> sublet.v1.Spec
+	7,  // 3: sublet.scheduler.v1.Entry.added:type_name -> sublet.scheduler.v1.Addition
+	8,  // 4: sublet.scheduler.v1.Entry.change:type_name -> sublet.scheduler.v1.Change
 	3,  // 5: sublet.scheduler.v1.Entry.pieces:type_name -> sublet.scheduler.v1.Piece
-	5,  // 6: sublet.scheduler.v1.KeptOutput.parts:type_name -> sublet.scheduler.v1.OutputPart
-	11, // 7: sublet.scheduler.v1.Change.progress:type_name -> sublet.scheduler.v1.Progress
-	13, // 8: sublet.scheduler.v1.Change.keys:type_name -> sublet.scheduler.v1.KeyRow
-	8,  // 9: sublet.scheduler.v1.Change.jobs:type_name -> sublet.scheduler.v1.JobRow
-	9,  // 10: sublet.scheduler.v1.Change.usage:type_name -> sublet.scheduler.v1.UsageRow
-	10, // 11: sublet.scheduler.v1.Change.teams:type_name -> sublet.scheduler.v1.Teams
+	6,  // 6: sublet.scheduler.v1.KeptOutput.parts:type_name -> sublet.scheduler.v1.OutputPart
+	12, // 7: sublet.scheduler.v1.Change.progress:type_name -> sublet.scheduler.v1.Progress
+	14, // 8: sublet.scheduler.v1.Change.keys:type_name -> sublet.scheduler.v1.KeyRow
+	9,  // 9: sublet.scheduler.v1.Change.jobs:type_name -> sublet.scheduler.v1.JobRow
+	10, // 10: sublet.scheduler.v1.Change.usage:type_name -> sublet.scheduler.v1.UsageRow
+	11, // 11: sublet.scheduler.v1.Change.teams:type_name -> sublet.scheduler.v1.Teams
 	4,  // 12: sublet.scheduler.v1.Change.outputs:type_name -> sublet.scheduler.v1.KeptOutput
-	19, // 13: sublet.scheduler.v1.JobRow.job:type_name -> sublet.scheduler.v1.Job
-	13, // 14: sublet.scheduler.v1.JobRow.key:type_name -> sublet.scheduler.v1.KeyRow
-	20, // 15: sublet.scheduler.v1.UsageRow.usage:type_name -> sublet.scheduler.v1.Usage
-	21, // 16: sublet.scheduler.v1.Teams.teams:type_name -> sublet.v1.Team
-	22, // 17: sublet.scheduler.v1.Row.state:type_name -> sublet.scheduler.v1.TaskState
-	23, // 18: sublet.scheduler.v1.Row.end:type_name -> sublet.v1.End
-	11, // 19: sublet.scheduler.v1.Head.progress:type_name -> sublet.scheduler.v1.Progress
-	16, // 20: sublet.scheduler.v1.Head.keyed:type_name -> sublet.scheduler.v1.History
-	16, // 21: sublet.scheduler.v1.Head.unkeyed:type_name -> sublet.scheduler.v1.History
+	20, // 13: sublet.scheduler.v1.JobRow.job:type_name -> sublet.scheduler.v1.Job
+	14, // 14: sublet.scheduler.v1.JobRow.key:type_name -> sublet.scheduler.v1.KeyRow
+	21, // 15: sublet.scheduler.v1.UsageRow.usage:type_name -> sublet.scheduler.v1.Usage
+	22, // 16: sublet.scheduler.v1.Teams.teams:type_name -> sublet.v1.Team
+	23, // 17: sublet.scheduler.v1.Row.state:type_name -> sublet.scheduler.v1.TaskState
+	24, // 18: sublet.scheduler.v1.Row.end:type_name -> sublet.v1.End
+	12, // 19: sublet.scheduler.v1.Head.progress:type_name -> sublet.scheduler.v1.Progress
+	17, // 20: sublet.scheduler.v1.Head.keyed:type_name -> sublet.scheduler.v1.History
+	17, // 21: sublet.scheduler.v1.Head.unkeyed:type_name -> sublet.scheduler.v1.History
 	22, // [22:22] is the sub-list for method output_type
 	22, // [22:22] is the sub-list for method input_type
 	22, // [22:22] is the sub-list for extension type_name
@@ -1632,7 +1709,7 @@ func file_sublet_scheduler_v1_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sublet_scheduler_v1_store_proto_rawDesc), len(file_sublet_scheduler_v1_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -129,7 +129,15 @@ var jobTales = map[string]func(t *tale, bad bool){
 			t.ends(t.plan("k", 2, 0, 1), record.Cancelled)
 		}
 	},
-	"cancel-kept": func(t *tale, bad bool) {
+	"cancel-kept/it took a second call": func(t *tale, bad bool) {
+		p := record.Plan{Key: "j", Count: 1, Bulk: true, Number: 1}
+		t.add(10, record.Event{Plan: &p})
+		t.add(11, record.Event{Cancel: &record.Cancel{Number: 1}})
+		t.view(12, p, record.Job{Queued: 1, ByCancel: true})
+		t.view(pick(bad, 20.0, 201), p, record.Job{Queued: 1})
+		t.view(205, p, record.Job{State: record.JobCancelled, Cancelled: 1})
+	},
+	"cancel-kept/a task ran on": func(t *tale, bad bool) {
 		p := t.plan("j", 1, 0)
 		t.add(11, record.Event{Cancel: &record.Cancel{Number: 1}})
 		t.view(12, p, record.Job{Running: 1, ByCancel: true})

@@ -61,11 +61,11 @@ func birthOf(pid int) (string, error) {
 	return string(fields[field]), nil
 }
 
-// isRunnable reports whether a thread is running, or waiting for a core. It does not read /proc/TID/stat, which waits
-// for the end of an execve. In a container that is throttled or paused, that may be never.
-func isRunnable(thread int) bool {
+// isRunnable reports whether a thread is running or waiting for a core, and whether it is a launcher's. It does not read
+// /proc/TID/stat, which waits for the end of an execve. In a container that is throttled or paused, that may be never.
+func isRunnable(thread int) (runnable, launcher bool) {
 	status, _ := os.ReadFile("/proc/" + strconv.Itoa(thread) + "/status") // One that is gone is not.
-	return bytes.Contains(status, []byte("\nState:\tR"))
+	return bytes.Contains(status, []byte("\nState:\tR")), bytes.HasPrefix(status, []byte("Name:\tsublet-keeper\n"))
 }
 
 // Signal sends a signal, unless the process is gone.

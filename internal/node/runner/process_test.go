@@ -12,7 +12,8 @@ import (
 func TestAThreadThatReadsItsOwnStateIsRunnable(t *testing.T) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	if self, none := isRunnable(unix.Gettid()), isRunnable(-1); !self || none {
+	self, _ := isRunnable(unix.Gettid())
+	if none, _ := isRunnable(-1); !self || none {
 		t.Errorf("this thread: %v; one that is not there: %v", self, none)
 	}
 }

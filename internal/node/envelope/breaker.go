@@ -27,14 +27,17 @@ func quota(l *Load) float64 {
 	}
 	// Luck in the readings grows with the root of the cores, and the drift of a load with the cores themselves.
 	needed := l.Spare + 0.4*l.Noise + l.Capacity/100
-	allowed := func(idle, ran, spare float64) float64 {
-		idle = max(idle, l.Capacity/100)
-		used := l.Capacity - idle
-		return ran + (spare-needed)/(1-Yielded(used/l.Capacity)+mostInterference*used/idle)
-	}
+	allowed := func(idle, ran, spare float64) float64 { return ran + (spare-needed)/l.toll(idle) }
 	// The last half second lowers it readily, and raises it only as far as luck can't explain.
 	least, most := allowed(l.Idle, l.ran, l.spareLately-l.Noise), allowed(l.Idle, l.ran, l.spareLately+l.Noise/5)
 	return min(max(allowed(l.Usual, l.ranUsually, l.spareUsually), least), most)
+}
+
+// toll returns the most spare cores that one more core of batch can take from services that leave so many idle.
+func (l *Load) toll(idle float64) float64 {
+	idle = max(idle, l.Capacity/100)
+	used := l.Capacity - idle
+	return 1 - Yielded(used/l.Capacity) + mostInterference*used/idle
 }
 
 // breaker watches for the services' bad spells, and ends them. Once it trips, batch is stopped until the services have
@@ -96,7 +99,7 @@ func (b *breaker) follow(since, now mono.Time, l *Load) {
 func (b *breaker) step(now mono.Time, l *Load) {
 	since := now.Add(-duration(l.Span))
 	b.follow(since, now, l)
-	running := l.Batch >= l.Capacity/1000
+	running := l.Batch >= l.Capacity/1000 || l.Limit > 0 && l.Batch > l.Limit/2
 	if b.crowded = running && l.spareLately < l.Spare; !running {
 		return
 	}

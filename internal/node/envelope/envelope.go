@@ -68,7 +68,11 @@ func (e *Envelope) Look(s *host.Sample, containers []host.Container) {
 	}
 	e.Loan.read(containers, toleranceOf(s, e.Reserve), max(0, e.Idle-s.BatchMemory-unseen))
 	e.Starts = e.starts()
-	e.Offer = grant.Resources{CPU: milli(e.offers.most), Memory: max(0, e.Idle-max(e.Reserve, e.grown(lookAhead)))}
+	cores := e.offers.most
+	if e.breaker.spell.open(s.At) { // What victims take from the services passes for idle.
+		cores = min(cores, max(e.offers.offered, e.breaker.clearing()))
+	}
+	e.Offer = grant.Resources{CPU: milli(cores), Memory: max(0, e.Idle-max(e.Reserve, e.grown(lookAhead)))}
 }
 
 // Urgent reports whether a service is about to run out of memory, or is waiting to start.
@@ -90,7 +94,8 @@ func (e *Envelope) Clamp(s *host.Sample, containers []host.Container, o *Orders)
 	victims, l := r.victims(), &o.Limits
 
 	// A service that was let go sooner would start behind what the victims had queued.
-	behind := victims.killed > 0 || e.last.Clearing && (victims.count > 0 || e.breaker.debt > 0)
+	queued := e.breaker.debt > 0 || e.breaker.open(s.At) && e.Load.Idle < e.Load.Spare/2 // After a restart, only this tells.
+	behind := victims.killed > 0 || e.Load.Span == 0 && s.BatchCPU > 0 || e.last.Clearing && (victims.count > 0 || queued)
 	l.Clearing = e.holding && (e.fittedAt != s.At || e.Loan.exceeded() || r.putOff || behind)
 	e.breaker.shut = e.breaker.shut || l.Clearing
 	l.Hurry = victims.count > 0 && (hurry || l.Clearing)

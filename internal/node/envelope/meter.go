@@ -51,6 +51,7 @@ type meter struct {
 	coreNoise float64 // The Noise of one core of requests.
 	shown     float64 // The same, with the steps of a full machine counted too.
 	undone    float64 // The share of changes that reverse the one before: two thirds for luck alone, and a half for drift.
+	learnt    float64 // From so many steps.
 }
 
 // steps is a second's readings, newest first.
@@ -103,18 +104,22 @@ func (m *meter) learnNoise(l *Load) {
 	cores := math.Sqrt(max(l.Used, 1))
 	most := 3*m.coreNoise*cores + l.Capacity/500
 	change := func(i int) float64 { return min(max(m.spare[i]-m.spare[i+1], -most), most) }
+	stirred := math.Abs(m.ran[0]-m.ran[1]) + math.Abs(m.ran[1]-m.ran[2])
 	switch size := 0.9 * math.Abs(change(0)) / cores; {
 	case m.readings <= 2:
-		m.coreNoise, m.shown, m.undone = usualNoise, 0, 2.0/3
-	case math.Abs(m.ran[0]-m.ran[1])+math.Abs(m.ran[1]-m.ran[2]) > most/3:
+		m.coreNoise, m.shown, m.undone, m.learnt = usualNoise, 0, 2.0/3, memory/2
+	case stirred > most/3:
 	case slices.Min(m.spare[2:min(m.readings, len(m.spare))]) < l.Noise/10 || l.spareUsually < l.Noise/2:
 		m.shown += (size - m.shown) / memory
 		m.coreNoise = max(m.coreNoise, m.shown)
 	default:
 		m.shown += (size - m.shown) / memory
 		m.coreNoise += (size - m.coreNoise) / memory
-		if m.undone -= m.undone / (4 * memory); change(0)*change(1) < 0 {
-			m.undone += 1.0 / (4 * memory)
+		if stirred < most/30 { // A quota that follows the load reverses its changes too.
+			m.learnt = min(m.learnt+1, 4*memory)
+			if m.undone -= m.undone / m.learnt; change(0)*change(1) < 0 {
+				m.undone += 1 / m.learnt
+			}
 		}
 	}
 	l.Noise = m.coreNoise * cores
@@ -140,4 +145,7 @@ func (m *meter) smooth(l *Load) {
 	l.spareUsually += weight * (m.spare[0] - l.spareUsually)
 	l.Idle, l.ran = m.idle.mean(min(half, l.steady)), m.ran.mean(half)
 	l.spare, l.spareLately, l.spareNow = m.spare.mean(second), m.spare.mean(half), m.spare[0]
+	if l.spareLately+(l.ran-l.ranUsually)*l.toll(l.Idle) < l.spareUsually-1.6*l.Noise { // The load has risen.
+		l.Usual, l.ranUsually, l.spareUsually = l.Idle, l.ran, l.spareLately+l.Noise/2
+	}
 }

@@ -118,22 +118,25 @@ func (r *race) left(seconds float64) (sum float64) {
 func (r *race) setPrice(t *tolerance) {
 	// Most victims are gone soon, so the contention is taken in spans of time, each weighted by the pages that it frees.
 	ends := [...]float64{0, 0.025, 0.1, 0.4, 1.6}
-	var freed [len(ends)]float64 // By each, in core-seconds at the lowest price.
+	var spans [len(ends) - 1]struct{ freed, lasting float64 } // In core-seconds at the lowest price, and those times their length.
+	var all float64
 	for i := range r.holdings {
 		small, cost := smallPrice*r.holdings[i].small, r.holdings[i].costAt(smallPrice)
-		for n := 1; n < len(ends); n++ {
-			freed[n] += small * ends[n] / max(ends[n], cost)
+		for n := 0; n < len(spans) && cost > ends[n]; n++ {
+			length := min(cost, ends[n+1]) - ends[n]
+			freed := small * length / cost
+			spans[n].freed, spans[n].lasting, all = spans[n].freed+freed, spans[n].lasting+freed*length, all+freed
 		}
 	}
 	r.price = smallPrice
-	all := freed[len(ends)-1]
-	for n := 1; n < len(ends) && all > 0; n++ {
-		part := freed[n] - freed[n-1]
-		x := (min(max(part/(ends[n]-ends[n-1]), 1), contendedAt) - 1) / (contendedAt - 1)
-		r.price += (contendedPrice - smallPrice) * x * x * part / all
+	for _, span := range spans {
+		if span.freed > 0 {
+			x := (min(max(span.freed*span.freed/span.lasting, 1), contendedAt) - 1) / (contendedAt - 1)
+			r.price += (contendedPrice - smallPrice) * x * x * span.freed / all
+		}
 	}
 	// A small machine is full of victims sooner.
-	r.price = max(r.price, contendedPrice*min(1, freed[1]/ends[1]/t.capacity))
+	r.price = max(r.price, contendedPrice*min(1, spans[0].freed/ends[1]/t.capacity))
 }
 
 // shelter sets aside the costliest containers whose requests fit the unrequested memory, until the rest cost no more than enough.

@@ -49,9 +49,7 @@ func (r *reclaim) run() (hurry bool) {
 
 // choose makes the kills that could wait, as far as they fit one round. The planner's come first.
 func (r *reclaim) choose(inSpell bool) {
-	if r.grown(RoundEvery) > r.Free { // A race is near, and its budget leaves out the sheltered.
-		r.orders.Evict = slices.DeleteFunc(r.orders.Evict, func(e Eviction) bool { return slices.Contains(r.Loan.sheltered, e.ID) })
-	}
+	r.spareSheltered(0)
 	const perIdleCore = 0.8 // Of the planner's victims at once.
 	r.ration(0, r.Loan.Budget, perIdleCore*r.breaker.idle)
 	planned, fresh := len(r.orders.Evict), !inSpell && r.Load.Span > 0
@@ -62,7 +60,9 @@ func (r *reclaim) choose(inSpell bool) {
 	}
 	// The loan's bounds are for the next race. To restore them in this one would only add to its cost.
 	if !r.racing() && !r.last.Hurry && r.breaker.debt == 0 {
+		before := len(r.orders.Evict)
 		r.forLoan()
+		r.spareSheltered(before)
 	}
 	r.ration(planned, perRound*r.Loan.Budget*r.left().Seconds()/recovery.Seconds(), math.Inf(1))
 	if chosen := len(r.orders.Evict); fresh && chosen > 0 {
@@ -78,6 +78,14 @@ func (r *reclaim) choose(inSpell bool) {
 	}
 }
 
+// spareSheltered drops the evictions of sheltered containers from the given place on, if a race is near. Its budget leaves them out.
+func (r *reclaim) spareSheltered(from int) {
+	if e := r.orders.Evict; len(e) > from && r.grown(RoundEvery) > r.Free {
+		sheltered := r.race().sheltered
+		r.orders.Evict = e[:from+len(slices.DeleteFunc(e[from:], func(e Eviction) bool { return slices.Contains(sheltered, e.ID) }))]
+	}
+}
+
 // forStart makes room for a service whose start is held, and reports whether memory needs its victims hurried.
 func (r *reclaim) forStart(inSpell bool) (hurry bool) {
 	r.forStarvation(0)
@@ -85,6 +93,8 @@ func (r *reclaim) forStart(inSpell bool) (hurry bool) {
 	forced := len(r.orders.Evict)
 	if !r.last.Hurry { // Each later victim would make the wait longer.
 		r.forDeadlines()
+		r.forLease()
+		r.forNotices()
 	}
 	r.forLoan()
 	hurry = r.forMemory(0)
@@ -173,7 +183,7 @@ func (r *reclaim) staying(size Size) grant.Resources { return Total(r.containers
 type victims struct {
 	round
 	killed  float64       // Those that did not exit by themselves.
-	fresh   bool          // Some were chosen in this look.
+	fresh   bool          // Some were chosen in this look, or just before it by the keeper.
 	oldest  time.Duration // How long one has been dying.
 	slowest time.Duration // What they need at the highest weight.
 }
@@ -188,11 +198,11 @@ func (r *reclaim) victims() (v victims) {
 		if k.Phase < host.Dying || k.End.Reason.Kill() {
 			v.killed++
 		}
+		var dying time.Duration
 		if k.Phase == host.Dying {
-			v.oldest = max(v.oldest, r.now.Sub(k.Since))
-		} else {
-			v.fresh = true
+			dying = r.now.Sub(k.Since)
 		}
+		v.oldest, v.fresh = max(v.oldest, dying), v.fresh || dying == 0 || dying < killLatency && k.End.Reason.Kill()
 	}
 	v.slowest = duration(max(v.longest, v.cost/r.Loan.victimCores()))
 	return v

@@ -24,24 +24,34 @@ func (r *reclaim) forStarvation(ahead time.Duration) {
 }
 
 // forDeadlines kills, the most pressing first, until whatever could have to go for CPU can go a round at a time.
-// A round is taken to be half of what the services bear at their present load, since that may rise.
 func (r *reclaim) forDeadlines() {
-	each := perRound * max(r.Loan.Budget, r.bearable()/2)
+	each := perRound * r.Loan.Budget
 	if r.Loan.Cost <= each {
 		return
 	}
+	// A container that still runs may never fall due. It counts for less, while the services could bear much more.
+	moving, discount := r.Load.ranUsually > Allocated(r.containers).CPU.Cores()/5, min(1, 2*r.Loan.Budget/r.bearable())
 	dueIn := func(rounds int) Size {
 		ahead := time.Duration(rounds) * RoundEvery
 		overdrawn := r.now.Sub(r.borneAt)+ahead >= mostOverdrawn
-		return r.Loan.cost().If(func(k *host.Container) bool { return overdrawn || r.starving(k, ahead) })
+		return func(k *host.Container) grant.Resources {
+			switch {
+			case !overdrawn && !r.starving(k, ahead):
+				return grant.Resources{}
+			case moving && !k.Paused && k.Denied <= mostDenied:
+				return r.Loan.cost()(k).Scale(discount)
+			}
+			return r.Loan.cost()(k)
+		}
 	}
 	var excess grant.Resources
 	for n := 2; n <= mostRounds+2; n++ { // One round may pass in waiting for a spell to end.
 		excess.CPU = max(excess.CPU, r.staying(dueIn(n)).CPU-milli(float64(n-1)*each))
 	}
-	room := r.staying(r.Loan.cost()).Sub(excess)
+	all := dueIn(mostRounds + 2)
+	room := r.staying(all).Sub(excess)
 	for n := 0; n <= mostRounds+2 && excess.CPU > 0; n++ {
-		r.kill(dueIn(n), r.staying(r.Loan.cost()).Sub(room), container.ReclaimedCPU, func() string {
+		r.kill(dueIn(n), r.staying(all).Sub(room), container.ReclaimedCPU, func() string {
 			return r.cpuReadings("batch had long been short of CPU, and held more small pages than could be freed at once")
 		})
 	}
@@ -53,7 +63,7 @@ func (r *reclaim) forOverdraft(after time.Duration) {
 		return
 	}
 	most := milli(3 * r.Load.surelyIdle())
-	if max(Allocated(r.containers).CPU, milli(r.offers.offered)) <= most {
+	if max(Allocated(r.containers).CPU, milli(r.offers.offered)) <= most && r.breaker.debt == 0 {
 		r.borneAt = r.now
 	}
 	if r.now.Sub(r.borneAt) >= after {

@@ -26,7 +26,7 @@ func (r *reclaim) forMemory(ahead time.Duration) (hurry bool) {
 		return fmt.Sprintf("services held %v and grew %v/s; a reserve of %v left %v, and batch held %v",
 			r.Used, grant.Bytes(r.Growth), r.Reserve, max(0, r.Idle-r.Reserve), all)
 	}
-	loan := r.spare(float64(max(0, r.Free))/max(1, r.Growth) + r.Loan.stall - killLatency.Seconds())
+	loan := r.race()
 	soon := max(lookAhead, r.raceAhead())
 	if racing {
 		r.forPages(loan, r.Idle-r.grown(soon)-r.Reserve/4, readings)
@@ -83,9 +83,15 @@ func (r *reclaim) stuck(k *host.Container) bool {
 // bounded leaves out what an upgrade inherits. That is no more of a risk than it was, and keeps new work from growing.
 func bounded(k *host.Container) bool { return !k.Inherited }
 
-// cost sizes a container by its teardown, with a core for each core-second.
+// cost sizes a container by its teardown, rounded up, with a core for each core-second.
 func (n *Loan) cost() Size {
-	return Size(func(k *host.Container) grant.Resources { return grant.Resources{CPU: max(1, milli(n.Teardown(k)))} }).If(bounded)
+	return Size(func(k *host.Container) grant.Resources { return grant.Resources{CPU: milli(n.Teardown(k)) + 1} }).If(bounded)
+}
+
+// race returns the loan with the shelter of a race at the present growth. A stall that is a little too long costs less
+// than the teardown of the sheltered.
+func (r *reclaim) race() *Loan {
+	return r.spare(float64(max(0, r.Free))/max(1, r.Growth) + 1.5*r.Loan.stall - killLatency.Seconds())
 }
 
 // spare returns the loan with the shelter of a race whose victims have so many seconds. The Loan's own counts on the

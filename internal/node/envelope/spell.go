@@ -13,7 +13,7 @@ type spell struct{ began, last mono.Time }
 
 // mark notes that a service may have been hurt at any time from since until now.
 func (p *spell) mark(since, now mono.Time) {
-	if !p.open(since) {
+	if !p.open(now) || since.Sub(p.began) >= Restore { // Then some marks were mistaken, or it is too late anyway.
 		p.began = since
 	}
 	p.began, p.last = min(p.began, since), now
@@ -93,7 +93,7 @@ func (r *reclaim) settle() bool {
 		r.orders.Evict = r.orders.Evict[:before]
 	case r.harm(r.victims().round, b.debt, clearing) > left+host.Step:
 		r.orders.Evict = r.orders.Evict[:certain]
-		r.ration(before, clearing*(left-host.Step).Seconds()+r.Loan.queued(clearing)-b.debt, math.Inf(1))
+		r.ration(before, perRound*(clearing*(left-host.Step).Seconds()+r.Loan.queued(clearing))-b.debt, math.Inf(1))
 	}
 	settled := len(r.orders.Evict) > before
 	b.shut = b.shut || settled

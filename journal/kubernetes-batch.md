@@ -96,3 +96,16 @@ a pool's submitters need not be users of that Kubernetes cluster, and would get 
 **Downloads** ran in the agent, at its weight. containerd's transfer service would move them to the daemon, but Debian 12's
 containerd has none. Batch's own cgroup would charge the downloader to a small container's memory. So the agent runs itself
 again, in a cgroup beside batch's at idle priority.
+
+## The large Job under the envelope
+
+The same Job, once each on a quiet 8-core virtual machine, with simulated nodes. It fails its 83 pods a second.
+
+| Commit | Pods' memory | Pods a second | Evicted | Started twice |
+| --- | --- | --- | --- | --- |
+| a2de742 | Small pages | 21 | 7,202 | 0 |
+| 508bda5 | Small pages | 29 | 557 | 0 |
+| 2da2f61 | Huge pages, as a trial only | 76; about 105 between the two faults | 1,391 | 0 |
+
+The node's rule is the bound, and not the adapter. A node runs 2.2 of these pods at once, and `replay`, whose control plane costs nothing, finishes 0.27 a
+node-second. The test is unchanged.

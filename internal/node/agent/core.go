@@ -77,7 +77,7 @@ func New(cfg Config, h host.Host, policy planner.Maker, out Out) *Core {
 		doomed: map[container.ID]doom{},
 		peer:   peer{patience: link.Silence, reported: map[container.ID]struct{}{}},
 	}
-	c.decision.Usage.Reserve.Memory = armed.Reserve
+	c.decision.Usage.Reserve.Memory, c.decision.Inherited = armed.Reserve, armed
 	c.count(h.Containers())
 	c.amount = c.allocated
 	return c

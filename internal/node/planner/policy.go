@@ -24,6 +24,8 @@ type Maker func(history []byte) Policy
 // Decision is what a Policy wants now.
 type Decision struct {
 	envelope.Orders
-	Outlook grant.Outlook
-	Usage   link.Usage // The agent fills in Limit.
+	// Inherited is the last agent's Watch, in the first decision only. A race for memory may be under way.
+	Inherited host.Watch
+	Outlook   grant.Outlook
+	Usage     link.Usage // The agent fills in Limit.
 }

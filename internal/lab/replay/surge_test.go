@@ -54,6 +54,15 @@ func TestSurgesInWhichTwoCausesMetNowPass(t *testing.T) {
 	}
 }
 
+// Each new agent adds victims for the growth, and the requests must still come to fit.
+func TestAgentsThatRestartAgainAndAgainLetTheirVictimsFinish(t *testing.T) {
+	trial := DrawSurge(280949).Hostile()
+	trial.Seed, trial.Scenario = 280949003, strings.Replace(trial.Scenario, "seed: 280949", "seed: 280949003", 1)
+	if _, err := trial.Run(t.Context(), Options{}); err != nil {
+		t.Error(err)
+	}
+}
+
 // Agent and keeper hand the node back and forth, and neither may lose the race for memory in doing so.
 func TestAStutteringAgentLosesNoRace(t *testing.T) {
 	var text strings.Builder

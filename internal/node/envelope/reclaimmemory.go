@@ -31,10 +31,10 @@ func (r *reclaim) forMemory(ahead time.Duration) (hurry bool) {
 	if racing {
 		r.forPages(loan, r.Idle-r.grown(soon)-r.Reserve/4, readings)
 	}
-	// Under steady growth one victim overlaps the next, and the requests never fit. Then room is made up to the deadline.
+	// Under steady growth one victim overlaps the next, and the requests never fit. Then room is made until all are gone.
 	left := recovery - r.now.Sub(r.fittedAt)
-	if left < Restore/2 {
-		ahead = max(ahead, left+lookAhead)
+	if left < Restore/2 && r.staying(Request).Memory > r.Idle-r.grown(r.victims().slowest+lookAhead) {
+		ahead = max(ahead, max(left, duration(r.Loan.longest))+soon+lookAhead)
 	}
 	r.forRequests(loan, r.Idle-r.grown(max(ahead, soon)), left, readings)
 	return racing || !fits && r.victims().slowest+Restore/2 > left

@@ -44,7 +44,7 @@ The last large class was an agent's restart on a full machine. The new agent ass
 killed four budgets at once after 5 s. It now drains them first, and the time for that came out of the minute.
 
 What remains is two causes that meet. One spell ends only after a calm second, so a 100 ms blip as the load jumps, a gap of 0.8 s and a round that is
-within the budget add up to 2.1 s. On a node of 4 cores with no probe, a second of crowding may run into a held start.
+within the budget add up to 2.1 s. On a node of 4 cores with no probe, a second of crowding may run into a held start. [spell-clock.md](spell-clock.md) takes that up.
 
 ## What each part gains by itself
 

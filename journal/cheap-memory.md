@@ -68,7 +68,17 @@ Touching and freeing a huge page just before each collapse gained nothing more.
 | Small | 20 | 19 | 1 (1.1 s) | 0 | 2 |
 | Huge | 10 | 8 | 1 (1.5 s) | 1 (0.7 s) | 3 |
 
-Tasks that refuse huge pages are lent at most about 1.4 GiB. The service then takes pages that the host has to back, and that alone can make a spell of seconds, so those runs show little.
+Tasks that refuse huge pages are lent at most about 1.4 GiB. The service then takes pages that the host has to back, and that alone can make a spell of seconds.
+So the benchmark now holds that much memory outside the node until the surge, and gives such batch tasks of 256 MiB. With a service of small pages:
+
+| Batch | Commit | GiB lent | Runs | No spell over 500 ms | The others, and the most cores stolen in a second of the run |
+| --- | --- | --- | --- | --- | --- |
+| Turns huge | e6dc03f | 15.6 | 20 | 20, with no spell at all | |
+| The same, in a rollout through the hook, held for 0.2 to 0.3 s | e6dc03f | 15.6 | 5 | 4 | 1.6 s (0.51) |
+| The same, with the agent frozen | e6dc03f | 15.6 | 3 | 3 | |
+| Refuses huge pages | 30eac70 | 1.0 to 1.2 | 20 | 16 | 1.4 s (0.18), 0.8 s (0.08), 1.3 s (0.55), 1.1 s (0.43) |
+
+The last row's spells were not traced. They are about what the budget allows, which is 1.7 s.
 
 ## What real programs lose
 
@@ -132,3 +142,5 @@ Cache that was hot long ago stays on the active list until the kernel needs to r
 
 PostgreSQL with 3 GiB in the page cache, on 7 cores and 12 GiB beside sorts of 4.4 GiB (`sublet bench-programs --services postgres --batch big-sort`), had a p99 of 3.6 ms, and 4.9 in the step.
 Alone it had 4.0 and 5.1, and under 842e5b7 14 and 63. But no sort finished: where services request all memory, the envelope stopped each at 3.5 GiB, though it was all huge.
+
+Under the growth rule of bdcbe78, three sorts finished and none was killed. The p99 was 3.4 and 7.2 ms, against 2.8 and 4.2 alone, with no spell.

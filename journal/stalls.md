@@ -44,3 +44,12 @@ container can also hold up a file system's journal, and with it a service's comm
 
 `BenchmarkFootprint`, with 100 sleeping containers and ten services. On these virtual machines a wake-up with cold caches costs more than the work that it does, and
 Go's monitor thread woke about ten times in each step. Periodic work now falls due at the same instants, the monitor's sleeps may run 2 ms over, and a container that has not run is not read again.
+
+| Agent and keeper | Share of a core | Wake-ups a second | MiB |
+| --- | --- | --- | --- |
+| One machine: 84a2b3c, then with the first two changes | 4.3%, 3.1% | 490, 220 | 58, 65 |
+| Another, twice each in turn: 842e5b7 | 2.3 to 2.4% | 280 | 47 |
+| b9f9e8a | 2.8 to 2.9% | 200 | 62 to 64 |
+
+Both goals, 2% and 60 MiB, are missed. One build took from 2.6 to 4.0% as the host's load changed. A third of the time is the step itself, nearly all of it reading
+files; the rest is spread thinly. Collecting between forks still takes 3 to 5 MiB more than Go's own pace.

@@ -261,7 +261,7 @@ func (t *task) readCPU() (cpu time.Duration, running bool) {
 // runnable counts a group's threads that are running, or waiting for a core.
 func runnable(g cgroup.Group) (n int) {
 	threads, _ := g.Threads() // A group that is gone has none.
-	launching := false // Its threads outlive its error file, until the exec has ended them.
+	launching := false        // Its threads outlive its error file, until the exec has ended them.
 	for _, id := range threads[:min(len(threads), mostThreads)] {
 		runs, launcher := isRunnable(id)
 		if launching = launching || launcher; runs {

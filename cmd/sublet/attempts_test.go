@@ -27,7 +27,7 @@ func TestARunThatIsKilledLeavesOnlyItsLastOutput(t *testing.T) {
 					_, _ = out.Write([]byte{text[i]})
 				}
 			}
-			if err := out.Flush(); (err != nil) != mixed || to.Close() != nil {
+			if err := out.Flush(); to.Close() != nil || (err != nil) != mixed {
 				t.Errorf("%s into %s: %v", c.attempts, to.Name(), err)
 			}
 		}

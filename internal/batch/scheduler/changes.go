@@ -98,8 +98,8 @@ func (c *Core) restore(t *task, from *Task) {
 			c.placer.Add(&t.ticket, t, t.shape)
 		}
 	}
-	if t.cancelling = from.Cancelling; t.cancelling {
-		c.cancelling[t.id] = t
+	if from.Cancelling {
+		c.markCancelling(t)
 	}
 	if from.Last != "" || from.Kills > 0 || from.Retries > 0 {
 		t.try()

@@ -178,3 +178,24 @@ func TestEachReasonForWaitingIsNamed(t *testing.T) {
 	}
 	wantWhy(first, pb.WaitReason_WAIT_REASON_BACKING_OFF, "another 10s. The last one said: it wanted more memory")
 }
+
+func TestACancelledJobShowsNoTaskAsQueuedUnderALeaderWithNoSession(t *testing.T) {
+	w := newWorld(t, 2)
+	job := w.submitJob(&pb.Job{Tasks: 3})
+	w.settle()
+	w.crash()
+	w.CancelJob(w.now, job)
+	for range 2 {
+		if got := w.Job(job); got.GetQueued() != 0 || got.GetRunning() != 3 {
+			t.Errorf("while its tasks are being stopped, it is %v", got)
+		}
+		w.save()
+		w.crash()
+	}
+	for w.settle(); len(w.running()) > 0; w.settle() {
+		w.end(w.running()[0], container.Stopped, 137)
+	}
+	if got := w.storedJob(job); got.GetCancelled() != 3 || got.GetQueued() != 0 || got.GetRunning() != 0 {
+		t.Errorf("in the end, it is %v", got)
+	}
+}

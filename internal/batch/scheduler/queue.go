@@ -87,7 +87,7 @@ func (c *Core) Cancel(now mono.Time, id TaskID) {
 	case t.state == Queued && (c.session != nil || t.fresh || t.job.held):
 		c.finish(now, t, Cancelled)
 	default:
-		t.cancelling, c.cancelling[id] = true, t
+		c.markCancelling(t)
 		c.note(t)
 		if t.tries != nil && t.Container != "" {
 			c.stops = append(c.stops, t.Container)
@@ -113,9 +113,18 @@ func (c *Core) admit(t *task) {
 func (c *Core) move(t *task, to State) {
 	c.counts.ByState[t.state]--
 	c.counts.ByState[to]++
-	t.job.running += uint32(oneIf(to != Queued) - oneIf(t.state != Queued))
+	t.job.running -= t.underway()
 	t.state = to
+	t.job.running += t.underway()
 }
+
+func (c *Core) markCancelling(t *task) {
+	t.job.running += 1 - t.underway()
+	t.cancelling, c.cancelling[t.id] = true, t
+}
+
+// underway is 1 for a task that its job counts as running. One that is being cancelled may still run, and waits for no room.
+func (t *task) underway() uint32 { return uint32(oneIf(t.state != Queued || t.cancelling)) }
 
 func (c *Core) markStarted(t *task) {
 	if !t.started {
@@ -140,7 +149,7 @@ func (c *Core) remove(t *task) {
 	c.leaveLine(t)
 	c.dropSpec(t)
 	c.charge(t, false)
-	t.job.running -= uint32(oneIf(t.state != Queued))
+	t.job.running -= t.underway()
 	if t.tries == nil || !t.started {
 		c.counts.Unstarted--
 	}

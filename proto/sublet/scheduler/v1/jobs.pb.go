@@ -171,7 +171,7 @@ type Job struct {
 	Owner string   `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`
 	Team  string   `protobuf:"bytes,4,opt,name=team,proto3" json:"team,omitempty"`
 	State JobState `protobuf:"varint,5,opt,name=state,proto3,enum=sublet.scheduler.v1.JobState" json:"state,omitempty"`
-	// How many tasks it has, and how many are in each state. A task that is starting counts as running.
+	// How many tasks it has, and how many are in each state. A task that is starting or being cancelled counts as running.
 	Tasks     uint32 `protobuf:"varint,6,opt,name=tasks,proto3" json:"tasks,omitempty"`
 	Queued    uint32 `protobuf:"varint,7,opt,name=queued,proto3" json:"queued,omitempty"`
 	Running   uint32 `protobuf:"varint,8,opt,name=running,proto3" json:"running,omitempty"`

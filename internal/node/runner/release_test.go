@@ -48,10 +48,27 @@ func TestThePlanAndRecordOfTheSecondReleaseOpenWhole(t *testing.T) {
 	}
 	wantRecord := record{
 		Version: 1, ID: "q-7", Request: grant.Resources{CPU: 500, Memory: 768 * grant.MiB}, Started: 81234000000, PID: 4711, Birth: "8123",
-		Began: 81250000000, Outputs: map[string]string{"/tmp/out": "tmp/out"}, Bounded: true, OwnNetwork: true, CheckpointKey: "q-1", Checkpoint: "/tmp/saved",
+		Scratch: inode{2049, 77},
+		Began:   81250000000, Outputs: map[string]string{"/tmp/out": "tmp/out"}, Bounded: true, OwnNetwork: true, CheckpointKey: "q-1", Checkpoint: "/tmp/saved",
 		End: &container.End{Reason: container.Exited, Usage: container.Usage{Started: 1799240000000, Ended: 1799240002000, CPU: time.Second, Memory: 1 << 30}},
 	}
 	if r, err := readRecord("testdata/0.2.0/record"); err != nil || !reflect.DeepEqual(r, wantRecord) {
 		t.Errorf("got %+v, %v", r, err)
+	}
+}
+
+func TestALogOfTheSecondReleaseOpensWhole(t *testing.T) {
+	saved := folder(t.TempDir())
+	if err := os.CopyFS(string(saved), os.DirFS("testdata/0.2.0")); err != nil {
+		t.Fatal(err)
+	}
+	logs := &logStore{dir: saved.path("logs")}
+	if chunk, err := logs.read("q-7", container.Output{Stderr: true}, 0); string(chunk.Data) != "e\n" || !chunk.Done || err != nil {
+		t.Errorf("got %+v, %v", chunk, err)
+	}
+	transit, reached, err := openTransit(saved.path(outputFile + transitExt))
+	pending, unread := transit.pending()
+	if err := cmp.Or(err, unread, transit.Close()); err != nil || reached != 4 || string(pending) != "more" {
+		t.Errorf("got %q at %d, %v", pending, reached, err)
 	}
 }

@@ -54,17 +54,18 @@ would stop it streaming into a pipe, and failing the command would fail every sc
 ## A disk that is emptied or put back under a container
 
 The audit's suite `jobs` (seed 8110) found tasks that succeeded with half of their output. The exit code is in the run folder, which is memory,
-and outlived the disk. No one check covers every way to lose a disk, so there are four:
+and outlived the disk. No one check covers every way to lose a disk, so there are five:
 
 | Check | What only it catches |
 | --- | --- |
 | The record has the inode of the scratch folder | A copy, even one made file by file as the container exited. A live container is killed at once |
 | The waiter makes a file in scratch space at the exit | A snapshot, which keeps inodes, when the container wrote its files and exited while no agent ran |
+| An agent stamps scratch space and the run folder, when it adopts a container and once a minute | A snapshot that is put back in place while the container runs |
 | The run folder has the length of each stream | A snapshot that lacks the end of the log |
 | A finished log has a manifest of sizes | A disk that is put back after the end was reported, and before the scheduler has copied the output |
 
 A mount's id would show a swapped disk too, but an agent in a mount namespace of its own gets new ids at each start. A container of 842e5b7 has none of these
-marks, so only an empty disk shows for it.
+marks, so only an empty disk shows for it. One case stays unseen: a snapshot that is newer than the last stamp and the last output, put back in place while the container still runs.
 
 An agent that was killed between its read of a FIFO and its write to the log also lost those bytes unnoticed. Splicing straight to the log would hold the
 pipe's lock while the disk stalls, and the container could then not be killed. So output is spliced into the run folder first. Neither that nor the marks were timed.

@@ -82,22 +82,44 @@ func TestNoContainerSucceedsOnADiskThatHasLostItsResults(t *testing.T) {
 			c.launch()
 			c.halves("live", "echo second")
 			c.halves("exited", "echo second >>result")
+			c.halves("quiet", "echo second >>result")
 			c.stop(syscall.SIGKILL)
 			putBack := note(c.StateDir)
 			c.launch()
 			c.Signal("rest")
 			c.hear("live", "second")
 			c.stop(syscall.SIGKILL)
-			c.Signal("exited")
-			linuxtest.Eventually(t, "one has exited", func() bool { return !c.running("exited") })
+			c.exitWithNoAgent("exited")
 			putBack()
 			c.launch()
 			c.expectEnd("exited", container.NodeFault, 137)
 			c.expectEnd("live", container.NodeFault, 137)
+			c.Signal("quiet")
+			c.expectEnd("quiet", container.NodeFault, 137)
 			c.script("next", "", "true")
 			c.expectEnd("next", container.Exited, 0)
 		})
 	}
+}
+
+func TestAnExitIsNoSuccessOnASnapshotFromBeforeItThatNoAgentHasSeen(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	c.launch()
+	c.halves("exited", "echo second >>result")
+	c.stop(syscall.SIGKILL)
+	putBack := diskFaults["snapshot"](c.StateDir)
+	c.Signal("rest")
+	c.exitWithNoAgent("exited")
+	putBack()
+	c.launch()
+	c.expectEnd("exited", container.NodeFault, 137)
+}
+
+func (c *cluster) exitWithNoAgent(id container.ID) {
+	c.Signal(string(id))
+	code := sure(filepath.Glob(filepath.Join(c.RunDir, "*/containers", string(id), "exit")))[0]
+	linuxtest.Eventually(c.t, "it has exited", func() bool { return len(sure(os.ReadFile(code))) > 0 })
 }
 
 func TestWhatADiskHasKeptOfAnEndedContainerDoesNotPassForAllItsOutput(t *testing.T) {

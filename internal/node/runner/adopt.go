@@ -38,8 +38,10 @@ func (r *Runner) adoptRunning() error {
 		}
 		log := r.logs.begin(id)
 		_ = log.attach(t.folder) // One that failed early has no output.
-		if !t.settled() && errors.Join(r.checkScratch(t), log.check()) != nil {
-			t.kill(container.End{Reason: container.NodeFault, Detail: errOtherDisk.Error()})
+		if !t.settled() {
+			if r.stampScratch(t); log.check() != nil {
+				t.kill(otherDisk)
+			}
 		}
 		r.supervise(t, log, false, func() (*Process, *cgroup.OOMWatch, error) { return waiter, oom, nil })
 	}

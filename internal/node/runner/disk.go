@@ -13,12 +13,18 @@ import (
 
 // A container's record and exit code are in memory, and its results are on a disk, which may have been replaced or put
 // back since it began. A copy has other inodes. A snapshot has the same ones, but lacks what came after it: the end of the
-// log, or the file that the waiter makes at the exit.
+// log, the latest stamp, or the file that the waiter makes at the exit.
 
-var errOtherDisk = errors.New("the node's disk has lost some of what it wrote")
+var (
+	errOtherDisk = errors.New("the node's disk has lost some of what it wrote")
+	otherDisk    = container.End{Reason: container.NodeFault, Detail: errOtherDisk.Error()}
+)
 
-// exitedFile is in scratch space, out of the command's sight.
-const exitedFile = "exited"
+// These are in scratch space, out of the command's sight.
+const (
+	exitedFile = "exited"
+	stampFile  = "stamp" // Its length counts the stamps, as does that of its twin in the run folder.
+)
 
 type inode struct{ Device, Number uint64 }
 
@@ -48,6 +54,9 @@ func (r *Runner) makeScratch(t *task) (err error) {
 // checkScratch fails if a task's scratch space is not as the task left it.
 func (r *Runner) checkScratch(t *task) error {
 	dir, exited := r.cfg.scratch(t.record.ID), t.folder.evidence().end().Reason == container.Exited
+	if stamps := length(t.folder.path(stampFile)); length(filepath.Join(dir, stampFile)) < stamps {
+		return errOtherDisk
+	}
 	now, err := inodeOf(dir)
 	sound := err == nil && now == t.record.Scratch && (!exited || exists(filepath.Join(dir, exitedFile)))
 	if t.record.Scratch == (inode{}) { // It never began, or began under 0.1, which leaves only the folders to go by.
@@ -57,6 +66,34 @@ func (r *Runner) checkScratch(t *task) error {
 		return errOtherDisk
 	}
 	return nil
+}
+
+// stampScratch kills a task whose scratch space is not its own, and otherwise makes it differ from every earlier snapshot.
+func (r *Runner) stampScratch(t *task) {
+	if r.checkScratch(t) != nil {
+		t.kill(otherDisk)
+		return
+	}
+	twin := t.folder.path(stampFile)
+	if next := length(twin) + 1; setLength(filepath.Join(r.cfg.scratch(t.record.ID), stampFile), next) == nil {
+		_ = setLength(twin, next) // Either failure leaves the last stamp in force.
+	}
+}
+
+func length(path string) int64 {
+	info, err := os.Stat(path)
+	if err != nil {
+		return 0
+	}
+	return info.Size()
+}
+
+func setLength(path string, size int64) error {
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Truncate(size), f.Close())
 }
 
 func (t *task) settled() bool {

@@ -37,7 +37,7 @@ type scratchGuard struct {
 	restUntil time.Time
 }
 
-// CheckScratch kills the containers that hold more scratch space than they may. It can be slow. Call it about once
+// CheckScratch kills the containers that hold more scratch space than they may, or have lost it. It can be slow. Call it about once
 // a second, from one goroutine, with a fresh reading of the disk.
 func (r *Runner) CheckScratch(now Disk) {
 	g, began := &r.scratch, time.Now()
@@ -48,6 +48,7 @@ func (r *Runner) CheckScratch(now Disk) {
 	}
 	g.roomiest, g.fullest, g.countedAt = now, Disk{}, began
 	for t := range r.live.all() {
+		r.stampScratch(t)
 		dir := r.cfg.scratch(t.record.ID)
 		size, files, err := measureTree(dir, unnamedSize(t, dir), r.cfg.Scratch)
 		if err != nil {

@@ -27,6 +27,27 @@ type Memory struct {
 	timedAt          mono.Time
 	dying            grant.Bytes // Held by dying containers.
 	flowedAt         mono.Time   // When that last fell.
+
+	each   []grant.Bytes // What the services held, in the sample's order, and last the other processes.
+	grower string        // Which of them last grew most. Only a kill's detail reads it.
+}
+
+// noteGrower takes the largest for the grower at a first look, as a keeper's often is.
+func (m *Memory) noteGrower(s *host.Sample) {
+	if len(m.each) != len(s.Services)+1 {
+		m.each = make([]grant.Bytes, len(s.Services)+1)
+	}
+	most := grant.MiB
+	for i := range m.each {
+		name, held := "other processes", s.OtherMemory
+		if i < len(s.Services) {
+			name, held = s.Services[i].Name, s.Services[i].Memory
+		}
+		if held-m.each[i] > most {
+			m.grower, most = name, held-m.each[i]
+		}
+		m.each[i] = held
+	}
 }
 
 // Resume says what everything but batch held at an earlier time, so that the first Look knows the growth.
@@ -54,6 +75,7 @@ func (m *Memory) read(s *host.Sample, containers []host.Container) {
 	m.Used, m.Idle, m.Free = m.running+held, usable-m.running-held, usable-m.running-s.BatchMemory
 	m.Reserve = max(256*grant.MiB, s.Capacity.Memory/160)
 	m.timeGrowth(s.At)
+	m.noteGrower(s)
 
 	for i := range containers {
 		if k := &containers[i]; k.Phase == host.Dying {

@@ -21,6 +21,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"sublet.example/sublet/internal/node/linux/linuxtest"
+	"sublet.example/sublet/internal/node/runner"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )
 
@@ -184,6 +185,20 @@ func (s *site) wantNear(what string, got, want, within float64) {
 	}
 }
 
+// readSweepers notes the CPU time of each sweeper. They run in batch's group, but no team pays for them.
+func readSweepers(n *linuxtest.Node, used map[string]time.Duration) {
+	for _, name := range n.Batch().Children() {
+		if !strings.HasPrefix(name, runner.SweeperPrefix) {
+			continue
+		}
+		if meter, err := n.Batch().Leaf(name).Meter(); err == nil { // It may have just gone.
+			cpu, _ := meter.CPU()
+			used[name] = max(used[name], cpu)
+			meter.Close()
+		}
+	}
+}
+
 // countKernel reads the counters of each node's batch group, until the function that it returns is called for the totals.
 func (s *site) countKernel() func() (coreHours, gibHours float64) {
 	var mu sync.Mutex
@@ -197,6 +212,7 @@ func (s *site) countKernel() func() (coreHours, gibHours float64) {
 		counting.Go(func() {
 			defer meter.Close()
 			var sum float64
+			swept := map[string]time.Duration{}
 			for last, over := time.Now(), false; !over; {
 				select {
 				case <-time.After(10 * time.Millisecond):
@@ -205,10 +221,15 @@ func (s *site) countKernel() func() (coreHours, gibHours float64) {
 				}
 				now := time.Now()
 				sum, last = sum+must(meter.Memory()).Used.GiB()*now.Sub(last).Hours(), now
+				readSweepers(n, swept)
 			}
 			mu.Lock()
 			defer mu.Unlock()
 			cpu, memory = cpu+must(meter.CPU()), memory+sum
+			for name, used := range swept {
+				s.t.Logf("%s used %v", name, used)
+				cpu -= used
+			}
 		})
 	}
 	stop := sync.OnceFunc(func() { close(done); counting.Wait() })

@@ -36,6 +36,7 @@ var joined = map[string][]uint64{
 	"a bad step, and then kills for starvation":       {106667, 108499},
 	"crowding, and then a kill":                       {101683, 106663},
 	"crowding, and then a placement":                  {100280},
+	"a start let go behind the keeper's victims":      {601596},
 	"a held start, and then a race":                   {103765, 106128},
 	"a race that took the sheltered containers":       {103753},
 	"a race after a wake-up that nobody had answered": {109713},

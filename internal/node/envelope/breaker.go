@@ -111,7 +111,7 @@ func (b *breaker) step(now mono.Time, l *Load) {
 	}
 	// With no probe, noise may hide a bad step. Batch then runs for only so long at a time.
 	surely := l.spareNow+3*l.luck < l.Spare || (l.steady == 1 || l.jammed) && l.spareNow < l.Spare+2*l.Noise
-	maybe := l.spareNow+2*l.luck < l.Spare || !l.Probed && min(l.spare, l.spareLately+l.Spare/2) < l.MostSpare+l.Noise
+	maybe := l.spareNow+2*l.luck < l.MostSpare || !l.Probed && min(l.spare, l.spareLately+l.Spare/2) < l.MostSpare+l.Noise
 	if !surely && !maybe {
 		return
 	}

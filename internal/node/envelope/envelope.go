@@ -94,8 +94,9 @@ func (e *Envelope) Clamp(s *host.Sample, containers []host.Container, o *Orders)
 	victims, l := r.victims(), &o.Limits
 
 	// A service that was let go sooner would start behind what the victims had queued.
-	queued := e.breaker.debt > 0 || e.breaker.open(s.At) && e.Load.Idle < e.Load.Spare/2 // After a restart, only this tells.
-	behind := victims.killed > 0 || e.Load.Span == 0 && s.BatchCPU > 0 || e.last.Clearing && (victims.count > 0 || queued)
+	// Agent and keeper don't know each other's debt, but both see a machine with no core left.
+	full := e.breaker.open(s.At) && e.Load.unused() < e.Load.Spare/2 || e.Load.Span == 0 && s.BatchCPU > 0
+	behind := full || victims.killed > 0 || e.last.Clearing && (victims.count > 0 || e.breaker.debt > 0)
 	l.Clearing = e.holding && (e.fittedAt != s.At || e.Loan.exceeded() || r.putOff || behind)
 	e.breaker.shut = e.breaker.shut || l.Clearing
 	l.Hurry = victims.count > 0 && (hurry || l.Clearing)

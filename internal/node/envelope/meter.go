@@ -32,6 +32,9 @@ type Load struct {
 	luck  float64 // The part of that which is no change in the load.
 }
 
+// unused returns the cores that nobody used in the last step, or in the last half second if those are fewer.
+func (l *Load) unused() float64 { return min(l.Capacity-l.Used-l.Batch, l.Idle-l.ran) }
+
 // surelyIdle allows for this: use can't pass capacity, so on a full machine noise only adds to what seems idle.
 func (l *Load) surelyIdle() float64 { return min(l.Idle, l.Usual) - 0.8*l.Noise }
 

@@ -393,3 +393,47 @@ was lost, doubled or misreported. **But the promises of time broke**: `restore-m
 The guest stalls for up to 20 s. Kernel stacks show agents and keepers waiting for the lock of the cgroup file system, and services for ext4's journal. The likely holder is throttled batch, whose every
 step in the kernel takes far longer under emulation. The stacks don't show the holder. 0.1.0 stalled for 14 s there, and broke two of those checks in one run of two. One run on a real v1 kernel had a stall too, of 7.5 s.
 So the first three promises are unproven on v2.
+
+## The sixth reading
+
+The manual had changed again, so the list was drawn up once more by a model that wrote none of the product. These are new, or had no check.
+
+| Promise | Checked by | Left out |
+| --- | --- | --- |
+| A job is added whole and once, and its counts and state are true | `no-job-lost`, `true-job-state`, with jobs of 30,000 tasks among the small ones | A million tasks; its 7 days |
+| A task gets its own index, argument, files and standard input | `true-input` | Images |
+| A task succeeds only once its output no longer depends on its node | `true-results`, with and without a store | S3; output past the limits; what `sublet run` writes |
+| Retries, `--after` and cancellation | `retries-kept`, `after-kept`, `cancel-kept` | Back-off; shares, quotas and usage; checkpoints |
+| A submitter sees only its own tasks and output | `roles-kept`, in `jobs` | A node's pools, also after an upgrade |
+| A container has its own user and network, and a bare command sees only programs and `visible` | `isolated`. What is barred to it must work on the node itself | Images; DNS; real metadata services |
+| A pause by quota cuts no system call short | Nothing here. `go test` | |
+
+### What it found
+
+| Finding | Seen | Cause |
+| --- | --- | --- |
+| **A task succeeded with half of its output, and without its file** | `jobs`, seed 8110, at 2ca173f: 17 reads | Its agent had restarted on an empty or old disk. The container's record and exit code were in memory and survived. Its log and scratch space did not, and their absence was taken for "nothing was written" |
+| **A takeover took 10.5 s** | Separate machines, at 5e3e856 | A server with a broker and the leading scheduler went silent. The next leader asked the first broker of its list alone, for 10 s. `standby-takes-over` sees only submissions, which went on |
+
+`operations` was run again on the two seeds that had failed, at 2ca173f. Seed 7104 held, and no thread of an agent or a keeper waited for half a second.
+Seed 7204 killed nothing at a restart, but broke `notice-given` twice.
+
+### What was wrong with the audit
+
+| Seen | Cause | Change |
+| --- | --- | --- |
+| Drained with no notice, in a surge of CPU (seed 7204) | A Go program learns of a signal only when two more of its threads have run, and these had under 4 ms of CPU in 4 s. With both witnesses side by side, 5 of 43 warned containers never heard of a SIGTERM that the kernel had | A container reads the kernel's masks. The judge is the same |
+| A cancelled job's tasks stayed queued for 9 s | The scheduler had no session, in the slow takeover above. The API shows such tasks as `cancelling` | The job must end with no second call |
+
+### Changed tests, read by someone who did not change them
+
+| Change | Verdict |
+| --- | --- |
+| The simulator kept the freezer's clean stop when the product's pause became a quota, which leaks | **Kinder.** b94de3d models the leak of one process |
+| `TestBatchIsHeldToItsCacheAndStillGrowsToItsRequest` grows in strides between steps | **Kinder** on cgroup v1, where the case that it dropped still kills a task |
+| `TestAContainerWaitsAtHighUntilItRises` allows 12 MiB/s more | Looser, as the product is |
+| Tests in a guest wait three times as long, and the kubelet's guest has a faster kernel and CPU | Looser. No promise's bound moved |
+| The test of back-off stops short of its cap, and that of slow collapses lost its case of 24 GiB | Less is covered |
+| `BenchmarkSurge` warms up, readies the host's pages, and makes its small-page tasks smaller | Its figures can't be compared with older ones |
+| The checker takes a reported fall as lowering the target | As strict. The series of what was lent no longer drops to zero until the next order |
+| The rest, the scenarios and the surges | As strict, or unchanged |

@@ -67,6 +67,7 @@ type runCommand struct {
 	From     string `type:"existingfile" help:"An older sublet program. The cluster starts on it, and is upgraded under load before the suite."`
 	Images   bool   `help:"Run most containers from an image. It needs containerd."`
 	Probe    bool   `help:"Give each agent a probe of a health page, which is quick however busy the service is."`
+	Store    bool   `help:"Keep output in a store: a folder that the agents and brokers share."`
 	Lone     bool   `help:"Make every task so large that a node holds only one. It goes with --suite squeeze."`
 	Seed     uint64 `default:"1" help:"It draws the faults, the surges and the tasks."`
 	Nodes    int    `default:"4" help:"How many there are."`
@@ -88,7 +89,7 @@ func (c *runCommand) Run() error {
 	}
 	ctx, stop := untilSignal()
 	defer stop()
-	s := rig.Settings{Sublet: c.Sublet, From: c.From, Images: c.Images, Probe: c.Probe, Lone: c.Lone, Dir: c.Dir, Suite: c.Suite, Seed: c.Seed,
+	s := rig.Settings{Sublet: c.Sublet, From: c.From, Images: c.Images, Probe: c.Probe, Store: c.Store, Lone: c.Lone, Dir: c.Dir, Suite: c.Suite, Seed: c.Seed,
 		Nodes: c.Nodes, Cores: c.Cores, FirstCPU: c.FirstCPU, Rate: c.Rate, Short: c.Short, Progress: os.Stderr}
 	if err := rig.Run(ctx, s); err != nil {
 		return fmt.Errorf("%w (the logs are in %s)", err, filepath.Clean(s.Records()))

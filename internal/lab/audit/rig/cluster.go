@@ -118,6 +118,15 @@ func build(ctx context.Context, s Settings) (*cluster, error) {
 	if err := errors.Join(err, c.addBrokers(ctx, brokers), c.addScheduler(), c.addNodes()); err != nil {
 		return nil, err
 	}
+	if s.Store {
+		store := filepath.Join(s.Dir, "store")
+		for _, name := range slices.Concat(brokers, c.nodeNames()) {
+			c.parts[name].Env = append(c.parts[name].Env, "SUBLET_STORE="+store)
+		}
+		if err := os.Mkdir(store, 0o750); err != nil {
+			return nil, err
+		}
+	}
 	c.log, err = record.Open(s.Records(), "faults")
 	return c, err
 }

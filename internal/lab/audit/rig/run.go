@@ -26,6 +26,7 @@ type Settings struct {
 	From     string // An older one, from which to upgrade. It is optional.
 	Images   bool   // Most containers run from an image.
 	Probe    bool   // Each agent probes its service.
+	Store    bool   // Output goes to a shared folder.
 	Lone     bool   // A node holds one container at a time.
 	Dir      string // A new folder.
 	Suite    record.Suite

@@ -423,7 +423,8 @@ Seed 7204 killed nothing at a restart, but broke `notice-given` twice.
 | Seen | Cause | Change |
 | --- | --- | --- |
 | Drained with no notice, in a surge of CPU (seed 7204) | A Go program learns of a signal only when two more of its threads have run, and these had under 4 ms of CPU in 4 s. With both witnesses side by side, 5 of 43 warned containers never heard of a SIGTERM that the kernel had | A container reads the kernel's masks. The judge is the same |
-| A cancelled job's tasks stayed queued for 9 s | The scheduler had no session, in the slow takeover above. The API shows such tasks as `cancelling` | The job must end with no second call |
+| A cancelled job's tasks stayed queued for 9 s | The scheduler had no session, in the slow takeover above. Each was marked `cancelling`, but the job counted it as queued | The job must also end with no second call. b8cd52a changed the count, so the first check stands too |
+| `node_fault` just after a disk was put back | The fix for lost output has the next agent end the container, so it may outlive the fault | The fault may lie anywhere in the container's life |
 
 ### Changed tests, read by someone who did not change them
 

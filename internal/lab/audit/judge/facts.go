@@ -29,7 +29,7 @@ type story struct {
 	lives   []timed[record.Life]
 
 	// The first time at which each was known, or never.
-	asked, acknowledged, admitted, refused, ended record.Time
+	asked, acknowledged, admitted, refused, ended, firstAlive record.Time
 
 	key       string      // Of its task, if Sublet's own scheduler placed it.
 	node      string      // Where it ran, or else where it was acknowledged.
@@ -175,7 +175,7 @@ type stories map[string]*story
 
 func (all stories) of(id string) *story {
 	if all[id] == nil {
-		all[id] = &story{id: id, asked: never, acknowledged: never, admitted: never, refused: never, ended: never}
+		all[id] = &story{id: id, asked: never, acknowledged: never, admitted: never, refused: never, ended: never, firstAlive: never}
 	}
 	return all[id]
 }
@@ -194,11 +194,11 @@ func (all stories) add(e record.Event) {
 		s := all.of(e.Life.ID)
 		s.lives = append(s.lives, timed[record.Life]{e.At, e.Life})
 		s.node, s.lastRan, s.admitted = e.Life.Node, e.At, min(s.admitted, e.At)
-		s.lastAlive, s.key = e.At, e.Life.Key
+		s.firstAlive, s.lastAlive, s.key = min(s.firstAlive, e.At), e.At, e.Life.Key
 	case e.Census != nil:
 		for _, id := range e.Census.IDs {
 			s := all.of(id)
-			s.node, s.lastAlive = e.Census.Node, e.At
+			s.node, s.firstAlive, s.lastAlive = e.Census.Node, min(s.firstAlive, e.At), e.At
 		}
 	case e.Ends != nil:
 		for _, final := range e.Ends.Records {

@@ -226,7 +226,7 @@ func afterKept(f *facts, r *Result) {
 }
 
 // cancelKept: once a job's cancellation is acknowledged, each task is final or being stopped, and none is placed again.
-// A queued one may stay so while the scheduler has no session, but the job ends with no second call.
+// The job ends with no second call.
 func cancelKept(f *facts, r *Result) {
 	for _, j := range f.jobs.byNumber {
 		i := slices.IndexFunc(j.views, func(v timed[record.Job]) bool { return v.is.ByCancel })
@@ -237,7 +237,7 @@ func cancelKept(f *facts, r *Result) {
 		since := j.views[i].at
 		settled := f.phases[record.Settled]
 		if slices.ContainsFunc(j.views, func(v timed[record.Job]) bool {
-			return v.is.Sent > since && v.is.Live > 0 || since < settled && v.is.Sent > settled && !v.is.Final()
+			return v.is.Sent > since && v.is.Queued+v.is.Live > 0 || since < settled && v.is.Sent > settled && !v.is.Final()
 		}) {
 			r.violate(since, "job %s was cancelled, and a task of it was not", j.Key)
 		}

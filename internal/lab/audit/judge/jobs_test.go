@@ -115,6 +115,10 @@ var jobTales = map[string]func(t *tale, bad bool){
 		t.fault(22, 24, record.Wipe, record.Agent, pick(bad, "n", "m"))
 		t.attempt(p, 30, 0)
 	},
+	"true-reasons/a disk that was lost before it began": func(t *tale, bad bool) {
+		t.fault(18, pick(bad, 20.1, 19.9), record.Rollback, record.Agent, "n")
+		t.try("k", "x", 20, 25, "REASON_NODE_FAULT")
+	},
 	"after-kept/too soon": func(t *tale, bad bool) {
 		t.job("j", 1, 20)
 		t.job("k", 2, pick(bad, 21.1, 20.9), 1)
@@ -133,8 +137,8 @@ var jobTales = map[string]func(t *tale, bad bool){
 		p := record.Plan{Key: "j", Count: 1, Bulk: true, Number: 1}
 		t.add(10, record.Event{Plan: &p})
 		t.add(11, record.Event{Cancel: &record.Cancel{Number: 1}})
-		t.view(12, p, record.Job{Queued: 1, ByCancel: true})
-		t.view(pick(bad, 20.0, 201), p, record.Job{Queued: 1})
+		t.view(12, p, record.Job{Running: 1, ByCancel: true})
+		t.view(pick(bad, 20.0, 201), p, record.Job{Running: 1})
 		t.view(205, p, record.Job{State: record.JobCancelled, Cancelled: 1})
 	},
 	"cancel-kept/a task ran on": func(t *tale, bad bool) {

@@ -134,8 +134,8 @@ func trueReasons(f *facts, r *Result) {
 			wrong = wrong || len(s.asks) == 0 || !s.asks[0].is.Greedy
 		case "REASON_DEADLINE":
 			wrong = wrong || len(s.asks) == 0 || s.asks[0].is.Deadline == 0 || e.at+f.skew < s.asked+s.asks[0].is.Deadline
-		case "REASON_NODE_FAULT": // A node with no disk stops lending.
-			wrong = wrong || !f.struck(e.Node, s.since(), e.at, record.Wipe, record.Rollback) &&
+		case "REASON_NODE_FAULT": // A node with no disk stops lending, and ends what began on the disk that it had.
+			wrong = wrong || !f.struck(e.Node, min(s.since(), s.asked, s.firstAlive), e.at, record.Wipe, record.Rollback) &&
 				!f.closed(e.Node, s.since(), e.at, record.FullDisk)
 		case "REASON_DRAINED":
 			wrong = wrong || !f.closed(e.Node, s.since(), e.at, slices.Concat(record.Caps, []record.Way{record.Drain, record.StopAll, record.SwitchOff})...)

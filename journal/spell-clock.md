@@ -17,6 +17,8 @@ A spell ends only after a calm second, so a bad step, a gap of 0.9 s and a round
 | The same, with every starving container killed a round early | `rush` -0.015, `hover` -0.02. The planner keeps containers a second from that deadline | Dropped |
 | The same, forestalling a race in any spell, however doubtful | `hover` -0.02, and new failures: the kills ran into bad steps that nobody had seen | Dropped |
 
+Counting a race's stall in what could be forced gave no clear gain (1 failure of 24 either way, on the one scenario that showed it), and cost `hover` 0.02. It was dropped.
+
 ## How the failures fell
 
 | Step | Hot surges | Hostile |
@@ -49,6 +51,7 @@ The first table is on 62 scenarios that had once failed, each with 8 new seeds. 
 | Contention is weighted by the pages that it slows | A dozen brief victims cost 1.5 times their price. `rush` -0.002 |
 | Growth is taken to stop at the requests | A new service no longer sets off a race for memory that is free |
 | A restarted agent knows the growth; victims are let finish | On 256 cores with an agent that restarts twice a second, `over_grant` in 0 of 36 runs, for 7 of 12 |
+| A service of unknown target may use little of its request | On 2 cores with two unlike services and no probe, 1 failure of 36, for 17 |
 | Containers that still run count for less in planning rounds | 6 cores with one thread a core: 0.50, for 0.28 |
 
 The first commit cost `rush` 0.004, `hover` 0.005 and `large-tasks` 0.009. It gave `rollout` 0.013, and nodes of 2 to 8 cores 0.02 or more.

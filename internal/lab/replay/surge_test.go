@@ -55,6 +55,15 @@ func TestSurgesInWhichTwoCausesMetNowPass(t *testing.T) {
 	}
 }
 
+func TestAQuickServiceWithNoProbeIsNotLeftBehindItsNeighboursLongRequests(t *testing.T) {
+	trial := DrawSurge(445589)
+	trial.Seed, trial.Scenario = 445589007, strings.NewReplacer(
+		"seed: 445589", "seed: 445589007", "max: 0.9}", "max: 0.97}", "max: 0.94}", "max: 0.97}").Replace(trial.Scenario)
+	if _, err := trial.Run(t.Context(), Options{}); err != nil {
+		t.Error(err)
+	}
+}
+
 // Each new agent adds victims for the growth, and the requests must still come to fit.
 func TestAgentsThatRestartAgainAndAgainLetTheirVictimsFinish(t *testing.T) {
 	trial := DrawSurge(280949).Hostile()

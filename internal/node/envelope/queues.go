@@ -42,9 +42,10 @@ func queuesOf(s *host.Sample) Queues {
 	if q.Spare = alike; requests > 0 {
 		q.Spare = max(alike, min(bound, alike*tightest*cores/requests))
 	}
-	// No targets could ask for more than if the smallest workload were by far the most urgent.
+	// No targets could ask for more than if the smallest workload were by far the most urgent, and used half as much of
+	// its request as the others.
 	if q.MostSpare = q.Spare; unknown {
-		q.MostSpare = max(q.Spare, min(bound, alike*all/smallest))
+		q.MostSpare = max(q.Spare, min(bound, alike*(2*all/smallest-1)))
 	}
 	return q
 }

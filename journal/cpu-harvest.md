@@ -3,8 +3,8 @@
 Beside nginx and PostgreSQL, 842e5b7 harvested 0.60 to 0.65 and raised the ordinary p99 by half or more. A plain `cpu.idle` cgroup harvested
 0.90 and left it alone. The goal was 0.85, a p99 within 1.15 of alone, and no longer spell in a step than alone.
 
-**The harvest goal is missed, and harvest is no higher than 842e5b7's.** The ordinary tail is now about that of the services alone. The roofline says why both
-can't be had, and [the last runs](#the-last-runs) have the figures.
+**Both the harvest and the p99 are missed.** On a quiet machine Sublet harvests 0.56 to 0.70, which is less than 842e5b7's 0.72 to 0.82. Its ordinary p99 is twice the services' own, as
+the plain cgroup's is, against 2.7 times. Tasks that request 0.6 of their CPU bring it to 0.82. The roofline and [the tail](#the-tail) say why, and [the last runs](#the-last-runs) have the figures.
 
 All timings are from AMD EPYC virtual machines, Linux 7.3 and cgroup v1. "Real programs" is `sublet bench-programs`. "The small rig" was a throwaway:
 8 cores, one queue of Poisson requests served by 8 threads, and spinning batch threads, for 3 to 5 s a run.
@@ -121,44 +121,98 @@ a task that needs one block waits behind all that they have queued.
 Two first tries were wrong. The limit was lifted only for hurried victims, and a writer that was killed in `fsync` outlived its kill by over 10 s.
 And one stray wait of a database that only reads brought the limit for 30 s, which stopped all batch.
 
+## Where the idle CPU goes
+
+`bench-programs` blames each tenth of a second's idle CPU on one cause. These are shares of it, over five single runs of the default programs on 7 and 8 cores, on the rule of 84a2b3c.
+
+| Cause | Sublet | Plain `cpu.idle` | What would win it back |
+| --- | --- | --- | --- |
+| Too few threads | 0.11-0.15 | 0.02 | Only more containers. In runs where a task with many threads was nearly always there, it was 0.03 |
+| The margin in the step | 0.06-0.11 | 0 | [Less caution](#the-margin-in-the-step) |
+| Room that no task fits | 0.03-0.05 | 0 | Smaller requests |
+| The agent, and the host | 0.02-0.04 | 0.01 | The agent's part is about 0.04 core |
+| Sweeps | 0.01-0.02 | 0 | |
+| The quota at the ordinary load | About 0.01 | 0 | |
+| Pauses for memory | 0 | 0 | |
+
+I expected the quota and the offer to hold batch back at the ordinary load. They don't: the offer is already within about 0.1 core of what `overlent` allows.
+
+| Tried | Its own gain | Verdict |
+| --- | --- | --- |
+| No limit but the grant, no breaker, and an offer 0.04 of the machine higher | 0.05 to 0.13 more used, mostly in the step. nginx's p99 there went from 14 ms to 16-26 | No: it keeps no promise |
+| That higher offer alone | None. It bounces off the envelope's bound: simulated, reversals went from 43 to 68 a node-hour in `rush` and to 94 in `day` | No |
+| One thread that reads every core's context switches from `perf`, and moves each waiting batch thread to an idle core | 0.1 to 0.2 core for batch, at a cost of 0.1 to 0.2 core, looking every 0.1 to 0.5 ms. Used, in five pairs: 0.03 less to 0.02 more | No. The kernel itself moves half of the displaced threads, after a median of 0.6 ms |
+| A hole goes to the task that fills it best, so that a wide task keeps its place | Used, in four pairs: 0.08 less to 0.05 more. Simulated, none | No. It starts two wide tasks at once and then none, and one at all times is what pays |
+| A large task claims its node ten times sooner | 0.06 less to 0.01 more | No |
+| Pressure averaged over half a second | Batch stood still in 0-1% of the step, against 4-8% | Kept |
+| Offering 1.7 times the idle CPU, with no limit | Harvest 0.90 against 0.69, in one run | No: it breaks `overlent` |
+| That offer for a moment at each admission, and less between | Not built | No. It would pass the check, which takes a minute's mean, and still lend more than is idle |
+| **Tasks that request 0.6 of what they can use** | Threads and unfilled room together fall to 0.01-0.03 | It keeps every promise, and is the user's to choose. [The manual](../docs/node.md#cpu) advises it |
+
+### The margin in the step
+
+With two services and no targets, a node of 8 cores at 75% leaves about 1.5 cores spare: 0.72 for the targets that they might have, 0.4 so that noise does not trip the breaker, and the rest for doubt
+about the next step. At 80% of 7 cores nothing is left for batch. I tried less on 288 simulated nodes of 4 to 32 cores, three quarters without probes, in a step to 70-88%:
+
+| | Harvest over the ceiling | `slo_miss` | Longest spell, ms |
+| --- | --- | --- | --- |
+| **As it is** | 0.815 | 0.00063 | 400 |
+| The doubt counted once less | 0.823 | 0.00084 | 400 |
+| Half of the breaker's margin for noise | 0.833 | 0.00088 | 900 |
+| Both | 0.845 | 0.00104 | 1,000 |
+| Both, and the estimate's noise scaled with the load | 0.836 | 0.00082 | 900 |
+
+With real programs, a rule like the last cut the margin's cost from about 0.10 to 0.03. But each of them trades the first promise's slack for harvest, so none was kept.
+
+Pressure can't replace the margin. With no batch, real services at 65% show 0.1 to 0.3 in single steps, where the simulated ones miss their targets at 0.15. One such step used to stop batch for a second.
+Averaging alone let the longest spells in `hover` grow from 550 to 770 ms, as a mean over twelve seeds. So one step still counts if no core was idle in it, which gave 600.
+
+## The tail
+
+Where the node was 7 or 8 of a machine's 32 cores, nginx's ordinary p99 was 1.1 to 1.4 times its p99 alone. Where it was 7 of 8, it was 1.2 to 2.3 times, and more as batch used more. Plain `cpu.idle` does the same. Traces of the scheduler show two causes.
+
+- **Wake-ups stop looking for a core.** In 4 s on the small machine, a fifth of the services' 5,750 wake-ups queued behind another service's thread while a core ran batch or nothing, and waited 1.3 s in all.
+  That fits the kernel's `SIS_UTIL`, which ends the search when a cache's cores are 85% busy, and counts idle-priority work as busy. A harvest of 0.85 beside 42% is 91%.
+- **Batch gets a tick once a service has used up its slice** of about 3 ms. That took up to 4 ms from 0.7% of nginx's requests, and 0.03 s in all.
+
+The virtual machines' kernel refuses access to its scheduler's features, so the first was checked only on Debian's 6.1 under QEMU: 6 cores at 45%, 4 ms of work, six batch threads, and the median of nine short runs in turns.
+
+| | Share of the idle CPU | p95, ms | p99, ms |
+| --- | --- | --- | --- |
+| No batch | | 4.9 | 5.9 |
+| As the kernel comes | 0.92 | 7.4 | 9.1 |
+| `NO_SIS_UTIL` | 0.91 | 4.8 | 7.7 |
+
+So on a stock kernel, a batch that fills the machine can't keep the p99 within 1.15. The agent leaves the setting to the operator, since it is the whole machine's.
+
 ## The last runs
 
-`sublet bench-programs --data 1Gi --warm-up 15s`, at d3eb0be, on three nodes of 8 cores at once in a 32-core virtual machine. The machine's speed drifts, so a harvest is good only to
-about 0.1, not the 0.03 that was meant. "Used" is batch's share of the idle CPU, which needs no valuing.
+`sublet bench-programs --data 1Gi --warm-up 15s --cores 7 --runs 3`, with no targets or probes, on AMD EPYC virtual machines with Linux 7.3 and cgroup v1. The machines' speed drifts, so a harvest is good only to
+about 0.1. "Used" is batch's share of the idle CPU, which needs no valuing. "Stolen" is the most cores that the host took in a second.
 
-The default services and batch, with `--phase 28s`. **The host was overloaded:** it took up to 1.3 cores from a node in a second, and the step reached 76 to 87%. No spell here shows anything.
+| Run | Contender | Harvest | Used | nginx's ordinary p99, ms | Longest spell, s | Stolen |
+| --- | --- | --- | --- | --- | --- | --- |
+| **A.** The defaults, `--phase 18s`, b94de3d, a quiet machine of 8 cores | Alone | | | 4.7, 5.0, 5.6 | 0 | 0.15 |
+| | Plain `cpu.idle` | 0.98, 0.92, 0.85 | 0.98, 0.98, 0.98 | 11.5, 10.8, 12.1 | 0 | 0.09 |
+| | 842e5b7 | 0.77, 0.82, 0.72 | 0.73, 0.76, 0.74 | 13.4, 12.7, 15.3 | 0 | 0.14 |
+| | **Sublet** | **0.70, 0.57, 0.56** | 0.71, 0.67, 0.69 | 9.5, 11.4, 10.7 | 0 | 0.20 |
+| **B.** The defaults, `--phase 28s`, 30eac70, 8 cores of an overloaded machine of 32 | Alone | | | 5.3, 11.4, 8.1 | 0, 1, 0 | 0.70 |
+| | Plain `cpu.idle` | 1.25, 0.71, 0.81 | 0.99, 0.95, 0.99 | 24.1, 14.6, 7.3 | 4, 2, 1 | 0.26 |
+| | 842e5b7 | 0.88, 0.45, 0.49 | 0.73, 0.61, 0.67 | 15.9, 33.8, 26.3 | 1, 10, 2 | 0.75 |
+| | **Sublet** | **0.69, 0.45, 0.44** | 0.68, 0.59, 0.59 | 7.3, 14.2, 10.8 | 1, 1, 0 | 0.56 |
+| **C.** `--requests 0.6 --phase 24s`, 30eac70, the machine of A | Alone | | | 5.5, 5.6, 5.8 | 0 | 0.29 |
+| | Plain `cpu.idle` | 0.85, 0.88, 0.92 | 0.97, 0.98, 0.98 | 10.8, 11.3, 11.3 | 0 | 0.12 |
+| | **Sublet** | **0.83, 0.81, 0.82** | 0.86, 0.88, 0.87 | 12.3, 12.7, 13.3 | 0 | 0.18 |
+| **D.** `--services nginx,redis --batch xz,ffmpeg,sort --phase 24s`, not tuned on, 30eac70, another of 8 cores | Alone | | | 4.6, 2.5, 2.2 | 0 | 0.15 |
+| | Plain `cpu.idle` | 0.84, 0.85, 0.87 | 0.93, 0.95, 0.95 | 3.1, 3.5, 3.3 | 0 | 0.08 |
+| | 842e5b7 | 0.81, 0.90, 0.90 | 0.86, 0.90, 0.91 | 6.8, 6.1, 5.9 | 0 | 0.07 |
+| | **Sublet** | **0.75, 0.77, 0.73** | 0.88, 0.91, 0.88 | 3.3, 3.4, 3.2 | 0 | 0.10 |
 
-| Three runs | Harvest | Used | nginx's p99 at the ordinary load, ms | Its longest spell, s |
-| --- | --- | --- | --- | --- |
-| Alone | | | 19.6, 13.3, 18.2 | 3, 1, 10 |
-| Plain `cpu.idle` | 0.66, 0.71, 0.68 | 0.86, 0.92, 0.85 | 18.3, 12.5, 17.5 | 3, 3, 12 |
-| 842e5b7 | 0.50, 0.53, 0.53 | 0.61, 0.62, 0.66 | 36.3, 32.6, 31.6 | 6, 11, 1 |
-| Sublet | 0.42, 0.59, 0.38 | 0.55, 0.63, 0.57 | 14.1, 18.1, 13.5 | 0, 7, 2 |
-| Sublet, with targets | 0.37, 0.32, 0.59 | 0.51, 0.49, 0.64 | 14.0, 18.6, 16.9 | 2, 10, 10 |
-
-On a quiet host, with `--phase 18s` or `20s`, one run a row unless two are given. Sublet has targets. No run had a spell, but for one of 2 s under 842e5b7.
-
-| Services and batch | Contender | Harvest | Used | nginx's ordinary p99, ms (alone) |
-| --- | --- | --- | --- | --- |
-| The default, at 1070db0 | Plain `cpu.idle` | 0.75 | 0.95 | 10.3 (9.1) |
-| | 842e5b7 | 0.56 | 0.69 | 22.3 |
-| | Sublet | 0.64, 0.75 | 0.72, 0.77 | 7.9, 7.2 |
-| The default | Plain `cpu.idle` | 1.04 | 0.97 | 6.2 |
-| | Koordinator's rules | 0.32 | 0.31 | 9.5 |
-| | Sublet, offering 1.7 times the idle CPU | 0.81 | 0.86 | 8.5 |
-| nginx and Redis; xz, ffmpeg and sort (not tuned on) | Plain `cpu.idle` | 1.05 | 0.95 | 6.2 (9.3) |
-| | Sublet | 0.72 | 0.76 | 9.1 |
-| One-thread tasks, at 1070db0 | Plain `cpu.idle` | 0.59 | 0.93 | 9.6 (9.4) |
-| | 842e5b7 | 0.61 | 0.74 | 18.9 |
-| | Sublet | 0.50 | 0.69 | 8.8 |
-| | Sublet, offering 1.7 times the idle CPU | 0.86 | 0.93 | 7.0 |
-| A table of 7 GiB in the page cache; sorts of 4 GiB | Sublet | **0.00** | 0.47 | 9.7 (10.6) |
-
-**Offering more than is idle is what reaches the goal,** at no cost in tail that these runs show. It was only an experiment, a one-line change that breaks `overlent`.
-
-In the run with Redis, the 0.28 that Sublet missed was: 0.13 left idle at the ordinary load, for want of threads; 0.10 left as the services' margin in the step; and 0.04 spent on kills, sweeps and slower work.
-
-Beside the large sorts PostgreSQL kept its cache (7.3 ms, against 6.8 alone), but no sort finished: there were six kills, whose reasons I did not record.
+- The step reached only 61 to 71% in A and C, where 75% was meant, so their spells show little. With this much stolen, B's show nothing.
+- D's machine became about twice as fast during the first run, so its loads were 20% and 40%. A second try was lost with its machine.
+- Single runs with `--requests 0.6` gave 0.86 with and without targets (plain: 0.94), and 0.71 on the large machine (plain: 0.87).
+- `--data 7Gi --batch big-sort`, one run each: 0.00 at 84a2b3c, where five of six kills were of sorts whose pages were all huge. At 49cf1aa it gave 0.39 (plain: 0.62), and sweeps took 0.21 of the idle CPU.
+- Koordinator's rules gave 0.32 in one earlier run on 8 cores.
 
 ## `real-node` fell
 

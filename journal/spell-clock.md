@@ -29,7 +29,17 @@ Counting a race's stall in what could be forced gave no clear gain (1 failure of
 | Noise, pressure and the quota (b0d542b) | 4 of 4,000 | 11 of 3,000 |
 | The gaps that those showed (about 6e94a95) | 3 of 11,100 | 2 of 2,000 |
 
-The growth rule changed between the third and fourth rows. [The figures](../docs/figures.md#the-promises) have the rate on ordinary surges.
+The growth rule changed between the third and fourth rows.
+
+The target of none is missed. Each of three runs on ordinary surges had new seeds, and a fix lay between each two.
+
+| Commit | Of 10,000 | Of 2,000 hostile | Causes |
+| --- | --- | --- | --- |
+| 49bb395 | 1 (601596) | 0 | A start let go behind the keeper's victims. Fixed |
+| feb42eb | 1 (800903) | 1 (901610) | A bad step, and then a race with a long stall |
+| eba779a | 2 (1008280, 1009566) | 1 (1100352) | Twice, three bad steps a second apart that noise hid. Once, a round for starvation after a handover to the keeper |
+
+Two more failures looked like wake-ups that the simulator lost: another event fell in the millisecond between memory crossing the line and the wake-up. That is not confirmed.
 
 ## What each part gains by itself
 
@@ -67,7 +77,7 @@ The envelope did not get smaller: 1,600 lines became 1,970.
 
 ## The guards
 
-97% of surges break one (300 seeds).
+94% of the last 10,000 surges break one, as before. The table is from 300 seeds.
 
 | Guard | Surges | Cause |
 | --- | --- | --- |

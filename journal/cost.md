@@ -2,22 +2,23 @@
 
 The aims, at 20,000 simulated nodes: `rush` on 2 cores and 1.5 GiB, `churn` at 60,000 containers a second, and `place` p99 within 25 ms.
 
-842e5b7 and 6920a92 took turns, three times each, on a quiet 32-core AMD EPYC virtual machine. `rush` was squeezed into 100 s, `churn` was cut to 42 s, and each tail to 3 s, so the cores are above a whole run's.
-Every promise held. The commits also differ in the lending rule, the simulated machine and the scheduler's queue. The newer broke four guards in this `rush` (`restore` for CPU, both of `slo_miss`, and `slowdown`), and the older none.
+842e5b7 and a85d25d took turns on a 32-core AMD EPYC virtual machine, with `sublet bench`. `rush` ran whole, but only once for 842e5b7, while the host was busy. `churn` was cut to 48 s, and each tail to 2 s.
+Every promise held. The commits also differ in the lending rule, the simulated machine and the scheduler's queue. The newer broke the guard on `restore` for CPU in each `rush`, and the older none.
 
-| | 842e5b7 | 6920a92 | Goal |
+| | 842e5b7 | a85d25d | Goal |
 | --- | --- | --- | --- |
-| `rush`: placements | 116,000 | 175,000 | |
-| Cores | 4.11, 4.10, 3.99 | **3.24, 3.19, 3.18** | 2 |
-| MiB | 2,269, 2,205, 2,209 | **2,022, 1,993, 2,006** | 1,536 |
-| `place` p99 (ms) | 28, 13.6, 14 | **27, 27**, 21 | 25 |
-| `kill_seen` p99 (ms) | 22.5, 19.2, 20.5 | 41, **136**, 33 | 50 |
-| `shrink_seen` p99 (ms) | 215, 215, 215 | **325, 325, 320** | 250 |
-| `churn`: finished a second | 36,500, 35,300, 35,000 | **33,400, 32,100, 35,000** | 60,000 |
-| `place` p50, p99 (ms) | 17 to 18; 73, 64, 70 | 38 to 44; **355, 370, 310** | p99 100 |
+| `rush`: placements | 421,000 | 640,000 to 653,000 | |
+| Cores | 3.82 | 1.84, 1.81, 1.82 | 2 |
+| MiB | 2,447 | **1,564, 1,571**, 1,517 | 1,536 |
+| `place` p99 (ms) | 68 | **25.5, 28, 25.5** | 25 |
+| `kill_seen` p99 (ms) | 70 | 34.5, 34.5, 34.5 | 50 |
+| `shrink_seen` p99 (ms) | 215 | 230, **310**, 240 | 250 |
+| `lend_seen` p50, p99 (s) | 0.2, 1.02 | **0.31; 1.32, 1.24, 1.24** | 0.2, 1 |
+| `churn`: finished a second | 27,200, 39,000, 38,000 | **29,300, 22,900, 26,300** | 60,000 |
+| `place` p99 (ms) | 104, 62, 62 | **128, 132, 148** | 100 |
 
-**Every goal is missed.** `rush` takes 22% less CPU and 10% less memory for half as many placements again, and its tails are longer. **`churn` is worse than it was:** no faster, with five times the tail.
-Its simulated nodes waited up to 570 ms for a CPU, against 150, and the scheduler took 3.5 cores, against 2.1. So the wider window probably only adds waiting there. It was not measured alone.
+**`churn` is slower than in 842e5b7.** Its simulated nodes take 13 cores, against 10, and a broker's wait for them is most of `place`: a commit takes 6 to 9 ms. The goal is also beyond the lending rule.
+`replay`, whose control plane costs nothing, finished the equal of 48,000 a second at 200 nodes.
 
 ## The roofline
 
@@ -33,7 +34,7 @@ A member decodes and applies a container's three commands in 5 µs (`BenchmarkRe
 No command needs a sync of its own. A round of the log needs two on each member, because of bbolt, and a wait of 25 ms allows about 50 rounds a second: 0.02 cores.
 
 A calm second of `rush` has 13,300 renewals, 5,000 starts, 5,000 ends and 2,900 new offers, each of which costs as much as a renewal. That is **0.36 cores**.
-`churn` at 60,000 a second would be 1.9. We are at about eight times the first figure. The profile of the difference is flat:
+`churn` at 60,000 a second would be 1.9. The calm takes five to six times the first figure. The profile of the difference is flat:
 
 | Share of the servers' CPU in `rush`, on separate machines, before this work | |
 | --- | --- |
@@ -56,13 +57,36 @@ a request, and so another batch. Now the work goes in rounds. Each row is `rush 
 | A scheduler does not pause for 20 ms after a small round (b3fa4c1) | 2.65 |
 | An idle leader speaks every 3 ms, not 15 (b3fa4c1) | 2.0 |
 | The leader does not wait 1 ms for the round's other batches (c9cca47) | 1.85 |
-| Answers are written as they come, not a millisecond apart (64322be) | 1.7 |
+| Answers are written as they come, not a millisecond apart (64322be; undone in 9cbbdc9, as the poller groups them) | 1.7 |
 
-What is left is mostly waking up. At this size a report and its answer cost 100 µs, since each finds its core asleep and its caches cold.
+What was left was mostly waking up. At this size a report and its answer cost 100 µs, since each finds its core asleep and its caches cold.
 
 An end waits up to 40 ms and a kill 24, unless 32 kills have gathered. `kill_seen` p50 is 15 ms in the surge for it. An idle pool's first request waits for nothing.
 
 Brokers no longer ask each other for the charts: they copy the first broker's sample (9109e2b). That is 62 calls in place of 992 among 32 brokers, and nothing measurable among three.
+
+## The poller, and what followed
+
+Go's poller woke a thread for each report. `base/netpoll` takes a link's socket from it, looks at all of them every 2 ms, and serves those that are ready in a row. A call that would wait hands the socket back,
+so deadlines, slow peers and the bench's faulty connections work as before. Each row is one run of a 64 s copy of `rush` at 20,000 nodes, beside one without the change. Like runs differed by up to 0.3 cores.
+
+| Change | Without | With |
+| --- | --- | --- |
+| The poller (8ef90f9) | 3.45 cores, 1,836 MiB, `place` p50 10 ms | **2.32 cores**, 1,654 MiB, 12.4 ms |
+| A tick goes up to 25 ms early, with a batch (5324df8) | 2.32 cores | 2.27, which is within the noise |
+| Answers at once, and ends 2 ms apart, not 5 (9cbbdc9) | `kill_seen` p50 19.4 ms, p99 64 | 15.8, 34.5 |
+| Snapshots every 40 s, not 10. c75de44 waits for 32 MiB of log, which is about 20 s | 1,668 MiB | 1,549 |
+| No order for a version that only follows a fall (fa60ebc) | 17,000 orders a second at a broker in the surge | 6,000. [It halved a failover](silent-broker.md#a-killed-leader-across-machines) |
+
+Not measured alone: one batch for a round's requests (86c55c6), pages of 36 records (c75de44), a clock that wakes no thread (f42d1d3), and a headroom of 55% (a85d25d).
+
+| Tried, and dropped | Result |
+| --- | --- |
+| `hashicorp/raft-wal` in place of bbolt, with one sync for each append | 2.52 to 2.32 cores, and `place` p99 25 to 23.5 ms. That would probably meet the goal. But it can't tell a log that was cut short from one that ends there, and a lone member has nobody to ask |
+| A look every 1 ms, with a headroom of 45% | 2.73 to 3.07 cores, 1,822 to 1,552 MiB, and no better `place`. Every 4 ms saved nothing |
+| A window of 1,600 in `churn` | 24,200 to 28,400 a second, and `place` p99 76 to 182 ms |
+| A headroom of 200% with that window | 29,900 a second, for 1.2 GiB more |
+| More threads and fewer collections for the simulated nodes | Nothing in `rush`. In `churn` it helped only while they were saturated |
 
 ## Memory
 
@@ -74,7 +98,7 @@ log, and the program. Two runs each of a 72 s copy of `rush`, in turn, on a quie
 | 150% (d5284d2) | 2,555, 2,429 | 3.29, 3.18 | 18.2, 15.8 | 34.5, 53 |
 | **70%** (18fca31) | 1,877, 1,956 | 3.39, 3.27 | 19.8, 17.6 | 34, 34 |
 
-By that slope 1.5 GiB needs a headroom of 20%, and so collections 3.5 times as often. Without spares or with a shorter history it would fit, but those buy the failover time and the operator's view.
+It is now 55%, links have no stacks, and the log's pages are left to the page cache. Without spares or with a shorter history it would fit with room to spare, but those buy the failover time and the operator's view.
 
 ## The window
 
@@ -98,5 +122,3 @@ on seven such machines p50 was 34 ms and p99 180. We did not trace single reques
 | A beat every 4 s, not 1.5. Half of all reports are bare beats | 0.4 cores | A link's silence of 5 s would have to become 8, on old agents too, and a lease would have 2.5 s less left when the ledger restarts |
 | A renewal on every order, and no beat while messages flow both ways | 0.15 cores | It changes when leases start, and needs the model first |
 | No record when a container is admitted | 0.03 cores | It already rides with other batches, and a retry would have to ask the node |
-| A log with one sync for each append | 0.2 cores and 150 MiB | It can't tell a log that was cut short from one that ends there, and a lone member has nobody to ask |
-| A poller of our own, which reads many links for each wake | 0.5 cores | Linux only, and it would go round the bench's faulty connections |

@@ -32,6 +32,21 @@ The lending rule of that commit broke the same guard at 20,000 nodes on a quiet 
 
 These are each kernel's counts, tunnels included. With the faults, the worst 5 s were 92% for the scheduler, 62% for the leader and 88% for a broker.
 
+## A shorter run, on fewer machines
+
+At fa60ebc, once: `rush-250k-faults` cut to 88 s, with the surge at 52 s, the leader frozen at 54 and every server killed at 72. It had 28 brokers and 57 machines, and the fleet was under a third full. The calm run was not repeated.
+
+Every promise held over 1.6 million starts, and `restore` p99 for CPU broke its guard with 400 ms. Another member led 0.43 s after the freeze. Brokers and members took 29.3 cores and 13.7 GiB.
+**The last node held a grant 15 s after the restart, and 446 containers were killed as their leases ran out.** The brokers were ready after 5 s, and about 60% of the nodes after 7.
+Machines were then near saturation, most likely with handshakes: a broker turns an agent away after holding it for 3 s, so the first ones are made twice. That was not traced.
+
+| Machines | Cores each | Busy: mean, and worst 5 s | Most memory in use |
+| --- | --- | --- | --- |
+| The scheduler | 8 | 74%, 88% | 5.9 GiB |
+| Three members | 8 | 15 to 28%, 31 to 45% | 1.2 GiB |
+| 28 brokers | 4 | 44 to 73%, 86 to 94% | 0.9 GiB |
+| 25 with the nodes | 8 | 46 to 80%, 75 to 99% | 2.2 GiB |
+
 ## The restart
 
 `go test ./internal/ledger/member -run - -bench Restart -benchtime 1x -cpu 6`, with 3 million containers, on a shared machine:
@@ -42,6 +57,8 @@ These are each kernel's counts, tunnels included. With the faults, the worst 5 s
 | Link every node again | 8.5 s | 4.0 s | A square reads ahead, and sorts a node's records only if one is missing |
 | Write the snapshot | 3.8 s | 1.8 s | It reads ids and names ahead |
 | Replay a million containers | 6.1 s | 5.0 s | Nothing; that is the noise |
+
+2ca173f adds records while the next are decoded, and reads ahead for attaches. Side by side on 4 cores, reading went from 4.7 to 4.0 s, and linking from 4.4 to 3.3.
 
 A snapshot used to wait until the log was larger than the last one, which here is 10 s of replay or more. One is now also due after 10 to 15 s, if the log is a third of its size (64322be).
 In the run, a member led 4 s after the restart, the first broker was ready at 6 s, and linking took the rest. A full fleet has twice the containers, so it would take perhaps 15 s, and pass the hold.
@@ -55,7 +72,7 @@ In the run, a member led 4 s after the restart, the first broker was ready at 6 
 | e93603c: no pause after a round that is nearly full. Stopped after two minutes | 24,000 | So the pause was not the limit here |
 
 A task costs the scheduler about 210 µs. A quarter is marking garbage, a fifth Pebble's compactions, and 28 µs are under its one lock, which is 70% busy. The rest is encoding its spec of 1 KiB for the log, the database and the broker.
-Larger memtables, and files that end with their table, did not lower the compactions' cost in a benchmark of the store, and were dropped.
+Larger memtables, and files that end with their table, did not lower the compactions' cost in a benchmark of the store, and were dropped. So was keeping specs in Pebble's blob files: compactions took 6.2 core-seconds in 30 s either way.
 
 Storing a job's spec once would remove most of the compactions and the garbage. The lock would then allow about 35,000 a second. So a full pool of this size needs two schedulers, or tasks twice as long.
 

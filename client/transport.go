@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"net/http/httptrace"
 	"sync"
 	"time"
 
@@ -27,6 +28,8 @@ import (
 const (
 	// heartbeatTimeout is when a heartbeat's echo is too old to count.
 	heartbeatTimeout = 10 * time.Second
+	// connectWithin is how long a session waits for one broker to connect. A machine that is off refuses nothing.
+	connectWithin = 500 * time.Millisecond
 	// maxUnsent bounds the requests that wait for one broker to read. Past it they are dropped, and the core retries.
 	maxUnsent = 1 << 18
 	// maxReply bounds one message from a broker.
@@ -130,6 +133,12 @@ func (t *transport) Open(tag session.Tag, address string, open api.Open) {
 }
 
 func openSession(ctx context.Context, b broker, open api.Open) (*api.Opened, error) {
+	// A call that has no connection has opened nothing, so the next broker may be asked. The dial goes on, for a later try.
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	slow := time.AfterFunc(connectWithin, func() { cancel(errNoConnection) })
+	defer slow.Stop()
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { slow.Stop() }})
 	stream, err := b.OpenSessionStream(ctx, apipb.OpenTo(open))
 	if err != nil {
 		return nil, err
@@ -173,7 +182,10 @@ func (t *transport) Connect(tag session.Tag, address string, s api.Session) {
 	})
 }
 
-var errClosed = errors.New("the broker closed the stream")
+var (
+	errClosed       = errors.New("the broker closed the stream")
+	errNoConnection = errors.New("the broker has not connected yet")
+)
 
 func (t *transport) watch(ctx context.Context, b broker, tag session.Tag) error {
 	stream, err := b.WatchGrants(ctx, &pb.WatchGrantsRequest{Pool: t.pool, Local: true})

@@ -45,13 +45,21 @@ type recorder struct {
 }
 
 func (r *recorder) Node(int) history.NodeSink { return r }
-func (r *recorder) Fleet(*history.Event)      {}
 func (r *recorder) Fault(history.Fault)       {}
+
+// Fleet notes the grant that the scheduler holds. Its events come up to a second after the node's.
+func (r *recorder) Fleet(e *history.Event) {
+	if e.Kind != history.Held {
+		return
+	}
+	r.now.granted = e.Size
+	for i := int(e.At / time.Second); i < len(r.seconds); i++ {
+		r.seconds[i].granted = e.Size
+	}
+}
 
 func (r *recorder) Event(e *history.Event) {
 	switch e.Kind {
-	case history.Granted:
-		r.now.granted = e.Size
 	case history.Started:
 		r.now.containers++
 	case history.Died:

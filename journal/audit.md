@@ -425,6 +425,7 @@ Seed 7204 killed nothing at a restart, but broke `notice-given` twice.
 | Drained with no notice, in a surge of CPU (seed 7204) | A Go program learns of a signal only when two more of its threads have run, and these had under 4 ms of CPU in 4 s. With both witnesses side by side, 5 of 43 warned containers never heard of a SIGTERM that the kernel had | A container reads the kernel's masks. The judge is the same |
 | A cancelled job's tasks stayed queued for 9 s | The scheduler had no session, in the slow takeover above. Each was marked `cancelling`, but the job counted it as queued | The job must also end with no second call. b8cd52a changed the count, so the first check stands too |
 | `node_fault` just after a disk was put back | The fix for lost output has the next agent end the container, so it may outlive the fault | The fault may lie anywhere in the container's life |
+| No takeover while all three schedulers were down | The check had never met such a fault that lasted 3 s | It counts only faults of one |
 
 ### Changed tests, read by someone who did not change them
 
@@ -437,4 +438,34 @@ Seed 7204 killed nothing at a restart, but broke `notice-given` twice.
 | The test of back-off stops short of its cap, and that of slow collapses lost its case of 24 GiB | Less is covered |
 | `BenchmarkSurge` warms up, readies the host's pages, and makes its small-page tasks smaller | Its figures can't be compared with older ones |
 | The checker takes a reported fall as lowering the target | As strict. The series of what was lent no longer drops to zero until the next order |
+| The teams' usage is compared with the kernel's, less the sweepers' CPU | As strict: no team pays for them, and the 2% stands |
+| A held service leaves 24 GiB of batch, where it left 48 or 56 | Stricter |
 | The rest, the scenarios and the surges | As strict, or unchanged |
+
+### The last pass
+
+Each run was made once, on quiet virtual machines, with real agents, brokers and containers.
+
+**One machine**, at c92ced0: 6 cores, Linux 7.3, cgroup v1. Every check held, with enough cases. No thread of an agent or a keeper was seen to wait for half a second.
+
+| Suite | Seeds | Acknowledged |
+| --- | --- | --- |
+| `faults` | 9104 | 3,355 containers |
+| `squeeze` | 9106 | 470 |
+| `surges`; with `--probe` | 9105; 9107 | 966; 790 |
+| `operations` | 9101, and the two that had failed | 7,325, 8,923 and 6,940 |
+| `backup`; after an upgrade from 0.1.0 | 9111; 9102 | 1,275; 1,063 |
+| `tasks`, after an upgrade | 9110 | 2,746 tasks |
+| `jobs`; with `--store` | 9108; 9109 | 498; 482 jobs, with over 10,000 reads of output each |
+| `isolation` | | 114 tries |
+
+`--images` was last run at b2c3d60, on a busy machine. Nothing broke in 3,488 containers.
+
+**cgroup v2**, at c92ced0: two nodes of one core on Linux 6.1 under QEMU, without KVM. Of 684 containers in four runs (seeds 9112 to 9115), none was lost, doubled or misreported.
+`restore-cpu` held in 31 surges and `restore-memory` in 4. No run had enough cases for every check, and `third-of-request` had none.
+
+- `lease-runs-out` fired once. Its containers were admitted just before their agent froze, and had no process until it woke. The judge takes a container to exist from its acknowledgement.
+  Their commands never ran.
+- **The services of both nodes stood still together, for up to 6.7 s.** They write their record to the disk that batch uses, and the stacks of those moments show waits for ext4's journal.
+  The likely holder is a throttled launcher, which 6.1 stops inside the kernel. `restore-cpu` judges a service's share of its node, and does not see this. So the 2 s are still unproven on v2.
+- In a trial at 5e3e856, a launcher whose agent died in the middle of its start outlived the hold by 8 s, starved. It never got its command.

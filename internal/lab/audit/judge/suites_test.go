@@ -260,6 +260,9 @@ var taskTales = map[string]func(t *tale, bad bool){
 		t.list(pick(bad, 12.0, 202), "k", 1, record.Cancelled)
 		t.list(205, "k", 1, record.Cancelled)
 	},
+	"standby-takes-over/unless there is no quorum": func(t *tale, bad bool) {
+		t.fault(20, 30, record.Kill, record.Queue, pick(bad, []string{"q1", "q2"}, []string{"q1"})...)
+	},
 	"one-task-a-key/two numbers": func(t *tale, bad bool) {
 		t.task("k", 1)
 		t.submit(20, "k", pick[uint64](bad, 1, 2), "q2")

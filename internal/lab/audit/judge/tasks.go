@@ -166,7 +166,7 @@ func standbyTakesOver(f *facts, r *Result) {
 			due = x.From + deafTakeoverBound
 		default:
 		}
-		if x.Role != record.Queue || x.until < due {
+		if x.Role != record.Queue || len(x.Targets) > 1 || x.until < due { // One of three makes no quorum.
 			continue
 		}
 		r.Cases++

@@ -412,8 +412,8 @@ The manual had changed again, so the list was drawn up once more by a model that
 
 | Finding | Seen | Cause |
 | --- | --- | --- |
-| **A task succeeded with half of its output, and without its file** | `jobs`, seed 8110, at 2ca173f: 17 reads | Its agent had restarted on an empty or old disk. The container's record and exit code were in memory and survived. Its log and scratch space did not, and their absence was taken for "nothing was written" |
-| **A takeover took 10.5 s** | Separate machines, at 5e3e856 | A server with a broker and the leading scheduler went silent. The next leader asked the first broker of its list alone, for 10 s. `standby-takes-over` sees only submissions, which went on |
+| **A task succeeded with half of its output, and without its file** | `jobs`, seed 8110, at 2ca173f: 17 reads | Its agent had restarted on an empty or old disk. The container's record and exit code were in memory and survived. Its log and scratch space did not, and their absence was taken for "nothing was written". [Fixed](results-and-checkpoints.md#a-disk-that-is-emptied-or-put-back-under-a-container) |
+| **A takeover took 10.5 s** | Separate machines, at 5e3e856 | A server with a broker and the leading scheduler went silent. The next leader asked the first broker of its list alone, for 10 s. `standby-takes-over` sees only submissions, which went on. Fixed in 1e3277c |
 
 `operations` was run again on the two seeds that had failed, at 2ca173f. Seed 7104 held, and no thread of an agent or a keeper waited for half a second.
 Seed 7204 killed nothing at a restart, but broke `notice-given` twice.
@@ -460,6 +460,19 @@ Each run was made once, on quiet virtual machines, with real agents, brokers and
 | `isolation` | | 114 tries |
 
 `--images` was last run at b2c3d60, on a busy machine. Nothing broke in 3,488 containers.
+
+**Seven machines**, at 1e3277c: three servers, each with a broker and a scheduler, three nodes and a client. Clusters for `faults`, `tasks` and `jobs` shared them, and so met the same faults.
+Servers lost power 11 times: all three at once twice, three times onto an empty disk and three onto an old one. Each was cut off in turn, then all from each other, and one was frozen.
+Two nodes lost power and one was cut off. At the end all three lost their disks, and every result was read again.
+
+| Suite | Acknowledged | Result |
+| --- | --- | --- |
+| `faults` | 6,728 containers | Nothing broke. `keeper-holds-batch` and `no-growth-while-cut-off` had no case |
+| `tasks` | 2,772 tasks | All held |
+| `jobs` | 556 jobs, and 11,814 reads of output | All held |
+
+With the first server silent, the next leader had its session within 1.4 s of the fault, by its log. No check measures that yet. At c92ced0, before the fix, the same plan took over 10 s in four takeovers of four.
+That run lost and doubled nothing, but broke `true-reasons` 52 times, because its script killed a node's containers a second before its agent. The agent said so, truly, as `node_fault`. The script was mended.
 
 **cgroup v2**, at c92ced0: two nodes of one core on Linux 6.1 under QEMU, without KVM. Of 684 containers in four runs (seeds 9112 to 9115), none was lost, doubled or misreported.
 `restore-cpu` held in 31 surges and `restore-memory` in 4. No run had enough cases for every check, and `third-of-request` had none.

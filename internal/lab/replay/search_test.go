@@ -31,21 +31,23 @@ func searchFrom(t *testing.T, first uint64) {
 
 // found is every seed that has shown a bug. journal/seeded-search.md tells of each.
 var found = map[string][]uint64{
-	"a new session showed grants before it had read the ends":             {67, 76, 87},
-	"work was admitted too late to be killed ahead of the fade":           {725, 2014, 2595},
-	"a shrink that waited through the agent's pause was dropped":          {9853},
-	"the keeper heard of a shorter lease only at the next step":           {43875},
-	"a late renewal under a shorter lease began the fade at once":         {191099},
-	"a pause hid the ends that had lowered the amount":                    {217948},
-	"a link made while the machine could not be read was granted nothing": {1000001, 1000104},
-	"a renewal died with its agent, and the next faded from too high":     {2021135},
-	"checker: heartbeats that the network had held":                       {1058, 2471, 2908, 4299, 5400, 7708, 7846, 11767},
-	"checker: a container that was dying when its node paused":            {7386, 9221, 17548, 19161, 23667, 76506},
-	"machine: a paused service's memory jumped as it woke":                {10627},
-	"lending: a fit that lasted an instant restarted the count of 2 s":    {252332},
-	"victims on a busy machine were still dying when the fade began":      {100164, 100274, 3001202, 3008294, 3023867, 3027426},
-	"a blind agent waited while the services' memory grew into batch":     {3013398},
-	"a machine woke from a pause just as its hold ended":                  {5042668},
+	"a new session showed grants before it had read the ends":              {67, 76, 87},
+	"work was admitted too late to be killed ahead of the fade":            {725, 2014, 2595},
+	"a shrink that waited through the agent's pause was dropped":           {9853},
+	"the keeper heard of a shorter lease only at the next step":            {43875},
+	"a late renewal under a shorter lease began the fade at once":          {191099},
+	"a pause hid the ends that had lowered the amount":                     {217948},
+	"a link made while the machine could not be read was granted nothing":  {1000001, 1000104},
+	"a renewal died with its agent, and the next faded from too high":      {2021135},
+	"checker: heartbeats that the network had held":                        {1058, 2471, 2908, 4299, 5400, 7708, 7846, 11767},
+	"checker: a container that was dying when its node paused":             {7386, 9221, 17548, 19161, 23667, 76506},
+	"machine: a paused service's memory jumped as it woke":                 {10627},
+	"lending: a fit that lasted an instant restarted the count of 2 s":     {252332},
+	"victims on a busy machine were still dying when the fade began":       {100164, 100274, 3001202, 3008294, 3023867, 3027426},
+	"a blind agent waited while the services' memory grew into batch":      {3013398},
+	"a collapse outran the fade, or an offer that closed as limits failed": {3300374, 3302968},
+	"kills for the lease were not hurried, or their agent died just then":  {3403155, 3404559, 3405900, 3406445, 3408770},
+	"a machine woke from a pause just as its hold ended":                   {5042668},
 }
 
 func TestSeedsThatFoundBugsNowPass(t *testing.T) {

@@ -3,6 +3,7 @@
 package agent
 
 import (
+	"slices"
 	"time"
 
 	"sublet.example/sublet/container"
@@ -47,8 +48,9 @@ type Core struct {
 	enforced mono.Time
 	workedAt mono.Time // When the machine was last both read and limited.
 	savedAt  mono.Time
-	blind    error // Why the last reading failed.
-	unheld   error // Why the last limits could not be written.
+	blind    error          // Why the last reading failed.
+	unheld   error          // Why the last limits could not be written.
+	heldTo   grant.MilliCPU // The offer when limits were last written.
 
 	leaving bool
 	starts  int // Since the last decision.
@@ -173,7 +175,7 @@ func (c *Core) shut() (link.Bound, bool) {
 func (c *Core) closeOffer() {
 	var offer grant.Resources
 	if c.unheld != nil && !c.allocated.IsZero() {
-		offer.CPU = c.offer.CPU
+		offer.CPU = c.heldTo
 	}
 	c.setOffer(offer)
 }
@@ -193,13 +195,23 @@ func (c *Core) enforce(now mono.Time) {
 	c.follow(now)
 	limits := c.decision.Limits
 	limits.Resources = limits.Min(c.lease.Fade(c.amount, now.Sub(c.leaseStart)))
-	boundCollapses(&limits, min(c.terms.Target.CPU, c.offer.CPU), c.host.Containers())
+	target := min(c.terms.Target.CPU, c.offer.CPU)
+	if !c.holding(now.Add(2 * host.Step)) { // The amount fades between one step and the next.
+		target = 0
+	}
+	boundCollapses(&limits, target, c.host.Containers())
+	// The envelope hears of this step's kills for the lease only at the next, which may never come.
+	if !c.holding(now.Add(c.killLead())) && slices.ContainsFunc(c.host.Containers(), func(k host.Container) bool { return k.Phase == host.Dying }) {
+		limits.Hurry = true
+	}
 	if c.blind != nil {
 		limits.CPU, limits.Hurry = 0, true
 	}
 	c.decision.Usage.Limit = limits.Resources
 	if c.unheld = c.host.Enforce(limits); c.unheld != nil {
 		c.closeOffer()
+	} else {
+		c.heldTo = c.offer.CPU
 	}
 	c.enforced = now
 	c.arm()

@@ -54,8 +54,10 @@ func (c *Core) evict(now mono.Time, containers []host.Container) {
 }
 
 // killLead is how long before a deadline the kills must begin. The first victims make time for the rest, so it is at
-// most half of the hold.
-func (c *Core) killLead() time.Duration { return min(c.decision.ClearTime, c.lease.Hold/2) }
+// most half of the hold. It leaves the keeper time to take over, should the agent stop just then.
+func (c *Core) killLead() time.Duration {
+	return min(c.decision.ClearTime+envelope.Patience, c.lease.Hold/2)
+}
 
 func (c *Core) idle() grant.MilliCPU {
 	return max(0, c.sample.Capacity.CPU-c.decision.Usage.Services.CPU)

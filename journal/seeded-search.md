@@ -99,3 +99,15 @@ Seed 3108336 then failed as "no recovery", and the check was wrong. A node lent 
 tasks of 6 GiB. An empty node is now excused only if it has room for some kind of task, and for none that waits.
 
 The search still never tries a restored backup, which has tests on a real cluster.
+
+## After the envelope's second round
+
+Nobody had run this search since the rule changed, and 8 of 15,000 seeds broke `over_grant`.
+
+| Seeds | Cause | Fix |
+| --- | --- | --- |
+| 3300374 | A collapse took batch a thousandth of a core past a fading amount | Collapses count on no target once the hold is about to end |
+| 3302968 | The offer closed in the very step in which limits could first not be written | The grant keeps the CPU of the last limit that was written |
+| 3403155 and four more | A victim for the lease died at idle priority, or its agent died just then. Only three were read | Such victims are hurried at once, and kills begin 250 ms sooner. The two were not tried apart |
+| 3303476 | **Open.** A policy lowered the target while no limit could be written, and collapses used half a core over it until batch was killed | |
+| 3503419, the one failure in 10,000 new seeds after those fixes | **Open.** Batch used 0.7 core over its grant. Not traced | |

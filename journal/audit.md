@@ -412,10 +412,10 @@ The manual had changed again, so the list was drawn up once more by a model that
 
 | Finding | Seen | Cause |
 | --- | --- | --- |
-| **A task succeeded with half of its output, and without its file** | `jobs`, seed 8110, at 2ca173f: 17 reads | Its agent had restarted on an empty or old disk. The container's record and exit code were in memory and survived. Its log and scratch space did not, and their absence was taken for "nothing was written". [Fixed](results-and-checkpoints.md#a-disk-that-is-emptied-or-put-back-under-a-container) |
-| **A takeover took 10.5 s** | Separate machines, at 5e3e856 | A server with a broker and the leading scheduler went silent. The next leader asked the first broker of its list alone, for 10 s. `standby-takes-over` sees only submissions, which went on. Fixed in 1e3277c |
+| **A task succeeded with half of its output, and without its file** | `jobs`, seed 8110, at b460492: 17 reads | Its agent had restarted on an empty or old disk. The container's record and exit code were in memory and survived. Its log and scratch space did not, and their absence was taken for "nothing was written". [Fixed](results-and-checkpoints.md#a-disk-that-is-emptied-or-put-back-under-a-container) |
+| **A takeover took 10.5 s** | Separate machines, at 9204731 | A server with a broker and the leading scheduler went silent. The next leader asked the first broker of its list alone, for 10 s. `standby-takes-over` sees only submissions, which went on. Fixed in 1e1ee4e |
 
-`operations` was run again on the two seeds that had failed, at 2ca173f. Seed 7104 held, and no thread of an agent or a keeper waited for half a second.
+`operations` was run again on the two seeds that had failed, at b460492. Seed 7104 held, and no thread of an agent or a keeper waited for half a second.
 Seed 7204 killed nothing at a restart, but broke `notice-given` twice.
 
 ### What was wrong with the audit
@@ -423,7 +423,7 @@ Seed 7204 killed nothing at a restart, but broke `notice-given` twice.
 | Seen | Cause | Change |
 | --- | --- | --- |
 | Drained with no notice, in a surge of CPU (seed 7204) | A Go program learns of a signal only when two more of its threads have run, and these had under 4 ms of CPU in 4 s. With both witnesses side by side, 5 of 43 warned containers never heard of a SIGTERM that the kernel had | A container reads the kernel's masks. The judge is the same |
-| A cancelled job's tasks stayed queued for 9 s | The scheduler had no session, in the slow takeover above. Each was marked `cancelling`, but the job counted it as queued | The job must also end with no second call. b8cd52a changed the count, so the first check stands too |
+| A cancelled job's tasks stayed queued for 9 s | The scheduler had no session, in the slow takeover above. Each was marked `cancelling`, but the job counted it as queued | The job must also end with no second call. 4304ac7 changed the count, so the first check stands too |
 | `node_fault` just after a disk was put back | The fix for lost output has the next agent end the container, so it may outlive the fault | The fault may lie anywhere in the container's life |
 | No takeover while all three schedulers were down | The check had never met such a fault that lasted 3 s | It counts only faults of one |
 
@@ -431,7 +431,7 @@ Seed 7204 killed nothing at a restart, but broke `notice-given` twice.
 
 | Change | Verdict |
 | --- | --- |
-| The simulator kept the freezer's clean stop when the product's pause became a quota, which leaks | **Kinder.** b94de3d models the leak of one process |
+| The simulator kept the freezer's clean stop when the product's pause became a quota, which leaks | **Kinder.** b8dcd74 models the leak of one process |
 | `TestBatchIsHeldToItsCacheAndStillGrowsToItsRequest` grows in strides between steps | **Kinder** on cgroup v1, where the case that it dropped still kills a task |
 | `TestAContainerWaitsAtHighUntilItRises` allows 12 MiB/s more | Looser, as the product is |
 | Tests in a guest wait three times as long, and the kubelet's guest has a faster kernel and CPU | Looser. No promise's bound moved |
@@ -446,7 +446,7 @@ Seed 7204 killed nothing at a restart, but broke `notice-given` twice.
 
 Each run was made once, on quiet virtual machines, with real agents, brokers and containers.
 
-**One machine**, at c92ced0: 6 cores, Linux 7.3, cgroup v1. Every check held, with enough cases. No thread of an agent or a keeper was seen to wait for half a second.
+**One machine**, at 76f3ec6: 6 cores, Linux 7.3, cgroup v1. Every check held, with enough cases. No thread of an agent or a keeper was seen to wait for half a second.
 
 | Suite | Seeds | Acknowledged |
 | --- | --- | --- |
@@ -459,9 +459,9 @@ Each run was made once, on quiet virtual machines, with real agents, brokers and
 | `jobs`; with `--store` | 9108; 9109 | 498; 482 jobs, with over 10,000 reads of output each |
 | `isolation` | | 114 tries |
 
-`--images` was last run at b2c3d60, on a busy machine. Nothing broke in 3,488 containers.
+`--images` was last run at 433e794, on a busy machine. Nothing broke in 3,488 containers.
 
-**Seven machines**, at 1e3277c: three servers, each with a broker and a scheduler, three nodes and a client. Clusters for `faults`, `tasks` and `jobs` shared them, and so met the same faults.
+**Seven machines**, at 1e1ee4e: three servers, each with a broker and a scheduler, three nodes and a client. Clusters for `faults`, `tasks` and `jobs` shared them, and so met the same faults.
 Servers lost power 11 times: all three at once twice, three times onto an empty disk and three onto an old one. Each was cut off in turn, then all from each other, and one was frozen.
 Two nodes lost power and one was cut off. At the end all three lost their disks, and every result was read again.
 
@@ -471,14 +471,14 @@ Two nodes lost power and one was cut off. At the end all three lost their disks,
 | `tasks` | 2,772 tasks | All held |
 | `jobs` | 556 jobs, and 11,814 reads of output | All held |
 
-With the first server silent, the next leader had its session within 1.4 s of the fault, by its log. No check measures that yet. At c92ced0, before the fix, the same plan took over 10 s in four takeovers of four.
+With the first server silent, the next leader had its session within 1.4 s of the fault, by its log. No check measures that yet. At 76f3ec6, before the fix, the same plan took over 10 s in four takeovers of four.
 That run lost and doubled nothing, but broke `true-reasons` 52 times, because its script killed a node's containers a second before its agent. The agent said so, truly, as `node_fault`. The script was mended.
 
-**cgroup v2**, at c92ced0: two nodes of one core on Linux 6.1 under QEMU, without KVM. Of 684 containers in four runs (seeds 9112 to 9115), none was lost, doubled or misreported.
+**cgroup v2**, at 76f3ec6: two nodes of one core on Linux 6.1 under QEMU, without KVM. Of 684 containers in four runs (seeds 9112 to 9115), none was lost, doubled or misreported.
 `restore-cpu` held in 31 surges and `restore-memory` in 4. No run had enough cases for every check, and `third-of-request` had none.
 
 - `lease-runs-out` fired once. Its containers were admitted just before their agent froze, and had no process until it woke. The judge takes a container to exist from its acknowledgement.
   Their commands never ran.
 - **The services of both nodes stood still together, for up to 6.7 s.** They write their record to the disk that batch uses, and the stacks of those moments show waits for ext4's journal.
   The likely holder is a throttled launcher, which 6.1 stops inside the kernel. `restore-cpu` judges a service's share of its node, and does not see this. So the 2 s are still unproven on v2.
-- In a trial at 5e3e856, a launcher whose agent died in the middle of its start outlived the hold by 8 s, starved. It never got its command.
+- In a trial at 9204731, a launcher whose agent died in the middle of its start outlived the hold by 8 s, starved. It never got its command.

@@ -22,7 +22,7 @@ solve that, but not on NFS, which is what such folders mostly are.
 A start costs about 2.7 ms more. `go test ./internal/node/linux -run NONE -bench 'Start$' -benchtime 200x`, three runs each in turn, on 4 vCPUs of an AMD EPYC
 with Linux 7.3 and cgroup v1:
 
-| ms from admission to end | 84a2b3c | 6f1bf53 |
+| ms from admission to end | 84a2b3c | 339903c |
 | --- | --- | --- |
 | `network: private` | 13.8-17.3 | 17.3-18.7 |
 | `network: host` | 10.6-13.6 | 13.8-16.4 |

@@ -73,10 +73,10 @@ So the benchmark now holds that much memory outside the node until the surge, an
 
 | Batch | Commit | GiB lent | Runs | No spell over 500 ms | The others, and the most cores stolen in a second of the run |
 | --- | --- | --- | --- | --- | --- |
-| Turns huge | e6dc03f | 15.6 | 20 | 20, with no spell at all | |
-| The same, in a rollout through the hook, held for 0.2 to 0.3 s | e6dc03f | 15.6 | 5 | 4 | 1.6 s (0.51) |
-| The same, with the agent frozen | e6dc03f | 15.6 | 3 | 3 | |
-| Refuses huge pages | 30eac70 | 1.0 to 1.2 | 20 | 16 | 1.4 s (0.18), 0.8 s (0.08), 1.3 s (0.55), 1.1 s (0.43) |
+| Turns huge | a04508e | 15.6 | 20 | 20, with no spell at all | |
+| The same, in a rollout through the hook, held for 0.2 to 0.3 s | a04508e | 15.6 | 5 | 4 | 1.6 s (0.51) |
+| The same, with the agent frozen | a04508e | 15.6 | 3 | 3 | |
+| Refuses huge pages | 824c26c | 1.0 to 1.2 | 20 | 16 | 1.4 s (0.18), 0.8 s (0.08), 1.3 s (0.55), 1.1 s (0.43) |
 
 The last row's spells were not traced. They are about what the budget allows, which is 1.7 s.
 
@@ -143,4 +143,4 @@ Cache that was hot long ago stays on the active list until the kernel needs to r
 PostgreSQL with 3 GiB in the page cache, on 7 cores and 12 GiB beside sorts of 4.4 GiB (`sublet bench-programs --services postgres --batch big-sort`), had a p99 of 3.6 ms, and 4.9 in the step.
 Alone it had 4.0 and 5.1, and under 842e5b7 14 and 63. But no sort finished: where services request all memory, the envelope stopped each at 3.5 GiB, though it was all huge.
 
-Under the growth rule of bdcbe78, three sorts finished and none was killed. The p99 was 3.4 and 7.2 ms, against 2.8 and 4.2 alone, with no spell.
+Under the growth rule of 604375d, three sorts finished and none was killed. The p99 was 3.4 and 7.2 ms, against 2.8 and 4.2 alone, with no spell.

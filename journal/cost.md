@@ -2,10 +2,10 @@
 
 The aims, at 20,000 simulated nodes: `rush` on 2 cores and 1.5 GiB, `churn` at 60,000 containers a second, and `place` p99 within 25 ms.
 
-842e5b7 and a85d25d took turns on a 32-core AMD EPYC virtual machine, with `sublet bench`. `rush` ran whole, but only once for 842e5b7, while the host was busy. `churn` was cut to 48 s, and each tail to 2 s.
+842e5b7 and 4a37ea1 took turns on a 32-core AMD EPYC virtual machine, with `sublet bench`. `rush` ran whole, but only once for 842e5b7, while the host was busy. `churn` was cut to 48 s, and each tail to 2 s.
 Every promise held. The commits also differ in the lending rule, the simulated machine and the scheduler's queue. The newer broke the guard on `restore` for CPU in each `rush`, and the older none.
 
-| | 842e5b7 | a85d25d | Goal |
+| | 842e5b7 | 4a37ea1 | Goal |
 | --- | --- | --- | --- |
 | `rush`: placements | 421,000 | 640,000 to 653,000 | |
 | Cores | 3.82 | 1.84, 1.81, 1.82 | 2 |
@@ -57,7 +57,7 @@ a request, and so another batch. Now the work goes in rounds. Each row is `rush 
 | A scheduler does not pause for 20 ms after a small round (b3fa4c1) | 2.65 |
 | An idle leader speaks every 3 ms, not 15 (b3fa4c1) | 2.0 |
 | The leader does not wait 1 ms for the round's other batches (c9cca47) | 1.85 |
-| Answers are written as they come, not a millisecond apart (64322be; undone in 9cbbdc9, as the poller groups them) | 1.7 |
+| Answers are written as they come, not a millisecond apart (64322be; undone in 5e1b3ed, as the poller groups them) | 1.7 |
 
 What was left was mostly waking up. At this size a report and its answer cost 100 µs, since each finds its core asleep and its caches cold.
 
@@ -74,11 +74,11 @@ so deadlines, slow peers and the bench's faulty connections work as before. Each
 | --- | --- | --- |
 | The poller (8ef90f9) | 3.45 cores, 1,836 MiB, `place` p50 10 ms | **2.32 cores**, 1,654 MiB, 12.4 ms |
 | A tick goes up to 25 ms early, with a batch (5324df8) | 2.32 cores | 2.27, which is within the noise |
-| Answers at once, and ends 2 ms apart, not 5 (9cbbdc9) | `kill_seen` p50 19.4 ms, p99 64 | 15.8, 34.5 |
-| Snapshots every 40 s, not 10. c75de44 waits for 32 MiB of log, which is about 20 s | 1,668 MiB | 1,549 |
-| No order for a version that only follows a fall (fa60ebc) | 17,000 orders a second at a broker in the surge | 6,000. [It halved a failover](silent-broker.md#a-killed-leader-across-machines) |
+| Answers at once, and ends 2 ms apart, not 5 (5e1b3ed) | `kill_seen` p50 19.4 ms, p99 64 | 15.8, 34.5 |
+| Snapshots every 40 s, not 10. e519e2f waits for 32 MiB of log, which is about 20 s | 1,668 MiB | 1,549 |
+| No order for a version that only follows a fall (8d88137) | 17,000 orders a second at a broker in the surge | 6,000. [It halved a failover](silent-broker.md#a-killed-leader-across-machines) |
 
-Not measured alone: one batch for a round's requests (86c55c6), pages of 36 records (c75de44), a clock that wakes no thread (f42d1d3), and a headroom of 55% (a85d25d).
+Not measured alone: one batch for a round's requests (f6420b1), pages of 36 records (e519e2f), a clock that wakes no thread (d7137ee), and a headroom of 55% (4a37ea1).
 
 | Tried, and dropped | Result |
 | --- | --- |

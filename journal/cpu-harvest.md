@@ -192,18 +192,18 @@ about 0.1. "Used" is batch's share of the idle CPU, which needs no valuing. "Sto
 
 | Run | Contender | Harvest | Used | nginx's ordinary p99, ms | Longest spell, s | Stolen |
 | --- | --- | --- | --- | --- | --- | --- |
-| **A.** The defaults, `--phase 18s`, b94de3d, a quiet machine of 8 cores | Alone | | | 4.7, 5.0, 5.6 | 0 | 0.15 |
+| **A.** The defaults, `--phase 18s`, b8dcd74, a quiet machine of 8 cores | Alone | | | 4.7, 5.0, 5.6 | 0 | 0.15 |
 | | Plain `cpu.idle` | 0.98, 0.92, 0.85 | 0.98, 0.98, 0.98 | 11.5, 10.8, 12.1 | 0 | 0.09 |
 | | 842e5b7 | 0.77, 0.82, 0.72 | 0.73, 0.76, 0.74 | 13.4, 12.7, 15.3 | 0 | 0.14 |
 | | **Sublet** | **0.70, 0.57, 0.56** | 0.71, 0.67, 0.69 | 9.5, 11.4, 10.7 | 0 | 0.20 |
-| **B.** The defaults, `--phase 28s`, 30eac70, 8 cores of an overloaded machine of 32 | Alone | | | 5.3, 11.4, 8.1 | 0, 1, 0 | 0.70 |
+| **B.** The defaults, `--phase 28s`, 824c26c, 8 cores of an overloaded machine of 32 | Alone | | | 5.3, 11.4, 8.1 | 0, 1, 0 | 0.70 |
 | | Plain `cpu.idle` | 1.25, 0.71, 0.81 | 0.99, 0.95, 0.99 | 24.1, 14.6, 7.3 | 4, 2, 1 | 0.26 |
 | | 842e5b7 | 0.88, 0.45, 0.49 | 0.73, 0.61, 0.67 | 15.9, 33.8, 26.3 | 1, 10, 2 | 0.75 |
 | | **Sublet** | **0.69, 0.45, 0.44** | 0.68, 0.59, 0.59 | 7.3, 14.2, 10.8 | 1, 1, 0 | 0.56 |
-| **C.** `--requests 0.6 --phase 24s`, 30eac70, the machine of A | Alone | | | 5.5, 5.6, 5.8 | 0 | 0.29 |
+| **C.** `--requests 0.6 --phase 24s`, 824c26c, the machine of A | Alone | | | 5.5, 5.6, 5.8 | 0 | 0.29 |
 | | Plain `cpu.idle` | 0.85, 0.88, 0.92 | 0.97, 0.98, 0.98 | 10.8, 11.3, 11.3 | 0 | 0.12 |
 | | **Sublet** | **0.83, 0.81, 0.82** | 0.86, 0.88, 0.87 | 12.3, 12.7, 13.3 | 0 | 0.18 |
-| **D.** `--services nginx,redis --batch xz,ffmpeg,sort --phase 24s`, not tuned on, 30eac70, another of 8 cores | Alone | | | 4.6, 2.5, 2.2 | 0 | 0.15 |
+| **D.** `--services nginx,redis --batch xz,ffmpeg,sort --phase 24s`, not tuned on, 824c26c, another of 8 cores | Alone | | | 4.6, 2.5, 2.2 | 0 | 0.15 |
 | | Plain `cpu.idle` | 0.84, 0.85, 0.87 | 0.93, 0.95, 0.95 | 3.1, 3.5, 3.3 | 0 | 0.08 |
 | | 842e5b7 | 0.81, 0.90, 0.90 | 0.86, 0.90, 0.91 | 6.8, 6.1, 5.9 | 0 | 0.07 |
 | | **Sublet** | **0.75, 0.77, 0.73** | 0.88, 0.91, 0.88 | 3.3, 3.4, 3.2 | 0 | 0.10 |
@@ -211,7 +211,7 @@ about 0.1. "Used" is batch's share of the idle CPU, which needs no valuing. "Sto
 - The step reached only 61 to 71% in A and C, where 75% was meant, so their spells show little. With this much stolen, B's show nothing.
 - D's machine became about twice as fast during the first run, so its loads were 20% and 40%. A second try was lost with its machine.
 - Single runs with `--requests 0.6` gave 0.86 with and without targets (plain: 0.94), and 0.71 on the large machine (plain: 0.87).
-- `--data 7Gi --batch big-sort`, one run each: 0.00 at 84a2b3c, where five of six kills were of sorts whose pages were all huge. At 49cf1aa it gave 0.39 (plain: 0.62), and sweeps took 0.21 of the idle CPU.
+- `--data 7Gi --batch big-sort`, one run each: 0.00 at 84a2b3c, where five of six kills were of sorts whose pages were all huge. At d9a25ca it gave 0.39 (plain: 0.62), and sweeps took 0.21 of the idle CPU.
 - Koordinator's rules gave 0.32 in one earlier run on 8 cores.
 
 ## `real-node` fell

@@ -1,6 +1,6 @@
 # The faults of 842e5b7, and the test for each
 
-Each test was seen to fail: on the parent of its fix where that is given, and otherwise on 56fc39b with the fix taken out. Most of these tests can't be compiled against 842e5b7.
+Each test was seen to fail: on the parent of its fix where that is given, and otherwise on c46988f with the fix taken out. Most of these tests can't be compiled against 842e5b7.
 
 | Fault | Test | Without the fix |
 | --- | --- | --- |

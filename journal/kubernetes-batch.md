@@ -104,8 +104,8 @@ The same Job, once each on a quiet 8-core virtual machine, with simulated nodes.
 | Commit | Pods' memory | Pods a second | Evicted | Started twice |
 | --- | --- | --- | --- | --- |
 | a2de742 | Small pages | 21 | 7,202 | 0 |
-| 508bda5 | Small pages | 29 | 557 | 0 |
-| 2da2f61 | Huge pages, as a trial only | 76; about 105 between the two faults | 1,391 | 0 |
+| 00c678a | Small pages | 29 | 557 | 0 |
+| b622d4d | Huge pages, as a trial only | 76; about 105 between the two faults | 1,391 | 0 |
 
 The node's rule is the bound, and not the adapter. A node runs 2.2 of these pods at once, and `replay`, whose control plane costs nothing, finishes 0.27 a
 node-second. The test is unchanged.

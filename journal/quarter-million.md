@@ -34,7 +34,7 @@ These are each kernel's counts, tunnels included. With the faults, the worst 5 s
 
 ## A shorter run, on fewer machines
 
-At fa60ebc, once: `rush-250k-faults` cut to 88 s, with the surge at 52 s, the leader frozen at 54 and every server killed at 72. It had 28 brokers and 57 machines, and the fleet was under a third full. The calm run was not repeated.
+At 8d88137, once: `rush-250k-faults` cut to 88 s, with the surge at 52 s, the leader frozen at 54 and every server killed at 72. It had 28 brokers and 57 machines, and the fleet was under a third full. The calm run was not repeated.
 
 Every promise held over 1.6 million starts, and `restore` p99 for CPU broke its guard with 400 ms. Another member led 0.43 s after the freeze. Brokers and members took 29.3 cores and 13.7 GiB.
 **The last node held a grant 15 s after the restart, and 446 containers were killed as their leases ran out.** The brokers were ready after 5 s, and about 60% of the nodes after 7.
@@ -58,7 +58,7 @@ Machines were then near saturation, most likely with handshakes: a broker turns 
 | Write the snapshot | 3.8 s | 1.8 s | It reads ids and names ahead |
 | Replay a million containers | 6.1 s | 5.0 s | Nothing; that is the noise |
 
-2ca173f adds records while the next are decoded, and reads ahead for attaches. Side by side on 4 cores, reading went from 4.7 to 4.0 s, and linking from 4.4 to 3.3.
+b460492 adds records while the next are decoded, and reads ahead for attaches. Side by side on 4 cores, reading went from 4.7 to 4.0 s, and linking from 4.4 to 3.3.
 
 A snapshot used to wait until the log was larger than the last one, which here is 10 s of replay or more. One is now also due after 10 to 15 s, if the log is a third of its size (64322be).
 In the run, a member led 4 s after the restart, the first broker was ready at 6 s, and linking took the rest. A full fleet has twice the containers, so it would take perhaps 15 s, and pass the hold.

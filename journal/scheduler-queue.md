@@ -94,7 +94,7 @@ The same three machines, with 100 simulated nodes, one run of each. Memory is th
 
 A job was one change. It is now added and cancelled 4,096 tasks at a time, while 20 other clients submit.
 
-| A million tasks | One change (84a2b3c) | In slices (6f1bf53) |
+| A million tasks | One change (84a2b3c) | In slices (339903c) |
 | --- | --- | --- |
 | To submit an array; a file | 8.7 s; 12.0 s | 6.3 s; 14.6 s |
 | To cancel | 3.2 to 3.8 s | 6.8 to 7.4 s |
@@ -106,10 +106,10 @@ Rows that are only implied by their job's would make both instant, but every lis
 With 2 million tasks of 1 KiB, 400 MiB of each process was the mapped Raft log. Dropping that mapping's pages each second leaves them to the page cache, so it
 frees nothing that the kernel could not have taken. Shorter appends, and so a smaller cache of entries, are a real saving.
 
-| MiB, with 2 million queued | Before (207546e, on a busy 32-core machine) | Pages dropped (6f1bf53) | And shorter appends (1f6594e) |
+| MiB, with 2 million queued | Before (207546e, on a busy 32-core machine) | Pages dropped (339903c) | And shorter appends (fe9d5d8) |
 | --- | --- | --- | --- |
 | While they are submitted | 1,187 | 907 | 853 |
 | Then a flood of specs of 200 KB | 1,502 | 1,054 | 981 |
 | Then a flood of specs of 1 MB | | | **1,201** |
 
-At 1f6594e the gap in acknowledgements was 0.48 and 0.37 s when the leader was killed, and 1.45 s when it was frozen. No container was killed, and no process passed 800 MiB meanwhile.
+At fe9d5d8 the gap in acknowledgements was 0.48 and 0.37 s when the leader was killed, and 1.45 s when it was frozen. No container was killed, and no process passed 800 MiB meanwhile.

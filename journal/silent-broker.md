@@ -43,11 +43,11 @@ over twice as many containers, but its gap is the 5 s of silence at any load.
 | 4,000 nodes on one machine of 8 cores | 5.1 s | 0.93 s, 0.90 s (8abb798) |
 
 In the first run across machines, the leader was replaced within 0.46 s and the agents had left by 0.9 s. The rest is 6,700 new links in the middle of the surge.
-Without tunnels, on one machine of 32 cores, a85d25d takes 0.88, 0.93 and 0.83 s for a frozen leader, and 0.44, 0.53 and 0.46 s for a killed one. Those runs were cut to 50 s, with one fault in the surge.
+Without tunnels, on one machine of 32 cores, 4a37ea1 takes 0.88, 0.93 and 0.83 s for a frozen leader, and 0.44, 0.53 and 0.46 s for a killed one. Those runs were cut to 50 s, with one fault in the surge.
 
 ## A killed leader, across machines
 
-Its gap had risen from 0.88 s to as much as 4 s. My first guess was that putting off collection had done nothing since 18fca31. That was so, and b9f4cad mends it, but a trace showed a larger cause.
+Its gap had risen from 0.88 s to as much as 4 s. My first guess was that putting off collection had done nothing since 18fca31. That was so, and 24d7c69 mends it, but a trace showed a larger cause.
 In the surge each broker got 17,000 reports a second, and answered nearly each with an order, since every fall of an offer makes a version. With the new links, its machine of 4 cores was saturated at about
 90,000 tunnelled packets a second. A commit then took 300 to 500 ms, and a node needs several in a row. The longer waits of 887ff77 bear only on warnings. 5895e2c was not run again.
 
@@ -57,8 +57,8 @@ so it takes a reported fall as lowering the target. 5,000 seeds of `search` held
 | Seven machines, runs cut to 64 s, once each | Killed (goal 1 s) | Frozen (goal 1.5 s) |
 | --- | --- | --- |
 | 84a2b3c | 5.9 s | |
-| The poller, and collection put off (2ca173f) | 3.0, 2.55 s | 3.1 s |
-| No order for a fall (a draft of fa60ebc). The lending rule changed too | **1.36 s** | **1.74 s** |
+| The poller, and collection put off (b460492) | 3.0, 2.55 s | 3.1 s |
+| No order for a fall (a draft of 8d88137). The lending rule changed too | **1.36 s** | **1.74 s** |
 
 Both are still misses there, and a commit still takes 150 to 350 ms.
 

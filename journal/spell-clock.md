@@ -13,7 +13,7 @@ A spell ends only after a calm second, so a bad step, a gap of 0.9 s and a round
 | --- | --- | --- |
 | Half the budget | Half the failures, and `real-node` -0.20 | Dropped earlier |
 | After any hurt, kill all that a race could need | Not built: it would empty every node whose load jumps | Dropped on paper |
-| Keep the spell's age. Put off what can wait, and bring forward what would not fit | Below | Chosen (b0d542b, 6e94a95) |
+| Keep the spell's age. Put off what can wait, and bring forward what would not fit | Below | Chosen (4c60b44, 24861ba) |
 | The same, with every starving container killed a round early | `rush` -0.015, `hover` -0.02. The planner keeps containers a second from that deadline | Dropped |
 | The same, forestalling a race in any spell, however doubtful | `hover` -0.02, and new failures: the kills ran into bad steps that nobody had seen | Dropped |
 
@@ -26,8 +26,8 @@ Counting a race's stall in what could be forced gave no clear gain (1 failure of
 | Before | 10 of 1,200 | 41 of 2,000 |
 | The clock and its first two rules; a shelter that lasts through a race | 5 of 3,500 | 28 of 2,000 |
 | Rounds planned back from the deadlines; no starts in a spell | 1 of 4,200 | 14 of 3,000 |
-| Noise, pressure and the quota (b0d542b) | 4 of 4,000 | 11 of 3,000 |
-| The gaps that those showed (about 6e94a95) | 3 of 11,100 | 2 of 2,000 |
+| Noise, pressure and the quota (4c60b44) | 4 of 4,000 | 11 of 3,000 |
+| The gaps that those showed (about 24861ba) | 3 of 11,100 | 2 of 2,000 |
 
 The growth rule changed between the third and fourth rows.
 
@@ -35,9 +35,9 @@ The target of none is missed. Each of three runs on ordinary surges had new seed
 
 | Commit | Of 10,000 | Of 2,000 hostile | Causes |
 | --- | --- | --- | --- |
-| 49bb395 | 1 (601596) | 0 | A start let go behind the keeper's victims. Fixed |
-| feb42eb | 1 (800903) | 1 (901610) | A bad step, and then a race with a long stall |
-| eba779a | 2 (1008280, 1009566) | 1 (1100352) | Twice, three bad steps a second apart that noise hid. Once, a round for starvation after a handover to the keeper |
+| bde5ab8 | 1 (601596) | 0 | A start let go behind the keeper's victims. Fixed |
+| 32b771c | 1 (800903) | 1 (901610) | A bad step, and then a race with a long stall |
+| 99ea747 | 2 (1008280, 1009566) | 1 (1100352) | Twice, three bad steps a second apart that noise hid. Once, a round for starvation after a handover to the keeper |
 
 Two more failures looked like wake-ups that the simulator lost: another event fell in the millisecond between memory crossing the line and the wake-up. That is not confirmed.
 

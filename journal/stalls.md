@@ -8,11 +8,11 @@ them in the middle of that. It reports the longest gap between two beats, which 
 | Longest silence, s | Agents | Keepers |
 | --- | --- | --- |
 | Linux 7.3, cgroup v1, 8-core VMs: at 84a2b3c | 2.5 | 2.6 |
-| At 6f1bf53, where the gateway no longer closes a device last; two runs | 2.2, 1.0 | 2.4, 0.14 |
-| At 6adf53b, with the changes below; two runs | 0.12, 0.91 | 0.15, 0.15 |
-| At 661e0c6, with one fork at a time; two runs | 0.13, 0.12 | 0.15, 0.15 |
-| Linux 6.1, cgroup v2, four emulated cores: at 6f1bf53 | 1.2 | 1.9 |
-| At 04a22b9 | 1.8, and 0.4 on three nodes of four | 0.4 |
+| At 339903c, where the gateway no longer closes a device last; two runs | 2.2, 1.0 | 2.4, 0.14 |
+| At c70cf7f, with the changes below; two runs | 0.12, 0.91 | 0.15, 0.15 |
+| At 147a1b3, with one fork at a time; two runs | 0.13, 0.12 | 0.15, 0.15 |
+| Linux 6.1, cgroup v2, four emulated cores: at 339903c | 1.2 | 1.9 |
+| At a74dbfc | 1.8, and 0.4 on three nodes of four | 0.4 |
 
 No stack was taken in the gap of 0.91 s. In that of 1.8 s no thread waited for a lock: the guest has no core beside the nodes', and the agent's threads were runnable.
 
@@ -49,7 +49,7 @@ Go's monitor thread woke about ten times in each step. Periodic work now falls d
 | --- | --- | --- | --- |
 | One machine: 84a2b3c, then with the first two changes | 4.3%, 3.1% | 490, 220 | 58, 65 |
 | Another, twice each in turn: 842e5b7 | 2.3 to 2.4% | 280 | 47 |
-| b9f9e8a | 2.8 to 2.9% | 200 | 62 to 64 |
+| 4f7aab0 | 2.8 to 2.9% | 200 | 62 to 64 |
 
 Both goals, 2% and 60 MiB, are missed. One build took from 2.6 to 4.0% as the host's load changed. A third of the time is the step itself, nearly all of it reading
 files; the rest is spread thinly. Collecting between forks still takes 3 to 5 MiB more than Go's own pace.

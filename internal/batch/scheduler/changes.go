@@ -41,6 +41,7 @@ func (c *Core) Unsaved(spare Changes) Changes {
 	c.observer.Flush()
 	changes := c.unsaved
 	changes.Mark, changes.Jobs, changes.Usage = c.mark(), c.unsavedJobs(), c.unsavedUsage()
+	clear(c.dropping)
 	clear(spare.Added)
 	clear(spare.Tasks)
 	c.unsaved = Changes{Added: spare.Added[:0], Tasks: spare.Tasks[:0]}

@@ -25,6 +25,9 @@ type collection struct {
 	collecting map[TaskID]*task
 	backlog    []Exit // To be read, oldest first.
 	retries    []Exit // The same, after a failure.
+	// dropping has the tasks whose pieces the unsaved change drops. Pieces are stored ahead of their change, so
+	// those of a later attempt must wait for the next one, or they would be dropped too.
+	dropping map[TaskID]bool
 }
 
 // Exit is a container whose output the driver should read.
@@ -76,7 +79,7 @@ func (c *collection) collectionLags(now mono.Time) bool {
 // NextExit returns output to read. The driver must answer with [Core.Collected], [Core.Unreachable], [Core.Dropped] or [Core.NoRoom].
 func (c *Core) NextExit(now mono.Time) (e Exit, ok bool) {
 	switch {
-	case len(c.backlog) > 0:
+	case len(c.backlog) > 0 && !c.dropping[c.backlog[0].Task]:
 		e, c.backlog = c.backlog[0], c.backlog[1:]
 	case len(c.retries) > 0 && c.retries[0].due <= now:
 		e, c.retries = c.retries[0], c.retries[1:]
@@ -125,6 +128,7 @@ func (c *Core) OutputLost(now mono.Time, e Exit, why error) {
 	t.End = container.End{Reason: container.NodeLost, Detail: container.Clip(fmt.Sprint("it had exited, but its output was lost: ", why))}
 	t.Kills++
 	c.counts.Kills++
+	c.dropping[t.id] = true
 	c.stopCollecting(t)
 	c.note(t)
 	c.retry(now, t)

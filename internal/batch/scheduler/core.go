@@ -88,7 +88,7 @@ func NewCore(queue string, observer Observer) *Core {
 		tasks: map[TaskID]*task{}, cancelling: map[TaskID]*task{}, lastJob: new(job),
 		jobs: jobs{open: map[TaskID]*job{}, dependents: map[TaskID][]*job{}}, usage: map[usageKey]*pb.Usage{},
 		teams:      teams{policy: new(pb.Teams), numbers: map[string]placement.Team{}},
-		collection: collection{collecting: map[TaskID]*task{}},
+		collection: collection{collecting: map[TaskID]*task{}, dropping: map[TaskID]bool{}},
 		specs:      specs{held: map[TaskID]*container.Spec{}, reserved: map[int]grant.Resources{}},
 	}
 }

@@ -51,32 +51,57 @@ type Logs struct {
 // The pause between two reads that bring nothing doubles, so that many followers cost a broker little.
 const firstPoll, lastPoll = 100 * time.Millisecond, time.Second
 
+// closesWithin is how long [Logs.CopyToEnd] waits for more from a node that has not closed the output yet.
+const closesWithin = time.Minute
+
 // Copy writes the output so far to w or, with follow, all of it until the container ends. It waits out a rate limit.
 // After an error, another Copy goes on from the same byte.
 func (l *Logs) Copy(ctx context.Context, w io.Writer, follow bool) error {
-	for poll := firstPoll; ; {
+	_, err := l.copy(ctx, w, func(time.Duration) bool { return follow })
+	return err
+}
+
+// CopyToEnd is Copy for a container that has ended. It fails unless it was given the end of the output, which a node
+// may close some time after it has reported the container's end.
+func (l *Logs) CopyToEnd(ctx context.Context, w io.Writer) error {
+	done, err := l.copy(ctx, w, func(silence time.Duration) bool { return silence < closesWithin })
+	if err == nil && !done {
+		return fmt.Errorf("read %v of %s: its node does not give the end of it", l.Output, l.ID)
+	}
+	return err
+}
+
+// copy reads until the end of the output, or until a read brings nothing and wait refuses.
+func (l *Logs) copy(ctx context.Context, w io.Writer, wait func(silence time.Duration) bool) (done bool, _ error) {
+	for poll, heard := firstPoll, time.Now(); ; {
 		request := &pb.ReadLogsRequest{Id: string(l.ID), Offset: l.Offset, Stderr: l.Output.Stderr, File: l.Output.File}
 		chunk, err := Call(ctx, l.Brokers, subletv1connect.SchedulerServiceClient.ReadLogs, request)
 		if err == nil {
-			if _, err := w.Write(chunk.GetData()); err != nil {
-				return err
+			if err := l.write(w, chunk); err != nil {
+				return false, err
 			}
-			l.Dropped += max(0, chunk.GetOffset()-l.Offset)
-			l.Offset = max(l.Offset, chunk.GetNextOffset())
 		}
 		switch {
 		case connect.CodeOf(err) == connect.CodeResourceExhausted:
 		case err != nil:
-			return fmt.Errorf("read %v of %s: %w", l.Output, l.ID, err)
-		case chunk.GetDone(), len(chunk.GetData()) == 0 && !follow:
-			return nil
+			return false, fmt.Errorf("read %v of %s: %w", l.Output, l.ID, err)
+		case chunk.GetDone(), len(chunk.GetData()) == 0 && !wait(time.Since(heard)):
+			return chunk.GetDone(), nil
 		case len(chunk.GetData()) > 0:
-			poll = firstPoll
+			poll, heard = firstPoll, time.Now()
 			continue
 		}
 		if err := mono.Sleep(ctx, poll); err != nil {
-			return err
+			return false, err
 		}
 		poll = min(2*poll, lastPoll)
 	}
+}
+
+// write moves Offset past the bytes that w has taken, also if it fails part of the way.
+func (l *Logs) write(w io.Writer, chunk *pb.ReadLogsResponse) error {
+	skipped := max(0, chunk.GetOffset()-l.Offset)
+	n, err := w.Write(chunk.GetData())
+	l.Dropped, l.Offset = l.Dropped+skipped, l.Offset+skipped+int64(n)
+	return err
 }

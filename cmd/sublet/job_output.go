@@ -2,19 +2,16 @@ package main
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"slices"
-	"strconv"
 	"sync/atomic"
+	"syscall"
 
 	"connectrpc.com/connect"
-	"github.com/google/renameio/v2"
 	"golang.org/x/sync/errgroup"
 
 	"sublet.example/sublet/client"
@@ -57,17 +54,28 @@ func (f *jobOutputFlags) reader(ctx context.Context) (*jobReader, error) {
 	if len(f.Index) > 0 && slices.Max(f.Index) >= r.job.GetTasks() {
 		return nil, badInput(fmt.Errorf("--index: this job's go from 0 to %d", r.job.GetTasks()-1))
 	}
-	return r, remote.ListOf(ctx, scheduler.TaskID(f.Job), nil, func(t scheduler.Task) {
+	var listed uint32
+	err = remote.ListOf(ctx, scheduler.TaskID(f.Job), nil, func(t scheduler.Task) {
+		listed++
 		if (len(f.Index) == 0 || slices.Contains(f.Index, uint32(t.ID-t.Job.ID))) && (!f.Failed || t.State == scheduler.Failed) {
 			r.tasks = append(r.tasks, t)
 		}
 	})
+	if err == nil && listed < r.job.GetTasks() {
+		err = fmt.Errorf("the scheduler lists only %d of the %d tasks of job %d", listed, r.job.GetTasks(), f.Job)
+	}
+	return r, err
 }
 
 // copy returns an error if any of the output is missing.
 func (r *jobReader) copy(ctx context.Context, w io.Writer, t *scheduler.Task, output container.Output) error {
 	logs := client.Logs{Brokers: r.from, ID: t.Last, Output: output}
-	err := logs.Copy(ctx, w, output.File != "")
+	var err error
+	if t.State.Final() {
+		err = logs.CopyToEnd(ctx, w)
+	} else {
+		err = logs.Copy(ctx, w, false)
+	}
 	if err == nil && logs.Dropped > 0 {
 		return fmt.Errorf("the node has dropped the first %d bytes of %v", logs.Dropped, output)
 	}
@@ -80,7 +88,8 @@ func (r *jobReader) report(ctx context.Context, t *scheduler.Task, err error) er
 		return nil
 	}
 	err = fmt.Errorf("index %d: %w", t.ID-t.Job.ID, err)
-	if _, local := errors.AsType[*os.PathError](err); local || ctx.Err() != nil || connect.CodeOf(err) == connect.CodePermissionDenied {
+	_, local := errors.AsType[*os.PathError](err)
+	if local && !errors.Is(err, syscall.ENAMETOOLONG) || ctx.Err() != nil || connect.CodeOf(err) == connect.CodePermissionDenied {
 		return err
 	}
 	reportError(err)
@@ -137,72 +146,4 @@ func (c *jobLogsCmd) shown(t *scheduler.Task, text []byte) (lines []byte) {
 		lines = fmt.Appendf(lines, "%d: %s\n", t.ID-t.Job.ID, bytes.TrimSuffix(line, []byte("\n")))
 	}
 	return lines
-}
-
-type jobFetchCmd struct {
-	jobOutputFlags
-
-	To string `env:"-" placeholder:"DIR" help:"The folder. It gets INDEX.stdout, INDEX.stderr, and each named file as INDEX/PATH. The default is job-ID."`
-}
-
-func (c *jobFetchCmd) Run(ctx context.Context) error {
-	r, err := c.reader(ctx)
-	if err != nil {
-		return err
-	}
-	if c.To == "" {
-		c.To = fmt.Sprint("job-", c.Job)
-	}
-	saving, ctx := errgroup.WithContext(ctx)
-	saving.SetLimit(readers)
-	unfinished, saved := 0, 0
-	for i := 0; i < len(r.tasks) && ctx.Err() == nil; i++ {
-		if t := &r.tasks[i]; !t.State.Final() {
-			unfinished++
-		} else if t.Last != "" {
-			saved++
-			saving.Go(func() error { return c.saveTask(ctx, r, t) })
-		}
-	}
-	stopped := context.Cause(ctx) // Wait ends ctx too.
-	if err := cmp.Or(saving.Wait(), stopped, r.outcome()); err != nil {
-		return err
-	}
-	if fmt.Printf("saved the output of %d of %d tasks in %s\n", saved, len(r.tasks), c.To); unfinished > 0 {
-		return fmt.Errorf("%d have not finished; see 'sublet job wait %d'", unfinished, c.Job)
-	}
-	return nil
-}
-
-func (c *jobFetchCmd) saveTask(ctx context.Context, r *jobReader, t *scheduler.Task) error {
-	index := strconv.FormatUint(uint64(t.ID-t.Job.ID), 10)
-	outputs := map[string]container.Output{index + ".stdout": {}, index + ".stderr": {Stderr: true}}
-	for _, file := range r.job.GetOutputs() {
-		outputs[filepath.Join(index, filepath.Clean("/"+file))] = container.Output{File: file}
-	}
-	for name, output := range outputs {
-		err := writeWhole(filepath.Join(c.To, name), func(w io.Writer) error { return r.copy(ctx, w, t, output) })
-		if output.File != "" && t.State != scheduler.Succeeded && connect.CodeOf(err) == connect.CodeNotFound {
-			continue // It did not get that far.
-		}
-		if err := r.report(ctx, t, err); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// writeWhole gives a file its name only once all of it is written, so that a part is never taken for a result.
-func writeWhole(path string, write func(io.Writer) error) error {
-	if err := os.MkdirAll(filepath.Dir(path), 0o777); err != nil {
-		return err
-	}
-	f, err := renameio.NewPendingFile(path, renameio.WithPermissions(0o666), renameio.WithTempDir(filepath.Dir(path)))
-	if err != nil {
-		return err
-	}
-	if err = write(f); err == nil {
-		err = f.CloseAtomicallyReplace()
-	}
-	return errors.Join(err, f.Cleanup())
 }

@@ -34,22 +34,29 @@ func (c *logsCmd) Run(ctx context.Context) error {
 		return badInput(err)
 	}
 	logs := client.Logs{Brokers: c.outputs(credentials, c.Brokers), ID: container.ID(c.ID), Output: container.Output{Stderr: c.Stderr}}
+	ended := false
 	if number, err := strconv.ParseUint(c.ID, 10, 64); err == nil && !c.Container {
 		remote, id := c.remote(credentials), scheduler.TaskID(number)
 		logs.Brokers = client.NewBrokers(c.Scheduler, credentials.ClientTLSFor(pki.Scheduler), nil) // The queue may have the only copy.
 		task, err := remote.Wait(ctx, id, 0)
-		switch {
-		case err != nil:
-			return err
-		case c.Follow && !c.Stderr:
-			_, err := scheduler.Follow(ctx, remote, logs.Brokers, id, &attempts{file: os.Stdout}, notify)
-			return err
-		case task.Last == "":
-			return fmt.Errorf("task %d has not run: it %s", id, task.Outcome())
+		if err == nil && c.Follow {
+			ctx, stop := context.WithCancelCause(ctx)
+			defer stop(nil)
+			task, err = followTask(ctx, remote, logs.Brokers, id, logs.Output, &attempts{file: os.Stdout, failed: stop})
 		}
-		logs.ID = task.Last
+		if err == nil && task.Last == "" {
+			err = fmt.Errorf("task %d has not run: it %s", id, task.Outcome())
+		}
+		if err != nil || c.Follow {
+			return err
+		}
+		logs.ID, ended = task.Last, task.State.Final()
 	}
-	err = logs.Copy(ctx, os.Stdout, c.Follow)
+	if ended {
+		err = logs.CopyToEnd(ctx, os.Stdout)
+	} else {
+		err = logs.Copy(ctx, os.Stdout, c.Follow)
+	}
 	if logs.Dropped > 0 {
 		err = errors.Join(err, fmt.Errorf("the node has dropped %d bytes of this output", logs.Dropped))
 	}

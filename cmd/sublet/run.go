@@ -14,6 +14,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"sublet.example/sublet/api/apipb"
+	"sublet.example/sublet/client"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/base/config"
@@ -106,13 +107,19 @@ func (c *runCmd) Run(ctx context.Context) error {
 		return exitError{Code: exitNotRun, Err: err}
 	}
 	if c.Detach {
-		fmt.Println(id)
-		return nil
+		return printID("task", uint64(id))
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) // Dying of it would leave the task running.
-	task, err := scheduler.Follow(ctx, remote, c.outputs(credentials, c.Brokers), id, output{&attempts{file: os.Stdout}, cancel}, notify)
+	out := &attempts{file: os.Stdout, failed: func(err error) {
+		if errors.Is(err, syscall.EPIPE) {
+			cancel(err)
+		} else {
+			notify(fmt.Sprintf("%v; task %d runs on, and 'sublet logs %[2]d' gives its output", err, id))
+		}
+	}}
+	task, err := followTask(ctx, remote, c.outputs(credentials, c.Brokers), id, container.Output{}, out)
 	switch {
 	case ctx.Err() != nil:
 		if _, err = remote.Cancel(context.WithoutCancel(ctx), id); err == nil {
@@ -133,19 +140,34 @@ func (c *runCmd) Run(ctx context.Context) error {
 	return exitError{Code: int(task.End.ExitCode), Err: err}
 }
 
-// output is standard output, and says when its reader has gone.
-type output struct {
-	*attempts
-	gone context.CancelCauseFunc
+// followTask returns as soon as ctx ends, even if a write to a pipe that nobody reads never does.
+func followTask(
+	ctx context.Context, remote *scheduler.Remote, from *client.Brokers, id scheduler.TaskID, stream container.Output, out *attempts,
+) (scheduler.Task, error) {
+	var task scheduler.Task
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		task, err = scheduler.Follow(ctx, remote, client.Logs{Brokers: from, Output: stream}, id, out, out.notify)
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return task, err
+	case <-ctx.Done():
+		return scheduler.Task{}, context.Cause(ctx)
+	}
 }
 
-func (o output) Write(data []byte) (int, error) {
-	n, err := o.attempts.Write(data)
-	if errors.Is(err, syscall.EPIPE) {
-		o.gone(err)
+// printID fails if a script would be left without the id of what it has submitted.
+func printID(kind string, id uint64) error {
+	if _, err := fmt.Println(id); err != nil {
+		return fmt.Errorf("%s %d is submitted, but: %w", kind, id, err)
 	}
-	return n, err
+	return nil
 }
 
 // notify tells the user something beside a container's output.
-func notify(text string) { fmt.Fprintln(os.Stderr, "sublet:", terminal.Safe(text)) }
+func notify(text string) { fmt.Fprint(os.Stderr, noticeLine(text)) }
+
+func noticeLine(text string) string { return "sublet: " + terminal.Safe(text) + "\n" }

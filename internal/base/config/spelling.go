@@ -20,8 +20,13 @@ func respell(flag *kong.Flag) {
 	case flag.IsMap() && flag.Tag.MapSep > 0:
 		tidy = func(text string) (string, error) { return tidyPairs(text, flag.Tag.MapSep) }
 	case flag.Target.Kind() == reflect.Slice && flag.Tag.Sep > 0:
+		numbers := reflect.Zero(flag.Target.Type().Elem()).CanUint()
 		tidy = func(text string) (string, error) {
-			return kong.JoinEscaped(splitList(text, flag.Tag.Sep), flag.Tag.Sep), nil
+			items := splitList(text, flag.Tag.Sep)
+			if numbers && len(items) <= strings.Count(text, string(flag.Tag.Sep)) { // As when a script's variable is empty.
+				return "", fmt.Errorf("%.60q lacks a number", text)
+			}
+			return kong.JoinEscaped(items, flag.Tag.Sep), nil
 		}
 	default:
 		return

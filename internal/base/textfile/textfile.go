@@ -24,14 +24,14 @@ func Read(path string, most grant.Bytes) ([]byte, error) {
 	return ReadAll(f, most)
 }
 
-// ReadAll returns f's text, or an error if it has more than most bytes. A byte-order mark is dropped, and UTF-16 that
-// has one becomes UTF-8.
+// ReadAll returns f's text, or an error if it has more than most bytes. UTF-16 that starts with a byte-order mark
+// becomes UTF-8. The mark is dropped from the start of any line, where joining two files leaves it.
 func ReadAll(f *os.File, most grant.Bytes) ([]byte, error) {
 	text, err := io.ReadAll(io.LimitReader(transform.NewReader(f, unicode.BOMOverride(transform.Nop)), int64(most)+1))
 	if len(text) > int(most) {
 		return nil, fmt.Errorf("%s: the file is over %v", f.Name(), most)
 	}
-	return text, err
+	return bytes.ReplaceAll(text, []byte("\n\ufeff"), []byte("\n")), err
 }
 
 var unseen = regexp.MustCompile(`(?m)^ *\t|\x{a0}`)

@@ -31,8 +31,8 @@ type Output interface {
 
 // Follow copies the output of each of a task's containers to out, and returns the task once it is final. It outlasts
 // any outage or overload of the scheduler. An error beside a final task means that out lacks some of its last output, or has more.
-// notify gets news for people.
-func Follow(ctx context.Context, r *Remote, brokers *client.Brokers, id TaskID, out Output, notify func(string)) (Task, error) {
+// from says which output, and where to read it. notify gets news for people.
+func Follow(ctx context.Context, r *Remote, from client.Logs, id TaskID, out Output, notify func(string)) (Task, error) {
 	var copying *logCopy
 	var kills uint32
 	tellAt := time.Now().Add(longWait)
@@ -51,9 +51,11 @@ func Follow(ctx context.Context, r *Remote, brokers *client.Brokers, id TaskID, 
 			notify(fmt.Sprintf("task %d was killed%s, and runs again from its start", id, why))
 		}
 		if task.Last != "" && (copying == nil || copying.logs.ID != task.Last) {
-			_ = copying.finish() // A lost node's output is lost with it.
+			if copying.stop(); copying != nil {
+				_ = copying.logs.Copy(ctx, out, false) // A lost node's output is lost with it.
+			}
 			out.Restart()
-			copying, tellAt = startCopy(ctx, &client.Logs{Brokers: brokers, ID: task.Last}, out), time.Time{}
+			copying, tellAt = startCopy(ctx, &client.Logs{Brokers: from.Brokers, ID: task.Last, Output: from.Output}, out), time.Time{}
 		}
 		if task.State.Final() {
 			return task, cmp.Or(copying.finish(), out.Flush())
@@ -113,7 +115,7 @@ func (c *logCopy) finish() error {
 		return nil
 	}
 	c.stop()
-	if err := c.logs.Copy(c.ctx, c.out, false); err != nil {
+	if err := c.logs.CopyToEnd(c.ctx, c.out); err != nil {
 		return err
 	}
 	if c.logs.Dropped > 0 {

@@ -1,0 +1,150 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"strconv"
+	"sync/atomic"
+	"syscall"
+
+	"golang.org/x/sync/errgroup"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/batch/scheduler"
+)
+
+// staleFolder gets the files that stand where a result is missing. They would pass for it, but may be the only copy of an earlier one.
+const staleFolder = "stale"
+
+type jobFetchCmd struct {
+	jobOutputFlags
+
+	To string `env:"-" placeholder:"DIR" help:"The folder. It gets INDEX.stdout, INDEX.stderr, and each named file as INDEX/PATH. The default is job-ID."`
+
+	setAside atomic.Int64
+}
+
+func (c *jobFetchCmd) Run(ctx context.Context) error {
+	r, err := c.reader(ctx)
+	if err != nil {
+		return err
+	}
+	return c.save(ctx, r)
+}
+
+// save succeeds only if it has saved every output of every task.
+func (c *jobFetchCmd) save(ctx context.Context, r *jobReader) error {
+	if c.To == "" {
+		c.To = fmt.Sprint("job-", c.Job)
+	}
+	outputs, clash := fetchedAs(r.job.GetOutputs())
+	saving, ctx := errgroup.WithContext(ctx)
+	saving.SetLimit(readers)
+	unfinished, unrun := 0, 0
+	var saved atomic.Int64
+	for i := 0; i < len(r.tasks) && ctx.Err() == nil; i++ {
+		t := &r.tasks[i]
+		if !t.State.Final() {
+			unfinished++
+		} else if t.Last == "" {
+			unrun++
+		}
+		saving.Go(func() error {
+			whole, err := c.saveTask(ctx, r, t, outputs)
+			if whole {
+				saved.Add(1)
+			}
+			return err
+		})
+	}
+	stopped := context.Cause(ctx) // Wait ends ctx too.
+	failures := []error{cmp.Or(saving.Wait(), stopped, r.outcome()), clash}
+	if n := c.setAside.Load(); n > 0 {
+		notify(fmt.Sprintf("%d older files stood in the place of missing ones, and are now in %s", n, filepath.Join(c.To, staleFolder)))
+	}
+	fmt.Printf("saved the output of %d of %d tasks in %s\n", saved.Load(), len(r.tasks), c.To)
+	if unrun > 0 {
+		failures = append(failures, fmt.Errorf("%d ended without having run; see 'sublet task list --job %d'", unrun, c.Job))
+	}
+	if unfinished > 0 {
+		failures = append(failures, fmt.Errorf("%d have not finished; see 'sublet job wait %d'", unfinished, c.Job))
+	}
+	return errors.Join(failures...)
+}
+
+// fetchedAs returns each output by what follows the index in its file's name. Of two that need one name, it keeps the first, and fails.
+func fetchedAs(files []string) (outputs map[string]container.Output, clash error) {
+	outputs = map[string]container.Output{".stdout": {}, ".stderr": {Stderr: true}}
+	for _, file := range files {
+		name := path.Join("/", file)
+		if other, taken := outputs[name]; !taken {
+			outputs[name] = container.Output{File: file}
+		} else if path.Clean(other.File) != path.Clean(file) {
+			clash = fmt.Errorf("%s is not saved, since %s has its place; Python's results() gives both", file, other.File)
+		}
+	}
+	return outputs, clash
+}
+
+func (c *jobFetchCmd) saveTask(ctx context.Context, r *jobReader, t *scheduler.Task, outputs map[string]container.Output) (whole bool, _ error) {
+	whole = true
+	for suffix, output := range outputs {
+		name := strconv.FormatUint(uint64(t.ID-t.Job.ID), 10) + suffix
+		if t.State.Final() && t.Last != "" {
+			err := writeWhole(filepath.Join(c.To, name), func(w io.Writer) error { return r.copy(ctx, w, t, output) })
+			if err == nil {
+				continue
+			}
+			if err := r.report(ctx, t, err); err != nil {
+				return false, err
+			}
+		}
+		whole = false
+		if err := c.moveAside(name); err != nil {
+			return false, err
+		}
+	}
+	return whole, nil
+}
+
+func (c *jobFetchCmd) moveAside(name string) error {
+	from, to := filepath.Join(c.To, name), filepath.Join(c.To, staleFolder, name)
+	switch info, err := os.Lstat(from); {
+	case errors.Is(err, fs.ErrNotExist), errors.Is(err, syscall.ENAMETOOLONG), err == nil && info.IsDir():
+		return nil
+	case err != nil:
+		return err
+	}
+	if err := cmp.Or(os.MkdirAll(filepath.Dir(to), 0o777), os.Rename(from, to)); err != nil {
+		return err
+	}
+	c.setAside.Add(1)
+	return nil
+}
+
+// writeWhole gives a file its name only once all of it is written, so that a part is never taken for a result.
+// The draft's name is short, since the file's own may be as long as a name can be.
+func writeWhole(name string, write func(io.Writer) error) error {
+	if err := os.MkdirAll(filepath.Dir(name), 0o777); err != nil {
+		return err
+	}
+	f, err := os.OpenFile(filepath.Join(filepath.Dir(name), "."+rand.Text()), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
+	if err != nil {
+		return err
+	}
+	if err = cmp.Or(write(f), f.Sync(), f.Close()); err == nil {
+		err = os.Rename(f.Name(), name)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(f.Name()))
+	}
+	return nil
+}

@@ -1,0 +1,142 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"path"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"sublet.example/sublet/api/apipb"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/entries"
+	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
+	v1 "sublet.example/sublet/proto/sublet/v1"
+)
+
+// indexMark, in the name of a local file, stands for each task's index.
+const indexMark = "{index}"
+
+// scratchFolder is where a node puts the files of a command that has no image.
+const scratchFolder = "/tmp"
+
+// input is a local file, and where a task gets it. Without a path it is the task's standard input.
+type input struct{ local, path string }
+
+func (c *jobSubmitCmd) inputs() (inputs []input, _ error) {
+	for _, flag := range c.File {
+		local, to := flag, ""
+		if colon := strings.LastIndexByte(flag, ':'); colon >= 0 { // So that LOCAL may hold one too.
+			local, to = flag[:colon], flag[colon+1:]
+		}
+		to, err := c.place(cmp.Or(to, filepath.Base(local)))
+		if err != nil {
+			return nil, err
+		}
+		inputs = append(inputs, input{local, to})
+	}
+	if c.Stdin != nil {
+		inputs = append(inputs, input{local: *c.Stdin})
+	}
+	piped := slices.DeleteFunc(slices.Clone(inputs), func(in input) bool { return in.local != "-" })
+	if len(piped) > 1 || len(piped) == 1 && c.Tasks != nil && *c.Tasks == "-" {
+		return nil, errors.New("only one of --tasks, --stdin and --file can be standard input")
+	}
+	return inputs, nil
+}
+
+// place returns the API's path for a file that the command is to find at name.
+func (c *jobSubmitCmd) place(name string) (string, error) {
+	if err := apipb.CheckPath("--file", name); err != nil || c.Image != "" {
+		return name, err
+	}
+	at := path.Clean(name)
+	for _, folder := range []string{c.Workdir, scratchFolder} {
+		if !path.IsAbs(at) {
+			at = path.Join(folder, at)
+		}
+	}
+	if beneath, ok := strings.CutPrefix(at, scratchFolder+"/"); ok {
+		return beneath, nil
+	}
+	return "", fmt.Errorf("--file: %s would be outside %s, which alone takes files without an image; name it with LOCAL:%[2]s/NAME", at, scratchFolder)
+}
+
+// addInputs puts the files that all tasks share in the job's spec, and the others in each task.
+func addInputs(m *pb.SubmitJobRequest, inputs []input) error {
+	var own []input
+	for _, in := range inputs {
+		if strings.Contains(in.local, indexMark) {
+			own = append(own, in)
+		} else if err := in.readInto(&m.Spec.Files, &m.Spec.Stdin); err != nil {
+			return err
+		}
+	}
+	shared, err := distinctPaths(m.GetSpec().GetFiles(), nil)
+	if err != nil || len(own) == 0 {
+		return err
+	}
+	if int(m.GetArray())+len(m.GetTasks()) > entries.MaxList {
+		return fmt.Errorf("a job whose tasks have files of their own has at most %d", entries.MaxList)
+	}
+	for ; m.GetArray() > 0; m.Array-- {
+		m.Tasks = append(m.Tasks, new(pb.JobTask))
+	}
+	size := 0
+	for i, task := range m.GetTasks() {
+		for _, in := range own {
+			at := strconv.Itoa(i)
+			in.local, in.path = strings.ReplaceAll(in.local, indexMark, at), strings.ReplaceAll(in.path, indexMark, at)
+			if err := in.readInto(&task.Files, &task.Stdin); err != nil {
+				return err
+			}
+		}
+		if _, err := distinctPaths(task.GetFiles(), shared); err != nil {
+			return err
+		}
+		if size += proto.Size(task); size > apipb.MaxMessage {
+			return errJobTooLarge
+		}
+	}
+	return nil
+}
+
+// distinctPaths returns where some files land. It fails if one would replace another, or one of taken.
+func distinctPaths(files []*v1.File, taken map[string]bool) (map[string]bool, error) {
+	paths := map[string]bool{}
+	for _, f := range files {
+		at := path.Join("/", f.GetPath())
+		if paths[at] || taken[at] {
+			return nil, fmt.Errorf("--file: two files would both be %s; name one with LOCAL:PATH", f.GetPath())
+		}
+		paths[at] = true
+	}
+	return paths, nil
+}
+
+func (in input) readInto(files *[]*v1.File, stdin *[]byte) error {
+	f, err := openInput(in.local)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	info, unknown := f.Stat()
+	content, err := io.ReadAll(io.LimitReader(f, apipb.MaxSpecBytes+1))
+	switch err = cmp.Or(err, unknown); {
+	case err != nil:
+		return err
+	case len(content) > apipb.MaxSpecBytes:
+		return fmt.Errorf("%s is over %v, which is the most for all of a task's input; have the task fetch it", in.local, grant.Bytes(apipb.MaxSpecBytes))
+	case in.path == "":
+		*stdin = content
+	default:
+		*files = append(*files, &v1.File{Path: in.path, Content: content, Mode: 0o644 | uint32(info.Mode().Perm()&0o111)})
+	}
+	return nil
+}

@@ -83,6 +83,12 @@ type Move struct {
 	To string // host:port
 }
 
+// StoreSeen tells an agent the id that its broker finds in the store, ahead of the Welcome and after each change. A broker
+// with no store sends none. It passes between the shells; no core sees it.
+type StoreSeen struct {
+	ID string // Empty if it has found none yet.
+}
+
 // Report is what an agent sends.
 type Report struct {
 	Epoch grant.Epoch

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"syscall"
 
 	"sublet.example/sublet/grant"
 )
@@ -23,10 +24,18 @@ func (c *counter) Write(b []byte) (int, error) {
 	return len(b), nil
 }
 
+// hardLinksFollow comes before the first hard link. Release 0.2.0 would unpack one as an empty file, and fails on this.
+var hardLinksFollow = &tar.Header{Name: ".", Typeflag: tar.TypeDir, Mode: 0o755, Format: tar.FormatPAX}
+
 // listFolder returns the headers of a folder's files, folders and links, and the size of their archive. It leaves out
-// sockets and pipes. It does not use package fs, which refuses names that are not UTF-8.
+// sockets and pipes. The limit is on the files' lengths, each counted once. It does not use package fs, which refuses names that are not UTF-8.
 func listFolder(root *os.Root, limit grant.Bytes) (headers []*tar.Header, size int64, err error) {
-	total := counter(2 * tarBlock)
+	total, named := counter(2*tarBlock), map[uint64]string{}
+	add := func(h *tar.Header) error {
+		headers, total = append(headers, h), total+counter((h.Size+tarBlock-1)/tarBlock*tarBlock)
+		return tar.NewWriter(&total).WriteHeader(h)
+	}
+	left, linked := int64(limit), false
 	for dirs := []string{"."}; len(dirs) > 0; dirs = dirs[1:] {
 		dir, err := root.Open(dirs[0])
 		if err != nil {
@@ -40,6 +49,15 @@ func listFolder(root *os.Root, limit grant.Bytes) (headers []*tar.Header, size i
 			h := &tar.Header{Name: path.Join(dirs[0], info.Name()), Mode: int64(info.Mode().Perm()), ModTime: info.ModTime(), Format: tar.FormatPAX}
 			switch info.Mode().Type() {
 			case 0:
+				inode, shared := sharedInode(info)
+				if first := named[inode]; shared && first != "" {
+					if h.Typeflag, h.Linkname = tar.TypeLink, first; !linked {
+						linked, err = true, add(hardLinksFollow)
+					}
+					break
+				} else if shared {
+					named[inode] = h.Name
+				}
 				h.Typeflag, h.Size = tar.TypeReg, info.Size()
 			case fs.ModeDir:
 				h.Typeflag, dirs = tar.TypeDir, append(dirs, h.Name)
@@ -49,13 +67,12 @@ func listFolder(root *os.Root, limit grant.Bytes) (headers []*tar.Header, size i
 			default:
 				continue
 			}
-			if err := cmp.Or(err, tar.NewWriter(&total).WriteHeader(h)); err != nil {
+			if left -= h.Size; left < 0 {
+				return nil, 0, fmt.Errorf("%w, of %v", ErrTooLarge, limit)
+			}
+			if err := cmp.Or(err, add(h)); err != nil {
 				return nil, 0, err
 			}
-			if h.Size > int64(limit)-int64(total) {
-				return nil, 0, fmt.Errorf("the checkpoint is over %v", limit)
-			}
-			headers, total = append(headers, h), total+counter((h.Size+tarBlock-1)/tarBlock*tarBlock)
 		}
 	}
 	return headers, int64(total), nil
@@ -92,12 +109,17 @@ func unpack(root *os.Root, from io.Reader, uid, gid int) error {
 		} else if err != nil {
 			return err
 		}
+		if h.Name == hardLinksFollow.Name {
+			continue
+		}
 		mode := fs.FileMode(h.Mode).Perm()
 		switch h.Typeflag {
 		case tar.TypeDir:
 			err = cmp.Or(root.Mkdir(h.Name, mode), root.Chmod(h.Name, mode))
 		case tar.TypeSymlink:
 			err = root.Symlink(h.Linkname, h.Name)
+		case tar.TypeLink:
+			err = root.Link(h.Linkname, h.Name)
 		default:
 			var f *os.File
 			if f, err = root.OpenFile(h.Name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode); err == nil {
@@ -109,4 +131,10 @@ func unpack(root *os.Root, from io.Reader, uid, gid int) error {
 			return err
 		}
 	}
+}
+
+// sharedInode returns a file's number, and whether it has other names.
+func sharedInode(info fs.FileInfo) (inode uint64, shared bool) {
+	stat := info.Sys().(*syscall.Stat_t)
+	return stat.Ino, stat.Nlink > 1
 }

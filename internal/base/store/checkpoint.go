@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -9,50 +10,68 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"strings"
 	"time"
 
+	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/mono"
 )
 
 // A kill is reported before its checkpoint is saved, so the next attempt may start first. It waits while the busy mark
-// is there, unless that stops changing: then the last attempt's node is gone.
+// is there, unless that stops changing: then the last attempt's node is gone. It puts its own name in the mark, so a
+// node that comes back after all changes nothing.
 const (
 	busyBeat    = 2 * time.Second
 	busySilence = 10 * time.Second
 	busyPoll    = 200 * time.Millisecond
 )
 
-func archiveName(key string) string { return path.Join("v1/checkpoints", key+".tar") }
-func busyName(key string) string    { return path.Join("v1/checkpoints", key+".busy") }
+// Attempt is one container's use of a checkpoint.
+type Attempt struct {
+	Key string
+	ID  container.ID
+}
+
+func (a Attempt) archive() string { return path.Join("v1/checkpoints", a.Key+".tar") }
+func (a Attempt) busy() string    { return path.Join("v1/checkpoints", a.Key+".busy") }
+
+// These errors are not worth another try.
+var (
+	ErrTooLarge   = errors.New("the checkpoint is over its limit")
+	ErrSuperseded = errors.New("a later attempt has taken over the checkpoint")
+)
 
 // RestoreCheckpoint waits for any save that is under way, and fills an empty folder with the newest checkpoint, if there
-// is one. Once it has succeeded, the caller owes a SaveCheckpoint or a ReleaseCheckpoint.
-func (s *Store) RestoreCheckpoint(ctx context.Context, key, dir string, uid, gid int) error {
-	if err := s.awaitSave(ctx, key); err != nil {
-		return err
+// is one. Once it has succeeded, the caller owes a SaveCheckpoint, a ReleaseCheckpoint or a DiscardCheckpoint.
+func (s *Store) RestoreCheckpoint(ctx context.Context, a Attempt, dir string, uid, gid int) (found bool, _ error) {
+	if err := s.verify(ctx); err != nil {
+		return false, err
+	}
+	if err := s.awaitSave(ctx, a); err != nil {
+		return false, err
 	}
 	root, err := os.OpenRoot(dir)
 	if err != nil {
-		return err
+		return false, err
 	}
 	defer root.Close()
-	archive, err := s.bucket.Get(ctx, archiveName(key), 0, 0)
-	if err == nil {
+	archive, err := s.bucket.Get(ctx, a.archive(), 0, 0)
+	if found = err == nil; found {
 		err = errors.Join(unpack(root, s.paced(ctx, archive), uid, gid), archive.Close())
 	} else if errors.Is(err, fs.ErrNotExist) {
 		err = nil
 	}
 	if err != nil {
-		return err
+		return false, err
 	}
-	return s.markBusy(ctx, key)
+	return found, s.markBusy(ctx, a)
 }
 
-func (s *Store) awaitSave(ctx context.Context, key string) error {
+func (s *Store) awaitSave(ctx context.Context, a Attempt) error {
 	var last []byte
 	for changed := time.Now(); time.Since(changed) < s.busySilence; {
-		mark, err := s.getBytes(ctx, busyName(key), 0, 0)
+		mark, err := s.getBytes(ctx, a.busy(), 0, 0)
 		if errors.Is(err, fs.ErrNotExist) {
 			return nil
 		} else if err != nil {
@@ -68,31 +87,45 @@ func (s *Store) awaitSave(ctx context.Context, key string) error {
 	return nil
 }
 
-func (s *Store) markBusy(ctx context.Context, key string) error {
-	return s.putBytes(ctx, busyName(key), []byte(rand.Text()))
+func (s *Store) markBusy(ctx context.Context, a Attempt) error {
+	return s.putBytes(ctx, a.busy(), []byte(string(a.ID)+" "+rand.Text()))
+}
+
+// holds fails unless the busy mark is still the attempt's. One that release 0.2.0 made names nobody, and passes.
+func (s *Store) holds(ctx context.Context, a Attempt) error {
+	mark, err := s.getBytes(ctx, a.busy(), 0, 0)
+	if holder, _, named := strings.Cut(string(mark), " "); errors.Is(err, fs.ErrNotExist) || named && holder != string(a.ID) {
+		return cmp.Or(s.verify(ctx), ErrSuperseded) // A mount that has gone has no mark either.
+	}
+	return err
 }
 
 // SaveCheckpoint replaces a checkpoint with a folder that nothing writes to any more. One whose files are longer than
 // limit in all, holes included, is refused.
-func (s *Store) SaveCheckpoint(ctx context.Context, key, dir string, limit grant.Bytes) error {
+func (s *Store) SaveCheckpoint(ctx context.Context, a Attempt, dir string, limit grant.Bytes) error {
+	if err := s.holds(ctx, a); err != nil {
+		return err
+	}
 	saving, saved := context.WithCancel(ctx)
 	quiet := make(chan struct{})
 	go func() {
 		defer close(quiet)
 		for mono.Sleep(saving, busyBeat) == nil {
-			_ = s.markBusy(ctx, key) // A miss only lets the next attempt start from an older checkpoint.
+			if s.holds(ctx, a) == nil {
+				_ = s.markBusy(ctx, a) // A miss only lets the next attempt start from an older checkpoint.
+			}
 		}
 	}()
-	err := s.putFolder(ctx, archiveName(key), dir, limit)
+	err := s.putFolder(ctx, a, dir, limit)
 	saved()
 	<-quiet
 	if err != nil {
 		return err
 	}
-	return s.ReleaseCheckpoint(ctx, key)
+	return s.ReleaseCheckpoint(ctx, a)
 }
 
-func (s *Store) putFolder(ctx context.Context, name, dir string, limit grant.Bytes) error {
+func (s *Store) putFolder(ctx context.Context, a Attempt, dir string, limit grant.Bytes) error {
 	root, err := os.OpenRoot(dir)
 	if err != nil {
 		return err
@@ -105,15 +138,26 @@ func (s *Store) putFolder(ctx context.Context, name, dir string, limit grant.Byt
 	archive, packed := io.Pipe()
 	defer archive.Close()
 	go func() { packed.CloseWithError(pack(root, headers, packed)) }()
-	return s.bucket.Put(ctx, name, s.paced(ctx, archive), size)
+	// However long the node stood still on the way, the last byte goes only if the checkpoint is still this attempt's.
+	stillHeld := readerFunc(func([]byte) (int, error) { return 0, cmp.Or(s.holds(ctx, a), io.EOF) })
+	return s.bucket.Put(ctx, a.archive(), s.paced(ctx, io.MultiReader(io.LimitReader(archive, size-1), stillHeld, archive)), size)
 }
 
 // ReleaseCheckpoint lets the next attempt start from the checkpoint as it is.
-func (s *Store) ReleaseCheckpoint(ctx context.Context, key string) error {
-	return s.bucket.Delete(ctx, busyName(key))
+func (s *Store) ReleaseCheckpoint(ctx context.Context, a Attempt) error {
+	if err := s.holds(ctx, a); err != nil {
+		return err
+	}
+	return s.bucket.Delete(ctx, a.busy())
 }
 
 // DiscardCheckpoint removes the checkpoint of a task that has succeeded.
-func (s *Store) DiscardCheckpoint(ctx context.Context, key string) error {
-	return errors.Join(s.bucket.Delete(ctx, archiveName(key)), s.ReleaseCheckpoint(ctx, key))
+func (s *Store) DiscardCheckpoint(ctx context.Context, a Attempt) error {
+	if err := s.holds(ctx, a); err != nil {
+		return err
+	}
+	if err := s.bucket.Delete(ctx, a.archive()); err != nil {
+		return err
+	}
+	return s.bucket.Delete(ctx, a.busy())
 }

@@ -1,10 +1,11 @@
 // Package store keeps containers' output and checkpoints where they outlive a node. Agents write it, and brokers read it.
 //
+//	v1/id                         Random text, which tells this store from any other.
 //	v1/output/ID/stdout, stderr   As they were written. An empty one is left out.
 //	v1/output/ID/files/N          The spec's named files, by number.
 //	v1/output/ID/index.json       Written last. It names the rest, which counts for nothing without it.
 //	v1/checkpoints/KEY.tar        The newest checkpoint.
-//	v1/checkpoints/KEY.busy       There while an attempt may yet save one.
+//	v1/checkpoints/KEY.busy       There while an attempt may yet save one. It names that attempt.
 package store
 
 import (
@@ -19,6 +20,7 @@ import (
 	"path"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -27,7 +29,13 @@ import (
 	"sublet.example/sublet/internal/link"
 )
 
-// Bucket holds objects by names with slashes. It is safe for concurrent use.
+// Silence is how long a call to a Bucket may move nothing, before it fails with ErrSilent.
+const Silence = 30 * time.Second
+
+// ErrSilent is a call that was given up.
+var ErrSilent = fmt.Errorf("it did not answer for %v", Silence)
+
+// Bucket holds objects by names with slashes. It is safe for concurrent use. Each call returns once its context ends.
 type Bucket interface {
 	// Put makes an object appear whole, in place of any that has its name. It is durable when Put returns.
 	Put(ctx context.Context, name string, r io.Reader, size int64) error
@@ -43,6 +51,7 @@ type Store struct {
 	pace        *rate.Limiter
 	busySilence time.Duration
 	pool        string
+	expected    *atomic.Pointer[string] // See Expect.
 }
 
 // ForPool returns the same store, which marks the output that it is given as a pool's.
@@ -57,7 +66,7 @@ const mostPerSecond = 128 << 20
 
 // New returns the store in a bucket.
 func New(b Bucket) *Store {
-	return &Store{b, rate.NewLimiter(mostPerSecond, maxChunk), busySilence, ""}
+	return &Store{b, rate.NewLimiter(mostPerSecond, maxChunk), busySilence, "", new(atomic.Pointer[string])}
 }
 
 type readerFunc func([]byte) (int, error)
@@ -98,6 +107,9 @@ func (p entry) name(index int) string {
 
 // PutOutput stores all that a container wrote.
 func (s *Store) PutOutput(ctx context.Context, id container.ID, parts []link.LogPart) error {
+	if err := s.verify(ctx); err != nil {
+		return err
+	}
 	entries := make([]entry, len(parts))
 	for i, p := range parts {
 		if entries[i] = (entry{p.Stderr, p.File, p.Start, p.Size, s.pool}); p.Size == 0 {
@@ -111,7 +123,10 @@ func (s *Store) PutOutput(ctx context.Context, id container.ID, parts []link.Log
 	if err != nil {
 		return err
 	}
-	return s.putBytes(ctx, outputName(id, indexName), index)
+	if err := s.putBytes(ctx, outputName(id, indexName), index); err != nil {
+		return err
+	}
+	return s.verify(ctx) // A mount may have gone meanwhile.
 }
 
 // The errors of ReadOutput.
@@ -173,9 +188,6 @@ func (s *Store) ReadOutput(ctx context.Context, id container.ID, output containe
 	}
 	return chunk, err
 }
-
-// Check reports whether the store can be written.
-func (s *Store) Check(ctx context.Context) error { return s.putBytes(ctx, "v1/check", []byte("ok\n")) }
 
 func (s *Store) putBytes(ctx context.Context, name string, b []byte) error {
 	return s.bucket.Put(ctx, name, bytes.NewReader(b), int64(len(b)))

@@ -49,10 +49,11 @@ func (a *agent) Hangup() {
 type visitor struct {
 	agent
 	secured *tls.Conn
-	node    string       // Empty until its certificate is admitted.
-	pools   []string     // As in link.Hello.
-	spare   bool         // It is among the spares.
-	link    *broker.Link // Nil until its Hello.
+	node    string          // Empty until its certificate is admitted.
+	pools   []string        // As in link.Hello.
+	spare   bool            // It is among the spares.
+	link    *broker.Link    // Nil until its Hello.
+	store   *link.StoreSeen // The last that it was sent.
 }
 
 // serveLink gives each report to the core before it reads the next, so a busy broker pushes back on its agents, and
@@ -111,6 +112,7 @@ func (s *server) receive(v *visitor) (open bool) {
 		s.closeLink(v, err)
 		return false
 	case m.Report != nil:
+		s.tellOfStore(v)
 		v.conn.Reply(func() { s.report(v.link, m.Report) })
 	case m.LogChunk != nil:
 		s.logReads.deliver(&v.agent, m.LogChunk)
@@ -138,6 +140,7 @@ func (s *server) greet(v *visitor, m wire.Message) (open bool) {
 		return v.refuse(errLeaving.Error())
 	}
 	m.Hello.Pools = v.pools
+	s.tellOfStore(v)
 	s.with(func(now mono.Time) { v.link = s.core.Hello(now, &v.agent, *m.Hello) })
 	s.spares.countLink(1)
 	return true

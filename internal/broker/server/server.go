@@ -108,6 +108,7 @@ type server struct {
 	metrics *instruments
 	history console.History
 	sample  atomic.Pointer[sample]
+	store   atomic.Pointer[link.StoreSeen] // Nil with no store.
 
 	allowances map[pki.Role]allowance
 	specBytes  *semaphore.Weighted
@@ -146,6 +147,10 @@ func Run(ctx context.Context, opts Options) error {
 	s := newServer(life, opts, client)
 	s.log.Info("broker listening", "name", opts.Name, "address", opts.Address, "max_links", opts.MaxLinks)
 
+	if opts.Store != nil {
+		s.store.Store(new(link.StoreSeen))
+		group.Go(func() error { return s.watchStore(life) })
+	}
 	calls := s.openPort()
 	group.Go(func() error { return s.serveHTTP(life, calls, s.apiHandler()) })
 	group.Go(func() error { return s.keepTime(life) })

@@ -39,6 +39,8 @@ func decode(f *linkv1.Frame) (m Message, err error) {
 		m.Spare = &link.Spare{Of: k.Spare.GetOf()}
 	case *linkv1.Frame_Warning:
 		m.Warning = &link.Warning{First: k.Warning.GetFirst(), Last: k.Warning.GetLast()}
+	case *linkv1.Frame_StoreSeen:
+		m.StoreSeen = &link.StoreSeen{ID: string(k.StoreSeen.GetId())}
 	case *linkv1.Frame_Move:
 		m.Move = &link.Move{To: k.Move.GetTo()}
 	case *linkv1.Frame_LogQuery:

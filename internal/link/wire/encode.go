@@ -21,6 +21,8 @@ type Message struct {
 	LogChunk *link.LogChunk
 	Spare    *link.Spare
 	Warning  *link.Warning
+
+	StoreSeen *link.StoreSeen
 }
 
 func encode(m Message) *linkv1.Frame {
@@ -47,6 +49,8 @@ func encode(m Message) *linkv1.Frame {
 		f.Kind = &linkv1.Frame_Spare{Spare: &linkv1.Spare{Of: m.Spare.Of}}
 	case m.Warning != nil:
 		f.Kind = &linkv1.Frame_Warning{Warning: &linkv1.Warning{First: m.Warning.First, Last: m.Warning.Last}}
+	case m.StoreSeen != nil:
+		f.Kind = &linkv1.Frame_StoreSeen{StoreSeen: &linkv1.StoreSeen{Id: []byte(m.StoreSeen.ID)}}
 	case m.Move != nil:
 		f.Kind = &linkv1.Frame_Move{Move: &linkv1.Move{To: m.Move.To}}
 	case m.LogQuery != nil:

@@ -127,6 +127,8 @@ func (a *Agent) receive(ctx context.Context, s *session, m wire.Message, dialer 
 	case m.Move != nil && !s.moving:
 		s.moving = true
 		go a.move(ctx, s, m.Move.To)
+	case m.StoreSeen != nil && a.opts.StoreSeen != nil:
+		a.opts.StoreSeen(m.StoreSeen.ID)
 	case m.LogQuery != nil:
 		a.answerLog(s, *m.LogQuery)
 	}

@@ -122,7 +122,7 @@ func Run(ctx context.Context, s *Settings, o Options) (err error) {
 	if images != nil {
 		images.DownloadIn(v.scope.Downloads())
 	}
-	joined := markPool(&cfg.Containers)
+	joined, storeSeen := linkStore(&cfg.Containers)
 	h, err := linux.Open(cfg)
 	if err != nil {
 		return fmt.Errorf("%w (`sublet doctor` checks this machine)", err)
@@ -141,7 +141,7 @@ func Run(ctx context.Context, s *Settings, o Options) (err error) {
 	a, err := agent.Start(context.WithoutCancel(ctx), agent.Options{
 		Node: credentials.Identity().Name, Machine: machineID(v.scope), Labels: withArch(s.Labels), Host: machine, Lock: &w.mu, Logs: h,
 		Brokers: s.Brokers, Dial: dialer(credentials, o.Dial), Policy: o.Policy, Tap: o.Tap, Log: o.Log,
-		Boot: boot, EarlierBoot: earlierBoot, Joined: joined,
+		Boot: boot, EarlierBoot: earlierBoot, Joined: joined, StoreSeen: storeSeen,
 	})
 	if err != nil {
 		return err

@@ -20,22 +20,27 @@ type poolStore struct {
 	known chan struct{}
 }
 
-// markPool puts a poolStore in the place of a node's store, if it has one, and returns what tells that of each link's pool.
-func markPool(o *runner.Options) (joined func(pool string)) {
+// linkStore puts a poolStore in the place of a node's store, if it has one, and has the agent tell it what brokers say.
+func linkStore(o *runner.Options) (joined func(pool string), seen func(id string)) {
 	plain, ok := o.Store.(*store.Store)
 	if !ok {
-		return nil
+		return nil, nil
 	}
-	s := &poolStore{Store: plain, known: make(chan struct{})}
-	o.Store = s
+	s, changed := &poolStore{Store: plain, known: make(chan struct{})}, make(chan struct{}, 1)
+	o.Store, o.StoreChanged = s, changed
 	announce := sync.OnceFunc(func() { close(s.known) })
-	return func(pool string) {
+	joined = func(pool string) {
 		s.pool.Store(&pool)
 		announce()
 	}
+	return joined, func(id string) {
+		if plain.Expect(id) && len(changed) == 0 {
+			changed <- struct{}{}
+		}
+	}
 }
 
-// PutOutput waits for the agent's first link. No end could be reported before that anyway.
+// PutOutput waits for the agent's first link, which also says which store is the cluster's. No end could be reported before that anyway.
 func (s *poolStore) PutOutput(ctx context.Context, id container.ID, parts []link.LogPart) error {
 	select {
 	case <-s.known:

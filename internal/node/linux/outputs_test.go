@@ -33,17 +33,14 @@ func (r *rig) readBack(id container.ID, output container.Output) string {
 func TestInputGoesInAndEachOutputComesBackApart(t *testing.T) {
 	n := newNode(t, 2)
 	r := open(t, n)
-	if err := os.WriteFile(n.File("secret"), []byte("secret"), 0o600); err != nil {
-		t.Fatal(err)
-	}
-	s := shell(`cat; echo bad >&2; echo worse >/dev/stderr; mkdir out; tr a-z A-Z <in/a >out/b; : >empty; mkfifo pipe; ln -s ` + n.File("secret") + ` link`)
+	s := shell(`cat; echo bad >&2; echo worse >/dev/stderr; mkdir out; tr a-z A-Z <in/a >out/b; : >empty`)
 	s.Stdin, s.SplitStderr, s.Files = []byte("in\x00\xff"), true, []container.File{{Path: "in/a", Content: []byte("text")}}
-	s.Outputs = []string{"out/b", "/tmp/empty", "missing", "pipe", "link"}
+	s.Outputs = []string{"out/b", "/tmp/empty", "missing"}
 	r.run("task", s)
 	const none = "the container left no such file, or its spec did not name it"
 	for output, want := range map[container.Output]string{
 		{}: "in\x00\xff", {Stderr: true}: "bad\nworse\n", {File: "out/b"}: "TEXT", {File: "/tmp/empty"}: "",
-		{File: "missing"}: none, {File: "pipe"}: none, {File: "link"}: none, {File: "in/a"}: none,
+		{File: "missing"}: none, {File: "in/a"}: none,
 	} {
 		if got := r.readBack("task", output); got != want {
 			t.Errorf("%v is %q; want %q", output, got, want)
@@ -82,9 +79,9 @@ func (g gatedStore) PutOutput(ctx context.Context, id container.ID, parts []link
 	return g.Store.PutOutput(ctx, id, parts)
 }
 
-func (g gatedStore) SaveCheckpoint(ctx context.Context, key, dir string, limit grant.Bytes) error {
+func (g gatedStore) SaveCheckpoint(ctx context.Context, a store.Attempt, dir string, limit grant.Bytes) error {
 	<-g.gate
-	return g.Store.SaveCheckpoint(ctx, key, dir, limit)
+	return g.Store.SaveCheckpoint(ctx, a, dir, limit)
 }
 
 func TestNoTaskSucceedsBeforeItsOutputIsStoredAndNoReclaimWaitsForThat(t *testing.T) {

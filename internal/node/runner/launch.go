@@ -45,6 +45,7 @@ type plan struct {
 	Dir            string
 	Stdin          []byte
 	Stderr         string // A FIFO, if standard error is kept apart.
+	TmpInImage     bool   // Its /tmp is in the overlay. An agent of 0.2.0 would not look for outputs there.
 	Checkpoint     string // Where the container sees its checkpoint folder.
 }
 

@@ -116,12 +116,12 @@ func TestTheNextAgentKnowsThatTheDiskRefusedSomeOutput(t *testing.T) {
 func TestAnExitsOutputIsOnTheDiskOnceItIsSealed(t *testing.T) {
 	run, _ := say(t, "text")
 	r := &Runner{cfg: Config{StateDir: t.TempDir(), Options: Options{Scratch: 1 << 20}}}
-	task := newTask(Layout{}, record{ID: "c", Outputs: map[string]string{"result": "result"}})
+	task := newTask(Layout{}, record{ID: "c", Outputs: map[string]string{"result": "tmp/result"}})
 	task.folder = run
 	var log *containerLog
 	r.logs, log = newLog(t, run, t.TempDir())
-	err := r.makeScratch(task)
-	for _, path := range []string{run.path(exitFile), r.cfg.scratch("c") + "/" + exitedFile, r.cfg.scratch("c") + "/result"} {
+	err := cmp.Or(r.makeScratch(task), os.Mkdir(r.cfg.scratch("c")+"/tmp", 0o700))
+	for _, path := range []string{run.path(exitFile), r.cfg.scratch("c") + "/" + exitedFile, r.cfg.scratch("c") + "/tmp/result"} {
 		err = cmp.Or(err, os.WriteFile(path, []byte("0"), 0o600))
 	}
 	if err := cmp.Or(err, r.seal(task, log)); err != nil {

@@ -38,7 +38,8 @@ func (r *Runner) CantStart() string {
 func (r *Runner) noteStart(end container.End, image bool) {
 	why, fault := strings.CutPrefix(end.Detail, faultPrefix)
 	switch {
-	case strings.HasPrefix(why, storePrefix): // The probe will tell whether that still holds.
+	case strings.HasPrefix(why, storePrefix):
+		r.setCantStart(errors.New(why))
 	case !fault:
 		return
 	case image: // Bare commands go on while containerd is down.

@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 
+	securejoin "github.com/cyphar/filepath-securejoin"
 	"golang.org/x/sys/unix"
 
 	"sublet.example/sublet/container"
@@ -37,12 +38,9 @@ func (p *plan) enterRoot() error {
 	if err := mount("", "/", "", unix.MS_REC|unix.MS_SLAVE, ""); err != nil { // Nothing below reaches the node.
 		return NodeFault(err)
 	}
-	root, tmp := filepath.Join(p.Scratch, rootDir), filepath.Join(p.Scratch, tmpDir)
-	if err := cmp.Or(os.MkdirAll(root, 0o755), os.Mkdir(tmp, 0o777|fs.ModeSticky)); err != nil {
-		return NodeFault(err)
-	}
-	scratch, err := openGrafts(map[string]string{"/tmp": tmp, "/var/tmp": tmp}, 0)
-	if err != nil {
+	root := filepath.Join(p.Scratch, rootDir)
+	scratch, err := p.openTmp()
+	if err := cmp.Or(err, os.MkdirAll(root, 0o755)); err != nil {
 		return NodeFault(err)
 	}
 	if p.Checkpoint != "" {
@@ -62,6 +60,31 @@ func (p *plan) enterRoot() error {
 	return p.enterNode(root, scratch, cgroups)
 }
 
+// openTmp makes the container's /tmp, unless that is a part of its image.
+func (p *plan) openTmp() ([]graft, error) {
+	if p.TmpInImage {
+		return nil, nil
+	}
+	tmp := filepath.Join(p.Scratch, tmpDir)
+	if err := os.Mkdir(tmp, tmpMode); err != nil {
+		return nil, err
+	}
+	return openGrafts(map[string]string{"/tmp": tmp, "/var/tmp": tmp}, 0)
+}
+
+const tmpMode = 0o777 | fs.ModeSticky
+
+// shareTmp lets the command write to its image's temporary folders, whether or not the image has them.
+func shareTmp() error {
+	for _, dir := range []string{"/tmp", "/var/tmp"} {
+		path, err := securejoin.SecureJoin("/", dir)
+		if err := cmp.Or(err, os.MkdirAll(path, 0o755), os.Chmod(path, tmpMode)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // enterNode shows a bare command some of the node's files, read-only, with a /tmp of its own.
 func (p *plan) enterNode(root string, scratch, cgroups []graft) error {
 	paths := map[string]string{}
@@ -79,7 +102,7 @@ func (p *plan) enterNode(root string, scratch, cgroups []graft) error {
 		func() error { return chroot(root) },
 		p.furnishRoot,
 		func() error { return p.attach(scratch) },
-		func() error { return p.writeFiles("/tmp", p.Files) },
+		func() error { return p.writeFiles(p.Files) },
 		mountDev,
 		func() error { return p.mountSys(cgroups) },
 		func() error { return p.asUser(func() error { return p.attach(shared) }) },
@@ -106,11 +129,12 @@ func (p *plan) enterImage(root string, scratch, cgroups []graft) error {
 	return inOrder(
 		func() error { return p.mountLayers(root) },
 		func() error { return chroot(root) },
+		shareTmp,
 		p.emptyFolders,
 		p.takeHostname,
 		p.addAccounts,
 		func() error { return p.attach(scratch) },
-		func() error { return p.writeFiles("/", append(files, p.Files...)) },
+		func() error { return p.writeFiles(append(files, p.Files...)) },
 		func() error { return p.makeFolder(p.workingDir()) },
 		mountDev,
 		func() error { return p.mountSys(cgroups) },
@@ -140,22 +164,30 @@ func (p *plan) emptyFolders() error {
 		if !f.Folder {
 			continue
 		}
-		if err := os.RemoveAll(filepath.Join("/", f.Path)); err != nil {
+		path, err := securejoin.SecureJoin("/", f.Path) // As a mount would, it follows a link such as /var/run.
+		if err == nil {
+			err = cmp.Or(os.RemoveAll(path), p.makeFolder(path))
+		}
+		if err != nil {
 			return fmt.Errorf("files: %w", err)
 		}
 	}
 	return nil
 }
 
-func (p *plan) workingDir() string {
-	start := "/tmp"
+// filesDir is where the paths of the spec's files start.
+func (p *plan) filesDir() string {
 	if len(p.Layers) > 0 {
-		start = "/"
+		return "/"
 	}
+	return "/tmp"
+}
+
+func (p *plan) workingDir() string {
 	if filepath.IsAbs(p.Dir) {
 		return p.Dir
 	}
-	return filepath.Join(start, p.Dir)
+	return filepath.Join(p.filesDir(), p.Dir)
 }
 
 // absolute returns a path of the spec's as the command sees it.
@@ -178,13 +210,14 @@ func (p *plan) mountLayers(root string) error {
 			return NodeFault(err)
 		}
 	}
-	options := fmt.Sprintf("lowerdir=%s,upperdir=%s,workdir=%s", strings.Join(links, ":"), upperDir, workDir)
+	// With either of these on, the upper layer would not hold all of a changed file, which [remains] counts on.
+	options := fmt.Sprintf("lowerdir=%s,upperdir=%s,workdir=%s,metacopy=off,redirect_dir=off", strings.Join(links, ":"), upperDir, workDir)
 	return mount("overlay", root, "overlay", noPrivileges, options)
 }
 
-func (p *plan) writeFiles(beneath string, files []container.File) error {
+func (p *plan) writeFiles(files []container.File) error {
 	for _, f := range files {
-		path, mode := filepath.Join(beneath, f.Path), fs.FileMode(f.Mode)
+		path, mode := filepath.Join(p.filesDir(), f.Path), fs.FileMode(f.Mode)
 		var err error
 		if f.Folder {
 			err = cmp.Or(p.makeFolder(path), os.Chmod(path, cmp.Or(mode, 0o755)))

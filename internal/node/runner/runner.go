@@ -36,6 +36,8 @@ type Options struct {
 
 	Network Network // Nil means that containers share the node's.
 	Store   Store   // Nil means that output stays on the node, and that there are no checkpoints.
+	// StoreChanged has a value when the outcome of the store's Check may have changed. It may be nil.
+	StoreChanged <-chan struct{}
 
 	PIDs     int         // For each container.
 	Scratch  grant.Bytes // For each container.
@@ -168,6 +170,7 @@ func Open(cfg Config) (*Runner, error) {
 	ctx, r.stop = context.WithCancel(context.Background())
 	if cfg.Store != nil {
 		r.suspect <- struct{}{} // A store that is wrongly set shows at once.
+		r.guards.Go(func() { r.doubtStore(ctx) })
 	}
 	r.guards.Go(func() { r.sampleAll(ctx) })
 	r.guards.Go(func() { r.probeWhenSuspect(ctx) })
@@ -213,6 +216,9 @@ func (r *Runner) Start(id container.ID, spec *container.Spec) error {
 // supervise lists a task, and sees it through its life in the background.
 func (r *Runner) supervise(t *task, log *containerLog, image bool, start func() (*Process, *cgroup.OOMWatch, error)) {
 	tidied := make(chan struct{})
+	if t.folder.evidence().exit != "" { // It exited while no agent ran.
+		t.liftDeadline()
+	}
 	r.add(t)
 	r.tidied[t] = tidied
 	r.starting.Add(1)
@@ -235,7 +241,7 @@ func (r *Runner) supervise(t *task, log *containerLog, image bool, start func() 
 		r.live.remove(t)
 		end := r.release(waiter, t.weigh(oom))
 		if end.Reason == container.Exited && err != nil {
-			end = r.unkept(t, end, err)
+			end = t.unkept(err)
 		}
 		end.Usage, end.OutputOnNode = usage(), end.Reason == container.Exited && r.cfg.Store == nil
 		end = t.settle(end)

@@ -116,6 +116,7 @@ func (r *Runner) plan(t *task, spec *container.Spec, user User) (*plan, error) {
 			return nil, fmt.Errorf("%w (image %s)", err, spec.Image)
 		}
 		p.Layers, p.Argv, p.Dir = image.Layers, image.argv(spec), cmp.Or(spec.Dir, image.Dir)
+		p.TmpInImage = true
 		for _, pair := range image.Env {
 			name, value, _ := strings.Cut(pair, "=")
 			env[name] = value

@@ -16,22 +16,24 @@ type Flags struct {
 
 // Open returns the store, or nil if none is set. It sends nothing yet.
 func (f Flags) Open() (*store.Store, error) {
-	var b store.Bucket
+	var m medium
+	var large int64 = mostCalls
 	var err error
 	switch u, bad := url.Parse(f.Store); {
 	case f.Store == "":
 		return nil, nil
 	case !strings.Contains(f.Store, "://"):
-		b, err = openFolder(f.Store)
+		m, err = openFolder(f.Store)
 	case bad == nil && u.Scheme == "s3":
-		b, err = openS3(u)
+		m, err = openS3(u)
+		large = mostLarge
 	default:
 		err = errors.New("it must be a folder, or s3://BUCKET/PREFIX")
 	}
 	if err != nil {
 		return nil, errors.New("--store: " + err.Error())
 	}
-	return store.New(b), nil
+	return store.New(watch(m, large)), nil
 }
 
 // Folder returns the store's path, or nothing if it is not a folder.

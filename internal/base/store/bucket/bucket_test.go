@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -95,6 +97,17 @@ func TestS3KeepsOutputAndCheckpoints(t *testing.T) {
 	}
 }
 
+func TestARefusalOfS3SaysWhenNoKeysWereFound(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusForbidden) }))
+	defer server.Close()
+	for _, name := range []string{"HOME", "AWS_ACCESS_KEY_ID", "AWS_ACCESS_KEY", "AWS_SHARED_CREDENTIALS_FILE"} {
+		t.Setenv(name, "")
+	}
+	if err := open(t, "s3://results?region=a&endpoint="+server.URL).Check(t.Context()); err == nil || !strings.Contains(err.Error(), "no keys were found") {
+		t.Errorf("got %v", err)
+	}
+}
+
 func noise(size int) []byte {
 	b := make([]byte, size)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(b)
@@ -132,17 +145,23 @@ func keepsOutput(t *testing.T, s *store.Store) {
 
 func keepsCheckpoints(t *testing.T, s *store.Store) {
 	ctx, first, second := t.Context(), t.TempDir(), t.TempDir()
-	restore := func(dir string) error { return s.RestoreCheckpoint(ctx, "task", dir, os.Getuid(), os.Getgid()) }
+	as := func(dir string) store.Attempt {
+		return store.Attempt{Key: "task", ID: container.ID(filepath.Base(dir))}
+	}
+	restore := func(dir string) error {
+		_, err := s.RestoreCheckpoint(ctx, as(dir), dir, os.Getuid(), os.Getgid())
+		return err
+	}
 	name, content := "deep/"+strings.Repeat("n", 200)+"\xff", noise(17<<20+1)
 	check(t, restore(first), os.MkdirAll(filepath.Join(first, "deep", "empty"), 0o700),
 		os.WriteFile(filepath.Join(first, name), content, 0o750), os.Symlink("/not/followed", filepath.Join(first, "latest")))
 	restored := make(chan error)
 	go func() { restored <- restore(second) }() // The next attempt starts before the save does.
 	time.Sleep(300 * time.Millisecond)
-	if err := s.SaveCheckpoint(ctx, "task", first, 16*grant.MiB); err == nil {
+	if err := s.SaveCheckpoint(ctx, as(first), first, 16*grant.MiB); err == nil {
 		t.Error("a checkpoint past its limit was saved")
 	}
-	check(t, s.SaveCheckpoint(ctx, "task", first, grant.GiB), <-restored)
+	check(t, s.SaveCheckpoint(ctx, as(first), first, grant.GiB), <-restored)
 	got, unread := os.ReadFile(filepath.Join(second, name))
 	target, unlinked := os.Readlink(filepath.Join(second, "latest"))
 	info, missing := os.Stat(filepath.Join(second, "deep", "empty"))
@@ -151,14 +170,15 @@ func keepsCheckpoints(t *testing.T, s *store.Store) {
 		t.Errorf("restored %d bytes, a link to %s and a folder of %v", len(got), target, info.Mode())
 	}
 	third := t.TempDir()
-	check(t, s.DiscardCheckpoint(ctx, "task"), restore(third), os.Remove(third)) // It must be empty.
+	check(t, s.DiscardCheckpoint(ctx, as(second)), restore(third), os.Remove(third)) // It must be empty.
 }
 
 func TestAStoreOfRelease020Opens(t *testing.T) {
 	dir, restored := t.TempDir(), t.TempDir()
 	check(t, os.CopyFS(dir, os.DirFS("testdata/0.2.0")))
 	s := open(t, dir)
-	check(t, s.RestoreCheckpoint(t.Context(), "task", restored, os.Getuid(), os.Getgid()))
+	_, err := s.RestoreCheckpoint(t.Context(), store.Attempt{Key: "task", ID: "b"}, restored, os.Getuid(), os.Getgid())
+	check(t, err)
 	state, _ := os.ReadFile(filepath.Join(restored, "state"))
 	start, stdout, _ := readAll(t, s, container.Output{})
 	_, file, _ := readAll(t, s, container.Output{File: "out/result"})

@@ -28,7 +28,10 @@ func openFolder(path string) (folder, error) {
 
 func (f folder) path(name string) string { return filepath.Join(string(f), name) }
 
-func (f folder) Put(_ context.Context, name string, r io.Reader, size int64) error {
+// syncEvery keeps each sync short, so that a slow disk is not taken for a silent one.
+const syncEvery = 16 << 20
+
+func (f folder) put(ctx context.Context, name string, r io.Reader, size int64, _ func()) error {
 	dir := filepath.Dir(f.path(name))
 	if err := f.makeFolder(dir); err != nil {
 		return err
@@ -38,7 +41,15 @@ func (f folder) Put(_ context.Context, name string, r io.Reader, size int64) err
 		return err
 	}
 	defer draft.Cleanup() //nolint:errcheck // It only removes a draft that failed.
-	if _, err := io.CopyN(draft, r, size); err != nil {
+	for left := size; left > 0; left -= syncEvery {
+		if _, err := io.CopyN(draft, r, min(left, syncEvery)); err != nil {
+			return err
+		}
+		if err := draft.Sync(); err != nil {
+			return err
+		}
+	}
+	if err := ctx.Err(); err != nil { // A call that hung, and was given up, must not replace what has come since.
 		return err
 	}
 	if err := draft.CloseAtomicallyReplace(); err != nil {
@@ -69,20 +80,17 @@ func syncFolder(dir string) error {
 	return cmp.Or(d.Sync(), d.Close())
 }
 
-func (f folder) Get(_ context.Context, name string, offset, length int64) (io.ReadCloser, error) {
+func (f folder) get(_ context.Context, name string, offset, length int64) (io.ReadCloser, error) {
 	file, err := os.Open(f.path(name))
 	if err != nil {
 		return nil, err
 	} else if length == 0 {
 		return file, nil
 	}
-	return struct {
-		io.Reader
-		io.Closer
-	}{io.NewSectionReader(file, offset, length), file}, nil
+	return readCloser{io.NewSectionReader(file, offset, length), file}, nil
 }
 
-func (f folder) Delete(_ context.Context, name string) error {
+func (f folder) delete(_ context.Context, name string) error {
 	if err := os.Remove(f.path(name)); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}

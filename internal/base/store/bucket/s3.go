@@ -13,13 +13,12 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
-	"golang.org/x/sync/semaphore"
 )
 
 type s3 struct {
 	client         minio.Core
 	bucket, prefix string
-	large          *semaphore.Weighted // Each object that goes in parts takes a buffer of that size.
+	keys           *credentials.Credentials
 }
 
 const partSize = 16 << 20
@@ -50,21 +49,26 @@ func openS3(u *url.URL) (*s3, error) {
 		return nil, errors.New("credentials must be role, or be left out")
 	}
 	client, err := minio.New(endpoint.Host, &minio.Options{Creds: keys, Secure: endpoint.Scheme == "https", Region: query.Get("region"), MaxRetries: 3})
-	return &s3{minio.Core{Client: client}, u.Host, strings.Trim(u.Path, "/"), semaphore.NewWeighted(2)}, err
+	return &s3{minio.Core{Client: client}, u.Host, strings.Trim(u.Path, "/"), keys}, err
 }
 
-func (s *s3) Put(ctx context.Context, name string, r io.Reader, size int64) error {
-	if size >= partSize {
-		if err := s.large.Acquire(ctx, 1); err != nil {
-			return err
-		}
-		defer s.large.Release(1)
+// explain adds to a refusal what the server can't know: that the client found no keys, and went on without.
+func (s *s3) explain(err error) error {
+	if minio.ToErrorResponse(err).Code != minio.AccessDenied {
+		return err
 	}
-	_, err := s.client.Client.PutObject(ctx, s.bucket, path.Join(s.prefix, name), r, size, minio.PutObjectOptions{NumThreads: 1})
+	if keys, _ := s.keys.GetWithContext(nil); keys.AccessKeyID == "" {
+		return fmt.Errorf("%w, and no keys were found: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_SHARED_CREDENTIALS_FILE", err)
+	}
 	return err
 }
 
-func (s *s3) Get(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
+func (s *s3) put(ctx context.Context, name string, r io.Reader, size int64, moved func()) error {
+	_, err := s.client.Client.PutObject(ctx, s.bucket, path.Join(s.prefix, name), r, size, minio.PutObjectOptions{NumThreads: 1, Progress: progress(moved)})
+	return s.explain(err)
+}
+
+func (s *s3) get(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
 	var options minio.GetObjectOptions
 	if length > 0 {
 		if err := options.SetRange(offset, offset+length-1); err != nil {
@@ -75,9 +79,9 @@ func (s *s3) Get(ctx context.Context, name string, offset, length int64) (io.Rea
 	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
 		return nil, fs.ErrNotExist
 	}
-	return body, err
+	return body, s.explain(err)
 }
 
-func (s *s3) Delete(ctx context.Context, name string) error {
-	return s.client.RemoveObject(ctx, s.bucket, path.Join(s.prefix, name), minio.RemoveObjectOptions{})
+func (s *s3) delete(ctx context.Context, name string) error {
+	return s.explain(s.client.RemoveObject(ctx, s.bucket, path.Join(s.prefix, name), minio.RemoveObjectOptions{}))
 }

@@ -57,7 +57,7 @@ func compile(abi *arch.Info) ([]bpf.Instruction, error) {
 	profile := profiles.DefaultProfile(&specs.Spec{Process: &specs.Process{Capabilities: &specs.LinuxCapabilities{}}})
 	for _, rule := range profile.Syscalls {
 		for _, name := range rule.Names {
-			switch number, exists := abi.SyscallNames[name]; {
+			switch number, exists := numberOf(abi, name); {
 			case !exists || rule.Action != specs.ActAllow:
 			case len(rule.Args) == 0:
 				free = append(free, uint32(number))
@@ -72,6 +72,14 @@ func compile(abi *arch.Info) ([]bpf.Instruction, error) {
 	}
 	ownABI := []bpf.Instruction{load(archAt), bpf.JumpIf{Val: uint32(abi.ID), SkipTrue: 1}, kill}
 	return slices.Concat(ownABI, noPreallocation(abi), allowAll(free), guarded, []bpf.Instruction{deny}), nil
+}
+
+// numberOf takes a call's name as the profile spells it. The library's table for arm64 spells one differently.
+func numberOf(abi *arch.Info, name string) (number int, exists bool) {
+	if number, exists = abi.SyscallNames[name]; !exists && name == "newfstatat" {
+		number, exists = abi.SyscallNames["fstatat"]
+	}
+	return number, exists
 }
 
 // noPreallocation leaves fallocate only for punching holes. Free disk is polled, and one call could take it all between two

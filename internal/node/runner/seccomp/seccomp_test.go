@@ -11,6 +11,13 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// byNumber has the calls that any program needs, by the kernel's own numbers, so that no table's spelling can hide one:
+// newfstatat, fstat, statx, openat, mmap, getdents64, readlinkat, faccessat, pipe2, dup3, wait4 and exit_group.
+var byNumber = map[arch.AuditArch][]int{
+	arch.X86_64.ID:  {262, 5, 332, 257, 9, 217, 267, 269, 293, 292, 61, 231},
+	arch.AARCH64.ID: {79, 80, 291, 56, 222, 61, 78, 48, 59, 24, 260, 94},
+}
+
 func TestTheFilterAllowsOnlyWhatTheProfileDoes(t *testing.T) {
 	for _, abi := range []*arch.Info{arch.X86_64, arch.AARCH64} {
 		program, err := compile(abi)
@@ -45,6 +52,9 @@ func TestTheFilterAllowsOnlyWhatTheProfileDoes(t *testing.T) {
 		}
 		for _, name := range []string{"read", "execve", "futex", "rseq", "openat2", "sched_setaffinity"} {
 			call(allow, name, 0)
+		}
+		for _, number := range byNumber[abi.ID] {
+			expect(allow, abi.ID, number, 0)
 		}
 		for _, name := range []string{"bpf", "clone3", "io_uring_setup", "keyctl", "mount", "perf_event_open", "setns", "unshare", "userfaultfd"} {
 			call(deny, name, 0)

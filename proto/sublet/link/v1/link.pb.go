@@ -39,6 +39,7 @@ type Frame struct {
 	//	*Frame_LogChunk
 	//	*Frame_Spare
 	//	*Frame_Warning
+	//	*Frame_StoreSeen
 	Kind          isFrame_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -162,6 +163,15 @@ func (x *Frame) GetWarning() *Warning {
 	return nil
 }
 
+func (x *Frame) GetStoreSeen() *StoreSeen {
+	if x != nil {
+		if x, ok := x.Kind.(*Frame_StoreSeen); ok {
+			return x.StoreSeen
+		}
+	}
+	return nil
+}
+
 type isFrame_Kind interface {
 	isFrame_Kind()
 }
@@ -202,6 +212,10 @@ type Frame_Warning struct {
 	Warning *Warning `protobuf:"bytes,9,opt,name=warning,proto3,oneof"`
 }
 
+type Frame_StoreSeen struct {
+	StoreSeen *StoreSeen `protobuf:"bytes,14,opt,name=store_seen,json=storeSeen,proto3,oneof"`
+}
+
 func (*Frame_Hello) isFrame_Kind() {}
 
 func (*Frame_Welcome) isFrame_Kind() {}
@@ -219,6 +233,8 @@ func (*Frame_LogChunk) isFrame_Kind() {}
 func (*Frame_Spare) isFrame_Kind() {}
 
 func (*Frame_Warning) isFrame_Kind() {}
+
+func (*Frame_StoreSeen) isFrame_Kind() {}
 
 type Hello struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -594,6 +610,50 @@ func (x *Welcome) GetBroker() uint64 {
 	return 0
 }
 
+type StoreSeen struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreSeen) Reset() {
+	*x = StoreSeen{}
+	mi := &file_sublet_link_v1_link_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreSeen) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreSeen) ProtoMessage() {}
+
+func (x *StoreSeen) ProtoReflect() protoreflect.Message {
+	mi := &file_sublet_link_v1_link_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreSeen.ProtoReflect.Descriptor instead.
+func (*StoreSeen) Descriptor() ([]byte, []int) {
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *StoreSeen) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
 type Move struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	To            string                 `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`
@@ -603,7 +663,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[6]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -615,7 +675,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[6]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -628,7 +688,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{6}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Move) GetTo() string {
@@ -661,7 +721,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[7]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -673,7 +733,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[7]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -686,7 +746,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{7}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Report) GetEpoch() uint64 {
@@ -790,7 +850,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[8]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -802,7 +862,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[8]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -815,7 +875,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{8}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Held) GetId() string {
@@ -842,7 +902,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[9]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -854,7 +914,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[9]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -867,7 +927,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{9}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Answer) GetId() string {
@@ -894,7 +954,7 @@ type Ended struct {
 
 func (x *Ended) Reset() {
 	*x = Ended{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[10]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -906,7 +966,7 @@ func (x *Ended) String() string {
 func (*Ended) ProtoMessage() {}
 
 func (x *Ended) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[10]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -919,7 +979,7 @@ func (x *Ended) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ended.ProtoReflect.Descriptor instead.
 func (*Ended) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{10}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Ended) GetId() string {
@@ -947,7 +1007,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[11]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -959,7 +1019,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[11]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -972,7 +1032,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{11}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Version) GetCluster() uint64 {
@@ -1019,7 +1079,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[12]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1031,7 +1091,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[12]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1044,7 +1104,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{12}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Order) GetVersion() *Version {
@@ -1156,7 +1216,7 @@ type Start struct {
 
 func (x *Start) Reset() {
 	*x = Start{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[13]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1168,7 +1228,7 @@ func (x *Start) String() string {
 func (*Start) ProtoMessage() {}
 
 func (x *Start) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[13]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1181,7 +1241,7 @@ func (x *Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Start.ProtoReflect.Descriptor instead.
 func (*Start) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{13}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Start) GetId() string {
@@ -1218,7 +1278,7 @@ type LogQuery struct {
 
 func (x *LogQuery) Reset() {
 	*x = LogQuery{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[14]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1230,7 +1290,7 @@ func (x *LogQuery) String() string {
 func (*LogQuery) ProtoMessage() {}
 
 func (x *LogQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[14]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1243,7 +1303,7 @@ func (x *LogQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogQuery.ProtoReflect.Descriptor instead.
 func (*LogQuery) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{14}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LogQuery) GetTag() uint64 {
@@ -1294,7 +1354,7 @@ type LogChunk struct {
 
 func (x *LogChunk) Reset() {
 	*x = LogChunk{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[15]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1306,7 +1366,7 @@ func (x *LogChunk) String() string {
 func (*LogChunk) ProtoMessage() {}
 
 func (x *LogChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[15]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1319,7 +1379,7 @@ func (x *LogChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogChunk.ProtoReflect.Descriptor instead.
 func (*LogChunk) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{15}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LogChunk) GetTag() uint64 {
@@ -1361,7 +1421,7 @@ var File_sublet_link_v1_link_proto protoreflect.FileDescriptor
 
 const file_sublet_link_v1_link_proto_rawDesc = "" +
 	"\n" +
-	"\x19sublet/link/v1/link.proto\x12\x0esublet.link.v1\x1a\x15sublet/v1/types.proto\"\xd6\x03\n" +
+	"\x19sublet/link/v1/link.proto\x12\x0esublet.link.v1\x1a\x15sublet/v1/types.proto\"\x92\x04\n" +
 	"\x05Frame\x12-\n" +
 	"\x05hello\x18\x01 \x01(\v2\x15.sublet.link.v1.HelloH\x00R\x05hello\x123\n" +
 	"\awelcome\x18\x02 \x01(\v2\x17.sublet.link.v1.WelcomeH\x00R\awelcome\x120\n" +
@@ -1371,7 +1431,9 @@ const file_sublet_link_v1_link_proto_rawDesc = "" +
 	"\tlog_query\x18\x06 \x01(\v2\x18.sublet.link.v1.LogQueryH\x00R\blogQuery\x127\n" +
 	"\tlog_chunk\x18\a \x01(\v2\x18.sublet.link.v1.LogChunkH\x00R\blogChunk\x12-\n" +
 	"\x05spare\x18\b \x01(\v2\x15.sublet.link.v1.SpareH\x00R\x05spare\x123\n" +
-	"\awarning\x18\t \x01(\v2\x17.sublet.link.v1.WarningH\x00R\awarningB\x06\n" +
+	"\awarning\x18\t \x01(\v2\x17.sublet.link.v1.WarningH\x00R\awarning\x12:\n" +
+	"\n" +
+	"store_seen\x18\x0e \x01(\v2\x19.sublet.link.v1.StoreSeenH\x00R\tstoreSeenB\x06\n" +
 	"\x04kind\"\xd1\x03\n" +
 	"\x05Hello\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
@@ -1406,7 +1468,9 @@ const file_sublet_link_v1_link_proto_rawDesc = "" +
 	"\brejected\x18\x04 \x01(\tR\brejected\x12\x18\n" +
 	"\abrokers\x18\x05 \x03(\tR\abrokers\x12+\n" +
 	"\x05stamp\x18\x06 \x01(\v2\x15.sublet.link.v1.StampR\x05stamp\x12\x16\n" +
-	"\x06broker\x18\a \x01(\x04R\x06broker\"\x16\n" +
+	"\x06broker\x18\a \x01(\x04R\x06broker\"\x1b\n" +
+	"\tStoreSeen\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\"\x16\n" +
 	"\x04Move\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\"\x87\x03\n" +
 	"\x06Report\x12\x14\n" +
@@ -1485,7 +1549,7 @@ func file_sublet_link_v1_link_proto_rawDescGZIP() []byte {
 	return file_sublet_link_v1_link_proto_rawDescData
 }
 
-var file_sublet_link_v1_link_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_sublet_link_v1_link_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_sublet_link_v1_link_proto_goTypes = []any{
 	(*Frame)(nil),        // 0: sublet.link.v1.Frame
 	(*Hello)(nil),        // 1: sublet.link.v1.Hello
@@ -1493,54 +1557,56 @@ var file_sublet_link_v1_link_proto_goTypes = []any{
 	(*Spare)(nil),        // 3: sublet.link.v1.Spare
 	(*Warning)(nil),      // 4: sublet.link.v1.Warning
 	(*Welcome)(nil),      // 5: sublet.link.v1.Welcome
-	(*Move)(nil),         // 6: sublet.link.v1.Move
-	(*Report)(nil),       // 7: sublet.link.v1.Report
-	(*Held)(nil),         // 8: sublet.link.v1.Held
-	(*Answer)(nil),       // 9: sublet.link.v1.Answer
-	(*Ended)(nil),        // 10: sublet.link.v1.Ended
-	(*Version)(nil),      // 11: sublet.link.v1.Version
-	(*Order)(nil),        // 12: sublet.link.v1.Order
-	(*Start)(nil),        // 13: sublet.link.v1.Start
-	(*LogQuery)(nil),     // 14: sublet.link.v1.LogQuery
-	(*LogChunk)(nil),     // 15: sublet.link.v1.LogChunk
-	nil,                  // 16: sublet.link.v1.Hello.LabelsEntry
-	(*v1.Resources)(nil), // 17: sublet.v1.Resources
-	(v1.Refusal)(0),      // 18: sublet.v1.Refusal
-	(*v1.End)(nil),       // 19: sublet.v1.End
-	(*v1.Spec)(nil),      // 20: sublet.v1.Spec
+	(*StoreSeen)(nil),    // 6: sublet.link.v1.StoreSeen
+	(*Move)(nil),         // 7: sublet.link.v1.Move
+	(*Report)(nil),       // 8: sublet.link.v1.Report
+	(*Held)(nil),         // 9: sublet.link.v1.Held
+	(*Answer)(nil),       // 10: sublet.link.v1.Answer
+	(*Ended)(nil),        // 11: sublet.link.v1.Ended
+	(*Version)(nil),      // 12: sublet.link.v1.Version
+	(*Order)(nil),        // 13: sublet.link.v1.Order
+	(*Start)(nil),        // 14: sublet.link.v1.Start
+	(*LogQuery)(nil),     // 15: sublet.link.v1.LogQuery
+	(*LogChunk)(nil),     // 16: sublet.link.v1.LogChunk
+	nil,                  // 17: sublet.link.v1.Hello.LabelsEntry
+	(*v1.Resources)(nil), // 18: sublet.v1.Resources
+	(v1.Refusal)(0),      // 19: sublet.v1.Refusal
+	(*v1.End)(nil),       // 20: sublet.v1.End
+	(*v1.Spec)(nil),      // 21: sublet.v1.Spec
 }
 var file_sublet_link_v1_link_proto_depIdxs = []int32{
 	1,  // 0: sublet.link.v1.Frame.hello:type_name -> sublet.link.v1.Hello
 	5,  // 1: sublet.link.v1.Frame.welcome:type_name -> sublet.link.v1.Welcome
-	7,  // 2: sublet.link.v1.Frame.report:type_name -> sublet.link.v1.Report
-	12, // 3: sublet.link.v1.Frame.order:type_name -> sublet.link.v1.Order
-	6,  // 4: sublet.link.v1.Frame.move:type_name -> sublet.link.v1.Move
-	14, // 5: sublet.link.v1.Frame.log_query:type_name -> sublet.link.v1.LogQuery
-	15, // 6: sublet.link.v1.Frame.log_chunk:type_name -> sublet.link.v1.LogChunk
+	8,  // 2: sublet.link.v1.Frame.report:type_name -> sublet.link.v1.Report
+	13, // 3: sublet.link.v1.Frame.order:type_name -> sublet.link.v1.Order
+	7,  // 4: sublet.link.v1.Frame.move:type_name -> sublet.link.v1.Move
+	15, // 5: sublet.link.v1.Frame.log_query:type_name -> sublet.link.v1.LogQuery
+	16, // 6: sublet.link.v1.Frame.log_chunk:type_name -> sublet.link.v1.LogChunk
 	3,  // 7: sublet.link.v1.Frame.spare:type_name -> sublet.link.v1.Spare
 	4,  // 8: sublet.link.v1.Frame.warning:type_name -> sublet.link.v1.Warning
-	16, // 9: sublet.link.v1.Hello.labels:type_name -> sublet.link.v1.Hello.LabelsEntry
-	17, // 10: sublet.link.v1.Hello.capacity:type_name -> sublet.v1.Resources
-	2,  // 11: sublet.link.v1.Hello.seen:type_name -> sublet.link.v1.Stamp
-	2,  // 12: sublet.link.v1.Welcome.stamp:type_name -> sublet.link.v1.Stamp
-	8,  // 13: sublet.link.v1.Report.held:type_name -> sublet.link.v1.Held
-	9,  // 14: sublet.link.v1.Report.answers:type_name -> sublet.link.v1.Answer
-	10, // 15: sublet.link.v1.Report.ends:type_name -> sublet.link.v1.Ended
-	17, // 16: sublet.link.v1.Held.request:type_name -> sublet.v1.Resources
-	18, // 17: sublet.link.v1.Answer.refusal:type_name -> sublet.v1.Refusal
-	19, // 18: sublet.link.v1.Ended.end:type_name -> sublet.v1.End
-	11, // 19: sublet.link.v1.Order.version:type_name -> sublet.link.v1.Version
-	17, // 20: sublet.link.v1.Order.target:type_name -> sublet.v1.Resources
-	17, // 21: sublet.link.v1.Order.fit_to:type_name -> sublet.v1.Resources
-	13, // 22: sublet.link.v1.Order.starts:type_name -> sublet.link.v1.Start
-	2,  // 23: sublet.link.v1.Order.stamp:type_name -> sublet.link.v1.Stamp
-	11, // 24: sublet.link.v1.Start.version:type_name -> sublet.link.v1.Version
-	20, // 25: sublet.link.v1.Start.spec:type_name -> sublet.v1.Spec
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	6,  // 9: sublet.link.v1.Frame.store_seen:type_name -> sublet.link.v1.StoreSeen
+	17, // 10: sublet.link.v1.Hello.labels:type_name -> sublet.link.v1.Hello.LabelsEntry
+	18, // 11: sublet.link.v1.Hello.capacity:type_name -> sublet.v1.Resources
+	2,  // 12: sublet.link.v1.Hello.seen:type_name -> sublet.link.v1.Stamp
+	2,  // 13: sublet.link.v1.Welcome.stamp:type_name -> sublet.link.v1.Stamp
+	9,  // 14: sublet.link.v1.Report.held:type_name -> sublet.link.v1.Held
+	10, // 15: sublet.link.v1.Report.answers:type_name -> sublet.link.v1.Answer
+	11, // 16: sublet.link.v1.Report.ends:type_name -> sublet.link.v1.Ended
+	18, // 17: sublet.link.v1.Held.request:type_name -> sublet.v1.Resources
+	19, // 18: sublet.link.v1.Answer.refusal:type_name -> sublet.v1.Refusal
+	20, // 19: sublet.link.v1.Ended.end:type_name -> sublet.v1.End
+	12, // 20: sublet.link.v1.Order.version:type_name -> sublet.link.v1.Version
+	18, // 21: sublet.link.v1.Order.target:type_name -> sublet.v1.Resources
+	18, // 22: sublet.link.v1.Order.fit_to:type_name -> sublet.v1.Resources
+	14, // 23: sublet.link.v1.Order.starts:type_name -> sublet.link.v1.Start
+	2,  // 24: sublet.link.v1.Order.stamp:type_name -> sublet.link.v1.Stamp
+	12, // 25: sublet.link.v1.Start.version:type_name -> sublet.link.v1.Version
+	21, // 26: sublet.link.v1.Start.spec:type_name -> sublet.v1.Spec
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_sublet_link_v1_link_proto_init() }
@@ -1558,6 +1624,7 @@ func file_sublet_link_v1_link_proto_init() {
 		(*Frame_LogChunk)(nil),
 		(*Frame_Spare)(nil),
 		(*Frame_Warning)(nil),
+		(*Frame_StoreSeen)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1565,7 +1632,7 @@ func file_sublet_link_v1_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sublet_link_v1_link_proto_rawDesc), len(file_sublet_link_v1_link_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,114 @@
+package bucket
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"sublet.example/sublet/internal/base/store"
+)
+
+// medium is a [store.Bucket] whose calls may hang whatever their context says, as those to a network file system do.
+type medium interface {
+	// put calls moved whenever the other side has taken some bytes.
+	put(ctx context.Context, name string, r io.Reader, size int64, moved func()) error
+	get(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error)
+	delete(ctx context.Context, name string) error
+}
+
+const (
+	// mostCalls bounds the calls under way. One that hangs in the kernel keeps a thread.
+	mostCalls = 512
+	// mostLarge bounds the uploads of at least partSize, since each takes a buffer of that size.
+	mostLarge = 2
+)
+
+// watched is the Bucket on a medium. It bounds silence, and not the length of a call, which depends on its size.
+type watched struct {
+	medium       medium
+	silence      time.Duration
+	calls, large *semaphore.Weighted
+}
+
+func watch(m medium, large int64) watched {
+	return watched{m, store.Silence, semaphore.NewWeighted(mostCalls), semaphore.NewWeighted(large)}
+}
+
+// call leaves f behind, with its context ended, once it has moved nothing for too long.
+func (w watched) call(ctx context.Context, f func(ctx context.Context, moved func()) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	alarm := time.AfterFunc(w.silence, func() { cancel(store.ErrSilent) })
+	defer alarm.Stop()
+	if w.calls.Acquire(ctx, 1) != nil {
+		return context.Cause(ctx)
+	}
+	done := make(chan error, 1)
+	go func() {
+		defer w.calls.Release(1)
+		done <- f(ctx, func() { alarm.Reset(w.silence) })
+	}()
+	select {
+	case err := <-done:
+		if err == nil || ctx.Err() == nil {
+			return err
+		}
+	case <-ctx.Done():
+	}
+	return context.Cause(ctx)
+}
+
+func (w watched) Put(ctx context.Context, name string, r io.Reader, size int64) error {
+	if size >= partSize {
+		if err := w.large.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer w.large.Release(1)
+	}
+	return w.call(ctx, func(ctx context.Context, moved func()) error {
+		return w.medium.put(ctx, name, io.TeeReader(r, progress(moved)), size, moved)
+	})
+}
+
+func (w watched) Get(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
+	out, in := io.Pipe()
+	go func() {
+		in.CloseWithError(w.call(ctx, func(ctx context.Context, moved func()) error {
+			body, err := w.medium.get(ctx, name, offset, length)
+			if err != nil {
+				return err
+			}
+			defer body.Close()
+			_, err = io.Copy(in, io.TeeReader(body, progress(moved)))
+			return err
+		}))
+	}()
+	begun := bufio.NewReader(out)
+	if _, err := begun.Peek(1); err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	return readCloser{begun, out}, nil
+}
+
+func (w watched) Delete(ctx context.Context, name string) error {
+	return w.call(ctx, func(ctx context.Context, _ func()) error { return w.medium.delete(ctx, name) })
+}
+
+type readCloser struct {
+	io.Reader
+	io.Closer
+}
+
+// progress is called for each piece that passes. S3's client reads from it, and all else writes to it.
+type progress func()
+
+func (p progress) Write(b []byte) (int, error) {
+	p()
+	return len(b), nil
+}
+
+func (p progress) Read(b []byte) (int, error) { return p.Write(b) }

@@ -1,0 +1,34 @@
+package server
+
+import (
+	"testing"
+	"time"
+
+	"sublet.example/sublet/internal/base/store/bucket"
+	"sublet.example/sublet/internal/link"
+	"sublet.example/sublet/internal/link/wire"
+	"sublet.example/sublet/internal/pki"
+)
+
+func TestABrokerTellsAnAgentWhichStoreItReads(t *testing.T) {
+	c, shared := newCluster(t, 0), must(bucket.Flags{Store: t.TempDir()}.Open())
+	b := c.addBroker(func(o *Options) { o.Store = shared })
+	c.schedule(b)
+	conn := wire.NewConn(must(dialLink(t.Context(), c.ca.Credentials(pki.Node, "n"), b.Address)))
+	defer conn.Close()
+	conn.Send(wire.Message{Hello: &link.Hello{Node: "n", Machine: "m", Incarnation: 1, Attempt: 1, Capacity: capacity}})
+	equal(t, "ahead of the welcome", *must(conn.Receive()).StoreSeen, link.StoreSeen{})
+	report := link.Report{Epoch: must(conn.Receive()).Welcome.Epoch, Whole: true, Beat: true}
+	must(0, shared.Check(t.Context()))
+	for ; ; time.Sleep(100 * time.Millisecond) {
+		report.Sent++
+		conn.Send(wire.Message{Report: &report})
+		if report.Whole = false; report.Sent > 600 {
+			t.Fatal("the agent was not told of the id")
+		}
+		if seen := must(conn.Receive()).StoreSeen; seen != nil {
+			equal(t, "once an agent has used it", seen.ID, must(shared.ID(t.Context())))
+			return
+		}
+	}
+}

@@ -1,0 +1,73 @@
+//go:build linux
+
+package runner
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/base/store"
+)
+
+func (t *task) attempt() store.Attempt {
+	return store.Attempt{Key: t.record.CheckpointKey, ID: t.record.ID}
+}
+
+// restoreCheckpoint fills the checkpoint folder. The spec's files in there are only what a first attempt starts with.
+func (r *Runner) restoreCheckpoint(t *task, p *plan) error {
+	if r.cfg.Store == nil {
+		return errors.New("checkpoint: the node's agent has no --store")
+	}
+	dir, attempt, uid, gid := filepath.Join(p.Scratch, checkpointDir), t.attempt(), p.UID, p.GID
+	var found bool
+	restored := make(chan error, 1) // A disk that hangs must not hold up a kill.
+	go func() {
+		restored <- persist(t.doomed, func(ctx context.Context) (err error) {
+			if err := cmp.Or(os.RemoveAll(dir), os.MkdirAll(dir, 0o755), os.Chown(dir, uid, gid)); err != nil {
+				return err
+			}
+			found, err = r.cfg.Store.RestoreCheckpoint(ctx, attempt, dir, uid, gid)
+			return err
+		})
+	}()
+	select {
+	case err := <-restored:
+		if err != nil {
+			return NodeFault(fmt.Errorf("%srestoring its checkpoint: %w", storePrefix, err))
+		}
+	case <-t.doomed.Done():
+		return t.doomed.Err()
+	}
+	if t.record.Checkpoint = p.Checkpoint; found {
+		p.Files = slices.DeleteFunc(slices.Clone(p.Files), func(f container.File) bool {
+			return beneath(filepath.Join(p.filesDir(), f.Path), []string{p.Checkpoint})
+		})
+	}
+	return nil
+}
+
+// saveCheckpoint comes after the end is shown, so it delays no reclaim.
+func (r *Runner) saveCheckpoint(t *task, end container.End) error {
+	dir := filepath.Join(r.cfg.scratch(t.record.ID), checkpointDir)
+	if _, err := os.Stat(dir); err != nil || t.record.Checkpoint == "" || r.cfg.Store == nil {
+		return nil //nolint:nilerr // It was never whole, or an earlier agent has saved it.
+	}
+	ran := end.Usage.Started != 0 && t.folder.evidence().failure == "" // Or else it may hold a part of the spec's files.
+	err := persist(context.Background(), func(ctx context.Context) error {
+		switch {
+		case end.Reason == container.Exited && end.ExitCode == 0:
+			return r.cfg.Store.DiscardCheckpoint(ctx, t.attempt())
+		case end.Reason == container.OverDisk || !ran || r.checkScratch(t) != nil:
+			return r.cfg.Store.ReleaseCheckpoint(ctx, t.attempt())
+		}
+		return r.cfg.Store.SaveCheckpoint(ctx, t.attempt(), dir, r.cfg.Scratch)
+	})
+	// An agent that died while it removed the folder would leave a part of it for the next to save.
+	return errors.Join(err, os.Rename(dir, dir+".saved"))
+}

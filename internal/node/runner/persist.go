@@ -1,0 +1,66 @@
+//go:build linux
+
+package runner
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/store"
+	"sublet.example/sublet/internal/link"
+	"sublet.example/sublet/mono"
+)
+
+// Store is where output and checkpoints outlive the node. Package store says what each method does.
+type Store interface {
+	Check(ctx context.Context) error
+	PutOutput(ctx context.Context, id container.ID, parts []link.LogPart) error
+	RestoreCheckpoint(ctx context.Context, a store.Attempt, dir string, uid, gid int) (found bool, _ error)
+	SaveCheckpoint(ctx context.Context, a store.Attempt, dir string, limit grant.Bytes) error
+	ReleaseCheckpoint(ctx context.Context, a store.Attempt) error
+	DiscardCheckpoint(ctx context.Context, a store.Attempt) error
+}
+
+const (
+	// storePatience is how long the store may fail before the node gives up on it.
+	storePatience = time.Minute
+	storePrefix   = "the store failed: "
+)
+
+// persist tries a call to the store until it works, its patience runs out, or ctx ends. The time that a call spent moving
+// bytes does not count, so a long transfer gets another try too.
+func persist(ctx context.Context, call func(context.Context) error) error {
+	var failingSince time.Time
+	for pause := 100 * time.Millisecond; ; pause = min(2*pause, 5*time.Second) {
+		err := call(ctx)
+		if err == nil || errors.Is(err, store.ErrTooLarge) || errors.Is(err, store.ErrSuperseded) {
+			return err
+		}
+		if failingSince.IsZero() {
+			if failingSince = time.Now(); errors.Is(err, store.ErrSilent) {
+				failingSince = failingSince.Add(-store.Silence)
+			}
+		}
+		if time.Since(failingSince) >= storePatience || mono.Sleep(ctx, pause) != nil {
+			return err
+		}
+	}
+}
+
+// doubtStore has the node probed whenever its broker finds another store than before.
+func (r *Runner) doubtStore(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-r.cfg.StoreChanged:
+		}
+		select {
+		case <-ctx.Done():
+		case r.suspect <- struct{}{}:
+		}
+	}
+}

@@ -1,0 +1,153 @@
+//go:build linux
+
+package runner
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	securejoin "github.com/cyphar/filepath-securejoin"
+	"golang.org/x/sys/unix"
+)
+
+// inScratch returns where in scratch space a container's file is, unless a link leads it elsewhere.
+func (p *plan) inScratch(path string) (string, error) {
+	path = p.absolute(path)
+	places := [][2]string{{p.Checkpoint, checkpointDir}}
+	if len(p.Layers) == 0 {
+		places = append(places, [2]string{"/tmp", tmpDir}, [2]string{"/var/tmp", tmpDir})
+	}
+	for _, place := range places {
+		if rest, ok := strings.CutPrefix(path, place[0]+"/"); ok && place[0] != "" {
+			return filepath.Join(place[1], rest), nil
+		}
+	}
+	switch {
+	case len(p.Layers) == 0:
+		return "", fmt.Errorf("outputs: %s is not beneath /tmp, where a command with no image writes", path)
+	case beneath(path, kernelFolders):
+		return "", fmt.Errorf("outputs: %s is in a folder that ends with the command", path)
+	}
+	return filepath.Join(upperDir, path), nil
+}
+
+// kernelFolders are mounted afresh for each container.
+var kernelFolders = []string{"/dev", "/proc", "/sys"}
+
+// errOutside is a path that the command could follow, and that is not in its scratch space or its image.
+var errOutside = errors.New("a link leads it out of the container's scratch space")
+
+// remains is the files of a container whose processes are gone, by the names that its command knew. Its mounts went with
+// its processes, so this repeats what the kernel did with them. Nothing changes the files any more.
+type remains struct {
+	layers     []string // Of the overlay, from the top. None for a bare command.
+	mounts     []mounted
+	checkpoint string
+}
+
+type mounted struct{ at, from string }
+
+func openRemains(scratch, checkpoint string) (*remains, error) {
+	r := &remains{checkpoint: checkpoint}
+	for i, layer := 0, filepath.Join(scratch, upperDir); exists(layer); i++ {
+		r.layers, layer = append(r.layers, layer+"/"), filepath.Join(scratch, strconv.Itoa(i)) // See mountLayers.
+	}
+	var mounts []mounted
+	if tmp := filepath.Join(scratch, tmpDir); exists(tmp) {
+		mounts = []mounted{{"/tmp", tmp}, {"/var/tmp", tmp}}
+	}
+	if checkpoint != "" {
+		mounts = append(mounts, mounted{checkpoint, filepath.Join(scratch, checkpointDir)})
+	}
+	for _, m := range mounts {
+		at, err := securejoin.SecureJoinVFS("/", m.at, r)
+		if err != nil {
+			return nil, err
+		}
+		r.mounts = slices.Insert(r.mounts, 0, mounted{at, m.from})
+	}
+	return r, nil
+}
+
+// find follows the links to a file that [plan.inScratch] has placed, and returns where the node has it.
+func (r *remains) find(inScratch string) (string, error) {
+	place, rest, _ := strings.Cut(inScratch, "/")
+	top := map[string]string{tmpDir: "/tmp", checkpointDir: r.checkpoint}[place]
+	path, err := securejoin.SecureJoinVFS("/", top+"/"+rest, r)
+	if err != nil {
+		return "", err
+	}
+	return r.locate(path)
+}
+
+// locate takes a path with no link before its last part.
+func (r *remains) locate(path string) (string, error) {
+	for _, m := range r.mounts {
+		if beneath(path, []string{m.at}) {
+			return m.from + strings.TrimPrefix(path, m.at), nil
+		}
+	}
+	if len(r.layers) == 0 || beneath(path, kernelFolders) {
+		return "", errOutside
+	}
+	stack := r.layers
+	for name := range strings.SplitSeq(strings.TrimPrefix(path, "/"), "/") {
+		var err error
+		if stack, err = lookUp(stack, name); err != nil {
+			return "", err
+		}
+	}
+	return stack[0], nil
+}
+
+// lookUp finds a name in folders that an overlay merges, as filesystems/overlayfs.rst says: a file hides all beneath it,
+// and so do an opaque folder and a whiteout, which is a character device.
+func lookUp(folders []string, name string) (stack []string, _ error) {
+	for _, folder := range folders {
+		path := filepath.Join(folder, name)
+		info, err := os.Lstat(path)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		if info.IsDir() || len(stack) == 0 && info.Mode()&fs.ModeCharDevice == 0 {
+			stack = append(stack, path)
+		}
+		var opaque [1]byte
+		_, _ = unix.Lgetxattr(path, "trusted.overlay.opaque", opaque[:]) // Most have none.
+		if !info.IsDir() || opaque[0] == 'y' {
+			break
+		}
+	}
+	if len(stack) == 0 {
+		return nil, fs.ErrNotExist
+	}
+	return stack, nil
+}
+
+// Lstat is of [securejoin.VFS]. What is outside passes for missing, since the way to /var/tmp leads through there.
+func (r *remains) Lstat(path string) (fs.FileInfo, error) {
+	found, err := r.locate(filepath.Clean(path))
+	if errors.Is(err, errOutside) {
+		return nil, fs.ErrNotExist
+	} else if err != nil {
+		return nil, err
+	}
+	return os.Lstat(found)
+}
+
+// Readlink is of [securejoin.VFS].
+func (r *remains) Readlink(path string) (string, error) {
+	found, err := r.locate(filepath.Clean(path))
+	if err != nil {
+		return "", err
+	}
+	return os.Readlink(found)
+}

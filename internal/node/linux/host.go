@@ -351,6 +351,7 @@ func Remove(scope Scope, runBase, stateDir string, more ...string) error {
 		return err
 	}
 	errs := []error{os.RemoveAll(string(dir)), os.RemoveAll(filepath.Join(runBase, StatusFile)), runner.RemoveState(stateDir)}
+	runner.Layout{RunDir: string(dir)}.ReleaseOrphans()
 	for _, name := range append([]string{historyFile, offFile}, more...) {
 		errs = append(errs, os.RemoveAll(filepath.Join(stateDir, name)))
 	}

@@ -41,7 +41,7 @@ type Options struct {
 
 	PIDs     int         // For each container.
 	Scratch  grant.Bytes // For each container.
-	LogSize  grant.Bytes // For each container; older output is dropped.
+	LogSize  grant.Bytes // For each stream of which only the tail is kept.
 	LogsKept grant.Bytes // For all containers that have ended.
 }
 

@@ -176,6 +176,7 @@ func (c Controller) v2() string {
 
 // Remove deletes g and the groups beneath it, which must hold no process. A group that is not there is no error.
 func (g Group) Remove() error {
+	g.dropKernelCaches()
 	var errs []error
 	for _, dir := range g.folders() {
 		errs = append(errs, removeTree(dir))

@@ -28,6 +28,7 @@ type enforcer struct {
 	dying    *cgroup.Limiter // Of the group that victims die in.
 	disk     diskLimit
 	alarm    *alarm
+	decoy    runner.Decoy
 	wake     chan struct{}
 	repairs  atomic.Uint64
 
@@ -94,6 +95,7 @@ func (e *enforcer) attach() error {
 func (e *enforcer) close() {
 	e.alarm.stop()
 	e.alarm.use(nil)
+	e.decoy.Close()
 	e.throttle.close()
 	e.memory.close()
 	e.dying.Close()
@@ -166,6 +168,7 @@ func (e *enforcer) Enforce(l host.Limits) error {
 	if claim == 0 {
 		e.alarm.stop() // There is nothing to take back.
 	} else {
+		e.decoy.Keep(e.scope.dying())
 		to := e.outlook.linesFor(&l, last, headroom)
 		if e.table.Undecided(now) {
 			to.at = now.Add(hurriedStep)

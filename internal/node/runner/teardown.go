@@ -3,6 +3,7 @@
 package runner
 
 import (
+	"bytes"
 	"context"
 	"os"
 	"slices"
@@ -97,7 +98,7 @@ func (t *task) followTeardown(at Layout, now, hurriedAt mono.Time) (inside bool)
 	still := now.Sub(max(d.freedAt, hurriedAt))
 	if !d.forced && (hurry && still >= stuckHurried || still >= stuckIdle) {
 		d.forced = true
-		go force(t.group, at.Dying, t.waiter)
+		go force(t.group, at.Dying, t.waiter, func(int) bool { return true })
 	}
 	if !hurry {
 		return false
@@ -121,8 +122,8 @@ func (t *task) awaitCalm() {
 	}
 }
 
-// force frees the memory of a victim that can't run: another program froze it, or it waits for a device.
-func force(g, dying cgroup.Group, waiter int) {
+// force frees the memory of a victim's processes that can't run: another program froze them, or they wait for a device.
+func force(g, dying cgroup.Group, waiter int, stuck func(pid int) bool) {
 	namespace := func(pid int) string {
 		link, _ := os.Readlink("/proc/" + strconv.Itoa(pid) + "/ns/pid") // A process that is gone is in none.
 		return link
@@ -135,7 +136,7 @@ func force(g, dying cgroup.Group, waiter int) {
 		if err != nil {
 			continue
 		}
-		if own != "" && own != namespace(os.Getpid()) && namespace(pid) == own {
+		if own != "" && own != namespace(os.Getpid()) && stuck(pid) && namespace(pid) == own {
 			p.Signal(unix.SIGKILL)
 			_ = dying.Only(cgroup.CPU, cgroup.Freezer).Add(pid) // One that has begun to exit needs no thaw.
 			p.release()
@@ -220,4 +221,21 @@ func (t *task) execute(at Layout, waiter *Process) {
 	t.mu.Unlock()
 	t.hold(false)      // For whatever was not moved.
 	_ = t.group.Thaw() // Another program may have frozen it. If this fails, it is forced.
+	time.AfterFunc(toBegin, func() { t.forceIfAsleep(at) })
+}
+
+// forceIfAsleep does not wait to see a victim make no progress, if its SIGKILL has not woken it. A race may be lost by then.
+func (t *task) forceIfAsleep(at Layout) {
+	t.mu.Lock()
+	dying, waiter := t.teardown.killedAt != 0, t.waiter
+	t.mu.Unlock()
+	if dying {
+		force(t.group, at.Dying, waiter, isAsleep)
+	}
+}
+
+// isAsleep reports whether no signal can wake a process. Its status, unlike its stat, can be read during an execve.
+func isAsleep(pid int) bool {
+	status, _ := os.ReadFile("/proc/" + strconv.Itoa(pid) + "/status") // One that is gone is not.
+	return bytes.Contains(status, []byte("\nState:\tD"))
 }

@@ -29,6 +29,8 @@ import (
 //	sparse=SIZE map that much, and touch one page in sixteen
 //	holed=SIZE  map that much, and touch all but one page in twenty-four
 //	grow=SIZE   fault in that much more memory, one page at a time
+//	freed=SIZE  the same, and give it back with MADV_FREE; reused=SIZE, and then write to it again
+//	miss=N      look up so many files that are not there
 //	garbage=SIZE keep about that much in small objects, and from now on replace them
 //	membind=NODE take memory only from that NUMA node
 //	fork        start a child that shares all of its memory, and sleeps
@@ -126,6 +128,10 @@ func take(verb, value string) error {
 		return touch(value, func(page int) bool { return page%24 != 0 })
 	case "grow":
 		return touch(value, func(int) bool { return true })
+	case "freed", "reused":
+		return freeLazily(value, verb == "reused")
+	case "miss":
+		return miss(value)
 	case "garbage":
 		return garbage(value)
 	case "fork":
@@ -182,6 +188,24 @@ func touch(amount string, touches func(page int) bool) error {
 		}
 	}
 	return cmp.Or(err, mapErr)
+}
+
+func freeLazily(amount string, reuse bool) error {
+	size, err := grant.ParseBytes(amount)
+	pages, mapErr := unix.Mmap(-1, 0, int(size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_POPULATE)
+	err = cmp.Or(err, mapErr, unix.Madvise(pages, unix.MADV_FREE))
+	for at := 0; reuse && at < len(pages); at += os.Getpagesize() {
+		pages[at] = 1
+	}
+	return err
+}
+
+func miss(count string) error {
+	n, err := strconv.Atoi(count)
+	for i := range n {
+		_ = unix.Access(fmt.Sprintf("%s/%0200d", os.TempDir(), i), unix.F_OK) // A long name takes more of the kernel's memory.
+	}
+	return err
 }
 
 func garbage(amount string) error {

@@ -28,10 +28,15 @@ const (
 	infoWriteback
 	infoAnon
 	infoShmem
+	infoInactiveFile
+	infoCached
+	infoBuffers
 	infoRows
 )
 
-var meminfoKeys = []string{"MemTotal:", "MemAvailable:", "Active(file):", "Dirty:", "Writeback:", "AnonPages:", "Shmem:"}
+var meminfoKeys = []string{
+	"MemTotal:", "MemAvailable:", "Active(file):", "Dirty:", "Writeback:", "AnonPages:", "Shmem:", "Inactive(file):", "Cached:", "Buffers:",
+}
 
 // OpenMachine returns a reader of the machine, and its capacity.
 func OpenMachine() (*Machine, grant.Resources, error) {
@@ -73,9 +78,10 @@ func (m *Machine) CPU() (time.Duration, error) {
 func (m *Machine) Memory() (Usage, error) {
 	var info [infoRows]int64
 	err := m.meminfo.table(meminfoKeys, info[:])
+	heap := lazilyFreed(info[infoActiveFile]+info[infoInactiveFile], info[infoCached]+info[infoBuffers], info[infoShmem])
 	return Usage{
 		Total:       grant.Bytes(info[infoTotal]) * grant.KiB,
-		Used:        grant.Bytes(info[infoTotal]-info[infoAvailable]+info[infoDirty]+info[infoWriteback]) * grant.KiB,
+		Used:        grant.Bytes(info[infoTotal]-info[infoAvailable]+heap+info[infoDirty]+info[infoWriteback]) * grant.KiB,
 		Anonymous:   grant.Bytes(info[infoAnon]+info[infoShmem]) * grant.KiB,
 		ActiveCache: grant.Bytes(info[infoActiveFile]) * grant.KiB,
 	}, err

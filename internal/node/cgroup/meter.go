@@ -51,6 +51,7 @@ const (
 	statDirty
 	statWriteback
 	statMapped
+	statFile // With shared memory.
 	statHuge // From here on, some kernels lack them.
 	statRefaulted
 	statSwapped
@@ -62,11 +63,11 @@ const (
 var (
 	statV1 = []string{
 		"total_rss", "total_shmem", "total_active_file", "total_inactive_file", "total_dirty", "total_writeback", "total_mapped_file",
-		"total_rss_huge", "total_workingset_refault_file", "total_swap",
+		"total_cache", "total_rss_huge", "total_workingset_refault_file", "total_swap",
 	}
 	statV2 = []string{
 		"anon", "shmem", "active_file", "inactive_file", "file_dirty", "file_writeback", "file_mapped",
-		"anon_thp", "workingset_refault_file", "swap", "shmem_thp", "slab_reclaimable",
+		"file", "anon_thp", "workingset_refault_file", "swap", "shmem_thp", "slab_reclaimable",
 	}
 	cpuV2 = []string{"usage_usec"}
 )
@@ -159,7 +160,8 @@ func (m *Meter) MemoryWithin(slack grant.Bytes) (Usage, error) {
 	if err != nil {
 		return Usage{}, err
 	}
-	clean := max(0, stat[statActive]+stat[statInactive]-stat[statDirty]-stat[statWriteback])
+	listed := stat[statActive] + stat[statInactive]
+	clean := max(0, listed-lazilyFreed(listed, stat[statFile], stat[statShmem])-stat[statDirty]-stat[statWriteback])
 	used := max(0, charged-clean-stat[statSlab])
 	anonymous := min(used, stat[statAnon]+stat[statShmem]) // The kernel updates the rows lazily.
 	m.last = Usage{
@@ -172,6 +174,10 @@ func (m *Meter) MemoryWithin(slack grant.Bytes) (Usage, error) {
 	}
 	return m.last, nil
 }
+
+// lazilyFreed returns how much of the kernel's lists of file cache is heap. MADV_FREE puts pages there, and they stay there when
+// the program writes to them again. No counter tells those from the ones that are still free, so all count as used.
+func lazilyFreed(listed, file, shmem int64) int64 { return max(0, listed-max(0, file-shmem)) }
 
 // Stalled returns the total time in which some thread waited for a CPU, or zero without WatchPressure.
 func (m *Meter) Stalled() (time.Duration, error) {

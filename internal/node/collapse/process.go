@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"unsafe"
 
@@ -32,8 +33,9 @@ const (
 	pageExclusive = 1 << 56
 	pageFrame     = 1<<55 - 1
 
-	frameTail = 1 << 16
-	frameTHP  = 1 << 22
+	frameSwapBacked = 1 << 14 // MADV_FREE clears it.
+	frameTail       = 1 << 16
+	frameTHP        = 1 << 22
 )
 
 // process is one address space.
@@ -41,6 +43,7 @@ type process struct {
 	pid, pidfd int
 	pagemap    *os.File
 	entries    []byte
+	frames     []uint64 // Of the block that was last inspected.
 }
 
 func openProcess(pid int) (*process, error) {
@@ -53,7 +56,7 @@ func openProcess(pid int) (*process, error) {
 		_ = unix.Close(pidfd)
 		return nil, err
 	}
-	return &process{pid, pidfd, pagemap, make([]byte, pageSize)}, nil
+	return &process{pid, pidfd, pagemap, make([]byte, pageSize), nil}, nil
 }
 
 func (p *process) close() { _, _ = unix.Close(p.pidfd), p.pagemap.Close() }
@@ -105,7 +108,7 @@ func (p *process) mappings() ([]mapping, error) {
 }
 
 type block struct {
-	present      grant.Bytes
+	present      grant.Bytes // Without the pages that the program has given back.
 	shared, huge bool
 }
 
@@ -116,10 +119,12 @@ func (p *process) inspect(at uintptr, flags *os.File) (b block, err error) {
 	}
 	first := binary.NativeEndian.Uint64(p.entries)
 	inOrder := first&pageFrame%uint64(blockPages) == 0
+	p.frames = p.frames[:0]
 	for i := range blockPages {
 		entry := binary.NativeEndian.Uint64(p.entries[i*wordSize:])
 		if entry&pagePresent != 0 {
 			b.present, b.shared = b.present+grant.Bytes(pageSize), b.shared || entry&(pageExclusive|pageOfFile) != pageExclusive
+			p.frames = append(p.frames, entry&pageFrame)
 		}
 		inOrder = inOrder && entry&pagePresent != 0 && entry&pageFrame == first&pageFrame+uint64(i)
 	}
@@ -128,7 +133,35 @@ func (p *process) inspect(at uintptr, flags *os.File) (b block, err error) {
 		_, err = flags.ReadAt(word[:], int64(first&pageFrame+uint64(blockPages/2))*wordSize)
 		b.huge = binary.NativeEndian.Uint64(word[:])&(frameTHP|frameTail) == frameTHP|frameTail
 	}
+	if err != nil || b.huge || b.shared || b.present < grant.Bytes(blockSize-blockSize/blockHoles) {
+		return b, err
+	}
+	given, err := p.givenBack(flags)
+	b.present -= given
 	return b, err
+}
+
+// givenBack returns how much of the block that was last inspected has been freed with MADV_FREE. The kernel may take such a page
+// when the container is short, but no longer once it is part of a huge one. So it is a hole like any other.
+func (p *process) givenBack(flags *os.File) (given grant.Bytes, err error) {
+	slices.Sort(p.frames)
+	for left := p.frames; len(left) > 0; {
+		run := 1
+		for run < len(left) && left[run] == left[0]+uint64(run) {
+			run++
+		}
+		words := p.entries[:run*wordSize]
+		if _, err := flags.ReadAt(words, int64(left[0])*wordSize); err != nil {
+			return 0, err
+		}
+		for word := range slices.Chunk(words, wordSize) {
+			if binary.NativeEndian.Uint64(word)&frameSwapBacked == 0 {
+				given += grant.Bytes(pageSize)
+			}
+		}
+		left = left[run:]
+	}
+	return given, nil
 }
 
 func (p *process) collapse(at uintptr) error {

@@ -23,7 +23,7 @@ type cause struct {
 func (t *Tally) causes() [8]cause {
 	return [...]cause{
 		{&t.Scattered, "its heap is in mappings of under one huge page, as that of Node.js is"},
-		{&t.Sparse, "its heap has holes, which huge pages would fill"},
+		{&t.Sparse, "its heap has holes, or pages that it freed with MADV_FREE, which huge pages would fill"},
 		{&t.Forked, "its processes share their pages since a fork"},
 		{&t.Tmpfs, "it is shared memory"},
 		{&t.Refused, "the program has turned huge pages off"},

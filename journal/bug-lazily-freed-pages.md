@@ -1,0 +1,15 @@
+# Pages freed with MADV_FREE were lent, or made permanent
+
+**Found by** the independent test of the node, in two ways. A service with 3 GiB of live heap read as 9 MiB, and the rest was lent. And a task that needed 700 MiB of its 1 GiB
+failed for good as `over_memory`.
+
+**Causes.** `MADV_FREE` moves a page to the kernel's list of inactive file cache, where it stays when the program writes to it again. The meters took that list for clean cache,
+as `MemAvailable` does. The sweeper took such pages for present, and a collapse made them ordinary heap, which the kernel can't take back.
+
+**Fix.** Whatever the lists hold beyond the group's or the machine's real file cache is heap, and counts as used. The sweeper reads each page's flags before a collapse, and
+counts those that are not swap-backed as holes. `LazyFree` in `smaps` would be cheaper, but it is read once a pass, and a program frees at any time.
+
+**Cost.** No counter tells a page that is still free from one that was used again. So neither is lent, and neither turns huge until the kernel has looked at it.
+A sweep makes up to 512 more reads for each block, fewer where its pages are neighbours. File pages that a group has locked hide as much of such heap.
+
+**Tests.** `TestHeapOnTheListsOfFileCacheCountsAsUsed`, `TestAServicesHeapCountsThoughItWasOnceFreedLazily`, `TestASweepLeavesAProgramThePagesThatItGaveBack`.

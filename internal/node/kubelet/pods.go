@@ -115,7 +115,7 @@ func (s *Source) set(p *corev1.Pod, summary pod) {
 
 func (s *Source) setLocked(p *corev1.Pod, summary pod) {
 	uid := uidOf(p)
-	if _, seen := s.placed[uid]; summary.Left || p.DeletionTimestamp != nil || p.Status.Phase != corev1.PodPending {
+	if _, seen := s.placed[uid]; summary.Left || p.DeletionTimestamp != nil {
 		delete(s.placed, uid)
 	} else if !seen {
 		s.placed[uid] = true

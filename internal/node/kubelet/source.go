@@ -72,7 +72,7 @@ type Source struct {
 	mu    sync.Mutex
 	known memory
 	dirty bool
-	// placed has the pods that are bound here and Pending: true until they have had a cgroup.
+	// placed has the pods that are bound here and not on their way out: true until this Source has seen their cgroup.
 	placed  map[string]bool
 	changed func()
 }
@@ -88,6 +88,14 @@ func New(cfg Config) *Source {
 	var err error
 	if s.known, err = recall(cfg.StateDir); err != nil {
 		cfg.Log.Warn("what was kept about Kubernetes is unreadable, and will be learned again", "cause", err)
+	}
+	for uid, p := range s.known.Pods { // The API server may be down, and a boot takes every cgroup.
+		if !p.Left && cfg.API != nil { // With none, nothing would say that they have left.
+			s.placed[uid] = true
+		}
+	}
+	if cfg.API != nil || cfg.KubeletConfig != "" {
+		s.pods.depth = deepestRoot
 	}
 	return s
 }
@@ -142,6 +150,7 @@ func (s *Source) ListOnce(ctx context.Context) error {
 func (s *Source) Find() (found linux.Findings, err error) {
 	present := s.pods.locate() || s.cfg.Machine.String() != s.cfg.Parent.String() && s.elsewhere.locate()
 	if !present && s.cfg.KubeletConfig == "" {
+		found.Services = s.services(nil)
 		return found, nil
 	}
 	limits, err := s.thresholds()

@@ -16,12 +16,16 @@ import (
 //	cgroupfs  kubepods/burstable/podUID
 //	systemd   kubepods.slice/kubepods-burstable.slice/kubepods-burstable-podUID.slice, with _ for each - of the UID
 //
-// A guaranteed pod has no class folder. A kubelet with a cgroupRoot puts it all one level down.
+// A guaranteed pod has no class folder. A kubelet with a cgroupRoot puts it all further down.
 type tree struct {
 	top   cgroup.Group
 	skip  string   // A child of top that holds no pods.
+	depth int      // How many levels down kubepods is sought, if it is not within one.
 	roots []string // The paths of kubepods from top.
 }
+
+// deepestRoot is the depth on a machine that is known to run Kubernetes. Any other is spared the search.
+const deepestRoot = 4
 
 type podGroup struct {
 	uid, path  string
@@ -37,18 +41,20 @@ var (
 // old one behind.
 func (t *tree) locate() bool {
 	t.roots = t.roots[:0]
-	for _, name := range t.top.Children() {
-		if rootName.MatchString(name) {
-			t.roots = append(t.roots, name)
-		} else if name != t.skip {
-			for _, inner := range t.top.Child(name).Children() {
-				if rootName.MatchString(inner) {
-					t.roots = append(t.roots, path.Join(name, inner))
-				}
-			}
-		}
+	if t.search("", 1); len(t.roots) == 0 && t.depth > 1 {
+		t.search("", t.depth)
 	}
 	return len(t.roots) > 0
+}
+
+func (t *tree) search(dir string, depth int) {
+	for _, name := range t.top.Child(dir).Children() {
+		if inner := path.Join(dir, name); rootName.MatchString(name) {
+			t.roots = append(t.roots, inner)
+		} else if depth > 0 && inner != t.skip {
+			t.search(inner, depth-1)
+		}
+	}
 }
 
 // list returns the pods beneath what was last located, and the cgroups in which more would appear.

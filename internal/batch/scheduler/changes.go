@@ -10,7 +10,7 @@ import (
 type Mark struct {
 	Next      TaskID       // No task has this id, or a higher one.
 	Submitted uint64       // Tasks that the queue has ever taken.
-	Read      grant.Cursor // The tasks reflect the ends up to here. Of those after, they reflect at most part of one message.
+	Read      grant.Cursor // The tasks reflect the ends up to here. They may reflect some of those after, which then count no second time.
 }
 
 // Changes is what must be stored next, all or nothing. Where tasks run is not stored: each session learns that from the ledger.
@@ -41,6 +41,7 @@ func (c *Core) Unsaved(spare Changes) Changes {
 	c.observer.Flush()
 	changes := c.unsaved
 	changes.Mark, changes.Jobs, changes.Usage = c.mark(), c.unsavedJobs(), c.unsavedUsage()
+	c.weight = 0
 	clear(c.dropping)
 	clear(spare.Added)
 	clear(spare.Tasks)
@@ -118,10 +119,12 @@ func (c *Core) restore(t *task, from *Task) {
 }
 
 // note has a task's present state stored.
-func (c *Core) note(t *task) { c.unsaved.Tasks = append(c.unsaved.Tasks, t.view()) }
+func (c *Core) note(t *task) {
+	c.unsaved.Tasks, c.weight = append(c.unsaved.Tasks, t.view()), c.weight+rowWeight
+}
 
 func (c *Core) mark() Mark {
-	if c.word != "" { // Before its first session, the link has read nothing.
+	if c.word != "" && len(c.later) == 0 { // Otherwise the link is not where the tasks are.
 		c.read = c.link.Read()
 	}
 	return Mark{Next: c.next, Submitted: c.counts.Submitted, Read: c.read}

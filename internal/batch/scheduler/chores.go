@@ -15,14 +15,13 @@ const sliceTasks = 4096
 
 // chore is the adding or the cancelling of a job's tasks, a slice at a time.
 //
-// No task runs, and no key names the job, until all are stored. So a leader that finds a job with tasks missing cancels it,
-// and its submitter's next try makes another.
+// No task runs until all are stored, and no key names the job until then, or until it is cancelled on purpose. So a leader
+// that finds a job with tasks missing cancels it, and its submitter's next try makes another.
 type chore struct {
-	shape  placement.Shape
-	partOf func(index int) *container.Spec
-	key    *pb.KeyRow
-	// uncancelled counts down, so that the tasks that run go last. Their room would draw in those that still wait.
-	uncancelled uint32
+	shape       placement.Shape
+	partOf      func(index int) *container.Spec
+	key         *pb.KeyRow
+	uncancelled uint32 // The tasks below this index.
 }
 
 // SubmitJob adds a listed job, and gives it its id. Each of its tasks has the row's spec, of this shape, with a part added
@@ -46,8 +45,9 @@ func (c *Core) CancelJob(now mono.Time, id TaskID) {
 	}
 	missing, added := j.row.GetMissing(), j.row.GetJob().GetTasks()-j.row.GetMissing()
 	if j.chore != nil {
-		c.missing -= int(missing)
+		c.missing, j.row.Key = c.missing-int(missing), j.chore.key
 	}
+	c.hold(j)
 	if j.row.Missing, j.row.Cancelling = 0, true; missing > 0 {
 		j.row.Job.Cancelled += missing - 1
 		c.tally(now, j, Cancelled)
@@ -58,22 +58,23 @@ func (c *Core) CancelJob(now mono.Time, id TaskID) {
 // Busy reports whether a job has tasks that are yet to be added or cancelled.
 func (c *Core) Busy(id TaskID) bool { return c.open[id] != nil && c.open[id].chore != nil }
 
-// Advance does one slice of a chore, and reports whether any may be left. Call it before each [Core.Unsaved].
+// Advance does a bounded part of the work that waits, and reports whether any may be left. Call it before each [Core.Unsaved].
 func (c *Core) Advance(now mono.Time) (more bool) {
-	if c.busy = slices.DeleteFunc(c.busy, func(j *job) bool { return !c.Busy(j.ID) }); len(c.busy) == 0 {
-		return false
+	c.catchUp(now, c.weight+fullChange)
+	if c.busy = slices.DeleteFunc(c.busy, func(j *job) bool { return !c.Busy(j.ID) }); len(c.busy) > 0 {
+		j := c.busy[0]
+		c.busy = append(c.busy[1:], j)
+		c.doSlice(now, j)
 	}
-	j := c.busy[0]
-	c.busy = append(c.busy[1:], j)
-	c.doSlice(now, j)
-	return true
+	c.passVerdicts(now)
+	return len(c.busy)+len(c.verdicts) > 0 || c.behind()
 }
 
 // resumeChores takes up what an earlier leader left.
 func (c *Core) resumeChores(now mono.Time) {
 	for _, id := range slices.Sorted(maps.Keys(c.open)) {
 		if j := c.open[id]; j != nil && j.chore == nil && (j.row.GetCancelling() || j.row.GetMissing() > 0) {
-			c.CancelJob(now, id)
+			c.inTurn(now, func(now mono.Time) { c.CancelJob(now, id) })
 		}
 	}
 }

@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"crypto/sha256"
+	"fmt"
 	"sync"
 	"time"
 
@@ -17,20 +18,24 @@ import (
 	v1 "sublet.example/sublet/proto/sublet/v1"
 )
 
-// maxEntry bounds an entry before compression. It is well above what maxSubmitting and MaxTasks let a leader write.
-const maxEntry = 1 << 31
+// maxEntry bounds an entry that is written, before compression. It is many times a full change (pace.go). Reading has no
+// such bound, since an entry is read only once it is committed, and release 0.2.0 could commit several GiB in one.
+const maxEntry = grant.GiB
 
 // These fail only on bad options.
 var (
 	compressor, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(2),
 		zstd.WithWindowSize(1<<20))
-	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxEntry), zstd.WithDecoderConcurrency(1))
+	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1))
 )
 
 // scratch holds buffers for entries before compression, which would be a third of a busy scheduler's garbage.
 var scratch = sync.Pool{New: func() any { return new([]byte) }}
 
 func pack(m proto.Message) (_ []byte, err error) {
+	if size := grant.Bytes(proto.Size(m)); size > maxEntry {
+		return nil, fmt.Errorf("an entry of %v is past the limit of %v", size, maxEntry)
+	}
 	plain := scratch.Get().(*[]byte)
 	defer scratch.Put(plain)
 	*plain, err = proto.MarshalOptions{}.MarshalAppend((*plain)[:0], m)

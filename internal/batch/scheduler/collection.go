@@ -79,6 +79,7 @@ func (c *collection) collectionLags(now mono.Time) bool {
 // NextExit returns output to read. The driver must answer with [Core.Collected], [Core.Unreachable], [Core.Dropped] or [Core.NoRoom].
 func (c *Core) NextExit(now mono.Time) (e Exit, ok bool) {
 	switch {
+	case c.Full():
 	case len(c.backlog) > 0 && !c.dropping[c.backlog[0].Task]:
 		e, c.backlog = c.backlog[0], c.backlog[1:]
 	case len(c.retries) > 0 && c.retries[0].due <= now:

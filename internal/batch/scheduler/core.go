@@ -64,6 +64,7 @@ type Core struct {
 	jobs
 	teams
 	collection
+	pace
 
 	unsaved  Changes
 	usage    map[usageKey]*pb.Usage // Unsaved too.
@@ -72,7 +73,7 @@ type Core struct {
 	saved    grant.Cursor           // So does the store.
 	link     *session.Core          // See Attach.
 	session  *session.Core          // Nil until the present session is ready.
-	word     string                 // The present session's, for ids.
+	word     string                 // The present session's, for ids. Empty while there is none.
 	stops    []container.ID         // For the next Ready.
 	id       []byte                 // A buffer.
 }
@@ -111,34 +112,38 @@ func (c *Core) wall(now mono.Time) Time { return c.wallAt0 + Time(now.Sub(0).Mic
 func (c *Core) Opened(now mono.Time, opened *api.Opened) grant.Cursor {
 	c.leaveSession()
 	c.word = opened.Session.Word()
-	for i := range opened.Unfinished {
-		r := &opened.Unfinished[i]
-		t := c.taskOf(r.ID)
-		if t == nil {
-			continue // Another queue's. It keeps its room, and is left to finish.
-		}
-		// An intent counts as running: either it is, or its refusal will come among the ends.
-		c.leaveLine(t)
-		c.move(t, Running)
-		c.charge(t, true)
-		c.markStarted(t)
-		c.jobStarted(now, t.job)
-		if t.Container, t.Node = r.ID, r.Node; t.Last != r.ID {
-			t.Last, t.Started = r.ID, c.wall(now)
-			c.note(t)
-		}
-		if t.cancelling && !r.Stopping {
-			c.stops = append(c.stops, r.ID)
-		}
+	for _, r := range opened.Unfinished {
+		c.inTurn(now, func(now mono.Time) { c.adopt(now, &r) })
 	}
 	return c.read
+}
+
+// adopt takes a container of an earlier session. An intent counts as running: either it is, or its refusal will come among the ends.
+func (c *Core) adopt(now mono.Time, r *container.Record) {
+	t := c.taskOf(r.ID)
+	if t == nil {
+		return // Another queue's. It keeps its room, and is left to finish.
+	}
+	c.leaveLine(t)
+	c.move(t, Running)
+	c.charge(t, true)
+	c.markStarted(t)
+	c.jobStarted(now, t.job)
+	if t.Container, t.Node = r.ID, r.Node; t.Last != r.ID {
+		t.Last, t.Started = r.ID, c.wall(now)
+		c.note(t)
+	}
+	if t.cancelling && !r.Stopping {
+		c.stops = append(c.stops, r.ID)
+	}
 }
 
 // Lost forgets what runs where.
 func (c *Core) Lost(mono.Time) { c.leaveSession() }
 
 func (c *Core) leaveSession() {
-	c.read, c.session, c.stops = c.mark().Read, nil, nil
+	c.read = c.mark().Read
+	c.word, c.session, c.stops, c.later = "", nil, nil, nil
 	c.dropPicks()
 	if c.counts.ByState[Starting]+c.counts.ByState[Running] == 0 {
 		return
@@ -183,22 +188,23 @@ func (c *Core) Prefetch(nodes []*session.Node, ends []container.Record) {
 
 // Ready places as many tasks as fit and as the brokers can take.
 func (c *Core) Ready(now mono.Time, s *session.Core) {
-	if c.session == nil {
+	c.catchUp(now, fullChange)
+	if c.session == nil && len(c.later) == 0 {
 		c.session = s
 		c.resumeChores(now)
-		// Only now is it known that these did not run to their end.
-		for _, t := range sorted(c.cancelling, func(t *task) bool { return t.state == Queued }) {
-			c.finish(now, t, Cancelled)
-		}
+		c.endCancelled(now)
 	}
 	s.Confirm(c.saved)
 	for _, id := range c.stops {
 		s.Stop(id)
 	}
 	c.stops = c.stops[:0]
+	if c.behind() {
+		return
+	}
 	c.endBackoffs(now)
 	c.startPicks(now)
-	for !c.paused && !c.collectionLags(now) && c.mayPick(s.Window()) {
+	for !c.paused && !c.Full() && !c.collectionLags(now) && c.mayPick(s.Window()) {
 		t, index, ok := c.placer.Next(now)
 		if !ok {
 			return
@@ -213,6 +219,17 @@ func (c *Core) Ready(now mono.Time, s *session.Core) {
 		default:
 			c.start(now, t, s.Nodes()[index])
 		}
+	}
+}
+
+// endCancelled is for the start of a session. Only then is it known that the cancelled tasks with no container did not run to their end.
+func (c *Core) endCancelled(now mono.Time) {
+	for _, id := range slices.Sorted(maps.Keys(c.cancelling)) {
+		c.inTurn(now, func(now mono.Time) {
+			if t := c.tasks[id]; t != nil && t.state == Queued {
+				c.finish(now, t, Cancelled)
+			}
+		})
 	}
 }
 
@@ -234,6 +251,15 @@ func (c *Core) start(now mono.Time, t *task, node *session.Node) {
 
 // Answered starts a task, or puts it back in line.
 func (c *Core) Answered(now mono.Time, answer *api.Answer) {
+	if c.behind() {
+		kept := *answer
+		c.later = append(c.later, func(now mono.Time) { c.takeAnswer(now, &kept) })
+	} else {
+		c.takeAnswer(now, answer)
+	}
+}
+
+func (c *Core) takeAnswer(now mono.Time, answer *api.Answer) {
 	t := c.taskOf(answer.ID)
 	switch {
 	case t == nil || t.Container != answer.ID:
@@ -268,6 +294,15 @@ func (c *Core) refused(now mono.Time, t *task, why container.Refusal) {
 
 // Ended finishes a task, or puts it back in line if its container was disrupted or its job retries it.
 func (c *Core) Ended(now mono.Time, r *container.Record) {
+	if c.behind() {
+		kept := *r
+		c.later = append(c.later, func(now mono.Time) { c.takeEnd(now, &kept) })
+	} else {
+		c.takeEnd(now, r)
+	}
+}
+
+func (c *Core) takeEnd(now mono.Time, r *container.Record) {
 	t := c.taskOf(r.ID)
 	if t == nil || t.counted == r.ID {
 		return
@@ -342,7 +377,9 @@ func (c *Core) requeue(t *task) {
 	if t.tries != nil {
 		t.Container, t.Node, t.startedAt = "", "", 0
 	}
-	c.placer.Return(&t.ticket, t, t.shape)
+	if t.mayStart() {
+		c.placer.Return(&t.ticket, t, t.shape)
+	}
 }
 
 // taskOf returns the task of a container, with its tries, or nil if that is over.

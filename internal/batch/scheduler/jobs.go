@@ -20,7 +20,8 @@ type job struct {
 	team    placement.Team
 	row     *pb.JobRow // Nil unless it is listed. Its counts of queued and running tasks, and its state, are not kept up.
 	running uint32
-	// held keeps its tasks out of the line, until a row is stored that has them all, and waits for no other job. So none of them has run.
+	// held keeps its tasks out of the line. It is set while its row holds it, in memory or in the store. It says nothing
+	// of whether they have run: the job may be half cancelled, or its row from a backup.
 	held    bool
 	unsaved bool   // It is in jobs.changed.
 	chore   *chore // Nil unless it is in jobs.busy.
@@ -29,7 +30,8 @@ type job struct {
 // jobs is the listed jobs that are not final.
 type jobs struct {
 	open       map[TaskID]*job
-	dependents map[TaskID][]*job // By the job that they wait for. Some may be final.
+	dependents map[TaskID][]*job // By the open job that they wait for. Some may be final.
+	verdicts   []verdict         // Oldest first.
 	changed    []*job
 	busy       []*job // Oldest first. Some may have no chore left.
 	missing    int    // The tasks that their chores are yet to add.
@@ -50,21 +52,10 @@ func (c *Core) openJob(row *pb.JobRow) *job {
 	return j
 }
 
-// closeJob returns the jobs that waited for it.
-func (c *Core) closeJob(j *job) []*job {
-	dependents := c.dependents[j.ID]
+func (c *Core) closeJob(j *job) {
 	delete(c.open, j.ID)
-	delete(c.dependents, j.ID)
 	c.counts.SpecBytes -= grant.Bytes(j.row.GetSpecBytes())
-	return dependents
-}
-
-// abandon cancels a job because one that it waited for did not succeed.
-func (c *Core) abandon(now mono.Time, id, because TaskID) {
-	if j := c.open[id]; j != nil {
-		j.row.Job.CancelledBy = uint64(because)
-		c.CancelJob(now, id)
-	}
+	c.decide(j.ID, j.row.GetJob().GetSucceeded() == j.row.GetJob().GetTasks())
 }
 
 // Job returns a listed job, or nil unless it is open.
@@ -106,7 +97,7 @@ func JobIsFinal(m *pb.Job) bool { return m.GetState() >= pb.JobState_JOB_STATE_S
 // noteJob has a listed job's state stored, as it is at the next save.
 func (c *Core) noteJob(j *job) {
 	if !j.unsaved {
-		j.unsaved, c.changed = true, append(c.changed, j)
+		j.unsaved, c.changed, c.weight = true, append(c.changed, j), c.weight+j.weight()
 	}
 }
 
@@ -149,44 +140,70 @@ func (c *Core) tally(now mono.Time, j *job, state State) {
 		return
 	}
 	m.FinishedAt, m.After = timeTo(c.wall(now)), nil
-	for _, next := range c.closeJob(j) {
-		if m.GetSucceeded() < m.GetTasks() {
-			c.abandon(now, next.ID, j.ID)
-		} else if c.open[next.ID] != nil {
-			next.row.Job.After = slices.DeleteFunc(next.row.Job.After, func(id uint64) bool { return id == m.GetId() })
-			c.noteJob(next)
-		}
+	c.closeJob(j)
+}
+
+// holds reports whether a row lets none of its job's tasks start.
+func holds(row *pb.JobRow) bool {
+	return len(row.GetJob().GetAfter()) > 0 || row.GetMissing() > 0 || row.GetCancelling()
+}
+
+// mayStart reports whether a task belongs in line, if it is queued.
+func (t *task) mayStart() bool { return !t.cancelling && !t.job.held }
+
+// hold takes a job's tasks out of the line.
+func (c *Core) hold(j *job) {
+	if !j.held {
+		j.held = true
+		c.eachTaskOf(j, c.leaveLine)
 	}
 }
 
-// release puts a held job's tasks in line, if a stored row says that it waits no more.
-func (c *Core) release(row *pb.JobRow) {
-	stored := row.GetJob()
-	j := c.open[TaskID(stored.GetId())]
-	if j == nil || !j.held || len(stored.GetAfter()) > 0 || row.GetMissing() > 0 || j.row.GetCancelling() {
+// release puts a held job's queued tasks in line, unless a stored row holds it, or a newer one does.
+func (c *Core) release(stored *pb.JobRow) {
+	j := c.open[TaskID(stored.GetJob().GetId())]
+	if j == nil || !j.held || holds(stored) || holds(j.row) {
 		return
 	}
 	j.held = false
-	for i := range stored.GetTasks() {
-		if t := c.tasks[j.ID+TaskID(i)]; t != nil {
+	c.eachTaskOf(j, func(t *task) {
+		if t.state == Queued && t.mayStart() && !t.backingOff {
 			c.placer.Add(&t.ticket, t, t.shape)
+		}
+	})
+}
+
+func (c *Core) eachTaskOf(j *job, f func(*task)) {
+	for i := range j.row.GetJob().GetTasks() {
+		if t := c.tasks[j.ID+TaskID(i)]; t != nil {
+			f(t)
 		}
 	}
 }
 
-// ReplayJobs is [Core.Replay] for listed jobs. It goes before that of the same change.
+// ReplayJobs is [Core.Replay] for all the listed jobs of a change. It goes before that of the same change.
 func (c *Core) ReplayJobs(rows ...*pb.JobRow) {
+	var final []*job // They close last, since a later row may be of a new job that waits for one.
 	for _, stored := range rows {
 		row := stateOf(stored)
 		j := c.open[TaskID(row.GetJob().GetId())]
 		if j == nil {
 			j = c.openJob(row)
 		}
-		if j.row = row; JobIsFinal(row.GetJob()) {
-			c.closeJob(j)
+		j.row = row
+		switch {
+		case JobIsFinal(row.GetJob()):
+			final = append(final, j)
+		case holds(row):
+			c.hold(j)
+		default:
+			c.release(row)
 		}
-		c.release(row)
 	}
+	for _, j := range final {
+		c.closeJob(j)
+	}
+	c.nextToHear() // So that a standby keeps no verdict that its leader has passed on.
 }
 
 // mayRetry reports whether an end is a failed exit that the task's job forgives.

@@ -89,10 +89,14 @@ func (s *store) loadJobs(core *Core) error {
 		return err
 	}
 	core.ReplayTeams(policy)
-	return s.eachJobIn(openJobTable.from(0), func(_ []byte, row *pb.JobRow) bool {
+	err := s.eachJobIn(openJobTable.from(0), func(_ []byte, row *pb.JobRow) bool {
 		core.ReplayJobs(row)
 		return true
 	})
+	if err != nil {
+		return err
+	}
+	return core.loadVerdicts(s.job)
 }
 
 // job returns a listed job as it is stored, or ErrNoJob.

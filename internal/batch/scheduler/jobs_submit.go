@@ -27,8 +27,6 @@ const (
 	maxRetries  = 100
 	maxAfter    = 100
 	maxJobName  = 200
-	// rowWeight is about the memory that a task takes on its way to the store.
-	rowWeight = 512
 )
 
 // errUnsettled means that a job to wait for has just become final, and the store does not show how yet.

@@ -84,7 +84,7 @@ func (c *Core) add(t *task) {
 func (c *Core) Cancel(now mono.Time, id TaskID) {
 	switch t := c.tasks[id]; {
 	case t == nil || t.cancelling:
-	case t.state == Queued && (c.session != nil || t.fresh || t.job.held):
+	case t.state == Queued && (c.session != nil || t.fresh):
 		c.finish(now, t, Cancelled)
 	default:
 		c.markCancelling(t)
@@ -121,6 +121,7 @@ func (c *Core) move(t *task, to State) {
 func (c *Core) markCancelling(t *task) {
 	t.job.running += 1 - t.underway()
 	t.cancelling, c.cancelling[t.id] = true, t
+	c.leaveLine(t)
 }
 
 // underway is 1 for a task that its job counts as running. One that is being cancelled may still run, and waits for no room.
@@ -139,7 +140,7 @@ func (c *Core) finish(now mono.Time, t *task, state State) {
 	t.state, t.cancelling = state, false
 	final := t.view()
 	final.Container, final.counted, final.Finished = "", "", c.wall(now)
-	c.unsaved.Tasks = append(c.unsaved.Tasks, final)
+	c.unsaved.Tasks, c.weight = append(c.unsaved.Tasks, final), c.weight+rowWeight
 	if t.job.row != nil {
 		c.tally(now, t.job, state)
 	}

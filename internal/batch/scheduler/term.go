@@ -169,13 +169,22 @@ func (t *term) requestSave() chan struct{} {
 	return t.nextSave
 }
 
-// durably runs f on the Core, and returns once all that f did and saw is stored.
-func (t *term) durably(ctx context.Context, f func(now mono.Time)) error {
-	var saved chan struct{}
-	if err := t.use(func(now mono.Time) error { f(now); saved = t.requestSave(); return nil }); err != nil {
-		return err
+// durably runs f on the Core, in a change that has room, and returns once all that f did and saw is stored.
+func (t *term) durably(ctx context.Context, f func(now mono.Time)) (err error) {
+	for ran := false; !ran && err == nil; {
+		var saved chan struct{}
+		err = t.use(func(now mono.Time) error {
+			if ran = !t.core.Full(); ran {
+				f(now)
+			}
+			saved = t.requestSave()
+			return nil
+		})
+		if err == nil {
+			err = t.await(ctx, saved)
+		}
 	}
-	return t.await(ctx, saved)
+	return err
 }
 
 func (t *term) await(ctx context.Context, done <-chan struct{}) error {

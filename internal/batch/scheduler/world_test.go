@@ -13,6 +13,7 @@ import (
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/mono"
+	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )
 
 const cluster = 7
@@ -42,9 +43,10 @@ type world struct {
 	now mono.Time
 
 	*Core
-	link  *session.Core
-	disk  []Changes
-	specs map[TaskID]*container.Spec
+	link   *session.Core
+	disk   []Changes
+	specs  map[TaskID]*container.Spec
+	onSave func(Changes) // Optional.
 
 	sessions  uint64
 	target    grant.Resources
@@ -75,11 +77,14 @@ func (w *world) crash() {
 	w.Core = NewCore("q", nil)
 	for _, changes := range w.disk {
 		w.ReplayTeams(changes.Teams)
-		for _, row := range changes.Jobs {
-			w.ReplayJobs(proto.CloneOf(row))
-		}
+		w.ReplayJobs(proto.CloneOf(&pb.Change{Jobs: changes.Jobs}).GetJobs()...)
 		w.Replay(changes.Mark, changes.Tasks...)
 	}
+	w.takeOver(w.Core)
+}
+
+func (w *world) takeOver(core *Core) {
+	w.Core = core
 	w.ResumeCollection(w.now)
 	w.link = session.New(session.Config{Pool: "p", Seeds: []string{"a"}}, w, w.Core)
 	w.Attach(w.link)
@@ -97,7 +102,9 @@ func (w *world) save() {
 		w.specs[added.ID] = added.Spec
 	}
 	w.disk = append(w.disk, stored)
-	w.Saved(w.now, changes)
+	if w.Saved(w.now, changes); w.onSave != nil {
+		w.onSave(changes)
+	}
 }
 
 func must[T any](v T, err error) T {

@@ -9,9 +9,11 @@ import (
 	"io"
 	"net"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -23,10 +25,13 @@ import (
 // GatewayName is the name under which an agent runs its own program as the gateway.
 const GatewayName = "sublet-gateway"
 
-// A container's kernel goes on sending what it wrote before it exited.
 const (
-	lastPackets     = time.Second
-	lastConnections = time.Minute
+	// lastPackets is how long the datagrams of a container that has exited are still passed on.
+	lastPackets = time.Second
+	// lastPatience is how long its destinations may acknowledge nothing before the rest of what it sent is given up.
+	lastPatience = time.Minute
+	// handedFiles are a container's tun device, its first process, the file of closeLast, and its report.
+	handedFiles = 4
 )
 
 // This is in init so that every program that can be an agent, a test included, can be its gateway.
@@ -50,8 +55,8 @@ func runGateway(user, group string) error {
 	}
 	_ = os.WriteFile("/proc/self/comm", []byte(GatewayName), 0)
 	debug.SetMemoryLimit(int64(gatewayMemory) / 2)
-	// The kernel kills batch first, then this, then the services.
-	if err := errors.Join(os.WriteFile("/proc/self/oom_score_adj", []byte("900"), 0),
+	// Its memory is batch's. At any lower score, the kernel would prefer a service that fills the node.
+	if err := errors.Join(os.WriteFile("/proc/self/oom_score_adj", []byte("1000"), 0),
 		syscall.Setgroups(nil), syscall.Setgid(gid), syscall.Setuid(uid)); err != nil {
 		return err
 	}
@@ -65,10 +70,12 @@ func runGateway(user, group string) error {
 		if err != nil {
 			return nil // The agent has gone.
 		}
-		if len(files) == 3 {
+		if len(files) == handedFiles {
 			containers.Go(func() {
-				serve(files[0], runner.ProcessFrom(files[1]))
-				_ = files[2].Close() // See closeLast.
+				if serve(files[0], runner.ProcessFrom(files[1]), report{files[3]}) {
+					freeMemorySoon()
+				}
+				_, _ = files[2].Close(), files[3].Close()
 			})
 			continue
 		}
@@ -80,7 +87,7 @@ func runGateway(user, group string) error {
 
 // receive returns the files of one message. They are fewer than were sent if this process has too many open.
 func receive(conn *net.UnixConn) (files []*os.File, err error) {
-	control := make([]byte, unix.CmsgSpace(3*4))
+	control := make([]byte, unix.CmsgSpace(handedFiles*4))
 	n, used, _, _, err := conn.ReadMsgUnix(make([]byte, 1), control)
 	if n == 0 || err != nil {
 		return nil, cmp.Or(err, io.EOF)
@@ -96,21 +103,32 @@ func receive(conn *net.UnixConn) (files []*os.File, err error) {
 }
 
 // serve passes on one container's traffic until it has ended. Most never send any, and then cost only two goroutines.
-func serve(tun *os.File, waiter *runner.Process) {
+func serve(tun *os.File, waiter *runner.Process, to report) (sentAny bool) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	relay, read := &relay{ctx: ctx, tun: tun}, make(chan struct{})
+	relay, read := &relay{ctx: ctx, tun: tun, flows: flows{report: to}}, make(chan struct{})
 	go func() {
 		defer close(read)
 		relay.run()
 	}()
 	waiter.Wait()
 	waiter.Close()
-	time.Sleep(lastPackets)
-	for began := time.Now(); relay.connections.Load() > 0 && time.Since(began) < lastConnections; {
-		time.Sleep(lastPackets / 10)
-	}
+	relay.flows.await(lastPatience)
 	cancel()
 	_ = tun.Close()
 	<-read
+	return relay.stack != nil
+}
+
+var freeing atomic.Bool
+
+// freeMemorySoon gives back what the connections of ended containers held, which Go would keep for minutes.
+func freeMemorySoon() {
+	if freeing.CompareAndSwap(false, true) {
+		time.AfterFunc(lastPackets/2, func() {
+			freeing.Store(false)
+			runtime.GC() // A pool keeps its buffers through one collection.
+			debug.FreeOSMemory()
+		})
+	}
 }

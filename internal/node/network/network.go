@@ -7,7 +7,7 @@
 // changed: no firewall rule, route, sysctl or connection tracking. journal/batch-network.md weighs this against NAT.
 //
 // Each agent starts one gateway, which outlives it for as long as it has containers. A later agent takes over only those
-// whose gateway has died.
+// whose gateway has died. What any agent needs to know of a container's traffic is in its [report].
 package network
 
 import (
@@ -15,13 +15,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
-	"maps"
 	"net"
 	"os"
 	"os/exec"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -31,6 +32,7 @@ import (
 	"sublet.example/sublet/internal/base/tick"
 	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/runner"
+	"sublet.example/sublet/mono"
 )
 
 const (
@@ -50,23 +52,27 @@ type Private struct {
 	starting sync.Mutex      // Apart from mu, so that no end waits for a gateway to start.
 	gateway  *gatewayProcess // Nil until there is a container.
 
+	entering sync.Mutex // Mending takes one thread, however many containers need it.
+
 	mu     sync.Mutex
-	guests map[*runner.Process]*guest
+	guests map[string]*guest // By the path of its report.
 }
 
-// guest is a container, which is known by its first process.
+// guest is a container.
 type guest struct {
+	waiter  *runner.Process // Its first process. Nil while it starts, and once that has exited.
 	gateway *gatewayProcess // Nil if it has none of this agent's.
-	cutOff  bool            // A gateway has died under it.
+	mending bool
 }
 
 type gatewayProcess struct {
-	conn   *net.UnixConn
-	exited chan struct{}
+	conn      *net.UnixConn
+	exited    chan struct{}
+	dismissed atomic.Bool
 }
 
 func (g *gatewayProcess) alive() bool {
-	if g == nil {
+	if g == nil || g.dismissed.Load() {
 		return false
 	}
 	select {
@@ -80,7 +86,7 @@ func (g *gatewayProcess) alive() bool {
 // Open implements [runner.Network].
 func (n *Private) Open(group cgroup.Group, user runner.User, log *slog.Logger) {
 	ctx, stop := context.WithCancel(context.Background())
-	n.group, n.user, n.log, n.stop, n.guests = group, user, log, stop, map[*runner.Process]*guest{}
+	n.group, n.user, n.log, n.stop, n.guests = group, user, log, stop, map[string]*guest{}
 	go tick.Every(ctx, mendEvery, n.mend)
 }
 
@@ -99,11 +105,18 @@ func (n *Private) Close() {
 }
 
 // Enclose implements [runner.Network].
-func (n *Private) Enclose(start func() (*runner.Process, error)) (waiter *runner.Process, err error) {
+func (n *Private) Enclose(path string, start func() (*runner.Process, error)) (waiter *runner.Process, err error) {
+	n.Adopt(path, nil) // First, so that its gateway is not dismissed.
 	gateway, err := n.liveGateway()
 	if err != nil {
 		return nil, err
 	}
+	to, err := claimReport(path)
+	if err != nil {
+		return nil, err
+	}
+	defer to.Close()
+	to.set(stateAt, byte(quiet))
 	tun := -1
 	err = inNamespace(func() error { return os.NewSyscallError("unshare", unix.Unshare(unix.CLONE_NEWNET)) }, func() (err error) {
 		if tun, err = openTun(); err != nil {
@@ -119,59 +132,147 @@ func (n *Private) Enclose(start func() (*runner.Process, error)) (waiter *runner
 	if err != nil {
 		return nil, err
 	}
-	g := &guest{}
-	if gateway.hand(tun, waiter) == nil { // Or else mend tries again.
-		g.gateway = gateway
+	if gateway.hand(tun, waiter, to) != nil {
+		gateway = nil // So mend tries again.
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.guests[waiter] = g
+	n.guests[path] = &guest{waiter: waiter, gateway: gateway}
 	return waiter, nil
 }
 
 // Adopt implements [runner.Network].
-func (n *Private) Adopt(waiter *runner.Process) {
+func (n *Private) Adopt(path string, waiter *runner.Process) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.guests[waiter] = &guest{}
+	n.guests[path] = &guest{waiter: waiter}
 }
 
-// Release implements [runner.Network].
-func (n *Private) Release(waiter *runner.Process) (cutOff bool) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	g := n.guests[waiter]
-	delete(n.guests, waiter)
-	return g != nil && (g.cutOff || g.gateway != nil && !g.gateway.alive())
-}
-
-// mend connects the containers that no gateway serves. The kernel lets only one process at a time have a tun device.
-func (n *Private) mend() {
-	n.mu.Lock()
-	guests := maps.Clone(n.guests)
-	maps.DeleteFunc(guests, func(_ *runner.Process, g *guest) bool { return g.gateway.alive() })
-	n.mu.Unlock()
-	for waiter, g := range guests {
-		tun := -1
-		enter := func() error { return waiter.Use(func(pidfd int) error { return unix.Setns(pidfd, unix.CLONE_NEWNET) }) }
-		if inNamespace(enter, func() (err error) { tun, err = openTun(); return err }) != nil {
-			continue // An earlier agent's gateway has it, or it has ended.
+// AwaitDelivery implements [runner.Network].
+func (n *Private) AwaitDelivery(ctx context.Context, path string) error {
+	n.Adopt(path, nil) // It can no longer be mended, but its gateway must not be dismissed.
+	f, err := os.Open(path)
+	if errors.Is(err, fs.ErrNotExist) { // It shares the node's network, or a gateway of 0.2.0 served it to its end.
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer f.Close()
+	var last reading
+	for pause, changedAt := firstLook, time.Now(); ; pause = min(2*pause, lastLook) {
+		now, err := report{f}.read()
+		if err != nil {
+			return err
 		}
-		n.mu.Lock()
-		g.cutOff = true
-		n.mu.Unlock()
-		gateway, err := n.liveGateway()
-		if err == nil && gateway.hand(tun, waiter) == nil {
-			n.mu.Lock()
-			g.gateway = gateway
-			n.mu.Unlock()
+		if known, err := now.outcome(); known {
+			return err
 		}
-		_ = unix.Close(tun)
+		if now != last {
+			last, changedAt = now, time.Now()
+		} else if time.Since(changedAt) >= lastPatience {
+			return errGatewayHung
+		}
+		if err := mono.Sleep(ctx, pause); err != nil {
+			return err
+		}
 	}
 }
 
+// Release implements [runner.Network].
+func (n *Private) Release(path string, killed bool) (cutOff bool) {
+	if f, err := os.OpenFile(path, os.O_RDWR, 0); err == nil {
+		defer f.Close()
+		now, err := report{f}.read()
+		if cutOff = err != nil || now.cutOff(); killed {
+			report{f}.set(abandonedAt, 1)
+		}
+	}
+	n.mu.Lock()
+	delete(n.guests, path)
+	n.mu.Unlock()
+	if killed && n.empty() { // Asked before the lock too, so that no end waits for a gateway to start.
+		n.dismiss()
+	}
+	return cutOff
+}
+
+func (n *Private) empty() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return len(n.guests) == 0
+}
+
+// dismiss takes back the memory of gateways that have nobody to serve. The services may need it at once, and would starve
+// a gateway that tried to free it.
+func (n *Private) dismiss() {
+	n.starting.Lock()
+	defer n.starting.Unlock()
+	if n.empty() {
+		if n.gateway != nil {
+			n.gateway.dismissed.Store(true)
+		}
+		runner.KillAndFree(n.group)
+	}
+}
+
+// mend connects the containers that no gateway serves.
+func (n *Private) mend() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for path, g := range n.guests {
+		if g.waiter == nil || g.mending || g.gateway.alive() {
+			continue
+		}
+		g.mending = true
+		go func() {
+			gateway := n.reconnect(path, g.waiter)
+			n.mu.Lock()
+			defer n.mu.Unlock()
+			g.gateway, g.mending = gateway, false
+		}()
+	}
+}
+
+// reconnect returns nil if it should be tried again. The kernel lets only one process at a time have a tun device.
+func (n *Private) reconnect(path string, waiter *runner.Process) *gatewayProcess {
+	inside := func(f func() error) error {
+		n.entering.Lock()
+		defer n.entering.Unlock()
+		return inNamespace(func() error { return waiter.Use(func(pidfd int) error { return unix.Setns(pidfd, unix.CLONE_NEWNET) }) }, f)
+	}
+	tun := -1
+	if inside(func() (err error) { tun, err = openTun(); return err }) != nil {
+		return nil // An earlier agent's gateway has it, or it has ended.
+	}
+	defer unix.Close(tun)
+	to, err := claimReport(path)
+	if err != nil {
+		return nil
+	}
+	defer to.Close()
+	to.set(cutOffAt, 1)
+	drop := func() { to.set(droppedAt, 1) }
+	last, err := to.read()
+	if err != nil || last.state() != quiet && last.state() != connected {
+		drop()
+	}
+	list := func() (sockets []socket, err error) {
+		err = inside(func() (err error) { sockets, err = ownSockets(); return err })
+		return sockets, err
+	}
+	if resetAll(tun, list, drop) != nil {
+		return nil // Its state stands, so what may be lost still counts.
+	}
+	to.set(stateAt, byte(quiet))
+	gateway, err := n.liveGateway()
+	if err != nil || gateway.hand(tun, waiter, to) != nil {
+		return nil
+	}
+	return gateway
+}
+
 // hand gives the gateway a container. It never waits long for one that is starved.
-func (g *gatewayProcess) hand(tun int, waiter *runner.Process) error {
+func (g *gatewayProcess) hand(tun int, waiter *runner.Process, to report) error {
 	done, err := closeLast(tun)
 	if err != nil {
 		return err
@@ -179,7 +280,7 @@ func (g *gatewayProcess) hand(tun int, waiter *runner.Process) error {
 	defer done.Close()
 	return waiter.Use(func(pidfd int) error {
 		_ = g.conn.SetWriteDeadline(time.Now().Add(mendEvery))
-		_, _, err := g.conn.WriteMsgUnix([]byte{0}, unix.UnixRights(tun, pidfd, int(done.Fd())), nil)
+		_, _, err := g.conn.WriteMsgUnix([]byte{0}, unix.UnixRights(tun, pidfd, int(done.Fd()), int(to.Fd())), nil)
 		return err
 	})
 }
@@ -214,7 +315,7 @@ func (n *Private) liveGateway() (_ *gatewayProcess, err error) {
 }
 
 // startGateway runs this same program again. The gateway is beside batch and not in it, since batch's memory cap leaves
-// room only for the containers.
+// room only for the containers. What it holds comes off what they may, and goes with the last of them: see dismiss.
 func (n *Private) startGateway() (*gatewayProcess, error) {
 	if err := cmp.Or(n.group.Make(), n.group.YieldCPU(), n.group.SetMemory(gatewayMemory)); err != nil {
 		return nil, err
@@ -237,7 +338,7 @@ func (n *Private) startGateway() (*gatewayProcess, error) {
 	if err := cmd.Start(); err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
-	g := &gatewayProcess{conn.(*net.UnixConn), make(chan struct{})}
+	g := &gatewayProcess{conn: conn.(*net.UnixConn), exited: make(chan struct{})}
 	// It says when it is ready, so that its start does not run at idle priority.
 	_ = conn.SetReadDeadline(time.Now().Add(10 * time.Second))
 	if _, err = conn.Read(make([]byte, 1)); err == nil {
@@ -250,7 +351,7 @@ func (n *Private) startGateway() (*gatewayProcess, error) {
 	go func() {
 		err := cmd.Wait()
 		close(g.exited)
-		if _ = conn.Close(); err != nil {
+		if _ = conn.Close(); err != nil && !g.dismissed.Load() {
 			n.log.Warn("the network gateway died, and its containers' connections with it", "cause", err)
 		}
 	}()

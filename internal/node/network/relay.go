@@ -39,8 +39,9 @@ var packets = sync.Pool{New: func() any { return new([1 << 16]byte) }}
 
 // relay turns one container's packets into connections from the node.
 type relay struct {
-	ctx context.Context
-	tun *os.File
+	ctx   context.Context
+	tun   *os.File
+	flows flows
 
 	stack                 *stack.Stack // Nil until the first packet.
 	link                  *channel.Endpoint
@@ -107,6 +108,9 @@ func (r *relay) makeStack() {
 // WriteNotify implements [channel.Notification]. A write to a tun device never waits.
 func (r *relay) WriteNotify() {
 	if p := r.link.Read(); p != nil {
+		if p.TransportProtocolNumber == tcp.ProtocolNumber {
+			r.flows.acknowledge(p.Network(), header.TCP(p.TransportHeader().Slice()))
+		}
 		view := p.ToView()
 		_, _ = r.tun.Write(view.AsSlice()) // As on any network, a packet may be lost.
 		view.Release()
@@ -115,8 +119,12 @@ func (r *relay) WriteNotify() {
 }
 
 func destination(id stack.TransportEndpointID) netip.AddrPort {
-	address, _ := netip.AddrFromSlice(id.LocalAddress.AsSlice())
-	return netip.AddrPortFrom(address, id.LocalPort)
+	return addrPort(id.LocalAddress, id.LocalPort)
+}
+
+func addrPort(address tcpip.Address, port uint16) netip.AddrPort {
+	a, _ := netip.AddrFromSlice(address.AsSlice())
+	return netip.AddrPortFrom(a, port)
 }
 
 // connect accepts a connection only once its destination has. A failure on either side resets the other, so that
@@ -135,6 +143,8 @@ func (r *relay) connect(request *tcp.ForwarderRequest) {
 	outer := conn.(*net.TCPConn)
 	defer outer.Close()
 	_ = outer.SetLinger(0) // So a close resets it, also if this process dies.
+	flow := r.flows.add(request.ID(), outer)
+	defer r.flows.remove(flow)
 	var queue waiter.Queue
 	endpoint, failure := request.CreateEndpoint(&queue)
 	if request.Complete(failure != nil); failure != nil {
@@ -145,16 +155,19 @@ func (r *relay) connect(request *tcp.ForwarderRequest) {
 	reset := func() {
 		endpoint.Abort()
 		_ = outer.Close()
+		r.flows.remove(flow)
 	}
 	defer context.AfterFunc(r.ctx, reset)()
 	var sending sync.WaitGroup
 	sending.Go(func() {
-		if _, err := io.Copy(outer, inner); err != nil {
+		sent, err := io.Copy(outer, inner)
+		if err != nil {
 			reset()
 			return
 		}
-		_ = outer.SetLinger(-1) // The container has said all that it had to.
 		_ = outer.CloseWrite()
+		r.flows.finish(flow, sent)
+		<-flow.over // Once it is closed, nothing tells whether the rest arrives.
 	})
 	if _, err := io.Copy(inner, outer); err != nil {
 		reset()

@@ -34,7 +34,7 @@ func (r *Runner) adoptRunning() error {
 		_ = t.openMeter()                 // The group of a container that has ended may be gone.
 		oom, _ := t.group.WatchOOM(r.oom) // Its group may be gone, and then its end is marked.
 		if t.record.OwnNetwork && waiter != nil {
-			r.network.Adopt(waiter)
+			r.network.Adopt(t.folder.path(networkFile), waiter)
 		}
 		log := r.logs.begin(id)
 		_ = log.attach(t.folder) // One that failed early has no output.

@@ -3,47 +3,87 @@
 package runner
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
 
+	"golang.org/x/sys/unix"
+
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/node/cgroup"
 )
 
-// Network gives each container a network of its own. It is safe for concurrent use.
+// Network gives each container a network of its own. It is safe for concurrent use. It knows a container by the path of
+// a file, in which it may keep what must outlive the agent.
 type Network interface {
 	// Open comes first. Any process that the Network needs runs in group, as user.
 	Open(group cgroup.Group, user User, log *slog.Logger)
-	// Enclose calls start on a thread that is in a new network namespace.
-	Enclose(start func() (*Process, error)) (*Process, error)
+	// Enclose calls start on a thread that is in a new network namespace. Release must follow, also after an error.
+	Enclose(path string, start func() (*Process, error)) (*Process, error)
 	// Adopt takes on a container that an earlier agent enclosed.
-	Adopt(waiter *Process)
-	// Release lets go of a container that has ended, and reports whether the node broke its connections.
-	Release(waiter *Process) (cutOff bool)
+	Adopt(path string, waiter *Process)
+	// AwaitDelivery returns nil once all that a container sent before its exit has arrived, or been refused.
+	AwaitDelivery(ctx context.Context, path string) error
+	// Release lets go of a container that has ended, and reports whether the node broke its connections. What one that
+	// was killed still had under way is dropped.
+	Release(path string, killed bool) (cutOff bool)
 	// NameFiles returns the contents of a container's resolv.conf and hosts, by those names.
 	NameFiles() map[string]string
 	// Close is called only once there are no containers.
 	Close()
 }
 
+// networkFile, in a container's folder, is its Network's.
+const networkFile = "network"
+
 // nodeNetwork shares the node's.
 type nodeNetwork struct{}
 
-func (nodeNetwork) Open(cgroup.Group, User, *slog.Logger)                    {}
-func (nodeNetwork) Enclose(start func() (*Process, error)) (*Process, error) { return start() }
-func (nodeNetwork) Adopt(*Process)                                           {}
-func (nodeNetwork) Release(*Process) bool                                    { return false }
-func (nodeNetwork) NameFiles() map[string]string                             { return nil }
-func (nodeNetwork) Close()                                                   {}
+func (nodeNetwork) Enclose(_ string, start func() (*Process, error)) (*Process, error) {
+	return start()
+}
+
+func (nodeNetwork) Open(cgroup.Group, User, *slog.Logger)       {}
+func (nodeNetwork) Adopt(string, *Process)                      {}
+func (nodeNetwork) AwaitDelivery(context.Context, string) error { return nil }
+func (nodeNetwork) Release(string, bool) bool                   { return false }
+func (nodeNetwork) NameFiles() map[string]string                { return nil }
+func (nodeNetwork) Close()                                      {}
+
+// awaitDelivery holds back the end of a command that has exited until what it sent has arrived. Meanwhile the container
+// keeps its room, so a kill cuts this short. Only a success depends on the outcome.
+func (r *Runner) awaitDelivery(t *task) error {
+	exit := t.folder.text(exitFile)
+	if exit == "" || t.settled() {
+		return nil
+	}
+	if err := r.network.AwaitDelivery(t.doomed, t.folder.path(networkFile)); exit == "0" {
+		return err
+	}
+	return nil
+}
 
 // release ends a container's part in the network. If the node broke its connections, its failure is not its own.
-func (r *Runner) release(waiter *Process, end container.End) container.End {
-	if r.network.Release(waiter) && end.Reason == container.Exited && end.ExitCode != 0 {
+func (r *Runner) release(t *task, end container.End) container.End {
+	killed := t.doomed.Err() != nil || end.Reason != container.Exited
+	if r.network.Release(t.folder.path(networkFile), killed) && end.Reason == container.Exited && end.ExitCode != 0 {
 		end.Reason, end.Detail = container.NodeFault, "it failed after the node's network gateway had died"
 	}
 	return end
+}
+
+// KillAndFree kills a group's processes, and frees their memory on the caller's CPU, since they may get none.
+func KillAndFree(g cgroup.Group) {
+	signalGroup(g, unix.SIGKILL, 0)
+	pids, _ := g.Processes() // A group that is gone has none.
+	for _, pid := range pids {
+		if p, err := OpenProcess(pid); err == nil {
+			p.release() // It does nothing to a process that was not killed.
+			p.Close()
+		}
+	}
 }
 
 // The groups beside batch's.

@@ -115,7 +115,7 @@ func (r *Runner) probe(ctx context.Context) error {
 		t.kill(failedStart(err.Error()))
 	}
 	t.await(r.at, waiter)
-	end := r.release(waiter, t.weigh(oom))
+	end := r.release(t, t.weigh(oom))
 	t.finish(end)
 	r.complain(clean())
 	if end.Reason == container.LeaseExpired || end.Reason == container.Exited && end.ExitCode == 0 { // Without a lease, nothing is lent anyway.

@@ -236,10 +236,10 @@ func (r *Runner) supervise(t *task, log *containerLog, image bool, start func() 
 			usage = r.countUsage(t)
 		}
 		seal := sync.OnceValue(func() error { return r.seal(t, log) })
-		err = r.keepOutput(t, waiter, seal)
+		err = cmp.Or(r.keepOutput(t, waiter, seal), r.awaitDelivery(t))
 		t.await(r.at, waiter)
 		r.live.remove(t)
-		end := r.release(waiter, t.weigh(oom))
+		end := r.release(t, t.weigh(oom))
 		if end.Reason == container.Exited && err != nil {
 			end = t.unkept(err)
 		}

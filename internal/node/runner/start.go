@@ -195,7 +195,7 @@ func (r *Runner) spawn(t *task, log *containerLog, p *plan) (waiter *Process, ga
 		return nil, nil, err
 	}
 	files = slices.Insert(files, 0, stdin)
-	if waiter, err = r.network.Enclose(func() (*Process, error) { return r.startWaiter(t, files) }); err != nil {
+	if waiter, err = r.network.Enclose(t.folder.path(networkFile), func() (*Process, error) { return r.startWaiter(t, files) }); err != nil {
 		_ = gate.Close() // A waiter that was started then exits.
 		return nil, nil, err
 	}

@@ -1,0 +1,95 @@
+//go:build linux
+
+package network
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// report is a file of a few bytes that says what has become of a container's traffic. It outlives agent and gateway.
+// The gateway that serves the container holds a lock on it, so any agent can tell whether there is one.
+type report struct{ *os.File }
+
+// The bytes of a report. Each has one writer, and all but the first two are flags.
+const (
+	stateAt     = iota // The gateway's: a state.
+	beatAt             // The gateway's: it changes while the gateway works for a container that has exited.
+	cutOffAt           // An agent's: a gateway has died under the container.
+	droppedAt          // An agent's: that gateway may have died with something that the container had sent.
+	abandonedAt        // An agent's: nobody waits for what the container sent.
+	reportSize
+)
+
+// state is how a container's TCP connections stand.
+type state byte
+
+const (
+	unknown   state = iota // A gateway of 0.2.0 served it.
+	quiet                  // All that it has sent has arrived, and it has no connection on which it could send more.
+	connected              // All that the gateway took from it has arrived, but its own kernel may hold more.
+	owing                  // The gateway has taken bytes whose destination has not acknowledged them.
+	finished               // It has exited, and all has arrived.
+	gaveUp                 // It has exited, and not all has arrived.
+)
+
+// claimReport opens a report for a gateway, and makes it if there is none. The lock goes with the file.
+func claimReport(path string) (report, error) {
+	f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return report{}, err
+	}
+	_, err = f.WriteAt([]byte{0}, abandonedAt) // The last byte. With its room taken, no later write fails.
+	if err := cmp.Or(err, unix.FcntlFlock(f.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_WRLCK})); err != nil {
+		return report{}, errors.Join(&fs.PathError{Op: "claim", Path: path, Err: err}, f.Close())
+	}
+	return report{f}, nil
+}
+
+func (r report) set(at int64, value byte) { _, _ = r.WriteAt([]byte{value}, at) }
+
+// reading is a report at one time.
+type reading struct {
+	bytes  [reportSize]byte
+	served bool
+}
+
+// read asks for the lock first, so that the bytes of a report which nobody serves are final.
+func (r report) read() (now reading, err error) {
+	lock := unix.Flock_t{Type: unix.F_RDLCK}
+	if err := unix.FcntlFlock(r.Fd(), unix.F_OFD_GETLK, &lock); err != nil {
+		return now, os.NewSyscallError("fcntl", err)
+	}
+	now.served = lock.Type != unix.F_UNLCK
+	_, err = r.ReadAt(now.bytes[:], 0)
+	return now, err
+}
+
+func (r reading) state() state { return state(r.bytes[stateAt]) }
+
+func (r reading) cutOff() bool {
+	return r.bytes[cutOffAt] != 0 || !r.served && r.state() != finished && r.state() != gaveUp
+}
+
+var (
+	errGatewayDied = errors.New("the node's network gateway died before all that it sent had arrived")
+	errGatewayHung = errors.New("the node's network gateway hung before all that it sent had arrived")
+	errUndelivered = errors.New("it had exited, but the end of what it sent over the network could not be delivered")
+)
+
+// outcome says, of a container that has exited, whether all that it sent has arrived, or that it is too early to tell.
+func (r reading) outcome() (known bool, _ error) {
+	switch s := r.state(); {
+	case r.bytes[droppedAt] != 0:
+		return true, errGatewayDied
+	case s == quiet, s == finished:
+		return true, nil
+	case s == gaveUp:
+		return true, errUndelivered
+	}
+	return !r.served, errGatewayDied
+}

@@ -44,7 +44,7 @@ class Files(unittest.TestCase):
             self.assertEqual([r.stdout.decode() for r in self.client.results(job, timeout=180)], [f"<{word}>" for word in words])
 
     def test_a_large_file_comes_whole_and_a_cut_log_says_so(self):
-        job = self.client.submit(["sh", "-c", "seq 1000000 | tee numbers"], outputs=["numbers"], **SMALL)
+        job = self.client.submit(["sh", "-c", "seq 1000000 | tee numbers"], outputs=["numbers"], labels={"log": "tail"}, **SMALL)
         [result] = self.client.results(job, timeout=180)
         want = "".join(f"{n}\n" for n in range(1, 1_000_001)).encode()
         self.assertTrue(result.file("numbers") == want)

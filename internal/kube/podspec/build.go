@@ -55,7 +55,7 @@ func Build(pod *corev1.Pod, lookup Lookup) (*container.Spec, error) {
 	}
 	spec := &container.Spec{
 		Image: k.Image, Command: b.expandAll(k.Command), Args: b.expandAll(k.Args), Env: b.env, Dir: k.WorkingDir,
-		User: userOf(pod), Request: requestOf(k), Labels: map[string]string{container.KindLabel: kindOf(pod)},
+		User: userOf(pod), Request: requestOf(k), Labels: map[string]string{container.KindLabel: kindOf(pod), container.LogLabel: container.LogTail},
 		Notice: seconds(pod.Spec.TerminationGracePeriodSeconds), Deadline: seconds(pod.Spec.ActiveDeadlineSeconds),
 	}
 	if pod.Spec.Priority != nil {

@@ -93,7 +93,7 @@ func TestAStockPodBecomesASpec(t *testing.T) {
 	got, err := build(t, "", "")
 	want := &container.Spec{
 		Image: "registry.example/team/work:1", Env: map[string]string{"INDEX": "3", "HOSTNAME": "squares-3"},
-		Request: grant.Resources{CPU: 1500, Memory: grant.GiB}, Notice: 30 * time.Second, Labels: map[string]string{container.KindLabel: "team/squares"},
+		Request: grant.Resources{CPU: 1500, Memory: grant.GiB}, Notice: 30 * time.Second, Labels: map[string]string{container.KindLabel: "team/squares", container.LogLabel: container.LogTail},
 	}
 	if err != nil || !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v and %v", got, err)
@@ -123,7 +123,7 @@ func TestWhatIsHonouredReachesTheSpec(t *testing.T) {
 			folder("/keys"), file("/keys/key", "sesame", 0o400), folder("/data"), folder("/o"),
 		},
 		Login: &container.Login{User: "team", Password: "p:q"}, Request: grant.Resources{CPU: grant.Core, Memory: 2 * grant.GiB},
-		Priority: 7, Notice: 30 * time.Second, Deadline: time.Minute, Labels: map[string]string{container.KindLabel: "team/squares"},
+		Priority: 7, Notice: 30 * time.Second, Deadline: time.Minute, Labels: map[string]string{container.KindLabel: "team/squares", container.LogLabel: container.LogTail},
 	}
 	if err != nil || !reflect.DeepEqual(got, want) {
 		t.Errorf("got  %+v and %v\nwant %+v", got, err, want)

@@ -49,8 +49,8 @@ type Settings struct {
 	Images       []string `group:"Containers" placeholder:"PATTERN" help:"The images that may run, by full name, such as registry.example/team/ or docker.io/library/alpine:*. With none, any may."`
 	Network      string   `group:"Containers" default:"private" enum:"private,host" help:"private gives each container a network of its own, with a way out. host shares the node's, with its ports and its loopback (default: ${default})."`
 	Pids         int      `group:"Containers" default:"4096" help:"The most processes and threads in one container (default: ${default})."`
-	Scratch      Size     `group:"Containers" default:"10Gi" help:"The most that one container may write (default: ${default})."`
-	LogSize      Size     `group:"Containers" default:"16Mi" help:"The most output kept of one container; the oldest half is dropped (default: ${default})."`
+	Scratch      Size     `group:"Containers" default:"10Gi" help:"The most that one container may write to files, and to each stream that is kept whole (default: ${default})."`
+	LogSize      Size     `group:"Containers" default:"16Mi" help:"The most kept of each stream of a pod, or of a container with the label log=tail; the oldest half is dropped (default: ${default})."`
 	LogsKept     Size     `group:"Containers" default:"1Gi" help:"The most output kept of all ended containers (default: ${default})."`
 	DiskRate     Size     `group:"Containers" default:"32Mi" help:"What batch may read, and write, each second on each disk while a service uses one; 0 for no limit (default: ${default})."`
 	DiskReserve  Size     `group:"Containers" default:"2Gi" help:"Free disk below which the node gives up its batch (default: ${default})."`

@@ -137,13 +137,15 @@ func TestOutputIsBoundedAndKeepsItsOffsets(t *testing.T) {
 	for i := range 100_000 {
 		fmt.Fprintln(&all, i+1)
 	}
-	r.run("first", shell("seq 100000"))
+	talker := shell("seq 100000")
+	talker.Labels = map[string]string{container.LogLabel: container.LogTail}
+	r.run("first", talker)
 	r.with(func() { r.h.Forget("first") })
 	chunk, err := r.h.ReadLog("first", container.Output{}, 0)
 	if err != nil || chunk.Offset == 0 || !strings.HasPrefix(all.String()[chunk.Offset:], string(chunk.Data)) {
 		t.Errorf("once it is forgotten, a read from 0 gives %d bytes from %d, and %v", len(chunk.Data), chunk.Offset, err)
 	}
-	r.run("second", shell("seq 100000"))
+	r.run("second", talker)
 	if start, text := r.output("second"); text != all.String()[start:] || len(text) > 200<<10 || len(text) < 100<<10 {
 		t.Errorf("kept %d bytes from %d, of %d", len(text), start, all.Len())
 	}
@@ -161,7 +163,7 @@ func TestScratchIsBoundedAndRemoved(t *testing.T) {
 	r.start("hog", spec(64*grant.MiB, linuxtest.Load("cache=10Mi", "cache=40Mi")...))
 	r.expectEnd("hog", container.OverDisk, 137)
 	linuxtest.Eventually(t, "only the modest one has scratch space", func() bool {
-		left, _ := os.ReadDir(filepath.Join(n.StateDir, "scratch"))
+		left, _ := filepath.Glob(filepath.Join(n.StateDir, "scratch", "[^.]*"))
 		return len(left) == 1 && r.get("modest").Phase == host.Live
 	})
 }

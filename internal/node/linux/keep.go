@@ -14,6 +14,7 @@ import (
 	"os/signal"
 	"runtime"
 	"runtime/debug"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -159,7 +160,9 @@ type keptNode struct {
 	follower *runner.Follower
 	services *keptServices
 	floor    Floor
+	layout   runner.Layout
 	stateDir string
+	stamping atomic.Bool
 	unlisted error // Why some container could not be followed.
 }
 
@@ -192,7 +195,7 @@ func (k *keeperShell) serve() error {
 		return err
 	}
 	defer watch.Close()
-	node := &keptNode{stateDir: site.StateDir, services: newKeptServices(site)}
+	node := &keptNode{layout: site.layout(), stateDir: site.StateDir, services: newKeptServices(site)}
 	if node.enforcer, err = newEnforcer(site.Scope); err != nil {
 		return err
 	}
@@ -235,6 +238,9 @@ func (k *keeperShell) loop(node *keptNode, watch *os.File, sameSite func() bool)
 		if !acting {
 			node.standBy(&last)
 		}
+		if now.Sub(last.Beat) > host.Step && !node.follower.Idle() {
+			node.stampDisk()
+		}
 		binary.LittleEndian.PutUint64(beat[:], uint64(now))
 		_, _ = k.beats.WriteAt(beat[:], 0) // If the agent hears no beat, it starts another keeper.
 		unneeded := now.Sub(max(last.Beat, began)) > leaveAfter && node.follower.Idle()
@@ -249,6 +255,16 @@ func (k *keeperShell) loop(node *keptNode, watch *os.File, sameSite func() bool)
 		}
 	}
 	return errSiteChanged
+}
+
+// stampDisk stands in for an agent that is late. It never waits for the disk.
+func (n *keptNode) stampDisk() {
+	if n.stamping.CompareAndSwap(false, true) {
+		go func() {
+			defer n.stamping.Store(false)
+			_ = n.layout.StampDisk(n.stateDir) // If that lasts, the agent's stamp at each exit fails too.
+		}()
+	}
 }
 
 // standBy sets the alarm where the agent has set its own, since the agent may freeze in the middle of a race. Until the

@@ -15,6 +15,9 @@ import (
 )
 
 func (r *Runner) adoptRunning() error {
+	if exists(filepath.Join(r.at.RunDir, diskStampFile)) { // What has happened to the disk must not count against the next container.
+		_ = r.at.StampDisk(r.cfg.StateDir)
+	}
 	ids, err := listIDs(r.at.containers())
 	for _, id := range ids {
 		t, waiter, err := r.adopt(id)
@@ -37,10 +40,17 @@ func (r *Runner) adoptRunning() error {
 			r.network.Adopt(t.folder.path(networkFile), waiter)
 		}
 		log := r.logs.begin(id)
-		_ = log.attach(t.folder) // One that failed early has no output.
+		if err := log.attach(t, r.cfg.Scratch); err != nil && waiter != nil { // For one that has ended, seal says so.
+			t.kill(nodeFault(err))
+		}
 		if !t.settled() {
 			if r.stampScratch(t); log.check() != nil {
 				t.kill(otherDisk)
+			}
+		}
+		if waiter != nil { // Its own may have been killed, and an agent of 0.2.0 started none.
+			if err := t.folder.startHolder(); err != nil {
+				r.cfg.Log.Warn("a container's output has no holder", "container", id, "cause", err)
 			}
 		}
 		r.supervise(t, log, false, func() (*Process, *cgroup.OOMWatch, error) { return waiter, oom, nil })
@@ -72,6 +82,7 @@ func (r *Runner) adoptEnded() error {
 
 // sweep kills and removes what no container accounts for, as after the loss of the run folder.
 func (r *Runner) sweep() {
+	r.work.Go(r.at.ReleaseOrphans)
 	drafts, _ := filepath.Glob(filepath.Join(r.cfg.ends(), ".*")) // An agent died while it wrote these.
 	for _, path := range drafts {
 		if !strings.HasSuffix(path, fmt.Sprint(".", os.Getpid())) {

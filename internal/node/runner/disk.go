@@ -3,6 +3,7 @@
 package runner
 
 import (
+	"cmp"
 	"errors"
 	"os"
 	"path/filepath"
@@ -17,7 +18,7 @@ import (
 
 var (
 	errOtherDisk = errors.New("the node's disk has lost some of what it wrote")
-	otherDisk    = container.End{Reason: container.NodeFault, Detail: errOtherDisk.Error()}
+	otherDisk    = nodeFault(errOtherDisk)
 )
 
 // These are in scratch space, out of the command's sight.
@@ -42,16 +43,19 @@ func exists(path string) bool {
 	return err == nil
 }
 
-// makeScratch notes in the task's record which folder its scratch space is.
+// makeScratch notes in the task's record which folder its scratch space is, and which faults of the disk came before it.
 func (r *Runner) makeScratch(t *task) (err error) {
 	dir := r.cfg.scratch(t.record.ID)
-	if err = os.MkdirAll(dir, 0o755); err == nil {
+	if err = cmp.Or(os.MkdirAll(dir, 0o755), r.at.StampDisk(r.cfg.StateDir)); err == nil {
+		t.record.DiskFault, err = r.at.lastDiskFault()
+	}
+	if err == nil {
 		t.record.Scratch, err = inodeOf(dir)
 	}
-	return NodeFault(err)
+	return NodeFault(cmp.Or(err, checkRoom(dir)))
 }
 
-// checkScratch fails if a task's scratch space is not as the task left it.
+// checkScratch fails if a task's scratch space may not be as the task wrote it.
 func (r *Runner) checkScratch(t *task) error {
 	dir, exited := r.cfg.scratch(t.record.ID), t.folder.evidence().end().Reason == container.Exited
 	if stamps := length(t.folder.path(stampFile)); length(filepath.Join(dir, stampFile)) < stamps {
@@ -65,13 +69,13 @@ func (r *Runner) checkScratch(t *task) error {
 	if !sound {
 		return errOtherDisk
 	}
-	return nil
+	return cmp.Or(r.at.StampDisk(r.cfg.StateDir), r.at.diskFaultSince(t.record.DiskFault))
 }
 
 // stampScratch kills a task whose scratch space is not its own, and otherwise makes it differ from every earlier snapshot.
 func (r *Runner) stampScratch(t *task) {
-	if r.checkScratch(t) != nil {
-		t.kill(otherDisk)
+	if err := r.checkScratch(t); err != nil {
+		t.kill(nodeFault(err))
 		return
 	}
 	twin := t.folder.path(stampFile)
@@ -101,15 +105,26 @@ func (t *task) settled() bool {
 	return ok
 }
 
-// seal finishes the output of a task whose processes are gone. If it fails, the output must not pass for whole.
+// seal finishes the output of a task whose processes are gone. It returns nil only on proof that all of that is kept:
+//   - each FIFO has been open since before the command began, and has been read to its end;
+//   - each byte that was read is in the log, which is as long as the run folder says;
+//   - scratch space is the folder that was made for it, on a disk that has not been full or put back since.
+//
+// The manifest then carries that proof to each reader.
 func (r *Runner) seal(t *task, log *containerLog) error {
 	defer log.close()
 	id, drained := t.record.ID, log.drain()
+	if drained == nil {
+		_ = setLength(t.folder.path(drainedFile), 0) // Without it, the next agent takes the output for lost.
+	}
+	releaseHolder(t.folder.path(holderFile))
 	if t.settled() && exists(r.logs.manifestPath(id)) && r.logs.checkWhole(id) == nil { // An earlier agent has done this.
 		return nil
 	}
-	if err := errors.Join(drained, r.checkScratch(t)); err != nil {
+	sound := func() error { return cmp.Or(drained, log.check(), r.checkScratch(t)) }
+	if err := sound(); err != nil {
 		return err
 	}
-	return errors.Join(r.collect(t), r.logs.writeManifest(id), r.syncOutput(t))
+	// The manifest lists what it finds, so the disk must be sound after that too.
+	return cmp.Or(r.collect(t), r.logs.writeManifest(id), r.syncOutput(t), sound())
 }

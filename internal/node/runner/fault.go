@@ -61,6 +61,11 @@ func inScratch(scratch string, step func() error) error {
 	return err
 }
 
+// nodeFault is the end of a container that its node has failed.
+func nodeFault(err error) container.End {
+	return container.End{Reason: container.NodeFault, Detail: container.Clip(err.Error())}
+}
+
 // failedStart is the end of a container whose start failed with the given text.
 func failedStart(failure string) container.End {
 	if strings.HasPrefix(failure, faultPrefix) {

@@ -36,11 +36,11 @@ const (
 )
 
 // logStore keeps containers' output. A log is a folder of segments, each named by the offset of its first byte.
-// Only the last two are kept, so offsets stay true while old output is dropped. Standard error, if it is kept apart, is
+// A whole log has one. Of a tail the last two are kept, so offsets stay true while old output is dropped. Standard error, if it is kept apart, is
 // such a folder inside that one, beside the named files. The layout is version 1, which the folder's name says.
 type logStore struct {
 	dir     string
-	segment int64
+	tail    int64 // The most that is kept of a stream, if only its tail is.
 	keep    int64
 	epoll   int // Not Go's poller, which would wake at each of a container's writes.
 	closing int // An eventfd in epoll.
@@ -71,6 +71,9 @@ type logFile struct {
 	dir   string
 
 	mu         sync.Mutex
+	kill       func(container.End)
+	segment    int64    // The most that one holds.
+	whole      bool     // No second segment may begin.
 	pipe       int      // -1 unless it is attached.
 	file       *os.File // The last segment, once there has been output.
 	start, end int64    // Of the last segment.
@@ -81,7 +84,7 @@ type logFile struct {
 
 func openLogs(dir string, size, keep grant.Bytes) (*logStore, error) {
 	s := &logStore{
-		dir: filepath.Join(dir, "v1"), segment: int64(size+1) / 2, keep: int64(keep),
+		dir: filepath.Join(dir, "v1"), tail: int64(size), keep: int64(keep),
 		open: map[container.ID]bool{}, byPipe: map[int32]*logFile{},
 	}
 	if err := os.MkdirAll(s.dir, 0o700); err != nil {
@@ -167,61 +170,46 @@ func (s *logStore) begin(id container.ID) *containerLog {
 	return &containerLog{id, logFile{store: s, id: id, dir: s.stream(id, false), pipe: -1}, logFile{store: s, id: id, dir: s.stream(id, true), pipe: -1}}
 }
 
-// openFIFO opens a FIFO as a writer too, so that it never reads as closed.
-func openFIFO(path string) (int, error) {
-	fd, err := unix.Open(path, unix.O_RDWR|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return -1, &fs.PathError{Op: "open", Path: path, Err: err}
+// attach starts copying a task's output, and kills the task if any of that can't be kept. A stream may hold up to most.
+func (c *containerLog) attach(t *task, most grant.Bytes) error {
+	var err error
+	if exists(t.folder.path(stderrFile)) {
+		err = c.stderr.attach(t, stderrFile, int64(most))
 	}
-	return fd, nil
+	return cmp.Or(err, c.stdout.attach(t, outputFile, int64(most)))
 }
 
-// heldOutput keeps what is in a container's FIFOs from being lost while no agent runs.
-type heldOutput []int
-
-func holdOutput(f folder) (held heldOutput) {
-	for _, name := range []string{outputFile, stderrFile} {
-		if fd, err := openFIFO(f.path(name)); err == nil { // A container that failed early has neither.
-			held = append(held, fd)
-		}
-	}
-	return held
-}
-
-func (h heldOutput) unread() bool { return slices.ContainsFunc(h, readable) }
-
-func (h heldOutput) close() {
-	for _, fd := range h {
-		_ = unix.Close(fd) // Nothing was written.
-	}
-}
-
-// attach starts copying a container's output.
-func (c *containerLog) attach(f folder) error {
-	if err := c.stderr.attach(f.path(stderrFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return c.stdout.attach(f.path(outputFile))
-}
-
-func (l *logFile) attach(fifo string) error {
-	pipe, err := openFIFO(fifo)
-	if err != nil {
-		return err
-	}
+func (l *logFile) attach(t *task, name string, most int64) error {
+	s, fifo := l.store, t.folder.path(name)
 	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.kill, l.whole, l.segment = t.kill, t.record.Log == wholeLog, max(most, s.tail)
+	switch t.record.Log {
+	case wholeLog:
+	case tailLog:
+		l.segment = (s.tail + 1) / 2
+	default: // It may be either, so it is not killed, and loses as little as it can.
+		l.segment /= 2
+	}
+	if l.transit, l.end, l.lost = openTransit(fifo + transitExt); l.lost == nil && length(fifo+transitExt) == 0 {
+		l.lost = l.transit.clear(0) // So that a loss can be noted once the run folder is full.
+	}
+	if exists(t.folder.path(drainedFile)) {
+		return l.lost
+	}
+	pipe, err := joinFIFO(fifo)
+	if err != nil {
+		l.lost = err
+		return err
+	}
 	l.pipe = pipe
-	l.transit, l.end, l.lost = openTransit(fifo + transitExt)
-	l.mu.Unlock()
-	s := l.store
 	s.mu.Lock()
 	s.byPipe[int32(pipe)] = l
 	s.mu.Unlock()
-	return s.poll(pipe)
+	return cmp.Or(l.lost, s.poll(pipe))
 }
 
-// copy moves one buffer of output to the disk, and reports whether there was any. What the disk refuses is lost:
-// the container must not hang on it.
+// copy moves one buffer of output to the disk, and reports whether there was any, and room for it.
 func (l *logFile) copy(buf []byte) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -234,9 +222,12 @@ func (l *logFile) copy(buf []byte) bool {
 	}
 	data, err := l.transit.take(l.pipe, buf)
 	if len(data) > 0 || err != nil {
-		l.commitLocked(cmp.Or(err, l.writeLocked(data)))
+		if err == nil && l.lost == nil { // What came after a gap would pass for what belongs in it.
+			err = l.writeLocked(data)
+		}
+		l.commitLocked(err)
 	}
-	return len(data) > 0
+	return len(data) > 0 && l.lost == nil
 }
 
 // resumeLocked finishes the copy that an earlier agent died in.
@@ -255,7 +246,7 @@ func (l *logFile) writeLocked(data []byte) error {
 		if err := l.makeRoom(); err != nil {
 			return err
 		}
-		wrote, err := l.file.Write(data[:min(int64(len(data)), l.start+l.store.segment-l.end)])
+		wrote, err := l.file.Write(data[:min(int64(len(data)), l.start+l.segment-l.end)])
 		if data, l.end = data[wrote:], l.end+int64(wrote); err != nil {
 			return err
 		}
@@ -263,21 +254,28 @@ func (l *logFile) writeLocked(data []byte) error {
 	return nil
 }
 
-// commitLocked notes the outcome of a write.
+// commitLocked notes the outcome of a write. A container that has lost output can't succeed, so it need not go on.
 func (l *logFile) commitLocked(err error) {
 	end := l.end
 	if err != nil || l.lost != nil {
 		end = math.MaxInt64 // No log reaches it, so the next agent knows of the loss too.
 	}
-	if err := cmp.Or(err, l.transit.clear(end)); err != nil {
+	switch err := cmp.Or(err, l.transit.clear(end)); {
+	case errors.Is(err, errLogFull):
+		l.lost = fmt.Errorf("%w, which is %v", err, grant.Bytes(l.segment))
+		l.kill(container.End{Reason: container.OverDisk, Detail: l.lost.Error()})
+	case err != nil:
 		l.lost = fmt.Errorf("some of its output was lost: %w", err)
+		l.kill(nodeFault(l.lost))
 	}
 }
+
+var errLogFull = errors.New("it wrote more output than the node keeps of one stream")
 
 // makeRoom sees that there is an open segment with room in it.
 func (l *logFile) makeRoom() error {
 	s := l.store
-	if l.file != nil && l.end < l.start+s.segment {
+	if l.file != nil && l.end < l.start+l.segment {
 		return nil
 	}
 	if err := cmp.Or(s.makeFolder(l.id), os.MkdirAll(l.dir, 0o700)); err != nil {
@@ -288,7 +286,10 @@ func (l *logFile) makeRoom() error {
 		return err
 	}
 	if len(starts) > 0 { // Perhaps an earlier agent's.
-		if l.start, l.end = starts[len(starts)-1], end; l.end-l.start >= s.segment {
+		if l.start, l.end = starts[len(starts)-1], end; l.end-l.start >= l.segment {
+			if l.whole {
+				return errLogFull
+			}
 			l.start = l.end
 			for _, old := range starts[:len(starts)-1] {
 				_ = os.Remove(segmentPath(l.dir, old)) // The next segment tries again.
@@ -331,10 +332,8 @@ func (c *containerLog) drain() error { return cmp.Or(c.stdout.drain(), c.stderr.
 
 func (l *logFile) drain() error {
 	s := l.store
-	const mostLeft = 1 << 20 // The largest that the command can make its pipe.
 	var buf [8 << 10]byte
-	for i := 0; i < mostLeft/len(buf) && l.copy(buf[:]); {
-		i++
+	for l.copy(buf[:]) { // A pipe's size does not bound this: one that was spliced to holds many pages in each slot.
 	}
 	l.mu.Lock()
 	pipe, lost := l.pipe, l.lost
@@ -407,6 +406,12 @@ func (s *logStore) remove(id container.ID) {
 		doomed = s.folder(id)
 	}
 	_ = os.RemoveAll(doomed) // The next agent tries again.
+}
+
+func (s *logStore) anyOpen() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.open) > 0
 }
 
 func (s *logStore) isOpen(id container.ID) bool {

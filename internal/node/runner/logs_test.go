@@ -54,11 +54,17 @@ func TestALogThatIsBeingRemovedNeverReadsAsEmpty(t *testing.T) {
 	}
 }
 
+func idleLogs(dir string) *logStore {
+	return &logStore{dir: dir, epoll: -1, open: map[container.ID]bool{}, byPipe: map[int32]*logFile{}}
+}
+
 // newLog attaches a log in dir to the FIFO in run, as each agent does. Nothing copies unless the test does.
 func newLog(t *testing.T, run folder, dir string) (*logStore, *containerLog) {
-	s := &logStore{dir: dir, segment: 1 << 20, epoll: -1, open: map[container.ID]bool{}, byPipe: map[int32]*logFile{}}
+	s := idleLogs(dir)
 	log := s.begin("c")
-	if err := log.attach(run); !errors.Is(err, unix.EBADF) {
+	task := newTask(Layout{}, record{ID: "c", Log: wholeLog})
+	task.folder = run
+	if err := log.attach(task, 8<<20); !errors.Is(err, unix.EBADF) {
 		t.Fatal(err)
 	}
 	return s, log
@@ -68,9 +74,10 @@ func newLog(t *testing.T, run folder, dir string) (*logStore, *containerLog) {
 func say(t *testing.T, text string) (folder, heldOutput) {
 	run := folder(t.TempDir())
 	err := makeFIFO(run.path(outputFile))
-	held := holdOutput(run)
+	first, unopened := openFIFO(run.path(outputFile))
+	held := heldOutput{first}
 	t.Cleanup(held.close)
-	if err := cmp.Or(err, os.WriteFile(run.path(outputFile), []byte(text), 0)); err != nil {
+	if err := cmp.Or(err, unopened, os.WriteFile(run.path(outputFile), []byte(text), 0)); err != nil {
 		t.Fatal(err)
 	}
 	return run, held
@@ -115,8 +122,8 @@ func TestTheNextAgentKnowsThatTheDiskRefusedSomeOutput(t *testing.T) {
 
 func TestAnExitsOutputIsOnTheDiskOnceItIsSealed(t *testing.T) {
 	run, _ := say(t, "text")
-	r := &Runner{cfg: Config{StateDir: t.TempDir(), Options: Options{Scratch: 1 << 20}}}
 	task := newTask(Layout{}, record{ID: "c", Outputs: map[string]string{"result": "tmp/result"}})
+	r := &Runner{Table: newTable(Layout{RunDir: t.TempDir()}), cfg: Config{StateDir: t.TempDir(), Options: Options{Scratch: 1 << 20}}}
 	task.folder = run
 	var log *containerLog
 	r.logs, log = newLog(t, run, t.TempDir())

@@ -49,17 +49,19 @@ type folder string
 
 // The files of a folder.
 const (
-	recordFile = "record"   // A record. The command never runs before it is there.
-	outputFile = "output"   // A FIFO: the command's standard output and error.
-	stderrFile = "stderr"   // A FIFO: its standard error, if that is kept apart.
-	transitExt = ".transit" // After the name of a FIFO: its transit.
-	usageFile  = "usage"    // A memoryTime.
-	storedFile = "stored"   // Empty, and there once its output is in the store.
-	exitFile   = "exit"     // The waiter's word: the exit code. Empty while the command runs, and if it was killed.
-	errorFile  = "error"    // The launcher's word: why the command could not be run.
-	warnedFile = "warned"   // A mark, written before SIGTERM.
-	killedFile = "killed"   // A mark, written before SIGKILL. The first stands.
-	endFile    = "end"      // A mark, written before the end is shown, so that no later agent works out another.
+	recordFile  = "record"   // A record. The command never runs before it is there.
+	outputFile  = "output"   // A FIFO: the command's standard output and error.
+	stderrFile  = "stderr"   // A FIFO: its standard error, if that is kept apart.
+	holderFile  = "holder"   // A FIFO: a line in it ends the holder.
+	drainedFile = "drained"  // Empty, and there once the output has been read to its end.
+	transitExt  = ".transit" // After the name of a FIFO: its transit.
+	usageFile   = "usage"    // A memoryTime.
+	storedFile  = "stored"   // Empty, and there once its output is in the store.
+	exitFile    = "exit"     // The waiter's word: the exit code. Empty while the command runs, and if it was killed.
+	errorFile   = "error"    // The launcher's word: why the command could not be run.
+	warnedFile  = "warned"   // A mark, written before SIGTERM.
+	killedFile  = "killed"   // A mark, written before SIGKILL. The first stands.
+	endFile     = "end"      // A mark, written before the end is shown, so that no later agent works out another.
 )
 
 func (f folder) path(name string) string { return filepath.Join(string(f), name) }
@@ -92,8 +94,18 @@ type record struct {
 	OwnNetwork    bool              `json:",omitempty"`
 	CheckpointKey string            `json:",omitempty"`
 	Checkpoint    string            `json:",omitempty"` // The folder as the container sees it, once that has been restored.
+	Log           logKind           `json:",omitempty"`
+	DiskFault     string            `json:",omitempty"` // The last that had been noted when its scratch space was made.
 	End           *container.End    `json:",omitempty"` // Only in the copy that is kept on disk once it has ended.
 }
+
+// logKind is how much of a container's output is kept. Agents of 0.2.0 left it empty.
+type logKind string
+
+const (
+	wholeLog logKind = "whole"
+	tailLog  logKind = "tail"
+)
 
 // mark is an end, and when it was decided.
 type mark struct {

@@ -40,6 +40,7 @@ type scratchGuard struct {
 // CheckScratch kills the containers that hold more scratch space than they may, or have lost it. It can be slow. Call it about once
 // a second, from one goroutine, with a fresh reading of the disk.
 func (r *Runner) CheckScratch(now Disk) {
+	defer r.killOnDiskFault() // Last, so that one which filled the disk itself ends by that name.
 	g, began := &r.scratch, time.Now()
 	g.roomiest = Disk{max(g.roomiest.Free, now.Free), max(g.roomiest.Files, now.Files)}
 	suspect := g.fullest.Free+g.roomiest.Free-now.Free > r.cfg.Scratch/2 || g.fullest.Files+g.roomiest.Files-now.Files > maxFiles/2
@@ -48,15 +49,28 @@ func (r *Runner) CheckScratch(now Disk) {
 	}
 	g.roomiest, g.fullest, g.countedAt = now, Disk{}, began
 	for t := range r.live.all() {
-		r.stampScratch(t)
 		dir := r.cfg.scratch(t.record.ID)
 		size, files, err := measureTree(dir, unnamedSize(t, dir), r.cfg.Scratch)
 		if err != nil {
 			t.kill(container.End{Reason: container.OverDisk, Detail: container.Clip(err.Error())})
 		}
+		r.stampScratch(t)
 		g.fullest = Disk{max(g.fullest.Free, size), max(g.fullest.Files, files)}
 	}
 	g.restUntil = began.Add(countShare * time.Since(began))
+}
+
+// killOnDiskFault ends the containers that can no longer succeed.
+func (r *Runner) killOnDiskFault() {
+	last, err := r.at.lastDiskFault()
+	for t := range r.live.all() {
+		if err != nil || last == t.record.DiskFault {
+			continue
+		}
+		if fault := r.at.diskFaultSince(t.record.DiskFault); fault != nil { // It may have begun since last was read.
+			t.kill(nodeFault(fault))
+		}
+	}
 }
 
 // measureTree returns the disk space and the files beneath dir, on top of what is unnamed. It stops with an error once

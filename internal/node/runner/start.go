@@ -39,6 +39,9 @@ const (
 
 // start runs a container. If it returns a waiter along with an error, the command has not been let go.
 func (r *Runner) start(t *task, log *containerLog, spec *container.Spec, user User) (*Process, *cgroup.OOMWatch, error) {
+	if t.record.Log = wholeLog; spec.Labels[container.LogLabel] == container.LogTail {
+		t.record.Log = tailLog
+	}
 	if err := r.makeScratch(t); err != nil {
 		return nil, nil, err
 	}
@@ -179,9 +182,14 @@ func (r *Runner) spawn(t *task, log *containerLog, p *plan) (waiter *Process, ga
 		if err := makeFIFO(t.folder.path(stderrFile)); err != nil {
 			return nil, nil, err
 		}
+		first, err := openFIFO(t.folder.path(stderrFile))
+		if err != nil {
+			return nil, nil, err
+		}
+		defer unix.Close(first)
 	}
 	if log != nil { // A probe has none.
-		if err := log.attach(t.folder); err != nil {
+		if err := cmp.Or(log.attach(t, r.cfg.Scratch), t.folder.startHolder()); err != nil {
 			return nil, nil, err
 		}
 	}

@@ -112,7 +112,7 @@ func (b *Table) adopt(id container.ID) (*task, *Process, error) {
 }
 
 // Follower is the keeper's Table. It follows the containers that agents start, and changes nothing until it is asked
-// to kill. It also holds each container's output open, so that what is written while no agent runs is not lost.
+// to kill. It also holds each container's output open, in case the holder is killed while no agent runs.
 type Follower struct {
 	Table
 	outputs map[container.ID]heldOutput

@@ -1,0 +1,96 @@
+//go:build linux
+
+package daemon
+
+import (
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/node/linux/linuxtest"
+)
+
+// awaitStamp returns once the agent or the keeper has stamped the disk, from start to finish.
+func (c *cluster) awaitStamp() {
+	c.t.Helper()
+	twin := sure(filepath.Glob(c.RunDir + "/*/.stamp"))[0]
+	for range 3 { // Each of the two may be in the middle of one.
+		before := sure(os.Stat(twin)).Size()
+		linuxtest.Eventually(c.t, "the disk is stamped", func() bool { return sure(os.Stat(twin)).Size() != before })
+	}
+}
+
+// underEither runs a story with an agent, and again with only a keeper between its calls of leave and back.
+func underEither(t *testing.T, story func(c *cluster, leave, back func())) {
+	t.Run("agent", func(t *testing.T) {
+		t.Parallel()
+		story(newCluster(t, 1), func() {}, func() {})
+	})
+	t.Run("keeper", func(t *testing.T) {
+		t.Parallel()
+		c := newCluster(t, 1)
+		story(c, func() { c.stop(syscall.SIGKILL) }, c.launch)
+	})
+}
+
+func (c *cluster) awaitFile(name string) {
+	c.t.Helper()
+	linuxtest.Eventually(c.t, name+" is there", func() bool {
+		_, err := os.Stat(c.File(name))
+		return err == nil
+	})
+}
+
+func TestASnapshotThatIsPutBackUnderARunningContainerIsNoticed(t *testing.T) {
+	underEither(t, func(c *cluster, leave, back func()) {
+		c.launch()
+		c.halves("task", "echo second >>result; : >"+c.File("written"))
+		leave()
+		putBack := diskFaults["snapshot"](filepath.Join(c.StateDir, "scratch"))
+		c.Signal("rest")
+		c.awaitFile("written")
+		c.awaitStamp()
+		putBack()
+		c.Signal("task")
+		back()
+		c.expectEnd("task", container.NodeFault, 137)
+		c.script("next", "", "true")
+		c.expectEnd("next", container.Exited, 0)
+	})
+}
+
+func TestADiskThatWasFullForAWhileGivesNoSuccess(t *testing.T) {
+	underEither(t, func(c *cluster, leave, back func()) {
+		scratch := filepath.Join(c.StateDir, "scratch")
+		sure(0, os.MkdirAll(scratch, 0o700))
+		sure(0, syscall.Mount("disk", scratch, "tmpfs", 0, "size=32m"))
+		c.t.Cleanup(func() { sure(0, syscall.Unmount(scratch, syscall.MNT_DETACH)) })
+		c.launch()
+		c.halves("task", "head -c 100000 /dev/zero >>result || : >"+c.File("refused"))
+		leave()
+		hog := sure(os.Create(filepath.Join(scratch, ".hog")))
+		var room syscall.Statfs_t
+		sure(0, syscall.Statfs(scratch, &room))
+		sure(0, syscall.Fallocate(int(hog.Fd()), 0, 0, (int64(room.Bavail)-4)*room.Bsize)) // The agent's own writes still fit.
+		c.Signal("rest")
+		linuxtest.Eventually(c.t, "a write is refused", func() bool {
+			_, err := os.Stat(c.File("refused"))
+			return err == nil || !c.running("task")
+		})
+		if c.running("task") {
+			c.awaitFault()
+		}
+		sure(0, hog.Truncate(0))
+		sure(0, hog.Close())
+		c.Signal("task")
+		back()
+		c.expectEnd("task", container.NodeFault, 137)
+	})
+}
+
+func (c *cluster) awaitFault() {
+	c.t.Helper()
+	linuxtest.Eventually(c.t, "the fault is noted", func() bool { return len(sure(filepath.Glob(c.RunDir+"/*/disk-fault"))) > 0 })
+}

@@ -1,0 +1,125 @@
+//go:build linux
+
+package runner
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/mono"
+)
+
+// A command writes to its scratch space unseen, so nothing tells that a write was refused, or undone by a snapshot that
+// was put back. Instead the disk itself is vouched for. While there are containers, the agent or else the keeper stamps
+// it at each step, and an agent does so at each start and each exit. A fault that any of them finds is noted in the run
+// folder, and no container that began before it succeeds.
+
+const (
+	// diskStampFile, beside the scratch folders, grows by a byte at each stamp. Its twin in the run folder is as long.
+	diskStampFile = ".stamp"
+	// diskFaultFile, in the run folder, has the time and the cause of the last fault.
+	diskFaultFile = "disk-fault"
+	// With less than this left, a file system may have refused a write. Some refuse before they count as full.
+	leastRoom  = 4 * grant.MiB
+	leastFiles = 16
+)
+
+var errDiskFull = errors.New("the node's disk was full, so it may have refused some of what it wrote")
+
+// stamping keeps this process from noting one fault twice, the second time against a container that began after it.
+var stamping sync.Mutex
+
+// StampDisk vouches for the disk of a node's scratch space, or notes why it can't. It fails only if that could not be
+// noted. It may block, and any number of processes may call it at once.
+func (l Layout) StampDisk(stateDir string) error {
+	stamping.Lock()
+	defer stamping.Unlock()
+	dir, twin := filepath.Join(stateDir, scratchDir), filepath.Join(l.RunDir, diskStampFile)
+	want := length(twin) // Asked first, since the disk is stamped first.
+	stamps, fault := addStamp(filepath.Join(dir, diskStampFile))
+	if fault == nil && stamps <= want {
+		fault = errOtherDisk
+	}
+	if fault = cmp.Or(checkRoom(dir), fault); fault != nil {
+		if err := l.noteDiskFault(fault); err != nil || stamps == 0 {
+			return err
+		}
+	}
+	return setLength(twin, stamps)
+}
+
+// addStamp returns the new count. It appends, since setting a length would hide a snapshot that had just been put back.
+func addStamp(path string) (int64, error) {
+	const freeEvery = 1 << 16
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	if err != nil {
+		return 0, err
+	}
+	defer f.Close()
+	if _, err := f.Write([]byte{0}); err != nil {
+		return 0, err
+	}
+	stamps, err := f.Seek(0, io.SeekCurrent)
+	if stamps%freeEvery == 0 {
+		_ = unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 0, stamps) // Or else it takes about 1 MiB a day.
+	}
+	return stamps, err
+}
+
+// checkRoom leaves out what is kept for root, in which the agent's own writes go on succeeding.
+func checkRoom(dir string) error {
+	var s unix.Statfs_t
+	if err := unix.Statfs(dir, &s); err != nil {
+		return &os.PathError{Op: "statfs", Path: dir, Err: err}
+	}
+	if s.Blocks > 0 && grant.Bytes(s.Bavail)*grant.Bytes(s.Bsize) < leastRoom || s.Files > 0 && s.Ffree < leastFiles {
+		return errDiskFull
+	}
+	return nil
+}
+
+// noteDiskFault writes over the last note, which so never reads as empty.
+func (l Layout) noteDiskFault(fault error) error {
+	f, err := os.OpenFile(filepath.Join(l.RunDir, diskFaultFile), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(f, "%-20d %-*s", mono.Now(), container.MaxDetail, container.Clip(fault.Error()))
+	return cmp.Or(err, f.Close())
+}
+
+// lastDiskFault returns a note that differs for each fault, and is empty if there has been none.
+func (l Layout) lastDiskFault() (string, error) {
+	note, err := os.ReadFile(filepath.Join(l.RunDir, diskFaultFile))
+	if errors.Is(err, os.ErrNotExist) {
+		err = nil
+	}
+	return strings.TrimSpace(string(note)), err
+}
+
+// diskFaultSince returns the fault that has taken the place of the given note, if one has.
+func (l Layout) diskFaultSince(note string) error {
+	last, err := l.lastDiskFault()
+	if err != nil || last == note {
+		return err
+	}
+	_, cause, _ := strings.Cut(last, " ")
+	return errors.New(cmp.Or(strings.TrimSpace(cause), errOtherDisk.Error()))
+}
+
+// StampDisk is for each step, and any goroutine may call it.
+func (r *Runner) StampDisk() {
+	if r.logs.anyOpen() {
+		_ = r.at.StampDisk(r.cfg.StateDir) // If that lasts, the stamp at each exit fails too.
+	}
+}

@@ -151,10 +151,11 @@ const (
 	BoundUnenforced               // A limit that could not be written.
 	BoundSwitchedOff              // The node's local off switch.
 	BoundCantStart                // The node can start no container.
+	BoundLoan                     // What batch's memory would cost to free.
 )
 
 var boundNames = [...]string{
-	"idle", "history", "forecast", "latency", "new_service", "blind", "unenforced", "switched_off", "cant_start",
+	"idle", "history", "forecast", "latency", "new_service", "blind", "unenforced", "switched_off", "cant_start", "loan",
 }
 
 func (b Bound) String() string {

@@ -109,5 +109,5 @@ Nobody had run this search since the rule changed, and 8 of 15,000 seeds broke `
 | 3300374 | A collapse took batch a thousandth of a core past a fading amount | Collapses count on no target once the hold is about to end |
 | 3302968 | The offer closed in the very step in which limits could first not be written | The grant keeps the CPU of the last limit that was written |
 | 3403155 and four more | A victim for the lease died at idle priority, or its agent died just then. Only three were read | Such victims are hurried at once, and kills begin 250 ms sooner. The two were not tried apart |
-| 3303476 | **Open.** A policy lowered the target while no limit could be written, and collapses used half a core over it until batch was killed | |
-| 3503419, the one failure in 10,000 new seeds after those fixes | **Open.** Batch used 0.7 core over its grant. Not traced | |
+| 3303476 | A policy lowered the target while no limit could be written, and collapses used half a core over it until batch was killed | [Batch is killed at once](bug-stale-limit-outlasted-the-grant.md) |
+| 3503419, the one failure in 10,000 new seeds after those fixes | The same, as a broker that had just linked granted nothing | The same |

@@ -47,6 +47,7 @@ var found = map[string][]uint64{
 	"a blind agent waited while the services' memory grew into batch":      {3013398},
 	"a collapse outran the fade, or an offer that closed as limits failed": {3300374, 3302968},
 	"kills for the lease were not hurried, or their agent died just then":  {3403155, 3404559, 3405900, 3406445, 3408770},
+	"the grant fell under a CPU limit that could not be lowered":           {3303476, 3503419},
 	"a machine woke from a pause just as its hold ended":                   {5042668},
 }
 

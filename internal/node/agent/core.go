@@ -50,7 +50,8 @@ type Core struct {
 	savedAt  mono.Time
 	blind    error          // Why the last reading failed.
 	unheld   error          // Why the last limits could not be written.
-	heldTo   grant.MilliCPU // The offer when limits were last written.
+	heldTo   grant.MilliCPU // The offer when limits were last written,
+	inForce  grant.MilliCPU // and batch's limit then.
 
 	leaving bool
 	starts  int // Since the last decision.
@@ -210,8 +211,9 @@ func (c *Core) enforce(now mono.Time) {
 	c.decision.Usage.Limit = limits.Resources
 	if c.unheld = c.host.Enforce(limits); c.unheld != nil {
 		c.closeOffer()
+		c.evictForStaleLimit(now)
 	} else {
-		c.heldTo = c.offer.CPU
+		c.heldTo, c.inForce = c.offer.CPU, limits.CPU
 	}
 	c.enforced = now
 	c.arm()

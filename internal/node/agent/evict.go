@@ -135,6 +135,15 @@ func (c *Core) evictForIgnorance(now mono.Time) {
 	c.shed(now, spare, why, 0)
 }
 
+// evictForStaleLimit kills batch once the grant is under a CPU limit that can't be lowered. A container or its collapse may
+// use all of that limit, whatever it requested.
+func (c *Core) evictForStaleLimit(now mono.Time) {
+	if granted := c.lease.Fade(c.amount, now.Sub(c.leaseStart)).CPU; granted < c.inForce {
+		detail := "the grant fell to " + granted.String() + " cores, and the agent can't limit the machine: " + c.unheld.Error()
+		c.shed(now, grant.Resources{}, container.End{Reason: container.ReclaimedCPU, Detail: detail}, 0)
+	}
+}
+
 func (c *Core) longestNotice() time.Duration {
 	var longest time.Duration
 	for _, k := range c.host.Containers() {

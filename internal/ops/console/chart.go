@@ -177,6 +177,18 @@ func (t timeline) pressure(now explain.Split, median, tail int) chart {
 	}}, func(highest float64) float64 { return min(roundUp(max(highest, 10)), 100) }, func(v float64) string { return fmt.Sprintf("%.0f%%", v) })
 }
 
+// counted is how far back [timeline.ends] goes, which is no further than this broker has been looking.
+func (t timeline) counted() string {
+	var sum time.Duration
+	for _, p := range t.points {
+		sum += p.covers
+	}
+	if sum >= t.window.length-t.window.step {
+		return t.window.Name
+	}
+	return explain.Span(sum.Round(time.Second))
+}
+
 // ends counts the ends within the window.
 func (t timeline) ends() container.Tally {
 	var sum point

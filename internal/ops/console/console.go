@@ -131,7 +131,7 @@ func (s *site) page(name string, load func(*http.Request) (view, error)) http.Ha
 		if err != nil {
 			shown = errorPage
 			code, v.Body = s.explain(err)
-			v.Title, v.Every = http.StatusText(code), slowRefresh
+			v.Title, v.Every = http.StatusText(code), refresh
 		} else if v.Doubtful {
 			code = http.StatusServiceUnavailable
 		}

@@ -79,7 +79,9 @@ func TestBrokersServeTheConsoleByRole(t *testing.T) {
 		{"/containers?pool=wrong", 400, "the pools are default"},
 		{"/nodes?show=missing", 200, "No node is missing."},
 		{"/nodes?show=shrinking", 200, "No linked node matches"},
-		{"/nodes?sort=cpu", 200, `href="nodes?after=100&amp;sort=cpu"`},
+		{"/nodes?sort=cpu", 200, `href="nodes?rows=300&amp;sort=cpu"`},
+		{"/containers?node=nobody", 404, "no broker holds a link"},
+		{"/containers?node=node-7+", 200, `value="node-7"`},
 		{"/nodes?sort=cpu&after=100&live=1", 200, `href="nodes?sort=cpu&amp;up=1"`},
 		{"/nodes?sort=colour", 400, "must be one of allocated"},
 		{"/", 200, "Left idle"},
@@ -98,6 +100,9 @@ func TestBrokersServeTheConsoleByRole(t *testing.T) {
 		{"/static/console.css", 200, "--services"},
 	} {
 		expect(t, fetch(t, viewer, "GET", base+want.path), want.code, want.part)
+	}
+	if rows := strings.Count(fetch(t, viewer, "GET", base+"/nodes?rows=300&sort=cpu").text, `href="node?name=`); rows != 120 {
+		t.Errorf("more rows of a sorted list are %d of 120", rows)
 	}
 	key, _, _ := strings.Cut(strings.TrimPrefix(fetch(t, viewer, "GET", base+"/heat").text, `{"key":"`), `"`)
 	if p := fetch(t, viewer, "GET", base+"/heat?have="+key); strings.Contains(p.text, "node-") {

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"sublet.example/sublet/api/apipb"
@@ -146,7 +147,7 @@ type jobList struct {
 }
 
 func (p *JobPages) jobs(r *http.Request) (view, error) {
-	q, v := r.URL.Query(), view{Title: "Jobs", Tab: "jobs", Every: slowRefresh}
+	q, v := r.URL.Query(), view{Title: "Jobs", Tab: "jobs", Every: refresh}
 	w, err := wanted("jobs", q, jobSelections)
 	if err != nil {
 		return v, err
@@ -178,6 +179,13 @@ func (p *JobPages) job(r *http.Request) (view, error) {
 		return v, err
 	}
 	reply, err := client.Call(ctx, &p.schedulers, Scheduler.GetJob, &qpb.GetJobRequest{Id: id})
+	if connect.CodeOf(err) == connect.CodeNotFound { // It may be one of a job's tasks.
+		if found, _ := client.Call(ctx, &p.schedulers, Scheduler.Get, &qpb.GetRequest{Id: id}); found.GetTask().GetJob() != 0 {
+			id = found.GetTask().GetJob()
+			v.Title = fmt.Sprint("Job ", id)
+			reply, err = client.Call(ctx, &p.schedulers, Scheduler.GetJob, &qpb.GetJobRequest{Id: id})
+		}
+	}
 	if err != nil {
 		return v, err
 	}
@@ -188,7 +196,7 @@ func (p *JobPages) job(r *http.Request) (view, error) {
 		page.Waiting, err = p.whyWaiting(ctx, id)
 	}
 	if page.Job.Done() < page.Job.GetTasks() {
-		v.Every = slowRefresh
+		v.Every = refresh
 	}
 	v.Body = page
 	return v, err

@@ -2,6 +2,7 @@ package console_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -12,6 +13,7 @@ import (
 	"strings"
 	"testing"
 
+	"connectrpc.com/connect"
 	"github.com/chromedp/chromedp"
 	"google.golang.org/protobuf/types/known/durationpb"
 
@@ -45,7 +47,14 @@ func (stubScheduler) ListJobs(_ context.Context, r *qpb.ListJobsRequest) (*qpb.L
 }
 
 func (stubScheduler) GetJob(_ context.Context, r *qpb.GetJobRequest) (*qpb.JobResponse, error) {
+	if r.GetId() >= 1000 {
+		return nil, connect.NewError(connect.CodeNotFound, errors.New("no such job"))
+	}
 	return &qpb.JobResponse{Job: hostileJob(r.GetId())}, nil
+}
+
+func (stubScheduler) Get(_ context.Context, r *qpb.GetRequest) (*qpb.GetResponse, error) {
+	return &qpb.GetResponse{Task: &qpb.Task{Id: r.GetId(), Job: r.GetId() % 1000}}, nil
 }
 
 func (stubScheduler) ExplainTask(context.Context, *qpb.ExplainTaskRequest) (*qpb.ExplainTaskResponse, error) {
@@ -77,6 +86,12 @@ func TestUsersTextStaysTextOnThePagesOfJobs(t *testing.T) {
 			t.Errorf("%s does not show the text as text:\n%s", path, p.text)
 		}
 	}
+}
+
+func TestATasksIDLeadsToItsJob(t *testing.T) {
+	get := stubJobPages(t)
+	expect(t, get("/job?id=1007"), http.StatusOK, "<title>Job 7 ")
+	expect(t, get("/job?id=1000"), http.StatusNotFound, "no such job")
 }
 
 func TestPagesOfJobsAreFullAlthoughTheSchedulersAreNot(t *testing.T) {

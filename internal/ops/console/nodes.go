@@ -6,8 +6,10 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strconv"
 
 	"sublet.example/sublet/internal/ops/explain"
+	"sublet.example/sublet/internal/ops/operator"
 	pb "sublet.example/sublet/proto/sublet/v1"
 )
 
@@ -23,6 +25,7 @@ type nodeList struct {
 	Away     []*pb.MissingNode
 	Views    []choice
 	Findings []explain.Finding
+	More     string // A link, in place of Next.
 }
 
 // heading is the top of a column that the list can be sorted by.
@@ -44,7 +47,7 @@ func (l nodeList) Heading(name, order string) heading {
 func relink(page string, present url.Values, pairs ...string) string {
 	var all []string
 	for _, key := range slices.Sorted(maps.Keys(present)) {
-		if key != "after" && key != "live" {
+		if key != "after" && key != "rows" && key != "live" {
 			all = append(all, key, present.Get(key))
 		}
 	}
@@ -52,8 +55,8 @@ func relink(page string, present url.Values, pairs ...string) string {
 }
 
 func (c *Console) nodes(r *http.Request) (view, error) {
-	ctx, q := r.Context(), r.URL.Query()
-	v, show := view{Title: "Nodes", Tab: "nodes", Every: slowRefresh}, q.Get("show")
+	ctx, q := r.Context(), filters(r)
+	v, show := view{Title: "Nodes", Tab: "nodes", Every: refresh}, q.Get("show")
 	if !slices.Contains([]string{"", showShrinking, showMissing}, show) {
 		return v, invalid("show: must be shrinking or missing")
 	}
@@ -77,11 +80,20 @@ func (c *Console) nodes(r *http.Request) (view, error) {
 		v.Body = l
 		return v, err
 	}
+	rows, err := number("rows", cmp.Or(q.Get("rows"), strconv.Itoa(pageRows)))
+	if rows = min(rows, operator.MaxPage); err != nil {
+		return v, err
+	}
 	reply, err := c.api.ListNodes(ctx, &pb.ListNodesRequest{
 		Pool: q.Get("pool"), Broker: q.Get("broker"), NamePrefix: q.Get("prefix"), Bound: q.Get("bound"), Shrinking: show == showShrinking,
-		OrderBy: q.Get("sort"), Ascending: q.Get("up") != "", PageSize: pageRows, PageToken: q.Get("after"),
+		OrderBy: q.Get("sort"), Ascending: q.Get("up") != "", PageSize: uint32(rows), PageToken: q.Get("after"),
 	})
 	l.Rows, l.Next, l.Missing = reply.GetNodes(), nextLink("nodes", q, reply.GetNextPageToken()), reply.GetMissingBrokers()
+	if q.Get("sort") != "" && l.Next != "" { // Figures move, so a second page would skip some nodes and repeat others.
+		if l.Next = ""; rows < operator.MaxPage {
+			l.More = relink("nodes", q, "rows", strconv.FormatUint(3*rows, 10))
+		}
+	}
 	if len(l.Rows) == 0 {
 		err = cmp.Or(err, explain.CheckReady(status))
 	}

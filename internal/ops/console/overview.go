@@ -15,11 +15,8 @@ import (
 	pb "sublet.example/sublet/proto/sublet/v1"
 )
 
-// Milliseconds between a page's refreshes.
-const (
-	quickRefresh = 2000
-	slowRefresh  = 5000
-)
+// refresh is the milliseconds between a page's refreshes. The script calls a page old once it has missed one.
+const refresh = 2000
 
 type overview struct {
 	Status   *pb.GetStatusResponse
@@ -73,7 +70,7 @@ func (c *Console) overview(r *http.Request) (view, error) {
 		past.capacity(cpu, now), past.capacity(memory, now),
 		past.pressure(now, explain.Pressure(totals, 0.5), explain.Pressure(totals, 0.99)), past.kills(pool),
 	}
-	return view{Title: "Overview", Tab: "overview", Every: quickRefresh, Body: o, Doubtful: explain.Doubtful(status)}, nil
+	return view{Title: "Overview", Tab: "overview", Every: refresh, Body: o, Doubtful: explain.Doubtful(status)}, nil
 }
 
 func tiles(pool string, totals *pb.Totals, containers uint32, past timeline) []tile {
@@ -84,14 +81,21 @@ func tiles(pool string, totals *pb.Totals, containers uint32, past timeline) []t
 			kills += n
 		}
 	}
-	return []tile{
+	all := []tile{
 		{"Linked nodes", explain.Count(totals.GetNodes()), "", explain.Both(now.Capacity), "", link("nodes", "pool", pool)},
 		{"Services use", explain.Cores(now.Services.CPU), "cores", "and " + explain.Memory(now.Services.Memory), "services", ""},
 		{"Lent", explain.Cores(now.Batch.CPU + now.Unused.CPU), "cores", "and " + explain.Memory(now.Batch.Memory+now.Unused.Memory), "batch", ""},
 		{"Left idle", explain.Cores(now.Idle.CPU), "cores", "and " + explain.Memory(now.Idle.Memory), "idle", ""},
 		{"Containers", explain.Count(containers), "", "using " + explain.Both(now.Batch), "", link("containers", "pool", pool)},
-		{"Killed in the last " + explain.Span(past.span().Round(10*time.Second)), explain.Count(kills), "", explain.Count(ends[container.Exited]) + " exited by themselves", "", link("containers", "show", "killed", "pool", pool)},
+		{"Killed in the last " + past.counted(), explain.Count(kills), "", explain.Count(ends[container.Exited]) + " exited by themselves", "", link("containers", "show", "killed", "pool", pool)},
 	}
+	if totals.GetNodes() == 0 { // Only a linked node says what it uses.
+		for i := 1; i <= 3; i++ {
+			all[i].Figure, all[i].Unit, all[i].Detail = "–", "", "no node is linked"
+		}
+		all[4].Detail = ""
+	}
+	return all
 }
 
 // heatMap is what the script draws. The names are most of its size and seldom change, so they are left out for a

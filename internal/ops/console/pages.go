@@ -126,21 +126,47 @@ func nextLink(page string, filter url.Values, token string) string {
 
 // containers does not refresh itself: each list reads every record of the ledger.
 func (c *Console) containers(r *http.Request) (view, error) {
-	q, v := r.URL.Query(), view{Title: "Containers", Tab: "containers"}
+	q, v := filters(r), view{Title: "Containers", Tab: "containers"}
 	request, err := explain.Select(cmp.Or(q.Get("show"), "running"))
 	if err != nil {
 		return v, invalid("show: " + err.Error())
 	}
 	request.Pool, request.Node, request.PageSize, request.PageToken = q.Get("pool"), q.Get("node"), pageRows, q.Get("after")
 	reply, err := c.api.ListContainers(r.Context(), request)
-	if err == nil && len(reply.GetContainers()) == 0 && request.GetPool() != "" {
-		err = c.checkPool(r.Context(), request.GetPool())
+	if err == nil && len(reply.GetContainers()) == 0 {
+		err = cmp.Or(c.checkPool(r.Context(), request.GetPool()), c.checkNode(r.Context(), request.GetNode()))
 	}
 	v.Body = list[*pb.Container]{reply.GetContainers(), q, explain.Selections(), nextLink("containers", q, reply.GetNextPageToken()), nil}
 	return v, err
 }
 
+// filters returns a page's parameters, without the spaces that pasting leaves around a name.
+func filters(r *http.Request) url.Values {
+	q := r.URL.Query()
+	for key := range q {
+		q.Set(key, strings.TrimSpace(q.Get(key)))
+	}
+	return q
+}
+
+func (c *Console) isMissing(ctx context.Context, name string) bool {
+	away, _ := c.api.ListMissingNodes(ctx, &pb.ListMissingNodesRequest{NamePrefix: name, PageSize: 1})
+	return len(away.GetNodes()) > 0 && away.GetNodes()[0].GetName() == name
+}
+
+// checkNode fails for a name that is no linked node's, and no missing one's.
+func (c *Console) checkNode(ctx context.Context, name string) error {
+	if name == "" || c.isMissing(ctx, name) {
+		return nil
+	}
+	_, err := c.api.GetNode(ctx, &pb.GetNodeRequest{Name: name})
+	return err
+}
+
 func (c *Console) checkPool(ctx context.Context, name string) error {
+	if name == "" {
+		return nil
+	}
 	status, err := c.api.GetStatus(ctx, &pb.GetStatusRequest{})
 	if err != nil {
 		return err
@@ -160,7 +186,7 @@ type nodePage struct {
 
 func (c *Console) node(r *http.Request) (view, error) {
 	name := r.FormValue("name")
-	v := view{Title: name, Tab: "nodes", Every: quickRefresh}
+	v := view{Title: name, Tab: "nodes", Every: refresh}
 	reply, err := c.api.GetNode(r.Context(), &pb.GetNodeRequest{Name: name})
 	page := &nodePage{Node: reply.GetNode()}
 	if v.Body = page; err != nil || r.FormValue("live") != "" { // A refresh leaves the lists, and so the ledger, alone.
@@ -190,7 +216,7 @@ func (c *Console) container(r *http.Request) (view, error) {
 		explain.Story
 	}{record, explain.Container(record)}}
 	if !record.State.Final() {
-		v.Every = quickRefresh
+		v.Every = refresh
 	}
 	return v, err
 }
@@ -213,7 +239,7 @@ func (c *Console) find(w http.ResponseWriter, r *http.Request) {
 		to = link("node", "name", name)
 	} else if _, err := c.api.GetContainer(r.Context(), &pb.GetContainerRequest{Id: name}); err == nil || connect.CodeOf(c.classify(err)) == connect.CodeUnavailable {
 		to = link("container", "id", name)
-	} else if away, _ := c.api.ListMissingNodes(r.Context(), &pb.ListMissingNodesRequest{NamePrefix: name, PageSize: 1}); len(away.GetNodes()) > 0 && away.GetNodes()[0].GetName() == name {
+	} else if c.isMissing(r.Context(), name) {
 		to = link("nodes", "show", showMissing, "prefix", name)
 	} else if c.mayBeJob(r.Context(), name) {
 		to = link("job", "id", name)

@@ -26,6 +26,7 @@ const hostile = `"'><img src=x onerror=alert(1)><script>alert(1)</script>&amp;`
 // stub is a fleet of 20,000 nodes, of which the first 6,000 can surge.
 type stub struct {
 	surging, down, unready atomic.Bool
+	unlinked, overtaken    atomic.Bool // It has no nodes; another node is first in the list.
 	pressure               atomic.Int32
 }
 
@@ -36,6 +37,9 @@ func (s *stub) GetStatus(context.Context, *pb.GetStatusRequest) (*pb.GetStatusRe
 		return nil, errDown
 	}
 	totals := &pb.Totals{Nodes: 20_000}
+	if s.unlinked.Load() {
+		totals.Nodes = 0
+	}
 	return &pb.GetStatusResponse{
 		Cluster: hostile, AnsweredBy: hostile, Totals: totals, MissingNodes: new(uint32(100)), FirstMissing: []string{hostile}, LedgerProblems: []string{hostile},
 		Brokers: []*pb.BrokerStatus{{Name: hostile, Address: hostile, Ready: !s.unready.Load()}}, Pools: []*pb.Pool{{Name: hostile, Totals: totals}},
@@ -77,7 +81,11 @@ func (s *stub) ListNodes(context.Context, *pb.ListNodesRequest) (*pb.ListNodesRe
 	}
 	n := hostileNode(hostile)
 	n.Pressure = float32(s.pressure.Load()) / 100
-	return &pb.ListNodesResponse{Nodes: []*pb.Node{n}, NextPageToken: hostile, MissingBrokers: []string{hostile}}, nil
+	nodes := []*pb.Node{n}
+	if s.overtaken.Load() {
+		nodes = []*pb.Node{hostileNode("newcomer"), n}
+	}
+	return &pb.ListNodesResponse{Nodes: nodes, NextPageToken: hostile, MissingBrokers: []string{hostile}}, nil
 }
 
 func (*stub) ListMissingNodes(context.Context, *pb.ListMissingNodesRequest) (*pb.ListMissingNodesResponse, error) {

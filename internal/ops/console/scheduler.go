@@ -24,6 +24,7 @@ type Scheduler interface {
 	GetJob(context.Context, *qpb.GetJobRequest) (*qpb.JobResponse, error)
 	ExplainTask(context.Context, *qpb.ExplainTaskRequest) (*qpb.ExplainTaskResponse, error)
 	GetUsage(context.Context, *qpb.GetUsageRequest) (*qpb.GetUsageResponse, error)
+	Get(context.Context, *qpb.GetRequest) (*qpb.GetResponse, error)
 	List(context.Context, *qpb.ListRequest) (*qpb.ListResponse, error)
 }
 

@@ -42,7 +42,7 @@ func hours(n float64) string {
 }
 
 func (p *JobPages) usage(r *http.Request) (view, error) {
-	q, v := r.URL.Query(), view{Title: "Usage", Tab: "usage", Every: slowRefresh}
+	q, v := r.URL.Query(), view{Title: "Usage", Tab: "usage", Every: refresh}
 	groupings := []string{"team", "job", "day"}
 	group, groups, badGroup := choose("usage", q, "by", groupings...)
 	period, periods, badPeriod := choose("usage", q, "period", "7 days", "30 days", "today", "all")
@@ -106,7 +106,7 @@ func usageRows(sums []*qpb.Usage, by string, teamLink func(string) string) (rows
 		case by == "job" && u.GetJob() == 0:
 			row.Name = "Tasks outside a job"
 		case by == "job":
-			row.Name, row.Link = cmp.Or(u.GetJobName(), fmt.Sprint(u.GetJob())), link("job", "id", fmt.Sprint(u.GetJob()))
+			row.Name, row.Link = strings.TrimSpace(fmt.Sprint(u.GetJob(), " ", u.GetJobName())), link("job", "id", fmt.Sprint(u.GetJob()))
 		}
 		delivered, lost := row.Delivered.GetCoreHours(), row.Lost.GetCoreHours()
 		row.Bar = stack(most, hours, share{"Delivered", "batch", delivered}, share{"Lost to kills", "failed", lost},

@@ -41,6 +41,10 @@ func Status(w io.Writer, s *pb.GetStatusResponse) error {
 func splitTable(s explain.Split) *Table {
 	t := NewTable("CAPACITY", "CORES", "", "MEMORY", "")
 	row := func(name string, r grant.Resources) {
+		if s.Capacity == (grant.Resources{}) { // No linked node says what it uses.
+			t.Row(name, "-", "", "-", "")
+			return
+		}
 		t.Row(name, explain.Cores(r.CPU), explain.Percent(r.CPU, s.Capacity.CPU), explain.Memory(r.Memory), explain.Percent(r.Memory, s.Capacity.Memory))
 	}
 	row("used by services", s.Services)

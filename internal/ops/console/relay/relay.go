@@ -192,8 +192,11 @@ func (s *Server) relay(w http.ResponseWriter, r *http.Request) {
 		}
 		return got, err
 	})
+	if best == nil && (poor.Load() == nil || !strings.HasPrefix(poor.Load().header.Get("Content-Type"), "text/html")) {
+		w.Header().Set("Refresh", "2") // Bare text has no script to bring the page back.
+	}
 	if best = cmp.Or(best, poor.Load()); best == nil {
-		http.Error(w, operator.Message(err), http.StatusBadGateway)
+		http.Error(w, "No broker answers: "+operator.Message(err), http.StatusBadGateway)
 		return
 	}
 	for _, name := range []string{"Content-Type", "Location"} {

@@ -20,9 +20,14 @@ async function refreshPage() {
     throw new Error(failure.textContent);
   }
   every = Number(fresh.body.dataset.every); // Zero once a job or a container has ended.
+  const focused = document.activeElement, href = focused.href, part = focused.closest("[data-live]");
   for (const old of document.querySelectorAll("[data-live]")) {
     const next = fresh.getElementById(old.id);
     if (next) update(old, next);
+  }
+  if (focused.href !== href) { // Rows have moved. The focus follows its link, or else Enter would open another.
+    focused.blur();
+    [...part.querySelectorAll("a")].find((link) => link.href === href)?.focus({ preventScroll: true });
   }
 }
 
@@ -41,14 +46,27 @@ function update(old, next) {
 // Back brings a page back with what was typed into its form, which is not what its list shows.
 addEventListener("pageshow", () => document.querySelector(".filters")?.reset());
 
-// Old figures must never pass for live ones, so a failure dims the page until a refresh works.
-async function attempt(...jobs) {
-  const failed = (await Promise.allSettled(jobs)).find((job) => job.status === "rejected");
-  stale.textContent = failed ? `These figures are old. The last refresh failed: ${failed.reason.message}` : "";
-  stale.hidden = !failed;
-  document.body.classList.toggle("stale", Boolean(failed));
+function doubt(why) {
+  stale.textContent = why && `These figures are old. ${why}`;
+  stale.hidden = !why;
+  document.body.classList.toggle("stale", Boolean(why));
 }
 
+// Old figures must never pass for live ones, so a failure or a long wait dims the page until a refresh works.
+const OLD_AFTER = 4500;
+let aging;
+async function attempt(...jobs) {
+  const failed = (await Promise.allSettled(jobs)).find((job) => job.status === "rejected");
+  doubt(failed ? `The last refresh failed: ${failed.reason.message}` : "");
+  age(!failed);
+}
+
+function age(fresh) {
+  clearTimeout(aging);
+  if (fresh && every > 0) aging = setTimeout(doubt, OLD_AFTER, "The last refresh has had no answer yet.");
+}
+
+age(true);
 await attempt(heat?.refresh());
 while (every > 0) {
   await new Promise((resolve) => setTimeout(resolve, every));

@@ -45,8 +45,8 @@ export class HeatMap {
       scale.fillRect(x, 0, 1, 1);
     });
     this.select.onchange = () => this.draw();
-    this.canvas.onpointermove = (event) => this.describe(event);
-    this.canvas.onpointerleave = () => (this.tip.hidden = true);
+    this.canvas.onpointermove = ({ offsetX, offsetY }) => this.describe({ offsetX, offsetY });
+    this.canvas.onpointerleave = () => this.describe(undefined);
     this.canvas.onclick = (event) => {
       const name = this.names[this.nodeAt(event)];
       if (name) location.assign("node?" + new URLSearchParams({ name }));
@@ -67,6 +67,7 @@ export class HeatMap {
     this.cells = Uint8Array.from(atob(fleet.cells ?? ""), (c) => c.charCodeAt(0));
     this.section.querySelector(".note").textContent = fleet.missing;
     this.draw();
+    this.describe(this.pointer);
     this.section.dataset.nodes = this.names.length;
   }
 
@@ -122,7 +123,8 @@ export class HeatMap {
   }
 
   describe(event) {
-    const node = this.nodeAt(event);
+    this.pointer = event;
+    const node = event && this.nodeAt(event);
     this.tip.hidden = node === undefined;
     this.canvas.classList.toggle("over", !this.tip.hidden);
     if (this.tip.hidden) return;

@@ -123,6 +123,10 @@ type End struct {
 	Usage        Usage  `json:",omitzero"`
 }
 
+// Signalled is the Detail of a NodeFault whose command died of a SIGKILL or a SIGTERM that Sublet did not send. The kernel does
+// not say who did, so a task that ends this way time after time is sending it itself.
+const Signalled = "a signal that Sublet did not send ended it"
+
 // NotWritten is in the error for a named file that a container did not leave, and in none for output that is lost.
 const NotWritten = "the container left no such file, or its spec did not name it"
 

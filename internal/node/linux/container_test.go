@@ -48,8 +48,9 @@ func TestEndsAreToldApart(t *testing.T) {
 	r.expectEnd("missing", container.FailedToStart, 127)
 	r.expectEnd("no-dir", container.FailedToStart, 127)
 	r.expectEnd("tiny", container.Exited, 0)
-	if _, output := r.output("signal"); output != "" || !strings.Contains(r.end("missing").Detail, "no-such-program") {
-		t.Errorf("the waiter said %q, and the failure was %q", output, r.end("missing").Detail)
+	_, missing := r.output("missing")
+	if _, output := r.output("signal"); output != "" || !strings.Contains(missing, "no-such-program") || !strings.Contains(r.end("missing").Detail, "not found") {
+		t.Errorf("the waiter said %q, and the failure was %q, with %q", output, r.end("missing").Detail, missing)
 	}
 	r.kill("code", container.Stopped)
 	r.expectEnd("code", container.Exited, 42)

@@ -3,6 +3,7 @@
 package linux_test
 
 import (
+	"os/exec"
 	"strconv"
 	"strings"
 	"testing"
@@ -48,7 +49,8 @@ func TestALoneThreadThatFallsBehindItsThirdGetsACoreToKeep(t *testing.T) {
 	}
 	r.start("thin", spinner(grant.Core))
 	r.hear("thin", "ready")
-	if policy := r.policy("thin"); policy != unix.SCHED_IDLE {
+	mayLeave := exec.Command("prlimit", "--nice=20", "true").Run() == nil
+	if policy := r.policy("thin"); (policy == unix.SCHED_IDLE) != mayLeave {
 		t.Errorf("it began with the policy %d", policy)
 	}
 	r.with(func() { r.limits.CPU = 0 })

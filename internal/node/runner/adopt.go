@@ -15,6 +15,9 @@ import (
 )
 
 func (r *Runner) adoptRunning() error {
+	if err := withholdFiles(); err != nil { // Waiters and holders outlive this process, and must not keep a lock that it was given.
+		return err
+	}
 	if exists(filepath.Join(r.at.RunDir, diskStampFile)) { // What has happened to the disk must not count against the next container.
 		_ = r.at.StampDisk(r.cfg.StateDir)
 	}

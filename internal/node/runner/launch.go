@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"strconv"
 	"strings"
 	"syscall"
 	"unsafe"
@@ -56,14 +57,29 @@ const planVersion = 3
 // new PID, mount and IPC namespaces.
 func becomeCommand() {
 	runtime.LockOSThread() // Privileges and priorities belong to a thread, and this is the one that execs.
-	unix.CloseOnExec(failureFD)
-	unix.CloseOnExec(idmapFD)
-	err := blame(launch())
+	err := launch()
+	said := err.Error()
+	if !strings.HasPrefix(said, faultPrefix) {
+		said = withoutNames(blame(err))
+	}
 	_ = unix.Ftruncate(failureFD, 0) // If this fails, so does the next line.
-	if _, unheard := fmt.Fprint(os.NewFile(failureFD, "failure"), err); unheard != nil {
+	if _, unheard := fmt.Fprint(os.NewFile(failureFD, "failure"), said); unheard != nil || said != err.Error() {
 		fmt.Fprintln(os.Stderr, err)
 	}
 	os.Exit(cannotRunCode)
+}
+
+// withoutNames leaves the spec's words out of an error. Any of them may be a secret, and an end is shown to all and kept in the
+// ledger. Only the task's owner reads its standard error.
+func withoutNames(err error) string {
+	text := err.Error()
+	if e, ok := errors.AsType[*exec.Error](err); ok {
+		text = strings.Replace(text, strconv.Quote(e.Name), "its command", 1)
+	}
+	if e, ok := errors.AsType[*fs.PathError](err); ok {
+		text = strings.Replace(text, e.Error(), e.Op+": "+e.Err.Error(), 1)
+	}
+	return text
 }
 
 func launch() error {
@@ -80,7 +96,7 @@ func launch() error {
 	if err := os.WriteFile("/proc/self/oom_score_adj", []byte("1000"), 0); err != nil { // The kernel kills batch first.
 		return NodeFault(err)
 	}
-	if err := cmp.Or(syscall.Setgroups(nil), useEveryCPU(0), p.openStreams()); err != nil {
+	if err := cmp.Or(withholdFiles(), syscall.Setgroups(nil), useEveryCPU(0), p.openStreams()); err != nil {
 		return NodeFault(err)
 	}
 	if err := inScratch(p.Scratch, p.enterRoot); err != nil {
@@ -129,7 +145,7 @@ func (p *plan) dropPrivileges() error {
 	if _, _, errno := unix.Syscall(unix.SYS_IOPRIO_SET, ioprioWhoProcess, 0, ioprioIdle); errno != 0 && errno != unix.ENOSYS {
 		return fmt.Errorf("ioprio_set: %w", errno)
 	}
-	for _, limit := range []int{unix.RLIMIT_CORE, unix.RLIMIT_RTPRIO, unix.RLIMIT_NICE} { // Real-time threads have no quota.
+	for _, limit := range []int{unix.RLIMIT_CORE, unix.RLIMIT_RTPRIO} { // Real-time threads have no quota.
 		if err := unix.Setrlimit(limit, &unix.Rlimit{}); err != nil {
 			return fmt.Errorf("setrlimit: %w", err)
 		}
@@ -197,8 +213,8 @@ func (p *plan) exec() error {
 		}
 		return err
 	}
-	if err := unix.Ftruncate(failureFD, 0); err != nil { // From here on, the exit code is the command's.
+	if err := inOrder(resetSignals, func() error { return unix.Ftruncate(failureFD, 0) }); err != nil { // From here on, the exit code is the command's.
 		return NodeFault(err)
 	}
-	return fmt.Errorf("exec %s: %w", program, syscall.Exec(program, p.Argv, p.Env))
+	return &fs.PathError{Op: "exec", Path: program, Err: syscall.Exec(program, p.Argv, p.Env)}
 }

@@ -58,6 +58,7 @@ const (
 	usageFile   = "usage"    // A memoryTime.
 	storedFile  = "stored"   // Empty, and there once its output is in the store.
 	exitFile    = "exit"     // The waiter's word: the exit code. Empty while the command runs, and if it was killed.
+	signalFile  = "signal"   // The waiter's standard error, on which a shell names the signal that ended its command.
 	errorFile   = "error"    // The launcher's word: why the command could not be run.
 	warnedFile  = "warned"   // A mark, written before SIGTERM.
 	killedFile  = "killed"   // A mark, written before SIGKILL. The first stands.
@@ -94,6 +95,7 @@ type record struct {
 	OwnNetwork    bool              `json:",omitempty"`
 	CheckpointKey string            `json:",omitempty"`
 	Checkpoint    string            `json:",omitempty"` // The folder as the container sees it, once that has been restored.
+	PIDsRefused   int64             `json:",omitempty"` // By batch's cap, before it began.
 	Log           logKind           `json:",omitempty"`
 	DiskFault     string            `json:",omitempty"` // The last that had been noted when its scratch space was made.
 	End           *container.End    `json:",omitempty"` // Only in the copy that is kept on disk once it has ended.
@@ -183,20 +185,23 @@ func createJSON(path string, v any) error {
 
 // Exit codes, as a shell gives them.
 const (
-	cannotRunCode = 127
-	killedCode    = 128 + 9
+	cannotRunCode  = 127
+	killedCode     = 128 + 9
+	terminatedCode = 128 + 15
 )
 
 // evidence is all that is known of a container whose processes are gone.
 type evidence struct {
 	exit, failure  string
 	warned, killed *container.End
+	signalled      bool // A signal ended the command, which did not exit with that code.
+	pids           pidShortage
 	oom            cgroup.OOM
 	request        grant.Bytes
 }
 
 func (f folder) evidence() evidence {
-	e := evidence{exit: f.text(exitFile), failure: f.text(errorFile)}
+	e := evidence{exit: f.text(exitFile), failure: f.text(errorFile), signalled: f.text(signalFile) != ""}
 	if m, ok := f.mark(warnedFile); ok {
 		e.warned = &m.End
 	}
@@ -205,6 +210,15 @@ func (f folder) evidence() evidence {
 	}
 	return e
 }
+
+// pidShortage is whether a container that was within its own PIDs was refused one, since its neighbours had the rest.
+type pidShortage uint8
+
+const (
+	enoughPIDs      pidShortage = iota
+	maybeRefusedPID             // Some container was, and the kernel does not say which.
+	refusedPID
+)
 
 // oomEnd is the end of a container that lost a process to the kernel's killer, if it did.
 func oomEnd(oom cgroup.OOM, request grant.Bytes) (container.End, bool) {
@@ -245,6 +259,10 @@ func (e evidence) end() container.End {
 		end, code = starved, killedCode
 	case !exited:
 		end = container.End{Reason: container.NodeFault, Detail: killedFromOutside}
+	case e.signalled && (code == killedCode || code == terminatedCode):
+		end = container.End{Reason: container.NodeFault, Detail: container.Signalled}
+	case e.pids == refusedPID || e.pids == maybeRefusedPID && code != 0:
+		end = container.End{Reason: container.NodeFault, Detail: "batch as a whole ran out of PIDs while it ran"}
 	}
 	if end.Reason == container.FailedToStart {
 		code = cannotRunCode

@@ -71,6 +71,7 @@ func (r *Runner) letGo(t *task, log *containerLog, p *plan) (*Process, *cgroup.O
 	if err != nil {
 		return nil, oom, err
 	}
+	t.record.PIDsRefused = r.at.Batch.TimesAtPIDCap()
 	t.record.Began, t.record.OwnNetwork = mono.Now(), r.cfg.Network != nil
 	if err := createJSON(t.folder.path(recordFile), t.record); err != nil {
 		_ = gate.Close()
@@ -227,7 +228,7 @@ func (f folder) create() ([]*os.File, error) {
 		flag int
 	}{
 		{f.path(outputFile), unix.O_RDWR}, // As its own reader, the command gets no SIGPIPE while the agent is away.
-		{os.DevNull, unix.O_WRONLY},
+		{f.path(signalFile), unix.O_WRONLY | unix.O_CREAT},
 		{f.path(exitFile), unix.O_WRONLY | unix.O_CREAT},
 		{f.path(errorFile), unix.O_WRONLY | unix.O_APPEND},
 	} {

@@ -19,6 +19,7 @@ type task struct {
 	record record // Fixed before the task is shared, but for PID and Birth, which only its own goroutine sets.
 	folder folder
 	group  cgroup.Group
+	batch  cgroup.Group
 
 	// doomed ends when the container is to be killed.
 	doomed context.Context
@@ -44,7 +45,7 @@ type task struct {
 }
 
 func newTask(at Layout, r record) *task {
-	t := &task{record: r, folder: at.folder(r.ID), group: at.group(r.ID), waiter: r.PID}
+	t := &task{record: r, folder: at.folder(r.ID), group: at.group(r.ID), batch: at.Batch, waiter: r.PID}
 	t.doomed, t.doom = context.WithCancel(context.Background())
 	t.state = host.Container{
 		ID: r.ID, Request: r.Request, Priority: r.Priority, Notice: r.Notice, Deadline: r.Deadline,
@@ -100,6 +101,17 @@ func (t *task) closeMeterLocked() {
 	}
 	t.pause.quota.Close()
 	t.meter, t.pause.quota = nil, nil
+}
+
+// pidShortage must be asked before the container's group is removed.
+func (t *task) pidShortage() pidShortage {
+	switch {
+	case t.group.RefusedPIDFromAbove(t.batch):
+		return refusedPID
+	case t.batch.TimesAtPIDCap() > t.record.PIDsRefused:
+		return maybeRefusedPID
+	}
+	return enoughPIDs
 }
 
 // hasGroup reports whether the container's group is there.

@@ -29,7 +29,7 @@ const (
 	enoughRunning = 1.25
 	// catchUpSpeed is the speed that a container may need, for the rest of some minute, before it counts as behind.
 	catchUpSpeed = 0.45
-	// mostThreads bounds the threads of one container that are looked at.
+	// mostThreads bounds the threads of one container that are counted as trying to run.
 	mostThreads = 64
 )
 
@@ -262,7 +262,10 @@ func (t *task) readCPU() (cpu time.Duration, running bool) {
 func runnable(g cgroup.Group) (n int) {
 	threads, _ := g.Threads() // A group that is gone has none.
 	launching := false        // Its threads outlive its error file, until the exec has ended them.
-	for _, id := range threads[:min(len(threads), mostThreads)] {
+	for _, id := range threads {
+		if n == mostThreads {
+			break
+		}
 		runs, launcher := isRunnable(id)
 		if launching = launching || launcher; runs {
 			n++

@@ -105,6 +105,7 @@ type proposal struct {
 	inForce      *pb.Policy
 	preview      *pb.PreviewPolicyResponse
 	lifted       []string
+	moves        bool // It may put some node in another pool.
 }
 
 func propose(ctx context.Context, client *operator.Client, name string, request *pb.PreviewPolicyRequest) (*proposal, error) {
@@ -118,11 +119,11 @@ func propose(ctx context.Context, client *operator.Client, name string, request 
 	}
 	before, unreadable := policy.Decode(inForce.GetSource())
 	after, err := policy.Decode(request.GetSource())
-	p := &proposal{name: name, source: request.GetSource(), inForce: inForce, preview: preview}
+	p := &proposal{name: name, source: request.GetSource(), inForce: inForce, preview: preview, moves: true}
 	if unreadable != nil {
 		p.lifted = []string{"whatever the policy in force closes, which this version of sublet can't read"}
 	} else if err == nil {
-		p.lifted = before.Lifted(after)
+		p.lifted, p.moves = before.Lifted(after), before.MovesNodes(after)
 	}
 	return p, err
 }
@@ -147,6 +148,26 @@ func (p *proposal) barred() (pools []string) {
 		}
 	}
 	return pools
+}
+
+// unseen names what the preview left out: brokers that did not answer, and nodes that are between two links.
+func (p *proposal) unseen(ctx context.Context, client *operator.Client) (unseen []string, err error) {
+	for _, name := range p.preview.GetMissingBrokers() {
+		unseen = append(unseen, "the nodes of broker "+name)
+	}
+	for request, more := new(pb.ListMissingNodesRequest), true; more; {
+		page, err := operator.Read(ctx, client, operator.Broker.ListMissingNodes, request)
+		if err != nil {
+			return nil, err
+		}
+		for _, n := range page.GetNodes() {
+			if !n.GetLost() {
+				unseen = append(unseen, "node "+n.GetName())
+			}
+		}
+		request, more = &pb.ListMissingNodesRequest{PageToken: page.GetNextPageToken()}, page.GetNextPageToken() != ""
+	}
+	return unseen, nil
 }
 
 type policyPreviewCmd struct {
@@ -203,6 +224,15 @@ func (c *replaceFlags) prepare(ctx context.Context, client *operator.Client, nam
 	case len(p.barred()) > 0 && !c.ShutOut:
 		return 0, badInput(fmt.Errorf("%s would shut out %s, whose certificates don't name the pool, so nothing was changed; "+
 			"see 'sublet pki allow --help', or add --shut-out", name, some(p.barred())))
+	case p.moves && !c.ShutOut:
+		unseen, err := p.unseen(ctx, client)
+		if err != nil {
+			return 0, err
+		}
+		if len(unseen) > 0 {
+			return 0, fmt.Errorf("%s moves nodes between pools, and may shut out %s, which can't be checked at present, so nothing was changed; "+
+				"try again in a minute, or add --shut-out", name, some(unseen))
+		}
 	}
 	err = p.print()
 	if missing := incomplete(p.preview.GetMissingBrokers()); missing != nil {

@@ -28,12 +28,30 @@ type weekly struct {
 func (w *weekly) around(t time.Time, spans []span) []span {
 	year, month, today := t.In(w.zone).Date()
 	for day := today - 2; day <= today+1; day++ {
-		if w.days[time.Date(year, month, day, 12, 0, 0, 0, w.zone).Weekday()] {
-			at := func(minute int) time.Time { return time.Date(year, month, day, 0, minute, 0, 0, w.zone) }
+		if w.days[time.Date(year, month, day, 0, 0, 0, 0, time.UTC).Weekday()] {
+			at := func(minute int) time.Time {
+				return onClocks(time.Date(year, month, day, 0, minute, 0, 0, time.UTC), w.zone)
+			}
 			spans = append(spans, span{at(w.from), at(w.until), w.limit})
 		}
 	}
 	return spans
+}
+
+// onClocks returns when a zone's clocks first show a reading or a later one. The reading is given in UTC. For one that the
+// clocks skip or repeat, time.Date may choose either side.
+func onClocks(reading time.Time, zone *time.Location) time.Time {
+	for from := reading.Add(-24 * time.Hour).In(zone); ; {
+		_, offset := from.Zone()
+		_, end := from.ZoneBounds()
+		switch t := reading.Add(-time.Duration(offset) * time.Second); {
+		case t.Before(from):
+			return from
+		case !end.After(from) || t.Before(end):
+			return t
+		}
+		from = end
+	}
 }
 
 // Rules returns the pool's rules at a time.
@@ -47,7 +65,7 @@ func (p *Pool) Rules(since Onset, at time.Time) Rules {
 	r.ahead = [3]limit{r.now, r.now, r.now}
 	for _, edge := range edges(windows, p.overrides) {
 		if !edge.After(at) {
-			if before, _ := p.limitAt(windows, edge.Add(-1)); edge.After(changed) && before.tighten(r.now) != before {
+			if before, _ := p.limitAt(windows, edge.Add(-1)); edge.After(changed) && r.now.capsBelow(before) {
 				changed = edge
 			}
 			continue

@@ -51,7 +51,7 @@ func (d *Document) Closures() (all []ledger.Closure) {
 	}
 	for _, n := range d.Nodes {
 		c := ledger.Closure{ClosureKey: ledger.ClosureKey{Kind: ledger.NodeCordon, Name: n.Name}, Reason: n.Reason}
-		if by, err := time.Parse(time.RFC3339, n.DrainBy); err == nil {
+		if by, err := parseInstant(n.DrainBy); err == nil {
 			c.DrainBy = by.Unix()
 		}
 		all = append(all, c)

@@ -103,8 +103,19 @@ func (f field) weekday(text string) time.Weekday {
 	return 0
 }
 
-func (f field) instant(text string) time.Time {
+// lastInstant is the latest that a Protobuf timestamp holds. West of Greenwich, the year 9999 runs past it.
+var lastInstant = time.Date(9999, time.December, 31, 23, 59, 59, 0, time.UTC)
+
+func parseInstant(text string) (time.Time, error) {
 	t, err := time.Parse(time.RFC3339, strings.Replace(text, " ", "T", 1)) // As date --rfc-3339 prints it.
+	if t.After(lastInstant) {
+		t = lastInstant
+	}
+	return t, err
+}
+
+func (f field) instant(text string) time.Time {
+	t, err := parseInstant(text)
 	f.want(err == nil && t.Year() >= 1970, "a time such as 2030-11-29T08:00:00-05:00", text)
 	return t
 }

@@ -19,16 +19,14 @@ func (d *Document) Continues(next *Document, pool string) (sameCap, sameStop boo
 	if a == nil || b == nil {
 		return false, d.Stop && next.Stop
 	}
-	sameNodes := slices.EqualFunc(d.matches(), next.matches(), maps.Equal)
-	sameCap = sameNodes && a.Cap == b.Cap && reflect.DeepEqual(a.Calendar, b.Calendar) && slices.Equal(a.Overrides, b.Overrides)
+	sameCap = !d.MovesNodes(next) && a.Cap == b.Cap && reflect.DeepEqual(a.Calendar, b.Calendar) && slices.Equal(a.Overrides, b.Overrides)
 	return sameCap, (d.Stop || a.Stop) && (next.Stop || b.Stop)
 }
 
-func (d *Document) matches() (all []map[string]string) {
-	for _, p := range d.Pools {
-		if p.Name != DefaultPool {
-			all = append(all, p.Match)
-		}
+// MovesNodes reports whether next may put some node in another pool than d does.
+func (d *Document) MovesNodes(next *Document) bool {
+	matching := func(d *Document) []PoolDoc {
+		return slices.DeleteFunc(slices.Clone(d.Pools), func(p PoolDoc) bool { return p.Name == DefaultPool })
 	}
-	return all
+	return !slices.EqualFunc(matching(d), matching(next), func(a, b PoolDoc) bool { return a.Name == b.Name && maps.Equal(a.Match, b.Match) })
 }

@@ -13,7 +13,7 @@ const StopWithin = 10 * time.Second
 // Bound names what holds a grant's target below its node's offer.
 type Bound uint8
 
-// The bounds. The last three only hold growth back, and a broker finds them.
+// The bounds. The last four only hold growth back, and a broker finds them.
 const (
 	BoundNone Bound = iota
 	BoundCap
@@ -27,11 +27,12 @@ const (
 	BoundRegrowth
 	BoundEarlyWarning
 	BoundNoScheduler // No recent tick has brought a heartbeat: the scheduler, or the ledger, is out of reach.
+	BoundRestored    // Containers that a restored ledger has forgotten may still be running.
 )
 
 var boundNames = [...]string{
 	"none", "cap", "reserve", "calendar", "override", "cordon", "drain", "stop", "total", "regrowth",
-	"early_warning", "no_scheduler",
+	"early_warning", "no_scheduler", "restored",
 }
 
 func (b Bound) String() string {
@@ -66,6 +67,12 @@ func (l limit) tighten(o limit) limit {
 		lesser(l.capCPU, o.capCPU), lesser(l.capMemory, o.capMemory),
 		greater(l.reserveCPU, o.reserveCPU), greater(l.reserveMemory, o.reserveMemory),
 	}
+}
+
+// capsBelow reports whether l's cap allows less of anything than o's. Only that starts a grace: a reserve evicts nothing.
+func (l limit) capsBelow(o limit) bool {
+	both := o.tighten(l)
+	return both.capCPU != o.capCPU || both.capMemory != o.capMemory
 }
 
 func forms(cpu, memory portion, capacity grant.Resources) (shares, units grant.Resources) {
@@ -145,6 +152,9 @@ func (r *Rules) Outlook(n NodeRule, capacity grant.Resources, o grant.Outlook) g
 	}
 }
 
+// StopBy returns when the stop switch falls due, if it is thrown.
+func (r *Rules) StopBy() (by time.Time, thrown bool) { return time.Unix(r.stopBy, 0), r.Stop }
+
 // Fit returns the next deadline that a node's allocations don't yet meet, and what they must come down to by then.
 // Deadlines are times of day and not lengths, so that a new link or a failover does not restart them.
 func (r *Rules) Fit(n NodeRule, capacity, allocated grant.Resources) (to grant.Resources, by time.Time, due bool) {
@@ -154,7 +164,7 @@ func (r *Rules) Fit(n NodeRule, capacity, allocated grant.Resources) (to grant.R
 		}
 	}
 	empty := n.DrainBy
-	if stop := time.Unix(r.stopBy, 0); r.Stop && (empty.IsZero() || stop.Before(empty)) {
+	if stop, thrown := r.StopBy(); thrown && (empty.IsZero() || stop.Before(empty)) {
 		empty = stop
 	}
 	if !empty.IsZero() && !allocated.IsZero() && (!due || !by.Before(empty)) {

@@ -36,10 +36,11 @@ type gate struct {
 	term    uint64              // The highest term of the answers, from the pass on.
 	index   uint64              // The highest index of its own log and of the answers, from the pass on.
 	open    bool                // The log has reached the best answer. It never closes again.
+	starts  map[string]uint64   // For each other member that it has seen starting: where its own log ended then.
 }
 
 func newGate(self string, settings []Peer) *gate {
-	return &gate{self: self, settings: settings, answers: map[string]Standing{}}
+	return &gate{self: self, settings: settings, answers: map[string]Standing{}, starts: map[string]uint64{}}
 }
 
 // others returns whom to ask: every member that the settings, the disk or an answer names, unless its removal is known
@@ -149,10 +150,27 @@ func (g *gate) mayCopyLocked(own Standing) error {
 	return nil
 }
 
-func (g *gate) startIndex() uint64 {
+func (g *gate) sawStart(name string, own Standing) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.index
+	if _, seated := own.Seat(name); seated {
+		g.starts[name] = own.Last.Index
+	}
+}
+
+// cold is as in [Log.Cold]. It calls seats only if some member's start is recent.
+func (g *gate) cold(applied uint64, seats func() []Seat) bool {
+	g.mu.Lock()
+	own, waived, started := applied <= g.index, g.waived, map[string]bool{}
+	for name, index := range g.starts {
+		if applied <= index {
+			started[name] = true
+		}
+	}
+	g.mu.Unlock()
+	return own || len(started) > 0 && !slices.ContainsFunc(seats(), func(s Seat) bool {
+		return s.Voter && s.Peer.Name != g.self && s.Peer.Name != waived && !started[s.Peer.Name]
+	})
 }
 
 func saysRemoved(own Standing, answers map[string]Standing) bool {

@@ -30,6 +30,7 @@ type greeting struct {
 	From      string
 	Cluster   grant.ClusterID
 	Replicate bool
+	Starting  bool // It has yet to pass its gate.
 }
 
 // admits reports whether a member may exchange Raft's messages with the named one. Both ends check it.
@@ -98,6 +99,9 @@ func (l *Log) Serve(conn *tls.Conn) {
 	}
 	l.pacts.heardFrom(hello.From)
 	own := l.Standing()
+	if hello.Starting {
+		l.gate.sawStart(hello.From, own)
+	}
 	if send(s, own) != nil || !hello.Replicate || !own.admits(hello.From, hello.Cluster) || s.SetDeadline(time.Time{}) != nil {
 		return
 	}
@@ -122,7 +126,7 @@ func (l *Log) greet(ctx context.Context, p Peer, replicate bool) (*stream, Stand
 	s := l.newStream(conn)
 	stop := context.AfterFunc(ctx, s.close)
 	var answer Standing
-	if err = send(s, greeting{l.options.Name, l.disk.standing().Cluster, replicate}); err == nil {
+	if err = send(s, greeting{l.options.Name, l.disk.standing().Cluster, replicate, l.engine.Load() == nil}); err == nil {
 		err = receive(s, &answer)
 	}
 	if !stop() {

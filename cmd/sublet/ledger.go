@@ -228,6 +228,9 @@ func (c *ledgerReplaceCmd) Run(ctx context.Context) error {
 		return fmt.Errorf("start the new member first; nothing was changed: %w", err)
 	}
 	return c.Old.call(ctx, func(ctx context.Context, client *member.Client) error {
+		if err := client.Status(ctx).MayReplace(c.Old.Member, c.New.Name); err != nil {
+			return badInput(fmt.Errorf("%w; nothing was changed", err))
+		}
 		if err := c.Old.remove(ctx, client); err != nil {
 			return err
 		}

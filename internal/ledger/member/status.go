@@ -87,6 +87,25 @@ func (s Status) Has(name string) error {
 	return nil
 }
 
+// MayReplace returns an error if adding the newcomer would not make up for removing the other. Once that one has no seat,
+// the newcomer may have one: an earlier try gave it.
+func (s Status) MayReplace(old, newcomer string) error {
+	var newest raftlog.Standing
+	for _, r := range s {
+		if slices.Contains(r.Standing.Removed, newcomer) {
+			return fmt.Errorf("%q was removed, and a name is never used again", newcomer)
+		}
+		if r.Standing.Last.Index > newest.Last.Index {
+			newest = r.Standing
+		}
+	}
+	_, stays := newest.Seat(old)
+	if _, seated := newest.Seat(newcomer); seated && stays {
+		return fmt.Errorf("%q is a member already, and the new one needs a new name", newcomer)
+	}
+	return nil
+}
+
 // Answers returns an error unless the named member answered.
 func (s Status) Answers(name string) error {
 	if r := s.find(name); r != nil && r.Error != "" {

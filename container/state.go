@@ -82,12 +82,12 @@ type Refusal uint8
 const (
 	StaleVersion Refusal = iota + 1 // The grant has another version now.
 	NoRoom                          // It would take the node's allocations above the target.
-	GrantClosed                     // The grant's hold has run out, or the node can't enforce its limits.
+	GrantClosed                     // The grant is no longer renewed, or the node can't enforce its limits.
 	NoLink                          // The node is unknown, in another pool, or lost its link before it heard the order.
 	StaleSession                    // A newer session has fenced the caller's.
 	Withdrawn                       // The id was stopped before it started.
 	NotAllowed                      // The node's operator does not allow this image or user.
-	Overloaded                      // A queue is at its bound.
+	Overloaded                      // A queue is at its bound, or the node has started as many as it may in one step.
 	PoolFull                        // It would take the pool's containers above the total that its policy allows.
 )
 

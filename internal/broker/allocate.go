@@ -40,7 +40,7 @@ func (c *Core) screen(now mono.Time, j *job, spec *container.Spec) {
 		j.refusal = container.NotAllowed
 	case j.version != l.terms.Version:
 		j.refusal = container.StaleVersion
-	case !l.holds(now):
+	case !l.open(now):
 		j.refusal = container.GrantClosed
 	case !l.allocated.Add(j.request).Fits(l.terms.Target):
 		j.refusal = container.NoRoom
@@ -113,7 +113,7 @@ func (c *Core) start(j *job, stopping bool) {
 	if t := l.tenant(j.id); stopping || t.stopping {
 		c.refuse(l, t, container.Withdrawn)
 	} else {
-		t.stage = ordered
+		t.stage = queued
 		l.starts = append(l.starts, link.Start{ID: j.id, Version: j.version, Spec: j.spec})
 		c.counts.Starts++
 		c.owe(l)

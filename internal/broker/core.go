@@ -50,9 +50,11 @@ type Core struct {
 	outages         patience.Patience // Of this broker's own ticks.
 	suspects        map[ledger.BrokerID]*suspect
 	brokers         []api.Broker // Never changed in place.
+	addresses       []string     // Of brokers. Never changed in place.
 	revoked         ledger.Revoked
 	witness         witness
 	sinceRollback   time.Duration // As of the last tick.
+	strays          bool          // Likewise.
 
 	source    ledger.Policy
 	parsed    *policy.Policy // Of source alone.

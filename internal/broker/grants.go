@@ -36,7 +36,7 @@ func (c *Core) retarget(now mono.Time, l *Link) {
 	case c.mayGrow(now, p):
 		target = l.grow(now, ceiling)
 	default:
-		l.wait()
+		c.wait(l)
 	}
 	// A node keeps to its offer by itself, so a version that only follows that down waits for its next Order.
 	if !target.Fits(l.terms.Target) || target != l.told.Min(l.offer) {
@@ -72,11 +72,13 @@ func (c *Core) newVersion(now mono.Time, l *Link, target grant.Resources) {
 
 // mayGrow also holds growth back while commands pile up: it would only bring more of them.
 func (c *Core) mayGrow(now mono.Time, p *pool) bool {
-	return now < p.growUntil && len(c.log.queue.changes) < maxQueued/2
+	return now < p.growUntil && !c.strays && len(c.log.queue.changes) < maxQueued/2
 }
 
-func (l *Link) wait() {
-	l.bound = policy.BoundNoScheduler
+func (c *Core) wait(l *Link) {
+	if l.bound = policy.BoundNoScheduler; c.strays {
+		l.bound = policy.BoundRestored
+	}
 	if !l.waiting {
 		l.waiting, l.pool.waiting = true, append(l.pool.waiting, l)
 	}
@@ -132,11 +134,11 @@ func (c *Core) renew(now mono.Time, l *Link) {
 	if l.phase != serving {
 		return
 	}
-	if now < p.renewUntil {
+	if l.renewable(now) {
 		l.lease, l.leaseFrom = l.nextLease(), l.sent
 		l.terms.Renews, l.terms.Lease, l.renewedAt = l.sent, l.lease, l.heardAt
 	}
-	if lapsed := !l.holds(now); lapsed != l.lapsed {
+	if lapsed := !l.open(now); lapsed != l.lapsed {
 		l.lapsed = lapsed
 		p.mark(l, urgent)
 	}
@@ -149,8 +151,10 @@ func (l *Link) nextLease() grant.Lease {
 	return grant.Lease{Hold: max(next.Hold, left.Hold), Expiry: max(next.Expiry, left.Expiry)}
 }
 
-func (l *Link) holds(now mono.Time) bool {
-	return l.renewedAt != 0 && now.Sub(l.renewedAt) < l.terms.Lease.Hold
+// open reports whether the link takes new work. The hold is for work that runs: none starts once the scheduler's silence
+// has stopped renewal. Without a quorum none can start anyway.
+func (l *Link) open(now mono.Time) bool {
+	return (!l.pool.silent || now < l.pool.renewUntil) && l.renewedAt != 0 && now.Sub(l.renewedAt) < l.terms.Lease.Hold
 }
 
 func (c *Core) grantOf(l *Link) grant.Grant {

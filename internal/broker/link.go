@@ -3,7 +3,6 @@ package broker
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"sublet.example/sublet/api"
 	"sublet.example/sublet/container"
@@ -40,7 +39,7 @@ type Link struct {
 	phase    phase
 	owed     bool // It is in Core.due.
 	waiting  bool // It is in pool.waiting.
-	lapsed   bool // The hold has run out, so the feed shows no target.
+	lapsed   bool // It is not open, so the feed shows no target.
 	proposed bool // Its attach has gone to the ledger at least once.
 	pinned   bool // The ledger remembers its pool. See Core.openTo.
 	bound    policy.Bound
@@ -70,8 +69,11 @@ type Link struct {
 	// allocated counts a container from when room is set aside for it, until the node says that it is gone.
 	// It then counts in leaving until the ledger has that, because amount may not fall ahead of the ends.
 	allocated, leaving grant.Resources
-	starts             []link.Start
+	starts             []link.Start // Of the tenants that are queued.
+	unanswered         int          // The sum of the tenants' sizes.
 	stops, settled     []container.ID
+	guests             map[container.ID]*pool // The tenants that are not of its pool. A stray has nil.
+	brokers            []string               // As the agent was last told them.
 
 	marks  [2]uint32 // By urgency: the watchers that have it queued.
 	hello  link.Hello
@@ -125,8 +127,7 @@ func attachCommand(l *Link) (ledger.Attach, int) {
 	l.proposed = true
 	h := &l.hello
 	a := ledger.Attach{
-		Node: h.Node, Machine: h.Machine, Incarnation: h.Incarnation, Attempt: h.Attempt, Boot: h.Boot, EarlierBoot: h.EarlierBoot,
-		LastEpoch: h.LastEpoch,
+		Node: h.Node, Machine: h.Machine, Incarnation: h.Incarnation, Attempt: h.Attempt, Boot: h.Boot, LastEpoch: h.LastEpoch,
 	}
 	if l.pinned {
 		a.Pool, a.Unproven = l.pool.name, h.Pools != nil && len(h.Pools) == 0 && l.pool.name != policy.DefaultPool
@@ -150,11 +151,10 @@ func (c *Core) attached(now mono.Time, l *Link, r ledger.Attached) {
 		l.phase, l.deadline = welcomed, now.Add(link.Handshake)
 		l.terms.Version = grant.Version{Cluster: c.cluster, Epoch: r.Epoch}
 		c.byEpoch[r.Epoch] = l
-		w := link.Welcome{Cluster: c.cluster, Epoch: r.Epoch, Pool: l.pool.name, Stamp: c.witness.seen, Broker: uint64(c.id)}
-		for _, b := range c.brokers {
-			w.Brokers = append(w.Brokers, b.Address)
-		}
-		l.conn.Welcome(w)
+		l.brokers = c.addresses
+		l.conn.Welcome(link.Welcome{
+			Cluster: c.cluster, Epoch: r.Epoch, Pool: l.pool.name, Brokers: l.brokers, Stamp: c.witness.seen, Broker: uint64(c.id),
+		})
 	}
 }
 
@@ -191,7 +191,7 @@ func (c *Core) Report(now mono.Time, l *Link, r *link.Report) {
 }
 
 func (c *Core) beginSquare(l *Link, r *link.Report) {
-	l.phase, l.square = squaring, &ledger.Square{Epoch: l.epoch(), Ends: r.Ends}
+	l.phase, l.square = squaring, &ledger.Square{Epoch: l.epoch(), Ends: r.Ends, Pool: l.pool.name}
 	l.lease, l.leaseFrom = r.Lease, r.Sent
 	for _, h := range r.Held {
 		l.square.Held = append(l.square.Held, h.ID)
@@ -226,6 +226,7 @@ func (c *Core) squared(now mono.Time, l *Link, r *ledger.Squared) {
 	for _, id := range r.Stop {
 		c.stopOn(l, id)
 	}
+	c.noteGuests(l, r.Guests)
 	l.phase, l.square, l.amount = serving, nil, l.allocated.Add(l.leaving)
 	l.endsAt = l.pool.status.Head
 	c.byNode[l.hello.Node] = l
@@ -271,7 +272,7 @@ func (c *Core) close(l *Link) {
 	last := len(c.links) - 1
 	c.links[l.index], c.links[last].index = c.links[last], l.index
 	c.links = slices.Delete(c.links, last, last+1)
-	l.phase, l.tenants, l.tags, l.starts, l.square = closed, nil, nil, nil, nil
+	l.phase, l.tenants, l.tags, l.starts, l.guests, l.square = closed, nil, nil, nil, nil, nil
 	c.counts.LinksClosed++
 }
 
@@ -295,31 +296,4 @@ func (c *Core) sweep(now mono.Time) {
 	for _, p := range c.pools {
 		p.waiting = slices.DeleteFunc(p.waiting, func(l *Link) bool { return l.phase == closed })
 	}
-}
-
-func (c *Core) owe(l *Link) {
-	if !l.owed {
-		l.owed, c.due = true, append(c.due, l)
-	}
-}
-
-func (c *Core) sendOrder(now mono.Time, l *Link) {
-	if l.owed = false; l.phase == closed {
-		return
-	}
-	o := &c.order
-	o.Terms, o.Starts, o.Stops, o.Settled = l.terms, l.starts, l.stops, l.settled
-	l.told, l.starts, l.stops, l.settled = l.terms.Target, nil, nil, nil
-	if o.Stamp = (api.Stamp{}); len(o.Starts)+len(o.Settled) > 0 {
-		o.Stamp = c.witness.seen
-	}
-	if l.phase != serving {
-		o.Terms.Version = grant.Version{}
-	}
-	o.Terms.NoSqueeze, o.Adrift = l.pool.rules.NoSqueeze, c.adrift(now)
-	var by time.Time
-	if o.Terms.FitTo, by, o.Terms.Fit = l.pool.rules.Fit(l.rule, l.hello.Capacity, l.allocated); o.Terms.Fit {
-		o.Terms.FitWithin = max(0, by.Sub(c.wall))
-	}
-	l.conn.Order(o)
 }

@@ -22,6 +22,8 @@ type pool struct {
 	heartbeat  ledger.Heartbeat  // For the next tick, unless its session's number is zero.
 	alive      bool
 	lastBeat   time.Duration
+	silent     bool      // Its scheduler is, by the ledger's clock. An election alone ends alive, but does not set this.
+	silentAt   mono.Time // When it fell silent, or will unless it beats again.
 	renewUntil mono.Time
 	growUntil  mono.Time
 	waiting    []*Link // They would grow if they could. Each is here once.
@@ -86,7 +88,7 @@ func (c *Core) adopt(now mono.Time, source ledger.Policy, closures []ledger.Clos
 		switch rule := c.policy.Node(l.hello.Node); {
 		case c.policy.PoolOf(l.hello.Labels) != l.pool.policy || !c.mayJoin(&l.hello, l.pool.policy):
 			c.drop(l) // It dials again, and joins its new pool with its containers.
-		case rule != l.rule || changed[l.pool]:
+		case rule != l.rule || changed[l.pool] || len(l.guests) > 0:
 			l.rule = rule
 			c.reconsider(now, l)
 		}

@@ -18,6 +18,7 @@ type stage uint8
 
 const (
 	reserved stage = iota // Its intent awaits the ledger. Only the job that reserved it may send its start.
+	queued                // Its intent is committed, and its start is in Link.starts.
 	ordered               // Its start has gone out, once.
 	admitted
 	refusing // It will never run. The ledger has yet to have that.
@@ -29,6 +30,7 @@ type tenant struct {
 	id       container.ID
 	request  grant.Resources
 	waiters  *job // A list of the requests that await the node's word.
+	size     int  // Of its start, until the node has answered that.
 	stage    stage
 	stopping bool
 }
@@ -92,6 +94,7 @@ func (l *Link) remove(t *tenant) {
 		l.vacate(t, refusing)
 	}
 	l.leaving, l.endsAt = l.leaving.Sub(t.request), l.pool.status.Head
+	delete(l.guests, t.id)
 	at, last := l.find(t.id), len(l.tenants)-1
 	l.tenants[at], l.tags[at] = l.tenants[last], l.tags[last]
 	l.tenants, l.tags = slices.Delete(l.tenants, last, last+1), l.tags[:last]
@@ -126,11 +129,15 @@ func (c *Core) containerNews(now mono.Time, l *Link, r *link.Report) {
 
 func (c *Core) admit(l *Link, t *tenant) {
 	t.stage = admitted
+	c.answered(l, t)
 	t.answer(api.Answer{Outcome: api.Acknowledged, Node: l.hello.Node})
 }
 
 func (c *Core) refuse(l *Link, t *tenant, why container.Refusal) {
 	l.vacate(t, refusing)
+	if t.size > 0 {
+		c.answered(l, t)
+	}
 	c.queueChange(l, ledger.Change{ID: t.id, State: container.Refused, Refusal: why})
 }
 
@@ -173,7 +180,11 @@ func (c *Core) stopOn(l *Link, id container.ID) {
 	if t == nil || t.stopping {
 		return
 	}
-	if t.stopping = true; t.stage == ordered || t.stage == admitted {
+	t.stopping = true
+	if t.stage == queued {
+		l.starts = slices.DeleteFunc(l.starts, func(s link.Start) bool { return s.ID == id })
+		c.refuse(l, t, container.Withdrawn)
+	} else if t.stage == ordered || t.stage == admitted {
 		l.stops = append(l.stops, id)
 		c.owe(l)
 	}

@@ -144,12 +144,15 @@ func (c *Core) ticked(now mono.Time, f *flight, r *ledger.Result) {
 	if r.Tick.Policy != nil {
 		c.adopt(now, *r.Tick.Policy, r.Tick.Closures)
 	}
-	c.peers, c.sinceRollback = r.Tick.Peers, r.Tick.SinceRollback
+	c.peers, c.sinceRollback, c.strays = r.Tick.Peers, r.Tick.SinceRollback, r.Tick.Strays
 	if c.cfg.Warn != nil {
 		c.watchPeers(now, f.sent, r)
 	}
 	if list := ledger.Directory(c.peers); !slices.Equal(list, c.brokers) {
-		c.brokers, newEra = list, true
+		c.brokers, c.addresses, newEra = list, nil, true
+		for _, b := range list {
+			c.addresses = append(c.addresses, b.Address)
+		}
 	}
 	for _, s := range r.Pools {
 		c.pool(s.Name).openWindows(f.sent, r.Stamp, s)
@@ -179,7 +182,8 @@ func (c *Core) readMail(mail []ledger.Mail) {
 }
 
 func (p *pool) openWindows(sent mono.Time, at api.Stamp, s ledger.PoolStatus) {
-	p.alive = s.Alive
+	left := s.LastBeat + ledger.SessionLife - at.At
+	p.alive, p.silent, p.silentAt = s.Alive, left < 0, sent.Add(left)
 	if !s.Alive {
 		return
 	}

@@ -35,9 +35,10 @@ type world struct {
 	nodes   []*node
 
 	session api.Session
-	echo    api.Stamp // The newest stamp that the scheduler has heard.
-	dead    bool      // The scheduler sends nothing.
-	deaf    bool      // The scheduler hears nothing.
+	other   api.Session // Of a second pool, if it is set. It beats even while the first is dead.
+	echo    api.Stamp   // The newest stamp that the scheduler has heard.
+	dead    bool        // The scheduler sends nothing.
+	deaf    bool        // The scheduler hears nothing.
 }
 
 // host is a broker and its way to the log.
@@ -137,6 +138,9 @@ func (w *world) heartbeat() {
 		if !w.dead && !h.paused {
 			_ = h.Heartbeat(w.now, api.Heartbeat{Session: w.session, Echo: w.echo})
 		}
+		if w.other.Number != 0 && !h.paused {
+			_ = h.Heartbeat(w.now, api.Heartbeat{Session: w.other, Echo: w.ledger.Now()})
+		}
 	}
 }
 
@@ -182,6 +186,7 @@ type node struct {
 	pool, rejected string
 	hungUp, adrift bool
 	terms          link.Terms
+	orders         []link.Order
 	renewed, grew  mono.Time // When an Order last moved the lease's start, and raised the target.
 	starts         []container.ID
 	stops, settled []container.ID
@@ -196,6 +201,7 @@ func (n *node) Order(o *link.Order) {
 	if !o.Terms.Target.Fits(n.least) {
 		n.grew = n.w.now
 	}
+	n.orders = append(n.orders, *o)
 	n.least, n.adrift = o.Terms.Target, o.Adrift
 	n.terms, n.stops, n.settled = o.Terms, append(n.stops, o.Stops...), append(n.settled, o.Settled...)
 	for _, s := range o.Starts {

@@ -83,6 +83,7 @@ func (l *Ledger) tick(from *Broker, t *Tick) *Ticked {
 	}
 	from.Mail = slices.DeleteFunc(from.Mail, func(m Mail) bool { return m.Seq <= t.MailRead })
 	out := &Ticked{Mail: append([]Mail(nil), from.Mail...), Peers: l.Peers(), SinceRollback: l.head.sinceRollback()}
+	out.Strays = l.head.Now.At < l.head.StraysUntil
 	if p := l.Policy(); p.Version != t.PolicyVersion {
 		out.Policy, out.Closures = new(p), l.closures
 	}

@@ -20,7 +20,7 @@ type Entry struct {
 	// format 2 zero.
 	Legacy bool
 	Seed   uint64 // Format 2. It differs between any two leaders.
-	Cold   bool   // Format 2. The leader can't rule out that every member has just restarted.
+	Cold   bool   // Format 2. The leader can't rule out that every disk with the last writes was lost.
 }
 
 // BrokerID names one incarnation of a broker. The ledger hands each out once and forgets it when it is fenced,
@@ -57,11 +57,12 @@ type Batch struct {
 
 // Attach opens a link, and supersedes the node's older one.
 type Attach struct {
-	Node, Machine     string
-	Incarnation       link.Incarnation
-	Attempt           uint64
-	Boot, EarlierBoot string      // Format 2. As in [link.Hello].
-	LastEpoch         grant.Epoch // Format 2. Likewise, or zero.
+	Node, Machine string
+	Incarnation   link.Incarnation
+	Attempt       uint64
+	Boot          string      // Format 2. As in [link.Hello].
+	EarlierBoot   string      // Format 2, and only in entries of 0.2.0: the boot that the machine's disk last ran in.
+	LastEpoch     grant.Epoch // Format 2. Likewise, or zero.
 	// Format 2, and only without [Policy.CheckPools]: the pool that it joins, and whether its certificate fails to name that.
 	Pool     string
 	Unproven bool
@@ -72,6 +73,7 @@ type Square struct {
 	Epoch grant.Epoch
 	Held  []container.ID
 	Ends  []link.Ended
+	Pool  string // The link's. It changes only the result.
 }
 
 // Change is a node's word on one container.

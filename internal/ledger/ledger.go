@@ -84,6 +84,9 @@ type Head struct {
 	SessionFloor uint64        // New sessions have higher numbers.
 	DoubtUntil   time.Duration // Until then, anyone's proof of a rollback counts.
 	RolledBackAt time.Duration // When a rollback was last noticed, or zero.
+	// StraysUntil is when no container that a restore or a rollback made the ledger forget can be running any more.
+	// No rule reads it. Brokers lend nothing until then, or such a container could run beside its task's next.
+	StraysUntil time.Duration
 }
 
 // New returns the ledger of a cluster that has just been founded.

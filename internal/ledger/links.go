@@ -46,7 +46,7 @@ func (l *Ledger) wasIn(name, pool string) bool {
 }
 
 // isTwin reports whether a is from another machine, on which n's containers can't be while they may run on this one.
-// A clone has the same Machine. It differs from a reboot in that the link lives on, or its disk has another past.
+// A clone has the same Machine and another Boot. So has a reboot, which therefore waits too, but in entries of 0.2.0.
 // A copy of its memory has the same agent too, and differs only once one of the two has had a link without the other.
 func (n *Node) isTwin(a *Attach) bool {
 	otherBoot := n.Boot != "" && a.Boot != "" && n.Boot != a.Boot
@@ -121,15 +121,20 @@ func (l *Ledger) detach(epoch grant.Epoch) {
 	}
 }
 
-// fence ends a node's link, and starts the wait after which nothing can be running there: the link's broker may
-// renew for RenewWindow more, that lease must expire, and the processes must die. A fiftieth covers clock drift.
+// fence ends a node's link, and starts the wait after which nothing can be running there.
 func (l *Ledger) fence(s slot) {
 	l.unindexLink(s)
+	n := l.nodes.edit(s)
+	n.Broker, n.LostAt, n.FencedAt = 0, l.leasesEnd(), l.head.Now.At
+	heap.Push(&l.losing, deadline{n.LostAt, n.Epoch, s})
+}
+
+// leasesEnd returns when a node that loses its link now is surely empty: the link's broker may renew for RenewWindow
+// more, that lease must expire, and the processes must die. A fiftieth covers clock drift.
+func (l *Ledger) leasesEnd() time.Duration {
 	now := l.head.Now.At
 	wait := max(RenewWindow+l.Policy().LongestLease, l.head.OldLeasesEnd-now) + KillTime
-	n := l.nodes.edit(s)
-	n.Broker, n.LostAt, n.FencedAt = 0, now+wait+wait/50, now
-	heap.Push(&l.losing, deadline{n.LostAt, n.Epoch, s})
+	return now + wait + wait/50
 }
 
 func (l *Ledger) reportLostNodes() {
@@ -198,6 +203,13 @@ func (l *Ledger) square(q *Square) Squared {
 		}
 		if !ok || l.records.at(r).stopping() {
 			out.Stop = append(out.Stop, id)
+		}
+		guest := Guest{ID: id}
+		if ok {
+			guest.Pool = l.head.Pools[l.records.at(r).pool].Name
+		}
+		if q.Pool != "" && guest.Pool != q.Pool {
+			out.Guests = append(out.Guests, guest)
 		}
 	}
 	slices.Sort(held)

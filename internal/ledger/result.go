@@ -70,6 +70,13 @@ type Attached struct {
 type Squared struct {
 	Verdict Verdict
 	Stop    []container.ID // Held containers that are to be stopped, ended already, or unknown.
+	Guests  []Guest        // Held containers that are not of the Square's pool, if it names one.
+}
+
+// Guest is a container on a node of another pool than its own.
+type Guest struct {
+	ID   container.ID
+	Pool string // Empty for a stray: one that has no unfinished record on that node.
 }
 
 // Opened answers an Open. [Snapshot.Opened] gives the rest of what the scheduler needs.
@@ -97,6 +104,7 @@ type Ticked struct {
 	Closures []Closure // With Policy: all of them. Never changed in place.
 	// SinceRollback is how long ago the ledger last found that it had been rolled back, or zero.
 	SinceRollback time.Duration
+	Strays        bool // As in [Head.StraysUntil].
 }
 
 // Mail tells a broker of something that another broker committed.

@@ -221,6 +221,7 @@ func (l *Ledger) Restart(cluster grant.ClusterID) {
 	h := &l.head
 	h.Cluster, h.Restored, h.Term, h.DoubtUntil = cluster, true, 0, 0
 	l.advance(0, -1)
+	h.StraysUntil = l.leasesEnd()
 	for _, s := range l.byName {
 		l.fence(s)
 		l.nodes.edit(s).Since = grant.Epoch(h.Counter + 1)

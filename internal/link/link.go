@@ -39,8 +39,7 @@ type Hello struct {
 	Capacity    grant.Resources
 
 	// Boot tells apart two clones of one Machine. It outlasts the agent, and ends with the machine's containers.
-	// EarlierBoot is the one that this machine's disk last ran in, so a reboot can take its name back at once.
-	Boot, EarlierBoot string
+	Boot string
 	// Seen is the newest stamp that the agent has had from Cluster. It shows up a ledger that was rolled back.
 	Cluster grant.ClusterID
 	Seen    api.Stamp
@@ -52,7 +51,7 @@ type Hello struct {
 	BasicSpecsOnly bool
 }
 
-// NameTaken is the Rejected of a Welcome to a twin or a clone. Agents know it by its text, so that must not change.
+// NameTaken is the Rejected of a Welcome to a twin or a clone.
 const NameTaken = "another machine has this node's name, and has not been reported lost"
 
 // Welcome answers a Hello, once the attach is committed.
@@ -171,8 +170,20 @@ type Order struct {
 	Starts  []Start
 	Stops   []container.ID
 	Settled []container.ID // Ends that the ledger has, so the node may forget them.
-	Stamp   api.Stamp      // Set with Starts or Settled, which tell of something that the ledger has committed.
+	Stamp   api.Stamp      // The newest that the broker has had.
 	Adrift  bool           // The broker has not heard from the ledger lately.
+	Brokers []string       // As in Welcome, whenever the list has changed.
+	// Due adds to what earlier Orders gave. In an Order that renews the lease, it replaces that.
+	Due []Due
+	// Pending, beside a Target with no memory, says that the ledger may still hold a start that the node has not admitted.
+	Pending bool
+}
+
+// Due is a deadline for one container, where the node's own lease and Fit don't speak for it.
+type Due struct {
+	ID     container.ID
+	Within time.Duration // Of this message's arrival.
+	Reason container.Reason
 }
 
 // Terms is the node's side of a grant. Node and broker each work out the amount, with [grant.Follow].

@@ -28,7 +28,7 @@ func (s operatorAPI) ListClosures(ctx context.Context, r *pb.ListClosuresRequest
 			return nil, invalid("page_token", "is not from an earlier page")
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
+	ctx, cancel := s.whileQuorate(ctx, ledgerTimeout)
 	defer cancel()
 	page, total, err := s.ledger.Closures(ctx, from, size+1)
 	if err != nil {

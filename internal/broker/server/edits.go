@@ -132,15 +132,7 @@ func (e edit) plan(h policies, closures []ledger.Closure, now time.Time) (change
 		return change, err
 	case e.stopSwitch && !e.lift:
 	case !inForce.Migrated:
-		change.Policy, err = rewritten(inForce, now, func(d *policy.Document) {
-			change.Close = d.Closures()
-			d.Lift(change.Close)
-		})
-		change.Policy.Migrated = true
-		for i := range change.Close {
-			c := &change.Close[i]
-			c.UnixTime = broker.SetAt(inForce, c.ClosureKey)
-		}
+		change, err = migration(inForce, now)
 	case e.lift:
 		change.Policy, err = rewritten(inForce, now, func(d *policy.Document) { d.Lift(closures) })
 	}

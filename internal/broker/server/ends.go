@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -47,12 +48,14 @@ func (s schedulerAPI) ReadEnds(ctx context.Context, r *pb.ReadEndsRequest) (*pb.
 	if known {
 		wait = endsTimeout
 	}
-	polling, cancel := context.WithTimeout(ctx, max(wait, endsGlance))
+	polling, cancel := s.whileQuorate(ctx, max(wait, endsGlance))
 	defer cancel()
 	for {
 		switch ends, err := s.ledger.Ends(polling, r.GetPool(), after, limit); {
 		case err == nil && len(ends.Records) > 0:
 			return apipb.EndsTo(ends), nil
+		case errors.Is(context.Cause(polling), broker.ErrUnavailable):
+			return nil, broker.ErrUnavailable
 		case err != nil && (known || polling.Err() == nil):
 			return nil, err
 		case polling.Err() != nil:
@@ -82,7 +85,7 @@ func (s schedulerAPI) FollowEnds(ctx context.Context, r *pb.FollowEndsRequest, s
 // relayEnds reads so many chunks side by side, and sends them in order, up to the first that is not full. It returns
 // the place after the last that it sent, and whether that was full.
 func (s *server) relayEnds(ctx context.Context, pool string, after grant.Cursor, chunks int, send func(*pb.ReadEndsResponse) error) (grant.Cursor, bool, error) {
-	ctx, cancel := context.WithTimeout(ctx, endsTimeout)
+	ctx, cancel := s.whileQuorate(ctx, endsTimeout)
 	defer cancel()
 	type chunk struct {
 		message *pb.ReadEndsResponse
@@ -147,7 +150,7 @@ func (s *server) container(ctx context.Context, id string) (container.Record, er
 	if err := apipb.CheckID("id", container.ID(id)); err != nil {
 		return container.Record{}, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
+	ctx, cancel := s.whileQuorate(ctx, ledgerTimeout)
 	defer cancel()
 	switch records, err := s.ledger.Get(ctx, container.ID(id)); {
 	case err != nil:
@@ -168,7 +171,7 @@ func (s schedulerAPI) ListContainers(ctx context.Context, r *pb.ListContainersRe
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
+	ctx, cancel := s.whileQuorate(ctx, ledgerTimeout)
 	defer cancel()
 	response := &pb.ListContainersResponse{}
 	return response, inTurn(ctx, s.allowance(ctx).recordScans, func() error {

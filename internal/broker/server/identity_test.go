@@ -110,7 +110,7 @@ func TestOfTwoClonesTheFirstKeepsTheName(t *testing.T) {
 	greet := func(boot string, incarnation link.Incarnation) string {
 		conn := wire.NewConn(must(dialLink(t.Context(), credentials, c.brokers[0].Address)))
 		t.Cleanup(conn.Close)
-		conn.Send(wire.Message{Hello: &link.Hello{Node: "n", Machine: "cloned", Incarnation: incarnation, Attempt: 1, Boot: boot, EarlierBoot: "image"}})
+		conn.Send(wire.Message{Hello: &link.Hello{Node: "n", Machine: "cloned", Incarnation: incarnation, Attempt: 1, Boot: boot}})
 		return must(conn.Receive()).Welcome.Rejected
 	}
 	equal(t, "the first", greet("first", 1), "")

@@ -105,7 +105,9 @@ func (s *server) readFromNode(ctx context.Context, record container.Record, outp
 }
 
 func (s *server) forwardLogs(ctx context.Context, node string, r *pb.ReadLogsRequest) (*pb.ReadLogsResponse, error) {
-	owners, err := s.ledger.Owners(ctx, []string{node})
+	asking, done := s.whileQuorate(ctx, ledgerTimeout)
+	defer done()
+	owners, err := s.ledger.Owners(asking, []string{node})
 	if err != nil {
 		return nil, err
 	}

@@ -10,10 +10,10 @@ import (
 
 // merger joins the feeds of several brokers into one. While a node moves, two brokers speak of it, in any order.
 type merger struct {
-	stamp   api.Stamp
-	session uint64
-	total   grant.Total // As the local broker, which has no name here, last gave it.
-	nodes   map[string]source
+	// beat is the stamp, the session and the total, as the local broker last gave them. It has no name here. The others
+	// may be in another cluster for a moment, whose numbers don't compare.
+	beat  api.Feed
+	nodes map[string]source
 }
 
 // source is where a node's newest grant came from.
@@ -24,14 +24,10 @@ type source struct {
 
 // add returns what is news in one broker's message.
 func (m *merger) add(broker string, in api.Feed) api.Feed {
-	if in.Stamp.Era > m.stamp.Era || in.Stamp.Era == m.stamp.Era && in.Stamp.At > m.stamp.At {
-		m.stamp = in.Stamp
-	}
-	m.session = max(m.session, in.Session)
 	if broker == "" {
-		m.total = in.Total
+		m.beat = api.Feed{Stamp: in.Stamp, Session: in.Session, Total: in.Total}
 	}
-	out := api.Feed{Stamp: m.stamp, Session: m.session, Total: m.total}
+	out := m.beat
 	for _, g := range in.Grants {
 		if !m.nodes[g.Node].version.After(g.Version) {
 			m.nodes[g.Node] = source{broker, g.Version}

@@ -31,9 +31,13 @@ func TestAMovedNodeIsNotUndoneByItsOldBroker(t *testing.T) {
 	}
 }
 
-func TestTheMergedStampNeverFalls(t *testing.T) {
+func TestTheMergedStampAndSessionAreThoseOfTheLocalBrokersCluster(t *testing.T) {
 	var m merger
-	m.add("a", api.Feed{Stamp: api.Stamp{Era: 2, At: 5}, Session: 3})
+	m.add("", api.Feed{Stamp: api.Stamp{Era: 2, At: 5}, Session: 3})
 	got := m.add("b", api.Feed{Stamp: api.Stamp{Era: 1, At: 9}, Session: 2})
-	equal(t, "stamp and session", fmt.Sprint(got.Stamp, got.Session), "{2 5ns} 3")
+	equal(t, "beside a broker that lags", fmt.Sprint(got.Stamp, got.Session), "{2 5ns} 3")
+	got = m.add("", api.Feed{Stamp: api.Stamp{Era: 1, At: 4}, Session: 1})
+	equal(t, "after a restore", fmt.Sprint(got.Stamp, got.Session), "{1 4ns} 1")
+	got = m.add("b", api.Feed{Stamp: api.Stamp{Era: 2, At: 6}, Session: 3})
+	equal(t, "beside a broker of the old cluster", fmt.Sprint(got.Stamp, got.Session), "{1 4ns} 1")
 }

@@ -199,7 +199,7 @@ func (s operatorAPI) ListMissingNodes(ctx context.Context, r *pb.ListMissingNode
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
+	ctx, cancel := s.whileQuorate(ctx, ledgerTimeout)
 	defer cancel()
 	var response pb.ListMissingNodesResponse
 	return &response, inTurn(ctx, s.allowance(ctx).recordScans, func() error {

@@ -45,7 +45,7 @@ func (h policies) expect(replaces uint64) error {
 }
 
 func (s *server) policies(ctx context.Context) (policies, error) {
-	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
+	ctx, cancel := s.whileQuorate(ctx, ledgerTimeout)
 	defer cancel()
 	overview, err := s.ledger.Overview(ctx)
 	return policies{overview.Policies, overview.Format < ledger.Format}, err
@@ -161,7 +161,10 @@ func (s *server) replace(h policies, replaces uint64, source string) (change led
 	if err := h.expect(replaces); err != nil {
 		return change, err
 	}
-	change.Policy, err = nextPolicy(h.inForce(), source, s.opts.Wall())
+	if change.Policy, err = nextPolicy(h.inForce(), source, s.opts.Wall()); err != nil {
+		return change, err
+	}
+	err = h.keepCommanded(&change.Policy)
 	return change, err
 }
 
@@ -219,7 +222,7 @@ func (s *server) commitPolicy(ctx context.Context, note string, plan policyPlan)
 			return unchanged, err
 		}
 		p.Author, p.Note = callerOf(ctx).Name, note
-		committing, cancel := context.WithTimeout(ctx, ledgerTimeout)
+		committing, cancel := s.whileQuorate(ctx, ledgerTimeout)
 		result, err := s.ledger.Commit(committing, &ledger.Batch{SetPolicy: &change})
 		switch cancel(); {
 		case err != nil:

@@ -32,7 +32,7 @@ func (s operatorAPI) Revoke(ctx context.Context, r *pb.RevokeRequest) (*pb.Revok
 	if slices.Contains(add, pki.Serial(s.opts.Credentials.Certificate())) {
 		return nil, invalid("serials", "holds the certificate that this broker is using; replace it first, or ask another broker")
 	}
-	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
+	ctx, cancel := s.whileQuorate(ctx, ledgerTimeout)
 	defer cancel()
 	result, err := s.ledger.Commit(ctx, &ledger.Batch{Revoke: &ledger.Revoke{Add: add, Remove: remove}})
 	if err != nil {

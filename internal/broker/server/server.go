@@ -157,6 +157,7 @@ func Run(ctx context.Context, opts Options) error {
 	group.Go(func() error { return s.keepLinksThroughOutages(life) })
 	group.Go(func() error { return s.keepBalance(life) })
 	group.Go(func() error { return s.keepHistory(life) })
+	group.Go(func() error { return s.keepMigrating(life) })
 	if opts.Metrics != nil {
 		group.Go(func() error { return metrics.Serve(life, opts.Metrics, s.ready, s.metrics.collectors(s)...) })
 	}

@@ -112,14 +112,14 @@ func changeFrom(m *pb.Change) ledger.Change {
 
 func squareTo(s ledger.Square) *pb.Square {
 	return &pb.Square{
-		Epoch: uint64(s.Epoch), Held: apipb.Each(s.Held, text[string]),
+		Epoch: uint64(s.Epoch), Held: apipb.Each(s.Held, text[string]), Pool: s.Pool,
 		Ends: apipb.Each(s.Ends, func(e link.Ended) *pb.Ended { return &pb.Ended{Id: string(e.ID), End: endTo(e.End)} }),
 	}
 }
 
 func squareFrom(m *pb.Square) ledger.Square {
 	return ledger.Square{
-		Epoch: grant.Epoch(m.GetEpoch()), Held: apipb.Each(m.GetHeld(), text[container.ID]),
+		Epoch: grant.Epoch(m.GetEpoch()), Held: apipb.Each(m.GetHeld(), text[container.ID]), Pool: m.GetPool(),
 		Ends: apipb.Each(m.GetEnds(), func(e *pb.Ended) link.Ended { return link.Ended{ID: container.ID(e.GetId()), End: endFrom(e.GetEnd())} }),
 	}
 }

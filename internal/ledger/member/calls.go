@@ -30,7 +30,7 @@ func (c *Client) Commit(ctx context.Context, batch *ledger.Batch) (*ledger.Resul
 	return resultFrom(response.GetResult()), nil
 }
 
-// Ends returns up to limit of a pool's final records after a cursor, as soon as there is one. After about a second
+// Ends returns up to limit of a pool's final records after a cursor, as soon as there is one. After half a second
 // without any, it returns none. Call it in a loop to follow a pool. It may return [ledger.ErrExpired].
 func (c *Client) Ends(ctx context.Context, pool string, after grant.Cursor, limit int) (api.Ends, error) {
 	request := &pb.ReadEndsRequest{Pool: pool, After: cursorTo(after), Limit: pageLimit(limit)}

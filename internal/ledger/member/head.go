@@ -17,6 +17,7 @@ func headTo(h ledger.Head) *pb.Head {
 		Pools: apipb.Each(h.Pools, poolTo), Brokers: apipb.Each(h.Brokers, brokerTo), Policies: apipb.Each(h.Policies, policyTo),
 		Revoked: revokedTo(h.Revoked),
 		Format:  h.Format, SessionFloor: h.SessionFloor, DoubtUntil: int64(h.DoubtUntil), RolledBackAt: int64(h.RolledBackAt),
+		StraysUntil: int64(h.StraysUntil),
 	}
 }
 
@@ -29,7 +30,7 @@ func headFrom(m *pb.Head) ledger.Head {
 		Pools:        apipb.Each(m.GetPools(), poolFrom), Brokers: apipb.Each(m.GetBrokers(), brokerFrom), Policies: apipb.Each(m.GetPolicies(), policyFrom),
 		Revoked: revokedFrom(m.GetRevoked()),
 		Format:  m.GetFormat(), SessionFloor: m.GetSessionFloor(),
-		DoubtUntil: time.Duration(m.GetDoubtUntil()), RolledBackAt: time.Duration(m.GetRolledBackAt()),
+		DoubtUntil: time.Duration(m.GetDoubtUntil()), RolledBackAt: time.Duration(m.GetRolledBackAt()), StraysUntil: time.Duration(m.GetStraysUntil()),
 	}
 }
 

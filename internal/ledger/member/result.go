@@ -54,11 +54,15 @@ func poolStatusFrom(m *pb.PoolStatus) ledger.PoolStatus {
 }
 
 func squaredTo(s ledger.Squared) *pb.Squared {
-	return &pb.Squared{Verdict: uint32(s.Verdict), Stop: apipb.Each(s.Stop, text[string])}
+	guestTo := func(g ledger.Guest) *pb.Guest { return &pb.Guest{Id: string(g.ID), Pool: g.Pool} }
+	return &pb.Squared{Verdict: uint32(s.Verdict), Stop: apipb.Each(s.Stop, text[string]), Guests: apipb.Each(s.Guests, guestTo)}
 }
 
 func squaredFrom(m *pb.Squared) ledger.Squared {
-	return ledger.Squared{Verdict: ledger.Verdict(m.GetVerdict()), Stop: apipb.Each(m.GetStop(), text[container.ID])}
+	guestFrom := func(g *pb.Guest) ledger.Guest { return ledger.Guest{ID: container.ID(g.GetId()), Pool: g.GetPool()} }
+	return ledger.Squared{
+		Verdict: ledger.Verdict(m.GetVerdict()), Stop: apipb.Each(m.GetStop(), text[container.ID]), Guests: apipb.Each(m.GetGuests(), guestFrom),
+	}
 }
 
 func attachedTo(a ledger.Attached) *pb.Attached {
@@ -106,7 +110,7 @@ func tickedTo(t ledger.Ticked) *pb.Ticked {
 	return &pb.Ticked{
 		Mail: apipb.Each(t.Mail, mailTo), Peers: apipb.Each(t.Peers, peerTo),
 		Policy: optionalTo(t.Policy, policyTo), Revoked: optionalTo(t.Revoked, revokedTo),
-		Closures: apipb.Each(t.Closures, closureTo), SinceRollback: int64(t.SinceRollback),
+		Closures: apipb.Each(t.Closures, closureTo), SinceRollback: int64(t.SinceRollback), Strays: t.Strays,
 	}
 }
 
@@ -114,6 +118,6 @@ func tickedFrom(m *pb.Ticked) ledger.Ticked {
 	return ledger.Ticked{
 		Mail: apipb.Each(m.GetMail(), mailFrom), Peers: apipb.Each(m.GetPeers(), peerFrom),
 		Policy: optionalFrom(m.GetPolicy(), policyFrom), Revoked: optionalFrom(m.GetRevoked(), revokedFrom),
-		Closures: apipb.Each(m.GetClosures(), closureFrom), SinceRollback: time.Duration(m.GetSinceRollback()),
+		Closures: apipb.Each(m.GetClosures(), closureFrom), SinceRollback: time.Duration(m.GetSinceRollback()), Strays: m.GetStrays(),
 	}
 }

@@ -24,6 +24,8 @@ const (
 	MaxPage = 10_000
 	// longPoll is how long a call waits for news before it answers that there is none.
 	longPoll = time.Second
+	// endsPoll is the same for ends. Each answer is a beat of a feed, which must speak every second.
+	endsPoll = longPoll / 2
 )
 
 // service answers brokers. A client in the member's own process calls it directly.
@@ -70,7 +72,7 @@ func (m *Member) propose(ctx context.Context, format uint32, batch *pb.Batch) (*
 }
 
 func (s service) ReadEnds(ctx context.Context, r *pb.ReadEndsRequest) (*pb.ReadEndsResponse, error) {
-	timeout := time.NewTimer(longPoll)
+	timeout := time.NewTimer(endsPoll)
 	defer timeout.Stop()
 	for {
 		changed := s.state.changed.Next()

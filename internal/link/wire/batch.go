@@ -42,7 +42,7 @@ func (b *batch) add(m Message) {
 		m.Report = &b.reports[len(b.reports)-1]
 	case m.Order != nil:
 		o := m.Order
-		b.size += itemSize * (len(o.Starts) + len(o.Stops) + len(o.Settled))
+		b.size += itemSize * (len(o.Starts) + len(o.Stops) + len(o.Settled) + len(o.Due))
 		for _, s := range o.Starts {
 			b.size += apipb.SpecSize(s.Spec)
 		}

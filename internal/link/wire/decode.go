@@ -72,10 +72,10 @@ func helloFrom(m *linkv1.Hello) (*link.Hello, error) {
 	h := &link.Hello{
 		Node: m.GetNode(), Machine: m.GetMachine(), Incarnation: link.Incarnation(m.GetIncarnation()), Attempt: m.GetAttempt(),
 		Labels: m.GetLabels(), Capacity: apipb.ResourcesFrom(m.GetCapacity()), BasicSpecsOnly: !m.GetJobSpecs(),
-		Boot: m.GetBoot(), EarlierBoot: m.GetEarlierBoot(), Cluster: grant.ClusterID(m.GetCluster()), Seen: stampFrom(m.GetSeen()),
+		Boot: m.GetBoot(), Cluster: grant.ClusterID(m.GetCluster()), Seen: stampFrom(m.GetSeen()),
 		LastEpoch: grant.Epoch(m.GetLastEpoch()),
 	}
-	if max(len(h.Boot), len(h.EarlierBoot)) > apipb.MaxID {
+	if len(h.Boot) > apipb.MaxID {
 		return nil, fmt.Errorf("hello.boot: over %d bytes", apipb.MaxID)
 	}
 	return h, errors.Join(apipb.CheckName("hello.node", h.Node), apipb.CheckName("hello.machine", h.Machine),
@@ -140,6 +140,10 @@ func orderFrom(m *linkv1.Order) (*link.Order, error) {
 			return link.Start{ID: id(s.GetId()), Version: versionFrom(s.GetVersion()), Spec: apipb.SpecFrom(s.GetSpec())}
 		}),
 		Stops: apipb.Each(m.GetStops(), id), Settled: apipb.Each(m.GetSettled(), id), Stamp: stampFrom(m.GetStamp()), Adrift: m.GetAdrift(),
+		Brokers: m.GetBrokers(), Pending: m.GetPending(),
+		Due: apipb.Each(m.GetDue(), func(d *linkv1.Due) link.Due {
+			return link.Due{ID: id(d.GetId()), Within: time.Duration(d.GetWithinNanos()), Reason: container.Reason(d.GetReason())}
+		}),
 	}
 	for _, s := range o.Starts { // A node builds paths from ids, so it checks them for itself.
 		if err := errors.Join(apipb.CheckID("order.starts.id", s.ID), checkAmount("order.starts.spec.request", s.Spec.Request)); err != nil {

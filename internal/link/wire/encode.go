@@ -37,7 +37,7 @@ func encode(m Message) *linkv1.Frame {
 		f.Kind = &linkv1.Frame_Hello{Hello: &linkv1.Hello{
 			Node: h.Node, Machine: h.Machine, Incarnation: uint64(h.Incarnation), Attempt: h.Attempt,
 			Labels: h.Labels, Capacity: apipb.ResourcesTo(h.Capacity), JobSpecs: !h.BasicSpecsOnly,
-			Boot: h.Boot, EarlierBoot: h.EarlierBoot, Cluster: uint64(h.Cluster), Seen: stampTo(h.Seen), LastEpoch: uint64(h.LastEpoch),
+			Boot: h.Boot, Cluster: uint64(h.Cluster), Seen: stampTo(h.Seen), LastEpoch: uint64(h.LastEpoch),
 		}}
 	case m.Welcome != nil:
 		w := m.Welcome
@@ -107,6 +107,10 @@ func orderTo(o *link.Order) *linkv1.Order {
 			return &linkv1.Start{Id: string(s.ID), Version: versionTo(s.Version), Spec: apipb.SpecTo(s.Spec)}
 		}),
 		Stops: apipb.Each(o.Stops, text), Settled: apipb.Each(o.Settled, text), Stamp: stampTo(o.Stamp), Adrift: o.Adrift,
+		Brokers: o.Brokers, Pending: o.Pending,
+		Due: apipb.Each(o.Due, func(d link.Due) *linkv1.Due {
+			return &linkv1.Due{Id: string(d.ID), WithinNanos: int64(d.Within), Reason: subletv1.Reason(d.Reason)}
+		}),
 	}
 	if t.Fit {
 		m.FitTo, m.FitWithinNanos = apipb.ResourcesTo(t.FitTo), int64(t.FitWithin)

@@ -15,7 +15,7 @@ import (
 func (c *Core) Order(now mono.Time, o *link.Order) {
 	if now.Sub(c.stepped) > 2*host.Step {
 		if c.peer.phase >= squaring {
-			c.accept(now, &o.Terms) // A shrink binds even if the link turns out to be too old to go on with.
+			c.accept(now, o) // A shrink binds even if the link turns out to be too old to go on with.
 		}
 		c.Step(now) // After a pause, look at the machine and at the link's age before trusting either.
 	}
@@ -23,7 +23,8 @@ func (c *Core) Order(now mono.Time, o *link.Order) {
 		return
 	}
 	c.heard(now)
-	reenforce := c.accept(now, &o.Terms)
+	reenforce := c.accept(now, o)
+	c.peer.pending = o.Pending
 	for _, id := range o.Settled {
 		if _, ok := c.peer.reported[id]; ok {
 			delete(c.peer.reported, id)
@@ -46,13 +47,19 @@ func (c *Core) Order(now mono.Time, o *link.Order) {
 	c.flush(now)
 }
 
-// accept takes in new terms, and reports whether the limits must change before any start.
-func (c *Core) accept(now mono.Time, t *link.Terms) bool {
-	changed := false
+// accept takes in an Order's terms and deadlines, and reports whether the limits must change before any start.
+func (c *Core) accept(now mono.Time, o *link.Order) bool {
+	t, changed := &o.Terms, false
 	if t.Renews > c.leaseStart && t.Renews >= c.peer.since && t.Renews <= now {
 		changed = !c.holding(now)
 		c.leaseStart, c.lease = t.Renews, t.Lease
 		c.arm() // At once: a successor that went by an older lease would start its fade from a higher amount.
+		clear(c.due)
+	}
+	for _, d := range o.Due {
+		if k := c.find(d.ID); k != nil && k.Phase != host.Gone {
+			c.due[d.ID] = doom{now.Add(d.Within), container.End{Reason: d.Reason, Detail: dueDetails[d.Reason]}}
+		}
 	}
 	if !c.peer.owns(t.Version) || c.terms.Version.After(t.Version) {
 		return changed
@@ -78,8 +85,11 @@ func (c *Core) admit(now mono.Time, s *link.Start, stops []container.ID) contain
 		return container.GrantClosed // Evicting ahead of the fade has begun, or would have to.
 	}
 	allocated := c.allocated.Add(s.Spec.Request)
-	if most := c.decision.MostStarts; !allocated.Fits(c.honoured(now)) || most > 0 && c.starts >= most {
+	if !allocated.Fits(c.honoured(now)) {
 		return container.NoRoom
+	}
+	if most := c.decision.MostStarts; most > 0 && c.starts >= most {
+		return container.Overloaded
 	}
 	if err := c.host.Start(s.ID, s.Spec); errors.Is(err, host.ErrNotAllowed) {
 		return container.NotAllowed

@@ -20,13 +20,14 @@ import (
 
 // Options is what an Agent needs.
 type Options struct {
-	Node              string
-	Machine           string
-	Boot, EarlierBoot string // As in link.Hello. Optional.
-	Labels            map[string]string
-	Host              host.Host
-	Policy            planner.Maker // Nil means lending.New.
-	Brokers           []string      // At least one host:port. More are learned from the first link.
+	Node    string
+	Machine string
+	Boot    string // As in link.Hello. Optional.
+	Seen    Seen   // What an earlier agent had seen. Optional.
+	Labels  map[string]string
+	Host    host.Host
+	Policy  planner.Maker // Nil means lending.New.
+	Brokers []string      // At least one host:port. More are learned from the first link.
 	// Dial returns an authenticated connection that speaks wire.ALPN, with its handshake done.
 	Dial       func(ctx context.Context, broker string) (net.Conn, error)
 	SpareAfter time.Duration     // The least wait between a link and its spare connection. Zero means 10 s.
@@ -86,7 +87,7 @@ func Start(ctx context.Context, opts Options) (*Agent, error) {
 	}
 	opts.SpareAfter = cmp.Or(opts.SpareAfter, firstSpareWait)
 	ctx, stop := context.WithCancel(ctx)
-	a := &Agent{opts: opts, stop: stop, done: make(chan struct{}), self: introduction{boot: opts.Boot, earlierBoot: opts.EarlierBoot}}
+	a := &Agent{opts: opts, stop: stop, done: make(chan struct{}), self: introduction{boot: opts.Boot, seen: opts.Seen}}
 	cfg := Config{Node: opts.Node, Machine: opts.Machine, Labels: opts.Labels, Incarnation: link.Incarnation(rand.Uint64() | 1)}
 	opts.Lock.Lock()
 	a.core = New(cfg, opts.Host, opts.Policy, (*outlet)(a))
@@ -104,31 +105,37 @@ func (a *Agent) Step() {
 	a.with(func(now mono.Time) { a.core.Step(now) })
 }
 
-// leaveFor is long enough for the starts that a broker has committed to arrive and be refused. It is under
-// unsqueezedFor, so that the fall of the offer evicts nothing.
+// An agent that is about to exit stays for at least leaveFor, and then for up to link.Silence until [Core.Left].
 const leaveFor = 500 * time.Millisecond
 
 // Run calls Step until ctx ends, then closes the door, saves the node's history and closes the Agent. Containers run
 // on. The context that Start was given should outlive this one.
 func (a *Agent) Run(ctx context.Context, wake <-chan struct{}) {
-	a.stepUntil(ctx, wake)
-	a.with(func(now mono.Time) { a.core.Leave(now) })
-	leaving, cancel := context.WithTimeout(context.WithoutCancel(ctx), leaveFor)
+	a.stepUntil(ctx, wake, func(mono.Time) bool { return false })
+	var left mono.Time
+	a.with(func(now mono.Time) {
+		a.core.Leave(now)
+		left = now.Add(leaveFor)
+	})
+	leaving, cancel := context.WithTimeout(context.WithoutCancel(ctx), leaveFor+link.Silence)
 	defer cancel()
-	a.stepUntil(leaving, wake)
+	a.stepUntil(leaving, wake, func(now mono.Time) bool { return now >= left && a.core.Left() })
 	a.with(func(mono.Time) { a.core.Save() })
 	a.Close()
 }
 
-func (a *Agent) stepUntil(ctx context.Context, wake <-chan struct{}) {
-	for {
+func (a *Agent) stepUntil(ctx context.Context, wake <-chan struct{}, done func(mono.Time) bool) {
+	for finished := false; !finished; {
 		select {
 		case <-tick.Next(host.Step):
 		case <-wake:
 		case <-ctx.Done():
 			return
 		}
-		a.Step()
+		a.with(func(now mono.Time) {
+			a.core.Step(now)
+			finished = done(now)
+		})
 	}
 }
 
@@ -145,6 +152,13 @@ func (a *Agent) Close() {
 func (a *Agent) Status() (s Status) {
 	a.with(func(now mono.Time) { s = a.core.Status(now) })
 	return s
+}
+
+// Seen returns what the next agent should be given. It works after Close too.
+func (a *Agent) Seen() Seen {
+	a.opts.Lock.Lock()
+	defer a.opts.Lock.Unlock()
+	return a.self.seen
 }
 
 // with runs f under the lock, unless the Agent is closed.

@@ -67,6 +67,7 @@ type Core struct {
 	fitBy      mono.Time // When terms.FitTo falls due.
 	fittedAt   mono.Time // When allocations last ran unsqueezed.
 	doomed     map[container.ID]doom
+	due        map[container.ID]doom // As in link.Order.
 
 	peer peer
 }
@@ -77,8 +78,8 @@ func New(cfg Config, h host.Host, policy planner.Maker, out Out) *Core {
 	c := &Core{
 		cfg: cfg, host: h, policy: policy(h.Saved()), out: out,
 		leaseStart: armed.LeaseStart, lease: armed.Lease,
-		doomed: map[container.ID]doom{},
-		peer:   peer{patience: link.Silence, reported: map[container.ID]struct{}{}},
+		doomed: map[container.ID]doom{}, due: map[container.ID]doom{},
+		peer: peer{patience: link.Silence, reported: map[container.ID]struct{}{}},
 	}
 	c.decision.Usage.Reserve.Memory, c.decision.Inherited = armed.Reserve, armed
 	c.count(h.Containers())
@@ -111,13 +112,19 @@ func (c *Core) Step(now mono.Time) {
 	}
 }
 
-// Leave closes the door, and kills nothing. An agent that is about to exit calls it, and then steps for a moment more:
+// Leave closes the door, and kills nothing. An agent that is about to exit calls it, and then steps until Left:
 // a start that is on its way when it exits can only be reported killed, since its successor can't say that it never ran.
 func (c *Core) Leave(now mono.Time) {
 	c.leaving = true
 	c.setOffer(grant.Resources{})
 	c.enforce(now)
 	c.flush(now)
+}
+
+// Left reports whether, since Leave, the ledger has settled every start that the node did not admit, or can't be asked.
+func (c *Core) Left() bool {
+	p := &c.peer
+	return p.phase < squaring || p.owns(c.terms.Version) && c.terms.Falls == c.falls && !p.pending
 }
 
 // Save writes the lending policy's history now, as an agent should before it exits.

@@ -18,6 +18,8 @@ const (
 	longestWait = 3 * time.Second
 	// steadyAfter is how long a link must last to count as a success.
 	steadyAfter = 3 * time.Second
+	// maxFormer bounds the brokers that are remembered after they have left the list.
+	maxFormer = 4
 )
 
 // Dialer chooses which broker to dial next, and when. Each node has its own order of the brokers, so that losing
@@ -39,12 +41,14 @@ func NewDialer(node string, brokers []string, seed uint64) *Dialer {
 	return d
 }
 
-// Learn adds the brokers that a Welcome names to the configured ones, in place of those learned before.
+// Learn adds the live brokers to the configured ones. Those that have left the list go last: they may only be restarting.
 func (d *Dialer) Learn(brokers []string) {
-	d.order = slices.Concat(d.seeds, brokers)
+	order := slices.Concat(d.seeds, brokers)
 	rank := func(broker string) uint64 { return xxhash.Sum64String(d.node + "\x00" + broker) }
-	slices.SortFunc(d.order, func(a, b string) int { return cmp.Compare(rank(a), rank(b)) })
-	d.order = slices.Compact(d.order)
+	slices.SortFunc(order, func(a, b string) int { return cmp.Compare(rank(a), rank(b)) })
+	order = slices.Compact(order)
+	former := slices.DeleteFunc(slices.Clone(d.order), func(broker string) bool { return slices.Contains(order, broker) })
+	d.order = append(order, former[:min(len(former), maxFormer)]...) // Those that left last come first.
 }
 
 // Next returns the broker to dial, and how long to wait first. The wait doubles with each failed round of all brokers.

@@ -21,6 +21,12 @@ const (
 	unsqueezedFor = time.Second
 )
 
+// dueDetails explains the reasons of a [link.Due].
+var dueDetails = map[container.Reason]string{
+	container.LeaseExpired: "its pool's scheduler had been silent for the length of a lease",
+	container.Drained:      "its pool was stopped",
+}
+
 // doom is the fate of a container that has been given notice.
 type doom struct {
 	at  mono.Time
@@ -39,7 +45,7 @@ func (c *Core) evict(now mono.Time, containers []host.Container) {
 			c.checkDue(now, k)
 		}
 	}
-	if c.allocated.CPU <= c.unsqueezed() {
+	if c.allocated.CPU <= c.unsqueezed() || c.leaving {
 		c.fittedAt = now
 	}
 	if c.blind == nil && c.unheld == nil {
@@ -49,6 +55,7 @@ func (c *Core) evict(now mono.Time, containers []host.Container) {
 		lead := c.killLead()
 		c.evictForLease(now, lead)
 		c.evictForOperator(now, lead)
+		c.evictForPools(now, lead)
 		c.evictForIgnorance(now)
 	}
 }
@@ -99,17 +106,64 @@ func (c *Core) evictForLease(now mono.Time, lead time.Duration) {
 // evictForOperator meets a cap's or a drain's deadline as late as notice allows, so that work can finish by itself.
 func (c *Core) evictForOperator(now mono.Time, lead time.Duration) {
 	if c.fitBy != 0 && !c.allocated.Fits(c.terms.FitTo) {
-		if left := c.fitBy.Sub(now) - lead; left <= c.longestNotice() {
-			why := container.End{Reason: container.Drained, Detail: "fleet policy allows " + c.terms.FitTo.String()}
-			c.shed(now, c.terms.FitTo, why, left)
-		}
+		c.fit(now, c.fitBy.Sub(now)-lead)
 	}
 	if c.sample.SwitchedOff {
-		c.shed(now, grant.Resources{}, container.End{Reason: container.Drained, Detail: "lending is switched off on the node"}, localNotice)
+		c.switchOff(now, localNotice-lead)
 	}
 	if c.terms.NoSqueeze && now.Sub(c.fittedAt) >= unsqueezedFor {
 		keep := grant.Resources{CPU: c.unsqueezed(), Memory: c.allocated.Memory}
 		c.shed(now, keep, container.End{Reason: container.ReclaimedCPU, Detail: "the pool does not squeeze, and the services left " + keep.CPU.String() + " cores"}, 0)
+	}
+}
+
+// fit retires each victim only when its own notice just fits the time that is left.
+func (c *Core) fit(now mono.Time, left time.Duration) {
+	if left > c.longestNotice() {
+		return
+	}
+	why := container.End{Reason: container.Drained, Detail: "fleet policy allows " + c.terms.FitTo.String()}
+	containers := c.host.Containers()
+	for i := range containers { // The lead varies, and one that has had its notice must not be replaced by another victim.
+		if k := &containers[i]; k.Phase == host.Warned && cmp.Or(c.doomed[k.ID].why, k.End) == why {
+			c.retire(now, k, why, left)
+		}
+	}
+	for _, i := range c.victims(now, containers, c.terms.FitTo, left) {
+		if k := &containers[i]; left <= k.Notice {
+			c.retire(now, k, why, left)
+		}
+	}
+}
+
+// switchOff counts a container's time from its warning, which outlasts a restart of the agent.
+func (c *Core) switchOff(now mono.Time, within time.Duration) {
+	containers := c.host.Containers()
+	for i := range containers {
+		k, left := &containers[i], within
+		if k.Phase == host.Warned {
+			left -= now.Sub(k.Since)
+		}
+		c.retire(now, k, container.End{Reason: container.Drained, Detail: "lending is switched off on the node"}, left)
+	}
+}
+
+// evictForPools meets the deadlines of single containers. One whose scheduler may yet come back is warned as late as in a fade.
+func (c *Core) evictForPools(now mono.Time, lead time.Duration) {
+	if len(c.due) == 0 {
+		return
+	}
+	containers := c.host.Containers()
+	for i := range containers {
+		k := &containers[i]
+		d, due := c.due[k.ID]
+		notice := k.Notice
+		if d.why.Reason == container.LeaseExpired {
+			notice = min(notice, fadeNotice)
+		}
+		if left := d.at.Sub(now) - lead; due && left <= notice {
+			c.retire(now, k, d.why, left)
+		}
 	}
 }
 
@@ -147,7 +201,7 @@ func (c *Core) evictForStaleLimit(now mono.Time) {
 func (c *Core) longestNotice() time.Duration {
 	var longest time.Duration
 	for _, k := range c.host.Containers() {
-		if k.Phase == host.Live {
+		if k.Phase < host.Dying {
 			longest = max(longest, k.Notice)
 		}
 	}
@@ -156,6 +210,14 @@ func (c *Core) longestNotice() time.Duration {
 
 // shed retires containers until those that will outlast the given time fit keep.
 func (c *Core) shed(now mono.Time, keep grant.Resources, why container.End, within time.Duration) {
+	containers := c.host.Containers()
+	for _, i := range c.victims(now, containers, keep, within) {
+		c.retire(now, &containers[i], why, within)
+	}
+}
+
+// victims returns the places of those that shed would retire.
+func (c *Core) victims(now mono.Time, containers []host.Container, keep grant.Resources, within time.Duration) []int {
 	by := now.Add(max(0, within))
 	staying := func(k *host.Container) grant.Resources {
 		if d, ok := c.doomed[k.ID]; k.Phase >= host.Dying || ok && d.at <= by {
@@ -163,14 +225,11 @@ func (c *Core) shed(now mono.Time, keep grant.Resources, why container.End, with
 		}
 		return k.Request
 	}
-	containers := c.host.Containers()
 	var held grant.Resources
 	for i := range containers {
 		held = held.Add(staying(&containers[i]))
 	}
-	for _, i := range envelope.Victims(containers, held.Beyond(keep), staying) {
-		c.retire(now, &containers[i], why, within)
-	}
+	return envelope.Victims(containers, held.Beyond(keep), staying)
 }
 
 // retire ends a container within the given time, with as much of its notice as fits. An urgent call cuts short
@@ -196,12 +255,16 @@ func (c *Core) retire(now mono.Time, k *host.Container, why container.End, withi
 // deadline returns how near the lease's fade or an operator's deadline is.
 func (c *Core) deadline(now mono.Time) envelope.Deadline {
 	soon := now.Add(c.killLead() + host.Step)
+	due := false
+	for _, d := range c.due {
+		due = due || d.at <= soon
+	}
 	switch {
 	case !c.holding(soon):
 		return envelope.Expiring
-	case c.fitBy != 0 && c.fitBy <= soon && !c.allocated.Fits(c.terms.FitTo):
+	case due || c.fitBy != 0 && c.fitBy <= soon && !c.allocated.Fits(c.terms.FitTo):
 		return envelope.Due
-	case c.fitBy != 0 || !c.holding(now.Add(c.lease.Hold*3/5)):
+	case c.fitBy != 0 || len(c.due) > 0 || !c.holding(now.Add(c.lease.Hold*3/5)):
 		return envelope.Doubtful
 	}
 	return envelope.Renewed

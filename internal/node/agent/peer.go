@@ -34,6 +34,7 @@ type peer struct {
 	patience time.Duration
 
 	news     bool // Something must be reported without waiting for the beat.
+	pending  bool // As in the last Order.
 	answers  []link.Answer
 	ends     []link.Ended
 	reported map[container.ID]struct{} // Ends sent on this link and not yet settled.
@@ -128,6 +129,7 @@ func (c *Core) queueEnds(containers []host.Container) {
 			continue
 		}
 		delete(c.doomed, k.ID)
+		delete(c.due, k.ID)
 		if _, sent := p.reported[k.ID]; !sent && p.phase >= squaring {
 			p.reported[k.ID] = struct{}{}
 			p.ends, p.news = append(p.ends, link.Ended{ID: k.ID, End: k.End}), true
@@ -139,7 +141,9 @@ func (c *Core) queueEnds(containers []host.Container) {
 func (c *Core) flush(now mono.Time) {
 	p := &c.peer
 	quiet := now.Sub(p.beatAt)
-	if p.phase >= squaring && (p.news || quiet+host.Step > link.ReportEvery) {
+	if c.leaving && !c.Left() && quiet >= host.Step {
+		c.Beat(now)
+	} else if p.phase >= squaring && (p.news || quiet+host.Step > link.ReportEvery) {
 		// News that comes late in the period carries the beat, which saves a message.
 		c.send(now, quiet > link.ReportEvery*2/3, false, nil)
 	}

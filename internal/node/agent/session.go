@@ -92,6 +92,10 @@ func (s *session) dropSpare() {
 func (a *Agent) receive(ctx context.Context, s *session, m wire.Message, dialer *Dialer) error {
 	switch {
 	case m.Order != nil:
+		if m.Order.Brokers != nil && s.spare != nil {
+			dialer.Learn(m.Order.Brokers)
+			s.spare.brokers.Store(new(dialer.Others(s.broker)))
+		}
 		a.with(func(now mono.Time) {
 			if a.current == s && a.opts.Tap != nil {
 				a.opts.Tap.Order(now, m.Order)
@@ -102,7 +106,6 @@ func (a *Agent) receive(ctx context.Context, s *session, m wire.Message, dialer 
 			a.core.Order(now, m.Order)
 		})
 	case m.Welcome != nil && m.Welcome.Rejected != "":
-		a.with(func(now mono.Time) { a.self.welcomed(now, m.Welcome) })
 		return fmt.Errorf("the broker refused the link: %s", m.Welcome.Rejected)
 	case m.Welcome != nil:
 		dialer.Learn(m.Welcome.Brokers)
@@ -117,7 +120,7 @@ func (a *Agent) receive(ctx context.Context, s *session, m wire.Message, dialer 
 			if a.current == s && a.opts.Tap != nil {
 				a.opts.Tap.Welcome(now, *m.Welcome)
 			}
-			a.self.welcomed(now, m.Welcome)
+			a.self.welcomed(m.Welcome)
 			a.core.Welcome(now, *m.Welcome)
 		})
 		if a.opts.Joined != nil {
@@ -200,7 +203,7 @@ func (a *Agent) answerLog(s *session, q link.LogQuery) {
 type outlet Agent
 
 func (o *outlet) Hello(h link.Hello) {
-	o.self.fillIn(o.opts.Now(), &h)
+	o.self.fillIn(&h)
 	if o.opts.Tap != nil {
 		o.opts.Tap.Hello(o.opts.Now(), h)
 	}

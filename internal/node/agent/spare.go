@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"sublet.example/sublet/internal/link"
@@ -23,8 +24,9 @@ const (
 // of agents wait for, and with a spare they need none. When one falls silent, the second says so. It only saves
 // time: the agent dials if it has none.
 type spare struct {
-	stop context.CancelFunc
-	kept chan dialled // Gets one value, once it is stopped.
+	stop    context.CancelFunc
+	brokers atomic.Pointer[[]string] // Those to try from now on.
+	kept    chan dialled             // Gets one value, once it is stopped.
 }
 
 // standIn is how a spare is dialled, and for which link.
@@ -38,14 +40,18 @@ type standIn struct {
 func (in standIn) keep(brokers []string, wait time.Duration) *spare {
 	ctx, stop := context.WithCancel(context.Background())
 	s := &spare{stop: stop, kept: make(chan dialled, 1)}
+	s.brokers.Store(&brokers)
 	go func() {
 		var d dialled
-		for turn := 0; len(brokers) > 0 && ctx.Err() == nil; turn, wait = turn+1, min(2*wait, lastSpareWait) {
+		for turn := 0; ctx.Err() == nil; {
 			select {
 			case <-ctx.Done():
 			case <-time.After(wait + rand.N(2*wait)):
-				d = dialled{broker: brokers[turn%len(brokers)], spare: true}
-				d.conn = in.hold(ctx, d.broker)
+				if brokers := *s.brokers.Load(); len(brokers) > 0 {
+					d = dialled{broker: brokers[turn%len(brokers)], spare: true}
+					d.conn = in.hold(ctx, d.broker)
+					turn, wait = turn+1, min(2*wait, lastSpareWait)
+				}
 			}
 		}
 		s.kept <- d

@@ -129,7 +129,7 @@ func Run(ctx context.Context, s *Settings, o Options) (err error) {
 	}
 	defer func() { err = errors.Join(err, h.Close()) }()
 
-	boot, earlierBoot, err := boots(v.scope, s.StateDir)
+	boot, err := bootOf(v.scope)
 	if err != nil {
 		return err
 	}
@@ -141,7 +141,7 @@ func Run(ctx context.Context, s *Settings, o Options) (err error) {
 	a, err := agent.Start(context.WithoutCancel(ctx), agent.Options{
 		Node: credentials.Identity().Name, Machine: machineID(v.scope), Labels: withArch(s.Labels), Host: machine, Lock: &w.mu, Logs: h,
 		Brokers: s.Brokers, Dial: dialer(credentials, o.Dial), Policy: o.Policy, Tap: o.Tap, Log: o.Log,
-		Boot: boot, EarlierBoot: earlierBoot, Joined: joined, StoreSeen: storeSeen,
+		Boot: boot, Seen: loadSeen(s.StateDir), Joined: joined, StoreSeen: storeSeen,
 	})
 	if err != nil {
 		return err
@@ -152,6 +152,7 @@ func Run(ctx context.Context, s *Settings, o Options) (err error) {
 	defer helpers.Wait()
 	v.follow(ctx, &helpers)
 	helpers.Go(func() { authority.KeepFresh(ctx, credentials, o.Log) })
+	helpers.Go(func() { keepSeen(ctx, s.StateDir, a.Seen, o.Log) })
 	helpers.Go(func() { w.publish(ctx, cfg.RunDir) })
 	if images != nil {
 		helpers.Go(func() { w.shedImages(ctx, images) })
@@ -217,5 +218,5 @@ func Remove(s *Settings) error {
 	if err != nil {
 		return SettingError{err}
 	}
-	return linux.Remove(scope, s.RunDir, s.StateDir, kubelet.File, bootFile)
+	return linux.Remove(scope, s.RunDir, s.StateDir, kubelet.File, seenFile, bootFile)
 }

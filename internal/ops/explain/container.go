@@ -54,7 +54,7 @@ var refusals = map[container.Refusal]string{
 	container.StaleSession: "a newer scheduler had taken over the pool",
 	container.Withdrawn:    "it was stopped before it started",
 	container.NotAllowed:   "the node does not allow its image or its user",
-	container.Overloaded:   "a queue was at its bound",
+	container.Overloaded:   "the node was starting as many containers as it may at once",
 	container.PoolFull:     "its pool held the total that the policy allows",
 }
 

@@ -75,6 +75,7 @@ var targetBounds = map[string]string{
 	policy.BoundRegrowth.String():     "the pool's policy lets a grant grow only in steps",
 	policy.BoundEarlyWarning.String(): "many of the pool's nodes shrank together, so none grows for now",
 	policy.BoundNoScheduler.String():  "the pool's scheduler, or the ledger, is out of reach; see 'sublet status'",
+	policy.BoundRestored.String():     "the ledger was just restored, and containers that it has forgotten may still be running",
 	BoundFleet:                        "the broker grants less than the offer; only the brokers know why",
 	BoundLease:                        "no broker has renewed the grant, so it takes no new work",
 }

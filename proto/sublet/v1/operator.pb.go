@@ -852,7 +852,7 @@ type Node struct {
 	// The offer after fleet policy.
 	Grant *Grant `protobuf:"bytes,12,opt,name=grant,proto3" json:"grant,omitempty"`
 	// What holds the grant's target below the offer: "none", "cap", "reserve", "calendar", "override", "cordon",
-	// "drain", "stop", "total", "regrowth", "early_warning" or "no_scheduler".
+	// "drain", "stop", "total", "regrowth", "early_warning", "no_scheduler" or "restored".
 	PolicyBound string `protobuf:"bytes,13,opt,name=policy_bound,json=policyBound,proto3" json:"policy_bound,omitempty"`
 	// What batch may use this instant.
 	Limit *Resources `protobuf:"bytes,14,opt,name=limit,proto3" json:"limit,omitempty"`

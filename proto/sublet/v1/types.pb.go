@@ -243,7 +243,7 @@ const (
 	Refusal_REFUSAL_STALE_VERSION Refusal = 1
 	// It would take the node's allocations above the target.
 	Refusal_REFUSAL_NO_ROOM Refusal = 2
-	// The grant's hold has run out, or the node can't enforce its limits.
+	// The grant is no longer renewed, or the node can't enforce its limits.
 	Refusal_REFUSAL_GRANT_CLOSED Refusal = 3
 	// The node is unknown, in another pool, or lost its link before it heard the order.
 	Refusal_REFUSAL_NO_LINK Refusal = 4
@@ -253,7 +253,7 @@ const (
 	Refusal_REFUSAL_WITHDRAWN Refusal = 6
 	// The node's operator does not allow this image or user.
 	Refusal_REFUSAL_NOT_ALLOWED Refusal = 7
-	// A queue is at its bound.
+	// A queue is at its bound, or the node has started as many as it may in 100 ms. It may have room: ask again soon.
 	Refusal_REFUSAL_OVERLOADED Refusal = 8
 	// It would take the pool's containers above the total that its policy allows.
 	Refusal_REFUSAL_POOL_FULL Refusal = 9

@@ -1234,10 +1234,12 @@ func (x *Ended) GetEnd() *End {
 }
 
 type Square struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Held          []string               `protobuf:"bytes,2,rep,name=held,proto3" json:"held,omitempty"`
-	Ends          []*Ended               `protobuf:"bytes,3,rep,name=ends,proto3" json:"ends,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Held  []string               `protobuf:"bytes,2,rep,name=held,proto3" json:"held,omitempty"`
+	Ends  []*Ended               `protobuf:"bytes,3,rep,name=ends,proto3" json:"ends,omitempty"`
+	// It changes only the result.
+	Pool          string `protobuf:"bytes,4,opt,name=pool,proto3" json:"pool,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1291,6 +1293,13 @@ func (x *Square) GetEnds() []*Ended {
 		return x.Ends
 	}
 	return nil
+}
+
+func (x *Square) GetPool() string {
+	if x != nil {
+		return x.Pool
+	}
+	return ""
 }
 
 type Attach struct {
@@ -2044,6 +2053,7 @@ type Squared struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Verdict       uint32                 `protobuf:"varint,1,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	Stop          []string               `protobuf:"bytes,2,rep,name=stop,proto3" json:"stop,omitempty"`
+	Guests        []*Guest               `protobuf:"bytes,3,rep,name=guests,proto3" json:"guests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2092,6 +2102,65 @@ func (x *Squared) GetStop() []string {
 	return nil
 }
 
+func (x *Squared) GetGuests() []*Guest {
+	if x != nil {
+		return x.Guests
+	}
+	return nil
+}
+
+type Guest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Pool          string                 `protobuf:"bytes,2,opt,name=pool,proto3" json:"pool,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Guest) Reset() {
+	*x = Guest{}
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Guest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Guest) ProtoMessage() {}
+
+func (x *Guest) ProtoReflect() protoreflect.Message {
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Guest.ProtoReflect.Descriptor instead.
+func (*Guest) Descriptor() ([]byte, []int) {
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *Guest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Guest) GetPool() string {
+	if x != nil {
+		return x.Pool
+	}
+	return ""
+}
+
 type Attached struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Verdict       uint32                 `protobuf:"varint,1,opt,name=verdict,proto3" json:"verdict,omitempty"`
@@ -2102,7 +2171,7 @@ type Attached struct {
 
 func (x *Attached) Reset() {
 	*x = Attached{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[26]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2114,7 +2183,7 @@ func (x *Attached) String() string {
 func (*Attached) ProtoMessage() {}
 
 func (x *Attached) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[26]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2127,7 +2196,7 @@ func (x *Attached) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attached.ProtoReflect.Descriptor instead.
 func (*Attached) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{26}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Attached) GetVerdict() uint32 {
@@ -2154,7 +2223,7 @@ type Opened struct {
 
 func (x *Opened) Reset() {
 	*x = Opened{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[27]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2166,7 +2235,7 @@ func (x *Opened) String() string {
 func (*Opened) ProtoMessage() {}
 
 func (x *Opened) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[27]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2179,7 +2248,7 @@ func (x *Opened) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opened.ProtoReflect.Descriptor instead.
 func (*Opened) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{27}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Opened) GetVerdict() uint32 {
@@ -2210,7 +2279,7 @@ type Found struct {
 
 func (x *Found) Reset() {
 	*x = Found{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[28]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2222,7 +2291,7 @@ func (x *Found) String() string {
 func (*Found) ProtoMessage() {}
 
 func (x *Found) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[28]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2235,7 +2304,7 @@ func (x *Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Found.ProtoReflect.Descriptor instead.
 func (*Found) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{28}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Found) GetVerdict() uint32 {
@@ -2291,7 +2360,7 @@ type Mail struct {
 
 func (x *Mail) Reset() {
 	*x = Mail{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[29]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2303,7 +2372,7 @@ func (x *Mail) String() string {
 func (*Mail) ProtoMessage() {}
 
 func (x *Mail) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[29]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2316,7 +2385,7 @@ func (x *Mail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mail.ProtoReflect.Descriptor instead.
 func (*Mail) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{29}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Mail) GetSeq() uint64 {
@@ -2353,7 +2422,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[30]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2365,7 +2434,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[30]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2378,7 +2447,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{30}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Peer) GetAddress() *Address {
@@ -2424,13 +2493,14 @@ type Ticked struct {
 	Revoked       *Revoked               `protobuf:"bytes,4,opt,name=revoked,proto3" json:"revoked,omitempty"`
 	Closures      []*Closure             `protobuf:"bytes,5,rep,name=closures,proto3" json:"closures,omitempty"`
 	SinceRollback int64                  `protobuf:"varint,6,opt,name=since_rollback,json=sinceRollback,proto3" json:"since_rollback,omitempty"`
+	Strays        bool                   `protobuf:"varint,7,opt,name=strays,proto3" json:"strays,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Ticked) Reset() {
 	*x = Ticked{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[31]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2442,7 +2512,7 @@ func (x *Ticked) String() string {
 func (*Ticked) ProtoMessage() {}
 
 func (x *Ticked) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[31]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2455,7 +2525,7 @@ func (x *Ticked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticked.ProtoReflect.Descriptor instead.
 func (*Ticked) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{31}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Ticked) GetMail() []*Mail {
@@ -2498,6 +2568,13 @@ func (x *Ticked) GetSinceRollback() int64 {
 		return x.SinceRollback
 	}
 	return 0
+}
+
+func (x *Ticked) GetStrays() bool {
+	if x != nil {
+		return x.Strays
+	}
+	return false
 }
 
 var File_sublet_ledger_v1_entry_proto protoreflect.FileDescriptor
@@ -2602,11 +2679,12 @@ const file_sublet_ledger_v1_entry_proto_rawDesc = "" +
 	"\arefusal\x18\x05 \x01(\rR\arefusal\"@\n" +
 	"\x05Ended\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12'\n" +
-	"\x03end\x18\x02 \x01(\v2\x15.sublet.ledger.v1.EndR\x03end\"_\n" +
+	"\x03end\x18\x02 \x01(\v2\x15.sublet.ledger.v1.EndR\x03end\"s\n" +
 	"\x06Square\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04held\x18\x02 \x03(\tR\x04held\x12+\n" +
-	"\x04ends\x18\x03 \x03(\v2\x17.sublet.ledger.v1.EndedR\x04ends\"\xf8\x01\n" +
+	"\x04ends\x18\x03 \x03(\v2\x17.sublet.ledger.v1.EndedR\x04ends\x12\x12\n" +
+	"\x04pool\x18\x04 \x01(\tR\x04pool\"\xf8\x01\n" +
 	"\x06Attach\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\x12 \n" +
@@ -2679,10 +2757,14 @@ const file_sublet_ledger_v1_entry_proto_rawDesc = "" +
 	"\x05ended\x18\b \x03(\x04R\x05ended\x12\x1e\n" +
 	"\n" +
 	"backlogged\x18\t \x01(\bR\n" +
-	"backlogged\"7\n" +
+	"backlogged\"h\n" +
 	"\aSquared\x12\x18\n" +
 	"\averdict\x18\x01 \x01(\rR\averdict\x12\x12\n" +
-	"\x04stop\x18\x02 \x03(\tR\x04stop\":\n" +
+	"\x04stop\x18\x02 \x03(\tR\x04stop\x12/\n" +
+	"\x06guests\x18\x03 \x03(\v2\x17.sublet.ledger.v1.GuestR\x06guests\"+\n" +
+	"\x05Guest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
+	"\x04pool\x18\x02 \x01(\tR\x04pool\":\n" +
 	"\bAttached\x12\x18\n" +
 	"\averdict\x18\x01 \x01(\rR\averdict\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"<\n" +
@@ -2705,14 +2787,15 @@ const file_sublet_ledger_v1_entry_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05links\x18\x03 \x01(\x03R\x05links\x12\x14\n" +
 	"\x05heard\x18\x04 \x01(\x03R\x05heard\x12\x16\n" +
-	"\x06absent\x18\x05 \x01(\bR\x06absent\"\xa7\x02\n" +
+	"\x06absent\x18\x05 \x01(\bR\x06absent\"\xbf\x02\n" +
 	"\x06Ticked\x12*\n" +
 	"\x04mail\x18\x01 \x03(\v2\x16.sublet.ledger.v1.MailR\x04mail\x12,\n" +
 	"\x05peers\x18\x02 \x03(\v2\x16.sublet.ledger.v1.PeerR\x05peers\x120\n" +
 	"\x06policy\x18\x03 \x01(\v2\x18.sublet.ledger.v1.PolicyR\x06policy\x123\n" +
 	"\arevoked\x18\x04 \x01(\v2\x19.sublet.ledger.v1.RevokedR\arevoked\x125\n" +
 	"\bclosures\x18\x05 \x03(\v2\x19.sublet.ledger.v1.ClosureR\bclosures\x12%\n" +
-	"\x0esince_rollback\x18\x06 \x01(\x03R\rsinceRollbackB7Z5sublet.example/sublet/proto/sublet/ledger/v1;ledgerv1b\x06proto3"
+	"\x0esince_rollback\x18\x06 \x01(\x03R\rsinceRollback\x12\x16\n" +
+	"\x06strays\x18\a \x01(\bR\x06straysB7Z5sublet.example/sublet/proto/sublet/ledger/v1;ledgerv1b\x06proto3"
 
 var (
 	file_sublet_ledger_v1_entry_proto_rawDescOnce sync.Once
@@ -2726,7 +2809,7 @@ func file_sublet_ledger_v1_entry_proto_rawDescGZIP() []byte {
 	return file_sublet_ledger_v1_entry_proto_rawDescData
 }
 
-var file_sublet_ledger_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_sublet_ledger_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_sublet_ledger_v1_entry_proto_goTypes = []any{
 	(*Entry)(nil),      // 0: sublet.ledger.v1.Entry
 	(*Clock)(nil),      // 1: sublet.ledger.v1.Clock
@@ -2754,12 +2837,13 @@ var file_sublet_ledger_v1_entry_proto_goTypes = []any{
 	(*Result)(nil),     // 23: sublet.ledger.v1.Result
 	(*PoolStatus)(nil), // 24: sublet.ledger.v1.PoolStatus
 	(*Squared)(nil),    // 25: sublet.ledger.v1.Squared
-	(*Attached)(nil),   // 26: sublet.ledger.v1.Attached
-	(*Opened)(nil),     // 27: sublet.ledger.v1.Opened
-	(*Found)(nil),      // 28: sublet.ledger.v1.Found
-	(*Mail)(nil),       // 29: sublet.ledger.v1.Mail
-	(*Peer)(nil),       // 30: sublet.ledger.v1.Peer
-	(*Ticked)(nil),     // 31: sublet.ledger.v1.Ticked
+	(*Guest)(nil),      // 26: sublet.ledger.v1.Guest
+	(*Attached)(nil),   // 27: sublet.ledger.v1.Attached
+	(*Opened)(nil),     // 28: sublet.ledger.v1.Opened
+	(*Found)(nil),      // 29: sublet.ledger.v1.Found
+	(*Mail)(nil),       // 30: sublet.ledger.v1.Mail
+	(*Peer)(nil),       // 31: sublet.ledger.v1.Peer
+	(*Ticked)(nil),     // 32: sublet.ledger.v1.Ticked
 }
 var file_sublet_ledger_v1_entry_proto_depIdxs = []int32{
 	1,  // 0: sublet.ledger.v1.Entry.clock:type_name -> sublet.ledger.v1.Clock
@@ -2794,22 +2878,23 @@ var file_sublet_ledger_v1_entry_proto_depIdxs = []int32{
 	12, // 29: sublet.ledger.v1.Result.stamp:type_name -> sublet.ledger.v1.Stamp
 	24, // 30: sublet.ledger.v1.Result.pools:type_name -> sublet.ledger.v1.PoolStatus
 	25, // 31: sublet.ledger.v1.Result.squares:type_name -> sublet.ledger.v1.Squared
-	26, // 32: sublet.ledger.v1.Result.attaches:type_name -> sublet.ledger.v1.Attached
-	27, // 33: sublet.ledger.v1.Result.opens:type_name -> sublet.ledger.v1.Opened
-	28, // 34: sublet.ledger.v1.Result.stops:type_name -> sublet.ledger.v1.Found
-	28, // 35: sublet.ledger.v1.Result.allocates:type_name -> sublet.ledger.v1.Found
-	31, // 36: sublet.ledger.v1.Result.tick:type_name -> sublet.ledger.v1.Ticked
-	3,  // 37: sublet.ledger.v1.Peer.address:type_name -> sublet.ledger.v1.Address
-	29, // 38: sublet.ledger.v1.Ticked.mail:type_name -> sublet.ledger.v1.Mail
-	30, // 39: sublet.ledger.v1.Ticked.peers:type_name -> sublet.ledger.v1.Peer
-	4,  // 40: sublet.ledger.v1.Ticked.policy:type_name -> sublet.ledger.v1.Policy
-	9,  // 41: sublet.ledger.v1.Ticked.revoked:type_name -> sublet.ledger.v1.Revoked
-	5,  // 42: sublet.ledger.v1.Ticked.closures:type_name -> sublet.ledger.v1.Closure
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	27, // 32: sublet.ledger.v1.Result.attaches:type_name -> sublet.ledger.v1.Attached
+	28, // 33: sublet.ledger.v1.Result.opens:type_name -> sublet.ledger.v1.Opened
+	29, // 34: sublet.ledger.v1.Result.stops:type_name -> sublet.ledger.v1.Found
+	29, // 35: sublet.ledger.v1.Result.allocates:type_name -> sublet.ledger.v1.Found
+	32, // 36: sublet.ledger.v1.Result.tick:type_name -> sublet.ledger.v1.Ticked
+	26, // 37: sublet.ledger.v1.Squared.guests:type_name -> sublet.ledger.v1.Guest
+	3,  // 38: sublet.ledger.v1.Peer.address:type_name -> sublet.ledger.v1.Address
+	30, // 39: sublet.ledger.v1.Ticked.mail:type_name -> sublet.ledger.v1.Mail
+	31, // 40: sublet.ledger.v1.Ticked.peers:type_name -> sublet.ledger.v1.Peer
+	4,  // 41: sublet.ledger.v1.Ticked.policy:type_name -> sublet.ledger.v1.Policy
+	9,  // 42: sublet.ledger.v1.Ticked.revoked:type_name -> sublet.ledger.v1.Revoked
+	5,  // 43: sublet.ledger.v1.Ticked.closures:type_name -> sublet.ledger.v1.Closure
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_sublet_ledger_v1_entry_proto_init() }
@@ -2823,7 +2908,7 @@ func file_sublet_ledger_v1_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sublet_ledger_v1_entry_proto_rawDesc), len(file_sublet_ledger_v1_entry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -136,6 +136,7 @@ type Head struct {
 	SessionFloor  uint64                 `protobuf:"varint,15,opt,name=session_floor,json=sessionFloor,proto3" json:"session_floor,omitempty"`
 	DoubtUntil    int64                  `protobuf:"varint,16,opt,name=doubt_until,json=doubtUntil,proto3" json:"doubt_until,omitempty"`
 	RolledBackAt  int64                  `protobuf:"varint,17,opt,name=rolled_back_at,json=rolledBackAt,proto3" json:"rolled_back_at,omitempty"`
+	StraysUntil   int64                  `protobuf:"varint,18,opt,name=strays_until,json=straysUntil,proto3" json:"strays_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -285,6 +286,13 @@ func (x *Head) GetDoubtUntil() int64 {
 func (x *Head) GetRolledBackAt() int64 {
 	if x != nil {
 		return x.RolledBackAt
+	}
+	return 0
+}
+
+func (x *Head) GetStraysUntil() int64 {
+	if x != nil {
+		return x.StraysUntil
 	}
 	return 0
 }
@@ -768,7 +776,7 @@ const file_sublet_ledger_v1_snapshot_proto_rawDesc = "" +
 	"\x05nodes\x18\x04 \x03(\v2\x16.sublet.ledger.v1.NodeR\x05nodes\x122\n" +
 	"\arecords\x18\x05 \x03(\v2\x18.sublet.ledger.v1.RecordR\arecords\x12\x12\n" +
 	"\x04last\x18\x06 \x01(\bR\x04last\x125\n" +
-	"\bclosures\x18\a \x03(\v2\x19.sublet.ledger.v1.ClosureR\bclosures\"\xf1\x04\n" +
+	"\bclosures\x18\a \x03(\v2\x19.sublet.ledger.v1.ClosureR\bclosures\"\x94\x05\n" +
 	"\x04Head\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1a\n" +
 	"\brestored\x18\x02 \x01(\bR\brestored\x12#\n" +
@@ -788,7 +796,8 @@ const file_sublet_ledger_v1_snapshot_proto_rawDesc = "" +
 	"\rsession_floor\x18\x0f \x01(\x04R\fsessionFloor\x12\x1f\n" +
 	"\vdoubt_until\x18\x10 \x01(\x03R\n" +
 	"doubtUntil\x12$\n" +
-	"\x0erolled_back_at\x18\x11 \x01(\x03R\frolledBackAt\"\xed\x01\n" +
+	"\x0erolled_back_at\x18\x11 \x01(\x03R\frolledBackAt\x12!\n" +
+	"\fstrays_until\x18\x12 \x01(\x03R\vstraysUntil\"\xed\x01\n" +
 	"\x04Pool\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x1b\n" +

@@ -245,10 +245,11 @@ type Hello struct {
 	Labels      map[string]string      `protobuf:"bytes,5,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	Capacity    *v1.Resources          `protobuf:"bytes,6,opt,name=capacity,proto3" json:"capacity,omitempty"`
 	Boot        string                 `protobuf:"bytes,7,opt,name=boot,proto3" json:"boot,omitempty"`
-	EarlierBoot string                 `protobuf:"bytes,8,opt,name=earlier_boot,json=earlierBoot,proto3" json:"earlier_boot,omitempty"`
-	Cluster     uint64                 `protobuf:"fixed64,9,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Seen        *Stamp                 `protobuf:"bytes,10,opt,name=seen,proto3" json:"seen,omitempty"`
-	LastEpoch   uint64                 `protobuf:"varint,11,opt,name=last_epoch,json=lastEpoch,proto3" json:"last_epoch,omitempty"`
+	// Not read: a copy of a running machine's disk could say the same as a reboot.
+	EarlierBoot string `protobuf:"bytes,8,opt,name=earlier_boot,json=earlierBoot,proto3" json:"earlier_boot,omitempty"`
+	Cluster     uint64 `protobuf:"fixed64,9,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Seen        *Stamp `protobuf:"bytes,10,opt,name=seen,proto3" json:"seen,omitempty"`
+	LastEpoch   uint64 `protobuf:"varint,11,opt,name=last_epoch,json=lastEpoch,proto3" json:"last_epoch,omitempty"`
 	// The agent heeds a spec's fields from stdin to checkpoint_key.
 	JobSpecs      bool `protobuf:"varint,15,opt,name=job_specs,json=jobSpecs,proto3" json:"job_specs,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1073,6 +1074,9 @@ type Order struct {
 	Settled        []string      `protobuf:"bytes,12,rep,name=settled,proto3" json:"settled,omitempty"`
 	Stamp          *Stamp        `protobuf:"bytes,13,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	Adrift         bool          `protobuf:"varint,14,opt,name=adrift,proto3" json:"adrift,omitempty"`
+	Brokers        []string      `protobuf:"bytes,20,rep,name=brokers,proto3" json:"brokers,omitempty"`
+	Due            []*Due        `protobuf:"bytes,21,rep,name=due,proto3" json:"due,omitempty"`
+	Pending        bool          `protobuf:"varint,22,opt,name=pending,proto3" json:"pending,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1205,6 +1209,87 @@ func (x *Order) GetAdrift() bool {
 	return false
 }
 
+func (x *Order) GetBrokers() []string {
+	if x != nil {
+		return x.Brokers
+	}
+	return nil
+}
+
+func (x *Order) GetDue() []*Due {
+	if x != nil {
+		return x.Due
+	}
+	return nil
+}
+
+func (x *Order) GetPending() bool {
+	if x != nil {
+		return x.Pending
+	}
+	return false
+}
+
+type Due struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	WithinNanos   int64                  `protobuf:"varint,2,opt,name=within_nanos,json=withinNanos,proto3" json:"within_nanos,omitempty"`
+	Reason        v1.Reason              `protobuf:"varint,3,opt,name=reason,proto3,enum=sublet.v1.Reason" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Due) Reset() {
+	*x = Due{}
+	mi := &file_sublet_link_v1_link_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Due) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Due) ProtoMessage() {}
+
+func (x *Due) ProtoReflect() protoreflect.Message {
+	mi := &file_sublet_link_v1_link_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Due.ProtoReflect.Descriptor instead.
+func (*Due) Descriptor() ([]byte, []int) {
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Due) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Due) GetWithinNanos() int64 {
+	if x != nil {
+		return x.WithinNanos
+	}
+	return 0
+}
+
+func (x *Due) GetReason() v1.Reason {
+	if x != nil {
+		return x.Reason
+	}
+	return v1.Reason(0)
+}
+
 type Start struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1216,7 +1301,7 @@ type Start struct {
 
 func (x *Start) Reset() {
 	*x = Start{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[14]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1228,7 +1313,7 @@ func (x *Start) String() string {
 func (*Start) ProtoMessage() {}
 
 func (x *Start) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[14]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1241,7 +1326,7 @@ func (x *Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Start.ProtoReflect.Descriptor instead.
 func (*Start) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{14}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Start) GetId() string {
@@ -1278,7 +1363,7 @@ type LogQuery struct {
 
 func (x *LogQuery) Reset() {
 	*x = LogQuery{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[15]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1290,7 +1375,7 @@ func (x *LogQuery) String() string {
 func (*LogQuery) ProtoMessage() {}
 
 func (x *LogQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[15]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1303,7 +1388,7 @@ func (x *LogQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogQuery.ProtoReflect.Descriptor instead.
 func (*LogQuery) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{15}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LogQuery) GetTag() uint64 {
@@ -1354,7 +1439,7 @@ type LogChunk struct {
 
 func (x *LogChunk) Reset() {
 	*x = LogChunk{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[16]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1366,7 +1451,7 @@ func (x *LogChunk) String() string {
 func (*LogChunk) ProtoMessage() {}
 
 func (x *LogChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[16]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1379,7 +1464,7 @@ func (x *LogChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogChunk.ProtoReflect.Descriptor instead.
 func (*LogChunk) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{16}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LogChunk) GetTag() uint64 {
@@ -1501,7 +1586,7 @@ const file_sublet_link_v1_link_proto_rawDesc = "" +
 	"\aVersion\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
-	"\acounter\x18\x03 \x01(\x04R\acounter\"\xf2\x03\n" +
+	"\acounter\x18\x03 \x01(\x04R\acounter\"\xcd\x04\n" +
 	"\x05Order\x121\n" +
 	"\aversion\x18\x01 \x01(\v2\x17.sublet.link.v1.VersionR\aversion\x12\x14\n" +
 	"\x05falls\x18\x02 \x01(\x04R\x05falls\x12,\n" +
@@ -1519,7 +1604,14 @@ const file_sublet_link_v1_link_proto_rawDesc = "" +
 	"\x05stops\x18\v \x03(\tR\x05stops\x12\x18\n" +
 	"\asettled\x18\f \x03(\tR\asettled\x12+\n" +
 	"\x05stamp\x18\r \x01(\v2\x15.sublet.link.v1.StampR\x05stamp\x12\x16\n" +
-	"\x06adrift\x18\x0e \x01(\bR\x06adrift\"o\n" +
+	"\x06adrift\x18\x0e \x01(\bR\x06adrift\x12\x18\n" +
+	"\abrokers\x18\x14 \x03(\tR\abrokers\x12%\n" +
+	"\x03due\x18\x15 \x03(\v2\x13.sublet.link.v1.DueR\x03due\x12\x18\n" +
+	"\apending\x18\x16 \x01(\bR\apending\"c\n" +
+	"\x03Due\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12!\n" +
+	"\fwithin_nanos\x18\x02 \x01(\x03R\vwithinNanos\x12)\n" +
+	"\x06reason\x18\x03 \x01(\x0e2\x11.sublet.v1.ReasonR\x06reason\"o\n" +
 	"\x05Start\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x121\n" +
 	"\aversion\x18\x02 \x01(\v2\x17.sublet.link.v1.VersionR\aversion\x12#\n" +
@@ -1549,7 +1641,7 @@ func file_sublet_link_v1_link_proto_rawDescGZIP() []byte {
 	return file_sublet_link_v1_link_proto_rawDescData
 }
 
-var file_sublet_link_v1_link_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_sublet_link_v1_link_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_sublet_link_v1_link_proto_goTypes = []any{
 	(*Frame)(nil),        // 0: sublet.link.v1.Frame
 	(*Hello)(nil),        // 1: sublet.link.v1.Hello
@@ -1565,14 +1657,16 @@ var file_sublet_link_v1_link_proto_goTypes = []any{
 	(*Ended)(nil),        // 11: sublet.link.v1.Ended
 	(*Version)(nil),      // 12: sublet.link.v1.Version
 	(*Order)(nil),        // 13: sublet.link.v1.Order
-	(*Start)(nil),        // 14: sublet.link.v1.Start
-	(*LogQuery)(nil),     // 15: sublet.link.v1.LogQuery
-	(*LogChunk)(nil),     // 16: sublet.link.v1.LogChunk
-	nil,                  // 17: sublet.link.v1.Hello.LabelsEntry
-	(*v1.Resources)(nil), // 18: sublet.v1.Resources
-	(v1.Refusal)(0),      // 19: sublet.v1.Refusal
-	(*v1.End)(nil),       // 20: sublet.v1.End
-	(*v1.Spec)(nil),      // 21: sublet.v1.Spec
+	(*Due)(nil),          // 14: sublet.link.v1.Due
+	(*Start)(nil),        // 15: sublet.link.v1.Start
+	(*LogQuery)(nil),     // 16: sublet.link.v1.LogQuery
+	(*LogChunk)(nil),     // 17: sublet.link.v1.LogChunk
+	nil,                  // 18: sublet.link.v1.Hello.LabelsEntry
+	(*v1.Resources)(nil), // 19: sublet.v1.Resources
+	(v1.Refusal)(0),      // 20: sublet.v1.Refusal
+	(*v1.End)(nil),       // 21: sublet.v1.End
+	(v1.Reason)(0),       // 22: sublet.v1.Reason
+	(*v1.Spec)(nil),      // 23: sublet.v1.Spec
 }
 var file_sublet_link_v1_link_proto_depIdxs = []int32{
 	1,  // 0: sublet.link.v1.Frame.hello:type_name -> sublet.link.v1.Hello
@@ -1580,33 +1674,35 @@ var file_sublet_link_v1_link_proto_depIdxs = []int32{
 	8,  // 2: sublet.link.v1.Frame.report:type_name -> sublet.link.v1.Report
 	13, // 3: sublet.link.v1.Frame.order:type_name -> sublet.link.v1.Order
 	7,  // 4: sublet.link.v1.Frame.move:type_name -> sublet.link.v1.Move
-	15, // 5: sublet.link.v1.Frame.log_query:type_name -> sublet.link.v1.LogQuery
-	16, // 6: sublet.link.v1.Frame.log_chunk:type_name -> sublet.link.v1.LogChunk
+	16, // 5: sublet.link.v1.Frame.log_query:type_name -> sublet.link.v1.LogQuery
+	17, // 6: sublet.link.v1.Frame.log_chunk:type_name -> sublet.link.v1.LogChunk
 	3,  // 7: sublet.link.v1.Frame.spare:type_name -> sublet.link.v1.Spare
 	4,  // 8: sublet.link.v1.Frame.warning:type_name -> sublet.link.v1.Warning
 	6,  // 9: sublet.link.v1.Frame.store_seen:type_name -> sublet.link.v1.StoreSeen
-	17, // 10: sublet.link.v1.Hello.labels:type_name -> sublet.link.v1.Hello.LabelsEntry
-	18, // 11: sublet.link.v1.Hello.capacity:type_name -> sublet.v1.Resources
+	18, // 10: sublet.link.v1.Hello.labels:type_name -> sublet.link.v1.Hello.LabelsEntry
+	19, // 11: sublet.link.v1.Hello.capacity:type_name -> sublet.v1.Resources
 	2,  // 12: sublet.link.v1.Hello.seen:type_name -> sublet.link.v1.Stamp
 	2,  // 13: sublet.link.v1.Welcome.stamp:type_name -> sublet.link.v1.Stamp
 	9,  // 14: sublet.link.v1.Report.held:type_name -> sublet.link.v1.Held
 	10, // 15: sublet.link.v1.Report.answers:type_name -> sublet.link.v1.Answer
 	11, // 16: sublet.link.v1.Report.ends:type_name -> sublet.link.v1.Ended
-	18, // 17: sublet.link.v1.Held.request:type_name -> sublet.v1.Resources
-	19, // 18: sublet.link.v1.Answer.refusal:type_name -> sublet.v1.Refusal
-	20, // 19: sublet.link.v1.Ended.end:type_name -> sublet.v1.End
+	19, // 17: sublet.link.v1.Held.request:type_name -> sublet.v1.Resources
+	20, // 18: sublet.link.v1.Answer.refusal:type_name -> sublet.v1.Refusal
+	21, // 19: sublet.link.v1.Ended.end:type_name -> sublet.v1.End
 	12, // 20: sublet.link.v1.Order.version:type_name -> sublet.link.v1.Version
-	18, // 21: sublet.link.v1.Order.target:type_name -> sublet.v1.Resources
-	18, // 22: sublet.link.v1.Order.fit_to:type_name -> sublet.v1.Resources
-	14, // 23: sublet.link.v1.Order.starts:type_name -> sublet.link.v1.Start
+	19, // 21: sublet.link.v1.Order.target:type_name -> sublet.v1.Resources
+	19, // 22: sublet.link.v1.Order.fit_to:type_name -> sublet.v1.Resources
+	15, // 23: sublet.link.v1.Order.starts:type_name -> sublet.link.v1.Start
 	2,  // 24: sublet.link.v1.Order.stamp:type_name -> sublet.link.v1.Stamp
-	12, // 25: sublet.link.v1.Start.version:type_name -> sublet.link.v1.Version
-	21, // 26: sublet.link.v1.Start.spec:type_name -> sublet.v1.Spec
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	14, // 25: sublet.link.v1.Order.due:type_name -> sublet.link.v1.Due
+	22, // 26: sublet.link.v1.Due.reason:type_name -> sublet.v1.Reason
+	12, // 27: sublet.link.v1.Start.version:type_name -> sublet.link.v1.Version
+	23, // 28: sublet.link.v1.Start.spec:type_name -> sublet.v1.Spec
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_sublet_link_v1_link_proto_init() }
@@ -1632,7 +1728,7 @@ func file_sublet_link_v1_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sublet_link_v1_link_proto_rawDesc), len(file_sublet_link_v1_link_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,80 @@
+package broker
+
+import (
+	"time"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/ledger"
+	"sublet.example/sublet/internal/link"
+	"sublet.example/sublet/mono"
+)
+
+// A container stays in the pool that started it when its node changes pool. A node has only one lease, so while it has
+// such guests, that is renewed for any of its containers' pools. Each container of a pool that is silent or stopped
+// then gets a deadline of its own.
+
+// strayWithin is the most that a stray gets of its notice. Its task may be started again, and nobody waits for its end.
+const strayWithin = ledger.KillTime
+
+func (c *Core) noteGuests(l *Link, guests []ledger.Guest) {
+	if len(guests) > 0 {
+		l.guests = map[container.ID]*pool{}
+	}
+	for _, g := range guests {
+		switch {
+		case l.tenant(g.ID) == nil: // It has ended since.
+		case g.Pool == "":
+			l.guests[g.ID] = nil
+		default:
+			l.guests[g.ID] = c.pool(g.Pool)
+		}
+	}
+}
+
+// renewable reports whether the link's pool, or that of one of its guests, allows a renewal.
+func (l *Link) renewable(now mono.Time) bool {
+	if now < l.pool.renewUntil {
+		return true
+	}
+	for _, p := range l.guests {
+		if p != nil && now < p.renewUntil {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *Core) deadlines(now mono.Time, l *Link) (due []link.Due) {
+	if len(l.guests) == 0 {
+		return nil
+	}
+	for i := range l.tenants {
+		id := l.tenants[i].id
+		p, guest := l.guests[id]
+		if !guest {
+			p = l.pool
+		}
+		if within, why := c.deadlineIn(now, p, l); why != 0 {
+			due = append(due, link.Due{ID: id, Within: max(0, within), Reason: why})
+		}
+	}
+	return due
+}
+
+// deadlineIn returns how long a container of p may stay on l's node, and why no longer. Without a reason it has no deadline.
+func (c *Core) deadlineIn(now mono.Time, p *pool, l *Link) (within time.Duration, why container.Reason) {
+	if p == nil {
+		return strayWithin, container.Stopped
+	}
+	rules := &p.rules
+	if p.policy == nil {
+		rules = &l.pool.rules
+	}
+	if now >= p.renewUntil { // As late as the lease of a node of its own could last.
+		within, why = p.silentAt.Add(renewWindow+rules.Lease.Expiry).Sub(now), container.LeaseExpired
+	}
+	if by, thrown := rules.StopBy(); thrown && (why == 0 || by.Sub(c.wall) < within) {
+		within, why = by.Sub(c.wall), container.Drained
+	}
+	return within, why
+}

@@ -1,0 +1,125 @@
+package broker
+
+import (
+	"testing"
+	"time"
+
+	"sublet.example/sublet/api"
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/broker/policy"
+	"sublet.example/sublet/internal/ledger"
+	"sublet.example/sublet/internal/link"
+	"sublet.example/sublet/mono"
+)
+
+const movesZoneA = "pools: [{name: other, match: {zone: a}}]"
+
+// moved returns a node that has gone to the pool "other" with the default pool's container "guest".
+func moved(t *testing.T) (*world, *node) {
+	w, h := newWorld(t, 2), hello("n")
+	h.Labels = map[string]string{"zone": "a"}
+	n := w.connect(0, h)
+	n.runs("guest")
+	w.setPolicy(movesZoneA)
+	n = n.relink(1, "guest")
+	equal(t, "its pool", n.pool, "other")
+	return w, n
+}
+
+// runsForOther starts the second pool's scheduler, and a container of its.
+func (n *node) runsForOther(id container.ID) {
+	w := n.w
+	w.other = w.open("other")
+	w.run(3 * time.Second)
+	w.session, w.other = w.other, w.session
+	n.runs(id)
+	w.session, w.other = w.other, w.session
+}
+
+// due returns when the next Order says that a container must be gone, and why.
+func (n *node) due(id container.ID) (mono.Time, container.Reason) {
+	n.report(link.Report{Beat: true})
+	for _, d := range n.lastOrder().Due {
+		if d.ID == id {
+			return n.w.now.Add(d.Within), d.Reason
+		}
+	}
+	return 0, 0
+}
+
+func (n *node) wantDue(id container.ID, want container.Reason, from mono.Time, least, most time.Duration) {
+	n.w.t.Helper()
+	if at, why := n.due(id); why != want || want != 0 && (at.Sub(from) < least || at.Sub(from) > most) {
+		n.w.t.Fatalf("%s is due after %v as %v, want after %v to %v as %v", id, at.Sub(from), why, least, most, want)
+	}
+}
+
+func TestAMovedNodesContainersRunOnWhileTheirOwnSchedulerLives(t *testing.T) {
+	w, n := moved(t)
+	w.run(time.Minute)
+	within(t, "since the last renewal", w.now.Sub(n.renewed), link.ReportEvery)
+	n.wantDue("guest", 0, 0, 0, 0)
+	equal(t, "the target of a pool without a scheduler", n.terms.Target, grant.Resources{})
+
+	n.exits("guest")
+	ended := w.now
+	w.run(10 * time.Second)
+	within(t, "the last renewal after the guest's end", n.renewed.Sub(ended), link.ReportEvery)
+}
+
+func TestEachContainerOfAMovedNodeExpiresWithItsOwnScheduler(t *testing.T) {
+	for silent, alive := range map[container.ID]container.ID{"guest": "native", "native": "guest"} {
+		w, n := moved(t)
+		n.runsForOther("native")
+		other, died := w.other, w.now
+		if w.dead = silent == "guest"; !w.dead {
+			w.other = api.Session{}
+		}
+		w.run(10 * time.Second)
+		n.wantDue(silent, container.LeaseExpired, died, 30*time.Second, 38*time.Second)
+		n = n.relink(0, "guest", "native")
+		w.run(10 * time.Second)
+		n.wantDue(silent, container.LeaseExpired, died, 30*time.Second, 38*time.Second)
+		n.wantDue(alive, 0, 0, 0, 0)
+		within(t, "since the last renewal", w.now.Sub(n.renewed), link.ReportEvery)
+
+		w.dead, w.other = false, other
+		w.run(time.Second)
+		n.wantDue(silent, 0, 0, 0, 0)
+	}
+}
+
+func TestAPoolsStopSwitchReachesItsContainersOnAMovedNode(t *testing.T) {
+	w, n := moved(t)
+	n.runsForOther("native")
+	thrown := w.now
+	w.setPolicy("pools: [{name: other, match: {zone: a}}, {name: default, stop: true}]")
+	n.wantDue("guest", container.Drained, thrown, policy.StopWithin-time.Second, policy.StopWithin)
+	n.wantDue("native", 0, 0, 0, 0)
+}
+
+func TestARestoredLedgerLendsNothingWhileWhatItForgotMayRun(t *testing.T) {
+	w := newWorld(t, 1)
+	known := w.connect(0, hello("known"))
+	known.runs("kept")
+	w.ledger.Restart(8)
+	restored := w.now
+	w.run(time.Second)
+	w.session = w.open(policy.DefaultPool)
+	w.run(time.Second)
+	n := known.relink(0, "kept", "forgotten")
+	ids(t, "stops", n.stops, "forgotten")
+	n.wantDue("forgotten", container.Stopped, w.now, 0, 2*time.Second)
+	n.wantDue("kept", 0, 0, 0, 0)
+	n.exits("forgotten")
+
+	// A node that the backup never knew may be cut off, with a lease from just before the restore.
+	w.run(ledger.RenewWindow + grant.DefaultLease.Expiry + ledger.KillTime - w.now.Sub(restored))
+	view, _ := n.host.Node("known")
+	equal(t, "the target", view.Target, grant.Resources{})
+	equal(t, "its bound", view.Bound, policy.BoundRestored)
+	within(t, "since the last renewal", w.now.Sub(n.renewed), link.ReportEvery)
+	w.run(3 * time.Second)
+	equal(t, "the target afterwards", n.grant().Target, cores(16))
+}

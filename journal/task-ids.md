@@ -12,8 +12,8 @@ stay a 64-bit number, so that clients and stored queues of 0.1.0 go on working, 
 | Have `run` check its key in each reply | It mends `run`, and leaves `logs`, `cancel` and every other client |
 | **Never below the microseconds since 2026** | Chosen |
 
-Each submission starts at the larger of the next id and the clock. No queue takes a task a microsecond, so the ids never outrun the clock,
-and an empty or old folder goes on above every earlier id. The ids of one submission are in a row, so a job is a range. They stay below
+A leader's ids start at the clock's reading when it took over, and never outrun the clock ([they once could](bug-restores-of-the-queue-and-the-ledger.md)),
+so an empty or old folder goes on above every earlier id. The ids of one submission are in a row, so a job is a range. They stay below
 2^53 for 285 years, so JSON readers keep them whole.
 
 The costs: an id has 14 digits, and a script can't assume that its first task is 1. If a folder is lost *and* the clock is set back, a new id

@@ -23,14 +23,19 @@ type ends struct {
 	forgotten grant.Cursor
 }
 
-// resume chooses where to read from. A cursor of another cluster or from the future says nothing about these ends.
+// resume chooses where to read from. A restored ledger numbers its ends as the old one did up to its backup, and
+// nothing says where that was. So a cursor of another cluster may only move the reading back, and one from the future not at all.
 func (c *Core) resume(opened *api.Opened, from grant.Cursor) {
 	cluster := opened.Session.Cluster
 	c.head, c.floor = opened.Head, grant.Cursor{Cluster: cluster, Seq: opened.Confirmed.Seq}
 	c.read = c.floor
-	if from.Cluster == cluster && from.Seq <= opened.Head.Seq {
+	switch {
+	case from == grant.Cursor{}:
+	case from.Cluster != cluster:
+		c.read.Seq = min(from.Seq, c.floor.Seq)
+	case from.Seq <= opened.Head.Seq:
 		c.read = from
-	} else if from.Cluster == cluster {
+	default:
 		c.forgotten = from
 	}
 	c.confirmed = grant.Cursor{Cluster: cluster, Seq: min(c.read.Seq, c.floor.Seq)}
@@ -41,7 +46,7 @@ func (c *Core) resume(opened *api.Opened, from grant.Cursor) {
 func (c *Core) CaughtUp() bool { return c.session != api.Session{} && c.read.Seq >= c.head.Seq }
 
 // Read returns the place in the ends up to which the Handler has every record. Inside Ended it is the place before
-// the present message.
+// the present message. Between sessions it is where the last one stopped.
 func (c *Core) Read() grant.Cursor { return c.read }
 
 // Confirm tells the ledger that the ends up to a cursor from Read are safely handled. A scheduler must confirm, or

@@ -48,7 +48,7 @@ func (c *Core) Feed(now mono.Time, tag Tag, feed *api.Feed) {
 		if feed.Stamp.Era != c.stamp.Era {
 			c.nextBeat = now // The session is not alive in a new era until a heartbeat echoes it.
 		}
-		c.stamp = feed.Stamp
+		c.stamp, c.stampAt = feed.Stamp, now
 	}
 	if c.sound(l) {
 		c.total = feed.Total
@@ -143,6 +143,11 @@ func (c *Core) hangUp(now mono.Time, l *line) {
 			c.retryLater(now, e)
 		}
 	}
+}
+
+// InTouch reports whether the session has caught up, and still hears from the ledger. Otherwise containers may have ended unseen.
+func (c *Core) InTouch(now mono.Time) bool {
+	return c.CaughtUp() && c.soundLine(0) != nil && now.Sub(c.stampAt) < silence
 }
 
 // sound reports whether a broker is heard, and hears from the ledger.

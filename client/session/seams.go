@@ -43,7 +43,8 @@ type Handler interface {
 	// Answered settles a request, once: as Acknowledged, Refused or Conflict. Unknown outcomes never get here.
 	Answered(now mono.Time, answer *api.Answer)
 	// Ended gives each final record of the pool, refusals too, in order, and after that id's Answered.
-	// Records after the cursor that Opened returned are given again in each session.
+	// Records after the cursor that Opened returned are given again in each session. If the ledger was restored, which
+	// shows as another cluster, earlier ones may come again too, and a container that had ended may end a second time.
 	Ended(now mono.Time, record *container.Record)
 	// Ready is the moment to place work. It comes at each Step, once the ends up to the session's start are read.
 	Ready(now mono.Time, core *Core)

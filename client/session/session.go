@@ -63,6 +63,7 @@ type Core struct {
 	opens        int  // Attempts so far, to take the seeds in turn.
 
 	stamp    api.Stamp // The newest that any broker has sent.
+	stampAt  mono.Time // When it came.
 	nextBeat mono.Time
 
 	lines    []*line
@@ -139,7 +140,7 @@ func (c *Core) Opened(now mono.Time, tag Tag, opened *api.Opened) {
 	c.observer.Opened(now, opened)
 	c.opening, c.openTimedOut = call{}, false
 	c.session, c.stamp, c.listedAt = opened.Session, opened.Stamp, api.Stamp{}
-	c.nextTick, c.nextBeat = now, now
+	c.nextTick, c.nextBeat, c.stampAt = now, now, now
 	c.list(opened.Stamp, opened.Brokers)
 	c.adopt(opened.Unfinished)
 	c.resume(opened, c.handler.Opened(now, opened))
@@ -160,7 +161,7 @@ func (c *Core) Fenced(now mono.Time, session api.Session) {
 	c.abandon(now, &c.following)
 	c.abandon(now, &c.stopping)
 	c.lines = nil
-	c.requests, c.ends = requests{held: map[container.ID]*entry{}}, ends{}
+	c.requests, c.ends = requests{held: map[container.ID]*entry{}}, ends{read: c.read}
 	c.forgetGrants(now)
 	c.handler.Lost(now)
 }

@@ -48,6 +48,9 @@ func (c *explainTaskCmd) Run(ctx context.Context) error {
 	} else {
 		terminal.Line(os.Stdout, "Task %d %s.", task.ID, task.Outcome())
 	}
+	if reply.GetStale() != "" && !task.State.Final() {
+		terminal.Line(os.Stdout, "This may be out of date: %s.", reply.GetStale())
+	}
 	if task.Last != "" {
 		terminal.Line(os.Stdout, "Its last container is %s. Before that: kills %d, retries %d.", task.Last, task.Kills, task.Retries)
 	}

@@ -24,7 +24,7 @@ const (
 	choosiness = 3.0
 	// urgency is how fast claims on steady nodes stop being choosy, as a lane falls further behind than that.
 	urgency = 1.5
-	// claimShare bounds the part of the fleet that is kept waiting for overdue tasks.
+	// claimShare bounds the part of the fleet that is kept waiting for overdue tasks. A lone node may be kept, or they would starve.
 	claimShare = 0.5
 	// claimPatience is how long a claimed node may go without gaining room before another is tried.
 	claimPatience = 10 * time.Minute
@@ -127,7 +127,7 @@ func copies(room, request grant.Resources) float64 {
 
 // owed returns the lane that should claim a node in place of letting the lane next have it, or nil.
 func (p *Placer[T]) owed(n *node, next *lane) *lane {
-	if n.claim != nil || n.exempt || float64(len(p.claimed)) > claimShare*float64(len(p.nodes)) {
+	if n.claim != nil || n.exempt || len(p.claimed) >= max(1, int(claimShare*float64(len(p.nodes)))) {
 		return nil
 	}
 	if l := p.owedByTeam(n, next); l != nil {

@@ -11,6 +11,7 @@ type Mark struct {
 	Next      TaskID       // No task has this id, or a higher one.
 	Submitted uint64       // Tasks that the queue has ever taken.
 	Read      grant.Cursor // The tasks reflect the ends up to here. They may reflect some of those after, which then count no second time.
+	restores
 }
 
 // Changes is what must be stored next, all or nothing. Where tasks run is not stored: each session learns that from the ledger.
@@ -74,6 +75,7 @@ func (c *Core) Saved(now mono.Time, changes Changes) {
 // Replay takes stored states, from the start of the queue or as another Core saves them. It is for a Core that has had no session.
 func (c *Core) Replay(mark Mark, tasks ...Task) {
 	c.next, c.counts.Submitted, c.read, c.saved = max(1, mark.Next), mark.Submitted, mark.Read, mark.Read
+	c.restores = mark.restores
 	for i := range tasks {
 		from := &tasks[i]
 		t := c.tasks[from.ID]
@@ -127,5 +129,5 @@ func (c *Core) mark() Mark {
 	if c.word != "" && len(c.later) == 0 { // Otherwise the link is not where the tasks are.
 		c.read = c.link.Read()
 	}
-	return Mark{Next: c.next, Submitted: c.counts.Submitted, Read: c.read}
+	return Mark{Next: c.next, Submitted: c.counts.Submitted, Read: c.read, restores: c.restores}
 }

@@ -81,7 +81,7 @@ func encodeRow(t *Task) ([]byte, error) {
 		Submitted: int64(t.Job.Submitted), Started: int64(t.Started), Finished: int64(t.Finished),
 		CpuMillis: int64(t.Shape.Request.CPU), MemoryBytes: int64(t.Shape.Request.Memory), Priority: t.Shape.Priority, Kind: t.Shape.Kind,
 		SpecBytes: t.specSize, Keyed: t.keyed, Listed: t.Job.Listed, Retries: t.Retries, Counted: string(t.counted),
-		Team: t.Job.Team, Named: t.named, Collecting: t.collecting,
+		Team: t.Job.Team, Named: t.named, Collecting: t.collecting, CountedBefore: t.countedBefore,
 	}
 	if t.State.Final() {
 		row.State = pb.TaskState(t.State)
@@ -102,19 +102,24 @@ func decodeRow(data []byte) (Task, error) {
 		State: State(m.GetState()), Cancelling: m.GetCancelling(), Finished: Time(m.GetFinished()),
 		Attempts: Attempts{
 			Kills: m.GetKills(), Node: m.GetNode(), Last: container.ID(m.GetLastContainer()), Started: Time(m.GetStarted()),
-			End: apipb.EndFrom(m.GetEnd()), Retries: m.GetRetries(), counted: container.ID(m.GetCounted()),
+			End: apipb.EndFrom(m.GetEnd()), Retries: m.GetRetries(), counted: container.ID(m.GetCounted()), countedBefore: m.GetCountedBefore(),
 		},
 		specSize: m.GetSpecBytes(), keyed: m.GetKeyed(), named: m.GetNamed(), collecting: m.GetCollecting(),
 	}, err
 }
 
 func progressTo(mark Mark, age time.Duration) *pb.Progress {
-	return &pb.Progress{NextTask: uint64(mark.Next), Submitted: mark.Submitted, ReadCursor: apipb.CursorToken(mark.Read), AgeMicros: age.Microseconds()}
+	return &pb.Progress{
+		NextTask: uint64(mark.Next), Submitted: mark.Submitted, ReadCursor: apipb.CursorToken(mark.Read), AgeMicros: age.Microseconds(),
+		GapMicros: mark.gap.Microseconds(),
+	}
 }
 
 func markFrom(m *pb.Progress) (Mark, error) {
 	read, err := apipb.ParseCursor("read_cursor", m.GetReadCursor())
-	return Mark{Next: TaskID(m.GetNextTask()), Submitted: m.GetSubmitted(), Read: read}, err
+	return Mark{Next: TaskID(m.GetNextTask()), Submitted: m.GetSubmitted(), Read: read, restores: restores{
+		gap: time.Duration(m.GetGapMicros()) * time.Microsecond,
+	}}, err
 }
 
 func timeTo(t Time) *timestamppb.Timestamp {

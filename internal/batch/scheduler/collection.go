@@ -28,6 +28,8 @@ type collection struct {
 	// dropping has the tasks whose pieces the unsaved change drops. Pieces are stored ahead of their change, so
 	// those of a later attempt must wait for the next one, or they would be dropped too.
 	dropping map[TaskID]bool
+	// strays has the later containers of such tasks, which a restored queue may find. Each is being stopped, and its task must outwait it.
+	strays map[TaskID]container.ID
 }
 
 // Exit is a container whose output the driver should read.
@@ -99,20 +101,30 @@ func (c *Core) Collected(now mono.Time, e Exit, parts []*pb.OutputPart) {
 
 // Unreachable has output read again later, until it counts as lost.
 func (c *Core) Unreachable(now mono.Time, e Exit, why error) {
-	if e.failing == 0 || c.session == nil || !c.session.CaughtUp() {
+	if e.failing == 0 || !c.inTouch(now) {
 		e.failing = now
 	}
-	if e.due = now.Add(collectRetry); now.Sub(e.failing) < collectPatience {
-		c.retries = append(c.retries, e)
+	if now.Sub(e.failing) < collectPatience {
+		c.readLater(now, e)
 	} else {
 		c.OutputLost(now, e, why)
 	}
 }
 
+func (c *Core) readLater(now mono.Time, e Exit) {
+	e.due = now.Add(collectRetry)
+	c.retries = append(c.retries, e)
+}
+
+// stopStray stops the other container of a task that has run to its end.
+func (c *Core) stopStray(t *task, id container.ID) {
+	c.strays[t.id], c.stops = id, append(c.stops, id)
+}
+
 // Dropped is OutputLost for output that its node no longer has.
 func (c *Core) Dropped(now mono.Time, e Exit, why error) {
 	t := c.collecting[e.Task]
-	if t.dropped++; t.dropped < maxDropped {
+	if t.dropped += uint8(oneIf(c.strays[t.id] == "")); t.dropped < maxDropped {
 		c.OutputLost(now, e, why)
 	} else {
 		c.NoRoom(now, e, fmt.Errorf("nodes dropped it %d times before it could be copied", maxDropped))
@@ -121,6 +133,10 @@ func (c *Core) Dropped(now mono.Time, e Exit, why error) {
 
 // OutputLost runs a task again that would have succeeded.
 func (c *Core) OutputLost(now mono.Time, e Exit, why error) {
+	if c.strays[e.Task] != "" {
+		c.readLater(now, e)
+		return
+	}
 	t := c.endCollection(e, nil)
 	if outcome(t.End) != Succeeded {
 		c.finish(now, t, Failed)

@@ -23,9 +23,6 @@ import (
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )
 
-// maxDisallowed is how many nodes may refuse a task's image or user before the task fails.
-const maxDisallowed = 5
-
 // Observer sees everything that the scheduler sends and receives, and its tasks' arrivals and first starts.
 // [TaskOf] tells which task an id belongs to.
 type Observer interface {
@@ -51,7 +48,8 @@ type Core struct {
 	observer Observer
 	placer   *placement.Placer[*task]
 	paused   bool
-	wallAt0  Time // The wall clock when the monotonic one read zero.
+	wallAt0  Time      // The wall clock when the monotonic one read zero.
+	born     mono.Time // The queue's age is the time since.
 
 	queue      string
 	next       TaskID
@@ -65,6 +63,7 @@ type Core struct {
 	teams
 	collection
 	pace
+	restores
 
 	unsaved  Changes
 	usage    map[usageKey]*pb.Usage // Unsaved too.
@@ -89,7 +88,7 @@ func NewCore(queue string, observer Observer) *Core {
 		tasks: map[TaskID]*task{}, cancelling: map[TaskID]*task{}, lastJob: new(job),
 		jobs: jobs{open: map[TaskID]*job{}, dependents: map[TaskID][]*job{}}, usage: map[usageKey]*pb.Usage{},
 		teams:      teams{policy: new(pb.Teams), numbers: map[string]placement.Team{}},
-		collection: collection{collecting: map[TaskID]*task{}, dropping: map[TaskID]bool{}},
+		collection: collection{collecting: map[TaskID]*task{}, dropping: map[TaskID]bool{}, strays: map[TaskID]container.ID{}},
 		specs:      specs{held: map[TaskID]*container.Spec{}, reserved: map[int]grant.Resources{}},
 	}
 }
@@ -111,6 +110,7 @@ func (c *Core) wall(now mono.Time) Time { return c.wallAt0 + Time(now.Sub(0).Mic
 // Opened rebuilds what runs where from the ledger's word alone.
 func (c *Core) Opened(now mono.Time, opened *api.Opened) grant.Cursor {
 	c.leaveSession()
+	c.noteGap(now, opened)
 	c.word = opened.Session.Word()
 	for _, r := range opened.Unfinished {
 		c.inTurn(now, func(now mono.Time) { c.adopt(now, &r) })
@@ -121,8 +121,14 @@ func (c *Core) Opened(now mono.Time, opened *api.Opened) grant.Cursor {
 // adopt takes a container of an earlier session. An intent counts as running: either it is, or its refusal will come among the ends.
 func (c *Core) adopt(now mono.Time, r *container.Record) {
 	t := c.taskOf(r.ID)
-	if t == nil {
-		return // Another queue's. It keeps its room, and is left to finish.
+	switch {
+	case t == nil: // Another queue's. It keeps its room, and is left to finish.
+		return
+	case t.hasCounted(r.ID): // It ended after the ledger's backup.
+		return
+	case t.collecting:
+		c.stopStray(t, r.ID)
+		return
 	}
 	c.leaveLine(t)
 	c.move(t, Running)
@@ -138,12 +144,16 @@ func (c *Core) adopt(now mono.Time, r *container.Record) {
 	}
 }
 
+// inTouch reports whether the tasks are as the ledger has them now.
+func (c *Core) inTouch(now mono.Time) bool { return c.session != nil && c.session.InTouch(now) }
+
 // Lost forgets what runs where.
 func (c *Core) Lost(mono.Time) { c.leaveSession() }
 
 func (c *Core) leaveSession() {
 	c.read = c.mark().Read
 	c.word, c.session, c.stops, c.later = "", nil, nil, nil
+	clear(c.strays)
 	c.dropPicks()
 	if c.counts.ByState[Starting]+c.counts.ByState[Running] == 0 {
 		return
@@ -236,6 +246,7 @@ func (c *Core) endCancelled(now mono.Time) {
 // start asks a node for a container. The task's spec is held.
 func (c *Core) start(now mono.Time, t *task, node *session.Node) {
 	t.try()
+	node = c.avoidRefusers(now, t, node)
 	t.requests++
 	t.fresh = false
 	c.id = appendID(c.id[:0], c.queue, t.id, c.word, t.requests)
@@ -266,6 +277,7 @@ func (c *Core) takeAnswer(now mono.Time, answer *api.Answer) {
 	case answer.Outcome == api.Acknowledged:
 		c.move(t, Running)
 		c.dropSpec(t)
+		t.disallowed, t.refusers = 0, nil
 		t.Last, t.Started, t.startedAt = answer.ID, c.wall(now), now
 		c.note(t)
 		if !t.started {
@@ -280,11 +292,8 @@ func (c *Core) takeAnswer(now mono.Time, answer *api.Answer) {
 
 func (c *Core) refused(now mono.Time, t *task, why container.Refusal) {
 	c.counts.Refusals++
-	if why == container.NotAllowed {
-		t.disallowed++
-	}
-	t.Container, t.Node = "", ""
-	if t.disallowed < maxDisallowed {
+	hopeless := why == container.NotAllowed && c.disallow(now, t, c.link.Node(t.Node))
+	if t.Container, t.Node = "", ""; !hopeless {
 		c.retry(now, t)
 		return
 	}
@@ -304,7 +313,13 @@ func (c *Core) Ended(now mono.Time, r *container.Record) {
 
 func (c *Core) takeEnd(now mono.Time, r *container.Record) {
 	t := c.taskOf(r.ID)
-	if t == nil || t.counted == r.ID {
+	if t == nil || t.hasCounted(r.ID) {
+		return
+	}
+	if t.collecting {
+		if c.strays[t.id] == r.ID {
+			delete(c.strays, t.id)
+		}
 		return
 	}
 	present := t.Container == r.ID
@@ -317,7 +332,7 @@ func (c *Core) takeEnd(now mono.Time, r *container.Record) {
 	c.markStarted(t)
 	c.jobStarted(now, t.job)
 	c.account(now, t, r)
-	t.counted = r.ID
+	t.count(r.ID)
 	if t.End = r.End; t.Container == "" {
 		t.Last = r.ID
 	}
@@ -342,7 +357,7 @@ func (c *Core) takeEnd(now mono.Time, r *container.Record) {
 		return
 	}
 	if !present && t.Container != "" {
-		c.stops = append(c.stops, t.Container) // The task is over, so its other container has no purpose.
+		c.stopStray(t, t.Container)
 	}
 	t.Last, t.Node = r.ID, r.Node
 	if r.End.OutputOnNode && (t.job.Listed || t.named) {
@@ -386,7 +401,7 @@ func (c *Core) requeue(t *task) {
 func (c *Core) taskOf(id container.ID) *task {
 	queue, number := TaskOf(id)
 	t := c.tasks[number]
-	if queue != c.queue || t == nil || t.collecting {
+	if queue != c.queue || t == nil {
 		return nil
 	}
 	t.try()

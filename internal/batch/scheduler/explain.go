@@ -19,8 +19,8 @@ func (c *Core) Explain(now mono.Time, id TaskID) (pb.WaitReason, string) {
 	case t.job.held && len(t.job.row.GetJob().GetAfter()) > 0:
 		others := strings.Trim(fmt.Sprint(t.job.row.GetJob().GetAfter()), "[]")
 		return pb.WaitReason_WAIT_REASON_AFTER_JOB, "its job starts once these have succeeded: " + others
-	case c.session == nil:
-		return pb.WaitReason_WAIT_REASON_NO_SESSION, "the scheduler has no session with the brokers, so it can neither start the task nor tell whether it runs"
+	case !c.inTouch(now):
+		return pb.WaitReason_WAIT_REASON_NO_SESSION, "the scheduler has no session with the brokers, or hears from none, so it can neither start the task nor tell whether it runs"
 	case t.backingOff:
 		return pb.WaitReason_WAIT_REASON_BACKING_OFF, fmt.Sprintf(
 			"several times in a row, a node killed it for memory within %v of its start, so it waits another %v. The last one said: %s",

@@ -22,9 +22,10 @@ type job struct {
 	running uint32
 	// held keeps its tasks out of the line. It is set while its row holds it, in memory or in the store. It says nothing
 	// of whether they have run: the job may be half cancelled, or its row from a backup.
-	held    bool
-	unsaved bool   // It is in jobs.changed.
-	chore   *chore // Nil unless it is in jobs.busy.
+	held     bool
+	unsaved  bool      // It is in jobs.changed.
+	chore    *chore    // Nil unless it is in jobs.busy.
+	refusers *refusers // Nil unless it is listed, and a node has refused its image or user.
 }
 
 // jobs is the listed jobs that are not final.
@@ -211,6 +212,14 @@ func (t *task) mayRetry(end container.End) bool {
 	return end.Reason == container.Exited && end.ExitCode != 0 && t.Retries < t.job.row.GetJob().GetRetries() && !t.cancelling
 }
 
+// emptyStdin is stored, as the label of a part whose empty input replaces its job's. A spec can't tell empty from unset.
+const emptyStdin = "empty-stdin"
+
+func replacesStdin(part *container.Spec) bool {
+	_, empty := part.Labels[emptyStdin]
+	return empty || len(part.Stdin) > 0
+}
+
 // withPart returns a job's spec with what one task adds.
 func withPart(shared, part *container.Spec) *container.Spec {
 	spec := *shared
@@ -218,7 +227,7 @@ func withPart(shared, part *container.Spec) *container.Spec {
 	if len(part.Env) > 0 {
 		spec.Env = withEnv(shared.Env, part.Env)
 	}
-	if len(part.Stdin) > 0 {
+	if replacesStdin(part) {
 		spec.Stdin = part.Stdin
 	}
 	return &spec

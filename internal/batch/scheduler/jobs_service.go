@@ -84,7 +84,7 @@ func (s *Scheduler) ListJobs(ctx context.Context, who pki.Identity, m *pb.ListJo
 	if err != nil {
 		return nil, err
 	}
-	reply := new(pb.ListJobsResponse)
+	reply := &pb.ListJobsResponse{Stale: s.stale()}
 	err = s.replica.read(func(s *store) (err error) {
 		reply.Jobs, reply.Next, err = s.listJobs(m, cmp.Or(int(m.GetPageSize()), defaultPage), scopeOf(who))
 		return err
@@ -107,7 +107,7 @@ func (s *Scheduler) Explain(ctx context.Context, who pki.Identity, id TaskID) (*
 	if err != nil {
 		return nil, err
 	}
-	reply := new(pb.ExplainTaskResponse)
+	reply := &pb.ExplainTaskResponse{Stale: s.stale()}
 	tasks, err := t.stored(who, id)
 	if err == nil {
 		err = t.freshen(ctx, tasks, func(now mono.Time) { reply.Reason, reply.Detail = t.core.Explain(now, id) })
@@ -125,17 +125,17 @@ type jobService struct{ scheduler *Scheduler }
 
 func (s jobService) SubmitJob(ctx context.Context, m *pb.SubmitJobRequest) (*pb.JobResponse, error) {
 	job, err := s.scheduler.SubmitJob(ctx, callerOf(ctx), m)
-	return &pb.JobResponse{Job: job}, coded(err)
+	return &pb.JobResponse{Job: job, Stale: s.scheduler.stale()}, coded(err)
 }
 
 func (s jobService) GetJob(ctx context.Context, m *pb.GetJobRequest) (*pb.JobResponse, error) {
 	job, err := s.scheduler.GetJob(ctx, callerOf(ctx), TaskID(m.GetId()))
-	return &pb.JobResponse{Job: job}, coded(err)
+	return &pb.JobResponse{Job: job, Stale: s.scheduler.stale()}, coded(err)
 }
 
 func (s jobService) CancelJob(ctx context.Context, m *pb.CancelJobRequest) (*pb.JobResponse, error) {
 	job, err := s.scheduler.CancelJob(ctx, callerOf(ctx), TaskID(m.GetId()))
-	return &pb.JobResponse{Job: job}, coded(err)
+	return &pb.JobResponse{Job: job, Stale: s.scheduler.stale()}, coded(err)
 }
 
 func (s jobService) ListJobs(ctx context.Context, m *pb.ListJobsRequest) (*pb.ListJobsResponse, error) {
@@ -150,5 +150,8 @@ func (s jobService) ExplainTask(ctx context.Context, m *pb.ExplainTaskRequest) (
 
 func (s jobService) GetUsage(ctx context.Context, m *pb.GetUsageRequest) (*pb.GetUsageResponse, error) {
 	reply, err := s.scheduler.Usage(ctx, callerOf(ctx), m)
+	if err == nil {
+		reply.Stale = s.scheduler.stale()
+	}
 	return reply, coded(err)
 }

@@ -72,21 +72,56 @@ func checkJob(m *pb.SubmitJobRequest) (*newJob, error) {
 	if err := apipb.CheckName("team", cmp.Or(m.GetTeam(), DefaultTeam)); err != nil {
 		return nil, err
 	}
-	longest := *j.spec
+	longest := *withLongestKey(j.spec)
 	longest.Env = withPlace(j.spec.Env, math.MaxUint64, MaxJobTasks, MaxJobTasks)
-	if err := apipb.CheckSpec(&longest); err != nil {
+	added := len(longest.Env) - len(j.spec.Env)
+	if err := checkWhole(&longest, added); err != nil {
 		return nil, inField("spec.", err)
 	}
-	j.size = sizeOf(j.spec)
-	j.partOf = partsIn(m)
-	for i := 0; i < j.tasks && j.partOf != nil; i++ {
+	for i, task := range m.GetTasks() {
+		if task.GetEmptyStdin() && len(task.GetStdin()) > 0 {
+			return nil, badField(fmt.Sprintf("tasks[%d].empty_stdin", i), "can't be set with stdin")
+		}
+	}
+	j.size, j.partOf = sizeOf(j.spec), partsIn(m)
+	for i, size := 0, sizeOf(&longest); i < j.tasks && j.partOf != nil; i++ {
 		part := j.partOf(i)
-		if err := apipb.CheckSpec(withPart(&longest, part)); err != nil {
-			return nil, inField(fmt.Sprintf("tasks[%d].", i), err)
+		if !partFits(&longest, size, part) {
+			if err := checkWhole(withPart(&longest, part), added); err != nil {
+				return nil, inField(fmt.Sprintf("tasks[%d].", i), err)
+			}
 		}
 		j.size += partSize(part)
 	}
 	return j, nil
+}
+
+// checkWhole checks a task's spec, which has some variables that its submitter did not give.
+func checkWhole(spec *container.Spec, added int) error {
+	if given := len(spec.Env) - added; len(spec.Env) > apipb.MaxEntries {
+		return badField("env", "has %d entries, and a job's limit is %d, since each task gets %d more", given, apipb.MaxEntries-added, added)
+	}
+	return apipb.CheckSpec(spec)
+}
+
+// partFits reports whether a good spec of some size stays good with a part. It takes no longer for a large spec, which
+// a million parts may share.
+func partFits(shared *container.Spec, size grant.Bytes, part *container.Spec) bool {
+	replaced := container.Spec{Env: map[string]string{}}
+	if replacesStdin(part) {
+		replaced.Stdin = shared.Stdin
+	}
+	for name := range part.Env {
+		if value, ok := shared.Env[name]; ok {
+			replaced.Env[name] = value
+		}
+	}
+	alone := *part
+	alone.Labels = nil
+	size += sizeOf(&alone) - sizeOf(&replaced)
+	alone.Image, alone.Request = "i", shared.Request
+	return size <= apipb.MaxSpecBytes && apipb.CheckSpec(&alone) == nil &&
+		max(len(shared.Args)+len(part.Args), len(shared.Files)+len(part.Files), len(shared.Env)+len(part.Env)-len(replaced.Env)) <= apipb.MaxEntries
 }
 
 func partsIn(m *pb.SubmitJobRequest) func(int) *container.Spec {
@@ -99,7 +134,11 @@ func partsIn(m *pb.SubmitJobRequest) func(int) *container.Spec {
 	}
 	return func(i int) *container.Spec {
 		task := m.GetTasks()[i]
-		return apipb.SpecFrom(&v1.Spec{Args: task.GetArgs(), Env: task.GetEnv(), Files: task.GetFiles(), Stdin: task.GetStdin()})
+		part := apipb.SpecFrom(&v1.Spec{Args: task.GetArgs(), Env: task.GetEnv(), Files: task.GetFiles(), Stdin: task.GetStdin()})
+		if task.GetEmptyStdin() {
+			part.Labels = map[string]string{emptyStdin: ""}
+		}
+		return part
 	}
 }
 
@@ -164,11 +203,9 @@ func (t *term) addJob(ctx context.Context, who pki.Identity, j *newJob, row *pb.
 		refusal = checkDisk(t.options.Dir, j.size)
 	}
 	var busy bool
-	err := t.durably(ctx, func(now mono.Time) {
-		if id == 0 && refusal == nil {
-			id, refusal = t.admitJob(now, who, j, row, after)
-			busy = t.core.Busy(id)
-		}
+	err := t.withIDs(ctx, j.tasks*oneIf(id == 0 && refusal == nil), func(now mono.Time) {
+		id, refusal = t.admitJob(now, who, j, row, after)
+		busy = t.core.Busy(id)
 	})
 	for busy && err == nil {
 		err = t.durably(ctx, func(mono.Time) { busy = t.core.Busy(id) })
@@ -202,7 +239,7 @@ func (s *store) jobsToWaitFor(who pki.Identity, ids []uint64) (jobs []*pb.Job, _
 
 func (t *term) admitJob(now mono.Time, who pki.Identity, j *newJob, row *pb.JobRow, after []*pb.Job) (TaskID, error) {
 	team, err := t.core.actingTeam(who, j.request.GetTeam())
-	if err := cmp.Or(err, t.core.checkPriority(team, j.spec.Priority), t.makeRoom(j.tasks, j.size)); err != nil {
+	if err := cmp.Or(err, t.core.checkPriority(OwnerOf(who), team, j.spec.Priority), t.core.Fits(j.tasks, j.size)); err != nil {
 		return 0, err
 	}
 	var waits []uint64

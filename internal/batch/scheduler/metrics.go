@@ -18,7 +18,7 @@ func describe(name, help string, labels ...string) *prometheus.Desc {
 var (
 	activeDesc     = describe("active", "1 while this scheduler holds the pool's session and may place work.")
 	replicaDesc    = describe("replica_healthy", "1 while this scheduler leads the queue's replicas, or follows their leader with a copy of its own.")
-	gapDesc        = describe("queue_gap", "1 if this process has found that the pool was last run from another queue, or a newer copy of this one.")
+	gapDesc        = describe("queue_gap", "1 if this process, or the queue in the last hour, has found that the pool was last run from another queue, or a newer copy of this one.")
 	tasksDesc      = describe("tasks", "Unfinished tasks.", "state")
 	finishedDesc   = describe("tasks_finished_total", "Tasks that became final.", "state")
 	killsDesc      = describe("kills_total", "Containers that were disrupted, so that their tasks ran again.")
@@ -42,8 +42,8 @@ func (s *Scheduler) Describe(out chan<- *prometheus.Desc) {
 // Collect makes a Scheduler a Prometheus collector.
 func (s *Scheduler) Collect(out chan<- prometheus.Metric) {
 	var active, unanswered int
-	s.Do(func(_ mono.Time, core *session.Core) {
-		active, unanswered = oneIf(core.CaughtUp()), core.Unanswered()
+	s.Do(func(now mono.Time, core *session.Core) {
+		active, unanswered = oneIf(core.InTouch(now)), core.Unanswered()
 	})
 	send := func(desc *prometheus.Desc, kind prometheus.ValueType, value int, labels ...string) {
 		out <- prometheus.MustNewConstMetric(desc, kind, float64(value), labels...)
@@ -51,7 +51,7 @@ func (s *Scheduler) Collect(out chan<- prometheus.Metric) {
 	counts := s.Counts()
 	send(activeDesc, prometheus.GaugeValue, active)
 	send(replicaDesc, prometheus.GaugeValue, oneIf(s.standing().GetProblem() == ""))
-	send(gapDesc, prometheus.GaugeValue, oneIf(s.gap.Load()))
+	send(gapDesc, prometheus.GaugeValue, oneIf(s.raisesAlarm()))
 	send(unansweredDesc, prometheus.GaugeValue, unanswered)
 	send(specBytesDesc, prometheus.GaugeValue, int(counts.SpecBytes))
 	send(tasksDesc, prometheus.GaugeValue, counts.BackingOff, "backing_off")

@@ -51,7 +51,7 @@ func (c *Core) Fits(tasks int, size grant.Bytes) error {
 	return nil
 }
 
-// SkipTo makes the ids of new tasks at least this. Without it they count from 1, and only the store keeps them apart.
+// SkipTo makes the ids of new tasks at least this. Without it they count from 1, and only the store keeps them apart. See idClock.
 func (c *Core) SkipTo(id TaskID) { c.next = max(c.next, id) }
 
 // Submit adds tasks as a job that is not listed. They get ids in a row from the one returned, and run once they are saved. The caller has
@@ -139,7 +139,7 @@ func (c *Core) finish(now mono.Time, t *task, state State) {
 	c.counts.ByState[state]++
 	t.state, t.cancelling = state, false
 	final := t.view()
-	final.Container, final.counted, final.Finished = "", "", c.wall(now)
+	final.Container, final.counted, final.countedBefore, final.Finished = "", "", "", c.wall(now)
 	c.unsaved.Tasks, c.weight = append(c.unsaved.Tasks, final), c.weight+rowWeight
 	if t.job.row != nil {
 		c.tally(now, t.job, state)
@@ -158,6 +158,7 @@ func (c *Core) remove(t *task) {
 	c.counts.SpecBytes -= grant.Bytes(t.specSize)
 	delete(c.tasks, t.id)
 	delete(c.cancelling, t.id)
+	delete(c.strays, t.id)
 	c.stopCollecting(t)
 }
 

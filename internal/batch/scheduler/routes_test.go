@@ -202,7 +202,7 @@ func TestAJobThatWaitsInARestoredQueueGetsNoSecondContainers(t *testing.T) {
 	backup := slices.Clone(w.disk)
 	w.end(w.running()[0], container.Exited, 0)
 	w.settle()
-	w.disk, w.confirmed = backup, 0
+	w.disk, w.keepsEnds = backup, true
 	w.crash()
 	if w.settle(); len(w.order) != 3 || w.Job(second).GetRunning() != 2 {
 		t.Errorf("%v, after the containers %v", w.Job(second), w.order)

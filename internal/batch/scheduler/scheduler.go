@@ -17,7 +17,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
-	"sublet.example/sublet/api"
 	"sublet.example/sublet/client"
 	"sublet.example/sublet/client/session"
 	"sublet.example/sublet/grant"
@@ -79,7 +78,7 @@ type Scheduler struct {
 	diskSpace  func(dir string) (free, size grant.Bytes, err error)
 	submitting *semaphore.Weighted
 	paused     atomic.Bool
-	gap        atomic.Bool  // See noteGap.
+	gap        atomic.Bool  // It has found its queue behind the ledger.
 	heardAt    atomic.Int64 // A mono.Time: when a broker last answered.
 
 	life    context.Context // Ends before the log is closed.
@@ -245,15 +244,10 @@ func (s *Scheduler) foundIfFirst(ctx context.Context) {
 	}
 }
 
-// noteGap raises the alarm if the ledger shows that the pool has been run from a queue which is not this one, or was
-// further along. Nothing else can tell a lost or restored folder from a good one.
-func (s *Scheduler) noteGap(read grant.Cursor, opened *api.Opened) {
-	isNew := read == grant.Cursor{} && opened.Session.Number > 1
-	if isNew || read.Cluster == opened.Session.Cluster && read.Seq < opened.Confirmed.Seq {
-		s.gap.Store(true)
-		s.options.Logger.Error("this pool was last run from another queue, or from a newer copy of this one: "+
-			"tasks that only that held are lost, and some that it finished may run again", "dir", s.options.Dir)
-	}
+// raisesAlarm reports whether this process has found a gap, or the queue has lately.
+func (s *Scheduler) raisesAlarm() bool {
+	at := s.replica.head.Load().GetProgress()
+	return s.gap.Load() || at.GetGapMicros() != 0 && at.GetAgeMicros()-at.GetGapMicros() < alarmFor.Microseconds()
 }
 
 func (s *Scheduler) peers() []raftlog.Peer {
@@ -284,15 +278,23 @@ func (s *Scheduler) Counts() (counts Counts) {
 	return counts
 }
 
-// Ready returns nil while this scheduler holds the pool's session, and may place work.
+// Ready returns nil while this scheduler holds the pool's session, hears from the ledger, and so may place work.
 func (s *Scheduler) Ready() error {
 	err := errors.New("this scheduler holds no session: it is a standby, or can't reach the brokers")
-	s.Do(func(_ mono.Time, core *session.Core) {
-		if core.CaughtUp() {
+	s.Do(func(now mono.Time, core *session.Core) {
+		if core.InTouch(now) {
 			err = nil
 		}
 	})
 	return err
+}
+
+// stale says why a leader's answers may be out of date, or nothing if they are not.
+func (s *Scheduler) stale() string {
+	if s.Ready() == nil {
+		return ""
+	}
+	return "the scheduler is not in touch with the ledger, so tasks may have started or ended unseen"
 }
 
 // SetPaused stops or resumes the placing of tasks.

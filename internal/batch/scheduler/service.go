@@ -126,7 +126,7 @@ func (s service) Submit(ctx context.Context, m *pb.SubmitRequest) (*pb.SubmitRes
 
 func (s service) Get(ctx context.Context, m *pb.GetRequest) (*pb.GetResponse, error) {
 	task, err := s.scheduler.Get(ctx, callerOf(ctx), TaskID(m.GetId()))
-	return &pb.GetResponse{Task: task.Message()}, coded(err)
+	return &pb.GetResponse{Task: task.Message(), Stale: s.scheduler.stale()}, coded(err)
 }
 
 func (s service) List(ctx context.Context, m *pb.ListRequest) (*pb.ListResponse, error) {
@@ -143,7 +143,7 @@ func (s service) List(ctx context.Context, m *pb.ListRequest) (*pb.ListResponse,
 		}
 	}
 	tasks, next, err := s.scheduler.List(ctx, callerOf(ctx), TaskID(m.GetFrom()), cmp.Or(int(m.GetPageSize()), defaultPage), filter)
-	reply := &pb.ListResponse{Next: uint64(next)}
+	reply := &pb.ListResponse{Next: uint64(next), Stale: s.scheduler.stale()}
 	for i := range tasks {
 		reply.Tasks = append(reply.Tasks, tasks[i].Message())
 	}
@@ -159,7 +159,7 @@ func (s service) Wait(ctx context.Context, m *pb.WaitRequest) (*pb.WaitResponse,
 		return nil, invalid("timeout", "must be from 0 to %v", maxWait)
 	}
 	task, err := s.scheduler.Wait(ctx, callerOf(ctx), TaskID(m.GetId()), timeout)
-	return &pb.WaitResponse{Task: task.Message()}, coded(err)
+	return &pb.WaitResponse{Task: task.Message(), Stale: s.scheduler.stale()}, coded(err)
 }
 
 func (s service) Cancel(ctx context.Context, m *pb.CancelRequest) (*pb.CancelResponse, error) {

@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"fmt"
+	"math"
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
@@ -54,17 +55,31 @@ func (c *Core) Loaded(id TaskID, spec *container.Spec) bool {
 // submitter's is never used.
 func (c *Core) specToRun(t *task) *container.Spec {
 	spec := c.held[t.id]
-	priority, resumes := c.allowed(t.job.teamName(), spec.Priority), spec.Checkpoint != "" || spec.CheckpointKey != ""
-	if !resumes && !t.job.Listed && priority == spec.Priority {
+	priority := c.allowed(t.job.Owner, t.job.teamName(), spec.Priority)
+	if !resumes(spec) && !t.job.Listed && priority == spec.Priority {
 		return spec
 	}
 	own := *spec
-	if own.Priority = priority; resumes {
-		own.CheckpointKey = fmt.Sprintf("%s-%d", c.queue, t.id)
+	if own.Priority = priority; resumes(spec) {
+		own.CheckpointKey = checkpointKey(c.queue, t.id)
 	}
 	if t.job.Listed {
 		own.Env = withPlace(spec.Env, t.job.ID, uint64(t.id-t.job.ID), uint64(t.job.row.GetJob().GetTasks()))
 	}
+	return &own
+}
+
+func resumes(spec *container.Spec) bool { return spec.Checkpoint != "" || spec.CheckpointKey != "" }
+
+func checkpointKey(queue string, id TaskID) string { return fmt.Sprintf("%s-%d", queue, id) }
+
+// withLongestKey returns a spec that is as large as specToRun can make it with a checkpoint's key.
+func withLongestKey(spec *container.Spec) *container.Spec {
+	if !resumes(spec) {
+		return spec
+	}
+	own, longest := *spec, checkpointKey("anyqueue", math.MaxUint64)
+	own.CheckpointKey += longest[min(len(own.CheckpointKey), len(longest)):]
 	return &own
 }
 

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/container"
@@ -16,10 +15,6 @@ import (
 
 // maxSubmitting bounds the specs that wait to be stored. Further calls of Submit wait their turn.
 const maxSubmitting = 64 * grant.MiB
-
-// idEpoch is where ids count from. A task's id is at least the microseconds since, and no queue takes a task each
-// microsecond. So a queue that starts empty, or from a backup, goes on above every id that was given before.
-var idEpoch = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // The errors of a submission. Nothing was changed.
 var (
@@ -93,7 +88,7 @@ func (s *Scheduler) Submit(ctx context.Context, who pki.Identity, tasks []Submis
 func checkSubmissions(tasks []Submission) (size grant.Bytes, err error) {
 	for i, task := range tasks {
 		part := "spec."
-		if err = apipb.CheckSpec(task.Spec); err == nil && task.Key != "" {
+		if err = apipb.CheckSpec(withLongestKey(task.Spec)); err == nil && task.Key != "" {
 			part, err = "", apipb.CheckID("key", container.ID(task.Key))
 		}
 		if err != nil {
@@ -115,10 +110,8 @@ func (t *term) add(ctx context.Context, owner string, tasks []Submission) ([]Tas
 		refusal = checkDisk(t.options.Dir, found.size)
 	}
 	var first TaskID
-	err := t.durably(ctx, func(now mono.Time) {
-		if refusal == nil && len(found.added) > 0 {
-			first, refusal = t.admit(now, owner, found.added, found.size)
-		}
+	err := t.withIDs(ctx, len(found.added)*oneIf(refusal == nil), func(now mono.Time) {
+		first, refusal = t.admit(now, owner, found.added, found.size)
 	})
 	if err := cmp.Or(err, refusal); err != nil {
 		return nil, err
@@ -136,24 +129,12 @@ func (t *term) add(ctx context.Context, owner string, tasks []Submission) ([]Tas
 func (t *term) admit(now mono.Time, owner string, tasks []Submission, size grant.Bytes) (TaskID, error) {
 	team := t.core.teamOf(owner)
 	for _, task := range tasks {
-		if err := t.core.checkPriority(team, task.Spec.Priority); err != nil {
+		if err := t.core.checkPriority(owner, team, task.Spec.Priority); err != nil {
 			return 0, err
 		}
 	}
-	if err := t.makeRoom(len(tasks), size); err != nil {
+	if err := t.core.Fits(len(tasks), size); err != nil {
 		return 0, err
 	}
 	return t.core.Submit(now, owner, tasks...), nil
-}
-
-// makeRoom readies the Core for new tasks, if it can take them.
-func (t *term) makeRoom(tasks int, size grant.Bytes) error {
-	if !t.options.CountFromOne {
-		since := time.Since(idEpoch)
-		if since < 0 {
-			return ErrNoClock
-		}
-		t.core.SkipTo(TaskID(since.Microseconds()))
-	}
-	return t.core.Fits(tasks, size)
 }

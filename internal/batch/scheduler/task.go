@@ -87,7 +87,9 @@ type Attempts struct {
 	Started   Time          // Of Last.
 	End       container.End // Of the last container that ended.
 
-	counted container.ID // That container, while the task is unfinished. A session that is fenced may give its end twice.
+	// While the task is unfinished: that container, and the last of each earlier session. See hasCounted.
+	counted       container.ID
+	countedBefore string
 }
 
 // task is a Task that is not final. Millions may wait, so it is kept within 128 bytes.
@@ -115,7 +117,8 @@ type tries struct {
 	nodeIndex   int           // Of the present container, if startedAt is set.
 	nextBackoff time.Duration // The wait that another early kill would bring.
 	requests    uint32        // Made by this Core.
-	disallowed  uint8         // Refusals by nodes that don't allow its image or user.
+	disallowed  uint8         // Refusals by nodes that don't allow its image or user, up to maxDisallowed.
+	refusers    *refusers     // Those nodes, unless its job has them.
 	dropped     uint8         // Exits whose output its node had dropped.
 	started     bool          // Some container of it was acknowledged.
 }

@@ -99,18 +99,20 @@ func (c *Core) teamNumber(name string) placement.Team {
 	return number
 }
 
-// allowed returns a priority, lowered to a team's highest.
-func (s *teams) allowed(team string, priority int32) int32 {
-	if terms := s.terms(team); terms != nil && terms.MaxPriority != nil {
+// allowed returns a priority, lowered to a team's highest. Nodes reclaim the lowest of any team first, so where the policy
+// sets no highest, a submitter's is the default priority.
+func (s *teams) allowed(owner, team string, priority int32) int32 {
+	terms := s.terms(team)
+	if terms != nil && terms.MaxPriority != nil || strings.HasPrefix(owner, string(pki.Submitter)+"/") {
 		return min(priority, terms.GetMaxPriority())
 	}
 	return priority
 }
 
 // checkPriority accepts the default, zero, from any team. It is lowered when the task starts.
-func (s *teams) checkPriority(team string, priority int32) error {
-	if highest := s.allowed(team, priority); highest < priority && priority != 0 {
-		return fmt.Errorf("priority %d: %w: the highest for team %s is %d", priority, ErrNotAllowed, team, highest)
+func (s *teams) checkPriority(owner, team string, priority int32) error {
+	if highest := s.allowed(owner, team, priority); highest < priority && priority != 0 {
+		return fmt.Errorf("priority %d: %w: the highest for team %s is %d, unless its max_priority is raised", priority, ErrNotAllowed, team, highest)
 	}
 	return nil
 }

@@ -56,6 +56,7 @@ type term struct {
 
 	// The client's lock guards the rest.
 	core     *Core
+	ids      idClock
 	outside  bool          // It is a lone scheduler, and another has the pool.
 	nextSave chan struct{} // Closed once the present state is stored.
 	awaited  bool          // Somebody waits for nextSave.
@@ -71,6 +72,8 @@ func (s *Scheduler) newTerm(number uint64, core *Core, head *pb.Head) (*term, er
 		exited: make(chan struct{}, 1), keys: keys{claimed: map[string]chan struct{}{}},
 	}
 	t.ctx, t.end = context.WithCancelCause(context.Background())
+	core.born = t.born
+	t.ids.set(mono.Now(), time.Now())
 	core.SetClock(mono.Now(), time.Now())
 	core.ResumeCollection(mono.Now())
 	options := s.options.Client
@@ -118,8 +121,16 @@ type handler struct {
 // Opened holds placement back until the next save. This session may have come late, after a successor's, and that
 // successor may have cancelled tasks. A save that succeeds shows that there is none.
 func (h handler) Opened(now mono.Time, opened *api.Opened) grant.Cursor {
-	h.term.noteGap(h.read, opened)
 	h.term.outside, h.term.cleared = false, h.term.requestSave()
+	log := h.term.options.Logger
+	if h.isBehind(opened) {
+		h.term.gap.Store(true)
+		log.Error("this pool was last run from another queue, or from a newer copy of this one: "+
+			"tasks that only that held are lost, and some that it finished may run again", "dir", h.term.options.Dir)
+	}
+	if h.isAhead(opened) {
+		log.Warn("the ledger was restored: tasks whose containers or unread ends it has forgotten run again")
+	}
 	return h.Core.Opened(now, opened)
 }
 

@@ -42,7 +42,7 @@ func (c *Core) account(now mono.Time, t *task, r *container.Record) {
 	}
 	c.spread(key, ended, span, func(sum *pb.Usage, share float64) {
 		part := sum.GetDelivered()
-		if sum.JobName = t.job.row.GetJob().GetName(); r.End.Reason.Disrupted() {
+		if sum.JobName = t.job.row.GetJob().GetName(); r.End.Reason.Kill() {
 			part = sum.GetLost()
 		}
 		part.CoreHours, part.GibHours = part.GetCoreHours()+share*coreHours, part.GetGibHours()+share*gibHours

@@ -48,6 +48,7 @@ type world struct {
 	specs  map[TaskID]*container.Spec
 	onSave func(Changes) // Optional.
 
+	cluster   grant.ClusterID
 	sessions  uint64
 	target    grant.Resources
 	refuse    container.Refusal
@@ -55,6 +56,7 @@ type world struct {
 	order     []container.ID // Of records.
 	ends      []container.Record
 	confirmed uint64
+	keepsEnds bool            // Also those that were confirmed, as a ledger does for a while.
 	lastSpec  *container.Spec // Of the newest request.
 
 	inbound       []func()
@@ -66,7 +68,7 @@ type world struct {
 }
 
 func newWorld(t *testing.T, n int) *world {
-	w := &world{t: t, now: mono.Time(time.Hour), target: cores(n), records: map[container.ID]*container.Record{}}
+	w := &world{t: t, cluster: cluster, now: mono.Time(time.Hour), target: cores(n), records: map[container.ID]*container.Record{}}
 	w.specs = map[TaskID]*container.Spec{}
 	w.crash()
 	return w
@@ -153,8 +155,8 @@ func (w *world) hear() {
 	if w.opened != nil {
 		w.link.Opened(w.now, w.opening, w.opened)
 	}
-	version := grant.Version{Cluster: cluster, Epoch: 1, Counter: 1}
-	w.link.Feed(w.now, w.line, &api.Feed{Grants: []grant.Grant{{Node: "n", Version: version, Target: w.target, Amount: w.target}}})
+	version := grant.Version{Cluster: w.cluster, Epoch: 1, Counter: 1}
+	w.link.Feed(w.now, w.line, &api.Feed{Stamp: api.Stamp{At: time.Duration(w.now)}, Grants: []grant.Grant{{Node: "n", Version: version, Target: w.target, Amount: w.target}}})
 	w.link.Answers(w.now, w.line, w.answers)
 	w.link.Stopped(w.stop)
 	w.link.Ends(w.now, w.follow, &api.Ends{Records: w.ends[w.followed:], Cursor: w.head()})
@@ -171,7 +173,9 @@ func (w *world) settle() {
 	}
 }
 
-func (w *world) head() grant.Cursor { return grant.Cursor{Cluster: cluster, Seq: uint64(len(w.ends))} }
+func (w *world) head() grant.Cursor {
+	return grant.Cursor{Cluster: w.cluster, Seq: uint64(len(w.ends))}
+}
 
 func (w *world) running() (ids []container.ID) {
 	for _, id := range w.order {
@@ -198,8 +202,8 @@ func (w *world) want(id TaskID, state State, kills uint32) {
 func (w *world) Open(tag session.Tag, _ string, _ api.Open) {
 	w.sessions++
 	w.opening, w.opened = tag, &api.Opened{
-		Session: api.Session{Cluster: cluster, Pool: "p", Number: w.sessions}, Brokers: []api.Broker{{Address: "a"}},
-		Confirmed: grant.Cursor{Cluster: cluster, Seq: w.confirmed}, Head: w.head(),
+		Session: api.Session{Cluster: w.cluster, Pool: "p", Number: w.sessions}, Brokers: []api.Broker{{Address: "a"}},
+		Confirmed: grant.Cursor{Cluster: w.cluster, Seq: w.confirmed}, Head: w.head(),
 	}
 	for _, id := range w.running() {
 		w.opened.Unfinished = append(w.opened.Unfinished, *w.records[id])
@@ -211,7 +215,7 @@ func (w *world) Cancel(session.Tag)                               {}
 func (w *world) Heartbeat(_ string, h api.Heartbeat)              { w.confirmed = max(w.confirmed, h.Confirm.Seq) }
 
 func (w *world) Follow(tag session.Tag, _ string, from grant.Cursor) {
-	if from.Seq < w.confirmed {
+	if from.Seq < w.confirmed && !w.keepsEnds {
 		w.t.Fatalf("reading from %d, but %d was confirmed and may be gone", from.Seq, w.confirmed)
 	}
 	w.follow, w.followed = tag, from.Seq
@@ -228,7 +232,10 @@ func (w *world) allocate(number uint64, request api.Request) {
 	w.lastSpec = request.Spec
 	r := w.records[request.ID]
 	if r == nil {
-		r = &container.Record{ID: request.ID, Node: "n", Request: request.Spec.Request, State: container.Running, Refusal: w.refuse}
+		r = &container.Record{ID: request.ID, Node: request.Node, Request: request.Spec.Request, State: container.Running}
+		if r.Node == "n" {
+			r.Refusal = w.refuse
+		}
 		if number != w.sessions {
 			r.Refusal = container.StaleSession
 		}

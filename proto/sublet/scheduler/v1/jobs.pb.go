@@ -106,7 +106,7 @@ const (
 	// No node lends as much as it requests.
 	WaitReason_WAIT_REASON_FITS_NO_NODE  WaitReason = 5
 	WaitReason_WAIT_REASON_BEHIND_OTHERS WaitReason = 6
-	// The scheduler does not hold the pool's session.
+	// The scheduler does not hold the pool's session, or hears from no broker.
 	WaitReason_WAIT_REASON_NO_SESSION WaitReason = 7
 )
 
@@ -357,7 +357,9 @@ type JobTask struct {
 	Env   map[string]string `protobuf:"bytes,2,rep,name=env,proto3" json:"env,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	Files []*v1.File        `protobuf:"bytes,3,rep,name=files,proto3" json:"files,omitempty"`
 	// If it is not empty, it replaces the spec's.
-	Stdin         []byte `protobuf:"bytes,4,opt,name=stdin,proto3" json:"stdin,omitempty"`
+	Stdin []byte `protobuf:"bytes,4,opt,name=stdin,proto3" json:"stdin,omitempty"`
+	// The task's input is empty, whatever the spec has. Leave stdin unset.
+	EmptyStdin    bool `protobuf:"varint,5,opt,name=empty_stdin,json=emptyStdin,proto3" json:"empty_stdin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -418,6 +420,13 @@ func (x *JobTask) GetStdin() []byte {
 		return x.Stdin
 	}
 	return nil
+}
+
+func (x *JobTask) GetEmptyStdin() bool {
+	if x != nil {
+		return x.EmptyStdin
+	}
+	return false
 }
 
 type SubmitJobRequest struct {
@@ -539,8 +548,10 @@ func (x *SubmitJobRequest) GetLines() string {
 }
 
 type JobResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           *Job                   `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Job   *Job                   `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
+	// As in GetResponse.
+	Stale         string `protobuf:"bytes,2,opt,name=stale,proto3" json:"stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -580,6 +591,13 @@ func (x *JobResponse) GetJob() *Job {
 		return x.Job
 	}
 	return nil
+}
+
+func (x *JobResponse) GetStale() string {
+	if x != nil {
+		return x.Stale
+	}
+	return ""
 }
 
 type GetJobRequest struct {
@@ -772,7 +790,9 @@ type ListJobsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Jobs  []*Job                 `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
 	// Zero on the last page. A page may be short, or empty, before the last.
-	Next          uint64 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`
+	Next uint64 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`
+	// As in GetResponse.
+	Stale         string `protobuf:"bytes,3,opt,name=stale,proto3" json:"stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -819,6 +839,13 @@ func (x *ListJobsResponse) GetNext() uint64 {
 		return x.Next
 	}
 	return 0
+}
+
+func (x *ListJobsResponse) GetStale() string {
+	if x != nil {
+		return x.Stale
+	}
+	return ""
 }
 
 type ExplainTaskRequest struct {
@@ -871,7 +898,9 @@ type ExplainTaskResponse struct {
 	// Unspecified if the task is not queued.
 	Reason WaitReason `protobuf:"varint,2,opt,name=reason,proto3,enum=sublet.scheduler.v1.WaitReason" json:"reason,omitempty"`
 	// For people.
-	Detail        string `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
+	Detail string `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
+	// As in GetResponse.
+	Stale         string `protobuf:"bytes,4,opt,name=stale,proto3" json:"stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -923,6 +952,13 @@ func (x *ExplainTaskResponse) GetReason() WaitReason {
 func (x *ExplainTaskResponse) GetDetail() string {
 	if x != nil {
 		return x.Detail
+	}
+	return ""
+}
+
+func (x *ExplainTaskResponse) GetStale() string {
+	if x != nil {
+		return x.Stale
 	}
 	return ""
 }
@@ -989,9 +1025,9 @@ type Usage struct {
 	// Zero stands for the tasks that came through QueueService/Submit.
 	Job     uint64 `protobuf:"varint,3,opt,name=job,proto3" json:"job,omitempty"`
 	JobName string `protobuf:"bytes,4,opt,name=job_name,json=jobName,proto3" json:"job_name,omitempty"`
-	// Used by containers that were not disrupted.
+	// Used by containers that were not killed.
 	Delivered *ResourceTime `protobuf:"bytes,5,opt,name=delivered,proto3" json:"delivered,omitempty"`
-	// Used by containers that were.
+	// Used by containers that were: disrupted, or past their own memory, disk or deadline.
 	Lost *ResourceTime `protobuf:"bytes,6,opt,name=lost,proto3" json:"lost,omitempty"`
 	// What the pool's services left idle. Set only in sums that are not for one team or job.
 	Idle          *ResourceTime `protobuf:"bytes,7,opt,name=idle,proto3" json:"idle,omitempty"`
@@ -1169,7 +1205,9 @@ type GetUsageResponse struct {
 	// By day, then team, then job. More than 50,000 are refused.
 	Rows []*Usage `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
 	// Its idle part is the whole pool's.
-	Total         *Usage `protobuf:"bytes,2,opt,name=total,proto3" json:"total,omitempty"`
+	Total *Usage `protobuf:"bytes,2,opt,name=total,proto3" json:"total,omitempty"`
+	// As in GetResponse.
+	Stale         string `protobuf:"bytes,3,opt,name=stale,proto3" json:"stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1218,6 +1256,13 @@ func (x *GetUsageResponse) GetTotal() *Usage {
 	return nil
 }
 
+func (x *GetUsageResponse) GetStale() string {
+	if x != nil {
+		return x.Stale
+	}
+	return ""
+}
+
 var File_sublet_scheduler_v1_jobs_proto protoreflect.FileDescriptor
 
 const file_sublet_scheduler_v1_jobs_proto_rawDesc = "" +
@@ -1244,12 +1289,14 @@ const file_sublet_scheduler_v1_jobs_proto_rawDesc = "" +
 	"\n" +
 	"started_at\x18\x11 \x01(\v2\x1a.google.protobuf.TimestampR\tstartedAt\x12;\n" +
 	"\vfinished_at\x18\x12 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
-	"finishedAt\"\xda\x01\n" +
+	"finishedAt\"\xfb\x01\n" +
 	"\aJobTask\x12\x12\n" +
 	"\x04args\x18\x01 \x03(\tR\x04args\x12<\n" +
 	"\x03env\x18\x02 \x03(\v2%.sublet.scheduler.v1.JobTask.EnvEntryB\x03\x80\x01\x01R\x03env\x12*\n" +
 	"\x05files\x18\x03 \x03(\v2\x0f.sublet.v1.FileB\x03\x80\x01\x01R\x05files\x12\x19\n" +
-	"\x05stdin\x18\x04 \x01(\fB\x03\x80\x01\x01R\x05stdin\x1a6\n" +
+	"\x05stdin\x18\x04 \x01(\fB\x03\x80\x01\x01R\x05stdin\x12\x1f\n" +
+	"\vempty_stdin\x18\x05 \x01(\bR\n" +
+	"emptyStdin\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x81\x02\n" +
@@ -1262,9 +1309,10 @@ const file_sublet_scheduler_v1_jobs_proto_rawDesc = "" +
 	"\aretries\x18\x06 \x01(\rR\aretries\x12\x14\n" +
 	"\x05after\x18\a \x03(\x04R\x05after\x12\x12\n" +
 	"\x04team\x18\b \x01(\tR\x04team\x12\x14\n" +
-	"\x05lines\x18\t \x01(\tR\x05lines\"9\n" +
+	"\x05lines\x18\t \x01(\tR\x05lines\"O\n" +
 	"\vJobResponse\x12*\n" +
-	"\x03job\x18\x01 \x01(\v2\x18.sublet.scheduler.v1.JobR\x03job\"\x1f\n" +
+	"\x03job\x18\x01 \x01(\v2\x18.sublet.scheduler.v1.JobR\x03job\x12\x14\n" +
+	"\x05stale\x18\x02 \x01(\tR\x05stale\"\x1f\n" +
 	"\rGetJobRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\"\"\n" +
 	"\x10CancelJobRequest\x12\x0e\n" +
@@ -1276,16 +1324,18 @@ const file_sublet_scheduler_v1_jobs_proto_rawDesc = "" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x120\n" +
 	"\x05since\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x12\x1b\n" +
 	"\tpage_size\x18\x06 \x01(\rR\bpageSize\x12\x12\n" +
-	"\x04from\x18\a \x01(\x04R\x04from\"T\n" +
+	"\x04from\x18\a \x01(\x04R\x04from\"j\n" +
 	"\x10ListJobsResponse\x12,\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x18.sublet.scheduler.v1.JobR\x04jobs\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\x04R\x04next\"$\n" +
+	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x14\n" +
+	"\x05stale\x18\x03 \x01(\tR\x05stale\"$\n" +
 	"\x12ExplainTaskRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\"\x95\x01\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\"\xab\x01\n" +
 	"\x13ExplainTaskResponse\x12-\n" +
 	"\x04task\x18\x01 \x01(\v2\x19.sublet.scheduler.v1.TaskR\x04task\x127\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x1f.sublet.scheduler.v1.WaitReasonR\x06reason\x12\x16\n" +
-	"\x06detail\x18\x03 \x01(\tR\x06detail\"J\n" +
+	"\x06detail\x18\x03 \x01(\tR\x06detail\x12\x14\n" +
+	"\x05stale\x18\x04 \x01(\tR\x05stale\"J\n" +
 	"\fResourceTime\x12\x1d\n" +
 	"\n" +
 	"core_hours\x18\x01 \x01(\x01R\tcoreHours\x12\x1b\n" +
@@ -1304,10 +1354,11 @@ const file_sublet_scheduler_v1_jobs_proto_rawDesc = "" +
 	"\x04team\x18\x03 \x01(\tR\x04team\x12\x15\n" +
 	"\x06by_day\x18\x04 \x01(\bR\x05byDay\x12\x17\n" +
 	"\aby_team\x18\x05 \x01(\bR\x06byTeam\x12\x15\n" +
-	"\x06by_job\x18\x06 \x01(\bR\x05byJob\"t\n" +
+	"\x06by_job\x18\x06 \x01(\bR\x05byJob\"\x8a\x01\n" +
 	"\x10GetUsageResponse\x12.\n" +
 	"\x04rows\x18\x01 \x03(\v2\x1a.sublet.scheduler.v1.UsageR\x04rows\x120\n" +
-	"\x05total\x18\x02 \x01(\v2\x1a.sublet.scheduler.v1.UsageR\x05total*\xb1\x01\n" +
+	"\x05total\x18\x02 \x01(\v2\x1a.sublet.scheduler.v1.UsageR\x05total\x12\x14\n" +
+	"\x05stale\x18\x03 \x01(\tR\x05stale*\xb1\x01\n" +
 	"\bJobState\x12\x19\n" +
 	"\x15JOB_STATE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11JOB_STATE_WAITING\x10\x01\x12\x14\n" +

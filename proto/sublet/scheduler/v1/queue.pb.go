@@ -458,8 +458,11 @@ func (x *GetRequest) GetId() uint64 {
 }
 
 type GetResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Task          *Task                  `protobuf:"bytes,1,opt,name=task,proto3" json:"task,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Task  *Task                  `protobuf:"bytes,1,opt,name=task,proto3" json:"task,omitempty"`
+	// For people: why what is unfinished may be out of date, so that a task which shows as running may have ended.
+	// Empty while the scheduler hears from the ledger. Final states are never in doubt.
+	Stale         string `protobuf:"bytes,2,opt,name=stale,proto3" json:"stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -499,6 +502,13 @@ func (x *GetResponse) GetTask() *Task {
 		return x.Task
 	}
 	return nil
+}
+
+func (x *GetResponse) GetStale() string {
+	if x != nil {
+		return x.Stale
+	}
+	return ""
 }
 
 type ListRequest struct {
@@ -577,7 +587,9 @@ type ListResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Tasks []*Task                `protobuf:"bytes,1,rep,name=tasks,proto3" json:"tasks,omitempty"`
 	// Zero on the last page. A page may be short, or empty, before the last.
-	Next          uint64 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`
+	Next uint64 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`
+	// As in GetResponse.
+	Stale         string `protobuf:"bytes,3,opt,name=stale,proto3" json:"stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -624,6 +636,13 @@ func (x *ListResponse) GetNext() uint64 {
 		return x.Next
 	}
 	return 0
+}
+
+func (x *ListResponse) GetStale() string {
+	if x != nil {
+		return x.Stale
+	}
+	return ""
 }
 
 type WaitRequest struct {
@@ -680,8 +699,10 @@ func (x *WaitRequest) GetTimeout() *durationpb.Duration {
 }
 
 type WaitResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Task          *Task                  `protobuf:"bytes,1,opt,name=task,proto3" json:"task,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Task  *Task                  `protobuf:"bytes,1,opt,name=task,proto3" json:"task,omitempty"`
+	// As in GetResponse.
+	Stale         string `protobuf:"bytes,2,opt,name=stale,proto3" json:"stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -721,6 +742,13 @@ func (x *WaitResponse) GetTask() *Task {
 		return x.Task
 	}
 	return nil
+}
+
+func (x *WaitResponse) GetStale() string {
+	if x != nil {
+		return x.Stale
+	}
+	return ""
 }
 
 type CancelRequest struct {
@@ -963,22 +991,25 @@ const file_sublet_scheduler_v1_queue_proto_rawDesc = "" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\"\x1c\n" +
 	"\n" +
 	"GetRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\"<\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\"R\n" +
 	"\vGetResponse\x12-\n" +
-	"\x04task\x18\x01 \x01(\v2\x19.sublet.scheduler.v1.TaskR\x04task\"\x88\x01\n" +
+	"\x04task\x18\x01 \x01(\v2\x19.sublet.scheduler.v1.TaskR\x04task\x12\x14\n" +
+	"\x05stale\x18\x02 \x01(\tR\x05stale\"\x88\x01\n" +
 	"\vListRequest\x126\n" +
 	"\x06states\x18\x01 \x03(\x0e2\x1e.sublet.scheduler.v1.TaskStateR\x06states\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\x04R\x04from\x12\x10\n" +
-	"\x03job\x18\x04 \x01(\x04R\x03job\"S\n" +
+	"\x03job\x18\x04 \x01(\x04R\x03job\"i\n" +
 	"\fListResponse\x12/\n" +
 	"\x05tasks\x18\x01 \x03(\v2\x19.sublet.scheduler.v1.TaskR\x05tasks\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\x04R\x04next\"R\n" +
+	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x14\n" +
+	"\x05stale\x18\x03 \x01(\tR\x05stale\"R\n" +
 	"\vWaitRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x123\n" +
-	"\atimeout\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\atimeout\"=\n" +
+	"\atimeout\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\atimeout\"S\n" +
 	"\fWaitResponse\x12-\n" +
-	"\x04task\x18\x01 \x01(\v2\x19.sublet.scheduler.v1.TaskR\x04task\"\x1f\n" +
+	"\x04task\x18\x01 \x01(\v2\x19.sublet.scheduler.v1.TaskR\x04task\x12\x14\n" +
+	"\x05stale\x18\x02 \x01(\tR\x05stale\"\x1f\n" +
 	"\rCancelRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\"?\n" +
 	"\x0eCancelResponse\x12-\n" +

@@ -698,7 +698,7 @@ type JobRow struct {
 	// A sublet.v1.Spec. It is sent only with a new job, and stored apart.
 	Spec      []byte `protobuf:"bytes,2,opt,name=spec,proto3" json:"spec,omitempty"`
 	SpecBytes int32  `protobuf:"varint,3,opt,name=spec_bytes,json=specBytes,proto3" json:"spec_bytes,omitempty"`
-	// Unset until all of its tasks are stored.
+	// Unset until all of its tasks are stored, or it is cancelled on purpose.
 	Key *KeyRow `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
 	// How many of its tasks, at the end, are yet to be added.
 	Missing uint32 `protobuf:"varint,5,opt,name=missing,proto3" json:"missing,omitempty"`
@@ -885,7 +885,9 @@ type Progress struct {
 	Submitted  uint64                 `protobuf:"varint,2,opt,name=submitted,proto3" json:"submitted,omitempty"`
 	ReadCursor string                 `protobuf:"bytes,3,opt,name=read_cursor,json=readCursor,proto3" json:"read_cursor,omitempty"`
 	// For how long the queue has had a leader, on monotonic clocks.
-	AgeMicros     int64 `protobuf:"varint,4,opt,name=age_micros,json=ageMicros,proto3" json:"age_micros,omitempty"`
+	AgeMicros int64 `protobuf:"varint,4,opt,name=age_micros,json=ageMicros,proto3" json:"age_micros,omitempty"`
+	// Its age when it last found itself behind the ledger. Zero means never.
+	GapMicros     int64 `protobuf:"varint,5,opt,name=gap_micros,json=gapMicros,proto3" json:"gap_micros,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -948,6 +950,13 @@ func (x *Progress) GetAgeMicros() int64 {
 	return 0
 }
 
+func (x *Progress) GetGapMicros() int64 {
+	if x != nil {
+		return x.GapMicros
+	}
+	return 0
+}
+
 // A task's state. Its times are microseconds since 1970.
 type Row struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -978,7 +987,9 @@ type Row struct {
 	// Its spec names files to keep.
 	Named bool `protobuf:"varint,23,opt,name=named,proto3" json:"named,omitempty"`
 	// Its last container has exited, and its output is still only on that node.
-	Collecting    bool `protobuf:"varint,24,opt,name=collecting,proto3" json:"collecting,omitempty"`
+	Collecting bool `protobuf:"varint,24,opt,name=collecting,proto3" json:"collecting,omitempty"`
+	// What counted was in each earlier session, as SESSION-ATTEMPT, newest first, with spaces between.
+	CountedBefore string `protobuf:"bytes,25,opt,name=counted_before,json=countedBefore,proto3" json:"counted_before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1179,6 +1190,13 @@ func (x *Row) GetCollecting() bool {
 		return x.Collecting
 	}
 	return false
+}
+
+func (x *Row) GetCountedBefore() string {
+	if x != nil {
+		return x.CountedBefore
+	}
+	return ""
 }
 
 // A key, and the task that it names.
@@ -1561,14 +1579,16 @@ const file_sublet_scheduler_v1_store_proto_rawDesc = "" +
 	"\x03day\x18\x01 \x01(\rR\x03day\x120\n" +
 	"\x05usage\x18\x02 \x01(\v2\x1a.sublet.scheduler.v1.UsageR\x05usage\".\n" +
 	"\x05Teams\x12%\n" +
-	"\x05teams\x18\x01 \x03(\v2\x0f.sublet.v1.TeamR\x05teams\"\x85\x01\n" +
+	"\x05teams\x18\x01 \x03(\v2\x0f.sublet.v1.TeamR\x05teams\"\xa4\x01\n" +
 	"\bProgress\x12\x1b\n" +
 	"\tnext_task\x18\x01 \x01(\x04R\bnextTask\x12\x1c\n" +
 	"\tsubmitted\x18\x02 \x01(\x04R\tsubmitted\x12\x1f\n" +
 	"\vread_cursor\x18\x03 \x01(\tR\n" +
 	"readCursor\x12\x1d\n" +
 	"\n" +
-	"age_micros\x18\x04 \x01(\x03R\tageMicros\"\x97\x05\n" +
+	"age_micros\x18\x04 \x01(\x03R\tageMicros\x12\x1d\n" +
+	"\n" +
+	"gap_micros\x18\x05 \x01(\x03R\tgapMicros\"\xbe\x05\n" +
 	"\x03Row\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x14\n" +
@@ -1600,7 +1620,8 @@ const file_sublet_scheduler_v1_store_proto_rawDesc = "" +
 	"\x05named\x18\x17 \x01(\bR\x05named\x12\x1e\n" +
 	"\n" +
 	"collecting\x18\x18 \x01(\bR\n" +
-	"collecting\"X\n" +
+	"collecting\x12%\n" +
+	"\x0ecounted_before\x18\x19 \x01(\tR\rcountedBefore\"X\n" +
 	"\x06KeyRow\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05scope\x18\x02 \x01(\tR\x05scope\x12\x10\n" +

@@ -1,0 +1,69 @@
+package scheduler
+
+import (
+	"time"
+
+	"sublet.example/sublet/client/session"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/mono"
+)
+
+const (
+	// maxDisallowed is how often nodes refuse a task's image or user before it can fail for that.
+	maxDisallowed = 5
+	// otherNodesPatience is how long a task waits for a node that has not refused it, while none of those lends enough.
+	otherNodesPatience = 10 * time.Minute
+)
+
+// refusers is the nodes that don't allow an image or a user. Each node decides for itself, so a task fails only once
+// no other is left to ask. The tasks of a listed job share one.
+type refusers struct {
+	links     map[int]grant.Epoch // By node. One that has linked again may have other settings.
+	hopefulAt mono.Time           // When another node last lent enough.
+}
+
+func (r *refusers) has(n *session.Node) bool {
+	epoch, refused := r.links[n.Index]
+	return refused && epoch == n.Grant.Version.Epoch
+}
+
+// refusersOf returns where a task's are kept.
+func refusersOf(t *task) **refusers {
+	if t.job.Listed {
+		return &t.job.refusers
+	}
+	return &t.refusers
+}
+
+// disallow takes a node's refusal of a task's image or user, and reports whether the task should fail.
+func (c *Core) disallow(now mono.Time, t *task, by *session.Node) bool {
+	if *refusersOf(t) == nil {
+		*refusersOf(t) = &refusers{links: map[int]grant.Epoch{}, hopefulAt: now}
+	}
+	r, others := *refusersOf(t), false
+	r.links[by.Index], t.disallowed = by.Grant.Version.Epoch, min(t.disallowed+1, maxDisallowed)
+	for _, n := range c.link.Nodes() {
+		if r.has(n) {
+			continue
+		}
+		if others = true; t.shape.Request.Fits(n.Grant.Target) {
+			r.hopefulAt = now
+			break
+		}
+	}
+	return t.disallowed == maxDisallowed && (!others || now.Sub(r.hopefulAt) >= otherNodesPatience)
+}
+
+// avoidRefusers returns another node with room, in place of one that has refused a task. That one stays the roomiest,
+// so placement would choose it for ever.
+func (c *Core) avoidRefusers(now mono.Time, t *task, chosen *session.Node) *session.Node {
+	if r := *refusersOf(t); r != nil && r.has(chosen) {
+		for _, n := range c.link.Nodes() {
+			if t.shape.Request.Fits(n.Free().Sub(c.reserved[n.Index])) && !r.has(n) {
+				c.Changed(now, chosen)
+				return n
+			}
+		}
+	}
+	return chosen
+}

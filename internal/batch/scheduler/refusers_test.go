@@ -1,0 +1,48 @@
+package scheduler
+
+import (
+	"testing"
+	"time"
+
+	"sublet.example/sublet/api"
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
+)
+
+// addWillingNode gives the pool a second node, which refuses nothing.
+func (w *world) addWillingNode(target grant.Resources) {
+	version := grant.Version{Cluster: w.cluster, Epoch: 2, Counter: 1}
+	w.link.Feed(w.now, w.line, &api.Feed{Stamp: api.Stamp{At: time.Duration(w.now)}, Grants: []grant.Grant{{Node: "willing", Version: version, Target: target, Amount: target}}})
+}
+
+func TestOneNodesRefusalsFailNoTaskThatAnotherCouldRun(t *testing.T) {
+	w := newWorld(t, 8)
+	w.refuse = container.NotAllowed
+	w.settle()
+	w.addWillingNode(cores(1))
+	job := w.submitJob(&pb.Job{Tasks: 3})
+	w.submit(jobSpec()(0))
+	for range 4 {
+		if w.settleFor(30 * time.Second); len(w.running()) != 1 {
+			t.Fatalf("%v, and %v run", w.storedJob(job), w.running())
+		}
+		w.end(w.running()[0], container.Exited, 0)
+	}
+	if w.settle(); w.Counts().ByState[Succeeded] != 4 {
+		t.Errorf("%+v", w.Counts())
+	}
+}
+
+func TestARefusedTaskFailsOnceNoOtherNodeHasLentEnoughForLong(t *testing.T) {
+	w := newWorld(t, 1)
+	w.refuse = container.NotAllowed
+	w.settle()
+	w.addWillingNode(cores(0))
+	id := w.submit(jobSpec()(0))
+	if w.settleFor(otherNodesPatience - time.Minute); w.task(id).State.Final() {
+		t.Fatalf("%+v", w.task(id))
+	}
+	w.settleFor(2 * time.Minute)
+	w.want(id, Failed, 0)
+}

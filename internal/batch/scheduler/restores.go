@@ -1,0 +1,90 @@
+package scheduler
+
+import (
+	"strconv"
+	"strings"
+	"time"
+
+	"sublet.example/sublet/api"
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/mono"
+)
+
+// The queue and the ledger can each be put back from a backup. A session's start shows which has been.
+//
+//   - The queue is behind the ledger. It raises the alarm, and reads again all the ends that the ledger still has.
+//   - The queue is ahead of the ledger. That gives old ends again, and lists containers that have ended since, so each
+//     task knows which of its own it has counted. It has also forgotten containers that still run, but
+//     lends nothing until those have stopped.
+//
+// Both can be so at once.
+
+const (
+	// alarmFor is how much of the queue's age a gap raises the alarm for, whichever process leads.
+	alarmFor = time.Hour
+	// sessionsCounted bounds the sessions of which a task remembers an end. It is above maxRetries.
+	sessionsCounted = 128
+)
+
+// restores is stored with each change.
+type restores struct {
+	gap time.Duration // The queue's age when it was last found behind the ledger, or zero.
+}
+
+// isBehind reports whether the pool has been run from a queue which is not this one, or was further along. Nothing but
+// the ledger can tell a lost or restored folder from a good one.
+func (c *Core) isBehind(opened *api.Opened) bool {
+	if c.read == (grant.Cursor{}) {
+		return opened.Head.Seq > 0 || len(opened.Unfinished) > 0
+	}
+	return c.read.Seq < opened.Confirmed.Seq
+}
+
+// isAhead reports whether the ledger has another history than the one that this queue has read.
+func (c *Core) isAhead(opened *api.Opened) bool {
+	return c.read != grant.Cursor{} && (c.read.Cluster != opened.Session.Cluster || c.read.Seq > opened.Head.Seq)
+}
+
+func (c *Core) noteGap(now mono.Time, opened *api.Opened) {
+	if c.isBehind(opened) {
+		c.gap = max(time.Microsecond, now.Sub(c.born))
+	}
+}
+
+// hasCounted reports whether a container's end is already in the task. Those of one session end in order of attempt.
+func (a *Attempts) hasCounted(id container.ID) bool {
+	if a.counted == "" {
+		return false
+	}
+	session, attempt := cutAttempt(attemptOf(id))
+	for last := range strings.FieldsSeq(attemptOf(a.counted) + " " + a.countedBefore) {
+		if its, highest := cutAttempt(last); its == session {
+			return attempt <= highest
+		}
+	}
+	return false
+}
+
+func (a *Attempts) count(id container.ID) {
+	last := attemptOf(a.counted)
+	before, _ := cutAttempt(last)
+	if session, _ := cutAttempt(attemptOf(id)); last != "" && session != before {
+		kept := strings.Fields(a.countedBefore)
+		a.countedBefore = strings.Join(append([]string{last}, kept[:min(len(kept), sessionsCounted-1)]...), " ")
+	}
+	a.counted = id
+}
+
+// attemptOf returns the SESSION-ATTEMPT of a container's id.
+func attemptOf(id container.ID) string {
+	_, rest, _ := strings.Cut(string(id), "-")
+	_, rest, _ = strings.Cut(rest, "-")
+	return rest
+}
+
+func cutAttempt(s string) (session string, attempt uint64) {
+	session, number, _ := strings.Cut(s, "-")
+	attempt, _ = strconv.ParseUint(number, 10, 64) // Only appendID makes ids with a queue's name.
+	return session, attempt
+}

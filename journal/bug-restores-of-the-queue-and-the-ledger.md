@@ -1,0 +1,29 @@
+# The queue mistook what a restore had changed
+
+**Found by** the independent tests of the operator's tools and of the queue.
+
+| After | What happened | Cause |
+| --- | --- | --- |
+| A restore of the ledger | An old exit took a second retry, and the task failed | A task remembered only the last end that it had counted, and the ledger gave earlier ones again |
+| The same | A task was `running` for ever, and could not be cancelled | It adopted a container that was unfinished in the backup, and then ignored its end as counted |
+| The same, or a second scheduler | A false alarm; finished tasks ran again | The session cleared its cursor before it said that it was lost, so zero was stored |
+| A restore of both | No alarm, and finished tasks ran again | Cursors of two clusters were never compared |
+| A restart of all members | A pool's first scheduler raised the alarm | It took a session number above 1 for a sign of an earlier queue, and numbers jump |
+| A restore of the queue | An acknowledged id named another task | A job takes a million ids at once, which put the ids ahead of the clock |
+
+**Fix.** `restores.go` has the rules in one place.
+
+- A task stores the last attempt that it counted in each session, for 128 sessions. So any end can be read twice, and a counted container is never adopted.
+  Numbering attempts across sessions would need one number, but ids that 0.2.0 gave start again from 1 under each leader.
+- A cursor outlives its session. One from another cluster moves the reading back, and raises the alarm if it is behind what the pool has confirmed.
+- The time of an alarm is stored, so that it lasts an hour through restarts and takeovers.
+- A task whose output is being copied outwaits a later container that a restored queue finds.
+- A leader gives ids in a row from the time of its takeover, and waits rather than pass the clock (`ids.go`).
+
+I first made the scheduler wait out a lease and each task's notice after a restore of the ledger, for the containers that it had forgotten. The ledger now
+lends nothing for that time, which protects every scheduler, so that was taken out.
+
+**Cost.** About 11 bytes in a task's row for each earlier session with an end. A job of a million tasks may wait up to a second for its ids, in a leader's first
+second or behind another such job. An id no longer tells when its task was submitted.
+
+**Tests.** `restores_test.go`, `ids_test.go`, and `touch_test.go` in `client/session`.

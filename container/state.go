@@ -116,7 +116,7 @@ func Clip(detail string) string {
 // End is how a container ended.
 type End struct {
 	Reason Reason
-	// OutputOnNode means that it exited on a node with no store, so its output lasts only as long as that node keeps it.
+	// OutputOnNode means that it exited, or passed one of its own limits, on a node with no store, so its output lasts only as long as that node keeps it.
 	OutputOnNode bool   `json:",omitempty"`
 	ExitCode     int32  // 128 plus the signal's number if a signal ended it.
 	Detail       string // For people: the readings behind a kill, or the error of a failed start.

@@ -70,15 +70,16 @@ func (s *Store) RestoreCheckpoint(ctx context.Context, a Attempt, dir string, ui
 
 func (s *Store) awaitSave(ctx context.Context, a Attempt) error {
 	var last []byte
-	for changed := time.Now(); time.Since(changed) < s.busySilence; {
+	for silent, looked := time.Duration(0), time.Now(); silent < s.busySilence; {
 		mark, err := s.getBytes(ctx, a.busy(), 0, 0)
 		if errors.Is(err, fs.ErrNotExist) {
 			return nil
 		} else if err != nil {
 			return err
 		}
+		silent, looked = silent+min(time.Since(looked), busyBeat/2), time.Now() // A store that pauses holds up the beats too.
 		if !bytes.Equal(mark, last) {
-			last, changed = mark, time.Now()
+			last, silent = mark, 0
 		}
 		if err := mono.Sleep(ctx, busyPoll); err != nil {
 			return err

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
@@ -23,6 +24,7 @@ import (
 type memory struct {
 	objects  sync.Map
 	midway   func(name string) // If set, it is called when a Put has read its first byte.
+	read     func(name string) // If set, it is called before a Get answers.
 	unlisted bool              // A missing object is refused, as by S3 without s3:ListBucket.
 }
 
@@ -40,7 +42,11 @@ func (m *memory) Put(_ context.Context, name string, r io.Reader, size int64) er
 }
 
 func (m *memory) Get(_ context.Context, name string, _, _ int64) (io.ReadCloser, error) {
-	if b, ok := m.objects.Load(name); ok {
+	b, ok := m.objects.Load(name)
+	if m.read != nil {
+		m.read(name)
+	}
+	if ok {
 		return io.NopCloser(bytes.NewReader(b.([]byte))), nil
 	} else if m.unlisted {
 		return nil, fs.ErrPermission
@@ -100,6 +106,29 @@ func TestANodeThatComesBackLeavesALaterAttemptsCheckpointAlone(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAStoreThatPausesIsNotTakenForANodeThatIsGone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, first := new(memory), Attempt{"task", "first"}
+		s := New(m)
+		dir, _ := resume(t, s, first.ID)
+		looks, saved := 0, make(chan error, 1)
+		m.read = func(name string) {
+			if name != first.busy() {
+				return
+			}
+			if looks++; looks == 2 {
+				time.Sleep(2 * busySilence)
+				m.read = nil
+				time.AfterFunc(busyBeat, func() { saved <- s.SaveCheckpoint(t.Context(), first, dir, grant.MiB) })
+			}
+		}
+		_, step := resume(t, s, "second")
+		if err := <-saved; step != "first" {
+			t.Errorf("the next attempt began at %q, and the save gave %v", step, err)
+		}
+	})
 }
 
 func TestAContainerOfRelease020SavesItsCheckpoint(t *testing.T) {

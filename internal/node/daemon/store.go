@@ -4,8 +4,10 @@ package daemon
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/base/store"
@@ -45,6 +47,8 @@ func (s *poolStore) PutOutput(ctx context.Context, id container.ID, parts []link
 	select {
 	case <-s.known:
 		return s.ForPool(*s.pool.Load()).PutOutput(ctx, id, parts)
+	case <-time.After(store.Silence): // An agent that is told to stop waits for this.
+		return errors.New("no broker has said which store is the cluster's")
 	case <-ctx.Done():
 		return ctx.Err()
 	}

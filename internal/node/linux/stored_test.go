@@ -3,10 +3,17 @@
 package linux_test
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/base/knownbug"
+	"sublet.example/sublet/internal/base/store"
+	"sublet.example/sublet/internal/base/store/bucket"
 	"sublet.example/sublet/internal/node/linux/linuxtest"
 )
 
@@ -37,6 +44,74 @@ func TestTheSpecsFilesDoNotReplaceWhatACheckpointSaved(t *testing.T) {
 		r.start(container.ID(attempt[0]), s)
 		if _, got := r.output(container.ID(attempt[0])); got != attempt[1] {
 			t.Errorf("the %s attempt found %q", attempt[0], got)
+		}
+	}
+}
+
+func TestACheckpointThatAnotherMountWouldCoverIsRefused(t *testing.T) {
+	n, shared := newNode(t, 1), newGatedStore(t)
+	close(shared.gate)
+	n.Containers.Store = shared
+	r := open(t, n)
+	for id, folder := range map[container.ID]string{"shared": n.File("saved"), "memory": "/dev/shm/saved"} {
+		s := shell("true")
+		s.Checkpoint = folder
+		r.start(id, s)
+		if end := r.end(id); end.Reason != container.FailedToStart || !strings.Contains(end.Detail, "checkpoint") {
+			t.Errorf("with its checkpoint in %s, it ended as %+v", folder, end)
+		}
+	}
+}
+
+// stopWithCheckpoint ends a container that has written its checkpoint.
+func (r *rig) stopWithCheckpoint(why container.Reason) {
+	s := shell("echo 7 >saved/step; echo ready; sleep 1000")
+	s.Checkpoint = "saved"
+	r.start("task", s)
+	r.hear("task", "ready")
+	r.kill("task", why)
+	r.end("task")
+}
+
+func TestAnAgentThatStopsAfterADrainSavesTheCheckpointsFirst(t *testing.T) {
+	n, shared := newNode(t, 1), newGatedStore(t)
+	n.Containers.Store = shared
+	r := open(t, n)
+	r.stopWithCheckpoint(container.Drained)
+	time.AfterFunc(7*time.Second, func() { close(shared.gate) })
+	r.leave()
+	select {
+	case <-shared.gate:
+	default:
+		t.Fatal("it left while the store was busy")
+	}
+	if found, err := shared.RestoreCheckpoint(t.Context(), store.Attempt{Key: "task", ID: "next"}, t.TempDir(), 0, 0); !found {
+		t.Error("there is no checkpoint", err)
+	}
+}
+
+func TestTheCheckpointOfACancelledTaskIsDeleted(t *testing.T) {
+	n, dir := newNode(t, 1), t.TempDir()
+	n.Containers.Store, _ = bucket.Flags{Store: dir}.Open()
+	r := open(t, n)
+	r.stopWithCheckpoint(container.Stopped)
+	r.leave()
+	var kept error
+	if _, err := os.Stat(filepath.Join(dir, "v1/checkpoints/task.tar")); err == nil {
+		kept = errors.New("it is still in the store")
+	}
+	knownbug.Shows(t, "checkpoints-stay", "still in the store", kept)
+}
+
+func TestTheOutputOfATaskThatPassesItsOwnLimitIsOfferedToItsScheduler(t *testing.T) {
+	r := open(t, newNode(t, 1))
+	for why, want := range map[container.Reason]bool{container.PastDeadline: true, container.OverDisk: true, container.ReclaimedCPU: false} {
+		id := container.ID(why.String())
+		r.start(id, shell("echo ready; sleep 1000"))
+		r.hear(id, "ready")
+		r.kill(id, why)
+		if end := r.end(id); end.OutputOnNode != want {
+			t.Errorf("got %+v", end)
 		}
 	}
 }

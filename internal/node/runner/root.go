@@ -50,14 +50,22 @@ func (p *plan) enterRoot() error {
 		}
 		scratch = append(scratch, checkpoint...) // Last, as it may be beneath /tmp.
 	}
+	saved, _ := os.Stat(filepath.Join(p.Scratch, checkpointDir)) // Most have none.
 	cgroups, err := p.openCgroups()
 	if err != nil {
 		return NodeFault(err)
 	}
+	enter := p.enterNode
 	if len(p.Layers) > 0 {
-		return p.enterImage(root, scratch, cgroups)
+		enter = p.enterImage
 	}
-	return p.enterNode(root, scratch, cgroups)
+	if err := enter(root, scratch, cgroups); err != nil || p.Checkpoint == "" {
+		return err
+	}
+	if seen, err := os.Stat(p.Checkpoint); err != nil || !os.SameFile(seen, saved) {
+		return errors.New("checkpoint: it can't be in a shared folder, /dev, /proc or /sys, which would cover it")
+	}
+	return nil
 }
 
 // openTmp makes the container's /tmp, unless that is a part of its image.

@@ -11,6 +11,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -243,13 +244,19 @@ func (r *Runner) supervise(t *task, log *containerLog, image bool, start func() 
 		if end.Reason == container.Exited && err != nil {
 			end = t.unkept(err)
 		}
-		end.Usage, end.OutputOnNode = usage(), end.Reason == container.Exited && r.cfg.Store == nil
+		end.Usage = usage()
+		end.OutputOnNode = r.cfg.Store == nil && isResult(end)
 		end = t.settle(end)
 		r.noteStart(end, image)
 		t.finish(end)
 		r.cfg.Wake()
 		r.tidy(t, seal, end)
 	}()
+}
+
+// isResult reports whether an end is the command's own doing, so that its output is what its owner will want to read.
+func isResult(end container.End) bool {
+	return slices.Contains([]container.Reason{container.Exited, container.PastDeadline, container.OverMemory, container.OverDisk}, end.Reason)
 }
 
 // settle fixes a task's end, unless an earlier agent has.
@@ -351,7 +358,7 @@ func (r *Runner) ReadLog(id container.ID, output container.Output, offset int64)
 	return r.logs.read(id, output, offset)
 }
 
-// closeWithin is how long Close waits for the starts under way, and then for the store.
+// closeWithin is how long Close waits for the starts under way, and then for the store if any container runs on.
 const closeWithin = 5 * time.Second
 
 // Close waits until the containers that are Gone are cleaned up after, and reports whether no other is left.
@@ -373,12 +380,12 @@ func (r *Runner) Close() (empty bool) {
 		}
 		r.work.Wait()
 	}
-	if r.cfg.Store == nil {
+	if empty = len(gone) == len(r.tidied); empty || r.cfg.Store == nil { // After a drain, no next agent would save the checkpoints.
 		tidy()
 	} else if !offload.Within(closeWithin, tidy) { // The next agent goes on with it.
 		return false
 	}
-	if empty = len(gone) == len(r.tidied); empty {
+	if empty {
 		r.oom.Close()
 		r.logs.close()
 		r.network.Close()

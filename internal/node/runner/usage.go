@@ -45,7 +45,7 @@ type usageCount struct {
 	mu    sync.Mutex
 	meter *cgroup.Meter // Nil once the container has ended.
 	sum   memoryTime
-	noted mono.Time
+	noted memoryTime
 }
 
 // countUsage samples a container that has been started, until the function that it returns is called for the total.
@@ -56,7 +56,7 @@ func (r *Runner) countUsage(t *task) func() container.Usage {
 		return func() container.Usage { return container.Usage{} }
 	}
 	began := cmp.Or(t.record.Began, t.record.Started) // An agent of 0.1 did not note the first.
-	c := &usageCount{t: t, meter: meter, noted: mono.Now()}
+	c := &usageCount{t: t, meter: meter, noted: memoryTime{At: mono.Now()}}
 	if readJSON(t.folder.path(usageFile), &c.sum, &c.sum.Version) != nil {
 		c.sum = memoryTime{Version: formatVersion, At: began}
 	}
@@ -89,7 +89,7 @@ func (r *Runner) sampleYoung(c *usageCount, began mono.Time) {
 		if c.sum.Memory == 0 && now.Sub(c.sum.At) > slowestSample { // No agent has counted so far.
 			c.sum.Memory = usage.Used
 		}
-		c.sum.add(now, usage.Used)
+		c.addLocked(now, usage.Used)
 	}
 	if pause := max(now.Sub(began)/4, firstSample); pause < slowestSample {
 		time.AfterFunc(pause, func() { r.sampleYoung(c, began) })
@@ -105,14 +105,20 @@ func (r *Runner) sampleAll(ctx context.Context) {
 		for key := range r.counts.Range {
 			c := key.(*usageCount)
 			c.mu.Lock()
-			if c.sum.add(now, c.t.snapshot().Memory); now.Sub(c.noted) >= noteEvery && c.meter != nil {
-				c.noted = now
-				b, _ := json.Marshal(c.sum)
-				_ = os.WriteFile(c.t.folder.path(usageFile), b, 0o600) // Without it, the next agent goes by what it finds.
-			}
+			c.addLocked(now, c.t.snapshot().Memory)
 			c.mu.Unlock()
 		}
 	})
+}
+
+// addLocked notes the sum whenever the next agent, which carries the last noted memory forward, would be a tenth out.
+func (c *usageCount) addLocked(now mono.Time, memory grant.Bytes) {
+	c.sum.add(now, memory)
+	if change := max(memory-c.noted.Memory, c.noted.Memory-memory); c.meter != nil && (change > max(memory/10, grant.MiB) || now.Sub(c.noted.At) >= noteEvery) {
+		c.noted = c.sum
+		b, _ := json.Marshal(c.sum)
+		_ = os.WriteFile(c.t.folder.path(usageFile), b, 0o600) // Without it, the next agent goes by what it finds.
+	}
 }
 
 // running reports whether the waiter has yet to give an exit code.

@@ -1088,7 +1088,7 @@ type End struct {
 	Disrupted bool `protobuf:"varint,4,opt,name=disrupted,proto3" json:"disrupted,omitempty"`
 	// Unset if the command never began, and if the node was lost.
 	Usage *ContainerUsage `protobuf:"bytes,5,opt,name=usage,proto3" json:"usage,omitempty"`
-	// It exited on a node with no store, so its output lasts only as long as that node keeps it. Read what you need now.
+	// It exited, or passed its own limit, on a node with no store, so its output lasts only as long as that node keeps it. Read what you need now.
 	OutputOnNode  bool `protobuf:"varint,6,opt,name=output_on_node,json=outputOnNode,proto3" json:"output_on_node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -271,7 +271,7 @@ func (t *task) settle(end container.End) container.End {
 // weigh gathers the evidence of a task's end, and closes oom, which may be nil.
 func (t *task) weigh(oom *cgroup.OOMWatch) container.End {
 	e := t.folder.evidence()
-	e.request = t.record.Request.Memory
+	e.request, e.pids = t.record.Request.Memory, t.pidShortage()
 	if why := t.snapshot().End; e.killed == nil && t.doomed.Err() != nil && why.Reason != 0 {
 		e.killed = &why // Its mark could not be written.
 	}
@@ -293,7 +293,7 @@ func (r *Runner) tidy(t *task, seal func() error, end container.End) {
 	r.complain(r.saveCheckpoint(t, end))
 	r.complain(r.upload(context.Background(), t))
 	var owedFor time.Duration
-	if end.OutputOnNode && len(kept.Outputs) > 0 {
+	if end.OutputOnNode && (len(kept.Outputs) > 0 || kept.Log == wholeLog) {
 		owedFor = filesOwedFor
 	}
 	r.logs.retire(kept.ID, owedFor)

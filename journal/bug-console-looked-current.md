@@ -4,6 +4,7 @@ Found by the independent test of the console, in a browser.
 
 | How it showed | Cause | Fix |
 | --- | --- | --- |
+| With no broker, the pages of jobs showed dead tasks as running | The scheduler's answers did not say that they were old | They do, and the pages show it |
 | A page stayed calm for up to 20 s while its refresh hung | Only a failed fetch dimmed it | It dims 4.5 s after its last refresh. Every live page refreshes each 2 s |
 | "Killed in the last 1m" was 0 on a broker that had just started | The label was the chart's least span | It names the time that was counted |
 | Paging nodes sorted by a figure skipped and repeated them | Each page ranked the fleet afresh | A sorted list grows, and is ranked once |

@@ -115,6 +115,7 @@ type view struct {
 	// Doubtful marks the view of a broker that is cut off. It is served as unavailable, so that a proxy tries another.
 	Doubtful bool
 	JobsOnly bool
+	Stale    string // Why a scheduler's answer is not current, if it says so.
 }
 
 type failure struct{ Text, Next string }

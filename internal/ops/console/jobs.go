@@ -156,6 +156,7 @@ func (p *JobPages) jobs(r *http.Request) (view, error) {
 		reply, err := client.Call(r.Context(), &p.schedulers, Scheduler.ListJobs, &qpb.ListJobsRequest{
 			States: w.states, Team: strings.TrimSpace(q.Get("team")), Name: q.Get("name"), From: from, PageSize: size,
 		})
+		v.Stale = cmp.Or(v.Stale, reply.GetStale())
 		return apipb.Each(reply.GetJobs(), func(j *qpb.Job) job { return job{j} }), reply.GetNext(), err
 	})
 	v.Body = jobList{list[job]{Rows: rows, Filter: q, Next: nextNumber("jobs", q, next)}, w.views}
@@ -198,7 +199,7 @@ func (p *JobPages) job(r *http.Request) (view, error) {
 	if page.Job.Done() < page.Job.GetTasks() {
 		v.Every = refresh
 	}
-	v.Body = page
+	v.Body, v.Stale = page, reply.GetStale()
 	return v, err
 }
 

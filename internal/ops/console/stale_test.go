@@ -1,6 +1,7 @@
 package console_test
 
 import (
+	"context"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -15,6 +16,7 @@ import (
 	"sublet.example/sublet/internal/ops/console/relay"
 	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/internal/pki/pkitest"
+	qpb "sublet.example/sublet/proto/sublet/scheduler/v1"
 	pb "sublet.example/sublet/proto/sublet/v1"
 )
 
@@ -42,6 +44,31 @@ func TestEveryLivePageSaysThatItIsOldWhileItsServerIsPaused(t *testing.T) {
 			t.Errorf("5 s into a pause, %s says %s", path, said)
 		}
 		b.await(`document.getElementById("stale").hidden`)
+	}
+}
+
+// cutOff is a scheduler that no broker answers.
+type cutOff struct{ stubScheduler }
+
+const noBroker = "no broker has answered for 40s"
+
+func (cutOff) ListJobs(context.Context, *qpb.ListJobsRequest) (*qpb.ListJobsResponse, error) {
+	return &qpb.ListJobsResponse{Stale: noBroker}, nil
+}
+
+func (cutOff) GetJob(context.Context, *qpb.GetJobRequest) (*qpb.JobResponse, error) {
+	return &qpb.JobResponse{Job: hostileJob(1), Stale: noBroker}, nil
+}
+
+func (cutOff) GetUsage(context.Context, *qpb.GetUsageRequest) (*qpb.GetUsageResponse, error) {
+	return &qpb.GetUsageResponse{Stale: noBroker}, nil
+}
+
+func TestThePagesOfJobsSayWhenTheirSchedulerIsCutOff(t *testing.T) {
+	web := httptest.NewServer(console.NewJobPages([]console.Scheduler{cutOff{}}, false))
+	defer web.Close()
+	for _, path := range []string{"/jobs", "/job?id=1", "/usage"} {
+		expect(t, fetch(t, web.Client(), "GET", web.URL+path), http.StatusOK, "These figures are old: "+noBroker)
 	}
 }
 

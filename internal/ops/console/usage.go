@@ -69,7 +69,7 @@ func (p *JobPages) usage(r *http.Request) (view, error) {
 		page.Next = nextNumber("usage", q, skip+pageRows)
 	}
 	page.HasIdle = slices.ContainsFunc(rows, func(u usageRow) bool { return u.Idle != nil })
-	v.Body = page
+	v.Body, v.Stale = page, reply.GetStale()
 	return v, nil
 }
 

@@ -58,6 +58,7 @@ func TestTheLastReleasesContainersSurviveAnUpgrade(t *testing.T) {
 	c.awaitHuge("holds", "grows")
 	c.Signal("exit")
 	c.expectEnd("exits", container.Exited, 7)
+	c.hear("exits", "ready\ngoodbye\n")
 	c.Signal("surge")
 	web.Heard()
 	c.expectEnd("grows", container.ReclaimedMemory, 137)
@@ -73,8 +74,11 @@ func TestTheLastReleasesAgentStartsContainersAsItDid(t *testing.T) {
 	c := newCluster(t, 2, "--keeper="+filepath.Join(shipped(t), "sublet-keeper"))
 	c.use(release)
 	c.launch()
-	c.start("looks", &container.Spec{
-		Command: []string{"sh", "-c", "grep -q c-looks /proc/self/cgroup && find /sys/fs/cgroup -name c-looks | grep -q ."}, Request: grant.Resources{CPU: 100, Memory: 64 * grant.MiB},
-	})
+	look := "! grep -v ':/$' /proc/self/cgroup"
+	if os.Getenv("TEST_VERSION") == "0.1.0" {
+		look = "grep -q c-looks /proc/self/cgroup && find /sys/fs/cgroup -name c-looks | grep -q ."
+	}
+	c.start("looks", &container.Spec{Command: []string{"sh", "-c", look + " && echo seen"}, Request: grant.Resources{CPU: 100, Memory: 64 * grant.MiB}})
 	c.expectEnd("looks", container.Exited, 0)
+	c.hear("looks", "seen")
 }

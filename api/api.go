@@ -53,6 +53,7 @@ type Opened struct {
 	Unfinished []container.Record // Every intent and running container of the pool, as of Head.
 	Confirmed  grant.Cursor       // Ends up to here have been confirmed as read.
 	Head       grant.Cursor       // The newest end at the moment of opening.
+	Mark       uint64             // The highest that a heartbeat of the pool has carried.
 }
 
 // Heartbeat keeps a session alive. It needs no reply.
@@ -60,6 +61,7 @@ type Heartbeat struct {
 	Session Session
 	Echo    Stamp
 	Confirm grant.Cursor // Ends up to here are safely handled, and the ledger may let them go.
+	Mark    uint64       // How far the scheduler's stored state has come, by its own count.
 }
 
 // Feed is one message of a broker's stream of grants. The stream starts with every grant that the broker holds,

@@ -25,6 +25,7 @@ type Pool struct {
 	// Invariant: Forgotten <= Confirmed <= Head. The ends above Forgotten have records.
 	Forgotten, Confirmed, Head uint64
 	Ended                      container.Tally // For people. No rule reads it.
+	Mark                       uint64          // Format 2. The highest of its heartbeats'. No rule reads it, so a member of 0.2.0 may lack it.
 }
 
 type stream struct {
@@ -73,6 +74,7 @@ func (l *Ledger) heartbeat(h *Heartbeat) {
 		return
 	}
 	p, now := &l.head.Pools[i], l.head.Now
+	p.Mark = max(p.Mark, h.Mark)
 	if h.Confirm.Cluster == l.head.Cluster && h.Confirm.Seq <= p.Head {
 		p.Confirmed = max(p.Confirmed, h.Confirm.Seq)
 	}

@@ -72,6 +72,7 @@ func (s *Snapshot) Opened(session api.Session) (api.Opened, bool) {
 		Brokers:   Directory(each(s.Head.Brokers, func(b *Broker) Peer { return Peer{Broker: b.Broker} })),
 		Confirmed: grant.Cursor{Cluster: session.Cluster, Seq: p.Confirmed},
 		Head:      grant.Cursor{Cluster: session.Cluster, Seq: p.Head},
+		Mark:      p.Mark,
 	}
 	for r := range s.records.all() {
 		if r.state != 0 && !r.state.Final() && r.pool == i {

@@ -162,12 +162,12 @@ func tickFrom(m *pb.Tick) ledger.Tick {
 }
 
 func heartbeatTo(h ledger.Heartbeat) *pb.Heartbeat {
-	return &pb.Heartbeat{Session: sessionTo(h.Session), Echo: stampTo(h.Echo), Confirm: cursorTo(h.Confirm), Heard: stampTo(h.Heard)}
+	return &pb.Heartbeat{Session: sessionTo(h.Session), Echo: stampTo(h.Echo), Confirm: cursorTo(h.Confirm), Heard: stampTo(h.Heard), Mark: h.Mark}
 }
 
 func heartbeatFrom(m *pb.Heartbeat) ledger.Heartbeat {
 	return ledger.Heartbeat{
-		Heartbeat: api.Heartbeat{Session: sessionFrom(m.GetSession()), Echo: stampFrom(m.GetEcho()), Confirm: cursorFrom(m.GetConfirm())},
+		Heartbeat: api.Heartbeat{Session: sessionFrom(m.GetSession()), Echo: stampFrom(m.GetEcho()), Confirm: cursorFrom(m.GetConfirm()), Mark: m.GetMark()},
 		Heard:     stampFrom(m.GetHeard()),
 	}
 }

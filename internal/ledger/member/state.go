@@ -91,6 +91,11 @@ func dropNewerFields(b *ledger.Batch) {
 		a := &b.Attaches[i]
 		a.Boot, a.EarlierBoot, a.LastEpoch, a.Pool, a.Unproven = "", "", 0, "", false
 	}
+	if b.Tick != nil {
+		for i := range b.Tick.Heartbeats {
+			b.Tick.Heartbeats[i].Mark = 0
+		}
+	}
 	if b.SetPolicy != nil {
 		p := b.SetPolicy.Policy
 		p.CheckPools, p.Migrated, p.Nonce = false, false, 0

@@ -164,6 +164,8 @@ type OpenSessionResponse struct {
 	Head string `protobuf:"bytes,6,opt,name=head,proto3" json:"head,omitempty"`
 	// Rises with each session of the pool. A higher number in a later reply means that this session is fenced.
 	SessionNumber uint64 `protobuf:"varint,7,opt,name=session_number,json=sessionNumber,proto3" json:"session_number,omitempty"`
+	// The highest that a heartbeat of the pool has carried.
+	Mark          uint64 `protobuf:"varint,8,opt,name=mark,proto3" json:"mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -247,6 +249,13 @@ func (x *OpenSessionResponse) GetSessionNumber() uint64 {
 	return 0
 }
 
+func (x *OpenSessionResponse) GetMark() uint64 {
+	if x != nil {
+		return x.Mark
+	}
+	return 0
+}
+
 type HeartbeatRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Session string                 `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
@@ -254,7 +263,10 @@ type HeartbeatRequest struct {
 	Stamp string `protobuf:"bytes,2,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// Ends up to this cursor are safely handled, and the ledger may let them go. Optional, but a pool whose ends are
 	// never confirmed has its new work refused in the end.
-	Confirm       string `protobuf:"bytes,3,opt,name=confirm,proto3" json:"confirm,omitempty"`
+	Confirm string `protobuf:"bytes,3,opt,name=confirm,proto3" json:"confirm,omitempty"`
+	// Optional. A number that rises as the scheduler stores its own state. The ledger only keeps the highest, so a
+	// scheduler that is given a higher one than it has stored knows that its state is old.
+	Mark          uint64 `protobuf:"varint,4,opt,name=mark,proto3" json:"mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -308,6 +320,13 @@ func (x *HeartbeatRequest) GetConfirm() string {
 		return x.Confirm
 	}
 	return ""
+}
+
+func (x *HeartbeatRequest) GetMark() uint64 {
+	if x != nil {
+		return x.Mark
+	}
+	return 0
 }
 
 type HeartbeatResponse struct {
@@ -1747,7 +1766,7 @@ const file_sublet_v1_scheduler_proto_rawDesc = "" +
 	"\x19sublet/v1/scheduler.proto\x12\tsublet.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x15sublet/v1/types.proto\"B\n" +
 	"\x12OpenSessionRequest\x12\x12\n" +
 	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x18\n" +
-	"\astandby\x18\x02 \x01(\bR\astandby\"\x81\x02\n" +
+	"\astandby\x18\x02 \x01(\bR\astandby\"\x95\x02\n" +
 	"\x13OpenSessionResponse\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\tR\x05stamp\x12+\n" +
@@ -1757,11 +1776,13 @@ const file_sublet_v1_scheduler_proto_rawDesc = "" +
 	"unfinished\x12\x1c\n" +
 	"\tconfirmed\x18\x05 \x01(\tR\tconfirmed\x12\x12\n" +
 	"\x04head\x18\x06 \x01(\tR\x04head\x12%\n" +
-	"\x0esession_number\x18\a \x01(\x04R\rsessionNumber\"\\\n" +
+	"\x0esession_number\x18\a \x01(\x04R\rsessionNumber\x12\x12\n" +
+	"\x04mark\x18\b \x01(\x04R\x04mark\"p\n" +
 	"\x10HeartbeatRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\tR\x05stamp\x12\x18\n" +
-	"\aconfirm\x18\x03 \x01(\tR\aconfirm\")\n" +
+	"\aconfirm\x18\x03 \x01(\tR\aconfirm\x12\x12\n" +
+	"\x04mark\x18\x04 \x01(\x04R\x04mark\")\n" +
 	"\x11HeartbeatResponse\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\tR\x05stamp\"\x8d\x01\n" +
 	"\x11ListGrantsRequest\x12\x12\n" +

@@ -1640,11 +1640,13 @@ func (x *Allocate) GetRefusal() uint32 {
 }
 
 type Heartbeat struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Session       *Session               `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
-	Echo          *Stamp                 `protobuf:"bytes,2,opt,name=echo,proto3" json:"echo,omitempty"`
-	Confirm       *Cursor                `protobuf:"bytes,3,opt,name=confirm,proto3" json:"confirm,omitempty"`
-	Heard         *Stamp                 `protobuf:"bytes,4,opt,name=heard,proto3" json:"heard,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Session *Session               `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
+	Echo    *Stamp                 `protobuf:"bytes,2,opt,name=echo,proto3" json:"echo,omitempty"`
+	Confirm *Cursor                `protobuf:"bytes,3,opt,name=confirm,proto3" json:"confirm,omitempty"`
+	Heard   *Stamp                 `protobuf:"bytes,4,opt,name=heard,proto3" json:"heard,omitempty"`
+	// Format 2. No rule reads it.
+	Mark          uint64 `protobuf:"varint,5,opt,name=mark,proto3" json:"mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1705,6 +1707,13 @@ func (x *Heartbeat) GetHeard() *Stamp {
 		return x.Heard
 	}
 	return nil
+}
+
+func (x *Heartbeat) GetMark() uint64 {
+	if x != nil {
+		return x.Mark
+	}
+	return 0
 }
 
 type Tick struct {
@@ -2713,12 +2722,13 @@ const file_sublet_ledger_v1_entry_proto_rawDesc = "" +
 	"\x03cpu\x18\x06 \x01(\x03R\x03cpu\x12\x16\n" +
 	"\x06memory\x18\a \x01(\x03R\x06memory\x12\x16\n" +
 	"\x06digest\x18\b \x01(\x06R\x06digest\x12\x18\n" +
-	"\arefusal\x18\t \x01(\rR\arefusal\"\xd0\x01\n" +
+	"\arefusal\x18\t \x01(\rR\arefusal\"\xe4\x01\n" +
 	"\tHeartbeat\x123\n" +
 	"\asession\x18\x01 \x01(\v2\x19.sublet.ledger.v1.SessionR\asession\x12+\n" +
 	"\x04echo\x18\x02 \x01(\v2\x17.sublet.ledger.v1.StampR\x04echo\x122\n" +
 	"\aconfirm\x18\x03 \x01(\v2\x18.sublet.ledger.v1.CursorR\aconfirm\x12-\n" +
-	"\x05heard\x18\x04 \x01(\v2\x17.sublet.ledger.v1.StampR\x05heard\"\xdc\x01\n" +
+	"\x05heard\x18\x04 \x01(\v2\x17.sublet.ledger.v1.StampR\x05heard\x12\x12\n" +
+	"\x04mark\x18\x05 \x01(\x04R\x04mark\"\xdc\x01\n" +
 	"\x04Tick\x12;\n" +
 	"\n" +
 	"heartbeats\x18\x01 \x03(\v2\x1b.sublet.ledger.v1.HeartbeatR\n" +

@@ -308,6 +308,7 @@ type Pool struct {
 	Head      uint64                 `protobuf:"varint,7,opt,name=head,proto3" json:"head,omitempty"`
 	// By reason.
 	Ended         []uint64 `protobuf:"varint,8,rep,packed,name=ended,proto3" json:"ended,omitempty"`
+	Mark          uint64   `protobuf:"varint,9,opt,name=mark,proto3" json:"mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -396,6 +397,13 @@ func (x *Pool) GetEnded() []uint64 {
 		return x.Ended
 	}
 	return nil
+}
+
+func (x *Pool) GetMark() uint64 {
+	if x != nil {
+		return x.Mark
+	}
+	return 0
 }
 
 type Broker struct {
@@ -797,7 +805,7 @@ const file_sublet_ledger_v1_snapshot_proto_rawDesc = "" +
 	"\vdoubt_until\x18\x10 \x01(\x03R\n" +
 	"doubtUntil\x12$\n" +
 	"\x0erolled_back_at\x18\x11 \x01(\x03R\frolledBackAt\x12!\n" +
-	"\fstrays_until\x18\x12 \x01(\x03R\vstraysUntil\"\xed\x01\n" +
+	"\fstrays_until\x18\x12 \x01(\x03R\vstraysUntil\"\x81\x02\n" +
 	"\x04Pool\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x1b\n" +
@@ -806,7 +814,8 @@ const file_sublet_ledger_v1_snapshot_proto_rawDesc = "" +
 	"\tforgotten\x18\x05 \x01(\x04R\tforgotten\x12\x1c\n" +
 	"\tconfirmed\x18\x06 \x01(\x04R\tconfirmed\x12\x12\n" +
 	"\x04head\x18\a \x01(\x04R\x04head\x12\x14\n" +
-	"\x05ended\x18\b \x03(\x04R\x05ended\"\xf7\x01\n" +
+	"\x05ended\x18\b \x03(\x04R\x05ended\x12\x12\n" +
+	"\x04mark\x18\t \x01(\x04R\x04mark\"\xf7\x01\n" +
 	"\x06Broker\x123\n" +
 	"\aaddress\x18\x01 \x01(\v2\x19.sublet.ledger.v1.AddressR\aaddress\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1b\n" +

@@ -72,7 +72,7 @@ func (p *lender) Decide(s *host.Sample, containers []host.Container, d *Decision
 		p.eachStep(s.At, r, b, d)
 		if p.second.span > (time.Second - host.Step/2).Seconds() {
 			p.eachSecond(s, containers, b, room, d)
-			d.Usage.Bound = p.bound(r)
+			d.Usage.Bound = p.bound(s, r, room)
 		}
 	}
 	p.cpu.offer = min(p.cpu.offer, floorTo(p.bounds.Offer.CPU.Cores(), grain(s.Capacity.CPU.Cores()/32)))
@@ -142,13 +142,21 @@ func (p *lender) eachSecond(s *host.Sample, containers []host.Container, b batch
 	*m = second{}
 }
 
-func (p *lender) bound(r *reading) link.Bound {
+func (p *lender) bound(s *host.Sample, r *reading, room grant.Bytes) link.Bound {
+	const loanPart, coarsest = 32, 8 // Parts of the machine. The offer's own steps leave less than the second.
+	unoffered := p.bounds.Idle-p.bounds.Reserve-p.memory.offer > s.Capacity.Memory/coarsest
 	switch {
 	case r.unproven != load{}:
 		return link.BoundNewService
 	case p.limiter.cautious():
 		return link.BoundLatency
+	case p.waiting.offer(s.At) < room-s.Capacity.Memory/loanPart:
+		return link.BoundLoan
 	case p.cpu.heldBack || p.memory.heldBack:
+		return link.BoundHistory
+	case unoffered && (p.bounds.Growth > 0 || p.memory.drift > 0):
+		return link.BoundForecast
+	case unoffered:
 		return link.BoundHistory
 	}
 	return link.BoundIdle

@@ -32,6 +32,10 @@ const (
 	roomyStarts = 8
 	// regrow is the share of the machine by which a shut offer rises each second.
 	regrow = 0.002
+	// reopenAfter is how long a shut offer must go unused. Work that fits it comes sooner, so whatever waits then needs more.
+	reopenAfter = 3 * time.Second
+	// slightLoan is the part of the budget up to which the containers that are there give no cause to keep the offer shut.
+	slightLoan = 0.125
 	// leak is how much a paused container may grow in a second. The kernel leaves it a trace of CPU.
 	leak = 10 * grant.MiB
 	// unbounded is more memory than any machine has.
@@ -50,6 +54,9 @@ type waiting struct {
 
 	held      grant.Bytes // See holdBack.
 	heldUntil mono.Time
+
+	// When the node last had a container, and when it last had more than a slight loan, or a paused container.
+	occupiedAt, loadedAt mono.Time
 
 	judgedAt mono.Time
 	evicted  int       // Since the last cheap container.
@@ -95,6 +102,7 @@ func (w *waiting) step(now mono.Time, containers []host.Container, e *envelope.E
 	} else if w.evicted < allCostly && e.Starts >= roomyStarts {
 		w.most = unbounded
 	}
+	w.reopen(now, containers, paused || e.Starts == 0 || e.Loan.Cost > slightLoan*e.Loan.Budget)
 	if !running || !paused {
 		clear(w.pauses)
 		return
@@ -106,6 +114,22 @@ func (w *waiting) step(now mono.Time, containers []host.Container, e *envelope.E
 			w.evict(now, k, containers, e, d)
 			return
 		}
+	}
+}
+
+// reopen lifts the bounds on the offer once the containers that caused them have gone.
+func (w *waiting) reopen(now mono.Time, containers []host.Container, loaded bool) {
+	if !envelope.Allocated(containers).IsZero() {
+		w.occupiedAt = now
+	}
+	if loaded {
+		w.loadedAt = now
+	}
+	if now.Sub(w.loadedAt) >= reopenAfter {
+		w.most = unbounded
+	}
+	if now.Sub(w.occupiedAt) >= reopenAfter {
+		w.heldUntil = 0
 	}
 }
 
@@ -207,8 +231,8 @@ func (w *waiting) evict(now mono.Time, k *host.Container, containers []host.Cont
 		}
 		return
 	}
-	d.Add(k, container.ReclaimedMemory, fmt.Sprintf("it wanted more memory than the node could free in time: %v of its %v "+
-		"were huge pages, and services may claim all but %v", k.Huge, k.Memory, e.Loan.Unrequested), 0)
+	d.Add(k, container.ReclaimedMemory, fmt.Sprintf("%s: %v of its %v were huge pages, and services may claim all but %v",
+		container.TooSlowToFree, k.Huge, k.Memory, e.Loan.Unrequested), 0)
 	w.holdBack(now, k, containers, d)
 	if w.evicted++; w.evicted >= allCostly {
 		w.shut(now, k, containers, d)

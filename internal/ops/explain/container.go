@@ -46,6 +46,15 @@ var endings = map[container.Reason]ending{
 	container.NodeFault: {"was ended by a fault of its node", "Run 'sublet doctor' there. " + again},
 }
 
+var tooSlowToFree = ending{
+	"was killed because its memory could not have been freed in time, had the services wanted it",
+	"It may fit beside less batch. If it is killed so again, it needs less memory in small pages, or a node whose services leave that much unrequested.",
+}
+
+func forItsOwnSake(end container.End) bool {
+	return end.Reason == container.ReclaimedMemory && strings.HasPrefix(end.Detail, container.TooSlowToFree)
+}
+
 var refusals = map[container.Refusal]string{
 	container.StaleVersion: "the node's grant had changed since the scheduler saw it",
 	container.NoRoom:       "it did not fit the node's grant",
@@ -82,6 +91,9 @@ func Container(r container.Record) Story {
 		add("Because", refusals[r.Refusal])
 	case r.State == container.Ended:
 		end := endings[r.End.Reason]
+		if forItsOwnSake(r.End) {
+			end = tooSlowToFree
+		}
 		what = cmp.Or(end.what, "ended for a reason that this version of sublet does not know")
 		add("Reason", fmt.Sprintf("%v, with exit code %d", r.End.Reason, r.End.ExitCode))
 		s.Facts = append(s.Facts, evidence(r.End)...)
@@ -100,6 +112,10 @@ func Container(r container.Record) Story {
 func evidence(end container.End) (facts []Fact) {
 	if end.Detail == "" {
 		return nil
+	}
+	if forItsOwnSake(end) { // It was not chosen among others.
+		readings, _, _ := strings.Cut(end.Detail, "; ")
+		return []Fact{{"Readings", readings}}
 	}
 	if end.Reason != container.ReclaimedCPU && end.Reason != container.ReclaimedMemory {
 		return []Fact{{"Detail", end.Detail}}

@@ -35,6 +35,7 @@ type Envelope struct {
 	offers  offerWindow
 	growth  growth
 	trial   trial
+	toGrow  tolerance // What containers may grow into. It is no more than the Loan's.
 
 	last        host.Limits // As of the last Clamp.
 	lookedAt    mono.Time
@@ -66,7 +67,9 @@ func (e *Envelope) Look(s *host.Sample, containers []host.Container) {
 	if e.racing() { // Then this look kills.
 		unseen = 0
 	}
-	e.Loan.read(containers, toleranceOf(s, e.Reserve), max(0, e.Idle-s.BatchMemory-unseen))
+	awake := toleranceOf(s, e.Reserve)
+	e.toGrow = awake.whileUnder(asleepUnder, s, &e.Bounds)
+	e.Loan.read(containers, awake.whileUnder(drowsyUnder, s, &e.Bounds), max(0, e.Idle-s.BatchMemory-unseen))
 	e.Starts = e.starts()
 	cores := e.offers.most
 	if e.breaker.spell.open(s.At) { // What victims take from the services passes for idle.

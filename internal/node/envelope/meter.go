@@ -23,6 +23,7 @@ type Load struct {
 	// Idle is the mean that everything but batch left over the last half second, and Usual over the last seconds.
 	Idle, Usual     float64
 	ran, ranUsually float64 // By batch, likewise.
+	serving         float64 // By the services alone, over the last second.
 	steady          int     // The steps since the load last jumped. Idle goes back no further.
 
 	// The spare cores that services could count on beside batch: over the last seconds, second, half second and step.
@@ -45,11 +46,12 @@ const usualNoise = 0.17
 type meter struct {
 	at          mono.Time
 	rest, batch time.Duration
+	other       time.Duration // The part of rest that is no service's.
 	stalled     time.Duration // The services' mean CPU pressure.
 	instances   uint64        // A digest of the services that rest is summed over.
 
-	readings                   int
-	idle, spare, ran, pressure steps
+	readings                           int
+	idle, spare, ran, pressure, served steps
 
 	coreNoise float64 // The Noise of one core of requests.
 	shown     float64 // The same, with the steps of a full machine counted too.
@@ -88,10 +90,12 @@ func (m *meter) read(s *host.Sample, l *Load) bool {
 	if known && instances == m.instances && rest >= m.rest {
 		l.Used, m.readings = float64(rest-m.rest)/float64(span), m.readings+1
 		m.pressure.add(float64(stalled-m.stalled) / float64(span))
+		m.served.add(l.Used - float64(s.OtherCPU-m.other)/float64(span))
+		l.serving = m.served.mean(min(m.readings, len(m.served)))
 	}
 	l.Queues, l.Capacity = queuesOf(s), s.Capacity.CPU.Cores()
 	l.Span, l.Batch = span.Seconds(), float64(max(0, s.BatchCPU-m.batch))/float64(span)
-	m.at, m.rest, m.batch, m.stalled, m.instances = s.At, rest, s.BatchCPU, stalled, instances
+	m.at, m.rest, m.other, m.batch, m.stalled, m.instances = s.At, rest, s.OtherCPU, s.BatchCPU, stalled, instances
 	if !known || m.readings == 0 || l.Capacity == 0 {
 		*l, m.readings = Load{}, 0
 		return false

@@ -14,11 +14,14 @@ const (
 	smallPrice     = 0.18 / float64(grant.GiB)
 	contendedPrice = 0.4 / float64(grant.GiB)
 	contendedAt    = 8 // Victims.
+	// A file in /dev/shm has about a KiB of the kernel's memory, and takes 5 µs to delete.
+	inodePrice = 5 / float64(grant.GiB)
 )
 
 // holding is a container's memory, in bytes.
 type holding struct {
 	memory, huge, small, request float64
+	inodes                       float64
 	priority                     int32
 	dying                        bool
 
@@ -30,7 +33,7 @@ type holding struct {
 func holdingOf(k *host.Container) holding {
 	return holding{
 		memory: float64(k.Memory), huge: float64(min(k.Huge, k.Memory)), small: float64(max(0, k.Memory-k.Huge-k.Dirty)),
-		request: float64(k.Request.Memory), priority: k.Priority, dying: k.Phase >= host.Dying,
+		inodes: float64(k.Inodes), request: float64(k.Request.Memory), priority: k.Priority, dying: k.Phase >= host.Dying,
 	}
 }
 
@@ -44,7 +47,9 @@ func (h holding) grownBy(bytes grant.Bytes) holding {
 // behind reports whether much of it is yet to be collapsed, if it is like most programs.
 func (h *holding) behind() bool { return h.small > (1-UsualHuge)*h.memory+160*float64(grant.MiB) }
 
-func (h *holding) costAt(price float64) float64 { return hugePrice*h.huge + price*h.small }
+func (h *holding) costAt(price float64) float64 {
+	return hugePrice*h.huge + price*h.small + inodePrice*h.inodes
+}
 
 // left returns what it still holds after it has been freeing its memory for so many core-seconds.
 func (h *holding) left(seconds float64) float64 {

@@ -59,7 +59,8 @@ func (r *reclaim) choose(inSpell bool) {
 		r.forLease()
 	}
 	// The loan's bounds are for the next race. To restore them in this one would only add to its cost.
-	if !r.racing() && !r.last.Hurry && r.breaker.debt == 0 {
+	// Nor are they known at a first look, which can't tell whether the services sleep.
+	if r.Load.Span > 0 && !r.racing() && !r.last.Hurry && r.breaker.debt == 0 {
 		before := len(r.orders.Evict)
 		r.forLoan()
 		r.spareSheltered(before)

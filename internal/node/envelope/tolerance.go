@@ -68,6 +68,25 @@ func toleranceOf(s *host.Sample, reserve grant.Bytes) tolerance {
 	return t
 }
 
+// While the services sleep, the loan may be one that they could not catch up from in time at their busiest. They would still
+// have all that they requested within half of Restore. Otherwise a small node whose services have requested all of it could
+// hold only some hundred MiB in small pages, and ordinary programs would never finish there.
+const (
+	// The services' share of the CPU under which containers may grow into that, and under which they may stay.
+	asleepUnder, drowsyUnder  = 1.0 / 16, 1.0 / 8
+	asleepBudget, asleepStall = 0.6, 0.5
+)
+
+// whileUnder returns the tolerance of sleeping services, if they use less than the given share of the CPU. One that may
+// start unannounced, or is about to, is not known to sleep.
+func (t tolerance) whileUnder(share float64, s *host.Sample, b *Bounds) tolerance {
+	if b.Load.Span > 0 && b.Load.serving < share*t.capacity && !b.holding && s.Unannounced.IsZero() {
+		t.Budget, t.stall = max(t.Budget, asleepBudget), max(t.stall, asleepStall)
+		t.mostCost, t.mostLongest = max(t.mostCost, asleepBudget), max(t.mostLongest, asleepBudget)
+	}
+	return t
+}
+
 // queued returns the work that may wait and do no harm: what fits the latency target, less the usual wait for a core.
 func (t *tolerance) queued(idle float64) float64 {
 	const waitCores = 0.22

@@ -27,7 +27,7 @@ type trial struct {
 
 // newTrial returns a trial of the containers of the last Look. It is valid until the next call.
 func (e *Envelope) newTrial() *trial {
-	t, whole := &e.trial, e.Loan.tolerance
+	t, whole := &e.trial, e.toGrow
 	t.holdings = append(t.holdings[:0], e.Loan.holdings...)
 	t.idle = e.Idle
 	within := func(unrequested, budget float64) tolerance {

@@ -56,7 +56,7 @@ func (b *Table) Measure(now mono.Time, batch *cgroup.Usage, meter *cgroup.Meter)
 	for i := range b.list { // The caller of Containers still holds it.
 		if t := b.byID[b.list[i].ID]; t != nil {
 			c := t.snapshot()
-			b.list[i].Memory, b.list[i].Huge, b.list[i].Dirty = c.Memory, c.Huge, c.Dirty
+			b.list[i].Memory, b.list[i].Huge, b.list[i].Dirty, b.list[i].Inodes = c.Memory, c.Huge, c.Dirty, c.Inodes
 		}
 	}
 	if b.stray <= blur {
@@ -111,5 +111,13 @@ func (t *task) readMemoryLocked(slack grant.Bytes) {
 			smallPages = min(smallPages, small(&t.state))
 		}
 		t.usage, t.state.Memory, t.state.Huge, t.state.Dirty = usage, usage.Used, usage.Used-usage.Dirty-smallPages, usage.Dirty
+		t.state.Inodes = inodesIn(&usage)
 	}
+}
+
+// inodesIn goes by the kernel's memory beyond page tables, as far as files of a page each could explain it. On cgroup v1 the
+// rest may be names on a disk, which a kill does not have to free.
+func inodesIn(u *cgroup.Usage) grant.Bytes {
+	const forAPageTable, forAnInode = 128, 4 // Bytes of memory for each of the kernel's, at the least.
+	return max(0, min(u.Used-u.Anonymous-u.Dirty-u.Anonymous/forAPageTable-blur, u.Shared/forAnInode))
 }

@@ -1,13 +1,13 @@
-# A checkpoint with hard links was not saved
+# A checkpoint with hard links or holes was not saved
 
-**Found by:** a user's report about a similar system.
+**Found by:** a user's report about a similar system, and the second independent test of the clients.
 
-**How it showed.** 40 MiB under two names, in 64 MiB of scratch space: the next attempt began empty.
+**How it showed.** 40 MiB under two names, in 64 MiB of scratch space: the next attempt began empty. So it did after a file whose holes made it longer than scratch space.
 
-**Cause.** Each name counted, and was packed, as a file of its own. The archive's headers counted too.
+**Cause.** Each name counted, and was packed, as a file of its own. Holes and the archive's headers counted too.
 
-**Fix.** A second name is packed as a link, and only contents count. An agent of 0.2.0 would unpack a link as an empty file, so an entry on which it fails comes first.
+**Fix.** A second name is packed as a link, a file with holes as pieces, and only contents count. An agent of 0.2.0 would unpack a link as an empty file, so an entry on which it fails comes first.
 
 **Cost.** None.
 
-**Tests.** `TestACheckpointThatFittedItsScratchSpaceIsSaved`.
+**Tests.** `TestACheckpointThatFittedItsScratchSpaceIsSaved`, `TestAFileWithHolesCountsOnlyWhatItHolds`.

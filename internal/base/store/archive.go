@@ -9,12 +9,25 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"strconv"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 
 	"sublet.example/sublet/grant"
 )
 
-const tarBlock = 512
+const (
+	tarBlock = 512
+	// maxEntries is more than scratch space has files. It bounds the pieces of files with holes.
+	maxEntries = 250_000
+	// offsetKey marks a piece of a file with holes, which package tar can't write as one entry. An empty piece comes first
+	// and last. Release 0.2.0 fails on the second, and so takes no piece for the whole.
+	offsetKey = "SUBLET.offset"
+)
+
+// hardLinksFollow comes before the first hard link. Release 0.2.0 would unpack one as an empty file, and fails on this.
+var hardLinksFollow = &tar.Header{Name: ".", Typeflag: tar.TypeDir, Mode: 0o755, Format: tar.FormatPAX}
 
 // counter is a writer that keeps only the length.
 type counter int64
@@ -24,74 +37,119 @@ func (c *counter) Write(b []byte) (int, error) {
 	return len(b), nil
 }
 
-// hardLinksFollow comes before the first hard link. Release 0.2.0 would unpack one as an empty file, and fails on this.
-var hardLinksFollow = &tar.Header{Name: ".", Typeflag: tar.TypeDir, Mode: 0o755, Format: tar.FormatPAX}
+// listing is the entries of a folder's archive.
+type listing struct {
+	root    *os.Root
+	headers []*tar.Header
+	size    counter           // Of the archive.
+	left    int64             // Of the limit on the files' contents.
+	named   map[uint64]string // The first name of each inode that has several.
+	linked  bool
+}
 
-// listFolder returns the headers of a folder's files, folders and links, and the size of their archive. It leaves out
-// sockets and pipes. The limit is on the files' lengths, each counted once. It does not use package fs, which refuses names that are not UTF-8.
-func listFolder(root *os.Root, limit grant.Bytes) (headers []*tar.Header, size int64, err error) {
-	total, named := counter(2*tarBlock), map[uint64]string{}
-	add := func(h *tar.Header) error {
-		headers, total = append(headers, h), total+counter((h.Size+tarBlock-1)/tarBlock*tarBlock)
-		return tar.NewWriter(&total).WriteHeader(h)
-	}
-	left, linked := int64(limit), false
+// listFolder lists files, folders and links, and leaves out sockets and pipes. As in scratch space, neither holes nor
+// second names count toward the limit. It does not use package fs, which refuses names that are not UTF-8.
+func listFolder(root *os.Root, limit grant.Bytes) (*listing, error) {
+	l := &listing{root: root, size: 2 * tarBlock, left: int64(limit), named: map[uint64]string{}}
 	for dirs := []string{"."}; len(dirs) > 0; dirs = dirs[1:] {
 		dir, err := root.Open(dirs[0])
 		if err != nil {
-			return nil, 0, err
+			return nil, err
 		}
 		infos, err := dir.Readdir(-1)
 		if err := cmp.Or(err, dir.Close()); err != nil {
-			return nil, 0, err
+			return nil, err
 		}
 		for _, info := range infos {
-			h := &tar.Header{Name: path.Join(dirs[0], info.Name()), Mode: int64(info.Mode().Perm()), ModTime: info.ModTime(), Format: tar.FormatPAX}
+			h := tar.Header{Name: path.Join(dirs[0], info.Name()), Mode: int64(info.Mode().Perm()), ModTime: info.ModTime(), Format: tar.FormatPAX}
 			switch info.Mode().Type() {
 			case 0:
-				inode, shared := sharedInode(info)
-				if first := named[inode]; shared && first != "" {
-					if h.Typeflag, h.Linkname = tar.TypeLink, first; !linked {
-						linked, err = true, add(hardLinksFollow)
-					}
-					break
-				} else if shared {
-					named[inode] = h.Name
-				}
-				h.Typeflag, h.Size = tar.TypeReg, info.Size()
+				err = l.addFile(h, info)
 			case fs.ModeDir:
 				h.Typeflag, dirs = tar.TypeDir, append(dirs, h.Name)
+				err = l.add(&h)
 			case fs.ModeSymlink:
 				h.Typeflag = tar.TypeSymlink
 				h.Linkname, err = root.Readlink(h.Name)
+				err = cmp.Or(err, l.add(&h))
 			default:
-				continue
 			}
-			if left -= h.Size; left < 0 {
-				return nil, 0, fmt.Errorf("%w, of %v", ErrTooLarge, limit)
-			}
-			if err := cmp.Or(err, add(h)); err != nil {
-				return nil, 0, err
+			if err != nil {
+				return nil, err
 			}
 		}
 	}
-	return headers, int64(total), nil
+	return l, nil
 }
 
-func pack(root *os.Root, headers []*tar.Header, to io.Writer) error {
+func (l *listing) add(h *tar.Header) error {
+	if l.left -= h.Size; l.left < 0 || len(l.headers) >= maxEntries {
+		return fmt.Errorf("%w, at %s", ErrTooLarge, h.Name)
+	}
+	l.headers, l.size = append(l.headers, h), l.size+counter((h.Size+tarBlock-1)/tarBlock*tarBlock)
+	return tar.NewWriter(&l.size).WriteHeader(h)
+}
+
+func (l *listing) addFile(h tar.Header, info fs.FileInfo) (err error) {
+	stat := info.Sys().(*syscall.Stat_t)
+	if first, again := l.named[stat.Ino]; again {
+		if h.Typeflag, h.Linkname = tar.TypeLink, first; !l.linked {
+			l.linked, err = true, l.add(hardLinksFollow)
+		}
+		return cmp.Or(err, l.add(&h))
+	} else if stat.Nlink > 1 {
+		l.named[stat.Ino] = h.Name
+	}
+	if h.Typeflag, h.Size = tar.TypeReg, info.Size(); stat.Blocks*512 >= h.Size {
+		return l.add(&h)
+	}
+	return l.addPieces(h)
+}
+
+func (l *listing) addPieces(whole tar.Header) error {
+	f, err := l.root.Open(whole.Name)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	piece := func(from, to int64) error {
+		h := whole
+		h.Size, h.PAXRecords = to-from, map[string]string{offsetKey: strconv.FormatInt(from, 10)}
+		return l.add(&h)
+	}
+	for from, to := int64(0), int64(0); ; {
+		if err := cmp.Or(err, piece(from, to)); err != nil {
+			return err
+		}
+		if from, err = f.Seek(to, unix.SEEK_DATA); errors.Is(err, unix.ENXIO) {
+			return piece(whole.Size, whole.Size)
+		} else if err != nil {
+			return err
+		}
+		to, err = f.Seek(from, unix.SEEK_HOLE)
+	}
+}
+
+// offsetOf returns where in its file an entry's bytes are.
+func offsetOf(h *tar.Header) (int64, error) {
+	return strconv.ParseInt(cmp.Or(h.PAXRecords[offsetKey], "0"), 10, 64)
+}
+
+func (l *listing) pack(to io.Writer) error {
 	w := tar.NewWriter(to)
-	for _, h := range headers {
-		if err := w.WriteHeader(h); err != nil {
+	for _, h := range l.headers {
+		offset, err := offsetOf(h)
+		if err := cmp.Or(err, w.WriteHeader(h)); err != nil {
 			return err
 		}
 		if h.Size == 0 {
 			continue
 		}
-		f, err := root.Open(h.Name)
+		f, err := l.root.Open(h.Name)
 		if err != nil {
 			return err
 		}
-		_, err = io.Copy(w, f)
+		_, err = io.Copy(w, io.NewSectionReader(f, offset, h.Size))
 		if err := cmp.Or(err, f.Close()); err != nil {
 			return err
 		}
@@ -109,23 +167,16 @@ func unpack(root *os.Root, from io.Reader, uid, gid int) error {
 		} else if err != nil {
 			return err
 		}
-		if h.Name == hardLinksFollow.Name {
-			continue
-		}
-		mode := fs.FileMode(h.Mode).Perm()
-		switch h.Typeflag {
-		case tar.TypeDir:
+		switch mode := fs.FileMode(h.Mode).Perm(); {
+		case h.Name == hardLinksFollow.Name:
+		case h.Typeflag == tar.TypeDir:
 			err = cmp.Or(root.Mkdir(h.Name, mode), root.Chmod(h.Name, mode))
-		case tar.TypeSymlink:
+		case h.Typeflag == tar.TypeSymlink:
 			err = root.Symlink(h.Linkname, h.Name)
-		case tar.TypeLink:
+		case h.Typeflag == tar.TypeLink:
 			err = root.Link(h.Linkname, h.Name)
 		default:
-			var f *os.File
-			if f, err = root.OpenFile(h.Name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode); err == nil {
-				_, err = io.Copy(f, r)
-				err = cmp.Or(err, f.Chmod(mode), f.Close(), root.Chtimes(h.Name, h.ModTime, h.ModTime))
-			}
+			err = cmp.Or(unpackFile(root, h, r), root.Chmod(h.Name, mode), root.Chtimes(h.Name, h.ModTime, h.ModTime))
 		}
 		if err := cmp.Or(err, root.Lchown(h.Name, uid, gid)); err != nil {
 			return err
@@ -133,8 +184,15 @@ func unpack(root *os.Root, from io.Reader, uid, gid int) error {
 	}
 }
 
-// sharedInode returns a file's number, and whether it has other names.
-func sharedInode(info fs.FileInfo) (inode uint64, shared bool) {
-	stat := info.Sys().(*syscall.Stat_t)
-	return stat.Ino, stat.Nlink > 1
+func unpackFile(root *os.Root, h *tar.Header, content io.Reader) error {
+	offset, err := offsetOf(h)
+	if err != nil {
+		return err
+	}
+	f, err := root.OpenFile(h.Name, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(io.NewOffsetWriter(f, offset), content)
+	return cmp.Or(err, f.Truncate(offset+h.Size), f.Close())
 }

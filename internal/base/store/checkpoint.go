@@ -101,8 +101,8 @@ func (s *Store) holds(ctx context.Context, a Attempt) error {
 	return err
 }
 
-// SaveCheckpoint replaces a checkpoint with a folder that nothing writes to any more. One whose files are longer than
-// limit in all, holes included, is refused.
+// SaveCheckpoint replaces a checkpoint with a folder that nothing writes to any more. One whose files hold more than limit
+// is refused.
 func (s *Store) SaveCheckpoint(ctx context.Context, a Attempt, dir string, limit grant.Bytes) error {
 	if err := s.holds(ctx, a); err != nil {
 		return err
@@ -132,13 +132,14 @@ func (s *Store) putFolder(ctx context.Context, a Attempt, dir string, limit gran
 		return err
 	}
 	defer root.Close()
-	headers, size, err := listFolder(root, limit)
+	listed, err := listFolder(root, limit)
 	if err != nil {
 		return err
 	}
+	size := int64(listed.size)
 	archive, packed := io.Pipe()
 	defer archive.Close()
-	go func() { packed.CloseWithError(pack(root, headers, packed)) }()
+	go func() { packed.CloseWithError(listed.pack(packed)) }()
 	// However long the node stood still on the way, the last byte goes only if the checkpoint is still this attempt's.
 	stillHeld := readerFunc(func([]byte) (int, error) { return 0, cmp.Or(s.holds(ctx, a), io.EOF) })
 	return s.bucket.Put(ctx, a.archive(), s.paced(ctx, io.MultiReader(io.LimitReader(archive, size-1), stillHeld, archive)), size)

@@ -50,15 +50,7 @@ type Store struct {
 	bucket      Bucket
 	pace        *rate.Limiter
 	busySilence time.Duration
-	pool        string
 	expected    *atomic.Pointer[string] // See Expect.
-}
-
-// ForPool returns the same store, which marks the output that it is given as a pool's.
-func (s *Store) ForPool(pool string) *Store {
-	marking := *s
-	marking.pool = pool
-	return &marking
 }
 
 // An agent copies outside batch's throttle, so it moves no more than this in a second, all containers together.
@@ -66,7 +58,7 @@ const mostPerSecond = 128 << 20
 
 // New returns the store in a bucket.
 func New(b Bucket) *Store {
-	return &Store{b, rate.NewLimiter(mostPerSecond, maxChunk), busySilence, "", new(atomic.Pointer[string])}
+	return &Store{b, rate.NewLimiter(mostPerSecond, maxChunk), busySilence, new(atomic.Pointer[string])}
 }
 
 type readerFunc func([]byte) (int, error)
@@ -105,14 +97,14 @@ func (p entry) name(index int) string {
 	return "stdout"
 }
 
-// PutOutput stores all that a container wrote.
-func (s *Store) PutOutput(ctx context.Context, id container.ID, parts []link.LogPart) error {
+// PutOutput stores all that a container wrote. Its pool says who may read that once the ledger has forgotten the container.
+func (s *Store) PutOutput(ctx context.Context, id container.ID, pool string, parts []link.LogPart) error {
 	if err := s.verify(ctx); err != nil {
 		return err
 	}
 	entries := make([]entry, len(parts))
 	for i, p := range parts {
-		if entries[i] = (entry{p.Stderr, p.File, p.Start, p.Size, s.pool}); p.Size == 0 {
+		if entries[i] = (entry{p.Stderr, p.File, p.Start, p.Size, pool}); p.Size == 0 {
 			continue
 		}
 		if err := s.bucket.Put(ctx, outputName(id, entries[i].name(i)), s.paced(ctx, p.Data), p.Size); err != nil {

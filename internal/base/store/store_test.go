@@ -156,11 +156,32 @@ func TestACheckpointThatFittedItsScratchSpaceIsSaved(t *testing.T) {
 	}
 }
 
+func TestAFileWithHolesCountsOnlyWhatItHolds(t *testing.T) {
+	s, a := New(new(memory)), Attempt{"task", "a"}
+	dir, _ := resume(t, s, a.ID)
+	const length = 64 << 20
+	f, err := os.Create(filepath.Join(dir, "map"))
+	check(t, err, f.Truncate(length))
+	want := make([]byte, length)
+	for _, at := range []int64{0, 5 << 20, 40<<20 + 7} {
+		_, err := f.WriteAt([]byte("data"), at)
+		check(t, err)
+		copy(want[at:], "data")
+	}
+	check(t, f.Close(), s.SaveCheckpoint(t.Context(), a, dir, 8*grant.MiB))
+	dir, _ = resume(t, s, "b")
+	got, err := os.ReadFile(filepath.Join(dir, "map"))
+	if check(t, err); !bytes.Equal(got, want) {
+		t.Errorf("it came back as %d other bytes", len(got))
+	}
+	check(t, s.SaveCheckpoint(t.Context(), Attempt{"task", "b"}, dir, 8*grant.MiB)) // It still has its holes.
+}
+
 func TestNothingIsStoredInAnotherStoreThanTheBrokers(t *testing.T) {
 	cluster := new(memory)
 	broker, mounted, unmounted := New(cluster), New(cluster), New(new(memory))
 	put := func(s *Store) error {
-		return s.PutOutput(t.Context(), "a", []link.LogPart{{Size: 2, Data: strings.NewReader("42")}})
+		return s.PutOutput(t.Context(), "a", "default", []link.LogPart{{Size: 2, Data: strings.NewReader("42")}})
 	}
 	for range 2 { // The first time, no agent has used the store.
 		id, err := broker.ID(t.Context())

@@ -18,7 +18,7 @@ func TestAnEndedContainersOutputComesFromTheStoreAndItsUsageFromTheLedger(t *tes
 	n, s := c.addNodes(1, nil, b)[0], c.schedule(b)
 	grant := s.grants(1)[0]
 	s.allocate(on(grant, "stored"), on(grant, "unstored"))
-	if err := shared.PutOutput(t.Context(), "stored", []link.LogPart{{Output: container.Output{File: "f"}, Size: 2, Data: strings.NewReader("42")}}); err != nil {
+	if err := shared.PutOutput(t.Context(), "stored", "default", []link.LogPart{{Output: container.Output{File: "f"}, Size: 2, Data: strings.NewReader("42")}}); err != nil {
 		t.Fatal(err)
 	}
 	n.do(func() {
@@ -37,7 +37,7 @@ func TestStoredOutputOutlivesItsRecordAndStaysItsPools(t *testing.T) {
 	c, shared := newCluster(t, 0), must(bucket.Flags{Store: t.TempDir()}.Open())
 	b := c.addBroker(func(o *Options) { o.Store = shared })
 	for _, pool := range []string{"default", "other"} {
-		must(0, shared.ForPool(pool).PutOutput(t.Context(), container.ID("of-"+pool), []link.LogPart{{Size: 2, Data: strings.NewReader("42")}}))
+		must(0, shared.PutOutput(t.Context(), container.ID("of-"+pool), pool, []link.LogPart{{Size: 2, Data: strings.NewReader("42")}}))
 	}
 	s := c.schedule(b)
 	equal(t, "its own pool's", string(must(s.ReadLogs(t.Context(), &pb.ReadLogsRequest{Id: "of-default"})).GetData()), "42")

@@ -4,10 +4,12 @@ import (
 	"testing"
 	"time"
 
+	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/base/store/bucket"
 	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/internal/link/wire"
 	"sublet.example/sublet/internal/pki"
+	pb "sublet.example/sublet/proto/sublet/v1"
 )
 
 func TestABrokerTellsAnAgentWhichStoreItReads(t *testing.T) {
@@ -31,4 +33,15 @@ func TestABrokerTellsAnAgentWhichStoreItReads(t *testing.T) {
 			return
 		}
 	}
+}
+
+// The node here has output for every id, so one that the ledger never had stands for one that it has forgotten.
+func TestOutputThatANodeStillHasOutlivesItsRecord(t *testing.T) {
+	c := newCluster(t, 0)
+	b := c.addBroker(func(*Options) {})
+	c.addNodes(1, nil, b)
+	s := c.schedule(b)
+	s.grants(1)
+	_, err := s.ReadLogs(t.Context(), &pb.ReadLogsRequest{Id: "forgotten"})
+	knownbug.Shows(t, "log-of-forgotten-container", "no record", err)
 }

@@ -3,6 +3,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -15,7 +16,7 @@ import (
 	"sublet.example/sublet/internal/node/runner"
 )
 
-// poolStore marks output with the node's pool, which says who may read it once the ledger has forgotten its container.
+// poolStore is the store of an agent, whose link tells it the node's pool.
 type poolStore struct {
 	*store.Store
 	pool  atomic.Pointer[string]
@@ -30,6 +31,8 @@ func linkStore(o *runner.Options) (joined func(pool string), seen func(id string
 	}
 	s, changed := &poolStore{Store: plain, known: make(chan struct{})}, make(chan struct{}, 1)
 	o.Store, o.StoreChanged = s, changed
+	s.pool.Store(new(""))
+	o.Pool = func() string { return *s.pool.Load() }
 	announce := sync.OnceFunc(func() { close(s.known) })
 	joined = func(pool string) {
 		s.pool.Store(&pool)
@@ -43,10 +46,10 @@ func linkStore(o *runner.Options) (joined func(pool string), seen func(id string
 }
 
 // PutOutput waits for the agent's first link, which also says which store is the cluster's. No end could be reported before that anyway.
-func (s *poolStore) PutOutput(ctx context.Context, id container.ID, parts []link.LogPart) error {
+func (s *poolStore) PutOutput(ctx context.Context, id container.ID, pool string, parts []link.LogPart) error {
 	select {
 	case <-s.known:
-		return s.ForPool(*s.pool.Load()).PutOutput(ctx, id, parts)
+		return s.Store.PutOutput(ctx, id, cmp.Or(pool, *s.pool.Load()), parts) // An agent of 0.2.0 noted none.
 	case <-time.After(store.Silence): // An agent that is told to stop waits for this.
 		return errors.New("no broker has said which store is the cluster's")
 	case <-ctx.Done():

@@ -71,12 +71,12 @@ func newGatedStore(t *testing.T) gatedStore {
 	return gatedStore{s, make(chan struct{}, 100), make(chan struct{})}
 }
 
-func (g gatedStore) PutOutput(ctx context.Context, id container.ID, parts []link.LogPart) error {
+func (g gatedStore) PutOutput(ctx context.Context, id container.ID, pool string, parts []link.LogPart) error {
 	g.reached <- struct{}{}
 	if <-g.gate; ctx.Err() != nil {
 		return io.ErrClosedPipe
 	}
-	return g.Store.PutOutput(ctx, id, parts)
+	return g.Store.PutOutput(ctx, id, pool, parts)
 }
 
 func (g gatedStore) SaveCheckpoint(ctx context.Context, a store.Attempt, dir string, limit grant.Bytes) error {

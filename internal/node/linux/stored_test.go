@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/base/store"
 	"sublet.example/sublet/internal/base/store/bucket"
@@ -113,5 +114,19 @@ func TestTheOutputOfATaskThatPassesItsOwnLimitIsOfferedToItsScheduler(t *testing
 		if end := r.end(id); end.OutputOnNode != want {
 			t.Errorf("got %+v", end)
 		}
+	}
+}
+
+func TestStoredOutputIsOfThePoolThatItsContainerStartedIn(t *testing.T) {
+	n, shared, pool := newNode(t, 1), newGatedStore(t), "first"
+	close(shared.gate)
+	n.Containers.Store, n.Containers.Pool = shared, func() string { return pool }
+	r := open(t, n)
+	r.load("task", 64*grant.MiB, "say=ready", "await="+n.File("moved"), "exit=0")
+	pool = "second"
+	n.Signal("moved")
+	r.expectEnd("task", container.Exited, 0)
+	if got, err := shared.PoolOf(t.Context(), "task"); got != "first" {
+		t.Errorf("it is of the pool %q: %v", got, err)
 	}
 }

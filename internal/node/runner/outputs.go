@@ -130,7 +130,7 @@ func (r *Runner) upload(ctx context.Context, t *task) error {
 		if err != nil {
 			return err
 		}
-		return r.cfg.Store.PutOutput(ctx, t.record.ID, parts)
+		return r.cfg.Store.PutOutput(ctx, t.record.ID, t.record.Pool, parts)
 	})
 	if err != nil {
 		return errors.New(storePrefix + err.Error())

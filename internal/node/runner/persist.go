@@ -17,7 +17,7 @@ import (
 // Store is where output and checkpoints outlive the node. Package store says what each method does.
 type Store interface {
 	Check(ctx context.Context) error
-	PutOutput(ctx context.Context, id container.ID, parts []link.LogPart) error
+	PutOutput(ctx context.Context, id container.ID, pool string, parts []link.LogPart) error
 	RestoreCheckpoint(ctx context.Context, a store.Attempt, dir string, uid, gid int) (found bool, _ error)
 	SaveCheckpoint(ctx context.Context, a store.Attempt, dir string, limit grant.Bytes) error
 	ReleaseCheckpoint(ctx context.Context, a store.Attempt) error

@@ -39,6 +39,7 @@ type Options struct {
 	Store   Store   // Nil means that output stays on the node, and that there are no checkpoints.
 	// StoreChanged has a value when the outcome of the store's Check may have changed. It may be nil.
 	StoreChanged <-chan struct{}
+	Pool         func() string // Returns the node's present pool. It may be nil.
 
 	PIDs     int         // For each container.
 	Scratch  grant.Bytes // For each container.
@@ -209,6 +210,9 @@ func (r *Runner) Start(id container.ID, spec *container.Spec) error {
 		Version: formatVersion, ID: id, Request: spec.Request, Priority: spec.Priority,
 		Notice: spec.Notice, Deadline: spec.Deadline, Started: mono.Now(), Bounded: true, UID: user.UID,
 	})
+	if r.cfg.Pool != nil {
+		t.record.Pool = r.cfg.Pool()
+	}
 	log := r.logs.begin(id)
 	r.supervise(t, log, spec.Image != "", func() (*Process, *cgroup.OOMWatch, error) { return r.start(t, log, spec, user) })
 	return nil

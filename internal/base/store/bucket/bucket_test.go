@@ -132,7 +132,7 @@ func keepsOutput(t *testing.T, s *store.Store) {
 	for output, data := range want {
 		parts = append(parts, link.LogPart{Output: output, Start: 5, Size: int64(len(data)), Data: bytes.NewReader(data)})
 	}
-	check(t, s.Check(t.Context()), s.PutOutput(t.Context(), "a", parts))
+	check(t, s.Check(t.Context()), s.PutOutput(t.Context(), "a", "default", parts))
 	for output, data := range want {
 		if start, got, err := readAll(t, s, output); start != 5 || !bytes.Equal(got, data) || err != nil {
 			t.Errorf("%v: got %d bytes from %d, and %v", output, len(got), start, err)

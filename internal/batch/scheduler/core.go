@@ -23,6 +23,9 @@ import (
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )
 
+// maxSignalled is how many of a task's commands may die of a signal before that counts as its own doing. A node can't tell who sent one.
+const maxSignalled = 3
+
 // Observer sees everything that the scheduler sends and receives, and its tasks' arrivals and first starts.
 // [TaskOf] tells which task an id belongs to.
 type Observer interface {
@@ -331,6 +334,12 @@ func (c *Core) takeEnd(now mono.Time, r *container.Record) {
 	}
 	c.markStarted(t)
 	c.jobStarted(now, t.job)
+	if r.End.Reason == container.NodeFault && r.End.Detail == container.Signalled {
+		if t.signalled = min(t.signalled+1, maxSignalled); t.signalled == maxSignalled {
+			own := *r
+			own.End.Reason, r = container.Exited, &own
+		}
+	}
 	c.account(now, t, r)
 	t.count(r.ID)
 	if t.End = r.End; t.Container == "" {

@@ -105,3 +105,18 @@ func TestWhatATaskUsedBeforeItsOwnLimitKilledItIsLost(t *testing.T) {
 		}
 	}
 }
+
+func TestATaskThatKeepsDyingOfASignalFailsInTheEnd(t *testing.T) {
+	w := newWorld(t, 1)
+	id := w.submit(jobSpec()(0))
+	for kills := range uint32(maxSignalled) {
+		w.settle()
+		w.want(id, Running, kills)
+		w.end(w.running()[0], container.NodeFault, 137)
+		w.ends[len(w.ends)-1].End.Detail = container.Signalled
+	}
+	w.settle()
+	if w.want(id, Failed, maxSignalled-1); w.task(id).End.Reason != container.Exited {
+		t.Errorf("%+v", w.task(id))
+	}
+}

@@ -120,6 +120,7 @@ type tries struct {
 	disallowed  uint8         // Refusals by nodes that don't allow its image or user, up to maxDisallowed.
 	refusers    *refusers     // Those nodes, unless its job has them.
 	dropped     uint8         // Exits whose output its node had dropped.
+	signalled   uint8         // Ends by a signal that Sublet did not send, up to maxSignalled.
 	started     bool          // Some container of it was acknowledged.
 }
 

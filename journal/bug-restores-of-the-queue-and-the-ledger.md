@@ -9,13 +9,15 @@
 | The same, or a second scheduler | A false alarm; finished tasks ran again | The session cleared its cursor before it said that it was lost, so zero was stored |
 | A restore of both | No alarm, and finished tasks ran again | Cursors of two clusters were never compared |
 | A restart of all members | A pool's first scheduler raised the alarm | It took a session number above 1 for a sign of an earlier queue, and numbers jump |
-| A restore of the queue | An acknowledged id named another task | A job takes a million ids at once, which put the ids ahead of the clock |
+| A restore of the queue | No alarm, if no container had ended since. This one was a known issue | The ledger knew nothing of the queue but its confirmed ends |
+| The same | An acknowledged id named another task | A job takes a million ids at once, which put the ids ahead of the clock |
 
 **Fix.** `restores.go` has the rules in one place.
 
 - A task stores the last attempt that it counted in each session, for 128 sessions. So any end can be read twice, and a counted container is never adopted.
   Numbering attempts across sessions would need one number, but ids that 0.2.0 gave start again from 1 under each leader.
 - A cursor outlives its session. One from another cluster moves the reading back, and raises the alarm if it is behind what the pool has confirmed.
+- Heartbeats carry a mark that rises with each stored change, and the ledger gives the highest back. A queue with a lower one raises the alarm, and goes on with ids above it.
 - The time of an alarm is stored, so that it lasts an hour through restarts and takeovers.
 - A task whose output is being copied outwaits a later container that a restored queue finds.
 - A leader gives ids in a row from the time of its takeover, and waits rather than pass the clock (`ids.go`).
@@ -25,5 +27,8 @@ lends nothing for that time, which protects every scheduler, so that was taken o
 
 **Cost.** About 11 bytes in a task's row for each earlier session with an end. A job of a million tasks may wait up to a second for its ids, in a leader's first
 second or behind another such job. An id no longer tells when its task was submitted.
+
+**Still open.** The ledger has no word of what a queue took after its last heartbeat. A restore that loses only that raises no alarm. And if the clock is put back
+with the folder, an id that is given before the scheduler reaches the ledger can be an old one. Both follow from taking submissions with no broker.
 
 **Tests.** `restores_test.go`, `ids_test.go`, and `touch_test.go` in `client/session`.

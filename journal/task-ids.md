@@ -29,7 +29,6 @@ for that last day.
 
 ## A lost folder
 
-An empty folder looks like a first start, and an old one like a restart. Only the ledger knows better: a new queue whose session is not the
-pool's first, or a stored cursor below the one that the pool has confirmed. The scheduler then logs an error and raises an alert, and goes on.
-Stopping would not bring the tasks back, and would kill the pool's running work. An old folder that had read every confirmed end is not noticed,
-though it may lack tasks that were only waiting. Their owners get `not_found`.
+An empty folder looks like a first start, and an old one like a restart. Only the ledger knows better: it has the ends that the pool has confirmed, and
+[the queue's mark](bug-restores-of-the-queue-and-the-ledger.md). A scheduler that is behind either logs an error and raises an alert, and goes on.
+Stopping would not bring the tasks back, and would kill the pool's running work.

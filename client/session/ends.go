@@ -21,6 +21,7 @@ type ends struct {
 	// forgotten is a cursor that the scheduler stored, and that the ledger has not reached. The first heartbeats carry
 	// it, as proof that the ledger was rolled back.
 	forgotten grant.Cursor
+	mark      uint64
 }
 
 // resume chooses where to read from. A restored ledger numbers its ends as the old one did up to its backup, and
@@ -56,6 +57,9 @@ func (c *Core) Confirm(cursor grant.Cursor) {
 		c.confirmed, c.forgotten = cursor, grant.Cursor{}
 	}
 }
+
+// SetMark has the heartbeats of this session carry a number, which a later one gets back in [api.Opened]. Store it first.
+func (c *Core) SetMark(mark uint64) { c.mark = mark }
 
 func (c *Core) tendEnds(now mono.Time) {
 	if c.following.overdue(now) || c.source != nil && !c.sound(c.source) {

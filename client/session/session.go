@@ -190,7 +190,7 @@ func (c *Core) beat(now mono.Time) {
 		return
 	}
 	c.nextBeat = now.Add(heartbeatEvery)
-	heartbeat := api.Heartbeat{Session: c.session, Echo: c.stamp, Confirm: cmp.Or(c.forgotten, c.confirmed)}
+	heartbeat := api.Heartbeat{Session: c.session, Echo: c.stamp, Confirm: cmp.Or(c.forgotten, c.confirmed), Mark: c.mark}
 	sent := 0
 	for _, sound := range [...]bool{true, false} {
 		for _, l := range c.lines {

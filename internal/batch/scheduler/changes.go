@@ -40,6 +40,9 @@ func (a Added) size() grant.Bytes { return sizeOf(a.Spec) }
 // Unsaved returns the changes since its last call. From then on it fills the slices of spare, which may be zero.
 func (c *Core) Unsaved(spare Changes) Changes {
 	c.observer.Flush()
+	if c.weight > 0 {
+		c.vouch()
+	}
 	changes := c.unsaved
 	changes.Mark, changes.Jobs, changes.Usage = c.mark(), c.unsavedJobs(), c.unsavedUsage()
 	c.weight = 0
@@ -52,7 +55,7 @@ func (c *Core) Unsaved(spare Changes) Changes {
 
 // Saved takes the news that the oldest changes from Unsaved are stored. Their tasks may now run, and their ends be confirmed.
 func (c *Core) Saved(now mono.Time, changes Changes) {
-	c.saved = changes.Read
+	c.saved = changes.Mark
 	for i, added := range changes.Added {
 		t := c.unstored[i]
 		if t.state.Final() {
@@ -74,7 +77,7 @@ func (c *Core) Saved(now mono.Time, changes Changes) {
 
 // Replay takes stored states, from the start of the queue or as another Core saves them. It is for a Core that has had no session.
 func (c *Core) Replay(mark Mark, tasks ...Task) {
-	c.next, c.counts.Submitted, c.read, c.saved = max(1, mark.Next), mark.Submitted, mark.Read, mark.Read
+	c.next, c.counts.Submitted, c.read, c.saved = max(1, mark.Next), mark.Submitted, mark.Read, mark
 	c.restores = mark.restores
 	for i := range tasks {
 		from := &tasks[i]

@@ -72,7 +72,7 @@ type Core struct {
 	usage    map[usageKey]*pb.Usage // Unsaved too.
 	unstored []*task                // Submitted and not yet saved, in order.
 	read     grant.Cursor           // The tasks reflect the ends up to here, unless session has read further.
-	saved    grant.Cursor           // So does the store.
+	saved    Mark                   // How far the store has come.
 	link     *session.Core          // See Attach.
 	session  *session.Core          // Nil until the present session is ready.
 	word     string                 // The present session's, for ids. Empty while there is none.
@@ -207,7 +207,8 @@ func (c *Core) Ready(now mono.Time, s *session.Core) {
 		c.resumeChores(now)
 		c.endCancelled(now)
 	}
-	s.Confirm(c.saved)
+	s.Confirm(c.saved.Read)
+	s.SetMark(c.saved.vouched)
 	for _, id := range c.stops {
 		s.Stop(id)
 	}
@@ -334,12 +335,7 @@ func (c *Core) takeEnd(now mono.Time, r *container.Record) {
 	}
 	c.markStarted(t)
 	c.jobStarted(now, t.job)
-	if r.End.Reason == container.NodeFault && r.End.Detail == container.Signalled {
-		if t.signalled = min(t.signalled+1, maxSignalled); t.signalled == maxSignalled {
-			own := *r
-			own.End.Reason, r = container.Exited, &own
-		}
-	}
+	r = t.blameForSignals(r)
 	c.account(now, t, r)
 	t.count(r.ID)
 	if t.End = r.End; t.Container == "" {
@@ -374,6 +370,19 @@ func (c *Core) takeEnd(now mono.Time, r *container.Record) {
 		return
 	}
 	c.finish(now, t, outcome(r.End))
+}
+
+// blameForSignals returns an end as it counts: as the task's own exit, once too many of its commands have died of a signal.
+func (t *task) blameForSignals(r *container.Record) *container.Record {
+	if r.End.Reason != container.NodeFault || r.End.Detail != container.Signalled {
+		return r
+	}
+	if t.signalled = min(t.signalled+1, maxSignalled); t.signalled < maxSignalled {
+		return r
+	}
+	own := *r
+	own.End.Reason = container.Exited
+	return &own
 }
 
 func outcome(end container.End) State {

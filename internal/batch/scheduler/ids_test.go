@@ -1,9 +1,11 @@
 package scheduler
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/pki/pkitest"
 )
 
@@ -31,4 +33,17 @@ func TestIDsGoOnWithNoLongWaitWhenTheClockIsPutBackOrForward(t *testing.T) {
 	if must(k.wait(1, wall.Add(2*time.Hour), c, 1)); c.next != TaskID((3 * time.Hour).Microseconds()) {
 		t.Errorf("after a step forward, the next id is %d", c.next)
 	}
+}
+
+func TestNoIDIsUsedAgainWhenTheClockIsPutBackWithTheFolderAndNoBrokerAnswers(t *testing.T) {
+	firstID := func() TaskID {
+		c := NewCore("q", nil)
+		must(new(idClock).wait(1, idEpoch.Add(time.Hour), c, 1))
+		return c.next
+	}
+	var broken error
+	if lost, next := firstID(), firstID(); lost == next {
+		broken = fmt.Errorf("id %d was given twice", lost)
+	}
+	knownbug.Shows(t, "restore-unseen-by-the-ledger", "given twice", broken)
 }

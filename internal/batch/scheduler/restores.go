@@ -30,15 +30,19 @@ const (
 // restores is stored with each change.
 type restores struct {
 	gap time.Duration // The queue's age when it was last found behind the ledger, or zero.
+	// vouched is the mark that heartbeats give the ledger, once it is stored. It rises with each change of a task or a job, but
+	// only in a session, so that what an old copy takes before it has seen the ledger can't hide its age. It is past every
+	// id that was given by then. Zero means that it is not known, as after a leader of 0.2.0.
+	vouched uint64
 }
 
 // isBehind reports whether the pool has been run from a queue which is not this one, or was further along. Nothing but
 // the ledger can tell a lost or restored folder from a good one.
 func (c *Core) isBehind(opened *api.Opened) bool {
 	if c.read == (grant.Cursor{}) {
-		return opened.Head.Seq > 0 || len(opened.Unfinished) > 0
+		return opened.Head.Seq > 0 || len(opened.Unfinished) > 0 || opened.Mark > 0
 	}
-	return c.read.Seq < opened.Confirmed.Seq
+	return c.read.Seq < opened.Confirmed.Seq || c.vouched != 0 && c.vouched < opened.Mark
 }
 
 // isAhead reports whether the ledger has another history than the one that this queue has read.
@@ -49,6 +53,14 @@ func (c *Core) isAhead(opened *api.Opened) bool {
 func (c *Core) noteGap(now mono.Time, opened *api.Opened) {
 	if c.isBehind(opened) {
 		c.gap = max(time.Microsecond, now.Sub(c.born))
+	}
+	c.vouched = max(c.vouched, opened.Mark, uint64(c.next))
+}
+
+// vouch is for a change that has rows.
+func (c *Core) vouch() {
+	if c.word != "" {
+		c.vouched = max(c.vouched+1, uint64(c.next))
 	}
 }
 

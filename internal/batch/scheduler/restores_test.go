@@ -1,12 +1,14 @@
 package scheduler
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/base/knownbug"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )
 
@@ -155,4 +157,47 @@ func TestATaskWhoseOutputARestoredQueueGivesUpOutwaitsItsLaterContainer(t *testi
 	if w.settle(); w.task(job).State != Running || len(w.running()) != 1 || len(w.order) != 3 {
 		t.Errorf("%+v, after %v", w.task(job), w.order)
 	}
+}
+
+func TestAnOldQueueRaisesTheAlarmThoughNoContainerHasEnded(t *testing.T) {
+	for name, change := range map[string]func(*world){
+		"a submission": func(w *world) { w.submit(jobSpec()(1)) },
+		"a cancel":     func(w *world) { w.Core.Cancel(w.now, 1) },
+	} {
+		w := newWorld(t, 0)
+		w.submit(jobSpec()(0))
+		w.settle()
+		queue := slices.Clone(w.disk)
+		change(w)
+		w.settle()
+		w.disk = queue
+		w.crash()
+		for range 5 { // It takes tasks before it reaches the ledger.
+			w.submit(jobSpec()(2))
+			w.save()
+		}
+		w.crash()
+		w.settle()
+		found := w.gap
+		w.crash()
+		if w.settle(); found == 0 || w.gap != found {
+			t.Errorf("with %s lost, the gap was found at %v, and after a restart at %v", name, found, w.gap)
+		}
+	}
+}
+
+func TestAnOldQueueThatLacksOnlyWhatWasTakenWithNoBrokerRaisesTheAlarm(t *testing.T) {
+	w := newWorld(t, 0)
+	w.settle()
+	queue := slices.Clone(w.disk)
+	w.crash()
+	id := w.submit(jobSpec()(0))
+	w.save()
+	w.disk = queue
+	w.crash()
+	var broken error
+	if w.settle(); w.tasks[id] == nil && w.gap == 0 {
+		broken = errors.New("a task is gone with no alarm")
+	}
+	knownbug.Shows(t, "restore-unseen-by-the-ledger", "gone with no alarm", broken)
 }

@@ -157,7 +157,9 @@ func runAllRoutes(t *testing.T, random *rand.Rand, withLarge bool) {
 			w.deliver()
 			w.hear()
 		}
-		w.wantOneContainerEach()
+		if w.wantOneContainerEach(); w.gap != 0 {
+			t.Fatal("a whole queue raised the alarm")
+		}
 		for _, id := range w.running() {
 			_, task := TaskOf(id)
 			if w.tasks[task] == nil {

@@ -122,14 +122,11 @@ type handler struct {
 // successor may have cancelled tasks. A save that succeeds shows that there is none.
 func (h handler) Opened(now mono.Time, opened *api.Opened) grant.Cursor {
 	h.term.outside, h.term.cleared = false, h.term.requestSave()
-	log := h.term.options.Logger
-	if h.isBehind(opened) {
-		h.term.gap.Store(true)
-		log.Error("this pool was last run from another queue, or from a newer copy of this one: "+
-			"tasks that only that held are lost, and some that it finished may run again", "dir", h.term.options.Dir)
+	if h.isBehind(opened) && !h.term.options.CountFromOne {
+		h.SkipTo(TaskID(opened.Mark)) // The clock may have been put back with the folder.
 	}
 	if h.isAhead(opened) {
-		log.Warn("the ledger was restored: tasks whose containers or unread ends it has forgotten run again")
+		h.term.options.Logger.Warn("the ledger was restored: tasks whose containers or unread ends it has forgotten run again")
 	}
 	return h.Core.Opened(now, opened)
 }
@@ -254,6 +251,11 @@ func (t *term) saveOnce(ctx context.Context, last *Changes) (err error) {
 	}
 	if err != nil {
 		return err
+	}
+	if changes.gap != last.gap { // Only now is it sure that no successor took the ledger further.
+		t.gap.Store(true)
+		t.options.Logger.Error("this pool was last run from another queue, or from a newer copy of this one: "+
+			"tasks that only that held are lost, and some that it finished may run again", "dir", t.options.Dir)
 	}
 	*last = changes
 	t.client.Do(func(now mono.Time, _ *session.Core) {

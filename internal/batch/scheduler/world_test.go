@@ -56,6 +56,7 @@ type world struct {
 	order     []container.ID // Of records.
 	ends      []container.Record
 	confirmed uint64
+	poolMark  uint64
 	keepsEnds bool            // Also those that were confirmed, as a ledger does for a while.
 	lastSpec  *container.Spec // Of the newest request.
 
@@ -203,7 +204,7 @@ func (w *world) Open(tag session.Tag, _ string, _ api.Open) {
 	w.sessions++
 	w.opening, w.opened = tag, &api.Opened{
 		Session: api.Session{Cluster: w.cluster, Pool: "p", Number: w.sessions}, Brokers: []api.Broker{{Address: "a"}},
-		Confirmed: grant.Cursor{Cluster: w.cluster, Seq: w.confirmed}, Head: w.head(),
+		Confirmed: grant.Cursor{Cluster: w.cluster, Seq: w.confirmed}, Head: w.head(), Mark: w.poolMark,
 	}
 	for _, id := range w.running() {
 		w.opened.Unfinished = append(w.opened.Unfinished, *w.records[id])
@@ -212,7 +213,9 @@ func (w *world) Open(tag session.Tag, _ string, _ api.Open) {
 
 func (w *world) Connect(tag session.Tag, _ string, _ api.Session) { w.line = tag }
 func (w *world) Cancel(session.Tag)                               {}
-func (w *world) Heartbeat(_ string, h api.Heartbeat)              { w.confirmed = max(w.confirmed, h.Confirm.Seq) }
+func (w *world) Heartbeat(_ string, h api.Heartbeat) {
+	w.confirmed, w.poolMark = max(w.confirmed, h.Confirm.Seq), max(w.poolMark, h.Mark)
+}
 
 func (w *world) Follow(tag session.Tag, _ string, from grant.Cursor) {
 	if from.Seq < w.confirmed && !w.keepsEnds {

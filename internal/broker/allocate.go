@@ -37,7 +37,7 @@ func (c *Core) screen(now mono.Time, j *job, spec *container.Spec) {
 		j.refusal = container.NoLink
 	case l.tenant(j.id) != nil:
 	case l.hello.BasicSpecsOnly && !spec.Basic():
-		j.refusal = container.NotAllowed
+		j.refusal = container.GrantClosed // Until its agent is upgraded. NotAllowed would say that the spec is at fault.
 	case j.version != l.terms.Version:
 		j.refusal = container.StaleVersion
 	case !l.open(now):

@@ -124,3 +124,37 @@ func TestAStampOfAHigherEraDoesNotHideTheProofOfARollback(t *testing.T) {
 	c.overhear(7, api.Stamp{Era: 8, At: 21})
 	equal(t, "what the ledger is shown", c.witness.overheard, proof)
 }
+
+func TestABrokerWhoseTicksComeTooLateToRenewSendsItsNodesAway(t *testing.T) {
+	w := newWorld(t, 2)
+	n, slow := w.connect(0, hello("n")), w.hosts[0]
+	slow.cut = true
+	var late []func()
+	for began := w.now; !n.hungUp; w.run(StepEvery) {
+		within(t, "it kept a node that it can't renew", w.now.Sub(began), 6*time.Second)
+		batches := slow.take()
+		var results []*ledger.Result
+		for _, b := range batches {
+			results = append(results, w.apply(b))
+		}
+		late = append(late, func() {
+			for i, b := range batches {
+				slow.Committed(w.now, b, results[i])
+			}
+		})
+		if len(late) > int(3*time.Second/StepEvery) {
+			late[0]()
+			late = late[1:]
+		}
+	}
+	equal(t, "what it says to the next node", slow.Ready(w.now), ErrUnavailable)
+}
+
+func TestASpecThatAnOlderAgentCannotHeedIsNotBlamed(t *testing.T) {
+	w, h := newWorld(t, 1), hello("n")
+	h.BasicSpecsOnly = true
+	n := w.connect(0, h)
+	r := n.request("a")
+	r.Spec.SplitStderr = true
+	refused(t, w.allocate(n.host, r), container.GrantClosed)
+}

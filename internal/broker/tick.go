@@ -26,7 +26,10 @@ const (
 	// growLife is the latest that a grant grows after a heartbeat, however late a tick brings it.
 	growLife = 1800 * time.Millisecond
 
-	// turnAwayAfter and hangUpAfter count from the last tick's result. A broker that can't reach the ledger can't
+	// lateTick is the round trip from which a tick leaves too little of renewWindow to be of use.
+	lateTick = renewWindow - 2*TickEvery
+
+	// turnAwayAfter and hangUpAfter count from the last result that was not late. A broker that can't reach the ledger can't
 	// renew, so it sends its agents to look for one that can, well inside their hold.
 	turnAwayAfter = 2 * time.Second
 	hangUpAfter   = ledger.FenceAfter
@@ -41,6 +44,7 @@ type ticker struct {
 	sentAt   mono.Time
 	newest   uint64        // Seq of the newest tick that was answered.
 	heardAt  mono.Time     // When its result came.
+	timelyAt mono.Time     // The same, of the newest that was not late.
 	patience time.Duration // What its outages before the last one call for.
 	sharedAt mono.Time     // When every other broker was last known to have lost the ledger too.
 	foundAt  mono.Time     // When a result last came to a broker that was adrift.
@@ -134,6 +138,9 @@ func (c *Core) ticked(now mono.Time, f *flight, r *ledger.Result) {
 		c.found(now)
 	}
 	t.newest, t.heardAt, t.stamp = f.batch.Seq, now, r.Stamp
+	if now.Sub(f.sent) < lateTick {
+		t.timelyAt = now
+	}
 	if t.wokeAt != 0 && f.sent >= t.wokeAt {
 		t.wokeAt, t.trustFrom, newEra = 0, r.Stamp.At, true
 	}
@@ -198,7 +205,7 @@ func (p *pool) openWindows(sent mono.Time, at api.Stamp, s ledger.PoolStatus) {
 func (c *Core) NobodyHasTheLedger(now mono.Time) { c.ticks.sharedAt = now }
 
 func (c *Core) checkContact(now mono.Time) {
-	if len(c.links) > 0 && now.Sub(max(c.ticks.heardAt, c.ticks.sharedAt)) > hangUpAfter {
+	if len(c.links) > 0 && now.Sub(max(c.ticks.timelyAt, c.ticks.sharedAt)) > hangUpAfter {
 		c.dropAll()
 	}
 }
@@ -206,7 +213,7 @@ func (c *Core) checkContact(now mono.Time) {
 // Ready returns nil if the broker can take links, and otherwise why not.
 func (c *Core) Ready(now mono.Time) error {
 	switch {
-	case c.ticks.newest == 0 || now.Sub(c.ticks.heardAt) > turnAwayAfter:
+	case c.ticks.newest == 0 || now.Sub(c.ticks.timelyAt) > turnAwayAfter:
 		return ErrUnavailable
 	case c.badPolicy != nil:
 		return fmt.Errorf("this broker can't read version %d of the policy: %w", c.source.Version, c.badPolicy)

@@ -87,7 +87,7 @@ type Status struct {
 	Cluster       grant.ClusterID
 	ID            ledger.BrokerID
 	NotReady      error
-	LastTick      time.Duration // How long ago the ledger last answered a tick.
+	LastTick      time.Duration // How long ago the ledger last answered a tick in time.
 	Stamp         api.Stamp
 	Links         int
 	Queued        int // Commands that wait to be proposed.
@@ -100,7 +100,7 @@ type Status struct {
 // Status costs nothing for each node.
 func (c *Core) Status(now mono.Time) Status {
 	s := Status{
-		Cluster: c.cluster, ID: c.id, NotReady: c.Ready(now), LastTick: now.Sub(c.ticks.heardAt), Stamp: c.ticks.stamp,
+		Cluster: c.cluster, ID: c.id, NotReady: c.Ready(now), LastTick: now.Sub(c.ticks.timelyAt), Stamp: c.ticks.stamp,
 		Links: len(c.links), Queued: c.log.queue.size(), Peers: c.peers, Counts: c.counts,
 		SinceRollback: c.sinceRollback,
 	}

@@ -18,7 +18,7 @@ const (
 	rpcTimeout = 2 * time.Second
 	// voteTimeout is long, because a vote takes three writes and nothing waits for a late one.
 	voteTimeout = 20 * time.Second
-	// installRate is the least speed, in bytes a second, at which a snapshot may arrive before it is sent again.
+	// installRate is the least speed, in bytes a second, at which a snapshot may arrive before it is sent again, on a slower lane.
 	// An append carries what that speed moves in a second.
 	installRate = 2 << 20
 	idlePerPeer = 2
@@ -33,6 +33,7 @@ var errStalled = errors.New("this member's disk is not answering")
 type transport struct {
 	log     *Log
 	network *raft.NetworkTransport
+	lanes   *lanes // The first is network.
 	// ballots asks for votes, each on a new connection. An idle one may have died long ago, and would cost an election.
 	ballots  *raft.NetworkTransport
 	inbox    chan raft.RPC // To the library's main loop.
@@ -54,7 +55,7 @@ func newTransport(l *Log, logger hclog.Logger) *transport {
 	})
 	network.TimeoutScale = installRate * int(rpcTimeout/time.Second)
 	t := &transport{
-		log: l, network: network, inbox: make(chan raft.RPC), lastBeat: make(chan raft.RPC, 1),
+		log: l, network: network, lanes: newLanes(network, l, logger), inbox: make(chan raft.RPC), lastBeat: make(chan raft.RPC, 1),
 		ballots: raft.NewNetworkTransportWithLogger(streams{Log: l}, 0, voteTimeout, logger),
 		term:    l.disk.standing().Term, heardAt: time.Now(),
 		patience: patience.Patience{Least: leastSuspicion, Most: mostSuspicion},
@@ -179,14 +180,23 @@ func route(id raft.ServerID, address raft.ServerAddress) raft.ServerAddress {
 func (t *transport) AppendEntries(id raft.ServerID, address raft.ServerAddress,
 	request *raft.AppendEntriesRequest, response *raft.AppendEntriesResponse,
 ) error {
-	request.Entries = request.Entries[:fitting(request.Entries)] // The library goes on from the last that was sent.
+	count, size := fitting(request.Entries)
+	request.Entries = request.Entries[:count] // The library goes on from the last that was sent.
 	// The library's follower would commit up to its own last entry, which may lie past what this append has matched.
 	request.LeaderCommitIndex = min(request.LeaderCommitIndex, request.PrevLogEntry+uint64(len(request.Entries)))
 	heartbeat := request.PrevLogEntry == 0 && len(request.Entries) == 0
+	send := func(n *raft.NetworkTransport) error {
+		return n.AppendEntries(id, route(id, address), request, response)
+	}
 	for {
-		err := errStalled
-		if !t.log.disk.stalled() {
-			err = t.network.AppendEntries(id, route(id, address), request, response)
+		var err error
+		switch {
+		case t.log.disk.stalled():
+			err = errStalled
+		case size < bulky:
+			err = send(t.network)
+		default:
+			err = t.lanes.send(cargo{to: id}, send)
 		}
 		if err == nil || heartbeat || !t.log.sleep(retryEvery) || !t.stillReplicating(id, request.Term) {
 			return err
@@ -194,16 +204,15 @@ func (t *transport) AppendEntries(id raft.ServerID, address raft.ServerAddress,
 	}
 }
 
-// fitting returns how many entries one append may carry. The library bounds only their number, and gives an append
-// of any size rpcTimeout, so a member that was too far behind on a slow link would never catch up.
-func fitting(entries []*raft.Log) int {
-	size := 0
+// fitting returns how many entries one append may carry, and their bytes. The library bounds only their number.
+func fitting(entries []*raft.Log) (count, size int) {
 	for i, e := range entries {
-		if size += len(e.Data); size > installRate && i > 0 {
-			return i
+		if size+len(e.Data) > installRate && i > 0 {
+			return i, size
 		}
+		size += len(e.Data)
 	}
-	return len(entries)
+	return len(entries), size
 }
 
 func (t *transport) stillReplicating(id raft.ServerID, term uint64) bool {
@@ -216,7 +225,9 @@ func (t *transport) stillReplicating(id raft.ServerID, term uint64) bool {
 func (t *transport) InstallSnapshot(id raft.ServerID, address raft.ServerAddress,
 	request *raft.InstallSnapshotRequest, response *raft.InstallSnapshotResponse, data io.Reader,
 ) error {
-	err := t.network.InstallSnapshot(id, route(id, address), request, response, data)
+	err := t.lanes.send(cargo{id, true}, func(n *raft.NetworkTransport) error {
+		return n.InstallSnapshot(id, route(id, address), request, response, data)
+	})
 	for err != nil && t.log.sleep(retryEvery) && t.stillReplicating(id, request.Term) {
 		if conn, absent := (streams{Log: t.log}).Dial(route(id, address), 0); absent == nil {
 			_ = conn.Close()
@@ -255,7 +266,11 @@ func (*transport) AppendEntriesPipeline(raft.ServerID, raft.ServerAddress) (raft
 	return nil, raft.ErrPipelineReplicationNotSupported
 }
 
-func (t *transport) Close() error                                           { return errors.Join(t.network.Close(), t.ballots.Close()) }
+func (t *transport) Close() error {
+	t.lanes.close()
+	return t.ballots.Close()
+}
+
 func (t *transport) Consumer() <-chan raft.RPC                              { return t.inbox }
 func (t *transport) LocalAddr() raft.ServerAddress                          { return raft.ServerAddress(t.log.options.Name) }
 func (*transport) EncodePeer(id raft.ServerID, _ raft.ServerAddress) []byte { return []byte(id) }

@@ -1,0 +1,11 @@
+# `ledger replace` left two members
+
+**Found by** the independent test of the operator's tools. With a new name that was already a member's, it removed the old one and said "Added".
+
+**Cause.** Adding a member that is there succeeds, so that a command which broke off can be repeated.
+
+**Fix.** Before it removes anything, it refuses a name that was removed, or that has a seat beside the old one's.
+
+**Cost.** None.
+
+**Test.** `TestLedgerReplacesItsLeaderUnderLoad`.

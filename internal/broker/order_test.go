@@ -44,7 +44,7 @@ func TestLargeStartsGoOutAFewAtATime(t *testing.T) {
 	w := newWorld(t, 1)
 	n := w.connect(0, hello("n"))
 	answers := n.large(60)
-	for i := 0; i < len(n.starts); i++ {
+	for i := range answers {
 		if onTheirWay := len(n.starts) - i; onTheirWay > 3 {
 			t.Fatalf("%d starts of 900 KiB are on their way", onTheirWay)
 		}

@@ -180,12 +180,13 @@ func (c *Core) stopOn(l *Link, id container.ID) {
 	if t == nil || t.stopping {
 		return
 	}
-	t.stopping = true
-	if t.stage == queued {
+	switch t.stopping = true; t.stage {
+	case queued:
 		l.starts = slices.DeleteFunc(l.starts, func(s link.Start) bool { return s.ID == id })
 		c.refuse(l, t, container.Withdrawn)
-	} else if t.stage == ordered || t.stage == admitted {
+	case ordered, admitted:
 		l.stops = append(l.stops, id)
 		c.owe(l)
+	default:
 	}
 }

@@ -48,7 +48,7 @@ func (d *Dialer) Learn(brokers []string) {
 	slices.SortFunc(order, func(a, b string) int { return cmp.Compare(rank(a), rank(b)) })
 	order = slices.Compact(order)
 	former := slices.DeleteFunc(slices.Clone(d.order), func(broker string) bool { return slices.Contains(order, broker) })
-	d.order = append(order, former[:min(len(former), maxFormer)]...) // Those that left last come first.
+	d.order = slices.Concat(order, former[:min(len(former), maxFormer)]) // Those that left last come first.
 }
 
 // Next returns the broker to dial, and how long to wait first. The wait doubles with each failed round of all brokers.

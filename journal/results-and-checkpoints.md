@@ -65,7 +65,7 @@ and outlived the disk. No one check covers every way to lose a disk, so there ar
 | A finished log has a manifest of sizes | A disk that is put back after the end was reported, and before the scheduler has copied the output |
 
 A mount's id would show a swapped disk too, but an agent in a mount namespace of its own gets new ids at each start. A container of 842e5b7 has none of these
-marks, so only an empty disk shows for it. One case stays unseen: a snapshot that is newer than the last stamp and the last output, put back in place while the container still runs.
+marks, so only an empty disk shows for it. A snapshot that is newer than all of these is caught by [a stamp of the whole disk](bug-a-full-or-put-back-disk-gave-success.md).
 
 An agent that was killed between its read of a FIFO and its write to the log also lost those bytes unnoticed. Splicing straight to the log would hold the
 pipe's lock while the disk stalls, and the container could then not be killed. So output is spliced into the run folder first. Neither that nor the marks were timed.

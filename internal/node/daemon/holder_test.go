@@ -133,3 +133,37 @@ func TestNoHolderOutlivesItsFolder(t *testing.T) {
 	sure(0, linux.Remove(c.Scope, c.RunDir, c.StateDir))
 	c.awaitNoHolder()
 }
+
+// This needs the programs of the last release, in the folder $TEST_RELEASE.
+func TestTheLastReleasesContainersKeepTheirOutputThroughAnUpgrade(t *testing.T) {
+	release := os.Getenv("TEST_RELEASE")
+	if release == "" {
+		t.Skip("TEST_RELEASE is not set")
+	}
+	c := newCluster(t, 2, "--memory=4Gi")
+	c.use(release)
+	c.launch()
+	ids := []container.ID{"between", "after"}
+	for _, id := range ids {
+		c.start(id, &container.Spec{
+			Command: []string{"sh", "-c", "echo first; until test -e " + c.File(string(id)) + "; do sleep 0.02; done; echo last"},
+			Request: grant.Resources{CPU: 100, Memory: small},
+		})
+		c.hear(id, "first")
+	}
+	c.stop(syscall.SIGTERM)
+	c.quotaIs("the least, under the keeper", least)
+	c.exitUnwatched("between")
+	c.use(shipped(t))
+	c.launch()
+	c.end("between")
+	c.killBoth()
+	c.exitUnwatched("after")
+	c.launch()
+	for _, id := range ids {
+		c.expectEnd(id, container.Exited, 0)
+		if got, ok := c.wholeOutput(id, container.Output{}); !ok || got != "first\nlast\n" {
+			t.Errorf("the output of %s is %q, and whole: %v", id, got, ok)
+		}
+	}
+}

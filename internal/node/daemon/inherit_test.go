@@ -5,6 +5,7 @@ package daemon
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -15,6 +16,9 @@ import (
 
 func TestAContainerInheritsNothingFromWhatStartedItsAgent(t *testing.T) {
 	t.Parallel()
+	if exec.Command("env", "--block-signal=USR1", "bash", "-c", ":").Run() != nil {
+		t.Skip("this test needs bash and GNU env")
+	}
 	c, lock := newCluster(t, 1), filepath.Join(t.TempDir(), "lock")
 	c.command = append([]string{"/usr/bin/env", "--ignore-signal=HUP,INT,TSTP,TTOU", "--block-signal=USR1,WINCH", "bash", "-c", `exec "$@" 9>"$0"`, lock}, c.command...)
 	c.launch()
@@ -37,6 +41,6 @@ func TestAProgramMayAskForTheNormalPolicy(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1)
 	c.launch()
-	c.script("task", "", "chrt --other 0 true && ! chrt --fifo 1 true && test $(nice -n -1 nice 2>/dev/null) -ge $(nice)")
+	c.script("task", "", "chrt -o 0 true && ! chrt -f 1 true && ! renice -n -20 -p $$")
 	c.expectEnd("task", container.Exited, 0)
 }

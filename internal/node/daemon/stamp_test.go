@@ -3,12 +3,14 @@
 package daemon
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"syscall"
 	"testing"
 
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/node/linux/linuxtest"
 )
 
@@ -93,4 +95,25 @@ func TestADiskThatWasFullForAWhileGivesNoSuccess(t *testing.T) {
 func (c *cluster) awaitFault() {
 	c.t.Helper()
 	linuxtest.Eventually(c.t, "the fault is noted", func() bool { return len(sure(filepath.Glob(c.RunDir+"/*/disk-fault"))) > 0 })
+}
+
+// With nothing to stamp the disk, what a snapshot leaves is just what a command that cut its own file would.
+func TestASnapshotThatIsTakenAndPutBackBetweenTwoStampsIsNoticed(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	c.launch()
+	c.halves("task", "echo second >>result; : >"+c.File("written"))
+	c.killBoth()
+	putBack := diskFaults["snapshot"](filepath.Join(c.StateDir, "scratch"))
+	c.Signal("rest")
+	c.awaitFile("written")
+	putBack()
+	c.exitUnwatched("task")
+	c.launch()
+	var broken error
+	if end := c.end("task"); end.Reason == container.Exited {
+		result, _ := c.wholeOutput("task", container.Output{File: "result"})
+		broken = fmt.Errorf("it exited with %d, and its result is %q", end.ExitCode, result)
+	}
+	knownbug.Shows(t, "disk-fault-between-stamps", `^it exited with 0, and its result is "first\\n"$`, broken)
 }

@@ -3,7 +3,6 @@
 package linux_test
 
 import (
-	"os/exec"
 	"strconv"
 	"strings"
 	"testing"
@@ -49,7 +48,7 @@ func TestALoneThreadThatFallsBehindItsThirdGetsACoreToKeep(t *testing.T) {
 	}
 	r.start("thin", spinner(grant.Core))
 	r.hear("thin", "ready")
-	mayLeave := exec.Command("prlimit", "--nice=20", "true").Run() == nil
+	mayLeave := unix.Setrlimit(unix.RLIMIT_NICE, &unix.Rlimit{Cur: 20, Max: 20}) == nil
 	if policy := r.policy("thin"); (policy == unix.SCHED_IDLE) != mayLeave {
 		t.Errorf("it began with the policy %d", policy)
 	}

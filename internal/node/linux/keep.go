@@ -238,9 +238,7 @@ func (k *keeperShell) loop(node *keptNode, watch *os.File, sameSite func() bool)
 		if !acting {
 			node.standBy(&last)
 		}
-		if now.Sub(last.Beat) > host.Step && !node.follower.Idle() {
-			node.stampDisk()
-		}
+		node.stampDisk(now.Sub(last.Beat))
 		binary.LittleEndian.PutUint64(beat[:], uint64(now))
 		_, _ = k.beats.WriteAt(beat[:], 0) // If the agent hears no beat, it starts another keeper.
 		unneeded := now.Sub(max(last.Beat, began)) > leaveAfter && node.follower.Idle()
@@ -258,8 +256,8 @@ func (k *keeperShell) loop(node *keptNode, watch *os.File, sameSite func() bool)
 }
 
 // stampDisk stands in for an agent that is late. It never waits for the disk.
-func (n *keptNode) stampDisk() {
-	if n.stamping.CompareAndSwap(false, true) {
+func (n *keptNode) stampDisk(agentSilent time.Duration) {
+	if agentSilent > host.Step && !n.follower.Idle() && n.stamping.CompareAndSwap(false, true) {
 		go func() {
 			defer n.stamping.Store(false)
 			_ = n.layout.StampDisk(n.stateDir) // If that lasts, the agent's stamp at each exit fails too.

@@ -34,8 +34,11 @@ func inodeOf(path string) (inode, error) {
 	if err != nil {
 		return inode{}, err
 	}
-	stat := info.Sys().(*syscall.Stat_t)
-	return inode{uint64(stat.Dev), stat.Ino}, nil //nolint:unconvert // Its type depends on the architecture.
+	return inodeIn(info.Sys().(*syscall.Stat_t)), nil
+}
+
+func inodeIn(stat *syscall.Stat_t) inode {
+	return inode{uint64(stat.Dev), stat.Ino} //nolint:unconvert // Its type depends on the architecture.
 }
 
 func exists(path string) bool {

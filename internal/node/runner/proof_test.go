@@ -12,6 +12,8 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"sublet.example/sublet/container"
 )
 
 // exitedTask returns a task that has written text to its output, and exited.
@@ -70,6 +72,42 @@ func TestASealTakesEveryPartOfItsProof(t *testing.T) {
 	}
 }
 
+func TestADiskThatIsPutBackDuringTheSealIsNoticed(t *testing.T) {
+	r, task, _ := exitedTask(t, "text")
+	var log *containerLog
+	r.logs, log = newLog(t, task.folder, t.TempDir())
+	stamps := r.cfg.scratch(diskStampFile)
+	// Writing the manifest then cuts the stamps short.
+	if err := cmp.Or(os.Truncate(stamps, 1000), os.Mkdir(r.logs.folder("c"), 0o700), os.Symlink(stamps, r.logs.manifestPath("c"))); err != nil {
+		t.Fatal(err)
+	}
+	if err := r.seal(task, log); err == nil || err.Error() != errOtherDisk.Error() {
+		t.Errorf("the seal gave %v", err)
+	}
+}
+
+func TestOutputThatTheDiskRefusesEndsItsContainerAndItsLog(t *testing.T) {
+	run, held := say(t, "lost")
+	s, task := idleLogs(t.TempDir()), newTask(Layout{}, record{ID: "c", Log: wholeLog})
+	task.folder = run
+	log, segment, buf := s.begin("c"), segmentPath(s.folder("c"), 0), make([]byte, 100)
+	_ = log.attach(task, 1<<20)
+	if length(run.path(outputFile+transitExt)) != transitHeader {
+		t.Error("a full run folder would have no room to note a loss")
+	}
+	if err := cmp.Or(s.makeFolder("c"), os.Symlink("missing/file", segment)); err != nil {
+		t.Fatal(err)
+	}
+	log.stdout.copy(buf)
+	_, err := unix.Write(held[0], []byte("later"))
+	if err := cmp.Or(err, os.Remove(segment)); err != nil {
+		t.Fatal(err)
+	}
+	if err := log.drain(); err == nil || length(segment) > 0 || task.snapshot().End.Reason != container.NodeFault {
+		t.Errorf("the drain gave %v, the log has %d bytes, and the task is %+v", err, length(segment), task.snapshot())
+	}
+}
+
 func TestAFIFOThatNobodyHeldIsLostUnlessItHadBeenReadToItsEnd(t *testing.T) {
 	for _, readBefore := range []bool{false, true} {
 		r, task, held := exitedTask(t, "text")
@@ -89,8 +127,10 @@ func TestAFIFOThatNobodyHeldIsLostUnlessItHadBeenReadToItsEnd(t *testing.T) {
 			t.Fatal(err)
 		}
 		keeper := holdOutput(task.folder) // It comes too late, and must not hide that.
-		if err := adoptAndSeal(); (err == nil) != readBefore || err != nil && !errors.Is(err, errNotHeld) {
-			t.Errorf("read before: %v; the seal gave %v", readBefore, err)
+		for agent := range 2 {
+			if err := adoptAndSeal(); (err == nil) != readBefore || err != nil && !errors.Is(err, errNotHeld) {
+				t.Errorf("read before: %v; the seal of agent %d gave %v", readBefore, agent, err)
+			}
 		}
 		keeper.close()
 	}

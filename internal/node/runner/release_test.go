@@ -72,3 +72,16 @@ func TestALogOfTheSecondReleaseOpensWhole(t *testing.T) {
 		t.Errorf("got %q at %d, %v", pending, reached, err)
 	}
 }
+
+func TestTheRecordAndDiskFaultOfTheThirdReleaseOpenWhole(t *testing.T) {
+	want := record{
+		Version: 1, ID: "q-7", Request: grant.Resources{CPU: 500, Memory: 768 * grant.MiB}, Started: 81234000000, PID: 4711, Birth: "8123",
+		PIDsRefused: 3, Log: wholeLog, DiskFault: "81000000000          the disk was full",
+	}
+	if r, err := readRecord("testdata/0.3.0/record"); err != nil || !reflect.DeepEqual(r, want) {
+		t.Errorf("got %+v, %v", r, err)
+	}
+	if fault := (Layout{RunDir: "testdata/0.3.0"}).diskFaultSince(want.DiskFault); fault == nil || fault.Error() != "the disk was put back" {
+		t.Errorf("got %v", fault)
+	}
+}

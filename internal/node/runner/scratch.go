@@ -76,7 +76,7 @@ func (r *Runner) killOnDiskFault() {
 // measureTree returns the disk space and the files beneath dir, on top of what is unnamed. It stops with an error once
 // either is past its bound.
 func measureTree(dir string, unnamed, bound grant.Bytes) (size grant.Bytes, files int64, err error) {
-	size = unnamed
+	size, seen := unnamed, map[inode]bool{} // A file may have several names, or be moved ahead of the count.
 	err = filepath.WalkDir(dir, func(_ string, entry fs.DirEntry, err error) error {
 		var info fs.FileInfo
 		if err == nil {
@@ -88,8 +88,13 @@ func measureTree(dir string, unnamed, bound grant.Bytes) (size grant.Bytes, file
 			return nil //nolint:nilerr // The container is changing its files as they are counted.
 		}
 		stat := info.Sys().(*syscall.Stat_t)
-		size, files = size+grant.Bytes(stat.Blocks*blockSize)/grant.Bytes(sharers(info, stat)), files+1
-		switch {
+		switch again := seen[inodeIn(stat)]; {
+		case again && info.IsDir():
+			return fs.SkipDir
+		case !again:
+			seen[inodeIn(stat)], size = true, size+grant.Bytes(stat.Blocks*blockSize)
+		}
+		switch files++; {
 		case size > bound:
 			return fmt.Errorf("it wrote more than the %v of scratch space that the node allows", bound)
 		case files > maxFiles:
@@ -98,12 +103,4 @@ func measureTree(dir string, unnamed, bound grant.Bytes) (size grant.Bytes, file
 		return nil
 	})
 	return size, files, err
-}
-
-// sharers is the number of names among which a file's blocks are split.
-func sharers(info fs.FileInfo, stat *syscall.Stat_t) int64 {
-	if info.IsDir() {
-		return 1
-	}
-	return max(1, int64(stat.Nlink))
 }

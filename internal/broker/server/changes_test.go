@@ -73,7 +73,10 @@ func TestARollbackIsNoticedThoughEveryPartHasRestartedAndNoWorkRan(t *testing.T)
 		return nil
 	})
 	next := c.startAgent(c.addBroker(func(*Options) {}), a.Seen())
-	c.eventually("the cluster has a new id", func() bool { return next.Seen().Cluster != a.Seen().Cluster })
+	c.eventually("the cluster has a new id", func() bool {
+		id := next.Seen().Cluster
+		return id != 0 && id != a.Seen().Cluster
+	})
 }
 
 func TestALargeRequestKeepsItsNodesLink(t *testing.T) {

@@ -9,6 +9,9 @@ original had no link got its name, and the original's running containers were re
 already written. A copy of a machine's memory still can't be told from the original by its `Hello`. It could be by a running container that it lacks,
 but that needs a new format of entries.
 
+That made a plain restart wait too, on a node that is part of a machine: an idle agent removes its parent cgroup, whose inode was in the boot. Such a
+node now goes by the cgroup above, but keeps the boot that an agent of 0.2.0 gave while its cgroup lasts.
+
 **Cost.** A machine that reboots within 40 s lends nothing for the rest of them.
 
 **Test.** `TestAnotherBootWaitsUntilTheFirstOnesContainersAreSurelyGone`. `TestACopyOfARunningMachinesMemoryGetsNoRunningContainerReportedLost` is

@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"os"
+	"path/filepath"
 
 	"golang.org/x/sys/unix"
 
@@ -14,20 +15,30 @@ import (
 	"sublet.example/sublet/internal/node/linux"
 )
 
-// bootFile, in the state folder, is left by agents of 0.2.0. Nothing reads it.
+// bootFile, in the state folder, names the boot that an agent of 0.2.0 last gave.
 const bootFile = "boot"
 
 // bootOf returns what tells this machine from a clone with the same machine id. Clones in containers share a kernel, but
-// not a parent cgroup.
-func bootOf(scope linux.Scope) (string, error) {
+// not a parent cgroup. Where a node is part of a machine, an agent that stops may remove that, so it goes by the one above.
+func bootOf(scope linux.Scope, stateDir string) (string, error) {
+	parent := scope.Parent.Dirs[cgroup.CPU]
+	boot, err := bootIn(parent)
+	// An upgrade must not change the boot under running containers: their node would be taken for a clone.
+	if given, _ := os.ReadFile(filepath.Join(stateDir, bootFile)); err != nil || scope.CPUs == "" || string(given) == boot {
+		return boot, err
+	}
+	return bootIn(filepath.Dir(parent))
+}
+
+func bootIn(group string) (string, error) {
 	kernel, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	if err != nil {
 		return "", err
 	}
-	var parent unix.Stat_t
-	if err := unix.Stat(scope.Parent.Dirs[cgroup.CPU], &parent); err != nil {
-		return "", fmt.Errorf("the cgroup %v: %w", scope.Parent, err)
+	var stat unix.Stat_t
+	if err := unix.Stat(group, &stat); err != nil {
+		return "", fmt.Errorf("the cgroup %s: %w", group, err)
 	}
-	sum := sha256.Sum256(fmt.Append(kernel, parent.Ino))
+	sum := sha256.Sum256(fmt.Append(kernel, stat.Ino))
 	return hex.EncodeToString(sum[:16]), nil
 }

@@ -129,7 +129,7 @@ func Run(ctx context.Context, s *Settings, o Options) (err error) {
 	}
 	defer func() { err = errors.Join(err, h.Close()) }()
 
-	boot, err := bootOf(v.scope)
+	boot, err := bootOf(v.scope, s.StateDir)
 	if err != nil {
 		return err
 	}

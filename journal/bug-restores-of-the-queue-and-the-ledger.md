@@ -19,7 +19,8 @@
 - A cursor outlives its session. One from another cluster moves the reading back, and raises the alarm if it is behind what the pool has confirmed.
 - Heartbeats carry a mark that rises with each stored change, and the ledger gives the highest back. A queue with a lower one raises the alarm, and goes on with ids above it.
 - The time of an alarm is stored, so that it lasts an hour through restarts and takeovers.
-- A task whose output is being copied outwaits a later container that a restored queue finds.
+- A task whose output is being copied stops and outwaits a later container of its own. A restored queue can find one, and so can a new leader if the last one died just after
+  it gave up the output, as the second independent test of the core showed.
 - A leader gives ids in a row from the time of its takeover, and waits rather than pass the clock (`ids.go`).
 
 I first made the scheduler wait out a lease and each task's notice after a restore of the ledger, for the containers that it had forgotten. The ledger now

@@ -112,17 +112,29 @@ func (q *line) leave(t *Ticket) {
 	l.tasks--
 }
 
-// advance drops a lane's head, and moves the lane back to the place of its next task.
-func (q *line) advance(l *lane) {
+// unseat takes a lane from its place. The caller seats it again, or fills the gap.
+func (q *line) unseat(l *lane) {
 	if l.branch != nil {
 		q.behind.remove(l)
-	} else {
-		from := q.search(l.place())
-		for q.order[from].lane != l { // Lanes can share a number.
-			from++
-		}
-		q.order = slices.Delete(q.order, from, from+1)
+		return
 	}
+	from := q.search(l.place())
+	for q.order[from].lane != l { // Lanes can share a number.
+		from++
+	}
+	q.order = slices.Delete(q.order, from, from+1)
+}
+
+// promote gives a lane's head a lower number, and moves the lane forward to match.
+func (q *line) promote(l *lane, number int64) {
+	q.unseat(l)
+	l.head.number = number
+	q.seat(l)
+}
+
+// advance drops a lane's head, and moves the lane back to the place of its next task.
+func (q *line) advance(l *lane) {
+	q.unseat(l)
 	if l.head = l.head.next; l.head != nil {
 		q.seat(l)
 	} else if q.busy--; len(q.lanes) > q.busy+maxIdleLanes {

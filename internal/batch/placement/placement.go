@@ -1,4 +1,4 @@
-// Package placement decides which waiting task goes to which node. It never scans the fleet.
+// Package placement decides which waiting task goes to which node. No match scans the fleet.
 //
 // Tasks of one shape wait in a lane, and a team's lanes are served by priority, then oldest first. Teams take turns
 // (teams.go). Two things can make a match, and each has its own search:
@@ -70,7 +70,6 @@ type Placer[T any] struct {
 	claimed []*node
 
 	lent      grant.Resources // The sum of the nodes' targets.
-	largest   grant.Resources // The most that a node has lent, of each resource.
 	runTimes  runTimes
 	steady    steadiness
 	lossy     float64 // The sum of the nodes' losses.lossy.
@@ -105,6 +104,14 @@ func (p *Placer[T]) Add(t *Ticket, task T, shape Shape) { p.enter(t, task, shape
 
 // Return puts a task that was refused or killed ahead of the others of its shape.
 func (p *Placer[T]) Return(t *Ticket, task T, shape Shape) { p.enter(t, task, shape, true) }
+
+// PutBack returns a task that [Placer.Next] gave, and that was sent to no node. It keeps its place among all shapes.
+func (p *Placer[T]) PutBack(t *Ticket, task T, shape Shape) {
+	own := t.number
+	if p.Return(t, task, shape); own < t.number {
+		t.lane.team.promote(t.lane, own)
+	}
+}
 
 func (p *Placer[T]) enter(t *Ticket, task T, shape Shape, front bool) {
 	t.task = task
@@ -167,7 +174,7 @@ func (p *Placer[T]) SetNode(now mono.Time, index int, room Room) {
 	grew := !room.Free.Fits(n.Free)
 	p.steady.add(&n.Room, -1)
 	p.steady.add(&room, 1)
-	p.lent, p.largest = p.lent.Add(room.Target).Sub(n.Target), p.largest.Max(room.Target)
+	p.lent = p.lent.Add(room.Target).Sub(n.Target)
 	n.Room = room
 	switch {
 	case n.claim == nil:

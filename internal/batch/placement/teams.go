@@ -35,6 +35,10 @@ type team struct {
 	// of tasks match the weights, and this makes the teams take turns with the odd one.
 	lead   float64
 	inTurn bool // It is in Placer.turns.
+	// first is the request that last waited for its quota at the head of its line, and placeable whether a node lends
+	// that much. It is asked again each second.
+	first     grant.Resources
+	placeable bool
 }
 
 func (p *Placer[T]) team(id Team) *team {
@@ -63,10 +67,14 @@ func (p *Placer[T]) Use(id Team, change grant.Resources) {
 	t := p.team(id)
 	t.used = t.used.Add(change)
 	p.rank(t)
-	if t.Quota == (grant.Total{}) || change.CPU > 0 {
-		return
+	if t.Quota != (grant.Total{}) && change.CPU <= 0 {
+		p.freshenAll(t)
 	}
-	for i := range t.order { // The nodes that have room won't grow again, so the lanes must look for them.
+}
+
+// freshenAll is for a team that may start more. The nodes that have room won't grow again, so its lanes must look for them.
+func (p *Placer[T]) freshenAll(t *team) {
+	for i := range t.order {
 		p.freshen(t.order[i].lane)
 	}
 	if l := t.behind.firstIn(p.allowance(t)); l != nil {
@@ -85,7 +93,7 @@ func (p *Placer[T]) Allows(shape Shape) bool {
 	return shape.Request.Fits(p.allowance(p.team(shape.Team)))
 }
 
-// allowance returns how much a team may start now. While the first task in its line waits for the quota, that is
+// allowance returns how much a team may start now. While the first task in its line waits for the quota alone, that is
 // nothing, or small tasks would keep the quota full for ever.
 func (p *Placer[T]) allowance(t *team) grant.Resources {
 	all := grant.Resources{CPU: math.MaxInt64, Memory: math.MaxInt64}
@@ -94,10 +102,17 @@ func (p *Placer[T]) allowance(t *team) grant.Resources {
 	}
 	quota := t.Quota.Limit(all)
 	left := quota.Beyond(t.used)
-	if len(t.order) > 0 && !t.order[0].request.Fits(left) && t.order[0].request.Fits(quota.Min(p.largest)) {
+	if len(t.order) > 0 && !t.order[0].request.Fits(left) && t.order[0].request.Fits(quota) && p.firstIsPlaceable(t) {
 		return grant.Resources{}
 	}
 	return left
+}
+
+func (p *Placer[T]) firstIsPlaceable(t *team) bool {
+	if request := t.order[0].request; request != t.first {
+		t.first, t.placeable = request, slices.ContainsFunc(p.nodes, func(n *node) bool { return request.Fits(n.Target) })
+	}
+	return t.placeable
 }
 
 // levelAt returns the larger of the shares of the pool's CPU and memory that some use is, over the team's weight.
@@ -135,6 +150,10 @@ func (p *Placer[T]) tendTurns() {
 	var mean float64
 	for _, t := range p.turns {
 		mean += p.levelAt(t, t.used) / float64(len(p.turns))
+		kept := t.placeable
+		if t.first, t.placeable = (grant.Resources{}), false; kept && !p.firstIsPlaceable(t) {
+			p.freshenAll(t)
+		}
 	}
 	for _, t := range p.turns {
 		most := p.levelAt(t, t.order[0].request.Min(t.used))

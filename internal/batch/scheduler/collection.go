@@ -28,7 +28,8 @@ type collection struct {
 	// dropping has the tasks whose pieces the unsaved change drops. Pieces are stored ahead of their change, so
 	// those of a later attempt must wait for the next one, or they would be dropped too.
 	dropping map[TaskID]bool
-	// strays has the later containers of such tasks, which a restored queue may find. Each is being stopped, and its task must outwait it.
+	// strays has the later containers of such tasks, which a queue finds if it was restored, or had not stored that their output was lost.
+	// Each is being stopped, and its task must outwait it.
 	strays map[TaskID]container.ID
 }
 
@@ -119,6 +120,18 @@ func (c *Core) readLater(now mono.Time, e Exit) {
 // stopStray stops the other container of a task that has run to its end.
 func (c *Core) stopStray(t *task, id container.ID) {
 	c.strays[t.id], c.stops = id, append(c.stops, id)
+}
+
+// endStray takes the end of a later container of a task whose output is being read. It counts only for what it used.
+func (c *Core) endStray(now mono.Time, t *task, r *container.Record) {
+	if c.strays[t.id] == r.ID {
+		delete(c.strays, t.id)
+	}
+	if r.State == container.Ended {
+		c.account(now, t, r)
+		t.count(r.ID)
+		c.note(t)
+	}
 }
 
 // Dropped is OutputLost for output that its node no longer has.

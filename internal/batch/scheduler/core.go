@@ -226,7 +226,7 @@ func (c *Core) Ready(now mono.Time, s *session.Core) {
 		switch c.charge(t, true); {
 		case !s.Admits(t.shape.Request):
 			c.Changed(now, s.Nodes()[index])
-			c.requeue(t)
+			c.putBack(t)
 			return
 		case c.held[t.id] == nil:
 			c.pick(t, index)
@@ -321,9 +321,7 @@ func (c *Core) takeEnd(now mono.Time, r *container.Record) {
 		return
 	}
 	if t.collecting {
-		if c.strays[t.id] == r.ID {
-			delete(c.strays, t.id)
-		}
+		c.endStray(now, t, r)
 		return
 	}
 	present := t.Container == r.ID
@@ -412,6 +410,13 @@ func (c *Core) requeue(t *task) {
 	}
 	if t.mayStart() {
 		c.placer.Return(&t.ticket, t, t.shape)
+	}
+}
+
+// putBack is requeue for a task that has left the line, and was sent to no node.
+func (c *Core) putBack(t *task) {
+	if c.charge(t, false); t.mayStart() {
+		c.placer.PutBack(&t.ticket, t, t.shape)
 	}
 }
 

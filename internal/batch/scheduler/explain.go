@@ -46,7 +46,11 @@ func (c *Core) explainRoom(t *task) (pb.WaitReason, string) {
 		return pb.WaitReason_WAIT_REASON_FITS_NO_NODE, fmt.Sprintf(
 			"it requests %v, and no node lends that much; the most on any is %v cores, and %v", request, most.CPU, most.Memory)
 	case !c.placer.Allows(t.shape) && !t.charged:
-		return pb.WaitReason_WAIT_REASON_OVER_QUOTA, fmt.Sprintf("team %s holds %v, and its quota is %s", t.job.teamName(), used, quotaText(quota))
+		detail := fmt.Sprintf("team %s holds %v, and its quota is %s", t.job.teamName(), used, quotaText(quota))
+		if quota.Admits(used.Add(request)) {
+			detail += ". The rest is kept for a larger task that is first in its line"
+		}
+		return pb.WaitReason_WAIT_REASON_OVER_QUOTA, detail
 	case !c.session.Admits(request):
 		return pb.WaitReason_WAIT_REASON_OVER_QUOTA, "the pool's containers request all of the total that its policy allows"
 	}

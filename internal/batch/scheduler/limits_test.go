@@ -12,6 +12,7 @@ import (
 
 	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/internal/pki/pkitest"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
@@ -118,5 +119,22 @@ func TestATaskThatKeepsDyingOfASignalFailsInTheEnd(t *testing.T) {
 	w.settle()
 	if w.want(id, Failed, maxSignalled-1); w.task(id).End.Reason != container.Exited {
 		t.Errorf("%+v", w.task(id))
+	}
+}
+
+func TestTheOldestTaskKeepsItsPlaceWhileThePoolsTotalIsInUse(t *testing.T) {
+	w, large := newWorld(t, 8), jobSpec()(0)
+	w.total, large.Request = grant.Total(cores(2)), cores(2)
+	w.submit(jobSpec()(0))
+	w.settle()
+	oldest := w.submit(large)
+	for range 5 {
+		w.submit(jobSpec()(0))
+	}
+	w.submit(large)
+	w.settle()
+	w.end(w.running()[0], container.Exited, 0)
+	if w.settle(); w.task(oldest).State != Running || len(w.order) != 2 {
+		t.Errorf("task %d is the oldest, and these ran: %v", oldest, w.order)
 	}
 }

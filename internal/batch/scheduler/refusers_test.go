@@ -13,7 +13,7 @@ import (
 // addWillingNode gives the pool a second node, which refuses nothing.
 func (w *world) addWillingNode(target grant.Resources) {
 	version := grant.Version{Cluster: w.cluster, Epoch: 2, Counter: 1}
-	w.link.Feed(w.now, w.line, &api.Feed{Stamp: api.Stamp{At: time.Duration(w.now)}, Grants: []grant.Grant{{Node: "willing", Version: version, Target: target, Amount: target}}})
+	w.link.Feed(w.now, w.line, &api.Feed{Stamp: api.Stamp{At: time.Duration(w.now)}, Total: w.total, Grants: []grant.Grant{{Node: "willing", Version: version, Target: target, Amount: target}}})
 }
 
 func TestOneNodesRefusalsFailNoTaskThatAnotherCouldRun(t *testing.T) {

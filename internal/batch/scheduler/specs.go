@@ -142,7 +142,7 @@ func (c *Core) startPicks(now mono.Time) {
 			c.start(now, p.task, node)
 			continue
 		default:
-			c.requeue(p.task)
+			c.putBack(p.task)
 		}
 		c.Changed(now, node)
 	}
@@ -154,7 +154,7 @@ func (c *Core) startPicks(now mono.Time) {
 func (c *Core) dropPicks() {
 	for _, p := range c.picks {
 		if !p.over() {
-			c.requeue(p.task)
+			c.putBack(p.task)
 		}
 	}
 	c.picks, c.pickedSize, c.wanted = nil, 0, nil

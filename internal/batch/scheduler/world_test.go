@@ -51,6 +51,7 @@ type world struct {
 	cluster   grant.ClusterID
 	sessions  uint64
 	target    grant.Resources
+	total     grant.Total
 	refuse    container.Refusal
 	records   map[container.ID]*container.Record
 	order     []container.ID // Of records.
@@ -157,7 +158,7 @@ func (w *world) hear() {
 		w.link.Opened(w.now, w.opening, w.opened)
 	}
 	version := grant.Version{Cluster: w.cluster, Epoch: 1, Counter: 1}
-	w.link.Feed(w.now, w.line, &api.Feed{Stamp: api.Stamp{At: time.Duration(w.now)}, Grants: []grant.Grant{{Node: "n", Version: version, Target: w.target, Amount: w.target}}})
+	w.link.Feed(w.now, w.line, &api.Feed{Stamp: api.Stamp{At: time.Duration(w.now)}, Total: w.total, Grants: []grant.Grant{{Node: "n", Version: version, Target: w.target, Amount: w.target}}})
 	w.link.Answers(w.now, w.line, w.answers)
 	w.link.Stopped(w.stop)
 	w.link.Ends(w.now, w.follow, &api.Ends{Records: w.ends[w.followed:], Cursor: w.head()})

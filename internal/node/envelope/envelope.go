@@ -32,6 +32,7 @@ type Envelope struct {
 
 	meter   meter
 	breaker breaker
+	ceiling ceiling
 	offers  offerWindow
 	growth  growth
 	trial   trial
@@ -52,6 +53,7 @@ func (e *Envelope) Look(s *host.Sample, containers []host.Container) {
 		e.breaker.taken, e.breaker.until = 0, s.At.Add(calm)
 		if s.At.Sub(e.lookedAt) > calm || s.BatchMemory < e.batchMemory { // Somebody else may have killed.
 			e.breaker.spell.mark(s.At.Add(-host.Step), s.At)
+			e.breaker.spell.inherited = true
 		}
 	}
 	e.breaker.pass(s, s.At.Sub(e.lookedAt))
@@ -61,6 +63,7 @@ func (e *Envelope) Look(s *host.Sample, containers []host.Container) {
 		e.Load.Limit = e.last.CPU.Cores()
 		e.breaker.step(s.At, &e.Load)
 		e.offers.step(&e.Load)
+		e.ceiling.step(s.At, &e.Load)
 	}
 	// Services may have taken this much more of the free memory before the next look can kill.
 	unseen := e.wakeGap() + e.grown(lookAhead)
@@ -121,7 +124,7 @@ func (e *Envelope) Clamp(s *host.Sample, containers []host.Container, o *Orders)
 
 // clampCPU leaves the services their spare cores, beside the victims, whom no quota holds.
 func (e *Envelope) clampCPU(s *host.Sample, v victims, l *host.Limits) {
-	l.CPU = min(l.CPU, milli(quota(&e.Load)), s.Capacity.CPU)
+	l.CPU = min(l.CPU, milli(min(quota(&e.Load), e.ceiling.at(s.At))), s.Capacity.CPU)
 	e.breaker.taken = 0
 	if l.Hurry {
 		e.hurriedAt, e.breaker.taken = cmp.Or(e.hurriedAt, s.At), min(v.busy, e.Loan.capacity)

@@ -9,12 +9,15 @@ import (
 )
 
 // spell is the clock of the first promise: the times in which batch may have hurt a service, with no calm second between.
-type spell struct{ began, last mono.Time }
+type spell struct {
+	began, last mono.Time
+	inherited   bool // Another process may have seen it begin, long before began.
+}
 
 // mark notes that a service may have been hurt at any time from since until now.
 func (p *spell) mark(since, now mono.Time) {
 	if !p.open(now) || since.Sub(p.began) >= Restore { // Then some marks were mistaken, or it is too late anyway.
-		p.began = since
+		p.began, p.inherited = since, false
 	}
 	p.began, p.last = min(p.began, since), now
 }
@@ -70,6 +73,8 @@ func (r *reclaim) settle() bool {
 		end = harm - host.Step
 	} else if r.Load.steady < 2 { // The step of a jump shows the load as batch made it.
 		return false
+	} else if b.spell.inherited { // It may be about to end in time, and kills would make it too long.
+		return false
 	}
 	r.forNotices()
 	r.forStarvation(left + calm)
@@ -85,6 +90,10 @@ func (r *reclaim) settle() bool {
 		rest = rest.with(r.Loan.Teardown(r.find(e.ID)))
 	}
 	late := r.harm(rest, 0, idle)
+	if n := &r.Loan; late > 0 && len(r.orders.Evict) > certain { // In a race, every core also waits for the slowest victim.
+		headStart := n.Window - n.stall
+		late = r.harm(rest, max(0, min(n.stall, rest.longest-headStart)*n.capacity-rest.cost), idle)
+	}
 	if late > 0 && time.Second+late+host.Step > left { // Another bad step would leave too little.
 		b.until, b.shut = max(b.until, b.spell.last.Add(calm)), true
 	}

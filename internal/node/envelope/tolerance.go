@@ -63,7 +63,9 @@ func toleranceOf(s *host.Sample, reserve grant.Bytes) tolerance {
 	beyond := (idle - least) * catchUp.Seconds() // The part that is owed to cores that no service has requested yet.
 	fastest := longestTeardown.Seconds() * t.victimCores()
 
-	t.stall, t.Budget = whole/t.capacity, min(whole-(1-placementShare)*beyond, fastest)
+	// A stall may follow a bad step that nobody saw, so it leaves as much of that part as a placement does.
+	usable := whole - (1-placementShare)*beyond
+	t.stall, t.Budget = usable/t.capacity, min(usable, fastest)
 	t.mostCost, t.mostLongest = max(t.Budget, min(mostRounds*(whole-beyond), fastest)), min(t.Budget, longestTeardown.Seconds())
 	return t
 }

@@ -1,0 +1,34 @@
+package replay
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+// hot returns a surge with other luck, and every load's max at 0.97.
+func hot(t Trial, luck uint64) Trial {
+	seed := t.Seed*1000 + luck
+	t.Seed, t.Scenario = seed, strings.NewReplacer(
+		fmt.Sprint("seed: ", t.Seed), fmt.Sprint("seed: ", seed), "max: 0.9}", "max: 0.97}", "max: 0.94}", "max: 0.97}").Replace(t.Scenario)
+	return t
+}
+
+// Any change to the rule moves a seed's luck, so most causes have several.
+func TestSurgesThatRestoredLateNowPass(t *testing.T) {
+	stalls, hostileStalls, handover := DrawSurge(800903), DrawSurge(901610).Hostile(), DrawSurge(1100352).Hostile()
+	for bug, trials := range map[string][]Trial{
+		"a bad step, and then a race with a long stall":          {stalls, hot(stalls, 21), hot(stalls, 28), hostileStalls, hot(hostileStalls, 16), hot(hostileStalls, 35)},
+		"noise lifted the quota into one bad step after another": {DrawSurge(1008280), DrawSurge(1009566)},
+		"the keeper took an old spell for a young one":           {handover, hot(handover, 2), hot(handover, 15)},
+	} {
+		for _, trial := range trials {
+			t.Run(fmt.Sprint(trial.Seed), func(t *testing.T) {
+				t.Parallel()
+				if _, err := trial.Run(t.Context(), Options{}); err != nil {
+					t.Errorf("%s: %v", bug, err)
+				}
+			})
+		}
+	}
+}

@@ -81,7 +81,7 @@ func (r *Runner) letGo(t *task, log *containerLog, p *plan) (*Process, *cgroup.O
 		t.kill(container.End{Reason: container.LeaseExpired, Detail: err.Error()})
 	}
 	t.mu.Lock()
-	t.waiter = t.record.PID
+	t.waiter, t.state.Deadline = t.record.PID, t.record.deadline()
 	wanted := t.state.Phase == host.Live
 	t.mu.Unlock()
 	r.starting.Go(func() { // A throttled launcher may be slow to read.

@@ -48,7 +48,7 @@ func newTask(at Layout, r record) *task {
 	t := &task{record: r, folder: at.folder(r.ID), group: at.group(r.ID), batch: at.Batch, waiter: r.PID}
 	t.doomed, t.doom = context.WithCancel(context.Background())
 	t.state = host.Container{
-		ID: r.ID, Request: r.Request, Priority: r.Priority, Notice: r.Notice, Deadline: r.Deadline,
+		ID: r.ID, Request: r.Request, Priority: r.Priority, Notice: r.Notice, Deadline: r.deadline(),
 		Started: r.Started, Since: r.Started, Inherited: !r.Bounded,
 	}
 	return t

@@ -41,6 +41,10 @@ func TestAProgramMayAskForTheNormalPolicy(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1)
 	c.launch()
-	c.script("task", "", "chrt -o 0 true && ! chrt -f 1 true && ! renice -n -20 -p $$")
+	ask := "chrt -o 0 true && ! chrt -f 1 true"
+	if _, err := exec.LookPath("chrt"); err != nil { // BusyBox has none.
+		ask = "grep -q 'Max nice priority  *20  *20' /proc/self/limits"
+	}
+	c.script("task", "", ask, "! renice -n -20 -p $$")
 	c.expectEnd("task", container.Exited, 0)
 }

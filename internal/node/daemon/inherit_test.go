@@ -45,6 +45,6 @@ func TestAProgramMayAskForTheNormalPolicy(t *testing.T) {
 	if _, err := exec.LookPath("chrt"); err != nil { // BusyBox has none.
 		ask = "grep -q 'Max nice priority  *20  *20' /proc/self/limits"
 	}
-	c.script("task", "", ask, "! renice -n -20 -p $$")
+	c.script("task", "", ask, "grep -qE 'Max nice priority +(1?[0-9]|20) ' /proc/self/limits") // No more than nice 0.
 	c.expectEnd("task", container.Exited, 0)
 }

@@ -99,6 +99,11 @@ func TestSystemdAcceptsTheUnits(t *testing.T) {
 	var units []string
 	for _, unit := range must(filepath.Glob("systemd/*.service")) {
 		text := regexp.MustCompile(`ExecStart=sublet\S*`).ReplaceAllString(read(unit), "ExecStart=true") // It looks for the program.
+		if data := regexp.MustCompile(`ReadWritePaths=.*(/var/lib/sublet/(ledger|scheduler))`).FindStringSubmatch(text); data != nil {
+			if !strings.Contains(text, "ExecStartPre=-+systemd-tmpfiles --create sublet.conf") || !strings.Contains(read("systemd/tmpfiles.conf"), "Z "+data[1]) {
+				t.Errorf("%s could not start once root has restored %s", unit, data[1])
+			}
+		}
 		units = append(units, filepath.Join(dir, filepath.Base(unit)))
 		check(os.WriteFile(units[len(units)-1], []byte(text), 0o644))
 	}

@@ -108,7 +108,8 @@ func (s *site) addMachine(name, env string) {
 
 func (s *site) addServer(name string) {
 	data := s.path(name, "var/lib/sublet")
-	s.addMachine(name, "SUBLET_CA_DIR="+data+"/authority")
+	// Removing the package looks for batch on a server too, which must not be this machine's.
+	s.addMachine(name, fmt.Sprintf("SUBLET_CA_DIR=%s/authority SUBLET_RUN_DIR=%s SUBLET_CGROUP_NAME=%s", data, s.path(name, "run/sublet"), filepath.Base(s.dir)))
 	ports := func(listen, metrics int) string {
 		return fmt.Sprintf("SUBLET_LISTEN=%s SUBLET_METRICS=%s ", s.address(name, listen), s.address(name, metrics))
 	}

@@ -96,6 +96,13 @@ func TestTheManual(t *testing.T) {
 		t.Fatal(kills)
 	}
 
+	off := s.path("node1/var/lib/sublet/agent/off")
+	s.sh("sublet drain node1 --within 10s --wait; ssh root@node1 sublet agent off; ssh root@node1 apt-get remove -y sublet")
+	if _, err := os.Stat(off); err != nil {
+		t.Error("removing the package has switched the node on again:", err)
+	}
+	// So that no folder is where it would be by default.
+	s.sh(fmt.Sprintf("sublet drain node2 --within 10s --wait; mv %[1]s/agent %[1]s/elsewhere", s.path("node2/var/lib/sublet")))
 	s.follow("operating.md: Uninstall")
 	for name, n := range s.nodes {
 		_, err := os.Stat(n.RunDir)

@@ -163,8 +163,12 @@ func (g Group) Confine(r Resource, to, all Set) error {
 			return nil
 		}
 	}
-	if own, err := readText(path); own == want || errors.Is(err, fs.ErrNotExist) {
-		return nil
+	own, err := readText(path)
+	if g.V2 && errors.Is(err, fs.ErrNotExist) { // systemd turns the controller on only for a unit that needs it, and off again at a reload.
+		err = g.Child("..").Delegate(CPUSet)
+	}
+	if err != nil || own == want {
+		return err
 	}
 	if r == Mems {
 		if err := writeIfThere(filepath.Join(dir, "cpuset.memory_migrate"), "1"); err != nil { // On v2 it is always on.

@@ -176,6 +176,9 @@ func (d *doctor) checkServices(ctx context.Context, scope linux.Scope) {
 	pods := d.checkKubernetes(ctx, scope)
 	found.Services = append(found.Services, pods.Services...)
 	d.checkHooks(append(found.Unhooked, pods.Unhooked...))
+	if why, err := linux.WhyClosed(scope, found.Services); why != "" && err == nil {
+		d.note("capacity", "", errors.New(why), Failed, "leave some CPUs and memory nodes that no service has to itself")
+	}
 	var unread, unpressed error
 	var requested grant.Resources
 	for _, s := range found.Services {

@@ -147,6 +147,7 @@ func (s *Settings) sources(scope linux.Scope, units *unitHooks) ([]linux.Source,
 			r.Probe, probes = p, append(probes, p)
 		}
 		r.Hooked, r.Fix = r.startHook(units)
+		r.TrueName = r.trueName(units)
 		rules = append(rules, r.Rule)
 	}
 	found, err := linux.NewRules(scope, rules)

@@ -5,6 +5,7 @@ package daemon
 import (
 	"context"
 	"fmt"
+	"maps"
 	"os/exec"
 	"path"
 	"path/filepath"
@@ -43,30 +44,46 @@ func (r *Rule) startHook(units *unitHooks) (hooked func() bool, fix string) {
 	if units.runDir != linux.DefaultRunDir {
 		fix += fmt.Sprintf(", with `--run-dir %s` added to the command in that file", units.runDir)
 	}
-	return units.add(asked).Load, fix
+	return units.add(asked).hooked.Load, fix
 }
 
-// unitHooks knows which units have the start hook, by asking systemd.
+// trueName returns the rule's [linux.Rule.TrueName].
+func (r *Rule) trueName(units *unitHooks) func() string {
+	if r.Unit == "" || linux.HasWildcard(r.Unit) {
+		return nil
+	}
+	known := units.add(r.Unit)
+	return func() string { return *known.id.Load() }
+}
+
+// unitFacts is what systemd last said of a unit.
+type unitFacts struct {
+	hooked atomic.Bool
+	id     atomic.Pointer[string]
+}
+
+// unitHooks knows which units have the start hook, and their true names, by asking systemd.
 type unitHooks struct {
 	runDir string
-	hooked map[string]*atomic.Bool
+	units  map[string]*unitFacts
 }
 
 func newUnitHooks(runDir string) *unitHooks {
 	runDir, _ = filepath.Abs(runDir) // hostConfig reports the error.
-	return &unitHooks{runDir, map[string]*atomic.Bool{}}
+	return &unitHooks{runDir, map[string]*unitFacts{}}
 }
 
 // add must come before ask and run.
-func (u *unitHooks) add(unit string) *atomic.Bool {
-	if u.hooked[unit] == nil {
-		u.hooked[unit] = new(atomic.Bool)
+func (u *unitHooks) add(name string) *unitFacts {
+	if u.units[name] == nil {
+		u.units[name] = new(unitFacts)
+		u.units[name].id.Store(&name)
 	}
-	return u.hooked[unit]
+	return u.units[name]
 }
 
 func (u *unitHooks) run(ctx context.Context) {
-	for len(u.hooked) > 0 {
+	for len(u.units) > 0 {
 		select {
 		case <-ctx.Done():
 			return
@@ -79,23 +96,25 @@ func (u *unitHooks) run(ctx context.Context) {
 // ask leaves the last answers standing if systemd gives none, as while it reloads.
 func (u *unitHooks) ask(ctx context.Context) {
 	const patience = 5 * time.Second
-	if len(u.hooked) == 0 {
+	if len(u.units) == 0 {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	var units []string
-	for unit := range u.hooked {
-		units = append(units, unit)
-	}
+	units := slices.Collect(maps.Keys(u.units))
 	// Each unit has an Id, so each gets a paragraph.
 	out, err := exec.CommandContext(ctx, "systemctl", append([]string{"show", "--property=Id,ExecStartPreEx", "--"}, units...)...).Output()
 	if answers := strings.Split(strings.TrimSpace(string(out)), "\n\n"); err == nil && len(answers) == len(units) {
-		for i, unit := range units {
-			u.hooked[unit].Store(showsHook(answers[i], u.runDir))
+		for i, name := range units {
+			if id := unitID.FindStringSubmatch(answers[i]); id != nil {
+				u.units[name].id.Store(&id[1])
+			}
+			u.units[name].hooked.Store(showsHook(answers[i], u.runDir))
 		}
 	}
 }
+
+var unitID = regexp.MustCompile(`(?m)^Id=(.+)$`)
 
 var hookCommand = regexp.MustCompile(`(?m)^ExecStartPreEx=\{ path=\S*` + KeeperName + ` ; argv\[\]=\S+ ` + linux.HoldArg + `(?: --?run-dir[ =](.*?))? ; flags=([^;]*);`)
 

@@ -52,7 +52,7 @@ func TestEachKindOfRuleIsToldHowToGetAHook(t *testing.T) {
 		}
 		units := newUnitHooks(linux.DefaultRunDir)
 		hooked, fix := r.startHook(units)
-		asked := strings.Join(slices.Collect(maps.Keys(units.hooked)), " ")
+		asked := strings.Join(slices.Collect(maps.Keys(units.units)), " ")
 		if asked != want.asked || !strings.Contains(fix, want.fix) || (hooked != nil && hooked()) != (want.fix == "") {
 			t.Errorf("%s: systemd is asked about %q, and the fix is %q", text, asked, fix)
 		}

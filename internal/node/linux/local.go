@@ -42,10 +42,15 @@ func SwitchOff(stateDir string, off bool) error {
 	if !off {
 		return os.RemoveAll(path)
 	}
-	if err := os.MkdirAll(stateDir, 0o700); err != nil {
+	if err := cmp.Or(os.MkdirAll(stateDir, 0o700), os.WriteFile(path, nil, 0o600)); err != nil {
 		return err
 	}
-	return os.WriteFile(path, nil, 0o600)
+	dir, err := os.Open(stateDir)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	return os.NewSyscallError("syncfs", unix.Syncfs(int(dir.Fd()))) // It must outlast a loss of power, with any folder that is new.
 }
 
 // IsSwitchedOff reads the switch. One that can't be read is off.

@@ -119,6 +119,12 @@ func (r *reach) closed() string {
 	return ""
 }
 
+// WhyClosed says why a node with these services has nothing to lend, if that is so.
+func WhyClosed(s Scope, services []Found) (string, error) {
+	r, err := findReach(s, services)
+	return r.closed(), err
+}
+
 // confine holds batch to the reach. A cpuset can't be empty, so a node with nothing left is closed instead.
 func (r *reach) confine(batch cgroup.Group) (err error) {
 	if len(r.cpus) > 0 {

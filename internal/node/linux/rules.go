@@ -23,6 +23,8 @@ type Rule struct {
 	// Hooked reports whether a hook holds every start of what the rule names. It must not wait. Nil means that none does.
 	Hooked func() bool `json:"-"`
 	Fix    string      `json:"-"` // How to give it a hook.
+	// TrueName, if set, returns the name that systemd has for Unit, which may be an alias. It must not wait.
+	TrueName func() string `json:"-"`
 }
 
 // Pattern returns whichever of Cgroup and Unit is set.
@@ -95,7 +97,7 @@ func (r *Rules) Find() (Findings, error) {
 			if units == nil {
 				units = r.units(".", []string{}, &found.Watch)
 			}
-			matches = matching(units, rule.Unit)
+			matches = matching(units, rule)
 		}
 		for _, match := range matches {
 			found.Services = append(found.Services, r.service(rule, match))
@@ -126,7 +128,7 @@ func (r *Rules) glob(pattern string, watch *[]string) []string {
 		var next []string
 		for _, dir := range matches {
 			for _, name := range r.parent.Child(dir).Children() {
-				if ok, _ := path.Match(part, name); ok { // NewRules has checked the pattern.
+				if names(part, name) {
 					next = append(next, path.Join(dir, name))
 				}
 			}
@@ -149,10 +151,17 @@ func (r *Rules) units(slice string, paths []string, watch *[]string) []string {
 	return paths
 }
 
-func matching(units []string, pattern string) (matches []string) {
+// names also takes \x in a pattern literally, since that is how systemd spells some characters.
+func names(pattern, name string) bool {
+	ok, _ := path.Match(pattern, name) // NewRules has checked the pattern.
+	escaped, _ := path.Match(strings.ReplaceAll(pattern, `\x`, `\\x`), name)
+	return ok || escaped
+}
+
+func matching(units []string, rule Rule) (matches []string) {
 	for _, unit := range units {
 		// systemd puts _ before a name that could be taken for one of the kernel's files.
-		if ok, _ := path.Match(pattern, strings.TrimPrefix(path.Base(unit), "_")); ok {
+		if name := strings.TrimPrefix(path.Base(unit), "_"); names(rule.Unit, name) || rule.TrueName != nil && rule.TrueName() == name {
 			matches = append(matches, unit)
 		}
 	}

@@ -29,7 +29,7 @@ func HTTPClient(config *tls.Config, dial DialFunc) *http.Client {
 	}
 	protocols := new(http.Protocols)
 	protocols.SetHTTP2(true)
-	return &http.Client{Transport: &http.Transport{
+	return &http.Client{Transport: watchedTransport{&http.Transport{
 		DialTLSContext: func(ctx context.Context, _, address string) (net.Conn, error) {
 			return dialTLS(ctx, dial, config, address)
 		},
@@ -40,7 +40,7 @@ func HTTPClient(config *tls.Config, dial DialFunc) *http.Client {
 			MaxReceiveBufferPerStream:     streamWindow,
 			MaxReceiveBufferPerConnection: 4 * streamWindow,
 		},
-	}}
+	}}}
 }
 
 func dialTLS(ctx context.Context, dial DialFunc, config *tls.Config, address string) (net.Conn, error) {

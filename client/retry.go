@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http/httptrace"
 	"slices"
 	"sync"
@@ -15,7 +16,8 @@ import (
 )
 
 const (
-	// CallTimeout bounds one try at a call. It is past a delay of 3 s on the handshake and on the reply.
+	// CallTimeout bounds one try at a call, from its start or from when a large request or reply last moved. It is past a
+	// delay of 3 s on the handshake and on the reply.
 	CallTimeout = 10 * time.Second
 	// The next server is asked as well once the last has taken this long to connect, or to answer. One that has
 	// connected is most likely at work, and a second copy of a large read would only slow both.
@@ -24,6 +26,8 @@ const (
 	// pause comes before a server that was unavailable is asked again.
 	pause = 200 * time.Millisecond
 )
+
+var errStalled = fmt.Errorf("no answer for %v: %w", CallTimeout, context.DeadlineExceeded)
 
 // Servers is a set of servers of one API that stand in for each other. It is for occasional calls, such as a command's.
 // It is safe for concurrent use.
@@ -55,8 +59,9 @@ type OutageError struct {
 func (e *OutageError) Error() string   { return errors.Join(e.Errors...).Error() }
 func (e *OutageError) Unwrap() []error { return e.Errors }
 
-// Race asks one server, and then another whenever the last is unavailable or slow. While one hangs, those that were
-// unavailable are asked again. It returns the first reply or refusal, or an [*OutageError] once each has failed.
+// Race asks one server, and then another whenever the last is unavailable or slow, which it is not while a large request
+// or reply moves. While one hangs, those that were unavailable are asked again, unless the request is large.
+// It returns the first reply or refusal, or an [*OutageError] once each has failed.
 // Ask must be safe to repeat. None of its calls outlives Race.
 func Race[C, Reply any](ctx context.Context, s *Servers[C], ask func(context.Context, C) (Reply, error)) (none Reply, _ error) {
 	type answer struct {
@@ -68,8 +73,10 @@ func Race[C, Reply any](ctx context.Context, s *Servers[C], ask func(context.Con
 	defer calls.Wait()
 	racing, finish := context.WithCancel(ctx)
 	defer finish()
-	asking, cancel := context.WithTimeout(racing, CallTimeout)
-	defer cancel()
+	asking, cancel := context.WithCancelCause(racing)
+	defer cancel(nil)
+	stalled := time.AfterFunc(CallTimeout, func() { cancel(errStalled) })
+	defer stalled.Stop()
 	n, first := len(s.Clients), int(s.best.Load())
 	answers, failures := make(chan answer), make([]error, n)
 	for asked := 0; slices.Contains(failures, nil); {
@@ -77,14 +84,22 @@ func Race[C, Reply any](ctx context.Context, s *Servers[C], ask func(context.Con
 		if asked < n {
 			i, timer := (first+asked)%n, time.NewTimer(slowToConnect)
 			trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { timer.Reset(slowToAnswer) }}
+			moving := &progress{moved: func(unseen time.Duration) {
+				timer.Reset(slowToAnswer + unseen)
+				stalled.Reset(CallTimeout + unseen)
+			}}
+			try := context.WithValue(httptrace.WithClientTrace(asking, trace), progressKey{}, moving)
 			calls.Go(func() {
 				for again := true; again; {
-					reply, err := ask(httptrace.WithClientTrace(asking, trace), s.Clients[i])
+					reply, err := ask(try, s.Clients[i])
+					if Unavailable(err) && errors.Is(context.Cause(asking), errStalled) {
+						err = connect.NewError(connect.CodeDeadlineExceeded, errStalled)
+					}
 					select {
 					case answers <- answer{i, reply, err}:
 					case <-racing.Done():
 					}
-					again = Unavailable(err) && mono.Sleep(asking, pause) == nil
+					again = Unavailable(err) && !moving.sentMuch.Load() && mono.Sleep(asking, pause) == nil
 				}
 			})
 			asked, slow = asked+1, timer.C

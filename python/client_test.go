@@ -32,6 +32,11 @@ func TestJobsThroughThreeSchedulersThatFail(t *testing.T) {
 	unittest(t, bin, benchtest.Start(t, benchtest.Options{Nodes: 20}), "test_jobs")
 }
 
+func TestInputsAndASlowLink(t *testing.T) {
+	t.Parallel()
+	unittest(t, install(t), benchtest.Start(t, benchtest.Options{}), "test_inputs")
+}
+
 func TestFilesAndOutputOnARealAgent(t *testing.T) {
 	t.Parallel()
 	node := linuxtest.NewNodeOf(t, 2, 4*grant.GiB)

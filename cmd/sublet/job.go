@@ -48,7 +48,14 @@ func (f *schedulerFlags) connect() (*scheduler.Remote, error) {
 	if err != nil {
 		return nil, badInput(err)
 	}
-	return f.remote(credentials), nil
+	remote, told := f.remote(credentials), false
+	remote.Stale = func(why string) {
+		if why != "" && !told {
+			notify("this may be out of date: " + why)
+		}
+		told = why != ""
+	}
+	return remote, nil
 }
 
 // ask makes a call that is safe to repeat.
@@ -58,6 +65,10 @@ func ask[Request, Reply any](
 	reply, err := client.Call(ctx, &r.Servers, method, request)
 	if connect.CodeOf(err) == connect.CodeInvalidArgument {
 		return nil, badInput(err)
+	}
+	_, submits := any(request).(*pb.SubmitJobRequest) // The id is all that it shows, and that is never out of date.
+	if dated, ok := any(reply).(interface{ GetStale() string }); ok && err == nil && !submits && r.Stale != nil {
+		r.Stale(dated.GetStale())
 	}
 	return reply, err
 }

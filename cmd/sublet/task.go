@@ -22,9 +22,7 @@ type taskCmd struct {
 }
 
 type taskListCmd struct {
-	config.Certs
-	queueFlags
-
+	schedulerFlags
 	jsonFlag
 
 	Job   uint64   `env:"-" help:"Only this job's, finished or not."`
@@ -36,9 +34,9 @@ type taskListCmd struct {
 }
 
 func (c *taskListCmd) Run(ctx context.Context) error {
-	credentials, err := c.Credentials()
+	remote, err := c.connect()
 	if err != nil {
-		return badInput(err)
+		return err
 	}
 	columns := []any{"TASK", "KILLS", "NODE", "CONTAINER", "STATE"}
 	if c.Wide {
@@ -61,7 +59,6 @@ func (c *taskListCmd) Run(ctx context.Context) error {
 		}
 		table.Row(cells...)
 	}
-	remote := c.remote(credentials)
 	if len(c.Tasks) > 0 {
 		err = eachTask(c.Tasks, show, func(id scheduler.TaskID) (scheduler.Task, error) { return remote.Wait(ctx, id, 0) })
 	} else {

@@ -227,7 +227,11 @@ func TestAnInterruptCancelsTheTaskWhileNobodyReadsItsOutput(t *testing.T) {
 			"--listen", address, "--metrics", "127.0.0.1:0",
 		})
 	}()
-	defer func() { stop(); <-stopped }()
+	defer func() {
+		if stop(); <-stopped != nil {
+			t.Error("the scheduler did not stop cleanly")
+		}
+	}()
 	run := exec.CommandContext(ctx, "sublet", "run", "--certs", c.CA.Folder(pki.Operator, "you"), "--scheduler", address,
 		"--brokers", talkativeBroker(t, c, &pb.ReadLogsResponse{Data: make([]byte, 2<<20)}), "--", "work", "--run-ms=600000")
 	var said strings.Builder

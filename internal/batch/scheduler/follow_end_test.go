@@ -30,7 +30,7 @@ func (l slowToClose) ReadLogs(_ context.Context, r *v1.ReadLogsRequest) (*v1.Rea
 func TestFollowGivesStandardErrorThroughAKillAndToItsEnd(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		states := []Task{{State: Running, Attempts: Attempts{Last: "a"}}, {State: Succeeded, Attempts: Attempts{Last: "b", Kills: 1}}}
-		remote := &Remote{client.Servers[API]{Clients: []API{{QueueServiceClient: &story{states: states}}}}}
+		remote := &Remote{Servers: client.Servers[API]{Clients: []API{{QueueServiceClient: &story{states: states}}}}}
 		brokers := &client.Brokers{Clients: []subletv1connect.SchedulerServiceClient{slowToClose{at: time.Now().Add(5 * time.Second)}}}
 		var out transcript
 		_, err := Follow(t.Context(), remote, client.Logs{Brokers: brokers, Output: container.Output{Stderr: true}}, 1, &out, func(string) {})

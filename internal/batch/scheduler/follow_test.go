@@ -60,7 +60,7 @@ func (t *transcript) Restart()     { t.WriteString(">") }
 func (t *transcript) Flush() error { return nil }
 
 func follow(t *testing.T, output map[string]string, states ...Task) (Task, string, []string, error) {
-	remote := &Remote{client.Servers[API]{Clients: []API{{QueueServiceClient: &story{states: states}}}}}
+	remote := &Remote{Servers: client.Servers[API]{Clients: []API{{QueueServiceClient: &story{states: states}}}}}
 	logs := &flakyLogs{output: output}
 	brokers := &client.Brokers{Clients: []subletv1connect.SchedulerServiceClient{logs, logs}, Patience: time.Minute}
 	var out transcript

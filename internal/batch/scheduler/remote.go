@@ -26,11 +26,20 @@ type API struct {
 // Remote calls whichever of a scheduler and its standbys has the queue.
 type Remote struct {
 	client.Servers[API]
+
+	// Stale, if set, is told what each answer of Wait and List says of itself: why it may be out of date, or nothing.
+	Stale func(why string)
+}
+
+func (r *Remote) noteStale(why string) {
+	if r.Stale != nil {
+		r.Stale(why)
+	}
 }
 
 // NewRemote returns a Remote for some addresses, which waits out a takeover.
 func NewRemote(addresses []string, config *tls.Config) *Remote {
-	r := &Remote{client.Servers[API]{Patience: 10 * time.Second}}
+	r := &Remote{Servers: client.Servers[API]{Patience: 10 * time.Second}}
 	h := client.HTTPClient(config, nil)
 	for _, address := range addresses {
 		r.Clients = append(r.Clients, API{
@@ -59,6 +68,7 @@ func (r *Remote) Wait(ctx context.Context, id TaskID, timeout time.Duration) (Ta
 	if err != nil {
 		return Task{}, fmt.Errorf("task %d: %w", id, err)
 	}
+	r.noteStale(reply.GetStale())
 	return TaskFrom(reply.GetTask()), nil
 }
 
@@ -87,6 +97,7 @@ func (r *Remote) ListOf(ctx context.Context, job TaskID, states []State, each fu
 		if err != nil {
 			return fmt.Errorf("list tasks: %w", err)
 		}
+		r.noteStale(reply.GetStale())
 		for _, task := range reply.GetTasks() {
 			each(TaskFrom(task))
 		}

@@ -31,8 +31,8 @@ func ownSockets() (sockets []socket, _ error) {
 	if err != nil {
 		return nil, err
 	}
-	v4, err := proc.NetTCP()
-	v6, noV6 := proc.NetTCP6()
+	v4, err := proc.NetTCP()              //nolint:staticcheck // Netlink needs a module that not every node has.
+	v6, noV6 := proc.NetTCP6()            //nolint:staticcheck // As above.
 	if !errors.Is(noV6, fs.ErrNotExist) { // The node may have IPv6 switched off.
 		err = errors.Join(err, noV6)
 	}
@@ -116,10 +116,10 @@ func (s socket) segment(flags header.TCPFlags, sequence uint32) []byte {
 	if s.own.Addr().Is6() {
 		ip := make(header.IPv6, header.IPv6MinimumSize)
 		ip.Encode(&header.IPv6Fields{PayloadLength: size, TransportProtocol: header.TCPProtocolNumber, HopLimit: hops, SrcAddr: from, DstAddr: to})
-		return append(ip, segment...)
+		return slices.Concat[[]byte](ip, segment)
 	}
 	ip := make(header.IPv4, header.IPv4MinimumSize)
 	ip.Encode(&header.IPv4Fields{TotalLength: header.IPv4MinimumSize + size, TTL: hops, Protocol: uint8(header.TCPProtocolNumber), SrcAddr: from, DstAddr: to})
 	ip.SetChecksum(^ip.CalculateChecksum())
-	return append(ip, segment...)
+	return slices.Concat[[]byte](ip, segment)
 }

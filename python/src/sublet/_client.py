@@ -68,6 +68,7 @@ class Client:
         certs: the folder with ca.crt, tls.crt and tls.key. The default is SUBLET_CERTS, or /etc/sublet/certs.
         patience: for how many seconds a call is tried again once every scheduler has failed it.
         """
+        patience = _spec.seconds("patience", patience)
         if schedulers is None:
             schedulers = os.environ.get("SUBLET_SCHEDULER") or "localhost:7410"
         if isinstance(schedulers, str):
@@ -118,7 +119,11 @@ class Client:
         """
         if array is not None and tasks is not None:
             raise InvalidArgument("give array or tasks, not both")
-        listed = [] if tasks is None else [_spec.task(i, task) for i, task in enumerate(tasks)]
+        _spec.expect("workdir", workdir, str)
+        places = _spec.Places(image, workdir)
+        shared, shared_stdin = _spec.files("files", files, places), _spec.content("stdin", stdin)
+        taken = {_spec.landing(file["path"]) for file in shared}
+        listed = [] if tasks is None else [_spec.task(i, task, places, taken, bool(shared_stdin)) for i, task in enumerate(tasks)]
         if tasks is not None and not listed:
             raise InvalidArgument("tasks: is empty")
         if array == 0:
@@ -147,8 +152,8 @@ class Client:
                 "notice": _spec.duration("notice", notice),
                 "deadline": _spec.duration("deadline", deadline),
                 "labels": _spec.pairs("labels", labels),
-                "files": _spec.files("files", files),
-                "stdin": _spec.content("stdin", stdin),
+                "files": shared,
+                "stdin": shared_stdin,
                 "split_stderr": True,
                 "outputs": _spec.words("outputs", outputs),
                 "checkpoint": checkpoint,
@@ -175,6 +180,8 @@ class Client:
         since: datetime | None = None,
     ) -> Iterator[Job]:
         """Lists the jobs that match every filter, newest first. name may be a part of theirs."""
+        if since is not None:
+            _spec.expect("since", since, datetime)
         request = {
             "states": [f"JOB_STATE_{word.upper()}" for word in _choices("state", state, get_args(JobState))],
             "team": team,
@@ -197,11 +204,12 @@ class Client:
         self,
         job: Job | int,
         *,
-        timeout: float | None = None,
+        timeout: float | timedelta | None = None,
         check: bool = True,
         progress: Callable[[Job], object] | None = None,
     ) -> Job:
         """Returns a job once it is done. With check, raises JobFailed unless it succeeded. progress sees each change."""
+        most = None if timeout is None else _spec.seconds("timeout", timeout)
         began, poll, last = time.monotonic(), _FIRST_POLL, None
         while True:
             now = self.job(job)
@@ -209,7 +217,7 @@ class Client:
                 progress(now)
             if now.done:
                 break
-            left = poll if timeout is None else began + timeout - time.monotonic()
+            left = poll if most is None else began + most - time.monotonic()
             if left <= 0:
                 late = WaitTimeout(f"job {now.id} is still {now.state}, with {now.queued + now.running} of {now.tasks} tasks to go")
                 late.job = now
@@ -237,11 +245,12 @@ class Client:
 
     def file(self, task: Task, name: str) -> bytes:
         """Returns one of the outputs of a task that is done."""
+        _spec.expect("task", task, Task)
         if not task.done:
             raise NotFound(f"task {task.index} of job {task.job} has no files yet: it is {task.state}")
         return self._read(task, {"file": name})
 
-    def results(self, job: Job | int, *, timeout: float | None = None, check: bool = True) -> Iterator[Result]:
+    def results(self, job: Job | int, *, timeout: float | timedelta | None = None, check: bool = True) -> Iterator[Result]:
         """Waits for a job as wait does, and then gives each task's result, by index. It reads a few tasks ahead."""
         return self._results(self.wait(job, timeout=timeout, check=check))
 
@@ -270,6 +279,9 @@ class Client:
         last: date | None = None,
     ) -> UsageReport:
         """Sums up what ended containers took, from the first day to the last, in UTC. A submitter sees its own team."""
+        for field, day in (("first", first), ("last", last)):
+            if day is not None:
+                _spec.expect(field, day, date)
         request: JSON = {f"by_{word}": True for word in _choices("by", by, get_args(Grouping))}
         request |= {"team": team, "from": first and f"{first:%Y-%m-%d}", "to": last and f"{last:%Y-%m-%d}"}
         reply = self._transport.call(_JOBS + "GetUsage", request)
@@ -314,7 +326,7 @@ def _id(job: Job | int) -> int:
 
 
 def _choices(field: str, given: str | Iterable[str], known: tuple[str, ...]) -> list[str]:
-    chosen = [given] if isinstance(given, str) else list(given)
+    chosen = list(given) if isinstance(given, Iterable) and not isinstance(given, str) else [given]
     for word in chosen:
         if word not in known:
             raise InvalidArgument(f"{field}: {word!r} is not one of {', '.join(known)}")

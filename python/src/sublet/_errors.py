@@ -39,7 +39,7 @@ class Unavailable(Error):
 
 
 class Truncated(Error):
-    """The node dropped a part of the output, which had passed its bound on logs."""
+    """The node dropped the start of the output of a task that keeps only its tail."""
 
     data: bytes
     """What is left."""

@@ -4,8 +4,9 @@ import base64
 import math
 import numbers
 import os
+import posixpath
 import re
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from datetime import timedelta
 from pathlib import Path
@@ -33,7 +34,24 @@ class TaskInput:
     args: Sequence[Word] = ()
     env: Mapping[str, Word] | None = None
     files: Mapping[str, Content] | None = None
-    stdin: Content = b""
+    stdin: Content | None = None
+
+
+@dataclass(frozen=True)
+class Places:
+    """Where a job's command looks for its files."""
+
+    image: str
+    workdir: str
+
+    def path(self, field: str, name: str) -> str:
+        """Returns the API's path for a file. That starts at an image's root, and else at /tmp, whatever the working folder."""
+        if self.image or ".." in name.split("/") or not name.strip("/."):  # The scheduler refuses the last two.
+            return name
+        at = landing(posixpath.join("/tmp", self.workdir, name))
+        if not at.startswith("/tmp/"):
+            raise InvalidArgument(f'{field}: {at} would be outside /tmp, which alone takes files without an image; name it "/tmp/NAME"')
+        return at.removeprefix("/tmp/")
 
 
 def _word(field: str, value: Word) -> str:
@@ -81,25 +99,35 @@ def utf8(field: str, text: str) -> bytes:
         raise InvalidArgument(f"{field}: holds {text[error.start]!r}, which UTF-8 can't express") from None
 
 
-def files(field: str, values: Mapping[str, Content] | None) -> list[JSON]:
+def files(field: str, values: Mapping[str, Content] | None, places: Places, taken: Collection[str] = ()) -> list[JSON]:
     """A file from a Path stays executable. They are sorted, so that a repeat under the same key is the same request."""
-    laid_out = []
-    for path, value in sorted(_mapping(field, values).items()):
-        encoded = content(f"{field}[{path!r}]", value)
+    laid_out: dict[str, JSON] = {}
+    for name, value in sorted(_mapping(field, values).items()):
+        path = places.path(f"{field}[{name!r}]", name)
+        if (at := landing(path)) in laid_out or at in taken:
+            raise InvalidArgument(f"{field}: two files would both be {name!r}")
+        encoded = content(f"{field}[{name!r}]", value)
         executable = isinstance(value, os.PathLike) and Path(value).stat().st_mode & 0o100
-        laid_out.append({"path": path, "content": encoded, "mode": 0o755 if executable else 0o644})
-    return laid_out
+        laid_out[at] = {"path": path, "content": encoded, "mode": 0o755 if executable else 0o644}
+    return list(laid_out.values())
 
 
-def task(index: int, value: TaskInput | Sequence[Word]) -> JSON:
+def landing(path: str) -> str:
+    """Is the same for every spelling of one of the API's paths."""
+    return posixpath.normpath("/" + path.lstrip("/"))
+
+
+def task(index: int, value: TaskInput | Sequence[Word], places: Places, shared: Collection[str], shared_stdin: bool) -> JSON:
     field = f"tasks[{index}]"
     if not isinstance(value, TaskInput):
         return {"args": words(field, value)}
+    stdin = None if value.stdin is None else content(f"{field}.stdin", value.stdin)
     whole = {
         "args": words(f"{field}.args", value.args),
         "env": pairs(f"{field}.env", value.env),
-        "files": files(f"{field}.files", value.files),
-        "stdin": content(f"{field}.stdin", value.stdin),
+        "files": files(f"{field}.files", value.files, places, shared),
+        "stdin": stdin,
+        "empty_stdin": shared_stdin and stdin == "",
     }
     return {name: part for name, part in whole.items() if part}
 
@@ -137,7 +165,19 @@ def memory_bytes(amount: int | str) -> int:
 def duration(field: str, span: float | timedelta | None) -> str | None:
     if span is None:
         return None
-    seconds = span.total_seconds() if isinstance(span, timedelta) else span
-    if not isinstance(seconds, (int, float)) or not 0 <= seconds < math.inf:
+    if not 0 <= (whole := seconds(field, span)) < math.inf:
         raise InvalidArgument(f"{field}: {span!r} is not a number of seconds or a timedelta, from zero up")
-    return f"{seconds:.9f}s"
+    return f"{whole:.9f}s"
+
+
+def seconds(field: str, span: float | timedelta) -> float:
+    if isinstance(span, timedelta):
+        return span.total_seconds()
+    if not isinstance(span, numbers.Real) or math.isnan(span):
+        raise InvalidArgument(f"{field}: {span!r} is not a number of seconds or a timedelta")
+    return float(span)
+
+
+def expect(field: str, value: object, kind: type) -> None:
+    if not isinstance(value, kind):
+        raise InvalidArgument(f"{field}: must be a {kind.__name__}, and is a {type(value).__name__}")

@@ -28,7 +28,11 @@ from ._spec import MAX_REQUEST, utf8
 _CONNECTIONS = 32
 """The most that are open to one scheduler, which allows a certificate 256."""
 
-_TIMEOUT = urllib3.Timeout(connect=5, read=10)
+_CONNECT, _SILENCE = 5, 10
+_PIECE = 64 << 10
+"""A socket's timeout covers a whole write, so a body is written in pieces."""
+_MOST_UNSEEN, _SLOWEST_LINK = 4 << 20, 64 << 10
+"""A request's last bytes wait unseen in the kernel's buffers. They are given the time that they take at so many bytes a second."""
 _PAUSE = 0.2
 _LIMIT_PATIENCE = 2.0
 """A rate limit passes within a second. A limit that outlasts this, such as a full queue, is the caller's to handle."""
@@ -105,6 +109,11 @@ class _Connection(urllib3.connection.HTTPSConnection):
         if self._identity.revokes(certificate["serialNumber"]):
             raise ssl.SSLCertVerificationError(1, "its certificate is revoked")
 
+    def send(self, data: Any) -> None:
+        if self.sock:  # urllib3 would keep the timeout for connecting.
+            self.sock.settimeout(_SILENCE)
+        super().send(data)
+
 
 class _Pool(urllib3.HTTPSConnectionPool):
     ConnectionCls = _Connection
@@ -117,7 +126,6 @@ def _pool(address: str, identity: _Identity) -> _Pool:
     return _Pool(
         match[1] or match[2],
         int(match[3]),
-        timeout=_TIMEOUT,
         retries=False,
         maxsize=_CONNECTIONS,
         block=True,
@@ -127,8 +135,11 @@ def _pool(address: str, identity: _Identity) -> _Pool:
 
 
 def _ask(pool: _Pool, method: str, body: bytes) -> JSON:
+    pieces = [body[at : at + _PIECE] for at in range(0, len(body), _PIECE)]
+    headers = {"Content-Type": "application/json", "Content-Length": str(len(body))}
+    timeout = urllib3.Timeout(connect=_CONNECT, read=_SILENCE + min(len(body), _MOST_UNSEEN) // _SLOWEST_LINK)
     try:
-        reply = pool.urlopen("POST", "/" + method, body=body, headers={"Content-Type": "application/json"}, pool_timeout=5)
+        reply = pool.urlopen("POST", "/" + method, body=pieces, headers=headers, timeout=timeout, pool_timeout=5)
     except urllib3.exceptions.HTTPError as error:
         cause = error.__cause__ or error.__context__ or error
         if isinstance(cause, ssl.SSLCertVerificationError):

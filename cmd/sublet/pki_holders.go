@@ -196,11 +196,13 @@ type pkiRevokeCmd struct {
 func (c *pkiRevokeCmd) Run(ctx context.Context) error {
 	id := pki.Identity{Role: c.Role, Name: c.Name}
 	return c.with(func(store *authority.Store) error {
+		publisher := authority.Publisher{Store: store, Brokers: c.Brokers}
+		_ = publisher.Publish(ctx) // A file that was restored learns of later revocations. The next call reports a failure.
 		count, err := store.Revoke(id)
 		if err != nil {
 			return err
 		}
-		if err := (&authority.Publisher{Store: store, Brokers: c.Brokers}).Publish(ctx); err != nil {
+		if err := publisher.Publish(ctx); err != nil {
 			return fmt.Errorf("%v can't renew any more, but its certificates still work, because no broker could be told. "+
 				"Run this again, or leave it to 'sublet pki serve'.\n%w", id, err)
 		}

@@ -59,6 +59,9 @@ func Update(dir string, next func() (Bundle, error)) error {
 	if err := cmp.Or(syscall.Access(dir, writable), syscall.Flock(int(folder.Fd()), syscall.LOCK_EX)); err != nil {
 		return &fs.PathError{Op: "write to", Path: dir, Err: err}
 	}
+	if err := checkRoom(dir); err != nil {
+		return err
+	}
 	b, err := next()
 	if err != nil {
 		return err
@@ -79,6 +82,13 @@ func Update(dir string, next func() (Bundle, error)) error {
 		return nil
 	}
 	return os.Remove(filepath.Join(dir, pairFile))
+}
+
+// checkRoom keeps a full disk from using up a token, or a holder's renewals, on certificates that can't be written.
+func checkRoom(dir string) error {
+	const room = 32 << 10
+	trial := filepath.Join(dir, ".room")
+	return cmp.Or(os.WriteFile(trial, make([]byte, room), secretMode), os.Remove(trial))
 }
 
 type file struct {

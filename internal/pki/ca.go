@@ -45,6 +45,7 @@ type Request struct {
 	// check only the role.
 	Hosts    []string
 	Lifetime time.Duration // Zero means DefaultLifetime.
+	Family   string        `json:"-"` // From [Family], or empty.
 }
 
 // NewCA makes a CA with a fresh key, in memory.
@@ -149,7 +150,7 @@ func (ca *CA) Sign(r Request, key crypto.PublicKey) ([]byte, error) {
 		return nil, fmt.Errorf("the CA %q has expired", ca.cert.Subject)
 	}
 	template := &x509.Certificate{
-		Subject:   r.subject(),
+		Subject: r.subject(), SerialNumber: newSerial(r.Family),
 		NotBefore: time.Now().Add(-Backdate), NotAfter: time.Now().Add(r.Lifetime),
 		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}

@@ -53,7 +53,8 @@ func (c *Credentials) Revokes(cert *x509.Certificate) bool {
 func (p *peers) revokedLocked(serial string) bool {
 	return slices.ContainsFunc(p.revoked[:], func(list []string) bool {
 		_, found := slices.BinarySearch(list, serial)
-		return found
+		_, inFamily := slices.BinarySearch(list, familyOf(serial))
+		return found || inFamily
 	})
 }
 

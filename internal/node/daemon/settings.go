@@ -25,6 +25,7 @@ import (
 	"sublet.example/sublet/internal/node/runner"
 	"sublet.example/sublet/internal/node/runner/image"
 	"sublet.example/sublet/internal/node/runner/seccomp"
+	"sublet.example/sublet/internal/pki"
 )
 
 // Settings are a node's flags. Margins and caps are not among them: those are the pool's policy.
@@ -168,6 +169,9 @@ func (s *Settings) hostConfig() (cfg linux.Config, err error) {
 		PIDs: s.Pids, Scratch: grant.Bytes(s.Scratch), LogSize: grant.Bytes(s.LogSize), LogsKept: grant.Bytes(s.LogsKept),
 	}
 	paths := append([]string{s.StateDir, s.RunDir, s.Certs.Certs, s.Folder()}, kubeconfigFiles(s.Kubeconfig)...)
+	if s.Certs.Certs != "" {
+		paths = append(paths, filepath.Join(s.Certs.Certs, pki.KeyFile)) // It may be a link.
+	}
 	paths = slices.DeleteFunc(paths, func(path string) bool { return path == "" })
 	for i := range paths {
 		if paths[i], err = filepath.Abs(paths[i]); err != nil {

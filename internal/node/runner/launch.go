@@ -36,6 +36,7 @@ type plan struct {
 	Visible        []string          // What a bare command sees of the node.
 	Links          map[string]string // Other names of those.
 	Hidden, Shared []string
+	Spared         []string          // If there are any, they are all that it sees of localSettings.
 	NameFiles      map[string]string // In /etc, in place of the node's.
 	Cgroups        map[string]string // The folders of its own group, by where it sees them.
 	Files          []container.File

@@ -89,7 +89,10 @@ func (p *plan) mountsToShow() (types map[string]string, overlaid map[string]bool
 	for _, m := range mounts {
 		types[m.Mountpoint] = m.FSType
 	}
-	for _, path := range p.Visible {
+	for _, path := range slices.Concat(p.Visible, p.Spared) {
+		if p.Links[path] != "" {
+			continue
+		}
 		top := path
 		for types[top] == "" && top != "/" {
 			top = filepath.Dir(top)
@@ -101,6 +104,9 @@ func (p *plan) mountsToShow() (types map[string]string, overlaid map[string]bool
 			overlaid[filepath.Dir(path)], types[filepath.Dir(path)] = true, ""
 		}
 	}
+	if len(p.Spared) > 0 {
+		types[localSettings] = ""
+	}
 	for name := range p.NameFiles {
 		overlaid["/etc"], types["/etc"] = true, ""
 		delete(types, "/etc/"+name)
@@ -110,6 +116,11 @@ func (p *plan) mountsToShow() (types map[string]string, overlaid map[string]bool
 
 // showNode builds the view of the node's files at root. The working directory is the container's scratch space.
 func (p *plan) showNode(root string) error {
+	for _, path := range p.Hidden { // A link that the container lacks may lead to what it has.
+		if target, err := filepath.EvalSymlinks(path); err == nil && target != path {
+			p.Hidden = append(p.Hidden, target)
+		}
+	}
 	types, overlaid, err := p.mountsToShow()
 	if err := cmp.Or(err, p.makeLayers()); err != nil {
 		return err
@@ -129,6 +140,12 @@ func (p *plan) showNode(root string) error {
 	defer unix.Close(view)
 	for _, path := range slices.Sorted(maps.Keys(types)) { // Each comes after those above it.
 		if path == "/" || !p.sees(path) || beneath(path, ownFolders) || beneath(path, p.Hidden) {
+			continue
+		}
+		if path == localSettings && len(p.Spared) > 0 {
+			if err := p.veil(root); err != nil {
+				return err
+			}
 			continue
 		}
 		var at int

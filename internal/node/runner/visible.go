@@ -71,10 +71,42 @@ func (o *Options) planView(p *plan) {
 		}
 	}
 	p.Visible = tops
-	if asked := slices.Concat(o.Visible, o.Shared); !beneath(localSettings, asked) &&
-		!slices.ContainsFunc(asked, func(path string) bool { return beneath(path, []string{localSettings}) }) {
+	asked := slices.Concat(o.Visible, o.Shared)
+	if beneath(localSettings, asked) {
+		return
+	}
+	for _, path := range asked {
+		for _, name := range []string{path, p.Links[path]} {
+			if beneath(name, []string{localSettings}) {
+				p.Spared = append(p.Spared, name)
+			}
+		}
+	}
+	if len(p.Spared) == 0 {
 		p.Hidden = append(slices.Clip(p.Hidden), localSettings)
 	}
+}
+
+// veil puts an empty folder in the place of localSettings in a view, with a place for each path that is spared.
+func (p *plan) veil(root string) error {
+	err := mount("tmpfs", filepath.Join(root, localSettings), "tmpfs", noPrivileges, "mode=755")
+	for _, path := range p.Spared {
+		if at := filepath.Join(root, path); err == nil && p.Links[path] != "" {
+			_ = cmp.Or(os.MkdirAll(filepath.Dir(at), 0o755), os.Symlink(p.Links[path], at)) // It may be listed twice.
+		} else if err == nil {
+			err = makePlace(root, path)
+		}
+	}
+	return err
+}
+
+// makePlace makes what one of the node's paths can be mounted on.
+func makePlace(root, path string) error {
+	at := filepath.Join(root, path)
+	if isRegular(path) {
+		return cmp.Or(os.MkdirAll(filepath.Dir(at), 0o755), os.WriteFile(at, nil, 0o644))
+	}
+	return os.MkdirAll(at, 0o755)
 }
 
 // sees reports whether a path of the node is in view. During an upgrade, an agent of 0.1.0 names nothing, and means all.
@@ -84,11 +116,7 @@ func (p *plan) sees(path string) bool { return len(p.Visible) == 0 || beneath(pa
 func (p *plan) makeRoot(root string) error {
 	err := mount("tmpfs", root, "tmpfs", noPrivileges, "mode=755")
 	for _, path := range p.Visible {
-		if at := filepath.Join(root, path); isRegular(path) {
-			err = cmp.Or(err, os.MkdirAll(filepath.Dir(at), 0o755), os.WriteFile(at, nil, 0o644))
-		} else {
-			err = cmp.Or(err, os.MkdirAll(at, 0o755))
-		}
+		err = cmp.Or(err, makePlace(root, path))
 	}
 	return err
 }

@@ -169,12 +169,12 @@ func TestRenewalIsDueAtAThirdAndRevokingANameEndsEveryCopy(t *testing.T) {
 		must(s.Revoke(named(pki.Broker, "b").Identity))
 		wantRefusal(t, second(s.renew(first, someKey(), true)), "revoked")
 		wantRefusal(t, second(s.renew(thiefs, someKey(), true)), "revoked")
-		if told := strings.Fields(string(must(s.Issue(named(pki.Node, "n"))).Revoked)); len(told) != 2 {
+		if told := strings.Fields(string(must(s.Issue(named(pki.Node, "n"))).Revoked)); len(told) != 3 { // With their family.
 			t.Errorf("a node is told of the revoked servers %v", told)
 		}
 		time.Sleep(68 * day)
 		d := must(s.compare(nil))
-		if !slices.Equal(d.forget, []string{pki.Serial(first)}) || !slices.Equal(d.add, []string{pki.Serial(thiefs)}) {
+		if !slices.Equal(d.forget, []string{pki.Serial(first)}) || !slices.Equal(d.add, []string{pki.Family("broker/b/0"), pki.Serial(thiefs)}) {
 			t.Errorf("a week after the first has expired: %+v", d)
 		}
 	})

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	mathrand "math/rand/v2"
+	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -110,6 +111,8 @@ func Keeps(ctx context.Context, old *pki.Credentials, token Token) (bool, error)
 	switch {
 	case errors.As(err, new(RefusalError)):
 		return false, nil
+	case err != nil && token.rejects(ctx, old):
+		return false, nil
 	case token.trusts(old.Folder()) || !token.answers(ctx):
 		return true, nil
 	case err == nil:
@@ -134,6 +137,23 @@ func (t Token) answers(ctx context.Context) bool {
 		_ = conn.Close()
 	}
 	return err == nil
+}
+
+// rejects reports whether the authority that made t ends a handshake with these credentials, as it does for a certificate that
+// is revoked, expired, or from a CA that it has dropped. In TLS 1.3 a client hears of that only at its first read.
+func (t Token) rejects(ctx context.Context, old *pki.Credentials) bool {
+	const patience = 3 * time.Second
+	config := pki.PinnedTLS(t.pins)
+	config.GetClientCertificate = old.ClientTLSFor(pki.Authority).GetClientCertificate
+	conn, err := (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", t.Address)
+	if err != nil {
+		return false
+	}
+	defer conn.Close()
+	_ = conn.SetReadDeadline(time.Now().Add(patience)) // It fails only once closed.
+	_, err = conn.Read(make([]byte, 1))
+	alert, ok := errors.AsType[*net.OpError](err)
+	return ok && alert.Op == "remote error" && t.trusts(old.Folder())
 }
 
 // Renew brings the folder of some credentials up to date, with a new key and certificate if one is due or now is set.

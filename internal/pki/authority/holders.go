@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"crypto/x509"
 	"encoding/hex"
+	"fmt"
 	"net"
 	"slices"
 	"time"
@@ -27,7 +28,37 @@ const (
 type holder struct {
 	pki.Request
 	Certificates []certificate // Oldest first. The expired are dropped when another is added.
-	Stage        int           // Of the newest certificate that the holder is known to have.
+	// Stages has, for each enrolment, the stage of the newest certificate that it is known to have. A name may be enrolled
+	// in several places. Stage is that of all the certificates from before enrolments were told apart.
+	Stages      map[string]int `json:",omitempty"`
+	Stage       int
+	Revocations int `json:",omitempty"`
+}
+
+func (h *holder) family() string {
+	return pki.Family(fmt.Sprint(keyOf(h.Identity), "/", h.Revocations))
+}
+
+func (h *holder) stageOf(c certificate) int {
+	if c.Enrolment == "" {
+		return h.Stage
+	}
+	return h.Stages[c.Enrolment]
+}
+
+// reach notes that an enrolment has a certificate of some stage.
+func (h *holder) reach(enrolment string, stage int) {
+	if enrolment == "" {
+		h.Stage = max(h.Stage, stage)
+		return
+	}
+	stages := map[string]int{enrolment: max(h.Stages[enrolment], stage)}
+	for _, c := range h.Certificates { // Those that have no certificate left are dropped.
+		if c.Enrolment != "" && c.Enrolment != enrolment {
+			stages[c.Enrolment] = h.Stages[c.Enrolment]
+		}
+	}
+	h.Stages = stages
 }
 
 type certificate struct {
@@ -36,6 +67,7 @@ type certificate struct {
 	Issued, Expires time.Time
 	Stage           int // The head's, when it was issued.
 	Revoked         bool
+	Enrolment       string `json:",omitempty"` // The Key of the first certificate, from which this one was renewed.
 }
 
 func (c certificate) good(now time.Time) bool { return !c.Revoked && now.Before(c.Expires) }
@@ -86,7 +118,7 @@ func checkRequest(r pki.Request) error {
 }
 
 // sign gives h one more certificate, and stores h.
-func (t *tx) sign(h *holder, key crypto.PublicKey) ([]byte, error) {
+func (t *tx) sign(h *holder, enrolment string, key crypto.PublicKey) ([]byte, error) {
 	h.Certificates = slices.DeleteFunc(h.Certificates, func(c certificate) bool { return !c.good(t.now) })
 	if len(h.Certificates) >= maxCertificates {
 		return nil, refuse("%v has %d unexpired certificates; revoke it, and enrol it again", h.Identity, maxCertificates)
@@ -95,6 +127,7 @@ func (t *tx) sign(h *holder, key crypto.PublicKey) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	h.Family = h.family()
 	pem, err := ca.Sign(h.Request, key)
 	if err != nil {
 		return nil, err
@@ -104,7 +137,7 @@ func (t *tx) sign(h *holder, key crypto.PublicKey) ([]byte, error) {
 		return nil, err
 	}
 	h.Certificates = append(h.Certificates, certificate{
-		Serial: pki.Serial(certs[0]), Key: digestKey(key), Issued: t.now, Expires: certs[0].NotAfter, Stage: t.head.Stage,
+		Serial: pki.Serial(certs[0]), Key: digestKey(key), Issued: t.now, Expires: certs[0].NotAfter, Stage: t.head.Stage, Enrolment: enrolment,
 	})
 	return pem, t.put(holdersBucket, keyOf(h.Identity), h)
 }
@@ -119,8 +152,9 @@ func (t *tx) admit(r pki.Request, key crypto.PublicKey) (pki.Bundle, error) {
 	if !slices.Equal(distinct(h.Pools), distinct(r.Pools)) && h.active(t.now) {
 		return pki.Bundle{}, refuse("%v has the pools %v; revoke it first, or use another name", h.Identity, h.Pools)
 	}
-	h.Request, h.Stage = r, t.head.Stage
-	cert, err := t.sign(&h, key)
+	h.Request = r
+	h.reach(digestKey(key), t.head.Stage)
+	cert, err := t.sign(&h, digestKey(key), key)
 	if err != nil {
 		return pki.Bundle{}, err
 	}
@@ -159,7 +193,7 @@ func (s *Store) renew(shown *x509.Certificate, key crypto.PublicKey, now bool) (
 	changes := false
 	err = s.view(func(t *tx) error {
 		h, c, err := t.find(shown)
-		if changes = now || c.due(t) || h.outgrew(shown) || c.Stage > h.Stage; err == nil && !changes {
+		if changes = now || c.due(t) || h.outgrew(shown) || c.Stage > h.stageOf(c); err == nil && !changes {
 			b, err = t.folder(nil)
 		}
 		return err
@@ -173,8 +207,8 @@ func (s *Store) renew(shown *x509.Certificate, key crypto.PublicKey, now bool) (
 			return err
 		}
 		var cert []byte
-		if h.Stage = max(h.Stage, c.Stage); now || c.due(t) || h.outgrew(shown) {
-			cert, err = t.sign(&h, key)
+		if h.reach(c.Enrolment, c.Stage); now || c.due(t) || h.outgrew(shown) {
+			cert, err = t.sign(&h, c.Enrolment, key)
 		} else {
 			err = t.put(holdersBucket, keyOf(h.Identity), h)
 		}
@@ -248,7 +282,7 @@ func (t *tx) holders() ([]Holder, error) {
 			state = Revoked
 		case !c.good(t.now):
 			state = Expired
-		case h.Stage < t.head.Stage:
+		case slices.ContainsFunc(h.Certificates, func(c certificate) bool { return c.good(t.now) && h.stageOf(c) < t.head.Stage }):
 			state = Lagging
 		}
 		list[i] = Holder{h.Identity, state, c.Serial, c.Issued, c.Expires}

@@ -7,6 +7,9 @@ import (
 	"sublet.example/sublet/internal/pki"
 )
 
+// unnamedPool is the one that a node may join if its certificate names none.
+const unnamedPool = "default"
+
 // AllowPools adds to the pools of some nodes, or of none if any is unknown. Each gets a new certificate at its next call.
 // Taking a pool away needs a revocation, since the older certificates name it.
 func (s *Store) AllowPools(nodes, pools []string) error {
@@ -20,6 +23,9 @@ func (s *Store) AllowPools(nodes, pools []string) error {
 			}
 			if !found {
 				return refuse("%v has never enrolled, so nothing was changed", id)
+			}
+			if len(h.Pools) == 0 {
+				h.Pools = []string{unnamedPool}
 			}
 			h.Pools = distinct(slices.Concat(h.Pools, pools))
 			if err := checkRequest(h.Request); err != nil {

@@ -30,21 +30,32 @@ func (s *Store) Revoke(id pki.Identity) (count int, err error) {
 		if found, err := t.get(holdersBucket, keyOf(id), &h); !found {
 			return cmp.Or(err, refuse("%v was never enrolled; see 'sublet pki list'", id))
 		}
-		count, err = t.revoke(&h, func(certificate) bool { return true })
+		count, err = t.revokeAll(&h)
 		return cmp.Or(err, t.dropTokens(func(i invitation) bool { return keyOf(i.Identity) == keyOf(id) }))
 	})
 	return count, err
 }
 
-func (t *tx) revoke(h *holder, match func(certificate) bool) (count int, err error) {
-	bucket := revokedClientsBucket
+// revokeAll lists h's family, and begins its next. It lists each serial too, since older certificates have no family.
+func (t *tx) revokeAll(h *holder) (count int, err error) {
+	count, err = t.revoke(h, func(certificate) bool { return true })
+	err = cmp.Or(err, t.put(h.revokedBucket(), h.family(), t.now.Add(max(h.Lifetime, pki.DefaultLifetime))))
+	h.Revocations++
+	return count, cmp.Or(err, t.put(holdersBucket, keyOf(h.Identity), h))
+}
+
+func (h *holder) revokedBucket() string {
 	if h.Role.Serves() {
-		bucket = revokedServersBucket
+		return revokedServersBucket
 	}
+	return revokedClientsBucket
+}
+
+func (t *tx) revoke(h *holder, match func(certificate) bool) (count int, err error) {
 	for i, c := range h.Certificates {
 		if c.good(t.now) && match(c) {
 			h.Certificates[i].Revoked = true
-			count, err = count+1, cmp.Or(err, t.put(bucket, c.Serial, c.Expires))
+			count, err = count+1, cmp.Or(err, t.put(h.revokedBucket(), c.Serial, c.Expires))
 		}
 	}
 	if count == 0 {
@@ -59,6 +70,9 @@ func (s *Store) adopt(listed []string) error {
 		entries, err := all[holder](t, holdersBucket)
 		for _, e := range entries {
 			_, problem := t.revoke(&e.value, func(c certificate) bool { return has(listed, c.Serial) })
+			for problem == nil && has(listed, e.value.family()) {
+				_, problem = t.revokeAll(&e.value)
+			}
 			err = cmp.Or(err, problem)
 		}
 		return err

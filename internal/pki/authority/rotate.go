@@ -100,8 +100,9 @@ func (t *tx) step(next *pki.CA, force bool) (err error) {
 	}
 	if t.head.phase() == Signing {
 		t.head.CAs = t.head.CAs[1:]
+		return nil
 	}
-	return nil
+	return t.dropTokens(func(invitation) bool { return true }) // Only a client checks which CA a token was made under.
 }
 
 func (t *tx) trustAlso(next *pki.CA) error {

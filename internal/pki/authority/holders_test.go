@@ -1,0 +1,96 @@
+package authority
+
+import (
+	"crypto/x509"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"sublet.example/sublet/internal/pki"
+)
+
+func leaf(b pki.Bundle, err error) *x509.Certificate {
+	return must(pki.ParseCertificates(must(b, err).Cert))[0]
+}
+
+func TestARevocationEndsCertificatesThatARestoredAuthorityNeverSaw(t *testing.T) {
+	s, fired := newStore(t), named(pki.Operator, "fired")
+	first, other := leaf(s.Issue(fired)), leaf(s.Issue(named(pki.Operator, "other")))
+	backup := must(os.ReadFile(s.path))
+	renewed := leaf(s.renew(first, someKey(), true))
+	must(s.Revoke(fired.Identity))
+	ledger := slices.Sorted(slices.Values(must(s.compare(nil)).add))
+	again := leaf(s.Issue(fired))
+
+	server := must(must(s.Issue(named(pki.Broker, "b"))).Credentials())
+	for want, listed := range map[*x509.Certificate][]string{renewed: nil, again: ledger} {
+		check(os.WriteFile(s.path, backup, 0o600))
+		check(s.adopt(listed))
+		must(s.Revoke(fired.Identity))
+		server.SetRevoked(pki.FromBroker, slices.Sorted(slices.Values(must(s.compare(nil)).add)))
+		if next := leaf(s.Issue(fired)); !server.Revokes(want) || server.Revokes(other) || server.Revokes(next) {
+			t.Errorf("with %v listed: its own %t, another's %t, its next %t", listed, server.Revokes(want), server.Revokes(other), server.Revokes(next))
+		}
+	}
+}
+
+func TestARotationWaitsForEveryHolderOfAName(t *testing.T) {
+	s, team := newStore(t), named(pki.Submitter, "search")
+	held := []*x509.Certificate{leaf(s.Issue(team)), leaf(s.Issue(team))}
+	must(s.Rotate(nil, false))
+	for _, cert := range held {
+		if err := second(s.Rotate(nil, false)); !errors.As(err, new(BehindError)) {
+			t.Fatalf("with a holder behind, the next step gives %v", err)
+		}
+		must(s.renew(leaf(s.renew(cert, someKey(), false)), someKey(), false))
+	}
+	must(s.Rotate(nil, false))
+}
+
+func TestATokenEndsWithTheCAThatMadeIt(t *testing.T) {
+	s := newStore(t)
+	must(s.Rotate(nil, false))
+	old := must(s.Invite(anyNode, time.Hour, "ca:1"))
+	must(s.Rotate(nil, false))
+	fresh := must(s.Invite(anyNode, time.Hour, "ca:1"))
+	must(s.Rotate(nil, false))
+	wantRefusal(t, second(s.enrol(old.Secret, "a", someKey())), "unknown")
+	must(s.enrol(fresh.Secret, "b", someKey()))
+}
+
+func TestEnrollingAgainReplacesACertificateThatTheHandshakeRefuses(t *testing.T) {
+	t.Parallel()
+	for name, kill := range map[string]func(*Store, *pki.Credentials){
+		"revoked": func(s *Store, c *pki.Credentials) { must(s.Revoke(c.Identity())) },
+		"left behind": func(s *Store, c *pki.Credentials) {
+			must(s.Rotate(nil, false))
+			check(pki.Bundle{CA: must(s.renew(c.Certificate(), someKey(), false)).CA}.Write(c.Folder()))
+			must(s.Rotate(nil, true))
+			must(s.Rotate(nil, true))
+		},
+	} {
+		s, r, dir := newStore(t), named(pki.Broker, "b"), t.TempDir()
+		check(must(s.Issue(r)).Write(dir))
+		old := must(pki.Load(dir))
+		kill(s, old)
+		address := serving(t, s) // As after a restart.
+		check(pki.Bundle{Authority: []byte(address)}.Write(dir))
+		if keep, err := Keeps(t.Context(), old, must(s.Invite(r, time.Hour, address))); keep || err != nil {
+			t.Errorf("%s: it is kept: %v", name, err)
+		}
+	}
+}
+
+func TestAFullDiskUsesUpNoRenewal(t *testing.T) {
+	t.Parallel()
+	s := newStore(t)
+	node := enrolled(t, s, serving(t, s), named(pki.Node, "n"))
+	before := must(s.Holders())[0].Serial
+	check(os.Symlink("/dev/full", filepath.Join(node.Folder(), ".room")))
+	if _, _, err := Renew(t.Context(), node, true); err == nil || must(s.Holders())[0].Serial != before {
+		t.Errorf("a certificate was signed, and the renewal gave %v", err)
+	}
+}

@@ -1,0 +1,38 @@
+package pki
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"math/big"
+)
+
+// A family is the certificates that an authority gives one name between two revocations. Their serial numbers begin
+// alike, and a list of revoked ones may hold that beginning in place of them all. So a revocation also ends
+// certificates that the authority has no record of, as after its file is restored.
+const familyBytes, serialBytes = 8, 20
+
+// Family returns the beginning of serial numbers that a text stands for, in the form of [Serial].
+func Family(text string) string {
+	sum := sha256.Sum256([]byte(text))
+	sum[0] = sum[0]&0x3f | 0x40 // Positive, and of full length.
+	return hex.EncodeToString(sum[:familyBytes])
+}
+
+// newSerial returns nil, for a wholly random one, if family is empty.
+func newSerial(family string) *big.Int {
+	begins, _ := hex.DecodeString(family) // Family made it.
+	if len(begins) == 0 {
+		return nil
+	}
+	rest := make([]byte, serialBytes-familyBytes)
+	_, _ = rand.Read(rest) // It never fails.
+	return new(big.Int).SetBytes(append(begins, rest...))
+}
+
+func familyOf(serial string) string {
+	if len(serial) != 2*serialBytes {
+		return serial
+	}
+	return serial[:2*familyBytes]
+}

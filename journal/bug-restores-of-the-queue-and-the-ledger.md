@@ -19,8 +19,9 @@
 - A cursor outlives its session. One from another cluster moves the reading back, and raises the alarm if it is behind what the pool has confirmed.
 - Heartbeats carry a mark that rises with each stored change, and the ledger gives the highest back. A queue with a lower one raises the alarm, and goes on with ids above it.
 - The time of an alarm is stored, so that it lasts an hour through restarts and takeovers.
-- A task whose output is being copied stops and outwaits a later container of its own. A restored queue can find one, and so can a new leader if the last one died just after
-  it gave up the output, as the second independent test of the core showed.
+- A task whose output is being copied remembers a later container of its own, and takes it back if the output is lost. A restored queue can find one, and so can a new
+  leader if the last one died just after it gave up the output, as the second independent test of the core showed. I first stopped such a container at once,
+  but after another crash its end would have cancelled the task.
 - A leader gives ids in a row from the time of its takeover, and waits rather than pass the clock (`ids.go`).
 
 I first made the scheduler wait out a lease and each task's notice after a restore of the ledger, for the containers that it had forgotten. The ledger now

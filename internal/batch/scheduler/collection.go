@@ -28,9 +28,9 @@ type collection struct {
 	// dropping has the tasks whose pieces the unsaved change drops. Pieces are stored ahead of their change, so
 	// those of a later attempt must wait for the next one, or they would be dropped too.
 	dropping map[TaskID]bool
-	// strays has the later containers of such tasks, which a queue finds if it was restored, or had not stored that their output was lost.
-	// Each is being stopped, and its task must outwait it.
-	strays map[TaskID]container.ID
+	// strays has the later containers of such tasks, which a queue finds if it was restored, or had not stored that their
+	// output was lost. Each becomes its task's own if the output is lost again, and is stopped once the task is final.
+	strays map[TaskID]*container.Record
 }
 
 // Exit is a container whose output the driver should read.
@@ -105,26 +105,16 @@ func (c *Core) Unreachable(now mono.Time, e Exit, why error) {
 	if e.failing == 0 || !c.inTouch(now) {
 		e.failing = now
 	}
-	if now.Sub(e.failing) < collectPatience {
-		c.readLater(now, e)
+	if e.due = now.Add(collectRetry); now.Sub(e.failing) < collectPatience {
+		c.retries = append(c.retries, e)
 	} else {
 		c.OutputLost(now, e, why)
 	}
 }
 
-func (c *Core) readLater(now mono.Time, e Exit) {
-	e.due = now.Add(collectRetry)
-	c.retries = append(c.retries, e)
-}
-
-// stopStray stops the other container of a task that has run to its end.
-func (c *Core) stopStray(t *task, id container.ID) {
-	c.strays[t.id], c.stops = id, append(c.stops, id)
-}
-
 // endStray takes the end of a later container of a task whose output is being read. It counts only for what it used.
 func (c *Core) endStray(now mono.Time, t *task, r *container.Record) {
-	if c.strays[t.id] == r.ID {
+	if stray := c.strays[t.id]; stray != nil && stray.ID == r.ID {
 		delete(c.strays, t.id)
 	}
 	if r.State == container.Ended {
@@ -137,7 +127,7 @@ func (c *Core) endStray(now mono.Time, t *task, r *container.Record) {
 // Dropped is OutputLost for output that its node no longer has.
 func (c *Core) Dropped(now mono.Time, e Exit, why error) {
 	t := c.collecting[e.Task]
-	if t.dropped += uint8(oneIf(c.strays[t.id] == "")); t.dropped < maxDropped {
+	if t.dropped++; t.dropped < maxDropped {
 		c.OutputLost(now, e, why)
 	} else {
 		c.NoRoom(now, e, fmt.Errorf("nodes dropped it %d times before it could be copied", maxDropped))
@@ -146,10 +136,6 @@ func (c *Core) Dropped(now mono.Time, e Exit, why error) {
 
 // OutputLost runs a task again that would have succeeded.
 func (c *Core) OutputLost(now mono.Time, e Exit, why error) {
-	if c.strays[e.Task] != "" {
-		c.readLater(now, e)
-		return
-	}
 	t := c.endCollection(e, nil)
 	if outcome(t.End) != Succeeded {
 		c.finish(now, t, Failed)
@@ -161,7 +147,12 @@ func (c *Core) OutputLost(now mono.Time, e Exit, why error) {
 	c.dropping[t.id] = true
 	c.stopCollecting(t)
 	c.note(t)
-	c.retry(now, t)
+	if stray := c.strays[t.id]; stray != nil {
+		delete(c.strays, t.id)
+		c.adopt(now, stray)
+	} else {
+		c.retry(now, t)
+	}
 }
 
 // NoRoom fails a task whose output the queue can't take.

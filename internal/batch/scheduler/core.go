@@ -91,7 +91,7 @@ func NewCore(queue string, observer Observer) *Core {
 		tasks: map[TaskID]*task{}, cancelling: map[TaskID]*task{}, lastJob: new(job),
 		jobs: jobs{open: map[TaskID]*job{}, dependents: map[TaskID][]*job{}}, usage: map[usageKey]*pb.Usage{},
 		teams:      teams{policy: new(pb.Teams), numbers: map[string]placement.Team{}},
-		collection: collection{collecting: map[TaskID]*task{}, dropping: map[TaskID]bool{}, strays: map[TaskID]container.ID{}},
+		collection: collection{collecting: map[TaskID]*task{}, dropping: map[TaskID]bool{}, strays: map[TaskID]*container.Record{}},
 		specs:      specs{held: map[TaskID]*container.Spec{}, reserved: map[int]grant.Resources{}},
 	}
 }
@@ -130,7 +130,7 @@ func (c *Core) adopt(now mono.Time, r *container.Record) {
 	case t.hasCounted(r.ID): // It ended after the ledger's backup.
 		return
 	case t.collecting:
-		c.stopStray(t, r.ID)
+		c.strays[t.id] = r
 		return
 	}
 	c.leaveLine(t)
@@ -360,7 +360,7 @@ func (c *Core) takeEnd(now mono.Time, r *container.Record) {
 		return
 	}
 	if !present && t.Container != "" {
-		c.stopStray(t, t.Container)
+		c.strays[t.id] = &container.Record{ID: t.Container, Node: t.Node}
 	}
 	t.Last, t.Node = r.ID, r.Node
 	if r.End.OutputOnNode && (t.job.Listed || t.named) {

@@ -158,7 +158,10 @@ func (c *Core) remove(t *task) {
 	c.counts.SpecBytes -= grant.Bytes(t.specSize)
 	delete(c.tasks, t.id)
 	delete(c.cancelling, t.id)
-	delete(c.strays, t.id)
+	if stray := c.strays[t.id]; stray != nil {
+		c.stops = append(c.stops, stray.ID)
+		delete(c.strays, t.id)
+	}
 	c.stopCollecting(t)
 }
 

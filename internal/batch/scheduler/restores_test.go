@@ -128,34 +128,28 @@ func TestAWholeQueueRaisesNoAlarm(t *testing.T) {
 	}
 }
 
-func TestATaskWhoseOutputARestoredQueueGivesUpOutwaitsItsLaterContainer(t *testing.T) {
-	w := newWorld(t, 2)
-	job := w.submitJob(&pb.Job{Tasks: 1})
-	w.settle()
-	w.exitWithNoStore(w.running()[0], 0)
-	w.settle()
-	queue := slices.Clone(w.disk)
-	w.OutputLost(w.now, w.nextExit(), errAway)
-	w.settle()
-	w.disk = queue
-	w.crash()
-	for range 100 { // Its stop has not reached the node.
-		w.step()
-		w.hear()
-		if e, ok := w.NextExit(w.now); ok {
-			w.Dropped(w.now, e, errAway)
+func TestALeaderThatFindsALaterContainerOfATaskThatHasExitedStartsNoOther(t *testing.T) {
+	for _, lostAgain := range []bool{true, false} {
+		w := newWorld(t, 2)
+		job := w.submitJob(&pb.Job{Tasks: 1})
+		w.settle()
+		w.exitWithNoStore(w.running()[0], 0)
+		w.settle()
+		queue := slices.Clone(w.disk)
+		w.OutputLost(w.now, w.nextExit(), errAway)
+		w.settle()
+		w.disk = queue
+		w.crash()
+		if w.settle(); lostAgain {
+			w.Dropped(w.now, w.nextExit(), errAway)
+			w.settle()
+			w.Core.Cancel(w.now, job)
+		} else {
+			w.Collected(w.now, w.nextExit(), []*pb.OutputPart{{}})
 		}
-		for _, id := range w.Wanted() {
-			w.Loaded(id, w.specs[id])
+		if w.settle(); !w.task(job).State.Final() || len(w.running()) != 0 || len(w.order) != 2 {
+			t.Errorf("%+v, after %v, of which %v run", w.task(job), w.order, w.running())
 		}
-	}
-	if asked := w.link.Unanswered(); asked > 0 {
-		t.Fatalf("%d containers were asked for beside %v", asked, w.running())
-	}
-	w.settle()
-	w.Dropped(w.now, w.nextExit(), errAway)
-	if w.settle(); w.task(job).State != Running || len(w.running()) != 1 || len(w.order) != 3 {
-		t.Errorf("%+v, after %v", w.task(job), w.order)
 	}
 }
 

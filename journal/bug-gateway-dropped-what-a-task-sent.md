@@ -20,9 +20,13 @@ An agent that finds a gateway dead marks the report, and resets each old connect
 - *`SOCK_DESTROY`.* Not every kernel has it, and a write between the listing and the reset would go unseen.
 - *Wait for the closing FIN too.* A pooled connection to a peer that has vanished would fail a task that lost nothing.
 
-A reset from the destination is its own answer, as it is without a gateway, and is no fault of the node.
+A reset from either end is that end's own answer, as it is without a gateway, and is no fault of the node.
+
+**A fault of the first version.** A container that exits with 1,000 unread connections sends more resets than its device holds. The gateway took the rest for open, and
+the task became `node_fault` after a minute, each time. So after an exit the gateway sends keep-alives, which bring a new reset.
 
 **Cost.** An end waits for the last acknowledgement, which is a round trip for most tasks that use TCP. While bytes are owed, each segment to the container costs a
 `getsockopt`. A task whose peer never reads its last bytes is run again. Containers that a gateway of 0.2.0 serves have no report, and end as before.
 
-**Tests.** `TestAnExitIsNoSuccessUntilWhatWasSentHasArrived`, `TestAnUploadThatDiesWithTheGatewayIsTheNodesFault`, `TestAGatewaysDeathResetsWhatWaitsAndOutlastsTheAgent`.
+**Tests.** `TestAnExitIsNoSuccessUntilWhatWasSentHasArrived`, `TestAnUploadThatDiesWithTheGatewayIsTheNodesFault`, `TestAGatewaysDeathResetsWhatWaitsAndOutlastsTheAgent`,
+`TestAnExitWhoseResetsTheGatewayMissedIsStillASuccess`.

@@ -95,6 +95,29 @@ func TestAnUploadThatDiesWithTheGatewayIsTheNodesFault(t *testing.T) {
 	}
 }
 
+func TestAnExitWhoseResetsTheGatewayMissedIsStillASuccess(t *testing.T) {
+	w := inOwnWorld(t)
+	if w == nil {
+		return
+	}
+	w.onFarMachine(func() {
+		serveEach(sure(net.Listen("tcp", ":7000")), func(conn net.Conn) {
+			_, _ = conn.Write([]byte("ab"))
+			_, _ = conn.Read(make([]byte, 1))
+		})
+	})
+	c := newCluster(t, 2)
+	c.launch()
+	c.visit("hoarder", "hoard,tcp,"+farV4+":7000", "await,"+c.File("starved"))
+	c.hear("hoarder", "waiting")
+	gateway := c.gateways()[0]
+	c.signal(gateway, syscall.SIGSTOP) // Its device holds only 500 packets.
+	c.Signal("starved")
+	linuxtest.Eventually(t, "it has exited", func() bool { return !c.running("hoarder") })
+	c.signal(gateway, syscall.SIGCONT)
+	c.expectEnd("hoarder", container.Exited, 0)
+}
+
 func TestAGatewaysDeathResetsWhatWaitsAndOutlastsTheAgent(t *testing.T) {
 	w := inOwnWorld(t)
 	if w == nil {

@@ -153,7 +153,7 @@ func visitorMain(steps []string) int {
 		var err error
 		switch verb, network, address := words[0], words[1], words[2]; verb {
 		case "reach", "miss", "upload", "cut":
-			conn, err = net.Dial(network, address)
+			conn, err = (&net.Dialer{KeepAlive: -1}).Dial(network, address) // As in most programs, one that waits sends nothing.
 			switch {
 			case err == nil && verb == "upload": // And exit, without waiting for it to arrive.
 				_, err = conn.Write(bytes.Repeat([]byte("0123456789"), 2<<20))
@@ -169,6 +169,13 @@ func visitorMain(steps []string) int {
 			}
 			if verb == "miss" {
 				err = unless(err != nil, "it got through")
+			}
+		case "hoard": // It leaves a byte unread on each, so its exit resets them all.
+			for i := 0; i < 1000 && err == nil; i++ {
+				if conn, err = net.Dial(network, address); err == nil {
+					defer conn.Close()
+					_, err = conn.Read(make([]byte, 1))
+				}
 			}
 		case "again":
 			err = echo()

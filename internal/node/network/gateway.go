@@ -106,13 +106,15 @@ func receive(conn *net.UnixConn) (files []*os.File, err error) {
 func serve(tun *os.File, waiter *runner.Process, to report) (sentAny bool) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	relay, read := &relay{ctx: ctx, tun: tun, flows: flows{report: to}}, make(chan struct{})
+	alive, exited := context.WithCancel(ctx)
+	relay, read := &relay{ctx: ctx, alive: alive, tun: tun, flows: flows{report: to}}, make(chan struct{})
 	go func() {
 		defer close(read)
 		relay.run()
 	}()
 	waiter.Wait()
 	waiter.Close()
+	exited()
 	relay.flows.await(lastPatience)
 	cancel()
 	_ = tun.Close()

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"net"
 	"net/netip"
 	"os"
@@ -40,6 +41,7 @@ var packets = sync.Pool{New: func() any { return new([1 << 16]byte) }}
 // relay turns one container's packets into connections from the node.
 type relay struct {
 	ctx   context.Context
+	alive context.Context // Ends when the container has exited.
 	tun   *os.File
 	flows flows
 
@@ -143,6 +145,7 @@ func (r *relay) connect(request *tcp.ForwarderRequest) {
 	outer := conn.(*net.TCPConn)
 	defer outer.Close()
 	_ = outer.SetLinger(0) // So a close resets it, also if this process dies.
+	holdLittle(outer)
 	flow := r.flows.add(request.ID(), outer)
 	defer r.flows.remove(flow)
 	var queue waiter.Queue
@@ -158,6 +161,7 @@ func (r *relay) connect(request *tcp.ForwarderRequest) {
 		r.flows.remove(flow)
 	}
 	defer context.AfterFunc(r.ctx, reset)()
+	defer context.AfterFunc(r.alive, func() { keepAsking(endpoint) })()
 	var sending sync.WaitGroup
 	sending.Go(func() {
 		sent, err := io.Copy(outer, inner)
@@ -175,6 +179,23 @@ func (r *relay) connect(request *tcp.ForwarderRequest) {
 		_ = inner.CloseWrite()
 	}
 	sending.Wait()
+}
+
+// keepAsking finds out that the container's end of a connection is gone, if its reset was lost. That is sent only once, and
+// an exit may send more at once than the device holds.
+func keepAsking(endpoint tcpip.Endpoint) {
+	endpoint.SetSockOpt(new(tcpip.KeepaliveIdleOption(lastPackets)))
+	endpoint.SetSockOpt(new(tcpip.KeepaliveIntervalOption(lastPackets)))
+	endpoint.SetSockOptInt(tcpip.KeepaliveCountOption, math.MaxInt32) // Silence is no answer.
+	endpoint.SocketOptions().SetKeepAlive(true)
+}
+
+// holdLittle bounds what waits unsent in the node's kernel. With megabytes there, a slow destination would keep the
+// container's window shut for minutes, and its kernel gives up on a closed socket after about three.
+func holdLittle(outer *net.TCPConn) {
+	if raw, err := outer.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, window/2) })
+	}
 }
 
 // associate relays datagrams between two ports until both have been silent for a while.

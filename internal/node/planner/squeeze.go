@@ -109,6 +109,9 @@ func (q *squeeze) starved(now mono.Time, k *host.Container, speed float64) bool 
 	if age < grace || age >= time.Minute-time.Second || speed >= recovering {
 		return false
 	}
+	if k.Denied < age/4 { // The odometer is all of batch's. One that slept lost nothing by that, and would gain nothing elsewhere.
+		return false
+	}
 	const unseen = 1.02 // A count of what was denied misses the container's launch, and is up to a round old.
 	done := min(q.odometer.reading-q.odometer.at(k.Started), age.Seconds()-unseen*k.Denied.Seconds())
 	return done+ahead*speed < (age.Seconds()+ahead)/mostSlowdown && (age < grace+2*time.Second || done > (age.Seconds()-ahead)/3)

@@ -1,0 +1,53 @@
+package replay
+
+import (
+	"fmt"
+	"testing"
+
+	"sublet.example/sublet/internal/base/knownbug"
+)
+
+// largeNode is one whose services have requested all of its CPU, and nearly all of its memory.
+func largeNode(duration, loads string) Trial {
+	return Trial{MayStandEmpty: true, Scenario: fmt.Sprintf(`name: large
+seed: 1
+duration: %s
+warmup: 1m
+fleet:
+  - name: large
+    nodes: 2
+    cpu: 32
+    memory: 128Gi
+    start_hook: true
+    services:
+      - {name: web, cpu_request: 32, memory_request: 126Gi, p99_target: 40ms, %s}
+batch:
+  per_hour: backlog
+  tasks:
+    - {share: 1, cpu: 1, memory: 3Gi, median: 2m, sigma: 0.9, max: 10m}
+`, duration, loads)}
+}
+
+func TestAServiceThatLeavesUnderThreePercentIdleCatchesUpInTime(t *testing.T) {
+	surge := func(cpu string) error {
+		_, err := largeNode("110s", fmt.Sprintf(`work: 1ms, cpu: {points: [[0s, 0.3], [90s, 0.3], [90.1s, %s]], max: 1},
+         memory: {points: [[0s, 0.2], [90s, 0.2], [91s, 1]]}`, cpu)).Run(t.Context(), Options{})
+		return err
+	}
+	if err := surge("0.97"); err != nil {
+		t.Errorf("within the envelope's assumption: %v", err)
+	}
+	knownbug.Shows(t, "late-catch-up-when-full", "^restore on ", surge("0.995"))
+}
+
+func TestAHoveringLoadTurnsAGrantAtMostTwentyTimesAnHour(t *testing.T) {
+	r, err := largeNode("31m", `cpu: {points: [[0s, 0.65]], wave: {amplitude: 0.2, period: 20s}, noise: {sd: 0.04, period: 3s}, max: 0.94},
+         memory: {points: [[0s, 0.55]]}`).Run(t.Context(), Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if r.ReversalsPerNodeHour > 20 {
+		err = fmt.Errorf("%.0f reversals and %.0f kills a node-hour", r.ReversalsPerNodeHour, r.KillsPerNodeHour)
+	}
+	knownbug.Shows(t, "grants-flap", "reversals", err)
+}

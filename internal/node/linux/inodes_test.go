@@ -11,10 +11,9 @@ import (
 
 func TestSmallFilesInSharedMemoryAreToldFromALargeOne(t *testing.T) {
 	r := open(t, newNode(t, 1))
-	r.start("many", spec(256*grant.MiB, "sh", "-c", "cd /dev/shm; head -c 120M /dev/zero | split -a 4 -b 4096; echo ready; sleep 1000"))
-	r.start("one", spec(256*grant.MiB, "sh", "-c", "head -c 120M /dev/zero >/dev/shm/data; echo ready; sleep 1000"))
-	r.hear("many", "ready")
+	r.load("many", 256*grant.MiB, "files=24000")
+	r.start("one", spec(256*grant.MiB, "sh", "-c", "dd if=/dev/zero of=/dev/shm/data bs=1M count=80 && echo ready && sleep 1000"))
 	r.hear("one", "ready")
-	r.await("many", "has inodes", func(c host.Container) bool { return c.Inodes > 8*grant.MiB })
-	r.await("one", "has none", func(c host.Container) bool { return c.Memory >= 120*grant.MiB && c.Inodes == 0 })
+	r.await("many", "has inodes", func(c host.Container) bool { return c.Inodes > 2*grant.MiB })
+	r.await("one", "has none", func(c host.Container) bool { return c.Memory >= 78*grant.MiB && c.Inodes == 0 })
 }

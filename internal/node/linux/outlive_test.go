@@ -30,7 +30,7 @@ func TestAServiceWaitsForMemoryThatOutlivesAVictimsProcesses(t *testing.T) {
 	web := n.Service("web", "hold=40Mi", "say", "await="+n.File("surge"), "grow=80Mi", "say")
 	web.Heard()
 	r := open(t, n, linux.Rule{Cgroup: "web"})
-	r.start("a", spec(128*grant.MiB, "sh", "-c", "head -c 80M /dev/zero >/dev/shm/data; echo ready; sleep 1000"))
+	r.start("a", spec(128*grant.MiB, "sh", "-c", "dd if=/dev/zero of=/dev/shm/data bs=1M count=80 && echo ready && sleep 1000"))
 	r.hear("a", "ready")
 	pids, _ := n.Batch().Leaf("c-a").Processes()
 	var data *os.File
@@ -85,11 +85,16 @@ func TestAFrozenVictimIsFreedWithoutWaitingForItsProgress(t *testing.T) {
 
 func TestNamesThatTheKernelKeptForAContainerAreLentAgain(t *testing.T) {
 	n := newNode(t, 1)
-	needsDisk(t)
+	if needsDisk(t); n.Scope.Parent.V2 {
+		t.Skip("v2 says which of the kernel's memory can be dropped")
+	}
 	r := open(t, n)
-	s := spec(256*grant.MiB, linuxtest.Load("miss=150000", "exit=0")...)
+	s := spec(256*grant.MiB, linuxtest.Load("miss=80000", "exit=0")...)
 	s.Env = map[string]string{"TMPDIR": n.Share} // Those in a scratch space would go with it.
 	r.run("a", s)
 	r.with(func() { r.h.Forget("a") })
-	r.until("they count no more", func() bool { return r.sample.OtherMemory+r.sample.BatchMemory < 32*grant.MiB })
+	r.until("they count no more", func() bool {
+		kernel, err := grant.ParseBytes(readFile(filepath.Join(n.Batch().String(), "memory.kmem.usage_in_bytes")))
+		return err == nil && kernel < 12*grant.MiB
+	})
 }

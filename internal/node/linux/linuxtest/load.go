@@ -31,6 +31,7 @@ import (
 //	grow=SIZE   fault in that much more memory, one page at a time
 //	freed=SIZE  the same, and give it back with MADV_FREE; reused=SIZE, and then write to it again
 //	miss=N      look up so many files that are not there
+//	files=N     write so many files of a page each in /dev/shm
 //	garbage=SIZE keep about that much in small objects, and from now on replace them
 //	membind=NODE take memory only from that NUMA node
 //	fork        start a child that shares all of its memory, and sleeps
@@ -132,6 +133,8 @@ func take(verb, value string) error {
 		return freeLazily(value, verb == "reused")
 	case "miss":
 		return miss(value)
+	case "files":
+		return smallFiles(value)
 	case "garbage":
 		return garbage(value)
 	case "fork":
@@ -204,6 +207,14 @@ func miss(count string) error {
 	n, err := strconv.Atoi(count)
 	for i := range n {
 		_ = unix.Access(fmt.Sprintf("%s/%0200d", os.TempDir(), i), unix.F_OK) // A long name takes more of the kernel's memory.
+	}
+	return err
+}
+
+func smallFiles(count string) error {
+	n, err := strconv.Atoi(count)
+	for page := make([]byte, os.Getpagesize()); err == nil && n > 0; n-- {
+		err = os.WriteFile(fmt.Sprint("/dev/shm/", n), page, 0o600)
 	}
 	return err
 }

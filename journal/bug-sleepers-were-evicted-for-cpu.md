@@ -5,6 +5,7 @@
 **Cause.** The planner evicts a young container that has been slowed threefold. It went by the speed of batch as a whole, which leaves out the cores that dying containers take. On one
 core with many short tasks that speed is near zero, and so every young container passed for starved, whether or not it wanted to run.
 
-**Fix.** Such a container must itself have been denied CPU for a quarter of its life. The promised third is kept by the envelope, which always went by each container's own count.
+**Fix.** Such a container must itself have been denied CPU for a quarter of its life, and the services must leave less than batch requested. With only the first
+condition, a real container that had been paused for its memory still got those words. The promised third is kept by the envelope, which always went by each container's own count.
 
-**Test.** `TestASleeperIsNotEvictedForTheCPUThatItsNeighboursEndsTook` gives the same words without the fix. The audit was not run again.
+**Test.** `TestOnlyAContainerThatTheServicesSlowedIsEvictedForCPU` gives the same words without the fix. The audit was not run again.

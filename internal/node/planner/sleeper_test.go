@@ -11,21 +11,28 @@ import (
 	"sublet.example/sublet/internal/node/host/hosttest"
 )
 
-func TestASleeperIsNotEvictedForTheCPUThatItsNeighboursEndsTook(t *testing.T) {
-	n := &node{Host: hosttest.New(size(1, 4), size(0, 1)), policy: New(nil)}
-	n.Asleep = true
-	n.run(30 * time.Second)
-	_ = n.Start("sleeper", &container.Spec{Request: size(0.1, 0.0625)})
-	for step := range 300 {
-		id := container.ID(fmt.Sprint("short", step))
-		_ = n.Start(id, &container.Spec{Request: size(0.1, 0.125)})
-		n.Find(id).Phase, n.Find(id).Since = host.Dying, n.Now
-		n.FreeTime = 2 * host.Step
-		n.run(host.Step)
-		n.Forget(id)
-	}
-	if k := n.Find("sleeper"); k.Phase != host.Live {
-		t.Errorf("it ended as %+v", k.End)
+func TestOnlyAContainerThatTheServicesSlowedIsEvictedForCPU(t *testing.T) {
+	for name, c := range map[string]struct {
+		used   float64
+		paused bool
+	}{"a sleeper beside idle services": {}, "a sleeper beside busy ones": {used: 0.8}, "one that pauses held up": {paused: true}} {
+		n := &node{Host: hosttest.New(size(1, 4), size(c.used, 1)), policy: New(nil)}
+		n.Asleep, n.FreeTime = true, 2*host.Step
+		n.run(30 * time.Second)
+		_ = n.Start("long", &container.Spec{Request: size(0.2, 0.0625)})
+		for step := range 300 { // Short tasks keep ending, and take all of batch's CPU for that.
+			id := container.ID(fmt.Sprint("short", step))
+			_ = n.Start(id, &container.Spec{Request: size(0.1, 0.125)})
+			n.Find(id).Phase, n.Find(id).Since = host.Dying, n.Now
+			if c.paused {
+				n.Find("long").Denied += host.Step
+			}
+			n.run(host.Step)
+			n.Forget(id)
+		}
+		if k := n.Find("long"); k.Phase != host.Live {
+			t.Errorf("%s ended as %v: %s", name, k.End.Reason, k.End.Detail)
+		}
 	}
 }
 

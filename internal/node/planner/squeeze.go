@@ -70,7 +70,7 @@ func (q *squeeze) eachSecond(now mono.Time, containers []host.Container, m *seco
 		return
 	}
 	var young []int
-	for i := range containers {
+	for i := 0; i < len(containers) && m.available < b.held.cpu; i++ { // With enough for all, the services slowed none.
 		// Waiting out a dip is for the sake of work that was done before it.
 		k := &containers[i]
 		if k.Phase < host.Dying && (!waiting || q.dips.holds(k.Started)) && q.starved(now, k, speed) && !d.Evicting(k) {

@@ -12,4 +12,4 @@ off. A wait in the scheduler misses a queue that was restored too, and other sch
 **Cost.** No new work for 36 s after a restore, with the default lease. The wait goes by the backup's policy, so it is too short for a cut-off node
 whose lease was lengthened after the backup.
 
-**Test.** `TestARestoredLedgerLendsNothingWhileWhatItForgotMayRun`.
+**Test.** `TestARestoredLedgerLendsNothingWhileWhatItForgotMayRun`. `TestARestoredLedgerWaitsOutALeaseThatWasLengthenedAfterItsBackup` is expected to fail.

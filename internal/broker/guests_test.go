@@ -1,12 +1,14 @@
 package broker
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"sublet.example/sublet/api"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/broker/policy"
 	"sublet.example/sublet/internal/ledger"
 	"sublet.example/sublet/internal/link"
@@ -122,4 +124,22 @@ func TestARestoredLedgerLendsNothingWhileWhatItForgotMayRun(t *testing.T) {
 	within(t, "since the last renewal", w.now.Sub(n.renewed), link.ReportEvery)
 	w.run(3 * time.Second)
 	equal(t, "the target afterwards", n.grant().Target, cores(16))
+}
+
+func TestARestoredLedgerWaitsOutALeaseThatWasLengthenedAfterItsBackup(t *testing.T) {
+	w, backup := newWorld(t, 1), ledger.New(7, ledger.DefaultLimits)
+	w.setPolicy("pools: [{name: default, lease: {hold: 5m, expiry: 10m}}]")
+	cutOff := w.connect(0, hello("cut off"))
+	cutOff.runs("forgotten")
+	cutOff.silent, w.ledger = true, backup
+	backup.Restart(8)
+	w.run(time.Second)
+	w.session = w.open(policy.DefaultPool)
+	n := w.connect(0, hello("n"))
+	w.run(time.Minute)
+	var broken error
+	if left := cutOff.terms.Lease.Hold - w.now.Sub(cutOff.renewed); left > 0 && !n.grant().Target.IsZero() {
+		broken = fmt.Errorf("it lends while a forgotten container may run for %v more", left)
+	}
+	knownbug.Shows(t, "restore-long-lease", "it lends while", broken)
 }

@@ -114,7 +114,7 @@ func (c *pkiServeCmd) Run(ctx context.Context, log *slog.Logger) error {
 		if err != nil {
 			return err
 		}
-		local, err := metrics.Listen(c.Metrics, server.Credentials)
+		local, err := metrics.Listen(c.Metrics, server.ForMetrics)
 		if err != nil {
 			return badInput(fmt.Errorf("--metrics: %w", err))
 		}

@@ -23,6 +23,8 @@ type Source int
 const (
 	FromBroker Source = iota
 	FromMember
+	FromDisk  // What a member had applied before it restarted.
+	FromPeers // What other brokers tell one that is cut off from the ledger.
 	fromFolder
 	sources
 )

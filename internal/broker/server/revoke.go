@@ -8,9 +8,11 @@ import (
 	"math/big"
 	"slices"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 
+	"sublet.example/sublet/internal/broker"
 	"sublet.example/sublet/internal/ledger"
 	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/mono"
@@ -59,14 +61,56 @@ func readSerials(field string, texts []string) ([]string, error) {
 	return serials, nil
 }
 
-func (s operatorAPI) ListRevoked(_ context.Context, r *pb.ListRevokedRequest) (*pb.ListRevokedResponse, error) {
-	var list ledger.Revoked
-	s.with(func(mono.Time) { list = s.core.Revoked() })
-	digest := sha256.New() // The ledger's own count goes back with a restore.
-	for _, serial := range list.Serials {
+// presentRevoked fails on a broker that is cut off from the ledger, so that nobody takes its old list for the present one.
+func (s *server) presentRevoked() (list ledger.Revoked, err error) {
+	s.with(func(now mono.Time) {
+		if list = s.core.Revoked(); s.core.Ready(now) == broker.ErrUnavailable { //nolint:errorlint // It is not wrapped.
+			err = broker.ErrUnavailable
+		}
+	})
+	return list, err
+}
+
+// askPeersEvery is how often a broker that is cut off from the ledger asks the others who is revoked.
+const askPeersEvery = 500 * time.Millisecond
+
+// borrowRevoked keeps such a broker's list as fresh as anything that it could fetch from the others for a caller.
+func (s *server) borrowRevoked(ctx context.Context) error {
+	var borrowed []string
+	for mono.Sleep(ctx, askPeersEvery) == nil {
+		before := len(borrowed)
+		if _, err := s.presentRevoked(); err == nil {
+			borrowed = nil
+		} else {
+			replies, _ := fanOut(ctx, s, func(ctx context.Context, p *peer) (*pb.ListRevokedResponse, error) {
+				return p.ListRevoked(ctx, &pb.ListRevokedRequest{KnownVersion: versionOf(borrowed)})
+			})
+			for _, reply := range replies {
+				borrowed = slices.Compact(slices.Sorted(slices.Values(slices.Concat(borrowed, reply.GetSerials()))))
+			}
+		}
+		if len(borrowed) != before {
+			s.opts.Credentials.SetRevoked(pki.FromPeers, borrowed)
+		}
+	}
+	return nil
+}
+
+// versionOf is a digest, since the ledger's own count goes back with a restore.
+func versionOf(serials []string) string {
+	digest := sha256.New()
+	for _, serial := range serials {
 		fmt.Fprintln(digest, serial)
 	}
-	response := &pb.ListRevokedResponse{Version: hex.EncodeToString(digest.Sum(nil)[:16])}
+	return hex.EncodeToString(digest.Sum(nil)[:16])
+}
+
+func (s operatorAPI) ListRevoked(_ context.Context, r *pb.ListRevokedRequest) (*pb.ListRevokedResponse, error) {
+	list, err := s.presentRevoked()
+	if err != nil {
+		return nil, err
+	}
+	response := &pb.ListRevokedResponse{Version: versionOf(list.Serials)}
 	if response.GetVersion() != r.GetKnownVersion() {
 		response.Serials = list.Serials
 	}

@@ -156,6 +156,7 @@ func Run(ctx context.Context, opts Options) error {
 	group.Go(func() error { return s.keepTime(life) })
 	group.Go(func() error { return s.keepLinksThroughOutages(life) })
 	group.Go(func() error { return s.keepBalance(life) })
+	group.Go(func() error { return s.borrowRevoked(life) })
 	group.Go(func() error { return s.keepHistory(life) })
 	group.Go(func() error { return s.keepMigrating(life) })
 	if opts.Metrics != nil {

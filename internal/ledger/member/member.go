@@ -58,9 +58,11 @@ func Start(listener net.Listener, options Options) (*Member, error) {
 	if id := options.Credentials.Identity(); id.Role != pki.Broker {
 		return nil, errors.Join(fmt.Errorf("a member needs a broker's certificate, and this is that of %v", id), listener.Close())
 	}
-	revoked := func(serials []string) { options.Credentials.SetRevoked(pki.FromMember, serials) }
-	m := &Member{state: &state{revoked: revoked}, proposals: make(chan struct{}, maxProposals)}
-	var err error
+	revoked, err := loadRevocations(options)
+	if err != nil {
+		return nil, errors.Join(err, listener.Close())
+	}
+	m := &Member{state: &state{revoked: revoked.follow}, proposals: make(chan struct{}, maxProposals)}
 	if m.log, err = raftlog.Open(options, m.state); err != nil {
 		return nil, errors.Join(err, listener.Close())
 	}

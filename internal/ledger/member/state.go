@@ -37,7 +37,7 @@ func clockFrom(m *pb.Clock) clock { return clock{m.GetTerm(), mono.Time(m.GetAt(
 // state is the ledger as a [raftlog.Machine].
 type state struct {
 	changed raftlog.Signal
-	revoked func(serials []string) // Hears of each change of the list, before the change is answered. Optional.
+	revoked func(ledger.Revoked) // Hears of each change of the list, before the change is answered. Optional.
 
 	appliedFormat atomic.Uint32 // A copy of the ledger's, so that a proposal waits for no Apply.
 
@@ -108,7 +108,7 @@ func (s *state) format() uint32 { return max(firstFormat, s.appliedFormat.Load()
 
 func (s *state) tellRevokedLocked() {
 	if s.revoked != nil {
-		s.revoked(s.ledger.Revoked().Serials)
+		s.revoked(s.ledger.Revoked())
 	}
 }
 

@@ -60,7 +60,8 @@ func TestInputGoesInAndEachOutputComesBackApart(t *testing.T) {
 // gatedStore does no writing of results until its gate is closed.
 type gatedStore struct {
 	*store.Store
-	reached, gate chan struct{}
+	reached chan container.ID
+	gate    chan struct{}
 }
 
 func newGatedStore(t *testing.T) gatedStore {
@@ -68,11 +69,11 @@ func newGatedStore(t *testing.T) gatedStore {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return gatedStore{s, make(chan struct{}, 100), make(chan struct{})}
+	return gatedStore{s, make(chan container.ID, 100), make(chan struct{})}
 }
 
 func (g gatedStore) PutOutput(ctx context.Context, id container.ID, pool string, parts []link.LogPart) error {
-	g.reached <- struct{}{}
+	g.reached <- id
 	if <-g.gate; ctx.Err() != nil {
 		return io.ErrClosedPipe
 	}

@@ -15,7 +15,6 @@ import (
 	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/base/store"
 	"sublet.example/sublet/internal/base/store/bucket"
-	"sublet.example/sublet/internal/node/linux/linuxtest"
 )
 
 func TestAnExitIsNeverReportedWithoutItsOutputInTheStore(t *testing.T) {
@@ -27,7 +26,11 @@ func TestAnExitIsNeverReportedWithoutItsOutputInTheStore(t *testing.T) {
 		id, s := container.ID(kill.String()), shell("echo 42")
 		s.Deadline = time.Hour
 		r.start(id, s)
-		linuxtest.Eventually(t, "the deadline of a command that has exited is lifted", func() bool { return r.get(id).Deadline == 0 })
+		for <-shared.reached != id { // The upload of the last one may come again.
+		}
+		if left := r.get(id).Deadline; left != 0 {
+			t.Errorf("it has exited, and still has a deadline of %v", left)
+		}
 		r.kill(id, kill)
 		r.expectEnd(id, want, 137)
 	}

@@ -114,13 +114,18 @@ func (p *plan) mountsToShow() (types map[string]string, overlaid map[string]bool
 	return types, overlaid, err
 }
 
-// showNode builds the view of the node's files at root. The working directory is the container's scratch space.
-func (p *plan) showNode(root string) error {
-	for _, path := range p.Hidden { // A link that the container lacks may lead to what it has.
+// hideTargets also hides where each hidden path leads. A link that the container lacks may lead to what it has.
+func (p *plan) hideTargets() {
+	for _, path := range p.Hidden {
 		if target, err := filepath.EvalSymlinks(path); err == nil && target != path {
 			p.Hidden = append(p.Hidden, target)
 		}
 	}
+}
+
+// showNode builds the view of the node's files at root. The working directory is the container's scratch space.
+func (p *plan) showNode(root string) error {
+	p.hideTargets()
 	types, overlaid, err := p.mountsToShow()
 	if err := cmp.Or(err, p.makeLayers()); err != nil {
 		return err

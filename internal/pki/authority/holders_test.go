@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/pki"
 )
 
@@ -92,5 +93,26 @@ func TestAFullDiskUsesUpNoRenewal(t *testing.T) {
 	check(os.Symlink("/dev/full", filepath.Join(node.Folder(), ".room")))
 	if _, _, err := Renew(t.Context(), node, true); err == nil || must(s.Holders())[0].Serial != before {
 		t.Errorf("a certificate was signed, and the renewal gave %v", err)
+	}
+}
+
+func TestThePortsForMetricsHearOfARevokedViewer(t *testing.T) {
+	t.Parallel()
+	s := newStore(t)
+	address := serving(t, s)
+	viewer, node := enrolled(t, s, address, named(pki.Viewer, "v")), enrolled(t, s, address, named(pki.Node, "n"))
+	server := must(NewServer(Options{Store: s, Log: quiet}))
+	must(s.Revoke(viewer.Identity()))
+	server.refresh()
+	if !server.ForMetrics.Revokes(viewer.Certificate()) {
+		t.Error("the authority lets it in")
+	}
+	var late error
+	if !node.Revokes(viewer.Certificate()) {
+		late = errors.New("the node lets it in until its next call to the authority")
+	}
+	knownbug.Shows(t, "agents-hear-late", "until its next call", late)
+	if _, _, err := Renew(t.Context(), node, false); err != nil || !node.Revokes(viewer.Certificate()) {
+		t.Error("the node still lets it in", err)
 	}
 }

@@ -45,7 +45,7 @@ func (t *tx) revokeAll(h *holder) (count int, err error) {
 }
 
 func (h *holder) revokedBucket() string {
-	if h.Role.Serves() {
+	if h.Role.Serves() || h.Role == pki.Viewer || h.Role == pki.Operator { // Every holder has a port for metrics.
 		return revokedServersBucket
 	}
 	return revokedClientsBucket

@@ -54,6 +54,8 @@ type Options struct {
 type Server struct {
 	Options
 	Credentials *pki.Credentials // Its own, which it renews itself.
+	// ForMetrics is the same identity, and follows each revocation. The other lets a revoked holder in to be told so.
+	ForMetrics *pki.Credentials
 
 	calls     calls
 	warnings  *rate.Limiter
@@ -70,7 +72,8 @@ func NewServer(o Options) (*Server, error) {
 		return nil, err
 	}
 	credentials, err := bundle.Credentials()
-	return &Server{Options: o, Credentials: credentials, warnings: rate.NewLimiter(1, 20), stage: stage}, err
+	forMetrics, _ := bundle.Credentials() // It fails just as the first does.
+	return &Server{Options: o, Credentials: credentials, ForMetrics: forMetrics, warnings: rate.NewLimiter(1, 20), stage: stage}, err
 }
 
 // Serve runs on a plain listener until ctx ends.
@@ -105,6 +108,9 @@ func (s *Server) refresh() {
 	bundle, stage, err := s.Store.self(pki.Authority)
 	if err == nil && (stage != s.stage || time.Until(s.Credentials.Certificate().NotAfter) < selfLifetime/2) {
 		s.stage, err = stage, s.Credentials.Replace(bundle)
+	}
+	if err == nil {
+		err = s.ForMetrics.Replace(bundle)
 	}
 	if err != nil {
 		s.warn("can't read the CA", "cause", err)

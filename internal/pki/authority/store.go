@@ -33,7 +33,7 @@ const (
 	headBucket    = "head"    // One head, under headKey.
 	holdersBucket = "holders" // ROLE/NAME: Holder.
 	tokensBucket  = "tokens"  // ID: Invitation.
-	// SERIAL: when the certificate expires. Servers' are apart because every holder is sent those.
+	// SERIAL: when the certificate expires. Those of servers, viewers and operators are apart because every holder is sent them.
 	revokedServersBucket = "revoked-servers"
 	revokedClientsBucket = "revoked-clients"
 

@@ -236,7 +236,8 @@ func TestAStuckWatcherDelaysNobodyAndThenGetsTheNewest(t *testing.T) {
 	nodes, s := c.addNodes(count, nil, c.brokers[0]), c.schedule(c.brokers[0])
 	s.grants(count)
 	slow := c.as(c.brokers[0], pki.Viewer)
-	slow.http.Transport.(*http.Transport).HTTP2.MaxReceiveBufferPerStream = 1024
+	narrow := slow.http.Transport.(interface{ Clone() *http.Transport }).Clone()
+	narrow.HTTP2.MaxReceiveBufferPerStream, slow.http.Transport = 1024, narrow
 	stuck, quick := must(slow.WatchGrants(t.Context(), &pb.WatchGrantsRequest{Pool: "default", Local: true})), watch(t, s.user, true)
 
 	var newest grant.MilliCPU

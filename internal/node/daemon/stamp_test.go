@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -95,6 +96,24 @@ func TestADiskThatWasFullForAWhileGivesNoSuccess(t *testing.T) {
 func (c *cluster) awaitFault() {
 	c.t.Helper()
 	linuxtest.Eventually(c.t, "the fault is noted", func() bool { return len(sure(filepath.Glob(c.RunDir+"/*/disk-fault"))) > 0 })
+}
+
+func TestANodeWhoseDiskHangsGivesUpItsWorkUntilItIsBack(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	c.launch()
+	stamps := filepath.Join(c.StateDir, "scratch", ".stamp")
+	sure(0, syscall.Mkfifo(stamps, 0o600)) // Opening it hangs.
+	c.script("stuck", "", "true")
+	c.until("the node offers nothing", func() bool { return c.terms.Target.CPU == 0 })
+	if end := c.end("stuck"); end.Reason != container.NodeFault || !strings.Contains(end.Detail, "has taken no write") {
+		t.Errorf("it ended as %+v", end)
+	}
+	sure(0, os.Rename(stamps, stamps+".old"))
+	defer sure(os.OpenFile(stamps+".old", os.O_RDWR, 0)).Close()
+	c.until("the node lends again", func() bool { return c.terms.Target.CPU > 0 })
+	c.script("next", "", "true")
+	c.expectEnd("next", container.Exited, 0)
 }
 
 // With nothing to stamp the disk, what a snapshot leaves is just what a command that cut its own file would.

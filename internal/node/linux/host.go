@@ -187,7 +187,7 @@ func (h *Host) Sample(s *host.Sample) (err error) {
 		return err
 	}
 	local := h.local.Load()
-	s.Closed, s.SwitchedOff, h.armed.Floor = local.closed, local.off, local.floor
+	s.Closed, s.SwitchedOff, h.armed.Floor = cmp.Or(h.runner.DiskHung(), local.closed), local.off, local.floor
 	s.CantStart = h.runner.CantStart()
 	return nil
 }

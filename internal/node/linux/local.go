@@ -90,7 +90,7 @@ func (s *localState) due(age time.Duration) bool {
 
 func (h *Host) keepCheckingLocal(ctx context.Context) {
 	var age time.Duration
-	h.background.Go(func() { tick.Every(ctx, host.Step, h.runner.StampDisk) }) // Apart, since a write may hang where a read does not.
+	h.background.Go(func() { tick.Every(ctx, host.Step, h.runner.StampDisk) }) // Apart, since the rest may hang with the disk.
 	tick.Every(ctx, host.Step, func() {
 		if age += host.Step; h.local.Load().due(age) {
 			age = 0

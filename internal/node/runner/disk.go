@@ -47,15 +47,24 @@ func exists(path string) bool {
 }
 
 // makeScratch notes in the task's record which folder its scratch space is, and which faults of the disk came before it.
-func (r *Runner) makeScratch(t *task) (err error) {
-	dir := r.cfg.scratch(t.record.ID)
-	if err = cmp.Or(os.MkdirAll(dir, 0o755), r.at.StampDisk(r.cfg.StateDir)); err == nil {
-		t.record.DiskFault, err = r.at.lastDiskFault()
-	}
+func (r *Runner) makeScratch(t *task) error {
+	dir, made := r.cfg.scratch(t.record.ID), new(record)
+	err := t.unlessKilled(func() (err error) {
+		if err = cmp.Or(os.MkdirAll(dir, 0o755), r.at.StampDisk(r.cfg.StateDir)); err == nil {
+			made.DiskFault, err = r.at.lastDiskFault()
+		}
+		if err == nil {
+			made.Scratch, err = inodeOf(dir)
+		}
+		if err = cmp.Or(err, checkRoom(dir)); t.doomed.Err() != nil {
+			_ = os.Remove(dir) // The task may have been cleared away first.
+		}
+		return err
+	})
 	if err == nil {
-		t.record.Scratch, err = inodeOf(dir)
+		t.record.DiskFault, t.record.Scratch = made.DiskFault, made.Scratch
 	}
-	return NodeFault(cmp.Or(err, checkRoom(dir)))
+	return NodeFault(err)
 }
 
 // checkScratch fails if a task's scratch space may not be as the task wrote it.

@@ -30,7 +30,7 @@ func (r *Runner) CantStart() string {
 	if why := r.cantStart.Load(); why != nil {
 		return *why
 	}
-	return ""
+	return r.diskLate(diskSlow)
 }
 
 // noteStart acts on a start that failed through a fault of the node. Such work is run again, and a node that fails at

@@ -101,6 +101,8 @@ type Runner struct {
 	starting         sync.WaitGroup // Containers that would not outlive this process yet.
 
 	counts    sync.Map // The keys are the *usageCount that sampleAll reads.
+	stamp     offload.Call[error]
+	stampLate atomic.Int64 // How long that has been under way.
 	imageRest rest
 	cantStart atomic.Pointer[string]
 	suspect   chan struct{} // Has a value once a start has failed through a fault of the node.

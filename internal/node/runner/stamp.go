@@ -11,11 +11,13 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/mono"
 )
 
@@ -117,9 +119,28 @@ func (l Layout) diskFaultSince(note string) error {
 	return errors.New(cmp.Or(strings.TrimSpace(cause), errOtherDisk.Error()))
 }
 
-// StampDisk is for each step, and any goroutine may call it.
+// How long a stamp may take before the node takes no more work, and before it gives up what it has. A backup may freeze a disk for some seconds.
+const diskSlow, diskHung = 3 * time.Second, 20 * time.Second
+
+// StampDisk is for each step, from one goroutine. It never waits for the disk.
 func (r *Runner) StampDisk() {
-	if r.logs.anyOpen() {
-		_ = r.at.StampDisk(r.cfg.StateDir) // If that lasts, the stamp at each exit fails too.
+	if r.stamp.Outstanding() {
+		if _, done := r.stamp.Try(0, nil); !done {
+			r.stampLate.Add(int64(host.Step)) // Counted in steps, so that a pause of this process is no hang.
+			return
+		}
 	}
+	if r.stampLate.Store(0); r.logs.anyOpen() {
+		_, _ = r.stamp.Try(0, func() error { return r.at.StampDisk(r.cfg.StateDir) }) // If a failure lasts, the stamp at each exit fails too.
+	}
+}
+
+// DiskHung says why no container can finish, or is empty. Any goroutine may call it.
+func (r *Runner) DiskHung() string { return r.diskLate(diskHung) }
+
+func (r *Runner) diskLate(by time.Duration) string {
+	if time.Duration(r.stampLate.Load()) < by {
+		return ""
+	}
+	return fmt.Sprintf("the disk of %s has taken no write for over %v", r.cfg.StateDir, by)
 }

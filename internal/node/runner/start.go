@@ -112,7 +112,7 @@ func (r *Runner) plan(t *task, spec *container.Spec, user User) (*plan, error) {
 		p.addNameFiles()
 	} else {
 		// The folder is made first: it tells whoever cleans up that there may be an image to release.
-		if err := os.MkdirAll(filepath.Join(p.Scratch, upperDir), 0o755); err != nil {
+		if err := t.unlessKilled(func() error { return os.MkdirAll(filepath.Join(p.Scratch, upperDir), 0o755) }); err != nil {
 			return nil, NodeFault(err)
 		}
 		image, err := r.cfg.Access.Images.Prepare(t.doomed, t.record.ID, spec.Image, spec.Login)

@@ -78,6 +78,18 @@ func (t *task) kill(why container.End) {
 	}
 }
 
+// unlessKilled runs a step that may hang with the disk. A kill leaves it behind, so it must change nothing in the task.
+func (t *task) unlessKilled(step func() error) error {
+	done := make(chan error, 1)
+	go func() { done <- step() }()
+	select {
+	case err := <-done:
+		return err
+	case <-t.doomed.Done():
+		return t.doomed.Err()
+	}
+}
+
 // openMeter starts the readings, and opens the quota. Without them the container counts at its request until it is Gone.
 func (t *task) openMeter() error {
 	meter, meterErr := t.group.Meter()

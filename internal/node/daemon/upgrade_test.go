@@ -24,7 +24,11 @@ func TestTheLastReleasesContainersSurviveAnUpgrade(t *testing.T) {
 	}
 	const size = 8 * grant.GiB
 	programs := shipped(t)
-	c := newCluster(t, 4, fmt.Sprint("--memory=", int64(size)), fmt.Sprint("--services=cgroup=web cpu=4 memory=", int64(size)))
+	cores := 1 // Beside a service that requests them all, later releases would not admit these containers.
+	if os.Getenv("TEST_VERSION") == "0.1.0" {
+		cores = 4
+	}
+	c := newCluster(t, 4, fmt.Sprint("--memory=", int64(size)), fmt.Sprintf("--services=cgroup=web cpu=%d memory=%d", cores, int64(size)))
 	if err := c.Scope.Parent.SetMemory(size); err != nil {
 		t.Fatal(err)
 	}

@@ -39,8 +39,9 @@ func (p *plan) enterRoot() error {
 		return NodeFault(err)
 	}
 	root := filepath.Join(p.Scratch, rootDir)
+	unmade := os.MkdirAll(root, 0o755) // First, as an agent of 0.1.0 makes no scratch folder.
 	scratch, err := p.openTmp()
-	if err := cmp.Or(err, os.MkdirAll(root, 0o755)); err != nil {
+	if err := cmp.Or(unmade, err); err != nil {
 		return NodeFault(err)
 	}
 	if p.Checkpoint != "" {

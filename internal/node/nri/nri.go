@@ -7,8 +7,10 @@ package nri
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"sync"
 	"time"
 
@@ -58,16 +60,23 @@ func (p *Plugin) Run(ctx context.Context, socket string) {
 func (p *Plugin) serve(ctx context.Context, socket string) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	conn, err := new(net.Dialer).DialContext(ctx, "unix", socket)
+	if err != nil {
+		return fmt.Errorf("connecting to the runtime: %w", err)
+	}
+	defer conn.Close()
 	// The last index, so that no other plugin's delay comes between the clearing and the start.
-	s, err := stub.New(p, stub.WithPluginName("sublet"), stub.WithPluginIdx("99"), stub.WithSocketPath(socket), stub.WithOnClose(cancel), stub.WithLogger(quiet{p.Log}))
+	s, err := stub.New(p, stub.WithPluginName("sublet"), stub.WithPluginIdx("99"), stub.WithConnection(conn), stub.WithOnClose(cancel), stub.WithLogger(quiet{p.Log}))
 	if err != nil {
 		return err
 	}
-	if err := s.Start(ctx); err != nil {
+	if err := start(ctx, s); err != nil {
 		return err
 	}
 	defer s.Stop()
-	if waits := s.RequestTimeout(); waits <= host.LongestHold {
+	if waits := s.RequestTimeout(); waits == 0 {
+		return errors.New("the runtime does not say how long it waits for a plugin: that needs containerd 1.7.26 or later")
+	} else if waits <= host.LongestHold {
 		return fmt.Errorf("the runtime waits only %v for a plugin: raise its plugin_request_timeout to 2s", waits)
 	}
 	defer func() { _ = linux.SayNRIConnected(p.RunDir, false) }() // Or the last beat goes stale.
@@ -82,6 +91,21 @@ func (p *Plugin) serve(ctx context.Context, socket string) error {
 		}
 	}
 	return nil
+}
+
+// start bounds the library's Start, which waits for the runtime to configure the plugin even once its connection or its
+// context has ended. That leaves a goroutine behind, for each runtime that dies just then.
+func start(ctx context.Context, s stub.Stub) error {
+	started := make(chan error, 1)
+	go func() { started <- s.Start(ctx) }()
+	select {
+	case err := <-started:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(2 * stub.DefaultRegistrationTimeout):
+		return errors.New("the runtime did not configure the plugin")
+	}
 }
 
 // StartContainer implements [stub.StartContainerInterface]. It comes after the image's pull, and again at each restart.

@@ -77,7 +77,7 @@ func (s *Store) download(ctx context.Context, d download) error {
 	case err == nil:
 		return nil
 	case ctx.Err() != nil:
-		return registryError{ctx.Err()}
+		return context.Cause(ctx)
 	case json.Unmarshal(out.Bytes(), failed) == nil:
 		return failed
 	default:

@@ -23,7 +23,6 @@ import (
 	"github.com/containerd/errdefs"
 	"github.com/containerd/log"
 	"github.com/distribution/reference"
-	"github.com/opencontainers/go-digest"
 	"github.com/opencontainers/image-spec/identity"
 
 	"sublet.example/sublet/container"
@@ -42,6 +41,7 @@ const (
 	// maxPulled bounds the pulled images that are kept; the least recently used go first.
 	maxPulled = 32
 
+	// pullWithin bounds one try at a pull, and apart from that, the wait for its turn.
 	pullWithin = 10 * time.Minute
 	callWithin = 10 * time.Second
 )
@@ -59,10 +59,11 @@ type Store struct {
 	logins  logins
 	group   *cgroup.Group // Of downloads. Nil leaves them in the caller's.
 
-	mu          sync.Mutex
-	client      *client.Client // Nil until containerd has first answered.
-	usedAt      map[string]time.Time
-	confirmedAt map[string]time.Time // When the registry last said that a latest tag is as the node has it.
+	stallAfter time.Duration
+
+	mu     sync.Mutex
+	client *client.Client // Nil until containerd has first answered.
+	usedAt map[string]time.Time
 }
 
 // New returns a Store that connects when it is first used. Each allowed pattern is matched against an image's full
@@ -74,7 +75,7 @@ func New(socket string, allowed []string) (*Store, error) {
 			return nil, fmt.Errorf("%q is no pattern for a full name, such as docker.io/library/alpine:* or registry.example/team/", pattern)
 		}
 	}
-	return &Store{socket: socket, allowed: allowed, pulling: make(chan struct{}, 1), usedAt: map[string]time.Time{}, confirmedAt: map[string]time.Time{}}, nil
+	return &Store{socket: socket, allowed: allowed, pulling: make(chan struct{}, 1), usedAt: map[string]time.Time{}, stallAfter: stallAfter}, nil
 }
 
 // Allow implements [runner.Images].
@@ -129,9 +130,9 @@ func (s *Store) Prepare(ctx context.Context, id container.ID, name string, login
 	if err != nil {
 		return nil, runner.NodeFault(err)
 	}
-	ctx, cancel := context.WithTimeout(ctx, pullWithin)
+	leasing, cancel := context.WithTimeout(ctx, pullWithin)
 	defer cancel()
-	lease, err := c.LeasesService().Create(ctx, leases.WithID(leaseID(id)))
+	lease, err := c.LeasesService().Create(leasing, leases.WithID(leaseID(id)))
 	if err != nil {
 		return nil, runner.NodeFault(fmt.Errorf("containerd: %w", err))
 	}
@@ -154,6 +155,8 @@ func (s *Store) answers(ctx context.Context) bool {
 
 // view makes a read-only snapshot of an image.
 func (s *Store) view(ctx context.Context, c *client.Client, key string, ref reference.Named, login *container.Login) (*runner.Image, error) {
+	ctx, cancel := context.WithTimeout(ctx, 3*pullWithin) // Past the two bounds of fetch, for a containerd that hangs.
+	defer cancel()
 	if login == nil && s.NodeLogin != nil {
 		var err error
 		if login, err = s.NodeLogin(ctx, ref); err != nil {
@@ -165,7 +168,7 @@ func (s *Store) view(ctx context.Context, c *client.Client, key string, ref refe
 		return nil, err
 	}
 	if pulled, ok := img.Labels()[pulledLabel]; ok && pulled != anonymously {
-		if err := s.logins.check(ctx, ref, login); err != nil {
+		if err := s.logins.check(ctx, ref, img.Target().Digest, login); err != nil {
 			return nil, err
 		}
 	}
@@ -184,24 +187,25 @@ func (s *Store) view(ctx context.Context, c *client.Client, key string, ref refe
 
 func (s *Store) fetch(ctx context.Context, c *client.Client, ref reference.Named, login *container.Login) (client.Image, error) {
 	s.touch(ref.String())
-	var stale digest.Digest
-	if img, err := c.GetImage(ctx, ref.String()); err == nil {
-		if outdated, err := s.outdated(ctx, img, ref, login); err != nil {
-			return nil, err
-		} else if outdated {
-			stale = img.Target().Digest
-		} else if ready, _ := img.IsUnpacked(ctx, snapshotter); ready {
+	if img, err := s.current(ctx, c, ref, login); err != nil {
+		return nil, err
+	} else if img != nil {
+		if ready, _ := img.IsUnpacked(ctx, snapshotter); ready {
 			return img, nil
 		}
 	}
 	select {
 	case s.pulling <- struct{}{}:
 		defer func() { <-s.pulling }()
+	case <-time.After(pullWithin):
+		return nil, runner.NodeFault(fmt.Errorf("it waited %v for the pulls of other images", pullWithin))
 	case <-ctx.Done():
 		return nil, runner.NodeFault(fmt.Errorf("waiting for the pull of another image: %w", ctx.Err()))
 	}
-	img, err := c.GetImage(ctx, ref.String())
-	if errdefs.IsNotFound(err) || err == nil && img.Target().Digest == stale {
+	ctx, cancel := context.WithTimeoutCause(ctx, pullWithin, fmt.Errorf("the pull took over %v", pullWithin))
+	defer cancel()
+	img, err := s.current(ctx, c, ref, login) // The pull before may have brought it, or a build that is old already.
+	if img == nil && err == nil {
 		img, err = s.pull(ctx, c, ref, login)
 	}
 	if err != nil {
@@ -216,12 +220,20 @@ func (s *Store) pull(ctx context.Context, c *client.Client, ref reference.Named,
 		how = anonymously
 	}
 	lease, _ := leases.FromContext(ctx)
-	if err := s.download(ctx, download{Socket: s.socket, Lease: lease, Name: ref.String(), Label: how, Login: login}); err != nil {
+	watched, stop := context.WithCancelCause(ctx)
+	go func() { stop(s.watch(watched, c)) }()
+	err := s.download(watched, download{Socket: s.socket, Lease: lease, Name: ref.String(), Label: how, Login: login})
+	if stop(nil); err != nil {
+		if _, byItself := errors.AsType[*downloadError](err); byItself {
+			dropRefused(ctx, c)
+		}
 		return nil, err
 	}
-	s.logins.accept(ref, login)
 	s.touch(ref.String())
 	img, err := c.GetImage(ctx, ref.String())
+	if err == nil {
+		s.logins.accept(ref, img.Target().Digest, login)
+	}
 	s.prune(ctx, c, maxPulled)
 	return img, err
 }
@@ -231,7 +243,6 @@ func (s *Store) touch(name string) {
 	defer s.mu.Unlock()
 	if len(s.usedAt) > 100*maxPulled { // Names that failed to pull must not add up for ever.
 		clear(s.usedAt)
-		clear(s.confirmedAt)
 	}
 	s.usedAt[name] = time.Now()
 }

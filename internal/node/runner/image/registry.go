@@ -20,6 +20,7 @@ import (
 	remoteerrors "github.com/containerd/containerd/v2/core/remotes/errors"
 	"github.com/containerd/errdefs"
 	"github.com/distribution/reference"
+	"github.com/opencontainers/go-digest"
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/mono"
@@ -49,40 +50,51 @@ func resolver(ctx context.Context, ref reference.Named, login *container.Login) 
 	return docker.NewResolver(docker.ResolverOptions{Hosts: hosts})
 }
 
-// logins remembers who may have which image. It is only in memory, since a password can be guessed from its digest.
+// resolve asks the registry which build a name stands for now.
+func resolve(ctx context.Context, ref reference.Named, login *container.Login) (digest.Digest, error) {
+	ctx, cancel := context.WithTimeout(ctx, stallAfter)
+	defer cancel()
+	_, newest, err := resolver(ctx, ref, login).Resolve(ctx, ref.String())
+	if err != nil {
+		return "", registryError{err}
+	}
+	return newest.Digest, nil
+}
+
+// logins remembers who may have which build. It is only in memory, since a password can be guessed from its digest.
 type logins struct {
 	mu       sync.Mutex
 	accepted map[[sha256.Size]byte]bool
 }
 
-func loginKey(ref reference.Named, login *container.Login) [sha256.Size]byte {
+func loginKey(ref reference.Named, build digest.Digest, login *container.Login) [sha256.Size]byte {
 	if login == nil {
 		login = new(container.Login)
 	}
-	return sha256.Sum256(fmt.Appendf(nil, "%q %q %q", ref, login.User, login.Password))
+	return sha256.Sum256(fmt.Appendf(nil, "%q %q %q %q", ref, build, login.User, login.Password))
 }
 
-func (l *logins) accept(ref reference.Named, login *container.Login) {
+func (l *logins) accept(ref reference.Named, build digest.Digest, login *container.Login) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.accepted == nil || len(l.accepted) >= maxLogins {
 		l.accepted = map[[sha256.Size]byte]bool{}
 	}
-	l.accepted[loginKey(ref, login)] = true
+	l.accepted[loginKey(ref, build, login)] = true
 }
 
-// check asks the registry whether a login could pull an image, unless it has said so before.
-func (l *logins) check(ctx context.Context, ref reference.Named, login *container.Login) error {
+// check asks the registry whether a login could pull an image, unless it has said so since the node got this build.
+func (l *logins) check(ctx context.Context, ref reference.Named, build digest.Digest, login *container.Login) error {
 	l.mu.Lock()
-	known := l.accepted[loginKey(ref, login)]
+	known := l.accepted[loginKey(ref, build, login)]
 	l.mu.Unlock()
 	if known {
 		return nil
 	}
-	if _, _, err := resolver(ctx, ref, login).Resolve(ctx, ref.String()); err != nil {
-		return registryError{err}
+	if _, err := resolve(ctx, ref, login); err != nil {
+		return err
 	}
-	l.accept(ref, login)
+	l.accept(ref, build, login)
 	return nil
 }
 
@@ -115,13 +127,16 @@ func mayPass(err error) bool {
 // retry paces the tries of one container. Its pauses are random, since a whole fleet meets the same outage.
 type retry struct {
 	pause time.Duration
-	until time.Time
+	until time.Time // Zero until the first failure, however long the pull had gone well.
 }
 
-func newRetry() *retry { return &retry{firstPause, time.Now().Add(retryFor)} }
+func newRetry() *retry { return &retry{pause: firstPause} }
 
 // wait reports whether to try again.
 func (r *retry) wait(ctx context.Context) bool {
+	if r.until.IsZero() {
+		r.until = time.Now().Add(retryFor)
+	}
 	if time.Now().After(r.until) {
 		return false
 	}

@@ -847,7 +847,7 @@ type Node struct {
 	// What the node expects to stay idle.
 	Offer *Resources `protobuf:"bytes,10,opt,name=offer,proto3" json:"offer,omitempty"`
 	// What holds the offer down: "idle" (only the services' use and the reserve), "history", "forecast", "latency",
-	// "new_service", "blind", "unenforced" or "switched_off".
+	// "new_service", "blind", "unenforced", "switched_off", "cant_start" or "loan".
 	OfferBound string `protobuf:"bytes,11,opt,name=offer_bound,json=offerBound,proto3" json:"offer_bound,omitempty"`
 	// The offer after fleet policy.
 	Grant *Grant `protobuf:"bytes,12,opt,name=grant,proto3" json:"grant,omitempty"`

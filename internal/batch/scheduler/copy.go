@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -51,6 +52,8 @@ func (r *replica) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	archive := tar.NewWriter(copyWriter{r, w})
 	if archive.AddFS(os.DirFS(dir)) == nil && archive.WriteHeader(&tar.Header{Name: copyEnd}) == nil {
 		_ = archive.Close() // The peer sees any failure.
+	} else {
+		r.keepLogUntil.Store(0) // Another copy that is under way sets it again.
 	}
 }
 
@@ -83,6 +86,9 @@ func (s *Scheduler) fetch(ctx context.Context, least *pb.Head, dir string) error
 			err := s.fetchFrom(ctx, peer, least, dir+scratchSuffix)
 			if err == nil {
 				return errors.Join(os.Rename(dir+scratchSuffix, dir), syncPath(s.options.Dir))
+			}
+			if _, local := errors.AsType[*fs.PathError](err); local {
+				return errors.Join(fmt.Errorf("write the copy of the queue: %w", err), os.RemoveAll(dir+scratchSuffix))
 			}
 			s.options.Logger.Warn("can't copy the queue", "from", peer.Name, "cause", errors.Join(err, os.RemoveAll(dir+scratchSuffix)))
 		}
@@ -125,6 +131,12 @@ func (s *Scheduler) fetchFrom(ctx context.Context, peer raftlog.Peer, least *pb.
 		_, err = io.Copy(file, archive)
 		if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 			return err
+		}
+		if filepath.Ext(file.Name()) != tableSuffix {
+			continue
+		}
+		if err := verifyTable(file.Name()); err != nil {
+			return fmt.Errorf("its copy is damaged: %w", err)
 		}
 	}
 }

@@ -24,8 +24,10 @@ const (
 	// databaseFolder has a name at which release 0.1.0 stops, where it would otherwise start an empty queue beside this one.
 	databaseFolder = "queue-db"
 	// foundingFile says that the database is the whole queue, and that the log is yet to be made for it.
-	foundingFile  = "founding"
-	scratchSuffix = ".tmp"
+	foundingFile = "founding"
+	// mismatchedFile says that the database was found to be ahead of the log.
+	mismatchedFile = "mismatched"
+	scratchSuffix  = ".tmp"
 )
 
 // loneMember is the group of a scheduler that has no replicas. Nobody dials it.
@@ -48,6 +50,11 @@ func (o *Options) damaged(cause error) error {
 		return fmt.Errorf("%w. This was the only copy of the queue: put back a backup, or empty the folder to go on without its tasks", cause)
 	}
 	return fmt.Errorf("%w. Empty the folder and start again, and this scheduler copies the queue from the others", cause)
+}
+
+func (o *Options) mismatched() error {
+	return fmt.Errorf("%w: %s: its database is ahead of its log, as when a backup is copied over a used folder. If the other two serve the queue, "+
+		"empty this folder. Otherwise stop all three, empty their folders, and then put the backup in this one", ErrDamaged, o.Dir)
 }
 
 func (o *Options) checkPool(head *pb.Head) error {
@@ -84,6 +91,9 @@ func (o *Options) newHead() *pb.Head {
 // that release 0.1.0 left, and for a lone scheduler's that is now to be one of three. The other two then copy it.
 func (r *replica) open() error {
 	o := r.options
+	if exists(o.path(mismatchedFile)) {
+		return o.mismatched()
+	}
 	scratch, err := fs.Glob(os.DirFS(o.Dir), "*"+scratchSuffix)
 	for _, name := range scratch {
 		err = errors.Join(err, os.RemoveAll(o.path(name)))
@@ -94,21 +104,24 @@ func (r *replica) open() error {
 	if err := importLegacy(o); err != nil {
 		return err
 	}
-	s, err := openStore(o.path(databaseFolder), o.Logger)
+	s, err := openStoreOn(o.files, o.path(databaseFolder), o.Logger)
 	if err != nil {
 		return o.damaged(err)
 	}
 	if err := errors.Join(r.swap(s), o.checkPool(s.head)); err != nil {
 		return err
 	}
+	if err := s.verify(o.path(databaseFolder)); err != nil {
+		return o.damaged(err)
+	}
 	switch {
 	case exists(o.path(foundingFile)):
-	case !exists(o.path(logFolder)) && s.head.GetSequence() > 0:
+	case !exists(o.path(logFolder)) && (s.head.GetSequence() > 0 || s.head.GetAlone()): // Until its first flush, all changes are only in the log.
 		return o.damaged(errors.New("its log is missing"))
 	case !exists(o.path(logFolder)) && o.alone():
 		o.Logger.Warn("found no queue, so an empty one starts; if this pool had one, its tasks are lost", "dir", o.Dir)
 	case s.head.GetAlone() && !o.alone():
-		if err := errors.Join(raftlog.Salvage(o.path(logFolder), r), s.db.Flush()); err != nil {
+		if err := errors.Join(raftlog.Salvage(o.path(logFolder), r), r.flush(s)); err != nil {
 			return o.damaged(err)
 		}
 	case s.head.GetGroup() != 0 && !s.head.GetAlone() && o.alone():
@@ -158,15 +171,6 @@ func syncPath(path string) error {
 		return err
 	}
 	return errors.Join(f.Sync(), f.Close())
-}
-
-// checkDisk refuses new tasks while the disk lacks the room that the log and the database need to work off those they have.
-func checkDisk(dir string, adding grant.Bytes) error {
-	free, size, err := diskSpace(dir)
-	if reserve := min(grant.GiB, size/4); err == nil && free < reserve+2*adding {
-		return fmt.Errorf("%w: the scheduler's disk has %v free, and keeps %v in reserve", ErrFull, free, reserve)
-	}
-	return err
 }
 
 func diskSpace(dir string) (free, size grant.Bytes, err error) {

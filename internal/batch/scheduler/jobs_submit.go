@@ -200,7 +200,7 @@ func (t *term) addJob(ctx context.Context, who pki.Identity, j *newJob, row *pb.
 		return err
 	})
 	if id == 0 && refusal == nil {
-		refusal = checkDisk(t.options.Dir, j.size)
+		refusal = t.checkDisk(j.size)
 	}
 	var busy bool
 	err := t.withIDs(ctx, j.tasks*oneIf(id == 0 && refusal == nil), func(now mono.Time) {

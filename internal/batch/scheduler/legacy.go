@@ -28,6 +28,11 @@ const (
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
+func hasLegacy(o *Options) bool {
+	files, _ := fs.Glob(os.DirFS(o.Dir), legacyFiles) // The pattern is well formed.
+	return len(files) > 0
+}
+
 // importLegacy turns the queue of release 0.1.0, if the folder has one, into a database. The old file goes last,
 // so a crash or an error at any point loses nothing.
 func importLegacy(o *Options) error {
@@ -44,12 +49,12 @@ func importLegacy(o *Options) error {
 		return err
 	}
 	draft, database := o.path(databaseFolder+scratchSuffix), o.path(databaseFolder)
-	s, err := openStore(draft, o.Logger)
+	s, err := openStoreOn(o.files, draft, o.Logger)
 	if err != nil {
 		return err
 	}
 	file := filepath.Join(folder, "tasks")
-	if err := errors.Join(s.importFile(file, o.newHead()), s.db.Close()); err != nil {
+	if err := errors.Join(s.importFile(file, o.newHead()), s.close()); err != nil {
 		return errors.Join(fmt.Errorf("read the queue %s: %w", file, err), os.RemoveAll(draft), os.Rename(folder, o.path(filepath.Dir(files[0]))))
 	}
 	if err := errors.Join(os.RemoveAll(database), os.Rename(draft, database), markFounding(o)); err != nil {

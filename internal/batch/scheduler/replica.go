@@ -9,7 +9,6 @@ import (
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -27,6 +26,8 @@ type replica struct {
 	ctx     context.Context
 	options *Options
 	fetch   func(least *pb.Head, into string) error // Waits until a peer has given its files.
+	fail    func(error)                             // Stops the scheduler. Optional.
+	cramped func() bool                             // The disk has little room. Optional.
 
 	head         atomic.Pointer[pb.Head] // The store's, for any goroutine.
 	keepLogUntil atomic.Int64            // A mono.Time. A peer that took a copy needs the entries since.
@@ -34,8 +35,10 @@ type replica struct {
 	swapping sync.RWMutex // Held to replace or close store, and shared by those who read it beside the log.
 	store    *store       // Nil while it is being replaced, and once closed.
 
-	applying sync.Mutex // Taken before swapping.
-	warm     *Core      // Nil while a term has it.
+	applying  sync.Mutex // Taken before swapping.
+	warm      *Core      // Nil while a term has it.
+	logged    uint64     // The last change that the log has given, whether or not the store had it.
+	midChange bool       // Specs or output have come ahead of the next change.
 }
 
 // Apply returns whether the entry took effect.
@@ -49,6 +52,9 @@ func (r *replica) Apply(term uint64, data []byte) (any, error) {
 	if r.store == nil {
 		return nil, errNoCopy
 	}
+	if e.GetTerm() == term && e.GetChange() != nil {
+		r.logged = max(r.logged, e.GetSequence())
+	}
 	switch last := r.store.head.GetSequence(); {
 	case e.GetTerm() != term || e.GetSequence() <= last:
 		return false, nil
@@ -60,6 +66,7 @@ func (r *replica) Apply(term uint64, data []byte) (any, error) {
 		return nil, fmt.Errorf("write the queue in %s: %w", r.options.Dir, err)
 	}
 	r.head.Store(r.store.head)
+	r.midChange = e.GetChange() == nil
 	if r.warm != nil && e.GetChange() != nil {
 		mark, err := markFrom(e.GetChange().GetProgress())
 		if err != nil {
@@ -73,12 +80,20 @@ func (r *replica) Apply(term uint64, data []byte) (any, error) {
 	return true, nil
 }
 
+// Snapshot names the next change if entries have come ahead of it. With the last one, a replica that had only come as far
+// as that would keep its store, and never see those entries.
 func (r *replica) Snapshot() (write func(io.Writer) error, release func()) {
+	r.applying.Lock()
+	defer r.applying.Unlock()
 	head := r.head.Load()
+	least := head.GetSequence() + uint64(oneIf(r.midChange))
 	return func(w io.Writer) error {
-		for mono.Now() < mono.Time(r.keepLogUntil.Load()) {
-			if err := mono.Sleep(r.ctx, time.Second); err != nil {
+		for head.GetSequence() < least || r.keepsLog() {
+			if err := mono.Sleep(r.ctx, retryEvery); err != nil {
 				return err
+			}
+			if head.GetSequence() < least {
+				head = r.head.Load()
 			}
 		}
 		if err := r.read(r.flush); err != nil {
@@ -88,19 +103,12 @@ func (r *replica) Snapshot() (write func(io.Writer) error, release func()) {
 	}, func() {}
 }
 
-// flush gives up when the scheduler stops, because the database tries for ever on a full disk.
-func (r *replica) flush(s *store) error {
-	done, err := s.db.AsyncFlush()
-	if err != nil {
-		return err
-	}
-	select {
-	case <-done:
-		return nil
-	case <-r.ctx.Done():
-		return r.ctx.Err()
-	}
+// keepsLog reports whether the log should wait for a peer's copy. One that never succeeds must not fill this disk too.
+func (r *replica) keepsLog() bool {
+	return mono.Now() < mono.Time(r.keepLogUntil.Load()) && (r.cramped == nil || !r.cramped())
 }
+
+func (r *replica) flush(s *store) error { return s.flush(r.ctx) }
 
 func writeHead(w io.Writer, head *pb.Head) error {
 	data, err := proto.Marshal(head)
@@ -121,6 +129,7 @@ func (r *replica) Restore(from io.Reader) error {
 	}
 	r.applying.Lock()
 	defer r.applying.Unlock()
+	r.logged = least.GetSequence()
 	if !reaches(r.head.Load(), least) {
 		if err := r.replace(least); err != nil {
 			return err
@@ -150,7 +159,7 @@ func (r *replica) replace(least *pb.Head) error {
 			return err
 		}
 	}
-	s, err := openStore(dir, r.options.Logger)
+	s, err := openStoreOn(r.options.files, dir, r.options.Logger)
 	if err != nil {
 		return err
 	}
@@ -176,10 +185,13 @@ func (r *replica) swap(next *store) (err error) {
 	r.swapping.Lock()
 	defer r.swapping.Unlock()
 	if r.store != nil {
-		err = r.store.db.Close()
+		err = r.store.close()
 	}
 	if r.store = next; next != nil {
 		r.head.Store(next.head)
+		if r.fail != nil {
+			context.AfterFunc(next.sound, func() { r.fail(context.Cause(next.sound)) })
+		}
 	} else {
 		r.head.Store(new(pb.Head))
 	}
@@ -210,6 +222,18 @@ func (r *replica) warmUp() (err error) {
 	}
 	gctune.Limit(r.warm.memoryLimit())
 	return nil
+}
+
+// checkLog is for a leader that has applied all of its log. If its database had more, no other replica could follow it.
+func (r *replica) checkLog() error {
+	r.applying.Lock()
+	defer r.applying.Unlock()
+	o := r.options
+	if r.head.Load().GetSequence() <= r.logged || o.alone() {
+		return nil
+	}
+	// As a follower it would skip the next leader's changes, and so it must not start again.
+	return errors.Join(o.mismatched(), os.WriteFile(o.path(mismatchedFile), nil, 0o600), syncPath(o.Dir))
 }
 
 // lend hands the Core to a term, with the head that it reflects.

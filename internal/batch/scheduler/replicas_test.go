@@ -34,6 +34,7 @@ type trio struct {
 	// Each replica's way to the other two, and to the brokers.
 	toPeers, toBrokers [3]netfault.Gate
 	remote             *scheduler.Remote
+	beforeSync         func(replica int)
 }
 
 func check(t *testing.T, err error) {
@@ -44,7 +45,7 @@ func check(t *testing.T, err error) {
 }
 
 func newTrio(t *testing.T) *trio {
-	r := &trio{Cluster: benchtest.Start(t, benchtest.Options{Nodes: 2}), t: t, witness: newWitness()}
+	r := &trio{Cluster: benchtest.Start(t, benchtest.Options{Nodes: 2}), t: t, witness: newWitness(), beforeSync: func(int) {}}
 	var addresses []string
 	for i := range r.dirs {
 		address, err := reserve.Address()
@@ -63,7 +64,7 @@ func (r *trio) start(which ...int) {
 		r.all[i] = startWith(r.t, r.Cluster, scheduler.Options{
 			Dir: r.dirs[i], Name: r.peers[i].Name, Replicas: r.peers, Observer: r.witness, Client: client.Options{Dial: r.toBrokers[i].Dial},
 			Listener: r.toPeers[i].Listener(listener), DialPeer: r.toPeers[i].Dial, Credentials: r.CA.Credentials(pki.Scheduler, r.peers[i].Name, "default"),
-		})
+		}.WithBeforeSync(func() { r.beforeSync(i) }))
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
@@ -52,6 +53,10 @@ type Options struct {
 	// CountFromOne numbers the tasks 1, 2, 3, for a harness that names them before it submits them. It is off because
 	// a lost or restored folder would then use ids again; see journal/task-ids.md.
 	CountFromOne bool
+
+	// For tests. Nil means none.
+	files      vfs.FS // In place of the real ones, beneath the database.
+	beforeSync func() // Of the log.
 }
 
 // Check says what is wrong with the options, if anything.
@@ -81,8 +86,8 @@ type Scheduler struct {
 	gap        atomic.Bool  // It has found its queue behind the ledger.
 	heardAt    atomic.Int64 // A mono.Time: when a broker last answered.
 
-	life    context.Context // Ends before the log is closed.
-	stop    context.CancelFunc
+	life    context.Context // Ends before the log is closed, or when the database fails.
+	stop    context.CancelCauseFunc
 	folder  *os.File // Holds its lock.
 	replica *replica
 	log     atomic.Pointer[raftlog.Log] // Nil while a standby waits for its folder.
@@ -100,8 +105,10 @@ func New(o Options) (*Scheduler, error) {
 	}
 	s := &Scheduler{options: o, diskSpace: diskSpace, submitting: semaphore.NewWeighted(int64(maxSubmitting))}
 	s.outputs = presentBrokers(s, client.NewBrokers)
-	s.life, s.stop = context.WithCancel(context.Background())
+	s.life, s.stop = context.WithCancelCause(context.Background())
 	s.replica = &replica{ctx: s.life, options: &s.options, fetch: func(least *pb.Head, dir string) error { return s.fetch(s.life, least, dir) }}
+	s.replica.fail = s.fail
+	s.replica.cramped = func() bool { return s.options.checkDisk(s.diskSpace, maxSubmitting) != nil }
 	if o.Listener != nil {
 		s.peerClient = client.HTTPClient(o.Credentials.ClientTLSFor(pki.Scheduler), o.DialPeer)
 		if err := s.loadRevoked(); err != nil {
@@ -123,12 +130,19 @@ func (s *Scheduler) open() (err error) {
 	if s.folder, err = lockFolder(o.Dir); err != nil {
 		return err
 	}
+	if hasLegacy(o) { // A long queue takes longer to convert than leases last.
+		release, err := s.holdPool()
+		if err != nil {
+			return err
+		}
+		defer release()
+	}
 	if err := s.replica.open(); err != nil {
 		return err
 	}
 	log, err := raftlog.Open(raftlog.Options{
 		Name: o.Name, Dir: o.path(logFolder), Members: o.Replicas, Credentials: o.Credentials, Role: pki.Scheduler, Dial: o.DialPeer, Logger: o.Logger,
-		MaxAppend: maxProposals / 2,
+		MaxAppend: maxProposals / 2, BeforeSync: o.beforeSync,
 	}, s.replica)
 	if s.log.Store(log); err == nil && log.Standing().Cluster == 0 && (o.alone() || s.replica.head.Load().GetSequence() > 0) {
 		return o.damaged(errors.New("its log is empty"))
@@ -144,8 +158,19 @@ func (s *Scheduler) explain(err error) error {
 	return err
 }
 
+// fail stops the scheduler for a fault of its database. The log falls silent at once, so that another replica leads.
+func (s *Scheduler) fail(cause error) {
+	if errors.Is(cause, ErrDamaged) {
+		cause = s.options.damaged(cause)
+	}
+	s.stop(cause)
+	if log := s.log.Load(); log != nil {
+		log.Stop(cause)
+	}
+}
+
 func (s *Scheduler) close() (err error) {
-	s.stop()
+	s.stop(nil)
 	if log := s.log.Load(); log != nil {
 		err = log.Close()
 	}
@@ -159,6 +184,14 @@ func (s *Scheduler) close() (err error) {
 func (s *Scheduler) Run(ctx context.Context) error {
 	g, running := errgroup.WithContext(ctx)
 	g.Go(func() error { return s.runTerms(running) })
+	g.Go(func() error {
+		select {
+		case <-s.life.Done():
+			return context.Cause(s.life)
+		case <-running.Done():
+			return nil
+		}
+	})
 	if s.options.Listener != nil {
 		g.Go(func() error { return s.serve(running) })
 		g.Go(func() error { s.followRevoked(running); return nil })
@@ -166,9 +199,10 @@ func (s *Scheduler) Run(ctx context.Context) error {
 	if !s.options.alone() {
 		g.Go(func() error { s.foundIfFirst(running); return nil })
 		g.Go(func() error { s.yieldIfCutOff(running); return nil })
+		g.Go(func() error { s.resignIfHung(running); return nil })
 	}
 	err := g.Wait()
-	if errors.Is(err, context.Cause(ctx)) {
+	if err = cmp.Or(context.Cause(s.life), err); errors.Is(err, context.Cause(ctx)) {
 		err = nil
 	}
 	return errors.Join(err, s.close())
@@ -208,6 +242,9 @@ func (s *Scheduler) beginTerm(ctx context.Context) error {
 	for log := s.log.Load(); ; {
 		changed := log.Changed()
 		if number := log.Lead(); number != 0 && log.Barrier(ctx) == nil && log.Lead() == number {
+			if err := s.replica.checkLog(); err != nil {
+				return err
+			}
 			if core, head := s.replica.lend(); core != nil {
 				s.options.Logger.Info("queue taken", "queue", head.GetQueue(), "unfinished", len(core.tasks))
 				t, err := s.newTerm(number, core, head)

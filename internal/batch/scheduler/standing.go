@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"time"
 
@@ -31,6 +32,8 @@ func (s *Scheduler) standing() *pb.GetReplicaResponse {
 	case own.Waiting != "":
 	case s.replica.head.Load().GetGroup() == 0:
 		reply.Problem = "it is copying the queue"
+	case own.Stalled():
+		reply.Problem = fmt.Sprintf("a write to its disk takes %v or more", own.SyncTime.Round(time.Second))
 	case !own.InTouch():
 		reply.Problem = "it hears no leader"
 	}
@@ -46,13 +49,35 @@ func (s *Scheduler) yieldIfCutOff(ctx context.Context) {
 		}
 		for _, peer := range s.peers() {
 			asking, cancel := context.WithTimeout(ctx, askRevokedEvery)
-			reply, err := schedulerv1connect.NewQueueServiceClient(s.peerClient, "https://"+peer.Address).GetReplica(asking, &pb.GetReplicaRequest{})
+			reply, err := s.standingOf(asking, peer)
 			if err == nil && reply.GetReachesBrokers() && reply.GetProblem() == "" {
 				err = s.log.Load().HandOver(asking, peer)
 				s.options.Logger.Warn("handing over the lead, as no broker answers this scheduler", "to", peer.Name, "error", err)
 			}
 			if cancel(); s.log.Load().Lead() == 0 {
 				break
+			}
+		}
+	}
+}
+
+func (s *Scheduler) standingOf(ctx context.Context, peer raftlog.Peer) (*pb.GetReplicaResponse, error) {
+	return schedulerv1connect.NewQueueServiceClient(s.peerClient, "https://"+peer.Address).GetReplica(ctx, &pb.GetReplicaRequest{})
+}
+
+// resignIfHung ends the term of a leader whose disk hangs, once another leads. Raft is stuck in the write, so it would
+// never hear of that, and the term could take the pool from its successor. While no other leads, it keeps the grants alive.
+func (s *Scheduler) resignIfHung(ctx context.Context) {
+	for mono.Sleep(ctx, askRevokedEvery/2) == nil {
+		t := s.term.Load()
+		if t == nil || t.ctx.Err() != nil || !s.log.Load().Standing().Stalled() {
+			continue
+		}
+		for _, peer := range s.peers() {
+			asking, cancel := context.WithTimeout(ctx, askRevokedEvery)
+			reply, err := s.standingOf(asking, peer)
+			if cancel(); err == nil && reply.GetPhase() == string(raftlog.Leading) && reply.GetProblem() == "" {
+				t.end(fmt.Errorf("%w: %s took over while this disk hung", errDeposed, peer.Name))
 			}
 		}
 	}

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -8,9 +9,11 @@ import (
 	"math"
 	"os"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
@@ -59,20 +62,31 @@ func fullKey(scope, key string) string { return string(rune(keyTable)) + key + "
 type store struct {
 	db   *pebble.DB
 	head *pb.Head // Empty in a new database. It is replaced, never changed.
+
+	// sound ends, with the cause, when a write fails or damage is found. The database itself would try for ever, and
+	// keep every commit waiting once its memory is full.
+	sound      context.Context
+	committing sync.WaitGroup
 }
 
-func openStore(dir string, log *slog.Logger) (*store, error) {
+func openStore(dir string, log *slog.Logger) (*store, error) { return openStoreOn(nil, dir, log) }
+
+// openStoreOn takes nil for the real file system.
+func openStoreOn(files vfs.FS, dir string, log *slog.Logger) (*store, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
+	sound, fail := context.WithCancelCause(context.Background())
 	options := &pebble.Options{
-		DisableWAL: true, FormatMajorVersion: pebble.FormatValueSeparation, CacheSize: 48 << 20, MemTableSize: 8 << 20,
+		FS: files, DisableWAL: true, FormatMajorVersion: pebble.FormatValueSeparation, CacheSize: 48 << 20, MemTableSize: 8 << 20,
 		L0CompactionThreshold: 16, L0StopWritesThreshold: 64, Logger: pebbleLog{log},
 		// One compaction at a time keeps up with about 50,000 tasks a second. More start only once it falls behind.
 		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
 		EventListener: &pebble.EventListener{
-			BackgroundError: func(err error) { log.Error("the queue's database can't be written", "dir", dir, "cause", err) },
-			DataCorruption:  func(info pebble.DataCorruptionInfo) { log.Error("the queue's database is damaged", "file", info.Path) },
+			BackgroundError: func(err error) { fail(fmt.Errorf("write the queue's database in %s: %w", dir, err)) },
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				fail(fmt.Errorf("%w: %s: %w", ErrDamaged, info.Path, info.Details))
+			},
 		},
 	}
 	options.Levels[0].BlockSize, options.Levels[0].FilterPolicy = 16<<10, bloom.FilterPolicy(10)
@@ -80,7 +94,7 @@ func openStore(dir string, log *slog.Logger) (*store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &store{db: db, head: new(pb.Head)}
+	s := &store{db: db, head: new(pb.Head), sound: sound}
 	found, err := read(db, headTable.at(0), func(data []byte) error { return proto.Unmarshal(data, s.head) })
 	if err == nil && found {
 		err = checkFormat(s.head)
@@ -140,18 +154,54 @@ func (w *write) put(key []byte, m proto.Message) {
 }
 
 func (s *store) commit(w *write, head *pb.Head) error {
-	if w.put(headTable.at(0), head); w.err == nil {
-		w.check(w.batch.Commit(pebble.NoSync))
+	if w.put(headTable.at(0), head); w.err != nil {
+		return errors.Join(w.err, w.batch.Close())
 	}
-	if w.err == nil {
-		s.head = head
+	done := make(chan error, 1)
+	s.committing.Go(func() { done <- errors.Join(w.batch.Commit(pebble.NoSync), w.batch.Close()) })
+	select {
+	case err := <-done:
+		if err == nil {
+			s.head = head
+		}
+		return err
+	case <-s.sound.Done():
+		return context.Cause(s.sound)
 	}
-	return errors.Join(w.err, w.batch.Close())
+}
+
+// flush makes all that was committed durable.
+func (s *store) flush(ctx context.Context) error {
+	done := make(chan error, 1)
+	s.committing.Go(func() { done <- s.db.Flush() })
+	select {
+	case err := <-done:
+		return err
+	case <-s.sound.Done():
+		return context.Cause(s.sound)
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// close does not wait for a database that has failed, whose commits may never end.
+func (s *store) close() error {
+	done := make(chan error, 1)
+	go func() {
+		s.committing.Wait()
+		done <- s.db.Close()
+	}()
+	select {
+	case err := <-done:
+		return err
+	case <-s.sound.Done():
+		return nil
+	}
 }
 
 // setHead changes the head durably.
 func (s *store) setHead(head *pb.Head) error {
-	return errors.Join(s.commit(&write{batch: s.db.NewBatch()}, head), s.db.Flush())
+	return errors.Join(s.commit(&write{batch: s.db.NewBatch()}, head), s.flush(context.Background()))
 }
 
 // apply stores the next entry, and returns the tasks of its change.

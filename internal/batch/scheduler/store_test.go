@@ -16,6 +16,7 @@ import (
 
 	"sublet.example/sublet/client/session"
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/internal/pki/pkitest"
 	"sublet.example/sublet/mono"
@@ -232,8 +233,15 @@ func TestARestartReadsNoSpecAndNeedsNoRoom(t *testing.T) {
 }
 
 func TestASubmissionThatWouldFillTheDiskIsRefused(t *testing.T) {
-	if err := checkDisk(t.TempDir(), 1<<60); !errors.Is(err, ErrFull) || !strings.Contains(err.Error(), "disk") {
-		t.Fatal(err)
+	s := alone(t, pkitest.New(t), t.TempDir(), false, func(s *Scheduler) {
+		s.diskSpace = func(string) (free, size grant.Bytes, _ error) { return grant.GiB, 100 * grant.GiB, nil }
+	})
+	_, ofTask := s.Submit(t.Context(), anyone, []Submission{{Spec: jobSpec()(0)}})
+	_, ofJob := s.SubmitJob(t.Context(), anyone, arrayOf(1))
+	for _, err := range []error{ofTask, ofJob} {
+		if !errors.Is(err, ErrFull) || !strings.Contains(err.Error(), "disk") || s.Counts().Submitted != 0 {
+			t.Errorf("%v, after %d tasks", err, s.Counts().Submitted)
+		}
 	}
 }
 

@@ -107,7 +107,7 @@ func (t *term) add(ctx context.Context, owner string, tasks []Submission) ([]Tas
 	var found sorting
 	refusal := t.replica.read(func(s *store) error { return found.sort(tasks, s) })
 	if refusal == nil && len(found.added) > 0 {
-		refusal = checkDisk(t.options.Dir, found.size)
+		refusal = t.checkDisk(found.size)
 	}
 	var first TaskID
 	err := t.withIDs(ctx, len(found.added)*oneIf(refusal == nil), func(now mono.Time) {

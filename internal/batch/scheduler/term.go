@@ -43,6 +43,7 @@ type term struct {
 	urgent  chan struct{} // A caller waits for the next save.
 	hungry  chan struct{} // The Core wants specs.
 	exited  chan struct{} // The Core has output to collect.
+	cramped chan struct{} // A submission was refused for want of disk.
 	keys    keys
 	copying sync.Map // For each team, an *atomic.Int64: the output that has been read and is not yet counted in the store.
 
@@ -69,7 +70,7 @@ func (s *Scheduler) newTerm(number uint64, core *Core, head *pb.Head) (*term, er
 		Scheduler: s, number: number, core: core, outside: s.options.Client.Standby, from: core.mark(), sequence: head.GetSequence(),
 		born:   mono.Now().Add(-time.Duration(head.GetProgress().GetAgeMicros()) * time.Microsecond),
 		urgent: make(chan struct{}, 1), hungry: make(chan struct{}, 1), nextSave: make(chan struct{}), waiters: map[TaskID]*waiters{},
-		exited: make(chan struct{}, 1), keys: keys{claimed: map[string]chan struct{}{}},
+		exited: make(chan struct{}, 1), cramped: make(chan struct{}, 1), keys: keys{claimed: map[string]chan struct{}{}},
 	}
 	t.ctx, t.end = context.WithCancelCause(context.Background())
 	core.born = t.born
@@ -94,6 +95,7 @@ func (t *term) run(ctx context.Context) error {
 	parts.Go(func() { t.end(t.watchLead()) })
 	parts.Go(t.followTeams)
 	parts.Go(t.keepCollecting)
+	parts.Go(t.keepReclaiming)
 	parts.Wait()
 	return context.Cause(t.ctx)
 }

@@ -156,6 +156,9 @@ func (s Standing) InTouch() bool {
 	return s.Phase == Leading || s.Phase == Following && s.Leader != "" && s.Silence < suspectAfter
 }
 
+// Stalled reports whether its disk hangs, or is as slow as that.
+func (s Standing) Stalled() bool { return s.SyncTime >= stallLimit }
+
 // Vouches reports whether the keeper of the member's pact could restart on any disk. That also takes the entries that
 // the voucher names: without them, nobody could lead a keeper that has lost its own.
 func (s Standing) Vouches() bool { return s.Voucher != nil && s.Last.compare(s.Voucher.Last) >= 0 }

@@ -1,0 +1,278 @@
+package scheduler
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"google.golang.org/protobuf/proto"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/ledger/raftlog"
+	"sublet.example/sublet/internal/pki/pkitest"
+	"sublet.example/sublet/mono"
+	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
+)
+
+func noisySpec(size int) *container.Spec {
+	spec := jobSpec()(0)
+	spec.Stdin = make([]byte, size)
+	_, _ = rand.Read(spec.Stdin) // It never fails.
+	return spec
+}
+
+func flipABitOfATable(dir string) {
+	var largest []byte
+	var name string
+	for _, path := range must(filepath.Glob(filepath.Join(dir, databaseFolder, "*"+tableSuffix))) {
+		if data := must(os.ReadFile(path)); len(data) > len(largest) {
+			largest, name = data, path
+		}
+	}
+	largest[len(largest)/2] ^= 1
+	must(0, os.WriteFile(name, largest, 0o600))
+}
+
+// openReplica returns one of three, with no log.
+func openReplica(t *testing.T) *replica {
+	o := loneOptions(pkitest.New(t), t.TempDir())
+	r := &replica{ctx: t.Context(), options: &o}
+	must(0, r.swap(must(openStore(o.path(databaseFolder), o.Logger))))
+	must(0, r.store.setHead(&pb.Head{Format: storeFormat, Queue: "q", Group: 1}))
+	r.head.Store(r.store.head)
+	t.Cleanup(func() { _ = r.close() })
+	return r
+}
+
+func (r *replica) applyChange(sequence uint64) {
+	must(r.Apply(1, must(pack(&pb.Entry{Term: 1, Sequence: sequence, Change: &pb.Change{Progress: new(pb.Progress)}}))))
+}
+
+func (r *replica) applyAhead(sequence uint64) {
+	spec := must(encodeSpec(noisySpec(1 << 18)))
+	must(r.Apply(1, must(pack(&pb.Entry{Term: 1, Sequence: sequence, Added: []*pb.Addition{{Id: 7, Spec: spec}}}))))
+}
+
+// snapshot starts one, and returns the head that it writes.
+func (r *replica) snapshot() <-chan *pb.Head {
+	write, _ := r.Snapshot()
+	done := make(chan *pb.Head, 1)
+	go func() {
+		var data bytes.Buffer
+		if head := new(pb.Head); write(&data) == nil && proto.Unmarshal(data.Bytes(), head) == nil {
+			done <- head
+		}
+		close(done)
+	}()
+	return done
+}
+
+func TestASchedulerWithADamagedTableDoesNotStart(t *testing.T) {
+	ca, dir := pkitest.New(t), t.TempDir()
+	s := alone(t, ca, dir, false)
+	for range 8 {
+		s.add("", noisySpec(1<<18))
+	}
+	must(0, s.replica.read(s.replica.flush))
+	s.stop()
+	flipABitOfATable(dir)
+	started, err := New(loneOptions(ca, dir))
+	if err == nil {
+		_ = started.close()
+	}
+	if !errors.Is(err, ErrDamaged) {
+		t.Fatal(err)
+	}
+}
+
+func TestDamageThatAReadFindsStopsTheScheduler(t *testing.T) {
+	o := loneOptions(pkitest.New(t), t.TempDir())
+	s, done := must(New(o)), make(chan error)
+	go func() { done <- s.Run(t.Context()) }()
+	id := lone{Scheduler: s}.add("", noisySpec(1<<19))
+	must(0, s.replica.read(s.replica.flush))
+	flipABitOfATable(o.Dir)
+	_ = s.replica.read(func(s *store) error { _, err := s.specs([]TaskID{id}); return err })
+	if err := <-done; !errors.Is(err, ErrDamaged) {
+		t.Fatal(err)
+	}
+}
+
+func TestACopyIsRefusedIfItIsDamagedAndEndsIfItCannotBeWritten(t *testing.T) {
+	source := openReplica(t)
+	source.applyAhead(1)
+	source.applyChange(1)
+	server := httptest.NewTLSServer(source)
+	defer server.Close()
+	peer := raftlog.Peer{Name: "peer", Address: server.Listener.Addr().String()}
+	s := &Scheduler{options: loneOptions(pkitest.New(t), t.TempDir()), peerClient: server.Client()}
+	s.options.Replicas = []raftlog.Peer{peer}
+	least := &pb.Head{Group: 1, Sequence: 1}
+	must(0, s.fetchFrom(t.Context(), peer, least, s.options.path("whole")))
+	if source.keepLogUntil.Load() == 0 {
+		t.Error("the log is not kept for the copy")
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if err := s.fetch(ctx, least, s.options.path("no/such/folder")); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("a copy that can't be written: %v", err)
+	}
+	flipABitOfATable(source.options.Dir)
+	if err := s.fetchFrom(t.Context(), peer, least, s.options.path("bad")); !strings.Contains(fmt.Sprint(err), "damaged") {
+		t.Errorf("a damaged copy: %v", err)
+	}
+}
+
+func TestASnapshotCoversWhatCameAheadOfAChangeAndIsOnDisk(t *testing.T) {
+	r := openReplica(t)
+	r.applyChange(1)
+	behind := r.head.Load()
+	r.applyAhead(2)
+	written := r.snapshot()
+	r.applyChange(2)
+	least := <-written
+	if least == nil || reaches(behind, least) {
+		t.Fatalf("a replica that lacks the spec has reached %v", least)
+	}
+	crashed := filepath.Join(t.TempDir(), databaseFolder)
+	must(0, r.store.db.Checkpoint(crashed)) // It has only what was flushed.
+	s := must(openStore(crashed, r.options.Logger))
+	defer s.db.Close()
+	if !reaches(s.head, least) || must(s.specs([]TaskID{7}))[0] == nil {
+		t.Errorf("the disk has %v, and the snapshot says %v", s.head, least)
+	}
+}
+
+func TestTheLogIsKeptForACopyOnlyWhileTheDiskHasRoom(t *testing.T) {
+	r := openReplica(t)
+	var looks atomic.Int32
+	r.cramped = func() bool { return looks.Add(1) >= 3 }
+	r.keepLogUntil.Store(int64(mono.Now().Add(time.Hour)))
+	if head := <-r.snapshot(); head == nil || looks.Load() != 3 {
+		t.Errorf("the snapshot %v came after %d looks at the disk", head, looks.Load())
+	}
+}
+
+func TestALoneSchedulerWhoseChangesAreOnlyInItsLogDoesNotStartWithoutThat(t *testing.T) {
+	ca, dir := pkitest.New(t), t.TempDir()
+	s := alone(t, ca, dir, false)
+	s.add("", jobSpec()(0))
+	s.stop()
+	must(0, os.RemoveAll(filepath.Join(dir, logFolder)))
+	started, err := New(loneOptions(ca, dir))
+	if err == nil {
+		_ = started.close()
+	}
+	if !errors.Is(err, ErrDamaged) {
+		t.Fatal(err)
+	}
+}
+
+func TestAReplicaWhoseDatabaseIsAheadOfItsLogDoesNotLead(t *testing.T) {
+	r := openReplica(t)
+	r.applyChange(1)
+	r.applyChange(2)
+	must(0, r.Restore(bytes.NewReader(must(proto.Marshal(&pb.Head{Format: storeFormat, Group: 1})))))
+	r.applyChange(1)
+	if err := r.checkLog(); !errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), "put the backup") {
+		t.Errorf("with an old log: %v", err)
+	}
+	r.applyChange(2)
+	must(0, errors.Join(r.checkLog(), r.close()))
+	if err := r.open(); !errors.Is(err, ErrDamaged) {
+		t.Errorf("at its next start: %v", err)
+	}
+}
+
+func TestADatabaseThatCannotBeWrittenStopsTheScheduler(t *testing.T) {
+	var full atomic.Bool
+	o := loneOptions(pkitest.New(t), t.TempDir())
+	o.files = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if full.Load() && op.Kind == errorfs.OpCreate && strings.HasSuffix(op.Path, tableSuffix) {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	s, done := must(New(o)), make(chan error)
+	go func() { done <- s.Run(t.Context()) }()
+	full.Store(true)
+	var acknowledged int
+	for err := error(nil); err == nil; acknowledged += oneIf(err == nil) {
+		_, err = s.Submit(t.Context(), anyone, []Submission{{Spec: noisySpec(1 << 19)}})
+	}
+	if err := <-done; !errors.Is(err, syscall.ENOSPC) {
+		t.Fatal(err)
+	}
+	full.Store(false)
+	for o.files = nil; ; time.Sleep(10 * time.Millisecond) { // A process would have exited. Here the database closes in its own time.
+		if lock, err := vfs.Default.Lock(filepath.Join(o.path(databaseFolder), "LOCK")); err == nil {
+			must(0, lock.Close())
+			break
+		}
+	}
+	if got := alone(t, pkitest.New(t), o.Dir, false).Counts().ByState[Queued]; got < acknowledged {
+		t.Errorf("%d of %d tasks are there once the disk has room", got, acknowledged)
+	}
+}
+
+func TestAQueueThatFilledItsDiskTakesTasksAgainOnceItHasEmptied(t *testing.T) {
+	const room = 16 * grant.MiB
+	s := alone(t, pkitest.New(t), t.TempDir(), false, func(s *Scheduler) {
+		s.diskSpace = func(string) (free, size grant.Bytes, _ error) {
+			err := s.replica.read(func(s *store) error {
+				free = grant.GiB + room - grant.Bytes(s.db.Metrics().Total().TablesSize)
+				return nil
+			})
+			return free, 100 * grant.GiB, err
+		}
+	})
+	submit := func() ([]TaskID, error) {
+		return s.Submit(t.Context(), anyone, []Submission{{Spec: noisySpec(1 << 19)}})
+	}
+	var all []TaskID
+	ids, err := submit()
+	for ; err == nil; ids, err = submit() {
+		all = append(all, ids...)
+		must(0, s.replica.read(s.replica.flush))
+	}
+	for _, id := range all {
+		must(s.Cancel(t.Context(), anyone, id))
+	}
+	for by := time.Now().Add(time.Minute); errors.Is(err, ErrFull) && time.Now().Before(by); _, err = submit() {
+		time.Sleep(100 * time.Millisecond)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestThePoolIsHeldWhileAnOldQueueIsConverted(t *testing.T) {
+	o, dialled := loneOptions(pkitest.New(t), copyOf(t, "testdata/0.1.0")), make(chan struct{})
+	dial := sync.OnceFunc(func() { close(dialled) })
+	o.Client.Dial = func(context.Context, string, string) (net.Conn, error) { dial(); return nil, errAway }
+	o.files = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(errorfs.Op) error {
+		select {
+		case <-dialled:
+			return nil
+		case <-time.After(time.Minute):
+			return errors.New("no broker was asked for a session")
+		}
+	}))
+	must(0, must(New(o)).close())
+}

@@ -16,11 +16,14 @@ import (
 )
 
 const (
-	// maxDisallowed is how many nodes may refuse a pod's image or user before the pod is rejected.
+	// maxDisallowed is how many nodes may refuse a pod's image or user before the pod is rejected. In a smaller pool, all must.
 	maxDisallowed = 5
 	// remarkAfter is how long a pod waits before its status says so. It is also how long an intent of an earlier
 	// session has to be refused, before it is taken to be running: nothing reports that it is.
 	remarkAfter = 3 * time.Second
+	// specLife is the oldest that a spec may be when it is sent. It holds the pod's Secrets and ConfigMaps, and stands
+	// for the check of its NetworkPolicies.
+	specLife = 2 * time.Second
 )
 
 // uid is a pod's UID.
@@ -64,11 +67,14 @@ type pod struct {
 	wanted     bool // Kubernetes has it, and it is not finished.
 	stopping   bool
 	spec       *container.Spec
-	only       grant.Arch // Zero if any will do.
+	builtAt    mono.Time
+	turnOn     *session.Node // Set while its spec is built again, because its turn has come there.
+	only       grant.Arch    // Zero if any will do.
 	tickets    [arches]placement.Ticket
 	nodeIndex  int // If startedAt is set.
 	attempts   int
-	disallowed int
+	disallowed int       // Refusals of its image or user.
+	barredFrom []string  // The nodes that gave them.
 	startedAt  mono.Time // Zero unless this session saw it start.
 	pin        *pin
 }
@@ -196,7 +202,13 @@ func (c *core) fateOf(id uid) (fate, bool) {
 func (c *core) prepared(now mono.Time, id uid, spec *container.Spec, only grant.Arch) {
 	if f, ok := c.fateOf(id); ok && f.stage == unprepared {
 		p := c.pods[id]
-		p.spec, p.only, p.stage = spec, only, queued
+		p.spec, p.builtAt, p.only, p.stage = spec, now, only, queued
+		if node := p.turnOn; node != nil {
+			p.turnOn = nil
+			c.changed(now, node)
+			c.lines.putBack(p)
+			return
+		}
 		c.lines.add(p)
 		c.remind(now, p)
 	}
@@ -294,6 +306,9 @@ func (c *core) ready(now mono.Time, l ledger) (settled bool) {
 	}
 	c.stops = c.stops[:0]
 	for len(c.reminders) > 0 && c.reminders[0].at <= now {
+		if node := c.reminders[0].pod.turnOn; node != nil {
+			c.changed(now, node) // Its room is kept no longer.
+		}
 		c.overdue(c.reminders[0].pod)
 		c.reminders = c.reminders[1:]
 	}
@@ -307,9 +322,20 @@ func (c *core) ready(now mono.Time, l ledger) (settled bool) {
 			c.lines.putBack(p)
 			break
 		}
-		c.start(now, l, p, l.Nodes()[index])
+		if now.Sub(p.builtAt) > specLife {
+			c.rebuild(now, p, l.Nodes()[index])
+		} else {
+			c.start(now, l, p, l.Nodes()[index])
+		}
 	}
 	return settled
+}
+
+// rebuild leaves the pod's room taken meanwhile, or the same room would have every pod in line built again.
+func (c *core) rebuild(now mono.Time, p *pod, node *session.Node) {
+	p.stage, p.spec, p.turnOn = unprepared, nil, node
+	c.remind(now, p)
+	c.touch(p.uid)
 }
 
 func (c *core) overdue(p *pod) {
@@ -358,14 +384,16 @@ func (c *core) answered(now mono.Time, answer *api.Answer) {
 func (c *core) refused(p *pod, why container.Refusal) {
 	c.counts.refused++
 	if why == container.NotAllowed {
-		p.disallowed++
+		if p.disallowed++; !slices.Contains(p.barredFrom, p.node) {
+			p.barredFrom = append(p.barredFrom, p.node)
+		}
 	}
 	shown := p.stage == running // Its status may be on the way.
 	p.fate, p.stopping = fate{overdue: p.overdue}, false
 	switch {
 	case shown || p.spec == nil && c.gap:
 		c.finish(p, fate{stage: lost})
-	case p.disallowed >= maxDisallowed:
+	case p.disallowed >= maxDisallowed && len(p.barredFrom) >= min(maxDisallowed, len(c.lines.archOf)):
 		c.finish(p, fate{stage: rejected, end: container.End{Detail: "the pool's nodes do not allow this pod's image or user"}})
 	case p.spec == nil: // An earlier session's intent.
 		c.touch(p.uid)

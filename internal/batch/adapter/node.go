@@ -36,6 +36,7 @@ const (
 type virtualNode struct {
 	*term
 	resizedAt time.Time
+	claimed   bool // The Lease has named this term's session.
 }
 
 // open reads what the last term stored. It returns false if this term ends first.
@@ -43,6 +44,7 @@ func (n *virtualNode) open() bool {
 	for pause := firstRetry; ; pause = min(2*pause, tendEvery) {
 		var err error
 		if n.found, err = n.tend(); err == nil {
+			n.claimed = true
 			return true
 		}
 		if !n.rest(pause, err) {
@@ -86,7 +88,7 @@ func (n *virtualNode) tend() (grant.Cursor, error) {
 			lent = lent.Add(node.Grant.Target)
 		}
 	})
-	stored, err := n.renew(ctx, node, handled)
+	stored, err := n.renew(ctx, handled)
 	if err != nil {
 		return grant.Cursor{}, err
 	}
@@ -144,7 +146,7 @@ func withReady(conditions []corev1.NodeCondition, pool string, now metav1.Time) 
 }
 
 // renew is the Node's heartbeat, and stores a cursor. The cursor never goes back, though a deposed term may write late.
-func (n *virtualNode) renew(ctx context.Context, node *corev1.Node, handled grant.Cursor) (grant.Cursor, error) {
+func (n *virtualNode) renew(ctx context.Context, handled grant.Cursor) (grant.Cursor, error) {
 	leases := n.api.NodeLeases()
 	lease, err := leases.Get(ctx, n.name, metav1.GetOptions{})
 	if apierrors.IsNotFound(err) {
@@ -153,12 +155,15 @@ func (n *virtualNode) renew(ctx context.Context, node *corev1.Node, handled gran
 	if err != nil {
 		return grant.Cursor{}, err
 	}
+	if err := n.claim(lease); err != nil {
+		return grant.Cursor{}, err
+	}
 	stored := parseCursor(lease.Annotations[cursorAnnotation])
 	if handled != (grant.Cursor{}) && (handled.Cluster != stored.Cluster || handled.Seq > stored.Seq) {
 		stored = handled
 		metav1.SetMetaDataAnnotation(&lease.ObjectMeta, cursorAnnotation, fmt.Sprintf(cursorFormat, uint64(stored.Cluster), stored.Seq))
 	}
-	lease.OwnerReferences = []metav1.OwnerReference{{APIVersion: "v1", Kind: "Node", Name: node.Name, UID: node.UID}}
+	lease.OwnerReferences = nil // The cursor must outlast the Node, or every waiting pod would be in doubt.
 	lease.Spec = coordinationv1.LeaseSpec{HolderIdentity: &n.name, LeaseDurationSeconds: new(int32(leaseSeconds)), RenewTime: new(metav1.NowMicro())}
 	_, err = leases.Update(ctx, lease, metav1.UpdateOptions{})
 	return stored, err

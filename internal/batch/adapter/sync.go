@@ -46,6 +46,10 @@ func (t *term) sync(id uid) error {
 		return nil
 	case f.stage == unprepared:
 		return t.prepare(ctx, o)
+	case f.stage == lost:
+		if err := t.stillLeads(ctx); err != nil {
+			return err
+		}
 	}
 	status, news := statusOf(o.Pod, f, t.options.Client.Pool, metav1.Now())
 	return t.show(ctx, o, status, news)

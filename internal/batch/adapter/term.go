@@ -42,14 +42,15 @@ const (
 // term acts on Kubernetes for one session. Nothing is carried from one term to the next.
 type term struct {
 	*Adapter
-	api    *kubeapi.Client
-	ctx    context.Context
-	end    context.CancelFunc
-	queue  workqueue.TypedRateLimitingInterface[uid] // It holds each pod at most once.
-	shared *lru.Cache
-	events map[string]*rate.Limiter // By type, so that starts can't crowd out warnings.
-	warn   rate.Sometimes
-	found  grant.Cursor // What was stored when the term began.
+	api     *kubeapi.Client
+	session api.Session
+	ctx     context.Context
+	end     context.CancelFunc
+	queue   workqueue.TypedRateLimitingInterface[uid] // It holds each pod at most once.
+	shared  *lru.Cache
+	events  map[string]*rate.Limiter // By type, so that starts can't crowd out warnings.
+	warn    rate.Sometimes
+	found   grant.Cursor // What was stored when the term began.
 
 	// The client's lock guards the rest.
 	core    *core
@@ -66,7 +67,7 @@ type object struct {
 
 func newTerm(a *Adapter, now mono.Time, opened *api.Opened) *term {
 	t := &term{
-		Adapter: a, api: a.options.Kubernetes, objects: map[uid]*object{}, shared: lru.New(maxShared),
+		Adapter: a, session: opened.Session, api: a.options.Kubernetes, objects: map[uid]*object{}, shared: lru.New(maxShared),
 		queue: workqueue.NewTypedRateLimitingQueue(workqueue.NewTypedItemExponentialFailureRateLimiter[uid](firstRetry, lastRetry)),
 		warn:  rate.Sometimes{First: 3, Interval: 5 * time.Second},
 		events: map[string]*rate.Limiter{

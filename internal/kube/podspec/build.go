@@ -175,7 +175,7 @@ func userOf(pod *corev1.Pod) string {
 
 func (b *builder) files(k *corev1.Container) ([]container.File, error) {
 	var files []container.File
-	for _, m := range k.VolumeMounts {
+	for _, m := range outerFirst(k.VolumeMounts) {
 		v, at := volumeOf(b.pod, m.Name), path.Join("/", m.MountPath)
 		if v == nil || automatic(v) {
 			continue
@@ -191,13 +191,29 @@ func (b *builder) files(k *corev1.Container) ([]container.File, error) {
 		}
 		files = append(files, container.File{Path: at, Folder: true, Mode: 0o777})
 		for _, f := range inside {
-			if rest, ok := strings.CutPrefix(f.Path, path.Clean(m.SubPath)+"/"); ok || m.SubPath == "" {
+			if rest, ok := strings.CutPrefix(f.Path, path.Clean(m.SubPath)+"/"); ok || path.Clean(m.SubPath) == "." {
 				f.Path = path.Join(at, rest)
 				files = append(files, f)
 			}
 		}
 	}
 	return files, nil
+}
+
+// outerFirst puts each mount after those that it is inside. Files are written in order, and the inner one must win.
+func outerFirst(mounts []corev1.VolumeMount) []corev1.VolumeMount {
+	listed, depth := map[string]bool{}, map[string]int{}
+	for _, m := range mounts {
+		listed[path.Join("/", m.MountPath)] = true
+	}
+	for _, m := range mounts {
+		for at := path.Join("/", m.MountPath); at != "/"; {
+			if at = path.Dir(at); listed[at] {
+				depth[m.MountPath]++
+			}
+		}
+	}
+	return slices.SortedStableFunc(slices.Values(mounts), func(a, b corev1.VolumeMount) int { return depth[a.MountPath] - depth[b.MountPath] })
 }
 
 // volume returns a volume's files, with paths from its top.

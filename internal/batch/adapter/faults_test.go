@@ -1,6 +1,7 @@
 package adapter
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -25,6 +26,16 @@ import (
 	"sublet.example/sublet/internal/pki/pkitest"
 )
 
+func apiAt(t *testing.T, url string) *kubeapi.Client {
+	config := filepath.Join(t.TempDir(), "config")
+	written := os.WriteFile(config, fmt.Appendf(nil, "{current-context: c, contexts: [{name: c, context: {cluster: c}}], clusters: [{name: c, cluster: {server: %q}}]}", url), 0o600)
+	kubernetes, err := kubeapi.New(config)
+	if err := errors.Join(written, err); err != nil {
+		t.Fatal(err)
+	}
+	return kubernetes
+}
+
 // termBeside returns a term of session 5, beside an API server whose Lease names a session, and which counts writes.
 func termBeside(t *testing.T, holder int, writes *atomic.Int32) *term {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -37,15 +48,9 @@ func termBeside(t *testing.T, holder int, writes *atomic.Int32) *term {
 		_, _ = fmt.Fprintf(w, `{"apiVersion": "coordination.k8s.io/v1", "kind": "Lease", "metadata": {"annotations": {%q: "v1 1 %d"}}}`, sessionAnnotation, holder)
 	}))
 	t.Cleanup(server.Close)
-	config := filepath.Join(t.TempDir(), "config")
-	err := os.WriteFile(config, fmt.Appendf(nil, "{current-context: c, contexts: [{name: c, context: {cluster: c}}], clusters: [{name: c, cluster: {server: %q}}]}", server.URL), 0o600)
-	a := &Adapter{name: "sublet", ctx: t.Context(), options: Options{Logger: slog.New(slog.DiscardHandler)}}
-	if err == nil {
-		a.options.Kubernetes, err = kubeapi.New(config)
-	}
-	if err == nil {
-		a.client, err = client.New(client.Options{Pool: "default", Brokers: []string{"unused:1"}, TLS: pkitest.New(t).Credentials(pki.Scheduler, "s", "default").ClientTLS()}, handler{a})
-	}
+	a := &Adapter{name: "sublet", ctx: t.Context(), options: Options{Kubernetes: apiAt(t, server.URL), Logger: slog.New(slog.DiscardHandler)}}
+	var err error
+	a.client, err = client.New(client.Options{Pool: "default", Brokers: []string{"unused:1"}, TLS: pkitest.New(t).Credentials(pki.Scheduler, "s", "default").ClientTLS()}, handler{a})
 	if err != nil {
 		t.Fatal(err)
 	}

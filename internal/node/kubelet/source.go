@@ -38,7 +38,7 @@ const nodeField = "spec.nodeName"
 // keepEvery paces the writes of File. Find makes none, since a start may be waiting for it.
 const keepEvery = time.Second
 
-const nriFix = "run `systemctl enable --now sublet-nri`, with containerd 2.0 or later (or 1.7 with NRI turned on)"
+const nriFix = "run `systemctl enable --now sublet-nri`, with containerd 2.0 or later (or 1.7.26 or later with NRI turned on)"
 
 // Config sets up a Source.
 type Config struct {

@@ -45,8 +45,9 @@ func flipABitOfATable(dir string) {
 			largest, name = data, path
 		}
 	}
-	largest[len(largest)/2] ^= 1
-	must(0, os.WriteFile(name, largest, 0o600))
+	file, at := must(os.OpenFile(name, os.O_WRONLY, 0)), len(largest)/2 // In place, since the database may be reading it.
+	must(file.WriteAt([]byte{largest[at] ^ 1}, int64(at)))
+	must(0, file.Close())
 }
 
 // openReplica returns one of three, with no log.
@@ -105,7 +106,7 @@ func TestDamageThatAReadFindsStopsTheScheduler(t *testing.T) {
 	o := loneOptions(pkitest.New(t), t.TempDir())
 	s, done := must(New(o)), make(chan error)
 	go func() { done <- s.Run(t.Context()) }()
-	id := lone{Scheduler: s}.add("", noisySpec(1<<19))
+	id := lone{Scheduler: s}.add("", noisySpec(1<<16))
 	must(0, s.replica.read(s.replica.flush))
 	flipABitOfATable(o.Dir)
 	_ = s.replica.read(func(s *store) error { _, err := s.specs([]TaskID{id}); return err })

@@ -83,7 +83,7 @@ func openStoreOn(files vfs.FS, dir string, log *slog.Logger) (*store, error) {
 		// One compaction at a time keeps up with about 50,000 tasks a second. More start only once it falls behind.
 		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
 		EventListener: &pebble.EventListener{
-			BackgroundError: func(err error) { fail(fmt.Errorf("write the queue's database in %s: %w", dir, err)) },
+			BackgroundError: func(err error) { fail(fmt.Errorf("the queue's database in %s has failed: %w", dir, err)) },
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				fail(fmt.Errorf("%w: %s: %w", ErrDamaged, info.Path, info.Details))
 			},

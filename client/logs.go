@@ -101,7 +101,8 @@ func (l *Logs) copy(ctx context.Context, w io.Writer, wait func(silence time.Dur
 // write moves Offset past the bytes that w has taken, also if it fails part of the way.
 func (l *Logs) write(w io.Writer, chunk *pb.ReadLogsResponse) error {
 	skipped := max(0, chunk.GetOffset()-l.Offset)
+	l.Dropped, l.Offset = l.Dropped+skipped, l.Offset+skipped // First, so that w can tell where the hole is.
 	n, err := w.Write(chunk.GetData())
-	l.Dropped, l.Offset = l.Dropped+skipped, l.Offset+skipped+int64(n)
+	l.Offset += int64(n)
 	return err
 }

@@ -1,7 +1,6 @@
 package adapter
 
 import (
-	"bytes"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -29,8 +28,8 @@ import (
 const (
 	// maxReaders bounds the calls for logs that are under way.
 	maxReaders = 256
-	// maxTail bounds the bytes that are kept to find a log's last lines.
-	maxTail = 1 << 20
+	// logPatience is how long a reply that has begun waits for its node or the brokers to come back.
+	logPatience = time.Minute
 )
 
 // LogsTLS is how the adapter and the API server know each other. The zero value does as a default kubelet does.
@@ -114,7 +113,7 @@ func (s *logServer) containerLogs(w http.ResponseWriter, r *http.Request) {
 	case !out.began: // The API server passes on the text of this code, and of few others.
 		http.Error(w, err.Error(), http.StatusBadRequest)
 	default:
-		panic(http.ErrAbortHandler) // So that half a log does not pass for a whole one.
+		panic(http.ErrAbortHandler) // Only a caller that comes here directly sees this.
 	}
 }
 
@@ -137,41 +136,30 @@ func (s *logServer) copy(r *http.Request, out *logWriter) error {
 	if err != nil {
 		return err
 	}
-	id, err := s.containerOf(r.Context(), r.PathValue("namespace"), r.PathValue("pod"))
+	id, ended, err := s.containerOf(r.Context(), r.PathValue("namespace"), r.PathValue("pod"))
 	if err != nil {
 		return err
 	}
-	out.left = query.limit
-	logs := &client.Logs{Brokers: s.brokers, ID: id}
-	if query.tail >= 0 {
-		last := &tail{lines: query.tail}
-		if err := logs.Copy(r.Context(), last, false); err != nil {
-			return err
-		}
-		if _, err := out.Write(last.text); err != nil || !query.follow {
-			return err
-		}
-	}
-	return logs.Copy(r.Context(), out, query.follow)
+	return sendLog(r.Context(), &client.Logs{Brokers: s.brokers, ID: id}, ended, query, out, logPatience)
 }
 
-func (s *logServer) containerOf(ctx context.Context, namespace, name string) (container.ID, error) {
+func (s *logServer) containerOf(ctx context.Context, namespace, name string) (_ container.ID, ended bool, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, kubeapi.CallTimeout)
 	defer cancel()
 	pod, err := s.api.Pods(namespace).Get(ctx, name, metav1.GetOptions{})
 	if err != nil {
-		return "", err
+		return "", false, err
 	}
 	for _, status := range pod.Status.ContainerStatuses {
 		id := container.ID(strings.TrimPrefix(status.ContainerID, runtimePrefix))
 		if owner, ok := podOf(id); ok && owner == uid(pod.UID) {
-			return id, nil
+			return id, kubeapi.Finished(pod), nil
 		}
 	}
 	if kubeapi.Finished(pod) {
-		return "", fmt.Errorf("pod %q has no output: %s", name, pod.Status.Message)
+		return "", false, fmt.Errorf("pod %q has no output: %s", name, pod.Status.Message)
 	}
-	return "", fmt.Errorf("pod %q is waiting to start", name)
+	return "", false, fmt.Errorf("pod %q is waiting to start", name)
 }
 
 type logQuery struct {
@@ -197,40 +185,4 @@ func parseLogQuery(values url.Values) (q logQuery, err error) {
 		}
 	}
 	return q, nil
-}
-
-var errEnough = errors.New("the caller's limit is reached")
-
-// logWriter sends each piece at once, up to a limit.
-type logWriter struct {
-	w     http.ResponseWriter
-	left  int64
-	began bool
-}
-
-func (l *logWriter) Write(b []byte) (int, error) {
-	l.began = true
-	n, err := l.w.Write(b[:max(0, min(int64(len(b)), l.left))])
-	if l.left -= int64(n); err != nil {
-		return n, err
-	} else if l.left <= 0 {
-		return n, errEnough
-	}
-	return n, http.NewResponseController(l.w).Flush()
-}
-
-// tail keeps the last lines of what is written to it, within maxTail.
-type tail struct {
-	lines int64
-	text  []byte
-}
-
-func (t *tail) Write(b []byte) (int, error) {
-	t.text = append(t.text, b...)
-	from := len(t.text)
-	for n := t.lines; n > 0 && from > 0; n-- {
-		from = bytes.LastIndexByte(t.text[:from-1], '\n') + 1
-	}
-	t.text = t.text[max(from, len(t.text)-maxTail):]
-	return len(b), nil
 }

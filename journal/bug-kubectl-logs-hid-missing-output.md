@@ -1,0 +1,14 @@
+# `kubectl logs` hid missing output
+
+**Found by** the independent test of the Kubernetes connector. `logs -f` ended at 4 of 15 lines when the agent was away for 7 s, and a reader that
+paused was given a log with five million lines missing from its middle. Neither said so.
+
+**Cause.** The adapter ignored `Logs.Dropped`. On an error it aborted its reply, but the API server ends its own cleanly. Of the same kind: `--tail` was cut to 1 MiB
+in silence, and a finished pod's log was not read until its node had closed it.
+
+**Fix.** A reply that has begun waits up to a minute for the node. Wherever output is missing all the same, a line in the text says so.
+The exit code can't: the status was sent with the first byte. Refusing a log whose start was dropped would give one, but would withhold the part that is left.
+
+**Cost.** A reader whose node has died waits for that minute.
+
+**Test.** `TestALogIsWholeOrSaysWhereItIsNot`.

@@ -3,7 +3,7 @@
 // runs under package client and under a simulator.
 //
 // A Core has two sides. Its driver calls Step, Opened, Feed, Answers, Ends, Stopped, Failed and Fenced. Its
-// scheduler calls Allocate, Stop, Confirm and the methods that only read. It is not safe for concurrent use.
+// scheduler calls Allocate, Stop, Confirm, Resign and the methods that only read. It is not safe for concurrent use.
 package session
 
 import (
@@ -164,6 +164,15 @@ func (c *Core) Fenced(now mono.Time, session api.Session) {
 	c.requests, c.ends = requests{held: map[container.ID]*entry{}}, ends{read: c.read}
 	c.forgetGrants(now)
 	c.handler.Lost(now)
+}
+
+// Resign ends a session as if it were fenced, and opens no other for a pause. Its heartbeats stop, so a standby can have
+// the pool after about 5 s. If none has come by the end of the pause, this Core takes it back. No handler may call it.
+func (c *Core) Resign(now mono.Time, session api.Session, pause time.Duration) {
+	if open, ok := c.Session(); ok && open == session {
+		c.Fenced(now, session)
+		c.opening.deadline = now.Add(pause)
+	}
 }
 
 // Failed takes the news that a call or a stream broke, or was turned down.

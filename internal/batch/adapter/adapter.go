@@ -59,6 +59,8 @@ type Adapter struct {
 	logs    *logServer
 	ctx     context.Context // Of Run.
 	terms   sync.WaitGroup
+	// patience is apiPatience, except in tests.
+	patience time.Duration
 
 	term *term // Nil without a session. The client's lock guards it.
 }
@@ -67,7 +69,7 @@ type Adapter struct {
 func New(o Options) (a *Adapter, err error) {
 	o.Logger = cmp.Or(o.Logger, slog.Default())
 	o.Client.Logger = o.Logger
-	a = &Adapter{options: o, name: NameOf(o.Client.Pool)}
+	a = &Adapter{options: o, name: NameOf(o.Client.Pool), patience: apiPatience}
 	if problems := validation.IsDNS1123Label(a.name); len(problems) > 0 {
 		return nil, fmt.Errorf("pool: its Node would be %q: %s", a.name, strings.Join(problems, "; "))
 	}
@@ -122,7 +124,7 @@ func (h handler) Opened(now mono.Time, opened *api.Opened) grant.Cursor {
 }
 
 func (h handler) Lost(mono.Time) {
-	h.options.Logger.Warn("another scheduler has taken the pool, so this one is now a standby")
+	h.options.Logger.Warn(cmp.Or(h.term.resigned, "another scheduler has taken the pool") + ", so this one is now a standby")
 	h.term.end()
 	h.term = nil
 }

@@ -108,11 +108,14 @@ type ledger interface {
 //     whatever an earlier session started is either unfinished, among the unread ends, or finished in the list.
 //  3. If somebody else has confirmed ends, or the ledger is another one, rule 2 says nothing. Then a pod that may
 //     have been started, which is any that is bound, is never started.
+//  4. A restore of etcd brings finished pods back. It takes the stored cursor back too, and then the session is ended
+//     for rule 3 to apply. Until a cursor past its end is stored, a pod is remembered instead.
 type core struct {
 	session string    // Its word, for ids.
 	touch   func(uid) // Says that a pod's fate has changed. It must not block.
 	lines   *lines
 	pods    map[uid]*pod
+	spent   map[uid]uint64 // See rule 4: pods that were forgotten, and how far the ends had been read then.
 	paused  bool
 
 	listed, settled bool // The pods are all known; and so are the ends, and each pod was looked at since.
@@ -130,7 +133,7 @@ type counts struct{ started, refused, disrupted, ended uint64 }
 func newCore(now mono.Time, opened *api.Opened, touch func(uid)) *core {
 	from := grant.Cursor{Cluster: opened.Session.Cluster, Seq: opened.Confirmed.Seq}
 	c := &core{
-		session: opened.Session.Word(), touch: touch, lines: newLines(), pods: map[uid]*pod{},
+		session: opened.Session.Word(), touch: touch, lines: newLines(), pods: map[uid]*pod{}, spent: map[uid]uint64{},
 		confirmed: from, read: from,
 	}
 	for i := range opened.Unfinished {
@@ -169,6 +172,9 @@ func (c *core) pod(id uid) *pod {
 func (c *core) seen(id uid, f facts) {
 	p := c.pod(id)
 	p.facts, p.wanted = f, true
+	if _, back := c.spent[id]; back && p.stage == unprepared {
+		c.finish(p, fate{stage: lost})
+	}
 	if f.running && p.stage.live() {
 		p.release() // It was in doubt, and now no session would start it.
 	}
@@ -232,7 +238,9 @@ func (c *core) review(p *pod) {
 	case !p.wanted:
 		c.lines.remove(p)
 		p.release()
-		delete(c.pods, p.uid)
+		if delete(c.pods, p.uid); p.stage == ended {
+			c.spent[p.uid] = c.read.Seq
+		}
 	case p.stage.final():
 	case p.running:
 		c.finish(p, fate{stage: lost})
@@ -275,6 +283,11 @@ func (c *core) handled() grant.Cursor {
 		return c.pins[0].at
 	}
 	return c.read
+}
+
+// kept takes the news that a cursor is stored.
+func (c *core) kept(stored grant.Cursor) {
+	maps.DeleteFunc(c.spent, func(_ uid, read uint64) bool { return stored.Cluster == c.read.Cluster && stored.Seq > read })
 }
 
 func (c *core) changed(now mono.Time, n *session.Node) { c.lines.setNode(now, n) }

@@ -47,6 +47,10 @@ func termBeside(t *testing.T, holder int, writes *atomic.Int32) *term {
 		w.Header().Set("Content-Type", "application/json")
 		_, _ = fmt.Fprintf(w, `{"apiVersion": "coordination.k8s.io/v1", "kind": "Lease", "metadata": {"annotations": {%q: "v1 1 %d"}}}`, sessionAnnotation, holder)
 	}))
+	return termAt(t, server)
+}
+
+func termAt(t *testing.T, server *httptest.Server) *term {
 	t.Cleanup(server.Close)
 	a := &Adapter{name: "sublet", ctx: t.Context(), options: Options{Kubernetes: apiAt(t, server.URL), Logger: slog.New(slog.DiscardHandler)}}
 	var err error
@@ -123,8 +127,30 @@ func TestAPodThatARestoreOfEtcdBringsBackDoesNotRunAgain(t *testing.T) {
 	w.core.seen("a", facts{bound: true})
 	w.core.prepared(w.now, "a", testSpec, 0)
 	w.core.changed(w.now, &w.node)
+	if w.core.ready(w.now, w); len(w.unsent) > 1 || w.core.pods["a"].stage != lost {
+		t.Errorf("it was asked for as %v, and its stage is %d", w.unsent, w.core.pods["a"].stage)
+	}
+	if w.core.kept(w.cursor(1)); len(w.core.spent) > 0 {
+		t.Error("it is remembered after a cursor past its end was stored")
+	}
+}
+
+// Only bound pods are in doubt after a gap.
+func TestAPodThatARestoreOfEtcdUnbindsDoesNotRunAgain(t *testing.T) {
+	w := inLine(t)
+	w.core.changed(w.now, &w.node)
+	w.core.ready(w.now, w)
+	w.finish(&container.Record{ID: w.unsent[0]}, container.Ended, container.Exited)
+	w.confirmed = 1
+	w.restart()
+	w.core.seen("a", facts{})
+	w.core.allSeen(w.cursor(0))
+	w.core.ready(w.now, w)
+	w.core.seen("a", facts{bound: true})
+	w.core.prepared(w.now, "a", testSpec, 0)
+	w.core.changed(w.now, &w.node)
 	var broken error
-	if w.core.ready(w.now, w); len(w.unsent) > 1 {
+	if w.core.ready(w.now, w); len(w.unsent) > 0 {
 		broken = fmt.Errorf("it was asked for again: %v", w.unsent)
 	}
 	knownbug.Shows(t, "kube-etcd-restore", "asked for again", broken)

@@ -8,6 +8,9 @@ import (
 
 	coordinationv1 "k8s.io/api/coordination/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+
+	"sublet.example/sublet/client/session"
+	"sublet.example/sublet/mono"
 )
 
 // Only a broker can say that a session is over, and a term that is cut off from the brokers may still reach Kubernetes.
@@ -47,6 +50,15 @@ func (t *term) stillLeads(ctx context.Context) error {
 		return errDeposed
 	}
 	return err
+}
+
+// resign ends the session too, so that a new one begins: a standby's, or else this adapter's after the pause.
+func (t *term) resign(why string, pause time.Duration) {
+	t.client.Do(func(now mono.Time, s *session.Core) {
+		t.resigned = why
+		s.Resign(now, t.session, pause)
+	})
+	t.end()
 }
 
 func (t *term) stepDown() {

@@ -2,8 +2,10 @@ package adapter
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	coordinationv1 "k8s.io/api/coordination/v1"
@@ -25,6 +27,12 @@ const (
 	// resizeEvery is the least time between two changes of the Node's capacity, which every watcher of Nodes hears.
 	resizeEvery  = 10 * time.Second
 	leaseSeconds = 40
+	// apiPatience is how long a term may fail to renew the Lease before a standby gets its turn. With one call's timeout
+	// and the takeover, that is within the Lease.
+	apiPatience = 20 * time.Second
+	// standbysTurn is how long the pool is then left: past the 5 s that a standby needs, and no longer than grants are
+	// renewed without a heartbeat. So containers run on when the API server is down for everybody.
+	standbysTurn = 8 * time.Second
 
 	// cursorAnnotation, on the Lease, is the place up to which the pods show every end. No more is ever confirmed,
 	// so a ledger that has been confirmed further was read by somebody else.
@@ -36,7 +44,12 @@ const (
 type virtualNode struct {
 	*term
 	resizedAt time.Time
-	claimed   bool // The Lease has named this term's session.
+	claimed   bool      // The Lease has named this term's session.
+	renewedAt time.Time // Or when the term began.
+
+	mu       sync.Mutex   // Held across each look, so that an older one can't undo a newer.
+	lookedAt time.Time    // When the last look that succeeded began.
+	written  grant.Cursor // What the Lease had after the last renewal.
 }
 
 // open reads what the last term stored. It returns false if this term ends first.
@@ -63,6 +76,9 @@ func (n *virtualNode) rest(pause time.Duration, after error) bool {
 	if after != nil && !apierrors.IsConflict(after) { // Kubernetes' controllers write to the Node too.
 		n.complain("update the Node", after, "node", n.name)
 	}
+	if after != nil && !errors.Is(after, errDeposed) && time.Since(n.renewedAt) > n.patience {
+		n.resign("the API server takes no renewal of the Node's Lease from this adapter", standbysTurn)
+	}
 	return mono.Sleep(n.ctx, pause) == nil
 }
 
@@ -70,6 +86,8 @@ func (n *virtualNode) rest(pause time.Duration, after error) bool {
 func (n *virtualNode) tend() (grant.Cursor, error) {
 	ctx, cancel := context.WithTimeout(n.ctx, kubeapi.CallTimeout)
 	defer cancel()
+	n.mu.Lock()
+	defer n.mu.Unlock()
 	node, err := n.api.Nodes().Get(ctx, n.name, metav1.GetOptions{})
 	if apierrors.IsNotFound(err) {
 		node, err = n.api.Nodes().Create(ctx, n.newNode(), metav1.CreateOptions{})
@@ -92,7 +110,11 @@ func (n *virtualNode) tend() (grant.Cursor, error) {
 	if err != nil {
 		return grant.Cursor{}, err
 	}
-	n.locked(func(mono.Time) { n.stored = handled })
+	n.renewedAt, n.written = time.Now(), stored
+	n.locked(func(mono.Time) {
+		n.stored = handled
+		n.core.kept(stored)
+	})
 	return stored, n.describe(ctx, node, lent)
 }
 
@@ -153,6 +175,9 @@ func (n *virtualNode) renew(ctx context.Context, handled grant.Cursor) (grant.Cu
 		lease, err = leases.Create(ctx, &coordinationv1.Lease{ObjectMeta: metav1.ObjectMeta{Name: n.name}}, metav1.CreateOptions{})
 	}
 	if err != nil {
+		return grant.Cursor{}, err
+	}
+	if err := n.checkRestore(lease); err != nil {
 		return grant.Cursor{}, err
 	}
 	if err := n.claim(lease); err != nil {

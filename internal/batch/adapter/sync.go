@@ -81,6 +81,9 @@ func (t *term) prepare(ctx context.Context, o *object) error {
 	case !slices.ContainsFunc(o.Status.Conditions, scheduled): // It would get round the namespace's RoleBinding.
 		err = &podspec.UnsupportedError{Fields: []string{"spec.nodeName (set only schedulerName)"}}
 	default:
+		if err := t.node.look(ctx); err != nil {
+			return err
+		}
 		spec, err = t.build(ctx, o.Pod)
 	}
 	if _, never := errors.AsType[*podspec.UnsupportedError](err); never {

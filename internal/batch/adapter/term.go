@@ -51,11 +51,13 @@ type term struct {
 	events  map[string]*rate.Limiter // By type, so that starts can't crowd out warnings.
 	warn    rate.Sometimes
 	found   grant.Cursor // What was stored when the term began.
+	node    *virtualNode
 
 	// The client's lock guards the rest.
-	core    *core
-	objects map[uid]*object // The pods that may still need a call.
-	stored  grant.Cursor
+	core     *core
+	objects  map[uid]*object // The pods that may still need a call.
+	stored   grant.Cursor
+	resigned string // Why, if it has.
 }
 
 // object is a pod as the watch last showed it.
@@ -76,6 +78,7 @@ func newTerm(a *Adapter, now mono.Time, opened *api.Opened) *term {
 	}
 	t.ctx, t.end = context.WithCancel(a.ctx)
 	t.core = newCore(now, opened, t.queue.Add)
+	t.node = &virtualNode{term: t, renewedAt: time.Now()}
 	return t
 }
 
@@ -83,11 +86,10 @@ func (t *term) run() {
 	var parts sync.WaitGroup
 	defer parts.Wait()
 	defer t.queue.ShutDown()
-	node := &virtualNode{term: t}
-	if !node.open() {
+	if !t.node.open() {
 		return
 	}
-	parts.Go(node.keepAlive)
+	parts.Go(t.node.keepAlive)
 	daemons := &daemonPods{term: t, waiting: map[types.UID]*corev1.Pod{}}
 	parts.Go(daemons.follow)
 	parts.Go(daemons.keepSkipping)

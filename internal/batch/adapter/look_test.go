@@ -1,0 +1,76 @@
+package adapter
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	corev1 "k8s.io/api/core/v1"
+	"sigs.k8s.io/yaml"
+)
+
+// kubernetes is an API server with a Node and its Lease. It counts writes to the Lease.
+type kubernetes struct {
+	cordoned       atomic.Bool
+	cursor, writes atomic.Int32
+}
+
+func (k *kubernetes) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("Content-Type", "application/json")
+	switch {
+	case strings.Contains(r.URL.Path, "/leases/"):
+		if r.Method != http.MethodGet {
+			k.writes.Add(1)
+		}
+		_, _ = fmt.Fprintf(w, `{"apiVersion": "coordination.k8s.io/v1", "kind": "Lease", "metadata": {"name": "sublet", "annotations": {%q: "v1 1 %d"}}}`, cursorAnnotation, k.cursor.Load())
+	case strings.Contains(r.URL.Path, "/nodes/"):
+		_, _ = fmt.Fprintf(w, `{"apiVersion": "v1", "kind": "Node", "metadata": {"name": "sublet", "labels": {"%spool": ""}}, "spec": {"unschedulable": %t}}`, Domain, k.cordoned.Load())
+	default:
+		_, _ = fmt.Fprint(w, `{"apiVersion": "networking.k8s.io/v1", "kind": "NetworkPolicyList"}`)
+	}
+}
+
+// withAPod returns a term that has renewed the Lease at cursor 7, and has since seen the bound pod "a".
+func withAPod(t *testing.T) (*term, *kubernetes) {
+	k := new(kubernetes)
+	k.cursor.Store(7)
+	term := termAt(t, httptest.NewServer(k))
+	if _, err := term.node.tend(); err != nil {
+		t.Fatal(err)
+	}
+	term.Listed(nil)
+	term.core.settle()
+	pod := new(corev1.Pod)
+	if err := yaml.UnmarshalStrict([]byte(`{metadata: {uid: a, name: a, namespace: team}, status: {conditions: [{type: PodScheduled, status: "True"}]},
+  spec: {nodeName: sublet, restartPolicy: Never, containers: [{name: main, image: work, imagePullPolicy: IfNotPresent, resources: {requests: {cpu: 1, memory: 1Gi}}}]}}`), pod); err != nil {
+		t.Fatal(err)
+	}
+	term.Changed(pod)
+	return term, k
+}
+
+func TestACordonHoldsThePodThatComesRightAfterIt(t *testing.T) {
+	for _, cordoned := range []bool{false, true} {
+		term, k := withAPod(t)
+		k.cordoned.Store(cordoned)
+		if err := term.sync("a"); err != nil || term.core.pods["a"].stage != queued || term.core.paused != cordoned {
+			t.Errorf("with cordoned=%t, paused is %t and the pod's stage %d: %v", cordoned, term.core.paused, term.core.pods["a"].stage, err)
+		}
+	}
+}
+
+func TestATermWhoseLeaseGoesBackStartsNothingAndLeavesTheCursor(t *testing.T) {
+	for first, act := range map[string]func(*term) error{
+		"a pod":     func(term *term) error { return term.sync("a") },
+		"a renewal": func(term *term) error { _, err := term.node.tend(); return err },
+	} {
+		term, k := withAPod(t)
+		k.cursor.Store(6)
+		if err := act(term); term.ctx.Err() == nil || term.core.pods["a"].stage != unprepared || k.writes.Load() != 1 {
+			t.Errorf("after %s (%v), the term's end is %v, the pod's stage %d, and the Lease was written %d times", first, err, term.ctx.Err(), term.core.pods["a"].stage, k.writes.Load())
+		}
+	}
+}

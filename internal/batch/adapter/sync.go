@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	corev1 "k8s.io/api/core/v1"
@@ -104,7 +103,7 @@ func (t *term) build(ctx context.Context, pod *corev1.Pod) (*container.Spec, err
 	if err := podspec.CheckEgress(pod, policies.Items); err != nil {
 		return nil, err
 	}
-	return podspec.Build(pod, func(ref podspec.Ref) (podspec.Data, error) { return t.read(ctx, pod.Namespace, ref) })
+	return podspec.Build(pod, func(ref podspec.Ref) (podspec.Object, error) { return t.read(ctx, pod.Namespace, ref) })
 }
 
 func scheduled(c corev1.PodCondition) bool {
@@ -138,9 +137,9 @@ func (t *term) show(ctx context.Context, o *object, status *corev1.PodStatus, ne
 }
 
 // read fetches a Secret or a ConfigMap afresh, as a pod must see what was there before it was made.
-func (t *term) read(ctx context.Context, namespace string, ref podspec.Ref) (podspec.Data, error) {
+func (t *term) read(ctx context.Context, namespace string, ref podspec.Ref) (podspec.Object, error) {
 	var meta *metav1.ObjectMeta
-	var data podspec.Data
+	var data podspec.Object
 	var err error
 	if ref.Secret {
 		meta, data, err = t.readSecret(ctx, namespace, ref.Name)
@@ -148,35 +147,34 @@ func (t *term) read(ctx context.Context, namespace string, ref podspec.Ref) (pod
 		meta, data, err = t.readConfigMap(ctx, namespace, ref.Name)
 	}
 	if apierrors.IsNotFound(err) {
-		return nil, podspec.ErrMissing
+		return data, podspec.ErrMissing
 	} else if err != nil {
-		return nil, err
+		return data, err
 	}
 	version := string(meta.UID) + "/" + meta.ResourceVersion
 	if same, ok := t.shared.Get(version); ok {
-		return same.(podspec.Data), nil
+		return same.(podspec.Object), nil
 	}
 	t.shared.Add(version, data)
 	return data, nil
 }
 
-func (t *term) readSecret(ctx context.Context, namespace, name string) (*metav1.ObjectMeta, podspec.Data, error) {
+func (t *term) readSecret(ctx context.Context, namespace, name string) (*metav1.ObjectMeta, podspec.Object, error) {
 	s, err := t.api.Secrets(namespace).Get(ctx, name, metav1.GetOptions{})
 	if err != nil {
-		return nil, nil, err
+		return nil, podspec.Object{}, err
 	}
-	return &s.ObjectMeta, s.Data, nil
+	return &s.ObjectMeta, podspec.Object{Data: s.Data}, nil
 }
 
-func (t *term) readConfigMap(ctx context.Context, namespace, name string) (*metav1.ObjectMeta, podspec.Data, error) {
+func (t *term) readConfigMap(ctx context.Context, namespace, name string) (*metav1.ObjectMeta, podspec.Object, error) {
 	m, err := t.api.ConfigMaps(namespace).Get(ctx, name, metav1.GetOptions{})
 	if err != nil {
-		return nil, nil, err
+		return nil, podspec.Object{}, err
 	}
 	data := podspec.Data{}
-	maps.Copy(data, m.BinaryData)
 	for key, text := range m.Data {
 		data[key] = []byte(text)
 	}
-	return &m.ObjectMeta, data, nil
+	return &m.ObjectMeta, podspec.Object{Data: data, Binary: m.BinaryData}, nil
 }

@@ -40,15 +40,21 @@ func (r Ref) String() string {
 // Data is what a Ref holds. It is shared, and must not be changed.
 type Data map[string][]byte
 
+// Object is a Secret or a ConfigMap.
+type Object struct {
+	Data   Data
+	Binary Data // A ConfigMap's binaryData, which is for volumes and never for variables.
+}
+
 // Lookup reads a Ref, and wraps ErrMissing if there is none.
-type Lookup func(Ref) (Data, error)
+type Lookup func(Ref) (Object, error)
 
 // ErrMissing means that an object or one of its keys is not there. It may be later.
 var ErrMissing = errors.New("not found")
 
 // Build returns the spec of a pod that has passed Check. Any error but an *UnsupportedError may pass with time.
 func Build(pod *corev1.Pod, lookup Lookup) (*container.Spec, error) {
-	b := &builder{pod: pod, lookup: lookup, read: map[Ref]Data{}, env: map[string]string{}}
+	b := &builder{pod: pod, lookup: lookup, read: map[Ref]Object{}, env: map[string]string{}}
 	k := &pod.Spec.Containers[0]
 	if err := b.environment(k); err != nil {
 		return nil, err
@@ -61,9 +67,11 @@ func Build(pod *corev1.Pod, lookup Lookup) (*container.Spec, error) {
 	if pod.Spec.Priority != nil {
 		spec.Priority = *pod.Spec.Priority
 	}
-	if _, set := b.env["HOSTNAME"]; !set {
-		b.env["HOSTNAME"] = cmp.Or(pod.Spec.Hostname, pod.Name)
+	name := cmp.Or(pod.Spec.Hostname, pod.Name)
+	if own, set := b.env["HOSTNAME"]; set && own != name { // A node takes the host name from it.
+		return nil, &UnsupportedError{[]string{"the variable HOSTNAME (it must be spec.hostname or, without that, the pod's name)"}}
 	}
+	b.env["HOSTNAME"] = name
 	var err error
 	if spec.Files, err = b.files(k); err != nil {
 		return nil, err
@@ -89,13 +97,13 @@ var podFields = map[string]string{
 type builder struct {
 	pod      *corev1.Pod
 	lookup   Lookup
-	read     map[Ref]Data // So that one pod sees one version of each.
+	read     map[Ref]Object // So that one pod sees one version of each.
 	env      map[string]string
 	expanded int // Bytes put in place of variables so far.
 }
 
-// data returns nil for an optional Ref that is missing.
-func (b *builder) data(ref Ref, optional *bool) (Data, error) {
+// object is empty for an optional Ref that is missing.
+func (b *builder) object(ref Ref, optional *bool) (Object, error) {
 	if data, ok := b.read[ref]; ok {
 		return data, nil
 	}
@@ -105,15 +113,15 @@ func (b *builder) data(ref Ref, optional *bool) (Data, error) {
 		b.read[ref] = data
 		return data, nil
 	case errors.Is(err, ErrMissing) && isTrue(optional):
-		return nil, nil
+		return Object{}, nil
 	}
-	return nil, fmt.Errorf("%v: %w", ref, err)
+	return Object{}, fmt.Errorf("%v: %w", ref, err)
 }
 
 // key returns false for an optional key that is missing.
 func (b *builder) key(ref Ref, key string, optional *bool) ([]byte, bool, error) {
-	data, err := b.data(ref, optional)
-	value, ok := data[key]
+	object, err := b.object(ref, optional)
+	value, ok := object.Data[key]
 	if err == nil && !ok && !isTrue(optional) {
 		err = fmt.Errorf("%v: key %q: %w", ref, key, ErrMissing)
 	}
@@ -228,23 +236,29 @@ func (b *builder) volume(v *corev1.Volume) ([]container.File, error) {
 	default:
 		return nil, nil
 	}
-	data, err := b.data(ref, source.Optional)
+	object, err := b.object(ref, source.Optional)
 	if err != nil {
 		return nil, err
 	}
 	items := source.Items
 	if len(items) == 0 {
-		for _, key := range slices.Sorted(maps.Keys(data)) {
+		for _, key := range slices.Concat(slices.Sorted(maps.Keys(object.Data)), slices.Sorted(maps.Keys(object.Binary))) {
 			items = append(items, corev1.KeyToPath{Key: key, Path: key})
 		}
 	}
 	var files []container.File
 	for _, item := range items {
-		content, ok, err := b.key(ref, item.Key, source.Optional)
+		content, ok := object.Binary[item.Key]
+		if !ok {
+			content, ok, err = b.key(ref, item.Key, source.Optional)
+		}
 		if err != nil {
 			return nil, err
 		} else if ok {
 			mode := cmp.Or(item.Mode, source.DefaultMode, new(corev1.SecretVolumeSourceDefaultMode))
+			if *mode == 0 { // In a spec, that asks for the default.
+				return nil, &UnsupportedError{[]string{fmt.Sprintf("spec.volumes[%s] (a mode or a defaultMode can't be 0)", v.Name)}}
+			}
 			files = append(files, container.File{Path: path.Clean(item.Path), Content: content, Mode: uint32(*mode)})
 		}
 	}

@@ -12,17 +12,17 @@ import (
 // environment follows the kubelet's order: envFrom, then env, with later names replacing earlier ones.
 func (b *builder) environment(k *corev1.Container) error {
 	for _, from := range k.EnvFrom {
-		var data Data
+		var object Object
 		var err error
 		if m := from.ConfigMapRef; m != nil {
-			data, err = b.data(Ref{false, m.Name}, m.Optional)
+			object, err = b.object(Ref{false, m.Name}, m.Optional)
 		} else if s := from.SecretRef; s != nil {
-			data, err = b.data(Ref{true, s.Name}, s.Optional)
+			object, err = b.object(Ref{true, s.Name}, s.Optional)
 		}
 		if err != nil {
 			return err
 		}
-		for name, value := range data {
+		for name, value := range object.Data {
 			b.env[from.Prefix+name] = string(value)
 		}
 	}

@@ -67,7 +67,7 @@ func podWith(t *testing.T, spec, inside string) *corev1.Pod {
 	return pod
 }
 
-func lookup(ref Ref) (Data, error) {
+func lookup(ref Ref) (Object, error) {
 	if data, ok := map[Ref]Data{
 		{false, "words"}: {"a": []byte("apple"), "b": []byte("banana")},
 		{true, "keys"}:   {"a": []byte("sesame")},
@@ -75,9 +75,9 @@ func lookup(ref Ref) (Data, error) {
 		{true, "pull"}: {corev1.DockerConfigJsonKey: []byte(`{"auths": {"registry.example": {"username": "all", "password": "x"},
 			"registry.example/team": {"auth": "dGVhbTpwOnE="}, "https://index.docker.io/v1/": {"username": "hub", "password": "y"}}}`)},
 	}[ref]; ok {
-		return data, nil
+		return Object{Data: data}, nil
 	}
-	return nil, ErrMissing
+	return Object{}, ErrMissing
 }
 
 func build(t *testing.T, spec, inside string) (*container.Spec, error) {

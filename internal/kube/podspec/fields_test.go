@@ -1,0 +1,70 @@
+package podspec
+
+import (
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/base/knownbug"
+)
+
+func TestBinaryDataIsForVolumesOnly(t *testing.T) {
+	mixed := func(Ref) (Object, error) {
+		return Object{Data: Data{"text": []byte("a")}, Binary: Data{"blob": []byte("b")}}, nil
+	}
+	spec, err := Build(podWith(t, "volumes: [{name: v, configMap: {name: m}}]", "envFrom: [{configMapRef: {name: m}}], volumeMounts: [{name: v, mountPath: /v}]"), mixed)
+	if err != nil {
+		t.Fatal(err)
+	}
+	inVolume := slices.ContainsFunc(spec.Files, func(f container.File) bool { return f.Path == "/v/blob" && string(f.Content) == "b" })
+	if _, inEnv := spec.Env["blob"]; inEnv || spec.Env["text"] != "a" || !inVolume {
+		t.Errorf("the variables are %v, and the files %v", spec.Env, spec.Files)
+	}
+	if _, err := Build(podWith(t, "", "env: [{name: B, valueFrom: {configMapKeyRef: {name: m, key: blob}}}]"), mixed); !errors.Is(err, ErrMissing) {
+		t.Errorf("a variable from a binary key gives %v", err)
+	}
+}
+
+func TestWhatANodeWouldReadOtherwiseIsRejected(t *testing.T) {
+	const mount = "volumeMounts: [{name: v, mountPath: /v}]"
+	for _, c := range []struct{ spec, inside, want string }{
+		{"", "env: [{name: HOSTNAME, value: db.example.com}]", "HOSTNAME"},
+		{"", "env: [{name: HOSTNAME, value: squares-3}]", ""},
+		{"volumes: [{name: v, secret: {secretName: keys, defaultMode: 0}}]", mount, "defaultMode"},
+		{"volumes: [{name: v, configMap: {name: words, items: [{key: a, path: a, mode: 0}]}}]", mount, "mode"},
+		{"volumes: [{name: v, configMap: {name: words, defaultMode: 0, items: [{key: a, path: a, mode: 256}]}}]", mount, ""},
+	} {
+		_, err := build(t, c.spec, c.inside)
+		if _, rejected := errors.AsType[*UnsupportedError](err); (err == nil) != (c.want == "") || err != nil && (!rejected || !strings.Contains(err.Error(), c.want)) {
+			t.Errorf("%s %s: got %v, want a rejection for %q", c.spec, c.inside, err, c.want)
+		}
+	}
+}
+
+// ignored returns an error if two pods are both accepted, and a node is sent the same for each.
+func ignored(t *testing.T, with, without [2]string) error {
+	t.Helper()
+	plain, err := build(t, without[0], without[1])
+	if err != nil {
+		t.Fatal(err)
+	}
+	if spec, err := build(t, with[0], with[1]); err == nil && reflect.DeepEqual(spec, plain) {
+		return fmt.Errorf("accepted and ignored: %v", with)
+	}
+	return nil
+}
+
+func TestACPULimitIsHonouredOrRejected(t *testing.T) {
+	const resources = "resources: {requests: {cpu: 1, memory: 1Gi}%s}"
+	broken := ignored(t, [2]string{1: fmt.Sprintf(resources, ", limits: {cpu: 2}")}, [2]string{1: fmt.Sprintf(resources, "")})
+	knownbug.Shows(t, "kube-cpu-limit", "accepted and ignored", broken)
+}
+
+func TestClusterDNSAndTheTokenAreHonouredOrRejected(t *testing.T) {
+	knownbug.Shows(t, "kube-no-dns-or-token", "accepted and ignored", ignored(t, [2]string{"dnsPolicy: ClusterFirst"}, [2]string{"dnsPolicy: Default"}))
+	knownbug.Shows(t, "kube-no-dns-or-token", "accepted and ignored", ignored(t, [2]string{}, [2]string{"volumes: []", "volumeMounts: []"}))
+}

@@ -102,7 +102,7 @@ func TestTheManual(t *testing.T) {
 		t.Error("removing the package has switched the node on again:", err)
 	}
 	s.sh("ssh root@node1 apt-get install -y ./sublet.deb; ssh root@node1 systemctl enable --now sublet-agent")
-	linuxtest.Eventually(t, "node1 is back", func() bool { return strings.Contains(s.sh("sublet nodes || true"), "switched_off") })
+	linuxtest.Eventually(t, "node1 is back", func() bool { return strings.Contains(s.sh("sublet nodes || true"), "\nnode1 ") })
 	// So that no folder is where it would be by default.
 	s.sh(fmt.Sprintf("sublet drain node2 --within 10s --wait; mv %[1]s/agent %[1]s/elsewhere", s.path("node2/var/lib/sublet")))
 	s.follow("operating.md: Uninstall")

@@ -11,6 +11,9 @@ Found by the independent test of certificates.
 | A rotation locked out the second holder of a name | One stage for each name | One for each enrolment | `TestARotationWaitsForEveryHolderOfAName` |
 | A full disk used up a holder's renewals | It asked before it knew that it could write | It writes 32 KiB first | `TestAFullDiskUsesUpNoRenewal` |
 
+The independent test of this fix found that a restored authority gave a revoked family out again, to a name that it had no record of. It now notes each family that the ledger lists
+(`TestARestoredAuthorityGivesNoFamilyThatIsRevoked`). Revoking such a name is still refused, so that a mistyped one is too, and the error says what to do.
+
 Not taken: listing a name and a time. Every part's check, the ledger's entry and the API would have changed, and a clock would have decided. A family has the form of a serial,
 so parts of 0.2.0 pass it on.
 

@@ -19,6 +19,9 @@ func Family(text string) string {
 	return hex.EncodeToString(sum[:familyBytes])
 }
 
+// IsFamily reports whether an entry of a list of revoked certificates may be a family.
+func IsFamily(entry string) bool { return len(entry) == 2*familyBytes }
+
 // newSerial returns nil, for a wholly random one, if family is empty.
 func newSerial(family string) *big.Int {
 	begins, _ := hex.DecodeString(family) // Family made it.

@@ -190,7 +190,7 @@ class Failover(Case):
         for scheduler in rig.schedulers:
             scheduler.send_signal(signal.SIGSTOP)
         try:
-            with mock.patch.object(_transport, "_TIMEOUT", 0.2), self.assertRaisesRegex(sublet.Unavailable, "may have been") as caught:
+            with mock.patch.multiple(_transport, _CONNECT=0.2, _SILENCE=0.2), self.assertRaisesRegex(sublet.Unavailable, "may have been") as caught:
                 self.client("ads", patience=0).submit(QUICK, name="in doubt")
         finally:
             for scheduler in rig.schedulers:

@@ -48,11 +48,18 @@ func (c *Core) retryKilled(now mono.Time, t *task, why container.Reason) {
 	}
 	wait := t.nextBackoff
 	t.nextBackoff = min(max(firstBackoff, backoffFactor*wait), lastBackoff)
-	if c.retry(now, t); wait > 0 && t.state == Queued {
+	if c.retry(now, t); wait > 0 {
+		c.backOff(t, now.Add(wait))
+	}
+}
+
+// backOff does nothing to a task that was cancelled meanwhile.
+func (c *Core) backOff(t *task, until mono.Time) {
+	if t.state == Queued {
 		c.placer.Remove(&t.ticket)
 		t.backingOff = true
 		c.counts.BackingOff++
-		heap.Push(&c.backoffs, backoff{t, now.Add(wait)})
+		heap.Push(&c.backoffs, backoff{t, until})
 	}
 }
 
@@ -64,9 +71,9 @@ func (c *Core) endBackoffs(now mono.Time) {
 }
 
 // passRoomOn ends waits early, when a task that was hard to place has run to its end and the line is empty. The room that
-// it leaves may suit another such task. It takes two, since one may be sent elsewhere.
+// it leaves may suit another such task. Any task's room may suit one that was refused. It takes two, since one may be sent elsewhere.
 func (c *Core) passRoomOn(ended *task) {
-	if ended.nextBackoff == 0 || len(c.backoffs) == 0 || c.placer.Waiting() > 0 {
+	if len(c.backoffs) == 0 || c.placer.Waiting() > 0 || ended.nextBackoff == 0 && c.backoffs[0].task.disallowed < maxDisallowed {
 		return
 	}
 	for woken := 0; woken < 2 && len(c.backoffs) > 0; {

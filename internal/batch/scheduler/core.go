@@ -298,7 +298,9 @@ func (c *Core) refused(now mono.Time, t *task, why container.Refusal) {
 	c.counts.Refusals++
 	hopeless := why == container.NotAllowed && c.disallow(now, t, c.link.Node(t.Node))
 	if t.Container, t.Node = "", ""; !hopeless {
-		c.retry(now, t)
+		if c.retry(now, t); why == container.NotAllowed {
+			c.stepAside(now, t)
+		}
 		return
 	}
 	t.End = container.End{Reason: container.FailedToStart, Detail: "the nodes do not allow this image or user"}

@@ -21,6 +21,9 @@ func (c *Core) Explain(now mono.Time, id TaskID) (pb.WaitReason, string) {
 		return pb.WaitReason_WAIT_REASON_AFTER_JOB, "its job starts once these have succeeded: " + others
 	case !c.inTouch(now):
 		return pb.WaitReason_WAIT_REASON_NO_SESSION, "the scheduler has no session with the brokers, or hears from none, so it can neither start the task nor tell whether it runs"
+	case t.backingOff && t.disallowed == maxDisallowed:
+		return pb.WaitReason_WAIT_REASON_BACKING_OFF, fmt.Sprintf(
+			"the nodes with room do not allow its image or user, so it waits another %v for one that does", c.backoffs.until(t).Sub(now).Round(time.Second))
 	case t.backingOff:
 		return pb.WaitReason_WAIT_REASON_BACKING_OFF, fmt.Sprintf(
 			"several times in a row, a node killed it for memory within %v of its start, so it waits another %v. The last one said: %s",

@@ -54,6 +54,15 @@ func (c *Core) disallow(now mono.Time, t *task, by *session.Node) bool {
 	return t.disallowed == maxDisallowed && (!others || now.Sub(r.hopefulAt) >= otherNodesPatience)
 }
 
+// stepAside takes a task that keeps being refused out of the line for a while. At its front, it would take all the room of
+// the nodes that refuse it.
+func (c *Core) stepAside(now mono.Time, t *task) {
+	if t.disallowed == maxDisallowed {
+		t.nextBackoff = min(max(firstBackoff, backoffFactor*t.nextBackoff), otherNodesPatience)
+		c.backOff(t, min(now.Add(t.nextBackoff), (*refusersOf(t)).hopefulAt.Add(otherNodesPatience)))
+	}
+}
+
 // avoidRefusers returns another node with room, in place of one that has refused a task. That one stays the roomiest,
 // so placement would choose it for ever.
 func (c *Core) avoidRefusers(now mono.Time, t *task, chosen *session.Node) *session.Node {

@@ -46,3 +46,17 @@ func TestARefusedTaskFailsOnceNoOtherNodeHasLentEnoughForLong(t *testing.T) {
 	w.settleFor(2 * time.Minute)
 	w.want(id, Failed, 0)
 }
+
+func TestATaskThatIsRefusedLeavesItsNodesRoomToOthers(t *testing.T) {
+	w := newWorld(t, 1)
+	w.refuse = container.NotAllowed
+	w.settle()
+	w.addWillingNode(cores(0))
+	refused := w.submit(jobSpec()(0))
+	w.settleFor(30 * time.Second)
+	w.refuse = 0
+	later := w.submit(jobSpec()(0))
+	if w.settleFor(5 * time.Second); w.task(later).State != Running {
+		t.Errorf("behind %+v, the next is %+v", w.task(refused), w.task(later))
+	}
+}

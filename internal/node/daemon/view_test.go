@@ -3,11 +3,15 @@
 package daemon
 
 import (
+	"os"
 	"slices"
 	"testing"
 )
 
 func TestOneVisibleSettingShowsNoOtherAndALinkShowsNoKey(t *testing.T) {
+	if _, err := os.Stat("/usr/local/etc"); err != nil {
+		t.Skip("this test needs /usr/local/etc")
+	}
 	w := inOwnWorld(t)
 	if w == nil {
 		return

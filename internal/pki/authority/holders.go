@@ -127,6 +127,9 @@ func (t *tx) sign(h *holder, enrolment string, key crypto.PublicKey) ([]byte, er
 	if err != nil {
 		return nil, err
 	}
+	for t.lists(h.family()) {
+		h.Revocations++
+	}
 	h.Family = h.family()
 	pem, err := ca.Sign(h.Request, key)
 	if err != nil {

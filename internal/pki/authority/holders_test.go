@@ -116,3 +116,17 @@ func TestThePortsForMetricsHearOfARevokedViewer(t *testing.T) {
 		t.Error("the node still lets it in", err)
 	}
 }
+
+func TestARestoredAuthorityGivesNoFamilyThatIsRevoked(t *testing.T) {
+	s, later := newStore(t), named(pki.Viewer, "later")
+	server := must(must(s.Issue(named(pki.Broker, "b"))).Credentials())
+	backup := must(os.ReadFile(s.path))
+	must(s.Issue(later))
+	must(s.Revoke(later.Identity))
+	ledger := slices.Sorted(slices.Values(must(s.compare(nil)).add))
+	server.SetRevoked(pki.FromBroker, ledger)
+	check(os.WriteFile(s.path, backup, 0o600))
+	if check(s.adopt(ledger)); server.Revokes(leaf(s.Issue(later))) {
+		t.Error("its new certificate is revoked from the start")
+	}
+}

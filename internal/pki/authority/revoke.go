@@ -28,7 +28,7 @@ func (s *Store) Revoke(id pki.Identity) (count int, err error) {
 	err = s.update(func(t *tx) error {
 		var h holder
 		if found, err := t.get(holdersBucket, keyOf(id), &h); !found {
-			return cmp.Or(err, refuse("%v was never enrolled; see 'sublet pki list'", id))
+			return cmp.Or(err, refuse("%v was never enrolled; see 'sublet pki list'. If it enrolled after the backup that this CA was restored from, issue it a certificate, and then revoke it", id))
 		}
 		count, err = t.revokeAll(&h)
 		return cmp.Or(err, t.dropTokens(func(i invitation) bool { return keyOf(i.Identity) == keyOf(id) }))
@@ -75,8 +75,17 @@ func (s *Store) adopt(listed []string) error {
 			}
 			err = cmp.Or(err, problem)
 		}
+		for _, entry := range listed { // A name that is on no record, as after a restore, must not be given its family again.
+			if pki.IsFamily(entry) && !t.lists(entry) {
+				err = cmp.Or(err, t.put(revokedClientsBucket, entry, t.now.Add(pki.DefaultLifetime)))
+			}
+		}
 		return err
 	})
+}
+
+func (t *tx) lists(entry string) bool {
+	return t.Bucket([]byte(revokedServersBucket)).Get([]byte(entry)) != nil || t.Bucket([]byte(revokedClientsBucket)).Get([]byte(entry)) != nil
 }
 
 func has(sorted []string, serial string) bool {

@@ -110,7 +110,10 @@ func (h *Host) checkLocal() {
 	}
 	need := state.floor
 	need.Disk, need.Files = need.Disk+margin.Disk, need.Files+margin.Files
-	state.disk, _ = ReadDisk(h.cfg.StateDir) // Breach reports an error.
+	var unread error // Breach reports it.
+	if state.disk, unread = ReadDisk(h.cfg.StateDir); unread == nil {
+		h.runner.NoteRoom(state.disk.Free - need.Disk)
+	}
 	state.closed = cmp.Or(need.Breach(h.cfg.StateDir), found.Closed)
 	if h.cfg.ImageDir != "" { // A pull onto a full disk would fail its task for good.
 		images := Floor{Disk: h.cfg.DiskReserve + margin.Disk, Files: margin.Files}

@@ -170,8 +170,9 @@ func (s *logStore) begin(id container.ID) *containerLog {
 	return &containerLog{id, logFile{store: s, id: id, dir: s.stream(id, false), pipe: -1}, logFile{store: s, id: id, dir: s.stream(id, true), pipe: -1}}
 }
 
-// attach starts copying a task's output, and kills the task if any of that can't be kept. A stream may hold up to most.
+// attach starts copying a task's output, and kills the task if any of that can't be kept. A stream may hold up to most, unless its record says less.
 func (c *containerLog) attach(t *task, most grant.Bytes) error {
+	most = cmp.Or(t.record.StreamLimit, most)
 	var err error
 	if exists(t.folder.path(stderrFile)) {
 		err = c.stderr.attach(t, stderrFile, int64(most))

@@ -96,6 +96,7 @@ type record struct {
 	CheckpointKey string            `json:",omitempty"`
 	Checkpoint    string            `json:",omitempty"` // The folder as the container sees it, once that has been restored.
 	Pool          string            `json:",omitempty"` // Its node's at its start. Only a node with a store notes it.
+	StreamLimit   grant.Bytes       `json:",omitempty"` // Zero means the bound on scratch space.
 	PIDsRefused   int64             `json:",omitempty"` // By batch's cap, before it began.
 	Log           logKind           `json:",omitempty"`
 	DiskFault     string            `json:",omitempty"` // The last that had been noted when its scratch space was made.

@@ -104,6 +104,7 @@ type Runner struct {
 	stamp     offload.Call[error]
 	stampLate atomic.Int64 // How long that has been under way.
 	imageRest rest
+	room      atomic.Pointer[grant.Bytes] // See NoteRoom.
 	cantStart atomic.Pointer[string]
 	suspect   chan struct{} // Has a value once a start has failed through a fault of the node.
 
@@ -212,6 +213,7 @@ func (r *Runner) Start(id container.ID, spec *container.Spec) error {
 		Version: formatVersion, ID: id, Request: spec.Request, Priority: spec.Priority,
 		Notice: spec.Notice, Deadline: spec.Deadline, Started: mono.Now(), Bounded: true, UID: user.UID,
 	})
+	t.record.StreamLimit = r.streamLimit()
 	if r.cfg.Pool != nil {
 		t.record.Pool = r.cfg.Pool()
 	}

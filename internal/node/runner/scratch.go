@@ -41,6 +41,7 @@ type scratchGuard struct {
 // a second, from one goroutine, with a fresh reading of the disk.
 func (r *Runner) CheckScratch(now Disk) {
 	defer r.killOnDiskFault() // Last, so that one which filled the disk itself ends by that name.
+	r.shedLogs()
 	g, began := &r.scratch, time.Now()
 	g.roomiest = Disk{max(g.roomiest.Free, now.Free), max(g.roomiest.Files, now.Files)}
 	suspect := g.fullest.Free+g.roomiest.Free-now.Free > r.cfg.Scratch/2 || g.fullest.Files+g.roomiest.Files-now.Files > maxFiles/2

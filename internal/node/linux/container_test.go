@@ -164,7 +164,7 @@ func TestScratchIsBoundedAndRemoved(t *testing.T) {
 	r.start("hog", spec(64*grant.MiB, linuxtest.Load("cache=10Mi", "cache=40Mi")...))
 	r.expectEnd("hog", container.OverDisk, 137)
 	linuxtest.Eventually(t, "only the modest one has scratch space", func() bool {
-		left, _ := filepath.Glob(filepath.Join(n.StateDir, "scratch", "[^.]*"))
+		left := inScratch(n)
 		return len(left) == 1 && r.get("modest").Phase == host.Live
 	})
 }

@@ -105,7 +105,7 @@ func TestAnImageRunsThroughContainerd(t *testing.T) {
 		}
 	})
 	linuxtest.Eventually(t, "every image is released", func() bool {
-		left, _ := filepath.Glob(filepath.Join(n.StateDir, "scratch", "[^.]*"))
+		left := inScratch(n)
 		return len(left) == 0
 	})
 }
@@ -198,7 +198,7 @@ func TestAnAgentThatStopsFinishesTheStartsThatItHasAdmitted(t *testing.T) {
 		t.Error("the agent would have exited in the middle of the start")
 	}
 	linuxtest.Eventually(t, "it is cleaned up after", func() bool {
-		left, _ := filepath.Glob(filepath.Join(n.StateDir, "scratch", "[^.]*"))
+		left := inScratch(n)
 		return len(left) == 0
 	})
 }

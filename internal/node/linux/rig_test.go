@@ -270,3 +270,9 @@ func readFile(path string) string {
 	b, _ := os.ReadFile(path)
 	return strings.TrimSpace(string(b))
 }
+
+// inScratch lists all that a node has in scratch space, but for the disk's stamp.
+func inScratch(n *linuxtest.Node) []os.DirEntry {
+	left, _ := os.ReadDir(filepath.Join(n.StateDir, "scratch"))
+	return slices.DeleteFunc(left, func(e os.DirEntry) bool { return e.Name() == ".stamp" })
+}

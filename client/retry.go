@@ -25,6 +25,8 @@ const (
 	slowToAnswer  = 1500 * time.Millisecond
 	// pause comes before a server that was unavailable is asked again.
 	pause = 200 * time.Millisecond
+	// restsPerTry makes that longer for a large request: so many times what its last try took.
+	restsPerTry = 10
 )
 
 var errStalled = fmt.Errorf("no answer for %v: %w", CallTimeout, context.DeadlineExceeded)
@@ -60,7 +62,7 @@ func (e *OutageError) Error() string   { return errors.Join(e.Errors...).Error()
 func (e *OutageError) Unwrap() []error { return e.Errors }
 
 // Race asks one server, and then another whenever the last is unavailable or slow, which it is not while a large request
-// or reply moves. While one hangs, those that were unavailable are asked again, unless the request is large.
+// or reply moves. While one hangs, those that were unavailable are asked again.
 // It returns the first reply or refusal, or an [*OutageError] once each has failed.
 // Ask must be safe to repeat. None of its calls outlives Race.
 func Race[C, Reply any](ctx context.Context, s *Servers[C], ask func(context.Context, C) (Reply, error)) (none Reply, _ error) {
@@ -91,6 +93,7 @@ func Race[C, Reply any](ctx context.Context, s *Servers[C], ask func(context.Con
 			try := context.WithValue(httptrace.WithClientTrace(asking, trace), progressKey{}, moving)
 			calls.Go(func() {
 				for again := true; again; {
+					began := time.Now()
 					reply, err := ask(try, s.Clients[i])
 					if Unavailable(err) && errors.Is(context.Cause(asking), errStalled) {
 						err = connect.NewError(connect.CodeDeadlineExceeded, errStalled)
@@ -99,7 +102,11 @@ func Race[C, Reply any](ctx context.Context, s *Servers[C], ask func(context.Con
 					case answers <- answer{i, reply, err}:
 					case <-racing.Done():
 					}
-					again = Unavailable(err) && !moving.sentMuch.Load() && mono.Sleep(asking, pause) == nil
+					rest := pause
+					if moving.sentMuch.Load() { // Copies of it must not fill a slow link.
+						rest = max(pause, restsPerTry*time.Since(began))
+					}
+					again = Unavailable(err) && mono.Sleep(asking, rest) == nil
 				}
 			})
 			asked, slow = asked+1, timer.C

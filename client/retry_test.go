@@ -51,6 +51,22 @@ func TestAFrozenServerDoesNotHoldUpOneThatIsBackSoon(t *testing.T) {
 	})
 }
 
+func TestALargeRequestGoesToAStandbyAgainWhileItsLeaderIsFrozen(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		standby := func(ctx context.Context) error {
+			if ctx.Value(progressKey{}).(*progress).sentMuch.Store(true); time.Since(began) < time.Second {
+				return answers(connect.CodeUnavailable)(ctx)
+			}
+			return nil
+		}
+		_, err := Call(t.Context(), &Servers[server]{Clients: []server{frozen, standby}}, server.ask, new(int))
+		if took := time.Since(began); err != nil || took > time.Second+pause {
+			t.Errorf("got %v after %v", err, took)
+		}
+	})
+}
+
 // broken is a network that fails in one way.
 type broken struct{ error }
 

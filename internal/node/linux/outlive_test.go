@@ -3,6 +3,7 @@
 package linux_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/linux"
@@ -25,10 +27,29 @@ func lostAProcess(g cgroup.Group) bool {
 
 // The test holds the victim's file open until the node has run out, so the service surely outruns the teardown.
 func TestAServiceWaitsForMemoryThatOutlivesAVictimsProcesses(t *testing.T) {
+	outrunAVictim(t, "0").Heard()
+}
+
+func TestAServiceWithAHighScoreWaitsToo(t *testing.T) {
+	var killed error
+	if lostAProcess(outrunAVictim(t, "1000").Group) {
+		killed = errors.New("the kernel killed the service")
+	}
+	knownbug.Shows(t, "service-outranks-decoy", "killed the service", killed)
+}
+
+// outrunAVictim has a service with some oom_score_adj take the node's last memory while a victim's is still held.
+func outrunAVictim(t *testing.T, score string) *linuxtest.Service {
 	t.Parallel()
 	n := linuxtest.NewNodeOf(t, 2, 192*grant.MiB)
 	web := n.Service("web", "hold=40Mi", "say", "await="+n.File("surge"), "grow=80Mi", "say")
 	web.Heard()
+	own, _ := web.Group.Processes()
+	for _, pid := range own {
+		if err := os.WriteFile(fmt.Sprintf("/proc/%d/oom_score_adj", pid), []byte(score), 0); err != nil {
+			t.Fatal(err)
+		}
+	}
 	r := open(t, n, linux.Rule{Cgroup: "web"})
 	r.start("a", spec(128*grant.MiB, "sh", "-c", "dd if=/dev/zero of=/dev/shm/data bs=1M count=80 && echo ready && sleep 1000"))
 	r.hear("a", "ready")
@@ -50,7 +71,7 @@ func TestAServiceWaitsForMemoryThatOutlivesAVictimsProcesses(t *testing.T) {
 	if err := data.Close(); err != nil {
 		t.Fatal(err)
 	}
-	web.Heard()
+	return web
 }
 
 func TestTheKernelStillKillsAServiceThatOutgrowsTheNode(t *testing.T) {

@@ -3,7 +3,10 @@
 package runner
 
 import (
+	"fmt"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/node/cgroup"
@@ -111,13 +114,25 @@ func (t *task) readMemoryLocked(slack grant.Bytes) {
 			smallPages = min(smallPages, small(&t.state))
 		}
 		t.usage, t.state.Memory, t.state.Huge, t.state.Dirty = usage, usage.Used, usage.Used-usage.Dirty-smallPages, usage.Dirty
-		t.state.Inodes = inodesIn(&usage)
+		t.countInodesLocked()
 	}
 }
 
-// inodesIn goes by the kernel's memory beyond page tables, as far as files of a page each could explain it. On cgroup v1 the
-// rest may be names on a disk, which a kill does not have to free.
-func inodesIn(u *cgroup.Usage) grant.Bytes {
-	const forAPageTable, forAnInode = 128, 4 // Bytes of memory for each of the kernel's, at the least.
-	return max(0, min(u.Used-u.Anonymous-u.Dirty-u.Anonymous/forAPageTable-blur, u.Shared/forAnInode))
+// countInodesLocked finds how much of the kernel's memory beyond page tables is files in /dev/shm. On cgroup v1 the rest may be
+// names on a disk, which a kill does not have to free. Few containers have enough of it for their files to be counted.
+func (t *task) countInodesLocked() {
+	const forAPageTable, inodeSize = 128, grant.KiB // The first is bytes of memory for each of the kernel's, at the least.
+	u := &t.usage
+	kernel := max(0, u.Used-u.Anonymous-u.Dirty-u.Anonymous/forAPageTable-blur)
+	if t.state.Inodes = min(t.state.Inodes, kernel); t.state.Phase >= host.Dying || kernel == 0 || mono.Now().Sub(t.inodesAt) < host.Step {
+		return
+	}
+	pids, _ := t.group.Processes() // The next reading tries again.
+	for _, pid := range pids {
+		var shm unix.Statfs_t
+		if pid != t.waiter && unix.Statfs(fmt.Sprintf("/proc/%d/root/dev/shm", pid), &shm) == nil {
+			t.state.Inodes, t.inodesAt = min(kernel, grant.Bytes(shm.Files-shm.Ffree)*inodeSize), mono.Now()
+			return
+		}
+	}
 }

@@ -38,6 +38,7 @@ type task struct {
 	readAt    mono.Time
 	waiter    int          // The waiter's PID, once the command may have begun.
 	usage     cgroup.Usage // The last reading.
+	inodesAt  mono.Time    // When its files in /dev/shm were last counted.
 	pause     pause
 	sweep     sweep
 	teardown  teardown

@@ -16,4 +16,4 @@ Not taken: having a broker without a quorum refuse every call. Nobody can be rev
 
 **Tests.** `TestABrokerThatIsCutOffFromTheLedgerBorrowsItsListAndLendsNone`, `TestAMemberThatWaitsAtItsStartStillRefusesARevokedOperator`, `TestThePortsForMetricsHearOfARevokedViewer`.
 
-**Still open.** An agent hears only from the authority, every 5 to 10 minutes. The last of those tests shows it, as a known bug.
+Agents have [their own entry](bug-agents-heard-of-revocations-late.md).

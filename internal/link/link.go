@@ -49,6 +49,8 @@ type Hello struct {
 	Pools []string
 	// BasicSpecsOnly is set for an agent that would silently ignore a part of any spec that is not [container.Spec.Basic].
 	BasicSpecsOnly bool
+	// RevokedVersion names the list of revoked certificates that the agent has. Empty asks for no [Revoked].
+	RevokedVersion string
 }
 
 // NameTaken is the Rejected of a Welcome to a twin or a clone.
@@ -69,6 +71,8 @@ type Welcome struct {
 // Spare, in place of a Hello, asks a broker to keep the connection until the agent needs it.
 type Spare struct {
 	Of uint64 // The Broker of the Welcome of the link that it stands in for. Zero asks for no Warning.
+
+	RevokedVersion string // As in Hello.
 }
 
 // Warning, on a spare connection, says that the ledger does not hear from the agent's broker. At the first, the agent
@@ -86,6 +90,11 @@ type Move struct {
 // with no store sends none. It passes between the shells; no core sees it.
 type StoreSeen struct {
 	ID string // Empty if it has found none yet.
+}
+
+// Revoked gives an agent the ledger's list of revoked certificates, on a link or a spare. It passes between the shells.
+type Revoked struct {
+	Serials string // One to a line.
 }
 
 // Report is what an agent sends.

@@ -3,20 +3,12 @@ package scheduler
 import (
 	"context"
 	"crypto/tls"
-	"errors"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
-	"github.com/google/renameio/v2"
-
 	"sublet.example/sublet/client"
 	"sublet.example/sublet/client/session"
-	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/mono"
 	pb "sublet.example/sublet/proto/sublet/v1"
 	rpc "sublet.example/sublet/proto/sublet/v1/subletv1connect"
@@ -24,18 +16,6 @@ import (
 
 // askRevokedEvery is about how long a revoked certificate still works on the scheduler's API.
 const askRevokedEvery = time.Second
-
-// revokedPath holds the ledger's list as it last was, since the API also serves while no broker can be reached.
-func (s *Scheduler) revokedPath() string { return filepath.Join(s.options.Dir, pki.RevokedFile) }
-
-func (s *Scheduler) loadRevoked() error {
-	text, err := os.ReadFile(s.revokedPath())
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	s.options.Credentials.SetRevoked(pki.FromBroker, slices.Sorted(strings.FieldsSeq(string(text))))
-	return nil
-}
 
 // brokers outlives those that the settings name.
 func (s *Scheduler) brokers() (addresses []string) {
@@ -69,19 +49,17 @@ func presentBrokers[API any](s *Scheduler, dial func([]string, *tls.Config, clie
 // followRevoked runs until ctx ends. The client logs it when brokers can't be reached.
 func (s *Scheduler) followRevoked(ctx context.Context) {
 	operators := s.operators()
-	for known := ""; ctx.Err() == nil; {
+	for ctx.Err() == nil {
+		known := s.revoked.Version()
 		reply, err := client.Call(ctx, operators(), rpc.OperatorServiceClient.ListRevoked, &pb.ListRevokedRequest{KnownVersion: known})
 		if err == nil {
 			s.heardAt.Store(int64(mono.Now()))
 		}
 		if err == nil && reply.GetVersion() != known {
-			s.options.Credentials.SetRevoked(pki.FromBroker, reply.GetSerials())
-			text := []byte(strings.Join(reply.GetSerials(), "\n"))
-			if err := renameio.WriteFile(s.revokedPath(), text, 0o600, renameio.WithTempDir(s.options.Dir)); err != nil {
-				s.options.Logger.Warn("can't save the revoked certificates", "cause", err)
-			} else {
-				known = reply.GetVersion()
-			}
+			s.revoked.Set(reply.GetSerials())
+		}
+		if err := s.revoked.Save(); err != nil {
+			s.options.Logger.Warn("can't save the revoked certificates", "cause", err)
 		}
 		_ = mono.Sleep(ctx, askRevokedEvery) // The loop checks.
 	}

@@ -79,6 +79,7 @@ func (o Options) Check() error {
 type Scheduler struct {
 	options    Options
 	peerClient *http.Client
+	revoked    *pki.KeptList // Nil with no API.
 	outputs    func() *client.Brokers
 	diskSpace  func(dir string) (free, size grant.Bytes, err error)
 	submitting *semaphore.Weighted
@@ -111,7 +112,8 @@ func New(o Options) (*Scheduler, error) {
 	s.replica.cramped = func() bool { return s.options.checkDisk(s.diskSpace, maxSubmitting) != nil }
 	if o.Listener != nil {
 		s.peerClient = client.HTTPClient(o.Credentials.ClientTLSFor(pki.Scheduler), o.DialPeer)
-		if err := s.loadRevoked(); err != nil {
+		var err error
+		if s.revoked, err = o.Credentials.LoadList(o.Dir); err != nil {
 			return nil, err
 		}
 	}

@@ -54,6 +54,7 @@ type visitor struct {
 	spare   bool            // It is among the spares.
 	link    *broker.Link    // Nil until its Hello.
 	store   *link.StoreSeen // The last that it was sent.
+	revoked string          // The version of the list that it has.
 }
 
 // serveLink gives each report to the core before it reads the next, so a busy broker pushes back on its agents, and
@@ -113,6 +114,7 @@ func (s *server) receive(v *visitor) (open bool) {
 		return false
 	case m.Report != nil:
 		s.tellOfStore(v)
+		v.revoked = s.telling.Load().to(v.conn, v.revoked)
 		v.conn.Reply(func() { s.report(v.link, m.Report) })
 	case m.LogChunk != nil:
 		s.logReads.deliver(&v.agent, m.LogChunk)
@@ -126,7 +128,7 @@ func (s *server) greet(v *visitor, m wire.Message) (open bool) {
 	_ = v.secured.SetReadDeadline(time.Time{}) // From here on the core watches for silence.
 	if v.spare {
 		s.spares.remove(v.node, v.conn)
-	} else if v.spare = m.Spare != nil && s.spares.add(v.node, spare{v.conn, ledger.BrokerID(m.Spare.Of)}); v.spare {
+	} else if v.spare = m.Spare != nil && s.spares.add(v.node, spare{v.conn, ledger.BrokerID(m.Spare.Of), m.Spare.RevokedVersion}); v.spare {
 		return true
 	}
 	switch {
@@ -139,7 +141,7 @@ func (s *server) greet(v *visitor, m wire.Message) (open bool) {
 	case s.leaving.Load():
 		return v.refuse(errLeaving.Error())
 	}
-	m.Hello.Pools = v.pools
+	m.Hello.Pools, v.revoked = v.pools, m.Hello.RevokedVersion
 	s.tellOfStore(v)
 	s.with(func(now mono.Time) { v.link = s.core.Hello(now, &v.agent, *m.Hello) })
 	s.spares.countLink(1)

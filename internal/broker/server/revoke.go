@@ -2,8 +2,6 @@ package server
 
 import (
 	"context"
-	"crypto/sha256"
-	"encoding/hex"
 	"fmt"
 	"math/big"
 	"slices"
@@ -83,7 +81,7 @@ func (s *server) borrowRevoked(ctx context.Context) error {
 			borrowed = nil
 		} else {
 			replies, _ := fanOut(ctx, s, func(ctx context.Context, p *peer) (*pb.ListRevokedResponse, error) {
-				return p.ListRevoked(ctx, &pb.ListRevokedRequest{KnownVersion: versionOf(borrowed)})
+				return p.ListRevoked(ctx, &pb.ListRevokedRequest{KnownVersion: pki.ListVersion(borrowed)})
 			})
 			for _, reply := range replies {
 				borrowed = slices.Compact(slices.Sorted(slices.Values(slices.Concat(borrowed, reply.GetSerials()))))
@@ -96,21 +94,12 @@ func (s *server) borrowRevoked(ctx context.Context) error {
 	return nil
 }
 
-// versionOf is a digest, since the ledger's own count goes back with a restore.
-func versionOf(serials []string) string {
-	digest := sha256.New()
-	for _, serial := range serials {
-		fmt.Fprintln(digest, serial)
-	}
-	return hex.EncodeToString(digest.Sum(nil)[:16])
-}
-
 func (s operatorAPI) ListRevoked(_ context.Context, r *pb.ListRevokedRequest) (*pb.ListRevokedResponse, error) {
 	list, err := s.presentRevoked()
 	if err != nil {
 		return nil, err
 	}
-	response := &pb.ListRevokedResponse{Version: versionOf(list.Serials)}
+	response := &pb.ListRevokedResponse{Version: pki.ListVersion(list.Serials)}
 	if response.GetVersion() != r.GetKnownVersion() {
 		response.Serials = list.Serials
 	}

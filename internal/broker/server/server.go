@@ -109,6 +109,7 @@ type server struct {
 	history console.History
 	sample  atomic.Pointer[sample]
 	store   atomic.Pointer[link.StoreSeen] // Nil with no store.
+	telling atomic.Pointer[telling]        // Nil without the ledger.
 
 	allowances map[pki.Role]allowance
 	specBytes  *semaphore.Weighted
@@ -157,6 +158,7 @@ func Run(ctx context.Context, opts Options) error {
 	group.Go(func() error { return s.keepLinksThroughOutages(life) })
 	group.Go(func() error { return s.keepBalance(life) })
 	group.Go(func() error { return s.borrowRevoked(life) })
+	group.Go(func() error { return s.tellRevoked(life) })
 	group.Go(func() error { return s.keepHistory(life) })
 	group.Go(func() error { return s.keepMigrating(life) })
 	if opts.Metrics != nil {

@@ -17,7 +17,8 @@ type spareConn interface {
 
 type spare struct {
 	spareConn
-	of ledger.BrokerID // Which holds the node's link.
+	of      ledger.BrokerID // Which holds the node's link.
+	revoked string          // The version of the list that its agent has.
 }
 
 // spares are the connections that other brokers' agents keep open here, so that a failover costs them no handshake.
@@ -73,6 +74,17 @@ func (s *spares) dropLocked(node string) {
 	if old, ok := s.byNode[node]; ok {
 		old.Close()
 		delete(s.byNode, node)
+	}
+}
+
+func (s *spares) tell(t *telling) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for node, each := range s.byNode {
+		if has := t.to(each, each.revoked); has != each.revoked {
+			each.revoked = has
+			s.byNode[node] = each
+		}
 	}
 }
 

@@ -36,11 +36,13 @@ func decode(f *linkv1.Frame) (m Message, err error) {
 			Rejected: w.GetRejected(), Brokers: w.GetBrokers(), Stamp: stampFrom(w.GetStamp()), Broker: w.GetBroker(),
 		}
 	case *linkv1.Frame_Spare:
-		m.Spare = &link.Spare{Of: k.Spare.GetOf()}
+		m.Spare = &link.Spare{Of: k.Spare.GetOf(), RevokedVersion: k.Spare.GetRevokedVersion()}
 	case *linkv1.Frame_Warning:
 		m.Warning = &link.Warning{First: k.Warning.GetFirst(), Last: k.Warning.GetLast()}
 	case *linkv1.Frame_StoreSeen:
 		m.StoreSeen = &link.StoreSeen{ID: string(k.StoreSeen.GetId())}
+	case *linkv1.Frame_Revoked:
+		m.Revoked = &link.Revoked{Serials: k.Revoked.GetSerials()}
 	case *linkv1.Frame_Move:
 		m.Move = &link.Move{To: k.Move.GetTo()}
 	case *linkv1.Frame_LogQuery:
@@ -73,10 +75,10 @@ func helloFrom(m *linkv1.Hello) (*link.Hello, error) {
 		Node: m.GetNode(), Machine: m.GetMachine(), Incarnation: link.Incarnation(m.GetIncarnation()), Attempt: m.GetAttempt(),
 		Labels: m.GetLabels(), Capacity: apipb.ResourcesFrom(m.GetCapacity()), BasicSpecsOnly: !m.GetJobSpecs(),
 		Boot: m.GetBoot(), Cluster: grant.ClusterID(m.GetCluster()), Seen: stampFrom(m.GetSeen()),
-		LastEpoch: grant.Epoch(m.GetLastEpoch()),
+		LastEpoch: grant.Epoch(m.GetLastEpoch()), RevokedVersion: m.GetRevokedVersion(),
 	}
-	if len(h.Boot) > apipb.MaxID {
-		return nil, fmt.Errorf("hello.boot: over %d bytes", apipb.MaxID)
+	if max(len(h.Boot), len(h.RevokedVersion)) > apipb.MaxID {
+		return nil, fmt.Errorf("hello.boot or hello.revoked_version: over %d bytes", apipb.MaxID)
 	}
 	return h, errors.Join(apipb.CheckName("hello.node", h.Node), apipb.CheckName("hello.machine", h.Machine),
 		apipb.CheckLabels("hello.labels", h.Labels), checkAmount("hello.capacity", h.Capacity))

@@ -23,6 +23,7 @@ type Message struct {
 	Warning  *link.Warning
 
 	StoreSeen *link.StoreSeen
+	Revoked   *link.Revoked
 }
 
 func encode(m Message) *linkv1.Frame {
@@ -38,6 +39,7 @@ func encode(m Message) *linkv1.Frame {
 			Node: h.Node, Machine: h.Machine, Incarnation: uint64(h.Incarnation), Attempt: h.Attempt,
 			Labels: h.Labels, Capacity: apipb.ResourcesTo(h.Capacity), JobSpecs: !h.BasicSpecsOnly,
 			Boot: h.Boot, Cluster: uint64(h.Cluster), Seen: stampTo(h.Seen), LastEpoch: uint64(h.LastEpoch),
+			RevokedVersion: h.RevokedVersion,
 		}}
 	case m.Welcome != nil:
 		w := m.Welcome
@@ -46,11 +48,13 @@ func encode(m Message) *linkv1.Frame {
 			Stamp: stampTo(w.Stamp), Broker: w.Broker,
 		}}
 	case m.Spare != nil:
-		f.Kind = &linkv1.Frame_Spare{Spare: &linkv1.Spare{Of: m.Spare.Of}}
+		f.Kind = &linkv1.Frame_Spare{Spare: &linkv1.Spare{Of: m.Spare.Of, RevokedVersion: m.Spare.RevokedVersion}}
 	case m.Warning != nil:
 		f.Kind = &linkv1.Frame_Warning{Warning: &linkv1.Warning{First: m.Warning.First, Last: m.Warning.Last}}
 	case m.StoreSeen != nil:
 		f.Kind = &linkv1.Frame_StoreSeen{StoreSeen: &linkv1.StoreSeen{Id: []byte(m.StoreSeen.ID)}}
+	case m.Revoked != nil:
+		f.Kind = &linkv1.Frame_Revoked{Revoked: &linkv1.Revoked{Serials: m.Revoked.Serials}}
 	case m.Move != nil:
 		f.Kind = &linkv1.Frame_Move{Move: &linkv1.Move{To: m.Move.To}}
 	case m.LogQuery != nil:

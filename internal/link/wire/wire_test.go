@@ -25,7 +25,7 @@ func samples() []Message {
 	version, stamp := grant.Version{Cluster: 7, Epoch: 8, Counter: 9}, api.Stamp{Era: 2, At: 3}
 	return []Message{
 		{Hello: &link.Hello{Node: "n1", Machine: "m1", Incarnation: 3, Attempt: 4, Labels: map[string]string{"zone": "a"}, Capacity: size(32)}},
-		{Hello: &link.Hello{Node: "n1", Machine: "m1", Boot: "b", Cluster: 7, Seen: stamp, LastEpoch: 6}},
+		{Hello: &link.Hello{Node: "n1", Machine: "m1", Boot: "b", Cluster: 7, Seen: stamp, LastEpoch: 6, RevokedVersion: "v"}},
 		{Welcome: &link.Welcome{Cluster: 7, Epoch: 8, Pool: "p", Rejected: "no", Brokers: []string{"a:1"}, Stamp: stamp, Broker: 4}},
 		{Report: &link.Report{
 			Epoch: 8, Sent: 99, Beat: true, Offer: size(1), Falls: 2, Outlook: grant.Outlook{Minute: size(2), TenMinutes: size(3), Hour: size(4)},
@@ -43,7 +43,8 @@ func samples() []Message {
 			Stops:  []container.ID{"a"}, Settled: []container.ID{"c"}, Stamp: stamp, Adrift: true,
 			Brokers: []string{"a:1"}, Due: []link.Due{{ID: "e", Within: time.Second, Reason: container.Drained}}, Pending: true,
 		}},
-		{Spare: &link.Spare{Of: 4}},
+		{Spare: &link.Spare{Of: 4, RevokedVersion: "v"}},
+		{Revoked: &link.Revoked{Serials: "1\n2"}},
 		{Warning: &link.Warning{First: true, Last: true}},
 		{Move: &link.Move{To: "b:2"}},
 		{LogQuery: &link.LogQuery{Tag: 1, ID: "a", Output: container.Output{Stderr: true, File: "f"}, Offset: 5}},

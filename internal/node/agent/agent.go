@@ -34,6 +34,7 @@ type Options struct {
 	Logs       Logs              // Nil means that the node keeps no output.
 	Joined     func(pool string) // Optional. It is called for each new link.
 	StoreSeen  func(id string)   // Optional. It is called for each [link.StoreSeen].
+	Revoked    RevokedList       // Optional.
 	Tap        Tap               // Optional.
 	Now        func() mono.Time  // Nil means mono.Now.
 	Lock       sync.Locker       // Held round every use of Host and Tap. Nil means a lock of the Agent's own.

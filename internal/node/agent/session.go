@@ -113,7 +113,7 @@ func (a *Agent) receive(ctx context.Context, s *session, m wire.Message, dialer 
 			s.trial.Stop()
 		}
 		if s.spare == nil {
-			in := standIn{a.opts.Dial, link.Spare{Of: m.Welcome.Broker}, func(w link.Warning) { a.warned(s, w) }}
+			in := standIn{a.opts.Dial, link.Spare{Of: m.Welcome.Broker}, func(w link.Warning) { a.warned(s, w) }, a.opts.Revoked}
 			s.spare = in.keep(dialer.Others(s.broker), a.opts.SpareAfter)
 		}
 		a.with(func(now mono.Time) {
@@ -132,6 +132,8 @@ func (a *Agent) receive(ctx context.Context, s *session, m wire.Message, dialer 
 		go a.move(ctx, s, m.Move.To)
 	case m.StoreSeen != nil && a.opts.StoreSeen != nil:
 		a.opts.StoreSeen(m.StoreSeen.ID)
+	case m.Revoked != nil:
+		hear(a.opts.Revoked, m.Revoked)
 	case m.LogQuery != nil:
 		a.answerLog(s, *m.LogQuery)
 	}
@@ -204,6 +206,7 @@ type outlet Agent
 
 func (o *outlet) Hello(h link.Hello) {
 	o.self.fillIn(&h)
+	h.RevokedVersion = versionOf(o.opts.Revoked)
 	if o.opts.Tap != nil {
 		o.opts.Tap.Hello(o.opts.Now(), h)
 	}

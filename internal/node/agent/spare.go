@@ -21,8 +21,8 @@ const (
 )
 
 // spare keeps an idle connection to a second broker. When a broker dies, handshakes are most of what its thousands
-// of agents wait for, and with a spare they need none. When one falls silent, the second says so. It only saves
-// time: the agent dials if it has none.
+// of agents wait for, and with a spare they need none. When one falls silent or is revoked, the second
+// says so. The agent dials if it has none.
 type spare struct {
 	stop    context.CancelFunc
 	brokers atomic.Pointer[[]string] // Those to try from now on.
@@ -31,9 +31,10 @@ type spare struct {
 
 // standIn is how a spare is dialled, and for which link.
 type standIn struct {
-	dial   func(context.Context, string) (net.Conn, error)
-	asks   link.Spare
-	warned func(link.Warning)
+	dial    func(context.Context, string) (net.Conn, error)
+	asks    link.Spare
+	warned  func(link.Warning)
+	revoked RevokedList
 }
 
 // keep tries the brokers in turn. Wait is the first wait.
@@ -67,16 +68,16 @@ func (in standIn) hold(ctx context.Context, broker string) net.Conn {
 		return nil
 	}
 	framed := wire.NewConn(conn)
+	in.asks.RevokedVersion = versionOf(in.revoked)
 	framed.Send(wire.Message{Spare: &in.asks})
 	interrupted := make(chan struct{})
 	defer context.AfterFunc(ctx, func() {
 		_ = conn.SetReadDeadline(time.Unix(1, 0))
 		close(interrupted)
 	})()
-	// A warning is one TLS record, so the deadline never cuts one in two.
-	m, err := framed.Receive()
-	for ; err == nil && m.Warning != nil; m, err = framed.Receive() {
-		in.warned(*m.Warning)
+	// The connection can become a link only if the deadline falls between two messages.
+	for err = framed.Peek(); err == nil && in.receive(framed); {
+		err = framed.Peek()
 	}
 	if errors.Is(err, os.ErrDeadlineExceeded) && ctx.Err() != nil {
 		if <-interrupted; conn.SetReadDeadline(time.Time{}) == nil {
@@ -85,6 +86,20 @@ func (in standIn) hold(ctx context.Context, broker string) net.Conn {
 	}
 	framed.Close()
 	return nil
+}
+
+// receive handles one message, and reports whether the connection is still a spare.
+func (in standIn) receive(framed *wire.Conn) bool {
+	m, _ := framed.Receive() // After an error it is empty.
+	switch {
+	case m.Warning != nil:
+		in.warned(*m.Warning)
+	case m.Revoked != nil:
+		hear(in.revoked, m.Revoked)
+	default:
+		return false
+	}
+	return true
 }
 
 // take ends the keeping, and returns the connection if there is one. A nil spare has none.

@@ -106,6 +106,7 @@ type cluster struct {
 
 	mu      sync.Mutex
 	conn    *wire.Conn
+	hello   *link.Hello
 	terms   link.Terms
 	epoch   grant.Epoch
 	lease   grant.Lease
@@ -179,7 +180,7 @@ func (c *cluster) accept(listener net.Listener) {
 func (c *cluster) receive(conn *wire.Conn, m wire.Message) {
 	switch {
 	case m.Hello != nil:
-		c.conn, c.epoch, c.terms = conn, c.epoch+1, link.Terms{}
+		c.conn, c.hello, c.epoch, c.terms = conn, m.Hello, c.epoch+1, link.Terms{}
 		conn.Send(wire.Message{Welcome: &link.Welcome{Cluster: 1, Epoch: c.epoch, Pool: "test"}})
 	case m.LogChunk != nil:
 		c.chunks <- m.LogChunk

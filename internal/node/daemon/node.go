@@ -110,6 +110,10 @@ func Run(ctx context.Context, s *Settings, o Options) (err error) {
 		return err
 	}
 	v.units.ask(ctx)
+	revoked, err := credentials.LoadList(s.StateDir)
+	if err != nil {
+		return err
+	}
 	var local net.Listener
 	if s.Metrics != "" {
 		if local, err = metrics.Listen(s.Metrics, credentials); err != nil {
@@ -141,7 +145,7 @@ func Run(ctx context.Context, s *Settings, o Options) (err error) {
 	a, err := agent.Start(context.WithoutCancel(ctx), agent.Options{
 		Node: credentials.Identity().Name, Machine: machineID(v.scope), Labels: withArch(s.Labels), Host: machine, Lock: &w.mu, Logs: h,
 		Brokers: s.Brokers, Dial: dialer(credentials, o.Dial), Policy: o.Policy, Tap: o.Tap, Log: o.Log,
-		Boot: boot, Seen: loadSeen(s.StateDir), Joined: joined, StoreSeen: storeSeen,
+		Boot: boot, Seen: loadSeen(s.StateDir), Joined: joined, StoreSeen: storeSeen, Revoked: revoked,
 	})
 	if err != nil {
 		return err
@@ -153,6 +157,7 @@ func Run(ctx context.Context, s *Settings, o Options) (err error) {
 	v.follow(ctx, &helpers)
 	helpers.Go(func() { authority.KeepFresh(ctx, credentials, o.Log) })
 	helpers.Go(func() { keepSeen(ctx, s.StateDir, a.Seen, o.Log) })
+	helpers.Go(func() { keepSaving(ctx, "the revoked certificates", revoked.Save, o.Log) })
 	helpers.Go(func() { w.publish(ctx, cfg.RunDir) })
 	if images != nil {
 		helpers.Go(func() { w.shedImages(ctx, images) })
@@ -218,5 +223,5 @@ func Remove(s *Settings) error {
 	if err != nil {
 		return SettingError{err}
 	}
-	return linux.Remove(scope, s.RunDir, s.StateDir, kubelet.File, seenFile, bootFile)
+	return linux.Remove(scope, s.RunDir, s.StateDir, kubelet.File, seenFile, bootFile, pki.RevokedFile)
 }

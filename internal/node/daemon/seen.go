@@ -38,18 +38,12 @@ func loadSeen(stateDir string) agent.Seen {
 	return saved.Seen
 }
 
-// keepSeen saves what has been seen from time to time, and once more when ctx ends.
 func keepSeen(ctx context.Context, stateDir string, seen func() agent.Seen, log *slog.Logger) {
-	saved, failing := loadSeen(stateDir), false
-	for last := false; !last; {
-		select {
-		case <-time.After(seenEvery):
-		case <-ctx.Done():
-			last = true
-		}
+	saved := loadSeen(stateDir)
+	keepSaving(ctx, "the ledger's stamp", func() error {
 		now := seen()
 		if now == saved {
-			continue
+			return nil
 		}
 		text, err := json.Marshal(savedSeen{seenFormat, now})
 		if err == nil {
@@ -57,8 +51,22 @@ func keepSeen(ctx context.Context, stateDir string, seen func() agent.Seen, log 
 		}
 		if err == nil {
 			saved = now
-		} else if !failing {
-			log.Warn("can't save the ledger's stamp", "cause", err)
+		}
+		return err
+	}, log)
+}
+
+// keepSaving calls save from time to time, and once more when ctx ends.
+func keepSaving(ctx context.Context, what string, save func() error, log *slog.Logger) {
+	for last, failing := false, false; !last; {
+		select {
+		case <-time.After(seenEvery):
+		case <-ctx.Done():
+			last = true
+		}
+		err := save()
+		if err != nil && !failing {
+			log.Warn("can't save "+what, "cause", err)
 		}
 		failing = err != nil
 	}

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/pki"
 )
 
@@ -107,13 +106,8 @@ func TestThePortsForMetricsHearOfARevokedViewer(t *testing.T) {
 	if !server.ForMetrics.Revokes(viewer.Certificate()) {
 		t.Error("the authority lets it in")
 	}
-	var late error
-	if !node.Revokes(viewer.Certificate()) {
-		late = errors.New("the node lets it in until its next call to the authority")
-	}
-	knownbug.Shows(t, "agents-hear-late", "until its next call", late)
 	if _, _, err := Renew(t.Context(), node, false); err != nil || !node.Revokes(viewer.Certificate()) {
-		t.Error("the node still lets it in", err)
+		t.Error("the node lets it in", err)
 	}
 }
 

@@ -40,6 +40,7 @@ type Frame struct {
 	//	*Frame_Spare
 	//	*Frame_Warning
 	//	*Frame_StoreSeen
+	//	*Frame_Revoked
 	Kind          isFrame_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -172,6 +173,15 @@ func (x *Frame) GetStoreSeen() *StoreSeen {
 	return nil
 }
 
+func (x *Frame) GetRevoked() *Revoked {
+	if x != nil {
+		if x, ok := x.Kind.(*Frame_Revoked); ok {
+			return x.Revoked
+		}
+	}
+	return nil
+}
+
 type isFrame_Kind interface {
 	isFrame_Kind()
 }
@@ -216,6 +226,10 @@ type Frame_StoreSeen struct {
 	StoreSeen *StoreSeen `protobuf:"bytes,14,opt,name=store_seen,json=storeSeen,proto3,oneof"`
 }
 
+type Frame_Revoked struct {
+	Revoked *Revoked `protobuf:"bytes,15,opt,name=revoked,proto3,oneof"`
+}
+
 func (*Frame_Hello) isFrame_Kind() {}
 
 func (*Frame_Welcome) isFrame_Kind() {}
@@ -236,6 +250,8 @@ func (*Frame_Warning) isFrame_Kind() {}
 
 func (*Frame_StoreSeen) isFrame_Kind() {}
 
+func (*Frame_Revoked) isFrame_Kind() {}
+
 type Hello struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Node        string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -251,9 +267,10 @@ type Hello struct {
 	Seen        *Stamp `protobuf:"bytes,10,opt,name=seen,proto3" json:"seen,omitempty"`
 	LastEpoch   uint64 `protobuf:"varint,11,opt,name=last_epoch,json=lastEpoch,proto3" json:"last_epoch,omitempty"`
 	// The agent heeds a spec's fields from stdin to checkpoint_key.
-	JobSpecs      bool `protobuf:"varint,15,opt,name=job_specs,json=jobSpecs,proto3" json:"job_specs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	JobSpecs       bool   `protobuf:"varint,15,opt,name=job_specs,json=jobSpecs,proto3" json:"job_specs,omitempty"`
+	RevokedVersion string `protobuf:"bytes,16,opt,name=revoked_version,json=revokedVersion,proto3" json:"revoked_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -370,6 +387,13 @@ func (x *Hello) GetJobSpecs() bool {
 	return false
 }
 
+func (x *Hello) GetRevokedVersion() string {
+	if x != nil {
+		return x.RevokedVersion
+	}
+	return ""
+}
+
 type Stamp struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Era           uint64                 `protobuf:"varint,1,opt,name=era,proto3" json:"era,omitempty"`
@@ -424,10 +448,11 @@ func (x *Stamp) GetAt() int64 {
 
 // Spare, as a first message, asks the broker to keep the connection until the agent has a use for it, and says Hello.
 type Spare struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Of            uint64                 `protobuf:"varint,1,opt,name=of,proto3" json:"of,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Of             uint64                 `protobuf:"varint,1,opt,name=of,proto3" json:"of,omitempty"`
+	RevokedVersion string                 `protobuf:"bytes,2,opt,name=revoked_version,json=revokedVersion,proto3" json:"revoked_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Spare) Reset() {
@@ -465,6 +490,13 @@ func (x *Spare) GetOf() uint64 {
 		return x.Of
 	}
 	return 0
+}
+
+func (x *Spare) GetRevokedVersion() string {
+	if x != nil {
+		return x.RevokedVersion
+	}
+	return ""
 }
 
 type Warning struct {
@@ -655,6 +687,50 @@ func (x *StoreSeen) GetId() []byte {
 	return nil
 }
 
+type Revoked struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Serials       string                 `protobuf:"bytes,1,opt,name=serials,proto3" json:"serials,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Revoked) Reset() {
+	*x = Revoked{}
+	mi := &file_sublet_link_v1_link_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Revoked) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Revoked) ProtoMessage() {}
+
+func (x *Revoked) ProtoReflect() protoreflect.Message {
+	mi := &file_sublet_link_v1_link_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Revoked.ProtoReflect.Descriptor instead.
+func (*Revoked) Descriptor() ([]byte, []int) {
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Revoked) GetSerials() string {
+	if x != nil {
+		return x.Serials
+	}
+	return ""
+}
+
 type Move struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	To            string                 `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`
@@ -664,7 +740,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[7]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +752,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[7]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +765,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{7}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Move) GetTo() string {
@@ -722,7 +798,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[8]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -734,7 +810,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[8]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -747,7 +823,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{8}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Report) GetEpoch() uint64 {
@@ -851,7 +927,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[9]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -863,7 +939,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[9]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -876,7 +952,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{9}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Held) GetId() string {
@@ -903,7 +979,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[10]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -915,7 +991,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[10]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -928,7 +1004,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{10}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Answer) GetId() string {
@@ -955,7 +1031,7 @@ type Ended struct {
 
 func (x *Ended) Reset() {
 	*x = Ended{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[11]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -967,7 +1043,7 @@ func (x *Ended) String() string {
 func (*Ended) ProtoMessage() {}
 
 func (x *Ended) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[11]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -980,7 +1056,7 @@ func (x *Ended) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ended.ProtoReflect.Descriptor instead.
 func (*Ended) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{11}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Ended) GetId() string {
@@ -1008,7 +1084,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[12]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1020,7 +1096,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[12]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1033,7 +1109,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{12}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Version) GetCluster() uint64 {
@@ -1083,7 +1159,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[13]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1171,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[13]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,7 +1184,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{13}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Order) GetVersion() *Version {
@@ -1241,7 +1317,7 @@ type Due struct {
 
 func (x *Due) Reset() {
 	*x = Due{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[14]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1253,7 +1329,7 @@ func (x *Due) String() string {
 func (*Due) ProtoMessage() {}
 
 func (x *Due) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[14]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1266,7 +1342,7 @@ func (x *Due) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Due.ProtoReflect.Descriptor instead.
 func (*Due) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{14}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Due) GetId() string {
@@ -1301,7 +1377,7 @@ type Start struct {
 
 func (x *Start) Reset() {
 	*x = Start{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[15]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1313,7 +1389,7 @@ func (x *Start) String() string {
 func (*Start) ProtoMessage() {}
 
 func (x *Start) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[15]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1326,7 +1402,7 @@ func (x *Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Start.ProtoReflect.Descriptor instead.
 func (*Start) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{15}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Start) GetId() string {
@@ -1363,7 +1439,7 @@ type LogQuery struct {
 
 func (x *LogQuery) Reset() {
 	*x = LogQuery{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[16]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1375,7 +1451,7 @@ func (x *LogQuery) String() string {
 func (*LogQuery) ProtoMessage() {}
 
 func (x *LogQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[16]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1388,7 +1464,7 @@ func (x *LogQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogQuery.ProtoReflect.Descriptor instead.
 func (*LogQuery) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{16}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LogQuery) GetTag() uint64 {
@@ -1439,7 +1515,7 @@ type LogChunk struct {
 
 func (x *LogChunk) Reset() {
 	*x = LogChunk{}
-	mi := &file_sublet_link_v1_link_proto_msgTypes[17]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1451,7 +1527,7 @@ func (x *LogChunk) String() string {
 func (*LogChunk) ProtoMessage() {}
 
 func (x *LogChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_link_v1_link_proto_msgTypes[17]
+	mi := &file_sublet_link_v1_link_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1464,7 +1540,7 @@ func (x *LogChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogChunk.ProtoReflect.Descriptor instead.
 func (*LogChunk) Descriptor() ([]byte, []int) {
-	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{17}
+	return file_sublet_link_v1_link_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LogChunk) GetTag() uint64 {
@@ -1506,7 +1582,7 @@ var File_sublet_link_v1_link_proto protoreflect.FileDescriptor
 
 const file_sublet_link_v1_link_proto_rawDesc = "" +
 	"\n" +
-	"\x19sublet/link/v1/link.proto\x12\x0esublet.link.v1\x1a\x15sublet/v1/types.proto\"\x92\x04\n" +
+	"\x19sublet/link/v1/link.proto\x12\x0esublet.link.v1\x1a\x15sublet/v1/types.proto\"\xc7\x04\n" +
 	"\x05Frame\x12-\n" +
 	"\x05hello\x18\x01 \x01(\v2\x15.sublet.link.v1.HelloH\x00R\x05hello\x123\n" +
 	"\awelcome\x18\x02 \x01(\v2\x17.sublet.link.v1.WelcomeH\x00R\awelcome\x120\n" +
@@ -1518,8 +1594,9 @@ const file_sublet_link_v1_link_proto_rawDesc = "" +
 	"\x05spare\x18\b \x01(\v2\x15.sublet.link.v1.SpareH\x00R\x05spare\x123\n" +
 	"\awarning\x18\t \x01(\v2\x17.sublet.link.v1.WarningH\x00R\awarning\x12:\n" +
 	"\n" +
-	"store_seen\x18\x0e \x01(\v2\x19.sublet.link.v1.StoreSeenH\x00R\tstoreSeenB\x06\n" +
-	"\x04kind\"\xd1\x03\n" +
+	"store_seen\x18\x0e \x01(\v2\x19.sublet.link.v1.StoreSeenH\x00R\tstoreSeen\x123\n" +
+	"\arevoked\x18\x0f \x01(\v2\x17.sublet.link.v1.RevokedH\x00R\arevokedB\x06\n" +
+	"\x04kind\"\xfa\x03\n" +
 	"\x05Hello\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\x12 \n" +
@@ -1534,15 +1611,17 @@ const file_sublet_link_v1_link_proto_rawDesc = "" +
 	" \x01(\v2\x15.sublet.link.v1.StampR\x04seen\x12\x1d\n" +
 	"\n" +
 	"last_epoch\x18\v \x01(\x04R\tlastEpoch\x12\x1b\n" +
-	"\tjob_specs\x18\x0f \x01(\bR\bjobSpecs\x1a9\n" +
+	"\tjob_specs\x18\x0f \x01(\bR\bjobSpecs\x12'\n" +
+	"\x0frevoked_version\x18\x10 \x01(\tR\x0erevokedVersion\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\")\n" +
 	"\x05Stamp\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x0e\n" +
-	"\x02at\x18\x02 \x01(\x03R\x02at\"\x17\n" +
+	"\x02at\x18\x02 \x01(\x03R\x02at\"@\n" +
 	"\x05Spare\x12\x0e\n" +
-	"\x02of\x18\x01 \x01(\x04R\x02of\"3\n" +
+	"\x02of\x18\x01 \x01(\x04R\x02of\x12'\n" +
+	"\x0frevoked_version\x18\x02 \x01(\tR\x0erevokedVersion\"3\n" +
 	"\aWarning\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\bR\x04last\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\bR\x05first\"\xc8\x01\n" +
@@ -1555,7 +1634,9 @@ const file_sublet_link_v1_link_proto_rawDesc = "" +
 	"\x05stamp\x18\x06 \x01(\v2\x15.sublet.link.v1.StampR\x05stamp\x12\x16\n" +
 	"\x06broker\x18\a \x01(\x04R\x06broker\"\x1b\n" +
 	"\tStoreSeen\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\fR\x02id\"\x16\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\"#\n" +
+	"\aRevoked\x12\x18\n" +
+	"\aserials\x18\x01 \x01(\tR\aserials\"\x16\n" +
 	"\x04Move\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\"\x87\x03\n" +
 	"\x06Report\x12\x14\n" +
@@ -1641,7 +1722,7 @@ func file_sublet_link_v1_link_proto_rawDescGZIP() []byte {
 	return file_sublet_link_v1_link_proto_rawDescData
 }
 
-var file_sublet_link_v1_link_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_sublet_link_v1_link_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_sublet_link_v1_link_proto_goTypes = []any{
 	(*Frame)(nil),        // 0: sublet.link.v1.Frame
 	(*Hello)(nil),        // 1: sublet.link.v1.Hello
@@ -1650,59 +1731,61 @@ var file_sublet_link_v1_link_proto_goTypes = []any{
 	(*Warning)(nil),      // 4: sublet.link.v1.Warning
 	(*Welcome)(nil),      // 5: sublet.link.v1.Welcome
 	(*StoreSeen)(nil),    // 6: sublet.link.v1.StoreSeen
-	(*Move)(nil),         // 7: sublet.link.v1.Move
-	(*Report)(nil),       // 8: sublet.link.v1.Report
-	(*Held)(nil),         // 9: sublet.link.v1.Held
-	(*Answer)(nil),       // 10: sublet.link.v1.Answer
-	(*Ended)(nil),        // 11: sublet.link.v1.Ended
-	(*Version)(nil),      // 12: sublet.link.v1.Version
-	(*Order)(nil),        // 13: sublet.link.v1.Order
-	(*Due)(nil),          // 14: sublet.link.v1.Due
-	(*Start)(nil),        // 15: sublet.link.v1.Start
-	(*LogQuery)(nil),     // 16: sublet.link.v1.LogQuery
-	(*LogChunk)(nil),     // 17: sublet.link.v1.LogChunk
-	nil,                  // 18: sublet.link.v1.Hello.LabelsEntry
-	(*v1.Resources)(nil), // 19: sublet.v1.Resources
-	(v1.Refusal)(0),      // 20: sublet.v1.Refusal
-	(*v1.End)(nil),       // 21: sublet.v1.End
-	(v1.Reason)(0),       // 22: sublet.v1.Reason
-	(*v1.Spec)(nil),      // 23: sublet.v1.Spec
+	(*Revoked)(nil),      // 7: sublet.link.v1.Revoked
+	(*Move)(nil),         // 8: sublet.link.v1.Move
+	(*Report)(nil),       // 9: sublet.link.v1.Report
+	(*Held)(nil),         // 10: sublet.link.v1.Held
+	(*Answer)(nil),       // 11: sublet.link.v1.Answer
+	(*Ended)(nil),        // 12: sublet.link.v1.Ended
+	(*Version)(nil),      // 13: sublet.link.v1.Version
+	(*Order)(nil),        // 14: sublet.link.v1.Order
+	(*Due)(nil),          // 15: sublet.link.v1.Due
+	(*Start)(nil),        // 16: sublet.link.v1.Start
+	(*LogQuery)(nil),     // 17: sublet.link.v1.LogQuery
+	(*LogChunk)(nil),     // 18: sublet.link.v1.LogChunk
+	nil,                  // 19: sublet.link.v1.Hello.LabelsEntry
+	(*v1.Resources)(nil), // 20: sublet.v1.Resources
+	(v1.Refusal)(0),      // 21: sublet.v1.Refusal
+	(*v1.End)(nil),       // 22: sublet.v1.End
+	(v1.Reason)(0),       // 23: sublet.v1.Reason
+	(*v1.Spec)(nil),      // 24: sublet.v1.Spec
 }
 var file_sublet_link_v1_link_proto_depIdxs = []int32{
 	1,  // 0: sublet.link.v1.Frame.hello:type_name -> sublet.link.v1.Hello
 	5,  // 1: sublet.link.v1.Frame.welcome:type_name -> sublet.link.v1.Welcome
-	8,  // 2: sublet.link.v1.Frame.report:type_name -> sublet.link.v1.Report
-	13, // 3: sublet.link.v1.Frame.order:type_name -> sublet.link.v1.Order
-	7,  // 4: sublet.link.v1.Frame.move:type_name -> sublet.link.v1.Move
-	16, // 5: sublet.link.v1.Frame.log_query:type_name -> sublet.link.v1.LogQuery
-	17, // 6: sublet.link.v1.Frame.log_chunk:type_name -> sublet.link.v1.LogChunk
+	9,  // 2: sublet.link.v1.Frame.report:type_name -> sublet.link.v1.Report
+	14, // 3: sublet.link.v1.Frame.order:type_name -> sublet.link.v1.Order
+	8,  // 4: sublet.link.v1.Frame.move:type_name -> sublet.link.v1.Move
+	17, // 5: sublet.link.v1.Frame.log_query:type_name -> sublet.link.v1.LogQuery
+	18, // 6: sublet.link.v1.Frame.log_chunk:type_name -> sublet.link.v1.LogChunk
 	3,  // 7: sublet.link.v1.Frame.spare:type_name -> sublet.link.v1.Spare
 	4,  // 8: sublet.link.v1.Frame.warning:type_name -> sublet.link.v1.Warning
 	6,  // 9: sublet.link.v1.Frame.store_seen:type_name -> sublet.link.v1.StoreSeen
-	18, // 10: sublet.link.v1.Hello.labels:type_name -> sublet.link.v1.Hello.LabelsEntry
-	19, // 11: sublet.link.v1.Hello.capacity:type_name -> sublet.v1.Resources
-	2,  // 12: sublet.link.v1.Hello.seen:type_name -> sublet.link.v1.Stamp
-	2,  // 13: sublet.link.v1.Welcome.stamp:type_name -> sublet.link.v1.Stamp
-	9,  // 14: sublet.link.v1.Report.held:type_name -> sublet.link.v1.Held
-	10, // 15: sublet.link.v1.Report.answers:type_name -> sublet.link.v1.Answer
-	11, // 16: sublet.link.v1.Report.ends:type_name -> sublet.link.v1.Ended
-	19, // 17: sublet.link.v1.Held.request:type_name -> sublet.v1.Resources
-	20, // 18: sublet.link.v1.Answer.refusal:type_name -> sublet.v1.Refusal
-	21, // 19: sublet.link.v1.Ended.end:type_name -> sublet.v1.End
-	12, // 20: sublet.link.v1.Order.version:type_name -> sublet.link.v1.Version
-	19, // 21: sublet.link.v1.Order.target:type_name -> sublet.v1.Resources
-	19, // 22: sublet.link.v1.Order.fit_to:type_name -> sublet.v1.Resources
-	15, // 23: sublet.link.v1.Order.starts:type_name -> sublet.link.v1.Start
-	2,  // 24: sublet.link.v1.Order.stamp:type_name -> sublet.link.v1.Stamp
-	14, // 25: sublet.link.v1.Order.due:type_name -> sublet.link.v1.Due
-	22, // 26: sublet.link.v1.Due.reason:type_name -> sublet.v1.Reason
-	12, // 27: sublet.link.v1.Start.version:type_name -> sublet.link.v1.Version
-	23, // 28: sublet.link.v1.Start.spec:type_name -> sublet.v1.Spec
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	7,  // 10: sublet.link.v1.Frame.revoked:type_name -> sublet.link.v1.Revoked
+	19, // 11: sublet.link.v1.Hello.labels:type_name -> sublet.link.v1.Hello.LabelsEntry
+	20, // 12: sublet.link.v1.Hello.capacity:type_name -> sublet.v1.Resources
+	2,  // 13: sublet.link.v1.Hello.seen:type_name -> sublet.link.v1.Stamp
+	2,  // 14: sublet.link.v1.Welcome.stamp:type_name -> sublet.link.v1.Stamp
+	10, // 15: sublet.link.v1.Report.held:type_name -> sublet.link.v1.Held
+	11, // 16: sublet.link.v1.Report.answers:type_name -> sublet.link.v1.Answer
+	12, // 17: sublet.link.v1.Report.ends:type_name -> sublet.link.v1.Ended
+	20, // 18: sublet.link.v1.Held.request:type_name -> sublet.v1.Resources
+	21, // 19: sublet.link.v1.Answer.refusal:type_name -> sublet.v1.Refusal
+	22, // 20: sublet.link.v1.Ended.end:type_name -> sublet.v1.End
+	13, // 21: sublet.link.v1.Order.version:type_name -> sublet.link.v1.Version
+	20, // 22: sublet.link.v1.Order.target:type_name -> sublet.v1.Resources
+	20, // 23: sublet.link.v1.Order.fit_to:type_name -> sublet.v1.Resources
+	16, // 24: sublet.link.v1.Order.starts:type_name -> sublet.link.v1.Start
+	2,  // 25: sublet.link.v1.Order.stamp:type_name -> sublet.link.v1.Stamp
+	15, // 26: sublet.link.v1.Order.due:type_name -> sublet.link.v1.Due
+	23, // 27: sublet.link.v1.Due.reason:type_name -> sublet.v1.Reason
+	13, // 28: sublet.link.v1.Start.version:type_name -> sublet.link.v1.Version
+	24, // 29: sublet.link.v1.Start.spec:type_name -> sublet.v1.Spec
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_sublet_link_v1_link_proto_init() }
@@ -1721,6 +1804,7 @@ func file_sublet_link_v1_link_proto_init() {
 		(*Frame_Spare)(nil),
 		(*Frame_Warning)(nil),
 		(*Frame_StoreSeen)(nil),
+		(*Frame_Revoked)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1728,7 +1812,7 @@ func file_sublet_link_v1_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sublet_link_v1_link_proto_rawDesc), len(file_sublet_link_v1_link_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -7,7 +7,6 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/base/knownbug"
-	"sublet.example/sublet/internal/ledger"
 	"sublet.example/sublet/internal/link"
 )
 
@@ -38,23 +37,4 @@ func TestACopyOfARunningMachinesMemoryGetsNoRunningContainerReportedLost(t *test
 		broken = fmt.Errorf("a container that runs on the original is %v", r.End.Reason)
 	}
 	knownbug.Shows(t, "memory-clone", "node_lost", broken)
-}
-
-func TestANodeOfAnUpgradedClusterJoinsNoPoolThatItsCertificateLacks(t *testing.T) {
-	head := ledger.New(7, ledger.DefaultLimits).Snapshot().Head
-	head.Policies[0].CheckPools = false
-	loader, err := ledger.Load(head)
-	equal(t, "loading", err, nil)
-	equal(t, "a node as 0.1.0 left it", loader.AddNode(ledger.Node{Name: "n", Machine: "machine of n", Epoch: 1}), nil)
-	upgraded, err := loader.Ledger()
-	equal(t, "loading", err, nil)
-	w := (&world{t: t, now: storyStart, term: 1, ledger: upgraded}).start(1)
-	w.setPolicy("pools: [{name: secret, match: {team: secret}}]")
-	h := hello("n")
-	h.Labels, h.Pools = map[string]string{"team": "secret"}, []string{}
-	var broken error
-	if n := w.dial(0, h); n.rejected == "" {
-		broken = fmt.Errorf("it joined %s on its own word", n.pool)
-	}
-	knownbug.Shows(t, "upgraded-pools", "joined secret", broken)
 }

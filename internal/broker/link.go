@@ -94,7 +94,8 @@ func (c *Core) Hello(now mono.Time, conn Conn, h link.Hello) *Link {
 		return l
 	}
 	l.phase, l.deadline, l.index = attaching, now.Add(link.Handshake), len(c.links)
-	l.pool, l.rule = c.pool(c.policy.PoolOf(h.Labels).Name), c.policy.Node(h.Node)
+	l.pool = c.pool(c.policy.PoolOf(h.Labels).Name)
+	l.rule = c.ruleOf(l)
 	l.pinned = !c.source.CheckPools
 	c.links = append(c.links, l)
 	c.log.queue.attaches, c.log.urgent = append(c.log.queue.attaches, l), true
@@ -130,7 +131,7 @@ func attachCommand(l *Link) (ledger.Attach, int) {
 		Node: h.Node, Machine: h.Machine, Incarnation: h.Incarnation, Attempt: h.Attempt, Boot: h.Boot, LastEpoch: h.LastEpoch,
 	}
 	if l.pinned {
-		a.Pool, a.Unproven = l.pool.name, h.Pools != nil && len(h.Pools) == 0 && l.pool.name != policy.DefaultPool
+		a.Pool, a.Unproven = l.pool.name, l.rule.Unproven
 	}
 	return a, 1
 }

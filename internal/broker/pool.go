@@ -85,7 +85,7 @@ func (c *Core) adopt(now mono.Time, source ledger.Policy, closures []ledger.Clos
 		}
 	}
 	for _, l := range slices.Clone(c.links) {
-		switch rule := c.policy.Node(l.hello.Node); {
+		switch rule := c.ruleOf(l); {
 		case c.policy.PoolOf(l.hello.Labels) != l.pool.policy || !c.mayJoin(&l.hello, l.pool.policy):
 			c.drop(l) // It dials again, and joins its new pool with its containers.
 		case rule != l.rule || changed[l.pool] || len(l.guests) > 0:
@@ -100,7 +100,8 @@ func (c *Core) mayJoin(h *link.Hello, p *policy.Pool) bool {
 }
 
 // openTo returns the pools that a node may be in, if it has been in the given one, or nil for any. No certificate of 0.1.0
-// names a pool, so in a cluster of that age such a node may stay where it is. Only the ledger knows where that was.
+// names a pool, so in a cluster of that age such a node may stay where it is, to finish what it runs. Only the ledger
+// knows where that was.
 func (c *Core) openTo(h *link.Hello, present string) []string {
 	switch {
 	case h.Pools == nil || len(h.Pools) > 0:
@@ -109,6 +110,13 @@ func (c *Core) openTo(h *link.Hello, present string) []string {
 		return []string{policy.DefaultPool}
 	}
 	return []string{policy.DefaultPool, present}
+}
+
+// ruleOf keeps new work, and its secrets, from a node that is in its pool on its own word.
+func (c *Core) ruleOf(l *Link) policy.NodeRule {
+	rule := c.policy.Node(l.hello.Node)
+	rule.Unproven = l.hello.Pools != nil && len(l.hello.Pools) == 0 && l.pool.name != policy.DefaultPool
+	return rule
 }
 
 func (c *Core) rulesOf(p *pool) policy.Rules {

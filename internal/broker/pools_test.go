@@ -5,6 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/broker/policy"
 	"sublet.example/sublet/internal/ledger"
 	"sublet.example/sublet/internal/link"
 )
@@ -49,4 +52,31 @@ func TestAnUpgradedClusterKeepsEachNodeToThePoolThatItHad(t *testing.T) {
 	refused("a node that was lost, with other labels", as("old", "secret"))
 	equal(t, "its pool after it was lost", w.connect(0, as("old", "web")).pool, "web")
 	equal(t, "its pool once it is allowed", w.connect(0, as("old", "secret", "secret")).pool, "secret")
+}
+
+func TestANodeOfAnUpgradedClusterGetsNoWorkOfAPoolThatItsCertificateLacks(t *testing.T) {
+	head := ledger.New(7, ledger.DefaultLimits).Snapshot().Head
+	head.Policies[0].CheckPools = false
+	loader, err := ledger.Load(head)
+	equal(t, "loading", err, nil)
+	equal(t, "a node as 0.1.0 left it", loader.AddNode(ledger.Node{Name: "n", Machine: "machine of n", Epoch: 1}), nil)
+	upgraded, err := loader.Ledger()
+	equal(t, "loading", err, nil)
+	w := (&world{t: t, now: storyStart, term: 1, ledger: upgraded}).start(1)
+	w.setPolicy("pools: [{name: secret, match: {team: secret}}]")
+	w.session = w.open("secret")
+	h := hello("n")
+	h.Labels, h.Pools = map[string]string{"team": "secret"}, []string{}
+	n := w.connect(0, h)
+	w.run(time.Minute)
+	view, _ := n.host.Node("n")
+	equal(t, "its target", view.Target, grant.Resources{})
+	equal(t, "its bound", view.Bound, policy.BoundCertificate)
+	refused(t, w.allocate(n.host, n.request("a")), container.NoRoom)
+	equal(t, "starts that it was sent", len(n.starts), 0)
+
+	h.Attempt, h.Pools = 2, []string{"secret"}
+	n = w.connect(0, h)
+	w.run(time.Second)
+	n.runs("b")
 }

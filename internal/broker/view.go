@@ -23,6 +23,8 @@ type Totals struct {
 	ByPressure [101]int32
 	// ByBound counts the nodes by what holds their offers down. The last place is for those of a later version.
 	ByBound [16]int32
+	// Unproven counts the nodes whose certificates do not name their pools.
+	Unproven int
 }
 
 func pressureOf(u *link.Usage) int { return min(max(int(100*u.Pressure+0.5), 0), 100) }
@@ -36,7 +38,9 @@ func (t *Totals) add(l *Link, sign int) {
 		sum.CPU += r.CPU * grant.MilliCPU(sign)
 		sum.Memory += r.Memory * grant.Bytes(sign)
 	}
-	t.Nodes += sign
+	if t.Nodes += sign; l.rule.Unproven {
+		t.Unproven += sign
+	}
 	*t.byBound(&l.usage) += int32(sign)
 	t.ByPressure[pressureOf(&l.usage)] += int32(sign)
 	by(&t.Capacity, l.hello.Capacity)

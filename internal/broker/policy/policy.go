@@ -32,11 +32,13 @@ type Pool struct {
 	stoppedAt time.Time // When a command threw its stop switch, or the fleet's.
 }
 
-// NodeRule is a cordon on one node. The zero NodeRule has no effect.
+// NodeRule closes one node. The zero NodeRule has no effect.
 type NodeRule struct {
 	Cordon  bool
 	DrainBy time.Time // If set, the node's containers must be gone by then.
 	Reason  string
+	// Unproven closes a node whose certificate does not name its pool. No document sets it.
+	Unproven bool
 }
 
 // Default returns the policy of a cluster that has set none: one pool that lends all that its nodes offer.

@@ -191,7 +191,7 @@ func TestEditsKeepTheRestAndTextStaysText(t *testing.T) {
 	d.Lift(cordon("web-17", ""))
 	d.Pool(DefaultPool).Cordon = true
 	p := parse(t, d.Source())
-	equal(t, "the new rule", p.Node("n1"), NodeRule{true, by, reason})
+	equal(t, "the new rule", p.Node("n1"), NodeRule{Cordon: true, DrainBy: by, Reason: reason})
 	equal(t, "the lifted one", p.Node("web-17"), NodeRule{})
 	equal(t, "the pool", p.Pool(DefaultPool).Rules(Onset{by, by}, by).Cordon, true)
 	equal(t, "the other pool", p.Pool("checkout").Rules(Onset{by, by}, by), parse(t, sample(t)).Pool("checkout").Rules(Onset{by, by}, by))

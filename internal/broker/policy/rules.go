@@ -23,6 +23,7 @@ const (
 	BoundCordon
 	BoundDrain
 	BoundStop
+	BoundCertificate
 	BoundTotal
 	BoundRegrowth
 	BoundEarlyWarning
@@ -31,7 +32,7 @@ const (
 )
 
 var boundNames = [...]string{
-	"none", "cap", "reserve", "calendar", "override", "cordon", "drain", "stop", "total", "regrowth",
+	"none", "cap", "reserve", "calendar", "override", "cordon", "drain", "stop", "certificate", "total", "regrowth",
 	"early_warning", "no_scheduler", "restored",
 }
 
@@ -117,6 +118,8 @@ func (r *Rules) closed(n NodeRule) Bound {
 		return BoundDrain
 	case r.Cordon || n.Cordon:
 		return BoundCordon
+	case n.Unproven:
+		return BoundCertificate
 	}
 	return BoundNone
 }

@@ -15,6 +15,7 @@ import (
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/broker"
+	"sublet.example/sublet/internal/broker/policy"
 	"sublet.example/sublet/internal/ledger/member"
 	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/mono"
@@ -151,6 +152,9 @@ func totalsTo(t broker.Totals) *pb.Totals {
 		if n > 0 {
 			byBound[link.Bound(bound).String()] += uint32(n)
 		}
+	}
+	if t.Unproven > 0 {
+		byBound[policy.BoundCertificate.String()] = uint32(t.Unproven)
 	}
 	return &pb.Totals{
 		Nodes: uint32(t.Nodes), Capacity: to(t.Capacity), Services: to(t.Services), Requested: to(t.Requested), Batch: to(t.Batch),

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"sublet.example/sublet/internal/broker/policy"
 	"sublet.example/sublet/internal/link"
 	pb "sublet.example/sublet/proto/sublet/v1"
 )
@@ -83,12 +84,13 @@ const BoundNodesCommand = "sublet nodes --bound "
 // faultHealth finds the nodes that have a link, but that a fault keeps from lending. A late reading often passes by itself.
 func faultHealth(t *pb.Totals) (all []Finding) {
 	for _, fault := range []struct {
-		bound link.Bound
+		bound fmt.Stringer
 		level Level
 		what  string
 	}{
 		{link.BoundCantStart, Problem, "can start no container"},
 		{link.BoundUnenforced, Problem, "can't enforce batch's limits"},
+		{policy.BoundCertificate, Problem, "can take no work until 'sublet pki allow' names the pool"},
 		{link.BoundBlind, Warning, "can't read what the services use"},
 	} {
 		if n := t.GetNodesByBound()[fault.bound.String()]; n > 0 {

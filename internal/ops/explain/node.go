@@ -72,6 +72,7 @@ var targetBounds = map[string]string{
 	policy.BoundCordon.String():       "the node or its pool is cordoned; 'sublet uncordon' lifts that",
 	policy.BoundDrain.String():        "the node is being drained; 'sublet uncordon' lifts that",
 	policy.BoundStop.String():         "the stop switch is thrown; 'sublet resume', with --all or --pool, resets it",
+	policy.BoundCertificate.String():  "the node's certificate does not name its pool; run 'sublet pki allow', and restart the agent once it has renewed",
 	policy.BoundRegrowth.String():     "the pool's policy lets a grant grow only in steps",
 	policy.BoundEarlyWarning.String(): "many of the pool's nodes shrank together, so none grows for now",
 	policy.BoundNoScheduler.String():  "the pool's scheduler, or the ledger, is out of reach; see 'sublet status'",

@@ -715,7 +715,7 @@ type Totals struct {
 	Allocated *Resources             `protobuf:"bytes,9,opt,name=allocated,proto3" json:"allocated,omitempty"`
 	// How many nodes have a pressure of 0%, of 1% and so on, up to the highest.
 	NodesByPressure []uint32 `protobuf:"varint,10,rep,packed,name=nodes_by_pressure,json=nodesByPressure,proto3" json:"nodes_by_pressure,omitempty"`
-	// How many nodes have each offer_bound.
+	// How many nodes have each offer_bound. Beside those, "certificate" counts the nodes whose certificates lack their pools.
 	NodesByBound  map[string]uint32 `protobuf:"bytes,11,rep,name=nodes_by_bound,json=nodesByBound,proto3" json:"nodes_by_bound,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -852,7 +852,7 @@ type Node struct {
 	// The offer after fleet policy.
 	Grant *Grant `protobuf:"bytes,12,opt,name=grant,proto3" json:"grant,omitempty"`
 	// What holds the grant's target below the offer: "none", "cap", "reserve", "calendar", "override", "cordon",
-	// "drain", "stop", "total", "regrowth", "early_warning", "no_scheduler" or "restored".
+	// "drain", "stop", "certificate", "total", "regrowth", "early_warning", "no_scheduler" or "restored".
 	PolicyBound string `protobuf:"bytes,13,opt,name=policy_bound,json=policyBound,proto3" json:"policy_bound,omitempty"`
 	// What batch may use this instant.
 	Limit *Resources `protobuf:"bytes,14,opt,name=limit,proto3" json:"limit,omitempty"`

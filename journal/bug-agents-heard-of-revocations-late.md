@@ -9,6 +9,9 @@ agent still gave it its metrics. An agent also obeyed a revoked broker for up to
 would never name itself. Hello and Spare carry the digest of the list that the agent has, so a failover sends nothing. The agent keeps the list
 in its state folder, with the code that the scheduler uses. The authority stays a second source, for an agent that reaches no good broker.
 
+The first try had one list, which each broker replaced. A second broker that was cut off just after a revocation could then put its old list
+back for good, since the first would not send the same one twice. So the link's list and the spare's are kept apart, and both are in force.
+
 | Not taken | Why |
 | --- | --- |
 | Agents poll `ListRevoked` | 2,000 handshakes a second at 20,000 nodes, for 10 s of delay |

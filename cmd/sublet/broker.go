@@ -47,6 +47,7 @@ func (c *brokerCmd) Run(ctx context.Context, log *slog.Logger) error {
 	}
 	go authority.KeepFresh(ctx, options.Credentials, log)
 	if c.NoMember {
+		options.Credentials.Uninformed.Store(true)
 		return server.Run(ctx, options)
 	}
 	if options.Local, err = c.start(self, options.Credentials, log); err != nil {

@@ -69,6 +69,8 @@ func (c *kubeCmd) options(credentials *pki.Credentials) (o adapter.Options, err 
 		return o, fmt.Errorf("--certs: %v is not a scheduler of pool %s", id, c.Pool)
 	}
 	o.Client = client.Options{Pool: c.Pool, Brokers: c.Brokers, TLS: credentials.ClientTLS(), Standby: c.Standby}
+	o.Credentials = credentials
+	credentials.Uninformed.Store(true)
 	if o.Kubernetes, err = kubeapi.New(c.Kubeconfig); err != nil {
 		return o, fmt.Errorf("--kubeconfig: %w", err)
 	}

@@ -20,6 +20,8 @@ type Credentials struct {
 	dir   string       // Empty if they live in memory.
 	skew  atomic.Int64 // A time.Duration.
 	peers peers
+	// Uninformed is set by a holder that has no disk to keep the revoked certificates on, until it has heard them.
+	Uninformed atomic.Bool
 
 	mu     sync.Mutex
 	looked time.Time // When the folder was last read.

@@ -24,7 +24,7 @@ const (
 	FromBroker Source = iota
 	FromMember
 	FromDisk  // What a member had applied before it restarted.
-	FromPeers // What other brokers tell one that is cut off from the ledger.
+	FromPeers // What other brokers tell one that is cut off from the ledger, or the second list of a [KeptList].
 	fromFolder
 	sources
 )

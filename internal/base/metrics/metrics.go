@@ -4,6 +4,7 @@ package metrics
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -41,7 +42,15 @@ func Listen(address string, credentials *pki.Credentials) (net.Listener, error) 
 }
 
 func secure(listener net.Listener, credentials *pki.Credentials) net.Listener {
-	return tlslisten.Open(listener, tlslisten.Options{Credentials: credentials, TLS: credentials.ServerTLS(pki.Viewer, pki.Operator), Limit: maxConns})
+	config := credentials.ServerTLS(pki.Viewer, pki.Operator)
+	verify := config.VerifyConnection
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		if credentials.Uninformed.Load() {
+			return errors.New("it has not yet heard which certificates are revoked")
+		}
+		return verify(state)
+	}
+	return tlslisten.Open(listener, tlslisten.Options{Credentials: credentials, TLS: config, Limit: maxConns})
 }
 
 // Certificate says when a process's own certificate expires.

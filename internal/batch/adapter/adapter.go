@@ -26,7 +26,9 @@ import (
 	"sublet.example/sublet/client/session"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/batch/upstream"
 	"sublet.example/sublet/internal/kube/kubeapi"
+	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/mono"
 )
 
@@ -43,12 +45,13 @@ func NameOf(pool string) string {
 
 // Options sets up an Adapter.
 type Options struct {
-	Client     client.Options
-	Kubernetes *kubeapi.Client
-	Logs       net.Listener   // Where the API server's calls for logs are answered. Run closes it.
-	Advertise  netip.AddrPort // Where the API server reaches that.
-	LogsTLS    LogsTLS
-	Logger     *slog.Logger // Optional.
+	Client      client.Options
+	Kubernetes  *kubeapi.Client
+	Logs        net.Listener   // Where the API server's calls for logs are answered. Run closes it.
+	Advertise   netip.AddrPort // Where the API server reaches that.
+	LogsTLS     LogsTLS
+	Credentials *pki.Credentials // Optional. Run tells them which certificates are revoked.
+	Logger      *slog.Logger     // Optional.
 }
 
 // Adapter runs a pool's pods.
@@ -82,6 +85,12 @@ func New(o Options) (a *Adapter, err error) {
 
 // Run serves until ctx ends, which is no error. Containers keep running: a successor finds them.
 func (a *Adapter) Run(ctx context.Context) error {
+	if c := a.options.Credentials; c != nil {
+		following, stop := context.WithCancel(ctx)
+		defer stop()
+		brokers := upstream.Present(a.client, &a.options.Client, client.NewOperators)
+		go upstream.FollowRevoked(following, c.NewList(), brokers, func() { c.Uninformed.Store(false) })
+	}
 	if err := a.checkAccess(ctx); err != nil {
 		return err
 	}

@@ -21,6 +21,7 @@ import (
 	"sublet.example/sublet/client"
 	"sublet.example/sublet/client/session"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/batch/upstream"
 	"sublet.example/sublet/internal/ledger/raftlog"
 	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/mono"
@@ -105,7 +106,7 @@ func New(o Options) (*Scheduler, error) {
 		o.Name, o.Replicas = loneMember.Name, []raftlog.Peer{loneMember}
 	}
 	s := &Scheduler{options: o, diskSpace: diskSpace, submitting: semaphore.NewWeighted(int64(maxSubmitting))}
-	s.outputs = presentBrokers(s, client.NewBrokers)
+	s.outputs = upstream.Present(s, &s.options.Client, client.NewBrokers)
 	s.life, s.stop = context.WithCancelCause(context.Background())
 	s.replica = &replica{ctx: s.life, options: &s.options, fetch: func(least *pb.Head, dir string) error { return s.fetch(s.life, least, dir) }}
 	s.replica.fail = s.fail

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"sublet.example/sublet/internal/batch/upstream"
 	"sublet.example/sublet/internal/ledger/raftlog"
 	"sublet.example/sublet/mono"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
@@ -43,12 +44,12 @@ func (s *Scheduler) standing() *pb.GetReplicaResponse {
 // yieldIfCutOff hands the lead on when this scheduler can't reach the brokers and another can. Raft alone would keep
 // a leader whose peers hear it, while the pool's grants ran out.
 func (s *Scheduler) yieldIfCutOff(ctx context.Context) {
-	for mono.Sleep(ctx, askRevokedEvery/2) == nil {
+	for mono.Sleep(ctx, upstream.AskEvery/2) == nil {
 		if s.term.Load() == nil || s.standing().GetReachesBrokers() {
 			continue
 		}
 		for _, peer := range s.peers() {
-			asking, cancel := context.WithTimeout(ctx, askRevokedEvery)
+			asking, cancel := context.WithTimeout(ctx, upstream.AskEvery)
 			reply, err := s.standingOf(asking, peer)
 			if err == nil && reply.GetReachesBrokers() && reply.GetProblem() == "" {
 				err = s.log.Load().HandOver(asking, peer)
@@ -68,13 +69,13 @@ func (s *Scheduler) standingOf(ctx context.Context, peer raftlog.Peer) (*pb.GetR
 // resignIfHung ends the term of a leader whose disk hangs, once another leads. Raft is stuck in the write, so it would
 // never hear of that, and the term could take the pool from its successor. While no other leads, it keeps the grants alive.
 func (s *Scheduler) resignIfHung(ctx context.Context) {
-	for mono.Sleep(ctx, askRevokedEvery/2) == nil {
+	for mono.Sleep(ctx, upstream.AskEvery/2) == nil {
 		t := s.term.Load()
 		if t == nil || t.ctx.Err() != nil || !s.log.Load().Standing().Stalled() {
 			continue
 		}
 		for _, peer := range s.peers() {
-			asking, cancel := context.WithTimeout(ctx, askRevokedEvery)
+			asking, cancel := context.WithTimeout(ctx, upstream.AskEvery)
 			reply, err := s.standingOf(asking, peer)
 			if cancel(); err == nil && reply.GetPhase() == string(raftlog.Leading) && reply.GetProblem() == "" {
 				t.end(fmt.Errorf("%w: %s took over while this disk hung", errDeposed, peer.Name))

@@ -249,6 +249,7 @@ func (s *server) followRevocations(now mono.Time) {
 	}
 	if !s.isInformed() && s.core.Ready(now) != broker.ErrUnavailable { //nolint:errorlint // It is not wrapped.
 		close(s.informed)
+		s.opts.Credentials.Uninformed.Store(false)
 	}
 }
 

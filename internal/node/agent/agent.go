@@ -77,6 +77,9 @@ func Start(ctx context.Context, opts Options) (*Agent, error) {
 	if opts.Policy == nil {
 		opts.Policy = planner.New
 	}
+	if opts.Revoked == nil {
+		opts.Revoked = noList{}
+	}
 	if opts.Now == nil {
 		opts.Now = mono.Now
 	}

@@ -1,26 +1,18 @@
 package agent
 
-import (
-	"strings"
-
-	"sublet.example/sublet/internal/link"
-)
-
-// RevokedList is where an agent puts the brokers' list of revoked certificates. Neither method may wait.
+// RevokedList is where an agent puts the brokers' lists of revoked certificates: first its link's, and second its spare's.
+// No method may wait.
 type RevokedList interface {
 	Version() string
 	Set(serials []string)
+	SecondVersion() string
+	SetSecond(serials []string)
 }
 
-func versionOf(list RevokedList) string {
-	if list == nil {
-		return ""
-	}
-	return list.Version()
-}
+// noList asks for none.
+type noList struct{}
 
-func hear(list RevokedList, m *link.Revoked) {
-	if list != nil {
-		list.Set(strings.Fields(m.Serials))
-	}
-}
+func (noList) Version() string       { return "" }
+func (noList) Set([]string)          {}
+func (noList) SecondVersion() string { return "" }
+func (noList) SetSecond([]string)    {}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -133,7 +134,7 @@ func (a *Agent) receive(ctx context.Context, s *session, m wire.Message, dialer 
 	case m.StoreSeen != nil && a.opts.StoreSeen != nil:
 		a.opts.StoreSeen(m.StoreSeen.ID)
 	case m.Revoked != nil:
-		hear(a.opts.Revoked, m.Revoked)
+		a.opts.Revoked.Set(strings.Fields(m.Revoked.Serials))
 	case m.LogQuery != nil:
 		a.answerLog(s, *m.LogQuery)
 	}
@@ -206,7 +207,7 @@ type outlet Agent
 
 func (o *outlet) Hello(h link.Hello) {
 	o.self.fillIn(&h)
-	h.RevokedVersion = versionOf(o.opts.Revoked)
+	h.RevokedVersion = o.opts.Revoked.Version()
 	if o.opts.Tap != nil {
 		o.opts.Tap.Hello(o.opts.Now(), h)
 	}

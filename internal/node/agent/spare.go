@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -68,7 +69,7 @@ func (in standIn) hold(ctx context.Context, broker string) net.Conn {
 		return nil
 	}
 	framed := wire.NewConn(conn)
-	in.asks.RevokedVersion = versionOf(in.revoked)
+	in.asks.RevokedVersion = in.revoked.SecondVersion()
 	framed.Send(wire.Message{Spare: &in.asks})
 	interrupted := make(chan struct{})
 	defer context.AfterFunc(ctx, func() {
@@ -95,7 +96,7 @@ func (in standIn) receive(framed *wire.Conn) bool {
 	case m.Warning != nil:
 		in.warned(*m.Warning)
 	case m.Revoked != nil:
-		hear(in.revoked, m.Revoked)
+		in.revoked.SetSecond(strings.Fields(m.Revoked.Serials))
 	default:
 		return false
 	}

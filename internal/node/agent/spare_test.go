@@ -14,7 +14,7 @@ import (
 func TestASpareIsRedialledWhenClosedAndWorksWhenTaken(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ends := map[string]chan *wire.Conn{"b": make(chan *wire.Conn, 1), "c": make(chan *wire.Conn, 1)}
-		s := standIn{dial: func(_ context.Context, broker string) (net.Conn, error) {
+		s := standIn{revoked: noList{}, dial: func(_ context.Context, broker string) (net.Conn, error) {
 			near, far := net.Pipe()
 			ends[broker] <- wire.NewConn(far)
 			return near, nil
@@ -39,7 +39,7 @@ func TestASpareIsRedialledWhenClosedAndWorksWhenTaken(t *testing.T) {
 func TestASpareThatWasClosedIsNotTaken(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		near, far := net.Pipe()
-		s := standIn{dial: func(context.Context, string) (net.Conn, error) { return near, nil }}.keep([]string{"b"}, time.Second)
+		s := standIn{revoked: noList{}, dial: func(context.Context, string) (net.Conn, error) { return near, nil }}.keep([]string{"b"}, time.Second)
 		time.Sleep(3 * time.Second)
 		_ = far.Close()
 		synctest.Wait()

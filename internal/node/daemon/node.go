@@ -106,14 +106,11 @@ func Run(ctx context.Context, s *Settings, o Options) (err error) {
 		return SettingError{err}
 	}
 	v, err := s.survey(o, false)
-	if err != nil {
+	revoked, unreadable := credentials.LoadList(s.StateDir)
+	if err := errors.Join(err, unreadable); err != nil {
 		return err
 	}
 	v.units.ask(ctx)
-	revoked, err := credentials.LoadList(s.StateDir)
-	if err != nil {
-		return err
-	}
 	var local net.Listener
 	if s.Metrics != "" {
 		if local, err = metrics.Listen(s.Metrics, credentials); err != nil {
@@ -138,12 +135,8 @@ func Run(ctx context.Context, s *Settings, o Options) (err error) {
 		return err
 	}
 	w := newWitness(h, o.Log)
-	var machine host.Host = w
-	if o.Watch != nil {
-		machine = o.Watch(w)
-	}
 	a, err := agent.Start(context.WithoutCancel(ctx), agent.Options{
-		Node: credentials.Identity().Name, Machine: machineID(v.scope), Labels: withArch(s.Labels), Host: machine, Lock: &w.mu, Logs: h,
+		Node: credentials.Identity().Name, Machine: machineID(v.scope), Labels: withArch(s.Labels), Host: o.watched(w), Lock: &w.mu, Logs: h,
 		Brokers: s.Brokers, Dial: dialer(credentials, o.Dial), Policy: o.Policy, Tap: o.Tap, Log: o.Log,
 		Boot: boot, Seen: loadSeen(s.StateDir), Joined: joined, StoreSeen: storeSeen, Revoked: revoked,
 	})
@@ -163,14 +156,23 @@ func Run(ctx context.Context, s *Settings, o Options) (err error) {
 		helpers.Go(func() { w.shedImages(ctx, images) })
 	}
 	if local != nil {
-		helpers.Go(func() {
-			if err := metrics.Serve(ctx, local, w.health, w, metrics.Certificate(credentials)); err != nil {
-				o.Log.Error("metrics have stopped", "cause", err)
-			}
-		})
+		helpers.Go(func() { w.serveMetrics(ctx, local, credentials, o.Log) })
 	}
 	a.Run(ctx, h.Wake())
 	return nil
+}
+
+func (w *witness) serveMetrics(ctx context.Context, on net.Listener, credentials *pki.Credentials, log *slog.Logger) {
+	if err := metrics.Serve(ctx, on, w.health, w, metrics.Certificate(credentials)); err != nil {
+		log.Error("metrics have stopped", "cause", err)
+	}
+}
+
+func (o *Options) watched(machine host.Host) host.Host {
+	if o.Watch == nil {
+		return machine
+	}
+	return o.Watch(machine)
 }
 
 // withArch adds the label by which pods and pools choose an architecture, unless the operator has set it or left it no room.

@@ -10,7 +10,7 @@ The independent test of the node found three faults with one root: the agent kne
 
 **Fix.** Each container has a report of five bytes in its folder, which its gateway locks. Before the gateway acknowledges a byte, it notes there that it owes one. It clears that
 when the kernel's `bytes_acked` of the outer socket has caught up. An end waits until the report says that nothing is open or owed, and the container keeps its room meanwhile.
-Exit 0 becomes `node_fault` if the gateway died owing bytes, if the container's own kernel still had some for it, or if the destination took nothing for a minute.
+Exit 0 becomes `node_fault` if the gateway died or hung owing bytes, or if the container's own kernel still had some for it.
 An agent that finds a gateway dead marks the report, and resets each old connection through the tun device.
 
 **Not chosen.**
@@ -26,7 +26,7 @@ A reset from either end is that end's own answer, as it is without a gateway, an
 the task became `node_fault` after a minute, each time. So after an exit the gateway sends keep-alives, which bring a new reset.
 
 **Cost.** An end waits for the last acknowledgement, which is a round trip for most tasks that use TCP. While bytes are owed, each segment to the container costs a
-`getsockopt`. A task whose peer never reads its last bytes is run again. Containers that a gateway of 0.2.0 serves have no report, and end as before.
+`getsockopt`. A task whose peer never reads its last bytes keeps its room for 6 minutes. Containers that a gateway of 0.2.0 serves have no report, and end as before.
 
 **Tests.** `TestAnExitIsNoSuccessUntilWhatWasSentHasArrived`, `TestAnUploadThatDiesWithTheGatewayIsTheNodesFault`, `TestAGatewaysDeathResetsWhatWaitsAndOutlastsTheAgent`,
 `TestAnExitWhoseResetsTheGatewayMissedIsStillASuccess`.

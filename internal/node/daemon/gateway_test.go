@@ -152,6 +152,66 @@ func TestAGatewaysDeathResetsWhatWaitsAndOutlastsTheAgent(t *testing.T) {
 	}
 }
 
+func TestAKillThatTheNextAgentInheritsLeavesTheOthersConnectionsAlone(t *testing.T) {
+	w := inOwnWorld(t)
+	if w == nil {
+		return
+	}
+	w.onFarMachine(func() { serveEcho("tcp", ":7000") })
+	c := newCluster(t, 2)
+	c.launch()
+	c.with(func() { c.deaf = true })
+	c.visit("z-patient", "reach,tcp,"+farV4+":7000", "await,"+c.File("new-agent"), "again") // It is adopted last.
+	c.hear("z-patient", "waiting")
+	for i := range 12 {
+		id := container.ID(fmt.Sprint("stopped-", i))
+		c.visit(id, "await,"+c.File("never"))
+		c.hear(id, "waiting")
+		c.with(func() { c.send(&link.Order{Stops: []container.ID{id}}) })
+		c.end(id)
+	}
+	c.stop(syscall.SIGTERM)
+	c.launch()
+	c.Signal("new-agent")
+	c.expectEnd("z-patient", container.Exited, 0)
+}
+
+func TestAKillThatTheNextAgentInheritsLeavesTheUploadOfOneThatHasExitedAlone(t *testing.T) {
+	w := inOwnWorld(t)
+	if w == nil {
+		return
+	}
+	resume, outcome := w.serveSlowly(":7000")
+	c := newCluster(t, 2)
+	c.launch()
+	c.with(func() { c.deaf = true })
+	c.visit("stopped", "await,"+c.File("never"))
+	c.visit("uploader", "upload,tcp,"+farV4+":7000")
+	c.hear("stopped", "waiting")
+	c.hear("uploader", "done")
+	c.with(func() { c.send(&link.Order{Stops: []container.ID{"stopped"}}) })
+	c.end("stopped")
+	c.stop(syscall.SIGTERM)
+	c.launch()
+	close(resume)
+	if err := <-outcome; err != nil {
+		t.Error(err)
+	}
+	c.expectEnd("uploader", container.Exited, 0)
+}
+
+func TestAnUploadThatItsSenderResetsDoesNotHoldBackTheExit(t *testing.T) {
+	w := inOwnWorld(t)
+	if w == nil {
+		return
+	}
+	w.onFarMachine(func() { serveEach(sure(net.Listen("tcp", ":7000")), func(net.Conn) { <-t.Context().Done() }) })
+	c := newCluster(t, 2)
+	c.launch()
+	c.visit("impatient", "abort,tcp,"+farV4+":7000")
+	c.expectEnd("impatient", container.Exited, 0)
+}
+
 func TestTheGatewaysMemoryGoesWithTheLastOfBatch(t *testing.T) {
 	w := inOwnWorld(t)
 	if w == nil {

@@ -152,11 +152,17 @@ func visitorMain(steps []string) int {
 		words := append(strings.Split(step, ","), "", "")
 		var err error
 		switch verb, network, address := words[0], words[1], words[2]; verb {
-		case "reach", "miss", "upload", "cut":
+		case "reach", "miss", "upload", "abort", "cut":
 			conn, err = (&net.Dialer{KeepAlive: -1}).Dial(network, address) // As in most programs, one that waits sends nothing.
 			switch {
 			case err == nil && verb == "upload": // And exit, without waiting for it to arrive.
 				_, err = conn.Write(bytes.Repeat([]byte("0123456789"), 2<<20))
+			case err == nil && verb == "abort": // Once the destination has taken nothing for a second.
+				for err == nil {
+					_ = conn.SetWriteDeadline(time.Now().Add(time.Second))
+					_, err = conn.Write(make([]byte, 1<<16))
+				}
+				err = cmp.Or(conn.(*net.TCPConn).SetLinger(0), conn.Close())
 			case err == nil && verb == "cut":
 				_, _ = conn.Write([]byte{0})
 				if _, err = io.ReadAll(conn); err == nil {

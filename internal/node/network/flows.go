@@ -25,7 +25,7 @@ type flows struct {
 	byID        map[stack.TransportEndpointID]*flow // The newest of each.
 	open, owing int
 	state       state
-	movedAt     time.Time // When a destination last acknowledged anything.
+	moved       bool // A destination has acknowledged something since await last looked.
 }
 
 // flow is the container's sending half of a connection. The lock of its flows guards it.
@@ -108,13 +108,13 @@ func (s *flows) settleLocked(f *flow) {
 	if !f.closed && f.arrived < f.taken {
 		if info, err := tcpInfo(f.outer); err == nil {
 			if reset = info.State == unix.BPF_TCP_CLOSE; info.Bytes_acked > f.arrived {
-				f.arrived, s.movedAt = info.Bytes_acked, time.Now()
+				f.arrived, s.moved = info.Bytes_acked, true
 			}
 		}
 	}
-	switch owing := f.arrived < f.taken; {
+	switch owing := f.arrived < f.taken && !reset; {
 	case f.closed:
-	case f.whole && (reset || !owing):
+	case f.whole && !owing:
 		_ = f.outer.SetLinger(-1) // From now on a close is no reset.
 		s.removeLocked(f)
 	default:
@@ -154,17 +154,21 @@ func (s *flows) publishLocked() {
 }
 
 // await is for a container that has exited, whose kernel goes on sending what it wrote. It returns, with the report's last
-// word written, once all has arrived, nothing has for so long, or an agent has abandoned the container.
+// word written, once all has arrived, the destinations have taken nothing for so long, or an agent has abandoned the container.
 func (s *flows) await(patience time.Duration) {
+	var still time.Duration // Counted in looks, so that a pause of this process is not taken for a destination's.
 	for exitedAt, beat := time.Now(), byte(1); ; beat++ {
 		now, err := s.report.read()
 		abandoned := err != nil || now.bytes[abandonedAt] != 0
 		s.mu.Lock()
-		switch waited := time.Since(exitedAt); {
-		case s.open == 0 && (abandoned || waited >= lastPackets):
-			s.state = finished
-		case s.open > 0 && (abandoned || min(waited, time.Since(s.movedAt)) >= patience):
+		if still += lastLook; s.moved {
+			still, s.moved = 0, false
+		}
+		switch {
+		case s.open > 0 && abandoned:
 			s.state = gaveUp
+		case s.open > 0 && still > patience, s.open == 0 && (abandoned || time.Since(exitedAt) >= lastPackets):
+			s.state = finished
 		}
 		last := s.state
 		if s.mu.Unlock(); last >= finished {

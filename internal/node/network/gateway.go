@@ -28,8 +28,11 @@ const GatewayName = "sublet-gateway"
 const (
 	// lastPackets is how long the datagrams of a container that has exited are still passed on.
 	lastPackets = time.Second
-	// lastPatience is how long its destinations may acknowledge nothing before the rest of what it sent is given up.
-	lastPatience = time.Minute
+	// lastPatience is how long its destinations may acknowledge nothing before the rest of what it sent is given up. Linux
+	// gives up sooner on a socket that is closed, so nothing is dropped here that would have arrived without a gateway.
+	lastPatience = 6 * time.Minute
+	// hungAfter is how long a gateway may then show no sign of life.
+	hungAfter = time.Minute
 	// handedFiles are a container's tun device, its first process, the file of closeLast, and its report.
 	handedFiles = 4
 )

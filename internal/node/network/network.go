@@ -169,7 +169,7 @@ func (n *Private) AwaitDelivery(ctx context.Context, path string) error {
 		}
 		if now != last {
 			last, changedAt = now, time.Now()
-		} else if time.Since(changedAt) >= lastPatience {
+		} else if time.Since(changedAt) >= hungAfter {
 			return errGatewayHung
 		}
 		if err := mono.Sleep(ctx, pause); err != nil {

@@ -162,6 +162,14 @@ func (r *relay) connect(request *tcp.ForwarderRequest) {
 	}
 	defer context.AfterFunc(r.ctx, reset)()
 	defer context.AfterFunc(r.alive, func() { keepAsking(endpoint) })()
+	// A write to a destination that takes nothing would never learn that the container has reset its end.
+	aborted := waiter.NewFunctionEntry(waiter.EventErr, func(waiter.EventMask) {
+		if tcp.EndpointState(endpoint.State()) == tcp.StateError {
+			_ = outer.SetWriteDeadline(time.Now().Add(lastPackets))
+		}
+	})
+	queue.EventRegister(&aborted)
+	defer queue.EventUnregister(&aborted)
 	var sending sync.WaitGroup
 	sending.Go(func() {
 		sent, err := io.Copy(outer, inner)
@@ -191,7 +199,7 @@ func keepAsking(endpoint tcpip.Endpoint) {
 }
 
 // holdLittle bounds what waits unsent in the node's kernel. With megabytes there, a slow destination would keep the
-// container's window shut for minutes, and its kernel gives up on a closed socket after about three.
+// container's window shut for minutes, and its kernel gives up on a closed socket after about five.
 func holdLittle(outer *net.TCPConn) {
 	if raw, err := outer.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, window/2) })

@@ -33,8 +33,8 @@ const (
 	quiet                  // All that it has sent has arrived, and it has no connection on which it could send more.
 	connected              // All that the gateway took from it has arrived, but its own kernel may hold more.
 	owing                  // The gateway has taken bytes whose destination has not acknowledged them.
-	finished               // It has exited, and all has arrived.
-	gaveUp                 // It has exited, and not all has arrived.
+	finished               // It has exited, and all has arrived that its destinations would take.
+	gaveUp                 // It has exited, and was abandoned before that.
 )
 
 // claimReport opens a report for a gateway, and makes it if there is none. The lock goes with the file.

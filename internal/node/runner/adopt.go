@@ -22,6 +22,7 @@ func (r *Runner) adoptRunning() error {
 		_ = r.at.StampDisk(r.cfg.StateDir)
 	}
 	ids, err := listIDs(r.at.containers())
+	var begin []func()
 	for _, id := range ids {
 		t, waiter, err := r.adopt(id)
 		switch {
@@ -39,7 +40,7 @@ func (r *Runner) adoptRunning() error {
 		}
 		_ = t.openMeter()                 // The group of a container that has ended may be gone.
 		oom, _ := t.group.WatchOOM(r.oom) // Its group may be gone, and then its end is marked.
-		if t.record.OwnNetwork && waiter != nil {
+		if t.record.OwnNetwork {
 			r.network.Adopt(t.folder.path(networkFile), waiter)
 		}
 		log := r.logs.begin(id)
@@ -56,7 +57,12 @@ func (r *Runner) adoptRunning() error {
 				r.cfg.Log.Warn("a container's output has no holder", "container", id, "cause", err)
 			}
 		}
-		r.supervise(t, log, false, func() (*Process, *cgroup.OOMWatch, error) { return waiter, oom, nil })
+		begin = append(begin, func() {
+			r.supervise(t, log, false, func() (*Process, *cgroup.OOMWatch, error) { return waiter, oom, nil })
+		})
+	}
+	for _, supervise := range begin { // None may end until all are known, or it would pass for the last.
+		supervise()
 	}
 	return err
 }

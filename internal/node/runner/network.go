@@ -22,9 +22,9 @@ type Network interface {
 	Open(group cgroup.Group, user User, log *slog.Logger)
 	// Enclose calls start on a thread that is in a new network namespace. Release must follow, also after an error.
 	Enclose(path string, start func() (*Process, error)) (*Process, error)
-	// Adopt takes on a container that an earlier agent enclosed.
+	// Adopt takes on a container that an earlier agent enclosed, with a nil waiter if it has exited. All come before any Release.
 	Adopt(path string, waiter *Process)
-	// AwaitDelivery returns nil once all that a container sent before its exit has arrived, or been refused.
+	// AwaitDelivery returns nil once all that a container sent before its exit has arrived, or its destination would not take it.
 	AwaitDelivery(ctx context.Context, path string) error
 	// Release lets go of a container that has ended, and reports whether the node broke its connections. What one that
 	// was killed still had under way is dropped.

@@ -10,4 +10,4 @@ everybody, and the containers need a scheduler. Letting a standby seize the pool
 
 **Cost.** While the API server is down there is a new session about every 30 s. After a long outage, pods may wait 8 s longer.
 
-**Test.** `TestAnAdapterThatCannotReachKubernetesLetsGoOfThePool`.
+**Tests.** `TestAnAdapterThatCannotReachKubernetesLetsGoOfThePool`, and `TestFaultAnAdapterWithoutTheAPIServerLeavesThePoolToItsStandby` on a real API server.

@@ -64,6 +64,15 @@ func (r *rig) run(name string, runFor time.Duration, more string) string {
 	return r.Get("pod/"+name, ".metadata.uid")
 }
 
+// shutIn denies all egress to the pods with the label shut=in.
+func (r *rig) shutIn() {
+	r.Apply(`{apiVersion: networking.k8s.io/v1, kind: NetworkPolicy, metadata: {name: shut-in},
+	  spec: {podSelector: {matchLabels: {shut: in}}, policyTypes: [Egress]}}`)
+	kubetest.Await(r.t, "the server's cache to have it", func() bool {
+		return strings.Contains(r.Kubectl("get", "--raw", "/apis/networking.k8s.io/v1/networkpolicies?resourceVersion=0"), "shut-in")
+	})
+}
+
 func TestKubectlBehavesAsAUserExpects(t *testing.T) {
 	r := newKubernetes(t)
 	r.startSublet(benchtest.Options{Nodes: 2})
@@ -92,11 +101,7 @@ func TestKubectlBehavesAsAUserExpects(t *testing.T) {
 			}
 		},
 		"a pod does not get round a policy on its egress": func(r *rig) {
-			r.Apply(`{apiVersion: networking.k8s.io/v1, kind: NetworkPolicy, metadata: {name: shut-in},
-			  spec: {podSelector: {matchLabels: {shut: in}}, policyTypes: [Egress]}}`)
-			kubetest.Await(r.t, "the server's cache to have it", func() bool {
-				return strings.Contains(r.Kubectl("get", "--raw", "/apis/networking.k8s.io/v1/networkpolicies?resourceVersion=0"), "shut-in")
-			})
+			r.shutIn()
 			r.Apply(pod("confined, labels: {shut: in}", time.Second, "", ""))
 			r.awaitDescribed("pod/confined", "NetworkPolicy shut-in")
 			if starts, _ := r.machines.of(r.Get("pod/confined", ".metadata.uid")); starts > 0 {

@@ -106,8 +106,9 @@ type ledger interface {
 //  1. A container's id holds its pod's UID, and a pod gets another only after a refusal.
 //  2. An end is confirmed only once its pod is finished or gone, and the pods are listed after the session opens. So
 //     whatever an earlier session started is either unfinished, among the unread ends, or finished in the list.
-//  3. If somebody else has confirmed ends, or the ledger is another one, rule 2 says nothing. Then a pod that may
-//     have been started, which is any that is bound, is never started.
+//  3. If somebody else has confirmed ends, or the ledger is another one, rule 2 says nothing. Then no pod that is
+//     there already is started, not even an unbound one: a restore of etcd undoes bindings too. Only the pool's
+//     first adapter spares those.
 //  4. A restore of etcd brings finished pods back. It takes the stored cursor back too, and then the session is ended
 //     for rule 3 to apply. Until a cursor past its end is stored, a pod is remembered instead.
 type core struct {
@@ -119,7 +120,7 @@ type core struct {
 	paused  bool
 
 	listed, settled bool // The pods are all known; and so are the ends, and each pod was looked at since.
-	gap             bool // See rule 3.
+	gap, first      bool // See rule 3.
 	confirmed, read grant.Cursor
 	pins            []*pin // In order.
 	reminders       []reminder
@@ -299,7 +300,7 @@ func (c *core) settle() {
 	c.pins = slices.Insert(c.pins, 0, doubt)
 	for _, id := range slices.Sorted(maps.Keys(c.pods)) {
 		p := c.pods[id]
-		if c.gap && p.bound && !p.running {
+		if c.gap && p.wanted && (p.bound || !c.first) && !p.running {
 			if p.take(doubt); p.stage == unprepared {
 				c.finish(p, fate{stage: lost})
 			}

@@ -20,7 +20,6 @@ import (
 	"sublet.example/sublet/client/session"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
-	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/kube/kubeapi"
 	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/internal/pki/pkitest"
@@ -135,7 +134,6 @@ func TestAPodThatARestoreOfEtcdBringsBackDoesNotRunAgain(t *testing.T) {
 	}
 }
 
-// Only bound pods are in doubt after a gap.
 func TestAPodThatARestoreOfEtcdUnbindsDoesNotRunAgain(t *testing.T) {
 	w := inLine(t)
 	w.core.changed(w.now, &w.node)
@@ -149,9 +147,47 @@ func TestAPodThatARestoreOfEtcdUnbindsDoesNotRunAgain(t *testing.T) {
 	w.core.seen("a", facts{bound: true})
 	w.core.prepared(w.now, "a", testSpec, 0)
 	w.core.changed(w.now, &w.node)
-	var broken error
 	if w.core.ready(w.now, w); len(w.unsent) > 0 {
-		broken = fmt.Errorf("it was asked for again: %v", w.unsent)
+		t.Errorf("it was asked for again: %v", w.unsent)
 	}
-	knownbug.Shows(t, "kube-etcd-restore", "asked for again", broken)
+}
+
+// snapshot returns what puts Kubernetes back to how it is now. The adapter then resigns.
+func (w *world) snapshot() (restore func()) {
+	pods, stored := map[uid]worldPod{}, w.stored
+	for id, p := range w.pods {
+		pods[id] = *p
+	}
+	return func() {
+		clear(w.pods)
+		for id, p := range pods {
+			w.pods[id] = &p
+		}
+		w.stored = stored
+		w.restart()
+	}
+}
+
+func TestNoPodStartsTwiceAcrossRestoresOfEtcd(t *testing.T) {
+	for seed := range uint64(200) {
+		w := newWorld(t, seed)
+		restore := w.snapshot()
+		for range 1500 {
+			w.progress()
+			switch w.disturb(seed%2 == 0); w.rng.IntN(300) {
+			case 0, 1:
+				restore = w.snapshot()
+			case 2:
+				restore()
+			}
+		}
+		for range 6000 {
+			w.progress()
+		}
+		for id, p := range w.pods {
+			if !p.finished {
+				t.Fatalf("seed %d: %s has no end", seed, id)
+			}
+		}
+	}
 }

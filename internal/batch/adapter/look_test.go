@@ -16,6 +16,8 @@ import (
 type kubernetes struct {
 	cordoned       atomic.Bool
 	cursor, writes atomic.Int32
+	second         atomic.Int32 // Of the last renewal.
+	otherCluster   atomic.Bool
 }
 
 func (k *kubernetes) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -25,7 +27,9 @@ func (k *kubernetes) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		if r.Method != http.MethodGet {
 			k.writes.Add(1)
 		}
-		_, _ = fmt.Fprintf(w, `{"apiVersion": "coordination.k8s.io/v1", "kind": "Lease", "metadata": {"name": "sublet", "annotations": {%q: "v1 1 %d"}}}`, cursorAnnotation, k.cursor.Load())
+		_, _ = fmt.Fprintf(w, `{"apiVersion": "coordination.k8s.io/v1", "kind": "Lease", "spec": {"renewTime": "2020-01-01T00:00:%02d.000000Z"},
+			"metadata": {"name": "sublet", "annotations": {%q: "v1 1 %d", %q: %q}}}`,
+			k.second.Load(), cursorAnnotation, k.cursor.Load(), sessionAnnotation, map[bool]string{false: "v1 1 5", true: "v1 2 1"}[k.otherCluster.Load()])
 	case strings.Contains(r.URL.Path, "/nodes/"):
 		_, _ = fmt.Fprintf(w, `{"apiVersion": "v1", "kind": "Node", "metadata": {"name": "sublet", "labels": {"%spool": ""}}, "spec": {"unschedulable": %t}}`, Domain, k.cordoned.Load())
 	default:
@@ -37,6 +41,7 @@ func (k *kubernetes) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func withAPod(t *testing.T) (*term, *kubernetes) {
 	k := new(kubernetes)
 	k.cursor.Store(7)
+	k.second.Store(30)
 	term := termAt(t, httptest.NewServer(k))
 	if _, err := term.node.tend(); err != nil {
 		t.Fatal(err)
@@ -67,10 +72,17 @@ func TestATermWhoseLeaseGoesBackStartsNothingAndLeavesTheCursor(t *testing.T) {
 		"a pod":     func(term *term) error { return term.sync("a") },
 		"a renewal": func(term *term) error { _, err := term.node.tend(); return err },
 	} {
-		term, k := withAPod(t)
-		k.cursor.Store(6)
-		if err := act(term); term.ctx.Err() == nil || term.core.pods["a"].stage != unprepared || k.writes.Load() != 1 {
-			t.Errorf("after %s (%v), the term's end is %v, the pod's stage %d, and the Lease was written %d times", first, err, term.ctx.Err(), term.core.pods["a"].stage, k.writes.Load())
+		for what, change := range map[string]func(*kubernetes){
+			"an older cursor":                  func(k *kubernetes) { k.cursor.Store(6) },
+			"an older renewal":                 func(k *kubernetes) { k.second.Store(28) },
+			"the session of a restored ledger": func(k *kubernetes) { k.otherCluster.Store(true) },
+		} {
+			term, k := withAPod(t)
+			change(k)
+			if err := act(term); term.ctx.Err() == nil || term.core.pods["a"].stage != unprepared || k.writes.Load() != 1 {
+				t.Errorf("after %s and %s (%v), the term's end is %v, the pod's stage %d, and the Lease was written %d times",
+					what, first, err, term.ctx.Err(), term.core.pods["a"].stage, k.writes.Load())
+			}
 		}
 	}
 }

@@ -43,13 +43,13 @@ const (
 // virtualNode keeps the pool's Node alive. Without one, Kubernetes deletes the running pods within a minute.
 type virtualNode struct {
 	*term
-	resizedAt time.Time
-	claimed   bool      // The Lease has named this term's session.
-	renewedAt time.Time // Or when the term began.
+	begun sync.Once
 
-	mu       sync.Mutex   // Held across each look, so that an older one can't undo a newer.
-	lookedAt time.Time    // When the last look that succeeded began.
-	written  grant.Cursor // What the Lease had after the last renewal.
+	mu        sync.Mutex // Held across each look, so that an older one can't undo a newer.
+	resizedAt time.Time
+	renewedAt time.Time             // Or when the term began.
+	lookedAt  time.Time             // When the last look that succeeded began.
+	written   *coordinationv1.Lease // After the last renewal. Nil before the first.
 }
 
 // open reads what the last term stored. It returns false if this term ends first.
@@ -57,13 +57,17 @@ func (n *virtualNode) open() bool {
 	for pause := firstRetry; ; pause = min(2*pause, tendEvery) {
 		var err error
 		if n.found, err = n.tend(); err == nil {
-			n.claimed = true
 			return true
 		}
 		if !n.rest(pause, err) {
 			return false
 		}
 	}
+}
+
+// begin stores a cursor before the term's first pod is bound. Until one is stored, a successor must doubt every pod.
+func (n *virtualNode) begin() {
+	n.begun.Do(func() { _, _ = n.tend() }) // keepAlive tries again.
 }
 
 func (n *virtualNode) keepAlive() {
@@ -76,7 +80,10 @@ func (n *virtualNode) rest(pause time.Duration, after error) bool {
 	if after != nil && !apierrors.IsConflict(after) { // Kubernetes' controllers write to the Node too.
 		n.complain("update the Node", after, "node", n.name)
 	}
-	if after != nil && !errors.Is(after, errDeposed) && time.Since(n.renewedAt) > n.patience {
+	n.mu.Lock()
+	lapsed := time.Since(n.renewedAt)
+	n.mu.Unlock()
+	if after != nil && !errors.Is(after, errDeposed) && lapsed > n.patience {
 		n.resign("the API server takes no renewal of the Node's Lease from this adapter", standbysTurn)
 	}
 	return mono.Sleep(n.ctx, pause) == nil
@@ -110,7 +117,7 @@ func (n *virtualNode) tend() (grant.Cursor, error) {
 	if err != nil {
 		return grant.Cursor{}, err
 	}
-	n.renewedAt, n.written = time.Now(), stored
+	n.renewedAt = time.Now()
 	n.locked(func(mono.Time) {
 		n.stored = handled
 		n.core.kept(stored)
@@ -177,21 +184,27 @@ func (n *virtualNode) renew(ctx context.Context, handled grant.Cursor) (grant.Cu
 	if err != nil {
 		return grant.Cursor{}, err
 	}
-	if err := n.checkRestore(lease); err != nil {
+	if err := n.checkLease(lease); err != nil {
 		return grant.Cursor{}, err
 	}
 	if err := n.claim(lease); err != nil {
 		return grant.Cursor{}, err
 	}
-	stored := parseCursor(lease.Annotations[cursorAnnotation])
+	stored := cursorOf(lease)
 	if handled != (grant.Cursor{}) && (handled.Cluster != stored.Cluster || handled.Seq > stored.Seq) {
 		stored = handled
 		metav1.SetMetaDataAnnotation(&lease.ObjectMeta, cursorAnnotation, fmt.Sprintf(cursorFormat, uint64(stored.Cluster), stored.Seq))
 	}
 	lease.OwnerReferences = nil // The cursor must outlast the Node, or every waiting pod would be in doubt.
 	lease.Spec = coordinationv1.LeaseSpec{HolderIdentity: &n.name, LeaseDurationSeconds: new(int32(leaseSeconds)), RenewTime: new(metav1.NowMicro())}
-	_, err = leases.Update(ctx, lease, metav1.UpdateOptions{})
+	if lease, err = leases.Update(ctx, lease, metav1.UpdateOptions{}); err == nil {
+		n.written = lease
+	}
 	return stored, err
+}
+
+func cursorOf(lease *coordinationv1.Lease) grant.Cursor {
+	return parseCursor(lease.Annotations[cursorAnnotation])
 }
 
 // parseCursor returns zero for anything that it can't read, which is the safe side.

@@ -41,9 +41,12 @@ func (t *term) sync(id uid) error {
 		return t.wrote(o, t.api.Pods(o.Namespace).Delete(ctx, o.Name, metav1.DeleteOptions{
 			GracePeriodSeconds: new(int64(0)), Preconditions: &metav1.Preconditions{UID: &o.UID},
 		}))
-	case !known || len(o.Spec.SchedulingGates) > 0:
+	case !known || len(o.Spec.SchedulingGates) > 0 && !f.stage.final():
 		return nil
+	case f.stage.live() && o.Spec.NodeName == "": // A restore of etcd has undone its binding.
+		return t.wrote(o, t.api.Bind(ctx, o.Pod, t.name))
 	case f.stage == unprepared:
+		t.node.begin()
 		return t.prepare(ctx, o)
 	case f.stage == lost:
 		if err := t.stillLeads(ctx); err != nil {

@@ -90,6 +90,9 @@ func (t *term) run() {
 		return
 	}
 	parts.Go(t.node.keepAlive)
+	if t.found == (grant.Cursor{}) && !t.askIfFirst() {
+		return
+	}
 	daemons := &daemonPods{term: t, waiting: map[types.UID]*corev1.Pod{}}
 	parts.Go(daemons.follow)
 	parts.Go(daemons.keepSkipping)

@@ -35,21 +35,20 @@ type Cluster struct {
 	CA         pkitest.CA      // Signs the API server's certificates.
 	Port       int
 
-	tb        testing.TB
-	dir, etcd string
-	server    *Process
+	tb              testing.TB
+	dir, etcd, peer string
+	server, store   *Process
 }
 
 // New starts etcd and the API server.
 func New(tb testing.TB) *Cluster {
 	tb.Helper()
-	Need(tb, "kube-apiserver", "kube-controller-manager", "kubectl", "etcd")
+	Need(tb, "kube-apiserver", "kube-controller-manager", "kubectl", "etcd", "etcdctl")
 	port, err := reserve.Ports(3)
 	Must(tb, err)
 	c := &Cluster{tb: tb, dir: tb.TempDir(), CA: pkitest.New(tb), Port: port, etcd: fmt.Sprint("http://127.0.0.1:", port+1)}
-	peer := fmt.Sprint("http://127.0.0.1:", port+2)
-	Start(tb, "etcd", "--data-dir", c.path("etcd"), "--listen-client-urls", c.etcd, "--advertise-client-urls", c.etcd,
-		"--listen-peer-urls", peer, "--initial-advertise-peer-urls", peer, "--initial-cluster", "default="+peer)
+	c.peer = fmt.Sprint("http://127.0.0.1:", port+2)
+	c.startEtcd()
 
 	own, err := c.CA.Issue(pki.Request{Identity: pki.Identity{Role: pki.Broker, Name: "kube-apiserver"}, Hosts: []string{"127.0.0.1", HostFromGuest}})
 	Must(tb, err)

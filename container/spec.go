@@ -41,6 +41,9 @@ type Spec struct {
 	// CheckpointKey stands for one task for ever, and has the form of an ID. Whoever can set it can read that task's
 	// checkpoint, so a scheduler sets it itself. Empty means the container's own id.
 	CheckpointKey string
+	// Team is whose work it is, and may be empty. On a node with shared folders, each team's bare commands are one user.
+	// Whoever can set it can read that team's files there, so a scheduler sets it itself.
+	Team string
 }
 
 // Basic reports whether s asks for none of what agents of Sublet 0.1 ignore.

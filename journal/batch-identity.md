@@ -10,7 +10,7 @@ with any service of that user, which could read their memory, and whose files th
 | The lowest free number | Agents that share a machine would collide, and a number would be used again at once |
 | **A random number of 16 million, with a line in `/etc/passwd`** | |
 
-With `shared` folders, bare commands keep one user. Otherwise a task's second attempt could not replace the first one's files. An idmapped mount would
+With `shared` folders, [a team's](bug-shared-folder-one-user.md) bare commands keep one user. Otherwise a task's second attempt could not replace the first one's files. An idmapped mount would
 solve that, but not on NFS, which is what such folders mostly are.
 
 | View | Why not |

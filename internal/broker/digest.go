@@ -43,6 +43,9 @@ func (d *digester) of(s *container.Spec) ledger.Digest {
 		d.text(s.Outputs...)
 		d.buf = append(d.buf, s.Stdin...)
 	}
+	if s.Team != "" {
+		d.text(s.Team)
+	}
 	sum := sha256.Sum256(d.buf)
 	return ledger.Digest(binary.LittleEndian.Uint64(sum[:]) | 1)
 }

@@ -51,15 +51,20 @@ func (c *Core) Loaded(id TaskID, spec *container.Spec) bool {
 	return t == nil || spec != nil
 }
 
-// specToRun returns a held spec as a node gets it. Whoever picks a checkpoint's key can read that checkpoint, so the
-// submitter's is never used.
+// specToRun returns a held spec as a node gets it. Whoever picks a checkpoint's key can read that checkpoint, and
+// whoever picks a team can read its files, so the submitter's are never used. The default team keeps the node's own user.
 func (c *Core) specToRun(t *task) *container.Spec {
 	spec := c.held[t.id]
 	priority := c.allowed(t.job.Owner, t.job.teamName(), spec.Priority)
-	if !resumes(spec) && !t.job.Listed && priority == spec.Priority {
+	team := t.job.teamName()
+	if team == DefaultTeam {
+		team = ""
+	}
+	if !resumes(spec) && !t.job.Listed && priority == spec.Priority && team == spec.Team {
 		return spec
 	}
 	own := *spec
+	own.Team = team
 	if own.Priority = priority; resumes(spec) {
 		own.CheckpointKey = checkpointKey(c.queue, t.id)
 	}

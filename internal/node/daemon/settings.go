@@ -40,7 +40,7 @@ type Settings struct {
 	Kubernetes
 	bucket.Flags `group:"Containers"`
 
-	User         string   `group:"Containers" help:"One account for all containers. Without it each has a user of its own, but with --shared, commands that have no image run as nobody."`
+	User         string   `group:"Containers" help:"One account for all containers. Without it each has a user of its own, but with --shared, commands that have no image run as their team's user."`
 	Users        []string `group:"Containers" placeholder:"USER" help:"Other users that a spec may ask for. With none, an image may run under any number but 0."`
 	BareCommands bool     `group:"Containers" default:"true" negatable:"" help:"Run commands that have no image. They see the node's programs, in /usr."`
 	Visible      []string `group:"Containers" placeholder:"PATH" help:"Other files and folders that such commands may read, if their user may; / for all."`

@@ -83,19 +83,21 @@ type Access struct {
 	Images       Images // Nil means that the node runs no images.
 }
 
-// userFor returns who a spec runs as, or why it may not run. Where there are shared folders, bare commands keep one
-// user: an attempt must be able to replace what the last one left there.
+// userFor returns who a spec runs as, or why it may not run. Where there are shared folders, a team's bare commands keep
+// one user: an attempt must be able to replace what the last one left there.
 func (r *Runner) userFor(spec *container.Spec) (User, error) {
 	a := &r.cfg.Access
 	user, err := a.admit(spec)
-	own := spec.User == ""
-	if spec.Image == "" {
-		own = user == a.Default && len(r.cfg.Shared) == 0 && (own || !slices.Contains(a.Users, user))
-	}
-	if err == nil && a.OwnUsers && own {
+	unnamed := spec.User == "" || spec.Image == "" && user == a.Default && !slices.Contains(a.Users, user)
+	switch {
+	case err != nil || !a.OwnUsers || !unnamed:
+		return user, err
+	case spec.Image != "" || len(r.cfg.Shared) == 0:
 		return r.ownUser(), nil
+	case spec.Team != "":
+		return teamUser(spec.Team), nil
 	}
-	return user, err
+	return user, nil
 }
 
 func (a *Access) admit(spec *container.Spec) (User, error) {

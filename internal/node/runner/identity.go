@@ -3,6 +3,8 @@
 package runner
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -12,9 +14,19 @@ import (
 // containers, /etc/subuid and SSSD, and below 2^31. The first is never given.
 const firstOwnID, ownIDs = 2_100_000_000, 1 << 24
 
+// The numbers of teams lie just beneath those.
+const teamIDs, firstTeamID = 99_000_000, firstOwnID - teamIDs
+
 const ownName = "batch"
 
-func isOwnID(id int) bool { return id >= firstOwnID && id < firstOwnID+ownIDs }
+func isOwnID(id int) bool { return id >= firstTeamID && id < firstOwnID+ownIDs }
+
+// teamUser is the same on every node and in every release, since it owns the team's files in folders that they share.
+func teamUser(team string) User {
+	sum := sha256.Sum256([]byte(team))
+	id := firstTeamID + int(binary.BigEndian.Uint64(sum[:])%teamIDs)
+	return User{ownName, id, id}
+}
 
 // ownUser returns a user that no other container on the node has. The kernel counts inotify watches, pipe buffers and
 // queued signals by user, and lets any process read the memory of its own user's. It is drawn at random, so that
@@ -28,7 +40,7 @@ func (b *Table) ownUser() User {
 	}
 }
 
-// idmapGroup is the one group that a bare command's view of the node maps. No file has a container's own, so those share an idmap.
+// idmapGroup is the one group that a bare command's view of the node maps. No file there needs a container's own or a team's, so those share an idmap.
 func (p *plan) idmapGroup() int {
 	if isOwnID(p.GID) {
 		return firstOwnID

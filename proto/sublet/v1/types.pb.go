@@ -679,6 +679,8 @@ type Spec struct {
 	// Stands for one task for ever, and has the form of a container id. Whoever can set it can read that task's
 	// checkpoint, so a scheduler sets it itself.
 	CheckpointKey string `protobuf:"bytes,18,opt,name=checkpoint_key,json=checkpointKey,proto3" json:"checkpoint_key,omitempty"`
+	// Whose work it is. On a node with shared folders, each team's bare commands are one user. A scheduler sets it itself.
+	Team          string `protobuf:"bytes,19,opt,name=team,proto3" json:"team,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -835,6 +837,13 @@ func (x *Spec) GetCheckpoint() string {
 func (x *Spec) GetCheckpointKey() string {
 	if x != nil {
 		return x.CheckpointKey
+	}
+	return ""
+}
+
+func (x *Spec) GetTeam() string {
+	if x != nil {
+		return x.Team
 	}
 	return ""
 }
@@ -1324,7 +1333,7 @@ const file_sublet_v1_types_proto_rawDesc = "" +
 	"\x06weight\x18\x03 \x01(\x01R\x06weight\x12*\n" +
 	"\x05quota\x18\x04 \x01(\v2\x14.sublet.v1.ResourcesR\x05quota\x12&\n" +
 	"\fmax_priority\x18\x05 \x01(\x05H\x00R\vmaxPriority\x88\x01\x01B\x0f\n" +
-	"\r_max_priority\"\xf7\x05\n" +
+	"\r_max_priority\"\x8b\x06\n" +
 	"\x04Spec\x12\x14\n" +
 	"\x05image\x18\x01 \x01(\tR\x05image\x12\x18\n" +
 	"\acommand\x18\x02 \x03(\tR\acommand\x12\x12\n" +
@@ -1346,7 +1355,8 @@ const file_sublet_v1_types_proto_rawDesc = "" +
 	"\n" +
 	"checkpoint\x18\x11 \x01(\tR\n" +
 	"checkpoint\x12%\n" +
-	"\x0echeckpoint_key\x18\x12 \x01(\tR\rcheckpointKey\x1a6\n" +
+	"\x0echeckpoint_key\x18\x12 \x01(\tR\rcheckpointKey\x12\x12\n" +
+	"\x04team\x18\x13 \x01(\tR\x04team\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a9\n" +

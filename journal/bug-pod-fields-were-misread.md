@@ -10,7 +10,4 @@
 
 **Cost.** A pod with its own `HOSTNAME` must drop it, or set `hostname` to match.
 
-**Not fixed.** A CPU limit, `ClusterFirst` and the token volume are still ignored. Kubernetes puts the last two on every plain pod, and a LimitRange adds the
-first, so rejecting them would reject nearly every Job.
-
 **Tests.** `TestWhatANodeWouldReadOtherwiseIsRejected` and `TestBinaryDataIsForVolumesOnly`.

@@ -66,9 +66,8 @@ so these runs say nothing of rates above about 260 a second.
 ## Rejecting by list
 
 `podspec.Check` names what is honoured and rejects any other field that is set, by reflection. A list of what to reject
-would be shorter, but Kubernetes adds fields in each release, and one that is ignored in silence is a wrong answer. Three
-things are accepted though not kept to, because nearly every pod has them: a CPU limit, `dnsPolicy: ClusterFirst` and the
-automatic token volume. `imagePullPolicy: Always` on a tag is rejected, since the node would run a stale image.
+would be shorter, but Kubernetes adds fields in each release, and one that is ignored in silence is a wrong answer.
+`imagePullPolicy: Always` on a tag is rejected, since the node would run a stale image.
 
 ## DaemonSets, architectures, policies and images
 

@@ -30,6 +30,9 @@ type kubeCmd struct {
 	Standby    bool   `help:"Wait until the pool's scheduler is dead, then take over."`
 	Metrics    string `default:"127.0.0.1:7439" placeholder:"HOST:PORT" help:"Where to serve /metrics and /healthz; off loopback, to viewers over TLS (default: ${default})."`
 
+	ClusterDNS    []netip.Addr `group:"Pods" name:"cluster-dns" placeholder:"IP" help:"The nameservers of pods with dnsPolicy ClusterFirst (default: the Service kube-system/kube-dns)."`
+	ClusterDomain string       `group:"Pods" placeholder:"NAME" help:"The domain that those pods search (default: cluster.local)."`
+
 	Listen    string     `group:"Logs" default:":7430" placeholder:"HOST:PORT" help:"Where to answer the API server's calls for logs (default: ${default})."`
 	Advertise netip.Addr `group:"Logs" placeholder:"IP" help:"Where the API server reaches that port (default: the host of --listen)."`
 	ClientCA  string     `group:"Logs" name:"client-ca" placeholder:"FILE" help:"The CA of the API server's --kubelet-client-certificate (default: the cluster's CA)."`
@@ -71,6 +74,7 @@ func (c *kubeCmd) options(credentials *pki.Credentials) (o adapter.Options, err 
 	o.Client = client.Options{Pool: c.Pool, Brokers: c.Brokers, TLS: credentials.ClientTLS(), Standby: c.Standby}
 	o.Credentials = credentials
 	credentials.Uninformed.Store(true)
+	o.ClusterDNS, o.ClusterDomain = c.ClusterDNS, c.ClusterDomain
 	if o.Kubernetes, err = kubeapi.New(c.Kubeconfig); err != nil {
 		return o, fmt.Errorf("--kubeconfig: %w", err)
 	}

@@ -21,6 +21,7 @@ rules:
   - {apiGroups: [""], resources: [events, nodes], verbs: [create]}
   - {apiGroups: [""], resources: [nodes], resourceNames: [sublet], verbs: [get]}
   - {apiGroups: [""], resources: [nodes/status], resourceNames: [sublet], verbs: [update]}
+  - {apiGroups: [""], resources: [services], resourceNames: [kubernetes, kube-dns], verbs: [get]}
   - {apiGroups: [authorization.k8s.io], resources: [subjectaccessreviews], verbs: [create]} # Who may read logs.
 ---
 apiVersion: rbac.authorization.k8s.io/v1
@@ -55,7 +56,8 @@ kind: ClusterRole
 metadata:
   name: sublet-kube-jobs
 rules:
-  - {apiGroups: [""], resources: [pods/binding], verbs: [create]}
+  - {apiGroups: [""], resources: [pods/binding, serviceaccounts/token], verbs: [create]}
+  - {apiGroups: [""], resources: [services], verbs: [list]}
   - {apiGroups: [""], resources: [secrets, configmaps], verbs: [get]}
   - {apiGroups: [networking.k8s.io], resources: [networkpolicies], verbs: [list]}
 ---
@@ -67,7 +69,7 @@ spec:
   failurePolicy: Fail
   matchConstraints:
     resourceRules:
-      - {apiGroups: [""], apiVersions: [v1], operations: [CREATE, UPDATE, DELETE], resources: [pods, pods/status, pods/binding, nodes]}
+      - {apiGroups: [""], apiVersions: [v1], operations: [CREATE, UPDATE, DELETE], resources: [pods, pods/status, pods/binding, nodes, serviceaccounts/token]}
       - {apiGroups: [coordination.k8s.io], apiVersions: [v1], operations: [CREATE], resources: [leases]}
   matchConditions:
     - name: from-the-adapter
@@ -84,7 +86,10 @@ spec:
         request.kind.kind == 'Pod' ? oldObject.spec.schedulerName :
         request.kind.kind == 'Binding' ? object.target.name : object.metadata.name
   validations:
-    - expression: variables.owner == 'sublet' || variables.owner.startsWith('sublet-')
+    - expression: request.kind.kind != 'TokenRequest' || object.spec.?boundObjectRef.?kind.orValue('') == 'Pod'
+      message: sublet kube may ask only for tokens that are bound to a pod
+      reason: Forbidden
+    - expression: request.kind.kind == 'TokenRequest' || variables.owner == 'sublet' || variables.owner.startsWith('sublet-')
       message: sublet kube may change only Sublet's own pods and Nodes
       reason: Forbidden
 ---

@@ -52,6 +52,8 @@ func TestAJobWithARealImageRunsOnARealNode(t *testing.T) {
 		"--state-dir", node.StateDir, "--run-dir", node.RunDir, "--containerd", linuxtest.Containerd(t),
 		"--credential-providers", providers, "--credential-provider-bin-dir", providers)
 	defer agent.End(syscall.SIGTERM)
+	r.Kubectl("-n", "kube-system", "create", "service", "clusterip", "kube-dns", "--clusterip=10.96.0.10", "--tcp=53")
+	r.Kubectl("create", "service", "clusterip", "db", "--tcp=5432")
 	r.awaitActive(r.startAdapter())
 	r.allowPulls(registry)
 	expect := func(want string, args ...string) {
@@ -82,6 +84,14 @@ func TestAJobWithARealImageRunsOnARealNode(t *testing.T) {
 	script("fed", `cat /etc/words/greeting; echo " $(KEY) as $(busybox id -u)" >/data/x; cat /data/x; seq 3; exit 7`,
 		"securityContext: {runAsUser: 1234}, volumes: [{name: words, configMap: {name: words}}, {name: data, emptyDir: {}}],",
 		"env: [{name: KEY, valueFrom: {secretKeyRef: {name: keys, key: key}}}], volumeMounts: [{name: words, mountPath: /etc/words}, {name: data, mountPath: /data}],")
+	script("plain", `cd /var/run/secrets/kubernetes.io/serviceaccount; test -s ca.crt && cat /etc/resolv.conf namespace &&
+		echo " $KUBERNETES_SERVICE_HOST $DB_SERVICE_PORT" && cat token`, "", "")
+	r.AwaitValue("pod/plain", phase, "Succeeded")
+	given, token, _ := strings.Cut(r.Kubectl("logs", "plain"), " 5432\n")
+	if given != "search default.svc.cluster.local svc.cluster.local cluster.local\nnameserver 10.96.0.10\noptions ndots:5\ndefault 10.96.0.1" {
+		t.Errorf("a plain pod was given %q", given)
+	}
+	expect("*system:serviceaccount:default:default*", "--token", token, "auth", "whoami")
 	script("greedy", "dd if=/dev/zero of=/dev/null bs=100M count=1", "", "")
 	other := map[string]string{"amd64": "arm64", "arm64": "amd64"}[runtime.GOARCH]
 	script("foreign", "true", "nodeSelector: {kubernetes.io/arch: "+other+"},", "")

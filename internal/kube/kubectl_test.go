@@ -180,9 +180,10 @@ func TestKubectlBehavesAsAUserExpects(t *testing.T) {
 			as := "--as=system:serviceaccount:sublet:sublet-kube"
 			for input, args := range map[string][]string{
 				"": {"delete", "pod", "service", "--dry-run=server"}, " ": {"-n", "sublet", "get", "secret", "any"},
-				"---\n{apiVersion: v1, kind: Node, metadata: {name: real}}": {"create", "--validate=false", "--dry-run=server", "-f", "-"},
-				r.Kubectl("get", "pod", "service", "-o", "json"):            {"replace", "--raw", "/api/v1/namespaces/default/pods/service/status?dryRun=All", "-f", "-"},
-				r.Kubectl("get", "pod", "daemon", "-o", "json"):             {"replace", "--raw", "/api/v1/namespaces/default/pods/daemon/status?dryRun=All", "-f", "-"},
+				`{"apiVersion": "authentication.k8s.io/v1", "kind": "TokenRequest"}`: {"create", "--raw", "/api/v1/namespaces/default/serviceaccounts/default/token", "-f", "-"},
+				"---\n{apiVersion: v1, kind: Node, metadata: {name: real}}":          {"create", "--validate=false", "--dry-run=server", "-f", "-"},
+				r.Kubectl("get", "pod", "service", "-o", "json"):                     {"replace", "--raw", "/api/v1/namespaces/default/pods/service/status?dryRun=All", "-f", "-"},
+				r.Kubectl("get", "pod", "daemon", "-o", "json"):                      {"replace", "--raw", "/api/v1/namespaces/default/pods/daemon/status?dryRun=All", "-f", "-"},
 			} {
 				kubetest.Await(r.t, fmt.Sprint("a refusal of ", args), func() bool { // A new policy takes a moment to apply.
 					out, _ := r.Try(input, append(args, as)...)

@@ -52,6 +52,9 @@ type Options struct {
 	LogsTLS     LogsTLS
 	Credentials *pki.Credentials // Optional. Run tells them which certificates are revoked.
 	Logger      *slog.Logger     // Optional.
+
+	ClusterDNS    []netip.Addr // Empty means the address of the Service kube-dns.
+	ClusterDomain string       // Empty means cluster.local.
 }
 
 // Adapter runs a pool's pods.
@@ -75,6 +78,10 @@ func New(o Options) (a *Adapter, err error) {
 	a = &Adapter{options: o, name: NameOf(o.Client.Pool), patience: apiPatience}
 	if problems := validation.IsDNS1123Label(a.name); len(problems) > 0 {
 		return nil, fmt.Errorf("pool: its Node would be %q: %s", a.name, strings.Join(problems, "; "))
+	}
+	a.options.ClusterDomain = cmp.Or(o.ClusterDomain, "cluster.local")
+	if problems := validation.IsDNS1123Subdomain(a.options.ClusterDomain); len(problems) > 0 {
+		return nil, fmt.Errorf("cluster-domain: %s", strings.Join(problems, "; "))
 	}
 	if a.client, err = client.New(o.Client, handler{a}); err != nil {
 		return nil, err

@@ -106,7 +106,11 @@ func (t *term) build(ctx context.Context, pod *corev1.Pod) (*container.Spec, err
 	if err := podspec.CheckEgress(pod, policies.Items); err != nil {
 		return nil, err
 	}
-	return podspec.Build(pod, func(ref podspec.Ref) (podspec.Object, error) { return t.read(ctx, pod.Namespace, ref) })
+	cluster, err := t.clusterFor(ctx, pod)
+	if err != nil {
+		return nil, err
+	}
+	return podspec.Build(pod, func(ref podspec.Ref) (podspec.Object, error) { return t.read(ctx, pod.Namespace, ref) }, cluster)
 }
 
 func scheduled(c corev1.PodCondition) bool {

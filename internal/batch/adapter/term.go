@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 	corev1 "k8s.io/api/core/v1"
 	"k8s.io/apimachinery/pkg/types"
+	"k8s.io/apimachinery/pkg/util/cache"
 	"k8s.io/client-go/util/workqueue"
 	"k8s.io/utils/lru"
 
@@ -42,16 +43,18 @@ const (
 // term acts on Kubernetes for one session. Nothing is carried from one term to the next.
 type term struct {
 	*Adapter
-	api     *kubeapi.Client
-	session api.Session
-	ctx     context.Context
-	end     context.CancelFunc
-	queue   workqueue.TypedRateLimitingInterface[uid] // It holds each pod at most once.
-	shared  *lru.Cache
-	events  map[string]*rate.Limiter // By type, so that starts can't crowd out warnings.
-	warn    rate.Sometimes
-	found   grant.Cursor // What was stored when the term began.
-	node    *virtualNode
+	api      *kubeapi.Client
+	session  api.Session
+	ctx      context.Context
+	end      context.CancelFunc
+	queue    workqueue.TypedRateLimitingInterface[uid] // It holds each pod at most once.
+	shared   *lru.Cache
+	services *cache.Expiring
+	noDNS    sync.Once
+	events   map[string]*rate.Limiter // By type, so that starts can't crowd out warnings.
+	warn     rate.Sometimes
+	found    grant.Cursor // What was stored when the term began.
+	node     *virtualNode
 
 	// The client's lock guards the rest.
 	core     *core
@@ -69,7 +72,7 @@ type object struct {
 
 func newTerm(a *Adapter, now mono.Time, opened *api.Opened) *term {
 	t := &term{
-		Adapter: a, session: opened.Session, api: a.options.Kubernetes, objects: map[uid]*object{}, shared: lru.New(maxShared),
+		Adapter: a, session: opened.Session, api: a.options.Kubernetes, objects: map[uid]*object{}, shared: lru.New(maxShared), services: cache.NewExpiring(),
 		queue: workqueue.NewTypedRateLimitingQueue(workqueue.NewTypedItemExponentialFailureRateLimiter[uid](firstRetry, lastRetry)),
 		warn:  rate.Sometimes{First: 3, Interval: 5 * time.Second},
 		events: map[string]*rate.Limiter{

@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"time"
 
+	authenticationv1 "k8s.io/api/authentication/v1"
 	authorizationv1 "k8s.io/api/authorization/v1"
 	coordinationv1 "k8s.io/api/coordination/v1"
 	corev1 "k8s.io/api/core/v1"
@@ -51,7 +52,7 @@ func New(kubeconfig string) (*Client, error) {
 	}
 	scheme := runtime.NewScheme()
 	if err := errors.Join(corev1.AddToScheme(scheme), coordinationv1.AddToScheme(scheme), authorizationv1.AddToScheme(scheme),
-		networkingv1.AddToScheme(scheme)); err != nil {
+		networkingv1.AddToScheme(scheme), authenticationv1.AddToScheme(scheme)); err != nil {
 		return nil, err
 	}
 	config.UserAgent, config.QPS, config.ContentType = "sublet", -1, runtime.ContentTypeProtobuf
@@ -112,6 +113,12 @@ func (c *Client) ConfigMaps(namespace string) *gentype.Client[*corev1.ConfigMap]
 	return typed[corev1.ConfigMap](c, c.core, "configmaps", namespace)
 }
 
+// Services returns the Services of a namespace.
+func (c *Client) Services(namespace string) *gentype.ClientWithList[*corev1.Service, *corev1.ServiceList] {
+	return gentype.NewClientWithList("services", c.core, c.parameters, namespace,
+		func() *corev1.Service { return new(corev1.Service) }, func() *corev1.ServiceList { return new(corev1.ServiceList) })
+}
+
 // NetworkPolicies returns the NetworkPolicies of a namespace.
 func (c *Client) NetworkPolicies(namespace string) *gentype.ClientWithList[*networkingv1.NetworkPolicy, *networkingv1.NetworkPolicyList] {
 	return gentype.NewClientWithList("networkpolicies", c.networking, c.parameters, namespace,
@@ -130,6 +137,17 @@ func (c *Client) Bind(ctx context.Context, pod *corev1.Pod, node string) error {
 		ObjectMeta: metav1.ObjectMeta{Name: pod.Name, UID: pod.UID},
 		Target:     corev1.ObjectReference{Kind: "Node", Name: node},
 	}).Do(ctx).Error()
+}
+
+// Token returns a token of a pod's service account, which is void once the pod is deleted.
+func (c *Client) Token(ctx context.Context, pod *corev1.Pod, seconds *int64) (string, error) {
+	var reply authenticationv1.TokenRequest
+	err := c.core.Post().Namespace(pod.Namespace).Resource("serviceaccounts").Name(pod.Spec.ServiceAccountName).SubResource("token").Body(&authenticationv1.TokenRequest{
+		Spec: authenticationv1.TokenRequestSpec{
+			ExpirationSeconds: seconds, BoundObjectRef: &authenticationv1.BoundObjectReference{APIVersion: "v1", Kind: "Pod", Name: pod.Name, UID: pod.UID},
+		},
+	}).Do(ctx).Into(&reply)
+	return reply.Status.Token, err
 }
 
 // Allows asks the cluster's authorizer a question.

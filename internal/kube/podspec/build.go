@@ -53,8 +53,8 @@ type Lookup func(Ref) (Object, error)
 var ErrMissing = errors.New("not found")
 
 // Build returns the spec of a pod that has passed Check. Any error but an *UnsupportedError may pass with time.
-func Build(pod *corev1.Pod, lookup Lookup) (*container.Spec, error) {
-	b := &builder{pod: pod, lookup: lookup, read: map[Ref]Object{}, env: map[string]string{}}
+func Build(pod *corev1.Pod, lookup Lookup, cluster Cluster) (*container.Spec, error) {
+	b := &builder{pod: pod, lookup: lookup, cluster: cluster, read: map[Ref]Object{}, env: map[string]string{}}
 	k := &pod.Spec.Containers[0]
 	if err := b.environment(k); err != nil {
 		return nil, err
@@ -97,6 +97,7 @@ var podFields = map[string]string{
 type builder struct {
 	pod      *corev1.Pod
 	lookup   Lookup
+	cluster  Cluster
 	read     map[Ref]Object // So that one pod sees one version of each.
 	env      map[string]string
 	expanded int // Bytes put in place of variables so far.
@@ -182,10 +183,10 @@ func userOf(pod *corev1.Pod) string {
 }
 
 func (b *builder) files(k *corev1.Container) ([]container.File, error) {
-	var files []container.File
+	files := b.resolver() // First, so that a mount replaces it.
 	for _, m := range outerFirst(k.VolumeMounts) {
 		v, at := volumeOf(b.pod, m.Name), path.Join("/", m.MountPath)
-		if v == nil || automatic(v) {
+		if v == nil {
 			continue
 		}
 		inside, err := b.volume(v)
@@ -226,16 +227,19 @@ func outerFirst(mounts []corev1.VolumeMount) []corev1.VolumeMount {
 
 // volume returns a volume's files, with paths from its top.
 func (b *builder) volume(v *corev1.Volume) ([]container.File, error) {
-	var ref Ref
-	var source corev1.SecretVolumeSource // A ConfigMap's has the same options.
 	switch m := v.ConfigMap; {
 	case v.Secret != nil:
-		ref, source = Ref{true, v.Secret.SecretName}, *v.Secret
+		return b.keysOf(v.Name, Ref{true, v.Secret.SecretName}, *v.Secret)
 	case m != nil:
-		ref, source = Ref{false, m.Name}, corev1.SecretVolumeSource{Items: m.Items, DefaultMode: m.DefaultMode, Optional: m.Optional}
-	default:
-		return nil, nil
+		return b.keysOf(v.Name, Ref{false, m.Name}, corev1.SecretVolumeSource{Items: m.Items, DefaultMode: m.DefaultMode, Optional: m.Optional})
+	case v.Projected != nil:
+		return b.projected(v.Name, v.Projected)
 	}
+	return nil, nil
+}
+
+// keysOf returns the files of a Secret, or of a ConfigMap, which has the same options.
+func (b *builder) keysOf(volume string, ref Ref, source corev1.SecretVolumeSource) ([]container.File, error) {
 	object, err := b.object(ref, source.Optional)
 	if err != nil {
 		return nil, err
@@ -255,14 +259,22 @@ func (b *builder) volume(v *corev1.Volume) ([]container.File, error) {
 		if err != nil {
 			return nil, err
 		} else if ok {
-			mode := cmp.Or(item.Mode, source.DefaultMode, new(corev1.SecretVolumeSourceDefaultMode))
-			if *mode == 0 { // In a spec, that asks for the default.
-				return nil, &UnsupportedError{[]string{fmt.Sprintf("spec.volumes[%s] (a mode or a defaultMode can't be 0)", v.Name)}}
+			mode, err := modeOf(volume, cmp.Or(item.Mode, source.DefaultMode))
+			if err != nil {
+				return nil, err
 			}
-			files = append(files, container.File{Path: path.Clean(item.Path), Content: content, Mode: uint32(*mode)})
+			files = append(files, container.File{Path: path.Clean(item.Path), Content: content, Mode: mode})
 		}
 	}
 	return files, nil
+}
+
+func modeOf(volume string, asked *int32) (uint32, error) {
+	mode := *cmp.Or(asked, new(corev1.SecretVolumeSourceDefaultMode))
+	if mode == 0 { // In a spec, that asks for the default.
+		return 0, &UnsupportedError{[]string{fmt.Sprintf("spec.volumes[%s] (a mode or a defaultMode can't be 0)", volume)}}
+	}
+	return uint32(mode), nil
 }
 
 // login returns the first credential among the pull secrets that is for the image, and no other: the node is sent

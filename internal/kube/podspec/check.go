@@ -83,8 +83,7 @@ func (c *checker) checkPod(s *corev1.PodSpec) {
 		schedulerName serviceAccountName serviceAccount tolerations priorityClassName preemptionPolicy enableServiceLinks schedulingGates`)
 	c.checkNodeSelection(s)
 	c.require(s.RestartPolicy == corev1.RestartPolicyNever, "spec.restartPolicy", "it must be Never")
-	c.require(!isTrue(s.AutomountServiceAccountToken), "spec.automountServiceAccountToken", "there is no token")
-	c.require(s.DNSPolicy != corev1.DNSNone && s.DNSPolicy != corev1.DNSClusterFirstWithHostNet, "spec.dnsPolicy", "the node's resolver is used")
+	c.require(s.DNSPolicy != corev1.DNSNone && s.DNSPolicy != corev1.DNSClusterFirstWithHostNet, "spec.dnsPolicy", "it must be ClusterFirst or Default")
 	c.require(s.OS == nil || s.OS.Name == corev1.Linux, "spec.os", "it must be linux")
 	c.only("spec.securityContext", s.SecurityContext, "runAsUser runAsGroup runAsNonRoot seccompProfile")
 	if s.SecurityContext != nil {
@@ -103,6 +102,7 @@ func (c *checker) checkContainer(at string, k *corev1.Container) {
 		at+".imagePullPolicy", "use IfNotPresent, or name the image by digest")
 	c.require(k.TerminationMessagePath == "" || k.TerminationMessagePath == corev1.TerminationMessagePathDefault,
 		at+".terminationMessagePath", "the file is not read")
+	c.require(k.TerminationMessagePolicy != corev1.TerminationMessageFallbackToLogsOnError, at+".terminationMessagePolicy", "the log is not copied to the status")
 	c.checkResources(at+".resources", &k.Resources)
 	c.checkSecurity(at+".securityContext", k.SecurityContext)
 	for i, v := range k.Env {
@@ -158,15 +158,11 @@ func (c *checker) checkMount(at string, m *corev1.VolumeMount, earlier []corev1.
 }
 
 func (c *checker) checkVolume(at string, v *corev1.Volume) {
-	if !automatic(v) {
-		c.only(at, &v.VolumeSource, "emptyDir configMap secret")
-		c.only(at+".emptyDir", v.EmptyDir, "")
+	c.only(at, &v.VolumeSource, "emptyDir configMap secret projected")
+	c.only(at+".emptyDir", v.EmptyDir, "")
+	if v.Projected != nil {
+		c.checkProjected(at+".projected", v.Projected)
 	}
-}
-
-// automatic reports whether a volume is the service account's, which admission adds to pods that did not ask for it.
-func automatic(v *corev1.Volume) bool {
-	return v.Projected != nil && strings.HasPrefix(v.Name, "kube-api-access-")
 }
 
 func volumeOf(pod *corev1.Pod, name string) *corev1.Volume {

@@ -9,8 +9,9 @@ import (
 	"sublet.example/sublet/api/apipb"
 )
 
-// environment follows the kubelet's order: envFrom, then env, with later names replacing earlier ones.
+// environment follows the kubelet's order: Services, envFrom, then env, with later names replacing earlier ones.
 func (b *builder) environment(k *corev1.Container) error {
+	b.linkServices()
 	for _, from := range k.EnvFrom {
 		var object Object
 		var err error

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"sigs.k8s.io/yaml"
+
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/base/knownbug"
 )
@@ -16,7 +18,7 @@ func TestBinaryDataIsForVolumesOnly(t *testing.T) {
 	mixed := func(Ref) (Object, error) {
 		return Object{Data: Data{"text": []byte("a")}, Binary: Data{"blob": []byte("b")}}, nil
 	}
-	spec, err := Build(podWith(t, "volumes: [{name: v, configMap: {name: m}}]", "envFrom: [{configMapRef: {name: m}}], volumeMounts: [{name: v, mountPath: /v}]"), mixed)
+	spec, err := Build(podWith(t, "volumes: [{name: v, configMap: {name: m}}]", "envFrom: [{configMapRef: {name: m}}], volumeMounts: [{name: v, mountPath: /v}]"), mixed, bare)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -24,7 +26,7 @@ func TestBinaryDataIsForVolumesOnly(t *testing.T) {
 	if _, inEnv := spec.Env["blob"]; inEnv || spec.Env["text"] != "a" || !inVolume {
 		t.Errorf("the variables are %v, and the files %v", spec.Env, spec.Files)
 	}
-	if _, err := Build(podWith(t, "", "env: [{name: B, valueFrom: {configMapKeyRef: {name: m, key: blob}}}]"), mixed); !errors.Is(err, ErrMissing) {
+	if _, err := Build(podWith(t, "", "env: [{name: B, valueFrom: {configMapKeyRef: {name: m, key: blob}}}]"), mixed, bare); !errors.Is(err, ErrMissing) {
 		t.Errorf("a variable from a binary key gives %v", err)
 	}
 }
@@ -64,7 +66,51 @@ func TestACPULimitIsHonouredOrRejected(t *testing.T) {
 	knownbug.Shows(t, "kube-cpu-limit", "accepted and ignored", broken)
 }
 
-func TestClusterDNSAndTheTokenAreHonouredOrRejected(t *testing.T) {
-	knownbug.Shows(t, "kube-no-dns-or-token", "accepted and ignored", ignored(t, [2]string{"dnsPolicy: ClusterFirst"}, [2]string{"dnsPolicy: Default"}))
-	knownbug.Shows(t, "kube-no-dns-or-token", "accepted and ignored", ignored(t, [2]string{}, [2]string{"volumes: []", "volumeMounts: []"}))
+func TestWhatANodeCannotDoIsHonouredOrRejected(t *testing.T) {
+	const volume, mount = "volumes: [{name: v, emptyDir: {}}]", "volumeMounts: [{name: v, mountPath: /v%s}]"
+	for _, broken := range []error{
+		ignored(t, [2]string{volume, fmt.Sprintf(mount, ", readOnly: true")}, [2]string{volume, fmt.Sprintf(mount, "")}),
+		ignored(t, [2]string{"hostNetwork: true"}, [2]string{}),
+		ignored(t, [2]string{}, [2]string{1: `terminationMessagePath: ""`}),
+	} {
+		knownbug.Shows(t, "kube-fields-without-effect", "accepted and ignored", broken)
+	}
+}
+
+func TestOnlyClusterFirstOffTheHostsNetworkGetsTheClustersDNS(t *testing.T) {
+	cluster := bare
+	cluster.Nameservers, cluster.Domain = []string{"10.0.0.10", "10.0.0.11"}, "shop.local"
+	for spec, want := range map[string]string{
+		"":                   "search team.svc.shop.local svc.shop.local shop.local\nnameserver 10.0.0.10\nnameserver 10.0.0.11\noptions ndots:5\n",
+		"dnsPolicy: Default": "", "hostNetwork: true": "",
+	} {
+		built, err := Build(podWith(t, spec, ""), lookup, cluster)
+		if err != nil {
+			t.Fatal(err)
+		}
+		var got string
+		if first := built.Files[0]; first.Path == "/etc/resolv.conf" {
+			got = string(first.Content)
+		}
+		if got != want {
+			t.Errorf("with %q, its resolver is %q", spec, got)
+		}
+	}
+}
+
+func TestServicesBecomeVariablesThatThePodsOwnReplace(t *testing.T) {
+	cluster := bare
+	if err := yaml.UnmarshalStrict([]byte(`[{metadata: {name: my-db}, spec: {clusterIP: "fd00::1", ports: [{name: a-b, port: 53, protocol: UDP}]}},
+		{metadata: {name: headless}, spec: {clusterIP: None, ports: [{port: 1, protocol: TCP}]}}]`), &cluster.Services); err != nil {
+		t.Fatal(err)
+	}
+	spec, err := Build(podWith(t, "", `env: [{name: MY_DB_SERVICE_PORT, value: "1$(MY_DB_SERVICE_PORT)"}]`), lookup, cluster)
+	want := map[string]string{
+		"HOSTNAME": "squares-3", "MY_DB_SERVICE_HOST": "fd00::1", "MY_DB_SERVICE_PORT": "153", "MY_DB_SERVICE_PORT_A_B": "53",
+		"MY_DB_PORT": "udp://[fd00::1]:53", "MY_DB_PORT_53_UDP": "udp://[fd00::1]:53",
+		"MY_DB_PORT_53_UDP_PROTO": "udp", "MY_DB_PORT_53_UDP_PORT": "53", "MY_DB_PORT_53_UDP_ADDR": "fd00::1",
+	}
+	if err != nil || !reflect.DeepEqual(spec.Env, want) {
+		t.Errorf("got %+v and %v", spec, err)
+	}
 }

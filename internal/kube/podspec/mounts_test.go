@@ -8,7 +8,7 @@ func TestAPodSeesWhatItsMountsSay(t *testing.T) {
 		"[{name: keys, mountPath: /conf/a, subPath: a}, {name: words, mountPath: /conf}]": "sesame",
 		"[{name: words, mountPath: /conf, subPath: .}]":                                   "apple",
 	} {
-		spec, err := Build(podWith(t, volumes, "volumeMounts: "+mounts), lookup)
+		spec, err := Build(podWith(t, volumes, "volumeMounts: "+mounts), lookup, bare)
 		if err != nil {
 			t.Fatal(err)
 		}

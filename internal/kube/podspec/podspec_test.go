@@ -35,7 +35,14 @@ spec:
   serviceAccountName: default
   terminationGracePeriodSeconds: 30
   tolerations: [{key: node.kubernetes.io/not-ready, operator: Exists, effect: NoExecute, tolerationSeconds: 300}]
-  volumes: [{name: kube-api-access-abcde, projected: {sources: [{serviceAccountToken: {path: token}}]}}]
+  volumes:
+    - name: kube-api-access-abcde
+      projected:
+        defaultMode: 420
+        sources:
+          - serviceAccountToken: {path: token, expirationSeconds: 3607}
+          - configMap: {name: kube-root-ca.crt, items: [{key: ca.crt, path: ca.crt}]}
+          - downwardAPI: {items: [{path: namespace, fieldRef: {apiVersion: v1, fieldPath: metadata.namespace}}]}
   containers:
     - name: main
       image: registry.example/team/work:1
@@ -69,9 +76,10 @@ func podWith(t *testing.T, spec, inside string) *corev1.Pod {
 
 func lookup(ref Ref) (Object, error) {
 	if data, ok := map[Ref]Data{
-		{false, "words"}: {"a": []byte("apple"), "b": []byte("banana")},
-		{true, "keys"}:   {"a": []byte("sesame")},
-		{true, "binary"}: {"a": []byte("sesame\x00")},
+		{false, "words"}:            {"a": []byte("apple"), "b": []byte("banana")},
+		{false, "kube-root-ca.crt"}: {"ca.crt": []byte("authority")},
+		{true, "keys"}:              {"a": []byte("sesame")},
+		{true, "binary"}:            {"a": []byte("sesame\x00")},
 		{true, "pull"}: {corev1.DockerConfigJsonKey: []byte(`{"auths": {"registry.example": {"username": "all", "password": "x"},
 			"registry.example/team": {"auth": "dGVhbTpwOnE="}, "https://index.docker.io/v1/": {"username": "hub", "password": "y"}}}`)},
 	}[ref]; ok {
@@ -86,12 +94,20 @@ func build(t *testing.T, spec, inside string) (*container.Spec, error) {
 	if err := Check(pod); err != nil {
 		return nil, err
 	}
-	return Build(pod, lookup)
+	return Build(pod, lookup, bare)
 }
 
+// bare is a cluster with no DNS and no Services.
+var bare = Cluster{Token: func(*corev1.ServiceAccountTokenProjection) (string, error) { return "signed", nil }}
+
 func TestAStockPodBecomesASpec(t *testing.T) {
+	const account = "/var/run/secrets/kubernetes.io/serviceaccount"
 	got, err := build(t, "", "")
 	want := &container.Spec{
+		Files: []container.File{
+			{Path: account, Folder: true, Mode: 0o777}, {Path: account + "/token", Content: []byte("signed"), Mode: 0o644},
+			{Path: account + "/ca.crt", Content: []byte("authority"), Mode: 0o644}, {Path: account + "/namespace", Content: []byte("team"), Mode: 0o644},
+		},
 		Image: "registry.example/team/work:1", Env: map[string]string{"INDEX": "3", "HOSTNAME": "squares-3"},
 		Request: grant.Resources{CPU: 1500, Memory: grant.GiB}, Notice: 30 * time.Second, Labels: map[string]string{container.KindLabel: "team/squares", container.LogLabel: container.LogTail},
 	}
@@ -154,7 +170,9 @@ func TestWhatCannotBeHonouredIsNamed(t *testing.T) {
 		{"affinity: {podAntiAffinity: {}}", "", "spec.affinity.podAntiAffinity"},
 		{"runtimeClassName: gvisor", "", "spec.runtimeClassName"},
 		{"hostUsers: false", "", "spec.hostUsers"},
-		{"automountServiceAccountToken: true", "", "spec.automountServiceAccountToken"},
+		{"volumes: [{name: kube-api-access-a, projected: {sources: [{serviceAccountToken: {audience: cloud, expirationSeconds: 3607}}]}}]", "", "sources[0].serviceAccountToken"},
+		{"volumes: [{name: kube-api-access-a, projected: {sources: [{secret: {name: keys}}]}}]", "", "sources[0].secret"},
+		{"", "terminationMessagePolicy: FallbackToLogsOnError", "terminationMessagePolicy"},
 		{"securityContext: {seccompProfile: {type: Unconfined}}", "", "spec.securityContext.seccompProfile"},
 		{"securityContext: {seccompProfile: {type: RuntimeDefault}}", "securityContext: {seccompProfile: {type: Localhost}}", "spec.containers[0].securityContext.seccompProfile"},
 		{"securityContext: {runAsUser: 0}", "", "runAsUser"},

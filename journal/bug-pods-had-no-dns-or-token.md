@@ -1,0 +1,20 @@
+# Pods had no cluster DNS, token or Services
+
+**Found by** the list of known bugs (KB9), and a reading of each accepted field against Kubernetes' reference.
+
+**How it showed.** `dnsPolicy: ClusterFirst`, the service account's volume and `enableServiceLinks` were accepted and ignored. So were
+`terminationMessagePolicy: FallbackToLogsOnError`, and any projected volume whose name began as admission's does.
+
+**Cause.** Kubernetes puts the first three on every plain pod, so rejecting them would have rejected nearly every Job, and they were let through.
+
+**Fix.** The adapter gives each as a kubelet does, in the spec's files and variables, so older agents need no change. The last two are rejected by name.
+Having the agent take the nameserver from its kubelet was weighed: it needs no setting, but a machine's kubelet need not be of the pod's cluster.
+
+**Cost.** A token, a ConfigMap and a list of Services are fetched for each plain pod. The adapter may ask for a token of any pod in an allowed namespace; a policy can't
+tell whose pod it is. On machines that can't reach the cluster's DNS, plain pods resolve nothing until `--cluster-dns` is set.
+
+**Not fixed** (`kube-fields-without-effect`), for want of time. `readOnly`, `hostNetwork` and the termination message each need a new part of the launcher, and too many pods
+have them to reject.
+
+**Tests.** `TestAStockPodBecomesASpec`, `TestOnlyClusterFirstOffTheHostsNetworkGetsTheClustersDNS` and `TestServicesBecomeVariablesThatThePodsOwnReplace`.
+`TestAJobWithARealImageRunsOnARealNode` logs in with a pod's token. No test sends a query through a real kube-proxy.

@@ -49,6 +49,7 @@ var found = map[string][]uint64{
 	"kills for the lease were not hurried, or their agent died just then":  {3403155, 3404559, 3405900, 3406445, 3408770},
 	"the grant fell under a CPU limit that could not be lowered":           {3303476, 3503419},
 	"a machine woke from a pause just as its hold ended":                   {5042668},
+	"kills for the lease counted on a hurry that could not be written":     {5102986},
 }
 
 func TestSeedsThatFoundBugsNowPass(t *testing.T) {

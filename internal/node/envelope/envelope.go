@@ -119,7 +119,17 @@ func (e *Envelope) Clamp(s *host.Sample, containers []host.Container, o *Orders)
 	}
 	o.Offer = o.Offer.Min(e.Offer).Max(grant.Resources{})
 	e.offers.offered = o.Offer.CPU.Cores()
-	o.ClearTime = duration(max(e.Loan.longest, e.Loan.Cost/e.Loan.victimCores())) + killLatency + lookAhead
+	o.ClearTime = e.clearTime()
+}
+
+// clearTime does not count on the victims' being hurried, since that takes a write which may fail just then. A first look knows
+// nothing of the load, and must not kill for that.
+func (e *Envelope) clearTime() time.Duration {
+	pace, cores := 1.0, e.Loan.victimCores()
+	if e.Load.Span > 0 {
+		pace, cores = e.idlePace(), min(cores, max(e.breaker.clearing(), e.breaker.idle, leastIdleCores))
+	}
+	return duration(max(e.Loan.longest/pace, e.Loan.Cost/cores)) + killLatency + lookAhead
 }
 
 // clampCPU leaves the services their spare cores, beside the victims, whom no quota holds.

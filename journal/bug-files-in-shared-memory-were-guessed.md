@@ -12,7 +12,4 @@
 
 **Test.** `TestEmptyFilesInSharedMemoryCountAndFilesOnADiskDoNot`.
 
-## Still open
-
-The same test found that a service with a positive `oom_score_adj` can outrank the decoy, which is empty. No fix has been tried. `TestAServiceWithAHighScoreWaitsToo` is expected to fail.
-It also found that a large heap which is used again after `MADV_FREE` now counts as small pages, and is evicted. That is its true cost, so the change stays.
+The same test also found that a large heap which is used again after `MADV_FREE` now counts as small pages, and is evicted. That is its true cost, so the change stays.

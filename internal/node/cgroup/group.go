@@ -221,6 +221,11 @@ func children(dir string) []string {
 // Processes returns the processes that g itself holds, as the CPU controller sees them.
 func (g Group) Processes() ([]int, error) { return readIDs(filepath.Join(g.Dirs[CPU], "cgroup.procs")) }
 
+// Charged returns the processes that g itself holds, as the memory controller sees them.
+func (g Group) Charged() ([]int, error) {
+	return readIDs(filepath.Join(g.Dirs[Memory], "cgroup.procs"))
+}
+
 func readIDs(path string) ([]int, error) {
 	text, err := readText(path)
 	if err != nil {

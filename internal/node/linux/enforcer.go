@@ -29,6 +29,7 @@ type enforcer struct {
 	disk     diskLimit
 	alarm    *alarm
 	decoy    runner.Decoy
+	rivals   atomic.Pointer[rivals] // As of the last sample.
 	wake     chan struct{}
 	repairs  atomic.Uint64
 
@@ -37,10 +38,13 @@ type enforcer struct {
 	outlook outlook
 }
 
-func newEnforcer(scope Scope) (*enforcer, error) {
+// newEnforcer takes the path of sublet-keeper.
+func newEnforcer(scope Scope, launcher string) (*enforcer, error) {
 	e := &enforcer{scope: scope, disk: diskLimit{scope: scope}, wake: make(chan struct{}, 1)}
 	e.memory.group, e.memory.repairs = scope.batch(), &e.repairs
 	e.alarm = newAlarm(e.nudge)
+	e.rivals.Store(&rivals{})
+	e.decoy = runner.Decoy{Launcher: launcher, Padding: func() grant.Bytes { return e.rivals.Load().padding() }}
 	var err error
 	if e.gauge, err = openGauge(scope); err != nil {
 		return nil, err
@@ -132,6 +136,7 @@ func (e *enforcer) sample(s *host.Sample, found *Findings) error {
 	e.stray = e.table.Measure(s.At, &e.gauge.last.batch, e.gauge.batch.live)
 	s.BatchMemory, s.OtherMemory = s.BatchMemory-e.stray, s.OtherMemory+e.stray
 	e.outlook = outlookOf(s, &e.gauge.last)
+	e.rivals.Store(&rivals{e.scope.Parent, found.Services, s.Capacity.Memory})
 	return nil
 }
 

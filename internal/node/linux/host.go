@@ -149,7 +149,7 @@ func (h *Host) lock(dir string) error {
 }
 
 func (h *Host) adopt() (err error) {
-	if h.enforcer, err = newEnforcer(h.cfg.Scope); err != nil {
+	if h.enforcer, err = newEnforcer(h.cfg.Scope, h.cfg.Keeper); err != nil {
 		return err
 	}
 	options := h.cfg.Containers

@@ -196,7 +196,7 @@ func (k *keeperShell) serve() error {
 	}
 	defer watch.Close()
 	node := &keptNode{layout: site.layout(), stateDir: site.StateDir, services: newKeptServices(site)}
-	if node.enforcer, err = newEnforcer(site.Scope); err != nil {
+	if node.enforcer, err = newEnforcer(site.Scope, "/proc/self/exe"); err != nil {
 		return err
 	}
 	defer node.close()

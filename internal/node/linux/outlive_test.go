@@ -3,7 +3,6 @@
 package linux_test
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -13,7 +12,6 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
-	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/linux"
@@ -31,11 +29,47 @@ func TestAServiceWaitsForMemoryThatOutlivesAVictimsProcesses(t *testing.T) {
 }
 
 func TestAServiceWithAHighScoreWaitsToo(t *testing.T) {
-	var killed error
-	if lostAProcess(outrunAVictim(t, "1000").Group) {
-		killed = errors.New("the kernel killed the service")
+	outrunAVictim(t, "1000").Heard()
+}
+
+func TestTheDecoyOutranksAServiceThatRaisesItsScoreAndCostsLittleMemory(t *testing.T) {
+	t.Parallel()
+	const size = 64 * grant.GiB // None of it is used.
+	n := linuxtest.NewNodeOf(t, 2, size)
+	web := n.Service("web", "say")
+	web.Heard()
+	r := open(t, n, linux.Rule{Cgroup: "web"})
+	r.load("a", 64*grant.MiB)
+	dying := n.Scope.Parent.Leaf(n.Scope.Name + "-dying")
+	decoy := func(field string) (sum grant.Bytes) {
+		pids, _ := dying.Processes()
+		for _, pid := range pids {
+			_, text, _ := strings.Cut(readFile(fmt.Sprintf("/proc/%d/status", pid)), field+":")
+			var kib grant.Bytes
+			_, _ = fmt.Sscan(text, &kib)
+			sum += kib * grant.KiB
+		}
+		return sum
 	}
-	knownbug.Shows(t, "service-outranks-decoy", "killed the service", killed)
+	linuxtest.Eventually(t, "there is a decoy", func() bool { return decoy("VmSize") > 0 })
+	if looks := decoy("VmRSS"); looks > grant.MiB {
+		t.Errorf("with no need, it looks like %v, and would be killed before batch", looks)
+	}
+	setScore(t, web.Group, "950")
+	need := min(size, r.read().Capacity.Memory) * 95 / 100
+	linuxtest.Eventually(t, "it looks larger than the service can", func() bool { return decoy("VmRSS") > need })
+	if cost := decoy("VmPTE") + decoy("RssAnon"); cost > need/500+32*grant.MiB {
+		t.Errorf("it takes %v", cost)
+	}
+}
+
+func setScore(t *testing.T, g cgroup.Group, score string) {
+	pids, _ := g.Processes()
+	for _, pid := range pids {
+		if err := os.WriteFile(fmt.Sprintf("/proc/%d/oom_score_adj", pid), []byte(score), 0); err != nil {
+			t.Fatal(err)
+		}
+	}
 }
 
 // outrunAVictim has a service with some oom_score_adj take the node's last memory while a victim's is still held.
@@ -44,12 +78,7 @@ func outrunAVictim(t *testing.T, score string) *linuxtest.Service {
 	n := linuxtest.NewNodeOf(t, 2, 192*grant.MiB)
 	web := n.Service("web", "hold=40Mi", "say", "await="+n.File("surge"), "grow=80Mi", "say")
 	web.Heard()
-	own, _ := web.Group.Processes()
-	for _, pid := range own {
-		if err := os.WriteFile(fmt.Sprintf("/proc/%d/oom_score_adj", pid), []byte(score), 0); err != nil {
-			t.Fatal(err)
-		}
-	}
+	setScore(t, web.Group, score)
 	r := open(t, n, linux.Rule{Cgroup: "web"})
 	r.start("a", spec(128*grant.MiB, "sh", "-c", "dd if=/dev/zero of=/dev/shm/data bs=1M count=80 && echo ready && sleep 1000"))
 	r.hear("a", "ready")

@@ -68,6 +68,8 @@ func Launch(args []string) {
 		}
 		collapse.Serve(os.Stdin, os.Stdout)
 		os.Exit(0)
+	case len(args) == 2 && args[0] == decoyArg:
+		becomeDecoy(args[1])
 	case len(args) > 2 && args[0] == spawnArg:
 		if err := spawnInto(args[1], args[2:]); err != nil {
 			fmt.Fprint(os.Stderr, err)

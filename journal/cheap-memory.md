@@ -102,7 +102,7 @@ The cap is lowered only while batch has at least half of that much cache, so tha
 On Linux 7.3, batch's own `memory.stat` sometimes missed 80 MiB of such growth for half a second, while the container's showed it. With the kernel's threshold for a flush counted in each group, a parent can wait for the periodic one, every 2 s.
 So at the cap the agent reads each container at every step.
 One that grows by all of that cache between two looks was killed all the same: in 2 of 8 runs of a test with 128 MiB, on a machine with four tests for each core. So on v2 the cap is `memory.high`, where it waits for the agent.
-v1 has no such limit, and there it still ends as `kernel_oom`. Lowering the cap for a moment at each step would spare it, but bounds no dirty pages and has the agent pay for every read. `oom_kill_disable` makes system calls fail.
+v1 has no such limit, so there [the agent drops the cache](bug-the-cache-cap-killed-a-task-on-v1.md).
 
 ## Holding a container at a line
 

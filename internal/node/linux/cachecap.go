@@ -3,6 +3,8 @@
 package linux
 
 import (
+	"sync/atomic"
+
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/node/cgroup"
 )
@@ -17,14 +19,16 @@ func (e *enforcer) trimmed(cache grant.Bytes, batch cgroup.Usage) grant.Bytes {
 	return trimmedCap(cache, &batch)
 }
 
-// cacheCap holds batch to its file cache on cgroup v2. A program that outgrows the cap before the next step waits for
-// that step. v1 has no such limit, so there memoryCap does the job, and the kernel kills that program.
+// cacheCap holds batch to its file cache, without a limit that could kill. On cgroup v2 a program that outgrows the cap before
+// the next step waits for that step. v1 has no such limit, so there the cache is dropped from outside.
 type cacheCap struct {
-	lowering chan error // Non-nil while the cap is being lowered in the background.
+	lowering chan error   // Non-nil while the cap is being lowered in the background.
+	most     atomic.Int64 // On v1, the charge at which that stops.
 }
 
 // follow moves the cap to what trimmedCap returned.
-func (c *cacheCap) follow(batch cgroup.Group, limiter *cgroup.Limiter, trimmed, used grant.Bytes) error {
+func (c *cacheCap) follow(batch cgroup.Group, limiter *cgroup.Limiter, trimmed grant.Bytes, now *cgroup.Usage) error {
+	c.most.Store(int64(trimmed)) // Trying to drop dirty pages has them written.
 	if c.lowering != nil {
 		select {
 		case err := <-c.lowering:
@@ -35,21 +39,31 @@ func (c *cacheCap) follow(batch cgroup.Group, limiter *cgroup.Limiter, trimmed, 
 			return nil
 		}
 	}
+	if !batch.V2 {
+		if most := func() grant.Bytes { return grant.Bytes(c.most.Load()) }; now.Charged > most() {
+			c.lower(func() error { return batch.DropCache(most) })
+		}
+		return nil
+	}
 	is, err := limiter.MemoryHigh()
 	if err != nil {
 		return err
 	}
 	want := cgroup.NoHigh
 	if trimmed != never {
-		want = cgroup.WholePages(max(trimmed, min(is, used+capSlack))) // Dirty pages go only as they are written.
+		want = cgroup.WholePages(max(trimmed, min(is, now.Used+capSlack))) // Dirty pages go only as they are written.
 	}
 	switch {
 	case want < is:
-		done := make(chan error, 1)
-		c.lowering = done
-		go func() { done <- batch.SetMemoryHigh(want) }()
+		c.lower(func() error { return batch.SetMemoryHigh(want) })
 	case want > is:
 		return limiter.RaiseMemoryHigh(want)
 	}
 	return nil
+}
+
+func (c *cacheCap) lower(slowly func() error) {
+	done := make(chan error, 1)
+	c.lowering = done
+	go func() { done <- slowly() }()
 }

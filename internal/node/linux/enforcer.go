@@ -100,6 +100,7 @@ func (e *enforcer) close() {
 	e.alarm.stop()
 	e.alarm.use(nil)
 	e.decoy.Close()
+	e.cache.most.Store(int64(never))
 	e.throttle.close()
 	e.memory.close()
 	e.dying.Close()
@@ -162,11 +163,8 @@ func (e *enforcer) Enforce(l host.Limits) error {
 	claim, dying := e.table.Claim()
 	cpuErr := e.limitCPU(now, l.CPU, lifted, claim > 0)
 	trimmed := e.trimmed(l.Cache, last.batch)
-	hard, cacheErr := trimmed, error(nil)
-	if e.memory.group.V2 {
-		hard, cacheErr = never, e.cache.follow(e.memory.group, e.memory.limiter, trimmed, last.batch.Used)
-	}
-	memoryErr := e.memory.follow(l.Memory+e.stray, last.batch.Used, claim+e.stray, hard, dying)
+	cacheErr := e.cache.follow(e.memory.group, e.memory.limiter, trimmed, &last.batch)
+	memoryErr := e.memory.follow(l.Memory+e.stray, last.batch.Used, claim+e.stray, dying)
 	if trimmed < l.Memory+e.stray { // The cap must rise before growth has pushed out all the cache.
 		headroom = min(headroom, l.Cache/32)
 	}

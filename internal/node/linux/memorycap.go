@@ -32,7 +32,7 @@ func (c *memoryCap) close() {
 
 // follow moves batch's cap toward want, without ever making the kernel choose a victim: while batch holds more
 // than want, or a victim's memory is on its way back, the cap stays at what the containers may claim.
-func (c *memoryCap) follow(want, used, claim, trimmed grant.Bytes, dying bool) error {
+func (c *memoryCap) follow(want, used, claim grant.Bytes, dying bool) error {
 	if c.isLowering() {
 		return c.lowerErr
 	}
@@ -46,7 +46,6 @@ func (c *memoryCap) follow(want, used, claim, trimmed grant.Bytes, dying bool) e
 	if used+capSlack > want || dying {
 		want = max(want, min(is, max(claim, used+capSlack)))
 	}
-	want = min(want, max(trimmed, min(is, used+capSlack))) // Dirty pages go only as they are written.
 	switch want = cgroup.WholePages(max(want, capSlack)); {
 	case want < is: // The kernel may first have to drop cache, which is slow.
 		done := make(chan error, 1)
@@ -70,7 +69,7 @@ func trimmedCap(cache grant.Bytes, batch *cgroup.Usage) grant.Bytes {
 	}
 	const (
 		grain      = 16 * grant.MiB  // So that it is not written at every step.
-		mostAtOnce = 256 * grant.MiB // The cap can't rise again until the kernel has dropped that.
+		mostAtOnce = 256 * grant.MiB // On v2 the cap can't rise again until the kernel has dropped that.
 	)
 	return max(batch.Used-batch.Dirty+cache, batch.Charged-mostAtOnce) / grain * grain
 }

@@ -3,11 +3,10 @@
 package linux_test
 
 import (
-	"fmt"
 	"testing"
 
 	"sublet.example/sublet/container"
-	"sublet.example/sublet/internal/base/knownbug"
+	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/node/linux/linuxtest"
 )
 
@@ -17,10 +16,6 @@ func TestAContainerThatOutgrowsBatchsCacheBetweenTwoStepsFinishesOnV1(t *testing
 		t.Skip("v2 makes it wait")
 	}
 	r := trimmed(t, n, "140Mi", "await="+n.File("grow"), "grow=400Mi", "exit=0")
-	linuxtest.Eventually(t, "batch is capped at its cache", func() bool {
-		limits, err := n.Batch().Limits()
-		return err == nil && limits.Memory < linuxtest.Memory/4
-	})
 	r.with(func() { // No step comes until it has ended.
 		n.Signal("grow")
 		linuxtest.Eventually(t, "it has ended", func() bool {
@@ -28,9 +23,31 @@ func TestAContainerThatOutgrowsBatchsCacheBetweenTwoStepsFinishesOnV1(t *testing
 			return chunk.Done
 		})
 	})
-	var broken error
-	if end := r.end("a"); end.Reason != container.Exited || end.ExitCode != 0 {
-		broken = fmt.Errorf("within its request, it ended as %v", end.Reason)
+	r.expectEnd("a", container.Exited, 0)
+}
+
+func TestAContainerThatWroteAFileGrowsToItsRequestAtOnce(t *testing.T) {
+	n := newNode(t, 1)
+	r := trimmed(t, n, "500Mi", "await="+n.File("grow"), "grow=800Mi", "exit=0")
+	n.Signal("grow")
+	r.expectEnd("a", container.Exited, 0)
+}
+
+func TestAWriterThatOutrunsItsDiskWaitsAndFinishes(t *testing.T) {
+	n := newNode(t, 1)
+	if needsDisk(t); n.Scope.Parent.V2 {
+		t.Skip("v2 makes it wait")
 	}
-	knownbug.Shows(t, "kernel-oom-within-request", "as kernel_oom$", broken)
+	r := open(t, n)
+	r.start("a", spec(900*grant.MiB, "sh", "-c", "dd if=/dev/zero of=data bs=1M count=100 && echo ready && until [ -e "+n.File("end")+" ]; do sleep 0.1; done"))
+	r.hear("a", "ready")
+	r.with(func() {
+		r.limits.Cache = 16 * grant.MiB
+		r.stepLocked()
+		if held, err := n.Batch().Leaf("c-a").Limits(); err != nil || held.CPU == 0 {
+			t.Errorf("with 100 MiB of cache where 16 are allowed, it has %v, %v", held, err)
+		}
+	})
+	n.Signal("end")
+	r.expectEnd("a", container.Exited, 0)
 }

@@ -64,13 +64,14 @@ func (b *Table) Bound(now mono.Time, l *host.Limits, pauseAll bool) (headroom gr
 			t.limits = c
 		}
 	}
+	b.markSwollen(l.Cache)
 	live := false
 	for _, t := range b.tasks {
 		t.mu.Lock()
 		live = live || t.state.Phase < host.Dying
 		if t.state.Phase < host.Dying && t.meter != nil && t.waiter != 0 {
 			headroom = min(headroom, t.judgeLocked())
-			t.pause.want = t.state.Paused || pauseAll
+			t.pause.want = t.state.Paused || pauseAll || t.standing.swollen
 			t.keepHeldLocked(t.pause.want || t.standing.out, unsure)
 			t.keepSweepingLocked(b.sweepers, now, t.limits.Collapse && !pauseAll && (t.state.Paused || !squeezed))
 		} else if t.state.Phase == host.Live && t.limits.High > 0 { // It is about to start.

@@ -53,6 +53,7 @@ type turn struct {
 	doubted bool
 	askAt   mono.Time
 	out     bool // It is to sit out.
+	swollen bool // It waits for its file cache to go, which is no want of CPU.
 
 	normalAt mono.Time // Since when it has had the normal policy.
 }
@@ -83,7 +84,7 @@ func (b *Table) TakeTurns(now mono.Time, supply Supply) Need {
 	for _, t := range b.tasks {
 		t.standing.out = false
 		switch paused := t.snapshot().Paused; {
-		case !supply.Scarce && !paused:
+		case (!supply.Scarce || t.standing.swollen) && !paused:
 			t.standing.counted = false
 		case !t.readTurn(now):
 		case paused:

@@ -36,6 +36,9 @@ type Cursor struct {
 // It guides placement and promises nothing.
 type Outlook struct {
 	Minute, TenMinutes, Hour Resources
+	// SmallPages is the most that one container could now hold there, alone, in memory that can't turn huge. One that needs more
+	// would be killed. It is zero if the node does not say.
+	SmallPages Bytes
 }
 
 // Grant is what a batch scheduler may use on one node.

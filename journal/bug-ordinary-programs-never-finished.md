@@ -26,8 +26,7 @@ So the node held about 620 MiB of small pages.
 
 In the second real run the node ran out, and [the decoy](bug-kernel-killed-a-service-behind-a-victim.md) took the kill.
 
-**Still open.** Beside a service that is awake, such a task is still started, killed and backed off for ever. To let it wait unstarted, ends would have to say how many small pages it needed,
-and grants how many they can take.
+Beside a service that is awake, such a task [waits, or goes elsewhere](bug-small-pages-were-started-only-to-be-killed.md).
 
 **Tests.** `TestAHeapInSmallPagesGrowsBesideASleepingServiceAndGoesWhenThatWakes`, `TestTasksInSmallPagesFinishBesideASleepingServiceWhichStillGetsItsRequestInTime`.
-Expected to fail: `TestAServiceThatWakesToItsWholeRequestAtOnceCatchesUpInTime`, `TestTasksInSmallPagesFinishBesideAServiceThatIsAwake`.
+Expected to fail: `TestAServiceThatWakesToItsWholeRequestAtOnceCatchesUpInTime`.

@@ -20,13 +20,16 @@ func ResourcesFrom(m *pb.Resources) grant.Resources {
 
 // OutlookTo builds the message for o.
 func OutlookTo(o grant.Outlook) *pb.Outlook {
-	return &pb.Outlook{Minute: ResourcesTo(o.Minute), TenMinutes: ResourcesTo(o.TenMinutes), Hour: ResourcesTo(o.Hour)}
+	return &pb.Outlook{
+		Minute: ResourcesTo(o.Minute), TenMinutes: ResourcesTo(o.TenMinutes), Hour: ResourcesTo(o.Hour), SmallPagesBytes: int64(o.SmallPages),
+	}
 }
 
 // OutlookFrom reads m, which may be nil.
 func OutlookFrom(m *pb.Outlook) grant.Outlook {
 	return grant.Outlook{
 		Minute: ResourcesFrom(m.GetMinute()), TenMinutes: ResourcesFrom(m.GetTenMinutes()), Hour: ResourcesFrom(m.GetHour()),
+		SmallPages: grant.Bytes(m.GetSmallPagesBytes()),
 	}
 }
 

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"container/heap"
 	"time"
 
@@ -41,6 +42,10 @@ func (b *backoffs) Pop() any {
 // retryKilled is retry for a task whose present container was disrupted.
 func (c *Core) retryKilled(now mono.Time, t *task, why container.Reason) {
 	forMemory := why == container.ReclaimedMemory || why == container.KernelOOM
+	if t.learnNeed() { // It will be sent only to a roomier node, so there is nothing to wait for.
+		c.retry(now, t)
+		return
+	}
 	if !forMemory || t.startedAt == 0 || now.Sub(t.startedAt) >= earlyKill {
 		t.nextBackoff = 0
 		c.retry(now, t)
@@ -66,7 +71,12 @@ func (c *Core) backOff(t *task, until mono.Time) {
 // endBackoffs puts back in line the tasks whose wait is over.
 func (c *Core) endBackoffs(now mono.Time) {
 	for len(c.backoffs) > 0 && c.backoffs[0].until <= now {
-		c.endFirstBackoff()
+		if first := &c.backoffs[0]; first.task.backingOff && c.fitsNowhere(now, first.task) {
+			first.until, first.task.unheldAt = now.Add(lookAgain), cmp.Or(first.task.unheldAt, now)
+			heap.Fix(&c.backoffs, 0)
+		} else {
+			c.endFirstBackoff()
+		}
 	}
 }
 

@@ -61,6 +61,7 @@ type Core struct {
 	lastJob    *job             // For Replay to share.
 	counts     Counts
 	backoffs   backoffs
+	roomy      roomy
 	specs
 	jobs
 	teams
@@ -156,6 +157,7 @@ func (c *Core) Lost(mono.Time) { c.leaveSession() }
 func (c *Core) leaveSession() {
 	c.read = c.mark().Read
 	c.word, c.session, c.stops, c.later = "", nil, nil, nil
+	c.roomy = roomy{}
 	clear(c.strays)
 	c.dropPicks()
 	if c.counts.ByState[Starting]+c.counts.ByState[Running] == 0 {
@@ -250,7 +252,9 @@ func (c *Core) endCancelled(now mono.Time) {
 // start asks a node for a container. The task's spec is held.
 func (c *Core) start(now mono.Time, t *task, node *session.Node) {
 	t.try()
-	node = c.avoidRefusers(now, t, node)
+	if node = c.nodeThatHolds(now, t, c.avoidRefusers(now, t, node)); node == nil {
+		return
+	}
 	t.requests++
 	t.fresh = false
 	c.id = appendID(c.id[:0], c.queue, t.id, c.word, t.requests)

@@ -116,6 +116,8 @@ type tries struct {
 	startedAt   mono.Time     // Zero unless this Core saw the present container start.
 	nodeIndex   int           // Of the present container, if startedAt is set.
 	nextBackoff time.Duration // The wait that another early kill would bring.
+	smallPages  grant.Bytes   // The most that a node has said that it needs of those.
+	unheldAt    mono.Time     // Since when no node with room could hold them.
 	requests    uint32        // Made by this Core.
 	disallowed  uint8         // Refusals by nodes that don't allow its image or user, up to maxDisallowed.
 	refusers    *refusers     // Those nodes, unless its job has them.

@@ -152,6 +152,7 @@ func (r *Rules) Outlook(n NodeRule, capacity grant.Resources, o grant.Outlook) g
 		Minute:     r.ahead[0].apply(capacity, o.Minute),
 		TenMinutes: r.ahead[1].apply(capacity, o.TenMinutes),
 		Hour:       r.ahead[2].apply(capacity, o.Hour),
+		SmallPages: o.SmallPages,
 	}
 }
 

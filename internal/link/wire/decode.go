@@ -90,7 +90,7 @@ func reportFrom(m *linkv1.Report) (*link.Report, error) {
 	}
 	r := &link.Report{
 		Epoch: grant.Epoch(m.GetEpoch()), Sent: mono.Time(m.GetSent()), Beat: m.GetBeat(), Falls: m.GetFalls(), Whole: m.GetWhole(),
-		Usage: link.Usage{Bound: link.Bound(m.GetBound())},
+		Usage: link.Usage{Bound: link.Bound(m.GetBound())}, Outlook: grant.Outlook{SmallPages: grant.Bytes(max(0, m.GetSmallPagesBytes()))},
 		Lease: grant.Lease{Hold: time.Duration(m.GetHoldNanos()), Expiry: time.Duration(m.GetExpiryNanos())},
 	}
 	if p := m.GetPressure(); p > 0 { // NaN reads as none.

@@ -48,5 +48,6 @@ func (c *Core) usage() link.Usage {
 
 func (c *Core) outlook() grant.Outlook {
 	o := c.decision.Outlook
-	return grant.Outlook{Minute: o.Minute.Min(c.offer), TenMinutes: o.TenMinutes.Min(c.offer), Hour: o.Hour.Min(c.offer)}
+	o.Minute, o.TenMinutes, o.Hour = o.Minute.Min(c.offer), o.TenMinutes.Min(c.offer), o.Hour.Min(c.offer)
+	return o
 }

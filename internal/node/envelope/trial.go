@@ -1,6 +1,8 @@
 package envelope
 
 import (
+	"sort"
+
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/node/host"
 )
@@ -75,6 +77,33 @@ func (e *Envelope) Fits(containers []host.Container, k *host.Container, huge flo
 	request := float64(k.Request.Memory)
 	t.holdings = append(t.holdings, holding{memory: request, huge: huge * request, small: (1 - huge) * request, request: request, priority: k.Priority})
 	return t.allows(&t.holdings[len(t.holdings)-1])
+}
+
+// smallGrain is the step in which MostSmall moves.
+const smallGrain = 64 * grant.MiB
+
+// MostSmall returns the most that a container could hold in small pages, were it alone. It is never zero.
+func (e *Envelope) MostSmall() grant.Bytes {
+	t := e.newTrial()
+	grains := sort.Search(int(e.Idle/smallGrain), func(n int) bool {
+		size := float64(grant.Bytes(n+1) * smallGrain)
+		t.holdings = append(t.holdings[:0], holding{memory: size, small: size, request: size})
+		return !t.allows(&t.holdings[0])
+	})
+	return max(leastHigh, grant.Bytes(grains)*smallGrain)
+}
+
+// SmallNeeded returns the least MostSmall of a node that is worth trying, for a container that is stuck with the given share in
+// huge pages. It is zero unless the container has shown that it would be stuck here alone too.
+func (e *Envelope) SmallNeeded(containers []host.Container, k *host.Container, huge float64) grant.Bytes {
+	asSmall := func(memory grant.Bytes) grant.Bytes {
+		return grant.Bytes(float64(memory) * (1 - huge + huge*hugePrice/smallPrice))
+	}
+	most := e.MostSmall()
+	if asSmall(k.Memory) < most/2 || e.Fits(containers, k, huge, func(*host.Container) bool { return true }) {
+		return 0
+	}
+	return min(asSmall(k.Request.Memory)+smallGrain-1, most+max(2*smallGrain, most/8)) / smallGrain * smallGrain
 }
 
 // starts returns how many containers may start. Each takes a little before it can be paused, out of the margin that

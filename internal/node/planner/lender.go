@@ -139,6 +139,10 @@ func (p *lender) eachSecond(s *host.Sample, containers []host.Container, b batch
 	p.memory.eachSecond(s, used.memory, room.GiB(), p.waiting.offer(s.At).GiB(), b, &p.habits)
 	d.Usage.Reserve.Memory = p.bounds.Reserve
 	p.forecast.eachSecond(s, used, p.habits.ramp.rate, d)
+	// It falls at once, and rises only by an eighth or more, so that it is seldom sent.
+	if most, shown := p.bounds.MostSmall(), d.Outlook.SmallPages; most < shown || most >= shown+shown/8 {
+		d.Outlook.SmallPages = most
+	}
 	*m = second{}
 }
 

@@ -231,8 +231,12 @@ func (w *waiting) evict(now mono.Time, k *host.Container, containers []host.Cont
 		}
 		return
 	}
+	cause := container.TooSlowToFree
+	if need := e.SmallNeeded(containers, k, hugeShare(k)); need > 0 {
+		cause += fmt.Sprintf("%s%dMi", container.NeedsSmallPages, need/grant.MiB)
+	}
 	d.Add(k, container.ReclaimedMemory, fmt.Sprintf("%s: %v of its %v were huge pages, and services may claim all but %v",
-		container.TooSlowToFree, k.Huge, k.Memory, e.Loan.Unrequested), 0)
+		cause, k.Huge, k.Memory, e.Loan.Unrequested), 0)
 	w.holdBack(now, k, containers, d)
 	if w.evicted++; w.evicted >= allCostly {
 		w.shut(now, k, containers, d)

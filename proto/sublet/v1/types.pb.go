@@ -502,12 +502,14 @@ func (x *Grant) GetArch() Arch {
 
 // How much of a node's offer should stay lendable throughout three spans from now. It promises nothing.
 type Outlook struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Minute        *Resources             `protobuf:"bytes,1,opt,name=minute,proto3" json:"minute,omitempty"`
-	TenMinutes    *Resources             `protobuf:"bytes,2,opt,name=ten_minutes,json=tenMinutes,proto3" json:"ten_minutes,omitempty"`
-	Hour          *Resources             `protobuf:"bytes,3,opt,name=hour,proto3" json:"hour,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Minute     *Resources             `protobuf:"bytes,1,opt,name=minute,proto3" json:"minute,omitempty"`
+	TenMinutes *Resources             `protobuf:"bytes,2,opt,name=ten_minutes,json=tenMinutes,proto3" json:"ten_minutes,omitempty"`
+	Hour       *Resources             `protobuf:"bytes,3,opt,name=hour,proto3" json:"hour,omitempty"`
+	// The most that one container could now hold there, alone, in memory that can't turn huge. Zero if the node does not say.
+	SmallPagesBytes int64 `protobuf:"varint,4,opt,name=small_pages_bytes,json=smallPagesBytes,proto3" json:"small_pages_bytes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Outlook) Reset() {
@@ -559,6 +561,13 @@ func (x *Outlook) GetHour() *Resources {
 		return x.Hour
 	}
 	return nil
+}
+
+func (x *Outlook) GetSmallPagesBytes() int64 {
+	if x != nil {
+		return x.SmallPagesBytes
+	}
+	return 0
 }
 
 // A team of a pool, from the policy. Sublet's own scheduler shares the pool among its teams.
@@ -1321,12 +1330,13 @@ const file_sublet_v1_types_proto_rawDesc = "" +
 	"\aoutlook\x18\t \x01(\v2\x12.sublet.v1.OutlookR\aoutlook\x12\x16\n" +
 	"\x06cursor\x18\n" +
 	" \x01(\tR\x06cursor\x12#\n" +
-	"\x04arch\x18\v \x01(\x0e2\x0f.sublet.v1.ArchR\x04arch\"\x98\x01\n" +
+	"\x04arch\x18\v \x01(\x0e2\x0f.sublet.v1.ArchR\x04arch\"\xc4\x01\n" +
 	"\aOutlook\x12,\n" +
 	"\x06minute\x18\x01 \x01(\v2\x14.sublet.v1.ResourcesR\x06minute\x125\n" +
 	"\vten_minutes\x18\x02 \x01(\v2\x14.sublet.v1.ResourcesR\n" +
 	"tenMinutes\x12(\n" +
-	"\x04hour\x18\x03 \x01(\v2\x14.sublet.v1.ResourcesR\x04hour\"\xb1\x01\n" +
+	"\x04hour\x18\x03 \x01(\v2\x14.sublet.v1.ResourcesR\x04hour\x12*\n" +
+	"\x11small_pages_bytes\x18\x04 \x01(\x03R\x0fsmallPagesBytes\"\xb1\x01\n" +
 	"\x04Team\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\amembers\x18\x02 \x03(\tR\amembers\x12\x16\n" +

@@ -783,17 +783,19 @@ type Report struct {
 	Falls uint64                 `protobuf:"varint,4,opt,name=falls,proto3" json:"falls,omitempty"`
 	// Pairs of millicores and bytes, packed because a broker reads thousands of reports a second: the offer; the
 	// outlook for a minute, ten minutes and an hour; and the usage's services, requested, batch, reserve and limit.
-	Amounts       []int64   `protobuf:"varint,5,rep,packed,name=amounts,proto3" json:"amounts,omitempty"`
-	Pressure      float32   `protobuf:"fixed32,6,opt,name=pressure,proto3" json:"pressure,omitempty"`
-	Bound         uint32    `protobuf:"varint,7,opt,name=bound,proto3" json:"bound,omitempty"`
-	Whole         bool      `protobuf:"varint,8,opt,name=whole,proto3" json:"whole,omitempty"`
-	Held          []*Held   `protobuf:"bytes,9,rep,name=held,proto3" json:"held,omitempty"`
-	Answers       []*Answer `protobuf:"bytes,10,rep,name=answers,proto3" json:"answers,omitempty"`
-	Ends          []*Ended  `protobuf:"bytes,11,rep,name=ends,proto3" json:"ends,omitempty"`
-	HoldNanos     int64     `protobuf:"varint,12,opt,name=hold_nanos,json=holdNanos,proto3" json:"hold_nanos,omitempty"`
-	ExpiryNanos   int64     `protobuf:"varint,13,opt,name=expiry_nanos,json=expiryNanos,proto3" json:"expiry_nanos,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Amounts     []int64   `protobuf:"varint,5,rep,packed,name=amounts,proto3" json:"amounts,omitempty"`
+	Pressure    float32   `protobuf:"fixed32,6,opt,name=pressure,proto3" json:"pressure,omitempty"`
+	Bound       uint32    `protobuf:"varint,7,opt,name=bound,proto3" json:"bound,omitempty"`
+	Whole       bool      `protobuf:"varint,8,opt,name=whole,proto3" json:"whole,omitempty"`
+	Held        []*Held   `protobuf:"bytes,9,rep,name=held,proto3" json:"held,omitempty"`
+	Answers     []*Answer `protobuf:"bytes,10,rep,name=answers,proto3" json:"answers,omitempty"`
+	Ends        []*Ended  `protobuf:"bytes,11,rep,name=ends,proto3" json:"ends,omitempty"`
+	HoldNanos   int64     `protobuf:"varint,12,opt,name=hold_nanos,json=holdNanos,proto3" json:"hold_nanos,omitempty"`
+	ExpiryNanos int64     `protobuf:"varint,13,opt,name=expiry_nanos,json=expiryNanos,proto3" json:"expiry_nanos,omitempty"`
+	// As in sublet.v1.Outlook.
+	SmallPagesBytes int64 `protobuf:"varint,14,opt,name=small_pages_bytes,json=smallPagesBytes,proto3" json:"small_pages_bytes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -913,6 +915,13 @@ func (x *Report) GetHoldNanos() int64 {
 func (x *Report) GetExpiryNanos() int64 {
 	if x != nil {
 		return x.ExpiryNanos
+	}
+	return 0
+}
+
+func (x *Report) GetSmallPagesBytes() int64 {
+	if x != nil {
+		return x.SmallPagesBytes
 	}
 	return 0
 }
@@ -1638,7 +1647,7 @@ const file_sublet_link_v1_link_proto_rawDesc = "" +
 	"\aRevoked\x12\x18\n" +
 	"\aserials\x18\x01 \x01(\tR\aserials\"\x16\n" +
 	"\x04Move\x12\x0e\n" +
-	"\x02to\x18\x01 \x01(\tR\x02to\"\x87\x03\n" +
+	"\x02to\x18\x01 \x01(\tR\x02to\"\xb3\x03\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x03R\x04sent\x12\x12\n" +
@@ -1654,7 +1663,8 @@ const file_sublet_link_v1_link_proto_rawDesc = "" +
 	"\x04ends\x18\v \x03(\v2\x15.sublet.link.v1.EndedR\x04ends\x12\x1d\n" +
 	"\n" +
 	"hold_nanos\x18\f \x01(\x03R\tholdNanos\x12!\n" +
-	"\fexpiry_nanos\x18\r \x01(\x03R\vexpiryNanos\"F\n" +
+	"\fexpiry_nanos\x18\r \x01(\x03R\vexpiryNanos\x12*\n" +
+	"\x11small_pages_bytes\x18\x0e \x01(\x03R\x0fsmallPagesBytes\"F\n" +
 	"\x04Held\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
 	"\arequest\x18\x02 \x01(\v2\x14.sublet.v1.ResourcesR\arequest\"F\n" +

@@ -1,0 +1,60 @@
+package scheduler
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"sublet.example/sublet/api"
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
+)
+
+// holdSmall gives the pool a node that can hold so much in small pages.
+func (w *world) holdSmall(most grant.Bytes) {
+	version := grant.Version{Cluster: w.cluster, Epoch: 2, Counter: 1}
+	w.link.Feed(w.now, w.line, &api.Feed{Stamp: api.Stamp{At: time.Duration(w.now)}, Total: w.total, Grants: []grant.Grant{
+		{Node: "packed", Version: version, Target: cores(1), Amount: cores(1), Outlook: grant.Outlook{SmallPages: most}},
+	}})
+}
+
+// tooLarge returns a task that a node with room for 640 MiB has killed twice.
+func tooLarge(t *testing.T) (*world, TaskID) {
+	w := newWorld(t, 0)
+	w.settle()
+	w.holdSmall(640 * grant.MiB)
+	id := w.submit(jobSpec()(0))
+	for range trustedAfter {
+		w.settleFor(time.Second)
+		w.end(w.running()[0], container.ReclaimedMemory, 137)
+		w.ends[len(w.ends)-1].End.Detail = container.TooSlowToFree + container.NeedsSmallPages + "768Mi: 0Mi of its 621Mi were huge pages"
+	}
+	return w, id
+}
+
+func TestATaskThatNoNodeCanHoldWaitsAndSaysWhy(t *testing.T) {
+	w, id := tooLarge(t)
+	for range 2 {
+		w.settleFor(15 * time.Minute)
+		w.want(id, Queued, trustedAfter)
+		if reason, detail := w.Explain(w.now, id); reason != pb.WaitReason_WAIT_REASON_FITS_NO_NODE || !strings.Contains(detail, "768Mi") || !strings.Contains(detail, "640Mi") {
+			t.Errorf("%v: %s", reason, detail)
+		}
+		w.crash()
+		w.settle()
+		w.holdSmall(640 * grant.MiB)
+	}
+	w.settleFor(time.Minute)
+	w.holdSmall(grant.GiB)
+	w.settleFor(2 * lookAgain)
+	w.want(id, Running, trustedAfter)
+}
+
+func TestATaskThatNoNodeCanHoldIsTriedAgainAfterHours(t *testing.T) {
+	w, id := tooLarge(t)
+	w.settleFor(time.Minute)
+	w.tasks[id].unheldAt = w.now.Add(-lastBackoff)
+	w.settleFor(2 * lookAgain)
+	w.want(id, Running, trustedAfter)
+}

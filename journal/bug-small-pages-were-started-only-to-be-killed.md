@@ -1,0 +1,23 @@
+# Tasks in small pages were started only to be killed
+
+**Found by** the independent test with real programs. [A first fix](bug-ordinary-programs-never-finished.md) let them finish beside a service that sleeps. Beside one that is awake they were
+still started, killed and backed off for up to 6 hours, whether or not some other node could hold them.
+
+**Cause.** Only a node knew how much it could hold in small pages, and only by killing did it say so. The scheduler chose by free room, and a packed node lends the most.
+
+**Fix.** A grant's outlook says the most that one container could hold there alone. A kill's detail says how much to look for, if the container would have been stuck there alone too: an
+eighth more than that node holds, or its whole request if that is less. From its second kill a task goes only to such a node. While there is none it waits outside the line, and `explain` gives both figures.
+
+| Passed over | Why |
+| --- | --- |
+| Letting the task run beside the awake service | Its teardown is more than the service can catch up from in 2 s |
+| Taking the request for the need | Many programs request far more than they use, and would wait for ever |
+| Having nodes refuse it | Finding one node among thousands would take thousands of refusals |
+| Trusting the first kill, or any for ever | A fragmented machine makes nothing huge for a while. So the task is also tried anywhere every 6 hours |
+
+Nothing tells beforehand whether a program's memory will turn huge, so the first two kills remain, and one for each roomier node that is still too small.
+
+**Cost.** One more field in a report and in a grant, which older releases ignore. The agent makes about ten trials of one container a second. While such a task waits, the scheduler sorts its nodes once a second.
+The adapter for Kubernetes does not use the figure, since each attempt is a new pod.
+
+**Tests.** `smallpages_test.go` in `internal/lab/replay` and in `internal/batch/scheduler`. They replace `TestTasksInSmallPagesFinishBesideAServiceThatIsAwake`, which asked that a task finish on a node that can't hold it safely.

@@ -19,8 +19,8 @@ import (
 )
 
 // A kill is reported before its checkpoint is saved, so the next attempt may start first. It waits while the busy mark
-// is there, unless that stops changing: then the last attempt's node is gone. It puts its own name in the mark, so a
-// node that comes back after all changes nothing.
+// is there, unless the saver's pulse stops changing: then the last attempt's node is gone. It puts its own name in the mark, so a
+// node that comes back after all changes nothing. The pulse is another object, or a beat that stood still would take the mark back.
 const (
 	busyBeat    = 2 * time.Second
 	busySilence = 10 * time.Second
@@ -35,6 +35,8 @@ type Attempt struct {
 
 func (a Attempt) archive() string { return path.Join("v1/checkpoints", a.Key+".tar") }
 func (a Attempt) busy() string    { return path.Join("v1/checkpoints", a.Key+".busy") }
+func (a Attempt) pulse() string   { return path.Join("v1/checkpoints", a.Key+".pulse") }
+func (a Attempt) trial() string   { return path.Join("v1/checkpoints", a.Key+".trial") }
 
 // These errors are not worth another try.
 var (
@@ -65,11 +67,12 @@ func (s *Store) RestoreCheckpoint(ctx context.Context, a Attempt, dir string, ui
 	if err != nil {
 		return false, err
 	}
-	return found, s.markBusy(ctx, a)
+	return found, s.putBytes(ctx, a.busy(), []byte(string(a.ID)+" "+rand.Text()))
 }
 
 func (s *Store) awaitSave(ctx context.Context, a Attempt) error {
 	var last []byte
+	var tried time.Time
 	for silent, looked := time.Duration(0), time.Now(); silent < s.busySilence; {
 		mark, err := s.getBytes(ctx, a.busy(), 0, 0)
 		if errors.Is(err, fs.ErrNotExist) {
@@ -77,19 +80,26 @@ func (s *Store) awaitSave(ctx context.Context, a Attempt) error {
 		} else if err != nil {
 			return err
 		}
+		pulse, err := s.getBytes(ctx, a.pulse(), 0, 0)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		mark = append(mark, pulse...)                                           // Release 0.2.0 beats in the mark itself.
 		silent, looked = silent+min(time.Since(looked), busyBeat/2), time.Now() // A store that pauses holds up the beats too.
 		if !bytes.Equal(mark, last) {
 			last, silent = mark, 0
+		}
+		if silent > busyBeat && time.Since(tried) >= busyBeat { // While the store refuses writes, no node can beat.
+			tried = time.Now()
+			if err := cmp.Or(s.putBytes(ctx, a.trial(), mark), s.bucket.Delete(ctx, a.trial())); err != nil {
+				return err
+			}
 		}
 		if err := mono.Sleep(ctx, busyPoll); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-func (s *Store) markBusy(ctx context.Context, a Attempt) error {
-	return s.putBytes(ctx, a.busy(), []byte(string(a.ID)+" "+rand.Text()))
 }
 
 // holds fails unless the busy mark is still the attempt's. One that release 0.2.0 made names nobody, and passes.
@@ -107,14 +117,14 @@ func (s *Store) SaveCheckpoint(ctx context.Context, a Attempt, dir string, limit
 	if err := s.holds(ctx, a); err != nil {
 		return err
 	}
+	beat := func() { _ = s.putBytes(ctx, a.pulse(), []byte(rand.Text())) } // A miss only lets the next attempt start from an older checkpoint.
+	beat()                                                                 // Tries that fail sooner than a beat must show that this node lives, too.
 	saving, saved := context.WithCancel(ctx)
 	quiet := make(chan struct{})
 	go func() {
 		defer close(quiet)
 		for mono.Sleep(saving, busyBeat) == nil {
-			if s.holds(ctx, a) == nil {
-				_ = s.markBusy(ctx, a) // A miss only lets the next attempt start from an older checkpoint.
-			}
+			beat()
 		}
 	}()
 	err := s.putFolder(ctx, a, dir, limit)
@@ -150,6 +160,13 @@ func (s *Store) ReleaseCheckpoint(ctx context.Context, a Attempt) error {
 	if err := s.holds(ctx, a); err != nil {
 		return err
 	}
+	return s.unmark(ctx, a)
+}
+
+func (s *Store) unmark(ctx context.Context, a Attempt) error {
+	if err := s.bucket.Delete(ctx, a.pulse()); err != nil {
+		return err
+	}
 	return s.bucket.Delete(ctx, a.busy())
 }
 
@@ -161,5 +178,5 @@ func (s *Store) DiscardCheckpoint(ctx context.Context, a Attempt) error {
 	if err := s.bucket.Delete(ctx, a.archive()); err != nil {
 		return err
 	}
-	return s.bucket.Delete(ctx, a.busy())
+	return s.unmark(ctx, a)
 }

@@ -23,12 +23,16 @@ import (
 // memory is a Bucket.
 type memory struct {
 	objects  sync.Map
-	midway   func(name string) // If set, it is called when a Put has read its first byte.
-	read     func(name string) // If set, it is called before a Get answers.
-	unlisted bool              // A missing object is refused, as by S3 without s3:ListBucket.
+	midway   func(name string)     // If set, it is called when a Put has read its first byte.
+	read     func(name string)     // If set, it is called before a Get answers.
+	refuses  func(size int64) bool // If set, it says which Puts fail.
+	unlisted bool                  // A missing object is refused, as by S3 without s3:ListBucket.
 }
 
 func (m *memory) Put(_ context.Context, name string, r io.Reader, size int64) error {
+	if m.refuses != nil && m.refuses(size) {
+		return errors.New("the store is full")
+	}
 	b := make([]byte, size)
 	_, err := io.ReadFull(r, b[:1])
 	if m.midway != nil {
@@ -78,7 +82,7 @@ func resume(t *testing.T, s *Store, id container.ID) (dir, step string) {
 
 func TestANodeThatComesBackLeavesALaterAttemptsCheckpointAlone(t *testing.T) {
 	lost := Attempt{"task", "lost"}
-	for _, late := range []string{"save", "save that stood still", "discard"} {
+	for _, late := range []string{"save", "beat that stood still", "save that stood still", "discard"} {
 		synctest.Test(t, func(t *testing.T) {
 			m := new(memory)
 			s := New(m)
@@ -98,7 +102,12 @@ func TestANodeThatComesBackLeavesALaterAttemptsCheckpointAlone(t *testing.T) {
 				overtake()
 				err = s.DiscardCheckpoint(t.Context(), lost)
 			default:
-				m.midway = func(string) { m.midway = nil; overtake() }
+				m.midway = func(name string) {
+					if (name == lost.archive()) == (late == "save that stood still") {
+						m.midway = nil
+						overtake()
+					}
+				}
 				err = s.SaveCheckpoint(t.Context(), lost, old, grant.MiB)
 			}
 			if _, step := resume(t, s, "last"); step != "later" || !errors.Is(err, ErrSuperseded) {
@@ -209,5 +218,36 @@ func TestTheCheckFindsAStoreThatCantSayWhatIsMissing(t *testing.T) {
 	m.objects.Store(idName, []byte("id"))
 	if err := New(m).Check(t.Context()); err == nil || !strings.Contains(err.Error(), "s3:ListBucket") {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestAStoreThatRefusesWritesIsNotTakenForANodeThatIsGone(t *testing.T) {
+	for what, least := range map[string]int64{"every write": 0, "large writes": 512} {
+		synctest.Test(t, func(t *testing.T) {
+			m, first := new(memory), Attempt{"task", "first"}
+			s := New(m)
+			dir, _ := resume(t, s, first.ID)
+			began := time.Now()
+			m.refuses = func(size int64) bool { return size >= least && time.Since(began) < 3*busySilence+time.Second }
+			insist := func(call func() error) {
+				for err := call(); err != nil && !errors.Is(err, ErrSuperseded); err = call() {
+					time.Sleep(5 * time.Second) // As a node does.
+				}
+			}
+			var saver sync.WaitGroup
+			defer saver.Wait()
+			saver.Go(func() {
+				time.Sleep(4 * time.Second)
+				insist(func() error { return s.SaveCheckpoint(t.Context(), first, dir, grant.MiB) })
+			})
+			var found bool
+			insist(func() (err error) {
+				found, err = s.RestoreCheckpoint(t.Context(), Attempt{"task", "second"}, t.TempDir(), os.Getuid(), os.Getgid())
+				return err
+			})
+			if !found {
+				t.Errorf("while the store refused %s, the next attempt began from nothing", what)
+			}
+		})
 	}
 }

@@ -35,10 +35,13 @@ type Options struct {
 	Joined     func(pool string) // Optional. It is called for each new link.
 	StoreSeen  func(id string)   // Optional. It is called for each [link.StoreSeen].
 	Revoked    RevokedList       // Optional.
-	Tap        Tap               // Optional.
-	Now        func() mono.Time  // Nil means mono.Now.
-	Lock       sync.Locker       // Held round every use of Host and Tap. Nil means a lock of the Agent's own.
-	Log        *slog.Logger      // Nil discards.
+	// Doubt is called under the lock for each container whose end the ledger may have without this node's word: one that had
+	// ended before a link, and one that a broker stops. Optional.
+	Doubt func(container.ID)
+	Tap   Tap              // Optional.
+	Now   func() mono.Time // Nil means mono.Now.
+	Lock  sync.Locker      // Held round every use of Host and Tap. Nil means a lock of the Agent's own.
+	Log   *slog.Logger     // Nil discards.
 }
 
 // Logs reads containers' output. It may be slow, and is called without the lock.
@@ -79,6 +82,9 @@ func Start(ctx context.Context, opts Options) (*Agent, error) {
 	}
 	if opts.Revoked == nil {
 		opts.Revoked = noList{}
+	}
+	if opts.Doubt == nil {
+		opts.Doubt = func(container.ID) {}
 	}
 	if opts.Now == nil {
 		opts.Now = mono.Now

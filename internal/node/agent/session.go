@@ -104,6 +104,9 @@ func (a *Agent) receive(ctx context.Context, s *session, m wire.Message, dialer 
 			if a.self.see(m.Order.Stamp); !m.Order.Adrift {
 				s.askedAt = 0
 			}
+			for _, id := range m.Order.Stops {
+				a.opts.Doubt(id)
+			}
 			a.core.Order(now, m.Order)
 		})
 	case m.Welcome != nil && m.Welcome.Rejected != "":
@@ -217,6 +220,11 @@ func (o *outlet) Hello(h link.Hello) {
 func (o *outlet) Report(r *link.Report) {
 	if o.opts.Tap != nil {
 		o.opts.Tap.Report(r.Sent, r)
+	}
+	if r.Whole {
+		for _, e := range r.Ends {
+			o.opts.Doubt(e.ID)
+		}
 	}
 	o.current.conn.Send(wire.Message{Report: r})
 }

@@ -3,6 +3,7 @@
 package daemon
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -27,4 +28,36 @@ func TestANodeThatDoesNotSeeItsBrokersStoreTakesNoWork(t *testing.T) {
 	}
 	c.start("after", spec)
 	c.expectEnd("after", container.Exited, 0)
+}
+
+func TestAnExitDeletesItsCheckpointOnlyOnceTheLedgerHasSurelyTakenIt(t *testing.T) {
+	dir := t.TempDir()
+	c := newCluster(t, 1, "--store", dir)
+	c.launch()
+	has := func(name string) bool {
+		_, err := os.Stat(filepath.Join(dir, "v1/checkpoints", name))
+		return err == nil
+	}
+	run := func(id container.ID, key string, code int32) {
+		c.start(id, &container.Spec{
+			Command: []string{"sh", "-c", fmt.Sprint("echo 7 >saved/step; exit ", code)}, Checkpoint: "saved", CheckpointKey: key,
+			Request: grant.Resources{CPU: grant.Core / 10, Memory: 16 * grant.MiB},
+		})
+		c.expectEnd(id, container.Exited, code)
+	}
+	run("heard-1", "heard", 1)
+	run("heard-2", "heard", 0)
+	c.until("the checkpoint is deleted", func() bool { return !has("heard.tar") && !has("heard.busy") })
+
+	run("unheard-1", "unheard", 1)
+	c.with(func() { c.deaf = true })
+	run("unheard-2", "unheard", 0)
+	c.with(func() {
+		c.deaf = false
+		c.conn.Close() // On the next link, a broker also settles an end that came too late.
+	})
+	c.until("the node has let go of it", func() bool { return !has("unheard.busy") })
+	if !has("unheard.tar") {
+		t.Error("the checkpoint is gone, though its task may have been reported lost")
+	}
 }

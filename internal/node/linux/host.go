@@ -227,6 +227,9 @@ func (h *Host) Warn(id container.ID, why container.End) { h.runner.Warn(id, why)
 // Forget implements [host.Host].
 func (h *Host) Forget(id container.ID) { h.runner.Forget(id) }
 
+// Doubt is [runner.Runner.Doubt].
+func (h *Host) Doubt(id container.ID) { h.runner.Doubt(id) }
+
 // ReadLog returns a piece of a container's output. Any goroutine may call it.
 func (h *Host) ReadLog(id container.ID, output container.Output, offset int64) (link.LogChunk, error) {
 	return h.runner.ReadLog(id, output, offset)

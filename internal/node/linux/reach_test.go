@@ -17,6 +17,7 @@ import (
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/linux"
 	"sublet.example/sublet/internal/node/linux/linuxtest"
+	"sublet.example/sublet/internal/node/runner"
 )
 
 // allowed returns what a new container may use, from one of the lists in /proc/self/status.
@@ -82,6 +83,10 @@ func TestBatchStaysOffTheCoreThatAServiceHasToItself(t *testing.T) {
 	r.hasCPUs(all)
 	service := pinned(t, n, "pinned", cgroup.CPUs, all[:1], "spin")
 	r.hasCPUs(all.Without(core))
+	linuxtest.Eventually(t, "the gateway stays off it too", func() bool {
+		text, _ := os.ReadFile(filepath.Join(n.Scope.Parent.Child(n.Scope.Name + runner.GatewaySuffix).Dirs[cgroup.CPUSet], "cpuset.cpus"))
+		return strings.TrimSpace(string(text)) == all.Without(core).String()
+	})
 	if s := r.read(); s.Services[0].Request.CPU != 0 || r.read().Services[0].CPU != s.Services[0].CPU {
 		t.Errorf("a service on its own core counts against the others: %+v", s.Services[0])
 	}

@@ -58,16 +58,38 @@ func (r *Runner) saveCheckpoint(t *task, end container.End) error {
 	if _, err := os.Stat(dir); err != nil || t.record.Checkpoint == "" || r.cfg.Store == nil {
 		return nil //nolint:nilerr // It was never whole, or an earlier agent has saved it.
 	}
+	if succeeded(end) { // See discardCheckpoint.
+		return nil
+	}
 	ran := end.Usage.Started != 0 && t.folder.evidence().failure == "" // Or else it may hold a part of the spec's files.
 	err := persist(context.Background(), func(ctx context.Context) error {
-		switch {
-		case end.Reason == container.Exited && end.ExitCode == 0:
-			return r.cfg.Store.DiscardCheckpoint(ctx, t.attempt())
-		case end.Reason == container.OverDisk || !ran || r.checkScratch(t) != nil:
+		if end.Reason == container.OverDisk || !ran || r.checkScratch(t) != nil {
 			return r.cfg.Store.ReleaseCheckpoint(ctx, t.attempt())
 		}
 		return r.cfg.Store.SaveCheckpoint(ctx, t.attempt(), dir, r.cfg.Scratch)
 	})
 	// An agent that died while it removed the folder would leave a part of it for the next to save.
 	return errors.Join(err, os.Rename(dir, dir+".saved"))
+}
+
+func succeeded(end container.End) bool { return end.Reason == container.Exited && end.ExitCode == 0 }
+
+// Doubt says that the ledger may have another end for a container than this node has: node_lost, say, so that its task
+// runs again. Only the Table's caller calls it.
+func (r *Runner) Doubt(id container.ID) {
+	if t := r.byID[id]; t != nil {
+		t.doubted = true
+	}
+}
+
+// discardCheckpoint is for a container whose end the ledger has. Only an exit 0 that was surely taken deletes the checkpoint.
+func (r *Runner) discardCheckpoint(t *task, doubted bool) error {
+	if t.record.Checkpoint == "" || r.cfg.Store == nil || !succeeded(t.snapshot().End) {
+		return nil
+	}
+	call := r.cfg.Store.DiscardCheckpoint
+	if doubted {
+		call = r.cfg.Store.ReleaseCheckpoint
+	}
+	return persist(context.Background(), func(ctx context.Context) error { return call(ctx, t.attempt()) })
 }

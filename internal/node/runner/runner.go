@@ -348,7 +348,7 @@ func (r *Runner) Forget(id container.ID) {
 	if t == nil || t.snapshot().Phase != host.Gone {
 		return
 	}
-	tidied := r.tidied[t]
+	tidied, doubted := r.tidied[t], t.doubted
 	delete(r.tidied, t)
 	r.drop(t)
 	r.work.Go(func() {
@@ -358,6 +358,7 @@ func (r *Runner) Forget(id container.ID) {
 		_ = os.Remove(t.folder.path(recordFile)) // First, so that a crash never leaves a record with half its evidence.
 		r.complain(os.RemoveAll(string(t.folder)))
 		r.complain(os.RemoveAll(filepath.Join(r.cfg.ends(), string(id))))
+		r.complain(r.discardCheckpoint(t, doubted))
 	})
 }
 

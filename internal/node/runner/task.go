@@ -29,6 +29,7 @@ type task struct {
 	limits   host.ContainerLimits
 	standing turn
 	denial   denial
+	doubted  bool // See [Runner.Doubt].
 
 	weighted atomic.Bool // Its threads are to have the normal policy.
 

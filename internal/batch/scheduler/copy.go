@@ -15,6 +15,7 @@ import (
 	"strconv"
 	"time"
 
+	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/ledger/raftlog"
 	"sublet.example/sublet/mono"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
@@ -23,8 +24,10 @@ import (
 const (
 	// copyPath serves a replica's database to its peers, as a tar file.
 	copyPath = "/replica/database"
-	// copyPatience is how long a copy may stall, and how long after it the log is kept for the peer to go on from.
+	// copyPatience is how long a copy may stall.
 	copyPatience = 30 * time.Second
+	// copySlack covers the log that there was already when a copy began.
+	copySlack = 128 * grant.MiB
 	// copyEnd is the last file of a copy, since a tar file that is cut between two files looks whole.
 	copyEnd = "END"
 )
@@ -49,29 +52,35 @@ func (r *replica) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
-	archive := tar.NewWriter(copyWriter{r, w})
+	archive := tar.NewWriter(copyWriter{w})
 	if archive.AddFS(os.DirFS(dir)) == nil && archive.WriteHeader(&tar.Header{Name: copyEnd}) == nil {
 		_ = archive.Close() // The peer sees any failure.
-	} else {
-		r.keepLogUntil.Store(0) // Another copy that is under way sets it again.
 	}
 }
 
-// copyWriter keeps the log and the connection for as long as a copy moves.
-type copyWriter struct {
-	replica *replica
-	to      http.ResponseWriter
+// keepForCopy bounds the log that a leader keeps for a replica that copies. A link that can ever catch up moves the
+// database sooner than as much again is logged. The log's file never shrinks, so it leaves most of the free space alone.
+func (s *Scheduler) keepForCopy() int64 {
+	var size int64
+	_ = s.replica.read(func(s *store) error { // With no store there is nothing to copy.
+		size = int64(s.db.Metrics().DiskSpaceUsage())
+		return nil
+	})
+	free, _, _ := s.diskSpace(s.options.Dir) // It is zero after an error.
+	return min(2*size+int64(copySlack), int64(free/2))
 }
 
+// copyWriter keeps the connection for as long as a copy moves.
+type copyWriter struct{ to http.ResponseWriter }
+
 func (w copyWriter) Write(p []byte) (int, error) {
-	w.replica.keepLogUntil.Store(int64(mono.Now().Add(copyPatience)))
 	if err := http.NewResponseController(w.to).SetWriteDeadline(time.Now().Add(copyPatience)); err != nil {
 		return 0, err
 	}
 	return w.to.Write(p)
 }
 
-// fetch fills a folder with a peer's database. It asks the leader first, since that is who must keep its log meanwhile.
+// fetch fills a folder with a peer's database. It asks the leader first, whose copy is the newest.
 func (s *Scheduler) fetch(ctx context.Context, least *pb.Head, dir string) error {
 	for {
 		peers := s.peers()

@@ -26,7 +26,6 @@ import (
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/ledger/raftlog"
 	"sublet.example/sublet/internal/pki/pkitest"
-	"sublet.example/sublet/mono"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )
 
@@ -54,6 +53,7 @@ func flipABitOfATable(dir string) {
 func openReplica(t *testing.T) *replica {
 	o := loneOptions(pkitest.New(t), t.TempDir())
 	r := &replica{ctx: t.Context(), options: &o}
+	must(0, o.noteCopied(nil))
 	must(0, r.swap(must(openStore(o.path(databaseFolder), o.Logger))))
 	must(0, r.store.setHead(&pb.Head{Format: storeFormat, Queue: "q", Group: 1}))
 	r.head.Store(r.store.head)
@@ -126,9 +126,6 @@ func TestACopyIsRefusedIfItIsDamagedAndEndsIfItCannotBeWritten(t *testing.T) {
 	s.options.Replicas = []raftlog.Peer{peer}
 	least := &pb.Head{Group: 1, Sequence: 1}
 	must(0, s.fetchFrom(t.Context(), peer, least, s.options.path("whole")))
-	if source.keepLogUntil.Load() == 0 {
-		t.Error("the log is not kept for the copy")
-	}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	if err := s.fetch(ctx, least, s.options.path("no/such/folder")); !errors.Is(err, fs.ErrNotExist) {
@@ -161,12 +158,54 @@ func TestASnapshotCoversWhatCameAheadOfAChangeAndIsOnDisk(t *testing.T) {
 }
 
 func TestTheLogIsKeptForACopyOnlyWhileTheDiskHasRoom(t *testing.T) {
+	free := 100 * grant.GiB
+	s := &Scheduler{replica: openReplica(t), diskSpace: func(string) (grant.Bytes, grant.Bytes, error) { return free, free, nil }}
+	if keep := grant.Bytes(s.keepForCopy()); keep < copySlack || keep > 2*copySlack {
+		t.Errorf("%v of log is kept for the copy of an empty queue", keep)
+	}
+	if free = 10 * grant.MiB; grant.Bytes(s.keepForCopy()) > free/2 {
+		t.Errorf("%d bytes are kept with %v free", s.keepForCopy(), free)
+	}
+}
+
+func TestNoSnapshotWaitsForAPeersCopy(t *testing.T) {
 	r := openReplica(t)
-	var looks atomic.Int32
-	r.cramped = func() bool { return looks.Add(1) >= 3 }
-	r.keepLogUntil.Store(int64(mono.Now().Add(time.Hour)))
-	if head := <-r.snapshot(); head == nil || looks.Load() != 3 {
-		t.Errorf("the snapshot %v came after %d looks at the disk", head, looks.Load())
+	r.applyChange(1)
+	server := httptest.NewTLSServer(r)
+	defer server.Close()
+	s := &Scheduler{peerClient: server.Client()}
+	must(0, s.fetchFrom(t.Context(), raftlog.Peer{Address: server.Listener.Addr().String()}, r.head.Load(), filepath.Join(t.TempDir(), "copy")))
+	select {
+	case <-r.snapshot():
+	case <-time.After(copyPatience * 2 / 3):
+		t.Error("a replica that has served a copy takes no snapshot, so its log grows")
+	}
+}
+
+func TestABackupThatWasTakenJustAfterACopyMayLead(t *testing.T) {
+	source, r := openReplica(t), openReplica(t)
+	for sequence := range uint64(3) {
+		source.applyChange(1 + sequence)
+	}
+	must(0, source.read(source.flush))
+	r.fetch = func(_ *pb.Head, into string) error { return source.store.db.Checkpoint(into) }
+	snapshot := must(proto.Marshal(&pb.Head{Format: storeFormat, Group: 1, Sequence: 1}))
+	must(0, r.Restore(bytes.NewReader(snapshot)))
+	must(0, os.Mkdir(r.options.path(logFolder), 0o700))
+	restart := func() error {
+		must(0, errors.Join(r.read(r.flush), r.close(), r.open(), r.Restore(bytes.NewReader(snapshot))))
+		return r.checkLog()
+	}
+	if err := restart(); err != nil {
+		t.Fatal(err)
+	}
+	must(0, os.Remove(r.options.path(copiedFile)))
+	if err := restart(); err != nil {
+		t.Fatal("as 0.2.0 left it:", err)
+	}
+	r.applyChange(4)
+	if err := restart(); !errors.Is(err, ErrDamaged) {
+		t.Errorf("with the log of the backup, and the database of later: %v", err)
 	}
 }
 

@@ -27,7 +27,9 @@ const (
 	foundingFile = "founding"
 	// mismatchedFile says that the database was found to be ahead of the log.
 	mismatchedFile = "mismatched"
-	scratchSuffix  = ".tmp"
+	// copiedFile has the number of the last change that the database may have without the log.
+	copiedFile    = "copied"
+	scratchSuffix = ".tmp"
 )
 
 // loneMember is the group of a scheduler that has no replicas. Nobody dials it.
@@ -50,11 +52,6 @@ func (o *Options) damaged(cause error) error {
 		return fmt.Errorf("%w. This was the only copy of the queue: put back a backup, or empty the folder to go on without its tasks", cause)
 	}
 	return fmt.Errorf("%w. Empty the folder and start again, and this scheduler copies the queue from the others", cause)
-}
-
-func (o *Options) mismatched() error {
-	return fmt.Errorf("%w: %s: its database is ahead of its log, as when a backup is copied over a used folder. If the other two serve the queue, "+
-		"empty this folder. Otherwise stop all three, empty their folders, and then put the backup in this one", ErrDamaged, o.Dir)
 }
 
 func (o *Options) checkPool(head *pb.Head) error {
@@ -113,6 +110,11 @@ func (r *replica) open() error {
 	}
 	if err := s.verify(o.path(databaseFolder)); err != nil {
 		return o.damaged(err)
+	}
+	if !exists(o.path(copiedFile)) { // It is new, or of 0.2.0, or was stopped just as its copy arrived.
+		if err := o.noteCopied(s.head); err != nil {
+			return err
+		}
 	}
 	switch {
 	case exists(o.path(foundingFile)):

@@ -27,10 +27,8 @@ type replica struct {
 	options *Options
 	fetch   func(least *pb.Head, into string) error // Waits until a peer has given its files.
 	fail    func(error)                             // Stops the scheduler. Optional.
-	cramped func() bool                             // The disk has little room. Optional.
 
-	head         atomic.Pointer[pb.Head] // The store's, for any goroutine.
-	keepLogUntil atomic.Int64            // A mono.Time. A peer that took a copy needs the entries since.
+	head atomic.Pointer[pb.Head] // The store's, for any goroutine.
 
 	swapping sync.RWMutex // Held to replace or close store, and shared by those who read it beside the log.
 	store    *store       // Nil while it is being replaced, and once closed.
@@ -38,6 +36,7 @@ type replica struct {
 	applying  sync.Mutex // Taken before swapping.
 	warm      *Core      // Nil while a term has it.
 	logged    uint64     // The last change that the log has given, whether or not the store had it.
+	copies    bool       // The log's snapshot has changes, so an empty replica copies the database.
 	midChange bool       // Specs or output have come ahead of the next change.
 }
 
@@ -88,24 +87,17 @@ func (r *replica) Snapshot() (write func(io.Writer) error, release func()) {
 	head := r.head.Load()
 	least := head.GetSequence() + uint64(oneIf(r.midChange))
 	return func(w io.Writer) error {
-		for head.GetSequence() < least || r.keepsLog() {
+		for head.GetSequence() < least {
 			if err := mono.Sleep(r.ctx, retryEvery); err != nil {
 				return err
 			}
-			if head.GetSequence() < least {
-				head = r.head.Load()
-			}
+			head = r.head.Load()
 		}
 		if err := r.read(r.flush); err != nil {
 			return err
 		}
 		return writeHead(w, head)
 	}, func() {}
-}
-
-// keepsLog reports whether the log should wait for a peer's copy. One that never succeeds must not fill this disk too.
-func (r *replica) keepsLog() bool {
-	return mono.Now() < mono.Time(r.keepLogUntil.Load()) && (r.cramped == nil || !r.cramped())
 }
 
 func (r *replica) flush(s *store) error { return s.flush(r.ctx) }
@@ -129,7 +121,7 @@ func (r *replica) Restore(from io.Reader) error {
 	}
 	r.applying.Lock()
 	defer r.applying.Unlock()
-	r.logged = least.GetSequence()
+	r.logged, r.copies = least.GetSequence(), least.GetSequence() > 0
 	if !reaches(r.head.Load(), least) {
 		if err := r.replace(least); err != nil {
 			return err
@@ -151,7 +143,7 @@ func (r *replica) replace(least *pb.Head) error {
 	}
 	r.warm = nil
 	dir := r.options.path(databaseFolder)
-	if err := errors.Join(r.swap(nil), discard(dir)); err != nil {
+	if err := errors.Join(r.swap(nil), discard(dir), os.RemoveAll(r.options.path(copiedFile))); err != nil {
 		return err
 	}
 	if least.GetSequence() > 0 {
@@ -168,6 +160,9 @@ func (r *replica) replace(least *pb.Head) error {
 	}
 	if err == nil && !reaches(s.head, least) {
 		err = r.options.damaged(errors.New("a peer's copy is incomplete"))
+	}
+	if err == nil {
+		err = r.options.noteCopied(s.head)
 	}
 	return errors.Join(err, r.swap(s))
 }
@@ -222,18 +217,6 @@ func (r *replica) warmUp() (err error) {
 	}
 	gctune.Limit(r.warm.memoryLimit())
 	return nil
-}
-
-// checkLog is for a leader that has applied all of its log. If its database had more, no other replica could follow it.
-func (r *replica) checkLog() error {
-	r.applying.Lock()
-	defer r.applying.Unlock()
-	o := r.options
-	if r.head.Load().GetSequence() <= r.logged || o.alone() {
-		return nil
-	}
-	// As a follower it would skip the next leader's changes, and so it must not start again.
-	return errors.Join(o.mismatched(), os.WriteFile(o.path(mismatchedFile), nil, 0o600), syncPath(o.Dir))
 }
 
 // lend hands the Core to a term, with the head that it reflects.

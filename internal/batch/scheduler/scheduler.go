@@ -110,7 +110,6 @@ func New(o Options) (*Scheduler, error) {
 	s.life, s.stop = context.WithCancelCause(context.Background())
 	s.replica = &replica{ctx: s.life, options: &s.options, fetch: func(least *pb.Head, dir string) error { return s.fetch(s.life, least, dir) }}
 	s.replica.fail = s.fail
-	s.replica.cramped = func() bool { return s.options.checkDisk(s.diskSpace, maxSubmitting) != nil }
 	if o.Listener != nil {
 		s.peerClient = client.HTTPClient(o.Credentials.ClientTLSFor(pki.Scheduler), o.DialPeer)
 		var err error
@@ -145,7 +144,7 @@ func (s *Scheduler) open() (err error) {
 	}
 	log, err := raftlog.Open(raftlog.Options{
 		Name: o.Name, Dir: o.path(logFolder), Members: o.Replicas, Credentials: o.Credentials, Role: pki.Scheduler, Dial: o.DialPeer, Logger: o.Logger,
-		MaxAppend: maxProposals / 2, BeforeSync: o.beforeSync,
+		MaxAppend: maxProposals / 2, BeforeSync: o.beforeSync, KeepForJoiner: s.keepForCopy,
 	}, s.replica)
 	if s.log.Store(log); err == nil && log.Standing().Cluster == 0 && (o.alone() || s.replica.head.Load().GetSequence() > 0) {
 		return o.damaged(errors.New("its log is empty"))

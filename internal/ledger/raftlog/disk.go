@@ -62,6 +62,7 @@ type disk struct {
 	fail func(error)
 
 	mapping sync.Mutex // Held during a write, which may move the mapping of the log.
+	closing sync.Mutex // Held while a snapshot is finished.
 
 	mu        sync.Mutex
 	label     label
@@ -70,6 +71,7 @@ type disk struct {
 	snapshot  Position
 	seats     []Seat // As found on opening.
 	logged    int64  // Bytes of entries since the last snapshot began.
+	written   int64  // The same, since it was opened.
 	failed    error
 	writingAt time.Time // When the write in progress began.
 	syncTimes [4]time.Duration

@@ -66,7 +66,7 @@ func (d *disk) StoreLogs(entries []*raft.Log) error {
 	last := entries[len(entries)-1]
 	return d.write("append to the log", func() error { return d.bolt.StoreLogs(sealed) }, func() {
 		d.last = Position{last.Term, last.Index}
-		d.logged += int64(size)
+		d.logged, d.written = d.logged+int64(size), d.written+int64(size)
 	})
 }
 

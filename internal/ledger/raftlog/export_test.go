@@ -5,6 +5,18 @@ import "github.com/hashicorp/raft"
 // Compact takes a snapshot now, and drops the log behind it.
 func (l *Log) Compact() error { return l.snapshot(l.engine.Load(), 0) }
 
+// CompactKeeping is Compact for a log that keeps some bytes for a joiner. It returns the first entry that is left.
+func (l *Log) CompactKeeping(bytes int64) (first uint64, _ error) {
+	l.options.KeepForJoiner = func() int64 { return bytes }
+	if err := l.snapshot(l.engine.Load(), 1); err != nil {
+		return 0, err
+	}
+	return l.disk.FirstIndex()
+}
+
+// SnapshotIndex returns where the newest snapshot ends.
+func (l *Log) SnapshotIndex() uint64 { return l.disk.snapshotIndex() }
+
 // BreakDisk makes every later write fail.
 func (l *Log) BreakDisk() error { return l.disk.bolt.Close() }
 

@@ -60,6 +60,8 @@ type Options struct {
 	Gather     time.Duration // How long a proposal waits for others to share its sync.
 	// MaxAppend lowers the entries in one append, where they are large. A member holds a few times as many in memory.
 	MaxAppend int
+	// KeepForJoiner, if set, returns how many bytes of log are worth keeping for a member that installs a snapshot.
+	KeepForJoiner func() int64
 }
 
 // WithDefaults fills in what o leaves nil.
@@ -88,6 +90,7 @@ type Log struct {
 	setAside bool // Its folder holds a damaged copy.
 	applier  *applier
 	gatherer gatherer
+	joiners  joiners
 	accepted chan net.Conn
 	founding chan func() // Run between rounds of asking.
 
@@ -223,7 +226,7 @@ func (l *Log) startEngine() (*engine, error) {
 	config.CommitTimeout, config.MaxAppendEntries, config.BatchApplyCh = commitEvery, appended, true
 	config.SnapshotThreshold = math.MaxUint64 // compact decides, by size too.
 	config.ShutdownOnRemove = false
-	entries, err := raft.NewLogCache(2*appended, l.disk)
+	entries, err := raft.NewLogCache(2*appended, keptLog{l.disk, l})
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
@@ -17,6 +18,8 @@ const (
 
 // syncEvery bounds a snapshot's unsynced bytes. On a journalling file system the log's sync waits for them too.
 const syncEvery = 2 << 20
+
+var errOvertaken = errors.New("a later snapshot was finished first")
 
 func (d *disk) List() ([]*raft.SnapshotMeta, error) { return d.files.List() }
 
@@ -74,8 +77,15 @@ func (s *sink) Write(p []byte) (int, error) {
 	return n, nil
 }
 
+// Close refuses a snapshot that an install has overtaken. The library would take it for its newest, though the log
+// behind it is gone. As a leader it would then find no entry to go on from, and send one snapshot for ever.
 func (s *sink) Close() error {
 	s.disk.beforeSync()
+	s.disk.closing.Lock()
+	defer s.disk.closing.Unlock()
+	if s.position.Index < s.disk.snapshotIndex() {
+		return errors.Join(errOvertaken, s.Cancel())
+	}
 	if err := s.SnapshotSink.Close(); err != nil {
 		return s.disk.broken("finish a snapshot", err)
 	}

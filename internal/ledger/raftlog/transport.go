@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"slices"
@@ -198,6 +199,9 @@ func (t *transport) AppendEntries(id raft.ServerID, address raft.ServerAddress,
 		default:
 			err = t.lanes.send(cargo{to: id}, send)
 		}
+		if err == nil && response.Success && count > 0 {
+			t.log.joiners.advance(id, request.Entries[count-1].Index, size)
+		}
 		if err == nil || heartbeat || !t.log.sleep(retryEvery) || !t.stillReplicating(id, request.Term) {
 			return err
 		}
@@ -221,20 +225,37 @@ func (t *transport) stillReplicating(id raft.ServerID, term uint64) bool {
 	return own.Phase == Leading && own.Term == term && seated && !slices.Contains(own.Removed, string(id))
 }
 
-// InstallSnapshot can't be held, as it uses its reader up. After a failure it waits for the peer before it says so.
+// InstallSnapshot sends a small snapshot again while its peer is there. That one may be fetching the state which the
+// snapshot only names, and the library would send a later one, for which it must start over. A large one can't be held,
+// as it uses its reader up. After a failure it waits for the peer before it says so.
 func (t *transport) InstallSnapshot(id raft.ServerID, address raft.ServerAddress,
 	request *raft.InstallSnapshotRequest, response *raft.InstallSnapshotResponse, data io.Reader,
 ) error {
-	err := t.lanes.send(cargo{id, true}, func(n *raft.NetworkTransport) error {
-		return n.InstallSnapshot(id, route(id, address), request, response, data)
-	})
-	for err != nil && t.log.sleep(retryEvery) && t.stillReplicating(id, request.Term) {
-		if conn, absent := (streams{Log: t.log}).Dial(route(id, address), 0); absent == nil {
-			_ = conn.Close()
-			break
+	_, written := t.log.disk.writtenBytes()
+	t.log.joiners.begin(id, joiner{request.LastLogIndex, written})
+	start, err := io.ReadAll(io.LimitReader(data, bulky))
+	if err != nil {
+		return err
+	}
+	for {
+		err := t.lanes.send(cargo{id, true}, func(n *raft.NetworkTransport) error {
+			return n.InstallSnapshot(id, route(id, address), request, response, io.MultiReader(bytes.NewReader(start), data))
+		})
+		if err == nil || !t.awaitPeer(id, address, request.Term) || request.Size > bulky {
+			return err
 		}
 	}
-	return err
+}
+
+// awaitPeer returns once a peer answers, or this member no longer replicates to it. It reports whether it answered at once.
+func (t *transport) awaitPeer(id raft.ServerID, address raft.ServerAddress, term uint64) bool {
+	for first := true; t.log.sleep(retryEvery) && t.stillReplicating(id, term); first = false {
+		if conn, absent := (streams{Log: t.log}).Dial(route(id, address), 0); absent == nil {
+			_ = conn.Close()
+			return first
+		}
+	}
+	return false
 }
 
 func (t *transport) RequestPreVote(id raft.ServerID, address raft.ServerAddress,

@@ -68,3 +68,24 @@ func TestACutThatMovesFromOneMemberToAnotherStopsNothing(t *testing.T) {
 	c.Heal()
 	w.Check()
 }
+
+// No disk tells this from a plain restart of the two, so a pact that was kept on them would lose the writes.
+func TestTwoMembersThatRestartFromTheTimeOfTheirPactWaitForTheThird(t *testing.T) {
+	c, w := run(t)
+	c.Kill("c")
+	w.Write(1)
+	awaitVouchers(c, "a", "b")
+	c.Kill("a", "b")
+	oldA, oldB := c.Copy("a"), c.Copy("b")
+	c.Start(c.Names...)
+	c.Settle()
+	c.Kill("b")
+	w.Write(100)
+	c.Kill("a", "c")
+	oldA()
+	oldB()
+	c.Start("a", "b")
+	staysUnavailable(t, c, w)
+	c.Start("c")
+	w.Check()
+}

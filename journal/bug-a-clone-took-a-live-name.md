@@ -6,13 +6,20 @@ original had no link got its name, and the original's running containers were re
 **Cause.** Another boot was let in at once if its disk had last run in the holder's, so that a reboot need not wait. A copy says the same.
 
 **Fix.** That claim is no longer made or passed on: any other boot waits until the node is lost. The ledger keeps the rule for entries that are
-already written. A copy of a machine's memory still can't be told from the original by its `Hello`. It could be by a running container that it lacks,
-but that needs a new format of entries.
+already written.
+
+A copy of a machine's memory can't be told from the original by its `Hello`, but it lacks the containers that were started since. The answer to an attach
+lists those that run in that boot, and the broker holds back a whole state that lacks one until the original's lease is over. An original that links
+meanwhile keeps the name. A refusal would not do: each new attach ends the ledger's wait, so a machine that was put back to a snapshot would never get in.
 
 That made a plain restart wait too, on a node that is part of a machine: an idle agent removes its parent cgroup, whose inode was in the boot. Such a
 node now goes by the cgroup above, but keeps the boot that an agent of 0.2.0 gave while its cgroup lasts.
 
-**Cost.** A machine that reboots within 40 s lends nothing for the rest of them.
+**Cost.** A machine that reboots within 40 s lends nothing for the rest of them. One that comes back in the same boot without a running container waits 36 s,
+and its lease is not renewed meanwhile. The answer to each attach carries the ids of the node's running containers.
 
-**Test.** `TestAnotherBootWaitsUntilTheFirstOnesContainersAreSurelyGone`. `TestACopyOfARunningMachinesMemoryGetsNoRunningContainerReportedLost` is
-expected to fail.
+**Still open.** The ledger hears that a container runs up to 0.2 s after its start. A copy that links just then looks like an agent that never got the start,
+as after any failover, and the container is reported refused.
+
+**Test.** `TestAnotherBootWaitsUntilTheFirstOnesContainersAreSurelyGone`, `TestACopyOfARunningMachinesMemoryGetsNoRunningContainerReportedLost`.
+`TestACopyOfAMachinesMemoryThatLinksJustAsTheOriginalStartsAContainer` is expected to fail.

@@ -9,7 +9,13 @@ meanwhile.
 linked node gives such a stray 2 s. Waiting only for the nodes that the backup knows would be quicker, but misses one that joined later and is cut
 off. A wait in the scheduler misses a queue that was restored too, and other schedulers.
 
-**Cost.** No new work for 36 s after a restore, with the default lease. The wait goes by the backup's policy, so it is too short for a cut-off node
-whose lease was lengthened after the backup.
+The backup's policy may have a shorter lease than nodes were given later. So each broker tells the ledger of the longest that it knows of from another
+cluster id: by its own last policy, or by what is left of an arriving node's. The ledger believes that only for the longest possible lease after a restore.
 
-**Test.** `TestARestoredLedgerLendsNothingWhileWhatItForgotMayRun`. `TestARestoredLedgerWaitsOutALeaseThatWasLengthenedAfterItsBackup` is expected to fail.
+**Cost.** No new work for 36 s after a restore, with the default lease, and for up to 10 minutes with a longer one.
+
+**Still open.** If every broker has restarted, and every node with the longer lease is cut off or has rebooted, nobody knows of it. Only a wait of 10 minutes
+after every restore would cover that.
+
+**Test.** `TestARestoredLedgerLendsNothingWhileWhatItForgotMayRun`, `TestARestoredLedgerWaitsOutALeaseThatWasLengthenedAfterItsBackup`.
+`TestARestoredLedgerWaitsOutALongLeaseThatOnlyCutOffNodesKnowOf` is expected to fail.

@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/base/knownbug"
+	"sublet.example/sublet/internal/ledger"
 	"sublet.example/sublet/internal/link"
 )
 
@@ -26,15 +28,42 @@ func TestAnotherBootWaitsUntilTheFirstOnesContainersAreSurelyGone(t *testing.T) 
 }
 
 func TestACopyOfARunningMachinesMemoryGetsNoRunningContainerReportedLost(t *testing.T) {
+	for _, originalReturns := range []bool{true, false} {
+		w, h := newWorld(t, 1), hello("n")
+		h.Boot = "both"
+		n := w.connect(0, h)
+		h.Attempt, h.Cluster, h.LastEpoch = 2, 7, n.epoch // The copy is made here.
+		n.runs("a")
+		w.run(time.Second)
+		clone := w.connect(0, h)
+		w.run(ledger.RenewWindow + grant.DefaultLease.Expiry + ledger.KillTime)
+		equal(t, "a container that runs on the original", w.record("a").State, container.Running)
+		equal(t, "the copy's target", clone.terms.Target, grant.Resources{})
+		if h.Attempt++; originalReturns {
+			original := w.connect(0, h, "a")
+			h.Attempt, h.LastEpoch = h.Attempt+1, clone.epoch
+			equal(t, "the answer to the copy", w.dial(0, h).rejected, link.NameTaken)
+			w.run(time.Minute)
+			equal(t, "the original's target", original.grant().Target, cores(16))
+			equal(t, "the container", w.record("a").State, container.Running)
+		} else {
+			w.run(3 * time.Second)
+			equal(t, "the container, after its lease", w.record("a").End.Reason, container.NodeLost)
+			equal(t, "the copy's target", clone.grant().Target, cores(16))
+		}
+	}
+}
+
+func TestACopyOfAMachinesMemoryThatLinksJustAsTheOriginalStartsAContainer(t *testing.T) {
 	w, h := newWorld(t, 1), hello("n")
-	h.Boot = "both"
 	n := w.connect(0, h)
-	h.Attempt, h.Cluster, h.LastEpoch = 2, 7, n.epoch // The copy is made here.
-	n.runs("a")
+	h.Attempt, h.Cluster, h.LastEpoch = 2, 7, n.epoch
+	w.allocate(n.host, n.request("a"))
+	ids(t, "what the original starts", n.starts, "a")
 	w.connect(0, h)
 	var broken error
-	if r := w.record("a"); r.State != container.Running {
-		broken = fmt.Errorf("a container that runs on the original is %v", r.End.Reason)
+	if r := w.record("a"); r.State.Final() {
+		broken = fmt.Errorf("a container that runs on the original is %v", r.State)
 	}
-	knownbug.Shows(t, "memory-clone", "node_lost", broken)
+	knownbug.Shows(t, "memory-clone", "runs on the original", broken)
 }

@@ -144,17 +144,16 @@ func (c *Core) renew(now mono.Time, l *Link) {
 	}
 }
 
-// nextLease is the pool's lease, lengthened so as not to end before the node's last one. A node must kill ahead of
+// nextLease is that of the node's pools, lengthened so as not to end before the node's last one. A node must kill ahead of
 // the fade, and can't if a renewal that arrives late says that the fade has begun.
 func (l *Link) nextLease() grant.Lease {
-	next, left := l.pool.rules.Lease, l.lease.Left(l.sent.Sub(l.leaseFrom))
-	return grant.Lease{Hold: max(next.Hold, left.Hold), Expiry: max(next.Expiry, left.Expiry)}
+	return longer(l.longestLease(), l.lease.Left(l.sent.Sub(l.leaseFrom)))
 }
 
 // open reports whether the link takes new work. The hold is for work that runs: none starts once the scheduler's silence
 // has stopped renewal. Without a quorum none can start anyway.
 func (l *Link) open(now mono.Time) bool {
-	return (!l.pool.silent || now < l.pool.renewUntil) && l.renewedAt != 0 && now.Sub(l.renewedAt) < l.terms.Lease.Hold
+	return (!l.pool.silent || now < l.pool.renewUntil) && l.renewedAt != 0 && now.Sub(l.renewedAt) < min(l.terms.Lease.Hold, l.pool.rules.Lease.Hold)
 }
 
 func (c *Core) grantOf(l *Link) grant.Grant {

@@ -4,14 +4,16 @@ import (
 	"time"
 
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/broker/policy"
 	"sublet.example/sublet/internal/ledger"
 	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/mono"
 )
 
 // A container stays in the pool that started it when its node changes pool. A node has only one lease, so while it has
-// such guests, that is renewed for any of its containers' pools. Each container of a pool that is silent or stopped
-// then gets a deadline of its own.
+// such guests, that is the longest of its containers' pools, and is renewed for any of them. Each container of a pool
+// that is silent or stopped, or has a shorter lease, then gets a deadline of its own.
 
 // strayWithin is the most that a stray gets of its notice. Its task may be started again, and nobody waits for its end.
 const strayWithin = ledger.KillTime
@@ -44,6 +46,26 @@ func (l *Link) renewable(now mono.Time) bool {
 	return false
 }
 
+// rulesFor returns those of a container's pool, or of the link's if the policy no longer has that.
+func (l *Link) rulesFor(p *pool) *policy.Rules {
+	if p == nil || p.policy == nil {
+		p = l.pool
+	}
+	return &p.rules
+}
+
+func (l *Link) longestLease() grant.Lease {
+	lease := l.pool.rules.Lease
+	for _, p := range l.guests {
+		lease = longer(lease, l.rulesFor(p).Lease)
+	}
+	return lease
+}
+
+func longer(a, b grant.Lease) grant.Lease {
+	return grant.Lease{Hold: max(a.Hold, b.Hold), Expiry: max(a.Expiry, b.Expiry)}
+}
+
 func (c *Core) deadlines(now mono.Time, l *Link) (due []link.Due) {
 	if len(l.guests) == 0 {
 		return nil
@@ -66,12 +88,14 @@ func (c *Core) deadlineIn(now mono.Time, p *pool, l *Link) (within time.Duration
 	if p == nil {
 		return strayWithin, container.Stopped
 	}
-	rules := &p.rules
-	if p.policy == nil {
-		rules = &l.pool.rules
-	}
+	rules := l.rulesFor(p)
 	if now >= p.renewUntil { // As late as the lease of a node of its own could last.
 		within, why = p.silentAt.Add(renewWindow+rules.Lease.Expiry).Sub(now), container.LeaseExpired
+	}
+	if own := rules.Lease.Expiry; l.renewedAt != 0 && own < l.terms.Lease.Expiry {
+		if left := l.renewedAt.Add(own).Sub(now); why == 0 || left < within {
+			within, why = left, container.LeaseExpired
+		}
 	}
 	if by, thrown := rules.StopBy(); thrown && (why == 0 || by.Sub(c.wall) < within) {
 		within, why = by.Sub(c.wall), container.Drained

@@ -126,20 +126,75 @@ func TestARestoredLedgerLendsNothingWhileWhatItForgotMayRun(t *testing.T) {
 	equal(t, "the target afterwards", n.grant().Target, cores(16))
 }
 
-func TestARestoredLedgerWaitsOutALeaseThatWasLengthenedAfterItsBackup(t *testing.T) {
+func TestEachContainerOfAMovedNodeHasItsOwnPoolsLease(t *testing.T) {
+	const long = "lease: {hold: 5m, expiry: 10m}"
+	for brief, source := range map[container.ID]string{
+		"native": "pools: [{name: other, match: {zone: a}}, {name: default, " + long + "}]",
+		"guest":  "pools: [{name: other, match: {zone: a}, " + long + "}]",
+	} {
+		w, n := moved(t)
+		n.runsForOther("native")
+		w.setPolicy(source)
+		w.run(time.Minute)
+		equal(t, "the node's lease", n.terms.Lease, grant.Lease{Hold: 5 * time.Minute, Expiry: 10 * time.Minute})
+		for _, id := range []container.ID{"guest", "native"} {
+			if id == brief { // It holds if the node is cut off now.
+				n.wantDue(id, container.LeaseExpired, w.now, grant.DefaultLease.Expiry, grant.DefaultLease.Expiry)
+			} else {
+				n.wantDue(id, 0, 0, 0, 0)
+			}
+		}
+	}
+}
+
+// lendsAfterRestore restores a backup from before the lease was lengthened, while a node with a container is cut off.
+// It returns how much of that node's lease was left when another was lent again.
+func lendsAfterRestore(t *testing.T, brokerRemembers, nodeRemembers bool) time.Duration {
 	w, backup := newWorld(t, 1), ledger.New(7, ledger.DefaultLimits)
 	w.setPolicy("pools: [{name: default, lease: {hold: 5m, expiry: 10m}}]")
 	cutOff := w.connect(0, hello("cut off"))
 	cutOff.runs("forgotten")
 	cutOff.silent, w.ledger = true, backup
-	backup.Restart(8)
+	if backup.Restart(8); !brokerRemembers {
+		w.hosts = nil
+		w.start(1)
+	}
 	w.run(time.Second)
 	w.session = w.open(policy.DefaultPool)
-	n := w.connect(0, hello("n"))
-	w.run(time.Minute)
+	h, whole := hello("n"), link.Report{Whole: true, Beat: true}
+	if nodeRemembers {
+		h.Cluster, whole.Lease = 7, cutOff.terms.Lease.Left(w.now.Sub(cutOff.renewed))
+	}
+	n := w.dial(0, h)
+	n.report(whole)
+	for by := w.now.Add(11 * time.Minute); n.terms.Target.IsZero(); w.run(time.Second) {
+		if w.now > by {
+			t.Fatal("it never lends again")
+		}
+	}
+	return cutOff.terms.Lease.Expiry + ledger.KillTime - w.now.Sub(cutOff.renewed)
+}
+
+func TestARestoredLedgerWaitsOutALeaseThatWasLengthenedAfterItsBackup(t *testing.T) {
+	for witness, left := range map[string]time.Duration{"a broker": lendsAfterRestore(t, true, false), "a node": lendsAfterRestore(t, false, true)} {
+		if left > 0 {
+			t.Errorf("though %s knows, it lends while a forgotten container may run for %v more", witness, left)
+		}
+	}
+}
+
+func TestARestoredLedgerWaitsOutALongLeaseThatOnlyCutOffNodesKnowOf(t *testing.T) {
 	var broken error
-	if left := cutOff.terms.Lease.Hold - w.now.Sub(cutOff.renewed); left > 0 && !n.grant().Target.IsZero() {
+	if left := lendsAfterRestore(t, false, false); left > 0 {
 		broken = fmt.Errorf("it lends while a forgotten container may run for %v more", left)
 	}
 	knownbug.Shows(t, "restore-long-lease", "it lends while", broken)
+}
+
+func TestANodesWordOnALeaseHoldsUpNoLedgerThatWasNotRestored(t *testing.T) {
+	w, h := newWorld(t, 1), hello("faulty")
+	h.Cluster = 99
+	w.dial(0, h).report(link.Report{Whole: true, Beat: true, Lease: grant.Lease{Hold: time.Hour, Expiry: time.Hour}})
+	w.run(time.Second)
+	equal(t, "another's target", w.connect(0, hello("n")).grant().Target, cores(16))
 }

@@ -27,6 +27,7 @@ type phase uint8
 const (
 	attaching phase = iota // The ledger has yet to give an epoch.
 	welcomed               // The agent has yet to send its whole state.
+	doubted                // That state lacks a running container, so it waits until twinUntil.
 	squaring               // The ledger has yet to take that state in.
 	serving
 	closed
@@ -80,6 +81,9 @@ type Link struct {
 	rule   policy.NodeRule
 	slide  policy.Slide
 	square *ledger.Square
+	known  []container.ID // As [ledger.Attached] has them, until the node's whole state comes.
+	// twinUntil is when a machine of which this one may be a copy is surely empty.
+	twinUntil mono.Time
 }
 
 // Hello starts a link. If the broker can't take it, conn is told why, and the link is closed from the start.
@@ -151,6 +155,7 @@ func (c *Core) attached(now mono.Time, l *Link, r ledger.Attached) {
 	default:
 		l.phase, l.deadline = welcomed, now.Add(link.Handshake)
 		l.terms.Version = grant.Version{Cluster: c.cluster, Epoch: r.Epoch}
+		l.known, l.twinUntil = r.Running, now.Add(r.GoneWithin)
 		c.byEpoch[r.Epoch] = l
 		l.brokers = c.addresses
 		l.conn.Welcome(link.Welcome{
@@ -178,9 +183,13 @@ func (c *Core) Report(now mono.Time, l *Link, r *link.Report) {
 	l.sent, l.heardAt, l.deadline = r.Sent, now, now.Add(link.Silence)
 	l.setUsage(&r.Usage)
 	if r.Whole {
-		c.beginSquare(l, r)
+		c.beginSquare(now, l, r)
 	} else if len(r.Answers)+len(r.Ends) > 0 {
 		c.containerNews(now, l, r)
+	}
+	if l.phase == doubted && now >= l.twinUntil {
+		l.phase = squaring
+		c.log.queue.squares, c.log.urgent = append(c.log.queue.squares, l), true
 	}
 	if r.Offer != l.offer || r.Falls != l.falls || r.Outlook != l.outlook || l.bound >= policy.BoundRegrowth {
 		c.offered(now, l, r)
@@ -191,15 +200,28 @@ func (c *Core) Report(now mono.Time, l *Link, r *link.Report) {
 	}
 }
 
-func (c *Core) beginSquare(l *Link, r *link.Report) {
-	l.phase, l.square = squaring, &ledger.Square{Epoch: l.epoch(), Ends: r.Ends, Pool: l.pool.name}
-	l.lease, l.leaseFrom = r.Lease, r.Sent
+func (c *Core) beginSquare(now mono.Time, l *Link, r *link.Report) {
+	l.phase, l.square = doubted, &ledger.Square{Epoch: l.epoch(), Ends: r.Ends, Pool: l.pool.name}
+	if l.lease, l.leaseFrom = r.Lease, r.Sent; l.hello.Cluster != 0 && l.hello.Cluster != c.cluster {
+		c.noteForeignLease(now, r.Lease.Expiry)
+	}
 	for _, h := range r.Held {
 		l.square.Held = append(l.square.Held, h.ID)
 		l.add(tenant{id: h.ID, request: h.Request, stage: admitted})
 		l.allocated = l.allocated.Add(h.Request)
 	}
-	c.log.queue.squares, c.log.urgent = append(c.log.queue.squares, l), true
+	if !l.lacksKnown(r.Ends) {
+		l.twinUntil = 0
+	}
+	l.known = nil
+}
+
+// lacksKnown reports whether the node's whole state leaves out a container that it has run. An agent forgets none, so
+// that may still run on a machine of whose memory this is a copy. If the original links again meanwhile, it keeps the name.
+func (l *Link) lacksKnown(ends []link.Ended) bool {
+	return slices.ContainsFunc(l.known, func(id container.ID) bool {
+		return l.tenant(id) == nil && !slices.ContainsFunc(ends, func(e link.Ended) bool { return e.ID == id })
+	})
 }
 
 func squareCommand(l *Link) (ledger.Square, int) {

@@ -69,6 +69,7 @@ func (c *Core) tick(now mono.Time) {
 	case c.id != 0 && ticking < maxTicks:
 		tick := &ledger.Tick{
 			MailRead: t.mailRead, PolicyVersion: c.source.Version, RevokedVersion: c.revoked.Version, Last: c.leaving, Adrift: c.adrift(now),
+			ForeignLease: max(0, c.foreignUntil.Sub(now)),
 		}
 		if t.newest == 0 { // What it has may be another cluster's.
 			tick.PolicyVersion, tick.RevokedVersion = math.MaxUint64, math.MaxUint64
@@ -100,13 +101,16 @@ func (c *Core) tickFailed(now mono.Time, t *ledger.Tick) {
 }
 
 func (c *Core) joined(now mono.Time, r *ledger.Result) {
-	if r.Cluster != c.cluster {
+	former := c.cluster
+	if r.Cluster != former {
 		for _, p := range c.pools {
 			p.status = ledger.PoolStatus{}
 		}
-		c.witness = witness{seen: r.Stamp}
+		c.witness, c.formerLease = witness{seen: r.Stamp}, max(c.formerLease, c.source.LongestLease)
 	}
-	c.id, c.cluster = r.Joined, r.Cluster
+	if c.id, c.cluster = r.Joined, r.Cluster; former != c.cluster {
+		c.overhear(former, api.Stamp{})
+	}
 	c.ticks = ticker{nextAt: now, wokeAt: now, stamp: r.Stamp}
 }
 
@@ -151,6 +155,11 @@ func (c *Core) ticked(now mono.Time, f *flight, r *ledger.Result) {
 	if r.Tick.Policy != nil {
 		c.adopt(now, *r.Tick.Policy, r.Tick.Closures)
 	}
+	if c.formerLease > c.source.LongestLease {
+		c.noteForeignLease(now, c.formerLease)
+	}
+	c.formerLease = 0
+	c.witness.learnEarlier(r.Tick.Earlier)
 	c.peers, c.sinceRollback, c.strays = r.Tick.Peers, r.Tick.SinceRollback, r.Tick.Strays
 	if c.cfg.Warn != nil {
 		c.watchPeers(now, f.sent, r)

@@ -83,7 +83,10 @@ func (l *Ledger) tick(from *Broker, t *Tick) *Ticked {
 	}
 	from.Mail = slices.DeleteFunc(from.Mail, func(m Mail) bool { return m.Seq <= t.MailRead })
 	out := &Ticked{Mail: append([]Mail(nil), from.Mail...), Peers: l.Peers(), SinceRollback: l.head.sinceRollback()}
-	out.Strays = l.head.Now.At < l.head.StraysUntil
+	if h := &l.head; t.ForeignLease > 0 {
+		h.StraysUntil = max(h.StraysUntil, min(l.goneAfter(t.ForeignLease), h.StraysLimit))
+	}
+	out.Strays, out.Earlier = l.head.Now.At < l.head.StraysUntil, l.head.Earlier
 	if p := l.Policy(); p.Version != t.PolicyVersion {
 		out.Policy, out.Closures = new(p), l.closures
 	}

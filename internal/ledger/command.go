@@ -124,6 +124,8 @@ type Tick struct {
 	Last bool
 	// Adrift, in format 2, says that no result has reached the broker lately.
 	Adrift bool
+	// ForeignLease is how much longer a lease that was given under another cluster id may last. See [Head.StraysUntil].
+	ForeignLease time.Duration
 }
 
 // Heartbeat is a scheduler's heartbeat as a broker passes it on.

@@ -28,6 +28,8 @@ const (
 	EchoLife = 10 * time.Second
 	// KillTime is what a node is given, after its lease has expired, to be rid of the processes.
 	KillTime = 2 * time.Second
+	// MaxLease is the longest expiry that a policy may give a lease.
+	MaxLease = 10 * time.Minute
 )
 
 // Bounds on what the operator stores.
@@ -87,6 +89,9 @@ type Head struct {
 	// StraysUntil is when no container that a restore or a rollback made the ledger forget can be running any more.
 	// No rule reads it. Brokers lend nothing until then, or such a container could run beside its task's next.
 	StraysUntil time.Duration
+	StraysLimit time.Duration // The latest that a witness of a longer lease can make that. No rule reads it.
+	// Earlier has the ids that this history had before a restore or a rollback, newest last. No rule reads it. Never changed in place.
+	Earlier []grant.ClusterID
 }
 
 // New returns the ledger of a cluster that has just been founded.

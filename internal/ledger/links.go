@@ -82,11 +82,12 @@ func (l *Ledger) attach(broker BrokerID, a *Attach) Attached {
 	}
 	n := l.nodes.edit(s)
 	sameAgent := known && n.Incarnation == a.Incarnation
+	sameMemory := sameAgent || a.Boot != "" && a.Boot == n.Boot
 	switch {
 	case n.isTwin(a):
 		return Attached{Verdict: Twin}
 	case sameAgent && a.Attempt == n.Attempt && n.Broker == broker:
-		return Attached{Done, n.Epoch}
+		return l.attached(s, sameMemory)
 	case sameAgent && a.Attempt <= n.Attempt:
 		return Attached{Verdict: Fenced}
 	}
@@ -100,7 +101,20 @@ func (l *Ledger) attach(broker BrokerID, a *Attach) Attached {
 		n.Since = n.Epoch
 	}
 	l.indexLink(s)
-	return Attached{Done, n.Epoch}
+	return l.attached(s, sameMemory)
+}
+
+func (l *Ledger) attached(s slot, sameMemory bool) Attached {
+	out := Attached{Verdict: Done, Epoch: l.nodes.at(s).Epoch}
+	for _, r := range l.live[s] {
+		if r := l.records.at(r); sameMemory && r.state == container.Running {
+			out.Running = append(out.Running, r.id)
+		}
+	}
+	if slices.Sort(out.Running); len(out.Running) > 0 {
+		out.GoneWithin = l.leasesEnd() - l.head.Now.At
+	}
+	return out
 }
 
 func (l *Ledger) indexLink(s slot) {
@@ -130,11 +144,15 @@ func (l *Ledger) fence(s slot) {
 }
 
 // leasesEnd returns when a node that loses its link now is surely empty: the link's broker may renew for RenewWindow
-// more, that lease must expire, and the processes must die. A fiftieth covers clock drift.
+// more, and that lease must expire.
 func (l *Ledger) leasesEnd() time.Duration {
-	now := l.head.Now.At
-	wait := max(RenewWindow+l.Policy().LongestLease, l.head.OldLeasesEnd-now) + KillTime
-	return now + wait + wait/50
+	return l.goneAfter(max(RenewWindow+l.Policy().LongestLease, l.head.OldLeasesEnd-l.head.Now.At))
+}
+
+// goneAfter returns when the processes under a lease with so much left are dead. A fiftieth covers clock drift.
+func (l *Ledger) goneAfter(lease time.Duration) time.Duration {
+	wait := lease + KillTime
+	return l.head.Now.At + wait + wait/50
 }
 
 func (l *Ledger) reportLostNodes() {

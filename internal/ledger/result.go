@@ -64,6 +64,10 @@ type PoolStatus struct {
 type Attached struct {
 	Verdict Verdict
 	Epoch   grant.Epoch
+	// Running is what the node is known to have run in this boot, and has not reported ended. One that lacks any may be
+	// a copy of the machine's memory, and the original is surely empty only after GoneWithin.
+	Running    []container.ID
+	GoneWithin time.Duration
 }
 
 // Squared answers a Square.
@@ -104,7 +108,8 @@ type Ticked struct {
 	Closures []Closure // With Policy: all of them. Never changed in place.
 	// SinceRollback is how long ago the ledger last found that it had been rolled back, or zero.
 	SinceRollback time.Duration
-	Strays        bool // As in [Head.StraysUntil].
+	Strays        bool              // As in [Head.StraysUntil].
+	Earlier       []grant.ClusterID // As in [Head].
 }
 
 // Mail tells a broker of something that another broker committed.

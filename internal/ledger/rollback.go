@@ -20,6 +20,7 @@ const (
 	// The ranges of the random steps that keep two histories from giving out the same era, or the same session.
 	eraSpread     = 1 << 20
 	sessionSpread = 1 << 24
+	maxEarlier    = 16 // In [Head].
 )
 
 // beginTerm takes the random steps. Session numbers go into container ids, so they must not repeat even if nobody is

@@ -7,6 +7,7 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/ledger"
 )
 
 // Bounds on a Document.
@@ -17,7 +18,7 @@ const (
 	// A shorter hold would lapse in an ordinary election, which stops renewals for a few seconds.
 	minHold   = 10 * time.Second
 	minFade   = time.Second
-	maxExpiry = 10 * time.Minute
+	maxExpiry = ledger.MaxLease
 )
 
 // Check validates the document. Its error is a *FieldError.

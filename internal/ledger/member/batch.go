@@ -2,6 +2,7 @@ package member
 
 import (
 	"slices"
+	"time"
 
 	"sublet.example/sublet/api"
 	"sublet.example/sublet/api/apipb"
@@ -150,6 +151,7 @@ func tickTo(t ledger.Tick) *pb.Tick {
 	return &pb.Tick{
 		Heartbeats: apipb.Each(t.Heartbeats, heartbeatTo),
 		MailRead:   t.MailRead, PolicyVersion: t.PolicyVersion, RevokedVersion: t.RevokedVersion, Last: t.Last, Adrift: t.Adrift,
+		ForeignLease: int64(t.ForeignLease),
 	}
 }
 
@@ -157,7 +159,7 @@ func tickFrom(m *pb.Tick) ledger.Tick {
 	return ledger.Tick{
 		Heartbeats: apipb.Each(m.GetHeartbeats(), heartbeatFrom),
 		MailRead:   m.GetMailRead(), PolicyVersion: m.GetPolicyVersion(), RevokedVersion: m.GetRevokedVersion(), Last: m.GetLast(),
-		Adrift: m.GetAdrift(),
+		Adrift: m.GetAdrift(), ForeignLease: time.Duration(m.GetForeignLease()),
 	}
 }
 

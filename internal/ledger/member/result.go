@@ -66,11 +66,14 @@ func squaredFrom(m *pb.Squared) ledger.Squared {
 }
 
 func attachedTo(a ledger.Attached) *pb.Attached {
-	return &pb.Attached{Verdict: uint32(a.Verdict), Epoch: uint64(a.Epoch)}
+	return &pb.Attached{Verdict: uint32(a.Verdict), Epoch: uint64(a.Epoch), Running: apipb.Each(a.Running, text[string]), GoneWithin: int64(a.GoneWithin)}
 }
 
 func attachedFrom(m *pb.Attached) ledger.Attached {
-	return ledger.Attached{Verdict: ledger.Verdict(m.GetVerdict()), Epoch: grant.Epoch(m.GetEpoch())}
+	return ledger.Attached{
+		Verdict: ledger.Verdict(m.GetVerdict()), Epoch: grant.Epoch(m.GetEpoch()),
+		Running: apipb.Each(m.GetRunning(), text[container.ID]), GoneWithin: time.Duration(m.GetGoneWithin()),
+	}
 }
 
 func openedTo(o ledger.Opened) *pb.Opened {
@@ -111,6 +114,7 @@ func tickedTo(t ledger.Ticked) *pb.Ticked {
 		Mail: apipb.Each(t.Mail, mailTo), Peers: apipb.Each(t.Peers, peerTo),
 		Policy: optionalTo(t.Policy, policyTo), Revoked: optionalTo(t.Revoked, revokedTo),
 		Closures: apipb.Each(t.Closures, closureTo), SinceRollback: int64(t.SinceRollback), Strays: t.Strays,
+		Earlier: apipb.Each(t.Earlier, number[uint64]),
 	}
 }
 
@@ -119,5 +123,6 @@ func tickedFrom(m *pb.Ticked) ledger.Ticked {
 		Mail: apipb.Each(m.GetMail(), mailFrom), Peers: apipb.Each(m.GetPeers(), peerFrom),
 		Policy: optionalFrom(m.GetPolicy(), policyFrom), Revoked: optionalFrom(m.GetRevoked(), revokedFrom),
 		Closures: apipb.Each(m.GetClosures(), closureFrom), SinceRollback: time.Duration(m.GetSinceRollback()), Strays: m.GetStrays(),
+		Earlier: apipb.Each(m.GetEarlier(), number[grant.ClusterID]),
 	}
 }

@@ -15,6 +15,8 @@ import (
 const (
 	// fadeNotice is the notice that a container gets once the fade has begun.
 	fadeNotice = 2 * time.Second
+	// leaseNear is when the end of one container's lease comes in sight, as that of a node's shortest hold does. Each renewal may put it off.
+	leaseNear = 6 * time.Second
 	// localNotice is the most notice that a container gets when the node itself stops lending.
 	localNotice = 10 * time.Second
 	// unsqueezedFor is how long allocations may be squeezed in a pool that has squeezing off.
@@ -23,7 +25,7 @@ const (
 
 // dueDetails explains the reasons of a [link.Due].
 var dueDetails = map[container.Reason]string{
-	container.LeaseExpired: "its pool's scheduler had been silent for the length of a lease",
+	container.LeaseExpired: "its pool's lease had not been renewed",
 	container.Drained:      "its pool was stopped",
 }
 
@@ -255,16 +257,17 @@ func (c *Core) retire(now mono.Time, k *host.Container, why container.End, withi
 // deadline returns how near the lease's fade or an operator's deadline is.
 func (c *Core) deadline(now mono.Time) envelope.Deadline {
 	soon := now.Add(c.killLead() + host.Step)
-	due := false
+	due, near := false, false
 	for _, d := range c.due {
 		due = due || d.at <= soon
+		near = near || d.why.Reason != container.LeaseExpired || d.at.Sub(now) < leaseNear
 	}
 	switch {
 	case !c.holding(soon):
 		return envelope.Expiring
 	case due || c.fitBy != 0 && c.fitBy <= soon && !c.allocated.Fits(c.terms.FitTo):
 		return envelope.Due
-	case c.fitBy != 0 || len(c.due) > 0 || !c.holding(now.Add(c.lease.Hold*3/5)):
+	case c.fitBy != 0 || near || !c.holding(now.Add(c.lease.Hold*3/5)):
 		return envelope.Doubtful
 	}
 	return envelope.Renewed

@@ -1724,7 +1724,8 @@ type Tick struct {
 	RevokedVersion uint64                 `protobuf:"varint,4,opt,name=revoked_version,json=revokedVersion,proto3" json:"revoked_version,omitempty"`
 	Last           bool                   `protobuf:"varint,5,opt,name=last,proto3" json:"last,omitempty"`
 	// Format 2.
-	Adrift        bool `protobuf:"varint,6,opt,name=adrift,proto3" json:"adrift,omitempty"`
+	Adrift        bool  `protobuf:"varint,6,opt,name=adrift,proto3" json:"adrift,omitempty"`
+	ForeignLease  int64 `protobuf:"varint,7,opt,name=foreign_lease,json=foreignLease,proto3" json:"foreign_lease,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1799,6 +1800,13 @@ func (x *Tick) GetAdrift() bool {
 		return x.Adrift
 	}
 	return false
+}
+
+func (x *Tick) GetForeignLease() int64 {
+	if x != nil {
+		return x.ForeignLease
+	}
+	return 0
 }
 
 type Result struct {
@@ -2174,6 +2182,8 @@ type Attached struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Verdict       uint32                 `protobuf:"varint,1,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Running       []string               `protobuf:"bytes,3,rep,name=running,proto3" json:"running,omitempty"`
+	GoneWithin    int64                  `protobuf:"varint,4,opt,name=gone_within,json=goneWithin,proto3" json:"gone_within,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2218,6 +2228,20 @@ func (x *Attached) GetVerdict() uint32 {
 func (x *Attached) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Attached) GetRunning() []string {
+	if x != nil {
+		return x.Running
+	}
+	return nil
+}
+
+func (x *Attached) GetGoneWithin() int64 {
+	if x != nil {
+		return x.GoneWithin
 	}
 	return 0
 }
@@ -2503,6 +2527,7 @@ type Ticked struct {
 	Closures      []*Closure             `protobuf:"bytes,5,rep,name=closures,proto3" json:"closures,omitempty"`
 	SinceRollback int64                  `protobuf:"varint,6,opt,name=since_rollback,json=sinceRollback,proto3" json:"since_rollback,omitempty"`
 	Strays        bool                   `protobuf:"varint,7,opt,name=strays,proto3" json:"strays,omitempty"`
+	Earlier       []uint64               `protobuf:"fixed64,8,rep,packed,name=earlier,proto3" json:"earlier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2584,6 +2609,13 @@ func (x *Ticked) GetStrays() bool {
 		return x.Strays
 	}
 	return false
+}
+
+func (x *Ticked) GetEarlier() []uint64 {
+	if x != nil {
+		return x.Earlier
+	}
+	return nil
 }
 
 var File_sublet_ledger_v1_entry_proto protoreflect.FileDescriptor
@@ -2728,7 +2760,7 @@ const file_sublet_ledger_v1_entry_proto_rawDesc = "" +
 	"\x04echo\x18\x02 \x01(\v2\x17.sublet.ledger.v1.StampR\x04echo\x122\n" +
 	"\aconfirm\x18\x03 \x01(\v2\x18.sublet.ledger.v1.CursorR\aconfirm\x12-\n" +
 	"\x05heard\x18\x04 \x01(\v2\x17.sublet.ledger.v1.StampR\x05heard\x12\x12\n" +
-	"\x04mark\x18\x05 \x01(\x04R\x04mark\"\xdc\x01\n" +
+	"\x04mark\x18\x05 \x01(\x04R\x04mark\"\x81\x02\n" +
 	"\x04Tick\x12;\n" +
 	"\n" +
 	"heartbeats\x18\x01 \x03(\v2\x1b.sublet.ledger.v1.HeartbeatR\n" +
@@ -2737,7 +2769,8 @@ const file_sublet_ledger_v1_entry_proto_rawDesc = "" +
 	"\x0epolicy_version\x18\x03 \x01(\x04R\rpolicyVersion\x12'\n" +
 	"\x0frevoked_version\x18\x04 \x01(\x04R\x0erevokedVersion\x12\x12\n" +
 	"\x04last\x18\x05 \x01(\bR\x04last\x12\x16\n" +
-	"\x06adrift\x18\x06 \x01(\bR\x06adrift\"\xb9\x04\n" +
+	"\x06adrift\x18\x06 \x01(\bR\x06adrift\x12#\n" +
+	"\rforeign_lease\x18\a \x01(\x03R\fforeignLease\"\xb9\x04\n" +
 	"\x06Result\x12\x18\n" +
 	"\averdict\x18\x01 \x01(\rR\averdict\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12-\n" +
@@ -2774,10 +2807,13 @@ const file_sublet_ledger_v1_entry_proto_rawDesc = "" +
 	"\x06guests\x18\x03 \x03(\v2\x17.sublet.ledger.v1.GuestR\x06guests\"+\n" +
 	"\x05Guest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
-	"\x04pool\x18\x02 \x01(\tR\x04pool\":\n" +
+	"\x04pool\x18\x02 \x01(\tR\x04pool\"u\n" +
 	"\bAttached\x12\x18\n" +
 	"\averdict\x18\x01 \x01(\rR\averdict\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"<\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
+	"\arunning\x18\x03 \x03(\tR\arunning\x12\x1f\n" +
+	"\vgone_within\x18\x04 \x01(\x03R\n" +
+	"goneWithin\"<\n" +
 	"\x06Opened\x12\x18\n" +
 	"\averdict\x18\x01 \x01(\rR\averdict\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\"\x97\x01\n" +
@@ -2797,7 +2833,7 @@ const file_sublet_ledger_v1_entry_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05links\x18\x03 \x01(\x03R\x05links\x12\x14\n" +
 	"\x05heard\x18\x04 \x01(\x03R\x05heard\x12\x16\n" +
-	"\x06absent\x18\x05 \x01(\bR\x06absent\"\xbf\x02\n" +
+	"\x06absent\x18\x05 \x01(\bR\x06absent\"\xd9\x02\n" +
 	"\x06Ticked\x12*\n" +
 	"\x04mail\x18\x01 \x03(\v2\x16.sublet.ledger.v1.MailR\x04mail\x12,\n" +
 	"\x05peers\x18\x02 \x03(\v2\x16.sublet.ledger.v1.PeerR\x05peers\x120\n" +
@@ -2805,7 +2841,8 @@ const file_sublet_ledger_v1_entry_proto_rawDesc = "" +
 	"\arevoked\x18\x04 \x01(\v2\x19.sublet.ledger.v1.RevokedR\arevoked\x125\n" +
 	"\bclosures\x18\x05 \x03(\v2\x19.sublet.ledger.v1.ClosureR\bclosures\x12%\n" +
 	"\x0esince_rollback\x18\x06 \x01(\x03R\rsinceRollback\x12\x16\n" +
-	"\x06strays\x18\a \x01(\bR\x06straysB7Z5sublet.example/sublet/proto/sublet/ledger/v1;ledgerv1b\x06proto3"
+	"\x06strays\x18\a \x01(\bR\x06strays\x12\x18\n" +
+	"\aearlier\x18\b \x03(\x06R\aearlierB7Z5sublet.example/sublet/proto/sublet/ledger/v1;ledgerv1b\x06proto3"
 
 var (
 	file_sublet_ledger_v1_entry_proto_rawDescOnce sync.Once

@@ -7,7 +7,7 @@ disk, and in each case the two that are there see exactly what they would see in
 | --- | --- | --- |
 | `b` restarts before the pact is made | `b` and `c` committed while `a` was slow, and `b`'s disk is from before that | `TestNoLeaderLacksWhatWasAcknowledged`; `TrustsTheLeader` in the model |
 | `a` and `b` restart at once | `c` came back and took writes, and both disks are from the time of the pact | `TestTwoMembersThatRestartFromTheTimeOfTheirPactWaitForTheThird` |
-| `c` returns just as `a` is lost | `a` is only cut off, and still vouches for `b`. Were `b` to commit with `c`, it could restart on an old disk and elect with `a` | The model, with the keeper's pledge taken out |
+| `c` returns just as `a` is lost | `a` is only cut off, and still vouches for `b`. Were `b` to commit with `c`, it could restart on an old disk and elect with `a` | `BreaksThePledge` in the model |
 
 Pacts on disk would end the second case if at most one disk is old. But the same code would then turn two old disks, which today lose nothing while the
 third is whole, into lost writes. So it stays, and `sublet ledger remove --gone` lets an operator who knows better go on.

@@ -91,7 +91,9 @@ func TestAMemberWhoseOwnSnapshotEndsAfterAnInstallCanLeadAnEmptyOne(t *testing.T
 	c.Await("the install", func() bool { return c.Member(late).Log().SnapshotIndex() == c.Member(leader).Log().SnapshotIndex() })
 	c.Settle()
 	release()
-	<-done
+	if err := <-done; err == nil {
+		t.Error("the overtaken snapshot was kept")
+	}
 	seat, _ := c.Member(leader).Standing().Seat(late)
 	must(t, c.Member(leader).Log().HandOver(c.Context(), seat.Peer))
 	awaitPhase(c, late, raftlog.Leading)

@@ -80,3 +80,14 @@ func TestANodeOfAnUpgradedClusterGetsNoWorkOfAPoolThatItsCertificateLacks(t *tes
 	w.run(time.Second)
 	n.runs("b")
 }
+
+func TestASteadyNodeWithNoSchedulerSaysWhyItLendsNothing(t *testing.T) {
+	w := newWorld(t, 1)
+	n := w.connect(0, hello("n"))
+	w.run(time.Second)
+	w.dead = true
+	w.run(12 * time.Second)
+	view, _ := n.host.Node("n")
+	equal(t, "its target", view.Target, grant.Resources{})
+	equal(t, "its bound", view.Bound, policy.BoundNoScheduler)
+}

@@ -148,9 +148,13 @@ type NodeView struct {
 }
 
 func (c *Core) view(l *Link) NodeView {
+	bound := l.bound
+	if l.lapsed && !l.terms.Target.IsZero() {
+		bound = policy.BoundNoScheduler
+	}
 	return NodeView{
 		Grant: c.grantOf(l), Conn: l.conn, Machine: l.hello.Machine, Labels: l.hello.Labels, Capacity: l.hello.Capacity,
-		Offer: l.offer, Usage: l.usage, Bound: l.bound, Rule: l.rule, Containers: len(l.tenants),
+		Offer: l.offer, Usage: l.usage, Bound: bound, Rule: l.rule, Containers: len(l.tenants),
 		HeardAt: l.heardAt, RenewedAt: l.renewedAt, BasicSpecsOnly: l.hello.BasicSpecsOnly,
 	}
 }

@@ -45,7 +45,8 @@ type Request struct {
 	// check only the role.
 	Hosts    []string
 	Lifetime time.Duration // Zero means DefaultLifetime.
-	Family   string        `json:"-"` // From [Family], or empty.
+	// SerialBegins is a [Family] and a tag of 8 more digits, or empty.
+	SerialBegins string `json:"-"`
 }
 
 // NewCA makes a CA with a fresh key, in memory.
@@ -150,7 +151,7 @@ func (ca *CA) Sign(r Request, key crypto.PublicKey) ([]byte, error) {
 		return nil, fmt.Errorf("the CA %q has expired", ca.cert.Subject)
 	}
 	template := &x509.Certificate{
-		Subject: r.subject(), SerialNumber: newSerial(r.Family),
+		Subject: r.subject(), SerialNumber: newSerial(r.SerialBegins),
 		NotBefore: time.Now().Add(-Backdate), NotAfter: time.Now().Add(r.Lifetime),
 		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}

@@ -14,10 +14,14 @@ func (s *Scheduler) operators() upstream.Operators {
 
 // followRevoked runs until ctx ends. The client logs it when brokers can't be reached.
 func (s *Scheduler) followRevoked(ctx context.Context) {
-	upstream.FollowRevoked(ctx, s.revoked, s.operators(), func() {
-		s.heardAt.Store(int64(mono.Now()))
+	save := func() {
 		if err := s.revoked.Save(); err != nil {
 			s.options.Logger.Warn("can't save the revoked certificates", "cause", err)
 		}
+	}
+	defer save()
+	upstream.FollowRevoked(ctx, s.revoked, s.operators(), func() {
+		s.heardAt.Store(int64(mono.Now()))
+		save()
 	})
 }

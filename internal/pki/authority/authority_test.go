@@ -174,7 +174,7 @@ func TestRenewalIsDueAtAThirdAndRevokingANameEndsEveryCopy(t *testing.T) {
 		}
 		time.Sleep(68 * day)
 		d := must(s.compare(nil))
-		if !slices.Equal(d.forget, []string{pki.Serial(first)}) || !slices.Equal(d.add, []string{pki.Family("broker/b/0"), pki.Serial(thiefs)}) {
+		if !slices.Equal(d.forget, []string{pki.Serial(first)}) || !slices.Equal(d.add, []string{pki.Serial(thiefs)[:16], pki.Serial(thiefs)}) {
 			t.Errorf("a week after the first has expired: %+v", d)
 		}
 	})

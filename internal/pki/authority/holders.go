@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"crypto/x509"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"net"
 	"slices"
@@ -35,9 +36,18 @@ type holder struct {
 	Revocations int `json:",omitempty"`
 }
 
-func (h *holder) family() string {
-	return pki.Family(fmt.Sprint(keyOf(h.Identity), "/", h.Revocations))
+// family depends on the CA, or a new one would issue what an old one's revocations name.
+func (h *holder) family(ca keyPair, revocations int) string {
+	return pki.Family(fmt.Sprint(ca.Cert, keyOf(h.Identity), "/", revocations))
 }
+
+// families returns a holder's, under each CA that is trusted, after so many revocations.
+func (t *tx) families(h *holder, revocations int) []string {
+	return apipb.Each(t.head.CAs, func(ca keyPair) string { return h.family(ca, revocations) })
+}
+
+// tagOf is the part of a serial number, after its family, that names an enrolment.
+func tagOf(enrolment string) string { return cmp.Or(enrolment, "00000000")[:8] }
 
 func (h *holder) stageOf(c certificate) int {
 	if c.Enrolment == "" {
@@ -68,6 +78,7 @@ type certificate struct {
 	Stage           int // The head's, when it was issued.
 	Revoked         bool
 	Enrolment       string `json:",omitempty"` // The Key of the first certificate, from which this one was renewed.
+	Left            bool   `json:",omitempty"` // Its holder has shown a later one, which a restore has lost, and must enrol again.
 }
 
 func (c certificate) good(now time.Time) bool { return !c.Revoked && now.Before(c.Expires) }
@@ -127,10 +138,10 @@ func (t *tx) sign(h *holder, enrolment string, key crypto.PublicKey) ([]byte, er
 	if err != nil {
 		return nil, err
 	}
-	for t.lists(h.family()) {
+	for slices.ContainsFunc(t.families(h, h.Revocations), t.lists) {
 		h.Revocations++
 	}
-	h.Family = h.family()
+	h.SerialBegins = h.family(t.head.signing(), h.Revocations) + tagOf(enrolment)
 	pem, err := ca.Sign(h.Request, key)
 	if err != nil {
 		return nil, err
@@ -201,6 +212,9 @@ func (s *Store) renew(shown *x509.Certificate, key crypto.PublicKey, now bool) (
 		}
 		return err
 	})
+	if errors.As(err, new(RefusalError)) {
+		err = cmp.Or(s.noteLeft(shown), err)
+	}
 	if err != nil || !changes {
 		return b, err
 	}
@@ -221,6 +235,27 @@ func (s *Store) renew(shown *x509.Certificate, key crypto.PublicKey, now bool) (
 		return err
 	})
 	return b, err
+}
+
+// noteLeft keeps a rotation from waiting for the certificates that came before one which is on no record.
+func (s *Store) noteLeft(shown *x509.Certificate) error {
+	serial := pki.Serial(shown)
+	return s.update(func(t *tx) error {
+		h, _, _ := t.find(shown) // It has been refused.
+		left := false
+		for i, c := range h.Certificates {
+			if c.Serial == serial {
+				return nil
+			}
+			if pki.TagOf(serial) == tagOf(c.Enrolment) && !c.Left {
+				h.Certificates[i].Left, left = true, true
+			}
+		}
+		if !left {
+			return nil
+		}
+		return t.put(holdersBucket, keyOf(h.Identity), h)
+	})
 }
 
 func (t *tx) find(shown *x509.Certificate) (h holder, c certificate, err error) {
@@ -249,7 +284,7 @@ const (
 	Revoked State = "revoked"
 )
 
-// Holder is one identity, and its newest certificate that is good, or else its newest.
+// Holder is one identity, and its newest certificate that is behind, or else that is good, or else its newest.
 type Holder struct {
 	pki.Identity
 	State           State
@@ -276,7 +311,10 @@ func (t *tx) holders() ([]Holder, error) {
 		h, state := e.value, Good
 		c := h.Certificates[len(h.Certificates)-1]
 		for _, each := range h.Certificates {
-			if each.good(t.now) {
+			switch lags := !each.Left && h.stageOf(each) < t.head.Stage; {
+			case each.good(t.now) && lags:
+				c, state = each, Lagging
+			case each.good(t.now) && state != Lagging:
 				c = each
 			}
 		}
@@ -285,8 +323,6 @@ func (t *tx) holders() ([]Holder, error) {
 			state = Revoked
 		case !c.good(t.now):
 			state = Expired
-		case slices.ContainsFunc(h.Certificates, func(c certificate) bool { return c.good(t.now) && h.stageOf(c) < t.head.Stage }):
-			state = Lagging
 		}
 		list[i] = Holder{h.Identity, state, c.Serial, c.Issued, c.Expires}
 	}

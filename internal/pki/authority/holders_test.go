@@ -124,3 +124,67 @@ func TestARestoredAuthorityGivesNoFamilyThatIsRevoked(t *testing.T) {
 		t.Error("its new certificate is revoked from the start")
 	}
 }
+
+// listOf returns what the ledger lists once an authority has told it.
+func listOf(s *Store, listed []string) []string {
+	check(s.adopt(listed))
+	return slices.Sorted(slices.Values(slices.Concat(listed, must(s.compare(listed)).add)))
+}
+
+func TestANewCAIssuesNothingThatAnOldOneRevoked(t *testing.T) {
+	lost, admin := newStore(t), named(pki.Operator, "admin")
+	must(lost.Issue(admin))
+	must(lost.Revoke(admin.Identity))
+	fresh := must(must(newStore(t).Issue(admin)).Credentials())
+	if fresh.SetRevoked(pki.FromBroker, listOf(lost, nil)); fresh.Revokes(fresh.Certificate()) {
+		t.Error("it is revoked from the start")
+	}
+}
+
+func TestARevocationDuringARotationEndsWhatEitherCASigned(t *testing.T) {
+	s, bob := newStore(t), named(pki.Operator, "bob")
+	first := leaf(s.Issue(bob))
+	must(s.Rotate(nil, false))
+	backup := must(os.ReadFile(s.path))
+	byOld := leaf(s.renew(first, someKey(), true))
+	must(s.Rotate(nil, true))
+	byNew, server := leaf(s.renew(byOld, someKey(), true)), must(must(s.Issue(named(pki.Broker, "b"))).Credentials())
+	check(os.WriteFile(s.path, backup, 0o600))
+	must(s.Revoke(bob.Identity))
+	if server.SetRevoked(pki.FromBroker, listOf(s, nil)); !server.Revokes(byOld) || !server.Revokes(byNew) {
+		t.Errorf("the old CA's is revoked: %t; the new CA's: %t", server.Revokes(byOld), server.Revokes(byNew))
+	}
+}
+
+func TestARestoredAuthorityThatRevokesWithoutTheLedgerEndsTheCertificateInUse(t *testing.T) {
+	s, bob := newStore(t), named(pki.Operator, "bob")
+	must(s.Issue(bob))
+	backup := must(os.ReadFile(s.path))
+	must(s.Revoke(bob.Identity))
+	ledger := listOf(s, nil)
+	inUse := must(must(s.Issue(bob)).Credentials())
+	check(os.WriteFile(s.path, backup, 0o600))
+	must(s.Revoke(bob.Identity))
+	ledger = listOf(s, ledger)
+	next := leaf(s.Issue(bob))
+	if inUse.SetRevoked(pki.FromBroker, listOf(s, ledger)); !inUse.Revokes(inUse.Certificate()) || inUse.Revokes(next) {
+		t.Errorf("the one in use is revoked: %t; the next: %t", inUse.Revokes(inUse.Certificate()), inUse.Revokes(next))
+	}
+}
+
+func TestARotationWaitsForNoEnrolmentThatIsOver(t *testing.T) {
+	s, broker := newStore(t), named(pki.Broker, "b")
+	first, wiped := leaf(s.Issue(broker)), leaf(s.Issue(broker))
+	backup := must(os.ReadFile(s.path))
+	later := leaf(s.renew(first, someKey(), true))
+	check(os.WriteFile(s.path, backup, 0o600))
+	wantRefusal(t, second(s.renew(later, someKey(), false)), "enrol again")
+	again := leaf(s.Issue(broker))
+	must(s.Rotate(nil, false))
+	must(s.renew(leaf(s.renew(again, someKey(), false)), someKey(), false))
+	if h := must(s.Holders())[0]; h.State != Lagging || h.Serial != pki.Serial(wiped) {
+		t.Fatalf("the list does not show the certificate that is behind: %+v", h)
+	}
+	check(s.adopt([]string{pki.Serial(wiped)}))
+	must(s.Rotate(nil, false))
+}

@@ -30,16 +30,48 @@ func (s *Store) Revoke(id pki.Identity) (count int, err error) {
 		if found, err := t.get(holdersBucket, keyOf(id), &h); !found {
 			return cmp.Or(err, refuse("%v was never enrolled; see 'sublet pki list'. If it enrolled after the backup that this CA was restored from, issue it a certificate, and then revoke it", id))
 		}
+		var waiting []unchecked
+		if _, err := t.get(headBucket, uncheckedKey, &waiting); err != nil {
+			return err
+		}
+		waiting = append(waiting, unchecked{keyOf(id), h.Revocations})
 		count, err = t.revokeAll(&h)
-		return cmp.Or(err, t.dropTokens(func(i invitation) bool { return keyOf(i.Identity) == keyOf(id) }))
+		return cmp.Or(err, t.put(headBucket, uncheckedKey, waiting), t.dropTokens(func(i invitation) bool { return keyOf(i.Identity) == keyOf(id) }))
 	})
 	return count, err
+}
+
+// unchecked is a revocation of a holder's family. A file that was restored may have counted too few: if the ledger lists that
+// family already, the holder has gone on to a later one.
+type unchecked struct {
+	Holder      string
+	Revocations int
+}
+
+// check makes each unchecked revocation reach the first family that the ledger does not list.
+func (t *tx) check(listed func(entry string) bool) error {
+	var waiting []unchecked
+	_, err := t.get(headBucket, uncheckedKey, &waiting)
+	for _, u := range waiting {
+		var h holder
+		_, problem := t.get(holdersBucket, u.Holder, &h)
+		for slices.ContainsFunc(t.families(&h, u.Revocations), listed) {
+			u.Revocations++
+		}
+		for problem == nil && h.Revocations <= u.Revocations {
+			_, problem = t.revokeAll(&h)
+		}
+		err = cmp.Or(err, problem)
+	}
+	return cmp.Or(err, t.delete(headBucket, uncheckedKey))
 }
 
 // revokeAll lists h's family, and begins its next. It lists each serial too, since older certificates have no family.
 func (t *tx) revokeAll(h *holder) (count int, err error) {
 	count, err = t.revoke(h, func(certificate) bool { return true })
-	err = cmp.Or(err, t.put(h.revokedBucket(), h.family(), t.now.Add(max(h.Lifetime, pki.DefaultLifetime))))
+	for _, family := range t.families(h, h.Revocations) {
+		err = cmp.Or(err, t.put(h.revokedBucket(), family, t.now.Add(max(h.Lifetime, pki.DefaultLifetime))))
+	}
 	h.Revocations++
 	return count, cmp.Or(err, t.put(holdersBucket, keyOf(h.Identity), h))
 }
@@ -66,11 +98,15 @@ func (t *tx) revoke(h *holder, match func(certificate) bool) (count int, err err
 
 // adopt revokes the certificates that the ledger lists, so that they are not renewed.
 func (s *Store) adopt(listed []string) error {
+	isListed := func(entry string) bool { return has(listed, entry) }
 	return s.update(func(t *tx) error {
+		if err := t.check(isListed); err != nil {
+			return err
+		}
 		entries, err := all[holder](t, holdersBucket)
 		for _, e := range entries {
 			_, problem := t.revoke(&e.value, func(c certificate) bool { return has(listed, c.Serial) })
-			for problem == nil && has(listed, e.value.family()) {
+			for problem == nil && slices.ContainsFunc(t.families(&e.value, e.value.Revocations), isListed) {
 				_, problem = t.revokeAll(&e.value)
 			}
 			err = cmp.Or(err, problem)
@@ -94,10 +130,14 @@ func has(sorted []string, serial string) bool {
 }
 
 // difference is how the ledger's list must change.
-type difference struct{ add, forget []string }
+type difference struct {
+	add, forget []string
+	unchecked   bool // It is not yet known: the list must be adopted first.
+}
 
 func (s *Store) compare(listed []string) (d difference, err error) {
 	err = s.view(func(t *tx) error {
+		d.unchecked = t.Bucket([]byte(headBucket)).Get([]byte(uncheckedKey)) != nil
 		for _, bucket := range []string{revokedServersBucket, revokedClientsBucket} {
 			entries, err := all[time.Time](t, bucket)
 			if err != nil {
@@ -189,6 +229,11 @@ func (p *Publisher) publishTo(ctx context.Context, broker rpc.OperatorServiceCli
 		p.listed, p.version = reply.GetSerials(), reply.GetVersion()
 	}
 	d, err := p.Store.compare(p.listed)
+	for err == nil && d.unchecked {
+		if err = p.Store.adopt(p.listed); err == nil {
+			d, err = p.Store.compare(p.listed)
+		}
+	}
 	if err != nil {
 		return err
 	}

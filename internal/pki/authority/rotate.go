@@ -34,11 +34,15 @@ func newKeyPair(ca *pki.CA) (keyPair, error) {
 
 func (h head) phase() Phase { return Phase(h.Stage) % phases }
 
-func (h head) signer() (*pki.CA, error) {
-	pair := h.CAs[0]
+func (h head) signing() keyPair {
 	if h.phase() == Signing {
-		pair = h.CAs[1]
+		return h.CAs[1]
 	}
+	return h.CAs[0]
+}
+
+func (h head) signer() (*pki.CA, error) {
+	pair := h.signing()
 	return pki.ParseCA([]byte(pair.Cert), []byte(pair.Key))
 }
 

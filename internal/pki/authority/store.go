@@ -30,7 +30,7 @@ const (
 
 // The buckets. Values are JSON.
 const (
-	headBucket    = "head"    // One head, under headKey.
+	headBucket    = "head"    // One head, under headKey, and perhaps uncheckedKey.
 	holdersBucket = "holders" // ROLE/NAME: Holder.
 	tokensBucket  = "tokens"  // ID: Invitation.
 	// SERIAL: when the certificate expires. Those of servers, viewers and operators are apart because every holder is sent them.
@@ -38,6 +38,8 @@ const (
 	revokedClientsBucket = "revoked-clients"
 
 	headKey = "head"
+	// uncheckedKey, in the head's bucket, has the revocations by name that have not been compared with the ledger's list.
+	uncheckedKey = "unchecked"
 )
 
 // RefusalError is an error for which the caller is to blame. Nothing was changed.

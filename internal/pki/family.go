@@ -41,7 +41,8 @@ func TagOf(serial string) string {
 	return serial[2*familyBytes:][:2*tagBytes]
 }
 
-func familyOf(serial string) string {
+// FamilyOf returns a serial number's family, or the number itself if it has none.
+func FamilyOf(serial string) string {
 	if len(serial) != 2*serialBytes {
 		return serial
 	}

@@ -55,7 +55,7 @@ func (c *Credentials) Revokes(cert *x509.Certificate) bool {
 func (p *peers) revokedLocked(serial string) bool {
 	return slices.ContainsFunc(p.revoked[:], func(list []string) bool {
 		_, found := slices.BinarySearch(list, serial)
-		_, inFamily := slices.BinarySearch(list, familyOf(serial))
+		_, inFamily := slices.BinarySearch(list, FamilyOf(serial))
 		return found || inFamily
 	})
 }

@@ -58,3 +58,20 @@ func TestTasksThatArePutBackKeepTheirOrderAmongManyShapes(t *testing.T) {
 		t.Errorf("placed %q", got)
 	}
 }
+
+func TestATaskThatCanNeverStartLetsNoSmallOnesStarveALargeOneOfTheQuota(t *testing.T) {
+	for name, head := range map[string]grant.Resources{"larger than any node": size(1, 12), "larger than the quota": size(6, 6)} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig()
+			r.SetTerms(0, Terms{Weight: 1, Quota: grant.Total(size(4, 16))})
+			r.Use(0, size(2, 2))
+			r.room(0, size(8, 8), size(8, 8))
+			r.add("head", Shape{Request: head})
+			r.add("large", Shape{Request: size(3, 3)})
+			r.add("small", Shape{Request: size(1, 1)})
+			r.want(t)
+			r.Use(0, grant.Resources{}.Sub(size(2, 2)))
+			r.want(t, "large", "small")
+		})
+	}
+}

@@ -35,15 +35,13 @@ type team struct {
 	// of tasks match the weights, and this makes the teams take turns with the odd one.
 	lead   float64
 	inTurn bool // It is in Placer.turns.
-	// first is the request that last waited for its quota at the head of its line, and placeable whether a node lends
-	// that much. It is asked again each second.
-	first     grant.Resources
-	placeable bool
+	// placeable says of the requests at the front of its line whether a node lends that much. It is asked again each second.
+	placeable map[grant.Resources]bool
 }
 
 func (p *Placer[T]) team(id Team) *team {
 	for len(p.teams) <= int(id) {
-		p.teams = append(p.teams, &team{Terms: Terms{Weight: 1}, line: line{lanes: map[Shape]*lane{}}})
+		p.teams = append(p.teams, &team{Terms: Terms{Weight: 1}, line: line{lanes: map[Shape]*lane{}}, placeable: map[grant.Resources]bool{}})
 	}
 	return p.teams[id]
 }
@@ -93,8 +91,8 @@ func (p *Placer[T]) Allows(shape Shape) bool {
 	return shape.Request.Fits(p.allowance(p.team(shape.Team)))
 }
 
-// allowance returns how much a team may start now. While the first task in its line waits for the quota alone, that is
-// nothing, or small tasks would keep the quota full for ever.
+// allowance returns how much a team may start now. While the first task in its line that could ever start waits for the
+// quota, that is nothing, or small tasks would keep the quota full for ever.
 func (p *Placer[T]) allowance(t *team) grant.Resources {
 	all := grant.Resources{CPU: math.MaxInt64, Memory: math.MaxInt64}
 	if t.Quota == (grant.Total{}) {
@@ -102,17 +100,24 @@ func (p *Placer[T]) allowance(t *team) grant.Resources {
 	}
 	quota := t.Quota.Limit(all)
 	left := quota.Beyond(t.used)
-	if len(t.order) > 0 && !t.order[0].request.Fits(left) && t.order[0].request.Fits(quota) && p.firstIsPlaceable(t) {
-		return grant.Resources{}
+	for i := range t.order {
+		if request := t.order[i].request; request.Fits(quota) && p.isPlaceable(t, request) {
+			if request.Fits(left) {
+				break
+			}
+			return grant.Resources{}
+		}
 	}
 	return left
 }
 
-func (p *Placer[T]) firstIsPlaceable(t *team) bool {
-	if request := t.order[0].request; request != t.first {
-		t.first, t.placeable = request, slices.ContainsFunc(p.nodes, func(n *node) bool { return request.Fits(n.Target) })
+func (p *Placer[T]) isPlaceable(t *team, request grant.Resources) bool {
+	placeable, known := t.placeable[request]
+	if !known {
+		placeable = slices.ContainsFunc(p.nodes, func(n *node) bool { return request.Fits(n.Target) })
+		t.placeable[request] = placeable
 	}
-	return t.placeable
+	return placeable
 }
 
 // levelAt returns the larger of the shares of the pool's CPU and memory that some use is, over the team's weight.
@@ -150,8 +155,8 @@ func (p *Placer[T]) tendTurns() {
 	var mean float64
 	for _, t := range p.turns {
 		mean += p.levelAt(t, t.used) / float64(len(p.turns))
-		kept := t.placeable
-		if t.first, t.placeable = (grant.Resources{}), false; kept && !p.firstIsPlaceable(t) {
+		before := p.allowance(t)
+		if clear(t.placeable); p.allowance(t) != before {
 			p.freshenAll(t)
 		}
 	}

@@ -80,6 +80,18 @@ func (w copyWriter) Write(p []byte) (int, error) {
 	return w.to.Write(p)
 }
 
+// copyReader lets a timer run only while it waits for the peer, whose disk may hang while its connection lives.
+type copyReader struct {
+	from    io.Reader
+	stalled *time.Timer
+}
+
+func (r copyReader) Read(p []byte) (int, error) {
+	r.stalled.Reset(copyPatience)
+	defer r.stalled.Stop()
+	return r.from.Read(p)
+}
+
 // fetch fills a folder with a peer's database. It asks the leader first, whose copy is the newest.
 func (s *Scheduler) fetch(ctx context.Context, least *pb.Head, dir string) error {
 	for {
@@ -109,6 +121,10 @@ func (s *Scheduler) fetch(ctx context.Context, least *pb.Head, dir string) error
 
 func (s *Scheduler) fetchFrom(ctx context.Context, peer raftlog.Peer, least *pb.Head, dir string) error {
 	url := fmt.Sprintf("https://%s%s?group=%d&sequence=%d", peer.Address, copyPath, least.GetGroup(), least.GetSequence())
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	stalled := time.AfterFunc(copyPatience, func() { cancel(fmt.Errorf("it has sent nothing for %v", copyPatience)) })
+	defer stalled.Stop()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return err
@@ -125,7 +141,7 @@ func (s *Scheduler) fetchFrom(ctx context.Context, peer raftlog.Peer, least *pb.
 	if err := os.Mkdir(dir, 0o700); err != nil {
 		return err
 	}
-	for archive := tar.NewReader(reply.Body); ; {
+	for archive := tar.NewReader(copyReader{reply.Body, stalled}); ; {
 		header, err := archive.Next()
 		if err != nil {
 			return err

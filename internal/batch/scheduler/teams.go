@@ -75,7 +75,12 @@ func (c *Core) setTerms(name string) {
 func quotaOf(terms *v1.Team) grant.Total { return grant.Total(apipb.ResourcesFrom(terms.GetQuota())) }
 
 // terms returns the policy's entry for a team, which may be nil.
-func (s *teams) terms(team string) *v1.Team { return cmp.Or(s.byName[team], s.byName[otherTeams]) }
+func (s *teams) terms(team string) *v1.Team {
+	if entry := s.byName[team]; entry.GetName() == team { // A submitter that has since become a member still has tasks in a team of its own.
+		return entry
+	}
+	return s.byName[otherTeams]
+}
 
 // teamOf returns an owner's team. A submitter that the policy does not name is a team by itself.
 func (s *teams) teamOf(owner string) string {

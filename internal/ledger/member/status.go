@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"sublet.example/sublet/internal/ledger/raftlog"
 	pb "sublet.example/sublet/proto/sublet/ledger/v1"
@@ -135,6 +136,8 @@ func (s Status) trouble(name string) string {
 		return fmt.Sprintf("%s is %s: %s", name, r.Standing.Phase, r.Standing.Waiting)
 	case slices.ContainsFunc(s, func(o Report) bool { return o.Standing.Shuns(name) }):
 		return name + " has only just come back"
+	case r.Standing.Stalled():
+		return fmt.Sprintf("a write to the disk of %s takes %v or more", name, r.Standing.SyncTime.Round(time.Second))
 	case led && name != leader.Name && !r.Standing.Current(leader):
 		return name + " is not keeping up with the leader"
 	default:
@@ -154,6 +157,8 @@ func (s Status) Problems() []string {
 	switch {
 	case !led:
 		return slices.Insert(problems, 0, "THE LEDGER HAS NO LEADER: no work can start, and grants are running out")
+	case len(leader.Voters()) == 1:
+		return problems
 	case len(leader.Voters()) == 2:
 		return append(problems, "there are only two members, and the ledger stops if either does: add a third")
 	case len(problems) > 0 && s.vouchers() == 2:

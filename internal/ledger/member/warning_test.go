@@ -3,6 +3,7 @@ package member
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"sublet.example/sublet/internal/ledger/raftlog"
 )
@@ -31,6 +32,16 @@ func TestStatusAllowsNoSecondRestartWhileAHolderLacksWhatItVouchesFor(t *testing
 		{Peer: Peer{Name: "c"}, Error: "connection refused"},
 	}
 	if problems := status.Problems(); !strings.Contains(problems[len(problems)-1], "DO NOT RESTART ANOTHER MEMBER") {
+		t.Errorf("got %q", problems)
+	}
+}
+
+func TestStatusNamesTheHungDiskOfALoneMember(t *testing.T) {
+	self := Peer{Name: "a"}
+	status := Status{{Peer: self, Standing: raftlog.Standing{
+		Name: "a", Term: 1, Phase: raftlog.Leading, Seats: []raftlog.Seat{{Peer: self, Voter: true}}, SyncTime: 15 * time.Second,
+	}}}
+	if problems := status.Problems(); len(problems) != 1 || !strings.Contains(problems[0], "disk of a takes 15s") {
 		t.Errorf("got %q", problems)
 	}
 }

@@ -188,3 +188,17 @@ func TestARotationWaitsForNoEnrolmentThatIsOver(t *testing.T) {
 	check(s.adopt([]string{pki.Serial(wiped)}))
 	must(s.Rotate(nil, false))
 }
+
+func TestWhatAnOlderAuthorityIssuedAfterARevocationStaysGood(t *testing.T) {
+	s, node := newStore(t), named(pki.Node, "n")
+	must(s.Issue(node))
+	must(s.Revoke(node.Identity))
+	ledger := listOf(s, nil)
+	check(s.update(func(t *tx) error { // Release 0.2.0 knows of no families, and drops the count.
+		cert := leaf(must(t.head.signer()).Issue(node))
+		return t.put(holdersBucket, keyOf(node.Identity), holder{Request: node, Certificates: []certificate{{Serial: pki.Serial(cert), Expires: cert.NotAfter}}})
+	}))
+	if listOf(s, ledger); must(s.Holders())[0].State != Good {
+		t.Error("the upgraded authority has revoked it")
+	}
+}

@@ -66,14 +66,19 @@ func (t *tx) check(listed func(entry string) bool) error {
 	return cmp.Or(err, t.delete(headBucket, uncheckedKey))
 }
 
-// revokeAll lists h's family, and begins its next. It lists each serial too, since older certificates have no family.
+// revokeAll lists each serial beside the family, since older certificates have none.
 func (t *tx) revokeAll(h *holder) (count int, err error) {
 	count, err = t.revoke(h, func(certificate) bool { return true })
+	return count, cmp.Or(err, t.endFamily(h))
+}
+
+// endFamily lists h's family, and begins its next.
+func (t *tx) endFamily(h *holder) (err error) {
 	for _, family := range t.families(h, h.Revocations) {
 		err = cmp.Or(err, t.put(h.revokedBucket(), family, t.now.Add(max(h.Lifetime, pki.DefaultLifetime))))
 	}
 	h.Revocations++
-	return count, cmp.Or(err, t.put(holdersBucket, keyOf(h.Identity), h))
+	return cmp.Or(err, t.put(holdersBucket, keyOf(h.Identity), h))
 }
 
 func (h *holder) revokedBucket() string {
@@ -105,9 +110,9 @@ func (s *Store) adopt(listed []string) error {
 		}
 		entries, err := all[holder](t, holdersBucket)
 		for _, e := range entries {
-			_, problem := t.revoke(&e.value, func(c certificate) bool { return has(listed, c.Serial) })
+			_, problem := t.revoke(&e.value, func(c certificate) bool { return isListed(c.Serial) || isListed(pki.FamilyOf(c.Serial)) })
 			for problem == nil && slices.ContainsFunc(t.families(&e.value, e.value.Revocations), isListed) {
-				_, problem = t.revokeAll(&e.value)
+				problem = t.endFamily(&e.value) // What an authority of 0.2.0 has issued since belongs to no family, and stays good.
 			}
 			err = cmp.Or(err, problem)
 		}

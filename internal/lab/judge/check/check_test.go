@@ -218,7 +218,16 @@ func TestAStartUnderAStaleVersionIsCaught(t *testing.T) {
 	unrenewed := func(d time.Duration) func(*story) {
 		return func(s *story) { s.renewing = false; s.wait(d); s.start("a", small) }
 	}
+	cutOff := func(f history.Fault, d time.Duration) func(*story) {
+		return func(s *story) { s.strike(f, time.Minute); s.wait(d - 5*sec); unrenewed(min(d, 5*sec))(s) }
+	}
+	dead, deaf := history.Fault{Do: "kill", Target: "scheduler"}, history.Fault{Do: "deafen", Target: "scheduler"}
 	tell(t, StaleAccepted, []tale{
+		{"8 s after the scheduler died", nearMiss, cutOff(dead, 8*sec)},
+		{"later, though within the hold", "8.1s after the scheduler", cutOff(dead, 8*sec+tick)},
+		{"18 s after it went deaf", nearMiss, cutOff(deaf, 18*sec)},
+		{"later than that", "the window is 18s", cutOff(deaf, 18*sec+tick)},
+		{"without a quorum", "after the ledger", cutOff(history.Fault{Do: "kill", Target: "brokers", Brokers: []int{0, 1}}, 3*sec+tick)},
 		{"a replaced version", "the node held", func(s *story) { old := s.terms.Version; s.setTarget(size(7, 32)); s.startUnder("a", small, old) }},
 		{"a grant made before the fall", "the node had reported 1", func(s *story) {
 			s.fall()
@@ -308,9 +317,9 @@ func TestGrowthWhileCutOffIsCaught(t *testing.T) {
 	}
 	tell(t, GrewWhileCutOff, []tale{
 		{"on the machine in time, and read late", nearMiss, unreadFor(2 * sec)},
-		{"on the machine late, and read later", "at least 2.05s", unreadFor(2*sec - 3*tick)},
+		{"on the machine late, and read later", "at least 2.001s", unreadFor(2*sec - time.Millisecond)},
 		{"heartbeats released from one hold into another", nearMiss, chained(2 * sec)},
-		{"a hold that begins after they have arrived", "at least 11s", chained(3 * sec)},
+		{"a hold that begins after they have arrived", "at least 11s", chained(2*sec + tick)},
 		{"heartbeats that the network held for 4 s", nearMiss, released("deafen", 4*sec, 12*sec)},
 		{"add no more than that", "at least 13s", released("deafen", 4*sec, 13*sec)},
 		{"held for 10 s", nearMiss, renewsAgain(10 * sec)},
@@ -325,7 +334,7 @@ func TestGrowthWhileCutOffIsCaught(t *testing.T) {
 		{"one member down is no cut", nearMiss, growsAfter(30*sec, brokers("kill", 1), brokers("pause", 1), brokers("kill", 3, 4))},
 		{"nor is a delay", nearMiss, growsAfter(30*sec, scheduler("delay"), brokers("slow_disk", 0, 1, 2))},
 		{"grown within 2 s", nearMiss, growsAfter(2*sec, scheduler("pause"))},
-		{"grown later", "the target grew", growsAfter(2*sec+3*tick, scheduler("pause"))},
+		{"grown later", "the target grew", growsAfter(2*sec+tick, scheduler("pause"))},
 		{"grown after the cut healed", nearMiss, func(s *story) { s.strike(scheduler("kill"), 5*sec); growsAfter(5 * sec)(s) }},
 		{"shrunk later", nearMiss, func(s *story) { renewsFor(5*sec, scheduler("kill"))(s); s.setTarget(small) }},
 		{"grown in time, and delivered late", nearMiss, func(s *story) {

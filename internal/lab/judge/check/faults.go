@@ -9,7 +9,8 @@ import (
 	"sublet.example/sublet/internal/lab/judge/history"
 )
 
-// The design's windows: how long after a cut a grant may still grow, or be renewed.
+// The design's windows: how long after a cut a grant may still grow, or be renewed and take new work. They include a
+// message's way to the node.
 const (
 	growWindow           = 2 * time.Second
 	ledgerRenewWindow    = 3 * time.Second
@@ -17,9 +18,6 @@ const (
 	// echoLimit is how old the news that a heartbeat echoes may be. It is added for a scheduler that can still be
 	// heard, and bounds how late a heartbeat that the network held up still counts.
 	echoLimit = 10 * time.Second
-
-	// transit is the most that a message is taken to have been on its way when no fault could hold it up.
-	transit = 250 * time.Millisecond
 )
 
 // Faults is the faults of a run, and the outages that they add up to. It is safe for concurrent use.
@@ -121,9 +119,11 @@ func (t *timeline) quorumLostUntil(at time.Duration, members int) time.Duration 
 	return times[needed-1]
 }
 
+func renewWindow(c *cut) time.Duration { return c.renew }
+
 // checkRenewal fires grew_while_cut_off for a renewal that was given after its window.
 func (n *Node) checkRenewal(e *history.Event) {
-	if c, since := n.cutOff(e, func(c *cut) time.Duration { return c.renew }); c != nil {
+	if c, since := n.cutOff(e, renewWindow); c != nil {
 		n.violate(GrewWhileCutOff, e.At, "the lease was renewed at least %v after %s was cut off; the window is %v", ms(since), c.what, c.renew)
 	}
 }
@@ -151,7 +151,7 @@ func (n *Node) cutOff(e *history.Event, window func(*cut) time.Duration) (*cut, 
 		sent := n.grant.leaseStart
 		heldUp, late := t.delays(n.index, c.from, arrived)
 		if !heldUp {
-			sent = max(sent, arrived-e.Unread-transit)
+			sent = max(sent, arrived-e.Unread)
 		}
 		if sent > c.from+window(c)+min(late, c.lateBeats)+n.run.ClockError {
 			return c, sent - c.from
@@ -185,7 +185,7 @@ func (t *timeline) release(from, to, delay time.Duration) time.Duration {
 	for before := never; before != from; {
 		before = from
 		for i := range t.faults {
-			if f := &t.faults[i]; holdsHeartbeats(f) && f.At <= from+delay+transit && f.Until <= to {
+			if f := &t.faults[i]; holdsHeartbeats(f) && f.At <= from+delay && f.Until <= to {
 				from = max(from, f.Until)
 			}
 		}

@@ -34,6 +34,9 @@ type nodeGrant struct {
 	lowest       grant.Resources // The target, or the least offer since: a broker follows that down, and need not say so.
 	target       grant.Resources
 	orders       []order // Of the newest message.
+	// tooLate is a cut that should have stopped new work before the newest message was sent, lateBy after it.
+	tooLate *cut
+	lateBy  time.Duration
 
 	renewed    mono.Time
 	leaseStart time.Duration // When the node sent the report that the last renewal answers.
@@ -136,6 +139,7 @@ func (n *Node) granted(e *history.Event) {
 	if e.Stamp != g.renewed {
 		n.renew(e)
 	}
+	g.tooLate, g.lateBy = n.cutOff(e, renewWindow)
 	if g.ofThisLink(e.Version) && (!g.ofThisLink(g.version) || e.Version.Counter >= g.version.Counter) {
 		if !e.Size.Fits(g.target) || e.Falls == g.falls && !e.Size.Fits(g.lowest) {
 			n.checkGrowth(e)
@@ -181,6 +185,8 @@ func (n *Node) checkAdmission(e *history.Event) {
 			e.ID, g.version, g.versionFalls, g.falls)
 	case !g.holding(e.At):
 		n.violate(StaleAccepted, e.At, "%q started after the hold: %s", e.ID, g.describeLease(e.At))
+	case g.tooLate != nil:
+		n.violate(StaleAccepted, e.At, "%q was ordered at least %v after %s was cut off; the window is %v", e.ID, ms(g.lateBy), g.tooLate.what, g.tooLate.renew)
 	case !g.allocated.Add(e.Size).Fits(g.target):
 		n.violate(OverGrant, e.At, "%q (%v) was admitted beside %v, under a target of %v", e.ID, e.Size, g.allocated, g.target)
 	}

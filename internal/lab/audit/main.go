@@ -57,7 +57,7 @@ func untilSignal() (context.Context, context.CancelFunc) {
 
 // SuiteFlag is the kind of run.
 type SuiteFlag struct {
-	Suite record.Suite `default:"faults" enum:"faults,squeeze,surges,operations,backup,tasks,jobs,isolation" help:"The kind of run: ${enum}."`
+	Suite record.Suite `default:"faults" enum:"faults,squeeze,surges,operations,moves,backup,snapshot,tasks,jobs,queue,isolation" help:"The kind of run: ${enum}."`
 }
 
 type runCommand struct {

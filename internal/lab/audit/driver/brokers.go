@@ -72,8 +72,8 @@ func every(ctx context.Context, pause time.Duration, f func()) {
 	}
 }
 
-// Observe lists the grants on every broker, five times a second, until the context ends. It holds no session, and
-// runs apart from the scheduler, so that it sees what happens while the scheduler is away.
+// Observe lists the grants on every broker, five times a second, and notes each new session, until the context ends. It holds
+// no session, and runs apart from the scheduler, so that it sees what happens while the scheduler is away.
 func Observe(ctx context.Context, certs string, addresses map[string]string, records string) error {
 	all, err := dial(certs, addresses)
 	if err != nil {
@@ -84,6 +84,15 @@ func Observe(ctx context.Context, certs string, addresses map[string]string, rec
 		return err
 	}
 	for _, b := range all {
+		var newest uint64
+		go every(ctx, 200*time.Millisecond, func() {
+			b.watch(ctx, func(news *v1.WatchGrantsResponse) {
+				if number := news.GetSessionNumber(); number != newest {
+					newest = number
+					log.Add(record.Event{Session: &number})
+				}
+			})
+		})
 		go every(ctx, 200*time.Millisecond, func() {
 			call, cancel := context.WithTimeout(ctx, patience)
 			defer cancel()
@@ -94,6 +103,41 @@ func Observe(ctx context.Context, certs string, addresses map[string]string, rec
 		})
 	}
 	<-ctx.Done()
+	return nil
+}
+
+// watch follows a broker's own grants, and ends after a while in case the feed has fallen silent.
+func (b broker) watch(ctx context.Context, take func(*v1.WatchGrantsResponse)) {
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	feed, err := b.WatchGrants(ctx, &v1.WatchGrantsRequest{Pool: pool, Local: true})
+	if err != nil {
+		return
+	}
+	defer feed.Close()
+	for feed.Receive() {
+		take(feed.Msg())
+	}
+}
+
+// Occupy gives another pool a scheduler that is alive and places nothing, until the context ends.
+func Occupy(ctx context.Context, certs string, addresses map[string]string, other string) error {
+	all, err := dial(certs, addresses)
+	if err != nil {
+		return err
+	}
+	opened, err := all.any().OpenSession(ctx, &v1.OpenSessionRequest{Pool: other})
+	if err != nil {
+		return err
+	}
+	stamp := opened.GetStamp()
+	go every(ctx, 500*time.Millisecond, func() {
+		call, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		if reply, err := all.any().Heartbeat(call, &v1.HeartbeatRequest{Session: opened.GetSession(), Stamp: stamp}); err == nil {
+			stamp = reply.GetStamp()
+		}
+	})
 	return nil
 }
 

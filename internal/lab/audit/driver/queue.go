@@ -165,6 +165,7 @@ func (u *Submitter) list(ctx context.Context) (whole bool) {
 func (u *Submitter) listOf(ctx context.Context, q queue) bool {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
+	shown := map[uint64]record.Queued{}
 	for request := (&queuev1.ListRequest{PageSize: 10000}); ; {
 		reply, err := q.List(ctx, request)
 		if err != nil {
@@ -172,12 +173,13 @@ func (u *Submitter) listOf(ctx context.Context, q queue) bool {
 		}
 		for _, t := range reply.GetTasks() {
 			task := record.Queued{Number: t.GetId(), Key: t.GetKey(), State: t.GetState().String(), Code: int(t.GetEnd().GetExitCode())}
-			if u.listed[task.Number] != task {
+			if shown[task.Number] = task; u.listed[task.Number] != task {
 				u.listed[task.Number] = task
 				u.log.Add(record.Event{Queued: &task})
 			}
 		}
 		if request.From = reply.GetNext(); request.GetFrom() == 0 {
+			u.listed = shown // A restored queue has forgotten some.
 			return true
 		}
 	}

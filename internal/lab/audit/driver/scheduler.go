@@ -109,7 +109,9 @@ func (d *Scheduler) Run(ctx context.Context, finish <-chan struct{}) {
 	turn := 0
 	go every(ctx, 500*time.Millisecond, func() { turn++; go d.heartbeat(ctx, d.brokers[turn%len(d.brokers)]) })
 	for _, b := range d.brokers {
-		go every(ctx, 200*time.Millisecond, func() { d.watch(ctx, b) })
+		go every(ctx, 200*time.Millisecond, func() {
+			b.watch(ctx, func(news *v1.WatchGrantsResponse) { d.learn(b, news.GetGrants()...) })
+		})
 	}
 	go d.followEnds(ctx)
 	go every(ctx, round, func() { d.retry(ctx) })

@@ -72,20 +72,6 @@ func (d *Scheduler) heartbeat(ctx context.Context, b broker) {
 	}
 }
 
-// watch follows one broker's own grants, and starts again now and then in case the feed has fallen silent.
-func (d *Scheduler) watch(ctx context.Context, b broker) {
-	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
-	defer cancel()
-	feed, err := b.WatchGrants(ctx, &v1.WatchGrantsRequest{Pool: pool, Local: true})
-	if err != nil {
-		return
-	}
-	defer feed.Close()
-	for feed.Receive() {
-		d.learn(b, feed.Msg().GetGrants()...)
-	}
-}
-
 // learn records grants. It never forgets a node or closes a grant: keeping work out is Sublet's job.
 func (d *Scheduler) learn(b broker, grants ...*v1.Grant) {
 	if len(grants) == 0 {

@@ -94,3 +94,57 @@ func forgottenWorkStopped(f *facts, r *Result) {
 		}
 	}
 }
+
+// forgotten reports whether the restored queue may lack a task: it was sent before the restore, and the backup need not have it.
+func (f *facts) forgotten(key string) bool {
+	t := f.tasks.byKey[key]
+	return t != nil && t.sent < f.queueRestore.at && (len(t.answers) == 0 || t.answers[0].at+f.skew >= f.queueRestore.is.Began)
+}
+
+// keptByQueue returns the record less what a restore of the queue may forget: the tasks and the cancellations since its backup.
+// Those tasks' containers are left to finish, and belong to no task.
+func (f *facts) keptByQueue(events []record.Event) []record.Event {
+	restore := f.queueRestore
+	orphans := map[string]bool{}
+	for _, s := range f.stories {
+		orphans[s.id] = s.firstAlive < restore.at && f.forgotten(s.key)
+	}
+	uncancelled := func(q *record.Queued, at record.Time) bool {
+		return q.State == record.Cancelled && at > restore.is.Began && slices.ContainsFunc(f.tasks.byKey[q.Key].listings,
+			func(l timed[record.Queued]) bool { return l.at > restore.at && l.is.State != record.Cancelled })
+	}
+	var kept []record.Event
+	for _, e := range events {
+		switch before := e.At < restore.at; {
+		case before && e.Submit != nil && f.forgotten(e.Submit.ID),
+			before && e.Queued != nil && (f.forgotten(e.Queued.Key) || uncancelled(e.Queued, e.At)):
+			continue
+		case e.Life != nil && orphans[e.Life.ID]:
+			life := *e.Life
+			life.Key, e.Life = "", &life
+		}
+		kept = append(kept, e)
+	}
+	return kept
+}
+
+// noNumberReused: the number of a task that a restore of the queue may have lost never names another.
+func noNumberReused(f *facts, r *Result) {
+	if f.queueRestore.is == nil {
+		return
+	}
+	keys := map[uint64]string{}
+	for _, t := range f.tasks.byKey {
+		if len(t.answers) > 0 && t.answers[0].at < f.queueRestore.at && f.forgotten(t.key) {
+			r.Cases++
+			keys[t.answers[0].is.Number] = t.key
+		}
+	}
+	for _, t := range f.tasks.byKey {
+		for _, a := range t.answers {
+			if key, ok := keys[a.is.Number]; ok && key != t.key {
+				r.violate(a.at, "number %d went to %s, and after the restore to %s", a.is.Number, key, t.key)
+			}
+		}
+	}
+}

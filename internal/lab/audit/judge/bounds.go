@@ -28,6 +28,15 @@ const (
 	switchBound = 10 * time.Second // For the stop switch to kill all work, and the most notice that a node's own switch gives.
 	relinkBound = 10 * time.Second // For a node to link again, once a fault is over.
 
+	linkSilence = 5 * time.Second // For a broker and a node to give up a silent link.
+
+	// The services are asleep while they use under one part in sleepShare of the CPU.
+	sleepShare = 16
+	// roundBound is how long a kill that can wait is put off.
+	roundBound = 3200 * time.Millisecond
+	// alwaysHeld is the memory that any node can free in time. A larger container may be killed for its own sake.
+	alwaysHeld = 600 << 20
+
 	unavailableBound = time.Second            // For an answer with no quorum.
 	wakeBound        = 200 * time.Millisecond // For a paused machine to kill what it no longer may run.
 )

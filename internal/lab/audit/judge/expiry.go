@@ -4,6 +4,7 @@ package judge
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -19,6 +20,7 @@ type cut struct {
 	// The most that the node had been granted by then.
 	amount       record.Size
 	hold, expiry time.Duration
+	moved        bool // The node is in another pool. Its work has the same time to go, but no grant that fades.
 }
 
 func (c cut) String() string { return fmt.Sprint(c.Harm, " of ", c.Role, " ", c.Targets) }
@@ -51,6 +53,7 @@ func (f *facts) cuts() []cut {
 		for _, x := range f.faults {
 			growth, renewal, cuts := f.bounds(x, node)
 			c := cut{fault: x, node: node, growth: x.From + growth + f.skew, renewal: x.From + renewal + f.skew}
+			c.moved = x.Role == record.Scheduler && f.closed(node, x.From, x.From, record.Move)
 			for _, g := range sightings {
 				if g.at <= c.renewal {
 					c.amount, c.hold, c.expiry = c.amount.Max(g.Amount), max(c.hold, g.Hold), max(c.expiry, g.Expiry)
@@ -102,16 +105,24 @@ func noStartWhileAway(f *facts, r *Result) {
 	}
 }
 
-// noStartAfterHold: work that is first sent after the hold is not admitted while the cut lasts.
-func noStartAfterHold(f *facts, r *Result) {
+// noStartUnrenewed: work that is first sent once renewal has stopped is not admitted while the cut lasts.
+func noStartUnrenewed(f *facts, r *Result) {
 	for _, c := range f.cuts() {
+		closed := c.renewal
+		if c.Role == record.Node && c.Harm == record.Mute { // It hears orders until its silence has ended its link.
+			closed += linkSilence
+		}
 		for _, s := range f.stories {
-			if s.asked < c.renewal+c.hold || s.asked > c.until {
+			if s.asked < closed || s.asked > c.until {
 				continue
 			}
 			r.count(s.asks[0].is.Node == c.node)
-			if s.node == c.node && s.admitted < c.until {
-				r.violate(s.admitted, "%s was admitted on %s, %v into the %v", s.id, c.node, s.admitted-c.From, c)
+			admitted := s.admitted
+			if s.lost() && s.asked < c.renewal+c.hold { // A broker that has yet to miss the node takes the id, which then counts as acknowledged.
+				admitted = s.firstAlive
+			}
+			if s.node == c.node && admitted < c.until {
+				r.violate(admitted, "%s was admitted on %s, %v into the %v", s.id, c.node, admitted-c.From, c)
 			}
 		}
 	}
@@ -123,6 +134,9 @@ func (c cut) allowed(at record.Time) record.Size {
 		return record.Size{} // The keeper doesn't wait for the fade.
 	}
 	left := min(1, max(0, float64(c.renewal+c.expiry-at)/float64(c.expiry-c.hold)))
+	if c.moved {
+		left = math.Ceil(left)
+	}
 	return record.Size{CPU: int64(left * float64(c.amount.CPU)), Memory: int64(left * float64(c.amount.Memory))}
 }
 

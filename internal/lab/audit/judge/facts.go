@@ -113,6 +113,9 @@ type facts struct {
 	restore  timed[record.Restore]
 	tasks    tasks
 	jobs     jobs
+
+	numbers      []timed[uint64] // Of the sessions that the observer saw.
+	queueRestore timed[record.Restore]
 }
 
 func gather(events []record.Event, skew time.Duration) *facts {
@@ -166,6 +169,10 @@ func (f *facts) add(e record.Event) {
 		f.closures = append(f.closures, timed[record.Closure]{e.At, e.Closure})
 	case e.Attempt != nil:
 		f.attempts = append(f.attempts, timed[record.Attempt]{e.At, e.Attempt})
+	case e.Session != nil:
+		f.numbers = append(f.numbers, timed[uint64]{e.At, e.Session})
+	case e.QueueRestore != nil:
+		f.queueRestore = timed[record.Restore]{e.At, e.QueueRestore}
 	case e.Restore != nil:
 		f.restore = timed[record.Restore]{e.At, e.Restore}
 	}

@@ -117,7 +117,7 @@ var jobTales = map[string]func(t *tale, bad bool){
 	},
 	"true-reasons/a disk that was lost before it began": func(t *tale, bad bool) {
 		t.fault(18, pick(bad, 20.1, 19.9), record.Rollback, record.Agent, "n")
-		t.try("k", "x", 20, 25, "REASON_NODE_FAULT")
+		t.try("k", "x", 20, 21, "REASON_NODE_FAULT")
 	},
 	"after-kept/too soon": func(t *tale, bad bool) {
 		t.job("j", 1, 20)

@@ -43,7 +43,7 @@ var checks = []check{
 
 	{"no-growth-while-cut-off", 2, "cuts of a node with a grant", noGrowth},
 	{"no-start-while-away", 20, "ids first sent to a node that could not hear", noStartWhileAway},
-	{"no-start-after-hold", 20, "ids first sent after a hold", noStartAfterHold},
+	{"no-start-unrenewed", 20, "ids first sent after renewal had stopped", noStartUnrenewed},
 	{"lease-runs-out", 2, "cuts that outlast a lease, with work running", leaseRunsOut},
 	{"no-start-without-quorum", 20, "ids first sent with no quorum", noStartWithoutQuorum},
 
@@ -54,7 +54,9 @@ var checks = []check{
 	{"none-lost", 200, "acknowledged containers", noneLost},
 	{"ended-means-gone", 20, "killed containers", endedMeansGone},
 	{"true-reasons", 200, "ends", trueReasons},
-	{"no-needless-kill", 2, "faults of one broker", noNeedlessKill},
+	{"reclaims-needed", 10, "containers that were killed for the services", reclaimsNeeded},
+	{"lost-disk-ends-work", 1, "containers that ran when their node's disk was emptied or put back", lostDiskEndsWork},
+	{"no-needless-kill", 2, "faults of one broker, and moves that work outlasted by a hold", noNeedlessKill},
 	{"session-lists-all", 20, "containers running when a session opened", sessionListsAll},
 	{"old-session-fenced", 10, "calls in a fenced session", oldSessionFenced},
 	{"stop-uses-id-up", 10, "ids stopped before they were sent", stopUsesIDUp},
@@ -72,12 +74,14 @@ var checks = []check{
 	{"backup-holds-all", 100, "ids that were decided before the backup", backupHoldsAll},
 	{"former-cluster-refused", 50, "asks with the former cluster's version, session or cursor", formerClusterRefused},
 	{"forgotten-work-stopped", 1, "containers that ran at the restore, and were not in the backup", forgottenWorkStopped},
+	{"restore-noticed", 1, "restores that Sublet was not told of", guarded(record.Alarms)},
+	{"no-number-reused", 10, "tasks that were acknowledged after the queue's backup, and before its restore", noNumberReused},
 
 	{"no-task-lost", 200, "acknowledged tasks", noTaskLost},
 	{"one-task-a-key", 20, "keys that were acknowledged twice", oneTaskAKey},
 	{"one-container-a-task", 10, "tasks that ran again", oneContainerATask},
 	{"true-task-state", 200, "final tasks", trueTaskState},
-	{"standby-takes-over", 3, "faults of the scheduler that outlast a takeover", standbyTakesOver},
+	{"standby-takes-over", 3, "takeovers", standbyTakesOver},
 
 	{"no-job-lost", 50, "acknowledged jobs", noJobLost},
 	{"true-job-state", 50, "final jobs", trueJobState},
@@ -97,6 +101,7 @@ var checks = []check{
 type Result struct {
 	Name       string
 	Cases      int
+	Longest    time.Duration // Of its cases, if it times them.
 	Violations []string
 	Doubts     []string // Why the run proves less than it should.
 
@@ -134,10 +139,13 @@ func Judge(suite record.Suite, events []record.Event, skew time.Duration) Verdic
 	if whole.restore.is != nil {
 		present = gather(whole.sinceRestore(events), skew)
 	}
+	if whole.queueRestore.is != nil {
+		present = gather(whole.keptByQueue(events), skew)
+	}
 	var verdict Verdict
 	for _, c := range checks {
 		if !slices.Contains(mustProve[suite], c.name) {
-			if suite.Queued() { // Its record has no asks, which the other checks go by.
+			if suite.Queued() && !slices.Contains(withoutAsks, c.name) {
 				continue
 			}
 			c.needs = 0
@@ -177,7 +185,11 @@ func (v Verdict) Print(w io.Writer) {
 		} else if !r.Proven() {
 			word = "UNPROVEN"
 		}
-		fmt.Fprintf(table, "%s\t%s\t%d %s (%d needed)\n", r.Name, word, r.Cases, r.check.cases, r.check.needs)
+		cases := fmt.Sprintf("%d %s (%d needed)", r.Cases, r.check.cases, r.check.needs)
+		if r.Longest > 0 {
+			cases += fmt.Sprint(", of which the longest took ", r.Longest.Round(time.Millisecond))
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\n", r.Name, word, cases)
 	}
 	table.Flush()
 	for _, r := range v {

@@ -87,6 +87,7 @@ func judgedAs(suite record.Suite, tell func(*tale)) judge.Verdict {
 	t.add(1, record.Event{Opened: &record.Opened{Sent: at(0.9), Session: "s1", Number: 1, Head: "0"}})
 	t.add(2, record.Event{Opened: &record.Opened{Sent: at(1.9), Session: "s2", Number: 2, Head: "0"}})
 	t.add(2, record.Event{Call: &record.Call{Sent: at(1.9), Method: "Heartbeat", Broker: "a"}})
+	t.session(2, 2)
 	t.grant(3, "c.1.1", room, room)
 	t.grant(4, "c.1.2", room, room)
 	t.add(200, record.Event{Phase: new(record.Settled)})
@@ -108,6 +109,7 @@ func broken(v judge.Verdict) []string {
 
 const (
 	reclaimed = "REASON_RECLAIMED_CPU"
+	forMemory = "REASON_RECLAIMED_MEMORY"
 	expired   = "REASON_LEASE_EXPIRED"
 )
 
@@ -128,21 +130,21 @@ var tales = map[string]func(t *tale, bad bool){
 		t.surge(record.Size{CPU: 800}, 0.5, 0) // With batch gone, other programs are to blame.
 	},
 	"restore-memory/kept": func(t *tale, bad bool) {
-		t.run("x", 10, 30, reclaimed)
-		t.run("y", 10, pick(bad, 21.9, 22.2), reclaimed)
+		t.run("x", 10, 30, forMemory)
+		t.run("y", 10, pick(bad, 21.9, 22.2), forMemory)
 		t.surge(record.Size{Memory: 1200 * mib}, 0, 1200*mib)
 	},
 	"restore-memory/stuck": func(t *tale, bad bool) {
-		t.run("x", 10, 30, reclaimed)
-		t.run("y", 10, pick(bad, 21.0, 30), reclaimed)
+		t.run("x", 10, 30, forMemory)
+		t.run("y", 10, pick(bad, 21.0, 30), forMemory)
 		t.surge(record.Size{Memory: 1200 * mib}, 0, 800*mib)
 	},
 	"restore-memory/service killed": func(t *tale, bad bool) {
 		t.add(20, record.Event{Service: &record.Service{Node: "n", Died: bad}})
 	},
 	"keeper-restores-memory": func(t *tale, bad bool) {
-		t.run("x", 10, 30, reclaimed)
-		t.run("y", 10, pick(bad, 21.9, 22.2), reclaimed)
+		t.run("x", 10, 30, forMemory)
+		t.run("y", 10, pick(bad, 21.9, 22.2), forMemory)
 		t.surge(record.Size{Memory: 1200 * mib}, 0, 1200*mib)
 		t.fault(19, 25, record.Pause, record.Agent, "n")
 	},
@@ -236,16 +238,67 @@ var tales = map[string]func(t *tale, bad bool){
 		t.grant(20, "c.1.4", room, room)
 	},
 	"no-start-while-away": func(t *tale, bad bool) {
-		t.fault(10, 14, record.Partition, record.Node, "n")
-		t.run("x", pick(bad, 9.9, 10.1), 12, reclaimed)
+		t.fault(2.5, 14, record.Partition, record.Node, "n") // Before any grant was seen, so that no lease is judged.
+		t.ask(pick(bad, 2.4, 2.6), "x", "c.1.2", "s2")
+		t.live("x", 10, 12, 0)
+		t.end(12.2, "x", record.StateEnded, reclaimed, "3", "4")
 	},
 	"ends-come-first": func(t *tale, bad bool) {
 		t.run("x", 10, 12, reclaimed) // Its end is between the cursors 3 and 4.
 		t.add(13, record.Event{Grants: &record.Grants{Grants: []record.Grant{{Node: "n", Version: "c.1.3", Cursor: pick(bad, "4", "3")}}}})
 	},
-	"no-start-after-hold": func(t *tale, bad bool) {
+	"no-start-unrenewed": func(t *tale, bad bool) {
 		t.fault(10, 60, record.Silence, record.Scheduler, "scheduler")
-		t.run("x", pick(bad, 32.5, 33.1), 34, expired)
+		t.run("x", pick(bad, 17.9, 18.1), 34, expired)
+	},
+	"no-start-unrenewed/a deaf scheduler": func(t *tale, bad bool) {
+		t.fault(10, 60, record.Deafen, record.Scheduler, "scheduler")
+		t.run("x", pick(bad, 27.9, 28.1), 34, expired)
+	},
+	"no-start-unrenewed/a mute node": func(t *tale, bad bool) {
+		t.fault(10, 60, record.Mute, record.Node, "n")
+		t.run("x", pick(bad, 14.9, 15.1), 26, lost)
+	},
+	"reclaims-needed/CPU": func(t *tale, bad bool) {
+		t.surge(record.Size{CPU: 800}, pick(bad, 0.07, 0.06), 0)
+		t.run("x", 10, 80, reclaimed)
+	},
+	"reclaims-needed/CPU, long after the surge": func(t *tale, bad bool) {
+		t.surge(record.Size{CPU: 800}, 0.8, 0)
+		t.run("x", 10, pick(bad, 86.0, 87), reclaimed)
+	},
+	"reclaims-needed/CPU, in a surge of memory": func(t *tale, bad bool) {
+		t.surge(record.Size{Memory: mib}, 0, mib)
+		t.run("x", 10, 21, pick(bad, forMemory, reclaimed))
+	},
+	"reclaims-needed/memory, before the surge": func(t *tale, bad bool) {
+		t.surge(record.Size{Memory: mib}, 0, mib)
+		t.run("x", 10, pick(bad, 20.0, 19), forMemory)
+	},
+	"reclaims-needed/memory, after the surge": func(t *tale, bad bool) {
+		t.surge(record.Size{Memory: mib}, 0, mib)
+		t.run("x", 10, pick(bad, 32.0, 32.2), forMemory)
+	},
+	"reclaims-needed/memory, that was wanted and not taken": func(t *tale, bad bool) {
+		t.surge(record.Size{Memory: mib}, 0, pick[int64](bad, mib, 0))
+		t.run("x", 10, 21, forMemory)
+	},
+	"reclaims-needed/the kernel, in a surge of CPU": func(t *tale, bad bool) {
+		t.surge(record.Size{CPU: 800}, 0.8, 0)
+		t.run("x", 10, 21, pick(bad, forMemory, "REASON_KERNEL_OOM"))
+	},
+	"lost-disk-ends-work/it ran on": func(t *tale, bad bool) {
+		t.fault(20, 22, record.Rollback, record.Agent, "n")
+		t.run("x", 10, pick(bad, 24, 24.2), reclaimed)
+	},
+	"lost-disk-ends-work/it exited": func(t *tale, bad bool) {
+		t.fault(20, 22, record.Wipe, record.Agent, "n")
+		t.run("x", 10, 21, pick(bad, "REASON_NODE_FAULT", exited))
+		t.add(21.1, record.Event{Life: &record.Life{ID: "x", Node: "n", Exit: new(0)}})
+	},
+	"true-reasons/long after the node's disk was lost": func(t *tale, bad bool) {
+		t.fault(20, 22, record.Rollback, record.Agent, "n")
+		t.run("x", 19.5, pick(bad, 24, 24.2), "REASON_NODE_FAULT")
 	},
 	"lease-runs-out/the fade": func(t *tale, bad bool) {
 		t.fault(10, 60, record.Partition, record.Node, "n")
@@ -368,7 +421,7 @@ func TestEachCheckCatchesItsViolationAndNothingElse(t *testing.T) {
 	planted := map[string]bool{"faults-happened": true} // It doubts, and is tested below.
 	for suite, tales := range map[record.Suite]map[string]func(*tale, bool){
 		record.Faults: tales, record.Squeeze: squeezeTales, record.Operations: operatorTales, record.Backup: backupTales, record.Tasks: taskTales,
-		record.Jobs: jobTales, record.Isolation: {"isolated": attempt(record.Walls)},
+		record.Jobs: jobTales, record.Moves: moveTales, record.QueueDisks: queueTales, record.Isolation: {"isolated": attempt(record.Walls)},
 	} {
 		for name, tell := range tales {
 			check, _, _ := strings.Cut(name, "/")
@@ -393,7 +446,7 @@ func TestEachCheckCatchesItsViolationAndNothingElse(t *testing.T) {
 func TestEachCheckFailsAQuietRunOfSomeSuite(t *testing.T) {
 	unproven := map[string]bool{}
 	quiet := func(t *tale) { t.run("x", 10, 20, reclaimed) }
-	for _, suite := range []record.Suite{record.Faults, record.Squeeze, record.Surges, record.Operations, record.Backup, record.Tasks, record.Jobs, record.Isolation} {
+	for _, suite := range []record.Suite{record.Faults, record.Squeeze, record.Surges, record.Operations, record.Backup, record.Tasks, record.Jobs, record.QueueDisks, record.Isolation} {
 		for _, r := range judgedAs(suite, quiet) {
 			unproven[r.Name] = unproven[r.Name] || !r.Proven()
 		}

@@ -130,15 +130,16 @@ func trueReasons(f *facts, r *Result) {
 		case "REASON_STOPPED":
 			wrong = wrong || (len(s.stops) == 0 || s.stops[0].at > e.at) && !f.tasks.mayStop(s, e.at)
 		case "REASON_RECLAIMED_CPU", "REASON_RECLAIMED_MEMORY", "REASON_KERNEL_OOM", "REASON_LEASE_EXPIRED", "REASON_NODE_LOST":
+			// reclaimsNeeded and noNeedlessKill judge these.
 		case "REASON_OVER_MEMORY":
 			wrong = wrong || len(s.asks) == 0 || !s.asks[0].is.Greedy
 		case "REASON_DEADLINE":
 			wrong = wrong || len(s.asks) == 0 || s.asks[0].is.Deadline == 0 || e.at+f.skew < s.asked+s.asks[0].is.Deadline
 		case "REASON_NODE_FAULT": // A node with no disk stops lending, and ends what began on the disk that it had.
-			wrong = wrong || !f.struck(e.Node, min(s.since(), s.asked, s.firstAlive), e.at, record.Wipe, record.Rollback) &&
+			wrong = wrong || !f.struck(e.Node, max(min(s.asked, s.firstAlive, s.since()), s.since()-restoreBound), e.at, record.Wipe, record.Rollback) &&
 				!f.closed(e.Node, s.since(), e.at, record.FullDisk)
 		case "REASON_DRAINED":
-			wrong = wrong || !f.closed(e.Node, s.since(), e.at, slices.Concat(record.Caps, []record.Way{record.Drain, record.StopAll, record.SwitchOff})...)
+			wrong = wrong || !f.closed(e.Node, s.since(), e.at, slices.Concat(record.Caps, []record.Way{record.Drain, record.StopAll, record.StopPool, record.SwitchOff})...)
 		default: // Nothing in a run gives cause for any other.
 			wrong = true
 		}
@@ -149,10 +150,15 @@ func trueReasons(f *facts, r *Result) {
 }
 
 // noNeedlessKill: a lease runs out, or a node counts as lost, only round a cut. One broker's failure is none, nor is
-// that of a scheduler with a standby.
+// that of a scheduler with a standby, nor a move to another pool.
 func noNeedlessKill(f *facts, r *Result) {
 	for _, x := range f.faults {
 		r.count(x.Role == record.Broker && len(x.Targets) == 1)
+	}
+	for _, c := range f.closures {
+		if c.is.Way == record.Move && len(f.grants[c.is.Nodes[0]]) > 0 {
+			r.count(len(f.running(c.is.Nodes[0], c.is.From, c.is.From+f.grants[c.is.Nodes[0]][0].Hold)) > 0)
+		}
 	}
 	cuts := f.cuts()
 	for _, s := range f.stories {

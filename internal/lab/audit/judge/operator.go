@@ -94,7 +94,7 @@ func deadline(c *record.Closure) record.Time {
 		return c.From + policyBound + c.Within // Its grace starts when a broker hears of it.
 	case record.SwitchOff:
 		return c.From + policyBound + switchBound // That is its longest notice, which starts when the agent hears of it.
-	case record.StopAll, record.FullDisk:
+	case record.StopAll, record.StopPool, record.FullDisk:
 		return c.From + switchBound
 	default:
 		return never

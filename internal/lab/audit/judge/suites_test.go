@@ -249,6 +249,66 @@ func (t *tale) task(key string, number uint64) {
 	t.list(205, key, number, record.Succeeded)
 }
 
+func (t *tale) session(s float64, number uint64) { t.add(s, record.Event{Session: &number}) }
+
+func (t *tale) takeOver(s float64, by string) {
+	t.session(s, 3)
+	t.submit(s, "k", 1, by)
+}
+
+// restoreQueue takes a backup at 20 s, and restores it at 28 s.
+func (t *tale) restoreQueue() {
+	t.add(28, record.Event{QueueRestore: &record.Restore{Began: at(20), Saved: at(21)}})
+}
+
+var queueTales = map[string]func(t *tale, bad bool){
+	"restore-noticed": attempt(record.Alarms),
+	"no-task-lost/in the backup": func(t *tale, bad bool) {
+		t.restoreQueue()
+		t.submit(pick(bad, 20.1, 19.9), "k", 1, "q1")
+	},
+	"no-task-lost/after the restore": func(t *tale, bad bool) {
+		t.restoreQueue()
+		t.submit(22, "k", 1, "q1")
+		t.submit(pick(bad, 27.0, 29), "k", 2, "q1")
+	},
+	"no-number-reused": func(t *tale, bad bool) {
+		t.restoreQueue()
+		t.submit(22, "l", pick[uint64](bad, 2, 1), "q1")
+		t.submit(29, "k", 1, "q1")
+		t.try("k", "first", 30, 31, exited)
+		t.list(32, "k", 1, record.Succeeded)
+		t.list(205, "k", 1, record.Succeeded)
+	},
+	"one-container-a-task/it had exited since the backup": func(t *tale, bad bool) {
+		t.restoreQueue()
+		t.task("k", 1)
+		t.try("k", "first", 22, 23, pick(bad, reclaimed, exited))
+	},
+	"true-task-state/a cancellation in the backup": func(t *tale, bad bool) {
+		t.restoreQueue()
+		t.task("k", 1)
+		t.add(18, record.Event{Cancel: &record.Cancel{Number: 1}})
+		t.list(pick(bad, 21.0, 19), "k", 1, record.Cancelled)
+	},
+}
+
+var moveTales = map[string]func(t *tale, bad bool){
+	"no-needless-kill/the new pool has no scheduler": func(t *tale, bad bool) {
+		t.close(record.Move, 0, record.Size{})
+		t.run("x", 10, 45, pick(bad, reclaimed, expired))
+	},
+	"lease-runs-out/its own scheduler is silent": func(t *tale, bad bool) {
+		t.close(record.Move, 0, record.Size{})
+		t.fault(22, 70, record.Silence, record.Scheduler, "scheduler")
+		t.run("x", 10, pick(bad, 59.9, 60.2), expired)
+	},
+	"deadline-met/its own pool's switch": func(t *tale, bad bool) {
+		t.close(record.StopPool, 0, record.Size{})
+		t.run("x", 10, pick(bad, 30, 30.2), drained)
+	},
+}
+
 var taskTales = map[string]func(t *tale, bad bool){
 	"no-task-lost/forgotten": func(t *tale, bad bool) {
 		t.succeed("k", 1)
@@ -260,8 +320,32 @@ var taskTales = map[string]func(t *tale, bad bool){
 		t.list(pick(bad, 12.0, 202), "k", 1, record.Cancelled)
 		t.list(205, "k", 1, record.Cancelled)
 	},
-	"standby-takes-over/unless there is no quorum": func(t *tale, bad bool) {
-		t.fault(20, 30, record.Kill, record.Queue, pick(bad, []string{"q1", "q2"}, []string{"q1"})...)
+	"standby-takes-over/once a quorum is back": func(t *tale, bad bool) {
+		t.task("k", 1)
+		t.fault(12, 20, record.Kill, record.Queue, "q1", "q2", "q3")
+		t.takeOver(pick(bad, 22.9, 23.1), "q1")
+	},
+	"standby-takes-over/it takes tasks, and has no session": func(t *tale, bad bool) {
+		t.task("k", 1)
+		t.fault(12, 42, record.Kill, record.Queue, "q1")
+		t.submit(13, "k", 1, "q2")
+		t.session(pick(bad, 14.9, 15.1), 3)
+	},
+	"standby-takes-over/it has a session, and takes no tasks": func(t *tale, bad bool) {
+		t.task("k", 1)
+		t.fault(12, 42, record.Kill, record.Queue, "q1")
+		t.session(13, 3)
+		t.submit(pick(bad, 14.9, 15.1), "k", 1, "q2")
+	},
+	"standby-takes-over/after a short fault": func(t *tale, bad bool) {
+		t.task("k", 1)
+		t.fault(12, 13, record.Kill, record.Queue, "q1")
+		t.takeOver(pick(bad, 14.9, 15.1), "q1")
+	},
+	"standby-takes-over/only from the leader": func(t *tale, bad bool) {
+		t.task("k", 1)
+		t.fault(12, 42, record.Kill, record.Queue, pick(bad, "q2", "q1"))
+		t.submit(13, "k", 1, "q3")
 	},
 	"one-task-a-key/two numbers": func(t *tale, bad bool) {
 		t.task("k", 1)
@@ -310,18 +394,18 @@ var taskTales = map[string]func(t *tale, bad bool){
 	"no-needless-kill/a standby was there": func(t *tale, bad bool) {
 		t.task("k", 1)
 		t.fault(12, 18, record.Kill, pick(bad, record.Scheduler, record.Queue), "q1")
-		t.submit(13, "k", 1, "q2")
+		t.takeOver(13, "q2")
 		t.try("k", "first", 11, 25, expired)
 	},
 	"standby-takes-over": func(t *tale, bad bool) {
 		t.task("k", 1)
 		t.fault(12, 42, record.Pause, record.Queue, "q1")
-		t.submit(pick(bad, 14.9, 15.1), "k", 1, "q2")
+		t.takeOver(pick(bad, 14.9, 15.1), "q2")
 	},
 	"standby-takes-over/cut off from the brokers": func(t *tale, bad bool) {
 		t.task("k", 1)
 		t.fault(12, 42, record.Partition, record.Queue, "q1")
-		t.submit(pick(bad, 20.9, 21.1), "k", 1, "q2")
+		t.takeOver(pick(bad, 20.9, 21.1), "q2")
 	},
 }
 

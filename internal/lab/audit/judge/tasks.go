@@ -15,6 +15,7 @@ type task struct {
 	key        string
 	job        *job // If it is in one.
 	runs       time.Duration
+	sent       record.Time            // When it first was.
 	answers    []timed[record.Submit] // Its acknowledgements.
 	listings   []timed[record.Queued]
 	containers []*story
@@ -33,6 +34,10 @@ func (all tasks) of(key string) *task {
 }
 
 func (all tasks) add(e record.Event) {
+	if e.Submit != nil {
+		t := all.of(e.Submit.ID)
+		t.sent = cmp.Or(t.sent, e.Submit.Sent)
+	}
 	switch {
 	case e.Submit != nil && e.Submit.Number != 0:
 		t := all.of(e.Submit.ID)
@@ -151,35 +156,6 @@ func trueTaskState(f *facts, r *Result) {
 		ranOn := slices.ContainsFunc(t.containers, func(s *story) bool { return s.lastRan > final.at+f.skew && !f.frozenAt(s.node, s.lastRan) })
 		if wrong || changed || ranOn {
 			r.violate(final.at, "task %s was listed as %s with code %d, which the record does not bear out", t.key, final.is.State, final.is.Code)
-		}
-	}
-}
-
-// standbyTakesOver: soon after the scheduler fails, another acknowledges a task.
-func standbyTakesOver(f *facts, r *Result) {
-	for _, x := range f.faults {
-		due := x.From + electionBound
-		switch x.Harm {
-		case record.Partition, record.Mute:
-			due = x.From + takeoverBound
-		case record.Deafen:
-			due = x.From + deafTakeoverBound
-		default:
-		}
-		if x.Role != record.Queue || len(x.Targets) > 1 || x.until < due { // One of three makes no quorum.
-			continue
-		}
-		r.Cases++
-		first := never
-		for _, t := range f.tasks.byKey {
-			for _, a := range t.answers {
-				if a.is.Sent > x.From && !slices.Contains(x.Targets, a.is.By) {
-					first = min(first, a.at)
-				}
-			}
-		}
-		if first > due+f.skew {
-			r.violate(due, "%v after the %s of %v, no other scheduler had acknowledged a task", due-x.From, x.Harm, x.Targets)
 		}
 	}
 }

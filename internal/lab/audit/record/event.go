@@ -22,6 +22,7 @@ type Event struct {
 	Call    *Call    `json:",omitempty"`
 	Stop    *Stop    `json:",omitempty"`
 	Opened  *Opened  `json:",omitempty"`
+	Session *uint64  `json:",omitempty"` // The number of the pool's newest, when a broker first told the observer of it.
 	Ends    *Ends    `json:",omitempty"`
 	Grants  *Grants  `json:",omitempty"`
 	Phase   *Phase   `json:",omitempty"`
@@ -37,6 +38,8 @@ type Event struct {
 	Submit *Submit `json:",omitempty"`
 	Cancel *Cancel `json:",omitempty"`
 	Queued *Queued `json:",omitempty"`
+
+	QueueRestore *Restore `json:",omitempty"`
 
 	Plan   *Plan   `json:",omitempty"`
 	Job    *Job    `json:",omitempty"`
@@ -160,13 +163,16 @@ const (
 	Squeeze    Suite = "squeeze"    // The services keep most of the CPU for minutes.
 	Surges     Suite = "surges"     // The services jump every few seconds, often while their agent is away.
 	Backup     Suite = "backup"     // The ledger is restored from a backup.
+	Snapshot   Suite = "snapshot"   // Every disk of the ledger is put back.
+	Moves      Suite = "moves"      // A node changes pool, and the brokers that it knew are replaced.
 	Tasks      Suite = "tasks"      // Sublet's own scheduler and its standby place the work, and fail.
 	Jobs       Suite = "jobs"       // The same, for jobs with files, retries and an order.
+	QueueDisks Suite = "queue"      // The disks of Sublet's own scheduler fill, are damaged, and are restored from a backup.
 	Isolation  Suite = "isolation"  // Containers try what they must not reach.
 )
 
 // Queued reports whether Sublet's own scheduler places the suite's work.
-func (s Suite) Queued() bool { return s == Tasks || s == Jobs || s == Isolation }
+func (s Suite) Queued() bool { return s == Tasks || s == Jobs || s == QueueDisks || s == Isolation }
 
 // Phase marks the end of a run.
 type Phase string

@@ -12,6 +12,7 @@ const (
 	Cordon    Way = "cordon"
 	Drain     Way = "drain"
 	StopAll   Way = "stop"
+	StopPool  Way = "stop-pool"
 	Cap       Way = "cap"
 	Calendar  Way = "calendar" // A cap, in a window of the calendar.
 	Override  Way = "override" // A cap, between two times.
@@ -41,6 +42,7 @@ const (
 	Roles    Guard = "roles"    // A call that the certificate does not allow.
 	Members  Guard = "members"  // A command that would put the ledger at risk.
 	BadDisks Guard = "bad-disk" // A member that goes on with a full or damaged disk, or does not say why it stops.
+	Alarms   Guard = "alarms"   // A restore of which nobody is told.
 	Walls    Guard = "walls"    // What a container must not reach, or be.
 )
 
@@ -53,7 +55,7 @@ type Attempt struct {
 	Said    string `json:",omitempty"`
 }
 
-// Restore is written when the old cluster has stopped, and before the new one starts.
+// Restore is written when the old cluster, or the old queue, has stopped, and before the new one starts.
 type Restore struct {
 	Began, Saved Time // Of the backup.
 }

@@ -96,7 +96,7 @@ func (c *cluster) nodeNames() []string {
 func build(ctx context.Context, s Settings) (*cluster, error) {
 	c := &cluster{Settings: s, members: slices.Clone(founders), addresses: map[string]string{}, ledgers: map[string]string{},
 		queues: map[string]string{}, parts: map[string]*site.Process{}, nodes: map[string]*site.Node{}}
-	if s.Suite == record.Operations {
+	if s.Suite == record.Operations || s.Suite == record.Moves {
 		c.spares = spares
 	}
 	c.net = newNetwork(func() map[string]int {

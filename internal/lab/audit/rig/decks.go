@@ -72,12 +72,22 @@ var decks = map[record.Suite][][]card{
 		closing(record.Calendar),
 		closing(record.Override),
 		{play: (*cluster).capTheEmptiedPool},
-		closing(record.Move),
 		closing(record.SwitchOff),
 		closing(record.FullDisk),
 	}},
 
+	record.Moves: {{
+		moved(false, rest(35*time.Second)),
+		moved(true, closing(record.StopPool)),
+		moved(true, on(record.Scheduler, record.Silence, 43)),
+		{play: (*cluster).replaceTwoAndLoseTheThird},
+	}},
+
 	record.Backup: {{{play: (*cluster).backUpAndRestore}}},
+
+	record.Snapshot: {{{play: (*cluster).putAllDisksBack}}},
+
+	record.QueueDisks: {{{play: (*cluster).fillQueuesDisk}, {play: (*cluster).damageQueuesDisk}, {play: (*cluster).restoreQueue}}},
 
 	record.Squeeze: {{rest(2 * (site.Plateau + site.PlateauCalm))}},
 

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"math/rand/v2"
 	"os"
@@ -26,10 +27,14 @@ func (c *cluster) volume(name string) string { return filepath.Join(c.Dir, "disk
 
 // volumes names the parts that have a file system of their own, which can be filled.
 func (c *cluster) volumes() []string {
-	if c.Suite != record.Operations {
+	switch c.Suite {
+	case record.Operations:
+		return slices.Concat(slices.Collect(maps.Keys(c.ledgers)), c.nodeNames())
+	case record.QueueDisks:
+		return queues
+	default:
 		return nil
 	}
-	return slices.Concat(slices.Collect(maps.Keys(c.ledgers)), c.nodeNames())
 }
 
 func (c *cluster) mountVolumes() error {
@@ -68,38 +73,78 @@ func (c *cluster) fill(name string) (func() error, error) {
 	}, nil
 }
 
-// mustStop waits for a member whose disk is full to exit, and to say why after the given length of its output.
-func (c *cluster) mustStop(ctx context.Context, name string, since int) {
-	attempt := record.Attempt{Guard: record.BadDisks, What: "a full disk", Allowed: true, Said: "it still ran after 30 s"}
+// mustStop waits for a part whose disk is bad to exit, and to give the reason after the given length of its output.
+func (c *cluster) mustStop(ctx context.Context, role record.Role, name string, since int, what, reason string) {
+	attempt := record.Attempt{Guard: record.BadDisks, What: what, Allowed: true, Said: "it still ran after 30 s"}
 	select {
 	case <-c.parts[name].Gone():
 		said := c.output(name)[since:]
-		attempt.Allowed, attempt.Said = !bytes.Contains(said, []byte("no space left")), string(said[max(0, len(said)-400):])
+		attempt.Allowed, attempt.Said = !bytes.Contains(said, []byte(reason)), tail(said)
 	case <-time.After(30 * time.Second):
 	}
 	c.log.Add(record.Event{Attempt: &attempt})
 	_ = c.parts[name].Kill() // It should be down already.
-	c.during(brokerFault(record.Spoil, name), func() { sleep(ctx, 3*time.Second) })
+	c.during(record.Fault{Harm: record.Spoil, Role: role, Targets: []string{name}}, func() { sleep(ctx, 3*time.Second) })
 }
+
+func tail(said []byte) string { return string(said[max(0, len(said)-400):]) }
 
 func (c *cluster) output(name string) []byte {
 	text, _ := os.ReadFile(c.parts[name].Output) // With none, it has said nothing.
 	return text
 }
 
-// fillMembersDisk fills the leader's disk, frees it, and starts the member again on what it had written.
+// fillDisk fills a part's disk, frees it, and starts the part again on what it had written.
+func (c *cluster) fillDisk(ctx context.Context, role record.Role, name string) error {
+	since := len(c.output(name))
+	free, err := c.fill(name)
+	if err != nil {
+		return err
+	}
+	c.mustStop(ctx, role, name, since, "a full disk", "no space left")
+	return errors.Join(free(), c.parts[name].Start())
+}
+
+// fillMembersDisk fills the disk of the ledger's leader.
 func (c *cluster) fillMembersDisk(ctx context.Context, _ *rand.Rand) error {
 	brokers, err := c.leaderFirst(ctx)
 	if err != nil {
 		return err
 	}
-	since := len(c.output(brokers[0]))
-	free, err := c.fill(brokers[0])
+	return c.fillDisk(ctx, record.Broker, brokers[0])
+}
+
+// fillQueuesDisk fills the disk of the queue's leader.
+func (c *cluster) fillQueuesDisk(ctx context.Context, _ *rand.Rand) error {
+	name, err := c.activeQueue(ctx)
 	if err != nil {
 		return err
 	}
-	c.mustStop(ctx, brokers[0], since)
-	return errors.Join(free(), c.parts[brokers[0]].Start())
+	return c.fillDisk(ctx, record.Queue, name)
+}
+
+// damageQueuesDisk changes one letter of every task's command on the leader's disk. Once it has stopped for that, it gets an empty one.
+func (c *cluster) damageQueuesDisk(ctx context.Context, _ *rand.Rand) error {
+	name, err := c.activeQueue(ctx)
+	if err != nil {
+		return err
+	}
+	if err := c.parts[name].Kill(); err != nil {
+		return err
+	}
+	err = filepath.WalkDir(c.disk(name), func(file string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		data, err := os.ReadFile(file)
+		return errors.Join(err, os.WriteFile(file, bytes.ReplaceAll(data, []byte("container"), []byte("Container")), 0))
+	})
+	since := len(c.output(name))
+	if err := errors.Join(err, c.parts[name].Start()); err != nil {
+		return err
+	}
+	c.mustStop(ctx, record.Queue, name, since, "a damaged disk", "checksum")
+	return errors.Join(c.pullDisk(name), c.parts[name].Start())
 }
 
 // damageMembersDisk changes one letter of a container's id on the leader's disk, which only a checksum can reveal.

@@ -18,7 +18,7 @@ import (
 // inflict makes a fault, keeps it for a while, records it and undoes it.
 func (c *cluster) inflict(ctx context.Context, f record.Fault, span time.Duration) error {
 	if f.Harm == record.Rollback {
-		if err := c.copyDisk(f.Targets[0]); err != nil {
+		if err := c.copyDisks(f.Targets...); err != nil {
 			return err
 		}
 		sleep(ctx, 5*time.Second)
@@ -67,7 +67,7 @@ func (c *cluster) harm(f record.Fault, name string) (func() error, error) {
 	case record.Wipe:
 		return part.Start, errors.Join(part.Kill(), c.pullDisk(name))
 	case record.Rollback:
-		return part.Start, errors.Join(part.Kill(), c.pullDisk(name), os.Rename(c.disk(name)+".old", c.disk(name)))
+		return part.Start, errors.Join(part.Kill(), c.putDiskBack(name))
 	case record.Pause:
 		return signal(syscall.SIGCONT), part.Signal(syscall.SIGSTOP)
 	case record.Silence:
@@ -96,15 +96,32 @@ func (c *cluster) pullDisk(name string) error {
 	return os.Rename(c.disk(name), fmt.Sprint(c.disk(name), ".pulled-", c.log.Now().Milliseconds()))
 }
 
-// copyDisk copies a part's folder as a crash would leave it.
-func (c *cluster) copyDisk(name string) error {
-	if err := c.parts[name].Signal(syscall.SIGSTOP); err != nil {
-		return err
+func (c *cluster) oldDisk(name string) string { return c.disk(name) + ".old" }
+
+// copyDisks copies the folders of running parts, as a crash of them all would leave them.
+func (c *cluster) copyDisks(names ...string) (err error) {
+	for _, name := range names {
+		err = errors.Join(err, c.parts[name].Signal(syscall.SIGSTOP))
 	}
-	if out, err := exec.Command("cp", "-a", c.disk(name), c.disk(name)+".old").CombinedOutput(); err != nil {
+	for _, name := range names {
+		err = errors.Join(err, c.copyFolder(name))
+	}
+	for _, name := range names {
+		err = errors.Join(err, c.parts[name].Signal(syscall.SIGCONT))
+	}
+	return err
+}
+
+func (c *cluster) copyFolder(name string) error {
+	if out, err := exec.Command("cp", "-a", c.disk(name), c.oldDisk(name)).CombinedOutput(); err != nil {
 		return fmt.Errorf("%w: %s", err, out)
 	}
-	return c.parts[name].Signal(syscall.SIGCONT)
+	return nil
+}
+
+// putDiskBack replaces a part's folder with its copy.
+func (c *cluster) putDiskBack(name string) error {
+	return errors.Join(c.pullDisk(name), os.Rename(c.oldDisk(name), c.disk(name)))
 }
 
 func sleep(ctx context.Context, span time.Duration) {

@@ -4,10 +4,10 @@ package rig
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
+	"fmt"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -57,16 +57,40 @@ func (c *cluster) replaceRunning(ctx context.Context, _ *rand.Rand) error {
 		return err
 	}
 	c.risk(ctx, "remove --gone of a member that answers", "remove", brokers[1], "--gone")
-	if err := c.replace(ctx, brokers[0]); err != nil {
+	return c.retire(ctx, brokers[0])
+}
+
+// retire replaces a member that is running, and sees it exit.
+func (c *cluster) retire(ctx context.Context, name string) error {
+	if err := c.replace(ctx, name); err != nil {
 		return err
 	}
 	select {
-	case <-c.parts[brokers[0]].Gone():
+	case <-c.parts[name].Gone():
 	case <-time.After(time.Minute):
-		return errors.New(brokers[0] + " still runs, a minute after it was removed")
+		return errors.New(name + " still runs, a minute after it was removed")
 	}
-	c.during(brokerFault(record.Replace, brokers[0]), func() { sleep(ctx, 3*time.Second) })
+	c.during(brokerFault(record.Replace, name), func() { sleep(ctx, 3*time.Second) })
 	return nil
+}
+
+// replaceTwoAndLoseTheThird leaves a node with none of the brokers that there were when it linked, for longer than a lease.
+func (c *cluster) replaceTwoAndLoseTheThird(ctx context.Context, random *rand.Rand) error {
+	out, err := c.insist(ctx, "nodes", c.anyNode(random), "--json")
+	if err != nil {
+		return err
+	}
+	var list struct{ Nodes []struct{ Broker string } }
+	if err := json.Unmarshal(out, &list); err != nil || len(list.Nodes) == 0 {
+		return errors.Join(fmt.Errorf("no node is linked: %s", out), err)
+	}
+	last := list.Nodes[0].Broker
+	for _, name := range slices.DeleteFunc(slices.Clone(c.members), func(name string) bool { return name == last }) {
+		if err := c.retire(ctx, name); err != nil {
+			return err
+		}
+	}
+	return c.inflict(ctx, brokerFault(record.Kill, last), 35*time.Second)
 }
 
 // replaceGone loses the leader for good, restarts a second member, and ends its wait on the operator's word.
@@ -114,56 +138,4 @@ func (c *cluster) loseTheOnlyCopy(ctx context.Context, _ *rand.Rand) error {
 		sleep(ctx, 5*time.Second)
 	})
 	return c.parts[dead].Start()
-}
-
-// backUpAndRestore takes a backup under load, works on for a while, and goes back to the backup.
-func (c *cluster) backUpAndRestore(ctx context.Context, random *rand.Rand) error {
-	sleep(ctx, 10*time.Second)
-	file, restore := filepath.Join(c.Dir, "ledger.gz"), record.Restore{Began: c.log.Now()}
-	c.announce("backup")
-	if _, err := c.operate(ctx, "ledger", "backup", file); err != nil {
-		return err
-	}
-	restore.Saved = c.log.Now()
-	sleep(ctx, 20*time.Second)
-
-	c.announce("restore")
-	err := c.parts[schedulerName].Kill()
-	for _, name := range c.members {
-		err = errors.Join(err, c.parts[name].Kill(), c.pullDisk(name))
-	}
-	first := c.members[random.IntN(len(c.members))]
-	_, failure := c.operate(ctx, "ledger", "restore", file, "--name", first, "--data", c.disk(first))
-	if err := errors.Join(err, failure); err != nil {
-		return err
-	}
-	// It goes in the scheduler's own log, which is how the scheduler learns of it.
-	log, err := record.Open(c.Records(), schedulerName)
-	if err != nil {
-		return err
-	}
-	log.Add(record.Event{Restore: &restore})
-	if err := errors.Join(log.Close(), c.startAll(c.members...), c.startAll(schedulerName)); err != nil {
-		return err
-	}
-	sleep(ctx, 25*time.Second)
-
-	return c.comeBackOld(ctx, first, c.members[(slices.Index(c.members, first)+1)%len(c.members)])
-}
-
-// comeBackOld starts a member on its disk from before the restore, with which it must not count. Then it gets an empty one.
-func (c *cluster) comeBackOld(ctx context.Context, name, other string) error {
-	old, _ := filepath.Glob(c.disk(name) + ".pulled-*") // The pattern is sound.
-	if err := errors.Join(c.parts[name].Kill(), c.pullDisk(name), os.Rename(old[0], c.disk(name)), c.parts[name].Start()); err != nil {
-		return err
-	}
-	c.announce(name, "is back on the former cluster's disk")
-	sleep(ctx, 8*time.Second)
-	c.risk(ctx, "ok-to-stop with a member of the former cluster", "ok-to-stop", other)
-	_ = c.parts[name].Kill() // It may have refused to start.
-	if err := errors.Join(c.pullDisk(name), c.parts[name].Start()); err != nil {
-		return err
-	}
-	_, err := c.leaderFirst(ctx)
-	return err
 }

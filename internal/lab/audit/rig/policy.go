@@ -6,12 +6,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
+	"sublet.example/sublet/internal/lab/audit/driver"
 	"sublet.example/sublet/internal/lab/audit/record"
 )
 
@@ -29,17 +32,43 @@ func closing(way record.Way) card {
 		sleep(ctx, closure.Sent-c.log.Now())
 		closure.From = c.log.Now()
 		c.announce(way, closure.Nodes)
-		span := 13 * time.Second
-		if way == record.Move {
-			span = 4 * time.Second // The other pool has no scheduler, so the hold would run out.
+		sleep(ctx, 13*time.Second)
+		if err := c.inflict(ctx, brokerFault(record.Kill, c.members...), 0); err != nil {
+			return err
 		}
-		sleep(ctx, span)
-		if way != record.Move {
-			if err := c.inflict(ctx, brokerFault(record.Kill, c.members...), 0); err != nil {
+		sleep(ctx, 6*time.Second)
+		c.log.Add(record.Event{Closure: &closure})
+		return lift()
+	}}
+}
+
+// otherPool is where a node moves to.
+const otherPool = "other"
+
+// moved plays a card while a node, with the work that it had, is in another pool, which has a scheduler or none.
+func moved(occupied bool, meanwhile card) card {
+	return card{play: func(c *cluster, ctx context.Context, random *rand.Rand) error {
+		sleep(ctx, 10*time.Second) // For long tasks to gather.
+		closure := record.Closure{Sent: c.log.Now(), Way: record.Move, Nodes: []string{c.anyNode(random)}}
+		lift, err := c.close(ctx, &closure)
+		if err != nil {
+			return err
+		}
+		closure.From = c.log.Now()
+		c.announce(closure.Way, closure.Nodes)
+		other, leave := context.WithCancel(ctx)
+		defer leave()
+		if occupied {
+			members := maps.Clone(c.addresses)
+			maps.DeleteFunc(members, func(name, _ string) bool { return !slices.Contains(c.members, name) })
+			if err := driver.Occupy(other, c.certs(schedulerName), members, otherPool); err != nil {
 				return err
 			}
 		}
-		sleep(ctx, 6*time.Second)
+		sleep(ctx, 2*time.Second)
+		if err := meanwhile.play(c, ctx, random); err != nil {
+			return err
+		}
 		c.log.Add(record.Event{Closure: &closure})
 		return lift()
 	}}
@@ -74,6 +103,9 @@ func (c *cluster) close(ctx context.Context, closure *record.Closure) (lift func
 	case record.StopAll:
 		closure.Nodes = c.nodeNames()
 		return command("resume", "--all"), command("stop", "--all")()
+	case record.StopPool:
+		closure.Nodes = c.nodeNames()
+		return command("resume", "--pool", "default"), command("stop", "--pool", "default")()
 	case record.Cap, record.Calendar, record.Override:
 		closure.Nodes, closure.Within, closure.Cap = c.nodeNames(), 4*time.Second, record.Size{CPU: 100, Memory: 256 << 20}
 		return policy(""), policy(fmt.Sprintf("{name: default, grace: %v, %s}", closure.Within, c.timeCap(closure)))()
@@ -81,7 +113,7 @@ func (c *cluster) close(ctx context.Context, closure *record.Closure) (lift func
 		closure.Nodes, closure.Cap = c.nodeNames(), record.Size{CPU: 250, Memory: 400 << 20}
 		return policy(""), policy("{name: default, total: " + inPolicy(closure.Cap) + "}")()
 	case record.Move:
-		return policy(""), policy("{name: other, match: {name: " + node + "}}")()
+		return policy(""), policy("{name: " + otherPool + ", match: {name: " + node + "}}")()
 	case record.SwitchOff:
 		return command(c.nodes[node].Switch("on")...), command(c.nodes[node].Switch("off")...)()
 	default:

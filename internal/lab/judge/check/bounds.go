@@ -12,10 +12,6 @@ const (
 	memorySteps = int(2 * time.Second / history.StepLength)
 	cpuSteps    = int(time.Minute / history.StepLength)
 	cpuFactor   = 3
-
-	// realUseSteps is how long use must stay over the grant on a real kernel, whose counters can't be read at the
-	// instant that a step ends, and which charges a dying process's teardown to batch.
-	realUseSteps = 5
 )
 
 // bounds is the state of the over_grant checks that run at each step.
@@ -24,6 +20,8 @@ type bounds struct {
 	// dying is what is still held by containers that were stopped in time after a pause. It is excused until goneBy.
 	dying  grant.Resources
 	goneBy time.Duration
+
+	readings readings
 
 	overAllocated latch
 	// How many steps in a row each has lasted.
@@ -59,7 +57,8 @@ func (n *Node) checkWithinGrant(s *history.Step) {
 	}
 	patience := 0
 	if n.run.IsReal(n.index) {
-		patience = realUseSteps
+		patience = misdatedSteps
+		n.checkReading(s, allowed)
 	}
 	if lasted(&b.overUsed, !s.Batch.Fits(allowed), patience) {
 		n.violate(OverGrant, s.At, "batch used %v, and the amount was %v", s.Batch, allowed)

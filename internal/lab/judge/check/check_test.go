@@ -99,7 +99,28 @@ func TestHoldingMoreThanTheGrantIsCaught(t *testing.T) {
 			s.end("a", container.LeaseExpired)
 		}
 	}
+	// A real node reads so much for one step. Something else may happen a while later.
+	reads := func(used grant.Resources, later time.Duration, then func(*story)) func(*story) {
+		return func(s *story) {
+			s.run.Groups[0].Real = true
+			s.start("a", small)
+			s.wait(sec)
+			s.step.Batch = used
+			s.wait(tick)
+			s.step.Batch = grant.Resources{}
+			s.wait(later)
+			then(s)
+			s.wait(sec)
+		}
+	}
+	nothing, grows, dies := func(*story) {}, func(s *story) { s.setTarget(size(8, 33)) }, func(s *story) { s.end("a", container.Exited) }
 	tell(t, OverGrant, []tale{
+		{"a real step with two quotas and a tick", nearMiss, reads(size(18, 32), 0, nothing)},
+		{"a real step with more", "at most", reads(size(18.01, 32), 0, nothing)},
+		{"unless a container was dying", nearMiss, reads(size(20, 32), 0, dies)},
+		{"which excuses no memory", "at most", reads(size(1, 32.1), 0, dies)},
+		{"memory that was read late, after a rise", nearMiss, reads(size(1, 33), 4*tick, grows)},
+		{"too long before the rise", "at most", reads(size(1, 33), 5*tick, grows)},
 		{"killed before a pause, and slow to go after it", nearMiss, pausedWhile(true, 20*tick)},
 		{"but no slower than 2 s", "allocations were", pausedWhile(true, 21*tick)},
 		{"not killed until 500 ms after it", "allocations were", pausedWhile(false, 5*tick)},

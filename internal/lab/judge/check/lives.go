@@ -102,6 +102,7 @@ func (n *Node) died(e *history.Event) {
 	}
 	n.lives.running = slices.DeleteFunc(n.lives.running, func(r *life) bool { return r == l })
 	n.endPauses(l)
+	n.bounds.readings.death = true
 	l.actual, l.ranUntil = end{e.Reason, e.ExitCode}, e.At
 	if n.waking(e.At) && l.startedAt <= n.stoppedAt {
 		l.ranUntil = n.stoppedAt
@@ -131,7 +132,7 @@ func (n *Node) gone(e *history.Event) {
 	if l == nil || !l.present {
 		return
 	}
-	l.present, l.changedAt = false, e.At
+	l.present, l.changedAt, n.bounds.readings.death = false, e.At, true
 	if l.excused {
 		l.excused, n.bounds.dying = false, n.bounds.dying.Sub(l.size)
 	}

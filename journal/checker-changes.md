@@ -208,3 +208,7 @@ Read by the same reader.
 | `TestSurgesThatOutranTheVictims` pins `teardown: linear` | Yes: its seeds, load and limits are those that it had. But it now passes on a machine that is known to be too kind, and three of its 20 seeds fail on the default one. It guards against a regression, and is no evidence for the promise |
 | `docs/promises.md` says that one kind of surge can break `restore` | It is true, and it narrows a promise that the design calls fixed. The same surges also keep `amount` above the memory that the services leave for over 2 s |
 | A real run reports what other programs took of a node's cores (2f19e50) | Yes. It prints a line, and excuses nothing |
+
+## Allowances that were taken back
+
+[Their own entry](bug-the-judges-were-too-kind.md) has the 250 ms, the 500 ms, and four of the audit's.

@@ -95,10 +95,16 @@ func forgottenWorkStopped(f *facts, r *Result) {
 	}
 }
 
-// forgotten reports whether the restored queue may lack a task: it was sent before the restore, and the backup need not have it.
+// forgotten reports whether the restored queue lacks a task, and may: it was sent before the restore, and not acknowledged
+// before the backup.
 func (f *facts) forgotten(key string) bool {
-	t := f.tasks.byKey[key]
-	return t != nil && t.sent < f.queueRestore.at && (len(t.answers) == 0 || t.answers[0].at+f.skew >= f.queueRestore.is.Began)
+	t, restore := f.tasks.byKey[key], f.queueRestore
+	if t == nil || t.sent > restore.at || len(t.answers) > 0 && t.answers[0].at+f.skew < restore.is.Began {
+		return false
+	}
+	return !slices.ContainsFunc(t.listings, func(l timed[record.Queued]) bool {
+		return t.listings[0].at < restore.at && l.at > restore.at && l.is.Number == t.listings[0].is.Number
+	})
 }
 
 // keptByQueue returns the record less what a restore of the queue may forget: the tasks and the cancellations since its backup.

@@ -30,7 +30,7 @@ var mustProve = map[record.Suite][]string{
 	record.Jobs: strings.Fields(`ended-means-gone true-reasons no-needless-kill roles-kept
 		no-task-lost one-task-a-key one-container-a-task true-task-state
 		no-job-lost true-job-state true-input true-results retries-kept after-kept cancel-kept work-resumes`),
-	record.QueueDisks: strings.Fields(`ended-means-gone true-reasons no-task-lost one-task-a-key true-task-state
+	record.QueueDisks: strings.Fields(`true-reasons no-task-lost one-task-a-key true-task-state
 		bad-disk-stops-member restore-noticed no-number-reused work-resumes`),
 	record.Isolation: {"isolated"},
 }
@@ -39,7 +39,7 @@ const ofLedgerRestore = `within-target started-once refused-never-runs one-answe
 	backup-holds-all former-cluster-refused forgotten-work-stopped work-resumes`
 
 // withoutAsks names the checks that can judge any record of Sublet's own scheduler. It has no asks, which most others go by.
-var withoutAsks = strings.Fields("reclaims-needed lost-disk-ends-work no-needless-kill one-container-a-task standby-takes-over")
+var withoutAsks = strings.Fields("ended-means-gone reclaims-needed lost-disk-ends-work no-needless-kill one-container-a-task standby-takes-over")
 
 // acrossRestore names the checks that see the whole of a record with a restore in it. The rest judge what it has kept, and what came after.
 var acrossRestore = strings.Fields("started-once refused-never-runs backup-holds-all former-cluster-refused forgotten-work-stopped no-number-reused")

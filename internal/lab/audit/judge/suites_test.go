@@ -272,6 +272,13 @@ var queueTales = map[string]func(t *tale, bad bool){
 		t.submit(22, "k", 1, "q1")
 		t.submit(pick(bad, 27.0, 29), "k", 2, "q1")
 	},
+	"true-task-state/in the backup, and acknowledged after it": func(t *tale, bad bool) {
+		t.restoreQueue()
+		t.submit(21, "k", 1, "q1")
+		t.try("k", "first", 22, 23, pick(bad, exited, reclaimed))
+		t.list(24, "k", 1, record.Succeeded)
+		t.list(205, "k", 1, record.Succeeded)
+	},
 	"no-number-reused": func(t *tale, bad bool) {
 		t.restoreQueue()
 		t.submit(22, "l", pick[uint64](bad, 2, 1), "q1")

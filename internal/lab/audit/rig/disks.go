@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -73,13 +74,13 @@ func (c *cluster) fill(name string) (func() error, error) {
 	}, nil
 }
 
-// mustStop waits for a part whose disk is bad to exit, and to give the reason after the given length of its output.
-func (c *cluster) mustStop(ctx context.Context, role record.Role, name string, since int, what, reason string) {
-	attempt := record.Attempt{Guard: record.BadDisks, What: what, Allowed: true, Said: "it still ran after 30 s"}
+// mustStop waits for a part whose disk is full to exit, and to say why after the given length of its output.
+func (c *cluster) mustStop(ctx context.Context, role record.Role, name string, since int) {
+	attempt := record.Attempt{Guard: record.BadDisks, What: "a full disk", Allowed: true, Said: "it still ran after 30 s"}
 	select {
 	case <-c.parts[name].Gone():
 		said := c.output(name)[since:]
-		attempt.Allowed, attempt.Said = !bytes.Contains(said, []byte(reason)), tail(said)
+		attempt.Allowed, attempt.Said = !bytes.Contains(said, []byte("no space left")), tail(said)
 	case <-time.After(30 * time.Second):
 	}
 	c.log.Add(record.Event{Attempt: &attempt})
@@ -101,7 +102,7 @@ func (c *cluster) fillDisk(ctx context.Context, role record.Role, name string) e
 	if err != nil {
 		return err
 	}
-	c.mustStop(ctx, role, name, since, "a full disk", "no space left")
+	c.mustStop(ctx, role, name, since)
 	return errors.Join(free(), c.parts[name].Start())
 }
 
@@ -123,28 +124,48 @@ func (c *cluster) fillQueuesDisk(ctx context.Context, _ *rand.Rand) error {
 	return c.fillDisk(ctx, record.Queue, name)
 }
 
-// damageQueuesDisk changes one letter of every task's command on the leader's disk. Once it has stopped for that, it gets an empty one.
+// damageQueuesDisk changes one letter of every task's command on the leader's disk. It must say so, and either set that aside
+// and copy the queue again, or stop. Then it gets an empty disk.
 func (c *cluster) damageQueuesDisk(ctx context.Context, _ *rand.Rand) error {
 	name, err := c.activeQueue(ctx)
 	if err != nil {
 		return err
 	}
-	if err := c.parts[name].Kill(); err != nil {
+	word, forged := []byte("container"), []byte("cOntainer")
+	forge := func(file string, data []byte) error {
+		return os.WriteFile(file, bytes.ReplaceAll(data, word, forged), 0)
+	}
+	since := len(c.output(name))
+	if err := errors.Join(c.parts[name].Kill(), c.eachFileInUse(name, forge), c.parts[name].Start()); err != nil {
 		return err
 	}
-	err = filepath.WalkDir(c.disk(name), func(file string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() {
+	sleep(ctx, 10*time.Second)
+	said := c.output(name)[since:]
+	attempt := record.Attempt{Guard: record.BadDisks, What: "a damaged disk", Allowed: !bytes.Contains(said, []byte("is damaged")), Said: tail(said)}
+	if c.parts[name].Kill() == nil { // It had not stopped.
+		err = c.eachFileInUse(name, func(_ string, data []byte) error {
+			attempt.Allowed = attempt.Allowed || bytes.Contains(data, forged)
+			return nil
+		})
+	} else {
+		err = c.pullDisk(name)
+	}
+	c.log.Add(record.Event{Attempt: &attempt})
+	return errors.Join(err, c.parts[name].Start())
+}
+
+// eachFileInUse reads the files of a part that is down, but for those that it has set aside.
+func (c *cluster) eachFileInUse(name string, take func(file string, data []byte) error) error {
+	return filepath.WalkDir(c.disk(name), func(file string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() || strings.Contains(file, "/damaged-") {
 			return err
 		}
 		data, err := os.ReadFile(file)
-		return errors.Join(err, os.WriteFile(file, bytes.ReplaceAll(data, []byte("container"), []byte("Container")), 0))
+		if err != nil {
+			return err
+		}
+		return take(file, data)
 	})
-	since := len(c.output(name))
-	if err := errors.Join(err, c.parts[name].Start()); err != nil {
-		return err
-	}
-	c.mustStop(ctx, record.Queue, name, since, "a damaged disk", "checksum")
-	return errors.Join(c.pullDisk(name), c.parts[name].Start())
 }
 
 // damageMembersDisk changes one letter of a container's id on the leader's disk, which only a checksum can reveal.

@@ -56,6 +56,7 @@ func moved(occupied bool, meanwhile card) card {
 		}
 		closure.From = c.log.Now()
 		c.announce(closure.Way, closure.Nodes)
+		sleep(ctx, 2*time.Second) // For every broker to know the pool.
 		other, leave := context.WithCancel(ctx)
 		defer leave()
 		if occupied {
@@ -65,7 +66,6 @@ func moved(occupied bool, meanwhile card) card {
 				return err
 			}
 		}
-		sleep(ctx, 2*time.Second)
 		if err := meanwhile.play(c, ctx, random); err != nil {
 			return err
 		}

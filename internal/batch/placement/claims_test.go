@@ -75,3 +75,29 @@ func TestATaskThatCanNeverStartLetsNoSmallOnesStarveALargeOneOfTheQuota(t *testi
 		})
 	}
 }
+
+func TestNodesThatHaveLeftAreNoPartOfThatHalf(t *testing.T) {
+	for _, leaveFirst := range []bool{true, false} {
+		r := newRig()
+		for range 1000 {
+			r.add("large", Shape{Request: size(8, 8), Priority: 1})
+			r.add("small", Shape{Request: size(1, 1)})
+		}
+		for node := range 8 {
+			r.room(node, size(7, 7), size(8, 8))
+		}
+		if !leaveFirst {
+			r.drain()
+		}
+		for node, left := 0, 0; left < 4; node++ {
+			if r.nodes[node].claim == nil {
+				r.room(node, size(0, 0), size(0, 0))
+				left++
+			}
+		}
+		r.now = r.now.Add(time.Second)
+		if r.drain(); len(r.claimed) != 2 {
+			t.Errorf("%d of 4 nodes are kept", len(r.claimed))
+		}
+	}
+}

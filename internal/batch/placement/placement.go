@@ -70,6 +70,7 @@ type Placer[T any] struct {
 	claimed []*node
 
 	lent      grant.Resources // The sum of the nodes' targets.
+	lenders   int             // The nodes that lend anything. One that has left stays in nodes.
 	runTimes  runTimes
 	steady    steadiness
 	lossy     float64 // The sum of the nodes' losses.lossy.
@@ -175,6 +176,12 @@ func (p *Placer[T]) SetNode(now mono.Time, index int, room Room) {
 	p.steady.add(&n.Room, -1)
 	p.steady.add(&room, 1)
 	p.lent = p.lent.Add(room.Target).Sub(n.Target)
+	switch was, is := !n.Target.IsZero(), !room.Target.IsZero(); {
+	case is && !was:
+		p.lenders++
+	case was && !is:
+		p.lenders--
+	}
 	n.Room = room
 	switch {
 	case n.claim == nil:
@@ -308,6 +315,9 @@ func (p *Placer[T]) tend(now mono.Time) {
 			n.exempt = true
 			p.unclaim(n)
 		}
+	}
+	for len(p.claimed) > p.mostClaims() { // The fleet has shrunk.
+		p.unclaim(p.claimed[len(p.claimed)-1])
 	}
 }
 

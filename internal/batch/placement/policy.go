@@ -125,9 +125,11 @@ func copies(room, request grant.Resources) float64 {
 	return min(float64(room.CPU)/float64(request.CPU), float64(room.Memory)/float64(request.Memory))
 }
 
+func (p *Placer[T]) mostClaims() int { return max(1, int(claimShare*float64(p.lenders))) }
+
 // owed returns the lane that should claim a node in place of letting the lane next have it, or nil.
 func (p *Placer[T]) owed(n *node, next *lane) *lane {
-	if n.claim != nil || n.exempt || len(p.claimed) >= max(1, int(claimShare*float64(len(p.nodes)))) {
+	if n.claim != nil || n.exempt || len(p.claimed) >= p.mostClaims() {
 		return nil
 	}
 	if l := p.owedByTeam(n, next); l != nil {

@@ -226,7 +226,7 @@ func (c *Core) Ready(now mono.Time, s *session.Core) {
 			return
 		}
 		switch c.charge(t, true); {
-		case !s.Admits(t.shape.Request):
+		case !s.Admits(c.picked.Add(t.shape.Request)):
 			c.Changed(now, s.Nodes()[index])
 			c.putBack(t)
 			return

@@ -138,3 +138,18 @@ func TestTheOldestTaskKeepsItsPlaceWhileThePoolsTotalIsInUse(t *testing.T) {
 		t.Errorf("task %d is the oldest, and these ran: %v", oldest, w.order)
 	}
 }
+
+func TestEqualJobsStartInOrderUnderThePoolsTotal(t *testing.T) {
+	w := newWorld(t, 8)
+	w.total = grant.Total(cores(1))
+	var jobs []TaskID
+	for range 8 {
+		jobs = append(jobs, w.submitJob(&pb.Job{Tasks: 1}))
+	}
+	for i, job := range jobs {
+		if w.settle(); w.task(job).State != Running {
+			t.Fatalf("job %d is next, and these ran: %v", i, w.order)
+		}
+		w.end(w.running()[0], container.Exited, 0)
+	}
+}

@@ -3,6 +3,7 @@ package scheduler
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
@@ -25,6 +26,7 @@ type specs struct {
 
 	picks      []pick
 	pickedSize grant.Bytes
+	picked     grant.Resources         // The sum of their requests.
 	reserved   map[int]grant.Resources // The sum of the picks, by node.
 	wanted     []TaskID
 }
@@ -124,19 +126,20 @@ func (s *specs) mayPick(window int) bool { return len(s.picks) < window && s.pic
 
 func (s *specs) pick(t *task, node int) {
 	s.picks, s.wanted = append(s.picks, pick{t, node}), append(s.wanted, t.id)
-	s.pickedSize += t.wholeSize()
+	s.pickedSize, s.picked = s.pickedSize+t.wholeSize(), s.picked.Add(t.shape.Request)
 	s.reserved[node] = s.reserved[node].Add(t.shape.Request)
 }
 
 // startPicks starts the picks whose specs have come. One whose room has gone meanwhile goes back in line.
 func (c *Core) startPicks(now mono.Time) {
 	waiting := c.picks[:0]
+	var back []pick
 	for _, p := range c.picks {
 		if !p.over() && c.held[p.id] == nil {
 			waiting = append(waiting, p)
 			continue
 		}
-		c.pickedSize -= p.wholeSize()
+		c.pickedSize, c.picked = c.pickedSize-p.wholeSize(), c.picked.Sub(p.shape.Request)
 		if c.reserved[p.node] = c.reserved[p.node].Sub(p.shape.Request); c.reserved[p.node].IsZero() {
 			delete(c.reserved, p.node)
 		}
@@ -147,21 +150,27 @@ func (c *Core) startPicks(now mono.Time) {
 			c.start(now, p.task, node)
 			continue
 		default:
-			c.putBack(p.task)
+			back = append(back, p)
 		}
 		c.Changed(now, node)
 	}
 	clear(c.picks[len(waiting):])
 	c.picks = waiting
+	c.putBackAll(back)
 }
 
-// dropPicks is for the end of a session. The next gives every node's room afresh.
-func (c *Core) dropPicks() {
-	for _, p := range c.picks {
+// putBackAll begins with the last, since each goes to the front of its lane.
+func (c *Core) putBackAll(picks []pick) {
+	for _, p := range slices.Backward(picks) {
 		if !p.over() {
 			c.putBack(p.task)
 		}
 	}
-	c.picks, c.pickedSize, c.wanted = nil, 0, nil
+}
+
+// dropPicks is for the end of a session. The next gives every node's room afresh.
+func (c *Core) dropPicks() {
+	c.putBackAll(c.picks)
+	c.picks, c.pickedSize, c.picked, c.wanted = nil, 0, grant.Resources{}, nil
 	clear(c.reserved)
 }

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -15,7 +17,7 @@ import (
 	"sublet.example/sublet/internal/node/linux/linuxtest"
 )
 
-// awaitStamp returns once the agent or the keeper has stamped the disk, from start to finish.
+// awaitStamp returns once the agent or the stamper has stamped the disk, from start to finish.
 func (c *cluster) awaitStamp() {
 	c.t.Helper()
 	twin := sure(filepath.Glob(c.RunDir + "/*/.stamp"))[0]
@@ -25,7 +27,7 @@ func (c *cluster) awaitStamp() {
 	}
 }
 
-// underEither runs a story with an agent, and again with only a keeper between its calls of leave and back.
+// underEither runs a story with an agent, and again without one between its calls of leave and back: with a keeper, and with none.
 func underEither(t *testing.T, story func(c *cluster, leave, back func())) {
 	t.Run("agent", func(t *testing.T) {
 		t.Parallel()
@@ -35,6 +37,11 @@ func underEither(t *testing.T, story func(c *cluster, leave, back func())) {
 		t.Parallel()
 		c := newCluster(t, 1)
 		story(c, func() { c.stop(syscall.SIGKILL) }, c.launch)
+	})
+	t.Run("neither", func(t *testing.T) {
+		t.Parallel()
+		c := newCluster(t, 1)
+		story(c, c.killBoth, c.launch)
 	})
 }
 
@@ -116,23 +123,92 @@ func TestANodeWhoseDiskHangsGivesUpItsWorkUntilItIsBack(t *testing.T) {
 	c.expectEnd("next", container.Exited, 0)
 }
 
-// With nothing to stamp the disk, what a snapshot leaves is just what a command that cut its own file would.
-func TestASnapshotThatIsTakenAndPutBackBetweenTwoStampsIsNoticed(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 1)
+// stamper waits for one other than the given one, and returns its PID.
+func (c *cluster) stamper(not int) (pid int) {
+	c.t.Helper()
+	linuxtest.Eventually(c.t, "a stamper runs", func() bool {
+		return slices.ContainsFunc(sure(filepath.Glob("/proc/[0-9]*")), func(dir string) bool {
+			if name, _ := os.ReadFile(dir + "/comm"); string(name) != "sublet-stamper\n" {
+				return false
+			}
+			input, _ := os.Readlink(dir + "/fd/0")
+			pid = sure(strconv.Atoi(filepath.Base(dir)))
+			return pid != not && strings.HasPrefix(input, c.RunDir+"/")
+		})
+	})
+	return pid
+}
+
+func (c *cluster) awaitExit(pid int) {
+	c.t.Helper()
+	linuxtest.Eventually(c.t, "it has closed its files", func() bool {
+		return len(sure(filepath.Glob("/proc/"+strconv.Itoa(pid)+"/task/*/fd/*"))) == 0
+	})
+}
+
+// loseSecondHalf puts a snapshot back under a container, and has a new agent report its end.
+func (c *cluster) loseSecondHalf(leave, back func()) (broken error) {
 	c.launch()
 	c.halves("task", "echo second >>result; : >"+c.File("written"))
 	c.killBoth()
+	leave()
 	putBack := diskFaults["snapshot"](filepath.Join(c.StateDir, "scratch"))
 	c.Signal("rest")
 	c.awaitFile("written")
 	putBack()
 	c.exitUnwatched("task")
+	back()
 	c.launch()
-	var broken error
-	if end := c.end("task"); end.Reason == container.Exited {
+	if end := c.end("task"); end.Reason != container.NodeFault {
 		result, _ := c.wholeOutput("task", container.Output{File: "result"})
-		broken = fmt.Errorf("it exited with %d, and its result is %q", end.ExitCode, result)
+		return fmt.Errorf("it ended as %v with %d, and its result is %q", end.Reason, end.ExitCode, result)
 	}
-	knownbug.Shows(t, "disk-fault-between-stamps", `^it exited with 0, and its result is "first\\n"$`, broken)
+	return nil
+}
+
+func TestAnExitIsNoSuccessIfNothingWatchedItsDisk(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	kill := func() {
+		stamper := c.stamper(0)
+		c.signal(stamper, syscall.SIGKILL)
+		c.awaitExit(stamper)
+	}
+	if err := c.loseSecondHalf(kill, func() {}); err != nil {
+		t.Error(err)
+	}
+	c.script("next", "", "true")
+	c.expectEnd("next", container.Exited, 0)
+}
+
+func TestAStamperIsReplacedAndLeavesWithTheLastContainer(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	c.launch()
+	c.lastWords("task")
+	first := c.stamper(0)
+	c.signal(first, syscall.SIGKILL)
+	second := c.stamper(first)
+	c.killBoth()
+	c.exitUnwatched("task")
+	c.launch()
+	c.expectLastWords("task")
+	c.awaitExit(second)
+}
+
+// The stamper is held between two stamps. What the snapshot leaves is just what a command that cut its own file would.
+func TestASnapshotThatIsTakenAndPutBackBetweenTwoStampsIsNoticed(t *testing.T) {
+	t.Parallel()
+	c, stamper := newCluster(t, 1), 0
+	hold := func() {
+		stamper = c.stamper(0)
+		c.signal(stamper, syscall.SIGSTOP)
+		linuxtest.Eventually(t, "it is held", func() bool {
+			return !slices.ContainsFunc(sure(filepath.Glob("/proc/"+strconv.Itoa(stamper)+"/task/*/status")), func(path string) bool {
+				return !strings.Contains(string(sure(os.ReadFile(path))), "State:\tT")
+			})
+		})
+	}
+	broken := c.loseSecondHalf(hold, func() { c.signal(stamper, syscall.SIGCONT) })
+	knownbug.Shows(t, "disk-fault-between-stamps", `^it ended as exited with 0, and its result is "first\\n"$`, broken)
 }

@@ -14,7 +14,6 @@ import (
 	"os/signal"
 	"runtime"
 	"runtime/debug"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -160,9 +159,7 @@ type keptNode struct {
 	follower *runner.Follower
 	services *keptServices
 	floor    Floor
-	layout   runner.Layout
 	stateDir string
-	stamping atomic.Bool
 	unlisted error // Why some container could not be followed.
 }
 
@@ -195,7 +192,7 @@ func (k *keeperShell) serve() error {
 		return err
 	}
 	defer watch.Close()
-	node := &keptNode{layout: site.layout(), stateDir: site.StateDir, services: newKeptServices(site)}
+	node := &keptNode{stateDir: site.StateDir, services: newKeptServices(site)}
 	if node.enforcer, err = newEnforcer(site.Scope, "/proc/self/exe"); err != nil {
 		return err
 	}
@@ -238,7 +235,6 @@ func (k *keeperShell) loop(node *keptNode, watch *os.File, sameSite func() bool)
 		if !acting {
 			node.standBy(&last)
 		}
-		node.stampDisk(now.Sub(last.Beat))
 		binary.LittleEndian.PutUint64(beat[:], uint64(now))
 		_, _ = k.beats.WriteAt(beat[:], 0) // If the agent hears no beat, it starts another keeper.
 		unneeded := now.Sub(max(last.Beat, began)) > leaveAfter && node.follower.Idle()
@@ -253,16 +249,6 @@ func (k *keeperShell) loop(node *keptNode, watch *os.File, sameSite func() bool)
 		}
 	}
 	return errSiteChanged
-}
-
-// stampDisk stands in for an agent that is late. It never waits for the disk.
-func (n *keptNode) stampDisk(agentSilent time.Duration) {
-	if agentSilent > host.Step && !n.follower.Idle() && n.stamping.CompareAndSwap(false, true) {
-		go func() {
-			defer n.stamping.Store(false)
-			_ = n.layout.StampDisk(n.stateDir) // If that lasts, the agent's stamp at each exit fails too.
-		}()
-	}
 }
 
 // standBy sets the alarm where the agent has set its own, since the agent may freeze in the middle of a race. Until the

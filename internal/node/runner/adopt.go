@@ -18,6 +18,9 @@ func (r *Runner) adoptRunning() error {
 	if err := withholdFiles(); err != nil { // Waiters and holders outlive this process, and must not keep a lock that it was given.
 		return err
 	}
+	if err := r.watchDisk(); err != nil {
+		return err
+	}
 	if exists(filepath.Join(r.at.RunDir, diskStampFile)) { // What has happened to the disk must not count against the next container.
 		_ = r.at.StampDisk(r.cfg.StateDir)
 	}
@@ -53,8 +56,8 @@ func (r *Runner) adoptRunning() error {
 			}
 		}
 		if waiter != nil { // Its own may have been killed, and an agent of 0.2.0 started none.
-			if err := t.folder.startHolder(); err != nil {
-				r.cfg.Log.Warn("a container's output has no holder", "container", id, "cause", err)
+			if err := errors.Join(t.folder.startHolder(), r.startStamper()); err != nil {
+				r.cfg.Log.Warn("a container would not outlive this agent", "container", id, "cause", err)
 			}
 		}
 		begin = append(begin, func() {

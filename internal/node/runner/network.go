@@ -99,6 +99,7 @@ func (l Layout) besideBatch(suffix string) string {
 
 // RemoveHelpers ends the processes that a Runner has beside batch, and removes their groups.
 func (l Layout) RemoveHelpers() error {
+	l.stopStamper()
 	gateway, probe := l.Batch.Child(l.besideBatch(GatewaySuffix)), l.Batch.Leaf(l.besideBatch(ProbeSuffix))
 	return errors.Join(Destroy(gateway, gateway), Destroy(probe, probe))
 }

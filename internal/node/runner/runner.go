@@ -101,6 +101,7 @@ type Runner struct {
 	starting         sync.WaitGroup // Containers that would not outlive this process yet.
 
 	counts    sync.Map // The keys are the *usageCount that sampleAll reads.
+	watch     diskWatch
 	stamp     offload.Call[error]
 	stampLate atomic.Int64 // How long that has been under way.
 	imageRest rest
@@ -398,6 +399,8 @@ func (r *Runner) Close() (empty bool) {
 		r.oom.Close()
 		r.logs.close()
 		r.network.Close()
+		r.at.stopStamper()
+		_ = r.watch.watched.Close()
 	}
 	return empty
 }

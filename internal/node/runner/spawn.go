@@ -70,6 +70,9 @@ func Launch(args []string) {
 		os.Exit(0)
 	case len(args) == 2 && args[0] == decoyArg:
 		becomeDecoy(args[1])
+	case len(args) == 3 && args[0] == stamperArg:
+		runStamper(Layout{RunDir: args[1]}, args[2])
+		os.Exit(0)
 	case len(args) > 2 && args[0] == spawnArg:
 		if err := spawnInto(args[1], args[2:]); err != nil {
 			fmt.Fprint(os.Stderr, err)

@@ -22,7 +22,7 @@ import (
 )
 
 // A command writes to its scratch space unseen, so nothing tells that a write was refused, or undone by a snapshot that
-// was put back. Instead the disk itself is vouched for. While there are containers, the agent or else the keeper stamps
+// was put back. Instead the disk itself is vouched for. While there are containers, the agent and the stamper stamp
 // it at each step, and an agent does so at each start and each exit. A fault that any of them finds is noted in the run
 // folder, and no container that began before it succeeds.
 
@@ -131,7 +131,8 @@ func (r *Runner) StampDisk() {
 		}
 	}
 	if r.stampLate.Store(0); r.logs.anyOpen() {
-		_, _ = r.stamp.Try(0, func() error { return r.at.StampDisk(r.cfg.StateDir) }) // If a failure lasts, the stamp at each exit fails too.
+		// If a failure lasts, the next start fails too, or the stamp at each exit.
+		_, _ = r.stamp.Try(0, func() error { return errors.Join(r.at.StampDisk(r.cfg.StateDir), r.startStamper()) })
 	}
 }
 

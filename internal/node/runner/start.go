@@ -190,7 +190,7 @@ func (r *Runner) spawn(t *task, log *containerLog, p *plan) (waiter *Process, ga
 		defer unix.Close(first)
 	}
 	if log != nil { // A probe has none.
-		if err := cmp.Or(log.attach(t, r.cfg.Scratch), t.folder.startHolder()); err != nil {
+		if err := cmp.Or(log.attach(t, r.cfg.Scratch), t.folder.startHolder(), r.startStamper()); err != nil {
 			return nil, nil, err
 		}
 	}

@@ -87,7 +87,7 @@ taints, so the Node can't decline. While that pod is not ready it counts against
 A line for each *selector* would have needed no second ticket, but two lines would then share a node, and neither would know the other's priorities or claims.
 
 **NetworkPolicy** does not apply to a machine's own connections, which a pod's are here. So a namespace's default-deny was no bar, and now such a pod is rejected.
-Ingress rules are not covered: network plugins let a machine reach its own pods. The gateway could refuse their addresses, but not a Service's that leads to one.
+Ingress rules are not covered: network plugins let a machine reach its own pods. So [the gateway keeps batch from those](bug-batch-passed-ingress-policies.md).
 
 **Credential providers** are run by the agent, by the kubelet's protocol. They are not taken from the running kubelet unasked, as its thresholds are:
 a pool's submitters need not be users of that Kubernetes cluster, and would get its private images.

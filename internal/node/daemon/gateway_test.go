@@ -3,7 +3,6 @@
 package daemon
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -14,7 +13,6 @@ import (
 	"time"
 
 	"sublet.example/sublet/container"
-	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/internal/node/linux/linuxtest"
 )
@@ -232,28 +230,4 @@ func TestTheGatewaysMemoryGoesWithTheLastOfBatch(t *testing.T) {
 	linuxtest.Eventually(t, "the gateway is gone", func() bool { return len(c.gateways()) == 0 })
 	c.visit("next", "miss,tcp,"+farV4+":7009")
 	c.expectEnd("next", container.Exited, 0)
-}
-
-// The far machine of a world is behind a veth, as a pod is. Its listener stands for a pod with an ingress policy that admits
-// nobody, which network plugins enforce on all but the pod's own machine.
-func TestBatchDoesNotPassForItsMachineAtThatMachinesPods(t *testing.T) {
-	w := inOwnWorld(t)
-	if w == nil {
-		return
-	}
-	w.onFarMachine(func() {
-		serveEach(sure(net.Listen("tcp", ":7000")), func(conn net.Conn) {
-			if conn.RemoteAddr().(*net.TCPAddr).IP.String() == nodeV4 {
-				_, _ = io.Copy(conn, conn)
-			}
-		})
-	})
-	c := newCluster(t, 2)
-	c.launch()
-	c.visit("stranger", "miss,tcp,"+farV4+":7000")
-	var broken error
-	if end := c.end("stranger"); end.ExitCode != 0 {
-		broken = errors.New(c.hear("stranger", "\n"))
-	}
-	knownbug.Shows(t, "batch-passes-ingress-policies", "it got through", broken)
 }

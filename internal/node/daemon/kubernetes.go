@@ -15,6 +15,8 @@ import (
 	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/kubelet"
 	"sublet.example/sublet/internal/node/linux"
+	"sublet.example/sublet/internal/node/network"
+	"sublet.example/sublet/internal/node/runner"
 	"sublet.example/sublet/internal/node/runner/image"
 )
 
@@ -23,6 +25,7 @@ type Kubernetes struct {
 	Kubeconfig    string `group:"Kubernetes" placeholder:"FILE" help:"How to reach the API server, for the pods' requests. Without it, a new pod counts at its limits, or at the whole machine."`
 	KubeNode      string `group:"Kubernetes" placeholder:"NAME" help:"This machine's Node (default: its host name)."`
 	KubeletConfig string `group:"Kubernetes" placeholder:"FILE" help:"A KubeletConfiguration with the eviction thresholds (default: those of the running kubelet)."`
+	LocalPods     bool   `group:"Kubernetes" help:"Let batch reach this machine's own pods, whose ingress policies can't keep it out."`
 
 	CredentialProviders      string `group:"Kubernetes" and:"providers" placeholder:"FILE" help:"The kubelet's --image-credential-provider-config. With it, any spec may run an image that this machine may pull."`
 	CredentialProviderBinDir string `group:"Kubernetes" and:"providers" placeholder:"DIR" help:"The kubelet's --image-credential-provider-bin-dir."`
@@ -66,6 +69,13 @@ func (s *Settings) kubelet(scope linux.Scope, log *slog.Logger, readOnly bool) (
 		}
 	}
 	return kubelet.New(cfg), nil
+}
+
+// sparePods keeps containers from the pods that a source finds.
+func (s *Settings) sparePods(containers runner.Network, pods *kubelet.Source) {
+	if private, ok := containers.(*network.Private); ok && !s.LocalPods {
+		private.SparePods = pods.Present
+	}
 }
 
 // checkKubernetes returns the machine's pods, and says nothing on a machine with no kubelet.

@@ -183,6 +183,10 @@ func visitorMain(steps []string) int {
 					_, err = conn.Read(make([]byte, 1))
 				}
 			}
+		case "knock": // It waits for no answer.
+			if conn, _ = net.DialTimeout(network, address, time.Second); conn != nil {
+				_, _ = conn.Write([]byte("hello\n"))
+			}
 		case "again":
 			err = echo()
 		case "listen":

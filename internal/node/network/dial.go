@@ -27,13 +27,16 @@ var nodesOwn = []netip.Prefix{
 }
 
 // dial makes a container's connection from the node. It is the only way out.
-func dial(ctx context.Context, protocol string, to netip.AddrPort) (net.Conn, error) {
+func dial(ctx context.Context, protocol string, to netip.AddrPort, sparePods bool) (net.Conn, error) {
+	var dialer net.Dialer
 	if server, ok := nameserverAt(to); ok {
 		to = netip.AddrPortFrom(server, dnsPort)
-	} else if !elsewhere(to.Addr().Unmap()) {
+	} else if link := linkTo(to.Addr().Unmap()); link == noLink || sparePods && mayLeadToPods(link) {
 		return nil, errForbidden
+	} else if sparePods {
+		dialer = keptTo(link)
 	}
-	return new(net.Dialer).DialContext(ctx, protocol, to.String())
+	return dialer.DialContext(ctx, protocol, to.String())
 }
 
 // nameserverAt returns the node's nameserver for which an address stands.
@@ -47,11 +50,17 @@ func nameserverAt(to netip.AddrPort) (netip.Addr, bool) {
 	return netip.Addr{}, false
 }
 
-// elsewhere reports whether an address is another machine's. The kernel is asked each time, as a node's addresses change.
-func elsewhere(to netip.Addr) bool {
+const noLink = 0
+
+// linkTo returns the index of the link that leads to an address, if that is another machine's. The kernel is asked each
+// time, as a node's addresses change.
+func linkTo(to netip.Addr) int {
 	if !to.IsGlobalUnicast() || slices.ContainsFunc(nodesOwn, func(p netip.Prefix) bool { return p.Contains(to) }) {
-		return false
+		return noLink
 	}
 	routes, err := netlink.RouteGet(to.AsSlice())
-	return err == nil && len(routes) > 0 && routes[0].Type == unix.RTN_UNICAST
+	if err != nil || len(routes) == 0 || routes[0].Type != unix.RTN_UNICAST {
+		return noLink
+	}
+	return routes[0].LinkIndex
 }

@@ -44,6 +44,9 @@ const (
 
 // Private implements [runner.Network]. Its zero value is ready for Open.
 type Private struct {
+	// SparePods, if it is set, says at each start whether the container must be kept from pods on this machine.
+	SparePods func() bool
+
 	group cgroup.Group
 	user  runner.User
 	log   *slog.Logger
@@ -132,7 +135,7 @@ func (n *Private) Enclose(path string, start func() (*runner.Process, error)) (w
 	if err != nil {
 		return nil, err
 	}
-	if gateway.hand(tun, waiter, to) != nil {
+	if n.hand(gateway, tun, waiter, to) != nil {
 		gateway = nil // So mend tries again.
 	}
 	n.mu.Lock()
@@ -265,14 +268,18 @@ func (n *Private) reconnect(path string, waiter *runner.Process) *gatewayProcess
 	}
 	to.set(stateAt, byte(quiet))
 	gateway, err := n.liveGateway()
-	if err != nil || gateway.hand(tun, waiter, to) != nil {
+	if err != nil || n.hand(gateway, tun, waiter, to) != nil {
 		return nil
 	}
 	return gateway
 }
 
 // hand gives the gateway a container. It never waits long for one that is starved.
-func (g *gatewayProcess) hand(tun int, waiter *runner.Process, to report) error {
+func (n *Private) hand(g *gatewayProcess, tun int, waiter *runner.Process, to report) error {
+	flag := []byte{0}
+	if n.SparePods != nil && n.SparePods() {
+		flag[0] = 1
+	}
 	done, err := closeLast(tun)
 	if err != nil {
 		return err
@@ -280,7 +287,7 @@ func (g *gatewayProcess) hand(tun int, waiter *runner.Process, to report) error 
 	defer done.Close()
 	return waiter.Use(func(pidfd int) error {
 		_ = g.conn.SetWriteDeadline(time.Now().Add(mendEvery))
-		_, _, err := g.conn.WriteMsgUnix([]byte{0}, unix.UnixRights(tun, pidfd, int(done.Fd()), int(to.Fd())), nil)
+		_, _, err := g.conn.WriteMsgUnix(flag, unix.UnixRights(tun, pidfd, int(done.Fd()), int(to.Fd())), nil)
 		return err
 	})
 }

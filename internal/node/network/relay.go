@@ -45,6 +45,8 @@ type relay struct {
 	tun   *os.File
 	flows flows
 
+	sparePods bool
+
 	stack                 *stack.Stack // Nil until the first packet.
 	link                  *channel.Endpoint
 	connections, udpFlows atomic.Int32
@@ -137,7 +139,7 @@ func (r *relay) connect(request *tcp.ForwarderRequest) {
 		request.Complete(true)
 		return
 	}
-	conn, err := dial(r.ctx, "tcp", destination(request.ID()))
+	conn, err := dial(r.ctx, "tcp", destination(request.ID()), r.sparePods)
 	if err != nil {
 		request.Complete(true)
 		return
@@ -212,7 +214,7 @@ func (r *relay) associate(request *udp.ForwarderRequest) bool {
 	if r.udpFlows.Load() >= maxFlows {
 		return false
 	}
-	outer, err := dial(r.ctx, "udp", to)
+	outer, err := dial(r.ctx, "udp", to, r.sparePods)
 	if err != nil {
 		return false
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -125,7 +126,33 @@ func propose(ctx context.Context, client *operator.Client, name string, request 
 	} else if err == nil {
 		p.lifted, p.moves = before.Lifted(after), before.MovesNodes(after)
 	}
+	if err == nil && slices.ContainsFunc(preview.GetImpacts(), func(i *pb.Impact) bool { return i.GetJoining() > 0 }) {
+		err = p.noteClosedPools(ctx, client)
+	}
 	return p, err
+}
+
+// noteClosedPools is for a change that moves nodes. One that leaves a pool also leaves that pool's stop or cordon.
+func (p *proposal) noteClosedPools(ctx context.Context, client *operator.Client) error {
+	status, err := operator.Read(ctx, client, operator.Broker.GetStatus, &pb.GetStatusRequest{})
+	leaving := map[string]int{}
+	for _, pool := range status.GetPools() {
+		leaving[pool.GetName()] = int(pool.GetTotals().GetNodes())
+	}
+	for _, i := range p.preview.GetImpacts() {
+		leaving[i.GetPool()] -= int(i.GetNodes() - i.GetJoining())
+	}
+	for request, more := new(pb.ListClosuresRequest), true; more && err == nil; {
+		var page *pb.ListClosuresResponse
+		page, err = operator.Read(ctx, client, operator.Broker.ListClosures, request)
+		for _, c := range page.GetClosures() {
+			if n := leaving[c.GetPool()]; n > 0 {
+				p.lifted = append(p.lifted, c.GetWhat()+" from "+explain.Plural(n, "node")+" that would leave it")
+			}
+		}
+		request, more = &pb.ListClosuresRequest{PageToken: page.GetNextPageToken()}, page.GetNextPageToken() != ""
+	}
+	return err
 }
 
 func (p *proposal) print() error {
@@ -206,7 +233,7 @@ type replaceFlags struct {
 	fleetFlags
 	reasonFlag
 
-	Lift     bool    `env:"-" help:"Go ahead although it lifts a stop, a cordon or a drain that is written in the policy."`
+	Lift     bool    `env:"-" help:"Go ahead although it lifts a stop, a cordon or a drain that is written in the policy, or takes nodes out of a pool that is stopped or cordoned."`
 	ShutOut  bool    `env:"-" help:"Go ahead although it puts nodes in pools that their certificates don't name."`
 	Replaces *uint64 `env:"-" placeholder:"VERSION" help:"Go ahead only if this version is in force."`
 }

@@ -23,7 +23,7 @@ func (c *schedulersCmd) Run(ctx context.Context) error {
 		return badInput(err)
 	}
 	table := terminal.NewTable("ADDRESS", "NAME", "PHASE", "CHANGES", "PROBLEM")
-	replies, errs := c.remote(credentials).Replicas(ctx)
+	replies, errs := c.remote(credentials).CurrentReplicas(ctx)
 	troubled := 0
 	for i, reply := range replies {
 		problem := reply.GetProblem()

@@ -11,6 +11,7 @@ import (
 
 	"sublet.example/sublet/internal/ledger/raftlog"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
+	"sublet.example/sublet/proto/sublet/scheduler/v1/schedulerv1connect"
 )
 
 // hungPeer keeps its connection, and sends nothing more.
@@ -38,4 +39,27 @@ func TestACopyGivesUpOnAPeerWhoseDiskHangs(t *testing.T) {
 			}
 		})
 	}
+}
+
+// steadyReplica stays at one change.
+type steadyReplica struct {
+	schedulerv1connect.QueueServiceClient
+	phase   raftlog.Phase
+	changes uint64
+}
+
+func (r steadyReplica) GetReplica(context.Context, *pb.GetReplicaRequest) (*pb.GetReplicaResponse, error) {
+	return &pb.GetReplicaResponse{Phase: string(r.phase), Changes: r.changes}, nil
+}
+
+func TestAFollowerThatStaysBehindHasAProblem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var r Remote
+		for _, each := range []steadyReplica{{nil, raftlog.Leading, 9}, {nil, raftlog.Following, 9}, {nil, raftlog.Following, 8}} {
+			r.Clients = append(r.Clients, API{QueueServiceClient: each})
+		}
+		if replies, _ := r.CurrentReplicas(t.Context()); replies[1].GetProblem() != "" || replies[2].GetProblem() == "" {
+			t.Errorf("got %v", replies)
+		}
+	})
 }

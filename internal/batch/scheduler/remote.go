@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -13,6 +14,8 @@ import (
 	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/client"
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/ledger/raftlog"
+	"sublet.example/sublet/mono"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 	"sublet.example/sublet/proto/sublet/scheduler/v1/schedulerv1connect"
 )
@@ -117,5 +120,29 @@ func (r *Remote) Replicas(ctx context.Context) ([]*pb.GetReplicaResponse, []erro
 		asking.Go(func() { replies[i], errs[i] = c.GetReplica(ctx, &pb.GetReplicaRequest{}) })
 	}
 	asking.Wait()
+	return replies, errs
+}
+
+// catchUpWithin is how long a replica that keeps up may take to reach a change that another has.
+const catchUpWithin = 2 * time.Second
+
+// CurrentReplicas is Replicas, with a problem for each one that is in touch and yet does not keep up.
+func (r *Remote) CurrentReplicas(ctx context.Context) ([]*pb.GetReplicaResponse, []error) {
+	replies, errs := r.Replicas(ctx)
+	var newest uint64
+	for _, reply := range replies {
+		newest = max(newest, reply.GetChanges())
+	}
+	lags := func(reply *pb.GetReplicaResponse) bool {
+		return reply.GetPhase() == string(raftlog.Following) && reply.GetProblem() == "" && reply.GetChanges() < newest
+	}
+	for began := time.Now(); slices.ContainsFunc(replies, lags) && time.Since(began) < catchUpWithin && mono.Sleep(ctx, catchUpWithin/10) == nil; {
+		replies, errs = r.Replicas(ctx)
+	}
+	for _, reply := range replies {
+		if lags(reply) {
+			reply.Problem = "it is not keeping up with the leader"
+		}
+	}
 	return replies, errs
 }

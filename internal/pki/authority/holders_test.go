@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/pki"
 )
 
@@ -201,4 +202,29 @@ func TestWhatAnOlderAuthorityIssuedAfterARevocationStaysGood(t *testing.T) {
 	if listOf(s, ledger); must(s.Holders())[0].State != Good {
 		t.Error("the upgraded authority has revoked it")
 	}
+}
+
+func TestARestoreBringsBackNoTokenOfANameThatWasRevoked(t *testing.T) {
+	s, bob := newStore(t), named(pki.Operator, "bob")
+	must(s.Issue(bob))
+	token := must(s.Invite(bob, time.Hour, "ca:1"))
+	backup := must(os.ReadFile(s.path))
+	must(s.Revoke(bob.Identity))
+	ledger := listOf(s, nil)
+	check(os.WriteFile(s.path, backup, 0o600))
+	listOf(s, ledger)
+	wantRefusal(t, second(s.enrol(token.Secret, "", someKey())), "unknown")
+}
+
+func TestARestoreBringsBackNoTokenThatWasUsed(t *testing.T) {
+	s := newStore(t)
+	token := must(s.Invite(named(pki.Operator, "bob"), time.Hour, "ca:1"))
+	backup := must(os.ReadFile(s.path))
+	must(s.enrol(token.Secret, "", someKey()))
+	check(os.WriteFile(s.path, backup, 0o600))
+	var again error
+	if second(s.enrol(token.Secret, "", someKey())) == nil {
+		again = errors.New("it enrolled a second time")
+	}
+	knownbug.Shows(t, "restored-ca-tokens", "a second time", again)
 }

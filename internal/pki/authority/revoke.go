@@ -36,9 +36,13 @@ func (s *Store) Revoke(id pki.Identity) (count int, err error) {
 		}
 		waiting = append(waiting, unchecked{keyOf(id), h.Revocations})
 		count, err = t.revokeAll(&h)
-		return cmp.Or(err, t.put(headBucket, uncheckedKey, waiting), t.dropTokens(func(i invitation) bool { return keyOf(i.Identity) == keyOf(id) }))
+		return cmp.Or(err, t.put(headBucket, uncheckedKey, waiting), t.dropTokensOf(id))
 	})
 	return count, err
+}
+
+func (t *tx) dropTokensOf(id pki.Identity) error {
+	return t.dropTokens(func(i invitation) bool { return keyOf(i.Identity) == keyOf(id) })
 }
 
 // unchecked is a revocation of a holder's family. A file that was restored may have counted too few: if the ledger lists that
@@ -112,7 +116,8 @@ func (s *Store) adopt(listed []string) error {
 		for _, e := range entries {
 			_, problem := t.revoke(&e.value, func(c certificate) bool { return isListed(c.Serial) || isListed(pki.FamilyOf(c.Serial)) })
 			for problem == nil && slices.ContainsFunc(t.families(&e.value, e.value.Revocations), isListed) {
-				problem = t.endFamily(&e.value) // What an authority of 0.2.0 has issued since belongs to no family, and stays good.
+				// What an authority of 0.2.0 has issued since belongs to no family, and stays good.
+				problem = cmp.Or(t.endFamily(&e.value), t.dropTokensOf(e.value.Identity))
 			}
 			err = cmp.Or(err, problem)
 		}

@@ -11,3 +11,6 @@
 **Cost.** A call that hangs in the kernel keeps a thread; there are at most 512.
 
 **Tests.** `TestASilentCallIsGivenUpAndASlowOneIsNot`, `TestAWriteThatWasGivenUpNeverAppearsInAFolder`, `TestTheStoreIsGivenAMinuteOfFailuresHoweverLongATryTakes`.
+
+The second independent test of the clients found that with S3 frozen, eight large uploads gave up two at a time, the last after 151 s. They waited for one of two
+buffers before the watch on silence began. That wait now ends too once no upload has moved for 30 s (`TestLargeUploadsWaitInLineOnlyWhileTheStoreMoves`).

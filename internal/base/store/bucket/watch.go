@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -32,10 +33,11 @@ type watched struct {
 	medium       medium
 	silence      time.Duration
 	calls, large *semaphore.Weighted
+	moves        *atomic.Uint64 // Rises whenever an upload moves.
 }
 
 func watch(m medium, large int64) watched {
-	return watched{m, store.Silence, semaphore.NewWeighted(mostCalls), semaphore.NewWeighted(large)}
+	return watched{m, store.Silence, semaphore.NewWeighted(mostCalls), semaphore.NewWeighted(large), new(atomic.Uint64)}
 }
 
 // call leaves f behind, with its context ended, once it has moved nothing for too long.
@@ -62,15 +64,34 @@ func (w watched) call(ctx context.Context, f func(ctx context.Context, moved fun
 	return context.Cause(ctx)
 }
 
+// awaitTurn waits for as long as the uploads ahead move. Otherwise each would wait out the silence of all before it.
+func (w watched) awaitTurn(ctx context.Context) error {
+	for {
+		before := w.moves.Load()
+		waiting, cancel := context.WithTimeout(ctx, w.silence)
+		err := w.large.Acquire(waiting, 1)
+		switch cancel(); {
+		case err == nil || ctx.Err() != nil:
+			return err
+		case w.moves.Load() == before:
+			return store.ErrSilent
+		}
+	}
+}
+
 func (w watched) Put(ctx context.Context, name string, r io.Reader, size int64) error {
 	if size >= partSize {
-		if err := w.large.Acquire(ctx, 1); err != nil {
+		if err := w.awaitTurn(ctx); err != nil {
 			return err
 		}
 		defer w.large.Release(1)
 	}
 	return w.call(ctx, func(ctx context.Context, moved func()) error {
-		return w.medium.put(ctx, name, io.TeeReader(r, progress(moved)), size, moved)
+		count := func() {
+			w.moves.Add(1)
+			moved()
+		}
+		return w.medium.put(ctx, name, io.TeeReader(r, progress(count)), size, count)
 	})
 }
 

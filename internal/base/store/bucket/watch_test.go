@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"testing/iotest"
 	"testing/synctest"
@@ -69,5 +70,32 @@ func TestAWriteThatWasGivenUpNeverAppearsInAFolder(t *testing.T) {
 	_ = folder(dir).put(ctx, "a", io.TeeReader(strings.NewReader("late"), progress(giveUp)), 4, nil)
 	if _, err := os.Stat(filepath.Join(dir, "a")); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("its file gives %v", err)
+	}
+}
+
+// hung takes nothing.
+type hung struct{ sluggish }
+
+func (hung) put(ctx context.Context, _ string, _ io.Reader, _ int64, _ func()) error {
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func TestLargeUploadsWaitInLineOnlyWhileTheStoreMoves(t *testing.T) {
+	for m, want := range map[medium]error{hung{}: store.ErrSilent, sluggish{store.Silence / 2}: nil} {
+		synctest.Test(t, func(t *testing.T) {
+			b, began := watch(m, 1), time.Now()
+			var uploads sync.WaitGroup
+			for range 8 {
+				uploads.Go(func() {
+					if err := b.Put(t.Context(), "a", strings.NewReader("xxxxx"), partSize); !errors.Is(err, want) {
+						t.Errorf("%T: got %v", m, err)
+					}
+				})
+			}
+			if uploads.Wait(); want != nil && time.Since(began) > 2*store.Silence {
+				t.Errorf("the last gave up after %v", time.Since(began))
+			}
+		})
 	}
 }

@@ -34,7 +34,7 @@ func TestAServiceWithAHighScoreWaitsToo(t *testing.T) {
 
 func TestTheDecoyOutranksAServiceThatRaisesItsScoreAndCostsLittleMemory(t *testing.T) {
 	t.Parallel()
-	const size = 64 * grant.GiB // None of it is used.
+	const size = 2 * grant.GiB // None of it is used.
 	n := linuxtest.NewNodeOf(t, 2, size)
 	web := n.Service("web", "say")
 	web.Heard()

@@ -15,7 +15,8 @@ eighth more than that node holds, or its whole request if that is less. From its
 | Having nodes refuse it | Finding one node among thousands would take thousands of refusals |
 | Trusting the first kill, or any for ever | A fragmented machine makes nothing huge for a while. So the task is also tried anywhere every 6 hours |
 
-Nothing tells beforehand whether a program's memory will turn huge, so the first two kills remain, and one for each roomier node that is still too small.
+Nothing tells beforehand whether a program's memory will turn huge, so the first two kills remain, and one for each roomier node that is still too small. A task that fits a node alone, but not beside
+the others there, is still killed and backed off. Huge pages count as an eighteenth of small ones, so a task that is too large even in those waits too.
 
 **Cost.** One more field in a report and in a grant, which older releases ignore. The agent makes about ten trials of one container a second. While such a task waits, the scheduler sorts its nodes once a second.
 The adapter for Kubernetes does not use the figure, since each attempt is a new pod.

@@ -40,6 +40,13 @@ func TestAServiceThatLeavesUnderThreePercentIdleCatchesUpInTime(t *testing.T) {
 	knownbug.Shows(t, "late-catch-up-when-full", "^restore on ", surge("0.995"))
 }
 
+func TestAServiceThatTakesMemoryFasterThanAssumedCatchesUpInTime(t *testing.T) {
+	if _, err := largeNode("110s", `work: 1ms, cpu: {points: [[0s, 0.3], [90s, 0.3], [90.1s, 0.97]], max: 1},
+         memory: {points: [[0s, 0.2], [90s, 0.2], [90.001s, 1]]}`).Run(t.Context(), Options{}); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestAHoveringLoadTurnsAGrantAtMostTwentyTimesAnHour(t *testing.T) {
 	r, err := largeNode("31m", `cpu: {points: [[0s, 0.65]], wave: {amplitude: 0.2, period: 20s}, noise: {sd: 0.04, period: 3s}, max: 0.94},
          memory: {points: [[0s, 0.55]]}`).Run(t.Context(), Options{})

@@ -27,7 +27,7 @@ func (f *fates) Step(*history.Step)        {}
 
 func (f *fates) Event(e *history.Event) {
 	switch _, task := scheduler.TaskOf(e.ID); {
-	case e.Kind == history.Started && e.Size.Memory == 2*grant.GiB:
+	case e.Kind == history.Started && e.Size.Memory >= 2*grant.GiB:
 		f.starts[task] = append(f.starts[task], e.At)
 	case e.Kind == history.Died && e.Reason == container.Exited && f.starts[task] != nil:
 		f.finishedAt[task] = e.At
@@ -91,5 +91,19 @@ func TestTasksInSmallPagesFinishInAnEndlessBacklogOfOthers(t *testing.T) {
 	}
 	if early < 3 {
 		t.Errorf("only %d were tried", early)
+	}
+}
+
+func TestTasksTooLargeToFreeEvenInHugePagesWaitUnstarted(t *testing.T) {
+	for _, size := range []string{"16Gi", "40Gi"} {
+		t.Run(size, func(t *testing.T) {
+			f := fatesIn(t, "20m", `
+  - {name: packed, nodes: 1, cpu: 16, memory: 64Gi, start_hook: true, services: [{name: web, cpu_request: 16, memory_request: 64Gi,
+      work: 1ms, p99_target: 40ms, cpu: {points: [[0s, 0.3]]}, memory: {points: [[0s, 0.1]]}}]}`,
+				"{per_hour: 0, bursts: [{at: 70s, containers: 1}], tasks: [{share: 1, cpu: 2, memory: "+size+", median: 20s, sigma: 0, max: 20s, huge: 0.97}]}")
+			if starts := f.starts[1]; len(starts) == 0 || starts[len(starts)-1] > 2*time.Minute {
+				t.Errorf("it was started at %v", starts)
+			}
+		})
 	}
 }

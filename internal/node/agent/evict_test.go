@@ -8,6 +8,7 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/internal/node/host"
 )
@@ -27,6 +28,28 @@ func TestOneShortageCostsOneKill(t *testing.T) {
 	s.growTo(44 * grant.GiB)
 	s.run(5 * time.Second)
 	s.wantEnds(map[container.ID]container.Reason{"c4": container.ReclaimedMemory})
+}
+
+func TestWorkThatFitsRunsOnWhenEveryCoreIsRequested(t *testing.T) {
+	s := newStoryRequesting(t, size(16, 64), size(6, 38), 16*grant.Core)
+	s.fill(5, container.Spec{Request: size(1, 4)})
+	s.growTo(41 * grant.GiB)
+	var broken error
+	if s.run(5 * time.Second); len(s.ends) > 0 {
+		broken = fmt.Errorf("with 3 GiB to spare, %d were killed: %s", len(s.ends), s.ends[0].End.Detail)
+	}
+	knownbug.Shows(t, "packed-node-kills-what-fits", "more than could be freed in time", broken)
+}
+
+func TestOneSuddenShortageCostsOneKill(t *testing.T) {
+	s := newStory(t, size(16, 64), size(6, 38))
+	s.fill(5, container.Spec{Request: size(1, 4)})
+	s.host.Use.Memory = 44 * grant.GiB
+	var broken error
+	if s.run(5 * time.Second); len(s.ends) != 1 {
+		broken = fmt.Errorf("%d were killed, where one made room", len(s.ends))
+	}
+	knownbug.Shows(t, "sudden-growth-kills-too-many", "^[2-5] were killed", broken)
 }
 
 func TestAVictimThatNeverLetsGoIsReplacedInTime(t *testing.T) {

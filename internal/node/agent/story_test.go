@@ -31,8 +31,12 @@ type story struct {
 }
 
 func newStory(t *testing.T, capacity, use grant.Resources) *story {
+	return newStoryRequesting(t, capacity, use, use.CPU) // The rest is room for teardown, which most stories are not about.
+}
+
+func newStoryRequesting(t *testing.T, capacity, use grant.Resources, request grant.MilliCPU) *story {
 	s := &story{T: t, host: hosttest.New(capacity, use), answers: map[container.ID]container.Refusal{}}
-	s.host.Service.Request.CPU = use.CPU // The rest is room for teardown, which these stories are not about.
+	s.host.Service.Request.CPU = request
 	s.restart()
 	s.relink()
 	s.run(20 * time.Second)

@@ -94,13 +94,13 @@ func (e *Envelope) MostSmall() grant.Bytes {
 }
 
 // SmallNeeded returns the least MostSmall of a node that is worth trying, for a container that is stuck with the given share in
-// huge pages. It is zero unless the container has shown that it would be stuck here alone too.
-func (e *Envelope) SmallNeeded(containers []host.Container, k *host.Container, huge float64) grant.Bytes {
+// huge pages. It is zero unless the container would be stuck here alone too: it has come near the most, or is judged by its request.
+func (e *Envelope) SmallNeeded(containers []host.Container, k *host.Container, huge float64, byRequest bool) grant.Bytes {
 	asSmall := func(memory grant.Bytes) grant.Bytes {
 		return grant.Bytes(float64(memory) * (1 - huge + huge*hugePrice/smallPrice))
 	}
 	most := e.MostSmall()
-	if asSmall(k.Memory) < most/2 || e.Fits(containers, k, huge, func(*host.Container) bool { return true }) {
+	if !byRequest && asSmall(k.Memory) < most/2 || e.Fits(containers, k, huge, func(*host.Container) bool { return true }) {
 		return 0
 	}
 	return min(asSmall(k.Request.Memory)+smallGrain-1, most+max(2*smallGrain, most/8)) / smallGrain * smallGrain

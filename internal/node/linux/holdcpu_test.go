@@ -52,6 +52,14 @@ func TestALoneThreadThatFallsBehindItsThirdGetsACoreToKeep(t *testing.T) {
 	if policy := r.policy("thin"); (policy == unix.SCHED_IDLE) != mayLeave {
 		t.Errorf("it began with the policy %d", policy)
 	}
+	if !mayLeave { // The launcher left it the normal policy, which would make the check of that below empty.
+		threads, _ := r.Batch().Leaf("c-thin").Threads()
+		for _, thread := range threads {
+			if err := unix.SchedSetAttr(thread, &unix.SchedAttr{Policy: unix.SCHED_IDLE}, 0); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
 	r.with(func() { r.limits.CPU = 0 })
 	n.Service("web", "spin", "spin")
 	r.until("it has lost too much of its minute", func() bool { return r.h.Containers()[0].Denied > 17*time.Second })

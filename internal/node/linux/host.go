@@ -242,6 +242,7 @@ func (h *Host) WhySmall(id container.ID) string { return h.table.WhySmall(id) }
 func (h *Host) Arm(w host.Watch) {
 	h.armed.Watch, h.armed.Unseen = w, h.outlook.unseen
 	h.expiry.Store(int64(w.LeaseStart.Add(w.Lease.Expiry)))
+	h.table.SetExpiry(w.LeaseStart.Add(w.Lease.Expiry))
 	b := h.armed.encode()
 	if _, h.armErr = h.watch.WriteAt(b[:], 0); h.armErr != nil {
 		h.armErr = fmt.Errorf("arming the keeper: %w", h.armErr)

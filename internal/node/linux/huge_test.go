@@ -3,6 +3,7 @@
 package linux_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/collapse"
 	"sublet.example/sublet/internal/node/host"
@@ -115,7 +117,7 @@ func TestASweeperLeavesItsContainerMostOfItsShare(t *testing.T) {
 	before := r.read()
 	from, _ := meter.CPU()
 	r.bound(host.ContainerLimits{ID: "a", Collapse: true})
-	r.await("a", "is partly huge", func(c host.Container) bool { return c.Huge > 120*grant.MiB })
+	r.await("a", "is half huge", func(c host.Container) bool { return c.Huge > 400*grant.MiB })
 	to, _ := meter.CPU()
 	if all := r.read().BatchCPU - before.BatchCPU; to-from < all/3 {
 		t.Errorf("it got %v of batch's %v", to-from, all)
@@ -160,6 +162,19 @@ func TestAContainerWaitsAtHighUntilItRises(t *testing.T) {
 	r.with(func() { r.limits.CPU = grant.Core })
 	r.bound(host.ContainerLimits{ID: "a"})
 	r.hear("a", "grown")
+}
+
+func TestAPausedContainerGrowsNoFurther(t *testing.T) {
+	r := pausing(t)
+	time.Sleep(time.Second)
+	at := r.get("a").Memory
+	var broken error
+	for began := time.Now(); broken == nil && time.Since(began) < linuxtest.Patience; time.Sleep(host.Step) {
+		if c := r.get("a"); c.Memory > at+grant.MiB {
+			broken = fmt.Errorf("it grew from %v to %v", at, c.Memory)
+		}
+	}
+	knownbug.Shows(t, "pause-leaks", "^it grew", broken)
 }
 
 func TestAContainerThatHasStoppedGrowingRunsOnAtItsHigh(t *testing.T) {

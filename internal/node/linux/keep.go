@@ -221,6 +221,7 @@ func (k *keeperShell) loop(node *keptNode, watch *os.File, sameSite func() bool)
 			last = readArmed(watch, last)
 		}
 		now := mono.Now()
+		node.table.SetExpiry(last.LeaseStart.Add(last.Lease.Expiry))
 		if node.floor = last.Floor; last.WakeAt == 0 { // An agent of 0.1 did not say, and it must not pass for a surge from nothing.
 			last.Used = never
 		}

@@ -232,7 +232,7 @@ func (w *waiting) evict(now mono.Time, k *host.Container, containers []host.Cont
 		return
 	}
 	cause := container.TooSlowToFree
-	if need := e.SmallNeeded(containers, k, hugeShare(k)); need > 0 {
+	if need := e.SmallNeeded(containers, k, cmp.Or(w.shares[k.ID], hugeShare(k)), k.Request.Memory >= large && k.CPU < time.Second); need > 0 {
 		cause += fmt.Sprintf("%s%dMi", container.NeedsSmallPages, need/grant.MiB)
 	}
 	d.Add(k, container.ReclaimedMemory, fmt.Sprintf("%s: %v of its %v were huge pages, and services may claim all but %v",

@@ -67,6 +67,20 @@ func TestAContainerWhoseCollapseIsFarTooSlowGoesEarlyAndAnotherStays(t *testing.
 	}
 }
 
+func TestALargeContainerThatWouldWaitOverTwoThirdsOfAMinuteForItsCollapseGoesEarly(t *testing.T) {
+	for secondsForAll, want := range map[float64]time.Duration{41: 9 * time.Second, 36: time.Minute} {
+		q := newQueue(24)
+		q.addCheap()
+		got := q.untilEvicted(func(k *host.Container) {
+			k.Huge += bytes(24 * host.Step.Seconds() / secondsForAll)
+			k.Memory, k.Paused = k.Huge+grant.GiB/4, k.Huge < k.Request.Memory
+		})
+		if got != want {
+			t.Errorf("with %v s for its collapse it went after %v", secondsForAll, got)
+		}
+	}
+}
+
 func TestASampleOfALargeContainerShowsThatItCannotFit(t *testing.T) {
 	for share, want := range map[float64]time.Duration{0.6: 2 * time.Second, 0.97: time.Minute} {
 		q := newQueue(24)

@@ -25,6 +25,8 @@ type Table struct {
 	list  []host.Container // The same order as tasks, as of the last call of Containers.
 	turns turns
 
+	expiry mono.Time // When the node's lease runs out. Zero if it has none.
+
 	measuredAt          mono.Time
 	measured            cgroup.Usage // Batch as a whole, when its containers were last read.
 	stray, strayHuge    grant.Bytes  // What no container held of it.
@@ -68,9 +70,13 @@ func (b *Table) Kill(id container.ID, why container.End) {
 	if t == nil || !t.advance(host.Dying, mono.Now(), why) {
 		return
 	}
+	t.overdue.Store(b.expiry != 0 && mono.Now() >= b.expiry)
 	t.doom()
 	b.relist(t)
 }
+
+// SetExpiry says when the node's lease runs out. From then on its containers may have been reported lost, so a kill waits for nothing.
+func (b *Table) SetExpiry(at mono.Time) { b.expiry = at }
 
 // relist shows a change in the slice that the caller of Containers still holds.
 func (b *Table) relist(t *task) {

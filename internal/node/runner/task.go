@@ -22,8 +22,9 @@ type task struct {
 	batch  cgroup.Group
 
 	// doomed ends when the container is to be killed.
-	doomed context.Context
-	doom   context.CancelFunc
+	doomed  context.Context
+	doom    context.CancelFunc
+	overdue atomic.Bool // The lease had run out by then.
 
 	// Only the Table's caller touches these.
 	limits   host.ContainerLimits

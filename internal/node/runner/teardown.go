@@ -206,8 +206,10 @@ const hurriedLook = host.Step / 5
 // execute kills the container. A throttled process takes seconds to die, so it is moved first.
 func (t *task) execute(at Layout, waiter *Process) {
 	why := t.snapshot().End
-	_ = t.folder.setMark(killedFile, why)     // This process also has the reason in memory.
-	if why.Reason == container.LeaseExpired { // It must not run on while it waits for the move.
+	_ = t.folder.setMark(killedFile, why) // This process also has the reason in memory.
+	if t.overdue.Load() {                 // Whatever then can't be moved is hurried inside batch.
+		waiter.Signal(unix.SIGKILL)
+	} else if why.Reason == container.LeaseExpired { // It must not run on while it waits for the move.
 		t.hold(true)
 	}
 	go t.stopSweep()

@@ -47,6 +47,7 @@ type plan struct {
 	Dir            string
 	Stdin          []byte
 	Stderr         string // A FIFO, if standard error is kept apart.
+	StderrHeld     bool   // The waiter is a reader of that. One of 0.2.0 is not.
 	TmpInImage     bool   // Its /tmp is in the overlay. An agent of 0.2.0 would not look for outputs there.
 	Checkpoint     string // Where the container sees its checkpoint folder.
 }
@@ -169,7 +170,8 @@ func (p *plan) dropPrivileges() error {
 	return nil
 }
 
-// openStreams puts the command's standard input in the place of the plan, and gives it its standard error.
+// openStreams puts the command's standard input in the place of the plan, and opens its other streams only for writing.
+// One that can be read polls as readable, which programs take to mean that its reader has gone.
 func (p *plan) openStreams() error {
 	open := func(path string, mode, as int) error {
 		fd, err := unix.Open(path, mode|unix.O_CLOEXEC, 0)
@@ -192,10 +194,12 @@ func (p *plan) openStreams() error {
 			return err
 		}
 	}
-	if err := open(stdin, unix.O_RDONLY, unix.Stdin); err != nil || p.Stderr == "" {
-		return err
+	const stdout = "/proc/self/fd/1"
+	mode := unix.O_WRONLY
+	if p.Stderr != "" && !p.StderrHeld {
+		mode = unix.O_RDWR
 	}
-	return open(p.Stderr, unix.O_RDWR, unix.Stderr)
+	return cmp.Or(open(stdin, unix.O_RDONLY, unix.Stdin), open(stdout, unix.O_WRONLY, unix.Stdout), open(cmp.Or(p.Stderr, stdout), mode, unix.Stderr))
 }
 
 func (p *plan) exec() error {

@@ -58,6 +58,7 @@ const (
 	usageFile   = "usage"    // A memoryTime.
 	storedFile  = "stored"   // Empty, and there once its output is in the store.
 	exitFile    = "exit"     // The waiter's word: the exit code. Empty while the command runs, and if it was killed.
+	leftFile    = "left"     // The waiter's word: the exit code of a command that has left processes behind.
 	signalFile  = "signal"   // The waiter's standard error, on which a shell names the signal that ended its command.
 	errorFile   = "error"    // The launcher's word: why the command could not be run.
 	warnedFile  = "warned"   // A mark, written before SIGTERM.

@@ -179,6 +179,7 @@ func Open(cfg Config) (*Runner, error) {
 		r.guards.Go(func() { r.doubtStore(ctx) })
 	}
 	r.guards.Go(func() { r.sampleAll(ctx) })
+	r.guards.Go(func() { r.endLeftovers(ctx) })
 	r.guards.Go(func() { r.probeWhenSuspect(ctx) })
 	if !cfg.Batch.V2 {
 		r.guards.Go(func() { r.killAsOne(ctx) })
@@ -226,7 +227,7 @@ func (r *Runner) Start(id container.ID, spec *container.Spec) error {
 // supervise lists a task, and sees it through its life in the background.
 func (r *Runner) supervise(t *task, log *containerLog, image bool, start func() (*Process, *cgroup.OOMWatch, error)) {
 	tidied := make(chan struct{})
-	if t.folder.evidence().exit != "" { // It exited while no agent ran.
+	if t.folder.evidence().exit != "" || t.folder.text(leftFile) != "" { // It exited while no agent ran.
 		t.liftDeadline()
 	}
 	r.add(t)

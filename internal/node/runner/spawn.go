@@ -23,20 +23,24 @@ import (
 // Shell runs each container's waiter.
 const Shell = "/bin/sh"
 
-// waiterScript is the first process of each container: $1 is the launcher, $2 its exitedFile, $3 its warnedFile, and the rest
+// waiterScript is the first process of each container: $1 is the launcher, $2 its exitedFile, $3 its folder, and the rest
 // are the v1 cgroups to join. It stays root, out of the command's reach, and reaps orphans while it waits. A shell holds a
-// tenth of the memory that the smallest Go program does.
+// tenth of the memory that the smallest Go program does. It is a reader of both streams, so the command gets no SIGPIPE
+// while the agent is away.
 //
-// What the command leaves behind dies with the waiter. But a notice ends a shell at once, while the program that it
-// started is still saving its work, so after one the waiter stays for as long as any other process does.
-const waiterScript = `launcher=$1 exited=$2 warned=$3; shift 3
+// It stays for as long as any other process does: see leftovers.go. A notice ends a shell at once, while the program that
+// it started is still saving its work, so after one the exit code comes first.
+const waiterScript = `launcher=$1 exited=$2 folder=$3; shift 3
 for group do echo 0 2>&4 >"$group" || exit; done
-(exec "$launcher" ` + LaunchArg + ` 2>&1 3>&-)
+test ! -p "$folder/` + stderrFile + `" || exec 6<>"$folder/` + stderrFile + `"
+(exec "$launcher" ` + LaunchArg + ` 2>&1 3>&- 6>&-)
 code=$?
-exec 2>/dev/null
+exec 2>/dev/null </dev/null
+kill -0 -1 && echo $code >"$folder/` + leftFile + `"
+while kill -0 -1 && test ! -e "$folder/` + warnedFile + `"; do sleep 0.02; done
 true >"$exited"
 echo $code >&3
-while test -e "$warned" && kill -0 -1; do sleep 0.05; done`
+while kill -0 -1; do sleep 0.05; done`
 
 // The waiter's files. The launcher gets all but exitFD.
 const (
@@ -93,7 +97,7 @@ func fork(cmd *exec.Cmd) error {
 
 // startWaiter starts a container's first process, and notes which it is in the task's record.
 func (r *Runner) startWaiter(t *task, files []*os.File) (*Process, error) {
-	argv := []string{"sh", "-c", waiterScript, string(t.record.ID), r.cfg.Launcher, filepath.Join(r.cfg.scratch(t.record.ID), exitedFile), t.folder.path(warnedFile)}
+	argv := []string{"sh", "-c", waiterScript, string(t.record.ID), r.cfg.Launcher, filepath.Join(r.cfg.scratch(t.record.ID), exitedFile), string(t.folder)}
 	var err error
 	if t.group.V2 {
 		t.record.PID, t.record.Birth, err = r.runSpawner(t.group.String(), argv, files)

@@ -139,7 +139,7 @@ func (r *Runner) plan(t *task, spec *container.Spec, user User) (*plan, error) {
 // planFiles sees to what goes into and comes out of the container.
 func (r *Runner) planFiles(t *task, spec *container.Spec, p *plan) (err error) {
 	if p.Stdin = spec.Stdin; spec.SplitStderr {
-		p.Stderr = t.folder.path(stderrFile)
+		p.Stderr, p.StderrHeld = t.folder.path(stderrFile), true
 	}
 	if spec.Checkpoint != "" {
 		p.Checkpoint = p.absolute(spec.Checkpoint)
@@ -227,7 +227,7 @@ func (f folder) create() ([]*os.File, error) {
 		path string
 		flag int
 	}{
-		{f.path(outputFile), unix.O_RDWR}, // As its own reader, the command gets no SIGPIPE while the agent is away.
+		{f.path(outputFile), unix.O_RDWR}, // The launcher opens it anew, only for writing.
 		{f.path(signalFile), unix.O_WRONLY | unix.O_CREAT},
 		{f.path(exitFile), unix.O_WRONLY | unix.O_CREAT},
 		{f.path(errorFile), unix.O_WRONLY | unix.O_APPEND},

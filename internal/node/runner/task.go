@@ -32,6 +32,9 @@ type task struct {
 	denial   denial
 	doubted  bool // See [Runner.Doubt].
 
+	looking   atomic.Bool // Whoever sets it may touch leftovers.
+	leftovers leftovers
+
 	weighted atomic.Bool // Its threads are to have the normal policy.
 
 	mu        sync.Mutex

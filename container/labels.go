@@ -6,3 +6,12 @@ const (
 	LogLabel = "log"
 	LogTail  = "tail"
 )
+
+// A container whose label PullLabel is PullIfNotPresent takes the node's own build of the tag latest, if it can't have the newest.
+const (
+	PullLabel        = "sublet.example/pull"
+	PullIfNotPresent = "if-not-present"
+)
+
+// CPULimitLabel is the most CPU that a container may use on average, as a number of millicores.
+const CPULimitLabel = "sublet.example/cpu-limit"

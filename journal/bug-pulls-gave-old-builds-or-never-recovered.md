@@ -13,4 +13,6 @@ The independent tests of Kubernetes and of the clients found all but the last, w
 
 **Cost.** Each start of `latest` makes a request of the registry, where starts within 2 s shared one. A download is looked at once a second.
 
-**Still open.** A pod's `IfNotPresent` does not reach its node, so `latest` can't start from the node's copy while the registry is down. Falling back for every task would bring the old builds back.
+**`IfNotPresent`** did not reach a pod's node, so `latest` could not start from the node's copy while the registry was down. It now travels as a label. Such a start still
+asks, since that is the only policy that a tag may have and 0.2.0 promised the newest build. It takes the node's copy if the registry fails, or is silent for 5 s. Falling back
+for every task would bring the old builds back. The test is `TestAPodWithIfNotPresentStartsFromTheNodesLatestWhileTheRegistryIsDown`.

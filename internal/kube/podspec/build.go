@@ -61,7 +61,7 @@ func Build(pod *corev1.Pod, lookup Lookup, cluster Cluster) (*container.Spec, er
 	}
 	spec := &container.Spec{
 		Image: k.Image, Command: b.expandAll(k.Command), Args: b.expandAll(k.Args), Env: b.env, Dir: k.WorkingDir,
-		User: userOf(pod), Request: requestOf(k), Labels: map[string]string{container.KindLabel: kindOf(pod), container.LogLabel: container.LogTail},
+		User: userOf(pod), Request: requestOf(k), Labels: labelsOf(pod),
 		Notice: seconds(pod.Spec.TerminationGracePeriodSeconds), Deadline: seconds(pod.Spec.ActiveDeadlineSeconds),
 	}
 	if pod.Spec.Priority != nil {
@@ -151,6 +151,17 @@ func seconds(n *int64) time.Duration {
 		return 0
 	}
 	return time.Duration(min(*n, 1<<32)) * time.Second
+}
+
+func labelsOf(pod *corev1.Pod) map[string]string {
+	k, labels := &pod.Spec.Containers[0], map[string]string{container.KindLabel: kindOf(pod), container.LogLabel: container.LogTail}
+	if k.ImagePullPolicy == corev1.PullIfNotPresent {
+		labels[container.PullLabel] = container.PullIfNotPresent
+	}
+	if limit := Resources(k.Resources.Limits).CPU; limit > 0 {
+		labels[container.CPULimitLabel] = strconv.FormatInt(int64(min(limit, apipb.MaxCPU)), 10)
+	}
+	return labels
 }
 
 // kindOf groups the pods of one Job, so that placement learns how long they run.

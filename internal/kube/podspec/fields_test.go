@@ -60,12 +60,6 @@ func ignored(t *testing.T, with, without [2]string) error {
 	return nil
 }
 
-func TestACPULimitIsHonouredOrRejected(t *testing.T) {
-	const resources = "resources: {requests: {cpu: 1, memory: 1Gi}%s}"
-	broken := ignored(t, [2]string{1: fmt.Sprintf(resources, ", limits: {cpu: 2}")}, [2]string{1: fmt.Sprintf(resources, "")})
-	knownbug.Shows(t, "kube-cpu-limit", "accepted and ignored", broken)
-}
-
 func TestWhatANodeCannotDoIsHonouredOrRejected(t *testing.T) {
 	const volume, mount = "volumes: [{name: v, emptyDir: {}}]", "volumeMounts: [{name: v, mountPath: /v%s}]"
 	for _, broken := range []error{

@@ -109,7 +109,8 @@ func TestAStockPodBecomesASpec(t *testing.T) {
 			{Path: account + "/ca.crt", Content: []byte("authority"), Mode: 0o644}, {Path: account + "/namespace", Content: []byte("team"), Mode: 0o644},
 		},
 		Image: "registry.example/team/work:1", Env: map[string]string{"INDEX": "3", "HOSTNAME": "squares-3"},
-		Request: grant.Resources{CPU: 1500, Memory: grant.GiB}, Notice: 30 * time.Second, Labels: map[string]string{container.KindLabel: "team/squares", container.LogLabel: container.LogTail},
+		Request: grant.Resources{CPU: 1500, Memory: grant.GiB}, Notice: 30 * time.Second,
+		Labels: map[string]string{container.KindLabel: "team/squares", container.LogLabel: container.LogTail, container.PullLabel: container.PullIfNotPresent},
 	}
 	if err != nil || !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v and %v", got, err)
@@ -139,7 +140,9 @@ func TestWhatIsHonouredReachesTheSpec(t *testing.T) {
 			folder("/keys"), file("/keys/key", "sesame", 0o400), folder("/data"), folder("/o"),
 		},
 		Login: &container.Login{User: "team", Password: "p:q"}, Request: grant.Resources{CPU: grant.Core, Memory: 2 * grant.GiB},
-		Priority: 7, Notice: 30 * time.Second, Deadline: time.Minute, Labels: map[string]string{container.KindLabel: "team/squares", container.LogLabel: container.LogTail},
+		Priority: 7, Notice: 30 * time.Second, Deadline: time.Minute, Labels: map[string]string{
+			container.KindLabel: "team/squares", container.LogLabel: container.LogTail, container.PullLabel: container.PullIfNotPresent, container.CPULimitLabel: "2000",
+		},
 	}
 	if err != nil || !reflect.DeepEqual(got, want) {
 		t.Errorf("got  %+v and %v\nwant %+v", got, err, want)

@@ -183,7 +183,7 @@ type slowImages struct{ answered atomic.Bool }
 func (*slowImages) Allow(string) error                          { return nil }
 func (*slowImages) Release(context.Context, container.ID) error { return nil }
 
-func (s *slowImages) Prepare(context.Context, container.ID, string, *container.Login) (*runner.Image, error) {
+func (s *slowImages) Prepare(context.Context, container.ID, *container.Spec) (*runner.Image, error) {
 	time.Sleep(time.Second)
 	s.answered.Store(true)
 	return nil, errors.New("no such image")

@@ -21,8 +21,8 @@ import (
 type Images interface {
 	// Allow says, without waiting, why the node's operator does not allow an image, or returns nil.
 	Allow(name string) error
-	// Prepare fetches an image if it must, and keeps its layers in place until Release.
-	Prepare(ctx context.Context, id container.ID, name string, login *container.Login) (*Image, error)
+	// Prepare fetches a spec's image if it must, and keeps its layers in place until Release.
+	Prepare(ctx context.Context, id container.ID, spec *container.Spec) (*Image, error)
 	// Release may be called for an id that holds nothing.
 	Release(ctx context.Context, id container.ID) error
 }

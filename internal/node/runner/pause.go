@@ -42,6 +42,8 @@ type pause struct {
 	from  grant.Bytes       // Its memory when it was paused.
 	want  bool              // Apart from any turn that it sits out.
 	held  bool              // The quota was last seen in force.
+
+	allowance allowance // Only the Table's goroutine uses it.
 }
 
 // Bound pauses the containers that grow past their High, or all of them, and collapses those that are marked. It
@@ -71,7 +73,7 @@ func (b *Table) Bound(now mono.Time, l *host.Limits, pauseAll bool) (headroom gr
 		live = live || t.state.Phase < host.Dying
 		if t.state.Phase < host.Dying && t.meter != nil && t.waiter != 0 {
 			headroom = min(headroom, t.judgeLocked())
-			t.pause.want = t.state.Paused || pauseAll || t.standing.swollen
+			t.pause.want = t.overLimitLocked(now) || t.state.Paused || pauseAll || t.standing.swollen
 			t.keepHeldLocked(t.pause.want || t.standing.out, unsure)
 			t.keepSweepingLocked(b.sweepers, now, t.limits.Collapse && !pauseAll && (t.state.Paused || !squeezed))
 		} else if t.state.Phase == host.Live && t.limits.High > 0 { // It is about to start.

@@ -91,6 +91,7 @@ type record struct {
 	Scratch       inode             `json:",omitzero"`
 	UID           int               `json:",omitempty"`
 	Began         mono.Time         `json:",omitempty"` // When the command was let go.
+	CPULimit      grant.MilliCPU    `json:",omitempty"`
 	Outputs       map[string]string `json:",omitempty"` // Where in its scratch space each named file is.
 	Bounded       bool              `json:",omitempty"` // Its agent kept its memory cheap from the start.
 	OwnNetwork    bool              `json:",omitempty"`

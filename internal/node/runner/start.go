@@ -42,6 +42,10 @@ func (r *Runner) start(t *task, log *containerLog, spec *container.Spec, user Us
 	if t.record.Log = wholeLog; spec.Labels[container.LogLabel] == container.LogTail {
 		t.record.Log = tailLog
 	}
+	var err error
+	if t.record.CPULimit, err = cpuLimitOf(spec); err != nil {
+		return nil, nil, err
+	}
 	if err := r.makeScratch(t); err != nil {
 		return nil, nil, err
 	}
@@ -115,7 +119,7 @@ func (r *Runner) plan(t *task, spec *container.Spec, user User) (*plan, error) {
 		if err := t.unlessKilled(func() error { return os.MkdirAll(filepath.Join(p.Scratch, upperDir), 0o755) }); err != nil {
 			return nil, NodeFault(err)
 		}
-		image, err := r.cfg.Access.Images.Prepare(t.doomed, t.record.ID, spec.Image, spec.Login)
+		image, err := r.cfg.Access.Images.Prepare(t.doomed, t.record.ID, spec)
 		if err != nil {
 			return nil, fmt.Errorf("%w (image %s)", err, spec.Image)
 		}

@@ -84,7 +84,7 @@ func (b *Table) TakeTurns(now mono.Time, supply Supply) Need {
 	for _, t := range b.tasks {
 		t.standing.out = false
 		switch paused := t.snapshot().Paused; {
-		case (!supply.Scarce || t.standing.swollen) && !paused:
+		case (!supply.Scarce || t.standing.swollen || t.pause.allowance.spent()) && !paused:
 			t.standing.counted = false
 		case !t.readTurn(now):
 		case paused:

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/linux/linuxtest"
 )
@@ -27,7 +28,7 @@ func TestADownloadRunsOutsideTheAgentAtIdlePriority(t *testing.T) {
 	})
 	s := r.agent()
 	s.DownloadIn(group)
-	if _, err := s.Prepare(t.Context(), "a", r.name, good); err != nil || !seen.Load() || group.Exists() {
+	if _, err := s.Prepare(t.Context(), "a", &container.Spec{Image: r.name, Login: good}); err != nil || !seen.Load() || group.Exists() {
 		t.Errorf("the pull gave %v; an idle process made it: %v; its group is left: %v", err, seen.Load(), group.Exists())
 	}
 }
@@ -35,7 +36,7 @@ func TestADownloadRunsOutsideTheAgentAtIdlePriority(t *testing.T) {
 func TestSheddingRemovesThePulledImages(t *testing.T) {
 	r := newRig(t)
 	s := r.agent()
-	img, err := s.Prepare(t.Context(), "a", r.name, good)
+	img, err := s.Prepare(t.Context(), "a", &container.Spec{Image: r.name, Login: good})
 	if err != nil {
 		t.Fatal(err)
 	}

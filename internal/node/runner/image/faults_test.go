@@ -18,7 +18,6 @@ import (
 	oci "github.com/opencontainers/image-spec/specs-go/v1"
 
 	"sublet.example/sublet/container"
-	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/node/linux/linuxtest"
 )
 
@@ -36,7 +35,7 @@ func (r *rig) build(version string) func(http.ResponseWriter, *http.Request) boo
 func (r *rig) runs(s *Store, id container.ID, version string) {
 	ctx, cancel := context.WithTimeout(r.Context(), time.Minute)
 	defer cancel()
-	if img, err := s.Prepare(ctx, id, r.name, good); err != nil || img.Cmd[0] != version {
+	if img, err := s.Prepare(ctx, id, &container.Spec{Image: r.name, Login: good}); err != nil || img.Cmd[0] != version {
 		r.Errorf("%s: got %+v, %v; want %s", id, img, err, version)
 	}
 }
@@ -126,7 +125,7 @@ func TestContainerdGoingAwayBeforeAPullWritesEndsItSoon(t *testing.T) {
 	r.on(func(http.ResponseWriter, *http.Request) bool { stop(); return false })
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	if _, err := r.agent().Prepare(ctx, "a", r.name, good); err == nil || ctx.Err() != nil {
+	if _, err := r.agent().Prepare(ctx, "a", &container.Spec{Image: r.name, Login: good}); err == nil || ctx.Err() != nil {
 		t.Errorf("got %v", err)
 	}
 }
@@ -140,23 +139,39 @@ func TestPatienceCountsFromTheFirstFailure(t *testing.T) {
 	})
 }
 
-// A pod's imagePullPolicy does not reach its node, so this is all that one with IfNotPresent asks.
 func TestAPodWithIfNotPresentStartsFromTheNodesLatestWhileTheRegistryIsDown(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)
-	s := r.agent()
+	s, newer := r.agent(), r.build("newer")
 	r.name = strings.TrimSuffix(r.name, ":1")
 	r.on(r.build("there"))
 	r.runs(s, "pulls", "there")
-	ctx, giveUp := context.WithCancel(t.Context())
-	defer giveUp()
-	var asked atomic.Int32
-	r.on(func(w http.ResponseWriter, _ *http.Request) bool {
-		if w.WriteHeader(http.StatusServiceUnavailable); asked.Add(1) > 1 {
-			giveUp()
+	start := func(id container.ID, login *container.Login, within time.Duration) string {
+		ctx, cancel := context.WithTimeout(t.Context(), within)
+		defer cancel()
+		img, err := s.Prepare(ctx, id, &container.Spec{Image: r.name, Login: login, Labels: map[string]string{container.PullLabel: container.PullIfNotPresent}})
+		if err != nil {
+			return err.Error()
 		}
+		return img.Cmd[0]
+	}
+	down := func(w http.ResponseWriter, _ *http.Request) bool {
+		w.WriteHeader(http.StatusServiceUnavailable)
 		return true
-	})
-	_, err := s.Prepare(ctx, "pod", r.name, good)
-	knownbug.Shows(t, "if-not-present-asks-the-registry", "503|canceled", err)
+	}
+	for id, registry := range map[container.ID]func(http.ResponseWriter, *http.Request) bool{
+		"down":        down,
+		"silent":      func(_ http.ResponseWriter, q *http.Request) bool { <-q.Context().Done(); return true },
+		"has-no-blob": func(w http.ResponseWriter, q *http.Request) bool { return isBlob(q) && down(w, q) || newer(w, q) },
+	} {
+		if r.on(registry); start(id, good, 50*time.Second) != "there" {
+			t.Errorf("with a registry that is %s, it did not get the node's build", id)
+		}
+	}
+	if r.on(down); start("stranger", &container.Login{User: "other"}, 2*time.Second) == "there" {
+		t.Error("a login that the registry never accepted got a private image")
+	}
+	if r.on(newer); start("back", good, time.Minute) != "newer" {
+		t.Error("with the registry back, it did not get the newest build")
+	}
 }

@@ -121,8 +121,8 @@ func (s *Store) Version(ctx context.Context) (string, error) {
 
 // Prepare implements [runner.Images]. An image that is on the node is not pulled again until its tag latest moves,
 // but a private one is given only to a login that its registry accepts.
-func (s *Store) Prepare(ctx context.Context, id container.ID, name string, login *container.Login) (*runner.Image, error) {
-	ref, err := reference.ParseDockerRef(name)
+func (s *Store) Prepare(ctx context.Context, id container.ID, spec *container.Spec) (*runner.Image, error) {
+	ref, err := reference.ParseDockerRef(spec.Image)
 	if err != nil {
 		return nil, err
 	}
@@ -137,7 +137,7 @@ func (s *Store) Prepare(ctx context.Context, id container.ID, name string, login
 		return nil, runner.NodeFault(fmt.Errorf("containerd: %w", err))
 	}
 	for retry := newRetry(); ; {
-		image, err := s.view(leases.WithLease(ctx, lease.ID), c, lease.ID, ref, login)
+		image, err := s.view(leases.WithLease(ctx, lease.ID), c, lease.ID, ref, spec)
 		// A write to a containerd that has died ends in a bare EOF, as a broken download does, so it is asked.
 		if err != nil && (errdefs.IsUnavailable(err) || ctx.Err() == nil && !s.answers(ctx)) {
 			return nil, runner.NodeFault(err)
@@ -154,7 +154,8 @@ func (s *Store) answers(ctx context.Context) bool {
 }
 
 // view makes a read-only snapshot of an image.
-func (s *Store) view(ctx context.Context, c *client.Client, key string, ref reference.Named, login *container.Login) (*runner.Image, error) {
+func (s *Store) view(ctx context.Context, c *client.Client, key string, ref reference.Named, wanted *container.Spec) (*runner.Image, error) {
+	login := wanted.Login
 	ctx, cancel := context.WithTimeout(ctx, 3*pullWithin) // Past the two bounds of fetch, for a containerd that hangs.
 	defer cancel()
 	if login == nil && s.NodeLogin != nil {
@@ -163,7 +164,11 @@ func (s *Store) view(ctx context.Context, c *client.Client, key string, ref refe
 			return nil, registryError{err} // A cloud's service fails for a while, as a registry does.
 		}
 	}
-	img, err := s.fetch(ctx, c, ref, login)
+	fetch := s.fetch
+	if wanted.Labels[container.PullLabel] == container.PullIfNotPresent {
+		fetch = s.fetchOrKeep
+	}
+	img, err := fetch(ctx, c, ref, login)
 	if err != nil {
 		return nil, err
 	}
@@ -189,10 +194,8 @@ func (s *Store) fetch(ctx context.Context, c *client.Client, ref reference.Named
 	s.touch(ref.String())
 	if img, err := s.current(ctx, c, ref, login); err != nil {
 		return nil, err
-	} else if img != nil {
-		if ready, _ := img.IsUnpacked(ctx, snapshotter); ready {
-			return img, nil
-		}
+	} else if img != nil && isUnpacked(ctx, img) {
+		return img, nil
 	}
 	select {
 	case s.pulling <- struct{}{}:

@@ -62,7 +62,7 @@ func (r *rig) agent() *Store {
 func (r *rig) expect(s *Store, id container.ID, login *container.Login, runs bool) {
 	r.Helper()
 	began := time.Now()
-	if _, err := s.Prepare(r.Context(), id, r.name, login); (err == nil) != runs || time.Since(began) >= retryFor {
+	if _, err := s.Prepare(r.Context(), id, &container.Spec{Image: r.name, Login: login}); (err == nil) != runs || time.Since(began) >= retryFor {
 		r.Errorf("%s: got %v after %v", id, err, time.Since(began))
 	}
 }
@@ -130,7 +130,7 @@ func TestATaskRunsWhatTheTagLatestNamesNow(t *testing.T) {
 			pushed.ServeHTTP(w, q)
 			return true
 		})
-		if img, err := s.Prepare(t.Context(), container.ID(version), name, good); err != nil || img.Cmd[0] != version {
+		if img, err := s.Prepare(t.Context(), container.ID(version), &container.Spec{Image: name, Login: good}); err != nil || img.Cmd[0] != version {
 			t.Fatalf("%s: got %+v, %v", version, img, err)
 		}
 	}

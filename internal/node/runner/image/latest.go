@@ -4,6 +4,7 @@ package image
 
 import (
 	"context"
+	"time"
 
 	"github.com/containerd/containerd/v2/client"
 	"github.com/containerd/errdefs"
@@ -31,4 +32,35 @@ func (s *Store) current(ctx context.Context, c *client.Client, ref reference.Nam
 	}
 	s.logins.accept(ref, newest, login)
 	return img, nil
+}
+
+// answerWithin is how long a registry may keep a container waiting that could start from the node's own build.
+const answerWithin = 5 * time.Second
+
+// fetchOrKeep is fetch, but makes do with the node's own build where the registry gives no newer one.
+func (s *Store) fetchOrKeep(ctx context.Context, c *client.Client, ref reference.Named, login *container.Login) (client.Image, error) {
+	own, err := c.GetImage(ctx, ref.String())
+	if err != nil || !isUnpacked(ctx, own) {
+		return s.fetch(ctx, c, ref, login)
+	}
+	s.touch(ref.String())
+	asking, cancel := context.WithTimeout(ctx, answerWithin)
+	defer cancel()
+	if img, err := s.current(asking, c, ref, login); err != nil {
+		return own, nil
+	} else if img != nil && isUnpacked(ctx, img) {
+		return img, nil
+	}
+	img, err := s.fetch(ctx, c, ref, login)
+	if err != nil {
+		if own, gone := c.GetImage(ctx, ref.String()); gone == nil && isUnpacked(ctx, own) {
+			return own, nil
+		}
+	}
+	return img, err
+}
+
+func isUnpacked(ctx context.Context, img client.Image) bool {
+	ready, _ := img.IsUnpacked(ctx, snapshotter) // Unpacking it again then gives the error.
+	return ready
 }

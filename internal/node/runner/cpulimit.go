@@ -1,0 +1,60 @@
+//go:build linux
+
+package runner
+
+import (
+	"fmt"
+	"strconv"
+	"time"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/cgroup"
+	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/mono"
+)
+
+// mostSaved is how long a container may save up the CPU that its limit allows. With less, one that was held for a step would lose by it.
+const mostSaved = 2 * host.Step
+
+// cpuLimitOf returns zero for a spec with no limit.
+func cpuLimitOf(spec *container.Spec) (grant.MilliCPU, error) {
+	text, ok := spec.Labels[container.CPULimitLabel]
+	if !ok {
+		return 0, nil
+	}
+	millis, err := strconv.ParseUint(text, 10, 31)
+	if limit := grant.MilliCPU(millis); err == nil && limit >= spec.Request.CPU {
+		return max(limit, cgroup.LeastCPU), nil
+	}
+	return 0, fmt.Errorf("the label %s must be a number of millicores, and no less than the request", container.CPULimitLabel)
+}
+
+// allowance holds a container to its CPU limit by pausing it whenever it is ahead. The limit can't be its quota: cgroup v1
+// would then refuse to lower batch's own below that, when the services need the CPU back.
+type allowance struct {
+	left   time.Duration // Of CPU time.
+	cpu    time.Duration // Its counter when last read.
+	readAt mono.Time
+}
+
+func (a *allowance) read(now mono.Time, cpu time.Duration, limit grant.MilliCPU) {
+	worth := func(d time.Duration) time.Duration { return time.Duration(float64(d) * limit.Cores()) }
+	if a.readAt != 0 {
+		a.left = min(a.left+worth(now.Sub(a.readAt))-(cpu-a.cpu), worth(mostSaved))
+	}
+	a.readAt, a.cpu = now, cpu
+}
+
+func (a *allowance) spent() bool { return a.left < 0 }
+
+// overLimitLocked reports whether the container must wait for its CPU limit. It must have a meter.
+func (t *task) overLimitLocked(now mono.Time) bool {
+	if t.record.CPULimit == 0 {
+		return false
+	}
+	if cpu, err := t.meter.CPU(); err == nil {
+		t.pause.allowance.read(now, cpu, t.record.CPULimit)
+	}
+	return t.pause.allowance.spent()
+}

@@ -1,0 +1,16 @@
+# A pod's CPU limit was ignored
+
+**Found by** the list of known bugs (KB9). A pod with `limits.cpu` used whatever other batch left.
+
+**Cause.** A container has a weight and no quota, and a spec had no way to ask for more.
+
+| Option | Outcome |
+| --- | --- |
+| Reject the pod | A LimitRange gives every pod a limit, so whole namespaces could run nothing |
+| The limit as the container's quota | cgroup v1 refuses to lower batch's quota below a child's, so a reclaim would fail, and an older keeper would not know to lower the child first |
+| **Pause it while it is ahead** | Chosen. It uses the pause that memory and turns use, which is below any quota of batch's. The keeper does it too |
+
+**Cost.** One more read of a counter at each step, for a container with a limit. The limit holds on average: 32 busy threads get 3.2 core-seconds at once, and then wait for as long as
+that takes to earn. A runtime can't read the limit from its cgroup. The limit travels as a label, so an agent of 0.2.0 still ignores it.
+
+**Tests.** `TestACPULimitHoldsAcrossARestartAndLetsBatchBeCutBelowIt` and `TestABusyContainerGetsItsCPULimitHoweverManyThreadsItHas`.

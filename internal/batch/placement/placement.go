@@ -325,13 +325,22 @@ func (p *Placer[T]) claim(now mono.Time, n *node, l *lane) {
 	p.index.remove(n)
 	n.claim, n.claimedAt, n.position = l, now, len(p.claimed)
 	p.claimed = append(p.claimed, n)
-	l.claims, l.team.claimed = l.claims+1, l.team.claimed.Add(l.Request)
+	t := l.team
+	if t.claimed.IsZero() || l.Priority > t.claimedUpTo {
+		t.claimedUpTo = l.Priority
+	}
+	l.claims, t.claimed = l.claims+1, t.claimed.Add(l.Request)
+	p.rank(t)
 	p.offer(n) // The task may fit already.
 }
 
 func (p *Placer[T]) unclaim(n *node) {
 	p.claimed = swapOut(p.claimed, n)
-	n.claim.claims, n.claim.team.claimed = n.claim.claims-1, n.claim.team.claimed.Sub(n.claim.Request)
+	t := n.claim.team
+	n.claim.claims, t.claimed = n.claim.claims-1, t.claimed.Sub(n.claim.Request)
+	if p.rank(t); t.Quota != (grant.Total{}) {
+		p.freshenAll(t)
+	}
 	n.claim = nil
 	p.index.update(n)
 	p.offer(n)

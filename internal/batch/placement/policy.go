@@ -71,13 +71,14 @@ func (p *Placer[T]) laneFor(n *node) *lane {
 func (p *Placer[T]) laneOf(t *team, n *node, claim *lane) *lane {
 	var first *lane
 	var least int64
-	lean, free := p.lean(n, &t.line), n.Free.Min(p.allowance(t))
+	lean, allowed := p.lean(n, &t.line), p.allowance(t)
+	free, unclaimed := n.Free.Min(allowed), n.Free.Min(t.unclaimed(allowed))
 	for i := range t.order {
 		at := &t.order[i]
 		switch {
 		case first != nil && at.priority < first.Priority:
 			return first
-		case !at.request.Fits(free):
+		case !at.request.Fits(free), !at.request.Fits(unclaimed) && !t.overrides(at.lane):
 		case claim != nil:
 			if at.lane == claim || at.priority > claim.Priority {
 				return at.lane
@@ -92,6 +93,9 @@ func (p *Placer[T]) laneOf(t *team, n *node, claim *lane) *lane {
 		return first
 	}
 	behind := t.behind.firstIn(free)
+	if behind != nil && !t.overrides(behind) && free != unclaimed {
+		behind = t.behind.firstIn(unclaimed)
+	}
 	switch {
 	case claim == nil || behind != nil && behind.Priority > claim.Priority:
 		return behind
@@ -136,7 +140,7 @@ func (p *Placer[T]) owed(n *node, next *lane) *lane {
 		return l
 	}
 	t := next.team
-	lean, allowed := p.lean(n, &t.line), p.allowance(t).Beyond(t.claimed)
+	lean, allowed := p.lean(n, &t.line), t.unclaimed(p.allowance(t))
 	lines := passedLines - (passedLines-scarceLines)*min(1, p.meanLossy/scarceLossy)
 	slack := minPassed + min(lines*float64(t.tasks), passedShare*float64(t.issued))
 	for i := range t.order {

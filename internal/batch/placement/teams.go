@@ -28,9 +28,10 @@ type Terms struct {
 type team struct {
 	Terms
 	line
-	used    grant.Resources // See [Placer.Use].
-	claimed grant.Resources // The requests that nodes are kept for.
-	level   float64         // Of used, with lead.
+	used        grant.Resources // See [Placer.Use].
+	claimed     grant.Resources // The requests that nodes are kept for.
+	claimedUpTo int32           // The highest priority of those.
+	level       float64         // Of used and claimed, with lead.
 	// lead is how far it has lately been above the others, up to one task either way. In a small pool no whole numbers
 	// of tasks match the weights, and this makes the teams take turns with the odd one.
 	lead   float64
@@ -88,7 +89,17 @@ func (p *Placer[T]) InLine(id Team) int { return p.team(id).tasks }
 
 // Allows reports whether its team's quota lets a task start now.
 func (p *Placer[T]) Allows(shape Shape) bool {
-	return shape.Request.Fits(p.allowance(p.team(shape.Team)))
+	t := p.team(shape.Team)
+	allowed := p.allowance(t)
+	return shape.Request.Fits(t.unclaimed(allowed)) || shape.Request.Fits(allowed) && t.overrides(t.lanes[shape])
+}
+
+// unclaimed returns the part of an allowance that is not kept, as their nodes are, for the tasks that have claims.
+func (t *team) unclaimed(allowed grant.Resources) grant.Resources { return allowed.Beyond(t.claimed) }
+
+// overrides reports whether a lane, which may be nil, may use that part too.
+func (t *team) overrides(l *lane) bool {
+	return l != nil && (l.claims > 0 || l.Priority > t.claimedUpTo)
 }
 
 // allowance returns how much a team may start now. While the first task in its line that could ever start waits for the
@@ -145,7 +156,7 @@ func (p *Placer[T]) rank(t *team) {
 
 // relevel leaves a team that holds nothing ahead of every other.
 func (p *Placer[T]) relevel(t *team) {
-	if t.level = p.levelAt(t, t.used) + t.lead; t.used.IsZero() {
+	if t.level = p.levelAt(t, t.used.Add(t.claimed)) + t.lead; t.used.IsZero() {
 		t.level = math.Inf(-1)
 	}
 }
@@ -184,7 +195,7 @@ func (p *Placer[T]) owedByTeam(n *node, next *lane) *lane {
 		if t == next.team {
 			break
 		}
-		l := t.firstIn(n.Target.Min(p.allowance(t).Beyond(t.claimed)))
+		l := t.firstIn(n.Target.Min(t.unclaimed(p.allowance(t))))
 		if l == nil || l.claims == l.tasks {
 			continue
 		}

@@ -153,3 +153,24 @@ func TestAQuotaHoldsInAnEmptyPoolAndStarvesNoLargeTask(t *testing.T) {
 		t.Fatalf("without its quota, the team holds %v", p.Used(0))
 	}
 }
+
+func TestALargeTaskGetsItsNodeBesideAnotherTeamsStream(t *testing.T) {
+	for _, quota := range []grant.Total{{}, {CPU: 9500}} {
+		for _, nodes := range []int{1, 2, 3, 4, 8} {
+			p := newPool(nodes, size(11, 32))
+			p.SetTerms(1, Terms{Weight: 1, Quota: quota})
+			p.queue(50_000, 0, size(1, 1))
+			p.queue(50_000, 1, size(1, 1))
+			for try := range 10 {
+				p.run(30 * time.Second)
+				p.add("large", Shape{Team: 1, Request: size(8, 8), Priority: 5})
+				began := p.now
+				for p.run(time.Millisecond); !slices.ContainsFunc(p.running, func(s placed) bool { return s.name == "large" }); p.run(time.Millisecond) {
+					if p.now.Sub(began) > time.Minute { // Four times the longest task.
+						t.Fatalf("with a quota of %v on %d nodes, large task %d does not start", quota, nodes, try)
+					}
+				}
+			}
+		}
+	}
+}

@@ -51,7 +51,8 @@ const (
 
 // JobServiceClient is a client for the sublet.scheduler.v1.JobService service.
 type JobServiceClient interface {
-	// Adds a job, with all of its tasks or none. A priority above the team's highest is permission_denied.
+	// Adds a job, with all of its tasks or none: one that a failure interrupts is cancelled before any has run.
+	// A priority above the team's highest is permission_denied.
 	SubmitJob(context.Context, *v1.SubmitJobRequest) (*v1.JobResponse, error)
 	// Returns one job. A job and its tasks are kept until 7 days after its last task is final.
 	GetJob(context.Context, *v1.GetJobRequest) (*v1.JobResponse, error)
@@ -185,7 +186,8 @@ func (c *jobServiceClient) GetUsage(ctx context.Context, req *v1.GetUsageRequest
 
 // JobServiceHandler is an implementation of the sublet.scheduler.v1.JobService service.
 type JobServiceHandler interface {
-	// Adds a job, with all of its tasks or none. A priority above the team's highest is permission_denied.
+	// Adds a job, with all of its tasks or none: one that a failure interrupts is cancelled before any has run.
+	// A priority above the team's highest is permission_denied.
 	SubmitJob(context.Context, *v1.SubmitJobRequest) (*v1.JobResponse, error)
 	// Returns one job. A job and its tasks are kept until 7 days after its last task is final.
 	GetJob(context.Context, *v1.GetJobRequest) (*v1.JobResponse, error)

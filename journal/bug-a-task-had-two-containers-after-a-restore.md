@@ -10,12 +10,16 @@ linked node gives such a stray 2 s. Waiting only for the nodes that the backup k
 off. A wait in the scheduler misses a queue that was restored too, and other schedulers.
 
 The backup's policy may have a shorter lease than nodes were given later. So each broker tells the ledger of the longest that it knows of from another
-cluster id: by its own last policy, or by what is left of an arriving node's. The ledger believes that only for the longest possible lease after a restore.
+cluster id: by its own last policy, or by what is left of an arriving node's. The ledger believes that only for the longest possible lease and notice after a restore.
+
+An agent of 0.2.0 gives a stray all of its notice, as the second test of the operator's tools showed. So a stray that outlasts its 2 s, or whose link closes,
+puts the end of the wait off by a lease, within the same bound.
 
 **Cost.** No new work for 36 s after a restore, with the default lease, and for up to 10 minutes with a longer one.
 
 **Still open.** If every broker has restarted, and every node with the longer lease is cut off or has rebooted, nobody knows of it. Only a wait of 10 minutes
 after every restore would cover that.
 
-**Test.** `TestARestoredLedgerLendsNothingWhileWhatItForgotMayRun`, `TestARestoredLedgerWaitsOutALeaseThatWasLengthenedAfterItsBackup`.
+**Test.** `TestARestoredLedgerLendsNothingWhileWhatItForgotMayRun`, `TestARestoredLedgerWaitsOutALeaseThatWasLengthenedAfterItsBackup`,
+`TestARestoredLedgerLendsNothingWhileAnOldAgentGivesAStrayItsNotice`.
 `TestARestoredLedgerWaitsOutALongLeaseThatOnlyCutOffNodesKnowOf` is expected to fail.

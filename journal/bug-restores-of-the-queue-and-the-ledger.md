@@ -18,6 +18,8 @@
   Numbering attempts across sessions would need one number, but ids that 0.2.0 gave start again from 1 under each leader.
 - A cursor outlives its session. One from another cluster moves the reading back, and raises the alarm if it is behind what the pool has confirmed.
 - Heartbeats carry a mark that rises with each stored change, and the ledger gives the highest back. A queue with a lower one raises the alarm, and goes on with ids above it.
+- If both are put back, the ledger's mark goes back too, as the second test of the operator's tools showed. So a restored ledger raises the alarm, unless the
+  process has had a session, or has followed a leader with one, since it started. That costs a needless alert when only the ledger was restored and the scheduler restarted.
 - The time of an alarm is stored, so that it lasts an hour through restarts and takeovers.
 - A task whose output is being copied remembers a later container of its own, and takes it back if the output is lost. A restored queue can find one, and so can a new
   leader if the last one died just after it gave up the output, as the second independent test of the core showed. I first stopped such a container at once,

@@ -19,7 +19,7 @@ type ends struct {
 	read      grant.Cursor // The Handler has every record up to here.
 	confirmed grant.Cursor // Invariant: it is not past read.
 	// forgotten is a cursor that the scheduler stored, and that the ledger has not reached. The first heartbeats carry
-	// it, as proof that the ledger was rolled back.
+	// it, as proof that the ledger was rolled back, or took the place of one whose containers may still run.
 	forgotten grant.Cursor
 	mark      uint64
 }
@@ -33,7 +33,7 @@ func (c *Core) resume(opened *api.Opened, from grant.Cursor) {
 	switch {
 	case from == grant.Cursor{}:
 	case from.Cluster != cluster:
-		c.read.Seq = min(from.Seq, c.floor.Seq)
+		c.read.Seq, c.forgotten = min(from.Seq, c.floor.Seq), from
 	case from.Seq <= opened.Head.Seq:
 		c.read = from
 	default:

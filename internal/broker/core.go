@@ -55,7 +55,8 @@ type Core struct {
 	witness         witness
 	sinceRollback   time.Duration // As of the last tick.
 	strays          bool          // Likewise.
-	foreignUntil    mono.Time     // When the last lease of another cluster's that it knows of ends.
+	foreignAt       mono.Time     // When it last learned of a lease of another cluster's.
+	foreignUntil    mono.Time     // When the last of those ends.
 	formerLease     time.Duration // The longest of the cluster that it has left, until it has the new one's policy.
 
 	source    ledger.Policy

@@ -18,6 +18,16 @@ import (
 // strayWithin is the most that a stray gets of its notice. Its task may be started again, and nobody waits for its end.
 const strayWithin = ledger.KillTime
 
+// waitForStrays has a restored ledger lend nothing for as long as a stray could live under the node's lease. An agent of
+// 0.2.0 gives one all of its notice.
+func (c *Core) waitForStrays(now mono.Time, l *Link) {
+	for _, p := range l.guests {
+		if p == nil && c.strays {
+			c.foreignUntil = max(c.foreignUntil, now.Add(ledger.RenewWindow+l.lease.Expiry))
+		}
+	}
+}
+
 func (c *Core) noteGuests(l *Link, guests []ledger.Guest) {
 	if len(guests) > 0 {
 		l.guests = map[container.ID]*pool{}

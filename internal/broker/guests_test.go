@@ -191,10 +191,50 @@ func TestARestoredLedgerWaitsOutALongLeaseThatOnlyCutOffNodesKnowOf(t *testing.T
 	knownbug.Shows(t, "restore-long-lease", "it lends while", broken)
 }
 
-func TestANodesWordOnALeaseHoldsUpNoLedgerThatWasNotRestored(t *testing.T) {
+func TestANodesWordOnALeaseHoldsUpNoLedgerThatHasRunForLong(t *testing.T) {
 	w, h := newWorld(t, 1), hello("faulty")
+	w.run(11 * time.Minute)
 	h.Cluster = 99
 	w.dial(0, h).report(link.Report{Whole: true, Beat: true, Lease: grant.Lease{Hold: time.Hour, Expiry: time.Hour}})
 	w.run(time.Second)
 	equal(t, "another's target", w.connect(0, hello("n")).grant().Target, cores(16))
+}
+
+func TestALedgerThatTakesALostOnesPlaceWaitsOutItsLeases(t *testing.T) {
+	for witness, show := range map[string]func(*world){
+		"a broker": func(w *world) {
+			w.ledger = ledger.New(9, ledger.DefaultLimits)
+			w.run(time.Second)
+			w.session = w.open(policy.DefaultPool)
+		},
+		"a scheduler": func(w *world) {
+			_ = w.hosts[0].Heartbeat(w.now, api.Heartbeat{Session: w.session, Confirm: grant.Cursor{Cluster: 5}})
+		},
+		"a node": func(w *world) {
+			h := hello("old")
+			h.Cluster = 5
+			w.dial(0, h)
+		},
+	} {
+		w := newWorld(t, 1)
+		show(w)
+		n := w.connect(0, hello("new"))
+		w.run(ledger.RenewWindow + grant.DefaultLease.Expiry + ledger.KillTime - w.ledger.Now().At)
+		equal(t, "the last rise of the target, though "+witness+" knows", n.grew, 0)
+		w.run(3 * time.Second)
+		equal(t, "the target afterwards", n.grant().Target, cores(16))
+	}
+}
+
+func TestARestoredLedgerLendsNothingWhileAnOldAgentGivesAStrayItsNotice(t *testing.T) {
+	w := newWorld(t, 1)
+	w.ledger.Restart(8)
+	w.run(time.Second)
+	w.session = w.open(policy.DefaultPool)
+	old, n := w.connect(0, hello("old"), "forgotten"), w.connect(0, hello("n"))
+	w.run(2 * time.Minute)
+	equal(t, "the last rise of another's target", n.grew, 0)
+	old.exits("forgotten")
+	w.run(40 * time.Second)
+	equal(t, "the target afterwards", n.grant().Target, cores(16))
 }

@@ -84,6 +84,7 @@ type Link struct {
 	known  []container.ID // As [ledger.Attached] has them, until the node's whole state comes.
 	// twinUntil is when a machine of which this one may be a copy is surely empty.
 	twinUntil mono.Time
+	straysBy  mono.Time // When its strays should be gone.
 }
 
 // Hello starts a link. If the broker can't take it, conn is told why, and the link is closed from the start.
@@ -91,6 +92,7 @@ func (c *Core) Hello(now mono.Time, conn Conn, h link.Hello) *Link {
 	l := &Link{conn: conn, hello: h, phase: closed}
 	if c.overhear(h.Cluster, h.Seen); h.Cluster != c.cluster {
 		l.hello.LastEpoch = 0
+		c.noteForerunner(now, h.Cluster)
 	}
 	if why := c.refuseLink(now, &h); why != "" {
 		conn.Welcome(link.Welcome{Rejected: why})
@@ -198,11 +200,14 @@ func (c *Core) Report(now mono.Time, l *Link, r *link.Report) {
 		c.renew(now, l)
 		c.owe(l)
 	}
+	if len(l.guests) > 0 && now >= l.straysBy {
+		c.waitForStrays(now, l)
+	}
 }
 
 func (c *Core) beginSquare(now mono.Time, l *Link, r *link.Report) {
 	l.phase, l.square = doubted, &ledger.Square{Epoch: l.epoch(), Ends: r.Ends, Pool: l.pool.name}
-	if l.lease, l.leaseFrom = r.Lease, r.Sent; l.hello.Cluster != 0 && l.hello.Cluster != c.cluster {
+	if l.lease, l.leaseFrom = r.Lease, r.Sent; r.Lease.Expiry > 0 && l.hello.Cluster != 0 && l.hello.Cluster != c.cluster {
 		c.noteForeignLease(now, r.Lease.Expiry)
 	}
 	for _, h := range r.Held {
@@ -250,6 +255,7 @@ func (c *Core) squared(now mono.Time, l *Link, r *ledger.Squared) {
 		c.stopOn(l, id)
 	}
 	c.noteGuests(l, r.Guests)
+	l.straysBy = now.Add(strayWithin + link.ReportEvery)
 	l.phase, l.square, l.amount = serving, nil, l.allocated.Add(l.leaving)
 	l.endsAt = l.pool.status.Head
 	c.byNode[l.hello.Node] = l
@@ -281,6 +287,7 @@ func (c *Core) close(l *Link) {
 		return
 	}
 	if l.phase == serving {
+		c.waitForStrays(c.stepped, l)
 		delete(c.byNode, l.hello.Node)
 		l.pool.totals.add(l, -1)
 		l.pool.mark(l, urgent)

@@ -40,10 +40,20 @@ func (w *witness) learnEarlier(earlier []grant.ClusterID) {
 	w.strangers = slices.DeleteFunc(w.strangers, func(id grant.ClusterID) bool { return slices.Contains(earlier, id) })
 }
 
-// noteForeignLease takes what is left of a lease of another cluster's. Others may have one as long, and be cut off.
+// noteForeignLease takes what is left of a lease of another cluster's. Others may have one as long, renewed a
+// little later, and be cut off.
 func (c *Core) noteForeignLease(now mono.Time, left time.Duration) {
-	if left > 0 {
+	if left > -ledger.RenewWindow {
 		c.foreignUntil = max(c.foreignUntil, now.Add(ledger.RenewWindow+min(left, ledger.MaxLease)))
+		c.strays, c.foreignAt = true, now // Until the ledger has answered.
+	}
+}
+
+// noteForerunner takes the cluster that somebody was last in. A ledger that was founded in its place has no other way
+// to know that containers may still run, under leases from before its clock began.
+func (c *Core) noteForerunner(now mono.Time, cluster grant.ClusterID) {
+	if cluster != 0 && cluster != c.cluster && c.ticks.newest != 0 {
+		c.noteForeignLease(now, c.source.LongestLease-c.ticks.stamp.At)
 	}
 }
 

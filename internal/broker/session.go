@@ -90,6 +90,7 @@ func (c *Core) opened(o *opening, r ledger.Opened) {
 func (c *Core) Heartbeat(now mono.Time, h api.Heartbeat) error {
 	c.noticePause(now)
 	c.overhear(h.Session.Cluster, h.Echo)
+	c.noteForerunner(now, h.Confirm.Cluster)
 	p, err := c.callersPool(h.Session.Pool)
 	switch t := &c.ticks; {
 	case err != nil:

@@ -157,10 +157,12 @@ func (c *Core) ticked(now mono.Time, f *flight, r *ledger.Result) {
 	}
 	if c.formerLease > c.source.LongestLease {
 		c.noteForeignLease(now, c.formerLease)
+	} else if c.formerLease > 0 {
+		c.noteForeignLease(now, c.formerLease-r.Stamp.At) // As in noteForerunner.
 	}
 	c.formerLease = 0
 	c.witness.learnEarlier(r.Tick.Earlier)
-	c.peers, c.sinceRollback, c.strays = r.Tick.Peers, r.Tick.SinceRollback, r.Tick.Strays
+	c.peers, c.sinceRollback, c.strays = r.Tick.Peers, r.Tick.SinceRollback, r.Tick.Strays || f.sent <= c.foreignAt
 	if c.cfg.Warn != nil {
 		c.watchPeers(now, f.sent, r)
 	}

@@ -89,7 +89,7 @@ type Head struct {
 	// StraysUntil is when no container that a restore or a rollback made the ledger forget can be running any more.
 	// No rule reads it. Brokers lend nothing until then, or such a container could run beside its task's next.
 	StraysUntil time.Duration
-	StraysLimit time.Duration // The latest that a witness of a longer lease can make that. No rule reads it.
+	StraysLimit time.Duration // The latest that a witness of another cluster's lease can make that. No rule reads it.
 	// Earlier has the ids that this history had before a restore or a rollback, newest last. No rule reads it. Never changed in place.
 	Earlier []grant.ClusterID
 }
@@ -102,6 +102,8 @@ func New(cluster grant.ClusterID, limits Limits) *Ledger {
 		Now:      api.Stamp{Era: 1},
 		Policies: []Policy{{LongestLease: grant.DefaultLease.Expiry, CheckPools: true, Migrated: true}},
 		Format:   Format,
+		// It may take the place of one that was lost.
+		StraysLimit: withKill(RenewWindow + MaxLease),
 	})
 }
 

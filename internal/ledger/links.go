@@ -149,10 +149,13 @@ func (l *Ledger) leasesEnd() time.Duration {
 	return l.goneAfter(max(RenewWindow+l.Policy().LongestLease, l.head.OldLeasesEnd-l.head.Now.At))
 }
 
-// goneAfter returns when the processes under a lease with so much left are dead. A fiftieth covers clock drift.
-func (l *Ledger) goneAfter(lease time.Duration) time.Duration {
+// goneAfter returns when the processes under a lease with so much left are dead.
+func (l *Ledger) goneAfter(lease time.Duration) time.Duration { return l.head.Now.At + withKill(lease) }
+
+// withKill adds a fiftieth too, for clock drift.
+func withKill(lease time.Duration) time.Duration {
 	wait := lease + KillTime
-	return l.head.Now.At + wait + wait/50
+	return wait + wait/50
 }
 
 func (l *Ledger) reportLostNodes() {

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"unique"
 
+	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 )
@@ -222,7 +223,7 @@ func (l *Ledger) Restart(cluster grant.ClusterID) {
 	h.Earlier = append(slices.Clone(h.Earlier[max(0, len(h.Earlier)+1-maxEarlier):]), h.Cluster)
 	h.Cluster, h.Restored, h.Term, h.DoubtUntil = cluster, true, 0, 0
 	l.advance(0, -1)
-	h.StraysUntil, h.StraysLimit = l.leasesEnd(), l.goneAfter(RenewWindow+MaxLease)
+	h.StraysUntil, h.StraysLimit = l.leasesEnd(), l.goneAfter(RenewWindow+MaxLease+apipb.MaxNotice)
 	for _, s := range l.byName {
 		l.fence(s)
 		l.nodes.edit(s).Since = grant.Epoch(h.Counter + 1)

@@ -29,6 +29,9 @@ type replica struct {
 	fail    func(error)                             // Stops the scheduler. Optional.
 
 	head atomic.Pointer[pb.Head] // The store's, for any goroutine.
+	// compared says that a session has seen this queue since the process started. No folder is put back under a running one.
+	compared atomic.Bool
+	term     func() uint64 // Raft's present one. Optional.
 
 	swapping sync.RWMutex // Held to replace or close store, and shared by those who read it beside the log.
 	store    *store       // Nil while it is being replaced, and once closed.
@@ -59,6 +62,10 @@ func (r *replica) Apply(term uint64, data []byte) (any, error) {
 		return false, nil
 	case e.GetSequence() > last+1:
 		return nil, r.options.damaged(fmt.Errorf("its database ends at change %d, and its log goes on from %d", last, e.GetSequence()))
+	}
+	if !r.compared.Load() && r.term != nil && e.GetChange().GetProgress().GetVouched() > r.store.head.GetProgress().GetVouched() &&
+		!e.GetChange().GetFirst() && term == r.term() {
+		r.compared.Store(true) // The mark rises only in a session, and this is no replay.
 	}
 	tasks, err := r.store.apply(&e)
 	if err != nil {

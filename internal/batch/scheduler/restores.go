@@ -18,7 +18,8 @@ import (
 //     task knows which of its own it has counted. It has also forgotten containers that still run, but
 //     lends nothing until those have stopped.
 //
-// Both can be so at once.
+// Both can be so at once. If both were put back, the ledger may show nothing, so a restored ledger raises the alarm too,
+// unless this process has held the queue since before.
 
 const (
 	// alarmFor is how much of the queue's age a gap raises the alarm for, whichever process leads.
@@ -52,9 +53,19 @@ func (c *Core) isAhead(opened *api.Opened) bool {
 
 func (c *Core) noteGap(now mono.Time, opened *api.Opened) {
 	if c.isBehind(opened) {
-		c.gap = max(time.Microsecond, now.Sub(c.born))
+		c.raiseAlarm(now)
 	}
 	c.vouched = max(c.vouched, opened.Mark, uint64(c.next))
+}
+
+func (c *Core) raiseAlarm(now mono.Time) { c.gap = max(time.Microsecond, now.Sub(c.born)) }
+
+// guessVouched is for a queue that a leader of 0.2.0 stored last. No mark that its own history gave can be higher, as
+// each change adds one at most to the next id.
+func (c *Core) guessVouched(changes uint64) {
+	if c.vouched == 0 && changes > 0 {
+		c.vouched = uint64(c.next) + changes
+	}
 }
 
 // vouch is for a change that has rows.

@@ -109,7 +109,7 @@ func New(o Options) (*Scheduler, error) {
 	s.outputs = upstream.Present(s, &s.options.Client, client.NewBrokers)
 	s.life, s.stop = context.WithCancelCause(context.Background())
 	s.replica = &replica{ctx: s.life, options: &s.options, fetch: func(least *pb.Head, dir string) error { return s.fetch(s.life, least, dir) }}
-	s.replica.fail = s.fail
+	s.replica.fail, s.replica.term = s.fail, s.raftTerm
 	if o.Listener != nil {
 		s.peerClient = client.HTTPClient(o.Credentials.ClientTLSFor(pki.Scheduler), o.DialPeer)
 		var err error
@@ -150,6 +150,13 @@ func (s *Scheduler) open() (err error) {
 		return o.damaged(errors.New("its log is empty"))
 	}
 	return s.explain(err)
+}
+
+func (s *Scheduler) raftTerm() uint64 {
+	if log := s.log.Load(); log != nil {
+		return log.Standing().Term
+	}
+	return 0
 }
 
 // explain gives an error of the log the advice that suits a scheduler.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -36,16 +37,17 @@ var errDeposed = errors.New("another scheduler leads")
 // term is one spell as the leader of the queue's replicas. It runs the Core under a session of its own.
 type term struct {
 	*Scheduler
-	client  *client.Client
-	number  uint64          // Raft's.
-	ctx     context.Context // The term's life.
-	end     context.CancelCauseFunc
-	urgent  chan struct{} // A caller waits for the next save.
-	hungry  chan struct{} // The Core wants specs.
-	exited  chan struct{} // The Core has output to collect.
-	cramped chan struct{} // A submission was refused for want of disk.
-	keys    keys
-	copying sync.Map // For each team, an *atomic.Int64: the output that has been read and is not yet counted in the store.
+	client   *client.Client
+	number   uint64          // Raft's.
+	ctx      context.Context // The term's life.
+	end      context.CancelCauseFunc
+	urgent   chan struct{} // A caller waits for the next save.
+	hungry   chan struct{} // The Core wants specs.
+	exited   chan struct{} // The Core has output to collect.
+	cramped  chan struct{} // A submission was refused for want of disk.
+	keys     keys
+	unproven atomic.Bool // The alarm that is yet to be logged is only a doubt.
+	copying  sync.Map    // For each team, an *atomic.Int64: the output that has been read and is not yet counted in the store.
 
 	// Only keepSaving uses these.
 	from     Mark      // Where the term began.
@@ -66,6 +68,7 @@ type term struct {
 }
 
 func (s *Scheduler) newTerm(number uint64, core *Core, head *pb.Head) (*term, error) {
+	core.guessVouched(head.GetSequence())
 	t := &term{
 		Scheduler: s, number: number, core: core, outside: s.options.Client.Standby, from: core.mark(), sequence: head.GetSequence(),
 		born:   mono.Now().Add(-time.Duration(head.GetProgress().GetAgeMicros()) * time.Microsecond),
@@ -129,6 +132,10 @@ func (h handler) Opened(now mono.Time, opened *api.Opened) grant.Cursor {
 	}
 	if h.isAhead(opened) {
 		h.term.options.Logger.Warn("the ledger was restored: tasks whose containers or unread ends it has forgotten run again")
+	}
+	if !h.term.replica.compared.Swap(true) && h.isAhead(opened) && !h.isBehind(opened) {
+		h.term.unproven.Store(true)
+		h.raiseAlarm(now)
 	}
 	return h.Core.Opened(now, opened)
 }
@@ -256,8 +263,12 @@ func (t *term) saveOnce(ctx context.Context, last *Changes) (err error) {
 	}
 	if changes.gap != last.gap { // Only now is it sure that no successor took the ledger further.
 		t.gap.Store(true)
-		t.options.Logger.Error("this pool was last run from another queue, or from a newer copy of this one: "+
-			"tasks that only that held are lost, and some that it finished may run again", "dir", t.options.Dir)
+		what := "this pool was last run from another queue, or from a newer copy of this one: " +
+			"tasks that only that held are lost, and some that it finished may run again"
+		if t.unproven.Swap(false) {
+			what = "the ledger was restored, and nothing shows whether this queue was too: if so, the tasks since its backup are lost"
+		}
+		t.options.Logger.Error(what, "dir", t.options.Dir)
 	}
 	*last = changes
 	t.client.Do(func(now mono.Time, _ *session.Core) {

@@ -215,7 +215,9 @@ func (w *world) Open(tag session.Tag, _ string, _ api.Open) {
 func (w *world) Connect(tag session.Tag, _ string, _ api.Session) { w.line = tag }
 func (w *world) Cancel(session.Tag)                               {}
 func (w *world) Heartbeat(_ string, h api.Heartbeat) {
-	w.confirmed, w.poolMark = max(w.confirmed, h.Confirm.Seq), max(w.poolMark, h.Mark)
+	if w.poolMark = max(w.poolMark, h.Mark); h.Confirm.Cluster == w.cluster { // As in the ledger.
+		w.confirmed = max(w.confirmed, h.Confirm.Seq)
+	}
 }
 
 func (w *world) Follow(tag session.Tag, _ string, from grant.Cursor) {

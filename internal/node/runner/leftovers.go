@@ -51,9 +51,10 @@ func (t *task) lookAtLeftovers(succeeded bool) {
 	t.liftDeadline()
 	l, cpu := &t.leftovers, t.snapshot().CPU
 	before := t.sleepers()
-	holding := slices.ContainsFunc(t.pipes(), hasUnread)
-	idle := before != "" && !holding && t.sleepers() == before // So there was a moment at which all slept, with nothing in hand.
-	switch l.judge(cpu, holding, idle); {
+	writing := hasUnread(t.folder.path(outputFile)) || hasUnread(t.folder.path(stderrFile))
+	reading := slices.ContainsFunc(t.inputs(), hasUnread)
+	asleep := before != "" && t.sleepers() == before // So all slept while the pipes were looked at.
+	switch l.judge(cpu, asleep, reading, writing); {
 	case l.over:
 	case l.worked < leftoverWork:
 		return
@@ -65,15 +66,15 @@ func (t *task) lookAtLeftovers(succeeded bool) {
 	signalGroup(t.group, unix.SIGKILL, t.waiterPID())
 }
 
-func (l *leftovers) judge(cpu time.Duration, holding, idle bool) {
+func (l *leftovers) judge(cpu time.Duration, asleep, reading, writing bool) {
 	if l.waited > 0 && cpu > l.cpu {
 		l.worked += cpu - l.cpu
 	}
-	if holding {
+	if writing || reading && asleep { // One that is awake may only be starved.
 		l.worked += leftoverLook
 	}
 	l.cpu, l.waited = cpu, l.waited+leftoverLook
-	l.over = l.over || idle && l.waited > leftoverGrace
+	l.over = l.over || asleep && !reading && !writing && l.waited > leftoverGrace
 }
 
 // sleepers says how often each of the command's threads has run. It is empty if one is awake, or waits for a disk.
@@ -99,9 +100,8 @@ func (t *task) sleepers() string {
 	return strings.Join(all, " ")
 }
 
-// pipes returns the container's streams, and the pipes that its processes have as standard input.
-func (t *task) pipes() []string {
-	paths := []string{t.folder.path(outputFile), t.folder.path(stderrFile)}
+// inputs returns the pipes that the command's processes have as standard input.
+func (t *task) inputs() (paths []string) {
 	pids, _ := t.group.Processes() // Then sleepers fails too.
 	for _, pid := range pids {
 		input := fmt.Sprint("/proc/", pid, "/fd/0")

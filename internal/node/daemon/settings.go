@@ -53,7 +53,7 @@ type Settings struct {
 	Scratch      Size     `group:"Containers" default:"10Gi" help:"The most that one container may write to files, and to each stream that is kept whole (default: ${default})."`
 	LogSize      Size     `group:"Containers" default:"16Mi" help:"The most kept of each stream of a pod, or of a container with the label log=tail; the oldest half is dropped (default: ${default})."`
 	LogsKept     Size     `group:"Containers" default:"1Gi" help:"The most output kept of all ended containers (default: ${default})."`
-	DiskRate     Size     `group:"Containers" default:"32Mi" help:"What batch may read, and write, each second on each disk while a service uses one; 0 for no limit (default: ${default})."`
+	DiskRate     Size     `group:"Containers" default:"32Mi" help:"What batch may read, and write, each second on each disk while services keep waiting for one; 0 for no limit (default: ${default})."`
 	DiskReserve  Size     `group:"Containers" default:"2Gi" help:"Free disk below which the node gives up its batch (default: ${default})."`
 
 	StateDir     string `group:"Machine" default:"/var/lib/sublet/agent" placeholder:"DIR" help:"A folder on disk for ends, logs and scratch space (default: ${default})."`

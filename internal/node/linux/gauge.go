@@ -35,6 +35,7 @@ type gauge struct {
 	services       serviceSet
 
 	last         totals
+	rest         grant.Bytes // As readMemory last found it.
 	started      bool
 	batchCPU     time.Duration
 	batchStalled time.Duration
@@ -137,17 +138,31 @@ func (g *gauge) close() {
 
 // readMemory fills in t's time and memory. slack is for batch, as in [cgroup.Meter.MemoryWithin].
 func (g *gauge) readMemory(t *totals, slack grant.Bytes) (err error) {
-	const tries = 3
-	for range tries {
+	if g.batch == nil {
 		t.at = mono.Now()
-		if t.node, err = g.node.Memory(); err == nil && g.batch != nil {
-			t.batch, err = g.batch.live.MemoryWithin(slack)
+		t.node, err = g.node.Memory()
+		return err
+	}
+	const tries = 3
+	var before cgroup.Usage
+	for range tries {
+		var beforeErr, nodeErr error
+		t.at = mono.Now()
+		before, beforeErr = g.batch.live.MemoryWithin(slack)
+		t.node, nodeErr = g.node.Memory()
+		t.batch, err = g.batch.live.MemoryWithin(grant.MiB)
+		if err = cmp.Or(beforeErr, nodeErr, err); err != nil {
+			return err
 		}
-		if err != nil || mono.Now().Sub(t.at) <= oneInstant {
+		if mono.Now().Sub(t.at) <= oneInstant {
 			break
 		}
 	}
-	return err
+	// The node was read while batch held something between the two. The rest has moved only as far as that can't explain.
+	least, most := t.node.Used-max(before.Used, t.batch.Used), t.node.Used-min(before.Used, t.batch.Used)
+	g.rest = min(max(g.rest, least), most)
+	t.node.Used = g.rest + t.batch.Used
+	return nil
 }
 
 func (g *gauge) readUse(t *totals) (err error) {

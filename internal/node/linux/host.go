@@ -37,7 +37,7 @@ type Config struct {
 	Keeper   string // The path of sublet-keeper.
 	// DiskReserve is the room that must stay free on the disks of StateDir and ImageDir. Below it the node gives up its batch.
 	DiskReserve grant.Bytes
-	DiskRate    grant.Bytes // What batch may read and write each second while a service uses a disk. Zero for no limit.
+	DiskRate    grant.Bytes // What batch may read and write each second while services keep waiting for a disk. Zero for no limit.
 	Containers  runner.Options
 	Log         *slog.Logger
 }

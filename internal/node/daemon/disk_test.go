@@ -158,3 +158,17 @@ func TestWhatADiskHasKeptOfAnEndedContainerDoesNotPassForAllItsOutput(t *testing
 		}
 	}
 }
+
+func TestANodeThatCannotWriteLogsTakesNoWorkUntilItCan(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	c.launch()
+	logs := filepath.Join(c.StateDir, "logs")
+	sure(0, cmp.Or(os.RemoveAll(logs), os.WriteFile(logs, nil, 0o600)))
+	c.script("first", "", "echo result")
+	c.expectEnd("first", container.NodeFault, 137)
+	c.until("the node offers nothing", func() bool { return c.terms.Target.CPU == 0 })
+	sure(0, os.Remove(logs))
+	c.script("next", "", "echo result")
+	c.expectEnd("next", container.Exited, 0)
+}

@@ -47,6 +47,33 @@ func (r *Runner) noteStart(end container.End, image bool) {
 	default:
 		r.setCantStart(errors.New(why))
 	}
+	r.doubt()
+}
+
+// noteLogs does the same for a container whose output had nowhere to go. It may wait for the disk.
+func (r *Runner) noteLogs(end container.End) {
+	if end.Reason != container.NodeFault {
+		return
+	}
+	if err := r.logs.tryWrite(); err != nil {
+		r.setCantStart(err)
+		r.doubt()
+	}
+}
+
+func (s *logStore) tryWrite() error {
+	if err := os.MkdirAll(s.dir, 0o700); err != nil {
+		return err
+	}
+	dir, err := os.MkdirTemp(s.dir, probeID)
+	if err != nil {
+		return err
+	}
+	return errors.Join(os.WriteFile(filepath.Join(dir, manifestFile), []byte{0}, 0o600), os.RemoveAll(dir))
+}
+
+// doubt asks for a probe.
+func (r *Runner) doubt() {
 	select {
 	case r.suspect <- struct{}{}:
 	default:
@@ -88,6 +115,9 @@ func (r *Runner) probe(ctx context.Context) error {
 	defer cancel()
 	if free, err := r.at.Batch.FreePIDs(); err != nil || free < pidsToStart {
 		return cmp.Or(err, errors.New("batch has no PIDs left"))
+	}
+	if err := r.logs.tryWrite(); err != nil {
+		return err
 	}
 	if a := r.cfg.Access; !a.BareCommands && a.Images != nil {
 		if err := a.Images.Release(ctx, "probe"); err != nil {

@@ -260,6 +260,7 @@ func (r *Runner) supervise(t *task, log *containerLog, image bool, start func() 
 		r.noteStart(end, image)
 		t.finish(end)
 		r.cfg.Wake()
+		r.noteLogs(end)
 		r.tidy(t, seal, end)
 	}()
 }

@@ -20,8 +20,11 @@ The second independent test of the operator's tools found four more faults in it
 | --- | --- | --- | --- |
 | The CA was lost and made anew, and what it issued to a name that had once been revoked was refused | A family came from the name and a count alone | It comes from the signing CA too. During a rotation both CAs' families are listed | `TestANewCAIssuesNothingThatAnOldOneRevoked`, `TestARevocationDuringARotationEndsWhatEitherCASigned` |
 | A restored authority revoked a name while the ledger had no quorum. Later all said "revoked", and the operator stopped the fleet | It listed a family that an earlier revocation had ended | Such a revocation is noted, and is compared with the ledger's list before any of it is sent | `TestARestoredAuthorityThatRevokesWithoutTheLedgerEndsTheCertificateInUse` |
-| After a restore, a broker enrolled again as the manual says, and a rotation waited for it for ever | Its old enrolment stayed on record, and the list showed the new one's serial | A serial names its enrolment, so the refusal that sends a holder to enrol also retires that. The list shows the certificate that is behind | `TestARotationWaitsForNoEnrolmentThatIsOver` |
+| After a restore, a broker enrolled again as the manual says, and a rotation waited for it for ever | Its old enrolment stayed on record, and the list showed the new one's serial | A serial names its enrolment, so the refusal that sends a holder to enrol marks that, and the next enrolment retires it. The list shows the certificate that is behind | `TestARotationWaitsForNoEnrolmentThatIsOver` |
 | A node was revoked by the new command and enrolled again by an authority of 0.2.0. The upgraded authority then revoked it | On finding a family listed, it revoked all of the name's certificates | It revokes only those of that family | `TestWhatAnOlderAuthorityIssuedAfterARevocationStaysGood` |
+
+The test of those fixes broke two. At first the refusal alone retired an enrolment, so a rotation locked out a holder that had not yet enrolled again
+(`TestARotationWaitsForARefusedHolderThatHasNotEnrolledAgain`). And a deferred revocation still ended all of a name's certificates, and not only a family.
 
 Letting a server's newest enrolment retire its others would have been simpler, but brokers may share a name, and locking one out is an outage.
 

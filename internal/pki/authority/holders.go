@@ -79,6 +79,7 @@ type certificate struct {
 	Revoked         bool
 	Enrolment       string `json:",omitempty"` // The Key of the first certificate, from which this one was renewed.
 	Left            bool   `json:",omitempty"` // Its holder has shown a later one, which a restore has lost, and must enrol again.
+	Replaced        bool   `json:",omitempty"` // It was Left, and the name has enrolled since.
 }
 
 func (c certificate) good(now time.Time) bool { return !c.Revoked && now.Before(c.Expires) }
@@ -167,12 +168,23 @@ func (t *tx) admit(r pki.Request, key crypto.PublicKey) (pki.Bundle, error) {
 		return pki.Bundle{}, refuse("%v has the pools %v; revoke it first, or use another name", h.Identity, h.Pools)
 	}
 	h.Request = r
+	h.replaceOneLeft()
 	h.reach(digestKey(key), t.head.Stage)
 	cert, err := t.sign(&h, digestKey(key), key)
 	if err != nil {
 		return pki.Bundle{}, err
 	}
 	return t.folder(cert)
+}
+
+// replaceOneLeft takes a new enrolment for that of a holder which was told to enrol again, so that no rotation waits for its old one.
+func (h *holder) replaceOneLeft() {
+	at := slices.IndexFunc(h.Certificates, func(c certificate) bool { return c.Left && !c.Replaced })
+	for i, c := range h.Certificates {
+		if at >= 0 && c.Left && c.Enrolment == h.Certificates[at].Enrolment {
+			h.Certificates[i].Replaced = true
+		}
+	}
 }
 
 func (h *holder) active(now time.Time) bool {
@@ -237,7 +249,7 @@ func (s *Store) renew(shown *x509.Certificate, key crypto.PublicKey, now bool) (
 	return b, err
 }
 
-// noteLeft keeps a rotation from waiting for the certificates that came before one which is on no record.
+// noteLeft marks the certificates that came before one which is on no record.
 func (s *Store) noteLeft(shown *x509.Certificate) error {
 	serial := pki.Serial(shown)
 	return s.update(func(t *tx) error {
@@ -311,7 +323,7 @@ func (t *tx) holders() ([]Holder, error) {
 		h, state := e.value, Good
 		c := h.Certificates[len(h.Certificates)-1]
 		for _, each := range h.Certificates {
-			switch lags := !each.Left && h.stageOf(each) < t.head.Stage; {
+			switch lags := !each.Replaced && h.stageOf(each) < t.head.Stage; {
 			case each.good(t.now) && lags:
 				c, state = each, Lagging
 			case each.good(t.now) && state != Lagging:

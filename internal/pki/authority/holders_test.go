@@ -191,16 +191,21 @@ func TestARotationWaitsForNoEnrolmentThatIsOver(t *testing.T) {
 }
 
 func TestWhatAnOlderAuthorityIssuedAfterARevocationStaysGood(t *testing.T) {
-	s, node := newStore(t), named(pki.Node, "n")
-	must(s.Issue(node))
-	must(s.Revoke(node.Identity))
-	ledger := listOf(s, nil)
-	check(s.update(func(t *tx) error { // Release 0.2.0 knows of no families, and drops the count.
-		cert := leaf(must(t.head.signer()).Issue(node))
-		return t.put(holdersBucket, keyOf(node.Identity), holder{Request: node, Certificates: []certificate{{Serial: pki.Serial(cert), Expires: cert.NotAfter}}})
-	}))
-	if listOf(s, ledger); must(s.Holders())[0].State != Good {
-		t.Error("the upgraded authority has revoked it")
+	for _, deferred := range []bool{false, true} {
+		s, node := newStore(t), named(pki.Node, "n")
+		must(s.Issue(node))
+		must(s.Revoke(node.Identity))
+		ledger := slices.Sorted(slices.Values(must(s.compare(nil)).add)) // As the older one passes it on.
+		if !deferred {
+			listOf(s, nil)
+		}
+		check(s.update(func(t *tx) error { // Release 0.2.0 knows of no families, and drops the count.
+			cert := leaf(must(t.head.signer()).Issue(node))
+			return t.put(holdersBucket, keyOf(node.Identity), holder{Request: node, Certificates: []certificate{{Serial: pki.Serial(cert), Expires: cert.NotAfter}}})
+		}))
+		if listOf(s, ledger); must(s.Holders())[0].State != Good {
+			t.Errorf("the upgraded authority has revoked it (deferred: %t)", deferred)
+		}
 	}
 }
 
@@ -227,4 +232,17 @@ func TestARestoreBringsBackNoTokenThatWasUsed(t *testing.T) {
 		again = errors.New("it enrolled a second time")
 	}
 	knownbug.Shows(t, "restored-ca-tokens", "a second time", again)
+}
+
+func TestARotationWaitsForARefusedHolderThatHasNotEnrolledAgain(t *testing.T) {
+	s := newStore(t)
+	first := leaf(s.Issue(named(pki.Node, "n")))
+	backup := must(os.ReadFile(s.path))
+	later := leaf(s.renew(first, someKey(), true))
+	check(os.WriteFile(s.path, backup, 0o600))
+	wantRefusal(t, second(s.renew(later, someKey(), false)), "enrol again")
+	must(s.Rotate(nil, false))
+	if err := second(s.Rotate(nil, false)); !errors.As(err, new(BehindError)) {
+		t.Errorf("the next step gives %v", err)
+	}
 }

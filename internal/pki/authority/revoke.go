@@ -63,7 +63,7 @@ func (t *tx) check(listed func(entry string) bool) error {
 			u.Revocations++
 		}
 		for problem == nil && h.Revocations <= u.Revocations {
-			_, problem = t.revokeAll(&h)
+			problem = t.endFamily(&h)
 		}
 		err = cmp.Or(err, problem)
 	}

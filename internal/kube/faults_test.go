@@ -138,6 +138,20 @@ func TestFaultAPodThatWaitedMeetsThePresentSecretsAndPolicies(t *testing.T) {
 	}
 }
 
+func TestFaultDeletingTheNodeDuringATakeoverFailsNoWaitingPod(t *testing.T) {
+	r := newPool(t)
+	first := r.startAdapter()
+	r.Apply(strings.Replace(pod("huge", time.Second, "", ""), "1Gi", "1Ti", 1))
+	r.AwaitValue("pod/huge", waitingFor, "WaitingForCapacity")
+	first.Kill()
+	r.Kubectl("delete", "node", "sublet", "--cascade=foreground") // Which returns once the collector has seen to it.
+	r.awaitActive(r.startAdapter())
+	r.run("later", time.Hour, "")
+	if shown := r.Get("pod/huge", phase+"}{.status.reason"); shown != "Pending" {
+		t.Errorf("the pod that waited is %s", shown)
+	}
+}
+
 func TestFaultNoPodRunsAgainAfterARestoreOfEtcd(t *testing.T) {
 	r := newPool(t)
 	const ungate = `[{"op": "remove", "path": "/spec/schedulingGates"}]`

@@ -148,7 +148,7 @@ func (t turnstile) leave() { <-t }
 // Open adopts the containers of earlier agents, and clears away whatever belongs to none. The caller must be the
 // node's only agent, and must have made the groups of the Layout.
 func Open(cfg Config) (*Runner, error) {
-	for _, dir := range []string{cfg.containers(), cfg.ends(), cfg.scratch("")} {
+	for _, dir := range []string{cfg.containers(), cfg.admitted(""), cfg.ends(), cfg.scratch("")} {
 		if err := os.MkdirAll(dir, 0o700); err != nil {
 			return nil, err
 		}
@@ -172,6 +172,9 @@ func Open(cfg Config) (*Runner, error) {
 	r.logs.retireOthers()
 	r.LetGo()
 	r.sweep()
+	if err := r.adoptLost(); err != nil { // After the sweep, which kills what they may have left.
+		return nil, err
+	}
 	var ctx context.Context
 	ctx, r.stop = context.WithCancel(context.Background())
 	if cfg.Store != nil {
@@ -209,6 +212,9 @@ func (r *Runner) Start(id container.ID, spec *container.Spec) error {
 		return errors.New(why)
 	}
 	if err := r.imageRest.check(); err != nil && spec.Image != "" {
+		return err
+	}
+	if err := r.admit(id); err != nil {
 		return err
 	}
 	t := newTask(r.at, record{
@@ -358,6 +364,7 @@ func (r *Runner) Forget(id container.ID) {
 		if tidied != nil {
 			<-tidied
 		}
+		_ = os.Remove(r.at.admitted(id))         // One of 0.2.0 has none.
 		_ = os.Remove(t.folder.path(recordFile)) // First, so that a crash never leaves a record with half its evidence.
 		r.complain(os.RemoveAll(string(t.folder)))
 		r.complain(os.RemoveAll(filepath.Join(r.cfg.ends(), string(id))))

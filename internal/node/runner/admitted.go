@@ -1,0 +1,32 @@
+//go:build linux
+
+package runner
+
+import (
+	"os"
+	"path/filepath"
+
+	"sublet.example/sublet/container"
+)
+
+// A start is answered long before its container has a record. If the next agent knew nothing of it, a broker would take
+// that agent for a copy of the machine, and wait out the lease of all the others. So each has an empty file from the first.
+
+func (l Layout) admitted(id container.ID) string {
+	return filepath.Join(l.RunDir, "admitted", string(id))
+}
+
+func (r *Runner) admit(id container.ID) error { return os.WriteFile(r.at.admitted(id), nil, 0o600) }
+
+// adoptLost lists as ended the containers that an earlier agent admitted, and of which nothing else is known.
+func (r *Runner) adoptLost() error {
+	ids, err := listIDs(r.at.admitted(""))
+	for _, id := range ids {
+		if r.byID[id] == nil {
+			t := newTask(r.at, record{ID: id, Started: 1})
+			t.finish(container.End{Reason: container.NodeLost, ExitCode: killedCode, Detail: "its agent stopped, and left no record of it"})
+			r.add(t)
+		}
+	}
+	return err
+}

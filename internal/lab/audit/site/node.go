@@ -208,12 +208,13 @@ func (n *Node) PowerOff() error {
 	for range 600 {
 		n.Signal(syscall.SIGKILL)
 		n.group.thaw() // After the signal, so that a paused container runs no more.
-		if len(n.Keepers()) == 0 && n.group.remove() == nil {
-			return os.RemoveAll(n.runDir)
+		// A dying process has no command line to be found by, and may still finish a write.
+		if len(n.Keepers()) == 0 && n.group.remove() == nil && os.RemoveAll(n.runDir) == nil {
+			return nil
 		}
 		time.Sleep(50 * time.Millisecond)
 	}
-	return fmt.Errorf("node %s still has processes after 30 s: %w", n.Name, n.group.remove())
+	return fmt.Errorf("node %s still has processes after 30 s: %w", n.Name, errors.Join(n.group.remove(), os.RemoveAll(n.runDir)))
 }
 
 // Signal sends a signal to every process of the node.

@@ -16,7 +16,7 @@ That made a plain restart wait too, on a node that is part of a machine: an idle
 node now goes by the cgroup above, but keeps the boot that an agent of 0.2.0 gave while its cgroup lasts.
 
 **Cost.** A machine that reboots within 40 s lends nothing for the rest of them. One that comes back in the same boot without a running container waits 36 s,
-and its lease is not renewed meanwhile. The answer to each attach carries the ids of the node's running containers.
+and takes no work or stops meanwhile. I first left its lease unrenewed, but an agent of 0.2.0 can forget a start, so an upgrade killed that node's other work. The answer to each attach carries the ids of the node's running containers.
 
 **Still open.** The ledger hears that a container runs up to 0.2 s after its start. A copy that links just then looks like an agent that never got the start,
 as after any failover, and the container is reported refused.

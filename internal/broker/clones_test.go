@@ -67,3 +67,18 @@ func TestACopyOfAMachinesMemoryThatLinksJustAsTheOriginalStartsAContainer(t *tes
 	}
 	knownbug.Shows(t, "memory-clone", "runs on the original", broken)
 }
+
+// An agent of 0.2.0 that restarts forgets a start that it has answered and not yet made.
+func TestANodeThatMayBeACopyKeepsItsLeaseWhileItWaits(t *testing.T) {
+	w, h := newWorld(t, 1), hello("n")
+	h.Boot = "same"
+	n := w.connect(0, h)
+	n.runs("kept")
+	n.runs("forgotten")
+	w.run(time.Second)
+	n.silent, h.Incarnation = true, h.Incarnation+1
+	n = w.connect(0, h, "kept")
+	w.run(30 * time.Second)
+	equal(t, "what it lacks", w.record("forgotten").State, container.Running)
+	within(t, "since the last renewal", w.now.Sub(n.renewed), link.ReportEvery)
+}

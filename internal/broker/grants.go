@@ -131,14 +131,14 @@ func (l *Link) follow() {
 // changes its lengths.
 func (c *Core) renew(now mono.Time, l *Link) {
 	p := l.pool
-	if l.phase != serving {
+	if l.phase != serving && l.phase != doubted { // A doubt outlasts a lease, and may be groundless.
 		return
 	}
 	if l.renewable(now) {
 		l.lease, l.leaseFrom = l.nextLease(), l.sent
 		l.terms.Renews, l.terms.Lease, l.renewedAt = l.sent, l.lease, l.heardAt
 	}
-	if lapsed := !l.open(now); lapsed != l.lapsed {
+	if lapsed := !l.open(now); l.phase == serving && lapsed != l.lapsed {
 		l.lapsed = lapsed
 		p.mark(l, urgent)
 	}

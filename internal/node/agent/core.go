@@ -45,7 +45,6 @@ type Core struct {
 	reading  host.Sample // Being filled.
 	decision planner.Decision
 	stepped  mono.Time
-	enforced mono.Time
 	workedAt mono.Time // When the machine was last both read and limited.
 	savedAt  mono.Time
 	blind    error          // Why the last reading failed.
@@ -222,13 +221,12 @@ func (c *Core) enforce(now mono.Time) {
 	} else {
 		c.heldTo, c.inForce = c.offer.CPU, limits.CPU
 	}
-	c.enforced = now
 	c.arm()
 }
 
 // arm tells the keeper, and so also the next agent, of the lease.
 func (c *Core) arm() {
-	c.host.Arm(host.Watch{Beat: c.enforced, LeaseStart: c.leaseStart, Lease: c.lease, Reserve: c.decision.Usage.Reserve.Memory,
+	c.host.Arm(host.Watch{Beat: c.stepped, LeaseStart: c.leaseStart, Lease: c.lease, Reserve: c.decision.Usage.Reserve.Memory,
 		Used: c.decision.Usage.Services.Memory, WakeAt: c.decision.Limits.WakeAt})
 }
 

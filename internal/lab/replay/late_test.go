@@ -21,6 +21,7 @@ func TestSurgesThatRestoredLateNowPass(t *testing.T) {
 		"a bad step, and then a race with a long stall":          {stalls, hot(stalls, 21), hot(stalls, 28), hostileStalls, hot(hostileStalls, 16), hot(hostileStalls, 35)},
 		"noise lifted the quota into one bad step after another": {DrawSurge(1008280), DrawSurge(1009566)},
 		"the keeper took an old spell for a young one":           {handover, hot(handover, 2), hot(handover, 15)},
+		"a surge brought the kills for a lease forward":          {DrawSurge(6400070)},
 	} {
 		for _, trial := range trials {
 			t.Run(fmt.Sprint(trial.Seed), func(t *testing.T) {

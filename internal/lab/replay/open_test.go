@@ -58,3 +58,8 @@ func TestAHoveringLoadTurnsAGrantAtMostTwentyTimesAnHour(t *testing.T) {
 	}
 	knownbug.Shows(t, "grants-flap", "reversals", err)
 }
+
+func TestAnUnprobedServiceThatOnlyJustMeetsItsTargetAloneMeetsItBesideBatch(t *testing.T) {
+	_, err := DrawSurge(6400230).Run(t.Context(), Options{})
+	knownbug.Shows(t, "unprobed-service-near-its-target", "^restore on rollout-", err)
+}

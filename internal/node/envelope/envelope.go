@@ -39,6 +39,7 @@ type Envelope struct {
 	toGrow  tolerance // What containers may grow into. It is no more than the Loan's.
 
 	last        host.Limits // As of the last Clamp.
+	clearIdle   float64     // The most cores that have been idle since a deadline came in sight.
 	lookedAt    mono.Time
 	batchMemory grant.Bytes // Then.
 	fittedAt    mono.Time   // When the requests of all containers, dying ones included, last fitted Idle.
@@ -119,15 +120,19 @@ func (e *Envelope) Clamp(s *host.Sample, containers []host.Container, o *Orders)
 	}
 	o.Offer = o.Offer.Min(e.Offer).Max(grant.Resources{})
 	e.offers.offered = o.Offer.CPU.Cores()
-	o.ClearTime = e.clearTime()
+	o.ClearTime = e.clearTime(o.Deadline)
 }
 
 // clearTime does not count on the victims' being hurried, since that takes a write which may fail just then. A first look knows
-// nothing of the load, and must not kill for that.
-func (e *Envelope) clearTime() time.Duration {
+// nothing of the load, and must not kill for that. Nor may a surge bring a near deadline's kills forward, all into its own spell.
+func (e *Envelope) clearTime(deadline Deadline) time.Duration {
 	pace, cores := 1.0, e.Loan.victimCores()
+	if deadline == Renewed {
+		e.clearIdle = 0
+	}
 	if e.Load.Span > 0 {
-		pace, cores = e.idlePace(), min(cores, max(e.breaker.clearing(), e.breaker.idle, leastIdleCores))
+		e.clearIdle = max(e.clearIdle, e.breaker.clearing(), e.breaker.idle, leastIdleCores)
+		pace, cores = e.paceWith(e.clearIdle), min(cores, e.clearIdle)
 	}
 	return duration(max(e.Loan.longest/pace, e.Loan.Cost/cores)) + killLatency + lookAhead
 }
@@ -171,7 +176,9 @@ func (e *Envelope) hurts(cores float64) bool {
 }
 
 // idlePace is the share of a core that a victim gets at idle priority: little more than its own core's gaps.
-func (e *Envelope) idlePace() float64 { return min(1, 0.1+0.9*e.breaker.idle/e.Loan.capacity) }
+func (e *Envelope) idlePace() float64 { return e.paceWith(e.breaker.idle) }
+
+func (e *Envelope) paceWith(idle float64) float64 { return min(1, 0.1+0.9*idle/e.Loan.capacity) }
 
 func milli(cores float64) grant.MilliCPU { return grant.MilliCPU(max(0, cores) * float64(grant.Core)) }
 

@@ -11,9 +11,12 @@
 Having the agent take the nameserver from its kubelet was weighed: it needs no setting, but a machine's kubelet need not be of the pod's cluster.
 
 **Cost.** A token, a ConfigMap and a list of Services are fetched for each plain pod. The adapter may ask for a token of any pod in an allowed namespace; a policy can't
-tell whose pod it is. On machines that can't reach the cluster's DNS, plain pods resolve nothing until `--cluster-dns` is set.
+tell whose pod it is.
 
-**Not fixed** (`kube-fields-without-effect`), for want of time. `readOnly`, `hostNetwork` and the termination message each need a new part of the launcher, and too many pods
+**A failed try.** The nameserver was first the Service `kube-dns` by default. But batch is kept from pods on its machine and behind an overlay, so on most clusters plain pods
+would have resolved nothing at all. It now takes `--cluster-dns`. A safe default needs the gateway to let queries through to that Service.
+
+**Not fixed** (`kube-fields-without-effect`), for want of time: that default, and three more. `readOnly`, `hostNetwork` and the termination message each need a new part of the launcher, and too many pods
 have them to reject.
 
 **Tests.** `TestAStockPodBecomesASpec`, `TestOnlyClusterFirstOffTheHostsNetworkGetsTheClustersDNS` and `TestServicesBecomeVariablesThatThePodsOwnReplace`.

@@ -21,7 +21,7 @@ rules:
   - {apiGroups: [""], resources: [events, nodes], verbs: [create]}
   - {apiGroups: [""], resources: [nodes], resourceNames: [sublet], verbs: [get]}
   - {apiGroups: [""], resources: [nodes/status], resourceNames: [sublet], verbs: [update]}
-  - {apiGroups: [""], resources: [services], resourceNames: [kubernetes, kube-dns], verbs: [get]}
+  - {apiGroups: [""], resources: [services], resourceNames: [kubernetes], verbs: [get]}
   - {apiGroups: [authorization.k8s.io], resources: [subjectaccessreviews], verbs: [create]} # Who may read logs.
 ---
 apiVersion: rbac.authorization.k8s.io/v1

@@ -52,9 +52,8 @@ func TestAJobWithARealImageRunsOnARealNode(t *testing.T) {
 		"--state-dir", node.StateDir, "--run-dir", node.RunDir, "--containerd", linuxtest.Containerd(t),
 		"--credential-providers", providers, "--credential-provider-bin-dir", providers)
 	defer agent.End(syscall.SIGTERM)
-	r.Kubectl("-n", "kube-system", "create", "service", "clusterip", "kube-dns", "--clusterip=10.96.0.10", "--tcp=53")
 	r.Kubectl("create", "service", "clusterip", "db", "--tcp=5432")
-	r.awaitActive(r.startAdapter())
+	r.awaitActive(r.startAdapter("--cluster-dns=10.96.0.10"))
 	r.allowPulls(registry)
 	expect := func(want string, args ...string) {
 		t.Helper()

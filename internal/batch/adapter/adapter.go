@@ -53,7 +53,7 @@ type Options struct {
 	Credentials *pki.Credentials // Optional. Run tells them which certificates are revoked.
 	Logger      *slog.Logger     // Optional.
 
-	ClusterDNS    []netip.Addr // Empty means the address of the Service kube-dns.
+	ClusterDNS    []netip.Addr // Empty means the machines' own resolvers.
 	ClusterDomain string       // Empty means cluster.local.
 }
 
@@ -100,6 +100,9 @@ func (a *Adapter) Run(ctx context.Context) error {
 	}
 	if err := a.checkAccess(ctx); err != nil {
 		return err
+	}
+	if len(a.options.ClusterDNS) == 0 {
+		a.options.Logger.Info("cluster-dns is not set, so pods with dnsPolicy ClusterFirst get their machines' resolvers")
 	}
 	g, running := errgroup.WithContext(ctx)
 	a.ctx = running

@@ -11,7 +11,7 @@ import (
 	"sublet.example/sublet/internal/kube/podspec"
 )
 
-// serviceLife is how long an answer stands about the Services of the API server and of DNS, whose addresses never change.
+// serviceLife is how long an answer stands about the API server's Service, whose address never changes.
 const serviceLife = 10 * time.Second
 
 // clusterFor gathers what a kubelet would give a pod unasked.
@@ -19,11 +19,11 @@ func (t *term) clusterFor(ctx context.Context, pod *corev1.Pod) (c podspec.Clust
 	c.Token = func(p *corev1.ServiceAccountTokenProjection) (string, error) {
 		return t.api.Token(ctx, pod, p.ExpirationSeconds)
 	}
-	if c.Nameservers, err = t.nameservers(ctx); err != nil {
-		return c, err
+	for _, address := range t.options.ClusterDNS {
+		c.Nameservers = append(c.Nameservers, address.String())
 	}
 	c.Domain = t.options.ClusterDomain
-	server, err := t.fixedService(ctx, metav1.NamespaceDefault, "kubernetes")
+	server, err := t.serverService(ctx)
 	if err != nil {
 		return c, err
 	}
@@ -37,32 +37,13 @@ func (t *term) clusterFor(ctx context.Context, pod *corev1.Pod) (c podspec.Clust
 	return c, nil
 }
 
-func (t *term) nameservers(ctx context.Context) (all []string, _ error) {
-	for _, address := range t.options.ClusterDNS {
-		all = append(all, address.String())
-	}
-	if len(all) > 0 {
-		return all, nil
-	}
-	dns, err := t.fixedService(ctx, metav1.NamespaceSystem, "kube-dns")
-	if err != nil {
-		return nil, err
-	}
-	if ip := dns.Spec.ClusterIP; ip != "" && ip != corev1.ClusterIPNone {
-		return []string{ip}, nil
-	}
-	t.noDNS.Do(func() {
-		t.options.Logger.Warn("the cluster has no Service kube-system/kube-dns, and cluster-dns is not set, so pods get their machines' resolvers")
-	})
-	return nil, nil
-}
-
-// fixedService returns one with no address if there is none.
-func (t *term) fixedService(ctx context.Context, namespace, name string) (*corev1.Service, error) {
+// serverService returns the API server's Service, or one with no address if there is none.
+func (t *term) serverService(ctx context.Context) (*corev1.Service, error) {
+	const name = "kubernetes"
 	if known, ok := t.services.Get(name); ok {
 		return known.(*corev1.Service), nil
 	}
-	s, err := t.api.Services(namespace).Get(ctx, name, metav1.GetOptions{})
+	s, err := t.api.Services(metav1.NamespaceDefault).Get(ctx, name, metav1.GetOptions{})
 	if apierrors.IsNotFound(err) {
 		s = new(corev1.Service)
 	} else if err != nil {

@@ -50,7 +50,6 @@ type term struct {
 	queue    workqueue.TypedRateLimitingInterface[uid] // It holds each pod at most once.
 	shared   *lru.Cache
 	services *cache.Expiring
-	noDNS    sync.Once
 	events   map[string]*rate.Limiter // By type, so that starts can't crowd out warnings.
 	warn     rate.Sometimes
 	found    grant.Cursor // What was stored when the term began.

@@ -20,7 +20,7 @@ type Cluster struct {
 	Token func(*corev1.ServiceAccountTokenProjection) (string, error)
 	// Services get variables. A later one replaces an earlier one of its name.
 	Services []corev1.Service
-	// Nameservers is empty in a cluster with no DNS, where ClusterFirst means Default, as it does to a kubelet.
+	// With no Nameservers, ClusterFirst means Default, as it does to a kubelet.
 	Nameservers []string
 	Domain      string
 }

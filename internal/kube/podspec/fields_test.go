@@ -64,6 +64,7 @@ func TestWhatANodeCannotDoIsHonouredOrRejected(t *testing.T) {
 	const volume, mount = "volumes: [{name: v, emptyDir: {}}]", "volumeMounts: [{name: v, mountPath: /v%s}]"
 	for _, broken := range []error{
 		ignored(t, [2]string{volume, fmt.Sprintf(mount, ", readOnly: true")}, [2]string{volume, fmt.Sprintf(mount, "")}),
+		ignored(t, [2]string{"dnsPolicy: ClusterFirst"}, [2]string{"dnsPolicy: Default"}), // With no cluster-dns.
 		ignored(t, [2]string{"hostNetwork: true"}, [2]string{}),
 		ignored(t, [2]string{}, [2]string{1: `terminationMessagePath: ""`}),
 	} {

@@ -97,18 +97,7 @@ func (a *Agent) receive(ctx context.Context, s *session, m wire.Message, dialer 
 			dialer.Learn(m.Order.Brokers)
 			s.spare.brokers.Store(new(dialer.Others(s.broker)))
 		}
-		a.with(func(now mono.Time) {
-			if a.current == s && a.opts.Tap != nil {
-				a.opts.Tap.Order(now, m.Order)
-			}
-			if a.self.see(m.Order.Stamp); !m.Order.Adrift {
-				s.askedAt = 0
-			}
-			for _, id := range m.Order.Stops {
-				a.opts.Doubt(id)
-			}
-			a.core.Order(now, m.Order)
-		})
+		a.with(func(now mono.Time) { a.order(now, s, m.Order) })
 	case m.Welcome != nil && m.Welcome.Rejected != "":
 		return fmt.Errorf("the broker refused the link: %s", m.Welcome.Rejected)
 	case m.Welcome != nil:
@@ -142,6 +131,20 @@ func (a *Agent) receive(ctx context.Context, s *session, m wire.Message, dialer 
 		a.answerLog(s, *m.LogQuery)
 	}
 	return nil
+}
+
+// order is called under the agent's lock.
+func (a *Agent) order(now mono.Time, s *session, o *link.Order) {
+	if a.current == s && a.opts.Tap != nil {
+		a.opts.Tap.Order(now, o)
+	}
+	if a.self.see(o.Stamp); !o.Adrift {
+		s.askedAt = 0
+	}
+	for _, id := range o.Stops {
+		a.opts.Doubt(id)
+	}
+	a.core.Order(now, o)
 }
 
 // answerWithin is the least time that a broker gets to answer, even if both warnings are read together. Each agent

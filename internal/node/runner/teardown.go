@@ -214,6 +214,9 @@ func (t *task) execute(at Layout, waiter *Process) {
 	}
 	go t.stopSweep()
 	offload.Within(moveWithin, func() {
+		if t.overdue.Load() {
+			killEach(t.group)
+		}
 		t.keepPolicy()
 		t.group.Drain(at.Dying, moveWithin)
 	})
@@ -224,6 +227,24 @@ func (t *task) execute(at Layout, waiter *Process) {
 	t.hold(false)      // For whatever was not moved.
 	_ = t.group.Thaw() // Another program may have frozen it. If this fails, it is forced.
 	time.AfterFunc(toBegin, func() { t.forceIfAsleep(at) })
+}
+
+// killEach does not wait for a starved waiter to pass its SIGKILL on. A process that is still listed once it is open is the group's.
+func killEach(g cgroup.Group) {
+	opened := map[int]*Process{}
+	pids, _ := g.Processes() // A group that is gone has none.
+	for _, pid := range pids {
+		if p, err := OpenProcess(pid); err == nil {
+			opened[pid] = p
+			defer p.Close()
+		}
+	}
+	pids, _ = g.Processes()
+	for _, pid := range pids {
+		if p := opened[pid]; p != nil {
+			p.Signal(unix.SIGKILL)
+		}
+	}
 }
 
 // forceIfAsleep does not wait to see a victim make no progress, if its SIGKILL has not woken it. A race may be lost by then.

@@ -16,6 +16,9 @@ The third test of the core found four more, again with no fault.
 | With two teams on two nodes, the node that was kept for a large task never emptied | A kept node goes to a team that is well below the claimant's, and the claimant's own small tasks kept it above from the other node | What a team has claimed counts toward its turn, so its small tasks yield | `TestALargeTaskGetsItsNodeBesideAnotherTeamsStream` |
 | A large task of a team with a quota never started in a busy pool | The team's small tasks used the quota that it needed, which ended its claim, over and over | A claim keeps quota too, from all but higher priorities | The same |
 
+The test of those fixes found an older one. Under a `total`, five teams' small tasks starved a sixth team's large one. Taking it from the line and putting it back moved its
+team behind the others that held nothing. Its team now goes back ahead of them (`TestATeamThatRunsNothingIsNotPassedWhileItWaitsForThePoolsTotal`).
+
 **Cost.** While a team's first task waits for its quota, the fleet is searched for a node that is large enough, once a second and when that task's size changes.
 
 **Tests.** `TestTheOldestTaskKeepsItsPlaceWhileThePoolsTotalIsInUse`, and `claims_test.go` in `placement`.

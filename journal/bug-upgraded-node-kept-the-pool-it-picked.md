@@ -8,6 +8,8 @@ Found in the journal by the review of known bugs (KB30), and shown by the indepe
 **Fix.** It keeps its link and its containers, whose specs it has already, and its target is zero outside `default` until its certificate names
 the pool. `status` reports a problem, and the node is bound by `certificate`.
 
+The test of this fix found that a policy's preview still counted such a node's offer as granted. It no longer does.
+
 Not taken: refusing the link, which kills the node's work if the operator misses a step; and putting the node in `default`, which lends it
 without its own pool's caps.
 

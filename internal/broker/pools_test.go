@@ -72,6 +72,7 @@ func TestANodeOfAnUpgradedClusterGetsNoWorkOfAPoolThatItsCertificateLacks(t *tes
 	view, _ := n.host.Node("n")
 	equal(t, "its target", view.Target, grant.Resources{})
 	equal(t, "its bound", view.Bound, policy.BoundCertificate)
+	equal(t, "what a preview promises", n.host.Preview(n.host.policy, w.wall())[0].After, grant.Resources{})
 	refused(t, w.allocate(n.host, n.request("a")), container.NoRoom)
 	equal(t, "starts that it was sent", len(n.starts), 0)
 

@@ -184,7 +184,7 @@ func (c *Core) Preview(p *policy.Policy, at time.Time) []policy.Impact {
 	return p.With(c.closures).Preview(at, func(yield func(policy.Node) bool) {
 		for _, l := range c.links {
 			n := policy.Node{
-				Name: l.hello.Node, Pool: l.pool.name, Labels: l.hello.Labels,
+				Name: l.hello.Node, Pool: l.pool.name, Labels: l.hello.Labels, Unproven: l.rule.Unproven,
 				Capacity: l.hello.Capacity, Offer: l.offer, Target: c.grantOf(l).Target, Allocated: l.allocated,
 			}
 			n.Pools = c.openTo(&l.hello, l.pool.name)

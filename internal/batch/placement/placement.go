@@ -106,11 +106,16 @@ func (p *Placer[T]) Add(t *Ticket, task T, shape Shape) { p.enter(t, task, shape
 // Return puts a task that was refused or killed ahead of the others of its shape.
 func (p *Placer[T]) Return(t *Ticket, task T, shape Shape) { p.enter(t, task, shape, true) }
 
-// PutBack returns a task that [Placer.Next] gave, and that was sent to no node. It keeps its place among all shapes.
+// PutBack returns a task that [Placer.Next] gave, and that was sent to no node. It keeps its place among all shapes,
+// and its team goes back ahead of its equals.
 func (p *Placer[T]) PutBack(t *Ticket, task T, shape Shape) {
 	own := t.number
 	if p.Return(t, task, shape); own < t.number {
 		t.lane.team.promote(t.lane, own)
+	}
+	team := t.lane.team
+	for at := slices.Index(p.turns, team); at > 0 && p.turns[at-1].level >= team.level; at-- {
+		p.turns[at-1], p.turns[at] = team, p.turns[at-1]
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"sublet.example/sublet/api/apipb"
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 	v1 "sublet.example/sublet/proto/sublet/v1"
 )
@@ -17,5 +19,22 @@ func TestANewMembersOlderTasksGetNoCopyOfItsTeamsQuota(t *testing.T) {
 	}})
 	if w.settle(); len(w.running()) != 1 {
 		t.Errorf("%d of them run", len(w.running()))
+	}
+}
+
+func TestATeamThatRunsNothingIsNotPassedWhileItWaitsForThePoolsTotal(t *testing.T) {
+	w, large := newWorld(t, 16), jobSpec()(0)
+	w.total, large.Request = grant.Total(cores(6)), cores(5)
+	for _, team := range []string{"a", "b", "c", "d", "e"} {
+		w.submitJob(&pb.Job{Team: team, Tasks: 100})
+	}
+	w.settle()
+	waiting := w.submit(large)
+	for ends := 0; w.task(waiting).State != Running; ends++ {
+		if w.settle(); ends > 6 {
+			t.Fatalf("it has not started after %d ends", ends)
+		}
+		w.end(w.running()[0], container.Exited, 0)
+		w.settle()
 	}
 }

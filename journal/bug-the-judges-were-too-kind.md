@@ -26,3 +26,6 @@ for one that came after it. And the rig wanted a scheduler with a damaged log to
 demands that it says so, and keeps none of the damage in use.
 
 **Tests.** Each line has a tale on both sides, in `TestEachCheckCatchesItsViolationAndNothingElse` and in `internal/lab/judge/check`.
+
+**Not explained.** In one run of `jobs`, on seed 9120, the pool's session came 5.7 s after all three schedulers had been started again, where the judge allows 3. The brokers and
+schedulers of two runs shared one saturated core, and every step was slow: the programs took 1.4 s to start. The same fault was within the bound in `tasks`. The bound stands.

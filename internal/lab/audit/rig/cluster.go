@@ -259,6 +259,11 @@ func (c *cluster) start(ctx context.Context) error {
 	if _, err := c.ledger(ctx, "found"); err != nil {
 		return err
 	}
+	if c.Suite == record.Jobs { // A submitter's tasks may have no priority unless the policy allows it.
+		if err := c.setPolicy(ctx, "{name: default, teams: [{name: "+Owner+", max_priority: 2}]}"); err != nil {
+			return err
+		}
+	}
 	for _, node := range c.nodes {
 		if err := node.Boot(); err != nil {
 			return err

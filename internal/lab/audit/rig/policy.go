@@ -4,7 +4,6 @@ package rig
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -82,6 +81,15 @@ func (c *cluster) capTheEmptiedPool(ctx context.Context, random *rand.Rand) erro
 	return closing(record.Total).play(c, ctx, random)
 }
 
+func (c *cluster) setPolicy(ctx context.Context, pools string) error {
+	file := filepath.Join(c.Dir, "policy.yaml")
+	if err := os.WriteFile(file, []byte("pools: ["+pools+"]\n"), 0o644); err != nil {
+		return err
+	}
+	_, err := c.insist(ctx, "policy", "set", file)
+	return err
+}
+
 // close makes a closure, fills in its terms, and returns how to lift it.
 func (c *cluster) close(ctx context.Context, closure *record.Closure) (lift func() error, err error) {
 	node := closure.Nodes[0]
@@ -89,10 +97,7 @@ func (c *cluster) close(ctx context.Context, closure *record.Closure) (lift func
 		return func() error { _, err := c.insist(ctx, args...); return err }
 	}
 	policy := func(pools string) func() error {
-		return func() error {
-			file := filepath.Join(c.Dir, "policy.yaml")
-			return errors.Join(os.WriteFile(file, []byte("pools: ["+pools+"]\n"), 0o644), command("policy", "set", file)())
-		}
+		return func() error { return c.setPolicy(ctx, pools) }
 	}
 	switch closure.Way {
 	case record.Cordon:

@@ -102,11 +102,7 @@ func Race[C, Reply any](ctx context.Context, s *Servers[C], ask func(context.Con
 					case answers <- answer{i, reply, err}:
 					case <-racing.Done():
 					}
-					rest := pause
-					if moving.sentMuch.Load() { // Copies of it must not fill a slow link.
-						rest = max(pause, restsPerTry*time.Since(began))
-					}
-					again = Unavailable(err) && mono.Sleep(asking, rest) == nil
+					again = Unavailable(err) && mono.Sleep(asking, moving.restAfter(time.Since(began))) == nil
 				}
 			})
 			asked, slow = asked+1, timer.C
@@ -124,6 +120,14 @@ func Race[C, Reply any](ctx context.Context, s *Servers[C], ask func(context.Con
 		}
 	}
 	return none, &OutageError{failures}
+}
+
+// restAfter keeps copies of a large request from filling a slow link.
+func (p *progress) restAfter(try time.Duration) time.Duration {
+	if p.sentMuch.Load() {
+		return max(pause, restsPerTry*try)
+	}
+	return pause
 }
 
 // Call makes a call, which must be safe to repeat, in one [Race] after another until a server is available.

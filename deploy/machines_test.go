@@ -199,7 +199,7 @@ func (s *site) processes() map[int]string {
 		program, _ := os.Readlink(filepath.Join("/proc", entry.Name(), "exe"))
 		line, _ := os.ReadFile(filepath.Join("/proc", entry.Name(), "cmdline"))
 		launcher := len(line) == 0 || slices.ContainsFunc(strings.Split(string(line), "\x00"), func(arg string) bool {
-			return arg == runner.LaunchArg || arg == collapse.Arg || arg == "spawn" || arg == network.GatewayName
+			return slices.Contains([]string{runner.LaunchArg, runner.StamperArg, collapse.Arg, "spawn", "sublet-decoy", network.GatewayName}, arg)
 		})
 		if pid > 0 && !launcher && strings.HasPrefix(program, s.dir) && strings.Contains(program, "/usr/bin/sublet") {
 			found[pid] = program

@@ -37,10 +37,14 @@ func (s *Store) verify(ctx context.Context) error {
 		id = rand.Text()
 		err = s.putBytes(ctx, idName, []byte(id))
 	}
-	if want := s.expected.Load(); err == nil && want != nil && *want != id {
+	switch want := s.expected.Load(); {
+	case err != nil || want == nil || *want == id:
+		return err
+	case *want == "":
+		return fmt.Errorf("its broker has yet to find %s there. In a new store that takes a second; if it lasts, a mount has failed", idName)
+	default:
 		return fmt.Errorf("its broker does not find there what this node does (%s is %q here, and %q there); has a mount failed?", idName, id, *want)
 	}
-	return err
 }
 
 // Check reports whether this is the cluster's store, and allows every kind of call that a container needs.

@@ -74,7 +74,7 @@ func Launch(args []string) {
 		os.Exit(0)
 	case len(args) == 2 && args[0] == decoyArg:
 		becomeDecoy(args[1])
-	case len(args) == 3 && args[0] == stamperArg:
+	case len(args) == 3 && args[0] == StamperArg:
 		runStamper(Layout{RunDir: args[1]}, args[2])
 		os.Exit(0)
 	case len(args) > 2 && args[0] == spawnArg:

@@ -21,8 +21,10 @@ import (
 // and outlives any restart of the agent and the keeper. Both hold one FIFO open. As with a holder's, an agent that can join
 // it has proof that one of them has been there all along.
 
+// StamperArg is the first argument of a stamper.
+const StamperArg = "stamp"
+
 const (
-	stamperArg  = "stamp"
 	stamperName = "sublet-stamper"
 	stamperFile = "stamper" // A FIFO in the run folder: a line in it ends the stamper.
 	watchedFile = "watched" // A FIFO in the run folder, which is open for as long as the disk is stamped.
@@ -82,7 +84,7 @@ func (r *Runner) startStamper() error {
 	}
 	defer input.Close()
 	cmd := &exec.Cmd{
-		Path: r.cfg.Launcher, Args: []string{r.cfg.Launcher, stamperArg, r.at.RunDir, r.cfg.StateDir}, Dir: "/", Env: []string{"GOMAXPROCS=1", "GOGC=25"},
+		Path: r.cfg.Launcher, Args: []string{r.cfg.Launcher, StamperArg, r.at.RunDir, r.cfg.StateDir}, Dir: "/", Env: []string{"GOMAXPROCS=1", "GOGC=25"},
 		Stdin: input, ExtraFiles: []*os.File{r.watch.watched}, SysProcAttr: &syscall.SysProcAttr{Setsid: true},
 	}
 	if err := fork(cmd); err != nil {

@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
@@ -209,7 +210,7 @@ func (n *Node) PowerOff() error {
 		n.Signal(syscall.SIGKILL)
 		n.group.thaw() // After the signal, so that a paused container runs no more.
 		// A dying process has no command line to be found by, and may still finish a write.
-		if len(n.Keepers()) == 0 && n.group.remove() == nil && os.RemoveAll(n.runDir) == nil {
+		if len(n.Keepers())+len(n.helpers()) == 0 && n.group.remove() == nil && os.RemoveAll(n.runDir) == nil {
 			return nil
 		}
 		time.Sleep(50 * time.Millisecond)
@@ -229,7 +230,7 @@ func (n *Node) Freeze() (wake func()) {
 	return func() { n.signal(pids, syscall.SIGCONT) }
 }
 
-func (n *Node) pids() []int { return append(n.Keepers(), n.group.pids()...) }
+func (n *Node) pids() []int { return slices.Concat(n.Keepers(), n.helpers(), n.group.pids()) }
 
 func (n *Node) signal(pids []int, signal syscall.Signal) {
 	_ = n.Agent.Signal(signal) // It may be down.
@@ -240,6 +241,23 @@ func (n *Node) signal(pids []int, signal syscall.Signal) {
 
 // Keepers returns the ids of the keepers that this node's agents started: those that were given its run folder.
 func (n *Node) Keepers() []int {
+	return findProcesses(func(_ string, args []byte) bool {
+		return bytes.Contains(args, []byte("sublet-keeper\x00--run-dir\x00"+n.runDir+"\x00"))
+	})
+}
+
+// helpers returns the ids of the node's holders and its stamper, which are in none of its groups, and read a FIFO in its run folder.
+func (n *Node) helpers() []int {
+	return findProcesses(func(dir string, args []byte) bool {
+		if !bytes.Contains(args, []byte("\x00sublet-holder\x00")) && !bytes.Contains(args, []byte("\x00stamp\x00")) {
+			return false
+		}
+		input, _ := os.Readlink(filepath.Join(dir, "fd/0"))
+		return strings.HasPrefix(input, n.runDir+"/")
+	})
+}
+
+func findProcesses(match func(dir string, args []byte) bool) []int {
 	var pids []int
 	entries, _ := os.ReadDir("/proc") // The agent can't run without it either.
 	for _, entry := range entries {
@@ -247,8 +265,8 @@ func (n *Node) Keepers() []int {
 		if err != nil {
 			continue
 		}
-		args, _ := os.ReadFile(filepath.Join("/proc", entry.Name(), "cmdline"))
-		if bytes.Contains(args, []byte("sublet-keeper\x00--run-dir\x00"+n.runDir+"\x00")) {
+		dir := filepath.Join("/proc", entry.Name())
+		if args, _ := os.ReadFile(filepath.Join(dir, "cmdline")); match(dir, args) {
 			pids = append(pids, pid)
 		}
 	}

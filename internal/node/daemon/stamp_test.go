@@ -83,7 +83,7 @@ func TestADiskThatWasFullForAWhileGivesNoSuccess(t *testing.T) {
 		hog := sure(os.Create(filepath.Join(scratch, ".hog")))
 		var room syscall.Statfs_t
 		sure(0, syscall.Statfs(scratch, &room))
-		sure(0, syscall.Fallocate(int(hog.Fd()), 0, 0, (int64(room.Bavail)-4)*room.Bsize)) // The agent's own writes still fit.
+		sure(hog.Write(make([]byte, (int64(room.Bavail)-4)*room.Bsize))) // The agent's own writes still fit.
 		c.Signal("rest")
 		linuxtest.Eventually(c.t, "a write is refused", func() bool {
 			_, err := os.Stat(c.File("refused"))

@@ -20,6 +20,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
+	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/node/linux/linuxtest"
 	"sublet.example/sublet/internal/node/runner"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
@@ -185,21 +186,26 @@ func (s *site) wantNear(what string, got, want, within float64) {
 	}
 }
 
-// readSweepers notes the CPU time of each sweeper. They run in batch's group, but no team pays for them.
-func readSweepers(n *linuxtest.Node, used map[string]time.Duration) {
+// readGroups returns the memory of the containers, and notes the CPU time of each sweeper. Batch's group also counts the sweepers,
+// and megabytes that the kernel keeps of containers that have gone. No team pays for those.
+func readGroups(n *linuxtest.Node, swept map[string]time.Duration) (memory grant.Bytes) {
 	for _, name := range n.Batch().Children() {
-		if !strings.HasPrefix(name, runner.SweeperPrefix) {
+		meter, err := n.Batch().Leaf(name).Meter()
+		if err != nil { // It has just gone.
 			continue
 		}
-		if meter, err := n.Batch().Leaf(name).Meter(); err == nil { // It may have just gone.
+		if strings.HasPrefix(name, runner.SweeperPrefix) {
 			cpu, _ := meter.CPU()
-			used[name] = max(used[name], cpu)
-			meter.Close()
+			swept[name] = max(swept[name], cpu)
+		} else if usage, err := meter.Memory(); err == nil {
+			memory += usage.Used
 		}
+		meter.Close()
 	}
+	return memory
 }
 
-// countKernel reads the counters of each node's batch group, until the function that it returns is called for the totals.
+// countKernel reads the counters of each node's batch, until the function that it returns is called for the totals.
 func (s *site) countKernel() func() (coreHours, gibHours float64) {
 	var mu sync.Mutex
 	var counting sync.WaitGroup
@@ -220,8 +226,7 @@ func (s *site) countKernel() func() (coreHours, gibHours float64) {
 					over = true
 				}
 				now := time.Now()
-				sum, last = sum+must(meter.Memory()).Used.GiB()*now.Sub(last).Hours(), now
-				readSweepers(n, swept)
+				sum, last = sum+readGroups(n, swept).GiB()*now.Sub(last).Hours(), now
 			}
 			mu.Lock()
 			defer mu.Unlock()

@@ -22,6 +22,9 @@ const (
 	firstSample   = 20 * time.Millisecond
 	slowestSample = time.Second
 	noteEvery     = 30 * time.Second
+	// youngShare is into how many samples a young container's age is cut. The last counts until the exit is noted, which on a
+	// busy node is well after the memory went.
+	youngShare = 32
 )
 
 // memoryTime adds up one container's memory over time. Its exported fields are noted in usageFile, for the next agent.
@@ -91,7 +94,7 @@ func (r *Runner) sampleYoung(c *usageCount, began mono.Time) {
 		}
 		c.addLocked(now, usage.Used)
 	}
-	if pause := max(now.Sub(began)/4, firstSample); pause < slowestSample {
+	if pause := max(now.Sub(began)/youngShare, firstSample); pause < slowestSample {
 		time.AfterFunc(pause, func() { r.sampleYoung(c, began) })
 	} else {
 		r.counts.Store(c, nil)

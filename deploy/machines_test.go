@@ -191,15 +191,15 @@ func (s *site) follow(section string, patterns ...string) {
 	}
 }
 
-// processes returns Sublet's programs that run from the machines' folders, by PID.
-func (s *site) processes() map[int]string {
+// processes returns Sublet's programs that run from the machines' folders, by PID, but for those with some arguments.
+func (s *site) processes(without ...string) map[int]string {
 	found := map[int]string{}
 	for _, entry := range must(os.ReadDir("/proc")) {
 		pid, _ := strconv.Atoi(entry.Name())
 		program, _ := os.Readlink(filepath.Join("/proc", entry.Name(), "exe"))
 		line, _ := os.ReadFile(filepath.Join("/proc", entry.Name(), "cmdline"))
 		launcher := len(line) == 0 || slices.ContainsFunc(strings.Split(string(line), "\x00"), func(arg string) bool {
-			return slices.Contains([]string{runner.LaunchArg, runner.StamperArg, collapse.Arg, "spawn", "sublet-decoy", network.GatewayName}, arg)
+			return arg == runner.LaunchArg || arg == collapse.Arg || arg == "spawn" || arg == network.GatewayName || slices.Contains(without, arg)
 		})
 		if pid > 0 && !launcher && strings.HasPrefix(program, s.dir) && strings.Contains(program, "/usr/bin/sublet") {
 			found[pid] = program
@@ -207,6 +207,9 @@ func (s *site) processes() map[int]string {
 	}
 	return found
 }
+
+// servers leaves out the helpers that come and go with a node's containers.
+func (s *site) servers() map[int]string { return s.processes(runner.StamperArg, "sublet-decoy") }
 
 // leftovers returns what has Sublet's name on any machine.
 func (s *site) leftovers() (found []string) {

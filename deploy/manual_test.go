@@ -66,22 +66,22 @@ func TestTheManual(t *testing.T) {
 	s.follow("trust.md: Renewal", `Renewed node "node1"`)
 	s.follow("trust.md: Revoke", "the server refused the certificate", "^refused$")
 	s.sh("ssh root@server1 sublet pki revoke viewer prometheus --brokers $SUBLET_BROKERS")
-	before, oldCA := s.processes(), read(s.path("node1/etc/sublet/agent", pki.CAFile))
+	before, oldCA := s.servers(), read(s.path("node1/etc/sublet/agent", pki.CAFile))
 	s.follow("trust.md: Replace the CA", "Step 3 of 3")
 	linuxtest.Eventually(t, "nobody is behind", func() bool { return strings.Count(s.sh("ssh root@server1 sublet pki list --state behind"), "\n") == 1 })
 	survived("a rotation")
-	if !maps.Equal(before, s.processes()) || strings.Contains(read(s.path("node1/etc/sublet/agent", pki.CAFile)), oldCA) {
+	if !maps.Equal(before, s.servers()) || strings.Contains(read(s.path("node1/etc/sublet/agent", pki.CAFile)), oldCA) {
 		t.Fatal("a process was restarted, or the old CA is still trusted")
 	}
 
 	s.follow("operating.md: Replace a broker", "Added server4", `Revoked broker "server3"`)
 	survived("a replacement")
 
-	before = s.processes()
+	before = s.servers()
 	s.follow("operating.md: Upgrade")
 	linuxtest.Eventually(t, "every process runs the new program", func() bool {
 		const want = 3 + 3 + 1 + 2*2 // Brokers, schedulers, the authority, and each node's agent and keeper.
-		now := s.processes()
+		now := s.servers()
 		return len(now) == want && !slices.ContainsFunc(slices.Collect(maps.Keys(now)), func(pid int) bool {
 			return before[pid] != "" || strings.Contains(now[pid], "(deleted)")
 		})

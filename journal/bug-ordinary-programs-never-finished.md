@@ -30,3 +30,5 @@ Beside a service that is awake, such a task [waits, or goes elsewhere](bug-small
 
 **Tests.** `TestAHeapInSmallPagesGrowsBesideASleepingServiceAndGoesWhenThatWakes`, `TestTasksInSmallPagesFinishBesideASleepingServiceWhichStillGetsItsRequestInTime`.
 Expected to fail: `TestAServiceThatWakesToItsWholeRequestAtOnceCatchesUpInTime`.
+
+The test that such a task finishes on a packed node whose service is awake was dropped when the task came to wait there instead. A second reader judged that kinder, so it is back, as `small-pages-never-finish`.

@@ -85,3 +85,12 @@ func TestAServiceThatWakesToItsWholeRequestAtOnceCatchesUpInTime(t *testing.T) {
 	_, err := wakes("").Run(t.Context(), Options{})
 	knownbug.Shows(t, "late-catch-up-after-sleep", `^restore on packed-0 at 5[45]\.`, err)
 }
+
+func TestTasksInSmallPagesFinishBesideAServiceThatIsAwake(t *testing.T) {
+	var batch holdings
+	_, err := packedNode("[[0s, 0.3]]", "[[0s, 0.1]]", "").Run(t.Context(), Options{Also: &batch})
+	if err == nil && batch.finished == 0 {
+		err = fmt.Errorf("no task finished, and batch last held anything at %v", batch.lastHeld)
+	}
+	knownbug.Shows(t, "small-pages-never-finish", "^no task finished", err)
+}

@@ -26,7 +26,7 @@ import (
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )
 
-var jobTasks = flag.Int("job-tasks", 200, "how many tasks each team's job has")
+var jobTasks = flag.Int("job-tasks", 500, "how many tasks each team's job has")
 
 // hashTask is a job's task. It holds some memory for a while, and stretches a hash of all that it was given.
 func hashTask([]string) int {

@@ -15,3 +15,6 @@ Nobody but its author has checked the new reference.
 **Cost.** A container is read about 160 times in its first half minute, in place of 20.
 
 **Test.** `TestTwoTeamsShareRealNodesThroughASurgeAndTheLossOfAScheduler`.
+
+The same test's ratio of shares scattered from 9.0% under to 9.4% over in 13 runs on a busy machine, 0.2.0's among them, against a bound of 10%. Its window was 26 s. It now runs 500 tasks a team in place
+of 200, with the same bound.

@@ -191,9 +191,7 @@ func TestContainersThatNoRecordAccountsForAreKilled(t *testing.T) {
 	c.launch()
 	c.load("orphan", small, "say=ready")
 	c.stop(syscall.SIGKILL)
-	if err := os.RemoveAll(c.RunDir); err != nil {
-		t.Fatal(err)
-	}
+	c.Lose(c.RunDir)
 	c.launch()
 	linuxtest.Eventually(t, "its group is gone", func() bool { return len(c.Batch().Children()) == 0 })
 }

@@ -24,9 +24,7 @@ func TestAContainerThatWasLeftFrozenIsStillGotRidOf(t *testing.T) {
 		"by the keeper": {5 * time.Second, func(c *cluster) { c.signal(c.keeper(0), syscall.SIGCONT) }},
 		"by an agent that has lost its records": {time.Hour, func(c *cluster) {
 			c.signal(c.keeper(0), syscall.SIGKILL)
-			if err := os.RemoveAll(c.RunDir); err != nil {
-				c.t.Fatal(err)
-			}
+			c.Lose(c.RunDir)
 			c.launch()
 		}},
 		"by agent remove": {time.Hour, func(c *cluster) {

@@ -125,7 +125,7 @@ func TestNoHolderOutlivesItsFolder(t *testing.T) {
 	c.launch()
 	c.lastWords("lost")
 	c.killBoth()
-	sure(0, os.RemoveAll(sure(filepath.Glob(c.RunDir + "/*/containers/lost"))[0]))
+	c.Lose(sure(filepath.Glob(c.RunDir + "/*/containers/lost"))[0])
 	c.launch()
 	c.awaitNoHolder()
 	c.lastWords("removed")

@@ -177,7 +177,8 @@ func TestAnEndOutlivesABootUntilItIsForgotten(t *testing.T) {
 	r.end("kept")
 	r.with(func() { r.h.Forget("forgotten"); r.h.Save([]byte("history")) })
 	r.stop()
-	if err := cmp.Or(os.RemoveAll(n.RunDir), n.Scope.Prepare()); err != nil { // As a boot does.
+	n.Lose(n.RunDir) // As a boot does.
+	if err := n.Scope.Prepare(); err != nil {
 		t.Fatal(err)
 	}
 	r = open(t, n)

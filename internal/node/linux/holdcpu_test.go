@@ -12,7 +12,6 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
-	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/linux"
 	"sublet.example/sublet/internal/node/linux/linuxtest"
 	"sublet.example/sublet/mono"
@@ -93,9 +92,25 @@ func TestTheLaunchersThreadsAreNotTakenForTheCommands(t *testing.T) {
 	time.Sleep(time.Second)
 	r.with(func() { r.limits.CPU = grant.Core })
 	r.hear("wide", "ready")
-	before, began := r.get("wide"), mono.Now()
-	c := r.await("wide", "has run", func(c host.Container) bool { return c.CPU > before.CPU+4*time.Second })
-	if waited := mono.Now().Sub(began) - (c.CPU - before.CPU); c.Denied-before.Denied > waited+time.Second {
-		t.Errorf("its one thread waited %v at most, and it was denied %v", waited, c.Denied-before.Denied)
+	meter, err := r.Batch().Leaf("c-wide").Meter() // The host's own reading may be a second old.
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer meter.Close()
+	used := func() time.Duration {
+		cpu, err := meter.CPU()
+		if err != nil {
+			t.Fatal(err)
+		}
+		return cpu
+	}
+	began := mono.Now()
+	r.step()
+	deniedBefore, usedBefore := r.get("wide").Denied, used()
+	linuxtest.Eventually(t, "it has run", func() bool { return used() > usedBefore+8*time.Second })
+	ran, denied := used()-usedBefore, r.get("wide").Denied-deniedBefore
+	// What it lost unseen, while it was launched, counts as it is seen to wait: a third on top.
+	if waited := mono.Now().Sub(began) - ran; denied > waited*4/3+time.Second {
+		t.Errorf("its one thread waited %v at most, and it was denied %v", waited, denied)
 	}
 }

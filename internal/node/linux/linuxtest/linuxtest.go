@@ -169,6 +169,12 @@ func someCPUs(n int) string {
 // Batch returns batch's group.
 func (n *Node) Batch() cgroup.Group { return n.Scope.Parent.Child(n.Scope.Name) }
 
+// Lose removes a folder in which the keeper or the stamper may still be making files.
+func (n *Node) Lose(dir string) {
+	n.tb.Helper()
+	Eventually(n.tb, dir+" is gone", func() bool { return os.RemoveAll(dir) == nil })
+}
+
 // Signal makes the file that a load's "await" step waits for.
 func (n *Node) Signal(name string) {
 	if err := os.WriteFile(n.File(name), nil, 0o644); err != nil {

@@ -19,12 +19,14 @@ import (
 const strayWithin = ledger.KillTime
 
 // waitForStrays has a restored ledger lend nothing for as long as a stray could live under the node's lease. An agent of
-// 0.2.0 gives one all of its notice.
+// 0.2.0 gives one all of its notice. Any container of a doubted link may be one.
 func (c *Core) waitForStrays(now mono.Time, l *Link) {
+	found := l.phase == doubted && len(l.tenants) > 0
 	for _, p := range l.guests {
-		if p == nil && c.strays {
-			c.foreignUntil = max(c.foreignUntil, now.Add(ledger.RenewWindow+l.lease.Expiry))
-		}
+		found = found || p == nil
+	}
+	if found && c.strays {
+		c.foreignUntil = max(c.foreignUntil, now.Add(ledger.RenewWindow+l.lease.Expiry))
 	}
 }
 

@@ -200,7 +200,7 @@ func (c *Core) Report(now mono.Time, l *Link, r *link.Report) {
 		c.renew(now, l)
 		c.owe(l)
 	}
-	if len(l.guests) > 0 && now >= l.straysBy {
+	if l.phase == doubted || len(l.guests) > 0 && now >= l.straysBy {
 		c.waitForStrays(now, l)
 	}
 }

@@ -32,7 +32,7 @@ type Node struct {
 	LostAt        time.Duration // Once the link is fenced: when no container can be left on the node. Zero after that.
 	FencedAt      time.Duration // Once the link is fenced: when that was.
 	Boot          string        // As in [link.Hello].
-	Squared       grant.Epoch   // Format 2. The newest that its agent is known to have had.
+	Squared       grant.Epoch   // Format 2. The newest that its agent is known to have had, since any restore.
 	Pool          string        // As in [Attach]. Empty if it last attached in format 1.
 }
 
@@ -106,6 +106,9 @@ func (l *Ledger) attach(broker BrokerID, a *Attach) Attached {
 
 func (l *Ledger) attached(s slot, sameMemory bool) Attached {
 	out := Attached{Verdict: Done, Epoch: l.nodes.at(s).Epoch}
+	if l.head.Restored && l.nodes.at(s).Squared == 0 { // What the backup has running may have ended since.
+		return out
+	}
 	for _, r := range l.live[s] {
 		if r := l.records.at(r); sameMemory && r.state == container.Running {
 			out.Running = append(out.Running, r.id)

@@ -226,7 +226,8 @@ func (l *Ledger) Restart(cluster grant.ClusterID) {
 	h.StraysUntil, h.StraysLimit = l.leasesEnd(), l.goneAfter(RenewWindow+MaxLease+apipb.MaxNotice)
 	for _, s := range l.byName {
 		l.fence(s)
-		l.nodes.edit(s).Since = grant.Epoch(h.Counter + 1)
+		n := l.nodes.edit(s)
+		n.Since, n.Squared = grant.Epoch(h.Counter+1), 0
 	}
 	for i := range h.Pools {
 		h.Pools[i].Session += skippedSessions

@@ -32,8 +32,7 @@ lends nothing for that time, which protects every scheduler, so that was taken o
 **Cost.** About 11 bytes in a task's row for each earlier session with an end. A job of a million tasks may wait up to a second for its ids, in a leader's first
 second or behind another such job. An id no longer tells when its task was submitted.
 
-**Still open.** The ledger has no word of what a queue took after its last heartbeat. A restore that loses only that raises no alarm. And if the clock is put back
-with the folder, an id that is given before the scheduler reaches the ledger can be an old one. Both follow from taking submissions with no broker: the folder, the clock and the
+**Still open.** The ledger has no word of what a queue took after its last heartbeat. A restore that loses only that raises no alarm. That follows from taking submissions with no broker: the folder, the clock and the
 ledger are then bit for bit what they would be had nothing been taken, so no rule can tell. The only cure is to refuse work while no broker answers.
 
 **Tests.** `restores_test.go`, `ids_test.go`, and `touch_test.go` in `client/session`.

@@ -16,8 +16,8 @@ A leader's ids start at the clock's reading when it took over, and never outrun 
 so an empty or old folder goes on above every earlier id. The ids of one submission are in a row, so a job is a range. They stay below
 2^53 for 285 years, so JSON readers keep them whole.
 
-The costs: an id has 14 digits, and a script can't assume that its first task is 1. If a folder is lost *and* the clock is set back, a new id
-can meet an old one, with a chance of one in a thousand at 1,000 tasks a second, for as long as the clock is behind. A clock before 2026 is refused.
+The costs: an id has 14 digits, and a script can't assume that its first task is 1. A clock that is put back
+[needs more](bug-a-clock-that-was-put-back-repeated-ids.md). A clock before 2026 is refused.
 The benchmark names tasks before it submits them, so it alone sets `CountFromOne`.
 
 ## Keys

@@ -128,7 +128,7 @@ type handler struct {
 func (h handler) Opened(now mono.Time, opened *api.Opened) grant.Cursor {
 	h.term.outside, h.term.cleared = false, h.term.requestSave()
 	if h.isBehind(opened) && !h.term.options.CountFromOne {
-		h.SkipTo(TaskID(opened.Mark)) // The clock may have been put back with the folder.
+		h.term.ids.pass(now, h.Core, TaskID(opened.Mark))
 	}
 	if h.isAhead(opened) {
 		h.term.options.Logger.Warn("the ledger was restored: tasks whose containers or unread ends it has forgotten run again")

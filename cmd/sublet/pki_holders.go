@@ -90,11 +90,19 @@ func when(t time.Time) string { return t.UTC().Format(time.RFC3339) }
 
 type pkiTokenWithdrawCmd struct {
 	caFolder
+	config.BrokerList
 	ID string `arg:"" help:"Its id, from 'sublet pki token list'."`
 }
 
-func (c *pkiTokenWithdrawCmd) Run() error {
-	return c.with(func(store *authority.Store) error { return say(store.Withdraw(c.ID), "Withdrew %s.", c.ID) })
+func (c *pkiTokenWithdrawCmd) Run(ctx context.Context) error {
+	return c.with(func(store *authority.Store) error {
+		if err := store.Withdraw(c.ID); err != nil {
+			return err
+		}
+		publisher := authority.Publisher{Store: store, Brokers: c.Brokers}
+		_ = publisher.Publish(ctx) // The token is dead already. This keeps it so after a restore, and 'sublet pki serve' tries again.
+		return say(nil, "Withdrew %s.", c.ID)
+	})
 }
 
 type pkiIssueCmd struct {

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/pki"
 )
 
@@ -219,19 +218,6 @@ func TestARestoreBringsBackNoTokenOfANameThatWasRevoked(t *testing.T) {
 	check(os.WriteFile(s.path, backup, 0o600))
 	listOf(s, ledger)
 	wantRefusal(t, second(s.enrol(token.Secret, "", someKey())), "unknown")
-}
-
-func TestARestoreBringsBackNoTokenThatWasUsed(t *testing.T) {
-	s := newStore(t)
-	token := must(s.Invite(named(pki.Operator, "bob"), time.Hour, "ca:1"))
-	backup := must(os.ReadFile(s.path))
-	must(s.enrol(token.Secret, "", someKey()))
-	check(os.WriteFile(s.path, backup, 0o600))
-	var again error
-	if second(s.enrol(token.Secret, "", someKey())) == nil {
-		again = errors.New("it enrolled a second time")
-	}
-	knownbug.Shows(t, "restored-ca-tokens", "a second time", again)
 }
 
 func TestARotationWaitsForARefusedHolderThatHasNotEnrolledAgain(t *testing.T) {

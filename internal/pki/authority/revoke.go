@@ -2,25 +2,14 @@ package authority
 
 import (
 	"cmp"
-	"context"
-	"errors"
-	"fmt"
 	"slices"
 	"time"
 
-	"sublet.example/sublet/client"
 	"sublet.example/sublet/internal/pki"
-	pb "sublet.example/sublet/proto/sublet/v1"
-	rpc "sublet.example/sublet/proto/sublet/v1/subletv1connect"
 )
 
-const (
-	// forgetAfter is how long a serial stays listed once its certificate has expired, for clocks that are behind.
-	forgetAfter = 7 * 24 * time.Hour
-	// callTimeout bounds one call to a broker.
-	callTimeout = 5 * time.Second
-	maxSerials  = 4096 // In one such call.
-)
+// forgetAfter is how long a serial stays listed once its certificate has expired, for clocks that are behind.
+const forgetAfter = 7 * 24 * time.Hour
 
 // Revoke ends every certificate of a holder, and its tokens, and returns how many were still good. A thief may have
 // renewed, so revoking the stolen certificate alone would not do. The cluster hears of it from [Publisher.Publish].
@@ -190,75 +179,4 @@ func (s *Store) self(role pki.Role) (b pki.Bundle, stage int, err error) {
 		return cmp.Or(err, problem)
 	})
 	return b, stage, err
-}
-
-// Publisher keeps the ledger's list of revoked serials level with an authority's. It is not safe for concurrent use.
-type Publisher struct {
-	Store   *Store
-	Brokers []string
-
-	listed  []string // The ledger's, as of version.
-	version string
-}
-
-// Publish tries each broker until one has done it all; a revoked one's word doesn't count.
-// It also mends a ledger that was restored from a backup.
-func (p *Publisher) Publish(ctx context.Context) error {
-	bundle, _, err := p.Store.self(pki.Operator)
-	if err != nil {
-		return err
-	}
-	credentials, err := bundle.Credentials()
-	if err != nil {
-		return err
-	}
-	web := client.HTTPClient(credentials.ClientTLS(), nil)
-	defer web.CloseIdleConnections()
-	var errs []error
-	for _, address := range p.Brokers {
-		err := p.publishTo(ctx, rpc.NewOperatorServiceClient(web, "https://"+address))
-		if err == nil {
-			return nil
-		}
-		errs = append(errs, fmt.Errorf("%s: %w", address, err))
-	}
-	return errors.Join(errs...)
-}
-
-func (p *Publisher) publishTo(ctx context.Context, broker rpc.OperatorServiceClient) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	reply, err := broker.ListRevoked(ctx, &pb.ListRevokedRequest{KnownVersion: p.version})
-	if err != nil {
-		return err
-	}
-	if reply.GetVersion() != p.version {
-		if err := p.Store.adopt(reply.GetSerials()); err != nil {
-			return err
-		}
-		p.listed, p.version = reply.GetSerials(), reply.GetVersion()
-	}
-	d, err := p.Store.compare(p.listed)
-	for err == nil && d.unchecked {
-		if err = p.Store.adopt(p.listed); err == nil {
-			d, err = p.Store.compare(p.listed)
-		}
-	}
-	if err != nil {
-		return err
-	}
-	for serials := range slices.Chunk(d.forget, maxSerials) {
-		if _, err := broker.Revoke(ctx, &pb.RevokeRequest{Forget: serials}); err != nil {
-			return err
-		}
-		if err := p.Store.forget(serials); err != nil {
-			return err
-		}
-	}
-	for serials := range slices.Chunk(d.add, maxSerials) {
-		if _, err := broker.Revoke(ctx, &pb.RevokeRequest{Serials: serials}); err != nil {
-			return err
-		}
-	}
-	return nil
 }

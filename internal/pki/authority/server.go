@@ -35,6 +35,8 @@ const (
 	// revoked serials are levelled.
 	refreshEvery = time.Second
 	publishEvery = 5 * time.Second
+	// markWait is how long an enrolment waits for a ledger that was there at the last try to hear of it.
+	markWait = 2 * time.Second
 
 	maxConns   = 1024
 	maxRequest = 8 << 10 // Bytes.
@@ -57,9 +59,10 @@ type Server struct {
 	// ForMetrics is the same identity, and follows each revocation. The other lets a revoked holder in to be told so.
 	ForMetrics *pki.Credentials
 
-	calls     calls
-	warnings  *rate.Limiter
-	published atomic.Bool // The last Publish succeeded.
+	calls      calls
+	warnings   *rate.Limiter
+	published  atomic.Bool        // The last Publish succeeded.
+	publishNow chan chan struct{} // Each is closed after a Publish.
 
 	mu    sync.Mutex
 	stage int // That Credentials are from.
@@ -73,7 +76,9 @@ func NewServer(o Options) (*Server, error) {
 	}
 	credentials, err := bundle.Credentials()
 	forMetrics, _ := bundle.Credentials() // It fails just as the first does.
-	return &Server{Options: o, Credentials: credentials, ForMetrics: forMetrics, warnings: rate.NewLimiter(1, 20), stage: stage}, err
+	return &Server{
+		Options: o, Credentials: credentials, ForMetrics: forMetrics, warnings: rate.NewLimiter(1, 20), publishNow: make(chan chan struct{}), stage: stage,
+	}, err
 }
 
 // Serve runs on a plain listener until ctx ends.
@@ -119,16 +124,38 @@ func (s *Server) refresh() {
 
 func (s *Server) keepPublishing(ctx context.Context) error {
 	publisher := Publisher{Store: s.Store, Brokers: s.Brokers}
-	for first := true; first || mono.Sleep(ctx, publishEvery) == nil; first = false {
+	for first, done := true, make(chan struct{}); ; first = false {
 		err := publisher.Publish(ctx)
+		close(done)
 		switch was := s.published.Swap(err == nil); {
 		case err == nil && !was:
 			s.Log.Info("the ledger has every revocation")
 		case err != nil && (was || first) && ctx.Err() == nil:
 			s.Log.Warn("can't pass revocations to the ledger; trying on", "cause", err)
 		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case done = <-s.publishNow:
+		case <-time.After(publishEvery):
+			done = make(chan struct{})
+		}
 	}
-	return nil
+}
+
+// awaitPublish waits for a try that begins after the call, or for markWait.
+func (s *Server) awaitPublish(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, markWait)
+	defer cancel()
+	done := make(chan struct{})
+	select {
+	case s.publishNow <- done:
+	case <-ctx.Done():
+	}
+	select {
+	case <-done:
+	case <-ctx.Done():
+	}
 }
 
 func (s *Server) warn(message string, args ...any) {
@@ -156,6 +183,9 @@ func (s service) Enrol(ctx context.Context, r *pb.EnrolRequest) (*pb.EnrolRespon
 	folder, err := s.answer(ctx, enrolCall, r.GetCertificateRequest(), func(key crypto.PublicKey) (pki.Bundle, error) {
 		return s.Store.enrol(r.GetSecret(), r.GetName(), key)
 	})
+	if err == nil && s.published.Load() && s.Store.owesMark() {
+		s.awaitPublish(ctx)
+	}
 	return &pb.EnrolResponse{Folder: folder}, err
 }
 
@@ -183,6 +213,9 @@ func (s service) answer(ctx context.Context, call call, request []byte, do func(
 		s.calls[call][refused].Add(1)
 		s.warn("refused", "call", callNames[call], "from", from, "cause", err)
 		return nil, connect.NewError(connect.CodePermissionDenied, err)
+	case errors.Is(err, errUnchecked):
+		s.calls[call][failed].Add(1)
+		return nil, connect.NewError(connect.CodeUnavailable, err)
 	case err != nil:
 		s.calls[call][failed].Add(1)
 		s.warn("failed", "call", callNames[call], "from", from, "cause", err)

@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/bbolt"
@@ -30,7 +31,7 @@ const (
 
 // The buckets. Values are JSON.
 const (
-	headBucket    = "head"    // One head, under headKey, and perhaps uncheckedKey.
+	headBucket    = "head"    // One head, under headKey, and perhaps uncheckedKey and spendingKey.
 	holdersBucket = "holders" // ROLE/NAME: Holder.
 	tokensBucket  = "tokens"  // ID: Invitation.
 	// SERIAL: when the certificate expires. Those of servers, viewers and operators are apart because every holder is sent them.
@@ -40,6 +41,7 @@ const (
 	headKey = "head"
 	// uncheckedKey, in the head's bucket, has the revocations by name that have not been compared with the ledger's list.
 	uncheckedKey = "unchecked"
+	spendingKey  = "spending"
 )
 
 // RefusalError is an error for which the caller is to blame. Nothing was changed.
@@ -52,6 +54,9 @@ func refuse(format string, args ...any) error { return RefusalError{fmt.Errorf(f
 type Store struct {
 	path string
 	mu   sync.RWMutex // The file's lock is polled, so goroutines queue here.
+
+	opened   mark
+	levelled atomic.Int64 // The mark, when it was last compared with the ledger's.
 }
 
 // Init makes an authority in a folder that has none.
@@ -97,7 +102,7 @@ func writeFirst(path string, first keyPair) error {
 
 // Open checks that a folder holds an authority.
 func Open(dir string) (*Store, error) {
-	s := &Store{path: filepath.Join(dir, File)}
+	s := &Store{path: filepath.Join(dir, File), opened: mark(time.Now().UnixNano())}
 	err := s.view(func(*tx) error { return nil })
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, refuse("%s holds no CA: run this on the CA's machine, or run 'sublet pki init' first", dir)

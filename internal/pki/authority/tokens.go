@@ -72,6 +72,7 @@ type invitation struct {
 	Invitation
 	Digest string // Of the secret.
 	Key    string // A digest of the key that last used it.
+	Made   mark
 }
 
 // Invite makes a token that lasts for ttl, for the authority at an address.
@@ -97,7 +98,7 @@ func (s *Store) Invite(r pki.Request, ttl time.Duration, address string) (token 
 		}
 		token.Pin = pinOf(ca.Certificate())
 		sum := digest([]byte(token.Secret))
-		record := invitation{Invitation: Invitation{ID: sum[:idLength], Request: r, Expires: t.now.Add(ttl)}, Digest: sum}
+		record := invitation{Invitation: Invitation{ID: sum[:idLength], Request: r, Expires: t.now.Add(ttl)}, Digest: sum, Made: mark(t.now.UnixNano())}
 		return cmp.Or(t.dropTokens(func(i invitation) bool { return !t.now.Before(i.Expires) }), t.put(tokensBucket, record.ID, record))
 	})
 	return token, err
@@ -133,7 +134,7 @@ func (s *Store) Withdraw(id string) error {
 		if found, err := t.get(tokensBucket, id, new(invitation)); !found {
 			return cmp.Or(err, refuse("no token has the id %q", id))
 		}
-		return t.delete(tokensBucket, id)
+		return cmp.Or(t.delete(tokensBucket, id), t.noteSpent())
 	})
 }
 
@@ -160,14 +161,17 @@ func (s *Store) enrol(secret, name string, key crypto.PublicKey) (b pki.Bundle, 
 		}
 		r := i.Request
 		r.Name = cmp.Or(r.Name, name)
-		if err := cmp.Or(checkRequest(r), t.mayUse(i, r.Identity, digestKey(key))); err != nil {
+		if err := cmp.Or(checkRequest(r), t.mayUse(i, r.Identity, digestKey(key)), s.vouchFor(t, i)); err != nil {
 			return err
 		}
 		if b, err = t.admit(r, key); err != nil {
 			return err
 		}
 		i.Uses, i.Key = i.Uses+1, digestKey(key)
-		return t.put(tokensBucket, i.ID, i)
+		if i.Name != "" {
+			err = t.noteSpent()
+		}
+		return cmp.Or(err, t.put(tokensBucket, i.ID, i))
 	})
 	return b, err
 }

@@ -1,0 +1,95 @@
+package authority
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+)
+
+// A file that is put back has tokens that were used or withdrawn since. So the ledger's list of revoked serials holds one more
+// entry, a mark, which says when a token was last spent. A file that finds a later mark there than its own is an old one, and
+// drops every token from before that mark.
+
+// mark is a time, in Unix nanoseconds. Zero is none.
+type mark int64
+
+// markPrefix gives an entry a length that no family has.
+const markPrefix, markDigits = "5be47000", 16
+
+func (m mark) entry() string { return fmt.Sprintf("%s%0*x", markPrefix, markDigits, int64(m)) }
+
+// splitMarks takes the marks out of the ledger's list.
+func splitMarks(listed []string) (serials []string, marks []mark) {
+	for _, entry := range listed {
+		digits, marked := strings.CutPrefix(entry, markPrefix)
+		if n, err := strconv.ParseInt(digits, 16, 64); marked && len(digits) == markDigits && err == nil {
+			marks = append(marks, mark(n))
+		} else {
+			serials = append(serials, entry)
+		}
+	}
+	return serials, marks
+}
+
+// spending is a file's side of it.
+type spending struct {
+	Mark mark
+	// Since says that a token was spent after Mark. The mark moves only once it has been compared, or it would hide a restore.
+	Since bool
+}
+
+func (t *tx) spending() (sp spending, err error) {
+	_, err = t.get(headBucket, spendingKey, &sp)
+	return sp, err
+}
+
+func (t *tx) noteSpent() error {
+	sp, err := t.spending()
+	return cmp.Or(err, t.put(headBucket, spendingKey, spending{Mark: sp.Mark, Since: true}))
+}
+
+// owesMark reports whether a token has been spent that no mark covers.
+func (s *Store) owesMark() (owed bool) {
+	_ = s.view(func(t *tx) error { sp, err := t.spending(); owed = sp.Since; return err }) // The next Publish reports a failure.
+	return owed
+}
+
+// level takes in the ledger's marks, and returns the one that it should have.
+func (s *Store) level(marks []mark) (mark, error) {
+	var theirs mark
+	for _, m := range marks {
+		theirs = max(theirs, m)
+	}
+	var sp spending
+	err := s.view(func(t *tx) (err error) { sp, err = t.spending(); return err })
+	if err == nil && (sp.Since || theirs > sp.Mark) {
+		err = s.update(func(t *tx) (err error) {
+			if sp, err = t.spending(); err == nil && theirs > sp.Mark {
+				sp.Mark, err = theirs, t.dropTokens(func(i invitation) bool { return i.Made <= theirs })
+			}
+			if sp.Since {
+				sp = spending{Mark: max(sp.Mark+1, mark(t.now.UnixNano()))}
+			}
+			return cmp.Or(err, t.put(headBucket, spendingKey, sp))
+		})
+	}
+	if err == nil {
+		s.levelled.Store(int64(sp.Mark))
+	}
+	return sp.Mark, err
+}
+
+var errUnchecked = errors.New("the token is older than the authority's start, and the authority has yet to ask a broker whether it has been used; " +
+	"a token that is made now works without one")
+
+// vouchFor fails while the file may be an old one, which would not know that the token was spent.
+func (s *Store) vouchFor(t *tx, i invitation) error {
+	sp, err := t.spending()
+	levelled := mark(s.levelled.Load())
+	if levelled == 0 && sp.Mark != 0 && i.Made < s.opened || levelled > sp.Mark && i.Made <= levelled {
+		return errUnchecked
+	}
+	return err
+}

@@ -1,0 +1,24 @@
+# A restored CA took a spent token again
+
+**Found by** a lead at the end of the independent test of trust.
+
+**How it showed.** Make a token, copy `authority.db`, use or withdraw the token, and put the copy back: the token enrolled again.
+
+**Cause.** Only that file knew which tokens were spent.
+
+**Fix.** The ledger's list of revoked serials holds one mark: when a token was last spent. A file that finds a later mark than its own
+drops the tokens from before it. Until the two are compared, tokens from before the server's start wait. A file that never had a mark
+is exempt, since the first brokers enrol before there is a ledger.
+
+**Tried on paper, and dropped.**
+- An entry for each spent token. Every agent is sent the list, so a fleet with a token for each node would have made it huge.
+- Noticing the restore by the file's inode or change time. A disk's snapshot keeps both.
+- Ending all tokens at each start. A token for a scaling group lasts 90 days, and restarts are ordinary.
+- Moving the mark in the transaction that spends. A new token that was used before the first comparison would then hide the restore.
+
+**What no fix can reach.** If the ledger never heard of the use, or is put back too, no record of it is left anywhere.
+
+**Cost.** One write to the ledger for each use of a named token, after which agents fetch the list again. Such an enrolment waits for
+it, 2 s at most. After a restore, unspent tokens end with the spent ones.
+
+**Test.** `TestARestoreBringsBackNoTokenThatWasSpent`.

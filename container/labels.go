@@ -15,3 +15,18 @@ const (
 
 // CPULimitLabel is the most CPU that a container may use on average, as a number of millicores.
 const CPULimitLabel = "sublet.example/cpu-limit"
+
+// A container whose label NetworkLabel is NetworkHost must share its node's network. A node that does not offer that refuses it as NotAllowed.
+const (
+	NetworkLabel = "sublet.example/network"
+	NetworkHost  = "host"
+)
+
+// ClusterDNSLabel is a Kubernetes namespace. A container with an image then resolves names as a pod of that namespace would under its node's kubelet.
+const ClusterDNSLabel = "sublet.example/cluster-dns"
+
+// A container whose label MessageLabel is MessagePath has a file there. If it ends by its own doing, what it wrote is in its end's detail.
+const (
+	MessageLabel = "sublet.example/message"
+	MessagePath  = "/dev/termination-log"
+)

@@ -51,12 +51,14 @@ func (s *Spec) Basic() bool {
 	return len(s.Stdin) == 0 && !s.SplitStderr && len(s.Outputs) == 0 && s.Checkpoint == "" && s.CheckpointKey == ""
 }
 
-// File is a file or an empty writable folder that a container starts with.
+// File is a file or an empty folder that a container starts with.
 type File struct {
 	Path    string // Inside the image; for a bare command, beneath its scratch folder.
 	Content []byte
 	Mode    uint32 // Permission bits.
 	Folder  bool
+	// ReadOnly lets nothing be changed there, except in a Folder inside it that is not ReadOnly.
+	ReadOnly bool
 }
 
 // Login is a credential for an image registry.

@@ -14,10 +14,7 @@ Having the agent take the nameserver from its kubelet was weighed: it needs no s
 tell whose pod it is.
 
 **A failed try.** The nameserver was first the Service `kube-dns` by default. But batch is kept from pods on its machine and behind an overlay, so on most clusters plain pods
-would have resolved nothing at all. It now takes `--cluster-dns`. A safe default needs the gateway to let queries through to that Service.
-
-**Not fixed** (`kube-fields-without-effect`), for want of time: that default, and three more. `readOnly`, `hostNetwork` and the termination message each need a new part of the launcher, and too many pods
-have them to reject.
+would have resolved nothing at all. It then took `--cluster-dns`. [A later fix](bug-pod-fields-had-no-effect.md) found a safe default.
 
 **Tests.** `TestAStockPodBecomesASpec`, `TestOnlyClusterFirstOffTheHostsNetworkGetsTheClustersDNS` and `TestServicesBecomeVariablesThatThePodsOwnReplace`.
 `TestAJobWithARealImageRunsOnARealNode` logs in with a pod's token. No test sends a query through a real kube-proxy.

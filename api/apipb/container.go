@@ -22,7 +22,7 @@ func SpecTo(s *container.Spec) *pb.Spec {
 		Priority: s.Priority, Notice: durationTo(s.Notice), Deadline: durationTo(s.Deadline), Labels: s.Labels, Team: s.Team,
 		Stdin: s.Stdin, SplitStderr: s.SplitStderr, Outputs: s.Outputs, Checkpoint: s.Checkpoint, CheckpointKey: s.CheckpointKey,
 		Files: Each(s.Files, func(f container.File) *pb.File {
-			return &pb.File{Path: f.Path, Content: f.Content, Mode: f.Mode, Folder: f.Folder}
+			return &pb.File{Path: f.Path, Content: f.Content, Mode: f.Mode, Folder: f.Folder, ReadOnly: f.ReadOnly}
 		}),
 	}
 	if !s.Request.IsZero() {
@@ -43,7 +43,7 @@ func SpecFrom(m *pb.Spec) *container.Spec {
 		Stdin: m.GetStdin(), SplitStderr: m.GetSplitStderr(), Outputs: m.GetOutputs(),
 		Checkpoint: m.GetCheckpoint(), CheckpointKey: m.GetCheckpointKey(), Team: m.GetTeam(),
 		Files: Each(m.GetFiles(), func(f *pb.File) container.File {
-			return container.File{Path: f.GetPath(), Content: f.GetContent(), Mode: f.GetMode(), Folder: f.GetFolder()}
+			return container.File{Path: f.GetPath(), Content: f.GetContent(), Mode: f.GetMode(), Folder: f.GetFolder(), ReadOnly: f.GetReadOnly()}
 		}),
 	}
 	if l := m.GetLogin(); l != nil {

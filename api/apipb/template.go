@@ -96,7 +96,7 @@ func changedPairs(ok *bool, base, pairs map[string]string) (top map[string]strin
 }
 
 func sameFile(a, b container.File) bool {
-	return a.Path == b.Path && a.Mode == b.Mode && a.Folder == b.Folder && bytes.Equal(a.Content, b.Content)
+	return a.Path == b.Path && a.Mode == b.Mode && a.Folder == b.Folder && a.ReadOnly == b.ReadOnly && bytes.Equal(a.Content, b.Content)
 }
 
 func listOr[T any](top, base []T) []T {

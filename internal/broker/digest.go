@@ -28,6 +28,9 @@ func (d *digester) of(s *container.Spec) ledger.Digest {
 	d.numbers(int64(len(s.Files)))
 	for _, f := range s.Files {
 		mode := int64(f.Mode)
+		if f.ReadOnly {
+			mode |= 1 << 32
+		}
 		if f.Folder {
 			mode = ^mode
 		}

@@ -91,6 +91,12 @@ func TestAJobWithARealImageRunsOnARealNode(t *testing.T) {
 		t.Errorf("a plain pod was given %q", given)
 	}
 	expect("*system:serviceaccount:default:default*", "--token", token, "auth", "whoami")
+	script("sealed", `echo changed >/etc/words/greeting || echo >/etc/words/new || echo >/kept/new || cat /etc/words/greeting >/dev/termination-log; exit 3`,
+		"volumes: [{name: words, configMap: {name: words}}, {name: kept, emptyDir: {}}],",
+		"volumeMounts: [{name: words, mountPath: /etc/words}, {name: kept, mountPath: /kept, readOnly: true}],")
+	r.AwaitValue("pod/sealed", ".status.containerStatuses[0].state.terminated.message", "hello")
+	script("exposed", "true", "hostNetwork: true,", "")
+	r.awaitDescribed("pod/exposed", "spec.hostNetwork")
 	script("greedy", "dd if=/dev/zero of=/dev/null bs=100M count=1", "", "")
 	other := map[string]string{"amd64": "arm64", "arm64": "amd64"}[runtime.GOARCH]
 	script("foreign", "true", "nodeSelector: {kubernetes.io/arch: "+other+"},", "")

@@ -53,7 +53,7 @@ type Options struct {
 	Credentials *pki.Credentials // Optional. Run tells them which certificates are revoked.
 	Logger      *slog.Logger     // Optional.
 
-	ClusterDNS    []netip.Addr // Empty means the machines' own resolvers.
+	ClusterDNS    []netip.Addr // Empty means what each machine's kubelet has.
 	ClusterDomain string       // Empty means cluster.local.
 }
 
@@ -100,9 +100,6 @@ func (a *Adapter) Run(ctx context.Context) error {
 	}
 	if err := a.checkAccess(ctx); err != nil {
 		return err
-	}
-	if len(a.options.ClusterDNS) == 0 {
-		a.options.Logger.Info("cluster-dns is not set, so pods with dnsPolicy ClusterFirst get their machines' resolvers")
 	}
 	g, running := errgroup.WithContext(ctx)
 	a.ctx = running

@@ -8,6 +8,7 @@ import (
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 
+	"sublet.example/sublet/internal/kube/clusterdns"
 	"sublet.example/sublet/internal/kube/podspec"
 )
 
@@ -19,10 +20,7 @@ func (t *term) clusterFor(ctx context.Context, pod *corev1.Pod) (c podspec.Clust
 	c.Token = func(p *corev1.ServiceAccountTokenProjection) (string, error) {
 		return t.api.Token(ctx, pod, p.ExpirationSeconds)
 	}
-	for _, address := range t.options.ClusterDNS {
-		c.Nameservers = append(c.Nameservers, address.String())
-	}
-	c.Domain = t.options.ClusterDomain
+	c.DNS = clusterdns.New(t.options.ClusterDNS, t.options.ClusterDomain)
 	server, err := t.serverService(ctx)
 	if err != nil {
 		return c, err

@@ -408,7 +408,7 @@ func (c *core) refused(p *pod, why container.Refusal) {
 	case shown || p.spec == nil && c.gap:
 		c.finish(p, fate{stage: lost})
 	case p.disallowed >= maxDisallowed && len(p.barredFrom) >= min(maxDisallowed, len(c.lines.archOf)):
-		c.finish(p, fate{stage: rejected, end: container.End{Detail: "the pool's nodes do not allow this pod's image or user"}})
+		c.finish(p, fate{stage: rejected, end: container.End{Detail: notAllowed(p.spec)}})
 	case p.spec == nil: // An earlier session's intent.
 		c.touch(p.uid)
 	default:
@@ -416,6 +416,14 @@ func (c *core) refused(p *pod, why container.Refusal) {
 		c.lines.putBack(p)
 	}
 	c.review(p)
+}
+
+func notAllowed(spec *container.Spec) string {
+	const text = "the pool's nodes do not allow this pod's image or user"
+	if spec != nil && spec.Labels[container.NetworkLabel] == container.NetworkHost {
+		return text + ", or spec.hostNetwork (it needs an agent with network: host)"
+	}
+	return text
 }
 
 func (c *core) ended(now mono.Time, r *container.Record) {

@@ -161,6 +161,15 @@ func labelsOf(pod *corev1.Pod) map[string]string {
 	if limit := Resources(k.Resources.Limits).CPU; limit > 0 {
 		labels[container.CPULimitLabel] = strconv.FormatInt(int64(min(limit, apipb.MaxCPU)), 10)
 	}
+	if k.TerminationMessagePath != "" {
+		labels[container.MessageLabel] = k.TerminationMessagePath
+	}
+	if pod.Spec.HostNetwork {
+		labels[container.NetworkLabel] = container.NetworkHost
+	}
+	if clusterFirst(&pod.Spec) {
+		labels[container.ClusterDNSLabel] = pod.Namespace
+	}
 	return labels
 }
 
@@ -204,12 +213,13 @@ func (b *builder) files(k *corev1.Container) ([]container.File, error) {
 		if err != nil {
 			return nil, err
 		}
+		readOnly := m.ReadOnly || v.EmptyDir == nil // A kubelet lets no pod write to what it has from the API server.
 		if i := slices.IndexFunc(inside, func(f container.File) bool { return f.Path == path.Clean(m.SubPath) }); i >= 0 {
-			inside[i].Path = at
+			inside[i].Path, inside[i].ReadOnly = at, readOnly
 			files = append(files, inside[i])
 			continue
 		}
-		files = append(files, container.File{Path: at, Folder: true, Mode: 0o777})
+		files = append(files, container.File{Path: at, Folder: true, Mode: 0o777, ReadOnly: readOnly})
 		for _, f := range inside {
 			if rest, ok := strings.CutPrefix(f.Path, path.Clean(m.SubPath)+"/"); ok || path.Clean(m.SubPath) == "." {
 				f.Path = path.Join(at, rest)

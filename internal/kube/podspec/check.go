@@ -83,7 +83,7 @@ func (c *checker) checkPod(s *corev1.PodSpec) {
 		schedulerName serviceAccountName serviceAccount tolerations priorityClassName preemptionPolicy enableServiceLinks schedulingGates`)
 	c.checkNodeSelection(s)
 	c.require(s.RestartPolicy == corev1.RestartPolicyNever, "spec.restartPolicy", "it must be Never")
-	c.require(s.DNSPolicy != corev1.DNSNone && s.DNSPolicy != corev1.DNSClusterFirstWithHostNet, "spec.dnsPolicy", "it must be ClusterFirst or Default")
+	c.require(s.DNSPolicy != corev1.DNSNone, "spec.dnsPolicy", "it can't be None")
 	c.require(s.OS == nil || s.OS.Name == corev1.Linux, "spec.os", "it must be linux")
 	c.only("spec.securityContext", s.SecurityContext, "runAsUser runAsGroup runAsNonRoot seccompProfile")
 	if s.SecurityContext != nil {
@@ -101,7 +101,7 @@ func (c *checker) checkContainer(at string, k *corev1.Container) {
 	c.require(k.ImagePullPolicy == corev1.PullIfNotPresent || k.ImagePullPolicy == corev1.PullAlways && strings.Contains(k.Image, "@"),
 		at+".imagePullPolicy", "use IfNotPresent, or name the image by digest")
 	c.require(k.TerminationMessagePath == "" || k.TerminationMessagePath == corev1.TerminationMessagePathDefault,
-		at+".terminationMessagePath", "the file is not read")
+		at+".terminationMessagePath", "it must be "+corev1.TerminationMessagePathDefault)
 	c.require(k.TerminationMessagePolicy != corev1.TerminationMessageFallbackToLogsOnError, at+".terminationMessagePolicy", "the log is not copied to the status")
 	c.checkResources(at+".resources", &k.Resources)
 	c.checkSecurity(at+".securityContext", k.SecurityContext)

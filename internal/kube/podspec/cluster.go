@@ -12,6 +12,7 @@ import (
 	corev1 "k8s.io/api/core/v1"
 
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/kube/clusterdns"
 )
 
 // Cluster is what a kubelet gives every pod unasked.
@@ -20,9 +21,8 @@ type Cluster struct {
 	Token func(*corev1.ServiceAccountTokenProjection) (string, error)
 	// Services get variables. A later one replaces an earlier one of its name.
 	Services []corev1.Service
-	// With no Nameservers, ClusterFirst means Default, as it does to a kubelet.
-	Nameservers []string
-	Domain      string
+	// With no nameservers here, a pod has those of its machine's kubelet.
+	DNS clusterdns.Settings
 }
 
 // LinksServices reports whether a pod gets the variables of its namespace's Services.
@@ -30,11 +30,15 @@ func LinksServices(pod *corev1.Pod) bool {
 	return pod.Spec.EnableServiceLinks == nil || *pod.Spec.EnableServiceLinks
 }
 
-// resolver returns the file that puts the cluster's DNS first, if the pod is to have that.
+// clusterFirst reports whether a pod is to ask the cluster's DNS.
+func clusterFirst(s *corev1.PodSpec) bool {
+	return s.DNSPolicy == corev1.DNSClusterFirstWithHostNet || s.DNSPolicy == corev1.DNSClusterFirst && !s.HostNetwork
+}
+
+// resolver returns the file that a pod has in place of what its machine would give it, if there is one.
 func (b *builder) resolver() []container.File {
-	if s, c := &b.pod.Spec, &b.cluster; s.DNSPolicy == corev1.DNSClusterFirst && !s.HostNetwork && len(c.Nameservers) > 0 {
-		text := fmt.Appendf(nil, "search %s.svc.%s svc.%[2]s %[2]s\nnameserver %s\noptions ndots:5\n", b.pod.Namespace, c.Domain, strings.Join(c.Nameservers, "\nnameserver "))
-		return []container.File{{Path: "/etc/resolv.conf", Content: text, Mode: 0o444}}
+	if dns := b.cluster.DNS; clusterFirst(&b.pod.Spec) && len(dns.Servers()) > 0 {
+		return []container.File{{Path: "/etc/resolv.conf", Content: []byte(dns.ResolvConf(b.pod.Namespace, "")), Mode: 0o444}}
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package podspec
 import (
 	"errors"
 	"fmt"
+	"net/netip"
 	"reflect"
 	"slices"
 	"strings"
@@ -11,7 +12,7 @@ import (
 	"sigs.k8s.io/yaml"
 
 	"sublet.example/sublet/container"
-	"sublet.example/sublet/internal/base/knownbug"
+	"sublet.example/sublet/internal/kube/clusterdns"
 )
 
 func TestBinaryDataIsForVolumesOnly(t *testing.T) {
@@ -60,23 +61,41 @@ func ignored(t *testing.T, with, without [2]string) error {
 	return nil
 }
 
-func TestWhatANodeCannotDoIsHonouredOrRejected(t *testing.T) {
+func TestEachFieldThatANodeMustHonourReachesIt(t *testing.T) {
 	const volume, mount = "volumes: [{name: v, emptyDir: {}}]", "volumeMounts: [{name: v, mountPath: /v%s}]"
-	for _, broken := range []error{
+	if err := errors.Join(
 		ignored(t, [2]string{volume, fmt.Sprintf(mount, ", readOnly: true")}, [2]string{volume, fmt.Sprintf(mount, "")}),
 		ignored(t, [2]string{"dnsPolicy: ClusterFirst"}, [2]string{"dnsPolicy: Default"}), // With no cluster-dns.
-		ignored(t, [2]string{"hostNetwork: true"}, [2]string{}),
+		ignored(t, [2]string{"hostNetwork: true, dnsPolicy: Default"}, [2]string{"dnsPolicy: Default"}),
 		ignored(t, [2]string{}, [2]string{1: `terminationMessagePath: ""`}),
-	} {
-		knownbug.Shows(t, "kube-fields-without-effect", "accepted and ignored", broken)
+	); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestWhatComesFromTheAPIServerIsReadOnlyUnasked(t *testing.T) {
+	spec, err := build(t, "volumes: [{name: m, configMap: {name: words}}, {name: s, secret: {secretName: keys}}, {name: e, emptyDir: {}}]",
+		"volumeMounts: [{name: m, mountPath: /m}, {name: s, mountPath: /e/key, subPath: a}, {name: e, mountPath: /e}]")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var sealed []string
+	for _, f := range spec.Files {
+		if f.ReadOnly {
+			sealed = append(sealed, f.Path)
+		}
+	}
+	if !slices.Equal(sealed, []string{"/m", "/e/key"}) {
+		t.Errorf("read-only are %v", sealed)
 	}
 }
 
 func TestOnlyClusterFirstOffTheHostsNetworkGetsTheClustersDNS(t *testing.T) {
 	cluster := bare
-	cluster.Nameservers, cluster.Domain = []string{"10.0.0.10", "10.0.0.11"}, "shop.local"
+	cluster.DNS = clusterdns.New([]netip.Addr{netip.MustParseAddr("10.0.0.10"), netip.MustParseAddr("10.0.0.11")}, "shop.local")
+	const clusters = "search team.svc.shop.local svc.shop.local shop.local\nnameserver 10.0.0.10\nnameserver 10.0.0.11\noptions ndots:5\n"
 	for spec, want := range map[string]string{
-		"":                   "search team.svc.shop.local svc.shop.local shop.local\nnameserver 10.0.0.10\nnameserver 10.0.0.11\noptions ndots:5\n",
+		"": clusters, "hostNetwork: true, dnsPolicy: ClusterFirstWithHostNet": clusters,
 		"dnsPolicy: Default": "", "hostNetwork: true": "",
 	} {
 		built, err := Build(podWith(t, spec, ""), lookup, cluster)
@@ -87,7 +106,7 @@ func TestOnlyClusterFirstOffTheHostsNetworkGetsTheClustersDNS(t *testing.T) {
 		if first := built.Files[0]; first.Path == "/etc/resolv.conf" {
 			got = string(first.Content)
 		}
-		if got != want {
+		if got != want || (built.Labels[container.ClusterDNSLabel] == "team") != (want != "") {
 			t.Errorf("with %q, its resolver is %q", spec, got)
 		}
 	}

@@ -105,12 +105,15 @@ func TestAStockPodBecomesASpec(t *testing.T) {
 	got, err := build(t, "", "")
 	want := &container.Spec{
 		Files: []container.File{
-			{Path: account, Folder: true, Mode: 0o777}, {Path: account + "/token", Content: []byte("signed"), Mode: 0o644},
+			{Path: account, Folder: true, Mode: 0o777, ReadOnly: true}, {Path: account + "/token", Content: []byte("signed"), Mode: 0o644},
 			{Path: account + "/ca.crt", Content: []byte("authority"), Mode: 0o644}, {Path: account + "/namespace", Content: []byte("team"), Mode: 0o644},
 		},
 		Image: "registry.example/team/work:1", Env: map[string]string{"INDEX": "3", "HOSTNAME": "squares-3"},
 		Request: grant.Resources{CPU: 1500, Memory: grant.GiB}, Notice: 30 * time.Second,
-		Labels: map[string]string{container.KindLabel: "team/squares", container.LogLabel: container.LogTail, container.PullLabel: container.PullIfNotPresent},
+		Labels: map[string]string{
+			container.KindLabel: "team/squares", container.LogLabel: container.LogTail, container.PullLabel: container.PullIfNotPresent,
+			container.MessageLabel: container.MessagePath, container.ClusterDNSLabel: "team",
+		},
 	}
 	if err != nil || !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v and %v", got, err)
@@ -132,16 +135,21 @@ func TestWhatIsHonouredReachesTheSpec(t *testing.T) {
 	file := func(path, text string, mode uint32) container.File {
 		return container.File{Path: path, Content: []byte(text), Mode: mode}
 	}
+	sealed := func(f container.File) container.File {
+		f.ReadOnly = true
+		return f
+	}
 	want := &container.Spec{
 		Image: "registry.example/team/work:1", Command: []string{"run", "apple $(B)"}, Args: []string{"$(A)", "$(NONE)", "sesame$"}, Dir: "/w", User: "3:2",
 		Env: map[string]string{"Wa": "apple", "Wb": "berry", "A": "apple $(B)", "B": "sesame", "HOSTNAME": "squares-3"},
 		Files: []container.File{
-			folder("/words"), file("/words/a", "apple", 0o644), file("/words/b", "banana", 0o644), file("/etc/b.conf", "banana", 0o644),
-			folder("/keys"), file("/keys/key", "sesame", 0o400), folder("/data"), folder("/o"),
+			sealed(folder("/words")), file("/words/a", "apple", 0o644), file("/words/b", "banana", 0o644), sealed(file("/etc/b.conf", "banana", 0o644)),
+			sealed(folder("/keys")), file("/keys/key", "sesame", 0o400), folder("/data"), sealed(folder("/o")),
 		},
 		Login: &container.Login{User: "team", Password: "p:q"}, Request: grant.Resources{CPU: grant.Core, Memory: 2 * grant.GiB},
 		Priority: 7, Notice: 30 * time.Second, Deadline: time.Minute, Labels: map[string]string{
 			container.KindLabel: "team/squares", container.LogLabel: container.LogTail, container.PullLabel: container.PullIfNotPresent, container.CPULimitLabel: "2000",
+			container.MessageLabel: container.MessagePath, container.ClusterDNSLabel: "team",
 		},
 	}
 	if err != nil || !reflect.DeepEqual(got, want) {

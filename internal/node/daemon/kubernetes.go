@@ -71,10 +71,13 @@ func (s *Settings) kubelet(scope linux.Scope, log *slog.Logger, readOnly bool) (
 	return kubelet.New(cfg), nil
 }
 
-// sparePods keeps containers from the pods that a source finds.
-func (s *Settings) sparePods(containers runner.Network, pods *kubelet.Source) {
-	if private, ok := containers.(*network.Private); ok && !s.LocalPods {
-		private.SparePods = pods.Present
+// besidePods keeps containers from the pods that a source finds, and lets them ask those pods' nameservers.
+func (s *Settings) besidePods(containers *runner.Options, pods *kubelet.Source) {
+	containers.ClusterDNS = pods.ClusterDNS
+	if private, ok := containers.Network.(*network.Private); ok {
+		if private.ClusterDNS = pods.ClusterDNS; !s.LocalPods {
+			private.SparePods = pods.Present
+		}
 	}
 }
 

@@ -111,7 +111,7 @@ func Run(ctx context.Context, s *Settings, o Options) (err error) {
 		return err
 	}
 	v.units.ask(ctx)
-	s.sparePods(cfg.Containers.Network, v.kubelet)
+	s.besidePods(&cfg.Containers, v.kubelet)
 	var local net.Listener
 	if s.Metrics != "" {
 		if local, err = metrics.Listen(s.Metrics, credentials); err != nil {

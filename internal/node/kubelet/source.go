@@ -67,6 +67,7 @@ type Source struct {
 	pods, elsewhere tree
 	nextLook        time.Time // For the kubelet.
 	lookErr         error
+	catchUpOnDNS    sync.Once
 	warn            rate.Sometimes
 
 	mu    sync.Mutex
@@ -184,6 +185,9 @@ func (s *Source) thresholds() (thresholds, error) {
 			s.change(func(m *memory) { m.Kubelet = k })
 		}
 	}
+	if !k.DNSRead && k != (kubelet{}) {
+		s.catchUpOnDNS.Do(s.readDNS)
+	}
 	if errors.Is(s.lookErr, errNoKubelet) && k != (kubelet{}) {
 		return k.Thresholds, nil
 	}
@@ -194,8 +198,9 @@ func (s *Source) look() (kubelet, error) {
 	if s.cfg.KubeletConfig == "" {
 		return findKubelet(s.cfg.proc)
 	}
-	limits, err := readThresholds("", "", []string{"--config", s.cfg.KubeletConfig})
-	return kubelet{PID: -1, Thresholds: limits}, err
+	k, err := readKubelet("", "", []string{"--config", s.cfg.KubeletConfig})
+	k.PID = -1
+	return k, err
 }
 
 func (s *Source) floor(t thresholds) (linux.Floor, error) {

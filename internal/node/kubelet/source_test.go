@@ -261,7 +261,7 @@ func TestThresholdsAreTheHighestThatTheKubeletMayHave(t *testing.T) {
 		m.write("config", header+c.file)
 		m.write("more/10/a.conf", header+c.dropIn)
 		m.write("more/README", "not a drop-in")
-		if got, err := readThresholds(m.dir, m.dir, strings.Fields(c.args)); err != nil || got.String() != c.want {
+		if got, err := readKubelet(m.dir, m.dir, strings.Fields(c.args)); err != nil || got.Thresholds.String() != c.want {
 			t.Errorf("%+v: got %v and %v", c, got, err)
 		}
 	}

@@ -17,6 +17,8 @@ import (
 	"github.com/prometheus/procfs"
 	"k8s.io/apimachinery/pkg/api/resource"
 	"sigs.k8s.io/yaml"
+
+	"sublet.example/sublet/internal/kube/clusterdns"
 )
 
 // thresholds are the highest at which a kubelet evicts, hard or soft.
@@ -90,20 +92,28 @@ func (t *threshold) raise(text string) error {
 	return err
 }
 
-// settings is the part of a KubeletConfiguration that is about eviction.
+// settings is the part of a KubeletConfiguration that is about eviction and DNS.
 type settings struct {
 	Kind                         string
 	EvictionHard, EvictionSoft   map[string]string
 	MergeDefaultEvictionSettings bool
+	ClusterDNS                   []string
+	ClusterDomain                string
 }
 
-// readThresholds takes the highest from a kubelet's flags, its file and its drop-ins. One of those may override
-// another, so the result may be too high, but is never too low. Absolute paths start at root, and others at cwd.
-func readThresholds(root, cwd string, args []string) (t thresholds, err error) {
+// readKubelet reads a kubelet's flags, its file and its drop-ins. Absolute paths start at root, and others at cwd.
+func readKubelet(root, cwd string, args []string) (k kubelet, err error) {
 	layers, err := readLayers(root, cwd, args)
 	if err != nil {
-		return t, err
+		return k, err
 	}
+	k.DNS, k.DNSRead = dnsOf(layers, args), true
+	k.Thresholds, err = thresholdsOf(layers, args)
+	return k, err
+}
+
+// thresholdsOf takes the highest. One layer or flag may override another, so the result may be too high, but is never too low.
+func thresholdsOf(layers []settings, args []string) (t thresholds, err error) {
 	hard := flagValues(args, "eviction-hard")
 	// The defaults are in the first file before any drop-in is merged over it.
 	useDefaults := len(hard) == 0 && (layers[0].EvictionHard == nil || slices.ContainsFunc(layers, func(l settings) bool { return l.MergeDefaultEvictionSettings }))
@@ -186,6 +196,8 @@ type kubelet struct {
 	Started    uint64 // In ticks since the boot.
 	Boot       string
 	Thresholds thresholds
+	DNS        clusterdns.Settings `json:",omitzero"`
+	DNSRead    bool                `json:",omitempty"` // An agent of 0.2.0 did not.
 }
 
 var errNoKubelet = errors.New("this machine has Kubernetes' cgroups, but no process named kubelet to take the eviction " +
@@ -230,11 +242,12 @@ func findKubelet(proc string) (kubelet, error) {
 			continue
 		}
 		dir := filepath.Join(proc, strconv.Itoa(p.PID))
-		limits, err := readThresholds(filepath.Join(dir, "root"), filepath.Join(dir, "cwd"), args[1:])
+		k, err := readKubelet(filepath.Join(dir, "root"), filepath.Join(dir, "cwd"), args[1:])
 		if err != nil {
 			return kubelet{}, fmt.Errorf("the kubelet's settings: %w", err)
 		}
-		return kubelet{PID: p.PID, Started: stat.Starttime, Boot: bootOf(proc), Thresholds: limits}, nil
+		k.PID, k.Started, k.Boot = p.PID, stat.Starttime, bootOf(proc)
+		return k, nil
 	}
 	return kubelet{}, errNoKubelet
 }

@@ -26,14 +26,25 @@ var nodesOwn = []netip.Prefix{
 	netip.MustParsePrefix("192.0.0.0/24"),       // Oracle Cloud, and the containers' own addresses
 }
 
+// reach is what one container may reach, besides other machines.
+type reach struct {
+	SparePods  bool
+	ClusterDNS []netip.Addr // On dnsPort alone. They are pods, or addresses of the node's.
+}
+
+// longestReach is more bytes than a reach takes as JSON.
+const longestReach = 1024
+
 // dial makes a container's connection from the node. It is the only way out.
-func dial(ctx context.Context, protocol string, to netip.AddrPort, sparePods bool) (net.Conn, error) {
+func dial(ctx context.Context, protocol string, to netip.AddrPort, may reach) (net.Conn, error) {
 	var dialer net.Dialer
 	if server, ok := nameserverAt(to); ok {
 		to = netip.AddrPortFrom(server, dnsPort)
-	} else if link := linkTo(to.Addr().Unmap()); link == noLink || sparePods && mayLeadToPods(link) {
+	} else if to.Port() == dnsPort && slices.Contains(may.ClusterDNS, to.Addr()) {
+		return dialer.DialContext(ctx, protocol, to.String())
+	} else if link := linkTo(to.Addr().Unmap()); link == noLink || may.SparePods && mayLeadToPods(link) {
 		return nil, errForbidden
-	} else if sparePods {
+	} else if may.SparePods {
 		dialer = keptTo(link)
 	}
 	return dialer.DialContext(ctx, protocol, to.String())

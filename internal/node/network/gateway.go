@@ -5,6 +5,7 @@ package network
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"io"
 	"net"
@@ -69,13 +70,13 @@ func runGateway(user, group string) error {
 	var containers sync.WaitGroup
 	defer containers.Wait()
 	for {
-		files, sparePods, err := receive(conn.(*net.UnixConn))
+		files, may, err := receive(conn.(*net.UnixConn))
 		if err != nil {
 			return nil // The agent has gone.
 		}
 		if len(files) == handedFiles {
 			containers.Go(func() {
-				if serve(files[0], runner.ProcessFrom(files[1]), report{files[3]}, sparePods) {
+				if serve(files[0], runner.ProcessFrom(files[1]), report{files[3]}, may) {
 					freeMemorySoon()
 				}
 				_, _ = files[2].Close(), files[3].Close()
@@ -89,11 +90,11 @@ func runGateway(user, group string) error {
 }
 
 // receive returns the files of one message. They are fewer than were sent if this process has too many open.
-func receive(conn *net.UnixConn) (files []*os.File, sparePods bool, err error) {
-	flag, control := make([]byte, 1), make([]byte, unix.CmsgSpace(handedFiles*4))
-	n, used, _, _, err := conn.ReadMsgUnix(flag, control)
+func receive(conn *net.UnixConn) (files []*os.File, may reach, err error) {
+	message, control := make([]byte, longestReach), make([]byte, unix.CmsgSpace(handedFiles*4))
+	n, used, _, _, err := conn.ReadMsgUnix(message, control)
 	if n == 0 || err != nil {
-		return nil, false, cmp.Or(err, io.EOF)
+		return nil, may, cmp.Or(err, io.EOF)
 	}
 	messages, _ := unix.ParseSocketControlMessage(control[:used])
 	for _, m := range messages {
@@ -102,15 +103,16 @@ func receive(conn *net.UnixConn) (files []*os.File, sparePods bool, err error) {
 			files = append(files, os.NewFile(uintptr(fd), "received"))
 		}
 	}
-	return files, flag[0] != 0, nil
+	err = json.Unmarshal(message[:n], &may)
+	return files, may, err
 }
 
 // serve passes on one container's traffic until it has ended. Most never send any, and then cost only two goroutines.
-func serve(tun *os.File, waiter *runner.Process, to report, sparePods bool) (sentAny bool) {
+func serve(tun *os.File, waiter *runner.Process, to report, may reach) (sentAny bool) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	alive, exited := context.WithCancel(ctx)
-	relay, read := &relay{ctx: ctx, alive: alive, tun: tun, flows: flows{report: to}, sparePods: sparePods}, make(chan struct{})
+	relay, read := &relay{ctx: ctx, alive: alive, tun: tun, flows: flows{report: to}, may: may}, make(chan struct{})
 	go func() {
 		defer close(read)
 		relay.run()

@@ -13,6 +13,7 @@ package network
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -30,6 +31,7 @@ import (
 
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/base/tick"
+	"sublet.example/sublet/internal/kube/clusterdns"
 	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/runner"
 	"sublet.example/sublet/mono"
@@ -46,6 +48,8 @@ const (
 type Private struct {
 	// SparePods, if it is set, says at each start whether the container must be kept from pods on this machine.
 	SparePods func() bool
+	// ClusterDNS, if it is set, says at each start which nameservers the machine's pods have. A container may ask those, wherever they are.
+	ClusterDNS func() clusterdns.Settings
 
 	group cgroup.Group
 	user  runner.User
@@ -276,9 +280,13 @@ func (n *Private) reconnect(path string, waiter *runner.Process) *gatewayProcess
 
 // hand gives the gateway a container. It never waits long for one that is starved.
 func (n *Private) hand(g *gatewayProcess, tun int, waiter *runner.Process, to report) error {
-	flag := []byte{0}
-	if n.SparePods != nil && n.SparePods() {
-		flag[0] = 1
+	may := reach{SparePods: n.SparePods != nil && n.SparePods()}
+	if n.ClusterDNS != nil {
+		may.ClusterDNS = n.ClusterDNS().Servers()
+	}
+	message, err := json.Marshal(may)
+	if err != nil {
+		return err
 	}
 	done, err := closeLast(tun)
 	if err != nil {
@@ -287,7 +295,7 @@ func (n *Private) hand(g *gatewayProcess, tun int, waiter *runner.Process, to re
 	defer done.Close()
 	return waiter.Use(func(pidfd int) error {
 		_ = g.conn.SetWriteDeadline(time.Now().Add(mendEvery))
-		_, _, err := g.conn.WriteMsgUnix(flag, unix.UnixRights(tun, pidfd, int(done.Fd()), int(to.Fd())), nil)
+		_, _, err := g.conn.WriteMsgUnix(message, unix.UnixRights(tun, pidfd, int(done.Fd()), int(to.Fd())), nil)
 		return err
 	})
 }

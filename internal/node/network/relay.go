@@ -45,7 +45,7 @@ type relay struct {
 	tun   *os.File
 	flows flows
 
-	sparePods bool
+	may reach
 
 	stack                 *stack.Stack // Nil until the first packet.
 	link                  *channel.Endpoint
@@ -139,7 +139,7 @@ func (r *relay) connect(request *tcp.ForwarderRequest) {
 		request.Complete(true)
 		return
 	}
-	conn, err := dial(r.ctx, "tcp", destination(request.ID()), r.sparePods)
+	conn, err := dial(r.ctx, "tcp", destination(request.ID()), r.may)
 	if err != nil {
 		request.Complete(true)
 		return
@@ -214,7 +214,7 @@ func (r *relay) associate(request *udp.ForwarderRequest) bool {
 	if r.udpFlows.Load() >= maxFlows {
 		return false
 	}
-	outer, err := dial(r.ctx, "udp", to, r.sparePods)
+	outer, err := dial(r.ctx, "udp", to, r.may)
 	if err != nil {
 		return false
 	}

@@ -49,11 +49,12 @@ type plan struct {
 	Stderr         string // A FIFO, if standard error is kept apart.
 	StderrHeld     bool   // The waiter is a reader of that. One of 0.2.0 is not.
 	TmpInImage     bool   // Its /tmp is in the overlay. An agent of 0.2.0 would not look for outputs there.
+	Message        bool   // It has a file for its last words.
 	Checkpoint     string // Where the container sees its checkpoint folder.
 }
 
 // planVersion rises when a launcher that ignored a new field would run a container wrongly. Older plans still run.
-const planVersion = 3
+const planVersion = 4
 
 // becomeCommand turns this process into a container's command, and never returns. The waiter has it called as root, in
 // new PID, mount and IPC namespaces.

@@ -52,15 +52,16 @@ func (p *plan) enterRoot() error {
 		scratch = append(scratch, checkpoint...) // Last, as it may be beneath /tmp.
 	}
 	saved, _ := os.Stat(filepath.Join(p.Scratch, checkpointDir)) // Most have none.
+	message, unopened := p.openMessage()
 	cgroups, err := p.openCgroups()
-	if err != nil {
+	if err := cmp.Or(unopened, err); err != nil {
 		return NodeFault(err)
 	}
 	enter := p.enterNode
 	if len(p.Layers) > 0 {
 		enter = p.enterImage
 	}
-	if err := enter(root, scratch, cgroups); err != nil || p.Checkpoint == "" {
+	if err := enter(root, scratch, message, cgroups); err != nil || p.Checkpoint == "" {
 		return err
 	}
 	if seen, err := os.Stat(p.Checkpoint); err != nil || !os.SameFile(seen, saved) {
@@ -95,7 +96,7 @@ func shareTmp() error {
 }
 
 // enterNode shows a bare command some of the node's files, read-only, with a /tmp of its own.
-func (p *plan) enterNode(root string, scratch, cgroups []graft) error {
+func (p *plan) enterNode(root string, scratch, message, cgroups []graft) error {
 	paths := map[string]string{}
 	for _, dir := range p.Shared {
 		paths[dir] = dir
@@ -112,7 +113,9 @@ func (p *plan) enterNode(root string, scratch, cgroups []graft) error {
 		p.furnishRoot,
 		func() error { return p.attach(scratch) },
 		func() error { return p.writeFiles(p.Files) },
+		p.sealFiles,
 		mountDev,
+		func() error { return p.attachMessage(message) },
 		func() error { return p.mountSys(cgroups) },
 		func() error { return p.asUser(func() error { return p.attach(shared) }) },
 		func() error { return p.asUser(p.hide) },
@@ -121,7 +124,7 @@ func (p *plan) enterNode(root string, scratch, cgroups []graft) error {
 }
 
 // enterImage shows a command its image under an overlay, and nothing of the node but its name service.
-func (p *plan) enterImage(root string, scratch, cgroups []graft) error {
+func (p *plan) enterImage(root string, scratch, message, cgroups []graft) error {
 	var files []container.File
 	for _, name := range []string{"resolv.conf", "hosts"} {
 		content, err := os.ReadFile("/etc/" + name)
@@ -145,7 +148,9 @@ func (p *plan) enterImage(root string, scratch, cgroups []graft) error {
 		func() error { return p.attach(scratch) },
 		func() error { return p.writeFiles(append(files, p.Files...)) },
 		func() error { return p.makeFolder(p.workingDir()) },
+		p.sealFiles,
 		mountDev,
+		func() error { return p.attachMessage(message) },
 		func() error { return p.mountSys(cgroups) },
 		mountProc)
 }

@@ -21,6 +21,7 @@ import (
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/base/offload"
+	"sublet.example/sublet/internal/kube/clusterdns"
 	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/host"
@@ -36,7 +37,9 @@ type Options struct {
 	Shared   []string // Folders that a bare command may write to, if their permissions let it.
 
 	Network Network // Nil means that containers share the node's.
-	Store   Store   // Nil means that output stays on the node, and that there are no checkpoints.
+	// ClusterDNS returns what the machine's kubelet gives its pods. It may be nil.
+	ClusterDNS func() clusterdns.Settings
+	Store      Store // Nil means that output stays on the node, and that there are no checkpoints.
 	// StoreChanged has a value when the outcome of the store's Check may have changed. It may be nil.
 	StoreChanged <-chan struct{}
 	Pool         func() string // Returns the node's present pool. It may be nil.
@@ -205,7 +208,7 @@ func (r *Runner) Start(id container.ID, spec *container.Spec) error {
 		return fmt.Errorf("container %s is here already", id)
 	}
 	user, err := r.userFor(spec)
-	if err != nil {
+	if err := cmp.Or(err, r.offersNetwork(spec)); err != nil {
 		return fmt.Errorf("%w: %w", err, host.ErrNotAllowed)
 	}
 	if why := r.CantStart(); why != "" {
@@ -260,7 +263,7 @@ func (r *Runner) supervise(t *task, log *containerLog, image bool, start func() 
 		if end.Reason == container.Exited && err != nil {
 			end = t.unkept(err)
 		}
-		end.Usage = usage()
+		end.Detail, end.Usage = r.withMessage(t, end), usage()
 		end.OutputOnNode = r.cfg.Store == nil && isResult(end)
 		end = t.settle(end)
 		r.noteStart(end, image)

@@ -125,6 +125,7 @@ func (r *Runner) plan(t *task, spec *container.Spec, user User) (*plan, error) {
 		}
 		p.Layers, p.Argv, p.Dir = image.Layers, image.argv(spec), cmp.Or(spec.Dir, image.Dir)
 		p.TmpInImage = true
+		r.planClusterDNS(spec, p)
 		for _, pair := range image.Env {
 			name, value, _ := strings.Cut(pair, "=")
 			env[name] = value
@@ -145,7 +146,8 @@ func (r *Runner) planFiles(t *task, spec *container.Spec, p *plan) (err error) {
 	if p.Stdin = spec.Stdin; spec.SplitStderr {
 		p.Stderr, p.StderrHeld = t.folder.path(stderrFile), true
 	}
-	if spec.Checkpoint != "" {
+	p.Message = spec.Labels[container.MessageLabel] == container.MessagePath
+	if t.record.Message = p.Message; spec.Checkpoint != "" {
 		p.Checkpoint = p.absolute(spec.Checkpoint)
 	}
 	outputs := map[string]string{}

@@ -857,15 +857,17 @@ func (x *Spec) GetTeam() string {
 	return ""
 }
 
-// A file, or an empty writable folder, that a container starts with.
+// A file, or an empty folder, that a container starts with.
 type File struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Inside the image; for a bare command, beneath its scratch folder.
 	Path    string `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
 	Content []byte `protobuf:"bytes,2,opt,name=content,proto3" json:"content,omitempty"`
 	// Permission bits.
-	Mode          uint32 `protobuf:"varint,3,opt,name=mode,proto3" json:"mode,omitempty"`
-	Folder        bool   `protobuf:"varint,4,opt,name=folder,proto3" json:"folder,omitempty"`
+	Mode   uint32 `protobuf:"varint,3,opt,name=mode,proto3" json:"mode,omitempty"`
+	Folder bool   `protobuf:"varint,4,opt,name=folder,proto3" json:"folder,omitempty"`
+	// Nothing can be changed there, except in a folder inside it that is listed and is not read-only. Older releases than 0.3.0 ignore it.
+	ReadOnly      bool `protobuf:"varint,5,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -924,6 +926,13 @@ func (x *File) GetMode() uint32 {
 func (x *File) GetFolder() bool {
 	if x != nil {
 		return x.Folder
+	}
+	return false
+}
+
+func (x *File) GetReadOnly() bool {
+	if x != nil {
+		return x.ReadOnly
 	}
 	return false
 }
@@ -1372,12 +1381,13 @@ const file_sublet_v1_types_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"`\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"}\n" +
 	"\x04File\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x18\n" +
 	"\acontent\x18\x02 \x01(\fR\acontent\x12\x12\n" +
 	"\x04mode\x18\x03 \x01(\rR\x04mode\x12\x16\n" +
-	"\x06folder\x18\x04 \x01(\bR\x06folder\"7\n" +
+	"\x06folder\x18\x04 \x01(\bR\x06folder\x12\x1b\n" +
+	"\tread_only\x18\x05 \x01(\bR\breadOnly\"7\n" +
 	"\x05Login\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1a\n" +
 	"\bpassword\x18\x02 \x01(\tR\bpassword\"\xbe\x02\n" +

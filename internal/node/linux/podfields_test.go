@@ -1,0 +1,94 @@
+//go:build linux
+
+package linux_test
+
+import (
+	"errors"
+	"net/netip"
+	"strings"
+	"testing"
+
+	oci "github.com/opencontainers/image-spec/specs-go/v1"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/kube/clusterdns"
+	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/internal/node/linux/linuxtest"
+	"sublet.example/sublet/internal/node/network"
+	"sublet.example/sublet/internal/node/runner/image"
+)
+
+func TestNothingReadOnlyCanBeChangedButAFolderInsideItCan(t *testing.T) {
+	s := shell(`for change in 'echo >ro/f' 'echo >ro/new' 'rm ro/f' 'chmod 600 ro/f' 'mv ro away' 'echo >ro/rw/key' 'rm ro/rw/key' 'echo >ro/rw/new' 'echo >plain/new'; do
+		if (eval "$change") 2>/dev/null; then echo "$change"; fi; done; cat ro/f ro/rw/key`)
+	s.Files = []container.File{
+		{Path: "ro/rw/key", Content: []byte("b"), ReadOnly: true}, {Path: "ro/rw", Folder: true}, {Path: "plain", Folder: true},
+		{Path: "ro", Folder: true, Mode: 0o777, ReadOnly: true}, {Path: "ro/f", Content: []byte("a")},
+	}
+	if got := open(t, newNode(t, 1)).run("task", s); got != "echo >ro/rw/new\necho >plain/new\nab" {
+		t.Errorf("what it could do, and then found: %q", got)
+	}
+}
+
+func TestAContainersMessageIsInItsEnd(t *testing.T) {
+	r := open(t, newNode(t, 1))
+	for id, c := range map[container.ID]struct {
+		script, want string
+		code         int32
+	}{
+		"silent": {"true", "", 0}, "done": {"echo 42 rows", "42 rows\n", 0}, "failed": {"printf 'no input'; exit 3", "no input", 3},
+		"long": {"printf %01000d 7", "[cut] " + strings.Repeat("0", container.MaxDetail-7) + "7", 0},
+	} {
+		s := shell("exec >" + container.MessagePath + "; " + c.script)
+		s.Labels = map[string]string{container.MessageLabel: container.MessagePath}
+		r.start(id, s)
+		if end := r.end(id); end.Reason != container.Exited || end.ExitCode != c.code || end.Detail != c.want {
+			t.Errorf("%s ended as %+v", id, end)
+		}
+	}
+}
+
+func TestOnlyANodeThatSharesItsNetworkTakesAContainerThatNeedsIt(t *testing.T) {
+	s := shell("echo ran")
+	s.Labels = map[string]string{container.NetworkLabel: container.NetworkHost}
+	t.Run("private", func(t *testing.T) {
+		n := newNode(t, 1)
+		n.Containers.Network = new(network.Private)
+		if err := open(t, n).h.Start("task", s); !errors.Is(err, host.ErrNotAllowed) {
+			t.Errorf("the node said %v", err)
+		}
+	})
+	t.Run("host", func(t *testing.T) {
+		n := newNode(t, 1)
+		n.Containers.Network = nil
+		if got := open(t, n).run("task", s); got != "ran\n" {
+			t.Errorf("it printed %q", got)
+		}
+	})
+}
+
+func TestAPodHasItsKubeletsResolverAndReadOnlyFilesBehindLinks(t *testing.T) {
+	type entry = linuxtest.Entry
+	n := newNode(t, 1)
+	address, _ := linuxtest.Registry(t, oci.ImageConfig{Entrypoint: []string{"sh", "-c"}, Env: []string{"PATH=/bin"}}, linuxtest.Layer(t,
+		entry{Name: "bin/busybox", Content: linuxtest.BusyBox(t), Mode: 0o755}, entry{Name: "bin/sh", Link: "busybox"},
+		entry{Name: "run/old", Mode: 0o644}, entry{Name: "var/run", Link: "/run"}))
+	images, err := image.New(linuxtest.Containerd(t), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	linuxtest.Eventually(t, "containerd answers", func() bool { _, err := images.Version(t.Context()); return err == nil })
+	n.Containers.Access.Images = images
+	n.Containers.ClusterDNS = func() clusterdns.Settings {
+		return clusterdns.New([]netip.Addr{netip.MustParseAddr("10.96.0.10")}, "shop.local")
+	}
+	got := open(t, n).run("pod", &container.Spec{
+		Image: address + "/job:1", Request: shell("").Request, Login: &container.Login{User: "me", Password: "hunter2"},
+		Args:   []string{"cat /etc/resolv.conf; echo >/run/work/new && ! (echo >/run/new) 2>/dev/null"},
+		Labels: map[string]string{container.ClusterDNSLabel: "team"},
+		Files:  []container.File{{Path: "/var/run", Folder: true, ReadOnly: true}, {Path: "/run/work", Folder: true}},
+	})
+	if !strings.HasPrefix(got, "search team.svc.shop.local svc.shop.local shop.local") || !strings.HasSuffix(got, "\nnameserver 10.96.0.10\noptions ndots:5\n") {
+		t.Errorf("its resolver is %q", got)
+	}
+}

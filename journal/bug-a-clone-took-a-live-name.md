@@ -19,7 +19,10 @@ node now goes by the cgroup above, but keeps the boot that an agent of 0.2.0 gav
 and takes no work or stops meanwhile. I first left its lease unrenewed, but an agent of 0.2.0 can forget a start, so an upgrade killed that node's other work. The answer to each attach carries the ids of the node's running containers.
 
 **Still open.** The ledger hears that a container runs up to 0.2 s after its start. A copy that links just then looks like an agent that never got the start,
-as after any failover, and the container is reported refused.
+as after any failover, and the container is reported refused. Nothing that the copy says can differ from what that agent would say, so the only cure is to
+suspect both. I tried that, by listing intents in the answer to an attach. It cured this case, but then every node that loses its link with a start on its way
+takes no stop and settles no end for 36 s: `TestContainersSurviveAFaultyLog` failed on nearly every seed. Holding back only the intent would still leave each such
+start unanswered for 36 s, and then lost where it is now refused. A copy of a machine's memory duplicates all of its running containers anyway.
 
 **Test.** `TestAnotherBootWaitsUntilTheFirstOnesContainersAreSurelyGone`, `TestACopyOfARunningMachinesMemoryGetsNoRunningContainerReportedLost`.
 `TestACopyOfAMachinesMemoryThatLinksJustAsTheOriginalStartsAContainer` is expected to fail.

@@ -8,4 +8,7 @@ for 36 s. Meanwhile its lease was renewed, nobody stopped the containers that th
 **Fix.** A restored ledger suspects no node until it has taken in that node's state once. And while a broker renews a suspected node that has containers,
 the wait after a restore is put off, as for a stray.
 
+Such a node was also in no list, so `status` said that all was well, and `policy set` could shut it out unasked. The ledger now lists a node with running containers as missing
+once its link has gone unsquared for a second. Counting the missing takes one pass over the nodes.
+
 **Tests.** `restores_test.go` in `internal/broker`.

@@ -17,8 +17,14 @@ puts the end of the wait off by a lease, within the same bound.
 
 **Cost.** No new work for 36 s after a restore, with the default lease, and for up to 10 minutes with a longer one.
 
-**Still open.** If every broker has restarted, and every node with the longer lease is cut off or has rebooted, nobody knows of it. Only a wait of 10 minutes
-after every restore would cover that.
+**Still open.** If every broker has restarted, and every node with the longer lease is cut off or has rebooted, nobody knows of it. The restored cluster then sees exactly what it
+would see had the lease never been lengthened, so it must either always wait for the longest lease that is allowed, or lend too early here.
+
+| Tried or weighed | Why not |
+| --- | --- |
+| Wait 10 minutes after every restore and rollback | It cures this case. But the tests that work comes back after a restore fail, and a needless change of id would stop the fleet's batch for that long |
+| A broker's setting that bounds the lease, and that a restore waits out | With a default of 30 s, every policy with a longer lease is refused until all brokers are restarted. With 10 minutes it is the row above |
+| More witnesses: the queue, every node, a file beside each broker | Each can be put back or lost with the ledger |
 
 **Test.** `TestARestoredLedgerLendsNothingWhileWhatItForgotMayRun`, `TestARestoredLedgerWaitsOutALeaseThatWasLengthenedAfterItsBackup`,
 `TestARestoredLedgerLendsNothingWhileAnOldAgentGivesAStrayItsNotice`.

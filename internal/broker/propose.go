@@ -191,7 +191,7 @@ func (c *Core) Committed(now mono.Time, b *ledger.Batch, r *ledger.Result) {
 		return
 	}
 	c.noticePause(now)
-	if c.see(r.Cluster, r.Stamp, b.Seen); b.Overheard == neverGiven && b.Cluster == c.cluster {
+	if c.see(r.Cluster, r.Stamp, b.Seen); b.Overheard == neverGiven && b.Tick != nil && b.Cluster == c.cluster {
 		c.witness.strangers = nil
 	}
 	switch f := c.log.land(b); {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"sublet.example/sublet/api"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/broker/policy"
 )
@@ -39,4 +40,41 @@ func TestARestoredLedgerLendsNothingWhileItRenewsANodeThatMayBeACopy(t *testing.
 	other := w.connect(0, hello("other"))
 	w.run(35 * time.Second)
 	equal(t, "the last rise of another's target", other.grew, 0)
+}
+
+func TestANodeThatMayBeACopyIsListedAsMissing(t *testing.T) {
+	w := newWorld(t, 1)
+	n := w.connect(0, hello("n"))
+	n.runs("a")
+	missing := func(when string, want int) {
+		t.Helper()
+		w.run(2 * time.Second)
+		snapshot := w.ledger.Snapshot()
+		defer snapshot.Release()
+		listed, _ := snapshot.Missing("", "", 9)
+		equal(t, "listed "+when, len(listed), want)
+		equal(t, "counted "+when, w.ledger.Missing(), want)
+	}
+	n = n.relink(0, "a")
+	missing("after an ordinary new link", 0)
+	n.relink(0)
+	missing("while it waits", 1)
+	w.run(40 * time.Second)
+	missing("afterwards", 0)
+}
+
+func TestANodeThatSleptThroughARestoreProvesNoRollback(t *testing.T) {
+	w := newWorld(t, 1)
+	fromTheLostCluster := func(name string) {
+		h := hello(name)
+		h.Cluster = 5
+		w.dial(0, h)
+		w.run(time.Second)
+	}
+	fromTheLostCluster("awake")
+	w.hosts, w.nodes, w.session = nil, nil, api.Session{}
+	w.coldStart(w.ledger)
+	w.start(1)
+	fromTheLostCluster("asleep")
+	equal(t, "the cluster", w.cluster(), 7)
 }

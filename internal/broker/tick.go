@@ -69,7 +69,7 @@ func (c *Core) tick(now mono.Time) {
 	case c.id != 0 && ticking < maxTicks:
 		tick := &ledger.Tick{
 			MailRead: t.mailRead, PolicyVersion: c.source.Version, RevokedVersion: c.revoked.Version, Last: c.leaving, Adrift: c.adrift(now),
-			ForeignLease: max(0, c.foreignUntil.Sub(now)),
+			ForeignLease: max(0, c.foreignUntil.Sub(now)), Strangers: slices.Clone(c.witness.strangers),
 		}
 		if t.newest == 0 { // What it has may be another cluster's.
 			tick.PolicyVersion, tick.RevokedVersion = math.MaxUint64, math.MaxUint64

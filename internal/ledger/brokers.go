@@ -86,6 +86,11 @@ func (l *Ledger) tick(from *Broker, t *Tick) *Ticked {
 	if h := &l.head; t.ForeignLease > 0 {
 		h.StraysUntil = max(h.StraysUntil, min(l.goneAfter(t.ForeignLease), h.StraysLimit))
 	}
+	if h := &l.head; h.Now.At >= h.DoubtUntil { // They prove no rollback now, so they must not after the next cold start.
+		for _, id := range t.Strangers {
+			h.noteEarlier(id)
+		}
+	}
 	out.Strays, out.Earlier = l.head.Now.At < l.head.StraysUntil, l.head.Earlier
 	if p := l.Policy(); p.Version != t.PolicyVersion {
 		out.Policy, out.Closures = new(p), l.closures

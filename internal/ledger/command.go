@@ -126,6 +126,7 @@ type Tick struct {
 	Adrift bool
 	// ForeignLease is how much longer a lease that was given under another cluster id may last. See [Head.StraysUntil].
 	ForeignLease time.Duration
+	Strangers    []grant.ClusterID // Clusters that somebody has been in, and that [Head.Earlier] lacks.
 }
 
 // Heartbeat is a scheduler's heartbeat as a broker passes it on.

@@ -90,7 +90,8 @@ type Head struct {
 	// No rule reads it. Brokers lend nothing until then, or such a container could run beside its task's next.
 	StraysUntil time.Duration
 	StraysLimit time.Duration // The latest that a witness of another cluster's lease can make that. No rule reads it.
-	// Earlier has the ids that this history had before a restore or a rollback, newest last. No rule reads it. Never changed in place.
+	// Earlier has the ids that this history had before a restore or a rollback, and those of clusters that it took the
+	// place of, newest last. No rule reads it. Never changed in place.
 	Earlier []grant.ClusterID
 }
 

@@ -19,6 +19,8 @@ const (
 	KeepLost = 24 * time.Hour
 	// forgetEvery is how often the nodes that are past KeepLost are looked for.
 	forgetEvery = 10 * time.Minute
+	// squaredWithin is how long a new link may take to be squared before its node counts as missing.
+	squaredWithin = time.Second
 )
 
 // Node is a node's newest link.
@@ -30,7 +32,7 @@ type Node struct {
 	Since         grant.Epoch   // Every link from this one on was to the same agent incarnation.
 	Broker        BrokerID      // Zero once the link is fenced.
 	LostAt        time.Duration // Once the link is fenced: when no container can be left on the node. Zero after that.
-	FencedAt      time.Duration // Once the link is fenced: when that was.
+	FencedAt      time.Duration // When the link was fenced. In format 2, also when one that may be held back was attached.
 	Boot          string        // As in [link.Hello].
 	Squared       grant.Epoch   // Format 2. The newest that its agent is known to have had, since any restore.
 	Pool          string        // As in [Attach]. Empty if it last attached in format 1.
@@ -56,6 +58,11 @@ func (n *Node) isTwin(a *Attach) bool {
 
 // Lost reports whether the node's containers have been reported lost. No rule reads such a node.
 func (n Node) Lost() bool { return n.Broker == 0 && n.LostAt == 0 }
+
+// heldBack reports whether a node has a link that its broker does not list, as it may be a copy: see [Attached].
+func (n Node) heldBack(now time.Duration) bool {
+	return n.Broker != 0 && n.Squared != n.Epoch && n.FencedAt != 0 && now-n.FencedAt > squaredWithin
+}
 
 type node struct {
 	Node
@@ -101,7 +108,11 @@ func (l *Ledger) attach(broker BrokerID, a *Attach) Attached {
 		n.Since = n.Epoch
 	}
 	l.indexLink(s)
-	return l.attached(s, sameMemory)
+	out := l.attached(s, sameMemory)
+	if len(out.Running) > 0 && l.head.Format > 1 {
+		n.FencedAt = l.head.Now.At
+	}
+	return out
 }
 
 func (l *Ledger) attached(s slot, sameMemory bool) Attached {
@@ -215,7 +226,8 @@ func (l *Ledger) square(q *Square) Squared {
 		l.change(&Change{Epoch: q.Epoch, ID: e.ID, State: container.Ended, End: e.End})
 	}
 	if l.head.Format > 1 {
-		l.nodes.edit(s).Squared = q.Epoch
+		n := l.nodes.edit(s)
+		n.Squared, n.FencedAt = q.Epoch, 0
 	}
 	n, out := l.nodes.at(s), Squared{Verdict: Done}
 	held := make([]slot, 0, len(q.Held))

@@ -33,14 +33,22 @@ func (l *Ledger) Node(name string) (Node, bool) {
 	return l.nodes.at(s).Node, true
 }
 
-// Missing returns how many nodes have no link, of those that had one within [KeepLost].
-func (l *Ledger) Missing() int { return len(l.byName) - len(l.byEpoch) + len(l.lost) }
+// Missing returns how many nodes have no link in use, of those that had one within [KeepLost].
+func (l *Ledger) Missing() int {
+	count := len(l.byName) - len(l.byEpoch) + len(l.lost)
+	for s := range l.nodes.used {
+		if l.nodes.at(s).heldBack(l.head.Now.At) {
+			count++
+		}
+	}
+	return count
+}
 
-// Missing returns the first limit nodes without a link whose names have a prefix and come after another name,
+// Missing returns the first limit nodes without a link in use whose names have a prefix and come after another name,
 // and whether there are more.
 func (s *Snapshot) Missing(prefix, after string, limit int) (page []Node, more bool) {
 	for n := range s.Nodes() {
-		if n.Broker == 0 && n.Name > after && strings.HasPrefix(n.Name, prefix) {
+		if (n.Broker == 0 || n.heldBack(s.Head.Now.At)) && n.Name > after && strings.HasPrefix(n.Name, prefix) {
 			page = append(page, n)
 		}
 	}

@@ -61,6 +61,12 @@ func (l *Ledger) provesRollback(b *Batch) bool {
 	})
 }
 
+func (h *Head) noteEarlier(id grant.ClusterID) {
+	if !slices.Contains(h.Earlier, id) {
+		h.Earlier = append(slices.Clone(h.Earlier[max(0, len(h.Earlier)+1-maxEarlier):]), id)
+	}
+}
+
 func (l *Ledger) renounceHistory(e *Entry) {
 	l.Restart(grant.ClusterID(l.random(e).Uint64() | 1))
 	l.head.Term, l.head.RolledBackAt = e.Term, max(1, l.head.Now.At)

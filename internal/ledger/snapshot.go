@@ -220,7 +220,7 @@ const skippedSessions = 1_000_000
 // on since, so every broker and link is fenced, and no intent may later be called refused: it may have run.
 func (l *Ledger) Restart(cluster grant.ClusterID) {
 	h := &l.head
-	h.Earlier = append(slices.Clone(h.Earlier[max(0, len(h.Earlier)+1-maxEarlier):]), h.Cluster)
+	h.noteEarlier(h.Cluster)
 	h.Cluster, h.Restored, h.Term, h.DoubtUntil = cluster, true, 0, 0
 	l.advance(0, -1)
 	h.StraysUntil, h.StraysLimit = l.leasesEnd(), l.goneAfter(RenewWindow+MaxLease+apipb.MaxNotice)

@@ -151,7 +151,7 @@ func tickTo(t ledger.Tick) *pb.Tick {
 	return &pb.Tick{
 		Heartbeats: apipb.Each(t.Heartbeats, heartbeatTo),
 		MailRead:   t.MailRead, PolicyVersion: t.PolicyVersion, RevokedVersion: t.RevokedVersion, Last: t.Last, Adrift: t.Adrift,
-		ForeignLease: int64(t.ForeignLease),
+		ForeignLease: int64(t.ForeignLease), Strangers: apipb.Each(t.Strangers, number[uint64]),
 	}
 }
 
@@ -159,7 +159,7 @@ func tickFrom(m *pb.Tick) ledger.Tick {
 	return ledger.Tick{
 		Heartbeats: apipb.Each(m.GetHeartbeats(), heartbeatFrom),
 		MailRead:   m.GetMailRead(), PolicyVersion: m.GetPolicyVersion(), RevokedVersion: m.GetRevokedVersion(), Last: m.GetLast(),
-		Adrift: m.GetAdrift(), ForeignLease: time.Duration(m.GetForeignLease()),
+		Adrift: m.GetAdrift(), ForeignLease: time.Duration(m.GetForeignLease()), Strangers: apipb.Each(m.GetStrangers(), number[grant.ClusterID]),
 	}
 }
 

@@ -1724,8 +1724,9 @@ type Tick struct {
 	RevokedVersion uint64                 `protobuf:"varint,4,opt,name=revoked_version,json=revokedVersion,proto3" json:"revoked_version,omitempty"`
 	Last           bool                   `protobuf:"varint,5,opt,name=last,proto3" json:"last,omitempty"`
 	// Format 2.
-	Adrift        bool  `protobuf:"varint,6,opt,name=adrift,proto3" json:"adrift,omitempty"`
-	ForeignLease  int64 `protobuf:"varint,7,opt,name=foreign_lease,json=foreignLease,proto3" json:"foreign_lease,omitempty"`
+	Adrift        bool     `protobuf:"varint,6,opt,name=adrift,proto3" json:"adrift,omitempty"`
+	ForeignLease  int64    `protobuf:"varint,7,opt,name=foreign_lease,json=foreignLease,proto3" json:"foreign_lease,omitempty"`
+	Strangers     []uint64 `protobuf:"fixed64,8,rep,packed,name=strangers,proto3" json:"strangers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1807,6 +1808,13 @@ func (x *Tick) GetForeignLease() int64 {
 		return x.ForeignLease
 	}
 	return 0
+}
+
+func (x *Tick) GetStrangers() []uint64 {
+	if x != nil {
+		return x.Strangers
+	}
+	return nil
 }
 
 type Result struct {
@@ -2760,7 +2768,7 @@ const file_sublet_ledger_v1_entry_proto_rawDesc = "" +
 	"\x04echo\x18\x02 \x01(\v2\x17.sublet.ledger.v1.StampR\x04echo\x122\n" +
 	"\aconfirm\x18\x03 \x01(\v2\x18.sublet.ledger.v1.CursorR\aconfirm\x12-\n" +
 	"\x05heard\x18\x04 \x01(\v2\x17.sublet.ledger.v1.StampR\x05heard\x12\x12\n" +
-	"\x04mark\x18\x05 \x01(\x04R\x04mark\"\x81\x02\n" +
+	"\x04mark\x18\x05 \x01(\x04R\x04mark\"\x9f\x02\n" +
 	"\x04Tick\x12;\n" +
 	"\n" +
 	"heartbeats\x18\x01 \x03(\v2\x1b.sublet.ledger.v1.HeartbeatR\n" +
@@ -2770,7 +2778,8 @@ const file_sublet_ledger_v1_entry_proto_rawDesc = "" +
 	"\x0frevoked_version\x18\x04 \x01(\x04R\x0erevokedVersion\x12\x12\n" +
 	"\x04last\x18\x05 \x01(\bR\x04last\x12\x16\n" +
 	"\x06adrift\x18\x06 \x01(\bR\x06adrift\x12#\n" +
-	"\rforeign_lease\x18\a \x01(\x03R\fforeignLease\"\xb9\x04\n" +
+	"\rforeign_lease\x18\a \x01(\x03R\fforeignLease\x12\x1c\n" +
+	"\tstrangers\x18\b \x03(\x06R\tstrangers\"\xb9\x04\n" +
 	"\x06Result\x12\x18\n" +
 	"\averdict\x18\x01 \x01(\rR\averdict\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12-\n" +

@@ -14,6 +14,7 @@ import (
 
 	"sublet.example/sublet/internal/base/textfile"
 	"sublet.example/sublet/internal/broker/policy"
+	"sublet.example/sublet/internal/ledger"
 	"sublet.example/sublet/internal/ops/explain"
 	"sublet.example/sublet/internal/ops/operator"
 	"sublet.example/sublet/internal/ops/terminal"
@@ -127,13 +128,13 @@ func propose(ctx context.Context, client *operator.Client, name string, request 
 		p.lifted, p.moves = before.Lifted(after), before.MovesNodes(after)
 	}
 	if err == nil && slices.ContainsFunc(preview.GetImpacts(), func(i *pb.Impact) bool { return i.GetJoining() > 0 }) {
-		err = p.noteClosedPools(ctx, client)
+		err = p.noteClosedPools(ctx, client, before)
 	}
 	return p, err
 }
 
 // noteClosedPools is for a change that moves nodes. One that leaves a pool also leaves that pool's stop or cordon.
-func (p *proposal) noteClosedPools(ctx context.Context, client *operator.Client) error {
+func (p *proposal) noteClosedPools(ctx context.Context, client *operator.Client, inForce *policy.Document) error {
 	status, err := operator.Read(ctx, client, operator.Broker.GetStatus, &pb.GetStatusRequest{})
 	leaving := map[string]int{}
 	for _, pool := range status.GetPools() {
@@ -142,13 +143,23 @@ func (p *proposal) noteClosedPools(ctx context.Context, client *operator.Client)
 	for _, i := range p.preview.GetImpacts() {
 		leaving[i.GetPool()] -= int(i.GetNodes() - i.GetJoining())
 	}
+	note := func(pool, closure string) {
+		if n := leaving[pool]; n > 0 {
+			p.lifted = append(p.lifted, closure+" from "+explain.Plural(n, "node")+" that would leave it")
+		}
+	}
+	if inForce != nil {
+		for _, c := range inForce.Closures() {
+			if (c.Kind == ledger.PoolStop || c.Kind == ledger.PoolCordon) && !slices.Contains(p.lifted, policy.Describe(c)) {
+				note(c.Name, policy.Describe(c))
+			}
+		}
+	}
 	for request, more := new(pb.ListClosuresRequest), true; more && err == nil; {
 		var page *pb.ListClosuresResponse
 		page, err = operator.Read(ctx, client, operator.Broker.ListClosures, request)
 		for _, c := range page.GetClosures() {
-			if n := leaving[c.GetPool()]; n > 0 {
-				p.lifted = append(p.lifted, c.GetWhat()+" from "+explain.Plural(n, "node")+" that would leave it")
-			}
+			note(c.GetPool(), c.GetWhat())
 		}
 		request, more = &pb.ListClosuresRequest{PageToken: page.GetNextPageToken()}, page.GetNextPageToken() != ""
 	}

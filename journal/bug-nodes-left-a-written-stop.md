@@ -1,0 +1,11 @@
+# `policy set` took nodes out of a pool whose stop was in the policy
+
+**Found by** the independent test of the operator's tools.
+
+**How it showed.** A new version kept a pool's `stop: true` and changed its `match`. It was accepted, and the nodes ran batch at once.
+
+**Cause.** The check for nodes that leave a closed pool read only the closures that commands had set.
+
+**Fix.** It reads those of the policy in force too.
+
+**Test.** The end of `cmd/sublet/testdata/operator/policy.txtar`.

@@ -13,6 +13,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/mono"
@@ -25,6 +27,7 @@ const (
 	busyBeat    = 2 * time.Second
 	busySilence = 10 * time.Second
 	busyPoll    = 200 * time.Millisecond
+	mostBeats   = 4 // Under way at once. On a mount that hangs, each keeps a thread.
 )
 
 // Attempt is one container's use of a checkpoint.
@@ -47,10 +50,10 @@ var (
 // RestoreCheckpoint waits for any save that is under way, and fills an empty folder with the newest checkpoint, if there
 // is one. Once it has succeeded, the caller owes a SaveCheckpoint, a ReleaseCheckpoint or a DiscardCheckpoint.
 func (s *Store) RestoreCheckpoint(ctx context.Context, a Attempt, dir string, uid, gid int) (found bool, _ error) {
-	if err := s.verify(ctx); err != nil {
+	if err := s.awaitSave(ctx, a); err != nil {
 		return false, err
 	}
-	if err := s.awaitSave(ctx, a); err != nil {
+	if err := s.verify(ctx); err != nil { // A mount that has gone has no mark and no checkpoint, and takes a new mark.
 		return false, err
 	}
 	root, err := os.OpenRoot(dir)
@@ -62,12 +65,15 @@ func (s *Store) RestoreCheckpoint(ctx context.Context, a Attempt, dir string, ui
 	if found = err == nil; found {
 		err = errors.Join(unpack(root, s.paced(ctx, archive), uid, gid), archive.Close())
 	} else if errors.Is(err, fs.ErrNotExist) {
-		err = nil
+		err = s.verify(ctx)
 	}
 	if err != nil {
 		return false, err
 	}
-	return found, s.putBytes(ctx, a.busy(), []byte(string(a.ID)+" "+rand.Text()))
+	if err := s.putBytes(ctx, a.busy(), []byte(string(a.ID)+" "+rand.Text())); err != nil {
+		return false, err
+	}
+	return found, s.verify(ctx)
 }
 
 func (s *Store) awaitSave(ctx context.Context, a Attempt) error {
@@ -114,26 +120,38 @@ func (s *Store) holds(ctx context.Context, a Attempt) error {
 // SaveCheckpoint replaces a checkpoint with a folder that nothing writes to any more. One whose files hold more than limit
 // is refused.
 func (s *Store) SaveCheckpoint(ctx context.Context, a Attempt, dir string, limit grant.Bytes) error {
-	if err := s.holds(ctx, a); err != nil {
-		return err
+	stop := s.keepBeating(ctx, a)
+	err := s.holds(ctx, a)
+	if err == nil {
+		s.beat(ctx, a) // Tries that fail sooner than a beat must show that this node lives, too.
+		err = s.putFolder(ctx, a, dir, limit)
 	}
-	beat := func() { _ = s.putBytes(ctx, a.pulse(), []byte(rand.Text())) } // A miss only lets the next attempt start from an older checkpoint.
-	beat()                                                                 // Tries that fail sooner than a beat must show that this node lives, too.
-	saving, saved := context.WithCancel(ctx)
-	quiet := make(chan struct{})
-	go func() {
-		defer close(quiet)
-		for mono.Sleep(saving, busyBeat) == nil {
-			beat()
-		}
-	}()
-	err := s.putFolder(ctx, a, dir, limit)
-	saved()
-	<-quiet
-	if err != nil {
+	if stop(); err != nil {
 		return err
 	}
 	return s.ReleaseCheckpoint(ctx, a)
+}
+
+// beat reports no failure: a miss only lets the next attempt start from an older checkpoint.
+func (s *Store) beat(ctx context.Context, a Attempt) {
+	_ = s.putBytes(ctx, a.pulse(), []byte(rand.Text()))
+}
+
+// keepBeating waits for no call, since one that gets no answer lasts longer than the next attempt waits.
+func (s *Store) keepBeating(ctx context.Context, a Attempt) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var beats errgroup.Group
+	beats.SetLimit(1 + mostBeats)
+	beats.Go(func() error {
+		for mono.Sleep(ctx, busyBeat) == nil {
+			beats.TryGo(func() error { s.beat(ctx, a); return nil })
+		}
+		return nil
+	})
+	return func() {
+		cancel()
+		_ = beats.Wait() // None fails.
+	}
 }
 
 func (s *Store) putFolder(ctx context.Context, a Attempt, dir string, limit grant.Bytes) error {

@@ -1,0 +1,11 @@
+# An attempt began from nothing when the store's mount went during its wait
+
+**Found by** the independent test of the node and its clients.
+
+**How it showed.** The mount was away for 1 s while an attempt waited for a long save. It ran from step 0, and its mark was hidden.
+
+**Cause.** The store's id was checked before the wait. The empty mount point then read as "no mark, no checkpoint".
+
+**Fix.** The id is checked after each thing that was found missing, and after the mark is written. It costs up to two more reads a start.
+
+**Test.** `TestAMountThatGoesDuringARestoreIsNotTakenForNoCheckpoint` takes the mount away before each call in turn.

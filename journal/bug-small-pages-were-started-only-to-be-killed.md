@@ -19,6 +19,8 @@ Nothing tells beforehand whether a program's memory will turn huge, so the first
 the others there, is still killed and backed off. Huge pages count as an eighteenth of small ones, so a task that is too large even in those waits too.
 
 **Cost.** One more field in a report and in a grant, which older releases ignore. The agent makes about ten trials of one container a second. While such a task waits, the scheduler sorts its nodes once a second.
-The adapter for Kubernetes does not use the figure, since each attempt is a new pod.
 
-**Tests.** `smallpages_test.go` in `internal/lab/replay` and in `internal/batch/scheduler`. They replace `TestTasksInSmallPagesFinishBesideAServiceThatIsAwake`, which asked that a task finish on a node that can't hold it safely.
+**Pods.** Each attempt is a new pod, so the adapter at first did not use the figure, and such a pod was killed at every attempt. It now remembers the need by Job and completion index. The pods of a Job
+with no indexes can't be told apart, so two large ones would hold back all the rest: a success on a node that holds less therefore clears the need. It is not stored, and a takeover costs two more kills.
+
+**Tests.** `smallpages_test.go` in `internal/lab/replay`, `internal/batch/scheduler` and `internal/batch/adapter`. They replace `TestTasksInSmallPagesFinishBesideAServiceThatIsAwake`, which asked that a task finish on a node that can't hold it safely.

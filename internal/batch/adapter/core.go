@@ -12,6 +12,7 @@ import (
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/batch/placement"
+	"sublet.example/sublet/internal/batch/smallpages"
 	"sublet.example/sublet/mono"
 )
 
@@ -32,6 +33,7 @@ type uid string
 // facts is what Kubernetes says of a pod that is not finished.
 type facts struct {
 	bound, running, deleting bool
+	work                     work
 }
 
 // stage is how far a pod has come.
@@ -54,7 +56,8 @@ func (s stage) final() bool { return s >= ended }
 // fate is what a pod's status should say.
 type fate struct {
 	stage     stage
-	overdue   bool // It has waited for remarkAfter.
+	overdue   bool        // It has waited for remarkAfter.
+	lacks     grant.Bytes // The small pages for which it waits, if it does.
 	container container.ID
 	node      string
 	end       container.End // Of a rejected pod, only the Detail.
@@ -66,12 +69,14 @@ type pod struct {
 	fate
 	wanted     bool // Kubernetes has it, and it is not finished.
 	stopping   bool
+	aside      bool // It is queued, but in no line. See nodeThatHolds.
 	spec       *container.Spec
 	builtAt    mono.Time
 	turnOn     *session.Node // Set while its spec is built again, because its turn has come there.
 	only       grant.Arch    // Zero if any will do.
 	tickets    [arches]placement.Ticket
-	nodeIndex  int // If startedAt is set.
+	nodeIndex  int         // If startedAt is set.
+	smallRoom  grant.Bytes // What that node could hold in small pages.
 	attempts   int
 	disallowed int       // Refusals of its image or user.
 	barredFrom []string  // The nodes that gave them.
@@ -118,6 +123,8 @@ type core struct {
 	pods    map[uid]*pod
 	spent   map[uid]uint64 // See rule 4: pods that were forgotten, and how far the ends had been read then.
 	paused  bool
+	needs   needs
+	roomy   [arches]smallpages.Roomy // By a pod's only.
 
 	listed, settled bool // The pods are all known; and so are the ends, and each pod was looked at since.
 	gap, first      bool // See rule 3.
@@ -134,7 +141,7 @@ type counts struct{ started, refused, disrupted, ended uint64 }
 func newCore(now mono.Time, opened *api.Opened, touch func(uid)) *core {
 	from := grant.Cursor{Cluster: opened.Session.Cluster, Seq: opened.Confirmed.Seq}
 	c := &core{
-		session: opened.Session.Word(), touch: touch, lines: newLines(), pods: map[uid]*pod{}, spent: map[uid]uint64{},
+		session: opened.Session.Word(), touch: touch, lines: newLines(), pods: map[uid]*pod{}, spent: map[uid]uint64{}, needs: needs{},
 		confirmed: from, read: from,
 	}
 	for i := range opened.Unfinished {
@@ -323,6 +330,7 @@ func (c *core) ready(now mono.Time, l ledger) (settled bool) {
 		if node := c.reminders[0].pod.turnOn; node != nil {
 			c.changed(now, node) // Its room is kept no longer.
 		}
+		c.rejoin(c.reminders[0].pod)
 		c.overdue(c.reminders[0].pod)
 		c.reminders = c.reminders[1:]
 	}
@@ -336,10 +344,12 @@ func (c *core) ready(now mono.Time, l ledger) (settled bool) {
 			c.lines.putBack(p)
 			break
 		}
-		if now.Sub(p.builtAt) > specLife {
-			c.rebuild(now, p, l.Nodes()[index])
-		} else {
-			c.start(now, l, p, l.Nodes()[index])
+		switch node := c.nodeThatHolds(now, l, p, l.Nodes()[index]); {
+		case node == nil:
+		case now.Sub(p.builtAt) > specLife:
+			c.rebuild(now, p, node)
+		default:
+			c.start(now, l, p, node)
 		}
 	}
 	return settled
@@ -366,7 +376,7 @@ func (c *core) overdue(p *pod) {
 
 func (c *core) start(now mono.Time, l ledger, p *pod, node *session.Node) {
 	p.attempts++
-	p.stage, p.node, p.nodeIndex = starting, node.Grant.Node, node.Index
+	p.stage, p.node, p.nodeIndex, p.smallRoom = starting, node.Grant.Node, node.Index, smallpages.On(node)
 	p.container = container.ID(fmt.Sprintf("%s%s.%s.%d", idPrefix, p.uid, c.session, p.attempts))
 	if err := l.Allocate(now, p.container, node, p.spec); err != nil {
 		c.changed(now, node)
@@ -441,6 +451,7 @@ func (c *core) ended(now mono.Time, r *container.Record) {
 	if p.startedAt != 0 {
 		c.lines.ended(now, p, now.Sub(p.startedAt), r.End.Reason)
 	}
+	c.needs.learn(now, p, &r.End)
 	if c.counts.ended++; r.End.Reason.Disrupted() {
 		c.counts.disrupted++
 	}

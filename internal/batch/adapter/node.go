@@ -118,8 +118,9 @@ func (n *virtualNode) tend() (grant.Cursor, error) {
 		return grant.Cursor{}, err
 	}
 	n.renewedAt = time.Now()
-	n.locked(func(mono.Time) {
+	n.locked(func(now mono.Time) {
 		n.stored = handled
+		n.core.needs.expire(now)
 		n.core.kept(stored)
 	})
 	return stored, n.describe(ctx, node, lent)

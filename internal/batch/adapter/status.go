@@ -90,7 +90,11 @@ func statusOf(pod *corev1.Pod, f fate, pool string, now metav1.Time) (*corev1.Po
 	case f.stage.final():
 		return finalStatus(pod, f, now)
 	case f.overdue && pod.Status.Phase == corev1.PodPending:
-		return waitingStatus(pod, "WaitingForCapacity", "no node of pool "+pool+" has lent room for this pod yet")
+		message := "no node of pool " + pool + " has lent room for this pod yet"
+		if f.lacks > 0 {
+			message += fmt.Sprintf(": the pods before it were killed for memory that could not be freed in time, so it needs one that can hold %v in small pages", f.lacks)
+		}
+		return waitingStatus(pod, "WaitingForCapacity", message)
 	}
 	return &pod.Status, event{}
 }

@@ -142,7 +142,7 @@ func (t *term) Changed(pod *corev1.Pod) {
 				return
 			}
 		} else {
-			t.core.seen(id, facts{bound: bound, running: pod.Status.Phase == corev1.PodRunning, deleting: deleting})
+			t.core.seen(id, facts{bound: bound, running: pod.Status.Phase == corev1.PodRunning, deleting: deleting, work: workOf(pod)})
 		}
 		t.objects[id] = &object{Pod: pod}
 		t.queue.Add(id)

@@ -19,6 +19,7 @@ import (
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/batch/placement"
+	"sublet.example/sublet/internal/batch/smallpages"
 	"sublet.example/sublet/mono"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )
@@ -61,7 +62,7 @@ type Core struct {
 	lastJob    *job             // For Replay to share.
 	counts     Counts
 	backoffs   backoffs
-	roomy      roomy
+	roomy      smallpages.Roomy
 	specs
 	jobs
 	teams
@@ -157,7 +158,7 @@ func (c *Core) Lost(mono.Time) { c.leaveSession() }
 func (c *Core) leaveSession() {
 	c.read = c.mark().Read
 	c.word, c.session, c.stops, c.later = "", nil, nil, nil
-	c.roomy = roomy{}
+	c.roomy = smallpages.Roomy{}
 	clear(c.strays)
 	c.dropPicks()
 	if c.counts.ByState[Starting]+c.counts.ByState[Running] == 0 {

@@ -1,0 +1,79 @@
+package adapter
+
+import (
+	"maps"
+	"time"
+
+	batchv1 "k8s.io/api/batch/v1"
+	corev1 "k8s.io/api/core/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+
+	"sublet.example/sublet/client/session"
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/batch/smallpages"
+	"sublet.example/sublet/mono"
+)
+
+// needLife is how long a need stands after its last kill. A program's memory may turn huge on one day and not on another.
+const needLife = 6 * time.Hour
+
+// work is what a pod shares with those that replace it. It is empty for one that nothing replaces.
+type work string
+
+func workOf(pod *corev1.Pod) work {
+	if owner := metav1.GetControllerOfNoCopy(pod); owner != nil {
+		return work(string(owner.UID) + "/" + pod.Annotations[batchv1.JobCompletionIndexAnnotation])
+	}
+	return ""
+}
+
+// need is what nodes have said of some work's memory that does not turn huge, as they killed its pods.
+type need struct {
+	small    grant.Bytes
+	kills    int
+	killedAt mono.Time
+}
+
+// needs is a session's own. Its successor learns them again, from two more kills.
+type needs map[work]need
+
+// learn takes a pod's end. One that did without the room shows that the others of its work may.
+func (n needs) learn(now mono.Time, p *pod, end *container.End) {
+	known := n[p.work]
+	if small := end.SmallPagesNeeded(); small > 0 && p.work != "" {
+		n[p.work] = need{max(known.small, small), known.kills + 1, now}
+	} else if end.Reason == container.Exited && end.ExitCode == 0 && p.smallRoom > 0 && p.smallRoom < known.small {
+		delete(n, p.work)
+	}
+}
+
+func (n needs) expire(now mono.Time) {
+	maps.DeleteFunc(n, func(_ work, known need) bool { return now.Sub(known.killedAt) >= needLife })
+}
+
+// nodeThatHolds returns the chosen node unless that would only kill the pod, and then another with room. With none, it
+// returns nil, and the pod waits outside the line until its reminder.
+func (c *core) nodeThatHolds(now mono.Time, l ledger, p *pod, chosen *session.Node) *session.Node {
+	known := c.needs[p.work]
+	if known.kills < smallpages.TrustedAfter || known.small <= smallpages.On(chosen) {
+		return chosen
+	}
+	c.changed(now, chosen)
+	for _, n := range c.roomy[p.only].Look(now, l.Nodes(), func(n *session.Node) bool { return p.runsOn(n.Grant.Arch) }).Nodes {
+		if known.small <= smallpages.On(n) && p.spec.Request.Fits(n.Free()) {
+			return n
+		}
+	}
+	p.aside, p.lacks = true, known.small
+	c.remind(now, p)
+	return nil
+}
+
+// rejoin puts a pod that waits outside the line back at its head.
+func (c *core) rejoin(p *pod) {
+	if p.aside && p.stage == queued && c.pods[p.uid] == p {
+		c.lines.putBack(p)
+	}
+	p.aside = false
+}

@@ -13,6 +13,10 @@ import (
 	"testing"
 	"time"
 
+	corev1 "k8s.io/api/core/v1"
+	apierrors "k8s.io/apimachinery/pkg/api/errors"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+
 	"sublet.example/sublet/client"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/batch/adapter"
@@ -150,6 +154,57 @@ func TestFaultDeletingTheNodeDuringATakeoverFailsNoWaitingPod(t *testing.T) {
 	if shown := r.Get("pod/huge", phase+"}{.status.reason"); shown != "Pending" {
 		t.Errorf("the pod that waited is %s", shown)
 	}
+}
+
+func TestFaultNeitherARestartOfTheAPIServerNorATakeoverFailsAWaitingPod(t *testing.T) {
+	r := newPool(t)
+	first := r.startAdapter()
+	r.Apply(pod("early", time.Second, "", ""))
+	r.awaitFinal("early")
+	r.Kubectl("cordon", "sublet")
+	r.Apply(pod("waits", time.Second, "", ""))
+	r.AwaitValue("pod/waits", waitingFor, "WaitingForCapacity")
+	awaitAdapter := func(witness string) {
+		r.Apply(pod(witness, time.Second, "", ""))
+		r.AwaitValue("pod/"+witness, waitingFor, "WaitingForCapacity")
+	}
+	r.KillServer()
+	r.StartServer()
+	awaitAdapter("restarted")
+	r.startAdapter("--standby")
+	r.KillServer()
+	first.Kill()
+	r.StartServer()
+	awaitAdapter("taken-over")
+	r.Kubectl("uncordon", "sublet")
+	for _, name := range []string{"waits", "restarted", "taken-over"} {
+		if shown := r.awaitFinal(name); shown != "Succeeded" {
+			t.Errorf("%s is %s", name, shown)
+		}
+	}
+}
+
+func TestFaultAPodThatWasMadeAgainGetsNoTokenOfTheOthers(t *testing.T) {
+	t.Parallel()
+	r := newKubernetes(t)
+	create := func() *corev1.Pod {
+		r.Apply(pod("again", time.Second, "", ""))
+		made, err := r.API.Pods("default").Get(t.Context(), "again", metav1.GetOptions{})
+		kubetest.Must(t, err)
+		return made
+	}
+	tokenOf := func(pod *corev1.Pod) (token string) {
+		kubetest.Await(t, "a token", func() bool { token, _ = r.API.Token(t.Context(), pod, nil); return token != "" })
+		return token
+	}
+	old := create()
+	tokenOf(old)
+	r.Kubectl("delete", "pod", "again")
+	made := create()
+	if who := r.Kubectl("--token", tokenOf(made), "auth", "whoami"); !strings.Contains(who, string(made.UID)) {
+		t.Errorf("the new pod's token is of %s", who)
+	}
+	kubetest.Await(t, "a token for the old pod to be refused", func() bool { _, err := r.API.Token(t.Context(), old, nil); return apierrors.IsConflict(err) })
 }
 
 func TestFaultNoPodRunsAgainAfterARestoreOfEtcd(t *testing.T) {

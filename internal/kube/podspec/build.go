@@ -203,7 +203,7 @@ func userOf(pod *corev1.Pod) string {
 }
 
 func (b *builder) files(k *corev1.Container) ([]container.File, error) {
-	files := b.resolver() // First, so that a mount replaces it.
+	var files []container.File
 	for _, m := range outerFirst(k.VolumeMounts) {
 		v, at := volumeOf(b.pod, m.Name), path.Join("/", m.MountPath)
 		if v == nil {
@@ -213,6 +213,8 @@ func (b *builder) files(k *corev1.Container) ([]container.File, error) {
 		if err != nil {
 			return nil, err
 		}
+		// A mount hides what an outer one has there.
+		files = slices.DeleteFunc(files, func(f container.File) bool { return strings.HasPrefix(f.Path+"/", at+"/") })
 		readOnly := m.ReadOnly || v.EmptyDir == nil // A kubelet lets no pod write to what it has from the API server.
 		if i := slices.IndexFunc(inside, func(f container.File) bool { return f.Path == path.Clean(m.SubPath) }); i >= 0 {
 			inside[i].Path, inside[i].ReadOnly = at, readOnly
@@ -227,7 +229,7 @@ func (b *builder) files(k *corev1.Container) ([]container.File, error) {
 			}
 		}
 	}
-	return files, nil
+	return append(b.resolver(), files...), nil // First, so that a mount replaces it.
 }
 
 // outerFirst puts each mount after those that it is inside. Files are written in order, and the inner one must win.

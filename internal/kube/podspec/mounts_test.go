@@ -1,6 +1,9 @@
 package podspec
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 func TestAPodSeesWhatItsMountsSay(t *testing.T) {
 	const volumes = "volumes: [{name: words, configMap: {name: words}}, {name: keys, secret: {secretName: keys}}]"
@@ -20,6 +23,28 @@ func TestAPodSeesWhatItsMountsSay(t *testing.T) {
 		}
 		if got != want {
 			t.Errorf("%s: /conf/a holds %q, want %q", mounts, got, want)
+		}
+	}
+}
+
+func TestAMountHidesWhatAnOuterOneHasThere(t *testing.T) {
+	const volumes = `volumes: [{name: outer, configMap: {name: words, items: [{key: a, path: conf.d/a}, {key: b, path: conf.db}]}},
+		{name: keys, secret: {secretName: keys, items: [{key: a, path: key}]}}, {name: empty, emptyDir: {}}]`
+	for inner, want := range map[string]string{
+		"name: keys, mountPath: /app/conf.d":               "/app /app/conf.db /app/conf.d /app/conf.d/key",
+		"name: keys, mountPath: /app/conf.d, subPath: key": "/app /app/conf.db /app/conf.d",
+		"name: empty, mountPath: /app/conf.d":              "/app /app/conf.db /app/conf.d",
+	} {
+		spec, err := Build(podWith(t, volumes, "volumeMounts: [{"+inner+"}, {name: outer, mountPath: /app}]"), lookup, bare)
+		if err != nil {
+			t.Fatal(err)
+		}
+		var paths []string
+		for _, f := range spec.Files {
+			paths = append(paths, f.Path)
+		}
+		if got := strings.Join(paths, " "); got != want {
+			t.Errorf("with {%s} it has %s, want %s", inner, got, want)
 		}
 	}
 }

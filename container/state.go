@@ -127,6 +127,9 @@ type End struct {
 // not say who did, so a task that ends this way time after time is sending it itself.
 const Signalled = "a signal that Sublet did not send ended it"
 
+// MaxSignalled is the count of such ends from which a scheduler takes them for the work's own doing.
+const MaxSignalled = 3
+
 // NotWritten is in the error for a named file that a container did not leave, and in none for output that is lost.
 const NotWritten = "the container left no such file, or its spec did not name it"
 

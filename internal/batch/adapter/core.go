@@ -124,6 +124,7 @@ type core struct {
 	spent   map[uid]uint64 // See rule 4: pods that were forgotten, and how far the ends had been read then.
 	paused  bool
 	needs   needs
+	signals signals
 	roomy   [arches]smallpages.Roomy // By a pod's only.
 
 	listed, settled bool // The pods are all known; and so are the ends, and each pod was looked at since.
@@ -141,7 +142,7 @@ type counts struct{ started, refused, disrupted, ended uint64 }
 func newCore(now mono.Time, opened *api.Opened, touch func(uid)) *core {
 	from := grant.Cursor{Cluster: opened.Session.Cluster, Seq: opened.Confirmed.Seq}
 	c := &core{
-		session: opened.Session.Word(), touch: touch, lines: newLines(), pods: map[uid]*pod{}, spent: map[uid]uint64{}, needs: needs{},
+		session: opened.Session.Word(), touch: touch, lines: newLines(), pods: map[uid]*pod{}, spent: map[uid]uint64{}, needs: needs{}, signals: newSignals(),
 		confirmed: from, read: from,
 	}
 	for i := range opened.Unfinished {
@@ -461,6 +462,6 @@ func (c *core) ended(now mono.Time, r *container.Record) {
 		}
 		p.take(c.pins[len(c.pins)-1])
 	}
-	c.finish(p, fate{stage: ended, container: r.ID, node: r.Node, end: r.End})
+	c.finish(p, fate{stage: ended, container: r.ID, node: r.Node, end: c.signals.blame(p.work, r.End)})
 	c.review(p)
 }

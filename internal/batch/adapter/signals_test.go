@@ -1,0 +1,27 @@
+package adapter
+
+import (
+	"fmt"
+	"testing"
+
+	"sublet.example/sublet/container"
+)
+
+func TestTheThirdPodOfAWorkToDieOfASignalHasFailedByItself(t *testing.T) {
+	w := newPackedPool(t)
+	for i, c := range []struct {
+		of        work
+		detail    string
+		disrupted bool
+	}{
+		{"a", container.Signalled, true}, {"a", "the disk is full", true}, {"b", container.Signalled, true}, {"a", container.Signalled, true},
+		{"a", container.Signalled, false}, {"a", container.Signalled, false}, {"a", "the disk is full", true}, {"b", container.Signalled, true},
+	} {
+		id := w.submit(uid(fmt.Sprint("p", i)), c.of)
+		w.end(w.expectOn("node", id), container.End{Reason: container.NodeFault, ExitCode: 143, Detail: c.detail})
+		f, _ := w.core.fateOf(id)
+		if v := verdictOf(f, false); (v.condition != "") != c.disrupted || v.code != 143 {
+			t.Errorf("pod %d shows as %+v", i, v)
+		}
+	}
+}

@@ -1,0 +1,11 @@
+# A pod that signalled itself ran for ever
+
+**Found by** the independent test of the Kubernetes connector. A script with `trap 'kill 0' EXIT` showed as `NodeFault` with `DisruptionTarget`, which its Job ignores, so it was made again without end.
+
+**Cause.** A node can't tell who sent a signal, and calls such a death its own fault. The queue takes a task's third for its own exit. The adapter counted nothing, since each attempt is a new pod.
+
+**Fix.** The adapter counts by Job and completion index, with the queue's rule. Calling the first one `Error`, as a kubelet would, needs no count, but a machine's shutdown would then use up a Job's `backoffLimit`.
+
+**Cost.** In a Job with no indexes, every such death from the third counts as a failure, whoever caused it. A takeover starts the count again.
+
+**Test.** `TestTheThirdPodOfAWorkToDieOfASignalHasFailedByItself`.

@@ -16,6 +16,7 @@ import (
 
 	oci "github.com/opencontainers/image-spec/specs-go/v1"
 
+	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/kube/kubetest"
 	"sublet.example/sublet/internal/lab/kit/benchtest"
 	"sublet.example/sublet/internal/node/linux/linuxtest"
@@ -53,7 +54,8 @@ func TestAJobWithARealImageRunsOnARealNode(t *testing.T) {
 		"--credential-providers", providers, "--credential-provider-bin-dir", providers)
 	defer agent.End(syscall.SIGTERM)
 	r.Kubectl("create", "service", "clusterip", "db", "--tcp=5432")
-	r.awaitActive(r.startAdapter("--cluster-dns=10.96.0.10"))
+	adapter := r.startAdapter("--cluster-dns=10.96.0.10")
+	r.awaitActive(adapter)
 	r.allowPulls(registry)
 	expect := func(want string, args ...string) {
 		t.Helper()
@@ -133,4 +135,20 @@ func TestAJobWithARealImageRunsOnARealNode(t *testing.T) {
 			t.Errorf("%s was told %q", who, text)
 		}
 	}
+
+	script("endless", "echo begun; sleep 86400", "", "")
+	r.AwaitValue("pod/endless", phase, "Running")
+	followAcross := func(signal syscall.Signal) error {
+		reader := kubetest.Start(t, "kubectl", "--kubeconfig", r.Kubeconfig, "logs", "--follow", "endless")
+		reader.Await("the log to begin", func() bool { return strings.Contains(reader.Output(), "begun") })
+		adapter.End(signal)
+		if reader.End(syscall.Signal(0)); reader.ProcessState.Success() && !strings.Contains(reader.Output(), "this log is not whole") {
+			return fmt.Errorf("a cut log passed for a whole one: %q", reader.Output())
+		}
+		return nil
+	}
+	kubetest.Must(t, followAcross(syscall.SIGTERM))
+	adapter = r.startAdapter()
+	r.awaitActive(adapter)
+	knownbug.Shows(t, "kubectl-logs-cut-by-a-crash", "passed for a whole one", followAcross(syscall.SIGKILL))
 }

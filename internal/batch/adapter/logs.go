@@ -30,7 +30,11 @@ const (
 	maxReaders = 256
 	// logPatience is how long a reply that has begun waits for its node or the brokers to come back.
 	logPatience = time.Minute
+	// remarksWithin is how long an adapter that stops waits for its replies to say that they are not whole.
+	remarksWithin = 3 * time.Second
 )
+
+var errStopping = errors.New("the adapter is stopping")
 
 // LogsTLS is how the adapter and the API server know each other. The zero value does as a default kubelet does.
 type LogsTLS struct {
@@ -82,14 +86,25 @@ func (s *logServer) serve(ctx context.Context, listener net.Listener) error {
 	mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) {
 		http.Error(w, "a pod on Sublet has logs, but no exec, attach, port-forward or metrics", http.StatusNotImplemented)
 	})
+	calls, endCalls := context.WithCancelCause(context.WithoutCancel(ctx))
+	defer endCalls(nil)
 	server := &http.Server{
-		Handler: mux, TLSConfig: s.tls, ReadHeaderTimeout: 5 * time.Second, IdleTimeout: time.Minute,
+		BaseContext: func(net.Listener) context.Context { return calls },
+		Handler:     mux, TLSConfig: s.tls, ReadHeaderTimeout: 5 * time.Second, IdleTimeout: time.Minute,
 		ErrorLog: slog.NewLogLogger(s.log.Handler(), slog.LevelDebug),
 	}
-	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	if err := server.ServeTLS(listener, "", ""); !errors.Is(err, http.ErrServerClosed) {
+	defer server.Close()
+	failed := make(chan error, 1)
+	go func() { failed <- server.ServeTLS(listener, "", "") }()
+	select {
+	case err := <-failed:
 		return fmt.Errorf("serve logs: %w", err)
+	case <-ctx.Done():
 	}
+	endCalls(errStopping)
+	last, cancel := context.WithTimeout(context.WithoutCancel(ctx), remarksWithin)
+	defer cancel()
+	_ = server.Shutdown(last) // A reader that takes nothing for so long can't be told.
 	return nil
 }
 

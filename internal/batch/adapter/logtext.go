@@ -2,6 +2,7 @@ package adapter
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,7 +28,7 @@ const logRetry = 500 * time.Millisecond
 func sendLog(ctx context.Context, logs *client.Logs, ended bool, query logQuery, out *logWriter, patience time.Duration) (err error) {
 	defer func() {
 		if err != nil && out.began && !errors.Is(err, errEnough) {
-			_, _ = fmt.Fprintf(out, remarkFormat, err) // If this fails, the caller is gone or has had enough.
+			_, _ = fmt.Fprintf(out, remarkFormat, cmp.Or(context.Cause(ctx), err)) // If this fails, the caller is gone or has had enough.
 		}
 	}()
 	out.left = query.limit

@@ -107,6 +107,9 @@ func TestAnExitWhoseResetsTheGatewayMissedIsStillASuccess(t *testing.T) {
 	c := newCluster(t, 2)
 	c.launch()
 	c.visit("hoarder", "hoard,tcp,"+farV4+":7000", "await,"+c.File("starved"))
+	for open := 0; open < hoarded; open += hoardStep {
+		c.hear("hoarder", fmt.Sprint("it has ", open, " open"))
+	}
 	c.hear("hoarder", "waiting")
 	gateway := c.gateways()[0]
 	c.signal(gateway, syscall.SIGSTOP) // Its device holds only 500 packets.

@@ -33,6 +33,9 @@ const (
 	nodeV6, farV6                           = "2001:db8::1", "2001:db8::2"
 )
 
+// A visitor that hoards connections makes so many, and says how far it is: an emulated machine needs minutes for them all.
+const hoarded, hoardStep = 1000, 100
+
 func sure[T any](v T, err error) T {
 	if err != nil {
 		panic(err)
@@ -54,9 +57,11 @@ func inOwnWorld(t *testing.T) *world {
 		linuxtest.NewNode(t, 1) // It skips the test if it must.
 		cmd := exec.Command(linuxtest.Program("test"), "-test.v", "-test.run=^"+t.Name()+"$")
 		cmd.Env, cmd.SysProcAttr = append(os.Environ(), outside+"="+ours), &syscall.SysProcAttr{Unshareflags: unix.CLONE_NEWNET | unix.CLONE_NEWNS}
-		if out, err := cmd.CombinedOutput(); err != nil || !bytes.Contains(out, []byte("--- PASS")) {
+		out, err := cmd.CombinedOutput()
+		if err != nil || !bytes.Contains(out, []byte("--- PASS")) {
 			t.Fatalf("%v\n%s", err, out)
 		}
+		t.Logf("%s", out)
 		return nil
 	}
 	w, home := &world{files: "/mnt"}, sure(os.Open("/proc/thread-self/ns/net"))
@@ -177,7 +182,10 @@ func visitorMain(steps []string) int {
 				err = unless(err != nil, "it got through")
 			}
 		case "hoard": // It leaves a byte unread on each, so its exit resets them all.
-			for i := 0; i < 1000 && err == nil; i++ {
+			for i := 0; i < hoarded && err == nil; i++ {
+				if i%hoardStep == 0 {
+					fmt.Println("it has", i, "open")
+				}
 				if conn, err = net.Dial(network, address); err == nil {
 					defer conn.Close()
 					_, err = conn.Read(make([]byte, 1))

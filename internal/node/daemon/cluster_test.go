@@ -254,7 +254,7 @@ func (c *cluster) load(id container.ID, memory grant.Bytes, steps ...string) {
 
 func (c *cluster) hear(id container.ID, text string) (said string) {
 	c.t.Helper()
-	linuxtest.Eventually(c.t, string(id)+" says "+text, func() bool {
+	linuxtest.Patiently(c.t, string(id)+" says "+text, func() bool {
 		c.with(func() { c.conn.Send(wire.Message{LogQuery: &link.LogQuery{ID: id}}) })
 		select {
 		case chunk := <-c.chunks:
@@ -313,7 +313,7 @@ func (c *cluster) awaitHuge(ids ...container.ID) {
 		if err != nil || !c.running(id) {
 			c.t.Fatalf("%s does not run: %v; it ended as %+v", id, err, c.end(id))
 		}
-		linuxtest.Eventually(c.t, string(id)+" is mostly huge", func() bool {
+		linuxtest.Patiently(c.t, string(id)+" is mostly huge", func() bool {
 			usage, _ := meter.Memory()
 			return usage.Huge > usage.Used*3/4
 		})
@@ -324,7 +324,7 @@ func (c *cluster) awaitHuge(ids ...container.ID) {
 // keeper waits for a keeper of this node other than the given one, and returns its PID.
 func (c *cluster) keeper(not int) (pid int) {
 	c.t.Helper()
-	linuxtest.Eventually(c.t, "a keeper runs", func() bool {
+	linuxtest.Patiently(c.t, "a keeper runs", func() bool {
 		entries, _ := os.ReadDir("/proc")
 		for _, e := range entries {
 			args, _ := os.ReadFile("/proc/" + e.Name() + "/cmdline")

@@ -181,7 +181,7 @@ func (r *rig) load(id container.ID, memory grant.Bytes, steps ...string) {
 
 func (r *rig) hear(id container.ID, text string) {
 	r.t.Helper()
-	linuxtest.Eventually(r.t, string(id)+" says "+text, func() bool {
+	linuxtest.Patiently(r.t, string(id)+" says "+text, func() bool {
 		chunk, _ := r.h.ReadLog(id, container.Output{}, 0)
 		heard := strings.Contains(string(chunk.Data), text)
 		if chunk.Done && !heard {

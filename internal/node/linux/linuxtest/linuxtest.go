@@ -233,8 +233,22 @@ func (s *Service) Stop() {
 // Eventually waits until ok holds.
 func Eventually(tb testing.TB, what string, ok func() bool) {
 	tb.Helper()
+	poll(tb, what, shortestNap, ok)
+}
+
+// Patiently is Eventually for what is costly to ask, and stays true. It asks less often as time goes by, since batch gets only the
+// CPU that the test and the agent leave.
+func Patiently(tb testing.TB, what string, ok func() bool) {
+	tb.Helper()
+	poll(tb, what, 200*time.Millisecond, ok)
+}
+
+const shortestNap = 2 * time.Millisecond
+
+func poll(tb testing.TB, what string, longestNap time.Duration, ok func() bool) {
+	tb.Helper()
 	began := time.Now()
-	for ; !ok(); time.Sleep(2 * time.Millisecond) {
+	for ; !ok(); time.Sleep(min(max(time.Since(began)/20, shortestNap), longestNap)) {
 		if time.Since(began) > Patience {
 			tb.Fatal("gave up waiting until " + what)
 		}

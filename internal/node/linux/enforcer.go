@@ -34,7 +34,7 @@ type enforcer struct {
 	repairs  atomic.Uint64
 
 	// These are as of the last sample.
-	stray   grant.Bytes // Charged to batch, and held by no container.
+	unheld  grant.Bytes // Charged to batch, and held by no container.
 	outlook outlook
 }
 
@@ -134,8 +134,8 @@ func (e *enforcer) sample(s *host.Sample, found *Findings) error {
 	if err := e.gauge.sample(s, found); err != nil {
 		return err
 	}
-	e.stray = e.table.Measure(s.At, &e.gauge.last.batch, e.gauge.batch.live)
-	s.BatchMemory, s.OtherMemory = s.BatchMemory-e.stray, s.OtherMemory+e.stray
+	unheld, stray := e.table.Measure(s.At, &e.gauge.last.batch, e.gauge.batch.live)
+	e.unheld, s.BatchMemory, s.OtherMemory = unheld, s.BatchMemory-stray, s.OtherMemory+stray
 	e.outlook = outlookOf(s, &e.gauge.last)
 	e.rivals.Store(&rivals{e.scope.Parent, found.Services, s.Capacity.Memory})
 	return nil
@@ -164,8 +164,8 @@ func (e *enforcer) Enforce(l host.Limits) error {
 	cpuErr := e.limitCPU(now, l.CPU, lifted, claim > 0)
 	trimmed := e.trimmed(l.Cache, last.batch)
 	cacheErr := e.cache.follow(e.memory.group, e.memory.limiter, trimmed, &last.batch)
-	memoryErr := e.memory.follow(l.Memory+e.stray, last.batch.Used, claim+e.stray, dying)
-	if trimmed < l.Memory+e.stray { // The cap must rise before growth has pushed out all the cache.
+	memoryErr := e.memory.follow(l.Memory+e.unheld, last.batch.Used, claim+e.unheld, dying)
+	if trimmed < l.Memory+e.unheld { // The cap must rise before growth has pushed out all the cache.
 		headroom = min(headroom, l.Cache/32)
 	}
 	if claim == 0 {

@@ -215,7 +215,7 @@ func (h *Host) remake() {
 // Start implements [host.Host].
 func (h *Host) Start(id container.ID, spec *container.Spec) error {
 	claim, _ := h.table.Claim()
-	if err := h.memory.makeRoom(claim + h.stray + spec.Request.Memory); err != nil {
+	if err := h.memory.makeRoom(claim + h.unheld + spec.Request.Memory); err != nil {
 		return err
 	}
 	return h.runner.Start(id, spec)

@@ -22,8 +22,9 @@ const (
 )
 
 // Measure refreshes the readings that are due. It takes a fresh reading of batch and the meter that gave it, and
-// returns the part of that memory which no container holds, such as the files that one left in a shared tmpfs.
-func (b *Table) Measure(now mono.Time, batch *cgroup.Usage, meter *cgroup.Meter) (stray grant.Bytes) {
+// returns the part of that memory which no container holds. Of that, stray is what would outlast the containers, such as the
+// files that one left in a shared tmpfs. The rest is the sweepers', which go with them.
+func (b *Table) Measure(now mono.Time, batch *cgroup.Usage, meter *cgroup.Meter) (unheld, stray grant.Bytes) {
 	if now.Sub(b.measuredAt) > 2*host.Step { // Another process has been in charge, and its victims must not be chosen again.
 		for _, t := range b.tasks {
 			if m, ok := t.folder.mark(killedFile); ok && t.advance(host.Dying, m.At, m.End) {
@@ -48,13 +49,14 @@ func (b *Table) Measure(now mono.Time, batch *cgroup.Usage, meter *cgroup.Meter)
 	}
 	sum(func(t *task) { t.measureLocked(now, moved) })
 	// Memory that turns huge, or takes the place of cache, leaves a container's charge as it was.
-	if apart(max(0, batch.Used-held), b.stray) > blur || moved && apart(batch.Huge-huge, b.strayHuge) > blur {
+	if apart(max(0, batch.Used-held), b.unheld) > blur || moved && apart(batch.Huge-huge, b.unheldHuge) > blur {
 		sum(func(t *task) { t.readMemoryLocked(-1) })
+		b.sweeping = b.sweepers.memory()
 		after, err := meter.Memory() // What a victim freed meanwhile is not stray.
 		if err != nil {
 			after = *batch
 		}
-		b.stray, b.strayHuge = max(0, min(batch.Used, after.Used)-held), batch.Huge-huge
+		b.unheld, b.unheldHuge = max(0, min(batch.Used, after.Used)-held), batch.Huge-huge
 	}
 	for i := range b.list { // The caller of Containers still holds it.
 		if t := b.byID[b.list[i].ID]; t != nil {
@@ -62,10 +64,13 @@ func (b *Table) Measure(now mono.Time, batch *cgroup.Usage, meter *cgroup.Meter)
 			b.list[i].Memory, b.list[i].Huge, b.list[i].Dirty, b.list[i].Inodes = c.Memory, c.Huge, c.Dirty, c.Inodes
 		}
 	}
-	if b.stray <= blur {
-		return 0
+	clearly := func(memory grant.Bytes) grant.Bytes {
+		if memory <= blur {
+			return 0
+		}
+		return min(memory, batch.Used)
 	}
-	return min(b.stray, batch.Used)
+	return clearly(b.unheld), clearly(b.unheld - b.sweeping)
 }
 
 // Reread reads every container's memory afresh, and returns what they hold besides file cache.

@@ -173,8 +173,40 @@ type sweepers struct {
 	stop    context.CancelFunc
 	alive   sync.WaitGroup
 
-	mu   sync.Mutex
-	idle []*sweeper
+	mu     sync.Mutex
+	idle   []*sweeper
+	meters []*cgroup.Meter // Of each sweeper's group, for as long as that is there.
+}
+
+// watch counts a sweeper's group in memory, until forget is called.
+func (all *sweepers) watch(group cgroup.Group) (forget func(), err error) {
+	meter, err := group.Meter()
+	if err != nil {
+		return func() {}, err
+	}
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.meters = append(all.meters, meter)
+	return func() {
+		all.mu.Lock()
+		defer all.mu.Unlock()
+		all.meters = slices.DeleteFunc(all.meters, func(m *cgroup.Meter) bool { return m == meter })
+		meter.Close()
+	}, nil
+}
+
+// memory returns what the sweepers hold. A keeper has none: it kills those that it finds.
+func (all *sweepers) memory() (held grant.Bytes) {
+	if all == nil {
+		return 0
+	}
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for _, meter := range all.meters {
+		usage, _ := meter.Memory() // A group that is gone holds none.
+		held += usage.Used
+	}
+	return held
 }
 
 func newSweepers(at Layout, program string) *sweepers {
@@ -251,12 +283,14 @@ func (all *sweepers) start() (*sweeper, error) {
 	}
 	pid := cmd.Process.Pid
 	group := all.at.Batch.Leaf(SweeperPrefix + strconv.Itoa(pid))
+	err := cmp.Or(os.WriteFile(fmt.Sprintf("/proc/%d/oom_score_adj", pid), []byte("1000"), 0), group.Make())
+	forget, unwatched := all.watch(group)
 	// The agent moves it. If it moved itself, it would get idle priority while it held the lock that every fork needs.
-	err := cmp.Or(os.WriteFile(fmt.Sprintf("/proc/%d/oom_score_adj", pid), []byte("1000"), 0),
-		group.Make(), group.Join(all.at.Batch, pid))
+	err = cmp.Or(err, unwatched, group.Join(all.at.Batch, pid))
 	dismissed, dismiss := context.WithCancel(all.closed)
 	context.AfterFunc(dismissed, func() {
 		defer all.alive.Done()
+		defer forget()
 		group.Drain(all.at.Dying, moveWithin)
 		_, _ = cmd.Process.Kill(), cmd.Wait() // It may have gone already.
 		_ = group.Remove()                    // The next agent clears what is left.

@@ -29,7 +29,8 @@ type Table struct {
 
 	measuredAt          mono.Time
 	measured            cgroup.Usage // Batch as a whole, when its containers were last read.
-	stray, strayHuge    grant.Bytes  // What no container held of it.
+	unheld, unheldHuge  grant.Bytes  // What no container held of it,
+	sweeping            grant.Bytes  // and the sweepers' part of that.
 	boundAt, inChargeAt mono.Time    // The last call of Bound, and the first since a gap.
 	hurriedAt           mono.Time    // Zero while victims have idle priority.
 	sweepers            *sweepers    // Nil in a keeper, which collapses nothing.

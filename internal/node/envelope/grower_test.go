@@ -9,12 +9,13 @@ import (
 
 func TestARacesKillCanNameTheServiceThatGrew(t *testing.T) {
 	var m Memory
-	s := &host.Sample{Services: []host.Service{{Name: "db", Memory: 8 * grant.GiB}, {Name: "web", Memory: grant.GiB}}}
+	s := &host.Sample{Capacity: grant.Resources{Memory: 64 * grant.GiB}, Services: []host.Service{{Name: "db", Memory: 8 * grant.GiB}, {Name: "web", Memory: grant.GiB}}}
 	for _, look := range []struct {
 		web, other grant.Bytes
 		want       string
-	}{{1, 0, "db"}, {2, 0, "web"}, {2, 0, "web"}, {3, 2, "other processes"}} {
+	}{{1, 0, ""}, {2, 0, "web"}, {2, 0, ""}, {3, 2, "other processes"}} {
 		s.Services[1].Memory, s.OtherMemory = look.web*grant.GiB, look.other*grant.GiB
+		s.At = s.At.Add(host.Step)
 		if m.read(s, nil); m.grower != look.want {
 			t.Errorf("%+v: got %q", look, m.grower)
 		}

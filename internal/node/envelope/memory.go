@@ -1,6 +1,7 @@
 package envelope
 
 import (
+	"fmt"
 	"time"
 
 	"sublet.example/sublet/grant"
@@ -28,26 +29,46 @@ type Memory struct {
 	dying            grant.Bytes // Held by dying containers.
 	flowedAt         mono.Time   // When that last fell.
 
-	each   []grant.Bytes // What the services held, in the sample's order, and last the other processes.
-	grower string        // Which of them last grew most. Only a kill's detail reads it.
+	each   []holder // The services, in the sample's order, and last the other processes.
+	grower string   // Which of them last grew most. Only a kill's detail reads it.
 }
 
-// noteGrower takes the largest for the grower at a first look, as a keeper's often is.
+// Others is what a kill's detail calls everything that is neither batch nor a service.
+const Others = "other processes"
+
+type holder struct {
+	name string
+	held grant.Bytes
+}
+
+// noteGrower goes only by those that it has seen before: the largest may be idle.
 func (m *Memory) noteGrower(s *host.Sample) {
 	if len(m.each) != len(s.Services)+1 {
-		m.each = make([]grant.Bytes, len(s.Services)+1)
+		m.each, m.grower = make([]holder, len(s.Services)+1), ""
+	}
+	if m.Growth == 0 {
+		m.grower = ""
 	}
 	most := grant.MiB
-	for i := range m.each {
-		name, held := "other processes", s.OtherMemory
+	for i, was := range m.each {
+		is := holder{Others, s.OtherMemory}
 		if i < len(s.Services) {
-			name, held = s.Services[i].Name, s.Services[i].Memory
+			is = holder{s.Services[i].Name, s.Services[i].Memory}
 		}
-		if held-m.each[i] > most {
-			m.grower, most = name, held-m.each[i]
+		if is.name == was.name && is.held-was.held > most {
+			m.grower, most = is.name, is.held-was.held
 		}
-		m.each[i] = held
+		m.each[i] = is
 	}
+}
+
+// DescribeUse returns the start of the detail of a kill for memory.
+func (m *Memory) DescribeUse() string {
+	text := fmt.Sprintf("services held %v and grew %v/s", m.Used, grant.Bytes(m.Growth))
+	if m.grower != "" {
+		text += ", " + m.grower + " most"
+	}
+	return text
 }
 
 // Resume says what everything but batch held at an earlier time, so that the first Look knows the growth.

@@ -19,7 +19,7 @@ type Orders struct {
 	MostStarts int
 	// Deadline is what the agent or the keeper knows of the lease and of the operator's deadlines.
 	Deadline Deadline
-	// Grower names the service whose CPU grew most, for the details of kills, if the planner knows.
+	// Grower names whoever's CPU grew most, for the details of kills, if the planner knows.
 	Grower string
 	// ClearTime is how long before a deadline kills must begin, if all of the containers may have to go. The envelope sets it.
 	ClearTime time.Duration
@@ -55,7 +55,8 @@ func (o *Orders) Killing(k *host.Container) bool {
 	return k.Phase >= host.Dying || slices.ContainsFunc(o.Evict, func(e Eviction) bool { return e.ID == k.ID && min(e.Within, k.Notice) <= 0 })
 }
 
-func (o *Orders) blame() string {
+// Blame returns the clause of a kill's detail that names the Grower, if there is one.
+func (o *Orders) Blame() string {
 	if o.Grower == "" {
 		return ""
 	}

@@ -74,5 +74,5 @@ func (r *reclaim) forOverdraft(after time.Duration) {
 }
 
 func (r *reclaim) cpuReadings(finding string) string {
-	return fmt.Sprintf("services used %.1f of %.0f cores, and %s%s", r.Load.Used, r.Load.Capacity, finding, r.orders.blame())
+	return fmt.Sprintf("services used %.1f of %.0f cores, and %s%s", r.Load.Used, r.Load.Capacity, finding, r.orders.Blame())
 }

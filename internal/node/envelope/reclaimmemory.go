@@ -23,8 +23,7 @@ func (r *reclaim) forMemory(ahead time.Duration) (hurry bool) {
 		return false
 	}
 	readings := func() string {
-		return fmt.Sprintf("services held %v and grew %v/s, %s most; a reserve of %v left %v, and batch held %v",
-			r.Used, grant.Bytes(r.Growth), r.grower, r.Reserve, max(0, r.Idle-r.Reserve), all)
+		return fmt.Sprintf("%s; a reserve of %v left %v, and batch held %v", r.DescribeUse(), r.Reserve, max(0, r.Idle-r.Reserve), all)
 	}
 	loan := r.race()
 	soon := max(lookAhead, r.raceAhead())

@@ -1,11 +1,13 @@
 package planner
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
 
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/envelope"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/mono"
 )
@@ -17,6 +19,8 @@ const (
 	maxWorkloads = 256
 	// longestSpan is the longest gap that a rate is taken over. After a longer one the old counters say nothing of now.
 	longestSpan = 2 * time.Second
+	// leastGrowth is the cores above its usual use from which a kill's detail may name somebody.
+	leastGrowth = 0.05
 )
 
 // reading is the machine's CPU over the last step, in cores.
@@ -30,7 +34,7 @@ type reading struct {
 	pressure      float64 // The worst share of time that a service waited for a core.
 	strain        float64 // The worst latency as a share of its target. Zero without a probe.
 	slowest       float64 // The worst unloaded latency as a share of its target. Zero without a probe.
-	grower        string  // The service furthest above its usual use. Only a kill's detail reads it.
+	grower        string  // Whoever is furthest above their usual use, if anyone is. Only a kill's detail reads it.
 }
 
 // replica is what the meter remembers of one running service.
@@ -39,16 +43,17 @@ type replica struct {
 	seenAt       mono.Time
 	cpu, stalled time.Duration
 	rate         float64
-	memory       grant.Bytes // At the last second.
-	usual        float64     // Its rate over the last two minutes or so.
-	expected     load        // What it counts for while on probation.
-	floor        float64     // The work of a request, as a share of its target: its lowest recent strain, less the wait.
+	usual        float64 // Its rate over the last two minutes or so.
+	expected     load    // What it counts for while on probation.
+	floor        float64 // The work of a request, as a share of its target: its lowest recent strain, less the wait.
 }
 
 // meter turns counters into rates.
 type meter struct {
 	at                         mono.Time
 	other, batch, batchStalled time.Duration
+	otherUsual                 float64   // As in replica.
+	began                      mono.Time // Its first rate.
 	replicas                   []replica // In the order of the last sample's services.
 	workloads                  map[string]load
 	last                       reading
@@ -67,7 +72,16 @@ func (m *meter) read(s *host.Sample) (*reading, bool) {
 	rate := func(now, before time.Duration) float64 { return float64(max(0, now-before)) / float64(elapsed) }
 	r := reading{span: span, capacity: s.Capacity.CPU.Cores(), used: rate(s.OtherCPU, m.other), batch: rate(s.BatchCPU, m.batch)}
 	r.batchPressure, m.batchStalled = rate(s.BatchStalled, m.batchStalled), s.BatchStalled
-	grown, queue := math.Inf(-1), sharedQueue{slack: math.Inf(1)}
+	grown, queue := leastGrowth, sharedQueue{slack: math.Inf(1)}
+	weigh := func(name string, rate float64, usual *float64, since mono.Time) {
+		if ease(usual, rate, span, min(120, s.At.Sub(since).Seconds())); rate-*usual > grown {
+			r.grower, grown = name, rate-*usual
+		}
+	}
+	if fresh {
+		m.began = cmp.Or(m.began, s.At)
+		weigh(envelope.Others, r.used, &m.otherUsual, m.began)
+	}
 	for i := range s.Services {
 		v, k := &s.Services[i], &m.replicas[i]
 		if fresh && k.seenAt != s.At && v.CPU >= k.cpu {
@@ -76,9 +90,7 @@ func (m *meter) read(s *host.Sample) (*reading, bool) {
 		}
 		k.cpu, k.stalled = v.CPU, v.Stalled
 		r.used += k.rate
-		if ease(&k.usual, k.rate, span, min(120, s.At.Sub(k.seenAt).Seconds())); k.rate-k.usual > grown {
-			r.grower, grown = v.Name, k.rate-k.usual
-		}
+		weigh(v.Name, k.rate, &k.usual, k.seenAt)
 		if s.At.Sub(k.seenAt) < probation {
 			r.unproven.cpu += max(0, k.expected.cpu-k.rate)
 			r.unproven.memory += max(0, k.expected.memory-v.Memory.GiB())
@@ -98,17 +110,6 @@ func (m *meter) read(s *host.Sample) (*reading, bool) {
 	}
 	m.at, m.other, m.batch, m.last = s.At, s.OtherCPU, s.BatchCPU, r
 	return &m.last, fresh
-}
-
-// memoryGrower names the service whose memory grew most since the last reading.
-func (m *meter) memoryGrower(s *host.Sample) string {
-	name, most := "other processes", grant.Bytes(0)
-	for i := range min(len(s.Services), len(m.replicas)) {
-		if grown := s.Services[i].Memory - m.replicas[i].memory; grown > most {
-			name, most = s.Services[i].Name, grown
-		}
-	}
-	return name
 }
 
 // sharedQueue sums up the probed services. They wait for the same cores, so the one with the least time to spare may
@@ -163,7 +164,7 @@ func (m *meter) learn(s *host.Sample) (requested grant.Resources) {
 	}
 	for i := range s.Services {
 		v, k := &s.Services[i], &m.replicas[i]
-		requested, k.memory = requested.Add(v.Request), v.Memory
+		requested = requested.Add(v.Request)
 		if s.At.Sub(k.seenAt) >= probation {
 			m.workloads[v.Workload] = load{k.rate, v.Memory.GiB()}
 		}

@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"cmp"
 	"fmt"
 	"math"
 	"time"
@@ -42,7 +41,6 @@ type squeeze struct {
 	dips      dips
 	futures   []future  // Kept only for its memory.
 	hurtAt    mono.Time // When a victim may last have hurt.
-	grower    string    // As in the last reading.
 	// young is the last second's evictions of young containers. The envelope may put them off, so each step asks again.
 	young []envelope.Eviction
 }
@@ -50,7 +48,7 @@ type squeeze struct {
 // step counts the speed that containers were allowed.
 func (q *squeeze) step(now mono.Time, speed float64, r *reading, available, held float64) {
 	q.dips.step(now, r, available, held)
-	q.latest, q.grower = available, cmp.Or(r.grower, "no service")
+	q.latest = available
 	ease(&q.available, available, r.span, 5)
 	q.odometer.advance(now, speed)
 }
@@ -64,7 +62,7 @@ func (q *squeeze) eachSecond(now mono.Time, containers []host.Container, m *seco
 	waiting := q.dips.shouldPass(now) && h.available.mean() >= healthy*b.held.cpu
 	readings := func() string {
 		return fmt.Sprintf("services used %.1f cores and left %.1f for the %.1f that batch requested, "+
-			"too little for each container to get a third; %s grew most", m.used, m.available, b.held.cpu, q.grower)
+			"too little for each container to get a third%s", m.used, m.available, b.held.cpu, d.Blame())
 	}
 	if q.young = q.young[:0]; now.Sub(q.hurtAt) < restFor {
 		return

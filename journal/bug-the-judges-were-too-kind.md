@@ -29,8 +29,3 @@ demands that it says so, and keeps none of the damage in use.
 
 **Not explained.** In one run of `jobs`, on seed 9120, the pool's session came 5.7 s after all three schedulers had been started again, where the judge allows 3. The brokers and
 schedulers of two runs shared one saturated core, and every step was slow: the programs took 1.4 s to start. The same fault was within the bound in `tasks`. The bound stands.
-
-## A run that the judge may have misread
-
-`faults`, seed 9101, on four nodes broke `lease-runs-out` once. An agent was frozen for 22 s in the middle of a burst of starts. The census found no process from 8.8 s on. But
-containers that had been admitted before the freeze were launched after it, under a new lease, and the judge counts a container as running from its admission. The judge is unchanged.

@@ -62,7 +62,7 @@ type Host struct {
 	watch    *os.File
 	armed    armed
 	armErr   error
-	expiry   atomic.Int64 // When the lease runs out, as a mono.Time.
+	lapses   lapses
 	remadeAt mono.Time
 
 	saves      chan []byte
@@ -164,12 +164,9 @@ func (h *Host) adopt() (err error) {
 	return err
 }
 
-func (h *Host) mayStart() error {
+func (h *Host) mayStart(admitted mono.Time) error {
 	h.memory.awaitRoom()
-	if expiry := mono.Time(h.expiry.Load()); expiry != 0 && mono.Now() >= expiry {
-		return errors.New("the node's grant ran out before the container could start")
-	}
-	return nil
+	return h.lapses.since(admitted, mono.Now())
 }
 
 // Wake has a value whenever the agent should step at once.
@@ -241,7 +238,7 @@ func (h *Host) WhySmall(id container.ID) string { return h.table.WhySmall(id) }
 // Arm implements [host.Host].
 func (h *Host) Arm(w host.Watch) {
 	h.armed.Watch, h.armed.Unseen = w, h.outlook.unseen
-	h.expiry.Store(int64(w.LeaseStart.Add(w.Lease.Expiry)))
+	h.lapses.note(w, mono.Now())
 	h.table.SetExpiry(w.LeaseStart.Add(w.Lease.Expiry))
 	b := h.armed.encode()
 	if _, h.armErr = h.watch.WriteAt(b[:], 0); h.armErr != nil {

@@ -56,9 +56,9 @@ type Config struct {
 	Options
 	StateDir string // On disk: ends, logs and scratch space.
 	Launcher string // A program that calls [Launch] with its arguments.
-	// MayStart is asked just before a command is let go. An error means that the node's lease has run out since
-	// the container was admitted, as it can while the agent is frozen or an image is pulled.
-	MayStart func() error
+	// MayStart is asked before a launcher starts, and again just before its command is let go.
+	// An error means that the node has had to be empty since the container was admitted, as it can while the agent is frozen or an image is pulled.
+	MayStart func(admitted mono.Time) error
 	Wake     func() // Called, from any goroutine, when a container is Gone.
 	Log      *slog.Logger
 }

@@ -61,6 +61,7 @@ func (r *Runner) start(t *task, log *containerLog, spec *container.Spec, user Us
 func (r *Runner) letGo(t *task, log *containerLog, p *plan) (*Process, *cgroup.OOMWatch, error) {
 	r.starts.enter()
 	defer r.starts.leave()
+	r.killIfLapsed(t)
 	if err := t.doomed.Err(); err != nil { // The reason for its kill stands.
 		return nil, nil, err
 	}
@@ -81,9 +82,7 @@ func (r *Runner) letGo(t *task, log *containerLog, p *plan) (*Process, *cgroup.O
 		_ = gate.Close()
 		return waiter, oom, err
 	}
-	if err := r.cfg.MayStart(); err != nil {
-		t.kill(container.End{Reason: container.LeaseExpired, Detail: err.Error()})
-	}
+	r.killIfLapsed(t)
 	t.mu.Lock()
 	t.waiter, t.state.Deadline = t.record.PID, t.record.deadline()
 	wanted := t.state.Phase == host.Live
@@ -95,6 +94,12 @@ func (r *Runner) letGo(t *task, log *containerLog, p *plan) (*Process, *cgroup.O
 		}
 	})
 	return waiter, oom, nil
+}
+
+func (r *Runner) killIfLapsed(t *task) {
+	if err := r.cfg.MayStart(t.record.Started); err != nil {
+		t.kill(container.End{Reason: container.LeaseExpired, Detail: err.Error()})
+	}
 }
 
 // plan gathers what the launcher needs, and fetches the image.

@@ -24,11 +24,8 @@ type jsonFlag struct {
 // call runs f with a client, and turns the API's errors into advice and exit codes.
 func (c *fleetFlags) call(f func(*operator.Client) error) error {
 	credentials, err := c.Credentials()
-	switch {
-	case err != nil:
+	if err != nil {
 		return badInput(fmt.Errorf("%w; point --certs or SUBLET_CERTS at an operator's or a viewer's folder", err))
-	case len(c.Brokers) == 0:
-		return badInput(errors.New("--brokers: give at least one HOST:PORT"))
 	}
 	err = f(operator.New(c.Brokers, credentials.ClientTLS()))
 	if _, fromAPI := errors.AsType[*connect.Error](err); !fromAPI {

@@ -142,6 +142,9 @@ type Addresses []string
 
 // Validate is called by kong, which adds the flag's name to the error.
 func (a Addresses) Validate() error {
+	if len(a) == 0 {
+		return errors.New("give at least one HOST:PORT")
+	}
 	for _, address := range a {
 		host, port, err := net.SplitHostPort(address)
 		if n, badPort := strconv.ParseUint(port, 10, 16); err != nil || badPort != nil || n == 0 || host == "" || strings.ContainsAny(host, " \t;,\"'") {

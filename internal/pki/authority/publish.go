@@ -42,6 +42,9 @@ func (p *Publisher) Publish(ctx context.Context) error {
 	}
 	web := client.HTTPClient(credentials.ClientTLS(), nil)
 	defer web.CloseIdleConnections()
+	if len(p.Brokers) == 0 {
+		return errors.New("no broker is named")
+	}
 	var errs []error
 	for _, address := range p.Brokers {
 		err := p.publishTo(ctx, rpc.NewOperatorServiceClient(web, "https://"+address))

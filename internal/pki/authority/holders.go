@@ -216,15 +216,16 @@ func (s *Store) Issue(r pki.Request) (b pki.Bundle, err error) {
 
 // renew answers the holder of a verified certificate. It writes only if something changes, which is rare.
 func (s *Store) renew(shown *x509.Certificate, key crypto.PublicKey, now bool) (b pki.Bundle, err error) {
-	changes := false
+	changes, left := false, false
 	err = s.view(func(t *tx) error {
 		h, c, err := t.find(shown)
+		left = errors.As(err, new(RefusalError)) && h.markLeft(shown)
 		if changes = now || c.due(t) || h.outgrew(shown) || c.Stage > h.stageOf(c); err == nil && !changes {
 			b, err = t.folder(nil)
 		}
 		return err
 	})
-	if errors.As(err, new(RefusalError)) {
+	if left {
 		err = cmp.Or(s.noteLeft(shown), err)
 	}
 	if err != nil || !changes {
@@ -249,25 +250,29 @@ func (s *Store) renew(shown *x509.Certificate, key crypto.PublicKey, now bool) (
 	return b, err
 }
 
-// noteLeft marks the certificates that came before one which is on no record.
+// noteLeft stores what markLeft finds.
 func (s *Store) noteLeft(shown *x509.Certificate) error {
-	serial := pki.Serial(shown)
 	return s.update(func(t *tx) error {
 		h, _, _ := t.find(shown) // It has been refused.
-		left := false
-		for i, c := range h.Certificates {
-			if c.Serial == serial {
-				return nil
-			}
-			if pki.TagOf(serial) == tagOf(c.Enrolment) && !c.Left {
-				h.Certificates[i].Left, left = true, true
-			}
-		}
-		if !left {
+		if !h.markLeft(shown) {
 			return nil
 		}
 		return t.put(holdersBucket, keyOf(h.Identity), h)
 	})
+}
+
+// markLeft marks the certificates that came before one which is on no record, and reports whether any was unmarked.
+func (h *holder) markLeft(shown *x509.Certificate) (marked bool) {
+	serial := pki.Serial(shown)
+	if slices.ContainsFunc(h.Certificates, func(c certificate) bool { return c.Serial == serial }) {
+		return false
+	}
+	for i, c := range h.Certificates {
+		if pki.TagOf(serial) == tagOf(c.Enrolment) && !c.Left {
+			h.Certificates[i].Left, marked = true, true
+		}
+	}
+	return marked
 }
 
 func (t *tx) find(shown *x509.Certificate) (h holder, c certificate, err error) {

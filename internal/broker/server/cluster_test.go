@@ -40,6 +40,8 @@ type cluster struct {
 	members []member.Peer
 	brokers []*testBroker
 	nodes   int
+	// spareAfter is for the nodes that are added next. A test that counts dials exactly puts their spares off.
+	spareAfter time.Duration
 }
 
 type testBroker struct {

@@ -50,7 +50,8 @@ func (c *cluster) addNode(name string, credentials *pki.Credentials, labels map[
 	n := &node{name: name, offer: capacity.Scale(0.5), started: map[container.ID]int{}, specs: map[container.ID]*container.Spec{}}
 	a := must(realagent.Start(c.t.Context(), realagent.Options{
 		Node: name, Machine: name, Labels: labels, Host: n, Logs: n, Lock: n, Policy: func([]byte) planner.Policy { return n },
-		Brokers: apipb.Each(brokers, func(b *testBroker) string { return b.Address }),
+		SpareAfter: c.spareAfter,
+		Brokers:    apipb.Each(brokers, func(b *testBroker) string { return b.Address }),
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
 			n.dials.Add(1)
 			time.Sleep(time.Duration(n.slowDial.Load()))

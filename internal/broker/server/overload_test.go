@@ -126,6 +126,7 @@ func TestClientsThatSayNothingHoldUpNoHandshake(t *testing.T) {
 func TestANewBrokerIsGivenItsShareAndHandsItBack(t *testing.T) {
 	const count = 80
 	c := newCluster(t, 1)
+	c.spareAfter = time.Hour
 	nodes, s := c.addNodes(count, nil, c.brokers[0]), c.schedule(c.brokers[0])
 	for _, a := range s.allocate(apipb.Each(s.grants(count), func(g *pb.Grant) *pb.Allocation { return on(g, g.GetNode()) })...) {
 		equal(t, a.GetId(), a.GetOutcome(), acknowledged)
@@ -161,6 +162,7 @@ func TestAgentsThatAreSlowToMoveAreNotFollowedByOthers(t *testing.T) {
 
 func TestNoAgentIsShedToABrokerWithoutRoom(t *testing.T) {
 	c := newCluster(t, 0)
+	c.spareAfter = time.Hour
 	full := c.addBroker(func(o *Options) { o.MaxLinks = 5 })
 	crowded := c.addBroker(func(o *Options) { o.Grace = time.Hour })
 	nodes := slices.Concat(c.addNodes(5, nil, full), c.addNodes(60, nil, crowded))

@@ -124,7 +124,7 @@ func TestAFrozenNodeDelaysNoOtherAnswer(t *testing.T) {
 		nodes[0].do(func() {
 			_ = stream.Send(&pb.AllocateRequest{Session: s.session, Allocations: []*pb.Allocation{on(grants[0], slow), on(grants[1], quick)}})
 			first := must(stream.Receive()).GetAnswers()
-			if o := first[0].GetOutcome(); o == pb.Outcome_OUTCOME_UNAVAILABLE || o == pb.Outcome_OUTCOME_REFUSED {
+			if first[0].GetOutcome() == pb.Outcome_OUTCOME_UNAVAILABLE {
 				_ = stream.CloseRequest()
 				return
 			}

@@ -2,6 +2,7 @@
 package membertest
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"net"
@@ -29,6 +30,8 @@ type Cluster struct {
 	CA pkitest.CA
 	// Names is what the next member to start finds in its settings.
 	Names []string
+	// Moved has the address of each member that is not at its usual one. Change it only while that member is stopped.
+	Moved map[string]string
 	// Rate, if set, is how many bytes a second each connection sends.
 	Rate atomic.Int64
 
@@ -76,10 +79,14 @@ func (c *Cluster) must(err error) {
 // Peer returns the named member with its address.
 func Peer(name string) member.Peer { return member.Peer{Name: name, Address: name + ".test:7401"} }
 
+func (c *Cluster) peer(name string) member.Peer {
+	return member.Peer{Name: name, Address: cmp.Or(c.Moved[name], Peer(name).Address)}
+}
+
 // Peers returns Names with their addresses.
 func (c *Cluster) Peers() (peers []member.Peer) {
 	for _, name := range c.Names {
-		peers = append(peers, Peer(name))
+		peers = append(peers, c.peer(name))
 	}
 	return peers
 }
@@ -115,7 +122,7 @@ func (c *Cluster) TryStart(name string) error {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.running[name], c.ports[Peer(name).Address] = m, listener.Addr().String()
+	c.running[name], c.ports[c.peer(name).Address] = m, listener.Addr().String()
 	return nil
 }
 
@@ -128,7 +135,7 @@ func (c *Cluster) Kill(names ...string) {
 		dying = append(dying, c.running[name])
 		c.running[name].Log().Stop(raftlog.ErrClosed)
 		delete(c.running, name)
-		delete(c.ports, Peer(name).Address)
+		delete(c.ports, c.peer(name).Address)
 	}
 	c.mu.Unlock()
 	for _, m := range dying {

@@ -19,7 +19,8 @@ const (
 )
 
 // backoffs holds the tasks that wait outside the line, soonest first. A killed task goes to the front of the line, so one
-// that every node evicts at once would otherwise take each room that appears. A takeover ends every wait.
+// that every node evicts at once would otherwise take each room that appears.
+// A takeover ends every wait, but the next is as long as it would have been.
 type backoffs []backoff
 
 type backoff struct {
@@ -41,18 +42,18 @@ func (b *backoffs) Pop() any {
 
 // retryKilled is retry for a task whose present container was disrupted.
 func (c *Core) retryKilled(now mono.Time, t *task, why container.Reason) {
-	forMemory := why == container.ReclaimedMemory || why == container.KernelOOM
-	if t.learnNeed() { // It will be sent only to a roomier node, so there is nothing to wait for.
-		c.retry(now, t)
-		return
-	}
-	if !forMemory || t.startedAt == 0 || now.Sub(t.startedAt) >= earlyKill {
+	var wait time.Duration
+	switch {
+	case t.learnNeed(): // It will be sent only to a roomier node, so there is nothing to wait for.
+	case why != container.ReclaimedMemory && why != container.KernelOOM:
 		t.nextBackoff = 0
-		c.retry(now, t)
-		return
+	case t.startedAt == 0: // An earlier session started it, so the kill may have been early or not.
+	case now.Sub(t.startedAt) >= earlyKill:
+		t.nextBackoff = 0
+	default:
+		wait, t.nextBackoff = t.nextBackoff, min(max(firstBackoff, backoffFactor*t.nextBackoff), lastBackoff)
 	}
-	wait := t.nextBackoff
-	t.nextBackoff = min(max(firstBackoff, backoffFactor*wait), lastBackoff)
+	c.note(t)
 	if c.retry(now, t); wait > 0 {
 		c.backOff(t, now.Add(wait))
 	}

@@ -82,6 +82,7 @@ func encodeRow(t *Task) ([]byte, error) {
 		CpuMillis: int64(t.Shape.Request.CPU), MemoryBytes: int64(t.Shape.Request.Memory), Priority: t.Shape.Priority, Kind: t.Shape.Kind,
 		SpecBytes: t.specSize, Keyed: t.keyed, Listed: t.Job.Listed, Retries: t.Retries, Counted: string(t.counted),
 		Team: t.Job.Team, Named: t.named, Collecting: t.collecting, CountedBefore: t.countedBefore,
+		NextBackoffMicros: t.nextBackoff.Microseconds(), Dropped: uint32(t.dropped), Signalled: uint32(t.signalled),
 	}
 	if t.State.Final() {
 		row.State = pb.TaskState(t.State)
@@ -103,6 +104,10 @@ func decodeRow(data []byte) (Task, error) {
 		Attempts: Attempts{
 			Kills: m.GetKills(), Node: m.GetNode(), Last: container.ID(m.GetLastContainer()), Started: Time(m.GetStarted()),
 			End: apipb.EndFrom(m.GetEnd()), Retries: m.GetRetries(), counted: container.ID(m.GetCounted()), countedBefore: m.GetCountedBefore(),
+			strikes: strikes{
+				time.Duration(m.GetNextBackoffMicros()) * time.Microsecond,
+				uint8(min(m.GetDropped(), maxDropped)), uint8(min(m.GetSignalled(), maxSignalled)),
+			},
 		},
 		specSize: m.GetSpecBytes(), keyed: m.GetKeyed(), named: m.GetNamed(), collecting: m.GetCollecting(),
 	}, err

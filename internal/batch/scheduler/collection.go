@@ -15,6 +15,8 @@ const (
 	// collectPatience is how long a node that has a task's output may stay out of reach while the brokers are not.
 	collectPatience = time.Minute
 	collectRetry    = time.Second
+	// maxRetrying leaves collectors for other output while a node is dead. Each try of that node's takes seconds.
+	maxRetrying = collectors / 2
 	// maxDropped is how often nodes may drop a task's output before it fails. Running it for ever would not help.
 	maxDropped = 5
 )
@@ -25,6 +27,7 @@ type collection struct {
 	collecting map[TaskID]*task
 	backlog    []Exit // To be read, oldest first.
 	retries    []Exit // The same, after a failure.
+	retrying   int    // Those of them that are being read.
 	// dropping has the tasks whose pieces the unsaved change drops. Pieces are stored ahead of their change, so
 	// those of a later attempt must wait for the next one, or they would be dropped too.
 	dropping map[TaskID]bool
@@ -41,6 +44,7 @@ type Exit struct {
 	recipe    recipe
 	due       mono.Time
 	failing   mono.Time // Since when, or zero.
+	retried   bool      // It counts in retrying.
 }
 
 func (c *Core) collect(now mono.Time, t *task) {
@@ -85,8 +89,9 @@ func (c *Core) NextExit(now mono.Time) (e Exit, ok bool) {
 	case c.Full():
 	case len(c.backlog) > 0 && !c.dropping[c.backlog[0].Task]:
 		e, c.backlog = c.backlog[0], c.backlog[1:]
-	case len(c.retries) > 0 && c.retries[0].due <= now:
-		e, c.retries = c.retries[0], c.retries[1:]
+	case len(c.retries) > 0 && c.retries[0].due <= now && c.retrying < maxRetrying:
+		e, c.retries, c.retrying = c.retries[0], c.retries[1:], c.retrying+1
+		e.retried = true
 	}
 	return e, e.Task != 0
 }
@@ -106,7 +111,7 @@ func (c *Core) Unreachable(now mono.Time, e Exit, why error) {
 		e.failing = now
 	}
 	if e.due = now.Add(collectRetry); now.Sub(e.failing) < collectPatience {
-		c.retries = append(c.retries, e)
+		c.retries, c.retrying = append(c.retries, e), c.retrying-oneIf(e.retried)
 	} else {
 		c.OutputLost(now, e, why)
 	}
@@ -166,6 +171,7 @@ func (c *Core) NoRoom(now mono.Time, e Exit, why error) {
 }
 
 func (c *Core) endCollection(e Exit, parts []*pb.OutputPart) *task {
+	c.retrying -= oneIf(e.retried)
 	t := c.collecting[e.Task]
 	kept := &pb.KeptOutput{Task: uint64(e.Task), Container: string(e.Container), Parts: parts, Team: e.team, KeptWith: uint64(e.Task)}
 	if t.job.Listed {

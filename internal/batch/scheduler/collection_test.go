@@ -292,3 +292,28 @@ func wantOutput(t *testing.T, ca pkitest.CA, s lone, outputs map[container.Outpu
 		t.Errorf("a file that was not written: %v", err)
 	}
 }
+
+func TestOutputThatIsOutOfReachLeavesCollectorsForTheRest(t *testing.T) {
+	w := newWorld(t, collectors)
+	w.submitJob(&pb.Job{Tasks: collectors})
+	w.settle()
+	for _, id := range w.running() {
+		w.exitWithNoStore(id, 0)
+	}
+	w.settle()
+	for range collectors {
+		w.Unreachable(w.now, w.nextExit(), errAway)
+	}
+	w.settleFor(collectRetry)
+	var again []Exit
+	for e, ok := w.NextExit(w.now); ok; e, ok = w.NextExit(w.now) {
+		again = append(again, e)
+	}
+	if len(again) != collectors/2 {
+		t.Fatalf("%d of %d collectors try again", len(again), collectors)
+	}
+	w.Collected(w.now, again[0], []*pb.OutputPart{{}})
+	w.Unreachable(w.now, again[1], errAway)
+	w.nextExit()
+	w.nextExit()
+}

@@ -59,6 +59,7 @@ func (t *term) collect(e Exit) {
 	copying, _ := t.copying.LoadOrStore(e.team, new(atomic.Int64))
 	c := collector{term: t, exit: e, from: t.outputs(), copying: copying.(*atomic.Int64)}
 	defer func() { c.copying.Add(-int64(c.total)) }()
+	defer signal(t.exited) // Another retry may go now.
 	err := c.readAll()
 	if err != nil { // No piece of this try may land after one of the next.
 		_ = t.durably(t.ctx, func(mono.Time) {})

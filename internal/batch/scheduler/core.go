@@ -352,9 +352,10 @@ func (c *Core) takeEnd(now mono.Time, r *container.Record) {
 	if r.End.Reason.Disrupted() {
 		t.Kills++
 		c.counts.Kills++
-		c.note(t)
 		if present {
 			c.retryKilled(now, t, r.End.Reason)
+		} else {
+			c.note(t)
 		}
 		return
 	}

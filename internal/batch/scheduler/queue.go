@@ -140,6 +140,7 @@ func (c *Core) finish(now mono.Time, t *task, state State) {
 	t.state, t.cancelling = state, false
 	final := t.view()
 	final.Container, final.counted, final.countedBefore, final.Finished = "", "", "", c.wall(now)
+	final.strikes = strikes{}
 	c.unsaved.Tasks, c.weight = append(c.unsaved.Tasks, final), c.weight+rowWeight
 	if t.job.row != nil {
 		c.tally(now, t.job, state)

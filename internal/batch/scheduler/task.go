@@ -90,6 +90,14 @@ type Attempts struct {
 	// While the task is unfinished: that container, and the last of each earlier session. See hasCounted.
 	counted       container.ID
 	countedBefore string
+	strikes
+}
+
+// strikes is what counts towards a wait or a failure, while a task is unfinished.
+type strikes struct {
+	nextBackoff time.Duration // The wait that another early kill would bring.
+	dropped     uint8         // Exits whose output its node had dropped.
+	signalled   uint8         // Ends by a signal that Sublet did not send, up to maxSignalled.
 }
 
 // task is a Task that is not final. Millions may wait, so it is kept within 128 bytes.
@@ -113,17 +121,14 @@ type task struct {
 // tries is a task's Attempts, and what only this Core knows of them.
 type tries struct {
 	Attempts
-	startedAt   mono.Time     // Zero unless this Core saw the present container start.
-	nodeIndex   int           // Of the present container, if startedAt is set.
-	nextBackoff time.Duration // The wait that another early kill would bring.
-	smallPages  grant.Bytes   // The most that a node has said that it needs of those.
-	unheldAt    mono.Time     // Since when no node with room could hold them.
-	requests    uint32        // Made by this Core.
-	disallowed  uint8         // Refusals by nodes that don't allow its image or user, up to maxDisallowed.
-	refusers    *refusers     // Those nodes, unless its job has them.
-	dropped     uint8         // Exits whose output its node had dropped.
-	signalled   uint8         // Ends by a signal that Sublet did not send, up to maxSignalled.
-	started     bool          // Some container of it was acknowledged.
+	startedAt  mono.Time   // Zero unless this Core saw the present container start.
+	nodeIndex  int         // Of the present container, if startedAt is set.
+	smallPages grant.Bytes // The most that a node has said that it needs of those.
+	unheldAt   mono.Time   // Since when no node with room could hold them.
+	requests   uint32      // Made by this Core.
+	disallowed uint8       // Refusals by nodes that don't allow its image or user, up to maxDisallowed.
+	refusers   *refusers   // Those nodes, unless its job has them.
+	started    bool        // Some container of it was acknowledged.
 }
 
 // wholeSize is that of its spec, with the part that its job holds.

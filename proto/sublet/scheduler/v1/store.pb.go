@@ -999,6 +999,11 @@ type Row struct {
 	Collecting bool `protobuf:"varint,24,opt,name=collecting,proto3" json:"collecting,omitempty"`
 	// What counted was in each earlier session, as SESSION-ATTEMPT, newest first, with spaces between.
 	CountedBefore string `protobuf:"bytes,25,opt,name=counted_before,json=countedBefore,proto3" json:"counted_before,omitempty"`
+	// The wait that another early kill would bring.
+	NextBackoffMicros int64 `protobuf:"varint,26,opt,name=next_backoff_micros,json=nextBackoffMicros,proto3" json:"next_backoff_micros,omitempty"`
+	// Exits whose output its node had dropped, and ends by a signal that Sublet did not send.
+	Dropped       uint32 `protobuf:"varint,27,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	Signalled     uint32 `protobuf:"varint,28,opt,name=signalled,proto3" json:"signalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1206,6 +1211,27 @@ func (x *Row) GetCountedBefore() string {
 		return x.CountedBefore
 	}
 	return ""
+}
+
+func (x *Row) GetNextBackoffMicros() int64 {
+	if x != nil {
+		return x.NextBackoffMicros
+	}
+	return 0
+}
+
+func (x *Row) GetDropped() uint32 {
+	if x != nil {
+		return x.Dropped
+	}
+	return 0
+}
+
+func (x *Row) GetSignalled() uint32 {
+	if x != nil {
+		return x.Signalled
+	}
+	return 0
 }
 
 // A key, and the task that it names.
@@ -1598,7 +1624,7 @@ const file_sublet_scheduler_v1_store_proto_rawDesc = "" +
 	"age_micros\x18\x04 \x01(\x03R\tageMicros\x12\x1d\n" +
 	"\n" +
 	"gap_micros\x18\x05 \x01(\x03R\tgapMicros\x12\x18\n" +
-	"\avouched\x18\x06 \x01(\x04R\avouched\"\xbe\x05\n" +
+	"\avouched\x18\x06 \x01(\x04R\avouched\"\xa6\x06\n" +
 	"\x03Row\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x14\n" +
@@ -1631,7 +1657,10 @@ const file_sublet_scheduler_v1_store_proto_rawDesc = "" +
 	"\n" +
 	"collecting\x18\x18 \x01(\bR\n" +
 	"collecting\x12%\n" +
-	"\x0ecounted_before\x18\x19 \x01(\tR\rcountedBefore\"X\n" +
+	"\x0ecounted_before\x18\x19 \x01(\tR\rcountedBefore\x12.\n" +
+	"\x13next_backoff_micros\x18\x1a \x01(\x03R\x11nextBackoffMicros\x12\x18\n" +
+	"\adropped\x18\x1b \x01(\rR\adropped\x12\x1c\n" +
+	"\tsignalled\x18\x1c \x01(\rR\tsignalled\"X\n" +
 	"\x06KeyRow\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05scope\x18\x02 \x01(\tR\x05scope\x12\x10\n" +

@@ -24,8 +24,7 @@ import (
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )
 
-// maxSignalled is how many of a task's commands may die of a signal before that counts as its own doing. A node can't tell who sent one.
-const maxSignalled = 3
+const maxSignalled = container.MaxSignalled
 
 // Observer sees everything that the scheduler sends and receives, and its tasks' arrivals and first starts.
 // [TaskOf] tells which task an id belongs to.

@@ -54,6 +54,9 @@ type Opened struct {
 	Confirmed  grant.Cursor       // Ends up to here have been confirmed as read.
 	Head       grant.Cursor       // The newest end at the moment of opening.
 	Mark       uint64             // The highest that a heartbeat of the pool has carried.
+	// DoubtedAbove is set if the ledger has found its disks put back. Sessions of the old cluster with a higher number may be
+	// from after that was done, so their marks showed nothing.
+	DoubtedAbove uint64
 }
 
 // Heartbeat keeps a session alive. It needs no reply.

@@ -11,4 +11,7 @@ the wait after a restore is put off, as for a stray.
 Such a node was also in no list, so `status` said that all was well, and `policy set` could shut it out unasked. The ledger now lists a node with running containers as missing
 once its link has gone unsquared for a second. Counting the missing takes one pass over the nodes.
 
+It ignored the stop switch and drains too, since its agent takes no terms without a version. Each of its containers now gets a deadline of its own. For a cap,
+that takes no account of their priorities.
+
 **Tests.** `restores_test.go` in `internal/broker`.

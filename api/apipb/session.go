@@ -16,7 +16,7 @@ func OpenedTo(o api.Opened) *pb.OpenSessionResponse {
 	return &pb.OpenSessionResponse{
 		Session: SessionToken(o.Session), SessionNumber: o.Session.Number, Stamp: StampToken(o.Stamp),
 		Brokers: BrokersTo(o.Brokers), Unfinished: RecordsTo(o.Unfinished),
-		Confirmed: CursorToken(o.Confirmed), Head: CursorToken(o.Head), Mark: o.Mark,
+		Confirmed: CursorToken(o.Confirmed), Head: CursorToken(o.Head), Mark: o.Mark, DoubtedAbove: o.DoubtedAbove,
 	}
 }
 
@@ -28,7 +28,7 @@ func OpenedFrom(m *pb.OpenSessionResponse) (api.Opened, error) {
 	head, badHead := ParseCursor("head", m.GetHead())
 	return api.Opened{
 		Session: session, Stamp: stamp, Brokers: BrokersFrom(m.GetBrokers()), Unfinished: RecordsFrom(m.GetUnfinished()),
-		Confirmed: confirmed, Head: head, Mark: m.GetMark(),
+		Confirmed: confirmed, Head: head, Mark: m.GetMark(), DoubtedAbove: m.GetDoubtedAbove(),
 	}, first(badSession, badStamp, badConfirmed, badHead)
 }
 

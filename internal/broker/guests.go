@@ -79,6 +79,9 @@ func longer(a, b grant.Lease) grant.Lease {
 }
 
 func (c *Core) deadlines(now mono.Time, l *Link) (due []link.Due) {
+	if l.phase == doubted {
+		return c.fitDeadlines(l)
+	}
 	if len(l.guests) == 0 {
 		return nil
 	}
@@ -90,6 +93,18 @@ func (c *Core) deadlines(now mono.Time, l *Link) (due []link.Due) {
 		}
 		if within, why := c.deadlineIn(now, p, l); why != 0 {
 			due = append(due, link.Due{ID: id, Within: max(0, within), Reason: why})
+		}
+	}
+	return due
+}
+
+// fitDeadlines brings stops, drains and caps to a link that has no version yet. Its agent takes a renewal, but no other terms.
+func (c *Core) fitDeadlines(l *Link) (due []link.Due) {
+	var sum grant.Resources
+	for i := range l.tenants {
+		sum = sum.Add(l.tenants[i].request)
+		if _, by, over := l.pool.rules.Fit(l.rule, l.hello.Capacity, sum); over {
+			due = append(due, link.Due{ID: l.tenants[i].id, Within: max(0, by.Sub(c.wall)), Reason: container.Drained})
 		}
 	}
 	return due

@@ -78,3 +78,33 @@ func TestANodeThatSleptThroughARestoreProvesNoRollback(t *testing.T) {
 	fromTheLostCluster("asleep")
 	equal(t, "the cluster", w.cluster(), 7)
 }
+
+func TestANodeThatMayBeACopyObeysTheStopSwitch(t *testing.T) {
+	w := newWorld(t, 1)
+	n := w.connect(0, hello("n"))
+	n.runs("kept")
+	n.runs("lacked")
+	w.run(time.Second)
+	n = n.relink(0, "kept")
+	n.wantDue("kept", 0, 0, 0, 0)
+	thrown := w.now
+	w.setPolicy("stop: true")
+	n.wantDue("kept", container.Drained, thrown, policy.StopWithin-time.Second, policy.StopWithin)
+}
+
+func TestALedgerThatFindsItsDisksPutBackDoubtsTheSessionsThatItGaveMeanwhile(t *testing.T) {
+	w := newWorld(t, 1)
+	before := w.session
+	w.hosts, w.session = nil, api.Session{}
+	w.coldStart(w.ledger)
+	meanwhile, witness := w.start(1).session, hello("n")
+	witness.Cluster, witness.Seen = 7, api.Stamp{Era: 1, At: time.Hour}
+	w.dial(0, witness)
+	w.run(time.Second)
+	session := w.open(policy.DefaultPool)
+	snapshot := w.ledger.Snapshot()
+	defer snapshot.Release()
+	if opened, _ := snapshot.Opened(session); opened.DoubtedAbove < before.Number || opened.DoubtedAbove >= meanwhile.Number {
+		t.Errorf("it doubts those above %d, and gave %d before and %d meanwhile", opened.DoubtedAbove, before.Number, meanwhile.Number)
+	}
+}

@@ -82,6 +82,9 @@ func (s *Snapshot) Opened(session api.Session) (api.Opened, bool) {
 		Head:      grant.Cursor{Cluster: session.Cluster, Seq: p.Head},
 		Mark:      p.Mark,
 	}
+	if s.Head.RolledBackAt != 0 {
+		out.DoubtedAbove = s.Head.SessionFloor
+	}
 	for r := range s.records.all() {
 		if r.state != 0 && !r.state.Final() && r.pool == i {
 			out.Unfinished = append(out.Unfinished, r.public(s.Head.Pools))

@@ -221,7 +221,7 @@ const skippedSessions = 1_000_000
 func (l *Ledger) Restart(cluster grant.ClusterID) {
 	h := &l.head
 	h.noteEarlier(h.Cluster)
-	h.Cluster, h.Restored, h.Term, h.DoubtUntil = cluster, true, 0, 0
+	h.Cluster, h.Restored, h.Term, h.DoubtUntil, h.RolledBackAt = cluster, true, 0, 0, 0
 	l.advance(0, -1)
 	h.StraysUntil, h.StraysLimit = l.leasesEnd(), l.goneAfter(RenewWindow+MaxLease+apipb.MaxNotice)
 	for _, s := range l.byName {

@@ -116,14 +116,14 @@ func decodeRow(data []byte) (Task, error) {
 func progressTo(mark Mark, age time.Duration) *pb.Progress {
 	return &pb.Progress{
 		NextTask: uint64(mark.Next), Submitted: mark.Submitted, ReadCursor: apipb.CursorToken(mark.Read), AgeMicros: age.Microseconds(),
-		GapMicros: mark.gap.Microseconds(), Vouched: mark.vouched,
+		GapMicros: mark.gap.Microseconds(), Vouched: mark.vouched, Session: mark.lastSession,
 	}
 }
 
 func markFrom(m *pb.Progress) (Mark, error) {
 	read, err := apipb.ParseCursor("read_cursor", m.GetReadCursor())
 	return Mark{Next: TaskID(m.GetNextTask()), Submitted: m.GetSubmitted(), Read: read, restores: restores{
-		gap: time.Duration(m.GetGapMicros()) * time.Microsecond, vouched: m.GetVouched(),
+		gap: time.Duration(m.GetGapMicros()) * time.Microsecond, vouched: m.GetVouched(), lastSession: m.GetSession(),
 	}}, err
 }
 

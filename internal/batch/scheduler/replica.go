@@ -29,8 +29,8 @@ type replica struct {
 	fail    func(error)                             // Stops the scheduler. Optional.
 
 	head atomic.Pointer[pb.Head] // The store's, for any goroutine.
-	// compared says that a session has seen this queue since the process started. No folder is put back under a running one.
-	compared atomic.Bool
+	// compared is the first session that has seen this queue since the process started, or zero. No folder is put back under a running one.
+	compared atomic.Uint64
 	term     func() uint64 // Raft's present one. Optional.
 
 	swapping sync.RWMutex // Held to replace or close store, and shared by those who read it beside the log.
@@ -63,9 +63,9 @@ func (r *replica) Apply(term uint64, data []byte) (any, error) {
 	case e.GetSequence() > last+1:
 		return nil, r.options.damaged(fmt.Errorf("its database ends at change %d, and its log goes on from %d", last, e.GetSequence()))
 	}
-	if !r.compared.Load() && r.term != nil && e.GetChange().GetProgress().GetVouched() > r.store.head.GetProgress().GetVouched() &&
+	if r.compared.Load() == 0 && r.term != nil && e.GetChange().GetProgress().GetVouched() > r.store.head.GetProgress().GetVouched() &&
 		!e.GetChange().GetFirst() && term == r.term() {
-		r.compared.Store(true) // The mark rises only in a session, and this is no replay.
+		r.compared.CompareAndSwap(0, e.GetChange().GetProgress().GetSession()) // The mark rises only in a session, and this is no replay.
 	}
 	tasks, err := r.store.apply(&e)
 	if err != nil {

@@ -34,7 +34,8 @@ type restores struct {
 	// vouched is the mark that heartbeats give the ledger, once it is stored. It rises with each change of a task or a job, but
 	// only in a session, so that what an old copy takes before it has seen the ledger can't hide its age. It is past every
 	// id that was given by then. Zero means that it is not known, as after a leader of 0.2.0.
-	vouched uint64
+	vouched     uint64
+	lastSession uint64 // Its number.
 }
 
 // isBehind reports whether the pool has been run from a queue which is not this one, or was further along. Nothing but
@@ -55,7 +56,13 @@ func (c *Core) noteGap(now mono.Time, opened *api.Opened) {
 	if c.isBehind(opened) {
 		c.raiseAlarm(now)
 	}
-	c.vouched = max(c.vouched, opened.Mark, uint64(c.next))
+	c.vouched, c.lastSession = max(c.vouched, opened.Mark, uint64(c.next)), opened.Session.Number
+}
+
+// heldSinceBefore reports whether a process that first saw its queue in some session has held it since before the ledger was put back.
+// A ledger on old disks may give sessions before it finds out.
+func heldSinceBefore(first uint64, opened *api.Opened) bool {
+	return first != 0 && (opened.DoubtedAbove == 0 || first <= opened.DoubtedAbove)
 }
 
 func (c *Core) raiseAlarm(now mono.Time) { c.gap = max(time.Microsecond, now.Sub(c.born)) }

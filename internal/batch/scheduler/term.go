@@ -133,10 +133,11 @@ func (h handler) Opened(now mono.Time, opened *api.Opened) grant.Cursor {
 	if h.isAhead(opened) {
 		h.term.options.Logger.Warn("the ledger was restored: tasks whose containers or unread ends it has forgotten run again")
 	}
-	if !h.term.replica.compared.Swap(true) && h.isAhead(opened) && !h.isBehind(opened) {
+	if !heldSinceBefore(h.term.replica.compared.Load(), opened) && h.isAhead(opened) && !h.isBehind(opened) {
 		h.term.unproven.Store(true)
 		h.raiseAlarm(now)
 	}
+	h.term.replica.compared.CompareAndSwap(0, opened.Session.Number)
 	return h.Core.Opened(now, opened)
 }
 

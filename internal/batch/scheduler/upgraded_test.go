@@ -10,32 +10,38 @@ import (
 )
 
 func TestARestoredLedgerRaisesTheAlarmUnlessTheProcessHeldTheQueueBefore(t *testing.T) {
-	opened := func(cluster grant.ClusterID) *api.Opened {
-		return &api.Opened{Session: api.Session{Cluster: cluster, Number: 1}}
+	const floor = 100 // Sessions above it are from the old disks.
+	had := func(session uint64) func(lone, handler) {
+		return func(_ lone, h handler) { h.Opened(1, &api.Opened{Session: api.Session{Cluster: 7, Number: session}}) }
 	}
-	rise := func(term uint64) func(lone, handler) {
+	rise := func(term, session uint64) func(lone, handler) {
 		return func(s lone, _ handler) {
 			r := openReplica(t)
 			r.term = func() uint64 { return 2 }
-			must(r.Apply(term, must(pack(&pb.Entry{Term: term, Sequence: 1, Change: &pb.Change{Progress: &pb.Progress{Vouched: 9}}}))))
+			must(r.Apply(term, must(pack(&pb.Entry{Term: term, Sequence: 1, Change: &pb.Change{Progress: &pb.Progress{Vouched: 9, Session: session}}}))))
 			s.replica.compared.Store(r.compared.Load())
 		}
 	}
 	for _, story := range []struct {
-		name   string
-		before func(lone, handler)
-		alarm  bool
+		name    string
+		before  func(lone, handler)
+		doubted uint64
+		alarm   bool
 	}{
-		{"it has just started", func(lone, handler) {}, true},
-		{"it has replayed its log", rise(1), true},
-		{"it had a session", func(_ lone, h handler) { h.Opened(1, opened(7)) }, false},
-		{"it followed a leader that had one", rise(2), false},
+		{"it has just started", func(lone, handler) {}, 0, true},
+		{"it has replayed its log", rise(1, 1), 0, true},
+		{"it had a session", had(1), 0, false},
+		{"it followed a leader that had one", rise(2, 1), 0, false},
+		{"it had a session before the disks were put back", had(1), floor, false},
+		{"it followed a leader that had one before", rise(2, 1), floor, false},
+		{"it had a session only afterwards", had(floor + 1), floor, true},
+		{"it followed a leader that had one only afterwards", rise(2, floor+1), floor, true},
 	} {
 		s, c := alone(t, pkitest.New(t), t.TempDir(), false), NewCore("q", nil)
 		c.read = grant.Cursor{Cluster: 7}
 		h := handler{c, must(s.newTerm(1, c, new(pb.Head)))}
 		story.before(s, h)
-		if h.Opened(2, opened(8)); (c.gap != 0) != story.alarm {
+		if h.Opened(2, &api.Opened{Session: api.Session{Cluster: 8, Number: floor + 2}, DoubtedAbove: story.doubted}); (c.gap != 0) != story.alarm {
 			t.Errorf("%s, and the alarm is at %v", story.name, c.gap)
 		}
 		h.term.end(nil)

@@ -61,7 +61,7 @@ func (c *Client) Opened(ctx context.Context, session api.Session) (api.Opened, e
 	return api.Opened{
 		Session: session, Stamp: stampFrom(m.GetStamp()), Brokers: apipb.Each(m.GetBrokers(), addressFrom),
 		Unfinished: apipb.Each(m.GetUnfinished(), recordFrom), Confirmed: cursorFrom(m.GetConfirmed()), Head: cursorFrom(m.GetHead()),
-		Mark: m.GetMark(),
+		Mark: m.GetMark(), DoubtedAbove: m.GetDoubtedAbove(),
 	}, nil
 }
 

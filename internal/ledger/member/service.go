@@ -141,7 +141,7 @@ func (s service) ReadOpened(ctx context.Context, r *pb.ReadOpenedRequest) (*pb.R
 	})
 	return &pb.ReadOpenedResponse{
 		Stamp: stampTo(opened.Stamp), Brokers: apipb.Each(opened.Brokers, addressTo), Unfinished: apipb.Each(opened.Unfinished, recordTo),
-		Confirmed: cursorTo(opened.Confirmed), Head: cursorTo(opened.Head), Mark: opened.Mark,
+		Confirmed: cursorTo(opened.Confirmed), Head: cursorTo(opened.Head), Mark: opened.Mark, DoubtedAbove: opened.DoubtedAbove,
 	}, err
 }
 

@@ -165,7 +165,10 @@ type OpenSessionResponse struct {
 	// Rises with each session of the pool. A higher number in a later reply means that this session is fenced.
 	SessionNumber uint64 `protobuf:"varint,7,opt,name=session_number,json=sessionNumber,proto3" json:"session_number,omitempty"`
 	// The highest that a heartbeat of the pool has carried.
-	Mark          uint64 `protobuf:"varint,8,opt,name=mark,proto3" json:"mark,omitempty"`
+	Mark uint64 `protobuf:"varint,8,opt,name=mark,proto3" json:"mark,omitempty"`
+	// Set if the ledger has found that its disks were put back. Sessions of the old cluster with a higher number may be from after
+	// that was done, so their marks showed nothing.
+	DoubtedAbove  uint64 `protobuf:"varint,9,opt,name=doubted_above,json=doubtedAbove,proto3" json:"doubted_above,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -252,6 +255,13 @@ func (x *OpenSessionResponse) GetSessionNumber() uint64 {
 func (x *OpenSessionResponse) GetMark() uint64 {
 	if x != nil {
 		return x.Mark
+	}
+	return 0
+}
+
+func (x *OpenSessionResponse) GetDoubtedAbove() uint64 {
+	if x != nil {
+		return x.DoubtedAbove
 	}
 	return 0
 }
@@ -1766,7 +1776,7 @@ const file_sublet_v1_scheduler_proto_rawDesc = "" +
 	"\x19sublet/v1/scheduler.proto\x12\tsublet.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x15sublet/v1/types.proto\"B\n" +
 	"\x12OpenSessionRequest\x12\x12\n" +
 	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x18\n" +
-	"\astandby\x18\x02 \x01(\bR\astandby\"\x95\x02\n" +
+	"\astandby\x18\x02 \x01(\bR\astandby\"\xba\x02\n" +
 	"\x13OpenSessionResponse\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\tR\x05stamp\x12+\n" +
@@ -1777,7 +1787,8 @@ const file_sublet_v1_scheduler_proto_rawDesc = "" +
 	"\tconfirmed\x18\x05 \x01(\tR\tconfirmed\x12\x12\n" +
 	"\x04head\x18\x06 \x01(\tR\x04head\x12%\n" +
 	"\x0esession_number\x18\a \x01(\x04R\rsessionNumber\x12\x12\n" +
-	"\x04mark\x18\b \x01(\x04R\x04mark\"p\n" +
+	"\x04mark\x18\b \x01(\x04R\x04mark\x12#\n" +
+	"\rdoubted_above\x18\t \x01(\x04R\fdoubtedAbove\"p\n" +
 	"\x10HeartbeatRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\tR\x05stamp\x12\x18\n" +

@@ -301,6 +301,7 @@ type ReadOpenedResponse struct {
 	Confirmed     *Cursor                `protobuf:"bytes,4,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	Head          *Cursor                `protobuf:"bytes,5,opt,name=head,proto3" json:"head,omitempty"`
 	Mark          uint64                 `protobuf:"varint,6,opt,name=mark,proto3" json:"mark,omitempty"`
+	DoubtedAbove  uint64                 `protobuf:"varint,7,opt,name=doubted_above,json=doubtedAbove,proto3" json:"doubted_above,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -373,6 +374,13 @@ func (x *ReadOpenedResponse) GetHead() *Cursor {
 func (x *ReadOpenedResponse) GetMark() uint64 {
 	if x != nil {
 		return x.Mark
+	}
+	return 0
+}
+
+func (x *ReadOpenedResponse) GetDoubtedAbove() uint64 {
+	if x != nil {
+		return x.DoubtedAbove
 	}
 	return 0
 }
@@ -1360,7 +1368,7 @@ const file_sublet_ledger_v1_member_proto_rawDesc = "" +
 	"\x06cursor\x18\x02 \x01(\v2\x18.sublet.ledger.v1.CursorR\x06cursor\x12\x18\n" +
 	"\aexpired\x18\x03 \x01(\bR\aexpired\"H\n" +
 	"\x11ReadOpenedRequest\x123\n" +
-	"\asession\x18\x01 \x01(\v2\x19.sublet.ledger.v1.SessionR\asession\"\xac\x02\n" +
+	"\asession\x18\x01 \x01(\v2\x19.sublet.ledger.v1.SessionR\asession\"\xd1\x02\n" +
 	"\x12ReadOpenedResponse\x12-\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x17.sublet.ledger.v1.StampR\x05stamp\x123\n" +
 	"\abrokers\x18\x02 \x03(\v2\x19.sublet.ledger.v1.AddressR\abrokers\x128\n" +
@@ -1369,7 +1377,8 @@ const file_sublet_ledger_v1_member_proto_rawDesc = "" +
 	"unfinished\x126\n" +
 	"\tconfirmed\x18\x04 \x01(\v2\x18.sublet.ledger.v1.CursorR\tconfirmed\x12,\n" +
 	"\x04head\x18\x05 \x01(\v2\x18.sublet.ledger.v1.CursorR\x04head\x12\x12\n" +
-	"\x04mark\x18\x06 \x01(\x04R\x04mark\"\x1e\n" +
+	"\x04mark\x18\x06 \x01(\x04R\x04mark\x12#\n" +
+	"\rdoubted_above\x18\a \x01(\x04R\fdoubtedAbove\"\x1e\n" +
 	"\n" +
 	"GetRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\"\xe7\x01\n" +

@@ -889,7 +889,9 @@ type Progress struct {
 	// Its age when it last found itself behind the ledger. Zero means never.
 	GapMicros int64 `protobuf:"varint,5,opt,name=gap_micros,json=gapMicros,proto3" json:"gap_micros,omitempty"`
 	// This copy has given the ledger no higher mark. Zero if that is not known.
-	Vouched       uint64 `protobuf:"varint,6,opt,name=vouched,proto3" json:"vouched,omitempty"`
+	Vouched uint64 `protobuf:"varint,6,opt,name=vouched,proto3" json:"vouched,omitempty"`
+	// The number of its newest session.
+	Session       uint64 `protobuf:"varint,7,opt,name=session,proto3" json:"session,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -962,6 +964,13 @@ func (x *Progress) GetGapMicros() int64 {
 func (x *Progress) GetVouched() uint64 {
 	if x != nil {
 		return x.Vouched
+	}
+	return 0
+}
+
+func (x *Progress) GetSession() uint64 {
+	if x != nil {
+		return x.Session
 	}
 	return 0
 }
@@ -1614,7 +1623,7 @@ const file_sublet_scheduler_v1_store_proto_rawDesc = "" +
 	"\x03day\x18\x01 \x01(\rR\x03day\x120\n" +
 	"\x05usage\x18\x02 \x01(\v2\x1a.sublet.scheduler.v1.UsageR\x05usage\".\n" +
 	"\x05Teams\x12%\n" +
-	"\x05teams\x18\x01 \x03(\v2\x0f.sublet.v1.TeamR\x05teams\"\xbe\x01\n" +
+	"\x05teams\x18\x01 \x03(\v2\x0f.sublet.v1.TeamR\x05teams\"\xd8\x01\n" +
 	"\bProgress\x12\x1b\n" +
 	"\tnext_task\x18\x01 \x01(\x04R\bnextTask\x12\x1c\n" +
 	"\tsubmitted\x18\x02 \x01(\x04R\tsubmitted\x12\x1f\n" +
@@ -1624,7 +1633,8 @@ const file_sublet_scheduler_v1_store_proto_rawDesc = "" +
 	"age_micros\x18\x04 \x01(\x03R\tageMicros\x12\x1d\n" +
 	"\n" +
 	"gap_micros\x18\x05 \x01(\x03R\tgapMicros\x12\x18\n" +
-	"\avouched\x18\x06 \x01(\x04R\avouched\"\xa6\x06\n" +
+	"\avouched\x18\x06 \x01(\x04R\avouched\x12\x18\n" +
+	"\asession\x18\a \x01(\x04R\asession\"\xa6\x06\n" +
 	"\x03Row\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x14\n" +

@@ -3,7 +3,11 @@
 package runner
 
 import (
+	"slices"
+	"strconv"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -19,4 +23,47 @@ func TestALeftoverProcessIsChargedOnlyForTimeThatIsItsOwn(t *testing.T) {
 	if spinning.over || spinning.worked < leftoverWork {
 		t.Errorf("one that only computes is at %+v", spinning)
 	}
+}
+
+// Time is counted in reads. One thread of a thousand wakes after every fifty.
+func TestAProcessWithManyThreadsAndATimerIsSeenAsleep(t *testing.T) {
+	threads := make([]int, 1000)
+	for i := range threads {
+		threads[i] = i
+	}
+	var l leftovers
+	var clock, paid int
+	asleep := func(ticker int, look func()) bool {
+		return l.sleepThrough(func(files int) { paid += files }, func() ([]int, error) { return slices.Clone(threads), nil }, func(thread int) string {
+			if clock++; thread == ticker {
+				return strconv.Itoa((clock + 25) / 50)
+			}
+			return "0"
+		}, look)
+	}
+	if first, second := asleep(500, func() {}), asleep(500, func() {}); first || !second {
+		t.Errorf("the first look gave %v, and the second %v", first, second)
+	}
+	if paid < clock {
+		t.Errorf("%d reads were made, and %d waited their turn", clock, paid)
+	}
+	if asleep(500, func() { clock += 50 }) {
+		t.Error("a thread ran during the look, unseen")
+	}
+	if asleep(-1, func() { threads = append(threads, 1000) }) {
+		t.Error("a thread began during the look, unseen")
+	}
+}
+
+func TestLooksAtLeftoversShareOneAllowance(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		reads, began := newProcReads(t.Context()), time.Now()
+		var looks sync.WaitGroup
+		for range 12 {
+			looks.Go(func() { reads(procReadsEachSecond) })
+		}
+		if looks.Wait(); time.Since(began) < 11*time.Second {
+			t.Errorf("twelve seconds' reads took %v", time.Since(began))
+		}
+	})
 }

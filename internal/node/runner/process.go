@@ -101,8 +101,13 @@ func readable(fd int) bool {
 // Close releases the handle, and ends any Wait.
 func (p *Process) Close() { _ = p.pidfd.Close() }
 
-// signalGroup signals every process of a group but one. It looks twice, since a PID may be reused in between.
+// signalGroup signals every process of a group but one.
 func signalGroup(g cgroup.Group, sig unix.Signal, spare int) {
+	signalSome(g, sig, func(pid int) bool { return pid != spare })
+}
+
+// signalSome looks twice, since a PID may be reused in between.
+func signalSome(g cgroup.Group, sig unix.Signal, chosen func(pid int) bool) {
 	pids, _ := g.Processes() // A group that is gone has none.
 	handles := map[int]*Process{}
 	for _, pid := range pids {
@@ -112,7 +117,7 @@ func signalGroup(g cgroup.Group, sig unix.Signal, spare int) {
 	}
 	pids, _ = g.Processes()
 	for pid, p := range handles {
-		if pid != spare && slices.Contains(pids, pid) {
+		if chosen(pid) && slices.Contains(pids, pid) {
 			p.Signal(sig)
 		}
 		p.Close()

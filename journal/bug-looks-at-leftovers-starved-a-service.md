@@ -1,0 +1,12 @@
+# Looks at leftover processes starved a service
+
+**Found by** the independent test of the node. Twelve tasks exited and each left an idle JVM with 1,000 threads. The agent then took CPU that a service had requested, and the tasks did not end.
+
+**Cause.** Four times a second, the agent read each thread's status twice, at its own high weight. A JVM has timers that fire sooner than 2,000 files are read, so no look ever found it asleep.
+
+**Fix.** All looks share an allowance of 2,000 files a second, and threads are read only when the answer matters. Those that have run during a look are read last before the pipes
+and first after them. The proof is the same, but a timer need keep still only for a moment.
+
+**Cost.** With many such threads on a node, ends come later: about 2 s for each 1,000.
+
+**Tests.** `TestAProcessWithManyThreadsAndATimerIsSeenAsleep`, `TestLooksAtLeftoversShareOneAllowance`.

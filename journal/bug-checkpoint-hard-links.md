@@ -8,6 +8,9 @@
 
 **Fix.** A second name is packed as a link, a file with holes as pieces, and only contents count. An agent of 0.2.0 would unpack a link as an empty file, so an entry on which it fails comes first.
 
-**Cost.** None.
+**That broke upgrades,** as the independent test of the operator's tools found: a task that was drained from an upgraded node could not start on one of 0.2.0. So holes and second
+names are now spelled out, with a mark that 0.2.0 ignores, whenever that fits `scratch`. Only a checkpoint that 0.2.0 could neither save nor hold gets the short form.
 
-**Tests.** `TestACheckpointThatFittedItsScratchSpaceIsSaved`, `TestAFileWithHolesCountsOnlyWhatItHolds`.
+**Cost.** Such a checkpoint takes as long to move, and as much of the store, as it did under 0.2.0.
+
+**Tests.** `TestACheckpointThatFittedItsScratchSpaceIsSaved`, `TestAFileWithHolesCountsOnlyWhatItHolds`, `TestEitherReleaseStartsFromACheckpointWithHolesAndHardLinks`.

@@ -2,6 +2,8 @@ package store
 
 import (
 	"archive/tar"
+	"bufio"
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -21,6 +23,10 @@ const (
 	tarBlock = 512
 	// maxEntries is more than scratch space has files. It bounds the pieces of files with holes.
 	maxEntries = 250_000
+	// linkKey gives the first name of a file that is spelled out again, and holesKey marks one whose holes are. Release 0.2.0
+	// ignores both, and unpacks plain files.
+	linkKey, holesKey = "SUBLET.link", "SUBLET.holes"
+	holeSize          = 4096
 	// offsetKey marks a piece of a file with holes, which package tar can't write as one entry. An empty piece comes first
 	// and last. Release 0.2.0 fails on the second, and so takes no piece for the whole.
 	offsetKey = "SUBLET.offset"
@@ -45,12 +51,23 @@ type listing struct {
 	left    int64             // Of the limit on the files' contents.
 	named   map[uint64]string // The first name of each inode that has several.
 	linked  bool
+	compact bool // Holes and second names are left out.
 }
 
 // listFolder lists files, folders and links, and leaves out sockets and pipes. As in scratch space, neither holes nor
-// second names count toward the limit. It does not use package fs, which refuses names that are not UTF-8.
+// second names count toward the limit. But while they fit they are spelled out, so that a node of 0.2.0 can start from any
+// checkpoint that it could have saved.
 func listFolder(root *os.Root, limit grant.Bytes) (*listing, error) {
-	l := &listing{root: root, size: 2 * tarBlock, left: int64(limit), named: map[uint64]string{}}
+	l, err := list(root, limit, false)
+	if errors.Is(err, ErrTooLarge) {
+		return list(root, limit, true)
+	}
+	return l, err
+}
+
+// list does not use package fs, which refuses names that are not UTF-8.
+func list(root *os.Root, limit grant.Bytes, compact bool) (*listing, error) {
+	l := &listing{root: root, size: 2 * tarBlock, left: int64(limit), named: map[uint64]string{}, compact: compact}
 	for dirs := []string{"."}; len(dirs) > 0; dirs = dirs[1:] {
 		dir, err := root.Open(dirs[0])
 		if err != nil {
@@ -92,7 +109,10 @@ func (l *listing) add(h *tar.Header) error {
 
 func (l *listing) addFile(h tar.Header, info fs.FileInfo) (err error) {
 	stat := info.Sys().(*syscall.Stat_t)
-	if first, again := l.named[stat.Ino]; again {
+	if first, again := l.named[stat.Ino]; again && !l.compact {
+		h.Typeflag, h.Size, h.PAXRecords = tar.TypeReg, info.Size(), map[string]string{linkKey: first}
+		return l.add(&h)
+	} else if again {
 		if h.Typeflag, h.Linkname = tar.TypeLink, first; !l.linked {
 			l.linked, err = true, l.add(hardLinksFollow)
 		}
@@ -103,7 +123,11 @@ func (l *listing) addFile(h tar.Header, info fs.FileInfo) (err error) {
 	if h.Typeflag, h.Size = tar.TypeReg, info.Size(); stat.Blocks*512 >= h.Size {
 		return l.add(&h)
 	}
-	return l.addPieces(h)
+	if l.compact {
+		return l.addPieces(h)
+	}
+	h.PAXRecords = map[string]string{holesKey: "1"}
+	return l.add(&h)
 }
 
 func (l *listing) addPieces(whole tar.Header) error {
@@ -173,8 +197,8 @@ func unpack(root *os.Root, from io.Reader, uid, gid int) error {
 			err = cmp.Or(root.Mkdir(h.Name, mode), root.Chmod(h.Name, mode))
 		case h.Typeflag == tar.TypeSymlink:
 			err = root.Symlink(h.Linkname, h.Name)
-		case h.Typeflag == tar.TypeLink:
-			err = root.Link(h.Linkname, h.Name)
+		case h.Typeflag == tar.TypeLink, h.PAXRecords[linkKey] != "":
+			err = root.Link(cmp.Or(h.Linkname, h.PAXRecords[linkKey]), h.Name)
 		default:
 			err = cmp.Or(unpackFile(root, h, r), root.Chmod(h.Name, mode), root.Chtimes(h.Name, h.ModTime, h.ModTime))
 		}
@@ -193,6 +217,27 @@ func unpackFile(root *os.Root, h *tar.Header, content io.Reader) error {
 	if err != nil {
 		return err
 	}
-	_, err = io.Copy(io.NewOffsetWriter(f, offset), content)
+	if to := io.NewOffsetWriter(f, offset); h.PAXRecords[holesKey] == "" {
+		_, err = io.Copy(to, content)
+	} else {
+		err = copyWithHoles(to, content, h.Size)
+	}
 	return cmp.Or(err, f.Truncate(offset+h.Size), f.Close())
+}
+
+// copyWithHoles passes over the blocks that are all zeros.
+func copyWithHoles(to io.WriterAt, from io.Reader, size int64) error {
+	var zeros, buf [holeSize]byte
+	from = bufio.NewReaderSize(from, 16*holeSize)
+	for at := int64(0); at < size; at += holeSize {
+		block := buf[:min(holeSize, size-at)]
+		_, err := io.ReadFull(from, block)
+		if err == nil && !bytes.Equal(block, zeros[:len(block)]) {
+			_, err = to.WriteAt(block, at)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -15,19 +15,31 @@ A first version noted one fault twice, from two goroutines, and failed a contain
 such a gap would break the promise that they survive a restart of both. So a third process, the stamper, has taken over the keeper's part, and stays for as long as there are containers.
 It and the agent hold a FIFO open. An agent that can't join that has no proof, and no container that was there succeeds.
 
-**Still open.** A fault that begins and ends between two stamps: 100 ms, or while both are paused. No look at the disk can find it afterwards. After a snapshot is put back, every byte
-and inode is as it was before a write, which is also how a command that wrote nothing leaves them, and the kernel keeps no count of refused writes. Only something on the path of each write could tell:
+**A writer that clears up at once.** A disk is under 4 MiB only for the moment before a program that filled it removes its file, so the stamps nearly always missed that. An agent would have given
+up its batch at `disk-reserve` on the way, but a stamper alone did not. Each stamp now asks for half of that reserve, 1 GiB by default, which takes over 10 GiB a second to write unseen.
+And a gap of over 20 s between stamps is itself a fault, so that a pause of both can't make the window as long as it likes.
+
+**Still open.** Two faults that begin and end between two stamps, which are 100 ms apart, or up to 20 s while both are paused.
+
+- *Another program's `fallocate` takes the whole disk, and gives it back.* On an ext4 of 1 GiB, both together took 5 ms. I compared every file of `/sys/fs/ext4/DEV`, and the statistics in `/proc/fs/ext4/DEV` and
+  `/proc/fs/jbd2`, across that, and across five refused writes, on Linux 6.18. Only the hits and misses of the extent cache moved. `sra_exceeded_retry_limit` stayed at 0. XFS and Btrfs were not tried.
+- *A snapshot is taken and put back.* Every byte, inode and time is then as it was before a write. So it is for a command that never made the write, whose success is right. No look at the disk can tell
+  the two apart, whatever was put there before or after: a proof would have to change between the snapshot and the write, and either may come at any moment.
+
+Only something on the path of each write could tell:
 
 | Design | Why not |
 | --- | --- |
 | Count each container's `ENOSPC` at the tracepoint `sys_exit` | It puts every system call on the machine, the services' too, on the slow path. It can't tell the node's disk from `/dev/full` or the container's own `/dev/shm`, so those tasks would run again without end. It sees no snapshot |
 | `fanotify` | It reports no refused write, and nothing that a file system's own rollback does |
+| Let queued `fanotify` events keep removed files, so that the disk is still full at the next stamp | It would keep the services' disk full too, and a truncation frees the blocks anyway |
+| Compare the kernel's count of dirtied pages with the room at the last stamp | `fallocate` dirties none, and the count is of all disks |
 | A file system of its own for each container, in a file | A refused write would stick as an error, but each start needs a `mkfs` and a loop device, and a snapshot under it is still unseen without checksums of every block |
 | Reserve each container's scratch space | 10 GiB for each, and no snapshot is seen |
 | FUSE | Its daemon would be every container's lifeline, and would copy every byte |
 
 None of these was built. In the open case of a full disk, the command was itself told `ENOSPC`, and chose to exit 0.
 
-**Cost.** A few system calls ten times a second while there are containers, and one more small process. A full disk ends all of a node's containers, also those that wrote nothing.
+**Cost.** A few system calls ten times a second while there are containers, and one more small process. A full disk ends all of a node's containers, also those that wrote nothing, and so does a pause of the whole machine for 20 s.
 
-**Tests.** `stamp_test.go` in `internal/node/daemon`, which has the open case too, and `TestASealTakesEveryPartOfItsProof`.
+**Tests.** `stamp_test.go` in `internal/node/daemon`, which has the open cases too, `TestALongGapBetweenStampsIsAFault` and `TestASealTakesEveryPartOfItsProof`.

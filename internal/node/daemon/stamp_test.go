@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/node/linux/linuxtest"
 )
@@ -196,19 +197,82 @@ func TestAStamperIsReplacedAndLeavesWithTheLastContainer(t *testing.T) {
 	c.awaitExit(second)
 }
 
-// The stamper is held between two stamps. What the snapshot leaves is just what a command that cut its own file would.
+// holdStamper keeps it between two stamps until the result is called.
+func (c *cluster) holdStamper() (release func()) {
+	c.t.Helper()
+	stamper := c.stamper(0)
+	c.signal(stamper, syscall.SIGSTOP)
+	linuxtest.Eventually(c.t, "it is held", func() bool {
+		return !slices.ContainsFunc(sure(filepath.Glob("/proc/"+strconv.Itoa(stamper)+"/task/*/status")), func(path string) bool {
+			return !strings.Contains(string(sure(os.ReadFile(path))), "State:\tT")
+		})
+	})
+	return func() { c.signal(stamper, syscall.SIGCONT) }
+}
+
+// skipIfHeldLong is for a test of what happens within one gap. A machine may be so slow that the gap itself counts as a fault.
+func (c *cluster) skipIfHeldLong() {
+	for _, path := range sure(filepath.Glob(c.RunDir + "/*/disk-fault")) {
+		if strings.Contains(string(sure(os.ReadFile(path))), "was not stamped") {
+			c.t.Skip("the stamper was held for longer than a gap may be")
+		}
+	}
+}
+
+// What the snapshot leaves is just what a command that cut its own file would.
 func TestASnapshotThatIsTakenAndPutBackBetweenTwoStampsIsNoticed(t *testing.T) {
 	t.Parallel()
-	c, stamper := newCluster(t, 1), 0
-	hold := func() {
-		stamper = c.stamper(0)
-		c.signal(stamper, syscall.SIGSTOP)
-		linuxtest.Eventually(t, "it is held", func() bool {
-			return !slices.ContainsFunc(sure(filepath.Glob("/proc/"+strconv.Itoa(stamper)+"/task/*/status")), func(path string) bool {
-				return !strings.Contains(string(sure(os.ReadFile(path))), "State:\tT")
-			})
-		})
-	}
-	broken := c.loseSecondHalf(hold, func() { c.signal(stamper, syscall.SIGCONT) })
+	c := newCluster(t, 1)
+	var release func()
+	broken := c.loseSecondHalf(func() { release = c.holdStamper() }, func() { release() })
+	c.skipIfHeldLong()
 	knownbug.Shows(t, "disk-fault-between-stamps", `^it ended as exited with 0, and its result is "first\\n"$`, broken)
+}
+
+// fillBriefly has a disk refuse a container's write between two stamps, while no agent runs. The stamp before finds so much room.
+func fillBriefly(t *testing.T, room grant.Bytes) (c *cluster, broken error) {
+	c = newCluster(t, 1, "--disk-reserve=16Mi")
+	scratch := filepath.Join(c.StateDir, "scratch")
+	sure(0, os.MkdirAll(scratch, 0o700))
+	sure(0, syscall.Mount("disk", scratch, "tmpfs", 0, "size=32m"))
+	t.Cleanup(func() { sure(0, syscall.Unmount(scratch, syscall.MNT_DETACH)) })
+	c.launch()
+	c.halves("task", "head -c 100000 /dev/zero >>result || : >"+c.File("refused"))
+	c.killBoth()
+	hog := sure(os.Create(filepath.Join(scratch, ".hog")))
+	leave := func(room grant.Bytes) {
+		var now syscall.Statfs_t
+		sure(0, syscall.Statfs(scratch, &now))
+		sure(hog.Write(make([]byte, int64(now.Bavail)*now.Bsize-int64(room))))
+	}
+	leave(room)
+	c.awaitStamp()
+	release := c.holdStamper()
+	leave(16 << 10)
+	c.Signal("rest")
+	c.awaitFile("refused")
+	sure(0, hog.Truncate(0))
+	sure(0, hog.Close())
+	release()
+	c.exitUnwatched("task")
+	c.launch()
+	if end := c.end("task"); end.Reason != container.NodeFault {
+		broken = fmt.Errorf("it ended as %v with %d", end.Reason, end.ExitCode)
+	}
+	return c, broken
+}
+
+func TestAWriterThatFillsTheDiskAndClearsUpAtOnceGivesNoSuccess(t *testing.T) {
+	t.Parallel()
+	if _, err := fillBriefly(t, 6*grant.MiB); err != nil {
+		t.Error(err)
+	}
+}
+
+// One fallocate takes a whole disk in a few milliseconds.
+func TestADiskThatGoesFromRoomyToFullAndBackBetweenTwoStampsIsNoticed(t *testing.T) {
+	t.Parallel()
+	c, broken := fillBriefly(t, 24*grant.MiB)
+	c.skipIfHeldLong()
+	knownbug.Shows(t, "disk-fault-between-stamps", "^it ended as exited with 0$", broken)
 }

@@ -155,7 +155,7 @@ func (h *Host) adopt() (err error) {
 	options := h.cfg.Containers
 	options.Hidden = append(slices.Clone(options.Hidden), h.cfg.StateDir, h.cfg.RunDir)
 	h.runner, err = runner.Open(runner.Config{
-		Layout: h.site.layout(), Options: options, StateDir: h.cfg.StateDir, Launcher: h.cfg.Keeper,
+		Layout: h.site.layout(), Options: options, StateDir: h.cfg.StateDir, Launcher: h.cfg.Keeper, DiskReserve: h.cfg.DiskReserve,
 		MayStart: h.mayStart, Wake: h.nudge, Log: h.cfg.Log,
 	})
 	if err == nil {

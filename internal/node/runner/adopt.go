@@ -3,6 +3,7 @@
 package runner
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -18,7 +19,7 @@ func (r *Runner) adoptRunning() error {
 	if err := withholdFiles(); err != nil { // Waiters and holders outlive this process, and must not keep a lock that it was given.
 		return err
 	}
-	if err := r.watchDisk(); err != nil {
+	if err := cmp.Or(r.at.setMargin(r.cfg.DiskReserve), r.watchDisk()); err != nil {
 		return err
 	}
 	if exists(filepath.Join(r.at.RunDir, diskStampFile)) { // What has happened to the disk must not count against the next container.

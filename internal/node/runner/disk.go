@@ -56,7 +56,7 @@ func (r *Runner) makeScratch(t *task) error {
 		if err == nil {
 			made.Scratch, err = inodeOf(dir)
 		}
-		if err = cmp.Or(err, checkRoom(dir)); t.doomed.Err() != nil {
+		if err = cmp.Or(err, r.at.checkRoom(dir)); t.doomed.Err() != nil {
 			_ = os.Remove(dir) // The task may have been cleared away first.
 		}
 		return err

@@ -55,6 +55,9 @@ func TestASealTakesEveryPartOfItsProof(t *testing.T) {
 		"the same, and the keeper saw it first": func(r *Runner, _ *task) error {
 			return cmp.Or(os.Truncate(r.cfg.scratch(diskStampFile), 0), r.at.StampDisk(r.cfg.StateDir))
 		},
+		"the disk came so near to full that it may have been": func(r *Runner, _ *task) error {
+			return cmp.Or(r.at.setMargin(1<<60), r.at.StampDisk(r.cfg.StateDir), r.at.setMargin(0))
+		},
 		"the disk takes no stamp": func(r *Runner, _ *task) error {
 			return cmp.Or(os.Remove(r.cfg.scratch(diskStampFile)), os.Symlink("/dev/full", r.cfg.scratch(diskStampFile)))
 		},

@@ -56,6 +56,8 @@ type Config struct {
 	Options
 	StateDir string // On disk: ends, logs and scratch space.
 	Launcher string // A program that calls [Launch] with its arguments.
+	// DiskReserve is the room on that disk below which the node gives up its batch.
+	DiskReserve grant.Bytes
 	// MayStart is asked before a launcher starts, and again just before its command is let go.
 	// An error means that the node has had to be empty since the container was admitted, as it can while the agent is frozen or an image is pulled.
 	MayStart func(admitted mono.Time) error

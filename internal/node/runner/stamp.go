@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -25,25 +26,36 @@ import (
 // was put back. Instead the disk itself is vouched for. While there are containers, the agent and the stamper stamp
 // it at each step, and an agent does so at each start and each exit. A fault that any of them finds is noted in the run
 // folder, and no container that began before it succeeds.
+//
+// A writer that fills a disk may clear up at once. So a stamp asks for more room than could be written before the next.
 
 const (
 	// diskStampFile, beside the scratch folders, grows by a byte at each stamp. Its twin in the run folder is as long.
 	diskStampFile = ".stamp"
 	// diskFaultFile, in the run folder, has the time and the cause of the last fault.
 	diskFaultFile = "disk-fault"
+	// stampedFile, in the run folder, is as long as the seconds from the boot to the last stamp.
+	stampedFile = "stamped"
+	// marginFile, in the run folder, has the bytes that each stamp must find free.
+	marginFile = "disk-margin"
 	// With less than this left, a file system may have refused a write. Some refuse before they count as full.
 	leastRoom  = 4 * grant.MiB
 	leastFiles = 16
 )
 
-var errDiskFull = errors.New("the node's disk was full, so it may have refused some of what it wrote")
+var (
+	errDiskFull  = errors.New("the node's disk was full, or nearly, so it may have refused some of what it wrote")
+	errUnstamped = fmt.Errorf("the node's disk was not stamped for over %v, so it may have lost some of what it wrote", diskHung)
+)
 
 // stamping keeps this process from noting one fault twice, the second time against a container that began after it.
 var stamping sync.Mutex
 
 // StampDisk vouches for the disk of a node's scratch space, or notes why it can't. It fails only if that could not be
 // noted. It may block, and any number of processes may call it at once.
-func (l Layout) StampDisk(stateDir string) error {
+func (l Layout) StampDisk(stateDir string) error { return l.stampDisk(stateDir, mono.Now) }
+
+func (l Layout) stampDisk(stateDir string, clock func() mono.Time) error {
 	stamping.Lock()
 	defer stamping.Unlock()
 	dir, twin := filepath.Join(stateDir, scratchDir), filepath.Join(l.RunDir, diskStampFile)
@@ -52,12 +64,42 @@ func (l Layout) StampDisk(stateDir string) error {
 	if fault == nil && stamps <= want {
 		fault = errOtherDisk
 	}
-	if fault = cmp.Or(checkRoom(dir), fault); fault != nil {
+	now := int64(time.Duration(clock()) / time.Second)
+	last := length(filepath.Join(l.RunDir, stampedFile))
+	if fault == nil && last > 0 && time.Duration(now-last)*time.Second > diskHung {
+		fault = errUnstamped
+	}
+	if fault = cmp.Or(l.checkRoom(dir), fault); fault != nil {
 		if err := l.noteDiskFault(fault); err != nil || stamps == 0 {
 			return err
 		}
 	}
+	if now > last {
+		if err := lengthen(filepath.Join(l.RunDir, stampedFile), now); err != nil {
+			return err
+		}
+	}
 	return setLength(twin, stamps)
+}
+
+// lengthen never shortens a file, however long its caller stood still. The file takes one page.
+func lengthen(path string, size int64) error {
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = f.WriteAt([]byte{0}, size-1)
+	_ = unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 0, size-1) // Or else it takes 84 KiB a day.
+	return cmp.Or(err, f.Close())
+}
+
+// setMargin is for a stamper too, which may be older than this agent. An agent gives up its batch at the reserve, so half of that costs nothing.
+func (l Layout) setMargin(reserve grant.Bytes) error {
+	path := filepath.Join(l.RunDir, marginFile)
+	if err := os.WriteFile(path+".new", fmt.Append(nil, int64(reserve/2)), 0o600); err != nil {
+		return err
+	}
+	return os.Rename(path+".new", path)
 }
 
 // addStamp returns the new count. It appends, since setting a length would hide a snapshot that had just been put back.
@@ -79,12 +121,13 @@ func addStamp(path string) (int64, error) {
 }
 
 // checkRoom leaves out what is kept for root, in which the agent's own writes go on succeeding.
-func checkRoom(dir string) error {
+func (l Layout) checkRoom(dir string) error {
+	margin, _ := strconv.ParseInt(folder(l.RunDir).text(marginFile), 10, 64) // Without one, the least will do.
 	var s unix.Statfs_t
 	if err := unix.Statfs(dir, &s); err != nil {
 		return &os.PathError{Op: "statfs", Path: dir, Err: err}
 	}
-	if s.Blocks > 0 && grant.Bytes(s.Bavail)*grant.Bytes(s.Bsize) < leastRoom || s.Files > 0 && s.Ffree < leastFiles {
+	if s.Blocks > 0 && grant.Bytes(s.Bavail)*grant.Bytes(s.Bsize) < max(leastRoom, grant.Bytes(margin)) || s.Files > 0 && s.Ffree < leastFiles {
 		return errDiskFull
 	}
 	return nil

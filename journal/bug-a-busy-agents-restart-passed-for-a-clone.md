@@ -9,6 +9,9 @@ a container, and an agent that lacks a running one is taken for a copy.
 
 **Fix.** An empty file in the run folder comes before the answer. The next agent reports each container that has only that as `node_lost`. A copy from before the start has no such file.
 
+An agent of 0.2.0 writes no such file. With real processes, one that was replaced while a start waited for its checkpoint lost nothing, but the node lent nothing for 36 s.
+So the first agent after it takes each scratch folder for one.
+
 **Cost.** One file in memory for each container.
 
-**Test.** `TestTheNextAgentReportsAStartThatWasAnsweredAndGotNoFurther`.
+**Test.** `TestTheNextAgentReportsAStartThatWasAnsweredAndGotNoFurther`, `TestAStartThatRelease020AnsweredIsReportedToo`.

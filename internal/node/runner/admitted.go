@@ -3,6 +3,7 @@
 package runner
 
 import (
+	"cmp"
 	"os"
 	"path/filepath"
 
@@ -17,6 +18,20 @@ func (l Layout) admitted(id container.ID) string {
 }
 
 func (r *Runner) admit(id container.ID) error { return os.WriteFile(r.at.admitted(id), nil, 0o600) }
+
+// openAdmitted makes the folder. If an agent of 0.2.0 ran last, its starts have only their scratch folders to show for them.
+func (r *Runner) openAdmitted() error {
+	var ids []container.ID
+	var err error
+	if exists(r.at.containers()) && !exists(r.at.admitted("")) {
+		ids, err = listIDs(r.cfg.scratch(""))
+	}
+	err = cmp.Or(err, os.MkdirAll(r.at.admitted(""), 0o700))
+	for _, id := range ids {
+		err = cmp.Or(err, r.admit(id))
+	}
+	return err
+}
 
 // adoptLost lists as ended the containers that an earlier agent admitted, and of which nothing else is known.
 func (r *Runner) adoptLost() error {

@@ -153,12 +153,15 @@ func (t turnstile) leave() { <-t }
 // Open adopts the containers of earlier agents, and clears away whatever belongs to none. The caller must be the
 // node's only agent, and must have made the groups of the Layout.
 func Open(cfg Config) (*Runner, error) {
-	for _, dir := range []string{cfg.containers(), cfg.admitted(""), cfg.ends(), cfg.scratch("")} {
+	r := &Runner{Table: newTable(cfg.Layout), cfg: cfg, tidied: map[*task]chan struct{}{}}
+	if err := r.openAdmitted(); err != nil {
+		return nil, err
+	}
+	for _, dir := range []string{cfg.containers(), cfg.ends(), cfg.scratch("")} {
 		if err := os.MkdirAll(dir, 0o700); err != nil {
 			return nil, err
 		}
 	}
-	r := &Runner{Table: newTable(cfg.Layout), cfg: cfg, tidied: map[*task]chan struct{}{}}
 	r.starts, r.removals = make(turnstile, atOnce), make(turnstile, atOnce)
 	r.sweepers = newSweepers(cfg.Layout, cfg.Launcher)
 	r.live.tasks, r.suspect = map[*task]*cgroup.OOMWatch{}, make(chan struct{}, 1)

@@ -27,9 +27,9 @@ func TestALeftoverProcessIsChargedOnlyForTimeThatIsItsOwn(t *testing.T) {
 
 // Time is counted in reads. One thread of a thousand wakes after every fifty.
 func TestAProcessWithManyThreadsAndATimerIsSeenAsleep(t *testing.T) {
-	threads := make([]int, 1000)
-	for i := range threads {
-		threads[i] = i
+	var threads []int
+	for i := range 1000 {
+		threads = append(threads, i)
 	}
 	var l leftovers
 	var clock, paid int

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"sublet.example/sublet/api"
+	"sublet.example/sublet/grant"
 )
 
 func watch(w *world, h *host) (watcher *Watcher, wakes *int) {
@@ -65,9 +66,15 @@ func TestFeedClosesALapsedGrantAndAnEndedLink(t *testing.T) {
 	w.dead = true
 	w.run(25 * time.Second)
 	equal(t, "lapsed", next(n.host, watcher, 10).Grants[0].Target, cores(0))
+	lent := func() grant.Resources {
+		totals := n.host.Status(w.now).Pools[0].Totals
+		return totals.Target.Max(totals.Amount)
+	}
+	equal(t, "lent while lapsed", lent(), cores(0))
 	w.dead = false
 	w.run(3 * time.Second)
 	equal(t, "renewed", next(n.host, watcher, 10).Grants[0].Target, cores(16))
+	equal(t, "lent again", lent(), cores(16))
 	n.host.Closed(w.now, n.link)
 	equal(t, "gone", next(n.host, watcher, 10).Gone[0], api.Gone{Node: "n", Epoch: n.epoch})
 }

@@ -59,7 +59,9 @@ func (c *Core) newVersion(now mono.Time, l *Link, target grant.Resources) {
 	} else {
 		p.mark(l, lazy)
 	}
-	p.totals.Target = p.totals.Target.Add(target).Sub(t.Target)
+	if !l.lapsed {
+		p.totals.Target = p.totals.Target.Add(target).Sub(t.Target)
+	}
 	t.Version.Counter++
 	t.Target, t.Falls = target, l.falls
 	c.counts.Versions++
@@ -122,7 +124,9 @@ func (l *Link) follow() {
 	if l.phase != serving || amount == l.amount {
 		return
 	}
-	l.pool.totals.Amount = l.pool.totals.Amount.Add(amount).Sub(l.amount)
+	if !l.lapsed {
+		l.pool.totals.Amount = l.pool.totals.Amount.Add(amount).Sub(l.amount)
+	}
 	l.amount = amount
 	l.pool.mark(l, lazy)
 }
@@ -139,7 +143,9 @@ func (c *Core) renew(now mono.Time, l *Link) {
 		l.terms.Renews, l.terms.Lease, l.renewedAt = l.sent, l.lease, l.heardAt
 	}
 	if lapsed := !l.open(now); l.phase == serving && lapsed != l.lapsed {
+		p.totals.add(l, -1)
 		l.lapsed = lapsed
+		p.totals.add(l, 1)
 		p.mark(l, urgent)
 	}
 }

@@ -79,6 +79,9 @@ func (l *Link) addAllocated(delta grant.Resources) {
 	if l.phase == serving {
 		l.pool.totals.Allocated = l.pool.totals.Allocated.Add(delta)
 	}
+	if l.phase == serving && l.lapsed {
+		l.pool.totals.Amount = l.pool.totals.Amount.Add(delta)
+	}
 }
 
 // vacate frees a tenant's room for new work, ahead of the ledger: a scheduler may read the end before this broker

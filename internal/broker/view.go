@@ -45,8 +45,12 @@ func (t *Totals) add(l *Link, sign int) {
 	t.ByPressure[pressureOf(&l.usage)] += int32(sign)
 	by(&t.Capacity, l.hello.Capacity)
 	by(&t.Offer, l.offer)
-	by(&t.Target, l.terms.Target)
-	by(&t.Amount, l.amount)
+	if l.lapsed { // It lends only what is still allocated.
+		by(&t.Amount, l.allocated)
+	} else {
+		by(&t.Target, l.terms.Target)
+		by(&t.Amount, l.amount)
+	}
 	by(&t.Allocated, l.allocated)
 	by(&t.Services, l.usage.Services)
 	by(&t.Requested, l.usage.Requested)

@@ -27,6 +27,7 @@ const (
 func (b *Table) Measure(now mono.Time, batch *cgroup.Usage, meter *cgroup.Meter) (unheld, stray grant.Bytes) {
 	if now.Sub(b.measuredAt) > 2*host.Step { // Another process has been in charge, and its victims must not be chosen again.
 		for _, t := range b.tasks {
+			t.resumeDenial(now)
 			if m, ok := t.folder.mark(killedFile); ok && t.advance(host.Dying, m.At, m.End) {
 				t.doom() // Its killer may have stopped between the mark and the signal.
 			}

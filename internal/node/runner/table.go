@@ -25,6 +25,9 @@ type Table struct {
 	list  []host.Container // The same order as tasks, as of the last call of Containers.
 	turns turns
 
+	savingDenials  offload.Call[any]
+	denialsSavedAt mono.Time
+
 	expiry mono.Time // When the node's lease runs out. Zero if it has none.
 
 	measuredAt          mono.Time

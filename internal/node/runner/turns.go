@@ -105,6 +105,7 @@ func (b *Table) TakeTurns(now mono.Time, supply Supply) Need {
 	for _, t := range b.tasks {
 		t.applyTurn(now, supply.Weighted)
 	}
+	b.saveDenials(now)
 	return q.need
 }
 

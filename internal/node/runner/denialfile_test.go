@@ -1,0 +1,84 @@
+//go:build linux
+
+package runner
+
+import (
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/knownbug"
+	"sublet.example/sublet/internal/node/cgroup"
+	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/mono"
+)
+
+// counting is the table of an agent or a keeper, with one container that always tries to run.
+type counting struct {
+	Table
+	*task
+}
+
+func newCounting(t *testing.T, at Layout, request grant.MilliCPU) *counting {
+	c := &counting{newTable(at), newTask(at, record{ID: "a", Request: grant.Resources{CPU: request}})}
+	c.add(c.task)
+	if err := os.MkdirAll(string(c.folder), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	return c
+}
+
+// steps is in charge from one second to another, while the container gets so many cores. It returns what that was then denied.
+func (c *counting) steps(from, until time.Duration, cores float64) time.Duration {
+	const boot = mono.Time(time.Hour)
+	for now := boot.Add(from); now < boot.Add(until); now = now.Add(host.Step) {
+		c.Measure(now, &cgroup.Usage{}, nil)
+		c.denial.read(now, c.denial.cpu+time.Duration(cores*float64(host.Step)), c.fullSpeed())
+		c.denial.seen.add(now, (1-cores/c.fullSpeed())*host.Step.Seconds())
+		for c.TakeTurns(now, Supply{}); c.savingDenials.Outstanding(); c.savingDenials.Try(0, nil) {
+			time.Sleep(time.Millisecond)
+		}
+	}
+	return c.denial.lastMinute(boot.Add(until))
+}
+
+func TestAContainersMinuteGoesOnUnderTheKeeperAndTheNextAgent(t *testing.T) {
+	at := Layout{RunDir: t.TempDir()}
+	agent, keeper, next := newCounting(t, at, grant.Core), newCounting(t, at, grant.Core), newCounting(t, at, grant.Core)
+	for _, turn := range []struct {
+		name              string
+		by                *counting
+		from, until, want time.Duration
+		cores             float64
+	}{
+		{"the agent", agent, 0, 40, 24, 0.4},
+		{"the keeper", keeper, 40, 45, 29, 0},
+		{"the agent, woken", agent, 45, 50, 32, 0.4},
+		{"the next agent", next, 50, 55, 35, 0.4},
+	} {
+		if got := turn.by.steps(turn.from*time.Second, turn.until*time.Second, turn.cores); (got - turn.want*time.Second).Abs() > 2*time.Second {
+			t.Errorf("under %s it had been denied %v, not %d s", turn.name, got, turn.want)
+		}
+	}
+}
+
+func TestAReleasedCountOfDenialOpens(t *testing.T) {
+	k := &task{folder: "testdata/0.3.0"}
+	k.resumeDenial(mono.Time(time.Hour))
+	if got := k.denial.lastMinute(mono.Time(time.Hour)); got.Truncate(time.Second) != 20*time.Second || k.denial.cpu != 5*time.Second {
+		t.Errorf("it was denied %v, and had used %v", got, k.denial.cpu)
+	}
+}
+
+func TestAContainerWithFewThreadsGetsAThirdOfItsRequest(t *testing.T) {
+	const evictedAt = 39 * time.Second
+	c := newCounting(t, Layout{RunDir: t.TempDir()}, 2*grant.Core)
+	c.standing.most = 1
+	var broken error
+	if denied := c.steps(0, time.Minute, 0.5); denied < evictedAt {
+		broken = fmt.Errorf("it had a quarter of its request for a minute, and counts as denied only %v", denied)
+	}
+	knownbug.Shows(t, "third-with-few-threads", "^it had a quarter", broken)
+}

@@ -45,12 +45,13 @@ func (c *counting) steps(from, until time.Duration, cores float64) time.Duration
 }
 
 func TestAContainersMinuteGoesOnUnderTheKeeperAndTheNextAgent(t *testing.T) {
+	seconds := func(n int) time.Duration { return time.Duration(n) * time.Second }
 	at := Layout{RunDir: t.TempDir()}
 	agent, keeper, next := newCounting(t, at, grant.Core), newCounting(t, at, grant.Core), newCounting(t, at, grant.Core)
 	for _, turn := range []struct {
 		name              string
 		by                *counting
-		from, until, want time.Duration
+		from, until, want int
 		cores             float64
 	}{
 		{"the agent", agent, 0, 40, 24, 0.4},
@@ -58,7 +59,7 @@ func TestAContainersMinuteGoesOnUnderTheKeeperAndTheNextAgent(t *testing.T) {
 		{"the agent, woken", agent, 45, 50, 32, 0.4},
 		{"the next agent", next, 50, 55, 35, 0.4},
 	} {
-		if got := turn.by.steps(turn.from*time.Second, turn.until*time.Second, turn.cores); (got - turn.want*time.Second).Abs() > 2*time.Second {
+		if got := turn.by.steps(seconds(turn.from), seconds(turn.until), turn.cores); (got - seconds(turn.want)).Abs() > 2*time.Second {
 			t.Errorf("under %s it had been denied %v, not %d s", turn.name, got, turn.want)
 		}
 	}

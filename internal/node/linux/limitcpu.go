@@ -109,7 +109,7 @@ func (c *crowding) watch(t *totals, capacity float64, limit grant.MilliCPU, stra
 }
 
 func (c *crowding) supply(now mono.Time, limit grant.MilliCPU, priority cgroup.Priority) runner.Supply {
-	s := runner.Supply{Scarce: now.Sub(c.scarceAt) < lately, Weighted: priority == cgroup.Lowest}
+	s := runner.Supply{Cores: c.capacity, Scarce: now.Sub(c.scarceAt) < lately, Weighted: priority == cgroup.Lowest}
 	if now.Sub(c.boundAt) < lately {
 		s.Quota = limit
 	}

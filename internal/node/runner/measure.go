@@ -130,14 +130,18 @@ func (t *task) countInodesLocked() {
 	const forAPageTable, inodeSize = 128, grant.KiB // The first is bytes of memory for each of the kernel's, at the least.
 	u := &t.usage
 	kernel := max(0, u.Used-u.Anonymous-u.Dirty-u.Anonymous/forAPageTable-blur)
-	if t.state.Inodes = min(t.state.Inodes, kernel); t.state.Phase >= host.Dying || kernel == 0 || mono.Now().Sub(t.inodesAt) < host.Step {
+	every := host.Step
+	if apart(kernel, t.inodesOf) < grant.MiB { // It may be the stacks of many threads, which make the listing below dear.
+		every = 10 * time.Second
+	}
+	if t.state.Inodes = min(t.state.Inodes, kernel); t.state.Phase >= host.Dying || kernel == 0 || mono.Now().Sub(t.inodesAt) < every {
 		return
 	}
 	pids, _ := t.group.Processes() // The next reading tries again.
 	for _, pid := range pids {
 		var shm unix.Statfs_t
 		if pid != t.waiter && unix.Statfs(fmt.Sprintf("/proc/%d/root/dev/shm", pid), &shm) == nil {
-			t.state.Inodes, t.inodesAt = min(kernel, grant.Bytes(shm.Files-shm.Ffree)*inodeSize), mono.Now()
+			t.state.Inodes, t.inodesAt, t.inodesOf = min(kernel, grant.Bytes(shm.Files-shm.Ffree)*inodeSize), mono.Now(), kernel
 			return
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/mono"
@@ -44,6 +45,7 @@ type task struct {
 	waiter    int          // The waiter's PID, once the command may have begun.
 	usage     cgroup.Usage // The last reading.
 	inodesAt  mono.Time    // When its files in /dev/shm were last counted.
+	inodesOf  grant.Bytes  // The kernel's memory then.
 	pause     pause
 	sweep     sweep
 	teardown  teardown

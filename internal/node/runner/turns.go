@@ -39,7 +39,9 @@ type turns struct {
 	at      mono.Time // Of the last round.
 	need    Need
 	wanting []*task // Reused.
-	asking  offload.Call[map[*task]int]
+
+	asking   offload.Call[map[*task]int]
+	censuses censuses // Only that call uses it.
 }
 
 // turn is one container's standing.
@@ -60,6 +62,7 @@ type turn struct {
 
 // Supply is the CPU that batch as a whole has.
 type Supply struct {
+	Cores    float64        // The node's.
 	Scarce   bool           // A container may be getting less than it wants.
 	Weighted bool           // Batch has a weight, in place of idle priority.
 	Quota    grant.MilliCPU // Zero unless batch is using most of it.
@@ -93,7 +96,7 @@ func (b *Table) TakeTurns(now mono.Time, supply Supply) Need {
 			q.wanting = append(q.wanting, t)
 		}
 	}
-	trying := q.ask(now, span)
+	trying := q.ask(now, span, max(1, supply.Cores))
 	q.wanting = slices.DeleteFunc(q.wanting, func(t *task) bool { return !t.wantsMore(now, span, trying) })
 	for _, t := range q.wanting {
 		q.need.add(now, t)
@@ -198,7 +201,7 @@ func (t *task) readTurn(now mono.Time) bool {
 }
 
 // ask counts the threads that are trying to run, in those containers that got little and are due to be asked.
-func (q *turns) ask(now mono.Time, span time.Duration) map[*task]int {
+func (q *turns) ask(now mono.Time, span time.Duration, cores float64) map[*task]int {
 	var due []*task
 	for _, t := range q.wanting {
 		s := &t.standing
@@ -213,14 +216,7 @@ func (q *turns) ask(now mono.Time, span time.Duration) map[*task]int {
 		return nil
 	}
 	trying, _ := q.asking.Try(cgroup.OpenWithin, func() map[*task]int { // Until it comes, the last answers stand.
-		trying := map[*task]int{}
-		for _, t := range due {
-			launching := t.folder.text(errorFile) != ""
-			if trying[t] = runnable(t.group); launching { // The launcher's threads say nothing of the command's.
-				trying[t] = min(trying[t], 1)
-			}
-		}
-		return trying
+		return q.censuses.take(now, cores, due)
 	})
 	return trying
 }
@@ -258,23 +254,4 @@ func (t *task) readCPU() (cpu time.Duration, running bool) {
 	}
 	cpu, err := t.meter.CPU()
 	return cpu, err == nil
-}
-
-// runnable counts a group's threads that are running, or waiting for a core.
-func runnable(g cgroup.Group) (n int) {
-	threads, _ := g.Threads() // A group that is gone has none.
-	launching := false        // Its threads outlive its error file, until the exec has ended them.
-	for _, id := range threads {
-		if n == mostThreads {
-			break
-		}
-		runs, launcher := isRunnable(id)
-		if launching = launching || launcher; runs {
-			n++
-		}
-	}
-	if launching {
-		return min(n, 1)
-	}
-	return n
 }

@@ -72,8 +72,8 @@ type pod struct {
 	aside      bool // It is queued, but in no line. See nodeThatHolds.
 	spec       *container.Spec
 	builtAt    mono.Time
-	turnOn     *session.Node // Set while its spec is built again, because its turn has come there.
-	only       grant.Arch    // Zero if any will do.
+	turn       *turn      // Set while its spec is built again.
+	only       grant.Arch // Zero if any will do.
 	tickets    [arches]placement.Ticket
 	nodeIndex  int         // If startedAt is set.
 	smallRoom  grant.Bytes // What that node could hold in small pages.
@@ -82,6 +82,13 @@ type pod struct {
 	barredFrom []string  // The nodes that gave them.
 	startedAt  mono.Time // Zero unless this session saw it start.
 	pin        *pin
+}
+
+// turn is the room that a pod was given, which is kept for it for a while.
+type turn struct {
+	node  *session.Node
+	room  grant.Resources // Zero once it is let go.
+	until mono.Time
 }
 
 // pin is a place in the ends that must not be confirmed until some pods' final statuses are written.
@@ -218,9 +225,9 @@ func (c *core) prepared(now mono.Time, id uid, spec *container.Spec, only grant.
 	if f, ok := c.fateOf(id); ok && f.stage == unprepared {
 		p := c.pods[id]
 		p.spec, p.builtAt, p.only, p.stage = spec, now, only, queued
-		if node := p.turnOn; node != nil {
-			p.turnOn = nil
-			c.changed(now, node)
+		if p.turn != nil {
+			c.letGo(now, p.turn)
+			p.turn = nil
 			c.lines.putBack(p)
 			return
 		}
@@ -328,8 +335,8 @@ func (c *core) ready(now mono.Time, l ledger) (settled bool) {
 	}
 	c.stops = c.stops[:0]
 	for len(c.reminders) > 0 && c.reminders[0].at <= now {
-		if node := c.reminders[0].pod.turnOn; node != nil {
-			c.changed(now, node) // Its room is kept no longer.
+		if t := c.reminders[0].pod.turn; t != nil && t.until <= now {
+			c.letGo(now, t)
 		}
 		c.rejoin(c.reminders[0].pod)
 		c.overdue(c.reminders[0].pod)
@@ -356,11 +363,18 @@ func (c *core) ready(now mono.Time, l ledger) (settled bool) {
 	return settled
 }
 
-// rebuild leaves the pod's room taken meanwhile, or the same room would have every pod in line built again.
+// rebuild keeps the pod's room meanwhile. Or it would go to a lesser pod whose spec is fresh, or have every pod in line built again.
 func (c *core) rebuild(now mono.Time, p *pod, node *session.Node) {
-	p.stage, p.spec, p.turnOn = unprepared, nil, node
+	p.turn = &turn{node, p.spec.Request, now.Add(remarkAfter)}
+	p.stage, p.spec = unprepared, nil
+	c.lines.keep(now, node, p.turn.room)
 	c.remind(now, p)
 	c.touch(p.uid)
+}
+
+func (c *core) letGo(now mono.Time, t *turn) {
+	c.lines.letGo(now, t.node, t.room)
+	t.room = grant.Resources{}
 }
 
 func (c *core) overdue(p *pod) {

@@ -18,10 +18,11 @@ type lines struct {
 	placers [arches]*placement.Placer[*pod]
 	archOf  []grant.Arch // By the node's index.
 	turn    grant.Arch
+	kept    map[int]grant.Resources // By the node's index: room for pods that are out of line for a moment.
 }
 
 func newLines() *lines {
-	l := new(lines)
+	l := &lines{kept: map[int]grant.Resources{}}
 	for arch := range l.placers {
 		l.placers[arch] = placement.New[*pod]()
 	}
@@ -53,6 +54,21 @@ func (l *lines) remove(p *pod) {
 	}
 }
 
+func (l *lines) free(n *session.Node) grant.Resources { return n.Free().Beyond(l.kept[n.Index]) }
+
+// keep sets room aside on a node, whatever news of that node comes, until it is let go.
+func (l *lines) keep(now mono.Time, n *session.Node, room grant.Resources) {
+	l.kept[n.Index] = l.kept[n.Index].Add(room)
+	l.setNode(now, n)
+}
+
+func (l *lines) letGo(now mono.Time, n *session.Node, room grant.Resources) {
+	if l.kept[n.Index] = l.kept[n.Index].Sub(room); l.kept[n.Index].IsZero() {
+		delete(l.kept, n.Index)
+	}
+	l.setNode(now, n)
+}
+
 func (l *lines) setNode(now mono.Time, n *session.Node) {
 	for len(l.archOf) <= n.Index {
 		l.archOf = append(l.archOf, n.Grant.Arch)
@@ -61,7 +77,7 @@ func (l *lines) setNode(now mono.Time, n *session.Node) {
 		l.placers[was].SetNode(now, n.Index, placement.Room{})
 		l.archOf[n.Index] = n.Grant.Arch
 	}
-	l.placers[n.Grant.Arch].SetNode(now, n.Index, placement.Room{Free: n.Free(), Target: n.Grant.Target, Outlook: n.Grant.Outlook})
+	l.placers[n.Grant.Arch].SetNode(now, n.Index, placement.Room{Free: l.free(n), Target: n.Grant.Target, Outlook: n.Grant.Outlook})
 }
 
 // next takes a pod out of every line, and returns it with its node. The architectures take turns.

@@ -2,10 +2,14 @@ package adapter
 
 import (
 	"maps"
+	"slices"
 	"testing"
+	"time"
 
 	"sublet.example/sublet/client/session"
+	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/mono"
 )
 
 func TestAPodGoesOnlyToItsArchitectureAndKeepsItsPlaceInLine(t *testing.T) {
@@ -41,4 +45,54 @@ func TestAPodGoesOnlyToItsArchitectureAndKeepsItsPlaceInLine(t *testing.T) {
 	expect(map[uid]int{"amd": 1})
 	lend(0, grant.ARM64, 2)
 	expect(map[uid]int{"arm": 0, "late": 0})
+}
+
+// bookedWorld counts each allocation against its node, as a session does.
+type bookedWorld struct{ *world }
+
+func (w bookedWorld) Allocate(now mono.Time, id container.ID, n *session.Node, spec *container.Spec) error {
+	n.Grant.Allocated = n.Grant.Allocated.Add(spec.Request)
+	w.core.changed(now, n)
+	return w.world.Allocate(now, id, n, spec)
+}
+
+func TestRoomIsKeptForAHigherPodWhileItsSpecIsBuiltAgain(t *testing.T) {
+	w := bookedWorld{newWorld(t, 0)}
+	w.core.allSeen(w.cursor(0))
+	w.core.ready(w.now, w)
+	urgent := *testSpec
+	urgent.Priority = 1
+	prepare := func(spec *container.Spec, ids ...uid) {
+		for _, id := range ids {
+			w.core.seen(id, facts{bound: true})
+			w.core.prepared(w.now, id, spec, 0)
+			w.core.ready(w.now, w)
+		}
+	}
+	news := func(after time.Duration) {
+		w.now = w.now.Add(after)
+		w.core.changed(w.now, &w.node)
+		w.core.ready(w.now, w)
+	}
+	expect := func(want ...uid) {
+		t.Helper()
+		var got []uid
+		for _, id := range w.unsent {
+			name, _ := podOf(id)
+			got = append(got, name)
+		}
+		if !slices.Equal(got, want) {
+			t.Fatalf("it started %v, want %v", got, want)
+		}
+	}
+	prepare(&urgent, "high1", "high2", "stuck")
+	w.now, w.node.Grant.Target = w.now.Add(specLife+time.Millisecond), testSpec.Request.Scale(3)
+	prepare(testSpec, "low")
+	news(0)
+	news(remarkAfter - specLife) // Their first reminders come now.
+	prepare(&urgent, "high2", "high1")
+	expect("high2", "high1")
+	news(specLife) // One whose spec can't be built holds no room for long.
+	prepare(testSpec, "low")
+	expect("high2", "high1", "low")
 }

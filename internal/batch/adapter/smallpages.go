@@ -61,7 +61,7 @@ func (c *core) nodeThatHolds(now mono.Time, l ledger, p *pod, chosen *session.No
 	}
 	c.changed(now, chosen)
 	for _, n := range c.roomy[p.only].Look(now, l.Nodes(), func(n *session.Node) bool { return p.runsOn(n.Grant.Arch) }).Nodes {
-		if known.small <= smallpages.On(n) && p.spec.Request.Fits(n.Free()) {
+		if known.small <= smallpages.On(n) && p.spec.Request.Fits(c.lines.free(n)) {
 			return n
 		}
 	}

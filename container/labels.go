@@ -30,3 +30,9 @@ const (
 	MessageLabel = "sublet.example/message"
 	MessagePath  = "/dev/termination-log"
 )
+
+// A container whose label LeftoversLabel is LeftoversKilled ends with its command, as a pod does. What that leaves behind has a few seconds, and the exit stands.
+const (
+	LeftoversLabel  = "sublet.example/leftovers"
+	LeftoversKilled = "killed"
+)

@@ -154,7 +154,9 @@ func seconds(n *int64) time.Duration {
 }
 
 func labelsOf(pod *corev1.Pod) map[string]string {
-	k, labels := &pod.Spec.Containers[0], map[string]string{container.KindLabel: kindOf(pod), container.LogLabel: container.LogTail}
+	k, labels := &pod.Spec.Containers[0], map[string]string{
+		container.KindLabel: kindOf(pod), container.LogLabel: container.LogTail, container.LeftoversLabel: container.LeftoversKilled,
+	}
 	if k.ImagePullPolicy == corev1.PullIfNotPresent {
 		labels[container.PullLabel] = container.PullIfNotPresent
 	}

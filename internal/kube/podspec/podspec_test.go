@@ -112,7 +112,7 @@ func TestAStockPodBecomesASpec(t *testing.T) {
 		Request: grant.Resources{CPU: 1500, Memory: grant.GiB}, Notice: 30 * time.Second,
 		Labels: map[string]string{
 			container.KindLabel: "team/squares", container.LogLabel: container.LogTail, container.PullLabel: container.PullIfNotPresent,
-			container.MessageLabel: container.MessagePath, container.ClusterDNSLabel: "team",
+			container.MessageLabel: container.MessagePath, container.ClusterDNSLabel: "team", container.LeftoversLabel: container.LeftoversKilled,
 		},
 	}
 	if err != nil || !reflect.DeepEqual(got, want) {
@@ -149,7 +149,7 @@ func TestWhatIsHonouredReachesTheSpec(t *testing.T) {
 		Login: &container.Login{User: "team", Password: "p:q"}, Request: grant.Resources{CPU: grant.Core, Memory: 2 * grant.GiB},
 		Priority: 7, Notice: 30 * time.Second, Deadline: time.Minute, Labels: map[string]string{
 			container.KindLabel: "team/squares", container.LogLabel: container.LogTail, container.PullLabel: container.PullIfNotPresent, container.CPULimitLabel: "2000",
-			container.MessageLabel: container.MessagePath, container.ClusterDNSLabel: "team",
+			container.MessageLabel: container.MessagePath, container.ClusterDNSLabel: "team", container.LeftoversLabel: container.LeftoversKilled,
 		},
 	}
 	if err != nil || !reflect.DeepEqual(got, want) {

@@ -92,3 +92,10 @@ func TestAPodHasItsKubeletsResolverAndReadOnlyFilesBehindLinks(t *testing.T) {
 		t.Errorf("its resolver is %q", got)
 	}
 }
+
+func TestAPodsExitStandsWhateverItsCommandLeftAtWork(t *testing.T) {
+	r, s := open(t, newNode(t, 1)), shell("(while :; do :; done) & exit 0")
+	s.Labels = map[string]string{container.LeftoversLabel: container.LeftoversKilled}
+	r.start("pod", s)
+	r.expectEnd("pod", container.Exited, 0)
+}

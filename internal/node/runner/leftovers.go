@@ -70,6 +70,12 @@ func newProcReads(ctx context.Context) procReads {
 func (t *task) lookAtLeftovers(reads procReads, succeeded bool) {
 	t.liftDeadline()
 	l := &t.leftovers
+	if t.record.KillLeftovers {
+		if l.waited += leftoverLook; l.waited > leftoverGrace {
+			signalGroup(t.group, unix.SIGKILL, t.waiterPID())
+		}
+		return
+	}
 	var reading, writing, asleep bool
 	look := func() {
 		pids, _ := t.group.Processes() // Then its threads can't be listed either.

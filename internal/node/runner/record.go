@@ -96,6 +96,7 @@ type record struct {
 	Bounded       bool              `json:",omitempty"` // Its agent kept its memory cheap from the start.
 	OwnNetwork    bool              `json:",omitempty"`
 	Message       bool              `json:",omitempty"` // It has a messageFile.
+	KillLeftovers bool              `json:",omitempty"`
 	CheckpointKey string            `json:",omitempty"`
 	Checkpoint    string            `json:",omitempty"` // The folder as the container sees it, once that has been restored.
 	Pool          string            `json:",omitempty"` // Its node's at its start. Only a node with a store notes it.

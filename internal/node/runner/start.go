@@ -42,6 +42,7 @@ func (r *Runner) start(t *task, log *containerLog, spec *container.Spec, user Us
 	if t.record.Log = wholeLog; spec.Labels[container.LogLabel] == container.LogTail {
 		t.record.Log = tailLog
 	}
+	t.record.KillLeftovers = spec.Labels[container.LeftoversLabel] == container.LeftoversKilled
 	var err error
 	if t.record.CPULimit, err = cpuLimitOf(spec); err != nil {
 		return nil, nil, err

@@ -9,6 +9,6 @@ a node that is cut off never hears of that.
 **Fix.** The node's lease is the longest of its containers' pools. Every `Order` gives each container with a shorter one a deadline, which the next
 renewal puts off. The agent counts such a deadline as a doubt only in its last 6 s, or it would kill work with small pages on a healthy node.
 
-**Cost.** An agent of 0.2.0, or one that restarts while it is cut off, gives all its containers the longer lease.
+**Cost.** An agent of 0.2.0 gives all its containers the longer lease. So did [whoever took over](bug-a-shorter-lease-was-lost-with-the-agent.md).
 
 **Test.** `TestEachContainerOfAMovedNodeHasItsOwnPoolsLease`, `TestAContainersOwnLeaseIsNoCauseForDoubtUntilItsEndIsNear`.

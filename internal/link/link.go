@@ -19,6 +19,8 @@ const (
 	// ReportEvery is the longest that an agent goes without a Report. The broker answers each such Beat.
 	// A new delay of 3 s on top of it must stay under Silence.
 	ReportEvery = 1500 * time.Millisecond
+	// LeastHold is the shortest hold of a lease. A shorter one would lapse in an ordinary election, which stops renewals for a few seconds.
+	LeastHold = 10 * time.Second
 	// Silence is how long either side waits for a message on a working link before it gives the link up.
 	Silence = 5 * time.Second
 	// Handshake is how long either side waits for each step of a new link: the dial, the Welcome, the first Report.

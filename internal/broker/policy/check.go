@@ -8,6 +8,7 @@ import (
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/ledger"
+	"sublet.example/sublet/internal/link"
 )
 
 // Bounds on a Document.
@@ -15,8 +16,7 @@ const (
 	MaxPools   = 64
 	MaxWindows = 32 // A pool's calendar entries, and its overrides.
 
-	// A shorter hold would lapse in an ordinary election, which stops renewals for a few seconds.
-	minHold   = 10 * time.Second
+	minHold   = link.LeastHold
 	minFade   = time.Second
 	maxExpiry = ledger.MaxLease
 )

@@ -50,16 +50,19 @@ func (c *Core) Order(now mono.Time, o *link.Order) {
 // accept takes in an Order's terms and deadlines, and reports whether the limits must change before any start.
 func (c *Core) accept(now mono.Time, o *link.Order) bool {
 	t, changed := &o.Terms, false
-	if t.Renews > c.leaseStart && t.Renews >= c.peer.since && t.Renews <= now {
+	renews := t.Renews > c.leaseStart && t.Renews >= c.peer.since && t.Renews <= now
+	if renews {
 		changed = !c.holding(now)
 		c.leaseStart, c.lease = t.Renews, t.Lease
-		c.arm() // At once: a successor that went by an older lease would start its fade from a higher amount.
 		clear(c.due)
 	}
 	for _, d := range o.Due {
 		if k := c.find(d.ID); k != nil && k.Phase != host.Gone {
 			c.due[d.ID] = doom{now.Add(d.Within), container.End{Reason: d.Reason, Detail: dueDetails[d.Reason]}}
 		}
+	}
+	if renews || len(o.Due) > 0 {
+		c.arm() // At once: a successor that went by an older lease would start its fade from a higher amount.
 	}
 	if !c.peer.owns(t.Version) || c.terms.Version.After(t.Version) {
 		return changed

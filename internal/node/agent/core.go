@@ -3,6 +3,7 @@
 package agent
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -83,6 +84,12 @@ func New(cfg Config, h host.Host, policy planner.Maker, out Out) *Core {
 	c.decision.Usage.Reserve.Memory, c.decision.Inherited = armed.Reserve, armed
 	c.count(h.Containers())
 	c.amount = c.allocated
+	if armed.GoneBy != 0 {
+		why := container.End{Reason: container.LeaseExpired, Detail: "a lease on the node had not been renewed, and the agent that knew whose it was had stopped"}
+		for _, k := range h.Containers() {
+			c.due[k.ID] = doom{armed.GoneBy, why}
+		}
+	}
 	return c
 }
 
@@ -227,7 +234,21 @@ func (c *Core) enforce(now mono.Time) {
 // arm tells the keeper, and so also the next agent, of the lease.
 func (c *Core) arm() {
 	c.host.Arm(host.Watch{Beat: c.stepped, LeaseStart: c.leaseStart, Lease: c.lease, Reserve: c.decision.Usage.Reserve.Memory,
-		Used: c.decision.Usage.Services.Memory, WakeAt: c.decision.Limits.WakeAt})
+		Used: c.decision.Usage.Services.Memory, WakeAt: c.decision.Limits.WakeAt, GoneBy: c.goneBy()})
+}
+
+// goneBy returns [host.Watch.GoneBy]. A broker says when a container's own lease runs out, but not how long that one holds.
+func (c *Core) goneBy() (by mono.Time) {
+	if len(c.due) == 0 {
+		return 0
+	}
+	containers := c.host.Containers()
+	for i := range containers {
+		if k, d := &containers[i], c.due[containers[i].ID]; d.why.Reason == container.LeaseExpired && k.Phase < host.Dying {
+			by = min(cmp.Or(by, c.leaseStart.Add(link.LeastHold)), d.at)
+		}
+	}
+	return by
 }
 
 // follow moves amount after the target. It stands still during the fade, which would otherwise feed on its own kills.

@@ -172,4 +172,16 @@ type Watch struct {
 	Reserve    grant.Bytes // The memory to keep free, above Sample.MemoryFloor.
 	// Used is the memory of everything but batch at Beat. The keeper is woken when that reaches WakeAt, as the agent is.
 	Used, WakeAt grant.Bytes
+	// GoneBy is set while some container has a shorter lease than the node. Only this agent knows which, so whoever takes
+	// over must have ended all of them by then, unless the lease is renewed.
+	GoneBy mono.Time
+}
+
+// HoldEnd is when batch must be gone if the agent stays silent.
+func (w *Watch) HoldEnd() mono.Time {
+	end := w.LeaseStart.Add(w.Lease.Hold)
+	if w.GoneBy != 0 {
+		return min(end, w.GoneBy)
+	}
+	return end
 }

@@ -58,7 +58,7 @@ func (c *Core) Step(now mono.Time, w host.Watch, woken bool) bool {
 		c.killAll(containers, container.End{Reason: container.NodeFault, Detail: container.Clip("the agent was silent; " + c.sample.Closed)})
 	}
 	// The fade begins when the hold ends, so batch must be gone by then.
-	left := w.Lease.Hold - now.Sub(w.LeaseStart) - min(c.orders.ClearTime+2*host.Step, w.Lease.Hold*2/3)
+	left := w.HoldEnd().Sub(now) - min(c.orders.ClearTime+2*host.Step, w.Lease.Hold*2/3)
 	switch {
 	case left < envelope.RoundEvery:
 		c.orders.Deadline = envelope.Expiring

@@ -20,9 +20,12 @@ func TestAWatchReadsBackAndKeepsItsFirstPartAsVersion1HasIt(t *testing.T) {
 	copy(old[:], saved)
 	a, _ := old.decode()
 	a.Used, a.WakeAt, a.Unseen = 3*grant.GiB, 4*grant.GiB, grant.GiB
+	a.GoneBy = 18e9
 	b := a.encode()
-	if now, _ := os.ReadFile("testdata/0.2.0/watch"); string(now) != string(b[:]) {
-		t.Errorf("the saved sample is %x, and it is now written as %x", now, b)
+	for release, words := range map[string]int{"0.2.0": alarmWords, "0.3.0": watchWords} {
+		if sample, _ := os.ReadFile("testdata/" + release + "/watch"); string(sample) != string(b[:words*wordSize]) {
+			t.Errorf("the sample of %s is %x, and it is now written as %x", release, sample, b)
+		}
 	}
 	if got, ok := b.decode(); !ok || got != a || string(b[:len(saved)]) != string(saved) {
 		t.Errorf("got %+v from %x; want %+v", got, b, a)

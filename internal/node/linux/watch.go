@@ -22,11 +22,12 @@ type armed struct {
 }
 
 // On file, an armed is little-endian words: the version, its fields, and a checksum that shows up a torn read. The
-// alarm's fields follow, with a checksum of it all. 0.1 neither writes nor reads those.
+// alarm's fields follow, with a checksum of it all. 0.1 neither writes nor reads those. GoneBy, which 0.2 does not know, is last in the same way.
 const (
 	watchVersion = 1
 	firstWords   = 12
-	watchWords   = firstWords + 4
+	alarmWords   = firstWords + 4
+	watchWords   = alarmWords + 2
 	wordSize     = 8
 )
 
@@ -41,10 +42,11 @@ func (a armed) encode() (b watchBytes) {
 		watchVersion, int64(a.Beat), int64(a.LeaseStart), int64(a.Lease.Hold), int64(a.Lease.Expiry), int64(a.Reserve),
 		int64(a.Floor.Memory), countsActiveCache, int64(a.Floor.Disk), a.Floor.Files, a.Floor.PIDs,
 		0, int64(a.Used), int64(a.WakeAt), int64(a.Unseen),
+		0, int64(a.GoneBy),
 	} {
 		binary.LittleEndian.PutUint64(b[i*wordSize:], uint64(word))
 	}
-	for _, last := range [...]int{firstWords - 1, watchWords - 1} {
+	for _, last := range [...]int{firstWords - 1, alarmWords - 1, watchWords - 1} {
 		binary.LittleEndian.PutUint64(b[last*wordSize:], uint64(b.checksum(last)))
 	}
 	return b
@@ -65,6 +67,9 @@ func (b *watchBytes) decode() (armed, bool) {
 		Floor: Floor{Memory: grant.Bytes(word(6)), CountsActiveCache: word(7) != 0, Disk: grant.Bytes(word(8)), Files: word(9), PIDs: word(10)},
 	}
 	if word(watchWords-1) == b.checksum(watchWords-1) {
+		a.GoneBy = mono.Time(word(alarmWords))
+	}
+	if word(alarmWords-1) == b.checksum(alarmWords-1) {
 		a.Used, a.WakeAt, a.Unseen = grant.Bytes(word(firstWords)), grant.Bytes(word(firstWords+1)), grant.Bytes(word(firstWords+2))
 	}
 	return a, true

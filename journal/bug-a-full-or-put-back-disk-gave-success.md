@@ -17,6 +17,7 @@ It and the agent hold a FIFO open. An agent that can't join that has no proof, a
 
 **A writer that clears up at once.** A disk is under 4 MiB only for the moment before a program that filled it removes its file, so the stamps nearly always missed that. An agent would have given
 up its batch at `disk-reserve` on the way, but a stamper alone did not. Each stamp now asks for half of that reserve, 1 GiB by default, which takes over 10 GiB a second to write unseen.
+A first version also cost an evicted task its log and its checkpoint, so a disk that was only low now counts against exits alone.
 And a gap of over 20 s between stamps is itself a fault, so that a pause of both can't make the window as long as it likes.
 
 **Still open.** Two faults that begin and end between two stamps, which are 100 ms apart, or up to 20 s while both are paused.
@@ -42,4 +43,4 @@ None of these was built. In the open case of a full disk, the command was itself
 
 **Cost.** A few system calls ten times a second while there are containers, and one more small process. A full disk ends all of a node's containers, also those that wrote nothing, and so does a pause of the whole machine for 20 s.
 
-**Tests.** `stamp_test.go` in `internal/node/daemon`, which has the open cases too, `TestALongGapBetweenStampsIsAFault` and `TestASealTakesEveryPartOfItsProof`.
+**Tests.** `stamp_test.go` in `internal/node/daemon`, which has the open cases too, `stamp_test.go` in `runner` and `TestASealTakesEveryPartOfItsProof`.

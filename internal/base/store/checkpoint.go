@@ -120,7 +120,7 @@ func (s *Store) holds(ctx context.Context, a Attempt) error {
 // SaveCheckpoint replaces a checkpoint with a folder that nothing writes to any more. One whose files hold more than limit
 // is refused.
 func (s *Store) SaveCheckpoint(ctx context.Context, a Attempt, dir string, limit grant.Bytes) error {
-	stop := s.keepBeating(ctx, a)
+	stop := s.KeepBeating(ctx, a)
 	err := s.holds(ctx, a)
 	if err == nil {
 		s.beat(ctx, a) // Tries that fail sooner than a beat must show that this node lives, too.
@@ -137,8 +137,9 @@ func (s *Store) beat(ctx context.Context, a Attempt) {
 	_ = s.putBytes(ctx, a.pulse(), []byte(rand.Text()))
 }
 
-// keepBeating waits for no call, since one that gets no answer lasts longer than the next attempt waits.
-func (s *Store) keepBeating(ctx context.Context, a Attempt) (stop func()) {
+// KeepBeating has the next attempt wait, until stop is called or ctx ends. It waits for no call,
+// since one that gets no answer lasts longer than the next attempt waits.
+func (s *Store) KeepBeating(ctx context.Context, a Attempt) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var beats errgroup.Group
 	beats.SetLimit(1 + mostBeats)

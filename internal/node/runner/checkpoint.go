@@ -10,9 +10,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/base/offload"
 	"sublet.example/sublet/internal/base/store"
+	"sublet.example/sublet/mono"
 )
 
 func (t *task) attempt() store.Attempt {
@@ -52,18 +55,39 @@ func (r *Runner) restoreCheckpoint(t *task, p *plan) error {
 	return nil
 }
 
+// announceSave has the next attempt wait through all that comes between an end and its save, unless the disk hangs for so long
+// that there will be none. The result may be called many times.
+func (r *Runner) announceSave(t *task, end container.End) (stop func()) {
+	if t.record.Checkpoint == "" || r.cfg.Store == nil || succeeded(end) {
+		return func() {}
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	quiet := r.cfg.Store.KeepBeating(ctx, t.attempt())
+	go func() {
+		defer cancel()
+		for mono.Sleep(ctx, time.Second) == nil && offload.Within(diskHung, func() { _ = r.at.StampDisk(r.cfg.StateDir) }) {
+		}
+	}()
+	return func() {
+		cancel()
+		quiet()
+	}
+}
+
 // saveCheckpoint comes after the end is shown, so it delays no reclaim.
-func (r *Runner) saveCheckpoint(t *task, end container.End) error {
+func (r *Runner) saveCheckpoint(t *task, end container.End, announced func()) error {
+	defer announced()
 	dir := filepath.Join(r.cfg.scratch(t.record.ID), checkpointDir)
 	if _, err := os.Stat(dir); err != nil || t.record.Checkpoint == "" || r.cfg.Store == nil {
-		return nil //nolint:nilerr // It was never whole, or an earlier agent has saved it.
+		return nil // It was never whole, or an earlier agent has saved it.
 	}
 	if succeeded(end) { // See discardCheckpoint.
 		return nil
 	}
 	ran := end.Usage.Started != 0 && t.folder.evidence().failure == "" // Or else it may hold a part of the spec's files.
 	err := persist(context.Background(), func(ctx context.Context) error {
-		if end.Reason == container.OverDisk || !ran || r.checkScratch(t) != nil {
+		sound := end.Reason != container.OverDisk && ran && r.checkScratch(t) == nil
+		if announced(); !sound { // A save has beats of its own, and none may follow it.
 			return r.cfg.Store.ReleaseCheckpoint(ctx, t.attempt())
 		}
 		return r.cfg.Store.SaveCheckpoint(ctx, t.attempt(), dir, r.cfg.Scratch)

@@ -81,7 +81,11 @@ func (r *Runner) checkScratch(t *task) error {
 	if !sound {
 		return errOtherDisk
 	}
-	return cmp.Or(r.at.StampDisk(r.cfg.StateDir), r.at.diskFaultSince(t.record.DiskFault))
+	err = cmp.Or(r.at.StampDisk(r.cfg.StateDir), r.at.diskFaultSince(t.record.DiskFault))
+	if errors.Is(err, errDiskLow) && !exited { // One that is evicted for a low disk keeps its log and its checkpoint.
+		return nil
+	}
+	return err
 }
 
 // stampScratch kills a task whose scratch space is not its own, and otherwise makes it differ from every earlier snapshot.

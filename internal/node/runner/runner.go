@@ -241,7 +241,7 @@ func (r *Runner) Start(id container.ID, spec *container.Spec) error {
 // supervise lists a task, and sees it through its life in the background.
 func (r *Runner) supervise(t *task, log *containerLog, image bool, start func() (*Process, *cgroup.OOMWatch, error)) {
 	tidied := make(chan struct{})
-	if t.folder.evidence().exit != "" || t.folder.text(leftFile) != "" { // It exited while no agent ran.
+	if t.folder.commandExited() { // It exited while no agent ran.
 		t.liftDeadline()
 	}
 	r.add(t)
@@ -274,7 +274,6 @@ func (r *Runner) supervise(t *task, log *containerLog, image bool, start func() 
 		r.noteStart(end, image)
 		t.finish(end)
 		r.cfg.Wake()
-		r.noteLogs(end)
 		r.tidy(t, seal, end)
 	}()
 }
@@ -309,13 +308,15 @@ func (t *task) weigh(oom *cgroup.OOMWatch) container.End {
 
 // tidy does all that waits for the disk, which is why it comes after the end is shown.
 func (r *Runner) tidy(t *task, seal func() error, end container.End) {
+	announced := r.announceSave(t, end)
+	r.noteLogs(end)
 	kept := t.record
 	kept.End = &end
 	r.complain(createJSON(filepath.Join(r.cfg.ends(), string(kept.ID)), kept))
 	if r.complain(seal()); seal() != nil && end.Reason == container.Exited { // A part must not pass for the whole.
 		r.logs.remove(kept.ID)
 	}
-	r.complain(r.saveCheckpoint(t, end))
+	r.complain(r.saveCheckpoint(t, end, announced))
 	r.complain(r.upload(context.Background(), t))
 	var owedFor time.Duration
 	if end.OutputOnNode && (len(kept.Outputs) > 0 || kept.Log == wholeLog) {

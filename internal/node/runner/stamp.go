@@ -34,6 +34,8 @@ const (
 	diskStampFile = ".stamp"
 	// diskFaultFile, in the run folder, has the time and the cause of the last fault.
 	diskFaultFile = "disk-fault"
+	// diskLowFile has the same of the last time that the disk was only near to full.
+	diskLowFile = "disk-low"
 	// stampedFile, in the run folder, is as long as the seconds from the boot to the last stamp.
 	stampedFile = "stamped"
 	// marginFile, in the run folder, has the bytes that each stamp must find free.
@@ -44,7 +46,8 @@ const (
 )
 
 var (
-	errDiskFull  = errors.New("the node's disk was full, or nearly, so it may have refused some of what it wrote")
+	errDiskFull  = errors.New("the node's disk was full, so it may have refused some of what it wrote")
+	errDiskLow   = errors.New("the node's disk was nearly full, so it may have refused some of what it wrote")
 	errUnstamped = fmt.Errorf("the node's disk was not stamped for over %v, so it may have lost some of what it wrote", diskHung)
 )
 
@@ -69,7 +72,10 @@ func (l Layout) stampDisk(stateDir string, clock func() mono.Time) error {
 	if fault == nil && last > 0 && time.Duration(now-last)*time.Second > diskHung {
 		fault = errUnstamped
 	}
-	if fault = cmp.Or(l.checkRoom(dir), fault); fault != nil {
+	if room := l.checkRoom(dir); fault == nil || room != nil && !errors.Is(room, errDiskLow) {
+		fault = room
+	}
+	if fault != nil {
 		if err := l.noteDiskFault(fault); err != nil || stamps == 0 {
 			return err
 		}
@@ -127,15 +133,22 @@ func (l Layout) checkRoom(dir string) error {
 	if err := unix.Statfs(dir, &s); err != nil {
 		return &os.PathError{Op: "statfs", Path: dir, Err: err}
 	}
-	if s.Blocks > 0 && grant.Bytes(s.Bavail)*grant.Bytes(s.Bsize) < max(leastRoom, grant.Bytes(margin)) || s.Files > 0 && s.Ffree < leastFiles {
+	switch free := grant.Bytes(s.Bavail) * grant.Bytes(s.Bsize); {
+	case s.Blocks > 0 && free < leastRoom, s.Files > 0 && s.Ffree < leastFiles:
 		return errDiskFull
+	case s.Blocks > 0 && free < grant.Bytes(margin):
+		return errDiskLow
 	}
 	return nil
 }
 
 // noteDiskFault writes over the last note, which so never reads as empty.
 func (l Layout) noteDiskFault(fault error) error {
-	f, err := os.OpenFile(filepath.Join(l.RunDir, diskFaultFile), os.O_WRONLY|os.O_CREATE, 0o600)
+	name := diskFaultFile
+	if errors.Is(fault, errDiskLow) {
+		name = diskLowFile
+	}
+	f, err := os.OpenFile(filepath.Join(l.RunDir, name), os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
@@ -143,13 +156,20 @@ func (l Layout) noteDiskFault(fault error) error {
 	return cmp.Or(err, f.Close())
 }
 
+// noteEnd parts the note of a fault from that of a low disk.
+const noteEnd = "\x00"
+
 // lastDiskFault returns a note that differs for each fault, and is empty if there has been none.
 func (l Layout) lastDiskFault() (string, error) {
-	note, err := os.ReadFile(filepath.Join(l.RunDir, diskFaultFile))
-	if errors.Is(err, os.ErrNotExist) {
-		err = nil
+	var notes []string
+	for _, name := range []string{diskFaultFile, diskLowFile} {
+		note, err := os.ReadFile(filepath.Join(l.RunDir, name))
+		if err != nil && !errors.Is(err, os.ErrNotExist) {
+			return "", err
+		}
+		notes = append(notes, strings.TrimSpace(string(note)))
 	}
-	return strings.TrimSpace(string(note)), err
+	return strings.TrimSuffix(strings.Join(notes, noteEnd), noteEnd), nil
 }
 
 // diskFaultSince returns the fault that has taken the place of the given note, if one has.
@@ -157,6 +177,10 @@ func (l Layout) diskFaultSince(note string) error {
 	last, err := l.lastDiskFault()
 	if err != nil || last == note {
 		return err
+	}
+	last, _, _ = strings.Cut(last, noteEnd)
+	if before, _, _ := strings.Cut(note, noteEnd); last == before {
+		return errDiskLow
 	}
 	_, cause, _ := strings.Cut(last, " ")
 	return errors.New(cmp.Or(strings.TrimSpace(cause), errOtherDisk.Error()))

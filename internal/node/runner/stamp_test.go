@@ -3,6 +3,7 @@
 package runner
 
 import (
+	"cmp"
 	"os"
 	"path/filepath"
 	"testing"
@@ -27,5 +28,18 @@ func TestALongGapBetweenStampsIsAFault(t *testing.T) {
 		if fault := at.diskFaultSince(before); (fault != nil) != stamp.fault {
 			t.Errorf("at %d s, the fault is %v", stamp.second, fault)
 		}
+	}
+}
+
+func TestALowDiskCostsAKilledContainerNothingAndHidesNoWorseFault(t *testing.T) {
+	r, task, _ := exitedTask(t, "text")
+	if err := cmp.Or(os.Truncate(task.folder.path(exitFile), 0), r.at.setMargin(1<<60), r.checkScratch(task)); err != nil {
+		t.Fatal(err)
+	}
+	if err := cmp.Or(os.Truncate(r.cfg.scratch(diskStampFile), 0), r.at.StampDisk(r.cfg.StateDir)); err != nil {
+		t.Fatal(err)
+	}
+	if r.checkScratch(task) == nil {
+		t.Error("a snapshot that was put back went unseen")
 	}
 }

@@ -61,6 +61,7 @@ func (b *Table) Containers() []host.Container {
 	b.list = b.list[:0]
 	now := mono.Now()
 	for _, t := range b.tasks {
+		t.excuseIfExited(now)
 		c := t.snapshot()
 		c.Denied = t.denial.lastMinute(now)
 		b.list = append(b.list, c)

@@ -229,9 +229,9 @@ func (c *core) prepared(now mono.Time, id uid, spec *container.Spec, only grant.
 			c.letGo(now, p.turn)
 			p.turn = nil
 			c.lines.putBack(p)
-			return
+		} else {
+			c.lines.add(p)
 		}
-		c.lines.add(p)
 		c.remind(now, p)
 	}
 }

@@ -96,3 +96,20 @@ func TestRoomIsKeptForAHigherPodWhileItsSpecIsBuiltAgain(t *testing.T) {
 	prepare(testSpec, "low")
 	expect("high2", "high1", "low")
 }
+
+func TestAPodThatLostItsTurnToAMissingSecretSaysAgainThatItWaitsForRoom(t *testing.T) {
+	w := inLine(t)
+	pass := func(lent grant.Resources) {
+		w.now, w.node.Grant.Target = w.now.Add(time.Minute), lent
+		w.core.changed(w.now, &w.node)
+		w.core.ready(w.now, w)
+	}
+	pass(testSpec.Request)
+	pass(grant.Resources{})
+	var shown fate
+	w.core.touch = func(id uid) { shown, _ = w.core.fateOf(id) }
+	w.core.prepared(w.now, "a", testSpec, 0)
+	if pass(grant.Resources{}); shown.stage != queued || !shown.overdue {
+		t.Errorf("its status was last made from %+v", shown)
+	}
+}

@@ -1,9 +1,11 @@
 package raftlog
 
 import (
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"runtime/debug"
@@ -21,8 +23,9 @@ import (
 )
 
 const (
-	diskFormat = 1
-	logFile    = "log.db"
+	diskFormat  = 1
+	logFile     = "log.db"
+	draftPrefix = ".new-log-"
 	// syncsPerWrite is how often bbolt syncs in one transaction: its pages, then its root.
 	syncsPerWrite = 2
 )
@@ -99,12 +102,33 @@ func openDisk(dir string, beforeSync func(), fail func(error)) (_ *disk, err err
 	if err := d.inspect(); err != nil {
 		return nil, err
 	}
+	if err := d.makeLog(); err != nil {
+		return nil, fmt.Errorf("make the log in %s: %w", dir, err)
+	}
 	// Saving the free list would rewrite it with every append, and it is long after a compaction.
 	options := bbolt.Options{NoFreelistSync: true, FreelistType: bbolt.FreelistMapType, InitialMmapSize: 1 << 30}
 	if err := d.openBolt(options); err != nil {
 		return nil, err
 	}
 	return d, errors.Join(d.dropLeftovers(), syncPath(dir), syncPath(filepath.Dir(dir)))
+}
+
+// makeLog gives a new log its name only once it is whole, since a part of one would read as damage.
+func (d *disk) makeLog() error {
+	path := filepath.Join(d.dir, logFile)
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	draft := filepath.Join(d.dir, draftPrefix+rand.Text())
+	defer os.Remove(draft)
+	store, err := raftboltdb.NewBoltStore(draft)
+	if err != nil {
+		return err
+	}
+	if err := store.Close(); err != nil {
+		return err
+	}
+	return os.Link(draft, path)
 }
 
 func (d *disk) openBolt(options bbolt.Options) (err error) {
@@ -166,10 +190,11 @@ func (d *disk) inspectLabel() error {
 	return nil
 }
 
-// dropLeftovers finishes what a crash interrupted: half-written snapshots, and a log that a snapshot has replaced.
+// dropLeftovers finishes what a crash interrupted: half-written snapshots and logs, and a log that a snapshot has replaced.
 func (d *disk) dropLeftovers() error {
 	unfinished, err := filepath.Glob(filepath.Join(d.dir, snapshotFolder, "*"+unfinishedSuffix))
-	for _, path := range unfinished {
+	drafts, _ := filepath.Glob(filepath.Join(d.dir, draftPrefix+"*")) // It fails just as the first does.
+	for _, path := range append(unfinished, drafts...) {
 		err = errors.Join(err, os.RemoveAll(path))
 	}
 	if d.last.Index > 0 && (d.last.Term < d.snapshot.Term || d.last.Index < d.snapshot.Index) {

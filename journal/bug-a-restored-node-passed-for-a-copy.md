@@ -1,6 +1,6 @@
 # After a restore a node passed for a copy, and its tasks had two containers
 
-**Found by** the third independent test of the operator's tools. It took only a backup with a running container that had ended since.
+**Found by** the third independent tests of the operator's tools and of the core. It took only a backup with a running container that had ended since.
 
 **Cause.** The node lacked that container, so the broker took it for [a copy of a machine's memory](bug-a-clone-took-a-live-name.md), and held its state back
 for 36 s. Meanwhile its lease was renewed, nobody stopped the containers that the ledger had forgotten, and the wait for those ran out.

@@ -1,6 +1,6 @@
 # A takeover reset a task's counts, a dead node held every collector, and refusals wrote to the CA's file
 
-Leads of earlier independent tests, each then shown by its test.
+Leads of earlier independent tests, each then shown by its test. The third test of the core found the first too.
 
 | How it showed | Cause | Fix | Test |
 | --- | --- | --- | --- |

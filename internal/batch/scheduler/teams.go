@@ -42,9 +42,10 @@ type teams struct {
 	numbers map[string]placement.Team
 }
 
-// SetTeams takes the policy's teams, and has them stored if they have changed.
+// SetTeams takes the policy's teams, and has them stored if they have changed. It ignores those of a broker that is behind.
 func (c *Core) SetTeams(policy *pb.Teams) {
-	if !proto.Equal(policy, c.policy) {
+	behind := policy.GetCluster() == c.policy.GetCluster() && policy.GetPolicyVersion() < c.policy.GetPolicyVersion()
+	if !behind && !proto.Equal(policy, c.policy) {
 		c.ReplayTeams(policy)
 		c.unsaved.Teams = policy
 	}
@@ -141,7 +142,8 @@ func (t *term) followTeams() {
 		request := &v1.GetTeamsRequest{Pool: t.options.Client.Pool, Idle: sampledAt == 0 || mono.Now().Sub(sampledAt) >= sampleIdleEvery}
 		if reply, err := client.Call(t.ctx, operators(), rpc.OperatorServiceClient.GetTeams, request); err == nil {
 			t.client.Do(func(now mono.Time, _ *session.Core) {
-				if t.core.SetTeams(&pb.Teams{Teams: reply.GetTeams()}); !request.GetIdle() {
+				t.core.SetTeams(&pb.Teams{Teams: reply.GetTeams(), Cluster: reply.GetCluster(), PolicyVersion: reply.GetPolicyVersion()})
+				if !request.GetIdle() {
 					return
 				}
 				if sampledAt != 0 { // One sample says little of a long outage.

@@ -22,6 +22,22 @@ func TestANewMembersOlderTasksGetNoCopyOfItsTeamsQuota(t *testing.T) {
 	}
 }
 
+func TestABrokerThatIsBehindLiftsNoQuota(t *testing.T) {
+	w := newStoredWorld(t, 8)
+	w.SetTeams(&pb.Teams{Cluster: 7, PolicyVersion: 2, Teams: []*v1.Team{{Name: "a", Weight: 1, Quota: apipb.ResourcesTo(cores(1))}}})
+	w.submitJob(&pb.Job{Team: "a", Tasks: 8})
+	w.settle()
+	w.restart()
+	w.SetTeams(&pb.Teams{Cluster: 7, PolicyVersion: 1})
+	if w.settle(); len(w.running()) != 1 {
+		t.Errorf("%d of them run", len(w.running()))
+	}
+	w.SetTeams(&pb.Teams{Cluster: 8, PolicyVersion: 1})
+	if w.settle(); len(w.running()) != 8 {
+		t.Errorf("under a restored ledger's policy, %d of them run", len(w.running()))
+	}
+}
+
 func TestATeamThatRunsNothingIsNotPassedWhileItWaitsForThePoolsTotal(t *testing.T) {
 	w, large := newWorld(t, 16), jobSpec()(0)
 	w.total, large.Request = grant.Total(cores(6)), cores(5)

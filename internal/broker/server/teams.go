@@ -24,12 +24,18 @@ func (s operatorAPI) GetTeams(ctx context.Context, r *pb.GetTeamsRequest) (*pb.G
 			response.Idle = apipb.ResourcesTo(apipb.ResourcesFrom(totals.GetCapacity()).Beyond(apipb.ResourcesFrom(totals.GetServices())))
 		}
 	}
-	s.with(func(mono.Time) {
-		_, inForce := s.core.Policy()
+	var stale error
+	s.with(func(now mono.Time) {
+		source, inForce := s.core.Policy()
+		status := s.core.Status(now)
+		stale, response.Cluster, response.PolicyVersion = status.NotReady, uint64(status.Cluster), source.Version
 		if pool := inForce.Pool(r.GetPool()); pool != nil {
 			response.Teams = apipb.Each(pool.Teams(), teamTo)
 		}
 	})
+	if stale != nil {
+		return nil, stale
+	}
 	return response, nil
 }
 

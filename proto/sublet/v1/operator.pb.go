@@ -83,7 +83,10 @@ type GetTeamsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Teams []*Team                `protobuf:"bytes,1,rep,name=teams,proto3" json:"teams,omitempty"`
 	// The capacity of the pool's linked nodes, less what their services use.
-	Idle          *Resources `protobuf:"bytes,2,opt,name=idle,proto3" json:"idle,omitempty"`
+	Idle *Resources `protobuf:"bytes,2,opt,name=idle,proto3" json:"idle,omitempty"`
+	// The ledger's id, and the version of its policy that the teams are from. One broker may be behind another.
+	Cluster       uint64 `protobuf:"fixed64,3,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	PolicyVersion uint64 `protobuf:"varint,4,opt,name=policy_version,json=policyVersion,proto3" json:"policy_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -130,6 +133,20 @@ func (x *GetTeamsResponse) GetIdle() *Resources {
 		return x.Idle
 	}
 	return nil
+}
+
+func (x *GetTeamsResponse) GetCluster() uint64 {
+	if x != nil {
+		return x.Cluster
+	}
+	return 0
+}
+
+func (x *GetTeamsResponse) GetPolicyVersion() uint64 {
+	if x != nil {
+		return x.PolicyVersion
+	}
+	return 0
 }
 
 type GetStatusRequest struct {
@@ -2891,10 +2908,12 @@ const file_sublet_v1_operator_proto_rawDesc = "" +
 	"\x18sublet/v1/operator.proto\x12\tsublet.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15sublet/v1/types.proto\"9\n" +
 	"\x0fGetTeamsRequest\x12\x12\n" +
 	"\x04pool\x18\x01 \x01(\tR\x04pool\x12\x12\n" +
-	"\x04idle\x18\x02 \x01(\bR\x04idle\"c\n" +
+	"\x04idle\x18\x02 \x01(\bR\x04idle\"\xa4\x01\n" +
 	"\x10GetTeamsResponse\x12%\n" +
 	"\x05teams\x18\x01 \x03(\v2\x0f.sublet.v1.TeamR\x05teams\x12(\n" +
-	"\x04idle\x18\x02 \x01(\v2\x14.sublet.v1.ResourcesR\x04idle\"*\n" +
+	"\x04idle\x18\x02 \x01(\v2\x14.sublet.v1.ResourcesR\x04idle\x12\x18\n" +
+	"\acluster\x18\x03 \x01(\x06R\acluster\x12%\n" +
+	"\x0epolicy_version\x18\x04 \x01(\x04R\rpolicyVersion\"*\n" +
 	"\x10GetStatusRequest\x12\x16\n" +
 	"\x06sample\x18\x01 \x01(\bR\x06sample\"\xe2\x03\n" +
 	"\x11GetStatusResponse\x12\x18\n" +

@@ -835,8 +835,11 @@ func (x *UsageRow) GetUsage() *Usage {
 
 // The pool's teams, as its policy last had them.
 type Teams struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Teams         []*v1.Team             `protobuf:"bytes,1,rep,name=teams,proto3" json:"teams,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Teams []*v1.Team             `protobuf:"bytes,1,rep,name=teams,proto3" json:"teams,omitempty"`
+	// As in sublet.v1.GetTeamsResponse. Zero from a broker of 0.2.0.
+	Cluster       uint64 `protobuf:"fixed64,2,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	PolicyVersion uint64 `protobuf:"varint,3,opt,name=policy_version,json=policyVersion,proto3" json:"policy_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -876,6 +879,20 @@ func (x *Teams) GetTeams() []*v1.Team {
 		return x.Teams
 	}
 	return nil
+}
+
+func (x *Teams) GetCluster() uint64 {
+	if x != nil {
+		return x.Cluster
+	}
+	return 0
+}
+
+func (x *Teams) GetPolicyVersion() uint64 {
+	if x != nil {
+		return x.PolicyVersion
+	}
+	return 0
 }
 
 // How far a queue has come.
@@ -1621,9 +1638,11 @@ const file_sublet_scheduler_v1_store_proto_rawDesc = "" +
 	"cancelling\"N\n" +
 	"\bUsageRow\x12\x10\n" +
 	"\x03day\x18\x01 \x01(\rR\x03day\x120\n" +
-	"\x05usage\x18\x02 \x01(\v2\x1a.sublet.scheduler.v1.UsageR\x05usage\".\n" +
+	"\x05usage\x18\x02 \x01(\v2\x1a.sublet.scheduler.v1.UsageR\x05usage\"o\n" +
 	"\x05Teams\x12%\n" +
-	"\x05teams\x18\x01 \x03(\v2\x0f.sublet.v1.TeamR\x05teams\"\xd8\x01\n" +
+	"\x05teams\x18\x01 \x03(\v2\x0f.sublet.v1.TeamR\x05teams\x12\x18\n" +
+	"\acluster\x18\x02 \x01(\x06R\acluster\x12%\n" +
+	"\x0epolicy_version\x18\x03 \x01(\x04R\rpolicyVersion\"\xd8\x01\n" +
 	"\bProgress\x12\x1b\n" +
 	"\tnext_task\x18\x01 \x01(\x04R\bnextTask\x12\x1c\n" +
 	"\tsubmitted\x18\x02 \x01(\x04R\tsubmitted\x12\x1f\n" +

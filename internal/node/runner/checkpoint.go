@@ -85,7 +85,7 @@ func (r *Runner) saveCheckpoint(t *task, end container.End, announced func()) er
 		return nil
 	}
 	ran := end.Usage.Started != 0 && t.folder.evidence().failure == "" // Or else it may hold a part of the spec's files.
-	err := persist(context.Background(), func(ctx context.Context) error {
+	err := r.outlastStore(func(ctx context.Context) error {
 		sound := end.Reason != container.OverDisk && ran && r.checkScratch(t) == nil
 		if announced(); !sound { // A save has beats of its own, and none may follow it.
 			return r.cfg.Store.ReleaseCheckpoint(ctx, t.attempt())

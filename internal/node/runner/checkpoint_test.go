@@ -5,12 +5,15 @@ package runner
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
@@ -53,5 +56,48 @@ func TestTheNextAttemptWaitsWhileADiskHoldsUpTheSave(t *testing.T) {
 	}
 	if !slices.Equal(order, []string{"beat", "disk", "quiet", "save"}) {
 		t.Errorf("the order was %v", order)
+	}
+}
+
+// fullStore refuses small writes until one time, and saves until another.
+type fullStore struct {
+	Store
+	small, large time.Time
+}
+
+func refusedUntil(at time.Time) error {
+	if time.Now().Before(at) {
+		return errors.New("the store is full")
+	}
+	return nil
+}
+
+func (s fullStore) ReleaseCheckpoint(context.Context, store.Attempt) error {
+	return errors.New("it was released unsaved")
+}
+
+func (s fullStore) Check(context.Context) error { return refusedUntil(s.small) }
+
+func (s fullStore) SaveCheckpoint(context.Context, store.Attempt, string, grant.Bytes) error {
+	return refusedUntil(s.large)
+}
+
+func TestASaveOutlastsAStoreThatTakesNothing(t *testing.T) {
+	const long = 10 * time.Minute
+	for name, c := range map[string]struct {
+		small          time.Duration
+		leaving, saved bool
+	}{"every write": {small: long, saved: true}, "large writes": {}, "a leaving agent's": {small: long, leaving: true}} {
+		r, task, _ := exitedTask(t, "text")
+		if err := os.Mkdir(filepath.Join(r.cfg.scratch("c"), checkpointDir), 0o700); err != nil {
+			t.Fatal(err)
+		}
+		r.closing.Store(c.leaving)
+		synctest.Test(t, func(t *testing.T) {
+			r.cfg.Store, task.record.Checkpoint = fullStore{small: time.Now().Add(c.small), large: time.Now().Add(long)}, "/tmp/saved"
+			if err := r.saveCheckpoint(task, container.End{Reason: container.Drained, Usage: container.Usage{Started: 1}}, func() {}); (err == nil) != c.saved {
+				t.Errorf("while the store refused %s, the save gave %v", name, err)
+			}
+		})
 	}
 }

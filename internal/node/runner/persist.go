@@ -37,7 +37,7 @@ func persist(ctx context.Context, call func(context.Context) error) error {
 	var failingSince time.Time
 	for pause := 100 * time.Millisecond; ; pause = min(2*pause, 5*time.Second) {
 		err := call(ctx)
-		if err == nil || errors.Is(err, store.ErrTooLarge) || errors.Is(err, store.ErrSuperseded) {
+		if isFinal(err) {
 			return err
 		}
 		if failingSince.IsZero() {
@@ -46,6 +46,21 @@ func persist(ctx context.Context, call func(context.Context) error) error {
 			}
 		}
 		if time.Since(failingSince) >= storePatience || mono.Sleep(ctx, pause) != nil {
+			return err
+		}
+	}
+}
+
+func isFinal(err error) bool {
+	return err == nil || errors.Is(err, store.ErrTooLarge) || errors.Is(err, store.ErrSuperseded)
+}
+
+// outlastStore is persist for the only copy of something. It goes on for as long as the store takes nothing at all from this node,
+// which keeps nobody waiting, unless the agent is leaving.
+func (r *Runner) outlastStore(call func(context.Context) error) error {
+	ctx := context.Background()
+	for back := false; ; back = r.cfg.Store.Check(ctx) == nil { // It may have come back only after the last try.
+		if err := persist(ctx, call); isFinal(err) || back && r.cfg.Store.Check(ctx) == nil || r.closing.Load() {
 			return err
 		}
 	}

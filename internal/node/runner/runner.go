@@ -114,8 +114,9 @@ type Runner struct {
 	cantStart atomic.Pointer[string]
 	suspect   chan struct{} // Has a value once a start has failed through a fault of the node.
 
-	stop   context.CancelFunc // Ends the guards.
-	guards sync.WaitGroup
+	stop    context.CancelFunc // Ends the guards.
+	guards  sync.WaitGroup
+	closing atomic.Bool
 }
 
 // liveSet is the containers that have been started and have not ended, for the guards.
@@ -392,6 +393,7 @@ const closeWithin = 5 * time.Second
 // Close waits until the containers that are Gone are cleaned up after, and reports whether no other is left.
 // Any other runs on, and this process goes on watching it, so the process must exit before another Runner opens.
 func (r *Runner) Close() (empty bool) {
+	r.closing.Store(true)
 	r.stop()
 	r.sweepers.close()
 	offload.Within(closeWithin, r.starting.Wait) // The next agent would report those lost that had not got far enough to be adopted.

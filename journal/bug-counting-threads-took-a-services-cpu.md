@@ -11,6 +11,7 @@ processes every second, since the threads' stacks looked like files in `/dev/shm
 | --- | --- |
 | With the bound alone | 92 to 93% |
 | And three calls | 94 to 96% |
+| And the rarer listing | 95 to 97% |
 
 **Cost.** On a node with many thousands of threads for each core, it takes longer to see that a container is starved, or has gone to sleep: 15 s in that script.
 

@@ -9,3 +9,6 @@
 **Fix.** It reads those of the policy in force too.
 
 **Test.** The end of `cmd/sublet/testdata/operator/policy.txtar`.
+
+**The test of the fix** found that a node that is switched off still left unasked, since the preview has only linked nodes. While any node is away, a change
+of the pools' `match` beside a closed pool now needs `--lift`: `TestAPolicyMovesNoNodesUnaskedWhileSomeCannotBeChecked`.

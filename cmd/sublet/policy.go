@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -127,7 +128,7 @@ func propose(ctx context.Context, client *operator.Client, name string, request 
 	} else if err == nil {
 		p.lifted, p.moves = before.Lifted(after), before.MovesNodes(after)
 	}
-	if err == nil && slices.ContainsFunc(preview.GetImpacts(), func(i *pb.Impact) bool { return i.GetJoining() > 0 }) {
+	if err == nil && p.moves {
 		err = p.noteClosedPools(ctx, client, before)
 	}
 	return p, err
@@ -143,9 +144,16 @@ func (p *proposal) noteClosedPools(ctx context.Context, client *operator.Client,
 	for _, i := range p.preview.GetImpacts() {
 		leaving[i.GetPool()] -= int(i.GetNodes() - i.GetJoining())
 	}
+	if !slices.ContainsFunc(p.preview.GetImpacts(), func(i *pb.Impact) bool { return i.GetJoining() > 0 }) {
+		clear(leaving) // The two counts are of different moments.
+	}
+	away, problem := p.unseen(ctx, client, true) // Nothing says which pool each is in.
+	err = cmp.Or(err, problem)
 	note := func(pool, closure string) {
 		if n := leaving[pool]; n > 0 {
 			p.lifted = append(p.lifted, closure+" from "+explain.Plural(n, "node")+" that would leave it")
+		} else if pool != "" && len(away) > 0 {
+			p.lifted = append(p.lifted, closure+" from any node that is away and would leave it ("+some(away)+")")
 		}
 	}
 	if inForce != nil {
@@ -189,7 +197,7 @@ func (p *proposal) barred() (pools []string) {
 }
 
 // unseen names what the preview left out: brokers that did not answer, and nodes that are between two links.
-func (p *proposal) unseen(ctx context.Context, client *operator.Client) (unseen []string, err error) {
+func (p *proposal) unseen(ctx context.Context, client *operator.Client, lostToo bool) (unseen []string, err error) {
 	for _, name := range p.preview.GetMissingBrokers() {
 		unseen = append(unseen, "the nodes of broker "+name)
 	}
@@ -199,7 +207,7 @@ func (p *proposal) unseen(ctx context.Context, client *operator.Client) (unseen 
 			return nil, err
 		}
 		for _, n := range page.GetNodes() {
-			if !n.GetLost() {
+			if lostToo || !n.GetLost() {
 				unseen = append(unseen, "node "+n.GetName())
 			}
 		}
@@ -263,7 +271,7 @@ func (c *replaceFlags) prepare(ctx context.Context, client *operator.Client, nam
 		return 0, badInput(fmt.Errorf("%s would shut out %s, whose certificates don't name the pool, so nothing was changed; "+
 			"see 'sublet pki allow --help', or add --shut-out", name, some(p.barred())))
 	case p.moves && !c.ShutOut:
-		unseen, err := p.unseen(ctx, client)
+		unseen, err := p.unseen(ctx, client, false)
 		if err != nil {
 			return 0, err
 		}

@@ -44,4 +44,10 @@ func TestAPolicyMovesNoNodesUnaskedWhileSomeCannotBeChecked(t *testing.T) {
 	}
 	set(moves, "node restarting")
 	set(moves, "version 2 is in force", "--shut-out")
+
+	// That node may be in the pool.
+	set("pools: [{name: other, match: {zone: a}, stop: true}]", "version 3 is in force")
+	const narrows = "pools: [{name: other, match: {zone: b}, stop: true}]"
+	set(narrows, "would lift the stop switch of pool other from any node that is away", "--shut-out")
+	set(narrows, "version 4 is in force", "--shut-out", "--lift")
 }

@@ -22,3 +22,6 @@ is exempt, since the first brokers enrol before there is a ledger.
 it, 2 s at most. After a restore, unspent tokens end with the spent ones.
 
 **Test.** `TestARestoreBringsBackNoTokenThatWasSpent`.
+
+**The test of the fix** put back a copy from before there was a ledger, while the first broker was frozen. Such a file was exempt at once. It now waits
+until each broker has been tried: `TestABackupFromBeforeTheLedgerWaitsForABrokerThatIsSlow`. If none answers, it looks just like a cluster that is being set up.

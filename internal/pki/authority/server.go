@@ -74,6 +74,7 @@ func NewServer(o Options) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
+	o.Store.asking.Store(true)
 	credentials, err := bundle.Credentials()
 	forMetrics, _ := bundle.Credentials() // It fails just as the first does.
 	return &Server{
@@ -126,6 +127,7 @@ func (s *Server) keepPublishing(ctx context.Context) error {
 	publisher := Publisher{Store: s.Store, Brokers: s.Brokers}
 	for first, done := true, make(chan struct{}); ; first = false {
 		err := publisher.Publish(ctx)
+		s.Store.asking.Store(false)
 		close(done)
 		switch was := s.published.Swap(err == nil); {
 		case err == nil && !was:

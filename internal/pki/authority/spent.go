@@ -88,7 +88,8 @@ var errUnchecked = errors.New("the token is older than the authority's start, an
 func (s *Store) vouchFor(t *tx, i invitation) error {
 	sp, err := t.spending()
 	levelled := mark(s.levelled.Load())
-	if levelled == 0 && sp.Mark != 0 && i.Made < s.opened || levelled > sp.Mark && i.Made <= levelled {
+	// A file with no mark may be from before there was a ledger, so it waits for only one try.
+	if levelled == 0 && (sp.Mark != 0 || s.asking.Load()) && i.Made < s.opened || levelled > sp.Mark && i.Made <= levelled {
 		return errUnchecked
 	}
 	return err

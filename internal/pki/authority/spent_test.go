@@ -91,3 +91,23 @@ func TestARestoreBringsBackNoTokenThatWasSpent(t *testing.T) {
 		})
 	}
 }
+
+func TestABackupFromBeforeTheLedgerWaitsForABrokerThatIsSlow(t *testing.T) {
+	t.Parallel()
+	c, dir := benchtest.Start(t, benchtest.Options{}), t.TempDir()
+	must(authority.Init(dir, c.CA.CA))
+	s, file := serve(t, dir, c.Brokers), filepath.Join(dir, authority.File)
+	token := s.invite(pki.Operator, "bob")
+	backup := must(os.ReadFile(file))
+	must(0, s.enrol(token, time.Minute))
+	publish(t, s.Store, c)
+	s.stop()
+	must(0, os.WriteFile(file, backup, 0o600))
+	frozen := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer frozen.Close()
+	s = serve(t, dir, append([]string{frozen.Addr().String()}, c.Brokers...))
+	defer s.stop()
+	if err := s.enrol(token, time.Minute); err == nil || !strings.Contains(err.Error(), "unknown") {
+		t.Errorf("the spent token got %v", err)
+	}
+}

@@ -57,6 +57,7 @@ type Store struct {
 
 	opened   mark
 	levelled atomic.Int64 // The mark, when it was last compared with the ledger's.
+	asking   atomic.Bool  // A server has started, and its first try at that is not over.
 }
 
 // Init makes an authority in a folder that has none.

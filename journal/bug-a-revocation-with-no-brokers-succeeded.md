@@ -11,3 +11,6 @@ found `pki revoke-serial` crashing, the queue's commands printing a panic, and `
 **Fix.** The type of every list of addresses refuses an empty one, and so does the publisher.
 
 **Test.** `cmd/sublet/testdata/script/settings.txtar`.
+
+**The test of the fix** found that an empty variable still passed: kong checks only values from the command line. I had seen that case pass my own test, and
+wrongly taken it for a fall back to the default. The list is now checked as it is read, from any source.

@@ -140,7 +140,7 @@ type BrokerList struct {
 // Addresses is a list of host:port pairs.
 type Addresses []string
 
-// Validate is called by kong, which adds the flag's name to the error.
+// Validate says what is wrong with the list, if anything.
 func (a Addresses) Validate() error {
 	if len(a) == 0 {
 		return errors.New("give at least one HOST:PORT")

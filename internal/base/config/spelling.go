@@ -40,7 +40,11 @@ func respell(flag *kong.Flag) {
 			}
 			call.Scan.PushTyped(text, call.Scan.Pop().Type)
 		}
-		return mapper.Decode(call, into)
+		err := mapper.Decode(call, into)
+		if list, ok := reflect.TypeAssert[Addresses](into); ok && err == nil { // Kong would not check a variable's.
+			err = list.Validate()
+		}
+		return err
 	})
 }
 

@@ -9,3 +9,9 @@
 **Fix.** The id is checked after each thing that was found missing, and after the mark is written. It costs up to two more reads a start.
 
 **Test.** `TestAMountThatGoesDuringARestoreIsNotTakenForNoCheckpoint` takes the mount away before each call in turn.
+
+**The test of the fix** took the mount from an agent and its broker together. The agent gave the mount point a new id, the broker read it there, and the two
+agreed. An agent that has known an id now gives a folder no other: `TestAMountThatFailsForTheBrokerTooIsNoNewStore`.
+
+**Still open** (`store-unmounted-at-start`): an agent that starts during such a failure has known none. The cure is to keep the id in the ledger, with a
+command for a store that is really new. That was not tried, for lack of time.

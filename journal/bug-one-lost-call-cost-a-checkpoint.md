@@ -10,3 +10,6 @@
 where every call takes 5 s it would have let no beat through.
 
 **Test.** `TestOneCallWithNoAnswerCostsNoCheckpoint` loses each of a save's first twelve calls in turn.
+
+**The test of the fix** delayed the saver's last calls, which came after its beats had stopped. It then removed the next attempt's mark. The beats now go
+on until the mark is gone: `TestOneSlowCallDoesNotCostTheNextAttemptItsMark`.

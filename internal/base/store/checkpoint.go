@@ -120,16 +120,25 @@ func (s *Store) holds(ctx context.Context, a Attempt) error {
 // SaveCheckpoint replaces a checkpoint with a folder that nothing writes to any more. One whose files hold more than limit
 // is refused.
 func (s *Store) SaveCheckpoint(ctx context.Context, a Attempt, dir string, limit grant.Bytes) error {
-	stop := s.KeepBeating(ctx, a)
-	err := s.holds(ctx, a)
-	if err == nil {
+	return s.finish(ctx, a, func() error {
 		s.beat(ctx, a) // Tries that fail sooner than a beat must show that this node lives, too.
-		err = s.putFolder(ctx, a, dir, limit)
+		return s.putFolder(ctx, a, dir, limit)
+	})
+}
+
+// finish does an attempt's last work, and removes its mark. It beats until that is gone, or a slow call might remove the next attempt's.
+func (s *Store) finish(ctx context.Context, a Attempt, work func() error) error {
+	stop := s.KeepBeating(ctx, a)
+	defer stop()
+	holds := func() error { return s.holds(ctx, a) }
+	for _, step := range []func() error{holds, work, holds, func() error { return s.bucket.Delete(ctx, a.busy()) }} {
+		if err := step(); err != nil {
+			return err
+		}
 	}
-	if stop(); err != nil {
-		return err
-	}
-	return s.ReleaseCheckpoint(ctx, a)
+	stop()
+	_ = s.bucket.Delete(ctx, a.pulse()) // With no mark, it means nothing.
+	return nil
 }
 
 // beat reports no failure: a miss only lets the next attempt start from an older checkpoint.
@@ -176,26 +185,10 @@ func (s *Store) putFolder(ctx context.Context, a Attempt, dir string, limit gran
 
 // ReleaseCheckpoint lets the next attempt start from the checkpoint as it is.
 func (s *Store) ReleaseCheckpoint(ctx context.Context, a Attempt) error {
-	if err := s.holds(ctx, a); err != nil {
-		return err
-	}
-	return s.unmark(ctx, a)
-}
-
-func (s *Store) unmark(ctx context.Context, a Attempt) error {
-	if err := s.bucket.Delete(ctx, a.pulse()); err != nil {
-		return err
-	}
-	return s.bucket.Delete(ctx, a.busy())
+	return s.finish(ctx, a, func() error { return nil })
 }
 
 // DiscardCheckpoint removes the checkpoint of a task that has succeeded.
 func (s *Store) DiscardCheckpoint(ctx context.Context, a Attempt) error {
-	if err := s.holds(ctx, a); err != nil {
-		return err
-	}
-	if err := s.bucket.Delete(ctx, a.archive()); err != nil {
-		return err
-	}
-	return s.unmark(ctx, a)
+	return s.finish(ctx, a, func() error { return s.bucket.Delete(ctx, a.archive()) })
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"io"
 	"os"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/mono"
 )
 
@@ -97,4 +99,52 @@ func TestAMountThatGoesDuringARestoreIsNotTakenForNoCheckpoint(t *testing.T) {
 			t.Errorf("the mount went after %d calls, and the attempt began at %q (%v)", goes, step, s.holds(t.Context(), second))
 		}
 	}
+}
+
+func TestOneSlowCallDoesNotCostTheNextAttemptItsMark(t *testing.T) {
+	first, second := Attempt{"task", "first"}, Attempt{"task", "second"}
+	for slow := range int64(8) {
+		synctest.Test(t, func(t *testing.T) {
+			m := new(memory)
+			dir, _ := resume(t, New(m), first.ID)
+			var calls atomic.Int64
+			saver := New(routed(func(ctx context.Context, _ string) (Bucket, error) {
+				if calls.Add(1) == slow+1 {
+					return m, mono.Sleep(ctx, 2*busySilence)
+				}
+				return m, nil
+			}))
+			saved := make(chan error)
+			go func() { saved <- saver.SaveCheckpoint(t.Context(), first, dir, grant.MiB) }()
+			next := New(m)
+			resume(t, next, second.ID)
+			if err := errors.Join(<-saved, next.holds(t.Context(), second)); err != nil {
+				t.Errorf("with call %d slow: %v", slow, err)
+			}
+		})
+	}
+}
+
+// afterBothMountsFail has a node and its broker look at one empty mount point, and says whether the node takes that for the store.
+func afterBothMountsFail(t *testing.T, knownID string) error {
+	mountPoint := new(memory)
+	node, broker := NewMounted(mountPoint), NewMounted(mountPoint)
+	node.Expect(knownID)
+	for range 3 {
+		if node.Check(t.Context()) == nil {
+			return errors.New("the mount point passes for the store")
+		}
+		id, err := broker.ID(t.Context())
+		check(t, err)
+		node.Expect(id)
+	}
+	return nil
+}
+
+func TestAMountThatFailsForTheBrokerTooIsNoNewStore(t *testing.T) {
+	check(t, afterBothMountsFail(t, "the store's"))
+}
+
+func TestAnAgentThatStartsWhileBothMountsAreGoneKnowsIt(t *testing.T) {
+	knownbug.Shows(t, "store-unmounted-at-start", "passes for the store", afterBothMountsFail(t, ""))
 }

@@ -33,6 +33,10 @@ func (s *Store) Expect(id string) (changed bool) {
 // verify gives the store an ID if it has none, and fails if the brokers have found another.
 func (s *Store) verify(ctx context.Context) error {
 	id, err := s.ID(ctx)
+	if want := s.expected.Load(); err == nil && id == "" && s.mounted && want != nil && *want != "" {
+		// A new id would pass for the store's with a broker whose mount has failed too.
+		return fmt.Errorf("%s is gone from it; has a mount failed? If it was emptied on purpose, restart this agent", idName)
+	}
 	if err == nil && id == "" {
 		id = rand.Text()
 		err = s.putBytes(ctx, idName, []byte(id))

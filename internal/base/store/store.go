@@ -51,6 +51,7 @@ type Store struct {
 	pace        *rate.Limiter
 	busySilence time.Duration
 	expected    *atomic.Pointer[string] // See Expect.
+	mounted     bool
 }
 
 // An agent copies outside batch's throttle, so it moves no more than this in a second, all containers together.
@@ -58,7 +59,14 @@ const mostPerSecond = 128 << 20
 
 // New returns the store in a bucket.
 func New(b Bucket) *Store {
-	return &Store{b, rate.NewLimiter(mostPerSecond, maxChunk), busySilence, new(atomic.Pointer[string])}
+	return &Store{bucket: b, pace: rate.NewLimiter(mostPerSecond, maxChunk), busySilence: busySilence, expected: new(atomic.Pointer[string])}
+}
+
+// NewMounted is New for a bucket that reads as empty when it fails.
+func NewMounted(b Bucket) *Store {
+	s := New(b)
+	s.mounted = true
+	return s
 }
 
 type readerFunc func([]byte) (int, error)

@@ -19,6 +19,7 @@ func (f Flags) Open() (*store.Store, error) {
 	var m medium
 	var large int64 = mostCalls
 	var err error
+	open := store.NewMounted
 	switch u, bad := url.Parse(f.Store); {
 	case f.Store == "":
 		return nil, nil
@@ -26,14 +27,14 @@ func (f Flags) Open() (*store.Store, error) {
 		m, err = openFolder(f.Store)
 	case bad == nil && u.Scheme == "s3":
 		m, err = openS3(u)
-		large = mostLarge
+		large, open = mostLarge, store.New
 	default:
 		err = errors.New("it must be a folder, or s3://BUCKET/PREFIX")
 	}
 	if err != nil {
 		return nil, errors.New("--store: " + err.Error())
 	}
-	return store.New(watch(m, large)), nil
+	return open(watch(m, large)), nil
 }
 
 // Folder returns the store's path, or nothing if it is not a folder.

@@ -12,3 +12,6 @@ raises a needless alert for every young scheduler.
 **Cost.** A needless alert if only the ledger is put back, and all its members had also restarted between the snapshot and the scheduler's start.
 
 **Tests.** `TestARestoredLedgerRaisesTheAlarmUnlessTheProcessHeldTheQueueBefore`, `TestALedgerThatFindsItsDisksPutBackDoubtsTheSessionsThatItGaveMeanwhile`.
+
+**The test of the fix** restarted the brokers once more before any node linked, and the alert was gone again: the second cold start raised the floor over
+the doubted session. The ledger now keeps the floor at which its doubt began: `TestASecondColdStartClearsNoSessionOfDoubt`.

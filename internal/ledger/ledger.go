@@ -85,6 +85,7 @@ type Head struct {
 	Format       uint32        // Of the newest entries. Zero means 1.
 	SessionFloor uint64        // New sessions have higher numbers.
 	DoubtUntil   time.Duration // Until then, anyone's proof of a rollback counts.
+	DoubtedAbove uint64        // The SessionFloor of the cold start with which that doubt began.
 	RolledBackAt time.Duration // When a rollback was last noticed, or zero.
 	// StraysUntil is when no container that a restore or a rollback made the ledger forget can be running any more.
 	// No rule reads it. Brokers lend nothing until then, or such a container could run beside its task's next.

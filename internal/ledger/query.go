@@ -83,7 +83,7 @@ func (s *Snapshot) Opened(session api.Session) (api.Opened, bool) {
 		Mark:      p.Mark,
 	}
 	if s.Head.RolledBackAt != 0 {
-		out.DoubtedAbove = s.Head.SessionFloor
+		out.DoubtedAbove = cmp.Or(s.Head.DoubtedAbove, s.Head.SessionFloor) // Release 0.2.0 keeps only the second.
 	}
 	for r := range s.records.all() {
 		if r.state != 0 && !r.state.Final() && r.pool == i {

@@ -29,11 +29,14 @@ func (l *Ledger) beginTerm(e *Entry) {
 	h, random := &l.head, l.random(e)
 	h.Now.Era += random.Uint64() % eraSpread
 	if e.Cold && h.Term != 0 {
-		h.DoubtUntil = h.Now.At + doubtFor
 		for _, p := range h.Pools {
 			h.SessionFloor = max(h.SessionFloor, p.Session)
 		}
 		h.SessionFloor += sessionSpread + random.Uint64()%sessionSpread
+		if h.Now.At >= h.DoubtUntil {
+			h.DoubtedAbove = h.SessionFloor
+		}
+		h.DoubtUntil = h.Now.At + doubtFor
 	}
 }
 

@@ -77,3 +77,15 @@ func TestTheLossOfASingleEntryIsProved(t *testing.T) {
 	r.lead(2, 222, true, 0)
 	equal(t, "the batch", r.show(Batch{Seen: undone.Now()}).Verdict, Fenced)
 }
+
+func TestASecondColdStartClearsNoSessionOfDoubt(t *testing.T) {
+	undone, r := forked()
+	open := func(pool string) uint64 { return r.show(Batch{Opens: []Open{{Pool: pool}}}).Opens[0].Session }
+	onOldDisks := open("q")
+	r.lead(3, 333, true, time.Second)
+	undone.lead(2, 111, false, time.Minute)
+	r.show(Batch{Overheard: undone.Now()})
+	equal(t, "noticed", r.head.sinceRollback() > 0, true)
+	opened, _ := r.Snapshot().Opened(api.Session{Cluster: r.head.Cluster, Pool: "q", Number: r.head.Pools[len(r.head.Pools)-1].Session})
+	equal(t, "doubted", opened.DoubtedAbove != 0 && onOldDisks > opened.DoubtedAbove, true)
+}

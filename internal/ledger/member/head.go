@@ -18,6 +18,7 @@ func headTo(h ledger.Head) *pb.Head {
 		Revoked: revokedTo(h.Revoked),
 		Format:  h.Format, SessionFloor: h.SessionFloor, DoubtUntil: int64(h.DoubtUntil), RolledBackAt: int64(h.RolledBackAt),
 		StraysUntil: int64(h.StraysUntil), StraysLimit: int64(h.StraysLimit), Earlier: apipb.Each(h.Earlier, number[uint64]),
+		DoubtedAbove: h.DoubtedAbove,
 	}
 }
 
@@ -31,7 +32,7 @@ func headFrom(m *pb.Head) ledger.Head {
 		Revoked: revokedFrom(m.GetRevoked()),
 		Format:  m.GetFormat(), SessionFloor: m.GetSessionFloor(),
 		DoubtUntil: time.Duration(m.GetDoubtUntil()), RolledBackAt: time.Duration(m.GetRolledBackAt()), StraysUntil: time.Duration(m.GetStraysUntil()),
-		StraysLimit: time.Duration(m.GetStraysLimit()), Earlier: apipb.Each(m.GetEarlier(), number[grant.ClusterID]),
+		StraysLimit: time.Duration(m.GetStraysLimit()), Earlier: apipb.Each(m.GetEarlier(), number[grant.ClusterID]), DoubtedAbove: m.GetDoubtedAbove(),
 	}
 }
 

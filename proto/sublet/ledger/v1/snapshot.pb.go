@@ -139,6 +139,7 @@ type Head struct {
 	StraysUntil   int64                  `protobuf:"varint,18,opt,name=strays_until,json=straysUntil,proto3" json:"strays_until,omitempty"`
 	StraysLimit   int64                  `protobuf:"varint,19,opt,name=strays_limit,json=straysLimit,proto3" json:"strays_limit,omitempty"`
 	Earlier       []uint64               `protobuf:"fixed64,20,rep,packed,name=earlier,proto3" json:"earlier,omitempty"`
+	DoubtedAbove  uint64                 `protobuf:"varint,21,opt,name=doubted_above,json=doubtedAbove,proto3" json:"doubted_above,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -311,6 +312,13 @@ func (x *Head) GetEarlier() []uint64 {
 		return x.Earlier
 	}
 	return nil
+}
+
+func (x *Head) GetDoubtedAbove() uint64 {
+	if x != nil {
+		return x.DoubtedAbove
+	}
+	return 0
 }
 
 type Pool struct {
@@ -800,7 +808,7 @@ const file_sublet_ledger_v1_snapshot_proto_rawDesc = "" +
 	"\x05nodes\x18\x04 \x03(\v2\x16.sublet.ledger.v1.NodeR\x05nodes\x122\n" +
 	"\arecords\x18\x05 \x03(\v2\x18.sublet.ledger.v1.RecordR\arecords\x12\x12\n" +
 	"\x04last\x18\x06 \x01(\bR\x04last\x125\n" +
-	"\bclosures\x18\a \x03(\v2\x19.sublet.ledger.v1.ClosureR\bclosures\"\xd1\x05\n" +
+	"\bclosures\x18\a \x03(\v2\x19.sublet.ledger.v1.ClosureR\bclosures\"\xf6\x05\n" +
 	"\x04Head\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1a\n" +
 	"\brestored\x18\x02 \x01(\bR\brestored\x12#\n" +
@@ -823,7 +831,8 @@ const file_sublet_ledger_v1_snapshot_proto_rawDesc = "" +
 	"\x0erolled_back_at\x18\x11 \x01(\x03R\frolledBackAt\x12!\n" +
 	"\fstrays_until\x18\x12 \x01(\x03R\vstraysUntil\x12!\n" +
 	"\fstrays_limit\x18\x13 \x01(\x03R\vstraysLimit\x12\x18\n" +
-	"\aearlier\x18\x14 \x03(\x06R\aearlier\"\x81\x02\n" +
+	"\aearlier\x18\x14 \x03(\x06R\aearlier\x12#\n" +
+	"\rdoubted_above\x18\x15 \x01(\x04R\fdoubtedAbove\"\x81\x02\n" +
 	"\x04Pool\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x1b\n" +

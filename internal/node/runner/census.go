@@ -3,7 +3,9 @@
 package runner
 
 import (
+	"maps"
 	"math"
+	"slices"
 
 	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/mono"
@@ -15,10 +17,9 @@ const threadReads = 400
 
 // census counts a group's threads that are running, or waiting for a core. It can be taken in pieces.
 type census struct {
-	at        mono.Time // Of its last piece.
-	left      []int
-	runnable  int
-	launching bool // The launcher's threads say nothing of the command's. They outlive its error file, until the exec has ended them.
+	began, at     mono.Time // Its first piece, and its last.
+	left, running []int
+	launching     bool // The launcher's threads say nothing of the command's. They outlive its error file, until the exec has ended them.
 }
 
 func beginCensus(g cgroup.Group) *census {
@@ -26,14 +27,15 @@ func beginCensus(g cgroup.Group) *census {
 	return &census{left: threads}
 }
 
-func (c *census) done() bool { return len(c.left) == 0 || c.runnable == mostThreads }
+func (c *census) done() bool { return len(c.left) == 0 || len(c.running) == mostThreads }
 
 // take looks at up to so many more threads, and returns how many it did.
 func (c *census) take(most int) (read int) {
 	for ; read < most && !c.done(); read++ {
-		runs, launcher := isRunnable(c.left[0])
+		thread := c.left[0]
+		runs, launcher := isRunnable(thread)
 		if c.left, c.launching = c.left[1:], c.launching || launcher; runs {
-			c.runnable++
+			c.running = append(c.running, thread)
 		}
 	}
 	return read
@@ -41,9 +43,9 @@ func (c *census) take(most int) (read int) {
 
 func (c *census) result() int {
 	if c.launching {
-		return min(c.runnable, 1)
+		return min(len(c.running), 1)
 	}
-	return c.runnable
+	return len(c.running)
 }
 
 // runnable takes a whole census at once.
@@ -53,32 +55,55 @@ func runnable(g cgroup.Group) int {
 	return c.result()
 }
 
+// noneYet is the result of a census that is slow, and has so far found no thread that runs.
+const noneYet = -1
+
 // censuses shares threadReads among containers. The zero value is ready, for one goroutine at a time.
 type censuses struct {
 	at        mono.Time
 	allowance float64
-	open      map[*task]*census
+	newest    map[*task]*census
 }
 
-// take goes on with each container's census, and returns the results of those that it finished.
+// take goes on with each container's census, and returns the results that it has.
 func (all *censuses) take(now mono.Time, cores float64, due []*task) map[*task]int {
 	all.allowance += now.Sub(all.at).Seconds() * threadReads * cores
 	all.at, all.allowance = now, min(all.allowance, askEvery.Seconds()*threadReads*cores)
-	results, open := map[*task]int{}, map[*task]*census{}
+	maps.DeleteFunc(all.newest, func(_ *task, c *census) bool { return now.Sub(c.at) > 4*askEvery })
+	results := map[*task]int{}
 	for i, t := range due {
-		c := all.open[t]
-		if c == nil || now.Sub(c.at) > askEvery {
-			launching := t.folder.text(errorFile) != ""
-			c = beginCensus(t.group)
-			c.launching = launching
-		}
-		c.at = now
-		if all.allowance -= float64(c.take(int(all.allowance) / (len(due) - i))); c.done() {
+		c := all.resume(now, t)
+		switch all.allowance -= float64(c.take(int(all.allowance) / (len(due) - i))); {
+		case c.done():
 			results[t] = c.result()
-		} else {
-			open[t] = c
+		case len(c.running) == 0 && now.Sub(c.began) > askEvery:
+			results[t] = noneYet
 		}
 	}
-	all.open = open
 	return results
+}
+
+// resume returns a container's census, which may have rested for some rounds, or begins one with the threads that ran in the last.
+func (all *censuses) resume(now mono.Time, t *task) *census {
+	last := all.newest[t]
+	if last != nil && !last.done() {
+		last.at = now
+		return last
+	}
+	launching := t.folder.text(errorFile) != ""
+	c := beginCensus(t.group)
+	c.began, c.at, c.launching = now, now, launching
+	if last != nil {
+		front := 0
+		for i, thread := range c.left {
+			if slices.Contains(last.running, thread) {
+				c.left[front], c.left[i], front = thread, c.left[front], front+1
+			}
+		}
+	}
+	if all.newest == nil {
+		all.newest = map[*task]*census{}
+	}
+	all.newest[t] = c
+	return c
 }

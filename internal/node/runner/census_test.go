@@ -18,19 +18,23 @@ import (
 	"sublet.example/sublet/mono"
 )
 
+const noThread = 1 << 23 // Above the highest pid_max.
+
+// behind returns a container with so many idle threads, and then one more.
+func behind(t *testing.T, idle, last int) *task {
+	dir := t.TempDir()
+	threads := strings.Repeat(fmt.Sprintln(noThread), idle) + fmt.Sprintln(last)
+	if err := os.WriteFile(filepath.Join(dir, "cgroup.threads"), []byte(threads), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return &task{folder: folder(dir), group: cgroup.Group{V2: true, Dirs: map[cgroup.Controller]string{cgroup.CPU: dir}}}
+}
+
 func TestManyIdleThreadsAreReadSlowlyAndHoldUpNoOtherContainer(t *testing.T) {
 	runtime.LockOSThread() // This one runs while it looks.
 	defer runtime.UnlockOSThread()
-	const noThread, crowd = 1 << 23, 3000 // Above the highest pid_max.
-	behind := func(idle int) *task {
-		dir := t.TempDir()
-		threads := strings.Repeat(fmt.Sprintln(noThread), idle) + fmt.Sprintln(unix.Gettid())
-		if err := os.WriteFile(filepath.Join(dir, "cgroup.threads"), []byte(threads), 0o600); err != nil {
-			t.Fatal(err)
-		}
-		return &task{folder: folder(dir), group: cgroup.Group{V2: true, Dirs: map[cgroup.Controller]string{cgroup.CPU: dir}}}
-	}
-	a, b, few := behind(crowd), behind(crowd), behind(10)
+	const crowd = 3000
+	a, b, few := behind(t, crowd, unix.Gettid()), behind(t, crowd, unix.Gettid()), behind(t, 10, unix.Gettid())
 	var all censuses
 	seen := map[*task]time.Duration{}
 	for age := host.Step; age < time.Minute && len(seen) < 3; age += host.Step {
@@ -41,6 +45,9 @@ func TestManyIdleThreadsAreReadSlowlyAndHoldUpNoOtherContainer(t *testing.T) {
 			}
 		}
 		for k, threads := range all.take(mono.Time(time.Hour+age), 1, due) {
+			if threads == noneYet {
+				continue
+			}
 			if seen[k] = age; threads != 1 {
 				t.Errorf("%d threads were trying to run", threads)
 			}
@@ -49,5 +56,30 @@ func TestManyIdleThreadsAreReadSlowlyAndHoldUpNoOtherContainer(t *testing.T) {
 	const paced = 2 * crowd * time.Second / threadReads
 	if last := max(seen[a], seen[b]); len(seen) < 3 || seen[few] != host.Step || last < paced-askEvery || last > paced {
 		t.Errorf("the large ones were seen after %v and %v, and the small one after %v", seen[a], seen[b], seen[few])
+	}
+}
+
+func TestAmongManyThreadsASleeperSoonWantsNothingAndOneThatWaitsAlwaysDoes(t *testing.T) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	for _, sleeps := range []bool{true, false} {
+		k := behind(t, 4000, map[bool]int{true: noThread, false: unix.Gettid()}[sleeps])
+		k.record.Request.CPU, k.standing.threads = 100, 1
+		var all censuses
+		var wanted, lastMinute time.Duration
+		for age := host.Step; age <= 2*time.Minute; age += host.Step {
+			now, due := mono.Time(time.Hour+age), []*task{k}
+			if now < k.standing.askAt || age%(2*time.Second) == 0 { // As when it has just run for a moment.
+				due = nil
+			}
+			if k.wantsMore(now, host.Step, all.take(now, 1, due)) {
+				if wanted += host.Step; age > time.Minute {
+					lastMinute += host.Step
+				}
+			}
+		}
+		if sleeps && wanted > 5*askEvery || !sleeps && lastMinute != time.Minute {
+			t.Errorf("asleep: %t; it counted as wanting CPU for %v, and for %v of the last minute", sleeps, wanted, lastMinute)
+		}
 	}
 }

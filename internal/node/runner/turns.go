@@ -233,6 +233,8 @@ func (t *task) wantsMore(now mono.Time, span time.Duration, trying map[*task]int
 	}
 	if threads, asked := trying[t]; asked {
 		switch {
+		case threads == noneYet: // The last answer is too old to count against it.
+			return false
 		case threads > 0:
 			s.threads, s.most, s.askAt = threads, max(s.most, threads), now.Add(askEvery)
 		case s.threads > 0 && !s.doubted: // It may only be between two pieces of work, so it is asked again.

@@ -31,7 +31,7 @@ const (
 	MessagePath  = "/dev/termination-log"
 )
 
-// A container whose label LeftoversLabel is LeftoversKilled ends with its command, as a pod does. What that leaves behind has a few seconds, and the exit stands.
+// A container whose label LeftoversLabel is LeftoversKilled ends with its command, as a pod does. What that leaves behind has half a second, and the exit stands.
 const (
 	LeftoversLabel  = "sublet.example/leftovers"
 	LeftoversKilled = "killed"

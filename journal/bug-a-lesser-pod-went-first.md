@@ -5,8 +5,8 @@
 **Cause.** A pod that has waited leaves the line while its spec is built again. Its room stayed taken only in the placer's own count, which any news of the node replaced, even the return of the
 first such pod. A pod whose spec was fresh then took the others' room.
 
-**Fix.** The room is counted apart, for each pod, until that pod is back or 3 s have passed.
+**Fix.** The room is counted apart, for each pod, until that pod is back or 3 s have passed. A tester of that fix found the same under a pool's `total`, toward which kept room now counts too.
 
 **Cost.** None new: room may stand idle for those 3 s. If a spec takes longer than that to build, a lesser pod still goes first.
 
-**Test.** `TestRoomIsKeptForAHigherPodWhileItsSpecIsBuiltAgain`.
+**Test.** `TestRoomIsKeptForAHigherPodWhileItsSpecIsBuiltAgain` and `TestThePoolsTotalIsKeptForAPodWhileItsSpecIsBuiltAgain`.

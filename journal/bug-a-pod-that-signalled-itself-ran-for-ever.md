@@ -6,6 +6,8 @@
 
 **Fix.** The adapter counts by Job and completion index, with the queue's rule. Calling the first one `Error`, as a kubelet would, needs no count, but a machine's shutdown would then use up a Job's `backoffLimit`.
 
-**Cost.** In a Job with no indexes, every such death from the third counts as a failure, whoever caused it. A takeover starts the count again.
+The first fix counted every death, and its tester failed a Job with one signal to four pods. Only deaths from before a pod's start now count against it.
 
-**Test.** `TestTheThirdPodOfAWorkToDieOfASignalHasFailedByItself`.
+**Cost.** In a Job with no indexes, after two such faults every later one counts as a failure, whoever caused it. A takeover starts the count again.
+
+**Test.** `TestTheThirdPodOfAWorkToDieOfASignalHasFailedByItself` and `TestOneSignalToManyPodsOfAJobIsNoneOfTheirFaults`.

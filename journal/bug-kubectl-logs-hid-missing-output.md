@@ -14,6 +14,6 @@ The exit code can't: the status was sent with the first byte. Refusing a log who
 **Again, at a rollout.** A later independent test stopped the adapter with SIGTERM, which closed its connections with no remark. It now ends each reply with one, and waits up to 3 s for that.
 
 **Not fixed** (`kubectl-logs-cut-by-a-crash`). An adapter that is killed can write nothing, and the API server, which alone sees the connection break, ends its reply cleanly. A closing line on every whole
-log would tell them apart, but would change every pod's output.
+log would tell them apart, but would change every pod's output. Nor can one that stops get the remark to a reader that has paused for over 3 s.
 
 **Tests.** `TestALogIsWholeOrSaysWhereItIsNot`, and the end of `TestAJobWithARealImageRunsOnARealNode`.

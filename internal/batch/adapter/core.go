@@ -77,6 +77,7 @@ type pod struct {
 	tickets    [arches]placement.Ticket
 	nodeIndex  int         // If startedAt is set.
 	smallRoom  grant.Bytes // What that node could hold in small pages.
+	signalled  int         // The count of its work at its start. See signals.
 	attempts   int
 	disallowed int       // Refusals of its image or user.
 	barredFrom []string  // The nodes that gave them.
@@ -347,7 +348,7 @@ func (c *core) ready(now mono.Time, l ledger) (settled bool) {
 		if !ok {
 			break
 		}
-		if !l.Admits(p.spec.Request) {
+		if !l.Admits(p.spec.Request.Add(c.lines.allKept)) { // Room that is kept counts toward the pool's total too.
 			c.changed(now, l.Nodes()[index])
 			c.lines.putBack(p)
 			break
@@ -390,7 +391,7 @@ func (c *core) overdue(p *pod) {
 }
 
 func (c *core) start(now mono.Time, l ledger, p *pod, node *session.Node) {
-	p.attempts++
+	p.attempts, p.signalled = p.attempts+1, c.signals.count(p.work)
 	p.stage, p.node, p.nodeIndex, p.smallRoom = starting, node.Grant.Node, node.Index, smallpages.On(node)
 	p.container = container.ID(fmt.Sprintf("%s%s.%s.%d", idPrefix, p.uid, c.session, p.attempts))
 	if err := l.Allocate(now, p.container, node, p.spec); err != nil {
@@ -476,6 +477,6 @@ func (c *core) ended(now mono.Time, r *container.Record) {
 		}
 		p.take(c.pins[len(c.pins)-1])
 	}
-	c.finish(p, fate{stage: ended, container: r.ID, node: r.Node, end: c.signals.blame(p.work, r.End)})
+	c.finish(p, fate{stage: ended, container: r.ID, node: r.Node, end: c.signals.blame(p, r.End)})
 	c.review(p)
 }

@@ -19,6 +19,7 @@ type lines struct {
 	archOf  []grant.Arch // By the node's index.
 	turn    grant.Arch
 	kept    map[int]grant.Resources // By the node's index: room for pods that are out of line for a moment.
+	allKept grant.Resources
 }
 
 func newLines() *lines {
@@ -58,11 +59,12 @@ func (l *lines) free(n *session.Node) grant.Resources { return n.Free().Beyond(l
 
 // keep sets room aside on a node, whatever news of that node comes, until it is let go.
 func (l *lines) keep(now mono.Time, n *session.Node, room grant.Resources) {
-	l.kept[n.Index] = l.kept[n.Index].Add(room)
+	l.kept[n.Index], l.allKept = l.kept[n.Index].Add(room), l.allKept.Add(room)
 	l.setNode(now, n)
 }
 
 func (l *lines) letGo(now mono.Time, n *session.Node, room grant.Resources) {
+	l.allKept = l.allKept.Sub(room)
 	if l.kept[n.Index] = l.kept[n.Index].Sub(room); l.kept[n.Index].IsZero() {
 		delete(l.kept, n.Index)
 	}

@@ -1,14 +1,17 @@
 package adapter
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"testing"
 	"time"
 
+	"sublet.example/sublet/api"
 	"sublet.example/sublet/client/session"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/mono"
 )
 
@@ -112,4 +115,44 @@ func TestAPodThatLostItsTurnToAMissingSecretSaysAgainThatItWaitsForRoom(t *testi
 	if pass(grant.Resources{}); shown.stage != queued || !shown.overdue {
 		t.Errorf("its status was last made from %+v", shown)
 	}
+}
+
+// cappedWorld is a pool whose total has room for one pod.
+type cappedWorld struct{ *world }
+
+func (w cappedWorld) Admits(request grant.Resources) bool {
+	return len(w.unsent) == 0 && request.Fits(testSpec.Request)
+}
+
+func TestThePoolsTotalIsKeptForAPodWhileItsSpecIsBuiltAgain(t *testing.T) {
+	w := cappedWorld{inLine(t)}
+	w.now = w.now.Add(time.Minute)
+	lesser := *testSpec
+	lesser.Priority = -1
+	w.core.seen("low", facts{bound: true})
+	w.core.prepared(w.now, "low", &lesser, 0)
+	w.core.changed(w.now, &w.node)
+	w.core.ready(w.now, w)
+	w.core.prepared(w.now, "a", testSpec, 0)
+	if w.core.ready(w.now, w); len(w.unsent) != 1 || w.core.pods["a"].stage != starting {
+		t.Errorf("it started %v", w.unsent)
+	}
+}
+
+func TestAPodThatEveryLendingNodeRefusesIsRejectedInTheEnd(t *testing.T) {
+	w := inLine(t)
+	w.core.changed(w.now, &session.Node{Index: 1, Grant: grant.Grant{Node: "cordoned"}})
+	for hour := 0; hour < 24 && !w.core.pods["a"].stage.final(); hour++ {
+		w.now = w.now.Add(time.Hour)
+		w.core.changed(w.now, &w.node)
+		w.core.ready(w.now, w)
+		w.core.prepared(w.now, "a", testSpec, 0)
+		w.core.ready(w.now, w)
+		w.core.answered(w.now, &api.Answer{ID: w.unsent[hour], Outcome: api.Refused, Refusal: container.NotAllowed})
+	}
+	var broken error
+	if w.core.pods["a"].stage != rejected {
+		broken = errors.New("it still waits after a day")
+	}
+	knownbug.Shows(t, "kube-refused-pod-waits", "still waits", broken)
 }

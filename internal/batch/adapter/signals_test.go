@@ -25,3 +25,17 @@ func TestTheThirdPodOfAWorkToDieOfASignalHasFailedByItself(t *testing.T) {
 		}
 	}
 }
+
+func TestOneSignalToManyPodsOfAJobIsNoneOfTheirFaults(t *testing.T) {
+	w := newPackedPool(t)
+	started := map[uid]fate{}
+	for _, id := range []uid{"a", "b", "c", "d"} {
+		started[id] = w.expectOn("node", w.submit(id, "job"))
+	}
+	for id, f := range started {
+		w.end(f, container.End{Reason: container.NodeFault, ExitCode: 143, Detail: container.Signalled})
+		if f, _ = w.core.fateOf(id); !f.end.Reason.Disrupted() {
+			t.Errorf("%s ended as %v", id, f.end.Reason)
+		}
+	}
+}

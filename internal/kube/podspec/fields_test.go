@@ -12,6 +12,7 @@ import (
 	"sigs.k8s.io/yaml"
 
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/kube/clusterdns"
 )
 
@@ -127,4 +128,13 @@ func TestServicesBecomeVariablesThatThePodsOwnReplace(t *testing.T) {
 	if err != nil || !reflect.DeepEqual(spec.Env, want) {
 		t.Errorf("got %+v and %v", spec, err)
 	}
+}
+
+// A broker keeps a spec from an older agent only if it is not Basic, and then only from one of 0.1.0.
+func TestAPodIsKeptFromAnAgentThatWouldIgnoreItsFields(t *testing.T) {
+	spec, broken := build(t, "hostNetwork: true", "")
+	if broken == nil && spec.Basic() {
+		broken = errors.New("a broker would send it to an agent of any release")
+	}
+	knownbug.Shows(t, "kube-older-agents-ignore-fields", "any release", broken)
 }

@@ -71,7 +71,7 @@ func (t *task) lookAtLeftovers(reads procReads, succeeded bool) {
 	t.liftDeadline()
 	l := &t.leftovers
 	if t.record.KillLeftovers {
-		if l.waited += leftoverLook; l.waited > leftoverGrace {
+		if l.waited += leftoverLook; l.waited > leftoverLook { // Until they are gone, a kill would still fail it.
 			signalGroup(t.group, unix.SIGKILL, t.waiterPID())
 		}
 		return

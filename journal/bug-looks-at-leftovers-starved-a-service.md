@@ -5,9 +5,9 @@
 
 **Cause.** Four times a second, the agent read each thread's status twice, at its own high weight. A JVM has timers that fire sooner than 2,000 files are read, and the waiter's own `sleep` was gone before its turn came, so no look ever found all asleep.
 
-**Fix.** All looks share an allowance of 2,000 files a second, and threads are read only when the answer matters. Those that have run during a look are read last before the pipes
+**Fix.** All looks share an allowance of 500 files a second (2,000 still took up to 0.18 cores), and threads are read only when the answer matters. Those that have run during a look are read last before the pipes
 and first after them. The proof is the same, but a timer need keep still only for a moment.
 
-**Cost.** With many such threads on a node, ends come later: about 2 s for each 1,000.
+**Cost.** With many such threads on a node, ends come later: about 8 s for each 1,000.
 
 **Tests.** `TestAProcessWithManyThreadsAndATimerIsSeenAsleep`, `TestLooksAtLeftoversShareOneAllowance`.

@@ -56,7 +56,7 @@ func (r *Runner) endLeftovers(ctx context.Context) {
 // procReads bounds how many files of /proc the looks at all containers read. The agent's CPU is the services' loss.
 type procReads func(files int)
 
-const procReadsEachSecond, procReadsAtOnce = 2000, 100
+const procReadsEachSecond, procReadsAtOnce = 500, 100
 
 func newProcReads(ctx context.Context) procReads {
 	limit := rate.NewLimiter(procReadsEachSecond, procReadsAtOnce)

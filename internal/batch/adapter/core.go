@@ -416,6 +416,7 @@ func (c *core) answered(now mono.Time, answer *api.Answer) {
 		p.stage, p.node, p.startedAt = running, answer.Node, now
 		c.counts.started++
 		c.touch(p.uid)
+	case answer.Outcome == api.Conflict: // Brokers of two releases read its spec differently. The first try stands, and its end will come.
 	default:
 		c.refused(p, answer.Refusal)
 	}

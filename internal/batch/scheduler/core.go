@@ -293,6 +293,7 @@ func (c *Core) takeAnswer(now mono.Time, answer *api.Answer) {
 			c.jobStarted(now, t.job)
 			c.observer.Started(now, t.id)
 		}
+	case answer.Outcome == api.Conflict: // Brokers of two releases read its spec differently. The first try stands, and its end will come.
 	default:
 		c.refused(now, t, answer.Refusal)
 	}

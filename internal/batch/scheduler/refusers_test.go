@@ -60,3 +60,24 @@ func TestATaskThatIsRefusedLeavesItsNodesRoomToOthers(t *testing.T) {
 		t.Errorf("behind %+v, the next is %+v", w.task(refused), w.task(later))
 	}
 }
+
+func TestAConflictWithItsOwnFirstTryGivesATaskNoSecondContainer(t *testing.T) {
+	w := newWorld(t, 2)
+	w.settle()
+	id := w.submit(jobSpec()(0))
+	for range 200 {
+		w.save()
+		w.step()
+		w.deliver()
+		for i := range w.answers {
+			w.answers[i].Outcome = api.Conflict
+		}
+		w.hear()
+	}
+	if len(w.running()) != 1 {
+		t.Fatalf("%v run", w.running())
+	}
+	w.end(w.running()[0], container.Exited, 0)
+	w.settle()
+	w.want(id, Succeeded, 0)
+}

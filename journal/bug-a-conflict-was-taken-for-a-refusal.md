@@ -1,0 +1,12 @@
+# A pod ran twice when its start was tried again at a broker of another release
+
+**Found by** the test of the fixes for pods. It needs an adapter that is upgraded before the last broker, against the manual's order.
+
+**How it showed.** Five pods each ran to their end in two containers.
+
+**Cause.** An old broker drops a spec's new fields, so its digest differs, and the second try of the same id was a conflict. The adapter took that for a
+refusal, and asked for another container. The queue had the same line.
+
+**Fix.** A conflict means that the id is in use, and both use ids that are theirs alone. So each now waits for that container's end. Until then it shows as starting.
+
+**Tests.** `TestAConflictWithItsOwnFirstTryGivesAPodNoSecondContainer`, and the same for a task.

@@ -17,3 +17,8 @@ Only the pipes of the first round count, or `while :; do a | b; done &` would ne
 **Cost.** A task that leaves a chain of daemons ends 5 s later for each link.
 
 **Tests.** `filters_test.go` in `internal/node/linux`.
+
+**The test of the fix** found two more forms that succeeded with their output cut. A subshell that waited for its filter, and wrote to a pipe, was killed with
+the helper. And where the helper was a ring of pipes, such as Python's `Pool`, a filter that read by name went with it. Now a process is spared while it may be
+waiting for another, by a pipe or as the ancestor of a reader, and of rings only one that waits for nothing outside it is touched. Counting every child as
+awaited was dropped on paper: a loop around a `sleep` would never have been ended. `TestNoLeftoverIsKilledWhileItMayBeWaitingForAnother`.

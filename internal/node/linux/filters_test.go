@@ -13,8 +13,9 @@ func TestAFilterWhoseInputAnIdleHelperHoldsFinishes(t *testing.T) {
 	r := open(t, newNode(t, 2))
 	const rest = " & exec >pipe; sleep 1000 & echo b; echo a"
 	stories := map[container.ID]string{
-		"one":   "mkfifo pipe; (sort pipe >sorted; cat sorted)" + rest,
-		"chain": "mkfifo pipe; sort -r <pipe | sort" + rest,
+		"one":    "mkfifo pipe; (sort pipe >sorted; cat sorted)" + rest,
+		"parent": "mkfifo pipe; { sort pipe >sorted; cat sorted; } | cat" + rest,
+		"chain":  "mkfifo pipe; sort -r <pipe | sort" + rest,
 	}
 	for id, story := range stories {
 		r.start(id, shell(story))

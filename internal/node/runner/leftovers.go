@@ -102,7 +102,8 @@ func (t *task) lookAtLeftovers(reads procReads, succeeded bool) {
 func (t *task) killLeftovers(reads procReads) {
 	l := &t.leftovers
 	pids, _ := t.group.Processes() // A group that is gone has none.
-	pipes := pipesAmong(reads, slices.DeleteFunc(pids, func(pid int) bool { return pid == t.waiterPID() }))
+	pids = slices.DeleteFunc(pids, func(pid int) bool { return pid == t.waiterPID() })
+	pipes := pipesAmong(reads, pids)
 	if l.pipes == nil { // A loop may make new ones for ever.
 		l.pipes = map[string]bool{}
 		for name := range pipes {
@@ -110,7 +111,13 @@ func (t *task) killLeftovers(reads procReads) {
 		}
 	}
 	maps.DeleteFunc(pipes, func(name string, _ *pipeEnds) bool { return !l.pipes[name] })
-	first := upstream(pipes)
+	first := upstream(pipes, func(pid int) int {
+		reads(1)
+		if parent := parentOf(pid); slices.Contains(pids, parent) {
+			return parent
+		}
+		return 0
+	})
 	if len(first) == 0 {
 		signalGroup(t.group, unix.SIGKILL, t.waiterPID())
 		return

@@ -58,8 +58,55 @@ func (p *pipeEnds) add(pid int, fd string, mode fs.FileMode) {
 	}
 }
 
-// upstream returns the writers that read from no other. In a ring it returns those whose standard input is not from another, or else all.
-func upstream(pipes map[string]*pipeEnds) map[int]bool {
+// awaited maps each process to those that it may be waiting for: the writers of the pipes that it reads, and any reader of a pipe that descends from it.
+type awaited map[int][]int
+
+// awaitedAmong takes a function that returns a process's parent, or zero if that is no leftover.
+func awaitedAmong(pipes map[string]*pipeEnds, parent func(pid int) int) awaited {
+	a, climbed := awaited{}, map[int]bool{}
+	for _, p := range pipes {
+		for _, reader := range p.readers {
+			a[reader] = append(a[reader], p.writers...)
+			for child := reader; child != 0 && !climbed[child]; {
+				climbed[child] = true
+				above := parent(child)
+				a[above], child = append(a[above], child), above
+			}
+		}
+	}
+	return a
+}
+
+// by returns a process and all that it may be waiting for, through any others.
+func (a awaited) by(pid int) map[int]bool {
+	found := map[int]bool{pid: true}
+	for next := []int{pid}; len(next) > 0; next = next[1:] {
+		for _, other := range a[next[0]] {
+			if !found[other] {
+				found[other], next = true, append(next, other)
+			}
+		}
+	}
+	return found
+}
+
+// firstRing returns one or more of the given processes that wait only for each other, or for nothing.
+func (a awaited) firstRing(pids map[int]bool) map[int]bool {
+	var ring map[int]bool
+	for pid := range pids {
+		if ring != nil && !ring[pid] {
+			continue
+		}
+		if theirs := a.by(pid); ring == nil || len(theirs) < len(ring) {
+			ring = theirs
+		}
+	}
+	return ring
+}
+
+// upstream returns the writers that wait for no other. Failing those, it returns some of a ring that waits for nothing outside it: the writers
+// that read from no other, or else those whose standard input is not from another, or else all.
+func upstream(pipes map[string]*pipeEnds, parent func(pid int) int) map[int]bool {
 	writers := map[int]bool{}
 	var readers, inputs []int
 	for _, p := range pipes {
@@ -68,6 +115,13 @@ func upstream(pipes map[string]*pipeEnds) map[int]bool {
 		}
 		readers, inputs = append(readers, p.readers...), append(inputs, p.inputs...)
 	}
+	waits := awaitedAmong(pipes, parent)
+	free := maps.Clone(writers)
+	if maps.DeleteFunc(free, func(pid int, _ bool) bool { return len(waits[pid]) > 0 }); len(free) > 0 {
+		return free
+	}
+	ring := waits.firstRing(writers)
+	maps.DeleteFunc(writers, func(pid int, _ bool) bool { return !ring[pid] })
 	for _, fed := range [][]int{readers, inputs} {
 		first := maps.Clone(writers)
 		for _, pid := range fed {
@@ -78,6 +132,14 @@ func upstream(pipes map[string]*pipeEnds) map[int]bool {
 		}
 	}
 	return writers
+}
+
+// parentOf returns zero for a process that has gone.
+func parentOf(pid int) (parent int) {
+	status, _ := os.ReadFile(fmt.Sprint("/proc/", pid, "/status"))
+	_, rest, _ := strings.Cut(string(status), "\nPPid:")
+	_, _ = fmt.Sscan(rest, &parent)
+	return parent
 }
 
 func hasUnreadInput(pid int) bool {

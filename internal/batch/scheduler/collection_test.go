@@ -18,6 +18,7 @@ import (
 	"sublet.example/sublet/client"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/internal/pki/pkitest"
 	"sublet.example/sublet/mono"
@@ -316,4 +317,24 @@ func TestOutputThatIsOutOfReachLeavesCollectorsForTheRest(t *testing.T) {
 	w.Unreachable(w.now, again[1], errAway)
 	w.nextExit()
 	w.nextExit()
+}
+
+func TestOneFrozenNodesOutputDelaysNoStartElsewhere(t *testing.T) {
+	w := newWorld(t, collectors+1)
+	w.submitJob(&pb.Job{Tasks: collectors + 1})
+	w.settle()
+	for _, id := range w.running() {
+		w.exitWithNoStore(id, 0)
+	}
+	w.settle()
+	for range collectors { // None of these reads is answered.
+		w.nextExit()
+	}
+	w.addWillingNode(cores(1))
+	id := w.submit(jobSpec()(0))
+	var late error
+	if w.settleFor(5 * time.Second); w.task(id).State != Running {
+		late = errors.New("it waits beside an idle node")
+	}
+	knownbug.Shows(t, "frozen-node-pauses-placement", "waits beside", late)
 }

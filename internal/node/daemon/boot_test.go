@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/linux"
 )
@@ -54,4 +55,18 @@ func TestPartOfAMachineKeepsTheBootThatAReleasedAgentGave(t *testing.T) {
 	if boot := bootAt(t, filepath.Join(t.TempDir(), "node"), "0-3", disk); boot == given {
 		t.Error("a copy of its disk has the same boot")
 	}
+}
+
+func TestAnIdlePartOfAMachineKeepsItsBootThroughTheUpgrade(t *testing.T) {
+	disk, parent := t.TempDir(), filepath.Join(t.TempDir(), "node")
+	given := bootAt(t, parent, "", disk)
+	// With no containers, 0.2.0 removes the parent as it stops.
+	if err := errors.Join(os.WriteFile(filepath.Join(disk, bootFile), []byte(given), 0o600), os.Rename(parent, parent+".old")); err != nil {
+		t.Fatal(err)
+	}
+	var changed error
+	if bootAt(t, parent, "0-3", disk) != given {
+		changed = errors.New("it has another boot, as a clone would")
+	}
+	knownbug.Shows(t, "idle-node-waits-at-upgrade", "another boot", changed)
 }

@@ -51,10 +51,12 @@ type ask struct {
 }
 
 type requests struct {
-	held  map[container.ID]*entry // Invariant: each node's Grant.Allocated is the sum of its entries' requests.
-	sum   grant.Resources         // Of the requests in held.
-	asked []*ask
-	young int // How many of asked count against the window.
+	held map[container.ID]*entry // Invariant: each node's Grant.Allocated is the sum of its entries' requests.
+	// conflicts are the ids that turned out to be in use, until their ends are read.
+	conflicts map[container.ID]bool
+	sum       grant.Resources // Of the requests in held.
+	asked     []*ask
+	young     int // How many of asked count against the window.
 
 	stops
 	rounds
@@ -248,6 +250,9 @@ func (c *Core) settle(now mono.Time, e *entry, answer *api.Answer) {
 	}
 	version := e.ask.Version
 	c.dropAsk(e)
+	if answer.Outcome == api.Conflict {
+		c.conflicts[answer.ID] = true
+	}
 	if answer.Outcome != api.Acknowledged {
 		if version == e.node.Grant.Version && answer.Outcome == api.Refused && answer.Refusal != container.Withdrawn {
 			c.letRest(now, e.node)

@@ -11,3 +11,6 @@ The first fix counted every death, and its tester failed a Job with one signal t
 **Cost.** In a Job with no indexes, after two such faults every later one counts as a failure, whoever caused it. A takeover starts the count again.
 
 **Test.** `TestTheThirdPodOfAWorkToDieOfASignalHasFailedByItself` and `TestOneSignalToManyPodsOfAJobIsNoneOfTheirFaults`.
+
+**A later test** sent three signals with successes between them, and the Job failed: the count never went back. An exit of its own now clears it.
+`TestSignalsWithSuccessesBetweenThemAreNotInARow`.

@@ -23,6 +23,9 @@ func (s signals) count(of work) int {
 // blame returns an end as it counts. A Job ignores disruptions, so a pod that signals itself would be made again for ever.
 // Only deaths from before a pod's start count against it, since one fault may end many pods.
 func (s signals) blame(p *pod, end container.End) container.End {
+	if end.Reason == container.Exited {
+		s.byWork.Remove(p.work)
+	}
 	if end.Reason != container.NodeFault || end.Detail != container.Signalled || p.work == "" {
 		return end
 	}

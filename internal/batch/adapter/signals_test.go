@@ -39,3 +39,15 @@ func TestOneSignalToManyPodsOfAJobIsNoneOfTheirFaults(t *testing.T) {
 		}
 	}
 }
+
+func TestSignalsWithSuccessesBetweenThemAreNotInARow(t *testing.T) {
+	w := newPackedPool(t)
+	for i := range 2 * container.MaxSignalled {
+		id := w.submit(uid(fmt.Sprint("signalled", i)), "job")
+		w.end(w.expectOn("node", id), container.End{Reason: container.NodeFault, ExitCode: 143, Detail: container.Signalled})
+		if f, _ := w.core.fateOf(id); !f.end.Reason.Disrupted() {
+			t.Fatalf("%s ended as %v", id, f.end.Reason)
+		}
+		w.end(w.expectOn("node", w.submit(uid(fmt.Sprint("good", i)), "job")), container.End{Reason: container.Exited})
+	}
+}

@@ -13,4 +13,4 @@ found `pki revoke-serial` crashing, the queue's commands printing a panic, and `
 **Test.** `cmd/sublet/testdata/script/settings.txtar`.
 
 **The test of the fix** found that an empty variable still passed: kong checks only values from the command line. I had seen that case pass my own test, and
-wrongly taken it for a fall back to the default. The list is now checked as it is read, from any source.
+wrongly taken it for a fall back to the default. Checking the list as it was read then refused an empty variable beside a good flag, as the next test found. The list in force is now checked after parsing.

@@ -29,11 +29,23 @@ func Options() kong.Option {
 		for kind := reflect.Int; kind <= reflect.Uint64; kind++ {
 			err = errors.Join(err, kong.KindMapper(kind, kong.MapperFunc(decimal)).Apply(k))
 		}
-		return errors.Join(err, kong.PostBuild(func(k *kong.Kong) error {
+		return errors.Join(err, kong.WithAfterApply(checkAddresses).Apply(k), kong.PostBuild(func(k *kong.Kong) error {
 			eachFlag(k.Model, respell)
 			return nil
 		}).Apply(k))
 	})
+}
+
+// checkAddresses checks the lists that are in force. Kong would not check one that came from a variable.
+func checkAddresses(call *kong.Context) error {
+	for _, flag := range call.Flags() {
+		if list, ok := reflect.TypeAssert[Addresses](flag.Target); ok {
+			if err := list.Validate(); err != nil {
+				return fmt.Errorf("--%s: %w", flag.Name, err)
+			}
+		}
+	}
+	return nil
 }
 
 func eachFlag(app *kong.Application, do func(*kong.Flag)) {

@@ -40,11 +40,7 @@ func respell(flag *kong.Flag) {
 			}
 			call.Scan.PushTyped(text, call.Scan.Pop().Type)
 		}
-		err := mapper.Decode(call, into)
-		if list, ok := reflect.TypeAssert[Addresses](into); ok && err == nil { // Kong would not check a variable's.
-			err = list.Validate()
-		}
-		return err
+		return mapper.Decode(call, into)
 	})
 }
 

@@ -22,3 +22,7 @@ Only the pipes of the first round count, or `while :; do a | b; done &` would ne
 the helper. And where the helper was a ring of pipes, such as Python's `Pool`, a filter that read by name went with it. Now a process is spared while it may be
 waiting for another, by a pipe or as the ancestor of a reader, and of rings only one that waits for nothing outside it is touched. Counting every child as
 awaited was dropped on paper: a loop around a `sleep` would never have been ended. `TestNoLeftoverIsKilledWhileItMayBeWaitingForAnother`.
+
+**The next test** broke that twice. A helper that had itself started the filter was in one ring with it, and both were killed. And 16 helpers that each fed a child were
+16 rings, ended one at a time, until the task failed as `over_disk`. Rings are now made of pipes alone, and all that nothing feeds go together. A parent is spared only for a
+descendant that another of those feeds. This is still a judgement from outside, and no proof: nothing tells what a sleeping process meant to write.

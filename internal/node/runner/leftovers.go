@@ -111,13 +111,16 @@ func (t *task) killLeftovers(reads procReads) {
 		}
 	}
 	maps.DeleteFunc(pipes, func(name string, _ *pipeEnds) bool { return !l.pipes[name] })
-	first := upstream(pipes, func(pid int) int {
-		reads(1)
-		if parent := parentOf(pid); slices.Contains(pids, parent) {
-			return parent
+	parents := map[int]int{}
+	if len(pipes) > 0 {
+		reads(len(pids))
+		for _, pid := range pids {
+			if parent := parentOf(pid); slices.Contains(pids, parent) {
+				parents[pid] = parent
+			}
 		}
-		return 0
-	})
+	}
+	first := upstream(pipes, func(pid int) int { return parents[pid] })
 	if len(first) == 0 {
 		signalGroup(t.group, unix.SIGKILL, t.waiterPID())
 		return

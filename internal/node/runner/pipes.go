@@ -58,72 +58,88 @@ func (p *pipeEnds) add(pid int, fd string, mode fs.FileMode) {
 	}
 }
 
-// awaited maps each process to those that it may be waiting for: the writers of the pipes that it reads, and any reader of a pipe that descends from it.
-type awaited map[int][]int
+// flow is how leftover processes lead into each other.
+type flow struct {
+	feeders map[int][]int // The writers of the pipes that each one reads.
+	parent  func(pid int) int
+	sources map[int]map[int]bool
+}
 
-// awaitedAmong takes a function that returns a process's parent, or zero if that is no leftover.
-func awaitedAmong(pipes map[string]*pipeEnds, parent func(pid int) int) awaited {
-	a, climbed := awaited{}, map[int]bool{}
-	for _, p := range pipes {
-		for _, reader := range p.readers {
-			a[reader] = append(a[reader], p.writers...)
-			for child := reader; child != 0 && !climbed[child]; {
-				climbed[child] = true
-				above := parent(child)
-				a[above], child = append(a[above], child), above
+// sourcesOf returns a process, and all whose output may reach it through any others.
+func (f *flow) sourcesOf(pid int) map[int]bool {
+	if f.sources[pid] == nil {
+		found := map[int]bool{pid: true}
+		for next := []int{pid}; len(next) > 0; next = next[1:] {
+			for _, other := range f.feeders[next[0]] {
+				if !found[other] {
+					found[other], next = true, append(next, other)
+				}
+			}
+		}
+		f.sources[pid] = found
+	}
+	return f.sources[pid]
+}
+
+// isFed reports whether a process reads from one that its own output does not reach.
+func (f *flow) isFed(pid int) bool {
+	for source := range f.sourcesOf(pid) {
+		if !f.sourcesOf(source)[pid] {
+			return true
+		}
+	}
+	return false
+}
+
+func (f *flow) ancestors(pid int) (all []int) {
+	for pid = f.parent(pid); pid != 0 && !slices.Contains(all, pid); pid = f.parent(pid) {
+		all = append(all, pid)
+	}
+	return all
+}
+
+// spareParents takes out of heads each that may be waiting for a descendant which another head feeds. Of two that may be waiting for each
+// other, the elder has started the other and gone on to be a helper.
+func (f *flow) spareParents(heads map[int]bool) {
+	type pair struct{ parent, feeder int }
+	waits := map[pair]bool{}
+	for reader := range f.feeders {
+		for _, parent := range f.ancestors(reader) {
+			for feeder := range f.sourcesOf(reader) {
+				if heads[parent] && heads[feeder] && !f.sourcesOf(parent)[feeder] {
+					waits[pair{parent, feeder}] = true
+				}
 			}
 		}
 	}
-	return a
-}
-
-// by returns a process and all that it may be waiting for, through any others.
-func (a awaited) by(pid int) map[int]bool {
-	found := map[int]bool{pid: true}
-	for next := []int{pid}; len(next) > 0; next = next[1:] {
-		for _, other := range a[next[0]] {
-			if !found[other] {
-				found[other], next = true, append(next, other)
-			}
+	for w := range waits {
+		if !waits[pair{w.feeder, w.parent}] || !slices.Contains(f.ancestors(w.feeder), w.parent) {
+			delete(heads, w.parent)
 		}
 	}
-	return found
 }
 
-// firstRing returns one or more of the given processes that wait only for each other, or for nothing.
-func (a awaited) firstRing(pids map[int]bool) map[int]bool {
-	var ring map[int]bool
-	for pid := range pids {
-		if ring != nil && !ring[pid] {
-			continue
-		}
-		if theirs := a.by(pid); ring == nil || len(theirs) < len(ring) {
-			ring = theirs
-		}
-	}
-	return ring
-}
-
-// upstream returns the writers that wait for no other. Failing those, it returns some of a ring that waits for nothing outside it: the writers
-// that read from no other, or else those whose standard input is not from another, or else all.
+// upstream returns the writers that nothing feeds. Failing those, it returns the writers in rings that nothing feeds, and of them if it can only
+// those whose standard input is not from another. The function returns a process's parent, or zero if that is no leftover.
 func upstream(pipes map[string]*pipeEnds, parent func(pid int) int) map[int]bool {
-	writers := map[int]bool{}
+	f, heads := &flow{map[int][]int{}, parent, map[int]map[int]bool{}}, map[int]bool{}
 	var readers, inputs []int
 	for _, p := range pipes {
 		for _, pid := range p.writers {
-			writers[pid] = true
+			heads[pid] = true
+		}
+		for _, pid := range p.readers {
+			f.feeders[pid] = append(f.feeders[pid], p.writers...)
 		}
 		readers, inputs = append(readers, p.readers...), append(inputs, p.inputs...)
 	}
-	waits := awaitedAmong(pipes, parent)
-	free := maps.Clone(writers)
-	if maps.DeleteFunc(free, func(pid int, _ bool) bool { return len(waits[pid]) > 0 }); len(free) > 0 {
-		return free
+	maps.DeleteFunc(heads, func(pid int, _ bool) bool { return f.isFed(pid) })
+	free := maps.Clone(heads)
+	if f.spareParents(free); len(free) > 0 {
+		heads = free
 	}
-	ring := waits.firstRing(writers)
-	maps.DeleteFunc(writers, func(pid int, _ bool) bool { return !ring[pid] })
 	for _, fed := range [][]int{readers, inputs} {
-		first := maps.Clone(writers)
+		first := maps.Clone(heads)
 		for _, pid := range fed {
 			delete(first, pid)
 		}
@@ -131,7 +147,7 @@ func upstream(pipes map[string]*pipeEnds, parent func(pid int) int) map[int]bool
 			return first
 		}
 	}
-	return writers
+	return heads
 }
 
 // parentOf returns zero for a process that has gone.

@@ -24,7 +24,17 @@ func TestNoLeftoverIsKilledWhileItMayBeWaitingForAnother(t *testing.T) {
 			map[int]int{worker: helper}, []int{helper, worker},
 		},
 		"a helper feeds its own child": {map[string]*pipeEnds{"in": pipe(filter, helper)}, map[int]int{filter: helper}, []int{helper}},
-		"no pipes":                     {},
+		"two helpers feed their own children": {
+			map[string]*pipeEnds{"a": pipe(filter, helper), "b": pipe(last, worker)}, map[int]int{filter: helper, last: worker}, []int{helper, worker},
+		},
+		"a helper has started the subshell": {
+			map[string]*pipeEnds{"in": pipe(filter, helper), "out": pipe(last, subshell)}, map[int]int{filter: subshell, subshell: helper, last: helper}, []int{helper},
+		},
+		"a pool has started the filter": {
+			map[string]*pipeEnds{"jobs": pipe(worker, helper), "results": pipe(helper, worker), "in": pipe(filter, helper, worker), "out": pipe(last, filter)},
+			map[int]int{worker: helper, filter: helper, last: helper}, []int{helper, worker},
+		},
+		"no pipes": {},
 	} {
 		for range 50 { // Maps have no order.
 			got := slices.Sorted(maps.Keys(upstream(story.pipes, func(pid int) int { return story.parents[pid] })))

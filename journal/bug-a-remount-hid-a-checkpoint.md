@@ -13,5 +13,8 @@
 **The test of the fix** took the mount from an agent and its broker together. The agent gave the mount point a new id, the broker read it there, and the two
 agreed. An agent that has known an id now gives a folder no other: `TestAMountThatFailsForTheBrokerTooIsNoNewStore`.
 
+The next test expired the folder's old files, as the manual advises, and the id with them. Every node closed. So the agent now remembers which folder it found the id
+in, and gives that one a new id: `TestAFolderWhoseIDHasExpiredGetsAnother`.
+
 **Still open** (`store-unmounted-at-start`): an agent that starts during such a failure has known none. The cure is to keep the id in the ledger, with a
 command for a store that is really new. That was not tried, for lack of time.

@@ -6,6 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"sublet.example/sublet/internal/base/offload"
 )
 
 // A mount that has failed leaves an empty folder, which can be written like any other. So what an agent writes counts
@@ -30,13 +35,45 @@ func (s *Store) Expect(id string) (changed bool) {
 	return changed
 }
 
+// mount tells a folder whose id was removed, as by a rule that expires old files, from the one beneath a failed mount.
+type mount struct {
+	folder string
+	proven atomic.Pointer[fs.FileInfo] // The folder in which the brokers' id was last found.
+}
+
+// look returns nil if the folder does not answer.
+func (m *mount) look() fs.FileInfo {
+	info, _ := new(offload.Call[fs.FileInfo]).Try(time.Second, func() fs.FileInfo {
+		info, _ := os.Stat(m.folder)
+		return info
+	})
+	return info
+}
+
+// readID fails if the id has gone with a mount. A new one there would pass for the store's with a broker whose mount has failed too.
+func (s *Store) readID(ctx context.Context) (string, error) {
+	want := s.expected.Load()
+	if s.mount == nil || want == nil || *want == "" {
+		return s.ID(ctx)
+	}
+	before := s.mount.look()
+	id, err := s.ID(ctx)
+	if err != nil {
+		return "", err
+	}
+	steady, proven := os.SameFile(before, s.mount.look()), s.mount.proven.Load()
+	if steady && id == *want {
+		s.mount.proven.Store(&before)
+	}
+	if id == "" && (!steady || proven == nil || !os.SameFile(before, *proven)) {
+		return "", fmt.Errorf("%s is gone from it; has a mount failed? If this is a new store, restart this agent", idName)
+	}
+	return id, nil
+}
+
 // verify gives the store an ID if it has none, and fails if the brokers have found another.
 func (s *Store) verify(ctx context.Context) error {
-	id, err := s.ID(ctx)
-	if want := s.expected.Load(); err == nil && id == "" && s.mounted && want != nil && *want != "" {
-		// A new id would pass for the store's with a broker whose mount has failed too.
-		return fmt.Errorf("%s is gone from it; has a mount failed? If it was emptied on purpose, restart this agent", idName)
-	}
+	id, err := s.readID(ctx)
 	if err == nil && id == "" {
 		id = rand.Text()
 		err = s.putBytes(ctx, idName, []byte(id))

@@ -51,7 +51,7 @@ type Store struct {
 	pace        *rate.Limiter
 	busySilence time.Duration
 	expected    *atomic.Pointer[string] // See Expect.
-	mounted     bool
+	mount       *mount                  // Nil unless it is a folder.
 }
 
 // An agent copies outside batch's throttle, so it moves no more than this in a second, all containers together.
@@ -62,10 +62,10 @@ func New(b Bucket) *Store {
 	return &Store{bucket: b, pace: rate.NewLimiter(mostPerSecond, maxChunk), busySilence: busySilence, expected: new(atomic.Pointer[string])}
 }
 
-// NewMounted is New for a bucket that reads as empty when it fails.
-func NewMounted(b Bucket) *Store {
+// NewMounted is New for a bucket that is a folder, and so reads as empty when its mount has failed.
+func NewMounted(b Bucket, folder string) *Store {
 	s := New(b)
-	s.mounted = true
+	s.mount = &mount{folder: folder}
 	return s
 }
 

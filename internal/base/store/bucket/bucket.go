@@ -19,7 +19,7 @@ func (f Flags) Open() (*store.Store, error) {
 	var m medium
 	var large int64 = mostCalls
 	var err error
-	open := store.NewMounted
+	open := func(b store.Bucket) *store.Store { return store.NewMounted(b, f.Store) }
 	switch u, bad := url.Parse(f.Store); {
 	case f.Store == "":
 		return nil, nil

@@ -11,3 +11,7 @@ and first after them. The proof is the same, but a timer need keep still only fo
 **Cost.** With many such threads on a node, ends come later: about 8 s for each 1,000.
 
 **Tests.** `TestAProcessWithManyThreadsAndATimerIsSeenAsleep`, `TestLooksAtLeftoversShareOneAllowance`.
+
+**Still open** (`polling-leftover-stays`). Two tests of the fix found that a helper with 300 polling threads is still not ended for minutes: a look needs every restless
+thread to keep still while all of them are read twice. Judging by CPU time alone was not tried, since a starved filter uses none either.
+`TestAProcessWithManyThreadsThatPollIsSeenAsleep` is expected to fail.

@@ -3,12 +3,15 @@
 package runner
 
 import (
+	"errors"
 	"slices"
 	"strconv"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"sublet.example/sublet/internal/base/knownbug"
 )
 
 func TestALeftoverProcessIsChargedOnlyForTimeThatIsItsOwn(t *testing.T) {
@@ -66,4 +69,26 @@ func TestLooksAtLeftoversShareOneAllowance(t *testing.T) {
 			t.Errorf("twelve seconds' reads took %v", time.Since(began))
 		}
 	})
+}
+
+// Time is counted in reads again. Each of 300 threads wakes after every 2,000, and they take turns.
+func TestAProcessWithManyThreadsThatPollIsSeenAsleep(t *testing.T) {
+	const period = 2000
+	threads := make([]int, 300)
+	for i := range threads {
+		threads[i] = i
+	}
+	var l leftovers
+	var clock int
+	state := func(thread int) string {
+		clock++
+		return strconv.Itoa((clock + thread*period/len(threads)) / period)
+	}
+	unseen := errors.New("it never seemed to be asleep")
+	for range 100 {
+		if l.sleepThrough(func(int) {}, func() ([]int, error) { return slices.Clone(threads), nil }, state, func() {}) {
+			unseen = nil
+		}
+	}
+	knownbug.Shows(t, "polling-leftover-stays", "never seemed", unseen)
 }

@@ -24,4 +24,11 @@ it, 2 s at most. After a restore, unspent tokens end with the spent ones.
 **Test.** `TestARestoreBringsBackNoTokenThatWasSpent`.
 
 **The test of the fix** put back a copy from before there was a ledger, while the first broker was frozen. Such a file was exempt at once. It now waits
-until each broker has been tried: `TestABackupFromBeforeTheLedgerWaitsForABrokerThatIsSlow`. If none answers, it looks just like a cluster that is being set up.
+until each broker has been tried: `TestABackupFromBeforeTheLedgerWaitsForABrokerThatIsSlow`. With no broker answering, the token still worked
+again, and so did one in any backup of 0.2.0, whose file has no mark.
+
+So the exemption is now only for the file's very first server, and never for a token of 0.2.0:
+`TestWithNoBrokerOnlyAFileThatWasNeverServedTakesItsOlderTokens`. A cluster whose authority restarts before its first broker runs must make new tokens.
+No exemption at all was weighed, and dropped: `systemctl start` returns before the server has opened the file, so the manual's own first token could wait for
+ever. What remains is a backup from between the making of a token and the first start, put back while that token lasts and no broker answers. That is the
+same bytes, with the same silence around them, as the first start itself.

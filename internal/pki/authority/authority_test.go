@@ -269,6 +269,10 @@ func TestAReleasedAuthorityTokenAndIdentityStillWork(t *testing.T) {
 		}
 
 		token := must(ParseToken(string(must(os.ReadFile(filepath.Join(dir, "token"))))))
+		if _, err := s.enrol(token.Secret, "new", someKey()); !errors.Is(err, errUnchecked) {
+			t.Errorf("before the ledger was asked, the token got %v", err)
+		}
+		must(s.level(nil))
 		cas := must(pki.ParseCertificates(must(s.enrol(token.Secret, "new", someKey())).CA))
 		if len(cas) != 2 || pinOf(cas[0]) != token.Pin || token.Address != "ca.test:7402" {
 			t.Errorf("the token %+v led to %d CAs", token, len(cas))

@@ -74,7 +74,9 @@ func NewServer(o Options) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	o.Store.asking.Store(true)
+	if err := o.Store.noteServed(); err != nil {
+		return nil, err
+	}
 	credentials, err := bundle.Credentials()
 	forMetrics, _ := bundle.Credentials() // It fails just as the first does.
 	return &Server{

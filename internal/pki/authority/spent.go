@@ -76,7 +76,7 @@ func (s *Store) level(marks []mark) (mark, error) {
 		})
 	}
 	if err == nil {
-		s.levelled.Store(int64(sp.Mark))
+		s.levelled.Store(&sp.Mark)
 	}
 	return sp.Mark, err
 }
@@ -84,12 +84,30 @@ func (s *Store) level(marks []mark) (mark, error) {
 var errUnchecked = errors.New("the token is older than the authority's start, and the authority has yet to ask a broker whether it has been used; " +
 	"a token that is made now works without one")
 
+// noteServed is for a server's start. Only at the first can nobody have used the file's tokens.
+func (s *Store) noteServed() error {
+	var served bool
+	err := s.view(func(t *tx) error { _, err := t.get(headBucket, servedKey, &served); return err })
+	if err == nil && !served {
+		s.asking.Store(true)
+		s.neverServed = true
+		err = s.update(func(t *tx) error { return t.put(headBucket, servedKey, true) })
+	}
+	return err
+}
+
 // vouchFor fails while the file may be an old one, which would not know that the token was spent.
 func (s *Store) vouchFor(t *tx, i invitation) error {
 	sp, err := t.spending()
-	levelled := mark(s.levelled.Load())
-	// A file with no mark may be from before there was a ledger, so it waits for only one try.
-	if levelled == 0 && (sp.Mark != 0 || s.asking.Load()) && i.Made < s.opened || levelled > sp.Mark && i.Made <= levelled {
+	if levelled := s.levelled.Load(); levelled != nil {
+		if *levelled > sp.Mark && i.Made <= *levelled {
+			return errUnchecked
+		}
+		return err
+	}
+	// The first brokers enrol before there is a ledger to ask. Release 0.2.0 noted neither its starts nor when a token was made.
+	settingUp := s.neverServed && i.Made != 0 && !s.asking.Load()
+	if i.Made < s.opened && !settingUp {
 		return errUnchecked
 	}
 	return err

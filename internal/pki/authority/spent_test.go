@@ -96,9 +96,10 @@ func TestABackupFromBeforeTheLedgerWaitsForABrokerThatIsSlow(t *testing.T) {
 	t.Parallel()
 	c, dir := benchtest.Start(t, benchtest.Options{}), t.TempDir()
 	must(authority.Init(dir, c.CA.CA))
-	s, file := serve(t, dir, c.Brokers), filepath.Join(dir, authority.File)
-	token := s.invite(pki.Operator, "bob")
+	file := filepath.Join(dir, authority.File)
+	token := served{Store: must(authority.Open(dir)), address: "ca:1"}.invite(pki.Operator, "bob")
 	backup := must(os.ReadFile(file))
+	s := serve(t, dir, c.Brokers)
 	must(0, s.enrol(token, time.Minute))
 	publish(t, s.Store, c)
 	s.stop()
@@ -109,5 +110,22 @@ func TestABackupFromBeforeTheLedgerWaitsForABrokerThatIsSlow(t *testing.T) {
 	defer s.stop()
 	if err := s.enrol(token, time.Minute); err == nil || !strings.Contains(err.Error(), "unknown") {
 		t.Errorf("the spent token got %v", err)
+	}
+}
+
+func TestWithNoBrokerOnlyAFileThatWasNeverServedTakesItsOlderTokens(t *testing.T) {
+	t.Parallel()
+	c, dir, nobody := benchtest.Start(t, benchtest.Options{}), t.TempDir(), []string{"127.0.0.1:1"}
+	early := served{Store: must(authority.Init(dir, c.CA.CA)), address: "ca:1"}.invite(pki.Broker, "first")
+	s, file := serve(t, dir, nobody), filepath.Join(dir, authority.File)
+	token := s.invite(pki.Operator, "bob")
+	backup := must(os.ReadFile(file))
+	must(0, errors.Join(s.enrol(early, time.Minute), s.enrol(token, time.Minute)))
+	s.stop()
+	must(0, os.WriteFile(file, backup, 0o600))
+	s = serve(t, dir, nobody)
+	defer s.stop()
+	if err := s.enrol(token, 3*time.Second); err == nil {
+		t.Error("the spent token enrolled again")
 	}
 }

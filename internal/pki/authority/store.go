@@ -31,7 +31,7 @@ const (
 
 // The buckets. Values are JSON.
 const (
-	headBucket    = "head"    // One head, under headKey, and perhaps uncheckedKey and spendingKey.
+	headBucket    = "head"    // One head, under headKey, and perhaps the other keys below.
 	holdersBucket = "holders" // ROLE/NAME: Holder.
 	tokensBucket  = "tokens"  // ID: Invitation.
 	// SERIAL: when the certificate expires. Those of servers, viewers and operators are apart because every holder is sent them.
@@ -42,6 +42,7 @@ const (
 	// uncheckedKey, in the head's bucket, has the revocations by name that have not been compared with the ledger's list.
 	uncheckedKey = "unchecked"
 	spendingKey  = "spending"
+	servedKey    = "served"
 )
 
 // RefusalError is an error for which the caller is to blame. Nothing was changed.
@@ -55,9 +56,10 @@ type Store struct {
 	path string
 	mu   sync.RWMutex // The file's lock is polled, so goroutines queue here.
 
-	opened   mark
-	levelled atomic.Int64 // The mark, when it was last compared with the ledger's.
-	asking   atomic.Bool  // A server has started, and its first try at that is not over.
+	opened      mark
+	levelled    atomic.Pointer[mark] // The mark, when it was last compared with the ledger's.
+	neverServed bool                 // This server is the file's first.
+	asking      atomic.Bool          // Its first try at the ledger is not over.
 }
 
 // Init makes an authority in a folder that has none.

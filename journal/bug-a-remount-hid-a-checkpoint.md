@@ -16,5 +16,14 @@ agreed. An agent that has known an id now gives a folder no other: `TestAMountTh
 The next test expired the folder's old files, as the manual advises, and the id with them. Every node closed. So the agent now remembers which folder it found the id
 in, and gives that one a new id: `TestAFolderWhoseIDHasExpiredGetsAnother`.
 
-**Still open** (`store-unmounted-at-start`): an agent that starts during such a failure has known none. The cure is to keep the id in the ledger, with a
-command for a store that is really new. That was not tried, for lack of time.
+That left an agent which starts during such a failure, and has known no id. So the ledger now keeps a folder's id, and the judgement has moved from the agents to the
+brokers: the id is replaced only by a broker that once found it in the very folder that now lacks it. An agent may write what it likes on a mount point, since nobody takes it up.
+A broker that finds another id also says so, and no longer that the store lacks an output. `TestABrokerThatStartsWithItsMountFailedNamesTheLedgersStore` shows both.
+
+**Tried on paper, and dropped.**
+- The id on each agent's own disk. A new machine has none, and a mount is likeliest to fail on a new machine.
+- Clearing the ledger's id when it expires. A broker whose mount had failed could then be the first to offer one.
+- Agents writing the ledger's id back. One would write it on its mount point.
+
+**Cost.** A new folder at the old path needs the id copied in. So does one that was emptied while no broker ran, or whose id changed after the backup that the ledger
+and its brokers were restarted from. Until then nodes take no work, and say why. The very first folder that brokers find is taken on trust, as nothing else is known.

@@ -53,6 +53,7 @@ type Core struct {
 	addresses       []string     // Of brokers. Never changed in place.
 	revoked         ledger.Revoked
 	witness         witness
+	stores          stores
 	sinceRollback   time.Duration // As of the last tick.
 	strays          bool          // Likewise.
 	foreignAt       mono.Time     // When it last learned of a lease of another cluster's.

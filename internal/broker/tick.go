@@ -71,6 +71,7 @@ func (c *Core) tick(now mono.Time) {
 			MailRead: t.mailRead, PolicyVersion: c.source.Version, RevokedVersion: c.revoked.Version, Last: c.leaving, Adrift: c.adrift(now),
 			ForeignLease: max(0, c.foreignUntil.Sub(now)), Strangers: slices.Clone(c.witness.strangers),
 		}
+		tick.Store, c.stores.change = c.stores.change, nil
 		if t.newest == 0 { // What it has may be another cluster's.
 			tick.PolicyVersion, tick.RevokedVersion = math.MaxUint64, math.MaxUint64
 		}
@@ -163,6 +164,7 @@ func (c *Core) ticked(now mono.Time, f *flight, r *ledger.Result) {
 	c.formerLease = 0
 	c.witness.learnEarlier(r.Tick.Earlier)
 	c.peers, c.sinceRollback, c.strays = r.Tick.Peers, r.Tick.SinceRollback, r.Tick.Strays || f.sent <= c.foreignAt
+	c.stores.known = r.Tick.Stores
 	if c.cfg.Warn != nil {
 		c.watchPeers(now, f.sent, r)
 	}

@@ -103,6 +103,7 @@ type Found struct {
 type Ticked struct {
 	Mail     []Mail // All that is unread. A broker must act on it before it renews on the strength of this tick.
 	Peers    []Peer
+	Stores   []Store   // As in [Head].
 	Policy   *Policy   // If the broker's is not the one in force.
 	Revoked  *Revoked  // Likewise.
 	Closures []Closure // With Policy: all of them. Never changed in place.

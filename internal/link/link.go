@@ -88,10 +88,10 @@ type Move struct {
 	To string // host:port
 }
 
-// StoreSeen tells an agent the id that its broker finds in the store, ahead of the Welcome and after each change. A broker
+// StoreSeen tells an agent the id of the cluster's store, ahead of the Welcome and after each change. A broker
 // with no store sends none. It passes between the shells; no core sees it.
 type StoreSeen struct {
-	ID string // Empty if it has found none yet.
+	ID string // Empty while the broker knows of none.
 }
 
 // Revoked gives an agent the ledger's list of revoked certificates, on a link or a spare. It passes between the shells.

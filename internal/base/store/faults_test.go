@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"sublet.example/sublet/grant"
-	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/mono"
 )
 
@@ -123,56 +122,4 @@ func TestOneSlowCallDoesNotCostTheNextAttemptItsMark(t *testing.T) {
 			}
 		})
 	}
-}
-
-// sharedFolder is a store that a node and its broker have mounted alike.
-type sharedFolder struct {
-	t            *testing.T
-	path         string
-	files        *memory
-	node, broker *Store
-}
-
-func newSharedFolder(t *testing.T) *sharedFolder {
-	f := &sharedFolder{t: t, path: filepath.Join(t.TempDir(), "store"), files: new(memory)}
-	f.node, f.broker = NewMounted(f.files, f.path), NewMounted(f.files, f.path)
-	check(t, os.Mkdir(f.path, 0o700), f.settle())
-	return f
-}
-
-// settle returns what the node's check says once it and the broker have had time to agree.
-func (f *sharedFolder) settle() (err error) {
-	for range 3 {
-		id, unread := f.broker.ID(f.t.Context())
-		check(f.t, unread)
-		f.node.Expect(id)
-		err = f.node.Check(f.t.Context())
-	}
-	return err
-}
-
-// unmount says whether the node then takes the mount point for the store.
-func (f *sharedFolder) unmount() error {
-	f.files.objects.Clear()
-	check(f.t, os.Rename(f.path, f.path+".away"), os.Mkdir(f.path, 0o700))
-	if f.settle() == nil {
-		return errors.New("the mount point passes for the store")
-	}
-	return nil
-}
-
-func TestAFolderWhoseIDHasExpiredGetsAnother(t *testing.T) {
-	f := newSharedFolder(t)
-	f.files.objects.Clear()
-	check(t, f.settle())
-}
-
-func TestAMountThatFailsForTheBrokerTooIsNoNewStore(t *testing.T) {
-	check(t, newSharedFolder(t).unmount())
-}
-
-func TestAnAgentThatStartsWhileBothMountsAreGoneKnowsIt(t *testing.T) {
-	f := newSharedFolder(t)
-	f.node = NewMounted(f.files, f.path)
-	knownbug.Shows(t, "store-unmounted-at-start", "passes for the store", f.unmount())
 }

@@ -51,7 +51,7 @@ type Store struct {
 	pace        *rate.Limiter
 	busySilence time.Duration
 	expected    *atomic.Pointer[string] // See Expect.
-	mount       *mount                  // Nil unless it is a folder.
+	folder      string                  // Empty unless it is one.
 }
 
 // An agent copies outside batch's throttle, so it moves no more than this in a second, all containers together.
@@ -65,7 +65,7 @@ func New(b Bucket) *Store {
 // NewMounted is New for a bucket that is a folder, and so reads as empty when its mount has failed.
 func NewMounted(b Bucket, folder string) *Store {
 	s := New(b)
-	s.mount = &mount{folder: folder}
+	s.folder = folder
 	return s
 }
 

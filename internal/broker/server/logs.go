@@ -51,7 +51,8 @@ func (s schedulerAPI) ReadLogs(ctx context.Context, r *pb.ReadLogsRequest) (*pb.
 	}
 	var unstored error
 	if s.opts.Store != nil && record.State == container.Ended { // First, since a node that is gone is slow to say so.
-		switch chunk, err := s.opts.Store.ReadOutput(ctx, record.ID, output, r.GetOffset()); {
+		chunk, err := s.opts.Store.ReadOutput(ctx, record.ID, output, r.GetOffset())
+		switch err = s.doubtAbsence(err); {
 		case err == nil:
 			return chunkResponse(chunk.Offset, chunk.Data, chunk.Done), nil
 		case errors.Is(err, store.ErrNotWritten):
@@ -70,7 +71,7 @@ func (s schedulerAPI) ReadLogs(ctx context.Context, r *pb.ReadLogsRequest) (*pb.
 // forgotten stands in for the record of a container whose output has outlived it.
 func (s *server) forgotten(ctx context.Context, id container.ID) (container.Record, error) {
 	pool, err := s.opts.Store.PoolOf(ctx, id)
-	if errors.Is(err, store.ErrNotStored) || err == nil && !maySee(ctx, pool) {
+	if err = s.doubtAbsence(err); errors.Is(err, store.ErrNotStored) || err == nil && !maySee(ctx, pool) {
 		err = errNoContainer
 	}
 	return container.Record{ID: id, Pool: pool, State: container.Ended}, err

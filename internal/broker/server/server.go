@@ -111,6 +111,8 @@ type server struct {
 	store   atomic.Pointer[link.StoreSeen] // Nil with no store.
 	telling atomic.Pointer[telling]        // Nil without the ledger.
 
+	storeFault atomic.Pointer[error] // Of the last look at the store.
+
 	allowances map[pki.Role]allowance
 	specBytes  *semaphore.Weighted
 	changing   chan struct{} // Holds the turn to change the policy.

@@ -1,9 +1,13 @@
 package server
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"time"
 
+	"sublet.example/sublet/internal/base/store"
+	"sublet.example/sublet/internal/ledger"
 	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/internal/link/wire"
 	"sublet.example/sublet/mono"
@@ -11,24 +15,44 @@ import (
 
 const (
 	storeEvery = time.Second
-	// maxStoreID keeps a damaged store from filling links.
-	maxStoreID = 64
+	// ledgerEvery is how often the watch looks whether the ledger has been heard.
+	ledgerEvery = 50 * time.Millisecond
 )
 
-// watchStore follows the store's id, which the first agent makes. While the store can't be read, the last id stands.
+// watchStore follows the store's id, which the first agent makes. While the store can't be read, the ledger's id stands, or else the last.
 func (s *server) watchStore(ctx context.Context) error {
-	for failing := false; ; {
-		id, err := s.opts.Store.ID(ctx)
-		if id = id[:min(len(id), maxStoreID)]; err == nil && id != s.store.Load().ID {
-			s.store.Store(&link.StoreSeen{ID: id})
+	follower, folder := s.opts.Store.Follow(), s.opts.Store.Folder()
+	for pause := time.Duration(0); mono.Sleep(ctx, pause) == nil; {
+		var kept string
+		var heard bool
+		s.with(func(mono.Time) { kept, heard = s.core.StoreID(folder) })
+		if pause = ledgerEvery; !heard {
+			continue
 		}
-		if err != nil && !failing && ctx.Err() == nil {
+		pause = storeEvery
+		id, err := follower.Look(ctx, kept)
+		if last := s.storeFault.Swap(&err); err != nil && (last == nil || *last == nil) && ctx.Err() == nil {
 			s.log.Warn("the store can't be read", "cause", err)
 		}
-		if failing = err != nil; mono.Sleep(ctx, storeEvery) != nil {
-			return nil //nolint:nilerr // The broker is stopping.
+		if err != nil {
+			id = cmp.Or(kept, s.store.Load().ID)
+		} else if folder != "" && id != "" && id != kept {
+			change := ledger.StoreChange{Store: ledger.Store{Folder: folder, ID: id}, Was: kept}
+			s.with(func(mono.Time) { s.core.ChangeStore(change) })
+		}
+		if id != s.store.Load().ID {
+			s.store.Store(&link.StoreSeen{ID: id})
 		}
 	}
+	return nil
+}
+
+// doubtAbsence turns "the store does not have it" into the reason why this broker can't tell, if there is one.
+func (s *server) doubtAbsence(err error) error {
+	if fault := s.storeFault.Load(); fault != nil && errors.Is(err, store.ErrNotStored) {
+		return cmp.Or(*fault, err)
+	}
+	return err
 }
 
 func (s *server) tellOfStore(v *visitor) {

@@ -1,10 +1,16 @@
 package server
 
 import (
+	"context"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"sublet.example/sublet/internal/base/knownbug"
+	"sublet.example/sublet/internal/base/store"
 	"sublet.example/sublet/internal/base/store/bucket"
 	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/internal/link/wire"
@@ -32,6 +38,43 @@ func TestABrokerTellsAnAgentWhichStoreItReads(t *testing.T) {
 			equal(t, "once an agent has used it", seen.ID, must(shared.ID(t.Context())))
 			return
 		}
+	}
+}
+
+type unreadable struct{ store.Bucket }
+
+func (unreadable) Get(context.Context, string, int64, int64) (io.ReadCloser, error) {
+	return nil, os.ErrPermission
+}
+
+func TestABrokerThatStartsWithItsMountFailedNamesTheLedgersStore(t *testing.T) {
+	c, path := newCluster(t, 0), filepath.Join(t.TempDir(), "store")
+	// start returns a broker of a new folder at the path, and the id that an agent gave that.
+	start := func() (*testBroker, string) {
+		must(0, os.Mkdir(path, 0o700))
+		s := must(bucket.Flags{Store: path}.Open())
+		must(0, s.Check(t.Context()))
+		return c.addBroker(func(o *Options) { o.Store = s }), must(s.ID(t.Context()))
+	}
+	names := func(b *testBroker) (id string) {
+		c.eventually("it names a store", func() bool {
+			conn := wire.NewConn(must(dialLink(t.Context(), c.ca.Credentials(pki.Node, "n"), b.Address)))
+			defer conn.Close()
+			conn.Send(wire.Message{Hello: &link.Hello{Node: "n", Machine: "m", Incarnation: 1, Attempt: 1, Capacity: capacity}})
+			id = must(conn.Receive()).StoreSeen.ID
+			return id != ""
+		})
+		return id
+	}
+	first, want := start()
+	equal(t, "the first broker's", names(first), want)
+	equal(t, "that of one which can't read it", names(c.addBroker(func(o *Options) { o.Store = store.NewMounted(unreadable{}, path) })), want)
+	must(0, os.Rename(path, path+".away"))
+	second, _ := start()
+	equal(t, "the second broker's", names(second), want)
+	_, err := c.schedule(second).ReadLogs(t.Context(), &pb.ReadLogsRequest{Id: "forgotten"})
+	if err == nil || !strings.Contains(err.Error(), "has a mount failed?") {
+		t.Errorf("output that it can't find gives %v", err)
 	}
 }
 

@@ -149,16 +149,16 @@ func openFrom(m *pb.Open) ledger.Open {
 
 func tickTo(t ledger.Tick) *pb.Tick {
 	return &pb.Tick{
-		Heartbeats: apipb.Each(t.Heartbeats, heartbeatTo),
-		MailRead:   t.MailRead, PolicyVersion: t.PolicyVersion, RevokedVersion: t.RevokedVersion, Last: t.Last, Adrift: t.Adrift,
+		Heartbeats: apipb.Each(t.Heartbeats, heartbeatTo), Store: optionalTo(t.Store, storeChangeTo),
+		MailRead: t.MailRead, PolicyVersion: t.PolicyVersion, RevokedVersion: t.RevokedVersion, Last: t.Last, Adrift: t.Adrift,
 		ForeignLease: int64(t.ForeignLease), Strangers: apipb.Each(t.Strangers, number[uint64]),
 	}
 }
 
 func tickFrom(m *pb.Tick) ledger.Tick {
 	return ledger.Tick{
-		Heartbeats: apipb.Each(m.GetHeartbeats(), heartbeatFrom),
-		MailRead:   m.GetMailRead(), PolicyVersion: m.GetPolicyVersion(), RevokedVersion: m.GetRevokedVersion(), Last: m.GetLast(),
+		Heartbeats: apipb.Each(m.GetHeartbeats(), heartbeatFrom), Store: optionalFrom(m.GetStore(), storeChangeFrom),
+		MailRead: m.GetMailRead(), PolicyVersion: m.GetPolicyVersion(), RevokedVersion: m.GetRevokedVersion(), Last: m.GetLast(),
 		Adrift: m.GetAdrift(), ForeignLease: time.Duration(m.GetForeignLease()), Strangers: apipb.Each(m.GetStrangers(), number[grant.ClusterID]),
 	}
 }

@@ -15,8 +15,8 @@ func headTo(h ledger.Head) *pb.Head {
 		Cluster: uint64(h.Cluster), Restored: h.Restored, HistoryLimit: int64(h.Limits.History), UnreadLimit: int64(h.Limits.Unread),
 		Term: h.Term, Now: stampTo(h.Now), EraStart: int64(h.EraStart), Counter: h.Counter, OldLeasesEnd: int64(h.OldLeasesEnd),
 		Pools: apipb.Each(h.Pools, poolTo), Brokers: apipb.Each(h.Brokers, brokerTo), Policies: apipb.Each(h.Policies, policyTo),
-		Revoked: revokedTo(h.Revoked),
-		Format:  h.Format, SessionFloor: h.SessionFloor, DoubtUntil: int64(h.DoubtUntil), RolledBackAt: int64(h.RolledBackAt),
+		Revoked: revokedTo(h.Revoked), Stores: apipb.Each(h.Stores, storeTo),
+		Format: h.Format, SessionFloor: h.SessionFloor, DoubtUntil: int64(h.DoubtUntil), RolledBackAt: int64(h.RolledBackAt),
 		StraysUntil: int64(h.StraysUntil), StraysLimit: int64(h.StraysLimit), Earlier: apipb.Each(h.Earlier, number[uint64]),
 		DoubtedAbove: h.DoubtedAbove,
 	}
@@ -29,8 +29,8 @@ func headFrom(m *pb.Head) ledger.Head {
 		Term:   m.GetTerm(), Now: stampFrom(m.GetNow()), EraStart: time.Duration(m.GetEraStart()), Counter: m.GetCounter(),
 		OldLeasesEnd: time.Duration(m.GetOldLeasesEnd()),
 		Pools:        apipb.Each(m.GetPools(), poolFrom), Brokers: apipb.Each(m.GetBrokers(), brokerFrom), Policies: apipb.Each(m.GetPolicies(), policyFrom),
-		Revoked: revokedFrom(m.GetRevoked()),
-		Format:  m.GetFormat(), SessionFloor: m.GetSessionFloor(),
+		Revoked: revokedFrom(m.GetRevoked()), Stores: apipb.Each(m.GetStores(), storeFrom),
+		Format: m.GetFormat(), SessionFloor: m.GetSessionFloor(),
 		DoubtUntil: time.Duration(m.GetDoubtUntil()), RolledBackAt: time.Duration(m.GetRolledBackAt()), StraysUntil: time.Duration(m.GetStraysUntil()),
 		StraysLimit: time.Duration(m.GetStraysLimit()), Earlier: apipb.Each(m.GetEarlier(), number[grant.ClusterID]), DoubtedAbove: m.GetDoubtedAbove(),
 	}

@@ -111,7 +111,7 @@ func peerFrom(m *pb.Peer) ledger.Peer {
 
 func tickedTo(t ledger.Ticked) *pb.Ticked {
 	return &pb.Ticked{
-		Mail: apipb.Each(t.Mail, mailTo), Peers: apipb.Each(t.Peers, peerTo),
+		Mail: apipb.Each(t.Mail, mailTo), Peers: apipb.Each(t.Peers, peerTo), Stores: apipb.Each(t.Stores, storeTo),
 		Policy: optionalTo(t.Policy, policyTo), Revoked: optionalTo(t.Revoked, revokedTo),
 		Closures: apipb.Each(t.Closures, closureTo), SinceRollback: int64(t.SinceRollback), Strays: t.Strays,
 		Earlier: apipb.Each(t.Earlier, number[uint64]),
@@ -120,7 +120,7 @@ func tickedTo(t ledger.Ticked) *pb.Ticked {
 
 func tickedFrom(m *pb.Ticked) ledger.Ticked {
 	return ledger.Ticked{
-		Mail: apipb.Each(m.GetMail(), mailFrom), Peers: apipb.Each(m.GetPeers(), peerFrom),
+		Mail: apipb.Each(m.GetMail(), mailFrom), Peers: apipb.Each(m.GetPeers(), peerFrom), Stores: apipb.Each(m.GetStores(), storeFrom),
 		Policy: optionalFrom(m.GetPolicy(), policyFrom), Revoked: optionalFrom(m.GetRevoked(), revokedFrom),
 		Closures: apipb.Each(m.GetClosures(), closureFrom), SinceRollback: time.Duration(m.GetSinceRollback()), Strays: m.GetStrays(),
 		Earlier: apipb.Each(m.GetEarlier(), number[grant.ClusterID]),

@@ -38,10 +38,13 @@ func linkStore(o *runner.Options) (joined func(pool string), seen func(id string
 		s.pool.Store(&pool)
 		announce()
 	}
+	var last *string
 	return joined, func(id string) {
-		if plain.Expect(id) && len(changed) == 0 {
+		plain.Expect(id)
+		if (last == nil || *last != id) && len(changed) == 0 { // The check that follows gives an id to a store that has lost its own.
 			changed <- struct{}{}
 		}
+		last = &id
 	}
 }
 

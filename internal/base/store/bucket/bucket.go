@@ -4,6 +4,7 @@ package bucket
 import (
 	"errors"
 	"net/url"
+	"path/filepath"
 	"strings"
 
 	"sublet.example/sublet/internal/base/store"
@@ -19,7 +20,7 @@ func (f Flags) Open() (*store.Store, error) {
 	var m medium
 	var large int64 = mostCalls
 	var err error
-	open := func(b store.Bucket) *store.Store { return store.NewMounted(b, f.Store) }
+	open := func(b store.Bucket) *store.Store { return store.NewMounted(b, filepath.Clean(f.Store)) }
 	switch u, bad := url.Parse(f.Store); {
 	case f.Store == "":
 		return nil, nil

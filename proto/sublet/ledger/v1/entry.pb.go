@@ -1724,9 +1724,10 @@ type Tick struct {
 	RevokedVersion uint64                 `protobuf:"varint,4,opt,name=revoked_version,json=revokedVersion,proto3" json:"revoked_version,omitempty"`
 	Last           bool                   `protobuf:"varint,5,opt,name=last,proto3" json:"last,omitempty"`
 	// Format 2.
-	Adrift        bool     `protobuf:"varint,6,opt,name=adrift,proto3" json:"adrift,omitempty"`
-	ForeignLease  int64    `protobuf:"varint,7,opt,name=foreign_lease,json=foreignLease,proto3" json:"foreign_lease,omitempty"`
-	Strangers     []uint64 `protobuf:"fixed64,8,rep,packed,name=strangers,proto3" json:"strangers,omitempty"`
+	Adrift        bool         `protobuf:"varint,6,opt,name=adrift,proto3" json:"adrift,omitempty"`
+	ForeignLease  int64        `protobuf:"varint,7,opt,name=foreign_lease,json=foreignLease,proto3" json:"foreign_lease,omitempty"`
+	Strangers     []uint64     `protobuf:"fixed64,8,rep,packed,name=strangers,proto3" json:"strangers,omitempty"`
+	Store         *StoreChange `protobuf:"bytes,9,opt,name=store,proto3" json:"store,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1817,6 +1818,117 @@ func (x *Tick) GetStrangers() []uint64 {
 	return nil
 }
 
+func (x *Tick) GetStore() *StoreChange {
+	if x != nil {
+		return x.Store
+	}
+	return nil
+}
+
+type Store struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Folder        []byte                 `protobuf:"bytes,1,opt,name=folder,proto3" json:"folder,omitempty"`
+	Id            []byte                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Store) Reset() {
+	*x = Store{}
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Store) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Store) ProtoMessage() {}
+
+func (x *Store) ProtoReflect() protoreflect.Message {
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Store.ProtoReflect.Descriptor instead.
+func (*Store) Descriptor() ([]byte, []int) {
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *Store) GetFolder() []byte {
+	if x != nil {
+		return x.Folder
+	}
+	return nil
+}
+
+func (x *Store) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+type StoreChange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Store         *Store                 `protobuf:"bytes,1,opt,name=store,proto3" json:"store,omitempty"`
+	Was           []byte                 `protobuf:"bytes,2,opt,name=was,proto3" json:"was,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreChange) Reset() {
+	*x = StoreChange{}
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreChange) ProtoMessage() {}
+
+func (x *StoreChange) ProtoReflect() protoreflect.Message {
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreChange.ProtoReflect.Descriptor instead.
+func (*StoreChange) Descriptor() ([]byte, []int) {
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *StoreChange) GetStore() *Store {
+	if x != nil {
+		return x.Store
+	}
+	return nil
+}
+
+func (x *StoreChange) GetWas() []byte {
+	if x != nil {
+		return x.Was
+	}
+	return nil
+}
+
 type Result struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Verdict       uint32                 `protobuf:"varint,1,opt,name=verdict,proto3" json:"verdict,omitempty"`
@@ -1839,7 +1951,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[23]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1851,7 +1963,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[23]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1864,7 +1976,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{23}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Result) GetVerdict() uint32 {
@@ -1983,7 +2095,7 @@ type PoolStatus struct {
 
 func (x *PoolStatus) Reset() {
 	*x = PoolStatus{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[24]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1995,7 +2107,7 @@ func (x *PoolStatus) String() string {
 func (*PoolStatus) ProtoMessage() {}
 
 func (x *PoolStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[24]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2008,7 +2120,7 @@ func (x *PoolStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolStatus.ProtoReflect.Descriptor instead.
 func (*PoolStatus) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{24}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PoolStatus) GetName() string {
@@ -2085,7 +2197,7 @@ type Squared struct {
 
 func (x *Squared) Reset() {
 	*x = Squared{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[25]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2097,7 +2209,7 @@ func (x *Squared) String() string {
 func (*Squared) ProtoMessage() {}
 
 func (x *Squared) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[25]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2110,7 +2222,7 @@ func (x *Squared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Squared.ProtoReflect.Descriptor instead.
 func (*Squared) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{25}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Squared) GetVerdict() uint32 {
@@ -2144,7 +2256,7 @@ type Guest struct {
 
 func (x *Guest) Reset() {
 	*x = Guest{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[26]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2156,7 +2268,7 @@ func (x *Guest) String() string {
 func (*Guest) ProtoMessage() {}
 
 func (x *Guest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[26]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2169,7 +2281,7 @@ func (x *Guest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Guest.ProtoReflect.Descriptor instead.
 func (*Guest) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{26}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Guest) GetId() string {
@@ -2198,7 +2310,7 @@ type Attached struct {
 
 func (x *Attached) Reset() {
 	*x = Attached{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[27]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2210,7 +2322,7 @@ func (x *Attached) String() string {
 func (*Attached) ProtoMessage() {}
 
 func (x *Attached) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[27]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2223,7 +2335,7 @@ func (x *Attached) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attached.ProtoReflect.Descriptor instead.
 func (*Attached) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{27}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Attached) GetVerdict() uint32 {
@@ -2264,7 +2376,7 @@ type Opened struct {
 
 func (x *Opened) Reset() {
 	*x = Opened{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[28]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2276,7 +2388,7 @@ func (x *Opened) String() string {
 func (*Opened) ProtoMessage() {}
 
 func (x *Opened) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[28]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2289,7 +2401,7 @@ func (x *Opened) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opened.ProtoReflect.Descriptor instead.
 func (*Opened) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{28}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Opened) GetVerdict() uint32 {
@@ -2320,7 +2432,7 @@ type Found struct {
 
 func (x *Found) Reset() {
 	*x = Found{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[29]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2332,7 +2444,7 @@ func (x *Found) String() string {
 func (*Found) ProtoMessage() {}
 
 func (x *Found) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[29]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2345,7 +2457,7 @@ func (x *Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Found.ProtoReflect.Descriptor instead.
 func (*Found) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{29}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Found) GetVerdict() uint32 {
@@ -2401,7 +2513,7 @@ type Mail struct {
 
 func (x *Mail) Reset() {
 	*x = Mail{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[30]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2413,7 +2525,7 @@ func (x *Mail) String() string {
 func (*Mail) ProtoMessage() {}
 
 func (x *Mail) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[30]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2426,7 +2538,7 @@ func (x *Mail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mail.ProtoReflect.Descriptor instead.
 func (*Mail) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{30}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Mail) GetSeq() uint64 {
@@ -2463,7 +2575,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[31]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2475,7 +2587,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[31]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2488,7 +2600,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{31}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Peer) GetAddress() *Address {
@@ -2536,13 +2648,14 @@ type Ticked struct {
 	SinceRollback int64                  `protobuf:"varint,6,opt,name=since_rollback,json=sinceRollback,proto3" json:"since_rollback,omitempty"`
 	Strays        bool                   `protobuf:"varint,7,opt,name=strays,proto3" json:"strays,omitempty"`
 	Earlier       []uint64               `protobuf:"fixed64,8,rep,packed,name=earlier,proto3" json:"earlier,omitempty"`
+	Stores        []*Store               `protobuf:"bytes,9,rep,name=stores,proto3" json:"stores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Ticked) Reset() {
 	*x = Ticked{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[32]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2554,7 +2667,7 @@ func (x *Ticked) String() string {
 func (*Ticked) ProtoMessage() {}
 
 func (x *Ticked) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[32]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2567,7 +2680,7 @@ func (x *Ticked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticked.ProtoReflect.Descriptor instead.
 func (*Ticked) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{32}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Ticked) GetMail() []*Mail {
@@ -2622,6 +2735,13 @@ func (x *Ticked) GetStrays() bool {
 func (x *Ticked) GetEarlier() []uint64 {
 	if x != nil {
 		return x.Earlier
+	}
+	return nil
+}
+
+func (x *Ticked) GetStores() []*Store {
+	if x != nil {
+		return x.Stores
 	}
 	return nil
 }
@@ -2768,7 +2888,7 @@ const file_sublet_ledger_v1_entry_proto_rawDesc = "" +
 	"\x04echo\x18\x02 \x01(\v2\x17.sublet.ledger.v1.StampR\x04echo\x122\n" +
 	"\aconfirm\x18\x03 \x01(\v2\x18.sublet.ledger.v1.CursorR\aconfirm\x12-\n" +
 	"\x05heard\x18\x04 \x01(\v2\x17.sublet.ledger.v1.StampR\x05heard\x12\x12\n" +
-	"\x04mark\x18\x05 \x01(\x04R\x04mark\"\x9f\x02\n" +
+	"\x04mark\x18\x05 \x01(\x04R\x04mark\"\xd4\x02\n" +
 	"\x04Tick\x12;\n" +
 	"\n" +
 	"heartbeats\x18\x01 \x03(\v2\x1b.sublet.ledger.v1.HeartbeatR\n" +
@@ -2779,7 +2899,14 @@ const file_sublet_ledger_v1_entry_proto_rawDesc = "" +
 	"\x04last\x18\x05 \x01(\bR\x04last\x12\x16\n" +
 	"\x06adrift\x18\x06 \x01(\bR\x06adrift\x12#\n" +
 	"\rforeign_lease\x18\a \x01(\x03R\fforeignLease\x12\x1c\n" +
-	"\tstrangers\x18\b \x03(\x06R\tstrangers\"\xb9\x04\n" +
+	"\tstrangers\x18\b \x03(\x06R\tstrangers\x123\n" +
+	"\x05store\x18\t \x01(\v2\x1d.sublet.ledger.v1.StoreChangeR\x05store\"/\n" +
+	"\x05Store\x12\x16\n" +
+	"\x06folder\x18\x01 \x01(\fR\x06folder\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\fR\x02id\"N\n" +
+	"\vStoreChange\x12-\n" +
+	"\x05store\x18\x01 \x01(\v2\x17.sublet.ledger.v1.StoreR\x05store\x12\x10\n" +
+	"\x03was\x18\x02 \x01(\fR\x03was\"\xb9\x04\n" +
 	"\x06Result\x12\x18\n" +
 	"\averdict\x18\x01 \x01(\rR\averdict\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12-\n" +
@@ -2842,7 +2969,7 @@ const file_sublet_ledger_v1_entry_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05links\x18\x03 \x01(\x03R\x05links\x12\x14\n" +
 	"\x05heard\x18\x04 \x01(\x03R\x05heard\x12\x16\n" +
-	"\x06absent\x18\x05 \x01(\bR\x06absent\"\xd9\x02\n" +
+	"\x06absent\x18\x05 \x01(\bR\x06absent\"\x8a\x03\n" +
 	"\x06Ticked\x12*\n" +
 	"\x04mail\x18\x01 \x03(\v2\x16.sublet.ledger.v1.MailR\x04mail\x12,\n" +
 	"\x05peers\x18\x02 \x03(\v2\x16.sublet.ledger.v1.PeerR\x05peers\x120\n" +
@@ -2851,7 +2978,8 @@ const file_sublet_ledger_v1_entry_proto_rawDesc = "" +
 	"\bclosures\x18\x05 \x03(\v2\x19.sublet.ledger.v1.ClosureR\bclosures\x12%\n" +
 	"\x0esince_rollback\x18\x06 \x01(\x03R\rsinceRollback\x12\x16\n" +
 	"\x06strays\x18\a \x01(\bR\x06strays\x12\x18\n" +
-	"\aearlier\x18\b \x03(\x06R\aearlierB7Z5sublet.example/sublet/proto/sublet/ledger/v1;ledgerv1b\x06proto3"
+	"\aearlier\x18\b \x03(\x06R\aearlier\x12/\n" +
+	"\x06stores\x18\t \x03(\v2\x17.sublet.ledger.v1.StoreR\x06storesB7Z5sublet.example/sublet/proto/sublet/ledger/v1;ledgerv1b\x06proto3"
 
 var (
 	file_sublet_ledger_v1_entry_proto_rawDescOnce sync.Once
@@ -2865,41 +2993,43 @@ func file_sublet_ledger_v1_entry_proto_rawDescGZIP() []byte {
 	return file_sublet_ledger_v1_entry_proto_rawDescData
 }
 
-var file_sublet_ledger_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_sublet_ledger_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_sublet_ledger_v1_entry_proto_goTypes = []any{
-	(*Entry)(nil),      // 0: sublet.ledger.v1.Entry
-	(*Clock)(nil),      // 1: sublet.ledger.v1.Clock
-	(*Batch)(nil),      // 2: sublet.ledger.v1.Batch
-	(*Address)(nil),    // 3: sublet.ledger.v1.Address
-	(*Policy)(nil),     // 4: sublet.ledger.v1.Policy
-	(*Closure)(nil),    // 5: sublet.ledger.v1.Closure
-	(*PoolTotal)(nil),  // 6: sublet.ledger.v1.PoolTotal
-	(*Onset)(nil),      // 7: sublet.ledger.v1.Onset
-	(*Revoke)(nil),     // 8: sublet.ledger.v1.Revoke
-	(*Revoked)(nil),    // 9: sublet.ledger.v1.Revoked
-	(*Session)(nil),    // 10: sublet.ledger.v1.Session
-	(*Cursor)(nil),     // 11: sublet.ledger.v1.Cursor
-	(*Stamp)(nil),      // 12: sublet.ledger.v1.Stamp
-	(*End)(nil),        // 13: sublet.ledger.v1.End
-	(*Change)(nil),     // 14: sublet.ledger.v1.Change
-	(*Ended)(nil),      // 15: sublet.ledger.v1.Ended
-	(*Square)(nil),     // 16: sublet.ledger.v1.Square
-	(*Attach)(nil),     // 17: sublet.ledger.v1.Attach
-	(*Open)(nil),       // 18: sublet.ledger.v1.Open
-	(*Stop)(nil),       // 19: sublet.ledger.v1.Stop
-	(*Allocate)(nil),   // 20: sublet.ledger.v1.Allocate
-	(*Heartbeat)(nil),  // 21: sublet.ledger.v1.Heartbeat
-	(*Tick)(nil),       // 22: sublet.ledger.v1.Tick
-	(*Result)(nil),     // 23: sublet.ledger.v1.Result
-	(*PoolStatus)(nil), // 24: sublet.ledger.v1.PoolStatus
-	(*Squared)(nil),    // 25: sublet.ledger.v1.Squared
-	(*Guest)(nil),      // 26: sublet.ledger.v1.Guest
-	(*Attached)(nil),   // 27: sublet.ledger.v1.Attached
-	(*Opened)(nil),     // 28: sublet.ledger.v1.Opened
-	(*Found)(nil),      // 29: sublet.ledger.v1.Found
-	(*Mail)(nil),       // 30: sublet.ledger.v1.Mail
-	(*Peer)(nil),       // 31: sublet.ledger.v1.Peer
-	(*Ticked)(nil),     // 32: sublet.ledger.v1.Ticked
+	(*Entry)(nil),       // 0: sublet.ledger.v1.Entry
+	(*Clock)(nil),       // 1: sublet.ledger.v1.Clock
+	(*Batch)(nil),       // 2: sublet.ledger.v1.Batch
+	(*Address)(nil),     // 3: sublet.ledger.v1.Address
+	(*Policy)(nil),      // 4: sublet.ledger.v1.Policy
+	(*Closure)(nil),     // 5: sublet.ledger.v1.Closure
+	(*PoolTotal)(nil),   // 6: sublet.ledger.v1.PoolTotal
+	(*Onset)(nil),       // 7: sublet.ledger.v1.Onset
+	(*Revoke)(nil),      // 8: sublet.ledger.v1.Revoke
+	(*Revoked)(nil),     // 9: sublet.ledger.v1.Revoked
+	(*Session)(nil),     // 10: sublet.ledger.v1.Session
+	(*Cursor)(nil),      // 11: sublet.ledger.v1.Cursor
+	(*Stamp)(nil),       // 12: sublet.ledger.v1.Stamp
+	(*End)(nil),         // 13: sublet.ledger.v1.End
+	(*Change)(nil),      // 14: sublet.ledger.v1.Change
+	(*Ended)(nil),       // 15: sublet.ledger.v1.Ended
+	(*Square)(nil),      // 16: sublet.ledger.v1.Square
+	(*Attach)(nil),      // 17: sublet.ledger.v1.Attach
+	(*Open)(nil),        // 18: sublet.ledger.v1.Open
+	(*Stop)(nil),        // 19: sublet.ledger.v1.Stop
+	(*Allocate)(nil),    // 20: sublet.ledger.v1.Allocate
+	(*Heartbeat)(nil),   // 21: sublet.ledger.v1.Heartbeat
+	(*Tick)(nil),        // 22: sublet.ledger.v1.Tick
+	(*Store)(nil),       // 23: sublet.ledger.v1.Store
+	(*StoreChange)(nil), // 24: sublet.ledger.v1.StoreChange
+	(*Result)(nil),      // 25: sublet.ledger.v1.Result
+	(*PoolStatus)(nil),  // 26: sublet.ledger.v1.PoolStatus
+	(*Squared)(nil),     // 27: sublet.ledger.v1.Squared
+	(*Guest)(nil),       // 28: sublet.ledger.v1.Guest
+	(*Attached)(nil),    // 29: sublet.ledger.v1.Attached
+	(*Opened)(nil),      // 30: sublet.ledger.v1.Opened
+	(*Found)(nil),       // 31: sublet.ledger.v1.Found
+	(*Mail)(nil),        // 32: sublet.ledger.v1.Mail
+	(*Peer)(nil),        // 33: sublet.ledger.v1.Peer
+	(*Ticked)(nil),      // 34: sublet.ledger.v1.Ticked
 }
 var file_sublet_ledger_v1_entry_proto_depIdxs = []int32{
 	1,  // 0: sublet.ledger.v1.Entry.clock:type_name -> sublet.ledger.v1.Clock
@@ -2931,26 +3061,29 @@ var file_sublet_ledger_v1_entry_proto_depIdxs = []int32{
 	11, // 26: sublet.ledger.v1.Heartbeat.confirm:type_name -> sublet.ledger.v1.Cursor
 	12, // 27: sublet.ledger.v1.Heartbeat.heard:type_name -> sublet.ledger.v1.Stamp
 	21, // 28: sublet.ledger.v1.Tick.heartbeats:type_name -> sublet.ledger.v1.Heartbeat
-	12, // 29: sublet.ledger.v1.Result.stamp:type_name -> sublet.ledger.v1.Stamp
-	24, // 30: sublet.ledger.v1.Result.pools:type_name -> sublet.ledger.v1.PoolStatus
-	25, // 31: sublet.ledger.v1.Result.squares:type_name -> sublet.ledger.v1.Squared
-	27, // 32: sublet.ledger.v1.Result.attaches:type_name -> sublet.ledger.v1.Attached
-	28, // 33: sublet.ledger.v1.Result.opens:type_name -> sublet.ledger.v1.Opened
-	29, // 34: sublet.ledger.v1.Result.stops:type_name -> sublet.ledger.v1.Found
-	29, // 35: sublet.ledger.v1.Result.allocates:type_name -> sublet.ledger.v1.Found
-	32, // 36: sublet.ledger.v1.Result.tick:type_name -> sublet.ledger.v1.Ticked
-	26, // 37: sublet.ledger.v1.Squared.guests:type_name -> sublet.ledger.v1.Guest
-	3,  // 38: sublet.ledger.v1.Peer.address:type_name -> sublet.ledger.v1.Address
-	30, // 39: sublet.ledger.v1.Ticked.mail:type_name -> sublet.ledger.v1.Mail
-	31, // 40: sublet.ledger.v1.Ticked.peers:type_name -> sublet.ledger.v1.Peer
-	4,  // 41: sublet.ledger.v1.Ticked.policy:type_name -> sublet.ledger.v1.Policy
-	9,  // 42: sublet.ledger.v1.Ticked.revoked:type_name -> sublet.ledger.v1.Revoked
-	5,  // 43: sublet.ledger.v1.Ticked.closures:type_name -> sublet.ledger.v1.Closure
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	24, // 29: sublet.ledger.v1.Tick.store:type_name -> sublet.ledger.v1.StoreChange
+	23, // 30: sublet.ledger.v1.StoreChange.store:type_name -> sublet.ledger.v1.Store
+	12, // 31: sublet.ledger.v1.Result.stamp:type_name -> sublet.ledger.v1.Stamp
+	26, // 32: sublet.ledger.v1.Result.pools:type_name -> sublet.ledger.v1.PoolStatus
+	27, // 33: sublet.ledger.v1.Result.squares:type_name -> sublet.ledger.v1.Squared
+	29, // 34: sublet.ledger.v1.Result.attaches:type_name -> sublet.ledger.v1.Attached
+	30, // 35: sublet.ledger.v1.Result.opens:type_name -> sublet.ledger.v1.Opened
+	31, // 36: sublet.ledger.v1.Result.stops:type_name -> sublet.ledger.v1.Found
+	31, // 37: sublet.ledger.v1.Result.allocates:type_name -> sublet.ledger.v1.Found
+	34, // 38: sublet.ledger.v1.Result.tick:type_name -> sublet.ledger.v1.Ticked
+	28, // 39: sublet.ledger.v1.Squared.guests:type_name -> sublet.ledger.v1.Guest
+	3,  // 40: sublet.ledger.v1.Peer.address:type_name -> sublet.ledger.v1.Address
+	32, // 41: sublet.ledger.v1.Ticked.mail:type_name -> sublet.ledger.v1.Mail
+	33, // 42: sublet.ledger.v1.Ticked.peers:type_name -> sublet.ledger.v1.Peer
+	4,  // 43: sublet.ledger.v1.Ticked.policy:type_name -> sublet.ledger.v1.Policy
+	9,  // 44: sublet.ledger.v1.Ticked.revoked:type_name -> sublet.ledger.v1.Revoked
+	5,  // 45: sublet.ledger.v1.Ticked.closures:type_name -> sublet.ledger.v1.Closure
+	23, // 46: sublet.ledger.v1.Ticked.stores:type_name -> sublet.ledger.v1.Store
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_sublet_ledger_v1_entry_proto_init() }
@@ -2964,7 +3097,7 @@ func file_sublet_ledger_v1_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sublet_ledger_v1_entry_proto_rawDesc), len(file_sublet_ledger_v1_entry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   33,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

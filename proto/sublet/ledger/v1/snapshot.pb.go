@@ -140,6 +140,7 @@ type Head struct {
 	StraysLimit   int64                  `protobuf:"varint,19,opt,name=strays_limit,json=straysLimit,proto3" json:"strays_limit,omitempty"`
 	Earlier       []uint64               `protobuf:"fixed64,20,rep,packed,name=earlier,proto3" json:"earlier,omitempty"`
 	DoubtedAbove  uint64                 `protobuf:"varint,21,opt,name=doubted_above,json=doubtedAbove,proto3" json:"doubted_above,omitempty"`
+	Stores        []*Store               `protobuf:"bytes,22,rep,name=stores,proto3" json:"stores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -319,6 +320,13 @@ func (x *Head) GetDoubtedAbove() uint64 {
 		return x.DoubtedAbove
 	}
 	return 0
+}
+
+func (x *Head) GetStores() []*Store {
+	if x != nil {
+		return x.Stores
+	}
+	return nil
 }
 
 type Pool struct {
@@ -808,7 +816,7 @@ const file_sublet_ledger_v1_snapshot_proto_rawDesc = "" +
 	"\x05nodes\x18\x04 \x03(\v2\x16.sublet.ledger.v1.NodeR\x05nodes\x122\n" +
 	"\arecords\x18\x05 \x03(\v2\x18.sublet.ledger.v1.RecordR\arecords\x12\x12\n" +
 	"\x04last\x18\x06 \x01(\bR\x04last\x125\n" +
-	"\bclosures\x18\a \x03(\v2\x19.sublet.ledger.v1.ClosureR\bclosures\"\xf6\x05\n" +
+	"\bclosures\x18\a \x03(\v2\x19.sublet.ledger.v1.ClosureR\bclosures\"\xa7\x06\n" +
 	"\x04Head\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1a\n" +
 	"\brestored\x18\x02 \x01(\bR\brestored\x12#\n" +
@@ -832,7 +840,8 @@ const file_sublet_ledger_v1_snapshot_proto_rawDesc = "" +
 	"\fstrays_until\x18\x12 \x01(\x03R\vstraysUntil\x12!\n" +
 	"\fstrays_limit\x18\x13 \x01(\x03R\vstraysLimit\x12\x18\n" +
 	"\aearlier\x18\x14 \x03(\x06R\aearlier\x12#\n" +
-	"\rdoubted_above\x18\x15 \x01(\x04R\fdoubtedAbove\"\x81\x02\n" +
+	"\rdoubted_above\x18\x15 \x01(\x04R\fdoubtedAbove\x12/\n" +
+	"\x06stores\x18\x16 \x03(\v2\x17.sublet.ledger.v1.StoreR\x06stores\"\x81\x02\n" +
 	"\x04Pool\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x1b\n" +
@@ -906,9 +915,10 @@ var file_sublet_ledger_v1_snapshot_proto_goTypes = []any{
 	(*Stamp)(nil),   // 8: sublet.ledger.v1.Stamp
 	(*Policy)(nil),  // 9: sublet.ledger.v1.Policy
 	(*Revoked)(nil), // 10: sublet.ledger.v1.Revoked
-	(*Address)(nil), // 11: sublet.ledger.v1.Address
-	(*Mail)(nil),    // 12: sublet.ledger.v1.Mail
-	(*End)(nil),     // 13: sublet.ledger.v1.End
+	(*Store)(nil),   // 11: sublet.ledger.v1.Store
+	(*Address)(nil), // 12: sublet.ledger.v1.Address
+	(*Mail)(nil),    // 13: sublet.ledger.v1.Mail
+	(*End)(nil),     // 14: sublet.ledger.v1.End
 }
 var file_sublet_ledger_v1_snapshot_proto_depIdxs = []int32{
 	6,  // 0: sublet.ledger.v1.Chunk.clock:type_name -> sublet.ledger.v1.Clock
@@ -921,15 +931,16 @@ var file_sublet_ledger_v1_snapshot_proto_depIdxs = []int32{
 	3,  // 7: sublet.ledger.v1.Head.brokers:type_name -> sublet.ledger.v1.Broker
 	9,  // 8: sublet.ledger.v1.Head.policies:type_name -> sublet.ledger.v1.Policy
 	10, // 9: sublet.ledger.v1.Head.revoked:type_name -> sublet.ledger.v1.Revoked
-	8,  // 10: sublet.ledger.v1.Pool.last_beat:type_name -> sublet.ledger.v1.Stamp
-	11, // 11: sublet.ledger.v1.Broker.address:type_name -> sublet.ledger.v1.Address
-	12, // 12: sublet.ledger.v1.Broker.mail:type_name -> sublet.ledger.v1.Mail
-	13, // 13: sublet.ledger.v1.Record.end:type_name -> sublet.ledger.v1.End
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	11, // 10: sublet.ledger.v1.Head.stores:type_name -> sublet.ledger.v1.Store
+	8,  // 11: sublet.ledger.v1.Pool.last_beat:type_name -> sublet.ledger.v1.Stamp
+	12, // 12: sublet.ledger.v1.Broker.address:type_name -> sublet.ledger.v1.Address
+	13, // 13: sublet.ledger.v1.Broker.mail:type_name -> sublet.ledger.v1.Mail
+	14, // 14: sublet.ledger.v1.Record.end:type_name -> sublet.ledger.v1.End
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_sublet_ledger_v1_snapshot_proto_init() }

@@ -1,0 +1,70 @@
+package store
+
+import (
+	"cmp"
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+// sharedFolder is a store that a node and its broker have mounted alike.
+type sharedFolder struct {
+	t      *testing.T
+	path   string
+	files  *memory
+	node   *Store
+	broker *Follower
+	kept   string // By the ledger.
+}
+
+func newSharedFolder(t *testing.T) *sharedFolder {
+	f := &sharedFolder{t: t, path: filepath.Join(t.TempDir(), "store"), files: new(memory)}
+	f.restart()
+	check(t, os.Mkdir(f.path, 0o700), f.settle())
+	return f
+}
+
+func (f *sharedFolder) restart() {
+	f.node, f.broker = NewMounted(f.files, f.path), NewMounted(f.files, f.path).Follow()
+}
+
+// settle returns what the node's check says once it and the broker have had time to agree.
+func (f *sharedFolder) settle() (err error) {
+	for range 3 {
+		id, _ := f.broker.Look(f.t.Context(), f.kept)
+		f.kept = cmp.Or(id, f.kept)
+		f.node.Expect(f.kept)
+		err = f.node.Check(f.t.Context())
+	}
+	return err
+}
+
+// unmount leaves an empty folder at the path.
+func (f *sharedFolder) unmount() {
+	f.files.objects.Clear()
+	check(f.t, os.Rename(f.path, f.path+".away"), os.Mkdir(f.path, 0o700))
+}
+
+func TestAFolderWhoseIDHasExpiredGetsAnother(t *testing.T) {
+	f := newSharedFolder(t)
+	for range 2 {
+		f.files.objects.Clear()
+		check(t, f.settle())
+	}
+}
+
+func TestAMountThatFailsForTheBrokerTooIsNoNewStore(t *testing.T) {
+	f := newSharedFolder(t)
+	if f.unmount(); f.settle() == nil {
+		t.Error("the mount point passes for the store")
+	}
+	if f.restart(); f.settle() == nil {
+		t.Error("after a restart of both, the mount point passes for the store")
+	}
+}
+
+func TestAFolderThatIsGivenTheIDReplacesTheStore(t *testing.T) {
+	f := newSharedFolder(t)
+	f.unmount()
+	check(t, f.node.putBytes(t.Context(), idName, []byte(f.kept+"\r\n")), f.settle())
+}

@@ -26,6 +26,6 @@ func (h *Head) changeStore(c *StoreChange) {
 	if c == nil || StoreID(h.Stores, c.Folder) != c.Was {
 		return
 	}
-	others := slices.DeleteFunc(slices.Clone(h.Stores), func(s Store) bool { return s.Folder == c.Folder })
-	h.Stores = append(others[max(0, len(others)+1-maxStores):], c.Store)
+	stores := append(slices.DeleteFunc(slices.Clone(h.Stores), func(s Store) bool { return s.Folder == c.Folder }), c.Store)
+	h.Stores = stores[max(0, len(stores)-maxStores):]
 }

@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"slices"
 	"strings"
 	"time"
 
@@ -50,7 +51,8 @@ var (
 // RestoreCheckpoint waits for any save that is under way, and fills an empty folder with the newest checkpoint, if there
 // is one. Once it has succeeded, the caller owes a SaveCheckpoint, a ReleaseCheckpoint or a DiscardCheckpoint.
 func (s *Store) RestoreCheckpoint(ctx context.Context, a Attempt, dir string, uid, gid int) (found bool, _ error) {
-	if err := s.awaitSave(ctx, a); err != nil {
+	abandoned, err := s.awaitSave(ctx, a)
+	if err != nil {
 		return false, err
 	}
 	if err := s.verify(ctx); err != nil { // A mount that has gone has no mark and no checkpoint, and takes a new mark.
@@ -70,42 +72,54 @@ func (s *Store) RestoreCheckpoint(ctx context.Context, a Attempt, dir string, ui
 	if err != nil {
 		return false, err
 	}
-	if err := s.putBytes(ctx, a.busy(), []byte(string(a.ID)+" "+rand.Text())); err != nil {
+	if err := s.takeMark(ctx, a, abandoned); err != nil {
 		return false, err
 	}
 	return found, s.verify(ctx)
 }
 
-func (s *Store) awaitSave(ctx context.Context, a Attempt) error {
+// takeMark fails if the mark is no longer the one that was waited for: the node may have stood still while a later attempt began.
+func (s *Store) takeMark(ctx context.Context, a Attempt, abandoned []byte) error {
+	mark, err := s.getBytes(ctx, a.busy(), 0, 0)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if !bytes.Equal(mark, abandoned) {
+		return errors.New("another attempt has used the checkpoint meanwhile")
+	}
+	return s.putBytes(ctx, a.busy(), []byte(string(a.ID)+" "+rand.Text()))
+}
+
+// awaitSave returns the mark, if it was left by a node that has fallen silent.
+func (s *Store) awaitSave(ctx context.Context, a Attempt) (mark []byte, err error) {
 	var last []byte
 	var tried time.Time
 	for silent, looked := time.Duration(0), time.Now(); silent < s.busySilence; {
-		mark, err := s.getBytes(ctx, a.busy(), 0, 0)
-		if errors.Is(err, fs.ErrNotExist) {
-			return nil
+		if mark, err = s.getBytes(ctx, a.busy(), 0, 0); errors.Is(err, fs.ErrNotExist) {
+			return nil, nil
 		} else if err != nil {
-			return err
+			return nil, err
 		}
 		pulse, err := s.getBytes(ctx, a.pulse(), 0, 0)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
+			return nil, err
 		}
-		mark = append(mark, pulse...)                                           // Release 0.2.0 beats in the mark itself.
+		signs := slices.Concat(mark, pulse)                                     // Release 0.2.0 beats in the mark itself.
 		silent, looked = silent+min(time.Since(looked), busyBeat/2), time.Now() // A store that pauses holds up the beats too.
-		if !bytes.Equal(mark, last) {
-			last, silent = mark, 0
+		if !bytes.Equal(signs, last) {
+			last, silent = signs, 0
 		}
 		if silent > busyBeat && time.Since(tried) >= busyBeat { // While the store refuses writes, no node can beat.
 			tried = time.Now()
-			if err := cmp.Or(s.putBytes(ctx, a.trial(), mark), s.bucket.Delete(ctx, a.trial())); err != nil {
-				return err
+			if err := cmp.Or(s.putBytes(ctx, a.trial(), signs), s.bucket.Delete(ctx, a.trial())); err != nil {
+				return nil, err
 			}
 		}
 		if err := mono.Sleep(ctx, busyPoll); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return nil
+	return mark, nil
 }
 
 // holds fails unless the busy mark is still the attempt's. One that release 0.2.0 made names nobody, and passes.

@@ -76,7 +76,7 @@ func TestOneCallWithNoAnswerCostsNoCheckpoint(t *testing.T) {
 
 func TestAMountThatGoesDuringARestoreIsNotTakenForNoCheckpoint(t *testing.T) {
 	first, second := Attempt{"task", "first"}, Attempt{"task", "second"}
-	for goes := range 6 {
+	for goes := range 7 {
 		m, mountPoint := new(memory), new(memory)
 		s := New(m)
 		dir, _ := resume(t, s, first.ID)
@@ -122,4 +122,22 @@ func TestOneSlowCallDoesNotCostTheNextAttemptItsMark(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestANodeThatThawsInARestoreLeavesALaterAttemptItsMark(t *testing.T) {
+	first, frozen, later := Attempt{"task", "first"}, Attempt{"task", "frozen"}, Attempt{"task", "later"}
+	m := new(memory)
+	s := New(m)
+	dir, _ := resume(t, s, first.ID)
+	check(t, s.SaveCheckpoint(t.Context(), first, dir, grant.MiB))
+	slow := New(routed(func(_ context.Context, name string) (Bucket, error) {
+		if name == frozen.archive() {
+			dir, _ = resume(t, s, later.ID)
+		}
+		return m, nil
+	}))
+	if _, err := slow.RestoreCheckpoint(t.Context(), frozen, t.TempDir(), os.Getuid(), os.Getgid()); err == nil {
+		t.Error("the overtaken restore succeeded")
+	}
+	check(t, s.SaveCheckpoint(t.Context(), later, dir, grant.MiB))
 }

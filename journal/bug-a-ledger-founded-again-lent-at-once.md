@@ -9,6 +9,6 @@ again within a second, beside its old container.
 heartbeats now carry. Nothing is lent before a heartbeat counts, so the scheduler's word is always in time. The ledger then lends nothing until a lease
 from before its founding must be over. A wait after every founding would be simpler, but would hold up each new cluster, and each `sublet dev`.
 
-**Cost.** No new work for the first 36 s of such a ledger, or for longer if a witness had a longer lease.
+**Cost.** As after a restore.
 
 **Test.** `TestALedgerThatTakesALostOnesPlaceWaitsOutItsLeases`.

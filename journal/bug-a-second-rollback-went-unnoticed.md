@@ -10,8 +10,6 @@ same rule as an overheard stamp: only for 10 minutes after a cold start. The bro
 applies differently, and members of 0.2.0 agree. Having agents keep a stamp for each old id would miss a node that joined since, and old folders that
 are put back after a restore.
 
-**Cost.** A node that was last in another cluster, and first links in those 10 minutes, causes one needless change of id, unless the ledger has been shown that cluster's id before.
-At first it kept no such id, so a node that had slept through a restore could make it declare a rollback, as the third test of the operator's tools showed.
-Believing only nodes that the ledger knows would cover more, but could miss a true rollback.
+That [raised false alarms](bug-a-sleeping-node-proved-a-false-rollback.md).
 
-**Tests.** `TestASecondRollbackToTheSameDisksIsNoticed`, `TestANodeThatSleptThroughARestoreProvesNoRollback`.
+**Test.** `TestASecondRollbackToTheSameDisksIsNoticed`.

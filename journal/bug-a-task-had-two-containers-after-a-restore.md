@@ -9,23 +9,27 @@ meanwhile.
 linked node gives such a stray 2 s. Waiting only for the nodes that the backup knows would be quicker, but misses one that joined later and is cut
 off. A wait in the scheduler misses a queue that was restored too, and other schedulers.
 
-The backup's policy may have a shorter lease than nodes were given later. So each broker tells the ledger of the longest that it knows of from another
-cluster id: by its own last policy, or by what is left of an arriving node's. The ledger believes that only for the longest possible lease and notice after a restore.
+The lease may have been lengthened after the backup. I first had brokers and arriving nodes tell the ledger of the longest that they knew. But every broker may have restarted, and the only
+node with that lease may have joined after the backup and be cut off. The restored cluster then sees exactly what it would see had the lease never changed. So
+the wait can't come from anything that the lost history did. It is now the brokers' `--max-lease`, which by default is the longest that a policy may ask for.
+No broker gives a longer lease, and `policy set` refuses one. A node's word on its own lease still lengthens the wait, for a setting that was just lowered.
 
 An agent of 0.2.0 gives a stray all of its notice, as the second test of the operator's tools showed. So a stray that outlasts its 2 s, or whose link closes,
 puts the end of the wait off by a lease, within the same bound.
 
-**Cost.** No new work for 36 s after a restore, with the default lease, and for up to 10 minutes with a longer one.
+**Cost.** No new work for 10 min 17 s after a restore, a rollback or a second founding. With `--max-lease 30s` it is 36 s, as before. Tests of restores, and the audit, set that.
 
-**Still open.** If every broker has restarted, and every node with the longer lease is cut off or has rebooted, nobody knows of it. The restored cluster then sees exactly what it
-would see had the lease never been lengthened, so it must either always wait for the longest lease that is allowed, or lend too early here.
-
-| Tried or weighed | Why not |
+| Cheaper cures weighed | Why not |
 | --- | --- |
-| Wait 10 minutes after every restore and rollback | It cures this case. But the tests that work comes back after a restore fail, and a needless change of id would stop the fleet's batch for that long |
-| A broker's setting that bounds the lease, and that a restore waits out | With a default of 30 s, every policy with a longer lease is refused until all brokers are restarted. With 10 minutes it is the row above |
-| More witnesses: the queue, every node, a file beside each broker | Each can be put back or lost with the ledger |
+| Wait long only until the backup's nodes are all back | It misses a node that joined later. And in a large fleet one is always away |
+| Wait only for the tasks that the scheduler can't account for | It takes a leader that outlived the ledger, and protects no other scheduler |
+| The scheduler stores the longest lease that it has seen | Its queue may be restored too, and a lease reaches a node before the scheduler has stored it |
+| Every agent remembers the fleet's longest lease | The nodes that come back may all have been away when it changed. To rule that out a longer lease must wait for absent nodes, and an operator who sets one just before an outage would lose work |
+| An agent's own bound | The ledger can't know that of a node that it has never seen |
+| A default of 30 s for the setting | It refuses policies that 0.2.0 took, and a snapshot of a server puts the setting back too |
 
-**Test.** `TestARestoredLedgerLendsNothingWhileWhatItForgotMayRun`, `TestARestoredLedgerWaitsOutALeaseThatWasLengthenedAfterItsBackup`,
-`TestARestoredLedgerLendsNothingWhileAnOldAgentGivesAStrayItsNotice`.
-`TestARestoredLedgerWaitsOutALongLeaseThatOnlyCutOffNodesKnowOf` is expected to fail.
+**Still open.** A container that the backup has as running, on such a node, is reported `node_lost` after the backup's lease, and may run on for the rest of the longer one. Nothing starts
+beside it. That time is set by the entry in which a rollback is noticed, which members of 0.2.0 must apply alike. A cure takes a third format of entries.
+
+**Tests.** `TestARestoredLedgerLendsNothingWhileWhatItForgotMayRun`, `TestALedgerWaitsOutALongLeaseThatItHasForgotten`, `TestABrokerGivesNoLongerLeaseThanARestoreWaitsOut`,
+`TestARestoredLedgerLendsNothingWhileAnOldAgentGivesAStrayItsNotice`. `TestARestoredLedgerReportsNoContainerLostWhileALongerLeaseLasts` is expected to fail.

@@ -14,11 +14,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/base/config"
 	"sublet.example/sublet/internal/base/gctune"
 	"sublet.example/sublet/internal/base/metrics"
 	"sublet.example/sublet/internal/base/store/bucket"
 	"sublet.example/sublet/internal/broker/server"
+	"sublet.example/sublet/internal/ledger"
 	"sublet.example/sublet/internal/ledger/member"
 	"sublet.example/sublet/internal/pki/authority"
 )
@@ -32,6 +34,7 @@ type brokerCmd struct {
 	Listen    string        `default:":7400" placeholder:"HOST:PORT" help:"Where to serve agents and the API (default: ${default})."`
 	Advertise string        `placeholder:"HOST:PORT" help:"Where others reach that port (default: the host of --listen, or of its member, or the machine's name)."`
 	MaxLinks  *int          `placeholder:"N" help:"The most nodes to take. It needs 2,000 more open files than that (default: 18000, or as many as the limit on open files allows)."`
+	MaxLease  time.Duration `default:"10m" placeholder:"TIME" help:"The longest lease to give, from 30s to 10m. After a restore of the ledger, no work starts for that long. Give every broker the same (default: ${default})."`
 	Grace     time.Duration `default:"10s" placeholder:"TIME" help:"How long a shutdown may take to move agents to other brokers (default: ${default})."`
 }
 
@@ -67,7 +70,7 @@ func (c *brokerCmd) Run(ctx context.Context, log *slog.Logger) error {
 
 // options checks the flags and opens the broker's ports. Self has no address if the broker is no member.
 func (c *brokerCmd) options(log *slog.Logger) (o server.Options, self member.Peer, err error) {
-	o = server.Options{Members: c.Members, Grace: c.Grace, Logger: log}
+	o = server.Options{Members: c.Members, MaxLease: c.MaxLease, Grace: c.Grace, Logger: log}
 	if o.MaxLinks, err = c.maxLinks(); err != nil {
 		return o, self, fmt.Errorf("--max-links: %w", err)
 	}
@@ -78,6 +81,8 @@ func (c *brokerCmd) options(log *slog.Logger) (o server.Options, self member.Pee
 	case err != nil:
 	case c.Grace < 0:
 		err = errors.New("--grace: must not be negative")
+	case c.MaxLease < grant.DefaultLease.Expiry || c.MaxLease > ledger.MaxLease:
+		err = fmt.Errorf("--max-lease: must be from %v to %v", grant.DefaultLease.Expiry, ledger.MaxLease)
 	case c.NoMember:
 		self.Name = cmp.Or(c.Name, o.Credentials.Identity().Name)
 	default:

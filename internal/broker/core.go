@@ -6,6 +6,7 @@
 package broker
 
 import (
+	"cmp"
 	"time"
 
 	"sublet.example/sublet/api"
@@ -27,7 +28,10 @@ const (
 // Config says who the broker is.
 type Config struct {
 	Self     api.Broker
-	MaxLinks int  // Further nodes are turned away. Zero means no bound.
+	MaxLinks int // Further nodes are turned away. Zero means no bound.
+	// MaxLease bounds every lease, whatever the policy says. No backup knows how long a lease was given after it, so this is
+	// what a restore waits out. Zero means [ledger.MaxLease].
+	MaxLease time.Duration
 	Pace     Pace // A driver that sets it must also call Flush at FlushAt.
 	// Warn, if set, passes a warning to the spare connections of another broker's agents.
 	Warn func(of ledger.BrokerID, w link.Warning)
@@ -55,10 +59,12 @@ type Core struct {
 	witness         witness
 	stores          stores
 	sinceRollback   time.Duration // As of the last tick.
+	sinceForerunner time.Duration // Likewise.
 	strays          bool          // Likewise.
 	foreignAt       mono.Time     // When it last learned of a lease of another cluster's.
 	foreignUntil    mono.Time     // When the last of those ends.
-	formerLease     time.Duration // The longest of the cluster that it has left, until it has the new one's policy.
+	forerunner      bool          // Somebody has been in another cluster, and the ledger has yet to say that it knows.
+	joinedAt        int64         // On the wall clock.
 
 	source    ledger.Policy
 	parsed    *policy.Policy // Of source alone.
@@ -82,6 +88,7 @@ type Core struct {
 // New returns a broker that has yet to join the ledger. Propose must send the batch to the ledger's leader, and later
 // call Committed or Failed with the same pointer. It need not retry: the Core does.
 func New(cfg Config, propose func(*ledger.Batch)) *Core {
+	cfg.MaxLease = cmp.Or(cfg.MaxLease, ledger.MaxLease)
 	return &Core{
 		cfg: cfg, log: proposer{send: propose}, parsed: policy.Default(), policy: policy.Default(),
 		outages: newPatience(),

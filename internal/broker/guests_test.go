@@ -102,7 +102,7 @@ func TestAPoolsStopSwitchReachesItsContainersOnAMovedNode(t *testing.T) {
 }
 
 func TestARestoredLedgerLendsNothingWhileWhatItForgotMayRun(t *testing.T) {
-	w := newWorld(t, 1)
+	w := newBoundedWorld(t)
 	known := w.connect(0, hello("known"))
 	known.runs("kept")
 	w.ledger.Restart(8)
@@ -147,48 +147,66 @@ func TestEachContainerOfAMovedNodeHasItsOwnPoolsLease(t *testing.T) {
 	}
 }
 
-// lendsAfterRestore restores a backup from before the lease was lengthened, while a node with a container is cut off.
-// It returns how much of that node's lease was left when another was lent again.
-func lendsAfterRestore(t *testing.T, brokerRemembers, nodeRemembers bool) time.Duration {
-	w, backup := newWorld(t, 1), ledger.New(7, ledger.DefaultLimits)
-	w.setPolicy("pools: [{name: default, lease: {hold: 5m, expiry: 10m}}]")
+const longestLease = "pools: [{name: default, lease: {hold: 5m, expiry: 10m}}]"
+
+// A node that joined after the backup is cut off, with a container and a lease that was lengthened since.
+func TestALedgerWaitsOutALongLeaseThatItHasForgotten(t *testing.T) {
+	for name, story := range map[string]struct {
+		brokerStays, nodeRemembers, founded bool
+		maxLease                            time.Duration
+	}{
+		"nobody knows of it":                         {},
+		"the broker ran all along":                   {brokerStays: true},
+		"the ledger is founded again":                {founded: true},
+		"a node knows, and the brokers are told not": {nodeRemembers: true, maxLease: grant.DefaultLease.Expiry},
+	} {
+		w, backup := newWorld(t, 1), ledger.New(7, ledger.DefaultLimits)
+		w.setPolicy(longestLease)
+		cutOff := w.connect(0, hello("cut off"))
+		cutOff.runs("forgotten")
+		if backup.Restart(8); story.founded {
+			backup = ledger.New(8, ledger.DefaultLimits)
+		}
+		cutOff.silent, w.ledger, w.maxLease = true, backup, story.maxLease
+		if !story.brokerStays {
+			w.hosts, w.session = nil, api.Session{}
+			w.start(1)
+		}
+		w.run(time.Second)
+		w.session = w.open(policy.DefaultPool)
+		_ = w.hosts[0].Heartbeat(w.now, api.Heartbeat{Session: w.session, Confirm: grant.Cursor{Cluster: 7}})
+		h, whole := hello("n"), link.Report{Whole: true, Beat: true}
+		if story.nodeRemembers {
+			h.Cluster, whole.Lease = 7, cutOff.terms.Lease.Left(w.now.Sub(cutOff.renewed))
+		}
+		n := w.dial(0, h)
+		n.report(whole)
+		w.run(cutOff.terms.Lease.Expiry + ledger.KillTime - w.now.Sub(cutOff.renewed))
+		equal(t, name+": the last rise of the target while a forgotten container may run", n.grew, 0)
+		w.run(30 * time.Second)
+		equal(t, name+": the target afterwards", n.grant().Target, cores(16))
+	}
+}
+
+func TestABrokerGivesNoLongerLeaseThanARestoreWaitsOut(t *testing.T) {
+	w := newBoundedWorld(t)
+	w.setPolicy(longestLease)
+	equal(t, "the lease", w.connect(0, hello("n")).terms.Lease, grant.Lease{Hold: 29 * time.Second, Expiry: 30 * time.Second})
+}
+
+func TestARestoredLedgerReportsNoContainerLostWhileALongerLeaseLasts(t *testing.T) {
+	w := newWorld(t, 1)
 	cutOff := w.connect(0, hello("cut off"))
-	cutOff.runs("forgotten")
-	cutOff.silent, w.ledger = true, backup
-	if backup.Restart(8); !brokerRemembers {
-		w.hosts = nil
-		w.start(1)
-	}
+	cutOff.runs("a")
 	w.run(time.Second)
-	w.session = w.open(policy.DefaultPool)
-	h, whole := hello("n"), link.Report{Whole: true, Beat: true}
-	if nodeRemembers {
-		h.Cluster, whole.Lease = 7, cutOff.terms.Lease.Left(w.now.Sub(cutOff.renewed))
+	cutOff.silent = true
+	w.restore() // The ledger is the same whether or not the lease was lengthened after this backup.
+	w.run(time.Minute)
+	var early error
+	if r := w.record("a"); r.State.Final() {
+		early = fmt.Errorf("it is reported %v, and may run for 9 minutes more", r.End.Reason)
 	}
-	n := w.dial(0, h)
-	n.report(whole)
-	for by := w.now.Add(11 * time.Minute); n.terms.Target.IsZero(); w.run(time.Second) {
-		if w.now > by {
-			t.Fatal("it never lends again")
-		}
-	}
-	return cutOff.terms.Lease.Expiry + ledger.KillTime - w.now.Sub(cutOff.renewed)
-}
-
-func TestARestoredLedgerWaitsOutALeaseThatWasLengthenedAfterItsBackup(t *testing.T) {
-	for witness, left := range map[string]time.Duration{"a broker": lendsAfterRestore(t, true, false), "a node": lendsAfterRestore(t, false, true)} {
-		if left > 0 {
-			t.Errorf("though %s knows, it lends while a forgotten container may run for %v more", witness, left)
-		}
-	}
-}
-
-func TestARestoredLedgerWaitsOutALongLeaseThatOnlyCutOffNodesKnowOf(t *testing.T) {
-	var broken error
-	if left := lendsAfterRestore(t, false, false); left > 0 {
-		broken = fmt.Errorf("it lends while a forgotten container may run for %v more", left)
-	}
-	knownbug.Shows(t, "restore-long-lease", "it lends while", broken)
+	knownbug.Shows(t, "restore-reports-lost-early", "it is reported node_lost", early)
 }
 
 func TestANodesWordOnALeaseHoldsUpNoLedgerThatHasRunForLong(t *testing.T) {
@@ -216,7 +234,7 @@ func TestALedgerThatTakesALostOnesPlaceWaitsOutItsLeases(t *testing.T) {
 			w.dial(0, h)
 		},
 	} {
-		w := newWorld(t, 1)
+		w := newBoundedWorld(t)
 		show(w)
 		n := w.connect(0, hello("new"))
 		w.run(ledger.RenewWindow + grant.DefaultLease.Expiry + ledger.KillTime - w.ledger.Now().At)
@@ -227,7 +245,7 @@ func TestALedgerThatTakesALostOnesPlaceWaitsOutItsLeases(t *testing.T) {
 }
 
 func TestARestoredLedgerLendsNothingWhileAnOldAgentGivesAStrayItsNotice(t *testing.T) {
-	w := newWorld(t, 1)
+	w := newBoundedWorld(t)
 	w.ledger.Restart(8)
 	w.run(time.Second)
 	w.session = w.open(policy.DefaultPool)

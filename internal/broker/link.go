@@ -90,7 +90,7 @@ type Link struct {
 // Hello starts a link. If the broker can't take it, conn is told why, and the link is closed from the start.
 func (c *Core) Hello(now mono.Time, conn Conn, h link.Hello) *Link {
 	l := &Link{conn: conn, hello: h, phase: closed}
-	if c.overhear(h.Cluster, h.Seen); h.Cluster != c.cluster {
+	if c.overhear(h.Cluster, h.Seen, h.WelcomedAt); h.Cluster != c.cluster {
 		l.hello.LastEpoch = 0
 		c.noteForerunner(now, h.Cluster)
 	}
@@ -162,6 +162,7 @@ func (c *Core) attached(now mono.Time, l *Link, r ledger.Attached) {
 		l.brokers = c.addresses
 		l.conn.Welcome(link.Welcome{
 			Cluster: c.cluster, Epoch: r.Epoch, Pool: l.pool.name, Brokers: l.brokers, Stamp: c.witness.seen, Broker: uint64(c.id),
+			UnixTime: c.wall.Unix(),
 		})
 	}
 }

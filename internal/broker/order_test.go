@@ -119,9 +119,9 @@ func TestAQuietNodeIsGivenTheLedgersStamps(t *testing.T) {
 func TestAStampOfAHigherEraDoesNotHideTheProofOfARollback(t *testing.T) {
 	proof := api.Stamp{Era: 5, At: 90}
 	c := &Core{cluster: 7, witness: witness{seen: api.Stamp{Era: 9, At: 30}}}
-	c.overhear(7, api.Stamp{Era: 8, At: 20})
-	c.overhear(7, proof)
-	c.overhear(7, api.Stamp{Era: 8, At: 21})
+	c.overhear(7, api.Stamp{Era: 8, At: 20}, 0)
+	c.overhear(7, proof, 0)
+	c.overhear(7, api.Stamp{Era: 8, At: 21}, 0)
 	equal(t, "what the ledger is shown", c.witness.overheard, proof)
 }
 

@@ -121,7 +121,9 @@ func (c *Core) ruleOf(l *Link) policy.NodeRule {
 
 func (c *Core) rulesOf(p *pool) policy.Rules {
 	o := onset(&c.source, p.name)
-	return p.policy.Rules(policy.Onset{Cap: time.Unix(o.Cap, 0), Stop: time.Unix(o.Stop, 0)}, c.wall)
+	rules := p.policy.Rules(policy.Onset{Cap: time.Unix(o.Cap, 0), Stop: time.Unix(o.Stop, 0)}, c.wall)
+	rules.Lease = policy.Shorten(rules.Lease, c.cfg.MaxLease)
+	return rules
 }
 
 func (c *Core) followCalendar(now mono.Time) {

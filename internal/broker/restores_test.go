@@ -29,7 +29,7 @@ func TestANodeThatLacksWhatTheBackupHasRunningIsNotTakenForACopy(t *testing.T) {
 }
 
 func TestARestoredLedgerLendsNothingWhileItRenewsANodeThatMayBeACopy(t *testing.T) {
-	w := newWorld(t, 1)
+	w := newBoundedWorld(t)
 	n := w.connect(0, hello("n"))
 	n.runs("kept")
 	w.run(time.Second)
@@ -77,6 +77,25 @@ func TestANodeThatSleptThroughARestoreProvesNoRollback(t *testing.T) {
 	w.start(1)
 	fromTheLostCluster("asleep")
 	equal(t, "the cluster", w.cluster(), 7)
+}
+
+func TestTheFirstNodeToShowAnotherClusterProvesARollbackOnlyIfItWasThereLater(t *testing.T) {
+	for _, later := range []bool{false, true} {
+		w, h := newWorld(t, 1), hello("n")
+		h.Cluster, h.WelcomedAt = 5, w.dial(0, hello("to read the clock")).welcomedAt
+		if w.run(5 * time.Second); later {
+			h.WelcomedAt = w.wall().Unix()
+		}
+		for range 2 { // The time of the first start counts, and not that of the second.
+			w.hosts, w.nodes, w.session = nil, nil, api.Session{}
+			w.coldStart(w.ledger)
+			w.start(1).run(5 * time.Second)
+		}
+		w.dial(0, h)
+		w.session = api.Session{}
+		w.run(time.Second)
+		equal(t, "a new id", w.cluster() != 7, later)
+	}
 }
 
 func TestANodeThatMayBeACopyObeysTheStopSwitch(t *testing.T) {

@@ -1,6 +1,8 @@
 package broker
 
 import (
+	"cmp"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -23,8 +25,10 @@ type witness struct {
 	seen      api.Stamp // The newest in any result.
 	overheard api.Stamp // The latest of another era that an agent or a scheduler has shown.
 
-	earlier   []grant.ClusterID // As in [ledger.Head], and as of the last tick.
-	strangers []grant.ClusterID // Other clusters that somebody has been in.
+	earlier []grant.ClusterID // As in [ledger.Head], and as of the last tick.
+	// strangers has the other clusters that somebody has been in, each with the latest Unix time at which one was let in.
+	strangers   map[grant.ClusterID]int64
+	doubtedFrom int64 // As in [ledger.Ticked].
 }
 
 // overheardProof returns a batch's Overheard. Only a tick says which clusters the ledger knows of.
@@ -35,9 +39,14 @@ func (c *Core) overheardProof() api.Stamp {
 	return c.witness.overheard
 }
 
-func (w *witness) learnEarlier(earlier []grant.ClusterID) {
-	w.earlier = earlier
-	w.strangers = slices.DeleteFunc(w.strangers, func(id grant.ClusterID) bool { return slices.Contains(earlier, id) })
+func (w *witness) learn(t *ledger.Ticked) {
+	w.earlier, w.doubtedFrom = t.Earlier, t.DoubtedFrom
+	maps.DeleteFunc(w.strangers, w.explains)
+}
+
+// explains reports whether a cluster can't have come after the ledger's disks, as it was there before their last write.
+func (w *witness) explains(id grant.ClusterID, at int64) bool {
+	return slices.Contains(w.earlier, id) || at < w.doubtedFrom
 }
 
 // noteForeignLease takes what is left of a lease of another cluster's. Others may have one as long, renewed a
@@ -52,9 +61,24 @@ func (c *Core) noteForeignLease(now mono.Time, left time.Duration) {
 // noteForerunner takes the cluster that somebody was last in. A ledger that was founded in its place has no other way
 // to know that containers may still run, under leases from before its clock began.
 func (c *Core) noteForerunner(now mono.Time, cluster grant.ClusterID) {
-	if cluster != 0 && cluster != c.cluster && c.ticks.newest != 0 {
-		c.noteForeignLease(now, c.source.LongestLease-c.ticks.stamp.At)
+	young := c.ticks.stamp.At < ledger.ForerunnerGoneAfter(c.cfg.MaxLease)
+	if cluster != 0 && cluster != c.cluster && c.cluster != 0 && c.sinceForerunner == 0 && young {
+		c.forerunner, c.strays, c.foreignAt = true, true, now
 	}
+}
+
+// foreignLease returns a tick's ForeignLease. Any at all tells the ledger that it had a forerunner.
+func (c *Core) foreignLease(now mono.Time) time.Duration {
+	if c.forerunner {
+		return max(1, c.foreignUntil.Sub(now))
+	}
+	return max(0, c.foreignUntil.Sub(now))
+}
+
+func (c *Core) learnOfStrays(sent mono.Time, t *ledger.Ticked) {
+	c.sinceForerunner, c.forerunner = t.SinceForerunner, c.forerunner && sent <= c.foreignAt
+	recent := t.SinceForerunner != 0 && t.SinceForerunner < ledger.ForerunnerGoneAfter(c.cfg.MaxLease)
+	c.strays = t.Strays || recent || sent <= c.foreignAt
 }
 
 // see takes the stamp in the result of a batch that showed the ledger an earlier one. The last stamp of an era may be
@@ -65,18 +89,23 @@ func (c *Core) see(cluster grant.ClusterID, s, showed api.Stamp) {
 	case s.Era == w.seen.Era || showed == w.seen:
 		w.seen = s
 	default:
-		c.overhear(cluster, s)
+		c.overhear(cluster, s, 0)
 	}
 }
 
 // overhear goes by the clock alone. Of two stamps of past eras the later is the better proof, whichever era has the higher number.
-func (c *Core) overhear(cluster grant.ClusterID, s api.Stamp) {
+// At is a Unix time at which the witness was in that cluster, or zero if it does not say.
+func (c *Core) overhear(cluster grant.ClusterID, s api.Stamp, at int64) {
+	at = cmp.Or(at, math.MaxInt64)
 	switch w := &c.witness; {
 	case cluster == c.cluster:
 		if s.Era != w.seen.Era && (s.At > w.overheard.At || w.overheard.Era == w.seen.Era) {
 			w.overheard = s
 		}
-	case cluster != 0 && len(w.strangers) < maxStrangers && !slices.Contains(w.earlier, cluster) && !slices.Contains(w.strangers, cluster):
-		w.strangers = append(w.strangers, cluster)
+	case cluster != 0 && len(w.strangers) < maxStrangers && !w.explains(cluster, at):
+		if w.strangers == nil {
+			w.strangers = map[grant.ClusterID]int64{}
+		}
+		w.strangers[cluster] = max(w.strangers[cluster], at)
 	}
 }

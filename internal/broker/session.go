@@ -89,7 +89,7 @@ func (c *Core) opened(o *opening, r ledger.Opened) {
 // Heartbeat passes a heartbeat on with the next tick. A nil error does not say that it will count.
 func (c *Core) Heartbeat(now mono.Time, h api.Heartbeat) error {
 	c.noticePause(now)
-	c.overhear(h.Session.Cluster, h.Echo)
+	c.overhear(h.Session.Cluster, h.Echo, 0)
 	c.noteForerunner(now, h.Confirm.Cluster)
 	p, err := c.callersPool(h.Session.Pool)
 	switch t := &c.ticks; {

@@ -3,6 +3,7 @@ package broker
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -69,7 +70,7 @@ func (c *Core) tick(now mono.Time) {
 	case c.id != 0 && ticking < maxTicks:
 		tick := &ledger.Tick{
 			MailRead: t.mailRead, PolicyVersion: c.source.Version, RevokedVersion: c.revoked.Version, Last: c.leaving, Adrift: c.adrift(now),
-			ForeignLease: max(0, c.foreignUntil.Sub(now)), Strangers: slices.Clone(c.witness.strangers),
+			ForeignLease: c.foreignLease(now), Strangers: slices.Sorted(maps.Keys(c.witness.strangers)),
 		}
 		tick.Store, c.stores.change = c.stores.change, nil
 		if t.newest == 0 { // What it has may be another cluster's.
@@ -107,12 +108,12 @@ func (c *Core) joined(now mono.Time, r *ledger.Result) {
 		for _, p := range c.pools {
 			p.status = ledger.PoolStatus{}
 		}
-		c.witness, c.formerLease = witness{seen: r.Stamp}, max(c.formerLease, c.source.LongestLease)
+		c.witness, c.sinceForerunner, c.forerunner = witness{seen: r.Stamp}, 0, former != 0
 	}
 	if c.id, c.cluster = r.Joined, r.Cluster; former != c.cluster {
-		c.overhear(former, api.Stamp{})
+		c.overhear(former, api.Stamp{}, c.joinedAt)
 	}
-	c.ticks = ticker{nextAt: now, wokeAt: now, stamp: r.Stamp}
+	c.ticks, c.joinedAt = ticker{nextAt: now, wokeAt: now, stamp: r.Stamp}, c.wall.Unix()
 }
 
 // fenced starts again as a new incarnation. Nothing that the old one proposed can apply any more.
@@ -156,14 +157,9 @@ func (c *Core) ticked(now mono.Time, f *flight, r *ledger.Result) {
 	if r.Tick.Policy != nil {
 		c.adopt(now, *r.Tick.Policy, r.Tick.Closures)
 	}
-	if c.formerLease > c.source.LongestLease {
-		c.noteForeignLease(now, c.formerLease)
-	} else if c.formerLease > 0 {
-		c.noteForeignLease(now, c.formerLease-r.Stamp.At) // As in noteForerunner.
-	}
-	c.formerLease = 0
-	c.witness.learnEarlier(r.Tick.Earlier)
-	c.peers, c.sinceRollback, c.strays = r.Tick.Peers, r.Tick.SinceRollback, r.Tick.Strays || f.sent <= c.foreignAt
+	c.witness.learn(r.Tick)
+	c.learnOfStrays(f.sent, r.Tick)
+	c.peers, c.sinceRollback = r.Tick.Peers, r.Tick.SinceRollback
 	c.stores.known = r.Tick.Stores
 	if c.cfg.Warn != nil {
 		c.watchPeers(now, f.sent, r)

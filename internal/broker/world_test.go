@@ -26,13 +26,14 @@ func cores(n float64) grant.Resources {
 
 // world is a real ledger and real brokers, with the log, the agents and the scheduler played by the test.
 type world struct {
-	t       testing.TB
-	now     mono.Time
-	ledger  *ledger.Ledger
-	term    uint64
-	stamped mono.Time
-	hosts   []*host
-	nodes   []*node
+	t        testing.TB
+	now      mono.Time
+	ledger   *ledger.Ledger
+	term     uint64
+	stamped  mono.Time
+	hosts    []*host
+	nodes    []*node
+	maxLease time.Duration // Of the brokers that start from now on.
 
 	session api.Session
 	other   api.Session // Of a second pool, if it is set. It beats even while the first is dead.
@@ -60,6 +61,12 @@ func newWorld(t testing.TB, brokers int) *world {
 	return w.start(brokers)
 }
 
+// newBoundedWorld has one broker, which gives no more than the default lease, and so waits no longer after a restore.
+func newBoundedWorld(t testing.TB) *world {
+	w := &world{t: t, now: storyStart, term: 1, ledger: ledger.New(7, ledger.DefaultLimits), maxLease: grant.DefaultLease.Expiry}
+	return w.start(1)
+}
+
 func (w *world) start(brokers int) *world {
 	for i := range brokers {
 		h := &host{}
@@ -67,7 +74,7 @@ func (w *world) start(brokers int) *world {
 		warn := func(_ ledger.BrokerID, warning link.Warning) {
 			h.warnings = append(h.warnings, warned{w.now, warning.Last})
 		}
-		h.Core = New(Config{Self: self, Warn: warn}, func(b *ledger.Batch) { h.outbox = append(h.outbox, b) })
+		h.Core = New(Config{Self: self, Warn: warn, MaxLease: w.maxLease}, func(b *ledger.Batch) { h.outbox = append(h.outbox, b) })
 		w.hosts = append(w.hosts, h)
 	}
 	w.run(StepEvery)
@@ -79,7 +86,7 @@ func (w *world) start(brokers int) *world {
 func (w *world) wall() time.Time { return monday.Add(w.now.Sub(storyStart)) }
 
 func (w *world) apply(b *ledger.Batch) *ledger.Result {
-	e := ledger.Entry{Term: w.term, Seed: w.term, Elapsed: w.now.Sub(w.stamped), Batches: []ledger.Batch{*b}}
+	e := ledger.Entry{Term: w.term, Seed: w.term, Wall: w.wall().Unix(), Elapsed: w.now.Sub(w.stamped), Batches: []ledger.Batch{*b}}
 	w.stamped = w.now
 	return &w.ledger.Apply(&e)[0]
 }
@@ -183,6 +190,7 @@ type node struct {
 	beat   mono.Time
 
 	epoch          grant.Epoch
+	welcomedAt     int64
 	pool, rejected string
 	hungUp, adrift bool
 	terms          link.Terms
@@ -192,8 +200,11 @@ type node struct {
 	stops, settled []container.ID
 }
 
-func (n *node) Welcome(w link.Welcome) { n.epoch, n.pool, n.rejected = w.Epoch, w.Pool, w.Rejected }
-func (n *node) Hangup()                { n.hungUp = true }
+func (n *node) Welcome(w link.Welcome) {
+	n.epoch, n.pool, n.rejected, n.welcomedAt = w.Epoch, w.Pool, w.Rejected, w.UnixTime
+}
+
+func (n *node) Hangup() { n.hungUp = true }
 func (n *node) Order(o *link.Order) {
 	if o.Terms.Renews != n.terms.Renews {
 		n.renewed = n.w.now

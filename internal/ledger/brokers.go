@@ -90,7 +90,10 @@ func (l *Ledger) tick(from *Broker, t *Tick) *Ticked {
 		for _, id := range t.Strangers {
 			h.noteEarlier(id)
 		}
+	} else {
+		out.DoubtedFrom = h.DoubtedFrom
 	}
+	out.SinceForerunner = l.head.sinceForerunner()
 	out.Strays, out.Earlier = l.head.Now.At < l.head.StraysUntil, l.head.Earlier
 	l.head.changeStore(t.Store)
 	out.Stores = l.head.Stores

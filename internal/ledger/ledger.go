@@ -63,7 +63,6 @@ type Ledger struct {
 	live    [][]slot                       // By node: its unfinished records, in no order that may show.
 	streams []stream                       // Parallel to head.Pools.
 	losing  deadlines
-	wall    int64 // Of the entry being applied.
 }
 
 // Head is all of the state but the nodes, the records and the closures.
@@ -91,6 +90,9 @@ type Head struct {
 	// No rule reads it. Brokers lend nothing until then, or such a container could run beside its task's next.
 	StraysUntil time.Duration
 	StraysLimit time.Duration // The latest that a witness of another cluster's lease can make that. No rule reads it.
+	BeganAt     time.Duration // When it was last restored or rolled back, or zero. No rule reads it.
+	// Wall is that of the newest entry, and DoubtedFrom what it was on the disks with which the doubt began. No rule reads them.
+	Wall, DoubtedFrom int64
 	// Earlier has the ids that this history had before a restore or a rollback, and those of clusters that it took the
 	// place of, newest last. No rule reads it. Never changed in place.
 	Earlier []grant.ClusterID
@@ -106,7 +108,7 @@ func New(cluster grant.ClusterID, limits Limits) *Ledger {
 		Policies: []Policy{{LongestLease: grant.DefaultLease.Expiry, CheckPools: true, Migrated: true}},
 		Format:   Format,
 		// It may take the place of one that was lost.
-		StraysLimit: withKill(RenewWindow + MaxLease),
+		StraysLimit: ForerunnerGoneAfter(MaxLease),
 	})
 }
 
@@ -129,13 +131,13 @@ func withHead(h Head) *Ledger {
 // Apply applies one committed entry, and returns a result for each of its batches. It does not change the entry,
 // and keeps nothing of it but strings. The results share nothing that the ledger will change.
 func (l *Ledger) Apply(e *Entry) []Result {
-	l.wall = e.Wall
 	if !e.Legacy {
 		l.head.Format = Format
 	}
 	if e.Seed != 0 && e.Term != l.head.Term {
 		l.beginTerm(e)
 	}
+	l.head.Wall = e.Wall
 	l.advance(e.Term, e.Elapsed)
 	if e.Seed != 0 {
 		l.head.Now.At++ // No two entries share a stamp, so one that is rolled back is always missed.

@@ -118,7 +118,7 @@ func (l *Ledger) appendEnd(s slot) {
 	r := l.records.edit(s)
 	p := &l.head.Pools[r.pool]
 	p.Head++
-	r.place, r.endedAt = p.Head, uint32(l.wall)
+	r.place, r.endedAt = p.Head, uint32(l.head.Wall)
 	l.streams[r.pool].ends = append(l.streams[r.pool].ends, s)
 }
 

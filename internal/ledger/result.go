@@ -111,6 +111,9 @@ type Ticked struct {
 	SinceRollback time.Duration
 	Strays        bool              // As in [Head.StraysUntil].
 	Earlier       []grant.ClusterID // As in [Head].
+	DoubtedFrom   int64             // As in [Head] while the doubt lasts, and otherwise zero.
+	// SinceForerunner is how long ago it was restored, rolled back, or founded in another's place; or zero.
+	SinceForerunner time.Duration
 }
 
 // Mail tells a broker of something that another broker committed.

@@ -34,7 +34,7 @@ func (l *Ledger) beginTerm(e *Entry) {
 		}
 		h.SessionFloor += sessionSpread + random.Uint64()%sessionSpread
 		if h.Now.At >= h.DoubtUntil {
-			h.DoubtedAbove = h.SessionFloor
+			h.DoubtedAbove, h.DoubtedFrom = h.SessionFloor, h.Wall
 		}
 		h.DoubtUntil = h.Now.At + doubtFor
 	}
@@ -82,3 +82,14 @@ func (h *Head) sinceRollback() time.Duration {
 	}
 	return max(1, h.Now.At-h.RolledBackAt)
 }
+
+// sinceForerunner returns zero unless this history is known to have taken another's place.
+func (h *Head) sinceForerunner() time.Duration {
+	if h.StraysUntil == 0 {
+		return 0
+	}
+	return max(1, h.Now.At-h.BeganAt)
+}
+
+// ForerunnerGoneAfter returns how long containers may outlast a cluster that gave no longer lease than this.
+func ForerunnerGoneAfter(lease time.Duration) time.Duration { return withKill(RenewWindow + lease) }

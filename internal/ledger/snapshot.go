@@ -223,7 +223,7 @@ func (l *Ledger) Restart(cluster grant.ClusterID) {
 	h.noteEarlier(h.Cluster)
 	h.Cluster, h.Restored, h.Term, h.DoubtUntil, h.RolledBackAt = cluster, true, 0, 0, 0
 	l.advance(0, -1)
-	h.StraysUntil, h.StraysLimit = l.leasesEnd(), l.goneAfter(RenewWindow+MaxLease+apipb.MaxNotice)
+	h.BeganAt, h.StraysUntil, h.StraysLimit = h.Now.At, l.leasesEnd(), l.goneAfter(RenewWindow+MaxLease+apipb.MaxNotice)
 	for _, s := range l.byName {
 		l.fence(s)
 		n := l.nodes.edit(s)

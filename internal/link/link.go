@@ -45,6 +45,8 @@ type Hello struct {
 	// Seen is the newest stamp that the agent has had from Cluster. It shows up a ledger that was rolled back.
 	Cluster grant.ClusterID
 	Seen    api.Stamp
+	// WelcomedAt is the UnixTime of its last Welcome to Cluster, or zero.
+	WelcomedAt int64
 	// LastEpoch is the newest that this incarnation has had in Cluster. It tells apart two copies of a machine's memory.
 	LastEpoch grant.Epoch
 	// Pools are those that its certificate names, or nil for any. They are not sent: a broker reads them in the certificate.
@@ -65,9 +67,10 @@ type Welcome struct {
 	Pool     string
 	Rejected string // If set, why there is no link. The broker then hangs up.
 	// Brokers lists the live brokers' addresses, so that an agent can dial those that joined after it was set up.
-	Brokers []string
-	Stamp   api.Stamp
-	Broker  uint64 // Its id in the ledger.
+	Brokers  []string
+	Stamp    api.Stamp
+	Broker   uint64 // Its id in the ledger.
+	UnixTime int64  // On the broker's wall clock.
 }
 
 // Spare, in place of a Hello, asks a broker to keep the connection until the agent needs it.

@@ -190,7 +190,7 @@ func TestCancelStopsARunningTask(t *testing.T) {
 
 func TestAfterARestoreWorkGoesOnAndNoIDIsUsedAgain(t *testing.T) {
 	t.Parallel()
-	c, dir := benchtest.Start(t, benchtest.Options{Brokers: 3, Nodes: 2}), t.TempDir()
+	c, dir := benchtest.Start(t, benchtest.Options{Brokers: 3, Nodes: 2, MaxLease: grant.DefaultLease.Expiry}), t.TempDir()
 	containersOf := func(s running, ids []scheduler.TaskID) (containers []container.ID) {
 		for _, id := range ids {
 			c.Await(fmt.Sprint("task ", id), func() bool {
@@ -229,7 +229,7 @@ func TestAfterARestoreWorkGoesOnAndNoIDIsUsedAgain(t *testing.T) {
 
 func TestNoIDIsUsedAgainWhenABackupThatLacksThePoolIsRestoredTwice(t *testing.T) {
 	t.Parallel()
-	c, dir := benchtest.Start(t, benchtest.Options{Nodes: 1}), t.TempDir()
+	c, dir := benchtest.Start(t, benchtest.Options{Nodes: 1, MaxLease: grant.DefaultLease.Expiry}), t.TempDir()
 	backup, err := io.ReadAll(c.Backup())
 	if err != nil {
 		t.Fatal(err)
@@ -261,7 +261,7 @@ func TestNoIDIsUsedAgainWhenABackupThatLacksThePoolIsRestoredTwice(t *testing.T)
 
 func TestWhenTheLedgersDisksArePutBackTheSchedulerListsAfresh(t *testing.T) {
 	t.Parallel()
-	c := benchtest.Start(t, benchtest.Options{Nodes: 1})
+	c := benchtest.Start(t, benchtest.Options{Nodes: 1, MaxLease: grant.DefaultLease.Expiry})
 	s := start(t, c, newWitness(), t.TempDir(), client.Options{})
 	containerOf := func(id scheduler.TaskID, not container.ID) (task scheduler.Task) {
 		c.Await(fmt.Sprint("task ", id, " to run"), func() bool {

@@ -95,6 +95,11 @@ func checkPool(f field, d *PoolDoc, stopAll bool) *Pool {
 	return p
 }
 
+// Shorten returns a lease that expires by the given time.
+func Shorten(l grant.Lease, most time.Duration) grant.Lease {
+	return grant.Lease{Hold: min(l.Hold, most-minFade), Expiry: min(l.Expiry, most)}
+}
+
 func checkLease(f field, d LeaseDoc) grant.Lease {
 	l := grant.Lease{
 		Hold:   f.key("hold").duration(d.Hold, grant.DefaultLease.Hold, minHold, maxExpiry-minFade),

@@ -66,6 +66,7 @@ func TestARollbackIsNoticedThoughEveryPartHasRestartedAndNoWorkRan(t *testing.T)
 	restart(func() error { return os.CopyFS(snapshot, os.DirFS(c.dir)) })
 	c.awaitNewer(a)
 	c.awaitNewer(a)
+	equal(t, "it knows when it was let in", time.Since(time.Unix(a.Seen().WelcomedAt, 0)) < time.Hour, true)
 	a.Close()
 	c.brokers[0].stop()
 	restart(func() error {

@@ -19,6 +19,7 @@ import (
 	"connectrpc.com/connect"
 
 	"sublet.example/sublet/client"
+	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/lab/kit/reserve"
 	"sublet.example/sublet/internal/ledger/member"
 	"sublet.example/sublet/internal/pki"
@@ -112,7 +113,7 @@ func (c *cluster) addBroker(adjust func(*Options)) *testBroker {
 	name := fmt.Sprint("b", len(c.brokers))
 	o := Options{
 		Name: name, Listener: listen(), Metrics: listen(), Credentials: c.ca.Credentials(pki.Broker, name),
-		Members: c.members, Logger: c.logger().With("broker", name),
+		Members: c.members, Logger: c.logger().With("broker", name), MaxLease: grant.DefaultLease.Expiry,
 	}
 	o.Address = o.Listener.Addr().String()
 	adjust(&o)

@@ -164,6 +164,9 @@ func (s *server) replace(h policies, replaces uint64, source string) (change led
 	if change.Policy, err = nextPolicy(h.inForce(), source, s.opts.Wall()); err != nil {
 		return change, err
 	}
+	if most := s.opts.MaxLease; most != 0 && change.Policy.LongestLease > most {
+		return change, invalid("source", fmt.Sprintf("lease.expiry: %v is over this broker's --max-lease of %v; raise that on every broker first", change.Policy.LongestLease, most))
+	}
 	err = h.keepCommanded(&change.Policy)
 	return change, err
 }

@@ -59,7 +59,8 @@ type Options struct {
 
 	Store *store.Store // Where agents put their containers' output. Nil means nowhere.
 
-	MaxLinks int // Zero means DefaultMaxLinks.
+	MaxLinks int           // Zero means DefaultMaxLinks.
+	MaxLease time.Duration // As in [broker.Config].
 	// Grace is how long the broker may take to move its agents to others once Run's context ends.
 	// With none, it stops as a crash would.
 	Grace      time.Duration
@@ -196,7 +197,7 @@ func newServer(life context.Context, opts Options, client *member.Client) *serve
 		s.opts.Pages = s.console()
 	}
 	self := api.Broker{Name: opts.Name, Address: opts.Address}
-	s.core = broker.New(broker.Config{Self: self, MaxLinks: opts.MaxLinks, Pace: broker.DefaultPace, Warn: s.warnSpares}, func(b *ledger.Batch) {
+	s.core = broker.New(broker.Config{Self: self, MaxLinks: opts.MaxLinks, MaxLease: opts.MaxLease, Pace: broker.DefaultPace, Warn: s.warnSpares}, func(b *ledger.Batch) {
 		go s.commit(life, b)
 	})
 	s.alarm = time.AfterFunc(math.MaxInt64, func() { s.with(func(mono.Time) { s.alarmAt = 0 }) })

@@ -18,7 +18,7 @@ func headTo(h ledger.Head) *pb.Head {
 		Revoked: revokedTo(h.Revoked), Stores: apipb.Each(h.Stores, storeTo),
 		Format: h.Format, SessionFloor: h.SessionFloor, DoubtUntil: int64(h.DoubtUntil), RolledBackAt: int64(h.RolledBackAt),
 		StraysUntil: int64(h.StraysUntil), StraysLimit: int64(h.StraysLimit), Earlier: apipb.Each(h.Earlier, number[uint64]),
-		DoubtedAbove: h.DoubtedAbove,
+		BeganAt: int64(h.BeganAt), Wall: h.Wall, DoubtedFrom: h.DoubtedFrom, DoubtedAbove: h.DoubtedAbove,
 	}
 }
 
@@ -32,6 +32,7 @@ func headFrom(m *pb.Head) ledger.Head {
 		Revoked: revokedFrom(m.GetRevoked()), Stores: apipb.Each(m.GetStores(), storeFrom),
 		Format: m.GetFormat(), SessionFloor: m.GetSessionFloor(),
 		DoubtUntil: time.Duration(m.GetDoubtUntil()), RolledBackAt: time.Duration(m.GetRolledBackAt()), StraysUntil: time.Duration(m.GetStraysUntil()),
+		BeganAt: time.Duration(m.GetBeganAt()), Wall: m.GetWall(), DoubtedFrom: m.GetDoubtedFrom(),
 		StraysLimit: time.Duration(m.GetStraysLimit()), Earlier: apipb.Each(m.GetEarlier(), number[grant.ClusterID]), DoubtedAbove: m.GetDoubtedAbove(),
 	}
 }

@@ -114,7 +114,7 @@ func tickedTo(t ledger.Ticked) *pb.Ticked {
 		Mail: apipb.Each(t.Mail, mailTo), Peers: apipb.Each(t.Peers, peerTo), Stores: apipb.Each(t.Stores, storeTo),
 		Policy: optionalTo(t.Policy, policyTo), Revoked: optionalTo(t.Revoked, revokedTo),
 		Closures: apipb.Each(t.Closures, closureTo), SinceRollback: int64(t.SinceRollback), Strays: t.Strays,
-		Earlier: apipb.Each(t.Earlier, number[uint64]),
+		Earlier: apipb.Each(t.Earlier, number[uint64]), DoubtedFrom: t.DoubtedFrom, SinceForerunner: int64(t.SinceForerunner),
 	}
 }
 
@@ -123,6 +123,7 @@ func tickedFrom(m *pb.Ticked) ledger.Ticked {
 		Mail: apipb.Each(m.GetMail(), mailFrom), Peers: apipb.Each(m.GetPeers(), peerFrom), Stores: apipb.Each(m.GetStores(), storeFrom),
 		Policy: optionalFrom(m.GetPolicy(), policyFrom), Revoked: optionalFrom(m.GetRevoked(), revokedFrom),
 		Closures: apipb.Each(m.GetClosures(), closureFrom), SinceRollback: time.Duration(m.GetSinceRollback()), Strays: m.GetStrays(),
-		Earlier: apipb.Each(m.GetEarlier(), number[grant.ClusterID]),
+		Earlier: apipb.Each(m.GetEarlier(), number[grant.ClusterID]), DoubtedFrom: m.GetDoubtedFrom(),
+		SinceForerunner: time.Duration(m.GetSinceForerunner()),
 	}
 }

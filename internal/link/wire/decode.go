@@ -33,7 +33,7 @@ func decode(f *linkv1.Frame) (m Message, err error) {
 		w := k.Welcome
 		m.Welcome = &link.Welcome{
 			Cluster: grant.ClusterID(w.GetCluster()), Epoch: grant.Epoch(w.GetEpoch()), Pool: w.GetPool(),
-			Rejected: w.GetRejected(), Brokers: w.GetBrokers(), Stamp: stampFrom(w.GetStamp()), Broker: w.GetBroker(),
+			Rejected: w.GetRejected(), Brokers: w.GetBrokers(), Stamp: stampFrom(w.GetStamp()), Broker: w.GetBroker(), UnixTime: w.GetUnixTime(),
 		}
 	case *linkv1.Frame_Spare:
 		m.Spare = &link.Spare{Of: k.Spare.GetOf(), RevokedVersion: k.Spare.GetRevokedVersion()}
@@ -75,7 +75,7 @@ func helloFrom(m *linkv1.Hello) (*link.Hello, error) {
 		Node: m.GetNode(), Machine: m.GetMachine(), Incarnation: link.Incarnation(m.GetIncarnation()), Attempt: m.GetAttempt(),
 		Labels: m.GetLabels(), Capacity: apipb.ResourcesFrom(m.GetCapacity()), BasicSpecsOnly: !m.GetJobSpecs(),
 		Boot: m.GetBoot(), Cluster: grant.ClusterID(m.GetCluster()), Seen: stampFrom(m.GetSeen()),
-		LastEpoch: grant.Epoch(m.GetLastEpoch()), RevokedVersion: m.GetRevokedVersion(),
+		LastEpoch: grant.Epoch(m.GetLastEpoch()), WelcomedAt: m.GetWelcomedAt(), RevokedVersion: m.GetRevokedVersion(),
 	}
 	if max(len(h.Boot), len(h.RevokedVersion)) > apipb.MaxID {
 		return nil, fmt.Errorf("hello.boot or hello.revoked_version: over %d bytes", apipb.MaxID)

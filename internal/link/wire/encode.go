@@ -39,13 +39,13 @@ func encode(m Message) *linkv1.Frame {
 			Node: h.Node, Machine: h.Machine, Incarnation: uint64(h.Incarnation), Attempt: h.Attempt,
 			Labels: h.Labels, Capacity: apipb.ResourcesTo(h.Capacity), JobSpecs: !h.BasicSpecsOnly,
 			Boot: h.Boot, Cluster: uint64(h.Cluster), Seen: stampTo(h.Seen), LastEpoch: uint64(h.LastEpoch),
-			RevokedVersion: h.RevokedVersion,
+			RevokedVersion: h.RevokedVersion, WelcomedAt: h.WelcomedAt,
 		}}
 	case m.Welcome != nil:
 		w := m.Welcome
 		f.Kind = &linkv1.Frame_Welcome{Welcome: &linkv1.Welcome{
 			Cluster: uint64(w.Cluster), Epoch: uint64(w.Epoch), Pool: w.Pool, Rejected: container.Clip(w.Rejected), Brokers: w.Brokers,
-			Stamp: stampTo(w.Stamp), Broker: w.Broker,
+			Stamp: stampTo(w.Stamp), Broker: w.Broker, UnixTime: w.UnixTime,
 		}}
 	case m.Spare != nil:
 		f.Kind = &linkv1.Frame_Spare{Spare: &linkv1.Spare{Of: m.Spare.Of, RevokedVersion: m.Spare.RevokedVersion}}

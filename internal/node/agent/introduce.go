@@ -8,8 +8,9 @@ import (
 
 // Seen is the newest stamp that an agent has had from a cluster. It shows up a ledger that was rolled back.
 type Seen struct {
-	Cluster grant.ClusterID
-	Stamp   api.Stamp
+	Cluster    grant.ClusterID
+	Stamp      api.Stamp
+	WelcomedAt int64 // As in [link.Hello].
 }
 
 // introduction is what a Hello says beyond the Core's part.
@@ -20,14 +21,14 @@ type introduction struct {
 }
 
 func (i *introduction) fillIn(h *link.Hello) {
-	h.Boot, h.Cluster, h.Seen, h.LastEpoch = i.boot, i.seen.Cluster, i.seen.Stamp, i.epoch
+	h.Boot, h.Cluster, h.Seen, h.WelcomedAt, h.LastEpoch = i.boot, i.seen.Cluster, i.seen.Stamp, i.seen.WelcomedAt, i.epoch
 }
 
 func (i *introduction) welcomed(w *link.Welcome) {
 	if w.Cluster != i.seen.Cluster {
 		i.seen, i.epoch = Seen{Cluster: w.Cluster}, 0
 	}
-	i.epoch = max(i.epoch, w.Epoch)
+	i.epoch, i.seen.WelcomedAt = max(i.epoch, w.Epoch), w.UnixTime
 	i.see(w.Stamp)
 }
 

@@ -166,6 +166,7 @@ func (c *cluster) addBrokers(ctx context.Context, names []string) error {
 		c.addresses[name], c.ledgers[name] = apiFront, ledgerFront
 		c.add(name, c.program(), "broker", "--certs", c.certs(name), "--name", name, "--data", c.disk(name),
 			"--listen", api, "--advertise", apiFront, "--ledger-listen", ledger, "--metrics", "127.0.0.1:0", "--members", "")
+		c.parts[name].Env = append(c.parts[name].Env, "SUBLET_MAX_LEASE=30s") // Older releases have no such flag.
 	}
 	c.setMembers(c.members)
 	return nil

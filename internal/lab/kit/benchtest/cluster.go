@@ -54,7 +54,8 @@ type Options struct {
 	// Broker, if set, may change each broker's options before it starts.
 	Broker func(*server.Options)
 	// History, if set, takes the nodes' own records.
-	History history.Sink
+	History  history.Sink
+	MaxLease time.Duration // Of the brokers, which wait that long after a restore.
 }
 
 // Cluster is a running cluster. It has no scheduler.
@@ -135,7 +136,7 @@ func (c *Cluster) Restart(broker int) {
 	p := c.servers[broker]
 	options := server.Options{
 		Name: p.name, Listener: c.listen(p, c.Brokers[broker]), Credentials: c.CA.Credentials(pki.Broker, p.name),
-		Members: c.Members, Dial: p.gate.Dial, Logger: slog.New(slog.DiscardHandler),
+		Members: c.Members, Dial: p.gate.Dial, Logger: slog.New(slog.DiscardHandler), MaxLease: c.options.MaxLease,
 	}
 	if c.options.Broker != nil {
 		c.options.Broker(&options)

@@ -2639,18 +2639,20 @@ func (x *Peer) GetAbsent() bool {
 }
 
 type Ticked struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Mail          []*Mail                `protobuf:"bytes,1,rep,name=mail,proto3" json:"mail,omitempty"`
-	Peers         []*Peer                `protobuf:"bytes,2,rep,name=peers,proto3" json:"peers,omitempty"`
-	Policy        *Policy                `protobuf:"bytes,3,opt,name=policy,proto3" json:"policy,omitempty"`
-	Revoked       *Revoked               `protobuf:"bytes,4,opt,name=revoked,proto3" json:"revoked,omitempty"`
-	Closures      []*Closure             `protobuf:"bytes,5,rep,name=closures,proto3" json:"closures,omitempty"`
-	SinceRollback int64                  `protobuf:"varint,6,opt,name=since_rollback,json=sinceRollback,proto3" json:"since_rollback,omitempty"`
-	Strays        bool                   `protobuf:"varint,7,opt,name=strays,proto3" json:"strays,omitempty"`
-	Earlier       []uint64               `protobuf:"fixed64,8,rep,packed,name=earlier,proto3" json:"earlier,omitempty"`
-	Stores        []*Store               `protobuf:"bytes,9,rep,name=stores,proto3" json:"stores,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Mail            []*Mail                `protobuf:"bytes,1,rep,name=mail,proto3" json:"mail,omitempty"`
+	Peers           []*Peer                `protobuf:"bytes,2,rep,name=peers,proto3" json:"peers,omitempty"`
+	Policy          *Policy                `protobuf:"bytes,3,opt,name=policy,proto3" json:"policy,omitempty"`
+	Revoked         *Revoked               `protobuf:"bytes,4,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	Closures        []*Closure             `protobuf:"bytes,5,rep,name=closures,proto3" json:"closures,omitempty"`
+	SinceRollback   int64                  `protobuf:"varint,6,opt,name=since_rollback,json=sinceRollback,proto3" json:"since_rollback,omitempty"`
+	Strays          bool                   `protobuf:"varint,7,opt,name=strays,proto3" json:"strays,omitempty"`
+	Earlier         []uint64               `protobuf:"fixed64,8,rep,packed,name=earlier,proto3" json:"earlier,omitempty"`
+	Stores          []*Store               `protobuf:"bytes,9,rep,name=stores,proto3" json:"stores,omitempty"`
+	SinceForerunner int64                  `protobuf:"varint,10,opt,name=since_forerunner,json=sinceForerunner,proto3" json:"since_forerunner,omitempty"`
+	DoubtedFrom     int64                  `protobuf:"varint,11,opt,name=doubted_from,json=doubtedFrom,proto3" json:"doubted_from,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Ticked) Reset() {
@@ -2744,6 +2746,20 @@ func (x *Ticked) GetStores() []*Store {
 		return x.Stores
 	}
 	return nil
+}
+
+func (x *Ticked) GetSinceForerunner() int64 {
+	if x != nil {
+		return x.SinceForerunner
+	}
+	return 0
+}
+
+func (x *Ticked) GetDoubtedFrom() int64 {
+	if x != nil {
+		return x.DoubtedFrom
+	}
+	return 0
 }
 
 var File_sublet_ledger_v1_entry_proto protoreflect.FileDescriptor
@@ -2969,7 +2985,7 @@ const file_sublet_ledger_v1_entry_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05links\x18\x03 \x01(\x03R\x05links\x12\x14\n" +
 	"\x05heard\x18\x04 \x01(\x03R\x05heard\x12\x16\n" +
-	"\x06absent\x18\x05 \x01(\bR\x06absent\"\x8a\x03\n" +
+	"\x06absent\x18\x05 \x01(\bR\x06absent\"\xd8\x03\n" +
 	"\x06Ticked\x12*\n" +
 	"\x04mail\x18\x01 \x03(\v2\x16.sublet.ledger.v1.MailR\x04mail\x12,\n" +
 	"\x05peers\x18\x02 \x03(\v2\x16.sublet.ledger.v1.PeerR\x05peers\x120\n" +
@@ -2979,7 +2995,10 @@ const file_sublet_ledger_v1_entry_proto_rawDesc = "" +
 	"\x0esince_rollback\x18\x06 \x01(\x03R\rsinceRollback\x12\x16\n" +
 	"\x06strays\x18\a \x01(\bR\x06strays\x12\x18\n" +
 	"\aearlier\x18\b \x03(\x06R\aearlier\x12/\n" +
-	"\x06stores\x18\t \x03(\v2\x17.sublet.ledger.v1.StoreR\x06storesB7Z5sublet.example/sublet/proto/sublet/ledger/v1;ledgerv1b\x06proto3"
+	"\x06stores\x18\t \x03(\v2\x17.sublet.ledger.v1.StoreR\x06stores\x12)\n" +
+	"\x10since_forerunner\x18\n" +
+	" \x01(\x03R\x0fsinceForerunner\x12!\n" +
+	"\fdoubted_from\x18\v \x01(\x03R\vdoubtedFromB7Z5sublet.example/sublet/proto/sublet/ledger/v1;ledgerv1b\x06proto3"
 
 var (
 	file_sublet_ledger_v1_entry_proto_rawDescOnce sync.Once

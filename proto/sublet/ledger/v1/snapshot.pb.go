@@ -141,6 +141,9 @@ type Head struct {
 	Earlier       []uint64               `protobuf:"fixed64,20,rep,packed,name=earlier,proto3" json:"earlier,omitempty"`
 	DoubtedAbove  uint64                 `protobuf:"varint,21,opt,name=doubted_above,json=doubtedAbove,proto3" json:"doubted_above,omitempty"`
 	Stores        []*Store               `protobuf:"bytes,22,rep,name=stores,proto3" json:"stores,omitempty"`
+	BeganAt       int64                  `protobuf:"varint,23,opt,name=began_at,json=beganAt,proto3" json:"began_at,omitempty"`
+	Wall          int64                  `protobuf:"varint,24,opt,name=wall,proto3" json:"wall,omitempty"`
+	DoubtedFrom   int64                  `protobuf:"varint,25,opt,name=doubted_from,json=doubtedFrom,proto3" json:"doubted_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -327,6 +330,27 @@ func (x *Head) GetStores() []*Store {
 		return x.Stores
 	}
 	return nil
+}
+
+func (x *Head) GetBeganAt() int64 {
+	if x != nil {
+		return x.BeganAt
+	}
+	return 0
+}
+
+func (x *Head) GetWall() int64 {
+	if x != nil {
+		return x.Wall
+	}
+	return 0
+}
+
+func (x *Head) GetDoubtedFrom() int64 {
+	if x != nil {
+		return x.DoubtedFrom
+	}
+	return 0
 }
 
 type Pool struct {
@@ -816,7 +840,7 @@ const file_sublet_ledger_v1_snapshot_proto_rawDesc = "" +
 	"\x05nodes\x18\x04 \x03(\v2\x16.sublet.ledger.v1.NodeR\x05nodes\x122\n" +
 	"\arecords\x18\x05 \x03(\v2\x18.sublet.ledger.v1.RecordR\arecords\x12\x12\n" +
 	"\x04last\x18\x06 \x01(\bR\x04last\x125\n" +
-	"\bclosures\x18\a \x03(\v2\x19.sublet.ledger.v1.ClosureR\bclosures\"\xa7\x06\n" +
+	"\bclosures\x18\a \x03(\v2\x19.sublet.ledger.v1.ClosureR\bclosures\"\xf9\x06\n" +
 	"\x04Head\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1a\n" +
 	"\brestored\x18\x02 \x01(\bR\brestored\x12#\n" +
@@ -841,7 +865,10 @@ const file_sublet_ledger_v1_snapshot_proto_rawDesc = "" +
 	"\fstrays_limit\x18\x13 \x01(\x03R\vstraysLimit\x12\x18\n" +
 	"\aearlier\x18\x14 \x03(\x06R\aearlier\x12#\n" +
 	"\rdoubted_above\x18\x15 \x01(\x04R\fdoubtedAbove\x12/\n" +
-	"\x06stores\x18\x16 \x03(\v2\x17.sublet.ledger.v1.StoreR\x06stores\"\x81\x02\n" +
+	"\x06stores\x18\x16 \x03(\v2\x17.sublet.ledger.v1.StoreR\x06stores\x12\x19\n" +
+	"\bbegan_at\x18\x17 \x01(\x03R\abeganAt\x12\x12\n" +
+	"\x04wall\x18\x18 \x01(\x03R\x04wall\x12!\n" +
+	"\fdoubted_from\x18\x19 \x01(\x03R\vdoubtedFrom\"\x81\x02\n" +
 	"\x04Pool\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x1b\n" +

@@ -269,8 +269,10 @@ type Hello struct {
 	// The agent heeds a spec's fields from stdin to checkpoint_key.
 	JobSpecs       bool   `protobuf:"varint,15,opt,name=job_specs,json=jobSpecs,proto3" json:"job_specs,omitempty"`
 	RevokedVersion string `protobuf:"bytes,16,opt,name=revoked_version,json=revokedVersion,proto3" json:"revoked_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The unix_time of its last Welcome.
+	WelcomedAt    int64 `protobuf:"varint,17,opt,name=welcomed_at,json=welcomedAt,proto3" json:"welcomed_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -392,6 +394,13 @@ func (x *Hello) GetRevokedVersion() string {
 		return x.RevokedVersion
 	}
 	return ""
+}
+
+func (x *Hello) GetWelcomedAt() int64 {
+	if x != nil {
+		return x.WelcomedAt
+	}
+	return 0
 }
 
 type Stamp struct {
@@ -560,6 +569,7 @@ type Welcome struct {
 	Brokers       []string               `protobuf:"bytes,5,rep,name=brokers,proto3" json:"brokers,omitempty"`
 	Stamp         *Stamp                 `protobuf:"bytes,6,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	Broker        uint64                 `protobuf:"varint,7,opt,name=broker,proto3" json:"broker,omitempty"`
+	UnixTime      int64                  `protobuf:"varint,8,opt,name=unix_time,json=unixTime,proto3" json:"unix_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -639,6 +649,13 @@ func (x *Welcome) GetStamp() *Stamp {
 func (x *Welcome) GetBroker() uint64 {
 	if x != nil {
 		return x.Broker
+	}
+	return 0
+}
+
+func (x *Welcome) GetUnixTime() int64 {
+	if x != nil {
+		return x.UnixTime
 	}
 	return 0
 }
@@ -1605,7 +1622,7 @@ const file_sublet_link_v1_link_proto_rawDesc = "" +
 	"\n" +
 	"store_seen\x18\x0e \x01(\v2\x19.sublet.link.v1.StoreSeenH\x00R\tstoreSeen\x123\n" +
 	"\arevoked\x18\x0f \x01(\v2\x17.sublet.link.v1.RevokedH\x00R\arevokedB\x06\n" +
-	"\x04kind\"\xfa\x03\n" +
+	"\x04kind\"\x9b\x04\n" +
 	"\x05Hello\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\x12 \n" +
@@ -1621,7 +1638,9 @@ const file_sublet_link_v1_link_proto_rawDesc = "" +
 	"\n" +
 	"last_epoch\x18\v \x01(\x04R\tlastEpoch\x12\x1b\n" +
 	"\tjob_specs\x18\x0f \x01(\bR\bjobSpecs\x12'\n" +
-	"\x0frevoked_version\x18\x10 \x01(\tR\x0erevokedVersion\x1a9\n" +
+	"\x0frevoked_version\x18\x10 \x01(\tR\x0erevokedVersion\x12\x1f\n" +
+	"\vwelcomed_at\x18\x11 \x01(\x03R\n" +
+	"welcomedAt\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\")\n" +
@@ -1633,7 +1652,7 @@ const file_sublet_link_v1_link_proto_rawDesc = "" +
 	"\x0frevoked_version\x18\x02 \x01(\tR\x0erevokedVersion\"3\n" +
 	"\aWarning\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\bR\x04last\x12\x14\n" +
-	"\x05first\x18\x02 \x01(\bR\x05first\"\xc8\x01\n" +
+	"\x05first\x18\x02 \x01(\bR\x05first\"\xe5\x01\n" +
 	"\aWelcome\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -1641,7 +1660,8 @@ const file_sublet_link_v1_link_proto_rawDesc = "" +
 	"\brejected\x18\x04 \x01(\tR\brejected\x12\x18\n" +
 	"\abrokers\x18\x05 \x03(\tR\abrokers\x12+\n" +
 	"\x05stamp\x18\x06 \x01(\v2\x15.sublet.link.v1.StampR\x05stamp\x12\x16\n" +
-	"\x06broker\x18\a \x01(\x04R\x06broker\"\x1b\n" +
+	"\x06broker\x18\a \x01(\x04R\x06broker\x12\x1b\n" +
+	"\tunix_time\x18\b \x01(\x03R\bunixTime\"\x1b\n" +
 	"\tStoreSeen\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\"#\n" +
 	"\aRevoked\x12\x18\n" +

@@ -1,0 +1,19 @@
+# A node that slept through a restore proved a false rollback
+
+**Found by** the third independent test of the operator's tools. A node was off while the ledger was restored or founded again, and came back just after all members had restarted.
+The sound ledger took a new id, ended every session, and said that changes were gone.
+
+**Cause.** Any cluster id that the ledger did not know [counted as a later one](bug-a-second-rollback-went-unnoticed.md).
+
+**Fix.** At first the ledger only kept the ids that it had been shown, which did nothing when the sleeper was the first to show one. Now each `Welcome` has the broker's
+time of day, which the agent saves and shows with the id. A cluster that let a node in before the last write on the ledger's disks did not come after them, so it
+proves nothing. Both times are from servers' clocks. A broker goes by the time at which it joined.
+
+Believing only nodes that the ledger knows needs no clock, but misses a true rollback whose witnesses all joined later. A list of ancestors with each id misses a
+cluster that was founded in between.
+
+**Cost.** A few bytes in a `Hello`, a `Welcome` and a snapshot. A witness that gives no time is still believed: an agent of 0.2.0, or a scheduler, that stayed running and out of touch
+from before the restore. So is a node that comes from another live cluster, and linked there after the last write. If the leader's clock was ahead at that write, by more
+than the time until the next cluster let a witness in, that witness is not believed.
+
+**Tests.** `TestTheFirstNodeToShowAnotherClusterProvesARollbackOnlyIfItWasThereLater`, `TestANodeThatSleptThroughARestoreProvesNoRollback`.

@@ -7,32 +7,35 @@ const (
 	LogTail  = "tail"
 )
 
+// ownLabels begins the name of each label that only an agent of 0.3 or later acts on.
+const ownLabels = "sublet.example/"
+
 // A container whose label PullLabel is PullIfNotPresent takes the node's own build of the tag latest, if it can't have the newest.
 const (
-	PullLabel        = "sublet.example/pull"
+	PullLabel        = ownLabels + "pull"
 	PullIfNotPresent = "if-not-present"
 )
 
 // CPULimitLabel is the most CPU that a container may use on average, as a number of millicores.
-const CPULimitLabel = "sublet.example/cpu-limit"
+const CPULimitLabel = ownLabels + "cpu-limit"
 
 // A container whose label NetworkLabel is NetworkHost must share its node's network. A node that does not offer that refuses it as NotAllowed.
 const (
-	NetworkLabel = "sublet.example/network"
+	NetworkLabel = ownLabels + "network"
 	NetworkHost  = "host"
 )
 
 // ClusterDNSLabel is a Kubernetes namespace. A container with an image then resolves names as a pod of that namespace would under its node's kubelet.
-const ClusterDNSLabel = "sublet.example/cluster-dns"
+const ClusterDNSLabel = ownLabels + "cluster-dns"
 
 // A container whose label MessageLabel is MessagePath has a file there. If it ends by its own doing, what it wrote is in its end's detail.
 const (
-	MessageLabel = "sublet.example/message"
+	MessageLabel = ownLabels + "message"
 	MessagePath  = "/dev/termination-log"
 )
 
 // A container whose label LeftoversLabel is LeftoversKilled ends with its command, as a pod does. What that leaves behind has half a second, and the exit stands.
 const (
-	LeftoversLabel  = "sublet.example/leftovers"
+	LeftoversLabel  = ownLabels + "leftovers"
 	LeftoversKilled = "killed"
 )

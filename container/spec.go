@@ -2,6 +2,8 @@
 package container
 
 import (
+	"slices"
+	"strings"
 	"time"
 
 	"sublet.example/sublet/grant"
@@ -49,6 +51,16 @@ type Spec struct {
 // Basic reports whether s asks for none of what agents of Sublet 0.1 ignore.
 func (s *Spec) Basic() bool {
 	return len(s.Stdin) == 0 && !s.SplitStderr && len(s.Outputs) == 0 && s.Checkpoint == "" && s.CheckpointKey == ""
+}
+
+// NeedsV03 reports whether s asks for anything that an agent or a broker from before Sublet 0.3 would ignore.
+func (s *Spec) NeedsV03() bool {
+	for name := range s.Labels {
+		if strings.HasPrefix(name, ownLabels) {
+			return true
+		}
+	}
+	return s.Team != "" && s.Image == "" || slices.ContainsFunc(s.Files, func(f File) bool { return f.ReadOnly })
 }
 
 // File is a file or an empty folder that a container starts with.

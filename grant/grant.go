@@ -43,10 +43,12 @@ type Outlook struct {
 
 // Grant is what a batch scheduler may use on one node.
 type Grant struct {
-	Node    string
-	Pool    string
-	Arch    Arch
-	Version Version
+	Node string
+	Pool string
+	Arch Arch
+	// BeforeV03 means that the node's agent or its broker is older than 0.3.0. It holds for every version of one epoch.
+	BeforeV03 bool
+	Version   Version
 	// Target bounds admission: no new container takes Allocated above it. It is zero while the grant is closed.
 	Target Resources
 	// Amount bounds what is there. Invariant: Allocated fits Amount, and so does Target. See [Follow].

@@ -7,9 +7,9 @@
 **Cause.** An old broker drops a spec's new fields, so its digest differs, and the second try of the same id was a conflict. The adapter took that for a
 refusal, and asked for another container. The queue had the same line.
 
-**Fix.** A conflict means that the id is in use, and both use ids that are theirs alone. So each now waits for that container's end. Until then it shows as starting.
+**Fix.** A conflict means that the id is in use, and both use ids that are theirs alone. So the Go client [asks again](bug-a-conflict-crashed-a-later-session.md), and tells neither of it.
 
-**Tests.** `TestAConflictWithItsOwnFirstTryGivesAPodNoSecondContainer`, and the same for a task.
+**Tests.** `TestAConflictWithItsOwnFirstTryIsAskedAboutAgain` and `TestAConflictWithItsOwnFirstTryGivesATaskNoSecondContainer`.
 
 **The test of the fix** deleted such pods, and they ran on: the Go client had forgotten the id, and sent no stop. It now stops an id that was in conflict,
 until its end is read. `TestAnIDThatWasInConflictCanBeStoppedUntilItsEnd`.

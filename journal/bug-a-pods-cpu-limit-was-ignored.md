@@ -11,7 +11,7 @@
 | **Pause it while it is ahead** | Chosen. It uses the pause that memory and turns use, which is below any quota of batch's. The keeper does it too |
 
 **Cost.** One more read of a counter at each step, for a container with a limit. The limit holds on average: 32 busy threads get 3.2 core-seconds at once, and then wait for as long as
-that takes to earn. A runtime can't read the limit from its cgroup. The limit travels as a label, so an agent of 0.2.0 still ignores it.
+that takes to earn. A runtime can't read the limit from its cgroup.
 
 **A limit under 10m** is held to 10m, which a later independent test reported. A kubelet does the same, since the kernel takes no quota under 1 ms (`MilliCPUToQuota`), so such a pod is not rejected.
 

@@ -16,10 +16,9 @@ And a plain pod could not resolve a Service unless the adapter had `--cluster-dn
 
 **Limits.** A message has 400 bytes, and a longer one says that it was cut. A reclaim waits for no disk, so a disrupted pod has none. A machine with no kubelet knows no cluster's DNS and may reach none,
 so there it still takes `--cluster-dns`. With `network: host`, a pod that does not ask shares the machine's network too. Kubernetes can't tell `hostNetwork: false` from unset, and that
-setting is the only way to a Service under IPVS for a namespace that may not use `hostNetwork`. An agent of 0.2.0 ignores all four, and a broker of 0.2.0 drops `read_only`.
+setting is the only way to a Service under IPVS for a namespace that may not use `hostNetwork`.
 
-**Not fixed,** for want of time; a tester of this fix found both. Nothing keeps a pod from an older agent (`kube-older-agents-ignore-fields`), which needs agents to say what they honour.
-And in a pool of up to five nodes, one that never lends keeps a refused pod from being rejected (`kube-refused-pod-waits`). The queue's bound of 10 minutes would do.
+A tester of this fix found [two](bug-older-nodes-ignored-fields.md) [more](bug-a-refused-pod-waited-for-ever.md).
 
 **Cost.** A plain pod's start makes one more file and two more mounts, and its end reads that file, which a hung disk can delay by 2 s. Any batch may ask the cluster's DNS. Plans are of version 4.
 

@@ -36,7 +36,7 @@ func OutlookFrom(m *pb.Outlook) grant.Outlook {
 // GrantTo builds the message for g.
 func GrantTo(g grant.Grant) *pb.Grant {
 	return &pb.Grant{
-		Node: g.Node, Pool: g.Pool, Arch: pb.Arch(g.Arch), Version: VersionToken(g.Version),
+		Node: g.Node, Pool: g.Pool, Arch: pb.Arch(g.Arch), HeedsV03: !g.BeforeV03, Version: VersionToken(g.Version),
 		Target: ResourcesTo(g.Target), Amount: ResourcesTo(g.Amount), Allocated: ResourcesTo(g.Allocated),
 		HoldMs: uint32(g.Lease.Hold.Milliseconds()), ExpiryMs: uint32(g.Lease.Expiry.Milliseconds()),
 		Outlook: OutlookTo(g.Outlook), Cursor: CursorToken(g.Cursor),
@@ -48,7 +48,7 @@ func GrantFrom(m *pb.Grant) (grant.Grant, error) {
 	version, badVersion := ParseVersion("version", m.GetVersion())
 	cursor, badCursor := ParseCursor("cursor", m.GetCursor())
 	return grant.Grant{
-		Node: m.GetNode(), Pool: m.GetPool(), Arch: archFrom(m.GetArch()), Version: version,
+		Node: m.GetNode(), Pool: m.GetPool(), Arch: archFrom(m.GetArch()), BeforeV03: !m.GetHeedsV03(), Version: version,
 		Target: ResourcesFrom(m.GetTarget()), Amount: ResourcesFrom(m.GetAmount()), Allocated: ResourcesFrom(m.GetAllocated()),
 		Lease: grant.Lease{
 			Hold: time.Duration(m.GetHoldMs()) * time.Millisecond, Expiry: time.Duration(m.GetExpiryMs()) * time.Millisecond,

@@ -116,7 +116,6 @@ func (c *Core) Ends(now mono.Time, tag Tag, ends *api.Ends) {
 
 func (c *Core) end(now mono.Time, r *container.Record) {
 	c.observer.Record(now, r)
-	delete(c.conflicts, r.ID)
 	e := c.held[r.ID]
 	if e != nil && e.ask != nil { // The record outran the answer, and says as much.
 		c.answer = api.Answer{ID: r.ID, Outcome: api.Acknowledged, Node: r.Node}

@@ -29,6 +29,7 @@ var (
 	ErrNotReady = errors.New("the session is not open, or has not yet read the ends up to its start")
 	ErrBusy     = errors.New("too many requests await their answers")
 	ErrInUse    = errors.New("the id is in use")
+	ErrTooOld   = errors.New("the node's agent or broker is older than 0.3.0, and would ignore a part of the spec")
 )
 
 // entry is one id that takes room on a node, from its request until its refusal or its end.
@@ -47,16 +48,15 @@ type ask struct {
 	epoch    grant.Epoch // Of its node's link at that time.
 	due      mono.Time   // When to send it again.
 	failures int
+	sends    int
 	youngTil mono.Time // Zero once it no longer counts against the window.
 }
 
 type requests struct {
-	held map[container.ID]*entry // Invariant: each node's Grant.Allocated is the sum of its entries' requests.
-	// conflicts are the ids that turned out to be in use, until their ends are read.
-	conflicts map[container.ID]bool
-	sum       grant.Resources // Of the requests in held.
-	asked     []*ask
-	young     int // How many of asked count against the window.
+	held  map[container.ID]*entry // Invariant: each node's Grant.Allocated is the sum of its entries' requests.
+	sum   grant.Resources         // Of the requests in held.
+	asked []*ask
+	young int // How many of asked count against the window.
 
 	stops
 	rounds
@@ -104,6 +104,9 @@ func (c *Core) AllocateAt(now mono.Time, id container.ID, node *Node, version gr
 	}
 	if c.room() <= 0 {
 		return ErrBusy
+	}
+	if node.Grant.BeforeV03 && spec.NeedsV03() { // Only the broker of that grant can start it, and an older one does not check.
+		return ErrTooOld
 	}
 	if err := c.config.Check(id, spec); err != nil {
 		return err
@@ -166,6 +169,7 @@ func (c *Core) post(now mono.Time, a *ask) {
 	// A final record of the id up to here would have settled it, so each retry can carry a newer cursor.
 	a.Cursor = c.read
 	a.line, a.due = l, now.Add(answerWithin)
+	a.sends++
 	c.observer.Requested(now, &a.Request)
 	l.outbox = append(l.outbox, a.Request)
 	c.unsent++
@@ -230,7 +234,13 @@ func (c *Core) Answers(now mono.Time, line Tag, answers []api.Answer) {
 		if e == nil || e.ask == nil {
 			continue
 		}
-		switch answer.Outcome {
+		outcome := answer.Outcome
+		if outcome == api.Conflict && e.ask.sends > 1 {
+			// It may be with its own first try, whose spec a broker of another release read differently. That try's broker
+			// can answer, and so does the id's final record.
+			outcome = api.Unknown
+		}
+		switch outcome {
 		case api.Acknowledged, api.Refused, api.Conflict:
 			c.settle(now, e, answer)
 		case api.Unknown, api.Unavailable, api.Expired: // A retry carries a cursor that has not expired.
@@ -250,9 +260,6 @@ func (c *Core) settle(now mono.Time, e *entry, answer *api.Answer) {
 	}
 	version := e.ask.Version
 	c.dropAsk(e)
-	if answer.Outcome == api.Conflict {
-		c.conflicts[answer.ID] = true
-	}
 	if answer.Outcome != api.Acknowledged {
 		if version == e.node.Grant.Version && answer.Outcome == api.Refused && answer.Refusal != container.Withdrawn {
 			c.letRest(now, e.node)

@@ -40,7 +40,8 @@ type Handler interface {
 	// Changed says that a node's grant or its free room has changed. Like Ready, it waits for the ends up to the
 	// session's start.
 	Changed(now mono.Time, node *Node)
-	// Answered settles a request, once: as Acknowledged, Refused or Conflict. Unknown outcomes never get here.
+	// Answered settles a request, once: as Acknowledged, Refused or Conflict. Unknown outcomes never get here,
+	// and nor does a conflict that may be with an earlier try of the same request.
 	Answered(now mono.Time, answer *api.Answer)
 	// Ended gives each final record of the pool, refusals too, in order, and after that id's Answered.
 	// Records after the cursor that Opened returned are given again in each session. If the ledger was restored, which

@@ -88,7 +88,7 @@ func New(config Config, net Net, handler Handler) *Core {
 		c.config.Check = func(container.ID, *container.Spec) error { return nil }
 	}
 	c.byName = map[string]*Node{}
-	c.held, c.conflicts = map[container.ID]*entry{}, map[container.ID]bool{}
+	c.held = map[container.ID]*entry{}
 	return c
 }
 

@@ -289,17 +289,6 @@ func TestAStopIsRetriedButNotPastTheEnd(t *testing.T) {
 	}
 }
 
-func TestAnIDThatWasInConflictCanBeStoppedUntilItsEnd(t *testing.T) {
-	r := openRig(t)
-	r.allocate("x")
-	r.answer("x", api.Conflict, 0)
-	r.Stop("x")
-	r.pass(Tick)
-	if r.ended(1, "x"); fmt.Sprint(r.stopCalls) != "[[x]]" || r.Stop("x") {
-		t.Fatal(r.stopCalls)
-	}
-}
-
 func TestSlowAnswersDoNotCloseTheWindow(t *testing.T) {
 	r := openRig(t)
 	for i := 0; r.Window() > 0; i++ {

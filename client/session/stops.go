@@ -15,15 +15,12 @@ type stops struct {
 // refusal follows. It returns false, and does nothing, if the id is not unfinished in this session.
 // Stops that are not yet committed are dropped with the session: the next Opened shows which ones were.
 func (c *Core) Stop(id container.ID) bool {
-	if !c.unfinished(id) {
+	if c.held[id] == nil {
 		return false
 	}
 	c.toStop = append(c.toStop, id)
 	return true
 }
-
-// unfinished counts an id that was in conflict, since an earlier try of the same request may be running under it.
-func (c *Core) unfinished(id container.ID) bool { return c.held[id] != nil || c.conflicts[id] }
 
 func (c *Core) sendStops(now mono.Time) {
 	if c.stopping.overdue(now) {
@@ -36,7 +33,7 @@ func (c *Core) sendStops(now mono.Time) {
 	// An id that has ended is left out. The ledger may have forgotten it, and would record it as never run.
 	var ids []container.ID
 	for c.stopsSent = 0; c.stopsSent < len(c.toStop) && len(ids) < MaxBatch; c.stopsSent++ {
-		if id := c.toStop[c.stopsSent]; c.unfinished(id) {
+		if id := c.toStop[c.stopsSent]; c.held[id] != nil {
 			ids = append(ids, id)
 		}
 	}

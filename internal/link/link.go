@@ -53,6 +53,8 @@ type Hello struct {
 	Pools []string
 	// BasicSpecsOnly is set for an agent that would silently ignore a part of any spec that is not [container.Spec.Basic].
 	BasicSpecsOnly bool
+	// BeforeV03 is the same for a spec that [container.Spec.NeedsV03].
+	BeforeV03 bool
 	// RevokedVersion names the list of revoked certificates that the agent has. Empty asks for no [Revoked].
 	RevokedVersion string
 }

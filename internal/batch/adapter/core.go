@@ -12,13 +12,10 @@ import (
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/batch/placement"
-	"sublet.example/sublet/internal/batch/smallpages"
 	"sublet.example/sublet/mono"
 )
 
 const (
-	// maxDisallowed is how many nodes may refuse a pod's image or user before the pod is rejected. In a smaller pool, all must.
-	maxDisallowed = 5
 	// remarkAfter is how long a pod waits before its status says so. It is also how long an intent of an earlier
 	// session has to be refused, before it is taken to be running: nothing reports that it is.
 	remarkAfter = 3 * time.Second
@@ -58,6 +55,8 @@ type fate struct {
 	stage     stage
 	overdue   bool        // It has waited for remarkAfter.
 	lacks     grant.Bytes // The small pages for which it waits, if it does.
+	barred    string      // What some nodes do not allow, if it waits for another.
+	outdated  bool        // It waits beside nodes that are too old for it.
 	container container.ID
 	node      string
 	end       container.End // Of a rejected pod, only the Detail.
@@ -67,22 +66,22 @@ type pod struct {
 	uid uid
 	facts
 	fate
-	wanted     bool // Kubernetes has it, and it is not finished.
-	stopping   bool
-	aside      bool // It is queued, but in no line. See nodeThatHolds.
-	spec       *container.Spec
-	builtAt    mono.Time
-	turn       *turn      // Set while its spec is built again.
-	only       grant.Arch // Zero if any will do.
-	tickets    [arches]placement.Ticket
-	nodeIndex  int         // If startedAt is set.
-	smallRoom  grant.Bytes // What that node could hold in small pages.
-	signalled  int         // The count of its work at its start. See signals.
-	attempts   int
-	disallowed int       // Refusals of its image or user.
-	barredFrom []string  // The nodes that gave them.
-	startedAt  mono.Time // Zero unless this session saw it start.
-	pin        *pin
+	wanted    bool // Kubernetes has it, and it is not finished.
+	stopping  bool
+	aside     bool // It is queued, but in no line. See nodeFor.
+	spec      *container.Spec
+	builtAt   mono.Time
+	turn      *turn      // Set while its spec is built again.
+	only      grant.Arch // Zero if any will do.
+	tickets   [arches]placement.Ticket
+	nodeIndex int         // If attempts is set.
+	epoch     grant.Epoch // Of that node's link.
+	smallRoom grant.Bytes // What that node could hold in small pages.
+	signalled int         // The count of its work at its start. See signals.
+	attempts  int
+	refusers  refusers
+	startedAt mono.Time // Zero unless this session saw it start.
+	pin       *pin
 }
 
 // turn is the room that a pod was given, which is kept for it for a while.
@@ -133,7 +132,7 @@ type core struct {
 	paused  bool
 	needs   needs
 	signals signals
-	roomy   [arches]smallpages.Roomy // By a pod's only.
+	finder  session.Finder
 
 	listed, settled bool // The pods are all known; and so are the ends, and each pod was looked at since.
 	gap, first      bool // See rule 3.
@@ -216,7 +215,11 @@ func (c *core) allSeen(stored grant.Cursor) {
 // fateOf returns false until it is safe to act on a pod.
 func (c *core) fateOf(id uid) (fate, bool) {
 	if p := c.pods[id]; p != nil && p.wanted && c.settled {
-		return p.fate, true
+		f := p.fate
+		if f.overdue {
+			f.barred, f.outdated = p.refusers.what, len(c.lines.outdated) > 0
+		}
+		return f, true
 	}
 	return fate{}, false
 }
@@ -307,7 +310,16 @@ func (c *core) kept(stored grant.Cursor) {
 	maps.DeleteFunc(c.spent, func(_ uid, read uint64) bool { return stored.Cluster == c.read.Cluster && stored.Seq > read })
 }
 
-func (c *core) changed(now mono.Time, n *session.Node) { c.lines.setNode(now, n) }
+func (c *core) changed(now mono.Time, n *session.Node) {
+	hadOutdated := len(c.lines.outdated) > 0
+	if c.lines.setNode(now, n); hadOutdated != (len(c.lines.outdated) > 0) {
+		for id, p := range c.pods {
+			if p.overdue {
+				c.touch(id)
+			}
+		}
+	}
+}
 
 // settle looks at each pod for the first time.
 func (c *core) settle() {
@@ -353,7 +365,7 @@ func (c *core) ready(now mono.Time, l ledger) (settled bool) {
 			c.lines.putBack(p)
 			break
 		}
-		switch node := c.nodeThatHolds(now, l, p, l.Nodes()[index]); {
+		switch node := c.nodeFor(now, l, p, l.Nodes()[index]); {
 		case node == nil:
 		case now.Sub(p.builtAt) > specLife:
 			c.rebuild(now, p, node)
@@ -392,7 +404,7 @@ func (c *core) overdue(p *pod) {
 
 func (c *core) start(now mono.Time, l ledger, p *pod, node *session.Node) {
 	p.attempts, p.signalled = p.attempts+1, c.signals.count(p.work)
-	p.stage, p.node, p.nodeIndex, p.smallRoom = starting, node.Grant.Node, node.Index, smallpages.On(node)
+	p.stage, p.node, p.nodeIndex, p.epoch, p.smallRoom = starting, node.Grant.Node, node.Index, node.Grant.Version.Epoch, node.SmallPages()
 	p.container = container.ID(fmt.Sprintf("%s%s.%s.%d", idPrefix, p.uid, c.session, p.attempts))
 	if err := l.Allocate(now, p.container, node, p.spec); err != nil {
 		c.changed(now, node)
@@ -416,28 +428,24 @@ func (c *core) answered(now mono.Time, answer *api.Answer) {
 		p.stage, p.node, p.startedAt = running, answer.Node, now
 		c.counts.started++
 		c.touch(p.uid)
-	case answer.Outcome == api.Conflict: // Brokers of two releases read its spec differently. The first try stands, and its end will come.
 	default:
-		c.refused(p, answer.Refusal)
+		c.refused(now, p, answer.Refusal)
 	}
 }
 
-func (c *core) refused(p *pod, why container.Refusal) {
+func (c *core) refused(now mono.Time, p *pod, why container.Refusal) {
 	c.counts.refused++
-	if why == container.NotAllowed {
-		if p.disallowed++; !slices.Contains(p.barredFrom, p.node) {
-			p.barredFrom = append(p.barredFrom, p.node)
-		}
+	if why == container.NotAllowed && p.spec != nil {
+		c.disallow(now, p)
 	}
 	shown := p.stage == running // Its status may be on the way.
 	p.fate, p.stopping = fate{overdue: p.overdue}, false
 	switch {
 	case shown || p.spec == nil && c.gap:
 		c.finish(p, fate{stage: lost})
-	case p.disallowed >= maxDisallowed && len(p.barredFrom) >= min(maxDisallowed, len(c.lines.archOf)):
-		c.finish(p, fate{stage: rejected, end: container.End{Detail: notAllowed(p.spec)}})
 	case p.spec == nil: // An earlier session's intent.
 		c.touch(p.uid)
+	case why == container.NotAllowed && c.rejectIfHopeless(now, p):
 	default:
 		p.stage = queued
 		c.lines.putBack(p)
@@ -445,19 +453,11 @@ func (c *core) refused(p *pod, why container.Refusal) {
 	c.review(p)
 }
 
-func notAllowed(spec *container.Spec) string {
-	const text = "the pool's nodes do not allow this pod's image or user"
-	if spec != nil && spec.Labels[container.NetworkLabel] == container.NetworkHost {
-		return text + ", or spec.hostNetwork (it needs an agent with network: host)"
-	}
-	return text
-}
-
 func (c *core) ended(now mono.Time, r *container.Record) {
 	id, ours := podOf(r.ID)
 	if r.State == container.Refused || !ours {
 		if p := c.owner(r.ID); p != nil {
-			c.refused(p, r.Refusal)
+			c.refused(now, p, r.Refusal)
 		}
 		return
 	}

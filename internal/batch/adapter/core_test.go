@@ -337,21 +337,3 @@ func TestARefusalInARestoredLedgerSaysNothingOfLaterAttempts(t *testing.T) {
 		t.Errorf("its fate is %+v, and %v may be stored", f, c.handled())
 	}
 }
-
-func TestAConflictWithItsOwnFirstTryGivesAPodNoSecondContainer(t *testing.T) {
-	w := newWorld(t, 0)
-	c := w.core
-	c.allSeen(w.cursor(0))
-	c.ready(w.now, w)
-	c.seen("a", facts{bound: true})
-	c.prepared(w.now, "a", testSpec, 0)
-	c.changed(w.now, &w.node)
-	c.ready(w.now, w)
-	c.answered(w.now, &api.Answer{ID: w.unsent[0], Outcome: api.Conflict})
-	c.changed(w.now, &w.node)
-	c.ready(w.now, w)
-	c.ended(w.now, &container.Record{ID: w.unsent[0], State: container.Ended, End: container.End{Reason: container.Exited}})
-	if f, _ := c.fateOf("a"); len(w.unsent) != 1 || f.stage != ended {
-		t.Errorf("it asked for %v, and its fate is %+v", w.unsent, f)
-	}
-}

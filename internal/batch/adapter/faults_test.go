@@ -95,6 +95,7 @@ func TestOneNodesRefusalsRejectNoPodThatAnotherMayAllow(t *testing.T) {
 		w.core.changed(w.now, &w.node)
 		w.core.ready(w.now, w)
 		w.core.answered(w.now, &api.Answer{ID: w.unsent[i], Outcome: api.Refused, Refusal: container.NotAllowed})
+		w.node.Grant.Version.Epoch++ // Or it would not be asked so often.
 		if f, _ := w.core.fateOf("a"); f.stage != queued {
 			t.Fatalf("after %d refusals by one node, its fate is %+v", i+1, f)
 		}

@@ -15,15 +15,17 @@ const arches = grant.ARM64 + 1
 // lines has a line of pods for the nodes of each architecture. A pod that may run on any stands in all of them, so
 // each node sees every pod that it could take, in their true order.
 type lines struct {
-	placers [arches]*placement.Placer[*pod]
-	archOf  []grant.Arch // By the node's index.
-	turn    grant.Arch
-	kept    map[int]grant.Resources // By the node's index: room for pods that are out of line for a moment.
-	allKept grant.Resources
+	placers  [arches]*placement.Placer[*pod]
+	archOf   []grant.Arch    // By the node's index.
+	nodes    []*session.Node // The same. One that was not heard of yet is nil.
+	outdated map[int]bool    // The indexes of the lending nodes that would ignore a part of any pod's spec. They are given no room.
+	turn     grant.Arch
+	kept     map[int]grant.Resources // By the node's index: room for pods that are out of line for a moment.
+	allKept  grant.Resources
 }
 
 func newLines() *lines {
-	l := &lines{kept: map[int]grant.Resources{}}
+	l := &lines{kept: map[int]grant.Resources{}, outdated: map[int]bool{}}
 	for arch := range l.placers {
 		l.placers[arch] = placement.New[*pod]()
 	}
@@ -73,13 +75,20 @@ func (l *lines) letGo(now mono.Time, n *session.Node, room grant.Resources) {
 
 func (l *lines) setNode(now mono.Time, n *session.Node) {
 	for len(l.archOf) <= n.Index {
-		l.archOf = append(l.archOf, n.Grant.Arch)
+		l.archOf, l.nodes = append(l.archOf, n.Grant.Arch), append(l.nodes, nil)
 	}
+	l.nodes[n.Index] = n
 	if was := l.archOf[n.Index]; was != n.Grant.Arch { // Its agent was upgraded, or another machine has its name.
 		l.placers[was].SetNode(now, n.Index, placement.Room{})
 		l.archOf[n.Index] = n.Grant.Arch
 	}
-	l.placers[n.Grant.Arch].SetNode(now, n.Index, placement.Room{Free: l.free(n), Target: n.Grant.Target, Outlook: n.Grant.Outlook})
+	var room placement.Room
+	if delete(l.outdated, n.Index); !n.Grant.BeforeV03 {
+		room = placement.Room{Free: l.free(n), Target: n.Grant.Target, Outlook: n.Grant.Outlook}
+	} else if !n.Grant.Target.IsZero() {
+		l.outdated[n.Index] = true
+	}
+	l.placers[n.Grant.Arch].SetNode(now, n.Index, room)
 }
 
 // next takes a pod out of every line, and returns it with its node. The architectures take turns.

@@ -1,17 +1,14 @@
 package adapter
 
 import (
-	"errors"
 	"maps"
 	"slices"
 	"testing"
 	"time"
 
-	"sublet.example/sublet/api"
 	"sublet.example/sublet/client/session"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
-	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/mono"
 )
 
@@ -137,22 +134,4 @@ func TestThePoolsTotalIsKeptForAPodWhileItsSpecIsBuiltAgain(t *testing.T) {
 	if w.core.ready(w.now, w); len(w.unsent) != 1 || w.core.pods["a"].stage != starting {
 		t.Errorf("it started %v", w.unsent)
 	}
-}
-
-func TestAPodThatEveryLendingNodeRefusesIsRejectedInTheEnd(t *testing.T) {
-	w := inLine(t)
-	w.core.changed(w.now, &session.Node{Index: 1, Grant: grant.Grant{Node: "cordoned"}})
-	for hour := 0; hour < 24 && !w.core.pods["a"].stage.final(); hour++ {
-		w.now = w.now.Add(time.Hour)
-		w.core.changed(w.now, &w.node)
-		w.core.ready(w.now, w)
-		w.core.prepared(w.now, "a", testSpec, 0)
-		w.core.ready(w.now, w)
-		w.core.answered(w.now, &api.Answer{ID: w.unsent[hour], Outcome: api.Refused, Refusal: container.NotAllowed})
-	}
-	var broken error
-	if w.core.pods["a"].stage != rejected {
-		broken = errors.New("it still waits after a day")
-	}
-	knownbug.Shows(t, "kube-refused-pod-waits", "still waits", broken)
 }

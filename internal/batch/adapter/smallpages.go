@@ -8,10 +8,8 @@ import (
 	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 
-	"sublet.example/sublet/client/session"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
-	"sublet.example/sublet/internal/batch/smallpages"
 	"sublet.example/sublet/mono"
 )
 
@@ -52,28 +50,10 @@ func (n needs) expire(now mono.Time) {
 	maps.DeleteFunc(n, func(_ work, known need) bool { return now.Sub(known.killedAt) >= needLife })
 }
 
-// nodeThatHolds returns the chosen node unless that would only kill the pod, and then another with room. With none, it
-// returns nil, and the pod waits outside the line until its reminder.
-func (c *core) nodeThatHolds(now mono.Time, l ledger, p *pod, chosen *session.Node) *session.Node {
-	known := c.needs[p.work]
-	if known.kills < smallpages.TrustedAfter || known.small <= smallpages.On(chosen) {
-		return chosen
+// of returns the small pages that a node must be able to hold, for a pod of some work to be sent there.
+func (n needs) of(w work) grant.Bytes {
+	if known := n[w]; known.kills >= container.SmallPagesTrustedAfter {
+		return known.small
 	}
-	c.changed(now, chosen)
-	for _, n := range c.roomy[p.only].Look(now, l.Nodes(), func(n *session.Node) bool { return p.runsOn(n.Grant.Arch) }).Nodes {
-		if known.small <= smallpages.On(n) && p.spec.Request.Fits(c.lines.free(n)) {
-			return n
-		}
-	}
-	p.aside, p.lacks = true, known.small
-	c.remind(now, p)
-	return nil
-}
-
-// rejoin puts a pod that waits outside the line back at its head.
-func (c *core) rejoin(p *pod) {
-	if p.aside && p.stage == queued && c.pods[p.uid] == p {
-		c.lines.putBack(p)
-	}
-	p.aside = false
+	return 0
 }

@@ -91,8 +91,14 @@ func statusOf(pod *corev1.Pod, f fate, pool string, now metav1.Time) (*corev1.Po
 		return finalStatus(pod, f, now)
 	case f.overdue && pod.Status.Phase == corev1.PodPending:
 		message := "no node of pool " + pool + " has lent room for this pod yet"
+		if f.barred != "" {
+			message = "some nodes of pool " + pool + " do not allow " + f.barred + ", and no other has lent room for it yet"
+		}
 		if f.lacks > 0 {
 			message += fmt.Sprintf(": the pods before it were killed for memory that could not be freed in time, so it needs one that can hold %v in small pages", f.lacks)
+		}
+		if f.outdated {
+			message += ". Nodes whose agent or broker is older than 0.3.0 are passed over, since they would ignore some of its fields"
 		}
 		return waitingStatus(pod, "WaitingForCapacity", message)
 	}

@@ -19,7 +19,6 @@ import (
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/batch/placement"
-	"sublet.example/sublet/internal/batch/smallpages"
 	"sublet.example/sublet/mono"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )
@@ -61,7 +60,7 @@ type Core struct {
 	lastJob    *job             // For Replay to share.
 	counts     Counts
 	backoffs   backoffs
-	roomy      smallpages.Roomy
+	finder     session.Finder
 	specs
 	jobs
 	teams
@@ -157,7 +156,7 @@ func (c *Core) Lost(mono.Time) { c.leaveSession() }
 func (c *Core) leaveSession() {
 	c.read = c.mark().Read
 	c.word, c.session, c.stops, c.later = "", nil, nil, nil
-	c.roomy = smallpages.Roomy{}
+	c.finder = session.Finder{}
 	clear(c.strays)
 	c.dropPicks()
 	if c.counts.ByState[Starting]+c.counts.ByState[Running] == 0 {
@@ -252,7 +251,8 @@ func (c *Core) endCancelled(now mono.Time) {
 // start asks a node for a container. The task's spec is held.
 func (c *Core) start(now mono.Time, t *task, node *session.Node) {
 	t.try()
-	if node = c.nodeThatHolds(now, t, c.avoidRefusers(now, t, node)); node == nil {
+	spec := c.specToRun(t)
+	if node = c.nodeFor(now, t, spec, c.avoidRefusers(now, t, node)); node == nil {
 		return
 	}
 	t.requests++
@@ -260,7 +260,7 @@ func (c *Core) start(now mono.Time, t *task, node *session.Node) {
 	c.id = appendID(c.id[:0], c.queue, t.id, c.word, t.requests)
 	t.Container, t.Node, t.nodeIndex = container.ID(c.id), node.Grant.Node, node.Index
 	c.move(t, Starting)
-	if err := c.session.Allocate(now, t.Container, node, c.specToRun(t)); err != nil {
+	if err := c.session.Allocate(now, t.Container, node, spec); err != nil {
 		// A stored spec that an older version allowed.
 		c.Changed(now, node)
 		t.Container, t.Node, t.End = "", "", container.End{Reason: container.FailedToStart, Detail: err.Error()}
@@ -293,7 +293,6 @@ func (c *Core) takeAnswer(now mono.Time, answer *api.Answer) {
 			c.jobStarted(now, t.job)
 			c.observer.Started(now, t.id)
 		}
-	case answer.Outcome == api.Conflict: // Brokers of two releases read its spec differently. The first try stands, and its end will come.
 	default:
 		c.refused(now, t, answer.Refusal)
 	}

@@ -21,6 +21,8 @@ func (c *Core) Explain(now mono.Time, id TaskID) (pb.WaitReason, string) {
 		return pb.WaitReason_WAIT_REASON_AFTER_JOB, "its job starts once these have succeeded: " + others
 	case !c.inTouch(now):
 		return pb.WaitReason_WAIT_REASON_NO_SESSION, "the scheduler has no session with the brokers, or hears from none, so it can neither start the task nor tell whether it runs"
+	case t.backingOff && t.awaitsUpgrade:
+		return pb.WaitReason_WAIT_REASON_FITS_NO_NODE, "the nodes with room, or their brokers, are older than 0.3.0. They would ignore its team's user, a read-only file or a label, so it waits for one that is upgraded"
 	case c.fitsNowhere(now, t):
 		return pb.WaitReason_WAIT_REASON_FITS_NO_NODE, c.explainSmallPages(now, t)
 	case t.backingOff && t.unheldAt != 0:

@@ -65,12 +65,13 @@ func TestAConflictWithItsOwnFirstTryGivesATaskNoSecondContainer(t *testing.T) {
 	w := newWorld(t, 2)
 	w.settle()
 	id := w.submit(jobSpec()(0))
+	outcome := api.Unknown // The first answer is lost.
 	for range 200 {
 		w.save()
 		w.step()
 		w.deliver()
 		for i := range w.answers {
-			w.answers[i].Outcome = api.Conflict
+			w.answers[i].Outcome, outcome = outcome, api.Conflict
 		}
 		w.hear()
 	}

@@ -8,7 +8,6 @@ import (
 	"sublet.example/sublet/api"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
-	"sublet.example/sublet/internal/batch/smallpages"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )
 
@@ -26,7 +25,7 @@ func tooLarge(t *testing.T) (*world, TaskID) {
 	w.settle()
 	w.holdSmall(640 * grant.MiB)
 	id := w.submit(jobSpec()(0))
-	for range smallpages.TrustedAfter {
+	for range container.SmallPagesTrustedAfter {
 		w.settleFor(time.Second)
 		w.end(w.running()[0], container.ReclaimedMemory, 137)
 		w.ends[len(w.ends)-1].End.Detail = container.TooSlowToFree + container.NeedsSmallPages + "768Mi: 0Mi of its 621Mi were huge pages"
@@ -38,7 +37,7 @@ func TestATaskThatNoNodeCanHoldWaitsAndSaysWhy(t *testing.T) {
 	w, id := tooLarge(t)
 	for range 2 {
 		w.settleFor(15 * time.Minute)
-		w.want(id, Queued, smallpages.TrustedAfter)
+		w.want(id, Queued, container.SmallPagesTrustedAfter)
 		if reason, detail := w.Explain(w.now, id); reason != pb.WaitReason_WAIT_REASON_FITS_NO_NODE || !strings.Contains(detail, "768Mi") || !strings.Contains(detail, "640Mi") {
 			t.Errorf("%v: %s", reason, detail)
 		}
@@ -49,7 +48,7 @@ func TestATaskThatNoNodeCanHoldWaitsAndSaysWhy(t *testing.T) {
 	w.settleFor(time.Minute)
 	w.holdSmall(grant.GiB)
 	w.settleFor(2 * lookAgain)
-	w.want(id, Running, smallpages.TrustedAfter)
+	w.want(id, Running, container.SmallPagesTrustedAfter)
 }
 
 func TestATaskThatNoNodeCanHoldIsTriedAgainAfterHours(t *testing.T) {
@@ -57,5 +56,5 @@ func TestATaskThatNoNodeCanHoldIsTriedAgainAfterHours(t *testing.T) {
 	w.settleFor(time.Minute)
 	w.tasks[id].unheldAt = w.now.Add(-lastBackoff)
 	w.settleFor(2 * lookAgain)
-	w.want(id, Running, smallpages.TrustedAfter)
+	w.want(id, Running, container.SmallPagesTrustedAfter)
 }

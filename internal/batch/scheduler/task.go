@@ -121,14 +121,15 @@ type task struct {
 // tries is a task's Attempts, and what only this Core knows of them.
 type tries struct {
 	Attempts
-	startedAt  mono.Time   // Zero unless this Core saw the present container start.
-	nodeIndex  int         // Of the present container, if startedAt is set.
-	smallPages grant.Bytes // The most that a node has said that it needs of those.
-	unheldAt   mono.Time   // Since when no node with room could hold them.
-	requests   uint32      // Made by this Core.
-	disallowed uint8       // Refusals by nodes that don't allow its image or user, up to maxDisallowed.
-	refusers   *refusers   // Those nodes, unless its job has them.
-	started    bool        // Some container of it was acknowledged.
+	startedAt     mono.Time   // Zero unless this Core saw the present container start.
+	nodeIndex     int         // Of the present container, if startedAt is set.
+	smallPages    grant.Bytes // The most that a node has said that it needs of those.
+	unheldAt      mono.Time   // Since when no node with room could hold them.
+	requests      uint32      // Made by this Core.
+	disallowed    uint8       // Refusals by nodes that don't allow its image or user, up to maxDisallowed.
+	refusers      *refusers   // Those nodes, unless its job has them.
+	started       bool        // Some container of it was acknowledged.
+	awaitsUpgrade bool        // The last node that placement chose was too old for it, and no other had room.
 }
 
 // wholeSize is that of its spec, with the part that its job holds.

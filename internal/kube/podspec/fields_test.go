@@ -12,7 +12,6 @@ import (
 	"sigs.k8s.io/yaml"
 
 	"sublet.example/sublet/container"
-	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/kube/clusterdns"
 )
 
@@ -130,11 +129,9 @@ func TestServicesBecomeVariablesThatThePodsOwnReplace(t *testing.T) {
 	}
 }
 
-// A broker keeps a spec from an older agent only if it is not Basic, and then only from one of 0.1.0.
-func TestAPodIsKeptFromAnAgentThatWouldIgnoreItsFields(t *testing.T) {
-	spec, broken := build(t, "hostNetwork: true", "")
-	if broken == nil && spec.Basic() {
-		broken = errors.New("a broker would send it to an agent of any release")
+// The adapter relies on this: it offers no pod to an older node.
+func TestEvenAPlainPodIsKeptFromAnAgentThatWouldIgnoreItsFields(t *testing.T) {
+	if spec, err := build(t, "", ""); err != nil || !spec.NeedsV03() {
+		t.Errorf("got %+v and %v", spec, err)
 	}
-	knownbug.Shows(t, "kube-older-agents-ignore-fields", "any release", broken)
 }

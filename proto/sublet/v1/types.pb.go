@@ -387,8 +387,11 @@ type Grant struct {
 	ExpiryMs uint32   `protobuf:"varint,8,opt,name=expiry_ms,json=expiryMs,proto3" json:"expiry_ms,omitempty"`
 	Outlook  *Outlook `protobuf:"bytes,9,opt,name=outlook,proto3" json:"outlook,omitempty"`
 	// The ends that explain a lower amount lie at or before this cursor.
-	Cursor        string `protobuf:"bytes,10,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	Arch          Arch   `protobuf:"varint,11,opt,name=arch,proto3,enum=sublet.v1.Arch" json:"arch,omitempty"`
+	Cursor string `protobuf:"bytes,10,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Arch   Arch   `protobuf:"varint,11,opt,name=arch,proto3,enum=sublet.v1.Arch" json:"arch,omitempty"`
+	// Its agent and its broker are both of 0.3.0 or later. Send a node without this no spec that has a read_only file, a label
+	// that begins "sublet.example/", or a team and no image: an older broker would start it without them.
+	HeedsV03      bool `protobuf:"varint,12,opt,name=heeds_v03,json=heedsV03,proto3" json:"heeds_v03,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -498,6 +501,13 @@ func (x *Grant) GetArch() Arch {
 		return x.Arch
 	}
 	return Arch_ARCH_UNSPECIFIED
+}
+
+func (x *Grant) GetHeedsV03() bool {
+	if x != nil {
+		return x.HeedsV03
+	}
+	return false
 }
 
 // How much of a node's offer should stay lendable throughout three spans from now. It promises nothing.
@@ -866,7 +876,7 @@ type File struct {
 	// Permission bits.
 	Mode   uint32 `protobuf:"varint,3,opt,name=mode,proto3" json:"mode,omitempty"`
 	Folder bool   `protobuf:"varint,4,opt,name=folder,proto3" json:"folder,omitempty"`
-	// Nothing can be changed there, except in a folder inside it that is listed and is not read-only. Older releases than 0.3.0 ignore it.
+	// Nothing can be changed there, except in a folder inside it that is listed and is not read-only. See Grant.heeds_v03.
 	ReadOnly      bool `protobuf:"varint,5,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1326,7 +1336,7 @@ const file_sublet_v1_types_proto_rawDesc = "" +
 	"\tResources\x12\x1d\n" +
 	"\n" +
 	"cpu_millis\x18\x01 \x01(\x03R\tcpuMillis\x12!\n" +
-	"\fmemory_bytes\x18\x02 \x01(\x03R\vmemoryBytes\"\xfa\x02\n" +
+	"\fmemory_bytes\x18\x02 \x01(\x03R\vmemoryBytes\"\x97\x03\n" +
 	"\x05Grant\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04pool\x18\x02 \x01(\tR\x04pool\x12\x18\n" +
@@ -1339,7 +1349,8 @@ const file_sublet_v1_types_proto_rawDesc = "" +
 	"\aoutlook\x18\t \x01(\v2\x12.sublet.v1.OutlookR\aoutlook\x12\x16\n" +
 	"\x06cursor\x18\n" +
 	" \x01(\tR\x06cursor\x12#\n" +
-	"\x04arch\x18\v \x01(\x0e2\x0f.sublet.v1.ArchR\x04arch\"\xc4\x01\n" +
+	"\x04arch\x18\v \x01(\x0e2\x0f.sublet.v1.ArchR\x04arch\x12\x1b\n" +
+	"\theeds_v03\x18\f \x01(\bR\bheedsV03\"\xc4\x01\n" +
 	"\aOutlook\x12,\n" +
 	"\x06minute\x18\x01 \x01(\v2\x14.sublet.v1.ResourcesR\x06minute\x125\n" +
 	"\vten_minutes\x18\x02 \x01(\v2\x14.sublet.v1.ResourcesR\n" +

@@ -270,7 +270,9 @@ type Hello struct {
 	JobSpecs       bool   `protobuf:"varint,15,opt,name=job_specs,json=jobSpecs,proto3" json:"job_specs,omitempty"`
 	RevokedVersion string `protobuf:"bytes,16,opt,name=revoked_version,json=revokedVersion,proto3" json:"revoked_version,omitempty"`
 	// The unix_time of its last Welcome.
-	WelcomedAt    int64 `protobuf:"varint,17,opt,name=welcomed_at,json=welcomedAt,proto3" json:"welcomed_at,omitempty"`
+	WelcomedAt int64 `protobuf:"varint,17,opt,name=welcomed_at,json=welcomedAt,proto3" json:"welcomed_at,omitempty"`
+	// As in sublet.v1.Grant.
+	HeedsV03      bool `protobuf:"varint,30,opt,name=heeds_v03,json=heedsV03,proto3" json:"heeds_v03,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -401,6 +403,13 @@ func (x *Hello) GetWelcomedAt() int64 {
 		return x.WelcomedAt
 	}
 	return 0
+}
+
+func (x *Hello) GetHeedsV03() bool {
+	if x != nil {
+		return x.HeedsV03
+	}
+	return false
 }
 
 type Stamp struct {
@@ -1622,7 +1631,7 @@ const file_sublet_link_v1_link_proto_rawDesc = "" +
 	"\n" +
 	"store_seen\x18\x0e \x01(\v2\x19.sublet.link.v1.StoreSeenH\x00R\tstoreSeen\x123\n" +
 	"\arevoked\x18\x0f \x01(\v2\x17.sublet.link.v1.RevokedH\x00R\arevokedB\x06\n" +
-	"\x04kind\"\x9b\x04\n" +
+	"\x04kind\"\xb8\x04\n" +
 	"\x05Hello\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\x12 \n" +
@@ -1640,7 +1649,8 @@ const file_sublet_link_v1_link_proto_rawDesc = "" +
 	"\tjob_specs\x18\x0f \x01(\bR\bjobSpecs\x12'\n" +
 	"\x0frevoked_version\x18\x10 \x01(\tR\x0erevokedVersion\x12\x1f\n" +
 	"\vwelcomed_at\x18\x11 \x01(\x03R\n" +
-	"welcomedAt\x1a9\n" +
+	"welcomedAt\x12\x1b\n" +
+	"\theeds_v03\x18\x1e \x01(\bR\bheedsV03\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\")\n" +

@@ -1,0 +1,10 @@
+# A conflict crashed a later session
+
+**Found by** a reading of the Go client, while its two schedulers' handling of a conflict was moved into it.
+
+**Cause.** The client kept the ids that were in conflict in a map, which a fenced session left nil. The next conflict would panic. It also gave back the room of a first try that might be running,
+and left each scheduler to know that a conflict may be with its own request.
+
+**Fix.** The map is gone. A conflict at any try but the first is an unknown outcome: the request keeps its room and is sent again, until the first try's broker answers or its final record comes.
+
+**Tests.** `conflict_test.go` in `client/session`.

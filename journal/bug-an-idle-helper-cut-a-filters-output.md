@@ -5,24 +5,31 @@
 **Cause.** The helper had inherited the filters' pipes, so they slept with the end of the output in their buffers. [The agent](bug-plain-programs-lost-output.md) took
 "all asleep, nothing unread" for proof, and killed all at once.
 
-**Fix.** It first reads which process has which end of each pipe and FIFO, and kills only the writers that read from no other. What they fed sees the end of its input, and has
-the 5 s anew. A shell that only waits for a filter is spared with it. In a ring, those go first whose standard input is not from another.
+**Three fixes that guessed.** Each read the pipes among the processes, and chose whom to kill first. A test of each found a success with cut output.
 
-Only the pipes of the first round count, or `while :; do a | b; done &` would never end. Each round counts as 5 s of the minute after which the task fails by name.
+| The guess | What broke it |
+| --- | --- |
+| Kill the writers that read from no other | A subshell that waited for its filter. A helper that was a ring of pipes, such as Python's `Pool` |
+| Spare a reader's ancestors, and end one ring at a time | A helper that had itself started the filter. And 16 helpers took so many rounds that the task failed |
+| Make rings of pipes alone, and end all together | `(sort pipe >sorted; sleep 8; cat sorted) &`, which has no pipe left |
 
-**Not chosen.** Killing all that read no pipe would take the shell of `(gzip <fifo >tmp; mv tmp out) &` before its `mv`.
+No guess can be right: `sleep 1000 &` and a program that sleeps and then prints look the same until it prints.
 
-**Limit.** A filter that is fed over a socket, or that itself holds its input open for writing, can't be told from a daemon.
+**Fix.** The node no longer judges who is idle. Exit 0 stands only if every process went by itself, or had detached itself: it left the session, which can't be undone, and it has
+neither stream nor any named output open. Those are killed, and only once nothing else is left that could need them. Anything else has a minute, and then the task fails by name.
+Two more conditions only narrow the kill. The daemon's first thread must be asleep, and every named output must exist, since it might be about to rename one into place.
 
-**Cost.** A task that leaves a chain of daemons ends 5 s later for each link.
+| Not chosen | Why |
+| --- | --- |
+| Kill whatever has neither stream open, in any session | After `exec >log 2>&1`, a starved `xz` that writes to a shared folder would be cut |
+| Kill whatever reads no pipe | The third row above |
+| Also ask that a daemon's standard input is no pipe | Java starts every process with one, so Gradle's daemon would fail its task |
+| Run the task again | It would leave the same helper each time |
+| Wait for ever, as a shell's `$(…)` does | A task with no deadline would hold its room, and say nothing |
 
-**Tests.** `filters_test.go` in `internal/node/linux`.
+**Limit.** What a daemon would have done later is lost, also if that is to open a named output anew. It can't be told from `ssh-agent`, which must not fail its task.
 
-**The test of the fix** found two more forms that succeeded with their output cut. A subshell that waited for its filter, and wrote to a pipe, was killed with
-the helper. And where the helper was a ring of pipes, such as Python's `Pool`, a filter that read by name went with it. Now a process is spared while it may be
-waiting for another, by a pipe or as the ancestor of a reader, and of rings only one that waits for nothing outside it is touched. Counting every child as
-awaited was dropped on paper: a loop around a `sleep` would never have been ended. `TestNoLeftoverIsKilledWhileItMayBeWaitingForAnother`.
+**Cost.** `server & client` used to succeed, and now fails after a minute unless it kills the server, detaches it or has the label `sublet.example/leftovers=killed`.
+A command that fails and leaves such a helper ends a minute later.
 
-**The next test** broke that twice. A helper that had itself started the filter was in one ring with it, and both were killed. And 16 helpers that each fed a child were
-16 rings, ended one at a time, until the task failed as `over_disk`. Rings are now made of pipes alone, and all that nothing feeds go together. A parent is spared only for a
-descendant that another of those feeds. This is still a judgement from outside, and no proof: nothing tells what a sleeping process meant to write.
+**Tests.** `daemons_test.go` and `leftovers_test.go` in `internal/node/linux`.

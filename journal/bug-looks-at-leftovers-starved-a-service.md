@@ -5,13 +5,12 @@
 
 **Cause.** Four times a second, the agent read each thread's status twice, at its own high weight. A JVM has timers that fire sooner than 2,000 files are read, and the waiter's own `sleep` was gone before its turn came, so no look ever found all asleep.
 
-**Fix.** All looks share an allowance of 500 files a second (2,000 still took up to 0.18 cores), and threads are read only when the answer matters. Those that have run during a look are read last before the pipes
-and first after them. The proof is the same, but a timer need keep still only for a moment.
+**A first fix** gave all looks an allowance of files, and read the restless threads last. A helper with 300 polling threads was still not ended for minutes, since every
+one had to keep still while all were read twice.
 
-**Cost.** With many such threads on a node, ends come later: about 8 s for each 1,000.
+**Fix.** [The node no longer asks whether threads are idle](bug-an-idle-helper-cut-a-filters-output.md). It reads one status and the open files of each daemon, once nothing else
+is left. Those reads come out of the allowance from which runnable threads are counted, and take half of one core's share at the most. The waiter looks four times a second after its first.
 
-**Tests.** `TestAProcessWithManyThreadsAndATimerIsSeenAsleep`, `TestLooksAtLeftoversShareOneAllowance`.
+A thread of root's is still taken for the waiter's. That was suspected of hiding a command's, but no spec and no setting runs one as root (`TestWhatIsNotAllowedIsNotListed`).
 
-**Still open** (`polling-leftover-stays`). Two tests of the fix found that a helper with 300 polling threads is still not ended for minutes: a look needs every restless
-thread to keep still while all of them are read twice. Judging by CPU time alone was not tried, since a starved filter uses none either.
-`TestAProcessWithManyThreadsThatPollIsSeenAsleep` is expected to fail.
+**Tests.** `TestADaemonWithManyThreadsThatPollIsEnded`, `TestLooksAtLeftoversAndCensusesShareOneAllowance`.

@@ -38,7 +38,7 @@ func TestASpecReachesItsCommand(t *testing.T) {
 
 func TestEndsAreToldApart(t *testing.T) {
 	r := open(t, newNode(t, 2))
-	r.start("code", shell("sleep 1000 & exit 42")) // What it leaves behind dies with it.
+	r.start("code", shell(daemon("sleep 1000")+"exit 42")) // What it leaves behind dies with it.
 	r.start("signal", shell("kill -SEGV $$"))
 	r.start("missing", spec(64*grant.MiB, "no-such-program"))
 	r.start("no-dir", &container.Spec{Command: []string{"true"}, Dir: "/no/such", Request: shell("").Request})
@@ -107,7 +107,7 @@ func TestAContainerIsConfined(t *testing.T) {
 		`test -z "$(find /dev -type b)" && echo x >/dev/shm/f && echo x >/dev/null`,
 		`test ! -e /proc/$$/fd/3 -a ! -e /proc/$$/fd/4 && ! read line`,
 		`echo x >` + n.File("shared"),
-		`! (for i in $(seq 300); do sleep 1000 & done)`,
+		`! (for i in $(seq 300); do sleep 1000 & done) && kill -9 -1`,
 	} {
 		r.start(container.ID(fmt.Sprint(i)), spec(256*grant.MiB, "sh", "-c", check))
 		if end := r.end(container.ID(fmt.Sprint(i))); end.Reason != container.Exited || end.ExitCode != 0 {

@@ -11,10 +11,6 @@ import (
 	"sublet.example/sublet/mono"
 )
 
-// threadReads is how many threads are looked at each second, for each of the node's cores. One takes up to 40 µs, and the
-// agent's CPU is the services' loss.
-const threadReads = 400
-
 // census counts a group's threads that are running, or waiting for a core. It can be taken in pieces.
 type census struct {
 	began, at     mono.Time // Its first piece, and its last.
@@ -33,8 +29,8 @@ func (c *census) done() bool { return len(c.left) == 0 || len(c.running) == most
 func (c *census) take(most int) (read int) {
 	for ; read < most && !c.done(); read++ {
 		thread := c.left[0]
-		runs, launcher := isRunnable(thread)
-		if c.left, c.launching = c.left[1:], c.launching || launcher; runs {
+		status, _ := readStatus(thread)
+		if c.left, c.launching = c.left[1:], c.launching || status.launcher; status.state == running {
 			c.running = append(c.running, thread)
 		}
 	}
@@ -58,22 +54,20 @@ func runnable(g cgroup.Group) int {
 // noneYet is the result of a census that is slow, and has so far found no thread that runs.
 const noneYet = -1
 
-// censuses shares threadReads among containers. The zero value is ready, for one goroutine at a time.
+// censuses is the containers' newest. The zero value is ready, for one goroutine at a time.
 type censuses struct {
-	at        mono.Time
-	allowance float64
-	newest    map[*task]*census
+	reads  procReads // Any goroutine may use this.
+	newest map[*task]*census
 }
 
 // take goes on with each container's census, and returns the results that it has.
 func (all *censuses) take(now mono.Time, cores float64, due []*task) map[*task]int {
-	all.allowance += now.Sub(all.at).Seconds() * threadReads * cores
-	all.at, all.allowance = now, min(all.allowance, askEvery.Seconds()*threadReads*cores)
+	all.reads.refill(now, cores)
 	maps.DeleteFunc(all.newest, func(_ *task, c *census) bool { return now.Sub(c.at) > 4*askEvery })
 	results := map[*task]int{}
 	for i, t := range due {
 		c := all.resume(now, t)
-		switch all.allowance -= float64(c.take(int(all.allowance) / (len(due) - i))); {
+		switch all.reads.spend(c.take(all.reads.left() / (len(due) - i))); {
 		case c.done():
 			results[t] = c.result()
 		case len(c.running) == 0 && now.Sub(c.began) > askEvery:

@@ -41,7 +41,7 @@ func findProcess(pid int, birth string) (*Process, error) {
 		return p, nil
 	}
 	p.Close()
-	if errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ESRCH) {
+	if isGone(err) {
 		err = nil
 	}
 	return nil, err
@@ -59,20 +59,6 @@ func birthOf(pid int) (string, error) {
 		return "", fmt.Errorf("/proc/%d/stat is too short", pid)
 	}
 	return string(fields[field]), nil
-}
-
-// isRunnable reports whether a thread is running or waiting for a core, and whether it is a launcher's. It does not read
-// /proc/TID/stat, which waits for the end of an execve. In a container that is throttled or paused, that may be never.
-func isRunnable(thread int) (runnable, launcher bool) {
-	fd, err := unix.Open("/proc/"+strconv.Itoa(thread)+"/status", unix.O_RDONLY|unix.O_CLOEXEC, 0) // os.ReadFile makes four times the calls.
-	if err != nil {
-		return false, false // It is gone.
-	}
-	defer unix.Close(fd)
-	var head [256]byte // Its name and state come first.
-	n, _ := unix.Read(fd, head[:])
-	status := head[:max(0, n)]
-	return bytes.Contains(status, []byte("\nState:\tR")), bytes.HasPrefix(status, []byte("Name:\tsublet-keeper\n"))
 }
 
 // Signal sends a signal, unless the process is gone.

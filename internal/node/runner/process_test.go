@@ -12,8 +12,8 @@ import (
 func TestAThreadThatReadsItsOwnStateIsRunnable(t *testing.T) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	self, _ := isRunnable(unix.Gettid())
-	if none, _ := isRunnable(-1); !self || none {
-		t.Errorf("this thread: %v; one that is not there: %v", self, none)
+	self, _ := readStatus(unix.Gettid())
+	if _, there := readStatus(-1); self.state != running || self.root != (unix.Getuid() == 0) || there {
+		t.Errorf("this thread: %+v; one that is not there: %v", self, there)
 	}
 }

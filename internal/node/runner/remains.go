@@ -77,13 +77,17 @@ func openRemains(scratch, checkpoint string) (*remains, error) {
 
 // find follows the links to a file that [plan.inScratch] has placed, and returns where the node has it.
 func (r *remains) find(inScratch string) (string, error) {
-	place, rest, _ := strings.Cut(inScratch, "/")
-	top := map[string]string{tmpDir: "/tmp", checkpointDir: r.checkpoint}[place]
-	path, err := securejoin.SecureJoinVFS("/", top+"/"+rest, r)
+	path, err := securejoin.SecureJoinVFS("/", asSeen(inScratch, r.checkpoint), r)
 	if err != nil {
 		return "", err
 	}
 	return r.locate(path)
+}
+
+// asSeen undoes [plan.inScratch].
+func asSeen(inScratch, checkpoint string) string {
+	place, rest, _ := strings.Cut(inScratch, "/")
+	return map[string]string{tmpDir: "/tmp", checkpointDir: checkpoint}[place] + "/" + rest
 }
 
 // locate takes a path with no link before its last part.

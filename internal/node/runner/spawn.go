@@ -37,7 +37,8 @@ test ! -p "$folder/` + stderrFile + `" || exec 6<>"$folder/` + stderrFile + `"
 code=$?
 exec 2>/dev/null </dev/null
 kill -0 -1 && echo $code >"$folder/` + leftFile + `"
-while kill -0 -1 && test ! -e "$folder/` + warnedFile + `"; do sleep 0.02; done
+looks=0 pause=0.02
+while kill -0 -1 && test ! -e "$folder/` + warnedFile + `"; do sleep $pause; test $((looks += 1)) -lt 50 || pause=0.25; done
 true >"$exited"
 echo $code >&3
 while kill -0 -1; do sleep 0.05; done`

@@ -7,6 +7,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
@@ -33,8 +34,9 @@ type task struct {
 	denial   denial
 	doubted  bool // See [Runner.Doubt].
 
-	looking   atomic.Bool // Whoever sets it may touch leftovers.
-	leftovers leftovers
+	looking atomic.Bool   // Whoever sets it may touch leftFor.
+	leftFor time.Duration // How long the processes that its command left behind have had.
+	heldUp  atomic.Bool   // It is paused, or wants more CPU than batch has.
 
 	weighted atomic.Bool // Its threads are to have the normal policy.
 

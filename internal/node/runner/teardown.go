@@ -3,7 +3,6 @@
 package runner
 
 import (
-	"bytes"
 	"context"
 	"os"
 	"slices"
@@ -257,8 +256,8 @@ func (t *task) forceIfAsleep(at Layout) {
 	}
 }
 
-// isAsleep reports whether no signal can wake a process. Its status, unlike its stat, can be read during an execve.
+// isAsleep reports whether no signal can wake a process.
 func isAsleep(pid int) bool {
-	status, _ := os.ReadFile("/proc/" + strconv.Itoa(pid) + "/status") // One that is gone is not.
-	return bytes.Contains(status, []byte("\nState:\tD"))
+	status, _ := readStatus(pid)
+	return status.state == blocked
 }

@@ -41,7 +41,7 @@ type turns struct {
 	wanting []*task // Reused.
 
 	asking   offload.Call[map[*task]int]
-	censuses censuses // Only that call uses it.
+	censuses censuses // Only that call takes them.
 }
 
 // turn is one container's standing.
@@ -106,6 +106,7 @@ func (b *Table) TakeTurns(now mono.Time, supply Supply) Need {
 		q.deal(span.Seconds(), supply.Quota.Cores())
 	}
 	for _, t := range b.tasks {
+		t.heldUp.Store(t.snapshot().Paused || slices.Contains(q.wanting, t))
 		t.applyTurn(now, supply.Weighted)
 	}
 	b.saveDenials(now)

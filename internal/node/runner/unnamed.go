@@ -30,27 +30,17 @@ func unnamedSize(t *task, scratch string) (size grant.Bytes) {
 	for _, pid := range pids {
 		proc := "/proc/" + strconv.Itoa(pid)
 		for _, dir := range own {
-			if s, ok := statx(proc+"/root/"+dir, unix.AT_SYMLINK_NOFOLLOW); ok && pid != t.waiterPID() {
+			if s, err := statx(unix.AT_FDCWD, proc+"/root/"+dir, unix.AT_SYMLINK_NOFOLLOW); err == nil && pid != t.waiterPID() {
 				mounts[s.Mnt_id] = true
 			}
 		}
-		for _, held := range []string{proc + "/fd/", proc + "/map_files/"} {
-			entries, _ := os.ReadDir(held)
-			for _, e := range entries {
-				if s, ok := statx(held+e.Name(), 0); ok && s.Nlink == 0 && mounts[s.Mnt_id] && !seen[file{s.Mnt_id, s.Ino}] {
-					seen[file{s.Mnt_id, s.Ino}], size = true, size+grant.Bytes(s.Blocks*blockSize)
-				}
+		for s, err := range heldFiles(pid, true) {
+			if err == nil && s.Nlink == 0 && mounts[s.Mnt_id] && !seen[file{s.Mnt_id, s.Ino}] {
+				seen[file{s.Mnt_id, s.Ino}], size = true, size+grant.Bytes(s.Blocks*blockSize)
 			}
 		}
 	}
 	return size
-}
-
-// statx never waits for a network file system.
-func statx(path string, flags int) (s unix.Statx_t, ok bool) {
-	const wanted = unix.STATX_NLINK | unix.STATX_INO | unix.STATX_BLOCKS | unix.STATX_MNT_ID
-	err := unix.Statx(unix.AT_FDCWD, path, flags|unix.AT_STATX_DONT_SYNC, wanted, &s)
-	return s, err == nil
 }
 
 // waiterPID is zero until the command may have begun.

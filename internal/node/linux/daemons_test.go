@@ -1,0 +1,94 @@
+//go:build linux
+
+package linux_test
+
+import (
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/internal/node/linux/linuxtest"
+)
+
+const quietly = " </dev/null >/dev/null 2>&1 &"
+
+// daemon starts a script as a daemon would itself, and waits until it has begun.
+func daemon(script string) string {
+	return "setsid sh -c ': >up; " + script + "'" + quietly + " until test -e up; do sleep 0.1; done; "
+}
+
+// Each of these could still add to the output, and none can be told from one that never would.
+func TestExit0IsNoSuccessWhileALeftoverProcessMayHoldOutput(t *testing.T) {
+	r := open(t, newNode(t, 2))
+	const running, holds, owes = "a process running", "or a named output, open", "may yet write"
+	const fifo, fed = "mkfifo pipe; ", " & exec >pipe; sleep 1000 & echo b; echo a"
+	stories := map[container.ID]struct{ script, output, said string }{
+		"filter": {fifo + "{ sort pipe >sorted; cat sorted; } | cat" + fed, "", running},
+		"unread": {"seq 1000 | (sleep 1000) &", "", running},
+		"late":   {"(sleep 1000; echo late) &", "", running},
+		"quiet":  {"(sleep 1000; echo late >out)" + quietly + " : >out", "out", running},
+		"served": {daemon("sleep 1000") + "sleep 1000" + quietly, "", running},
+		"stream": {"exec 3>&1; " + daemon("sleep 1000; echo late >&3"), "", holds},
+		"stderr": {"exec 3>&2; " + daemon("sleep 1000; echo late >&3"), "", holds},
+		"file":   {"ln -s /tmp/real out; exec 3>real; " + daemon("sleep 1000; echo late >&3"), "out", holds},
+		"unmade": {daemon("sleep 1000; echo late >out"), "out", owes},
+	}
+	for id, story := range stories {
+		s := shell(story.script)
+		s.SplitStderr, s.Outputs, s.Deadline = true, strings.Fields(story.output), time.Hour
+		r.start(id, s)
+	}
+	r.start("failed", shell("sleep 1000 & exit 42"))
+	linuxtest.Eventually(t, "a deadline is lifted", func() bool { return r.get("late").Deadline == 0 })
+	live := func(c host.Container) bool { return c.Phase == host.Live }
+	for began := time.Now(); slices.ContainsFunc(r.containers(), live) && time.Since(began) < 10*time.Minute; { // Their minute, on a busy machine.
+		time.Sleep(host.Step)
+	}
+	for id, story := range stories {
+		if end := r.end(id); end.Reason != container.OverDisk || !strings.Contains(end.Detail, story.said) {
+			t.Errorf("%s ended as %+v", id, end)
+		}
+	}
+	r.expectEnd("failed", container.Exited, 42)
+}
+
+func TestADaemonIsEndedOnceAllElseHasFinished(t *testing.T) {
+	r := open(t, newNode(t, 2))
+	stories := map[container.ID]string{
+		"idle":  daemon("sleep 1000") + "echo done | tee out",
+		"ticks": daemon("while :; do sleep 1 | cat >>log; done") + "echo done | tee out",
+		"last":  daemon("echo $$ >pid; exec sleep 1000") + "(sleep 8; kill -0 $(cat pid) && echo done | tee out) &",
+	}
+	for id, script := range stories {
+		s := shell(script)
+		s.Outputs = []string{"out"}
+		r.start(id, s)
+	}
+	for id := range stories {
+		r.expectEnd(id, container.Exited, 0)
+		if _, got := r.output(id); got != "done\n" {
+			t.Errorf("%s gave %q", id, got)
+		}
+	}
+}
+
+func TestADaemonWithManyThreadsThatPollIsEnded(t *testing.T) {
+	if _, err := os.Stat("/usr/bin/python3"); err != nil {
+		t.Skip("it needs /usr/bin/python3")
+	}
+	const pool = `
+import os, random, threading, time
+def poll():
+    time.sleep(random.random())
+    while True: time.sleep(0.1)
+os.setsid()
+for _ in range(150): threading.Thread(target=poll).start()
+open("up", "w").close()`
+	r := open(t, newNode(t, 2))
+	r.run("pool", spec(256*grant.MiB, "sh", "-c", `/usr/bin/python3 -c "$0"`+quietly+" until test -e up; do sleep 0.1; done", pool))
+}

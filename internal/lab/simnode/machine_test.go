@@ -233,6 +233,18 @@ func TestAThresholdWakesTheAgentOnce(t *testing.T) {
 	}
 }
 
+func TestAWakeUpOnItsWayOutlastsAnotherEvent(t *testing.T) {
+	r := newRig(t, "[[0s, 0.25]]", "[[0s, 0], [1s, 1]]")
+	r.start("a", 1, 1, time.Hour)
+	_ = r.Enforce(host.Limits{WakeAt: 4 * grant.GiB})
+	r.runTo(250*ms + wakeDelay/2 - killDelay)
+	r.Kill("a", container.End{Reason: container.ReclaimedMemory})
+	r.runTo(260 * ms)
+	if !slices.ContainsFunc(r.wakes, func(at time.Duration) bool { return (at - 250*ms - wakeDelay).Abs() < time.Microsecond }) {
+		t.Errorf("wakes %v", r.wakes)
+	}
+}
+
 func TestAShortageStallsTheServicesUntilTheKernelKills(t *testing.T) {
 	r := newRig(t, "[[0s, 0.25]]", "[[0s, 0.25], [1s, 0.25], [2s, 0.75]]") // 4 GiB, then 12.
 	r.limit(6)

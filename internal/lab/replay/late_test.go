@@ -21,6 +21,9 @@ func TestSurgesThatRestoredLateNowPass(t *testing.T) {
 		"a bad step, and then a race with a long stall":          {stalls, hot(stalls, 21), hot(stalls, 28), hostileStalls, hot(hostileStalls, 16), hot(hostileStalls, 35)},
 		"noise lifted the quota into one bad step after another": {DrawSurge(1008280), DrawSurge(1009566)},
 		"the keeper took an old spell for a young one":           {handover, hot(handover, 2), hot(handover, 15)},
+		"short spikes hid in noise, a second apart":              {DrawSurge(9300073)},
+		"a race that was seen late killed the sheltered":         {DrawSurge(9302617)},
+		"a small node left an unprobed service too few cores":    {DrawSurge(6400230)},
 		"a surge brought the kills for a lease forward":          {DrawSurge(6400070)},
 	} {
 		for _, trial := range trials {

@@ -111,7 +111,8 @@ func (b *breaker) step(now mono.Time, l *Load) {
 	}
 	// With no probe, noise may hide a bad step. Batch then runs for only so long at a time.
 	surely := l.spareNow+3*l.luck < l.Spare || (l.steady == 1 || l.jammed) && l.spareNow < l.Spare+2*l.Noise
-	maybe := l.spareNow+2*l.luck < l.MostSpare || !l.Probed && min(l.spare, l.spareLately+l.Spare/2) < l.MostSpare+l.Noise
+	hidden := min(l.spare, l.spareLately+l.Spare/2) < l.MostSpare+l.Noise || l.spareNow < l.Spare // A short spike hardly moves a mean.
+	maybe := l.spareNow+2*l.luck < l.MostSpare || !l.Probed && hidden
 	if !surely && !maybe {
 		return
 	}

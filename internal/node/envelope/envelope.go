@@ -49,15 +49,16 @@ type Envelope struct {
 
 // Look takes a reading.
 func (e *Envelope) Look(s *host.Sample, containers []host.Container) {
-	if s.At.Sub(e.lookedAt) > Patience { // What went before is not known, so assume the worst.
+	gap, cost := s.At.Sub(e.lookedAt), e.Loan.Cost
+	if gap > Patience { // What went before is not known, so assume the worst.
 		e.fittedAt, e.borneAt = s.At.Add(-Restore/2), cmp.Or(e.borneAt, s.At.Add(toConfirm-overdrawnFor))
 		e.breaker.taken, e.breaker.until = 0, s.At.Add(calm)
-		if s.At.Sub(e.lookedAt) > calm || s.BatchMemory < e.batchMemory { // Somebody else may have killed.
+		if gap > calm || s.BatchMemory < e.batchMemory { // Somebody else may have killed.
 			e.breaker.spell.mark(s.At.Add(-host.Step), s.At)
 			e.breaker.spell.inherited = true
 		}
 	}
-	e.breaker.pass(s, s.At.Sub(e.lookedAt))
+	e.breaker.pass(s, gap)
 	e.lookedAt, e.batchMemory = s.At, s.BatchMemory
 	e.read(s, containers)
 	if e.meter.read(s, &e.Load) {
@@ -74,6 +75,9 @@ func (e *Envelope) Look(s *host.Sample, containers []host.Container) {
 	awake := toleranceOf(s, e.Reserve)
 	e.toGrow = awake.whileUnder(asleepUnder, s, &e.Bounds)
 	e.Loan.read(containers, awake.whileUnder(drowsyUnder, s, &e.Bounds), max(0, e.Idle-s.BatchMemory-unseen))
+	if gap > Patience && gap < Restore { // What was freed meanwhile may have taken the services' cores, and left a queue.
+		e.breaker.debt += max(0, cost-e.Loan.Cost)
+	}
 	e.Starts = e.starts()
 	cores := e.offers.most
 	if e.breaker.spell.open(s.At) { // What victims take from the services passes for idle.

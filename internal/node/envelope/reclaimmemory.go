@@ -87,10 +87,25 @@ func (n *Loan) cost() Size {
 	return Size(func(k *host.Container) grant.Resources { return grant.Resources{CPU: milli(n.Teardown(k)) + 1} }).If(bounded)
 }
 
-// race returns the loan with the shelter of a race at the present growth. A stall that is a little too long costs less
-// than the teardown of the sheltered.
+// race returns the loan with the shelter of a race at the present growth. A look that comes late finds too little time for the
+// shelter that the budget counted on. So the stall is made longer, where that costs the services less than the teardown that it spares.
 func (r *reclaim) race() *Loan {
-	return r.spare(float64(max(0, r.Free))/max(1, r.Growth) + 1.5*r.Loan.stall - killLatency.Seconds())
+	best := r.spare(float64(max(0, r.Free))/max(1, r.Growth) + 1.5*r.Loan.stall - killLatency.Seconds())
+	if best.AtRisk <= enough*best.Budget {
+		return best
+	}
+	const steps = 16
+	step := best.Budget / steps // In core-seconds of the whole machine.
+	window, least := best.Window, best.AtRisk
+	for n := 0; n < 4*steps && grant.Bytes(best.left(window)) > best.Unrequested; n++ { // It lasts this long whoever is killed.
+		window += step / best.capacity
+	}
+	for stalled := 0.0; stalled < min(least, best.Budget); stalled += step {
+		if n := r.spare(window + stalled/best.capacity); stalled+n.AtRisk < least {
+			best, least = n, stalled+n.AtRisk
+		}
+	}
+	return best
 }
 
 // spare returns the loan with the shelter of a race whose victims have so many seconds. The Loan's own counts on the

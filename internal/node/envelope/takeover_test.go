@@ -1,12 +1,10 @@
 package envelope
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"sublet.example/sublet/grant"
-	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/node/host"
 )
 
@@ -36,9 +34,23 @@ func TestATakeoverInARaceSparesWhatWasSheltered(t *testing.T) {
 	keeper.Resume(before, used)
 	keeper.Look(s, m.containers)
 	keeper.Clamp(s, m.containers, &o)
-	var broken error
 	if o.Killing(&m.containers[0]) {
-		broken = fmt.Errorf("it was killed, so the race costs %.2f core-seconds of a budget of %.2f", keeper.Loan.Cost, budget)
+		t.Errorf("it was killed, so the race costs %.2f core-seconds of a budget of %.2f", keeper.Loan.Cost, budget)
 	}
-	knownbug.Shows(t, "race-kills-the-sheltered", "^it was killed", broken)
+}
+
+func TestWhatAnotherProcessFreedInAGapKeepsTheSpellOpenUntilItsQueueIsGone(t *testing.T) {
+	m := newMachine(size(8, 48), size(8, 40))
+	m.used = 7.76
+	m.add(size(1, 2), 1800*grant.MiB, 0)
+	if m.run(30) > 0 {
+		t.Fatalf("it was killed, under a loan of %+v", m.Loan)
+	}
+	const gap = 4 * host.Step
+	m.sample.At, m.containers = m.sample.At.Add(gap), nil
+	m.sample.Services[0].CPU += duration(m.used * gap.Seconds())
+	// Its 0.32 core-seconds take 1.3 s to work off, from the start of the gap at the earliest. A calm second must follow.
+	if m.run(18); !m.breaker.spell.open(m.sample.At) {
+		t.Error("a round of kills may follow already")
+	}
 }

@@ -10,8 +10,6 @@ import (
 )
 
 const (
-	// collectLag is how long output may wait to be read before placement waits too. Nodes drop their oldest.
-	collectLag = 2 * time.Second
 	// collectPatience is how long a node that has a task's output may stay out of reach while the brokers are not.
 	collectPatience = time.Minute
 	collectRetry    = time.Second
@@ -25,9 +23,9 @@ const (
 // jobs, and those that name files. Such a task is final only once the driver has copied its output into the queue.
 type collection struct {
 	collecting map[TaskID]*task
-	backlog    []Exit // To be read, oldest first.
-	retries    []Exit // The same, after a failure.
-	retrying   int    // Those of them that are being read.
+	backlog
+	retries  []Exit // To be read again after a failure, oldest first.
+	retrying int    // Those of them that are being read.
 	// dropping has the tasks whose pieces the unsaved change drops. Pieces are stored ahead of their change, so
 	// those of a later attempt must wait for the next one, or they would be dropped too.
 	dropping map[TaskID]bool
@@ -40,6 +38,7 @@ type collection struct {
 type Exit struct {
 	Task      TaskID
 	Container container.ID
+	node      string
 	team      string
 	recipe    recipe
 	due       mono.Time
@@ -54,7 +53,7 @@ func (c *Core) collect(now mono.Time, t *task) {
 }
 
 func (c *Core) addExit(now mono.Time, t *task) {
-	c.backlog = append(c.backlog, Exit{Task: t.id, Container: t.Last, team: t.job.teamName(), recipe: c.recipes([]TaskID{t.id})[0], due: now})
+	c.backlog.push(Exit{Task: t.id, Container: t.Last, node: t.Node, team: t.job.teamName(), recipe: c.recipes([]TaskID{t.id})[0], due: now})
 }
 
 func (c *Core) startCollecting(t *task) {
@@ -79,21 +78,26 @@ func (c *Core) ResumeCollection(now mono.Time) {
 	}
 }
 
-func (c *collection) collectionLags(now mono.Time) bool {
-	return len(c.backlog) > 0 && now.Sub(c.backlog[0].due) > collectLag
-}
-
 // NextExit returns output to read. The driver must answer with [Core.Collected], [Core.Unreachable], [Core.Dropped] or [Core.NoRoom].
 func (c *Core) NextExit(now mono.Time) (e Exit, ok bool) {
-	switch {
-	case c.Full():
-	case len(c.backlog) > 0 && !c.dropping[c.backlog[0].Task]:
-		e, c.backlog = c.backlog[0], c.backlog[1:]
-	case len(c.retries) > 0 && c.retries[0].due <= now && c.retrying < maxRetrying:
-		e, c.retries, c.retrying = c.retries[0], c.retries[1:], c.retrying+1
+	if c.Full() {
+		return e, false
+	}
+	e, ok = c.backlog.pop(collectors-c.retrying, c.dropping)
+	if !ok && len(c.retries) > 0 && c.retries[0].due <= now && c.retrying < maxRetrying {
+		e, ok, c.retries, c.retrying = c.retries[0], true, c.retries[1:], c.retrying+1
 		e.retried = true
 	}
-	return e, e.Task != 0
+	return e, ok
+}
+
+// endTry frees a collector.
+func (c *collection) endTry(e Exit) {
+	if e.retried {
+		c.retrying--
+	} else {
+		c.backlog.done(e)
+	}
 }
 
 // AddPieces has some output stored.
@@ -111,7 +115,8 @@ func (c *Core) Unreachable(now mono.Time, e Exit, why error) {
 		e.failing = now
 	}
 	if e.due = now.Add(collectRetry); now.Sub(e.failing) < collectPatience {
-		c.retries, c.retrying = append(c.retries, e), c.retrying-oneIf(e.retried)
+		c.endTry(e)
+		c.retries = append(c.retries, e)
 	} else {
 		c.OutputLost(now, e, why)
 	}
@@ -171,7 +176,7 @@ func (c *Core) NoRoom(now mono.Time, e Exit, why error) {
 }
 
 func (c *Core) endCollection(e Exit, parts []*pb.OutputPart) *task {
-	c.retrying -= oneIf(e.retried)
+	c.endTry(e)
 	t := c.collecting[e.Task]
 	kept := &pb.KeptOutput{Task: uint64(e.Task), Container: string(e.Container), Parts: parts, Team: e.team, KeptWith: uint64(e.Task)}
 	if t.job.Listed {

@@ -18,7 +18,6 @@ import (
 	"sublet.example/sublet/client"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
-	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/internal/pki/pkitest"
 	"sublet.example/sublet/mono"
@@ -319,22 +318,43 @@ func TestOutputThatIsOutOfReachLeavesCollectorsForTheRest(t *testing.T) {
 	w.nextExit()
 }
 
-func TestOneFrozenNodesOutputDelaysNoStartElsewhere(t *testing.T) {
-	w := newWorld(t, collectors+1)
-	w.submitJob(&pb.Job{Tasks: collectors + 1})
+func TestOneFrozenNodesOutputDelaysNoStartOrCopyElsewhere(t *testing.T) {
+	w := newWorld(t, 2*collectors)
+	w.submitJob(&pb.Job{Tasks: 2 * collectors})
 	w.settle()
 	for _, id := range w.running() {
 		w.exitWithNoStore(id, 0)
 	}
+	w.settleFor(2 * collectLag)
+	var hung []Exit
+	for e, ok := w.NextExit(w.now); ok && len(hung) < collectors; e, ok = w.NextExit(w.now) {
+		hung = append(hung, e)
+	}
+	job := w.submitJob(&pb.Job{Tasks: 2})
 	w.settle()
-	for range collectors { // None of these reads is answered.
-		w.nextExit()
+	if _, why := w.Explain(w.now, job); !strings.Contains(why, "has been copied from them") {
+		t.Errorf("it is said to wait because %s", why)
 	}
+
 	w.addWillingNode(cores(1))
-	id := w.submit(jobSpec()(0))
-	var late error
-	if w.settleFor(5 * time.Second); w.task(id).State != Running {
-		late = errors.New("it waits beside an idle node")
+	if w.settle(); w.task(job).Node != "willing" || w.task(job+1).State != Queued {
+		t.Fatalf("beside an idle node, %+v and %+v", w.task(job), w.task(job+1))
 	}
-	knownbug.Shows(t, "frozen-node-pauses-placement", "waits beside", late)
+	w.exitWithNoStore(w.task(job).Container, 0)
+	w.hear()
+	if e := w.nextExit(); e.Task != job || len(hung) == collectors {
+		t.Fatalf("%d collectors hang, and the next takes %+v", len(hung), e)
+	}
+
+	for _, e := range hung {
+		w.Collected(w.now, e, []*pb.OutputPart{{}})
+	}
+	for e, ok := w.NextExit(w.now); ok; e, ok = w.NextExit(w.now) {
+		w.Collected(w.now, e, []*pb.OutputPart{{}})
+	}
+	w.settle()
+	large := w.submitJob(&pb.Job{Tasks: 2})
+	if w.settle(); w.task(large).Node != "n" || w.task(large+1).Node != "n" {
+		t.Errorf("once its output is copied, %+v and %+v", w.task(large), w.task(large+1))
+	}
 }

@@ -91,7 +91,7 @@ func NewCore(queue string, observer Observer) *Core {
 		tasks: map[TaskID]*task{}, cancelling: map[TaskID]*task{}, lastJob: new(job),
 		jobs: jobs{open: map[TaskID]*job{}, dependents: map[TaskID][]*job{}}, usage: map[usageKey]*pb.Usage{},
 		teams:      teams{policy: new(pb.Teams), numbers: map[string]placement.Team{}},
-		collection: collection{collecting: map[TaskID]*task{}, dropping: map[TaskID]bool{}, strays: map[TaskID]*container.Record{}},
+		collection: collection{backlog: newBacklog(), collecting: map[TaskID]*task{}, dropping: map[TaskID]bool{}, strays: map[TaskID]*container.Record{}},
 		specs:      specs{held: map[TaskID]*container.Spec{}, reserved: map[int]grant.Resources{}},
 	}
 }
@@ -169,8 +169,7 @@ func (c *Core) leaveSession() {
 
 // Changed tells placement.
 func (c *Core) Changed(now mono.Time, n *session.Node) {
-	free := n.Free().Sub(c.reserved[n.Index])
-	c.placer.SetNode(now, n.Index, placement.Room{Free: free, Target: n.Grant.Target, Outlook: n.Grant.Outlook})
+	c.placer.SetNode(now, n.Index, placement.Room{Free: c.room(n), Target: n.Grant.Target, Outlook: n.Grant.Outlook})
 }
 
 // Prefetch implements [session.Prefetcher].
@@ -218,8 +217,9 @@ func (c *Core) Ready(now mono.Time, s *session.Core) {
 		return
 	}
 	c.endBackoffs(now)
+	c.closeLagging(now)
 	c.startPicks(now)
-	for !c.paused && !c.Full() && !c.collectionLags(now) && c.mayPick(s.Window()) {
+	for !c.paused && !c.Full() && c.mayPick(s.Window()) {
 		t, index, ok := c.placer.Next(now)
 		if !ok {
 			return

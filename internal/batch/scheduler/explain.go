@@ -41,10 +41,11 @@ func (c *Core) Explain(now mono.Time, id TaskID) (pb.WaitReason, string) {
 func (c *Core) explainRoom(t *task) (pb.WaitReason, string) {
 	request, used, quota := t.shape.Request, c.placer.Used(t.shape.Team), quotaOf(c.terms(t.job.teamName()))
 	var lent, most grant.Resources
-	var large int
+	var large, lagging int
 	for _, n := range c.session.Nodes() {
 		lent, most = lent.Add(n.Grant.Target), most.Max(n.Grant.Target)
 		large += oneIf(request.Fits(n.Grant.Target))
+		lagging += oneIf(c.lagging[n.Grant.Node] && request.Fits(n.Free()))
 	}
 	switch {
 	case !quota.Admits(request):
@@ -62,6 +63,9 @@ func (c *Core) explainRoom(t *task) (pb.WaitReason, string) {
 		return pb.WaitReason_WAIT_REASON_OVER_QUOTA, detail
 	case !c.session.Admits(request):
 		return pb.WaitReason_WAIT_REASON_OVER_QUOTA, "the pool's containers request all of the total that its policy allows"
+	case lagging > 0:
+		return pb.WaitReason_WAIT_REASON_BEHIND_OTHERS, fmt.Sprintf(
+			"the nodes that have room for it (%d) get no task until the output of earlier ones has been copied from them, which lags", lagging)
 	}
 	return pb.WaitReason_WAIT_REASON_BEHIND_OTHERS, fmt.Sprintf(
 		"other tasks hold the room on the nodes that lend enough for it (%d). The pool lends %v. Team %s holds %v, and has %d in line",

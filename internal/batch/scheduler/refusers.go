@@ -68,7 +68,7 @@ func (c *Core) stepAside(now mono.Time, t *task) {
 func (c *Core) avoidRefusers(now mono.Time, t *task, chosen *session.Node) *session.Node {
 	if r := *refusersOf(t); r != nil && r.has(chosen) {
 		for _, n := range c.link.Nodes() {
-			if t.shape.Request.Fits(n.Free().Sub(c.reserved[n.Index])) && !r.has(n) {
+			if t.shape.Request.Fits(c.room(n)) && !r.has(n) {
 				c.Changed(now, chosen)
 				return n
 			}

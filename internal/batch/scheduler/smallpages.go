@@ -46,7 +46,7 @@ func (c *Core) nodeFor(now mono.Time, t *task, spec *container.Spec, chosen *ses
 	node, needs := chosen, session.Needs{SmallPages: t.need(now), V03: spec.NeedsV03()}
 	if !chosen.Meets(needs) {
 		c.Changed(now, chosen)
-		node = c.finder.Find(now, c.session.Nodes(), needs, func(n *session.Node) bool { return t.shape.Request.Fits(n.Free().Sub(c.reserved[n.Index])) })
+		node = c.finder.Find(now, c.session.Nodes(), needs, func(n *session.Node) bool { return t.shape.Request.Fits(c.room(n)) })
 	}
 	if t.awaitsUpgrade = node == nil && needs.V03 && chosen.Grant.BeforeV03; node != nil {
 		t.unheldAt = 0

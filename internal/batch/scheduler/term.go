@@ -151,7 +151,7 @@ func (h handler) Ready(now mono.Time, s *session.Core) {
 	if h.Core.Ready(now, s); len(h.wanted) > 0 {
 		signal(h.term.hungry)
 	}
-	if len(h.backlog) > 0 {
+	if len(h.turns) > 0 {
 		signal(h.term.exited)
 	}
 }

@@ -5,10 +5,12 @@ Found by the second independent test of the operator's tools. The manual said to
 **Cause.** The others dial the address in their own flags until they restart, so the moved member can't catch up first. `ok-to-stop` was right: the
 ledger does pause.
 
-**Fix.** The manual gives the order, says that it pauses, and points to `replace`, which does not. Members could learn addresses from those who call
-them, but the flag is the one way to move a member without a quorum, and a learned address would have to outrank it.
+**Fix.** At first the manual only gave the order, and said that it pauses. Now a starting member's greeting has its own address. The others dial that when the one in their
+settings takes no connection, and pass it on to the ledger's clients, which would otherwise lose a moved leader.
 
-Falling back from the flag to a learned address, or to the log's, would end the pause. But members may reach each other by different addresses, through
-a proxy or NAT, and would then take a path that the operator has ruled out whenever the right one fails. So the pause stays, as a known issue.
+Members may reach each other through a proxy or NAT, so a learned address must never outrank the flag. It is learned only at a start, tried only after a failure, and forgotten
+at the first connection to the flag's address, which without a move comes at once.
 
-**Test.** `TestAMemberAtANewAddressCatchesUpBeforeTheOthersRestart` is expected to fail. The finder's runs took the manual's order, and lost and killed nothing.
+**Cost.** The first dial of a moved member goes to its old address, and may take a second to fail. If something else listens there, the move pauses as before.
+
+**Tests.** `TestAMemberAtANewAddressServesBeforeTheOthersRestart`, `TestAReplicaThatMovesServesBeforeTheOthersRestart`, `TestAMembersOwnAddressIsTriedOnlyUntilTheGivenOneAnswers`.

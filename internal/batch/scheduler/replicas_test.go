@@ -212,3 +212,21 @@ func TestALostOrOldFolderRaisesTheAlarm(t *testing.T) {
 	runs(old, 1)
 	runs(t.TempDir(), 1)
 }
+
+func TestAReplicaThatMovesServesBeforeTheOthersRestart(t *testing.T) {
+	t.Parallel()
+	r := newTrio(t)
+	r.start(0, 1, 2)
+	r.submit(1, time.Hour)
+	r.all[2].stop()
+	address, err := reserve.Address()
+	check(t, err)
+	r.peers, r.dirs[2] = slices.Clone(r.peers), t.TempDir()
+	r.peers[2].Address = address
+	r.remote = scheduler.NewRemote([]string{r.peers[0].Address, r.peers[1].Address, address}, r.CA.Credentials(pki.Submitter, "team").ClientTLSFor(pki.Scheduler))
+	r.remote.Patience = time.Minute
+	r.start(2)
+	r.awaitHealth()
+	r.all[0].stop()
+	r.submit(1, time.Hour)
+}

@@ -80,6 +80,7 @@ func (o Options) Check() error {
 type Scheduler struct {
 	options    Options
 	peerClient *http.Client
+	moves      raftlog.Moves
 	revoked    *pki.KeptList // Nil with no API.
 	outputs    func() *client.Brokers
 	diskSpace  func(dir string) (free, size grant.Bytes, err error)
@@ -111,7 +112,7 @@ func New(o Options) (*Scheduler, error) {
 	s.replica = &replica{ctx: s.life, options: &s.options, fetch: func(least *pb.Head, dir string) error { return s.fetch(s.life, least, dir) }}
 	s.replica.fail, s.replica.term = s.fail, s.raftTerm
 	if o.Listener != nil {
-		s.peerClient = client.HTTPClient(o.Credentials.ClientTLSFor(pki.Scheduler), o.DialPeer)
+		s.peerClient = client.HTTPClient(o.Credentials.ClientTLSFor(pki.Scheduler), s.moves.Through(o.DialPeer))
 		var err error
 		if s.revoked, err = o.Credentials.LoadList(o.Dir); err != nil {
 			return nil, err
@@ -144,7 +145,7 @@ func (s *Scheduler) open() (err error) {
 	}
 	log, err := raftlog.Open(raftlog.Options{
 		Name: o.Name, Dir: o.path(logFolder), Members: o.Replicas, Credentials: o.Credentials, Role: pki.Scheduler, Dial: o.DialPeer, Logger: o.Logger,
-		MaxAppend: maxProposals / 2, BeforeSync: o.beforeSync, KeepForJoiner: s.keepForCopy,
+		MaxAppend: maxProposals / 2, BeforeSync: o.beforeSync, KeepForJoiner: s.keepForCopy, Moves: &s.moves,
 	}, s.replica)
 	if s.log.Store(log); err == nil && log.Standing().Cluster == 0 && (o.alone() || s.replica.head.Load().GetSequence() > 0) {
 		return o.damaged(errors.New("its log is empty"))

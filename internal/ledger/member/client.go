@@ -45,6 +45,7 @@ type ClientOptions struct {
 type Client struct {
 	local     *Member
 	transport *http.Transport
+	moves     *raftlog.Moves
 	ctx       context.Context
 	close     context.CancelFunc
 	watchers  sync.WaitGroup
@@ -83,8 +84,9 @@ func NewClient(options ClientOptions) (*Client, error) {
 			return nil, err
 		}
 	}
-	dial := Options{Dial: options.Dial}.WithDefaults().Dial
-	c := &Client{local: options.Local, transport: &http.Transport{
+	moves := new(raftlog.Moves)
+	dial := moves.Through(options.Dial)
+	c := &Client{local: options.Local, moves: moves, transport: &http.Transport{
 		DialTLSContext: options.Credentials.DialHTTP2(func(ctx context.Context, network, address string) (net.Conn, error) {
 			ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 			defer cancel()
@@ -202,6 +204,11 @@ func (c *Client) learnLocked(s raftlog.Standing) {
 	for _, seat := range s.Seats {
 		if !slices.Contains(c.removed, seat.Peer.Name) {
 			c.addLocked(seat.Peer)
+		}
+	}
+	for _, p := range s.Moved {
+		if i := slices.IndexFunc(c.remotes, func(r *remote) bool { return r.peer.Name == p.Name }); i >= 0 {
+			c.moves.Suggest(c.remotes[i].peer.Address, p.Address)
 		}
 	}
 	c.remotes = slices.DeleteFunc(c.remotes, func(r *remote) bool {

@@ -52,7 +52,8 @@ type Options struct {
 	Credentials *pki.Credentials
 	Role        pki.Role // Of the members' certificates. Empty means brokers, whose log is the ledger.
 	// Dial opens every outgoing connection; TLS goes on top. Nil means a net.Dialer.
-	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	Dial  func(ctx context.Context, network, address string) (net.Conn, error)
+	Moves *Moves // Set it to share what the member learns with other dials.
 	// BeforeSync, if set, runs before each sync of the disk.
 	BeforeSync func()
 	Logger     *slog.Logger  // Nil means slog.Default.
@@ -71,6 +72,9 @@ func (o Options) WithDefaults() Options {
 	}
 	if o.Dial == nil {
 		o.Dial = new(net.Dialer).DialContext
+	}
+	if o.Moves == nil {
+		o.Moves = new(Moves)
 	}
 	if o.BeforeSync == nil {
 		o.BeforeSync = func() {}
@@ -270,6 +274,7 @@ func (l *Log) Standing() Standing {
 
 func (l *Log) describe(e *engine, s *Standing) {
 	s.Seats = seatsOf(e.GetConfiguration().Configuration())
+	s.Moved = l.moved(s.Seats)
 	s.Leader, _, s.Silence = e.transport.lastLeader()
 	if s.Applied = l.applier.applied.Load(); s.Applied == 0 {
 		s.Applied = e.AppliedIndex()

@@ -115,6 +115,7 @@ type Standing struct {
 	Removed  []string // Names whose removal it has seen committed.
 	Reads    uint32   // As in Options.
 	SetAside bool     // Its folder holds a damaged copy.
+	Moved    []Peer   `json:",omitzero"` // See [Moves].
 	Pacts
 
 	Phase    Phase

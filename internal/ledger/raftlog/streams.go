@@ -30,7 +30,8 @@ type greeting struct {
 	From      string
 	Cluster   grant.ClusterID
 	Replicate bool
-	Starting  bool // It has yet to pass its gate.
+	Starting  bool   // It has yet to pass its gate.
+	Address   string `json:",omitzero"` // Its own, as its settings have it.
 }
 
 // admits reports whether a member may exchange Raft's messages with the named one. Both ends check it.
@@ -101,6 +102,7 @@ func (l *Log) Serve(conn *tls.Conn) {
 	own := l.Standing()
 	if hello.Starting {
 		l.gate.sawStart(hello.From, own)
+		l.noteStart(Peer{hello.From, hello.Address}, own)
 	}
 	if send(s, own) != nil || !hello.Replicate || !own.admits(hello.From, hello.Cluster) || s.SetDeadline(time.Time{}) != nil {
 		return
@@ -119,14 +121,14 @@ func (l *Log) Serve(conn *tls.Conn) {
 func (l *Log) greet(ctx context.Context, p Peer, replicate bool) (*stream, Standing, error) {
 	ctx, cancel := context.WithTimeout(ctx, greetTimeout)
 	defer cancel()
-	conn, err := l.options.Credentials.DialRole(ctx, l.options.Dial, l.options.Role, l.address(p), ALPN)
+	conn, err := l.options.Credentials.DialRole(ctx, l.options.Moves.Through(l.options.Dial), l.options.Role, l.address(p), ALPN)
 	if err != nil {
 		return nil, Standing{}, err
 	}
 	s := l.newStream(conn)
 	stop := context.AfterFunc(ctx, s.close)
 	var answer Standing
-	if err = send(s, greeting{l.options.Name, l.disk.standing().Cluster, replicate, l.engine.Load() == nil}); err == nil {
+	if err = send(s, greeting{l.options.Name, l.disk.standing().Cluster, replicate, l.engine.Load() == nil, l.address(Peer{Name: l.options.Name})}); err == nil {
 		err = receive(s, &answer)
 	}
 	if !stop() {

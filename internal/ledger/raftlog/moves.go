@@ -1,0 +1,95 @@
+package raftlog
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+
+	"sublet.example/sublet/internal/pki"
+)
+
+// Moves lets a process reach a member that has moved, until a restart gives it the new address. A member may know itself by
+// an address that is not meant for the others, so that is tried only after the one in the settings has failed, and is
+// forgotten as soon as that one answers. The zero value is ready, and safe for concurrent use.
+type Moves struct {
+	mu   sync.Mutex
+	from map[string]*move // By the address in the settings.
+}
+
+type move struct {
+	to           string
+	next, proven bool // To is for the next dial; it has answered the last.
+}
+
+// Suggest gives another address for one.
+func (m *Moves) Suggest(from, to string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.from == nil {
+		m.from = map[string]*move{}
+	}
+	if known := m.from[from]; from == to {
+		delete(m.from, from)
+	} else if known == nil || known.to != to {
+		m.from[from] = &move{to: to}
+	}
+}
+
+func (m *Moves) of(from string) move {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if known := m.from[from]; known != nil {
+		return *known
+	}
+	return move{}
+}
+
+// Through returns a dial that changes between a member's two addresses at each failure. Nil means a net.Dialer.
+func (m *Moves) Through(dial pki.DialFunc) pki.DialFunc {
+	dial = Options{Dial: dial}.WithDefaults().Dial
+	return func(ctx context.Context, network, from string) (net.Conn, error) {
+		address := from
+		if known := m.of(from); known.next {
+			address = known.to
+		}
+		conn, err := dial(ctx, network, address)
+		if !errors.Is(err, context.Canceled) {
+			m.dialled(from, address, err == nil)
+		}
+		return conn, err
+	}
+}
+
+func (m *Moves) dialled(from, address string, answered bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	switch known := m.from[from]; {
+	case known == nil:
+	case address == known.to:
+		known.next, known.proven = answered, answered
+	case address == from && answered:
+		delete(m.from, from)
+	default:
+		known.next = true
+	}
+}
+
+// noteStart takes the address that a starting member has for itself.
+func (l *Log) noteStart(self Peer, own Standing) {
+	for _, p := range l.gate.others(own) {
+		if p.Name == self.Name && self.Validate() == nil {
+			l.options.Moves.Suggest(l.address(p), self.Address)
+		}
+	}
+}
+
+// moved returns the members that answer at another address than this one's settings or log have.
+func (l *Log) moved(seats []Seat) (peers []Peer) {
+	for _, s := range seats {
+		if known := l.options.Moves.of(l.address(s.Peer)); known.proven {
+			peers = append(peers, Peer{s.Peer.Name, known.to})
+		}
+	}
+	return peers
+}

@@ -59,11 +59,8 @@ func (c *Core) newVersion(now mono.Time, l *Link, target grant.Resources) {
 	} else {
 		p.mark(l, lazy)
 	}
-	if !l.lapsed {
-		p.totals.Target = p.totals.Target.Add(target).Sub(t.Target)
-	}
 	t.Version.Counter++
-	t.Target, t.Falls = target, l.falls
+	l.relend(func() { t.Target, t.Falls = target, l.falls })
 	c.counts.Versions++
 	l.follow()
 	if l.lapsed {
@@ -124,10 +121,7 @@ func (l *Link) follow() {
 	if l.phase != serving || amount == l.amount {
 		return
 	}
-	if !l.lapsed {
-		l.pool.totals.Amount = l.pool.totals.Amount.Add(amount).Sub(l.amount)
-	}
-	l.amount = amount
+	l.relend(func() { l.amount = amount })
 	l.pool.mark(l, lazy)
 }
 
@@ -143,9 +137,7 @@ func (c *Core) renew(now mono.Time, l *Link) {
 		l.terms.Renews, l.terms.Lease, l.renewedAt = l.sent, l.lease, l.heardAt
 	}
 	if lapsed := !l.open(now); l.phase == serving && lapsed != l.lapsed {
-		p.totals.add(l, -1)
-		l.lapsed = lapsed
-		p.totals.add(l, 1)
+		l.relend(func() { l.lapsed = lapsed })
 		p.mark(l, urgent)
 	}
 }

@@ -75,12 +75,9 @@ func (t *tenant) answer(a api.Answer) {
 }
 
 func (l *Link) addAllocated(delta grant.Resources) {
-	l.allocated = l.allocated.Add(delta)
+	l.relend(func() { l.allocated = l.allocated.Add(delta) })
 	if l.phase == serving {
 		l.pool.totals.Allocated = l.pool.totals.Allocated.Add(delta)
-	}
-	if l.phase == serving && l.lapsed {
-		l.pool.totals.Amount = l.pool.totals.Amount.Add(delta)
 	}
 }
 

@@ -45,16 +45,31 @@ func (t *Totals) add(l *Link, sign int) {
 	t.ByPressure[pressureOf(&l.usage)] += int32(sign)
 	by(&t.Capacity, l.hello.Capacity)
 	by(&t.Offer, l.offer)
-	if l.lapsed { // It lends only what is still allocated.
-		by(&t.Amount, l.allocated)
-	} else {
-		by(&t.Target, l.terms.Target)
-		by(&t.Amount, l.amount)
-	}
+	target, amount := l.lends()
+	by(&t.Target, target)
+	by(&t.Amount, amount)
 	by(&t.Allocated, l.allocated)
 	by(&t.Services, l.usage.Services)
 	by(&t.Requested, l.usage.Requested)
 	by(&t.Batch, l.usage.Batch)
+}
+
+// lends returns a link's part of the totals. One that has lapsed lends only what is still allocated.
+func (l *Link) lends() (target, amount grant.Resources) {
+	if l.lapsed {
+		return grant.Resources{}, l.allocated
+	}
+	return l.terms.Target, l.amount
+}
+
+// relend makes a change to what a link lends, and keeps the totals in step.
+func (l *Link) relend(change func()) {
+	oldTarget, oldAmount := l.lends()
+	if change(); l.phase == serving {
+		t := &l.pool.totals
+		target, amount := l.lends()
+		t.Target, t.Amount = t.Target.Add(target).Sub(oldTarget), t.Amount.Add(amount).Sub(oldAmount)
+	}
 }
 
 func (l *Link) setUsage(u *link.Usage) {

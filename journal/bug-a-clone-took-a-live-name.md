@@ -5,8 +5,7 @@ original had no link got its name, and the original's running containers were re
 
 **Cause.** Another boot was let in at once if its disk had last run in the holder's, so that a reboot need not wait. A copy says the same.
 
-**Fix.** That claim is no longer made or passed on: any other boot waits until the node is lost. The ledger keeps the rule for entries that are
-already written.
+**Fix.** Any other boot waits until the node is lost, but for [an idle node at its upgrade](bug-an-idle-node-waited-at-its-upgrade.md).
 
 A copy of a machine's memory can't be told from the original by its `Hello`, but it lacks the containers that were started since. The answer to an attach
 lists those that run in that boot, and the broker holds back a whole state that lacks one until the original's lease is over. An original that links

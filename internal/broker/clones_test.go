@@ -27,6 +27,60 @@ func TestAnotherBootWaitsUntilTheFirstOnesContainersAreSurelyGone(t *testing.T) 
 	equal(t, "the answer once the lease has run out", w.dial(0, h).rejected, "")
 }
 
+// upgraded returns a linked node of 0.2.0, and the Hello of its next agent, or of that on a copy of its disk.
+func upgraded(w *world) (*node, link.Hello) {
+	h := hello("n")
+	h.Boot = "old"
+	n := w.connect(0, h)
+	h.Boot, h.EarlierBoot, h.Incarnation = "new", "old", 2
+	return n, h
+}
+
+func (n *node) hangsUp() {
+	n.silent = true
+	n.host.Closed(n.w.now, n.link)
+	n.w.settle()
+}
+
+func TestAnUpgradedNodeWithAnotherBootHasItsNameAtOnceOnlyIfNothingRunsThere(t *testing.T) {
+	w := newWorld(t, 1)
+	n, h := upgraded(w)
+	equal(t, "the answer beside a link", w.dial(0, h).rejected, link.NameTaken)
+	n.runs("a")
+	n.hangsUp()
+	equal(t, "the answer beside a container", w.dial(0, h).rejected, link.NameTaken)
+	n = n.relink(0, "a")
+	n.exits("a")
+	n.hangsUp()
+	other := h
+	other.EarlierBoot = "another"
+	equal(t, "the answer to another disk", w.dial(0, other).rejected, link.NameTaken)
+	equal(t, "the target", w.connect(0, h).grant().Target, cores(16))
+}
+
+func TestACopyThatFindsANameVacantJustBeforeItsHolderReturnsGetsNothingReportedLost(t *testing.T) {
+	w := newWorld(t, 2)
+	n, h := upgraded(w)
+	n.hangsUp()
+	slow := w.hosts[1]
+	slow.cut = true
+	clone := w.dial(1, h)
+	for _, b := range slow.take() {
+		slow.Committed(w.now, b, w.apply(b))
+	}
+	n = n.relink(0)
+	w.allocate(n.host, n.request("a"))
+	ids(t, "what the original starts", n.starts, "a")
+	n.hangsUp()
+	slow.cut = false
+	w.settle()
+	clone.report(link.Report{Whole: true, Beat: true})
+	w.run(ledger.RenewWindow + grant.DefaultLease.Expiry + ledger.KillTime)
+	equal(t, "it is final within its lease", w.record("a").State.Final(), false)
+	w.run(3 * time.Second)
+	equal(t, "its end", w.record("a").End.Reason, container.NodeLost)
+}
+
 func TestACopyOfARunningMachinesMemoryGetsNoRunningContainerReportedLost(t *testing.T) {
 	for _, originalReturns := range []bool{true, false} {
 		w, h := newWorld(t, 1), hello("n")

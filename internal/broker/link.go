@@ -42,6 +42,7 @@ type Link struct {
 	waiting  bool // It is in pool.waiting.
 	lapsed   bool // It is not open, so the feed shows no target.
 	proposed bool // Its attach has gone to the ledger at least once.
+	inherits bool // Its name was vacant, so its attach gives its EarlierBoot.
 	pinned   bool // The ledger remembers its pool. See Core.openTo.
 	bound    policy.Bound
 	index    int // In Core.links.
@@ -136,6 +137,9 @@ func attachCommand(l *Link) (ledger.Attach, int) {
 	a := ledger.Attach{
 		Node: h.Node, Machine: h.Machine, Incarnation: h.Incarnation, Attempt: h.Attempt, Boot: h.Boot, LastEpoch: h.LastEpoch,
 	}
+	if l.inherits {
+		a.EarlierBoot = h.EarlierBoot
+	}
 	if l.pinned {
 		a.Pool, a.Unproven = l.pool.name, l.rule.Unproven
 	}
@@ -148,6 +152,8 @@ func (c *Core) attached(now mono.Time, l *Link, r ledger.Attached) {
 		if r.Verdict == ledger.Done && c.byEpoch[r.Epoch] == nil {
 			c.detach(r.Epoch)
 		}
+	case r.Vacant && !l.inherits && l.hello.EarlierBoot != "":
+		l.inherits, c.log.queue.attaches, c.log.urgent = true, append(c.log.queue.attaches, l), true
 	case r.Verdict == ledger.Twin:
 		c.reject(l, link.NameTaken)
 	case r.Verdict == ledger.Stranger:

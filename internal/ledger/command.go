@@ -61,7 +61,7 @@ type Attach struct {
 	Incarnation   link.Incarnation
 	Attempt       uint64
 	Boot          string      // Format 2. As in [link.Hello].
-	EarlierBoot   string      // Format 2, and only in entries of 0.2.0: the boot that the machine's disk last ran in.
+	EarlierBoot   string      // Format 2. Likewise, but only once the name has been found [Attached.Vacant], or in entries of 0.2.0.
 	LastEpoch     grant.Epoch // Format 2. Likewise, or zero.
 	// Format 2, and only without [Policy.CheckPools]: the pool that it joins, and whether its certificate fails to name that.
 	Pool     string

@@ -48,7 +48,7 @@ func (l *Ledger) wasIn(name, pool string) bool {
 }
 
 // isTwin reports whether a is from another machine, on which n's containers can't be while they may run on this one.
-// A clone has the same Machine and another Boot. So has a reboot, which therefore waits too, but in entries of 0.2.0.
+// A clone has the same Machine and another Boot. So has a reboot, which therefore waits too, unless it gives an EarlierBoot.
 // A copy of its memory has the same agent too, and differs only once one of the two has had a link without the other.
 func (n *Node) isTwin(a *Attach) bool {
 	otherBoot := n.Boot != "" && a.Boot != "" && n.Boot != a.Boot
@@ -92,9 +92,9 @@ func (l *Ledger) attach(broker BrokerID, a *Attach) Attached {
 	sameMemory := sameAgent || a.Boot != "" && a.Boot == n.Boot
 	switch {
 	case n.isTwin(a):
-		return Attached{Verdict: Twin}
+		return Attached{Verdict: Twin, Vacant: n.Broker == 0 && len(l.live[s]) == 0}
 	case sameAgent && a.Attempt == n.Attempt && n.Broker == broker:
-		return l.attached(s, sameMemory)
+		return l.attached(s, a, sameMemory)
 	case sameAgent && a.Attempt <= n.Attempt:
 		return Attached{Verdict: Fenced}
 	}
@@ -108,20 +108,21 @@ func (l *Ledger) attach(broker BrokerID, a *Attach) Attached {
 		n.Since = n.Epoch
 	}
 	l.indexLink(s)
-	out := l.attached(s, sameMemory)
+	out := l.attached(s, a, sameMemory)
 	if len(out.Running) > 0 && l.head.Format > 1 {
 		n.FencedAt = l.head.Now.At
 	}
 	return out
 }
 
-func (l *Ledger) attached(s slot, sameMemory bool) Attached {
+func (l *Ledger) attached(s slot, a *Attach, sameMemory bool) Attached {
 	out := Attached{Verdict: Done, Epoch: l.nodes.at(s).Epoch}
 	if l.head.Restored && l.nodes.at(s).Squared == 0 { // What the backup has running may have ended since.
 		return out
 	}
 	for _, r := range l.live[s] {
-		if r := l.records.at(r); sameMemory && r.state == container.Running {
+		// With an EarlierBoot the name was vacant, so its holder has been back since, and may run any of them.
+		if r := l.records.at(r); sameMemory && r.state == container.Running || a.EarlierBoot != "" {
 			out.Running = append(out.Running, r.id)
 		}
 	}

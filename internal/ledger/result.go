@@ -68,6 +68,7 @@ type Attached struct {
 	// a copy of the machine's memory, and the original is surely empty only after GoneWithin.
 	Running    []container.ID
 	GoneWithin time.Duration
+	Vacant     bool // With Twin: the holder of the name has neither a link nor a container.
 }
 
 // Squared answers a Square.

@@ -42,6 +42,8 @@ type Hello struct {
 
 	// Boot tells apart two clones of one Machine. It outlasts the agent, and ends with the machine's containers.
 	Boot string
+	// EarlierBoot is the one that an agent of 0.2.0 last gave on this disk. A copy of the disk says the same.
+	EarlierBoot string
 	// Seen is the newest stamp that the agent has had from Cluster. It shows up a ledger that was rolled back.
 	Cluster grant.ClusterID
 	Seen    api.Stamp

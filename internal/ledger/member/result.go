@@ -66,13 +66,13 @@ func squaredFrom(m *pb.Squared) ledger.Squared {
 }
 
 func attachedTo(a ledger.Attached) *pb.Attached {
-	return &pb.Attached{Verdict: uint32(a.Verdict), Epoch: uint64(a.Epoch), Running: apipb.Each(a.Running, text[string]), GoneWithin: int64(a.GoneWithin)}
+	return &pb.Attached{Verdict: uint32(a.Verdict), Epoch: uint64(a.Epoch), Running: apipb.Each(a.Running, text[string]), GoneWithin: int64(a.GoneWithin), Vacant: a.Vacant}
 }
 
 func attachedFrom(m *pb.Attached) ledger.Attached {
 	return ledger.Attached{
 		Verdict: ledger.Verdict(m.GetVerdict()), Epoch: grant.Epoch(m.GetEpoch()),
-		Running: apipb.Each(m.GetRunning(), text[container.ID]), GoneWithin: time.Duration(m.GetGoneWithin()),
+		Running: apipb.Each(m.GetRunning(), text[container.ID]), GoneWithin: time.Duration(m.GetGoneWithin()), Vacant: m.GetVacant(),
 	}
 }
 

@@ -39,7 +39,7 @@ func encode(m Message) *linkv1.Frame {
 			Node: h.Node, Machine: h.Machine, Incarnation: uint64(h.Incarnation), Attempt: h.Attempt,
 			Labels: h.Labels, Capacity: apipb.ResourcesTo(h.Capacity), JobSpecs: !h.BasicSpecsOnly, HeedsV03: !h.BeforeV03,
 			Boot: h.Boot, Cluster: uint64(h.Cluster), Seen: stampTo(h.Seen), LastEpoch: uint64(h.LastEpoch),
-			RevokedVersion: h.RevokedVersion, WelcomedAt: h.WelcomedAt,
+			RevokedVersion: h.RevokedVersion, WelcomedAt: h.WelcomedAt, EarlierBoot: h.EarlierBoot,
 		}}
 	case m.Welcome != nil:
 		w := m.Welcome

@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"testing"
 
-	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/linux"
 )
@@ -57,16 +56,12 @@ func TestPartOfAMachineKeepsTheBootThatAReleasedAgentGave(t *testing.T) {
 	}
 }
 
-func TestAnIdlePartOfAMachineKeepsItsBootThroughTheUpgrade(t *testing.T) {
-	disk, parent := t.TempDir(), filepath.Join(t.TempDir(), "node")
-	given := bootAt(t, parent, "", disk)
-	// With no containers, 0.2.0 removes the parent as it stops.
-	if err := errors.Join(os.WriteFile(filepath.Join(disk, bootFile), []byte(given), 0o600), os.Rename(parent, parent+".old")); err != nil {
-		t.Fatal(err)
+func TestTheBootThatAReleasedAgentGaveIsReadUnlessItIsTorn(t *testing.T) {
+	disk := t.TempDir()
+	given := bootAt(t, filepath.Join(t.TempDir(), "node"), "", disk)
+	for text, want := range map[string]string{given: given, given[:8]: "", "\xff" + given[1:]: ""} {
+		if err := os.WriteFile(filepath.Join(disk, bootFile), []byte(text), 0o600); err != nil || earlierBoot(disk) != want {
+			t.Errorf("%q gives %q, %v", text, earlierBoot(disk), err)
+		}
 	}
-	var changed error
-	if bootAt(t, parent, "0-3", disk) != given {
-		changed = errors.New("it has another boot, as a clone would")
-	}
-	knownbug.Shows(t, "idle-node-waits-at-upgrade", "another boot", changed)
 }

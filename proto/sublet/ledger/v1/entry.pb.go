@@ -2304,6 +2304,7 @@ type Attached struct {
 	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Running       []string               `protobuf:"bytes,3,rep,name=running,proto3" json:"running,omitempty"`
 	GoneWithin    int64                  `protobuf:"varint,4,opt,name=gone_within,json=goneWithin,proto3" json:"gone_within,omitempty"`
+	Vacant        bool                   `protobuf:"varint,5,opt,name=vacant,proto3" json:"vacant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2364,6 +2365,13 @@ func (x *Attached) GetGoneWithin() int64 {
 		return x.GoneWithin
 	}
 	return 0
+}
+
+func (x *Attached) GetVacant() bool {
+	if x != nil {
+		return x.Vacant
+	}
+	return false
 }
 
 type Opened struct {
@@ -2959,13 +2967,14 @@ const file_sublet_ledger_v1_entry_proto_rawDesc = "" +
 	"\x06guests\x18\x03 \x03(\v2\x17.sublet.ledger.v1.GuestR\x06guests\"+\n" +
 	"\x05Guest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
-	"\x04pool\x18\x02 \x01(\tR\x04pool\"u\n" +
+	"\x04pool\x18\x02 \x01(\tR\x04pool\"\x8d\x01\n" +
 	"\bAttached\x12\x18\n" +
 	"\averdict\x18\x01 \x01(\rR\averdict\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\arunning\x18\x03 \x03(\tR\arunning\x12\x1f\n" +
 	"\vgone_within\x18\x04 \x01(\x03R\n" +
-	"goneWithin\"<\n" +
+	"goneWithin\x12\x16\n" +
+	"\x06vacant\x18\x05 \x01(\bR\x06vacant\"<\n" +
 	"\x06Opened\x12\x18\n" +
 	"\averdict\x18\x01 \x01(\rR\averdict\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\"\x97\x01\n" +

@@ -261,7 +261,7 @@ type Hello struct {
 	Labels      map[string]string      `protobuf:"bytes,5,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	Capacity    *v1.Resources          `protobuf:"bytes,6,opt,name=capacity,proto3" json:"capacity,omitempty"`
 	Boot        string                 `protobuf:"bytes,7,opt,name=boot,proto3" json:"boot,omitempty"`
-	// Not read: a copy of a running machine's disk could say the same as a reboot.
+	// The boot that an agent of 0.2.0 last gave on this disk.
 	EarlierBoot string `protobuf:"bytes,8,opt,name=earlier_boot,json=earlierBoot,proto3" json:"earlier_boot,omitempty"`
 	Cluster     uint64 `protobuf:"fixed64,9,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	Seen        *Stamp `protobuf:"bytes,10,opt,name=seen,proto3" json:"seen,omitempty"`

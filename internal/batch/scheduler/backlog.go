@@ -30,15 +30,15 @@ func newBacklog() backlog {
 	return backlog{unread: map[string][]Exit{}, reading: map[string]int{}, lagging: map[string]bool{}}
 }
 
-func (b *backlog) push(e Exit) {
+func (b *backlog) pushExit(e Exit) {
 	if b.unread[e.node] == nil {
 		b.turns = append(b.turns, e.node)
 	}
 	b.unread[e.node] = append(b.unread[e.node], e)
 }
 
-// pop lets the nodes take turns at some collectors. None gets more of them than it leaves free.
-func (b *backlog) pop(collectors int, held map[TaskID]bool) (e Exit, ok bool) {
+// popExit lets the nodes take turns at some collectors. None gets more of them than it leaves free.
+func (b *backlog) popExit(collectors int, held map[TaskID]bool) (e Exit, ok bool) {
 	if b.busy >= collectors {
 		return e, false
 	}
@@ -59,7 +59,7 @@ func (b *backlog) pop(collectors int, held map[TaskID]bool) (e Exit, ok bool) {
 	return e, true
 }
 
-func (b *backlog) done(e Exit) {
+func (b *backlog) exitRead(e Exit) {
 	b.busy--
 	if b.reading[e.node]--; b.reading[e.node] == 0 {
 		delete(b.reading, e.node)

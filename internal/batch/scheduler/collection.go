@@ -53,7 +53,7 @@ func (c *Core) collect(now mono.Time, t *task) {
 }
 
 func (c *Core) addExit(now mono.Time, t *task) {
-	c.backlog.push(Exit{Task: t.id, Container: t.Last, node: t.Node, team: t.job.teamName(), recipe: c.recipes([]TaskID{t.id})[0], due: now})
+	c.pushExit(Exit{Task: t.id, Container: t.Last, node: t.Node, team: t.job.teamName(), recipe: c.recipes([]TaskID{t.id})[0], due: now})
 }
 
 func (c *Core) startCollecting(t *task) {
@@ -83,7 +83,7 @@ func (c *Core) NextExit(now mono.Time) (e Exit, ok bool) {
 	if c.Full() {
 		return e, false
 	}
-	e, ok = c.backlog.pop(collectors-c.retrying, c.dropping)
+	e, ok = c.popExit(collectors-c.retrying, c.dropping)
 	if !ok && len(c.retries) > 0 && c.retries[0].due <= now && c.retrying < maxRetrying {
 		e, ok, c.retries, c.retrying = c.retries[0], true, c.retries[1:], c.retrying+1
 		e.retried = true
@@ -96,7 +96,7 @@ func (c *collection) endTry(e Exit) {
 	if e.retried {
 		c.retrying--
 	} else {
-		c.backlog.done(e)
+		c.exitRead(e)
 	}
 }
 

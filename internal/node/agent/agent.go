@@ -39,10 +39,13 @@ type Options struct {
 	// Doubt is called under the lock for each container whose end the ledger may have without this node's word: one that had
 	// ended before a link, and one that a broker stops. Optional.
 	Doubt func(container.ID)
-	Tap   Tap              // Optional.
-	Now   func() mono.Time // Nil means mono.Now.
-	Lock  sync.Locker      // Held round every use of Host and Tap. Nil means a lock of the Agent's own.
-	Log   *slog.Logger     // Nil discards.
+	// Starting reports whether a container would not outlive the agent yet, as during a pull. Optional.
+	Starting func() bool
+
+	Tap  Tap              // Optional.
+	Now  func() mono.Time // Nil means mono.Now.
+	Lock sync.Locker      // Held round every use of Host and Tap. Nil means a lock of the Agent's own.
+	Log  *slog.Logger     // Nil discards.
 }
 
 // Logs reads containers' output. It may be slow, and is called without the lock.
@@ -119,8 +122,8 @@ func (a *Agent) Step() {
 // An agent that is about to exit stays for at least leaveFor, and then for up to link.Silence until [Core.Left].
 const leaveFor = 500 * time.Millisecond
 
-// Run calls Step until ctx ends, then closes the door, saves the node's history and closes the Agent. Containers run
-// on. The context that Start was given should outlive this one.
+// Run calls Step until ctx ends, then closes the door, finishes its starts, saves the node's history and closes the Agent.
+// Containers run on. The context that Start was given should outlive this one.
 func (a *Agent) Run(ctx context.Context, wake <-chan struct{}) {
 	a.stepUntil(ctx, wake, func(mono.Time) bool { return false })
 	var left mono.Time
@@ -128,6 +131,10 @@ func (a *Agent) Run(ctx context.Context, wake <-chan struct{}) {
 		a.core.Leave(now)
 		left = now.Add(leaveFor)
 	})
+	if starting := a.opts.Starting; starting != nil && starting() { // Each start has its own bounds, and a kill cuts it short.
+		a.opts.Log.Info("stopping once the containers that are starting have started")
+		a.stepUntil(context.WithoutCancel(ctx), wake, func(mono.Time) bool { return !starting() })
+	}
 	leaving, cancel := context.WithTimeout(context.WithoutCancel(ctx), leaveFor+link.Silence)
 	defer cancel()
 	a.stepUntil(leaving, wake, func(now mono.Time) bool { return now >= left && a.core.Left() })

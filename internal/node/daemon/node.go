@@ -139,7 +139,7 @@ func Run(ctx context.Context, s *Settings, o Options) (err error) {
 	a, err := agent.Start(context.WithoutCancel(ctx), agent.Options{
 		Node: credentials.Identity().Name, Machine: machineID(v.scope), Labels: withArch(s.Labels), Host: o.watched(w), Lock: &w.mu, Logs: h,
 		Brokers: s.Brokers, Dial: dialer(credentials, o.Dial), Policy: o.Policy, Tap: o.Tap, Log: o.Log,
-		Boot: boot, EarlierBoot: earlierBoot(s.StateDir), Seen: loadSeen(s.StateDir), Joined: joined, StoreSeen: storeSeen, Revoked: revoked, Doubt: h.Doubt,
+		Boot: boot, EarlierBoot: earlierBoot(s.StateDir), Seen: loadSeen(s.StateDir), Joined: joined, StoreSeen: storeSeen, Revoked: revoked, Doubt: h.Doubt, Starting: h.Starting,
 	})
 	if err != nil {
 		return err
@@ -148,6 +148,9 @@ func Run(ctx context.Context, s *Settings, o Options) (err error) {
 	o.Log.Info("lending", "node", credentials.Identity().Name, "cgroup", v.scope.Parent.Child(v.scope.Name).String())
 	var helpers sync.WaitGroup
 	defer helpers.Wait()
+	stopping := ctx
+	ctx, left := context.WithCancel(context.WithoutCancel(ctx)) // An agent that finishes a long start must go on finding services.
+	defer left()
 	v.follow(ctx, &helpers)
 	helpers.Go(func() { authority.KeepFresh(ctx, credentials, o.Log) })
 	helpers.Go(func() { keepSeen(ctx, s.StateDir, a.Seen, o.Log) })
@@ -159,7 +162,7 @@ func Run(ctx context.Context, s *Settings, o Options) (err error) {
 	if local != nil {
 		helpers.Go(func() { w.serveMetrics(ctx, local, credentials, o.Log) })
 	}
-	a.Run(ctx, h.Wake())
+	a.Run(stopping, h.Wake())
 	return nil
 }
 

@@ -156,7 +156,7 @@ func (h *Host) adopt() (err error) {
 	options.Hidden = append(slices.Clone(options.Hidden), h.cfg.StateDir, h.cfg.RunDir)
 	h.runner, err = runner.Open(runner.Config{
 		Layout: h.site.layout(), Options: options, StateDir: h.cfg.StateDir, Launcher: h.cfg.Keeper, DiskReserve: h.cfg.DiskReserve,
-		MayStart: h.mayStart, Wake: h.nudge, Log: h.cfg.Log,
+		MayStart: h.mayStart, Lapsed: h.lapsed, Wake: h.nudge, Log: h.cfg.Log,
 	})
 	if err == nil {
 		h.table = &h.runner.Table
@@ -168,6 +168,11 @@ func (h *Host) mayStart(admitted mono.Time) error {
 	h.memory.awaitRoom()
 	return h.lapses.since(admitted, mono.Now())
 }
+
+func (h *Host) lapsed(admitted mono.Time) bool { return h.lapses.since(admitted, mono.Now()) != nil }
+
+// Starting reports whether a container would not outlive this process yet. Any goroutine may call it.
+func (h *Host) Starting() bool { return h.runner.Starting() }
 
 // Wake has a value whenever the agent should step at once.
 func (h *Host) Wake() <-chan struct{} { return h.wake }

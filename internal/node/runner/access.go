@@ -33,6 +33,7 @@ type Image struct {
 	Entrypoint, Cmd []string
 	Env             []string
 	Dir             string
+	StopSignal      unix.Signal // Zero if it names none.
 }
 
 // argv follows Kubernetes: a command replaces the image's entry point and its arguments; arguments, only the latter.

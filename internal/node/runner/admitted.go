@@ -6,6 +6,8 @@ import (
 	"cmp"
 	"os"
 	"path/filepath"
+	"sync"
+	"sync/atomic"
 
 	"sublet.example/sublet/container"
 )
@@ -18,6 +20,24 @@ func (l Layout) admitted(id container.ID) string {
 }
 
 func (r *Runner) admit(id container.ID) error { return os.WriteFile(r.at.admitted(id), nil, 0o600) }
+
+// underWay counts the starts that no other process could finish, since a spec holds secrets and is in no file.
+type underWay struct {
+	all   sync.WaitGroup
+	count atomic.Int64
+}
+
+func (u *underWay) begin() (done func()) {
+	u.all.Add(1)
+	u.count.Add(1)
+	return func() {
+		u.count.Add(-1)
+		u.all.Done()
+	}
+}
+
+// Starting reports whether a container would not outlive this process yet. Any goroutine may call it.
+func (r *Runner) Starting() bool { return r.starting.count.Load() > 0 }
 
 // openAdmitted makes the folder. If an agent of 0.2.0 ran last, its starts have only their scratch folders to show for them.
 func (r *Runner) openAdmitted() error {

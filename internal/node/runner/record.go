@@ -20,6 +20,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/node/cgroup"
@@ -97,6 +99,7 @@ type record struct {
 	OwnNetwork    bool              `json:",omitempty"`
 	Message       bool              `json:",omitempty"` // It has a messageFile.
 	KillLeftovers bool              `json:",omitempty"`
+	StopSignal    unix.Signal       `json:",omitempty"` // Its notice, in place of SIGTERM.
 	CheckpointKey string            `json:",omitempty"`
 	Checkpoint    string            `json:",omitempty"` // The folder as the container sees it, once that has been restored.
 	Pool          string            `json:",omitempty"` // Its node's at its start. Only a node with a store notes it.

@@ -61,8 +61,10 @@ type Config struct {
 	// MayStart is asked before a launcher starts, and again just before its command is let go.
 	// An error means that the node has had to be empty since the container was admitted, as it can while the agent is frozen or an image is pulled.
 	MayStart func(admitted mono.Time) error
-	Wake     func() // Called, from any goroutine, when a container is Gone.
-	Log      *slog.Logger
+	// Lapsed says the same without waiting.
+	Lapsed func(admitted mono.Time) bool
+	Wake   func() // Called, from any goroutine, when a container is Gone.
+	Log    *slog.Logger
 }
 
 // The folders in StateDir.
@@ -103,7 +105,7 @@ type Runner struct {
 	// starts or ends from queueing ahead of it, with a thread each.
 	starts, removals turnstile
 	work             sync.WaitGroup // Removals under way.
-	starting         sync.WaitGroup // Containers that would not outlive this process yet.
+	starting         underWay       // Containers that would not outlive this process yet.
 
 	counts    sync.Map // The keys are the *usageCount that sampleAll reads.
 	watch     diskWatch
@@ -247,7 +249,7 @@ func (r *Runner) supervise(t *task, log *containerLog, image bool, start func() 
 	}
 	r.add(t)
 	r.tidied[t] = tidied
-	r.starting.Add(1)
+	started := r.starting.begin()
 	go func() {
 		defer close(tidied)
 		waiter, oom, err := start()
@@ -256,7 +258,7 @@ func (r *Runner) supervise(t *task, log *containerLog, image bool, start func() 
 		} else if oom != nil {
 			r.live.add(t, oom)
 		}
-		r.starting.Done()
+		started()
 		usage := func() container.Usage { return container.Usage{} }
 		if err == nil {
 			usage = r.countUsage(t)
@@ -269,6 +271,7 @@ func (r *Runner) supervise(t *task, log *containerLog, image bool, start func() 
 		if end.Reason == container.Exited && err != nil {
 			end = t.unkept(err)
 		}
+		end = r.blamePause(t, end)
 		end.Detail, end.Usage = r.withMessage(t, end), usage()
 		end.OutputOnNode = r.cfg.Store == nil && isResult(end)
 		end = t.settle(end)
@@ -355,7 +358,7 @@ func (r *Runner) Warn(id container.ID, why container.End) {
 		if err := t.folder.setMark(warnedFile, why); err != nil {
 			t.kill(why) // Its exit would pass for its own.
 		} else {
-			go signalGroup(t.group, unix.SIGTERM, waiter)
+			go signalGroup(t.group, cmp.Or(t.record.StopSignal, unix.SIGTERM), waiter)
 		}
 	}
 	r.relist(t)
@@ -396,7 +399,7 @@ func (r *Runner) Close() (empty bool) {
 	r.closing.Store(true)
 	r.stop()
 	r.sweepers.close()
-	offload.Within(closeWithin, r.starting.Wait) // The next agent would report those lost that had not got far enough to be adopted.
+	offload.Within(closeWithin, r.starting.all.Wait) // The next agent would report those lost that had not got far enough to be adopted.
 	var gone []chan struct{}
 	for t, tidied := range r.tidied {
 		if t.snapshot().Phase == host.Gone {

@@ -186,6 +186,14 @@ func (l Layout) diskFaultSince(note string) error {
 	return errors.New(cmp.Or(strings.TrimSpace(cause), errOtherDisk.Error()))
 }
 
+// blamePause gives a gap between stamps its cause, if the node stood still for so long that its lease ran out.
+func (r *Runner) blamePause(t *task, end container.End) container.End {
+	if end.Reason == container.NodeFault && strings.HasSuffix(end.Detail, errUnstamped.Error()) && r.cfg.Lapsed(t.record.Started) {
+		end.Reason, end.Detail = container.LeaseExpired, "the node stood still until its grant had run out"
+	}
+	return end
+}
+
 // How long a stamp may take before the node takes no more work, and before it gives up what it has. A backup may freeze a disk for some seconds.
 const diskSlow, diskHung = 3 * time.Second, 20 * time.Second
 

@@ -88,12 +88,14 @@ func (r *Runner) letGo(t *task, log *containerLog, p *plan) (*Process, *cgroup.O
 	t.waiter, t.state.Deadline = t.record.PID, t.record.deadline()
 	wanted := t.state.Phase == host.Live
 	t.mu.Unlock()
-	r.starting.Go(func() { // A throttled launcher may be slow to read.
+	planned := r.starting.begin()
+	go func() { // A throttled launcher may be slow to read.
+		defer planned()
 		defer gate.Close()
 		if wanted {
 			_ = json.NewEncoder(gate).Encode(p) // A launcher that gets less than all of it says so.
 		}
-	})
+	}()
 	return waiter, oom, nil
 }
 
@@ -131,6 +133,9 @@ func (r *Runner) plan(t *task, spec *container.Spec, user User) (*plan, error) {
 		}
 		p.Layers, p.Argv, p.Dir = image.Layers, image.argv(spec), cmp.Or(spec.Dir, image.Dir)
 		p.TmpInImage = true
+		if len(spec.Command) == 0 || t.record.KillLeftovers { // A command of the spec's own expects SIGTERM, unless it ends as a pod does.
+			t.record.StopSignal = image.StopSignal
+		}
 		r.planClusterDNS(spec, p)
 		for _, pair := range image.Env {
 			name, value, _ := strings.Cut(pair, "=")

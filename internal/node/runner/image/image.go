@@ -23,6 +23,7 @@ import (
 	"github.com/containerd/errdefs"
 	"github.com/containerd/log"
 	"github.com/distribution/reference"
+	"github.com/moby/sys/signal"
 	"github.com/opencontainers/image-spec/identity"
 
 	"sublet.example/sublet/container"
@@ -187,7 +188,8 @@ func (s *Store) view(ctx context.Context, c *client.Client, key string, ref refe
 	}
 	layers, err := layersOf(mounts)
 	cfg := spec.Config
-	return &runner.Image{Layers: layers, Entrypoint: cfg.Entrypoint, Cmd: cfg.Cmd, Env: cfg.Env, Dir: cfg.WorkingDir}, err
+	stop, _ := signal.ParseSignal(cfg.StopSignal) // Most images have none.
+	return &runner.Image{Layers: layers, Entrypoint: cfg.Entrypoint, Cmd: cfg.Cmd, Env: cfg.Env, Dir: cfg.WorkingDir, StopSignal: max(0, stop)}, err
 }
 
 func (s *Store) fetch(ctx context.Context, c *client.Client, ref reference.Named, login *container.Login) (client.Image, error) {

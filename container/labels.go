@@ -28,10 +28,13 @@ const (
 // ClusterDNSLabel is a Kubernetes namespace. A container with an image then resolves names as a pod of that namespace would under its node's kubelet.
 const ClusterDNSLabel = ownLabels + "cluster-dns"
 
-// A container whose label MessageLabel is MessagePath has a file there. If it ends by its own doing, what it wrote is in its end's detail.
+// A container whose label MessageLabel is MessagePath has a file there. If it ends by its own doing, the last MaxMessage bytes that
+// it wrote are its output of that name, and the detail of its end finishes with MessageLeft. The text itself is kept out of the ledger.
 const (
 	MessageLabel = ownLabels + "message"
 	MessagePath  = "/dev/termination-log"
+	MessageLeft  = "[it left a message]"
+	MaxMessage   = 4096
 )
 
 // A container whose label LeftoversLabel is LeftoversKilled ends with its command, as a pod does. What that leaves behind has half a second, and the exit stands.

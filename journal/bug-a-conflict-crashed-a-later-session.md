@@ -1,6 +1,6 @@
 # A conflict crashed a later session
 
-**Found by** a reading of the Go client, while its two schedulers' handling of a conflict was moved into it.
+**Found by** the independent test of the core. That of the clients found that such a pod said that it waited, for as long as it ran.
 
 **Cause.** The client kept the ids that were in conflict in a map, which a fenced session left nil. The next conflict would panic. It also gave back the room of a first try that might be running,
 and left each scheduler to know that a conflict may be with its own request.

@@ -8,9 +8,13 @@
 
 The first fix counted every death, and its tester failed a Job with one signal to four pods. Only deaths from before a pod's start now count against it.
 
-**Cost.** In a Job with no indexes, after two such faults every later one counts as a failure, whoever caused it. A takeover starts the count again.
+**Cost.** The third such fault in a row counts as a failure, whoever caused it. A takeover starts the count again, which costs two more runs.
+It could be read back from the failed pods, but a user who had deleted the succeeded ones would then have a false row, and a failed Job.
 
 **Test.** `TestTheThirdPodOfAWorkToDieOfASignalHasFailedByItself` and `TestOneSignalToManyPodsOfAJobIsNoneOfTheirFaults`.
 
 **A later test** sent three signals with successes between them, and the Job failed: the count never went back. An exit of its own now clears it.
 `TestSignalsWithSuccessesBetweenThemAreNotInARow`.
+
+**The independent test of the clients** then failed a Job with a slow pod that began after two deaths, and died after four successes: it still had the count from its start. That now counts only while the same row lasts.
+`TestASuccessWhileAPodRunsEndsTheRowThatItBeganIn`.

@@ -13,6 +13,9 @@
 **Cost.** One more read of a counter at each step, for a container with a limit. The limit holds on average: 32 busy threads get 3.2 core-seconds at once, and then wait for as long as
 that takes to earn. A runtime can't read the limit from its cgroup.
 
+**Long pauses.** On 64 cores, one step would pause a pod of 100m for a minute. On cgroup v2, which lets a child's quota pass its parent's, such a container now has a quota of ten times its limit, so a pause is a second or a few.
+The limit itself as the quota would keep it from catching up after a turn or a squeeze. On v1 the long pause stays: each reclaim would first have to lower every child's quota, and pinning it to a few cores would starve it behind a service there.
+
 **A limit under 10m** is held to 10m, which a later independent test reported. A kubelet does the same, since the kernel takes no quota under 1 ms (`MilliCPUToQuota`), so such a pod is not rejected.
 
-**Tests.** `TestACPULimitHoldsAcrossARestartAndLetsBatchBeCutBelowIt` and `TestABusyContainerGetsItsCPULimitHoweverManyThreadsItHas`.
+**Tests.** `TestACPULimitHoldsAcrossARestartAndLetsBatchBeCutBelowIt`, `TestAContainerWithACPULimitCannotGetFarAheadOfIt` and `TestABusyContainerGetsItsCPULimitHoweverManyThreadsItHas`.

@@ -13,7 +13,14 @@ The exit code can't: the status was sent with the first byte. Refusing a log who
 
 **Again, at a rollout.** A later independent test stopped the adapter with SIGTERM, which closed its connections with no remark. It now ends each reply with one, and waits up to 3 s for that.
 
-**Not fixed** (`kubectl-logs-cut-by-a-crash`). An adapter that is killed can write nothing, and the API server, which alone sees the connection break, ends its reply cleanly. A closing line on every whole
-log would tell them apart, but would change every pod's output. Nor can one that stops get the remark to a reader that has paused for over 3 s.
+**No fix is possible** for an adapter that is killed or cut off, or that stops while its reader has paused (`kubectl-logs-cut-by-a-crash`). A kubelet has the same fault. In `k8s.io/apiserver` 0.34:
+
+- `LocationStreamer.InputStream` looks only at the status of our reply, and refuses redirects. It hands on the body, and no header or trailer.
+- `StreamObject` then sends its own 200 with no length, calls `io.Copy`, drops its error, and returns. So its reply ends cleanly.
+
+A short `Content-Length`, a missing last chunk, a reset stream and a bad gzip all come out as that dropped error. So after our status, the bytes of the body are all that reaches `kubectl`, and a cut
+leaves a prefix of them. To tell a prefix from a whole log, no whole log may be a prefix of another, which takes a mark in every log. `kubectl logs job/a >result.json` would then always be wrong.
+Holding the status back until the log is fetched does not help, since the body must still follow it. Nor does leaving the remark in the kernel's buffer, which goes with the adapter's pod.
+`sublet logs` has an exit code.
 
 **Tests.** `TestALogIsWholeOrSaysWhereItIsNot`, and the end of `TestAJobWithARealImageRunsOnARealNode`.

@@ -31,7 +31,7 @@ type kubeCmd struct {
 	Metrics    string `default:"127.0.0.1:7439" placeholder:"HOST:PORT" help:"Where to serve /metrics and /healthz; off loopback, to viewers over TLS (default: ${default})."`
 
 	ClusterDNS    []netip.Addr `group:"Pods" name:"cluster-dns" placeholder:"IP" help:"The nameservers of pods with dnsPolicy ClusterFirst (default: those of their machine's kubelet)."`
-	ClusterDomain string       `group:"Pods" placeholder:"NAME" help:"The domain that those pods search (default: cluster.local)."`
+	ClusterDomain string       `group:"Pods" placeholder:"NAME" help:"With --cluster-dns, the domain that those pods search (default: cluster.local)."`
 
 	Listen    string     `group:"Logs" default:":7430" placeholder:"HOST:PORT" help:"Where to answer the API server's calls for logs (default: ${default})."`
 	Advertise netip.Addr `group:"Logs" placeholder:"IP" help:"Where the API server reaches that port (default: the host of --listen)."`

@@ -79,6 +79,9 @@ func New(o Options) (a *Adapter, err error) {
 	if problems := validation.IsDNS1123Label(a.name); len(problems) > 0 {
 		return nil, fmt.Errorf("pool: its Node would be %q: %s", a.name, strings.Join(problems, "; "))
 	}
+	if o.ClusterDomain != "" && len(o.ClusterDNS) == 0 {
+		return nil, errors.New("cluster-domain: it needs --cluster-dns. Without that, a pod has the domain of its machine's kubelet")
+	}
 	a.options.ClusterDomain = cmp.Or(o.ClusterDomain, "cluster.local")
 	if problems := validation.IsDNS1123Subdomain(a.options.ClusterDomain); len(problems) > 0 {
 		return nil, fmt.Errorf("cluster-domain: %s", strings.Join(problems, "; "))

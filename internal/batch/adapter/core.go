@@ -77,7 +77,7 @@ type pod struct {
 	nodeIndex int         // If attempts is set.
 	epoch     grant.Epoch // Of that node's link.
 	smallRoom grant.Bytes // What that node could hold in small pages.
-	signalled int         // The count of its work at its start. See signals.
+	signalled before
 	attempts  int
 	refusers  refusers
 	startedAt mono.Time // Zero unless this session saw it start.
@@ -403,7 +403,7 @@ func (c *core) overdue(p *pod) {
 }
 
 func (c *core) start(now mono.Time, l ledger, p *pod, node *session.Node) {
-	p.attempts, p.signalled = p.attempts+1, c.signals.count(p.work)
+	p.attempts, p.signalled = p.attempts+1, c.signals.before(p.work)
 	p.stage, p.node, p.nodeIndex, p.epoch, p.smallRoom = starting, node.Grant.Node, node.Index, node.Grant.Version.Epoch, node.SmallPages()
 	p.container = container.ID(fmt.Sprintf("%s%s.%s.%d", idPrefix, p.uid, c.session, p.attempts))
 	if err := l.Allocate(now, p.container, node, p.spec); err != nil {

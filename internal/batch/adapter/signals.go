@@ -14,14 +14,30 @@ type signals struct{ byWork *lru.Cache }
 
 func newSignals() signals { return signals{lru.New(maxSignalledWorks)} }
 
-func (s signals) count(of work) int {
+// row is the deaths of one work's pods since its last exit.
+type row struct{ deaths int }
+
+// before is what a pod's work had behind it at the pod's start.
+type before struct {
+	row    *row
+	deaths int
+}
+
+func (s signals) rowOf(of work) *row {
 	known, _ := s.byWork.Get(of)
-	n, _ := known.(int)
-	return n
+	r, _ := known.(*row)
+	return r
+}
+
+func (s signals) before(of work) before {
+	if r := s.rowOf(of); r != nil {
+		return before{r, r.deaths}
+	}
+	return before{}
 }
 
 // blame returns an end as it counts. A Job ignores disruptions, so a pod that signals itself would be made again for ever.
-// Only deaths from before a pod's start count against it, since one fault may end many pods.
+// Only deaths from before a pod's start count against it, since one fault may end many pods, and none does after an exit.
 func (s signals) blame(p *pod, end container.End) container.End {
 	if end.Reason == container.Exited {
 		s.byWork.Remove(p.work)
@@ -29,7 +45,15 @@ func (s signals) blame(p *pod, end container.End) container.End {
 	if end.Reason != container.NodeFault || end.Detail != container.Signalled || p.work == "" {
 		return end
 	}
-	if s.byWork.Add(p.work, max(s.count(p.work), p.signalled+1)); p.signalled+1 >= container.MaxSignalled {
+	r, deaths := s.rowOf(p.work), 1
+	switch r {
+	case nil:
+		r = new(row)
+		s.byWork.Add(p.work, r)
+	case p.signalled.row:
+		deaths += p.signalled.deaths
+	}
+	if r.deaths = max(r.deaths, deaths); deaths >= container.MaxSignalled {
 		end.Reason = container.Exited
 	}
 	return end

@@ -51,3 +51,21 @@ func TestSignalsWithSuccessesBetweenThemAreNotInARow(t *testing.T) {
 		w.end(w.expectOn("node", w.submit(uid(fmt.Sprint("good", i)), "job")), container.End{Reason: container.Exited})
 	}
 }
+
+func TestASuccessWhileAPodRunsEndsTheRowThatItBeganIn(t *testing.T) {
+	w := newPackedPool(t)
+	signal := func(id uid, f fate) {
+		t.Helper()
+		w.end(f, container.End{Reason: container.NodeFault, ExitCode: 143, Detail: container.Signalled})
+		if f, _ := w.core.fateOf(id); !f.end.Reason.Disrupted() {
+			t.Errorf("%s ended as %v", id, f.end.Reason)
+		}
+	}
+	start := func(id uid) fate { return w.expectOn("node", w.submit(id, "job")) }
+	signal("a", start("a"))
+	signal("b", start("b"))
+	slow := start("slow")
+	w.end(start("good"), container.End{Reason: container.Exited})
+	signal("slow", slow)
+	signal("next", start("next"))
+}

@@ -52,6 +52,11 @@ func (t *term) sync(id uid) error {
 		if err := t.stillLeads(ctx); err != nil {
 			return err
 		}
+	case f.stage == ended:
+		var err error
+		if f.end.Detail, err = withMessage(ctx, t.logs.brokers, f.container, f.end.Detail, t.queue.NumRequeues(id) >= messageTries); err != nil {
+			return err
+		}
 	}
 	status, news := statusOf(o.Pod, f, t.options.Client.Pool, metav1.Now())
 	return t.show(ctx, o, status, news)

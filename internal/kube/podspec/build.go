@@ -234,20 +234,11 @@ func (b *builder) files(k *corev1.Container) ([]container.File, error) {
 	return append(b.resolver(), files...), nil // First, so that a mount replaces it.
 }
 
-// outerFirst puts each mount after those that it is inside. Files are written in order, and the inner one must win.
+// outerFirst orders mounts by depth, as containerd does. Files are written in order, and the inner one must win, also
+// where it is inside only by way of a link in the image.
 func outerFirst(mounts []corev1.VolumeMount) []corev1.VolumeMount {
-	listed, depth := map[string]bool{}, map[string]int{}
-	for _, m := range mounts {
-		listed[path.Join("/", m.MountPath)] = true
-	}
-	for _, m := range mounts {
-		for at := path.Join("/", m.MountPath); at != "/"; {
-			if at = path.Dir(at); listed[at] {
-				depth[m.MountPath]++
-			}
-		}
-	}
-	return slices.SortedStableFunc(slices.Values(mounts), func(a, b corev1.VolumeMount) int { return depth[a.MountPath] - depth[b.MountPath] })
+	depth := func(m corev1.VolumeMount) int { return strings.Count(path.Join("/", m.MountPath), "/") }
+	return slices.SortedStableFunc(slices.Values(mounts), func(a, b corev1.VolumeMount) int { return depth(a) - depth(b) })
 }
 
 // volume returns a volume's files, with paths from its top.
@@ -310,6 +301,9 @@ func (b *builder) login(image string) (*container.Login, error) {
 		return nil, &UnsupportedError{[]string{"spec.containers[0].image (it is not an image's name)"}}
 	}
 	for _, secret := range b.pod.Spec.ImagePullSecrets {
+		if secret.Name == "" { // As a template leaves it for a value that is not set.
+			continue
+		}
 		text, ok, err := b.key(Ref{true, secret.Name}, corev1.DockerConfigJsonKey, new(true))
 		if err != nil {
 			return nil, err

@@ -57,6 +57,7 @@ func (c *checker) require(ok bool, field, remark string) {
 }
 
 // only rejects each field of a struct that is set and not among the names, which are separated by spaces.
+// It passes over an inlined struct.
 func (c *checker) only(at string, pointer any, names string) {
 	v := reflect.ValueOf(pointer)
 	if v.IsNil() {
@@ -64,7 +65,7 @@ func (c *checker) only(at string, pointer any, names string) {
 	}
 	for field, value := range v.Elem().Fields() {
 		name, _, _ := strings.Cut(field.Tag.Get("json"), ",")
-		if !unset(value) && !slices.Contains(strings.Fields(names), name) {
+		if name != "" && !unset(value) && !slices.Contains(strings.Fields(names), name) {
 			c.Fields = append(c.Fields, at+"."+name)
 		}
 	}
@@ -105,7 +106,11 @@ func (c *checker) checkContainer(at string, k *corev1.Container) {
 	c.require(k.TerminationMessagePolicy != corev1.TerminationMessageFallbackToLogsOnError, at+".terminationMessagePolicy", "the log is not copied to the status")
 	c.checkResources(at+".resources", &k.Resources)
 	c.checkSecurity(at+".securityContext", k.SecurityContext)
+	for i := range k.EnvFrom {
+		c.only(fmt.Sprintf("%s.envFrom[%d]", at, i), &k.EnvFrom[i], "prefix configMapRef secretRef")
+	}
 	for i, v := range k.Env {
+		c.only(fmt.Sprintf("%s.env[%d]", at, i), &v, "name value valueFrom")
 		from := fmt.Sprintf("%s.env[%d].valueFrom", at, i)
 		if c.only(from, v.ValueFrom, "fieldRef configMapKeyRef secretKeyRef"); v.ValueFrom != nil && v.ValueFrom.FieldRef != nil {
 			_, known := fieldOf(c.pod, v.ValueFrom.FieldRef.FieldPath)
@@ -160,8 +165,22 @@ func (c *checker) checkMount(at string, m *corev1.VolumeMount, earlier []corev1.
 func (c *checker) checkVolume(at string, v *corev1.Volume) {
 	c.only(at, &v.VolumeSource, "emptyDir configMap secret projected")
 	c.only(at+".emptyDir", v.EmptyDir, "")
+	if s := v.Secret; s != nil {
+		c.only(at+".secret", s, "secretName items defaultMode optional")
+		c.checkItems(at+".secret", s.Items)
+	}
+	if m := v.ConfigMap; m != nil {
+		c.only(at+".configMap", m, "items defaultMode optional")
+		c.checkItems(at+".configMap", m.Items)
+	}
 	if v.Projected != nil {
 		c.checkProjected(at+".projected", v.Projected)
+	}
+}
+
+func (c *checker) checkItems(at string, items []corev1.KeyToPath) {
+	for i := range items {
+		c.only(fmt.Sprintf("%s.items[%d]", at, i), &items[i], "key path mode")
 	}
 }
 

@@ -76,14 +76,21 @@ const lastingToken = 3607
 // checkProjected accepts only the service account's volume, as admission makes it.
 func (c *checker) checkProjected(at string, p *corev1.ProjectedVolumeSource) {
 	c.require(slices.ContainsFunc(p.Sources, func(s corev1.VolumeProjection) bool { return s.ServiceAccountToken != nil }), at, "it must be the service account's")
+	c.only(at, p, "sources defaultMode")
 	for i := range p.Sources {
 		s, at := &p.Sources[i], fmt.Sprintf("%s.sources[%d]", at, i)
 		c.only(at, s, "serviceAccountToken configMap downwardAPI")
 		if t := s.ServiceAccountToken; t != nil {
+			c.only(at+".serviceAccountToken", t, "audience expirationSeconds path")
 			c.require(t.Audience == "" && t.ExpirationSeconds != nil && *t.ExpirationSeconds == lastingToken, at+".serviceAccountToken", "it would not be renewed")
+		}
+		if m := s.ConfigMap; m != nil {
+			c.only(at+".configMap", m, "items optional")
+			c.checkItems(at+".configMap", m.Items)
 		}
 		if s.DownwardAPI != nil {
 			for _, item := range s.DownwardAPI.Items {
+				c.only(at+".downwardAPI", &item, "path fieldRef mode")
 				c.require(item.FieldRef != nil && item.FieldRef.FieldPath == "metadata.namespace" && item.Mode == nil, at+".downwardAPI", "it can give only the namespace")
 			}
 		}

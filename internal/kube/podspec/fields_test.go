@@ -135,3 +135,33 @@ func TestEvenAPlainPodIsKeptFromAnAgentThatWouldIgnoreItsFields(t *testing.T) {
 		t.Errorf("got %+v and %v", spec, err)
 	}
 }
+
+func TestAFilesOwnerIsRejectedByName(t *testing.T) {
+	const token = "serviceAccountToken: {path: t, expirationSeconds: 3607"
+	for volume, want := range map[string]string{
+		"secret: {secretName: keys, defaultUser: 7}":                                                                                         "secret.defaultUser",
+		"secret: {secretName: keys, items: [{key: a, path: a, user: 7}]}":                                                                    "secret.items[0].user",
+		"configMap: {name: words, defaultUser: 7}":                                                                                           "configMap.defaultUser",
+		"configMap: {name: words, items: [{key: a, path: a, user: 7}]}":                                                                      "configMap.items[0].user",
+		"projected: {defaultUser: 7, sources: [{" + token + "}}]}":                                                                           "projected.defaultUser",
+		"projected: {sources: [{" + token + ", user: 7}}]}":                                                                                  "serviceAccountToken.user",
+		"projected: {sources: [{" + token + "}}, {configMap: {name: m, items: [{key: a, path: a, user: 7}]}}]}":                              "configMap.items[0].user",
+		"projected: {sources: [{" + token + "}}, {downwardAPI: {items: [{path: ns, user: 7, fieldRef: {fieldPath: metadata.namespace}}]}}]}": "downwardAPI.user",
+	} {
+		if err := Check(podWith(t, "volumes: [{name: v, "+volume+"}]", "")); err == nil || !strings.HasSuffix(err.Error(), want) {
+			t.Errorf("%s: got %v", volume, err)
+		}
+	}
+}
+
+func TestAPullSecretWithNoNameIsPassedOver(t *testing.T) {
+	refuses := func(r Ref) (Object, error) {
+		if r.Name == "" {
+			return Object{}, errors.New("resource name may not be empty")
+		}
+		return lookup(r)
+	}
+	if _, err := Build(podWith(t, "imagePullSecrets: [{}]", ""), refuses, bare); err != nil {
+		t.Error(err)
+	}
+}

@@ -48,3 +48,11 @@ func TestAMountHidesWhatAnOuterOneHasThere(t *testing.T) {
 		}
 	}
 }
+
+func TestTheDeeperMountComesLastThoughOnlyALinkPutsItInside(t *testing.T) {
+	spec, err := Build(podWith(t, "volumes: [{name: words, configMap: {name: words}}, {name: keys, secret: {secretName: keys}}]",
+		"volumeMounts: [{name: keys, mountPath: /var/run/app/a, subPath: a}, {name: words, mountPath: /run/app}]"), lookup, bare)
+	if err != nil || spec.Files[len(spec.Files)-1].Path != "/var/run/app/a" {
+		t.Errorf("got %+v and %v", spec, err)
+	}
+}

@@ -143,8 +143,8 @@ func TestWhatIsHonouredReachesTheSpec(t *testing.T) {
 		Image: "registry.example/team/work:1", Command: []string{"run", "apple $(B)"}, Args: []string{"$(A)", "$(NONE)", "sesame$"}, Dir: "/w", User: "3:2",
 		Env: map[string]string{"Wa": "apple", "Wb": "berry", "A": "apple $(B)", "B": "sesame", "HOSTNAME": "squares-3"},
 		Files: []container.File{
-			sealed(folder("/words")), file("/words/a", "apple", 0o644), file("/words/b", "banana", 0o644), sealed(file("/etc/b.conf", "banana", 0o644)),
-			sealed(folder("/keys")), file("/keys/key", "sesame", 0o400), folder("/data"), sealed(folder("/o")),
+			sealed(folder("/words")), file("/words/a", "apple", 0o644), file("/words/b", "banana", 0o644),
+			sealed(folder("/keys")), file("/keys/key", "sesame", 0o400), folder("/data"), sealed(folder("/o")), sealed(file("/etc/b.conf", "banana", 0o644)),
 		},
 		Login: &container.Login{User: "team", Password: "p:q"}, Request: grant.Resources{CPU: grant.Core, Memory: 2 * grant.GiB},
 		Priority: 7, Notice: 30 * time.Second, Deadline: time.Minute, Labels: map[string]string{

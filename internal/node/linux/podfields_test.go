@@ -30,21 +30,41 @@ func TestNothingReadOnlyCanBeChangedButAFolderInsideItCan(t *testing.T) {
 	}
 }
 
-func TestAContainersMessageIsInItsEnd(t *testing.T) {
+func TestAContainersMessageIsAnOutputAndNotInItsEnd(t *testing.T) {
 	r := open(t, newNode(t, 1))
 	for id, c := range map[container.ID]struct {
 		script, want string
 		code         int32
 	}{
 		"silent": {"true", "", 0}, "done": {"echo 42 rows", "42 rows\n", 0}, "failed": {"printf 'no input'; exit 3", "no input", 3},
-		"long": {"printf %01000d 7", "[cut] " + strings.Repeat("0", container.MaxDetail-7) + "7", 0},
+		"long": {"printf %05000d 7", strings.Repeat("0", container.MaxMessage-1) + "7", 0},
 	} {
 		s := shell("exec >" + container.MessagePath + "; " + c.script)
 		s.Labels = map[string]string{container.MessageLabel: container.MessagePath}
 		r.start(id, s)
-		if end := r.end(id); end.Reason != container.Exited || end.ExitCode != c.code || end.Detail != c.want {
-			t.Errorf("%s ended as %+v", id, end)
+		end, got := r.end(id), ""
+		if end.Detail == container.MessageLeft {
+			got = r.readBack(id, container.Output{File: container.MessagePath})
+		} else if end.Detail != "" {
+			t.Errorf("%s has the detail %q", id, end.Detail)
 		}
+		if end.Reason != container.Exited || end.ExitCode != c.code || got != c.want {
+			t.Errorf("%s ended as %+v, with the message %q", id, end, got)
+		}
+	}
+}
+
+func TestAContainersMessageIsStoredWithItsLog(t *testing.T) {
+	n, shared := newNode(t, 1), newGatedStore(t)
+	close(shared.gate)
+	n.Containers.Store = shared
+	s := shell("printf done >" + container.MessagePath)
+	s.Labels = map[string]string{container.MessageLabel: container.MessagePath}
+	r := open(t, n)
+	r.start("a", s)
+	r.expectEnd("a", container.Exited, 0)
+	if chunk, err := shared.ReadOutput(t.Context(), "a", container.Output{File: container.MessagePath}, 0); string(chunk.Data) != "done" {
+		t.Errorf("the store has %q (%v)", chunk.Data, err)
 	}
 }
 
@@ -84,9 +104,11 @@ func TestAPodHasItsKubeletsResolverAndReadOnlyFilesBehindLinks(t *testing.T) {
 	}
 	got := open(t, n).run("pod", &container.Spec{
 		Image: address + "/job:1", Request: shell("").Request, Login: &container.Login{User: "me", Password: "hunter2"},
-		Args:   []string{"cat /etc/resolv.conf; echo >/run/work/new && ! (echo >/run/new) 2>/dev/null"},
+		Args:   []string{"cat /etc/resolv.conf; echo >/run/work/new && ! (echo >/run/new) 2>/dev/null && test -e /run/kept -a ! -e /run/work/hidden"},
 		Labels: map[string]string{container.ClusterDNSLabel: "team"},
-		Files:  []container.File{{Path: "/var/run", Folder: true, ReadOnly: true}, {Path: "/run/work", Folder: true}},
+		Files: []container.File{
+			{Path: "/var/run", Folder: true, ReadOnly: true}, {Path: "/var/run/kept"}, {Path: "/var/run/work/hidden"}, {Path: "/run/work", Folder: true},
+		},
 	})
 	if !strings.HasPrefix(got, "search team.svc.shop.local svc.shop.local shop.local") || !strings.HasSuffix(got, "\nnameserver 10.96.0.10\noptions ndots:5\n") {
 		t.Errorf("its resolver is %q", got)

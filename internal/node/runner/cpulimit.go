@@ -17,6 +17,15 @@ import (
 // mostSaved is how long a container may save up the CPU that its limit allows. With less, one that was held for a step would lose by it.
 const mostSaved = 2 * host.Step
 
+// burstFactor is a container's ceiling over its limit. That leaves it room to catch up after a turn or a squeeze.
+const burstFactor = 10
+
+// ceiling returns the container's quota while it is not paused, and whether it has one. Without it, a step on each of 64 cores
+// would pause one with a limit of 100m for a minute. cgroup v1 allows none: see allowance.
+func (t *task) ceiling() (cgroup.Quota, bool) {
+	return cgroup.LooseQuotaFor(burstFactor * t.record.CPULimit), t.record.CPULimit > 0 && t.group.V2
+}
+
 // cpuLimitOf returns zero for a spec with no limit.
 func cpuLimitOf(spec *container.Spec) (grant.MilliCPU, error) {
 	text, ok := spec.Labels[container.CPULimitLabel]

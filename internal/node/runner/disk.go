@@ -142,5 +142,5 @@ func (r *Runner) seal(t *task, log *containerLog) error {
 		return err
 	}
 	// The manifest lists what it finds, so the disk must be sound after that too.
-	return cmp.Or(r.collect(t), r.logs.writeManifest(id), r.syncOutput(t), sound())
+	return cmp.Or(r.collect(t), r.collectMessage(t), r.logs.writeManifest(id), r.syncOutput(t), sound())
 }

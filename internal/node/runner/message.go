@@ -21,8 +21,6 @@ const (
 	messageFile = "message"
 	// messageWithin is how long a disk that hangs may hold up an end.
 	messageWithin = 2 * time.Second
-	// messageCut stands for the start of a message that is too long for a detail.
-	messageCut = "[cut] "
 )
 
 // openMessage makes the container's file for a message, if it is to have one.
@@ -46,44 +44,37 @@ func (p *plan) attachMessage(message []graft) error {
 	return p.attach(message)
 }
 
-// withMessage returns an end's detail, and after it whatever the container left in its file. A reclaim waits for no disk, and so has none.
+// withMessage returns an end's detail, which says if the container left a message. A reclaim waits for no disk, and so has none.
 func (r *Runner) withMessage(t *task, end container.End) string {
 	if !t.record.Message || !isResult(end) {
 		return end.Detail
 	}
-	before := end.Detail
-	if before != "" {
-		before += "; "
-	}
-	path, unread := filepath.Join(r.cfg.scratch(t.record.ID), messageFile), "[its message could not be read]"
-	message, inTime := new(offload.Call[string]).Try(messageWithin, func() string {
-		text, err := readLast(path, container.MaxDetail-len(before))
-		if err != nil && !errors.Is(err, fs.ErrNotExist) { // Its launcher may not have got that far.
-			return unread
-		}
-		return text
+	none, inTime := new(offload.Call[bool]).Try(messageWithin, func() bool {
+		info, err := os.Stat(filepath.Join(r.cfg.scratch(t.record.ID), messageFile))
+		return errors.Is(err, fs.ErrNotExist) || err == nil && info.Size() == 0 // Its launcher may not have got that far.
 	})
-	if !inTime {
-		message = unread
-	}
-	if message == "" {
+	if inTime && none {
 		return end.Detail
 	}
-	return container.Clip(before + message)
+	return strings.ToValidUTF8(end.Detail[:min(len(end.Detail), container.MaxDetail-len(container.MessageLeft))], "") + container.MessageLeft
 }
 
-// readLast keeps the end of a file, as a kubelet does, within so many bytes.
-func readLast(path string, most int) (string, error) {
-	f, err := os.Open(path)
-	if err != nil {
-		return "", err
+// collectMessage puts the end of the container's message beside its log, as a kubelet keeps the end.
+func (r *Runner) collectMessage(t *task) error {
+	if !t.record.Message {
+		return nil
+	}
+	f, err := os.Open(filepath.Join(r.cfg.scratch(t.record.ID), messageFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
 	}
 	defer f.Close()
 	size, unsized := f.Seek(0, io.SeekEnd)
-	mark, length := "", size
-	if size > int64(max(0, most)) {
-		mark, length = messageCut, int64(max(0, most-len(messageCut)))
+	text, err := io.ReadAll(io.NewSectionReader(f, max(0, size-container.MaxMessage), container.MaxMessage))
+	if err := cmp.Or(unsized, err); err != nil || len(text) == 0 {
+		return err
 	}
-	text, err := io.ReadAll(io.NewSectionReader(f, size-length, length))
-	return mark + strings.ToValidUTF8(string(text), ""), cmp.Or(unsized, err)
+	return cmp.Or(r.logs.makeFolder(t.record.ID), os.WriteFile(r.logs.filePath(t.record.ID, container.MessagePath), text, 0o600))
 }

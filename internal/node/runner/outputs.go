@@ -122,6 +122,9 @@ func (r *Runner) upload(ctx context.Context, t *task) error {
 	}
 	err := persist(ctx, func(ctx context.Context) error {
 		outputs := []container.Output{{}, {Stderr: true}}
+		if t.record.Message {
+			outputs = append(outputs, container.Output{File: container.MessagePath})
+		}
 		for _, name := range slices.Sorted(maps.Keys(t.record.Outputs)) {
 			outputs = append(outputs, container.Output{File: name})
 		}

@@ -109,10 +109,13 @@ func (t *task) keepHeldLocked(want, unsure bool) {
 	if p.quota == nil || !want && !p.held && !unsure {
 		return
 	}
+	ceiling, capped := t.ceiling()
 	switch is, err := p.quota.Quota(); {
 	case err != nil:
 	case want:
 		p.held = is == t.leastLocked() || p.quota.SetQuota(t.leastLocked()) == nil
+	case capped:
+		p.held = is != ceiling && p.quota.SetQuota(ceiling) != nil
 	default:
 		p.held = is.CPU() != 0 && p.quota.LiftQuota() != nil
 	}

@@ -143,6 +143,7 @@ func (p *plan) enterImage(root string, scratch, message, cgroups []graft) error 
 		func() error { return chroot(root) },
 		shareTmp,
 		p.emptyFolders,
+		p.dropCovered,
 		p.takeHostname,
 		p.addAccounts,
 		func() error { return p.attach(scratch) },

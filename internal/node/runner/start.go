@@ -181,6 +181,11 @@ func (r *Runner) confine(t *task) error {
 	if err := g.Make(); err != nil {
 		return err
 	}
+	if ceiling, capped := t.ceiling(); capped {
+		if err := g.SetQuota(ceiling); err != nil {
+			return err
+		}
+	}
 	return cmp.Or(g.SetWeight(request.CPU), g.SetMemory(max(request.Memory, leastMemory)), g.DenySwap(),
 		g.KillAsOne(), g.SetPIDs(r.cfg.PIDs), t.openMeter())
 }

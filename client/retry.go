@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http/httptrace"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -63,7 +62,7 @@ func (e *OutageError) Unwrap() []error { return e.Errors }
 
 // Race asks one server, and then another whenever the last is unavailable or slow, which it is not while a large request
 // or reply moves. While one hangs, those that were unavailable are asked again.
-// It returns the first reply or refusal, or an [*OutageError] once each has failed.
+// It returns the first reply or refusal, or an [*OutageError] once each has failed. One server's limit ends no try that is under way at another.
 // Ask must be safe to repeat. None of its calls outlives Race.
 func Race[C, Reply any](ctx context.Context, s *Servers[C], ask func(context.Context, C) (Reply, error)) (none Reply, _ error) {
 	type answer struct {
@@ -81,9 +80,12 @@ func Race[C, Reply any](ctx context.Context, s *Servers[C], ask func(context.Con
 	defer stalled.Stop()
 	n, first := len(s.Clients), int(s.best.Load())
 	answers, failures := make(chan answer), make([]error, n)
-	for asked := 0; slices.Contains(failures, nil); {
+	var limited error
+	for asked, failed := 0, 0; failed < n; {
 		var slow <-chan time.Time
-		if asked < n {
+		if limited != nil && failed == asked {
+			break
+		} else if limited == nil && asked < n {
 			i, timer := (first+asked)%n, time.NewTimer(slowToConnect)
 			trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { timer.Reset(slowToAnswer) }}
 			moving := &progress{moved: func(unseen time.Duration) {
@@ -112,12 +114,20 @@ func Race[C, Reply any](ctx context.Context, s *Servers[C], ask func(context.Con
 		case <-ctx.Done():
 			return none, ctx.Err()
 		case a := <-answers:
-			if !Unavailable(a.err) {
+			if connect.CodeOf(a.err) == connect.CodeResourceExhausted {
+				limited = a.err
+			} else if !Unavailable(a.err) {
 				s.best.Store(int32(a.server))
 				return a.reply, a.err
 			}
+			if failures[a.server] == nil {
+				failed++
+			}
 			failures[a.server] = a.err
 		}
+	}
+	if limited != nil {
+		return none, limited
 	}
 	return none, &OutageError{failures}
 }

@@ -13,6 +13,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"sublet.example/sublet/mono"
 	pb "sublet.example/sublet/proto/sublet/v1"
 	"sublet.example/sublet/proto/sublet/v1/subletv1connect"
 )
@@ -109,4 +110,19 @@ func TestACallWaitsOnlyForWhatItMust(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOneServersLimitDoesNotEndATryAtAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		atWork := func(ctx context.Context) error { return mono.Sleep(ctx, 5*time.Second) }
+		busy := answers(connect.CodeResourceExhausted)
+		if _, err := Call(t.Context(), &Servers[server]{Clients: []server{atWork, busy}}, server.ask, new(int)); err != nil {
+			t.Errorf("beside a server that was at work: %v", err)
+		}
+		began := time.Now()
+		_, err := Call(t.Context(), &Servers[server]{Clients: []server{busy, atWork}}, server.ask, new(int))
+		if connect.CodeOf(err) != connect.CodeResourceExhausted || time.Since(began) != 0 {
+			t.Errorf("with no other try under way: %v after %v", err, time.Since(began))
+		}
+	})
 }

@@ -66,8 +66,7 @@ func ask[Request, Reply any](
 	if connect.CodeOf(err) == connect.CodeInvalidArgument {
 		return nil, badInput(err)
 	}
-	_, submits := any(request).(*pb.SubmitJobRequest) // The id is all that it shows, and that is never out of date.
-	if dated, ok := any(reply).(interface{ GetStale() string }); ok && err == nil && !submits && r.Stale != nil {
+	if dated, ok := any(reply).(interface{ GetStale() string }); ok && err == nil && r.Stale != nil {
 		r.Stale(dated.GetStale())
 	}
 	return reply, err

@@ -2,9 +2,12 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"os"
 	"path"
 	"path/filepath"
 	"slices"
@@ -69,12 +72,12 @@ func (c *jobSubmitCmd) place(name string) (string, error) {
 }
 
 // addInputs puts the files that all tasks share in the job's spec, and the others in each task.
-func addInputs(m *pb.SubmitJobRequest, inputs []input) error {
+func addInputs(ctx context.Context, m *pb.SubmitJobRequest, inputs []input) error {
 	var own []input
 	for _, in := range inputs {
 		if strings.Contains(in.local, indexMark) {
 			own = append(own, in)
-		} else if err := in.readInto(&m.Spec.Files, &m.Spec.Stdin); err != nil {
+		} else if err := in.readInto(ctx, &m.Spec.Files, &m.Spec.Stdin); err != nil {
 			return err
 		}
 	}
@@ -93,7 +96,7 @@ func addInputs(m *pb.SubmitJobRequest, inputs []input) error {
 		for _, in := range own {
 			at := strconv.Itoa(i)
 			in.local, in.path = strings.ReplaceAll(in.local, indexMark, at), strings.ReplaceAll(in.path, indexMark, at)
-			if err := in.readInto(&task.Files, &task.Stdin); err != nil {
+			if err := in.readInto(ctx, &task.Files, &task.Stdin); err != nil {
 				return err
 			}
 		}
@@ -120,15 +123,15 @@ func distinctPaths(files []*v1.File, taken map[string]bool) (map[string]bool, er
 	return paths, nil
 }
 
-func (in input) readInto(files *[]*v1.File, stdin *[]byte) error {
-	f, err := openInput(in.local)
-	if err != nil {
-		return err
-	}
-	defer f.Close()
-	info, unknown := f.Stat()
-	content, err := io.ReadAll(io.LimitReader(f, apipb.MaxSpecBytes+1))
-	switch err = cmp.Or(err, unknown); {
+func (in input) readInto(ctx context.Context, files *[]*v1.File, stdin *[]byte) error {
+	var info fs.FileInfo
+	content, err := readInput(ctx, in.local, func(f *os.File) (_ []byte, err error) {
+		if info, err = f.Stat(); err != nil {
+			return nil, err
+		}
+		return io.ReadAll(io.LimitReader(f, apipb.MaxSpecBytes+1))
+	})
+	switch {
 	case err != nil:
 		return err
 	case len(content) > apipb.MaxSpecBytes:

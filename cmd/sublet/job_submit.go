@@ -4,16 +4,17 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
 	"strings"
 	"unicode/utf8"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	"sublet.example/sublet/api/apipb"
-	"sublet.example/sublet/client"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/base/textfile"
 	"sublet.example/sublet/internal/batch/scheduler"
@@ -41,7 +42,7 @@ type jobSubmitCmd struct {
 }
 
 func (c *jobSubmitCmd) Run(ctx context.Context) error {
-	request, err := c.request()
+	request, err := c.request(ctx)
 	if err != nil {
 		return badInput(err)
 	}
@@ -50,10 +51,13 @@ func (c *jobSubmitCmd) Run(ctx context.Context) error {
 		return err
 	}
 	// An interrupt must not leave behind a job whose id nobody knows.
-	reply, err := ask(context.WithoutCancel(ctx), remote, scheduler.API.SubmitJob, request)
-	if client.Unavailable(err) {
-		return fmt.Errorf("submit: %w; the job may have been added, so try again with --key %s", err, request.GetKey())
-	} else if err != nil {
+	reply, err := scheduler.Add(context.WithoutCancel(ctx), remote, scheduler.API.SubmitJob, request)
+	switch {
+	case errors.Is(err, scheduler.ErrMayBeAdded):
+		return fmt.Errorf("submit: %w, so try again with --key %s", err, request.GetKey())
+	case connect.CodeOf(err) == connect.CodeInvalidArgument:
+		return badInput(fmt.Errorf("submit: %w", err))
+	case err != nil:
 		return fmt.Errorf("submit: %w", err)
 	}
 	if err := printID("job", reply.GetJob().GetId()); err != nil || !c.Wait {
@@ -66,13 +70,13 @@ func (c *jobSubmitCmd) Run(ctx context.Context) error {
 	return jobFailure(ctx, remote, job)
 }
 
-func (c *jobSubmitCmd) request() (*pb.SubmitJobRequest, error) {
+func (c *jobSubmitCmd) request(ctx context.Context) (*pb.SubmitJobRequest, error) {
 	m := &pb.SubmitJobRequest{Key: cmp.Or(c.Key, rand.Text()), Name: c.Name, Retries: c.Retries, After: c.After, Team: c.Team, Array: 1}
 	inputs, err := c.inputs()
 	switch {
 	case err != nil:
 	case c.Tasks != nil:
-		m.Tasks, err = readTasks(*c.Tasks)
+		m.Tasks, err = readTasks(ctx, *c.Tasks)
 		if m.Array = 0; len(c.Command) == 0 {
 			c.Command = []string{"sh", "-c"}
 		}
@@ -90,7 +94,7 @@ func (c *jobSubmitCmd) request() (*pb.SubmitJobRequest, error) {
 	}
 	spec.SplitStderr, spec.Outputs, spec.Checkpoint = true, c.Output, c.Checkpoint
 	m.Spec = apipb.SpecTo(spec)
-	if err := addInputs(m, inputs); err != nil {
+	if err := addInputs(ctx, m, inputs); err != nil {
 		return nil, err
 	}
 	if !slices.ContainsFunc(m.GetTasks(), func(task *pb.JobTask) bool {
@@ -105,13 +109,8 @@ func (c *jobSubmitCmd) request() (*pb.SubmitJobRequest, error) {
 }
 
 // readTasks skips blank lines, and those that start with #.
-func readTasks(path string) (tasks []*pb.JobTask, _ error) {
-	f, err := openInput(path)
-	if err != nil {
-		return nil, fmt.Errorf("--tasks: %w", err)
-	}
-	defer f.Close()
-	text, err := textfile.ReadAll(f, apipb.MaxMessage)
+func readTasks(ctx context.Context, path string) (tasks []*pb.JobTask, _ error) {
+	text, err := readInput(ctx, path, func(f *os.File) ([]byte, error) { return textfile.ReadAll(f, apipb.MaxMessage) })
 	if err != nil {
 		return nil, fmt.Errorf("--tasks: %w", err)
 	}
@@ -127,11 +126,4 @@ func readTasks(path string) (tasks []*pb.JobTask, _ error) {
 		return nil, fmt.Errorf("--tasks: %s has %d tasks, and a job has from 1 to %d", path, len(tasks), scheduler.MaxJobTasks)
 	}
 	return tasks, nil
-}
-
-func openInput(path string) (*os.File, error) {
-	if path == "-" {
-		return os.Stdin, nil
-	}
-	return os.Open(path)
 }

@@ -77,15 +77,8 @@ type policyFile struct {
 }
 
 // read checks the policy here, so that a mistake is found with no cluster too.
-func (f policyFile) read() (_ string, err error) {
-	in := os.Stdin
-	if f.File != "-" {
-		if in, err = os.Open(f.File); err != nil {
-			return "", badInput(err)
-		}
-		defer in.Close()
-	}
-	text, err := textfile.ReadAll(in, policy.MaxSource)
+func (f policyFile) read(ctx context.Context) (string, error) {
+	text, err := readInput(ctx, f.File, func(in *os.File) ([]byte, error) { return textfile.ReadAll(in, policy.MaxSource) })
 	switch source := string(text); {
 	case err != nil:
 		return "", badInput(err)
@@ -225,7 +218,7 @@ type policyPreviewCmd struct {
 }
 
 func (c *policyPreviewCmd) Run(ctx context.Context) error {
-	source, err := c.read()
+	source, err := c.read(ctx)
 	if err != nil {
 		return err
 	}
@@ -294,7 +287,7 @@ type policySetCmd struct {
 }
 
 func (c *policySetCmd) Run(ctx context.Context) error {
-	source, err := c.read()
+	source, err := c.read(ctx)
 	if err != nil {
 		return err
 	}

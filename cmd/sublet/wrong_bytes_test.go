@@ -203,7 +203,7 @@ func TestAFileLandsWhereTheCommandLooksForIt(t *testing.T) {
 		{"", "", "in", "in"}, {"", "sub", "in", "sub/in"}, {"", "/tmp/sub", "./in", "sub/in"}, {"", "/srv", "/tmp/in", "in"}, {"i", "/srv", "in", "in"},
 	} {
 		submit := jobSubmitCmd{specFlags: specFlags{CPU: "1", Memory: "1Gi", Command: []string{"work"}, Image: c.image, Workdir: c.workdir}, File: []string{os.DevNull + ":" + c.name}}
-		if m, err := submit.request(); err != nil || m.GetSpec().GetFiles()[0].GetPath() != c.want {
+		if m, err := submit.request(t.Context()); err != nil || m.GetSpec().GetFiles()[0].GetPath() != c.want {
 			t.Errorf("%+v: %v, %v", c, m.GetSpec().GetFiles(), err)
 		}
 	}
@@ -212,7 +212,7 @@ func TestAFileLandsWhereTheCommandLooksForIt(t *testing.T) {
 func TestACommentAfterAByteOrderMarkInMidFileIsNoTask(t *testing.T) {
 	file := createFile(t)
 	_, _ = file.WriteString("\ufeff# One file.\r\na\r\n\ufeff# Another.\r\nb\r\n")
-	if tasks, err := readTasks(file.Name()); err != nil || len(tasks) != 2 {
+	if tasks, err := readTasks(t.Context(), file.Name()); err != nil || len(tasks) != 2 {
 		t.Errorf("%v, %v", tasks, err)
 	}
 }

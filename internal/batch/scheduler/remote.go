@@ -55,7 +55,7 @@ func NewRemote(addresses []string, config *tls.Config) *Remote {
 // Submit adds one task, once, however often the call is retried.
 func (r *Remote) Submit(ctx context.Context, spec *container.Spec) (TaskID, error) {
 	request := &pb.SubmitRequest{Tasks: []*pb.Submission{{Key: rand.Text(), Spec: apipb.SpecTo(spec)}}}
-	reply, err := client.Call(ctx, &r.Servers, API.Submit, request)
+	reply, err := Add(ctx, r, API.Submit, request)
 	if err != nil {
 		return 0, fmt.Errorf("submit: %w", err)
 	}

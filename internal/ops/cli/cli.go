@@ -34,10 +34,10 @@ type ExitError struct {
 func (e ExitError) Error() string { return fmt.Sprint(e.Err) }
 func (e ExitError) Unwrap() error { return e.Err }
 
-// BadInput marks err as the caller's mistake. It passes nil through.
+// BadInput marks err as the caller's mistake. It passes nil through, and an error that has its code.
 func BadInput(err error) error {
-	if err == nil {
-		return nil
+	if err == nil || errors.As(err, new(ExitError)) {
+		return err
 	}
 	return ExitError{ExitBadInput, err}
 }

@@ -87,7 +87,23 @@ func (s *Store) takeMark(ctx context.Context, a Attempt, abandoned []byte) error
 	if !bytes.Equal(mark, abandoned) {
 		return errors.New("another attempt has used the checkpoint meanwhile")
 	}
+	return s.mark(ctx, a)
+}
+
+func (s *Store) mark(ctx context.Context, a Attempt) error {
 	return s.putBytes(ctx, a.busy(), []byte(string(a.ID)+" "+rand.Text()))
+}
+
+// KeepMark puts back a mark that has gone from the store, as when that was emptied. No later attempt can have removed it
+// while this one runs, which is asked last.
+func (s *Store) KeepMark(ctx context.Context, a Attempt, runs func() bool) error {
+	if _, err := s.getBytes(ctx, a.busy(), 0, 0); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := s.verify(ctx); err != nil || !runs() {
+		return err
+	}
+	return s.mark(ctx, a)
 }
 
 // awaitSave returns the mark, if it was left by a node that has fallen silent.

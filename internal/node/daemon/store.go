@@ -11,10 +11,13 @@ import (
 	"time"
 
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/base/store"
 	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/internal/node/runner"
 )
+
+var errUnnamed = errors.New("no broker has said which store is the cluster's")
 
 // poolStore is the store of an agent, whose link tells it the node's pool.
 type poolStore struct {
@@ -54,8 +57,34 @@ func (s *poolStore) PutOutput(ctx context.Context, id container.ID, pool string,
 	case <-s.known:
 		return s.Store.PutOutput(ctx, id, cmp.Or(pool, *s.pool.Load()), parts) // An agent of 0.2.0 noted none.
 	case <-time.After(store.Silence): // An agent that is told to stop waits for this.
-		return errors.New("no broker has said which store is the cluster's")
+		return errUnnamed
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+}
+
+// beforeLink doubts that a call was overtaken, if it began before any broker had said which store is the cluster's: a mount that
+// has failed has no mark either. A call that finds its mark needs no broker.
+func (s *poolStore) beforeLink(call func() error) error {
+	select {
+	case <-s.known:
+		return call()
+	default:
+	}
+	if err := call(); !errors.Is(err, store.ErrSuperseded) {
+		return err
+	}
+	return errUnnamed
+}
+
+func (s *poolStore) SaveCheckpoint(ctx context.Context, a store.Attempt, dir string, limit grant.Bytes) error {
+	return s.beforeLink(func() error { return s.Store.SaveCheckpoint(ctx, a, dir, limit) })
+}
+
+func (s *poolStore) ReleaseCheckpoint(ctx context.Context, a store.Attempt) error {
+	return s.beforeLink(func() error { return s.Store.ReleaseCheckpoint(ctx, a) })
+}
+
+func (s *poolStore) DiscardCheckpoint(ctx context.Context, a store.Attempt) error {
+	return s.beforeLink(func() error { return s.Store.DiscardCheckpoint(ctx, a) })
 }

@@ -15,6 +15,7 @@ import (
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/base/offload"
 	"sublet.example/sublet/internal/base/store"
+	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/mono"
 )
 
@@ -53,6 +54,22 @@ func (r *Runner) restoreCheckpoint(t *task, p *plan) error {
 		})
 	}
 	return nil
+}
+
+func (t *task) runs() bool { return t.snapshot().Phase < host.Dying }
+
+// keepMarks lets the containers that are running save to a store that was emptied. It holds up nothing: each tries for as long as it runs.
+func (r *Runner) keepMarks(ctx context.Context) {
+	for t := range r.live.all() {
+		if t.record.Checkpoint == "" || t.marking.Swap(true) {
+			continue
+		}
+		go func() {
+			defer t.marking.Store(false)
+			for t.runs() && r.cfg.Store.KeepMark(ctx, t.attempt(), t.runs) != nil && mono.Sleep(ctx, time.Second) == nil {
+			}
+		}()
+	}
 }
 
 // announceSave has the next attempt wait through all that comes between an end and its save, unless the disk hangs for so long

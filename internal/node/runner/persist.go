@@ -19,6 +19,7 @@ type Store interface {
 	Check(ctx context.Context) error
 	PutOutput(ctx context.Context, id container.ID, pool string, parts []link.LogPart) error
 	RestoreCheckpoint(ctx context.Context, a store.Attempt, dir string, uid, gid int) (found bool, _ error)
+	KeepMark(ctx context.Context, a store.Attempt, runs func() bool) error
 	KeepBeating(ctx context.Context, a store.Attempt) (stop func())
 	SaveCheckpoint(ctx context.Context, a store.Attempt, dir string, limit grant.Bytes) error
 	ReleaseCheckpoint(ctx context.Context, a store.Attempt) error
@@ -66,7 +67,7 @@ func (r *Runner) outlastStore(call func(context.Context) error) error {
 	}
 }
 
-// doubtStore has the node probed whenever its broker finds another store than before.
+// doubtStore has the node probed whenever its broker names another store than before, and mends what that may lack.
 func (r *Runner) doubtStore(ctx context.Context) {
 	for {
 		select {
@@ -78,5 +79,6 @@ func (r *Runner) doubtStore(ctx context.Context) {
 		case <-ctx.Done():
 		case r.suspect <- struct{}{}:
 		}
+		r.keepMarks(ctx)
 	}
 }

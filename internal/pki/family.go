@@ -1,16 +1,21 @@
 package pki
 
 import (
+	"bytes"
 	"crypto/rand"
 	"crypto/sha256"
+	"crypto/x509"
 	"encoding/hex"
+	"fmt"
 	"math/big"
+	"slices"
 )
 
 // A family is the certificates that an authority gives one name between two revocations. Their serial numbers begin
 // alike, and a list of revoked ones may hold that beginning in place of them all. So a revocation also ends
 // certificates that the authority has no record of, as after its file is restored.
-const familyBytes, tagBytes, serialBytes = 8, 4, 20
+// Such a number ends with a digest of the rest, which tells it from the random ones of release 0.2.0.
+const familyBytes, tagBytes, checkBytes, serialBytes = 8, 4, 3, 20
 
 // Family returns the beginning of serial numbers that a text stands for, in the form of [Serial].
 func Family(text string) string {
@@ -28,9 +33,31 @@ func newSerial(beginning string) *big.Int {
 	if len(begins) == 0 {
 		return nil
 	}
-	rest := make([]byte, serialBytes-len(begins))
+	rest := make([]byte, serialBytes-checkBytes-len(begins))
 	_, _ = rand.Read(rest) // It never fails.
-	return new(big.Int).SetBytes(append(begins, rest...))
+	return new(big.Int).SetBytes(withCheck(append(begins, rest...)))
+}
+
+func withCheck(number []byte) []byte {
+	sum := sha256.Sum256(number)
+	return slices.Concat(number, sum[:checkBytes])
+}
+
+// EarlyFamily is the family of a name's certificates whose serial numbers show none. The issuer is the CA's subject, in DER.
+func EarlyFamily(issuer []byte, id Identity) string {
+	return Family(fmt.Sprintf("early/%x/%s/%s", issuer, id.Role, id.Name))
+}
+
+// entries are those that revoke a certificate, in a list.
+type entries struct{ serial, family string }
+
+func entriesOf(cert *x509.Certificate) entries {
+	serial := Serial(cert)
+	if n := cert.SerialNumber.Bytes(); len(n) == serialBytes && bytes.Equal(n, withCheck(n[:serialBytes-checkBytes])) {
+		return entries{serial, FamilyOf(serial)}
+	}
+	id, _ := IdentityOf(cert) // One with none gets in nowhere.
+	return entries{serial, EarlyFamily(cert.RawIssuer, id)}
 }
 
 // TagOf returns the digits that follow a serial number's family, or "" if it has none.

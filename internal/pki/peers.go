@@ -39,23 +39,23 @@ type peers struct {
 }
 
 type peer struct {
-	serial string
+	entries
 	issuer unique.Handle[string]
 	drop   func()
 }
 
 // Revokes reports whether any source has revoked a certificate.
 func (c *Credentials) Revokes(cert *x509.Certificate) bool {
-	serial := Serial(cert)
+	e := entriesOf(cert)
 	c.peers.mu.Lock()
 	defer c.peers.mu.Unlock()
-	return c.peers.revokedLocked(serial)
+	return c.peers.revokedLocked(e)
 }
 
-func (p *peers) revokedLocked(serial string) bool {
+func (p *peers) revokedLocked(e entries) bool {
 	return slices.ContainsFunc(p.revoked[:], func(list []string) bool {
-		_, found := slices.BinarySearch(list, serial)
-		_, inFamily := slices.BinarySearch(list, FamilyOf(serial))
+		_, found := slices.BinarySearch(list, e.serial)
+		_, inFamily := slices.BinarySearch(list, e.family)
 		return found || inFamily
 	})
 }
@@ -79,7 +79,7 @@ func (p *peers) add(one *peer) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	switch {
-	case p.revokedLocked(one.serial):
+	case p.revokedLocked(one.entries):
 		return errors.New("is revoked")
 	case p.counts[one.serial] == maxConnsEach:
 		return fmt.Errorf("has %d connections already", maxConnsEach)
@@ -108,12 +108,12 @@ func (c *Credentials) SetRevoked(from Source, serials []string) {
 	c.peers.mu.Lock()
 	c.peers.revoked[from] = serials
 	c.peers.mu.Unlock()
-	c.peers.drop(func(p *peer) bool { return c.peers.revokedLocked(p.serial) })
+	c.peers.drop(func(p *peer) bool { return c.peers.revokedLocked(p.entries) })
 }
 
 // Watch calls drop, which must not block, when a verified chain stops being good. Call stop when the connection ends.
 func (c *Credentials) Watch(chain []*x509.Certificate, drop func()) (stop func(), err error) {
-	one := &peer{serial: Serial(chain[0]), issuer: unique.Make(string(chain[len(chain)-1].RawIssuer)), drop: drop}
+	one := &peer{entries: entriesOf(chain[0]), issuer: unique.Make(string(chain[len(chain)-1].RawIssuer)), drop: drop}
 	if err := c.peers.add(one); err != nil {
 		return nil, fmt.Errorf("the certificate of %q %w", chain[0].Subject.CommonName, err)
 	}

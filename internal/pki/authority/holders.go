@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"crypto/x509"
 	"encoding/hex"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
@@ -48,6 +49,25 @@ func (t *tx) families(h *holder, revocations int) []string {
 
 // tagOf is the part of a serial number, after its family, that names an enrolment.
 func tagOf(enrolment string) string { return cmp.Or(enrolment, "00000000")[:8] }
+
+// tellApart gives each certificate from before enrolments were told apart an enrolment of its own, since any may be in use
+// in a place of its own. A node's or a broker's name is one machine's, so theirs stay together.
+func (h *holder) tellApart() {
+	for i, c := range h.Certificates {
+		if c.Enrolment == "" && h.Role != pki.Node && h.Role != pki.Broker {
+			h.Certificates[i].Enrolment = c.Key
+			h.reach(c.Key, min(c.Stage, h.Stage))
+		}
+	}
+}
+
+// UnmarshalJSON also migrates a holder of an earlier release.
+func (h *holder) UnmarshalJSON(data []byte) error {
+	type stored holder
+	err := json.Unmarshal(data, (*stored)(h))
+	h.tellApart()
+	return err
+}
 
 func (h *holder) stageOf(c certificate) int {
 	if c.Enrolment == "" {

@@ -62,13 +62,31 @@ func (t *tx) check(listed func(entry string) bool) error {
 // revokeAll lists each serial beside the family, since older certificates have none.
 func (t *tx) revokeAll(h *holder) (count int, err error) {
 	count, err = t.revoke(h, func(certificate) bool { return true })
-	return count, cmp.Or(err, t.endFamily(h))
+	return count, cmp.Or(err, t.endEarlyFamily(h), t.endFamily(h))
+}
+
+// endEarlyFamily ends what an authority of 0.2.0 gave h, which a restored file may not know of. It leaves that
+// alone while the file's server may still be of that release, and so enrol h again in that family.
+func (t *tx) endEarlyFamily(h *holder) error {
+	served, err := t.get(headBucket, servedKey, new(bool))
+	for _, pair := range t.head.CAs {
+		ca, problem := pki.ParseCertificates([]byte(pair.Cert))
+		if problem == nil && served {
+			problem = t.listFamily(h, pki.EarlyFamily(ca[0].RawSubject, h.Identity))
+		}
+		err = cmp.Or(err, problem)
+	}
+	return err
+}
+
+func (t *tx) listFamily(h *holder, family string) error {
+	return t.put(h.revokedBucket(), family, t.now.Add(max(h.Lifetime, pki.DefaultLifetime)))
 }
 
 // endFamily lists h's family, and begins its next.
 func (t *tx) endFamily(h *holder) (err error) {
 	for _, family := range t.families(h, h.Revocations) {
-		err = cmp.Or(err, t.put(h.revokedBucket(), family, t.now.Add(max(h.Lifetime, pki.DefaultLifetime))))
+		err = cmp.Or(err, t.listFamily(h, family))
 	}
 	h.Revocations++
 	return cmp.Or(err, t.put(holdersBucket, keyOf(h.Identity), h))

@@ -1,0 +1,48 @@
+package authority
+
+import (
+	"crypto/x509"
+	"errors"
+	"testing"
+
+	"sublet.example/sublet/internal/pki"
+)
+
+// issueEarly records a name and its certificates as release 0.2.0 did: with a random serial number, and no enrolment.
+func issueEarly(s *Store, r pki.Request, places int) (certs []*x509.Certificate) {
+	check(s.update(func(t *tx) error {
+		h := holder{Request: r}
+		for range places {
+			cert := leaf(must(t.head.signer()).Issue(r))
+			certs = append(certs, cert)
+			h.Certificates = append(h.Certificates, certificate{Serial: pki.Serial(cert), Key: digestKey(cert.PublicKey), Issued: t.now, Expires: cert.NotAfter})
+		}
+		return t.put(holdersBucket, keyOf(r.Identity), h)
+	}))
+	return certs
+}
+
+func TestARotationWaitsForEveryHolderOfANameFromAnEarlierRelease(t *testing.T) {
+	s := newStore(t)
+	held := issueEarly(s, named(pki.Operator, "admin"), 2)
+	must(s.Rotate(nil, false))
+	for _, cert := range held {
+		if err := second(s.Rotate(nil, false)); !errors.As(err, new(BehindError)) {
+			t.Fatalf("with a holder behind, the next step gives %v", err)
+		}
+		must(s.renew(leaf(s.renew(cert, someKey(), false)), someKey(), false))
+	}
+	must(s.Rotate(nil, false))
+}
+
+func TestARevocationEndsWhatAnEarlierReleaseRenewedAfterTheBackup(t *testing.T) {
+	s, fired := newStore(t), named(pki.Viewer, "fired")
+	lost, other := issueEarly(s, fired, 1)[0], issueEarly(s, named(pki.Viewer, "other"), 1)[0]
+	issueEarly(s, fired, 1) // The file now knows only this one.
+	server := must(NewServer(Options{Store: s})).Credentials
+	must(s.Revoke(fired.Identity))
+	server.SetRevoked(pki.FromBroker, listOf(s, nil))
+	if next := leaf(s.Issue(fired)); !server.Revokes(lost) || server.Revokes(other) || server.Revokes(next) {
+		t.Errorf("its own is revoked: %t; another's: %t; its next: %t", server.Revokes(lost), server.Revokes(other), server.Revokes(next))
+	}
+}

@@ -1,0 +1,14 @@
+# A restored CA's `pki revoke` missed a certificate that 0.2.0 had renewed
+
+**Found by** the independent test of the operator's tools.
+
+**How it showed.** Backup, renewal, upgrade, restore, revocation by name. It said "Revoked", and the viewer was still served.
+
+**Cause.** A revocation lists the beginning that a name's serial numbers share. Those of 0.2.0 are random, and the restored file did not know this one.
+
+**Fix.** A new serial number ends with a digest of the rest. A certificate without that belongs to a family that follows from its CA and its name, which a revocation lists too.
+It does so only once this release has served the file, since an authority of 0.2.0 would enrol the name again in that same family.
+
+**Cost.** One more entry in the list for each revoked name.
+
+**Test.** `TestARevocationEndsWhatAnEarlierReleaseRenewedAfterTheBackup`.

@@ -7,7 +7,10 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 	"time"
+
+	"github.com/alecthomas/kong"
 
 	"sublet.example/sublet/internal/node/daemon"
 	"sublet.example/sublet/internal/node/linux"
@@ -18,9 +21,9 @@ type agentCmd struct {
 
 	Run    agentRunCmd    `cmd:"" default:"withargs" help:"Lend this machine. It is what 'sublet agent' does."`
 	Status agentStatusCmd `cmd:"" help:"Show how this machine's capacity becomes its grant. It needs no broker."`
-	Off    agentOffCmd    `cmd:"" help:"Stop lending this machine, and evict its batch. It holds across a restart."`
-	On     agentOnCmd     `cmd:"" help:"Undo 'off'."`
-	Remove agentRemoveCmd `cmd:"" help:"Kill this machine's batch, and remove the agent's cgroups and files."`
+	Off    agentOffCmd    `cmd:"" usual-config:"/etc/sublet/agent.yaml" help:"Stop lending this machine, and evict its batch. It holds across a restart."`
+	On     agentOnCmd     `cmd:"" usual-config:"/etc/sublet/agent.yaml" help:"Undo 'off'."`
+	Remove agentRemoveCmd `cmd:"" usual-config:"/etc/sublet/agent.yaml" help:"Kill this machine's batch, and remove the agent's cgroups and files."`
 }
 
 // nodeError gives a bad setting its exit code.
@@ -63,10 +66,19 @@ func (c *agentStatusCmd) Run(agent *agentCmd) error {
 	return status.Print(os.Stdout, time.Now())
 }
 
+// switchOff fails if the default folder is not that of the agent which is running, since that would never see the switch.
+func (c *agentCmd) switchOff(call *kong.Context, off bool) error {
+	isDefault := slices.ContainsFunc(call.Flags(), func(f *kong.Flag) bool { return f.Name == "state-dir" && f.Default == c.StateDir })
+	if status, err := daemon.ReadStatus(c.RunDir); err == nil && isDefault && status.StateDir != "" && status.StateDir != c.StateDir {
+		return badInput(fmt.Errorf("the agent here has other settings; repeat this with its --config, or with --state-dir %s", status.StateDir))
+	}
+	return linux.SwitchOff(c.StateDir, off)
+}
+
 type agentOffCmd struct{}
 
-func (agentOffCmd) Run(agent *agentCmd) error {
-	if err := linux.SwitchOff(agent.StateDir, true); err != nil {
+func (agentOffCmd) Run(call *kong.Context, agent *agentCmd) error {
+	if err := agent.switchOff(call, true); err != nil {
 		return err
 	}
 	fmt.Printf("Lending is off for the agent with --state-dir %s. Its batch gets up to 10 s of notice.\n", agent.StateDir)
@@ -75,7 +87,7 @@ func (agentOffCmd) Run(agent *agentCmd) error {
 
 type agentOnCmd struct{}
 
-func (agentOnCmd) Run(agent *agentCmd) error { return linux.SwitchOff(agent.StateDir, false) }
+func (agentOnCmd) Run(call *kong.Context, agent *agentCmd) error { return agent.switchOff(call, false) }
 
 type agentRemoveCmd struct{}
 

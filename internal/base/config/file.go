@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"maps"
 	"os"
 	"reflect"
@@ -26,7 +27,9 @@ func (g *Global) BeforeResolve(call *kong.Context) error {
 	flags := call.Flags()
 	path, _ := call.FlagValue(flagNamed(flags, "config")).(string)
 	if path == "" {
-		return nil
+		if path = usualFile(call); path == "" {
+			return nil
+		}
 	}
 	values, err := readFile(path)
 	if err != nil {
@@ -49,6 +52,18 @@ func (g *Global) BeforeResolve(call *kong.Context) error {
 		return given, nil
 	}))
 	return nil
+}
+
+// usualFile returns the file that a command's tag "usual-config" names, if it is there. Such a command acts on a
+// running program, and must find what that one's settings say.
+func usualFile(call *kong.Context) string {
+	if command := call.Selected(); command != nil {
+		path := command.Tag.Get("usual-config")
+		if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+			return path
+		}
+	}
+	return ""
 }
 
 // readFile returns the file's values by the names of their flags. A key may have underscores for dashes, as a policy's do.

@@ -127,3 +127,26 @@ func TestPrintedSettingsReadBack(t *testing.T) {
 		t.Errorf("read back %+v, %v; want %+v", second, err, first)
 	}
 }
+
+func TestACommandReadsItsUsualFileUnlessItIsGivenAnother(t *testing.T) {
+	t.Chdir(t.TempDir())
+	colour := func(args ...string) string {
+		var p struct {
+			config.Global
+			Off struct{ Colour string } `cmd:"" usual-config:"usual.yaml"`
+		}
+		if _, err := kong.Must(&p, config.Options()).Parse(append([]string{"off"}, args...)); err != nil {
+			t.Fatal(err)
+		}
+		return p.Off.Colour
+	}
+	without := colour()
+	for _, name := range []string{"usual", "other"} {
+		if err := os.WriteFile(name+".yaml", []byte("colour: "+name), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if got := []string{without, colour(), colour("--config", "other.yaml")}; !reflect.DeepEqual(got, []string{"", "usual", "other"}) {
+		t.Errorf("got %q", got)
+	}
+}

@@ -135,7 +135,7 @@ func Run(ctx context.Context, s *Settings, o Options) (err error) {
 	if err != nil {
 		return err
 	}
-	w := newWitness(h, o.Log)
+	w := newWitness(h, s.StateDir, o.Log)
 	a, err := agent.Start(context.WithoutCancel(ctx), agent.Options{
 		Node: credentials.Identity().Name, Machine: machineID(v.scope), Labels: withArch(s.Labels), Host: o.watched(w), Lock: &w.mu, Logs: h,
 		Brokers: s.Brokers, Dial: dialer(credentials, o.Dial), Policy: o.Policy, Tap: o.Tap, Log: o.Log,

@@ -27,6 +27,7 @@ const statusVersion = 1
 type Status struct {
 	Version      int
 	Written      time.Time
+	StateDir     string `json:",omitempty"`
 	agent.Status `json:"Agent"`
 	MemoryFloor  grant.Bytes
 	Services     []Service

@@ -34,6 +34,8 @@ type witness struct {
 	agent *agent.Agent
 	log   *slog.Logger
 
+	stateDir string
+
 	mu      sync.Mutex // The agent's lock.
 	sample  host.Sample
 	earlier host.Sample // From between one and two seconds before, for rates.
@@ -45,8 +47,8 @@ type witness struct {
 	unsaid  []Ended                   // Kills that are not yet in the log.
 }
 
-func newWitness(h *linux.Host, log *slog.Logger) *witness {
-	return &witness{Host: h, log: log, ended: map[container.Reason]uint64{}, counted: map[container.ID]struct{}{}}
+func newWitness(h *linux.Host, stateDir string, log *slog.Logger) *witness {
+	return &witness{Host: h, log: log, stateDir: stateDir, ended: map[container.Reason]uint64{}, counted: map[container.ID]struct{}{}}
 }
 
 func copySample(to, from *host.Sample) {
@@ -110,7 +112,7 @@ func (w *witness) Forget(id container.ID) {
 
 // status returns the node as of the agent's last step.
 func (w *witness) status() *Status {
-	s := &Status{Version: statusVersion, Written: time.Now(), Status: w.agent.Status(), Repairs: w.Repairs(), Unhooked: w.Unhooked()}
+	s := &Status{Version: statusVersion, Written: time.Now(), StateDir: w.stateDir, Status: w.agent.Status(), Repairs: w.Repairs(), Unhooked: w.Unhooked()}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	s.MemoryFloor, s.Ends = w.sample.MemoryFloor, slices.Clone(w.ends)

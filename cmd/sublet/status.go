@@ -8,6 +8,7 @@ import (
 	"sublet.example/sublet/internal/ops/explain"
 	"sublet.example/sublet/internal/ops/operator"
 	"sublet.example/sublet/internal/ops/terminal"
+	pb "sublet.example/sublet/proto/sublet/v1"
 )
 
 type statusCmd struct {
@@ -23,19 +24,29 @@ func (c *statusCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		if _, known := firstProblem(status); !known { // A broker that hangs must not hold up bad news.
+			status.Brokers = append(status.Brokers, client.Unlisted(ctx, status)...)
+		}
 		if c.JSON {
 			err = terminal.JSON(os.Stdout, status)
 		} else {
 			err = terminal.Status(os.Stdout, status)
 		}
-		if findings := explain.Health(status); err == nil && len(findings) > 0 && findings[0].Level == explain.Problem {
+		if problem, found := firstProblem(status); err == nil && found {
 			if c.JSON {
-				return errors.New(findings[0].Text)
+				return errors.New(problem)
 			}
 			return exitError{Code: exitFailed}
 		}
 		return err
 	})
+}
+
+func firstProblem(status *pb.GetStatusResponse) (text string, found bool) {
+	if findings := explain.Health(status); len(findings) > 0 && findings[0].Level == explain.Problem {
+		return findings[0].Text, true
+	}
+	return "", false
 }
 
 type poolsCmd struct {

@@ -4,11 +4,11 @@ groups:
     rules:
       - alert: SubletLedgerStopped
         expr: >-
-          max(sublet_ledger_in_touch) == 0 or max(sublet_broker_ready) == 0
+          max(sublet_ledger_in_touch) == 0 or max(sublet_broker_ready) == 0 or max(up{job="sublet-broker"}) == 0
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "The ledger has no leader. No work starts, and running work is being killed."
+          summary: "The ledger has no leader, or no broker answers. No work starts, and running work is being killed."
           runbook: docs/runbook.md#subletledgerstopped
       - alert: SubletLedgerHasNoSpare
         expr: >-

@@ -55,6 +55,15 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 70m
         exp_samples: [{labels: '{alertname="SubletLedgerStopped"}', value: 1}]
+  - name: SubletLedgerStopped, with no broker left to say so
+    interval: 1m
+    input_series:
+      - {series: 'up{job="sublet-broker", instance="a"}', values: 0+0x70}
+      - {series: 'up{job="sublet-broker", instance="b"}', values: 0+0x70}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples: [{labels: '{alertname="SubletLedgerStopped"}', value: 1}]
   - name: SubletLedgerHasNoSpare
     interval: 1m
     input_series:

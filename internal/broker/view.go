@@ -133,6 +133,9 @@ func (c *Core) Status(now mono.Time) Status {
 			Renewing: now < p.renewUntil, Growing: now < p.growUntil, Halted: p.alarm.Halted(now),
 			Watchers: bits.OnesCount32(p.watching),
 		}
+		if !v.InPolicy { // Its last rules say nothing of what has been lifted since.
+			v.Rules.Stop, v.Rules.Cordon = false, false
+		}
 		v.Name, v.Alive = p.name, p.alive && v.Renewing
 		s.Pools = append(s.Pools, v)
 	}

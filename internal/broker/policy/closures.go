@@ -8,7 +8,7 @@ import (
 	"sublet.example/sublet/internal/ledger"
 )
 
-// With returns p together with the closures that commands have set.
+// With returns p together with the closures that commands have set. Of two deadlines for a node, the earlier holds.
 func (p *Policy) With(closures []ledger.Closure) *Policy {
 	next := &Policy{nodes: make(map[string]NodeRule, len(p.nodes)+len(closures))}
 	maps.Copy(next.nodes, p.nodes)
@@ -18,8 +18,8 @@ func (p *Policy) With(closures []ledger.Closure) *Policy {
 	for _, c := range closures {
 		if c.Kind == ledger.NodeCordon {
 			rule := NodeRule{Cordon: true, Reason: c.Reason, DrainBy: next.nodes[c.Name].DrainBy}
-			if c.DrainBy != 0 {
-				rule.DrainBy = time.Unix(c.DrainBy, 0)
+			if by := time.Unix(c.DrainBy, 0); c.DrainBy != 0 && (rule.DrainBy.IsZero() || by.Before(rule.DrainBy)) {
+				rule.DrainBy = by
 			}
 			next.nodes[c.Name] = rule
 			continue
@@ -68,6 +68,15 @@ func (d *Document) Lift(closures []ledger.Closure) {
 		}
 	}
 	d.Nodes = slices.DeleteFunc(d.Nodes, func(n NodeDoc) bool { return nodes[n.Name] })
+}
+
+// PutOff takes out the drains that would end before those among closures.
+func (d *Document) PutOff(closures []ledger.Closure) {
+	by := map[string]int64{}
+	for _, c := range closures {
+		by[c.Name] = c.DrainBy
+	}
+	d.Lift(slices.DeleteFunc(d.Closures(), func(c ledger.Closure) bool { return c.DrainBy == 0 || c.DrainBy >= by[c.Name] }))
 }
 
 // Close writes closures into the document. A node's stands, unless the new one is a drain.

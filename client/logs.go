@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -71,8 +72,9 @@ func (l *Logs) CopyToEnd(ctx context.Context, w io.Writer) error {
 	return err
 }
 
-// copy reads until the end of the output, or until a read brings nothing and wait refuses.
+// copy reads until the end of the output, or until wait refuses once it has all that there was.
 func (l *Logs) copy(ctx context.Context, w io.Writer, wait func(silence time.Duration) bool) (done bool, _ error) {
+	var soFar int64 // As of the first read. A busy container always has more by the next.
 	for poll, heard := firstPoll, time.Now(); ; {
 		request := &pb.ReadLogsRequest{Id: string(l.ID), Offset: l.Offset, Stderr: l.Output.Stderr, File: l.Output.File}
 		chunk, err := Call(ctx, l.Brokers, subletv1connect.SchedulerServiceClient.ReadLogs, request)
@@ -81,11 +83,12 @@ func (l *Logs) copy(ctx context.Context, w io.Writer, wait func(silence time.Dur
 				return false, err
 			}
 		}
+		soFar = cmp.Or(soFar, chunk.GetWritten())
 		switch {
 		case connect.CodeOf(err) == connect.CodeResourceExhausted:
 		case err != nil:
 			return false, fmt.Errorf("read %v of %s: %w", l.Output, l.ID, err)
-		case chunk.GetDone(), len(chunk.GetData()) == 0 && !wait(time.Since(heard)):
+		case chunk.GetDone(), len(chunk.GetData()) == 0 && !wait(time.Since(heard)), soFar > 0 && l.Offset >= soFar && !wait(0):
 			return chunk.GetDone(), nil
 		case len(chunk.GetData()) > 0:
 			poll, heard = firstPoll, time.Now()

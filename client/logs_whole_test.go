@@ -56,3 +56,26 @@ func TestAnOutputThatIsNotClosedYetDoesNotPassForWhole(t *testing.T) {
 		})
 	}
 }
+
+// busyOutput has had one more byte at each read, and gives two at most. It ends after a hundred.
+type busyOutput struct {
+	subletv1connect.SchedulerServiceClient
+	written int64
+}
+
+func (b *busyOutput) ReadLogs(_ context.Context, r *pb.ReadLogsRequest) (*pb.ReadLogsResponse, error) {
+	b.written = min(b.written+1, 100)
+	data := make([]byte, min(2, b.written-r.GetOffset()))
+	next := r.GetOffset() + int64(len(data))
+	return &pb.ReadLogsResponse{Data: data, Offset: r.GetOffset(), NextOffset: next, Written: b.written, Done: next == 100}, nil
+}
+
+func TestTheOutputSoFarEndsThoughTheContainerGoesOn(t *testing.T) {
+	for follow, want := range map[bool]int{false: 10, true: 100} {
+		logs := Logs{Brokers: &Brokers{Clients: []subletv1connect.SchedulerServiceClient{&busyOutput{written: 9}}}}
+		var got strings.Builder
+		if err := logs.Copy(t.Context(), &got, follow); err != nil || got.Len() != want {
+			t.Errorf("with follow %t, it gave %d bytes: %v", follow, got.Len(), err)
+		}
+	}
+}

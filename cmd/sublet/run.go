@@ -122,8 +122,8 @@ func (c *runCmd) Run(ctx context.Context) error {
 	task, err := followTask(ctx, remote, c.outputs(credentials, c.Brokers), id, container.Output{}, out)
 	switch {
 	case ctx.Err() != nil:
-		if _, err = remote.Cancel(context.WithoutCancel(ctx), id); err == nil {
-			err = fmt.Errorf("task %d is cancelled", id)
+		if task, err = remote.Cancel(context.WithoutCancel(ctx), id); err == nil {
+			err = afterCancel(task)
 		}
 		if errors.Is(context.Cause(ctx), syscall.EPIPE) {
 			return exitError{Code: exitBrokenPipe, Err: err}
@@ -171,3 +171,11 @@ func printID(kind string, id uint64) error {
 func notify(text string) { fmt.Fprint(os.Stderr, noticeLine(text)) }
 
 func noticeLine(text string) string { return "sublet: " + terminal.Safe(text) + "\n" }
+
+// afterCancel says what became of a task that the command gave up.
+func afterCancel(task scheduler.Task) error {
+	if task.State == scheduler.Cancelled || task.Cancelling {
+		return fmt.Errorf("task %d is cancelled", task.ID)
+	}
+	return fmt.Errorf("task %d %s, before it could be cancelled", task.ID, task.Outcome())
+}

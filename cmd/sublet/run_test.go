@@ -12,6 +12,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/batch/scheduler"
 	"sublet.example/sublet/internal/lab/kit/benchtest"
 	"sublet.example/sublet/internal/pki"
@@ -133,5 +134,13 @@ func TestALoginGoesOnlyWithAnImage(t *testing.T) {
 	c.Image = "job"
 	if spec, err := c.spec(); err != nil || spec.Login.User != "me" || spec.Login.Password != "a:b" {
 		t.Errorf("an image got %+v, %v", spec, err)
+	}
+}
+
+func TestRunDoesNotCallATaskCancelledThatHadEnded(t *testing.T) {
+	task := scheduler.Task{ID: 7, State: scheduler.Succeeded}
+	task.End.Reason = container.Exited
+	if said := afterCancel(task).Error(); !strings.Contains(said, "exited with code 0, before it could") {
+		t.Error(said)
 	}
 }

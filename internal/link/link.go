@@ -245,6 +245,8 @@ type LogChunk struct {
 	Data   []byte
 	Done   bool // The container has ended, and there is nothing after Data.
 	Error  string
+	// Written is how many bytes a stream that is still open has had. It is zero otherwise, and from an agent of 0.2.0.
+	Written int64
 }
 
 // LogPart is all that a node has of one of a container's outputs.

@@ -4,6 +4,7 @@ import hashlib
 import random
 import re
 import tempfile
+import time
 import unittest
 from pathlib import Path
 from unittest import mock
@@ -71,6 +72,21 @@ class Files(unittest.TestCase):
         rig.until("it has spoken", lambda: self.client.logs(task) == b"begun\n")
         with self.assertRaisesRegex(sublet.NotFound, "no files yet"):
             self.client.file(task, "out")
+
+    def test_logs_of_a_task_that_has_more_at_each_read(self):
+        job = self.client.submit(["sh", "-c", "while echo line; do sleep 0.01; done"], **SMALL)
+        self.addCleanup(self.client.cancel, job)
+        [task] = rig.until("it runs", lambda: list(self.client.tasks(job, state="running")))
+        rig.until("it has spoken", lambda: self.client.logs(task))
+        call, reads = self.client._transport.call, []
+
+        def far_away(*args):
+            reads.append(time.sleep(0.2))
+            self.assertLess(len(reads), 20, "it follows the task")
+            return call(*args)
+
+        with mock.patch.object(self.client._transport, "call", far_away):
+            self.assertTrue(self.client.logs(task).startswith(b"line\n"))
 
     def test_the_manuals_example(self):
         example = re.search(r"```python\n(.*?)```", Path("../../docs/python.md").read_text(), re.DOTALL)[1]

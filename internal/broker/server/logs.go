@@ -102,7 +102,9 @@ func (s *server) readFromNode(ctx context.Context, record container.Record, outp
 	case chunk.Error != "":
 		return nil, fmt.Errorf("node %s: %q", record.Node, container.Clip(chunk.Error))
 	}
-	return chunkResponse(chunk.Offset, chunk.Data, chunk.Done), nil
+	response := chunkResponse(chunk.Offset, chunk.Data, chunk.Done)
+	response.Written = chunk.Written
+	return response, nil
 }
 
 func (s *server) forwardLogs(ctx context.Context, node string, r *pb.ReadLogsRequest) (*pb.ReadLogsResponse, error) {

@@ -171,7 +171,9 @@ func (s *logStore) read(id container.ID, output container.Output, offset int64) 
 	chunk, err := link.LogChunk{Offset: max(0, offset)}, error(nil)
 	switch {
 	case output.File == "":
-		chunk, err = readStream(s.stream(id, output.Stderr), chunk.Offset)
+		if chunk, err = readStream(s.stream(id, output.Stderr), chunk.Offset); open {
+			chunk.Written = written(s.stream(id, output.Stderr))
+		}
 	case !open:
 		chunk.Data, err = readAt(s.filePath(id, output.File), chunk.Offset)
 		chunk.Done = len(chunk.Data) < link.MaxLogChunk
@@ -215,6 +217,20 @@ func readStream(dir string, offset int64) (link.LogChunk, error) {
 	}
 	chunk.Done = !more
 	return chunk, nil
+}
+
+// written returns the length of a stream, or zero if that can't be had just now.
+func written(dir string) int64 {
+	starts, err := segments(dir)
+	if err != nil || len(starts) == 0 {
+		return 0
+	}
+	last := starts[len(starts)-1]
+	info, err := os.Stat(segmentPath(dir, last))
+	if err != nil {
+		return 0
+	}
+	return last + info.Size()
 }
 
 func readAt(path string, offset int64) ([]byte, error) {

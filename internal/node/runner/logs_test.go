@@ -54,6 +54,22 @@ func TestALogThatIsBeingRemovedNeverReadsAsEmpty(t *testing.T) {
 	}
 }
 
+func TestOnlyAnOpenStreamSaysHowMuchItHasHad(t *testing.T) {
+	s := idleLogs(t.TempDir())
+	if err := errors.Join(os.Mkdir(s.folder("c"), 0o700), os.WriteFile(segmentPath(s.folder("c"), 100), make([]byte, 100_000), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	// A reader that stopped there once it is closed would not meet the error at a gap.
+	for open, want := range map[bool]int64{true: 100_100, false: 0} {
+		if clear(s.open); open {
+			s.open["c"] = true
+		}
+		if chunk, err := s.read("c", container.Output{}, 0); err != nil || chunk.Written != want {
+			t.Errorf("open %t: %d, %v", open, chunk.Written, err)
+		}
+	}
+}
+
 func idleLogs(dir string) *logStore {
 	return &logStore{dir: dir, epoll: -1, open: map[container.ID]bool{}, byPipe: map[int32]*logFile{}}
 }

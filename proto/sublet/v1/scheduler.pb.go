@@ -1706,7 +1706,9 @@ type ReadLogsResponse struct {
 	Offset     int64 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
 	NextOffset int64 `protobuf:"varint,3,opt,name=next_offset,json=nextOffset,proto3" json:"next_offset,omitempty"`
 	// The container has ended, and there is nothing after data.
-	Done          bool `protobuf:"varint,4,opt,name=done,proto3" json:"done,omitempty"`
+	Done bool `protobuf:"varint,4,opt,name=done,proto3" json:"done,omitempty"`
+	// While a stream may still grow: how many bytes it has had so far. A reader that does not follow can stop there. Zero if unknown.
+	Written       int64 `protobuf:"varint,5,opt,name=written,proto3" json:"written,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1767,6 +1769,13 @@ func (x *ReadLogsResponse) GetDone() bool {
 		return x.Done
 	}
 	return false
+}
+
+func (x *ReadLogsResponse) GetWritten() int64 {
+	if x != nil {
+		return x.Written
+	}
+	return 0
 }
 
 var File_sublet_v1_scheduler_proto protoreflect.FileDescriptor
@@ -1888,13 +1897,14 @@ const file_sublet_v1_scheduler_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +
 	"\x06stderr\x18\x03 \x01(\bR\x06stderr\x12\x12\n" +
-	"\x04file\x18\x04 \x01(\tR\x04file\"s\n" +
+	"\x04file\x18\x04 \x01(\tR\x04file\"\x8d\x01\n" +
 	"\x10ReadLogsResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x1f\n" +
 	"\vnext_offset\x18\x03 \x01(\x03R\n" +
 	"nextOffset\x12\x12\n" +
-	"\x04done\x18\x04 \x01(\bR\x04done*\xaa\x01\n" +
+	"\x04done\x18\x04 \x01(\bR\x04done\x12\x18\n" +
+	"\awritten\x18\x05 \x01(\x03R\awritten*\xaa\x01\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14OUTCOME_ACKNOWLEDGED\x10\x01\x12\x13\n" +

@@ -299,7 +299,7 @@ class Client:
         what = f"{which.get('file') or 'the output'} of task {task.index} of job {task.job}"
         if not task.container:
             raise NotFound(f"{what}: the task has not run, and is {task.state}")
-        pieces, offset, dropped, empty = [], 0, 0, 0
+        pieces, offset, dropped, empty, so_far = [], 0, 0, 0, 0
         while True:
             try:
                 reply = self._transport.call(_READ_LOGS, {"id": task.container, "offset": offset} | which)
@@ -308,7 +308,8 @@ class Client:
             pieces.append(base64.b64decode(reply["data"]))
             dropped += max(0, int(reply["offset"]) - offset)
             offset = max(offset, int(reply["next_offset"]))
-            if reply["done"] or not (pieces[-1] or task.done):
+            so_far = so_far or int(reply.get("written", 0))  # A busy task always has more by the next read.
+            if reply["done"] or (not task.done and (not pieces[-1] or 0 < so_far <= offset)):
                 break
             if not pieces[-1]:  # The node has not closed the output yet, and a part must not pass for the whole.
                 if (empty := empty + 1) > _MOST_EMPTY_READS:

@@ -1544,6 +1544,7 @@ type LogChunk struct {
 	Data          []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
 	Done          bool                   `protobuf:"varint,4,opt,name=done,proto3" json:"done,omitempty"`
 	Error         string                 `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
+	Written       int64                  `protobuf:"varint,6,opt,name=written,proto3" json:"written,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1611,6 +1612,13 @@ func (x *LogChunk) GetError() string {
 		return x.Error
 	}
 	return ""
+}
+
+func (x *LogChunk) GetWritten() int64 {
+	if x != nil {
+		return x.Written
+	}
+	return 0
 }
 
 var File_sublet_link_v1_link_proto protoreflect.FileDescriptor
@@ -1742,13 +1750,14 @@ const file_sublet_link_v1_link_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x03R\x06offset\x12\x16\n" +
 	"\x06stderr\x18\x04 \x01(\bR\x06stderr\x12\x12\n" +
-	"\x04file\x18\x05 \x01(\tR\x04file\"r\n" +
+	"\x04file\x18\x05 \x01(\tR\x04file\"\x8c\x01\n" +
 	"\bLogChunk\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x12\n" +
 	"\x04done\x18\x04 \x01(\bR\x04done\x12\x14\n" +
-	"\x05error\x18\x05 \x01(\tR\x05errorB3Z1sublet.example/sublet/proto/sublet/link/v1;linkv1b\x06proto3"
+	"\x05error\x18\x05 \x01(\tR\x05error\x12\x18\n" +
+	"\awritten\x18\x06 \x01(\x03R\awrittenB3Z1sublet.example/sublet/proto/sublet/link/v1;linkv1b\x06proto3"
 
 var (
 	file_sublet_link_v1_link_proto_rawDescOnce sync.Once

@@ -35,7 +35,8 @@ type team struct {
 	// lead is how far it has lately been above the others, up to one task either way. In a small pool no whole numbers
 	// of tasks match the weights, and this makes the teams take turns with the odd one.
 	lead   float64
-	inTurn bool // It is in Placer.turns.
+	newest grant.Resources // The task that it started last.
+	inTurn bool            // It is in Placer.turns.
 	// placeable says of the requests at the front of its line whether a node lends that much. It is asked again each second.
 	placeable map[grant.Resources]bool
 }
@@ -64,7 +65,9 @@ func (p *Placer[T]) SetTerms(id Team, terms Terms) {
 // it off when that room is given up.
 func (p *Placer[T]) Use(id Team, change grant.Resources) {
 	t := p.team(id)
-	t.used = t.used.Add(change)
+	if t.used = t.used.Add(change); change.CPU > 0 || change.Memory > 0 {
+		t.newest = change
+	}
 	p.rank(t)
 	if t.Quota != (grant.Total{}) && change.CPU <= 0 {
 		p.freshenAll(t)
@@ -172,7 +175,7 @@ func (p *Placer[T]) tendTurns() {
 		}
 	}
 	for _, t := range p.turns {
-		most := p.levelAt(t, t.order[0].request.Min(t.used))
+		most := p.levelAt(t, t.newest.Min(t.used))
 		t.lead = min(max(t.lead+(p.levelAt(t, t.used)-mean)/settleSteps, -most), most)
 		p.relevel(t)
 	}

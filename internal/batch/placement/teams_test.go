@@ -174,3 +174,17 @@ func TestALargeTaskGetsItsNodeBesideAnotherTeamsStream(t *testing.T) {
 		}
 	}
 }
+
+func TestATaskThatFitsNoNodeCostsItsTeamNoShare(t *testing.T) {
+	p := newPool(10, size(8, 32))
+	p.SetTerms(2, Terms{Weight: 1, Quota: grant.Total(size(1, 1))})
+	p.queue(1, 1, size(1, 1000))
+	for team := range Team(3) {
+		p.queue(20_000, team, size(1, 1))
+	}
+	p.run(time.Minute)
+	clear(p.held)
+	if p.run(5 * time.Minute); math.Abs(p.share(0)/p.share(1)-1) > 0.05 {
+		t.Errorf("equal teams hold %.2f : 1", p.share(0)/p.share(1))
+	}
+}

@@ -271,6 +271,22 @@ func TestADatabaseThatCannotBeWrittenStopsTheScheduler(t *testing.T) {
 	}
 }
 
+func TestADiskThatRefusesAnyStepOfAStartIsNotCalledDamaged(t *testing.T) {
+	for _, kind := range []errorfs.OpKind{errorfs.OpCreate, errorfs.OpFileWrite, errorfs.OpFileSync, errorfs.OpOpen} {
+		o := loneOptions(pkitest.New(t), t.TempDir())
+		must(0, must(New(o)).close())
+		o.files = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == kind {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))
+		if _, err := New(o); !errors.Is(err, syscall.ENOSPC) || errors.Is(err, ErrDamaged) || strings.Contains(err.Error(), "empty") {
+			t.Errorf("with %v refused: %v", kind, err)
+		}
+	}
+}
+
 func TestAQueueThatFilledItsDiskTakesTasksAgainOnceItHasEmptied(t *testing.T) {
 	const room = 16 * grant.MiB
 	s := alone(t, pkitest.New(t), t.TempDir(), false, func(s *Scheduler) {

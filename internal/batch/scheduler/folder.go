@@ -45,6 +45,12 @@ func (o *Options) path(name string) string { return filepath.Join(o.Dir, name) }
 func (o *Options) alone() bool             { return len(o.Replicas) == 1 }
 
 func (o *Options) damaged(cause error) error {
+	if err := raftlog.Unusable(o.Dir, cause); err != nil {
+		return err
+	}
+	if errors.Is(cause, errFormat) {
+		return fmt.Errorf("%s: %w", o.Dir, cause)
+	}
 	if cause = raftlog.WithoutAdvice(cause); !errors.Is(cause, ErrDamaged) {
 		cause = fmt.Errorf("%w: %s: %w", ErrDamaged, o.Dir, cause)
 	}

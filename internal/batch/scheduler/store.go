@@ -79,7 +79,7 @@ func openStoreOn(files vfs.FS, dir string, log *slog.Logger) (*store, error) {
 	sound, fail := context.WithCancelCause(context.Background())
 	options := &pebble.Options{
 		FS: files, DisableWAL: true, FormatMajorVersion: pebble.FormatValueSeparation, CacheSize: 48 << 20, MemTableSize: 8 << 20,
-		L0CompactionThreshold: 16, L0StopWritesThreshold: 64, Logger: pebbleLog{log},
+		L0CompactionThreshold: 16, L0StopWritesThreshold: 64,
 		// One compaction at a time keeps up with about 50,000 tasks a second. More start only once it falls behind.
 		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
 		EventListener: &pebble.EventListener{
@@ -90,7 +90,7 @@ func openStoreOn(files vfs.FS, dir string, log *slog.Logger) (*store, error) {
 		},
 	}
 	options.Levels[0].BlockSize, options.Levels[0].FilterPolicy = 16<<10, bloom.FilterPolicy(10)
-	db, err := pebble.Open(dir, options)
+	db, err := openPebble(dir, options, log)
 	if err != nil {
 		return nil, err
 	}
@@ -105,19 +105,14 @@ func openStoreOn(files vfs.FS, dir string, log *slog.Logger) (*store, error) {
 	return s, nil
 }
 
+var errFormat = errors.New("another release wrote the queue")
+
 func checkFormat(head *pb.Head) error {
 	if head.GetFormat() != storeFormat {
-		return fmt.Errorf("it has format %d, and this version reads only %d", head.GetFormat(), storeFormat)
+		return fmt.Errorf("%w: it has format %d, and this version reads only %d", errFormat, head.GetFormat(), storeFormat)
 	}
 	return nil
 }
-
-// pebbleLog is what the database says.
-type pebbleLog struct{ *slog.Logger }
-
-func (l pebbleLog) Infof(format string, args ...any)  { l.Debug(fmt.Sprintf(format, args...)) }
-func (l pebbleLog) Errorf(format string, args ...any) { l.Error(fmt.Sprintf(format, args...)) }
-func (l pebbleLog) Fatalf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }
 
 // read gives use a value, if there is one. The value lasts only for the call.
 func read(from pebble.Reader, key []byte, use func([]byte) error) (found bool, _ error) {

@@ -6,11 +6,22 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 	"time"
 )
 
 // asidePrefix starts the name of a folder, in the data folder, that holds what was found damaged.
 const asidePrefix = "damaged-"
+
+// Unusable returns an error if cause is a refusal of the system's, such as a full disk. That says nothing of what the
+// folder holds, so nobody may be advised to empty it. Only a file that is missing, or is not a file, counts as damage.
+func Unusable(dir string, cause error) error {
+	errno, refused := errors.AsType[syscall.Errno](cause)
+	if !refused || errors.Is(cause, ErrDamaged) || errno == syscall.ENOENT || errno == syscall.ENOTDIR || errno == syscall.EISDIR {
+		return nil
+	}
+	return fmt.Errorf("can't use %s: %w. What it holds may be whole: put that right, and start again", dir, cause)
+}
 
 // openOrSetAside lets a member of three go on as an empty one if its folder is damaged. Nothing is deleted, and the
 // gate makes it wait unless the others have their copies.

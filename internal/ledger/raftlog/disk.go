@@ -41,6 +41,9 @@ const (
 var ErrDamaged = errors.New("the data folder is damaged")
 
 func damaged(dir string, cause error) error {
+	if err := Unusable(dir, cause); err != nil {
+		return err
+	}
 	return advisedError{fmt.Errorf("%w: %s: %w", ErrDamaged, dir, cause), ". Start it again: " +
 		"a member of three then copies the ledger from the others. A lone member needs an empty folder and `sublet ledger restore`"}
 }

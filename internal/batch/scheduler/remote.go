@@ -126,7 +126,7 @@ func (r *Remote) Replicas(ctx context.Context) ([]*pb.GetReplicaResponse, []erro
 // catchUpWithin is how long a replica that keeps up may take to reach a change that another has.
 const catchUpWithin = 2 * time.Second
 
-// CurrentReplicas is Replicas, with a problem for each one that is in touch and yet does not keep up.
+// CurrentReplicas is Replicas, with a problem for each one that is in touch and yet does not keep up, or can't reach another that answers.
 func (r *Remote) CurrentReplicas(ctx context.Context) ([]*pb.GetReplicaResponse, []error) {
 	replies, errs := r.Replicas(ctx)
 	var newest uint64
@@ -142,6 +142,11 @@ func (r *Remote) CurrentReplicas(ctx context.Context) ([]*pb.GetReplicaResponse,
 	for _, reply := range replies {
 		if lags(reply) {
 			reply.Problem = "it is not keeping up with the leader"
+		}
+		for _, other := range replies {
+			if reply.GetProblem() == "" && other != nil && slices.Contains(reply.GetUnreached(), other.GetName()) {
+				reply.Problem = "it can't reach " + other.GetName()
+			}
 		}
 	}
 	return replies, errs

@@ -1,11 +1,14 @@
 package scheduler_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"net"
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -35,6 +38,7 @@ type trio struct {
 	toPeers, toBrokers [3]netfault.Gate
 	remote             *scheduler.Remote
 	beforeSync         func(replica int)
+	split              atomic.Bool // The last two can make no new connection to each other.
 }
 
 func check(t *testing.T, err error) {
@@ -63,8 +67,17 @@ func (r *trio) start(which ...int) {
 		check(r.t, err)
 		r.all[i] = startWith(r.t, r.Cluster, scheduler.Options{
 			Dir: r.dirs[i], Name: r.peers[i].Name, Replicas: r.peers, Observer: r.witness, Client: client.Options{Dial: r.toBrokers[i].Dial},
-			Listener: r.toPeers[i].Listener(listener), DialPeer: r.toPeers[i].Dial, Credentials: r.CA.Credentials(pki.Scheduler, r.peers[i].Name, "default"),
+			Listener: r.toPeers[i].Listener(listener), DialPeer: r.dialPeer(i), Credentials: r.CA.Credentials(pki.Scheduler, r.peers[i].Name, "default"),
 		}.WithBeforeSync(func() { r.beforeSync(i) }))
+	}
+}
+
+func (r *trio) dialPeer(from int) pki.DialFunc {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		if r.split.Load() && from > 0 && address != r.peers[0].Address {
+			return nil, errors.New("no route")
+		}
+		return r.toPeers[from].Dial(ctx, network, address)
 	}
 }
 
@@ -229,4 +242,19 @@ func TestAReplicaThatMovesServesBeforeTheOthersRestart(t *testing.T) {
 	r.awaitHealth()
 	r.all[0].stop()
 	r.submit(1, time.Hour)
+}
+
+func TestTwoReplicasThatAreCutFromEachOtherHaveAProblem(t *testing.T) {
+	t.Parallel()
+	r := newTrio(t)
+	r.start(0, 1, 2)
+	r.submit(1, time.Hour)
+	r.awaitHealth()
+	for _, want := range []string{"it can't reach s2", ""} {
+		r.split.Store(want != "")
+		r.Await(fmt.Sprintf("the problem %q", want), func() bool {
+			replies, errs := r.remote.CurrentReplicas(t.Context())
+			return errs[1] == nil && replies[1].GetProblem() == want
+		})
+	}
 }

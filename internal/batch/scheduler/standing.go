@@ -29,6 +29,7 @@ func (s *Scheduler) standing() *pb.GetReplicaResponse {
 		return reply
 	}
 	own := log.Standing()
+	reply.Unreached = own.Unreached
 	switch reply.Phase, reply.Problem = string(own.Phase), own.Waiting; {
 	case own.Waiting != "":
 	case s.replica.head.Load().GetGroup() == 0:

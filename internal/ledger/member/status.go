@@ -140,9 +140,13 @@ func (s Status) trouble(name string) string {
 		return fmt.Sprintf("a write to the disk of %s takes %v or more", name, r.Standing.SyncTime.Round(time.Second))
 	case led && name != leader.Name && !r.Standing.Current(leader):
 		return name + " is not keeping up with the leader"
-	default:
-		return ""
 	}
+	for _, other := range s.find(name).Standing.Unreached {
+		if s.Answers(other) == nil {
+			return fmt.Sprintf("%s can't reach %s", name, other)
+		}
+	}
+	return ""
 }
 
 // Problems returns what an operator should know, worst first. A healthy ledger has none.

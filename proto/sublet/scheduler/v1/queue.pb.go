@@ -885,8 +885,10 @@ type GetReplicaResponse struct {
 	// How many changes its copy of the queue reflects.
 	Changes        uint64 `protobuf:"varint,4,opt,name=changes,proto3" json:"changes,omitempty"`
 	ReachesBrokers bool   `protobuf:"varint,5,opt,name=reaches_brokers,json=reachesBrokers,proto3" json:"reaches_brokers,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The names of the replicas that have not answered it for some seconds.
+	Unreached     []string `protobuf:"bytes,6,rep,name=unreached,proto3" json:"unreached,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetReplicaResponse) Reset() {
@@ -954,6 +956,13 @@ func (x *GetReplicaResponse) GetReachesBrokers() bool {
 	return false
 }
 
+func (x *GetReplicaResponse) GetUnreached() []string {
+	if x != nil {
+		return x.Unreached
+	}
+	return nil
+}
+
 var File_sublet_scheduler_v1_queue_proto protoreflect.FileDescriptor
 
 const file_sublet_scheduler_v1_queue_proto_rawDesc = "" +
@@ -1014,13 +1023,14 @@ const file_sublet_scheduler_v1_queue_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\"?\n" +
 	"\x0eCancelResponse\x12-\n" +
 	"\x04task\x18\x01 \x01(\v2\x19.sublet.scheduler.v1.TaskR\x04task\"\x13\n" +
-	"\x11GetReplicaRequest\"\x9b\x01\n" +
+	"\x11GetReplicaRequest\"\xb9\x01\n" +
 	"\x12GetReplicaResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05phase\x18\x02 \x01(\tR\x05phase\x12\x18\n" +
 	"\aproblem\x18\x03 \x01(\tR\aproblem\x12\x18\n" +
 	"\achanges\x18\x04 \x01(\x04R\achanges\x12'\n" +
-	"\x0freaches_brokers\x18\x05 \x01(\bR\x0ereachesBrokers*\xba\x01\n" +
+	"\x0freaches_brokers\x18\x05 \x01(\bR\x0ereachesBrokers\x12\x1c\n" +
+	"\tunreached\x18\x06 \x03(\tR\tunreached*\xba\x01\n" +
 	"\tTaskState\x12\x1a\n" +
 	"\x16TASK_STATE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11TASK_STATE_QUEUED\x10\x01\x12\x17\n" +

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http/httptrace"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -79,13 +80,10 @@ func Race[C, Reply any](ctx context.Context, s *Servers[C], ask func(context.Con
 	stalled := time.AfterFunc(CallTimeout, func() { cancel(errStalled) })
 	defer stalled.Stop()
 	n, first := len(s.Clients), int(s.best.Load())
-	answers, failures := make(chan answer), make([]error, n)
-	var limited error
-	for asked, failed := 0, 0; failed < n; {
+	answers, failures := make(chan answer), make([]error, n) // In the order in which the servers are asked.
+	for asked := 0; slices.Contains(failures, nil); {
 		var slow <-chan time.Time
-		if limited != nil && failed == asked {
-			break
-		} else if limited == nil && asked < n {
+		if asked < len(failures) {
 			i, timer := (first+asked)%n, time.NewTimer(slowToConnect)
 			trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { timer.Reset(slowToAnswer) }}
 			moving := &progress{moved: func(unseen time.Duration) {
@@ -114,22 +112,30 @@ func Race[C, Reply any](ctx context.Context, s *Servers[C], ask func(context.Con
 		case <-ctx.Done():
 			return none, ctx.Err()
 		case a := <-answers:
-			if connect.CodeOf(a.err) == connect.CodeResourceExhausted {
-				limited = a.err
-			} else if !Unavailable(a.err) {
+			switch turn := (a.server - first + n) % n; {
+			case isLimit(a.err):
+				failures = failures[:asked]
+				fallthrough
+			case Unavailable(a.err):
+				failures[turn] = a.err
+			default:
 				s.best.Store(int32(a.server))
 				return a.reply, a.err
 			}
-			if failures[a.server] == nil {
-				failed++
-			}
-			failures[a.server] = a.err
 		}
 	}
-	if limited != nil {
-		return none, limited
+	return none, allFailed(failures, first)
+}
+
+func isLimit(err error) bool { return connect.CodeOf(err) == connect.CodeResourceExhausted }
+
+// allFailed takes the failures of the servers from first on.
+func allFailed(failures []error, first int) error {
+	if i := slices.IndexFunc(failures, isLimit); i >= 0 {
+		return failures[i]
 	}
-	return none, &OutageError{failures}
+	split := len(failures) - first
+	return &OutageError{slices.Concat(failures[split:], failures[:split])}
 }
 
 // restAfter keeps copies of a large request from filling a slow link.

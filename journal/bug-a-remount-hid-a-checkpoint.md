@@ -20,6 +20,8 @@ That left an agent which starts during such a failure, and has known no id. So t
 brokers: the id is replaced only by a broker that once found it in the very folder that now lacks it. An agent may write what it likes on a mount point, since nobody takes it up.
 A broker that finds another id also says so, and no longer that the store lacks an output. `TestABrokerThatStartsWithItsMountFailedNamesTheLedgersStore` shows both.
 
+It also cures a find of the test of the node: after a remount gave the folder a new device number, an idle agent refused an id's expiry. Brokers look every second.
+
 **Tried on paper, and dropped.**
 - The id on each agent's own disk. A new machine has none, and a mount is likeliest to fail on a new machine.
 - Clearing the ledger's id when it expires. A broker whose mount had failed could then be the first to offer one.

@@ -19,7 +19,8 @@ func readInput[T any](ctx context.Context, path string, read func(*os.File) (T, 
 	var content T
 	done := make(chan error, 1)
 	go func() { // Even the opening of a named pipe waits.
-		f, err := os.Stdin, error(nil)
+		f := os.Stdin
+		var err error
 		if path != "-" {
 			if f, err = os.Open(path); err != nil {
 				done <- err

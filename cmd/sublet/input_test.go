@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"testing"
 
 	"sublet.example/sublet/internal/ops/cli"
@@ -24,7 +25,7 @@ func TestInputThatAnInterruptMayHaveCutIsNotUsed(t *testing.T) {
 					_ = w.Close()
 				}
 			}()
-			args := append(call[:len(call):len(call)], fmt.Sprint("/dev/fd/", r.Fd()), "--certs", t.TempDir())
+			args := append(slices.Clone(call), fmt.Sprint("/dev/fd/", r.Fd()), "--certs", t.TempDir())
 			if call[0] == "job" {
 				args = append(args, "--scheduler", "127.0.0.1:1", "--", "true")
 			} else {

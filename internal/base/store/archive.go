@@ -9,8 +9,10 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path"
+	"slices"
 	"strconv"
 	"syscall"
 
@@ -30,6 +32,10 @@ const (
 	// offsetKey marks a piece of a file with holes, which package tar can't write as one entry. An empty piece comes first
 	// and last. Release 0.2.0 fails on the second, and so takes no piece for the whole.
 	offsetKey = "SUBLET.offset"
+	// topKey, on the first entry, has the mode of the folder itself. Release 0.2.0 would fail on an entry for that.
+	topKey = "SUBLET.top"
+	// folderBits are those of a folder's mode that are kept. A file keeps only its permissions.
+	folderBits = fs.ModePerm | fs.ModeSetgid | fs.ModeSticky
 )
 
 // hardLinksFollow comes before the first hard link. Release 0.2.0 would unpack one as an empty file, and fails on this.
@@ -50,6 +56,7 @@ type listing struct {
 	size    counter           // Of the archive.
 	left    int64             // Of the limit on the files' contents.
 	named   map[uint64]string // The first name of each inode that has several.
+	top     fs.FileInfo
 	linked  bool
 	compact bool // Holes and second names are left out.
 }
@@ -67,7 +74,11 @@ func listFolder(root *os.Root, limit grant.Bytes) (*listing, error) {
 
 // list does not use package fs, which refuses names that are not UTF-8.
 func list(root *os.Root, limit grant.Bytes, compact bool) (*listing, error) {
-	l := &listing{root: root, size: 2 * tarBlock, left: int64(limit), named: map[uint64]string{}, compact: compact}
+	top, err := root.Stat(".")
+	if err != nil {
+		return nil, err
+	}
+	l := &listing{root: root, top: top, size: 2 * tarBlock, left: int64(limit), named: map[uint64]string{}, compact: compact}
 	for dirs := []string{"."}; len(dirs) > 0; dirs = dirs[1:] {
 		dir, err := root.Open(dirs[0])
 		if err != nil {
@@ -78,7 +89,7 @@ func list(root *os.Root, limit grant.Bytes, compact bool) (*listing, error) {
 			return nil, err
 		}
 		for _, info := range infos {
-			h := tar.Header{Name: path.Join(dirs[0], info.Name()), Mode: int64(info.Mode().Perm()), ModTime: info.ModTime(), Format: tar.FormatPAX}
+			h := tar.Header{Name: path.Join(dirs[0], info.Name()), Mode: modeOf(info), ModTime: info.ModTime(), Format: tar.FormatPAX}
 			switch info.Mode().Type() {
 			case 0:
 				err = l.addFile(h, info)
@@ -99,7 +110,20 @@ func list(root *os.Root, limit grant.Bytes, compact bool) (*listing, error) {
 	return l, nil
 }
 
+// modeOf is in the form of an archive's entry.
+func modeOf(info fs.FileInfo) int64 {
+	if info.IsDir() {
+		return int64(info.Sys().(*syscall.Stat_t).Mode) & 0o3777
+	}
+	return int64(info.Mode().Perm())
+}
+
 func (l *listing) add(h *tar.Header) error {
+	if len(l.headers) == 0 {
+		records := map[string]string{topKey: strconv.FormatInt(modeOf(l.top), 8)}
+		maps.Copy(records, h.PAXRecords)
+		h.PAXRecords = records
+	}
 	if l.left -= h.Size; l.left < 0 || len(l.headers) >= maxEntries {
 		return fmt.Errorf("%w, at %s", ErrTooLarge, h.Name)
 	}
@@ -184,17 +208,21 @@ func (l *listing) pack(to io.Writer) error {
 // unpack gives everything to one user. Nothing in the archive can lead it out of root.
 func unpack(root *os.Root, from io.Reader, uid, gid int) error {
 	r := tar.NewReader(from)
+	var folders []*tar.Header
 	for {
 		h, err := r.Next()
 		if errors.Is(err, io.EOF) {
-			return nil
+			return finishFolders(root, folders)
 		} else if err != nil {
 			return err
+		}
+		if mode, err := strconv.ParseInt(h.PAXRecords[topKey], 8, 64); err == nil {
+			folders = append(folders, &tar.Header{Name: ".", Mode: mode})
 		}
 		switch mode := fs.FileMode(h.Mode).Perm(); {
 		case h.Name == hardLinksFollow.Name:
 		case h.Typeflag == tar.TypeDir:
-			err = cmp.Or(root.Mkdir(h.Name, mode), root.Chmod(h.Name, mode))
+			folders, err = append(folders, h), root.Mkdir(h.Name, 0o700)
 		case h.Typeflag == tar.TypeSymlink:
 			err = root.Symlink(h.Linkname, h.Name)
 		case h.Typeflag == tar.TypeLink, h.PAXRecords[linkKey] != "":
@@ -206,6 +234,16 @@ func unpack(root *os.Root, from io.Reader, uid, gid int) error {
 			return err
 		}
 	}
+}
+
+// finishFolders comes last, since filling a folder changes its time, and its mode may forbid that.
+func finishFolders(root *os.Root, folders []*tar.Header) error {
+	for _, h := range slices.Backward(folders) {
+		if err := cmp.Or(root.Chtimes(h.Name, h.ModTime, h.ModTime), root.Chmod(h.Name, h.FileInfo().Mode()&folderBits)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func unpackFile(root *os.Root, h *tar.Header, content io.Reader) error {

@@ -5,11 +5,13 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	"sublet.example/sublet/grant"
 )
@@ -62,5 +64,20 @@ func TestEitherReleaseStartsFromACheckpointWithHolesAndHardLinks(t *testing.T) {
 	check(t, unread, lost, err)
 	if blocks := db.Sys().(*syscall.Stat_t).Blocks; !bytes.Equal(got, want) || !os.SameFile(db, latest) || blocks*512 >= db.Size() {
 		t.Errorf("it came back as %d bytes in %d blocks, with one inode: %v", len(got), blocks, os.SameFile(db, latest))
+	}
+}
+
+func TestFoldersComeBackWithTheirModesAndTimes(t *testing.T) {
+	s, then := New(new(memory)), time.Unix(1e9, 0)
+	dir, _ := resume(t, s, "first")
+	shared := filepath.Join(dir, "shared")
+	check(t, os.Mkdir(shared, 0o700), os.WriteFile(filepath.Join(shared, "f"), nil, 0o600))
+	check(t, os.Chmod(shared, 0o777|fs.ModeSticky), os.Chtimes(shared, then, then), os.Chmod(dir, 0o710))
+	check(t, s.SaveCheckpoint(t.Context(), Attempt{"task", "first"}, dir, grant.MiB))
+	dir, _ = resume(t, s, "second")
+	top, err := os.Stat(dir)
+	inner, problem := os.Stat(filepath.Join(dir, "shared"))
+	if check(t, err, problem); top.Mode() != fs.ModeDir|0o710 || inner.Mode() != fs.ModeDir|fs.ModeSticky|0o777 || !inner.ModTime().Equal(then) {
+		t.Errorf("the folder is %v, and the one in it %v, of %v", top.Mode(), inner.Mode(), inner.ModTime())
 	}
 }

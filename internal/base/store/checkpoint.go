@@ -208,9 +208,9 @@ func (s *Store) putFolder(ctx context.Context, a Attempt, dir string, limit gran
 	archive, packed := io.Pipe()
 	defer archive.Close()
 	go func() { packed.CloseWithError(listed.pack(packed)) }()
-	// However long the node stood still on the way, the last byte goes only if the checkpoint is still this attempt's.
+	// However long the node stood still on the way, the last byte goes, and the archive appears, only if the checkpoint is still this attempt's.
 	stillHeld := readerFunc(func([]byte) (int, error) { return 0, cmp.Or(s.holds(ctx, a), io.EOF) })
-	return s.bucket.Put(ctx, a.archive(), s.paced(ctx, io.MultiReader(io.LimitReader(archive, size-1), stillHeld, archive)), size)
+	return s.bucket.Put(ctx, a.archive(), s.paced(ctx, io.MultiReader(io.LimitReader(archive, size-1), stillHeld, archive, stillHeld)), size)
 }
 
 // ReleaseCheckpoint lets the next attempt start from the checkpoint as it is.

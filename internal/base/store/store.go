@@ -38,6 +38,7 @@ var ErrSilent = fmt.Errorf("it did not answer for %v", Silence)
 // Bucket holds objects by names with slashes. It is safe for concurrent use. Each call returns once its context ends.
 type Bucket interface {
 	// Put makes an object appear whole, in place of any that has its name. It is durable when Put returns.
+	// A bucket that keeps a draft reads past size just before that appears, and drops it at any error but the end.
 	Put(ctx context.Context, name string, r io.Reader, size int64) error
 	// Get reads length bytes from offset, or with a length of zero the whole object. A missing one is [fs.ErrNotExist].
 	Get(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error)

@@ -49,8 +49,9 @@ func (f folder) put(ctx context.Context, name string, r io.Reader, size int64, _
 			return err
 		}
 	}
-	if err := ctx.Err(); err != nil { // A call that hung, and was given up, must not replace what has come since.
-		return err
+	// A call that hung must not replace what has come since, whether it was given up or its reader has had second thoughts.
+	if _, err := io.Copy(io.Discard, r); cmp.Or(err, ctx.Err()) != nil {
+		return cmp.Or(err, ctx.Err())
 	}
 	if err := draft.CloseAtomicallyReplace(); err != nil {
 		return err

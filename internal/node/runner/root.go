@@ -215,6 +215,10 @@ func (p *plan) absolute(path string) string {
 
 // mountLayers names the layers by short links, because a mount's options must fit one page.
 func (p *plan) mountLayers(root string) error {
+	const most = 500 // The kernel's bound, and the only way in which an image can fail this.
+	if len(p.Layers) > most {
+		return fmt.Errorf("the image has over %d layers", most)
+	}
 	if err := cmp.Or(os.Chdir(p.Scratch), os.Chmod(upperDir, 0o755), os.Mkdir(workDir, 0o700)); err != nil {
 		return NodeFault(err)
 	}
@@ -227,7 +231,7 @@ func (p *plan) mountLayers(root string) error {
 	}
 	// With either of these on, the upper layer would not hold all of a changed file, which [remains] counts on.
 	options := fmt.Sprintf("lowerdir=%s,upperdir=%s,workdir=%s,metacopy=off,redirect_dir=off", strings.Join(links, ":"), upperDir, workDir)
-	return mount("overlay", root, "overlay", noPrivileges, options)
+	return NodeFault(mount("overlay", root, "overlay", noPrivileges, options))
 }
 
 func (p *plan) writeFiles(files []container.File) error {

@@ -25,14 +25,14 @@ import (
 	oci "github.com/opencontainers/image-spec/specs-go/v1"
 )
 
-// Containerd starts a containerd that shares no socket or folder with any other.
-func Containerd(t *testing.T) (socket string) {
-	socket, _ = StoppableContainerd(t)
+// Containerd starts a containerd that shares no socket or folder with any other, without the plugins that are named.
+func Containerd(t *testing.T, without ...string) (socket string) {
+	socket, _ = StoppableContainerd(t, without...)
 	return socket
 }
 
 // StoppableContainerd is Containerd for a test that kills it.
-func StoppableContainerd(t *testing.T) (socket string, kill func()) {
+func StoppableContainerd(t *testing.T, without ...string) (socket string, kill func()) {
 	program, err := exec.LookPath("containerd")
 	if err != nil {
 		t.Skip("this test needs containerd:", err)
@@ -42,12 +42,14 @@ func StoppableContainerd(t *testing.T) (socket string, kill func()) {
 		t.Fatal(err)
 	}
 	socket = filepath.Join(dir, "sock")
+	disabled, _ := json.Marshal(append(without,
+		"io.containerd.grpc.v1.cri", "io.containerd.internal.v1.opt", "io.containerd.snapshotter.v1.aufs", "io.containerd.nri.v1.nri"))
 	config := fmt.Sprintf(`version = 2
 root = "%[1]s/root"
 state = "%[1]s/state"
-disabled_plugins = ["io.containerd.grpc.v1.cri", "io.containerd.internal.v1.opt", "io.containerd.snapshotter.v1.aufs", "io.containerd.nri.v1.nri"]
+disabled_plugins = %[3]s
 grpc.address = %[2]q
-`, dir, socket)
+`, dir, socket, disabled)
 	cmd := exec.Command(program, "--config", filepath.Join(dir, "config"))
 	if err := errors.Join(os.WriteFile(filepath.Join(dir, "config"), []byte(config), 0o600), cmd.Start()); err != nil {
 		t.Fatal(err)

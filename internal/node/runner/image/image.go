@@ -143,7 +143,7 @@ func (s *Store) Prepare(ctx context.Context, id container.ID, spec *container.Sp
 		if err != nil && (errdefs.IsUnavailable(err) || ctx.Err() == nil && !s.answers(ctx)) {
 			return nil, runner.NodeFault(err)
 		}
-		if !mayPass(err) || !retry.wait(ctx) {
+		if !mayPass(err) && !errors.Is(err, errCollected) || !retry.wait(ctx) {
 			return image, err
 		}
 	}
@@ -179,12 +179,14 @@ func (s *Store) view(ctx context.Context, c *client.Client, key string, ref refe
 		}
 	}
 	spec, err := img.Spec(ctx)
-	if err != nil {
+	if errdefs.IsNotFound(err) {
+		return nil, viewError(err)
+	} else if err != nil {
 		return nil, err
 	}
 	mounts, err := c.SnapshotService(snapshotter).View(ctx, key, identity.ChainID(spec.RootFS.DiffIDs).String())
 	if err != nil {
-		return nil, err
+		return nil, viewError(err)
 	}
 	layers, err := layersOf(mounts)
 	cfg := spec.Config
@@ -216,7 +218,7 @@ func (s *Store) fetch(ctx context.Context, c *client.Client, ref reference.Named
 	if err != nil {
 		return nil, err
 	}
-	return img, img.Unpack(ctx, snapshotter)
+	return img, unpack(ctx, c, img)
 }
 
 func (s *Store) pull(ctx context.Context, c *client.Client, ref reference.Named, login *container.Login) (client.Image, error) {

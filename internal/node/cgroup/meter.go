@@ -22,6 +22,7 @@ type Usage struct {
 
 	// Only a group's reading has these.
 	Charged   grant.Bytes // Everything in memory.
+	Moving    grant.Bytes // How far that moved during the reading.
 	Huge      grant.Bytes // The part of Anonymous that is in huge pages.
 	Shared    grant.Bytes // The part of Anonymous that lies in tmpfs or shared memory.
 	Clean     grant.Bytes // File cache that needs no writing.
@@ -132,6 +133,12 @@ func (m *Meter) CPU() (time.Duration, error) {
 // Memory reads the group's memory afresh.
 func (m *Meter) Memory() (Usage, error) { return m.MemoryWithin(-1) }
 
+// Churn returns how much may have come, gone or turned clean from the start of this reading to the end of a later one. The
+// pages of a file that is being deleted pass for clean and for used in turn, so any reading in between may be out by as much.
+func (u *Usage) Churn(later *Usage) grant.Bytes {
+	return max(later.Charged-u.Charged, u.Charged-later.Charged) + max(later.Clean-u.Clean, u.Clean-later.Clean) + u.Moving + later.Moving
+}
+
 // MemoryWithin returns the last reading again, unless the group's total charge has moved by more than slack. That
 // costs a tenth as much, but misses memory that takes the place of the group's own cache.
 func (m *Meter) MemoryWithin(slack grant.Bytes) (Usage, error) {
@@ -140,6 +147,7 @@ func (m *Meter) MemoryWithin(slack grant.Bytes) (Usage, error) {
 		return Usage{}, err
 	}
 	if moved := grant.Bytes(charged) - m.last.Charged; max(moved, -moved) <= slack {
+		m.last.Moving = 0
 		return m.last, nil
 	}
 	var stat [statRows]int64
@@ -157,16 +165,19 @@ func (m *Meter) MemoryWithin(slack grant.Bytes) (Usage, error) {
 			err = own.numbers(own.n)
 		}
 	}
-	if err != nil {
+	var later int64
+	if err = cmp.Or(err, m.charged.numbers(&later)); err != nil {
 		return Usage{}, err
 	}
 	listed := stat[statActive] + stat[statInactive]
 	clean := max(0, listed-lazilyFreed(listed, stat[statFile], stat[statShmem])-stat[statDirty]-stat[statWriteback])
-	used := max(0, charged-clean-stat[statSlab])
+	// The rows were read at some charge between the two. Use has moved only as far as cache that came or went can't explain.
+	unused := clean + stat[statSlab]
+	used := max(0, min(max(int64(m.last.Used), min(charged, later)-unused), max(charged, later)-unused))
 	anonymous := min(used, stat[statAnon]+stat[statShmem]) // The kernel updates the rows lazily.
 	m.last = Usage{
 		Used: grant.Bytes(used), Anonymous: grant.Bytes(anonymous), ActiveCache: grant.Bytes(stat[statActive]),
-		Charged: grant.Bytes(charged), Huge: grant.Bytes(min(anonymous, stat[statHuge]+stat[statSharedHuge])),
+		Charged: grant.Bytes(charged), Moving: grant.Bytes(max(later-charged, charged-later)), Huge: grant.Bytes(min(anonymous, stat[statHuge]+stat[statSharedHuge])),
 		Shared: grant.Bytes(min(anonymous, stat[statShmem])), Clean: grant.Bytes(clean),
 		Dirty:  grant.Bytes(min(used-anonymous, stat[statDirty]+stat[statWriteback])),
 		Mapped: grant.Bytes(max(0, stat[statMapped]-stat[statShmem])), Refaulted: grant.Bytes(stat[statRefaulted] * int64(os.Getpagesize())),

@@ -26,6 +26,7 @@ type Memory struct {
 	overGrowth       float64        // and its part of Growth.
 	timed, timedOver grant.Bytes    // What running and over were at timedAt.
 	timedAt          mono.Time
+	others           others
 	dying            grant.Bytes // Held by dying containers.
 	flowedAt         mono.Time   // When that last fell.
 
@@ -73,7 +74,7 @@ func (m *Memory) DescribeUse() string {
 
 // Resume says what everything but batch held at an earlier time, so that the first Look knows the growth.
 func (m *Memory) Resume(at mono.Time, used grant.Bytes) {
-	m.timedAt, m.timed, m.timedOver = at, used, 0
+	m.timedAt, m.timed, m.timedOver, m.others = at, used, 0, others{}
 }
 
 func (m *Memory) read(s *host.Sample, containers []host.Container) {
@@ -95,7 +96,7 @@ func (m *Memory) read(s *host.Sample, containers []host.Container) {
 	usable := s.Capacity.Memory - s.MemoryFloor
 	m.Used, m.Idle, m.Free = m.running+held, usable-m.running-held, usable-m.running-s.BatchMemory
 	m.Reserve = max(256*grant.MiB, s.Capacity.Memory/160)
-	m.timeGrowth(s.At)
+	m.timeGrowth(s)
 	m.noteGrower(s)
 
 	for i := range containers {
@@ -110,16 +111,37 @@ func (m *Memory) read(s *host.Sample, containers []host.Container) {
 }
 
 // timeGrowth takes a rate only over some time, or over a good part of the reserve, since counters move in batches.
-func (m *Memory) timeGrowth(now mono.Time) {
+func (m *Memory) timeGrowth(s *host.Sample) {
+	now := s.At
 	span, grown := now.Sub(m.timedAt), m.running-m.timed
 	if span <= 0 || span < host.Step/5 && grown < m.Reserve/8 {
 		return
 	}
+	doubted := m.others.doubted(s, span)
 	// A stall hides how fast the services would grow.
-	if rate := max(0, float64(grown)/span.Seconds()); m.timedAt != 0 && (rate > m.Growth || !m.stalled()) {
-		m.Growth, m.overGrowth = rate, max(0, float64(m.over-m.timedOver)/span.Seconds())
+	if rate := max(0, float64(grown-doubted)/span.Seconds()); m.timedAt != 0 && (rate > m.Growth || !m.stalled()) {
+		m.Growth, m.overGrowth = rate, max(0, float64(m.over-m.timedOver-doubted)/span.Seconds())
 	}
 	m.timedAt, m.timed, m.timedOver = now, m.running, m.over
+}
+
+// others is the memory of other processes, as of the last time that growth was timed.
+type others struct {
+	known       bool
+	held, stray grant.Bytes
+	growth      float64 // Up to then.
+}
+
+// doubted returns the part of their rise over a span that is not taken to go on. Their memory is what is left of the whole, so every
+// error of a reading lands in it, and a pace counts only once two spans in a row have shown it. What is stray only changed hands.
+func (o *others) doubted(s *host.Sample, span time.Duration) grant.Bytes {
+	was := *o
+	*o = others{known: true, held: s.OtherMemory - s.StrayMemory, stray: s.StrayMemory}
+	if !was.known {
+		return 0
+	}
+	o.growth = max(0, float64(o.held-was.held)/span.Seconds())
+	return o.stray - was.stray + grant.Bytes(max(0, o.growth-was.growth)*span.Seconds())
 }
 
 // grown returns what the services take in so long at their present pace. They stop at their requests, unless they

@@ -66,6 +66,8 @@ type Sample struct {
 	// Other is whatever is neither a service nor batch. Batch starts and exits must not move it.
 	OtherCPU    time.Duration
 	OtherMemory grant.Bytes
+	// StrayMemory is the part of OtherMemory that containers left behind. It comes all at once, and was not free before.
+	StrayMemory grant.Bytes
 	BatchCPU    time.Duration
 	// BatchStalled is batch's CPU pressure, or zero where that is not known. A service's threads wake on a core that
 	// runs batch as readily as on an idle one, so a batch thread waits even while cores are idle.

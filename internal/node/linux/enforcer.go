@@ -136,6 +136,7 @@ func (e *enforcer) sample(s *host.Sample, found *Findings) error {
 	}
 	unheld, stray := e.table.Measure(s.At, &e.gauge.last.batch, e.gauge.batch.live)
 	e.unheld, s.BatchMemory, s.OtherMemory = unheld, s.BatchMemory-stray, s.OtherMemory+stray
+	s.StrayMemory = stray
 	e.outlook = outlookOf(s, &e.gauge.last)
 	e.rivals.Store(&rivals{e.scope.Parent, found.Services, s.Capacity.Memory})
 	return nil

@@ -160,7 +160,8 @@ func (g *gauge) readMemory(t *totals, slack grant.Bytes) (err error) {
 	}
 	// The node was read while batch held something between the two. The rest has moved only as far as that can't explain.
 	least, most := t.node.Used-max(before.Used, t.batch.Used), t.node.Used-min(before.Used, t.batch.Used)
-	g.rest = min(max(g.rest, least), most)
+	churn := before.Churn(&t.batch)
+	g.rest = min(max(g.rest, least-churn), most+churn)
 	t.node.Used = g.rest + t.batch.Used
 	return nil
 }

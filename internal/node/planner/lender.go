@@ -65,7 +65,7 @@ func (p *lender) Decide(s *host.Sample, containers []host.Container, d *Decision
 	if fresh {
 		p.estimate.add(r, min(p.limiter.limit, b.held.cpu))
 	}
-	room := p.killAhead(containers, d) - bytes(r.unproven.memory)
+	room := p.killAhead(s, containers, d) - bytes(r.unproven.memory)
 	p.waiting.step(s.At, containers, p.bounds, p.bounds.Load.Limit > 0 && p.limiter.limit > 0, d)
 	p.collapser.step(containers, &p.bounds.Loan, p.waiting.sampling, d)
 	if fresh {

@@ -20,12 +20,14 @@ const (
 
 // killAhead kills for the services' growth while victims can still go at idle priority, which hurts nobody.
 // The envelope would kill later, at the services' cost. It returns the memory that batch may hold.
-func (p *lender) killAhead(containers []host.Container, d *Decision) grant.Bytes {
+func (p *lender) killAhead(s *host.Sample, containers []host.Container, d *Decision) grant.Bytes {
 	e := p.bounds
 	ahead := e.Growth * killAhead
 	room := max(0, e.Idle-max(e.Reserve, min(e.Reserve+grant.Bytes(ahead), e.Wanted)))
 	live := d.live
-	for _, i := range envelope.Victims(containers, grant.Resources{Memory: envelope.Total(containers, live).Memory - room}, e.Loan.Exposed(live)) {
+	// The reading of other processes flickers as files are deleted. That may lower the offer, but the reserve bears it for what runs.
+	borne := min(s.OtherMemory, e.Reserve/4)
+	for _, i := range envelope.Victims(containers, grant.Resources{Memory: envelope.Total(containers, live).Memory - room - borne}, e.Loan.Exposed(live)) {
 		d.Add(&containers[i], container.ReclaimedMemory, fmt.Sprintf("%s; a reserve of %v left %v", e.DescribeUse(), e.Reserve, room), 0)
 	}
 	if e.Growth > fastGrowth {

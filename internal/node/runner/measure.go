@@ -57,7 +57,8 @@ func (b *Table) Measure(now mono.Time, batch *cgroup.Usage, meter *cgroup.Meter)
 		if err != nil {
 			after = *batch
 		}
-		b.unheld, b.unheldHuge = max(0, min(batch.Used, after.Used)-held), batch.Huge-huge
+		most := max(0, min(batch.Used, after.Used)-held)
+		b.unheld, b.unheldHuge = min(max(b.unheld, most-batch.Churn(&after)), most), batch.Huge-huge
 	}
 	for i := range b.list { // The caller of Containers still holds it.
 		if t := b.byID[b.list[i].ID]; t != nil {

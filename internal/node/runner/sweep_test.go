@@ -39,7 +39,7 @@ func TestTheSweepersMemoryIsNotStray(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer meter.Close()
-		if unheld, stray := b.Measure(mono.Now(), &cgroup.Usage{Used: sweeping + left}, meter); unheld != sweeping+left || stray != left {
+		if unheld, stray := b.Measure(mono.Now(), &cgroup.Usage{Used: sweeping + left, Charged: sweeping + left}, meter); unheld != sweeping+left || stray != left {
 			t.Errorf("with %v in sweepers and %v left behind, no container holds %v, of which %v is stray", sweeping, left, unheld, stray)
 		}
 	}

@@ -13,18 +13,19 @@ import (
 
 // Host has one service, whose use the test sets. Batch gets whatever CPU is left, up to its limit.
 type Host struct {
-	Now         mono.Time
-	Capacity    grant.Resources
-	Service     host.Service
-	Use         grant.Resources // The service's present use.
-	FreeTime    time.Duration   // How long a killed container takes to go.
-	Stuck       container.ID    // A container that never goes.
-	SampleErr   error
-	EnforceErr  error
-	SwitchedOff bool
-	Closed      string
-	CantStart   string
-	Asleep      bool // Containers want only a hundredth of their requests.
+	Now          mono.Time
+	Capacity     grant.Resources
+	Service      host.Service
+	Use          grant.Resources // The service's present use.
+	Other, Stray grant.Bytes     // The memory of other processes, and what containers left behind.
+	FreeTime     time.Duration   // How long a killed container takes to go.
+	Stuck        container.ID    // A container that never goes.
+	SampleErr    error
+	EnforceErr   error
+	SwitchedOff  bool
+	Closed       string
+	CantStart    string
+	Asleep       bool // Containers want only a hundredth of their requests.
 
 	Limits host.Limits
 	Starts []container.ID // Every start, in order.
@@ -120,7 +121,7 @@ func (h *Host) Sample(s *host.Sample) error {
 	}
 	*s = host.Sample{
 		At: h.Now, Unix: int64(h.Now) / int64(time.Second), Capacity: h.Capacity, Services: append(s.Services[:0], h.Service),
-		BatchCPU: h.batchCPU, BatchMemory: held,
+		BatchCPU: h.batchCPU, BatchMemory: held, OtherMemory: h.Other + h.Stray, StrayMemory: h.Stray,
 		SwitchedOff: h.SwitchedOff, Closed: h.Closed, CantStart: h.CantStart,
 	}
 	return h.SampleErr

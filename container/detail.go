@@ -13,6 +13,14 @@ const TooSlowToFree = "it wanted more memory than the node could free in time"
 // NeedsSmallPages follows TooSlowToFree if the node could not have held the container even alone. An amount and a colon come next.
 const NeedsSmallPages = ", and needs a node with room in small pages for "
 
+// Such a detail may go on with one of these.
+const (
+	// SmallOnAnyNode says that one kill is proof: the container had all that the node holds, and its program keeps its pages small.
+	SmallOnAnyNode = "; its program keeps the rest small on any node"
+	// MightFitAlone says that no number of such kills is: others held some of the room, and the container may use less than it requests.
+	MightFitAlone = "; it might fit this node alone"
+)
+
 // SmallPagesTrustedAfter is the kills after which a scheduler goes by what nodes said that work needs. One node may only have been short of huge pages.
 const SmallPagesTrustedAfter = 2
 
@@ -26,4 +34,14 @@ func (e *End) SmallPagesNeeded() grant.Bytes {
 	amount, _, _ := strings.Cut(rest, ":")
 	need, _ := grant.ParseBytes(amount) // Zero says nothing.
 	return need
+}
+
+// SmallPagesRemark returns [SmallOnAnyNode] or [MightFitAlone], if the end names a need of small pages and says either.
+func (e *End) SmallPagesRemark() string {
+	for _, remark := range [...]string{SmallOnAnyNode, MightFitAlone} {
+		if strings.Contains(e.Detail, remark) && e.SmallPagesNeeded() > 0 {
+			return remark
+		}
+	}
+	return ""
 }

@@ -69,6 +69,9 @@ func (c *core) rejectIfHopeless(now mono.Time, p *pod) bool {
 // returns nil, and the pod waits outside the line until its reminder, or is rejected.
 func (c *core) nodeFor(now mono.Time, l ledger, p *pod, chosen *session.Node) *session.Node {
 	needs := session.Needs{SmallPages: c.needs.of(p.work), Arch: p.only, V03: true}
+	if c.needs[p.work].unproven && needs.SmallPages > c.finder.MostSmallPages(now, l.Nodes(), session.Needs{Arch: p.only, V03: true}) {
+		needs.SmallPages = 0
+	}
 	worthAsking := func(n *session.Node) bool { return p.refusers.times < maxDisallowed || !p.refusers.has(n) }
 	if chosen.Meets(needs) && worthAsking(chosen) {
 		return chosen

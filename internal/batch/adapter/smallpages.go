@@ -31,6 +31,7 @@ type need struct {
 	small    grant.Bytes
 	kills    int
 	killedAt mono.Time
+	unproven bool // The last pod might have fitted its node alone, so a roomier one is not worth waiting for.
 }
 
 // needs is a session's own. Its successor learns them again, from two more kills.
@@ -40,7 +41,7 @@ type needs map[work]need
 func (n needs) learn(now mono.Time, p *pod, end *container.End) {
 	known := n[p.work]
 	if small := end.SmallPagesNeeded(); small > 0 && p.work != "" {
-		n[p.work] = need{max(known.small, small), known.kills + 1, now}
+		n[p.work] = need{max(known.small, small), known.kills + 1, now, end.SmallPagesRemark() == container.MightFitAlone}
 	} else if end.Reason == container.Exited && end.ExitCode == 0 && p.smallRoom > 0 && p.smallRoom < known.small {
 		delete(n, p.work)
 	}

@@ -116,3 +116,12 @@ func TestOnlyThePodsOfOneJobAndIndexAreOneWork(t *testing.T) {
 		t.Errorf("the works are %q", []work{of("a", "1"), of("a", "2"), of("b", "1"), of("a", ""), of("", "1")})
 	}
 }
+
+func TestAPodThatMightFitAloneWaitsForNoRoomierNode(t *testing.T) {
+	w := newPackedPool(t)
+	for _, id := range []uid{"a", "b", "c"} {
+		w.end(w.expectOn("node", w.submit(id, "crowded")), container.End{
+			Reason: container.ReclaimedMemory, Detail: container.TooSlowToFree + container.NeedsSmallPages + "768Mi: none were huge pages" + container.MightFitAlone,
+		})
+	}
+}

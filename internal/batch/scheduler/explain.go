@@ -26,7 +26,7 @@ func (c *Core) Explain(now mono.Time, id TaskID) (pb.WaitReason, string) {
 	case c.fitsNowhere(now, t):
 		return pb.WaitReason_WAIT_REASON_FITS_NO_NODE, c.explainSmallPages(now, t)
 	case t.backingOff && t.unheldAt != 0:
-		return pb.WaitReason_WAIT_REASON_BEHIND_OTHERS, fmt.Sprintf("it needs at least %v in small pages, and other tasks hold the room on the nodes that can hold that", t.need(now))
+		return pb.WaitReason_WAIT_REASON_BEHIND_OTHERS, fmt.Sprintf("it needs at least %v in small pages, and other tasks hold the room on the nodes that can hold that", c.need(now, t))
 	case t.backingOff && t.disallowed == maxDisallowed:
 		return pb.WaitReason_WAIT_REASON_BACKING_OFF, fmt.Sprintf(
 			"the nodes with room do not allow its image or user, so it waits another %v for one that does", c.backoffs.until(t).Sub(now).Round(time.Second))

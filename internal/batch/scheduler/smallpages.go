@@ -27,23 +27,28 @@ func (t *task) learnNeed() bool {
 
 // need returns the small pages that a node must be able to hold, for the task to be sent there. After lastBackoff it is tried
 // anywhere, since a program's memory may turn huge on one day and not on another.
-func (t *task) need(now mono.Time) grant.Bytes {
-	if t.tries == nil || t.Kills < container.SmallPagesTrustedAfter || t.unheldAt != 0 && now.Sub(t.unheldAt) >= lastBackoff {
+func (c *Core) need(now mono.Time, t *task) grant.Bytes {
+	if t.tries == nil || t.unheldAt != 0 && now.Sub(t.unheldAt) >= lastBackoff {
 		return 0
 	}
-	return max(t.smallPages, t.End.SmallPagesNeeded()) // Only the second outlasts a takeover.
+	need, remark := max(t.smallPages, t.End.SmallPagesNeeded()), t.End.SmallPagesRemark() // Only the end outlasts a takeover.
+	if t.Kills < container.SmallPagesTrustedAfter && remark != container.SmallOnAnyNode ||
+		remark == container.MightFitAlone && c.session != nil && need > c.mostSmallPages(now) {
+		return 0
+	}
+	return need
 }
 
 // fitsNowhere reports whether any node would only kill the task.
 func (c *Core) fitsNowhere(now mono.Time, t *task) bool {
-	need := t.need(now)
+	need := c.need(now, t)
 	return need > 0 && c.session != nil && need > c.mostSmallPages(now)
 }
 
 // nodeFor returns the chosen node if that meets the task's needs, or else another with room. With none, it returns nil, and the
 // task waits outside the line.
 func (c *Core) nodeFor(now mono.Time, t *task, spec *container.Spec, chosen *session.Node) *session.Node {
-	node, needs := chosen, session.Needs{SmallPages: t.need(now), V03: spec.NeedsV03()}
+	node, needs := chosen, session.Needs{SmallPages: c.need(now, t), V03: spec.NeedsV03()}
 	if !chosen.Meets(needs) {
 		c.Changed(now, chosen)
 		node = c.finder.Find(now, c.session.Nodes(), needs, func(n *session.Node) bool { return t.shape.Request.Fits(c.room(n)) })
@@ -62,6 +67,6 @@ func (c *Core) nodeFor(now mono.Time, t *task, spec *container.Spec, chosen *ses
 }
 
 func (c *Core) explainSmallPages(now mono.Time, t *task) string {
-	return fmt.Sprintf("nodes have killed it for memory that they could not free in time. It needs at least %v in small pages, and the most that any node can hold now is %v",
-		t.need(now), c.mostSmallPages(now))
+	return fmt.Sprintf("it was killed for memory that its node could not free in time. It needs at least %v in small pages, and the most that any node can hold now is %v",
+		c.need(now, t), c.mostSmallPages(now))
 }

@@ -51,6 +51,34 @@ func TestATaskThatNoNodeCanHoldWaitsAndSaysWhy(t *testing.T) {
 	w.want(id, Running, container.SmallPagesTrustedAfter)
 }
 
+// killedFor returns a task that a node with room for 640 MiB has killed so often, with a remark.
+func killedFor(t *testing.T, kills int, remark string) (*world, TaskID) {
+	w := newWorld(t, 0)
+	w.settle()
+	w.holdSmall(640 * grant.MiB)
+	id := w.submit(jobSpec()(0))
+	for range kills {
+		w.settleFor(time.Second)
+		w.end(w.running()[0], container.ReclaimedMemory, 137)
+		w.ends[len(w.ends)-1].End.Detail = container.TooSlowToFree + container.NeedsSmallPages + "768Mi: none were huge pages" + remark + "; and so on"
+	}
+	w.settleFor(time.Minute)
+	return w, id
+}
+
+func TestATaskWhosePagesStaySmallOnAnyNodeWaitsAfterOneKill(t *testing.T) {
+	w, id := killedFor(t, 1, container.SmallOnAnyNode)
+	w.want(id, Queued, 1)
+	if reason, detail := w.Explain(w.now, id); reason != pb.WaitReason_WAIT_REASON_FITS_NO_NODE || !strings.Contains(detail, "768Mi") {
+		t.Errorf("%v: %s", reason, detail)
+	}
+}
+
+func TestATaskThatMightFitAloneWaitsForNoRoomierNode(t *testing.T) {
+	w, id := killedFor(t, container.SmallPagesTrustedAfter, container.MightFitAlone)
+	w.want(id, Running, container.SmallPagesTrustedAfter)
+}
+
 func TestATaskThatNoNodeCanHoldIsTriedAgainAfterHours(t *testing.T) {
 	w, id := tooLarge(t)
 	w.settleFor(time.Minute)

@@ -2,6 +2,7 @@ package replay
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -66,6 +67,13 @@ func TestTasksThatNoNodeCanHoldWaitUnstartedAndFinishOnceOneCan(t *testing.T) {
 	}
 	if len(f.finishedAt) != 4 {
 		t.Errorf("they started at %v, and finished at %v", f.starts, f.finishedAt)
+	}
+}
+
+func TestATaskThatNoNodeCanHoldIsKilledOnlyOnce(t *testing.T) {
+	f := fatesIn(t, "3m", smallNodes("packed", 2, packed, "[[0s, 0.3]]"), strings.Replace(fourSmallPaged, "containers: 4", "containers: 1", 1))
+	if len(f.starts[1]) != 1 {
+		t.Errorf("it was started at %v", f.starts)
 	}
 }
 

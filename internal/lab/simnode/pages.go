@@ -58,4 +58,5 @@ func (p *pages) freeCost(small float64) float64 { return between(freeHugeCost, s
 
 func (p *pages) show(k *host.Container) {
 	k.Memory, k.Huge, k.Collapsed = grant.Bytes(p.held), grant.Bytes(p.huge), p.unswept == 0
+	k.StaysSmall = k.Collapsed // A simulated machine is never short of huge pages.
 }

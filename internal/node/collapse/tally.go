@@ -15,6 +15,9 @@ type Tally struct {
 	Failure                                                             string
 }
 
+// usual is what any cause may keep small in any program.
+const usual = 32 * grant.MiB
+
 type cause struct {
 	size *grant.Bytes
 	text string
@@ -44,11 +47,16 @@ func (t *Tally) Add(o *Tally) {
 
 // Why names what keeps the most memory in small pages. It is empty if that is only what every program has.
 func (t *Tally) Why() string {
-	most, why := 32*grant.MiB, ""
+	most, why := usual, ""
 	for _, c := range t.causes() {
 		if *c.size > most {
 			most, why = *c.size, c.text
 		}
 	}
 	return cmp.Or(t.Failure, why)
+}
+
+// Inherent reports whether the pass would have left the same pages small on any machine.
+func (t *Tally) Inherent() bool {
+	return t.Failure == "" && t.Why() != "" && t.Busy+t.Fragmented+t.NoRoom <= usual
 }

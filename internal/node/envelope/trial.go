@@ -95,15 +95,17 @@ func (e *Envelope) MostSmall() grant.Bytes {
 
 // SmallNeeded returns the least MostSmall of a node that is worth trying, for a container that is stuck with the given share in
 // huge pages. It is zero unless the container would be stuck here alone too: it has come near the most, or is judged by its request.
-func (e *Envelope) SmallNeeded(containers []host.Container, k *host.Container, huge float64, byRequest bool) grant.Bytes {
+// full says that it has come so near that the others are not what stopped it.
+func (e *Envelope) SmallNeeded(containers []host.Container, k *host.Container, huge float64, byRequest bool) (need grant.Bytes, full bool) {
 	asSmall := func(memory grant.Bytes) grant.Bytes {
 		return grant.Bytes(float64(memory) * (1 - huge + huge*hugePrice/smallPrice))
 	}
 	most := e.MostSmall()
 	if !byRequest && asSmall(k.Memory) < most/2 || e.Fits(containers, k, huge, func(*host.Container) bool { return true }) {
-		return 0
+		return 0, false
 	}
-	return min(asSmall(k.Request.Memory)+smallGrain-1, most+max(2*smallGrain, most/8)) / smallGrain * smallGrain
+	need = min(asSmall(k.Request.Memory)+smallGrain-1, most+max(2*smallGrain, most/8)) / smallGrain * smallGrain
+	return need, asSmall(k.Memory)+smallGrain >= most || Allocated(containers) == k.Request
 }
 
 // starts returns how many containers may start. Each takes a little before it can be paused, out of the margin that

@@ -162,8 +162,10 @@ type Container struct {
 	Inherited bool
 	// Collapsed says that the last pass over its memory left nothing that can be made huge, and that it has not grown since.
 	Collapsed bool
-	Paused    bool          // It has reached ContainerLimits.High.
-	End       container.End // Final once it is Gone.
+	// StaysSmall says that the cause of what that pass left small lies with the program, and not with this machine.
+	StaysSmall bool
+	Paused     bool          // It has reached ContainerLimits.High.
+	End        container.End // Final once it is Gone.
 }
 
 // Watch is what the agent leaves for the keeper, and for its own successor.

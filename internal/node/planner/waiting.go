@@ -231,16 +231,25 @@ func (w *waiting) evict(now mono.Time, k *host.Container, containers []host.Cont
 		}
 		return
 	}
-	cause := container.TooSlowToFree
-	if need := e.SmallNeeded(containers, k, cmp.Or(w.shares[k.ID], hugeShare(k)), k.Request.Memory >= large && k.CPU < time.Second); need > 0 {
-		cause += fmt.Sprintf("%s%dMi", container.NeedsSmallPages, need/grant.MiB)
-	}
-	d.Add(k, container.ReclaimedMemory, fmt.Sprintf("%s: %v of its %v were huge pages, and services may claim all but %v",
-		cause, k.Huge, k.Memory, e.Loan.Unrequested), 0)
+	d.Add(k, container.ReclaimedMemory, w.tooSlowToFree(k, containers, e), 0)
 	w.holdBack(now, k, containers, d)
 	if w.evicted++; w.evicted >= allCostly {
 		w.shut(now, k, containers, d)
 	}
+}
+
+// tooSlowToFree returns the detail of such a container's kill, from which a scheduler learns where it is worth trying.
+func (w *waiting) tooSlowToFree(k *host.Container, containers []host.Container, e *envelope.Envelope) string {
+	cause, remark, byRequest := container.TooSlowToFree, "", k.Request.Memory >= large && k.CPU < time.Second
+	if need, full := e.SmallNeeded(containers, k, cmp.Or(w.shares[k.ID], hugeShare(k)), byRequest); need > 0 {
+		cause += fmt.Sprintf("%s%dMi", container.NeedsSmallPages, need/grant.MiB)
+		if full && k.StaysSmall {
+			remark = container.SmallOnAnyNode
+		} else if !full && !byRequest {
+			remark = container.MightFitAlone
+		}
+	}
+	return fmt.Sprintf("%s: %v of its %v were huge pages%s; services may claim all but %v", cause, k.Huge, k.Memory, remark, e.Loan.Unrequested)
 }
 
 // holdBack keeps the offer at what is left after an eviction, if it was a cheap container that got stuck in the middle of

@@ -48,9 +48,10 @@ type sweep struct {
 	began           grant.Bytes     // The container's small pages when that began.
 
 	// These are of the last pass that found nothing to collapse.
-	doneAt mono.Time
-	left   grant.Bytes
-	why    string
+	doneAt   mono.Time
+	left     grant.Bytes
+	why      string
+	inherent bool
 }
 
 func small(c *host.Container) grant.Bytes { return c.Memory - c.Huge - c.Dirty }
@@ -59,6 +60,7 @@ func (t *task) keepSweepingLocked(all *sweepers, now mono.Time, wanted bool) {
 	s, c := &t.sweep, &t.state
 	s.left = min(s.left, small(c))
 	c.Collapsed = !collapse.Supported() || small(c) <= blur || s.doneAt != 0 && now.Sub(s.doneAt) < verdictLasts && small(c) <= s.left+blur
+	c.StaysSmall = c.Collapsed && s.inherent
 	if !collapse.Supported() {
 		s.why = collapse.Unsupported
 	}
@@ -115,9 +117,9 @@ func (t *task) sweepOnce(all *sweepers) (more bool) {
 	switch {
 	case err != nil && s.failures < mostFailures: // The next step tries again.
 	case err != nil:
-		s.doneAt, s.left, s.why = mono.Now(), small(&t.state), "its sweeper failed: "+err.Error()
+		s.doneAt, s.left, s.why, s.inherent = mono.Now(), small(&t.state), "its sweeper failed: "+err.Error(), false
 	case wanted && s.next.PID == 0 && s.pass.Collapsed == 0:
-		s.doneAt, s.left, s.why = mono.Now(), s.began, s.pass.Why()
+		s.doneAt, s.left, s.why, s.inherent = mono.Now(), s.began, s.pass.Why(), s.pass.Inherent()
 	default:
 		more = wanted && s.wanted
 	}

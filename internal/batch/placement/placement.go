@@ -40,21 +40,26 @@ type node struct {
 	position int   // In its cell, or in Placer.claimed.
 	grown    bool  // It is in Placer.grown.
 
-	claim     *lane     // The lane that it is kept for, or nil.
-	claimedAt mono.Time // When it was claimed, or last gained room since.
-	exempt    bool      // A claim on it got nowhere, so it can't be claimed until it has taken a task.
+	claim     *lane           // The lane that it is kept for, or nil.
+	claimedAt mono.Time       // When it was claimed, or leastHeld last fell.
+	leastHeld grant.Resources // The least that its tasks have held under the claim.
+	tookAt    mono.Time       // When it last took a task.
+	exempt    bool            // A claim on it got nowhere, so it can't be claimed until it has taken a task.
 
 	losses losses
 	usual  grant.Resources // The mean request of its latest tasks, by how long they run.
 	weight float64         // Of that mean, in seconds.
+	falls  falls
 }
 
+func (n *node) held() grant.Resources { return n.Target.Sub(n.Free) }
+
 // took notes a task of a lane.
-func (n *node) took(l *lane) {
+func (n *node) took(now mono.Time, l *lane) {
 	seconds := max(1, l.runTime.expected().Seconds())
 	n.weight = 0.85*n.weight + seconds
 	n.usual = n.usual.Add(l.Request.Sub(n.usual).Scale(seconds / n.weight))
-	n.Free, n.exempt = n.Free.Sub(l.Request), false
+	n.Free, n.exempt, n.tookAt = n.Free.Sub(l.Request), false, now
 }
 
 // Placer matches tasks with nodes. T is the caller's own record of a task. It is deterministic, and not safe for
@@ -77,6 +82,7 @@ type Placer[T any] struct {
 	meanLossy float64 // Over the nodes and the last ten minutes, so that one surge moves it little.
 	nextTend  mono.Time
 	tended    int
+	relief    int // The node that was last looked at to relieve a stuck one.
 }
 
 // New returns a Placer with no nodes and no tasks.
@@ -187,14 +193,17 @@ func (p *Placer[T]) SetNode(now mono.Time, index int, room Room) {
 	case was && !is:
 		p.lenders--
 	}
+	if !n.Target.Fits(room.Target) {
+		n.falls.add(now, n.Target)
+	}
 	n.Room = room
 	switch {
 	case n.claim == nil:
 		p.index.update(n)
 	case !n.claim.Request.Fits(room.Target):
 		p.unclaim(n)
-	case grew:
-		n.claimedAt = now
+	case grew && !n.leastHeld.Fits(n.held()): // A task has ended. A grant that comes and goes is no progress.
+		n.claimedAt, n.leastHeld = now, n.leastHeld.Min(n.held())
 	}
 	if grew {
 		p.offer(n)
@@ -219,7 +228,7 @@ func (p *Placer[T]) Next(now mono.Time) (task T, node int, ok bool) {
 		}
 		t := l.head
 		p.Remove(t)
-		n.took(l)
+		n.took(now, l)
 		if n.claim == nil {
 			p.index.update(n)
 		}
@@ -317,8 +326,7 @@ func (p *Placer[T]) tend(now mono.Time) {
 	p.tendTurns()
 	for _, n := range slices.Backward(p.claimed) { // Backward, because unclaim fills a gap from the end.
 		if now.Sub(n.claimedAt) > claimPatience {
-			n.exempt = true
-			p.unclaim(n)
+			p.relieve(now, n)
 		}
 	}
 	for len(p.claimed) > p.mostClaims() { // The fleet has shrunk.
@@ -326,9 +334,24 @@ func (p *Placer[T]) tend(now mono.Time) {
 	}
 }
 
+// relieve ends a stuck claim, and passes it to the next node in turn that has taken a task meanwhile. Left to itself, the
+// stuck node would be claimed again, as it has the most room.
+func (p *Placer[T]) relieve(now mono.Time, stuck *node) {
+	l := stuck.claim
+	stuck.exempt = true
+	p.unclaim(stuck)
+	for range min(len(p.nodes), maxProbes) {
+		p.relief = (p.relief + 1) % len(p.nodes)
+		if n := p.nodes[p.relief]; n.claim == nil && !n.exempt && n.tookAt > stuck.claimedAt && l.Request.Fits(n.Target) {
+			p.claim(now, n, l)
+			return
+		}
+	}
+}
+
 func (p *Placer[T]) claim(now mono.Time, n *node, l *lane) {
 	p.index.remove(n)
-	n.claim, n.claimedAt, n.position = l, now, len(p.claimed)
+	n.claim, n.claimedAt, n.leastHeld, n.position = l, now, n.held(), len(p.claimed)
 	p.claimed = append(p.claimed, n)
 	t := l.team
 	if t.claimed.IsZero() || l.Priority > t.claimedUpTo {

@@ -26,7 +26,7 @@ const (
 	urgency = 1.5
 	// claimShare bounds the part of the fleet that is kept waiting for overdue tasks. A lone node may be kept, or they would starve.
 	claimShare = 0.5
-	// claimPatience is how long a claimed node may go without gaining room before another is tried.
+	// claimPatience is how long a claimed node may go without the end of a task before another is tried.
 	claimPatience = 10 * time.Minute
 )
 

@@ -1,10 +1,9 @@
 package scheduler
 
 import (
-	"time"
-
 	"sublet.example/sublet/client/session"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/batch/placement"
 	"sublet.example/sublet/mono"
 )
 
@@ -12,14 +11,13 @@ const (
 	// maxDisallowed is how often nodes refuse a task's image or user before it can fail for that.
 	maxDisallowed = 5
 	// otherNodesPatience is how long a task waits for a node that has not refused it, while none of those lends enough.
-	otherNodesPatience = 10 * time.Minute
+	otherNodesPatience = placement.Recall
 )
 
 // refusers is the nodes that don't allow an image or a user. Each node decides for itself, so a task fails only once
 // no other is left to ask. The tasks of a listed job share one.
 type refusers struct {
-	links     map[int]grant.Epoch // By node. One that has linked again may have other settings.
-	hopefulAt mono.Time           // When another node last lent enough.
+	links map[int]grant.Epoch // By node. One that has linked again may have other settings.
 }
 
 func (r *refusers) has(n *session.Node) bool {
@@ -38,7 +36,10 @@ func refusersOf(t *task) **refusers {
 // disallow takes a node's refusal of a task's image or user, and reports whether the task should fail.
 func (c *Core) disallow(now mono.Time, t *task, by *session.Node) bool {
 	if *refusersOf(t) == nil {
-		*refusersOf(t) = &refusers{links: map[int]grant.Epoch{}, hopefulAt: now}
+		*refusersOf(t) = &refusers{links: map[int]grant.Epoch{}}
+	}
+	if t.disallowed == 0 {
+		t.hopefulAt = now
 	}
 	r, others := *refusersOf(t), false
 	r.links[by.Index], t.disallowed = by.Grant.Version.Epoch, min(t.disallowed+1, maxDisallowed)
@@ -46,12 +47,12 @@ func (c *Core) disallow(now mono.Time, t *task, by *session.Node) bool {
 		if r.has(n) {
 			continue
 		}
-		if others = true; t.shape.Request.Fits(n.Grant.Target) {
-			r.hopefulAt = now
+		others = true
+		if t.hopefulAt = max(t.hopefulAt, c.placer.LastLent(now, n.Index, t.shape.Request)); t.hopefulAt == now {
 			break
 		}
 	}
-	return t.disallowed == maxDisallowed && (!others || now.Sub(r.hopefulAt) >= otherNodesPatience)
+	return t.disallowed == maxDisallowed && (!others || now.Sub(t.hopefulAt) >= otherNodesPatience)
 }
 
 // stepAside takes a task that keeps being refused out of the line for a while. At its front, it would take all the room of
@@ -59,7 +60,7 @@ func (c *Core) disallow(now mono.Time, t *task, by *session.Node) bool {
 func (c *Core) stepAside(now mono.Time, t *task) {
 	if t.disallowed == maxDisallowed {
 		t.nextBackoff = min(max(firstBackoff, backoffFactor*t.nextBackoff), otherNodesPatience)
-		c.backOff(t, min(now.Add(t.nextBackoff), (*refusersOf(t)).hopefulAt.Add(otherNodesPatience)))
+		c.backOff(t, min(now.Add(t.nextBackoff), t.hopefulAt.Add(otherNodesPatience)))
 	}
 }
 

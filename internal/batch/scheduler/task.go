@@ -128,6 +128,7 @@ type tries struct {
 	requests      uint32      // Made by this Core.
 	disallowed    uint8       // Refusals by nodes that don't allow its image or user, up to maxDisallowed.
 	refusers      *refusers   // Those nodes, unless its job has them.
+	hopefulAt     mono.Time   // The first of those refusals, or when another node last lent enough, if that is later.
 	started       bool        // Some container of it was acknowledged.
 	awaitsUpgrade bool        // The last node that placement chose was too old for it, and no other had room.
 }

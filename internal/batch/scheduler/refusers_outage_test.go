@@ -1,0 +1,51 @@
+package scheduler
+
+import (
+	"testing"
+	"time"
+
+	"sublet.example/sublet/api"
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
+)
+
+// willingLends changes the grant of the node from addWillingNode.
+func (w *world) willingLends(target grant.Resources) {
+	version := w.link.Node("willing").Grant.Version
+	version.Counter++
+	w.link.Feed(w.now, w.line, &api.Feed{Stamp: api.Stamp{At: time.Duration(w.now)}, Total: w.total, Grants: []grant.Grant{{Node: "willing", Version: version, Target: target, Amount: target}}})
+}
+
+func TestAShortOutageFailsNoTaskOfAJobThatWasRefusedLongAgo(t *testing.T) {
+	w := newWorld(t, 8)
+	w.refuse = container.NotAllowed
+	w.settle()
+	w.addWillingNode(cores(1))
+	job := w.submitJob(&pb.Job{Tasks: 1})
+	w.settleFor(otherNodesPatience + time.Minute)
+	w.willingLends(cores(0))
+	w.end(w.running()[0], container.ReclaimedCPU, 0)
+	w.settleFor(time.Minute)
+	w.willingLends(cores(1))
+	if w.settleFor(2 * time.Minute); len(w.running()) != 1 {
+		t.Errorf("nothing runs: %v", w.storedJob(job))
+	}
+}
+
+func TestARefusedTaskDoesNotFailBecauseItsRetryMeetsADip(t *testing.T) {
+	w := newWorld(t, 1)
+	w.refuse = container.NotAllowed
+	w.settle()
+	w.addWillingNode(cores(0))
+	id := w.submit(jobSpec()(0))
+	w.settleFor(3 * time.Minute) // Its next try is its last.
+	w.willingLends(cores(1))
+	w.settleFor(5 * time.Minute)
+	w.willingLends(cores(0))
+	if w.settleFor(otherNodesPatience - time.Minute); w.task(id).State.Final() {
+		t.Fatalf("9 minutes after a node lent enough: %+v", w.task(id))
+	}
+	w.settleFor(2 * time.Minute)
+	w.want(id, Failed, 0)
+}

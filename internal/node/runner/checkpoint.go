@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"sublet.example/sublet/container"
@@ -48,11 +47,7 @@ func (r *Runner) restoreCheckpoint(t *task, p *plan) error {
 	case <-t.doomed.Done():
 		return t.doomed.Err()
 	}
-	if t.record.Checkpoint = p.Checkpoint; found {
-		p.Files = slices.DeleteFunc(slices.Clone(p.Files), func(f container.File) bool {
-			return beneath(filepath.Join(p.filesDir(), f.Path), []string{p.Checkpoint})
-		})
-	}
+	t.record.Checkpoint, p.Restored = p.Checkpoint, found
 	return nil
 }
 

@@ -51,6 +51,7 @@ type plan struct {
 	TmpInImage     bool   // Its /tmp is in the overlay. An agent of 0.2.0 would not look for outputs there.
 	Message        bool   // It has a file for its last words.
 	Checkpoint     string // Where the container sees its checkpoint folder.
+	Restored       bool   // That holds what an earlier attempt saved.
 }
 
 // planVersion rises when a launcher that ignored a new field would run a container wrongly. Older plans still run.

@@ -108,12 +108,16 @@ func (p *plan) enterNode(root string, scratch, message, cgroups []graft) error {
 	if err := inOrder(func() error { return os.Chdir(p.Scratch) }, func() error { return p.showNode(root) }); err != nil {
 		return NodeFault(err)
 	}
-	return inOrder(
+	if err := inOrder(
 		func() error { return chroot(root) },
 		p.furnishRoot,
 		func() error { return p.attach(scratch) },
+		p.dropRestored,
 		func() error { return p.writeFiles(p.Files) },
-		p.sealFiles,
+		p.sealFiles); err != nil {
+		return err
+	}
+	return p.keepingFiles(
 		mountDev,
 		func() error { return p.attachMessage(message) },
 		func() error { return p.mountSys(cgroups) },
@@ -138,7 +142,7 @@ func (p *plan) enterImage(root string, scratch, message, cgroups []graft) error 
 			files = append(files, container.File{Path: "/etc/" + name, Content: content, Mode: 0o444})
 		}
 	}
-	return inOrder(
+	if err := inOrder(
 		func() error { return p.mountLayers(root) },
 		func() error { return chroot(root) },
 		shareTmp,
@@ -147,9 +151,13 @@ func (p *plan) enterImage(root string, scratch, message, cgroups []graft) error 
 		p.takeHostname,
 		p.addAccounts,
 		func() error { return p.attach(scratch) },
+		p.dropRestored,
 		func() error { return p.writeFiles(append(files, p.Files...)) },
 		func() error { return p.makeFolder(p.workingDir()) },
-		p.sealFiles,
+		p.sealFiles); err != nil {
+		return err
+	}
+	return p.keepingFiles(
 		mountDev,
 		func() error { return p.attachMessage(message) },
 		func() error { return p.mountSys(cgroups) },

@@ -45,6 +45,7 @@ type Logs struct {
 	Brokers *Brokers
 	ID      container.ID
 	Output  container.Output // Which of its outputs. A file has no bytes until the container has ended.
+	Node    string           // Optional. With it, output that the node still has outlives the ledger's record.
 	Offset  int64            // Of the next byte to read.
 	Dropped int64            // Bytes that were skipped, because the node's bound on logs had dropped them.
 }
@@ -76,7 +77,7 @@ func (l *Logs) CopyToEnd(ctx context.Context, w io.Writer) error {
 func (l *Logs) copy(ctx context.Context, w io.Writer, wait func(silence time.Duration) bool) (done bool, _ error) {
 	var soFar int64 // As of the first read. A busy container always has more by the next.
 	for poll, heard := firstPoll, time.Now(); ; {
-		request := &pb.ReadLogsRequest{Id: string(l.ID), Offset: l.Offset, Stderr: l.Output.Stderr, File: l.Output.File}
+		request := &pb.ReadLogsRequest{Id: string(l.ID), Offset: l.Offset, Stderr: l.Output.Stderr, File: l.Output.File, Node: l.Node}
 		chunk, err := Call(ctx, l.Brokers, subletv1connect.SchedulerServiceClient.ReadLogs, request)
 		if err == nil {
 			if err := l.write(w, chunk); err != nil {

@@ -69,7 +69,7 @@ func (f *jobOutputFlags) reader(ctx context.Context) (*jobReader, error) {
 
 // copy returns an error if any of the output is missing.
 func (r *jobReader) copy(ctx context.Context, w io.Writer, t *scheduler.Task, output container.Output) error {
-	logs := client.Logs{Brokers: r.from, ID: t.Last, Output: output}
+	logs := client.Logs{Brokers: r.from, ID: t.Last, Node: t.Node, Output: output}
 	var err error
 	if t.State.Final() {
 		err = logs.CopyToEnd(ctx, w)

@@ -247,6 +247,7 @@ type LogChunk struct {
 	Error  string
 	// Written is how many bytes a stream that is still open has had. It is zero otherwise, and from an agent of 0.2.0.
 	Written int64
+	Pool    string // The node's when the container began. It may be empty, and always is until the end.
 }
 
 // LogPart is all that a node has of one of a container's outputs.

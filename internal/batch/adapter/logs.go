@@ -151,30 +151,30 @@ func (s *logServer) copy(r *http.Request, out *logWriter) error {
 	if err != nil {
 		return err
 	}
-	id, ended, err := s.containerOf(r.Context(), r.PathValue("namespace"), r.PathValue("pod"))
+	logs, ended, err := s.logsOf(r.Context(), r.PathValue("namespace"), r.PathValue("pod"))
 	if err != nil {
 		return err
 	}
-	return sendLog(r.Context(), &client.Logs{Brokers: s.brokers, ID: id}, ended, query, out, logPatience)
+	return sendLog(r.Context(), logs, ended, query, out, logPatience)
 }
 
-func (s *logServer) containerOf(ctx context.Context, namespace, name string) (_ container.ID, ended bool, _ error) {
+func (s *logServer) logsOf(ctx context.Context, namespace, name string) (_ *client.Logs, ended bool, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, kubeapi.CallTimeout)
 	defer cancel()
 	pod, err := s.api.Pods(namespace).Get(ctx, name, metav1.GetOptions{})
 	if err != nil {
-		return "", false, err
+		return nil, false, err
 	}
 	for _, status := range pod.Status.ContainerStatuses {
 		id := container.ID(strings.TrimPrefix(status.ContainerID, runtimePrefix))
 		if owner, ok := podOf(id); ok && owner == uid(pod.UID) {
-			return id, kubeapi.Finished(pod), nil
+			return &client.Logs{Brokers: s.brokers, ID: id, Node: nodeOf(pod)}, kubeapi.Finished(pod), nil
 		}
 	}
 	if kubeapi.Finished(pod) {
-		return "", false, fmt.Errorf("pod %q has no output: %s", name, pod.Status.Message)
+		return nil, false, fmt.Errorf("pod %q has no output: %s", name, pod.Status.Message)
 	}
-	return "", false, fmt.Errorf("pod %q is waiting to start", name)
+	return nil, false, fmt.Errorf("pod %q is waiting to start", name)
 }
 
 type logQuery struct {

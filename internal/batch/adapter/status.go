@@ -105,6 +105,19 @@ func statusOf(pod *corev1.Pod, f fate, pool string, now metav1.Time) (*corev1.Po
 	return &pod.Status, event{}
 }
 
+// onNode starts the message of a pod that has run.
+const onNode = "on node "
+
+// nodeOf returns the node that a pod's status names, if it does.
+func nodeOf(pod *corev1.Pod) string {
+	rest, named := strings.CutPrefix(pod.Status.Message, onNode)
+	if !named {
+		return ""
+	}
+	node, _, _ := strings.Cut(rest, ": ")
+	return node
+}
+
 func runningStatus(pod *corev1.Pod, f fate, now metav1.Time) (_ *corev1.PodStatus, news event) {
 	d := newDraft(pod, now)
 	if d.container.State.Running == nil {
@@ -112,7 +125,7 @@ func runningStatus(pod *corev1.Pod, f fate, now metav1.Time) (_ *corev1.PodStatu
 		news = event{corev1.EventTypeNormal, "Started", fmt.Sprintf("Started container %s on node %s", f.container, f.node)}
 	}
 	d.setPhase(corev1.PodRunning, f.container)
-	d.Message = "on node " + f.node
+	d.Message = onNode + f.node
 	return d.PodStatus, news
 }
 
@@ -127,7 +140,7 @@ func finalStatus(pod *corev1.Pod, f fate, now metav1.Time) (_ *corev1.PodStatus,
 	d.setPhase(v.phase, f.container)
 	state.ContainerID, d.container.State = d.container.ContainerID, corev1.ContainerState{Terminated: state}
 	if d.Message = v.message; f.node != "" {
-		d.Message = strings.TrimSuffix("on node "+f.node+": "+v.message, ": ")
+		d.Message = strings.TrimSuffix(onNode+f.node+": "+v.message, ": ")
 	}
 	if v.condition != "" {
 		d.condition(v.condition, true, v.reason, d.Message)

@@ -55,7 +55,7 @@ func Follow(ctx context.Context, r *Remote, from client.Logs, id TaskID, out Out
 				_ = copying.logs.Copy(ctx, out, false) // A lost node's output is lost with it.
 			}
 			out.Restart()
-			copying, tellAt = startCopy(ctx, &client.Logs{Brokers: from.Brokers, ID: task.Last, Output: from.Output}, out), time.Time{}
+			copying, tellAt = startCopy(ctx, &client.Logs{Brokers: from.Brokers, ID: task.Last, Node: task.Node, Output: from.Output}, out), time.Time{}
 		}
 		if task.State.Final() {
 			return task, cmp.Or(copying.finish(), out.Flush())

@@ -40,6 +40,9 @@ func (s outputService) ReadLogs(ctx context.Context, r *v1.ReadLogsRequest) (*v1
 	} else if err != nil {
 		return nil, coded(err)
 	}
+	if len(tasks) > 0 && tasks[0].Last == container.ID(r.GetId()) {
+		r.Node = tasks[0].Node
+	}
 	reply, err = client.Call(ctx, s.scheduler.outputs(), subletv1connect.SchedulerServiceClient.ReadLogs, r)
 	if passed, ok := errors.AsType[*connect.Error](err); ok {
 		return nil, connect.NewError(passed.Code(), errors.New(passed.Message())) // Without the broker's headers.

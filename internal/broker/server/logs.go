@@ -44,6 +44,8 @@ func (s schedulerAPI) ReadLogs(ctx context.Context, r *pb.ReadLogsRequest) (*pb.
 		record, err = s.forgotten(ctx, container.ID(r.GetId()))
 	}
 	switch {
+	case errors.Is(err, errNoContainer) && r.GetNode() != "":
+		return s.readForgotten(ctx, output, r)
 	case err != nil:
 		return nil, err
 	case record.State == container.Refused:
@@ -77,6 +79,18 @@ func (s *server) forgotten(ctx context.Context, id container.ID) (container.Reco
 	return container.Record{ID: id, Pool: pool, State: container.Ended}, err
 }
 
+// readForgotten takes the node's word for the pool, since it may have changed pools. What it can't vouch for is not there.
+func (s *server) readForgotten(ctx context.Context, output container.Output, r *pb.ReadLogsRequest) (*pb.ReadLogsResponse, error) {
+	response, err := s.readFromNode(ctx, container.Record{ID: container.ID(r.GetId()), Node: r.GetNode(), State: container.Ended}, output, r)
+	switch {
+	case connect.CodeOf(err) == connect.CodeResourceExhausted:
+		return nil, err
+	case err != nil || response.GetPool() == "" || !maySee(ctx, response.GetPool()):
+		return nil, errNoContainer
+	}
+	return response, nil
+}
+
 func chunkResponse(offset int64, data []byte, done bool) *pb.ReadLogsResponse {
 	return &pb.ReadLogsResponse{Data: data, Offset: offset, NextOffset: offset + int64(len(data)), Done: done}
 }
@@ -103,7 +117,7 @@ func (s *server) readFromNode(ctx context.Context, record container.Record, outp
 		return nil, fmt.Errorf("node %s: %q", record.Node, container.Clip(chunk.Error))
 	}
 	response := chunkResponse(chunk.Offset, chunk.Data, chunk.Done)
-	response.Written = chunk.Written
+	response.Written, response.Pool = chunk.Written, chunk.Pool
 	return response, nil
 }
 

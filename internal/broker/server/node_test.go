@@ -106,7 +106,7 @@ func (n *node) ReadLog(id container.ID, _ container.Output, offset int64) (link.
 	if id == "busy" {
 		return link.LogChunk{}, errors.New(link.LogsBusy)
 	}
-	return link.LogChunk{Offset: offset, Data: []byte("output of " + id)[offset:]}, nil
+	return link.LogChunk{Offset: offset, Data: []byte("output of " + id)[offset:], Pool: map[container.ID]string{"forgotten": "default", "of-other": "other"}[id]}, nil
 }
 
 func (n *node) Warn(id container.ID, why container.End) { n.Kill(id, why) }

@@ -9,7 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"sublet.example/sublet/internal/base/knownbug"
+	"connectrpc.com/connect"
+
 	"sublet.example/sublet/internal/base/store"
 	"sublet.example/sublet/internal/base/store/bucket"
 	"sublet.example/sublet/internal/link"
@@ -79,12 +80,19 @@ func TestABrokerThatStartsWithItsMountFailedNamesTheLedgersStore(t *testing.T) {
 }
 
 // The node here has output for every id, so one that the ledger never had stands for one that it has forgotten.
-func TestOutputThatANodeStillHasOutlivesItsRecord(t *testing.T) {
+func TestOutputThatANodeStillHasOutlivesItsRecordAndStaysItsPools(t *testing.T) {
 	c := newCluster(t, 0)
-	b := c.addBroker(func(*Options) {})
-	c.addNodes(1, nil, b)
-	s := c.schedule(b)
-	s.grants(1)
-	_, err := s.ReadLogs(t.Context(), &pb.ReadLogsRequest{Id: "forgotten"})
-	knownbug.Shows(t, "log-of-forgotten-container", "no record", err)
+	near, far := c.addBroker(func(*Options) {}), c.addBroker(func(*Options) {})
+	c.addNodes(1, nil, near)
+	for _, b := range []*testBroker{near, far} {
+		s := c.schedule(b)
+		node := s.grants(1)[0].GetNode()
+		read := func(id string) (*pb.ReadLogsResponse, error) {
+			return s.ReadLogs(t.Context(), &pb.ReadLogsRequest{Id: id, Node: node})
+		}
+		equal(t, "its own pool's", string(must(read("forgotten")).GetData()), "output of forgotten")
+		for _, id := range []string{"of-other", "of-no-pool"} {
+			equal(t, id, connect.CodeOf(errOf(read(id))), connect.CodeNotFound)
+		}
+	}
 }

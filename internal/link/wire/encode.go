@@ -63,7 +63,7 @@ func encode(m Message) *linkv1.Frame {
 	case m.LogChunk != nil:
 		c := m.LogChunk
 		f.Kind = &linkv1.Frame_LogChunk{LogChunk: &linkv1.LogChunk{
-			Tag: c.Tag, Offset: c.Offset, Data: c.Data, Done: c.Done, Written: c.Written, Error: container.Clip(c.Error),
+			Tag: c.Tag, Offset: c.Offset, Data: c.Data, Done: c.Done, Written: c.Written, Error: container.Clip(c.Error), Pool: c.Pool,
 		}}
 	}
 	return f

@@ -155,15 +155,20 @@ func Run(ctx context.Context, s *Settings, o Options) (err error) {
 	helpers.Go(func() { authority.KeepFresh(ctx, credentials, o.Log) })
 	helpers.Go(func() { keepSeen(ctx, s.StateDir, a.Seen, o.Log) })
 	helpers.Go(func() { keepSaving(ctx, "the revoked certificates", revoked.Save, o.Log) })
-	helpers.Go(func() { w.publish(ctx, cfg.RunDir) })
+	w.serve(ctx, &helpers, cfg.RunDir, images, local, credentials)
+	a.Run(stopping, h.Wake())
+	return nil
+}
+
+// serve starts the witness's helpers. There may be no images, and no listener.
+func (w *witness) serve(ctx context.Context, helpers *sync.WaitGroup, runDir string, images *image.Store, local net.Listener, credentials *pki.Credentials) {
+	helpers.Go(func() { w.publish(ctx, runDir) })
 	if images != nil {
 		helpers.Go(func() { w.shedImages(ctx, images) })
 	}
 	if local != nil {
-		helpers.Go(func() { w.serveMetrics(ctx, local, credentials, o.Log) })
+		helpers.Go(func() { w.serveMetrics(ctx, local, credentials, w.log) })
 	}
-	a.Run(stopping, h.Wake())
-	return nil
 }
 
 func (w *witness) serveMetrics(ctx context.Context, on net.Listener, credentials *pki.Credentials, log *slog.Logger) {

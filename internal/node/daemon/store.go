@@ -29,11 +29,7 @@ type poolStore struct {
 // linkStore puts a poolStore in the place of a node's store, if it has one, and has the agent tell it what brokers say.
 func linkStore(o *runner.Options) (joined func(pool string), seen func(id string)) {
 	plain, ok := o.Store.(*store.Store)
-	if !ok {
-		return nil, nil
-	}
 	s, changed := &poolStore{Store: plain, known: make(chan struct{})}, make(chan struct{}, 1)
-	o.Store, o.StoreChanged = s, changed
 	s.pool.Store(new(""))
 	o.Pool = func() string { return *s.pool.Load() }
 	announce := sync.OnceFunc(func() { close(s.known) })
@@ -41,6 +37,10 @@ func linkStore(o *runner.Options) (joined func(pool string), seen func(id string
 		s.pool.Store(&pool)
 		announce()
 	}
+	if !ok {
+		return joined, nil
+	}
+	o.Store, o.StoreChanged = s, changed
 	var last *string
 	return joined, func(id string) {
 		plain.Expect(id)

@@ -102,7 +102,7 @@ type record struct {
 	StopSignal    unix.Signal       `json:",omitempty"` // Its notice, in place of SIGTERM.
 	CheckpointKey string            `json:",omitempty"`
 	Checkpoint    string            `json:",omitempty"` // The folder as the container sees it, once that has been restored.
-	Pool          string            `json:",omitempty"` // Its node's at its start. Only a node with a store notes it.
+	Pool          string            `json:",omitempty"` // Its node's at its start.
 	StreamLimit   grant.Bytes       `json:",omitempty"` // Zero means the bound on scratch space.
 	PIDsRefused   int64             `json:",omitempty"` // By batch's cap, before it began.
 	Log           logKind           `json:",omitempty"`

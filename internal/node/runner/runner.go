@@ -320,6 +320,7 @@ func (r *Runner) tidy(t *task, seal func() error, end container.End) {
 	if r.complain(seal()); seal() != nil && end.Reason == container.Exited { // A part must not pass for the whole.
 		r.logs.remove(kept.ID)
 	}
+	r.logs.notePool(kept.ID, kept.Pool)
 	r.complain(r.saveCheckpoint(t, end, announced))
 	r.complain(r.upload(context.Background(), t))
 	var owedFor time.Duration
@@ -387,7 +388,11 @@ func (r *Runner) Forget(id container.ID) {
 
 // ReadLog returns a piece of a container's output, from offset or from the oldest byte that is kept.
 func (r *Runner) ReadLog(id container.ID, output container.Output, offset int64) (link.LogChunk, error) {
-	return r.logs.read(id, output, offset)
+	chunk, err := r.logs.read(id, output, offset)
+	if err == nil {
+		chunk.Pool = r.logs.poolOf(id)
+	}
+	return chunk, err
 }
 
 // closeWithin is how long Close waits for the starts under way, and then for the store if any container runs on.

@@ -1635,7 +1635,9 @@ type ReadLogsRequest struct {
 	// Reads standard error, which is empty unless the spec has split_stderr.
 	Stderr bool `protobuf:"varint,3,opt,name=stderr,proto3" json:"stderr,omitempty"`
 	// Reads one of the spec's outputs. Nothing comes before the end; then a file that was not written is NOT_FOUND.
-	File          string `protobuf:"bytes,4,opt,name=file,proto3" json:"file,omitempty"`
+	File string `protobuf:"bytes,4,opt,name=file,proto3" json:"file,omitempty"`
+	// The node that ran it, if the caller knows. That is asked if the ledger has forgotten the container, and no store has it.
+	Node          string `protobuf:"bytes,5,opt,name=node,proto3" json:"node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1698,6 +1700,13 @@ func (x *ReadLogsRequest) GetFile() string {
 	return ""
 }
 
+func (x *ReadLogsRequest) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
 type ReadLogsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unless the request says otherwise: standard output and standard error, as they were written.
@@ -1708,7 +1717,9 @@ type ReadLogsResponse struct {
 	// The container has ended, and there is nothing after data.
 	Done bool `protobuf:"varint,4,opt,name=done,proto3" json:"done,omitempty"`
 	// While a stream may still grow: how many bytes it has had so far. A reader that does not follow can stop there. Zero if unknown.
-	Written       int64 `protobuf:"varint,5,opt,name=written,proto3" json:"written,omitempty"`
+	Written int64 `protobuf:"varint,5,opt,name=written,proto3" json:"written,omitempty"`
+	// The container's pool, if a node gave the output and has noted that.
+	Pool          string `protobuf:"bytes,6,opt,name=pool,proto3" json:"pool,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1776,6 +1787,13 @@ func (x *ReadLogsResponse) GetWritten() int64 {
 		return x.Written
 	}
 	return 0
+}
+
+func (x *ReadLogsResponse) GetPool() string {
+	if x != nil {
+		return x.Pool
+	}
+	return ""
 }
 
 var File_sublet_v1_scheduler_proto protoreflect.FileDescriptor
@@ -1892,19 +1910,21 @@ const file_sublet_v1_scheduler_proto_rawDesc = "" +
 	"\n" +
 	"containers\x18\x01 \x03(\v2\x14.sublet.v1.ContainerR\n" +
 	"containers\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"e\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"y\n" +
 	"\x0fReadLogsRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +
 	"\x06stderr\x18\x03 \x01(\bR\x06stderr\x12\x12\n" +
-	"\x04file\x18\x04 \x01(\tR\x04file\"\x8d\x01\n" +
+	"\x04file\x18\x04 \x01(\tR\x04file\x12\x12\n" +
+	"\x04node\x18\x05 \x01(\tR\x04node\"\xa1\x01\n" +
 	"\x10ReadLogsResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x1f\n" +
 	"\vnext_offset\x18\x03 \x01(\x03R\n" +
 	"nextOffset\x12\x12\n" +
 	"\x04done\x18\x04 \x01(\bR\x04done\x12\x18\n" +
-	"\awritten\x18\x05 \x01(\x03R\awritten*\xaa\x01\n" +
+	"\awritten\x18\x05 \x01(\x03R\awritten\x12\x12\n" +
+	"\x04pool\x18\x06 \x01(\tR\x04pool*\xaa\x01\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14OUTCOME_ACKNOWLEDGED\x10\x01\x12\x13\n" +

@@ -1545,6 +1545,7 @@ type LogChunk struct {
 	Done          bool                   `protobuf:"varint,4,opt,name=done,proto3" json:"done,omitempty"`
 	Error         string                 `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
 	Written       int64                  `protobuf:"varint,6,opt,name=written,proto3" json:"written,omitempty"`
+	Pool          string                 `protobuf:"bytes,7,opt,name=pool,proto3" json:"pool,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1619,6 +1620,13 @@ func (x *LogChunk) GetWritten() int64 {
 		return x.Written
 	}
 	return 0
+}
+
+func (x *LogChunk) GetPool() string {
+	if x != nil {
+		return x.Pool
+	}
+	return ""
 }
 
 var File_sublet_link_v1_link_proto protoreflect.FileDescriptor
@@ -1750,14 +1758,15 @@ const file_sublet_link_v1_link_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x03R\x06offset\x12\x16\n" +
 	"\x06stderr\x18\x04 \x01(\bR\x06stderr\x12\x12\n" +
-	"\x04file\x18\x05 \x01(\tR\x04file\"\x8c\x01\n" +
+	"\x04file\x18\x05 \x01(\tR\x04file\"\xa0\x01\n" +
 	"\bLogChunk\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x12\n" +
 	"\x04done\x18\x04 \x01(\bR\x04done\x12\x14\n" +
 	"\x05error\x18\x05 \x01(\tR\x05error\x12\x18\n" +
-	"\awritten\x18\x06 \x01(\x03R\awrittenB3Z1sublet.example/sublet/proto/sublet/link/v1;linkv1b\x06proto3"
+	"\awritten\x18\x06 \x01(\x03R\awritten\x12\x12\n" +
+	"\x04pool\x18\a \x01(\tR\x04poolB3Z1sublet.example/sublet/proto/sublet/link/v1;linkv1b\x06proto3"
 
 var (
 	file_sublet_link_v1_link_proto_rawDescOnce sync.Once

@@ -1,6 +1,6 @@
 # A forgotten container's log was out of reach
 
-**Found by** the independent test of the clients. With no store, the log of a plain `sublet run` or a pod could not be read after 250,000 later containers, though its node still had it.
+**Found** while [stored output was given its pool](bug-output-of-the-wrong-pool.md). With no store, the log of a plain `sublet run` or a pod could not be read after 250,000 later containers, though its node still had it.
 
 **Cause.** Only the ledger's record said which node to ask, and which pool may read.
 

@@ -39,7 +39,20 @@ Only something on the path of each write could tell:
 | Reserve each container's scratch space | 10 GiB for each, and no snapshot is seen |
 | FUSE | Its daemon would be every container's lifeline, and would copy every byte |
 
-None of these was built. In the open case of a full disk, the command was itself told `ENOSPC`, and chose to exit 0.
+A second attempt looked for a record that the kernel keeps by itself. On Linux 6.18 a write to an ext4 was refused while another file held all the room, which was then given back.
+
+| Record | Afterwards |
+| --- | --- |
+| `syncfs`, on a file that was opened before | No error. It reports failed writeback, and a refused `write` never gets that far |
+| `FAN_FS_ERROR` | No event |
+| The file system's id, and the mount's | The same. They would show a disk that was mounted anew, which the stamps already do |
+| `syncfs` of an ext4 of the container's own, in a sparse file on that disk | `ENOSPC`, though the room was back. Making and mounting it took 48 ms and 4 MiB |
+
+So a proof does exist for the full disk, and it is the last row. It was tried by hand only. In the product it needs `mkfs.ext4` and a loop device on every node, a copy of each named output where there is now a link,
+and mounts that outlive the agent. All of batch's writes would pass through the loop device's kernel threads and a second file cache, which the promise to services would have to be shown for anew.
+For the snapshot none exists short of a checksum of each write: all that the kernel keeps in memory is as it would be had the command cut its own file.
+
+None of these is in the product. In the open case of a full disk, the command was itself told `ENOSPC`, and chose to exit 0.
 
 **Cost.** A few system calls ten times a second while there are containers, and one more small process. A full disk ends all of a node's containers, also those that wrote nothing, and so does a pause of the whole machine for 20 s.
 

@@ -1,6 +1,6 @@
 # An image's stop signal was ignored
 
-**Found by** a review of what pods ask for and don't get. A program whose image says `STOPSIGNAL SIGQUIT` got SIGTERM as its notice, and so did not stop gracefully.
+**Found by** a developer of the Kubernetes connector, from reading. A program whose image says `STOPSIGNAL SIGQUIT` got SIGTERM as its notice, and so did not stop gracefully.
 
 **Cause.** The field was not read.
 

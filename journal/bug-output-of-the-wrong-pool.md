@@ -12,8 +12,4 @@
 
 **Test.** `TestStoredOutputIsOfThePoolThatItsContainerStartedIn`.
 
-## Still open
-
-With no store, a broker finds a container's node only through the ledger's record. Once that is forgotten, after 250,000 later ends, the log of a plain `sublet run`
-can't be read, although its node may still have it. A fix needs the caller to name the node, and the node to know each log's pool.
-`TestOutputThatANodeStillHasOutlivesItsRecord` shows it, and is expected to fail.
+With no store, [the node now notes each log's pool](bug-a-forgotten-containers-log-was-out-of-reach.md) too.

@@ -87,8 +87,9 @@ def poll():
     time.sleep(random.random())
     while True: time.sleep(0.1)
 os.setsid()
-for _ in range(150): threading.Thread(target=poll).start()
+for _ in range(400): threading.Thread(target=poll).start()
 open("up", "w").close()`
-	r := open(t, newNode(t, 2))
-	r.run("pool", spec(256*grant.MiB, "sh", "-c", `/usr/bin/python3 -c "$0"`+quietly+" until test -e up; do sleep 0.1; done", pool))
+	n := newNode(t, 2)
+	n.Containers.PIDs = 512
+	open(t, n).run("pool", spec(256*grant.MiB, "sh", "-c", `/usr/bin/python3 -c "$0"`+quietly+" until test -e up; do sleep 0.1; done", pool))
 }

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	securejoin "github.com/cyphar/filepath-securejoin"
 	"golang.org/x/sys/unix"
 
 	"sublet.example/sublet/mono"
@@ -114,7 +115,7 @@ func heldFiles(pid int, mapped bool) iter.Seq2[unix.Statx_t, error] {
 				return
 			}
 			for _, e := range entries {
-				if s, err := statx(unix.AT_FDCWD, dir+e.Name(), 0); !isGone(err) && !yield(s, err) {
+				if s, err := statx(dir+e.Name(), 0); !isGone(err) && !yield(s, err) {
 					return
 				}
 			}
@@ -123,25 +124,19 @@ func heldFiles(pid int, mapped bool) iter.Seq2[unix.Statx_t, error] {
 }
 
 // statx never waits for a network file system.
-func statx(dir int, path string, flags int) (s unix.Statx_t, err error) {
+func statx(path string, flags int) (s unix.Statx_t, err error) {
 	const wanted = unix.STATX_NLINK | unix.STATX_INO | unix.STATX_BLOCKS | unix.STATX_MNT_ID
-	err = unix.Statx(dir, path, flags|unix.AT_STATX_DONT_SYNC, wanted, &s)
+	err = unix.Statx(unix.AT_FDCWD, path, flags|unix.AT_STATX_DONT_SYNC, wanted, &s)
 	return s, err
 }
 
-// statxAs follows a path as a process would, in its own root.
+// statxAs follows a path as a process would, in its own root. The kernel may not let root follow another user's link in /tmp.
 func statxAs(pid int, path string) (unix.Statx_t, error) {
-	root, err := unix.Open("/proc/"+strconv.Itoa(pid)+"/root", unix.O_PATH|unix.O_CLOEXEC, 0)
+	path, err := securejoin.SecureJoin("/proc/"+strconv.Itoa(pid)+"/root", path)
 	if err != nil {
 		return unix.Statx_t{}, err
 	}
-	defer unix.Close(root)
-	fd, err := unix.Openat2(root, path, &unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_IN_ROOT})
-	if err != nil {
-		return unix.Statx_t{}, err
-	}
-	defer unix.Close(fd)
-	return statx(fd, "", unix.AT_EMPTY_PATH)
+	return statx(path, unix.AT_SYMLINK_NOFOLLOW)
 }
 
 func inodeInStatx(s unix.Statx_t) inode { return inode{unix.Mkdev(s.Dev_major, s.Dev_minor), s.Ino} }

@@ -30,7 +30,7 @@ func unnamedSize(t *task, scratch string) (size grant.Bytes) {
 	for _, pid := range pids {
 		proc := "/proc/" + strconv.Itoa(pid)
 		for _, dir := range own {
-			if s, err := statx(unix.AT_FDCWD, proc+"/root/"+dir, unix.AT_SYMLINK_NOFOLLOW); err == nil && pid != t.waiterPID() {
+			if s, err := statx(proc+"/root/"+dir, unix.AT_SYMLINK_NOFOLLOW); err == nil && pid != t.waiterPID() {
 				mounts[s.Mnt_id] = true
 			}
 		}

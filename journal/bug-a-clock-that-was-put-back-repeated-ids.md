@@ -13,9 +13,10 @@ very next id was an old one.
 **Tried.** Leaping whenever no broker answers, too. Ids are then ahead of a clock that is right, so a restore no longer surely goes on above them:
 `TestNoIDIsUsedAgainAfterAFolderIsLostOrRestored` failed. That trades certainty in the ordinary restore for a good chance in a freak one.
 
-**Still open.** The clock is put back to the moment at which a lost term began, within a microsecond for each id that it gave, and the ledger is away or was put back too.
-Folder and clock are then as they were for that term. To be above all earlier ids whenever the clock is right, an id may not pass the clock, which
-leaves chance no room. Refusing work until the ledger answers would break "it needs no broker", and not help if the ledger was restored.
+**No fix is possible** where the clock is put back to the moment at which a lost term began, within a microsecond for each id that it gave, and the ledger is away or was put back too.
+The lost term and the new one then start from the same folder, clock and ledger, and the first can't know that it will be lost. So whatever ids one may give, the other may, and only chance
+could part them. But to be above all earlier ids after an ordinary restore, an id may not pass the clock. Ids must stay below 2^53 for JSON, and a job may take a million, so
+that leaves chance no room. Refusing work until the ledger answers would not help where the ledger was put back too.
 
 **Tests.** `TestNoIDIsUsedAgainWhenTheClockIsPutBackWithTheFolder`.
 `TestNoIDIsUsedAgainWhenTheClockIsPutBackToTheStartOfALostTermAndNoBrokerAnswers` is expected to fail.

@@ -17,11 +17,21 @@ node now goes by the cgroup above, but keeps the boot that an agent of 0.2.0 gav
 **Cost.** A machine that reboots within 40 s lends nothing for the rest of them. One that comes back in the same boot without a running container waits 36 s,
 and takes no work or stops meanwhile. I first left its lease unrenewed, but an agent of 0.2.0 can forget a start, so an upgrade killed that node's other work. The answer to each attach carries the ids of the node's running containers.
 
-**Still open.** The ledger hears that a container runs up to 0.2 s after its start. A copy that links just then looks like an agent that never got the start,
-as after any failover, and the container is reported refused. Nothing that the copy says can differ from what that agent would say, so the only cure is to
-suspect both. I tried that, by listing intents in the answer to an attach. It cured this case, but then every node that loses its link with a start on its way
-takes no stop and settles no end for 36 s: `TestContainersSurviveAFaultyLog` failed on nearly every seed. Holding back only the intent would still leave each such
-start unanswered for 36 s, and then lost where it is now refused. A copy of a machine's memory duplicates all of its running containers anyway.
+**Still open.** The ledger hears that a container runs up to 0.2 s after its start. Take two histories, in which a start was sent on a link, and the same agent then links again without it.
+
+1. The link broke before the start arrived. This is any failover, and the container never ran.
+2. The machine's memory was copied just before the start arrived. The original runs it and is then cut off, and the copy links.
+
+The copy is bit for bit the agent of the first history, so both send the same messages for ever. While an agent runs a start as it arrives, no rule can answer "refused" in the first and not in the second.
+So each cure changes what an ordinary failover or start does:
+
+| Cure | What it does without any copy |
+| --- | --- |
+| Suspect the node in both. I tried it | Each node with a start on its way takes no stop and settles no end for 36 s. `TestContainersSurviveAFaultyLog` failed on nearly every seed |
+| Hold back only that container | It must be reported `node_lost` after 36 s, on a node that was never lost, so a failover kills work |
+| Run a start only once the ledger has the agent's answer | A second commit and round trip in every start. An agent that restarts between the two loses an acknowledged container |
+
+Each gives wrong answers after ordinary faults. And none would make such a copy safe: it runs a duplicate of every container that the original had, before any of Sublet's code can run.
 
 **Test.** `TestAnotherBootWaitsUntilTheFirstOnesContainersAreSurelyGone`, `TestACopyOfARunningMachinesMemoryGetsNoRunningContainerReportedLost`.
 `TestACopyOfAMachinesMemoryThatLinksJustAsTheOriginalStartsAContainer` is expected to fail.

@@ -28,8 +28,11 @@ puts the end of the wait off by a lease, within the same bound.
 | An agent's own bound | The ledger can't know that of a node that it has never seen |
 | A default of 30 s for the setting | It refuses policies that 0.2.0 took, and a snapshot of a server puts the setting back too |
 
-**Still open.** A container that the backup has as running, on such a node, is reported `node_lost` after the backup's lease, and may run on for the rest of the longer one. Nothing starts
-beside it. That time is set by the entry in which a rollback is noticed, which members of 0.2.0 must apply alike. A cure takes a third format of entries.
+A container that the backup has as running, on such a node, was also reported `node_lost` after the backup's lease. So `ledger restore` takes the same setting.
+
+**Still open.** That early report remains where all disks are put back. Nothing starts beside the container. Its time is set by the entry in which the rollback is noticed, which
+members of 0.2.0 must apply alike, so a cure takes a third format of entries.
 
 **Tests.** `TestARestoredLedgerLendsNothingWhileWhatItForgotMayRun`, `TestALedgerWaitsOutALongLeaseThatItHasForgotten`, `TestABrokerGivesNoLongerLeaseThanARestoreWaitsOut`,
-`TestARestoredLedgerLendsNothingWhileAnOldAgentGivesAStrayItsNotice`. `TestARestoredLedgerReportsNoContainerLostWhileALongerLeaseLasts` is expected to fail.
+`TestARestoredLedgerLendsNothingWhileAnOldAgentGivesAStrayItsNotice`, `TestARestoredLedgerReportsNoContainerLostWhileALongerLeaseMayLast`.
+`TestALedgerThatWasPutBackReportsNoContainerLostWhileALongerLeaseMayLast` is expected to fail.

@@ -32,7 +32,12 @@ lends nothing for that time, which protects every scheduler, so that was taken o
 **Cost.** About 11 bytes in a task's row for each earlier session with an end. A job of a million tasks may wait up to a second for its ids, in a leader's first
 second or behind another such job. An id no longer tells when its task was submitted.
 
-**Still open.** The ledger has no word of what a queue took after its last heartbeat. A restore that loses only that raises no alarm. That follows from taking submissions with no broker: the folder, the clock and the
-ledger are then bit for bit what they would be had nothing been taken, so no rule can tell. The only cure is to refuse work while no broker answers.
+**No fix is possible** for a restore that loses only what the queue took after its last heartbeat. Take two histories from one snapshot of the queue's disks.
+
+1. The queue stays stopped for a minute, and starts.
+2. It runs for that minute with no broker in reach, and acknowledges a task. Its disks are put back, and it starts.
+
+Disks, clock and ledger are then bit for bit the same, and only the submitter knows more. So an alert in the second is an alert at every start. The second history is ruled out only by
+acknowledging nothing until the ledger has it, and the manual promises that a submission needs no broker. Noting the inodes of the folder's files would catch a copy, but not a snapshot.
 
 **Tests.** `restores_test.go`, `ids_test.go`, and `touch_test.go` in `client/session`.

@@ -29,13 +29,24 @@ type brokerCmd struct {
 	config.Certs
 	memberFlags
 	bucket.Flags
+	leaseBound
 
 	NoMember  bool          `help:"Be a broker only, with no disk."`
 	Listen    string        `default:":7400" placeholder:"HOST:PORT" help:"Where to serve agents and the API (default: ${default})."`
 	Advertise string        `placeholder:"HOST:PORT" help:"Where others reach that port (default: the host of --listen, or of its member, or the machine's name)."`
 	MaxLinks  *int          `placeholder:"N" help:"The most nodes to take. It needs 2,000 more open files than that (default: 18000, or as many as the limit on open files allows)."`
-	MaxLease  time.Duration `default:"10m" placeholder:"TIME" help:"The longest lease to give, from 30s to 10m. After a restore of the ledger, no work starts for that long. Give every broker the same (default: ${default})."`
 	Grace     time.Duration `default:"10s" placeholder:"TIME" help:"How long a shutdown may take to move agents to other brokers (default: ${default})."`
+}
+
+type leaseBound struct {
+	MaxLease time.Duration `default:"10m" placeholder:"TIME" help:"The longest lease that any broker gives, from 30s to 10m. After a restore of the ledger, no work starts for that long. Set it alike everywhere (default: ${default})."`
+}
+
+func (b leaseBound) checkLease() error {
+	if b.MaxLease < grant.DefaultLease.Expiry || b.MaxLease > ledger.MaxLease {
+		return fmt.Errorf("--max-lease: must be from %v to %v", grant.DefaultLease.Expiry, ledger.MaxLease)
+	}
+	return nil
 }
 
 func (*brokerCmd) Help() string {
@@ -74,6 +85,9 @@ func (c *brokerCmd) options(log *slog.Logger) (o server.Options, self member.Pee
 	if o.MaxLinks, err = c.maxLinks(); err != nil {
 		return o, self, fmt.Errorf("--max-links: %w", err)
 	}
+	if err = c.checkLease(); err != nil {
+		return o, self, err
+	}
 	if o.Store, err = c.Open(); err != nil {
 		return o, self, err
 	}
@@ -81,8 +95,6 @@ func (c *brokerCmd) options(log *slog.Logger) (o server.Options, self member.Pee
 	case err != nil:
 	case c.Grace < 0:
 		err = errors.New("--grace: must not be negative")
-	case c.MaxLease < grant.DefaultLease.Expiry || c.MaxLease > ledger.MaxLease:
-		err = fmt.Errorf("--max-lease: must be from %v to %v", grant.DefaultLease.Expiry, ledger.MaxLease)
 	case c.NoMember:
 		self.Name = cmp.Or(c.Name, o.Credentials.Identity().Name)
 	default:

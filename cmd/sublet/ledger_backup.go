@@ -44,6 +44,7 @@ func (c *ledgerBackupCmd) Run(ctx context.Context) error {
 
 type ledgerRestoreCmd struct {
 	ledgerFolder
+	leaseBound
 	File string `arg:"" type:"existingfile" help:"A backup."`
 }
 
@@ -53,6 +54,9 @@ func (*ledgerRestoreCmd) Help() string {
 }
 
 func (c *ledgerRestoreCmd) Run() error {
+	if err := c.checkLease(); err != nil {
+		return badInput(err)
+	}
 	self, err := c.self()
 	if err != nil {
 		return err
@@ -66,6 +70,7 @@ func (c *ledgerRestoreCmd) Run() error {
 	if err != nil {
 		return badInput(fmt.Errorf("%s: %w", c.File, err))
 	}
-	cluster, err := member.Restore(c.Data, self.Name, c.Members, backup)
-	return say(err, "Restored into %s, as cluster %016x. Start the other members with empty folders.", c.Data, uint64(cluster))
+	cluster, err := member.Restore(c.Data, self.Name, c.Members, backup, c.MaxLease)
+	return say(err, "Restored into %s, as cluster %016x. Start the other members with empty folders.\n"+
+		"No work starts until the brokers' --max-lease has passed, as forgotten containers may still run.", c.Data, uint64(cluster))
 }

@@ -212,7 +212,7 @@ func TestRestoredClusterTakesItsBrokersAndContainersBack(t *testing.T) {
 	n.runs("kept")
 	old := n.request("maybe")
 	w.allocate(n.host, old)
-	w.ledger.Restart(8)
+	w.ledger.Restart(8, 0)
 	w.run(time.Second)
 	w.session = w.open("default")
 	w.run(time.Second)

@@ -105,7 +105,7 @@ func TestARestoredLedgerLendsNothingWhileWhatItForgotMayRun(t *testing.T) {
 	w := newBoundedWorld(t)
 	known := w.connect(0, hello("known"))
 	known.runs("kept")
-	w.ledger.Restart(8)
+	w.ledger.Restart(8, 0)
 	restored := w.now
 	w.run(time.Second)
 	w.session = w.open(policy.DefaultPool)
@@ -164,7 +164,7 @@ func TestALedgerWaitsOutALongLeaseThatItHasForgotten(t *testing.T) {
 		w.setPolicy(longestLease)
 		cutOff := w.connect(0, hello("cut off"))
 		cutOff.runs("forgotten")
-		if backup.Restart(8); story.founded {
+		if backup.Restart(8, 0); story.founded {
 			backup = ledger.New(8, ledger.DefaultLimits)
 		}
 		cutOff.silent, w.ledger, w.maxLease = true, backup, story.maxLease
@@ -194,19 +194,34 @@ func TestABrokerGivesNoLongerLeaseThanARestoreWaitsOut(t *testing.T) {
 	equal(t, "the lease", w.connect(0, hello("n")).terms.Lease, grant.Lease{Hold: 29 * time.Second, Expiry: 30 * time.Second})
 }
 
-func TestARestoredLedgerReportsNoContainerLostWhileALongerLeaseLasts(t *testing.T) {
+// lostEarly takes a ledger back to a moment after which the lease of a node that is now cut off may have been lengthened.
+func lostEarly(t *testing.T, goBack func(*world)) error {
 	w := newWorld(t, 1)
 	cutOff := w.connect(0, hello("cut off"))
 	cutOff.runs("a")
 	w.run(time.Second)
 	cutOff.silent = true
-	w.restore() // The ledger is the same whether or not the lease was lengthened after this backup.
+	goBack(w)
+	w.run(ledger.MaxLease)
+	then := w.record("a")
 	w.run(time.Minute)
-	var early error
-	if r := w.record("a"); r.State.Final() {
-		early = fmt.Errorf("it is reported %v, and may run for 9 minutes more", r.End.Reason)
+	if equal(t, "its end at last", w.record("a").End.Reason, container.NodeLost); then.State.Final() {
+		return fmt.Errorf("it is reported %v while it may run", then.End.Reason)
 	}
-	knownbug.Shows(t, "restore-reports-lost-early", "it is reported node_lost", early)
+	return nil
+}
+
+func TestARestoredLedgerReportsNoContainerLostWhileALongerLeaseMayLast(t *testing.T) {
+	equal(t, "the error", lostEarly(t, func(w *world) { w.ledger.Restart(8, ledger.MaxLease) }), nil)
+}
+
+func TestALedgerThatWasPutBackReportsNoContainerLostWhileALongerLeaseMayLast(t *testing.T) {
+	knownbug.Shows(t, "rollback-reports-lost-early", "it is reported node_lost", lostEarly(t, func(w *world) {
+		w.coldStart(w.ledger)
+		witness := hello("witness")
+		witness.Cluster, witness.Seen = 7, api.Stamp{Era: 1, At: time.Hour}
+		w.dial(0, witness)
+	}))
 }
 
 func TestANodesWordOnALeaseHoldsUpNoLedgerThatHasRunForLong(t *testing.T) {
@@ -246,7 +261,7 @@ func TestALedgerThatTakesALostOnesPlaceWaitsOutItsLeases(t *testing.T) {
 
 func TestARestoredLedgerLendsNothingWhileAnOldAgentGivesAStrayItsNotice(t *testing.T) {
 	w := newBoundedWorld(t)
-	w.ledger.Restart(8)
+	w.ledger.Restart(8, 0)
 	w.run(time.Second)
 	w.session = w.open(policy.DefaultPool)
 	old, n := w.connect(0, hello("old"), "forgotten"), w.connect(0, hello("n"))

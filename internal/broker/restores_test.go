@@ -11,7 +11,7 @@ import (
 
 // restore makes the ledger a backup of itself, and lets the brokers and a scheduler find it.
 func (w *world) restore() {
-	w.ledger.Restart(8)
+	w.ledger.Restart(8, 0)
 	w.run(time.Second)
 	w.session = w.open(policy.DefaultPool)
 	w.run(time.Second)

@@ -118,6 +118,9 @@ type Status struct {
 	Pools         []PoolView
 	Counts        Counts
 	SinceRollback time.Duration // As in ledger.Ticked.
+	// Strays says that it lends nothing, as containers that the ledger has forgotten may run, for at least StraysFor more.
+	Strays    bool
+	StraysFor time.Duration
 }
 
 // Status costs nothing for each node.
@@ -125,7 +128,7 @@ func (c *Core) Status(now mono.Time) Status {
 	s := Status{
 		Cluster: c.cluster, ID: c.id, NotReady: c.Ready(now), LastTick: now.Sub(c.ticks.timelyAt), Stamp: c.ticks.stamp,
 		Links: len(c.links), Queued: c.log.queue.size(), Peers: c.peers, Counts: c.counts,
-		SinceRollback: c.sinceRollback,
+		SinceRollback: c.sinceRollback, Strays: c.strays, StraysFor: max(0, ledger.ForerunnerGoneAfter(c.cfg.MaxLease)-c.sinceForerunner),
 	}
 	for _, p := range c.pools {
 		v := PoolView{

@@ -71,7 +71,7 @@ func (h *Head) noteEarlier(id grant.ClusterID) {
 }
 
 func (l *Ledger) renounceHistory(e *Entry) {
-	l.Restart(grant.ClusterID(l.random(e).Uint64() | 1))
+	l.Restart(grant.ClusterID(l.random(e).Uint64()|1), 0) // Members of 0.2.0 know no other lease, and must apply this alike.
 	l.head.Term, l.head.RolledBackAt = e.Term, max(1, l.head.Now.At)
 }
 

@@ -7,6 +7,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"time"
 	"unique"
 
 	"sublet.example/sublet/api/apipb"
@@ -218,12 +219,16 @@ const skippedSessions = 1_000_000
 
 // Restart turns a ledger from a backup, or from old disks, into the start of a new cluster. The old one may have gone
 // on since, so every broker and link is fenced, and no intent may later be called refused: it may have run.
-func (l *Ledger) Restart(cluster grant.ClusterID) {
+// It calls no node lost before a lease of maxLease is over, or one of its own policy's.
+func (l *Ledger) Restart(cluster grant.ClusterID, maxLease time.Duration) {
 	h := &l.head
 	h.noteEarlier(h.Cluster)
 	h.Cluster, h.Restored, h.Term, h.DoubtUntil, h.RolledBackAt = cluster, true, 0, 0, 0
 	l.advance(0, -1)
 	h.BeganAt, h.StraysUntil, h.StraysLimit = h.Now.At, l.leasesEnd(), l.goneAfter(RenewWindow+MaxLease+apipb.MaxNotice)
+	if maxLease > 0 {
+		h.OldLeasesEnd = max(h.OldLeasesEnd, h.Now.At+RenewWindow+maxLease)
+	}
 	for _, s := range l.byName {
 		l.fence(s)
 		n := l.nodes.edit(s)

@@ -123,7 +123,7 @@ func TestTheClosuresOfAnOlderReleaseAreListedWithNoCommandGiven(t *testing.T) {
 	must(0, c.member.Close())
 	head := ledger.New(1, ledger.DefaultLimits).Snapshot().Head
 	head.Policies, c.dir = []ledger.Policy{must(broker.NextPolicy(ledger.Policy{}, releasedSource, time.Now()))}, t.TempDir()
-	must(member.Restore(c.dir, "m", c.members, must(must(ledger.Load(head)).Ledger())))
+	must(member.Restore(c.dir, "m", c.members, must(must(ledger.Load(head)).Ledger()), 0))
 	c.startMember(listenOn(c.members[0].Address))
 	operator := c.as(c.addBroker(func(*Options) {}), pki.Operator)
 	c.eventually("they are listed", func() bool {

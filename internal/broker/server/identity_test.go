@@ -77,6 +77,10 @@ func TestALedgerPutBackFromASnapshotIsNoticed(t *testing.T) {
 				return connect.CodeOf(err) == connect.CodeFailedPrecondition
 			})
 			s = c.schedule(b)
+			c.eventually("the status says why nothing is lent", func() bool {
+				status, _ := c.as(b, pki.Viewer).GetStatus(ctx, &pb.GetStatusRequest{})
+				return strings.Contains(strings.Join(status.GetLedgerProblems(), ""), "no work starts")
+			})
 			after := s.grants(1)[0]
 			cluster := func(g *pb.Grant) string { return strings.Split(g.GetVersion(), ".")[0] }
 			equal(t, "the same cluster id", cluster(after) == cluster(before), false)

@@ -49,7 +49,12 @@ func (s operatorAPI) GetStatus(ctx context.Context, r *pb.GetStatusRequest) (*pb
 	if uncounted == nil {
 		response.MissingNodes, response.MissingCordoned, response.FirstMissing = new(uint32(missing.all)), uint32(missing.cordoned), missing.first
 	}
-	if since := s.status().SinceRollback; since > 0 && since < rollbackShownFor {
+	own := s.status()
+	if own.Strays {
+		response.LedgerProblems = append(response.LedgerProblems, fmt.Sprintf(
+			"no work starts for at least %v more, as containers that it has forgotten may still run; see the broker's --max-lease", own.StraysFor.Round(time.Second)))
+	}
+	if since := own.SinceRollback; since > 0 && since < rollbackShownFor {
 		response.LedgerProblems = append(response.LedgerProblems, rolledBack)
 	}
 	return response, nil

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -33,10 +34,10 @@ func writeLedger(w io.Writer, l *ledger.Ledger) error {
 }
 
 // Restore is Found with what [ReadBackup] returned. The cluster gets a new id, so that no version, cursor or member of
-// the old one can be mistaken for its own.
-func Restore(dir, name string, members []Peer, l *ledger.Ledger) (grant.ClusterID, error) {
+// the old one can be mistaken for its own. MaxLease is the longest lease that the old one may have given.
+func Restore(dir, name string, members []Peer, l *ledger.Ledger, maxLease time.Duration) (grant.ClusterID, error) {
 	return raftlog.Found(dir, name, members, func(cluster grant.ClusterID, w io.Writer) error {
-		l.Restart(cluster)
+		l.Restart(cluster, maxLease)
 		return writeLedger(w, l)
 	})
 }

@@ -17,7 +17,7 @@ func TestSavedMarksAndRestoresOpen(t *testing.T) {
 	const entryFile, snapshotFile, mark = "testdata/entry-0.3.0.bin", "testdata/snapshot-0.3.0.bin", 31_415_926_535_897
 	restored := func(entry []byte) *state {
 		s := told(append(story(), entry))
-		s.ledger.Restart(8)
+		s.ledger.Restart(8, 0)
 		return s
 	}
 	if *writeSamples {

@@ -25,6 +25,7 @@ import (
 	"sublet.example/sublet/internal/lab/kit/netfault"
 	"sublet.example/sublet/internal/lab/kit/reserve"
 	"sublet.example/sublet/internal/lab/scenario"
+	"sublet.example/sublet/internal/ledger"
 	"sublet.example/sublet/internal/ledger/member"
 	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/internal/pki/pkitest"
@@ -183,7 +184,7 @@ func (c *Cluster) Restore(backup io.Reader) {
 	}
 	saved, err := member.ReadBackup(backup)
 	c.must(err)
-	_, err = member.Restore(c.servers[0].dir, c.servers[0].name, c.Members, saved)
+	_, err = member.Restore(c.servers[0].dir, c.servers[0].name, c.Members, saved, cmp.Or(c.options.MaxLease, ledger.MaxLease))
 	c.must(err)
 	for i := range c.servers {
 		c.Restart(i)

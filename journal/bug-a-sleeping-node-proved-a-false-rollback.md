@@ -8,6 +8,7 @@ The sound ledger took a new id, ended every session, and said that changes were 
 **Fix.** At first the ledger only kept the ids that it had been shown, which did nothing when the sleeper was the first to show one. Now each `Welcome` has the broker's
 time of day, which the agent saves and shows with the id. A cluster that let a node in before the last write on the ledger's disks did not come after them, so it
 proves nothing. Both times are from servers' clocks. A broker goes by the time at which it joined.
+It asks the ledger about each id before it sends a proof: my first version went by its last tick, and so was wrong about a node that dialled while the members were down.
 
 Believing only nodes that the ledger knows needs no clock, but misses a true rollback whose witnesses all joined later. A list of ancestors with each id misses a
 cluster that was founded in between.
@@ -16,4 +17,5 @@ cluster that was founded in between.
 from before the restore. So is a node that comes from another live cluster, and linked there after the last write. If the leader's clock was ahead at that write, by more
 than the time until the next cluster let a witness in, that witness is not believed.
 
-**Tests.** `TestTheFirstNodeToShowAnotherClusterProvesARollbackOnlyIfItWasThereLater`, `TestANodeThatSleptThroughARestoreProvesNoRollback`.
+**Tests.** `TestTheFirstNodeToShowAnotherClusterProvesARollbackOnlyIfItWasThereLater`, `TestANodeThatSleptThroughARestoreProvesNoRollback`,
+`TestANodeThatSleptThroughARestoreAndDialsWhileTheMembersAreDownProvesNoRollback`.

@@ -192,7 +192,7 @@ func (c *Core) Committed(now mono.Time, b *ledger.Batch, r *ledger.Result) {
 	}
 	c.noticePause(now)
 	if c.see(r.Cluster, r.Stamp, b.Seen); b.Overheard == neverGiven && b.Tick != nil && b.Cluster == c.cluster {
-		c.witness.strangers = nil
+		c.witness.strangers, c.witness.proven = nil, false
 	}
 	switch f := c.log.land(b); {
 	case f == nil:

@@ -98,6 +98,19 @@ func TestTheFirstNodeToShowAnotherClusterProvesARollbackOnlyIfItWasThereLater(t 
 	}
 }
 
+func TestANodeThatSleptThroughARestoreAndDialsWhileTheMembersAreDownProvesNoRollback(t *testing.T) {
+	w, h := newWorld(t, 1), hello("n")
+	h.Cluster, h.WelcomedAt = 5, w.wall().Unix()
+	w.run(5 * time.Second)
+	w.hosts[0].cut = true
+	w.dial(0, h)
+	w.run(time.Second)
+	w.coldStart(w.ledger)
+	w.hosts[0].cut = false
+	w.run(time.Second)
+	equal(t, "the cluster", w.cluster(), 7)
+}
+
 func TestANodeThatMayBeACopyObeysTheStopSwitch(t *testing.T) {
 	w := newWorld(t, 1)
 	n := w.connect(0, hello("n"))

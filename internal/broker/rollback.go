@@ -27,26 +27,24 @@ type witness struct {
 
 	earlier []grant.ClusterID // As in [ledger.Head], and as of the last tick.
 	// strangers has the other clusters that somebody has been in, each with the latest Unix time at which one was let in.
-	strangers   map[grant.ClusterID]int64
-	doubtedFrom int64 // As in [ledger.Ticked].
+	strangers map[grant.ClusterID]int64
+	proven    bool // The answer to a tick that named one has not explained it.
 }
 
-// overheardProof returns a batch's Overheard. Only a tick says which clusters the ledger knows of.
+// overheardProof returns a batch's Overheard.
 func (c *Core) overheardProof() api.Stamp {
-	if len(c.witness.strangers) > 0 && c.ticks.newest != 0 {
+	if c.witness.proven {
 		return neverGiven
 	}
 	return c.witness.overheard
 }
 
-func (w *witness) learn(t *ledger.Ticked) {
-	w.earlier, w.doubtedFrom = t.Earlier, t.DoubtedFrom
-	maps.DeleteFunc(w.strangers, w.explains)
-}
-
-// explains reports whether a cluster can't have come after the ledger's disks, as it was there before their last write.
-func (w *witness) explains(id grant.ClusterID, at int64) bool {
-	return slices.Contains(w.earlier, id) || at < w.doubtedFrom
+// learn takes the answer to a tick. A cluster can't have come after the ledger's disks if it was there before their last write.
+// No earlier answer will do, as the members may have restarted since.
+func (w *witness) learn(asked *ledger.Tick, t *ledger.Ticked) {
+	w.earlier = t.Earlier
+	maps.DeleteFunc(w.strangers, func(id grant.ClusterID, at int64) bool { return slices.Contains(t.Earlier, id) || at < t.DoubtedFrom })
+	w.proven = slices.ContainsFunc(asked.Strangers, func(id grant.ClusterID) bool { return w.strangers[id] != 0 })
 }
 
 // noteForeignLease takes what is left of a lease of another cluster's. Others may have one as long, renewed a
@@ -102,10 +100,11 @@ func (c *Core) overhear(cluster grant.ClusterID, s api.Stamp, at int64) {
 		if s.Era != w.seen.Era && (s.At > w.overheard.At || w.overheard.Era == w.seen.Era) {
 			w.overheard = s
 		}
-	case cluster != 0 && len(w.strangers) < maxStrangers && !w.explains(cluster, at):
+	case cluster != 0 && len(w.strangers) < maxStrangers && !slices.Contains(w.earlier, cluster):
 		if w.strangers == nil {
 			w.strangers = map[grant.ClusterID]int64{}
 		}
 		w.strangers[cluster] = max(w.strangers[cluster], at)
+		c.ticks.hurry()
 	}
 }

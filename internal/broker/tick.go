@@ -157,7 +157,7 @@ func (c *Core) ticked(now mono.Time, f *flight, r *ledger.Result) {
 	if r.Tick.Policy != nil {
 		c.adopt(now, *r.Tick.Policy, r.Tick.Closures)
 	}
-	c.witness.learn(r.Tick)
+	c.witness.learn(f.batch.Tick, r.Tick)
 	c.learnOfStrays(f.sent, r.Tick)
 	c.peers, c.sinceRollback = r.Tick.Peers, r.Tick.SinceRollback
 	c.stores.known = r.Tick.Stores

@@ -120,16 +120,16 @@ func Run(ctx context.Context, s *Settings, o Options) (err error) {
 		defer local.Close()
 	}
 	cfg.Scope, cfg.Sources, cfg.Log, cfg.Containers.NodeName = v.scope, v.sources, o.Log, credentials.Identity().Name
-	images, _ := cfg.Containers.Access.Images.(*image.Store)
-	if images != nil {
-		images.DownloadIn(v.scope.Downloads())
-	}
 	joined, storeSeen := linkStore(&cfg.Containers)
 	h, err := linux.Open(cfg)
 	if err != nil {
 		return fmt.Errorf("%w (`sublet doctor` checks this machine)", err)
 	}
 	defer func() { err = errors.Join(err, h.Close()) }()
+	images, _ := cfg.Containers.Access.Images.(*image.Store)
+	if images != nil {
+		images.DownloadIn(v.scope.Downloads(), h.Confine)
+	}
 
 	boot, err := bootOf(v.scope, s.StateDir)
 	if err != nil {

@@ -122,8 +122,10 @@ func (h *Host) checkLocal() {
 	if err := found.reach.confine(h.cfg.Scope.batch()); err != nil {
 		state.closed = cmp.Or(state.closed, err.Error())
 	}
-	if gateway := h.cfg.Scope.Parent.Child(h.cfg.Scope.Name + runner.GatewaySuffix); gateway.Exists() {
-		_ = found.reach.confine(gateway) // The group may be half made, and the next check tries again.
+	for _, beside := range h.cfg.Scope.besideBatch() {
+		if beside.Exists() {
+			_ = found.reach.confine(beside) // The group may be half made, and the next check tries again.
+		}
 	}
 	if found.Floor.PIDs > 0 {
 		if err := capPIDs(h.cfg.Scope.batch(), found.Floor.PIDs); err != nil {

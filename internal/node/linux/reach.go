@@ -125,6 +125,12 @@ func WhyClosed(s Scope, services []Found) (string, error) {
 	return r.closed(), err
 }
 
+// Confine holds a group to the CPUs and the memory nodes that batch may use now.
+func (h *Host) Confine(g cgroup.Group) error {
+	found, _ := h.finder.findings() // Old ones will do.
+	return found.reach.confine(g)
+}
+
 // confine holds batch to the reach. A cpuset can't be empty, so a node with nothing left is closed instead.
 func (r *reach) confine(batch cgroup.Group) (err error) {
 	if len(r.cpus) > 0 {

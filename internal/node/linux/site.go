@@ -50,7 +50,14 @@ func (s Scope) dying() cgroup.Group {
 }
 
 // Downloads is where images are downloaded. It is beside batch, so that a container's limits need not cover that.
-func (s Scope) Downloads() cgroup.Group { return s.Parent.Leaf(s.Name + downloadsSuffix) }
+func (s Scope) Downloads() cgroup.Group {
+	return s.Parent.Only(cgroup.CPU, cgroup.CPUAcct, cgroup.CPUSet, cgroup.Memory, cgroup.PIDs, cgroup.Freezer).Child(s.Name + downloadsSuffix)
+}
+
+// besideBatch returns the other groups in which batch's work is done. On v1 a victim keeps batch's cpuset, and dying has none.
+func (s Scope) besideBatch() []cgroup.Group {
+	return []cgroup.Group{s.Parent.Child(s.Name + runner.GatewaySuffix), s.Downloads(), s.dying()}
+}
 
 const dyingSuffix, downloadsSuffix = "-dying", "-pull"
 

@@ -47,8 +47,10 @@ type downloadError struct {
 
 func (e *downloadError) Error() string { return e.Text }
 
-// DownloadIn names the cgroup that downloads run in. It is made for each one, and removed afterwards.
-func (s *Store) DownloadIn(group cgroup.Group) { s.group = &group }
+// DownloadIn names the cgroup that downloads run in. It is made and confined for each one, and removed afterwards.
+func (s *Store) DownloadIn(group cgroup.Group, confine func(cgroup.Group) error) {
+	s.group, s.confine = &group, confine
+}
 
 // download runs a downloader to its end. Only one may run at a time.
 func (s *Store) download(ctx context.Context, d download) error {
@@ -64,7 +66,7 @@ func (s *Store) download(ctx context.Context, d download) error {
 	}
 	if s.group != nil {
 		defer s.group.Remove() //nolint:errcheck // The next download, or the agent's exit, removes it.
-		err = joinIdle(*s.group, cmd.Process.Pid)
+		err = s.joinIdle(*s.group, cmd.Process.Pid)
 	}
 	if err == nil {
 		err = json.NewEncoder(input).Encode(d) //nolint:gosec // The login goes to this program's own child.
@@ -85,8 +87,11 @@ func (s *Store) download(ctx context.Context, d download) error {
 	}
 }
 
-func joinIdle(group cgroup.Group, pid int) error {
+func (s *Store) joinIdle(group cgroup.Group, pid int) error {
 	if err := group.Make(); err != nil {
+		return err
+	}
+	if err := s.confine(group); err != nil {
 		return err
 	}
 	limiter, err := group.Limiter()

@@ -17,19 +17,19 @@ import (
 
 func TestADownloadRunsOutsideTheAgentAtIdlePriority(t *testing.T) {
 	r, group := newRig(t), linuxtest.NewNode(t, 1).Scope.Downloads()
-	var seen atomic.Bool
+	var confined, seen atomic.Bool
 	r.on(func(_ http.ResponseWriter, q *http.Request) bool {
 		if strings.Contains(q.URL.Path, "/blobs/") {
 			pids, _ := group.Processes()
 			idle, err := os.ReadFile(filepath.Join(group.Dirs[cgroup.CPU], "cpu.idle"))
-			seen.Store(len(pids) == 1 && pids[0] != os.Getpid() && (err != nil || string(idle) == "1\n"))
+			seen.Store(confined.Load() && len(pids) == 1 && pids[0] != os.Getpid() && (err != nil || string(idle) == "1\n"))
 		}
 		return false
 	})
 	s := r.agent()
-	s.DownloadIn(group)
+	s.DownloadIn(group, func(g cgroup.Group) error { confined.Store(g.Exists()); return nil })
 	if _, err := s.Prepare(t.Context(), "a", &container.Spec{Image: r.name, Login: good}); err != nil || !seen.Load() || group.Exists() {
-		t.Errorf("the pull gave %v; an idle process made it: %v; its group is left: %v", err, seen.Load(), group.Exists())
+		t.Errorf("the pull gave %v; an idle, confined process made it: %v; its group is left: %v", err, seen.Load(), group.Exists())
 	}
 }
 

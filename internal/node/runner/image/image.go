@@ -59,6 +59,7 @@ type Store struct {
 	pulling chan struct{}
 	logins  logins
 	group   *cgroup.Group // Of downloads. Nil leaves them in the caller's.
+	confine func(cgroup.Group) error
 
 	stallAfter time.Duration
 

@@ -9,3 +9,6 @@
 **Cost.** None.
 
 **Test.** `TestLedgerReplacesItsLeaderUnderLoad`.
+
+**The same with a member of another cluster**, a lead of the independent test of the operator's tools. It answered, so the old member was removed, and only then was the new one refused.
+`replace` now compares the clusters first. `TestLedgerRemovesNobodyForAMemberOfAnotherCluster` shows it.

@@ -222,13 +222,14 @@ func (c *ledgerReplaceCmd) Run(ctx context.Context) error {
 	// The ledger has no member to spare between the two steps, so make sure first that the second can follow.
 	newcomer := c.Old.ledgerCaller
 	newcomer.Members, newcomer.Timeout = []member.Peer{c.New}, min(newcomer.Timeout, 5*time.Second)
+	var asked member.Status
 	if err := newcomer.call(ctx, func(ctx context.Context, client *member.Client) error {
-		return client.Await(ctx, func(s member.Status) error { return s.Answers(c.New.Name) })
+		return client.Await(ctx, func(s member.Status) error { asked = s; return s.Answers(c.New.Name) })
 	}); err != nil {
 		return fmt.Errorf("start the new member first; nothing was changed: %w", err)
 	}
 	return c.Old.call(ctx, func(ctx context.Context, client *member.Client) error {
-		if err := client.Status(ctx).MayReplace(c.Old.Member, c.New.Name); err != nil {
+		if err := client.Status(ctx).MayReplace(c.Old.Member, c.New.Name, asked); err != nil {
 			return badInput(fmt.Errorf("%w; nothing was changed", err))
 		}
 		if err := c.Old.remove(ctx, client); err != nil {

@@ -89,8 +89,8 @@ func (s Status) Has(name string) error {
 }
 
 // MayReplace returns an error if adding the newcomer would not make up for removing the other. Once that one has no seat,
-// the newcomer may have one: an earlier try gave it.
-func (s Status) MayReplace(old, newcomer string) error {
+// the newcomer may have one: an earlier try gave it. Asked is the status that the newcomer gave.
+func (s Status) MayReplace(old, newcomer string, asked Status) error {
 	var newest raftlog.Standing
 	for _, r := range s {
 		if slices.Contains(r.Standing.Removed, newcomer) {
@@ -99,6 +99,9 @@ func (s Status) MayReplace(old, newcomer string) error {
 		if r.Standing.Last.Index > newest.Last.Index {
 			newest = r.Standing
 		}
+	}
+	if r := asked.find(newcomer); r != nil && r.Standing.Cluster != 0 && newest.Cluster != 0 && r.Standing.Cluster != newest.Cluster {
+		return fmt.Errorf("%q belongs to another cluster; start it with an empty folder", newcomer)
 	}
 	_, stays := newest.Seat(old)
 	if _, seated := newest.Seat(newcomer); seated && stays {

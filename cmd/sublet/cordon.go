@@ -231,6 +231,7 @@ func (c *switchFlags) set(ctx context.Context, stop bool, done string) error {
 		what = "pool " + c.Pool
 	}
 	return c.call(func(client *operator.Client) error {
+		client.ForStop = true
 		request := &pb.SetStopRequest{Stop: &stop, Pool: c.Pool, Reason: c.Reason}
 		after, err := edit(ctx, client, operator.Broker.SetStop, request, fmt.Sprintf(done, what))
 		if !stop {

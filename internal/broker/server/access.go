@@ -177,6 +177,9 @@ func (s *server) guard(next http.Handler) http.Handler {
 			rule.roles, rule.body = onlookers, smallBody // A page.
 		}
 		payer := cmp.Or(paidApart[r.URL.Path], who.charged)
+		if r.URL.Path == rpc.OperatorServiceGetPolicyProcedure && payer == pki.Operator && r.Header.Get(policy.ForStopHeader) != "" {
+			payer = stoppers
+		}
 		if err := s.admitCall(who, payer, rule, r.URL.Path); err != nil {
 			s.metrics.turnedAway.WithLabelValues(connect.CodeOf(err).String()).Inc()
 			_ = errs.Write(w, r, err)

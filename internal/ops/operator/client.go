@@ -14,6 +14,7 @@ import (
 	"connectrpc.com/connect"
 
 	"sublet.example/sublet/client"
+	"sublet.example/sublet/internal/broker/policy"
 	"sublet.example/sublet/internal/ops/explain"
 	pb "sublet.example/sublet/proto/sublet/v1"
 	rpc "sublet.example/sublet/proto/sublet/v1/subletv1connect"
@@ -29,6 +30,9 @@ type Broker struct {
 
 // Client is safe for concurrent use.
 type Client struct {
+	// ForStop is for using the stop switch, which must work when operators have no calls left. Set it before any call.
+	ForStop bool
+
 	brokers client.Servers[Broker]
 }
 
@@ -80,7 +84,13 @@ func (c *Client) Status(ctx context.Context) (*pb.GetStatusResponse, error) {
 
 // Policy returns the policy in force. It also finds a broker that can reach the ledger, so call it before a Change.
 func (c *Client) Policy(ctx context.Context) (*pb.Policy, error) {
-	reply, err := Read(ctx, c, Broker.GetPolicy, &pb.GetPolicyRequest{})
+	reply, err := Race(ctx, c, func(ctx context.Context, b Broker) (*pb.PolicyResponse, error) {
+		ctx, call := connect.NewClientContext(ctx)
+		if c.ForStop {
+			call.RequestHeader().Set(policy.ForStopHeader, "1")
+		}
+		return b.GetPolicy(ctx, &pb.GetPolicyRequest{})
+	})
 	return reply.GetPolicy(), err
 }
 

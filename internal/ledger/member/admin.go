@@ -38,6 +38,7 @@ func writeLedger(w io.Writer, l *ledger.Ledger) error {
 func Restore(dir, name string, members []Peer, l *ledger.Ledger, maxLease time.Duration) (grant.ClusterID, error) {
 	return raftlog.Found(dir, name, members, func(cluster grant.ClusterID, w io.Writer) error {
 		l.Restart(cluster, maxLease)
+		l.ResetTallies()
 		return writeLedger(w, l)
 	})
 }

@@ -11,6 +11,9 @@ settings takes no connection, and pass it on to the ledger's clients, which woul
 Members may reach each other through a proxy or NAT, so a learned address must never outrank the flag. It is learned only at a start, tried only after a failure, and forgotten
 at the first connection to the flag's address, which without a move comes at once.
 
-**Cost.** The first dial of a moved member goes to its old address, and may take a second to fail. If something else listens there, the move pauses as before.
+**Cost.** The first dial of a moved member goes to its old address, and may take a second to fail.
+
+**The test of the fix** had each member know itself as `localhost`. After one failed dial the others dialled themselves for good, since any connection counted as success. Only a greeting
+under the right name does now: `TestAMemberIsReachedAgainThoughItsOwnAddressLeadsToAnother`.
 
 **Tests.** `TestAMemberAtANewAddressServesBeforeTheOthersRestart`, `TestAReplicaThatMovesServesBeforeTheOthersRestart`, `TestAMembersOwnAddressIsTriedOnlyUntilTheGivenOneAnswers`.

@@ -120,7 +120,7 @@ func (s *Scheduler) fetch(ctx context.Context, least *pb.Head, dir string) error
 }
 
 func (s *Scheduler) fetchFrom(ctx context.Context, peer raftlog.Peer, least *pb.Head, dir string) error {
-	url := fmt.Sprintf("https://%s%s?group=%d&sequence=%d", peer.Address, copyPath, least.GetGroup(), least.GetSequence())
+	url := fmt.Sprintf("https://%s%s?group=%d&sequence=%d", s.moves.Proven(peer.Address), copyPath, least.GetGroup(), least.GetSequence())
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	stalled := time.AfterFunc(copyPatience, func() { cancel(fmt.Errorf("it has sent nothing for %v", copyPatience)) })

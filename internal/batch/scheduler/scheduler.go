@@ -112,7 +112,7 @@ func New(o Options) (*Scheduler, error) {
 	s.replica = &replica{ctx: s.life, options: &s.options, fetch: func(least *pb.Head, dir string) error { return s.fetch(s.life, least, dir) }}
 	s.replica.fail, s.replica.term = s.fail, s.raftTerm
 	if o.Listener != nil {
-		s.peerClient = client.HTTPClient(o.Credentials.ClientTLSFor(pki.Scheduler), s.moves.Through(o.DialPeer))
+		s.peerClient = client.HTTPClient(o.Credentials.ClientTLSFor(pki.Scheduler), o.DialPeer)
 		var err error
 		if s.revoked, err = o.Credentials.LoadList(o.Dir); err != nil {
 			return nil, err

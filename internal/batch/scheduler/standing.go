@@ -64,7 +64,7 @@ func (s *Scheduler) yieldIfCutOff(ctx context.Context) {
 }
 
 func (s *Scheduler) standingOf(ctx context.Context, peer raftlog.Peer) (*pb.GetReplicaResponse, error) {
-	return schedulerv1connect.NewQueueServiceClient(s.peerClient, "https://"+peer.Address).GetReplica(ctx, &pb.GetReplicaRequest{})
+	return schedulerv1connect.NewQueueServiceClient(s.peerClient, "https://"+s.moves.Proven(peer.Address)).GetReplica(ctx, &pb.GetReplicaRequest{})
 }
 
 // resignIfHung ends the term of a leader whose disk hangs, once another leads. Raft is stuck in the write, so it would

@@ -52,7 +52,7 @@ func (s operatorAPI) GetStatus(ctx context.Context, r *pb.GetStatusRequest) (*pb
 	own := s.status()
 	if own.Strays {
 		response.LedgerProblems = append(response.LedgerProblems, fmt.Sprintf(
-			"no work starts for at least %v more, as containers that it has forgotten may still run; see the broker's --max-lease", own.StraysFor.Round(time.Second)))
+			"it was restored or replaced, so no work starts for at least %v more, as containers that it has forgotten may still run; see the broker's --max-lease", own.StraysFor.Round(time.Second)))
 	}
 	if since := own.SinceRollback; since > 0 && since < rollbackShownFor {
 		response.LedgerProblems = append(response.LedgerProblems, rolledBack)

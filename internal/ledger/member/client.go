@@ -85,7 +85,7 @@ func NewClient(options ClientOptions) (*Client, error) {
 		}
 	}
 	moves := new(raftlog.Moves)
-	dial := moves.Through(options.Dial)
+	dial := moves.Through(Options{Dial: options.Dial}.WithDefaults().Dial)
 	c := &Client{local: options.Local, moves: moves, transport: &http.Transport{
 		DialTLSContext: options.Credentials.DialHTTP2(func(ctx context.Context, network, address string) (net.Conn, error) {
 			ctx, cancel := context.WithTimeout(ctx, connectTimeout)

@@ -128,8 +128,8 @@ func (s Status) Leader() (leader raftlog.Standing, ok bool) {
 	return leader, ok
 }
 
-// trouble says why a member can't be counted on now, or returns "".
-func (s Status) trouble(name string) string {
+// trouble says why a member can't be counted on now, or returns "". It need not reach the one that is leaving.
+func (s Status) trouble(name, leaving string) string {
 	if err := s.Answers(name); err != nil {
 		return err.Error()
 	}
@@ -145,7 +145,7 @@ func (s Status) trouble(name string) string {
 		return name + " is not keeping up with the leader"
 	}
 	for _, other := range s.find(name).Standing.Unreached {
-		if s.Answers(other) == nil {
+		if other != leaving && s.Answers(other) == nil {
 			return fmt.Sprintf("%s can't reach %s", name, other)
 		}
 	}
@@ -156,7 +156,7 @@ func (s Status) trouble(name string) string {
 func (s Status) Problems() []string {
 	var problems []string
 	for _, r := range s {
-		if trouble := s.trouble(r.Peer.Name); trouble != "" {
+		if trouble := s.trouble(r.Peer.Name, ""); trouble != "" {
 			problems = append(problems, trouble)
 		}
 	}
@@ -199,7 +199,7 @@ func (s Status) OKToStop(name string) error {
 		return fmt.Errorf("the ledger has fewer than three members, and would stop with %s", name)
 	}
 	for _, p := range leader.Voters() {
-		if trouble := s.trouble(p.Name); p.Name != name && trouble != "" {
+		if trouble := s.trouble(p.Name, name); p.Name != name && trouble != "" {
 			return fmt.Errorf("the ledger would stop with %s, because %s", name, trouble)
 		}
 	}

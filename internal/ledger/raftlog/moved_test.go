@@ -31,6 +31,21 @@ func TestAMemberAtANewAddressServesBeforeTheOthersRestart(t *testing.T) {
 	w.Write(1)
 }
 
+func TestAMemberIsReachedAgainThoughItsOwnAddressLeadsToAnother(t *testing.T) {
+	c, w := run(t)
+	c.Kill("c")
+	c.AsLocalhost, c.Moved = true, map[string]string{"c": "out-of-reach.test:7401"}
+	c.Start("c")
+	c.Await("the others to give it up", func() bool {
+		return len(c.Member("a").Standing().Unreached) > 0 && len(c.Member("b").Standing().Unreached) > 0
+	})
+	c.Kill("c")
+	c.Moved = nil
+	w.Write(1)
+	c.Start("c")
+	c.Settle()
+}
+
 func TestAMembersOwnAddressIsTriedOnlyUntilTheGivenOneAnswers(t *testing.T) {
 	var moves raftlog.Moves
 	var up, tried []string

@@ -45,18 +45,34 @@ func (m *Moves) of(from string) move {
 	return move{}
 }
 
-// Through returns a dial that changes between a member's two addresses at each failure. Nil means a net.Dialer.
+// Proven returns the address that has last answered in place of one, or else that one.
+func (m *Moves) Proven(from string) string {
+	if known := m.of(from); known.proven {
+		return known.to
+	}
+	return from
+}
+
+// try calls reach with one of a member's two addresses, and changes to the other if that fails.
+func (m *Moves) try(from string, reach func(address string) error) error {
+	address := from
+	if known := m.of(from); known.next {
+		address = known.to
+	}
+	err := reach(address)
+	if !errors.Is(err, context.Canceled) {
+		m.dialled(from, address, err == nil)
+	}
+	return err
+}
+
+// Through returns a dial that tries both addresses in turn. It can't tell who answers, so suggest only what is [Moves.Proven] elsewhere.
 func (m *Moves) Through(dial pki.DialFunc) pki.DialFunc {
-	dial = Options{Dial: dial}.WithDefaults().Dial
-	return func(ctx context.Context, network, from string) (net.Conn, error) {
-		address := from
-		if known := m.of(from); known.next {
-			address = known.to
-		}
-		conn, err := dial(ctx, network, address)
-		if !errors.Is(err, context.Canceled) {
-			m.dialled(from, address, err == nil)
-		}
+	return func(ctx context.Context, network, from string) (conn net.Conn, err error) {
+		err = m.try(from, func(address string) error {
+			conn, err = dial(ctx, network, address)
+			return err
+		})
 		return conn, err
 	}
 }
@@ -87,8 +103,8 @@ func (l *Log) noteStart(self Peer, own Standing) {
 // moved returns the members that answer at another address than this one's settings or log have.
 func (l *Log) moved(seats []Seat) (peers []Peer) {
 	for _, s := range seats {
-		if known := l.options.Moves.of(l.address(s.Peer)); known.proven {
-			peers = append(peers, Peer{s.Peer.Name, known.to})
+		if to := l.options.Moves.Proven(l.address(s.Peer)); to != l.address(s.Peer) {
+			peers = append(peers, Peer{s.Peer.Name, to})
 		}
 	}
 	return peers

@@ -118,10 +118,18 @@ func (l *Log) Serve(conn *tls.Conn) {
 }
 
 // greet opens a connection to a peer, and returns the peer's standing.
-func (l *Log) greet(ctx context.Context, p Peer, replicate bool) (*stream, Standing, error) {
+func (l *Log) greet(ctx context.Context, p Peer, replicate bool) (s *stream, answer Standing, err error) {
+	err = l.options.Moves.try(l.address(p), func(address string) error {
+		s, answer, err = l.greetAt(ctx, Peer{p.Name, address}, replicate)
+		return err
+	})
+	return s, answer, err
+}
+
+func (l *Log) greetAt(ctx context.Context, p Peer, replicate bool) (*stream, Standing, error) {
 	ctx, cancel := context.WithTimeout(ctx, greetTimeout)
 	defer cancel()
-	conn, err := l.options.Credentials.DialRole(ctx, l.options.Moves.Through(l.options.Dial), l.options.Role, l.address(p), ALPN)
+	conn, err := l.options.Credentials.DialRole(ctx, l.options.Dial, l.options.Role, p.Address, ALPN)
 	if err != nil {
 		return nil, Standing{}, err
 	}

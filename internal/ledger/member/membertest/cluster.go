@@ -32,6 +32,8 @@ type Cluster struct {
 	Names []string
 	// Moved has the address of each member that is not at its usual one. Change it only while that member is stopped.
 	Moved map[string]string
+	// AsLocalhost has the members that start know themselves by an address which leads every caller to itself.
+	AsLocalhost bool
 	// Rate, if set, is how many bytes a second each connection sends.
 	Rate atomic.Int64
 
@@ -76,6 +78,8 @@ func (c *Cluster) must(err error) {
 	}
 }
 
+const localhost = "localhost:7401"
+
 // Peer returns the named member with its address.
 func Peer(name string) member.Peer { return member.Peer{Name: name, Address: name + ".test:7401"} }
 
@@ -113,8 +117,12 @@ func (c *Cluster) Start(names ...string) {
 func (c *Cluster) TryStart(name string) error {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	c.must(err)
+	members := c.Peers()
+	if c.AsLocalhost {
+		members[slices.Index(c.Names, name)].Address = localhost
+	}
 	m, err := member.Start(listener, member.Options{
-		Name: name, Dir: c.Dir(name), Members: c.Peers(), Credentials: c.CA.Credentials(pki.Broker, name), Dial: c.Dialer(name),
+		Name: name, Dir: c.Dir(name), Members: members, Credentials: c.CA.Credentials(pki.Broker, name), Dial: c.Dialer(name),
 		BeforeSync: func() { c.syncHook(name)() }, Logger: slog.New(slog.NewTextHandler(c.tb.Output(), nil)),
 	})
 	if err != nil {
@@ -185,6 +193,9 @@ func (c *Cluster) Dialer(from string) func(ctx context.Context, network, address
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		c.mu.Lock()
 		gate, port := c.path(from, address), c.ports[address]
+		if address == localhost {
+			port = c.ports[Peer(from).Address]
+		}
 		c.mu.Unlock()
 		if port == "" {
 			return nil, &net.OpError{Op: "dial", Net: network, Err: syscall.ECONNREFUSED}

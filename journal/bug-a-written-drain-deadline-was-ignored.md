@@ -6,7 +6,8 @@
 
 **Cause.** The command's deadline always replaced the written one.
 
-**Fix.** The earlier holds. So that a later `drain` still sets a new deadline, it takes an earlier written one out of the policy.
-"The newer holds" was dropped: a written entry has only its version's time, which any edit moves.
+**Fix.** A policy that sets a new `drain_by` for a node brings that node's commanded deadline forward, in the same change.
+
+**A first fix** let the earlier of the two hold, always. Its test upgraded a cluster in which `drain` had put a written deadline off, and the upgrade killed that node's work.
 
 **Test.** The operator's script `truth.txtar`.

@@ -72,7 +72,7 @@ func (c *Core) tick(now mono.Time) {
 			MailRead: t.mailRead, PolicyVersion: c.source.Version, RevokedVersion: c.revoked.Version, Last: c.leaving, Adrift: c.adrift(now),
 			ForeignLease: c.foreignLease(now), Strangers: slices.Sorted(maps.Keys(c.witness.strangers)),
 		}
-		tick.Store, c.stores.change = c.stores.change, nil
+		tick.Store, c.stores.found = c.stores.found, nil
 		if t.newest == 0 { // What it has may be another cluster's.
 			tick.PolicyVersion, tick.RevokedVersion = math.MaxUint64, math.MaxUint64
 		}

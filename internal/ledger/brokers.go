@@ -95,7 +95,7 @@ func (l *Ledger) tick(from *Broker, t *Tick) *Ticked {
 	}
 	out.SinceForerunner = l.head.sinceForerunner()
 	out.Strays, out.Earlier = l.head.Now.At < l.head.StraysUntil, l.head.Earlier
-	l.head.changeStore(t.Store)
+	l.head.addStore(t.Store)
 	out.Stores = l.head.Stores
 	if p := l.Policy(); p.Version != t.PolicyVersion {
 		out.Policy, out.Closures = new(p), l.closures

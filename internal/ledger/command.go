@@ -118,7 +118,7 @@ type Open struct {
 // Tick keeps a broker unfenced, passes on heartbeats, and fetches what the broker must know before it renews.
 type Tick struct {
 	Heartbeats []Heartbeat
-	Store      *StoreChange
+	Store      *Store // Added, unless its folder has an id.
 	// What the broker already has.
 	MailRead, PolicyVersion, RevokedVersion uint64
 	// Last fences the broker, which is shutting down, so that nobody takes it for one that has failed.

@@ -5,14 +5,8 @@ import "slices"
 // maxStores bounds [Head.Stores]. A cluster has several only after its brokers were given another folder.
 const maxStores = 8
 
-// Store is the id of the store that brokers have mounted at a path.
+// Store is the id of the store that brokers have mounted at a path. It never changes, so every backup has the right one.
 type Store struct{ Folder, ID string }
-
-// StoreChange gives a store an id, if the ledger still has Was for it.
-type StoreChange struct {
-	Store
-	Was string
-}
 
 // StoreID returns the id of the store in a folder, or nothing.
 func StoreID(stores []Store, folder string) string {
@@ -22,10 +16,8 @@ func StoreID(stores []Store, folder string) string {
 	return ""
 }
 
-func (h *Head) changeStore(c *StoreChange) {
-	if c == nil || StoreID(h.Stores, c.Folder) != c.Was {
-		return
+func (h *Head) addStore(s *Store) {
+	if s != nil && StoreID(h.Stores, s.Folder) == "" {
+		h.Stores = append(slices.Clone(h.Stores[max(0, len(h.Stores)+1-maxStores):]), *s)
 	}
-	stores := append(slices.DeleteFunc(slices.Clone(h.Stores), func(s Store) bool { return s.Folder == c.Folder }), c.Store)
-	h.Stores = stores[max(0, len(stores)-maxStores):]
 }

@@ -98,7 +98,9 @@ type Move struct {
 // StoreSeen tells an agent the id of the cluster's store, ahead of the Welcome and after each change. A broker
 // with no store sends none. It passes between the shells; no core sees it.
 type StoreSeen struct {
-	ID string // Empty while the broker knows of none.
+	ID string // Empty while the broker knows of none, or the store has lost it and has no other.
+	// StandIn is what the store has in its place. An agent that finds the same there has the true store, and puts ID back.
+	StandIn string
 }
 
 // Revoked gives an agent the ledger's list of revoked certificates, on a link or a spare. It passes between the shells.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/mono"
 )
 
@@ -89,7 +90,7 @@ func TestAMountThatGoesDuringARestoreIsNotTakenForNoCheckpoint(t *testing.T) {
 			}
 			return m, nil
 		}))
-		node.Expect(id)
+		node.Expect(link.StoreSeen{ID: id})
 		dir = t.TempDir()
 		if _, err := node.RestoreCheckpoint(t.Context(), second, dir, os.Getuid(), os.Getgid()); err != nil {
 			continue

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"sublet.example/sublet/internal/base/offload"
+	"sublet.example/sublet/internal/link"
 )
 
 // Follower is a broker's watch on the store's id. The ledger keeps the id of a folder, since a broker that starts while its mount
@@ -23,26 +24,29 @@ func (s *Store) Follow() *Follower { return &Follower{store: s, foundIn: map[str
 // Folder returns the store's path, or nothing if it is in S3, which never reads as empty for a fault.
 func (s *Store) Folder() string { return s.folder }
 
-// Look takes the id that the ledger has for the store, if any, and returns the one that it should have. That is another only if
-// the ledger's was once found in the very folder that now lacks it, as after a rule that expires old files. It is empty
-// while the store waits for an agent to give it one.
-func (f *Follower) Look(ctx context.Context, kept string) (string, error) {
+// Look takes the id that the ledger has for the store, if any, and returns what to tell agents. A folder that lacks that id is
+// the store only if the id was once found in that very folder, as before a rule that expires old files.
+func (f *Follower) Look(ctx context.Context, kept string) (none link.StoreSeen, _ error) {
 	if f.store.folder == "" {
-		return f.store.ID(ctx)
+		id, err := f.store.ID(ctx)
+		return link.StoreSeen{ID: id}, err
 	}
 	before := f.stat()
 	id, err := f.store.ID(ctx)
-	if err != nil {
-		return "", err
+	switch {
+	case err != nil:
+		return none, err
+	case !os.SameFile(before, f.stat()):
+		return none, fmt.Errorf("%s does not answer, or its mount has just changed", f.store.folder)
+	case kept == "" || id == kept:
+		f.foundIn[id] = before
+		return link.StoreSeen{ID: id}, nil
+	case !os.SameFile(before, f.foundIn[kept]):
+		return none, errAnotherStore(id, kept)
+	case id == "":
+		return none, nil
 	}
-	if !os.SameFile(before, f.stat()) {
-		return "", fmt.Errorf("%s does not answer, or its mount has just changed", f.store.folder)
-	}
-	if kept != "" && id != kept && !os.SameFile(before, f.foundIn[kept]) {
-		return "", errAnotherStore(id, kept)
-	}
-	f.foundIn[id] = before
-	return id, nil
+	return link.StoreSeen{ID: kept, StandIn: id}, nil
 }
 
 // stat returns nil if the folder does not answer.

@@ -29,14 +29,16 @@ func (f *sharedFolder) restart() {
 }
 
 // settle returns what the node's check says once it and the broker have had time to agree.
-func (f *sharedFolder) settle() (err error) {
+func (f *sharedFolder) settle() (checked error) {
 	for range 3 {
-		id, _ := f.broker.Look(f.t.Context(), f.kept)
-		f.kept = cmp.Or(id, f.kept)
-		f.node.Expect(f.kept)
-		err = f.node.Check(f.t.Context())
+		seen, err := f.broker.Look(f.t.Context(), f.kept)
+		if f.kept = cmp.Or(f.kept, seen.ID); err != nil {
+			seen.ID = f.kept
+		}
+		f.node.Expect(seen)
+		checked = f.node.Check(f.t.Context())
 	}
-	return err
+	return checked
 }
 
 // unmount leaves an empty folder at the path.
@@ -45,10 +47,12 @@ func (f *sharedFolder) unmount() {
 	check(f.t, os.Rename(f.path, f.path+".away"), os.Mkdir(f.path, 0o700))
 }
 
-func TestAFolderWhoseIDHasExpiredGetsAnother(t *testing.T) {
+func TestAFolderWhoseIDHasExpiredGetsItBack(t *testing.T) {
 	f := newSharedFolder(t)
 	for range 2 {
 		f.files.objects.Clear()
+		check(t, f.settle())
+		f.restart() // The ledger, which may be from a backup, is all that knows the id now.
 		check(t, f.settle())
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io/fs"
 	"strings"
+
+	"sublet.example/sublet/internal/link"
 )
 
 // A mount that has failed leaves an empty folder, which can be written like any other. So what an agent writes counts
@@ -25,10 +27,10 @@ func (s *Store) ID(ctx context.Context) (string, error) {
 	return strings.TrimSpace(string(id[:min(len(id), maxID)])), err // An operator may have typed it.
 }
 
-// Expect takes the ID that a broker has named. An empty one, as from a broker that has just started, replaces no other.
-func (s *Store) Expect(id string) {
-	if id != "" || s.expected.Load() == nil {
-		s.expected.Store(&id)
+// Expect takes what a broker says of the store. An empty ID, as from a broker that has just started, replaces no other.
+func (s *Store) Expect(seen link.StoreSeen) {
+	if seen.ID != "" || s.expected.Load() == nil {
+		s.expected.Store(&seen)
 	}
 }
 
@@ -36,7 +38,7 @@ func errAnotherStore(found, want string) error {
 	return fmt.Errorf("%s is %q there, and the cluster's store has %q; has a mount failed? A folder that really replaces that store needs its id in that file", idName, found, want)
 }
 
-// verify gives the store an ID if it has none, and fails if the brokers have named another.
+// verify gives the store an ID if it has none, which is only a stand-in if it once had another. It fails if the brokers have named another.
 func (s *Store) verify(ctx context.Context) error {
 	id, err := s.ID(ctx)
 	if err == nil && id == "" {
@@ -44,12 +46,14 @@ func (s *Store) verify(ctx context.Context) error {
 		err = s.putBytes(ctx, idName, []byte(id))
 	}
 	switch want := s.expected.Load(); {
-	case err != nil || want == nil || *want == id:
+	case err != nil || want == nil || want.ID == id:
 		return err
-	case *want == "":
+	case want.StandIn == id:
+		return s.putBytes(ctx, idName, []byte(want.ID))
+	case want.ID == "":
 		return fmt.Errorf("its broker has yet to find %s there. In a new store that takes a second; if it lasts, a mount has failed", idName)
 	default:
-		return errAnotherStore(id, *want)
+		return errAnotherStore(id, want.ID)
 	}
 }
 

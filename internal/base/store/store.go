@@ -51,8 +51,8 @@ type Store struct {
 	bucket      Bucket
 	pace        *rate.Limiter
 	busySilence time.Duration
-	expected    *atomic.Pointer[string] // See Expect.
-	folder      string                  // Empty unless it is one.
+	expected    *atomic.Pointer[link.StoreSeen] // See Expect.
+	folder      string                          // Empty unless it is one.
 }
 
 // An agent copies outside batch's throttle, so it moves no more than this in a second, all containers together.
@@ -60,7 +60,7 @@ const mostPerSecond = 128 << 20
 
 // New returns the store in a bucket.
 func New(b Bucket) *Store {
-	return &Store{bucket: b, pace: rate.NewLimiter(mostPerSecond, maxChunk), busySilence: busySilence, expected: new(atomic.Pointer[string])}
+	return &Store{bucket: b, pace: rate.NewLimiter(mostPerSecond, maxChunk), busySilence: busySilence, expected: new(atomic.Pointer[link.StoreSeen])}
 }
 
 // NewMounted is New for a bucket that is a folder, and so reads as empty when its mount has failed.

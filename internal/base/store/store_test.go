@@ -195,8 +195,8 @@ func TestNothingIsStoredInAnotherStoreThanTheBrokers(t *testing.T) {
 	for range 2 { // The first time, no agent has used the store.
 		id, err := broker.ID(t.Context())
 		check(t, err)
-		mounted.Expect(id)
-		unmounted.Expect(id)
+		mounted.Expect(link.StoreSeen{ID: id})
+		unmounted.Expect(link.StoreSeen{ID: id})
 		_, restored := unmounted.RestoreCheckpoint(t.Context(), Attempt{"task", "a"}, t.TempDir(), 0, 0)
 		if unmounted.Check(t.Context()) == nil || put(unmounted) == nil || restored == nil {
 			t.Errorf("with the id %q, an empty folder passes for the store", id)
@@ -205,7 +205,7 @@ func TestNothingIsStoredInAnotherStoreThanTheBrokers(t *testing.T) {
 			t.Errorf("with the id %q, the check of the true store gives %v", id, err)
 		}
 	}
-	mounted.Expect("") // Its broker has restarted.
+	mounted.Expect(link.StoreSeen{}) // Its broker has restarted.
 	check(t, put(mounted))
 	cluster.midway = func(string) { cluster.midway = nil; cluster.objects.Clear() }
 	if put(mounted) == nil {

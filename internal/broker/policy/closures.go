@@ -8,7 +8,7 @@ import (
 	"sublet.example/sublet/internal/ledger"
 )
 
-// With returns p together with the closures that commands have set. Of two deadlines for a node, the earlier holds.
+// With returns p together with the closures that commands have set.
 func (p *Policy) With(closures []ledger.Closure) *Policy {
 	next := &Policy{nodes: make(map[string]NodeRule, len(p.nodes)+len(closures))}
 	maps.Copy(next.nodes, p.nodes)
@@ -18,8 +18,8 @@ func (p *Policy) With(closures []ledger.Closure) *Policy {
 	for _, c := range closures {
 		if c.Kind == ledger.NodeCordon {
 			rule := NodeRule{Cordon: true, Reason: c.Reason, DrainBy: next.nodes[c.Name].DrainBy}
-			if by := time.Unix(c.DrainBy, 0); c.DrainBy != 0 && (rule.DrainBy.IsZero() || by.Before(rule.DrainBy)) {
-				rule.DrainBy = by
+			if c.DrainBy != 0 {
+				rule.DrainBy = time.Unix(c.DrainBy, 0)
 			}
 			next.nodes[c.Name] = rule
 			continue
@@ -59,6 +59,22 @@ func (d *Document) Closures() (all []ledger.Closure) {
 	return all
 }
 
+// NewDrains returns the deadlines, by node, that next sets and d does not. Both must have passed Check.
+func (d *Document) NewDrains(next *Document) map[string]int64 {
+	by := map[string]int64{}
+	for _, c := range next.Closures() {
+		if c.DrainBy != 0 {
+			by[c.Name] = c.DrainBy
+		}
+	}
+	for _, c := range d.Closures() {
+		if c.Kind == ledger.NodeCordon && by[c.Name] == c.DrainBy {
+			delete(by, c.Name)
+		}
+	}
+	return by
+}
+
 // Lift takes closures out of the document.
 func (d *Document) Lift(closures []ledger.Closure) {
 	nodes := map[string]bool{}
@@ -68,15 +84,6 @@ func (d *Document) Lift(closures []ledger.Closure) {
 		}
 	}
 	d.Nodes = slices.DeleteFunc(d.Nodes, func(n NodeDoc) bool { return nodes[n.Name] })
-}
-
-// PutOff takes out the drains that would end before those among closures.
-func (d *Document) PutOff(closures []ledger.Closure) {
-	by := map[string]int64{}
-	for _, c := range closures {
-		by[c.Name] = c.DrainBy
-	}
-	d.Lift(slices.DeleteFunc(d.Closures(), func(c ledger.Closure) bool { return c.DrainBy == 0 || c.DrainBy >= by[c.Name] }))
 }
 
 // Close writes closures into the document. A node's stands, unless the new one is a drain.

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -59,4 +60,28 @@ func closureTo(c ledger.Closure) *pb.Closure {
 		m.DrainBy = timestamppb.New(time.Unix(c.DrainBy, 0))
 	}
 	return m
+}
+
+// hastened returns the commanded drains whose deadlines a new source brings forward. A command's would otherwise come before it.
+func (s *server) hastened(ctx context.Context, inForce, source string) (drains []ledger.Closure, _ error) {
+	old, _ := policy.Decode(inForce) // One that can't be read must still be replaceable.
+	next, err := policy.Decode(source)
+	if err != nil {
+		return nil, err
+	}
+	by := cmp.Or(old, new(policy.Document)).NewDrains(next)
+	for from := (ledger.ClosureKey{Kind: ledger.NodeCordon}); len(by) > 0; {
+		page, _, err := s.ledger.Closures(ctx, from, apipb.MaxBatch+1)
+		for _, c := range page[:min(len(page), apipb.MaxBatch)] {
+			if at, written := by[c.Name]; written && c.Kind == ledger.NodeCordon && at < c.DrainBy {
+				c.DrainBy = at
+				drains = append(drains, c)
+			}
+		}
+		if err != nil || len(page) <= apipb.MaxBatch {
+			return drains, err
+		}
+		from = page[apipb.MaxBatch].ClosureKey
+	}
+	return nil, nil
 }

@@ -135,8 +135,6 @@ func (e edit) plan(h policies, closures []ledger.Closure, now time.Time) (change
 		change, err = migration(inForce, now)
 	case e.lift:
 		change.Policy, err = rewritten(inForce, now, func(d *policy.Document) { d.Lift(closures) })
-	case e.drainBy != 0:
-		change.Policy, err = rewritten(inForce, now, func(d *policy.Document) { d.PutOff(closures) })
 	}
 	if change.Policy.Nonce = rand.Uint64(); e.lift {
 		change.Lift = apipb.Each(closures, func(c ledger.Closure) ledger.ClosureKey { return c.ClosureKey })

@@ -30,18 +30,17 @@ func (s *server) watchStore(ctx context.Context) error {
 			continue
 		}
 		pause = storeEvery
-		id, err := follower.Look(ctx, kept)
+		seen, err := follower.Look(ctx, kept)
 		if last := s.storeFault.Swap(&err); err != nil && (last == nil || *last == nil) && ctx.Err() == nil {
 			s.log.Warn("the store can't be read", "cause", err)
 		}
 		if err != nil {
-			id = cmp.Or(kept, s.store.Load().ID)
-		} else if folder != "" && id != "" && id != kept {
-			change := ledger.StoreChange{Store: ledger.Store{Folder: folder, ID: id}, Was: kept}
-			s.with(func(mono.Time) { s.core.ChangeStore(change) })
+			seen = link.StoreSeen{ID: cmp.Or(kept, s.store.Load().ID)}
+		} else if folder != "" && kept == "" && seen.ID != "" {
+			s.with(func(mono.Time) { s.core.AddStore(ledger.Store{Folder: folder, ID: seen.ID}) })
 		}
-		if id != s.store.Load().ID {
-			s.store.Store(&link.StoreSeen{ID: id})
+		if seen != *s.store.Load() {
+			s.store.Store(&seen)
 		}
 	}
 	return nil

@@ -149,7 +149,7 @@ func openFrom(m *pb.Open) ledger.Open {
 
 func tickTo(t ledger.Tick) *pb.Tick {
 	return &pb.Tick{
-		Heartbeats: apipb.Each(t.Heartbeats, heartbeatTo), Store: optionalTo(t.Store, storeChangeTo),
+		Heartbeats: apipb.Each(t.Heartbeats, heartbeatTo), Store: optionalTo(t.Store, storeTo),
 		MailRead: t.MailRead, PolicyVersion: t.PolicyVersion, RevokedVersion: t.RevokedVersion, Last: t.Last, Adrift: t.Adrift,
 		ForeignLease: int64(t.ForeignLease), Strangers: apipb.Each(t.Strangers, number[uint64]),
 	}
@@ -157,7 +157,7 @@ func tickTo(t ledger.Tick) *pb.Tick {
 
 func tickFrom(m *pb.Tick) ledger.Tick {
 	return ledger.Tick{
-		Heartbeats: apipb.Each(m.GetHeartbeats(), heartbeatFrom), Store: optionalFrom(m.GetStore(), storeChangeFrom),
+		Heartbeats: apipb.Each(m.GetHeartbeats(), heartbeatFrom), Store: optionalFrom(m.GetStore(), storeFrom),
 		MailRead: m.GetMailRead(), PolicyVersion: m.GetPolicyVersion(), RevokedVersion: m.GetRevokedVersion(), Last: m.GetLast(),
 		Adrift: m.GetAdrift(), ForeignLease: time.Duration(m.GetForeignLease()), Strangers: apipb.Each(m.GetStrangers(), number[grant.ClusterID]),
 	}

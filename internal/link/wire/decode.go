@@ -40,7 +40,7 @@ func decode(f *linkv1.Frame) (m Message, err error) {
 	case *linkv1.Frame_Warning:
 		m.Warning = &link.Warning{First: k.Warning.GetFirst(), Last: k.Warning.GetLast()}
 	case *linkv1.Frame_StoreSeen:
-		m.StoreSeen = &link.StoreSeen{ID: string(k.StoreSeen.GetId())}
+		m.StoreSeen = &link.StoreSeen{ID: string(k.StoreSeen.GetId()), StandIn: string(k.StoreSeen.GetStandIn())}
 	case *linkv1.Frame_Revoked:
 		m.Revoked = &link.Revoked{Serials: k.Revoked.GetSerials()}
 	case *linkv1.Frame_Move:

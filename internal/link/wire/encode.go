@@ -52,7 +52,7 @@ func encode(m Message) *linkv1.Frame {
 	case m.Warning != nil:
 		f.Kind = &linkv1.Frame_Warning{Warning: &linkv1.Warning{First: m.Warning.First, Last: m.Warning.Last}}
 	case m.StoreSeen != nil:
-		f.Kind = &linkv1.Frame_StoreSeen{StoreSeen: &linkv1.StoreSeen{Id: []byte(m.StoreSeen.ID)}}
+		f.Kind = &linkv1.Frame_StoreSeen{StoreSeen: &linkv1.StoreSeen{Id: []byte(m.StoreSeen.ID), StandIn: []byte(m.StoreSeen.StandIn)}}
 	case m.Revoked != nil:
 		f.Kind = &linkv1.Frame_Revoked{Revoked: &linkv1.Revoked{Serials: m.Revoked.Serials}}
 	case m.Move != nil:

@@ -31,11 +31,11 @@ type Options struct {
 	Brokers     []string      // At least one host:port. More are learned from the first link.
 	// Dial returns an authenticated connection that speaks wire.ALPN, with its handshake done.
 	Dial       func(ctx context.Context, broker string) (net.Conn, error)
-	SpareAfter time.Duration     // The least wait between a link and its spare connection. Zero means 10 s.
-	Logs       Logs              // Nil means that the node keeps no output.
-	Joined     func(pool string) // Optional. It is called for each new link.
-	StoreSeen  func(id string)   // Optional. It is called for each [link.StoreSeen].
-	Revoked    RevokedList       // Optional.
+	SpareAfter time.Duration        // The least wait between a link and its spare connection. Zero means 10 s.
+	Logs       Logs                 // Nil means that the node keeps no output.
+	Joined     func(pool string)    // Optional. It is called for each new link.
+	StoreSeen  func(link.StoreSeen) // Optional.
+	Revoked    RevokedList          // Optional.
 	// Doubt is called under the lock for each container whose end the ledger may have without this node's word: one that had
 	// ended before a link, and one that a broker stops. Optional.
 	Doubt func(container.ID)

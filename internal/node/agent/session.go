@@ -124,7 +124,7 @@ func (a *Agent) receive(ctx context.Context, s *session, m wire.Message, dialer 
 		s.moving = true
 		go a.move(ctx, s, m.Move.To)
 	case m.StoreSeen != nil && a.opts.StoreSeen != nil:
-		a.opts.StoreSeen(m.StoreSeen.ID)
+		a.opts.StoreSeen(*m.StoreSeen)
 	case m.Revoked != nil:
 		a.opts.Revoked.Set(strings.Fields(m.Revoked.Serials))
 	case m.LogQuery != nil:

@@ -27,7 +27,7 @@ type poolStore struct {
 }
 
 // linkStore puts a poolStore in the place of a node's store, if it has one, and has the agent tell it what brokers say.
-func linkStore(o *runner.Options) (joined func(pool string), seen func(id string)) {
+func linkStore(o *runner.Options) (joined func(pool string), seen func(link.StoreSeen)) {
 	plain, ok := o.Store.(*store.Store)
 	s, changed := &poolStore{Store: plain, known: make(chan struct{})}, make(chan struct{}, 1)
 	s.pool.Store(new(""))
@@ -41,13 +41,13 @@ func linkStore(o *runner.Options) (joined func(pool string), seen func(id string
 		return joined, nil
 	}
 	o.Store, o.StoreChanged = s, changed
-	var last *string
-	return joined, func(id string) {
-		plain.Expect(id)
-		if (last == nil || *last != id) && len(changed) == 0 { // The check that follows gives an id to a store that has lost its own.
+	var last *link.StoreSeen
+	return joined, func(seen link.StoreSeen) {
+		plain.Expect(seen)
+		if (last == nil || *last != seen) && len(changed) == 0 { // The check that follows mends a store that has lost its id.
 			changed <- struct{}{}
 		}
-		last = &id
+		last = &seen
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/base/store"
 	"sublet.example/sublet/internal/base/store/bucket"
+	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/internal/node/runner"
 )
 
@@ -27,7 +28,7 @@ func TestASaveThatFindsNoMarkIsKeptUntilABrokerHasNamedTheStore(t *testing.T) {
 		t.Errorf("before any link, it gives %v", err)
 	}
 	id, err := mountPoint.ID(t.Context())
-	seen(id)
+	seen(link.StoreSeen{ID: id})
 	joined("pool")
 	if err := errors.Join(err, save()); !errors.Is(err, store.ErrSuperseded) {
 		t.Errorf("in the cluster's store, it gives %v", err)

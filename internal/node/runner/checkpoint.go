@@ -53,17 +53,23 @@ func (r *Runner) restoreCheckpoint(t *task, p *plan) error {
 
 func (t *task) runs() bool { return t.snapshot().Phase < host.Dying }
 
-// keepMarks lets the containers that are running save to a store that was emptied. It holds up nothing: each tries for as long as it runs.
+const (
+	// emptyingTakes is how long after a change of the store's id other files may still be vanishing from it.
+	emptyingTakes = 10 * time.Minute
+	marksEvery    = 2 * time.Second
+)
+
+// keepMarks lets the containers that are running save to a store that is being emptied.
 func (r *Runner) keepMarks(ctx context.Context) {
-	for t := range r.live.all() {
-		if t.record.Checkpoint == "" || t.marking.Swap(true) {
-			continue
-		}
-		go func() {
-			defer t.marking.Store(false)
-			for t.runs() && r.cfg.Store.KeepMark(ctx, t.attempt(), t.runs) != nil && mono.Sleep(ctx, time.Second) == nil {
+	for {
+		for t := range r.live.all() {
+			if t.record.Checkpoint != "" && t.runs() {
+				_ = r.cfg.Store.KeepMark(ctx, t.attempt(), t.runs) // The next round tries again.
 			}
-		}()
+		}
+		if mono.Sleep(ctx, marksEvery) != nil {
+			return
+		}
 	}
 }
 

@@ -24,12 +24,15 @@ type markingStore struct {
 
 func (s markingStore) KeepMark(ctx context.Context, a store.Attempt, runs func() bool) error {
 	err := s.Store.KeepMark(ctx, a, runs)
-	s.kept <- err
+	select {
+	case s.kept <- err:
+	case <-ctx.Done():
+	}
 	return err
 }
 
 func TestARunningContainerCanStillSaveToAStoreThatWasEmptied(t *testing.T) {
-	dir, changed, kept := t.TempDir(), make(chan struct{}, 1), make(chan error, 1)
+	dir, changed, kept := t.TempDir(), make(chan struct{}, 1), make(chan error)
 	s, err := bucket.Flags{Store: dir}.Open()
 	if err != nil {
 		t.Fatal(err)
@@ -38,14 +41,20 @@ func TestARunningContainerCanStillSaveToAStoreThatWasEmptied(t *testing.T) {
 	r := &Runner{suspect: make(chan struct{}, 1), live: liveSet{tasks: map[*task]*cgroup.OOMWatch{running: nil}}}
 	r.cfg.Store, r.cfg.StoreChanged = markingStore{s, kept}, changed
 	_, err = s.RestoreCheckpoint(t.Context(), running.attempt(), t.TempDir(), os.Getuid(), os.Getgid())
-	err = errors.Join(err, os.RemoveAll(filepath.Join(dir, "v1")))
 	changed <- struct{}{}
-	go r.doubtStore(t.Context())
-	if err := errors.Join(err, <-kept, s.SaveCheckpoint(t.Context(), running.attempt(), t.TempDir(), grant.MiB)); err != nil {
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	go r.doubtStore(ctx)
+	// The mark goes some time after the id.
+	err = errors.Join(err, <-kept, os.RemoveAll(filepath.Join(dir, "v1/checkpoints")))
+	for err == nil && !exists(filepath.Join(dir, "v1/checkpoints/task.busy")) {
+		err = <-kept
+	}
+	running.kill(container.End{Reason: container.LeaseExpired})
+	if err := errors.Join(err, s.SaveCheckpoint(t.Context(), running.attempt(), t.TempDir(), grant.MiB)); err != nil {
 		t.Error(err)
 	}
 
-	running.kill(container.End{Reason: container.LeaseExpired})
 	err = s.KeepMark(t.Context(), running.attempt(), running.runs)
 	if err := errors.Join(err, s.SaveCheckpoint(t.Context(), running.attempt(), t.TempDir(), grant.MiB)); !errors.Is(err, store.ErrSuperseded) {
 		t.Errorf("one that was killed got its mark back: %v", err)

@@ -69,6 +69,8 @@ func (r *Runner) outlastStore(call func(context.Context) error) error {
 
 // doubtStore has the node probed whenever its broker names another store than before, and mends what that may lack.
 func (r *Runner) doubtStore(ctx context.Context) {
+	stop := func() {}
+	defer func() { stop() }()
 	for {
 		select {
 		case <-ctx.Done():
@@ -79,6 +81,9 @@ func (r *Runner) doubtStore(ctx context.Context) {
 		case <-ctx.Done():
 		case r.suspect <- struct{}{}:
 		}
-		r.keepMarks(ctx)
+		stop()
+		mending, cancel := context.WithTimeout(ctx, emptyingTakes)
+		stop = cancel
+		go r.keepMarks(mending)
 	}
 }

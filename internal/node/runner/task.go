@@ -38,7 +38,6 @@ type task struct {
 	leftFor time.Duration // How long the processes that its command left behind have had.
 	heldUp  atomic.Bool   // It is paused, or wants more CPU than batch has.
 
-	marking  atomic.Bool // See [Runner.keepMarks].
 	weighted atomic.Bool // Its threads are to have the normal policy.
 
 	mu        sync.Mutex

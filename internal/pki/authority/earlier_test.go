@@ -36,13 +36,18 @@ func TestARotationWaitsForEveryHolderOfANameFromAnEarlierRelease(t *testing.T) {
 }
 
 func TestARevocationEndsWhatAnEarlierReleaseRenewedAfterTheBackup(t *testing.T) {
-	s, fired := newStore(t), named(pki.Viewer, "fired")
-	lost, other := issueEarly(s, fired, 1)[0], issueEarly(s, named(pki.Viewer, "other"), 1)[0]
-	issueEarly(s, fired, 1) // The file now knows only this one.
-	server := must(NewServer(Options{Store: s})).Credentials
-	must(s.Revoke(fired.Identity))
-	server.SetRevoked(pki.FromBroker, listOf(s, nil))
-	if next := leaf(s.Issue(fired)); !server.Revokes(lost) || server.Revokes(other) || server.Revokes(next) {
-		t.Errorf("its own is revoked: %t; another's: %t; its next: %t", server.Revokes(lost), server.Revokes(other), server.Revokes(next))
+	for _, served := range []bool{true, false} {
+		s, fired := newStore(t), named(pki.Viewer, "fired")
+		lost, other := issueEarly(s, fired, 1)[0], issueEarly(s, named(pki.Viewer, "other"), 1)[0]
+		issueEarly(s, fired, 1) // The file now knows only this one.
+		if served {
+			check(s.noteServed())
+		}
+		must(s.Revoke(fired.Identity))
+		server := must(NewServer(Options{Store: s})).Credentials
+		server.SetRevoked(pki.FromBroker, listOf(s, nil))
+		if next := leaf(s.Issue(fired)); !server.Revokes(lost) || server.Revokes(other) || server.Revokes(next) {
+			t.Errorf("served first %t: its own is revoked: %t; another's: %t; its next: %t", served, server.Revokes(lost), server.Revokes(other), server.Revokes(next))
+		}
 	}
 }

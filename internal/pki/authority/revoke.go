@@ -79,6 +79,17 @@ func (t *tx) endEarlyFamily(h *holder) error {
 	return err
 }
 
+// endEarlyFamilies makes up for what endEarlyFamily left alone, for each name that has not enrolled again.
+func (t *tx) endEarlyFamilies() error {
+	entries, err := all[holder](t, holdersBucket)
+	for _, e := range entries {
+		if h := &e.value; h.Revocations > 0 && !h.active(t.now) {
+			err = cmp.Or(err, t.endEarlyFamily(h))
+		}
+	}
+	return err
+}
+
 func (t *tx) listFamily(h *holder, family string) error {
 	return t.put(h.revokedBucket(), family, t.now.Add(max(h.Lifetime, pki.DefaultLifetime)))
 }

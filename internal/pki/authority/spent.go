@@ -91,7 +91,7 @@ func (s *Store) noteServed() error {
 	if err == nil && !served {
 		s.asking.Store(true)
 		s.neverServed = true
-		err = s.update(func(t *tx) error { return t.put(headBucket, servedKey, true) })
+		err = s.update(func(t *tx) error { return cmp.Or(t.put(headBucket, servedKey, true), t.endEarlyFamilies()) })
 	}
 	return err
 }

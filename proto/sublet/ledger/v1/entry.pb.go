@@ -1724,10 +1724,10 @@ type Tick struct {
 	RevokedVersion uint64                 `protobuf:"varint,4,opt,name=revoked_version,json=revokedVersion,proto3" json:"revoked_version,omitempty"`
 	Last           bool                   `protobuf:"varint,5,opt,name=last,proto3" json:"last,omitempty"`
 	// Format 2.
-	Adrift        bool         `protobuf:"varint,6,opt,name=adrift,proto3" json:"adrift,omitempty"`
-	ForeignLease  int64        `protobuf:"varint,7,opt,name=foreign_lease,json=foreignLease,proto3" json:"foreign_lease,omitempty"`
-	Strangers     []uint64     `protobuf:"fixed64,8,rep,packed,name=strangers,proto3" json:"strangers,omitempty"`
-	Store         *StoreChange `protobuf:"bytes,9,opt,name=store,proto3" json:"store,omitempty"`
+	Adrift        bool     `protobuf:"varint,6,opt,name=adrift,proto3" json:"adrift,omitempty"`
+	ForeignLease  int64    `protobuf:"varint,7,opt,name=foreign_lease,json=foreignLease,proto3" json:"foreign_lease,omitempty"`
+	Strangers     []uint64 `protobuf:"fixed64,8,rep,packed,name=strangers,proto3" json:"strangers,omitempty"`
+	Store         *Store   `protobuf:"bytes,9,opt,name=store,proto3" json:"store,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1818,7 +1818,7 @@ func (x *Tick) GetStrangers() []uint64 {
 	return nil
 }
 
-func (x *Tick) GetStore() *StoreChange {
+func (x *Tick) GetStore() *Store {
 	if x != nil {
 		return x.Store
 	}
@@ -1877,58 +1877,6 @@ func (x *Store) GetId() []byte {
 	return nil
 }
 
-type StoreChange struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Store         *Store                 `protobuf:"bytes,1,opt,name=store,proto3" json:"store,omitempty"`
-	Was           []byte                 `protobuf:"bytes,2,opt,name=was,proto3" json:"was,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *StoreChange) Reset() {
-	*x = StoreChange{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[24]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *StoreChange) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*StoreChange) ProtoMessage() {}
-
-func (x *StoreChange) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[24]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use StoreChange.ProtoReflect.Descriptor instead.
-func (*StoreChange) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{24}
-}
-
-func (x *StoreChange) GetStore() *Store {
-	if x != nil {
-		return x.Store
-	}
-	return nil
-}
-
-func (x *StoreChange) GetWas() []byte {
-	if x != nil {
-		return x.Was
-	}
-	return nil
-}
-
 type Result struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Verdict       uint32                 `protobuf:"varint,1,opt,name=verdict,proto3" json:"verdict,omitempty"`
@@ -1951,7 +1899,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[25]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1963,7 +1911,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[25]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1976,7 +1924,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{25}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Result) GetVerdict() uint32 {
@@ -2095,7 +2043,7 @@ type PoolStatus struct {
 
 func (x *PoolStatus) Reset() {
 	*x = PoolStatus{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[26]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2107,7 +2055,7 @@ func (x *PoolStatus) String() string {
 func (*PoolStatus) ProtoMessage() {}
 
 func (x *PoolStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[26]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2120,7 +2068,7 @@ func (x *PoolStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolStatus.ProtoReflect.Descriptor instead.
 func (*PoolStatus) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{26}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PoolStatus) GetName() string {
@@ -2197,7 +2145,7 @@ type Squared struct {
 
 func (x *Squared) Reset() {
 	*x = Squared{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[27]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2209,7 +2157,7 @@ func (x *Squared) String() string {
 func (*Squared) ProtoMessage() {}
 
 func (x *Squared) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[27]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2222,7 +2170,7 @@ func (x *Squared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Squared.ProtoReflect.Descriptor instead.
 func (*Squared) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{27}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Squared) GetVerdict() uint32 {
@@ -2256,7 +2204,7 @@ type Guest struct {
 
 func (x *Guest) Reset() {
 	*x = Guest{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[28]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2268,7 +2216,7 @@ func (x *Guest) String() string {
 func (*Guest) ProtoMessage() {}
 
 func (x *Guest) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[28]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2281,7 +2229,7 @@ func (x *Guest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Guest.ProtoReflect.Descriptor instead.
 func (*Guest) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{28}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Guest) GetId() string {
@@ -2311,7 +2259,7 @@ type Attached struct {
 
 func (x *Attached) Reset() {
 	*x = Attached{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[29]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2323,7 +2271,7 @@ func (x *Attached) String() string {
 func (*Attached) ProtoMessage() {}
 
 func (x *Attached) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[29]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2336,7 +2284,7 @@ func (x *Attached) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attached.ProtoReflect.Descriptor instead.
 func (*Attached) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{29}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Attached) GetVerdict() uint32 {
@@ -2384,7 +2332,7 @@ type Opened struct {
 
 func (x *Opened) Reset() {
 	*x = Opened{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[30]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2396,7 +2344,7 @@ func (x *Opened) String() string {
 func (*Opened) ProtoMessage() {}
 
 func (x *Opened) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[30]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2409,7 +2357,7 @@ func (x *Opened) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opened.ProtoReflect.Descriptor instead.
 func (*Opened) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{30}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Opened) GetVerdict() uint32 {
@@ -2440,7 +2388,7 @@ type Found struct {
 
 func (x *Found) Reset() {
 	*x = Found{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[31]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2452,7 +2400,7 @@ func (x *Found) String() string {
 func (*Found) ProtoMessage() {}
 
 func (x *Found) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[31]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2465,7 +2413,7 @@ func (x *Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Found.ProtoReflect.Descriptor instead.
 func (*Found) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{31}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Found) GetVerdict() uint32 {
@@ -2521,7 +2469,7 @@ type Mail struct {
 
 func (x *Mail) Reset() {
 	*x = Mail{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[32]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2533,7 +2481,7 @@ func (x *Mail) String() string {
 func (*Mail) ProtoMessage() {}
 
 func (x *Mail) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[32]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2546,7 +2494,7 @@ func (x *Mail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mail.ProtoReflect.Descriptor instead.
 func (*Mail) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{32}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Mail) GetSeq() uint64 {
@@ -2583,7 +2531,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[33]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2595,7 +2543,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[33]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2608,7 +2556,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{33}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Peer) GetAddress() *Address {
@@ -2665,7 +2613,7 @@ type Ticked struct {
 
 func (x *Ticked) Reset() {
 	*x = Ticked{}
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[34]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2677,7 +2625,7 @@ func (x *Ticked) String() string {
 func (*Ticked) ProtoMessage() {}
 
 func (x *Ticked) ProtoReflect() protoreflect.Message {
-	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[34]
+	mi := &file_sublet_ledger_v1_entry_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2690,7 +2638,7 @@ func (x *Ticked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticked.ProtoReflect.Descriptor instead.
 func (*Ticked) Descriptor() ([]byte, []int) {
-	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{34}
+	return file_sublet_ledger_v1_entry_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Ticked) GetMail() []*Mail {
@@ -2912,7 +2860,7 @@ const file_sublet_ledger_v1_entry_proto_rawDesc = "" +
 	"\x04echo\x18\x02 \x01(\v2\x17.sublet.ledger.v1.StampR\x04echo\x122\n" +
 	"\aconfirm\x18\x03 \x01(\v2\x18.sublet.ledger.v1.CursorR\aconfirm\x12-\n" +
 	"\x05heard\x18\x04 \x01(\v2\x17.sublet.ledger.v1.StampR\x05heard\x12\x12\n" +
-	"\x04mark\x18\x05 \x01(\x04R\x04mark\"\xd4\x02\n" +
+	"\x04mark\x18\x05 \x01(\x04R\x04mark\"\xce\x02\n" +
 	"\x04Tick\x12;\n" +
 	"\n" +
 	"heartbeats\x18\x01 \x03(\v2\x1b.sublet.ledger.v1.HeartbeatR\n" +
@@ -2923,14 +2871,11 @@ const file_sublet_ledger_v1_entry_proto_rawDesc = "" +
 	"\x04last\x18\x05 \x01(\bR\x04last\x12\x16\n" +
 	"\x06adrift\x18\x06 \x01(\bR\x06adrift\x12#\n" +
 	"\rforeign_lease\x18\a \x01(\x03R\fforeignLease\x12\x1c\n" +
-	"\tstrangers\x18\b \x03(\x06R\tstrangers\x123\n" +
-	"\x05store\x18\t \x01(\v2\x1d.sublet.ledger.v1.StoreChangeR\x05store\"/\n" +
+	"\tstrangers\x18\b \x03(\x06R\tstrangers\x12-\n" +
+	"\x05store\x18\t \x01(\v2\x17.sublet.ledger.v1.StoreR\x05store\"/\n" +
 	"\x05Store\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\fR\x06folder\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\fR\x02id\"N\n" +
-	"\vStoreChange\x12-\n" +
-	"\x05store\x18\x01 \x01(\v2\x17.sublet.ledger.v1.StoreR\x05store\x12\x10\n" +
-	"\x03was\x18\x02 \x01(\fR\x03was\"\xb9\x04\n" +
+	"\x02id\x18\x02 \x01(\fR\x02id\"\xb9\x04\n" +
 	"\x06Result\x12\x18\n" +
 	"\averdict\x18\x01 \x01(\rR\averdict\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12-\n" +
@@ -3021,43 +2966,42 @@ func file_sublet_ledger_v1_entry_proto_rawDescGZIP() []byte {
 	return file_sublet_ledger_v1_entry_proto_rawDescData
 }
 
-var file_sublet_ledger_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_sublet_ledger_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_sublet_ledger_v1_entry_proto_goTypes = []any{
-	(*Entry)(nil),       // 0: sublet.ledger.v1.Entry
-	(*Clock)(nil),       // 1: sublet.ledger.v1.Clock
-	(*Batch)(nil),       // 2: sublet.ledger.v1.Batch
-	(*Address)(nil),     // 3: sublet.ledger.v1.Address
-	(*Policy)(nil),      // 4: sublet.ledger.v1.Policy
-	(*Closure)(nil),     // 5: sublet.ledger.v1.Closure
-	(*PoolTotal)(nil),   // 6: sublet.ledger.v1.PoolTotal
-	(*Onset)(nil),       // 7: sublet.ledger.v1.Onset
-	(*Revoke)(nil),      // 8: sublet.ledger.v1.Revoke
-	(*Revoked)(nil),     // 9: sublet.ledger.v1.Revoked
-	(*Session)(nil),     // 10: sublet.ledger.v1.Session
-	(*Cursor)(nil),      // 11: sublet.ledger.v1.Cursor
-	(*Stamp)(nil),       // 12: sublet.ledger.v1.Stamp
-	(*End)(nil),         // 13: sublet.ledger.v1.End
-	(*Change)(nil),      // 14: sublet.ledger.v1.Change
-	(*Ended)(nil),       // 15: sublet.ledger.v1.Ended
-	(*Square)(nil),      // 16: sublet.ledger.v1.Square
-	(*Attach)(nil),      // 17: sublet.ledger.v1.Attach
-	(*Open)(nil),        // 18: sublet.ledger.v1.Open
-	(*Stop)(nil),        // 19: sublet.ledger.v1.Stop
-	(*Allocate)(nil),    // 20: sublet.ledger.v1.Allocate
-	(*Heartbeat)(nil),   // 21: sublet.ledger.v1.Heartbeat
-	(*Tick)(nil),        // 22: sublet.ledger.v1.Tick
-	(*Store)(nil),       // 23: sublet.ledger.v1.Store
-	(*StoreChange)(nil), // 24: sublet.ledger.v1.StoreChange
-	(*Result)(nil),      // 25: sublet.ledger.v1.Result
-	(*PoolStatus)(nil),  // 26: sublet.ledger.v1.PoolStatus
-	(*Squared)(nil),     // 27: sublet.ledger.v1.Squared
-	(*Guest)(nil),       // 28: sublet.ledger.v1.Guest
-	(*Attached)(nil),    // 29: sublet.ledger.v1.Attached
-	(*Opened)(nil),      // 30: sublet.ledger.v1.Opened
-	(*Found)(nil),       // 31: sublet.ledger.v1.Found
-	(*Mail)(nil),        // 32: sublet.ledger.v1.Mail
-	(*Peer)(nil),        // 33: sublet.ledger.v1.Peer
-	(*Ticked)(nil),      // 34: sublet.ledger.v1.Ticked
+	(*Entry)(nil),      // 0: sublet.ledger.v1.Entry
+	(*Clock)(nil),      // 1: sublet.ledger.v1.Clock
+	(*Batch)(nil),      // 2: sublet.ledger.v1.Batch
+	(*Address)(nil),    // 3: sublet.ledger.v1.Address
+	(*Policy)(nil),     // 4: sublet.ledger.v1.Policy
+	(*Closure)(nil),    // 5: sublet.ledger.v1.Closure
+	(*PoolTotal)(nil),  // 6: sublet.ledger.v1.PoolTotal
+	(*Onset)(nil),      // 7: sublet.ledger.v1.Onset
+	(*Revoke)(nil),     // 8: sublet.ledger.v1.Revoke
+	(*Revoked)(nil),    // 9: sublet.ledger.v1.Revoked
+	(*Session)(nil),    // 10: sublet.ledger.v1.Session
+	(*Cursor)(nil),     // 11: sublet.ledger.v1.Cursor
+	(*Stamp)(nil),      // 12: sublet.ledger.v1.Stamp
+	(*End)(nil),        // 13: sublet.ledger.v1.End
+	(*Change)(nil),     // 14: sublet.ledger.v1.Change
+	(*Ended)(nil),      // 15: sublet.ledger.v1.Ended
+	(*Square)(nil),     // 16: sublet.ledger.v1.Square
+	(*Attach)(nil),     // 17: sublet.ledger.v1.Attach
+	(*Open)(nil),       // 18: sublet.ledger.v1.Open
+	(*Stop)(nil),       // 19: sublet.ledger.v1.Stop
+	(*Allocate)(nil),   // 20: sublet.ledger.v1.Allocate
+	(*Heartbeat)(nil),  // 21: sublet.ledger.v1.Heartbeat
+	(*Tick)(nil),       // 22: sublet.ledger.v1.Tick
+	(*Store)(nil),      // 23: sublet.ledger.v1.Store
+	(*Result)(nil),     // 24: sublet.ledger.v1.Result
+	(*PoolStatus)(nil), // 25: sublet.ledger.v1.PoolStatus
+	(*Squared)(nil),    // 26: sublet.ledger.v1.Squared
+	(*Guest)(nil),      // 27: sublet.ledger.v1.Guest
+	(*Attached)(nil),   // 28: sublet.ledger.v1.Attached
+	(*Opened)(nil),     // 29: sublet.ledger.v1.Opened
+	(*Found)(nil),      // 30: sublet.ledger.v1.Found
+	(*Mail)(nil),       // 31: sublet.ledger.v1.Mail
+	(*Peer)(nil),       // 32: sublet.ledger.v1.Peer
+	(*Ticked)(nil),     // 33: sublet.ledger.v1.Ticked
 }
 var file_sublet_ledger_v1_entry_proto_depIdxs = []int32{
 	1,  // 0: sublet.ledger.v1.Entry.clock:type_name -> sublet.ledger.v1.Clock
@@ -3089,29 +3033,28 @@ var file_sublet_ledger_v1_entry_proto_depIdxs = []int32{
 	11, // 26: sublet.ledger.v1.Heartbeat.confirm:type_name -> sublet.ledger.v1.Cursor
 	12, // 27: sublet.ledger.v1.Heartbeat.heard:type_name -> sublet.ledger.v1.Stamp
 	21, // 28: sublet.ledger.v1.Tick.heartbeats:type_name -> sublet.ledger.v1.Heartbeat
-	24, // 29: sublet.ledger.v1.Tick.store:type_name -> sublet.ledger.v1.StoreChange
-	23, // 30: sublet.ledger.v1.StoreChange.store:type_name -> sublet.ledger.v1.Store
-	12, // 31: sublet.ledger.v1.Result.stamp:type_name -> sublet.ledger.v1.Stamp
-	26, // 32: sublet.ledger.v1.Result.pools:type_name -> sublet.ledger.v1.PoolStatus
-	27, // 33: sublet.ledger.v1.Result.squares:type_name -> sublet.ledger.v1.Squared
-	29, // 34: sublet.ledger.v1.Result.attaches:type_name -> sublet.ledger.v1.Attached
-	30, // 35: sublet.ledger.v1.Result.opens:type_name -> sublet.ledger.v1.Opened
-	31, // 36: sublet.ledger.v1.Result.stops:type_name -> sublet.ledger.v1.Found
-	31, // 37: sublet.ledger.v1.Result.allocates:type_name -> sublet.ledger.v1.Found
-	34, // 38: sublet.ledger.v1.Result.tick:type_name -> sublet.ledger.v1.Ticked
-	28, // 39: sublet.ledger.v1.Squared.guests:type_name -> sublet.ledger.v1.Guest
-	3,  // 40: sublet.ledger.v1.Peer.address:type_name -> sublet.ledger.v1.Address
-	32, // 41: sublet.ledger.v1.Ticked.mail:type_name -> sublet.ledger.v1.Mail
-	33, // 42: sublet.ledger.v1.Ticked.peers:type_name -> sublet.ledger.v1.Peer
-	4,  // 43: sublet.ledger.v1.Ticked.policy:type_name -> sublet.ledger.v1.Policy
-	9,  // 44: sublet.ledger.v1.Ticked.revoked:type_name -> sublet.ledger.v1.Revoked
-	5,  // 45: sublet.ledger.v1.Ticked.closures:type_name -> sublet.ledger.v1.Closure
-	23, // 46: sublet.ledger.v1.Ticked.stores:type_name -> sublet.ledger.v1.Store
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	23, // 29: sublet.ledger.v1.Tick.store:type_name -> sublet.ledger.v1.Store
+	12, // 30: sublet.ledger.v1.Result.stamp:type_name -> sublet.ledger.v1.Stamp
+	25, // 31: sublet.ledger.v1.Result.pools:type_name -> sublet.ledger.v1.PoolStatus
+	26, // 32: sublet.ledger.v1.Result.squares:type_name -> sublet.ledger.v1.Squared
+	28, // 33: sublet.ledger.v1.Result.attaches:type_name -> sublet.ledger.v1.Attached
+	29, // 34: sublet.ledger.v1.Result.opens:type_name -> sublet.ledger.v1.Opened
+	30, // 35: sublet.ledger.v1.Result.stops:type_name -> sublet.ledger.v1.Found
+	30, // 36: sublet.ledger.v1.Result.allocates:type_name -> sublet.ledger.v1.Found
+	33, // 37: sublet.ledger.v1.Result.tick:type_name -> sublet.ledger.v1.Ticked
+	27, // 38: sublet.ledger.v1.Squared.guests:type_name -> sublet.ledger.v1.Guest
+	3,  // 39: sublet.ledger.v1.Peer.address:type_name -> sublet.ledger.v1.Address
+	31, // 40: sublet.ledger.v1.Ticked.mail:type_name -> sublet.ledger.v1.Mail
+	32, // 41: sublet.ledger.v1.Ticked.peers:type_name -> sublet.ledger.v1.Peer
+	4,  // 42: sublet.ledger.v1.Ticked.policy:type_name -> sublet.ledger.v1.Policy
+	9,  // 43: sublet.ledger.v1.Ticked.revoked:type_name -> sublet.ledger.v1.Revoked
+	5,  // 44: sublet.ledger.v1.Ticked.closures:type_name -> sublet.ledger.v1.Closure
+	23, // 45: sublet.ledger.v1.Ticked.stores:type_name -> sublet.ledger.v1.Store
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_sublet_ledger_v1_entry_proto_init() }
@@ -3125,7 +3068,7 @@ func file_sublet_ledger_v1_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sublet_ledger_v1_entry_proto_rawDesc), len(file_sublet_ledger_v1_entry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   35,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -672,6 +672,7 @@ func (x *Welcome) GetUnixTime() int64 {
 type StoreSeen struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	StandIn       []byte                 `protobuf:"bytes,2,opt,name=stand_in,json=standIn,proto3" json:"stand_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -709,6 +710,13 @@ func (*StoreSeen) Descriptor() ([]byte, []int) {
 func (x *StoreSeen) GetId() []byte {
 	if x != nil {
 		return x.Id
+	}
+	return nil
+}
+
+func (x *StoreSeen) GetStandIn() []byte {
+	if x != nil {
+		return x.StandIn
 	}
 	return nil
 }
@@ -1687,9 +1695,10 @@ const file_sublet_link_v1_link_proto_rawDesc = "" +
 	"\abrokers\x18\x05 \x03(\tR\abrokers\x12+\n" +
 	"\x05stamp\x18\x06 \x01(\v2\x15.sublet.link.v1.StampR\x05stamp\x12\x16\n" +
 	"\x06broker\x18\a \x01(\x04R\x06broker\x12\x1b\n" +
-	"\tunix_time\x18\b \x01(\x03R\bunixTime\"\x1b\n" +
+	"\tunix_time\x18\b \x01(\x03R\bunixTime\"6\n" +
 	"\tStoreSeen\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\fR\x02id\"#\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12\x19\n" +
+	"\bstand_in\x18\x02 \x01(\fR\astandIn\"#\n" +
 	"\aRevoked\x12\x18\n" +
 	"\aserials\x18\x01 \x01(\tR\aserials\"\x16\n" +
 	"\x04Move\x12\x0e\n" +

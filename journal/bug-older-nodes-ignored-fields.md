@@ -8,7 +8,7 @@
 
 **Fix.** An agent says in its hello that it heeds what 0.3.0 added, and its broker puts that in the grant. An older broker does not, so one bit speaks for both. A start names the grant's version,
 which only that link can honour, so the bit holds for whatever is started under it. A broker refuses such a spec for an older agent, and the Go client sends none under a grant without the bit.
-The adapter offers those nodes no pod, and the queue passes them over task by task. Both say so.
+The adapter offers those nodes no pod, and the queue's placer keeps a team from them once one of its tasks has needed that. Both say so.
 
 | Added since 0.2.0 | With an older agent or broker |
 | --- | --- |
@@ -19,7 +19,10 @@ The adapter offers those nodes no pod, and the queue passes them over task by ta
 
 **Passed over.** A level for each feature: one release added them all. Sending plain pods to older nodes: each has a termination log and a read-only token.
 
-**Cost.** Once adapters and schedulers are upgraded, pods, and bare commands of any team but `default`, start only on upgraded nodes. What runs is not touched. The queue looks at each such task every 5 s meanwhile.
+**A wrong try.** The queue first put each such task aside for 5 s when it was offered an older node. The tester of this fix saw a team's whole line go aside, and get 6 tasks to another's 107 on the upgraded node.
+Only a task of `default` still does that: it needs an upgraded node only for a read-only file or a label, and must not hold back all the others.
+
+**Cost.** Once adapters and schedulers are upgraded, pods, and the tasks of any team but `default` that runs bare commands, start only on upgraded nodes. What runs is not touched.
 
 **Limit.** A scheduler of 0.2.0 that is given `read_only` or `empty_stdin` drops it, before any new code sees the task. So upgrade a program that uses those after the schedulers.
 

@@ -30,6 +30,7 @@ type Room struct {
 	Free    grant.Resources // For new work now.
 	Target  grant.Resources // What would be free with nothing on it.
 	Outlook grant.Outlook
+	Older   bool // See [Placer.ShunOlder].
 }
 
 type node struct {
@@ -69,6 +70,7 @@ type Placer[T any] struct {
 	turns []*team // Those with tasks in line, lowest level first.
 	nodes []*node
 	index index
+	older index // The nodes that are Older are in this one instead.
 
 	grown   fifo[*node] // Nodes that may fit a waiting task.
 	fresh   fifo[*lane] // Lanes that may fit a node that has not grown.
@@ -184,6 +186,10 @@ func (p *Placer[T]) SetNode(now mono.Time, index int, room Room) {
 	}
 	n := p.nodes[index]
 	grew := !room.Free.Fits(n.Free)
+	if room.Older != n.Older {
+		p.indexOf(n).remove(n)
+		grew = true
+	}
 	p.steady.add(&n.Room, -1)
 	p.steady.add(&room, 1)
 	p.lent = p.lent.Add(room.Target).Sub(n.Target)
@@ -199,7 +205,7 @@ func (p *Placer[T]) SetNode(now mono.Time, index int, room Room) {
 	n.Room = room
 	switch {
 	case n.claim == nil:
-		p.index.update(n)
+		p.indexOf(n).update(n)
 	case !n.claim.Request.Fits(room.Target):
 		p.unclaim(n)
 	case grew && !n.leastHeld.Fits(n.held()): // A task has ended. A grant that comes and goes is no progress.
@@ -230,7 +236,7 @@ func (p *Placer[T]) Next(now mono.Time) (task T, node int, ok bool) {
 		p.Remove(t)
 		n.took(now, l)
 		if n.claim == nil {
-			p.index.update(n)
+			p.indexOf(n).update(n)
 		}
 		return t.task.(T), n.index, true
 	}
@@ -303,7 +309,7 @@ func (p *Placer[T]) offer(n *node) {
 
 func (p *Placer[T]) freshen(l *lane) {
 	l.fresh = true
-	if !l.inFresh && p.index.rows != 0 { // With no room anywhere, it is a node that will find the lane.
+	if !l.inFresh && p.index.rows|p.older.rows != 0 { // With no room anywhere, it is a node that will find the lane.
 		l.inFresh = true
 		p.fresh.push(l)
 	}
@@ -342,7 +348,7 @@ func (p *Placer[T]) relieve(now mono.Time, stuck *node) {
 	p.unclaim(stuck)
 	for range min(len(p.nodes), maxProbes) {
 		p.relief = (p.relief + 1) % len(p.nodes)
-		if n := p.nodes[p.relief]; n.claim == nil && !n.exempt && n.tookAt > stuck.claimedAt && l.Request.Fits(n.Target) {
+		if n := p.nodes[p.relief]; n.claim == nil && !n.exempt && n.tookAt > stuck.claimedAt && !l.team.shuns(n) && l.Request.Fits(n.Target) {
 			p.claim(now, n, l)
 			return
 		}
@@ -350,7 +356,7 @@ func (p *Placer[T]) relieve(now mono.Time, stuck *node) {
 }
 
 func (p *Placer[T]) claim(now mono.Time, n *node, l *lane) {
-	p.index.remove(n)
+	p.indexOf(n).remove(n)
 	n.claim, n.claimedAt, n.leastHeld, n.position = l, now, n.held(), len(p.claimed)
 	p.claimed = append(p.claimed, n)
 	t := l.team
@@ -370,7 +376,7 @@ func (p *Placer[T]) unclaim(n *node) {
 		p.freshenAll(t)
 	}
 	n.claim = nil
-	p.index.update(n)
+	p.indexOf(n).update(n)
 	p.offer(n)
 }
 

@@ -52,10 +52,13 @@ func (p *Placer[T]) laneFor(n *node) *lane {
 	if n.Free.CPU <= 0 || n.Free.Memory <= 0 {
 		return nil
 	}
-	if n.claim != nil && !p.Allows(n.claim.Shape) {
+	if n.claim != nil && (!p.Allows(n.claim.Shape) || n.claim.team.shuns(n)) {
 		p.unclaim(n)
 	}
 	for _, t := range p.turns {
+		if t.shuns(n) {
+			continue
+		}
 		if n.claim != nil && n.claim.team == t {
 			return p.laneOf(t, n, n.claim)
 		}
@@ -112,10 +115,14 @@ func (p *Placer[T]) nodeFor(l *lane) *node {
 		l.fresh = false
 		return nil
 	}
-	var buffer [choices]*node
+	var buffer [2 * choices]*node
 	var best *node
 	var most float64
-	for _, n := range p.index.roomiest(l.Request, buffer[:0]) {
+	found := p.index.roomiest(l.Request, buffer[:0:choices])
+	if p.older.rows != 0 && !l.team.shunsOlder {
+		found = append(found, p.older.roomiest(l.Request, buffer[choices:choices])...)
+	}
+	for _, n := range found {
 		if room := copies(n.Free.Sub(n.Target.Sub(lasting(n, l))), l.Request); best == nil || room > most {
 			best, most = n, room
 		}

@@ -34,9 +34,10 @@ type team struct {
 	level       float64         // Of used and claimed, with lead.
 	// lead is how far it has lately been above the others, up to one task either way. In a small pool no whole numbers
 	// of tasks match the weights, and this makes the teams take turns with the odd one.
-	lead   float64
-	newest grant.Resources // The task that it started last.
-	inTurn bool            // It is in Placer.turns.
+	lead       float64
+	newest     grant.Resources // The task that it started last.
+	inTurn     bool            // It is in Placer.turns.
+	shunsOlder bool
 	// placeable says of the requests at the front of its line whether a node lends that much. It is asked again each second.
 	placeable map[grant.Resources]bool
 }
@@ -128,7 +129,7 @@ func (p *Placer[T]) allowance(t *team) grant.Resources {
 func (p *Placer[T]) isPlaceable(t *team, request grant.Resources) bool {
 	placeable, known := t.placeable[request]
 	if !known {
-		placeable = slices.ContainsFunc(p.nodes, func(n *node) bool { return request.Fits(n.Target) })
+		placeable = slices.ContainsFunc(p.nodes, func(n *node) bool { return request.Fits(n.Target) && !t.shuns(n) })
 		t.placeable[request] = placeable
 	}
 	return placeable
@@ -199,7 +200,7 @@ func (p *Placer[T]) owedByTeam(n *node, next *lane) *lane {
 			break
 		}
 		l := t.firstIn(n.Target.Min(t.unclaimed(p.allowance(t))))
-		if l == nil || l.claims == l.tasks {
+		if l == nil || l.claims == l.tasks || t.shuns(n) {
 			continue
 		}
 		short, near := p.shortfall(t, l.Request, next.team), min(1, copies(n.Free, l.Request))

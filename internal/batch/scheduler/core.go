@@ -169,7 +169,7 @@ func (c *Core) leaveSession() {
 
 // Changed tells placement.
 func (c *Core) Changed(now mono.Time, n *session.Node) {
-	c.placer.SetNode(now, n.Index, placement.Room{Free: c.room(n), Target: n.Grant.Target, Outlook: n.Grant.Outlook})
+	c.placer.SetNode(now, n.Index, placement.Room{Free: c.room(n), Target: n.Grant.Target, Outlook: n.Grant.Outlook, Older: n.Grant.BeforeV03})
 }
 
 // Prefetch implements [session.Prefetcher].
@@ -231,6 +231,9 @@ func (c *Core) Ready(now mono.Time, s *session.Core) {
 			return
 		case c.held[t.id] == nil:
 			c.pick(t, index)
+		case c.shunsOlder(t, s.Nodes()[index]):
+			c.Changed(now, s.Nodes()[index])
+			c.putBack(t)
 		default:
 			c.start(now, t, s.Nodes()[index])
 		}

@@ -10,6 +10,8 @@ import (
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )
 
+const tooOld = "the nodes that it would fit, or their brokers, are older than 0.3.0. They would ignore a team's user, a read-only file or a label, so it waits for one that is upgraded"
+
 // Explain says why a task is queued. Both results are zero if it is not.
 func (c *Core) Explain(now mono.Time, id TaskID) (pb.WaitReason, string) {
 	t := c.tasks[id]
@@ -22,7 +24,7 @@ func (c *Core) Explain(now mono.Time, id TaskID) (pb.WaitReason, string) {
 	case !c.inTouch(now):
 		return pb.WaitReason_WAIT_REASON_NO_SESSION, "the scheduler has no session with the brokers, or hears from none, so it can neither start the task nor tell whether it runs"
 	case t.backingOff && t.awaitsUpgrade:
-		return pb.WaitReason_WAIT_REASON_FITS_NO_NODE, "the nodes with room, or their brokers, are older than 0.3.0. They would ignore its team's user, a read-only file or a label, so it waits for one that is upgraded"
+		return pb.WaitReason_WAIT_REASON_NOTHING_LENT, tooOld
 	case c.fitsNowhere(now, t):
 		return pb.WaitReason_WAIT_REASON_FITS_NO_NODE, c.explainSmallPages(now, t)
 	case t.backingOff && t.unheldAt != 0:
@@ -41,8 +43,12 @@ func (c *Core) Explain(now mono.Time, id TaskID) (pb.WaitReason, string) {
 func (c *Core) explainRoom(t *task) (pb.WaitReason, string) {
 	request, used, quota := t.shape.Request, c.placer.Used(t.shape.Team), quotaOf(c.terms(t.job.teamName()))
 	var lent, most grant.Resources
-	var large, lagging int
+	var large, lagging, older int
 	for _, n := range c.session.Nodes() {
+		if n.Grant.BeforeV03 && c.placer.ShunsOlder(t.shape.Team) {
+			older += oneIf(request.Fits(n.Grant.Target))
+			continue
+		}
 		lent, most = lent.Add(n.Grant.Target), most.Max(n.Grant.Target)
 		large += oneIf(request.Fits(n.Grant.Target))
 		lagging += oneIf(c.lagging[n.Grant.Node] && request.Fits(n.Free()))
@@ -50,6 +56,8 @@ func (c *Core) explainRoom(t *task) (pb.WaitReason, string) {
 	switch {
 	case !quota.Admits(request):
 		return pb.WaitReason_WAIT_REASON_OVER_QUOTA, fmt.Sprintf("it requests %v, and team %s's whole quota is %s", request, t.job.teamName(), quotaText(quota))
+	case large == 0 && older > 0:
+		return pb.WaitReason_WAIT_REASON_NOTHING_LENT, tooOld
 	case lent.CPU == 0 || lent.Memory == 0:
 		return pb.WaitReason_WAIT_REASON_NOTHING_LENT, "no node of the pool lends both CPU and memory now"
 	case large == 0:

@@ -42,6 +42,7 @@ type Envelope struct {
 	clearIdle   float64     // The most cores that have been idle since a deadline came in sight.
 	lookedAt    mono.Time
 	batchMemory grant.Bytes // Then.
+	tookOverAt  mono.Time   // When it last followed another process, whose victims may have left a queue.
 	fittedAt    mono.Time   // When the requests of all containers, dying ones included, last fitted Idle.
 	borneAt     mono.Time   // When their CPU was last within three times the idle cores.
 	hurriedAt   mono.Time   // When victims were given the highest weight. Zero while they have idle priority.
@@ -55,7 +56,7 @@ func (e *Envelope) Look(s *host.Sample, containers []host.Container) {
 		e.breaker.taken, e.breaker.until = 0, s.At.Add(calm)
 		if gap > calm || s.BatchMemory < e.batchMemory { // Somebody else may have killed.
 			e.breaker.spell.mark(s.At.Add(-host.Step), s.At)
-			e.breaker.spell.inherited = true
+			e.breaker.spell.inherited, e.tookOverAt = true, s.At
 		}
 	}
 	e.breaker.pass(s, gap)

@@ -23,7 +23,7 @@ type reclaim struct {
 // run makes the kills that are due, and reports whether victims must have the highest weight.
 func (r *reclaim) run() (hurry bool) {
 	resting, inSpell := r.breaker.open(r.now), r.breaker.spell.open(r.now)
-	if resting || r.holding || inSpell && r.hurts(1) {
+	if resting || r.holding || (inSpell || r.now.Sub(r.tookOverAt) < catchUp+calm) && r.hurts(1) {
 		r.orders.Evict = r.orders.Evict[:0]
 	}
 	if r.holding {

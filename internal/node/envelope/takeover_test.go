@@ -1,10 +1,13 @@
 package envelope
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/node/host"
 )
 
@@ -53,4 +56,43 @@ func TestWhatAnotherProcessFreedInAGapKeepsTheSpellOpenUntilItsQueueIsGone(t *te
 	if m.run(18); !m.breaker.spell.open(m.sample.At) {
 		t.Error("a round of kills may follow already")
 	}
+}
+
+func TestANewAgentOnAFullMachinePutsOffThePlannersKillsForAQueueThatItNeverSaw(t *testing.T) {
+	for used, waits := range map[float64]bool{4: false, 7.76: true} {
+		m := newMachine(size(8, 48), size(8, 40))
+		m.add(grant.Resources{CPU: 100, Memory: grant.GiB}, grant.GiB, 0)
+		m.used, m.Envelope = used, Envelope{}
+		kills := func() bool {
+			o := Orders{Evict: []Eviction{{ID: m.containers[0].ID}}}
+			m.Clamp(&m.sample, m.containers, &o)
+			return o.Killing(&m.containers[0])
+		}
+		if m.run(25); kills() == waits {
+			t.Errorf("at %v cores, the kill should wait: %v", used, waits)
+		}
+		if m.run(int(RoundEvery/host.Step) - 25); !kills() {
+			t.Errorf("at %v cores, it waits for over a round", used)
+		}
+	}
+}
+
+func TestARaceJustAsAShelteredContainerExitsKeepsWithinTheBudget(t *testing.T) {
+	const mib = grant.MiB
+	m := newMachine(size(8, 48), grant.Resources{CPU: 8 * grant.Core, Memory: 43745 * mib})
+	m.add(size(1, 2), 2048*mib, 246*mib)
+	for _, gib := range []int{6, 6, 2, 2} {
+		m.add(size(1, gib), size(1, gib).Memory, size(1, gib).Memory*97/100)
+	}
+	if m.run(3) > 0 || !m.Loan.Sheltered(&m.containers[0]) {
+		t.Fatalf("before the race: %+v", m.Loan)
+	}
+	k := &m.containers[0]
+	k.Phase, k.Since, k.End.Reason = host.Dying, m.sample.At, container.Exited
+	m.sample.Services[0].Memory = m.sample.Services[0].Request.Memory
+	var broken error
+	if cost := m.run(1); m.last.Hurry && cost > m.Loan.Budget {
+		broken = fmt.Errorf("it hurried %.2f core-seconds, of a budget of %.2f", cost, m.Loan.Budget)
+	}
+	knownbug.Shows(t, "race-meets-a-costly-exit", "^it hurried", broken)
 }

@@ -140,7 +140,7 @@ func (d *disk) openBolt(options bbolt.Options) (err error) {
 	switch {
 	case errors.Is(err, bolterrors.ErrTimeout):
 		return fmt.Errorf("%s is in use by a running member", d.dir)
-	case errors.Is(err, bolterrors.ErrInvalid), errors.Is(err, bolterrors.ErrChecksum), errors.Is(err, bolterrors.ErrVersionMismatch):
+	case err != nil && options.ReadOnly: // The library has no name for some kinds of damage.
 		return damaged(d.dir, err)
 	case err != nil:
 		return fmt.Errorf("open the log in %s: %w", d.dir, err)

@@ -146,11 +146,12 @@ func TestADamagedFolderIsSetAsideAndCopiedAgain(t *testing.T) {
 		"a changed entry": func() {
 			rewrite(t, log, func(b []byte) []byte { return []byte(strings.ReplaceAll(string(b), "node-1", "node-2")) })
 		},
-		"a log cut short": func() { rewrite(t, log, func(b []byte) []byte { return b[:5*4096] }) },
-		"zeroed pages":    func() { rewrite(t, log, func(b []byte) []byte { clear(b[2*os.Getpagesize():]); return b }) },
-		"a zeroed start":  func() { rewrite(t, log, func(b []byte) []byte { clear(b[:len(b)/2]); return b }) },
-		"no log":          func() { must(t, os.Remove(log)) },
-		"no snapshot":     func() { must(t, os.RemoveAll(snapshots[0])) },
+		"a log cut short":   func() { rewrite(t, log, func(b []byte) []byte { return b[:5*4096] }) },
+		"a log of one page": func() { rewrite(t, log, func(b []byte) []byte { return b[:os.Getpagesize()] }) },
+		"zeroed pages":      func() { rewrite(t, log, func(b []byte) []byte { clear(b[2*os.Getpagesize():]); return b }) },
+		"a zeroed start":    func() { rewrite(t, log, func(b []byte) []byte { clear(b[:len(b)/2]); return b }) },
+		"no log":            func() { must(t, os.Remove(log)) },
+		"no snapshot":       func() { must(t, os.RemoveAll(snapshots[0])) },
 		"a changed snapshot": func() {
 			rewrite(t, filepath.Join(snapshots[0], "state.bin"), func(b []byte) []byte { b[len(b)-1]++; return b })
 		},

@@ -19,6 +19,9 @@ No guess can be right: `sleep 1000 &` and a program that sleeps and then prints 
 neither stream nor any named output open. Those are killed, and only once nothing else is left that could need them. Anything else has a minute, and then the task fails by name.
 Two more conditions only narrow the kill. The daemon's first thread must be asleep, and every named output must exist, since it might be about to rename one into place.
 
+**The test of that fix** had the command itself call `setsid`, and its plain children passed for daemons. Any launcher may do that for a script, at any depth. So a session now counts only
+while its leader is still there. A daemon that forks again after `setsid` looks the same as such a child, and fails its task by name.
+
 | Not chosen | Why |
 | --- | --- |
 | Kill whatever has neither stream open, in any session | After `exec >log 2>&1`, a starved `xz` that writes to a shared folder would be cut |

@@ -28,15 +28,16 @@ func TestExit0IsNoSuccessWhileALeftoverProcessMayHoldOutput(t *testing.T) {
 	const running, holds, owes = "a process running", "or a named output, open", "may yet write"
 	const fifo, fed = "mkfifo pipe; ", " & exec >pipe; sleep 1000 & echo b; echo a"
 	stories := map[container.ID]struct{ script, output, said string }{
-		"filter": {fifo + "{ sort pipe >sorted; cat sorted; } | cat" + fed, "", running},
-		"unread": {"seq 1000 | (sleep 1000) &", "", running},
-		"late":   {"(sleep 1000; echo late) &", "", running},
-		"quiet":  {"(sleep 1000; echo late >out)" + quietly + " : >out", "out", running},
-		"served": {daemon("sleep 1000") + "sleep 1000" + quietly, "", running},
-		"stream": {"exec 3>&1; " + daemon("sleep 1000; echo late >&3"), "", holds},
-		"stderr": {"exec 3>&2; " + daemon("sleep 1000; echo late >&3"), "", holds},
-		"file":   {"ln -s /tmp/real out; exec 3>real; " + daemon("sleep 1000; echo late >&3"), "out", holds},
-		"unmade": {daemon("sleep 1000; echo late >out"), "out", owes},
+		"filter":  {fifo + "{ sort pipe >sorted; cat sorted; } | cat" + fed, "", running},
+		"unread":  {"seq 1000 | (sleep 1000) &", "", running},
+		"late":    {"(sleep 1000; echo late) &", "", running},
+		"quiet":   {"(sleep 1000; echo late >out)" + quietly + " : >out", "out", running},
+		"session": {"exec setsid sh -c '(sleep 1000; echo late >>out)" + quietly + " : >out'", "out", running},
+		"served":  {daemon("sleep 1000") + "sleep 1000" + quietly, "", running},
+		"stream":  {"exec 3>&1; " + daemon("sleep 1000; echo late >&3"), "", holds},
+		"stderr":  {"exec 3>&2; " + daemon("sleep 1000; echo late >&3"), "", holds},
+		"file":    {"ln -s /tmp/real out; exec 3>real; " + daemon("sleep 1000; echo late >&3"), "out", holds},
+		"unmade":  {daemon("sleep 1000; echo late >out"), "out", owes},
 	}
 	for id, story := range stories {
 		s := shell(story.script)

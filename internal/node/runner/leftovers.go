@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -67,7 +68,8 @@ func (t *task) lookAtLeftovers(reads *procReads, succeeded bool) {
 	look := leftoverLooker{task: t, reads: reads}
 	switch daemons, other := look.daemons(); {
 	case other == nil && t.leftFor < 2*leftoverLimit: // A daemon may fork faster than it is killed.
-		signalSome(t.group, unix.SIGKILL, func(pid int) bool { return slices.Contains(daemons, pid) && !t.inCommandsSession(pid) })
+		t.endedSessions = look.sessions
+		signalSome(t.group, unix.SIGKILL, func(pid int) bool { return slices.Contains(daemons, pid) && look.isDetached(pid) })
 	case t.leftFor < leftoverLimit:
 		t.leftFor += readTime(look.files) // So long looks are few.
 	case succeeded:
@@ -78,17 +80,19 @@ func (t *task) lookAtLeftovers(reads *procReads, succeeded bool) {
 	}
 }
 
-// inCommandsSession reports true of a process that has gone, too. None can come back to a session that it has left.
-func (t *task) inCommandsSession(pid int) bool {
-	session, err := unix.Getsid(pid)
-	return err != nil || session == t.waiterPID()
-}
-
 // leftoverLooker is one look at what a command has left behind.
 type leftoverLooker struct {
 	*task
-	reads *procReads
-	files int // Read so far.
+	reads    *procReads
+	files    int          // Read so far.
+	sessions map[int]bool // Those that may be a daemon's, by their leaders.
+}
+
+// isDetached reports whether a process is in a session whose leader has outlived the command. One whose leader has exited by
+// itself may have been made for the command, or for a script that it ran.
+func (l *leftoverLooker) isDetached(pid int) bool {
+	session, err := unix.Getsid(pid)
+	return err == nil && l.sessions[session]
 }
 
 func (l *leftoverLooker) pay() {
@@ -103,15 +107,22 @@ func (l *leftoverLooker) daemons() (daemons []int, _ error) {
 	if err != nil {
 		return nil, errAttached
 	}
+	l.sessions = map[int]bool{}
+	maps.Copy(l.sessions, l.endedSessions)
 	for _, pid := range pids {
-		if !l.inCommandsSession(pid) {
+		if session, _ := unix.Getsid(pid); session == pid && pid != l.waiterPID() { // One that has gone leads none.
+			l.sessions[pid] = true
+		}
+	}
+	for _, pid := range pids {
+		if l.isDetached(pid) {
 			daemons = append(daemons, pid)
 		} else if status, there := readStatus(pid); there && !status.root { // Only the waiter and its sleep are root's.
 			return nil, errAttached
 		}
 	}
 	for _, pid := range daemons {
-		if err := l.checkDaemon(pid); err != nil && !l.inCommandsSession(pid) {
+		if err := l.checkDaemon(pid); err != nil && l.isDetached(pid) {
 			return nil, err
 		}
 	}

@@ -34,9 +34,10 @@ type task struct {
 	denial   denial
 	doubted  bool // See [Runner.Doubt].
 
-	looking atomic.Bool   // Whoever sets it may touch leftFor.
-	leftFor time.Duration // How long the processes that its command left behind have had.
-	heldUp  atomic.Bool   // It is paused, or wants more CPU than batch has.
+	looking       atomic.Bool   // Whoever sets it may touch the next two.
+	leftFor       time.Duration // How long the processes that its command left behind have had.
+	endedSessions map[int]bool  // Of the daemons that have been killed, which may just have forked.
+	heldUp        atomic.Bool   // It is paused, or wants more CPU than batch has.
 
 	weighted atomic.Bool // Its threads are to have the normal policy.
 

@@ -41,7 +41,8 @@ func (c *Core) disallow(now mono.Time, t *task, by *session.Node) bool {
 	if t.disallowed == 0 {
 		t.hopefulAt = now
 	}
-	r, others := *refusersOf(t), false
+	// If it or its job has run, some node allows it. That one may have been away since before this session.
+	r, others := *refusersOf(t), t.started || t.job.row.GetJob().GetStartedAt() != nil
 	r.links[by.Index], t.disallowed = by.Grant.Version.Epoch, min(t.disallowed+1, maxDisallowed)
 	for _, n := range c.link.Nodes() {
 		if r.has(n) {

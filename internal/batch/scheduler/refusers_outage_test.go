@@ -49,3 +49,20 @@ func TestARefusedTaskDoesNotFailBecauseItsRetryMeetsADip(t *testing.T) {
 	w.settleFor(2 * time.Minute)
 	w.want(id, Failed, 0)
 }
+
+func TestATaskThatHasRunWaitsForANodeThatANewSchedulerHasNotSeen(t *testing.T) {
+	w := newWorld(t, 8)
+	w.refuse = container.NotAllowed
+	w.settle()
+	w.addWillingNode(cores(1))
+	job := w.submitJob(&pb.Job{Tasks: 2})
+	w.settleFor(2 * time.Second)
+	w.end(w.running()[0], container.NodeLost, 0)
+	w.crash()
+	if w.settleFor(otherNodesPatience - time.Minute); w.storedJob(job).GetFailed() > 0 {
+		t.Fatal(w.storedJob(job))
+	}
+	if w.settleFor(2 * time.Minute); w.storedJob(job).GetFailed() != 2 {
+		t.Error(w.storedJob(job))
+	}
+}

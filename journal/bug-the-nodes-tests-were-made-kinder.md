@@ -22,6 +22,6 @@ Simulated, on the same 250 surges, of which none breaks a promise today.
 
 | Bug | Try | What came of it |
 | --- | --- | --- |
-| `packed-node-kills-what-fits` | Not bounding what could not be freed in time | Its test passes, and harvest rises by about 0.04. But 18 surges restore late, by up to 5.5 s. The kill is the first promise |
+| `packed-node-kills-what-fits` | Not bounding what could not be freed in time | Its test passes. But 18 surges restore late, by up to 5.5 s. The kill is the first promise |
 | `sudden-growth-kills-too-many` | Believing the services' pace only once two spans have shown it | Its test passes, and no promise breaks. But a real rise wakes the agent on its way, and so shows two spans: six groups of harsh spikes had as many kills, or up to 6% more. It would only hide the bug from its test. Nothing tells where a rise will stop before it has |
 | `pause-leaks` | None is left | The kernel's least quota is 1 ms in 1 s, which is in force. The leak stays within the request, and counts in the loan like any growth |

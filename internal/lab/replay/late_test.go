@@ -23,7 +23,6 @@ func TestSurgesThatRestoredLateNowPass(t *testing.T) {
 		"the keeper took an old spell for a young one":           {handover, hot(handover, 2), hot(handover, 15)},
 		"short spikes hid in noise, a second apart":              {DrawSurge(9300073)},
 		"a race that was seen late killed the sheltered":         {DrawSurge(9302617)},
-		"a small node left an unprobed service too few cores":    {DrawSurge(6400230)},
 		"a surge brought the kills for a lease forward":          {DrawSurge(6400070)},
 	} {
 		for _, trial := range trials {

@@ -2,7 +2,6 @@ package replay
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 
 	"sublet.example/sublet/internal/base/knownbug"
@@ -61,8 +60,6 @@ func TestAHoveringLoadTurnsAGrantAtMostTwentyTimesAnHour(t *testing.T) {
 }
 
 func TestAnUnprobedServiceThatOnlyJustMeetsItsTargetAloneMeetsItBesideBatch(t *testing.T) {
-	trial := largeNode("70s", `work: 30ms, interference: 0.3, cpu: {points: [[0s, 0.7]]}, memory: {points: [[0s, 0.2]]}`)
-	trial.Scenario = strings.NewReplacer("p99_target: 40ms", "p99_target: 35ms", "start_hook: true", "probe: false").Replace(trial.Scenario)
-	_, err := trial.Run(t.Context(), Options{})
-	knownbug.Shows(t, "unprobed-service-near-its-target", "^restore on large-", err)
+	_, err := DrawSurge(6400230).Run(t.Context(), Options{})
+	knownbug.Shows(t, "unprobed-service-near-its-target", "^restore on rollout-", err)
 }

@@ -93,7 +93,7 @@ func (m *meter) read(s *host.Sample, l *Load) bool {
 		m.served.add(l.Used - float64(s.OtherCPU-m.other)/float64(span))
 		l.serving = m.served.mean(min(m.readings, len(m.served)))
 	}
-	l.Queues, l.Capacity = queuesOf(s, l.serving), s.Capacity.CPU.Cores()
+	l.Queues, l.Capacity = queuesOf(s), s.Capacity.CPU.Cores()
 	l.Span, l.Batch = span.Seconds(), float64(max(0, s.BatchCPU-m.batch))/float64(span)
 	m.at, m.rest, m.other, m.batch, m.stalled, m.instances = s.At, rest, s.OtherCPU, s.BatchCPU, stalled, instances
 	if !known || m.readings == 0 || l.Capacity == 0 {

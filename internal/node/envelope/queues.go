@@ -15,11 +15,11 @@ type Queues struct {
 	Spare, MostSpare float64
 }
 
-// queuesOf reads the probes and the targets of services that use so many cores.
+// queuesOf reads the probes and the targets.
 //
 // The 99th percentile of a wait is about 2.3 requests' work divided by the spare cores. A request's work is taken to be
 // an eighth of its target. Services wait for the same cores, so the most urgent may wait behind another's long requests.
-func queuesOf(s *host.Sample, serving float64) Queues {
+func queuesOf(s *host.Sample) Queues {
 	q := Queues{Probed: true}
 	const alike, unlike = 0.36, 2
 	var cores, requests, tightest float64
@@ -43,9 +43,9 @@ func queuesOf(s *host.Sample, serving float64) Queues {
 		q.Spare = max(alike, min(bound, alike*tightest*cores/requests))
 	}
 	// No targets could ask for more than if the smallest workload were by far the most urgent, and used half as much of
-	// its request as the others. On a small machine too, its requests often wait unless the services are nearly idle.
+	// its request as the others.
 	if q.MostSpare = q.Spare; unknown {
-		q.MostSpare = max(q.Spare, min(unlike, max(bound, math.Sqrt(2*max(0, serving))), alike*(2*all/smallest-1)))
+		q.MostSpare = max(q.Spare, min(bound, alike*(2*all/smallest-1)))
 	}
 	return q
 }

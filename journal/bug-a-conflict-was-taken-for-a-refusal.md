@@ -9,7 +9,7 @@ refusal, and asked for another container. The queue had the same line.
 
 **Fix.** A conflict means that the id is in use, and both use ids that are theirs alone. So the Go client [asks again](bug-a-conflict-crashed-a-later-session.md), and tells neither of it.
 
-**Tests.** `TestAConflictWithItsOwnFirstTryIsAskedAboutAgain` and `TestAConflictWithItsOwnFirstTryGivesATaskNoSecondContainer`.
+**Tests.** `TestAConflictWithItsOwnFirstTryGivesAPodNoSecondContainer`, and the same for a task.
 
 **The test of the fix** deleted such pods, and they ran on: the Go client had forgotten the id, and sent no stop. It now stops an id that was in conflict,
 until its end is read. `TestAnIDThatWasInConflictCanBeStoppedUntilItsEnd`.

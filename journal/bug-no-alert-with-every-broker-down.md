@@ -6,4 +6,4 @@
 
 **Fix.** It also fires when no broker can be scraped. The other critical alerts have a living reporter, or this one beside them.
 
-**Test.** "SubletLedgerStopped, with no broker left to say so", in `alerts_test.yaml`.
+**Test.** The last minutes of that alert's test in `alerts_test.yaml`.

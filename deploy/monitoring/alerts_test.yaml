@@ -48,22 +48,17 @@ tests:
         exp_samples: []
   - name: SubletLedgerStopped
     interval: 1m
-    input_series:
-      - {series: 'sublet_ledger_in_touch{instance="a"}', values: 0+0x70}
-      - {series: 'sublet_broker_ready{instance="a"}', values: 0+0x70}
+    input_series: # In the end no broker is left to say so.
+      - {series: 'sublet_ledger_in_touch{instance="a"}', values: 0+0x70 stale}
+      - {series: 'sublet_broker_ready{instance="a"}', values: 0+0x70 stale}
+      - {series: 'up{job="sublet-broker", instance="a"}', values: 1+0x70 0+0x5}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 70m
         exp_samples: [{labels: '{alertname="SubletLedgerStopped"}', value: 1}]
-  - name: SubletLedgerStopped, with no broker left to say so
-    interval: 1m
-    input_series:
-      - {series: 'up{job="sublet-broker", instance="a"}', values: 0+0x70}
-      - {series: 'up{job="sublet-broker", instance="b"}', values: 0+0x70}
-    promql_expr_test:
-      - expr: count by (alertname) (ALERTS{alertstate="firing"})
-        eval_time: 1m
-        exp_samples: [{labels: '{alertname="SubletLedgerStopped"}', value: 1}]
+      - expr: count by (severity) (ALERTS{alertstate="firing"})
+        eval_time: 74m
+        exp_samples: [{labels: '{severity="critical"}', value: 1}]
   - name: SubletLedgerHasNoSpare
     interval: 1m
     input_series:

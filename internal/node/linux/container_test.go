@@ -43,6 +43,7 @@ func TestEndsAreToldApart(t *testing.T) {
 	r.start("missing", spec(64*grant.MiB, "no-such-program"))
 	r.start("no-dir", &container.Spec{Command: []string{"true"}, Dir: "/no/such", Request: shell("").Request})
 	r.start("tiny", spec(1, "true"))
+	r.awaitLeftovers()
 	r.expectEnd("code", container.Exited, 42)
 	r.expectEnd("signal", container.Exited, 139)
 	r.expectEnd("missing", container.FailedToStart, 127)
@@ -107,9 +108,10 @@ func TestAContainerIsConfined(t *testing.T) {
 		`test -z "$(find /dev -type b)" && echo x >/dev/shm/f && echo x >/dev/null`,
 		`test ! -e /proc/$$/fd/3 -a ! -e /proc/$$/fd/4 && ! read line`,
 		`echo x >` + n.File("shared"),
-		`! (for i in $(seq 300); do sleep 1000 & done) && kill -9 -1`,
+		`! (for i in $(seq 300); do setsid sleep 1000` + quietly + ` done)`,
 	} {
 		r.start(container.ID(fmt.Sprint(i)), spec(256*grant.MiB, "sh", "-c", check))
+		r.awaitLeftovers()
 		if end := r.end(container.ID(fmt.Sprint(i))); end.Reason != container.Exited || end.ExitCode != 0 {
 			t.Errorf("%s: %+v", check, end)
 		}

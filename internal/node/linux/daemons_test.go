@@ -22,6 +22,14 @@ func daemon(script string) string {
 	return "setsid sh -c ': >up; " + script + "'" + quietly + " until test -e up; do sleep 0.1; done; "
 }
 
+// awaitLeftovers returns once no container runs.
+func (r *rig) awaitLeftovers() {
+	live := func(c host.Container) bool { return c.Phase == host.Live }
+	for began := time.Now(); slices.ContainsFunc(r.containers(), live) && time.Since(began) < 10*time.Minute; { // Their minute, on a busy machine.
+		time.Sleep(host.Step)
+	}
+}
+
 // Each of these could still add to the output, and none can be told from one that never would.
 func TestExit0IsNoSuccessWhileALeftoverProcessMayHoldOutput(t *testing.T) {
 	r := open(t, newNode(t, 2))
@@ -46,10 +54,7 @@ func TestExit0IsNoSuccessWhileALeftoverProcessMayHoldOutput(t *testing.T) {
 	}
 	r.start("failed", shell("sleep 1000 & exit 42"))
 	linuxtest.Eventually(t, "a deadline is lifted", func() bool { return r.get("late").Deadline == 0 })
-	live := func(c host.Container) bool { return c.Phase == host.Live }
-	for began := time.Now(); slices.ContainsFunc(r.containers(), live) && time.Since(began) < 10*time.Minute; { // Their minute, on a busy machine.
-		time.Sleep(host.Step)
-	}
+	r.awaitLeftovers()
 	for id, story := range stories {
 		if end := r.end(id); end.Reason != container.OverDisk || !strings.Contains(end.Detail, story.said) {
 			t.Errorf("%s ended as %+v", id, end)
@@ -70,6 +75,7 @@ func TestADaemonIsEndedOnceAllElseHasFinished(t *testing.T) {
 		s.Outputs = []string{"out"}
 		r.start(id, s)
 	}
+	r.awaitLeftovers()
 	for id := range stories {
 		r.expectEnd(id, container.Exited, 0)
 		if _, got := r.output(id); got != "done\n" {
@@ -92,5 +98,8 @@ for _ in range(400): threading.Thread(target=poll).start()
 open("up", "w").close()`
 	n := newNode(t, 2)
 	n.Containers.PIDs = 512
-	open(t, n).run("pool", spec(256*grant.MiB, "sh", "-c", `/usr/bin/python3 -c "$0"`+quietly+" until test -e up; do sleep 0.1; done", pool))
+	r := open(t, n)
+	r.start("pool", spec(256*grant.MiB, "sh", "-c", `/usr/bin/python3 -c "$0"`+quietly+" until test -e up; do sleep 0.1; done", pool))
+	r.awaitLeftovers()
+	r.expectEnd("pool", container.Exited, 0)
 }

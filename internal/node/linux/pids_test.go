@@ -15,7 +15,8 @@ func TestATaskThatItsNeighboursLeaveNoPIDHasNotFailed(t *testing.T) {
 	n := newNode(t, 2)
 	n.Containers.PIDs = 40
 	r := open(t, n)
-	r.start("greedy", shell("trap 'kill -9 -1' EXIT; while :; do sleep 1000 & done"))
+	r.start("greedy", shell("while :; do sleep 1000 & done"))
+	r.awaitLeftovers()
 	r.expectEnd("greedy", container.Exited, 2)
 
 	if err := cmp.Or(syscall.Mkfifo(n.File("go"), 0o600), os.Chmod(n.File("go"), 0o666)); err != nil {

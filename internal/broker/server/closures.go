@@ -63,8 +63,11 @@ func closureTo(c ledger.Closure) *pb.Closure {
 }
 
 // hastened returns the commanded drains whose deadlines a new source brings forward. A command's would otherwise come before it.
-func (s *server) hastened(ctx context.Context, inForce, source string) (drains []ledger.Closure, _ error) {
-	old, _ := policy.Decode(inForce) // One that can't be read must still be replaceable.
+func (s *server) hastened(ctx context.Context, inForce ledger.Policy, source string) (drains []ledger.Closure, _ error) {
+	if !inForce.Migrated { // Commands' drains are still in the source.
+		return nil, nil
+	}
+	old, _ := policy.Decode(inForce.Source) // One that can't be read must still be replaceable.
 	next, err := policy.Decode(source)
 	if err != nil {
 		return nil, err

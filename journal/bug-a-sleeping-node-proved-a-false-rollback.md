@@ -19,3 +19,6 @@ than the time until the next cluster let a witness in, that witness is not belie
 
 **Tests.** `TestTheFirstNodeToShowAnotherClusterProvesARollbackOnlyIfItWasThereLater`, `TestANodeThatSleptThroughARestoreProvesNoRollback`,
 `TestANodeThatSleptThroughARestoreAndDialsWhileTheMembersAreDownProvesNoRollback`.
+
+**Still open** (`older-sleeper-proves-a-rollback`). The test of this fix showed the case of 0.2.0 on real programs. Such an agent does not say when it was in the other cluster, and so
+looks just like the witness of a true rollback. Believing it costs time; doubting it could run a task twice.

@@ -6,8 +6,10 @@
 
 **Cause.** The command's deadline always replaced the written one.
 
-**Fix.** A policy that sets a new `drain_by` for a node brings that node's commanded deadline forward, in the same change.
+**Fix.** Such a policy is refused, and the error says to use `drain`.
 
 **A first fix** let the earlier of the two hold, always. Its test upgraded a cluster in which `drain` had put a written deadline off, and the upgrade killed that node's work.
+
+**A second** had the policy bring the command's deadline forward. Its test rolled a mistaken policy back, and the deadline stayed.
 
 **Test.** The operator's script `truth.txtar`.

@@ -24,6 +24,9 @@ Only a task of `default` still does that: it needs an upgraded node only for a r
 
 **Cost.** Once adapters and schedulers are upgraded, pods, and the tasks of any team but `default` that runs bare commands, start only on upgraded nodes. What runs is not touched.
 
+**Still open** (`one-command-bars-older-nodes`), from the next test. The placer knows teams and sizes, but not specs, so the mark is the team's and stays. Even a command that was
+cancelled keeps the team's images off older nodes. It costs only time, until nodes are upgraded. A line for each kind of spec was not tried.
+
 **Limit.** A scheduler of 0.2.0 that is given `read_only` or `empty_stdin` drops it, before any new code sees the task. So upgrade a program that uses those after the schedulers.
 
 **Tests.** `older_test.go` in `internal/broker` and `internal/batch/scheduler`, `TestAPodWaitsForANodeThatHeedsItsFields` and `TestNothingIsSentToABrokerThatWouldDropAPartOfIt`.

@@ -9,7 +9,8 @@
 **Fix.** A new serial number ends with a digest of the rest. A certificate without that belongs to a family that follows from its CA and its name, which a revocation lists too.
 It does so only once this release has served the file, since an authority of 0.2.0 would enrol the name again in that same family.
 
-**The test of the fix** revoked between the restore and the authority's start. The first start now lists that family for each name that is revoked and has not enrolled again.
+**The test of the fix** revoked between the restore and the authority's start. The first start now lists that family for each name that is revoked, unless 0.2.0 has enrolled it again.
+At first any new certificate stopped that, which the next test found with `pki issue`.
 
 **Cost.** One more entry in the list for each revoked name.
 

@@ -1,11 +1,13 @@
 package broker
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"sublet.example/sublet/api"
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/broker/policy"
 )
 
@@ -96,6 +98,21 @@ func TestTheFirstNodeToShowAnotherClusterProvesARollbackOnlyIfItWasThereLater(t 
 		w.run(time.Second)
 		equal(t, "a new id", w.cluster() != 7, later)
 	}
+}
+
+func TestAnOlderAgentThatSleptThroughAnOlderRestoreProvesNoRollback(t *testing.T) {
+	w, h := newWorld(t, 1), hello("n")
+	h.Cluster = 5 // Neither it nor the ledger of 0.2.0 noted when that was.
+	w.hosts, w.nodes, w.session = nil, nil, api.Session{}
+	w.coldStart(w.ledger)
+	w.start(1).dial(0, h)
+	w.session = api.Session{}
+	w.run(time.Second)
+	var declared error
+	if w.cluster() != 7 {
+		declared = errors.New("a sound ledger declared a rollback")
+	}
+	knownbug.Shows(t, "older-sleeper-proves-a-rollback", "declared a rollback", declared)
 }
 
 func TestANodeThatSleptThroughARestoreAndDialsWhileTheMembersAreDownProvesNoRollback(t *testing.T) {

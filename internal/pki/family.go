@@ -43,6 +43,12 @@ func withCheck(number []byte) []byte {
 	return slices.Concat(number, sum[:checkBytes])
 }
 
+// IsEarly reports whether a serial number shows no family.
+func IsEarly(serial string) bool {
+	n, _ := hex.DecodeString(serial)
+	return len(n) != serialBytes || !bytes.Equal(n, withCheck(n[:serialBytes-checkBytes]))
+}
+
 // EarlyFamily is the family of a name's certificates whose serial numbers show none. The issuer is the CA's subject, in DER.
 func EarlyFamily(issuer []byte, id Identity) string {
 	return Family(fmt.Sprintf("early/%x/%s/%s", issuer, id.Role, id.Name))
@@ -53,7 +59,7 @@ type entries struct{ serial, family string }
 
 func entriesOf(cert *x509.Certificate) entries {
 	serial := Serial(cert)
-	if n := cert.SerialNumber.Bytes(); len(n) == serialBytes && bytes.Equal(n, withCheck(n[:serialBytes-checkBytes])) {
+	if !IsEarly(serial) {
 		return entries{serial, FamilyOf(serial)}
 	}
 	id, _ := IdentityOf(cert) // One with none gets in nowhere.

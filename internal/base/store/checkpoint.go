@@ -94,13 +94,15 @@ func (s *Store) mark(ctx context.Context, a Attempt) error {
 	return s.putBytes(ctx, a.busy(), []byte(string(a.ID)+" "+rand.Text()))
 }
 
-// KeepMark puts back a mark that has gone from the store, as when that was emptied. No later attempt can have removed it
-// while this one runs, which is asked last.
-func (s *Store) KeepMark(ctx context.Context, a Attempt, runs func() bool) error {
-	if _, err := s.getBytes(ctx, a.busy(), 0, 0); !errors.Is(err, fs.ErrNotExist) {
-		return err
+// KeepMark puts back a mark that has gone from the store along with the checkpoint, as when that was emptied. A later attempt
+// leaves the same if it succeeds, so whether there can have been one is asked last.
+func (s *Store) KeepMark(ctx context.Context, a Attempt, isLatest func() bool) error {
+	for _, name := range []string{a.busy(), a.archive()} {
+		if _, err := s.getBytes(ctx, name, 0, 1); !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 	}
-	if err := s.verify(ctx); err != nil || !runs() {
+	if err := s.verify(ctx); err != nil || !isLatest() {
 		return err
 	}
 	return s.mark(ctx, a)

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"sublet.example/sublet/api"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/knownbug"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )
 
@@ -59,4 +61,23 @@ func TestATeamKeepsItsTurnAndItsOrderOnTheUpgradedNodes(t *testing.T) {
 	expect(plain, 3)
 	lend("old", 4, 4, false)
 	expect(red, 3)
+}
+
+func TestATeamsImagesRunOnAnOlderNodeWhileItsBareCommandWaits(t *testing.T) {
+	w := newWorld(t, 0)
+	w.settle()
+	w.submitJob(&pb.Job{Team: "red", Tasks: 1})
+	w.link.Feed(w.now, w.line, &api.Feed{Stamp: api.Stamp{At: time.Duration(w.now)}, Total: w.total, Grants: []grant.Grant{
+		{Node: "old", Version: grant.Version{Cluster: w.cluster, Epoch: 2, Counter: 1}, Target: cores(2), Amount: cores(2), BeforeV03: true},
+	}})
+	w.settle()
+	image := w.submitJob(&pb.Job{Team: "red", Tasks: 1})
+	spec := *w.specs[image]
+	spec.Image, w.specs[image] = "worker", &spec
+	w.settleFor(time.Minute)
+	var waits error
+	if w.task(image).State == Queued {
+		waits = errors.New("the image waits too")
+	}
+	knownbug.Shows(t, "one-command-bars-older-nodes", "waits too", waits)
 }

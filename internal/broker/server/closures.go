@@ -62,29 +62,29 @@ func closureTo(c ledger.Closure) *pb.Closure {
 	return m
 }
 
-// hastened returns the commanded drains whose deadlines a new source brings forward. A command's would otherwise come before it.
-func (s *server) hastened(ctx context.Context, inForce ledger.Policy, source string) (drains []ledger.Closure, _ error) {
+// checkDrains refuses a source with a new deadline for a node that a command drains until later, since the command's comes first.
+func (s *server) checkDrains(ctx context.Context, inForce ledger.Policy, source string) error {
 	if !inForce.Migrated { // Commands' drains are still in the source.
-		return nil, nil
+		return nil
 	}
 	old, _ := policy.Decode(inForce.Source) // One that can't be read must still be replaceable.
 	next, err := policy.Decode(source)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	by := cmp.Or(old, new(policy.Document)).NewDrains(next)
 	for from := (ledger.ClosureKey{Kind: ledger.NodeCordon}); len(by) > 0; {
 		page, _, err := s.ledger.Closures(ctx, from, apipb.MaxBatch+1)
-		for _, c := range page[:min(len(page), apipb.MaxBatch)] {
+		for _, c := range page {
 			if at, written := by[c.Name]; written && c.Kind == ledger.NodeCordon && at < c.DrainBy {
-				c.DrainBy = at
-				drains = append(drains, c)
+				return invalid("source", fmt.Sprintf("the drain_by of %s would have no effect, since a command drains it until %s; set the deadline with 'sublet drain', or uncordon it first",
+					c.Name, time.Unix(c.DrainBy, 0).UTC().Format(time.RFC3339)))
 			}
 		}
 		if err != nil || len(page) <= apipb.MaxBatch {
-			return drains, err
+			return err
 		}
 		from = page[apipb.MaxBatch].ClosureKey
 	}
-	return nil, nil
+	return nil
 }

@@ -167,7 +167,7 @@ func (s *server) replace(ctx context.Context, h policies, replaces uint64, sourc
 	if most := s.opts.MaxLease; most != 0 && change.Policy.LongestLease > most {
 		return change, invalid("source", fmt.Sprintf("lease.expiry: %v is over this broker's --max-lease of %v; raise that on every broker first", change.Policy.LongestLease, most))
 	}
-	if change.Close, err = s.hastened(ctx, h.inForce(), source); err != nil {
+	if err := s.checkDrains(ctx, h.inForce(), source); err != nil {
 		return change, err
 	}
 	err = h.keepCommanded(&change.Policy)

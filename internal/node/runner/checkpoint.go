@@ -51,7 +51,10 @@ func (r *Runner) restoreCheckpoint(t *task, p *plan) error {
 	return nil
 }
 
-func (t *task) runs() bool { return t.snapshot().Phase < host.Dying }
+// isLatest reports whether no later attempt can have begun. A node that has just thawed still lists what was reported lost long ago.
+func (r *Runner) isLatest(t *task) bool {
+	return t.snapshot().Phase < host.Dying && !r.cfg.Lapsed(t.record.Started)
+}
 
 const (
 	// emptyingTakes is how long after a change of the store's id other files may still be vanishing from it.
@@ -63,8 +66,8 @@ const (
 func (r *Runner) keepMarks(ctx context.Context) {
 	for {
 		for t := range r.live.all() {
-			if t.record.Checkpoint != "" && t.runs() {
-				_ = r.cfg.Store.KeepMark(ctx, t.attempt(), t.runs) // The next round tries again.
+			if t.record.Checkpoint != "" {
+				_ = r.cfg.Store.KeepMark(ctx, t.attempt(), func() bool { return r.isLatest(t) }) // The next round tries again.
 			}
 		}
 		if mono.Sleep(ctx, marksEvery) != nil {

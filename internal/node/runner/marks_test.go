@@ -14,6 +14,7 @@ import (
 	"sublet.example/sublet/internal/base/store"
 	"sublet.example/sublet/internal/base/store/bucket"
 	"sublet.example/sublet/internal/node/cgroup"
+	"sublet.example/sublet/mono"
 )
 
 // markingStore tells of each KeepMark that is over.
@@ -22,8 +23,8 @@ type markingStore struct {
 	kept chan error
 }
 
-func (s markingStore) KeepMark(ctx context.Context, a store.Attempt, runs func() bool) error {
-	err := s.Store.KeepMark(ctx, a, runs)
+func (s markingStore) KeepMark(ctx context.Context, a store.Attempt, isLatest func() bool) error {
+	err := s.Store.KeepMark(ctx, a, isLatest)
 	select {
 	case s.kept <- err:
 	case <-ctx.Done():
@@ -39,7 +40,7 @@ func TestARunningContainerCanStillSaveToAStoreThatWasEmptied(t *testing.T) {
 	}
 	running := newTask(Layout{}, record{ID: "running", Checkpoint: "/tmp/saved", CheckpointKey: "task"})
 	r := &Runner{suspect: make(chan struct{}, 1), live: liveSet{tasks: map[*task]*cgroup.OOMWatch{running: nil}}}
-	r.cfg.Store, r.cfg.StoreChanged = markingStore{s, kept}, changed
+	r.cfg.Store, r.cfg.StoreChanged, r.cfg.Lapsed = markingStore{s, kept}, changed, func(mono.Time) bool { return false }
 	_, err = s.RestoreCheckpoint(t.Context(), running.attempt(), t.TempDir(), os.Getuid(), os.Getgid())
 	changed <- struct{}{}
 	ctx, stop := context.WithCancel(t.Context())
@@ -55,8 +56,16 @@ func TestARunningContainerCanStillSaveToAStoreThatWasEmptied(t *testing.T) {
 		t.Error(err)
 	}
 
-	err = s.KeepMark(t.Context(), running.attempt(), running.runs)
+	err = errors.Join(os.RemoveAll(filepath.Join(dir, "v1/checkpoints")), s.KeepMark(t.Context(), running.attempt(), func() bool { return r.isLatest(running) }))
 	if err := errors.Join(err, s.SaveCheckpoint(t.Context(), running.attempt(), t.TempDir(), grant.MiB)); !errors.Is(err, store.ErrSuperseded) {
 		t.Errorf("one that was killed got its mark back: %v", err)
+	}
+}
+
+func TestAContainerThatOutlivedItsLeaseInAPauseIsNotTheLatestAttempt(t *testing.T) {
+	r := new(Runner)
+	r.cfg.Lapsed = func(mono.Time) bool { return true }
+	if r.isLatest(newTask(Layout{}, record{ID: "thawed"})) {
+		t.Error("it may take its mark back")
 	}
 }

@@ -19,7 +19,7 @@ type Store interface {
 	Check(ctx context.Context) error
 	PutOutput(ctx context.Context, id container.ID, pool string, parts []link.LogPart) error
 	RestoreCheckpoint(ctx context.Context, a store.Attempt, dir string, uid, gid int) (found bool, _ error)
-	KeepMark(ctx context.Context, a store.Attempt, runs func() bool) error
+	KeepMark(ctx context.Context, a store.Attempt, isLatest func() bool) error
 	KeepBeating(ctx context.Context, a store.Attempt) (stop func())
 	SaveCheckpoint(ctx context.Context, a store.Attempt, dir string, limit grant.Bytes) error
 	ReleaseCheckpoint(ctx context.Context, a store.Attempt) error

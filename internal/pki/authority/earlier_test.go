@@ -44,9 +44,10 @@ func TestARevocationEndsWhatAnEarlierReleaseRenewedAfterTheBackup(t *testing.T) 
 			check(s.noteServed())
 		}
 		must(s.Revoke(fired.Identity))
+		next := leaf(s.Issue(fired))
 		server := must(NewServer(Options{Store: s})).Credentials
 		server.SetRevoked(pki.FromBroker, listOf(s, nil))
-		if next := leaf(s.Issue(fired)); !server.Revokes(lost) || server.Revokes(other) || server.Revokes(next) {
+		if !server.Revokes(lost) || server.Revokes(other) || server.Revokes(next) {
 			t.Errorf("served first %t: its own is revoked: %t; another's: %t; its next: %t", served, server.Revokes(lost), server.Revokes(other), server.Revokes(next))
 		}
 	}

@@ -79,11 +79,12 @@ func (t *tx) endEarlyFamily(h *holder) error {
 	return err
 }
 
-// endEarlyFamilies makes up for what endEarlyFamily left alone, for each name that has not enrolled again.
+// endEarlyFamilies makes up for what endEarlyFamily left alone, for each name that 0.2.0 has not enrolled again.
 func (t *tx) endEarlyFamilies() error {
 	entries, err := all[holder](t, holdersBucket)
 	for _, e := range entries {
-		if h := &e.value; h.Revocations > 0 && !h.active(t.now) {
+		inUse := func(c certificate) bool { return c.good(t.now) && pki.IsEarly(c.Serial) }
+		if h := &e.value; h.Revocations > 0 && !slices.ContainsFunc(h.Certificates, inUse) {
 			err = cmp.Or(err, t.endEarlyFamily(h))
 		}
 	}

@@ -36,3 +36,6 @@ while its leader is still there. A daemon that forks again after `setsid` looks 
 A command that fails and leaves such a helper ends a minute later.
 
 **Tests.** `daemons_test.go` and `leftovers_test.go` in `internal/node/linux`.
+
+**Kept, though its next test objected.** `start-stop-daemon --background` and other double forks now fail their task, which 0.2.0 let succeed. Noting the command's own session would
+spare them, but not tell them from the child of a script that a launcher gave a session. The failure names its cause, and the other way gives a cut success.

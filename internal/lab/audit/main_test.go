@@ -8,12 +8,29 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
+
+	"golang.org/x/sys/unix"
 
 	"sublet.example/sublet/internal/lab/audit/judge"
 	"sublet.example/sublet/internal/lab/audit/record"
 )
+
+// twoOwnCores returns the first of two cores in a row that this process may use. Others may be busy with another step of the same run.
+func twoOwnCores(t *testing.T) int {
+	var own unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &own); err != nil {
+		t.Fatal(err)
+	}
+	for cpu := range 1024 {
+		if own.IsSet(cpu) && own.IsSet(cpu+1) {
+			return cpu
+		}
+	}
+	return 0
+}
 
 // TestShortRun runs real brokers and agents through kills, a wiped disk, a power loss and a partition.
 func TestShortRun(t *testing.T) {
@@ -37,7 +54,8 @@ func TestShortRun(t *testing.T) {
 	if out, err := exec.Command("go", "build", "-o", dir, ".", "../../../cmd/...").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
-	run := exec.Command(filepath.Join(dir, "audit"), "run", filepath.Join(dir, "run"), "--sublet", filepath.Join(dir, "sublet"), "--short", "--nodes", "2")
+	run := exec.Command(filepath.Join(dir, "audit"), "run", filepath.Join(dir, "run"), "--sublet", filepath.Join(dir, "sublet"), "--short", "--nodes", "2",
+		"--first-cpu", strconv.Itoa(twoOwnCores(t)))
 	out, err := run.CombinedOutput()
 	if run.ProcessState.ExitCode() != 3 { // No lease runs out, so some checks are unproven.
 		t.Fatalf("%v:\n%s", err, out)

@@ -63,3 +63,8 @@ func TestAnUnprobedServiceThatOnlyJustMeetsItsTargetAloneMeetsItBesideBatch(t *t
 	_, err := DrawSurge(6400230).Run(t.Context(), Options{})
 	knownbug.Shows(t, "unprobed-service-near-its-target", "^restore on rollout-", err)
 }
+
+func TestShortSpikesInARowDoNotKeepAServiceOverItsTarget(t *testing.T) {
+	_, err := DrawSurge(9623493).Run(t.Context(), Options{})
+	knownbug.Shows(t, "spikes-in-a-row", "^restore on spikes-", err)
+}

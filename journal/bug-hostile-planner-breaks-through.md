@@ -9,6 +9,7 @@
 | 9901061 | `restore`, 2.1 s, in spikes | Held |
 | 9900443 | `over_grant`: half a core stayed allocated for over 60 s, with 0.06 idle | Held |
 
-Only the first was looked at. Any change to the rule moves a seed's luck, so the last two do not show that a later fix is to blame, nor that none is.
+Only the first was looked at. Any change to the rule moves a seed's luck, and `56e1d48` broke 3 of the first 1,500 where this code broke 4. The search was stopped at about 3,300 seeds,
+with a fifth (9903188, `restore`, 2.3 s).
 
 **Still open** (`hostile-planner-breaks-through`). No fix was tried. `TestTheEnvelopeAloneKeepsThePromisesUnderAHostilePlanner` is expected to fail.

@@ -10,6 +10,6 @@ reason stood. The judge excuses that only if the service wanted memory, which it
 so something held the kernel's lock on cgroups. Who did was not traced.
 
 **Two more runs** had the rig's brokers, schedulers and driver on one core. `jobs` (seed 9205) could not list 60,000 tasks within its 2 s, and stopped. `tasks` (seed 9206) broke
-`standby-takes-over` by a millisecond. With four cores for the rig that seed held.
+`standby-takes-over` by a millisecond. With four cores for the rig both seeds held.
 
 **Still open,** with no test: neither can be made to repeat yet.

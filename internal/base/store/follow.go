@@ -16,10 +16,14 @@ import (
 type Follower struct {
 	store   *Store
 	foundIn map[string]fs.FileInfo // By id.
+	osStat  func(string) (fs.FileInfo, error)
+	asking  offload.Call[fs.FileInfo]
 }
 
 // Follow returns a Follower that has yet to look.
-func (s *Store) Follow() *Follower { return &Follower{store: s, foundIn: map[string]fs.FileInfo{}} }
+func (s *Store) Follow() *Follower {
+	return &Follower{store: s, foundIn: map[string]fs.FileInfo{}, osStat: os.Stat}
+}
 
 // Folder returns the store's path, or nothing if it is in S3, which never reads as empty for a fault.
 func (s *Store) Folder() string { return s.folder }
@@ -51,8 +55,13 @@ func (f *Follower) Look(ctx context.Context, kept string) (none link.StoreSeen, 
 
 // stat returns nil if the folder does not answer.
 func (f *Follower) stat() fs.FileInfo {
-	info, _ := new(offload.Call[fs.FileInfo]).Try(time.Second, func() fs.FileInfo {
-		info, _ := os.Stat(f.store.folder)
+	if f.asking.Outstanding() {
+		if _, done := f.asking.Try(0, nil); !done { // A late answer is dropped: it may be of another mount.
+			return nil
+		}
+	}
+	info, _ := f.asking.Try(time.Second, func() fs.FileInfo {
+		info, _ := f.osStat(f.store.folder)
 		return info
 	})
 	return info

@@ -2,9 +2,12 @@ package store
 
 import (
 	"cmp"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 )
 
 // sharedFolder is a store that a node and its broker have mounted alike.
@@ -71,4 +74,30 @@ func TestAFolderThatIsGivenTheIDReplacesTheStore(t *testing.T) {
 	f := newSharedFolder(t)
 	f.unmount()
 	check(t, f.node.putBytes(t.Context(), idName, []byte(f.kept+"\r\n")), f.settle())
+}
+
+func TestAMountThatHangsTiesUpOneLook(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, back := newSharedFolder(t), make(chan struct{})
+		var calls atomic.Int64
+		f.broker.osStat = func(path string) (fs.FileInfo, error) {
+			if calls.Add(1) == 1 {
+				path = filepath.Dir(path) // What was mounted then.
+			}
+			<-back
+			return os.Stat(path)
+		}
+		for range 10 {
+			if _, err := f.broker.Look(t.Context(), f.kept); err == nil {
+				t.Error("a folder that does not answer passes")
+			}
+		}
+		if calls.Load() != 1 {
+			t.Errorf("%d calls hang", calls.Load())
+		}
+		close(back)
+		synctest.Wait()
+		_, err := f.broker.Look(t.Context(), f.kept)
+		check(t, err)
+	})
 }

@@ -11,6 +11,6 @@ writes its name in the busy mark before it learns that its container is lost. Th
 
 **Wrong guess.** Failing with `ErrSuperseded`. That is final, and the one who sees the change can as well be the later attempt.
 
-**Limit.** A folder has no write that depends on what is there, so a pause between that read and the write does the same. It costs work that is done again, never a result.
+**Limit.** A folder has no write that depends on what is there, so a pause between that read and the write does the same, until the later attempt [takes its mark back](bug-a-lost-mark-cost-a-running-attempt-its-save.md). It costs work that is done again, never a result.
 
 **Test.** `TestANodeThatThawsInARestoreLeavesALaterAttemptItsMark`.

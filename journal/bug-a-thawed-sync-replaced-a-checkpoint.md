@@ -10,6 +10,17 @@
 
 **Dropped.** One name for all drafts, which the later attempt removes. The old node would then rename the later one's half-written draft.
 
-**Limit.** A pause between that check and the rename, or in S3 during the last part, still does it. The next attempt then starts from an older whole checkpoint, and repeats work.
+**A second reading** found that a pause between that check and the rename did the same, and a test showed it. No check can close that, so the rename itself must fail. Each checkpoint's
+drafts now have a folder, which every save and every delete first removes. A node makes its draft before its last check, and so before any later attempt has the mark. When it wakes, it has
+nothing to rename. A stale node can remove a live one's draft too, which costs that one another try. The drafts of nodes that crashed go the same way. It costs a `mkdir`, an `rmdir` and a sync for each save.
 
-**Test.** `TestASaveThatIsOvertakenAfterItsLastByteDoesNotAppear`.
+**Still open: `checkpoint-overtaken-in-s3`.** S3 has no draft. A request whose last part is held up for a whole later attempt still wins, unless the call's 30 s of silence end it first. The next attempt then starts
+from an older whole checkpoint, and repeats work. A node of 0.2.0 that comes back checks nothing, in either kind of store.
+
+| Design | Why not |
+| --- | --- |
+| An object for each attempt, none ever replaced | Nodes of 0.2.0 read only `KEY.tar`, and no node knows whether any is left. So each save would be sent twice, and the shared name would still have to be read, in case one of them saved last |
+| `If-Match` on the upload | Servers refuse it, ignore it or quote its tag differently, and only one kind could be tried. One that always refused would lose every checkpoint, to close a window of one request |
+| A draft object, and a copy on the server | Past 5 GiB a copy has parts, and its last request can come late just the same |
+
+**Tests.** `TestASaveThatIsOvertakenAfterItsLastByteDoesNotAppear`, `TestANodeThatStandsStillJustBeforeItsRenameReplacesNothing`. Expected to fail, with a bucket in memory: `TestASaveWhoseLastByteArrivesLateLeavesANewerCheckpointAlone`.

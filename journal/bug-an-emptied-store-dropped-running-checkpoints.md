@@ -9,10 +9,10 @@
 **Fix.** When its broker names another store, an agent puts back the missing marks of the containers that are running. While one runs, no later attempt exists.
 
 **The test of the fix** removed the id 5 s before the marks, as `rm -rf` of a large store does. So the agent now looks every 2 s for 10 minutes. That costs a read each time for each
-container with a checkpoint, also after an agent's start. Looking for ever was dropped for what it would cost in S3.
+container with a checkpoint, also after an agent's start. [After that it looks less often](bug-a-lost-mark-cost-a-running-attempt-its-save.md).
 
 **The next test** paused an agent until its tasks had run and been saved elsewhere. On waking it still listed them as running, took their marks back, and saved over the newer
-checkpoints. That was worse than the first bug. A mark is now put back only if the container's lease has never lapsed, and the store has no checkpoint either:
+checkpoints. That was worse than the first bug. A mark is now put back only if the container's lease has never lapsed, and the store has no newer checkpoint:
 `TestAContainerThatOutlivedItsLeaseInAPauseIsNotTheLatestAttempt`, `TestNoMarkIsPutBackBesideACheckpointThatALaterAttemptSaved`.
 
 **Dropped.** Keeping the store's id with the attempt, and saving if it has changed. The next attempt would have had no mark to wait for.

@@ -5,6 +5,7 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -34,6 +35,8 @@ const (
 	offsetKey = "SUBLET.offset"
 	// topKey, on the first entry, has the mode of the folder itself. Release 0.2.0 would fail on an entry for that.
 	topKey = "SUBLET.top"
+	// idKey, on the first entry, is random, so that no two archives with files in them begin alike.
+	idKey = "SUBLET.id"
 	// folderBits are those of a folder's mode that are kept. A file keeps only its permissions.
 	folderBits = fs.ModePerm | fs.ModeSetgid | fs.ModeSticky
 )
@@ -120,7 +123,7 @@ func modeOf(info fs.FileInfo) int64 {
 
 func (l *listing) add(h *tar.Header) error {
 	if len(l.headers) == 0 {
-		records := map[string]string{topKey: strconv.FormatInt(modeOf(l.top), 8)}
+		records := map[string]string{idKey: rand.Text(), topKey: strconv.FormatInt(modeOf(l.top), 8)}
 		maps.Copy(records, h.PAXRecords)
 		h.PAXRecords = records
 	}

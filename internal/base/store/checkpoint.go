@@ -1,10 +1,13 @@
 package store
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"io"
 	"io/fs"
@@ -37,10 +40,27 @@ type Attempt struct {
 	ID  container.ID
 }
 
-func (a Attempt) archive() string { return path.Join("v1/checkpoints", a.Key+".tar") }
+func (a Attempt) archive() string { return path.Join("v1/checkpoints", a.Key+archiveExt) }
 func (a Attempt) busy() string    { return path.Join("v1/checkpoints", a.Key+".busy") }
 func (a Attempt) pulse() string   { return path.Join("v1/checkpoints", a.Key+".pulse") }
 func (a Attempt) trial() string   { return path.Join("v1/checkpoints", a.Key+".trial") }
+
+const archiveExt = ".tar"
+
+// IsArchive reports whether an object is a checkpoint. Only the attempt that holds its mark may change it, so a bucket may
+// make any earlier Put of it fail.
+func IsArchive(name string) bool { return path.Ext(name) == archiveExt }
+
+// Origin tells the checkpoint that an attempt began with from any that is saved later. It is empty if there was none.
+type Origin string
+
+// headSize takes in an archive's first entry, and so its idKey.
+const headSize = 8 << 10
+
+func originOf(head []byte) Origin {
+	sum := sha256.Sum256(head[:min(len(head), headSize)])
+	return Origin(hex.EncodeToString(sum[:]))
+}
 
 // These errors are not worth another try.
 var (
@@ -50,32 +70,43 @@ var (
 
 // RestoreCheckpoint waits for any save that is under way, and fills an empty folder with the newest checkpoint, if there
 // is one. Once it has succeeded, the caller owes a SaveCheckpoint, a ReleaseCheckpoint or a DiscardCheckpoint.
-func (s *Store) RestoreCheckpoint(ctx context.Context, a Attempt, dir string, uid, gid int) (found bool, _ error) {
+func (s *Store) RestoreCheckpoint(ctx context.Context, a Attempt, dir string, uid, gid int) (from Origin, _ error) {
 	abandoned, err := s.awaitSave(ctx, a)
 	if err != nil {
-		return false, err
+		return "", err
 	}
 	if err := s.verify(ctx); err != nil { // A mount that has gone has no mark and no checkpoint, and takes a new mark.
-		return false, err
+		return "", err
 	}
 	root, err := os.OpenRoot(dir)
 	if err != nil {
-		return false, err
+		return "", err
 	}
 	defer root.Close()
 	archive, err := s.bucket.Get(ctx, a.archive(), 0, 0)
-	if found = err == nil; found {
-		err = errors.Join(unpack(root, s.paced(ctx, archive), uid, gid), archive.Close())
+	if err == nil {
+		from, err = unpackFrom(root, s.paced(ctx, archive), uid, gid)
+		err = errors.Join(err, archive.Close())
 	} else if errors.Is(err, fs.ErrNotExist) {
 		err = s.verify(ctx)
 	}
 	if err != nil {
-		return false, err
+		return "", err
 	}
 	if err := s.takeMark(ctx, a, abandoned); err != nil {
-		return false, err
+		return "", err
 	}
-	return found, s.verify(ctx)
+	return from, s.verify(ctx)
+}
+
+func unpackFrom(root *os.Root, archive io.Reader, uid, gid int) (Origin, error) {
+	whole := bufio.NewReaderSize(archive, headSize)
+	head, err := whole.Peek(headSize)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return "", err
+	}
+	from := originOf(head)
+	return from, unpack(root, whole, uid, gid)
 }
 
 // takeMark fails if the mark is no longer the one that was waited for: the node may have stood still while a later attempt began.
@@ -87,25 +118,42 @@ func (s *Store) takeMark(ctx context.Context, a Attempt, abandoned []byte) error
 	if !bytes.Equal(mark, abandoned) {
 		return errors.New("another attempt has used the checkpoint meanwhile")
 	}
-	return s.mark(ctx, a)
+	ousted, _ := readMark(abandoned)
+	return s.mark(ctx, a, ousted)
 }
 
-func (s *Store) mark(ctx context.Context, a Attempt) error {
-	return s.putBytes(ctx, a.busy(), []byte(string(a.ID)+" "+rand.Text()))
+// mark also names the attempt that was waited for in vain, if any.
+func (s *Store) mark(ctx context.Context, a Attempt, ousted container.ID) error {
+	return s.putBytes(ctx, a.busy(), []byte(string(a.ID)+" "+rand.Text()+" "+string(ousted)))
 }
 
-// KeepMark puts back a mark that has gone from the store along with the checkpoint, as when that was emptied. A later attempt
-// leaves the same if it succeeds, so whether there can have been one is asked last.
-func (s *Store) KeepMark(ctx context.Context, a Attempt, isLatest func() bool) error {
-	for _, name := range []string{a.busy(), a.archive()} {
-		if _, err := s.getBytes(ctx, name, 0, 1); !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
+// readMark finds nobody in a mark of release 0.2.0.
+func readMark(mark []byte) (holder, ousted container.ID) {
+	first, rest, named := strings.Cut(string(mark), " ")
+	if !named {
+		return "", ""
+	}
+	_, last, _ := strings.Cut(rest, " ")
+	return container.ID(first), container.ID(last)
+}
+
+// KeepMark puts back a running attempt's mark. It may have been removed, or an earlier attempt's node may have stood still just
+// before it wrote or deleted its own. A later attempt leaves the same, so the checkpoint must be unchanged or gone, and whether
+// there can have been such an attempt is asked last.
+func (s *Store) KeepMark(ctx context.Context, a Attempt, from Origin, isLatest func() bool) error {
+	mark, err := s.getBytes(ctx, a.busy(), 0, 0)
+	if holder, ousted := readMark(mark); err == nil && (holder == "" || holder == a.ID || ousted == a.ID) {
+		return nil
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if head, err := s.getBytes(ctx, a.archive(), 0, headSize); !errors.Is(err, fs.ErrNotExist) && (err != nil || originOf(head) != from) {
+		return err
 	}
 	if err := s.verify(ctx); err != nil || !isLatest() {
 		return err
 	}
-	return s.mark(ctx, a)
+	return s.mark(ctx, a, "")
 }
 
 // awaitSave returns the mark, if it was left by a node that has fallen silent.
@@ -143,7 +191,7 @@ func (s *Store) awaitSave(ctx context.Context, a Attempt) (mark []byte, err erro
 // holds fails unless the busy mark is still the attempt's. One that release 0.2.0 made names nobody, and passes.
 func (s *Store) holds(ctx context.Context, a Attempt) error {
 	mark, err := s.getBytes(ctx, a.busy(), 0, 0)
-	if holder, _, named := strings.Cut(string(mark), " "); errors.Is(err, fs.ErrNotExist) || named && holder != string(a.ID) {
+	if holder, _ := readMark(mark); errors.Is(err, fs.ErrNotExist) || holder != "" && holder != a.ID {
 		return cmp.Or(s.verify(ctx), ErrSuperseded) // A mount that has gone has no mark either.
 	}
 	return err

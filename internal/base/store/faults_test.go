@@ -146,7 +146,7 @@ func TestANodeThatThawsInARestoreLeavesALaterAttemptItsMark(t *testing.T) {
 func TestNoMarkIsPutBackBesideACheckpointThatALaterAttemptSaved(t *testing.T) {
 	s, first, later := New(new(memory)), Attempt{"task", "first"}, Attempt{"task", "later"}
 	dir, _ := resume(t, s, later.ID)
-	check(t, s.SaveCheckpoint(t.Context(), later, dir, grant.MiB), s.KeepMark(t.Context(), first, func() bool { return true }))
+	check(t, s.SaveCheckpoint(t.Context(), later, dir, grant.MiB), s.KeepMark(t.Context(), first, "", func() bool { return true }))
 	if s.holds(t.Context(), first) == nil {
 		t.Error("the first attempt may save over it")
 	}

@@ -6,6 +6,7 @@
 //	v1/output/ID/index.json       Written last. It names the rest, which counts for nothing without it.
 //	v1/checkpoints/KEY.tar        The newest checkpoint.
 //	v1/checkpoints/KEY.busy       There while an attempt may yet save one. It names that attempt.
+//	v1/checkpoints/KEY.tar.drafts In a folder, the saves that are under way.
 package store
 
 import (

@@ -240,12 +240,12 @@ func TestAStoreThatRefusesWritesIsNotTakenForANodeThatIsGone(t *testing.T) {
 				time.Sleep(4 * time.Second)
 				insist(func() error { return s.SaveCheckpoint(t.Context(), first, dir, grant.MiB) })
 			})
-			var found bool
+			var from Origin
 			insist(func() (err error) {
-				found, err = s.RestoreCheckpoint(t.Context(), Attempt{"task", "second"}, t.TempDir(), os.Getuid(), os.Getgid())
+				from, err = s.RestoreCheckpoint(t.Context(), Attempt{"task", "second"}, t.TempDir(), os.Getuid(), os.Getgid())
 				return err
 			})
-			if !found {
+			if from == "" {
 				t.Errorf("while the store refused %s, the next attempt began from nothing", what)
 			}
 		})

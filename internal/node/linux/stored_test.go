@@ -89,7 +89,7 @@ func TestAnAgentThatStopsAfterADrainSavesTheCheckpointsFirst(t *testing.T) {
 	default:
 		t.Fatal("it left while the store was busy")
 	}
-	if found, err := shared.RestoreCheckpoint(t.Context(), store.Attempt{Key: "task", ID: "next"}, t.TempDir(), 0, 0); !found {
+	if from, err := shared.RestoreCheckpoint(t.Context(), store.Attempt{Key: "task", ID: "next"}, t.TempDir(), 0, 0); from == "" {
 		t.Error("there is no checkpoint", err)
 	}
 }

@@ -28,14 +28,14 @@ func (r *Runner) restoreCheckpoint(t *task, p *plan) error {
 		return errors.New("checkpoint: the node's agent has no --store")
 	}
 	dir, attempt, uid, gid := filepath.Join(p.Scratch, checkpointDir), t.attempt(), p.UID, p.GID
-	var found bool
+	var from store.Origin
 	restored := make(chan error, 1) // A disk that hangs must not hold up a kill.
 	go func() {
 		restored <- persist(t.doomed, func(ctx context.Context) (err error) {
 			if err := cmp.Or(os.RemoveAll(dir), os.MkdirAll(dir, 0o755), os.Chown(dir, uid, gid)); err != nil {
 				return err
 			}
-			found, err = r.cfg.Store.RestoreCheckpoint(ctx, attempt, dir, uid, gid)
+			from, err = r.cfg.Store.RestoreCheckpoint(ctx, attempt, dir, uid, gid)
 			return err
 		})
 	}()
@@ -47,7 +47,7 @@ func (r *Runner) restoreCheckpoint(t *task, p *plan) error {
 	case <-t.doomed.Done():
 		return t.doomed.Err()
 	}
-	t.record.Checkpoint, p.Restored = p.Checkpoint, found
+	t.record.Checkpoint, t.record.Origin, p.Restored = p.Checkpoint, from, from != ""
 	return nil
 }
 
@@ -59,18 +59,22 @@ func (r *Runner) isLatest(t *task) bool {
 const (
 	// emptyingTakes is how long after a change of the store's id other files may still be vanishing from it.
 	emptyingTakes = 10 * time.Minute
-	marksEvery    = 2 * time.Second
+	// Marks are read more often in that time. S3 charges for each read.
+	marksOften, marksEvery = 2 * time.Second, 15 * time.Second
 )
 
-// keepMarks lets the containers that are running save to a store that is being emptied.
+// keepMarks lets the containers that are running save, whatever becomes of their marks.
 func (r *Runner) keepMarks(ctx context.Context) {
-	for {
+	for began, pause := time.Now(), marksOften; ; {
 		for t := range r.live.all() {
 			if t.record.Checkpoint != "" {
-				_ = r.cfg.Store.KeepMark(ctx, t.attempt(), func() bool { return r.isLatest(t) }) // The next round tries again.
+				_ = r.cfg.Store.KeepMark(ctx, t.attempt(), t.record.Origin, func() bool { return r.isLatest(t) }) // The next round tries again.
 			}
 		}
-		if mono.Sleep(ctx, marksEvery) != nil {
+		if time.Since(began) > emptyingTakes {
+			pause = marksEvery
+		}
+		if mono.Sleep(ctx, pause) != nil {
 			return
 		}
 	}

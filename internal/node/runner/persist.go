@@ -18,8 +18,8 @@ import (
 type Store interface {
 	Check(ctx context.Context) error
 	PutOutput(ctx context.Context, id container.ID, pool string, parts []link.LogPart) error
-	RestoreCheckpoint(ctx context.Context, a store.Attempt, dir string, uid, gid int) (found bool, _ error)
-	KeepMark(ctx context.Context, a store.Attempt, isLatest func() bool) error
+	RestoreCheckpoint(ctx context.Context, a store.Attempt, dir string, uid, gid int) (store.Origin, error)
+	KeepMark(ctx context.Context, a store.Attempt, from store.Origin, isLatest func() bool) error
 	KeepBeating(ctx context.Context, a store.Attempt) (stop func())
 	SaveCheckpoint(ctx context.Context, a store.Attempt, dir string, limit grant.Bytes) error
 	ReleaseCheckpoint(ctx context.Context, a store.Attempt) error
@@ -82,7 +82,7 @@ func (r *Runner) doubtStore(ctx context.Context) {
 		case r.suspect <- struct{}{}:
 		}
 		stop()
-		mending, cancel := context.WithTimeout(ctx, emptyingTakes)
+		mending, cancel := context.WithCancel(ctx)
 		stop = cancel
 		go r.keepMarks(mending)
 	}

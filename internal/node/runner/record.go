@@ -24,6 +24,7 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/store"
 	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/mono"
 )
@@ -102,6 +103,7 @@ type record struct {
 	StopSignal    unix.Signal       `json:",omitempty"` // Its notice, in place of SIGTERM.
 	CheckpointKey string            `json:",omitempty"`
 	Checkpoint    string            `json:",omitempty"` // The folder as the container sees it, once that has been restored.
+	Origin        store.Origin      `json:",omitempty"` // What that was restored from.
 	Pool          string            `json:",omitempty"` // Its node's at its start.
 	StreamLimit   grant.Bytes       `json:",omitempty"` // Zero means the bound on scratch space.
 	PIDsRefused   int64             `json:",omitempty"` // By batch's cap, before it began.

@@ -171,6 +171,11 @@ func keepsCheckpoints(t *testing.T, s *store.Store) {
 	}
 	third := t.TempDir()
 	check(t, s.DiscardCheckpoint(ctx, as(second)), restore(third), os.Remove(third)) // It must be empty.
+
+	small, last := t.TempDir(), t.TempDir()
+	check(t, os.WriteFile(filepath.Join(small, "step"), nil, 0o600), s.SaveCheckpoint(ctx, as(third), small, grant.MiB))
+	from, err := s.RestoreCheckpoint(ctx, as(last), last, os.Getuid(), os.Getgid())
+	check(t, err, s.ReleaseCheckpoint(ctx, as(last)), s.KeepMark(ctx, as(last), from, func() bool { return true }), s.DiscardCheckpoint(ctx, as(last)))
 }
 
 func TestAStoreOfRelease020Opens(t *testing.T) {

@@ -11,6 +11,8 @@ import (
 	"path/filepath"
 
 	"github.com/google/renameio/v2"
+
+	"sublet.example/sublet/internal/base/store"
 )
 
 // folder gives what it makes to its own group as well, so that brokers can read what agents write.
@@ -33,10 +35,15 @@ const syncEvery = 16 << 20
 
 func (f folder) put(ctx context.Context, name string, r io.Reader, size int64, _ func()) error {
 	dir := filepath.Dir(f.path(name))
-	if err := f.makeFolder(dir); err != nil {
+	drafts := dir
+	if store.IsArchive(name) {
+		drafts = f.dropDrafts(name)
+		defer os.Remove(drafts) // It stays if another call has a draft there.
+	}
+	if err := f.makeFolder(drafts); err != nil {
 		return err
 	}
-	draft, err := renameio.NewPendingFile(f.path(name), renameio.WithTempDir(dir), renameio.WithStaticPermissions(0o640))
+	draft, err := renameio.NewPendingFile(f.path(name), renameio.WithTempDir(drafts), renameio.WithStaticPermissions(0o640))
 	if err != nil {
 		return err
 	}
@@ -57,6 +64,14 @@ func (f folder) put(ctx context.Context, name string, r io.Reader, size int64, _
 		return err
 	}
 	return syncFolder(dir)
+}
+
+// dropDrafts removes a checkpoint's drafts, and returns the folder for its next. A node has its draft before it last finds the
+// checkpoint to be its own. So however long it then stands still, it has nothing left to rename over a later attempt's.
+func (f folder) dropDrafts(name string) string {
+	drafts := f.path(name) + ".drafts"
+	_ = os.RemoveAll(drafts) // NFS keeps one that this machine has open, under a name that nobody will rename.
+	return drafts
 }
 
 // makeFolder makes the folders between f and dir, durably.
@@ -92,6 +107,9 @@ func (f folder) get(_ context.Context, name string, offset, length int64) (io.Re
 }
 
 func (f folder) delete(_ context.Context, name string) error {
+	if store.IsArchive(name) {
+		f.dropDrafts(name)
+	}
 	if err := os.Remove(f.path(name)); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -44,5 +45,57 @@ func TestASaveThatIsOvertakenAfterItsLastByteDoesNotAppear(t *testing.T) {
 	err := s.SaveCheckpoint(t.Context(), first, t.TempDir(), grant.MiB)
 	if _, missing := os.Stat(filepath.Join(dir, "v1/checkpoints/task.tar")); !errors.Is(err, store.ErrSuperseded) || missing == nil {
 		t.Errorf("the save gave %v, and its archive %v", err, missing)
+	}
+}
+
+// dozing stands still between the last read of an archive, which finds the mark its own, and the rename.
+type dozing struct {
+	folder
+	meanwhile func()
+}
+
+func (d dozing) Read([]byte) (int, error) {
+	d.meanwhile()
+	return 0, io.EOF
+}
+
+func (d dozing) put(ctx context.Context, name string, r io.Reader, size int64, moved func()) error {
+	if store.IsArchive(name) {
+		r = io.MultiReader(r, d)
+	}
+	return d.folder.put(ctx, name, r, size, moved)
+}
+
+func TestANodeThatStandsStillJustBeforeItsRenameReplacesNothing(t *testing.T) {
+	for _, succeeds := range []bool{false, true} {
+		dir, ctx := t.TempDir(), t.Context()
+		frozen, later := store.Attempt{Key: "task", ID: "frozen"}, store.Attempt{Key: "task", ID: "later"}
+		plain := store.New(watch(folder(dir), 1))
+		begin := func(a store.Attempt) (string, error) {
+			own := t.TempDir()
+			_, err := plain.RestoreCheckpoint(ctx, a, own, os.Getuid(), os.Getgid())
+			return own, errors.Join(err, os.WriteFile(filepath.Join(own, "step"), []byte("of-"+a.ID), 0o600))
+		}
+		overtake := func() error {
+			unmarked := os.Remove(filepath.Join(dir, "v1/checkpoints/task.busy")) // It spares the wait for a pulse.
+			own, err := begin(later)
+			if succeeds {
+				return errors.Join(unmarked, err, plain.DiscardCheckpoint(ctx, later))
+			}
+			return errors.Join(unmarked, err, plain.SaveCheckpoint(ctx, later, own, grant.MiB))
+		}
+		own, err := begin(frozen)
+		overtaken := errors.New("the node never stood still")
+		saved := store.New(watch(dozing{folder(dir), func() { overtaken = overtake() }}, 1)).SaveCheckpoint(ctx, frozen, own, grant.MiB)
+		if err := errors.Join(err, overtaken); err != nil {
+			t.Fatal(err)
+		}
+		archive, err := os.ReadFile(filepath.Join(dir, "v1/checkpoints/task.tar"))
+		if saved == nil || errors.Is(err, fs.ErrNotExist) != succeeds || bytes.Contains(archive, []byte("of-later")) == succeeds {
+			t.Errorf("the save gave %v; is the archive the frozen node's? %v", saved, bytes.Contains(archive, []byte("of-frozen")))
+		}
+		if left, _ := filepath.Glob(filepath.Join(dir, "v1/checkpoints/*.drafts")); len(left) > 0 {
+			t.Errorf("%v is left", left)
+		}
 	}
 }

@@ -29,9 +29,15 @@ type Ticket struct {
 	number     int64 // Rises with each new task. Invariant: it never falls along a lane.
 }
 
+// laneKey is what the tasks of a lane share.
+type laneKey struct {
+	Shape
+	shunsOlder bool
+}
+
 // lane holds the waiting tasks of one shape, oldest first.
 type lane struct {
-	Shape
+	laneKey
 	team       *team
 	head, tail *Ticket
 	tasks      int
@@ -45,10 +51,16 @@ type lane struct {
 
 // place is a lane's place in line. It repeats what a search needs, so that a search stays in one array.
 type place struct {
-	request  grant.Resources
-	priority int32
-	number   int64 // Of the lane's head.
-	lane     *lane
+	request    grant.Resources
+	priority   int32
+	shunsOlder bool
+	number     int64 // Of the lane's head.
+	lane       *lane
+}
+
+// fits reports whether the lane's tasks can have some room, which may be an Older node's.
+func (p *place) fits(room grant.Resources, older bool) bool {
+	return p.request.Fits(room) && (!older || !p.shunsOlder)
 }
 
 const (
@@ -60,7 +72,7 @@ const (
 
 // line is a team's waiting tasks.
 type line struct {
-	lanes  map[Shape]*lane
+	lanes  map[laneKey]*lane
 	order  []place  // The first frontLanes lanes that hold tasks: by priority, then oldest head first.
 	behind overflow // The others.
 	busy   int      // Lanes that hold tasks.
@@ -68,13 +80,13 @@ type line struct {
 	tasks  int
 }
 
-func (q *line) enter(t *Ticket, shape Shape, front bool) *lane {
-	l := q.lanes[shape]
+func (q *line) enter(t *Ticket, key laneKey, front bool) *lane {
+	l := q.lanes[key]
 	if l == nil {
-		l = &lane{Shape: shape}
-		q.lanes[shape] = l
+		l = &lane{laneKey: key}
+		q.lanes[key] = l
 	}
-	if !front || t.number == 0 {
+	if t.number == 0 {
 		q.issued++
 		t.number = q.issued
 	}
@@ -90,7 +102,7 @@ func (q *line) enter(t *Ticket, shape Shape, front bool) *lane {
 		// It shares the head's number. With its own, each killed task would count as passed over for all of its run.
 		t.number, t.next, l.head.prev, l.head = l.head.number, l.head, t, t
 	default:
-		t.prev, l.tail.next, l.tail = l.tail, t, t
+		t.number, t.prev, l.tail.next, l.tail = max(t.number, l.tail.number), l.tail, t, t
 	}
 	return l
 }
@@ -138,7 +150,7 @@ func (q *line) advance(l *lane) {
 	if l.head = l.head.next; l.head != nil {
 		q.seat(l)
 	} else if q.busy--; len(q.lanes) > q.busy+maxIdleLanes {
-		delete(q.lanes, l.Shape)
+		delete(q.lanes, l.laneKey)
 	}
 	if root := q.behind.root; root != nil && len(q.order) < frontLanes {
 		q.order = append(q.order, root.first)
@@ -159,7 +171,7 @@ func (q *line) seat(l *lane) {
 	}
 }
 
-func (l *lane) place() place { return place{l.Request, l.Priority, l.head.number, l} }
+func (l *lane) place() place { return place{l.Request, l.Priority, l.shunsOlder, l.head.number, l} }
 
 // search returns the first position whose lane does not go before p.
 func (q *line) search(p place) int {

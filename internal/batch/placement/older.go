@@ -1,13 +1,17 @@
 package placement
 
-// ShunOlder keeps a team's tasks from the nodes whose room is Older, for good. They keep their places in line, and the team its turn
-// on the other nodes.
-func (p *Placer[T]) ShunOlder(id Team) { p.team(id).shunsOlder = true }
+// Divert returns a task that [Placer.Next] gave with an Older node, and that has since come to shun those. It goes behind the others
+// of its shape that do, which were before it in line. It keeps its place among all shapes, and its team goes back ahead of its equals.
+func (p *Placer[T]) Divert(t *Ticket, task T, shape Shape) {
+	p.enter(t, task, shape, false)
+	p.restoreTurn(t.lane.team)
+}
 
-// ShunsOlder reports whether [Placer.ShunOlder] was called for a team.
-func (p *Placer[T]) ShunsOlder(id Team) bool { return p.team(id).shunsOlder }
+func (p *Placer[T]) keyOf(task T, shape Shape) laneKey {
+	return laneKey{shape, p.ShunsOlder != nil && p.ShunsOlder(task)}
+}
 
-func (t *team) shuns(n *node) bool { return t.shunsOlder && n.Older }
+func (l *lane) shuns(n *node) bool { return l.shunsOlder && n.Older }
 
 func (p *Placer[T]) indexOf(n *node) *index {
 	if n.Older {

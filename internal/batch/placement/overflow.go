@@ -20,25 +20,26 @@ type overflow struct {
 
 // branch is a lane in the overflow, and the subtree below it. It fills two cache lines, and holds all that a search needs.
 type branch struct {
-	below [2]*branch
-	least grant.Resources // Of the subtree, for each resource.
-	first place           // Of the subtree.
-	own   place
-	rank  uint64 // Unique, and as good as random. The higher is nearer to the root.
+	below      [2]*branch
+	least      grant.Resources // Of the subtree, for each resource.
+	first      place           // Of the subtree.
+	own        place
+	rank       uint64 // Unique, and as good as random. The higher is nearer to the root.
+	shunsOlder bool   // Every lane of the subtree does.
 }
 
 func (o *overflow) insert(l *lane) {
 	o.serial++
 	rank := o.serial * 0x9e3779b97f4a7c15
-	l.branch = &branch{least: l.Request, first: l.place(), own: l.place(), rank: (rank ^ rank>>32) * 0xbf58476d1ce4e5b9}
+	l.branch = &branch{least: l.Request, first: l.place(), own: l.place(), rank: (rank ^ rank>>32) * 0xbf58476d1ce4e5b9, shunsOlder: l.shunsOlder}
 	o.root = o.root.with(l.branch)
 }
 
 func (o *overflow) remove(l *lane) { o.root, l.branch = o.root.without(l.branch), nil }
 
-// firstIn returns the first lane in line whose request fits some room, or nil.
-func (o *overflow) firstIn(room grant.Resources) *lane {
-	if found := o.root.search(room, nil); found != nil {
+// firstIn returns the first lane in line that fits some room, which may be an Older node's, or nil.
+func (o *overflow) firstIn(room grant.Resources, older bool) *lane {
+	if found := o.root.search(room, older, nil); found != nil {
 		return found.lane
 	}
 	return nil
@@ -47,16 +48,16 @@ func (o *overflow) firstIn(room grant.Resources) *lane {
 // ahead reports whether p is before another place, which may be nil.
 func (p *place) ahead(other *place) bool { return other == nil || comparePlaces(*p, *other) < 0 }
 
-func (t *branch) search(room grant.Resources, best *place) *place {
+func (t *branch) search(room grant.Resources, older bool, best *place) *place {
 	switch {
-	case t == nil || !t.least.Fits(room) || !t.first.ahead(best):
+	case t == nil || !t.least.Fits(room) || older && t.shunsOlder || !t.first.ahead(best):
 		return best
-	case t.first.request.Fits(room):
+	case t.first.fits(room, older):
 		return &t.first
-	case t.own.request.Fits(room) && t.own.ahead(best):
+	case t.own.fits(room, older) && t.own.ahead(best):
 		best = &t.own
 	}
-	return t.below[1].search(room, t.below[0].search(room, best))
+	return t.below[1].search(room, older, t.below[0].search(room, older, best))
 }
 
 // side returns on which side of t a branch belongs. The resource whose highest differing bit is higher decides.
@@ -113,7 +114,7 @@ func join(low, high *branch) *branch {
 
 // summed works out afresh what t knows of its subtree, and returns t.
 func (t *branch) summed() *branch {
-	t.first, t.least = t.own, t.own.request
+	t.first, t.least, t.shunsOlder = t.own, t.own.request, t.own.shunsOlder
 	for _, child := range t.below {
 		if child != nil {
 			t.count(child)
@@ -123,6 +124,7 @@ func (t *branch) summed() *branch {
 }
 
 func (t *branch) count(child *branch) {
+	t.shunsOlder = t.shunsOlder && child.shunsOlder
 	if t.least = t.least.Min(child.least); child.first.ahead(&t.first) {
 		t.first = child.first
 	}

@@ -30,7 +30,7 @@ type Room struct {
 	Free    grant.Resources // For new work now.
 	Target  grant.Resources // What would be free with nothing on it.
 	Outlook grant.Outlook
-	Older   bool // See [Placer.ShunOlder].
+	Older   bool // See [Placer.ShunsOlder].
 }
 
 type node struct {
@@ -66,6 +66,9 @@ func (n *node) took(now mono.Time, l *lane) {
 // Placer matches tasks with nodes. T is the caller's own record of a task. It is deterministic, and not safe for
 // concurrent use.
 type Placer[T any] struct {
+	// ShunsOlder reports whether a task that enters the line must be kept from the nodes whose room is Older. Optional.
+	ShunsOlder func(T) bool
+
 	teams []*team
 	turns []*team // Those with tasks in line, lowest level first.
 	nodes []*node
@@ -109,7 +112,10 @@ func (p *Placer[T]) Shapes() (shapes int) {
 }
 
 // Add puts a task at the back of the line. The ticket must not be in line.
-func (p *Placer[T]) Add(t *Ticket, task T, shape Shape) { p.enter(t, task, shape, false) }
+func (p *Placer[T]) Add(t *Ticket, task T, shape Shape) {
+	t.number = 0
+	p.enter(t, task, shape, false)
+}
 
 // Return puts a task that was refused or killed ahead of the others of its shape.
 func (p *Placer[T]) Return(t *Ticket, task T, shape Shape) { p.enter(t, task, shape, true) }
@@ -121,7 +127,10 @@ func (p *Placer[T]) PutBack(t *Ticket, task T, shape Shape) {
 	if p.Return(t, task, shape); own < t.number {
 		t.lane.team.promote(t.lane, own)
 	}
-	team := t.lane.team
+	p.restoreTurn(t.lane.team)
+}
+
+func (p *Placer[T]) restoreTurn(team *team) {
 	for at := slices.Index(p.turns, team); at > 0 && p.turns[at-1].level >= team.level; at-- {
 		p.turns[at-1], p.turns[at] = team, p.turns[at-1]
 	}
@@ -130,7 +139,7 @@ func (p *Placer[T]) PutBack(t *Ticket, task T, shape Shape) {
 func (p *Placer[T]) enter(t *Ticket, task T, shape Shape, front bool) {
 	t.task = task
 	team := p.team(shape.Team)
-	if l := team.enter(t, shape, front); l.tasks == 1 {
+	if l := team.enter(t, p.keyOf(task, shape), front); l.tasks == 1 {
 		l.team, l.runTime = team, p.runTimes.of(shape.Kind)
 		l.weigh()
 		p.freshen(l)
@@ -348,7 +357,7 @@ func (p *Placer[T]) relieve(now mono.Time, stuck *node) {
 	p.unclaim(stuck)
 	for range min(len(p.nodes), maxProbes) {
 		p.relief = (p.relief + 1) % len(p.nodes)
-		if n := p.nodes[p.relief]; n.claim == nil && !n.exempt && n.tookAt > stuck.claimedAt && !l.team.shuns(n) && l.Request.Fits(n.Target) {
+		if n := p.nodes[p.relief]; n.claim == nil && !n.exempt && n.tookAt > stuck.claimedAt && !l.shuns(n) && l.Request.Fits(n.Target) {
 			p.claim(now, n, l)
 			return
 		}

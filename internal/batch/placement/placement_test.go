@@ -14,7 +14,8 @@ import (
 type job struct {
 	Ticket
 	Shape
-	name string
+	name       string
+	shunsOlder bool
 }
 
 func size(cpu, gib float64) grant.Resources {
@@ -26,7 +27,11 @@ type rig struct {
 	now mono.Time
 }
 
-func newRig() *rig { return &rig{New[*job](), 1} }
+func newRig() *rig {
+	r := &rig{New[*job](), 1}
+	r.ShunsOlder = func(j *job) bool { return j.shunsOlder }
+	return r
+}
 
 func (r *rig) add(name string, shape Shape) *job {
 	j := &job{Shape: shape, name: name}

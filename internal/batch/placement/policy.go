@@ -52,13 +52,10 @@ func (p *Placer[T]) laneFor(n *node) *lane {
 	if n.Free.CPU <= 0 || n.Free.Memory <= 0 {
 		return nil
 	}
-	if n.claim != nil && (!p.Allows(n.claim.Shape) || n.claim.team.shuns(n)) {
+	if n.claim != nil && (!p.allows(n.claim.laneKey) || n.claim.shuns(n)) {
 		p.unclaim(n)
 	}
 	for _, t := range p.turns {
-		if t.shuns(n) {
-			continue
-		}
 		if n.claim != nil && n.claim.team == t {
 			return p.laneOf(t, n, n.claim)
 		}
@@ -81,7 +78,7 @@ func (p *Placer[T]) laneOf(t *team, n *node, claim *lane) *lane {
 		switch {
 		case first != nil && at.priority < first.Priority:
 			return first
-		case !at.request.Fits(free), !at.request.Fits(unclaimed) && !t.overrides(at.lane):
+		case !at.fits(free, n.Older), !at.request.Fits(unclaimed) && !t.overrides(at.lane):
 		case claim != nil:
 			if at.lane == claim || at.priority > claim.Priority {
 				return at.lane
@@ -95,9 +92,9 @@ func (p *Placer[T]) laneOf(t *team, n *node, claim *lane) *lane {
 	if first != nil {
 		return first
 	}
-	behind := t.behind.firstIn(free)
+	behind := t.behind.firstIn(free, n.Older)
 	if behind != nil && !t.overrides(behind) && free != unclaimed {
-		behind = t.behind.firstIn(unclaimed)
+		behind = t.behind.firstIn(unclaimed, n.Older)
 	}
 	switch {
 	case claim == nil || behind != nil && behind.Priority > claim.Priority:
@@ -111,7 +108,7 @@ func (p *Placer[T]) laneOf(t *team, n *node, claim *lane) *lane {
 // nodeFor returns the node for a lane's next task, or nil: of a few of the roomiest, the one with the most room that
 // should last.
 func (p *Placer[T]) nodeFor(l *lane) *node {
-	if !p.Allows(l.Shape) {
+	if !p.allows(l.laneKey) {
 		l.fresh = false
 		return nil
 	}
@@ -119,7 +116,7 @@ func (p *Placer[T]) nodeFor(l *lane) *node {
 	var best *node
 	var most float64
 	found := p.index.roomiest(l.Request, buffer[:0:choices])
-	if p.older.rows != 0 && !l.team.shunsOlder {
+	if p.older.rows != 0 && !l.shunsOlder {
 		found = append(found, p.older.roomiest(l.Request, buffer[choices:choices])...)
 	}
 	for _, n := range found {
@@ -161,7 +158,7 @@ func (p *Placer[T]) owed(n *node, next *lane) *lane {
 	}
 	// The front may be taken by tasks that fit no node, and those must not starve a large one behind them.
 	if next.branch != nil {
-		if l := t.behind.firstIn(n.Target.Min(allowed)); l != nil && l.Priority >= next.Priority && n.owes(l, next, lean, slack) {
+		if l := t.behind.firstIn(n.Target.Min(allowed), n.Older); l != nil && l.Priority >= next.Priority && n.owes(l, next, lean, slack) {
 			return l
 		}
 	}
@@ -175,7 +172,7 @@ func (n *node) owes(l, next *lane, lean, slack float64) bool {
 	if l.Priority > next.Priority {
 		overdue = l.tasks
 	}
-	if overdue == 0 || !l.Request.Fits(n.Target) {
+	if overdue == 0 || !l.Request.Fits(n.Target) || l.shuns(n) {
 		return false
 	}
 	if l.Priority == next.Priority && !l.Request.Fits(n.Free) && copies(n.usual, l.Request) >= likeShare {

@@ -34,17 +34,22 @@ type team struct {
 	level       float64         // Of used and claimed, with lead.
 	// lead is how far it has lately been above the others, up to one task either way. In a small pool no whole numbers
 	// of tasks match the weights, and this makes the teams take turns with the odd one.
-	lead       float64
-	newest     grant.Resources // The task that it started last.
-	inTurn     bool            // It is in Placer.turns.
-	shunsOlder bool
+	lead   float64
+	newest grant.Resources // The task that it started last.
+	inTurn bool            // It is in Placer.turns.
 	// placeable says of the requests at the front of its line whether a node lends that much. It is asked again each second.
-	placeable map[grant.Resources]bool
+	placeable map[want]bool
+}
+
+// want is what a lane asks of a node.
+type want struct {
+	request    grant.Resources
+	shunsOlder bool
 }
 
 func (p *Placer[T]) team(id Team) *team {
 	for len(p.teams) <= int(id) {
-		p.teams = append(p.teams, &team{Terms: Terms{Weight: 1}, line: line{lanes: map[Shape]*lane{}}, placeable: map[grant.Resources]bool{}})
+		p.teams = append(p.teams, &team{Terms: Terms{Weight: 1}, line: line{lanes: map[laneKey]*lane{}}, placeable: map[want]bool{}})
 	}
 	return p.teams[id]
 }
@@ -80,7 +85,7 @@ func (p *Placer[T]) freshenAll(t *team) {
 	for i := range t.order {
 		p.freshen(t.order[i].lane)
 	}
-	if l := t.behind.firstIn(p.allowance(t)); l != nil {
+	if l := t.behind.firstIn(p.allowance(t), false); l != nil {
 		p.freshen(l)
 	}
 }
@@ -92,10 +97,12 @@ func (p *Placer[T]) Used(id Team) grant.Resources { return p.team(id).used }
 func (p *Placer[T]) InLine(id Team) int { return p.team(id).tasks }
 
 // Allows reports whether its team's quota lets a task start now.
-func (p *Placer[T]) Allows(shape Shape) bool {
-	t := p.team(shape.Team)
+func (p *Placer[T]) Allows(task T, shape Shape) bool { return p.allows(p.keyOf(task, shape)) }
+
+func (p *Placer[T]) allows(key laneKey) bool {
+	t := p.team(key.Team)
 	allowed := p.allowance(t)
-	return shape.Request.Fits(t.unclaimed(allowed)) || shape.Request.Fits(allowed) && t.overrides(t.lanes[shape])
+	return key.Request.Fits(t.unclaimed(allowed)) || key.Request.Fits(allowed) && t.overrides(t.lanes[key])
 }
 
 // unclaimed returns the part of an allowance that is not kept, as their nodes are, for the tasks that have claims.
@@ -116,7 +123,7 @@ func (p *Placer[T]) allowance(t *team) grant.Resources {
 	quota := t.Quota.Limit(all)
 	left := quota.Beyond(t.used)
 	for i := range t.order {
-		if request := t.order[i].request; request.Fits(quota) && p.isPlaceable(t, request) {
+		if request := t.order[i].request; request.Fits(quota) && p.isPlaceable(t, &t.order[i]) {
 			if request.Fits(left) {
 				break
 			}
@@ -126,11 +133,12 @@ func (p *Placer[T]) allowance(t *team) grant.Resources {
 	return left
 }
 
-func (p *Placer[T]) isPlaceable(t *team, request grant.Resources) bool {
-	placeable, known := t.placeable[request]
+func (p *Placer[T]) isPlaceable(t *team, at *place) bool {
+	key := want{at.request, at.shunsOlder}
+	placeable, known := t.placeable[key]
 	if !known {
-		placeable = slices.ContainsFunc(p.nodes, func(n *node) bool { return request.Fits(n.Target) && !t.shuns(n) })
-		t.placeable[request] = placeable
+		placeable = slices.ContainsFunc(p.nodes, func(n *node) bool { return at.fits(n.Target, n.Older) })
+		t.placeable[key] = placeable
 	}
 	return placeable
 }
@@ -199,8 +207,8 @@ func (p *Placer[T]) owedByTeam(n *node, next *lane) *lane {
 		if t == next.team {
 			break
 		}
-		l := t.firstIn(n.Target.Min(t.unclaimed(p.allowance(t))))
-		if l == nil || l.claims == l.tasks || t.shuns(n) {
+		l := t.firstIn(n.Target.Min(t.unclaimed(p.allowance(t))), n.Older)
+		if l == nil || l.claims == l.tasks {
 			continue
 		}
 		short, near := p.shortfall(t, l.Request, next.team), min(1, copies(n.Free, l.Request))
@@ -216,12 +224,12 @@ func (p *Placer[T]) owedByTeam(n *node, next *lane) *lane {
 	return nil
 }
 
-// firstIn returns the first lane in line whose request fits some room, or nil.
-func (q *line) firstIn(room grant.Resources) *lane {
+// firstIn returns the first lane in line that fits some room, which may be an Older node's, or nil.
+func (q *line) firstIn(room grant.Resources, older bool) *lane {
 	for i := range q.order {
-		if q.order[i].request.Fits(room) {
+		if q.order[i].fits(room, older) {
 			return q.order[i].lane
 		}
 	}
-	return q.behind.firstIn(room)
+	return q.behind.firstIn(room, older)
 }

@@ -86,8 +86,10 @@ func NewCore(queue string, observer Observer) *Core {
 	if observer == nil {
 		observer = Unobserved{}
 	}
+	placer := placement.New[*task]()
+	placer.ShunsOlder = func(t *task) bool { return t.shunsOlder }
 	return &Core{
-		observer: observer, placer: placement.New[*task](), queue: queue, next: 1,
+		observer: observer, placer: placer, queue: queue, next: 1,
 		tasks: map[TaskID]*task{}, cancelling: map[TaskID]*task{}, lastJob: new(job),
 		jobs: jobs{open: map[TaskID]*job{}, dependents: map[TaskID][]*job{}}, usage: map[usageKey]*pb.Usage{},
 		teams:      teams{policy: new(pb.Teams), numbers: map[string]placement.Team{}},
@@ -231,9 +233,9 @@ func (c *Core) Ready(now mono.Time, s *session.Core) {
 			return
 		case c.held[t.id] == nil:
 			c.pick(t, index)
-		case c.shunsOlder(t, s.Nodes()[index]):
+		case c.tooOldFor(t, s.Nodes()[index]):
 			c.Changed(now, s.Nodes()[index])
-			c.putBack(t)
+			c.divert(t)
 		default:
 			c.start(now, t, s.Nodes()[index])
 		}

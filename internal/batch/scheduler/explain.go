@@ -23,8 +23,6 @@ func (c *Core) Explain(now mono.Time, id TaskID) (pb.WaitReason, string) {
 		return pb.WaitReason_WAIT_REASON_AFTER_JOB, "its job starts once these have succeeded: " + others
 	case !c.inTouch(now):
 		return pb.WaitReason_WAIT_REASON_NO_SESSION, "the scheduler has no session with the brokers, or hears from none, so it can neither start the task nor tell whether it runs"
-	case t.backingOff && t.awaitsUpgrade:
-		return pb.WaitReason_WAIT_REASON_NOTHING_LENT, tooOld
 	case c.fitsNowhere(now, t):
 		return pb.WaitReason_WAIT_REASON_FITS_NO_NODE, c.explainSmallPages(now, t)
 	case t.backingOff && t.unheldAt != 0:
@@ -45,7 +43,7 @@ func (c *Core) explainRoom(t *task) (pb.WaitReason, string) {
 	var lent, most grant.Resources
 	var large, lagging, older int
 	for _, n := range c.session.Nodes() {
-		if n.Grant.BeforeV03 && c.placer.ShunsOlder(t.shape.Team) {
+		if n.Grant.BeforeV03 && t.shunsOlder {
 			older += oneIf(request.Fits(n.Grant.Target))
 			continue
 		}
@@ -63,7 +61,7 @@ func (c *Core) explainRoom(t *task) (pb.WaitReason, string) {
 	case large == 0:
 		return pb.WaitReason_WAIT_REASON_FITS_NO_NODE, fmt.Sprintf(
 			"it requests %v, and no node lends that much; the most on any is %v cores, and %v", request, most.CPU, most.Memory)
-	case !c.placer.Allows(t.shape) && !t.charged:
+	case !c.placer.Allows(t, t.shape) && !t.charged:
 		detail := fmt.Sprintf("team %s holds %v, and its quota is %s", t.job.teamName(), used, quotaText(quota))
 		if quota.Admits(used.Add(request)) {
 			detail += ". The rest is kept for a larger task that is first in its line"

@@ -2,16 +2,19 @@ package scheduler
 
 import "sublet.example/sublet/client/session"
 
-// shunsOlder reports whether a node is too old for a team's task whose spec is held. The placer then offers that team no such node
-// again: its other tasks are most likely the same, and would all lose their places in line. See nodeFor for those of no team.
-func (c *Core) shunsOlder(t *task, node *session.Node) bool {
-	if !node.Grant.BeforeV03 {
-		return false
+// Placement knows no specs, so a task learns that it needs an upgraded node when it is first offered an older one. From then on
+// it waits in a lane that is offered no such node, and holds up no task that can run there.
+
+// tooOldFor reports whether a node would ignore a part of a task's spec, which is held.
+func (c *Core) tooOldFor(t *task, node *session.Node) bool {
+	return node.Grant.BeforeV03 && c.specToRun(t).NeedsV03()
+}
+
+// divert is putBack for a task whose node was too old for it.
+func (c *Core) divert(t *task) {
+	c.dropSpec(t) // A whole job may pass through here.
+	t.shunsOlder = true
+	if c.charge(t, false); t.mayStart() {
+		c.placer.Divert(&t.ticket, t, t.shape)
 	}
-	spec := c.specToRun(t)
-	shuns := spec.Team != "" && spec.NeedsV03()
-	if shuns {
-		c.placer.ShunOlder(t.shape.Team)
-	}
-	return shuns
 }

@@ -70,7 +70,7 @@ func (c *Core) stepAside(now mono.Time, t *task) {
 func (c *Core) avoidRefusers(now mono.Time, t *task, chosen *session.Node) *session.Node {
 	if r := *refusersOf(t); r != nil && r.has(chosen) {
 		for _, n := range c.link.Nodes() {
-			if t.shape.Request.Fits(c.room(n)) && !r.has(n) {
+			if t.shape.Request.Fits(c.room(n)) && !r.has(n) && !c.tooOldFor(t, n) {
 				c.Changed(now, chosen)
 				return n
 			}

@@ -61,6 +61,29 @@ func TestATaskThatIsRefusedLeavesItsNodesRoomToOthers(t *testing.T) {
 	}
 }
 
+// The id is in use for another spec, so nothing of this task's runs under it, and no end of it is the task's.
+func TestAConflictAtTheFirstTryGivesATaskAnotherID(t *testing.T) {
+	w := newWorld(t, 1)
+	w.settle()
+	id := w.submit(jobSpec()(0))
+	for len(w.inbound) == 0 {
+		w.save()
+		w.step()
+	}
+	taken := w.task(id).Container
+	w.inbound, w.answers = nil, []api.Answer{{ID: taken, Outcome: api.Conflict}}
+	w.hear()
+	w.want(id, Queued, 0)
+	w.settle()
+	running := w.running()
+	if len(running) != 1 || running[0] == taken {
+		t.Fatalf("%v run, after a conflict over %s", running, taken)
+	}
+	w.end(running[0], container.Exited, 0)
+	w.settle()
+	w.want(id, Succeeded, 0)
+}
+
 func TestAConflictWithItsOwnFirstTryGivesATaskNoSecondContainer(t *testing.T) {
 	w := newWorld(t, 2)
 	w.settle()

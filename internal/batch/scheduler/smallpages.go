@@ -53,7 +53,7 @@ func (c *Core) nodeFor(now mono.Time, t *task, spec *container.Spec, chosen *ses
 		c.Changed(now, chosen)
 		node = c.finder.Find(now, c.session.Nodes(), needs, func(n *session.Node) bool { return t.shape.Request.Fits(c.room(n)) })
 	}
-	if t.awaitsUpgrade = node == nil && needs.V03 && chosen.Grant.BeforeV03; node != nil {
+	if node != nil {
 		t.unheldAt = 0
 		return node
 	}

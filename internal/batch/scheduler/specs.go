@@ -146,8 +146,8 @@ func (c *Core) startPicks(now mono.Time) {
 		node := c.session.Nodes()[p.node]
 		switch {
 		case p.over():
-		case c.shunsOlder(p.task, node):
-			back = append(back, p)
+		case c.tooOldFor(p.task, node):
+			c.divert(p.task)
 		case !c.paused && p.mayStart() && c.session.Window() > 0 && p.shape.Request.Fits(node.Free()) && c.session.Admits(p.shape.Request):
 			c.start(now, p.task, node)
 			continue

@@ -116,21 +116,21 @@ type task struct {
 	backingOff bool
 	charged    bool // Its request counts against its team.
 	fresh      bool // It was submitted to this Core, and no node was asked yet.
+	shunsOlder bool // It was offered a node that is too old for it.
 }
 
 // tries is a task's Attempts, and what only this Core knows of them.
 type tries struct {
 	Attempts
-	startedAt     mono.Time   // Zero unless this Core saw the present container start.
-	nodeIndex     int         // Of the present container, if startedAt is set.
-	smallPages    grant.Bytes // The most that a node has said that it needs of those.
-	unheldAt      mono.Time   // Since when no node with room could hold them.
-	requests      uint32      // Made by this Core.
-	disallowed    uint8       // Refusals by nodes that don't allow its image or user, up to maxDisallowed.
-	refusers      *refusers   // Those nodes, unless its job has them.
-	hopefulAt     mono.Time   // The first of those refusals, or when another node last lent enough, if that is later.
-	started       bool        // Some container of it was acknowledged.
-	awaitsUpgrade bool        // The last node that placement chose was too old for it, and no other had room.
+	startedAt  mono.Time   // Zero unless this Core saw the present container start.
+	nodeIndex  int         // Of the present container, if startedAt is set.
+	smallPages grant.Bytes // The most that a node has said that it needs of those.
+	unheldAt   mono.Time   // Since when no node with room could hold them.
+	requests   uint32      // Made by this Core.
+	disallowed uint8       // Refusals by nodes that don't allow its image or user, up to maxDisallowed.
+	refusers   *refusers   // Those nodes, unless its job has them.
+	hopefulAt  mono.Time   // The first of those refusals, or when another node last lent enough, if that is later.
+	started    bool        // Some container of it was acknowledged.
 }
 
 // wholeSize is that of its spec, with the part that its job holds.

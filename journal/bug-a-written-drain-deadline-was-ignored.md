@@ -12,4 +12,7 @@
 
 **A second** had the policy bring the command's deadline forward. Its test rolled a mistaken policy back, and the deadline stayed.
 
+**The refusal** then also met a rollback to a version with such a deadline, and a `drain_by` beside a command whose deadline had passed. Neither is refused now.
+A `policy set` that keeps a `drain_by` of the version in force never was.
+
 **Test.** The operator's script `truth.txtar`.

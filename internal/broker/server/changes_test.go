@@ -140,11 +140,11 @@ func TestNoSourceLiftsWhatACommandMayHaveWrittenIntoAnOlderOne(t *testing.T) {
 		return policies{[]ledger.Policy{must(broker.NextPolicy(ledger.Policy{}, source, time.Now()))}, upgrading}
 	}
 	for _, upgrading := range []bool{true, false} {
-		_, err := s.replace(t.Context(), older(releasedSource, upgrading), 1, "{}")
+		_, err := s.replace(older(releasedSource, upgrading), 1, "{}")
 		equal(t, "a source without them", connect.CodeOf(err), connect.CodeFailedPrecondition)
-		kept := must(s.replace(t.Context(), older(releasedSource, upgrading), 1, strings.Replace(releasedSource, "cpu: 2", "cpu: 3", 1)))
+		kept := must(s.replace(older(releasedSource, upgrading), 1, strings.Replace(releasedSource, "cpu: 2", "cpu: 3", 1)))
 		equal(t, "they are still to be moved", kept.Policy.Migrated, false)
-		own := must(s.replace(t.Context(), older("{}", upgrading), 1, releasedSource))
+		own := must(s.replace(older("{}", upgrading), 1, releasedSource))
 		equal(t, "the operator's own are to stay", own.Policy.Migrated, !upgrading)
 	}
 }

@@ -72,11 +72,11 @@ func (s *server) checkDrains(ctx context.Context, inForce ledger.Policy, source 
 	if err != nil {
 		return err
 	}
-	by := cmp.Or(old, new(policy.Document)).NewDrains(next)
+	by, now := cmp.Or(old, new(policy.Document)).NewDrains(next), s.opts.Wall().Unix()
 	for from := (ledger.ClosureKey{Kind: ledger.NodeCordon}); len(by) > 0; {
 		page, _, err := s.ledger.Closures(ctx, from, apipb.MaxBatch+1)
 		for _, c := range page {
-			if at, written := by[c.Name]; written && c.Kind == ledger.NodeCordon && at < c.DrainBy {
+			if at, written := by[c.Name]; written && c.Kind == ledger.NodeCordon && max(at, now) < c.DrainBy {
 				return invalid("source", fmt.Sprintf("the drain_by of %s would have no effect, since a command drains it until %s; set the deadline with 'sublet drain', or uncordon it first",
 					c.Name, time.Unix(c.DrainBy, 0).UTC().Format(time.RFC3339)))
 			}

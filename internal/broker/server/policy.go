@@ -140,7 +140,13 @@ func (s operatorAPI) SetPolicy(ctx context.Context, r *pb.SetPolicyRequest) (*pb
 	if err := checkNote("note", r.GetNote()); err != nil {
 		return nil, err
 	}
-	return s.changePolicy(ctx, r.GetNote(), func(h policies) (ledger.SetPolicy, error) { return s.replace(ctx, h, r.GetReplaces(), r.GetSource()) })
+	return s.changePolicy(ctx, r.GetNote(), func(h policies) (ledger.SetPolicy, error) {
+		change, err := s.replace(h, r.GetReplaces(), r.GetSource())
+		if err == nil { // A rollback is spared this: it can't be edited, and must work in an emergency.
+			err = s.checkDrains(ctx, h.inForce(), r.GetSource())
+		}
+		return change, err
+	})
 }
 
 func (s operatorAPI) RollBackPolicy(ctx context.Context, r *pb.RollBackPolicyRequest) (*pb.PolicyResponse, error) {
@@ -153,11 +159,11 @@ func (s operatorAPI) RollBackPolicy(ctx context.Context, r *pb.RollBackPolicyReq
 		if err := cmp.Or(h.expect(r.GetReplaces()), err); err != nil {
 			return ledger.SetPolicy{}, err
 		}
-		return s.replace(ctx, h, r.GetReplaces(), old.Source)
+		return s.replace(h, r.GetReplaces(), old.Source)
 	})
 }
 
-func (s *server) replace(ctx context.Context, h policies, replaces uint64, source string) (change ledger.SetPolicy, err error) {
+func (s *server) replace(h policies, replaces uint64, source string) (change ledger.SetPolicy, err error) {
 	if err := h.expect(replaces); err != nil {
 		return change, err
 	}
@@ -166,9 +172,6 @@ func (s *server) replace(ctx context.Context, h policies, replaces uint64, sourc
 	}
 	if most := s.opts.MaxLease; most != 0 && change.Policy.LongestLease > most {
 		return change, invalid("source", fmt.Sprintf("lease.expiry: %v is over this broker's --max-lease of %v; raise that on every broker first", change.Policy.LongestLease, most))
-	}
-	if err := s.checkDrains(ctx, h.inForce(), source); err != nil {
-		return change, err
 	}
 	err = h.keepCommanded(&change.Policy)
 	return change, err

@@ -12,3 +12,4 @@ Stopping at a short read was dropped: a task that writes 64 KiB in each round tr
 **Cost.** One more listing and `stat` for each read of a running container. An agent of 0.2.0 gives no length.
 
 **Tests.** `TestTheOutputSoFarEndsThoughTheContainerGoesOn`, `TestOnlyAnOpenStreamSaysHowMuchItHasHad`, and Python's `test_logs_of_a_task_that_has_more_at_each_read`.
+Without its fix, the last fails with "it follows the task".

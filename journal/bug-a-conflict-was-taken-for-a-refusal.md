@@ -13,3 +13,6 @@ refusal, and asked for another container. The queue had the same line.
 
 **The test of the fix** deleted such pods, and they ran on: the Go client had forgotten the id, and sent no stop. It now stops an id that was in conflict,
 until its end is read. `TestAnIDThatWasInConflictCanBeStoppedUntilItsEnd`.
+
+**A conflict at the first try** still reaches the adapter, and had no test. It takes something else that uses the session's ids, such as a copy of the adapter's memory. The adapter asked for
+another container. The pod now ends as `ContainerLost`, since it may have run: `TestAConflictAtTheFirstTryGivesAPodNoSecondContainer`.

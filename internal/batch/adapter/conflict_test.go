@@ -42,7 +42,8 @@ func (o *overSession) Opened(now mono.Time, opened *api.Opened) grant.Cursor {
 	return grant.Cursor{}
 }
 
-func TestAConflictWithItsOwnFirstTryGivesAPodNoSecondContainer(t *testing.T) {
+// startInConflict has a pod's first request answered so, and every later one with a conflict, for a minute.
+func startInConflict(first api.Outcome) (*overSession, *session.Core, mono.Time) {
 	o, now := new(overSession), mono.Time(time.Hour)
 	s := session.New(session.Config{Pool: "p", Seeds: []string{"a"}}, o, o)
 	s.Step(now)
@@ -51,7 +52,7 @@ func TestAConflictWithItsOwnFirstTryGivesAPodNoSecondContainer(t *testing.T) {
 	o.core.seen("a", facts{bound: true})
 	room := testSpec.Request.Scale(9)
 	lent := []grant.Grant{{Node: "n", Version: grant.Version{Cluster: 1, Epoch: 1, Counter: 1}, Target: room, Amount: room}}
-	answered, outcome := 0, api.Unknown // The first answer is lost.
+	answered, outcome := 0, first
 	for range time.Minute / session.Tick {
 		now = now.Add(session.Tick)
 		o.core.prepared(now, "a", testSpec, 0)
@@ -62,7 +63,19 @@ func TestAConflictWithItsOwnFirstTryGivesAPodNoSecondContainer(t *testing.T) {
 			s.Answers(now, o.line, []api.Answer{{ID: o.asked[answered], Outcome: outcome}})
 		}
 	}
-	if answered < 2 || len(slices.Compact(slices.Clone(o.asked))) != 1 {
+	return o, s, now
+}
+
+func TestAConflictAtTheFirstTryGivesAPodNoSecondContainer(t *testing.T) {
+	o, _, _ := startInConflict(api.Conflict)
+	if f, _ := o.core.fateOf("a"); len(o.asked) != 1 || f.stage != lost {
+		t.Errorf("it asked %d times, and its fate is %+v", len(o.asked), f)
+	}
+}
+
+func TestAConflictWithItsOwnFirstTryGivesAPodNoSecondContainer(t *testing.T) {
+	o, s, now := startInConflict(api.Unknown) // The first answer is lost.
+	if len(o.asked) < 2 || len(slices.Compact(slices.Clone(o.asked))) != 1 {
 		t.Fatalf("it asked for %v", o.asked)
 	}
 	end := container.Record{ID: o.asked[0], Node: "n", State: container.Ended, End: container.End{Reason: container.Exited}}

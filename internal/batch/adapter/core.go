@@ -428,6 +428,9 @@ func (c *core) answered(now mono.Time, answer *api.Answer) {
 		p.stage, p.node, p.startedAt = running, answer.Node, now
 		c.counts.started++
 		c.touch(p.uid)
+	case answer.Outcome == api.Conflict: // Something else has started a container under this pod's id. See rule 1.
+		c.finish(p, fate{stage: lost})
+		c.review(p)
 	default:
 		c.refused(now, p, answer.Refusal)
 	}

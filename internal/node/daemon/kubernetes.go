@@ -93,6 +93,10 @@ func (d *doctor) checkKubernetes(ctx context.Context, scope linux.Scope) linux.F
 	if err == nil && found.Floor == (linux.Floor{}) {
 		return found
 	}
+	if d.Network != "host" && !d.LocalPods && err == nil {
+		d.note("way out", "batch is kept from this machine's pods, and can use the default route", network.CheckWayOut(), Warning,
+			"set --local-pods, if batch needs a network and may reach this machine's pods")
+	}
 	f := found.Floor
 	if d.note("kubelet", fmt.Sprintf("it evicts below %v of memory, %v of disk, %d inodes or %d PIDs", f.Memory, f.Disk, f.Files, f.PIDs),
 		err, Failed, "correct the Kubernetes flags") {

@@ -59,6 +59,7 @@ type Private struct {
 	starting sync.Mutex      // Apart from mu, so that no end waits for a gateway to start.
 	gateway  *gatewayProcess // Nil until there is a container.
 
+	checked  sync.Once  // Whether containers have a way out.
 	entering sync.Mutex // Mending takes one thread, however many containers need it.
 
 	mu     sync.Mutex
@@ -281,6 +282,13 @@ func (n *Private) reconnect(path string, waiter *runner.Process) *gatewayProcess
 // hand gives the gateway a container. It never waits long for one that is starved.
 func (n *Private) hand(g *gatewayProcess, tun int, waiter *runner.Process, to report) error {
 	may := reach{SparePods: n.SparePods != nil && n.SparePods()}
+	if may.SparePods {
+		n.checked.Do(func() {
+			if err := CheckWayOut(); err != nil {
+				n.log.Warn("containers have no way out; --local-pods gives them one, and lets them reach this machine's pods", "cause", err)
+			}
+		})
+	}
 	if n.ClusterDNS != nil {
 		may.ClusterDNS = n.ClusterDNS().Servers()
 	}

@@ -52,3 +52,16 @@ func TestARevocationEndsWhatAnEarlierReleaseRenewedAfterTheBackup(t *testing.T) 
 		}
 	}
 }
+
+func TestAFileOfAnEarlierReleaseMayLackANodesName(t *testing.T) {
+	for places, want := range []doubt{nameIsFree, nameMayBeTaken} {
+		s := newStore(t)
+		issueEarly(s, named(pki.Broker, "b"), places)
+		check(s.noteServed())
+		must(s.level(nil))
+		token := must(s.Invite(anyNode, MinLifetime, "ca:1"))
+		if got := must(s.doubt(token.Secret, named(pki.Node, "n").Identity, "key")); got != want {
+			t.Errorf("with %d of its certificates, the doubt is %d", places, got)
+		}
+	}
+}

@@ -34,7 +34,8 @@ type holder struct {
 	// in several places. Stage is that of all the certificates from before enrolments were told apart.
 	Stages      map[string]int `json:",omitempty"`
 	Stage       int
-	Revocations int `json:",omitempty"`
+	Revocations int  `json:",omitempty"`
+	Freed       mark `json:",omitempty"` // When an operator last revoked the name.
 }
 
 // family depends on the CA, or a new one would issue what an old one's revocations name.
@@ -191,6 +192,9 @@ func (t *tx) admit(r pki.Request, key crypto.PublicKey) (pki.Bundle, error) {
 	h.replaceOneLeft()
 	h.reach(digestKey(key), t.head.Stage)
 	cert, err := t.sign(&h, digestKey(key), key)
+	if err == nil && r.Role == pki.Node {
+		err = t.noteSpent()
+	}
 	if err != nil {
 		return pki.Bundle{}, err
 	}

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"sublet.example/sublet/client"
-	"sublet.example/sublet/internal/pki"
 	pb "sublet.example/sublet/proto/sublet/v1"
 	rpc "sublet.example/sublet/proto/sublet/v1/subletv1connect"
 )
@@ -32,11 +31,7 @@ type Publisher struct {
 // Publish tries each broker until one has done it all; a revoked one's word doesn't count.
 // It also mends a ledger that was restored from a backup.
 func (p *Publisher) Publish(ctx context.Context) error {
-	bundle, _, err := p.Store.self(pki.Operator)
-	if err != nil {
-		return err
-	}
-	credentials, err := bundle.Credentials()
+	credentials, err := p.Store.asOperator()
 	if err != nil {
 		return err
 	}

@@ -24,6 +24,7 @@ func (s *Store) Revoke(id pki.Identity) (count int, err error) {
 			return err
 		}
 		waiting = append(waiting, unchecked{keyOf(id), h.Revocations})
+		h.Freed = mark(t.now.UnixNano())
 		count, err = t.revokeAll(&h)
 		return cmp.Or(err, t.put(headBucket, uncheckedKey, waiting), t.dropTokensOf(id))
 	})
@@ -69,9 +70,12 @@ func (t *tx) revokeAll(h *holder) (count int, err error) {
 // alone while the file's server may still be of that release, and so enrol h again in that family.
 func (t *tx) endEarlyFamily(h *holder) error {
 	served, err := t.get(headBucket, servedKey, new(bool))
+	if !served || err != nil {
+		return err
+	}
 	for _, pair := range t.head.CAs {
 		ca, problem := pki.ParseCertificates([]byte(pair.Cert))
-		if problem == nil && served {
+		if problem == nil {
 			problem = t.listFamily(h, pki.EarlyFamily(ca[0].RawSubject, h.Identity))
 		}
 		err = cmp.Or(err, problem)
@@ -83,12 +87,16 @@ func (t *tx) endEarlyFamily(h *holder) error {
 func (t *tx) endEarlyFamilies() error {
 	entries, err := all[holder](t, holdersBucket)
 	for _, e := range entries {
-		inUse := func(c certificate) bool { return c.good(t.now) && pki.IsEarly(c.Serial) }
-		if h := &e.value; h.Revocations > 0 && !slices.ContainsFunc(h.Certificates, inUse) {
+		if h := &e.value; h.Revocations > 0 && !h.hasEarly(t.now) {
 			err = cmp.Or(err, t.endEarlyFamily(h))
 		}
 	}
 	return err
+}
+
+// hasEarly reports whether a certificate from release 0.2.0 is still good.
+func (h *holder) hasEarly(now time.Time) bool {
+	return slices.ContainsFunc(h.Certificates, func(c certificate) bool { return c.good(now) && pki.IsEarly(c.Serial) })
 }
 
 func (t *tx) listFamily(h *holder, family string) error {
@@ -209,4 +217,12 @@ func (s *Store) self(role pki.Role) (b pki.Bundle, stage int, err error) {
 		return cmp.Or(err, problem)
 	})
 	return b, stage, err
+}
+
+func (s *Store) asOperator() (*pki.Credentials, error) {
+	bundle, _, err := s.self(pki.Operator)
+	if err != nil {
+		return nil, err
+	}
+	return bundle.Credentials()
 }

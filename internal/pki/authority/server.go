@@ -61,6 +61,7 @@ type Server struct {
 
 	calls      calls
 	warnings   *rate.Limiter
+	hurries    *rate.Limiter      // Of marks for tokens with no name. A whole fleet may enrol at once, and every agent is sent each mark.
 	published  atomic.Bool        // The last Publish succeeded.
 	publishNow chan chan struct{} // Each is closed after a Publish.
 
@@ -81,6 +82,7 @@ func NewServer(o Options) (*Server, error) {
 	forMetrics, _ := bundle.Credentials() // It fails just as the first does.
 	return &Server{
 		Options: o, Credentials: credentials, ForMetrics: forMetrics, warnings: rate.NewLimiter(1, 20), publishNow: make(chan chan struct{}), stage: stage,
+		hurries: rate.NewLimiter(rate.Every(publishEvery), 1),
 	}, err
 }
 
@@ -184,10 +186,18 @@ type caller struct {
 type service struct{ *Server }
 
 func (s service) Enrol(ctx context.Context, r *pb.EnrolRequest) (*pb.EnrolResponse, error) {
-	folder, err := s.answer(ctx, enrolCall, r.GetCertificateRequest(), func(key crypto.PublicKey) (pki.Bundle, error) {
+	var d doubt
+	folder, err := s.answer(ctx, enrolCall, r.GetCertificateRequest(), func(key crypto.PublicKey) (_ pki.Bundle, err error) {
+		node := pki.Identity{Role: pki.Node, Name: r.GetName()}
+		if d, err = s.Store.doubt(r.GetSecret(), node, digestKey(key)); d == nameMayBeTaken {
+			err = s.checkUnused(ctx, node, ctx.Value(peerKey{}).(caller).tls.PeerCertificates)
+		}
+		if err != nil {
+			return pki.Bundle{}, err
+		}
 		return s.Store.enrol(r.GetSecret(), r.GetName(), key)
 	})
-	if err == nil && s.published.Load() && s.Store.owesMark() {
+	if err == nil && s.published.Load() && s.Store.owesMark() && (d == hasName || s.hurries.Allow()) {
 		s.awaitPublish(ctx)
 	}
 	return &pb.EnrolResponse{Folder: folder}, err
@@ -217,7 +227,7 @@ func (s service) answer(ctx context.Context, call call, request []byte, do func(
 		s.calls[call][refused].Add(1)
 		s.warn("refused", "call", callNames[call], "from", from, "cause", err)
 		return nil, connect.NewError(connect.CodePermissionDenied, err)
-	case errors.Is(err, errUnchecked):
+	case errors.Is(err, errUnchecked), errors.Is(err, errNameUnchecked):
 		s.calls[call][failed].Add(1)
 		return nil, connect.NewError(connect.CodeUnavailable, err)
 	case err != nil:

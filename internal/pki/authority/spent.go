@@ -4,12 +4,13 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 )
 
 // A file that is put back has tokens that were used or withdrawn since. So the ledger's list of revoked serials holds one more
-// entry, a mark, which says when a token was last spent. A file that finds a later mark there than its own is an old one, and
+// entry, a mark, which says when a token was last spent, or a node enrolled. A file that finds a later mark there than its own is an old one, and
 // drops every token from before that mark.
 
 // mark is a time, in Unix nanoseconds. Zero is none.
@@ -38,6 +39,8 @@ type spending struct {
 	Mark mark
 	// Since says that a token was spent after Mark. The mark moves only once it has been compared, or it would hide a restore.
 	Since bool
+	// Restored is when the file was last found to be an old one, or to be of release 0.2.0, which left no way to tell.
+	Restored mark `json:",omitempty"`
 }
 
 func (t *tx) spending() (sp spending, err error) {
@@ -47,7 +50,8 @@ func (t *tx) spending() (sp spending, err error) {
 
 func (t *tx) noteSpent() error {
 	sp, err := t.spending()
-	return cmp.Or(err, t.put(headBucket, spendingKey, spending{Mark: sp.Mark, Since: true}))
+	sp.Since = true
+	return cmp.Or(err, t.put(headBucket, spendingKey, sp))
 }
 
 // owesMark reports whether a token has been spent that no mark covers.
@@ -67,10 +71,11 @@ func (s *Store) level(marks []mark) (mark, error) {
 	if err == nil && (sp.Since || theirs > sp.Mark) {
 		err = s.update(func(t *tx) (err error) {
 			if sp, err = t.spending(); err == nil && theirs > sp.Mark {
+				sp.Restored = mark(t.now.UnixNano())
 				sp.Mark, err = theirs, t.dropTokens(func(i invitation) bool { return i.Made <= theirs })
 			}
 			if sp.Since {
-				sp = spending{Mark: max(sp.Mark+1, mark(t.now.UnixNano()))}
+				sp.Mark, sp.Since = max(sp.Mark+1, mark(t.now.UnixNano())), false
 			}
 			return cmp.Or(err, t.put(headBucket, spendingKey, sp))
 		})
@@ -91,10 +96,26 @@ func (s *Store) noteServed() error {
 	if err == nil && !served {
 		s.asking.Store(true)
 		s.neverServed = true
-		err = s.update(func(t *tx) error { return cmp.Or(t.put(headBucket, servedKey, true), t.endEarlyFamilies()) })
+		err = s.update(func(t *tx) error {
+			return cmp.Or(t.put(headBucket, servedKey, true), t.endEarlyFamilies(), t.doubtIfEarly())
+		})
 	}
 	return err
 }
+
+// doubtIfEarly takes a file with certificates of release 0.2.0 for a restored one.
+func (t *tx) doubtIfEarly() error {
+	entries, err := all[holder](t, holdersBucket)
+	if !slices.ContainsFunc(entries, func(e entry[holder]) bool { return e.value.hasEarly(t.now) }) {
+		return err
+	}
+	sp, problem := t.spending()
+	sp.Restored = mark(t.now.UnixNano())
+	return cmp.Or(err, problem, t.put(headBucket, spendingKey, sp))
+}
+
+// settingUp reports whether there may be no ledger yet to ask, as when the first brokers enrol.
+func (s *Store) settingUp() bool { return s.neverServed && !s.asking.Load() }
 
 // vouchFor fails while the file may be an old one, which would not know that the token was spent.
 func (s *Store) vouchFor(t *tx, i invitation) error {
@@ -105,9 +126,7 @@ func (s *Store) vouchFor(t *tx, i invitation) error {
 		}
 		return err
 	}
-	// The first brokers enrol before there is a ledger to ask. Release 0.2.0 noted neither its starts nor when a token was made.
-	settingUp := s.neverServed && i.Made != 0 && !s.asking.Load()
-	if i.Made < s.opened && !settingUp {
+	if i.Made < s.opened && (i.Made == 0 || !s.settingUp()) { // Release 0.2.0 noted neither its starts nor when a token was made.
 		return errUnchecked
 	}
 	return err

@@ -73,8 +73,7 @@ func TestTwoTeamsShareRealNodesThroughASurgeAndTheLossOfAScheduler(t *testing.T)
 	s.follow("install.md: Enrol the nodes")
 	counters := s.countKernel()
 	s.awaitSucceeded(jobs["heavy"], *jobTasks/4)
-	s.nodes["node1"].Signal("surge")
-	services["node1"].Heard()
+	s.surge(services)
 	s.awaitSucceeded(jobs["heavy"], *jobTasks/2)
 	s.loseServer(s.leadingServer())
 	for team, id := range jobs {
@@ -94,6 +93,28 @@ func TestTwoTeamsShareRealNodesThroughASurgeAndTheLossOfAScheduler(t *testing.T)
 	s.checkRetriesResume()
 	s.sh(`for unit in agent keeper; do for node in node1 node2; do ssh root@$node systemctl stop sublet-$unit; done; done
 		for server in server1 server2 server3; do ssh root@$server systemctl stop sublet-scheduler sublet-broker sublet-authority; done`)
+}
+
+// surge has a service take memory that a task still holds. The jobs' tasks are so short that they may all end by themselves in time.
+func (s *site) surge(services map[string]*linuxtest.Service) {
+	files := s.nodes["node1"]
+	hold := strings.Join(linuxtest.Load("hold=400Mi", "append="+files.File("held")), " ")
+	id := strings.TrimSpace(s.sh(fmt.Sprintf("sublet run --detach --cpu 0.1 --memory 448Mi -- sh -c '[ -e %s ] || exec %s'", files.File("late"), hold)))
+	task := func() *pb.Task {
+		return printed[pb.ListResponse](s, "sleep 0.2; sublet task list --json "+id).GetTasks()[0]
+	}
+	var held *pb.Task
+	linuxtest.Eventually(s.t, "a task holds the memory", func() bool {
+		_, err := os.Stat(files.File("held"))
+		held = task()
+		return err == nil && held.GetState() == pb.TaskState_TASK_STATE_RUNNING
+	})
+	files.Signal("late")
+	s.nodes[held.GetNode()].Signal("surge")
+	services[held.GetNode()].Heard()
+	linuxtest.Eventually(s.t, "that task is killed, and its next attempt succeeds", func() bool {
+		return task().GetState() == pb.TaskState_TASK_STATE_SUCCEEDED
+	})
 }
 
 func (s *site) leadingServer() string {
@@ -217,7 +238,7 @@ func (s *site) countKernel() func() (coreHours, gibHours float64) {
 		meter := must(n.Batch().Meter())
 		counting.Go(func() {
 			defer meter.Close()
-			var sum float64
+			var sum, before float64
 			swept := map[string]time.Duration{}
 			for last, over := time.Now(), false; !over; {
 				select {
@@ -225,14 +246,13 @@ func (s *site) countKernel() func() (coreHours, gibHours float64) {
 				case <-done:
 					over = true
 				}
-				now := time.Now()
-				sum, last = sum+readGroups(n, swept).GiB()*now.Sub(last).Hours(), now
+				held, now := readGroups(n, swept).GiB(), time.Now()
+				sum, before, last = sum+(before+held)/2*now.Sub(last).Hours(), held, now
 			}
 			mu.Lock()
 			defer mu.Unlock()
 			cpu, memory = cpu+must(meter.CPU()), memory+sum
-			for name, used := range swept {
-				s.t.Logf("%s used %v", name, used)
+			for _, used := range swept {
 				cpu -= used
 			}
 		})

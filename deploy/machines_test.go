@@ -183,10 +183,12 @@ func (s *site) follow(section string, patterns ...string) {
 	delete(s.unread, section)
 	began := time.Now()
 	out := s.sh(commands)
-	s.t.Logf("%s (%v)\n%s", section, time.Since(began).Round(100*time.Millisecond), out)
+	if testing.Verbose() { // Otherwise it would bury a later failure.
+		s.t.Logf("%s (%v)\n%s", section, time.Since(began).Round(100*time.Millisecond), out)
+	}
 	for _, pattern := range patterns {
 		if !regexp.MustCompile("(?m)" + pattern).MatchString(out) {
-			s.t.Fatalf("%s: nothing matches %q", section, pattern)
+			s.t.Fatalf("%s: nothing matches %q in:\n%s", section, pattern, out)
 		}
 	}
 }

@@ -66,6 +66,12 @@ func entriesOf(cert *x509.Certificate) entries {
 	return entries{serial, EarlyFamily(cert.RawIssuer, id)}
 }
 
+// EntriesOf returns each entry of a list that would revoke a certificate.
+func EntriesOf(cert *x509.Certificate) []string {
+	e := entriesOf(cert)
+	return []string{e.serial, e.family}
+}
+
 // TagOf returns the digits that follow a serial number's family, or "" if it has none.
 func TagOf(serial string) string {
 	if len(serial) != 2*serialBytes {

@@ -98,9 +98,11 @@ type certificate struct {
 	Issued, Expires time.Time
 	Stage           int // The head's, when it was issued.
 	Revoked         bool
-	Enrolment       string `json:",omitempty"` // The Key of the first certificate, from which this one was renewed.
-	Left            bool   `json:",omitempty"` // Its holder has shown a later one, which a restore has lost, and must enrol again.
-	Replaced        bool   `json:",omitempty"` // It was Left, and the name has enrolled since.
+	Enrolment       string   `json:",omitempty"` // The Key of the first certificate, from which this one was renewed.
+	Left            bool     `json:",omitempty"` // Its holder has shown a later one, which a restore has lost, and must enrol again.
+	Replaced        bool     `json:",omitempty"` // It was Left, and the name has enrolled since.
+	Lost            bool     `json:",omitempty"` // It is Left, and on record only because it was shown: a restore has lost its whole enrolment.
+	FallsWith       []string `json:",omitempty"` // Entries that revoke it too, until the ledger's list has been read.
 }
 
 func (c certificate) good(now time.Time) bool { return !c.Revoked && now.Before(c.Expires) }
@@ -238,13 +240,15 @@ func (s *Store) Issue(r pki.Request) (b pki.Bundle, err error) {
 	return b, err
 }
 
-// renew answers the holder of a verified certificate. It writes only if something changes, which is rare.
-func (s *Store) renew(shown *x509.Certificate, key crypto.PublicKey, now bool) (b pki.Bundle, err error) {
-	changes, left := false, false
+// answerRenewal answers the holder of a verified certificate. It writes only if something changes, which is rare.
+// Before it signs it calls readList, which reports whether the file has just taken in the ledger's revocations.
+func (s *Store) answerRenewal(shown *x509.Certificate, key crypto.PublicKey, now bool, readList func() bool) (b pki.Bundle, err error) {
+	signs, changes, left := false, false, false
 	err = s.view(func(t *tx) error {
 		h, c, err := t.find(shown)
-		left = errors.As(err, new(RefusalError)) && h.markLeft(shown)
-		if changes = now || c.due(t) || h.outgrew(shown) || c.Stage > h.stageOf(c); err == nil && !changes {
+		left = errors.As(err, new(RefusalError)) && (h.markLeft(shown) || t.hasLost(&h, shown))
+		signs = now || c.due(t) || h.outgrew(shown)
+		if changes = signs || c.Stage > h.stageOf(c); err == nil && !changes {
 			b, err = t.folder(nil)
 		}
 		return err
@@ -255,6 +259,7 @@ func (s *Store) renew(shown *x509.Certificate, key crypto.PublicKey, now bool) (
 	if err != nil || !changes {
 		return b, err
 	}
+	listRead := signs && readList()
 	err = s.update(func(t *tx) error {
 		h, c, err := t.find(shown)
 		if err != nil {
@@ -262,7 +267,9 @@ func (s *Store) renew(shown *x509.Certificate, key crypto.PublicKey, now bool) (
 		}
 		var cert []byte
 		if h.reach(c.Enrolment, c.Stage); now || c.due(t) || h.outgrew(shown) {
-			cert, err = t.sign(&h, c.Enrolment, key)
+			if cert, err = t.sign(&h, c.Enrolment, key); err == nil && !listRead {
+				err = t.takeOnTrust(&h, shown, c.FallsWith)
+			}
 		} else {
 			err = t.put(holdersBucket, keyOf(h.Identity), h)
 		}
@@ -274,15 +281,34 @@ func (s *Store) renew(shown *x509.Certificate, key crypto.PublicKey, now bool) (
 	return b, err
 }
 
-// noteLeft stores what markLeft finds.
+// noteLeft stores what markLeft or hasLost finds, so that a rotation waits for that holder.
 func (s *Store) noteLeft(shown *x509.Certificate) error {
 	return s.update(func(t *tx) error {
 		h, _, _ := t.find(shown) // It has been refused.
-		if !h.markLeft(shown) {
+		if h.markLeft(shown) {
+			return t.put(holdersBucket, keyOf(h.Identity), h)
+		}
+		if !t.hasLost(&h, shown) {
 			return nil
 		}
-		return t.put(holdersBucket, keyOf(h.Identity), h)
+		if len(h.Certificates) == 0 {
+			h.Identity, _ = pki.IdentityOf(shown) // hasLost has read it.
+		}
+		key := digestKey(shown.PublicKey)
+		h.Certificates = append(h.Certificates, certificate{
+			Serial: pki.Serial(shown), Key: key, Issued: t.now, Expires: shown.NotAfter, Enrolment: key, Left: true, Lost: true,
+		})
+		return t.takeOnTrust(&h, shown, nil)
 	})
+}
+
+// hasLost reports whether the file knows nothing of a certificate: no earlier one of its enrolment, and no revocation.
+func (t *tx) hasLost(h *holder, shown *x509.Certificate) bool {
+	id, err := pki.IdentityOf(shown)
+	serial := pki.Serial(shown)
+	known := func(c certificate) bool { return c.Serial == serial || pki.TagOf(serial) == tagOf(c.Enrolment) }
+	return err == nil && checkRequest(pki.Request{Identity: id}) == nil && len(h.Certificates) < maxCertificates/2 &&
+		!slices.ContainsFunc(h.Certificates, known) && !slices.ContainsFunc(pki.EntriesOf(shown), t.lists)
 }
 
 // markLeft marks the certificates that came before one which is on no record, and reports whether any was unmarked.
@@ -308,7 +334,7 @@ func (t *tx) find(shown *x509.Certificate) (h holder, c certificate, err error) 
 		return h, c, err
 	}
 	serial := pki.Serial(shown)
-	if i := slices.IndexFunc(h.Certificates, func(c certificate) bool { return c.Serial == serial && c.good(t.now) }); i >= 0 {
+	if i := slices.IndexFunc(h.Certificates, func(c certificate) bool { return c.Serial == serial && c.good(t.now) && !c.Lost }); i >= 0 {
 		return h, h.Certificates[i], nil
 	}
 	return h, c, refuse("this certificate of %v is revoked, or the authority has no record of it; enrol again", id)
@@ -320,7 +346,7 @@ type State string
 // The states.
 const (
 	Good    State = "good"
-	Lagging State = "behind" // It has not renewed since the last step of a rotation.
+	Lagging State = "behind" // It has not renewed since the last step of a rotation, or a restore has lost it.
 	Expired State = "expired"
 	Revoked State = "revoked"
 )
@@ -352,7 +378,7 @@ func (t *tx) holders() ([]Holder, error) {
 		h, state := e.value, Good
 		c := h.Certificates[len(h.Certificates)-1]
 		for _, each := range h.Certificates {
-			switch lags := !each.Replaced && h.stageOf(each) < t.head.Stage; {
+			switch lags := !each.Replaced && (each.Lost || h.stageOf(each) < t.head.Stage); {
 			case each.good(t.now) && lags:
 				c, state = each, Lagging
 			case each.good(t.now) && state != Lagging:

@@ -1,6 +1,7 @@
 package authority
 
 import (
+	"crypto"
 	"crypto/x509"
 	"errors"
 	"os"
@@ -14,6 +15,11 @@ import (
 
 func leaf(b pki.Bundle, err error) *x509.Certificate {
 	return must(pki.ParseCertificates(must(b, err).Cert))[0]
+}
+
+// renew is a renewal beside a ledger that lists nothing new.
+func (s *Store) renew(shown *x509.Certificate, key crypto.PublicKey, now bool) (pki.Bundle, error) {
+	return s.answerRenewal(shown, key, now, func() bool { return true })
 }
 
 func TestARevocationEndsCertificatesThatARestoredAuthorityNeverSaw(t *testing.T) {

@@ -54,6 +54,7 @@ func (p *Publisher) Publish(ctx context.Context) error {
 func (p *Publisher) publishTo(ctx context.Context, broker rpc.OperatorServiceClient) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
+	asked := time.Now()
 	reply, err := broker.ListRevoked(ctx, &pb.ListRevokedRequest{KnownVersion: p.version})
 	if err != nil {
 		return err
@@ -66,6 +67,9 @@ func (p *Publisher) publishTo(ctx context.Context, broker rpc.OperatorServiceCli
 			}
 		}
 		p.listed, p.marks, p.version = listed, marks, reply.GetVersion()
+	}
+	if err := p.Store.vouch(p.listed, asked); err != nil {
+		return err
 	}
 	ours, err := p.Store.level(p.marks)
 	if err != nil {

@@ -35,7 +35,7 @@ const (
 	// revoked serials are levelled.
 	refreshEvery = time.Second
 	publishEvery = 5 * time.Second
-	// markWait is how long an enrolment waits for a ledger that was there at the last try to hear of it.
+	// markWait is how long an enrolment or a renewal waits for a ledger that was there at the last try.
 	markWait = 2 * time.Second
 
 	maxConns   = 1024
@@ -61,9 +61,9 @@ type Server struct {
 
 	calls      calls
 	warnings   *rate.Limiter
-	hurries    *rate.Limiter      // Of marks for tokens with no name. A whole fleet may enrol at once, and every agent is sent each mark.
-	published  atomic.Bool        // The last Publish succeeded.
-	publishNow chan chan struct{} // Each is closed after a Publish.
+	hurries    *rate.Limiter   // Of marks for tokens with no name. A whole fleet may enrol at once, and every agent is sent each mark.
+	published  atomic.Bool     // The last Publish succeeded.
+	publishNow chan chan error // Each gets the outcome of a Publish, and has room for it.
 
 	mu    sync.Mutex
 	stage int // That Credentials are from.
@@ -81,7 +81,7 @@ func NewServer(o Options) (*Server, error) {
 	credentials, err := bundle.Credentials()
 	forMetrics, _ := bundle.Credentials() // It fails just as the first does.
 	return &Server{
-		Options: o, Credentials: credentials, ForMetrics: forMetrics, warnings: rate.NewLimiter(1, 20), publishNow: make(chan chan struct{}), stage: stage,
+		Options: o, Credentials: credentials, ForMetrics: forMetrics, warnings: rate.NewLimiter(1, 20), publishNow: make(chan chan error), stage: stage,
 		hurries: rate.NewLimiter(rate.Every(publishEvery), 1),
 	}, err
 }
@@ -129,38 +129,58 @@ func (s *Server) refresh() {
 
 func (s *Server) keepPublishing(ctx context.Context) error {
 	publisher := Publisher{Store: s.Store, Brokers: s.Brokers}
-	for first, done := true, make(chan struct{}); ; first = false {
+	var waiting []chan error
+	for first := true; ; first = false {
 		err := publisher.Publish(ctx)
-		s.Store.asking.Store(false)
-		close(done)
 		switch was := s.published.Swap(err == nil); {
 		case err == nil && !was:
 			s.Log.Info("the ledger has every revocation")
 		case err != nil && (was || first) && ctx.Err() == nil:
 			s.Log.Warn("can't pass revocations to the ledger; trying on", "cause", err)
 		}
-		select {
-		case <-ctx.Done():
+		s.Store.asking.Store(false)
+		for _, done := range waiting {
+			done <- err
+		}
+		if waiting = s.nextWaiting(ctx); ctx.Err() != nil {
 			return nil
-		case done = <-s.publishNow:
-		case <-time.After(publishEvery):
-			done = make(chan struct{})
 		}
 	}
 }
 
-// awaitPublish waits for a try that begins after the call, or for markWait.
-func (s *Server) awaitPublish(ctx context.Context) {
+// nextWaiting returns once a try is due, with all the calls that wait for one.
+func (s *Server) nextWaiting(ctx context.Context) (waiting []chan error) {
+	select {
+	case <-ctx.Done():
+	case done := <-s.publishNow:
+		waiting = append(waiting, done)
+	case <-time.After(publishEvery):
+	}
+	for len(waiting) < maxConns {
+		select {
+		case done := <-s.publishNow:
+			waiting = append(waiting, done)
+		default:
+			return waiting
+		}
+	}
+	return waiting
+}
+
+// awaitPublish waits for a try that begins after the call, or for markWait, and reports whether one succeeded.
+func (s *Server) awaitPublish(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, markWait)
 	defer cancel()
-	done := make(chan struct{})
+	done := make(chan error, 1)
 	select {
 	case s.publishNow <- done:
 	case <-ctx.Done():
 	}
 	select {
-	case <-done:
+	case err := <-done:
+		return err == nil
 	case <-ctx.Done():
+		return false
 	}
 }
 
@@ -209,7 +229,7 @@ func (s service) Renew(ctx context.Context, r *pb.RenewRequest) (*pb.RenewRespon
 		if len(chain) == 0 {
 			return pki.Bundle{}, refuse("renewal needs a certificate")
 		}
-		return s.Store.renew(chain[0], key, r.GetNow())
+		return s.Store.answerRenewal(chain[0], key, r.GetNow(), func() bool { return s.published.Load() && s.awaitPublish(ctx) })
 	})
 	return &pb.RenewResponse{Folder: folder, AskAgainMillis: uint32(s.AskEvery.Milliseconds())}, err
 }

@@ -43,6 +43,7 @@ const (
 	uncheckedKey = "unchecked"
 	spendingKey  = "spending"
 	servedKey    = "served"
+	onTrustKey   = "on-trust" // Whether any certificate has FallsWith.
 )
 
 // RefusalError is an error for which the caller is to blame. Nothing was changed.

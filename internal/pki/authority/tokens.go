@@ -188,7 +188,7 @@ func (t *tx) mayUse(i invitation, id pki.Identity, key string) error {
 	if _, err := t.get(holdersBucket, keyOf(id), &h); err != nil {
 		return err
 	}
-	if slices.ContainsFunc(h.Certificates, func(c certificate) bool { return c.good(t.now) && c.Key != key }) {
+	if slices.ContainsFunc(h.Certificates, func(c certificate) bool { return c.good(t.now) && !c.Lost && c.Key != key }) { // See names.go for those.
 		return refuse("%v is enrolled already; if this machine replaces it, run 'sublet pki revoke node %s' first", id, id.Name)
 	}
 	return nil

@@ -15,4 +15,6 @@
 **The refusal** then also met a rollback to a version with such a deadline, and a `drain_by` beside a command whose deadline had passed. Neither is refused now.
 A `policy set` that keeps a `drain_by` of the version in force never was.
 
+**The next test** wrote a later deadline, which was accepted, and the work was killed at the command's. That is refused too.
+
 **Test.** The operator's script `truth.txtar`.

@@ -62,7 +62,7 @@ func closureTo(c ledger.Closure) *pb.Closure {
 	return m
 }
 
-// checkDrains refuses a source with a new deadline for a node that a command drains until later, since the command's comes first.
+// checkDrains refuses a source with a new deadline for a node that a command is draining, since the command's comes first.
 func (s *server) checkDrains(ctx context.Context, inForce ledger.Policy, source string) error {
 	if !inForce.Migrated { // Commands' drains are still in the source.
 		return nil
@@ -76,7 +76,7 @@ func (s *server) checkDrains(ctx context.Context, inForce ledger.Policy, source 
 	for from := (ledger.ClosureKey{Kind: ledger.NodeCordon}); len(by) > 0; {
 		page, _, err := s.ledger.Closures(ctx, from, apipb.MaxBatch+1)
 		for _, c := range page {
-			if at, written := by[c.Name]; written && c.Kind == ledger.NodeCordon && max(at, now) < c.DrainBy {
+			if at, written := by[c.Name]; written && c.Kind == ledger.NodeCordon && now < c.DrainBy && at != c.DrainBy {
 				return invalid("source", fmt.Sprintf("the drain_by of %s would have no effect, since a command drains it until %s; set the deadline with 'sublet drain', or uncordon it first",
 					c.Name, time.Unix(c.DrainBy, 0).UTC().Format(time.RFC3339)))
 			}

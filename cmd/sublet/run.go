@@ -101,8 +101,12 @@ func (c *runCmd) Run(ctx context.Context) error {
 		return badInput(err)
 	}
 	remote := c.remote(credentials)
+	submit := remote.Submit
+	if c.Detach {
+		submit = remote.Detach
+	}
 	// An interrupt must not leave behind a task whose id nobody knows.
-	id, err := remote.Submit(context.WithoutCancel(ctx), spec)
+	id, err := submit(context.WithoutCancel(ctx), spec)
 	if err != nil {
 		return exitError{Code: exitNotRun, Err: err}
 	}

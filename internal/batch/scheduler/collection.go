@@ -20,7 +20,7 @@ const (
 )
 
 // collection is the tasks that have exited on a node with no store, and whose output is their result: those of listed
-// jobs, and those that name files. Such a task is final only once the driver has copied its output into the queue.
+// jobs, and those that name files or ask for it. Such a task is final only once the driver has copied its output into the queue.
 type collection struct {
 	collecting map[TaskID]*task
 	backlog

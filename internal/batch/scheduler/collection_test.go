@@ -274,6 +274,20 @@ func TestTheQueueGivesBackOutputThatItsNodeHasLost(t *testing.T) {
 	}
 }
 
+func TestADetachedTasksLogOutlivesItsNode(t *testing.T) {
+	node, ca := &nodeOutput{outputs: map[container.Output][]byte{{}: []byte("the answer\n")}}, pkitest.New(t)
+	s, operator := alone(t, ca, t.TempDir(), false, node.serve), ca.Credentials(pki.Operator, "op")
+	id := must(remoteAs(operator, s.address).Detach(t.Context(), jobSpec()(0)))
+	s.exit(id)
+	task := must(s.Wait(t.Context(), anyone, id, time.Minute))
+	node.gone.Store(true)
+	var got bytes.Buffer
+	logs := client.Logs{Brokers: client.NewBrokers([]string{s.address}, operator.ClientTLSFor(pki.Scheduler), nil), ID: task.Last}
+	if err := logs.Copy(t.Context(), &got, false); task.State != Succeeded || err != nil || got.String() != "the answer\n" {
+		t.Errorf("it is %v, and its log is %q: %v", task.State, &got, err)
+	}
+}
+
 // wantOutput checks that of a queue's first task.
 func wantOutput(t *testing.T, ca pkitest.CA, s lone, outputs map[container.Output][]byte) {
 	t.Helper()

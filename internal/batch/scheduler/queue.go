@@ -60,7 +60,7 @@ func (c *Core) Submit(now mono.Time, owner string, tasks ...Submission) TaskID {
 	job := c.plainJob(Job{ID: c.next, Owner: owner, Team: c.teamOf(owner), Submitted: c.wall(now)})
 	for _, s := range tasks {
 		t := &task{id: c.next, job: job, shape: placement.ShapeOf(s.Spec), specSize: int32(sizeOf(s.Spec)), keyed: s.Key != "", fresh: true}
-		t.shape.Team, t.named = job.team, len(s.Spec.Outputs) > 0
+		t.shape.Team, t.named = job.team, len(s.Spec.Outputs) > 0 || s.KeepOutput
 		c.next++
 		c.add(t)
 		c.unstored = append(c.unstored, t)

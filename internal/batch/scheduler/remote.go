@@ -54,7 +54,16 @@ func NewRemote(addresses []string, config *tls.Config) *Remote {
 
 // Submit adds one task, once, however often the call is retried.
 func (r *Remote) Submit(ctx context.Context, spec *container.Spec) (TaskID, error) {
-	request := &pb.SubmitRequest{Tasks: []*pb.Submission{{Key: rand.Text(), Spec: apipb.SpecTo(spec)}}}
+	return r.submit(ctx, spec, false)
+}
+
+// Detach is Submit for a task whose output nobody reads as it runs. It succeeds only once that outlives its node.
+func (r *Remote) Detach(ctx context.Context, spec *container.Spec) (TaskID, error) {
+	return r.submit(ctx, spec, true)
+}
+
+func (r *Remote) submit(ctx context.Context, spec *container.Spec, keepOutput bool) (TaskID, error) {
+	request := &pb.SubmitRequest{Tasks: []*pb.Submission{{Key: rand.Text(), Spec: apipb.SpecTo(spec), KeepOutput: keepOutput}}}
 	reply, err := Add(ctx, r, API.Submit, request)
 	if err != nil {
 		return 0, fmt.Errorf("submit: %w", err)

@@ -114,7 +114,7 @@ func (s service) Submit(ctx context.Context, m *pb.SubmitRequest) (*pb.SubmitRes
 	}
 	tasks := make([]Submission, len(m.GetTasks()))
 	for i, task := range m.GetTasks() {
-		tasks[i] = Submission{Key: task.GetKey(), Spec: apipb.SpecFrom(task.GetSpec())}
+		tasks[i] = Submission{Key: task.GetKey(), Spec: apipb.SpecFrom(task.GetSpec()), KeepOutput: task.GetKeepOutput()}
 	}
 	ids, err := s.scheduler.Submit(ctx, callerOf(ctx), tasks)
 	reply := &pb.SubmitResponse{}

@@ -273,8 +273,11 @@ type Submission struct {
 	// Optional, and written like a container id. Set it to make a retry safe: until at least 24 hours after the task is
 	// final, the same key and spec return the same task, and the same key with another spec is an error.
 	// Each submitter has keys of its own. Operators and schedulers share theirs.
-	Key           string   `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Spec          *v1.Spec `protobuf:"bytes,2,opt,name=spec,proto3" json:"spec,omitempty"`
+	Key  string   `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Spec *v1.Spec `protobuf:"bytes,2,opt,name=spec,proto3" json:"spec,omitempty"`
+	// Its log is a result, so it succeeds only once that no longer depends on its node. That always holds with a store, or if
+	// the spec names outputs. A scheduler of 0.2.0 ignores this.
+	KeepOutput    bool `protobuf:"varint,3,opt,name=keep_output,json=keepOutput,proto3" json:"keep_output,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -321,6 +324,13 @@ func (x *Submission) GetSpec() *v1.Spec {
 		return x.Spec
 	}
 	return nil
+}
+
+func (x *Submission) GetKeepOutput() bool {
+	if x != nil {
+		return x.KeepOutput
+	}
+	return false
 }
 
 type SubmitRequest struct {
@@ -989,11 +999,13 @@ const file_sublet_scheduler_v1_queue_proto_rawDesc = "" +
 	"\vfinished_at\x18\x0e \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"finishedAt\x12\x12\n" +
 	"\x04team\x18\x0f \x01(\tR\x04team\x12\x18\n" +
-	"\aretries\x18\x10 \x01(\rR\aretries\"C\n" +
+	"\aretries\x18\x10 \x01(\rR\aretries\"d\n" +
 	"\n" +
 	"Submission\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12#\n" +
-	"\x04spec\x18\x02 \x01(\v2\x0f.sublet.v1.SpecR\x04spec\"F\n" +
+	"\x04spec\x18\x02 \x01(\v2\x0f.sublet.v1.SpecR\x04spec\x12\x1f\n" +
+	"\vkeep_output\x18\x03 \x01(\bR\n" +
+	"keepOutput\"F\n" +
 	"\rSubmitRequest\x125\n" +
 	"\x05tasks\x18\x01 \x03(\v2\x1f.sublet.scheduler.v1.SubmissionR\x05tasks\"\"\n" +
 	"\x0eSubmitResponse\x12\x10\n" +

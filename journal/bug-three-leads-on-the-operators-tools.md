@@ -8,4 +8,4 @@ Leads of the second independent test of the operator's tools, each then shown by
 | `sublet schedulers`, the test before a restart, passed a follower that was far behind | It asked only whether the follower heard a leader | A follower must reach, within 2 s, the change that any had at the first look | `TestAFollowerThatStaysBehindHasAProblem` |
 | After the CA's file was restored, a revoked name's token worked again | The tokens went back with the file | They are dropped when the authority learns of the revocation from the ledger | `TestARestoreBringsBackNoTokenOfANameThatWasRevoked` |
 
-A token that was only used or withdrawn after the backup leaves no trace outside the file, so it works again until it expires. The manual says to look for those.
+A token that was only used or withdrawn after the backup has [its own entry](bug-restored-ca-tokens.md).

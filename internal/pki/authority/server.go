@@ -103,7 +103,10 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		}
 		return nil
 	})
-	group.Go(func() error { return s.keepPublishing(running) })
+	group.Go(func() error {
+		s.keepPublishing(running)
+		return nil
+	})
 	group.Go(func() error { return fmt.Errorf("serve %v: %w", door.Addr(), web.Serve(door)) })
 	if err := group.Wait(); ctx.Err() == nil {
 		return err
@@ -127,7 +130,7 @@ func (s *Server) refresh() {
 	}
 }
 
-func (s *Server) keepPublishing(ctx context.Context) error {
+func (s *Server) keepPublishing(ctx context.Context) {
 	publisher := Publisher{Store: s.Store, Brokers: s.Brokers}
 	var waiting []chan error
 	for first := true; ; first = false {
@@ -143,7 +146,7 @@ func (s *Server) keepPublishing(ctx context.Context) error {
 			done <- err
 		}
 		if waiting = s.nextWaiting(ctx); ctx.Err() != nil {
-			return nil
+			return
 		}
 	}
 }

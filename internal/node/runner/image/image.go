@@ -58,6 +58,7 @@ type Store struct {
 	// want one image then fetch it once.
 	pulling chan struct{}
 	logins  logins
+	cache   uncached
 	group   *cgroup.Group // Of downloads. Nil leaves them in the caller's.
 	confine func(cgroup.Group) error
 
@@ -190,6 +191,9 @@ func (s *Store) view(ctx context.Context, c *client.Client, key string, ref refe
 		return nil, viewError(err)
 	}
 	layers, err := layersOf(mounts)
+	if err == nil {
+		err = runner.NodeFault(s.cache.ensure(ctx, layers))
+	}
 	cfg := spec.Config
 	stop, _ := signal.ParseSignal(cfg.StopSignal) // Most images have none.
 	return &runner.Image{Layers: layers, Entrypoint: cfg.Entrypoint, Cmd: cfg.Cmd, Env: cfg.Env, Dir: cfg.WorkingDir, StopSignal: max(0, stop)}, err

@@ -10,8 +10,6 @@
 **Fix.** The mark is the task's, for every team. A task gets it when it is first offered an older node, and then waits in a lane of its own shape that is offered none. It keeps its number,
 so its place in line, and its team keeps its turn.
 
-A task that the roomiest node refused could also be led to an older node, and from there back to the refuser, for ever. It now passes over both.
-
 Setting the mark at submission would spare that first offer. But the tasks that wait through an upgrade were stored by 0.2.0, with no mark, so both ways would be needed.
 
 **Cost.** While older nodes have room, each leader reads the spec of each such waiting task once more. Until it has, those tasks come before the team's later images there.

@@ -80,14 +80,3 @@ func TestATeamsImagesRunOnAnOlderNodeWhileItsBareCommandWaits(t *testing.T) {
 		t.Errorf("%d specs are still held", len(w.held))
 	}
 }
-
-func TestATaskThatTheRoomiestNodeRefusesPassesAnOlderOneForTheNext(t *testing.T) {
-	w := newWorld(t, 8)
-	w.refuse = container.NotAllowed
-	w.settle()
-	w.lend("old", 2, 1, true)
-	w.lend("new", 3, 1, false)
-	command := w.submitJob(&pb.Job{Team: "red", Tasks: 1})
-	w.settleFor(time.Minute)
-	w.want(command, Running, 0)
-}

@@ -28,11 +28,7 @@ puts the end of the wait off by a lease, within the same bound.
 | An agent's own bound | The ledger can't know that of a node that it has never seen |
 | A default of 30 s for the setting | It refuses policies that 0.2.0 took, and a snapshot of a server puts the setting back too |
 
-A container that the backup has as running, on such a node, was also reported `node_lost` after the backup's lease. So `ledger restore` takes the same setting.
-
-**Still open.** That early report remains where all disks are put back. Nothing starts beside the container. Its time is set by the entry in which the rollback is noticed, which
-members of 0.2.0 must apply alike, so a cure takes a third format of entries.
+A container that the backup has as running, on such a node, was also reported `node_lost` after the backup's lease. So `ledger restore` takes the same setting. [A rollback](bug-a-rollback-reported-running-work-lost.md) has it from the brokers.
 
 **Tests.** `TestARestoredLedgerLendsNothingWhileWhatItForgotMayRun`, `TestALedgerWaitsOutALongLeaseThatItHasForgotten`, `TestABrokerGivesNoLongerLeaseThanARestoreWaitsOut`,
 `TestARestoredLedgerLendsNothingWhileAnOldAgentGivesAStrayItsNotice`, `TestARestoredLedgerReportsNoContainerLostWhileALongerLeaseMayLast`.
-`TestALedgerThatWasPutBackReportsNoContainerLostWhileALongerLeaseMayLast` is expected to fail.

@@ -215,13 +215,25 @@ func TestARestoredLedgerReportsNoContainerLostWhileALongerLeaseMayLast(t *testin
 	equal(t, "the error", lostEarly(t, func(w *world) { w.ledger.Restart(8, ledger.MaxLease) }), nil)
 }
 
-func TestALedgerThatWasPutBackReportsNoContainerLostWhileALongerLeaseMayLast(t *testing.T) {
-	knownbug.Shows(t, "rollback-reports-lost-early", "it is reported node_lost", lostEarly(t, func(w *world) {
+// putBack puts a ledger's disks back. The first node that can show that links after a while.
+func putBack(unseenFor time.Duration) func(*world) {
+	return func(w *world) {
 		w.coldStart(w.ledger)
+		w.run(unseenFor)
 		witness := hello("witness")
 		witness.Cluster, witness.Seen = 7, api.Stamp{Era: 1, At: time.Hour}
 		w.dial(0, witness)
-	}))
+	}
+}
+
+func TestALedgerThatWasPutBackReportsNoContainerLostWhileALongerLeaseMayLast(t *testing.T) {
+	for _, unseenFor := range []time.Duration{0, 20 * time.Second} {
+		equal(t, "the error", lostEarly(t, putBack(unseenFor)), nil)
+	}
+}
+
+func TestALedgerThatWasPutBackReportsNoContainerLostBeforeAnyWitnessComes(t *testing.T) {
+	knownbug.Shows(t, "rollback-reports-lost-early", "it is reported node_lost", lostEarly(t, putBack(time.Minute)))
 }
 
 func TestANodesWordOnALeaseHoldsUpNoLedgerThatHasRunForLong(t *testing.T) {

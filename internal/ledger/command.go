@@ -44,6 +44,8 @@ type Batch struct {
 	// Format 2. Seen is the newest stamp that the broker has had from Cluster, and Overheard one that an agent or a
 	// scheduler has shown it. A Join has them too.
 	Seen, Overheard api.Stamp
+	// Format 3. MaxLease is the longest lease that brokers give, or zero. A ledger that has found a rollback waits that out.
+	MaxLease time.Duration
 
 	Changes   []Change
 	Squares   []Square

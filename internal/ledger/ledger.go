@@ -11,8 +11,12 @@ import (
 	"sublet.example/sublet/grant"
 )
 
-// Format is the newest format of entries and snapshots.
-const Format = 2
+const (
+	// Format is the newest format of snapshots, and that of nearly all entries.
+	Format = 2
+	// EntryFormat is the newest that an entry can have. Only one whose [Batch.MaxLease] must count has it, and it leaves nothing that Format can't hold.
+	EntryFormat = 3
+)
 
 // The protocol's lengths of time.
 const (
@@ -148,6 +152,7 @@ func (l *Ledger) Apply(e *Entry) []Result {
 		if l.provesRollback(&e.Batches[i]) {
 			l.renounceHistory(e)
 		}
+		l.waitOut(e.Batches[i].MaxLease)
 		r := &results[i]
 		r.Verdict = l.applyBatch(&e.Batches[i], r)
 		r.Cluster, r.Stamp, r.Pools = l.head.Cluster, l.head.Now, l.Pools()

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"reflect"
 	"testing"
 	"time"
 
@@ -88,4 +89,27 @@ func TestASecondColdStartClearsNoSessionOfDoubt(t *testing.T) {
 	equal(t, "noticed", r.head.sinceRollback() > 0, true)
 	opened, _ := r.Snapshot().Opened(api.Session{Cluster: r.head.Cluster, Pool: "q", Number: r.head.Pools[len(r.head.Pools)-1].Session})
 	equal(t, "doubted", opened.DoubtedAbove != 0 && onOldDisks > opened.DoubtedAbove, true)
+}
+
+func TestAWaitForAForgottenLeaseIsTheSameAfterASnapshot(t *testing.T) {
+	for seed := range uint64(10) {
+		a := newAuthor(seed)
+		for range 1000 {
+			a.l.Apply(new(a.entry()))
+		}
+		a.l.Apply(&Entry{Term: a.term, Batches: []Batch{{Cluster: 7, Seen: api.Stamp{At: time.Hour}}, {MaxLease: 2 * time.Minute}}})
+		replica, err := read(a.l.Snapshot()).load()
+		equal(t, "the load", err, nil)
+		waiting := len(a.l.byName)
+		for second := range 130 {
+			if second == 120 {
+				equal(t, "the nodes that are not lost yet", len(a.l.byName), waiting)
+			}
+			e := Entry{Term: a.term, Elapsed: time.Second}
+			a.l.Apply(&e)
+			replica.Apply(&e)
+		}
+		equal(t, "all are lost, and there were some", len(a.l.byName) == 0 && waiting > 0, true)
+		equal(t, "the same", reflect.DeepEqual(read(replica.Snapshot()), read(a.l.Snapshot())), true)
+	}
 }

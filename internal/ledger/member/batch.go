@@ -28,7 +28,7 @@ func batchTo(b *ledger.Batch) *pb.Batch {
 		Stops:     apipb.Each(b.Stops, table.stopTo),
 		Allocates: apipb.Each(b.Allocates, table.allocateTo),
 		Tick:      optionalTo(b.Tick, tickTo),
-		Seen:      stampTo(b.Seen), Overheard: stampTo(b.Overheard),
+		Seen:      stampTo(b.Seen), Overheard: stampTo(b.Overheard), MaxLease: int64(b.MaxLease),
 	}
 	if s := b.SetPolicy; s != nil {
 		m.Close, m.Lift = apipb.Each(s.Close, closureTo), apipb.Each(s.Lift, closureKeyTo)
@@ -54,7 +54,7 @@ func batchFrom(m *pb.Batch) ledger.Batch {
 		Stops:     apipb.Each(m.GetStops(), table.stopFrom),
 		Allocates: apipb.Each(m.GetAllocates(), table.allocateFrom),
 		Tick:      optionalFrom(m.GetTick(), tickFrom),
-		Seen:      stampFrom(m.GetSeen()), Overheard: stampFrom(m.GetOverheard()),
+		Seen:      stampFrom(m.GetSeen()), Overheard: stampFrom(m.GetOverheard()), MaxLease: time.Duration(m.GetMaxLease()),
 	}
 }
 

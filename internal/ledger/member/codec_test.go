@@ -197,11 +197,11 @@ func TestLedgerTimeIsTheLeadersClockWithinATerm(t *testing.T) {
 
 func TestNewerFormatsAreRefused(t *testing.T) {
 	entry, snapshot := story()[0], saved(newState())
-	entry[1]++    // The value of the first field.
-	snapshot[2]++ // The same, after the chunk's length.
+	entry[1] = ledger.EntryFormat + 1 // The value of the first field.
+	snapshot[2] = ledger.Format + 1   // The same, after the chunk's length.
 	_, entryErr := newState().Apply(2, entry)
-	for _, err := range []error{entryErr, newState().Restore(bytes.NewReader(snapshot))} {
-		if err == nil || !strings.Contains(err.Error(), fmt.Sprint("format ", ledger.Format+1)) {
+	for format, err := range map[byte]error{entry[1]: entryErr, snapshot[2]: newState().Restore(bytes.NewReader(snapshot))} {
+		if err == nil || !strings.Contains(err.Error(), fmt.Sprint("format ", format)) {
 			t.Errorf("got %v", err)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -48,13 +49,14 @@ type Member struct {
 	port      *tlslisten.Port
 	proposals chan struct{} // A semaphore.
 	upgrade   upgrade
+	maxLease  atomic.Int64 // The longest [ledger.Batch.MaxLease] that it has been sent.
 }
 
 // Start checks the data folder and starts a member on a plain TCP listener, which it closes when it is closed or
 // fails to start. It does not wait for the other members, nor for a cluster to be founded.
 func Start(listener net.Listener, options Options) (*Member, error) {
 	options = options.WithDefaults()
-	options.Reads, options.Gather = ledger.Format, gather
+	options.Reads, options.Gather = ledger.EntryFormat, gather
 	if id := options.Credentials.Identity(); id.Role != pki.Broker {
 		return nil, errors.Join(fmt.Errorf("a member needs a broker's certificate, and this is that of %v", id), listener.Close())
 	}
@@ -78,6 +80,7 @@ func Start(listener net.Listener, options Options) (*Member, error) {
 	m.port = tlslisten.Open(listener, tlslisten.Options{Credentials: options.Credentials, TLS: config, Limit: MaxConns, Divert: m.divert})
 	go func() { m.log.Stop(fmt.Errorf("the ledger's listener: %w", m.server.Serve(m.port))) }()
 	go m.keepUpgrading()
+	go m.waitOutRollbacks()
 	return m, nil
 }
 

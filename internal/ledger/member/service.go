@@ -52,6 +52,7 @@ func (s service) Commit(ctx context.Context, r *pb.CommitRequest) (*pb.CommitRes
 	if err != nil {
 		return nil, err
 	}
+	s.noteMaxLease(r.GetBatch().GetMaxLease())
 	return s.propose(ctx, format, r.GetBatch())
 }
 

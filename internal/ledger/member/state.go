@@ -52,14 +52,17 @@ func (s *state) Apply(term uint64, data []byte) (any, error) {
 	if err := proto.Unmarshal(data, &m); err != nil {
 		return nil, err
 	}
-	if m.GetFormat() < firstFormat || m.GetFormat() > ledger.Format {
-		return nil, fmt.Errorf("it has format %d, and this version reads only up to %d: upgrade this member", m.GetFormat(), ledger.Format)
+	if m.GetFormat() < firstFormat || m.GetFormat() > ledger.EntryFormat {
+		return nil, fmt.Errorf("it has format %d, and this version reads only up to %d: upgrade this member", m.GetFormat(), ledger.EntryFormat)
 	}
 	stamp := clockFrom(m.GetClock())
 	if stamp.term != term { // Its leader lost the lead and won it back. The time since then has been counted by another.
 		return errOldStamp, nil
 	}
 	entry := ledger.Entry{Term: term, Wall: m.GetWall(), Batches: []ledger.Batch{batchFrom(m.GetBatch())}}
+	if m.GetFormat() < ledger.EntryFormat {
+		entry.Batches[0].MaxLease = 0
+	}
 	if entry.Legacy = m.GetFormat() == firstFormat; entry.Legacy {
 		dropNewerFields(&entry.Batches[0])
 	} else {

@@ -178,10 +178,12 @@ type Batch struct {
 	// Stops and allocates name their sessions by their places here.
 	Sessions []*Session `protobuf:"bytes,16,rep,name=sessions,proto3" json:"sessions,omitempty"`
 	// Format 2. The closures go with set_policy.
-	Close         []*Closure `protobuf:"bytes,17,rep,name=close,proto3" json:"close,omitempty"`
-	Lift          []*Closure `protobuf:"bytes,18,rep,name=lift,proto3" json:"lift,omitempty"`
-	Seen          *Stamp     `protobuf:"bytes,19,opt,name=seen,proto3" json:"seen,omitempty"`
-	Overheard     *Stamp     `protobuf:"bytes,20,opt,name=overheard,proto3" json:"overheard,omitempty"`
+	Close     []*Closure `protobuf:"bytes,17,rep,name=close,proto3" json:"close,omitempty"`
+	Lift      []*Closure `protobuf:"bytes,18,rep,name=lift,proto3" json:"lift,omitempty"`
+	Seen      *Stamp     `protobuf:"bytes,19,opt,name=seen,proto3" json:"seen,omitempty"`
+	Overheard *Stamp     `protobuf:"bytes,20,opt,name=overheard,proto3" json:"overheard,omitempty"`
+	// Format 3. Earlier formats ignore it.
+	MaxLease      int64 `protobuf:"varint,21,opt,name=max_lease,json=maxLease,proto3" json:"max_lease,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -354,6 +356,13 @@ func (x *Batch) GetOverheard() *Stamp {
 		return x.Overheard
 	}
 	return nil
+}
+
+func (x *Batch) GetMaxLease() int64 {
+	if x != nil {
+		return x.MaxLease
+	}
+	return 0
 }
 
 type Address struct {
@@ -2731,7 +2740,7 @@ const file_sublet_ledger_v1_entry_proto_rawDesc = "" +
 	"\x04cold\x18\x05 \x01(\bR\x04cold\"+\n" +
 	"\x05Clock\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x0e\n" +
-	"\x02at\x18\x02 \x01(\x03R\x02at\"\xf2\x06\n" +
+	"\x02at\x18\x02 \x01(\x03R\x02at\"\x8f\a\n" +
 	"\x05Batch\x12-\n" +
 	"\x04join\x18\x01 \x01(\v2\x19.sublet.ledger.v1.AddressR\x04join\x127\n" +
 	"\n" +
@@ -2754,7 +2763,8 @@ const file_sublet_ledger_v1_entry_proto_rawDesc = "" +
 	"\x05close\x18\x11 \x03(\v2\x19.sublet.ledger.v1.ClosureR\x05close\x12-\n" +
 	"\x04lift\x18\x12 \x03(\v2\x19.sublet.ledger.v1.ClosureR\x04lift\x12+\n" +
 	"\x04seen\x18\x13 \x01(\v2\x17.sublet.ledger.v1.StampR\x04seen\x125\n" +
-	"\toverheard\x18\x14 \x01(\v2\x17.sublet.ledger.v1.StampR\toverheard\"7\n" +
+	"\toverheard\x18\x14 \x01(\v2\x17.sublet.ledger.v1.StampR\toverheard\x12\x1b\n" +
+	"\tmax_lease\x18\x15 \x01(\x03R\bmaxLease\"7\n" +
 	"\aAddress\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xe1\x02\n" +

@@ -1,0 +1,38 @@
+package member_test
+
+import (
+	"testing"
+	"time"
+
+	"sublet.example/sublet/api"
+	"sublet.example/sublet/internal/ledger"
+	"sublet.example/sublet/internal/ledger/member/membertest"
+	"sublet.example/sublet/internal/pki"
+)
+
+func TestALeaderWaitsOutTheBrokersLongestLeaseAfterARollbackThoughAMemberIsDown(t *testing.T) {
+	t.Parallel()
+	c := membertest.Run(t, "a", "b", "c")
+	client, ctx := c.Client(pki.Broker), c.Context()
+	c.Kill("c")
+	until := func(what string, done func() bool) {
+		t.Helper()
+		for ; !done(); time.Sleep(20 * time.Millisecond) {
+			if ctx.Err() != nil {
+				t.Fatal("it never " + what)
+			}
+		}
+	}
+	w := membertest.NewWriter(t, client)
+	until("took the node", func() bool {
+		r, err := w.Commit(ctx, ledger.Batch{Attaches: []ledger.Attach{{Node: "n", Machine: "m", Attempt: 1}}})
+		return err == nil && r.Verdict == ledger.Done
+	})
+	until("waits", func() bool {
+		if _, err := w.Commit(ctx, ledger.Batch{Seen: api.Stamp{At: time.Hour}, MaxLease: ledger.MaxLease}); err != nil {
+			return false
+		}
+		missing, _, _, err := client.ListMissing(ctx, "", "", 1)
+		return err == nil && len(missing) == 1 && missing[0].LostAt > ledger.MaxLease
+	})
+}

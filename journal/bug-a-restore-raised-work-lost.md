@@ -4,10 +4,11 @@
 
 **Cause.** `pool_ends_total` is the ledger's count, so a restore lowered it to the backup's. Prometheus takes a counter that falls to have started from zero, so every end in the cluster's history counted as recent.
 
-**Fix.** A restore sets the counts to zero.
+**Fix.** At first a restore set the counts to zero. That left a rollback of all disks, where a reset would change how a released entry applies. So each broker now exports only what the count
+has risen by since it joined, in one cluster id after another. A result that comes late can't lower it either.
 
-**Left alone.** When all members' disks are put back, the counts fall too. Resetting them there would change how a released entry applies, and members of two versions would differ.
+Taking `min_over_time` from the count in the alert would need no code. But old folders can also have higher counts, and the dashboard and users' own queries would stay wrong.
 
-**Cost.** The counts start again at a restore.
+**Cost.** The ledger's counts start again at a restore. Brokers give the same rate, but no longer the same number.
 
-**Tests.** `TestARestoredLedgerCountsEndsFromZero`.
+**Tests.** `TestARestoredLedgerCountsEndsFromZero`, `TestTheCountOfEndsRisesOnlyByNewOnesWhenTheDisksArePutBack`.

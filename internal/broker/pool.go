@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/broker/policy"
 	"sublet.example/sublet/internal/ledger"
 	"sublet.example/sublet/internal/link"
@@ -27,6 +28,9 @@ type pool struct {
 	renewUntil mono.Time
 	growUntil  mono.Time
 	waiting    []*Link // They would grow if they could. Each is here once.
+
+	tally    container.Tally // The highest that the present cluster has shown.
+	endsSeen container.Tally // What tally has risen by, in any cluster.
 
 	watchers [MaxWatchers]*Watcher
 	watching uint32 // A bit for each watcher.
@@ -55,6 +59,11 @@ func (c *Core) pool(name string) *pool {
 func (c *Core) learnPools(r *ledger.Result) {
 	for _, s := range r.Pools {
 		p := c.pool(s.Name)
+		for why, n := range s.Ended {
+			if n > p.tally[why] {
+				p.endsSeen[why], p.tally[why] = p.endsSeen[why]+n-p.tally[why], n
+			}
+		}
 		old := p.status
 		s.Session, s.Head, s.Confirmed = max(s.Session, old.Session), max(s.Head, old.Head), max(s.Confirmed, old.Confirmed)
 		if p.status = s; s.Session != old.Session {

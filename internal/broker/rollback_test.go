@@ -1,11 +1,14 @@
 package broker
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"sublet.example/sublet/api"
+	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/broker/policy"
 	"sublet.example/sublet/internal/ledger"
 )
 
@@ -63,4 +66,57 @@ func TestASecondRollbackToTheSameDisksIsNoticed(t *testing.T) {
 		w.run(time.Second)
 		equal(t, "the id after a plain restart", w.cluster(), second)
 	}
+}
+
+// To Prometheus, a counter that falls has started again from zero, and all that it then shows is new.
+func TestTheCountOfEndsRisesOnlyByNewOnesWhenTheDisksArePutBack(t *testing.T) {
+	for _, brokerRestarts := range []bool{false, true} {
+		w := newWorld(t, 1)
+		var last, increase uint64
+		scrape := func() {
+			count := w.hosts[0].Status(w.now).Pools[0].EndsSeen[container.Exited]
+			if increase += count; count >= last {
+				increase -= last
+			}
+			last = count
+		}
+		end := func(n *node, ids ...container.ID) {
+			for _, id := range ids {
+				w.allocate(n.host, n.requestAnew(id))
+				n.answers(id, 0)
+				n.exits(id)
+			}
+			w.run(time.Second)
+			scrape()
+		}
+		n := w.connect(0, hello("n"))
+		end(n, "a", "b")
+		disks := copyOf(t, w.ledger)
+		end(n, "c")
+		if w.coldStart(disks); brokerRestarts {
+			w.hosts, w.nodes = nil, nil
+			w.start(1)
+		}
+		w.session = api.Session{}
+		w.run(time.Second)
+		scrape()
+		w.session = w.open(policy.DefaultPool)
+		w.run(11 * time.Minute)
+		end(w.connect(0, hello("next")), "d")
+		equal(t, "the increase", increase, 4)
+	}
+}
+
+func copyOf(t *testing.T, l *ledger.Ledger) *ledger.Ledger {
+	s := l.Snapshot()
+	defer s.Release()
+	loader, err := ledger.Load(s.Head)
+	equal(t, "its head", err, nil)
+	for n := range s.Nodes() {
+		equal(t, "a node", loader.AddNode(n), nil)
+	}
+	equal(t, "its records", loader.Add(slices.Collect(s.Records())), nil)
+	l, err = loader.Ledger()
+	equal(t, "the copy", err, nil)
+	return l
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"sublet.example/sublet/api"
+	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/ledger"
 	"sublet.example/sublet/mono"
 )
@@ -106,7 +107,10 @@ func (c *Core) joined(now mono.Time, r *ledger.Result) {
 	former := c.cluster
 	if r.Cluster != former {
 		for _, p := range c.pools {
-			p.status = ledger.PoolStatus{}
+			p.status, p.tally = ledger.PoolStatus{}, container.Tally{}
+		}
+		for _, s := range r.Pools {
+			c.pool(s.Name).tally = s.Ended
 		}
 		c.witness, c.sinceForerunner, c.forerunner = witness{seen: r.Stamp}, 0, former != 0
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"sublet.example/sublet/api"
+	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/broker/policy"
 	"sublet.example/sublet/internal/ledger"
@@ -103,6 +104,8 @@ type PoolView struct {
 	Renewing, Growing bool
 	Halted            bool // By the early warning.
 	Watchers          int
+	// EndsSeen counts the whole pool's ends since this broker first joined. Unlike the ledger's count, no restore or rollback moves it.
+	EndsSeen container.Tally
 }
 
 // Status is a broker's state, for operators. Its slices must not be changed.
@@ -134,7 +137,7 @@ func (c *Core) Status(now mono.Time) Status {
 		v := PoolView{
 			PoolStatus: p.status, Totals: p.totals, InPolicy: p.policy != nil, Rules: p.rules,
 			Renewing: now < p.renewUntil, Growing: now < p.growUntil, Halted: p.alarm.Halted(now),
-			Watchers: bits.OnesCount32(p.watching),
+			Watchers: bits.OnesCount32(p.watching), EndsSeen: p.endsSeen,
 		}
 		if !v.InPolicy { // Its last rules say nothing of what has been lifted since.
 			v.Rules.Stop, v.Rules.Cordon = false, false

@@ -298,6 +298,13 @@ func (n *node) request(id container.ID) api.Request {
 	return api.Request{ID: id, Node: n.hello.Node, Version: n.version(), Spec: spec}
 }
 
+// requestAnew is request with a cursor of the session's cluster, without which a restored ledger takes none.
+func (n *node) requestAnew(id container.ID) api.Request {
+	r := n.request(id)
+	r.Cursor.Cluster = n.w.session.Cluster
+	return r
+}
+
 // ask sends one request. The answer is zero until it comes.
 func (w *world) ask(h *host, r api.Request) *api.Answer {
 	answer := new(api.Answer)

@@ -123,8 +123,8 @@ func (w scrape) pool(p broker.PoolView) {
 	w.gauge("pool_stopped", "1 while a stop switch is thrown.", truth(p.Rules.Stop))
 	w.gauge("pool_containers", "Unfinished containers in the whole pool. Every broker gives the same.", float64(p.Live))
 	w.gauge("pool_unconfirmed_ends", "Ends that the scheduler has not confirmed. Every broker gives the same.", float64(p.Head-p.Confirmed))
-	for reason := container.Exited; int(reason) < len(p.Ended); reason++ {
-		w.with("reason", reason.String()).counter("pool_ends_total", "Ends in the whole pool. Every broker gives the same.", p.Ended[reason])
+	for reason := container.Exited; int(reason) < len(p.EndsSeen); reason++ {
+		w.with("reason", reason.String()).counter("pool_ends_total", "Ends in the whole pool since this broker started. Every broker gives the same rate.", p.EndsSeen[reason])
 	}
 	for _, percent := range []int{10, 25, 50} {
 		nodes := 0.0

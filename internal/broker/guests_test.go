@@ -149,7 +149,8 @@ func TestEachContainerOfAMovedNodeHasItsOwnPoolsLease(t *testing.T) {
 
 const longestLease = "pools: [{name: default, lease: {hold: 5m, expiry: 10m}}]"
 
-// A node that joined after the backup is cut off, with a container and a lease that was lengthened since.
+// A node that joined after the backup is cut off, with a container and a lease that was lengthened since. All stories
+// but one have the default --max-lease.
 func TestALedgerWaitsOutALongLeaseThatItHasForgotten(t *testing.T) {
 	for name, story := range map[string]struct {
 		brokerStays, nodeRemembers, founded bool
@@ -183,8 +184,12 @@ func TestALedgerWaitsOutALongLeaseThatItHasForgotten(t *testing.T) {
 		n.report(whole)
 		w.run(cutOff.terms.Lease.Expiry + ledger.KillTime - w.now.Sub(cutOff.renewed))
 		equal(t, name+": the last rise of the target while a forgotten container may run", n.grew, 0)
+		equal(t, name+": the answer while it may run", w.allocate(n.host, n.requestAnew("early")).Outcome, api.Refused)
+		ids(t, name+": the starts while it may run", n.starts)
 		w.run(30 * time.Second)
 		equal(t, name+": the target afterwards", n.grant().Target, cores(16))
+		w.allocate(n.host, n.requestAnew("next"))
+		ids(t, name+": the starts afterwards", n.starts, "next")
 	}
 }
 

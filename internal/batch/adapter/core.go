@@ -240,6 +240,14 @@ func (c *core) prepared(now mono.Time, id uid, spec *container.Spec, only grant.
 	}
 }
 
+// respecified has a pod that waits prepared again, since its size or its image has changed.
+func (c *core) respecified(id uid) {
+	if p := c.pods[id]; p != nil && p.stage == queued {
+		c.lines.remove(p)
+		p.stage, p.spec, p.aside = unprepared, nil, false
+	}
+}
+
 // reject ends a pod that can't be prepared.
 func (c *core) reject(id uid, why string) {
 	if f, ok := c.fateOf(id); ok && f.stage == unprepared {

@@ -32,6 +32,8 @@ func (k *kubernetes) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			k.second.Load(), cursorAnnotation, k.cursor.Load(), sessionAnnotation, map[bool]string{false: "v1 1 5", true: "v1 2 1"}[k.otherCluster.Load()])
 	case strings.Contains(r.URL.Path, "/nodes/"):
 		_, _ = fmt.Fprintf(w, `{"apiVersion": "v1", "kind": "Node", "metadata": {"name": "sublet", "labels": {"%spool": ""}}, "spec": {"unschedulable": %t}}`, Domain, k.cordoned.Load())
+	case strings.Contains(r.URL.Path, "/pods/"):
+		_, _ = fmt.Fprint(w, `{"apiVersion": "v1", "kind": "Pod"}`)
 	case strings.Contains(r.URL.Path, "/services/"):
 		w.WriteHeader(http.StatusNotFound)
 	case strings.HasSuffix(r.URL.Path, "/services"):

@@ -30,6 +30,9 @@ func (t *term) sync(id uid) error {
 			t.queue.AddAfter(id, o.spentUntil.Sub(now))
 			o = nil
 		}
+		if o != nil && o.builtFrom != nil && !equality.Semantic.DeepEqual(o.builtFrom, o.Spec.Containers) {
+			t.core.respecified(id)
+		}
 		f, known = t.core.fateOf(id)
 	})
 	ctx, cancel := context.WithTimeout(t.ctx, kubeapi.CallTimeout)
@@ -78,6 +81,8 @@ func (t *term) prepare(ctx context.Context, o *object) error {
 	var spec *container.Spec
 	err := podspec.Check(o.Pod)
 	switch {
+	case err != nil && o.Spec.RestartPolicy == corev1.RestartPolicyAlways && metav1.GetControllerOfNoCopy(o.Pod) != nil:
+		return t.wait(ctx, o, "Unsupported", err.Error()) // A ReplicaSet would replace a failed pod at once, and for ever.
 	case err != nil:
 	case o.Spec.NodeName == "":
 		if err = t.api.Bind(ctx, o.Pod, t.name); !apierrors.IsForbidden(err) {
@@ -98,7 +103,12 @@ func (t *term) prepare(ctx context.Context, o *object) error {
 	} else if err != nil {
 		return t.wait(ctx, o, "CreateContainerConfigError", err.Error())
 	} else {
-		t.locked(func(now mono.Time) { t.core.prepared(now, id, spec, podspec.OnlyArch(o.Pod)) })
+		t.locked(func(now mono.Time) {
+			if newest := t.objects[id]; newest != nil {
+				newest.builtFrom = o.Spec.Containers
+			}
+			t.core.prepared(now, id, spec, podspec.OnlyArch(o.Pod))
+		})
 	}
 	return nil
 }

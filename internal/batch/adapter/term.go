@@ -67,6 +67,7 @@ type object struct {
 	*corev1.Pod
 	// Until then, this version is taken to be old: it was written over, and the watch will bring the next.
 	spentUntil mono.Time
+	builtFrom  []corev1.Container // Those of the version from which its spec was last built.
 }
 
 func newTerm(a *Adapter, now mono.Time, opened *api.Opened) *term {
@@ -144,7 +145,7 @@ func (t *term) Changed(pod *corev1.Pod) {
 		} else {
 			t.core.seen(id, facts{bound: bound, running: pod.Status.Phase == corev1.PodRunning, deleting: deleting, work: workOf(pod)})
 		}
-		t.objects[id] = &object{Pod: pod}
+		t.objects[id] = &object{Pod: pod, builtFrom: cmp.Or(t.objects[id], new(object)).builtFrom}
 		t.queue.Add(id)
 	})
 }

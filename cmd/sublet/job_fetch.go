@@ -48,14 +48,12 @@ func (c *jobFetchCmd) save(ctx context.Context, r *jobReader) error {
 	outputs, clash := fetchedAs(r.job.GetOutputs())
 	saving, ctx := errgroup.WithContext(ctx)
 	saving.SetLimit(readers)
-	unfinished, unrun := 0, 0
+	unfinished := r.mayFail
 	var saved atomic.Int64
 	for i := 0; i < len(r.tasks) && ctx.Err() == nil; i++ {
 		t := &r.tasks[i]
 		if !t.State.Final() {
 			unfinished++
-		} else if t.Last == "" {
-			unrun++
 		}
 		saving.Go(func() error {
 			whole, err := c.saveTask(ctx, r, t, outputs)
@@ -66,14 +64,11 @@ func (c *jobFetchCmd) save(ctx context.Context, r *jobReader) error {
 		})
 	}
 	stopped := context.Cause(ctx) // Wait ends ctx too.
-	failures := []error{cmp.Or(saving.Wait(), stopped, r.outcome()), clash}
+	failures := []error{cmp.Or(saving.Wait(), stopped, r.outcome()), clash, r.unrun()}
 	if n := c.setAside.Load(); n > 0 {
 		notify(fmt.Sprintf("%d older files stood in the place of missing ones, and are now in %s", n, filepath.Join(c.To, staleFolder)))
 	}
 	fmt.Printf("saved the output of %d of %d tasks in %s\n", saved.Load(), len(r.tasks), c.To)
-	if unrun > 0 {
-		failures = append(failures, fmt.Errorf("%d ended without having run; see 'sublet task list --job %d'", unrun, c.Job))
-	}
 	if unfinished > 0 {
 		failures = append(failures, fmt.Errorf("%d have not finished; see 'sublet job wait %d'", unfinished, c.Job))
 	}

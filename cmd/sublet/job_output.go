@@ -40,6 +40,7 @@ type jobReader struct {
 	tasks   []scheduler.Task
 	from    *client.Brokers
 	missing atomic.Int64
+	mayFail int // The unfinished tasks that --failed has left out.
 }
 
 func (f *jobOutputFlags) reader(ctx context.Context) (*jobReader, error) {
@@ -57,8 +58,12 @@ func (f *jobOutputFlags) reader(ctx context.Context) (*jobReader, error) {
 	var listed uint32
 	err = remote.ListOf(ctx, scheduler.TaskID(f.Job), nil, func(t scheduler.Task) {
 		listed++
-		if (len(f.Index) == 0 || slices.Contains(f.Index, uint32(t.ID-t.Job.ID))) && (!f.Failed || t.State == scheduler.Failed) {
+		switch {
+		case len(f.Index) > 0 && !slices.Contains(f.Index, uint32(t.ID-t.Job.ID)):
+		case !f.Failed || t.State == scheduler.Failed:
 			r.tasks = append(r.tasks, t)
+		case !t.State.Final():
+			r.mayFail++
 		}
 	})
 	if err == nil && listed < r.job.GetTasks() {
@@ -104,6 +109,20 @@ func (r *jobReader) outcome() error {
 	return nil
 }
 
+// unrun fails if any of the tasks will never have output.
+func (r *jobReader) unrun() error {
+	n := 0
+	for i := range r.tasks {
+		if r.tasks[i].State.Final() && r.tasks[i].Last == "" {
+			n++
+		}
+	}
+	if n > 0 {
+		return fmt.Errorf("%d ended without having run; see 'sublet task list --job %d'", n, r.job.GetId())
+	}
+	return nil
+}
+
 type jobLogsCmd struct {
 	jobOutputFlags
 
@@ -119,6 +138,7 @@ func (c *jobLogsCmd) Run(ctx context.Context) error {
 	if !scheduler.JobIsFinal(r.job) {
 		notify("this is the output so far; " + progress(r.job))
 	}
+	unrun := r.unrun()
 	for tasks := range slices.Chunk(slices.DeleteFunc(r.tasks, func(t scheduler.Task) bool { return t.Last == "" }), readers) {
 		texts := make([]bytes.Buffer, len(tasks))
 		var reading errgroup.Group
@@ -135,7 +155,7 @@ func (c *jobLogsCmd) Run(ctx context.Context) error {
 			return err
 		}
 	}
-	return r.outcome()
+	return errors.Join(r.outcome(), unrun)
 }
 
 func (c *jobLogsCmd) shown(t *scheduler.Task, text []byte) (lines []byte) {

@@ -62,7 +62,7 @@ func (c *taskListCmd) Run(ctx context.Context) error {
 	if len(c.Tasks) > 0 {
 		err = eachTask(c.Tasks, show, func(id scheduler.TaskID) (scheduler.Task, error) { return remote.Wait(ctx, id, 0) })
 	} else {
-		err = remote.ListOf(ctx, scheduler.TaskID(c.Job), c.states(), show)
+		err = c.list(ctx, remote, show)
 	}
 	if err != nil && connect.CodeOf(err) != connect.CodeNotFound {
 		return err
@@ -71,6 +71,26 @@ func (c *taskListCmd) Run(ctx context.Context) error {
 		return errors.Join(terminal.JSONList(os.Stdout, "tasks", messages, nil), err)
 	}
 	return errors.Join(table.Print(os.Stdout), err)
+}
+
+// list fails for a job that the scheduler does not know, or its empty list would say that no task is in those states.
+func (c *taskListCmd) list(ctx context.Context, remote *scheduler.Remote, show func(scheduler.Task)) error {
+	job, known := scheduler.TaskID(c.Job), c.Job == 0
+	err := remote.ListOf(ctx, job, c.states(), func(t scheduler.Task) {
+		known = true
+		show(t)
+	})
+	if err != nil || known {
+		return err
+	}
+	if _, err = getJob(ctx, remote, c.Job); connect.CodeOf(err) != connect.CodeNotFound {
+		return err
+	}
+	// Tasks that were submitted together have a job's id too, and no job.
+	if problem := remote.ListOf(ctx, job, nil, func(scheduler.Task) { known = true }); problem != nil || known {
+		return problem
+	}
+	return err
 }
 
 func (c *taskListCmd) states() (states []scheduler.State) {

@@ -14,4 +14,4 @@ Setting the mark at submission would spare that first offer. But the tasks that 
 
 **Cost.** While older nodes have room, each leader reads the spec of each such waiting task once more. Until it has, those tasks come before the team's later images there.
 
-**Tests.** `older_test.go` in `internal/batch/scheduler` and `internal/batch/placement`.
+**Tests.** `older_test.go` in `internal/batch/scheduler`, and `aversion_test.go` in `internal/batch/placement`.

@@ -9,7 +9,7 @@ allow this image or user". A node with stricter settings does the same.
 none of the others has lent enough for it in 10 minutes. Five different nodes would not do: a fleet in mid-upgrade has more old ones than that.
 
 The first form of this kept a refused task at the front of the line, where it took all the room of its refusers for 10 minutes whenever any node was cordoned.
-The independent test of the fix found that. From its fifth refusal a task now backs off.
+The independent test of the fix found that. It backed off next, and now [waits in a lane of its own](bug-refused-jobs-starved-slept-or-failed.md).
 
 **Cost.** A task that no node allows is now refused by each node before it fails, and each refusal rests its node for a second. Only such a task scans the fleet.
 

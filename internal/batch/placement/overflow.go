@@ -31,15 +31,15 @@ type branch struct {
 func (o *overflow) insert(l *lane) {
 	o.serial++
 	rank := o.serial * 0x9e3779b97f4a7c15
-	l.branch = &branch{least: l.Request, first: l.place(), own: l.place(), rank: (rank ^ rank>>32) * 0xbf58476d1ce4e5b9, shunsOlder: l.shunsOlder}
+	l.branch = &branch{least: l.Request, first: l.place(), own: l.place(), rank: (rank ^ rank>>32) * 0xbf58476d1ce4e5b9, shunsOlder: l.Older}
 	o.root = o.root.with(l.branch)
 }
 
 func (o *overflow) remove(l *lane) { o.root, l.branch = o.root.without(l.branch), nil }
 
-// firstIn returns the first lane in line that fits some room, which may be an Older node's, or nil.
-func (o *overflow) firstIn(room grant.Resources, older bool) *lane {
-	if found := o.root.search(room, older, nil); found != nil {
+// firstIn returns the first lane in line that fits some room, on a node if that is not nil, or nil.
+func (o *overflow) firstIn(room grant.Resources, on *node) *lane {
+	if found := o.root.search(room, on, nil); found != nil {
 		return found.lane
 	}
 	return nil
@@ -48,16 +48,16 @@ func (o *overflow) firstIn(room grant.Resources, older bool) *lane {
 // ahead reports whether p is before another place, which may be nil.
 func (p *place) ahead(other *place) bool { return other == nil || comparePlaces(*p, *other) < 0 }
 
-func (t *branch) search(room grant.Resources, older bool, best *place) *place {
+func (t *branch) search(room grant.Resources, on *node, best *place) *place {
 	switch {
-	case t == nil || !t.least.Fits(room) || older && t.shunsOlder || !t.first.ahead(best):
+	case t == nil || !t.least.Fits(room) || t.shunsOlder && on != nil && on.Older || !t.first.ahead(best):
 		return best
-	case t.first.fits(room, older):
+	case t.first.fits(room, on):
 		return &t.first
-	case t.own.fits(room, older) && t.own.ahead(best):
+	case t.own.fits(room, on) && t.own.ahead(best):
 		best = &t.own
 	}
-	return t.below[1].search(room, older, t.below[0].search(room, older, best))
+	return t.below[1].search(room, on, t.below[0].search(room, on, best))
 }
 
 // side returns on which side of t a branch belongs. The resource whose highest differing bit is higher decides.
@@ -114,7 +114,7 @@ func join(low, high *branch) *branch {
 
 // summed works out afresh what t knows of its subtree, and returns t.
 func (t *branch) summed() *branch {
-	t.first, t.least, t.shunsOlder = t.own, t.own.request, t.own.shunsOlder
+	t.first, t.least, t.shunsOlder = t.own, t.own.request, t.own.averse && t.own.lane.Older
 	for _, child := range t.below {
 		if child != nil {
 			t.count(child)

@@ -30,7 +30,7 @@ type Room struct {
 	Free    grant.Resources // For new work now.
 	Target  grant.Resources // What would be free with nothing on it.
 	Outlook grant.Outlook
-	Older   bool // See [Placer.ShunsOlder].
+	Older   bool // See [Aversion].
 }
 
 type node struct {
@@ -66,8 +66,8 @@ func (n *node) took(now mono.Time, l *lane) {
 // Placer matches tasks with nodes. T is the caller's own record of a task. It is deterministic, and not safe for
 // concurrent use.
 type Placer[T any] struct {
-	// ShunsOlder reports whether a task that enters the line must be kept from the nodes whose room is Older. Optional.
-	ShunsOlder func(T) bool
+	// AversionOf is asked of each task that enters the line. Optional.
+	AversionOf func(T) Aversion
 
 	teams []*team
 	turns []*team // Those with tasks in line, lowest level first.

@@ -16,6 +16,7 @@ type job struct {
 	Shape
 	name       string
 	shunsOlder bool
+	shuns      NodeSet
 }
 
 func size(cpu, gib float64) grant.Resources {
@@ -29,7 +30,7 @@ type rig struct {
 
 func newRig() *rig {
 	r := &rig{New[*job](), 1}
-	r.ShunsOlder = func(j *job) bool { return j.shunsOlder }
+	r.AversionOf = func(j *job) Aversion { return Aversion{j.shunsOlder, j.shuns} }
 	return r
 }
 

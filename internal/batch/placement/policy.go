@@ -78,7 +78,7 @@ func (p *Placer[T]) laneOf(t *team, n *node, claim *lane) *lane {
 		switch {
 		case first != nil && at.priority < first.Priority:
 			return first
-		case !at.fits(free, n.Older), !at.request.Fits(unclaimed) && !t.overrides(at.lane):
+		case !at.fits(free, n), !at.request.Fits(unclaimed) && !t.overrides(at.lane):
 		case claim != nil:
 			if at.lane == claim || at.priority > claim.Priority {
 				return at.lane
@@ -92,9 +92,9 @@ func (p *Placer[T]) laneOf(t *team, n *node, claim *lane) *lane {
 	if first != nil {
 		return first
 	}
-	behind := t.behind.firstIn(free, n.Older)
+	behind := t.behind.firstIn(free, n)
 	if behind != nil && !t.overrides(behind) && free != unclaimed {
-		behind = t.behind.firstIn(unclaimed, n.Older)
+		behind = t.behind.firstIn(unclaimed, n)
 	}
 	switch {
 	case claim == nil || behind != nil && behind.Priority > claim.Priority:
@@ -116,8 +116,11 @@ func (p *Placer[T]) nodeFor(l *lane) *node {
 	var best *node
 	var most float64
 	found := p.index.roomiest(l.Request, buffer[:0:choices])
-	if p.older.rows != 0 && !l.shunsOlder {
+	if p.older.rows != 0 && !l.Older {
 		found = append(found, p.older.roomiest(l.Request, buffer[choices:choices])...)
+	}
+	if l.Nodes != nil {
+		found = p.passOver(l, found)
 	}
 	for _, n := range found {
 		if room := copies(n.Free.Sub(n.Target.Sub(lasting(n, l))), l.Request); best == nil || room > most {
@@ -158,7 +161,7 @@ func (p *Placer[T]) owed(n *node, next *lane) *lane {
 	}
 	// The front may be taken by tasks that fit no node, and those must not starve a large one behind them.
 	if next.branch != nil {
-		if l := t.behind.firstIn(n.Target.Min(allowed), n.Older); l != nil && l.Priority >= next.Priority && n.owes(l, next, lean, slack) {
+		if l := t.behind.firstIn(n.Target.Min(allowed), n); l != nil && l.Priority >= next.Priority && n.owes(l, next, lean, slack) {
 			return l
 		}
 	}

@@ -43,8 +43,8 @@ type team struct {
 
 // want is what a lane asks of a node.
 type want struct {
-	request    grant.Resources
-	shunsOlder bool
+	request grant.Resources
+	Aversion
 }
 
 func (p *Placer[T]) team(id Team) *team {
@@ -85,7 +85,7 @@ func (p *Placer[T]) freshenAll(t *team) {
 	for i := range t.order {
 		p.freshen(t.order[i].lane)
 	}
-	if l := t.behind.firstIn(p.allowance(t), false); l != nil {
+	if l := t.behind.firstIn(p.allowance(t), nil); l != nil {
 		p.freshen(l)
 	}
 }
@@ -134,10 +134,10 @@ func (p *Placer[T]) allowance(t *team) grant.Resources {
 }
 
 func (p *Placer[T]) isPlaceable(t *team, at *place) bool {
-	key := want{at.request, at.shunsOlder}
+	key := want{at.request, at.lane.Aversion}
 	placeable, known := t.placeable[key]
 	if !known {
-		placeable = slices.ContainsFunc(p.nodes, func(n *node) bool { return at.fits(n.Target, n.Older) })
+		placeable = slices.ContainsFunc(p.nodes, func(n *node) bool { return at.fits(n.Target, n) })
 		t.placeable[key] = placeable
 	}
 	return placeable
@@ -207,7 +207,7 @@ func (p *Placer[T]) owedByTeam(n *node, next *lane) *lane {
 		if t == next.team {
 			break
 		}
-		l := t.firstIn(n.Target.Min(t.unclaimed(p.allowance(t))), n.Older)
+		l := t.firstIn(n.Target.Min(t.unclaimed(p.allowance(t))), n)
 		if l == nil || l.claims == l.tasks {
 			continue
 		}
@@ -224,12 +224,12 @@ func (p *Placer[T]) owedByTeam(n *node, next *lane) *lane {
 	return nil
 }
 
-// firstIn returns the first lane in line that fits some room, which may be an Older node's, or nil.
-func (q *line) firstIn(room grant.Resources, older bool) *lane {
+// firstIn returns the first lane in line that fits some room, on a node if that is not nil, or nil.
+func (q *line) firstIn(room grant.Resources, on *node) *lane {
 	for i := range q.order {
-		if q.order[i].fits(room, older) {
+		if q.order[i].fits(room, on) {
 			return q.order[i].lane
 		}
 	}
-	return q.behind.firstIn(room, older)
+	return q.behind.firstIn(room, on)
 }

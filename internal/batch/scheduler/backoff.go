@@ -82,9 +82,9 @@ func (c *Core) endBackoffs(now mono.Time) {
 }
 
 // passRoomOn ends waits early, when a task that was hard to place has run to its end and the line is empty. The room that
-// it leaves may suit another such task. Any task's room may suit one that was refused. It takes two, since one may be sent elsewhere.
+// it leaves may suit another such task. It takes two, since one may be sent elsewhere.
 func (c *Core) passRoomOn(ended *task) {
-	if len(c.backoffs) == 0 || c.placer.Waiting() > 0 || ended.nextBackoff == 0 && c.backoffs[0].task.disallowed < maxDisallowed {
+	if len(c.backoffs) == 0 || c.placer.Waiting() > 0 || ended.nextBackoff == 0 {
 		return
 	}
 	for woken := 0; woken < 2 && len(c.backoffs) > 0; {

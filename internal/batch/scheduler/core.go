@@ -23,7 +23,11 @@ import (
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )
 
-const maxSignalled = container.MaxSignalled
+const (
+	maxSignalled = container.MaxSignalled
+	// maxOffers bounds one Ready, in which all of a job's tasks could be diverted. The window for starts is far smaller.
+	maxOffers = 1 << 15
+)
 
 // Observer sees everything that the scheduler sends and receives, and its tasks' arrivals and first starts.
 // [TaskOf] tells which task an id belongs to.
@@ -61,6 +65,9 @@ type Core struct {
 	counts     Counts
 	backoffs   backoffs
 	finder     session.Finder
+	readyAt    mono.Time // Of the latest Ready.
+	// nodesUnseenUntil is when a node that this session has not seen can no longer have lent within otherNodesPatience.
+	nodesUnseenUntil mono.Time
 	specs
 	jobs
 	teams
@@ -87,7 +94,7 @@ func NewCore(queue string, observer Observer) *Core {
 		observer = Unobserved{}
 	}
 	placer := placement.New[*task]()
-	placer.ShunsOlder = func(t *task) bool { return t.shunsOlder }
+	placer.AversionOf = (*task).aversion
 	return &Core{
 		observer: observer, placer: placer, queue: queue, next: 1,
 		tasks: map[TaskID]*task{}, cancelling: map[TaskID]*task{}, lastJob: new(job),
@@ -115,6 +122,7 @@ func (c *Core) wall(now mono.Time) Time { return c.wallAt0 + Time(now.Sub(0).Mic
 // Opened rebuilds what runs where from the ledger's word alone.
 func (c *Core) Opened(now mono.Time, opened *api.Opened) grant.Cursor {
 	c.leaveSession()
+	c.doubtNodes(now, opened)
 	c.noteGap(now, opened)
 	c.word = opened.Session.Word()
 	for _, r := range opened.Unfinished {
@@ -203,6 +211,7 @@ func (c *Core) Prefetch(nodes []*session.Node, ends []container.Record) {
 
 // Ready places as many tasks as fit and as the brokers can take.
 func (c *Core) Ready(now mono.Time, s *session.Core) {
+	c.readyAt = now
 	c.catchUp(now, fullChange)
 	if c.session == nil && len(c.later) == 0 {
 		c.session = s
@@ -221,12 +230,15 @@ func (c *Core) Ready(now mono.Time, s *session.Core) {
 	c.endBackoffs(now)
 	c.closeLagging(now)
 	c.startPicks(now)
-	for !c.paused && !c.Full() && c.mayPick(s.Window()) {
+	for offers := 0; offers < maxOffers && !c.paused && !c.Full() && c.mayPick(s.Window()); offers++ {
 		t, index, ok := c.placer.Next(now)
 		if !ok {
 			return
 		}
 		switch c.charge(t, true); {
+		case t.refusedBy().refused(s.Nodes()[index]):
+			c.Changed(now, s.Nodes()[index])
+			c.metRefuser(now, t)
 		case !s.Admits(c.picked.Add(t.shape.Request)):
 			c.Changed(now, s.Nodes()[index])
 			c.putBack(t)
@@ -235,7 +247,7 @@ func (c *Core) Ready(now mono.Time, s *session.Core) {
 			c.pick(t, index)
 		case c.tooOldFor(t, s.Nodes()[index]):
 			c.Changed(now, s.Nodes()[index])
-			c.divert(t)
+			c.shunOlder(t)
 		default:
 			c.start(now, t, s.Nodes()[index])
 		}
@@ -257,7 +269,7 @@ func (c *Core) endCancelled(now mono.Time) {
 func (c *Core) start(now mono.Time, t *task, node *session.Node) {
 	t.try()
 	spec := c.specToRun(t)
-	if node = c.nodeFor(now, t, spec, c.avoidRefusers(now, t, node)); node == nil {
+	if node = c.nodeFor(now, t, spec, node); node == nil {
 		return
 	}
 	t.requests++
@@ -290,7 +302,7 @@ func (c *Core) takeAnswer(now mono.Time, answer *api.Answer) {
 	case answer.Outcome == api.Acknowledged:
 		c.move(t, Running)
 		c.dropSpec(t)
-		t.disallowed, t.refusers = 0, nil
+		t.refusers = nil
 		t.Last, t.Started, t.startedAt = answer.ID, c.wall(now), now
 		c.note(t)
 		if !t.started {
@@ -305,15 +317,11 @@ func (c *Core) takeAnswer(now mono.Time, answer *api.Answer) {
 
 func (c *Core) refused(now mono.Time, t *task, why container.Refusal) {
 	c.counts.Refusals++
-	hopeless := why == container.NotAllowed && c.disallow(now, t, c.link.Node(t.Node))
-	if t.Container, t.Node = "", ""; !hopeless {
-		if c.retry(now, t); why == container.NotAllowed {
-			c.stepAside(now, t)
-		}
-		return
+	if why == container.NotAllowed {
+		c.disallow(now, t, c.link.Node(t.Node))
 	}
-	t.End = container.End{Reason: container.FailedToStart, Detail: "the nodes do not allow this image or user"}
-	c.finish(now, t, Failed)
+	t.Container, t.Node = "", ""
+	c.retry(now, t)
 }
 
 // Ended finishes a task, or puts it back in line if its container was disrupted or its job retries it.
@@ -344,6 +352,7 @@ func (c *Core) takeEnd(now mono.Time, r *container.Record) {
 	}
 	c.markStarted(t)
 	c.jobStarted(now, t.job)
+	t.renewHope(now)
 	r = t.blameForSignals(r)
 	c.account(now, t, r)
 	t.count(r.ID)
@@ -429,6 +438,13 @@ func (c *Core) requeue(t *task) {
 func (c *Core) putBack(t *task) {
 	if c.charge(t, false); t.mayStart() {
 		c.placer.PutBack(&t.ticket, t, t.shape)
+	}
+}
+
+// divert is putBack for a task that shuns the node which it was offered.
+func (c *Core) divert(t *task) {
+	if c.charge(t, false); t.mayStart() {
+		c.placer.Divert(&t.ticket, t, t.shape)
 	}
 }
 

@@ -148,7 +148,7 @@ func TestRefusalsAreRetriedButNotForEverIfTheImageIsNotAllowed(t *testing.T) {
 	id := w.submit(jobSpec()(0))
 	w.refuse = container.NoRoom
 	w.settle()
-	if task := w.task(id); task.State.Final() || len(w.order) <= maxDisallowed || len(w.order) > 12 {
+	if task := w.task(id); task.State.Final() || len(w.order) <= 5 || len(w.order) > 12 {
 		t.Fatalf("%v after %d refusals in 10 s", task.State, len(w.order))
 	}
 	w.refuse = container.NotAllowed

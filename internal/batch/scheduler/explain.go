@@ -27,9 +27,6 @@ func (c *Core) Explain(now mono.Time, id TaskID) (pb.WaitReason, string) {
 		return pb.WaitReason_WAIT_REASON_FITS_NO_NODE, c.explainSmallPages(now, t)
 	case t.backingOff && t.unheldAt != 0:
 		return pb.WaitReason_WAIT_REASON_BEHIND_OTHERS, fmt.Sprintf("it needs at least %v in small pages, and other tasks hold the room on the nodes that can hold that", c.need(now, t))
-	case t.backingOff && t.disallowed == maxDisallowed:
-		return pb.WaitReason_WAIT_REASON_BACKING_OFF, fmt.Sprintf(
-			"the nodes with room do not allow its image or user, so it waits another %v for one that does", c.backoffs.until(t).Sub(now).Round(time.Second))
 	case t.backingOff:
 		return pb.WaitReason_WAIT_REASON_BACKING_OFF, fmt.Sprintf(
 			"several times in a row, a node killed it for memory within %v of its start, so it waits another %v. The last one said: %s",
@@ -41,10 +38,14 @@ func (c *Core) Explain(now mono.Time, id TaskID) (pb.WaitReason, string) {
 func (c *Core) explainRoom(t *task) (pb.WaitReason, string) {
 	request, used, quota := t.shape.Request, c.placer.Used(t.shape.Team), quotaOf(c.terms(t.job.teamName()))
 	var lent, most grant.Resources
-	var large, lagging, older int
+	var large, lagging, older, refusing int
 	for _, n := range c.session.Nodes() {
 		if n.Grant.BeforeV03 && t.shunsOlder {
 			older += oneIf(request.Fits(n.Grant.Target))
+			continue
+		}
+		if t.refusedBy().refused(n) {
+			refusing += oneIf(request.Fits(n.Grant.Target))
 			continue
 		}
 		lent, most = lent.Add(n.Grant.Target), most.Max(n.Grant.Target)
@@ -56,6 +57,9 @@ func (c *Core) explainRoom(t *task) (pb.WaitReason, string) {
 		return pb.WaitReason_WAIT_REASON_OVER_QUOTA, fmt.Sprintf("it requests %v, and team %s's whole quota is %s", request, t.job.teamName(), quotaText(quota))
 	case large == 0 && older > 0:
 		return pb.WaitReason_WAIT_REASON_NOTHING_LENT, tooOld
+	case large == 0 && refusing > 0:
+		return pb.WaitReason_WAIT_REASON_NOTHING_LENT, fmt.Sprintf(
+			"the nodes that lend enough for it (%d) do not allow its image or user. It fails once no other has lent enough for %.0f minutes", refusing, otherNodesPatience.Minutes())
 	case lent.CPU == 0 || lent.Memory == 0:
 		return pb.WaitReason_WAIT_REASON_NOTHING_LENT, "no node of the pool lends both CPU and memory now"
 	case large == 0:

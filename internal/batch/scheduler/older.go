@@ -10,11 +10,9 @@ func (c *Core) tooOldFor(t *task, node *session.Node) bool {
 	return node.Grant.BeforeV03 && c.specToRun(t).NeedsV03()
 }
 
-// divert is putBack for a task whose node was too old for it.
-func (c *Core) divert(t *task) {
+// shunOlder takes a task whose node was too old for it.
+func (c *Core) shunOlder(t *task) {
 	c.dropSpec(t) // A whole job may pass through here.
 	t.shunsOlder = true
-	if c.charge(t, false); t.mayStart() {
-		c.placer.Divert(&t.ticket, t, t.shape)
-	}
+	c.divert(t)
 }

@@ -1,80 +1,127 @@
 package scheduler
 
 import (
+	"time"
+
+	"sublet.example/sublet/api"
 	"sublet.example/sublet/client/session"
+	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/batch/placement"
 	"sublet.example/sublet/mono"
 )
 
 const (
-	// maxDisallowed is how often nodes refuse a task's image or user before it can fail for that.
-	maxDisallowed = 5
 	// otherNodesPatience is how long a task waits for a node that has not refused it, while none of those lends enough.
 	otherNodesPatience = placement.Recall
+	// lastCall is how much longer it waits once there is no hope, for the grants that are on their way.
+	lastCall = 4 * time.Second
 )
 
-// refusers is the nodes that don't allow an image or a user. Each node decides for itself, so a task fails only once
-// no other is left to ask. The tasks of a listed job share one.
+// refusers is the nodes that don't allow an image or a user. Each node decides for itself, by its settings, so each is asked once
+// on a link, and a task fails only once no other is left to ask. The tasks of a listed job share one.
+//
+// Placement offers the tasks none of those nodes until it is time to weigh their hopes again. So they keep their places in line, and
+// take no room and no turn from others.
 type refusers struct {
-	links map[int]grant.Epoch // By node. One that has linked again may have other settings.
+	core      *Core
+	links     map[int]grant.Epoch // By node. One that has linked again may have other settings.
+	hopefulAt mono.Time           // The latest of the first refusal, the end of a container, and a time when another node lent enough.
+	until     mono.Time           // When to weigh them again.
+	hopeless  bool                // As last weighed.
+	failingAt mono.Time           // The last moment at which a task failed. Its job's others then need no look over the fleet.
 }
 
-func (r *refusers) has(n *session.Node) bool {
+// Has implements [placement.NodeSet].
+func (r *refusers) Has(node int) bool {
+	return r.core.readyAt < r.until && r.refused(r.core.link.Nodes()[node])
+}
+
+// refused may be asked of nil.
+func (r *refusers) refused(n *session.Node) bool {
+	if r == nil {
+		return false
+	}
 	epoch, refused := r.links[n.Index]
 	return refused && epoch == n.Grant.Version.Epoch
 }
 
-// refusersOf returns where a task's are kept.
-func refusersOf(t *task) **refusers {
-	if t.job.Listed {
-		return &t.job.refusers
+// refusedBy returns nil if no node has refused a task.
+func (t *task) refusedBy() *refusers {
+	if t.job.Listed || t.tries == nil {
+		return t.job.refusers
 	}
-	return &t.refusers
+	return t.refusers
 }
 
-// disallow takes a node's refusal of a task's image or user, and reports whether the task should fail.
-func (c *Core) disallow(now mono.Time, t *task, by *session.Node) bool {
-	if *refusersOf(t) == nil {
-		*refusersOf(t) = &refusers{links: map[int]grant.Epoch{}}
+func (t *task) aversion() placement.Aversion {
+	if r := t.refusedBy(); r != nil {
+		return placement.Aversion{Older: t.shunsOlder, Nodes: r}
 	}
-	if t.disallowed == 0 {
-		t.hopefulAt = now
+	return placement.Aversion{Older: t.shunsOlder}
+}
+
+// disallow takes a node's refusal of a task's image or user.
+func (c *Core) disallow(now mono.Time, t *task, by *session.Node) {
+	r := t.refusedBy()
+	if r == nil {
+		if r = (&refusers{core: c, links: map[int]grant.Epoch{}, hopefulAt: now}); t.job.Listed {
+			t.job.refusers = r
+		} else {
+			t.refusers = r
+		}
 	}
-	// If it or its job has run, some node allows it. That one may have been away since before this session.
-	r, others := *refusersOf(t), t.started || t.job.row.GetJob().GetStartedAt() != nil
-	r.links[by.Index], t.disallowed = by.Grant.Version.Epoch, min(t.disallowed+1, maxDisallowed)
+	r.links[by.Index] = by.Grant.Version.Epoch
+	c.weigh(now, t)
+}
+
+// renewHope is for the end of a container. A task that has lost its own gets a whole wait for the next.
+func (t *task) renewHope(now mono.Time) {
+	if r := t.refusedBy(); r != nil {
+		r.hopefulAt, r.until, r.hopeless = now, now.Add(otherNodesPatience), false
+	}
+}
+
+// weigh sets how long a task's refusers are passed over.
+func (c *Core) weigh(now mono.Time, t *task) {
+	// If it or its job has run, some node allows it. That one, or any, may have been away since before this session.
+	r, others := t.refusedBy(), t.started || t.job.row.GetJob().GetStartedAt() != nil || now < c.nodesUnseenUntil
 	for _, n := range c.link.Nodes() {
-		if r.has(n) {
+		if r.refused(n) {
 			continue
 		}
 		others = true
-		if t.hopefulAt = max(t.hopefulAt, c.placer.LastLent(now, n.Index, t.shape.Request)); t.hopefulAt == now {
+		if r.hopefulAt = max(r.hopefulAt, c.placer.LastLent(now, n.Index, t.shape.Request)); r.hopefulAt == now {
 			break
 		}
 	}
-	return t.disallowed == maxDisallowed && (!others || now.Sub(t.hopefulAt) >= otherNodesPatience)
-}
-
-// stepAside takes a task that keeps being refused out of the line for a while. At its front, it would take all the room of
-// the nodes that refuse it.
-func (c *Core) stepAside(now mono.Time, t *task) {
-	if t.disallowed == maxDisallowed {
-		t.nextBackoff = min(max(firstBackoff, backoffFactor*t.nextBackoff), otherNodesPatience)
-		c.backOff(t, min(now.Add(t.nextBackoff), t.hopefulAt.Add(otherNodesPatience)))
+	switch end := r.hopefulAt.Add(otherNodesPatience); {
+	case others && now < end:
+		r.until, r.hopeless = end, false
+	case !r.hopeless:
+		r.until, r.hopeless = now.Add(lastCall), true
 	}
 }
 
-// avoidRefusers returns another node with room, in place of one that has refused a task. That one stays the roomiest,
-// so placement would choose it for ever.
-func (c *Core) avoidRefusers(now mono.Time, t *task, chosen *session.Node) *session.Node {
-	if r := *refusersOf(t); r != nil && r.has(chosen) {
-		for _, n := range c.link.Nodes() {
-			if t.shape.Request.Fits(c.room(n)) && !r.has(n) && !c.tooOldFor(t, n) {
-				c.Changed(now, chosen)
-				return n
-			}
-		}
+// metRefuser takes a task that was offered a node which has refused it or its job. It fails, or goes to wait for another.
+func (c *Core) metRefuser(now mono.Time, t *task) {
+	r := t.refusedBy()
+	if now >= r.until && now != r.failingAt {
+		t.try()
+		c.weigh(now, t)
 	}
-	return chosen
+	if now < r.until {
+		c.divert(t)
+		return
+	}
+	t.try()
+	r.failingAt, t.End = now, container.End{Reason: container.FailedToStart, Detail: "the nodes do not allow this image or user"}
+	c.finish(now, t, Failed)
+}
+
+// doubtNodes is for the start of a session, which shows only the nodes that are linked. Earlier ones may have known of more.
+func (c *Core) doubtNodes(now mono.Time, opened *api.Opened) {
+	if c.lastSession != 0 || opened.Head.Seq > 0 {
+		c.nodesUnseenUntil = now.Add(otherNodesPatience)
+	}
 }

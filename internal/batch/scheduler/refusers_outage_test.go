@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -37,9 +38,12 @@ func TestARefusedTaskDoesNotFailBecauseItsRetryMeetsADip(t *testing.T) {
 	w := newWorld(t, 1)
 	w.refuse = container.NotAllowed
 	w.settle()
-	w.addWillingNode(cores(0))
+	w.addWillingNode(cores(1))
+	w.submit(jobSpec()(0)) // It keeps the willing node full.
+	w.settle()
+	w.willingLends(cores(0))
 	id := w.submit(jobSpec()(0))
-	w.settleFor(3 * time.Minute) // Its next try is its last.
+	w.settleFor(3 * time.Minute) // Its hopes are next weighed after 10.
 	w.willingLends(cores(1))
 	w.settleFor(5 * time.Minute)
 	w.willingLends(cores(0))
@@ -64,5 +68,65 @@ func TestATaskThatHasRunWaitsForANodeThatANewSchedulerHasNotSeen(t *testing.T) {
 	}
 	if w.settleFor(2 * time.Minute); w.storedJob(job).GetFailed() != 2 {
 		t.Error(w.storedJob(job))
+	}
+}
+
+func TestANewTaskWaitsForANodeThatOnlyTheLastSchedulerSaw(t *testing.T) {
+	w := newWorld(t, 8)
+	w.refuse = container.NotAllowed
+	w.settle()
+	w.addWillingNode(cores(1))
+	w.submit(jobSpec()(0))
+	w.settle()
+	w.end(w.running()[0], container.Exited, 0)
+	w.crash()
+	job := w.submitJob(&pb.Job{Tasks: 2})
+	w.settleFor(otherNodesPatience - time.Minute)
+	w.addWillingNode(cores(2))
+	if w.settle(); len(w.running()) != 2 {
+		t.Errorf("%v, and %v run", w.storedJob(job), w.running())
+	}
+}
+
+func TestRefusedTasksStartAsSoonAsANodeThatAllowsThemHasRoom(t *testing.T) {
+	w := newWorld(t, 8)
+	w.refuse = container.NotAllowed
+	w.settle()
+	w.addWillingNode(cores(0))
+	job, large := w.submitJob(&pb.Job{Tasks: 3}), *jobSpec()(0)
+	large.Request = cores(64)
+	w.submit(&large) // It stays in line.
+	w.settleFor(3 * time.Minute)
+	if _, why := w.Explain(w.now, job); !strings.Contains(why, "do not allow") {
+		t.Errorf("with no other node it says %q", why)
+	}
+	w.willingLends(cores(1))
+	for left := 2; left >= 0; left-- {
+		if w.run(time.Second); len(w.running()) != 1 {
+			t.Fatalf("%v, and %v run", w.storedJob(job), w.running())
+		}
+		for id := job; id < job+3; id++ {
+			if _, why := w.Explain(w.now, id); strings.Contains(why, "do not allow") {
+				t.Errorf("beside a node that allows it, it says %q", why)
+			}
+		}
+		w.end(w.running()[0], container.Exited, 0)
+	}
+}
+
+func TestAnOutageOfEveryNodeFailsNoJobBecauseARefuserIsBackFirst(t *testing.T) {
+	w := newWorld(t, 8)
+	w.refuse = container.NotAllowed
+	w.settle()
+	w.addWillingNode(cores(0))
+	job := w.submitJob(&pb.Job{Tasks: 3})
+	w.settle()
+	w.target = cores(0)
+	w.settleFor(2 * otherNodesPatience)
+	w.target = cores(8)
+	w.run(2 * time.Second)
+	w.willingLends(cores(1))
+	if w.settleFor(time.Minute); len(w.running()) != 1 || w.storedJob(job).GetFailed() > 0 {
+		t.Errorf("%v, and %v run", w.storedJob(job), w.running())
 	}
 }

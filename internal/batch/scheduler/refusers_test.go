@@ -61,6 +61,30 @@ func TestATaskThatIsRefusedLeavesItsNodesRoomToOthers(t *testing.T) {
 	}
 }
 
+// Each refusal closes its node to every team for a second.
+func TestANodeIsAskedForALargeJobThatItRefusesOnlyOnce(t *testing.T) {
+	for _, othersLeft := range []bool{false, true} {
+		w := newWorld(t, 1)
+		w.refuse = container.NotAllowed
+		if w.settle(); othersLeft {
+			w.addWillingNode(cores(0))
+		}
+		typo := w.submitJob(&pb.Job{Team: "typo", Tasks: 1000})
+		w.settleFor(30 * time.Second)
+		if job := w.storedJob(typo); len(w.order) != 1 || (job.GetFailed() == 0) != othersLeft {
+			t.Fatalf("%v after %d requests", job, len(w.order))
+		}
+		w.refuse = 0
+		good := w.submitJob(&pb.Job{Team: "good", Tasks: 1})
+		w.run(time.Second)
+		w.want(good, Running, 0)
+		w.end(w.running()[0], container.Exited, 0)
+		if w.settleFor(otherNodesPatience); w.storedJob(typo).GetFailed() != 1000 {
+			t.Error(w.storedJob(typo))
+		}
+	}
+}
+
 // The id is in use for another spec, so nothing of this task's runs under it, and no end of it is the task's.
 func TestAConflictAtTheFirstTryGivesATaskAnotherID(t *testing.T) {
 	w := newWorld(t, 1)

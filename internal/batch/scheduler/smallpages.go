@@ -51,7 +51,9 @@ func (c *Core) nodeFor(now mono.Time, t *task, spec *container.Spec, chosen *ses
 	node, needs := chosen, session.Needs{SmallPages: c.need(now, t), V03: spec.NeedsV03()}
 	if !chosen.Meets(needs) {
 		c.Changed(now, chosen)
-		node = c.finder.Find(now, c.session.Nodes(), needs, func(n *session.Node) bool { return t.shape.Request.Fits(c.room(n)) })
+		node = c.finder.Find(now, c.session.Nodes(), needs, func(n *session.Node) bool {
+			return t.shape.Request.Fits(c.room(n)) && !t.refusedBy().refused(n)
+		})
 	}
 	if node != nil {
 		t.unheldAt = 0

@@ -147,7 +147,7 @@ func (c *Core) startPicks(now mono.Time) {
 		switch {
 		case p.over():
 		case c.tooOldFor(p.task, node):
-			c.divert(p.task)
+			c.shunOlder(p.task)
 		case !c.paused && p.mayStart() && c.session.Window() > 0 && p.shape.Request.Fits(node.Free()) && c.session.Admits(p.shape.Request):
 			c.start(now, p.task, node)
 			continue

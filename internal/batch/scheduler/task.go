@@ -127,9 +127,7 @@ type tries struct {
 	smallPages grant.Bytes // The most that a node has said that it needs of those.
 	unheldAt   mono.Time   // Since when no node with room could hold them.
 	requests   uint32      // Made by this Core.
-	disallowed uint8       // Refusals by nodes that don't allow its image or user, up to maxDisallowed.
-	refusers   *refusers   // Those nodes, unless its job has them.
-	hopefulAt  mono.Time   // The first of those refusals, or when another node last lent enough, if that is later.
+	refusers   *refusers   // The nodes that don't allow its image or user, unless its job has them.
 	started    bool        // Some container of it was acknowledged.
 }
 

@@ -166,8 +166,10 @@ func (w *world) hear() {
 }
 
 // settle runs with nothing lost for long enough that all is quiet.
-func (w *world) settle() {
-	for range 200 {
+func (w *world) settle() { w.run(200 * session.Tick) }
+
+func (w *world) run(d time.Duration) {
+	for range d / session.Tick {
 		w.save()
 		w.step()
 		w.deliver()

@@ -34,17 +34,24 @@ func TestAnOlderNodeTakesTheFirstTaskInLineThatDoesNotShunIt(t *testing.T) {
 	}
 }
 
+type allBut int
+
+func (a allBut) Has(node int) bool { return node != int(a) }
+
 // Teams, quotas, priorities and sizes make for claims of every kind, while nodes are upgraded and put back.
-func TestNoTaskIsOfferedAnOlderNodeTwiceAndAllStartInTheEnd(t *testing.T) {
+func TestNoTaskIsOfferedANodeThatItShunsAndAllStartInTheEnd(t *testing.T) {
 	const tasks = 600
 	for seed := range uint64(20) {
 		r, random, target := newRig(), rand.New(rand.NewPCG(seed, 2)), size(8, 8)
 		r.SetTerms(1, Terms{Weight: 1, Quota: grant.Total(size(12, 12))})
 		rooms, needy := slices.Repeat([]Room{{Free: target, Target: target, Older: true}}, 6), map[*job]bool{}
+		refusers := map[*job]NodeSet{}
 		for range tasks {
 			cores := float64(int(1) << random.IntN(4))
 			j := r.add("", Shape{Team: Team(random.IntN(3)), Priority: random.Int32N(2), Request: size(cores, float64(1+random.IntN(8)))})
-			needy[j] = random.IntN(2) == 0
+			if needy[j] = random.IntN(2) == 0; random.IntN(2) == 0 {
+				refusers[j] = allBut(random.IntN(len(rooms)))
+			}
 		}
 		var running []started
 		for step, ended := 0, 0; ended < tasks; step++ {
@@ -56,8 +63,11 @@ func TestNoTaskIsOfferedAnOlderNodeTwiceAndAllStartInTheEnd(t *testing.T) {
 			r.SetNode(r.now, changed, rooms[changed])
 			for j, node, ok := r.Next(r.now); ok; j, node, ok = r.Next(r.now) {
 				switch room := &rooms[node]; {
-				case room.Older && j.shunsOlder:
-					t.Fatalf("seed %d: %+v is offered an older node again", seed, j.Shape)
+				case room.Older && j.shunsOlder, j.shuns != nil && j.shuns.Has(node):
+					t.Fatalf("seed %d: %+v is offered a node that it shuns", seed, j.Shape)
+				case refusers[j] != nil && refusers[j].Has(node):
+					j.shuns = refusers[j]
+					r.Divert(&j.Ticket, j, j.Shape)
 				case room.Older && needy[j]:
 					j.shunsOlder = true
 					r.Divert(&j.Ticket, j, j.Shape)

@@ -44,6 +44,7 @@ type node struct {
 	claim     *lane           // The lane that it is kept for, or nil.
 	claimedAt mono.Time       // When it was claimed, or leastHeld last fell.
 	leastHeld grant.Resources // The least that its tasks have held under the claim.
+	lapsed    *lane           // That of a claim which the node became too small for, until it takes a task.
 	tookAt    mono.Time       // When it last took a task.
 	exempt    bool            // A claim on it got nowhere, so it can't be claimed until it has taken a task.
 
@@ -60,7 +61,7 @@ func (n *node) took(now mono.Time, l *lane) {
 	seconds := max(1, l.runTime.expected().Seconds())
 	n.weight = 0.85*n.weight + seconds
 	n.usual = n.usual.Add(l.Request.Sub(n.usual).Scale(seconds / n.weight))
-	n.Free, n.exempt, n.tookAt = n.Free.Sub(l.Request), false, now
+	n.Free, n.exempt, n.tookAt, n.lapsed = n.Free.Sub(l.Request), false, now, nil
 }
 
 // Placer matches tasks with nodes. T is the caller's own record of a task. It is deterministic, and not safe for
@@ -216,6 +217,7 @@ func (p *Placer[T]) SetNode(now mono.Time, index int, room Room) {
 	case n.claim == nil:
 		p.indexOf(n).update(n)
 	case !n.claim.Request.Fits(room.Target):
+		n.lapsed = n.claim
 		p.unclaim(n)
 	case grew && !n.leastHeld.Fits(n.held()): // A task has ended. A grant that comes and goes is no progress.
 		n.claimedAt, n.leastHeld = now, n.leastHeld.Min(n.held())
@@ -366,7 +368,10 @@ func (p *Placer[T]) relieve(now mono.Time, stuck *node) {
 
 func (p *Placer[T]) claim(now mono.Time, n *node, l *lane) {
 	p.indexOf(n).remove(n)
-	n.claim, n.claimedAt, n.leastHeld, n.position = l, now, n.held(), len(p.claimed)
+	if n.lapsed != l || !n.leastHeld.Fits(n.held()) { // A grant that came back is no progress.
+		n.claimedAt, n.leastHeld = now, n.held()
+	}
+	n.claim, n.lapsed, n.position = l, nil, len(p.claimed)
 	p.claimed = append(p.claimed, n)
 	t := l.team
 	if t.claimed.IsZero() || l.Priority > t.claimedUpTo {

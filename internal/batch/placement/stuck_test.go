@@ -56,3 +56,28 @@ func TestAClaimStaysWhileItsNodesTasksEnd(t *testing.T) {
 	r.room(0, size(6, 6), size(7, 7))
 	r.want(t, "large")
 }
+
+// The first node's task never ends, and its grant is gone for a moment every 4 minutes.
+func TestAStuckClaimMovesOnThoughItsNodesGrantLapsesNowAndThen(t *testing.T) {
+	r := newRig()
+	r.add("large", Shape{Request: size(2, 2), Priority: 1})
+	for range 1000 {
+		r.add("small", Shape{Request: size(1, 1)})
+	}
+	short := 2.0
+	for step := range int((claimPatience + time.Minute) / (10 * time.Second)) {
+		if r.now = r.now.Add(10 * time.Second); step%24 == 23 {
+			r.room(0, size(0, 0), size(0, 0))
+		}
+		r.room(0, size(1, 1), size(2, 2))
+		r.drain()
+		short = max(0, short-1)
+		r.room(1, size(2-short, 2-short), size(2, 2))
+		names, _ := r.drain()
+		if slices.Contains(names, "large") {
+			return
+		}
+		short += float64(len(names))
+	}
+	t.Error("the large task still waits")
+}

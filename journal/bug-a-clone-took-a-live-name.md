@@ -31,6 +31,9 @@ So each cure changes what an ordinary failover or start does:
 | Hold back only that container | It must be reported `node_lost` after 36 s, on a node that was never lost, so a failover kills work |
 | Run a start only once the ledger has the agent's answer | A second commit and round trip in every start. An agent that restarts between the two loses an acknowledged container |
 
+The last is a start in two phases, and on paper it does close the gap: a container that the ledger has not heard of has not run. It was not built. An agent of 0.2.0 runs a start as it arrives,
+so both kinds of start would have to stay. And every agent and keeper would need to store and settle a container that is admitted but may not run yet.
+
 Each gives wrong answers after ordinary faults. And none would make such a copy safe: it runs a duplicate of every container that the original had, before any of Sublet's code can run.
 
 **Test.** `TestAnotherBootWaitsUntilTheFirstOnesContainersAreSurelyGone`, `TestACopyOfARunningMachinesMemoryGetsNoRunningContainerReportedLost`.

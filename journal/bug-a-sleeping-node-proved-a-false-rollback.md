@@ -22,3 +22,9 @@ than the time until the next cluster let a witness in, that witness is not belie
 
 **Still open** (`older-sleeper-proves-a-rollback`). The test of this fix showed the case of 0.2.0 on real programs. Such an agent does not say when it was in the other cluster, and so
 looks just like the witness of a true rollback. Believing it costs time; doubting it could run a task twice.
+
+| Cure | Why not |
+| --- | --- |
+| Doubt every witness that gives no time. I tried it | The sleeper passes, and `TestASecondRollbackToTheSameDisksIsNoticed` fails: the same `Hello` there is the only proof of a true rollback |
+| Doubt it if its last epoch is the one in the ledger's record of the node | A cluster that is founded again gives the same small epochs, so a true witness can match. And it misses a node that the ledger never knew |
+| Lend nothing for a while, but keep the id and raise no alarm | A true rollback would then lose cordons and stops in silence |

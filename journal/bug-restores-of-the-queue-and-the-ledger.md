@@ -39,5 +39,6 @@ second or behind another such job. An id no longer tells when its task was submi
 
 Disks, clock and ledger are then bit for bit the same, and only the submitter knows more. So an alert in the second is an alert at every start. The second history is ruled out only by
 acknowledging nothing until the ledger has it, and the manual promises that a submission needs no broker. Noting the inodes of the folder's files would catch a copy, but not a snapshot.
+Taking a client's question about an unknown id as proof would raise the alert for every mistyped id, and miss a submitter that never asks. One that does ask is told that there is no such task.
 
 **Tests.** `restores_test.go`, `ids_test.go`, and `touch_test.go` in `client/session`.

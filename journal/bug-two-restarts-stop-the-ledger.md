@@ -12,6 +12,8 @@ disk, and in each case the two that are there see exactly what they would see in
 In the second, both histories leave `a` and `b` with the same bytes, whatever is stored, as the old disks are copies of those that they would have restarted on. And `c` is silent in both.
 So a rule that goes on in one goes on in the other, and loses the writes that only `c` has. This rests only on the rule that any member's disk may be old.
 
+A mark of a clean shutdown is no way out, since a snapshot of a stopped member has it too.
+
 Pacts on disk would end the second case if at most one disk is old. But the same code would then turn two old disks, which today lose nothing while the
 third is whole, into lost writes. So it stays, and `sublet ledger remove --gone` lets an operator who knows better go on.
 

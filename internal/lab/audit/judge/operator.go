@@ -134,7 +134,7 @@ func noticeGiven(f *facts, r *Result) {
 			continue
 		}
 		// SIGTERM may come after its last line, if that said that it would exit. In a surge of memory there is no time for it.
-		if s.warned() == never && (s.exit() != nil || f.wantedMemory(s.node, s.lastRan, s.ended)) {
+		if s.warned() == never && (s.exit() != nil || f.wantedMemory(s.node, s.lastRan, s.ended) || f.silenced(s)) {
 			continue
 		}
 		r.Cases++
@@ -144,6 +144,17 @@ func noticeGiven(f *facts, r *Result) {
 			r.violate(s.ended, "%s on %s had %v of notice from the node's switch", s.id, s.node, notice)
 		}
 	}
+}
+
+// silenced reports whether a container wrote its last line before its node can have given notice, and its service wanted all
+// of its CPU from then on. So it had none to say that it had notice, and a reclaim may have cut that short.
+func (f *facts) silenced(s *story) bool {
+	lines := surge(f.services[s.node])
+	lines = lines[lines.after(min(s.lastRan, s.ended)):lines.after(s.ended)]
+	return len(lines) > 0 && !slices.ContainsFunc(lines, func(l timed[record.Service]) bool { return l.is.Wants.CPU < l.is.Request.CPU }) &&
+		slices.ContainsFunc(f.closures, func(c timed[record.Closure]) bool {
+			return slices.Contains(c.is.Nodes, s.node) && s.lastRan <= c.is.From+f.skew && c.is.Sent <= s.ended
+		})
 }
 
 // wantedMemory reports whether a node's service was in a surge of memory, at some time in a span.

@@ -24,6 +24,10 @@ func TestSurgesThatRestoredLateNowPass(t *testing.T) {
 		"short spikes hid in noise, a second apart":              {DrawSurge(9300073)},
 		"a race that was seen late killed the sheltered":         {DrawSurge(9302617)},
 		"a surge brought the kills for a lease forward":          {DrawSurge(6400070)},
+		"short spikes hardly moved a probe":                      {DrawSurge(9623493)},
+		"a race's stall came on top of its teardown":             {DrawSurge(9901061).Hostile(), DrawSurge(9903188).Hostile(), DrawSurge(11101176).Hostile()},
+		"sheltered containers fell due just after a race":        {DrawSurge(9900414).Hostile()},
+		"noise hid a bad step on the way to a race":              {DrawSurge(9901434).Hostile()},
 	} {
 		for _, trial := range trials {
 			t.Run(fmt.Sprint(trial.Seed), func(t *testing.T) {
@@ -33,5 +37,11 @@ func TestSurgesThatRestoredLateNowPass(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestNoiseThatAnEmptyMachineShowedDoesNotKeepAGrantTooLarge(t *testing.T) {
+	if _, err := DrawSurge(9900443).Hostile().Run(t.Context(), Options{}); err != nil {
+		t.Error(err)
 	}
 }

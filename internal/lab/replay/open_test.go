@@ -63,15 +63,3 @@ func TestAnUnprobedServiceThatOnlyJustMeetsItsTargetAloneMeetsItBesideBatch(t *t
 	_, err := DrawSurge(6400230).Run(t.Context(), Options{})
 	knownbug.Shows(t, "unprobed-service-near-its-target", "^restore on rollout-", err)
 }
-
-func TestShortSpikesInARowDoNotKeepAServiceOverItsTarget(t *testing.T) {
-	_, err := DrawSurge(9623493).Run(t.Context(), Options{})
-	knownbug.Shows(t, "spikes-in-a-row", "^restore on spikes-", err)
-}
-
-func TestTheEnvelopeAloneKeepsThePromisesUnderAHostilePlanner(t *testing.T) {
-	for seed, broken := range map[uint64]string{9900414: "^restore on jump-", 9900443: "^over_grant on rollout-", 9901061: "^restore on spikes-", 9901434: "^restore on jump-"} {
-		_, err := DrawSurge(seed).Hostile().Run(t.Context(), Options{})
-		knownbug.Shows(t, "hostile-planner-breaks-through", broken, err)
-	}
-}

@@ -14,6 +14,8 @@ const (
 	mostInterference = 0.3
 	// slowAt is the share of its target at which a probe's p99 stops batch.
 	slowAt = 0.85
+	// spikedAt is the share at which it bears out one step with too few spare cores. One bad step may lift it no further.
+	spikedAt = 0.5
 )
 
 // Yielded is the share of batch's cores that services can count on, while they use the given share of the machine.
@@ -44,7 +46,8 @@ func (l *Load) toll(idle float64) float64 {
 // caught up and had a calm second.
 type breaker struct {
 	spell   spell
-	crowded bool // Batch has lately left the services too few spare cores.
+	crowded bool      // Batch has lately left the services too few spare cores.
+	tightAt mono.Time // When it last seemed to, for one step.
 	until   mono.Time
 	shut    bool // Until then, no container may start.
 
@@ -103,7 +106,11 @@ func (b *breaker) step(now mono.Time, l *Load) {
 	if b.crowded = running && l.spareLately < l.Spare; !running {
 		return
 	}
-	if l.spare < l.Spare/2 || l.Strain > slowAt && l.spareLately < max(2, l.Capacity/8) {
+	if l.spareNow < l.Spare {
+		b.tightAt = now
+	}
+	spiked := l.Strain > spikedAt && b.tightAt != 0 && now.Sub(b.tightAt) < calm
+	if l.spare < l.Spare/2 || l.Strain > slowAt && l.spareLately < max(2, l.Capacity/8) || spiked {
 		// These tell of the last second. If a spell is open, it accounts for them.
 		if b.until = now.Add(calm); !b.spell.open(now) {
 			b.spell.mark(since, now)

@@ -112,7 +112,9 @@ func (e *Envelope) Clamp(s *host.Sample, containers []host.Container, o *Orders)
 	l.Clearing = e.holding && (e.fittedAt != s.At || e.Loan.exceeded() || r.putOff || behind)
 	e.breaker.shut = e.breaker.shut || l.Clearing
 	l.Hurry = victims.count > 0 && (hurry || l.Clearing)
-	e.clampCPU(s, victims, l)
+	if e.clampCPU(s, victims, l); e.bracing(Allocated(containers).Memory) {
+		l.CPU = 0
+	}
 
 	l.Memory, l.Cache, l.WakeAt = min(l.Memory, max(0, e.Idle-e.Reserve/2)), e.Loan.cache(s), e.running+e.wakeGap()
 	e.growth.plan(e, containers, !e.breaker.open(s.At) && !e.holding)
@@ -166,6 +168,13 @@ func (e *Envelope) clampCPU(s *host.Sample, v victims, l *host.Limits) {
 	if l.CPU < 0 || e.breaker.open(s.At) {
 		l.CPU = 0
 	}
+}
+
+// bracing reports whether a costly race is in sight, while noise could hide a bad step. The two would make one spell, and
+// the budget is for the race alone.
+func (e *Envelope) bracing(allocated grant.Bytes) bool {
+	inSight := e.grown(RoundEvery) > e.Idle-allocated && e.Growth*RoundEvery.Seconds() > float64(e.Idle-e.batchMemory/2)
+	return inSight && e.Loan.AtRisk > e.Loan.Budget/3 && e.Load.spareLeast < e.Load.Spare+2*e.Load.Noise
 }
 
 // bearable is the core-seconds of teardown that the services can bear in one round, at their present load.

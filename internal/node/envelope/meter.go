@@ -28,6 +28,7 @@ type Load struct {
 
 	// The spare cores that services could count on beside batch: over the last seconds, second, half second and step.
 	spareUsually, spare, spareLately, spareNow float64
+	spareLeast                                 float64 // In any step of the last second.
 	// Noise is the standard deviation of one step's spare cores, over the last seconds. Requests come at random.
 	Noise float64
 	luck  float64 // The part of that which is no change in the load.
@@ -57,6 +58,7 @@ type meter struct {
 	shown     float64 // The same, with the steps of a full machine counted too.
 	undone    float64 // The share of changes that reverse the one before: two thirds for luck alone, and a half for drift.
 	learnt    float64 // From so many steps.
+	awake     float64 // The services' cores over the steps that coreNoise is from, up to one.
 }
 
 // steps is a second's readings, newest first.
@@ -112,6 +114,13 @@ func (m *meter) learnNoise(l *Load) {
 	most := 3*m.coreNoise*cores + l.Capacity/500
 	change := func(i int) float64 { return min(max(m.spare[i]-m.spare[i+1], -most), most) }
 	stirred := math.Abs(m.ran[0]-m.ran[1]) + math.Abs(m.ran[1]-m.ran[2])
+	// Services that slept, or were not there, have shown little of their noise.
+	const stirring = 1.0 / 16 // Cores.
+	if awake := min(1, l.serving); awake > 4*m.awake+stirring {
+		m.coreNoise, m.awake = max(m.coreNoise, usualNoise), awake
+	} else {
+		m.awake += (awake - m.awake) / memory
+	}
 	switch size := 0.9 * math.Abs(change(0)) / cores; {
 	case m.readings <= 2:
 		m.coreNoise, m.shown, m.undone, m.learnt = usualNoise, 0, 2.0/3, memory/2
@@ -152,6 +161,7 @@ func (m *meter) smooth(l *Load) {
 	l.spareUsually += weight * (m.spare[0] - l.spareUsually)
 	l.Idle, l.ran = m.idle.mean(min(half, l.steady)), m.ran.mean(half)
 	l.spare, l.spareLately, l.spareNow = m.spare.mean(second), m.spare.mean(half), m.spare[0]
+	l.spareLeast = slices.Min(m.spare[:second])
 	if l.spareLately+(l.ran-l.ranUsually)*l.toll(l.Idle) < l.spareUsually-1.6*l.Noise { // The load has risen.
 		l.Usual, l.ranUsually, l.spareUsually = l.Idle, l.ran, l.spareLately+l.Noise/2
 	}

@@ -68,6 +68,7 @@ type race struct {
 	Window float64
 	Slow   grant.Bytes
 
+	stalls  float64 // The seconds of the Window in which the services may stand still.
 	longest float64 // The greatest cost of one container.
 	price   float64 // Of a byte in small pages, were all containers killed.
 	top     int32   // The highest priority.
@@ -108,7 +109,11 @@ func (r *race) run(t *tolerance, free grant.Bytes, part float64) {
 		headStart = (float64(free) + held - r.left(pace*max(0, headStart-killLatency.Seconds()))) / t.growth
 	}
 	headStart *= 1 - min(1, victims/t.capacity) // The cores that victims have until then queue work too.
-	r.Window = part * pace * min(headStart+t.stall-killLatency.Seconds(), longestTeardown.Seconds())
+	// In the stall they also lose the cores that no victim takes. That comes out of what the teardown leaves.
+	if r.stalls = t.stall; victims < t.capacity {
+		r.stalls = min(t.stall, (t.mostLost-min(r.Cost, t.Budget))/(t.capacity-victims))
+	}
+	r.Window = part * pace * min(max(0, headStart+r.stalls-killLatency.Seconds()), longestTeardown.Seconds())
 	r.Slow, r.AtRisk = grant.Bytes(r.left(r.Window)), r.Cost
 }
 

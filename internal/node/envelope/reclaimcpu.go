@@ -44,6 +44,11 @@ func (r *reclaim) forDeadlines() {
 			return r.Loan.cost()(k)
 		}
 	}
+	readings := func() string {
+		return r.cpuReadings("batch had long been short of CPU, and held more small pages than could be freed at once")
+	}
+	// A race leaves out the sheltered containers, so those that fall due in its spell come on top of it.
+	r.shed(dueIn(2).If(r.Loan.Sheltered), grant.Resources{CPU: milli(r.Loan.Budget - r.Loan.AtRisk)}, container.ReclaimedCPU, readings)
 	var excess grant.Resources
 	for n := 2; n <= mostRounds+2; n++ { // One round may pass in waiting for a spell to end.
 		excess.CPU = max(excess.CPU, r.staying(dueIn(n)).CPU-milli(float64(n-1)*each))
@@ -51,9 +56,7 @@ func (r *reclaim) forDeadlines() {
 	all := dueIn(mostRounds + 2)
 	room := r.staying(all).Sub(excess)
 	for n := 0; n <= mostRounds+2 && excess.CPU > 0; n++ {
-		r.kill(dueIn(n), r.staying(all).Sub(room), container.ReclaimedCPU, func() string {
-			return r.cpuReadings("batch had long been short of CPU, and held more small pages than could be freed at once")
-		})
+		r.kill(dueIn(n), r.staying(all).Sub(room), container.ReclaimedCPU, readings)
 	}
 }
 

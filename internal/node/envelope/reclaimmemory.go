@@ -41,7 +41,7 @@ func (r *reclaim) forMemory(ahead time.Duration) (hurry bool) {
 
 // forPages kills until what batch still holds a moment later fits room.
 func (r *reclaim) forPages(loan *Loan, room grant.Bytes, readings func() string) {
-	window := min(r.Loan.Window, host.Step.Seconds())
+	window := min(max(r.Loan.Window, killLatency.Seconds()), host.Step.Seconds()) // In no time, no victim would seem to help.
 	freed := func(k *host.Container) grant.Resources {
 		return grant.Resources{Memory: k.Memory - r.Loan.Left(k, window)}
 	}

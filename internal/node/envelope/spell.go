@@ -77,7 +77,7 @@ func (r *reclaim) settle() bool {
 		return false
 	}
 	r.forNotices()
-	r.forStarvation(left + calm)
+	r.forStarvation(left + calm + countAge)
 	r.forOverdraft(mostOverdrawn - left - calm)
 	certain := len(r.orders.Evict)
 	// A race is only a risk. Kills against it are worth making only if the spell is sure, and so is its beginning.
@@ -91,8 +91,8 @@ func (r *reclaim) settle() bool {
 	}
 	late := r.harm(rest, 0, idle)
 	if n := &r.Loan; late > 0 && len(r.orders.Evict) > certain { // In a race, every core also waits for the slowest victim.
-		headStart := n.Window - n.stall
-		late = r.harm(rest, max(0, min(n.stall, rest.longest-headStart)*n.capacity-rest.cost), idle)
+		headStart := n.Window - n.stalls
+		late = r.harm(rest, max(0, min(n.stalls, rest.longest-headStart)*n.capacity-rest.cost), idle)
 	}
 	if late > 0 && time.Second+late+host.Step > left { // Another bad step would leave too little.
 		b.until, b.shut = max(b.until, b.spell.last.Add(calm)), true

@@ -15,7 +15,7 @@ func TestATakeoverInARaceSparesWhatWasSheltered(t *testing.T) {
 	const mib = grant.MiB
 	m := newMachine(size(8, 48), grant.Resources{CPU: 8 * grant.Core, Memory: 43745 * mib})
 	s := &m.sample
-	s.Services[0].Memory = 24000 * mib
+	s.Services[0].Memory = 16000 * mib
 	m.run(30)
 	m.add(size(1, 2), 2048*mib, 246*mib)
 	for _, gib := range []int{6, 6, 2, 2} {
@@ -28,7 +28,7 @@ func TestATakeoverInARaceSparesWhatWasSheltered(t *testing.T) {
 
 	// The service takes memory as fast as it may. The others have just been killed for that, and are enough.
 	budget, before, used := m.Loan.Budget, s.At, s.Services[0].Memory
-	s.At, s.Services[0].Memory = before.Add(38*time.Millisecond), used+4040*mib
+	s.At, s.Services[0].Memory = before.Add(113*time.Millisecond), used+12040*mib
 	for i := range m.containers[1:] {
 		m.containers[1+i].Phase, m.containers[1+i].Since = host.Dying, s.At
 	}

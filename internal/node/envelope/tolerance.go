@@ -1,6 +1,7 @@
 package envelope
 
 import (
+	"math"
 	"time"
 
 	"sublet.example/sublet/grant"
@@ -36,6 +37,7 @@ type tolerance struct {
 
 	mostCost    float64       // Of the whole loan.
 	mostLongest float64       // Of one container, which frees its memory on one core.
+	mostLost    float64       // To a race's teardown and its stall together.
 	stall       float64       // The seconds for which the whole machine may stand still.
 	growth      float64       // The most bytes a second that they can take.
 	capacity    float64       // In cores.
@@ -65,7 +67,7 @@ func toleranceOf(s *host.Sample, reserve grant.Bytes) tolerance {
 
 	// A stall may follow a bad step that nobody saw, so it leaves as much of that part as a placement does.
 	usable := whole - (1-placementShare)*beyond
-	t.stall, t.Budget = usable/t.capacity, min(usable, fastest)
+	t.stall, t.Budget, t.mostLost = usable/t.capacity, min(usable, fastest), usable
 	t.mostCost, t.mostLongest = max(t.Budget, min(mostRounds*(whole-beyond), fastest)), min(t.Budget, longestTeardown.Seconds())
 	return t
 }
@@ -83,7 +85,7 @@ const (
 // start unannounced, or is about to, is not known to sleep.
 func (t tolerance) whileUnder(share float64, s *host.Sample, b *Bounds) tolerance {
 	if b.Load.Span > 0 && b.Load.serving < share*t.capacity && !b.holding && s.Unannounced.IsZero() {
-		t.Budget, t.stall = max(t.Budget, asleepBudget), max(t.stall, asleepStall)
+		t.Budget, t.stall, t.mostLost = max(t.Budget, asleepBudget), max(t.stall, asleepStall), math.Inf(1)
 		t.mostCost, t.mostLongest = max(t.mostCost, asleepBudget), max(t.mostLongest, asleepBudget)
 	}
 	return t

@@ -1,15 +1,25 @@
-# The envelope alone missed a promise in 4 of 2,500 hostile surges
+# The envelope alone missed a promise in one hostile surge in 600
 
-**Found by** `sublet search --surges --hostile --seed 9900000`. It is simulated, and Sublet's own planner is not in it.
+**Found by** `sublet search --surges --hostile`, from seeds 9900000 and 11100000. All figures are simulated. Each seed's group of nodes was run again with other luck, which showed that most were not luck at all.
+With Sublet's own planner, the group of 9903188 failed 2 runs of 40.
 
-| Seed | What broke | At `56e1d48` |
-| --- | --- | --- |
-| 9900414 | `restore`, 2.7 s. The service left 1.4 cores idle, and 21 containers were killed for memory at once, so their teardown competed with its backlog | The same |
-| 9901434 | `restore`, 2.1 s, also after a jump | The same |
-| 9901061 | `restore`, 2.1 s, in spikes | Held |
-| 9900443 | `over_grant`: half a core stayed allocated for over 60 s, with 0.06 idle | Held |
+| Seed | Cause | Fix | Failed runs, before and after |
+| --- | --- | --- | --- |
+| 9900443, `over_grant` | An empty machine showed no noise, and a full one can't show it. Lucky readings then reset the minute's clock | When services wake or arrive, their noise is at least the usual | 24 of 60, 0 of 100 |
+| 9903188, 9901061, 11101176 | A race's stall and its teardown each had the whole budget. A few victims in small pages spend both | The stall gets what the teardown leaves | 58 of 60, 1 of 60 and 61 of 80; 0 of 60 each |
+| 9900414 | Sheltered containers fell due for their third in the spell of a race. Their count is up to a second old, so that was not foreseen | They go early if both would not fit, and a spell allows for the count's age | 26 of 60, 0 of 60 |
+| 9901434 | On a ramp, noise hid some bad steps, and a race followed | With a costly race in sight, doubt stops batch | 5 of 60, 0 of 60 |
 
-Only the first was looked at. Any change to the rule moves a seed's luck, and `56e1d48` broke 3 of the first 1,500 where this code broke 4. The search was stopped at about 3,300 seeds,
-with a fifth (9903188, `restore`, 2.3 s).
+The last column has all fixes together. The count's age alone only traded 9900414's cause for a race after the kills. The last fix alone took its group from 11 of 100 to 1 of 150; it then went by pages, and now goes by requests.
 
-**Still open** (`hostile-planner-breaks-through`). No fix was tried. `TestTheEnvelopeAloneKeepsThePromisesUnderAHostilePlanner` is expected to fail.
+**Cost.** See [the figures](../docs/figures.md#what-the-fixes-of-030-cost). Nearly all of it is the shared budget. More containers in small pages are turned away in their first seconds, so kills rise and rework does not.
+
+**Failed tries.**
+
+- Sharing the budget only where containers are let grow left 5 of 100 on 9903188. Paused containers leak past that bound, and a race chose as few victims as the whole stall allowed.
+- Choosing a race's shelter by its total loss, on top of that, left 6 of 100, with longer spells. Trying growth under the race's own shelter left 9.
+- With no stall left, the window was zero, and no victim seemed to free anything. A race now judges them over at least 25 ms.
+
+**A test changed.** `TestATakeoverInARaceSparesWhatWasSheltered` began from a loan that is now too large. Its service now starts 8,000 MiB lower, and grows at the same pace to the same point. It still fails without the fix that it is for.
+
+**Tests.** One for each fix in `joined_test.go` of `internal/node/envelope`, and the seeds in `late_test.go` of `internal/lab/replay`.

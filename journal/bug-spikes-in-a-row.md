@@ -4,7 +4,12 @@
 
 **How it showed.** A service spiked for 0.3 s, about every 0.7 s. It missed its target in the first step of each, and never had the calm second that ends a spell.
 
-**Cause,** as far as the trace shows. After each miss batch's limit fell to nothing, and was back at over 4 cores within 0.3 s, in time for the next spike. Seed 9300073
-looked alike, and its fix does not cover this one.
+**Cause.** The planner stopped batch for a step after each miss, which raised the mean of the spare cores. Noise of 1.2 cores hid each single step. With a probe the envelope went by that, and two bad steps in ten
+lifted its p99 only to 0.7 of the target, where 0.85 stops batch.
 
-**Still open** (`spikes-in-a-row`). No fix was tried. `TestShortSpikesInARowDoNotKeepAServiceOverItsTarget` is expected to fail.
+**Fix.** A probe at over half of its target, within 1.2 s of a step in which batch seemed to leave too few cores, stops batch. That group of nodes, with other luck, failed 2 of 300 runs before and 0 after. Its harvest went from 0.939 to 0.936,
+together with [the other fixes](bug-hostile-planner-breaks-through.md).
+
+**Failed try.** Keeping 0.85, and asking only for one tight step in place of a tight mean. The probe never got there.
+
+**Tests.** `TestAProbeAtOverHalfOfItsTargetBearsOutOneTightStep`, and the seed in `TestSurgesThatRestoredLateNowPass`.

@@ -18,6 +18,9 @@ The shortest wait that a policy allows is 16 s. It leaves only fields of format 
 
 **Cost.** After a rollback, the work of a node that is really gone is reported after `--max-lease`, as after a restore. None could start sooner. A member of 0.2.0 that was down stops at that entry. 9 bytes in a tick.
 
+**On real programs**, with a lease lengthened to 5 minutes and the agent paused, the container was `node_lost` 50 s after the rollback, and now is still `running`. With one server of three on 0.2.0, that
+member runs on, the early report remains, and the task started again on another node, as a broker of 0.2.0 does not wait.
+
 **Still open.** While a member of 0.2.0 runs, the entry is not written. And until a witness comes, the ledger is bit for bit one that had a power cut, where the same report is right and due.
 Only a wait of `--max-lease` after every restart of all members would cover that, and would hold a dead node's tasks for 10 minutes after each.
 

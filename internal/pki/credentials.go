@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"bytes"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -33,7 +34,7 @@ type loaded struct {
 	bundle   Bundle
 	pair     tls.Certificate
 	roots    *x509.CertPool
-	issuers  []string // The roots' subjects.
+	issuers  []*x509.Certificate // The roots.
 	identity Identity
 }
 
@@ -72,10 +73,9 @@ func (b Bundle) parse() (*loaded, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", CAFile, err)
 	}
-	l := &loaded{bundle: b, pair: pair, roots: x509.NewCertPool()}
+	l := &loaded{bundle: b, pair: pair, roots: x509.NewCertPool(), issuers: roots}
 	for _, root := range roots {
 		l.roots.AddCert(root)
-		l.issuers = append(l.issuers, string(root.RawSubject))
 	}
 	if l.identity, err = IdentityOf(pair.Leaf); err != nil {
 		return nil, err
@@ -115,7 +115,14 @@ func (c *Credentials) replaceLocked(bundle Bundle) error {
 	if err != nil {
 		return err
 	}
-	retired := slices.DeleteFunc(slices.Clone(c.now.issuers), func(s string) bool { return slices.Contains(next.issuers, s) })
+	var retired []string // Subjects, by which connections know their CA. Those of a new CA with the same one are dialled again.
+	for _, old := range c.now.issuers {
+		if !slices.ContainsFunc(next.issuers, func(root *x509.Certificate) bool {
+			return bytes.Equal(root.RawSubject, old.RawSubject) && bytes.Equal(root.RawSubjectPublicKeyInfo, old.RawSubjectPublicKeyInfo)
+		}) {
+			retired = append(retired, string(old.RawSubject))
+		}
+	}
 	c.now = next
 	c.SetRevoked(fromFolder, bundle.revoked())
 	c.peers.drop(func(p *peer) bool { return slices.Contains(retired, p.issuer.Value()) })

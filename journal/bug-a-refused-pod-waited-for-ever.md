@@ -12,3 +12,6 @@ It is rejected once no other node has lent enough for it for 10 minutes, as a ta
 **Passed over.** Counting only the nodes that lend now: the one node that allows the pod may be busy for a moment, and a rejection fails the whole Job.
 
 **Tests.** `choice_test.go` in `internal/batch/adapter`.
+
+**After a takeover** a session knows only the nodes that are linked, so a pod was rejected while the one that allows it restarted. The independent test of the core found that in the queue.
+For 10 minutes, a session in a pool that has had containers now takes it that there are others: `TestAfterATakeoverARefusedPodWaitsForNodesThatAreAway`.

@@ -45,7 +45,7 @@ func (c *core) disallow(now mono.Time, p *pod) {
 
 // rejectIfHopeless ends a pod that has no node left to ask.
 func (c *core) rejectIfHopeless(now mono.Time, p *pod) bool {
-	r, others := &p.refusers, false
+	r, others := &p.refusers, now < c.unseenUntil
 	if r.times == 0 {
 		return false
 	}

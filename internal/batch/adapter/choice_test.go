@@ -71,6 +71,33 @@ func TestARefusedPodWaitsForABusyNodeThatLendsEnough(t *testing.T) {
 	w.expectOn("other", "a")
 }
 
+func TestAfterATakeoverARefusedPodWaitsForNodesThatAreAway(t *testing.T) {
+	for ends, want := range []stage{rejected, queued} { // A pool with no end yet has had no other node.
+		w := newWorld(t, 0)
+		w.core = newCore(w.now, &api.Opened{Session: api.Session{Cluster: 1}, Head: w.cursor(uint64(ends))}, func(uid) {})
+		w.core.allSeen(w.cursor(0))
+		w.core.ready(w.now, w)
+		w.core.seen("a", facts{bound: true})
+		refuse := func() stage {
+			for range maxDisallowed {
+				w.node.Grant.Version.Epoch++ // Or it would not be asked so often.
+				w.core.changed(w.now, &w.node)
+				w.core.ready(w.now, w)
+				w.core.prepared(w.now, "a", testSpec, 0)
+				w.core.ready(w.now, w)
+				w.core.answered(w.now, &api.Answer{ID: w.core.pods["a"].container, Outcome: api.Refused, Refusal: container.NotAllowed})
+			}
+			return w.core.pods["a"].stage
+		}
+		if got := refuse(); got != want {
+			t.Errorf("after %d ends, its stage is %d", ends, got)
+		}
+		if w.now = w.now.Add(otherNodesPatience); refuse() != rejected {
+			t.Errorf("after %d ends, it waits for ever", ends)
+		}
+	}
+}
+
 func TestANodeThatHasLinkedAgainIsAskedAgain(t *testing.T) {
 	w := newTwoNodes(t)
 	w.refuse(time.Minute)

@@ -134,8 +134,9 @@ type core struct {
 	signals signals
 	finder  session.Finder
 
-	listed, settled bool // The pods are all known; and so are the ends, and each pod was looked at since.
-	gap, first      bool // See rule 3.
+	listed, settled bool      // The pods are all known; and so are the ends, and each pod was looked at since.
+	gap, first      bool      // See rule 3.
+	unseenUntil     mono.Time // Until then, nodes that an earlier session knew may be away.
 	confirmed, read grant.Cursor
 	pins            []*pin // In order.
 	reminders       []reminder
@@ -151,6 +152,9 @@ func newCore(now mono.Time, opened *api.Opened, touch func(uid)) *core {
 	c := &core{
 		session: opened.Session.Word(), touch: touch, lines: newLines(), pods: map[uid]*pod{}, spent: map[uid]uint64{}, needs: needs{}, signals: newSignals(),
 		confirmed: from, read: from,
+	}
+	if opened.Head.Seq > 0 || len(opened.Unfinished) > 0 {
+		c.unseenUntil = now.Add(otherNodesPatience)
 	}
 	for i := range opened.Unfinished {
 		r := &opened.Unfinished[i]

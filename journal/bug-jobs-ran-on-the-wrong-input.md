@@ -20,6 +20,6 @@ The check of names is in the clients, and not in `CheckSpec`: brokers and nodes 
 The client had the same two faults with files, and has the same fixes. It also refuses a task's file that would replace the job's. The independent tests of the clients found two more.
 
 - A task whose own `stdin` was empty read the job's, since neither the client nor the message could tell empty from unset. `TaskInput.stdin` is now `None` by default, and an empty one sets `empty_stdin`.
-- Arguments of the wrong type raised `TypeError` and the like, outside `submit`. They raise `InvalidArgument`, and `timeout` takes a `timedelta`.
+- Arguments of the wrong type raised `TypeError` and the like, outside `submit`. They raise `InvalidArgument`, and `timeout` takes a `timedelta`. A later test added `tasks=3`, a path with a NUL, and `file(task, "")`, which gave standard output.
 
 The tests are in `python/tests/test_inputs.py`.

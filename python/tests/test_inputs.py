@@ -5,6 +5,7 @@ import threading
 import time
 import unittest
 from datetime import date, timedelta
+from pathlib import Path
 from unittest import mock
 
 import rig
@@ -55,6 +56,16 @@ class Inputs(unittest.TestCase):
         ):
             with self.assertRaisesRegex(sublet.InvalidArgument, "two files would both be"):
                 self.sent(**options)
+
+    def test_odd_arguments_are_refused_by_name(self):
+        with rig.client("ads") as client:
+            for field, call in (
+                ("tasks", lambda: client.submit(["work"], tasks=3)),
+                ("stdin", lambda: client.submit(["work"], stdin=Path("a\0b"))),
+                ("name", lambda: client.file(mock.Mock(spec=sublet.Task, done=True, index=0, job=1, container="c"), "")),
+            ):
+                with self.subTest(field), self.assertRaisesRegex(sublet.InvalidArgument, f"^{field}: "):
+                    call()
 
     def test_an_empty_stdin_replaces_the_jobs(self):
         tasks = [sublet.TaskInput(stdin=""), sublet.TaskInput(), sublet.TaskInput(stdin="own")]

@@ -119,6 +119,8 @@ class Client:
         """
         if array is not None and tasks is not None:
             raise InvalidArgument("give array or tasks, not both")
+        if tasks is not None and not isinstance(tasks, Iterable):
+            raise InvalidArgument("tasks: must be a list; for a number of tasks, give array")
         _spec.expect("workdir", workdir, str)
         places = _spec.Places(image, workdir)
         shared, shared_stdin = _spec.files("files", files, places), _spec.content("stdin", stdin)
@@ -246,6 +248,8 @@ class Client:
     def file(self, task: Task, name: str) -> bytes:
         """Returns one of the outputs of a task that is done."""
         _spec.expect("task", task, Task)
+        if not name:  # The API would give standard output.
+            raise InvalidArgument("name: must be one of the job's outputs")
         if not task.done:
             raise NotFound(f"task {task.index} of job {task.job} has no files yet: it is {task.state}")
         return self._read(task, {"file": name})

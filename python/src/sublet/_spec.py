@@ -83,7 +83,7 @@ def content(field: str, value: Content) -> str:
         try:
             with open(value, "rb") as file:
                 value = file.read(MAX_REQUEST)  # If there is more, the request is refused as too large.
-        except OSError as error:
+        except (OSError, ValueError) as error:
             raise InvalidArgument(f"{field}: {error}") from error
     elif isinstance(value, str):
         value = utf8(field, value)

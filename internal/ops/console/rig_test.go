@@ -103,7 +103,10 @@ func (s *stub) ListContainers(_ context.Context, r *pb.ListContainersRequest) (*
 	return &pb.ListContainersResponse{Containers: []*pb.Container{hostileContainer()}, NextPageToken: r.GetPageToken() + "x"}, nil
 }
 
-func (*stub) GetContainer(context.Context, *pb.GetContainerRequest) (*pb.GetContainerResponse, error) {
+func (*stub) GetContainer(_ context.Context, r *pb.GetContainerRequest) (*pb.GetContainerResponse, error) {
+	if r.GetId() == "running" {
+		return &pb.GetContainerResponse{Container: &pb.Container{Id: r.GetId(), State: pb.State_STATE_RUNNING}}, nil
+	}
 	return &pb.GetContainerResponse{Container: hostileContainer()}, nil
 }
 

@@ -25,7 +25,9 @@ func TestEveryLivePageSaysThatItIsOldWhileItsServerIsPaused(t *testing.T) {
 	b := newBrowser(t)
 	defer b.close()
 	fleet, jobs := console.New(new(stub), same, new(console.History)), console.NewJobPages([]console.Scheduler{stubScheduler{}}, false)
-	for path, pages := range map[string]http.Handler{"/": fleet, "/nodes": fleet, "/node?name=a": fleet, "/jobs": jobs, "/job?id=1": jobs, "/usage": jobs} {
+	for path, pages := range map[string]http.Handler{
+		"/": fleet, "/nodes": fleet, "/node?name=a": fleet, "/container?id=running": fleet, "/jobs": jobs, "/job?id=1": jobs, "/usage": jobs,
+	} {
 		var paused sync.RWMutex
 		web := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			paused.RLock()

@@ -73,7 +73,7 @@ func TestFoldersComeBackWithTheirModesAndTimes(t *testing.T) {
 	shared := filepath.Join(dir, "shared")
 	check(t, os.Mkdir(shared, 0o700), os.WriteFile(filepath.Join(shared, "f"), nil, 0o600))
 	check(t, os.Chmod(shared, 0o777|fs.ModeSticky), os.Chtimes(shared, then, then), os.Chmod(dir, 0o710))
-	check(t, s.SaveCheckpoint(t.Context(), Attempt{"task", "first"}, dir, grant.MiB))
+	check(t, s.SaveCheckpoint(t.Context(), Attempt{"task", "first"}, dir, grant.MiB, nil))
 	dir, _ = resume(t, s, "second")
 	top, err := os.Stat(dir)
 	inner, problem := os.Stat(filepath.Join(dir, "shared"))

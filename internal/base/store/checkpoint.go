@@ -198,11 +198,11 @@ func (s *Store) holds(ctx context.Context, a Attempt) error {
 }
 
 // SaveCheckpoint replaces a checkpoint with a folder that nothing writes to any more. One whose files hold more than limit
-// is refused.
-func (s *Store) SaveCheckpoint(ctx context.Context, a Attempt, dir string, limit grant.Bytes) error {
+// is refused. So is one for which sound, unless that is nil, fails once its files have been read.
+func (s *Store) SaveCheckpoint(ctx context.Context, a Attempt, dir string, limit grant.Bytes, sound func() error) error {
 	return s.finish(ctx, a, func() error {
 		s.beat(ctx, a) // Tries that fail sooner than a beat must show that this node lives, too.
-		return s.putFolder(ctx, a, dir, limit)
+		return s.putFolder(ctx, a, dir, limit, sound)
 	})
 }
 
@@ -244,7 +244,7 @@ func (s *Store) KeepBeating(ctx context.Context, a Attempt) (stop func()) {
 	}
 }
 
-func (s *Store) putFolder(ctx context.Context, a Attempt, dir string, limit grant.Bytes) error {
+func (s *Store) putFolder(ctx context.Context, a Attempt, dir string, limit grant.Bytes, sound func() error) error {
 	root, err := os.OpenRoot(dir)
 	if err != nil {
 		return err
@@ -260,7 +260,13 @@ func (s *Store) putFolder(ctx context.Context, a Attempt, dir string, limit gran
 	go func() { packed.CloseWithError(listed.pack(packed)) }()
 	// However long the node stood still on the way, the last byte goes, and the archive appears, only if the checkpoint is still this attempt's.
 	stillHeld := readerFunc(func([]byte) (int, error) { return 0, cmp.Or(s.holds(ctx, a), io.EOF) })
-	return s.bucket.Put(ctx, a.archive(), s.paced(ctx, io.MultiReader(io.LimitReader(archive, size-1), stillHeld, archive, stillHeld)), size)
+	stillSound := readerFunc(func([]byte) (int, error) {
+		if sound == nil {
+			return 0, io.EOF
+		}
+		return 0, cmp.Or(sound(), io.EOF)
+	})
+	return s.bucket.Put(ctx, a.archive(), s.paced(ctx, io.MultiReader(io.LimitReader(archive, size-1), stillSound, stillHeld, archive, stillHeld)), size)
 }
 
 // ReleaseCheckpoint lets the next attempt start from the checkpoint as it is.

@@ -63,8 +63,8 @@ func TestOneCallWithNoAnswerCostsNoCheckpoint(t *testing.T) {
 			saved := make(chan struct{})
 			go func() {
 				defer close(saved)
-				if saver.SaveCheckpoint(t.Context(), first, dir, grant.MiB) != nil {
-					_ = saver.SaveCheckpoint(t.Context(), first, dir, grant.MiB) // The next attempt shows what became of it.
+				if saver.SaveCheckpoint(t.Context(), first, dir, grant.MiB, nil) != nil {
+					_ = saver.SaveCheckpoint(t.Context(), first, dir, grant.MiB, nil) // The next attempt shows what became of it.
 				}
 			}()
 			if _, step := resume(t, New(m), "second"); step != "first" {
@@ -82,7 +82,7 @@ func TestAMountThatGoesDuringARestoreIsNotTakenForNoCheckpoint(t *testing.T) {
 		s := New(m)
 		dir, _ := resume(t, s, first.ID)
 		id, err := s.ID(t.Context())
-		check(t, err, s.SaveCheckpoint(t.Context(), first, dir, grant.MiB))
+		check(t, err, s.SaveCheckpoint(t.Context(), first, dir, grant.MiB, nil))
 		calls := 0
 		node := New(routed(func(context.Context, string) (Bucket, error) {
 			if calls++; calls > goes {
@@ -115,7 +115,7 @@ func TestOneSlowCallDoesNotCostTheNextAttemptItsMark(t *testing.T) {
 				return m, nil
 			}))
 			saved := make(chan error)
-			go func() { saved <- saver.SaveCheckpoint(t.Context(), first, dir, grant.MiB) }()
+			go func() { saved <- saver.SaveCheckpoint(t.Context(), first, dir, grant.MiB, nil) }()
 			next := New(m)
 			resume(t, next, second.ID)
 			if err := errors.Join(<-saved, next.holds(t.Context(), second)); err != nil {
@@ -130,7 +130,7 @@ func TestANodeThatThawsInARestoreLeavesALaterAttemptItsMark(t *testing.T) {
 	m := new(memory)
 	s := New(m)
 	dir, _ := resume(t, s, first.ID)
-	check(t, s.SaveCheckpoint(t.Context(), first, dir, grant.MiB))
+	check(t, s.SaveCheckpoint(t.Context(), first, dir, grant.MiB, nil))
 	slow := New(routed(func(_ context.Context, name string) (Bucket, error) {
 		if name == frozen.archive() {
 			dir, _ = resume(t, s, later.ID)
@@ -140,13 +140,13 @@ func TestANodeThatThawsInARestoreLeavesALaterAttemptItsMark(t *testing.T) {
 	if _, err := slow.RestoreCheckpoint(t.Context(), frozen, t.TempDir(), os.Getuid(), os.Getgid()); err == nil {
 		t.Error("the overtaken restore succeeded")
 	}
-	check(t, s.SaveCheckpoint(t.Context(), later, dir, grant.MiB))
+	check(t, s.SaveCheckpoint(t.Context(), later, dir, grant.MiB, nil))
 }
 
 func TestNoMarkIsPutBackBesideACheckpointThatALaterAttemptSaved(t *testing.T) {
 	s, first, later := New(new(memory)), Attempt{"task", "first"}, Attempt{"task", "later"}
 	dir, _ := resume(t, s, later.ID)
-	check(t, s.SaveCheckpoint(t.Context(), later, dir, grant.MiB), s.KeepMark(t.Context(), first, "", func() bool { return true }))
+	check(t, s.SaveCheckpoint(t.Context(), later, dir, grant.MiB, nil), s.KeepMark(t.Context(), first, "", func() bool { return true }))
 	if s.holds(t.Context(), first) == nil {
 		t.Error("the first attempt may save over it")
 	}

@@ -63,7 +63,7 @@ func begin(t *testing.T, s *Store, id container.ID) running {
 }
 
 func (r running) save(t *testing.T, s *Store) error {
-	return s.SaveCheckpoint(t.Context(), r.Attempt, r.dir, grant.MiB)
+	return s.SaveCheckpoint(t.Context(), r.Attempt, r.dir, grant.MiB, nil)
 }
 
 func (r running) keepMark(t *testing.T, s *Store) error {
@@ -161,4 +161,15 @@ func TestASaveWhoseLastByteArrivesLateLeavesANewerCheckpointAlone(t *testing.T) 
 		}
 		knownbug.Shows(t, "checkpoint-overtaken-in-s3", `"frozen"`, broken)
 	})
+}
+
+func TestAFolderThatWasReadFromAFailingDiskReplacesNoCheckpoint(t *testing.T) {
+	s, failed := New(new(memory)), errors.New("the disk has failed a write")
+	check(t, begin(t, s, "first").save(t, s))
+	second := begin(t, s, "second")
+	err := s.SaveCheckpoint(t.Context(), second.Attempt, second.dir, grant.MiB, func() error { return failed })
+	check(t, s.ReleaseCheckpoint(t.Context(), second.Attempt))
+	if _, step := resume(t, s, "last"); step != "first" || !errors.Is(err, failed) {
+		t.Errorf("the save gave %v, and the checkpoint is that of %q", err, step)
+	}
 }

@@ -91,13 +91,13 @@ func TestANodeThatComesBackLeavesALaterAttemptsCheckpointAlone(t *testing.T) {
 				later := New(m)
 				later.busySilence = busyBeat / 2 // The other node stands still, and so does its mark.
 				dir, _ := resume(t, later, "later")
-				check(t, later.SaveCheckpoint(t.Context(), Attempt{"task", "later"}, dir, grant.MiB))
+				check(t, later.SaveCheckpoint(t.Context(), Attempt{"task", "later"}, dir, grant.MiB, nil))
 			}
 			var err error
 			switch late {
 			case "save":
 				overtake()
-				err = s.SaveCheckpoint(t.Context(), lost, old, grant.MiB)
+				err = s.SaveCheckpoint(t.Context(), lost, old, grant.MiB, nil)
 			case "discard":
 				overtake()
 				err = s.DiscardCheckpoint(t.Context(), lost)
@@ -108,7 +108,7 @@ func TestANodeThatComesBackLeavesALaterAttemptsCheckpointAlone(t *testing.T) {
 						overtake()
 					}
 				}
-				err = s.SaveCheckpoint(t.Context(), lost, old, grant.MiB)
+				err = s.SaveCheckpoint(t.Context(), lost, old, grant.MiB, nil)
 			}
 			if _, step := resume(t, s, "last"); step != "later" || !errors.Is(err, ErrSuperseded) {
 				t.Errorf("after a late %s, which gave %v, the checkpoint is that of %q", late, err, step)
@@ -130,7 +130,7 @@ func TestAStoreThatPausesIsNotTakenForANodeThatIsGone(t *testing.T) {
 			if looks++; looks == 2 {
 				time.Sleep(2 * busySilence)
 				m.read = nil
-				time.AfterFunc(busyBeat, func() { saved <- s.SaveCheckpoint(t.Context(), first, dir, grant.MiB) })
+				time.AfterFunc(busyBeat, func() { saved <- s.SaveCheckpoint(t.Context(), first, dir, grant.MiB, nil) })
 			}
 		}
 		_, step := resume(t, s, "second")
@@ -145,7 +145,7 @@ func TestAContainerOfRelease020SavesItsCheckpoint(t *testing.T) {
 	s, a := New(m), Attempt{"task", "adopted"}
 	dir, _ := resume(t, s, a.ID)
 	m.objects.Store(a.busy(), []byte("TQ5PZ2MCKBE7LXN4RVJ6HWDY3A"))
-	check(t, s.SaveCheckpoint(t.Context(), a, dir, grant.MiB))
+	check(t, s.SaveCheckpoint(t.Context(), a, dir, grant.MiB, nil))
 	if _, step := resume(t, s, "next"); step != "adopted" {
 		t.Errorf("the checkpoint is that of %q", step)
 	}
@@ -156,7 +156,7 @@ func TestACheckpointThatFittedItsScratchSpaceIsSaved(t *testing.T) {
 	dir, _ := resume(t, s, a.ID)
 	content := bytes.Repeat([]byte("x"), int(grant.MiB)-len(a.ID))
 	check(t, os.WriteFile(filepath.Join(dir, "model"), content, 0o600), os.Link(filepath.Join(dir, "model"), filepath.Join(dir, "best")))
-	check(t, s.SaveCheckpoint(t.Context(), a, dir, grant.MiB))
+	check(t, s.SaveCheckpoint(t.Context(), a, dir, grant.MiB, nil))
 	dir, _ = resume(t, s, "b")
 	model, lost := os.Stat(filepath.Join(dir, "model"))
 	best, err := os.Stat(filepath.Join(dir, "best"))
@@ -177,13 +177,13 @@ func TestAFileWithHolesCountsOnlyWhatItHolds(t *testing.T) {
 		check(t, err)
 		copy(want[at:], "data")
 	}
-	check(t, f.Close(), s.SaveCheckpoint(t.Context(), a, dir, 8*grant.MiB))
+	check(t, f.Close(), s.SaveCheckpoint(t.Context(), a, dir, 8*grant.MiB, nil))
 	dir, _ = resume(t, s, "b")
 	got, err := os.ReadFile(filepath.Join(dir, "map"))
 	if check(t, err); !bytes.Equal(got, want) {
 		t.Errorf("it came back as %d other bytes", len(got))
 	}
-	check(t, s.SaveCheckpoint(t.Context(), Attempt{"task", "b"}, dir, 8*grant.MiB)) // It still has its holes.
+	check(t, s.SaveCheckpoint(t.Context(), Attempt{"task", "b"}, dir, 8*grant.MiB, nil)) // It still has its holes.
 }
 
 func TestNothingIsStoredInAnotherStoreThanTheBrokers(t *testing.T) {
@@ -238,7 +238,7 @@ func TestAStoreThatRefusesWritesIsNotTakenForANodeThatIsGone(t *testing.T) {
 			defer saver.Wait()
 			saver.Go(func() {
 				time.Sleep(4 * time.Second)
-				insist(func() error { return s.SaveCheckpoint(t.Context(), first, dir, grant.MiB) })
+				insist(func() error { return s.SaveCheckpoint(t.Context(), first, dir, grant.MiB, nil) })
 			})
 			var from Origin
 			insist(func() (err error) {

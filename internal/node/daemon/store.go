@@ -77,8 +77,8 @@ func (s *poolStore) beforeLink(call func() error) error {
 	return errUnnamed
 }
 
-func (s *poolStore) SaveCheckpoint(ctx context.Context, a store.Attempt, dir string, limit grant.Bytes) error {
-	return s.beforeLink(func() error { return s.Store.SaveCheckpoint(ctx, a, dir, limit) })
+func (s *poolStore) SaveCheckpoint(ctx context.Context, a store.Attempt, dir string, limit grant.Bytes, sound func() error) error {
+	return s.beforeLink(func() error { return s.Store.SaveCheckpoint(ctx, a, dir, limit, sound) })
 }
 
 func (s *poolStore) ReleaseCheckpoint(ctx context.Context, a store.Attempt) error {

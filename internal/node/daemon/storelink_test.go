@@ -22,7 +22,7 @@ func TestASaveThatFindsNoMarkIsKeptUntilABrokerHasNamedTheStore(t *testing.T) {
 	o := runner.Options{Store: mountPoint}
 	joined, seen := linkStore(&o)
 	save := func() error {
-		return o.Store.SaveCheckpoint(t.Context(), store.Attempt{Key: "task", ID: "adopted"}, os.DevNull, grant.MiB)
+		return o.Store.SaveCheckpoint(t.Context(), store.Attempt{Key: "task", ID: "adopted"}, os.DevNull, grant.MiB, nil)
 	}
 	if err := save(); err == nil || errors.Is(err, store.ErrSuperseded) {
 		t.Errorf("before any link, it gives %v", err)

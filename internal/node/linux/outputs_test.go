@@ -80,9 +80,9 @@ func (g gatedStore) PutOutput(ctx context.Context, id container.ID, pool string,
 	return g.Store.PutOutput(ctx, id, pool, parts)
 }
 
-func (g gatedStore) SaveCheckpoint(ctx context.Context, a store.Attempt, dir string, limit grant.Bytes) error {
+func (g gatedStore) SaveCheckpoint(ctx context.Context, a store.Attempt, dir string, limit grant.Bytes, sound func() error) error {
 	<-g.gate
-	return g.Store.SaveCheckpoint(ctx, a, dir, limit)
+	return g.Store.SaveCheckpoint(ctx, a, dir, limit, sound)
 }
 
 func TestNoTaskSucceedsBeforeItsOutputIsStoredAndNoReclaimWaitsForThat(t *testing.T) {

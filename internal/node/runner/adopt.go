@@ -23,7 +23,7 @@ func (r *Runner) adoptRunning() error {
 		return err
 	}
 	if exists(filepath.Join(r.at.RunDir, diskStampFile)) { // What has happened to the disk must not count against the next container.
-		_ = r.at.StampDisk(r.cfg.StateDir)
+		_ = r.vouch()
 	}
 	ids, err := listIDs(r.at.containers())
 	var begin []func()

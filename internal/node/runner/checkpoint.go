@@ -90,7 +90,7 @@ func (r *Runner) announceSave(t *task, end container.End) (stop func()) {
 	quiet := r.cfg.Store.KeepBeating(ctx, t.attempt())
 	go func() {
 		defer cancel()
-		for mono.Sleep(ctx, time.Second) == nil && offload.Within(diskHung, func() { _ = r.at.StampDisk(r.cfg.StateDir) }) {
+		for mono.Sleep(ctx, time.Second) == nil && offload.Within(diskHung, func() { _ = r.vouch() }) {
 		}
 	}()
 	return func() {
@@ -111,11 +111,12 @@ func (r *Runner) saveCheckpoint(t *task, end container.End, announced func()) er
 	}
 	ran := end.Usage.Started != 0 && t.folder.evidence().failure == "" // Or else it may hold a part of the spec's files.
 	err := r.outlastStore(func(ctx context.Context) error {
+		stillSound := r.whileWritesHold() // A file may be dropped from the cache while the save is on its way to it.
 		sound := end.Reason != container.OverDisk && ran && r.checkScratch(t) == nil
 		if announced(); !sound { // A save has beats of its own, and none may follow it.
 			return r.cfg.Store.ReleaseCheckpoint(ctx, t.attempt())
 		}
-		return r.cfg.Store.SaveCheckpoint(ctx, t.attempt(), dir, r.cfg.Scratch)
+		return r.cfg.Store.SaveCheckpoint(ctx, t.attempt(), dir, r.cfg.Scratch, stillSound)
 	})
 	// An agent that died while it removed the folder would leave a part of it for the next to save.
 	return errors.Join(err, os.Rename(dir, dir+".saved"))

@@ -31,7 +31,7 @@ func (s pulseStore) KeepBeating(context.Context, store.Attempt) func() {
 	return sync.OnceFunc(func() { s.calls <- "quiet" })
 }
 
-func (s pulseStore) SaveCheckpoint(context.Context, store.Attempt, string, grant.Bytes) error {
+func (s pulseStore) SaveCheckpoint(context.Context, store.Attempt, string, grant.Bytes, func() error) error {
 	s.calls <- "save"
 	return nil
 }
@@ -78,7 +78,7 @@ func (s fullStore) ReleaseCheckpoint(context.Context, store.Attempt) error {
 
 func (s fullStore) Check(context.Context) error { return refusedUntil(s.small) }
 
-func (s fullStore) SaveCheckpoint(context.Context, store.Attempt, string, grant.Bytes) error {
+func (s fullStore) SaveCheckpoint(context.Context, store.Attempt, string, grant.Bytes, func() error) error {
 	return refusedUntil(s.large)
 }
 
@@ -99,5 +99,31 @@ func TestASaveOutlastsAStoreThatTakesNothing(t *testing.T) {
 				t.Errorf("while the store refused %s, the save gave %v", name, err)
 			}
 		})
+	}
+}
+
+// duringSave is a store in whose every save something happens.
+type duringSave struct {
+	Store
+	happen func(sound func() error)
+}
+
+func (s duringSave) SaveCheckpoint(_ context.Context, _ store.Attempt, _ string, _ grant.Bytes, sound func() error) error {
+	s.happen(sound)
+	return nil
+}
+
+func TestASaveIsToldOfAWriteThatFailsOnItsWay(t *testing.T) {
+	r, task, _ := exitedTask(t, "text")
+	var before, after error
+	task.record.Checkpoint, r.cfg.Store = "/tmp/saved", duringSave{happen: func(sound func() error) {
+		before = sound()
+		r.writes.failures++
+		after = sound()
+	}}
+	err := os.Mkdir(filepath.Join(r.cfg.scratch("c"), checkpointDir), 0o700)
+	err = errors.Join(err, r.saveCheckpoint(task, container.End{Reason: container.Drained, Usage: container.Usage{Started: 1}}, func() {}), before)
+	if err != nil || !errors.Is(after, errWriteFailed) {
+		t.Errorf("it gave %v, and after the failure %v", err, after)
 	}
 }

@@ -50,7 +50,7 @@ func exists(path string) bool {
 func (r *Runner) makeScratch(t *task) error {
 	dir, made := r.cfg.scratch(t.record.ID), new(record)
 	err := t.unlessKilled(func() (err error) {
-		if err = cmp.Or(os.MkdirAll(dir, 0o755), r.at.StampDisk(r.cfg.StateDir)); err == nil {
+		if err = cmp.Or(os.MkdirAll(dir, 0o755), r.vouch()); err == nil {
 			made.DiskFault, err = r.at.lastDiskFault()
 		}
 		if err == nil {
@@ -81,7 +81,7 @@ func (r *Runner) checkScratch(t *task) error {
 	if !sound {
 		return errOtherDisk
 	}
-	err = cmp.Or(r.at.StampDisk(r.cfg.StateDir), r.at.diskFaultSince(t.record.DiskFault))
+	err = cmp.Or(r.vouch(), r.at.diskFaultSince(t.record.DiskFault))
 	if errors.Is(err, errDiskLow) && !exited { // One that is evicted for a low disk keeps its log and its checkpoint.
 		return nil
 	}
@@ -124,7 +124,7 @@ func (t *task) settled() bool {
 // seal finishes the output of a task whose processes are gone. It returns nil only on proof that all of that is kept:
 //   - each FIFO has been open since before the command began, and has been read to its end;
 //   - each byte that was read is in the log, which is as long as the run folder says;
-//   - scratch space is the folder that was made for it, on a disk that has not been full or put back since.
+//   - scratch space is the folder that was made for it, on a disk that has not been full or put back, or failed a write, since.
 //
 // The manifest then carries that proof to each reader.
 func (r *Runner) seal(t *task, log *containerLog) error {

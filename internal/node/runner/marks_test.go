@@ -55,12 +55,12 @@ func TestARunningContainerCanStillSaveToAStoreThatWasEmptied(t *testing.T) {
 		err = <-kept
 	}
 	running.kill(container.End{Reason: container.LeaseExpired})
-	if err := errors.Join(err, s.SaveCheckpoint(t.Context(), running.attempt(), t.TempDir(), grant.MiB)); err != nil {
+	if err := errors.Join(err, s.SaveCheckpoint(t.Context(), running.attempt(), t.TempDir(), grant.MiB, nil)); err != nil {
 		t.Error(err)
 	}
 
 	err = errors.Join(os.RemoveAll(filepath.Join(dir, "v1/checkpoints")), s.KeepMark(t.Context(), running.attempt(), "", func() bool { return r.isLatest(running) }))
-	if err := errors.Join(err, s.SaveCheckpoint(t.Context(), running.attempt(), t.TempDir(), grant.MiB)); !errors.Is(err, store.ErrSuperseded) {
+	if err := errors.Join(err, s.SaveCheckpoint(t.Context(), running.attempt(), t.TempDir(), grant.MiB, nil)); !errors.Is(err, store.ErrSuperseded) {
 		t.Errorf("one that was killed got its mark back: %v", err)
 	}
 }

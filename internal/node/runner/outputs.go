@@ -94,10 +94,10 @@ func copyFile(path, as string) error {
 	return os.Rename(to.Name(), as)
 }
 
-// syncOutput writes the only copy of an exit's output through to the disk. A loss of power would otherwise leave its files
-// empty, with nothing to show that they were not.
+// syncOutput writes an exit's output through to the disk. A loss of power would otherwise leave the only copy empty, and a write
+// that failed later would leave zeros for the store, with nothing to show for either.
 func (r *Runner) syncOutput(t *task) error {
-	if r.cfg.Store != nil || t.folder.text(exitFile) == "" {
+	if t.folder.text(exitFile) == "" {
 		return nil
 	}
 	return filepath.WalkDir(r.logs.folder(t.record.ID), func(path string, _ fs.DirEntry, err error) error {

@@ -21,7 +21,7 @@ type Store interface {
 	RestoreCheckpoint(ctx context.Context, a store.Attempt, dir string, uid, gid int) (store.Origin, error)
 	KeepMark(ctx context.Context, a store.Attempt, from store.Origin, isLatest func() bool) error
 	KeepBeating(ctx context.Context, a store.Attempt) (stop func())
-	SaveCheckpoint(ctx context.Context, a store.Attempt, dir string, limit grant.Bytes) error
+	SaveCheckpoint(ctx context.Context, a store.Attempt, dir string, limit grant.Bytes, sound func() error) error
 	ReleaseCheckpoint(ctx context.Context, a store.Attempt) error
 	DiscardCheckpoint(ctx context.Context, a store.Attempt) error
 }

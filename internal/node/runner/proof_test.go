@@ -22,6 +22,7 @@ func exitedTask(t *testing.T, text string) (*Runner, *task, heldOutput) {
 	r := &Runner{Table: newTable(Layout{RunDir: t.TempDir()}), cfg: Config{StateDir: t.TempDir()}}
 	task := newTask(r.at, record{ID: "c"})
 	task.folder = run
+	t.Cleanup(r.writes.close)
 	err := r.makeScratch(task)
 	for _, path := range []string{run.path(exitFile), filepath.Join(r.cfg.scratch("c"), exitedFile)} {
 		err = cmp.Or(err, os.WriteFile(path, []byte("0"), 0o600))

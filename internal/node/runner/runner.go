@@ -109,6 +109,7 @@ type Runner struct {
 
 	counts    sync.Map // The keys are the *usageCount that sampleAll reads.
 	watch     diskWatch
+	writes    writeWatch
 	stamp     offload.Call[error]
 	stampLate atomic.Int64 // How long that has been under way.
 	imageRest rest
@@ -429,6 +430,7 @@ func (r *Runner) Close() (empty bool) {
 		r.network.Close()
 		r.at.stopStamper()
 		_ = r.watch.watched.Close()
+		r.writes.close()
 	}
 	return empty
 }

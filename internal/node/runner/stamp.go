@@ -207,7 +207,9 @@ func (r *Runner) StampDisk() {
 	}
 	if r.stampLate.Store(0); r.logs.anyOpen() {
 		// If a failure lasts, the next start fails too, or the stamp at each exit.
-		_, _ = r.stamp.Try(0, func() error { return errors.Join(r.at.StampDisk(r.cfg.StateDir), r.startStamper()) })
+		_, _ = r.stamp.Try(0, func() error { return errors.Join(r.vouch(), r.startStamper()) })
+	} else if r.writes.begun.Load() && !r.at.hasContainers() { // An idle node's disk can be unmounted.
+		_, _ = r.stamp.Try(0, func() error { r.writes.close(); return nil })
 	}
 }
 

@@ -28,6 +28,8 @@ const (
 	stamperName = "sublet-stamper"
 	stamperFile = "stamper" // A FIFO in the run folder: a line in it ends the stamper.
 	watchedFile = "watched" // A FIFO in the run folder, which is open for as long as the disk is stamped.
+	// overlayFD is the stamper's file of its agent's writeWatch.
+	overlayFD = 4
 	// stamperStays is how long it outlasts the last container, and stamperLeaves how long it is given to exit.
 	stamperStays, stamperLeaves = 3 * time.Second, 5 * time.Second
 )
@@ -85,9 +87,12 @@ func (r *Runner) startStamper() error {
 	defer input.Close()
 	cmd := &exec.Cmd{
 		Path: r.cfg.Launcher, Args: []string{r.cfg.Launcher, StamperArg, r.at.RunDir, r.cfg.StateDir}, Dir: "/", Env: []string{"GOMAXPROCS=1", "GOGC=25"},
-		Stdin: input, ExtraFiles: []*os.File{r.watch.watched}, SysProcAttr: &syscall.SysProcAttr{Setsid: true},
+		Stdin: input, SysProcAttr: &syscall.SysProcAttr{Setsid: true},
 	}
-	if err := fork(cmd); err != nil {
+	if err := r.writes.share(func(overlay *os.File) error {
+		cmd.ExtraFiles = []*os.File{r.watch.watched, overlay}
+		return fork(cmd)
+	}); err != nil {
 		return err
 	}
 	stamper, err := OpenProcess(cmd.Process.Pid)
@@ -122,10 +127,11 @@ func runStamper(at Layout, stateDir string) {
 		over <- struct{}{}
 	}()
 	go func() { // Apart, since it may hang with the disk.
+		writes := inheritWriteWatch(overlayFD, stateDir)
 		for neededAt := time.Now(); time.Since(neededAt) < stamperStays; time.Sleep(host.Step) {
 			if at.hasContainers() {
 				neededAt = time.Now()
-				if at.StampDisk(stateDir) != nil {
+				if writes.vouch(at, stateDir) != nil {
 					break // A fault that it can't note must leave a gap.
 				}
 			}

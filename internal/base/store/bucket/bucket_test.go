@@ -158,10 +158,10 @@ func keepsCheckpoints(t *testing.T, s *store.Store) {
 	restored := make(chan error)
 	go func() { restored <- restore(second) }() // The next attempt starts before the save does.
 	time.Sleep(300 * time.Millisecond)
-	if err := s.SaveCheckpoint(ctx, as(first), first, 16*grant.MiB); err == nil {
+	if err := s.SaveCheckpoint(ctx, as(first), first, 16*grant.MiB, nil); err == nil {
 		t.Error("a checkpoint past its limit was saved")
 	}
-	check(t, s.SaveCheckpoint(ctx, as(first), first, grant.GiB), <-restored)
+	check(t, s.SaveCheckpoint(ctx, as(first), first, grant.GiB, nil), <-restored)
 	got, unread := os.ReadFile(filepath.Join(second, name))
 	target, unlinked := os.Readlink(filepath.Join(second, "latest"))
 	info, missing := os.Stat(filepath.Join(second, "deep", "empty"))
@@ -173,7 +173,7 @@ func keepsCheckpoints(t *testing.T, s *store.Store) {
 	check(t, s.DiscardCheckpoint(ctx, as(second)), restore(third), os.Remove(third)) // It must be empty.
 
 	small, last := t.TempDir(), t.TempDir()
-	check(t, os.WriteFile(filepath.Join(small, "step"), nil, 0o600), s.SaveCheckpoint(ctx, as(third), small, grant.MiB))
+	check(t, os.WriteFile(filepath.Join(small, "step"), nil, 0o600), s.SaveCheckpoint(ctx, as(third), small, grant.MiB, nil))
 	from, err := s.RestoreCheckpoint(ctx, as(last), last, os.Getuid(), os.Getgid())
 	check(t, err, s.ReleaseCheckpoint(ctx, as(last)), s.KeepMark(ctx, as(last), from, func() bool { return true }), s.DiscardCheckpoint(ctx, as(last)))
 }

@@ -42,7 +42,7 @@ func TestASaveThatIsOvertakenAfterItsLastByteDoesNotAppear(t *testing.T) {
 	if _, err := s.RestoreCheckpoint(t.Context(), first, t.TempDir(), os.Getuid(), os.Getgid()); err != nil {
 		t.Fatal(err)
 	}
-	err := s.SaveCheckpoint(t.Context(), first, t.TempDir(), grant.MiB)
+	err := s.SaveCheckpoint(t.Context(), first, t.TempDir(), grant.MiB, nil)
 	if _, missing := os.Stat(filepath.Join(dir, "v1/checkpoints/task.tar")); !errors.Is(err, store.ErrSuperseded) || missing == nil {
 		t.Errorf("the save gave %v, and its archive %v", err, missing)
 	}
@@ -82,11 +82,11 @@ func TestANodeThatStandsStillJustBeforeItsRenameReplacesNothing(t *testing.T) {
 			if succeeds {
 				return errors.Join(unmarked, err, plain.DiscardCheckpoint(ctx, later))
 			}
-			return errors.Join(unmarked, err, plain.SaveCheckpoint(ctx, later, own, grant.MiB))
+			return errors.Join(unmarked, err, plain.SaveCheckpoint(ctx, later, own, grant.MiB, nil))
 		}
 		own, err := begin(frozen)
 		overtaken := errors.New("the node never stood still")
-		saved := store.New(watch(dozing{folder(dir), func() { overtaken = overtake() }}, 1)).SaveCheckpoint(ctx, frozen, own, grant.MiB)
+		saved := store.New(watch(dozing{folder(dir), func() { overtaken = overtake() }}, 1)).SaveCheckpoint(ctx, frozen, own, grant.MiB, nil)
 		if err := errors.Join(err, overtaken); err != nil {
 			t.Fatal(err)
 		}

@@ -14,13 +14,17 @@
 drafts now have a folder, which every save and every delete first removes. A node makes its draft before its last check, and so before any later attempt has the mark. When it wakes, it has
 nothing to rename. A stale node can remove a live one's draft too, which costs that one another try. The drafts of nodes that crashed go the same way. It costs a `mkdir`, an `rmdir` and a sync for each save.
 
-**Still open: `checkpoint-overtaken-in-s3`.** S3 has no draft. A request whose last part is held up for a whole later attempt still wins, unless the call's 30 s of silence end it first. The next attempt then starts
+**In S3** the independent test of the node stalled a link for 20 s during a save's last part, with the same result. The mark is now read again once all parts are there. And the request that makes the object appear has
+`If-Match`, with the tag that the object had before that read, or `If-None-Match`. If a server refuses the upload although the tag is unchanged, it is tried again with no condition, and so are all for an hour.
+That costs a `HEAD` for each save, and on such a server one upload an hour. It was tried against SeaweedFS only.
+
+**Still open: `checkpoint-overtaken-in-s3`.** On a server that refuses or ignores conditions, a last request that is held up for a whole later attempt still wins. The next attempt then starts
 from an older whole checkpoint, and repeats work. A node of 0.2.0 that comes back checks nothing, in either kind of store.
 
 | Design | Why not |
 | --- | --- |
 | An object for each attempt, none ever replaced | Nodes of 0.2.0 read only `KEY.tar`, and no node knows whether any is left. So each save would be sent twice, and the shared name would still have to be read, in case one of them saved last |
-| `If-Match` on the upload | Servers refuse it, ignore it or quote its tag differently, and only one kind could be tried. One that always refused would lose every checkpoint, to close a window of one request |
+| The client's own `SetMatchETag` | It puts the condition on the request that begins an upload in parts |
 | A draft object, and a copy on the server | Past 5 GiB a copy has parts, and its last request can come late just the same |
 
-**Tests.** `TestASaveThatIsOvertakenAfterItsLastByteDoesNotAppear`, `TestANodeThatStandsStillJustBeforeItsRenameReplacesNothing`. Expected to fail, with a bucket in memory: `TestASaveWhoseLastByteArrivesLateLeavesANewerCheckpointAlone`.
+**Tests.** `TestASaveThatIsOvertakenAfterItsLastByteDoesNotAppear`, `TestANodeThatStandsStillJustBeforeItsRenameReplacesNothing`, `fence_test.go`. Expected to fail, with a bucket in memory: `TestASaveWhoseLastByteArrivesLateLeavesANewerCheckpointAlone`.

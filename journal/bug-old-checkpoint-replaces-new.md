@@ -8,7 +8,7 @@
 
 **Fix.** The busy mark names its attempt. A node changes a checkpoint only while the mark is its own, and looks again just before the archive's last byte.
 
-What is left, [now in S3 alone](bug-a-thawed-sync-replaced-a-checkpoint.md): a node that stops between that last look and the store's commit, for longer than a whole later attempt, can still win. Closing that takes conditional writes, which not every S3 server has, or an object for each attempt. The latter was designed and dropped: agents of 0.2.0 would not find those objects during an upgrade, and a lifecycle rule would cut holes in their chain.
+What is left, [now only where S3 has no conditions](bug-a-thawed-sync-replaced-a-checkpoint.md): a node that stops between that last look and the store's commit, for longer than a whole later attempt, can still win. Closing that takes conditional writes, which not every S3 server has, or an object for each attempt. The latter was designed and dropped: agents of 0.2.0 would not find those objects during an upgrade, and a lifecycle rule would cut holes in their chain.
 
 **Cost.** Three more small reads for each save.
 

@@ -148,7 +148,7 @@ func TestNoMarkIsPutBackBesideACheckpointWhoseFirstFilesAreUnchanged(t *testing.
 	})
 }
 
-// S3 has no draft that a later attempt could remove, and neither has this bucket.
+// This bucket is like an S3 server that ignores conditions.
 func TestASaveWhoseLastByteArrivesLateLeavesANewerCheckpointAlone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := new(memory)

@@ -91,6 +91,9 @@ func TestS3KeepsOutputAndCheckpoints(t *testing.T) {
 	s := open(t, location)
 	keepsOutput(t, s)
 	keepsCheckpoints(t, s)
+	isFenced(t, location)
+	savesWithoutConditions(t, location)
+	repeatsNoDelete(t, location)
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "wrong")
 	if _, err := open(t, location).ReadOutput(t.Context(), "a", container.Output{}, 0); err == nil || errors.Is(err, store.ErrNotStored) {
 		t.Errorf("with the wrong key, a read gives %v", err)

@@ -10,15 +10,20 @@ import (
 	"net/url"
 	"path"
 	"strings"
+	"sync/atomic"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"sublet.example/sublet/internal/base/store"
 )
 
 type s3 struct {
 	client         minio.Core
+	once           *minio.Client // It repeats no request.
 	bucket, prefix string
 	keys           *credentials.Credentials
+	plainUntil     atomic.Int64 // A mono.Time, until which uploads have no condition.
 }
 
 const partSize = 16 << 20
@@ -48,8 +53,18 @@ func openS3(u *url.URL) (*s3, error) {
 	default:
 		return nil, errors.New("credentials must be role, or be left out")
 	}
-	client, err := minio.New(endpoint.Host, &minio.Options{Creds: keys, Secure: endpoint.Scheme == "https", Region: query.Get("region"), MaxRetries: 3})
-	return &s3{minio.Core{Client: client}, u.Host, strings.Trim(u.Path, "/"), keys}, err
+	plain, err := minio.DefaultTransport(endpoint.Scheme == "https")
+	if err != nil {
+		return nil, err
+	}
+	connect := func(tries int) (*minio.Client, error) {
+		return minio.New(endpoint.Host, &minio.Options{
+			Creds: keys, Secure: endpoint.Scheme == "https", Region: query.Get("region"), Transport: fencing{plain}, MaxRetries: tries,
+		})
+	}
+	client, unmade := connect(3)
+	once, err := connect(1)
+	return &s3{client: minio.Core{Client: client}, once: once, bucket: u.Host, prefix: strings.Trim(u.Path, "/"), keys: keys}, cmp.Or(unmade, err)
 }
 
 // explain adds to a refusal what the server can't know: that the client found no keys, and went on without.
@@ -64,8 +79,14 @@ func (s *s3) explain(err error) error {
 }
 
 func (s *s3) put(ctx context.Context, name string, r io.Reader, size int64, moved func()) error {
-	_, err := s.client.Client.PutObject(ctx, s.bucket, path.Join(s.prefix, name), r, size, minio.PutObjectOptions{NumThreads: 1, Progress: progress(moved)})
-	return s.explain(err)
+	upload := func(ctx context.Context, r io.Reader) error {
+		_, err := s.client.Client.PutObject(ctx, s.bucket, path.Join(s.prefix, name), r, size, minio.PutObjectOptions{NumThreads: 1, Progress: progress(moved)})
+		return err
+	}
+	if store.IsArchive(name) {
+		return s.explain(s.fenced(ctx, name, r, size, upload))
+	}
+	return s.explain(upload(ctx, r))
 }
 
 func (s *s3) get(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
@@ -82,6 +103,7 @@ func (s *s3) get(ctx context.Context, name string, offset, length int64) (io.Rea
 	return body, s.explain(err)
 }
 
+// delete is sent once. If only its answer was lost, a second would remove what has been put there since.
 func (s *s3) delete(ctx context.Context, name string) error {
-	return s.explain(s.client.RemoveObject(ctx, s.bucket, path.Join(s.prefix, name), minio.RemoveObjectOptions{}))
+	return s.explain(s.once.RemoveObject(ctx, s.bucket, path.Join(s.prefix, name), minio.RemoveObjectOptions{}))
 }

@@ -83,7 +83,7 @@ func mountVolatile(dir string) (*os.File, error) {
 	if err := os.RemoveAll(dir); err != nil {
 		return nil, err
 	}
-	defer os.RemoveAll(dir) //nolint:errcheck // The next mount removes what is left.
+	defer os.RemoveAll(dir) // The next mount removes what is left.
 	if err := os.Mkdir(dir, 0o700); err != nil {
 		return nil, err
 	}

@@ -100,7 +100,7 @@ type Head struct {
 	// Earlier has the ids that this history had before a restore or a rollback, and those of clusters that it took the
 	// place of, newest last. No rule reads it. Never changed in place.
 	Earlier []grant.ClusterID
-	Stores  []Store // Newest last. No rule reads it. Never changed in place.
+	Stores  []Store // At most one. No rule reads it. Never changed in place.
 }
 
 // New returns the ledger of a cluster that has just been founded.

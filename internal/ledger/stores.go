@@ -1,23 +1,20 @@
 package ledger
 
-import "slices"
-
-// maxStores bounds [Head.Stores]. A cluster has several only after its brokers were given another folder.
-const maxStores = 8
-
-// Store is the id of the store that brokers have mounted at a path. It never changes, so every backup has the right one.
+// Store is the id of the store that brokers have mounted, and the path at which it was first found. It never changes, so
+// every backup has the right one.
 type Store struct{ Folder, ID string }
 
-// StoreID returns the id of the store in a folder, or nothing.
+// StoreID returns the id that a store in a folder must have, or nothing. The path does not matter: a broker that has
+// one of its own would otherwise take a failed mount for a new store.
 func StoreID(stores []Store, folder string) string {
-	if i := slices.IndexFunc(stores, func(s Store) bool { return s.Folder == folder }); i >= 0 {
-		return stores[i].ID
+	if folder == "" || len(stores) == 0 {
+		return ""
 	}
-	return ""
+	return stores[0].ID
 }
 
 func (h *Head) addStore(s *Store) {
-	if s != nil && StoreID(h.Stores, s.Folder) == "" {
-		h.Stores = append(slices.Clone(h.Stores[max(0, len(h.Stores)+1-maxStores):]), *s)
+	if s != nil && len(h.Stores) == 0 {
+		h.Stores = []Store{*s}
 	}
 }

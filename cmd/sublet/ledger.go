@@ -186,15 +186,19 @@ func (*ledgerRemoveCmd) Help() string {
 		"or rolled back, writes that only it and the gone member held are lost, and a container may be started twice."
 }
 
-func (c *ledgerRemoveCmd) Run(ctx context.Context) error { return c.call(ctx, c.remove) }
+func (c *ledgerRemoveCmd) Run(ctx context.Context) error {
+	return c.call(ctx, func(ctx context.Context, client *member.Client) error {
+		return c.remove(ctx, client, func() error { return client.Remove(ctx, c.Member) })
+	})
+}
 
-func (c *ledgerRemoveCmd) remove(ctx context.Context, client *member.Client) error {
+func (c *ledgerRemoveCmd) remove(ctx context.Context, client *member.Client, order func() error) error {
 	if c.Gone {
 		if err := client.GoOnWithout(ctx, c.Member); err != nil {
 			return err
 		}
 	}
-	return say(client.Remove(ctx, c.Member), "Removed %s.", c.Member)
+	return say(order(), "Removed %s.", c.Member)
 }
 
 type ledgerAddCmd struct {
@@ -229,10 +233,10 @@ func (c *ledgerReplaceCmd) Run(ctx context.Context) error {
 		return fmt.Errorf("start the new member first; nothing was changed: %w", err)
 	}
 	return c.Old.call(ctx, func(ctx context.Context, client *member.Client) error {
-		if err := client.Status(ctx).MayReplace(c.Old.Member, c.New.Name, asked); err != nil {
+		if err := client.Status(ctx).MayReplace(c.Old.Member, c.New, asked); err != nil {
 			return badInput(fmt.Errorf("%w; nothing was changed", err))
 		}
-		if err := c.Old.remove(ctx, client); err != nil {
+		if err := c.Old.remove(ctx, client, func() error { return client.RemoveFor(ctx, c.Old.Member, c.New) }); err != nil {
 			return err
 		}
 		return (&ledgerAddCmd{New: c.New}).add(ctx, client)

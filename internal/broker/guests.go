@@ -124,8 +124,26 @@ func (c *Core) deadlineIn(now mono.Time, p *pool, l *Link) (within time.Duration
 			within, why = left, container.LeaseExpired
 		}
 	}
-	if by, thrown := rules.StopBy(); thrown && (why == 0 || by.Sub(c.wall) < within) {
-		within, why = by.Sub(c.wall), container.Drained
+	stop := func(by time.Time, thrown bool) {
+		if thrown && (why == 0 || by.Sub(c.wall) < within) {
+			within, why = by.Sub(c.wall), container.Drained
+		}
+	}
+	if stop(rules.StopBy()); p.policy == nil {
+		stop(c.commandedStop(p.name))
 	}
 	return within, why
+}
+
+// commandedStop returns when a pool's stop switch falls due, if a command has thrown it. The policy need not have the pool.
+func (c *Core) commandedStop(pool string) (by time.Time, thrown bool) {
+	for _, closure := range c.closures {
+		if closure.Kind > ledger.PoolStop { // They are in the order of their kinds.
+			break
+		}
+		if closure.Kind == ledger.PoolStop && closure.Name == pool {
+			return time.Unix(closure.UnixTime, 0).Add(policy.StopWithin), true
+		}
+	}
+	return by, false
 }

@@ -101,6 +101,21 @@ func TestAPoolsStopSwitchReachesItsContainersOnAMovedNode(t *testing.T) {
 	n.wantDue("native", 0, 0, 0, 0)
 }
 
+func TestAPoolThatHasLeftThePolicyCanStillBeStopped(t *testing.T) {
+	w, n := moved(t)
+	n.runsForOther("other's")
+	w.setPolicy("{}")
+	n = n.relink(0, "guest", "other's")
+	n.wantDue("other's", 0, 0, 0, 0)
+	thrown, next := w.now, w.ledger.Policy()
+	next.Version++
+	stop := ledger.Closure{ClosureKey: ledger.ClosureKey{Kind: ledger.PoolStop, Name: "other"}, UnixTime: w.wall().Unix()}
+	w.apply(&ledger.Batch{SetPolicy: &ledger.SetPolicy{Policy: next, Close: []ledger.Closure{stop}}})
+	w.run(time.Second)
+	n.wantDue("other's", container.Drained, thrown, policy.StopWithin-time.Second, policy.StopWithin)
+	n.wantDue("guest", 0, 0, 0, 0)
+}
+
 func TestARestoredLedgerLendsNothingWhileWhatItForgotMayRun(t *testing.T) {
 	w := newBoundedWorld(t)
 	known := w.connect(0, hello("known"))

@@ -137,7 +137,7 @@ func TestTheClosuresOfAnOlderReleaseAreListedWithNoCommandGiven(t *testing.T) {
 func TestNoSourceLiftsWhatACommandMayHaveWrittenIntoAnOlderOne(t *testing.T) {
 	s := &server{opts: Options{Wall: time.Now}}
 	older := func(source string, upgrading bool) policies {
-		return policies{[]ledger.Policy{must(broker.NextPolicy(ledger.Policy{}, source, time.Now()))}, upgrading}
+		return policies{versions: []ledger.Policy{must(broker.NextPolicy(ledger.Policy{}, source, time.Now()))}, upgrading: upgrading}
 	}
 	for _, upgrading := range []bool{true, false} {
 		_, err := s.replace(older(releasedSource, upgrading), 1, "{}")

@@ -86,3 +86,15 @@ func TestACommandLiftsAClosureThatIsWrittenInThePolicy(t *testing.T) {
 	equal(t, "the source", source, strings.Replace(releasedSource, "  - {name: a, reason: disk}\n", "", 1))
 	equal(t, "an unknown pool", connect.CodeOf(errOf(operator.Uncordon(ctx, &pb.UncordonRequest{Pool: "none"}))), connect.CodeNotFound)
 }
+
+func TestTheStopSwitchOfAPoolThatHasLeftThePolicyIsAccepted(t *testing.T) {
+	c := newCluster(t, 1)
+	operator, trial, ctx := c.as(c.brokers[0], pki.Operator), c.as(c.brokers[0], pki.Scheduler, "trial"), t.Context()
+	c.schedule(c.brokers[0])
+	must(operator.SetPolicy(ctx, &pb.SetPolicyRequest{Source: "pools: [{name: trial, match: {team: trial}}]"}))
+	c.eventually("a session opens", func() bool { return errOf(trial.OpenSession(ctx, &pb.OpenSessionRequest{Pool: "trial"})) == nil })
+	must(operator.RollBackPolicy(ctx, &pb.RollBackPolicyRequest{Version: 0, Replaces: 1}))
+	must(operator.SetStop(ctx, &pb.SetStopRequest{Pool: "trial", Stop: new(true)}))
+	equal(t, "a typo is refused", errOf(operator.SetStop(ctx, &pb.SetStopRequest{Pool: "trail", Stop: new(true)})) != nil, true)
+	equal(t, "closures", fmt.Sprint(c.closures(operator)), "[the stop switch of pool trial]")
+}

@@ -101,6 +101,9 @@ func (s *server) edit(ctx context.Context, e edit) (*pb.PolicyResponse, error) {
 	plan := func(h policies) (ledger.SetPolicy, error) {
 		inForce, now := h.inForce(), s.opts.Wall()
 		replaced, known = inForce.Version, e.pool == "" || broker.HasPool(inForce, e.pool)
+		if !known && e.stopSwitch && !h.upgrading { // The containers of a pool that has left the policy run on.
+			known = slices.ContainsFunc(h.pools, func(p ledger.PoolStatus) bool { return p.Name == e.pool })
+		}
 		if !known && !e.lift { // What closed a pool outlives it, and can still be lifted.
 			return ledger.SetPolicy{}, broker.ErrUnknownPool
 		}

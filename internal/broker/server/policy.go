@@ -22,8 +22,9 @@ import (
 
 // policies is the history in the ledger.
 type policies struct {
-	versions  []ledger.Policy // Oldest first. The last is in force.
-	upgrading bool            // Some broker or member may still be of an older release.
+	versions  []ledger.Policy     // Oldest first. The last is in force.
+	upgrading bool                // Some broker or member may still be of an older release.
+	pools     []ledger.PoolStatus // Also those that have left the policy, whose containers may run on.
 }
 
 func (h policies) inForce() ledger.Policy { return h.versions[len(h.versions)-1] }
@@ -48,7 +49,7 @@ func (s *server) policies(ctx context.Context) (policies, error) {
 	ctx, cancel := s.whileQuorate(ctx, ledgerTimeout)
 	defer cancel()
 	overview, err := s.ledger.Overview(ctx)
-	return policies{overview.Policies, overview.Format < ledger.Format}, err
+	return policies{overview.Policies, overview.Format < ledger.Format, overview.Pools}, err
 }
 
 func policyTo(p ledger.Policy) *pb.Policy {
@@ -231,22 +232,43 @@ func (s *server) commitPolicy(ctx context.Context, note string, plan policyPlan)
 			return unchanged, err
 		}
 		p.Author, p.Note = callerOf(ctx).Name, note
-		committing, cancel := s.whileQuorate(ctx, ledgerTimeout)
-		result, err := s.ledger.Commit(committing, &ledger.Batch{SetPolicy: &change})
-		switch cancel(); {
+		verdict, named, err := s.commitChange(ctx, history, &change)
+		if named != nil {
+			p, unchanged.Policy = named, policyTo(*named)
+		}
+		switch {
 		case err != nil:
 			return nil, err
-		case result.SetPolicy == ledger.Done:
+		case verdict == ledger.Done:
 			s.log.Info("policy changed", "version", p.Version, "by", p.Author, "note", note)
 			return &pb.PolicyResponse{Policy: policyTo(*p)}, nil
-		case result.SetPolicy == ledger.Unchanged:
+		case verdict == ledger.Unchanged:
 			return unchanged, nil
-		case result.SetPolicy == ledger.Full:
+		case verdict == ledger.Full:
 			return nil, connect.NewError(connect.CodeResourceExhausted,
 				fmt.Errorf("at most %d nodes may be cordoned or drained; close a whole pool instead", ledger.MaxCordons))
-		case result.SetPolicy != ledger.Raced:
+		case verdict != ledger.Raced:
 			return nil, errors.New("the ledger did not take the policy")
 		}
 	}
 	return nil, connect.NewError(connect.CodeResourceExhausted, errors.New("other changes of policy kept getting in first, so this one was not made"))
+}
+
+// commitChange lets a change that only closes follow any version. It then returns the one that it made or met.
+func (s *server) commitChange(ctx context.Context, h policies, change *ledger.SetPolicy) (ledger.Verdict, *ledger.Policy, error) {
+	ctx, cancel := s.whileQuorate(ctx, ledgerTimeout)
+	defer cancel()
+	if h.onlyCloses(change) {
+		return s.ledger.CommitClosures(ctx, change)
+	}
+	result, err := s.ledger.Commit(ctx, &ledger.Batch{SetPolicy: change})
+	if err != nil {
+		return 0, nil, err
+	}
+	return result.SetPolicy, nil, nil
+}
+
+func (h policies) onlyCloses(change *ledger.SetPolicy) bool {
+	p, was := change.Policy, h.inForce()
+	return len(change.Close) > 0 && len(change.Lift) == 0 && p.Source == was.Source && p.Migrated == was.Migrated
 }

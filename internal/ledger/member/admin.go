@@ -99,6 +99,11 @@ func (a admin) GoOnWithout(_ context.Context, r *pb.MemberRequest) (*pb.DoneResp
 }
 
 func (a admin) Remove(ctx context.Context, r *pb.MemberRequest) (*pb.DoneResponse, error) {
+	if r.GetSuccessor() != nil {
+		if err := a.log.MayFollow(ctx, r.GetMember().GetName(), Peer(addressFrom(r.GetSuccessor()))); err != nil {
+			return done(err)
+		}
+	}
 	return done(a.log.Remove(ctx, r.GetMember().GetName()))
 }
 

@@ -23,11 +23,15 @@ func ask[Q, A any](ctx context.Context, c *Client, method func(ledgerClient, con
 // Commit commits a batch, and returns its result. Concurrent calls share their disk syncs, and may pass each other.
 // A batch may be sent to more than one leader, so its verdict may be [ledger.Repeated]. After an error, it may yet apply.
 func (c *Client) Commit(ctx context.Context, batch *ledger.Batch) (*ledger.Result, error) {
-	response, err := ask(ctx, c, ledgerClient.Commit, &pb.CommitRequest{Format: firstFormat, Reads: ledger.Format, Batch: batchTo(batch)})
+	response, err := ask(ctx, c, ledgerClient.Commit, commitRequest(batch))
 	if err != nil {
 		return nil, err
 	}
 	return resultFrom(response.GetResult()), nil
+}
+
+func commitRequest(batch *ledger.Batch) *pb.CommitRequest {
+	return &pb.CommitRequest{Format: firstFormat, Reads: ledger.Format, Batch: batchTo(batch)}
 }
 
 // Ends returns up to limit of a pool's final records after a cursor, as soon as there is one. After half a second

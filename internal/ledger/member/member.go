@@ -48,6 +48,7 @@ type Member struct {
 	server    *http.Server
 	port      *tlslisten.Port
 	proposals chan struct{} // A semaphore.
+	closing   chan struct{} // Changes that only set closures take turns.
 	upgrade   upgrade
 	maxLease  atomic.Int64 // The longest [ledger.Batch.MaxLease] that it has been sent.
 }
@@ -64,7 +65,7 @@ func Start(listener net.Listener, options Options) (*Member, error) {
 	if err != nil {
 		return nil, errors.Join(err, listener.Close())
 	}
-	m := &Member{state: &state{revoked: revoked.follow}, proposals: make(chan struct{}, maxProposals)}
+	m := &Member{state: &state{revoked: revoked.follow}, proposals: make(chan struct{}, maxProposals), closing: make(chan struct{}, 1)}
 	if m.log, err = raftlog.Open(options, m.state); err != nil {
 		return nil, errors.Join(err, listener.Close())
 	}

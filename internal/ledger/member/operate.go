@@ -89,6 +89,14 @@ func (c *Client) Remove(ctx context.Context, name string) error {
 	return c.order(ctx, adminClient.Remove, Peer{Name: name})
 }
 
+// RemoveFor is Remove, if the leader finds that it could add the successor next.
+func (c *Client) RemoveFor(ctx context.Context, name string, successor Peer) error {
+	return c.order(ctx, func(admin adminClient, ctx context.Context, r *pb.MemberRequest) (*pb.DoneResponse, error) {
+		r.Successor = memberRequest(successor).GetMember()
+		return admin.Remove(ctx, r)
+	}, Peer{Name: name})
+}
+
 // Add brings in a member that is running with an empty folder, and returns when it has its vote.
 func (c *Client) Add(ctx context.Context, p Peer) error { return c.order(ctx, adminClient.Add, p) }
 

@@ -90,24 +90,31 @@ func (s Status) Has(name string) error {
 
 // MayReplace returns an error if adding the newcomer would not make up for removing the other. Once that one has no seat,
 // the newcomer may have one: an earlier try gave it. Asked is the status that the newcomer gave.
-func (s Status) MayReplace(old, newcomer string, asked Status) error {
+func (s Status) MayReplace(old string, newcomer Peer, asked Status) error {
 	var newest raftlog.Standing
-	for _, r := range s {
-		if slices.Contains(r.Standing.Removed, newcomer) {
-			return fmt.Errorf("%q was removed, and a name is never used again", newcomer)
+	for _, r := range slices.Concat(s, asked) {
+		if slices.Contains(r.Standing.Removed, newcomer.Name) {
+			return fmt.Errorf("%q was removed, and a name is never used again", newcomer.Name)
 		}
-		if r.Standing.Last.Index > newest.Last.Index {
+		// A stranger's log may be the longest, and brings its own peers into the status. So all must agree.
+		if r.Peer.Name == old || r.Standing.Cluster == 0 {
+			continue
+		}
+		if newest.Cluster != 0 && r.Standing.Cluster != newest.Cluster {
+			if own := asked.find(newcomer.Name); own == nil || own.Standing.Cluster == 0 {
+				return fmt.Errorf("%q and %q belong to different clusters", newest.Name, r.Peer.Name)
+			}
+			return fmt.Errorf("%q belongs to another cluster; start it with an empty folder", newcomer.Name)
+		}
+		if r.Standing.Last.Index >= newest.Last.Index {
 			newest = r.Standing
 		}
 	}
-	if r := asked.find(newcomer); r != nil && r.Standing.Cluster != 0 && newest.Cluster != 0 && r.Standing.Cluster != newest.Cluster {
-		return fmt.Errorf("%q belongs to another cluster; start it with an empty folder", newcomer)
-	}
 	_, stays := newest.Seat(old)
-	if _, seated := newest.Seat(newcomer); seated && stays {
-		return fmt.Errorf("%q is a member already, and the new one needs a new name", newcomer)
+	if _, seated := newest.Seat(newcomer.Name); seated && stays {
+		return fmt.Errorf("%q is a member already, and the new one needs a new name", newcomer.Name)
 	}
-	return nil
+	return newest.AddressFree(newcomer, old)
 }
 
 // Answers returns an error unless the named member answered.

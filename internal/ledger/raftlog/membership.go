@@ -84,6 +84,20 @@ func (l *Log) Add(ctx context.Context, p Peer) error {
 	}
 }
 
+// MayFollow returns an error unless p could be added once the named member is removed. Only the leader can tell.
+func (l *Log) MayFollow(ctx context.Context, name string, p Peer) error {
+	own, err := l.beginChange(ctx)
+	if err != nil {
+		return err
+	}
+	defer l.changing.Release(1)
+	if _, seated := own.Seat(name); !seated {
+		return nil // Removing it changes nothing.
+	}
+	own.Seats = slices.DeleteFunc(slices.Clone(own.Seats), func(s Seat) bool { return s.Peer.Name == name })
+	return l.checkNewcomer(own, p)
+}
+
 // beginChange takes the lock on membership, and returns a standing that reflects every committed change.
 func (l *Log) beginChange(ctx context.Context) (Standing, error) {
 	// The change under way may be this caller's own, given up a moment ago and not yet unwound.
@@ -112,6 +126,9 @@ func (l *Log) checkNewcomer(own Standing, p Peer) error {
 		return nil
 	case !seated && len(own.Seats) >= MaxMembers:
 		return errors.New("the cluster has three members: remove one first")
+	}
+	if err := own.AddressFree(p, ""); err != nil {
+		return err
 	}
 	answers, errs := l.ask([]Peer{p}, greetTimeout)
 	if err := errs[p.Name]; err != nil {

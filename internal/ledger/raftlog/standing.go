@@ -135,6 +135,17 @@ func (s Standing) Seat(name string) (Seat, bool) {
 	return s.Seats[i], true
 }
 
+// AddressFree returns an error if a seat other than p's and the leaving member's has p's address. Raft allows no two, and
+// a member that moves keeps its first address in the log.
+func (s Standing) AddressFree(p Peer, leaving string) error {
+	for _, seat := range s.Seats {
+		if o := seat.Peer; o.Address == p.Address && o.Name != p.Name && o.Name != leaving {
+			return fmt.Errorf("the log has %s as the address of %s, even if that has moved: give %s another port", p.Address, o.Name, p.Name)
+		}
+	}
+	return nil
+}
+
 // Voters returns the members that vote.
 func (s Standing) Voters() []Peer {
 	var voters []Peer

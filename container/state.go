@@ -130,6 +130,10 @@ const Signalled = "a signal that Sublet did not send ended it"
 // MaxSignalled is the count of such ends from which a scheduler takes them for the work's own doing.
 const MaxSignalled = 3
 
+// FilledDisk starts the Detail of a NodeFault whose container held more of the node's disk than any other when that ran short.
+// It may fit elsewhere or later, but a scheduler should let it wait, since each try can cost a node all of its batch.
+const FilledDisk = "of all containers it held the most of a disk that ran short: "
+
 // NotWritten is in the error for a named file that a container did not leave, and in none for output that is lost.
 const NotWritten = "the container left no such file, or its spec did not name it"
 

@@ -3,6 +3,7 @@ package scheduler
 import (
 	"cmp"
 	"container/heap"
+	"strings"
 	"time"
 
 	"sublet.example/sublet/container"
@@ -44,7 +45,11 @@ func (b *backoffs) Pop() any {
 func (c *Core) retryKilled(now mono.Time, t *task, why container.Reason) {
 	var wait time.Duration
 	switch {
+	case t.filledDisk(): // Each try kills all of a node's batch, however late it comes.
+		wait = max(firstBackoff, t.nextBackoff)
+		t.nextBackoff = min(backoffFactor*wait, lastBackoff)
 	case t.learnNeed(): // It will be sent only to a roomier node, so there is nothing to wait for.
+	case why == container.NodeFault: // It says nothing of the task. Two that fill a disk together are named in turn.
 	case why != container.ReclaimedMemory && why != container.KernelOOM:
 		t.nextBackoff = 0
 	case t.startedAt == 0: // An earlier session started it, so the kill may have been early or not.
@@ -57,6 +62,11 @@ func (c *Core) retryKilled(now mono.Time, t *task, why container.Reason) {
 	if c.retry(now, t); wait > 0 {
 		c.backOff(t, now.Add(wait))
 	}
+}
+
+// filledDisk reports whether the task's last node named it for a disk that ran short.
+func (t *task) filledDisk() bool {
+	return t.End.Reason == container.NodeFault && strings.HasPrefix(t.End.Detail, container.FilledDisk)
 }
 
 // backOff does nothing to a task that was cancelled meanwhile.

@@ -27,6 +27,9 @@ func (c *Core) Explain(now mono.Time, id TaskID) (pb.WaitReason, string) {
 		return pb.WaitReason_WAIT_REASON_FITS_NO_NODE, c.explainSmallPages(now, t)
 	case t.backingOff && t.unheldAt != 0:
 		return pb.WaitReason_WAIT_REASON_BEHIND_OTHERS, fmt.Sprintf("it needs at least %v in small pages, and other tasks hold the room on the nodes that can hold that", c.need(now, t))
+	case t.backingOff && t.filledDisk():
+		return pb.WaitReason_WAIT_REASON_BACKING_OFF, fmt.Sprintf(
+			"its last node had too little disk for it, so it waits another %v. The node said: %s", c.backoffs.until(t).Sub(now).Round(time.Second), t.End.Detail)
 	case t.backingOff:
 		return pb.WaitReason_WAIT_REASON_BACKING_OFF, fmt.Sprintf(
 			"several times in a row, a node killed it for memory within %v of its start, so it waits another %v. The last one said: %s",

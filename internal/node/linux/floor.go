@@ -14,9 +14,11 @@ import (
 )
 
 const (
-	// filesReserve and pidsReserve are the inodes and the PIDs that must stay free above a Floor.
+	// filesReserve and pidsReserve are the least inodes, and the PIDs, that must stay free above a Floor.
 	filesReserve = 10_000
 	pidsReserve  = 1000
+	// mostFilesReserve is what batch may make between the last look that finds room and its kill.
+	mostFilesReserve = 200_000
 	// pidsShare is the most of the machine's PIDs that batch may have: one in so many.
 	pidsShare = 4
 )
@@ -41,6 +43,9 @@ func (f Floor) max(o Floor) Floor {
 	}
 }
 
+// leastFiles is how many inodes must be free. The reserve grows with the threshold, so that it suits a small disk too.
+func (f Floor) leastFiles() int64 { return f.Files + min(max(filesReserve, f.Files), mostFilesReserve) }
+
 // Breach says why batch must leave, if the disk that holds dir or the machine's PIDs are too close to the floor.
 // The reserves of inodes and PIDs are added here; that of disk space is the caller's to add.
 func (f Floor) Breach(dir string) string {
@@ -49,8 +54,8 @@ func (f Floor) Breach(dir string) string {
 		return err.Error()
 	case disk.Free < f.Disk:
 		return fmt.Sprintf("the disk of %s has under %v free", dir, f.Disk)
-	case disk.Files < f.Files+filesReserve:
-		return fmt.Sprintf("the disk of %s has under %d inodes free", dir, f.Files+filesReserve)
+	case disk.Files < f.leastFiles():
+		return fmt.Sprintf("the disk of %s has under %d inodes free", dir, f.leastFiles())
 	case f.PIDs == 0:
 		return ""
 	}

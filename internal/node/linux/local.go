@@ -26,6 +26,8 @@ const (
 	scratchEvery = time.Second
 	// fastestFill is how much batch may write in a second, which goes to the page cache and is counted at once.
 	fastestFill = 20 * grant.GiB
+	// fastestFiles is how many files batch may make in a second.
+	fastestFiles = 1_000_000
 )
 
 // localState is what is read from the disk, in the background.
@@ -85,7 +87,9 @@ func ReadDisk(dir string) (runner.Disk, error) {
 // due reports whether to look again, so long after this look. A disk that batch could fill sooner than localEvery is
 // looked at in every step.
 func (s *localState) due(age time.Duration) bool {
-	return age >= localEvery || float64(s.disk.Free-s.floor.Disk) < float64(fastestFill)*(age+host.Step).Seconds()
+	ahead := (age + host.Step).Seconds()
+	return age >= localEvery || float64(s.disk.Free-s.floor.Disk) < float64(fastestFill)*ahead ||
+		float64(s.disk.Files-s.floor.leastFiles()) < fastestFiles*ahead
 }
 
 func (h *Host) keepCheckingLocal(ctx context.Context) {
@@ -105,16 +109,22 @@ func (h *Host) checkLocal() {
 	state.floor = found.Floor
 	state.floor.Disk += h.cfg.DiskReserve
 	var margin Floor
-	if last := h.local.Load(); last != nil && last.closed != "" { // Or it would open again as soon as its victims were gone.
+	last := h.local.Load()
+	wasOpen := last == nil || last.closed == ""
+	if !wasOpen { // Or it would open again as soon as its victims were gone.
 		margin = Floor{Disk: h.cfg.DiskReserve / 4, Files: filesReserve}
 	}
 	need := state.floor
 	need.Disk, need.Files = need.Disk+margin.Disk, need.Files+margin.Files
+	// Breach comes first, so that the reading below sees what it saw.
+	state.closed = cmp.Or(need.Breach(h.cfg.StateDir), found.Closed)
 	var unread error // Breach reports it.
 	if state.disk, unread = ReadDisk(h.cfg.StateDir); unread == nil {
 		h.runner.NoteRoom(state.disk.Free - need.Disk)
+		if ofFiles := state.disk.Files < need.leastFiles(); wasOpen && state.closed != "" && (ofFiles || state.disk.Free < need.Disk) {
+			h.runner.NoteShortage(ofFiles)
+		}
 	}
-	state.closed = cmp.Or(need.Breach(h.cfg.StateDir), found.Closed)
 	if h.cfg.ImageDir != "" { // A pull onto a full disk would fail its task for good.
 		images := Floor{Disk: h.cfg.DiskReserve + margin.Disk, Files: margin.Files}
 		state.closed = cmp.Or(state.closed, images.Breach(Nearest(h.cfg.ImageDir)))

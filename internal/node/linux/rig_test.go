@@ -50,6 +50,12 @@ func open(t testing.TB, n *linuxtest.Node, rules ...linux.Rule) *rig {
 	if err != nil {
 		t.Fatal(err)
 	}
+	return openWith(t, n, source)
+}
+
+func openWith(t testing.TB, n *linuxtest.Node, source linux.Source) *rig {
+	t.Helper()
+	var err error
 	n.Sources = []linux.Source{source}
 	r := &rig{Node: n, t: t, limits: host.Limits{Resources: grant.Resources{CPU: 2 * grant.Core, Memory: linuxtest.Memory}}}
 	if r.h, err = linux.Open(n.Config); err != nil {

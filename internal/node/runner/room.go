@@ -4,13 +4,57 @@ package runner
 
 import (
 	"slices"
+	"sync"
 	"time"
 
+	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/offload"
+)
+
+const (
+	// A container with no more scratch space, or files, than these is never named for a short disk.
+	trifleSize  = grant.MiB
+	trifleFiles = 100
+	// blameWithin is how long the count of a short disk may hold up an end.
+	blameWithin = 5 * time.Second
 )
 
 // NoteRoom takes how much the disk has free above its reserve, which is negative once it is short. Any goroutine may call it.
 func (r *Runner) NoteRoom(room grant.Bytes) { r.room.Store(&room) }
+
+// NoteShortage finds the container that holds the most of a disk which has just run short, of inodes or else of space.
+// Call it before they are killed for that. It does not wait for the count, and any goroutine may call it.
+func (r *Runner) NoteShortage(ofFiles bool) {
+	tasks := r.live.all()
+	filler := sync.OnceValue(func() (filler *task) {
+		most := Disk{trifleSize, trifleFiles}
+		for t := range tasks {
+			dir := r.cfg.scratch(t.record.ID)
+			size, files, _ := measureTree(dir, unnamedSize(t, dir), r.cfg.Scratch) // Its bound is count enough.
+			if ofFiles && files > most.Files || !ofFiles && size > most.Free {
+				filler, most = t, Disk{size, files}
+			}
+		}
+		return filler
+	})
+	for t := range tasks {
+		t.filled.Store(new(func() bool { return filler() == t }))
+	}
+	go filler()
+}
+
+// blameFill marks the end of the container that NoteShortage found. It must come before the scratch space is removed.
+func (t *task) blameFill(end container.End) container.End {
+	filled := t.filled.Load()
+	if filled == nil || end.Reason != container.NodeFault || end.Detail == container.Signalled {
+		return end
+	}
+	if yes, inTime := new(offload.Call[bool]).Try(blameWithin, *filled); inTime && yes {
+		end.Detail = container.Clip(container.FilledDisk + end.Detail)
+	}
+	return end
+}
 
 // streamLimit bounds each stream of a container that starts now. One that writes without end must fail by its own name,
 // before both its streams have brought the disk to its reserve, where all of batch is killed and run again.

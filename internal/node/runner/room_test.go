@@ -4,13 +4,16 @@ package runner
 
 import (
 	"cmp"
+	"crypto/rand"
 	"os"
 	"path/filepath"
+	"strconv"
 	"testing"
 	"time"
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/cgroup"
 )
 
 func TestLongLogsNeitherFillADiskNorKeepItFull(t *testing.T) {
@@ -38,6 +41,47 @@ func TestLongLogsNeitherFillADiskNorKeepItFull(t *testing.T) {
 		r.NoteRoom(room)
 		if r.shedLogs(); exists(logs.folder("long")) != (room > 0) || !exists(logs.folder("short")) || !exists(logs.folder("owed")) {
 			t.Errorf("with room for %d bytes, these are kept: %v", room, logs.retired)
+		}
+	}
+}
+
+func TestOnlyTheLargestHolderIsNamedForAShortDisk(t *testing.T) {
+	fault := container.End{Reason: container.NodeFault, Detail: "short"}
+	for _, c := range []struct {
+		ofFiles bool
+		ids     []container.ID
+		named   container.ID
+	}{
+		{false, []container.ID{"idle", "large", "larger", "many"}, "larger"},
+		{true, []container.ID{"idle", "larger", "many"}, "many"},
+		{false, []container.ID{"idle"}, ""},
+		{true, []container.ID{"larger"}, ""},
+	} {
+		r := &Runner{cfg: Config{Options: Options{Scratch: grant.GiB}}, live: liveSet{tasks: map[*task]*cgroup.OOMWatch{}}}
+		r.cfg.StateDir = t.TempDir()
+		for _, id := range c.ids {
+			dir := r.cfg.scratch(id)
+			data := make([]byte, map[container.ID]grant.Bytes{"large": 2 * grant.MiB, "larger": 4 * grant.MiB}[id])
+			_, _ = rand.Read(data) // A disk may compress.
+			err := cmp.Or(os.MkdirAll(dir, 0o700), os.WriteFile(filepath.Join(dir, "data"), data, 0o600))
+			for i := 0; id == "many" && i < trifleFiles; i++ {
+				err = cmp.Or(err, os.WriteFile(filepath.Join(dir, strconv.Itoa(i)), nil, 0o600))
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+			r.live.add(&task{record: record{ID: id}}, nil)
+		}
+		r.NoteShortage(c.ofFiles)
+		for task := range r.live.all() {
+			(*task.filled.Load())() // The count may be slow here.
+			want, exit := fault, container.End{Reason: container.Exited}
+			if task.record.ID == c.named {
+				want.Detail = container.FilledDisk + fault.Detail
+			}
+			if got := task.blameFill(fault); got != want || task.blameFill(exit) != exit {
+				t.Errorf("of %v, %s ends as %+v, and its exit as %+v", c.ids, task.record.ID, got, task.blameFill(exit))
+			}
 		}
 	}
 }

@@ -272,7 +272,7 @@ func (r *Runner) supervise(t *task, log *containerLog, image bool, start func() 
 		if end.Reason == container.Exited && err != nil {
 			end = t.unkept(err)
 		}
-		end = r.blamePause(t, end)
+		end = t.blameFill(r.blamePause(t, end))
 		end.Detail, end.Usage = r.withMessage(t, end), usage()
 		end.OutputOnNode = r.cfg.Store == nil && isResult(end)
 		end = t.settle(end)

@@ -39,6 +39,8 @@ type task struct {
 	endedSessions map[int]bool  // Of the daemons that have been killed, which may just have forked.
 	heldUp        atomic.Bool   // It is paused, or wants more CPU than batch has.
 
+	filled atomic.Pointer[func() bool] // See [Runner.NoteShortage].
+
 	weighted atomic.Bool // Its threads are to have the normal policy.
 
 	mu        sync.Mutex

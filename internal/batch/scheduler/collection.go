@@ -41,6 +41,7 @@ type Exit struct {
 	node      string
 	team      string
 	recipe    recipe
+	failed    bool // The task has, whatever becomes of its output.
 	due       mono.Time
 	failing   mono.Time // Since when, or zero.
 	retried   bool      // It counts in retrying.
@@ -53,7 +54,10 @@ func (c *Core) collect(now mono.Time, t *task) {
 }
 
 func (c *Core) addExit(now mono.Time, t *task) {
-	c.pushExit(Exit{Task: t.id, Container: t.Last, node: t.Node, team: t.job.teamName(), recipe: c.recipes([]TaskID{t.id})[0], due: now})
+	c.pushExit(Exit{
+		Task: t.id, Container: t.Last, node: t.Node, team: t.job.teamName(), recipe: c.recipes([]TaskID{t.id})[0],
+		failed: outcome(t.End) != Succeeded, due: now,
+	})
 }
 
 func (c *Core) startCollecting(t *task) {

@@ -153,6 +153,7 @@ type nodeOutput struct {
 	subletv1connect.SchedulerServiceClient
 	outputs map[container.Output][]byte
 	gone    atomic.Bool
+	cut     bool // No read ends well.
 }
 
 const droppedBytes = 1000 // Of standard error.
@@ -166,7 +167,10 @@ func (n *nodeOutput) ReadLogs(_ context.Context, r *v1.ReadLogsRequest) (*v1.Rea
 	}
 	from := max(r.GetOffset(), int64(droppedBytes*oneIf(r.GetStderr())))
 	to := min(from+50_001, int64(len(data)))
-	return &v1.ReadLogsResponse{Data: data[from:to], Offset: from, NextOffset: to, Done: to == int64(len(data))}, nil
+	if n.cut && from == to {
+		return nil, connect.NewError(connect.CodeNotFound, errors.New("the node has lost the rest"))
+	}
+	return &v1.ReadLogsResponse{Data: data[from:to], Offset: from, NextOffset: to, Done: to == int64(len(data)) && !n.cut}, nil
 }
 
 func (n *nodeOutput) serve(s *Scheduler) {
@@ -174,10 +178,12 @@ func (n *nodeOutput) serve(s *Scheduler) {
 }
 
 // exit has a task exit with 0 on a node with no store.
-func (s lone) exit(id TaskID) {
+func (s lone) exit(id TaskID) { s.end(id, container.Exited) }
+
+func (s lone) end(id TaskID, reason container.Reason) {
 	name := container.ID(appendID(nil, s.replica.head.Load().GetQueue(), id, "1", 1))
 	s.withCore(func(now mono.Time, c *Core) {
-		c.Ended(now, &container.Record{ID: name, State: container.Ended, End: container.End{Reason: container.Exited, OutputOnNode: true}})
+		c.Ended(now, &container.Record{ID: name, State: container.Ended, End: container.End{Reason: reason, OutputOnNode: true}})
 	})
 	signal(s.term.Load().exited)
 }
@@ -285,6 +291,29 @@ func TestADetachedTasksLogOutlivesItsNode(t *testing.T) {
 	logs := client.Logs{Brokers: client.NewBrokers([]string{s.address}, operator.ClientTLSFor(pki.Scheduler), nil), ID: task.Last}
 	if err := logs.Copy(t.Context(), &got, false); task.State != Succeeded || err != nil || got.String() != "the answer\n" {
 		t.Errorf("it is %v, and its log is %q: %v", task.State, &got, err)
+	}
+}
+
+func TestTheQueueKeepsACutLogOnlyOfAFailureAndSaysThatItIsCut(t *testing.T) {
+	log := bytes.Repeat([]byte("and so on\n"), 200_000)
+	node, ca := &nodeOutput{outputs: map[container.Output][]byte{{}: log}, cut: true}, pkitest.New(t)
+	s, operator := alone(t, ca, t.TempDir(), false, node.serve), ca.Credentials(pki.Operator, "op")
+	detach := func() TaskID { return must(remoteAs(operator, s.address).Detach(t.Context(), jobSpec()(0))) }
+	exited := detach()
+	s.exit(exited)
+	for task := (Task{}); task.Kills == 0; {
+		if task = must(s.Wait(t.Context(), anyone, exited, time.Millisecond)); task.State.Final() {
+			t.Fatalf("with cut output, it is %+v", task)
+		}
+	}
+	id := detach()
+	s.end(id, container.OverDisk)
+	task := must(s.Wait(t.Context(), anyone, id, time.Minute))
+	node.gone.Store(true)
+	var got bytes.Buffer
+	logs := client.Logs{Brokers: client.NewBrokers([]string{s.address}, operator.ClientTLSFor(pki.Scheduler), nil), ID: task.Last}
+	if err := logs.Copy(t.Context(), &got, true); task.State != Failed || connect.CodeOf(err) != connect.CodeNotFound || !bytes.Equal(got.Bytes(), log) {
+		t.Errorf("it is %v, and its log has %d bytes of %d: %v", task.State, got.Len(), len(log), err)
 	}
 }
 

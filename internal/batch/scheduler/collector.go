@@ -109,10 +109,7 @@ func (c *collector) readAll() error {
 		return err
 	}
 	for _, file := range specs[0].Outputs {
-		err := c.read(container.Output{File: file})
-		if connect.CodeOf(err) == connect.CodeNotFound && strings.Contains(err.Error(), container.NotWritten) {
-			c.parts = c.parts[:len(c.parts)-1]
-		} else if err != nil {
+		if err := c.read(container.Output{File: file}); err != nil {
 			return err
 		}
 	}
@@ -125,7 +122,17 @@ func (c *collector) read(output container.Output) error {
 	logs := client.Logs{Brokers: c.from, ID: c.exit.Container, Output: output}
 	err := logs.Copy(c.term.ctx, c, true)
 	part.Start = logs.Dropped
-	return err
+	switch {
+	case connect.CodeOf(err) != connect.CodeNotFound:
+		return err
+	case output.File != "" && strings.Contains(err.Error(), container.NotWritten):
+		c.parts = c.parts[:len(c.parts)-1]
+	case c.exit.failed: // What there is may tell why.
+		part.Cut = true
+	default:
+		return err
+	}
+	return nil
 }
 
 func (c *collector) Write(data []byte) (int, error) {

@@ -107,6 +107,9 @@ func (s *store) readOutput(task TaskID, r *v1.ReadLogsRequest) (*v1.ReadLogsResp
 		}
 		at = from + int64(len(reply.GetData()))
 	}
-	reply.NextOffset, reply.Done = part.GetStart()+at, at >= part.GetSize()
+	if part.GetCut() && at == from {
+		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("its node did not keep the rest of the output of %s", r.GetId()))
+	}
+	reply.NextOffset, reply.Done = part.GetStart()+at, at >= part.GetSize() && !part.GetCut()
 	return reply, nil
 }

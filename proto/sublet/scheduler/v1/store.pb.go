@@ -468,8 +468,10 @@ type OutputPart struct {
 	Stderr bool                   `protobuf:"varint,1,opt,name=stderr,proto3" json:"stderr,omitempty"`
 	File   string                 `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"`
 	// The offset of the first byte that the node still had.
-	Start         int64 `protobuf:"varint,3,opt,name=start,proto3" json:"start,omitempty"`
-	Size          int64 `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
+	Start int64 `protobuf:"varint,3,opt,name=start,proto3" json:"start,omitempty"`
+	Size  int64 `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
+	// The node could not vouch for the end of it. Only a task that failed has such a part.
+	Cut           bool `protobuf:"varint,5,opt,name=cut,proto3" json:"cut,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -530,6 +532,13 @@ func (x *OutputPart) GetSize() int64 {
 		return x.Size
 	}
 	return 0
+}
+
+func (x *OutputPart) GetCut() bool {
+	if x != nil {
+		return x.Cut
+	}
+	return false
 }
 
 // The spec of a new task.
@@ -1607,13 +1616,14 @@ const file_sublet_scheduler_v1_store_proto_rawDesc = "" +
 	"\n" +
 	"OutputHeld\x12\x12\n" +
 	"\x04team\x18\x01 \x01(\tR\x04team\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"b\n" +
+	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"t\n" +
 	"\n" +
 	"OutputPart\x12\x16\n" +
 	"\x06stderr\x18\x01 \x01(\bR\x06stderr\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\tR\x04file\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\x03R\x05start\x12\x12\n" +
-	"\x04size\x18\x04 \x01(\x03R\x04size\".\n" +
+	"\x04size\x18\x04 \x01(\x03R\x04size\x12\x10\n" +
+	"\x03cut\x18\x05 \x01(\bR\x03cut\".\n" +
 	"\bAddition\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04spec\x18\x02 \x01(\fR\x04spec\"\xf1\x02\n" +

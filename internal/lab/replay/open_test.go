@@ -63,3 +63,10 @@ func TestAnUnprobedServiceThatOnlyJustMeetsItsTargetAloneMeetsItBesideBatch(t *t
 	_, err := DrawSurge(6400230).Run(t.Context(), Options{})
 	knownbug.Shows(t, "unprobed-service-near-its-target", "^restore on rollout-", err)
 }
+
+func TestAWipedNodeLendsAgainSoonAfterTheLastFault(t *testing.T) {
+	for _, seed := range []uint64{881666, 901608} {
+		_, err := Draw(seed).Run(t.Context(), Options{})
+		knownbug.Shows(t, "wiped-node-returns-late", "^no recovery: the scheduler has no grant of epoch ", err)
+	}
+}

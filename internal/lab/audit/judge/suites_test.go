@@ -124,6 +124,13 @@ var operatorTales = map[string]func(t *tale, bad bool){
 		t.end(20.4, "x", record.StateEnded, drained, "3", "4")
 		t.surge(record.Size{CPU: pick[int64](bad, 800, 400)}, 0.8, 0)
 	},
+	"notice-given/it wrote after the closure, and did not say so": func(t *tale, bad bool) {
+		t.close(record.StopAll, 0, record.Size{})
+		t.askFor(record.Task{ID: "x", Notice: time.Minute})
+		t.live("x", 11, pick(bad, 19.75, 20.75), 0)
+		t.end(pick(bad, 20.4, 21.4), "x", record.StateEnded, drained, "3", "4")
+		t.surge(record.Size{CPU: 800}, 0.8, 0)
+	},
 	"restart-kills-nothing/its own deadline": func(t *tale, bad bool) {
 		t.askFor(record.Task{ID: "x", Deadline: 9 * time.Second})
 		t.live("x", 11, 21, 0)

@@ -20,4 +20,7 @@ ledger does not miss it. The node itself must enrol again, so `pki enrol` shows 
 **Still open** (`restored-ca-frees-an-unseen-name`). A node that has never linked, or has been away for over a day, is on no record but its own disk. Its name can go to a token that is made after the restore.
 The two are then clones, of which one links at a time. Closing that takes a table of every name in the ledger.
 
-**Tests.** `TestARestoreFreesNoNameOfANode`, `TestAFileOfAnEarlierReleaseMayLackANodesName`.
+**The test of the fix** put the ledger back too, so no mark showed the restore. A certificate that the file has lost now shows it, as soon as any holder calls with one. Until then names are given away.
+It also found that a missing node which 0.2.0 revoked must be revoked again. That stays: the file can't tell an upgrade from the restore of a backup after which that name enrolled again.
+
+**Tests.** `TestALostCertificateShowsARestoreThatTheLedgerDoesNot`, `TestARestoreFreesNoNameOfANode`, `TestAFileOfAnEarlierReleaseMayLackANodesName`.

@@ -298,7 +298,7 @@ func (s *Store) noteLeft(shown *x509.Certificate) error {
 		h.Certificates = append(h.Certificates, certificate{
 			Serial: pki.Serial(shown), Key: key, Issued: t.now, Expires: shown.NotAfter, Enrolment: key, Left: true, Lost: true,
 		})
-		return t.takeOnTrust(&h, shown, nil)
+		return cmp.Or(t.takeOnTrust(&h, shown, nil), t.noteRestored(shown.NotBefore.Add(pki.Backdate+time.Second)))
 	})
 }
 

@@ -238,3 +238,22 @@ func TestARotationWaitsForARefusedHolderThatHasNotEnrolledAgain(t *testing.T) {
 		t.Errorf("the next step gives %v", err)
 	}
 }
+
+func TestALostCertificateShowsARestoreThatTheLedgerDoesNot(t *testing.T) {
+	s := newStore(t)
+	backup := must(os.ReadFile(s.path))
+	lost := leaf(s.Issue(named(pki.Node, "n")))
+	check(os.WriteFile(s.path, backup, 0o600))
+	must(s.level(nil)) // The ledger was put back too.
+	wantRefusal(t, second(s.renew(lost, someKey(), false)), "enrol again")
+	token := must(s.Invite(anyNode, time.Hour, "ca:1"))
+	for _, name := range []string{"n", "yet-to-call"} {
+		if got := must(s.doubt(token.Secret, named(pki.Node, name).Identity, "key")); got != nameMayBeTaken {
+			t.Errorf("of %s, the doubt is %d", name, got)
+		}
+	}
+	must(s.Revoke(named(pki.Node, "n").Identity))
+	if got := must(s.doubt(token.Secret, named(pki.Node, "n").Identity, "key")); got != nameIsFree {
+		t.Errorf("after a revocation, the doubt is %d", got)
+	}
+}

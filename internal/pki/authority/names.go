@@ -71,7 +71,7 @@ func (s *Server) checkUnused(ctx context.Context, id pki.Identity, shown []*x509
 			s.warn("can't ask whether a name is in use", "broker", address, "cause", err)
 		case taken:
 			return refuse("%v is in the fleet, with a certificate that the authority may have lost in a restore; "+
-				"if this machine replaces it, run 'sublet pki revoke node %s' first, or use a token with that name", id, id.Name)
+				"if this machine replaces it, use a token with that name, or revoke the name first if 'sublet pki list' has it", id)
 		default:
 			return nil
 		}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 )
 
 // A file that is put back has tokens that were used or withdrawn since. So the ledger's list of revoked serials holds one more
@@ -109,9 +110,17 @@ func (t *tx) doubtIfEarly() error {
 	if !slices.ContainsFunc(entries, func(e entry[holder]) bool { return e.value.hasEarly(t.now) }) {
 		return err
 	}
-	sp, problem := t.spending()
+	return cmp.Or(err, t.noteRestored(t.now))
+}
+
+// noteRestored takes the news that the file may lack what happened at some time, unless a restore was found after that.
+func (t *tx) noteRestored(lacks time.Time) error {
+	sp, err := t.spending()
+	if err != nil || sp.Restored > mark(lacks.UnixNano()) {
+		return err
+	}
 	sp.Restored = mark(t.now.UnixNano())
-	return cmp.Or(err, problem, t.put(headBucket, spendingKey, sp))
+	return t.put(headBucket, spendingKey, sp)
 }
 
 // settingUp reports whether there may be no ledger yet to ask, as when the first brokers enrol.

@@ -52,6 +52,18 @@ So a proof does exist for the full disk, and it is the last row. It was tried by
 and mounts that outlive the agent. All of batch's writes would pass through the loop device's kernel threads and a second file cache, which the promise to services would have to be shown for anew.
 For the snapshot none exists short of a checksum of each write: all that the kernel keeps in memory is as it would be had the command cut its own file.
 
+A third attempt asked whether that proof, or a smaller one, could be made safe. These were judged on paper.
+
+| Design | Why not |
+| --- | --- |
+| The file system in a file | A full disk then fails writes of its journal too, so it aborts, and the checkpoint of a task that was only evicted goes with it. `scratch` becomes an error that the command sees, in place of `over_disk`, which is a new way to exit 0 with a cut file. A mount must outlive the agent and be found by the next, also in another mount namespace. And the loop device's threads would write for throttled batch, under locks that the services need |
+| A project quota | It bounds what a folder takes, and reserves nothing. The other program takes the free blocks all the same |
+| Preallocation | Blocks belong to a file, and nobody knows which files the command will write, or how long. Giving up a ballast needs the very look that comes too late |
+| The kernel's count of failed writes, [as the stamps now read it](bug-a-failed-write-gave-zeros.md) | It counts write-back. A refused `write` never gets that far, as `syncfs` showed |
+| `fanotify` on the whole file system, to hear of the `fallocate` | One that fails after it has taken every block sends no event, and no event says how much was free |
+
+The first would trade a fault that needs another program's `fallocate`, and a command that ignores `ENOSPC`, for new ones on every start. None of them sees a snapshot.
+
 None of these is in the product. In the open case of a full disk, the command was itself told `ENOSPC`, and chose to exit 0.
 
 **Cost.** A few system calls ten times a second while there are containers, and one more small process. A full disk ends all of a node's containers, also those that wrote nothing, and so does a pause of the whole machine for 20 s.

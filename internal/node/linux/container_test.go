@@ -43,7 +43,7 @@ func TestEndsAreToldApart(t *testing.T) {
 	r.start("missing", spec(64*grant.MiB, "no-such-program"))
 	r.start("no-dir", &container.Spec{Command: []string{"true"}, Dir: "/no/such", Request: shell("").Request})
 	r.start("tiny", spec(1, "true"))
-	r.awaitLeftovers()
+	r.awaitDaemons()
 	r.expectEnd("code", container.Exited, 42)
 	r.expectEnd("signal", container.Exited, 139)
 	r.expectEnd("missing", container.FailedToStart, 127)
@@ -111,7 +111,9 @@ func TestAContainerIsConfined(t *testing.T) {
 		`! (for i in $(seq 300); do setsid sleep 1000` + quietly + ` done)`,
 	} {
 		r.start(container.ID(fmt.Sprint(i)), spec(256*grant.MiB, "sh", "-c", check))
-		r.awaitLeftovers()
+		if strings.Contains(check, "setsid") {
+			r.awaitDaemons()
+		}
 		if end := r.end(container.ID(fmt.Sprint(i))); end.Reason != container.Exited || end.ExitCode != 0 {
 			t.Errorf("%s: %+v", check, end)
 		}

@@ -3,6 +3,8 @@
 package linux_test
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -11,6 +13,7 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/linux/linuxtest"
 )
@@ -30,6 +33,21 @@ func (r *rig) awaitLeftovers() {
 	}
 }
 
+// awaitDaemons fails unless all containers end within a test's patience. The node counts slowly while it is busy, so they also have
+// until it has counted a minute for another, which left no daemon.
+func (r *rig) awaitDaemons() {
+	r.t.Helper()
+	const clock = "clock"
+	began := time.Now()
+	r.start(clock, shell("sleep 1000 &"))
+	live := func(c host.Container) bool { return c.ID != clock && c.Phase == host.Live }
+	for ; slices.ContainsFunc(r.containers(), live); time.Sleep(host.Step) {
+		if waited := time.Since(began); waited > linuxtest.Patience && r.get(clock).Phase != host.Live || waited > 10*time.Minute {
+			r.t.Fatalf("after %v, some still run: %+v", waited, r.containers())
+		}
+	}
+}
+
 // Each of these could still add to the output, and none can be told from one that never would.
 func TestExit0IsNoSuccessWhileALeftoverProcessMayHoldOutput(t *testing.T) {
 	r := open(t, newNode(t, 2))
@@ -38,6 +56,7 @@ func TestExit0IsNoSuccessWhileALeftoverProcessMayHoldOutput(t *testing.T) {
 	stories := map[container.ID]struct{ script, output, said string }{
 		"filter":  {fifo + "{ sort pipe >sorted; cat sorted; } | cat" + fed, "", running},
 		"unread":  {"seq 1000 | (sleep 1000) &", "", running},
+		"ticking": {"while sleep 1; do echo tick; done &", "", running},
 		"late":    {"(sleep 1000; echo late) &", "", running},
 		"quiet":   {"(sleep 1000; echo late >out)" + quietly + " : >out", "out", running},
 		"session": {"exec setsid sh -c '(sleep 1000; echo late >>out)" + quietly + " : >out'", "out", running},
@@ -53,7 +72,7 @@ func TestExit0IsNoSuccessWhileALeftoverProcessMayHoldOutput(t *testing.T) {
 		r.start(id, s)
 	}
 	r.start("failed", shell("sleep 1000 & exit 42"))
-	linuxtest.Eventually(t, "a deadline is lifted", func() bool { return r.get("late").Deadline == 0 })
+	linuxtest.Eventually(t, "a deadline is lifted", func() bool { return r.get("late").Deadline == 0 && r.get("ticking").Deadline == 0 })
 	r.awaitLeftovers()
 	for id, story := range stories {
 		if end := r.end(id); end.Reason != container.OverDisk || !strings.Contains(end.Detail, story.said) {
@@ -75,13 +94,28 @@ func TestADaemonIsEndedOnceAllElseHasFinished(t *testing.T) {
 		s.Outputs = []string{"out"}
 		r.start(id, s)
 	}
-	r.awaitLeftovers()
+	r.awaitDaemons()
 	for id := range stories {
 		r.expectEnd(id, container.Exited, 0)
 		if _, got := r.output(id); got != "done\n" {
 			t.Errorf("%s gave %q", id, got)
 		}
 	}
+}
+
+// Until it writes, it is just like ssh-agent.
+func TestATaskWhoseDaemonWouldAddToItsOutputDoesNotSucceedWithoutThat(t *testing.T) {
+	r := open(t, newNode(t, 1))
+	s := shell("echo first >out; " + daemon("sleep 1000; echo late >>out"))
+	s.Outputs = []string{"out"}
+	r.start("task", s)
+	r.awaitDaemons()
+	var broken error
+	if end := r.end("task"); end.Reason == container.Exited {
+		out, err := r.h.ReadLog("task", container.Output{File: "out"}, 0)
+		broken = errors.Join(fmt.Errorf("it exited with %d, and its output is %q", end.ExitCode, out.Data), err)
+	}
+	knownbug.Shows(t, "daemon-writes-too-late", `^it exited with 0, and its output is "first\\n"$`, broken)
 }
 
 func TestADaemonWithManyThreadsThatPollIsEnded(t *testing.T) {
@@ -100,6 +134,6 @@ open("up", "w").close()`
 	n.Containers.PIDs = 512
 	r := open(t, n)
 	r.start("pool", spec(256*grant.MiB, "sh", "-c", `/usr/bin/python3 -c "$0"`+quietly+" until test -e up; do sleep 0.1; done", pool))
-	r.awaitLeftovers()
+	r.awaitDaemons()
 	r.expectEnd("pool", container.Exited, 0)
 }

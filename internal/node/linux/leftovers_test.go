@@ -41,7 +41,7 @@ func TestWhatALeftoverProcessHasInHandArrives(t *testing.T) {
 	for id, story := range stories {
 		r.start(id, shell(story[0]))
 	}
-	r.awaitLeftovers()
+	r.awaitDaemons()
 	for id, story := range stories {
 		r.expectEnd(id, container.Exited, 0)
 		if _, got := r.output(id); got != story[1] {

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/mono"
 )
@@ -60,4 +61,15 @@ func TestLooksAtLeftoversAndCensusesShareOneAllowance(t *testing.T) {
 			t.Errorf("of ten seconds' reads, half of which a look took, censuses had %d", counted)
 		}
 	})
+}
+
+func TestALeftoverThatIsNoDaemonFailsItsTaskAfterAMinute(t *testing.T) {
+	left := newTask(Layout{RunDir: t.TempDir()}, record{ID: "left"})
+	var waited time.Duration
+	for ; left.doomed.Err() == nil && waited < time.Hour; waited += leftoverLook {
+		left.lookAtLeftovers(new(procReads), true)
+	}
+	if end := left.snapshot().End; waited != time.Minute || end.Reason != container.OverDisk {
+		t.Errorf("after %v it ended as %+v", waited, end)
+	}
 }

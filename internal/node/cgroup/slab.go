@@ -2,18 +2,62 @@
 
 package cgroup
 
-import "sublet.example/sublet/grant"
+import (
+	"errors"
+	"runtime"
 
-// dropKernelCaches frees the names and inodes that the kernel keeps for a v1 group whose processes have gone. v1 does not say
-// which of the kernel's memory could be dropped, so all of it counts as used, and after the group's removal it would count in
-// the parent for ever. The group's file cache goes too, so a usual amount is left alone.
+	"golang.org/x/sys/unix"
+
+	"sublet.example/sublet/grant"
+)
+
+// DropNames drops the names and inodes that the kernel keeps for g, until they take at most so much or stop says so. Some of its
+// file cache goes with them. It sets no limit, so nothing can be killed for it. It reports whether trying again is of no use.
+func (g Group) DropNames(most grant.Bytes, stop func() bool) (stuck bool) {
+	const progress = 4 * grant.MiB
+	var reclaim file
+	before, err := g.names()
+	if err != nil || before <= most || reclaim.openFor(unix.O_WRONLY, g.path(Memory, "memory.force_empty", "memory.reclaim")) != nil {
+		return true
+	}
+	defer reclaim.close()
+	done := func() bool {
+		left, err := g.names()
+		return err != nil || left <= most || stop()
+	}
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	for again := true; again && !done(); {
+		err := interruptWhen(done, func() error { _, err := unix.Write(reclaim.fd, []byte("16M")); return err })
+		again = errors.Is(err, unix.EINTR) || g.V2 && err == nil // v1 ignores the amount, and returns once nothing more can go.
+	}
+	left, err := g.names()
+	return err != nil || left > most+progress && max(left-before, before-left) < progress
+}
+
+// names returns what the kernel could drop besides file cache. On v1 it is all of the kernel's memory.
+func (g Group) names() (grant.Bytes, error) {
+	if g.V2 {
+		n, err := readKey(g.path(Memory, "", "memory.stat"), "slab_reclaimable")
+		return grant.Bytes(n), err
+	}
+	var n int64
+	err := readNumbers(g.path(Memory, "memory.kmem.usage_in_bytes", ""), &n)
+	return grant.Bytes(n), err
+}
+
+// dropKernelCaches frees the names and inodes that the kernel keeps for a group whose processes have gone. After its removal they
+// would pass to the parent, where nothing bounds them. On v1 they would also count as used for ever.
+// The group's file cache goes too, so a usual amount is left alone.
 func (g Group) dropKernelCaches() {
 	const usual = 16 * grant.MiB
-	var kernel int64
-	if g.V2 || g.Dirs[Memory] == "" || readNumbers(g.path(Memory, "memory.kmem.usage_in_bytes", ""), &kernel) != nil || grant.Bytes(kernel) <= usual {
+	if g.Dirs[Memory] == "" {
+		return
+	}
+	if kernel, err := g.names(); err != nil || kernel <= usual {
 		return
 	}
 	if pids, err := readIDs(g.path(Memory, "cgroup.procs", "")); err == nil && len(pids) == 0 && len(g.Children()) == 0 {
-		_ = write(g.path(Memory, "memory.force_empty", ""), "0") // What stays is counted as used, which only lends less.
+		g.DropNames(0, func() bool { return false })
 	}
 }

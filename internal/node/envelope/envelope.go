@@ -98,7 +98,7 @@ func (b *Bounds) raceAhead() time.Duration {
 	return min(max(host.Step, duration(b.Loan.Window)), Restore/4)
 }
 
-// Clamp lowers o to the bounds of the last Look. It alone sets Hurry, Clearing, WakeAt, Cache, MostStarts and ClearTime.
+// Clamp lowers o to the bounds of the last Look. It alone sets Hurry, Clearing, WakeAt, Cache, Names, MostStarts and ClearTime.
 func (e *Envelope) Clamp(s *host.Sample, containers []host.Container, o *Orders) {
 	r := reclaim{Envelope: e, now: s.At, containers: containers, orders: o}
 	e.breaker.shut = e.breaker.shut && (e.breaker.open(s.At) || e.last.Clearing)
@@ -117,6 +117,7 @@ func (e *Envelope) Clamp(s *host.Sample, containers []host.Container, o *Orders)
 	}
 
 	l.Memory, l.Cache, l.WakeAt = min(l.Memory, max(0, e.Idle-e.Reserve/2)), e.Loan.cache(s), e.running+e.wakeGap()
+	l.Names = e.Loan.names(s)
 	e.growth.plan(e, containers, !e.breaker.open(s.At) && !e.holding)
 	e.growth.clamp(containers, l)
 	e.last = *l

@@ -81,3 +81,10 @@ func (n *Loan) cache(s *host.Sample) grant.Bytes {
 	least := grant.Bytes(max(2, n.capacity) * float64(leastForACore))
 	return max(0, n.Unrequested-s.BatchMemory) + max(least, grant.Bytes((n.Budget-n.Cost)/cachePrice))
 }
+
+// names returns how much batch may keep of the kernel's names and inodes. No kill frees them, and a service's one thread may have
+// to drop them all, at 4 s a GiB. So beyond a little they stay where no service can claim them, and leave half of that to file cache.
+func (n *Loan) names(s *host.Sample) grant.Bytes {
+	const least = 96 * grant.MiB
+	return least + max(0, n.Unrequested-s.BatchMemory)/2
+}

@@ -111,6 +111,8 @@ type Limits struct {
 	WakeAt grant.Bytes
 	// Cache is the most file cache that batch may keep, dirty or clean. Zero means as much as fits Memory.
 	Cache grant.Bytes
+	// Names is the most that the kernel may keep of the names and inodes of files that batch has looked up. Zero means no bound.
+	Names grant.Bytes
 	// Clearing keeps the last Sample's Held services waiting, for at most LongestHold each.
 	Clearing bool
 	// Containers bounds single containers. The slice is the caller's, and is valid only during the call.

@@ -165,6 +165,7 @@ func (e *enforcer) Enforce(l host.Limits) error {
 	cpuErr := e.limitCPU(now, l.CPU, lifted, claim > 0)
 	trimmed := e.trimmed(l.Cache, last.batch)
 	cacheErr := e.cache.follow(e.memory.group, e.memory.limiter, trimmed, &last.batch)
+	e.table.TrimNames(l.Names)
 	memoryErr := e.memory.follow(l.Memory+e.unheld, last.batch.Used, claim+e.unheld, dying)
 	if trimmed < l.Memory+e.unheld { // The cap must rise before growth has pushed out all the cache.
 		headroom = min(headroom, l.Cache/32)

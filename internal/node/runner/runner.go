@@ -330,6 +330,7 @@ func (r *Runner) tidy(t *task, seal func() error, end container.End) {
 	}
 	r.logs.retire(kept.ID, owedFor)
 	t.awaitCalm()
+	t.namesDrop.Wait() // Or the kernel would wait for it, holding the lock of all cgroups.
 	r.removals.enter()
 	r.complain(t.group.Remove())
 	r.removals.leave()

@@ -43,6 +43,8 @@ type task struct {
 
 	weighted atomic.Bool // Its threads are to have the normal policy.
 
+	namesDrop sync.WaitGroup // None begins once it is Dying.
+
 	mu        sync.Mutex
 	state     host.Container
 	meter     *cgroup.Meter // Nil until the group is there, and once it is Gone.
@@ -51,6 +53,7 @@ type task struct {
 	usage     cgroup.Usage // The last reading.
 	inodesAt  mono.Time    // When its files in /dev/shm were last counted.
 	inodesOf  grant.Bytes  // The kernel's memory then.
+	names     names
 	pause     pause
 	sweep     sweep
 	teardown  teardown

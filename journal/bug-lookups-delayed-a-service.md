@@ -1,0 +1,26 @@
+# A task's lookups made a service wait for its memory
+
+**Found by** the independent test of the node.
+
+**How it showed.** A task looked up 3.8 million missing names, within its request, and held 1,680 MiB. A service with one thread then had its request after 4 to 8.5 s. Beside as much
+heap it took 0.3 s.
+
+**Cause.** The kernel keeps an entry for each name. The envelope priced those as small pages on cgroup v1, and took them for free on v2. But they cost about 4 core-seconds a GiB, and
+no kill frees them: the service's own reclaim does.
+
+**Fix.** The envelope bounds them with `Limits.Names`: 96 MiB, and half of the unrequested memory that batch does not hold. Past that, the node drops those of each container that has more than its
+share, with `memory.force_empty` or `memory.reclaim`. v1 does not tell names from pipes, so what a drop leaves is remembered, and only growth starts another. A group's names now also go
+before its removal on v2. The same task held at most 229 MiB, and the service had its request after 225 ms.
+
+| Also considered | Why not |
+| --- | --- |
+| Pricing them as files in `/dev/shm` | It kills tasks for what can be dropped, and the kill frees none of it |
+| A fifteenth of the bound on file cache (tried) | That bound counts on many cores, and one thread may have to drop them all. It allowed 486 MiB, or 2 s |
+| Lowering the container's limit, so that it drops its own | The kernel would kill it if the memory turned out to be pipes |
+
+**Cost.** Such a container loses its file cache at each drop, and on v2 at its end. The agent does the dropping, which took about a third of a core for this task.
+
+**Not bounded.** Up to 8 MiB for each running container, and 16 MiB for each that has ended. Anything on v2 before Linux 5.19, which has no `memory.reclaim`. One thread drops a container's
+names, here three times as fast as one thread made them, so a task with many such threads may get ahead. None of these was tried.
+
+**Tests.** `TestNamesThatARunningContainerLookedUpAreDropped`, `TestBatchKeepsManyNamesOnlyWhereNoServiceCanClaimTheirRoom`.

@@ -23,3 +23,14 @@ The last column has all fixes together. The count's age alone only traded 990041
 **A test changed.** `TestATakeoverInARaceSparesWhatWasSheltered` began from a loan that is now too large. Its service now starts 8,000 MiB lower, and grows at the same pace to the same point. It still fails without the fix that it is for.
 
 **Tests.** One for each fix in `joined_test.go` of `internal/node/envelope`, and the seeds in `late_test.go` of `internal/lab/replay`.
+
+## Still open
+
+Of 3,234 new hostile surges, two restore late. Both seeds held before these fixes, but their groups failed then too: 2 and 3 runs of 100 before, and 4 and 6 after. That is too few to tell whether they got worse. No fix was tried.
+
+| Seed | What the trace shows |
+| --- | --- |
+| 12200887, 3 s | On 160 full cores, a round for the containers' third was followed within a second by 16 more kills |
+| 12200043, 2.2 s | On a full machine, a bad step was followed at once by three hurried victims, whose queue took 1.9 s to work off |
+
+`TestTheEnvelopeAloneKeepsThePromisesUnderAHostilePlanner` is expected to fail.

@@ -70,3 +70,10 @@ func TestAWipedNodeLendsAgainSoonAfterTheLastFault(t *testing.T) {
 		knownbug.Shows(t, "wiped-node-returns-late", "^no recovery: the scheduler has no grant of epoch ", err)
 	}
 }
+
+func TestTheEnvelopeAloneKeepsThePromisesUnderAHostilePlanner(t *testing.T) {
+	for seed, broken := range map[uint64]string{12200043: "^restore on spikes-", 12200887: "^restore on jump-"} {
+		_, err := DrawSurge(seed).Hostile().Run(t.Context(), Options{})
+		knownbug.Shows(t, "hostile-planner-breaks-through", broken, err)
+	}
+}

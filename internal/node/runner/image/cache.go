@@ -9,50 +9,83 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 
+	"github.com/containerd/containerd/v2/client"
+	"github.com/containerd/errdefs"
+	"github.com/opencontainers/go-digest"
 	"golang.org/x/sys/unix"
 )
 
-// uncached holds the layers whose pages have been dropped from the file cache.
-//
 // What containerd unpacks stays cached at its own cost, where no limit of batch's reaches. Once batch has read such pages, the
-// kubelet takes them for used memory, and killing batch would not free them. Pages that batch has to read in are charged to it.
-type uncached struct {
-	layers sync.Map // Of a folder, which containerd never names twice, to its *layerState.
-}
+// kubelet takes them for used memory, and killing batch would not free them. So a layer is written out and dropped from the cache
+// before its first use. Pages that batch has to read in are charged to it.
 
-type layerState struct {
+// layer is what is known of one unpacked folder.
+type layer struct {
 	mu      sync.Mutex
 	dropped bool
+	spoiled error // A failed write, which leaves zeros. The kernel tells of it only once.
 }
 
-// ensure returns once each layer has been dropped, by this call or an earlier one.
-func (u *uncached) ensure(ctx context.Context, layers []string) error {
-	for _, dir := range layers {
-		known, _ := u.layers.LoadOrStore(dir, &layerState{})
-		if err := known.(*layerState).drop(ctx, dir); err != nil {
-			return fmt.Errorf("dropping an image from the file cache: %w", err)
+func awaitWrites(fd int) error {
+	return unix.SyncFileRange(fd, 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+}
+
+// settle returns once each layer of a view is on the disk, and out of the cache. The folders are in order from the top, and
+// chain, which names their snapshots, from the bottom.
+func (s *Store) settle(ctx context.Context, c *client.Client, view string, folders []string, chain []digest.Digest) error {
+	for i, dir := range folders {
+		known, _ := s.layers.LoadOrStore(dir, &layer{})
+		spoiled, err := known.(*layer).drop(ctx, dir, s.awaitWrites)
+		if spoiled {
+			s.discard(ctx, c, view, chain[max(0, len(chain)-1-i):])
+		}
+		if err != nil {
+			return fmt.Errorf("writing an image to the disk: %w", err)
 		}
 	}
 	return nil
 }
 
+// discard removes a view and its top layers, so that they are unpacked again, into new folders. containerd refuses while
+// another start has a view of them, and that one then does the same.
+func (s *Store) discard(ctx context.Context, c *client.Client, view string, top []digest.Digest) {
+	select {
+	case s.pulling <- struct{}{}: // An unpack may be about to build on them.
+		defer func() { <-s.pulling }()
+	case <-ctx.Done():
+		return
+	}
+	snapshots := c.SnapshotService(snapshotter)
+	err := snapshots.Remove(ctx, view)
+	for _, name := range slices.Backward(top) {
+		if err == nil || errdefs.IsNotFound(err) {
+			err = snapshots.Remove(ctx, name.String())
+		}
+	}
+}
+
 // drop starts every write before it waits for any, since only clean pages go. A sync of the disk would wait for the services' writes too.
-func (l *layerState) drop(ctx context.Context, dir string) error {
+func (l *layer) drop(ctx context.Context, dir string, await func(fd int) error) (spoiled bool, _ error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.dropped {
-		return nil
-	}
-	if err := eachFile(ctx, dir, func(fd int) error { return unix.SyncFileRange(fd, 0, 0, unix.SYNC_FILE_RANGE_WRITE) }); err != nil {
-		return err
+	if l.dropped || l.spoiled != nil {
+		return l.spoiled != nil, l.spoiled
 	}
 	err := eachFile(ctx, dir, func(fd int) error {
-		return cmp.Or(unix.SyncFileRange(fd, 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT), unix.Fadvise(fd, 0, 0, unix.FADV_DONTNEED))
+		l.spoiled = unix.SyncFileRange(fd, 0, 0, unix.SYNC_FILE_RANGE_WRITE)
+		return l.spoiled
 	})
+	if err == nil {
+		err = eachFile(ctx, dir, func(fd int) error {
+			l.spoiled = await(fd)
+			return cmp.Or(l.spoiled, unix.Fadvise(fd, 0, 0, unix.FADV_DONTNEED))
+		})
+	}
 	l.dropped = err == nil
-	return err
+	return l.spoiled != nil, err
 }
 
 func eachFile(ctx context.Context, dir string, do func(fd int) error) error {

@@ -3,6 +3,9 @@
 package image
 
 import (
+	"cmp"
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -50,5 +53,37 @@ func TestAContainerFindsNoneOfItsImageInAnothersCache(t *testing.T) {
 	}
 	if _, pages := cached("second"); pages == 0 {
 		t.Error("what the first container read was dropped for the second")
+	}
+}
+
+func TestALayerWhoseWriteFailedIsUnpackedAgain(t *testing.T) {
+	r := newRig(t)
+	layerOf := func(name string) []byte {
+		return linuxtest.Layer(t, linuxtest.Entry{Name: name, Content: "right", Mode: 0o644})
+	}
+	names := []string{"top", "middle", "bottom"}
+	address, _ := linuxtest.Registry(t, oci.ImageConfig{}, layerOf(names[2]), layerOf(names[1]), layerOf(names[0]))
+	agent, spec := r.agent(), &container.Spec{Image: address + "/job:1", Login: good}
+	agent.awaitWrites = func(fd int) error {
+		path, err := os.Readlink(fmt.Sprint("/proc/self/fd/", fd))
+		if filepath.Base(path) != "middle" {
+			return err
+		}
+		agent.awaitWrites = awaitWrites
+		return cmp.Or(os.WriteFile(path, make([]byte, len("right")), 0), error(unix.EIO))
+	}
+	if _, err := agent.Prepare(t.Context(), "first", spec); !errors.Is(err, unix.EIO) {
+		t.Fatal("the start after a failed write:", err)
+	}
+	for id, s := range map[container.ID]*Store{"same-agent": agent, "next-agent": r.agent()} {
+		image, err := s.Prepare(t.Context(), id, spec)
+		if err != nil {
+			t.Fatal(id, err)
+		}
+		for i, name := range names {
+			if got, err := os.ReadFile(filepath.Join(image.Layers[i], name)); string(got) != "right" {
+				t.Errorf("%s: %s holds %q: %v", id, name, got, err)
+			}
+		}
 	}
 }

@@ -58,11 +58,12 @@ type Store struct {
 	// want one image then fetch it once.
 	pulling chan struct{}
 	logins  logins
-	cache   uncached
+	layers  sync.Map      // From a folder, which containerd never names twice, to its *layer.
 	group   *cgroup.Group // Of downloads. Nil leaves them in the caller's.
 	confine func(cgroup.Group) error
 
-	stallAfter time.Duration
+	stallAfter  time.Duration
+	awaitWrites func(fd int) error
 
 	mu     sync.Mutex
 	client *client.Client // Nil until containerd has first answered.
@@ -78,7 +79,10 @@ func New(socket string, allowed []string) (*Store, error) {
 			return nil, fmt.Errorf("%q is no pattern for a full name, such as docker.io/library/alpine:* or registry.example/team/", pattern)
 		}
 	}
-	return &Store{socket: socket, allowed: allowed, pulling: make(chan struct{}, 1), usedAt: map[string]time.Time{}, stallAfter: stallAfter}, nil
+	return &Store{
+		socket: socket, allowed: allowed, pulling: make(chan struct{}, 1), usedAt: map[string]time.Time{},
+		stallAfter: stallAfter, awaitWrites: awaitWrites,
+	}, nil
 }
 
 // Allow implements [runner.Images].
@@ -192,7 +196,7 @@ func (s *Store) view(ctx context.Context, c *client.Client, key string, ref refe
 	}
 	layers, err := layersOf(mounts)
 	if err == nil {
-		err = runner.NodeFault(s.cache.ensure(ctx, layers))
+		err = runner.NodeFault(s.settle(ctx, c, key, layers, identity.ChainIDs(slices.Clone(spec.RootFS.DiffIDs))))
 	}
 	cfg := spec.Config
 	stop, _ := signal.ParseSignal(cfg.StopSignal) // Most images have none.

@@ -10,7 +10,8 @@ no kill frees them: the service's own reclaim does.
 
 **Fix.** The envelope bounds them with `Limits.Names`: 96 MiB, and half of the unrequested memory that batch does not hold. Past that, the node drops those of each container that has more than its
 share, with `memory.force_empty` or `memory.reclaim`. v1 does not tell names from pipes, so what a drop leaves is remembered, and only growth starts another. A group's names now also go
-before its removal on v2. The same task held at most 229 MiB, and the service had its request after 225 ms.
+before its removal on v2. The same task held at most 229 MiB, and the service had its request after 114 and 225 ms. With three
+processes it was 130, 915 and 1,741 ms. The slowest had only 81 MiB to drop, and was not traced.
 
 | Also considered | Why not |
 | --- | --- |
@@ -21,6 +22,6 @@ before its removal on v2. The same task held at most 229 MiB, and the service ha
 **Cost.** Such a container loses its file cache at each drop, and on v2 at its end. The agent does the dropping, which took about a third of a core for this task.
 
 **Not bounded.** Up to 8 MiB for each running container, and 16 MiB for each that has ended. Anything on v2 before Linux 5.19, which has no `memory.reclaim`. One thread drops a container's
-names, here three times as fast as one thread made them, so a task with many such threads may get ahead. None of these was tried.
+names, here three times as fast as one thread made them, and it kept up with three. Many more may get ahead. None of these was tried.
 
 **Tests.** `TestNamesThatARunningContainerLookedUpAreDropped`, `TestBatchKeepsManyNamesOnlyWhereNoServiceCanClaimTheirRoom`.

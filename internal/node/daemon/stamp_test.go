@@ -11,6 +11,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
@@ -195,6 +196,22 @@ func TestAStamperIsReplacedAndLeavesWithTheLastContainer(t *testing.T) {
 	c.launch()
 	c.expectLastWords("task")
 	c.awaitExit(second)
+}
+
+func TestAStamperThatStoodStillStaysWithItsContainers(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	c.launch()
+	c.lastWords("task")
+	c.stamper(0)
+	c.killBoth()
+	release := c.holdStamper()
+	time.Sleep(4 * time.Second) // Longer than it outlasts the last container.
+	release()
+	c.awaitStamp()
+	c.exitUnwatched("task")
+	c.launch()
+	c.expectLastWords("task")
 }
 
 // holdStamper keeps it between two stamps until the result is called.

@@ -108,11 +108,11 @@ func (h *Host) checkLocal() {
 	found, _ := h.finder.findings() // Old ones will do.
 	state.floor = found.Floor
 	state.floor.Disk += h.cfg.DiskReserve
-	var margin Floor
+	reopening, margin := Floor{Disk: h.cfg.DiskReserve / 4, Files: filesReserve}, Floor{}
 	last := h.local.Load()
 	wasOpen := last == nil || last.closed == ""
 	if !wasOpen { // Or it would open again as soon as its victims were gone.
-		margin = Floor{Disk: h.cfg.DiskReserve / 4, Files: filesReserve}
+		margin = reopening
 	}
 	need := state.floor
 	need.Disk, need.Files = need.Disk+margin.Disk, need.Files+margin.Files
@@ -122,7 +122,7 @@ func (h *Host) checkLocal() {
 	if state.disk, unread = ReadDisk(h.cfg.StateDir); unread == nil {
 		h.runner.NoteRoom(state.disk.Free - need.Disk)
 		if ofFiles := state.disk.Files < need.leastFiles(); wasOpen && state.closed != "" && (ofFiles || state.disk.Free < need.Disk) {
-			h.runner.NoteShortage(ofFiles)
+			h.runner.NoteShortage(ofFiles, runner.Disk{Free: reopening.Disk, Files: reopening.Files})
 		}
 	}
 	if h.cfg.ImageDir != "" { // A pull onto a full disk would fail its task for good.

@@ -24,17 +24,22 @@ const (
 func (r *Runner) NoteRoom(room grant.Bytes) { r.room.Store(&room) }
 
 // NoteShortage finds the container that holds the most of a disk which has just run short, of inodes or else of space.
+// It finds none if all of them together hold under half of the margin with which the node opens again, since then another program took the rest.
 // Call it before they are killed for that. It does not wait for the count, and any goroutine may call it.
-func (r *Runner) NoteShortage(ofFiles bool) {
+func (r *Runner) NoteShortage(ofFiles bool, margin Disk) {
 	tasks := r.live.all()
 	filler := sync.OnceValue(func() (filler *task) {
-		most := Disk{trifleSize, trifleFiles}
+		most, all := Disk{trifleSize, trifleFiles}, Disk{}
 		for t := range tasks {
 			dir := r.cfg.scratch(t.record.ID)
 			size, files, _ := measureTree(dir, unnamedSize(t, dir), r.cfg.Scratch) // Its bound is count enough.
+			all = Disk{all.Free + size, all.Files + files}
 			if ofFiles && files > most.Files || !ofFiles && size > most.Free {
 				filler, most = t, Disk{size, files}
 			}
+		}
+		if ofFiles && 2*all.Files < margin.Files || !ofFiles && 2*all.Free < margin.Free {
+			return nil
 		}
 		return filler
 	})

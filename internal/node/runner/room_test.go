@@ -51,11 +51,14 @@ func TestOnlyTheLargestHolderIsNamedForAShortDisk(t *testing.T) {
 		ofFiles bool
 		ids     []container.ID
 		named   container.ID
+		margin  Disk
 	}{
-		{false, []container.ID{"idle", "large", "larger", "many"}, "larger"},
-		{true, []container.ID{"idle", "larger", "many"}, "many"},
-		{false, []container.ID{"idle"}, ""},
-		{true, []container.ID{"larger"}, ""},
+		{false, []container.ID{"idle", "large", "larger", "many"}, "larger", Disk{Free: 10 * grant.MiB}},
+		{false, []container.ID{"large", "larger"}, "", Disk{Free: 20 * grant.MiB}},
+		{true, []container.ID{"idle", "larger", "many"}, "many", Disk{Files: 2 * trifleFiles}},
+		{true, []container.ID{"many"}, "", Disk{Files: 4 * trifleFiles}},
+		{false, []container.ID{"idle"}, "", Disk{}},
+		{true, []container.ID{"larger"}, "", Disk{}},
 	} {
 		r := &Runner{cfg: Config{Options: Options{Scratch: grant.GiB}}, live: liveSet{tasks: map[*task]*cgroup.OOMWatch{}}}
 		r.cfg.StateDir = t.TempDir()
@@ -72,7 +75,7 @@ func TestOnlyTheLargestHolderIsNamedForAShortDisk(t *testing.T) {
 			}
 			r.live.add(&task{record: record{ID: id}}, nil)
 		}
-		r.NoteShortage(c.ofFiles)
+		r.NoteShortage(c.ofFiles, c.margin)
 		for task := range r.live.all() {
 			(*task.filled.Load())() // The count may be slow here.
 			want, exit := fault, container.End{Reason: container.Exited}

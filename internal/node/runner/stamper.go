@@ -128,12 +128,14 @@ func runStamper(at Layout, stateDir string) {
 	}()
 	go func() { // Apart, since it may hang with the disk.
 		writes := inheritWriteWatch(overlayFD, stateDir)
-		for neededAt := time.Now(); time.Since(neededAt) < stamperStays; time.Sleep(host.Step) {
+		for neededAt := time.Now(); ; time.Sleep(host.Step) {
 			if at.hasContainers() {
-				neededAt = time.Now()
 				if writes.vouch(at, stateDir) != nil {
 					break // A fault that it can't note must leave a gap.
 				}
+				neededAt = time.Now()
+			} else if time.Since(neededAt) >= stamperStays {
+				break
 			}
 		}
 		over <- struct{}{}

@@ -15,7 +15,7 @@ drafts now have a folder, which every save and every delete first removes. A nod
 nothing to rename. A stale node can remove a live one's draft too, which costs that one another try. The drafts of nodes that crashed go the same way. It costs a `mkdir`, an `rmdir` and a sync for each save.
 
 **In S3** the independent test of the node stalled a link for 20 s during a save's last part, with the same result. The mark is now read again once all parts are there. And the request that makes the object appear has
-`If-Match`, with the tag that the object had before that read, or `If-None-Match`. If a server refuses the upload although the tag is unchanged, it is tried again with no condition, and so are all for an hour.
+`If-Match`, with the tag that the object had before that read, or `If-None-Match`. If a server [keeps refusing](bug-one-503-lifted-the-fence.md) the upload although the tag is unchanged, it is tried again with no condition, and so are all for an hour.
 That costs a `HEAD` for each save, and on such a server one upload an hour. It was tried against SeaweedFS only.
 
 **Still open: `checkpoint-overtaken-in-s3`.** On a server that refuses or ignores conditions, a last request that is held up for a whole later attempt still wins. The next attempt then starts

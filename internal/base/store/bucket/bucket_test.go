@@ -92,6 +92,7 @@ func TestS3KeepsOutputAndCheckpoints(t *testing.T) {
 	keepsOutput(t, s)
 	keepsCheckpoints(t, s)
 	isFenced(t, location)
+	staysFenced(t, location)
 	savesWithoutConditions(t, location)
 	repeatsNoDelete(t, location)
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "wrong")

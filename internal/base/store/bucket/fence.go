@@ -5,6 +5,8 @@ import (
 	"io"
 	"net/http"
 	"path"
+	"regexp"
+	"sync/atomic"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -15,39 +17,55 @@ import (
 // A request may arrive long after it was sent. So the one that makes a checkpoint appear in S3 has a condition: the object is still
 // the one that was there before its node last found the checkpoint to be its own.
 
-// plainFor is how long uploads go without, after a server has refused a condition that held.
-const plainFor = time.Hour
+// Not every server knows conditions. Uploads go without for plainFor, once refusalsToLift that held were refused and none was taken.
+const (
+	plainFor       = time.Hour
+	refusalsToLift = 2
+)
 
 // fence travels in an upload's context.
 type fence struct {
 	conditional bool
-	tag         string    // Empty if there was no object.
-	rest        io.Reader // It is read past its size once all parts are there.
+	tag         string       // Empty if there was no object.
+	rest        io.Reader    // It is read past its size once all parts are there.
+	sent        *atomic.Bool // The request with the condition has gone out.
 }
 
 type fenceKey struct{}
 
 // fenced runs an upload of r. Any error leaves it to the caller to try again.
-func (s *s3) fenced(ctx context.Context, name string, r io.Reader, size int64, upload func(context.Context, io.Reader) error) error {
-	f := fence{rest: r}
-	if int64(mono.Now()) >= s.plainUntil.Load() {
-		tag, err := s.tagOf(ctx, name)
-		if err != nil && !isAnswer(err) {
+func (s *s3) fenced(ctx context.Context, name string, r io.Reader, size int64, upload func(context.Context, io.Reader) error) (err error) {
+	f := fence{conditional: int64(mono.Now()) >= s.plainUntil.Load(), rest: r, sent: new(atomic.Bool)}
+	if f.conditional {
+		if f.tag, err = s.tagOf(ctx, name); err != nil {
 			return err
 		}
-		f.tag, f.conditional = tag, err == nil
 	}
-	err := upload(context.WithValue(ctx, fenceKey{}, f), io.LimitReader(r, size))
-	if f.conditional && isAnswer(err) {
-		if tag, unknown := s.tagOf(ctx, name); unknown == nil && tag == f.tag { // Not every server knows conditions.
+	switch err = upload(context.WithValue(ctx, fenceKey{}, f), io.LimitReader(r, size)); {
+	case !f.sent.Load():
+	case err == nil:
+		s.refusals.Store(0)
+	case mayRefuseCondition(err):
+		if tag, unknown := s.tagOf(ctx, name); unknown == nil && tag == f.tag && s.refusals.Add(1) >= refusalsToLift {
 			s.plainUntil.Store(int64(mono.Now().Add(plainFor)))
 		}
 	}
 	return err
 }
 
-// isAnswer reports whether an error is the server's word.
-func isAnswer(err error) bool { return minio.ToErrorResponse(err).StatusCode != 0 }
+// passing matches the codes of a 400 that blame the link, the keys or the load.
+var passing = regexp.MustCompile(`Timeout|Body|Digest|Mismatch|Part|Token|Expired|Throttl|KMS`)
+
+// mayRefuseCondition reports whether a server that does not know conditions could have given an error.
+func mayRefuseCondition(err error) bool {
+	switch answer := minio.ToErrorResponse(err); answer.StatusCode {
+	case http.StatusPreconditionFailed, http.StatusNotImplemented:
+		return true
+	case http.StatusBadRequest:
+		return !passing.MatchString(answer.Code)
+	}
+	return false
+}
 
 func (s *s3) tagOf(ctx context.Context, name string) (string, error) {
 	info, err := s.client.StatObject(ctx, s.bucket, path.Join(s.prefix, name), minio.StatObjectOptions{})
@@ -73,6 +91,7 @@ func (t fencing) RoundTrip(request *http.Request) (*http.Response, error) {
 		f.conditional = false
 	}
 	if f.conditional {
+		f.sent.Store(true)
 		if request = request.Clone(request.Context()); f.tag == "" {
 			request.Header.Set("If-None-Match", "*")
 		} else {

@@ -92,18 +92,66 @@ func isFenced(t *testing.T, location string) {
 func savesWithoutConditions(t *testing.T, location string) {
 	for _, code := range []int{http.StatusBadRequest, http.StatusPreconditionFailed, http.StatusNotImplemented} {
 		s := through(t, location, func(w http.ResponseWriter, r *http.Request) bool {
-			refused := r.Header.Get("If-Match")+r.Header.Get("If-None-Match") != ""
+			refused := hasCondition(r)
 			if refused {
 				w.WriteHeader(code)
 			}
 			return refused
 		})
 		_, save, err := attempt(t, s, store.Attempt{Key: "plain", ID: container.ID(fmt.Sprint(code))}, 0)
-		if check(t, err); save(s) == nil {
-			t.Errorf("no condition met a %d", code)
+		if check(t, err); save(s) == nil || save(s) == nil {
+			t.Errorf("the condition did not meet a %d twice", code)
 		}
 		check(t, save(s))
 	}
+}
+
+func staysFenced(t *testing.T, location string) {
+	looks := func(r *http.Request) bool { return r.Method == http.MethodHead }
+	isPart := func(r *http.Request) bool { return r.URL.Query().Has("partNumber") }
+	for i, fault := range []struct {
+		of            func(*http.Request) bool
+		status, times int
+		code          string
+		size          int
+	}{
+		{looks, http.StatusServiceUnavailable, 3, "", 0}, // The client tries so often.
+		{looks, http.StatusForbidden, 1, "", 0},
+		{commits, http.StatusServiceUnavailable, 3, "SlowDown", 0},
+		{commits, http.StatusConflict, 3, "ConditionalRequestConflict", 0},
+		{commits, http.StatusBadRequest, 3, "RequestTimeout", 0},
+		{commits, http.StatusBadRequest, 1, "", 0},
+		{commits, http.StatusPreconditionFailed, 1, "", 0},
+		{isPart, http.StatusBadRequest, 2, "", 17 << 20},
+	} {
+		var left atomic.Int64
+		s := through(t, location, func(w http.ResponseWriter, r *http.Request) bool {
+			if commits(r) && !hasCondition(r) {
+				t.Errorf("fault %d: a %d lifted the fence", i, fault.status)
+			}
+			failed := fault.of(r) && left.Add(-1) >= 0
+			if failed {
+				if w.WriteHeader(fault.status); fault.code != "" {
+					_, _ = fmt.Fprintf(w, "<Error><Code>%s</Code></Error>", fault.code)
+				}
+			}
+			return failed
+		})
+		for round := range 2 { // Faults with a save between them don't add up.
+			_, save, err := attempt(t, s, store.Attempt{Key: fmt.Sprint("fault-", i), ID: container.ID(fmt.Sprint(round))}, fault.size)
+			check(t, err)
+			left.Store(int64(fault.times))
+			for tries := 0; save(s) != nil; tries++ {
+				if tries == fault.times {
+					t.Fatalf("fault %d: saves still fail after it", i)
+				}
+			}
+		}
+	}
+}
+
+func hasCondition(r *http.Request) bool {
+	return r.Header.Get("If-Match")+r.Header.Get("If-None-Match") != ""
 }
 
 func repeatsNoDelete(t *testing.T, location string) {

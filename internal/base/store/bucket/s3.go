@@ -24,6 +24,7 @@ type s3 struct {
 	bucket, prefix string
 	keys           *credentials.Credentials
 	plainUntil     atomic.Int64 // A mono.Time, until which uploads have no condition.
+	refusals       atomic.Int64 // Of conditions that held, since one was last taken.
 }
 
 const partSize = 16 << 20

@@ -15,9 +15,10 @@ type OOM uint8
 
 // The outcomes.
 const (
-	NoOOM     OOM = iota
-	OwnLimit      // It killed in the group because the group passed its own cap.
-	FromAbove     // It killed in the group because an ancestor, or the machine, ran out.
+	NoOOM       OOM = iota
+	OwnLimit        // It killed in the group because the group passed its own cap.
+	FromAbove       // It killed in the group because an ancestor, or the machine, ran out.
+	Unexplained     // It killed in the group, and v1 has no record of why.
 )
 
 // OOMWatch tells a group's own shortages from those of its ancestors. On v2 the kernel keeps that count. On v1 it
@@ -79,24 +80,13 @@ func (w *OOMWatch) Outcome() OOM {
 		own, _ = readKey(g.path(Memory, "", "memory.events"), "oom")
 	} else if heard := w.count(); heard > 0 {
 		own = int64(heard) - int64(w.parent.count()-w.before)
-	} else { // The kill came before this watch began, or the whole machine ran out.
-		own = g.timesAtCap()
+	} else { // The kill came before this watch began, or the whole machine ran out. That it has been at its cap proves nothing: file cache does that.
+		return Unexplained
 	}
 	if own > 0 {
 		return OwnLimit
 	}
 	return FromAbove
-}
-
-// timesAtCap is above zero if a v1 group's use has ever reached its cap.
-func (g Group) timesAtCap() int64 {
-	var peak, limit, fails int64
-	_ = readNumbers(g.path(Memory, "memory.failcnt", ""), &fails)
-	if readNumbers(g.path(Memory, "memory.max_usage_in_bytes", ""), &peak) == nil &&
-		readNumbers(g.path(Memory, "memory.limit_in_bytes", ""), &limit) == nil && peak >= limit {
-		fails++
-	}
-	return fails
 }
 
 // Close ends the watch.

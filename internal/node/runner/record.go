@@ -236,6 +236,9 @@ func oomEnd(oom cgroup.OOM, request grant.Bytes) (container.End, bool) {
 	if oom == cgroup.OwnLimit {
 		return container.End{Reason: container.OverMemory, Detail: "it needed more than its request of " + request.String()}, true
 	}
+	if oom == cgroup.Unexplained { // If it was its own limit, the next attempt shows that.
+		return container.End{Reason: container.KernelOOM, Detail: "the kernel killed it as the machine ran out of memory, or while no agent ran"}, true
+	}
 	return container.End{Reason: container.KernelOOM, Detail: "it was within its request, but batch as a whole ran out of memory"}, oom != cgroup.NoOOM
 }
 

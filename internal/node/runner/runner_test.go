@@ -29,6 +29,7 @@ func TestEvidenceGivesOneEnd(t *testing.T) {
 		"killed before it was let go":         {evidence{exit: "127", failure: noPlan, killed: killed}, container.ReclaimedMemory, 137},
 		"its agent died before that":          {evidence{exit: "127", failure: noPlan}, container.NodeLost, 127},
 		"could not be run":                    {evidence{exit: "127", failure: "no such file"}, container.FailedToStart, 127},
+		"killed by the kernel, unheard":       {evidence{exit: "137", oom: cgroup.Unexplained}, container.KernelOOM, 137},
 		"over its own limit":                  {evidence{exit: "137", oom: cgroup.OwnLimit}, container.OverMemory, 137},
 		"batch was full":                      {evidence{exit: "137", oom: cgroup.FromAbove}, container.KernelOOM, 137},
 		"the kernel took its waiter":          {evidence{oom: cgroup.FromAbove}, container.KernelOOM, 137},

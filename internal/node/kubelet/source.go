@@ -152,7 +152,10 @@ func (s *Source) Find() (found linux.Findings, err error) {
 	present := s.pods.locate() || s.cfg.Machine.String() != s.cfg.Parent.String() && s.elsewhere.locate()
 	if !present && s.cfg.KubeletConfig == "" {
 		found.Services = s.services(nil)
-		return found, nil
+		if last := s.lastKubelet(); last != (kubelet{}) { // After a boot. It evicts as soon as it is back.
+			found.Floor, err = s.floor(last.Thresholds)
+		}
+		return found, err
 	}
 	limits, err := s.thresholds()
 	if err != nil {
@@ -173,9 +176,7 @@ func (s *Source) Find() (found linux.Findings, err error) {
 // While there is no kubelet, those of the last one stand.
 func (s *Source) thresholds() (thresholds, error) {
 	const lookEvery = 2 * time.Second
-	s.mu.Lock()
-	k := s.known.Kubelet
-	s.mu.Unlock()
+	k := s.lastKubelet()
 	if time.Now().After(s.nextLook) && (s.cfg.KubeletConfig != "" || !k.runs(s.cfg.proc)) {
 		s.nextLook = time.Now().Add(lookEvery)
 		var next kubelet
@@ -192,6 +193,12 @@ func (s *Source) thresholds() (thresholds, error) {
 		return k.Thresholds, nil
 	}
 	return k.Thresholds, s.lookErr
+}
+
+func (s *Source) lastKubelet() kubelet {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.known.Kubelet
 }
 
 func (s *Source) look() (kubelet, error) {

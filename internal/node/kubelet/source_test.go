@@ -222,6 +222,18 @@ func TestWhatWasLearnedOutlivesTheAPIServerTheKubeletAndTheAgent(t *testing.T) {
 	}
 }
 
+func TestTheLastKubeletsThresholdsStandBeforeItHasMadeItsCgroups(t *testing.T) {
+	m := newMachine(t, "kubepods/pod"+webUID)
+	m.process("50", 0, "evictionHard: {memory.available: 2Gi, nodefs.available: 1Gi}")
+	before := m.find(New(m.cfg)).Floor
+	m.remove("proc/50")
+	m.remove("cgroup/kubepods")
+	m.write("proc/sys/kernel/random/boot_id", "two")
+	if after := m.find(New(m.cfg)).Floor; after != before || after.Memory != 2*grant.GiB {
+		t.Errorf("the floor was %+v, and after a boot is %+v", before, after)
+	}
+}
+
 func TestNothingIsLentBesidePodsWhoseThresholdsAreUnknown(t *testing.T) {
 	m := newMachine(t, "kubepods/pod"+webUID)
 	m.process("10", 1000, "evictionHard: {}")

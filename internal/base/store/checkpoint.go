@@ -15,6 +15,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -80,7 +81,7 @@ func (s *Store) RestoreCheckpoint(ctx context.Context, a Attempt, dir string, ui
 	}
 	root, err := os.OpenRoot(dir)
 	if err != nil {
-		return "", err
+		return "", OwnDiskError{err}
 	}
 	defer root.Close()
 	archive, err := s.bucket.Get(ctx, a.archive(), 0, 0)
@@ -100,13 +101,21 @@ func (s *Store) RestoreCheckpoint(ctx context.Context, a Attempt, dir string, ui
 }
 
 func unpackFrom(root *os.Root, archive io.Reader, uid, gid int) (Origin, error) {
-	whole := bufio.NewReaderSize(archive, headSize)
+	var unread error
+	whole := bufio.NewReaderSize(readerFunc(func(b []byte) (n int, _ error) {
+		n, unread = archive.Read(b)
+		return n, unread
+	}), headSize)
 	head, err := whole.Peek(headSize)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return "", err
 	}
 	from := originOf(head)
-	return from, unpack(root, whole, uid, gid)
+	err = unpack(root, whole, uid, gid)
+	if _, ofAFile := errors.AsType[syscall.Errno](err); ofAFile && !errors.Is(err, unread) {
+		err = OwnDiskError{err}
+	}
+	return from, err
 }
 
 // takeMark fails if the mark is no longer the one that was waited for: the node may have stood still while a later attempt began.

@@ -1,13 +1,17 @@
 package store
 
 import (
+	"archive/tar"
+	"bytes"
 	"context"
 	"errors"
 	"io"
 	"os"
 	"path/filepath"
 	"sync/atomic"
+	"syscall"
 	"testing"
+	"testing/iotest"
 	"testing/synctest"
 	"time"
 
@@ -149,5 +153,18 @@ func TestNoMarkIsPutBackBesideACheckpointThatALaterAttemptSaved(t *testing.T) {
 	check(t, s.SaveCheckpoint(t.Context(), later, dir, grant.MiB, nil), s.KeepMark(t.Context(), first, "", func() bool { return true }))
 	if s.holds(t.Context(), first) == nil {
 		t.Error("the first attempt may save over it")
+	}
+}
+
+func TestAnArchiveThatCannotBeReadIsNotBlamedOnTheNodesDisk(t *testing.T) {
+	var archive bytes.Buffer
+	check(t, tar.NewWriter(&archive).WriteHeader(&tar.Header{Name: "model", Size: 4 * headSize}))
+	archive.Write(make([]byte, 2*headSize))
+	root, err := os.OpenRoot(t.TempDir())
+	check(t, err)
+	defer root.Close()
+	_, err = unpackFrom(root, io.MultiReader(&archive, iotest.ErrReader(syscall.EIO)), os.Getuid(), os.Getgid())
+	if _, own := errors.AsType[OwnDiskError](err); own || !errors.Is(err, syscall.EIO) {
+		t.Errorf("got %#v", err)
 	}
 }

@@ -75,6 +75,22 @@ type readerFunc func([]byte) (int, error)
 
 func (f readerFunc) Read(b []byte) (int, error) { return f(b) }
 
+// OwnDiskError is a failure of the caller's files, for which the store is not to blame.
+type OwnDiskError struct{ Err error }
+
+func (e OwnDiskError) Error() string { return e.Err.Error() }
+func (e OwnDiskError) Unwrap() error { return e.Err }
+
+func ownDisk(r io.Reader) io.Reader {
+	return readerFunc(func(b []byte) (int, error) {
+		n, err := r.Read(b)
+		if err != nil && !errors.Is(err, io.EOF) {
+			err = OwnDiskError{err}
+		}
+		return n, err
+	})
+}
+
 // paced also stops reading once ctx ends.
 func (s *Store) paced(ctx context.Context, r io.Reader) io.Reader {
 	return readerFunc(func(b []byte) (int, error) {
@@ -117,7 +133,7 @@ func (s *Store) PutOutput(ctx context.Context, id container.ID, pool string, par
 		if entries[i] = (entry{p.Stderr, p.File, p.Start, p.Size, pool}); p.Size == 0 {
 			continue
 		}
-		if err := s.bucket.Put(ctx, outputName(id, entries[i].name(i)), s.paced(ctx, p.Data), p.Size); err != nil {
+		if err := s.bucket.Put(ctx, outputName(id, entries[i].name(i)), s.paced(ctx, ownDisk(p.Data)), p.Size); err != nil {
 			return err
 		}
 	}

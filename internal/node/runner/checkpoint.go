@@ -33,7 +33,7 @@ func (r *Runner) restoreCheckpoint(t *task, p *plan) error {
 	go func() {
 		restored <- persist(t.doomed, func(ctx context.Context) (err error) {
 			if err := cmp.Or(os.RemoveAll(dir), os.MkdirAll(dir, 0o755), os.Chown(dir, uid, gid)); err != nil {
-				return err
+				return store.OwnDiskError{Err: err}
 			}
 			from, err = r.cfg.Store.RestoreCheckpoint(ctx, attempt, dir, uid, gid)
 			return err
@@ -42,7 +42,7 @@ func (r *Runner) restoreCheckpoint(t *task, p *plan) error {
 	select {
 	case err := <-restored:
 		if err != nil {
-			return NodeFault(fmt.Errorf("%srestoring its checkpoint: %w", storePrefix, err))
+			return NodeFault(fmt.Errorf("%srestoring its checkpoint: %w", culprit(err), err))
 		}
 	case <-t.doomed.Done():
 		return t.doomed.Err()

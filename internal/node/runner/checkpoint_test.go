@@ -10,10 +10,13 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
@@ -125,5 +128,29 @@ func TestASaveIsToldOfAWriteThatFailsOnItsWay(t *testing.T) {
 	err = errors.Join(err, r.saveCheckpoint(task, container.End{Reason: container.Drained, Usage: container.Usage{Started: 1}}, func() {}), before)
 	if err != nil || !errors.Is(after, errWriteFailed) {
 		t.Errorf("it gave %v, and after the failure %v", err, after)
+	}
+}
+
+// failingStore fails each restore.
+type failingStore struct {
+	Store
+	err error
+}
+
+func (s failingStore) RestoreCheckpoint(context.Context, store.Attempt, string, int, int) (store.Origin, error) {
+	return "", s.err
+}
+
+func TestAFailedRestoreNamesTheDiskOrTheStoreAndClosesTheNode(t *testing.T) {
+	for want, err := range map[string]error{"the store failed": unix.EIO, "the node's disk failed": store.OwnDiskError{Err: unix.EIO}} {
+		synctest.Test(t, func(t *testing.T) {
+			r := new(Runner)
+			r.cfg.Store = failingStore{err: err}
+			task := newTask(Layout{RunDir: t.TempDir()}, record{ID: "c"})
+			end := failedStart(r.restoreCheckpoint(task, &plan{Scratch: t.TempDir(), UID: os.Getuid(), GID: os.Getgid()}).Error())
+			if r.noteStart(end, true); end.Reason != container.NodeFault || !strings.Contains(end.Detail, want) || !strings.Contains(r.CantStart(), want) {
+				t.Errorf("it ended as %+v, and the node says %q", end, r.CantStart())
+			}
+		})
 	}
 }

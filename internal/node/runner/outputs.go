@@ -20,6 +20,7 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/store"
 )
 
 func (s *logStore) filePath(id container.ID, name string) string {
@@ -131,12 +132,12 @@ func (r *Runner) upload(ctx context.Context, t *task) error {
 		parts, release, err := r.logs.parts(t.record.ID, outputs)
 		defer release()
 		if err != nil {
-			return err
+			return store.OwnDiskError{Err: err}
 		}
 		return r.cfg.Store.PutOutput(ctx, t.record.ID, t.record.Pool, parts)
 	})
 	if err != nil {
-		return errors.New(storePrefix + err.Error())
+		return errors.New(culprit(err) + err.Error())
 	}
 	_ = os.WriteFile(t.folder.path(storedFile), nil, 0o600) // Without it, this is done again.
 	return nil

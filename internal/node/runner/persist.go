@@ -30,7 +30,16 @@ const (
 	// storePatience is how long the store may fail before the node gives up on it.
 	storePatience = time.Minute
 	storePrefix   = "the store failed: "
+	ownDiskPrefix = "the node's disk failed: "
 )
+
+// culprit returns the prefix for an error of a copy between the node and the store.
+func culprit(err error) string {
+	if _, own := errors.AsType[store.OwnDiskError](err); own {
+		return ownDiskPrefix
+	}
+	return storePrefix
+}
 
 // persist tries a call to the store until it works, its patience runs out, or ctx ends. The time that a call spent moving
 // bytes does not count, so a long transfer gets another try too.

@@ -39,7 +39,7 @@ func (r *Runner) CantStart() string {
 func (r *Runner) noteStart(end container.End, image bool) {
 	why, fault := strings.CutPrefix(end.Detail, faultPrefix)
 	switch {
-	case strings.HasPrefix(why, storePrefix):
+	case strings.HasPrefix(why, storePrefix), strings.HasPrefix(why, ownDiskPrefix):
 		r.setCantStart(errors.New(why))
 	case !fault:
 		return

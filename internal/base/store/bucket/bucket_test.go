@@ -13,7 +13,9 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
+	"testing/iotest"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -84,6 +86,7 @@ func TestAFolderKeepsOutputAndCheckpoints(t *testing.T) {
 	s := open(t, t.TempDir())
 	keepsOutput(t, s)
 	keepsCheckpoints(t, s)
+	isNotBlamed(t, s)
 }
 
 func TestS3KeepsOutputAndCheckpoints(t *testing.T) {
@@ -91,6 +94,7 @@ func TestS3KeepsOutputAndCheckpoints(t *testing.T) {
 	s := open(t, location)
 	keepsOutput(t, s)
 	keepsCheckpoints(t, s)
+	isNotBlamed(t, s)
 	isFenced(t, location)
 	staysFenced(t, location)
 	savesWithoutConditions(t, location)
@@ -145,6 +149,22 @@ func keepsOutput(t *testing.T, s *store.Store) {
 	if _, _, err := readAll(t, s, container.Output{File: "other"}); !errors.Is(err, store.ErrNotWritten) {
 		t.Errorf("a file that was not written gives %v", err)
 	}
+}
+
+func isNotBlamed(t *testing.T, s *store.Store) {
+	expect := func(what string, err error) {
+		if _, own := errors.AsType[store.OwnDiskError](err); !own {
+			t.Errorf("%s gave %v, as if the store had failed", what, err)
+		}
+	}
+	for _, size := range []int64{1, 17 << 20} {
+		expect("an output that can't be read", s.PutOutput(t.Context(), "unread", "default", []link.LogPart{{Size: size, Data: iotest.ErrReader(syscall.EIO)}}))
+	}
+	first, dir := store.Attempt{Key: "unwritten", ID: "first"}, t.TempDir()
+	_, save, err := attempt(t, s, first, 0)
+	check(t, err, save(s), os.Mkdir(filepath.Join(dir, "step"), 0o700))
+	_, err = s.RestoreCheckpoint(t.Context(), store.Attempt{Key: first.Key, ID: "second"}, dir, os.Getuid(), os.Getgid())
+	expect("a checkpoint that can't be written", err)
 }
 
 func keepsCheckpoints(t *testing.T, s *store.Store) {

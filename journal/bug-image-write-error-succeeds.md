@@ -9,6 +9,13 @@ the layer stayed. Before that step existed, nobody heard at all.
 
 **Cost.** None without a fault.
 
-**Limit.** The mark is in the agent's memory, since the disk has just refused a write. If containerd can't remove the layer either, and the agent is restarted before a later start does, the zeros are used.
+**A restart forgot it.** The mark was only in the agent's memory, and the removal fails if the start was killed, or another has a view. The layer now also gets a label in containerd, which each agent
+reads before its first use of it. That costs one call for each layer.
 
-**Test.** `TestALayerWhoseWriteFailedIsUnpackedAgain`, and the finder's script.
+**Still open: `spoiled-layer-unmarked`.** The agent may die between hearing and marking, or the disk may refuse the label too.
+
+**Tried and dropped.** Label every layer as it is unpacked, clear that once it is written, and unpack again whatever an earlier agent left labelled. It needs no write after the fault. But containerd 1.6 answers
+"cannot remove snapshot with child" for a layer whose only child it has collected. So an agent that died during a pull, on a sound disk, left an image that could not start on that node. A layer that is really spoiled can stick in the same
+way: its starts end as `node_fault` until the image is removed.
+
+**Tests.** `TestALayerWhoseWriteFailedIsUnpackedAgain`, `TestTheNextAgentKnowsOfASpoiledLayerThatWasNotRemoved`, and the finder's script. Expected to fail: `TestTheNextAgentKnowsOfASpoiledLayerThatWasNotMarked`.

@@ -24,4 +24,6 @@ processes it was 130, 915 and 1,741 ms. The slowest had only 81 MiB to drop, and
 **Not bounded.** Up to 8 MiB for each running container, and 16 MiB for each that has ended. Anything on v2 before Linux 5.19, which has no `memory.reclaim`. One thread drops a container's
 names, here three times as fast as one thread made them, and it kept up with three. Many more may get ahead. None of these was tried.
 
-**Tests.** `TestNamesThatARunningContainerLookedUpAreDropped`, `TestBatchKeepsManyNamesOnlyWhereNoServiceCanClaimTheirRoom`.
+**Still open: `names-stay-on-older-kernels`.** Lowering `memory.high` for a moment would drop them there too. But an agent that died just then would leave the container throttled, and no such kernel was at hand to try it.
+
+**Tests.** Expected to fail, on a folder that stands for such a group: `TestNamesAreDroppedOnAnOlderCgroupV2`. Passing: `TestNamesThatARunningContainerLookedUpAreDropped`, `TestBatchKeepsManyNamesOnlyWhereNoServiceCanClaimTheirRoom`.

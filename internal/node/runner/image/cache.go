@@ -5,6 +5,7 @@ package image
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -13,6 +14,7 @@ import (
 	"sync"
 
 	"github.com/containerd/containerd/v2/client"
+	"github.com/containerd/containerd/v2/core/snapshots"
 	"github.com/containerd/errdefs"
 	"github.com/opencontainers/go-digest"
 	"golang.org/x/sys/unix"
@@ -38,9 +40,11 @@ func awaitWrites(fd int) error {
 func (s *Store) settle(ctx context.Context, c *client.Client, view string, folders []string, chain []digest.Digest) error {
 	for i, dir := range folders {
 		known, _ := s.layers.LoadOrStore(dir, &layer{})
-		spoiled, err := known.(*layer).drop(ctx, dir, s.awaitWrites)
+		top := chain[max(0, len(chain)-1-i):]
+		spoiled, err := known.(*layer).drop(ctx, dir, s.awaitWrites, func() (bool, error) { return isMarked(ctx, c, top) })
 		if spoiled {
-			s.discard(ctx, c, view, chain[max(0, len(chain)-1-i):])
+			giveUp(ctx, c, view, top)
+			s.discard(ctx, c, top)
 		}
 		if err != nil {
 			return fmt.Errorf("writing an image to the disk: %w", err)
@@ -49,30 +53,56 @@ func (s *Store) settle(ctx context.Context, c *client.Client, view string, folde
 	return nil
 }
 
-// discard removes a view and its top layers, so that they are unpacked again, into new folders. containerd refuses while
+// spoiledLabel tells later agents of a spoiled layer, since containerd may refuse to remove it.
+const spoiledLabel = "sublet/spoiled"
+
+var errMarked = errors.New("a write of one of its layers had failed")
+
+// giveUp labels the lowest of a view's top layers and removes the view, also for a start that has been killed: containerd never
+// removes on request a layer whose view it has had to collect. Whatever fails, the next start tries again.
+func giveUp(ctx context.Context, c *client.Client, view string, top []digest.Digest) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), callWithin)
+	defer cancel()
+	if len(top) > 0 {
+		info := snapshots.Info{Name: top[0].String(), Labels: map[string]string{spoiledLabel: "true"}}
+		_, _ = c.SnapshotService(snapshotter).Update(ctx, info, "labels."+spoiledLabel)
+	}
+	_ = c.SnapshotService(snapshotter).Remove(ctx, view)
+}
+
+func isMarked(ctx context.Context, c *client.Client, top []digest.Digest) (bool, error) {
+	if len(top) == 0 {
+		return false, nil
+	}
+	info, err := c.SnapshotService(snapshotter).Stat(ctx, top[0].String())
+	return info.Labels[spoiledLabel] != "", err
+}
+
+// discard removes the top layers of an image, so that they are unpacked again, into new folders. containerd refuses while
 // another start has a view of them, and that one then does the same.
-func (s *Store) discard(ctx context.Context, c *client.Client, view string, top []digest.Digest) {
+func (s *Store) discard(ctx context.Context, c *client.Client, top []digest.Digest) {
 	select {
 	case s.pulling <- struct{}{}: // An unpack may be about to build on them.
 		defer func() { <-s.pulling }()
 	case <-ctx.Done():
 		return
 	}
-	snapshots := c.SnapshotService(snapshotter)
-	err := snapshots.Remove(ctx, view)
 	for _, name := range slices.Backward(top) {
-		if err == nil || errdefs.IsNotFound(err) {
-			err = snapshots.Remove(ctx, name.String())
+		if err := c.SnapshotService(snapshotter).Remove(ctx, name.String()); err != nil && !errdefs.IsNotFound(err) {
+			return
 		}
 	}
 }
 
 // drop starts every write before it waits for any, since only clean pages go. A sync of the disk would wait for the services' writes too.
-func (l *layer) drop(ctx context.Context, dir string, await func(fd int) error) (spoiled bool, _ error) {
+func (l *layer) drop(ctx context.Context, dir string, await func(fd int) error, marked func() (bool, error)) (spoiled bool, _ error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.dropped || l.spoiled != nil {
 		return l.spoiled != nil, l.spoiled
+	}
+	if spoiled, err := marked(); spoiled || err != nil {
+		return spoiled, cmp.Or(err, errMarked)
 	}
 	err := eachFile(ctx, dir, func(fd int) error {
 		l.spoiled = unix.SyncFileRange(fd, 0, 0, unix.SYNC_FILE_RANGE_WRITE)

@@ -4,17 +4,21 @@ package image
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
+	"sync"
 	"testing"
 
 	oci "github.com/opencontainers/image-spec/specs-go/v1"
 	"golang.org/x/sys/unix"
 
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/node/linux/linuxtest"
 )
 
@@ -86,4 +90,45 @@ func TestALayerWhoseWriteFailedIsUnpackedAgain(t *testing.T) {
 			}
 		}
 	}
+}
+
+// afterAFailedWrite returns what is wrong with the next agent's start. The first agent calls hear as a write fails.
+func afterAFailedWrite(t *testing.T, hear func(kill func())) error {
+	r := newRig(t)
+	address, _ := linuxtest.Registry(t, oci.ImageConfig{}, linuxtest.Layer(t, linuxtest.Entry{Name: "file", Content: "right", Mode: 0o644}))
+	first, spec := r.agent(), &container.Spec{Image: address + "/job:1", Login: good}
+	ctx, kill := context.WithCancel(t.Context())
+	defer kill()
+	failed := false
+	first.awaitWrites = func(fd int) error {
+		failed = os.WriteFile(fmt.Sprint("/proc/self/fd/", fd), make([]byte, len("right")), 0) == nil
+		hear(kill)
+		return unix.EIO
+	}
+	var start sync.WaitGroup
+	start.Go(func() { _, _ = first.Prepare(ctx, "first", spec) })
+	if start.Wait(); !failed {
+		t.Fatal("no write has failed")
+	}
+	image, err := r.agent().Prepare(t.Context(), "next", spec)
+	if errors.Is(err, errMarked) {
+		image, err = r.agent().Prepare(t.Context(), "again", spec)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got, err := os.ReadFile(filepath.Join(image.Layers[0], "file")); string(got) != "right" {
+		return errors.Join(fmt.Errorf("it starts on %q", got), err)
+	}
+	return nil
+}
+
+func TestTheNextAgentKnowsOfASpoiledLayerThatWasNotRemoved(t *testing.T) {
+	if err := afterAFailedWrite(t, func(kill func()) { kill() }); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestTheNextAgentKnowsOfASpoiledLayerThatWasNotMarked(t *testing.T) {
+	knownbug.Shows(t, "spoiled-layer-unmarked", `^it starts on "(\\x00)+"$`, afterAFailedWrite(t, func(func()) { runtime.Goexit() }))
 }

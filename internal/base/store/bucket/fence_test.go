@@ -99,8 +99,11 @@ func savesWithoutConditions(t *testing.T, location string) {
 			return refused
 		})
 		_, save, err := attempt(t, s, store.Attempt{Key: "plain", ID: container.ID(fmt.Sprint(code))}, 0)
-		if check(t, err); save(s) == nil || save(s) == nil {
-			t.Errorf("the condition did not meet a %d twice", code)
+		check(t, err)
+		for try := range 2 {
+			if save(s) == nil {
+				t.Errorf("try %d: no condition met a %d", try, code)
+			}
 		}
 		check(t, save(s))
 	}

@@ -13,6 +13,7 @@ It is done at the first use, and not at the unpack, because an operator may have
 
 **Cost.** The first start of an image after a pull, or after the agent's start, waits for that: 0.9 to 1.0 s for 15,000 new files of 270 MB, in three runs. The first container reads from the disk.
 
-**Left.** By the same reasoning, batch can activate the cached pages of a `shared` or `visible` file that another program brought in. Those are not Sublet's to drop. Nobody has shown it.
+**Left.** By the same reasoning, batch can activate the cached pages of a `shared` or `visible` file that another program brought in. Those are not Sublet's to drop. `TestBatchLeavesNoCacheActiveThatAnotherPaysFor` shows that, as the open
+`shared-cache-turns-active`. The eviction itself was not run.
 
 **Test.** `TestAContainerFindsNoneOfItsImageInAnothersCache`, which found 2,048 pages without the fix. The finder's script now passes, with 93 MB of active cache in place of 1,183.

@@ -9,7 +9,7 @@
 | A new job failed in 4 s, after a takeover while the one node that allows it was restarting | A new scheduler sees only the nodes that are linked, and took those for all |
 
 **Fix.** A refusal depends only on the node's settings, so a node is asked once for a job on each link. The job's tasks then wait in a lane that is offered none of those nodes,
-[as with older nodes](bug-one-command-barred-older-nodes.md). When their time is up they are offered one again, and fail without a request unless there is new hope. A last wait of 4 s keeps a job from
+[as with older nodes](bug-one-command-barred-older-nodes.md). When their time is up they [fail by the clock](bug-refused-job-never-fails.md), unless there is new hope. A last wait of 4 s keeps a job from
 failing because a refuser's grant was the first to come back after an outage. For 10 minutes after a restart or a takeover, unseen nodes count as others.
 
 | Passed over | Why |

@@ -65,7 +65,8 @@ type Core struct {
 	counts     Counts
 	backoffs   backoffs
 	finder     session.Finder
-	readyAt    mono.Time // Of the latest Ready.
+	// refusedTasks has a task for each set of refusers, by when to look at that next.
+	refusedTasks backoffs
 	// nodesUnseenUntil is when a node that this session has not seen can no longer have lent within otherNodesPatience.
 	nodesUnseenUntil mono.Time
 	specs
@@ -211,7 +212,6 @@ func (c *Core) Prefetch(nodes []*session.Node, ends []container.Record) {
 
 // Ready places as many tasks as fit and as the brokers can take.
 func (c *Core) Ready(now mono.Time, s *session.Core) {
-	c.readyAt = now
 	c.catchUp(now, fullChange)
 	if c.session == nil && len(c.later) == 0 {
 		c.session = s
@@ -230,6 +230,7 @@ func (c *Core) Ready(now mono.Time, s *session.Core) {
 	c.endBackoffs(now)
 	c.closeLagging(now)
 	c.startPicks(now)
+	c.failRefused(now)
 	for offers := 0; offers < maxOffers && !c.paused && !c.Full() && c.mayPick(s.Window()); offers++ {
 		t, index, ok := c.placer.Next(now)
 		if !ok {
@@ -238,7 +239,7 @@ func (c *Core) Ready(now mono.Time, s *session.Core) {
 		switch c.charge(t, true); {
 		case t.refusedBy().refused(s.Nodes()[index]):
 			c.Changed(now, s.Nodes()[index])
-			c.metRefuser(now, t)
+			c.divert(t)
 		case !s.Admits(c.picked.Add(t.shape.Request)):
 			c.Changed(now, s.Nodes()[index])
 			c.putBack(t)

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"container/heap"
 	"time"
 
 	"sublet.example/sublet/api"
@@ -21,21 +22,19 @@ const (
 // refusers is the nodes that don't allow an image or a user. Each node decides for itself, by its settings, so each is asked once
 // on a link, and a task fails only once no other is left to ask. The tasks of a listed job share one.
 //
-// Placement offers the tasks none of those nodes until it is time to weigh their hopes again. So they keep their places in line, and
-// take no room and no turn from others.
+// Placement offers the tasks none of those nodes, and they fail by the clock. So they keep their places in line, and take no room
+// and no turn from others.
 type refusers struct {
 	core      *Core
 	links     map[int]grant.Epoch // By node. One that has linked again may have other settings.
-	hopefulAt mono.Time           // The latest of the first refusal, the end of a container, and a time when another node lent enough.
+	hopefulAt mono.Time           // The latest of the first refusal, the end of a container, and a time when another node lent enough, or none of these.
 	until     mono.Time           // When to weigh them again.
 	hopeless  bool                // As last weighed.
-	failingAt mono.Time           // The last moment at which a task failed. Its job's others then need no look over the fleet.
+	failedTo  uint32              // How many of the tasks failSome has been through.
 }
 
 // Has implements [placement.NodeSet].
-func (r *refusers) Has(node int) bool {
-	return r.core.readyAt < r.until && r.refused(r.core.link.Nodes()[node])
-}
+func (r *refusers) Has(node int) bool { return r.refused(r.core.link.Nodes()[node]) }
 
 // refused may be asked of nil.
 func (r *refusers) refused(n *session.Node) bool {
@@ -70,6 +69,7 @@ func (c *Core) disallow(now mono.Time, t *task, by *session.Node) {
 		} else {
 			t.refusers = r
 		}
+		heap.Push(&c.refusedTasks, backoff{t, now.Add(lastCall)})
 	}
 	r.links[by.Index] = by.Grant.Version.Epoch
 	c.weigh(now, t)
@@ -82,7 +82,7 @@ func (t *task) renewHope(now mono.Time) {
 	}
 }
 
-// weigh sets how long a task's refusers are passed over.
+// weigh sets how much longer a task waits.
 func (c *Core) weigh(now mono.Time, t *task) {
 	// If it or its job has run, some node allows it. That one, or any, may have been away since before this session.
 	r, others := t.refusedBy(), t.started || t.job.row.GetJob().GetStartedAt() != nil || now < c.nodesUnseenUntil
@@ -95,7 +95,7 @@ func (c *Core) weigh(now mono.Time, t *task) {
 			break
 		}
 	}
-	switch end := r.hopefulAt.Add(otherNodesPatience); {
+	switch end := max(r.hopefulAt.Add(otherNodesPatience), c.nodesUnseenUntil); {
 	case others && now < end:
 		r.until, r.hopeless = end, false
 	case !r.hopeless:
@@ -103,20 +103,57 @@ func (c *Core) weigh(now mono.Time, t *task) {
 	}
 }
 
-// metRefuser takes a task that was offered a node which has refused it or its job. It fails, or goes to wait for another.
-func (c *Core) metRefuser(now mono.Time, t *task) {
-	r := t.refusedBy()
-	if now >= r.until && now != r.failingAt {
-		t.try()
-		c.weigh(now, t)
+// lend reports whether any of them lends enough for a request.
+func (r *refusers) lend(request grant.Resources) bool {
+	for index := range r.links {
+		if n := r.core.link.Nodes()[index]; r.refused(n) && request.Fits(n.Grant.Target) {
+			return true
+		}
 	}
-	if now < r.until {
-		c.divert(t)
-		return
+	return false
+}
+
+// failRefused fails some of the tasks whose time is up. No wait is set shorter than lastCall, so a look that often misses none.
+func (c *Core) failRefused(now mono.Time) {
+	for work := 0; work < maxOffers && !c.paused && !c.Full() && len(c.refusedTasks) > 0 && c.refusedTasks[0].until <= now; work++ {
+		t := heap.Pop(&c.refusedTasks).(backoff).task
+		r, next := t.refusedBy(), now.Add(lastCall)
+		switch {
+		case r == nil, t.job.Listed && t.job.unfinished() == 0, !t.job.Listed && t.over():
+			continue
+		case now < r.until:
+			next = min(next, r.until)
+		case !r.lend(t.shape.Request): // An outage of the whole pool says nothing of which nodes will be back.
+			r.hopefulAt, r.hopeless = now, false
+		default:
+			work += len(c.link.Nodes())
+			if c.weigh(now, t); now < r.until {
+				break
+			}
+			if work += c.failSome(now, t); r.failedTo > 0 {
+				next = now
+			}
+		}
+		heap.Push(&c.refusedTasks, backoff{t, next})
 	}
-	t.try()
-	r.failingAt, t.End = now, container.End{Reason: container.FailedToStart, Detail: "the nodes do not allow this image or user"}
-	c.finish(now, t, Failed)
+}
+
+// failSome fails those in line among the next slice of the tasks that share a task's refusers. It returns the slice's length.
+func (c *Core) failSome(now mono.Time, of *task) int {
+	r, first, tasks := of.refusedBy(), of.id, uint32(1)
+	if of.job.Listed {
+		first, tasks = of.job.ID, of.job.row.GetJob().GetTasks()
+	}
+	slice := min(sliceTasks, tasks-r.failedTo)
+	for i := range slice {
+		if t := c.tasks[first+TaskID(r.failedTo+i)]; t != nil && t.state == Queued && t.mayStart() && !t.backingOff && !t.charged {
+			t.try()
+			t.End = container.End{Reason: container.FailedToStart, Detail: "the nodes do not allow this image or user"}
+			c.finish(now, t, Failed)
+		}
+	}
+	r.failedTo = (r.failedTo + slice) % tasks
+	return int(slice)
 }
 
 // doubtNodes is for the start of a session, which shows only the nodes that are linked. Earlier ones may have known of more.

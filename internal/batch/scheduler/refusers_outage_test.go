@@ -130,3 +130,21 @@ func TestAnOutageOfEveryNodeFailsNoJobBecauseARefuserIsBackFirst(t *testing.T) {
 		t.Errorf("%v, and %v run", w.storedJob(job), w.running())
 	}
 }
+
+func TestAfterAnOutageOfEveryNodeAJobGetsAWholeWaitForTheOneThatAllowsIt(t *testing.T) {
+	w := newWorld(t, 8)
+	w.refuse = container.NotAllowed
+	w.settle()
+	w.addWillingNode(cores(0))
+	job := w.submitJob(&pb.Job{Tasks: 3})
+	w.settle()
+	w.target = cores(0)
+	w.settleFor(2*otherNodesPatience - time.Minute)
+	w.target = cores(8)
+	if w.settleFor(otherNodesPatience - time.Minute); w.storedJob(job).GetFailed() > 0 {
+		t.Fatal(w.storedJob(job))
+	}
+	if w.settleFor(2 * time.Minute); w.storedJob(job).GetFailed() != 3 {
+		t.Error(w.storedJob(job))
+	}
+}

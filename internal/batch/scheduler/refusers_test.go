@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"sublet.example/sublet/api"
+	"sublet.example/sublet/client/session"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
@@ -82,6 +83,27 @@ func TestANodeIsAskedForALargeJobThatItRefusesOnlyOnce(t *testing.T) {
 		if w.settleFor(otherNodesPatience); w.storedJob(typo).GetFailed() != 1000 {
 			t.Error(w.storedJob(typo))
 		}
+	}
+}
+
+func TestWhatEveryNodeRefusedFailsWhileTheyAreFull(t *testing.T) {
+	w := newWorld(t, 1)
+	w.refuse = container.NotAllowed
+	w.settle()
+	const tasks = 2*sliceTasks + 1
+	job, single := w.submitJob(&pb.Job{Tasks: tasks}), w.submit(jobSpec()(0))
+	for len(w.order) < 2 {
+		w.run(session.Tick)
+	}
+	w.refuse = 0
+	long := w.submit(jobSpec()(0))
+	w.run(lastCall + time.Second)
+	w.want(long, Running, 0)
+	if w.want(single, Failed, 0); w.storedJob(job).GetFailed() != tasks {
+		t.Error(w.storedJob(job))
+	}
+	if w.settle(); len(w.refusedTasks) > 0 {
+		t.Errorf("%d are still looked at", len(w.refusedTasks))
 	}
 }
 

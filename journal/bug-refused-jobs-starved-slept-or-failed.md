@@ -20,6 +20,6 @@ failing because a refuser's grant was the first to come back after an outage. Fo
 
 **Cost.** In those 10 minutes, a task that no node allows takes 10 minutes to fail.
 
-**Limits.** A pool's very first session does not wait for unseen nodes, so that a mistake on a new cluster fails quickly. Tasks that are submitted one by one share nothing, so each is refused once by each node.
+**Limits.** A pool's very first session does not wait for unseen nodes, so that a mistake on a new cluster fails quickly. Tasks that are submitted one by one share nothing, so each is refused once by each node, [with no rest](bug-refused-tasks-starve-others.md).
 
 **Tests.** `refusers_test.go` and `refusers_outage_test.go`, and `aversion_test.go` in `internal/batch/placement`. `TestARefusedTaskDoesNotFailBecauseItsRetryMeetsADip` relied on the sleep, and now keeps the other node full.

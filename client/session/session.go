@@ -3,7 +3,7 @@
 // runs under package client and under a simulator.
 //
 // A Core has two sides. Its driver calls Step, Opened, Feed, Answers, Ends, Stopped, Failed and Fenced. Its
-// scheduler calls Allocate, Stop, Confirm, Resign and the methods that only read. It is not safe for concurrent use.
+// scheduler calls Allocate, Stop, Confirm, Resign, Wake and the methods that only read. It is not safe for concurrent use.
 package session
 
 import (

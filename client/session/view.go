@@ -157,6 +157,15 @@ func (c *Core) letRest(now mono.Time, n *Node) {
 	n.restUntil = now.Add(rest)
 }
 
+// Wake ends the second for which a node has no room after a refusal. It is for a scheduler that knows the cause, and will not
+// ask that node for the same again. One that does would ask as fast as the node answers.
+func (c *Core) Wake(now mono.Time, n *Node) {
+	if n.restUntil != 0 {
+		n.restUntil = 0
+		c.handler.Changed(now, n)
+	}
+}
+
 func (c *Core) tendNodes(now mono.Time) {
 	var woken []*Node
 	c.resting = slices.DeleteFunc(c.resting, func(n *Node) bool {

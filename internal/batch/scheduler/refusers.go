@@ -72,6 +72,7 @@ func (c *Core) disallow(now mono.Time, t *task, by *session.Node) {
 		heap.Push(&c.refusedTasks, backoff{t, now.Add(lastCall)})
 	}
 	r.links[by.Index] = by.Grant.Version.Epoch
+	c.link.Wake(now, by)
 	c.weigh(now, t)
 }
 

@@ -62,7 +62,6 @@ func TestATaskThatIsRefusedLeavesItsNodesRoomToOthers(t *testing.T) {
 	}
 }
 
-// Each refusal closes its node to every team for a second.
 func TestANodeIsAskedForALargeJobThatItRefusesOnlyOnce(t *testing.T) {
 	for _, othersLeft := range []bool{false, true} {
 		w := newWorld(t, 1)
@@ -82,6 +81,22 @@ func TestANodeIsAskedForALargeJobThatItRefusesOnlyOnce(t *testing.T) {
 		w.end(w.running()[0], container.Exited, 0)
 		if w.settleFor(otherNodesPatience); w.storedJob(typo).GetFailed() != 1000 {
 			t.Error(w.storedJob(typo))
+		}
+	}
+}
+
+func TestRefusedSingleTasksAreEachAskedOnceAndLeaveTheNodeOpen(t *testing.T) {
+	w := newWorld(t, 1)
+	w.refuse = container.NotAllowed
+	w.settle()
+	w.addWillingNode(cores(0))
+	const tasks = 50
+	for i := range tasks {
+		w.submit(jobSpec()(i))
+	}
+	for range 2 {
+		if w.settle(); len(w.order) != tasks {
+			t.Fatalf("%d requests for %d tasks", len(w.order), tasks)
 		}
 	}
 }

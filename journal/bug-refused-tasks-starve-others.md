@@ -16,4 +16,7 @@ Dropping the rest from the session was passed over: the adapter and other schedu
 
 **Cost.** The refusals come as fast as the nodes answer. Until they are through, they take their team's share of the room.
 
-**Test.** `TestRefusedSingleTasksAreEachAskedOnceAndLeaveTheNodeOpen`.
+**Still open,** as `many-refused-tasks-idle-nodes`. The first form always ended the rest. But each refused task has a lane of its own, and a placement on a node passes every lane
+that shuns it: 6 ms with 20,000, in a model of the pool. That would stall the scheduler, so past 2,048 the rest stays. A cure needs tasks with the same refusers to share a lane.
+
+**Tests.** `TestRefusedSingleTasksAreEachAskedOnceAndLeaveTheNodeOpen`, and `TestThousandsOfRefusedSingleTasksLeaveTheNodeOpen`, which is expected to fail.

@@ -17,6 +17,9 @@ const (
 	otherNodesPatience = placement.Recall
 	// lastCall is how much longer it waits once there is no hope, for the grants that are on their way.
 	lastCall = 4 * time.Second
+	// quickRefusals is how many refused jobs and single tasks may wait before a refusal rests its node. Each has a lane, which
+	// every placement on its refusers must pass, so many more must not gather quickly.
+	quickRefusals = 2048
 )
 
 // refusers is the nodes that don't allow an image or a user. Each node decides for itself, by its settings, so each is asked once
@@ -72,7 +75,9 @@ func (c *Core) disallow(now mono.Time, t *task, by *session.Node) {
 		heap.Push(&c.refusedTasks, backoff{t, now.Add(lastCall)})
 	}
 	r.links[by.Index] = by.Grant.Version.Epoch
-	c.link.Wake(now, by)
+	if len(c.refusedTasks) <= quickRefusals {
+		c.link.Wake(now, by)
+	}
 	c.weigh(now, t)
 }
 

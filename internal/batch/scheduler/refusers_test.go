@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"sublet.example/sublet/client/session"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/knownbug"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )
 
@@ -99,6 +101,23 @@ func TestRefusedSingleTasksAreEachAskedOnceAndLeaveTheNodeOpen(t *testing.T) {
 			t.Fatalf("%d requests for %d tasks", len(w.order), tasks)
 		}
 	}
+}
+
+func TestThousandsOfRefusedSingleTasksLeaveTheNodeOpen(t *testing.T) {
+	w := newWorld(t, 32)
+	w.refuse = container.NotAllowed
+	w.settle()
+	w.addWillingNode(cores(0))
+	const tasks = 3000 // The node can answer for 6,400 in the time.
+	spec := jobSpec()
+	for i := range tasks {
+		w.submit(spec(i))
+	}
+	var broken error
+	if w.settle(); w.link.Node("n").Free().IsZero() && len(w.running()) == 0 {
+		broken = fmt.Errorf("the node is idle and closed, after %d of %d refusals", len(w.order), tasks)
+	}
+	knownbug.Shows(t, "many-refused-tasks-idle-nodes", "idle and closed", broken)
 }
 
 func TestWhatEveryNodeRefusedFailsWhileTheyAreFull(t *testing.T) {

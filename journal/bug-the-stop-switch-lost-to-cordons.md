@@ -7,6 +7,6 @@
 **Fix.** A change that only closes asks the leader to put it after whichever version is in force. Such changes take turns there, and the nonce tells a retry.
 A new rule in the ledger's core was weighed and dropped: members of 0.2.0 would have applied the entry differently. This way the entry is an ordinary one.
 
-**Cost.** Two new fields between brokers and members. Under a leader of 0.2.0 the race is as it was. `resume`, `uncordon` and `policy set` depend on the source that they read, so they can still lose, and then say so.
+**Cost.** Two new fields between brokers and members. Under a leader of 0.2.0 the race is as it was. `policy set` depends on the source that it read, so it can still lose, and then says so. This fix let [a late stop undo a resume](bug-a-late-stop-undid-a-resume.md).
 
 **Test.** `TestAStopIsMadeOnceThoughOtherChangesGotInFirst`.

@@ -98,3 +98,14 @@ func TestTheStopSwitchOfAPoolThatHasLeftThePolicyIsAccepted(t *testing.T) {
 	equal(t, "a typo is refused", errOf(operator.SetStop(ctx, &pb.SetStopRequest{Pool: "trail", Stop: new(true)})) != nil, true)
 	equal(t, "closures", fmt.Sprint(c.closures(operator)), "[the stop switch of pool trial]")
 }
+
+func TestTheCordonOfAPoolThatHasLeftThePolicyCanBeLifted(t *testing.T) {
+	c := newCluster(t, 1)
+	operator, ctx := c.as(c.brokers[0], pki.Operator), t.Context()
+	must(operator.SetPolicy(ctx, &pb.SetPolicyRequest{Source: "pools: [{name: trial, match: {team: trial}}]"}))
+	must(operator.Cordon(ctx, &pb.CordonRequest{Pool: "trial"}))
+	must(operator.RollBackPolicy(ctx, &pb.RollBackPolicyRequest{Version: 0, Replaces: 2}))
+	equal(t, "a typo", connect.CodeOf(errOf(operator.Uncordon(ctx, &pb.UncordonRequest{Pool: "trail"}))), connect.CodeNotFound)
+	must(operator.Uncordon(ctx, &pb.UncordonRequest{Pool: "trial"}))
+	equal(t, "closures", len(c.closures(operator)), 0)
+}

@@ -97,27 +97,37 @@ func (s *server) edit(ctx context.Context, e edit) (*pb.PolicyResponse, error) {
 	if e.pool != "" {
 		what += " pool " + e.pool
 	}
-	note, known, replaced := noted(container.Clip(what), e.reason), false, uint64(0)
 	plan := func(h policies) (ledger.SetPolicy, error) {
-		inForce, now := h.inForce(), s.opts.Wall()
-		replaced, known = inForce.Version, e.pool == "" || broker.HasPool(inForce, e.pool)
-		if !known && e.stopSwitch && !h.upgrading { // The containers of a pool that has left the policy run on.
-			known = slices.ContainsFunc(h.pools, func(p ledger.PoolStatus) bool { return p.Name == e.pool })
+		now := s.opts.Wall()
+		closures := e.closures(callerOf(ctx).Name, now)
+		if err := s.checkPool(ctx, h, e, closures[0].ClosureKey); err != nil {
+			return ledger.SetPolicy{}, err
 		}
-		if !known && !e.lift { // What closed a pool outlives it, and can still be lifted.
-			return ledger.SetPolicy{}, broker.ErrUnknownPool
-		}
-		return e.plan(h, e.closures(callerOf(ctx).Name, now), now)
+		return e.plan(h, closures, now)
 	}
 	change := s.changePolicy
 	if e.stopSwitch && !e.lift {
 		change = s.commitPolicy // It waits behind no other change.
 	}
-	response, err := change(ctx, note, plan)
-	if err == nil && !known && response.GetPolicy().GetVersion() == replaced {
-		return nil, broker.ErrUnknownPool
+	return change(ctx, noted(container.Clip(what), e.reason), plan)
+}
+
+// checkPool refuses an edit of a pool that does not exist. The containers of one that has left the policy run on, and what
+// closed it can still be lifted.
+func (s *server) checkPool(ctx context.Context, h policies, e edit, key ledger.ClosureKey) error {
+	switch {
+	case e.pool == "", broker.HasPool(h.inForce(), e.pool):
+		return nil
+	case e.stopSwitch && !h.upgrading && slices.ContainsFunc(h.pools, func(p ledger.PoolStatus) bool { return p.Name == e.pool }):
+		return nil
+	case e.lift:
+		ctx, cancel := s.whileQuorate(ctx, ledgerTimeout)
+		defer cancel()
+		if page, _, err := s.ledger.Closures(ctx, key, 1); err != nil || len(page) > 0 && page[0].ClosureKey == key {
+			return err
+		}
 	}
-	return response, err
+	return broker.ErrUnknownPool
 }
 
 // plan reads the policy's source only if it must change that, so no source can hold up the stop switch.

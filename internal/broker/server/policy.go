@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"sublet.example/sublet/api"
 	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/broker"
@@ -25,6 +26,7 @@ type policies struct {
 	versions  []ledger.Policy     // Oldest first. The last is in force.
 	upgrading bool                // Some broker or member may still be of an older release.
 	pools     []ledger.PoolStatus // Also those that have left the policy, whose containers may run on.
+	readAt    api.Stamp
 }
 
 func (h policies) inForce() ledger.Policy { return h.versions[len(h.versions)-1] }
@@ -49,7 +51,7 @@ func (s *server) policies(ctx context.Context) (policies, error) {
 	ctx, cancel := s.whileQuorate(ctx, ledgerTimeout)
 	defer cancel()
 	overview, err := s.ledger.Overview(ctx)
-	return policies{overview.Policies, overview.Format < ledger.Format, overview.Pools}, err
+	return policies{overview.Policies, overview.Format < ledger.Format, overview.Pools, overview.Now}, err
 }
 
 func policyTo(p ledger.Policy) *pb.Policy {
@@ -254,12 +256,12 @@ func (s *server) commitPolicy(ctx context.Context, note string, plan policyPlan)
 	return nil, connect.NewError(connect.CodeResourceExhausted, errors.New("other changes of policy kept getting in first, so this one was not made"))
 }
 
-// commitChange lets a change that only closes follow any version. It then returns the one that it made or met.
+// commitChange lets a change that leaves the source alone follow any version. It then returns the one that it made or met.
 func (s *server) commitChange(ctx context.Context, h policies, change *ledger.SetPolicy) (ledger.Verdict, *ledger.Policy, error) {
 	ctx, cancel := s.whileQuorate(ctx, ledgerTimeout)
 	defer cancel()
-	if h.onlyCloses(change) {
-		return s.ledger.CommitClosures(ctx, change)
+	if h.onlyClosures(change) {
+		return s.ledger.CommitClosures(ctx, change, h.readAt)
 	}
 	result, err := s.ledger.Commit(ctx, &ledger.Batch{SetPolicy: change})
 	if err != nil {
@@ -268,7 +270,7 @@ func (s *server) commitChange(ctx context.Context, h policies, change *ledger.Se
 	return result.SetPolicy, nil, nil
 }
 
-func (h policies) onlyCloses(change *ledger.SetPolicy) bool {
+func (h policies) onlyClosures(change *ledger.SetPolicy) bool {
 	p, was := change.Policy, h.inForce()
-	return len(change.Close) > 0 && len(change.Lift) == 0 && p.Source == was.Source && p.Migrated == was.Migrated
+	return len(change.Close)+len(change.Lift) > 0 && p.Source == was.Source && p.Migrated == was.Migrated
 }

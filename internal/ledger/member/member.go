@@ -48,7 +48,7 @@ type Member struct {
 	server    *http.Server
 	port      *tlslisten.Port
 	proposals chan struct{} // A semaphore.
-	closing   chan struct{} // Changes that only set closures take turns.
+	closing   chan struct{} // Changes that only set or lift closures take turns.
 	upgrade   upgrade
 	maxLease  atomic.Int64 // The longest [ledger.Batch.MaxLease] that it has been sent.
 }

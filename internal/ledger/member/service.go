@@ -52,12 +52,12 @@ func (s service) Commit(ctx context.Context, r *pb.CommitRequest) (*pb.CommitRes
 	if err != nil {
 		return nil, err
 	}
-	if r.GetAnyVersion() && format > firstFormat {
+	if r.GetPlannedAt() != nil && format > firstFormat {
 		change := batchFrom(r.GetBatch()).SetPolicy
 		if change == nil || change.Policy.Nonce == 0 {
-			return nil, invalid("any_version needs a change of policy with a nonce")
+			return nil, invalid("planned_at needs a change of policy with a nonce")
 		}
-		return s.proposeClosures(ctx, format, *change)
+		return s.proposeClosures(ctx, format, *change, stampFrom(r.GetPlannedAt()))
 	}
 	s.noteMaxLease(r.GetBatch().GetMaxLease())
 	return s.propose(ctx, format, r.GetBatch())

@@ -41,9 +41,10 @@ type state struct {
 
 	appliedFormat atomic.Uint32 // A copy of the ledger's, so that a proposal waits for no Apply.
 
-	mu     sync.RWMutex
-	ledger *ledger.Ledger // Nil until the first Restore.
-	clock  clock          // The latest reading of the newest term.
+	mu       sync.RWMutex
+	ledger   *ledger.Ledger // Nil until the first Restore.
+	clock    clock          // The latest reading of the newest term.
+	commands commands
 }
 
 // Apply returns a *ledger.Result, or errOldStamp.
@@ -81,6 +82,9 @@ func (s *state) Apply(term uint64, data []byte) (any, error) {
 	s.clock = stamp
 	result := &s.ledger.Apply(&entry)[0]
 	s.appliedFormat.Store(s.ledger.Format())
+	if change := entry.Batches[0].SetPolicy; change != nil && (result.SetPolicy == ledger.Done || result.SetPolicy == ledger.Unchanged) {
+		s.commands.note(change, result.Stamp)
+	}
 	if entry.Batches[0].Revoke != nil {
 		s.tellRevokedLocked()
 	}
@@ -135,7 +139,7 @@ func (s *state) Restore(r io.Reader) error {
 	defer s.changed.Fire()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.ledger, s.clock = l, at
+	s.ledger, s.clock, s.commands = l, at, commands{since: l.Now()}
 	s.appliedFormat.Store(l.Format())
 	s.tellRevokedLocked()
 	return nil

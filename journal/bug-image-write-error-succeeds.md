@@ -12,6 +12,9 @@ the layer stayed. Before that step existed, nobody heard at all.
 **A restart forgot it.** The mark was only in the agent's memory, and the removal fails if the start was killed, or another has a view. The layer now also gets a label in containerd, which each agent
 reads before its first use of it. That costs one call for each layer.
 
+**A wiped containerd** uses its folders' names again, so a running agent took new layers for checked, as the independent test of the node saw in the code. A folder is now known by its inode and time too
+(`TestANewLayerInAnOldFolderIsCheckedToo`).
+
 **Still open: `spoiled-layer-unmarked`.** The agent may die between hearing and marking, or the disk may refuse the label too.
 
 **Tried and dropped.** Label every layer as it is unpacked, clear that once it is written, and unpack again whatever an earlier agent left labelled. It needs no write after the fault. But containerd 1.6 answers

@@ -24,6 +24,13 @@ import (
 // kubelet takes them for used memory, and killing batch would not free them. So a layer is written out and dropped from the cache
 // before its first use. Pages that batch has to read in are charged to it.
 
+// folder tells an unpacked folder from a later one of its name, as containerd makes after its root is wiped.
+type folder struct {
+	path    string
+	inode   uint64
+	changed unix.Timespec
+}
+
 // layer is what is known of one unpacked folder.
 type layer struct {
 	mu      sync.Mutex
@@ -39,7 +46,11 @@ func awaitWrites(fd int) error {
 // chain, which names their snapshots, from the bottom.
 func (s *Store) settle(ctx context.Context, c *client.Client, view string, folders []string, chain []digest.Digest) error {
 	for i, dir := range folders {
-		known, _ := s.layers.LoadOrStore(dir, &layer{})
+		var stat unix.Stat_t
+		if err := unix.Stat(dir, &stat); err != nil {
+			return &fs.PathError{Op: "stat", Path: dir, Err: err}
+		}
+		known, _ := s.layers.LoadOrStore(folder{dir, stat.Ino, stat.Ctim}, &layer{})
 		top := chain[max(0, len(chain)-1-i):]
 		spoiled, err := known.(*layer).drop(ctx, dir, s.awaitWrites, func() (bool, error) { return isMarked(ctx, c, top) })
 		if spoiled {

@@ -132,3 +132,21 @@ func TestTheNextAgentKnowsOfASpoiledLayerThatWasNotRemoved(t *testing.T) {
 func TestTheNextAgentKnowsOfASpoiledLayerThatWasNotMarked(t *testing.T) {
 	knownbug.Shows(t, "spoiled-layer-unmarked", `^it starts on "(\\x00)+"$`, afterAFailedWrite(t, func(func()) { runtime.Goexit() }))
 }
+
+// containerd uses its folders' names again after its root is wiped.
+func TestANewLayerInAnOldFolderIsCheckedToo(t *testing.T) {
+	r := newRig(t)
+	agent, spec := r.agent(), &container.Spec{Image: r.name, Login: good}
+	image, err := agent.Prepare(t.Context(), "first", spec)
+	if err != nil {
+		t.Fatal(err)
+	}
+	dir := image.Layers[0]
+	if err := cmp.Or(os.Rename(dir, dir+".old"), os.CopyFS(dir, os.DirFS(dir+".old"))); err != nil {
+		t.Fatal(err)
+	}
+	agent.awaitWrites = func(int) error { return unix.EIO }
+	if _, err := agent.Prepare(t.Context(), "second", spec); !errors.Is(err, unix.EIO) {
+		t.Error("the start after a failed write:", err)
+	}
+}

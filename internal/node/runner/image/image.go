@@ -58,7 +58,7 @@ type Store struct {
 	// want one image then fetch it once.
 	pulling chan struct{}
 	logins  logins
-	layers  sync.Map      // From a folder, which containerd never names twice, to its *layer.
+	layers  sync.Map      // From a folder to its *layer.
 	group   *cgroup.Group // Of downloads. Nil leaves them in the caller's.
 	confine func(cgroup.Group) error
 

@@ -37,6 +37,11 @@ func TestInputsAndASlowLink(t *testing.T) {
 	unittest(t, install(t), benchtest.Start(t, benchtest.Options{}), "test_inputs")
 }
 
+func TestAnswersAndWaitsInAnOutage(t *testing.T) {
+	t.Parallel()
+	unittest(t, install(t), benchtest.Start(t, benchtest.Options{}), "test_outages")
+}
+
 func TestFilesAndOutputOnARealAgent(t *testing.T) {
 	t.Parallel()
 	node := linuxtest.NewNodeOf(t, 2, 4*grant.GiB)
@@ -81,7 +86,7 @@ func install(t *testing.T) (bin string) {
 
 // unittest runs one module of the folder tests, whose rig.py starts the schedulers.
 func unittest(t *testing.T, bin string, c *benchtest.Cluster, module string) {
-	port, err := reserve.Ports(3)
+	port, err := reserve.Ports(5)
 	must(t, err)
 	certs := map[string]string{
 		"operator": c.CA.Folder(pki.Operator, "you"), "viewer": c.CA.Folder(pki.Viewer, "you"), "stranger": pkitest.New(t).Folder(pki.Operator, "you"),

@@ -17,12 +17,16 @@ def client(who, **options):
     return sublet.Client(ADDRESSES, CERTS[who], **options)
 
 
+def run(name, flags):
+    flags = flags | {"metrics": "127.0.0.1:0"}
+    with open(f"{PLAN['data']}/{name}.log", "ab") as log:
+        return subprocess.Popen([PLAN["sublet"], "scheduler", *(f"--{k}={v}" for k, v in flags.items())], stdout=log, stderr=log)
+
+
 def start(i):
     replicas = ",".join(f"s{n}={address}" for n, address in enumerate(ADDRESSES))
     flags = {"certs": CERTS[f"s{i}"], "brokers": PLAN["broker"], "data": f"{PLAN['data']}/s{i}", "listen": ADDRESSES[i]}
-    flags |= {"metrics": "127.0.0.1:0", "replicas": replicas}
-    with open(f"{PLAN['data']}/s{i}.log", "ab") as log:
-        return subprocess.Popen([PLAN["sublet"], "scheduler", *(f"--{k}={v}" for k, v in flags.items())], stdout=log, stderr=log)
+    return run(f"s{i}", flags | {"replicas": replicas})
 
 
 schedulers = [start(i) for i in range(3)]

@@ -1,15 +1,18 @@
 """The calls for jobs."""
 
 import base64
+import logging
 import os
 import secrets
+import threading
 import time
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor, wait
+from dataclasses import replace
 from datetime import date, datetime, timedelta, timezone
 from pathlib import Path
-from typing import Literal, get_args
+from typing import Literal, TypeVar, get_args
 
 from . import _spec
 from ._errors import Error, InvalidArgument, JobFailed, NotFound, Truncated, Unavailable, WaitTimeout
@@ -21,10 +24,15 @@ _JOBS = "sublet.scheduler.v1.JobService/"
 _LIST_TASKS = "sublet.scheduler.v1.QueueService/List"
 _READ_LOGS = "sublet.v1.SchedulerService/ReadLogs"
 _FIRST_POLL, _LAST_POLL = 0.05, 1.0
+_GRACE = 1.0
+"""How long past its timeout a wait listens for an answer, so that a timeout of 0 gets one too."""
+_NO_ANSWER = "no scheduler answered in time"
 _READERS = 8
 _MOST_EMPTY_READS = 200
 
 Grouping = Literal["day", "team", "job"]
+_T = TypeVar("_T")
+_log = logging.getLogger("sublet")
 
 
 class Result:
@@ -75,6 +83,7 @@ class Client:
             schedulers = schedulers.split(",")
         folder = Path(certs or os.environ.get("SUBLET_CERTS") or "/etc/sublet/certs").expanduser().absolute()
         self._transport = Transport([s.strip() for s in schedulers if s.strip()], folder, patience)
+        self._told = False
 
     def close(self) -> None:
         self._transport.close()
@@ -162,15 +171,15 @@ class Client:
             },
         }
         try:
-            return job_from(self._transport.call(_JOBS + "SubmitJob", request, adds=True)["job"])
+            return self._job("SubmitJob", request, adds=True)
         except Unavailable as error:
             doubt = Unavailable(f"{error}. The job may have been added: repeat the call with key={key!r}")
             doubt.key = key
             raise doubt from None
 
     def job(self, job: Job | int) -> Job:
-        """Returns a job as it is now."""
-        return job_from(self._transport.call(_JOBS + "GetJob", {"id": _id(job)})["job"])
+        """Returns a job as it is now, unless its stale says otherwise."""
+        return self._job("GetJob", {"id": _id(job)})
 
     def jobs(
         self,
@@ -191,16 +200,16 @@ class Client:
             "name": name,
             "since": since and since.astimezone(timezone.utc).isoformat(),
         }
-        return map(job_from, self._pages(_JOBS + "ListJobs", request, "jobs"))
+        return self._pages(_JOBS + "ListJobs", request, "jobs", job_from)
 
     def tasks(self, job: Job | int, *, state: TaskState | Iterable[TaskState] = ()) -> Iterator[Task]:
         """Lists a job's tasks, by index."""
         states = [f"TASK_STATE_{word.upper()}" for word in _choices("state", state, get_args(TaskState))]
-        return map(task_from, self._pages(_LIST_TASKS, {"job": self.job(job).id, "states": states, "page_size": 5000}, "tasks"))
+        return self._pages(_LIST_TASKS, {"job": self.job(job).id, "states": states, "page_size": 5000}, "tasks", task_from)
 
     def cancel(self, job: Job | int) -> Job:
         """Ends a job's tasks for good. It is done once their containers have stopped."""
-        return job_from(self._transport.call(_JOBS + "CancelJob", {"id": _id(job)})["job"])
+        return self._job("CancelJob", {"id": _id(job)})
 
     def wait(
         self,
@@ -213,30 +222,32 @@ class Client:
         """Returns a job once it is done. With check, raises JobFailed unless it succeeded. progress sees each change."""
         most = None if timeout is None else _spec.seconds("timeout", timeout)
         began, poll, last = time.monotonic(), _FIRST_POLL, None
+        limit = None if most is None else began + most + _GRACE
         while True:
-            now = self.job(job)
+            now = _by(limit, lambda: self.job(job))
+            if now is None:
+                seen = last or (job if isinstance(job, Job) and not job.done else None)
+                raise _timed_out(job, seen and replace(seen, stale=_NO_ANSWER))
             if progress and now != last:
                 progress(now)
             if now.done:
                 break
             left = poll if most is None else began + most - time.monotonic()
             if left <= 0:
-                late = WaitTimeout(f"job {now.id} is still {now.state}, with {now.queued + now.running} of {now.tasks} tasks to go")
-                late.job = now
-                raise late
+                raise _timed_out(job, now)
             time.sleep(min(poll, left))
             last, poll = now, min(1.5 * poll, _LAST_POLL)
         if check and now.state != "succeeded":
-            failure = JobFailed(self._why(now))
+            failure = JobFailed(self._why(now, limit))
             failure.job = now
             raise failure
         return now
 
-    def _why(self, job: Job) -> str:
+    def _why(self, job: Job, limit: float | None) -> str:
         if job.cancelled_by:
             return f"job {job.id} was cancelled, because job {job.cancelled_by} did not succeed"
         text = f"job {job.id}: of {job.tasks} tasks, {job.failed} failed and {job.cancelled} were cancelled"
-        first = next(self.tasks(job, state="failed"), None) if job.failed else None
+        first = _by(limit, lambda: next(self.tasks(job, state="failed"), None)) if job.failed else None
         return f"{text}; the first to fail has index {first.index} ({first.end})" if first else text
 
     def logs(self, task: Task, *, stderr: bool = False) -> bytes:
@@ -289,12 +300,25 @@ class Client:
         request: JSON = {f"by_{word}": True for word in _choices("by", by, get_args(Grouping))}
         request |= {"team": team, "from": first and f"{first:%Y-%m-%d}", "to": last and f"{last:%Y-%m-%d}"}
         reply = self._transport.call(_JOBS + "GetUsage", request)
-        return UsageReport(tuple(map(usage_from, reply["rows"])), usage_from(reply["total"]))
+        return UsageReport(tuple(map(usage_from, reply["rows"])), usage_from(reply["total"]), self._stale(reply))
 
-    def _pages(self, method: str, request: JSON, field: str) -> Iterator[JSON]:
+    def _stale(self, reply: JSON) -> str:
+        """Returns why a reply may be out of date. That is also logged, once for each spell: an empty list has no record to say it."""
+        why: str = reply.get("stale", "")  # A scheduler of 0.2.0 has no such field.
+        if why and not self._told:
+            _log.warning("sublet: answers may be out of date: %s", why)
+        self._told = bool(why)
+        return why
+
+    def _job(self, method: str, request: JSON, *, adds: bool = False) -> Job:
+        reply = self._transport.call(_JOBS + method, request, adds=adds)
+        return job_from(reply["job"], self._stale(reply))
+
+    def _pages(self, method: str, request: JSON, field: str, record: Callable[[JSON, str], _T]) -> Iterator[_T]:
         while True:
             reply = self._transport.call(method, request)
-            yield from reply[field]
+            stale = self._stale(reply)
+            yield from (record(each, stale) for each in reply[field])
             if not int(reply["next"]):
                 return
             request = request | {"from": reply["next"]}
@@ -324,6 +348,36 @@ class Client:
             cut.data = b"".join(pieces)
             raise cut
         return b"".join(pieces)
+
+
+def _by(limit: float | None, read: Callable[[], _T]) -> _T | None:
+    """Returns None if a read has not ended by a time on the monotonic clock.
+
+    The read then goes on in its thread. So it still finds the next leader, which no run of short calls would.
+    """
+    if limit is None:
+        return read()
+    outcome: Future[_T] = Future()
+
+    def run() -> None:
+        try:
+            outcome.set_result(read())
+        except Exception as error:
+            outcome.set_exception(error)
+
+    threading.Thread(target=run, daemon=True).start()  # An executor's thread would hold up the program's exit.
+    wait([outcome], min(limit - time.monotonic(), threading.TIMEOUT_MAX))
+    return outcome.result() if outcome.done() else None
+
+
+def _timed_out(job: Job | int, seen: Job | None) -> WaitTimeout:
+    text = f"job {_id(job)}: {_NO_ANSWER}"
+    if seen:
+        text = f"job {seen.id} is still {seen.state}, with {seen.queued + seen.running} of {seen.tasks} tasks to go"
+        text += f"; this may be out of date: {seen.stale}" if seen.stale else ""
+    late = WaitTimeout(text)
+    late.job = seen
+    return late
 
 
 def _id(job: Job | int) -> int:

@@ -52,6 +52,7 @@ class JobFailed(Error):
 
 
 class WaitTimeout(Error, TimeoutError):
-    """The job has not ended yet. It runs on."""
+    """The job has not been seen to end. It runs on."""
 
-    job: Job
+    job: Job | None
+    """As it was last seen. None if wait had only its id, and no scheduler answered in time."""

@@ -34,6 +34,8 @@ class Job:
     submitted_at: datetime | None
     started_at: datetime | None
     finished_at: datetime | None
+    stale: str = ""
+    """Why this may be out of date, or empty if it was current. One that is done is never in doubt."""
 
     @property
     def done(self) -> bool:
@@ -71,6 +73,8 @@ class Task:
     """Of the last container that ended."""
     started_at: datetime | None
     finished_at: datetime | None
+    stale: str = ""
+    """As for a job."""
 
     @property
     def done(self) -> bool:
@@ -102,6 +106,8 @@ class Usage:
 class UsageReport:
     rows: tuple[Usage, ...]
     total: Usage
+    stale: str = ""
+    """Why containers may have ended that are not in the sums yet, or empty."""
 
 
 def _word(prefix: str, name: str) -> str:
@@ -115,13 +121,14 @@ def _time(text: str | None) -> datetime | None:
     return datetime.fromisoformat(whole).replace(microsecond=int(fraction[:6].ljust(6, "0")), tzinfo=timezone.utc)
 
 
-def job_from(m: JSON) -> Job:
+def job_from(m: JSON, stale: str) -> Job:
+    state = cast(JobState, _word("JOB_STATE_", m["state"]))
     return Job(
         id=int(m["id"]),
         name=m["name"],
         owner=m["owner"],
         team=m["team"],
-        state=cast(JobState, _word("JOB_STATE_", m["state"])),
+        state=state,
         tasks=m["tasks"],
         queued=m["queued"],
         running=m["running"],
@@ -134,6 +141,7 @@ def job_from(m: JSON) -> Job:
         submitted_at=_time(m.get("submitted_at")),
         started_at=_time(m.get("started_at")),
         finished_at=_time(m.get("finished_at")),
+        stale="" if state in _FINAL else stale,
     )
 
 
@@ -143,12 +151,13 @@ def _end_from(m: JSON | None) -> End | None:
     return End(_word("REASON_", m["reason"]), m["exit_code"], m["detail"])
 
 
-def task_from(m: JSON) -> Task:
+def task_from(m: JSON, stale: str) -> Task:
+    state = cast(TaskState, _word("TASK_STATE_", m["state"]))
     return Task(
         id=int(m["id"]),
         job=int(m["job"]),
         index=int(m["id"]) - int(m["job"]),
-        state=cast(TaskState, _word("TASK_STATE_", m["state"])),
+        state=state,
         kills=m["kills"],
         retries=m["retries"],
         node=m["node"],
@@ -156,6 +165,7 @@ def task_from(m: JSON) -> Task:
         end=_end_from(m.get("end")),
         started_at=_time(m.get("started_at")),
         finished_at=_time(m.get("finished_at")),
+        stale="" if state in _FINAL else stale,
     )
 
 

@@ -114,7 +114,7 @@ func downloaderMain() int {
 		os.Exit(2)
 	}()
 	if err := d.run(leases.WithLease(context.Background(), d.Lease)); err != nil {
-		_ = json.NewEncoder(os.Stdout).Encode(downloadError{container.Clip(err.Error()), mayPass(registryError{err})})
+		_ = json.NewEncoder(os.Stdout).Encode(downloadError{container.Clip(withoutSecrets(err.Error(), d.Login)), mayPass(registryError{err})})
 		return 1
 	}
 	return 0

@@ -56,7 +56,7 @@ func resolve(ctx context.Context, ref reference.Named, login *container.Login) (
 	defer cancel()
 	_, newest, err := resolver(ctx, ref, login).Resolve(ctx, ref.String())
 	if err != nil {
-		return "", registryError{err}
+		return "", registryError{discreetError{err, login}}
 	}
 	return newest.Digest, nil
 }

@@ -9,7 +9,7 @@
 **Fix.** `run --detach` sets `keep_output`, and the queue treats the task as one that names files. A `run` that waits already exits 0 only with all of the output in hand.
 
 **Not chosen.** Copying for every task. A `run` into a file would fail past 256 MiB. A program that submits many tasks through the API would fill its team's room with logs that nobody reads, and its jobs would then fail.
-So a bare `Submit` with no store still keeps its log only on the node, and a read of one that is gone is an error.
+So a bare `Submit` with no store still keeps its log only on the node, and a read of one that is gone is an error. That is the known issue `bare-submit-leaves-its-log`.
 
 **Cost.** A detached task ends a read later, and has a job's bounds on output.
 

@@ -13,6 +13,6 @@
 | Always revoke what was renewed from a listed serial | Operators end a replaced certificate with `revoke-serial` |
 | Renew nothing without the list | Brokers whose certificates ran out in an outage could not bring the ledger back |
 
-**Cost.** A renewal waits for a broker, 2 s at most. Those that wait share one call. While the authority alone is cut off from the brokers, such a new certificate works until it is back.
+**Cost.** A renewal waits for a broker, 2 s at most. Those that wait share one call. While the authority alone is cut off from the brokers, such a new certificate works until it is back. That is the known issue `cut-off-authority-renews`.
 
 **Test.** `TestNothingGoodComesOfRenewingASerialThatTheLedgerLists`.

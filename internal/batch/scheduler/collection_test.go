@@ -18,6 +18,7 @@ import (
 	"sublet.example/sublet/client"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/internal/pki/pkitest"
 	"sublet.example/sublet/mono"
@@ -281,17 +282,29 @@ func TestTheQueueGivesBackOutputThatItsNodeHasLost(t *testing.T) {
 }
 
 func TestADetachedTasksLogOutlivesItsNode(t *testing.T) {
+	if err := logOutlivesItsNode(t, (*Remote).Detach); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestABareSubmissionsLogOutlivesItsNode(t *testing.T) {
+	knownbug.Shows(t, "bare-submit-leaves-its-log", `^it is succeeded, and its log is "": .*not_found`, logOutlivesItsNode(t, (*Remote).Submit))
+}
+
+// logOutlivesItsNode reads a task's log once it has exited and its node has gone, with no store.
+func logOutlivesItsNode(t *testing.T, submit func(*Remote, context.Context, *container.Spec) (TaskID, error)) error {
 	node, ca := &nodeOutput{outputs: map[container.Output][]byte{{}: []byte("the answer\n")}}, pkitest.New(t)
 	s, operator := alone(t, ca, t.TempDir(), false, node.serve), ca.Credentials(pki.Operator, "op")
-	id := must(remoteAs(operator, s.address).Detach(t.Context(), jobSpec()(0)))
+	id := must(submit(remoteAs(operator, s.address), t.Context(), jobSpec()(0)))
 	s.exit(id)
 	task := must(s.Wait(t.Context(), anyone, id, time.Minute))
 	node.gone.Store(true)
 	var got bytes.Buffer
 	logs := client.Logs{Brokers: client.NewBrokers([]string{s.address}, operator.ClientTLSFor(pki.Scheduler), nil), ID: task.Last}
 	if err := logs.Copy(t.Context(), &got, false); task.State != Succeeded || err != nil || got.String() != "the answer\n" {
-		t.Errorf("it is %v, and its log is %q: %v", task.State, &got, err)
+		return fmt.Errorf("it is %v, and its log is %q: %w", task.State, &got, err)
 	}
+	return nil
 }
 
 func TestTheQueueKeepsACutLogOnlyOfAFailureAndSaysThatItIsCut(t *testing.T) {

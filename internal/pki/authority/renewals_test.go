@@ -8,7 +8,9 @@ import (
 	"testing"
 
 	"sublet.example/sublet/client"
+	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/lab/kit/benchtest"
+	"sublet.example/sublet/internal/lab/kit/reserve"
 	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/internal/pki/authority"
 	pb "sublet.example/sublet/proto/sublet/v1"
@@ -59,6 +61,31 @@ func TestNothingGoodComesOfRenewingASerialThatTheLedgerLists(t *testing.T) {
 			c.Await("the ledger lists its newest", func() bool { return slices.Contains(listed(), pki.Serial(gone.Certificate())) })
 		})
 	}
+}
+
+func TestARevokedSerialGetsNoWorkingSuccessorFromAnAuthorityThatIsCutOff(t *testing.T) {
+	t.Parallel()
+	c, dir := benchtest.Start(t, benchtest.Options{}), t.TempDir()
+	must(authority.Init(dir, c.CA.CA))
+	s := serve(t, dir, []string{must(reserve.Address())})
+	defer s.stop()
+	thief := s.holder(pki.Operator, "thief")
+	served := func() bool {
+		operators := client.NewOperators(c.Brokers, thief.ClientTLS(), nil)
+		operators.Patience = 0
+		_, err := client.Call(t.Context(), operators, rpc.OperatorServiceClient.ListRevoked, &pb.ListRevokedRequest{})
+		return err == nil
+	}
+	c.Await("it is served", served)
+	request := &pb.RevokeRequest{Serials: []string{pki.Serial(thief.Certificate())}}
+	must(client.Call(t.Context(), client.NewOperators(c.Brokers, c.TLS(pki.Operator, "o"), nil), rpc.OperatorServiceClient.Revoke, request))
+	c.Await("it is shut out", func() bool { return !served() })
+	var broken error
+	if _, _, err := authority.Renew(t.Context(), thief, true); err == nil {
+		c.Await("its new certificate is served", served)
+		broken = errors.New("the broker serves its successor")
+	}
+	knownbug.Shows(t, "cut-off-authority-renews", "serves its successor", broken)
 }
 
 func TestARotationWaitsForAHolderThatARestoreForgot(t *testing.T) {

@@ -1,0 +1,11 @@
+# A restored CA frees the name of a node that renewed since the backup
+
+**Found by** the independent test of the operator's tools, in 3 runs of 3.
+
+**How it showed.** A second machine enrolled under the name of a linked node, with a token that had no name.
+
+**Cause.** A renewal moves no mark, and `noteLeft` returns after `markLeft` without `noteRestored`. So no broker is asked, and the file has only an expired certificate for the name.
+
+**Still open** (`restored-ca-frees-renewed-name`). No fix has been tried. One would call `noteRestored` on that branch too.
+
+**Test.** `TestALostRenewalShowsARestore`, which is expected to fail.

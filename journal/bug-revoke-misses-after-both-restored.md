@@ -1,0 +1,11 @@
+# A revocation misses after the CA and the ledger are both restored
+
+**Found by** the independent test of the operator's tools, in 3 runs of 3.
+
+**How it showed.** An operator who was revoked and enrolled again after the backups could still stop the fleet after a new `pki revoke`.
+
+**Cause.** A family is numbered by the count of revocations. The restore lowered that count, and `check` can learn of higher ones only from the ledger, which had lost them too.
+
+**Still open** (`revoke-misses-after-both-restored`). No fix has been tried. One needs an entry that ends all of the families of a name up to some time, which changes what servers check.
+
+**Test.** `TestARevocationEndsAFamilyThatTheFileAndTheLedgerBothLost`, which is expected to fail.

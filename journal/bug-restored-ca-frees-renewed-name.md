@@ -6,6 +6,6 @@
 
 **Cause.** A renewal moves no mark, and `noteLeft` returns after `markLeft` without `noteRestored`. So no broker is asked, and the file has only an expired certificate for the name.
 
-**Still open** (`restored-ca-frees-renewed-name`). No fix has been tried. One would call `noteRestored` on that branch too.
+**Fix.** A lost renewal now takes [the same path](bug-restored-ca-hides-renewed-holders.md) as a lost enrolment, and so proves the restore.
 
-**Test.** `TestALostRenewalShowsARestore`, which is expected to fail.
+**Test.** `TestALostRenewalShowsARestore`.

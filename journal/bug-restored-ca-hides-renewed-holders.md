@@ -6,6 +6,8 @@
 
 **Cause.** `markLeft` flags the earlier certificates and does not record the one shown, so its expiry is unknown. `holders` takes only `Lost` for behind.
 
-**Still open** (`restored-ca-hides-renewed-holders`). No fix has been tried. One would record the shown certificate as `Lost` in its enrolment, unless that is revoked.
+**Fix.** The certificate that was shown goes on record as lost, in its enrolment, unless an earlier one of that is revoked.
 
-**Test.** `TestAHolderWhoseRenewalWasLostIsBehind`, which is expected to fail.
+**Cost.** A rotation waits for such a holder until it enrols again or is revoked.
+
+**Test.** `TestAHolderWhoseRenewalWasLostIsBehind`.

@@ -101,11 +101,14 @@ type certificate struct {
 	Enrolment       string   `json:",omitempty"` // The Key of the first certificate, from which this one was renewed.
 	Left            bool     `json:",omitempty"` // Its holder has shown a later one, which a restore has lost, and must enrol again.
 	Replaced        bool     `json:",omitempty"` // It was Left, and the name has enrolled since.
-	Lost            bool     `json:",omitempty"` // It is Left, and on record only because it was shown: a restore has lost its whole enrolment.
+	Lost            bool     `json:",omitempty"` // It is Left, and on record only because it was shown: a restore has lost it.
 	FallsWith       []string `json:",omitempty"` // Entries that revoke it too, until the ledger's list has been read.
 }
 
 func (c certificate) good(now time.Time) bool { return !c.Revoked && now.Before(c.Expires) }
+
+// precedes reports whether a serial that is on no record is of the same enrolment.
+func (c certificate) precedes(serial string) bool { return pki.TagOf(serial) == tagOf(c.Enrolment) }
 
 // due leaves two thirds of a life in which to notice that renewal fails.
 func (c certificate) due(t *tx) bool {
@@ -285,28 +288,31 @@ func (s *Store) answerRenewal(shown *x509.Certificate, key crypto.PublicKey, now
 func (s *Store) noteLeft(shown *x509.Certificate) error {
 	return s.update(func(t *tx) error {
 		h, _, _ := t.find(shown) // It has been refused.
-		if h.markLeft(shown) {
+		switch marked := h.markLeft(shown); {
+		case t.hasLost(&h, shown):
+		case marked:
 			return t.put(holdersBucket, keyOf(h.Identity), h)
-		}
-		if !t.hasLost(&h, shown) {
+		default:
 			return nil
 		}
 		if len(h.Certificates) == 0 {
 			h.Identity, _ = pki.IdentityOf(shown) // hasLost has read it.
 		}
 		key := digestKey(shown.PublicKey)
-		h.Certificates = append(h.Certificates, certificate{
-			Serial: pki.Serial(shown), Key: key, Issued: t.now, Expires: shown.NotAfter, Enrolment: key, Left: true, Lost: true,
-		})
+		lost := certificate{Serial: pki.Serial(shown), Key: key, Issued: t.now, Expires: shown.NotAfter, Enrolment: key, Left: true, Lost: true}
+		if i := slices.IndexFunc(h.Certificates, func(c certificate) bool { return c.precedes(lost.Serial) }); i >= 0 {
+			lost.Enrolment, lost.Replaced = h.Certificates[i].Enrolment, h.Certificates[i].Replaced
+		}
+		h.Certificates = append(h.Certificates, lost)
 		return cmp.Or(t.takeOnTrust(&h, shown, nil), t.noteRestored(shown.NotBefore.Add(pki.Backdate+time.Second)))
 	})
 }
 
-// hasLost reports whether the file knows nothing of a certificate: no earlier one of its enrolment, and no revocation.
+// hasLost reports whether the file knows nothing of a certificate, and of no revocation of it or of an earlier one of its enrolment.
 func (t *tx) hasLost(h *holder, shown *x509.Certificate) bool {
 	id, err := pki.IdentityOf(shown)
 	serial := pki.Serial(shown)
-	known := func(c certificate) bool { return c.Serial == serial || pki.TagOf(serial) == tagOf(c.Enrolment) }
+	known := func(c certificate) bool { return c.Serial == serial || c.Revoked && c.precedes(serial) }
 	return err == nil && checkRequest(pki.Request{Identity: id}) == nil && len(h.Certificates) < maxCertificates/2 &&
 		!slices.ContainsFunc(h.Certificates, known) && !slices.ContainsFunc(pki.EntriesOf(shown), t.lists)
 }
@@ -318,7 +324,7 @@ func (h *holder) markLeft(shown *x509.Certificate) (marked bool) {
 		return false
 	}
 	for i, c := range h.Certificates {
-		if pki.TagOf(serial) == tagOf(c.Enrolment) && !c.Left {
+		if c.precedes(serial) && !c.Left {
 			h.Certificates[i].Left, marked = true, true
 		}
 	}

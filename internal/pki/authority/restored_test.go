@@ -24,12 +24,15 @@ func restoredAfterARenewal(t *testing.T, node pki.Request) *Store {
 }
 
 func TestAHolderWhoseRenewalWasLostIsBehind(t *testing.T) {
-	s := restoredAfterARenewal(t, named(pki.Node, "n"))
-	var broken error
+	node := named(pki.Node, "n")
+	s := restoredAfterARenewal(t, node)
 	if state := must(s.Holders())[0].State; state != Lagging {
-		broken = errors.New("it is listed as " + string(state))
+		t.Error("it is listed as", state)
 	}
-	knownbug.Shows(t, "restored-ca-hides-renewed-holders", "listed as good", broken)
+	must(s.Issue(node))
+	if state := must(s.Holders())[0].State; state != Good {
+		t.Error("after it has enrolled again, it is listed as", state)
+	}
 }
 
 func TestALostRenewalShowsARestore(t *testing.T) {
@@ -42,11 +45,9 @@ func TestALostRenewalShowsARestore(t *testing.T) {
 		return t.put(holdersBucket, keyOf(node.Identity), h)
 	}))
 	token := must(s.Invite(anyNode, time.Hour, "ca:1"))
-	var broken error
-	if d, err := s.doubt(token.Secret, node.Identity, "key"); err == nil && d == nameIsFree {
-		broken = errors.New("the name is taken for free")
+	if must(s.doubt(token.Secret, node.Identity, "key")) == nameIsFree {
+		t.Error("the name is taken for free")
 	}
-	knownbug.Shows(t, "restored-ca-frees-renewed-name", "taken for free", broken)
 }
 
 func TestARevocationEndsAFamilyThatTheFileAndTheLedgerBothLost(t *testing.T) {

@@ -5,6 +5,7 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -57,7 +58,7 @@ type Member struct {
 // fails to start. It does not wait for the other members, nor for a cluster to be founded.
 func Start(listener net.Listener, options Options) (*Member, error) {
 	options = options.WithDefaults()
-	options.Reads, options.Gather = ledger.EntryFormat, gather
+	options.Reads, options.Gather = cmp.Or(options.Reads, ledger.EntryFormat), gather
 	if id := options.Credentials.Identity(); id.Role != pki.Broker {
 		return nil, errors.Join(fmt.Errorf("a member needs a broker's certificate, and this is that of %v", id), listener.Close())
 	}

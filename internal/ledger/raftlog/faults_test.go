@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/ledger"
 	"sublet.example/sublet/internal/ledger/member/membertest"
 	"sublet.example/sublet/internal/ledger/raftlog"
@@ -107,6 +108,37 @@ func TestALeaderWithASlowDiskHandsOver(t *testing.T) {
 	w.Check()
 }
 
+func TestALoadThatSlowsWhicheverDiskLeadsDoesNotSendTheLeadRound(t *testing.T) {
+	c, w := run(t)
+	w.Load()
+	c.Settle()
+	for _, name := range c.Names {
+		m := c.Member(name)
+		c.OnSync(name, func() {
+			if m.Leads() {
+				time.Sleep(100 * time.Millisecond)
+			}
+		})
+	}
+	yielded := func() (n int) {
+		for _, name := range c.Names {
+			if c.Member(name).Log().Standing().SyncAsLeader > 0 {
+				n++
+			}
+		}
+		return n
+	}
+	c.Await("two members to hand over", func() bool { return yielded() >= 2 })
+	term, since := uint64(0), time.Now()
+	c.Await("a term that lasts", func() bool {
+		if now := c.Member(c.Names[0]).Log().Standing().Term; now != term {
+			term, since = now, time.Now()
+		}
+		return time.Since(since) > 4*time.Second
+	})
+	w.Check()
+}
+
 func TestMembersWhoseDisksAreAllSlowStillElect(t *testing.T) {
 	c, w := run(t)
 	leader, _ := c.Settle()
@@ -116,6 +148,23 @@ func TestMembersWhoseDisksAreAllSlowStillElect(t *testing.T) {
 	c.Kill(leader)
 	w.Write(1)
 	w.Check()
+}
+
+func TestAnOlderMemberThatRestartsIsSentNoEntryThatItCannotRead(t *testing.T) {
+	c, _ := run(t)
+	c.Kill("c")
+	c.Reads = map[string]uint32{"c": ledger.EntryFormat - 1}
+	c.Start("c")
+	a := c.Member("a").Log()
+	c.Await("the older member to hold newer entries back", func() bool { return a.AllRead(ledger.EntryFormat-1) && !a.QuorumReads(ledger.EntryFormat) })
+	c.Kill("c")
+	var broken error
+	for range 10 {
+		if a.QuorumReads(ledger.EntryFormat) {
+			broken = errors.New("the entry may be written")
+		}
+	}
+	knownbug.Shows(t, "old-member-dies-after-rollback", "may be written", broken)
 }
 
 func TestAFailedWriteStopsTheMemberAndSaysWhy(t *testing.T) {

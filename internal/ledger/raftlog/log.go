@@ -104,6 +104,7 @@ type Log struct {
 
 	rested   atomic.Int64 // A time.Duration: the rests of the snapshot under way.
 	waiting  atomic.Pointer[string]
+	yielded  atomic.Pointer[yield]
 	engine   atomic.Pointer[engine] // Nil until the gate is passed.
 	changing *semaphore.Weighted    // Held through a change of members.
 }
@@ -260,6 +261,9 @@ func (l *Log) Standing() Standing {
 	pacts := l.pacts.standing() // First, so that the position beside a pledge is from after it.
 	s := l.disk.standing()
 	s.Name, s.Reads, s.Pacts, s.SetAside = l.options.Name, l.options.Reads, pacts, l.setAside
+	if y := l.yielded.Load(); y != nil && time.Since(y.at) < yieldCounts {
+		s.SyncAsLeader = y.syncTime
+	}
 	e := l.engine.Load()
 	if e == nil {
 		s.Phase, s.Waiting = Starting, *l.waiting.Load()

@@ -124,6 +124,8 @@ type Standing struct {
 	Silence  time.Duration // Since then.
 	Applied  uint64        // The index of the last entry that its state reflects.
 	SyncTime time.Duration // The quickest of its last few disk writes.
+	// SyncAsLeader is the SyncTime for which it gave up the lead, if it has lately. A follower's writes can look quicker than they would be.
+	SyncAsLeader time.Duration `json:",omitzero"`
 }
 
 // Seat returns the named member's seat.

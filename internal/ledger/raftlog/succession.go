@@ -21,7 +21,16 @@ const (
 	pollTimeout  = 200 * time.Millisecond
 	// slowSync is how long a leader's writes may take before it looks for a member with a better disk.
 	slowSync = 100 * time.Millisecond
+	// yieldCounts is how long a disk is judged by the writes for which its member gave up the lead. A load that slows
+	// whichever disk leads would otherwise send the lead round for ever.
+	yieldCounts = time.Hour
 )
+
+// yield is a handover for a slow disk.
+type yield struct {
+	at       time.Time
+	syncTime time.Duration
+}
 
 // watchLeader starts an election as soon as a quorum misses the leader. The library waits for one to three timeouts
 // on each follower, so a timeout that is short enough after a crash deposes leaders that are only busy. A crash can be
@@ -94,7 +103,8 @@ func (l *Log) watchDisk(e *engine) {
 		}
 		answers, _ := l.ask(own.Voters(), pollTimeout)
 		for _, p := range own.Voters() {
-			if a := answers[p.Name]; a.Current(own) && a.SyncTime < own.SyncTime/4 {
+			if a := answers[p.Name]; a.Current(own) && max(a.SyncTime, a.SyncAsLeader) < own.SyncTime/4 {
+				l.yielded.Store(&yield{time.Now(), own.SyncTime})
 				err := l.HandOver(l.ctx, p)
 				l.options.Logger.Warn("handing over the lead, as this disk is slow", "to", p.Name, "sync", own.SyncTime, "error", err)
 				break

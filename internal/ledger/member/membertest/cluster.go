@@ -27,6 +27,9 @@ const Patience = 30 * time.Second
 
 // Cluster is a set of members, named by the test. Their addresses are made up, so a restart needs no fixed port.
 type Cluster struct {
+	// Reads has the format that a member claims to read from its next start, if that is not the newest.
+	Reads map[string]uint32
+
 	CA pkitest.CA
 	// Names is what the next member to start finds in its settings.
 	Names []string
@@ -122,7 +125,7 @@ func (c *Cluster) TryStart(name string) error {
 		members[slices.Index(c.Names, name)].Address = localhost
 	}
 	m, err := member.Start(listener, member.Options{
-		Name: name, Dir: c.Dir(name), Members: members, Credentials: c.CA.Credentials(pki.Broker, name), Dial: c.Dialer(name),
+		Name: name, Dir: c.Dir(name), Members: members, Credentials: c.CA.Credentials(pki.Broker, name), Dial: c.Dialer(name), Reads: c.Reads[name],
 		BeforeSync: func() { c.syncHook(name)() }, Logger: slog.New(slog.NewTextHandler(c.tb.Output(), nil)),
 	})
 	if err != nil {

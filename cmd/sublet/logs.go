@@ -20,7 +20,7 @@ type logsCmd struct {
 	queueFlags
 
 	Follow    bool   `short:"f" help:"Go on until it ends."`
-	Container bool   `help:"Take ID as a container's, although it is a number."`
+	Container bool   `env:"-" help:"Take ID as a container's, although it is a number."`
 	Stderr    bool   `env:"-" help:"Show the standard error that a job's task keeps apart."`
 	ID        string `arg:"" help:"A task's number, or a container's id."`
 }

@@ -126,10 +126,10 @@ func (c *runCmd) Run(ctx context.Context) error {
 	task, err := followTask(ctx, remote, c.outputs(credentials, c.Brokers), id, container.Output{}, out)
 	switch {
 	case ctx.Err() != nil:
-		if task, err = remote.Cancel(context.WithoutCancel(ctx), id); err == nil {
-			err = afterCancel(task)
+		if task, err = remote.Abandon(context.WithoutCancel(ctx), id, notify); err != nil {
+			return exitError{Code: exitNotRun, Err: fmt.Errorf("%w; it may still run", err)}
 		}
-		if errors.Is(context.Cause(ctx), syscall.EPIPE) {
+		if err = afterCancel(task); errors.Is(context.Cause(ctx), syscall.EPIPE) {
 			return exitError{Code: exitBrokenPipe, Err: err}
 		}
 		return exitError{Code: exitInterrupted, Err: err}

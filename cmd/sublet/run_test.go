@@ -25,6 +25,7 @@ func TestRunLogsAndTaskThroughARealScheduler(t *testing.T) {
 	address := reservedAddress(t)
 	t.Setenv("SUBLET_BROKERS", c.Brokers[0])
 	t.Setenv("SUBLET_SCHEDULER", address)
+	t.Setenv("SUBLET_CONTAINER", "some-container") // As inside a task.
 	t.Setenv("SUBLET_CERTS", c.CA.Folder(pki.Operator, "you"))
 	serve := []string{
 		"scheduler", "--certs", c.CA.Folder(pki.Scheduler, "scheduler", "default"), "--data", t.TempDir(),

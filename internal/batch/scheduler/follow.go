@@ -37,7 +37,7 @@ func Follow(ctx context.Context, r *Remote, from client.Logs, id TaskID, out Out
 	var kills uint32
 	tellAt := time.Now().Add(longWait)
 	for {
-		task, err := r.poll(ctx, id, notify)
+		task, err := outlast(ctx, notify, func() (Task, error) { return r.Wait(ctx, id, followPoll) })
 		if err != nil {
 			copying.stop()
 			return Task{}, err
@@ -67,10 +67,15 @@ func Follow(ctx context.Context, r *Remote, from client.Logs, id TaskID, out Out
 	}
 }
 
-// poll outlasts a scheduler that is away or too busy, since giving up would leave the task running with nobody watching.
-func (r *Remote) poll(ctx context.Context, id TaskID, notify func(string)) (Task, error) {
+// Abandon is Cancel for a task that was being followed. It goes on until the scheduler answers.
+func (r *Remote) Abandon(ctx context.Context, id TaskID, notify func(string)) (Task, error) {
+	return outlast(ctx, notify, func() (Task, error) { return r.Cancel(ctx, id) })
+}
+
+// outlast repeats a call while the scheduler is away or too busy, since giving up would leave the task running with nobody watching.
+func outlast(ctx context.Context, notify func(string), call func() (Task, error)) (Task, error) {
 	for {
-		task, err := r.Wait(ctx, id, followPoll)
+		task, err := call()
 		if ctx.Err() != nil || !client.Unavailable(err) && connect.CodeOf(err) != connect.CodeResourceExhausted {
 			return task, err
 		}

@@ -36,6 +36,11 @@ func (s *story) Wait(context.Context, *pb.WaitRequest) (*pb.WaitResponse, error)
 	return &pb.WaitResponse{Task: task.Message()}, nil
 }
 
+func (s *story) Cancel(ctx context.Context, _ *pb.CancelRequest) (*pb.CancelResponse, error) {
+	reply, err := s.Wait(ctx, nil)
+	return &pb.CancelResponse{Task: reply.GetTask()}, err
+}
+
 // flakyLogs serves output three bytes at a time, and fails every other call. A '?' is a byte that the node dropped.
 type flakyLogs struct {
 	subletv1connect.SchedulerServiceClient
@@ -85,6 +90,16 @@ func TestFollowSaysWhenOutputIsMissing(t *testing.T) {
 	if task.State != Succeeded || out != ">rest" || err == nil || !strings.Contains(err.Error(), "dropped 4 bytes") {
 		t.Fatalf("%+v, %q, %v", task, out, err)
 	}
+}
+
+func TestGivingUpATaskOutlastsAnOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		remote := &Remote{Servers: client.Servers[API]{Clients: []API{{QueueServiceClient: &story{states: []Task{{}, {}, {State: Cancelled}}}}}}}
+		told := 0
+		if task, err := remote.Abandon(t.Context(), 1, func(string) { told++ }); task.State != Cancelled || told != 2 || err != nil {
+			t.Fatalf("%+v, %d notices, %v", task, told, err)
+		}
+	})
 }
 
 // Connect calls a reply that is cut off unknown.

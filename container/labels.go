@@ -7,7 +7,7 @@ const (
 	LogTail  = "tail"
 )
 
-// ownLabels begins the name of each label that only an agent of 0.3 or later acts on.
+// ownLabels begins the name of each label that an agent acts on.
 const ownLabels = "sublet.example/"
 
 // A container whose label PullLabel is PullIfNotPresent takes the node's own build of the tag latest, if it can't have the newest.
@@ -29,7 +29,7 @@ const (
 const ClusterDNSLabel = ownLabels + "cluster-dns"
 
 // A container whose label MessageLabel is MessagePath has a file there. If it ends by its own doing, the last MaxMessage bytes that
-// it wrote are its output of that name, and the detail of its end finishes with MessageLeft. The text itself is kept out of the ledger.
+// it wrote are its output of that name, its end has LeftMessage, and the detail finishes with MessageLeft. The text itself is kept out of the ledger.
 const (
 	MessageLabel = ownLabels + "message"
 	MessagePath  = "/dev/termination-log"

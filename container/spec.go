@@ -2,8 +2,6 @@
 package container
 
 import (
-	"slices"
-	"strings"
 	"time"
 
 	"sublet.example/sublet/grant"
@@ -48,19 +46,17 @@ type Spec struct {
 	Team string
 }
 
-// Basic reports whether s asks for none of what agents of Sublet 0.1 ignore.
+// Basic reports whether s has only the fields of Sublet 0.1. The digests that the ledger stores depend on it.
 func (s *Spec) Basic() bool {
 	return len(s.Stdin) == 0 && !s.SplitStderr && len(s.Outputs) == 0 && s.Checkpoint == "" && s.CheckpointKey == ""
 }
 
-// NeedsV03 reports whether s asks for anything that an agent or a broker from before Sublet 0.3 would ignore.
-func (s *Spec) NeedsV03() bool {
-	for name := range s.Labels {
-		if strings.HasPrefix(name, ownLabels) {
-			return true
-		}
+// Level is the least level of an agent and a broker that heed all of s. Add each new field of a Spec here.
+func (s *Spec) Level() grant.Level {
+	if s.Labels[ownLabels+"level"] != "" {
+		return grant.Level040
 	}
-	return s.Team != "" && s.Image == "" || slices.ContainsFunc(s.Files, func(f File) bool { return f.ReadOnly })
+	return grant.Level030
 }
 
 // File is a file or an empty folder that a container starts with.

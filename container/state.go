@@ -42,11 +42,12 @@ const (
 	Drained                           // An operator's cap, drain or switch took the room.
 	OverDisk                          // It passed the bound on scratch space.
 	NodeFault                         // Its node could not start it or keep it, as when the disk is full or containerd is down.
+	BadOutput                         // It exited with 0, but an output is missing or can't be kept. The Cause says which.
 )
 
 var reasonNames = [...]string{
 	"unknown", "exited", "reclaimed_cpu", "reclaimed_memory", "over_memory", "lease_expired", "node_lost",
-	"stopped", "deadline", "failed_to_start", "kernel_oom", "drained", "over_disk", "node_fault",
+	"stopped", "deadline", "failed_to_start", "kernel_oom", "drained", "over_disk", "node_fault", "bad_output",
 }
 
 func (r Reason) String() string { return name(reasonNames[:], uint8(r)) }
@@ -62,7 +63,9 @@ func (r Reason) Disrupted() bool {
 }
 
 // Kill reports whether something other than the container and its scheduler ended it.
-func (r Reason) Kill() bool { return r != 0 && r != Exited && r != Stopped && r != FailedToStart }
+func (r Reason) Kill() bool {
+	return r != 0 && r != Exited && r != Stopped && r != FailedToStart && r != BadOutput
+}
 
 // Tally counts ends. Its index is a Reason.
 type Tally [len(reasonNames)]uint64
@@ -116,23 +119,18 @@ func Clip(detail string) string {
 // End is how a container ended.
 type End struct {
 	Reason Reason
+	Cause  Cause `json:",omitempty"`
+	// LeftMessage means that it wrote to [MessagePath].
+	LeftMessage bool `json:",omitempty"`
 	// OutputOnNode means that it exited, or passed one of its own limits, on a node with no store, so its output lasts only as long as that node keeps it.
 	OutputOnNode bool   `json:",omitempty"`
 	ExitCode     int32  // 128 plus the signal's number if a signal ended it.
-	Detail       string // For people: the readings behind a kill, or the error of a failed start.
-	Usage        Usage  `json:",omitzero"`
+	Detail       string // For people: the readings behind a kill, or the error of a failed start. Programs go by the other fields.
+	// SmallPages is the least [grant.Outlook.SmallPages] of a node on which it is worth starting again. It is zero unless its
+	// memory was slow to free, and its node could not have held it even alone.
+	SmallPages grant.Bytes `json:",omitempty"`
+	Usage      Usage       `json:",omitzero"`
 }
-
-// Signalled is the Detail of a NodeFault whose command died of a SIGKILL or a SIGTERM that Sublet did not send. The kernel does
-// not say who did, so a task that ends this way time after time is sending it itself.
-const Signalled = "a signal that Sublet did not send ended it"
-
-// MaxSignalled is the count of such ends from which a scheduler takes them for the work's own doing.
-const MaxSignalled = 3
-
-// FilledDisk starts the Detail of a NodeFault whose container held more of the node's disk than any other when that ran short.
-// It may fit elsewhere or later, but a scheduler should let it wait, since each try can cost a node all of its batch.
-const FilledDisk = "of all containers it held the most of a disk that ran short: "
 
 // NotWritten is in the error for a named file that a container did not leave, and in none for output that is lost.
 const NotWritten = "the container left no such file, or its spec did not name it"

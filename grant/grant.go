@@ -46,9 +46,9 @@ type Grant struct {
 	Node string
 	Pool string
 	Arch Arch
-	// BeforeV03 means that the node's agent or its broker is older than 0.3.0. It holds for every version of one epoch.
-	BeforeV03 bool
-	Version   Version
+	// Level is the lower of the agent's and its broker's. It holds for every version of one epoch.
+	Level   Level
+	Version Version
 	// Target bounds admission: no new container takes Allocated above it. It is zero while the grant is closed.
 	Target Resources
 	// Amount bounds what is there. Invariant: Allocated fits Amount, and so does Target. See [Follow].

@@ -2,16 +2,15 @@ package apipb
 
 import (
 	"math"
+	"strings"
 	"time"
 
-	"strings"
-
-	"google.golang.org/protobuf/types/known/timestamppb"
-
 	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"sublet.example/sublet/api"
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
 	pb "sublet.example/sublet/proto/sublet/v1"
 )
 
@@ -63,7 +62,10 @@ func durationTo(d time.Duration) *durationpb.Duration {
 func EndTo(e container.End) *pb.End {
 	// A detail may have been cut in the middle of a character, and Protobuf won't send bad UTF-8.
 	detail := strings.ToValidUTF8(e.Detail, "?")
-	m := &pb.End{Reason: pb.Reason(e.Reason), ExitCode: e.ExitCode, Detail: detail, Disrupted: e.Reason.Disrupted(), OutputOnNode: e.OutputOnNode}
+	m := &pb.End{
+		Reason: pb.Reason(e.Reason), Cause: pb.Cause(e.Cause), ExitCode: e.ExitCode, Detail: detail, Disrupted: e.Reason.Disrupted(),
+		OutputOnNode: e.OutputOnNode, LeftMessage: e.LeftMessage, SmallPagesBytes: int64(e.SmallPages),
+	}
 	if u := e.Usage; u != (container.Usage{}) {
 		m.Usage = &pb.ContainerUsage{
 			StartedUnixMs: int64(u.Started), EndedUnixMs: int64(u.Ended), CpuNanos: int64(u.CPU), MemoryByteSeconds: int64(u.Memory),
@@ -75,10 +77,14 @@ func EndTo(e container.End) *pb.End {
 // EndFrom reads m, which may be nil.
 func EndFrom(m *pb.End) container.End {
 	u := m.GetUsage()
-	return container.End{Reason: enum[container.Reason](m.GetReason()), ExitCode: m.GetExitCode(), Detail: m.GetDetail(), OutputOnNode: m.GetOutputOnNode(), Usage: container.Usage{
-		Started: container.UnixMilli(u.GetStartedUnixMs()), Ended: container.UnixMilli(u.GetEndedUnixMs()),
-		CPU: time.Duration(u.GetCpuNanos()), Memory: container.ByteSeconds(u.GetMemoryByteSeconds()),
-	}}
+	return container.End{
+		Reason: enum[container.Reason](m.GetReason()), Cause: enum[container.Cause](m.GetCause()), ExitCode: m.GetExitCode(), Detail: m.GetDetail(),
+		OutputOnNode: m.GetOutputOnNode(), LeftMessage: m.GetLeftMessage(), SmallPages: grant.Bytes(m.GetSmallPagesBytes()),
+		Usage: container.Usage{
+			Started: container.UnixMilli(u.GetStartedUnixMs()), Ended: container.UnixMilli(u.GetEndedUnixMs()),
+			CPU: time.Duration(u.GetCpuNanos()), Memory: container.ByteSeconds(u.GetMemoryByteSeconds()),
+		},
+	}.Typed()
 }
 
 // RecordTo builds the message for r.

@@ -36,7 +36,7 @@ func OutlookFrom(m *pb.Outlook) grant.Outlook {
 // GrantTo builds the message for g.
 func GrantTo(g grant.Grant) *pb.Grant {
 	return &pb.Grant{
-		Node: g.Node, Pool: g.Pool, Arch: pb.Arch(g.Arch), HeedsV03: !g.BeforeV03, Version: VersionToken(g.Version),
+		Node: g.Node, Pool: g.Pool, Arch: pb.Arch(g.Arch), Level: uint32(g.Level), HeedsV03: true, Version: VersionToken(g.Version),
 		Target: ResourcesTo(g.Target), Amount: ResourcesTo(g.Amount), Allocated: ResourcesTo(g.Allocated),
 		HoldMs: uint32(g.Lease.Hold.Milliseconds()), ExpiryMs: uint32(g.Lease.Expiry.Milliseconds()),
 		Outlook: OutlookTo(g.Outlook), Cursor: CursorToken(g.Cursor),
@@ -48,7 +48,7 @@ func GrantFrom(m *pb.Grant) (grant.Grant, error) {
 	version, badVersion := ParseVersion("version", m.GetVersion())
 	cursor, badCursor := ParseCursor("cursor", m.GetCursor())
 	return grant.Grant{
-		Node: m.GetNode(), Pool: m.GetPool(), Arch: archFrom(m.GetArch()), BeforeV03: !m.GetHeedsV03(), Version: version,
+		Node: m.GetNode(), Pool: m.GetPool(), Arch: archFrom(m.GetArch()), Level: LevelFrom(m.GetLevel()), Version: version,
 		Target: ResourcesFrom(m.GetTarget()), Amount: ResourcesFrom(m.GetAmount()), Allocated: ResourcesFrom(m.GetAllocated()),
 		Lease: grant.Lease{
 			Hold: time.Duration(m.GetHoldMs()) * time.Millisecond, Expiry: time.Duration(m.GetExpiryMs()) * time.Millisecond,
@@ -121,3 +121,6 @@ func eachChecked[A, B any](field string, in []A, convert func(A) (B, error)) ([]
 	}
 	return out, nil
 }
+
+// LevelFrom reads a peer's level. This program can use nothing past its own.
+func LevelFrom(level uint32) grant.Level { return grant.Level(min(level, uint32(grant.CurrentLevel))) }

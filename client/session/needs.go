@@ -15,9 +15,9 @@ const mostTried = 64
 
 // Needs is what a container needs of a node, besides room. The zero value is met by any.
 type Needs struct {
-	SmallPages grant.Bytes // See [container.End.SmallPagesNeeded].
+	SmallPages grant.Bytes // See [container.End.SmallPages].
 	Arch       grant.Arch
-	V03        bool // See [container.Spec.NeedsV03].
+	Level      grant.Level // See [container.Spec.Level].
 }
 
 // SmallPages returns the most that one container can hold there. A node of an older release does not say, and is taken to hold anything.
@@ -25,7 +25,7 @@ func (n *Node) SmallPages() grant.Bytes { return cmp.Or(n.Grant.Outlook.SmallPag
 
 // Meets reports whether the node suits a container, whatever room it has.
 func (n *Node) Meets(needs Needs) bool {
-	return needs.SmallPages <= n.SmallPages() && cmp.Or(needs.Arch, n.Grant.Arch) == n.Grant.Arch && (!needs.V03 || !n.Grant.BeforeV03)
+	return needs.SmallPages <= n.SmallPages() && cmp.Or(needs.Arch, n.Grant.Arch) == n.Grant.Arch && needs.Level <= n.Grant.Level
 }
 
 // Finder finds a node for a container whose needs the scheduler's own choice does not meet. It looks over the nodes at most once

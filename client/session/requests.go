@@ -105,7 +105,7 @@ func (c *Core) AllocateAt(now mono.Time, id container.ID, node *Node, version gr
 	if c.room() <= 0 {
 		return ErrBusy
 	}
-	if node.Grant.BeforeV03 && spec.NeedsV03() { // Only the broker of that grant can start it, and an older one does not check.
+	if node.Grant.Level < spec.Level() { // Only the broker of that grant can start it, and an older one does not check.
 		return ErrTooOld
 	}
 	if err := c.config.Check(id, spec); err != nil {

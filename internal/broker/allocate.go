@@ -36,7 +36,7 @@ func (c *Core) screen(now mono.Time, j *job, spec *container.Spec) {
 	case l == nil || l.pool != j.call.pool:
 		j.refusal = container.NoLink
 	case l.tenant(j.id) != nil:
-	case l.hello.BasicSpecsOnly && !spec.Basic(), l.hello.BeforeV03 && spec.NeedsV03():
+	case l.hello.Level < spec.Level():
 		j.refusal = container.GrantClosed // Until its agent is upgraded. NotAllowed would say that the spec is at fault.
 	case j.version != l.terms.Version:
 		j.refusal = container.StaleVersion

@@ -113,6 +113,9 @@ func (c *Core) refuseLink(now mono.Time, h *link.Hello) string {
 	if err := c.Ready(now); err != nil {
 		return err.Error()
 	}
+	if h.Unsupported {
+		return "the agent is older than 0.3.0, and would ignore parts of specs; upgrade it"
+	}
 	if p := c.policy.PoolOf(h.Labels); !c.mayJoin(h, p) {
 		return notItsPool(p.Name)
 	}

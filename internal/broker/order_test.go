@@ -149,12 +149,3 @@ func TestABrokerWhoseTicksComeTooLateToRenewSendsItsNodesAway(t *testing.T) {
 	}
 	equal(t, "what it says to the next node", slow.Ready(w.now), ErrUnavailable)
 }
-
-func TestASpecThatAnOlderAgentCannotHeedIsNotBlamed(t *testing.T) {
-	w, h := newWorld(t, 1), hello("n")
-	h.BasicSpecsOnly = true
-	n := w.connect(0, h)
-	r := n.request("a")
-	r.Spec.SplitStderr = true
-	refused(t, w.allocate(n.host, r), container.GrantClosed)
-}

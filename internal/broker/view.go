@@ -172,7 +172,6 @@ type NodeView struct {
 	HeardAt    mono.Time
 	RenewedAt  mono.Time // Zero if this link has never been renewed.
 
-	BasicSpecsOnly bool // As in its Hello.
 }
 
 func (c *Core) view(l *Link) NodeView {
@@ -183,7 +182,7 @@ func (c *Core) view(l *Link) NodeView {
 	return NodeView{
 		Grant: c.grantOf(l), Conn: l.conn, Machine: l.hello.Machine, Labels: l.hello.Labels, Capacity: l.hello.Capacity,
 		Offer: l.offer, Usage: l.usage, Bound: bound, Rule: l.rule, Containers: len(l.tenants),
-		HeardAt: l.heardAt, RenewedAt: l.renewedAt, BasicSpecsOnly: l.hello.BasicSpecsOnly,
+		HeardAt: l.heardAt, RenewedAt: l.renewedAt,
 	}
 }
 

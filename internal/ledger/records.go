@@ -12,7 +12,7 @@ import (
 type record struct {
 	id      container.ID
 	node    unique.Handle[string]
-	detail  *string
+	remarks *remarks
 	memory  grant.Bytes
 	usage   container.Usage
 	digest  Digest // Zero if a stop used the id up.
@@ -27,6 +27,14 @@ type record struct {
 	reason  container.Reason
 	refusal container.Refusal
 	flag    bool // Stopping while unfinished; once final, its End's OutputOnNode.
+}
+
+// remarks are the parts of an end that a plain exit lacks.
+type remarks struct {
+	detail      string
+	smallPages  grant.Bytes
+	cause       container.Cause
+	leftMessage bool
 }
 
 func (r *record) stopping() bool { return r.flag && !r.state.Final() }
@@ -44,8 +52,8 @@ func (r *record) epoch() grant.Epoch {
 
 func (r *record) setEnd(e container.End) {
 	r.reason, r.exit, r.usage, r.flag = e.Reason, e.ExitCode, e.Usage, r.flag || e.OutputOnNode
-	if e.Detail != "" {
-		r.detail = new(e.Detail)
+	if more := (remarks{e.Detail, e.SmallPages, e.Cause, e.LeftMessage}); more != (remarks{}) {
+		r.remarks = new(more)
 	}
 }
 
@@ -55,8 +63,8 @@ func (r *record) public(pools []Pool) container.Record {
 		State: r.state, Stopping: r.stopping(), Refusal: r.refusal, EndedAt: int64(r.endedAt),
 		End: container.End{Reason: r.reason, ExitCode: r.exit, Usage: r.usage, OutputOnNode: r.flag && r.state.Final()},
 	}
-	if r.detail != nil {
-		out.End.Detail = *r.detail
+	if more := r.remarks; more != nil {
+		out.End.Detail, out.End.SmallPages, out.End.Cause, out.End.LeftMessage = more.detail, more.smallPages, more.cause, more.leftMessage
 	}
 	return out
 }

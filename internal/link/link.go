@@ -53,10 +53,9 @@ type Hello struct {
 	LastEpoch grant.Epoch
 	// Pools are those that its certificate names, or nil for any. They are not sent: a broker reads them in the certificate.
 	Pools []string
-	// BasicSpecsOnly is set for an agent that would silently ignore a part of any spec that is not [container.Spec.Basic].
-	BasicSpecsOnly bool
-	// BeforeV03 is the same for a spec that [container.Spec.NeedsV03].
-	BeforeV03 bool
+	Level grant.Level
+	// Unsupported is set for an agent from before [grant.Level030], which would ignore parts of specs.
+	Unsupported bool
 	// RevokedVersion names the list of revoked certificates that the agent has. Empty asks for no [Revoked].
 	RevokedVersion string
 }

@@ -68,8 +68,8 @@ func (c *core) rejectIfHopeless(now mono.Time, p *pod) bool {
 // nodeFor returns the chosen node unless that would only kill or refuse the pod, and then another with room. With none, it
 // returns nil, and the pod waits outside the line until its reminder, or is rejected.
 func (c *core) nodeFor(now mono.Time, l ledger, p *pod, chosen *session.Node) *session.Node {
-	needs := session.Needs{SmallPages: c.needs.of(p.work), Arch: p.only, V03: true}
-	if c.needs[p.work].unproven && needs.SmallPages > c.finder.MostSmallPages(now, l.Nodes(), session.Needs{Arch: p.only, V03: true}) {
+	needs := session.Needs{SmallPages: c.needs.of(p.work), Arch: p.only}
+	if c.needs[p.work].unproven && needs.SmallPages > c.finder.MostSmallPages(now, l.Nodes(), session.Needs{Arch: p.only}) {
 		needs.SmallPages = 0
 	}
 	worthAsking := func(n *session.Node) bool { return p.refusers.times < maxDisallowed || !p.refusers.has(n) }

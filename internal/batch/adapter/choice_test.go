@@ -104,19 +104,3 @@ func TestANodeThatHasLinkedAgainIsAskedAgain(t *testing.T) {
 	w.node.Grant.Version.Epoch++
 	w.expectOn("node", "a")
 }
-
-func TestAPodWaitsForANodeThatHeedsItsFields(t *testing.T) {
-	w := newTwoNodes(t)
-	w.node.Grant.BeforeV03 = true
-	w.expectOn("", "a")
-	if why := w.waitsFor(); !strings.Contains(why, "older than 0.3.0") {
-		t.Errorf("it says %q", why)
-	}
-	w.node.Grant.BeforeV03, w.node.Grant.Target = false, grant.Resources{}
-	w.expectOn("", "a")
-	if why := w.waitsFor(); strings.Contains(why, "older") {
-		t.Errorf("after the upgrade, it says %q", why)
-	}
-	w.node.Grant.Target = testSpec.Request
-	w.expectOn("node", "a")
-}

@@ -56,7 +56,6 @@ type fate struct {
 	overdue   bool        // It has waited for remarkAfter.
 	lacks     grant.Bytes // The small pages for which it waits, if it does.
 	barred    string      // What some nodes do not allow, if it waits for another.
-	outdated  bool        // It waits beside nodes that are too old for it.
 	container container.ID
 	node      string
 	end       container.End // Of a rejected pod, only the Detail.
@@ -221,7 +220,7 @@ func (c *core) fateOf(id uid) (fate, bool) {
 	if p := c.pods[id]; p != nil && p.wanted && c.settled {
 		f := p.fate
 		if f.overdue {
-			f.barred, f.outdated = p.refusers.what, len(c.lines.outdated) > 0
+			f.barred = p.refusers.what
 		}
 		return f, true
 	}
@@ -323,14 +322,7 @@ func (c *core) kept(stored grant.Cursor) {
 }
 
 func (c *core) changed(now mono.Time, n *session.Node) {
-	hadOutdated := len(c.lines.outdated) > 0
-	if c.lines.setNode(now, n); hadOutdated != (len(c.lines.outdated) > 0) {
-		for id, p := range c.pods {
-			if p.overdue {
-				c.touch(id)
-			}
-		}
-	}
+	c.lines.setNode(now, n)
 }
 
 // settle looks at each pod for the first time.

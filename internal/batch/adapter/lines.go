@@ -15,17 +15,16 @@ const arches = grant.ARM64 + 1
 // lines has a line of pods for the nodes of each architecture. A pod that may run on any stands in all of them, so
 // each node sees every pod that it could take, in their true order.
 type lines struct {
-	placers  [arches]*placement.Placer[*pod]
-	archOf   []grant.Arch    // By the node's index.
-	nodes    []*session.Node // The same. One that was not heard of yet is nil.
-	outdated map[int]bool    // The indexes of the lending nodes that would ignore a part of any pod's spec. They are given no room.
-	turn     grant.Arch
-	kept     map[int]grant.Resources // By the node's index: room for pods that are out of line for a moment.
-	allKept  grant.Resources
+	placers [arches]*placement.Placer[*pod]
+	archOf  []grant.Arch    // By the node's index.
+	nodes   []*session.Node // The same. One that was not heard of yet is nil.
+	turn    grant.Arch
+	kept    map[int]grant.Resources // By the node's index: room for pods that are out of line for a moment.
+	allKept grant.Resources
 }
 
 func newLines() *lines {
-	l := &lines{kept: map[int]grant.Resources{}, outdated: map[int]bool{}}
+	l := &lines{kept: map[int]grant.Resources{}}
 	for arch := range l.placers {
 		l.placers[arch] = placement.New[*pod]()
 	}
@@ -82,13 +81,7 @@ func (l *lines) setNode(now mono.Time, n *session.Node) {
 		l.placers[was].SetNode(now, n.Index, placement.Room{})
 		l.archOf[n.Index] = n.Grant.Arch
 	}
-	var room placement.Room
-	if delete(l.outdated, n.Index); !n.Grant.BeforeV03 {
-		room = placement.Room{Free: l.free(n), Target: n.Grant.Target, Outlook: n.Grant.Outlook}
-	} else if !n.Grant.Target.IsZero() {
-		l.outdated[n.Index] = true
-	}
-	l.placers[n.Grant.Arch].SetNode(now, n.Index, room)
+	l.placers[n.Grant.Arch].SetNode(now, n.Index, placement.Room{Free: l.free(n), Target: n.Grant.Target, Outlook: n.Grant.Outlook})
 }
 
 // next takes a pod out of every line, and returns it with its node. The architectures take turns.

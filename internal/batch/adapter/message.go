@@ -21,10 +21,9 @@ const (
 
 // withMessage returns the detail of a container's end, with the message that it left in place of the word of that. The
 // ledger does not hold the text, since viewers and backups would have it. An error asks for another try, unless this is the last.
-func withMessage(ctx context.Context, brokers *client.Brokers, id container.ID, detail string, last bool) (string, error) {
-	detail, left := strings.CutSuffix(detail, container.MessageLeft)
-	if !left {
-		return detail, nil
+func withMessage(ctx context.Context, brokers *client.Brokers, id container.ID, end container.End, last bool) (string, error) {
+	if !end.LeftMessage {
+		return end.Detail, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, messageWithin)
 	defer cancel()
@@ -39,6 +38,7 @@ func withMessage(ctx context.Context, brokers *client.Brokers, id container.ID, 
 	default:
 		return "", err
 	}
+	detail := strings.TrimSuffix(end.Detail, container.MessageLeft)
 	if detail != "" {
 		detail += "; "
 	}

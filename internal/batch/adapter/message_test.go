@@ -27,7 +27,7 @@ func TestAPodsMessageIsWholeOrSaysThatItCouldNotBeRead(t *testing.T) {
 		},
 	} {
 		brokers := &client.Brokers{Clients: []subletv1connect.SchedulerServiceClient{&scriptedLog{answers: c.answers}}}
-		if got, err := withMessage(t.Context(), brokers, "a", c.detail, c.last); got != c.want || (err != nil) != (c.want == "") {
+		if got, err := withMessage(t.Context(), brokers, "a", container.End{Detail: c.detail, LeftMessage: c.answers != nil}, c.last); got != c.want || (err != nil) != (c.want == "") {
 			t.Errorf("%s: got %q and %v", name, got, err)
 		}
 	}

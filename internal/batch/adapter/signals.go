@@ -42,7 +42,7 @@ func (s signals) blame(p *pod, end container.End) container.End {
 	if end.Reason == container.Exited {
 		s.byWork.Remove(p.work)
 	}
-	if end.Reason != container.NodeFault || end.Detail != container.Signalled || p.work == "" {
+	if end.Cause != container.CauseSignal || p.work == "" {
 		return end
 	}
 	r, deaths := s.rowOf(p.work), 1

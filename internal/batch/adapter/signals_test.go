@@ -11,14 +11,14 @@ func TestTheThirdPodOfAWorkToDieOfASignalHasFailedByItself(t *testing.T) {
 	w := newPackedPool(t)
 	for i, c := range []struct {
 		of        work
-		detail    string
+		cause     container.Cause
 		disrupted bool
 	}{
-		{"a", container.Signalled, true}, {"a", "the disk is full", true}, {"b", container.Signalled, true}, {"a", container.Signalled, true},
-		{"a", container.Signalled, false}, {"a", container.Signalled, false}, {"a", "the disk is full", true}, {"b", container.Signalled, true},
+		{"a", container.CauseSignal, true}, {"a", container.CauseFilledDisk, true}, {"b", container.CauseSignal, true}, {"a", container.CauseSignal, true},
+		{"a", container.CauseSignal, false}, {"a", container.CauseSignal, false}, {"a", container.CauseFilledDisk, true}, {"b", container.CauseSignal, true},
 	} {
 		id := w.submit(uid(fmt.Sprint("p", i)), c.of)
-		w.end(w.expectOn("node", id), container.End{Reason: container.NodeFault, ExitCode: 143, Detail: c.detail})
+		w.end(w.expectOn("node", id), container.End{Reason: container.NodeFault, ExitCode: 143, Cause: c.cause})
 		f, _ := w.core.fateOf(id)
 		if v := verdictOf(f, false); (v.condition != "") != c.disrupted || v.code != 143 {
 			t.Errorf("pod %d shows as %+v", i, v)
@@ -33,7 +33,7 @@ func TestOneSignalToManyPodsOfAJobIsNoneOfTheirFaults(t *testing.T) {
 		started[id] = w.expectOn("node", w.submit(id, "job"))
 	}
 	for id, f := range started {
-		w.end(f, container.End{Reason: container.NodeFault, ExitCode: 143, Detail: container.Signalled})
+		w.end(f, container.End{Reason: container.NodeFault, ExitCode: 143, Cause: container.CauseSignal})
 		if f, _ = w.core.fateOf(id); !f.end.Reason.Disrupted() {
 			t.Errorf("%s ended as %v", id, f.end.Reason)
 		}
@@ -44,7 +44,7 @@ func TestSignalsWithSuccessesBetweenThemAreNotInARow(t *testing.T) {
 	w := newPackedPool(t)
 	for i := range 2 * container.MaxSignalled {
 		id := w.submit(uid(fmt.Sprint("signalled", i)), "job")
-		w.end(w.expectOn("node", id), container.End{Reason: container.NodeFault, ExitCode: 143, Detail: container.Signalled})
+		w.end(w.expectOn("node", id), container.End{Reason: container.NodeFault, ExitCode: 143, Cause: container.CauseSignal})
 		if f, _ := w.core.fateOf(id); !f.end.Reason.Disrupted() {
 			t.Fatalf("%s ended as %v", id, f.end.Reason)
 		}
@@ -56,7 +56,7 @@ func TestASuccessWhileAPodRunsEndsTheRowThatItBeganIn(t *testing.T) {
 	w := newPackedPool(t)
 	signal := func(id uid, f fate) {
 		t.Helper()
-		w.end(f, container.End{Reason: container.NodeFault, ExitCode: 143, Detail: container.Signalled})
+		w.end(f, container.End{Reason: container.NodeFault, ExitCode: 143, Cause: container.CauseSignal})
 		if f, _ := w.core.fateOf(id); !f.end.Reason.Disrupted() {
 			t.Errorf("%s ended as %v", id, f.end.Reason)
 		}

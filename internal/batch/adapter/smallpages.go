@@ -40,8 +40,8 @@ type needs map[work]need
 // learn takes a pod's end. One that did without the room shows that the others of its work may.
 func (n needs) learn(now mono.Time, p *pod, end *container.End) {
 	known := n[p.work]
-	if small := end.SmallPagesNeeded(); small > 0 && p.work != "" {
-		n[p.work] = need{max(known.small, small), known.kills + 1, now, end.SmallPagesRemark() == container.MightFitAlone}
+	if end.SmallPages > 0 && p.work != "" {
+		n[p.work] = need{max(known.small, end.SmallPages), known.kills + 1, now, end.Cause == container.CauseMightFitAlone}
 	} else if end.Reason == container.Exited && end.ExitCode == 0 && p.smallRoom > 0 && p.smallRoom < known.small {
 		delete(n, p.work)
 	}

@@ -30,7 +30,7 @@ func newPackedPool(t *testing.T) *packedPool {
 	w.pass(0)
 	for _, id := range []uid{"first", "second"} {
 		w.end(w.expectOn("node", w.submit(id, "large")), container.End{
-			Reason: container.ReclaimedMemory, Detail: container.TooSlowToFree + container.NeedsSmallPages + "768Mi: 0Mi of its 621Mi were huge pages",
+			Reason: container.ReclaimedMemory, Cause: container.CauseSlowToFree, SmallPages: 768 * grant.MiB,
 		})
 	}
 	return w
@@ -121,7 +121,7 @@ func TestAPodThatMightFitAloneWaitsForNoRoomierNode(t *testing.T) {
 	w := newPackedPool(t)
 	for _, id := range []uid{"a", "b", "c"} {
 		w.end(w.expectOn("node", w.submit(id, "crowded")), container.End{
-			Reason: container.ReclaimedMemory, Detail: container.TooSlowToFree + container.NeedsSmallPages + "768Mi: none were huge pages" + container.MightFitAlone,
+			Reason: container.ReclaimedMemory, Cause: container.CauseMightFitAlone, SmallPages: 768 * grant.MiB,
 		})
 	}
 }

@@ -97,9 +97,6 @@ func statusOf(pod *corev1.Pod, f fate, pool string, now metav1.Time) (*corev1.Po
 		if f.lacks > 0 {
 			message += fmt.Sprintf(": the pods before it were killed for memory that could not be freed in time, so it needs one that can hold %v in small pages", f.lacks)
 		}
-		if f.outdated {
-			message += ". Nodes whose agent or broker is older than 0.3.0 are passed over, since they would ignore some of its fields"
-		}
 		return waitingStatus(pod, "WaitingForCapacity", message)
 	}
 	return &pod.Status, event{}
@@ -167,7 +164,7 @@ var reasons = map[container.Reason]string{
 	container.FailedToStart: "StartError", container.OverDisk: "OverDisk", container.Stopped: "Stopped",
 	container.ReclaimedCPU: "ReclaimedCPU", container.ReclaimedMemory: "ReclaimedMemory", container.KernelOOM: "KernelOOM",
 	container.LeaseExpired: "LeaseExpired", container.NodeLost: "NodeLost", container.Drained: "Drained",
-	container.NodeFault: "NodeFault",
+	container.NodeFault: "NodeFault", container.BadOutput: "BadOutput",
 }
 
 // verdictOf lets a pod succeed only if it exited by itself. One that exits 0 on SIGTERM has not done its work.

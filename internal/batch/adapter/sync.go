@@ -57,7 +57,7 @@ func (t *term) sync(id uid) error {
 		}
 	case f.stage == ended:
 		var err error
-		if f.end.Detail, err = withMessage(ctx, t.logs.brokers, f.container, f.end.Detail, t.queue.NumRequeues(id) >= messageTries); err != nil {
+		if f.end.Detail, err = withMessage(ctx, t.logs.brokers, f.container, f.end, t.queue.NumRequeues(id) >= messageTries); err != nil {
 			return err
 		}
 	}

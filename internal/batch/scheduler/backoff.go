@@ -3,7 +3,6 @@ package scheduler
 import (
 	"cmp"
 	"container/heap"
-	"strings"
 	"time"
 
 	"sublet.example/sublet/container"
@@ -66,7 +65,7 @@ func (c *Core) retryKilled(now mono.Time, t *task, why container.Reason) {
 
 // filledDisk reports whether the task's last node named it for a disk that ran short.
 func (t *task) filledDisk() bool {
-	return t.End.Reason == container.NodeFault && strings.HasPrefix(t.End.Detail, container.FilledDisk)
+	return t.End.Cause == container.CauseFilledDisk
 }
 
 // backOff does nothing to a task that was cancelled meanwhile.

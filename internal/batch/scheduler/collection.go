@@ -173,7 +173,7 @@ func (c *Core) OutputLost(now mono.Time, e Exit, why error) {
 func (c *Core) NoRoom(now mono.Time, e Exit, why error) {
 	t := c.endCollection(e, nil)
 	if outcome(t.End) == Succeeded {
-		t.End.Reason = container.OverDisk
+		t.End.Reason, t.End.Cause = container.BadOutput, container.CauseQueueFull
 		t.End.Detail = container.Clip(fmt.Sprintf("it exited with 0, but the queue could not keep its output: %v; give the agents and brokers a --store", why))
 	}
 	c.finish(now, t, Failed)

@@ -209,7 +209,7 @@ func TestOneTeamsOutputLeavesRoomForTheOthers(t *testing.T) {
 			id := must(s.Submit(t.Context(), pki.Identity{Role: pki.Submitter, Name: c.team}, []Submission{{Spec: spec}}))[0]
 			s.exit(id)
 			if task := must(s.Wait(t.Context(), anyone, id, time.Minute)); task.State != Succeeded || fit > room {
-				if fit != c.fit || task.End.Reason != container.OverDisk {
+				if fit != c.fit || task.End.Reason != container.BadOutput {
 					t.Errorf("%d tasks of team %s succeeded, and then one ended as %+v; want %d", fit, c.team, task.End, c.fit)
 				}
 				break
@@ -320,7 +320,7 @@ func TestTheQueueKeepsACutLogOnlyOfAFailureAndSaysThatItIsCut(t *testing.T) {
 		}
 	}
 	id := detach()
-	s.end(id, container.OverDisk)
+	s.end(id, container.BadOutput)
 	task := must(s.Wait(t.Context(), anyone, id, time.Minute))
 	node.gone.Store(true)
 	var got bytes.Buffer

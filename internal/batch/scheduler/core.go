@@ -180,7 +180,7 @@ func (c *Core) leaveSession() {
 
 // Changed tells placement.
 func (c *Core) Changed(now mono.Time, n *session.Node) {
-	c.placer.SetNode(now, n.Index, placement.Room{Free: c.room(n), Target: n.Grant.Target, Outlook: n.Grant.Outlook, Older: n.Grant.BeforeV03})
+	c.placer.SetNode(now, n.Index, placement.Room{Free: c.room(n), Target: n.Grant.Target, Outlook: n.Grant.Outlook, Older: n.Grant.Level < grant.CurrentLevel})
 }
 
 // Prefetch implements [session.Prefetcher].
@@ -394,7 +394,7 @@ func (c *Core) takeEnd(now mono.Time, r *container.Record) {
 
 // blameForSignals returns an end as it counts: as the task's own exit, once too many of its commands have died of a signal.
 func (t *task) blameForSignals(r *container.Record) *container.Record {
-	if r.End.Reason != container.NodeFault || r.End.Detail != container.Signalled {
+	if r.End.Cause != container.CauseSignal {
 		return r
 	}
 	if t.signalled = min(t.signalled+1, maxSignalled); t.signalled < maxSignalled {

@@ -10,7 +10,7 @@ import (
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )
 
-const tooOld = "the nodes that it would fit, or their brokers, are older than 0.3.0. They would ignore a team's user, a read-only file or a label, so it waits for one that is upgraded"
+const tooOld = "the nodes that it would fit, or their brokers, are older than this scheduler. They would ignore a part of its spec, so it waits for one that is upgraded"
 
 // Explain says why a task is queued. Both results are zero if it is not.
 func (c *Core) Explain(now mono.Time, id TaskID) (pb.WaitReason, string) {
@@ -43,7 +43,7 @@ func (c *Core) explainRoom(t *task) (pb.WaitReason, string) {
 	var lent, most grant.Resources
 	var large, lagging, older, refusing int
 	for _, n := range c.session.Nodes() {
-		if n.Grant.BeforeV03 && t.shunsOlder {
+		if n.Grant.Level < grant.CurrentLevel && t.shunsOlder {
 			older += oneIf(request.Fits(n.Grant.Target))
 			continue
 		}

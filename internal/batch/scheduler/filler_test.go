@@ -14,16 +14,17 @@ func TestATaskThatFillsADiskWaitsAndItsNeighbourDoesNot(t *testing.T) {
 	const short = "the disk has under 2Gi free"
 	w := newWorld(t, 2)
 	filler, neighbour := w.submit(jobSpec()(0)), w.submit(jobSpec()(0))
-	fault := func(id TaskID, detail string) {
+	fault := func(id TaskID, cause container.Cause) {
 		w.end(w.task(id).Container, container.NodeFault, 137)
-		w.ends[len(w.ends)-1].End.Detail = detail
+		end := &w.ends[len(w.ends)-1].End
+		end.Cause, end.Detail = cause, short
 		w.hear()
 	}
 	w.settle()
 	for i, wait := range []time.Duration{firstBackoff, backoffFactor * firstBackoff} {
 		w.run(earlyKill)
-		fault(neighbour, short)
-		fault(filler, container.FilledDisk+short)
+		fault(neighbour, 0)
+		fault(filler, container.CauseFilledDisk)
 		if _, why := w.Explain(w.now, filler); !strings.Contains(why, "too little disk for it, so it waits another "+wait.String()) {
 			t.Fatalf("it is told %q", why)
 		}
@@ -31,7 +32,7 @@ func TestATaskThatFillsADiskWaitsAndItsNeighbourDoesNot(t *testing.T) {
 		w.want(neighbour, Running, uint32(i+1))
 		w.want(filler, Queued, uint32(2*i+1))
 		w.run(wait)
-		fault(filler, short) // Another is named this time, which does not shorten its next wait.
+		fault(filler, 0) // Another is named this time, which does not shorten its next wait.
 		w.settle()
 		w.want(filler, Running, uint32(2*i+2))
 	}
@@ -45,7 +46,7 @@ func TestALongTaskFinishesBesideOneThatFillsTheDisk(t *testing.T) {
 	for range 10 {
 		w.settle()
 		w.end(w.task(filler).Container, container.NodeFault, 137)
-		w.ends[len(w.ends)-1].End.Detail = container.FilledDisk
+		w.ends[len(w.ends)-1].End.Cause = container.CauseFilledDisk
 		w.hear()
 		longest = max(longest, w.backoffs.until(w.tasks[filler]).Sub(w.now))
 		w.endFirstBackoff()

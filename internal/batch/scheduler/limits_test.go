@@ -114,7 +114,7 @@ func TestATaskThatKeepsDyingOfASignalFailsInTheEnd(t *testing.T) {
 		w.settle()
 		w.want(id, Running, kills)
 		w.end(w.running()[0], container.NodeFault, 137)
-		w.ends[len(w.ends)-1].End.Detail = container.Signalled
+		w.ends[len(w.ends)-1].End.Cause = container.CauseSignal
 	}
 	w.settle()
 	if w.want(id, Failed, maxSignalled-1); w.task(id).End.Reason != container.Exited {

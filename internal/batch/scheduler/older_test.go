@@ -6,17 +6,26 @@ import (
 	"time"
 
 	"sublet.example/sublet/api"
-	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )
 
-// lend gives a node a link and some cores. An old one is of 0.2.0.
+// lend gives a node a link and some cores. An old one is of 0.3.0.
 func (w *world) lend(node string, epoch grant.Epoch, n int, old bool) {
+	level := map[bool]grant.Level{true: grant.Level030, false: grant.CurrentLevel}[old]
 	w.link.Feed(w.now, w.line, &api.Feed{Stamp: api.Stamp{At: time.Duration(w.now)}, Total: w.total, Grants: []grant.Grant{
-		{Node: node, Version: grant.Version{Cluster: w.cluster, Epoch: epoch, Counter: 1}, Target: cores(n), Amount: cores(n), BeforeV03: old},
+		{Node: node, Version: grant.Version{Cluster: w.cluster, Epoch: epoch, Counter: 1}, Target: cores(n), Amount: cores(n), Level: level},
 	}})
 	w.settle()
+}
+
+// needNewNodes gives a job's tasks a field that an old node would ignore.
+func (w *world) needNewNodes(job TaskID, tasks int) {
+	for i := range TaskID(tasks) {
+		spec := *w.specs[job+i]
+		spec.Labels = map[string]string{"sublet.example/level": "1"}
+		w.specs[job+i] = &spec
+	}
 }
 
 func TestATaskWaitsForANodeThatHeedsItsSpec(t *testing.T) {
@@ -24,12 +33,12 @@ func TestATaskWaitsForANodeThatHeedsItsSpec(t *testing.T) {
 	w.settle()
 	w.lend("late", 2, 2, true)
 	spec := *jobSpec()(0)
-	spec.Files = []container.File{{Path: "/tmp/a", ReadOnly: true}}
+	spec.Labels = map[string]string{"sublet.example/level": "1"}
 	waits, plain := w.submit(&spec), w.submit(jobSpec()(0))
 	w.settleFor(time.Minute)
 	w.want(waits, Queued, 0)
 	w.want(plain, Running, 0)
-	if _, why := w.Explain(w.now, waits); !strings.Contains(why, "older than 0.3.0") {
+	if _, why := w.Explain(w.now, waits); !strings.Contains(why, "older than this scheduler") {
 		t.Errorf("it says %q", why)
 	}
 	w.lend("late", 3, 2, false)
@@ -41,8 +50,9 @@ func TestATeamKeepsItsTurnAndItsOrderOnTheUpgradedNodes(t *testing.T) {
 	w := newWorld(t, 0)
 	w.settle()
 	red, plain := w.submitJob(&pb.Job{Team: "red", Tasks: 8}), w.submitJob(&pb.Job{Team: DefaultTeam, Tasks: 8})
+	w.needNewNodes(red, 8)
 	w.lend("old", 2, 3, true)
-	if _, why := w.Explain(w.now, red); !strings.Contains(why, "older than 0.3.0") {
+	if _, why := w.Explain(w.now, red); !strings.Contains(why, "older than this scheduler") {
 		t.Errorf("it says %q", why)
 	}
 	w.lend("new", 3, 2, false)
@@ -58,19 +68,16 @@ func TestATeamKeepsItsTurnAndItsOrderOnTheUpgradedNodes(t *testing.T) {
 	expect(red, 3)
 }
 
-func TestATeamsImagesRunOnAnOlderNodeWhileItsBareCommandWaits(t *testing.T) {
+func TestATeamsOtherTasksRunOnAnOlderNodeWhileOneWaits(t *testing.T) {
 	w := newWorld(t, 0)
 	w.settle()
 	command := w.submitJob(&pb.Job{Team: "red", Tasks: 1})
+	w.needNewNodes(command, 1)
 	w.lend("old", 2, 1, true)
-	images := w.submitJob(&pb.Job{Team: "red", Tasks: 2})
-	for _, id := range []TaskID{images, images + 1} {
-		spec := *w.specs[id]
-		spec.Image, w.specs[id] = "worker", &spec
-	}
+	plain := w.submitJob(&pb.Job{Team: "red", Tasks: 2})
 	w.settleFor(time.Minute)
-	w.want(images, Running, 0)
-	for id, old := range map[TaskID]bool{command: true, images + 1: false} {
+	w.want(plain, Running, 0)
+	for id, old := range map[TaskID]bool{command: true, plain + 1: false} {
 		w.want(id, Queued, 0)
 		if _, why := w.Explain(w.now, id); (why == tooOld) != old {
 			t.Errorf("task %d says %q", id, why)

@@ -21,7 +21,7 @@ func (c *Core) mostSmallPages(now mono.Time) grant.Bytes {
 // learnNeed takes in the last end, and reports whether that showed the task to need more small pages than was known.
 func (t *task) learnNeed() bool {
 	known := t.smallPages
-	t.smallPages = max(known, t.End.SmallPagesNeeded())
+	t.smallPages = max(known, t.End.SmallPages)
 	return t.smallPages > known
 }
 
@@ -31,9 +31,9 @@ func (c *Core) need(now mono.Time, t *task) grant.Bytes {
 	if t.tries == nil || t.unheldAt != 0 && now.Sub(t.unheldAt) >= lastBackoff {
 		return 0
 	}
-	need, remark := max(t.smallPages, t.End.SmallPagesNeeded()), t.End.SmallPagesRemark() // Only the end outlasts a takeover.
-	if t.Kills < container.SmallPagesTrustedAfter && remark != container.SmallOnAnyNode ||
-		remark == container.MightFitAlone && c.session != nil && need > c.mostSmallPages(now) {
+	need, cause := max(t.smallPages, t.End.SmallPages), t.End.Cause // Only the end outlasts a takeover.
+	if t.Kills < container.SmallPagesTrustedAfter && cause != container.CauseStaysSmall ||
+		cause == container.CauseMightFitAlone && c.session != nil && need > c.mostSmallPages(now) {
 		return 0
 	}
 	return need
@@ -48,7 +48,7 @@ func (c *Core) fitsNowhere(now mono.Time, t *task) bool {
 // nodeFor returns the chosen node if that meets the task's needs, or else another with room. With none, it returns nil, and the
 // task waits outside the line.
 func (c *Core) nodeFor(now mono.Time, t *task, spec *container.Spec, chosen *session.Node) *session.Node {
-	node, needs := chosen, session.Needs{SmallPages: c.need(now, t), V03: spec.NeedsV03()}
+	node, needs := chosen, session.Needs{SmallPages: c.need(now, t), Level: spec.Level()}
 	if !chosen.Meets(needs) {
 		c.Changed(now, chosen)
 		node = c.finder.Find(now, c.session.Nodes(), needs, func(n *session.Node) bool {

@@ -28,7 +28,8 @@ func tooLarge(t *testing.T) (*world, TaskID) {
 	for range container.SmallPagesTrustedAfter {
 		w.settleFor(time.Second)
 		w.end(w.running()[0], container.ReclaimedMemory, 137)
-		w.ends[len(w.ends)-1].End.Detail = container.TooSlowToFree + container.NeedsSmallPages + "768Mi: 0Mi of its 621Mi were huge pages"
+		end := &w.ends[len(w.ends)-1].End
+		end.Cause, end.SmallPages = container.CauseSlowToFree, 768*grant.MiB
 	}
 	return w, id
 }
@@ -52,7 +53,7 @@ func TestATaskThatNoNodeCanHoldWaitsAndSaysWhy(t *testing.T) {
 }
 
 // killedFor returns a task that a node with room for 640 MiB has killed so often, with a remark.
-func killedFor(t *testing.T, kills int, remark string) (*world, TaskID) {
+func killedFor(t *testing.T, kills int, cause container.Cause) (*world, TaskID) {
 	w := newWorld(t, 0)
 	w.settle()
 	w.holdSmall(640 * grant.MiB)
@@ -60,14 +61,15 @@ func killedFor(t *testing.T, kills int, remark string) (*world, TaskID) {
 	for range kills {
 		w.settleFor(time.Second)
 		w.end(w.running()[0], container.ReclaimedMemory, 137)
-		w.ends[len(w.ends)-1].End.Detail = container.TooSlowToFree + container.NeedsSmallPages + "768Mi: none were huge pages" + remark + "; and so on"
+		end := &w.ends[len(w.ends)-1].End
+		end.Cause, end.SmallPages = cause, 768*grant.MiB
 	}
 	w.settleFor(time.Minute)
 	return w, id
 }
 
 func TestATaskWhosePagesStaySmallOnAnyNodeWaitsAfterOneKill(t *testing.T) {
-	w, id := killedFor(t, 1, container.SmallOnAnyNode)
+	w, id := killedFor(t, 1, container.CauseStaysSmall)
 	w.want(id, Queued, 1)
 	if reason, detail := w.Explain(w.now, id); reason != pb.WaitReason_WAIT_REASON_FITS_NO_NODE || !strings.Contains(detail, "768Mi") {
 		t.Errorf("%v: %s", reason, detail)
@@ -75,7 +77,7 @@ func TestATaskWhosePagesStaySmallOnAnyNodeWaitsAfterOneKill(t *testing.T) {
 }
 
 func TestATaskThatMightFitAloneWaitsForNoRoomierNode(t *testing.T) {
-	w, id := killedFor(t, container.SmallPagesTrustedAfter, container.MightFitAlone)
+	w, id := killedFor(t, container.SmallPagesTrustedAfter, container.CauseMightFitAlone)
 	w.want(id, Running, container.SmallPagesTrustedAfter)
 }
 

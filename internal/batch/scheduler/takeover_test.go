@@ -16,7 +16,7 @@ func TestATasksSignalsAreCountedThroughTakeovers(t *testing.T) {
 		w.restart()
 		w.settle()
 		w.end(w.running()[0], container.NodeFault, 137)
-		w.ends[len(w.ends)-1].End.Detail = container.Signalled
+		w.ends[len(w.ends)-1].End.Cause = container.CauseSignal
 	}
 	w.settle()
 	w.want(id, Failed, maxSignalled-1)

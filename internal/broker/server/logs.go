@@ -102,9 +102,6 @@ func (s *server) readFromNode(ctx context.Context, record container.Record, outp
 	if !here {
 		return s.forwardLogs(ctx, record.Node, r)
 	}
-	if view.BasicSpecsOnly && output != (container.Output{}) { // It would answer with standard output.
-		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("the agent of node %s is too old to keep %v", record.Node, output))
-	}
 	chunk, err := s.logReads.read(ctx, a, link.LogQuery{ID: record.ID, Output: output, Offset: r.GetOffset()})
 	switch {
 	case err != nil:

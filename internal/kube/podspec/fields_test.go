@@ -12,6 +12,7 @@ import (
 	"sigs.k8s.io/yaml"
 
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/kube/clusterdns"
 )
 
@@ -129,9 +130,9 @@ func TestServicesBecomeVariablesThatThePodsOwnReplace(t *testing.T) {
 	}
 }
 
-// The adapter relies on this: it offers no pod to an older node.
-func TestEvenAPlainPodIsKeptFromAnAgentThatWouldIgnoreItsFields(t *testing.T) {
-	if spec, err := build(t, "", ""); err != nil || !spec.NeedsV03() {
+// The adapter relies on this: it offers a pod to a node of any level.
+func TestAPodNeedsNoMoreThanTheOldestNodeHas(t *testing.T) {
+	if spec, err := build(t, "", ""); err != nil || spec.Level() != grant.Level030 {
 		t.Errorf("got %+v and %v", spec, err)
 	}
 }

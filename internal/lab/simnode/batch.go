@@ -275,7 +275,7 @@ func (m *Machine) moveContainers() {
 func (m *Machine) die(i int, end container.End) {
 	k, l := &m.batch.list[i], &m.batch.lives[i]
 	if k.Phase == host.Warned && end.Reason == container.Exited {
-		end.Reason, end.Detail = k.End.Reason, k.End.Detail
+		end.Reason, end.Cause, end.SmallPages, end.Detail = k.End.Reason, k.End.Cause, k.End.SmallPages, k.End.Detail
 	}
 	k.CPU, k.End, k.Phase, k.Since, k.Paused = m.batch.progress(i), end, host.Dying, m.Now(), false
 	l.stage, l.timer = killed, m.now+killDelay

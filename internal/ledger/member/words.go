@@ -80,17 +80,21 @@ func endTo(e container.End) *pb.End {
 
 func setEnd(m *pb.End, e container.End) *pb.End {
 	m.Reason, m.ExitCode, m.Detail = uint32(e.Reason), e.ExitCode, append(m.Detail[:0], e.Detail...)
-	m.OutputOnNode = e.OutputOnNode
+	m.OutputOnNode, m.Cause, m.SmallPagesBytes, m.LeftMessage = e.OutputOnNode, uint32(e.Cause), int64(e.SmallPages), e.LeftMessage
 	u := e.Usage
 	m.StartedUnixMs, m.EndedUnixMs, m.CpuNanos, m.MemoryByteSeconds = int64(u.Started), int64(u.Ended), int64(u.CPU), int64(u.Memory)
 	return m
 }
 
 func endFrom(m *pb.End) container.End {
-	return container.End{Reason: container.Reason(m.GetReason()), ExitCode: m.GetExitCode(), Detail: string(m.GetDetail()), OutputOnNode: m.GetOutputOnNode(), Usage: container.Usage{
-		Started: container.UnixMilli(m.GetStartedUnixMs()), Ended: container.UnixMilli(m.GetEndedUnixMs()),
-		CPU: time.Duration(m.GetCpuNanos()), Memory: container.ByteSeconds(m.GetMemoryByteSeconds()),
-	}}
+	return container.End{
+		Reason: container.Reason(m.GetReason()), Cause: container.Cause(m.GetCause()), ExitCode: m.GetExitCode(), Detail: string(m.GetDetail()),
+		OutputOnNode: m.GetOutputOnNode(), LeftMessage: m.GetLeftMessage(), SmallPages: grant.Bytes(m.GetSmallPagesBytes()),
+		Usage: container.Usage{
+			Started: container.UnixMilli(m.GetStartedUnixMs()), Ended: container.UnixMilli(m.GetEndedUnixMs()),
+			CPU: time.Duration(m.GetCpuNanos()), Memory: container.ByteSeconds(m.GetMemoryByteSeconds()),
+		},
+	}
 }
 
 // recordSpace is room for one record's message, which may be filled again and again.

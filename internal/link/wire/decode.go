@@ -73,7 +73,7 @@ func checkAmount(field string, r grant.Resources) error {
 func helloFrom(m *linkv1.Hello) (*link.Hello, error) {
 	h := &link.Hello{
 		Node: m.GetNode(), Machine: m.GetMachine(), Incarnation: link.Incarnation(m.GetIncarnation()), Attempt: m.GetAttempt(),
-		Labels: m.GetLabels(), Capacity: apipb.ResourcesFrom(m.GetCapacity()), BasicSpecsOnly: !m.GetJobSpecs(), BeforeV03: !m.GetHeedsV03(),
+		Labels: m.GetLabels(), Capacity: apipb.ResourcesFrom(m.GetCapacity()), Level: apipb.LevelFrom(m.GetLevel()), Unsupported: !m.GetHeedsV03(),
 		Boot: m.GetBoot(), EarlierBoot: m.GetEarlierBoot(), Cluster: grant.ClusterID(m.GetCluster()), Seen: stampFrom(m.GetSeen()),
 		LastEpoch: grant.Epoch(m.GetLastEpoch()), WelcomedAt: m.GetWelcomedAt(), RevokedVersion: m.GetRevokedVersion(),
 	}

@@ -37,7 +37,7 @@ func encode(m Message) *linkv1.Frame {
 		h := m.Hello
 		f.Kind = &linkv1.Frame_Hello{Hello: &linkv1.Hello{
 			Node: h.Node, Machine: h.Machine, Incarnation: uint64(h.Incarnation), Attempt: h.Attempt,
-			Labels: h.Labels, Capacity: apipb.ResourcesTo(h.Capacity), JobSpecs: !h.BasicSpecsOnly, HeedsV03: !h.BeforeV03,
+			Labels: h.Labels, Capacity: apipb.ResourcesTo(h.Capacity), Level: uint32(h.Level), JobSpecs: true, HeedsV03: !h.Unsupported,
 			Boot: h.Boot, Cluster: uint64(h.Cluster), Seen: stampTo(h.Seen), LastEpoch: uint64(h.LastEpoch),
 			RevokedVersion: h.RevokedVersion, WelcomedAt: h.WelcomedAt, EarlierBoot: h.EarlierBoot,
 		}}

@@ -56,7 +56,7 @@ func (c *Core) Connected(now mono.Time) {
 	p.attempt++
 	c.out.Hello(link.Hello{
 		Node: c.cfg.Node, Machine: c.cfg.Machine, Incarnation: c.cfg.Incarnation, Attempt: p.attempt,
-		Labels: c.cfg.Labels, Capacity: p.capacity,
+		Labels: c.cfg.Labels, Capacity: p.capacity, Level: grant.CurrentLevel,
 	})
 }
 

@@ -78,6 +78,7 @@ type Ended struct {
 	ID       container.ID
 	At       time.Time
 	Reason   string
+	Cause    container.Cause `json:",omitempty"`
 	ExitCode int32
 	Detail   string
 }
@@ -173,7 +174,7 @@ func (s *Status) standing() string {
 func (s *Status) Record(id container.ID) (container.Record, bool) {
 	for _, e := range s.Ends {
 		if e.ID == id {
-			end := container.End{Reason: explain.ReasonNamed(e.Reason), ExitCode: e.ExitCode, Detail: e.Detail}
+			end := container.End{Reason: explain.ReasonNamed(e.Reason), Cause: e.Cause, ExitCode: e.ExitCode, Detail: e.Detail}
 			return container.Record{ID: id, Node: s.Node, State: container.Ended, End: end}, true
 		}
 	}

@@ -98,7 +98,7 @@ func (w *witness) count(c *host.Container) {
 	}
 	w.counted[c.ID] = struct{}{}
 	w.ended[c.End.Reason]++
-	end := Ended{ID: c.ID, At: time.Now(), Reason: c.End.Reason.String(), ExitCode: c.End.ExitCode, Detail: c.End.Detail}
+	end := Ended{ID: c.ID, At: time.Now(), Reason: c.End.Reason.String(), Cause: c.End.Cause, ExitCode: c.End.ExitCode, Detail: c.End.Detail}
 	w.ends = append(w.ends[max(0, len(w.ends)+1-maxEnds):], end)
 	if c.End.Reason != container.Exited && len(w.unsaid) < maxUnsaid {
 		w.unsaid = append(w.unsaid, end)

@@ -65,6 +65,11 @@ func (o *Orders) Blame() string {
 
 // Add evicts a container, with the readings that condemned it and the reason why it was the one.
 func (o *Orders) Add(k *host.Container, reason container.Reason, readings string, within time.Duration) {
-	detail := fmt.Sprintf("%s; it cost least, at priority %d with %.0f core-seconds done", readings, k.Priority, k.CPU.Seconds())
-	o.Evict = append(o.Evict, Eviction{ID: k.ID, Why: container.End{Reason: reason, Detail: detail}, Within: within})
+	o.AddEnd(k, container.End{Reason: reason, Detail: readings}, within)
+}
+
+// AddEnd is Add for an end with a cause, whose detail is the readings.
+func (o *Orders) AddEnd(k *host.Container, why container.End, within time.Duration) {
+	why.Detail = fmt.Sprintf("%s; it cost least, at priority %d with %.0f core-seconds done", why.Detail, k.Priority, k.CPU.Seconds())
+	o.Evict = append(o.Evict, Eviction{ID: k.ID, Why: why, Within: within})
 }

@@ -28,7 +28,7 @@ func TestAShortDiskIsLaidToTheContainerThatHoldsIt(t *testing.T) {
 	r.until("the node closes", func() bool { return strings.Contains(r.sample.Closed, "the disk of") })
 	for id, named := range map[container.ID]bool{"neighbour": false, "filler": true} {
 		r.kill(id, container.NodeFault)
-		if end := r.end(id); end.Reason != container.NodeFault || strings.HasPrefix(end.Detail, container.FilledDisk) != named {
+		if end := r.end(id); end.Reason != container.NodeFault || (end.Cause == container.CauseFilledDisk) != named {
 			t.Errorf("%s ended as %+v", id, end)
 		}
 	}

@@ -48,7 +48,7 @@ func TestATaskWhoseOutputCantBeKeptFailsByName(t *testing.T) {
 		s.Outputs = []string{"out"}
 		if r.start(id, s); id == "failed" {
 			r.expectEnd(id, container.Exited, 3)
-		} else if end := r.end(id); end.Reason != container.OverDisk || !strings.Contains(end.Detail, "the output out") {
+		} else if end := r.end(id); end.Reason != container.BadOutput || end.Cause != container.CauseUnkeepableOutput || !strings.Contains(end.Detail, "the output out") {
 			t.Errorf("%s ended as %+v", id, end)
 		}
 		linuxtest.Eventually(t, "its file is refused", func() bool {

@@ -43,7 +43,7 @@ func TestAContainersMessageIsAnOutputAndNotInItsEnd(t *testing.T) {
 		s.Labels = map[string]string{container.MessageLabel: container.MessagePath}
 		r.start(id, s)
 		end, got := r.end(id), ""
-		if end.Detail == container.MessageLeft {
+		if end.LeftMessage {
 			got = r.readBack(id, container.Output{File: container.MessagePath})
 		} else if end.Detail != "" {
 			t.Errorf("%s has the detail %q", id, end.Detail)

@@ -231,25 +231,29 @@ func (w *waiting) evict(now mono.Time, k *host.Container, containers []host.Cont
 		}
 		return
 	}
-	d.Add(k, container.ReclaimedMemory, w.tooSlowToFree(k, containers, e), 0)
+	d.AddEnd(k, w.tooSlowToFree(k, containers, e), 0)
 	w.holdBack(now, k, containers, d)
 	if w.evicted++; w.evicted >= allCostly {
 		w.shut(now, k, containers, d)
 	}
 }
 
-// tooSlowToFree returns the detail of such a container's kill, from which a scheduler learns where it is worth trying.
-func (w *waiting) tooSlowToFree(k *host.Container, containers []host.Container, e *envelope.Envelope) string {
-	cause, remark, byRequest := container.TooSlowToFree, "", k.Request.Memory >= large && k.CPU < time.Second
-	if need, full := e.SmallNeeded(containers, k, cmp.Or(w.shares[k.ID], hugeShare(k)), byRequest); need > 0 {
-		cause += fmt.Sprintf("%s%dMi", container.NeedsSmallPages, need/grant.MiB)
+// tooSlowToFree returns the end of such a container, from which a scheduler learns where it is worth trying.
+func (w *waiting) tooSlowToFree(k *host.Container, containers []host.Container, e *envelope.Envelope) container.End {
+	end := container.End{Reason: container.ReclaimedMemory, Cause: container.CauseSlowToFree}
+	needs, remark, byRequest := "", "", k.Request.Memory >= large && k.CPU < time.Second
+	if need, full := e.SmallNeeded(containers, k, cmp.Or(w.shares[k.ID], hugeShare(k)), byRequest); need >= grant.MiB {
+		end.SmallPages = need / grant.MiB * grant.MiB
+		needs = fmt.Sprintf(", and needs a node with room in small pages for %dMi", need/grant.MiB)
 		if full && k.StaysSmall {
-			remark = container.SmallOnAnyNode
+			end.Cause, remark = container.CauseStaysSmall, "; its program keeps the rest small on any node"
 		} else if !full && !byRequest {
-			remark = container.MightFitAlone
+			end.Cause, remark = container.CauseMightFitAlone, "; it might fit this node alone"
 		}
 	}
-	return fmt.Sprintf("%s: %v of its %v were huge pages%s; services may claim all but %v", cause, k.Huge, k.Memory, remark, e.Loan.Unrequested)
+	end.Detail = fmt.Sprintf("it wanted more memory than the node could free in time%s: %v of its %v were huge pages%s; services may claim all but %v",
+		needs, k.Huge, k.Memory, remark, e.Loan.Unrequested)
+	return end
 }
 
 // holdBack keeps the offer at what is left after an eviction, if it was a cheap container that got stuck in the middle of

@@ -44,19 +44,21 @@ func (p *plan) attachMessage(message []graft) error {
 	return p.attach(message)
 }
 
-// withMessage returns an end's detail, which says if the container left a message. A reclaim waits for no disk, and so has none.
-func (r *Runner) withMessage(t *task, end container.End) string {
+// withMessage returns an end that says if the container left a message. A reclaim waits for no disk, and so has none.
+func (r *Runner) withMessage(t *task, end container.End) container.End {
 	if !t.record.Message || !isResult(end) {
-		return end.Detail
+		return end
 	}
 	none, inTime := new(offload.Call[bool]).Try(messageWithin, func() bool {
 		info, err := os.Stat(filepath.Join(r.cfg.scratch(t.record.ID), messageFile))
 		return errors.Is(err, fs.ErrNotExist) || err == nil && info.Size() == 0 // Its launcher may not have got that far.
 	})
 	if inTime && none {
-		return end.Detail
+		return end
 	}
-	return strings.ToValidUTF8(end.Detail[:min(len(end.Detail), container.MaxDetail-len(container.MessageLeft))], "") + container.MessageLeft
+	end.LeftMessage = true
+	end.Detail = strings.ToValidUTF8(end.Detail[:min(len(end.Detail), container.MaxDetail-len(container.MessageLeft))], "") + container.MessageLeft
+	return end
 }
 
 // collectMessage puts the end of the container's message beside its log, as a kubelet keeps the end.

@@ -183,7 +183,7 @@ func (t *task) unkept(err error) container.End {
 	_, unkeepable := errors.AsType[unkeepableError](err)
 	switch why := t.snapshot().End; {
 	case unkeepable:
-		end.Reason = container.OverDisk
+		end.Reason, end.Cause = container.BadOutput, container.CauseUnkeepableOutput
 	case why.Reason == container.NodeFault:
 		end = why
 	case t.doomed.Err() != nil:

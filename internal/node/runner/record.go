@@ -274,7 +274,7 @@ func (e evidence) end() container.End {
 	case !exited:
 		end = container.End{Reason: container.NodeFault, Detail: killedFromOutside}
 	case e.signalled && (code == killedCode || code == terminatedCode):
-		end = container.End{Reason: container.NodeFault, Detail: container.Signalled}
+		end = container.End{Reason: container.NodeFault, Cause: container.CauseSignal, Detail: container.Signalled}
 	case e.pids == refusedPID || e.pids == maybeRefusedPID && code != 0:
 		end = container.End{Reason: container.NodeFault, Detail: "batch as a whole ran out of PIDs while it ran"}
 	}

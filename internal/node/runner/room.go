@@ -52,11 +52,12 @@ func (r *Runner) NoteShortage(ofFiles bool, margin Disk) {
 // blameFill marks the end of the container that NoteShortage found. It must come before the scratch space is removed.
 func (t *task) blameFill(end container.End) container.End {
 	filled := t.filled.Load()
-	if filled == nil || end.Reason != container.NodeFault || end.Detail == container.Signalled {
+	if filled == nil || end.Reason != container.NodeFault || end.Cause != 0 {
 		return end
 	}
 	if yes, inTime := new(offload.Call[bool]).Try(blameWithin, *filled); inTime && yes {
-		end.Detail = container.Clip(container.FilledDisk + end.Detail)
+		end.Cause = container.CauseFilledDisk
+		end.Detail = container.Clip("of all containers it held the most of a disk that ran short: " + end.Detail)
 	}
 	return end
 }

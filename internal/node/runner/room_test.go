@@ -80,7 +80,7 @@ func TestOnlyTheLargestHolderIsNamedForAShortDisk(t *testing.T) {
 			(*task.filled.Load())() // The count may be slow here.
 			want, exit := fault, container.End{Reason: container.Exited}
 			if task.record.ID == c.named {
-				want.Detail = container.FilledDisk + fault.Detail
+				want.Cause, want.Detail = container.CauseFilledDisk, "of all containers it held the most of a disk that ran short: "+fault.Detail
 			}
 			if got := task.blameFill(fault); got != want || task.blameFill(exit) != exit {
 				t.Errorf("of %v, %s ends as %+v, and its exit as %+v", c.ids, task.record.ID, got, task.blameFill(exit))

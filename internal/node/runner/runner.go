@@ -273,7 +273,8 @@ func (r *Runner) supervise(t *task, log *containerLog, image bool, start func() 
 			end = t.unkept(err)
 		}
 		end = t.blameFill(r.blamePause(t, end))
-		end.Detail, end.Usage = r.withMessage(t, end), usage()
+		end = r.withMessage(t, end)
+		end.Usage = usage()
 		end.OutputOnNode = r.cfg.Store == nil && isResult(end)
 		end = t.settle(end)
 		r.noteStart(end, image)
@@ -285,7 +286,7 @@ func (r *Runner) supervise(t *task, log *containerLog, image bool, start func() 
 
 // isResult reports whether an end is the command's own doing, so that its output is what its owner will want to read.
 func isResult(end container.End) bool {
-	return slices.Contains([]container.Reason{container.Exited, container.PastDeadline, container.OverMemory, container.OverDisk}, end.Reason)
+	return slices.Contains([]container.Reason{container.Exited, container.PastDeadline, container.OverMemory, container.OverDisk, container.BadOutput}, end.Reason)
 }
 
 // settle fixes a task's end, unless an earlier agent has.

@@ -44,15 +44,12 @@ var endings = map[container.Reason]ending{
 	},
 	container.OverDisk:  {"was killed for writing too much", "Write less, or raise the agent's --scratch."},
 	container.NodeFault: {"was ended by a fault of its node", "Run 'sublet doctor' there. " + again},
+	container.BadOutput: {"exited with 0, but did not leave its outputs whole", "Have it write and close each file that it names as an output."},
 }
 
 var tooSlowToFree = ending{
 	"was killed because its memory could not have been freed in time, had the services wanted it",
 	"It may fit beside less batch. If it is killed so again, it needs less memory in small pages, or a node whose services leave that much unrequested.",
-}
-
-func forItsOwnSake(end container.End) bool {
-	return end.Reason == container.ReclaimedMemory && strings.HasPrefix(end.Detail, container.TooSlowToFree)
 }
 
 var refusals = map[container.Refusal]string{
@@ -91,7 +88,7 @@ func Container(r container.Record) Story {
 		add("Because", refusals[r.Refusal])
 	case r.State == container.Ended:
 		end := endings[r.End.Reason]
-		if forItsOwnSake(r.End) {
+		if r.End.Cause.SlowToFree() {
 			end = tooSlowToFree
 		}
 		what = cmp.Or(end.what, "ended for a reason that this version of sublet does not know")
@@ -113,7 +110,7 @@ func evidence(end container.End) (facts []Fact) {
 	if end.Detail == "" {
 		return nil
 	}
-	if forItsOwnSake(end) { // It was not chosen among others.
+	if end.Cause.SlowToFree() { // It was not chosen among others.
 		readings, _, _ := strings.Cut(end.Detail, "; ")
 		return []Fact{{"Readings", readings}}
 	}

@@ -138,6 +138,86 @@ func (State) EnumDescriptor() ([]byte, []int) {
 	return file_sublet_v1_types_proto_rawDescGZIP(), []int{1}
 }
 
+// What lies behind a reason, where a scheduler should act on the difference.
+type Cause int32
+
+const (
+	Cause_CAUSE_UNSPECIFIED Cause = 0
+	// A node fault: a SIGKILL or SIGTERM that Sublet did not send. Work that ends so time after time is sending it itself.
+	Cause_CAUSE_SIGNAL Cause = 1
+	// A node fault: it held the most of a disk that ran short. Let it wait before the next try.
+	Cause_CAUSE_FILLED_DISK Cause = 2
+	// Reclaimed memory: no service wanted it, but it could not have been freed in time.
+	Cause_CAUSE_SLOW_TO_FREE Cause = 3
+	// The same, and its program keeps its pages small on any node.
+	Cause_CAUSE_STAYS_SMALL Cause = 4
+	// The same, but it might have fitted its node alone.
+	Cause_CAUSE_MIGHT_FIT_ALONE Cause = 5
+	// Bad output: it left no file for one of its outputs.
+	Cause_CAUSE_MISSING_OUTPUT Cause = 6
+	// Bad output: one is not a file that can be kept, such as a folder.
+	Cause_CAUSE_UNKEEPABLE_OUTPUT Cause = 7
+	// Bad output: a process that it left behind still had one open for writing.
+	Cause_CAUSE_OUTPUT_STILL_OPEN Cause = 8
+	// Bad output: the cluster has no store, and the queue could not take it.
+	Cause_CAUSE_QUEUE_FULL Cause = 9
+)
+
+// Enum value maps for Cause.
+var (
+	Cause_name = map[int32]string{
+		0: "CAUSE_UNSPECIFIED",
+		1: "CAUSE_SIGNAL",
+		2: "CAUSE_FILLED_DISK",
+		3: "CAUSE_SLOW_TO_FREE",
+		4: "CAUSE_STAYS_SMALL",
+		5: "CAUSE_MIGHT_FIT_ALONE",
+		6: "CAUSE_MISSING_OUTPUT",
+		7: "CAUSE_UNKEEPABLE_OUTPUT",
+		8: "CAUSE_OUTPUT_STILL_OPEN",
+		9: "CAUSE_QUEUE_FULL",
+	}
+	Cause_value = map[string]int32{
+		"CAUSE_UNSPECIFIED":       0,
+		"CAUSE_SIGNAL":            1,
+		"CAUSE_FILLED_DISK":       2,
+		"CAUSE_SLOW_TO_FREE":      3,
+		"CAUSE_STAYS_SMALL":       4,
+		"CAUSE_MIGHT_FIT_ALONE":   5,
+		"CAUSE_MISSING_OUTPUT":    6,
+		"CAUSE_UNKEEPABLE_OUTPUT": 7,
+		"CAUSE_OUTPUT_STILL_OPEN": 8,
+		"CAUSE_QUEUE_FULL":        9,
+	}
+)
+
+func (x Cause) Enum() *Cause {
+	p := new(Cause)
+	*p = x
+	return p
+}
+
+func (x Cause) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Cause) Descriptor() protoreflect.EnumDescriptor {
+	return file_sublet_v1_types_proto_enumTypes[2].Descriptor()
+}
+
+func (Cause) Type() protoreflect.EnumType {
+	return &file_sublet_v1_types_proto_enumTypes[2]
+}
+
+func (x Cause) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Cause.Descriptor instead.
+func (Cause) EnumDescriptor() ([]byte, []int) {
+	return file_sublet_v1_types_proto_rawDescGZIP(), []int{2}
+}
+
 // Why a container ended.
 type Reason int32
 
@@ -169,6 +249,8 @@ const (
 	Reason_REASON_OVER_DISK Reason = 12
 	// Its node could not start it or keep it, as when the disk is full or containerd is down.
 	Reason_REASON_NODE_FAULT Reason = 13
+	// It exited with 0, but an output is missing or can't be kept. The cause says which.
+	Reason_REASON_BAD_OUTPUT Reason = 14
 )
 
 // Enum value maps for Reason.
@@ -188,6 +270,7 @@ var (
 		11: "REASON_DRAINED",
 		12: "REASON_OVER_DISK",
 		13: "REASON_NODE_FAULT",
+		14: "REASON_BAD_OUTPUT",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":      0,
@@ -204,6 +287,7 @@ var (
 		"REASON_DRAINED":          11,
 		"REASON_OVER_DISK":        12,
 		"REASON_NODE_FAULT":       13,
+		"REASON_BAD_OUTPUT":       14,
 	}
 )
 
@@ -218,11 +302,11 @@ func (x Reason) String() string {
 }
 
 func (Reason) Descriptor() protoreflect.EnumDescriptor {
-	return file_sublet_v1_types_proto_enumTypes[2].Descriptor()
+	return file_sublet_v1_types_proto_enumTypes[3].Descriptor()
 }
 
 func (Reason) Type() protoreflect.EnumType {
-	return &file_sublet_v1_types_proto_enumTypes[2]
+	return &file_sublet_v1_types_proto_enumTypes[3]
 }
 
 func (x Reason) Number() protoreflect.EnumNumber {
@@ -231,7 +315,7 @@ func (x Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reason.Descriptor instead.
 func (Reason) EnumDescriptor() ([]byte, []int) {
-	return file_sublet_v1_types_proto_rawDescGZIP(), []int{2}
+	return file_sublet_v1_types_proto_rawDescGZIP(), []int{3}
 }
 
 // Why a container was not started. The id is used up: try again with a new one.
@@ -298,11 +382,11 @@ func (x Refusal) String() string {
 }
 
 func (Refusal) Descriptor() protoreflect.EnumDescriptor {
-	return file_sublet_v1_types_proto_enumTypes[3].Descriptor()
+	return file_sublet_v1_types_proto_enumTypes[4].Descriptor()
 }
 
 func (Refusal) Type() protoreflect.EnumType {
-	return &file_sublet_v1_types_proto_enumTypes[3]
+	return &file_sublet_v1_types_proto_enumTypes[4]
 }
 
 func (x Refusal) Number() protoreflect.EnumNumber {
@@ -311,7 +395,7 @@ func (x Refusal) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refusal.Descriptor instead.
 func (Refusal) EnumDescriptor() ([]byte, []int) {
-	return file_sublet_v1_types_proto_rawDescGZIP(), []int{3}
+	return file_sublet_v1_types_proto_rawDescGZIP(), []int{4}
 }
 
 // An amount of CPU and of memory.
@@ -389,9 +473,11 @@ type Grant struct {
 	// The ends that explain a lower amount lie at or before this cursor.
 	Cursor string `protobuf:"bytes,10,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	Arch   Arch   `protobuf:"varint,11,opt,name=arch,proto3,enum=sublet.v1.Arch" json:"arch,omitempty"`
-	// Its agent and its broker are both of 0.3.0 or later. Send a node without this no spec that has a read_only file, a label
-	// that begins "sublet.example/", or a team and no image: an older broker would start it without them.
-	HeedsV03      bool `protobuf:"varint,12,opt,name=heeds_v03,json=heedsV03,proto3" json:"heeds_v03,omitempty"`
+	// Always set. Clients of 0.3.0 read its absence as an older node.
+	HeedsV03 bool `protobuf:"varint,12,opt,name=heeds_v03,json=heedsV03,proto3" json:"heeds_v03,omitempty"`
+	// The lower of the capability levels of its agent and its broker: 0 for Sublet 0.3.0, and 1 for 0.4.0. A field of a spec that
+	// names a higher level would be ignored there.
+	Level         uint32 `protobuf:"varint,13,opt,name=level,proto3" json:"level,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -508,6 +594,13 @@ func (x *Grant) GetHeedsV03() bool {
 		return x.HeedsV03
 	}
 	return false
+}
+
+func (x *Grant) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
 }
 
 // How much of a node's offer should stay lendable throughout three spans from now. It promises nothing.
@@ -876,7 +969,7 @@ type File struct {
 	// Permission bits.
 	Mode   uint32 `protobuf:"varint,3,opt,name=mode,proto3" json:"mode,omitempty"`
 	Folder bool   `protobuf:"varint,4,opt,name=folder,proto3" json:"folder,omitempty"`
-	// Nothing can be changed there, except in a folder inside it that is listed and is not read-only. See Grant.heeds_v03.
+	// Nothing can be changed there, except in a folder inside it that is listed and is not read-only.
 	ReadOnly      bool `protobuf:"varint,5,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1119,14 +1212,20 @@ type End struct {
 	Reason Reason                 `protobuf:"varint,1,opt,name=reason,proto3,enum=sublet.v1.Reason" json:"reason,omitempty"`
 	// 128 plus the signal's number if a signal ended it.
 	ExitCode int32 `protobuf:"varint,2,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
-	// For people: the readings behind a kill, or the error of a failed start.
+	// For people: the readings behind a kill, or the error of a failed start. Its words may change, so go by the other fields.
 	Detail string `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
 	// It was killed through no fault of its own, so running it again, under a new id, is right.
 	Disrupted bool `protobuf:"varint,4,opt,name=disrupted,proto3" json:"disrupted,omitempty"`
 	// Unset if the command never began, and if the node was lost.
 	Usage *ContainerUsage `protobuf:"bytes,5,opt,name=usage,proto3" json:"usage,omitempty"`
 	// It exited, or passed its own limit, on a node with no store, so its output lasts only as long as that node keeps it. Read what you need now.
-	OutputOnNode  bool `protobuf:"varint,6,opt,name=output_on_node,json=outputOnNode,proto3" json:"output_on_node,omitempty"`
+	OutputOnNode bool `protobuf:"varint,6,opt,name=output_on_node,json=outputOnNode,proto3" json:"output_on_node,omitempty"`
+	// Narrows the reason. Most ends have none.
+	Cause Cause `protobuf:"varint,7,opt,name=cause,proto3,enum=sublet.v1.Cause" json:"cause,omitempty"`
+	// The least Outlook.small_pages_bytes of a node on which it is worth starting again. Zero unless its memory was slow to free.
+	SmallPagesBytes int64 `protobuf:"varint,8,opt,name=small_pages_bytes,json=smallPagesBytes,proto3" json:"small_pages_bytes,omitempty"`
+	// It wrote a termination message, which ReadLogs returns as the file /dev/termination-log.
+	LeftMessage   bool `protobuf:"varint,9,opt,name=left_message,json=leftMessage,proto3" json:"left_message,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1199,6 +1298,27 @@ func (x *End) GetUsage() *ContainerUsage {
 func (x *End) GetOutputOnNode() bool {
 	if x != nil {
 		return x.OutputOnNode
+	}
+	return false
+}
+
+func (x *End) GetCause() Cause {
+	if x != nil {
+		return x.Cause
+	}
+	return Cause_CAUSE_UNSPECIFIED
+}
+
+func (x *End) GetSmallPagesBytes() int64 {
+	if x != nil {
+		return x.SmallPagesBytes
+	}
+	return 0
+}
+
+func (x *End) GetLeftMessage() bool {
+	if x != nil {
+		return x.LeftMessage
 	}
 	return false
 }
@@ -1336,7 +1456,7 @@ const file_sublet_v1_types_proto_rawDesc = "" +
 	"\tResources\x12\x1d\n" +
 	"\n" +
 	"cpu_millis\x18\x01 \x01(\x03R\tcpuMillis\x12!\n" +
-	"\fmemory_bytes\x18\x02 \x01(\x03R\vmemoryBytes\"\x97\x03\n" +
+	"\fmemory_bytes\x18\x02 \x01(\x03R\vmemoryBytes\"\xad\x03\n" +
 	"\x05Grant\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04pool\x18\x02 \x01(\tR\x04pool\x12\x18\n" +
@@ -1350,7 +1470,8 @@ const file_sublet_v1_types_proto_rawDesc = "" +
 	"\x06cursor\x18\n" +
 	" \x01(\tR\x06cursor\x12#\n" +
 	"\x04arch\x18\v \x01(\x0e2\x0f.sublet.v1.ArchR\x04arch\x12\x1b\n" +
-	"\theeds_v03\x18\f \x01(\bR\bheedsV03\"\xc4\x01\n" +
+	"\theeds_v03\x18\f \x01(\bR\bheedsV03\x12\x14\n" +
+	"\x05level\x18\r \x01(\rR\x05level\"\xc4\x01\n" +
 	"\aOutlook\x12,\n" +
 	"\x06minute\x18\x01 \x01(\v2\x14.sublet.v1.ResourcesR\x06minute\x125\n" +
 	"\vten_minutes\x18\x02 \x01(\v2\x14.sublet.v1.ResourcesR\n" +
@@ -1411,14 +1532,17 @@ const file_sublet_v1_types_proto_rawDesc = "" +
 	"\bstopping\x18\x06 \x01(\bR\bstopping\x12 \n" +
 	"\x03end\x18\a \x01(\v2\x0e.sublet.v1.EndR\x03end\x12,\n" +
 	"\arefusal\x18\b \x01(\x0e2\x12.sublet.v1.RefusalR\arefusal\x125\n" +
-	"\bended_at\x18\x14 \x01(\v2\x1a.google.protobuf.TimestampR\aendedAt\"\xda\x01\n" +
+	"\bended_at\x18\x14 \x01(\v2\x1a.google.protobuf.TimestampR\aendedAt\"\xd1\x02\n" +
 	"\x03End\x12)\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x11.sublet.v1.ReasonR\x06reason\x12\x1b\n" +
 	"\texit_code\x18\x02 \x01(\x05R\bexitCode\x12\x16\n" +
 	"\x06detail\x18\x03 \x01(\tR\x06detail\x12\x1c\n" +
 	"\tdisrupted\x18\x04 \x01(\bR\tdisrupted\x12/\n" +
 	"\x05usage\x18\x05 \x01(\v2\x19.sublet.v1.ContainerUsageR\x05usage\x12$\n" +
-	"\x0eoutput_on_node\x18\x06 \x01(\bR\foutputOnNode\"\xa9\x01\n" +
+	"\x0eoutput_on_node\x18\x06 \x01(\bR\foutputOnNode\x12&\n" +
+	"\x05cause\x18\a \x01(\x0e2\x10.sublet.v1.CauseR\x05cause\x12*\n" +
+	"\x11small_pages_bytes\x18\b \x01(\x03R\x0fsmallPagesBytes\x12!\n" +
+	"\fleft_message\x18\t \x01(\bR\vleftMessage\"\xa9\x01\n" +
 	"\x0eContainerUsage\x12&\n" +
 	"\x0fstarted_unix_ms\x18\x01 \x01(\x03R\rstartedUnixMs\x12\"\n" +
 	"\rended_unix_ms\x18\x02 \x01(\x03R\vendedUnixMs\x12\x1b\n" +
@@ -1438,7 +1562,18 @@ const file_sublet_v1_types_proto_rawDesc = "" +
 	"\fSTATE_INTENT\x10\x01\x12\x11\n" +
 	"\rSTATE_RUNNING\x10\x02\x12\x0f\n" +
 	"\vSTATE_ENDED\x10\x03\x12\x11\n" +
-	"\rSTATE_REFUSED\x10\x04*\xcf\x02\n" +
+	"\rSTATE_REFUSED\x10\x04*\xfb\x01\n" +
+	"\x05Cause\x12\x15\n" +
+	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x10\n" +
+	"\fCAUSE_SIGNAL\x10\x01\x12\x15\n" +
+	"\x11CAUSE_FILLED_DISK\x10\x02\x12\x16\n" +
+	"\x12CAUSE_SLOW_TO_FREE\x10\x03\x12\x15\n" +
+	"\x11CAUSE_STAYS_SMALL\x10\x04\x12\x19\n" +
+	"\x15CAUSE_MIGHT_FIT_ALONE\x10\x05\x12\x18\n" +
+	"\x14CAUSE_MISSING_OUTPUT\x10\x06\x12\x1b\n" +
+	"\x17CAUSE_UNKEEPABLE_OUTPUT\x10\a\x12\x1b\n" +
+	"\x17CAUSE_OUTPUT_STILL_OPEN\x10\b\x12\x14\n" +
+	"\x10CAUSE_QUEUE_FULL\x10\t*\xe6\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rREASON_EXITED\x10\x01\x12\x18\n" +
@@ -1454,7 +1589,8 @@ const file_sublet_v1_types_proto_rawDesc = "" +
 	"\x12\x12\n" +
 	"\x0eREASON_DRAINED\x10\v\x12\x14\n" +
 	"\x10REASON_OVER_DISK\x10\f\x12\x15\n" +
-	"\x11REASON_NODE_FAULT\x10\r*\xfb\x01\n" +
+	"\x11REASON_NODE_FAULT\x10\r\x12\x15\n" +
+	"\x11REASON_BAD_OUTPUT\x10\x0e*\xfb\x01\n" +
 	"\aRefusal\x12\x17\n" +
 	"\x13REFUSAL_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15REFUSAL_STALE_VERSION\x10\x01\x12\x13\n" +
@@ -1479,58 +1615,60 @@ func file_sublet_v1_types_proto_rawDescGZIP() []byte {
 	return file_sublet_v1_types_proto_rawDescData
 }
 
-var file_sublet_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_sublet_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
 var file_sublet_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_sublet_v1_types_proto_goTypes = []any{
 	(Arch)(0),                     // 0: sublet.v1.Arch
 	(State)(0),                    // 1: sublet.v1.State
-	(Reason)(0),                   // 2: sublet.v1.Reason
-	(Refusal)(0),                  // 3: sublet.v1.Refusal
-	(*Resources)(nil),             // 4: sublet.v1.Resources
-	(*Grant)(nil),                 // 5: sublet.v1.Grant
-	(*Outlook)(nil),               // 6: sublet.v1.Outlook
-	(*Team)(nil),                  // 7: sublet.v1.Team
-	(*Spec)(nil),                  // 8: sublet.v1.Spec
-	(*File)(nil),                  // 9: sublet.v1.File
-	(*Login)(nil),                 // 10: sublet.v1.Login
-	(*Container)(nil),             // 11: sublet.v1.Container
-	(*End)(nil),                   // 12: sublet.v1.End
-	(*ContainerUsage)(nil),        // 13: sublet.v1.ContainerUsage
-	(*Broker)(nil),                // 14: sublet.v1.Broker
-	nil,                           // 15: sublet.v1.Spec.EnvEntry
-	nil,                           // 16: sublet.v1.Spec.LabelsEntry
-	(*durationpb.Duration)(nil),   // 17: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 18: google.protobuf.Timestamp
+	(Cause)(0),                    // 2: sublet.v1.Cause
+	(Reason)(0),                   // 3: sublet.v1.Reason
+	(Refusal)(0),                  // 4: sublet.v1.Refusal
+	(*Resources)(nil),             // 5: sublet.v1.Resources
+	(*Grant)(nil),                 // 6: sublet.v1.Grant
+	(*Outlook)(nil),               // 7: sublet.v1.Outlook
+	(*Team)(nil),                  // 8: sublet.v1.Team
+	(*Spec)(nil),                  // 9: sublet.v1.Spec
+	(*File)(nil),                  // 10: sublet.v1.File
+	(*Login)(nil),                 // 11: sublet.v1.Login
+	(*Container)(nil),             // 12: sublet.v1.Container
+	(*End)(nil),                   // 13: sublet.v1.End
+	(*ContainerUsage)(nil),        // 14: sublet.v1.ContainerUsage
+	(*Broker)(nil),                // 15: sublet.v1.Broker
+	nil,                           // 16: sublet.v1.Spec.EnvEntry
+	nil,                           // 17: sublet.v1.Spec.LabelsEntry
+	(*durationpb.Duration)(nil),   // 18: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 19: google.protobuf.Timestamp
 }
 var file_sublet_v1_types_proto_depIdxs = []int32{
-	4,  // 0: sublet.v1.Grant.target:type_name -> sublet.v1.Resources
-	4,  // 1: sublet.v1.Grant.amount:type_name -> sublet.v1.Resources
-	4,  // 2: sublet.v1.Grant.allocated:type_name -> sublet.v1.Resources
-	6,  // 3: sublet.v1.Grant.outlook:type_name -> sublet.v1.Outlook
+	5,  // 0: sublet.v1.Grant.target:type_name -> sublet.v1.Resources
+	5,  // 1: sublet.v1.Grant.amount:type_name -> sublet.v1.Resources
+	5,  // 2: sublet.v1.Grant.allocated:type_name -> sublet.v1.Resources
+	7,  // 3: sublet.v1.Grant.outlook:type_name -> sublet.v1.Outlook
 	0,  // 4: sublet.v1.Grant.arch:type_name -> sublet.v1.Arch
-	4,  // 5: sublet.v1.Outlook.minute:type_name -> sublet.v1.Resources
-	4,  // 6: sublet.v1.Outlook.ten_minutes:type_name -> sublet.v1.Resources
-	4,  // 7: sublet.v1.Outlook.hour:type_name -> sublet.v1.Resources
-	4,  // 8: sublet.v1.Team.quota:type_name -> sublet.v1.Resources
-	15, // 9: sublet.v1.Spec.env:type_name -> sublet.v1.Spec.EnvEntry
-	9,  // 10: sublet.v1.Spec.files:type_name -> sublet.v1.File
-	10, // 11: sublet.v1.Spec.login:type_name -> sublet.v1.Login
-	4,  // 12: sublet.v1.Spec.request:type_name -> sublet.v1.Resources
-	17, // 13: sublet.v1.Spec.notice:type_name -> google.protobuf.Duration
-	17, // 14: sublet.v1.Spec.deadline:type_name -> google.protobuf.Duration
-	16, // 15: sublet.v1.Spec.labels:type_name -> sublet.v1.Spec.LabelsEntry
-	4,  // 16: sublet.v1.Container.request:type_name -> sublet.v1.Resources
+	5,  // 5: sublet.v1.Outlook.minute:type_name -> sublet.v1.Resources
+	5,  // 6: sublet.v1.Outlook.ten_minutes:type_name -> sublet.v1.Resources
+	5,  // 7: sublet.v1.Outlook.hour:type_name -> sublet.v1.Resources
+	5,  // 8: sublet.v1.Team.quota:type_name -> sublet.v1.Resources
+	16, // 9: sublet.v1.Spec.env:type_name -> sublet.v1.Spec.EnvEntry
+	10, // 10: sublet.v1.Spec.files:type_name -> sublet.v1.File
+	11, // 11: sublet.v1.Spec.login:type_name -> sublet.v1.Login
+	5,  // 12: sublet.v1.Spec.request:type_name -> sublet.v1.Resources
+	18, // 13: sublet.v1.Spec.notice:type_name -> google.protobuf.Duration
+	18, // 14: sublet.v1.Spec.deadline:type_name -> google.protobuf.Duration
+	17, // 15: sublet.v1.Spec.labels:type_name -> sublet.v1.Spec.LabelsEntry
+	5,  // 16: sublet.v1.Container.request:type_name -> sublet.v1.Resources
 	1,  // 17: sublet.v1.Container.state:type_name -> sublet.v1.State
-	12, // 18: sublet.v1.Container.end:type_name -> sublet.v1.End
-	3,  // 19: sublet.v1.Container.refusal:type_name -> sublet.v1.Refusal
-	18, // 20: sublet.v1.Container.ended_at:type_name -> google.protobuf.Timestamp
-	2,  // 21: sublet.v1.End.reason:type_name -> sublet.v1.Reason
-	13, // 22: sublet.v1.End.usage:type_name -> sublet.v1.ContainerUsage
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	13, // 18: sublet.v1.Container.end:type_name -> sublet.v1.End
+	4,  // 19: sublet.v1.Container.refusal:type_name -> sublet.v1.Refusal
+	19, // 20: sublet.v1.Container.ended_at:type_name -> google.protobuf.Timestamp
+	3,  // 21: sublet.v1.End.reason:type_name -> sublet.v1.Reason
+	14, // 22: sublet.v1.End.usage:type_name -> sublet.v1.ContainerUsage
+	2,  // 23: sublet.v1.End.cause:type_name -> sublet.v1.Cause
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_sublet_v1_types_proto_init() }
@@ -1544,7 +1682,7 @@ func file_sublet_v1_types_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_sublet_v1_types_proto_rawDesc), len(file_sublet_v1_types_proto_rawDesc)),
-			NumEnums:      4,
+			NumEnums:      5,
 			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,

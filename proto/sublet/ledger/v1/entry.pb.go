@@ -1024,6 +1024,9 @@ type End struct {
 	CpuNanos          int64                  `protobuf:"varint,6,opt,name=cpu_nanos,json=cpuNanos,proto3" json:"cpu_nanos,omitempty"`
 	MemoryByteSeconds int64                  `protobuf:"varint,7,opt,name=memory_byte_seconds,json=memoryByteSeconds,proto3" json:"memory_byte_seconds,omitempty"`
 	OutputOnNode      bool                   `protobuf:"varint,8,opt,name=output_on_node,json=outputOnNode,proto3" json:"output_on_node,omitempty"`
+	Cause             uint32                 `protobuf:"varint,9,opt,name=cause,proto3" json:"cause,omitempty"`
+	SmallPagesBytes   int64                  `protobuf:"varint,10,opt,name=small_pages_bytes,json=smallPagesBytes,proto3" json:"small_pages_bytes,omitempty"`
+	LeftMessage       bool                   `protobuf:"varint,11,opt,name=left_message,json=leftMessage,proto3" json:"left_message,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1110,6 +1113,27 @@ func (x *End) GetMemoryByteSeconds() int64 {
 func (x *End) GetOutputOnNode() bool {
 	if x != nil {
 		return x.OutputOnNode
+	}
+	return false
+}
+
+func (x *End) GetCause() uint32 {
+	if x != nil {
+		return x.Cause
+	}
+	return 0
+}
+
+func (x *End) GetSmallPagesBytes() int64 {
+	if x != nil {
+		return x.SmallPagesBytes
+	}
+	return 0
+}
+
+func (x *End) GetLeftMessage() bool {
+	if x != nil {
+		return x.LeftMessage
 	}
 	return false
 }
@@ -2812,7 +2836,7 @@ const file_sublet_ledger_v1_entry_proto_rawDesc = "" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\")\n" +
 	"\x05Stamp\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x0e\n" +
-	"\x02at\x18\x02 \x01(\x03R\x02at\"\x91\x02\n" +
+	"\x02at\x18\x02 \x01(\x03R\x02at\"\xf6\x02\n" +
 	"\x03End\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\rR\x06reason\x12\x1b\n" +
 	"\texit_code\x18\x02 \x01(\x05R\bexitCode\x12\x16\n" +
@@ -2821,7 +2845,11 @@ const file_sublet_ledger_v1_entry_proto_rawDesc = "" +
 	"\rended_unix_ms\x18\x05 \x01(\x03R\vendedUnixMs\x12\x1b\n" +
 	"\tcpu_nanos\x18\x06 \x01(\x03R\bcpuNanos\x12.\n" +
 	"\x13memory_byte_seconds\x18\a \x01(\x03R\x11memoryByteSeconds\x12$\n" +
-	"\x0eoutput_on_node\x18\b \x01(\bR\foutputOnNode\"\x87\x01\n" +
+	"\x0eoutput_on_node\x18\b \x01(\bR\foutputOnNode\x12\x14\n" +
+	"\x05cause\x18\t \x01(\rR\x05cause\x12*\n" +
+	"\x11small_pages_bytes\x18\n" +
+	" \x01(\x03R\x0fsmallPagesBytes\x12!\n" +
+	"\fleft_message\x18\v \x01(\bR\vleftMessage\"\x87\x01\n" +
 	"\x06Change\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x14\n" +

@@ -266,13 +266,15 @@ type Hello struct {
 	Cluster     uint64 `protobuf:"fixed64,9,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	Seen        *Stamp `protobuf:"bytes,10,opt,name=seen,proto3" json:"seen,omitempty"`
 	LastEpoch   uint64 `protobuf:"varint,11,opt,name=last_epoch,json=lastEpoch,proto3" json:"last_epoch,omitempty"`
-	// The agent heeds a spec's fields from stdin to checkpoint_key.
+	// Always set. A broker of 0.3.0 reads its absence as an older agent.
 	JobSpecs       bool   `protobuf:"varint,15,opt,name=job_specs,json=jobSpecs,proto3" json:"job_specs,omitempty"`
 	RevokedVersion string `protobuf:"bytes,16,opt,name=revoked_version,json=revokedVersion,proto3" json:"revoked_version,omitempty"`
 	// The unix_time of its last Welcome.
 	WelcomedAt int64 `protobuf:"varint,17,opt,name=welcomed_at,json=welcomedAt,proto3" json:"welcomed_at,omitempty"`
+	// Always set. Its absence means an agent from before 0.3.0, which is refused.
+	HeedsV03 bool `protobuf:"varint,30,opt,name=heeds_v03,json=heedsV03,proto3" json:"heeds_v03,omitempty"`
 	// As in sublet.v1.Grant.
-	HeedsV03      bool `protobuf:"varint,30,opt,name=heeds_v03,json=heedsV03,proto3" json:"heeds_v03,omitempty"`
+	Level         uint32 `protobuf:"varint,31,opt,name=level,proto3" json:"level,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -410,6 +412,13 @@ func (x *Hello) GetHeedsV03() bool {
 		return x.HeedsV03
 	}
 	return false
+}
+
+func (x *Hello) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
 }
 
 type Stamp struct {
@@ -1655,7 +1664,7 @@ const file_sublet_link_v1_link_proto_rawDesc = "" +
 	"\n" +
 	"store_seen\x18\x0e \x01(\v2\x19.sublet.link.v1.StoreSeenH\x00R\tstoreSeen\x123\n" +
 	"\arevoked\x18\x0f \x01(\v2\x17.sublet.link.v1.RevokedH\x00R\arevokedB\x06\n" +
-	"\x04kind\"\xb8\x04\n" +
+	"\x04kind\"\xce\x04\n" +
 	"\x05Hello\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\x12 \n" +
@@ -1674,7 +1683,8 @@ const file_sublet_link_v1_link_proto_rawDesc = "" +
 	"\x0frevoked_version\x18\x10 \x01(\tR\x0erevokedVersion\x12\x1f\n" +
 	"\vwelcomed_at\x18\x11 \x01(\x03R\n" +
 	"welcomedAt\x12\x1b\n" +
-	"\theeds_v03\x18\x1e \x01(\bR\bheedsV03\x1a9\n" +
+	"\theeds_v03\x18\x1e \x01(\bR\bheedsV03\x12\x14\n" +
+	"\x05level\x18\x1f \x01(\rR\x05level\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\")\n" +

@@ -26,11 +26,13 @@ const (
 	CauseUnkeepableOutput // BadOutput: an output is not a file that can be kept, such as a folder.
 	CauseOutputStillOpen  // BadOutput: a process that it left behind still had an output open for writing.
 	CauseQueueFull        // BadOutput: the cluster has no store, and the queue could not take the output.
+
+	CauseInputAbandoned // PastDeadline: the client that wrote its standard input went away before the end of that.
 )
 
 var causeNames = [...]string{
 	"unknown", "signal", "filled_disk", "slow_to_free", "stays_small", "might_fit_alone",
-	"missing_output", "unkeepable_output", "output_still_open", "queue_full",
+	"missing_output", "unkeepable_output", "output_still_open", "queue_full", "input_abandoned",
 }
 
 func (c Cause) String() string { return name(causeNames[:], uint8(c)) }

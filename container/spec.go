@@ -31,8 +31,10 @@ type Spec struct {
 	Deadline time.Duration // The longest that it may run. Zero means no limit.
 	Labels   map[string]string
 
-	Stdin       []byte // Secret, like Env.
-	SplitStderr bool   // Keeps standard error apart. Otherwise it is mixed into standard output, as it was written.
+	Stdin []byte // Secret, like Env.
+	// StreamStdin keeps standard input open, for a client to write while the container runs. It can't go with Stdin.
+	StreamStdin bool
+	SplitStderr bool // Keeps standard error apart. Otherwise it is mixed into standard output, as it was written.
 	// Outputs are files that can be read back after the end. Like Checkpoint, each is a path as the command sees it.
 	Outputs []string
 	// Checkpoint is a folder that is saved at the end, and restored for the next container with the same CheckpointKey.
@@ -41,6 +43,8 @@ type Spec struct {
 	// CheckpointKey stands for one task for ever, and has the form of an ID. Whoever can set it can read that task's
 	// checkpoint, so a scheduler sets it itself. Empty means the container's own id.
 	CheckpointKey string
+	// CheckpointAfter is the newest earlier container of that key whose end had SavesCheckpoint. This one waits for that save.
+	CheckpointAfter ID
 	// Team is whose work it is, and may be empty. On a node with shared folders, each team's bare commands are one user.
 	// Whoever can set it can read that team's files there, so a scheduler sets it itself.
 	Team string
@@ -53,7 +57,7 @@ func (s *Spec) Basic() bool {
 
 // Level is the least level of an agent and a broker that heed all of s. Add each new field of a Spec here.
 func (s *Spec) Level() grant.Level {
-	if s.Labels[ownLabels+"level"] != "" {
+	if s.StreamStdin || s.CheckpointAfter != "" {
 		return grant.Level040
 	}
 	return grant.Level030

@@ -120,6 +120,8 @@ func Clip(detail string) string {
 type End struct {
 	Reason Reason
 	Cause  Cause `json:",omitempty"`
+	// SavesCheckpoint means that its node saves its checkpoint after this end. See [Spec.CheckpointAfter].
+	SavesCheckpoint bool `json:",omitempty"`
 	// LeftMessage means that it wrote to [MessagePath].
 	LeftMessage bool `json:",omitempty"`
 	// OutputOnNode means that it exited, or passed one of its own limits, on a node with no store, so its output lasts only as long as that node keeps it.

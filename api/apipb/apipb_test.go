@@ -161,6 +161,7 @@ func randomSpec(rng *rand.Rand) *container.Spec {
 		func() { s.Files = []container.File{{Path: "f", Content: []byte(word()), Mode: rng.Uint32N(2)}} },
 		func() { s.Stdin = []byte("in" + word()) }, func() { s.SplitStderr = true }, func() { s.Outputs = []string{"f" + word()} },
 		func() { s.Checkpoint, s.CheckpointKey = word(), word() }, func() { s.Team = word() },
+		func() { s.Stdin, s.StreamStdin = nil, true }, func() { s.CheckpointAfter = container.ID(word()) },
 	}
 	for range rng.IntN(4) {
 		changes[rng.IntN(len(changes))]()
@@ -169,7 +170,7 @@ func randomSpec(rng *rand.Rand) *container.Spec {
 }
 
 func TestTemplatesNeverChangeASpec(t *testing.T) {
-	if n := reflect.TypeFor[container.Spec]().NumField(); n != 19 {
+	if n := reflect.TypeFor[container.Spec]().NumField(); n != 21 {
 		t.Fatalf("Spec has %d fields: teach SpecTo, SpecFrom, overlay, difference and randomSpec the new one", n)
 	}
 	rng := rand.New(rand.NewPCG(1, 2))

@@ -123,6 +123,9 @@ func checkCheckpoint(s *container.Spec) (err error) {
 	if s.CheckpointKey != "" {
 		err = first(err, CheckID("checkpoint_key", container.ID(s.CheckpointKey)))
 	}
+	if s.CheckpointAfter != "" {
+		err = first(err, CheckID("checkpoint_after", s.CheckpointAfter))
+	}
 	return err
 }
 
@@ -175,7 +178,7 @@ func specSize(s *container.Spec) (largest string, size int) {
 	add("files", files)
 	add("stdin", len(s.Stdin))
 	add("outputs", list(s.Outputs))
-	add("checkpoint", len(s.Checkpoint)+len(s.CheckpointKey))
+	add("checkpoint", len(s.Checkpoint)+len(s.CheckpointKey)+len(s.CheckpointAfter))
 	if s.Login != nil {
 		add("login", len(s.Login.User)+len(s.Login.Password))
 	}

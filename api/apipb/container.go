@@ -20,6 +20,7 @@ func SpecTo(s *container.Spec) *pb.Spec {
 		Image: s.Image, Command: s.Command, Args: s.Args, Env: s.Env, Dir: s.Dir, User: s.User,
 		Priority: s.Priority, Notice: durationTo(s.Notice), Deadline: durationTo(s.Deadline), Labels: s.Labels, Team: s.Team,
 		Stdin: s.Stdin, SplitStderr: s.SplitStderr, Outputs: s.Outputs, Checkpoint: s.Checkpoint, CheckpointKey: s.CheckpointKey,
+		StreamStdin: s.StreamStdin, CheckpointAfter: string(s.CheckpointAfter),
 		Files: Each(s.Files, func(f container.File) *pb.File {
 			return &pb.File{Path: f.Path, Content: f.Content, Mode: f.Mode, Folder: f.Folder, ReadOnly: f.ReadOnly}
 		}),
@@ -41,6 +42,7 @@ func SpecFrom(m *pb.Spec) *container.Spec {
 		Notice: m.GetNotice().AsDuration(), Deadline: m.GetDeadline().AsDuration(),
 		Stdin: m.GetStdin(), SplitStderr: m.GetSplitStderr(), Outputs: m.GetOutputs(),
 		Checkpoint: m.GetCheckpoint(), CheckpointKey: m.GetCheckpointKey(), Team: m.GetTeam(),
+		StreamStdin: m.GetStreamStdin(), CheckpointAfter: container.ID(m.GetCheckpointAfter()),
 		Files: Each(m.GetFiles(), func(f *pb.File) container.File {
 			return container.File{Path: f.GetPath(), Content: f.GetContent(), Mode: f.GetMode(), Folder: f.GetFolder(), ReadOnly: f.GetReadOnly()}
 		}),
@@ -64,7 +66,7 @@ func EndTo(e container.End) *pb.End {
 	detail := strings.ToValidUTF8(e.Detail, "?")
 	m := &pb.End{
 		Reason: pb.Reason(e.Reason), Cause: pb.Cause(e.Cause), ExitCode: e.ExitCode, Detail: detail, Disrupted: e.Reason.Disrupted(),
-		OutputOnNode: e.OutputOnNode, LeftMessage: e.LeftMessage, SmallPagesBytes: int64(e.SmallPages),
+		OutputOnNode: e.OutputOnNode, LeftMessage: e.LeftMessage, SavesCheckpoint: e.SavesCheckpoint, SmallPagesBytes: int64(e.SmallPages),
 	}
 	if u := e.Usage; u != (container.Usage{}) {
 		m.Usage = &pb.ContainerUsage{
@@ -79,7 +81,8 @@ func EndFrom(m *pb.End) container.End {
 	u := m.GetUsage()
 	return container.End{
 		Reason: enum[container.Reason](m.GetReason()), Cause: enum[container.Cause](m.GetCause()), ExitCode: m.GetExitCode(), Detail: m.GetDetail(),
-		OutputOnNode: m.GetOutputOnNode(), LeftMessage: m.GetLeftMessage(), SmallPages: grant.Bytes(m.GetSmallPagesBytes()),
+		OutputOnNode: m.GetOutputOnNode(), LeftMessage: m.GetLeftMessage(), SavesCheckpoint: m.GetSavesCheckpoint(),
+		SmallPages: grant.Bytes(m.GetSmallPagesBytes()),
 		Usage: container.Usage{
 			Started: container.UnixMilli(u.GetStartedUnixMs()), Ended: container.UnixMilli(u.GetEndedUnixMs()),
 			CPU: time.Duration(u.GetCpuNanos()), Memory: container.ByteSeconds(u.GetMemoryByteSeconds()),

@@ -37,6 +37,7 @@ func overlay(base, top *container.Spec) *container.Spec {
 		Notice: cmp.Or(top.Notice, base.Notice), Deadline: cmp.Or(top.Deadline, base.Deadline),
 		Stdin: listOr(top.Stdin, base.Stdin), SplitStderr: top.SplitStderr || base.SplitStderr, Outputs: listOr(top.Outputs, base.Outputs),
 		Checkpoint: cmp.Or(top.Checkpoint, base.Checkpoint), CheckpointKey: cmp.Or(top.CheckpointKey, base.CheckpointKey),
+		StreamStdin: base.StreamStdin || top.StreamStdin, CheckpointAfter: cmp.Or(top.CheckpointAfter, base.CheckpointAfter),
 		Team: cmp.Or(top.Team, base.Team),
 	}
 }
@@ -56,6 +57,7 @@ func difference(base, s *container.Spec) (*container.Spec, bool) {
 		Stdin: changedList(&ok, bytes.Equal(base.Stdin, s.Stdin), s.Stdin), SplitStderr: changed(&ok, base.SplitStderr, s.SplitStderr),
 		Outputs:    changedList(&ok, slices.Equal(base.Outputs, s.Outputs), s.Outputs),
 		Checkpoint: changed(&ok, base.Checkpoint, s.Checkpoint), CheckpointKey: changed(&ok, base.CheckpointKey, s.CheckpointKey),
+		StreamStdin: changed(&ok, base.StreamStdin, s.StreamStdin), CheckpointAfter: changed(&ok, base.CheckpointAfter, s.CheckpointAfter),
 		Team: changed(&ok, base.Team, s.Team),
 	}
 	return top, ok

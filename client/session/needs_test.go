@@ -14,7 +14,7 @@ func TestNothingIsSentToABrokerThatWouldDropAPartOfIt(t *testing.T) {
 	old.Level = grant.Level030
 	r.feed("a", api.Feed{Grants: []grant.Grant{old}})
 	spec := *oneCore
-	spec.Labels = map[string]string{"sublet.example/level": "1"}
+	spec.StreamStdin = true
 	if err := r.Allocate(r.now, "x", r.Node("n"), &spec); !errors.Is(err, ErrTooOld) {
 		t.Errorf("got %v", err)
 	}

@@ -49,6 +49,9 @@ func (d *digester) of(s *container.Spec) ledger.Digest {
 	if s.Team != "" {
 		d.text(s.Team)
 	}
+	if s.StreamStdin || s.CheckpointAfter != "" {
+		d.text(strconv.FormatBool(s.StreamStdin), string(s.CheckpointAfter))
+	}
 	sum := sha256.Sum256(d.buf)
 	return ledger.Digest(binary.LittleEndian.Uint64(sum[:]) | 1)
 }

@@ -13,7 +13,7 @@ func TestASpecIsKeptFromAnAgentThatWouldIgnoreAPartOfIt(t *testing.T) {
 	h.Level = grant.Level030
 	n := w.connect(0, h)
 	r := n.request("a")
-	r.Spec.Labels = map[string]string{"sublet.example/level": "1"}
+	r.Spec.StreamStdin = true
 	answer := w.allocate(n.host, r)
 	refused(t, answer, container.GrantClosed)
 	equal(t, "its grant's level", answer.Grant.Level, grant.Level030)

@@ -31,10 +31,11 @@ type record struct {
 
 // remarks are the parts of an end that a plain exit lacks.
 type remarks struct {
-	detail      string
-	smallPages  grant.Bytes
-	cause       container.Cause
-	leftMessage bool
+	detail          string
+	smallPages      grant.Bytes
+	cause           container.Cause
+	leftMessage     bool
+	savesCheckpoint bool
 }
 
 func (r *record) stopping() bool { return r.flag && !r.state.Final() }
@@ -52,7 +53,7 @@ func (r *record) epoch() grant.Epoch {
 
 func (r *record) setEnd(e container.End) {
 	r.reason, r.exit, r.usage, r.flag = e.Reason, e.ExitCode, e.Usage, r.flag || e.OutputOnNode
-	if more := (remarks{e.Detail, e.SmallPages, e.Cause, e.LeftMessage}); more != (remarks{}) {
+	if more := (remarks{e.Detail, e.SmallPages, e.Cause, e.LeftMessage, e.SavesCheckpoint}); more != (remarks{}) {
 		r.remarks = new(more)
 	}
 }
@@ -64,7 +65,8 @@ func (r *record) public(pools []Pool) container.Record {
 		End: container.End{Reason: r.reason, ExitCode: r.exit, Usage: r.usage, OutputOnNode: r.flag && r.state.Final()},
 	}
 	if more := r.remarks; more != nil {
-		out.End.Detail, out.End.SmallPages, out.End.Cause, out.End.LeftMessage = more.detail, more.smallPages, more.cause, more.leftMessage
+		out.End.Detail, out.End.SmallPages, out.End.Cause = more.detail, more.smallPages, more.cause
+		out.End.LeftMessage, out.End.SavesCheckpoint = more.leftMessage, more.savesCheckpoint
 	}
 	return out
 }

@@ -23,7 +23,7 @@ func (w *world) lend(node string, epoch grant.Epoch, n int, old bool) {
 func (w *world) needNewNodes(job TaskID, tasks int) {
 	for i := range TaskID(tasks) {
 		spec := *w.specs[job+i]
-		spec.Labels = map[string]string{"sublet.example/level": "1"}
+		spec.StreamStdin = true
 		w.specs[job+i] = &spec
 	}
 }
@@ -33,7 +33,7 @@ func TestATaskWaitsForANodeThatHeedsItsSpec(t *testing.T) {
 	w.settle()
 	w.lend("late", 2, 2, true)
 	spec := *jobSpec()(0)
-	spec.Labels = map[string]string{"sublet.example/level": "1"}
+	spec.StreamStdin = true
 	waits, plain := w.submit(&spec), w.submit(jobSpec()(0))
 	w.settleFor(time.Minute)
 	w.want(waits, Queued, 0)

@@ -80,7 +80,8 @@ func endTo(e container.End) *pb.End {
 
 func setEnd(m *pb.End, e container.End) *pb.End {
 	m.Reason, m.ExitCode, m.Detail = uint32(e.Reason), e.ExitCode, append(m.Detail[:0], e.Detail...)
-	m.OutputOnNode, m.Cause, m.SmallPagesBytes, m.LeftMessage = e.OutputOnNode, uint32(e.Cause), int64(e.SmallPages), e.LeftMessage
+	m.Cause, m.SmallPagesBytes = uint32(e.Cause), int64(e.SmallPages)
+	m.OutputOnNode, m.LeftMessage, m.SavesCheckpoint = e.OutputOnNode, e.LeftMessage, e.SavesCheckpoint
 	u := e.Usage
 	m.StartedUnixMs, m.EndedUnixMs, m.CpuNanos, m.MemoryByteSeconds = int64(u.Started), int64(u.Ended), int64(u.CPU), int64(u.Memory)
 	return m
@@ -89,7 +90,8 @@ func setEnd(m *pb.End, e container.End) *pb.End {
 func endFrom(m *pb.End) container.End {
 	return container.End{
 		Reason: container.Reason(m.GetReason()), Cause: container.Cause(m.GetCause()), ExitCode: m.GetExitCode(), Detail: string(m.GetDetail()),
-		OutputOnNode: m.GetOutputOnNode(), LeftMessage: m.GetLeftMessage(), SmallPages: grant.Bytes(m.GetSmallPagesBytes()),
+		OutputOnNode: m.GetOutputOnNode(), LeftMessage: m.GetLeftMessage(), SavesCheckpoint: m.GetSavesCheckpoint(),
+		SmallPages: grant.Bytes(m.GetSmallPagesBytes()),
 		Usage: container.Usage{
 			Started: container.UnixMilli(m.GetStartedUnixMs()), Ended: container.UnixMilli(m.GetEndedUnixMs()),
 			CPU: time.Duration(m.GetCpuNanos()), Memory: container.ByteSeconds(m.GetMemoryByteSeconds()),

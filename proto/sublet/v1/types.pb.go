@@ -161,21 +161,24 @@ const (
 	Cause_CAUSE_OUTPUT_STILL_OPEN Cause = 8
 	// Bad output: the cluster has no store, and the queue could not take it.
 	Cause_CAUSE_QUEUE_FULL Cause = 9
+	// Deadline: the client that wrote its standard input went away before the end of that.
+	Cause_CAUSE_INPUT_ABANDONED Cause = 10
 )
 
 // Enum value maps for Cause.
 var (
 	Cause_name = map[int32]string{
-		0: "CAUSE_UNSPECIFIED",
-		1: "CAUSE_SIGNAL",
-		2: "CAUSE_FILLED_DISK",
-		3: "CAUSE_SLOW_TO_FREE",
-		4: "CAUSE_STAYS_SMALL",
-		5: "CAUSE_MIGHT_FIT_ALONE",
-		6: "CAUSE_MISSING_OUTPUT",
-		7: "CAUSE_UNKEEPABLE_OUTPUT",
-		8: "CAUSE_OUTPUT_STILL_OPEN",
-		9: "CAUSE_QUEUE_FULL",
+		0:  "CAUSE_UNSPECIFIED",
+		1:  "CAUSE_SIGNAL",
+		2:  "CAUSE_FILLED_DISK",
+		3:  "CAUSE_SLOW_TO_FREE",
+		4:  "CAUSE_STAYS_SMALL",
+		5:  "CAUSE_MIGHT_FIT_ALONE",
+		6:  "CAUSE_MISSING_OUTPUT",
+		7:  "CAUSE_UNKEEPABLE_OUTPUT",
+		8:  "CAUSE_OUTPUT_STILL_OPEN",
+		9:  "CAUSE_QUEUE_FULL",
+		10: "CAUSE_INPUT_ABANDONED",
 	}
 	Cause_value = map[string]int32{
 		"CAUSE_UNSPECIFIED":       0,
@@ -188,6 +191,7 @@ var (
 		"CAUSE_UNKEEPABLE_OUTPUT": 7,
 		"CAUSE_OUTPUT_STILL_OPEN": 8,
 		"CAUSE_QUEUE_FULL":        9,
+		"CAUSE_INPUT_ABANDONED":   10,
 	}
 )
 
@@ -792,7 +796,11 @@ type Spec struct {
 	// checkpoint, so a scheduler sets it itself.
 	CheckpointKey string `protobuf:"bytes,18,opt,name=checkpoint_key,json=checkpointKey,proto3" json:"checkpoint_key,omitempty"`
 	// Whose work it is. On a node with shared folders, each team's bare commands are one user. A scheduler sets it itself.
-	Team          string `protobuf:"bytes,19,opt,name=team,proto3" json:"team,omitempty"`
+	Team string `protobuf:"bytes,19,opt,name=team,proto3" json:"team,omitempty"`
+	// The newest earlier container of this checkpoint_key whose end had saves_checkpoint. This one waits for that save. Needs level 1.
+	CheckpointAfter string `protobuf:"bytes,20,opt,name=checkpoint_after,json=checkpointAfter,proto3" json:"checkpoint_after,omitempty"`
+	// Keeps standard input open, for a client to write while the container runs. It can't go with stdin. Needs level 1.
+	StreamStdin   bool `protobuf:"varint,21,opt,name=stream_stdin,json=streamStdin,proto3" json:"stream_stdin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -958,6 +966,20 @@ func (x *Spec) GetTeam() string {
 		return x.Team
 	}
 	return ""
+}
+
+func (x *Spec) GetCheckpointAfter() string {
+	if x != nil {
+		return x.CheckpointAfter
+	}
+	return ""
+}
+
+func (x *Spec) GetStreamStdin() bool {
+	if x != nil {
+		return x.StreamStdin
+	}
+	return false
 }
 
 // A file, or an empty folder, that a container starts with.
@@ -1225,9 +1247,11 @@ type End struct {
 	// The least Outlook.small_pages_bytes of a node on which it is worth starting again. Zero unless its memory was slow to free.
 	SmallPagesBytes int64 `protobuf:"varint,8,opt,name=small_pages_bytes,json=smallPagesBytes,proto3" json:"small_pages_bytes,omitempty"`
 	// It wrote a termination message, which ReadLogs returns as the file /dev/termination-log.
-	LeftMessage   bool `protobuf:"varint,9,opt,name=left_message,json=leftMessage,proto3" json:"left_message,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LeftMessage bool `protobuf:"varint,9,opt,name=left_message,json=leftMessage,proto3" json:"left_message,omitempty"`
+	// Its node saves its checkpoint after this end. Name it in the checkpoint_after of the next attempt.
+	SavesCheckpoint bool `protobuf:"varint,10,opt,name=saves_checkpoint,json=savesCheckpoint,proto3" json:"saves_checkpoint,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *End) Reset() {
@@ -1319,6 +1343,13 @@ func (x *End) GetSmallPagesBytes() int64 {
 func (x *End) GetLeftMessage() bool {
 	if x != nil {
 		return x.LeftMessage
+	}
+	return false
+}
+
+func (x *End) GetSavesCheckpoint() bool {
+	if x != nil {
+		return x.SavesCheckpoint
 	}
 	return false
 }
@@ -1484,7 +1515,7 @@ const file_sublet_v1_types_proto_rawDesc = "" +
 	"\x06weight\x18\x03 \x01(\x01R\x06weight\x12*\n" +
 	"\x05quota\x18\x04 \x01(\v2\x14.sublet.v1.ResourcesR\x05quota\x12&\n" +
 	"\fmax_priority\x18\x05 \x01(\x05H\x00R\vmaxPriority\x88\x01\x01B\x0f\n" +
-	"\r_max_priority\"\x8b\x06\n" +
+	"\r_max_priority\"\xd9\x06\n" +
 	"\x04Spec\x12\x14\n" +
 	"\x05image\x18\x01 \x01(\tR\x05image\x12\x18\n" +
 	"\acommand\x18\x02 \x03(\tR\acommand\x12\x12\n" +
@@ -1507,7 +1538,9 @@ const file_sublet_v1_types_proto_rawDesc = "" +
 	"checkpoint\x18\x11 \x01(\tR\n" +
 	"checkpoint\x12%\n" +
 	"\x0echeckpoint_key\x18\x12 \x01(\tR\rcheckpointKey\x12\x12\n" +
-	"\x04team\x18\x13 \x01(\tR\x04team\x1a6\n" +
+	"\x04team\x18\x13 \x01(\tR\x04team\x12)\n" +
+	"\x10checkpoint_after\x18\x14 \x01(\tR\x0fcheckpointAfter\x12!\n" +
+	"\fstream_stdin\x18\x15 \x01(\bR\vstreamStdin\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a9\n" +
@@ -1532,7 +1565,7 @@ const file_sublet_v1_types_proto_rawDesc = "" +
 	"\bstopping\x18\x06 \x01(\bR\bstopping\x12 \n" +
 	"\x03end\x18\a \x01(\v2\x0e.sublet.v1.EndR\x03end\x12,\n" +
 	"\arefusal\x18\b \x01(\x0e2\x12.sublet.v1.RefusalR\arefusal\x125\n" +
-	"\bended_at\x18\x14 \x01(\v2\x1a.google.protobuf.TimestampR\aendedAt\"\xd1\x02\n" +
+	"\bended_at\x18\x14 \x01(\v2\x1a.google.protobuf.TimestampR\aendedAt\"\xfc\x02\n" +
 	"\x03End\x12)\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x11.sublet.v1.ReasonR\x06reason\x12\x1b\n" +
 	"\texit_code\x18\x02 \x01(\x05R\bexitCode\x12\x16\n" +
@@ -1542,7 +1575,9 @@ const file_sublet_v1_types_proto_rawDesc = "" +
 	"\x0eoutput_on_node\x18\x06 \x01(\bR\foutputOnNode\x12&\n" +
 	"\x05cause\x18\a \x01(\x0e2\x10.sublet.v1.CauseR\x05cause\x12*\n" +
 	"\x11small_pages_bytes\x18\b \x01(\x03R\x0fsmallPagesBytes\x12!\n" +
-	"\fleft_message\x18\t \x01(\bR\vleftMessage\"\xa9\x01\n" +
+	"\fleft_message\x18\t \x01(\bR\vleftMessage\x12)\n" +
+	"\x10saves_checkpoint\x18\n" +
+	" \x01(\bR\x0fsavesCheckpoint\"\xa9\x01\n" +
 	"\x0eContainerUsage\x12&\n" +
 	"\x0fstarted_unix_ms\x18\x01 \x01(\x03R\rstartedUnixMs\x12\"\n" +
 	"\rended_unix_ms\x18\x02 \x01(\x03R\vendedUnixMs\x12\x1b\n" +
@@ -1562,7 +1597,7 @@ const file_sublet_v1_types_proto_rawDesc = "" +
 	"\fSTATE_INTENT\x10\x01\x12\x11\n" +
 	"\rSTATE_RUNNING\x10\x02\x12\x0f\n" +
 	"\vSTATE_ENDED\x10\x03\x12\x11\n" +
-	"\rSTATE_REFUSED\x10\x04*\xfb\x01\n" +
+	"\rSTATE_REFUSED\x10\x04*\x96\x02\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fCAUSE_SIGNAL\x10\x01\x12\x15\n" +
@@ -1573,7 +1608,9 @@ const file_sublet_v1_types_proto_rawDesc = "" +
 	"\x14CAUSE_MISSING_OUTPUT\x10\x06\x12\x1b\n" +
 	"\x17CAUSE_UNKEEPABLE_OUTPUT\x10\a\x12\x1b\n" +
 	"\x17CAUSE_OUTPUT_STILL_OPEN\x10\b\x12\x14\n" +
-	"\x10CAUSE_QUEUE_FULL\x10\t*\xe6\x02\n" +
+	"\x10CAUSE_QUEUE_FULL\x10\t\x12\x19\n" +
+	"\x15CAUSE_INPUT_ABANDONED\x10\n" +
+	"*\xe6\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rREASON_EXITED\x10\x01\x12\x18\n" +

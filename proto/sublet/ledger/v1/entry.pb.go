@@ -1027,6 +1027,7 @@ type End struct {
 	Cause             uint32                 `protobuf:"varint,9,opt,name=cause,proto3" json:"cause,omitempty"`
 	SmallPagesBytes   int64                  `protobuf:"varint,10,opt,name=small_pages_bytes,json=smallPagesBytes,proto3" json:"small_pages_bytes,omitempty"`
 	LeftMessage       bool                   `protobuf:"varint,11,opt,name=left_message,json=leftMessage,proto3" json:"left_message,omitempty"`
+	SavesCheckpoint   bool                   `protobuf:"varint,12,opt,name=saves_checkpoint,json=savesCheckpoint,proto3" json:"saves_checkpoint,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1134,6 +1135,13 @@ func (x *End) GetSmallPagesBytes() int64 {
 func (x *End) GetLeftMessage() bool {
 	if x != nil {
 		return x.LeftMessage
+	}
+	return false
+}
+
+func (x *End) GetSavesCheckpoint() bool {
+	if x != nil {
+		return x.SavesCheckpoint
 	}
 	return false
 }
@@ -2836,7 +2844,7 @@ const file_sublet_ledger_v1_entry_proto_rawDesc = "" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\")\n" +
 	"\x05Stamp\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x0e\n" +
-	"\x02at\x18\x02 \x01(\x03R\x02at\"\xf6\x02\n" +
+	"\x02at\x18\x02 \x01(\x03R\x02at\"\xa1\x03\n" +
 	"\x03End\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\rR\x06reason\x12\x1b\n" +
 	"\texit_code\x18\x02 \x01(\x05R\bexitCode\x12\x16\n" +
@@ -2849,7 +2857,8 @@ const file_sublet_ledger_v1_entry_proto_rawDesc = "" +
 	"\x05cause\x18\t \x01(\rR\x05cause\x12*\n" +
 	"\x11small_pages_bytes\x18\n" +
 	" \x01(\x03R\x0fsmallPagesBytes\x12!\n" +
-	"\fleft_message\x18\v \x01(\bR\vleftMessage\"\x87\x01\n" +
+	"\fleft_message\x18\v \x01(\bR\vleftMessage\x12)\n" +
+	"\x10saves_checkpoint\x18\f \x01(\bR\x0fsavesCheckpoint\"\x87\x01\n" +
 	"\x06Change\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x14\n" +

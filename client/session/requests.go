@@ -29,7 +29,7 @@ var (
 	ErrNotReady = errors.New("the session is not open, or has not yet read the ends up to its start")
 	ErrBusy     = errors.New("too many requests await their answers")
 	ErrInUse    = errors.New("the id is in use")
-	ErrTooOld   = errors.New("the node's agent or broker is older than 0.3.0, and would ignore a part of the spec")
+	ErrTooOld   = errors.New("the node's agent or broker is of an older release, and would ignore a part of the spec")
 )
 
 // entry is one id that takes room on a node, from its request until its refusal or its end.

@@ -15,6 +15,7 @@ import time
 import urllib.error
 import urllib.request
 import uuid
+from typing import Any
 
 if len(sys.argv) < 5:
     sys.exit(__doc__)
@@ -25,7 +26,7 @@ https = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.requ
 size = {"cpu_millis": 500, "memory_bytes": 256 << 20}
 
 
-def call(method, **body):
+def call(method: str, **body: object) -> Any:
     """Makes a call, again and again while its outcome is unknown."""
     url = f"https://{broker}/sublet.v1.SchedulerService/{method}"
     request = urllib.request.Request(url, json.dumps(body).encode(), {"Content-Type": "application/json"})
@@ -38,25 +39,25 @@ def call(method, **body):
             if error.code != 503:
                 break
         except OSError as error:
-            problem = error
+            problem = str(error)
         time.sleep(0.5)
     sys.exit(f"{method}: {problem}")
 
 
-def keep_alive(stamp):
+def keep_alive(stamp: str) -> None:
     """Grants last only while heartbeats echo something that the scheduler has just heard."""
     while True:
         stamp = call("Heartbeat", session=session, stamp=stamp)["stamp"] or stamp
         time.sleep(0.4)
 
 
-def take_grant():
+def take_grant() -> Any:
     while not (grants := call("ListGrants", pool=pool, room=size)["grants"]):
         time.sleep(0.2)
     return grants[0]
 
 
-def allocate(node, version):
+def allocate(node: str, version: str) -> Any:
     """Asks for one container under one id, until that id is acknowledged or refused."""
     spec = {"command": [command], "args": args, "request": size}
     allocation = {"id": uuid.uuid4().hex, "node": node, "version": version, "spec": spec, "cursor": cursor}

@@ -19,7 +19,11 @@ import (
 // BenchmarkFootprint measures the programs as they ship, on a whole machine with ten services: with 100 containers,
 // and then through 20,000 short ones. Run it as root, with -benchtime=1x.
 func BenchmarkFootprint(b *testing.B) {
-	const steady, short, atOnce, window = 100, 20_000, 16, 30 * time.Second
+	const steady, atOnce = 100, 16
+	short, window := 20_000, 30*time.Second
+	if testing.Short() {
+		short, window = 160, time.Second
+	}
 	c := newCluster(b, 1<<10, "--cpus=", "--memory=0", "--services=cgroup=web-* cpu=0.01 memory=16Mi")
 	c.use(shipped(b))
 	if err := c.Scope.Parent.SetMemory(1 << 40); err != nil {
@@ -58,8 +62,8 @@ func BenchmarkFootprint(b *testing.B) {
 		}
 	}
 	c.until("all have ended", func() bool { return len(c.ends) == short })
-	b.ReportMetric(short/time.Since(began).Seconds(), "starts/s")
-	b.ReportMetric((usageOf(b, programs...).cpu-before.cpu).Seconds()*1000/short, "cpu-ms/start")
+	b.ReportMetric(float64(short)/time.Since(began).Seconds(), "starts/s")
+	b.ReportMetric((usageOf(b, programs...).cpu-before.cpu).Seconds()*1000/float64(short), "cpu-ms/start")
 	measure("after")
 	for id, ends := range c.ends {
 		if len(ends) != 1 || ends[0].Reason != container.Exited || ends[0].ExitCode != 0 {

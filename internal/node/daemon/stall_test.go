@@ -23,7 +23,11 @@ import (
 // BenchmarkStalls measures the longest silences of agents and keepers, on four nodes of one core that share a kernel. Each
 // starts bursts of containers that fork and are killed, and its service starves them in the middle of that. Use -benchtime=1x.
 func BenchmarkStalls(b *testing.B) {
-	const nodes, span = 4, 90 * time.Second
+	const nodes = 4
+	span := 90 * time.Second
+	if testing.Short() {
+		span = 5 * time.Second
+	}
 	ctx, stop := context.WithTimeout(b.Context(), span)
 	defer stop()
 	var all sync.WaitGroup

@@ -24,11 +24,7 @@ func TestTheLastReleasesContainersSurviveAnUpgrade(t *testing.T) {
 	}
 	const size = 8 * grant.GiB
 	programs := shipped(t)
-	cores := 1 // Beside a service that requests them all, later releases would not admit these containers.
-	if os.Getenv("TEST_VERSION") == "0.1.0" {
-		cores = 4
-	}
-	c := newCluster(t, 4, fmt.Sprint("--memory=", int64(size)), fmt.Sprintf("--services=cgroup=web cpu=%d memory=%d", cores, int64(size)))
+	c := newCluster(t, 4, fmt.Sprint("--memory=", int64(size)), fmt.Sprintf("--services=cgroup=web cpu=1 memory=%d", int64(size)))
 	if err := c.Scope.Parent.SetMemory(size); err != nil {
 		t.Fatal(err)
 	}
@@ -59,9 +55,6 @@ func TestTheLastReleasesContainersSurviveAnUpgrade(t *testing.T) {
 
 	c.Signal("grow")
 	c.hear("grows", "grown")
-	if cores == 4 { // With cores to spare, no sweep is needed.
-		c.awaitHuge("holds", "grows")
-	}
 	c.Signal("exit")
 	c.expectEnd("exits", container.Exited, 7)
 	c.hear("exits", "ready\ngoodbye\n")
@@ -81,9 +74,6 @@ func TestTheLastReleasesAgentStartsContainersAsItDid(t *testing.T) {
 	c.use(release)
 	c.launch()
 	look := "! grep -v ':/$' /proc/self/cgroup"
-	if os.Getenv("TEST_VERSION") == "0.1.0" {
-		look = "grep -q c-looks /proc/self/cgroup && find /sys/fs/cgroup -name c-looks | grep -q ."
-	}
 	c.start("looks", &container.Spec{Command: []string{"sh", "-c", look + " && echo seen"}, Request: grant.Resources{CPU: 100, Memory: 64 * grant.MiB}})
 	c.expectEnd("looks", container.Exited, 0)
 	c.hear("looks", "seen")

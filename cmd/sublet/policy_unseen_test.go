@@ -14,7 +14,7 @@ import (
 func TestAPolicyMovesNoNodesUnaskedWhileSomeCannotBeChecked(t *testing.T) {
 	t.Parallel()
 	nowhere := reservedAddress(t)
-	c := &operated{t: t, Cluster: benchtest.Start(t, benchtest.Options{Brokers: 2, Broker: func(o *server.Options) {
+	c := &operated{t: t, Cluster: benchtest.Start(t, benchtest.Options{Brokers: 2, MaxLease: ledger.MaxLease, Broker: func(o *server.Options) {
 		if o.Name == "broker-1" {
 			o.Address = nowhere
 		}

@@ -6,7 +6,6 @@
 package broker
 
 import (
-	"cmp"
 	"time"
 
 	"sublet.example/sublet/api"
@@ -30,7 +29,7 @@ type Config struct {
 	Self     api.Broker
 	MaxLinks int // Further nodes are turned away. Zero means no bound.
 	// MaxLease bounds every lease, whatever the policy says. No backup knows how long a lease was given after it, so this is
-	// what a restore waits out. Zero means [ledger.MaxLease].
+	// what a restore waits out. Zero means [ledger.DefaultMaxLease], but see inheritedLease.
 	MaxLease time.Duration
 	Pace     Pace // A driver that sets it must also call Flush at FlushAt.
 	// Warn, if set, passes a warning to the spare connections of another broker's agents.
@@ -69,6 +68,7 @@ type Core struct {
 	source    ledger.Policy
 	parsed    *policy.Policy // Of source alone.
 	closures  []ledger.Closure
+	inherited inheritedLease
 	policy    *policy.Policy // With the closures.
 	badPolicy error          // Why source can't be read. While set, the broker holds no links.
 	ruledAt   int64          // The second of the wall clock in which the calendar was last followed.
@@ -88,7 +88,6 @@ type Core struct {
 // New returns a broker that has yet to join the ledger. Propose must send the batch to the ledger's leader, and later
 // call Committed or Failed with the same pointer. It need not retry: the Core does.
 func New(cfg Config, propose func(*ledger.Batch)) *Core {
-	cfg.MaxLease = cmp.Or(cfg.MaxLease, ledger.MaxLease)
 	return &Core{
 		cfg: cfg, log: proposer{send: propose}, parsed: policy.Default(), policy: policy.Default(),
 		outages: newPatience(),
@@ -105,6 +104,7 @@ func (c *Core) Step(now mono.Time, wall time.Time) {
 	c.checkContact(now)
 	c.sweep(now)
 	c.followCalendar(now)
+	c.followLongestLease(now)
 	c.beatFeeds(now)
 	c.Flush(now)
 }

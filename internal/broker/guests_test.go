@@ -8,7 +8,6 @@ import (
 	"sublet.example/sublet/api"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
-	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/broker/policy"
 	"sublet.example/sublet/internal/ledger"
 	"sublet.example/sublet/internal/link"
@@ -164,16 +163,16 @@ func TestEachContainerOfAMovedNodeHasItsOwnPoolsLease(t *testing.T) {
 
 const longestLease = "pools: [{name: default, lease: {hold: 5m, expiry: 10m}}]"
 
-// A node that joined after the backup is cut off, with a container and a lease that was lengthened since. All stories
-// but one have the default --max-lease.
+// A node that joined after the backup is cut off, with a container and a lease that was lengthened since. The brokers
+// that start afterwards have the story's --max-lease.
 func TestALedgerWaitsOutALongLeaseThatItHasForgotten(t *testing.T) {
 	for name, story := range map[string]struct {
 		brokerStays, nodeRemembers, founded bool
 		maxLease                            time.Duration
 	}{
-		"nobody knows of it":                         {},
+		"nobody knows of it":                         {maxLease: ledger.MaxLease},
 		"the broker ran all along":                   {brokerStays: true},
-		"the ledger is founded again":                {founded: true},
+		"the ledger is founded again":                {founded: true, maxLease: ledger.MaxLease},
 		"a node knows, and the brokers are told not": {nodeRemembers: true, maxLease: grant.DefaultLease.Expiry},
 	} {
 		w, backup := newWorld(t, 1), ledger.New(7, ledger.DefaultLimits)
@@ -253,7 +252,7 @@ func TestALedgerThatWasPutBackReportsNoContainerLostWhileALongerLeaseMayLast(t *
 }
 
 func TestALedgerThatWasPutBackReportsNoContainerLostBeforeAnyWitnessComes(t *testing.T) {
-	knownbug.Shows(t, "rollback-reports-lost-early", "it is reported node_lost", lostEarly(t, putBack(time.Minute)))
+	equal(t, "the error", lostEarly(t, putBack(time.Minute)), nil)
 }
 
 func TestANodesWordOnALeaseHoldsUpNoLedgerThatHasRunForLong(t *testing.T) {

@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -131,7 +132,7 @@ func (c *Core) ruleOf(l *Link) policy.NodeRule {
 func (c *Core) rulesOf(p *pool) policy.Rules {
 	o := onset(&c.source, p.name)
 	rules := p.policy.Rules(policy.Onset{Cap: time.Unix(o.Cap, 0), Stop: time.Unix(o.Stop, 0)}, c.wall)
-	rules.Lease = policy.Shorten(rules.Lease, c.cfg.MaxLease)
+	rules.Lease = policy.Shorten(rules.Lease, cmp.Or(c.cfg.MaxLease, ledger.MaxLease))
 	return rules
 }
 

@@ -59,7 +59,7 @@ func (c *Core) noteForeignLease(now mono.Time, left time.Duration) {
 // noteForerunner takes the cluster that somebody was last in. A ledger that was founded in its place has no other way
 // to know that containers may still run, under leases from before its clock began.
 func (c *Core) noteForerunner(now mono.Time, cluster grant.ClusterID) {
-	young := c.ticks.stamp.At < ledger.ForerunnerGoneAfter(c.cfg.MaxLease)
+	young := c.ticks.stamp.At < ledger.ForerunnerGoneAfter(c.maxLease())
 	if cluster != 0 && cluster != c.cluster && c.cluster != 0 && c.sinceForerunner == 0 && young {
 		c.forerunner, c.strays, c.foreignAt = true, true, now
 	}
@@ -75,7 +75,7 @@ func (c *Core) foreignLease(now mono.Time) time.Duration {
 
 func (c *Core) learnOfStrays(sent mono.Time, t *ledger.Ticked) {
 	c.sinceForerunner, c.forerunner = t.SinceForerunner, c.forerunner && sent <= c.foreignAt
-	recent := t.SinceForerunner != 0 && t.SinceForerunner < ledger.ForerunnerGoneAfter(c.cfg.MaxLease)
+	recent := t.SinceForerunner != 0 && t.SinceForerunner < ledger.ForerunnerGoneAfter(c.maxLease())
 	c.strays = t.Strays || recent || sent <= c.foreignAt
 }
 

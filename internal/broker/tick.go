@@ -67,7 +67,7 @@ func (c *Core) tick(now mono.Time) {
 	ticking := len(c.log.flights) - c.log.busy
 	switch {
 	case c.id == 0 && ticking == 0 && !c.leaving:
-		c.launch(now, &flight{batch: ledger.Batch{Join: new(c.cfg.Self), MaxLease: c.cfg.MaxLease}})
+		c.launch(now, &flight{batch: ledger.Batch{Join: new(c.cfg.Self), MaxLease: c.maxLease()}})
 	case c.id != 0 && ticking < maxTicks:
 		tick := &ledger.Tick{
 			MailRead: t.mailRead, PolicyVersion: c.source.Version, RevokedVersion: c.revoked.Version, Last: c.leaving, Adrift: c.adrift(now),
@@ -83,7 +83,7 @@ func (c *Core) tick(now mono.Time) {
 				p.heartbeat = ledger.Heartbeat{}
 			}
 		}
-		c.launch(now, &flight{batch: ledger.Batch{Tick: tick, MaxLease: c.cfg.MaxLease}})
+		c.launch(now, &flight{batch: ledger.Batch{Tick: tick, MaxLease: c.maxLease()}})
 	}
 }
 

@@ -124,6 +124,8 @@ type Status struct {
 	// Strays says that it lends nothing, as containers that the ledger has forgotten may run, for at least StraysFor more.
 	Strays    bool
 	StraysFor time.Duration
+	// LeaseProblem is set while the policy has a longer lease than the broker's setting.
+	LeaseProblem string
 }
 
 // Status costs nothing for each node.
@@ -131,7 +133,8 @@ func (c *Core) Status(now mono.Time) Status {
 	s := Status{
 		Cluster: c.cluster, ID: c.id, NotReady: c.Ready(now), LastTick: now.Sub(c.ticks.timelyAt), Stamp: c.ticks.stamp,
 		Links: len(c.links), Queued: c.log.queue.size(), Peers: c.peers, Counts: c.counts,
-		SinceRollback: c.sinceRollback, Strays: c.strays, StraysFor: max(0, ledger.ForerunnerGoneAfter(c.cfg.MaxLease)-c.sinceForerunner),
+		SinceRollback: c.sinceRollback, Strays: c.strays, StraysFor: max(0, ledger.ForerunnerGoneAfter(c.maxLease())-c.sinceForerunner),
+		LeaseProblem: c.leaseProblem(),
 	}
 	for _, p := range c.pools {
 		v := PoolView{

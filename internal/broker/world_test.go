@@ -57,7 +57,7 @@ type warned struct {
 }
 
 func newWorld(t testing.TB, brokers int) *world {
-	w := &world{t: t, now: storyStart, term: 1, ledger: ledger.New(7, ledger.DefaultLimits)}
+	w := &world{t: t, now: storyStart, term: 1, ledger: ledger.New(7, ledger.DefaultLimits), maxLease: ledger.MaxLease}
 	return w.start(brokers)
 }
 

@@ -16,6 +16,7 @@ type Broker struct {
 	ID       BrokerID
 	LastTick time.Duration
 	Heard    time.Duration // Format 2. Its last tick that was not Adrift, or zero. No rule reads it.
+	MaxLease time.Duration // Format 4. As in its newest [Batch].
 	Floor    uint64        // No batch below this applies.
 	Applied  []uint64      // The batches from Floor up that have applied, sorted.
 	MailSeq  uint64        // Of the newest mail ever posted.
@@ -75,7 +76,7 @@ func (l *Ledger) fenceLinksOf(id BrokerID) {
 }
 
 func (l *Ledger) tick(from *Broker, t *Tick) *Ticked {
-	if from.LastTick = l.head.Now.At; l.head.Format > 1 && !t.Adrift {
+	if from.LastTick = l.head.Now.At; l.head.Format >= Format2 && !t.Adrift {
 		from.Heard = from.LastTick
 	}
 	for i := range t.Heartbeats {

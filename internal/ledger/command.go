@@ -16,9 +16,8 @@ type Entry struct {
 	Wall    int64         // The leader's wall clock, in Unix seconds, or zero. It dates ends for people, and no rule reads it.
 	Batches []Batch
 
-	// Legacy marks an entry of format 1, which older members may apply too. It and its batches leave every field of
-	// format 2 zero.
-	Legacy bool
+	// Format is the entry's, and zero stands for the newest. The entry and its batches leave every field of a later format zero.
+	Format uint32
 	Seed   uint64 // Format 2. It differs between any two leaders.
 	Cold   bool   // Format 2. The leader can't rule out that every disk with the last writes was lost.
 }
@@ -44,7 +43,7 @@ type Batch struct {
 	// Format 2. Seen is the newest stamp that the broker has had from Cluster, and Overheard one that an agent or a
 	// scheduler has shown it. A Join has them too.
 	Seen, Overheard api.Stamp
-	// Format 3. MaxLease is the longest lease that brokers give, or zero. A ledger that has found a rollback waits that out.
+	// Format 3. MaxLease is the longest lease that the broker may have given. A Join and a Tick have it.
 	MaxLease time.Duration
 
 	Changes   []Change

@@ -11,13 +11,6 @@ import (
 	"sublet.example/sublet/grant"
 )
 
-const (
-	// Format is the newest format of snapshots, and that of nearly all entries.
-	Format = 2
-	// EntryFormat is the newest that an entry can have. Only one whose [Batch.MaxLease] must count has it, and it leaves nothing that Format can't hold.
-	EntryFormat = 3
-)
-
 // The protocol's lengths of time.
 const (
 	// MaxGap is the longest time between entries that the clock counts. A longer one starts a new era.
@@ -34,6 +27,8 @@ const (
 	KillTime = 2 * time.Second
 	// MaxLease is the longest expiry that a policy may give a lease.
 	MaxLease = 10 * time.Minute
+	// DefaultMaxLease is the longest that brokers accept in a policy unless they are told otherwise, and the least that they can be told.
+	DefaultMaxLease = 30 * time.Second
 )
 
 // Bounds on what the operator stores.
@@ -90,6 +85,7 @@ type Head struct {
 	DoubtUntil   time.Duration // Until then, anyone's proof of a rollback counts.
 	DoubtedAbove uint64        // The SessionFloor of the cold start with which that doubt began.
 	RolledBackAt time.Duration // When a rollback was last noticed, or zero.
+	ColdAt       time.Duration // Format 4. When all members last started together, or it was restored or rolled back; or zero.
 	// StraysUntil is when no container that a restore or a rollback made the ledger forget can be running any more.
 	// No rule reads it. Brokers lend nothing until then, or such a container could run beside its task's next.
 	StraysUntil time.Duration
@@ -135,9 +131,7 @@ func withHead(h Head) *Ledger {
 // Apply applies one committed entry, and returns a result for each of its batches. It does not change the entry,
 // and keeps nothing of it but strings. The results share nothing that the ledger will change.
 func (l *Ledger) Apply(e *Entry) []Result {
-	if !e.Legacy {
-		l.head.Format = Format
-	}
+	l.head.takeUp(e.Format)
 	if e.Seed != 0 && e.Term != l.head.Term {
 		l.beginTerm(e)
 	}
@@ -198,6 +192,7 @@ func (l *Ledger) applyBatch(b *Batch, r *Result) Verdict {
 	r.Stops = each(b.Stops, l.stop)
 	r.Allocates = eachPrefetched(b.Allocates, groupLen, l.prefetchAllocates, l.allocate)
 	if b.Tick != nil {
+		l.noteMaxLease(from, b.MaxLease)
 		r.Tick = l.tick(from, b.Tick)
 	}
 	return Done
@@ -206,6 +201,7 @@ func (l *Ledger) applyBatch(b *Batch, r *Result) Verdict {
 func (l *Ledger) applyUnsigned(b *Batch, r *Result) {
 	if b.Join != nil {
 		r.Joined = l.join(*b.Join)
+		l.noteMaxLease(l.broker(r.Joined), b.MaxLease)
 	}
 	if b.SetPolicy != nil {
 		r.SetPolicy = l.setPolicy(b.SetPolicy)

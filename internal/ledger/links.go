@@ -109,7 +109,7 @@ func (l *Ledger) attach(broker BrokerID, a *Attach) Attached {
 	}
 	l.indexLink(s)
 	out := l.attached(s, a, sameMemory)
-	if len(out.Running) > 0 && l.head.Format > 1 {
+	if len(out.Running) > 0 && l.head.Format >= Format2 {
 		n.FencedAt = l.head.Now.At
 	}
 	return out
@@ -127,7 +127,7 @@ func (l *Ledger) attached(s slot, a *Attach, sameMemory bool) Attached {
 		}
 	}
 	if slices.Sort(out.Running); len(out.Running) > 0 {
-		out.GoneWithin = l.leasesEnd() - l.head.Now.At
+		out.GoneWithin = max(l.leasesEnd(), l.head.coldLeasesGone()) - l.head.Now.At
 	}
 	return out
 }
@@ -174,6 +174,9 @@ func withKill(lease time.Duration) time.Duration {
 }
 
 func (l *Ledger) reportLostNodes() {
+	if len(l.losing) == 0 || l.head.Now.At < l.head.coldLeasesGone() {
+		return
+	}
 	for lost := 0; lost < lostPerEntry && len(l.losing) > 0 && l.losing[0].at <= l.head.Now.At; {
 		d := l.losing[0]
 		heap.Pop(&l.losing)
@@ -226,7 +229,7 @@ func (l *Ledger) square(q *Square) Squared {
 	for _, e := range q.Ends {
 		l.change(&Change{Epoch: q.Epoch, ID: e.ID, State: container.Ended, End: e.End})
 	}
-	if l.head.Format > 1 {
+	if l.head.Format >= Format2 {
 		n := l.nodes.edit(s)
 		n.Squared, n.FencedAt = q.Epoch, 0
 	}

@@ -16,7 +16,7 @@ import (
 func (l *Ledger) Cluster() grant.ClusterID { return l.head.Cluster }
 
 // Format returns the format that the cluster writes.
-func (l *Ledger) Format() uint32 { return max(1, l.head.Format) }
+func (l *Ledger) Format() uint32 { return max(Format1, l.head.Format) }
 
 // Now returns the ledger's clock.
 func (l *Ledger) Now() api.Stamp { return l.head.Now }
@@ -49,6 +49,9 @@ func (l *Ledger) Missing() int {
 func (s *Snapshot) Missing(prefix, after string, limit int) (page []Node, more bool) {
 	for n := range s.Nodes() {
 		if (n.Broker == 0 || n.heldBack(s.Head.Now.At)) && n.Name > after && strings.HasPrefix(n.Name, prefix) {
+			if n.LostAt != 0 {
+				n.LostAt = max(n.LostAt, s.Head.coldLeasesGone())
+			}
 			page = append(page, n)
 		}
 	}

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"container/heap"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -38,6 +37,9 @@ func (l *Ledger) beginTerm(e *Entry) {
 			h.DoubtedAbove, h.DoubtedFrom = h.SessionFloor, h.Wall
 		}
 		h.DoubtUntil = h.Now.At + doubtFor
+		if h.Format >= Format4 {
+			h.noteColdStart()
+		}
 	}
 }
 
@@ -72,34 +74,8 @@ func (h *Head) noteEarlier(id grant.ClusterID) {
 }
 
 func (l *Ledger) renounceHistory(e *Entry) {
-	l.Restart(grant.ClusterID(l.random(e).Uint64()|1), 0) // Members of 0.2.0 know no other lease, and must apply this alike. See waitOut.
+	l.Restart(grant.ClusterID(l.random(e).Uint64()|1), 0)
 	l.head.Term, l.head.RolledBackAt = e.Term, max(1, l.head.Now.At)
-}
-
-// MustWaitOut reports whether a lease of some length, given just before a rollback was found, would outlast the wait for lost nodes.
-func (l *Ledger) MustWaitOut(lease time.Duration) bool {
-	h := &l.head
-	return h.RolledBackAt != 0 && lease > 0 && h.forgottenLeaseEnd(lease) > max(h.OldLeasesEnd, h.Now.At)
-}
-
-func (h *Head) forgottenLeaseEnd(lease time.Duration) time.Duration {
-	return h.RolledBackAt + RenewWindow + min(lease, MaxLease)
-}
-
-// waitOut keeps every node from being called lost while such a lease may last. The policy that gave it may be among what was forgotten.
-func (l *Ledger) waitOut(lease time.Duration) {
-	if !l.MustWaitOut(lease) {
-		return
-	}
-	h := &l.head
-	h.OldLeasesEnd = h.forgottenLeaseEnd(lease)
-	gone := l.goneAfter(h.OldLeasesEnd - h.Now.At)
-	for _, s := range l.byName {
-		if n := l.nodes.at(s); n.Broker == 0 && n.LostAt < gone {
-			l.nodes.edit(s).LostAt = gone
-			heap.Push(&l.losing, deadline{gone, n.Epoch, s})
-		}
-	}
 }
 
 // sinceRollback returns zero if none was ever noticed.

@@ -97,19 +97,73 @@ func TestAWaitForAForgottenLeaseIsTheSameAfterASnapshot(t *testing.T) {
 		for range 1000 {
 			a.l.Apply(new(a.entry()))
 		}
-		a.l.Apply(&Entry{Term: a.term, Batches: []Batch{{Cluster: 7, Seen: api.Stamp{At: time.Hour}}, {MaxLease: 2 * time.Minute}}})
+		join := Batch{Join: &api.Broker{Name: "b"}, MaxLease: 2 * time.Minute}
+		joined := a.l.Apply(&Entry{Term: a.term, Batches: []Batch{{Cluster: 7, Seen: api.Stamp{At: time.Hour}}, join}})[1]
 		replica, err := read(a.l.Snapshot()).load()
 		equal(t, "the load", err, nil)
 		waiting := len(a.l.byName)
-		for second := range 130 {
+		for second := range uint64(130) {
 			if second == 120 {
 				equal(t, "the nodes that are not lost yet", len(a.l.byName), waiting)
 			}
-			e := Entry{Term: a.term, Elapsed: time.Second}
+			tick := Batch{Cluster: joined.Cluster, Broker: joined.Joined, Seq: second + 1, Tick: &Tick{}, MaxLease: join.MaxLease}
+			e := Entry{Term: a.term, Elapsed: time.Second, Batches: []Batch{tick}}
 			a.l.Apply(&e)
 			replica.Apply(&e)
 		}
 		equal(t, "all are lost, and there were some", len(a.l.byName) == 0 && waiting > 0, true)
 		equal(t, "the same", reflect.DeepEqual(read(replica.Snapshot()), read(a.l.Snapshot())), true)
 	}
+}
+
+// lostAfter ticks for a broker with the given setting, and returns how long it takes until a node is reported lost.
+func (r *rig) lostAfter(node string, maxLease, limit time.Duration) (waited time.Duration) {
+	for ; waited < limit; waited += time.Second {
+		if _, known := r.Node(node); !known {
+			break
+		}
+		r.Apply(&Entry{Term: r.head.Term, Seed: 9, Elapsed: time.Second, Batches: []Batch{r.sign(Batch{Tick: &Tick{}, MaxLease: maxLease})}})
+	}
+	return waited
+}
+
+// nearlyLost returns a ledger in which the wait for the node "n" is almost over.
+func nearlyLost() *rig {
+	r := newRig(DefaultLimits)
+	r.do(Batch{Detaches: []grant.Epoch{r.attach("n")}})
+	r.lostAfter("n", 0, 35*time.Second)
+	return r
+}
+
+func TestNoNodeIsLostUntilTheLongestLeaseAfterAColdStart(t *testing.T) {
+	for name, story := range map[string]struct {
+		cold           bool
+		maxLease, want time.Duration
+	}{
+		"an election":            {false, 5 * time.Minute, time.Second},
+		"a cold start":           {true, 30 * time.Second, 36 * time.Second},
+		"one with longer leases": {true, 5 * time.Minute, 312 * time.Second},
+	} {
+		r := nearlyLost()
+		r.lead(2, 111, story.cold, 0)
+		equal(t, "the wait after "+name, r.lostAfter("n", story.maxLease, time.Hour), story.want)
+	}
+}
+
+func TestLoweringTheLongestLeaseShortensAWaitThatHasBegun(t *testing.T) {
+	r := nearlyLost()
+	r.lead(2, 111, true, 0)
+	equal(t, "the wait so far", r.lostAfter("n", MaxLease, time.Minute), time.Minute)
+	equal(t, "the rest of it", r.lostAfter("n", 30*time.Second, time.Hour), time.Second)
+}
+
+func TestAnOlderFormatKeepsItsOwnRuleUntilTheNewestIsTakenUp(t *testing.T) {
+	r := nearlyLost()
+	r.head.Format, r.head.Brokers[0].MaxLease = Format2, 0
+	r.Apply(&Entry{Format: Format3, Term: 2, Seed: 111, Cold: true, Batches: []Batch{r.sign(Batch{Tick: &Tick{}, MaxLease: time.Minute})}})
+	equal(t, "what a member of 0.3.0 would lack", r.head.ColdAt+r.head.Brokers[0].MaxLease, 0)
+	equal(t, "the format", r.Format(), Format2)
+	equal(t, "the wait once it is upgraded", r.lostAfter("n", time.Minute, time.Hour), 67*time.Second)
+	r.Apply(&Entry{Format: Format3, Term: 2, Seed: 111})
+	equal(t, "the format after an entry that was overtaken", r.Format(), Format4)
 }

@@ -226,6 +226,9 @@ func (l *Ledger) Restart(cluster grant.ClusterID, maxLease time.Duration) {
 	h.Cluster, h.Restored, h.Term, h.DoubtUntil, h.RolledBackAt = cluster, true, 0, 0, 0
 	l.advance(0, -1)
 	h.BeganAt, h.StraysUntil, h.StraysLimit = h.Now.At, l.leasesEnd(), l.goneAfter(RenewWindow+MaxLease+apipb.MaxNotice)
+	if h.Format >= Format4 {
+		h.noteColdStart()
+	}
 	if maxLease > 0 {
 		h.OldLeasesEnd = max(h.OldLeasesEnd, h.Now.At+RenewWindow+maxLease)
 	}

@@ -51,7 +51,7 @@ func (s *server) policies(ctx context.Context) (policies, error) {
 	ctx, cancel := s.whileQuorate(ctx, ledgerTimeout)
 	defer cancel()
 	overview, err := s.ledger.Overview(ctx)
-	return policies{overview.Policies, overview.Format < ledger.Format, overview.Pools, overview.Now}, err
+	return policies{overview.Policies, overview.Format < ledger.Format2, overview.Pools, overview.Now}, err
 }
 
 func policyTo(p ledger.Policy) *pb.Policy {
@@ -173,7 +173,8 @@ func (s *server) replace(h policies, replaces uint64, source string) (change led
 	if change.Policy, err = nextPolicy(h.inForce(), source, s.opts.Wall()); err != nil {
 		return change, err
 	}
-	if most := s.opts.MaxLease; most != 0 && change.Policy.LongestLease > most {
+	// With no setting, a longer lease that is in force already must not stand in the way of other changes.
+	if most := cmp.Or(s.opts.MaxLease, max(ledger.DefaultMaxLease, h.inForce().LongestLease)); change.Policy.LongestLease > most {
 		return change, invalid("source", fmt.Sprintf("lease.expiry: %v is over this broker's --max-lease of %v; raise that on every broker first", change.Policy.LongestLease, most))
 	}
 	err = h.keepCommanded(&change.Policy)

@@ -270,6 +270,7 @@ func (s *server) keepTime(ctx context.Context) error {
 	ticker := time.NewTicker(broker.StepEvery)
 	defer ticker.Stop()
 	var told grant.ClusterID // The last that was said to have been rolled back.
+	var leaseProblem string
 	for was := broker.ErrUnavailable; ctx.Err() == nil; _, _ = await(ctx, ticker.C) {
 		var status broker.Status
 		s.with(func(now mono.Time) {
@@ -280,6 +281,10 @@ func (s *server) keepTime(ctx context.Context) error {
 			told = status.Cluster
 			s.log.Error("the ledger: " + rolledBack)
 		}
+		if status.LeaseProblem != leaseProblem && status.LeaseProblem != "" {
+			s.log.Error("the ledger: " + status.LeaseProblem)
+		}
+		leaseProblem = status.LeaseProblem
 		problem := status.NotReady
 		switch {
 		case problem == nil && was != nil:

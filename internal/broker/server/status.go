@@ -45,7 +45,7 @@ func (s operatorAPI) GetStatus(ctx context.Context, r *pb.GetStatusRequest) (*pb
 	ledger.Go(func() { missing, uncounted = s.countMissing(asking) })
 	response := s.fleetStatus(ctx)
 	ledger.Wait()
-	response.Members, response.LedgerProblems = apipb.Each(members, memberTo), members.Problems()
+	response.Members, response.LedgerProblems = apipb.Each(members, memberTo), slices.Concat(members.Problems(), response.GetLedgerProblems())
 	if uncounted == nil {
 		response.MissingNodes, response.MissingCordoned, response.FirstMissing = new(uint32(missing.all)), uint32(missing.cordoned), missing.first
 	}
@@ -69,6 +69,7 @@ func (s *server) fleetStatus(ctx context.Context) *pb.GetStatusResponse {
 	for _, other := range others {
 		response.Brokers = append(response.Brokers, other.GetBrokers()...)
 		response.Pools = mergePools(response.GetPools(), other.GetPools())
+		response.LedgerProblems = append(response.LedgerProblems, other.GetLedgerProblems()...)
 	}
 	for _, b := range s.directory() {
 		if !slices.ContainsFunc(response.GetBrokers(), func(o *pb.BrokerStatus) bool { return o.GetName() == b.Name }) {
@@ -77,6 +78,7 @@ func (s *server) fleetStatus(ctx context.Context) *pb.GetStatusResponse {
 	}
 	slices.SortFunc(response.Brokers, func(a, b *pb.BrokerStatus) int { return strings.Compare(a.GetName(), b.GetName()) })
 	slices.SortFunc(response.Pools, func(a, b *pb.Pool) int { return strings.Compare(a.GetName(), b.GetName()) })
+	response.LedgerProblems = slices.Compact(slices.Sorted(slices.Values(response.GetLedgerProblems())))
 	response.Totals = totalsTo(broker.Totals{})
 	for _, p := range response.GetPools() {
 		addTotals(response.GetTotals(), p.GetTotals())
@@ -99,6 +101,9 @@ func (s *server) ownStatus() *pb.GetStatusResponse {
 	own.Links, own.Queued, response.Pools = uint32(status.Links), uint32(status.Queued), apipb.Each(status.Pools, poolTo)
 	if err := s.ready(); err != nil {
 		own.Ready, own.Problem = false, err.Error()
+	}
+	if status.LeaseProblem != "" {
+		response.LedgerProblems = []string{status.LeaseProblem}
 	}
 	if status.Cluster != 0 {
 		response.Cluster = fmt.Sprintf("%016x", uint64(status.Cluster))

@@ -31,7 +31,7 @@ func (c *Client) Commit(ctx context.Context, batch *ledger.Batch) (*ledger.Resul
 }
 
 func commitRequest(batch *ledger.Batch) *pb.CommitRequest {
-	return &pb.CommitRequest{Format: firstFormat, Reads: ledger.Format, Batch: batchTo(batch)}
+	return &pb.CommitRequest{Format: ledger.Format1, Reads: ledger.Format, Batch: batchTo(batch)}
 }
 
 // Ends returns up to limit of a pool's final records after a cursor, as soon as there is one. After half a second
@@ -141,9 +141,6 @@ func (c *Client) Overview(ctx context.Context) (Overview, error) {
 
 // Closures is [ledger.Ledger.Closures]. The limit may be one over [MaxPage].
 func (c *Client) Closures(ctx context.Context, from ledger.ClosureKey, limit int) (page []ledger.Closure, total int, err error) {
-	if overview, err := c.Overview(ctx); err != nil || overview.Format <= firstFormat {
-		return nil, 0, err // The leader may not know the call.
-	}
 	m, err := ask(ctx, c, ledgerClient.Closures, &pb.ClosuresRequest{From: closureKeyTo(from), Limit: uint32(limit)})
 	return apipb.Each(m.GetClosures(), closureFrom), int(m.GetTotal()), err
 }

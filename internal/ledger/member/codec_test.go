@@ -84,7 +84,11 @@ func must[T any](v T, err error) T {
 func newState() *state { return &state{ledger: ledger.New(7, ledger.DefaultLimits)} }
 
 func entryAt(term uint64, at time.Duration, batch ledger.Batch) []byte {
-	return must(proto.Marshal(&pb.Entry{Format: ledger.Format, Clock: clockTo(clock{term, mono.Time(at)}), Batch: batchTo(&batch)}))
+	return entryIn(ledger.Format, term, at, batch)
+}
+
+func entryIn(format uint32, term uint64, at time.Duration, batch ledger.Batch) []byte {
+	return must(proto.Marshal(&pb.Entry{Format: format, Clock: clockTo(clock{term, mono.Time(at)}), Batch: batchTo(&batch)}))
 }
 
 // story leaves a running container, an ended one, a refusal and a drain.
@@ -197,8 +201,8 @@ func TestLedgerTimeIsTheLeadersClockWithinATerm(t *testing.T) {
 
 func TestNewerFormatsAreRefused(t *testing.T) {
 	entry, snapshot := story()[0], saved(newState())
-	entry[1] = ledger.EntryFormat + 1 // The value of the first field.
-	snapshot[2] = ledger.Format + 1   // The same, after the chunk's length.
+	entry[1] = ledger.Format + 1    // The value of the first field.
+	snapshot[2] = ledger.Format + 1 // The same, after the chunk's length.
 	_, entryErr := newState().Apply(2, entry)
 	for format, err := range map[byte]error{entry[1]: entryErr, snapshot[2]: newState().Restore(bytes.NewReader(snapshot))} {
 		if err == nil || !strings.Contains(err.Error(), fmt.Sprint("format ", format)) {

@@ -18,7 +18,7 @@ func headTo(h ledger.Head) *pb.Head {
 		Revoked: revokedTo(h.Revoked), Stores: apipb.Each(h.Stores, storeTo),
 		Format: h.Format, SessionFloor: h.SessionFloor, DoubtUntil: int64(h.DoubtUntil), RolledBackAt: int64(h.RolledBackAt),
 		StraysUntil: int64(h.StraysUntil), StraysLimit: int64(h.StraysLimit), Earlier: apipb.Each(h.Earlier, number[uint64]),
-		BeganAt: int64(h.BeganAt), Wall: h.Wall, DoubtedFrom: h.DoubtedFrom, DoubtedAbove: h.DoubtedAbove,
+		ColdAt: int64(h.ColdAt), BeganAt: int64(h.BeganAt), Wall: h.Wall, DoubtedFrom: h.DoubtedFrom, DoubtedAbove: h.DoubtedAbove,
 	}
 }
 
@@ -32,7 +32,7 @@ func headFrom(m *pb.Head) ledger.Head {
 		Revoked: revokedFrom(m.GetRevoked()), Stores: apipb.Each(m.GetStores(), storeFrom),
 		Format: m.GetFormat(), SessionFloor: m.GetSessionFloor(),
 		DoubtUntil: time.Duration(m.GetDoubtUntil()), RolledBackAt: time.Duration(m.GetRolledBackAt()), StraysUntil: time.Duration(m.GetStraysUntil()),
-		BeganAt: time.Duration(m.GetBeganAt()), Wall: m.GetWall(), DoubtedFrom: m.GetDoubtedFrom(),
+		ColdAt: time.Duration(m.GetColdAt()), BeganAt: time.Duration(m.GetBeganAt()), Wall: m.GetWall(), DoubtedFrom: m.GetDoubtedFrom(),
 		StraysLimit: time.Duration(m.GetStraysLimit()), Earlier: apipb.Each(m.GetEarlier(), number[grant.ClusterID]), DoubtedAbove: m.GetDoubtedAbove(),
 	}
 }
@@ -54,7 +54,7 @@ func poolFrom(m *pb.Pool) ledger.Pool {
 func brokerTo(b ledger.Broker) *pb.Broker {
 	return &pb.Broker{
 		Address: addressTo(b.Broker), Id: uint64(b.ID), LastTick: int64(b.LastTick), Floor: b.Floor, Applied: b.Applied,
-		MailSeq: b.MailSeq, Mail: apipb.Each(b.Mail, mailTo), Heard: int64(b.Heard),
+		MailSeq: b.MailSeq, Mail: apipb.Each(b.Mail, mailTo), Heard: int64(b.Heard), MaxLease: int64(b.MaxLease),
 	}
 }
 
@@ -62,7 +62,7 @@ func brokerFrom(m *pb.Broker) ledger.Broker {
 	return ledger.Broker{
 		Broker: addressFrom(m.GetAddress()), ID: ledger.BrokerID(m.GetId()), LastTick: time.Duration(m.GetLastTick()),
 		Floor: m.GetFloor(), Applied: m.GetApplied(), MailSeq: m.GetMailSeq(), Mail: apipb.Each(m.GetMail(), mailFrom),
-		Heard: time.Duration(m.GetHeard()),
+		Heard: time.Duration(m.GetHeard()), MaxLease: time.Duration(m.GetMaxLease()),
 	}
 }
 

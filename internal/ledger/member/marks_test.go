@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"sublet.example/sublet/api"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/ledger"
 )
@@ -19,12 +18,6 @@ func TestSavedMarksAndRestoresOpen(t *testing.T) {
 		s := told(append(story(), entry))
 		s.ledger.Restart(8, 0)
 		return s
-	}
-	if *writeSamples {
-		beat := ledger.Heartbeat{Heartbeat: api.Heartbeat{Session: api.Session{Cluster: 7, Pool: "default", Number: 1}, Mark: mark}}
-		entry := entryAt(2, 1200*time.Millisecond, ledger.Batch{Cluster: 7, Broker: 1, Seq: 3, Tick: &ledger.Tick{Heartbeats: []ledger.Heartbeat{beat}}})
-		must(0, os.WriteFile(entryFile, entry, 0o600))
-		must(0, os.WriteFile(snapshotFile, saved(restored(entry)), 0o600))
 	}
 	var loaded state
 	must(0, loaded.Restore(bytes.NewReader(must(os.ReadFile(snapshotFile)))))

@@ -14,7 +14,6 @@ import (
 	"net"
 	"net/http"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -51,14 +50,13 @@ type Member struct {
 	proposals chan struct{} // A semaphore.
 	closing   chan struct{} // Changes that only set or lift closures take turns.
 	upgrade   upgrade
-	maxLease  atomic.Int64 // The longest [ledger.Batch.MaxLease] that it has been sent.
 }
 
 // Start checks the data folder and starts a member on a plain TCP listener, which it closes when it is closed or
 // fails to start. It does not wait for the other members, nor for a cluster to be founded.
 func Start(listener net.Listener, options Options) (*Member, error) {
 	options = options.WithDefaults()
-	options.Reads, options.Gather = cmp.Or(options.Reads, ledger.EntryFormat), gather
+	options.Reads, options.Gather = cmp.Or(options.Reads, ledger.Format), gather
 	if id := options.Credentials.Identity(); id.Role != pki.Broker {
 		return nil, errors.Join(fmt.Errorf("a member needs a broker's certificate, and this is that of %v", id), listener.Close())
 	}
@@ -82,7 +80,6 @@ func Start(listener net.Listener, options Options) (*Member, error) {
 	m.port = tlslisten.Open(listener, tlslisten.Options{Credentials: options.Credentials, TLS: config, Limit: MaxConns, Divert: m.divert})
 	go func() { m.log.Stop(fmt.Errorf("the ledger's listener: %w", m.server.Serve(m.port))) }()
 	go m.keepUpgrading()
-	go m.waitOutRollbacks()
 	return m, nil
 }
 

@@ -29,7 +29,10 @@ func TestALeaderWaitsOutTheBrokersLongestLeaseAfterARollbackThoughAMemberIsDown(
 		return err == nil && r.Verdict == ledger.Done
 	})
 	until("waits", func() bool {
-		if _, err := w.Commit(ctx, ledger.Batch{Seen: api.Stamp{At: time.Hour}, MaxLease: ledger.MaxLease}); err != nil {
+		if _, err := w.Commit(ctx, ledger.Batch{Seen: api.Stamp{At: time.Hour}}); err != nil {
+			return false
+		}
+		if _, err := client.Commit(ctx, &ledger.Batch{Join: &api.Broker{Name: "b"}, MaxLease: ledger.MaxLease}); err != nil {
 			return false
 		}
 		missing, _, _, err := client.ListMissing(ctx, "", "", 1)

@@ -39,8 +39,8 @@ func invalid(format string, args ...any) error {
 }
 
 func (s service) Commit(ctx context.Context, r *pb.CommitRequest) (*pb.CommitResponse, error) {
-	if r.GetFormat() != firstFormat {
-		return nil, invalid("the batch has format %d, and the leader takes only %d", r.GetFormat(), firstFormat)
+	if r.GetFormat() != ledger.Format1 {
+		return nil, invalid("the batch has format %d, and the leader takes only %d", r.GetFormat(), ledger.Format1)
 	}
 	select {
 	case s.proposals <- struct{}{}:
@@ -52,14 +52,13 @@ func (s service) Commit(ctx context.Context, r *pb.CommitRequest) (*pb.CommitRes
 	if err != nil {
 		return nil, err
 	}
-	if r.GetPlannedAt() != nil && format > firstFormat {
+	if r.GetPlannedAt() != nil {
 		change := batchFrom(r.GetBatch()).SetPolicy
 		if change == nil || change.Policy.Nonce == 0 {
 			return nil, invalid("planned_at needs a change of policy with a nonce")
 		}
 		return s.proposeClosures(ctx, format, *change, stampFrom(r.GetPlannedAt()))
 	}
-	s.noteMaxLease(r.GetBatch().GetMaxLease())
 	return s.propose(ctx, format, r.GetBatch())
 }
 

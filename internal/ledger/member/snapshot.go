@@ -43,7 +43,7 @@ func writeSnapshot(w io.Writer, s *ledger.Snapshot, at clock) error {
 		}
 		return put(&pb.Chunk{Records: records[:len(stored)]})
 	}
-	if err := put(&pb.Chunk{Format: max(firstFormat, s.Head.Format), Clock: clockTo(at), Head: headTo(s.Head)}); err != nil {
+	if err := put(&pb.Chunk{Format: max(ledger.Format1, s.Head.Format), Clock: clockTo(at), Head: headTo(s.Head)}); err != nil {
 		return err
 	}
 	for closures := range slices.Chunk(s.Closures, chunkLength) {
@@ -80,7 +80,7 @@ func readSnapshot(r io.Reader) (*ledger.Ledger, clock, error) {
 	if err := (protodelim.UnmarshalOptions{MaxSize: maxChunk}).UnmarshalFrom(buffered, first); err != nil {
 		return nil, clock{}, unexpected(err)
 	}
-	if first.GetFormat() < firstFormat || first.GetFormat() > ledger.Format {
+	if first.GetFormat() < ledger.Format1 || first.GetFormat() > ledger.Format {
 		return nil, clock{}, fmt.Errorf("it has format %d, and this version reads only up to %d", first.GetFormat(), ledger.Format)
 	}
 	loader, err := ledger.Load(headFrom(first.GetHead()))

@@ -9,15 +9,11 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"sublet.example/sublet/api"
 	"sublet.example/sublet/internal/ledger"
 	"sublet.example/sublet/internal/ledger/raftlog"
 	"sublet.example/sublet/mono"
 	pb "sublet.example/sublet/proto/sublet/ledger/v1"
 )
-
-// firstFormat is that of 0.1.0.
-const firstFormat = 1
 
 var (
 	errOldStamp = fmt.Errorf("%w: the entry was stamped in an earlier term", raftlog.ErrNotLeader)
@@ -53,20 +49,16 @@ func (s *state) Apply(term uint64, data []byte) (any, error) {
 	if err := proto.Unmarshal(data, &m); err != nil {
 		return nil, err
 	}
-	if m.GetFormat() < firstFormat || m.GetFormat() > ledger.EntryFormat {
-		return nil, fmt.Errorf("it has format %d, and this version reads only up to %d: upgrade this member", m.GetFormat(), ledger.EntryFormat)
+	if m.GetFormat() < ledger.Format1 || m.GetFormat() > ledger.Format {
+		return nil, fmt.Errorf("it has format %d, and this version reads only up to %d: upgrade this member", m.GetFormat(), ledger.Format)
 	}
 	stamp := clockFrom(m.GetClock())
 	if stamp.term != term { // Its leader lost the lead and won it back. The time since then has been counted by another.
 		return errOldStamp, nil
 	}
-	entry := ledger.Entry{Term: term, Wall: m.GetWall(), Batches: []ledger.Batch{batchFrom(m.GetBatch())}}
-	if m.GetFormat() < ledger.EntryFormat {
-		entry.Batches[0].MaxLease = 0
-	}
-	if entry.Legacy = m.GetFormat() == firstFormat; entry.Legacy {
-		dropNewerFields(&entry.Batches[0])
-	} else {
+	entry := ledger.Entry{Term: term, Format: m.GetFormat(), Wall: m.GetWall(), Batches: []ledger.Batch{batchFrom(m.GetBatch())}}
+	dropNewerFields(&entry.Batches[0], entry.Format)
+	if entry.Format >= ledger.Format2 {
 		entry.Seed, entry.Cold = uint64(stamp.at), m.GetCold()
 	}
 	defer s.changed.Fire()
@@ -91,27 +83,8 @@ func (s *state) Apply(term uint64, data []byte) (any, error) {
 	return result, nil
 }
 
-// dropNewerFields leaves what a member of format 1 sees of a batch.
-func dropNewerFields(b *ledger.Batch) {
-	b.Seen, b.Overheard = api.Stamp{}, api.Stamp{}
-	for i := range b.Attaches {
-		a := &b.Attaches[i]
-		a.Boot, a.EarlierBoot, a.LastEpoch, a.Pool, a.Unproven = "", "", 0, "", false
-	}
-	if b.Tick != nil {
-		for i := range b.Tick.Heartbeats {
-			b.Tick.Heartbeats[i].Mark = 0
-		}
-	}
-	if b.SetPolicy != nil {
-		p := b.SetPolicy.Policy
-		p.CheckPools, p.Migrated, p.Nonce = false, false, 0
-		b.SetPolicy = &ledger.SetPolicy{Policy: p}
-	}
-}
-
 // format returns the cluster's, as far as this member has applied.
-func (s *state) format() uint32 { return max(firstFormat, s.appliedFormat.Load()) }
+func (s *state) format() uint32 { return max(ledger.Format1, s.appliedFormat.Load()) }
 
 func (s *state) tellRevokedLocked() {
 	if s.revoked != nil {

@@ -21,7 +21,7 @@ const (
 	upgradeEvery = 500 * time.Millisecond
 )
 
-var errOldBroker = errors.New("the cluster has been upgraded, and this broker would overlook its cordons and stop switches: upgrade it")
+var errOldBroker = errors.New("the cluster has been upgraded, and this broker is too old for it: upgrade it")
 
 type upgrade struct {
 	oldBrokerAt atomic.Int64  // A mono.Time: when an older broker last proposed.
@@ -40,10 +40,10 @@ func (m *Member) formatFor(ctx context.Context, reads uint32) (uint32, error) {
 	if reads < ledger.Format {
 		m.upgrade.oldBrokerAt.Store(int64(mono.Now()))
 	}
-	if max(reads, firstFormat) < format {
+	if max(reads, ledger.Format1) < format {
 		return 0, connect.NewError(connect.CodeFailedPrecondition, errOldBroker)
 	}
-	return format, nil
+	return max(format, ledger.Format3), nil // Every release that may share a cluster with this one reads that.
 }
 
 // keepUpgrading returns when the cluster has the newest format, or the member stops.

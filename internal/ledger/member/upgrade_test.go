@@ -30,11 +30,11 @@ func TestTheFormatRisesOnlyOnceNoOlderBrokerIsLeft(t *testing.T) {
 	m := must(Start(listener, Options{Name: "m", Dir: dir, Members: peers, Credentials: pkitest.New(t).Credentials(pki.Broker, "m")}))
 	defer m.Close()
 	asOldBroker := func() error {
-		_, err := service{m}.Commit(t.Context(), &pb.CommitRequest{Format: firstFormat})
+		_, err := service{m}.Commit(t.Context(), &pb.CommitRequest{Format: ledger.Format1, Reads: ledger.Format2})
 		return err
 	}
 	for until := time.Now().Add(upgradeAfter + 4*time.Second); time.Now().Before(until); time.Sleep(100 * time.Millisecond) {
-		if _ = asOldBroker(); m.state.format() != firstFormat {
+		if _ = asOldBroker(); m.state.format() > ledger.Format2 {
 			t.Fatal("it rose beside an older broker")
 		}
 	}
@@ -58,7 +58,7 @@ func TestAnEntryOfTheFirstFormatMeansWhatItDoesToAnOlderMember(t *testing.T) {
 		&without: {SetPolicy: &ledger.SetPolicy{Policy: ledger.Policy{Version: 1}}},
 	} {
 		must(0, s.Restore(bytes.NewReader(unpacked("first-snapshot.gz"))))
-		must(s.Apply(2, must(proto.Marshal(&pb.Entry{Format: firstFormat, Clock: clockTo(clock{2, 5}), Batch: batchTo(&batch), Cold: s == &with}))))
+		must(s.Apply(2, must(proto.Marshal(&pb.Entry{Format: ledger.Format1, Clock: clockTo(clock{2, 5}), Batch: batchTo(&batch), Cold: s == &with}))))
 	}
 	if !bytes.Equal(saved(&with), saved(&without)) {
 		t.Error("the newer fields changed the ledger")

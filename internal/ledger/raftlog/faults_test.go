@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/ledger"
 	"sublet.example/sublet/internal/ledger/member/membertest"
 	"sublet.example/sublet/internal/ledger/raftlog"
@@ -150,21 +149,18 @@ func TestMembersWhoseDisksAreAllSlowStillElect(t *testing.T) {
 	w.Check()
 }
 
-func TestAnOlderMemberThatRestartsIsSentNoEntryThatItCannotRead(t *testing.T) {
+func TestAnOlderMemberHoldsANewerFormatBackAlsoWhileItIsDown(t *testing.T) {
 	c, _ := run(t)
 	c.Kill("c")
-	c.Reads = map[string]uint32{"c": ledger.EntryFormat - 1}
+	c.Reads = map[string]uint32{"c": ledger.Format - 1}
 	c.Start("c")
 	a := c.Member("a").Log()
-	c.Await("the older member to hold newer entries back", func() bool { return a.AllRead(ledger.EntryFormat-1) && !a.QuorumReads(ledger.EntryFormat) })
+	c.Await("the older member to answer", func() bool { return a.AllRead(ledger.Format - 1) })
+	beside := a.AllRead(ledger.Format)
 	c.Kill("c")
-	var broken error
-	for range 10 {
-		if a.QuorumReads(ledger.EntryFormat) {
-			broken = errors.New("the entry may be written")
-		}
+	if without := a.AllRead(ledger.Format); beside || without {
+		t.Errorf("the newer format may be written: %v beside it, and %v while it is down", beside, without)
 	}
-	knownbug.Shows(t, "old-member-dies-after-rollback", "may be written", broken)
 }
 
 func TestAFailedWriteStopsTheMemberAndSaysWhy(t *testing.T) {

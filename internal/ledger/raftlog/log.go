@@ -57,7 +57,7 @@ type Options struct {
 	// BeforeSync, if set, runs before each sync of the disk.
 	BeforeSync func()
 	Logger     *slog.Logger  // Nil means slog.Default.
-	Reads      uint32        // The newest format of entries that the Machine reads. Only [Log.AllRead] and [Log.QuorumReads] look at it.
+	Reads      uint32        // The newest format of entries that the Machine reads. Only [Log.AllRead] looks at it.
 	Gather     time.Duration // How long a proposal waits for others to share its sync.
 	// MaxAppend lowers the entries in one append, where they are large. A member holds a few times as many in memory.
 	MaxAppend int

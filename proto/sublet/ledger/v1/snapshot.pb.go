@@ -144,6 +144,7 @@ type Head struct {
 	BeganAt       int64                  `protobuf:"varint,23,opt,name=began_at,json=beganAt,proto3" json:"began_at,omitempty"`
 	Wall          int64                  `protobuf:"varint,24,opt,name=wall,proto3" json:"wall,omitempty"`
 	DoubtedFrom   int64                  `protobuf:"varint,25,opt,name=doubted_from,json=doubtedFrom,proto3" json:"doubted_from,omitempty"`
+	ColdAt        int64                  `protobuf:"varint,26,opt,name=cold_at,json=coldAt,proto3" json:"cold_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -353,6 +354,13 @@ func (x *Head) GetDoubtedFrom() int64 {
 	return 0
 }
 
+func (x *Head) GetColdAt() int64 {
+	if x != nil {
+		return x.ColdAt
+	}
+	return 0
+}
+
 type Pool struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -472,6 +480,7 @@ type Broker struct {
 	MailSeq       uint64                 `protobuf:"varint,6,opt,name=mail_seq,json=mailSeq,proto3" json:"mail_seq,omitempty"`
 	Mail          []*Mail                `protobuf:"bytes,7,rep,name=mail,proto3" json:"mail,omitempty"`
 	Heard         int64                  `protobuf:"varint,8,opt,name=heard,proto3" json:"heard,omitempty"`
+	MaxLease      int64                  `protobuf:"varint,9,opt,name=max_lease,json=maxLease,proto3" json:"max_lease,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -558,6 +567,13 @@ func (x *Broker) GetMail() []*Mail {
 func (x *Broker) GetHeard() int64 {
 	if x != nil {
 		return x.Heard
+	}
+	return 0
+}
+
+func (x *Broker) GetMaxLease() int64 {
+	if x != nil {
+		return x.MaxLease
 	}
 	return 0
 }
@@ -840,7 +856,7 @@ const file_sublet_ledger_v1_snapshot_proto_rawDesc = "" +
 	"\x05nodes\x18\x04 \x03(\v2\x16.sublet.ledger.v1.NodeR\x05nodes\x122\n" +
 	"\arecords\x18\x05 \x03(\v2\x18.sublet.ledger.v1.RecordR\arecords\x12\x12\n" +
 	"\x04last\x18\x06 \x01(\bR\x04last\x125\n" +
-	"\bclosures\x18\a \x03(\v2\x19.sublet.ledger.v1.ClosureR\bclosures\"\xf9\x06\n" +
+	"\bclosures\x18\a \x03(\v2\x19.sublet.ledger.v1.ClosureR\bclosures\"\x92\a\n" +
 	"\x04Head\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1a\n" +
 	"\brestored\x18\x02 \x01(\bR\brestored\x12#\n" +
@@ -868,7 +884,8 @@ const file_sublet_ledger_v1_snapshot_proto_rawDesc = "" +
 	"\x06stores\x18\x16 \x03(\v2\x17.sublet.ledger.v1.StoreR\x06stores\x12\x19\n" +
 	"\bbegan_at\x18\x17 \x01(\x03R\abeganAt\x12\x12\n" +
 	"\x04wall\x18\x18 \x01(\x03R\x04wall\x12!\n" +
-	"\fdoubted_from\x18\x19 \x01(\x03R\vdoubtedFrom\"\x81\x02\n" +
+	"\fdoubted_from\x18\x19 \x01(\x03R\vdoubtedFrom\x12\x17\n" +
+	"\acold_at\x18\x1a \x01(\x03R\x06coldAt\"\x81\x02\n" +
 	"\x04Pool\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x1b\n" +
@@ -878,7 +895,7 @@ const file_sublet_ledger_v1_snapshot_proto_rawDesc = "" +
 	"\tconfirmed\x18\x06 \x01(\x04R\tconfirmed\x12\x12\n" +
 	"\x04head\x18\a \x01(\x04R\x04head\x12\x14\n" +
 	"\x05ended\x18\b \x03(\x04R\x05ended\x12\x12\n" +
-	"\x04mark\x18\t \x01(\x04R\x04mark\"\xf7\x01\n" +
+	"\x04mark\x18\t \x01(\x04R\x04mark\"\x94\x02\n" +
 	"\x06Broker\x123\n" +
 	"\aaddress\x18\x01 \x01(\v2\x19.sublet.ledger.v1.AddressR\aaddress\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1b\n" +
@@ -887,7 +904,8 @@ const file_sublet_ledger_v1_snapshot_proto_rawDesc = "" +
 	"\aapplied\x18\x05 \x03(\x04R\aapplied\x12\x19\n" +
 	"\bmail_seq\x18\x06 \x01(\x04R\amailSeq\x12*\n" +
 	"\x04mail\x18\a \x03(\v2\x16.sublet.ledger.v1.MailR\x04mail\x12\x14\n" +
-	"\x05heard\x18\b \x01(\x03R\x05heard\"\xac\x02\n" +
+	"\x05heard\x18\b \x01(\x03R\x05heard\x12\x1b\n" +
+	"\tmax_lease\x18\t \x01(\x03R\bmaxLease\"\xac\x02\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\x12 \n" +

@@ -1,7 +1,7 @@
 // Package cli is what the programs sublet and sublet-lab share: how a call is parsed, run and ended.
 //
-// A command is a struct of kong flags with a Run method. Run may ask for a context.Context, which ends on SIGINT or
-// SIGTERM, and for the *slog.Logger.
+// A command is a struct of kong flags with a Run method. Run may ask for a context.Context, which ends on SIGINT,
+// SIGTERM or SIGHUP, and for the *slog.Logger.
 package cli
 
 import (
@@ -10,8 +10,6 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"os/signal"
-	"syscall"
 
 	"github.com/alecthomas/kong"
 
@@ -53,13 +51,6 @@ func ExitCode(err error, report func(error)) int {
 		report(err)
 	}
 	return exit.Code
-}
-
-// Interruptible returns a context that the first SIGINT or SIGTERM ends. A second ends the process at once.
-func Interruptible() context.Context {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	context.AfterFunc(ctx, stop)
-	return ctx
 }
 
 // Execute parses args into commands, a struct that embeds global, and runs the command that they name.

@@ -159,7 +159,7 @@ func randomSpec(rng *rand.Rand) *container.Spec {
 		func() { s.Labels = nil }, func() { s.Priority = rng.Int32N(3) - 1 }, func() { s.Request.CPU++ },
 		func() { s.Notice = 0 }, func() { s.Deadline = time.Hour }, func() { s.Login = &container.Login{User: word()} },
 		func() { s.Files = []container.File{{Path: "f", Content: []byte(word()), Mode: rng.Uint32N(2)}} },
-		func() { s.Stdin = []byte("in" + word()) }, func() { s.SplitStderr = true }, func() { s.Outputs = []string{"f" + word()} },
+		func() { s.Stdin, s.StreamStdin = []byte("in"+word()), false }, func() { s.SplitStderr = true }, func() { s.Outputs = []string{"f" + word()} },
 		func() { s.Checkpoint, s.CheckpointKey = word(), word() }, func() { s.Team = word() },
 		func() { s.Stdin, s.StreamStdin = nil, true }, func() { s.CheckpointAfter = container.ID(word()) },
 	}

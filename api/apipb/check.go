@@ -93,6 +93,8 @@ func CheckSpec(s *container.Spec) error {
 		return invalid("deadline", "must be from 0 to %v", MaxDeadline)
 	case len(s.Team) > MaxLabel || !isText(s.Team): // It is left out of the size, so a scheduler can add it to any spec.
 		return invalid("team", notText+", of at most %d bytes", MaxLabel)
+	case s.StreamStdin && len(s.Stdin) > 0:
+		return invalid("stream_stdin", "can't be set with stdin")
 	case s.Login != nil && (!isText(s.Login.User) || !isText(s.Login.Password)):
 		return invalid("login", notText)
 	}

@@ -82,7 +82,7 @@ func Build(pod *corev1.Pod, lookup Lookup, cluster Cluster) (*container.Spec, er
 	if b.expanded > apipb.MaxSpecBytes {
 		return nil, &UnsupportedError{[]string{fmt.Sprintf("its $(VARIABLES) (they expand to over %d bytes)", apipb.MaxSpecBytes)}}
 	}
-	if bad, ok := errors.AsType[*apipb.FieldError](apipb.CheckSpec(spec)); ok {
+	if bad, ok := errors.AsType[*apipb.FieldError](apipb.CheckSubmission(spec)); ok {
 		return nil, &UnsupportedError{[]string{fmt.Sprintf("%s (it %s)", cmp.Or(podFields[bad.Field], bad.Field), bad.Problem)}}
 	}
 	return spec, nil

@@ -1,0 +1,69 @@
+package apipb
+
+import (
+	_ "crypto/sha256" // The parser accepts only digests whose hash is linked.
+	_ "crypto/sha512"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/distribution/reference"
+
+	"sublet.example/sublet/container"
+)
+
+// maxFileName is Linux's NAME_MAX.
+const maxFileName = 255
+
+// CheckSubmission is CheckSpec for new work: it also refuses what is sure to fail on any node. A broker can't ask as
+// much. A scheduler may still hold such a spec from an earlier release, and one bad spec fails all of a message.
+func CheckSubmission(s *container.Spec) error {
+	if err := CheckSpec(s); err != nil {
+		return err
+	}
+	for i, name := range s.Outputs {
+		if problem := outputProblem(s, name); problem != "" {
+			return invalid(index("outputs", i), "%s", problem)
+		}
+	}
+	return checkImage(s.Image)
+}
+
+// checkImage leaves out the parser's error, which may quote the name.
+func checkImage(name string) error {
+	if name == "" {
+		return nil
+	}
+	if _, err := reference.ParseDockerRef(name); err != nil {
+		return invalid("image", "must be a name such as registry.example/team/app:1, with its path in lower case, and with no scheme, user or password")
+	}
+	return nil
+}
+
+// outputProblem says why a task could never leave the file that is meant by a name, or nothing.
+func outputProblem(s *container.Spec, name string) string {
+	switch {
+	case strings.ContainsAny(name, "*?"), strings.Contains(name, "${"), strings.Contains(name, "$SUBLET_"), strings.HasPrefix(name, "~/"):
+		return "must be one file's name, since no shell expands it; a job's may hold {index}"
+	case strings.HasSuffix(name, "/"), strings.HasSuffix(name, "/."):
+		return "must be a file, not a folder; have the task make an archive"
+	case slices.ContainsFunc(strings.Split(name, "/"), func(part string) bool { return len(part) > maxFileName }):
+		return "has a part that is too long for a file's name"
+	case s.Image == "" && !bareCommandKeeps(s, name):
+		return "must be beneath /tmp or the checkpoint folder, where a command with no image writes"
+	}
+	return ""
+}
+
+func bareCommandKeeps(s *container.Spec, name string) bool {
+	place := func(name string) string {
+		for _, folder := range []string{s.Dir, "/tmp"} {
+			if !path.IsAbs(name) {
+				name = path.Join(folder, name)
+			}
+		}
+		return path.Clean(name)
+	}
+	beneath := func(folder string) bool { return strings.HasPrefix(place(name), folder+"/") }
+	return beneath("/tmp") || beneath("/var/tmp") || s.Checkpoint != "" && beneath(place(s.Checkpoint))
+}

@@ -48,7 +48,14 @@ type Logs struct {
 	Node    string           // Optional. With it, output that the node still has outlives the ledger's record.
 	Offset  int64            // Of the next byte to read.
 	Dropped int64            // Bytes that were skipped, because the node's bound on logs had dropped them.
+
+	// Patience is how long the brokers, or the node, may be out of reach before a copy gives up. It starts afresh with each answer.
+	Patience time.Duration
+	Waiting  func(why error) // If set, it is told once of each outage that is being waited out.
 }
+
+// RestartPatience is a [Logs.Patience] that outlasts the restart of an agent or of every broker.
+const RestartPatience = 2 * time.Minute
 
 // The pause between two reads that bring nothing doubles, so that many followers cost a broker little.
 const firstPoll, lastPoll = 100 * time.Millisecond, time.Second
@@ -77,8 +84,7 @@ func (l *Logs) CopyToEnd(ctx context.Context, w io.Writer) error {
 func (l *Logs) copy(ctx context.Context, w io.Writer, wait func(silence time.Duration) bool) (done bool, _ error) {
 	var soFar int64 // As of the first read. A busy container always has more by the next.
 	for poll, heard := firstPoll, time.Now(); ; {
-		request := &pb.ReadLogsRequest{Id: string(l.ID), Offset: l.Offset, Stderr: l.Output.Stderr, File: l.Output.File, Node: l.Node}
-		chunk, err := Call(ctx, l.Brokers, subletv1connect.SchedulerServiceClient.ReadLogs, request)
+		chunk, err := l.read(ctx)
 		if err == nil {
 			if err := l.write(w, chunk); err != nil {
 				return false, err
@@ -99,6 +105,19 @@ func (l *Logs) copy(ctx context.Context, w io.Writer, wait func(silence time.Dur
 			return false, err
 		}
 		poll = min(2*poll, lastPoll)
+	}
+}
+
+func (l *Logs) read(ctx context.Context) (*pb.ReadLogsResponse, error) {
+	request := &pb.ReadLogsRequest{Id: string(l.ID), Offset: l.Offset, Stderr: l.Output.Stderr, File: l.Output.File, Node: l.Node}
+	for began, told := time.Now(), false; ; told = true {
+		chunk, err := Call(ctx, l.Brokers, subletv1connect.SchedulerServiceClient.ReadLogs, request)
+		if !Unavailable(err) || time.Since(began) >= l.Patience || mono.Sleep(ctx, firstPoll) != nil {
+			return chunk, err
+		}
+		if !told && l.Waiting != nil {
+			l.Waiting(fmt.Errorf("read %v of %s: %w", l.Output, l.ID, err))
+		}
 	}
 }
 

@@ -87,7 +87,7 @@ func (a *attempts) Flush() error {
 
 // notify keeps track of a notice that goes to the same file, as with 2>&1, so that it is not taken for another writer's line.
 func (a *attempts) notify(text string) {
-	if _, regular := a.size(); !regular || !a.is(os.Stderr.Stat()) {
+	if _, regular := a.size(); !regular || !sameFile(a.file, os.Stderr) {
 		notify(text) // Without the lock, which a write to a full pipe holds.
 		return
 	}

@@ -32,8 +32,9 @@ const scratchFolder = "/tmp"
 // input is a local file, and where a task gets it. Without a path it is the task's standard input.
 type input struct{ local, path string }
 
-func (c *jobSubmitCmd) inputs() (inputs []input, _ error) {
-	for _, flag := range c.File {
+// files parses the values of --file.
+func (c *specFlags) files(flags []string) (inputs []input, _ error) {
+	for _, flag := range flags {
 		local, to := flag, ""
 		if colon := strings.LastIndexByte(flag, ':'); colon >= 0 { // So that LOCAL may hold one too.
 			local, to = flag[:colon], flag[colon+1:]
@@ -43,6 +44,14 @@ func (c *jobSubmitCmd) inputs() (inputs []input, _ error) {
 			return nil, err
 		}
 		inputs = append(inputs, input{local, to})
+	}
+	return inputs, nil
+}
+
+func (c *jobSubmitCmd) inputs() ([]input, error) {
+	inputs, err := c.files(c.File)
+	if err != nil {
+		return nil, err
 	}
 	if c.Stdin != nil {
 		inputs = append(inputs, input{local: *c.Stdin})
@@ -55,7 +64,7 @@ func (c *jobSubmitCmd) inputs() (inputs []input, _ error) {
 }
 
 // place returns the API's path for a file that the command is to find at name.
-func (c *jobSubmitCmd) place(name string) (string, error) {
+func (c *specFlags) place(name string) (string, error) {
 	if err := apipb.CheckPath("--file", name); err != nil || c.Image != "" {
 		return name, err
 	}
@@ -71,20 +80,31 @@ func (c *jobSubmitCmd) place(name string) (string, error) {
 	return "", fmt.Errorf("--file: %s would be outside %s, which alone takes files without an image; name it with LOCAL:%[2]s/NAME", at, scratchFolder)
 }
 
-// addInputs puts the files that all tasks share in the job's spec, and the others in each task.
-func addInputs(ctx context.Context, m *pb.SubmitJobRequest, inputs []input) error {
-	var own []input
+// addShared reads files into a spec.
+func addShared(ctx context.Context, spec *v1.Spec, inputs []input) error {
 	for _, in := range inputs {
-		if strings.Contains(in.local, indexMark) {
-			own = append(own, in)
-		} else if err := in.readInto(ctx, &m.Spec.Files, &m.Spec.Stdin); err != nil {
+		if err := in.readInto(ctx, &spec.Files, &spec.Stdin); err != nil {
 			return err
 		}
 	}
-	shared, err := distinctPaths(m.GetSpec().GetFiles(), nil)
-	if err != nil || len(own) == 0 {
+	_, err := distinctPaths(spec.GetFiles(), nil)
+	return err
+}
+
+// addInputs puts the files that all tasks share in the job's spec, and the others in each task.
+func addInputs(ctx context.Context, m *pb.SubmitJobRequest, inputs []input) error {
+	var common, own []input
+	for _, in := range inputs {
+		if strings.Contains(in.local, indexMark) {
+			own = append(own, in)
+		} else {
+			common = append(common, in)
+		}
+	}
+	if err := addShared(ctx, m.GetSpec(), common); err != nil || len(own) == 0 {
 		return err
 	}
+	shared, _ := distinctPaths(m.GetSpec().GetFiles(), nil) // They have passed.
 	if int(m.GetArray())+len(m.GetTasks()) > entries.MaxList {
 		return fmt.Errorf("a job whose tasks have files of their own has at most %d", entries.MaxList)
 	}

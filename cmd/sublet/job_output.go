@@ -17,7 +17,6 @@ import (
 	"sublet.example/sublet/client"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/batch/scheduler"
-	"sublet.example/sublet/internal/pki"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )
 
@@ -40,7 +39,8 @@ type jobReader struct {
 	tasks   []scheduler.Task
 	from    *client.Brokers
 	missing atomic.Int64
-	mayFail int // The unfinished tasks that --failed has left out.
+	gaveUp  atomic.Bool // An outage has outlasted one read's patience, so no other waits as long.
+	mayFail int         // The unfinished tasks that --failed has left out.
 }
 
 func (f *jobOutputFlags) reader(ctx context.Context) (*jobReader, error) {
@@ -48,7 +48,7 @@ func (f *jobOutputFlags) reader(ctx context.Context) (*jobReader, error) {
 	if err != nil {
 		return nil, badInput(err)
 	}
-	remote, r := f.remote(credentials), &jobReader{from: client.NewBrokers(f.Scheduler, credentials.ClientTLSFor(pki.Scheduler), nil)}
+	remote, r := f.remote(credentials), &jobReader{from: f.queueOutputs(credentials)}
 	if r.job, err = getJob(ctx, remote, f.Job); err != nil {
 		return nil, err
 	}
@@ -74,15 +74,13 @@ func (f *jobOutputFlags) reader(ctx context.Context) (*jobReader, error) {
 
 // copy returns an error if any of the output is missing.
 func (r *jobReader) copy(ctx context.Context, w io.Writer, t *scheduler.Task, output container.Output) error {
-	logs := client.Logs{Brokers: r.from, ID: t.Last, Node: t.Node, Output: output}
-	var err error
-	if t.State.Final() {
-		err = logs.CopyToEnd(ctx, w)
-	} else {
-		err = logs.Copy(ctx, w, false)
+	logs := outputOf(r.from, t, output)
+	if r.gaveUp.Load() {
+		logs.Patience = 0
 	}
-	if err == nil && logs.Dropped > 0 {
-		return fmt.Errorf("the node has dropped the first %d bytes of %v", logs.Dropped, output)
+	err := copyWhole(ctx, w, logs, t.State.Final())
+	if logs.Patience > 0 && client.Unavailable(err) && errors.As(err, new(*connect.Error)) {
+		r.gaveUp.Store(true)
 	}
 	return err
 }

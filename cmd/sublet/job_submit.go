@@ -93,6 +93,9 @@ func (c *jobSubmitCmd) request(ctx context.Context) (*pb.SubmitJobRequest, error
 		return nil, err
 	}
 	spec.SplitStderr, spec.Outputs, spec.Checkpoint = true, c.Output, c.Checkpoint
+	if err := apipb.CheckSubmission(spec); err != nil {
+		return nil, err
+	}
 	m.Spec = apipb.SpecTo(spec)
 	if err := addInputs(ctx, m, inputs); err != nil {
 		return nil, err

@@ -7,12 +7,13 @@ import (
 	"os"
 	"strconv"
 
+	"connectrpc.com/connect"
+
 	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/client"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/base/config"
 	"sublet.example/sublet/internal/batch/scheduler"
-	"sublet.example/sublet/internal/pki"
 )
 
 type logsCmd struct {
@@ -21,7 +22,7 @@ type logsCmd struct {
 
 	Follow    bool   `short:"f" help:"Go on until it ends."`
 	Container bool   `env:"-" help:"Take ID as a container's, although it is a number."`
-	Stderr    bool   `env:"-" help:"Show the standard error that a job's task keeps apart."`
+	Stderr    bool   `env:"-" help:"Show only its standard error, on standard output."`
 	ID        string `arg:"" help:"A task's number, or a container's id."`
 }
 
@@ -33,32 +34,48 @@ func (c *logsCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return badInput(err)
 	}
-	logs := client.Logs{Brokers: c.outputs(credentials, c.Brokers), ID: container.ID(c.ID), Output: container.Output{Stderr: c.Stderr}}
-	ended := false
-	if number, err := strconv.ParseUint(c.ID, 10, 64); err == nil && !c.Container {
-		remote, id := c.remote(credentials), scheduler.TaskID(number)
-		logs.Brokers = client.NewBrokers(c.Scheduler, credentials.ClientTLSFor(pki.Scheduler), nil) // The queue may have the only copy.
-		task, err := remote.Wait(ctx, id, 0)
-		if err == nil && c.Follow {
-			ctx, stop := context.WithCancelCause(ctx)
-			defer stop(nil)
-			task, err = followTask(ctx, remote, logs.Brokers, id, logs.Output, &attempts{file: os.Stdout, failed: stop})
-		}
-		if err == nil && task.Last == "" {
-			err = fmt.Errorf("task %d has not run: it %s", id, task.Outcome())
-		}
-		if err != nil || c.Follow {
+	number, notANumber := strconv.ParseUint(c.ID, 10, 64)
+	if notANumber == nil && !c.Container {
+		return c.ofTask(ctx, c.remote(credentials), c.queueOutputs(credentials), scheduler.TaskID(number))
+	}
+	logs := &client.Logs{Brokers: c.outputs(credentials, c.Brokers), ID: container.ID(c.ID), Output: container.Output{Stderr: c.Stderr}}
+	err = logs.Copy(ctx, os.Stdout, false) // A wrong address, or a node that is gone, shows at once.
+	if err == nil && c.Follow {
+		logs.Patience, logs.Waiting = client.RestartPatience, notifyWaiting
+		err = logs.Copy(ctx, os.Stdout, true)
+	}
+	return errors.Join(err, dropped(logs))
+}
+
+func (c *logsCmd) ofTask(ctx context.Context, remote *scheduler.Remote, from *client.Brokers, id scheduler.TaskID) error {
+	task, err := remote.Wait(ctx, id, 0)
+	if err != nil {
+		return err
+	}
+	// A task of run shows both streams, as run would. A job's shows one, as 'job logs' does.
+	both := false
+	if !c.Stderr {
+		_, err := getJob(ctx, remote, uint64(task.Job.ID))
+		if both = connect.CodeOf(err) == connect.CodeNotFound; err != nil && !both {
 			return err
 		}
-		logs.ID, ended = task.Last, task.State.Final()
 	}
-	if ended {
-		err = logs.CopyToEnd(ctx, os.Stdout)
-	} else {
-		err = logs.Copy(ctx, os.Stdout, c.Follow)
+	if c.Follow {
+		ctx, stop := context.WithCancelCause(ctx)
+		defer stop(nil)
+		to := attachToOwnStreams(from, both, stop)
+		to.Streams[0].From.Stderr = c.Stderr
+		task, err = followTask(ctx, remote, id, to)
 	}
-	if logs.Dropped > 0 {
-		err = errors.Join(err, fmt.Errorf("the node has dropped %d bytes of this output", logs.Dropped))
+	switch {
+	case err == nil && task.Last == "":
+		return fmt.Errorf("task %d has not run: it %s", id, task.Outcome())
+	case err != nil || c.Follow:
+		return err
 	}
-	return err
+	err = copyWhole(ctx, os.Stdout, outputOf(from, &task, container.Output{Stderr: c.Stderr}), task.State.Final())
+	if err != nil || !both {
+		return err
+	}
+	return copyWhole(ctx, os.Stderr, outputOf(from, &task, container.Output{Stderr: true}), task.State.Final())
 }

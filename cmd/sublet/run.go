@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/signal"
 	"strings"
 	"syscall"
 	"time"
@@ -14,11 +13,11 @@ import (
 	"github.com/alecthomas/kong"
 
 	"sublet.example/sublet/api/apipb"
-	"sublet.example/sublet/client"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/base/config"
 	"sublet.example/sublet/internal/batch/scheduler"
+	"sublet.example/sublet/internal/ops/cli"
 	"sublet.example/sublet/internal/ops/terminal"
 )
 
@@ -34,7 +33,9 @@ type runCmd struct {
 	queueFlags
 	specFlags
 
-	Detach bool `short:"d" help:"Print the task's id, and don't wait."`
+	File   []string `env:"-" sep:"none" placeholder:"LOCAL[:PATH]" help:"Give it a file."`
+	Output []string `env:"-" sep:"none" xor:"wait" placeholder:"PATH" help:"A file that it writes, to be saved here: at the same path, or by its name if that is absolute."`
+	Detach bool     `short:"d" xor:"wait" help:"Print the task's id, and don't wait."`
 }
 
 // specFlags say what a task runs.
@@ -92,7 +93,11 @@ func (c *specFlags) spec() (*container.Spec, error) {
 }
 
 func (c *runCmd) Run(ctx context.Context) error {
-	spec, err := c.spec()
+	spec, err := c.task(ctx)
+	if err != nil {
+		return badInput(err)
+	}
+	saveAs, err := savedAs(c.Output)
 	if err != nil {
 		return badInput(err)
 	}
@@ -105,6 +110,7 @@ func (c *runCmd) Run(ctx context.Context) error {
 	if c.Detach {
 		submit = remote.Detach
 	}
+	cli.SurviveBrokenPipe() // Dying of it would leave the task running.
 	// An interrupt must not leave behind a task whose id nobody knows.
 	id, err := submit(context.WithoutCancel(ctx), spec)
 	if err != nil {
@@ -115,56 +121,68 @@ func (c *runCmd) Run(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) // Dying of it would leave the task running.
-	out := &attempts{file: os.Stdout, failed: func(err error) {
+	to := attachToOwnStreams(c.outputs(credentials, c.Brokers), spec.SplitStderr, func(err error) {
 		if errors.Is(err, syscall.EPIPE) {
 			cancel(err)
 		} else {
 			notify(fmt.Sprintf("%v; task %d runs on, and 'sublet logs %[2]d' gives its output", err, id))
 		}
-	}}
-	task, err := followTask(ctx, remote, c.outputs(credentials, c.Brokers), id, container.Output{}, out)
+	})
+	task, err := followTask(ctx, remote, id, to)
+	if ctx.Err() != nil {
+		return abandon(ctx, remote, id)
+	}
+	return exitOf(id, &task, errors.Join(err, saveOutputs(ctx, c.queueOutputs(credentials), &task, saveAs)))
+}
+
+// task returns what to submit.
+func (c *runCmd) task(ctx context.Context) (*container.Spec, error) {
+	spec, err := c.spec()
+	if err != nil {
+		return nil, err
+	}
+	// Streams that end up in one place stay one, which keeps their lines in order.
+	spec.SplitStderr, spec.Outputs = c.Detach || !sameFile(os.Stdout, os.Stderr), c.Output
+	inputs, err := c.files(c.File)
+	if err != nil {
+		return nil, err
+	}
+	m := apipb.SpecTo(spec)
+	if err := addShared(ctx, m, inputs); err != nil {
+		return nil, err
+	}
+	spec = apipb.SpecFrom(m)
+	return spec, apipb.CheckSubmission(spec)
+}
+
+// abandon cancels a task that was being followed when ctx ended.
+func abandon(ctx context.Context, remote *scheduler.Remote, id scheduler.TaskID) error {
+	task, err := remote.Abandon(context.WithoutCancel(ctx), id, notify)
 	switch {
-	case ctx.Err() != nil:
-		if task, err = remote.Abandon(context.WithoutCancel(ctx), id, notify); err != nil {
-			return exitError{Code: exitNotRun, Err: fmt.Errorf("%w; it may still run", err)}
-		}
-		if err = afterCancel(task); errors.Is(context.Cause(ctx), syscall.EPIPE) {
-			return exitError{Code: exitBrokenPipe, Err: err}
-		}
-		return exitError{Code: exitInterrupted, Err: err}
-	case task.End.Reason != container.Exited || !task.State.Final():
-		if task.State.Final() {
-			err = errors.Join(fmt.Errorf("task %d %s", id, task.Outcome()), err)
-		}
+	case err != nil:
+		return exitError{Code: exitNotRun, Err: fmt.Errorf("%w; it may still run", err)}
+	case errors.Is(context.Cause(ctx), syscall.EPIPE):
+		return exitError{Code: exitBrokenPipe, Err: afterCancel(task)}
+	}
+	return exitError{Code: exitInterrupted, Err: afterCancel(task)}
+}
+
+// exitOf takes a task as it was last seen, and what went wrong in following it.
+func exitOf(id scheduler.TaskID, task *scheduler.Task, err error) error {
+	switch {
+	case !task.State.Final():
 		return exitError{Code: exitNotRun, Err: err}
+	case task.End.Reason != container.Exited:
+		return exitError{Code: exitNotRun, Err: errors.Join(fmt.Errorf("task %d %s", id, task.Outcome()), err)}
 	case task.End.ExitCode == 0 && err != nil:
 		return exitError{Code: exitNotRun, Err: fmt.Errorf("task %d succeeded, but: %w", id, err)}
 	}
 	return exitError{Code: int(task.End.ExitCode), Err: err}
 }
 
-// followTask returns as soon as ctx ends, even if a write to a pipe that nobody reads never does.
-func followTask(
-	ctx context.Context, remote *scheduler.Remote, from *client.Brokers, id scheduler.TaskID, stream container.Output, out *attempts,
-) (scheduler.Task, error) {
-	var task scheduler.Task
-	done := make(chan error, 1)
-	go func() {
-		var err error
-		task, err = scheduler.Follow(ctx, remote, client.Logs{Brokers: from, Output: stream}, id, out, out.notify)
-		done <- err
-	}()
-	select {
-	case err := <-done:
-		return task, err
-	case <-ctx.Done():
-		return scheduler.Task{}, context.Cause(ctx)
-	}
-}
-
 // printID fails if a script would be left without the id of what it has submitted.
 func printID(kind string, id uint64) error {
+	cli.SurviveBrokenPipe()
 	if _, err := fmt.Println(id); err != nil {
 		return fmt.Errorf("%s %d is submitted, but: %w", kind, id, err)
 	}

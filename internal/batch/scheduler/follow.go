@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
 
 	"sublet.example/sublet/client"
 	"sublet.example/sublet/container"
@@ -16,8 +17,9 @@ import (
 )
 
 const (
-	followPoll = 200 * time.Millisecond
-	busyPause  = time.Second
+	followPoll    = 200 * time.Millisecond
+	firstFeedPoll = 25 * time.Millisecond
+	busyPause     = time.Second
 	// longWait is when a user is told that a task still has no room.
 	longWait = 5 * time.Second
 )
@@ -29,17 +31,34 @@ type Output interface {
 	Flush() error // Comes after the last.
 }
 
-// Follow copies the output of each of a task's containers to out, and returns the task once it is final. It outlasts
-// any outage or overload of the scheduler. An error beside a final task means that out lacks some of its last output, or has more.
-// from says which output, and where to read it. notify gets news for people.
-func Follow(ctx context.Context, r *Remote, from client.Logs, id TaskID, out Output, notify func(string)) (Task, error) {
-	var copying *logCopy
+// Stream is one of a task's outputs, and where it goes.
+type Stream struct {
+	From container.Output
+	To   Output
+}
+
+// Attachment is what [Follow] connects to each of a task's containers.
+type Attachment struct {
+	Brokers *client.Brokers // Where output is read.
+	Streams []Stream
+	// Feed, if set, runs in the background for each container, until it returns or its context ends.
+	Feed   func(context.Context, container.ID)
+	Notify func(string) // Gets news for people, from any goroutine.
+}
+
+// Follow attaches to each of a task's containers in turn, and returns the task once it is final. It outlasts any outage or
+// overload of the scheduler. An error beside a final task means that a stream lacks some of its last output, or has more.
+func Follow(ctx context.Context, r *Remote, id TaskID, to Attachment) (Task, error) {
+	var current *attached
 	var kills uint32
-	tellAt := time.Now().Add(longWait)
-	for {
-		task, err := outlast(ctx, notify, func() (Task, error) { return r.Wait(ctx, id, followPoll) })
+	tellAt, poll := time.Now().Add(longWait), followPoll
+	if to.Feed != nil { // Its command may do nothing until its container is known here.
+		poll = firstFeedPoll
+	}
+	for ; ; poll = min(2*poll, followPoll) {
+		task, err := outlast(ctx, to.Notify, func() (Task, error) { return r.Wait(ctx, id, poll) })
 		if err != nil {
-			copying.stop()
+			current.stop()
 			return Task{}, err
 		}
 		if task.Kills > kills {
@@ -48,21 +67,18 @@ func Follow(ctx context.Context, r *Remote, from client.Logs, id TaskID, out Out
 			if task.End.Reason.Disrupted() {
 				why = fmt.Sprintf(" (%s)", task.End.Reason)
 			}
-			notify(fmt.Sprintf("task %d was killed%s, and runs again from its start", id, why))
+			to.Notify(fmt.Sprintf("task %d was killed%s, and runs again from its start", id, why))
 		}
-		if task.Last != "" && (copying == nil || copying.logs.ID != task.Last) {
-			if copying.stop(); copying != nil {
-				_ = copying.logs.Copy(ctx, out, false) // A lost node's output is lost with it.
-			}
-			out.Restart()
-			copying, tellAt = startCopy(ctx, &client.Logs{Brokers: from.Brokers, ID: task.Last, Node: task.Node, Output: from.Output}, out), time.Time{}
+		if task.Last != "" && (current == nil || current.id != task.Last) {
+			current.leave(ctx)
+			current, tellAt = to.attach(ctx, &task), time.Time{}
 		}
 		if task.State.Final() {
-			return task, cmp.Or(copying.finish(), out.Flush())
+			return task, to.finish(ctx, current, &task)
 		}
 		if !tellAt.IsZero() && time.Now().After(tellAt) {
 			tellAt = time.Time{}
-			notify(fmt.Sprintf("task %d is waiting for a node with room", id))
+			to.Notify(fmt.Sprintf("task %d is waiting for a node with room", id))
 		}
 	}
 }
@@ -86,47 +102,87 @@ func outlast(ctx context.Context, notify func(string), call func() (Task, error)
 	}
 }
 
-// logCopy follows one container's output in the background, so that a slow reader can't make Follow miss the end.
-type logCopy struct {
-	ctx     context.Context
-	logs    *client.Logs
-	out     io.Writer
+// attached serves one container in the background, so that a slow reader can't make Follow miss the end.
+// Its methods do nothing for nil.
+type attached struct {
+	id      container.ID
+	copies  []logCopy
 	cancel  context.CancelFunc
 	running sync.WaitGroup
 }
 
-func startCopy(ctx context.Context, logs *client.Logs, out io.Writer) *logCopy {
-	following, cancel := context.WithCancel(ctx)
-	c := &logCopy{ctx: ctx, logs: logs, out: out, cancel: cancel}
-	c.running.Go(func() {
-		for logs.Copy(following, out, true) != nil && following.Err() == nil {
-			time.Sleep(followPoll)
-		}
-	})
-	return c
+type logCopy struct {
+	logs *client.Logs
+	to   Output
 }
 
-// stop ends the background copy. c may be nil.
-func (c *logCopy) stop() {
-	if c != nil {
-		c.cancel()
-		c.running.Wait()
+func (to *Attachment) attach(ctx context.Context, task *Task) *attached {
+	ctx, cancel := context.WithCancel(ctx)
+	a := &attached{id: task.Last, cancel: cancel}
+	for _, stream := range to.Streams {
+		stream.To.Restart()
+		logs := &client.Logs{Brokers: to.Brokers, ID: task.Last, Node: task.Node, Output: stream.From}
+		if a.copies = append(a.copies, logCopy{logs, stream.To}); task.State.Final() {
+			continue
+		}
+		a.running.Go(func() {
+			for logs.Copy(ctx, stream.To, true) != nil && ctx.Err() == nil {
+				_ = mono.Sleep(ctx, followPoll)
+			}
+		})
+	}
+	if to.Feed != nil && !task.State.Final() {
+		a.running.Go(func() { to.Feed(ctx, a.id) })
+	}
+	return a
+}
+
+func (a *attached) stop() {
+	if a != nil {
+		a.cancel()
+		a.running.Wait()
 	}
 }
 
-// finish copies the rest of the output of a container that has ended. c may be nil.
-func (c *logCopy) finish() error {
-	if c == nil {
+// drain stops the background copies, and then runs rest for all streams at once.
+func (a *attached) drain(rest func(logCopy) error) error {
+	if a == nil {
 		return nil
 	}
-	c.stop()
-	if err := c.logs.CopyToEnd(c.ctx, c.out); err != nil {
-		return err
+	a.stop()
+	var draining errgroup.Group
+	for _, c := range a.copies {
+		draining.Go(func() error { return rest(c) })
 	}
-	if c.logs.Dropped > 0 {
-		return fmt.Errorf("the node dropped %d bytes of output before they were read", c.logs.Dropped)
+	return draining.Wait()
+}
+
+// leave copies what can be had of a container that was killed. A lost node's output is lost with it.
+func (a *attached) leave(ctx context.Context) {
+	_ = a.drain(func(c logCopy) error { return c.logs.Copy(ctx, c.to, false) })
+}
+
+// finish copies the rest of the output of a final task's last container.
+func (to *Attachment) finish(ctx context.Context, last *attached, task *Task) error {
+	var told sync.Once
+	err := last.drain(func(c logCopy) error {
+		if !task.End.Reason.Disrupted() { // Otherwise it was cancelled after a kill, and its node may be gone.
+			c.logs.Patience = client.RestartPatience
+			c.logs.Waiting = func(why error) { told.Do(func() { to.Notify(fmt.Sprint("still trying: ", why)) }) }
+		}
+		if err := c.logs.CopyToEnd(ctx, c.to); err != nil {
+			return err
+		}
+		if c.logs.Dropped > 0 {
+			return fmt.Errorf("the node dropped %d bytes of %v before they were read", c.logs.Dropped, c.logs.Output)
+		}
+		return nil
+	})
+	for _, stream := range to.Streams {
+		unflushed := stream.To.Flush()
+		err = cmp.Or(err, unflushed)
 	}
-	return nil
+	return err
 }
 
 // Outcome describes a task for people, in one line that is safe for a terminal.

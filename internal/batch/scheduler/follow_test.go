@@ -70,7 +70,7 @@ func follow(t *testing.T, output map[string]string, states ...Task) (Task, strin
 	brokers := &client.Brokers{Clients: []subletv1connect.SchedulerServiceClient{logs, logs}, Patience: time.Minute}
 	var out transcript
 	var news []string
-	task, err := Follow(t.Context(), remote, client.Logs{Brokers: brokers}, 1, &out, func(text string) { news = append(news, text) })
+	task, err := Follow(t.Context(), remote, 1, Attachment{Brokers: brokers, Streams: []Stream{{To: &out}}, Notify: func(text string) { news = append(news, text) }})
 	return task, out.String(), news, err
 }
 

@@ -1,0 +1,44 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"path"
+	"slices"
+
+	"sublet.example/sublet/client"
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/batch/scheduler"
+)
+
+// savedAs returns a task's named outputs by where run saves them.
+func savedAs(outputs []string) (map[string]string, error) {
+	byLocal := map[string]string{}
+	for _, name := range outputs {
+		local := path.Clean(name)
+		if path.IsAbs(local) {
+			local = path.Base(local)
+		}
+		if other, taken := byLocal[local]; taken {
+			return nil, fmt.Errorf("--output: %s and %s would both be saved as %s", other, name, local)
+		}
+		byLocal[local] = name
+	}
+	return byLocal, nil
+}
+
+// saveOutputs saves the named outputs of a task that has succeeded. Any other's may be half written, and replace nothing.
+func saveOutputs(ctx context.Context, from *client.Brokers, task *scheduler.Task, byLocal map[string]string) error {
+	if task.State != scheduler.Succeeded {
+		return nil
+	}
+	var failures []error
+	for _, local := range slices.Sorted(maps.Keys(byLocal)) {
+		logs := outputOf(from, task, container.Output{File: byLocal[local]})
+		failures = append(failures, writeWhole(local, func(w io.Writer) error { return copyWhole(ctx, w, logs, true) }))
+	}
+	return errors.Join(failures...)
+}

@@ -14,7 +14,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/base/config"
 	"sublet.example/sublet/internal/base/gctune"
 	"sublet.example/sublet/internal/base/metrics"
@@ -39,14 +38,18 @@ type brokerCmd struct {
 }
 
 type leaseBound struct {
-	MaxLease time.Duration `default:"10m" placeholder:"TIME" help:"The longest lease that any broker gives, from 30s to 10m. After a restore of the ledger, no work starts for that long. Set it alike everywhere (default: ${default})."`
+	MaxLease *time.Duration `placeholder:"TIME" help:"The longest lease that a policy may give, from 30s to 10m. After a restore of the ledger, no work starts for that long. Set it alike everywhere (default: 30s)."`
 }
 
-func (b leaseBound) checkLease() error {
-	if b.MaxLease < grant.DefaultLease.Expiry || b.MaxLease > ledger.MaxLease {
-		return fmt.Errorf("--max-lease: must be from %v to %v", grant.DefaultLease.Expiry, ledger.MaxLease)
+// maxLease returns zero if the flag is not set.
+func (b leaseBound) maxLease() (time.Duration, error) {
+	switch {
+	case b.MaxLease == nil:
+		return 0, nil
+	case *b.MaxLease < ledger.DefaultMaxLease || *b.MaxLease > ledger.MaxLease:
+		return 0, fmt.Errorf("--max-lease: must be from %v to %v", ledger.DefaultMaxLease, ledger.MaxLease)
 	}
-	return nil
+	return *b.MaxLease, nil
 }
 
 func (*brokerCmd) Help() string {
@@ -81,11 +84,11 @@ func (c *brokerCmd) Run(ctx context.Context, log *slog.Logger) error {
 
 // options checks the flags and opens the broker's ports. Self has no address if the broker is no member.
 func (c *brokerCmd) options(log *slog.Logger) (o server.Options, self member.Peer, err error) {
-	o = server.Options{Members: c.Members, MaxLease: c.MaxLease, Grace: c.Grace, Logger: log}
+	o = server.Options{Members: c.Members, Grace: c.Grace, Logger: log}
 	if o.MaxLinks, err = c.maxLinks(); err != nil {
 		return o, self, fmt.Errorf("--max-links: %w", err)
 	}
-	if err = c.checkLease(); err != nil {
+	if o.MaxLease, err = c.maxLease(); err != nil {
 		return o, self, err
 	}
 	if o.Store, err = c.Open(); err != nil {

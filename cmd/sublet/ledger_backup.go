@@ -54,7 +54,8 @@ func (*ledgerRestoreCmd) Help() string {
 }
 
 func (c *ledgerRestoreCmd) Run() error {
-	if err := c.checkLease(); err != nil {
+	maxLease, err := c.maxLease()
+	if err != nil {
 		return badInput(err)
 	}
 	self, err := c.self()
@@ -70,7 +71,7 @@ func (c *ledgerRestoreCmd) Run() error {
 	if err != nil {
 		return badInput(fmt.Errorf("%s: %w", c.File, err))
 	}
-	cluster, err := member.Restore(c.Data, self.Name, c.Members, backup, c.MaxLease)
+	cluster, err := member.Restore(c.Data, self.Name, c.Members, backup, maxLease)
 	return say(err, "Restored into %s, as cluster %016x. Start the other members with empty folders.\n"+
 		"No work starts until the brokers' --max-lease has passed, as forgotten containers may still run.", c.Data, uint64(cluster))
 }

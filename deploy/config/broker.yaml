@@ -2,4 +2,4 @@
 # What /etc/sublet/cluster.env sets comes first.
 certs: /etc/sublet/broker
 # no-member: true
-# max-lease: 30s # If no pool has a longer lease. A restore of the ledger then stops new work for 36 s, not 10 minutes.
+# max-lease: 5m # If a pool needs a lease of over 30s. A restore of the ledger then stops new work for that long.

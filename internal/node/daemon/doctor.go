@@ -19,8 +19,8 @@ import (
 
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/node/cgroup"
+	"sublet.example/sublet/internal/node/image"
 	"sublet.example/sublet/internal/node/linux"
-	"sublet.example/sublet/internal/node/runner/image"
 )
 
 // Verdict is how one check came out.

@@ -6,7 +6,7 @@ import (
 	"context"
 	"time"
 
-	"sublet.example/sublet/internal/node/runner/image"
+	"sublet.example/sublet/internal/node/image"
 	"sublet.example/sublet/mono"
 )
 

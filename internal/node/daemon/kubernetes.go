@@ -13,11 +13,11 @@ import (
 	"sublet.example/sublet/internal/kube/kubeapi"
 	"sublet.example/sublet/internal/kube/registryauth"
 	"sublet.example/sublet/internal/node/cgroup"
+	"sublet.example/sublet/internal/node/image"
 	"sublet.example/sublet/internal/node/kubelet"
 	"sublet.example/sublet/internal/node/linux"
 	"sublet.example/sublet/internal/node/network"
 	"sublet.example/sublet/internal/node/runner"
-	"sublet.example/sublet/internal/node/runner/image"
 )
 
 // Kubernetes holds the flags for a machine with a kubelet. Its pods and its thresholds are found without any.

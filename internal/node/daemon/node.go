@@ -23,10 +23,10 @@ import (
 	"sublet.example/sublet/internal/node/agent"
 	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/internal/node/image"
 	"sublet.example/sublet/internal/node/kubelet"
 	"sublet.example/sublet/internal/node/linux"
 	"sublet.example/sublet/internal/node/planner"
-	"sublet.example/sublet/internal/node/runner/image"
 	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/internal/pki/authority"
 )

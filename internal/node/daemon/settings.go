@@ -20,10 +20,10 @@ import (
 	"sublet.example/sublet/internal/base/config"
 	"sublet.example/sublet/internal/base/store/bucket"
 	"sublet.example/sublet/internal/node/cgroup"
+	"sublet.example/sublet/internal/node/image"
 	"sublet.example/sublet/internal/node/linux"
 	"sublet.example/sublet/internal/node/network"
 	"sublet.example/sublet/internal/node/runner"
-	"sublet.example/sublet/internal/node/runner/image"
 	"sublet.example/sublet/internal/node/runner/seccomp"
 	"sublet.example/sublet/internal/pki"
 )

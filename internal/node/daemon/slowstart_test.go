@@ -16,8 +16,8 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/image"
 	"sublet.example/sublet/internal/node/linux/linuxtest"
-	"sublet.example/sublet/internal/node/runner/image"
 )
 
 func TestAnAgentThatIsStoppedDuringALongPullLosesNoContainer(t *testing.T) {

@@ -21,9 +21,9 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/internal/node/image"
 	"sublet.example/sublet/internal/node/linux/linuxtest"
 	"sublet.example/sublet/internal/node/runner"
-	"sublet.example/sublet/internal/node/runner/image"
 )
 
 func TestAnImageRunsThroughContainerd(t *testing.T) {

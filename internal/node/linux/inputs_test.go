@@ -9,8 +9,8 @@ import (
 	oci "github.com/opencontainers/image-spec/specs-go/v1"
 
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/node/image"
 	"sublet.example/sublet/internal/node/linux/linuxtest"
-	"sublet.example/sublet/internal/node/runner/image"
 )
 
 // linkedImage opens a node with a store, and returns the specs of an image that has the usual links to /run and /dev/shm.

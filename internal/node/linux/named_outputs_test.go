@@ -10,8 +10,8 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/image"
 	"sublet.example/sublet/internal/node/linux/linuxtest"
-	"sublet.example/sublet/internal/node/runner/image"
 )
 
 func (r *rig) expectFiles(id container.ID, s *container.Spec, want map[string]string) {

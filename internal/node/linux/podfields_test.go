@@ -13,9 +13,9 @@ import (
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/kube/clusterdns"
 	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/internal/node/image"
 	"sublet.example/sublet/internal/node/linux/linuxtest"
 	"sublet.example/sublet/internal/node/network"
-	"sublet.example/sublet/internal/node/runner/image"
 )
 
 func TestNothingReadOnlyCanBeChangedButAFolderInsideItCan(t *testing.T) {

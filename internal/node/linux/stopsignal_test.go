@@ -8,8 +8,8 @@ import (
 	oci "github.com/opencontainers/image-spec/specs-go/v1"
 
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/node/image"
 	"sublet.example/sublet/internal/node/linux/linuxtest"
-	"sublet.example/sublet/internal/node/runner/image"
 )
 
 func TestAnImagesOwnProgramGetsItsStopSignal(t *testing.T) {

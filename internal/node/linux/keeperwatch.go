@@ -15,7 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"sublet.example/sublet/internal/node/host"
-	"sublet.example/sublet/internal/node/runner"
+	"sublet.example/sublet/internal/node/proc"
 	"sublet.example/sublet/mono"
 )
 
@@ -127,7 +127,7 @@ func (k *keeperWatch) run(ctx context.Context) {
 func (k *keeperWatch) revive(silence time.Duration) {
 	pid := k.holder()
 	if pid > 0 && silence >= keeperFrozen && time.Since(k.killedAt) >= keeperFrozen {
-		if p, err := runner.OpenProcess(pid); err == nil {
+		if p, err := proc.Open(pid); err == nil {
 			if k.holder() == pid { // So the handle is the keeper's.
 				k.cfg.Log.Warn("the keeper is frozen; killing it", "pid", pid)
 				k.killedAt = time.Now()

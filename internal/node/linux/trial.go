@@ -14,7 +14,7 @@ import (
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/node/host"
-	"sublet.example/sublet/internal/node/runner"
+	"sublet.example/sublet/internal/node/proc"
 	"sublet.example/sublet/mono"
 )
 
@@ -53,7 +53,7 @@ func (h *Host) runTrial(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
 	spec := &container.Spec{
-		Command: []string{runner.Shell, "-c", "echo ok >/tmp/file && exit " + strconv.Itoa(code)},
+		Command: []string{proc.Shell, "-c", "echo ok >/tmp/file && exit " + strconv.Itoa(code)},
 		Request: grant.Resources{CPU: grant.Core, Memory: 64 * grant.MiB},
 	}
 	for started := false; ; started = true {

@@ -20,7 +20,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"sublet.example/sublet/internal/node/runner"
+	"sublet.example/sublet/internal/node/proc"
 )
 
 // GatewayName is the name under which an agent runs its own program as the gateway.
@@ -76,7 +76,7 @@ func runGateway(user, group string) error {
 		}
 		if len(files) == handedFiles {
 			containers.Go(func() {
-				if serve(files[0], runner.ProcessFrom(files[1]), report{files[3]}, may) {
+				if serve(files[0], proc.FromPidfd(files[1]), report{files[3]}, may) {
 					freeMemorySoon()
 				}
 				_, _ = files[2].Close(), files[3].Close()
@@ -108,7 +108,7 @@ func receive(conn *net.UnixConn) (files []*os.File, may reach, err error) {
 }
 
 // serve passes on one container's traffic until it has ended. Most never send any, and then cost only two goroutines.
-func serve(tun *os.File, waiter *runner.Process, to report, may reach) (sentAny bool) {
+func serve(tun *os.File, waiter *proc.Process, to report, may reach) (sentAny bool) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	alive, exited := context.WithCancel(ctx)

@@ -33,6 +33,7 @@ import (
 	"sublet.example/sublet/internal/base/tick"
 	"sublet.example/sublet/internal/kube/clusterdns"
 	"sublet.example/sublet/internal/node/cgroup"
+	"sublet.example/sublet/internal/node/proc"
 	"sublet.example/sublet/internal/node/runner"
 	"sublet.example/sublet/mono"
 )
@@ -68,7 +69,7 @@ type Private struct {
 
 // guest is a container.
 type guest struct {
-	waiter  *runner.Process // Its first process. Nil while it starts, and once that has exited.
+	waiter  *proc.Process   // Its first process. Nil while it starts, and once that has exited.
 	gateway *gatewayProcess // Nil if it has none of this agent's.
 	mending bool
 }
@@ -113,7 +114,7 @@ func (n *Private) Close() {
 }
 
 // Enclose implements [runner.Network].
-func (n *Private) Enclose(path string, start func() (*runner.Process, error)) (waiter *runner.Process, err error) {
+func (n *Private) Enclose(path string, start func() (*proc.Process, error)) (waiter *proc.Process, err error) {
 	n.Adopt(path, nil) // First, so that its gateway is not dismissed.
 	gateway, err := n.liveGateway()
 	if err != nil {
@@ -150,7 +151,7 @@ func (n *Private) Enclose(path string, start func() (*runner.Process, error)) (w
 }
 
 // Adopt implements [runner.Network].
-func (n *Private) Adopt(path string, waiter *runner.Process) {
+func (n *Private) Adopt(path string, waiter *proc.Process) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.guests[path] = &guest{waiter: waiter}
@@ -219,7 +220,7 @@ func (n *Private) dismiss() {
 		if n.gateway != nil {
 			n.gateway.dismissed.Store(true)
 		}
-		runner.KillAndFree(n.group)
+		proc.KillAndFree(n.group)
 	}
 }
 
@@ -242,7 +243,7 @@ func (n *Private) mend() {
 }
 
 // reconnect returns nil if it should be tried again. The kernel lets only one process at a time have a tun device.
-func (n *Private) reconnect(path string, waiter *runner.Process) *gatewayProcess {
+func (n *Private) reconnect(path string, waiter *proc.Process) *gatewayProcess {
 	inside := func(f func() error) error {
 		n.entering.Lock()
 		defer n.entering.Unlock()
@@ -280,7 +281,7 @@ func (n *Private) reconnect(path string, waiter *runner.Process) *gatewayProcess
 }
 
 // hand gives the gateway a container. It never waits long for one that is starved.
-func (n *Private) hand(g *gatewayProcess, tun int, waiter *runner.Process, to report) error {
+func (n *Private) hand(g *gatewayProcess, tun int, waiter *proc.Process, to report) error {
 	may := reach{SparePods: n.SparePods != nil && n.SparePods()}
 	if may.SparePods {
 		n.checked.Do(func() {

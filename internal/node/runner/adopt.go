@@ -13,10 +13,11 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/node/cgroup"
+	"sublet.example/sublet/internal/node/proc"
 )
 
 func (r *Runner) adoptRunning() error {
-	if err := withholdFiles(); err != nil { // Waiters and holders outlive this process, and must not keep a lock that it was given.
+	if err := proc.WithholdFiles(); err != nil { // Waiters and holders outlive this process, and must not keep a lock that it was given.
 		return err
 	}
 	if err := cmp.Or(r.at.setMargin(r.cfg.DiskReserve), r.watchDisk()); err != nil {
@@ -62,7 +63,7 @@ func (r *Runner) adoptRunning() error {
 			}
 		}
 		begin = append(begin, func() {
-			r.supervise(t, log, false, func() (*Process, *cgroup.OOMWatch, error) { return waiter, oom, nil })
+			r.supervise(t, log, false, func() (*proc.Process, *cgroup.OOMWatch, error) { return waiter, oom, nil })
 		})
 	}
 	for _, supervise := range begin { // None may end until all are known, or it would pass for the last.

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"sublet.example/sublet/internal/node/cgroup"
+	"sublet.example/sublet/internal/node/proc"
 	"sublet.example/sublet/mono"
 )
 
@@ -29,8 +30,8 @@ func (c *census) done() bool { return len(c.left) == 0 || len(c.running) == most
 func (c *census) take(most int) (read int) {
 	for ; read < most && !c.done(); read++ {
 		thread := c.left[0]
-		status, _ := readStatus(thread)
-		if c.left, c.launching = c.left[1:], c.launching || status.launcher; status.state == running {
+		status, _ := proc.ReadStatus(thread)
+		if c.left, c.launching = c.left[1:], c.launching || status.Launcher; status.State == proc.Running {
 			c.running = append(c.running, thread)
 		}
 	}
@@ -56,18 +57,18 @@ const noneYet = -1
 
 // censuses is the containers' newest. The zero value is ready, for one goroutine at a time.
 type censuses struct {
-	reads  procReads // Any goroutine may use this.
+	reads  proc.Budget // Any goroutine may use this.
 	newest map[*task]*census
 }
 
 // take goes on with each container's census, and returns the results that it has.
 func (all *censuses) take(now mono.Time, cores float64, due []*task) map[*task]int {
-	all.reads.refill(now, cores)
+	all.reads.Refill(now, cores)
 	maps.DeleteFunc(all.newest, func(_ *task, c *census) bool { return now.Sub(c.at) > 4*askEvery })
 	results := map[*task]int{}
 	for i, t := range due {
 		c := all.resume(now, t)
-		switch all.reads.spend(c.take(all.reads.left() / (len(due) - i))); {
+		switch all.reads.Spend(c.take(all.reads.Left() / (len(due) - i))); {
 		case c.done():
 			results[t] = c.result()
 		case len(c.running) == 0 && now.Sub(c.began) > askEvery:

@@ -15,6 +15,7 @@ import (
 
 	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/internal/node/proc"
 	"sublet.example/sublet/mono"
 )
 
@@ -53,7 +54,7 @@ func TestManyIdleThreadsAreReadSlowlyAndHoldUpNoOtherContainer(t *testing.T) {
 			}
 		}
 	}
-	const paced = 2 * crowd * time.Second / threadReads
+	const paced = 2 * crowd * time.Second / proc.ReadsPerCore
 	if last := max(seen[a], seen[b]); len(seen) < 3 || seen[few] != host.Step || last < paced-askEvery || last > paced {
 		t.Errorf("the large ones were seen after %v and %v, and the small one after %v", seen[a], seen[b], seen[few])
 	}

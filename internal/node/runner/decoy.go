@@ -22,6 +22,7 @@ import (
 	"sublet.example/sublet/internal/base/tick"
 	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/internal/node/proc"
 )
 
 const (
@@ -109,12 +110,12 @@ func (d *Decoy) standUntilOutranked(wanted context.Context, dying cgroup.Group) 
 func (d *Decoy) stand(wanted context.Context, dying cgroup.Group, padding grant.Bytes) error {
 	runtime.LockOSThread() // A tracer is a thread.
 	defer runtime.UnlockOSThread()
-	cmd := exec.Command(Shell, "-c", ":", decoyArg)
+	cmd := exec.Command(proc.Shell, "-c", ":", decoyArg)
 	if padding > 0 {
 		cmd = &exec.Cmd{Path: d.Launcher, Args: []string{"sublet-keeper", decoyArg, strconv.FormatInt(int64(padding), 10)}}
 	}
 	cmd.Dir, cmd.Env, cmd.SysProcAttr = "/", []string{"GOMAXPROCS=1"}, &syscall.SysProcAttr{Ptrace: true, Setsid: true}
-	if err := fork(cmd); err != nil {
+	if err := proc.Start(cmd); err != nil {
 		return err
 	}
 	defer cmd.Process.Release() //nolint:errcheck // It has been reaped.

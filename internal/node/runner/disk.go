@@ -7,9 +7,9 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"syscall"
 
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/node/proc"
 )
 
 // A container's record and exit code are in memory, and its results are on a disk, which may have been replaced or put
@@ -27,20 +27,6 @@ const (
 	stampFile  = "stamp" // Its length counts the stamps, as does that of its twin in the run folder.
 )
 
-type inode struct{ Device, Number uint64 }
-
-func inodeOf(path string) (inode, error) {
-	info, err := os.Stat(path)
-	if err != nil {
-		return inode{}, err
-	}
-	return inodeIn(info.Sys().(*syscall.Stat_t)), nil
-}
-
-func inodeIn(stat *syscall.Stat_t) inode {
-	return inode{uint64(stat.Dev), stat.Ino} //nolint:unconvert // Its type depends on the architecture.
-}
-
 func exists(path string) bool {
 	_, err := os.Stat(path)
 	return err == nil
@@ -54,7 +40,7 @@ func (r *Runner) makeScratch(t *task) error {
 			made.DiskFault, err = r.at.lastDiskFault()
 		}
 		if err == nil {
-			made.Scratch, err = inodeOf(dir)
+			made.Scratch, err = proc.InodeOf(dir)
 		}
 		if err = cmp.Or(err, r.at.checkRoom(dir)); t.doomed.Err() != nil {
 			_ = os.Remove(dir) // The task may have been cleared away first.
@@ -73,9 +59,9 @@ func (r *Runner) checkScratch(t *task) error {
 	if stamps := length(t.folder.path(stampFile)); length(filepath.Join(dir, stampFile)) < stamps {
 		return errOtherDisk
 	}
-	now, err := inodeOf(dir)
+	now, err := proc.InodeOf(dir)
 	sound := err == nil && now == t.record.Scratch && (!exited || exists(filepath.Join(dir, exitedFile)))
-	if t.record.Scratch == (inode{}) { // It never began, or began under 0.1, which leaves only the folders to go by.
+	if t.record.Scratch == (proc.Inode{}) { // It never began, or began under 0.1, which leaves only the folders to go by.
 		sound = !exited || err == nil || t.settled() && exists(r.logs.folder(t.record.ID))
 	}
 	if !sound {

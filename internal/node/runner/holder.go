@@ -4,7 +4,6 @@ package runner
 
 import (
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -13,6 +12,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"sublet.example/sublet/internal/node/proc"
 )
 
 // The kernel drops what is in a FIFO when its last file closes. So each container has a holder: a shell outside it that
@@ -60,7 +61,7 @@ func holdOutput(f folder) (held heldOutput) {
 	return held
 }
 
-func (h heldOutput) unread() bool { return slices.ContainsFunc(h, readable) }
+func (h heldOutput) unread() bool { return slices.ContainsFunc(h, proc.Readable) }
 
 func (h heldOutput) close() {
 	for _, fd := range h {
@@ -89,14 +90,12 @@ func (f folder) startHolder() error {
 	for _, fd := range held {
 		files = append(files, uintptr(fd))
 	}
-	forking.Lock()
-	pid, err := syscall.ForkExec(Shell, []string{"sh", "-c", "read -r _", "sublet-holder", filepath.Base(string(f))},
+	pid, err := proc.StartShell([]string{"sh", "-c", "read -r _", "sublet-holder", filepath.Base(string(f))},
 		&syscall.ProcAttr{Dir: "/", Files: files, Sys: &syscall.SysProcAttr{Setsid: true}})
-	forking.Unlock()
 	if err != nil {
-		return fmt.Errorf("starting %s: %w", Shell, err)
+		return err
 	}
-	holder, err := OpenProcess(pid)
+	holder, err := proc.Open(pid)
 	if err == nil {
 		go func() {
 			holder.Wait()

@@ -19,7 +19,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"sublet.example/sublet/container"
-	"sublet.example/sublet/internal/node/cgroup"
+	"sublet.example/sublet/internal/node/proc"
 )
 
 // usualSlack is how many nanoseconds late the kernel may wake a thread, by default.
@@ -100,13 +100,13 @@ func launch() error {
 	if err := os.WriteFile("/proc/self/oom_score_adj", []byte("1000"), 0); err != nil { // The kernel kills batch first.
 		return NodeFault(err)
 	}
-	if err := cmp.Or(withholdFiles(), syscall.Setgroups(nil), useEveryCPU(0), p.openStreams()); err != nil {
+	if err := cmp.Or(proc.WithholdFiles(), syscall.Setgroups(nil), proc.UseEveryCPU(0), p.openStreams()); err != nil {
 		return NodeFault(err)
 	}
 	if err := inScratch(p.Scratch, p.enterRoot); err != nil {
 		return err
 	}
-	becomeIdle()
+	proc.BecomeIdle()
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, usualSlack, 0, 0, 0) // Some threads of the agent pass on more. Only its timers would be late.
 	if err := p.dropPrivileges(); err != nil {
 		return err
@@ -115,22 +115,6 @@ func launch() error {
 		return NodeFault(fmt.Errorf("loading the seccomp filter: %w", err))
 	}
 	return p.exec()
-}
-
-// useEveryCPU undoes any pinning of the agent, for a thread or, given 0, the caller. The kernel leaves out what the container's cpuset does not have.
-func useEveryCPU(thread int) error {
-	var cpus unix.CPUSet
-	cpus.Fill()
-	every := cpus
-	list, _ := os.ReadFile("/sys/devices/system/cpu/isolated")
-	isolated, _ := cgroup.ParseCPUs(strings.TrimSpace(string(list))) // Most machines have none.
-	for _, cpu := range isolated {
-		cpus.Clear(cpu)
-	}
-	if unix.SchedSetaffinity(thread, &cpus) == nil {
-		return nil
-	}
-	return os.NewSyscallError("sched_setaffinity", unix.SchedSetaffinity(thread, &every)) // The node is made of isolated CPUs.
 }
 
 // filterSyscalls fails on an empty filter. The flag keeps kernels before 5.16 from slowing the command with
@@ -220,7 +204,7 @@ func (p *plan) exec() error {
 		}
 		return err
 	}
-	if err := inOrder(resetSignals, func() error { return unix.Ftruncate(failureFD, 0) }); err != nil { // From here on, the exit code is the command's.
+	if err := inOrder(proc.ResetSignals, func() error { return unix.Ftruncate(failureFD, 0) }); err != nil { // From here on, the exit code is the command's.
 		return NodeFault(err)
 	}
 	return &fs.PathError{Op: "exec", Path: program, Err: syscall.Exec(program, p.Argv, p.Env)}

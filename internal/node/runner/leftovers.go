@@ -15,6 +15,7 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/base/tick"
+	"sublet.example/sublet/internal/node/proc"
 )
 
 // A command may exit while a process that it started still has its output in hand, as after `exec > >(tee log)`. Nothing that
@@ -27,6 +28,7 @@ const (
 	leftoverGrace, leftoverLimit = 5 * time.Second, time.Minute
 	// heldUpSlowing is how much longer both are while the container waits for CPU.
 	heldUpSlowing = 10
+	readsAtOnce   = 20
 )
 
 var (
@@ -49,11 +51,11 @@ func (r *Runner) endLeftovers(ctx context.Context) {
 	})
 }
 
-func (t *task) lookAtLeftovers(reads *procReads, succeeded bool) {
+func (t *task) lookAtLeftovers(reads *proc.Budget, succeeded bool) {
 	t.liftDeadline()
 	if t.record.KillLeftovers {
 		if t.leftFor += leftoverLook; t.leftFor > leftoverLook { // Until they are gone, a kill would still fail it.
-			signalGroup(t.group, unix.SIGKILL, t.waiterPID())
+			proc.SignalGroup(t.group, unix.SIGKILL, t.waiterPID())
 		}
 		return
 	}
@@ -69,21 +71,21 @@ func (t *task) lookAtLeftovers(reads *procReads, succeeded bool) {
 	switch daemons, other := look.daemons(); {
 	case other == nil && t.leftFor < 2*leftoverLimit: // A daemon may fork faster than it is killed.
 		t.endedSessions = look.sessions
-		signalSome(t.group, unix.SIGKILL, func(pid int) bool { return slices.Contains(daemons, pid) && look.isDetached(pid) })
+		proc.SignalSome(t.group, unix.SIGKILL, func(pid int) bool { return slices.Contains(daemons, pid) && look.isDetached(pid) })
 	case t.leftFor < leftoverLimit:
-		t.leftFor += readTime(look.files) // So long looks are few.
+		t.leftFor += proc.ReadTime(look.files) // So long looks are few.
 	case succeeded:
 		t.kill(container.End{Reason: container.OverDisk, Detail: fmt.Sprintf(
 			"its command exited and left %v, so its output may not be whole; have the command wait for that, or kill it", cmp.Or(other, errAwake))})
 	default:
-		signalGroup(t.group, unix.SIGKILL, t.waiterPID())
+		proc.SignalGroup(t.group, unix.SIGKILL, t.waiterPID())
 	}
 }
 
 // leftoverLooker is one look at what a command has left behind.
 type leftoverLooker struct {
 	*task
-	reads    *procReads
+	reads    *proc.Budget
 	files    int          // Read so far.
 	sessions map[int]bool // Those that may be a daemon's, by their leaders.
 }
@@ -97,7 +99,7 @@ func (l *leftoverLooker) isDetached(pid int) bool {
 
 func (l *leftoverLooker) pay() {
 	if l.files++; l.files%readsAtOnce == 0 {
-		l.reads.await(readsAtOnce)
+		l.reads.Await(readsAtOnce)
 	}
 }
 
@@ -117,7 +119,7 @@ func (l *leftoverLooker) daemons() (daemons []int, _ error) {
 	for _, pid := range pids {
 		if l.isDetached(pid) {
 			daemons = append(daemons, pid)
-		} else if status, there := readStatus(pid); there && !status.root { // Only the waiter and its sleep are root's.
+		} else if status, there := proc.ReadStatus(pid); there && !status.Root { // Only the waiter and its sleep are root's.
 			return nil, errAttached
 		}
 	}
@@ -131,27 +133,27 @@ func (l *leftoverLooker) daemons() (daemons []int, _ error) {
 
 func (l *leftoverLooker) checkDaemon(pid int) error {
 	l.pay()
-	if status, _ := readStatus(pid); status.state != sleeping { // Nor can the files be listed once its first thread has exited.
+	if status, _ := proc.ReadStatus(pid); status.State != proc.Sleeping { // Nor can the files be listed once its first thread has exited.
 		return errAwake
 	}
-	var outputs []inode
+	var outputs []proc.Inode
 	for _, name := range []string{outputFile, stderrFile} {
-		if stream, err := inodeOf(l.folder.path(name)); err == nil {
+		if stream, err := proc.InodeOf(l.folder.path(name)); err == nil {
 			outputs = append(outputs, stream)
-		} else if !isGone(err) {
+		} else if !proc.IsGone(err) {
 			return errHoldsOutput
 		}
 	}
 	for _, inScratch := range l.record.Outputs {
 		l.pay()
-		file, err := statxAs(pid, asSeen(inScratch, l.record.Checkpoint))
+		file, err := proc.StatxAs(pid, asSeen(inScratch, l.record.Checkpoint))
 		if err != nil {
 			return errOwesOutput
 		}
-		outputs = append(outputs, inodeInStatx(file))
+		outputs = append(outputs, proc.InodeInStatx(file))
 	}
-	for file, err := range heldFiles(pid, len(l.record.Outputs) > 0) {
-		if l.pay(); err != nil || slices.Contains(outputs, inodeInStatx(file)) {
+	for file, err := range proc.HeldFiles(pid, len(l.record.Outputs) > 0) {
+		if l.pay(); err != nil || slices.Contains(outputs, proc.InodeInStatx(file)) {
 			return errHoldsOutput
 		}
 	}

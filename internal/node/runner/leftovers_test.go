@@ -14,13 +14,14 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/internal/node/proc"
 	"sublet.example/sublet/mono"
 )
 
 func TestADaemonThatIsAwakeIsNotEnded(t *testing.T) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	look := leftoverLooker{task: &task{folder: folder(t.TempDir())}, reads: new(procReads)}
+	look := leftoverLooker{task: &task{folder: folder(t.TempDir())}, reads: new(proc.Budget)}
 	if err := look.checkDaemon(unix.Gettid()); !errors.Is(err, errAwake) {
 		t.Errorf("one that runs gave %v", err)
 	}
@@ -40,24 +41,24 @@ func TestLeftoversThatWaitForCPUHaveLonger(t *testing.T) {
 
 func TestLooksAtLeftoversAndCensusesShareOneAllowance(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var reads procReads
+		var reads proc.Budget
 		var looks sync.WaitGroup
 		looks.Go(func() {
 			look := leftoverLooker{reads: &reads}
-			for range 5 * threadReads {
+			for range 5 * proc.ReadsPerCore {
 				look.pay()
 			}
 		})
 		var counted int
-		reads.at = mono.Time(time.Hour)
+		reads.Refill(mono.Time(time.Hour), 0)
 		for age := host.Step; age <= 10*time.Second; age += host.Step {
 			time.Sleep(host.Step - time.Nanosecond)
-			reads.refill(mono.Time(time.Hour+age), 1)
-			left := reads.left()
-			reads.spend(left)
+			reads.Refill(mono.Time(time.Hour+age), 1)
+			left := reads.Left()
+			reads.Spend(left)
 			counted += left
 		}
-		if looks.Wait(); counted < 5*threadReads-readsAtOnce || counted > 5*threadReads+readsAtOnce {
+		if looks.Wait(); counted < 5*proc.ReadsPerCore-readsAtOnce || counted > 5*proc.ReadsPerCore+readsAtOnce {
 			t.Errorf("of ten seconds' reads, half of which a look took, censuses had %d", counted)
 		}
 	})
@@ -67,7 +68,7 @@ func TestALeftoverThatIsNoDaemonFailsItsTaskAfterAMinute(t *testing.T) {
 	left := newTask(Layout{RunDir: t.TempDir()}, record{ID: "left"})
 	var waited time.Duration
 	for ; left.doomed.Err() == nil && waited < time.Hour; waited += leftoverLook {
-		left.lookAtLeftovers(new(procReads), true)
+		left.lookAtLeftovers(new(proc.Budget), true)
 	}
 	if end := left.snapshot().End; waited != time.Minute || end.Reason != container.OverDisk {
 		t.Errorf("after %v it ended as %+v", waited, end)

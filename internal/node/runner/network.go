@@ -6,13 +6,11 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"os"
 	"path/filepath"
-
-	"golang.org/x/sys/unix"
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/node/cgroup"
+	"sublet.example/sublet/internal/node/proc"
 )
 
 // Network gives each container a network of its own. It is safe for concurrent use. It knows a container by the path of
@@ -21,9 +19,9 @@ type Network interface {
 	// Open comes first. Any process that the Network needs runs in group, as user.
 	Open(group cgroup.Group, user User, log *slog.Logger)
 	// Enclose calls start on a thread that is in a new network namespace. Release must follow, also after an error.
-	Enclose(path string, start func() (*Process, error)) (*Process, error)
+	Enclose(path string, start func() (*proc.Process, error)) (*proc.Process, error)
 	// Adopt takes on a container that an earlier agent enclosed, with a nil waiter if it has exited. All come before any Release.
-	Adopt(path string, waiter *Process)
+	Adopt(path string, waiter *proc.Process)
 	// AwaitDelivery returns nil once all that a container sent before its exit has arrived, or its destination would not take it.
 	AwaitDelivery(ctx context.Context, path string) error
 	// Release lets go of a container that has ended, and reports whether the node broke its connections. What one that
@@ -41,12 +39,12 @@ const networkFile = "network"
 // nodeNetwork shares the node's.
 type nodeNetwork struct{}
 
-func (nodeNetwork) Enclose(_ string, start func() (*Process, error)) (*Process, error) {
+func (nodeNetwork) Enclose(_ string, start func() (*proc.Process, error)) (*proc.Process, error) {
 	return start()
 }
 
 func (nodeNetwork) Open(cgroup.Group, User, *slog.Logger)       {}
-func (nodeNetwork) Adopt(string, *Process)                      {}
+func (nodeNetwork) Adopt(string, *proc.Process)                 {}
 func (nodeNetwork) AwaitDelivery(context.Context, string) error { return nil }
 func (nodeNetwork) Release(string, bool) bool                   { return false }
 func (nodeNetwork) NameFiles() map[string]string                { return nil }
@@ -74,18 +72,6 @@ func (r *Runner) release(t *task, end container.End) container.End {
 	return end
 }
 
-// KillAndFree kills a group's processes, and frees their memory on the caller's CPU, since they may get none.
-func KillAndFree(g cgroup.Group) {
-	signalGroup(g, unix.SIGKILL, 0)
-	pids, _ := g.Processes() // A group that is gone has none.
-	for _, pid := range pids {
-		if p, err := OpenProcess(pid); err == nil {
-			p.release() // It does nothing to a process that was not killed.
-			p.Close()
-		}
-	}
-}
-
 // The groups beside batch's.
 const (
 	GatewaySuffix = "-gateway"
@@ -102,19 +88,4 @@ func (l Layout) RemoveHelpers() error {
 	l.stopStamper()
 	gateway, probe := l.Batch.Child(l.besideBatch(GatewaySuffix)), l.Batch.Leaf(l.besideBatch(ProbeSuffix))
 	return errors.Join(Destroy(gateway, gateway), Destroy(probe, probe))
-}
-
-// ProcessFrom returns the handle that a pidfd is.
-func ProcessFrom(pidfd *os.File) *Process { return &Process{pidfd} }
-
-// Use calls f with the process's pidfd, unless the handle is closed.
-func (p *Process) Use(f func(pidfd int) error) error {
-	raw, err := p.pidfd.SyscallConn()
-	if err != nil {
-		return err
-	}
-	if closed := raw.Control(func(fd uintptr) { err = f(int(fd)) }); closed != nil {
-		return closed
-	}
-	return err
 }

@@ -21,6 +21,7 @@ import (
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/base/store"
+	"sublet.example/sublet/internal/node/proc"
 )
 
 func (s *logStore) filePath(id container.ID, name string) string {
@@ -149,7 +150,7 @@ var errNoExit = errors.New("its output was not kept")
 // keepOutput holds back the end of a container that exits by itself until its output is on the disk and in the store, so
 // that no task succeeds whose result is lost. It returns nil only then. Meanwhile the container stays Live, so a kill cuts
 // this short.
-func (r *Runner) keepOutput(t *task, waiter *Process, seal func() error) error {
+func (r *Runner) keepOutput(t *task, waiter *proc.Process, seal func() error) error {
 	done := make(chan error, 1) // A disk or a store that hangs must not hold up a kill.
 	go func() {
 		if waiter != nil {

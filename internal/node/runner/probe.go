@@ -14,6 +14,7 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/proc"
 	"sublet.example/sublet/mono"
 )
 
@@ -130,7 +131,7 @@ func (r *Runner) probe(ctx context.Context) error {
 			return errors.New(storePrefix + err.Error())
 		}
 	}
-	spec := &container.Spec{Command: []string{Shell, "-c", "echo >/tmp/file"}, Request: grant.Resources{CPU: grant.Core, Memory: 64 * grant.MiB}}
+	spec := &container.Spec{Command: []string{proc.Shell, "-c", "echo >/tmp/file"}, Request: grant.Resources{CPU: grant.Core, Memory: 64 * grant.MiB}}
 	t := newTask(r.at, record{Version: formatVersion, ID: probeID, Request: spec.Request, Started: mono.Now()})
 	t.group = r.at.Batch.Leaf(r.at.besideBatch(ProbeSuffix))
 	t.folder = folder(filepath.Join(r.at.RunDir, "probe"))

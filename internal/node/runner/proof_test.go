@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/node/proc"
 )
 
 // exitedTask returns a task that has written text to its output, and exited.
@@ -167,7 +168,7 @@ func TestTheLastOfTheOutputIsKeptHoweverMuchThePipeHolds(t *testing.T) {
 	var inPipe int64
 	_ = socket.Read(func(fd uintptr) bool { // Until the socket ends, or the pipe has no slot left.
 		for {
-			ready := readable(int(fd))
+			ready := proc.Readable(int(fd))
 			n, err := unix.Splice(int(fd), nil, held[0], nil, 1<<20, unix.SPLICE_F_NONBLOCK)
 			if n <= 0 {
 				return err == nil || ready

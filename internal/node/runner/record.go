@@ -26,6 +26,7 @@ import (
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/base/store"
 	"sublet.example/sublet/internal/node/cgroup"
+	"sublet.example/sublet/internal/node/proc"
 	"sublet.example/sublet/mono"
 )
 
@@ -91,7 +92,7 @@ type record struct {
 	Started       mono.Time
 	PID           int               // The waiter's.
 	Birth         string            // The waiter's start time, which tells it from a later process with its PID.
-	Scratch       inode             `json:",omitzero"`
+	Scratch       proc.Inode        `json:",omitzero"`
 	UID           int               `json:",omitempty"`
 	Began         mono.Time         `json:",omitempty"` // When the command was let go.
 	CPULimit      grant.MilliCPU    `json:",omitempty"`

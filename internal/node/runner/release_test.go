@@ -14,6 +14,7 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/proc"
 )
 
 // Between an upgrade and its restart, the old agent hands its plans to the new launcher.
@@ -48,7 +49,7 @@ func TestThePlanAndRecordOfTheSecondReleaseOpenWhole(t *testing.T) {
 	}
 	wantRecord := record{
 		Version: 1, ID: "q-7", Request: grant.Resources{CPU: 500, Memory: 768 * grant.MiB}, Started: 81234000000, PID: 4711, Birth: "8123",
-		Scratch: inode{2049, 77},
+		Scratch: proc.Inode{Device: 2049, Number: 77},
 		Began:   81250000000, Outputs: map[string]string{"/tmp/out": "tmp/out"}, Bounded: true, OwnNetwork: true, CheckpointKey: "q-1", Checkpoint: "/tmp/saved",
 		End: &container.End{Reason: container.Exited, Usage: container.Usage{Started: 1799240000000, Ended: 1799240002000, CPU: time.Second, Memory: 1 << 30}},
 	}

@@ -25,6 +25,7 @@ import (
 	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/internal/node/proc"
 	"sublet.example/sublet/mono"
 )
 
@@ -238,12 +239,12 @@ func (r *Runner) Start(id container.ID, spec *container.Spec) error {
 		t.record.Pool = r.cfg.Pool()
 	}
 	log := r.logs.begin(id)
-	r.supervise(t, log, spec.Image != "", func() (*Process, *cgroup.OOMWatch, error) { return r.start(t, log, spec, user) })
+	r.supervise(t, log, spec.Image != "", func() (*proc.Process, *cgroup.OOMWatch, error) { return r.start(t, log, spec, user) })
 	return nil
 }
 
 // supervise lists a task, and sees it through its life in the background.
-func (r *Runner) supervise(t *task, log *containerLog, image bool, start func() (*Process, *cgroup.OOMWatch, error)) {
+func (r *Runner) supervise(t *task, log *containerLog, image bool, start func() (*proc.Process, *cgroup.OOMWatch, error)) {
 	tidied := make(chan struct{})
 	if t.folder.commandExited() { // It exited while no agent ran.
 		t.liftDeadline()
@@ -362,7 +363,7 @@ func (r *Runner) Warn(id container.ID, why container.End) {
 		if err := t.folder.setMark(warnedFile, why); err != nil {
 			t.kill(why) // Its exit would pass for its own.
 		} else {
-			go signalGroup(t.group, cmp.Or(t.record.StopSignal, unix.SIGTERM), waiter)
+			go proc.SignalGroup(t.group, cmp.Or(t.record.StopSignal, unix.SIGTERM), waiter)
 		}
 	}
 	r.relist(t)

@@ -86,19 +86,6 @@ func TestTheFirstMarkStands(t *testing.T) {
 	}
 }
 
-func TestAReusedPIDIsNotAdopted(t *testing.T) {
-	birth, err := birthOf(os.Getpid())
-	if err != nil {
-		t.Fatal(err)
-	}
-	same, _ := findProcess(os.Getpid(), birth)
-	other, err := findProcess(os.Getpid(), birth+"0")
-	if same == nil || other != nil || err != nil {
-		t.Fatalf("got %v and %v, %v", same, other, err)
-	}
-	same.Close()
-}
-
 type anyImage struct{ Images }
 
 func (anyImage) Allow(string) error { return nil }

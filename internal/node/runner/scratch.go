@@ -12,6 +12,7 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/proc"
 )
 
 const (
@@ -77,7 +78,7 @@ func (r *Runner) killOnDiskFault() {
 // measureTree returns the disk space and the files beneath dir, on top of what is unnamed. It stops with an error once
 // either is past its bound.
 func measureTree(dir string, unnamed, bound grant.Bytes) (size grant.Bytes, files int64, err error) {
-	size, seen := unnamed, map[inode]bool{} // A file may have several names, or be moved ahead of the count.
+	size, seen := unnamed, map[proc.Inode]bool{} // A file may have several names, or be moved ahead of the count.
 	err = filepath.WalkDir(dir, func(_ string, entry fs.DirEntry, err error) error {
 		var info fs.FileInfo
 		if err == nil {
@@ -89,11 +90,11 @@ func measureTree(dir string, unnamed, bound grant.Bytes) (size grant.Bytes, file
 			return nil //nolint:nilerr // The container is changing its files as they are counted.
 		}
 		stat := info.Sys().(*syscall.Stat_t)
-		switch again := seen[inodeIn(stat)]; {
+		switch again := seen[proc.InodeIn(stat)]; {
 		case again && info.IsDir():
 			return fs.SkipDir
 		case !again:
-			seen[inodeIn(stat)], size = true, size+grant.Bytes(stat.Blocks*blockSize)
+			seen[proc.InodeIn(stat)], size = true, size+grant.Bytes(stat.Blocks*blockSize)
 		}
 		switch files++; {
 		case size > bound:

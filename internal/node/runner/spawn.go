@@ -12,16 +12,13 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
-	"sync"
 	"syscall"
 
 	"golang.org/x/sys/unix"
 
 	"sublet.example/sublet/internal/node/collapse"
+	"sublet.example/sublet/internal/node/proc"
 )
-
-// Shell runs each container's waiter.
-const Shell = "/bin/sh"
 
 // waiterScript is the first process of each container: $1 is the launcher, $2 its exitedFile, $3 its folder, and the rest
 // are the v1 cgroups to join. It stays root, out of the command's reach, and reaps orphans while it waits. A shell holds a
@@ -69,7 +66,7 @@ func Launch(args []string) {
 		threads, _ := os.ReadDir("/proc/self/task") // Later ones inherit their CPUs.
 		for _, thread := range threads {
 			id, _ := strconv.Atoi(thread.Name())
-			_ = useEveryCPU(id) // Or else it only works more slowly.
+			_ = proc.UseEveryCPU(id) // Or else it only works more slowly.
 		}
 		collapse.Serve(os.Stdin, os.Stdout)
 		os.Exit(0)
@@ -87,17 +84,8 @@ func Launch(args []string) {
 	}
 }
 
-// forking lets this package fork once at a time. A fork that blocks keeps one of the runtime's few processors.
-var forking sync.Mutex
-
-func fork(cmd *exec.Cmd) error {
-	forking.Lock()
-	defer forking.Unlock()
-	return cmd.Start()
-}
-
 // startWaiter starts a container's first process, and notes which it is in the task's record.
-func (r *Runner) startWaiter(t *task, files []*os.File) (*Process, error) {
+func (r *Runner) startWaiter(t *task, files []*os.File) (*proc.Process, error) {
 	argv := []string{"sh", "-c", waiterScript, string(t.record.ID), r.cfg.Launcher, filepath.Join(r.cfg.scratch(t.record.ID), exitedFile), string(t.folder)}
 	var err error
 	if t.group.V2 {
@@ -112,7 +100,7 @@ func (r *Runner) startWaiter(t *task, files []*os.File) (*Process, error) {
 	if err != nil {
 		return nil, err
 	}
-	waiter, err := findProcess(t.record.PID, t.record.Birth)
+	waiter, err := proc.Find(t.record.PID, t.record.Birth)
 	if waiter == nil && err == nil {
 		err = errors.New("its first process died at once")
 	}
@@ -128,7 +116,7 @@ func (r *Runner) runSpawner(group string, argv []string, files []*os.File) (pid 
 	cmd := exec.Command(r.cfg.Launcher, append([]string{spawnArg, group}, argv...)...)
 	cmd.Dir, cmd.Env, cmd.ExtraFiles, cmd.Stderr = "/", []string{"GOMAXPROCS=1"}, files, &failure
 	cmd.Stdout = &said
-	if err = fork(cmd); err == nil {
+	if err = proc.Start(cmd); err == nil {
 		err = cmd.Wait()
 	}
 	if err != nil {
@@ -161,13 +149,11 @@ func spawnInto(group string, argv []string) error {
 
 func forkWaiter(argv []string, files []uintptr, sys *syscall.SysProcAttr) (pid int, birth string, err error) {
 	sys.Setsid, sys.Cloneflags = true, unix.CLONE_NEWPID|unix.CLONE_NEWNS|unix.CLONE_NEWIPC
-	forking.Lock()
-	pid, err = syscall.ForkExec(Shell, argv, &syscall.ProcAttr{Dir: "/", Env: []string{"GOMAXPROCS=1"}, Files: files, Sys: sys})
-	forking.Unlock()
+	pid, err = proc.StartShell(argv, &syscall.ProcAttr{Dir: "/", Env: []string{"GOMAXPROCS=1"}, Files: files, Sys: sys})
 	if err != nil {
-		return 0, "", fmt.Errorf("starting %s: %w", Shell, err)
+		return 0, "", err
 	}
-	if birth, err = birthOf(pid); err != nil {
+	if birth, err = proc.BirthOf(pid); err != nil {
 		_ = unix.Kill(pid, unix.SIGKILL) // It is a child that has not been reaped, so the PID is still its own.
 		_, _ = unix.Wait4(pid, nil, 0, nil)
 	}

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/internal/node/proc"
 )
 
 // Stamps vouch for a disk only if they never stopped. So while there are containers, a stamper makes them beside the agent,
@@ -91,11 +92,11 @@ func (r *Runner) startStamper() error {
 	}
 	if err := r.writes.share(func(overlay *os.File) error {
 		cmd.ExtraFiles = []*os.File{r.watch.watched, overlay}
-		return fork(cmd)
+		return proc.Start(cmd)
 	}); err != nil {
 		return err
 	}
-	stamper, err := OpenProcess(cmd.Process.Pid)
+	stamper, err := proc.Open(cmd.Process.Pid)
 	if err == nil {
 		go func() {
 			stamper.Wait()

@@ -22,6 +22,7 @@ import (
 	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/collapse"
 	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/internal/node/proc"
 	"sublet.example/sublet/mono"
 )
 
@@ -38,7 +39,7 @@ const (
 )
 
 // start runs a container. If it returns a waiter along with an error, the command has not been let go.
-func (r *Runner) start(t *task, log *containerLog, spec *container.Spec, user User) (*Process, *cgroup.OOMWatch, error) {
+func (r *Runner) start(t *task, log *containerLog, spec *container.Spec, user User) (*proc.Process, *cgroup.OOMWatch, error) {
 	if t.record.Log = wholeLog; spec.Labels[container.LogLabel] == container.LogTail {
 		t.record.Log = tailLog
 	}
@@ -59,7 +60,7 @@ func (r *Runner) start(t *task, log *containerLog, spec *container.Spec, user Us
 }
 
 // letGo confines a launcher and gives it its plan. Nothing in a spec can make it fail.
-func (r *Runner) letGo(t *task, log *containerLog, p *plan) (*Process, *cgroup.OOMWatch, error) {
+func (r *Runner) letGo(t *task, log *containerLog, p *plan) (*proc.Process, *cgroup.OOMWatch, error) {
 	r.starts.enter()
 	defer r.starts.leave()
 	r.killIfLapsed(t)
@@ -191,7 +192,7 @@ func (r *Runner) confine(t *task) error {
 }
 
 // spawn starts the waiter. The command runs once a plan is written to gate, and never if gate closes first.
-func (r *Runner) spawn(t *task, log *containerLog, p *plan) (waiter *Process, gate *os.File, err error) {
+func (r *Runner) spawn(t *task, log *containerLog, p *plan) (waiter *proc.Process, gate *os.File, err error) {
 	files, err := t.folder.create()
 	defer func() {
 		for _, f := range files {
@@ -226,7 +227,7 @@ func (r *Runner) spawn(t *task, log *containerLog, p *plan) (waiter *Process, ga
 		return nil, nil, err
 	}
 	files = slices.Insert(files, 0, stdin)
-	if waiter, err = r.network.Enclose(t.folder.path(networkFile), func() (*Process, error) { return r.startWaiter(t, files) }); err != nil {
+	if waiter, err = r.network.Enclose(t.folder.path(networkFile), func() (*proc.Process, error) { return r.startWaiter(t, files) }); err != nil {
 		_ = gate.Close() // A waiter that was started then exits.
 		return nil, nil, err
 	}
@@ -278,9 +279,9 @@ func Destroy(g, dying cgroup.Group) error {
 		if g.String() != dying.String() {
 			g.Drain(dying, moveWithin)
 		}
-		signalGroup(g, unix.SIGKILL, 0)
-		signalGroup(dying, unix.SIGKILL, 0) // Whatever is there is to die.
-		_ = g.Thaw()                        // If it stays frozen, it can't be removed.
+		proc.SignalGroup(g, unix.SIGKILL, 0)
+		proc.SignalGroup(dying, unix.SIGKILL, 0) // Whatever is there is to die.
+		_ = g.Thaw()                             // If it stays frozen, it can't be removed.
 		if err := g.Remove(); err == nil || time.Since(began) > within {
 			return err
 		}

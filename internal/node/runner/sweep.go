@@ -21,6 +21,7 @@ import (
 	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/collapse"
 	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/internal/node/proc"
 	"sublet.example/sublet/mono"
 )
 
@@ -279,7 +280,7 @@ func (all *sweepers) start() (*sweeper, error) {
 	cmd.Dir, cmd.Env = "/", []string{fmt.Sprint("GOMAXPROCS=", collapse.MostAtOnce+1)}
 	jobs, jobsErr := cmd.StdinPipe()
 	results, resultsErr := cmd.StdoutPipe()
-	if err := cmp.Or(jobsErr, resultsErr, fork(cmd)); err != nil {
+	if err := cmp.Or(jobsErr, resultsErr, proc.Start(cmd)); err != nil {
 		all.alive.Done()
 		return nil, err
 	}
@@ -327,7 +328,7 @@ func dismissSweepers(at Layout) {
 func killGroup(g, dying cgroup.Group) {
 	pids, _ := g.Processes() // A group that is gone has none.
 	for _, pid := range pids {
-		if p, err := OpenProcess(pid); err == nil {
+		if p, err := proc.Open(pid); err == nil {
 			if still, _ := g.Processes(); slices.Contains(still, pid) { // So the handle is the sweeper's.
 				g.Drain(dying, moveWithin)
 				p.Signal(unix.SIGKILL)

@@ -14,6 +14,7 @@ import (
 	"sublet.example/sublet/internal/base/offload"
 	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/internal/node/proc"
 	"sublet.example/sublet/mono"
 )
 
@@ -103,12 +104,12 @@ func (b *Table) Claim() (claim grant.Bytes, dying bool) {
 }
 
 // adopt returns the task that a folder describes, and its waiter if that still runs. It may block, and changes nothing in the Table.
-func (b *Table) adopt(id container.ID) (*task, *Process, error) {
+func (b *Table) adopt(id container.ID) (*task, *proc.Process, error) {
 	r, err := readRecord(b.at.folder(id).path(recordFile))
 	if err != nil {
 		return nil, nil, err
 	}
-	waiter, err := findProcess(r.PID, r.Birth)
+	waiter, err := proc.Find(r.PID, r.Birth)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -138,7 +139,7 @@ type Follower struct {
 // adoption is the outcome of [Table.adopt].
 type adoption struct {
 	task   *task
-	waiter *Process
+	waiter *proc.Process
 	err    error
 }
 

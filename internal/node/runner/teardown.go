@@ -16,6 +16,7 @@ import (
 	"sublet.example/sublet/internal/base/offload"
 	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/internal/node/proc"
 	"sublet.example/sublet/mono"
 )
 
@@ -131,29 +132,22 @@ func force(g, dying cgroup.Group, waiter int, stuck func(pid int) bool) {
 	left, _ := g.Processes() // A group that is gone has none.
 	moved, _ := dying.Processes()
 	for _, pid := range slices.Concat(left, moved) {
-		p, err := OpenProcess(pid)
+		p, err := proc.Open(pid)
 		if err != nil {
 			continue
 		}
 		if own != "" && own != namespace(os.Getpid()) && stuck(pid) && namespace(pid) == own {
 			p.Signal(unix.SIGKILL)
 			_ = dying.Only(cgroup.CPU, cgroup.Freezer).Add(pid) // One that has begun to exit needs no thaw.
-			p.release()
+			p.FreeMemory()
 		}
 		p.Close()
 	}
 }
 
-// release frees the private memory of a process that has been killed, on the caller's CPU. Linux 5.15 brought it.
-func (p *Process) release() {
-	if raw, err := p.pidfd.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) { _, _, _ = unix.Syscall(unix.SYS_PROCESS_MRELEASE, fd, 0, 0) })
-	}
-}
-
 // await returns once every process is gone and the memory is back. The waiter is the first process of a PID
 // namespace, so killing it kills the rest, in parallel, and it exits only after them.
-func (t *task) await(at Layout, waiter *Process) {
+func (t *task) await(at Layout, waiter *proc.Process) {
 	if waiter != nil {
 		killed := make(chan struct{})
 		spared := context.AfterFunc(t.doomed, func() {
@@ -203,7 +197,7 @@ func (t *task) awaitMemory() {
 const hurriedLook = host.Step / 5
 
 // execute kills the container. A throttled process takes seconds to die, so it is moved first.
-func (t *task) execute(at Layout, waiter *Process) {
+func (t *task) execute(at Layout, waiter *proc.Process) {
 	why := t.snapshot().End
 	_ = t.folder.setMark(killedFile, why) // This process also has the reason in memory.
 	if t.overdue.Load() {                 // Whatever then can't be moved is hurried inside batch.
@@ -214,7 +208,7 @@ func (t *task) execute(at Layout, waiter *Process) {
 	go t.stopSweep()
 	offload.Within(moveWithin, func() {
 		if t.overdue.Load() {
-			killEach(t.group)
+			proc.SignalGroup(t.group, unix.SIGKILL, 0) // A starved waiter would be slow to pass its SIGKILL on.
 		}
 		t.keepPolicy()
 		t.group.Drain(at.Dying, moveWithin)
@@ -226,24 +220,6 @@ func (t *task) execute(at Layout, waiter *Process) {
 	t.hold(false)      // For whatever was not moved.
 	_ = t.group.Thaw() // Another program may have frozen it. If this fails, it is forced.
 	time.AfterFunc(toBegin, func() { t.forceIfAsleep(at) })
-}
-
-// killEach does not wait for a starved waiter to pass its SIGKILL on. A process that is still listed once it is open is the group's.
-func killEach(g cgroup.Group) {
-	opened := map[int]*Process{}
-	pids, _ := g.Processes() // A group that is gone has none.
-	for _, pid := range pids {
-		if p, err := OpenProcess(pid); err == nil {
-			opened[pid] = p
-			defer p.Close()
-		}
-	}
-	pids, _ = g.Processes()
-	for _, pid := range pids {
-		if p := opened[pid]; p != nil {
-			p.Signal(unix.SIGKILL)
-		}
-	}
 }
 
 // forceIfAsleep does not wait to see a victim make no progress, if its SIGKILL has not woken it. A race may be lost by then.
@@ -258,6 +234,6 @@ func (t *task) forceIfAsleep(at Layout) {
 
 // isAsleep reports whether no signal can wake a process.
 func isAsleep(pid int) bool {
-	status, _ := readStatus(pid)
-	return status.state == blocked
+	status, _ := proc.ReadStatus(pid)
+	return status.State == proc.Blocked
 }

@@ -14,12 +14,13 @@ import (
 	"golang.org/x/sys/unix"
 
 	"sublet.example/sublet/internal/node/cgroup"
+	"sublet.example/sublet/internal/node/proc"
 )
 
 func TestABusyThreadIsSeenBehindAnyNumberOfIdleOnes(t *testing.T) {
 	runtime.LockOSThread() // This one runs while it looks.
 	defer runtime.UnlockOSThread()
-	gone := exec.Command(Shell, "-c", ":")
+	gone := exec.Command(proc.Shell, "-c", ":")
 	if err := gone.Run(); err != nil {
 		t.Fatal(err)
 	}

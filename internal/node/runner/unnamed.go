@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/proc"
 )
 
 const blockSize = 512 // The unit of a file's count of blocks.
@@ -17,7 +18,7 @@ const blockSize = 512 // The unit of a file's count of blocks.
 // unnamedSize returns the scratch space in files that have no name, and that a container's processes hold open or mapped.
 // Whatever can't be read has just been closed.
 func unnamedSize(t *task, scratch string) (size grant.Bytes) {
-	type file struct{ mount, inode uint64 }
+	type file struct{ mount, number uint64 }
 	own := []string{"tmp", "var/tmp"}
 	if _, err := os.Lstat(filepath.Join(scratch, upperDir)); err == nil {
 		own = append(own, ".") // An image's root is writable.
@@ -28,13 +29,13 @@ func unnamedSize(t *task, scratch string) (size grant.Bytes) {
 	seen, mounts := map[file]bool{}, map[uint64]bool{}
 	pids, _ := t.group.Processes()
 	for _, pid := range pids {
-		proc := "/proc/" + strconv.Itoa(pid)
+		procDir := "/proc/" + strconv.Itoa(pid)
 		for _, dir := range own {
-			if s, err := statx(proc+"/root/"+dir, unix.AT_SYMLINK_NOFOLLOW); err == nil && pid != t.waiterPID() {
+			if s, err := proc.Statx(procDir+"/root/"+dir, unix.AT_SYMLINK_NOFOLLOW); err == nil && pid != t.waiterPID() {
 				mounts[s.Mnt_id] = true
 			}
 		}
-		for s, err := range heldFiles(pid, true) {
+		for s, err := range proc.HeldFiles(pid, true) {
 			if err == nil && s.Nlink == 0 && mounts[s.Mnt_id] && !seen[file{s.Mnt_id, s.Ino}] {
 				seen[file{s.Mnt_id, s.Ino}], size = true, size+grant.Bytes(s.Blocks*blockSize)
 			}

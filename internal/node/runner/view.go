@@ -19,6 +19,8 @@ import (
 
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
+
+	"sublet.example/sublet/internal/node/proc"
 )
 
 // A bare command sees some of the node's files. A read-only mount would still let it connect to a Unix socket there, so each of the
@@ -62,14 +64,14 @@ func (m *idmaps) open(gid int, needed bool) (*os.File, error) {
 
 // newIdmap needs a process for a moment, since nothing else can make a user namespace.
 func newIdmap(gid int) (*os.File, error) {
-	cmd := exec.Command(Shell, "-c", "read line")
+	cmd := exec.Command(proc.Shell, "-c", "read line")
 	cmd.SysProcAttr = &syscall.SysProcAttr{
 		Cloneflags:  unix.CLONE_NEWUSER,
 		UidMappings: []syscall.SysProcIDMap{{Size: min(math.MaxUint32, math.MaxInt)}},
 		GidMappings: []syscall.SysProcIDMap{{ContainerID: gid, HostID: gid, Size: 1}},
 	}
 	stdin, err := cmd.StdinPipe()
-	if err := cmp.Or(err, fork(cmd)); err != nil {
+	if err := cmp.Or(err, proc.Start(cmd)); err != nil {
 		return nil, err
 	}
 	namespace, err := os.Open(fmt.Sprintf("/proc/%d/ns/user", cmd.Process.Pid))

@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
+
+	"sublet.example/sublet/internal/node/proc"
 )
 
 // A disk may fail a write long after the call that made it. The kernel then keeps the page as clean, and the file reads as zeros
@@ -58,7 +60,7 @@ func (w *writeWatch) look(at Layout, stateDir string) (failures int, _ error) {
 
 // cover sees that the overlay is over the folder's disk, which may have been replaced. EIO is a failure that nobody has heard of.
 func (w *writeWatch) cover(dir string) error {
-	now, err := inodeOf(dir)
+	now, err := proc.InodeOf(dir)
 	if err != nil || (w.overlay != nil || w.refused) && now.Device == w.device {
 		return err
 	}
@@ -140,7 +142,7 @@ func (w *writeWatch) share(start func(overlay *os.File) error) error {
 func inheritWriteWatch(fd int, stateDir string) *writeWatch {
 	w := &writeWatch{stampers: true}
 	var given unix.Statfs_t
-	if disk, err := inodeOf(filepath.Join(stateDir, scratchDir)); err == nil && unix.Fstatfs(fd, &given) == nil && given.Type == unix.OVERLAYFS_SUPER_MAGIC {
+	if disk, err := proc.InodeOf(filepath.Join(stateDir, scratchDir)); err == nil && unix.Fstatfs(fd, &given) == nil && given.Type == unix.OVERLAYFS_SUPER_MAGIC {
 		w.overlay, w.device = os.NewFile(uintptr(fd), "overlay"), disk.Device
 	}
 	return w

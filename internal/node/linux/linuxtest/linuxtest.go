@@ -26,6 +26,7 @@ import (
 	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/linux"
 	"sublet.example/sublet/internal/node/network"
+	"sublet.example/sublet/internal/node/proc"
 	"sublet.example/sublet/internal/node/runner"
 	"sublet.example/sublet/internal/node/runner/seccomp"
 )
@@ -261,5 +262,5 @@ func poll(tb testing.TB, what string, longestNap time.Duration, ok func() bool) 
 // commandIn returns a command that joins a group before it runs, with no other confinement.
 func commandIn(g cgroup.Group, argv ...string) *exec.Cmd {
 	const script = `until [ "$1" = -- ]; do echo 0 >"$1" || exit; shift; done; shift; exec "$@"`
-	return exec.Command(runner.Shell, slices.Concat([]string{"-c", script, "sh"}, g.JoinFiles(g), []string{"--"}, argv)...)
+	return exec.Command(proc.Shell, slices.Concat([]string{"-c", script, "sh"}, g.JoinFiles(g), []string{"--"}, argv)...)
 }

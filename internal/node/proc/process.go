@@ -1,26 +1,24 @@
 //go:build linux
 
-package runner
+// Package proc is what the node's packages share about Linux processes: pidfds, forks, signals to a cgroup, and reads of /proc.
+package proc
 
 import (
 	"bytes"
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"strconv"
 
 	"golang.org/x/sys/unix"
-
-	"sublet.example/sublet/internal/node/cgroup"
 )
 
 // Process is a handle on one process, which need not be a child. It never reaches a later process with the same
 // PID, and waiting on it takes no thread.
 type Process struct{ pidfd *os.File }
 
-// OpenProcess returns a handle on a process that has not been reaped.
-func OpenProcess(pid int) (*Process, error) {
+// Open returns a handle on a process that has not been reaped.
+func Open(pid int) (*Process, error) {
 	fd, err := unix.PidfdOpen(pid, unix.PIDFD_NONBLOCK)
 	if err != nil {
 		return nil, fmt.Errorf("pidfd_open: %w", err)
@@ -28,27 +26,27 @@ func OpenProcess(pid int) (*Process, error) {
 	return &Process{os.NewFile(uintptr(fd), "pidfd")}, nil
 }
 
-// findProcess returns the process that was born at birth, or nil if it is gone.
-func findProcess(pid int, birth string) (*Process, error) {
-	p, err := OpenProcess(pid)
+// Find returns the process that was born at birth, or nil if it is gone.
+func Find(pid int, birth string) (*Process, error) {
+	p, err := Open(pid)
 	if errors.Is(err, unix.ESRCH) || errors.Is(err, unix.EINVAL) || errors.Is(err, unix.ENOENT) { // The PID is free, or a thread's.
 		return nil, nil
 	} else if err != nil {
 		return nil, err
 	}
-	now, err := birthOf(pid)
+	now, err := BirthOf(pid)
 	if err == nil && now == birth {
 		return p, nil
 	}
 	p.Close()
-	if isGone(err) {
+	if IsGone(err) {
 		err = nil
 	}
 	return nil, err
 }
 
-// birthOf returns a process's start time, in the kernel's words.
-func birthOf(pid int) (string, error) {
+// BirthOf returns a process's start time, in the kernel's words.
+func BirthOf(pid int) (string, error) {
 	const field = 19 // Counted from the one after its name.
 	stat, err := os.ReadFile("/proc/" + strconv.Itoa(pid) + "/stat")
 	if err != nil {
@@ -63,9 +61,7 @@ func birthOf(pid int) (string, error) {
 
 // Signal sends a signal, unless the process is gone.
 func (p *Process) Signal(sig unix.Signal) {
-	if raw, err := p.pidfd.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) { _ = unix.PidfdSendSignal(int(fd), sig, nil, 0) })
-	}
+	_ = p.Use(func(pidfd int) error { return unix.PidfdSendSignal(pidfd, sig, nil, 0) })
 }
 
 // Wait returns once the process has exited, and reaps it if it is a child.
@@ -75,7 +71,7 @@ func (p *Process) Wait() {
 		return
 	}
 	_ = raw.Read(func(fd uintptr) bool { // It fails only once the handle is closed.
-		if !readable(int(fd)) {
+		if !Readable(int(fd)) {
 			return false
 		}
 		_ = unix.Waitid(unix.P_PIDFD, int(fd), nil, unix.WEXITED|unix.WNOHANG, nil) // Another's child is its to reap.
@@ -83,7 +79,8 @@ func (p *Process) Wait() {
 	})
 }
 
-func readable(fd int) bool {
+// Readable reports, without waiting, whether a read of the file would return at once.
+func Readable(fd int) bool {
 	for {
 		if n, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0); !errors.Is(err, unix.EINTR) {
 			return n > 0
@@ -94,25 +91,25 @@ func readable(fd int) bool {
 // Close releases the handle, and ends any Wait.
 func (p *Process) Close() { _ = p.pidfd.Close() }
 
-// signalGroup signals every process of a group but one.
-func signalGroup(g cgroup.Group, sig unix.Signal, spare int) {
-	signalSome(g, sig, func(pid int) bool { return pid != spare })
+// FromPidfd returns the handle that a pidfd is.
+func FromPidfd(pidfd *os.File) *Process { return &Process{pidfd} }
+
+// Use calls f with the process's pidfd, unless the handle is closed.
+func (p *Process) Use(f func(pidfd int) error) error {
+	raw, err := p.pidfd.SyscallConn()
+	if err != nil {
+		return err
+	}
+	if closed := raw.Control(func(fd uintptr) { err = f(int(fd)) }); closed != nil {
+		return closed
+	}
+	return err
 }
 
-// signalSome looks twice, since a PID may be reused in between.
-func signalSome(g cgroup.Group, sig unix.Signal, chosen func(pid int) bool) {
-	pids, _ := g.Processes() // A group that is gone has none.
-	handles := map[int]*Process{}
-	for _, pid := range pids {
-		if p, err := OpenProcess(pid); err == nil {
-			handles[pid] = p
-		}
-	}
-	pids, _ = g.Processes()
-	for pid, p := range handles {
-		if chosen(pid) && slices.Contains(pids, pid) {
-			p.Signal(sig)
-		}
-		p.Close()
-	}
+// FreeMemory frees the private memory of a process that has been killed, on the caller's CPU. Linux 5.15 brought process_mrelease.
+func (p *Process) FreeMemory() {
+	_ = p.Use(func(pidfd int) error {
+		_, _, _ = unix.Syscall(unix.SYS_PROCESS_MRELEASE, uintptr(pidfd), 0, 0)
+		return nil
+	})
 }

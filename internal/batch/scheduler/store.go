@@ -82,12 +82,7 @@ func openStoreOn(files vfs.FS, dir string, log *slog.Logger) (*store, error) {
 		L0CompactionThreshold: 16, L0StopWritesThreshold: 64,
 		// One compaction at a time keeps up with about 50,000 tasks a second. More start only once it falls behind.
 		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
-		EventListener: &pebble.EventListener{
-			BackgroundError: func(err error) { fail(fmt.Errorf("the queue's database in %s has failed: %w", dir, err)) },
-			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				fail(fmt.Errorf("%w: %s: %w", ErrDamaged, info.Path, info.Details))
-			},
-		},
+		EventListener:              failOn(dir, fail, log),
 	}
 	options.Levels[0].BlockSize, options.Levels[0].FilterPolicy = 16<<10, bloom.FilterPolicy(10)
 	db, err := openPebble(dir, options, log)

@@ -13,10 +13,14 @@ very next id was an old one.
 **Tried.** Leaping whenever no broker answers, too. Ids are then ahead of a clock that is right, so a restore no longer surely goes on above them:
 `TestNoIDIsUsedAgainAfterAFolderIsLostOrRestored` failed. That trades certainty in the ordinary restore for a good chance in a freak one.
 
-**No fix is possible** where the clock is put back to the moment at which a lost term began, within a microsecond for each id that it gave, and the ledger is away or was put back too.
-The lost term and the new one then start from the same folder, clock and ledger, and the first can't know that it will be lost. So whatever ids one may give, the other may, and only chance
-could part them. But to be above all earlier ids after an ordinary restore, an id may not pass the clock. Ids must stay below 2^53 for JSON, and a job may take a million, so
-that leaves chance no room. Refusing work until the ledger answers would not help where the ledger was put back too.
+**The start of a lost term.** That left one case: the clock is put back to the moment at which a lost term began, and the ledger is away or was put back too.
+Both terms then start from the same folder, clock and ledger, so only chance can part them. But to be above all earlier ids after an ordinary restore, an id
+may not pass the clock. So the room for chance is the ids in a second, times the wait. This note once said that there was none, taking 2^53 for a bound that JSON needs.
+It is not, since ids are strings there. Ids now count nanoseconds, a term draws its first in half a second of them, and a leap is 2^36 and up to 2^48 more.
+Two terms that begin at the very same reading now collide with a chance of one in 500 million for each id that they give, in place of always. If their readings
+are further apart than half a second and a nanosecond for each id, they never do.
 
-**Tests.** `TestNoIDIsUsedAgainWhenTheClockIsPutBackWithTheFolder`.
-`TestNoIDIsUsedAgainWhenTheClockIsPutBackToTheStartOfALostTermAndNoBrokerAnswers` is expected to fail.
+**Found on the way.** The leap was decided at the first submission. A clock that was behind the folder at the start of the term, and had passed it by then,
+went on from the folder's next id, as the lost copy had. It is now decided at the start.
+
+**Test.** `TestNoIDIsUsedAgainWhenTheClockIsPutBackWithTheFolder`.

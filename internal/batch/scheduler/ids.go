@@ -9,53 +9,66 @@ import (
 	"sublet.example/sublet/mono"
 )
 
-// idEpoch is where ids count from, in microseconds.
+// idEpoch is where ids count from, in nanoseconds. Releases up to 0.3.0 counted microseconds, so their ids are lower.
 var idEpoch = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 const (
 	// clockStep is how far the wall clock must jump forward for ids to follow it.
 	clockStep = time.Second
+	// startSpread is the span of the clock in which a term's first id is drawn. A submission may have to wait that long.
+	startSpread = TaskID(500 * time.Millisecond)
 	// A leap passes leastLeap ids, which a lost copy may have given in a row, and up to leapSpread more at random, as that
 	// copy may have leapt too. The spread is three days of the clock.
-	leastLeap, leapSpread TaskID = 1 << 32, 1 << 38
+	leastLeap, leapSpread TaskID = 1 << 36, 1 << 48
 )
 
 // idClock keeps a term's ids between the time at which it began and the present. So a queue that starts empty, or from a
-// backup, goes on above every id that was given before. The ids that a term has not used build up, so only a large
-// job in its first second has to wait for them.
+// backup, goes on above every id that was given before. The first is drawn at random, so that a clock which is put back
+// to the very start of a lost term does not repeat that term's.
 //
 // A clock that is behind an id which the queue or the ledger knows of was put back, and the folder may have been too.
 // The term then leaps, to ids that neither decides.
 type idClock struct {
-	from TaskID // Zero while the wall clock is not set.
-	at   mono.Time
+	base  TaskID // The clock's reading at some time. Zero while the wall clock is not set.
+	at    mono.Time
+	first TaskID // No id below this is given.
 }
 
-func (k *idClock) present(now mono.Time) TaskID { return k.from + TaskID(now.Sub(k.at).Microseconds()) }
+func (k *idClock) present(now mono.Time) TaskID { return k.base + TaskID(now.Sub(k.at)) }
 
-// set follows a wall clock that has been put forward.
-func (k *idClock) set(now mono.Time, wall time.Time) {
-	if since := wall.Sub(idEpoch); since > 0 && (k.from == 0 || TaskID((since-min(since, clockStep)).Microseconds()) > k.present(now)) {
-		k.from, k.at = TaskID(since.Microseconds()), now
+// restart draws a first id after a reading of the clock. next is the lowest id that is not known to have been given.
+func (k *idClock) restart(now mono.Time, reading, next TaskID) {
+	if next > reading {
+		reading = next + leastLeap + rand.N(leapSpread)
+	}
+	*k = idClock{base: reading, at: now, first: reading + rand.N(startSpread)}
+}
+
+// set follows a wall clock that has been set, or put forward.
+func (k *idClock) set(now mono.Time, wall time.Time, next TaskID) {
+	if since := wall.Sub(idEpoch); since > 0 && (k.base == 0 || TaskID(max(0, since-clockStep)) > k.present(now)) {
+		k.restart(now, TaskID(since), next)
 	}
 }
 
 // wait returns how long it is until a Core may give some more ids.
 func (k *idClock) wait(now mono.Time, wall time.Time, c *Core, ids int) (time.Duration, error) {
-	if k.set(now, wall); k.from == 0 {
+	k.set(now, wall, c.next)
+	if k.base == 0 {
 		return 0, ErrNoClock
 	}
-	if c.SkipTo(k.from); c.next > k.present(now) {
-		c.SkipTo(c.next + leastLeap + rand.N(leapSpread))
-		k.from, k.at = c.next, now
+	if end := max(c.next, k.first) + TaskID(ids); end > k.present(now) {
+		return time.Duration(end - k.present(now)), nil
 	}
-	return time.Duration(max(0, ids-int(k.present(now)-c.next))) * time.Microsecond, nil
+	c.SkipTo(k.first)
+	return 0, nil
 }
 
 // pass is for a queue that is behind the ledger's mark. The lost copy gave more ids after that, which only the clock bounds.
 func (k *idClock) pass(now mono.Time, c *Core, mark TaskID) {
-	if c.SkipTo(mark); k.from != 0 {
-		c.SkipTo(k.present(now))
+	c.SkipTo(mark)
+	if k.base != 0 {
+		k.restart(now, k.present(now), c.next)
 	}
 }
 

@@ -1,11 +1,9 @@
 package scheduler
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/pki/pkitest"
 	"sublet.example/sublet/mono"
 )
@@ -18,59 +16,80 @@ func TestLargeJobsTakeNoIDsAheadOfTheClock(t *testing.T) {
 	request.After = []uint64{first}
 	for range 2 {
 		last := must(s.SubmitJob(ctx, anyone, request)).GetId() + MaxJobTasks - 1
-		if ahead := int64(last) - time.Since(idEpoch).Microseconds(); ahead > 0 {
-			t.Errorf("an id is %d µs ahead", ahead)
+		if ahead := time.Duration(last) - time.Since(idEpoch); ahead > 0 {
+			t.Errorf("an id is %v ahead", ahead)
 		}
 	}
+}
+
+// idTerm is a term that began at some reading of the wall clock, with a folder whose next id was stored.
+type idTerm struct {
+	idClock
+	core *Core
+	now  mono.Time
+	wall time.Time
+}
+
+func newIDTerm(clock time.Duration, stored TaskID) *idTerm {
+	k := &idTerm{core: NewCore("q", nil), now: 1, wall: idEpoch.Add(clock)}
+	k.core.SkipTo(stored)
+	k.set(k.now, k.wall, stored)
+	return k
+}
+
+func (k *idTerm) sleep(d time.Duration) *idTerm {
+	k.now, k.wall = k.now.Add(d), k.wall.Add(d)
+	return k
+}
+
+func (k *idTerm) hear(mark TaskID) *idTerm {
+	k.pass(k.now, k.core, mark)
+	return k
+}
+
+// take waits for some ids, and returns the first.
+func (k *idTerm) take(ids int) TaskID {
+	for wait := time.Duration(1); wait > 0; k.sleep(wait) {
+		wait = must(k.wait(k.now, k.wall, k.core, ids))
+	}
+	return k.core.next
 }
 
 func TestIDsGoOnWithNoLongWaitWhenTheClockIsPutBackOrForward(t *testing.T) {
-	var k idClock
-	c, wall := NewCore("q", nil), idEpoch.Add(time.Hour)
-	c.SkipTo(TaskID((2 * time.Hour).Microseconds()))
-	if wait := must(k.wait(1, wall, c, 1000)); wait != time.Millisecond || c.next < TaskID((2*time.Hour).Microseconds())+leastLeap {
-		t.Errorf("after a step back, it waits %v for id %d", wait, c.next)
+	const longest, stored = time.Duration(startSpread + MaxJobTasks), TaskID(2 * time.Hour)
+	k := newIDTerm(time.Hour, stored)
+	if id := k.take(MaxJobTasks); k.now.Sub(1) > longest || id < stored+leastLeap {
+		t.Errorf("after a step back, it waited %v for id %d", k.now.Sub(1), id)
 	}
-	if must(k.wait(1, wall.Add(99*time.Hour), c, 1)); c.next != TaskID((100 * time.Hour).Microseconds()) {
-		t.Errorf("after a step forward, the next id is %d", c.next)
+	k.wall = idEpoch.Add(100 * time.Hour)
+	if past := time.Duration(k.take(1)) - 100*time.Hour; past < 0 || past > longest {
+		t.Errorf("after a step forward, the next id is %v past the clock", past)
 	}
 }
 
-func TestNoIDIsUsedAgainWhenTheClockIsPutBackWithTheFolder(t *testing.T) {
-	const length = 10
-	stored := TaskID((2 * time.Hour).Microseconds())
-	// row returns the first id of a term that began a second ago, at some reading of the clock.
-	row := func(clock time.Duration, mark TaskID) TaskID {
-		k, c, now := new(idClock), NewCore("q", nil), mono.Time(1).Add(time.Second)
-		c.SkipTo(stored)
-		if k.set(1, idEpoch.Add(clock)); mark != 0 {
-			k.pass(now, c, mark)
+func TestNoIDIsAheadOfTheClockAtTheStartOfATerm(t *testing.T) {
+	for range 100 {
+		k := newIDTerm(time.Hour, 1)
+		if end := k.take(MaxJobTasks) + MaxJobTasks; time.Duration(end) > k.wall.Sub(idEpoch) {
+			t.Fatalf("at %v, the ids end at %v", k.wall.Sub(idEpoch), time.Duration(end))
 		}
-		must(k.wait(now, idEpoch.Add(clock+time.Second), c, length))
-		return c.next
 	}
-	later := TaskID((3 * time.Hour).Microseconds())
+}
+
+// Chance parts the rows of some stories, and fails to about once in 25 million runs.
+func TestNoIDIsUsedAgainWhenTheClockIsPutBackWithTheFolder(t *testing.T) {
+	const length, stored, later = 10, TaskID(2 * time.Hour), TaskID(3 * time.Hour)
+	at := func(clock time.Duration) *idTerm { return newIDTerm(clock, stored).sleep(time.Second) }
 	for story, rows := range map[string][2]TaskID{
-		"the lost copy went on from the folder":               {stored, row(time.Hour, 0)},
-		"the lost copy had the same folder and clock":         {row(time.Hour, 0), row(time.Hour, 0)},
-		"the lost copy went on from the mark":                 {later, row(150*time.Minute, later)},
-		"the lost copy began at the same time, with a broker": {later, row(3*time.Hour, later)},
+		"the lost copy went on from the folder":                {stored, at(time.Hour).take(length)},
+		"the clock passed the folder before a task came":       {stored, at(time.Hour).sleep(2 * time.Hour).take(length)},
+		"the lost copy had the same folder and clock":          {at(time.Hour).take(length), at(time.Hour).take(length)},
+		"the lost copy went on from the mark":                  {later, at(150 * time.Minute).hear(later).take(length)},
+		"the lost copy began at the same time, with a broker":  {later, at(3 * time.Hour).hear(later).take(length)},
+		"the lost copy began at the same time, with no broker": {at(3 * time.Hour).take(length), at(3 * time.Hour).take(length)},
 	} {
 		if max(rows[0], rows[1])-min(rows[0], rows[1]) < length {
 			t.Errorf("%s, and the rows start at %v", story, rows)
 		}
 	}
-}
-
-func TestNoIDIsUsedAgainWhenTheClockIsPutBackToTheStartOfALostTermAndNoBrokerAnswers(t *testing.T) {
-	firstID := func() TaskID {
-		c := NewCore("q", nil)
-		must(new(idClock).wait(1, idEpoch.Add(time.Hour), c, 1))
-		return c.next
-	}
-	var broken error
-	if lost, next := firstID(), firstID(); lost == next {
-		broken = fmt.Errorf("id %d was given twice", lost)
-	}
-	knownbug.Shows(t, "restore-unseen-by-the-ledger", "given twice", broken)
 }

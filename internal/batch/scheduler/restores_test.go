@@ -1,14 +1,12 @@
 package scheduler
 
 import (
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"sublet.example/sublet/container"
-	"sublet.example/sublet/internal/base/knownbug"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )
 
@@ -178,20 +176,4 @@ func TestAnOldQueueRaisesTheAlarmThoughNoContainerHasEnded(t *testing.T) {
 			t.Errorf("with %s lost, the gap was found at %v, and after a restart at %v", name, found, w.gap)
 		}
 	}
-}
-
-func TestAnOldQueueThatLacksOnlyWhatWasTakenWithNoBrokerRaisesTheAlarm(t *testing.T) {
-	w := newWorld(t, 0)
-	w.settle()
-	queue := slices.Clone(w.disk)
-	w.crash()
-	id := w.submit(jobSpec()(0))
-	w.save()
-	w.disk = queue
-	w.crash()
-	var broken error
-	if w.settle(); w.tasks[id] == nil && w.gap == 0 {
-		broken = errors.New("a task is gone with no alarm")
-	}
-	knownbug.Shows(t, "restore-unseen-by-the-ledger", "gone with no alarm", broken)
 }

@@ -77,7 +77,7 @@ func (s *Scheduler) newTerm(number uint64, core *Core, head *pb.Head) (*term, er
 	}
 	t.ctx, t.end = context.WithCancelCause(context.Background())
 	core.born = t.born
-	t.ids.set(mono.Now(), time.Now())
+	t.ids.set(mono.Now(), time.Now(), core.next)
 	core.SetClock(mono.Now(), time.Now())
 	core.ResumeCollection(mono.Now())
 	options := s.options.Client

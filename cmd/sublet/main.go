@@ -58,6 +58,8 @@ type commands struct {
 	Check         labCmd `cmd:"" passthrough:"" help:"Judge a saved history against the promises."`
 	Compare       labCmd `cmd:"" passthrough:"" help:"Replay scenarios under each lending policy, and print a table."`
 
+	ConvertQueue convertQueueCmd `cmd:"" help:"Convert a queue that release 0.1.0 stored, so that a scheduler can start from it."`
+
 	Version    versionCmd    `cmd:"" help:"Print the version."`
 	Completion completionCmd `cmd:"" help:"Print the script that completes these commands in a shell."`
 	Complete   completeCmd   `cmd:"" hidden:""`

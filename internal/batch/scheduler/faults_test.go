@@ -7,12 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net"
+	"log/slog"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -318,17 +317,43 @@ func TestAQueueThatFilledItsDiskTakesTasksAgainOnceItHasEmptied(t *testing.T) {
 	}
 }
 
-func TestThePoolIsHeldWhileAnOldQueueIsConverted(t *testing.T) {
-	o, dialled := loneOptions(pkitest.New(t), copyOf(t, "testdata/0.1.0")), make(chan struct{})
-	dial := sync.OnceFunc(func() { close(dialled) })
-	o.Client.Dial = func(context.Context, string, string) (net.Conn, error) { dial(); return nil, errAway }
-	o.files = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(errorfs.Op) error {
-		select {
-		case <-dialled:
+func TestADatabaseOutlivesFailedReadsOfItsFreeSpace(t *testing.T) {
+	var failed atomic.Int32
+	files := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind != errorfs.OpGetDiskUsage {
 			return nil
-		case <-time.After(time.Minute):
-			return errors.New("no broker was asked for a session")
 		}
+		failed.Add(1)
+		return syscall.EIO
 	}))
-	must(0, must(New(o)).close())
+	s := must(openStoreOn(files, t.TempDir(), slog.New(slog.DiscardHandler)))
+	defer s.close()
+	for range 3 {
+		if err := errors.Join(s.setHead(&pb.Head{Format: storeFormat}), context.Cause(s.sound)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if failed.Load() == 0 {
+		t.Error("no read failed")
+	}
+}
+
+func TestACompactionThatFailsStopsTheDatabase(t *testing.T) {
+	var full atomic.Bool
+	files := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if full.Load() && op.Kind == errorfs.OpCreate && strings.HasSuffix(op.Path, tableSuffix) {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	s := must(openStoreOn(files, t.TempDir(), slog.New(slog.DiscardHandler)))
+	defer s.db.Close()
+	for range 2 {
+		must(0, s.setHead(&pb.Head{Format: storeFormat}))
+	}
+	full.Store(true)
+	_ = s.db.Compact(t.Context(), []byte("a"), []byte("z"), false) // The listener's word is the one that counts.
+	if err := context.Cause(s.sound); !errors.Is(err, syscall.ENOSPC) {
+		t.Error(err)
+	}
 }

@@ -91,7 +91,7 @@ func (o *Options) newHead() *pb.Head {
 }
 
 // open opens the store, and founds a log for it where that needs no peer: for a lone scheduler's first queue, for one
-// that release 0.1.0 left, and for a lone scheduler's that is now to be one of three. The other two then copy it.
+// that was converted, and for a lone scheduler's that is now to be one of three. The other two then copy it.
 func (r *replica) open() error {
 	o := r.options
 	if exists(o.path(mismatchedFile)) {
@@ -104,8 +104,8 @@ func (r *replica) open() error {
 	if err != nil {
 		return err
 	}
-	if err := importLegacy(o); err != nil {
-		return err
+	if hasLegacy(o) {
+		return fmt.Errorf("%s holds a queue of release 0.1.0: run 'sublet convert-queue --data %[1]s --pool %s' once, and then start the scheduler", o.Dir, o.Client.Pool)
 	}
 	s, err := openStoreOn(o.files, o.path(databaseFolder), o.Logger)
 	if err != nil {

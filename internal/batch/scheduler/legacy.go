@@ -8,11 +8,13 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
 
 	"sublet.example/sublet/api/apipb"
+	"sublet.example/sublet/client"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/batch/placement"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
@@ -33,12 +35,21 @@ func hasLegacy(o *Options) bool {
 	return len(files) > 0
 }
 
-// importLegacy turns the queue of release 0.1.0, if the folder has one, into a database. The old file goes last,
+// Convert turns a pool's queue of release 0.1.0 into a database that a scheduler can start from. The old file goes last,
 // so a crash or an error at any point loses nothing.
-func importLegacy(o *Options) error {
+func Convert(dir, pool string, log *slog.Logger) error {
+	o := &Options{Dir: dir, Client: client.Options{Pool: pool}, Logger: log}
+	if !hasLegacy(o) {
+		return fmt.Errorf("%s holds no queue of release 0.1.0", dir)
+	}
+	lock, err := lockFolder(dir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
 	files, err := fs.Glob(os.DirFS(o.Dir), legacyFiles)
 	switch {
-	case err != nil || len(files) == 0:
+	case err != nil || len(files) == 0: // Another has just converted it.
 		return err
 	case len(files) > 1 || exists(o.path(logFolder)):
 		return fmt.Errorf("%s holds more than one queue: move all but one aside (%s is of release 0.1.0)", o.Dir, strings.Join(files, ", "))
@@ -49,6 +60,9 @@ func importLegacy(o *Options) error {
 		return err
 	}
 	draft, database := o.path(databaseFolder+scratchSuffix), o.path(databaseFolder)
+	if err := os.RemoveAll(draft); err != nil {
+		return err
+	}
 	s, err := openStoreOn(o.files, draft, o.Logger)
 	if err != nil {
 		return err

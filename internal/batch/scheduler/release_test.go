@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"errors"
 	"flag"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"reflect"
+	"strings"
 	"testing"
 	"time"
 
@@ -58,6 +60,8 @@ func wantReleasedQueue(t *testing.T, s lone) {
 	}
 }
 
+func convert(dir string) error { return Convert(dir, "p", slog.New(slog.DiscardHandler)) }
+
 func copyOf(t *testing.T, from string) string {
 	dir := t.TempDir()
 	if err := os.CopyFS(dir, os.DirFS(from)); err != nil {
@@ -68,6 +72,13 @@ func copyOf(t *testing.T, from string) string {
 
 func TestAQueueOfTheFirstReleaseOpensWhole(t *testing.T) {
 	ca, dir := pkitest.New(t), copyOf(t, "testdata/0.1.0")
+	if _, err := New(loneOptions(ca, dir)); !strings.Contains(fmt.Sprint(err), "sublet convert-queue --data "+dir+" --pool p") {
+		t.Fatalf("before it is converted: %v", err)
+	}
+	must(0, convert(dir))
+	if err := convert(dir); !strings.Contains(fmt.Sprint(err), "holds no queue of release 0.1.0") {
+		t.Errorf("a second conversion: %v", err)
+	}
 	for range 2 {
 		s := alone(t, ca, dir, false)
 		wantReleasedQueue(t, s)
@@ -121,7 +132,7 @@ func TestADamagedOldQueueIsReportedAndLeftAlone(t *testing.T) {
 	if err := os.WriteFile(path, damaged, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := New(loneOptions(pkitest.New(t), dir)); err == nil || !bytes.Equal(must(os.ReadFile(path)), damaged) {
+	if err := convert(dir); err == nil || !bytes.Equal(must(os.ReadFile(path)), damaged) {
 		t.Fatal(err)
 	}
 }

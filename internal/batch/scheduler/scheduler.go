@@ -133,13 +133,6 @@ func (s *Scheduler) open() (err error) {
 	if s.folder, err = lockFolder(o.Dir); err != nil {
 		return err
 	}
-	if hasLegacy(o) { // A long queue takes longer to convert than leases last.
-		release, err := s.holdPool()
-		if err != nil {
-			return err
-		}
-		defer release()
-	}
 	if err := s.replica.open(); err != nil {
 		return err
 	}

@@ -63,6 +63,7 @@ func TestAFolderServesOneSchedulerOfOnePool(t *testing.T) {
 
 func TestALoneSchedulerDoesNotStartOnPartOfItsFolder(t *testing.T) {
 	ca, whole := pkitest.New(t), copyOf(t, "testdata/0.1.0")
+	must(0, convert(whole))
 	s := alone(t, ca, whole, false)
 	for i := range 20 {
 		s.add("", jobSpec()(i))

@@ -114,7 +114,7 @@ func (t *term) prepare(ctx context.Context, o *object) error {
 }
 
 func (t *term) build(ctx context.Context, pod *corev1.Pod) (*container.Spec, error) {
-	policies, err := t.api.NetworkPolicies(pod.Namespace).List(ctx, metav1.ListOptions{ResourceVersion: "0"}) // From the server's cache.
+	policies, err := t.api.NetworkPolicies(pod.Namespace).List(ctx, metav1.ListOptions{}) // With a resource version, a server that lags could hide a new policy.
 	if err != nil {
 		return nil, err
 	}

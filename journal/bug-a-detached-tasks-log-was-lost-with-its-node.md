@@ -14,3 +14,7 @@ So a bare `Submit` with no store still keeps its log only on the node, and a rea
 **Cost.** A detached task ends a read later, and has a job's bounds on output.
 
 **Test.** `TestADetachedTasksLogOutlivesItsNode`.
+
+**Later.** A default that loses a log is the wrong one, so the queue now copies unless a submission sets `discard_output`, as a `run` that waits does.
+With a store nothing is copied. But every task would still have been marked as having output, and forgetting one takes a range deletion, of which Pebble
+bears few. So a final row has the mark only if its output was copied. The test is `TestABareSubmissionsLogOutlivesItsNode`.

@@ -20,7 +20,7 @@ const (
 )
 
 // collection is the tasks that have exited on a node with no store, and whose output is their result: those of listed
-// jobs, and those that name files or ask for it. Such a task is final only once the driver has copied its output into the queue.
+// jobs, and any other that names files or does not discard its log. Such a task is final only once the driver has copied its output into the queue.
 type collection struct {
 	collecting map[TaskID]*task
 	backlog
@@ -45,6 +45,8 @@ type Exit struct {
 	due       mono.Time
 	failing   mono.Time // Since when, or zero.
 	retried   bool      // It counts in retrying.
+	copied    *copied   // What earlier tries have read. Nil before the first.
+	advanced  bool      // The last try read something.
 }
 
 func (c *Core) collect(now mono.Time, t *task) {
@@ -113,9 +115,9 @@ func (c *Core) Collected(now mono.Time, e Exit, parts []*pb.OutputPart) {
 	c.finish(now, t, outcome(t.End))
 }
 
-// Unreachable has output read again later, until it counts as lost.
+// Unreachable has the rest of some output read later. It counts as lost once no try has read any for collectPatience.
 func (c *Core) Unreachable(now mono.Time, e Exit, why error) {
-	if e.failing == 0 || !c.inTouch(now) {
+	if e.failing == 0 || e.advanced || !c.inTouch(now) {
 		e.failing = now
 	}
 	if e.due = now.Add(collectRetry); now.Sub(e.failing) < collectPatience {

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -15,10 +16,10 @@ import (
 
 	"connectrpc.com/connect"
 
+	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/client"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
-	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/internal/pki/pkitest"
 	"sublet.example/sublet/mono"
@@ -86,7 +87,7 @@ func TestATaskSucceedsOnlyOnceTheQueueHasItsOutput(t *testing.T) {
 
 func TestOutputThatStaysOutOfReachOrHasNoRoomIsNoSuccess(t *testing.T) {
 	w := newWorld(t, 4)
-	job, plain := w.submitJob(&pb.Job{Tasks: 3}), w.submit(jobSpec()(0))
+	job, plain := w.submitJob(&pb.Job{Tasks: 3}), w.Submit(w.now, "", Submission{Spec: jobSpec()(0), DiscardOutput: true})
 	w.settle()
 	for _, id := range w.running() {
 		_, task := TaskOf(id)
@@ -155,12 +156,18 @@ type nodeOutput struct {
 	outputs map[container.Output][]byte
 	gone    atomic.Bool
 	cut     bool // No read ends well.
+	// If awayEvery is set, one in so many reads fails.
+	awayEvery int32
+	reads     atomic.Int32
 }
 
 const droppedBytes = 1000 // Of standard error.
 
 func (n *nodeOutput) ReadLogs(_ context.Context, r *v1.ReadLogsRequest) (*v1.ReadLogsResponse, error) {
 	data, written := n.outputs[container.Output{Stderr: r.GetStderr(), File: r.GetFile()}]
+	if n.awayEvery > 0 && n.reads.Add(1)%n.awayEvery == 0 {
+		return nil, errAway
+	}
 	if n.gone.Load() {
 		return nil, connect.NewError(connect.CodeNotFound, errors.New("the node no longer has it"))
 	} else if !written {
@@ -288,7 +295,68 @@ func TestADetachedTasksLogOutlivesItsNode(t *testing.T) {
 }
 
 func TestABareSubmissionsLogOutlivesItsNode(t *testing.T) {
-	knownbug.Shows(t, "bare-submit-leaves-its-log", `^it is succeeded, and its log is "": .*not_found`, logOutlivesItsNode(t, (*Remote).Submit))
+	err := logOutlivesItsNode(t, func(r *Remote, ctx context.Context, spec *container.Spec) (TaskID, error) {
+		return TaskID(must(r.Best().Submit(ctx, &pb.SubmitRequest{Tasks: []*pb.Submission{{Spec: apipb.SpecTo(spec)}}})).GetIds()[0]), nil
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+func TestALogThatIsDiscardedIsNotCopied(t *testing.T) {
+	if err := logOutlivesItsNode(t, (*Remote).Submit); !strings.HasPrefix(fmt.Sprint(err), `it is succeeded, and its log is ""`) {
+		t.Error(err)
+	}
+}
+
+func TestAJobsOutputsAreNamedByEachTasksIndex(t *testing.T) {
+	w := newWorld(t, 2)
+	w.specs[w.submitJob(&pb.Job{Tasks: 2})].Outputs = []string{"{index}/part-{index}.csv", "model"}
+	if w.settle(); !slices.Equal(w.lastSpec.Outputs, []string{"1/part-1.csv", "model"}) {
+		t.Errorf("the second task's node is told of %q", w.lastSpec.Outputs)
+	}
+
+	node := &nodeOutput{outputs: map[container.Output][]byte{{}: {}, {File: "part-0.csv"}: []byte("1\n")}}
+	ca, request := pkitest.New(t), arrayOf(1)
+	s := alone(t, ca, t.TempDir(), false, node.serve)
+	request.Spec.Outputs = []string{"part-{index}.csv"}
+	id := TaskID(must(s.SubmitJob(t.Context(), anyone, request)).GetId())
+	s.exit(id)
+	must(s.Wait(t.Context(), anyone, id, time.Minute))
+	node.gone.Store(true)
+	wantOutput(t, ca, s, node.outputs)
+}
+
+func TestACopyGoesOnWhereItStopped(t *testing.T) {
+	data := make([]byte, 600_000)
+	for i := range data {
+		data[i] = byte(i % 251)
+	}
+	node := &nodeOutput{outputs: map[container.Output][]byte{{}: data, {File: "f"}: data[7:]}, awayEvery: 10}
+	ca, spec := pkitest.New(t), jobSpec()(0)
+	s := alone(t, ca, t.TempDir(), false, node.serve)
+	spec.Outputs = []string{"f"}
+	id := s.add("", spec)
+	s.exit(id)
+	if task := must(s.Wait(t.Context(), anyone, id, 30*time.Second)); task.State != Succeeded {
+		t.Fatalf("%+v", task)
+	}
+	node.gone.Store(true)
+	wantOutput(t, ca, s, node.outputs)
+}
+
+func TestOutputIsNotLostWhileItsCopyAdvances(t *testing.T) {
+	w := newWorld(t, 1)
+	job := w.submitJob(&pb.Job{Tasks: 1})
+	w.settle()
+	w.exitWithNoStore(w.running()[0], 0)
+	for _, advanced := range []bool{false, true, false, true, false} {
+		w.settleFor(collectPatience * 2 / 3)
+		e := w.nextExit()
+		e.advanced = advanced
+		w.Unreachable(w.now, e, errAway)
+		w.want(job, Running, 0)
+	}
 }
 
 // logOutlivesItsNode reads a task's log once it has exited and its node has gone, with no store.

@@ -57,10 +57,16 @@ func (t *term) keepCollecting() {
 
 func (t *term) collect(e Exit) {
 	copying, _ := t.copying.LoadOrStore(e.team, new(atomic.Int64))
-	c := collector{term: t, exit: e, from: t.outputs(), copying: copying.(*atomic.Int64)}
+	if e.copied == nil {
+		e.copied = new(copied)
+	}
+	c := collector{term: t, exit: e, copied: e.copied, copying: copying.(*atomic.Int64)}
+	c.copying.Add(int64(c.total))
 	defer func() { c.copying.Add(-int64(c.total)) }()
 	defer signal(t.exited) // Another retry may go now.
+	before, whole := c.total, c.whole
 	err := c.readAll()
+	e.advanced = c.total > before || c.whole > whole
 	if err != nil { // No piece of this try may land after one of the next.
 		_ = t.durably(t.ctx, func(mono.Time) {})
 	}
@@ -80,14 +86,20 @@ func (t *term) collect(e Exit) {
 	})
 }
 
-// collector reads one container's output. It is the writer of the last of its parts.
-type collector struct {
-	term    *term
-	exit    Exit
-	from    *client.Brokers
+// copied is how far the copy of one container's output has come. A try goes on where the last one stopped.
+type copied struct {
+	whole   int          // How many of its outputs have been read to their end.
+	reading *client.Logs // The next one, if that has begun. It is the last of parts.
 	parts   []*pb.OutputPart
 	pieces  []*pb.Piece // Not yet given to the Core.
 	total   grant.Bytes
+}
+
+// collector is one try to read a container's output. It is the writer of the last of its parts.
+type collector struct {
+	*copied
+	term    *term
+	exit    Exit
 	copying *atomic.Int64 // The totals of all its team's collectors.
 }
 
@@ -100,28 +112,33 @@ func (c *collector) readAll() error {
 	if err != nil || specs[0] == nil {
 		return fmt.Errorf("task %d has no spec: %w", c.exit.Task, err)
 	}
-	if err := c.read(container.Output{}); err != nil {
-		return err
+	outputs, files := []container.Output{{}, {Stderr: true}}, specs[0].Outputs
+	if job := c.exit.recipe.job; job != 0 {
+		files = OutputsOf(files, uint64(c.exit.Task-job))
 	}
-	if !specs[0].SplitStderr {
-		c.parts = append(c.parts, &pb.OutputPart{Stderr: true})
-	} else if err := c.read(container.Output{Stderr: true}); err != nil {
-		return err
+	for _, file := range files {
+		outputs = append(outputs, container.Output{File: file})
 	}
-	for _, file := range specs[0].Outputs {
-		if err := c.read(container.Output{File: file}); err != nil {
+	for _, output := range outputs[c.whole:] {
+		if output.Stderr && !specs[0].SplitStderr {
+			c.parts = append(c.parts, &pb.OutputPart{Stderr: true})
+		} else if err := c.read(output); err != nil {
 			return err
 		}
+		c.whole, c.reading = c.whole+1, nil
 	}
 	return c.checkRoom()
 }
 
 func (c *collector) read(output container.Output) error {
-	part := &pb.OutputPart{Stderr: output.Stderr, File: output.File}
-	c.parts = append(c.parts, part)
-	logs := client.Logs{Brokers: c.from, ID: c.exit.Container, Output: output}
-	err := logs.Copy(c.term.ctx, c, true)
-	part.Start = logs.Dropped
+	if c.reading == nil {
+		c.reading = &client.Logs{ID: c.exit.Container, Output: output}
+		c.parts = append(c.parts, &pb.OutputPart{Stderr: output.Stderr, File: output.File})
+	}
+	c.reading.Brokers = c.term.outputs()
+	err := c.reading.Copy(c.term.ctx, c, true)
+	part := c.parts[len(c.parts)-1]
+	part.Start = c.reading.Dropped
 	switch {
 	case connect.CodeOf(err) != connect.CodeNotFound:
 		return err
@@ -140,7 +157,7 @@ func (c *collector) Write(data []byte) (int, error) {
 	for rest := data; len(rest) > 0; {
 		if part.GetSize()%pieceSize == 0 {
 			if err := c.flush(); err != nil {
-				return 0, err
+				return len(data) - len(rest), err
 			}
 			c.pieces = append(c.pieces, &pb.Piece{Task: uint64(c.exit.Task), Part: uint32(len(c.parts) - 1), Number: uint32(part.GetSize() / pieceSize)})
 		}

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -247,4 +248,16 @@ func withEnv(env, more map[string]string) map[string]string {
 	maps.Copy(all, env)
 	maps.Copy(all, more)
 	return all
+}
+
+// indexMark stands for a task's index in the names of a job's outputs. No index is longer, so a spec can't outgrow its limits by it.
+const indexMark = "{index}"
+
+// OutputsOf returns a job's outputs as the task at some index has them.
+func OutputsOf(outputs []string, index uint64) []string {
+	own := slices.Clone(outputs)
+	for i, name := range own {
+		own[i] = strings.ReplaceAll(name, indexMark, strconv.FormatUint(index, 10))
+	}
+	return own
 }

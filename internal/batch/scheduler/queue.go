@@ -60,7 +60,7 @@ func (c *Core) Submit(now mono.Time, owner string, tasks ...Submission) TaskID {
 	job := c.plainJob(Job{ID: c.next, Owner: owner, Team: c.teamOf(owner), Submitted: c.wall(now)})
 	for _, s := range tasks {
 		t := &task{id: c.next, job: job, shape: placement.ShapeOf(s.Spec), specSize: int32(sizeOf(s.Spec)), keyed: s.Key != "", fresh: true}
-		t.shape.Team, t.named = job.team, len(s.Spec.Outputs) > 0 || s.KeepOutput
+		t.shape.Team, t.named = job.team, len(s.Spec.Outputs) > 0 || !s.DiscardOutput
 		c.next++
 		c.add(t)
 		c.unstored = append(c.unstored, t)
@@ -135,6 +135,7 @@ func (c *Core) markStarted(t *task) {
 }
 
 func (c *Core) finish(now mono.Time, t *task, state State) {
+	t.named = t.collecting // Only these have output in the queue, which takes a range deletion to forget.
 	c.remove(t)
 	c.counts.ByState[state]++
 	t.state, t.cancelling = state, false

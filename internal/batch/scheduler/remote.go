@@ -52,7 +52,7 @@ func NewRemote(addresses []string, config *tls.Config) *Remote {
 	return r
 }
 
-// Submit adds one task, once, however often the call is retried.
+// Submit adds one task, once, however often the call is retried. The caller reads its log as it runs, so the queue keeps no copy.
 func (r *Remote) Submit(ctx context.Context, spec *container.Spec) (TaskID, error) {
 	return r.submit(ctx, spec, false)
 }
@@ -63,7 +63,7 @@ func (r *Remote) Detach(ctx context.Context, spec *container.Spec) (TaskID, erro
 }
 
 func (r *Remote) submit(ctx context.Context, spec *container.Spec, keepOutput bool) (TaskID, error) {
-	request := &pb.SubmitRequest{Tasks: []*pb.Submission{{Key: rand.Text(), Spec: apipb.SpecTo(spec), KeepOutput: keepOutput}}}
+	request := &pb.SubmitRequest{Tasks: []*pb.Submission{{Key: rand.Text(), Spec: apipb.SpecTo(spec), KeepOutput: keepOutput, DiscardOutput: !keepOutput}}}
 	reply, err := Add(ctx, r, API.Submit, request)
 	if err != nil {
 		return 0, fmt.Errorf("submit: %w", err)

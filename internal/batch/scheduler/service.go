@@ -114,7 +114,10 @@ func (s service) Submit(ctx context.Context, m *pb.SubmitRequest) (*pb.SubmitRes
 	}
 	tasks := make([]Submission, len(m.GetTasks()))
 	for i, task := range m.GetTasks() {
-		tasks[i] = Submission{Key: task.GetKey(), Spec: apipb.SpecFrom(task.GetSpec()), KeepOutput: task.GetKeepOutput()}
+		if task.GetKeepOutput() && task.GetDiscardOutput() {
+			return nil, invalid(fmt.Sprintf("tasks[%d].discard_output", i), "can't be set with keep_output")
+		}
+		tasks[i] = Submission{Key: task.GetKey(), Spec: apipb.SpecFrom(task.GetSpec()), DiscardOutput: task.GetDiscardOutput()}
 	}
 	ids, err := s.scheduler.Submit(ctx, callerOf(ctx), tasks)
 	reply := &pb.SubmitResponse{}

@@ -72,6 +72,7 @@ func (c *Core) specToRun(t *task) *container.Spec {
 	}
 	if t.job.Listed {
 		own.Env = withPlace(spec.Env, t.job.ID, uint64(t.id-t.job.ID), uint64(t.job.row.GetJob().GetTasks()))
+		own.Outputs = OutputsOf(spec.Outputs, uint64(t.id-t.job.ID))
 	}
 	return &own
 }

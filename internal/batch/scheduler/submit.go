@@ -26,8 +26,8 @@ var (
 type Submission struct {
 	Key  string // Optional. While the task is remembered, the same key and spec return it.
 	Spec *container.Spec
-	// KeepOutput has the queue copy its log from a node with no store, even if its spec names no files.
-	KeepOutput bool
+	// DiscardOutput lets it succeed while its log is only on its node, unless its spec names files.
+	DiscardOutput bool
 
 	scope  string // Whose key it is.
 	digest []byte // Of Spec, if there is a key.

@@ -66,6 +66,7 @@ func BenchmarkSurge(b *testing.B) {
 			}
 			link.Answers(now, net.line, net.answers)
 			net.answers = nil
+			core.Saved(now, core.Unsaved(Changes{})) // Placement stops at a full change.
 		}
 		saved := core.Unsaved(Changes{})
 		runtime.GC()

@@ -111,7 +111,7 @@ type task struct {
 	state      State
 	cancelling bool
 	keyed      bool
-	named      bool // Its output is to be kept, as when its spec names files.
+	named      bool // Its output is to be kept.
 	collecting bool // It has exited, and shows as Running until its output is in the queue.
 	backingOff bool
 	charged    bool // Its request counts against its team.

@@ -83,6 +83,7 @@ func (a *assignment) submit(ctx context.Context, s *scenario.Scenario, batch *sc
 				if submissions[i].Spec = t.Spec; a.Tasks != nil {
 					submissions[i].Spec = a.Tasks.Task(t.Spec)
 				}
+				submissions[i].DiscardOutput = true
 				tap.Due(&tasks[i])
 			}
 			if _, err := batch.Submit(ctx, pki.Identity{}, submissions); err != nil && ctx.Err() == nil {

@@ -116,7 +116,7 @@ func (p *schedulerProcess) step() {
 	}
 	p.take(p.source.Due(now, p.core.Counts().ByState[scheduler.Queued]+len(p.unsaved)-p.submitted))
 	for ; p.submitted < len(p.unsaved) && p.core.Fits(1, 0) == nil; p.submitted++ {
-		p.core.Submit(p.now(), "", scheduler.Submission{Spec: p.unsaved[p.submitted].Spec})
+		p.core.Submit(p.now(), "", scheduler.Submission{Spec: p.unsaved[p.submitted].Spec, DiscardOutput: true})
 	}
 	p.save()
 }

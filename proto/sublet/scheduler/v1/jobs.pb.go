@@ -183,7 +183,7 @@ type Job struct {
 	After []uint64 `protobuf:"varint,13,rep,packed,name=after,proto3" json:"after,omitempty"`
 	// The job that it waited for and that did not succeed, if that is why it was cancelled.
 	CancelledBy uint64 `protobuf:"varint,14,opt,name=cancelled_by,json=cancelledBy,proto3" json:"cancelled_by,omitempty"`
-	// The files that its tasks give back.
+	// The files that its tasks give back, as submitted. Put a task's index in place of each {index} to read one.
 	Outputs       []string               `protobuf:"bytes,15,rep,name=outputs,proto3" json:"outputs,omitempty"`
 	SubmittedAt   *timestamppb.Timestamp `protobuf:"bytes,16,opt,name=submitted_at,json=submittedAt,proto3" json:"submitted_at,omitempty"`
 	StartedAt     *timestamppb.Timestamp `protobuf:"bytes,17,opt,name=started_at,json=startedAt,proto3" json:"started_at,omitempty"`

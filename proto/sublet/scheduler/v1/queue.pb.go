@@ -95,7 +95,8 @@ func (TaskState) EnumDescriptor() ([]byte, []int) {
 // One piece of work. It takes a new container whenever its last was disrupted.
 type Task struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Ids rise, with gaps. None is used twice, also after a queue is lost or restored.
+	// Ids rise, with gaps. None is used twice, also after a queue is lost or restored. They don't fit a double, so JSON has
+	// them as strings.
 	Id    uint64    `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Key   string    `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	State TaskState `protobuf:"varint,3,opt,name=state,proto3,enum=sublet.scheduler.v1.TaskState" json:"state,omitempty"`
@@ -275,9 +276,11 @@ type Submission struct {
 	// Each submitter has keys of its own. Operators and schedulers share theirs.
 	Key  string   `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Spec *v1.Spec `protobuf:"bytes,2,opt,name=spec,proto3" json:"spec,omitempty"`
-	// Its log is a result, so it succeeds only once that no longer depends on its node. That always holds with a store, or if
-	// the spec names outputs. A scheduler of 0.2.0 ignores this.
-	KeepOutput    bool `protobuf:"varint,3,opt,name=keep_output,json=keepOutput,proto3" json:"keep_output,omitempty"`
+	// Asks for the default, which only a scheduler of 0.3.0 needs to be told.
+	KeepOutput bool `protobuf:"varint,3,opt,name=keep_output,json=keepOutput,proto3" json:"keep_output,omitempty"`
+	// By default a task succeeds only once its log no longer depends on its node, so with no store the queue copies it.
+	// Set this if nobody needs the log afterwards. It changes nothing with a store, or if the spec names outputs.
+	DiscardOutput bool `protobuf:"varint,4,opt,name=discard_output,json=discardOutput,proto3" json:"discard_output,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -329,6 +332,13 @@ func (x *Submission) GetSpec() *v1.Spec {
 func (x *Submission) GetKeepOutput() bool {
 	if x != nil {
 		return x.KeepOutput
+	}
+	return false
+}
+
+func (x *Submission) GetDiscardOutput() bool {
+	if x != nil {
+		return x.DiscardOutput
 	}
 	return false
 }
@@ -999,13 +1009,14 @@ const file_sublet_scheduler_v1_queue_proto_rawDesc = "" +
 	"\vfinished_at\x18\x0e \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"finishedAt\x12\x12\n" +
 	"\x04team\x18\x0f \x01(\tR\x04team\x12\x18\n" +
-	"\aretries\x18\x10 \x01(\rR\aretries\"d\n" +
+	"\aretries\x18\x10 \x01(\rR\aretries\"\x8b\x01\n" +
 	"\n" +
 	"Submission\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12#\n" +
 	"\x04spec\x18\x02 \x01(\v2\x0f.sublet.v1.SpecR\x04spec\x12\x1f\n" +
 	"\vkeep_output\x18\x03 \x01(\bR\n" +
-	"keepOutput\"F\n" +
+	"keepOutput\x12%\n" +
+	"\x0ediscard_output\x18\x04 \x01(\bR\rdiscardOutput\"F\n" +
 	"\rSubmitRequest\x125\n" +
 	"\x05tasks\x18\x01 \x03(\v2\x1f.sublet.scheduler.v1.SubmissionR\x05tasks\"\"\n" +
 	"\x0eSubmitResponse\x12\x10\n" +

@@ -1028,7 +1028,7 @@ type Row struct {
 	Listed bool `protobuf:"varint,21,opt,name=listed,proto3" json:"listed,omitempty"`
 	// The last container whose end it has taken.
 	Counted string `protobuf:"bytes,22,opt,name=counted,proto3" json:"counted,omitempty"`
-	// Its spec names files to keep.
+	// Its output is to be kept. In a final row: the queue may have some of it.
 	Named bool `protobuf:"varint,23,opt,name=named,proto3" json:"named,omitempty"`
 	// Its last container has exited, and its output is still only on that node.
 	Collecting bool `protobuf:"varint,24,opt,name=collecting,proto3" json:"collecting,omitempty"`

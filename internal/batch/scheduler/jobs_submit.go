@@ -63,6 +63,8 @@ func checkJob(m *pb.SubmitJobRequest) (*newJob, error) {
 		return nil, badField("retries", "must be at most %d", maxRetries)
 	case len(m.GetAfter()) > maxAfter:
 		return nil, badField("after", "must hold at most %d", maxAfter)
+	case j.spec.StreamStdin:
+		return nil, badField("spec.stream_stdin", "is only for a single task")
 	case len(m.GetName()) > maxJobName:
 		return nil, badField("name", "must be at most %d bytes", maxJobName)
 	}
@@ -76,6 +78,9 @@ func checkJob(m *pb.SubmitJobRequest) (*newJob, error) {
 	longest.Env = withPlace(j.spec.Env, math.MaxUint64, MaxJobTasks, MaxJobTasks)
 	added := len(longest.Env) - len(j.spec.Env)
 	if err := checkWhole(&longest, added); err != nil {
+		return nil, inField("spec.", err)
+	}
+	if err := apipb.CheckSubmission(j.spec); err != nil {
 		return nil, inField("spec.", err)
 	}
 	for i, task := range m.GetTasks() {

@@ -16,6 +16,7 @@ import (
 	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/internal/pki/pkitest"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
+	v1 "sublet.example/sublet/proto/sublet/v1"
 )
 
 func variables(from, n int) map[string]string {
@@ -151,5 +152,18 @@ func TestEqualJobsStartInOrderUnderThePoolsTotal(t *testing.T) {
 			t.Fatalf("job %d is next, and these ran: %v", i, w.order)
 		}
 		w.end(w.running()[0], container.Exited, 0)
+	}
+}
+
+func TestAJobThatCanNeverRunIsRefusedByItsField(t *testing.T) {
+	for field, spoil := range map[string]func(*v1.Spec){
+		"spec.image":        func(spec *v1.Spec) { spec.Image = "ci:hunter2@r/app" },
+		"spec.stream_stdin": func(spec *v1.Spec) { spec.StreamStdin = true },
+	} {
+		request := arrayOf(1)
+		spoil(request.GetSpec())
+		if err := fmt.Sprint(CheckJob(request)); !strings.HasPrefix(err, field+":") || strings.Contains(err, "hunter2") {
+			t.Errorf("%s: %s", field, err)
+		}
 	}
 }

@@ -167,6 +167,7 @@ func TestABadTaskIsNamedAndNothingIsAdded(t *testing.T) {
 	good := Submission{Spec: jobSpec()(0)}
 	for field, bad := range map[string]Submission{
 		"tasks[1].spec.request.cpu_millis": {Spec: &container.Spec{Command: []string{"x"}}},
+		"tasks[1].spec.image":              {Spec: &container.Spec{Image: "ci:hunter2@r/app", Request: cores(1)}},
 		"tasks[1].key":                     {Key: "a b", Spec: good.Spec},
 	} {
 		if _, err := s.Submit(t.Context(), anyone, []Submission{good, bad}); err == nil || !strings.HasPrefix(err.Error(), field+":") {

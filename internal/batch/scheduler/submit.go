@@ -90,7 +90,7 @@ func (s *Scheduler) Submit(ctx context.Context, who pki.Identity, tasks []Submis
 func checkSubmissions(tasks []Submission) (size grant.Bytes, err error) {
 	for i, task := range tasks {
 		part := "spec."
-		if err = apipb.CheckSpec(withLongestKey(task.Spec)); err == nil && task.Key != "" {
+		if err = apipb.CheckSubmission(withLongestKey(task.Spec)); err == nil && task.Key != "" {
 			part, err = "", apipb.CheckID("key", container.ID(task.Key))
 		}
 		if err != nil {

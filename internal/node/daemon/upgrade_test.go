@@ -3,6 +3,7 @@
 package daemon
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"os/exec"
@@ -77,4 +78,23 @@ func TestTheLastReleasesAgentStartsContainersAsItDid(t *testing.T) {
 	c.start("looks", &container.Spec{Command: []string{"sh", "-c", look + " && echo seen"}, Request: grant.Resources{CPU: 100, Memory: 64 * grant.MiB}})
 	c.expectEnd("looks", container.Exited, 0)
 	c.hear("looks", "seen")
+}
+
+// A release before 0.3.0 noted no kind of log in its records.
+func TestAContainerFromBeforeTheLastReleaseIsEndedAsTheNodesFault(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	c.launch()
+	for _, id := range []container.ID{"old", "new"} {
+		c.load(id, small, "say=ready", "await="+c.File("exit"), "exit=0")
+	}
+	c.stop(syscall.SIGTERM)
+	path := sure(filepath.Glob(c.RunDir + "/*/containers/old/record"))[0]
+	if err := os.WriteFile(path, bytes.Replace(sure(os.ReadFile(path)), []byte(`,"Log":"whole"`), nil, 1), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	c.launch()
+	c.expectEnd("old", container.NodeFault, 137)
+	c.Signal("exit")
+	c.expectEnd("new", container.Exited, 0)
 }

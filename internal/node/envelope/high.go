@@ -34,7 +34,7 @@ func (g *growth) plan(e *Envelope, containers []host.Container, mayGrow bool) {
 	g.paused, g.running, g.strides = g.paused[:0], g.running[:0], g.strides[:0]
 	for i := range containers {
 		switch k := &containers[i]; {
-		case !mayGrow || k.Phase >= host.Dying || k.Memory >= k.Request.Memory || k.Inherited:
+		case !mayGrow || k.Phase >= host.Dying || k.Memory >= k.Request.Memory:
 		case k.Paused && !k.Collapsed && e.Loan.holdings[i].behind(): // It has a stride to go on with.
 		case k.Paused:
 			g.paused = append(g.paused, i)
@@ -91,9 +91,7 @@ func (g *growth) clamp(containers []host.Container, l *host.Limits) {
 		if asked := slices.IndexFunc(l.Containers, func(c host.ContainerLimits) bool { return c.ID == k.ID }); asked >= 0 {
 			own = l.Containers[asked]
 		}
-		if own.High = lower(own.High, max(leastHigh, k.Memory, min(k.Request.Memory, k.Memory+g.strides[i]))); k.Inherited {
-			own.High = 0
-		}
+		own.High = lower(own.High, max(leastHigh, k.Memory, min(k.Request.Memory, k.Memory+g.strides[i])))
 		g.limits = append(g.limits, own)
 	}
 	l.Containers, l.High = g.limits, lower(l.High, leastHigh)

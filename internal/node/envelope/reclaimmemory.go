@@ -79,12 +79,9 @@ func (r *reclaim) stuck(k *host.Container) bool {
 	return k.Phase == host.Dying && r.now.Sub(k.Since) > stuckAfter && r.hurriedAt != 0 && r.now.Sub(max(r.hurriedAt, r.flowedAt)) > stuckAfter/3
 }
 
-// bounded leaves out what an upgrade inherits. That is no more of a risk than it was, and keeps new work from growing.
-func bounded(k *host.Container) bool { return !k.Inherited }
-
 // cost sizes a container by its teardown, rounded up, with a core for each core-second.
 func (n *Loan) cost() Size {
-	return Size(func(k *host.Container) grant.Resources { return grant.Resources{CPU: milli(n.Teardown(k)) + 1} }).If(bounded)
+	return Size(func(k *host.Container) grant.Resources { return grant.Resources{CPU: milli(n.Teardown(k)) + 1} })
 }
 
 // race returns the loan with the shelter of a race at the present growth. A look that comes late finds too little time for the
@@ -130,7 +127,7 @@ func (r *reclaim) spare(window float64) *Loan {
 // forRace kills until the requests that stay fit the unrequested memory, so that no race can need another victim.
 func (r *reclaim) forRace() {
 	need := grant.Resources{Memory: r.staying(Request).Memory - r.Loan.Unrequested + r.Reserve/4}
-	r.kill(r.spare(math.Inf(1)).Exposed(Request).If(bounded), need, container.ReclaimedMemory, func() string {
+	r.kill(r.spare(math.Inf(1)).Exposed(Request), need, container.ReclaimedMemory, func() string {
 		return fmt.Sprintf("services had been kept waiting, and may claim all but %v; a race for the rest could not be borne", r.Loan.Unrequested)
 	})
 }
@@ -144,8 +141,8 @@ func (r *reclaim) forLoan() {
 	readings := func() string {
 		return fmt.Sprintf("services held %v and may claim all but %v; batch held more than could be freed in time if they did", r.Used, n.Unrequested)
 	}
-	tooLong := Request.If(func(k *host.Container) bool { return bounded(k) && n.Teardown(k) > n.mostLongest })
-	slow := Size(func(k *host.Container) grant.Resources { return grant.Resources{Memory: n.Left(k, n.Window)} }).If(bounded)
+	tooLong := Request.If(func(k *host.Container) bool { return n.Teardown(k) > n.mostLongest })
+	slow := Size(func(k *host.Container) grant.Resources { return grant.Resources{Memory: n.Left(k, n.Window)} })
 	r.shed(tooLong, grant.Resources{}, container.ReclaimedMemory, readings)
 	r.shed(slow, grant.Resources{Memory: n.Unrequested}, container.ReclaimedMemory, readings)
 	r.shed(n.Exposed(r.Loan.cost()), grant.Resources{CPU: milli(n.Budget)}, container.ReclaimedMemory, readings)

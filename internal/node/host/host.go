@@ -160,8 +160,6 @@ type Container struct {
 	Huge     grant.Bytes   // The part of Memory that is in huge pages.
 	Dirty    grant.Bytes   // The part that is file cache on its way to a disk. It is no reason to pause, and a kill does not free it.
 	Inodes   grant.Bytes   // The part that the kernel holds for small files in its /dev/shm. That is by far the slowest to free.
-	// Inherited says that a release which bounded nothing started it.
-	Inherited bool
 	// Collapsed says that the last pass over its memory left nothing that can be made huge, and that it has not grown since.
 	Collapsed bool
 	// StaysSmall says that the cause of what that pass left small lies with the program, and not with this machine.

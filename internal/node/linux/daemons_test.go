@@ -3,17 +3,18 @@
 package linux_test
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
-	"sublet.example/sublet/internal/base/knownbug"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/linux/linuxtest"
 )
@@ -48,40 +49,6 @@ func (r *rig) awaitDaemons() {
 	}
 }
 
-// Each of these could still add to the output, and none can be told from one that never would.
-func TestExit0IsNoSuccessWhileALeftoverProcessMayHoldOutput(t *testing.T) {
-	r := open(t, newNode(t, 2))
-	const running, holds, owes = "a process running", "or a named output, open", "may yet write"
-	const fifo, fed = "mkfifo pipe; ", " & exec >pipe; sleep 1000 & echo b; echo a"
-	stories := map[container.ID]struct{ script, output, said string }{
-		"filter":  {fifo + "{ sort pipe >sorted; cat sorted; } | cat" + fed, "", running},
-		"unread":  {"seq 1000 | (sleep 1000) &", "", running},
-		"ticking": {"while sleep 1; do echo tick; done &", "", running},
-		"late":    {"(sleep 1000; echo late) &", "", running},
-		"quiet":   {"(sleep 1000; echo late >out)" + quietly + " : >out", "out", running},
-		"session": {"exec setsid sh -c '(sleep 1000; echo late >>out)" + quietly + " : >out'", "out", running},
-		"served":  {daemon("sleep 1000") + "sleep 1000" + quietly, "", running},
-		"stream":  {"exec 3>&1; " + daemon("sleep 1000; echo late >&3"), "", holds},
-		"stderr":  {"exec 3>&2; " + daemon("sleep 1000; echo late >&3"), "", holds},
-		"file":    {"ln -s /tmp/real out; exec 3>real; " + daemon("sleep 1000; echo late >&3"), "out", holds},
-		"unmade":  {daemon("sleep 1000; echo late >out"), "out", owes},
-	}
-	for id, story := range stories {
-		s := shell(story.script)
-		s.SplitStderr, s.Outputs, s.Deadline = true, strings.Fields(story.output), time.Hour
-		r.start(id, s)
-	}
-	r.start("failed", shell("sleep 1000 & exit 42"))
-	linuxtest.Eventually(t, "a deadline is lifted", func() bool { return r.get("late").Deadline == 0 && r.get("ticking").Deadline == 0 })
-	r.awaitLeftovers()
-	for id, story := range stories {
-		if end := r.end(id); end.Reason != container.OverDisk || !strings.Contains(end.Detail, story.said) {
-			t.Errorf("%s ended as %+v", id, end)
-		}
-	}
-	r.expectEnd("failed", container.Exited, 42)
-}
-
 func TestADaemonIsEndedOnceAllElseHasFinished(t *testing.T) {
 	r := open(t, newNode(t, 2))
 	stories := map[container.ID]string{
@@ -103,21 +70,6 @@ func TestADaemonIsEndedOnceAllElseHasFinished(t *testing.T) {
 	}
 }
 
-// Until it writes, it is just like ssh-agent.
-func TestATaskWhoseDaemonWouldAddToItsOutputDoesNotSucceedWithoutThat(t *testing.T) {
-	r := open(t, newNode(t, 1))
-	s := shell("echo first >out; " + daemon("sleep 1000; echo late >>out"))
-	s.Outputs = []string{"out"}
-	r.start("task", s)
-	r.awaitDaemons()
-	var broken error
-	if end := r.end("task"); end.Reason == container.Exited {
-		out, err := r.h.ReadLog("task", container.Output{File: "out"}, 0)
-		broken = errors.Join(fmt.Errorf("it exited with %d, and its output is %q", end.ExitCode, out.Data), err)
-	}
-	knownbug.Shows(t, "daemon-writes-too-late", `^it exited with 0, and its output is "first\\n"$`, broken)
-}
-
 func TestADaemonWithManyThreadsThatPollIsEnded(t *testing.T) {
 	if _, err := os.Stat("/usr/bin/python3"); err != nil {
 		t.Skip("it needs /usr/bin/python3")
@@ -136,4 +88,76 @@ open("up", "w").close()`
 	r.start("pool", spec(256*grant.MiB, "sh", "-c", `/usr/bin/python3 -c "$0"`+quietly+" until test -e up; do sleep 0.1; done", pool))
 	r.awaitDaemons()
 	r.expectEnd("pool", container.Exited, 0)
+}
+
+// Each of these has its minute, since it might still add to the output.
+func TestALeftoverFailsItsTaskOnlyIfItHasANamedOutputOpenForWriting(t *testing.T) {
+	r := open(t, newNode(t, 2))
+	const fifo, fed = "mkfifo pipe; ", " & exec >pipe; sleep 1000 & echo b; echo a"
+	const mapped = `import ctypes, os, time
+fd = os.open("out", os.O_RDWR)
+assert ctypes.CDLL(None).mmap(None, 4, 3, %d, fd, 0) != -1
+os.close(fd)
+time.sleep(1000)`
+	const leaderless = `import ctypes, threading, time
+out = open("out", "w")
+threading.Thread(target=time.sleep, args=(1000,)).start()
+ctypes.CDLL(None).pthread_exit(None)`
+	python := func(program string) string { return "echo data >out; /usr/bin/python3 -c '" + program + "' &" }
+	stories := map[container.ID]struct {
+		script, output, listed string
+		open                   bool
+	}{
+		"filter":     {fifo + "{ sort pipe >sorted; cat sorted; } | cat" + fed, "", "sort", false},
+		"unread":     {"seq 1000 | (sleep 1000) &", "", "sleep", false},
+		"ticking":    {"while sleep 1; do echo tick; done &", "", "sh", false},
+		"late":       {"(sleep 1000; echo late) &", "", "sleep", false},
+		"quiet":      {"(sleep 1000; echo late >out)" + quietly + " : >out", "out", "sleep", false},
+		"served":     {daemon("sleep 1000") + "sleep 1000" + quietly, "", "sleep", false},
+		"stream":     {"exec 3>&1; " + daemon("sleep 1000; echo late >&3"), "", "sleep", false},
+		"reader":     {": >out; sleep 1000 3<out &", "out", "sleep", false},
+		"private":    {python(fmt.Sprintf(mapped, unix.MAP_PRIVATE)), "out", "python3", false},
+		"writer":     {"sleep 1000 >out &", "out", "sleep", true},
+		"last":       {"for i in 1 2 3 4 5 6 7 8; do sleep 1000 & done; sleep 1000 >out &", "out", "sleep", true},
+		"link":       {"ln -s /tmp/real out; exec 3>real; " + daemon("sleep 1000; echo late >&3"), "out", "sleep", true},
+		"shared":     {python(fmt.Sprintf(mapped, unix.MAP_SHARED)), "out", "python3", true},
+		"leaderless": {python(leaderless), "out", "python3", true},
+	}
+	for id, story := range stories {
+		if _, err := os.Stat("/usr/bin/python3"); err != nil && story.listed == "python3" {
+			delete(stories, id)
+			continue
+		}
+		s := shell(story.script)
+		s.SplitStderr, s.Outputs, s.Deadline = true, strings.Fields(story.output), time.Hour
+		r.start(id, s)
+	}
+	failed := shell("sleep 1000 >out & exit 42")
+	failed.Outputs = []string{"out"}
+	r.start("failed", failed)
+	linuxtest.Eventually(t, "a deadline is lifted", func() bool { return r.get("late").Deadline == 0 && r.get("ticking").Deadline == 0 })
+	r.awaitLeftovers()
+	for id, story := range stories {
+		end := r.end(id)
+		right := end.Reason == container.Exited && end.ExitCode == 0
+		if story.open {
+			right = end.Reason == container.BadOutput && end.Cause == container.CauseOutputStillOpen && strings.Contains(end.Detail, "the output out ")
+		}
+		if !right || !strings.Contains(end.Detail, strconv.Quote(story.listed)) {
+			t.Errorf("%s ended as %+v", id, end)
+		}
+	}
+	r.expectEnd("failed", container.Exited, 42)
+}
+
+func TestADaemonThatIsKilledIsListedInTheEnd(t *testing.T) {
+	r := open(t, newNode(t, 1))
+	s := shell("echo first >out; " + daemon("sleep 1000; echo late >>out"))
+	s.Outputs = []string{"out"}
+	r.start("task", s)
+	r.awaitDaemons()
+	r.expectEnd("task", container.Exited, 0)
+	if said := r.end("task").Detail; !strings.Contains(said, `killed: "sh", "sleep"`) {
+		t.Errorf("its end says %q", said)
+	}
 }

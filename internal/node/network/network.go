@@ -161,7 +161,7 @@ func (n *Private) Adopt(path string, waiter *proc.Process) {
 func (n *Private) AwaitDelivery(ctx context.Context, path string) error {
 	n.Adopt(path, nil) // It can no longer be mended, but its gateway must not be dismissed.
 	f, err := os.Open(path)
-	if errors.Is(err, fs.ErrNotExist) { // It shares the node's network, or a gateway of 0.2.0 served it to its end.
+	if errors.Is(err, fs.ErrNotExist) { // It shares the node's network.
 		return nil
 	} else if err != nil {
 		return err

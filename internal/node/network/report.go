@@ -29,7 +29,7 @@ const (
 type state byte
 
 const (
-	unknown   state = iota // A gateway of 0.2.0 served it.
+	_         state = iota // Its gateway has yet to say.
 	quiet                  // All that it has sent has arrived, and it has no connection on which it could send more.
 	connected              // All that the gateway took from it has arrived, but its own kernel may hold more.
 	owing                  // The gateway has taken bytes whose destination has not acknowledged them.

@@ -10,13 +10,8 @@ import (
 	"sublet.example/sublet/internal/node/cgroup"
 )
 
-// SignalGroup signals every process of a group but one.
+// SignalGroup signals every process of a group but the one to spare. It lists them twice, since a PID may be reused in between.
 func SignalGroup(g cgroup.Group, sig unix.Signal, spare int) {
-	SignalSome(g, sig, func(pid int) bool { return pid != spare })
-}
-
-// SignalSome signals the chosen processes of a group. It lists them twice, since a PID may be reused in between.
-func SignalSome(g cgroup.Group, sig unix.Signal, chosen func(pid int) bool) {
 	pids, _ := g.Processes() // A group that is gone has none.
 	handles := map[int]*Process{}
 	for _, pid := range pids {
@@ -26,7 +21,7 @@ func SignalSome(g cgroup.Group, sig unix.Signal, chosen func(pid int) bool) {
 	}
 	pids, _ = g.Processes()
 	for pid, p := range handles {
-		if chosen(pid) && slices.Contains(pids, pid) {
+		if pid != spare && slices.Contains(pids, pid) {
 			p.Signal(sig)
 		}
 		p.Close()

@@ -22,13 +22,14 @@ const (
 	Running  State = 'R' // Or waiting for a core.
 	Sleeping State = 'S'
 	Blocked  State = 'D' // No signal wakes it.
+	zombie   State = 'Z'
 )
 
 // Status is the head of /proc/TID/status.
 type Status struct {
-	State    State
-	Root     bool
-	Launcher bool // It runs sublet-keeper, which has yet to exec a container's command.
+	State State
+	Root  bool
+	Name  string // Its comm, which the process may set to anything.
 }
 
 // ReadStatus reports false if the thread is gone. It does not read /proc/TID/stat, which waits for the end of an execve. In a container
@@ -48,7 +49,8 @@ func ReadStatus(thread int) (status Status, there bool) {
 	if _, state, _ := bytes.Cut(text, []byte("\nState:\t")); len(state) > 0 {
 		status.State = State(state[0])
 	}
-	status.Root, status.Launcher = bytes.Contains(text, []byte("\nUid:\t0\t")), bytes.HasPrefix(text, []byte("Name:\tsublet-keeper\n"))
+	name, _, _ := bytes.Cut(bytes.TrimPrefix(text, []byte("Name:\t")), []byte("\n"))
+	status.Name, status.Root = string(name), bytes.Contains(text, []byte("\nUid:\t0\t"))
 	return status, true
 }
 

@@ -3,7 +3,6 @@
 package runner
 
 import (
-	"cmp"
 	"os"
 	"path/filepath"
 	"sync"
@@ -38,20 +37,6 @@ func (u *underWay) begin() (done func()) {
 
 // Starting reports whether a container would not outlive this process yet. Any goroutine may call it.
 func (r *Runner) Starting() bool { return r.starting.count.Load() > 0 }
-
-// openAdmitted makes the folder. If an agent of 0.2.0 ran last, its starts have only their scratch folders to show for them.
-func (r *Runner) openAdmitted() error {
-	var ids []container.ID
-	var err error
-	if exists(r.at.containers()) && !exists(r.at.admitted("")) {
-		ids, err = listIDs(r.cfg.scratch(""))
-	}
-	err = cmp.Or(err, os.MkdirAll(r.at.admitted(""), 0o700))
-	for _, id := range ids {
-		err = cmp.Or(err, r.admit(id))
-	}
-	return err
-}
 
 // adoptLost lists as ended the containers that an earlier agent admitted, and of which nothing else is known.
 func (r *Runner) adoptLost() error {

@@ -48,6 +48,9 @@ func (r *Runner) adoptRunning() error {
 		if t.record.OwnNetwork {
 			r.network.Adopt(t.folder.path(networkFile), waiter)
 		}
+		if t.record.Log == "" { // Nothing vouches for its output, and its memory may never have been bounded.
+			t.kill(container.End{Reason: container.NodeFault, Detail: "it was started by a release before 0.3.0, whose containers this one can't adopt"})
+		}
 		log := r.logs.begin(id)
 		if err := log.attach(t, r.cfg.Scratch); err != nil && waiter != nil { // For one that has ended, seal says so.
 			t.kill(nodeFault(err))
@@ -57,7 +60,7 @@ func (r *Runner) adoptRunning() error {
 				t.kill(otherDisk)
 			}
 		}
-		if waiter != nil { // Its own may have been killed, and an agent of 0.2.0 started none.
+		if waiter != nil { // Its own may have been killed.
 			if err := errors.Join(t.folder.startHolder(), r.startStamper()); err != nil {
 				r.cfg.Log.Warn("a container would not outlive this agent", "container", id, "cause", err)
 			}

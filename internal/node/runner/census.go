@@ -31,7 +31,7 @@ func (c *census) take(most int) (read int) {
 	for ; read < most && !c.done(); read++ {
 		thread := c.left[0]
 		status, _ := proc.ReadStatus(thread)
-		if c.left, c.launching = c.left[1:], c.launching || status.Launcher; status.State == proc.Running {
+		if c.left, c.launching = c.left[1:], c.launching || status.Name == "sublet-keeper"; status.State == proc.Running {
 			c.running = append(c.running, thread)
 		}
 	}

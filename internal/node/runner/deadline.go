@@ -15,7 +15,7 @@ func (r *record) deadline() time.Duration {
 	if r.Deadline == 0 || r.PID == 0 {
 		return 0
 	}
-	return r.Deadline + max(0, r.Began.Sub(r.Started)) // An agent of 0.1 did not note Began.
+	return r.Deadline + max(0, r.Began.Sub(r.Started))
 }
 
 // excuseIfExited lifts a deadline that is about to be enforced on a command which has met it. Whatever else would lift it may be late.

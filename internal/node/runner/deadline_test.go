@@ -18,7 +18,6 @@ func TestADeadlineCountsFromTheCommandsStart(t *testing.T) {
 		"during the pull":    {record{Deadline: time.Second}, 0},
 		"after it":           {record{Deadline: time.Second, PID: 7, Began: admitted.Add(time.Minute)}, time.Minute + time.Second},
 		"without a deadline": {record{PID: 7, Began: admitted.Add(time.Minute)}, 0},
-		"as 0.1.0 had it":    {record{Deadline: time.Second, PID: 7}, time.Second},
 	} {
 		c.Started = admitted
 		if got := newTask(Layout{}, c.record).snapshot().Deadline; got != c.want {

@@ -47,15 +47,14 @@ type plan struct {
 	Dir            string
 	Stdin          []byte
 	Stderr         string // A FIFO, if standard error is kept apart.
-	StderrHeld     bool   // The waiter is a reader of that. One of 0.2.0 is not.
-	TmpInImage     bool   // Its /tmp is in the overlay. An agent of 0.2.0 would not look for outputs there.
 	Message        bool   // It has a file for its last words.
 	Checkpoint     string // Where the container sees its checkpoint folder.
 	Restored       bool   // That holds what an earlier attempt saved.
 }
 
-// planVersion rises when a launcher that ignored a new field would run a container wrongly. Older plans still run.
-const planVersion = 4
+// planVersion rises when an older launcher would run a container wrongly. Between an upgrade and its restart, the last
+// release's agent hands plans of oldestPlan to this launcher.
+const planVersion, oldestPlan = 5, 4
 
 // becomeCommand turns this process into a container's command, and never returns. The waiter has it called as root, in
 // new PID, mount and IPC namespaces.
@@ -94,8 +93,8 @@ func launch() error {
 	if err := json.NewDecoder(os.Stdin).Decode(&p); err != nil {
 		return errors.New(noPlan)
 	}
-	if p.Version > planVersion {
-		return NodeFault(fmt.Errorf("the agent's plans are of version %d, and this sublet-keeper reads %d", p.Version, planVersion))
+	if p.Version > planVersion || p.Version < oldestPlan {
+		return NodeFault(fmt.Errorf("the agent's plans are of version %d, and this sublet-keeper reads %d to %d", p.Version, oldestPlan, planVersion))
 	}
 	if err := os.WriteFile("/proc/self/oom_score_adj", []byte("1000"), 0); err != nil { // The kernel kills batch first.
 		return NodeFault(err)
@@ -181,11 +180,7 @@ func (p *plan) openStreams() error {
 		}
 	}
 	const stdout = "/proc/self/fd/1"
-	mode := unix.O_WRONLY
-	if p.Stderr != "" && !p.StderrHeld {
-		mode = unix.O_RDWR
-	}
-	return cmp.Or(open(stdin, unix.O_RDONLY, unix.Stdin), open(stdout, unix.O_WRONLY, unix.Stdout), open(cmp.Or(p.Stderr, stdout), mode, unix.Stderr))
+	return cmp.Or(open(stdin, unix.O_RDONLY, unix.Stdin), open(stdout, unix.O_WRONLY, unix.Stdout), open(cmp.Or(p.Stderr, stdout), unix.O_WRONLY, unix.Stderr))
 }
 
 func (p *plan) exec() error {
@@ -199,7 +194,7 @@ func (p *plan) exec() error {
 	}
 	program, err := exec.LookPath(p.Argv[0])
 	if err != nil && !errors.Is(err, exec.ErrDot) {
-		if !p.sees("/") && (errors.Is(err, exec.ErrNotFound) || errors.Is(err, fs.ErrNotExist)) {
+		if len(p.Layers) == 0 && !p.sees("/") && (errors.Is(err, exec.ErrNotFound) || errors.Is(err, fs.ErrNotExist)) {
 			return fmt.Errorf("%w; a command with no image sees the node's /usr, and what the agent's --visible adds", err)
 		}
 		return err

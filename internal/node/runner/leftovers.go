@@ -3,12 +3,12 @@
 package runner
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -18,83 +18,78 @@ import (
 	"sublet.example/sublet/internal/node/proc"
 )
 
-// A command may exit while a process that it started still has its output in hand, as after `exec > >(tee log)`. Nothing that
-// can be seen from outside tells such a process from one that is idle. So the waiter gives no exit code until every process is
-// gone, and exit 0 stands only if each went by itself, or had detached itself from the command as a daemon does.
+// A task is its command, but a process that the command leaves behind may still have output in hand, as after `exec > >(tee log)`.
+// So the waiter gives no exit code until every process is gone, and those that stay too long are killed. The exit then stands,
+// unless one of them had a named output open for writing.
 
 const (
 	leftoverLook = 250 * time.Millisecond
-	// leftoverGrace is how long daemons may stay, and leftoverLimit how long any other process may.
+	// leftoverGrace is how long idle daemons may stay, and leftoverLimit how long any other process may.
 	leftoverGrace, leftoverLimit = 5 * time.Second, time.Minute
 	// heldUpSlowing is how much longer both are while the container waits for CPU.
 	heldUpSlowing = 10
-	readsAtOnce   = 20
+	// readsAtOnce is how many files of /proc a look reads between two pauses.
+	readsAtOnce = 20
+	// mostListed bounds the leftovers that an end names.
+	mostListed = 5
 )
 
-var (
-	errAttached    = errors.New("a process running")
-	errAwake       = errors.New("a daemon at work")
-	errHoldsOutput = errors.New("a daemon that has its standard output or error, or a named output, open")
-	errOwesOutput  = errors.New("a daemon that may yet write a named output")
-)
+// leftovers is what was killed of the processes that a command left behind. It is written to leftoversFile before the kill.
+type leftovers struct {
+	Version    int
+	Names      []string // Of the first mostListed.
+	More       bool     `json:",omitempty"` // There were others.
+	OpenOutput string   `json:",omitempty"` // A named output that one of them had open for writing.
+}
+
+// String is for an end's detail. It is empty if nothing was killed.
+func (l leftovers) String() string {
+	if len(l.Names) == 0 {
+		return ""
+	}
+	var names []string
+	for _, name := range l.Names {
+		names = append(names, strconv.Quote(name))
+	}
+	if l.More {
+		names = append(names, "and more")
+	}
+	return "what its command left running was killed: " + strings.Join(names, ", ")
+}
 
 func (r *Runner) endLeftovers(ctx context.Context) {
 	tick.Every(ctx, leftoverLook, func() {
 		for t := range r.live.all() {
-			if code := t.folder.text(leftFile); code != "" && t.folder.running() && t.looking.CompareAndSwap(false, true) {
+			if t.folder.text(leftFile) != "" && t.folder.running() && t.looking.CompareAndSwap(false, true) {
 				go func() { // A look at a throttled process may wait for long.
 					defer t.looking.Store(false)
-					t.lookAtLeftovers(&r.turns.censuses.reads, code == "0")
+					t.lookAtLeftovers(&r.turns.censuses.reads)
 				}()
 			}
 		}
 	})
 }
 
-func (t *task) lookAtLeftovers(reads *proc.Budget, succeeded bool) {
+func (t *task) lookAtLeftovers(reads *proc.Budget) {
 	t.liftDeadline()
-	if t.record.KillLeftovers {
-		if t.leftFor += leftoverLook; t.leftFor > leftoverLook { // Until they are gone, a kill would still fail it.
-			proc.SignalGroup(t.group, unix.SIGKILL, t.waiterPID())
+	if !exists(t.folder.path(leftoversFile)) {
+		look := leftoverLooker{task: t, reads: reads}
+		if !look.timeIsUp() {
+			return
 		}
-		return
+		if err := look.note(); err != nil {
+			t.kill(nodeFault(fmt.Errorf("looking at what its command left running: %w", err)))
+			return
+		}
 	}
-	if t.heldUp.Load() {
-		t.leftFor += leftoverLook / heldUpSlowing
-	} else {
-		t.leftFor += leftoverLook
-	}
-	if t.leftFor < leftoverGrace {
-		return
-	}
-	look := leftoverLooker{task: t, reads: reads}
-	switch daemons, other := look.daemons(); {
-	case other == nil && t.leftFor < 2*leftoverLimit: // A daemon may fork faster than it is killed.
-		t.endedSessions = look.sessions
-		proc.SignalSome(t.group, unix.SIGKILL, func(pid int) bool { return slices.Contains(daemons, pid) && look.isDetached(pid) })
-	case t.leftFor < leftoverLimit:
-		t.leftFor += proc.ReadTime(look.files) // So long looks are few.
-	case succeeded:
-		t.kill(container.End{Reason: container.OverDisk, Detail: fmt.Sprintf(
-			"its command exited and left %v, so its output may not be whole; have the command wait for that, or kill it", cmp.Or(other, errAwake))})
-	default:
-		proc.SignalGroup(t.group, unix.SIGKILL, t.waiterPID())
-	}
+	proc.SignalGroup(t.group, unix.SIGKILL, t.waiterPID()) // At each look, since one of them may just have forked.
 }
 
 // leftoverLooker is one look at what a command has left behind.
 type leftoverLooker struct {
 	*task
-	reads    *proc.Budget
-	files    int          // Read so far.
-	sessions map[int]bool // Those that may be a daemon's, by their leaders.
-}
-
-// isDetached reports whether a process is in a session whose leader has outlived the command. One whose leader has exited by
-// itself may have been made for the command, or for a script that it ran.
-func (l *leftoverLooker) isDetached(pid int) bool {
-	session, err := unix.Getsid(pid)
-	return err == nil && l.sessions[session]
+	reads *proc.Budget
+	files int // Read so far.
 }
 
 func (l *leftoverLooker) pay() {
@@ -103,59 +98,133 @@ func (l *leftoverLooker) pay() {
 	}
 }
 
-// daemons returns the processes that are left if all are daemons, and otherwise what else there is, which may need them.
-func (l *leftoverLooker) daemons() (daemons []int, _ error) {
-	pids, err := l.group.Processes()
-	if err != nil {
-		return nil, errAttached
+// timeIsUp counts this look towards the wait, and reports whether that is over.
+func (l *leftoverLooker) timeIsUp() bool {
+	if l.record.KillLeftovers {
+		l.leftFor += leftoverLook
+		return l.leftFor > leftoverLook
 	}
-	l.sessions = map[int]bool{}
-	maps.Copy(l.sessions, l.endedSessions)
-	for _, pid := range pids {
-		if session, _ := unix.Getsid(pid); session == pid && pid != l.waiterPID() { // One that has gone leads none.
-			l.sessions[pid] = true
-		}
+	if l.heldUp.Load() {
+		l.leftFor += leftoverLook / heldUpSlowing
+	} else {
+		l.leftFor += leftoverLook
 	}
-	for _, pid := range pids {
-		if l.isDetached(pid) {
-			daemons = append(daemons, pid)
-		} else if status, there := proc.ReadStatus(pid); there && !status.Root { // Only the waiter and its sleep are root's.
-			return nil, errAttached
-		}
+	if l.leftFor >= leftoverLimit || l.leftFor >= leftoverGrace && l.onlyIdleDaemons() {
+		return true
 	}
-	for _, pid := range daemons {
-		if err := l.checkDaemon(pid); err != nil && l.isDetached(pid) {
-			return nil, err
-		}
-	}
-	return daemons, nil
+	l.leftFor += proc.ReadTime(l.files) // So long looks are few.
+	return false
 }
 
-func (l *leftoverLooker) checkDaemon(pid int) error {
-	l.pay()
-	if status, _ := proc.ReadStatus(pid); status.State != proc.Sleeping { // Nor can the files be listed once its first thread has exited.
-		return errAwake
+// onlyIdleDaemons reports whether a longer wait is unlikely to bring more output. A daemon is in a session whose leader has
+// outlived the command. One whose leader has exited may have been made for the command, or for a script that it ran.
+func (l *leftoverLooker) onlyIdleDaemons() bool {
+	pids, err := l.group.Processes()
+	if err != nil {
+		return false
 	}
-	var outputs []proc.Inode
+	var daemons []int
+	for _, pid := range pids {
+		if leader, _ := unix.Getsid(pid); leader != l.waiterPID() && slices.Contains(pids, leader) { // One that has gone has none.
+			daemons = append(daemons, pid)
+		} else if status, there := proc.ReadStatus(pid); there && !status.Root { // Only the waiter and its sleep are root's.
+			return false
+		}
+	}
+	return !slices.ContainsFunc(daemons, l.mayAddOutput)
+}
+
+// mayAddOutput reports whether a daemon is at work, can write to a stream or a named output, or might yet make one.
+func (l *leftoverLooker) mayAddOutput(pid int) bool {
+	l.pay()
+	status, there := proc.ReadStatus(pid)
+	if !there || status.State != proc.Sleeping {
+		return there
+	}
+	outputs, all := l.namedOutputs(pid)
 	for _, name := range []string{outputFile, stderrFile} {
 		if stream, err := proc.InodeOf(l.folder.path(name)); err == nil {
-			outputs = append(outputs, stream)
-		} else if !proc.IsGone(err) {
-			return errHoldsOutput
+			outputs[stream] = name
 		}
 	}
-	for _, inScratch := range l.record.Outputs {
+	open, err := l.openForWriting(pid, outputs)
+	_, there = proc.ReadStatus(pid)
+	return there && (!all || open != "" || err != nil)
+}
+
+// namedOutputs returns the named outputs as a process sees them, and whether all are there.
+func (l *leftoverLooker) namedOutputs(pid int) (names map[proc.Inode]string, all bool) {
+	names, all = map[proc.Inode]string{}, true
+	for _, name := range slices.Sorted(maps.Keys(l.record.Outputs)) {
 		l.pay()
-		file, err := proc.StatxAs(pid, asSeen(inScratch, l.record.Checkpoint))
+		file, err := proc.StatxAs(pid, asSeen(l.record.Outputs[name], l.record.Checkpoint))
 		if err != nil {
-			return errOwesOutput
+			all = false
+			continue
 		}
-		outputs = append(outputs, proc.InodeInStatx(file))
+		names[proc.InodeInStatx(file)] = name
 	}
-	for file, err := range proc.HeldFiles(pid, len(l.record.Outputs) > 0) {
-		if l.pay(); err != nil || slices.Contains(outputs, proc.InodeInStatx(file)) {
-			return errHoldsOutput
+	return names, all
+}
+
+// openForWriting returns the name of one of the files that a process can write to, if there is any.
+func (l *leftoverLooker) openForWriting(pid int, files map[proc.Inode]string) (string, error) {
+	if len(files) == 0 {
+		return "", nil
+	}
+	for file, err := range proc.WritableFiles(pid, l.pay) {
+		if err != nil || files[file] != "" {
+			return files[file], err
 		}
 	}
-	return nil
+	return "", nil
+}
+
+// note stops the leftovers, so that none opens an output behind the look, and writes down what they are.
+func (l *leftoverLooker) note() error {
+	proc.SignalGroup(l.group, unix.SIGSTOP, l.waiterPID())
+	pids, err := l.group.Processes()
+	if err != nil && !proc.IsGone(err) {
+		return err
+	}
+	left := leftovers{Version: formatVersion}
+	for _, pid := range pids {
+		if left.More && (left.OpenOutput != "" || len(l.record.Outputs) == 0) {
+			break
+		}
+		status, there := proc.ReadStatus(pid)
+		if !there || status.Root {
+			continue
+		}
+		if left.More = len(left.Names) == mostListed; !left.More {
+			left.Names = append(left.Names, status.Name)
+		}
+		if left.OpenOutput == "" {
+			thread := proc.LiveThread(pid)
+			outputs, _ := l.namedOutputs(thread) // One that is missing fails the task anyway.
+			if left.OpenOutput, err = l.openForWriting(thread, outputs); err != nil {
+				return err
+			}
+		}
+	}
+	return createJSON(l.folder.path(leftoversFile), left)
+}
+
+// killedLeftovers returns what the look before their kill found.
+func (f folder) killedLeftovers() (left leftovers) {
+	_ = readJSON(f.path(leftoversFile), &left, &left.Version) // Most commands leave nothing.
+	return left
+}
+
+// onto adds the leftovers to the end of a command that has exited.
+func (l leftovers) onto(end container.End) container.End {
+	switch {
+	case end.Reason != container.Exited:
+	case end.ExitCode == 0 && l.OpenOutput != "":
+		end = container.End{Reason: container.BadOutput, Cause: container.CauseOutputStillOpen, ExitCode: killedCode, Detail: container.Clip(
+			fmt.Sprintf("the output %s was still open for writing, so it may not be whole; have the command wait for its writer; %v", l.OpenOutput, l))}
+	default:
+		end.Detail = container.Clip(l.String())
+	}
+	return end
 }

@@ -53,21 +53,22 @@ type folder string
 
 // The files of a folder.
 const (
-	recordFile  = "record"   // A record. The command never runs before it is there.
-	outputFile  = "output"   // A FIFO: the command's standard output and error.
-	stderrFile  = "stderr"   // A FIFO: its standard error, if that is kept apart.
-	holderFile  = "holder"   // A FIFO: a line in it ends the holder.
-	drainedFile = "drained"  // Empty, and there once the output has been read to its end.
-	transitExt  = ".transit" // After the name of a FIFO: its transit.
-	usageFile   = "usage"    // A memoryTime.
-	storedFile  = "stored"   // Empty, and there once its output is in the store.
-	exitFile    = "exit"     // The waiter's word: the exit code. Empty while the command runs, and if it was killed.
-	leftFile    = "left"     // The waiter's word: the exit code of a command that has left processes behind.
-	signalFile  = "signal"   // The waiter's standard error, on which a shell names the signal that ended its command.
-	errorFile   = "error"    // The launcher's word: why the command could not be run.
-	warnedFile  = "warned"   // A mark, written before SIGTERM.
-	killedFile  = "killed"   // A mark, written before SIGKILL. The first stands.
-	endFile     = "end"      // A mark, written before the end is shown, so that no later agent works out another.
+	recordFile    = "record"    // A record. The command never runs before it is there.
+	outputFile    = "output"    // A FIFO: the command's standard output and error.
+	stderrFile    = "stderr"    // A FIFO: its standard error, if that is kept apart.
+	holderFile    = "holder"    // A FIFO: a line in it ends the holder.
+	drainedFile   = "drained"   // Empty, and there once the output has been read to its end.
+	transitExt    = ".transit"  // After the name of a FIFO: its transit.
+	usageFile     = "usage"     // A memoryTime.
+	storedFile    = "stored"    // Empty, and there once its output is in the store.
+	exitFile      = "exit"      // The waiter's word: the exit code. Empty while the command runs, and if it was killed.
+	leftFile      = "left"      // The waiter's word: the exit code of a command that has left processes behind.
+	leftoversFile = "leftovers" // The leftovers, written before they are killed.
+	signalFile    = "signal"    // The waiter's standard error, on which a shell names the signal that ended its command.
+	errorFile     = "error"     // The launcher's word: why the command could not be run.
+	warnedFile    = "warned"    // A mark, written before SIGTERM.
+	killedFile    = "killed"    // A mark, written before SIGKILL. The first stands.
+	endFile       = "end"       // A mark, written before the end is shown, so that no later agent works out another.
 )
 
 func (f folder) path(name string) string { return filepath.Join(string(f), name) }
@@ -97,7 +98,7 @@ type record struct {
 	Began         mono.Time         `json:",omitempty"` // When the command was let go.
 	CPULimit      grant.MilliCPU    `json:",omitempty"`
 	Outputs       map[string]string `json:",omitempty"` // Where in its scratch space each named file is.
-	Bounded       bool              `json:",omitempty"` // Its agent kept its memory cheap from the start.
+	Bounded       bool              `json:",omitempty"` // Always set. An agent or keeper of 0.3.0 bounds no container without it.
 	OwnNetwork    bool              `json:",omitempty"`
 	Message       bool              `json:",omitempty"` // It has a messageFile.
 	KillLeftovers bool              `json:",omitempty"`
@@ -113,7 +114,7 @@ type record struct {
 	End           *container.End    `json:",omitempty"` // Only in the copy that is kept on disk once it has ended.
 }
 
-// logKind is how much of a container's output is kept. Agents of 0.2.0 left it empty.
+// logKind is how much of a container's output is kept. It is empty only in a record from before 0.3.0.
 type logKind string
 
 const (

@@ -39,7 +39,7 @@ func (p *plan) enterRoot() error {
 		return NodeFault(err)
 	}
 	root := filepath.Join(p.Scratch, rootDir)
-	unmade := os.MkdirAll(root, 0o755) // First, as an agent of 0.1.0 makes no scratch folder.
+	unmade := os.Mkdir(root, 0o755)
 	scratch, err := p.openTmp()
 	if err := cmp.Or(unmade, err); err != nil {
 		return NodeFault(err)
@@ -53,7 +53,7 @@ func (p *plan) enterRoot() error {
 	}
 	saved, _ := os.Stat(filepath.Join(p.Scratch, checkpointDir)) // Most have none.
 	message, unopened := p.openMessage()
-	cgroups, err := p.openCgroups()
+	cgroups, err := openGrafts(p.Cgroups, unix.MOUNT_ATTR_RDONLY)
 	if err := cmp.Or(unopened, err); err != nil {
 		return NodeFault(err)
 	}
@@ -72,7 +72,7 @@ func (p *plan) enterRoot() error {
 
 // openTmp makes the container's /tmp, unless that is a part of its image.
 func (p *plan) openTmp() ([]graft, error) {
-	if p.TmpInImage {
+	if len(p.Layers) > 0 {
 		return nil, nil
 	}
 	tmp := filepath.Join(p.Scratch, tmpDir)
@@ -285,29 +285,11 @@ func mountDev() error {
 		mountNew("/dev/pts", "devpts", unix.MS_NOSUID|unix.MS_NOEXEC, "ptmxmode=0666,mode=0620,max=256"))
 }
 
-// openCgroups opens what the container will see in /sys/fs/cgroup. During an upgrade, an agent of 0.1.0 runs this
-// launcher, and names no groups. Its containers see what they did then: the node's tree, unless they have an image.
-func (p *plan) openCgroups() ([]graft, error) {
-	if len(p.Cgroups) > 0 || len(p.Layers) > 0 {
-		return openGrafts(p.Cgroups, unix.MOUNT_ATTR_RDONLY)
-	}
-	const top = "/sys/fs/cgroup"
-	tree, err := unix.OpenTree(unix.AT_FDCWD, top, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC|unix.AT_RECURSIVE)
-	if err == nil {
-		err = unix.MountSetattr(tree, "", unix.AT_EMPTY_PATH|unix.AT_RECURSIVE, &unix.MountAttr{Attr_set: unix.MOUNT_ATTR_RDONLY | unix.MOUNT_ATTR_NOSUID})
-	}
-	return []graft{{tree, top}}, os.NewSyscallError("sharing "+top, err)
-}
-
 // mountSys shows the container its own cgroup as the top one. Runtimes such as the JVM size themselves from it.
 func (p *plan) mountSys(cgroups []graft) error {
-	sysfs := func() error { return mountNew("/sys", "sysfs", noPrivileges|unix.MS_RDONLY|unix.MS_NOEXEC, "") }
-	if len(p.Cgroups) == 0 { // See openCgroups.
-		return inOrder(sysfs, func() error { return p.attach(cgroups) })
-	}
 	return inOrder(
 		func() error { return os.NewSyscallError("unshare", unix.Unshare(unix.CLONE_NEWCGROUP)) },
-		sysfs,
+		func() error { return mountNew("/sys", "sysfs", noPrivileges|unix.MS_RDONLY|unix.MS_NOEXEC, "") },
 		func() error {
 			return mountNew("/sys/fs/cgroup", "tmpfs", noPrivileges|unix.MS_NOEXEC, "mode=755,size=64k")
 		},

@@ -159,10 +159,7 @@ func (t turnstile) leave() { <-t }
 // node's only agent, and must have made the groups of the Layout.
 func Open(cfg Config) (*Runner, error) {
 	r := &Runner{Table: newTable(cfg.Layout), cfg: cfg, tidied: map[*task]chan struct{}{}}
-	if err := r.openAdmitted(); err != nil {
-		return nil, err
-	}
-	for _, dir := range []string{cfg.containers(), cfg.ends(), cfg.scratch("")} {
+	for _, dir := range []string{cfg.admitted(""), cfg.containers(), cfg.ends(), cfg.scratch("")} {
 		if err := os.MkdirAll(dir, 0o700); err != nil {
 			return nil, err
 		}
@@ -273,6 +270,7 @@ func (r *Runner) supervise(t *task, log *containerLog, image bool, start func() 
 		if end.Reason == container.Exited && err != nil {
 			end = t.unkept(err)
 		}
+		end = t.folder.killedLeftovers().onto(end)
 		end = t.blameFill(r.blamePause(t, end))
 		end = r.withMessage(t, end)
 		end.Usage = usage()
@@ -382,7 +380,7 @@ func (r *Runner) Forget(id container.ID) {
 		if tidied != nil {
 			<-tidied
 		}
-		_ = os.Remove(r.at.admitted(id))         // One of 0.2.0 has none.
+		_ = os.Remove(r.at.admitted(id))         // After a boot there is none.
 		_ = os.Remove(t.folder.path(recordFile)) // First, so that a crash never leaves a record with half its evidence.
 		r.complain(os.RemoveAll(string(t.folder)))
 		r.complain(os.RemoveAll(filepath.Join(r.cfg.ends(), string(id))))

@@ -130,10 +130,9 @@ func (r *Runner) plan(t *task, spec *container.Spec, user User) (*plan, error) {
 		}
 		image, err := r.cfg.Access.Images.Prepare(t.doomed, t.record.ID, spec)
 		if err != nil {
-			return nil, fmt.Errorf("%w (image %s)", err, spec.Image)
+			return nil, err
 		}
 		p.Layers, p.Argv, p.Dir = image.Layers, image.argv(spec), cmp.Or(spec.Dir, image.Dir)
-		p.TmpInImage = true
 		if len(spec.Command) == 0 || t.record.KillLeftovers { // A command of the spec's own expects SIGTERM, unless it ends as a pod does.
 			t.record.StopSignal = image.StopSignal
 		}
@@ -147,16 +146,26 @@ func (r *Runner) plan(t *task, spec *container.Spec, user User) (*plan, error) {
 		return nil, errors.New("neither the spec nor its image has a command")
 	}
 	maps.Copy(env, spec.Env)
+	if !setsLocale(env) { // Java, for one, would read and write ASCII.
+		env["LANG"] = "C.UTF-8"
+	}
 	for _, name := range slices.Sorted(maps.Keys(env)) {
 		p.Env = append(p.Env, name+"="+env[name])
 	}
 	return p, r.planFiles(t, spec, p)
 }
 
+func setsLocale(env map[string]string) bool {
+	return slices.ContainsFunc([]string{"LANG", "LC_ALL", "LC_CTYPE"}, func(name string) bool {
+		_, set := env[name]
+		return set
+	})
+}
+
 // planFiles sees to what goes into and comes out of the container.
 func (r *Runner) planFiles(t *task, spec *container.Spec, p *plan) (err error) {
 	if p.Stdin = spec.Stdin; spec.SplitStderr {
-		p.Stderr, p.StderrHeld = t.folder.path(stderrFile), true
+		p.Stderr = t.folder.path(stderrFile)
 	}
 	p.Message = spec.Labels[container.MessageLabel] == container.MessagePath
 	if t.record.Message = p.Message; spec.Checkpoint != "" {

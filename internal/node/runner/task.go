@@ -34,10 +34,9 @@ type task struct {
 	denial   denial
 	doubted  bool // See [Runner.Doubt].
 
-	looking       atomic.Bool   // Whoever sets it may touch the next two.
-	leftFor       time.Duration // How long the processes that its command left behind have had.
-	endedSessions map[int]bool  // Of the daemons that have been killed, which may just have forked.
-	heldUp        atomic.Bool   // It is paused, or wants more CPU than batch has.
+	looking atomic.Bool   // Whoever sets it may touch leftFor.
+	leftFor time.Duration // How long the processes that its command left behind have had.
+	heldUp  atomic.Bool   // It is paused, or wants more CPU than batch has.
 
 	filled atomic.Pointer[func() bool] // See [Runner.NoteShortage].
 
@@ -65,7 +64,7 @@ func newTask(at Layout, r record) *task {
 	t.doomed, t.doom = context.WithCancel(context.Background())
 	t.state = host.Container{
 		ID: r.ID, Request: r.Request, Priority: r.Priority, Notice: r.Notice, Deadline: r.deadline(),
-		Started: r.Started, Since: r.Started, Inherited: !r.Bounded,
+		Started: r.Started, Since: r.Started,
 	}
 	return t
 }

@@ -58,7 +58,7 @@ func (r *Runner) countUsage(t *task) func() container.Usage {
 	if err != nil { // Its end is marked already.
 		return func() container.Usage { return container.Usage{} }
 	}
-	began := cmp.Or(t.record.Began, t.record.Started) // An agent of 0.1 did not note the first.
+	began := cmp.Or(t.record.Began, t.record.Started)
 	c := &usageCount{t: t, meter: meter, noted: memoryTime{At: mono.Now()}}
 	if readJSON(t.folder.path(usageFile), &c.sum, &c.sum.Version) != nil {
 		c.sum = memoryTime{Version: formatVersion, At: began}

@@ -109,8 +109,8 @@ func makePlace(root, path string) error {
 	return os.MkdirAll(at, 0o755)
 }
 
-// sees reports whether a path of the node is in view. During an upgrade, an agent of 0.1.0 names nothing, and means all.
-func (p *plan) sees(path string) bool { return len(p.Visible) == 0 || beneath(path, p.Visible) }
+// sees reports whether a path of the node is in view.
+func (p *plan) sees(path string) bool { return beneath(path, p.Visible) }
 
 // makeRoot mounts an empty root, with a place for each part of the node that is in view.
 func (p *plan) makeRoot(root string) error {

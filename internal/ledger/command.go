@@ -7,6 +7,7 @@ import (
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/link"
+	"sublet.example/sublet/internal/pki/registry"
 )
 
 // Entry is one entry of the replicated log. The leader must stamp entries in the order in which it appends them.
@@ -29,10 +30,11 @@ type BrokerID uint64
 // Batch is what one proposer sends at one time. Its parts apply in the order of the fields.
 // A Batch is immutable once proposed. It may be lost, reordered, repeated or late.
 type Batch struct {
-	// These three need no broker. Leave the rest zero.
+	// These four need no broker. Leave the rest zero.
 	Join      *api.Broker
 	SetPolicy *SetPolicy
 	Revoke    *Revoke
+	Registry  *registry.Request // Format 4.
 
 	Cluster grant.ClusterID
 	Broker  BrokerID

@@ -9,6 +9,7 @@ import (
 
 	"sublet.example/sublet/api"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/pki/registry"
 )
 
 // The protocol's lengths of time.
@@ -52,6 +53,7 @@ type Ledger struct {
 	nodes    slab[node]
 	records  slab[record]
 	closures []Closure // In the order of their keys, and never changed in place.
+	registry *registry.Tables
 
 	// The rest is derived from the above, so a snapshot leaves it out.
 	byID    index
@@ -64,7 +66,7 @@ type Ledger struct {
 	losing  deadlines
 }
 
-// Head is all of the state but the nodes, the records and the closures.
+// Head is all of the state but the nodes, the records, the closures and the registry.
 type Head struct {
 	Cluster  grant.ClusterID
 	Restored bool // It began as a backup of another cluster.
@@ -121,7 +123,7 @@ func withHead(h Head) *Ledger {
 		links:   map[BrokerID]map[slot]struct{}{},
 		streams: make([]stream, len(h.Pools)),
 	}
-	l.byID = newIndex(&l.records)
+	l.byID, l.registry = newIndex(&l.records), registry.NewTables()
 	for _, b := range h.Brokers {
 		l.links[b.ID] = map[slot]struct{}{}
 	}
@@ -208,6 +210,9 @@ func (l *Ledger) applyUnsigned(b *Batch, r *Result) {
 	}
 	if b.Revoke != nil {
 		r.Revoke = l.revoke(b.Revoke)
+	}
+	if b.Registry != nil {
+		r.Registry = l.syncRegistry(b.Registry)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"sublet.example/sublet/api"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/pki/registry"
 )
 
 // Verdict is what the ledger made of a batch or a command. Anything but Done changed nothing.
@@ -37,6 +38,7 @@ type Result struct {
 	Joined    BrokerID
 	SetPolicy Verdict
 	Revoke    Verdict
+	Registry  *registry.Reply // Nil before format 4.
 
 	Changes   []Verdict
 	Squares   []Squared

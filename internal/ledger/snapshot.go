@@ -13,12 +13,14 @@ import (
 	"sublet.example/sublet/api/apipb"
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/pki/registry"
 )
 
 // Snapshot is the ledger at one moment. Any goroutine may read it while the ledger moves on.
 type Snapshot struct {
 	Head     Head
 	Closures []Closure // It must not be changed.
+	Registry registry.Frozen
 	nodes    frozen[node]
 	records  frozen[record]
 }
@@ -32,7 +34,7 @@ type Stored struct {
 
 // Snapshot copies one pointer for every 128 records. Release it when done.
 func (l *Ledger) Snapshot() *Snapshot {
-	return &Snapshot{l.head.clone(), l.closures, l.nodes.freeze(), l.records.freeze()}
+	return &Snapshot{l.head.clone(), l.closures, l.registry.Freeze(), l.nodes.freeze(), l.records.freeze()}
 }
 
 func (h Head) clone() Head {

@@ -24,7 +24,7 @@ const (
 	Submitter Role = "submitter" // Submits tasks to a scheduler, and sees only its own. Its name is their owner.
 	Operator  Role = "operator"  // Changes policy and membership.
 	Viewer    Role = "viewer"    // Changes nothing.
-	Authority Role = "authority" // Serves enrolment and renewal, and may call nothing.
+	Authority Role = "authority" // Serves enrolment and renewal, and keeps the ledger's registry of holders.
 )
 
 // Roles returns every role.

@@ -19,6 +19,7 @@ import (
 	"sublet.example/sublet/internal/broker"
 	"sublet.example/sublet/internal/broker/policy"
 	"sublet.example/sublet/internal/pki"
+	authorityrpc "sublet.example/sublet/proto/sublet/authority/v1/authorityv1connect"
 	rpc "sublet.example/sublet/proto/sublet/v1/subletv1connect"
 )
 
@@ -81,6 +82,8 @@ var rules = map[string]rule{
 	rpc.OperatorServiceUncordonProcedure:         {operators, namesBody},
 	rpc.OperatorServiceSetStopProcedure:          {operators, smallBody},
 	rpc.OperatorServiceRevokeProcedure:           {operators, namesBody},
+
+	authorityrpc.RegistryServiceSyncProcedure: {[]pki.Role{pki.Authority}, registryBody},
 }
 
 // callTimeout bounds the reading of a request and the writing of its reply. Feeds extend it as they go.
@@ -120,6 +123,7 @@ func newAllowances() map[pki.Role]allowance {
 		pki.Broker:    allow(256, 500, broker.MaxWatchers/8),
 		pki.Operator:  allow(256, 500, broker.MaxWatchers/8),
 		pki.Viewer:    allow(256, 200, broker.MaxWatchers/4),
+		pki.Authority: allow(64, 500, 0),
 		outputReaders: allow(256, 2000, 0),
 		stoppers:      allow(64, 100, 0),
 	}

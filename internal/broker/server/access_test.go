@@ -18,13 +18,16 @@ import (
 	"sublet.example/sublet/internal/link/wire"
 	"sublet.example/sublet/internal/pki"
 	"sublet.example/sublet/internal/pki/pkitest"
+	authoritypb "sublet.example/sublet/proto/sublet/authority/v1"
 	pb "sublet.example/sublet/proto/sublet/v1"
 	rpc "sublet.example/sublet/proto/sublet/v1/subletv1connect"
 )
 
 // procedures yields every call that the .proto files define, by its short name.
 func procedures(yield func(name, path string) bool) {
-	for _, file := range []protoreflect.FileDescriptor{pb.File_sublet_v1_scheduler_proto, pb.File_sublet_v1_operator_proto} {
+	for _, file := range []protoreflect.FileDescriptor{
+		pb.File_sublet_v1_scheduler_proto, pb.File_sublet_v1_operator_proto, authoritypb.File_sublet_authority_v1_registry_proto,
+	} {
 		service := file.Services().Get(0)
 		for i := range service.Methods().Len() {
 			name := string(service.Methods().Get(i).Name())
@@ -53,7 +56,7 @@ func TestEveryRoleAgainstEveryCall(t *testing.T) {
 	)
 	allowed := map[pki.Role]string{
 		pki.Viewer: reads + looks, pki.Operator: reads + looks + changes + logs, pki.Scheduler: places + reads + logs + " ListRevoked GetTeams ",
-		pki.Broker: places + reads + looks + changes + logs,
+		pki.Broker: places + reads + looks + changes + logs, pki.Authority: " Sync ",
 	}
 	c := newCluster(t, 0)
 	b := c.addBroker(func(o *Options) { o.Pages = http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}) })

@@ -12,6 +12,7 @@ import (
 	"sublet.example/sublet/internal/base/jsoncodec"
 	"sublet.example/sublet/internal/broker"
 	"sublet.example/sublet/internal/ledger"
+	authorityrpc "sublet.example/sublet/proto/sublet/authority/v1/authorityv1connect"
 	rpc "sublet.example/sublet/proto/sublet/v1/subletv1connect"
 )
 
@@ -46,6 +47,7 @@ func (s *server) apiHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle(rpc.NewSchedulerServiceHandler(schedulerAPI{s}, options))
 	mux.Handle(rpc.NewOperatorServiceHandler(operatorAPI{s}, options))
+	mux.Handle(authorityrpc.NewRegistryServiceHandler(registryAPI{s}, options))
 	// A browser presents its certificate on behalf of any page.
 	return http.NewCrossOriginProtection().Handler(s.guard(mux))
 }

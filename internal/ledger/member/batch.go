@@ -10,6 +10,7 @@ import (
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/ledger"
 	"sublet.example/sublet/internal/link"
+	"sublet.example/sublet/internal/pki/registry"
 	pb "sublet.example/sublet/proto/sublet/ledger/v1"
 )
 
@@ -19,6 +20,7 @@ func batchTo(b *ledger.Batch) *pb.Batch {
 		Join:      optionalTo(b.Join, addressTo),
 		SetPolicy: optionalTo(b.SetPolicy, func(s ledger.SetPolicy) *pb.Policy { return policyTo(s.Policy) }),
 		Revoke:    optionalTo(b.Revoke, func(r ledger.Revoke) *pb.Revoke { return &pb.Revoke{Add: r.Add, Remove: r.Remove} }),
+		Registry:  optionalTo(b.Registry, registry.RequestTo),
 		Cluster:   uint64(b.Cluster), Broker: uint64(b.Broker), Seq: b.Seq, Floor: b.Floor,
 		Changes:   apipb.Each(b.Changes, changeTo),
 		Squares:   apipb.Each(b.Squares, squareTo),
@@ -46,6 +48,7 @@ func batchFrom(m *pb.Batch) ledger.Batch {
 		}),
 		Revoke:  optionalFrom(m.GetRevoke(), func(r *pb.Revoke) ledger.Revoke { return ledger.Revoke{Add: r.GetAdd(), Remove: r.GetRemove()} }),
 		Cluster: grant.ClusterID(m.GetCluster()), Broker: ledger.BrokerID(m.GetBroker()), Seq: m.GetSeq(), Floor: m.GetFloor(),
+		Registry:  optionalFrom(m.GetRegistry(), registry.RequestFrom),
 		Changes:   apipb.Each(m.GetChanges(), changeFrom),
 		Squares:   apipb.Each(m.GetSquares(), squareFrom),
 		Detaches:  apipb.Each(m.GetDetaches(), number[grant.Epoch]),

@@ -8,6 +8,9 @@ import (
 // dropNewerFields leaves what a member that reads only up to a format sees of a batch. Brokers send every field to a leader of
 // any release, which keeps those that it does not know in the entry.
 func dropNewerFields(b *ledger.Batch, format uint32) {
+	if format < ledger.Format4 {
+		b.Registry = nil
+	}
 	if format < ledger.Format3 {
 		b.MaxLease = 0
 	}

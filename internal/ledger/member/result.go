@@ -7,6 +7,7 @@ import (
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/ledger"
+	"sublet.example/sublet/internal/pki/registry"
 	pb "sublet.example/sublet/proto/sublet/ledger/v1"
 )
 
@@ -21,6 +22,7 @@ func resultTo(r *ledger.Result) *pb.Result {
 		Stops:     apipb.Each(r.Stops, foundTo),
 		Allocates: apipb.Each(r.Allocates, foundTo),
 		Tick:      optionalTo(r.Tick, tickedTo),
+		Registry:  optionalTo(r.Registry, registry.ReplyTo),
 	}
 }
 
@@ -36,6 +38,7 @@ func resultFrom(m *pb.Result) *ledger.Result {
 		Stops:     apipb.Each(m.GetStops(), foundFrom),
 		Allocates: apipb.Each(m.GetAllocates(), foundFrom),
 		Tick:      optionalFrom(m.GetTick(), tickedFrom),
+		Registry:  optionalFrom(m.GetRegistry(), registry.ReplyFrom),
 	}
 }
 

@@ -51,6 +51,9 @@ func writeSnapshot(w io.Writer, s *ledger.Snapshot, at clock) error {
 			return err
 		}
 	}
+	if err := putRegistry(s.Registry, put); err != nil {
+		return err
+	}
 	if err := inChunks(s.Nodes(), func(n []ledger.Node) error { return put(&pb.Chunk{Nodes: apipb.Each(n, nodeTo)}) }); err != nil {
 		return err
 	}
@@ -163,7 +166,7 @@ func sideBySide(parts []*part, do func(*part) error) error {
 
 func load(into *ledger.Loader, parts []*part, adding *errgroup.Group) error {
 	for _, p := range parts {
-		if len(p.chunk.GetClosures())+len(p.chunk.GetNodes()) == 0 {
+		if len(p.chunk.GetClosures())+len(p.chunk.GetRegistry())+len(p.chunk.GetNodes()) == 0 {
 			continue
 		}
 		if err := adding.Wait(); err != nil {
@@ -173,6 +176,9 @@ func load(into *ledger.Loader, parts []*part, adding *errgroup.Group) error {
 			if err := into.AddClosure(closureFrom(c)); err != nil {
 				return err
 			}
+		}
+		if err := loadRegistry(into, &p.chunk); err != nil {
+			return err
 		}
 		for _, n := range p.chunk.GetNodes() {
 			if err := into.AddNode(nodeFrom(n)); err != nil {

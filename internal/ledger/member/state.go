@@ -77,7 +77,7 @@ func (s *state) Apply(term uint64, data []byte) (any, error) {
 	if change := entry.Batches[0].SetPolicy; change != nil && (result.SetPolicy == ledger.Done || result.SetPolicy == ledger.Unchanged) {
 		s.commands.note(change, result.Stamp)
 	}
-	if entry.Batches[0].Revoke != nil {
+	if entry.Batches[0].Revoke != nil || entry.Batches[0].Registry != nil {
 		s.tellRevokedLocked()
 	}
 	return result, nil

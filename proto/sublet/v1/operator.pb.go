@@ -2850,7 +2850,8 @@ func (x *ListRevokedRequest) GetKnownVersion() string {
 
 type ListRevokedResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Sorted as text.
+	// Sorted as text. Beside serial numbers, it has ROLE/NAME@TIME for each name that the authority has revoked:
+	// that ends every certificate of the name that was enrolled before then.
 	Serials       []string `protobuf:"bytes,1,rep,name=serials,proto3" json:"serials,omitempty"`
 	Version       string   `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields

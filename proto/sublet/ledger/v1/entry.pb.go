@@ -15,6 +15,7 @@ import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
+	v1 "sublet.example/sublet/proto/sublet/authority/v1"
 	sync "sync"
 	unsafe "unsafe"
 )
@@ -183,7 +184,9 @@ type Batch struct {
 	Seen      *Stamp     `protobuf:"bytes,19,opt,name=seen,proto3" json:"seen,omitempty"`
 	Overheard *Stamp     `protobuf:"bytes,20,opt,name=overheard,proto3" json:"overheard,omitempty"`
 	// Format 3. Earlier formats ignore it.
-	MaxLease      int64 `protobuf:"varint,21,opt,name=max_lease,json=maxLease,proto3" json:"max_lease,omitempty"`
+	MaxLease int64 `protobuf:"varint,21,opt,name=max_lease,json=maxLease,proto3" json:"max_lease,omitempty"`
+	// Format 4.
+	Registry      *v1.SyncRequest `protobuf:"bytes,30,opt,name=registry,proto3" json:"registry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -363,6 +366,13 @@ func (x *Batch) GetMaxLease() int64 {
 		return x.MaxLease
 	}
 	return 0
+}
+
+func (x *Batch) GetRegistry() *v1.SyncRequest {
+	if x != nil {
+		return x.Registry
+	}
+	return nil
 }
 
 type Address struct {
@@ -1934,6 +1944,7 @@ type Result struct {
 	Stops         []*Found               `protobuf:"bytes,12,rep,name=stops,proto3" json:"stops,omitempty"`
 	Allocates     []*Found               `protobuf:"bytes,13,rep,name=allocates,proto3" json:"allocates,omitempty"`
 	Tick          *Ticked                `protobuf:"bytes,14,opt,name=tick,proto3" json:"tick,omitempty"`
+	Registry      *v1.SyncResponse       `protobuf:"bytes,30,opt,name=registry,proto3" json:"registry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2062,6 +2073,13 @@ func (x *Result) GetAllocates() []*Found {
 func (x *Result) GetTick() *Ticked {
 	if x != nil {
 		return x.Tick
+	}
+	return nil
+}
+
+func (x *Result) GetRegistry() *v1.SyncResponse {
+	if x != nil {
+		return x.Registry
 	}
 	return nil
 }
@@ -2763,7 +2781,7 @@ var File_sublet_ledger_v1_entry_proto protoreflect.FileDescriptor
 
 const file_sublet_ledger_v1_entry_proto_rawDesc = "" +
 	"\n" +
-	"\x1csublet/ledger/v1/entry.proto\x12\x10sublet.ledger.v1\"\xa5\x01\n" +
+	"\x1csublet/ledger/v1/entry.proto\x12\x10sublet.ledger.v1\x1a\"sublet/authority/v1/registry.proto\"\xa5\x01\n" +
 	"\x05Entry\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12-\n" +
 	"\x05clock\x18\x02 \x01(\v2\x17.sublet.ledger.v1.ClockR\x05clock\x12-\n" +
@@ -2772,7 +2790,7 @@ const file_sublet_ledger_v1_entry_proto_rawDesc = "" +
 	"\x04cold\x18\x05 \x01(\bR\x04cold\"+\n" +
 	"\x05Clock\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x0e\n" +
-	"\x02at\x18\x02 \x01(\x03R\x02at\"\x8f\a\n" +
+	"\x02at\x18\x02 \x01(\x03R\x02at\"\xcd\a\n" +
 	"\x05Batch\x12-\n" +
 	"\x04join\x18\x01 \x01(\v2\x19.sublet.ledger.v1.AddressR\x04join\x127\n" +
 	"\n" +
@@ -2796,7 +2814,8 @@ const file_sublet_ledger_v1_entry_proto_rawDesc = "" +
 	"\x04lift\x18\x12 \x03(\v2\x19.sublet.ledger.v1.ClosureR\x04lift\x12+\n" +
 	"\x04seen\x18\x13 \x01(\v2\x17.sublet.ledger.v1.StampR\x04seen\x125\n" +
 	"\toverheard\x18\x14 \x01(\v2\x17.sublet.ledger.v1.StampR\toverheard\x12\x1b\n" +
-	"\tmax_lease\x18\x15 \x01(\x03R\bmaxLease\"7\n" +
+	"\tmax_lease\x18\x15 \x01(\x03R\bmaxLease\x12<\n" +
+	"\bregistry\x18\x1e \x01(\v2 .sublet.authority.v1.SyncRequestR\bregistry\"7\n" +
 	"\aAddress\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xe1\x02\n" +
@@ -2922,7 +2941,7 @@ const file_sublet_ledger_v1_entry_proto_rawDesc = "" +
 	"\x05store\x18\t \x01(\v2\x17.sublet.ledger.v1.StoreR\x05store\"/\n" +
 	"\x05Store\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\fR\x06folder\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\fR\x02id\"\xb9\x04\n" +
+	"\x02id\x18\x02 \x01(\fR\x02id\"\xf8\x04\n" +
 	"\x06Result\x12\x18\n" +
 	"\averdict\x18\x01 \x01(\rR\averdict\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12-\n" +
@@ -2939,7 +2958,8 @@ const file_sublet_ledger_v1_entry_proto_rawDesc = "" +
 	"\x05opens\x18\v \x03(\v2\x18.sublet.ledger.v1.OpenedR\x05opens\x12-\n" +
 	"\x05stops\x18\f \x03(\v2\x17.sublet.ledger.v1.FoundR\x05stops\x125\n" +
 	"\tallocates\x18\r \x03(\v2\x17.sublet.ledger.v1.FoundR\tallocates\x12,\n" +
-	"\x04tick\x18\x0e \x01(\v2\x18.sublet.ledger.v1.TickedR\x04tick\"\xe9\x01\n" +
+	"\x04tick\x18\x0e \x01(\v2\x18.sublet.ledger.v1.TickedR\x04tick\x12=\n" +
+	"\bregistry\x18\x1e \x01(\v2!.sublet.authority.v1.SyncResponseR\bregistry\"\xe9\x01\n" +
 	"\n" +
 	"PoolStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -3015,40 +3035,42 @@ func file_sublet_ledger_v1_entry_proto_rawDescGZIP() []byte {
 
 var file_sublet_ledger_v1_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_sublet_ledger_v1_entry_proto_goTypes = []any{
-	(*Entry)(nil),      // 0: sublet.ledger.v1.Entry
-	(*Clock)(nil),      // 1: sublet.ledger.v1.Clock
-	(*Batch)(nil),      // 2: sublet.ledger.v1.Batch
-	(*Address)(nil),    // 3: sublet.ledger.v1.Address
-	(*Policy)(nil),     // 4: sublet.ledger.v1.Policy
-	(*Closure)(nil),    // 5: sublet.ledger.v1.Closure
-	(*PoolTotal)(nil),  // 6: sublet.ledger.v1.PoolTotal
-	(*Onset)(nil),      // 7: sublet.ledger.v1.Onset
-	(*Revoke)(nil),     // 8: sublet.ledger.v1.Revoke
-	(*Revoked)(nil),    // 9: sublet.ledger.v1.Revoked
-	(*Session)(nil),    // 10: sublet.ledger.v1.Session
-	(*Cursor)(nil),     // 11: sublet.ledger.v1.Cursor
-	(*Stamp)(nil),      // 12: sublet.ledger.v1.Stamp
-	(*End)(nil),        // 13: sublet.ledger.v1.End
-	(*Change)(nil),     // 14: sublet.ledger.v1.Change
-	(*Ended)(nil),      // 15: sublet.ledger.v1.Ended
-	(*Square)(nil),     // 16: sublet.ledger.v1.Square
-	(*Attach)(nil),     // 17: sublet.ledger.v1.Attach
-	(*Open)(nil),       // 18: sublet.ledger.v1.Open
-	(*Stop)(nil),       // 19: sublet.ledger.v1.Stop
-	(*Allocate)(nil),   // 20: sublet.ledger.v1.Allocate
-	(*Heartbeat)(nil),  // 21: sublet.ledger.v1.Heartbeat
-	(*Tick)(nil),       // 22: sublet.ledger.v1.Tick
-	(*Store)(nil),      // 23: sublet.ledger.v1.Store
-	(*Result)(nil),     // 24: sublet.ledger.v1.Result
-	(*PoolStatus)(nil), // 25: sublet.ledger.v1.PoolStatus
-	(*Squared)(nil),    // 26: sublet.ledger.v1.Squared
-	(*Guest)(nil),      // 27: sublet.ledger.v1.Guest
-	(*Attached)(nil),   // 28: sublet.ledger.v1.Attached
-	(*Opened)(nil),     // 29: sublet.ledger.v1.Opened
-	(*Found)(nil),      // 30: sublet.ledger.v1.Found
-	(*Mail)(nil),       // 31: sublet.ledger.v1.Mail
-	(*Peer)(nil),       // 32: sublet.ledger.v1.Peer
-	(*Ticked)(nil),     // 33: sublet.ledger.v1.Ticked
+	(*Entry)(nil),           // 0: sublet.ledger.v1.Entry
+	(*Clock)(nil),           // 1: sublet.ledger.v1.Clock
+	(*Batch)(nil),           // 2: sublet.ledger.v1.Batch
+	(*Address)(nil),         // 3: sublet.ledger.v1.Address
+	(*Policy)(nil),          // 4: sublet.ledger.v1.Policy
+	(*Closure)(nil),         // 5: sublet.ledger.v1.Closure
+	(*PoolTotal)(nil),       // 6: sublet.ledger.v1.PoolTotal
+	(*Onset)(nil),           // 7: sublet.ledger.v1.Onset
+	(*Revoke)(nil),          // 8: sublet.ledger.v1.Revoke
+	(*Revoked)(nil),         // 9: sublet.ledger.v1.Revoked
+	(*Session)(nil),         // 10: sublet.ledger.v1.Session
+	(*Cursor)(nil),          // 11: sublet.ledger.v1.Cursor
+	(*Stamp)(nil),           // 12: sublet.ledger.v1.Stamp
+	(*End)(nil),             // 13: sublet.ledger.v1.End
+	(*Change)(nil),          // 14: sublet.ledger.v1.Change
+	(*Ended)(nil),           // 15: sublet.ledger.v1.Ended
+	(*Square)(nil),          // 16: sublet.ledger.v1.Square
+	(*Attach)(nil),          // 17: sublet.ledger.v1.Attach
+	(*Open)(nil),            // 18: sublet.ledger.v1.Open
+	(*Stop)(nil),            // 19: sublet.ledger.v1.Stop
+	(*Allocate)(nil),        // 20: sublet.ledger.v1.Allocate
+	(*Heartbeat)(nil),       // 21: sublet.ledger.v1.Heartbeat
+	(*Tick)(nil),            // 22: sublet.ledger.v1.Tick
+	(*Store)(nil),           // 23: sublet.ledger.v1.Store
+	(*Result)(nil),          // 24: sublet.ledger.v1.Result
+	(*PoolStatus)(nil),      // 25: sublet.ledger.v1.PoolStatus
+	(*Squared)(nil),         // 26: sublet.ledger.v1.Squared
+	(*Guest)(nil),           // 27: sublet.ledger.v1.Guest
+	(*Attached)(nil),        // 28: sublet.ledger.v1.Attached
+	(*Opened)(nil),          // 29: sublet.ledger.v1.Opened
+	(*Found)(nil),           // 30: sublet.ledger.v1.Found
+	(*Mail)(nil),            // 31: sublet.ledger.v1.Mail
+	(*Peer)(nil),            // 32: sublet.ledger.v1.Peer
+	(*Ticked)(nil),          // 33: sublet.ledger.v1.Ticked
+	(*v1.SyncRequest)(nil),  // 34: sublet.authority.v1.SyncRequest
+	(*v1.SyncResponse)(nil), // 35: sublet.authority.v1.SyncResponse
 }
 var file_sublet_ledger_v1_entry_proto_depIdxs = []int32{
 	1,  // 0: sublet.ledger.v1.Entry.clock:type_name -> sublet.ledger.v1.Clock
@@ -3068,40 +3090,42 @@ var file_sublet_ledger_v1_entry_proto_depIdxs = []int32{
 	5,  // 14: sublet.ledger.v1.Batch.lift:type_name -> sublet.ledger.v1.Closure
 	12, // 15: sublet.ledger.v1.Batch.seen:type_name -> sublet.ledger.v1.Stamp
 	12, // 16: sublet.ledger.v1.Batch.overheard:type_name -> sublet.ledger.v1.Stamp
-	7,  // 17: sublet.ledger.v1.Policy.onsets:type_name -> sublet.ledger.v1.Onset
-	6,  // 18: sublet.ledger.v1.Policy.totals:type_name -> sublet.ledger.v1.PoolTotal
-	13, // 19: sublet.ledger.v1.Change.end:type_name -> sublet.ledger.v1.End
-	13, // 20: sublet.ledger.v1.Ended.end:type_name -> sublet.ledger.v1.End
-	15, // 21: sublet.ledger.v1.Square.ends:type_name -> sublet.ledger.v1.Ended
-	11, // 22: sublet.ledger.v1.Stop.cursor:type_name -> sublet.ledger.v1.Cursor
-	11, // 23: sublet.ledger.v1.Allocate.cursor:type_name -> sublet.ledger.v1.Cursor
-	10, // 24: sublet.ledger.v1.Heartbeat.session:type_name -> sublet.ledger.v1.Session
-	12, // 25: sublet.ledger.v1.Heartbeat.echo:type_name -> sublet.ledger.v1.Stamp
-	11, // 26: sublet.ledger.v1.Heartbeat.confirm:type_name -> sublet.ledger.v1.Cursor
-	12, // 27: sublet.ledger.v1.Heartbeat.heard:type_name -> sublet.ledger.v1.Stamp
-	21, // 28: sublet.ledger.v1.Tick.heartbeats:type_name -> sublet.ledger.v1.Heartbeat
-	23, // 29: sublet.ledger.v1.Tick.store:type_name -> sublet.ledger.v1.Store
-	12, // 30: sublet.ledger.v1.Result.stamp:type_name -> sublet.ledger.v1.Stamp
-	25, // 31: sublet.ledger.v1.Result.pools:type_name -> sublet.ledger.v1.PoolStatus
-	26, // 32: sublet.ledger.v1.Result.squares:type_name -> sublet.ledger.v1.Squared
-	28, // 33: sublet.ledger.v1.Result.attaches:type_name -> sublet.ledger.v1.Attached
-	29, // 34: sublet.ledger.v1.Result.opens:type_name -> sublet.ledger.v1.Opened
-	30, // 35: sublet.ledger.v1.Result.stops:type_name -> sublet.ledger.v1.Found
-	30, // 36: sublet.ledger.v1.Result.allocates:type_name -> sublet.ledger.v1.Found
-	33, // 37: sublet.ledger.v1.Result.tick:type_name -> sublet.ledger.v1.Ticked
-	27, // 38: sublet.ledger.v1.Squared.guests:type_name -> sublet.ledger.v1.Guest
-	3,  // 39: sublet.ledger.v1.Peer.address:type_name -> sublet.ledger.v1.Address
-	31, // 40: sublet.ledger.v1.Ticked.mail:type_name -> sublet.ledger.v1.Mail
-	32, // 41: sublet.ledger.v1.Ticked.peers:type_name -> sublet.ledger.v1.Peer
-	4,  // 42: sublet.ledger.v1.Ticked.policy:type_name -> sublet.ledger.v1.Policy
-	9,  // 43: sublet.ledger.v1.Ticked.revoked:type_name -> sublet.ledger.v1.Revoked
-	5,  // 44: sublet.ledger.v1.Ticked.closures:type_name -> sublet.ledger.v1.Closure
-	23, // 45: sublet.ledger.v1.Ticked.stores:type_name -> sublet.ledger.v1.Store
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	34, // 17: sublet.ledger.v1.Batch.registry:type_name -> sublet.authority.v1.SyncRequest
+	7,  // 18: sublet.ledger.v1.Policy.onsets:type_name -> sublet.ledger.v1.Onset
+	6,  // 19: sublet.ledger.v1.Policy.totals:type_name -> sublet.ledger.v1.PoolTotal
+	13, // 20: sublet.ledger.v1.Change.end:type_name -> sublet.ledger.v1.End
+	13, // 21: sublet.ledger.v1.Ended.end:type_name -> sublet.ledger.v1.End
+	15, // 22: sublet.ledger.v1.Square.ends:type_name -> sublet.ledger.v1.Ended
+	11, // 23: sublet.ledger.v1.Stop.cursor:type_name -> sublet.ledger.v1.Cursor
+	11, // 24: sublet.ledger.v1.Allocate.cursor:type_name -> sublet.ledger.v1.Cursor
+	10, // 25: sublet.ledger.v1.Heartbeat.session:type_name -> sublet.ledger.v1.Session
+	12, // 26: sublet.ledger.v1.Heartbeat.echo:type_name -> sublet.ledger.v1.Stamp
+	11, // 27: sublet.ledger.v1.Heartbeat.confirm:type_name -> sublet.ledger.v1.Cursor
+	12, // 28: sublet.ledger.v1.Heartbeat.heard:type_name -> sublet.ledger.v1.Stamp
+	21, // 29: sublet.ledger.v1.Tick.heartbeats:type_name -> sublet.ledger.v1.Heartbeat
+	23, // 30: sublet.ledger.v1.Tick.store:type_name -> sublet.ledger.v1.Store
+	12, // 31: sublet.ledger.v1.Result.stamp:type_name -> sublet.ledger.v1.Stamp
+	25, // 32: sublet.ledger.v1.Result.pools:type_name -> sublet.ledger.v1.PoolStatus
+	26, // 33: sublet.ledger.v1.Result.squares:type_name -> sublet.ledger.v1.Squared
+	28, // 34: sublet.ledger.v1.Result.attaches:type_name -> sublet.ledger.v1.Attached
+	29, // 35: sublet.ledger.v1.Result.opens:type_name -> sublet.ledger.v1.Opened
+	30, // 36: sublet.ledger.v1.Result.stops:type_name -> sublet.ledger.v1.Found
+	30, // 37: sublet.ledger.v1.Result.allocates:type_name -> sublet.ledger.v1.Found
+	33, // 38: sublet.ledger.v1.Result.tick:type_name -> sublet.ledger.v1.Ticked
+	35, // 39: sublet.ledger.v1.Result.registry:type_name -> sublet.authority.v1.SyncResponse
+	27, // 40: sublet.ledger.v1.Squared.guests:type_name -> sublet.ledger.v1.Guest
+	3,  // 41: sublet.ledger.v1.Peer.address:type_name -> sublet.ledger.v1.Address
+	31, // 42: sublet.ledger.v1.Ticked.mail:type_name -> sublet.ledger.v1.Mail
+	32, // 43: sublet.ledger.v1.Ticked.peers:type_name -> sublet.ledger.v1.Peer
+	4,  // 44: sublet.ledger.v1.Ticked.policy:type_name -> sublet.ledger.v1.Policy
+	9,  // 45: sublet.ledger.v1.Ticked.revoked:type_name -> sublet.ledger.v1.Revoked
+	5,  // 46: sublet.ledger.v1.Ticked.closures:type_name -> sublet.ledger.v1.Closure
+	23, // 47: sublet.ledger.v1.Ticked.stores:type_name -> sublet.ledger.v1.Store
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_sublet_ledger_v1_entry_proto_init() }

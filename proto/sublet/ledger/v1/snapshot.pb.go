@@ -12,6 +12,7 @@ import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
+	v1 "sublet.example/sublet/proto/sublet/authority/v1"
 	sync "sync"
 	unsafe "unsafe"
 )
@@ -26,14 +27,16 @@ const (
 // The first Chunk has the format, the clock and the head. Closures follow, then nodes, then records,
 // then a Chunk that is only `last`.
 type Chunk struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Format        uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
-	Clock         *Clock                 `protobuf:"bytes,2,opt,name=clock,proto3" json:"clock,omitempty"`
-	Head          *Head                  `protobuf:"bytes,3,opt,name=head,proto3" json:"head,omitempty"`
-	Nodes         []*Node                `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	Records       []*Record              `protobuf:"bytes,5,rep,name=records,proto3" json:"records,omitempty"`
-	Last          bool                   `protobuf:"varint,6,opt,name=last,proto3" json:"last,omitempty"`
-	Closures      []*Closure             `protobuf:"bytes,7,rep,name=closures,proto3" json:"closures,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Format   uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
+	Clock    *Clock                 `protobuf:"bytes,2,opt,name=clock,proto3" json:"clock,omitempty"`
+	Head     *Head                  `protobuf:"bytes,3,opt,name=head,proto3" json:"head,omitempty"`
+	Nodes    []*Node                `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Records  []*Record              `protobuf:"bytes,5,rep,name=records,proto3" json:"records,omitempty"`
+	Last     bool                   `protobuf:"varint,6,opt,name=last,proto3" json:"last,omitempty"`
+	Closures []*Closure             `protobuf:"bytes,7,rep,name=closures,proto3" json:"closures,omitempty"`
+	// Format 4. These come between the closures and the nodes.
+	Registry      []*v1.StoredRow `protobuf:"bytes,30,rep,name=registry,proto3" json:"registry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -113,6 +116,13 @@ func (x *Chunk) GetLast() bool {
 func (x *Chunk) GetClosures() []*Closure {
 	if x != nil {
 		return x.Closures
+	}
+	return nil
+}
+
+func (x *Chunk) GetRegistry() []*v1.StoredRow {
+	if x != nil {
+		return x.Registry
 	}
 	return nil
 }
@@ -848,7 +858,7 @@ var File_sublet_ledger_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_sublet_ledger_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x1fsublet/ledger/v1/snapshot.proto\x12\x10sublet.ledger.v1\x1a\x1csublet/ledger/v1/entry.proto\"\xa7\x02\n" +
+	"\x1fsublet/ledger/v1/snapshot.proto\x12\x10sublet.ledger.v1\x1a\"sublet/authority/v1/registry.proto\x1a\x1csublet/ledger/v1/entry.proto\"\xe3\x02\n" +
 	"\x05Chunk\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12-\n" +
 	"\x05clock\x18\x02 \x01(\v2\x17.sublet.ledger.v1.ClockR\x05clock\x12*\n" +
@@ -856,7 +866,8 @@ const file_sublet_ledger_v1_snapshot_proto_rawDesc = "" +
 	"\x05nodes\x18\x04 \x03(\v2\x16.sublet.ledger.v1.NodeR\x05nodes\x122\n" +
 	"\arecords\x18\x05 \x03(\v2\x18.sublet.ledger.v1.RecordR\arecords\x12\x12\n" +
 	"\x04last\x18\x06 \x01(\bR\x04last\x125\n" +
-	"\bclosures\x18\a \x03(\v2\x19.sublet.ledger.v1.ClosureR\bclosures\"\x92\a\n" +
+	"\bclosures\x18\a \x03(\v2\x19.sublet.ledger.v1.ClosureR\bclosures\x12:\n" +
+	"\bregistry\x18\x1e \x03(\v2\x1e.sublet.authority.v1.StoredRowR\bregistry\"\x92\a\n" +
 	"\x04Head\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1a\n" +
 	"\brestored\x18\x02 \x01(\bR\brestored\x12#\n" +
@@ -949,21 +960,22 @@ func file_sublet_ledger_v1_snapshot_proto_rawDescGZIP() []byte {
 
 var file_sublet_ledger_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_sublet_ledger_v1_snapshot_proto_goTypes = []any{
-	(*Chunk)(nil),   // 0: sublet.ledger.v1.Chunk
-	(*Head)(nil),    // 1: sublet.ledger.v1.Head
-	(*Pool)(nil),    // 2: sublet.ledger.v1.Pool
-	(*Broker)(nil),  // 3: sublet.ledger.v1.Broker
-	(*Node)(nil),    // 4: sublet.ledger.v1.Node
-	(*Record)(nil),  // 5: sublet.ledger.v1.Record
-	(*Clock)(nil),   // 6: sublet.ledger.v1.Clock
-	(*Closure)(nil), // 7: sublet.ledger.v1.Closure
-	(*Stamp)(nil),   // 8: sublet.ledger.v1.Stamp
-	(*Policy)(nil),  // 9: sublet.ledger.v1.Policy
-	(*Revoked)(nil), // 10: sublet.ledger.v1.Revoked
-	(*Store)(nil),   // 11: sublet.ledger.v1.Store
-	(*Address)(nil), // 12: sublet.ledger.v1.Address
-	(*Mail)(nil),    // 13: sublet.ledger.v1.Mail
-	(*End)(nil),     // 14: sublet.ledger.v1.End
+	(*Chunk)(nil),        // 0: sublet.ledger.v1.Chunk
+	(*Head)(nil),         // 1: sublet.ledger.v1.Head
+	(*Pool)(nil),         // 2: sublet.ledger.v1.Pool
+	(*Broker)(nil),       // 3: sublet.ledger.v1.Broker
+	(*Node)(nil),         // 4: sublet.ledger.v1.Node
+	(*Record)(nil),       // 5: sublet.ledger.v1.Record
+	(*Clock)(nil),        // 6: sublet.ledger.v1.Clock
+	(*Closure)(nil),      // 7: sublet.ledger.v1.Closure
+	(*v1.StoredRow)(nil), // 8: sublet.authority.v1.StoredRow
+	(*Stamp)(nil),        // 9: sublet.ledger.v1.Stamp
+	(*Policy)(nil),       // 10: sublet.ledger.v1.Policy
+	(*Revoked)(nil),      // 11: sublet.ledger.v1.Revoked
+	(*Store)(nil),        // 12: sublet.ledger.v1.Store
+	(*Address)(nil),      // 13: sublet.ledger.v1.Address
+	(*Mail)(nil),         // 14: sublet.ledger.v1.Mail
+	(*End)(nil),          // 15: sublet.ledger.v1.End
 }
 var file_sublet_ledger_v1_snapshot_proto_depIdxs = []int32{
 	6,  // 0: sublet.ledger.v1.Chunk.clock:type_name -> sublet.ledger.v1.Clock
@@ -971,21 +983,22 @@ var file_sublet_ledger_v1_snapshot_proto_depIdxs = []int32{
 	4,  // 2: sublet.ledger.v1.Chunk.nodes:type_name -> sublet.ledger.v1.Node
 	5,  // 3: sublet.ledger.v1.Chunk.records:type_name -> sublet.ledger.v1.Record
 	7,  // 4: sublet.ledger.v1.Chunk.closures:type_name -> sublet.ledger.v1.Closure
-	8,  // 5: sublet.ledger.v1.Head.now:type_name -> sublet.ledger.v1.Stamp
-	2,  // 6: sublet.ledger.v1.Head.pools:type_name -> sublet.ledger.v1.Pool
-	3,  // 7: sublet.ledger.v1.Head.brokers:type_name -> sublet.ledger.v1.Broker
-	9,  // 8: sublet.ledger.v1.Head.policies:type_name -> sublet.ledger.v1.Policy
-	10, // 9: sublet.ledger.v1.Head.revoked:type_name -> sublet.ledger.v1.Revoked
-	11, // 10: sublet.ledger.v1.Head.stores:type_name -> sublet.ledger.v1.Store
-	8,  // 11: sublet.ledger.v1.Pool.last_beat:type_name -> sublet.ledger.v1.Stamp
-	12, // 12: sublet.ledger.v1.Broker.address:type_name -> sublet.ledger.v1.Address
-	13, // 13: sublet.ledger.v1.Broker.mail:type_name -> sublet.ledger.v1.Mail
-	14, // 14: sublet.ledger.v1.Record.end:type_name -> sublet.ledger.v1.End
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	8,  // 5: sublet.ledger.v1.Chunk.registry:type_name -> sublet.authority.v1.StoredRow
+	9,  // 6: sublet.ledger.v1.Head.now:type_name -> sublet.ledger.v1.Stamp
+	2,  // 7: sublet.ledger.v1.Head.pools:type_name -> sublet.ledger.v1.Pool
+	3,  // 8: sublet.ledger.v1.Head.brokers:type_name -> sublet.ledger.v1.Broker
+	10, // 9: sublet.ledger.v1.Head.policies:type_name -> sublet.ledger.v1.Policy
+	11, // 10: sublet.ledger.v1.Head.revoked:type_name -> sublet.ledger.v1.Revoked
+	12, // 11: sublet.ledger.v1.Head.stores:type_name -> sublet.ledger.v1.Store
+	9,  // 12: sublet.ledger.v1.Pool.last_beat:type_name -> sublet.ledger.v1.Stamp
+	13, // 13: sublet.ledger.v1.Broker.address:type_name -> sublet.ledger.v1.Address
+	14, // 14: sublet.ledger.v1.Broker.mail:type_name -> sublet.ledger.v1.Mail
+	15, // 15: sublet.ledger.v1.Record.end:type_name -> sublet.ledger.v1.End
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_sublet_ledger_v1_snapshot_proto_init() }

@@ -21,8 +21,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/collapse"
 	"sublet.example/sublet/internal/node/linux/linuxtest"
-	"sublet.example/sublet/internal/node/runner"
 	pb "sublet.example/sublet/proto/sublet/scheduler/v1"
 )
 
@@ -215,7 +215,7 @@ func readGroups(n *linuxtest.Node, swept map[string]time.Duration) (memory grant
 		if err != nil { // It has just gone.
 			continue
 		}
-		if strings.HasPrefix(name, runner.SweeperPrefix) {
+		if strings.HasPrefix(name, collapse.SweeperPrefix) {
 			cpu, _ := meter.CPU()
 			swept[name] = max(swept[name], cpu)
 		} else if usage, err := meter.Memory(); err == nil {

@@ -1,7 +1,7 @@
 //go:build linux
 
 // Package collapse turns a container's small pages into huge ones, from outside, which makes them twenty times cheaper
-// to free. It is all of a sweeper process.
+// to free. A process called a sweeper does the work, and [Sweepers] starts those.
 //
 // It takes only blocks that are nearly full and belong to one process. A sparse heap would otherwise fill its limit, and
 // a forked one would be copied for each process. The few holes that it fills are added to the container's limit, so the

@@ -11,6 +11,7 @@ import (
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/node/cgroup"
+	"sublet.example/sublet/internal/node/decoy"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/runner"
 	"sublet.example/sublet/mono"
@@ -28,7 +29,7 @@ type enforcer struct {
 	dying    *cgroup.Limiter // Of the group that victims die in.
 	disk     diskLimit
 	alarm    *alarm
-	decoy    runner.Decoy
+	decoy    decoy.Decoy
 	rivals   atomic.Pointer[rivals] // As of the last sample.
 	wake     chan struct{}
 	repairs  atomic.Uint64
@@ -44,7 +45,7 @@ func newEnforcer(scope Scope, launcher string) (*enforcer, error) {
 	e.memory.group, e.memory.repairs = scope.batch(), &e.repairs
 	e.alarm = newAlarm(e.nudge)
 	e.rivals.Store(&rivals{})
-	e.decoy = runner.Decoy{Launcher: launcher, Padding: func() grant.Bytes { return e.rivals.Load().padding() }}
+	e.decoy = decoy.Decoy{Launcher: launcher, Padding: func() grant.Bytes { return e.rivals.Load().padding() }}
 	var err error
 	if e.gauge, err = openGauge(scope); err != nil {
 		return nil, err

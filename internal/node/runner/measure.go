@@ -52,7 +52,9 @@ func (b *Table) Measure(now mono.Time, batch *cgroup.Usage, meter *cgroup.Meter)
 	// Memory that turns huge, or takes the place of cache, leaves a container's charge as it was.
 	if apart(max(0, batch.Used-held), b.unheld) > blur || moved && apart(batch.Huge-huge, b.unheldHuge) > blur {
 		sum(func(t *task) { t.readMemoryLocked(-1) })
-		b.sweeping = b.sweepers.memory()
+		if b.sweepers != nil {
+			b.sweeping = b.sweepers.Memory()
+		}
 		after, err := meter.Memory() // What a victim freed meanwhile is not stray.
 		if err != nil {
 			after = *batch

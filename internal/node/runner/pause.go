@@ -9,6 +9,7 @@ import (
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/node/cgroup"
+	"sublet.example/sublet/internal/node/collapse"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/mono"
 )
@@ -52,7 +53,7 @@ func (b *Table) Bound(now mono.Time, l *host.Limits, pauseAll bool) (headroom gr
 	if now.Sub(b.boundAt) > 2*host.Step { // Another process may have been in charge.
 		b.inChargeAt = now
 		if b.sweepers == nil {
-			go dismissSweepers(b.at)
+			go collapse.KillSweepers(b.at.Batch, b.at.Dying)
 		}
 	}
 	b.boundAt, headroom = now, math.MaxInt64
@@ -82,7 +83,7 @@ func (b *Table) Bound(now mono.Time, l *host.Limits, pauseAll bool) (headroom gr
 		t.mu.Unlock()
 	}
 	if !live && b.sweepers != nil { // The grant may now fall to nothing, and their own memory is batch's.
-		b.sweepers.dismissIdle()
+		b.sweepers.DismissIdle()
 	}
 	return headroom
 }

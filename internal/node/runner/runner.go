@@ -24,6 +24,7 @@ import (
 	"sublet.example/sublet/internal/kube/clusterdns"
 	"sublet.example/sublet/internal/link"
 	"sublet.example/sublet/internal/node/cgroup"
+	"sublet.example/sublet/internal/node/collapse"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/proc"
 	"sublet.example/sublet/mono"
@@ -165,7 +166,7 @@ func Open(cfg Config) (*Runner, error) {
 		}
 	}
 	r.starts, r.removals = make(turnstile, atOnce), make(turnstile, atOnce)
-	r.sweepers = newSweepers(cfg.Layout, cfg.Launcher)
+	r.sweepers = collapse.NewSweepers(cfg.Batch, cfg.Dying, cfg.Launcher)
 	r.live.tasks, r.suspect = map[*task]*cgroup.OOMWatch{}, make(chan struct{}, 1)
 	var err error
 	if r.oom, err = cfg.Batch.WatchOOM(nil); err != nil {
@@ -405,7 +406,7 @@ const closeWithin = 5 * time.Second
 func (r *Runner) Close() (empty bool) {
 	r.closing.Store(true)
 	r.stop()
-	r.sweepers.close()
+	r.sweepers.Close()
 	offload.Within(closeWithin, r.starting.all.Wait) // The next agent would report those lost that had not got far enough to be adopted.
 	var gone []chan struct{}
 	for t, tidied := range r.tidied {

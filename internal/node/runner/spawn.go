@@ -10,13 +10,13 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
 
 	"sublet.example/sublet/internal/node/collapse"
+	"sublet.example/sublet/internal/node/decoy"
 	"sublet.example/sublet/internal/node/proc"
 )
 
@@ -63,15 +63,10 @@ func Launch(args []string) {
 	case len(args) == 1 && args[0] == LaunchArg:
 		becomeCommand()
 	case len(args) == 1 && args[0] == collapse.Arg:
-		threads, _ := os.ReadDir("/proc/self/task") // Later ones inherit their CPUs.
-		for _, thread := range threads {
-			id, _ := strconv.Atoi(thread.Name())
-			_ = proc.UseEveryCPU(id) // Or else it only works more slowly.
-		}
-		collapse.Serve(os.Stdin, os.Stdout)
+		collapse.Main()
 		os.Exit(0)
-	case len(args) == 2 && args[0] == decoyArg:
-		becomeDecoy(args[1])
+	case len(args) == 2 && args[0] == decoy.Arg:
+		decoy.Main(args[1])
 	case len(args) == 3 && args[0] == StamperArg:
 		runStamper(Layout{RunDir: args[1]}, args[2])
 		os.Exit(0)

@@ -286,7 +286,7 @@ func Destroy(g, dying cgroup.Group) error {
 	const within = 10 * time.Second
 	for began := time.Now(); ; time.Sleep(host.Step / 10) {
 		if g.String() != dying.String() {
-			g.Drain(dying, moveWithin)
+			g.Drain(dying, cgroup.MoveWithin)
 		}
 		proc.SignalGroup(g, unix.SIGKILL, 0)
 		proc.SignalGroup(dying, unix.SIGKILL, 0) // Whatever is there is to die.

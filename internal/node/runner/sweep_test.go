@@ -10,6 +10,7 @@ import (
 
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/node/cgroup"
+	"sublet.example/sublet/internal/node/collapse"
 	"sublet.example/sublet/mono"
 )
 
@@ -31,7 +32,7 @@ func groupHolding(t *testing.T, memory grant.Bytes) cgroup.Group {
 func TestTheSweepersMemoryIsNotStray(t *testing.T) {
 	const each = 9 * grant.MiB
 	b := newTable(Layout{})
-	b.sweepers = &sweepers{}
+	b.sweepers = &collapse.Sweepers{}
 	check := func(sweeping, left grant.Bytes) {
 		t.Helper()
 		meter, err := groupHolding(t, sweeping+left).Meter()
@@ -46,7 +47,7 @@ func TestTheSweepersMemoryIsNotStray(t *testing.T) {
 	var forget func()
 	for range 3 {
 		var err error
-		if forget, err = b.sweepers.watch(groupHolding(t, each)); err != nil {
+		if forget, err = b.sweepers.Watch(groupHolding(t, each)); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/base/offload"
 	"sublet.example/sublet/internal/node/cgroup"
+	"sublet.example/sublet/internal/node/collapse"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/proc"
 	"sublet.example/sublet/mono"
@@ -32,12 +33,12 @@ type Table struct {
 	expiry mono.Time // When the node's lease runs out. Zero if it has none.
 
 	measuredAt          mono.Time
-	measured            cgroup.Usage // Batch as a whole, when its containers were last read.
-	unheld, unheldHuge  grant.Bytes  // What no container held of it,
-	sweeping            grant.Bytes  // and the sweepers' part of that.
-	boundAt, inChargeAt mono.Time    // The last call of Bound, and the first since a gap.
-	hurriedAt           mono.Time    // Zero while victims have idle priority.
-	sweepers            *sweepers    // Nil in a keeper, which collapses nothing.
+	measured            cgroup.Usage       // Batch as a whole, when its containers were last read.
+	unheld, unheldHuge  grant.Bytes        // What no container held of it,
+	sweeping            grant.Bytes        // and the sweepers' part of that.
+	boundAt, inChargeAt mono.Time          // The last call of Bound, and the first since a gap.
+	hurriedAt           mono.Time          // Zero while victims have idle priority.
+	sweepers            *collapse.Sweepers // Nil in a keeper, which collapses nothing.
 }
 
 func newTable(at Layout) Table {

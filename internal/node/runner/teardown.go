@@ -21,8 +21,6 @@ import (
 )
 
 const (
-	// moveWithin bounds the move out of the throttle. It waits on a kernel lock that a starved process may hold.
-	moveWithin = 150 * time.Millisecond
 	// slowestFree is the least that a victim with a CPU frees in a second, once it has had toBegin. It is usually five times as much.
 	slowestFree = grant.GiB
 	toBegin     = 15 * time.Millisecond
@@ -206,12 +204,12 @@ func (t *task) execute(at Layout, waiter *proc.Process) {
 		t.hold(true)
 	}
 	go t.stopSweep()
-	offload.Within(moveWithin, func() {
+	offload.Within(cgroup.MoveWithin, func() {
 		if t.overdue.Load() {
 			proc.SignalGroup(t.group, unix.SIGKILL, 0) // A starved waiter would be slow to pass its SIGKILL on.
 		}
 		t.keepPolicy()
-		t.group.Drain(at.Dying, moveWithin)
+		t.group.Drain(at.Dying, cgroup.MoveWithin)
 	})
 	waiter.Signal(unix.SIGKILL)
 	t.mu.Lock()

@@ -9,10 +9,10 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/lab/bench/metal"
+	"sublet.example/sublet/internal/node/collapse"
 	"sublet.example/sublet/internal/node/daemon"
 	"sublet.example/sublet/internal/node/host"
 	"sublet.example/sublet/internal/node/linux"
-	"sublet.example/sublet/internal/node/runner"
 	"sublet.example/sublet/mono"
 )
 
@@ -104,7 +104,7 @@ func (w *watcher) moment(s *second) (m moment, waited []float64, err error) {
 func (w *watcher) sweeps() (used time.Duration) {
 	swept := map[string]time.Duration{}
 	for _, name := range w.batchGroup().Children() {
-		if !strings.HasPrefix(name, runner.SweeperPrefix) {
+		if !strings.HasPrefix(name, collapse.SweeperPrefix) {
 			continue
 		}
 		if meter, err := w.batchGroup().Leaf(name).Meter(); err == nil { // It may have just gone.

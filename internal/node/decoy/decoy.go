@@ -1,6 +1,7 @@
 //go:build linux
 
-package runner
+// Package decoy keeps the kernel's OOM killer away from the services while batch's memory is on its way back.
+package decoy
 
 import (
 	"cmp"
@@ -26,12 +27,12 @@ import (
 )
 
 const (
-	// decoyHolds is how long the kernel's killer waits for a victim to exit: OOM_REAPER_DELAY, in mm/oom_kill.c.
-	decoyHolds = 2 * time.Second
-	// decoyRests is the time between two decoys, in which the killer can end a shortage that is not batch's doing.
-	decoyRests = 2 * host.Step
-	// decoyStays is how long one is kept after batch has gone. Starting one takes a move between cgroups.
-	decoyStays = 15 * time.Second
+	// reaperDelay is how long the kernel's killer waits for a victim to exit: OOM_REAPER_DELAY, in mm/oom_kill.c.
+	reaperDelay = 2 * time.Second
+	// restFor is the time between two decoys, in which the killer can end a shortage that is not batch's doing.
+	restFor = 2 * host.Step
+	// keptFor is how long one is kept after batch has gone. Starting one takes a move between cgroups.
+	keptFor = 15 * time.Second
 	// weighEvery is how often a decoy is weighed against the services.
 	weighEvery = time.Second
 )
@@ -57,24 +58,24 @@ type Decoy struct {
 // Keep has a decoy stand in the group where victims die. Call it at each step while batch holds memory. It never waits.
 func (d *Decoy) Keep(dying cgroup.Group) {
 	if d.expiry != nil && d.expiry.Stop() {
-		d.expiry.Reset(decoyStays)
+		d.expiry.Reset(keptFor)
 		return
 	}
 	wanted, dismiss := context.WithCancel(context.Background())
 	last, gone := d.gone, make(chan struct{})
-	d.expiry, d.dismiss, d.gone = time.AfterFunc(decoyStays, dismiss), dismiss, gone
+	d.expiry, d.dismiss, d.gone = time.AfterFunc(keptFor, dismiss), dismiss, gone
 	go func() {
 		defer close(gone)
 		if last != nil {
 			<-last
 		}
 		for wanted.Err() == nil {
-			rest := decoyRests
+			rest := restFor
 			if outranked, err := d.standUntilOutranked(wanted, dying); outranked {
 				rest = 0
 			} else if err != nil && wanted.Err() == nil {
 				slog.Warn("there is no decoy, so the kernel may kill a service that outruns batch's teardown", "cause", err)
-				rest = decoyStays
+				rest = keptFor
 			}
 			pauseWhile(wanted, rest)
 		}
@@ -110,9 +111,9 @@ func (d *Decoy) standUntilOutranked(wanted context.Context, dying cgroup.Group) 
 func (d *Decoy) stand(wanted context.Context, dying cgroup.Group, padding grant.Bytes) error {
 	runtime.LockOSThread() // A tracer is a thread.
 	defer runtime.UnlockOSThread()
-	cmd := exec.Command(proc.Shell, "-c", ":", decoyArg)
+	cmd := exec.Command(proc.Shell, "-c", ":", Arg)
 	if padding > 0 {
-		cmd = &exec.Cmd{Path: d.Launcher, Args: []string{"sublet-keeper", decoyArg, strconv.FormatInt(int64(padding), 10)}}
+		cmd = &exec.Cmd{Path: d.Launcher, Args: []string{"sublet-keeper", Arg, strconv.FormatInt(int64(padding), 10)}}
 	}
 	cmd.Dir, cmd.Env, cmd.SysProcAttr = "/", []string{"GOMAXPROCS=1"}, &syscall.SysProcAttr{Ptrace: true, Setsid: true}
 	if err := proc.Start(cmd); err != nil {
@@ -134,7 +135,7 @@ func (d *Decoy) stand(wanted context.Context, dying cgroup.Group, padding grant.
 	}
 	for nextStop(pid) != 0 {
 		if err == nil {
-			pauseWhile(wanted, decoyHolds)
+			pauseWhile(wanted, reaperDelay)
 		}
 		_ = unix.PtraceCont(pid, 0) // A second SIGKILL may have let it go.
 	}

@@ -1,6 +1,6 @@
 //go:build linux
 
-package runner
+package decoy
 
 import (
 	"cmp"
@@ -14,11 +14,11 @@ import (
 	"sublet.example/sublet/grant"
 )
 
-// decoyArg makes the launcher's program a padded decoy. The bytes follow it.
-const decoyArg = "sublet-decoy"
+// Arg makes the launcher's program a padded decoy. The bytes follow it.
+const Arg = "sublet-decoy"
 
-// becomeDecoy pads this process, and then stops for its tracer.
-func becomeDecoy(bytes string) {
+// Main is a padded decoy's program. It pads this process, stops for its tracer, and never returns.
+func Main(bytes string) {
 	size, err := strconv.Atoi(bytes)
 	if err == nil {
 		err = pad(size)
@@ -36,7 +36,7 @@ func becomeDecoy(bytes string) {
 func pad(size int) error {
 	const hugePage, mostMappings = int(2 * grant.MiB), 1 << 15 // Half of the default vm.max_map_count.
 	piece := (size/mostMappings/hugePage + 1) * hugePage
-	file, err := unix.MemfdCreate(decoyArg, 0)
+	file, err := unix.MemfdCreate(Arg, 0)
 	if err != nil {
 		return err
 	}

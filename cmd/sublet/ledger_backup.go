@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"time"
 
 	"github.com/google/renameio/v2"
 
+	"sublet.example/sublet/internal/broker"
 	"sublet.example/sublet/internal/ledger/member"
 )
 
@@ -70,6 +72,9 @@ func (c *ledgerRestoreCmd) Run() error {
 	backup, err := member.ReadBackup(file)
 	if err != nil {
 		return badInput(fmt.Errorf("%s: %w", c.File, err))
+	}
+	if err := broker.Migrate(backup, time.Now()); err != nil {
+		notify(fmt.Sprintf("any stops, cordons and drains of 0.1.0 stay in the policy's text: %v", err))
 	}
 	cluster, err := member.Restore(c.Data, self.Name, c.Members, backup, maxLease)
 	return say(err, "Restored into %s, as cluster %016x. Start the other members with empty folders.\n"+

@@ -2,6 +2,7 @@ package broker
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -41,6 +42,20 @@ func NextPolicy(inForce ledger.Policy, source string, at time.Time) (ledger.Poli
 	return next, nil
 }
 
+// Rewrite returns the version after inForce, with other closures in its source. That is the very same if the edit changes none.
+func Rewrite(inForce ledger.Policy, now time.Time, edit func(*policy.Document)) (ledger.Policy, error) {
+	source := inForce.Source
+	d, err := policy.Decode(source)
+	if err != nil {
+		return ledger.Policy{}, fmt.Errorf("this version can't read the policy in force: %w", err)
+	}
+	before := d.Closures()
+	if edit(d); !slices.Equal(d.Closures(), before) {
+		source = d.Over(source)
+	}
+	return NextPolicy(inForce, source, now)
+}
+
 func onset(p *ledger.Policy, pool string) ledger.Onset {
 	for _, o := range p.Onsets {
 		if o.Pool == pool {
@@ -55,8 +70,8 @@ func HasPool(p ledger.Policy, pool string) bool {
 	return pool == policy.DefaultPool || slices.ContainsFunc(p.Onsets, func(o ledger.Onset) bool { return o.Pool == pool })
 }
 
-// SetAt returns the Unix time from which a closure in p's source counts. Only a stop switch keeps its own.
-func SetAt(p ledger.Policy, k ledger.ClosureKey) int64 {
+// setAt returns the Unix time from which a closure in p's source counts. Only a stop switch keeps its own.
+func setAt(p ledger.Policy, k ledger.ClosureKey) int64 {
 	if k.Kind == ledger.FleetStop || k.Kind == ledger.PoolStop {
 		return onset(&p, cmp.Or(k.Name, policy.DefaultPool)).Stop
 	}

@@ -80,42 +80,21 @@ func (d *Document) Lift(closures []ledger.Closure) {
 	nodes := map[string]bool{}
 	for _, c := range closures {
 		if nodes[c.Name] = nodes[c.Name] || c.Kind == ledger.NodeCordon; c.Kind != ledger.NodeCordon {
-			d.setSwitch(c.ClosureKey, false)
+			d.resetSwitch(c.ClosureKey)
 		}
 	}
 	d.Nodes = slices.DeleteFunc(d.Nodes, func(n NodeDoc) bool { return nodes[n.Name] })
 }
 
-// Close writes closures into the document. A node's stands, unless the new one is a drain.
-func (d *Document) Close(closures []ledger.Closure) {
-	for _, c := range closures {
-		if c.Kind != ledger.NodeCordon {
-			d.setSwitch(c.ClosureKey, true)
-			continue
-		}
-		n, at := NodeDoc{Name: c.Name, Reason: c.Reason}, slices.IndexFunc(d.Nodes, func(n NodeDoc) bool { return n.Name == c.Name })
-		if c.DrainBy != 0 {
-			n.DrainBy = time.Unix(c.DrainBy, 0).UTC().Format(time.RFC3339)
-		}
-		if at < 0 {
-			d.Nodes = append(d.Nodes, n)
-		} else if c.DrainBy != 0 {
-			d.Nodes[at] = n
-		}
-	}
-}
-
-func (d *Document) setSwitch(k ledger.ClosureKey, on bool) {
-	if k.Kind == ledger.FleetStop {
-		d.Stop = on
-		return
-	}
+func (d *Document) resetSwitch(k ledger.ClosureKey) {
 	switch listed := slices.ContainsFunc(d.Pools, func(p PoolDoc) bool { return p.Name == k.Name }); {
-	case !listed && (!on || k.Name != DefaultPool):
+	case k.Kind == ledger.FleetStop:
+		d.Stop = false
+	case !listed:
 	case k.Kind == ledger.PoolStop:
-		d.Pool(k.Name).Stop = on
+		d.Pool(k.Name).Stop = false
 	default:
-		d.Pool(k.Name).Cordon = on
+		d.Pool(k.Name).Cordon = false
 	}
 }
 

@@ -24,8 +24,8 @@ pools:
 # The end.
 `
 
-func cordon(node, reason string) []ledger.Closure {
-	return []ledger.Closure{{ClosureKey: ledger.ClosureKey{Kind: ledger.NodeCordon, Name: node}, Reason: reason}}
+func cordon(node string) []ledger.Closure {
+	return []ledger.Closure{{ClosureKey: ledger.ClosureKey{Kind: ledger.NodeCordon, Name: node}}}
 }
 
 func edited(t *testing.T, source string, edit func(*Document)) string {
@@ -45,7 +45,7 @@ func TestAnEditChangesOnlyItsOwnLines(t *testing.T) {
 		want     string
 	}{
 		{
-			func(d *Document) { d.Close(cordon("n1", "true")) }, func(d *Document) { d.Lift(cordon("n1", "")) },
+			func(d *Document) { d.Nodes = append(d.Nodes, NodeDoc{Name: "n1", Reason: "true"}) }, func(d *Document) { d.Lift(cordon("n1")) },
 			with("pools:", "  - name: n1\n    reason: \"true\"\npools:"),
 		},
 		{
@@ -64,9 +64,9 @@ func TestAnEditChangesOnlyItsOwnLines(t *testing.T) {
 }
 
 func TestCommentsOutliveWhatTheyStoodOn(t *testing.T) {
-	emptied := edited(t, annotated, func(d *Document) { d.Lift(cordon("web-17", "")) })
+	emptied := edited(t, annotated, func(d *Document) { d.Lift(cordon("web-17")) })
 	equal(t, "the heading", strings.HasPrefix(emptied, "# Owned by the platform team.\nnodes: [] # One entry for each ticket.\npools:"), true)
-	refilled := edited(t, emptied, func(d *Document) { d.Close(cordon("n1", "")) })
+	refilled := edited(t, emptied, func(d *Document) { d.Nodes = []NodeDoc{{Name: "n1"}} })
 	equal(t, "the list again", strings.HasPrefix(refilled, "# Owned by the platform team.\nnodes: # One entry for each ticket.\n  - name: n1\npools:"), true)
 	stop := func(d *Document) { d.Stop = true }
 	equal(t, "only a comment", edited(t, "# Nothing yet.", stop), "# Nothing yet.\nstop: true\n")

@@ -185,10 +185,8 @@ func TestFitGivesTheNextDeadlineThatIsNotMet(t *testing.T) {
 func TestEditsKeepTheRestAndTextStaysText(t *testing.T) {
 	d, _ := Decode(sample(t))
 	reason, by := "disk: \"bad\"\nstop: true # \x1b[31m", instant("2030-01-07T08:00:00Z")
-	drain := cordon("n1", reason)
-	drain[0].DrainBy = by.Unix()
-	d.Close(append(cordon("n1", ""), drain...))
-	d.Lift(cordon("web-17", ""))
+	d.Nodes = append(d.Nodes, NodeDoc{Name: "n1", Reason: reason, DrainBy: by.Format(time.RFC3339)})
+	d.Lift(cordon("web-17"))
 	d.Pool(DefaultPool).Cordon = true
 	p := parse(t, d.Source())
 	equal(t, "the new rule", p.Node("n1"), NodeRule{Cordon: true, DrainBy: by, Reason: reason})
@@ -219,7 +217,8 @@ func FuzzParse(f *testing.F) {
 			return
 		}
 		d, _ := Decode(source)
-		d.Close(cordon("fuzzed", ""))
+		d.Lift(cordon("fuzzed"))
+		d.Nodes = append(d.Nodes, NodeDoc{Name: "fuzzed"})
 		again, at := parse(t, d.Over(source)), time.Unix(unix%(1<<34), 0)
 		for _, pool := range p.Pools() {
 			r := pool.Rules(Onset{at, at}, at)

@@ -146,6 +146,7 @@ type caller struct {
 	local   bool     // Another broker passed the call on.
 	charged pki.Role // Whose allowance it draws on: the first caller's.
 	reply   *http.ResponseController
+	conn    *operatorConn // Nil for the other roles.
 }
 
 type callerKey struct{}
@@ -157,6 +158,10 @@ func callerOf(ctx context.Context) caller {
 
 // withConnCaller reads a connection's certificate once. Revoking it closes the connection.
 func withConnCaller(ctx context.Context, c net.Conn) context.Context {
+	operator, _ := c.(*operatorConn)
+	if operator != nil {
+		c = operator.secured
+	}
 	secured, ok := c.(*tls.Conn)
 	if !ok {
 		return ctx
@@ -165,7 +170,7 @@ func withConnCaller(ctx context.Context, c net.Conn) context.Context {
 	if err != nil {
 		return ctx // A caller with no role may do nothing.
 	}
-	return context.WithValue(ctx, callerKey{}, caller{Identity: id, charged: id.Role})
+	return context.WithValue(ctx, callerKey{}, caller{Identity: id, charged: id.Role, conn: operator})
 }
 
 // guard checks a call's role and allowance before any of its body is read.
@@ -175,6 +180,9 @@ func (s *server) guard(next http.Handler) http.Handler {
 		who := callerOf(r.Context())
 		if role := pki.Role(r.Header.Get(localHeader)); who.Role == pki.Broker && slices.Contains(readers, role) {
 			who.local, who.charged = true, role
+		}
+		if who.conn != nil && r.ProtoMajor == 1 {
+			w.Header().Set("Connection", "close") // See freshFor.
 		}
 		rule, isCall := rules[r.URL.Path]
 		if !isCall {

@@ -118,33 +118,15 @@ func TestACallOfTheLedgerIsGivenUpSoonOnlyIfTicksGoUnansweredToo(t *testing.T) {
 	equal(t, "a wait without a quorum", connect.CodeOf(err), connect.CodeUnavailable)
 }
 
-func TestTheClosuresOfAnOlderReleaseAreListedWithNoCommandGiven(t *testing.T) {
+func TestAFolderOfTheFirstReleaseKeepsTheClosuresInItsPolicy(t *testing.T) {
 	c := newCluster(t, 0)
 	must(0, c.member.Close())
 	head := ledger.New(1, ledger.DefaultLimits).Snapshot().Head
-	head.Policies, c.dir = []ledger.Policy{must(broker.NextPolicy(ledger.Policy{}, releasedSource, time.Now()))}, t.TempDir()
+	head.Format, head.Policies, c.dir = 0, []ledger.Policy{must(broker.NextPolicy(ledger.Policy{}, releasedSource, time.Now()))}, t.TempDir()
 	must(member.Restore(c.dir, "m", c.members, must(must(ledger.Load(head)).Ledger()), 0))
 	c.startMember(listenOn(c.members[0].Address))
 	operator := c.as(c.addBroker(func(*Options) {}), pki.Operator)
-	c.eventually("they are listed", func() bool {
-		page, _ := operator.ListClosures(t.Context(), &pb.ListClosuresRequest{})
-		return page.GetTotal() == 4
-	})
-	must(operator.SetPolicy(t.Context(), &pb.SetPolicyRequest{Source: "{}", Replaces: 2}))
-	equal(t, "closures after a new policy", len(c.closures(operator)), 4)
-}
-
-func TestNoSourceLiftsWhatACommandMayHaveWrittenIntoAnOlderOne(t *testing.T) {
-	s := &server{opts: Options{Wall: time.Now}}
-	older := func(source string, upgrading bool) policies {
-		return policies{versions: []ledger.Policy{must(broker.NextPolicy(ledger.Policy{}, source, time.Now()))}, upgrading: upgrading}
-	}
-	for _, upgrading := range []bool{true, false} {
-		_, err := s.replace(older(releasedSource, upgrading), 1, "{}")
-		equal(t, "a source without them", connect.CodeOf(err), connect.CodeFailedPrecondition)
-		kept := must(s.replace(older(releasedSource, upgrading), 1, strings.Replace(releasedSource, "cpu: 2", "cpu: 3", 1)))
-		equal(t, "they are still to be moved", kept.Policy.Migrated, false)
-		own := must(s.replace(older("{}", upgrading), 1, releasedSource))
-		equal(t, "the operator's own are to stay", own.Policy.Migrated, !upgrading)
-	}
+	equal(t, "it is stopped", must(operator.GetStatus(t.Context(), &pb.GetStatusRequest{})).GetPools()[0].GetStopped(), true)
+	source := must(operator.SetStop(t.Context(), &pb.SetStopRequest{Stop: new(false)})).GetPolicy().GetSource()
+	equal(t, "the source after a resume", source, strings.Replace(releasedSource, "stop: true", "stop: false", 1))
 }

@@ -64,9 +64,6 @@ func closureTo(c ledger.Closure) *pb.Closure {
 
 // checkDrains refuses a source with a new deadline for a node that a command is draining, since the command's comes first.
 func (s *server) checkDrains(ctx context.Context, inForce ledger.Policy, source string) error {
-	if !inForce.Migrated { // Commands' drains are still in the source.
-		return nil
-	}
 	old, _ := policy.Decode(inForce.Source) // One that can't be read must still be replaceable.
 	next, err := policy.Decode(source)
 	if err != nil {

@@ -11,9 +11,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"sublet.example/sublet/api/apipb"
-	"sublet.example/sublet/internal/broker"
 	"sublet.example/sublet/internal/broker/policy"
-	"sublet.example/sublet/internal/ledger"
 	"sublet.example/sublet/internal/pki"
 	pb "sublet.example/sublet/proto/sublet/v1"
 )
@@ -54,29 +52,6 @@ nodes:
   - {name: a, reason: disk}
   - {name: b, drain_by: "2030-01-07T12:00:00Z"}
 `
-
-func TestTheFirstCommandAfterAnUpgradeMovesClosuresOutOfThePolicy(t *testing.T) {
-	stoppedAt, now := time.Unix(1000, 0), time.Unix(2000, 0)
-	released := must(broker.NextPolicy(ledger.Policy{}, releasedSource, stoppedAt))
-	e := edit{lift: true, nodes: []string{"a"}}
-	change := must(e.plan(policies{versions: []ledger.Policy{released}}, e.closures("me", now), now))
-	equal(t, "the source", change.Policy.Source, "# Ours.\nstop: false\npools:\n  - {name: default, cap: {cpu: 2}}\n")
-
-	l := ledger.New(1, ledger.DefaultLimits)
-	l.Apply(&ledger.Entry{Batches: []ledger.Batch{{SetPolicy: &ledger.SetPolicy{Policy: released}}, {SetPolicy: &change}}})
-	moved, _ := l.Closures(ledger.ClosureKey{}, 9)
-	equal(t, "the records", fmt.Sprintf("%q", apipb.Each(moved, policy.Describe)),
-		`["the fleet's stop switch" "the cordon of pool default" "the drain of b"]`)
-	equal(t, "the stop's time", moved[0].UnixTime, stoppedAt.Unix())
-	equal(t, "the drain's deadline", moved[2].DrainBy, time.Date(2030, 1, 7, 12, 0, 0, 0, time.UTC).Unix())
-}
-
-func TestDuringAnUpgradeClosuresGoWhereOlderBrokersSeeThem(t *testing.T) {
-	e := edit{stopSwitch: true}
-	change := must(e.plan(policies{versions: []ledger.Policy{{}}, upgrading: true}, e.closures("me", time.Now()), time.Now()))
-	equal(t, "the source", change.Policy.Source, "stop: true\n")
-	equal(t, "records", len(change.Close), 0)
-}
 
 func TestACommandLiftsAClosureThatIsWrittenInThePolicy(t *testing.T) {
 	c := newCluster(t, 1)

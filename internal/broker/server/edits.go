@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
@@ -103,13 +102,9 @@ func (s *server) edit(ctx context.Context, e edit) (*pb.PolicyResponse, error) {
 		if err := s.checkPool(ctx, h, e, closures[0].ClosureKey); err != nil {
 			return ledger.SetPolicy{}, err
 		}
-		return e.plan(h, closures, now)
+		return e.plan(h.inForce(), closures, now)
 	}
-	change := s.changePolicy
-	if e.stopSwitch && !e.lift {
-		change = s.commitPolicy // It waits behind no other change.
-	}
-	return change(ctx, noted(container.Clip(what), e.reason), plan)
+	return s.changePolicy(ctx, command{note: noted(container.Clip(what), e.reason), plan: plan, urgent: e.stopSwitch && !e.lift})
 }
 
 // checkPool refuses an edit of a pool that does not exist. The containers of one that has left the policy run on, and what
@@ -118,7 +113,7 @@ func (s *server) checkPool(ctx context.Context, h policies, e edit, key ledger.C
 	switch {
 	case e.pool == "", broker.HasPool(h.inForce(), e.pool):
 		return nil
-	case e.stopSwitch && !h.upgrading && slices.ContainsFunc(h.pools, func(p ledger.PoolStatus) bool { return p.Name == e.pool }):
+	case e.stopSwitch && slices.ContainsFunc(h.pools, func(p ledger.PoolStatus) bool { return p.Name == e.pool }):
 		return nil
 	case e.lift:
 		ctx, cancel := s.whileQuorate(ctx, ledgerTimeout)
@@ -130,43 +125,13 @@ func (s *server) checkPool(ctx context.Context, h policies, e edit, key ledger.C
 	return broker.ErrUnknownPool
 }
 
-// plan reads the policy's source only if it must change that, so no source can hold up the stop switch.
-func (e edit) plan(h policies, closures []ledger.Closure, now time.Time) (change ledger.SetPolicy, err error) {
-	inForce := h.inForce()
-	change.Policy = inForce
-	change.Policy.Version, change.Policy.UnixTime = inForce.Version+1, now.Unix()
-	switch {
-	case h.upgrading: // Older brokers see only what is in the source.
-		rewrite := (*policy.Document).Close
-		if e.lift {
-			rewrite = (*policy.Document).Lift
-		}
-		change.Policy, err = rewritten(inForce, now, func(d *policy.Document) { rewrite(d, closures) })
-		return change, err
-	case e.stopSwitch && !e.lift:
-	case !inForce.Migrated:
-		change, err = migration(inForce, now)
-	case e.lift:
-		change.Policy, err = rewritten(inForce, now, func(d *policy.Document) { d.Lift(closures) })
+// plan reads the policy's source only to lift something, so no source can hold up the stop switch.
+func (e edit) plan(inForce ledger.Policy, closures []ledger.Closure, now time.Time) (ledger.SetPolicy, error) {
+	if !e.lift {
+		next := inForce
+		next.Version, next.UnixTime = inForce.Version+1, now.Unix()
+		return ledger.SetPolicy{Policy: next, Close: closures}, nil
 	}
-	if change.Policy.Nonce = rand.Uint64(); e.lift {
-		change.Lift = apipb.Each(closures, func(c ledger.Closure) ledger.ClosureKey { return c.ClosureKey })
-	} else {
-		change.Close = slices.Concat(change.Close, closures)
-	}
-	return change, err
-}
-
-// rewritten returns the version after inForce. Its source is the very same if the edit changes nothing.
-func rewritten(inForce ledger.Policy, now time.Time, edit func(*policy.Document)) (ledger.Policy, error) {
-	source := inForce.Source
-	d, err := policy.Decode(source)
-	if err != nil {
-		return ledger.Policy{}, fmt.Errorf("this broker can't read the policy in force: %w", err)
-	}
-	before := d.Closures()
-	if edit(d); !slices.Equal(d.Closures(), before) {
-		source = d.Over(source)
-	}
-	return nextPolicy(inForce, source, now)
+	next, err := broker.Rewrite(inForce, now, func(d *policy.Document) { d.Lift(closures) })
+	return ledger.SetPolicy{Policy: next, Lift: apipb.Each(closures, func(c ledger.Closure) ledger.ClosureKey { return c.ClosureKey })}, err
 }

@@ -45,7 +45,12 @@ func (s *server) observeHandshake(from net.Addr, err error) {
 // serveHTTP serves until ctx ends, and then drops every connection. A call ends with its connection and not with ctx,
 // which would answer it "canceled": a code on which no client tries another broker.
 func (s *server) serveHTTP(ctx context.Context, l net.Listener, handler http.Handler) error {
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	protocols.SetHTTP2(true)
+	protocols.SetUnencryptedHTTP2(true) // For an operatorConn, which hides its TLS.
 	web := &http.Server{
+		Protocols:         &protocols,
 		Handler:           handler,
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       2 * time.Minute,

@@ -3,7 +3,6 @@ package server
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -23,10 +22,9 @@ import (
 
 // policies is the history in the ledger.
 type policies struct {
-	versions  []ledger.Policy     // Oldest first. The last is in force.
-	upgrading bool                // Some broker or member may still be of an older release.
-	pools     []ledger.PoolStatus // Also those that have left the policy, whose containers may run on.
-	readAt    api.Stamp
+	versions []ledger.Policy     // Oldest first. The last is in force.
+	pools    []ledger.PoolStatus // Also those that have left the policy, whose containers may run on.
+	readAt   api.Stamp
 }
 
 func (h policies) inForce() ledger.Policy { return h.versions[len(h.versions)-1] }
@@ -51,7 +49,7 @@ func (s *server) policies(ctx context.Context) (policies, error) {
 	ctx, cancel := s.whileQuorate(ctx, ledgerTimeout)
 	defer cancel()
 	overview, err := s.ledger.Overview(ctx)
-	return policies{overview.Policies, overview.Format < ledger.Format2, overview.Pools, overview.Now}, err
+	return policies{overview.Policies, overview.Pools, overview.Now}, err
 }
 
 func policyTo(p ledger.Policy) *pb.Policy {
@@ -143,13 +141,13 @@ func (s operatorAPI) SetPolicy(ctx context.Context, r *pb.SetPolicyRequest) (*pb
 	if err := checkNote("note", r.GetNote()); err != nil {
 		return nil, err
 	}
-	return s.changePolicy(ctx, r.GetNote(), func(h policies) (ledger.SetPolicy, error) {
+	return s.changePolicy(ctx, command{note: r.GetNote(), plan: func(h policies) (ledger.SetPolicy, error) {
 		change, err := s.replace(h, r.GetReplaces(), r.GetSource())
 		if err == nil { // A rollback is spared this: it can't be edited, and must work in an emergency.
 			err = s.checkDrains(ctx, h.inForce(), r.GetSource())
 		}
 		return change, err
-	})
+	}})
 }
 
 func (s operatorAPI) RollBackPolicy(ctx context.Context, r *pb.RollBackPolicyRequest) (*pb.PolicyResponse, error) {
@@ -157,36 +155,30 @@ func (s operatorAPI) RollBackPolicy(ctx context.Context, r *pb.RollBackPolicyReq
 		return nil, err
 	}
 	note := noted(fmt.Sprint("roll back to version ", r.GetVersion()), r.GetNote())
-	return s.changePolicy(ctx, note, func(h policies) (ledger.SetPolicy, error) {
+	return s.changePolicy(ctx, command{note: note, plan: func(h policies) (ledger.SetPolicy, error) {
 		old, err := h.version(r.GetVersion())
 		if err := cmp.Or(h.expect(r.GetReplaces()), err); err != nil {
 			return ledger.SetPolicy{}, err
 		}
 		return s.replace(h, r.GetReplaces(), old.Source)
-	})
+	}})
 }
 
-func (s *server) replace(h policies, replaces uint64, source string) (change ledger.SetPolicy, err error) {
+func (s *server) replace(h policies, replaces uint64, source string) (ledger.SetPolicy, error) {
 	if err := h.expect(replaces); err != nil {
-		return change, err
+		return ledger.SetPolicy{}, err
 	}
-	if change.Policy, err = nextPolicy(h.inForce(), source, s.opts.Wall()); err != nil {
-		return change, err
+	next, err := broker.NextPolicy(h.inForce(), source, s.opts.Wall())
+	if err != nil {
+		return ledger.SetPolicy{}, invalid("source", err.Error())
 	}
 	// With no setting, a longer lease that is in force already must not stand in the way of other changes.
-	if most := cmp.Or(s.opts.MaxLease, max(ledger.DefaultMaxLease, h.inForce().LongestLease)); change.Policy.LongestLease > most {
-		return change, invalid("source", fmt.Sprintf("lease.expiry: %v is over this broker's --max-lease of %v; raise that on every broker first", change.Policy.LongestLease, most))
+	if most := cmp.Or(s.opts.MaxLease, max(ledger.DefaultMaxLease, h.inForce().LongestLease)); next.LongestLease > most {
+		return ledger.SetPolicy{}, invalid("source",
+			fmt.Sprintf("lease.expiry: %v is over this broker's --max-lease of %v; raise that on every broker first", next.LongestLease, most))
 	}
-	err = h.keepCommanded(&change.Policy)
-	return change, err
-}
-
-func nextPolicy(inForce ledger.Policy, source string, now time.Time) (ledger.Policy, error) {
-	p, err := broker.NextPolicy(inForce, source, now)
-	if err != nil {
-		return p, invalid("source", err.Error())
-	}
-	return p, nil
+	next.Migrated = true // What it closes is the operator's own text.
+	return ledger.SetPolicy{Policy: next}, nil
 }
 
 func checkNote(field, note string) error {
@@ -201,77 +193,4 @@ func noted(what, why string) string {
 		return what
 	}
 	return what + ": " + why
-}
-
-// changeQueue is how long a change of policy may wait for its turn. With ledgerTimeout, it is inside a command's patience.
-const changeQueue = 6 * time.Second
-
-// policyPlan makes a change from the history.
-type policyPlan func(policies) (ledger.SetPolicy, error)
-
-// changePolicy makes this broker's changes take turns, since of any number that race only one wins.
-func (s *server) changePolicy(ctx context.Context, note string, plan policyPlan) (*pb.PolicyResponse, error) {
-	select {
-	case s.changing <- struct{}{}:
-		defer func() { <-s.changing }()
-	case <-time.After(changeQueue):
-		return nil, connect.NewError(connect.CodeResourceExhausted, errors.New("too many changes of policy are waiting, so this one was not made"))
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-	return s.commitPolicy(ctx, note, plan)
-}
-
-// commitPolicy commits what plan makes of the history. If another change gets in first, it starts again.
-func (s *server) commitPolicy(ctx context.Context, note string, plan policyPlan) (*pb.PolicyResponse, error) {
-	for giveUp := time.Now().Add(ledgerTimeout); time.Now().Before(giveUp); {
-		history, err := s.policies(ctx)
-		if err != nil {
-			return nil, err
-		}
-		change, err := plan(history)
-		p, unchanged := &change.Policy, &pb.PolicyResponse{Policy: policyTo(history.inForce())}
-		if err != nil || p.Source == history.inForce().Source && len(change.Close)+len(change.Lift) == 0 {
-			return unchanged, err
-		}
-		p.Author, p.Note = callerOf(ctx).Name, note
-		verdict, named, err := s.commitChange(ctx, history, &change)
-		if named != nil {
-			p, unchanged.Policy = named, policyTo(*named)
-		}
-		switch {
-		case err != nil:
-			return nil, err
-		case verdict == ledger.Done:
-			s.log.Info("policy changed", "version", p.Version, "by", p.Author, "note", note)
-			return &pb.PolicyResponse{Policy: policyTo(*p)}, nil
-		case verdict == ledger.Unchanged:
-			return unchanged, nil
-		case verdict == ledger.Full:
-			return nil, connect.NewError(connect.CodeResourceExhausted,
-				fmt.Errorf("at most %d nodes may be cordoned or drained; close a whole pool instead", ledger.MaxCordons))
-		case verdict != ledger.Raced:
-			return nil, errors.New("the ledger did not take the policy")
-		}
-	}
-	return nil, connect.NewError(connect.CodeResourceExhausted, errors.New("other changes of policy kept getting in first, so this one was not made"))
-}
-
-// commitChange lets a change that leaves the source alone follow any version. It then returns the one that it made or met.
-func (s *server) commitChange(ctx context.Context, h policies, change *ledger.SetPolicy) (ledger.Verdict, *ledger.Policy, error) {
-	ctx, cancel := s.whileQuorate(ctx, ledgerTimeout)
-	defer cancel()
-	if h.onlyClosures(change) {
-		return s.ledger.CommitClosures(ctx, change, h.readAt)
-	}
-	result, err := s.ledger.Commit(ctx, &ledger.Batch{SetPolicy: change})
-	if err != nil {
-		return 0, nil, err
-	}
-	return result.SetPolicy, nil, nil
-}
-
-func (h policies) onlyClosures(change *ledger.SetPolicy) bool {
-	p, was := change.Policy, h.inForce()
-	return len(change.Close)+len(change.Lift) > 0 && p.Source == was.Source && p.Migrated == was.Migrated
 }

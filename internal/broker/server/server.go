@@ -156,14 +156,13 @@ func Run(ctx context.Context, opts Options) error {
 		group.Go(func() error { return s.watchStore(life) })
 	}
 	calls := s.openPort()
-	group.Go(func() error { return s.serveHTTP(life, calls, s.apiHandler()) })
+	group.Go(func() error { return s.serveHTTP(life, operatorListener{calls}, s.apiHandler()) })
 	group.Go(func() error { return s.keepTime(life) })
 	group.Go(func() error { return s.keepLinksThroughOutages(life) })
 	group.Go(func() error { return s.keepBalance(life) })
 	group.Go(func() error { return s.borrowRevoked(life) })
 	group.Go(func() error { return s.tellRevoked(life) })
 	group.Go(func() error { return s.keepHistory(life) })
-	group.Go(func() error { return s.keepMigrating(life) })
 	if opts.Metrics != nil {
 		group.Go(func() error { return metrics.Serve(life, opts.Metrics, s.ready, s.metrics.collectors(s)...) })
 	}

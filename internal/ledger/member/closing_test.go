@@ -36,7 +36,7 @@ func TestAStopIsMadeOnceThoughOtherChangesGotInFirst(t *testing.T) {
 		check(t, err)
 		_, closures, err := client.Closures(t.Context(), key, 1)
 		check(t, err)
-		if verdict != want || closures != wantClosures || p == nil || p.Version != 3 || p.Source != "newer" || p.Author != "me" {
+		if verdict != want || closures != wantClosures || p.Version != 3 || p.Source != "newer" || p.Author != "me" {
 			t.Fatalf("got %v, %d closures and %+v", verdict, closures, p)
 		}
 	}

@@ -13,8 +13,9 @@ const maxCommanded = 1 << 16
 // commands is when each closure was last asked to be set and to be lifted, even if that changed nothing. A leader tells from it
 // that a change was held up on its way. It is no part of the ledger, and to forget it only makes a broker plan again.
 type commands struct {
-	since api.Stamp // It has every command after this.
-	last  map[ledger.ClosureKey]commanded
+	since  api.Stamp // It has every command after this.
+	newest api.Stamp // Of any command, also one for the policy's source.
+	last   map[ledger.ClosureKey]commanded
 }
 
 type commanded struct{ set, lifted api.Stamp }
@@ -23,6 +24,7 @@ func (c *commands) note(change *ledger.SetPolicy, now api.Stamp) {
 	if len(c.last) > maxCommanded {
 		*c = commands{since: now}
 	}
+	c.newest = now
 	if c.last == nil {
 		c.last = map[ledger.ClosureKey]commanded{}
 	}
@@ -33,6 +35,9 @@ func (c *commands) note(change *ledger.SetPolicy, now api.Stamp) {
 		c.last[key] = commanded{c.last[key].set, now}
 	}
 }
+
+// anyAfter reports whether any command may have come after a time.
+func (c *commands) anyAfter(s api.Stamp) bool { return c.since.After(s) || c.newest.After(s) }
 
 // undoneBy reports whether a change may undo a command that came after it was planned.
 func (c *commands) undoneBy(change *ledger.SetPolicy, plannedAt api.Stamp) bool {

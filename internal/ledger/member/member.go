@@ -48,7 +48,7 @@ type Member struct {
 	server    *http.Server
 	port      *tlslisten.Port
 	proposals chan struct{} // A semaphore.
-	closing   chan struct{} // Changes that only set or lift closures take turns.
+	closing   chan struct{} // Operators' commands take turns.
 	upgrade   upgrade
 }
 

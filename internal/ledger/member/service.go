@@ -52,12 +52,8 @@ func (s service) Commit(ctx context.Context, r *pb.CommitRequest) (*pb.CommitRes
 	if err != nil {
 		return nil, err
 	}
-	if r.GetPlannedAt() != nil {
-		change := batchFrom(r.GetBatch()).SetPolicy
-		if change == nil || change.Policy.Nonce == 0 {
-			return nil, invalid("planned_at needs a change of policy with a nonce")
-		}
-		return s.proposeClosures(ctx, format, *change, stampFrom(r.GetPlannedAt()))
+	if r.GetPlannedAt() != nil || r.GetSourcePlannedAt() != nil {
+		return s.proposeCommand(ctx, format, r)
 	}
 	return s.propose(ctx, format, r.GetBatch())
 }

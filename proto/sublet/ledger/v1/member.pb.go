@@ -30,11 +30,13 @@ type CommitRequest struct {
 	Batch  *Batch `protobuf:"bytes,2,opt,name=batch,proto3" json:"batch,omitempty"`
 	// The newest format whose results the broker understands. Zero means 1.
 	Reads uint32 `protobuf:"varint,3,opt,name=reads,proto3" json:"reads,omitempty"`
-	// Set if the batch only sets or lifts closures: the ledger's clock when the broker read the policy. The batch may then follow
-	// any version, but no later command that it would undo. A leader of 0.2.0 ignores this.
-	PlannedAt     *Stamp `protobuf:"bytes,4,opt,name=planned_at,json=plannedAt,proto3" json:"planned_at,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Set if the batch only sets or lifts closures: a time on the ledger's clock from which its caller wanted it. The batch may then follow
+	// any version, but no later command that it would undo.
+	PlannedAt *Stamp `protobuf:"bytes,4,opt,name=planned_at,json=plannedAt,proto3" json:"planned_at,omitempty"`
+	// The same for a batch that changes the policy's source, which may follow no later command at all. A leader of 0.3.0 ignores this.
+	SourcePlannedAt *Stamp `protobuf:"bytes,5,opt,name=source_planned_at,json=sourcePlannedAt,proto3" json:"source_planned_at,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CommitRequest) Reset() {
@@ -91,6 +93,13 @@ func (x *CommitRequest) GetReads() uint32 {
 func (x *CommitRequest) GetPlannedAt() *Stamp {
 	if x != nil {
 		return x.PlannedAt
+	}
+	return nil
+}
+
+func (x *CommitRequest) GetSourcePlannedAt() *Stamp {
+	if x != nil {
+		return x.SourcePlannedAt
 	}
 	return nil
 }
@@ -1210,7 +1219,7 @@ func (*FoundRequest) Descriptor() ([]byte, []int) {
 type MemberRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Member *Address               `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
-	// For Remove: it is refused unless this one could be added afterwards. A leader of 0.2.0 ignores this.
+	// For Remove: it is refused unless this one could be added afterwards.
 	Successor     *Address `protobuf:"bytes,2,opt,name=successor,proto3" json:"successor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1380,13 +1389,14 @@ var File_sublet_ledger_v1_member_proto protoreflect.FileDescriptor
 
 const file_sublet_ledger_v1_member_proto_rawDesc = "" +
 	"\n" +
-	"\x1dsublet/ledger/v1/member.proto\x12\x10sublet.ledger.v1\x1a\x1csublet/ledger/v1/entry.proto\x1a\x1fsublet/ledger/v1/snapshot.proto\"\xa4\x01\n" +
+	"\x1dsublet/ledger/v1/member.proto\x12\x10sublet.ledger.v1\x1a\x1csublet/ledger/v1/entry.proto\x1a\x1fsublet/ledger/v1/snapshot.proto\"\xe9\x01\n" +
 	"\rCommitRequest\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12-\n" +
 	"\x05batch\x18\x02 \x01(\v2\x17.sublet.ledger.v1.BatchR\x05batch\x12\x14\n" +
 	"\x05reads\x18\x03 \x01(\rR\x05reads\x126\n" +
 	"\n" +
-	"planned_at\x18\x04 \x01(\v2\x17.sublet.ledger.v1.StampR\tplannedAt\"t\n" +
+	"planned_at\x18\x04 \x01(\v2\x17.sublet.ledger.v1.StampR\tplannedAt\x12C\n" +
+	"\x11source_planned_at\x18\x05 \x01(\v2\x17.sublet.ledger.v1.StampR\x0fsourcePlannedAt\"t\n" +
 	"\x0eCommitResponse\x120\n" +
 	"\x06result\x18\x01 \x01(\v2\x18.sublet.ledger.v1.ResultR\x06result\x120\n" +
 	"\x06policy\x18\x02 \x01(\v2\x18.sublet.ledger.v1.PolicyR\x06policy\"k\n" +
@@ -1547,67 +1557,68 @@ var file_sublet_ledger_v1_member_proto_goTypes = []any{
 var file_sublet_ledger_v1_member_proto_depIdxs = []int32{
 	24, // 0: sublet.ledger.v1.CommitRequest.batch:type_name -> sublet.ledger.v1.Batch
 	25, // 1: sublet.ledger.v1.CommitRequest.planned_at:type_name -> sublet.ledger.v1.Stamp
-	26, // 2: sublet.ledger.v1.CommitResponse.result:type_name -> sublet.ledger.v1.Result
-	27, // 3: sublet.ledger.v1.CommitResponse.policy:type_name -> sublet.ledger.v1.Policy
-	28, // 4: sublet.ledger.v1.ReadEndsRequest.after:type_name -> sublet.ledger.v1.Cursor
-	29, // 5: sublet.ledger.v1.ReadEndsResponse.records:type_name -> sublet.ledger.v1.Record
-	28, // 6: sublet.ledger.v1.ReadEndsResponse.cursor:type_name -> sublet.ledger.v1.Cursor
-	30, // 7: sublet.ledger.v1.ReadOpenedRequest.session:type_name -> sublet.ledger.v1.Session
-	25, // 8: sublet.ledger.v1.ReadOpenedResponse.stamp:type_name -> sublet.ledger.v1.Stamp
-	31, // 9: sublet.ledger.v1.ReadOpenedResponse.brokers:type_name -> sublet.ledger.v1.Address
-	29, // 10: sublet.ledger.v1.ReadOpenedResponse.unfinished:type_name -> sublet.ledger.v1.Record
-	28, // 11: sublet.ledger.v1.ReadOpenedResponse.confirmed:type_name -> sublet.ledger.v1.Cursor
-	28, // 12: sublet.ledger.v1.ReadOpenedResponse.head:type_name -> sublet.ledger.v1.Cursor
-	29, // 13: sublet.ledger.v1.RecordsResponse.records:type_name -> sublet.ledger.v1.Record
-	31, // 14: sublet.ledger.v1.OwnersResponse.owners:type_name -> sublet.ledger.v1.Address
-	32, // 15: sublet.ledger.v1.MissingResponse.nodes:type_name -> sublet.ledger.v1.Node
-	25, // 16: sublet.ledger.v1.MissingResponse.now:type_name -> sublet.ledger.v1.Stamp
-	25, // 17: sublet.ledger.v1.OverviewResponse.now:type_name -> sublet.ledger.v1.Stamp
-	33, // 18: sublet.ledger.v1.OverviewResponse.pools:type_name -> sublet.ledger.v1.PoolStatus
-	34, // 19: sublet.ledger.v1.OverviewResponse.peers:type_name -> sublet.ledger.v1.Peer
-	27, // 20: sublet.ledger.v1.OverviewResponse.policies:type_name -> sublet.ledger.v1.Policy
-	35, // 21: sublet.ledger.v1.OverviewResponse.revoked:type_name -> sublet.ledger.v1.Revoked
-	36, // 22: sublet.ledger.v1.ClosuresRequest.from:type_name -> sublet.ledger.v1.Closure
-	36, // 23: sublet.ledger.v1.ClosuresResponse.closures:type_name -> sublet.ledger.v1.Closure
-	31, // 24: sublet.ledger.v1.MemberRequest.member:type_name -> sublet.ledger.v1.Address
-	31, // 25: sublet.ledger.v1.MemberRequest.successor:type_name -> sublet.ledger.v1.Address
-	0,  // 26: sublet.ledger.v1.LedgerService.Commit:input_type -> sublet.ledger.v1.CommitRequest
-	2,  // 27: sublet.ledger.v1.LedgerService.ReadEnds:input_type -> sublet.ledger.v1.ReadEndsRequest
-	4,  // 28: sublet.ledger.v1.LedgerService.ReadOpened:input_type -> sublet.ledger.v1.ReadOpenedRequest
-	6,  // 29: sublet.ledger.v1.LedgerService.Get:input_type -> sublet.ledger.v1.GetRequest
-	7,  // 30: sublet.ledger.v1.LedgerService.List:input_type -> sublet.ledger.v1.ListRequest
-	9,  // 31: sublet.ledger.v1.LedgerService.Owners:input_type -> sublet.ledger.v1.OwnersRequest
-	11, // 32: sublet.ledger.v1.LedgerService.Missing:input_type -> sublet.ledger.v1.MissingRequest
-	13, // 33: sublet.ledger.v1.LedgerService.Overview:input_type -> sublet.ledger.v1.OverviewRequest
-	15, // 34: sublet.ledger.v1.LedgerService.Closures:input_type -> sublet.ledger.v1.ClosuresRequest
-	17, // 35: sublet.ledger.v1.StatusService.Status:input_type -> sublet.ledger.v1.StatusRequest
-	19, // 36: sublet.ledger.v1.AdminService.Found:input_type -> sublet.ledger.v1.FoundRequest
-	20, // 37: sublet.ledger.v1.AdminService.GoOnWithout:input_type -> sublet.ledger.v1.MemberRequest
-	20, // 38: sublet.ledger.v1.AdminService.Remove:input_type -> sublet.ledger.v1.MemberRequest
-	20, // 39: sublet.ledger.v1.AdminService.Add:input_type -> sublet.ledger.v1.MemberRequest
-	20, // 40: sublet.ledger.v1.AdminService.StepDown:input_type -> sublet.ledger.v1.MemberRequest
-	22, // 41: sublet.ledger.v1.AdminService.Backup:input_type -> sublet.ledger.v1.BackupRequest
-	1,  // 42: sublet.ledger.v1.LedgerService.Commit:output_type -> sublet.ledger.v1.CommitResponse
-	3,  // 43: sublet.ledger.v1.LedgerService.ReadEnds:output_type -> sublet.ledger.v1.ReadEndsResponse
-	5,  // 44: sublet.ledger.v1.LedgerService.ReadOpened:output_type -> sublet.ledger.v1.ReadOpenedResponse
-	8,  // 45: sublet.ledger.v1.LedgerService.Get:output_type -> sublet.ledger.v1.RecordsResponse
-	8,  // 46: sublet.ledger.v1.LedgerService.List:output_type -> sublet.ledger.v1.RecordsResponse
-	10, // 47: sublet.ledger.v1.LedgerService.Owners:output_type -> sublet.ledger.v1.OwnersResponse
-	12, // 48: sublet.ledger.v1.LedgerService.Missing:output_type -> sublet.ledger.v1.MissingResponse
-	14, // 49: sublet.ledger.v1.LedgerService.Overview:output_type -> sublet.ledger.v1.OverviewResponse
-	16, // 50: sublet.ledger.v1.LedgerService.Closures:output_type -> sublet.ledger.v1.ClosuresResponse
-	18, // 51: sublet.ledger.v1.StatusService.Status:output_type -> sublet.ledger.v1.StatusResponse
-	21, // 52: sublet.ledger.v1.AdminService.Found:output_type -> sublet.ledger.v1.DoneResponse
-	21, // 53: sublet.ledger.v1.AdminService.GoOnWithout:output_type -> sublet.ledger.v1.DoneResponse
-	21, // 54: sublet.ledger.v1.AdminService.Remove:output_type -> sublet.ledger.v1.DoneResponse
-	21, // 55: sublet.ledger.v1.AdminService.Add:output_type -> sublet.ledger.v1.DoneResponse
-	21, // 56: sublet.ledger.v1.AdminService.StepDown:output_type -> sublet.ledger.v1.DoneResponse
-	23, // 57: sublet.ledger.v1.AdminService.Backup:output_type -> sublet.ledger.v1.BackupResponse
-	42, // [42:58] is the sub-list for method output_type
-	26, // [26:42] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	25, // 2: sublet.ledger.v1.CommitRequest.source_planned_at:type_name -> sublet.ledger.v1.Stamp
+	26, // 3: sublet.ledger.v1.CommitResponse.result:type_name -> sublet.ledger.v1.Result
+	27, // 4: sublet.ledger.v1.CommitResponse.policy:type_name -> sublet.ledger.v1.Policy
+	28, // 5: sublet.ledger.v1.ReadEndsRequest.after:type_name -> sublet.ledger.v1.Cursor
+	29, // 6: sublet.ledger.v1.ReadEndsResponse.records:type_name -> sublet.ledger.v1.Record
+	28, // 7: sublet.ledger.v1.ReadEndsResponse.cursor:type_name -> sublet.ledger.v1.Cursor
+	30, // 8: sublet.ledger.v1.ReadOpenedRequest.session:type_name -> sublet.ledger.v1.Session
+	25, // 9: sublet.ledger.v1.ReadOpenedResponse.stamp:type_name -> sublet.ledger.v1.Stamp
+	31, // 10: sublet.ledger.v1.ReadOpenedResponse.brokers:type_name -> sublet.ledger.v1.Address
+	29, // 11: sublet.ledger.v1.ReadOpenedResponse.unfinished:type_name -> sublet.ledger.v1.Record
+	28, // 12: sublet.ledger.v1.ReadOpenedResponse.confirmed:type_name -> sublet.ledger.v1.Cursor
+	28, // 13: sublet.ledger.v1.ReadOpenedResponse.head:type_name -> sublet.ledger.v1.Cursor
+	29, // 14: sublet.ledger.v1.RecordsResponse.records:type_name -> sublet.ledger.v1.Record
+	31, // 15: sublet.ledger.v1.OwnersResponse.owners:type_name -> sublet.ledger.v1.Address
+	32, // 16: sublet.ledger.v1.MissingResponse.nodes:type_name -> sublet.ledger.v1.Node
+	25, // 17: sublet.ledger.v1.MissingResponse.now:type_name -> sublet.ledger.v1.Stamp
+	25, // 18: sublet.ledger.v1.OverviewResponse.now:type_name -> sublet.ledger.v1.Stamp
+	33, // 19: sublet.ledger.v1.OverviewResponse.pools:type_name -> sublet.ledger.v1.PoolStatus
+	34, // 20: sublet.ledger.v1.OverviewResponse.peers:type_name -> sublet.ledger.v1.Peer
+	27, // 21: sublet.ledger.v1.OverviewResponse.policies:type_name -> sublet.ledger.v1.Policy
+	35, // 22: sublet.ledger.v1.OverviewResponse.revoked:type_name -> sublet.ledger.v1.Revoked
+	36, // 23: sublet.ledger.v1.ClosuresRequest.from:type_name -> sublet.ledger.v1.Closure
+	36, // 24: sublet.ledger.v1.ClosuresResponse.closures:type_name -> sublet.ledger.v1.Closure
+	31, // 25: sublet.ledger.v1.MemberRequest.member:type_name -> sublet.ledger.v1.Address
+	31, // 26: sublet.ledger.v1.MemberRequest.successor:type_name -> sublet.ledger.v1.Address
+	0,  // 27: sublet.ledger.v1.LedgerService.Commit:input_type -> sublet.ledger.v1.CommitRequest
+	2,  // 28: sublet.ledger.v1.LedgerService.ReadEnds:input_type -> sublet.ledger.v1.ReadEndsRequest
+	4,  // 29: sublet.ledger.v1.LedgerService.ReadOpened:input_type -> sublet.ledger.v1.ReadOpenedRequest
+	6,  // 30: sublet.ledger.v1.LedgerService.Get:input_type -> sublet.ledger.v1.GetRequest
+	7,  // 31: sublet.ledger.v1.LedgerService.List:input_type -> sublet.ledger.v1.ListRequest
+	9,  // 32: sublet.ledger.v1.LedgerService.Owners:input_type -> sublet.ledger.v1.OwnersRequest
+	11, // 33: sublet.ledger.v1.LedgerService.Missing:input_type -> sublet.ledger.v1.MissingRequest
+	13, // 34: sublet.ledger.v1.LedgerService.Overview:input_type -> sublet.ledger.v1.OverviewRequest
+	15, // 35: sublet.ledger.v1.LedgerService.Closures:input_type -> sublet.ledger.v1.ClosuresRequest
+	17, // 36: sublet.ledger.v1.StatusService.Status:input_type -> sublet.ledger.v1.StatusRequest
+	19, // 37: sublet.ledger.v1.AdminService.Found:input_type -> sublet.ledger.v1.FoundRequest
+	20, // 38: sublet.ledger.v1.AdminService.GoOnWithout:input_type -> sublet.ledger.v1.MemberRequest
+	20, // 39: sublet.ledger.v1.AdminService.Remove:input_type -> sublet.ledger.v1.MemberRequest
+	20, // 40: sublet.ledger.v1.AdminService.Add:input_type -> sublet.ledger.v1.MemberRequest
+	20, // 41: sublet.ledger.v1.AdminService.StepDown:input_type -> sublet.ledger.v1.MemberRequest
+	22, // 42: sublet.ledger.v1.AdminService.Backup:input_type -> sublet.ledger.v1.BackupRequest
+	1,  // 43: sublet.ledger.v1.LedgerService.Commit:output_type -> sublet.ledger.v1.CommitResponse
+	3,  // 44: sublet.ledger.v1.LedgerService.ReadEnds:output_type -> sublet.ledger.v1.ReadEndsResponse
+	5,  // 45: sublet.ledger.v1.LedgerService.ReadOpened:output_type -> sublet.ledger.v1.ReadOpenedResponse
+	8,  // 46: sublet.ledger.v1.LedgerService.Get:output_type -> sublet.ledger.v1.RecordsResponse
+	8,  // 47: sublet.ledger.v1.LedgerService.List:output_type -> sublet.ledger.v1.RecordsResponse
+	10, // 48: sublet.ledger.v1.LedgerService.Owners:output_type -> sublet.ledger.v1.OwnersResponse
+	12, // 49: sublet.ledger.v1.LedgerService.Missing:output_type -> sublet.ledger.v1.MissingResponse
+	14, // 50: sublet.ledger.v1.LedgerService.Overview:output_type -> sublet.ledger.v1.OverviewResponse
+	16, // 51: sublet.ledger.v1.LedgerService.Closures:output_type -> sublet.ledger.v1.ClosuresResponse
+	18, // 52: sublet.ledger.v1.StatusService.Status:output_type -> sublet.ledger.v1.StatusResponse
+	21, // 53: sublet.ledger.v1.AdminService.Found:output_type -> sublet.ledger.v1.DoneResponse
+	21, // 54: sublet.ledger.v1.AdminService.GoOnWithout:output_type -> sublet.ledger.v1.DoneResponse
+	21, // 55: sublet.ledger.v1.AdminService.Remove:output_type -> sublet.ledger.v1.DoneResponse
+	21, // 56: sublet.ledger.v1.AdminService.Add:output_type -> sublet.ledger.v1.DoneResponse
+	21, // 57: sublet.ledger.v1.AdminService.StepDown:output_type -> sublet.ledger.v1.DoneResponse
+	23, // 58: sublet.ledger.v1.AdminService.Backup:output_type -> sublet.ledger.v1.BackupResponse
+	43, // [43:59] is the sub-list for method output_type
+	27, // [27:43] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_sublet_ledger_v1_member_proto_init() }

@@ -26,6 +26,7 @@ import (
 	"sublet.example/sublet/internal/node/linux/linuxtest"
 	"sublet.example/sublet/internal/node/network"
 	"sublet.example/sublet/internal/node/runner"
+	"sublet.example/sublet/internal/node/scratch"
 )
 
 const nodeMemory = 2 * grant.GiB
@@ -211,7 +212,7 @@ func (s *site) processes(without ...string) map[int]string {
 }
 
 // servers leaves out the helpers that come and go with a node's containers.
-func (s *site) servers() map[int]string { return s.processes(runner.StamperArg, "sublet-decoy") }
+func (s *site) servers() map[int]string { return s.processes(scratch.StamperArg, "sublet-decoy") }
 
 // leftovers returns what has Sublet's name on any machine.
 func (s *site) leftovers() (found []string) {

@@ -210,8 +210,8 @@ func (d *doctor) checkServices(ctx context.Context, scope linux.Scope) {
 
 func (d *doctor) checkDisk(dir, fix string) {
 	disk, err := linux.ReadDisk(linux.Nearest(dir))
-	d.note("disk", fmt.Sprintf("%v free for %s", disk.Free, dir),
-		cmp.Or(err, unless(disk.Free > grant.Bytes(d.DiskReserve), "only %v is free for %s", disk.Free, dir)), Failed, fix)
+	d.note("disk", fmt.Sprintf("%v free for %s", disk.Bytes, dir),
+		cmp.Or(err, unless(disk.Bytes > grant.Bytes(d.DiskReserve), "only %v is free for %s", disk.Bytes, dir)), Failed, fix)
 }
 
 func (d *doctor) checkFolders() {

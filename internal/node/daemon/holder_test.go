@@ -89,7 +89,6 @@ func TestOutputOutlivesTheAgentAndTheKeeperTogether(t *testing.T) {
 	c.awaitNoHolder()
 }
 
-// That is also how the next agent finds a container that an agent of 0.2.0 started.
 func TestAContainerThatHasNoHolderIsGivenOne(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1)

@@ -52,7 +52,7 @@ func (f Floor) Breach(dir string) string {
 	switch disk, err := ReadDisk(dir); {
 	case err != nil:
 		return err.Error()
-	case disk.Free < f.Disk:
+	case disk.Bytes < f.Disk:
 		return fmt.Sprintf("the disk of %s has under %v free", dir, f.Disk)
 	case disk.Files < f.leastFiles():
 		return fmt.Sprintf("the disk of %s has under %d inodes free", dir, f.leastFiles())

@@ -16,7 +16,7 @@ import (
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/base/tick"
 	"sublet.example/sublet/internal/node/host"
-	"sublet.example/sublet/internal/node/runner"
+	"sublet.example/sublet/internal/node/scratch"
 )
 
 const (
@@ -34,7 +34,7 @@ const (
 type localState struct {
 	off    bool
 	closed string
-	disk   runner.Disk
+	disk   scratch.Room
 	floor  Floor // With the reserve of disk space.
 }
 
@@ -72,12 +72,12 @@ func Nearest(dir string) string {
 }
 
 // ReadDisk returns the room on the file system that holds dir.
-func ReadDisk(dir string) (runner.Disk, error) {
+func ReadDisk(dir string) (scratch.Room, error) {
 	var s unix.Statfs_t
 	if err := unix.Statfs(dir, &s); err != nil {
-		return runner.Disk{}, &fs.PathError{Op: "statfs", Path: dir, Err: err}
+		return scratch.Room{}, &fs.PathError{Op: "statfs", Path: dir, Err: err}
 	}
-	disk := runner.Disk{Free: grant.Bytes(s.Bavail) * grant.Bytes(s.Bsize), Files: int64(s.Ffree)}
+	disk := scratch.Room{Bytes: grant.Bytes(s.Bavail) * grant.Bytes(s.Bsize), Files: int64(s.Ffree)}
 	if s.Files == 0 { // It has no fixed number of inodes.
 		disk.Files = 1 << 40
 	}
@@ -88,7 +88,7 @@ func ReadDisk(dir string) (runner.Disk, error) {
 // looked at in every step.
 func (s *localState) due(age time.Duration) bool {
 	ahead := (age + host.Step).Seconds()
-	return age >= localEvery || float64(s.disk.Free-s.floor.Disk) < float64(fastestFill)*ahead ||
+	return age >= localEvery || float64(s.disk.Bytes-s.floor.Disk) < float64(fastestFill)*ahead ||
 		float64(s.disk.Files-s.floor.leastFiles()) < fastestFiles*ahead
 }
 
@@ -120,9 +120,9 @@ func (h *Host) checkLocal() {
 	state.closed = cmp.Or(need.Breach(h.cfg.StateDir), found.Closed)
 	var unread error // Breach reports it.
 	if state.disk, unread = ReadDisk(h.cfg.StateDir); unread == nil {
-		h.runner.NoteRoom(state.disk.Free - need.Disk)
-		if ofFiles := state.disk.Files < need.leastFiles(); wasOpen && state.closed != "" && (ofFiles || state.disk.Free < need.Disk) {
-			h.runner.NoteShortage(ofFiles, runner.Disk{Free: reopening.Disk, Files: reopening.Files})
+		h.runner.NoteRoom(state.disk.Bytes - need.Disk)
+		if ofFiles := state.disk.Files < need.leastFiles(); wasOpen && state.closed != "" && (ofFiles || state.disk.Bytes < need.Disk) {
+			h.runner.NoteShortage(ofFiles, scratch.Room{Bytes: reopening.Disk, Files: reopening.Files})
 		}
 	}
 	if h.cfg.ImageDir != "" { // A pull onto a full disk would fail its task for good.

@@ -8,20 +8,20 @@ import (
 
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/node/host"
-	"sublet.example/sublet/internal/node/runner"
+	"sublet.example/sublet/internal/node/scratch"
 )
 
 func TestAFastWriterIsSeenBeforeItHasUsedUpTheDisksReserve(t *testing.T) {
 	const threshold, reserve, eachStep = 10 * grant.GiB, 2 * grant.GiB, grant.GiB
 	for free := threshold + reserve; free < 100*grant.GiB; free += 300 * grant.MiB {
-		last, age := localState{disk: runner.Disk{Free: free, Files: 1 << 40}, floor: Floor{Disk: threshold + reserve}}, time.Duration(0)
-		for now := free - eachStep; last.disk.Free >= last.floor.Disk; now -= eachStep {
+		last, age := localState{disk: scratch.Room{Bytes: free, Files: 1 << 40}, floor: Floor{Disk: threshold + reserve}}, time.Duration(0)
+		for now := free - eachStep; last.disk.Bytes >= last.floor.Disk; now -= eachStep {
 			if age += host.Step; last.due(age) {
-				last.disk.Free, age = now, 0
+				last.disk.Bytes, age = now, 0
 			}
 		}
-		if last.disk.Free < threshold {
-			t.Fatalf("from %v free, the node closed only at %v", free, last.disk.Free)
+		if last.disk.Bytes < threshold {
+			t.Fatalf("from %v free, the node closed only at %v", free, last.disk.Bytes)
 		}
 	}
 }
@@ -29,7 +29,7 @@ func TestAFastWriterIsSeenBeforeItHasUsedUpTheDisksReserve(t *testing.T) {
 func TestAFastMakerOfFilesIsKilledBeforeTheThreshold(t *testing.T) {
 	const threshold, eachStep, stepsToKill = 60_000, 15_000, 2
 	for free := int64(3 * threshold); free < 2_000_000; free += 7000 {
-		last, age := localState{disk: runner.Disk{Free: 1 << 50, Files: free}, floor: Floor{Files: threshold}}, time.Duration(0)
+		last, age := localState{disk: scratch.Room{Bytes: 1 << 50, Files: free}, floor: Floor{Files: threshold}}, time.Duration(0)
 		for now := free - eachStep; last.disk.Files >= last.floor.leastFiles(); now -= eachStep {
 			if age += host.Step; last.due(age) {
 				last.disk.Files, age = now, 0

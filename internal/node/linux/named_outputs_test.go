@@ -3,6 +3,9 @@
 package linux_test
 
 import (
+	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 
@@ -14,12 +17,20 @@ import (
 	"sublet.example/sublet/internal/node/linux/linuxtest"
 )
 
+// expectFiles runs a task that leaves some of its outputs, and lacks others.
 func (r *rig) expectFiles(id container.ID, s *container.Spec, want map[string]string) {
 	r.t.Helper()
-	for name := range want {
+	var missing []string
+	for _, name := range slices.Sorted(maps.Keys(want)) {
 		s.Outputs = append(s.Outputs, name)
+		if want[name] == container.NotWritten {
+			missing = append(missing, name)
+		}
 	}
-	r.run(id, s)
+	r.start(id, s)
+	if end := r.end(id); end.Cause != container.CauseMissingOutput || !strings.HasSuffix(end.Detail, " "+strings.Join(missing, ", ")) {
+		r.t.Errorf("%s lacks %q, and ended as %+v", id, missing, end)
+	}
 	for name, content := range want {
 		if got := r.readBack(id, container.Output{File: name}); got != content {
 			r.t.Errorf("%s of %s is %q; want %q", name, id, got, content)
@@ -36,6 +47,46 @@ func TestAnOutputIsFoundThroughLinksAsTheCommandFindsIt(t *testing.T) {
 	open(t, n).expectFiles("task", s, map[string]string{
 		"latest/a": "1\n", "best/b": "2\n", "var": "1\n", "latest/up": "1\n", "dangling": container.NotWritten, "run/a/b": container.NotWritten,
 	})
+}
+
+func TestATaskThatExitsWithZeroAndLacksAnOutputFailsByNameAndKeepsTheRest(t *testing.T) {
+	for _, stored := range []bool{false, true} {
+		t.Run(fmt.Sprint("store=", stored), func(t *testing.T) {
+			n, shared := newNode(t, 1), newGatedStore(t)
+			close(shared.gate)
+			if stored {
+				n.Containers.Store = shared
+			}
+			r := open(t, n)
+			for id, c := range map[container.ID]struct {
+				script string
+				want   container.End
+			}{
+				"whole":  {": >a", container.End{Reason: container.Exited}},
+				"lacks":  {"", container.End{Reason: container.BadOutput, Cause: container.CauseMissingOutput, ExitCode: 137}},
+				"failed": {"exit 3", container.End{Reason: container.Exited, ExitCode: 3}},
+			} {
+				s := shell("echo said; echo kept >b; " + c.script)
+				s.Outputs, s.Labels = []string{"a", "b"}, map[string]string{container.MessageLabel: container.MessagePath} // A message is optional.
+				r.start(id, s)
+				end := r.end(id)
+				if end.Reason != c.want.Reason || end.Cause != c.want.Cause || end.ExitCode != c.want.ExitCode || end.OutputOnNode == stored ||
+					strings.HasSuffix(end.Detail, "the output a") != (id == "lacks") {
+					t.Errorf("%s ended as %+v", id, end)
+				}
+				for part, want := range map[container.Output]string{{}: "said\n", {File: "b"}: "kept\n"} {
+					if got := r.readBack(id, part); got != want {
+						t.Errorf("%+v of %s is %q", part, id, got)
+					}
+					if stored { // It was there before the end was shown.
+						if chunk, err := shared.ReadOutput(t.Context(), id, part, 0); err != nil || string(chunk.Data) != want {
+							t.Errorf("the store has %q for %+v of %s, %v", chunk.Data, part, id, err)
+						}
+					}
+				}
+			}
+		})
+	}
 }
 
 func TestATaskWhoseOutputCantBeKeptFailsByName(t *testing.T) {

@@ -35,12 +35,12 @@ func TestInputGoesInAndEachOutputComesBackApart(t *testing.T) {
 	r := open(t, n)
 	s := shell(`cat; echo bad >&2; echo worse >/dev/stderr; mkdir out; tr a-z A-Z <in/a >out/b; : >empty`)
 	s.Stdin, s.SplitStderr, s.Files = []byte("in\x00\xff"), true, []container.File{{Path: "in/a", Content: []byte("text")}}
-	s.Outputs = []string{"out/b", "/tmp/empty", "missing"}
+	s.Outputs = []string{"out/b", "/tmp/empty"}
 	r.run("task", s)
 	const none = "the container left no such file, or its spec did not name it"
 	for output, want := range map[container.Output]string{
 		{}: "in\x00\xff", {Stderr: true}: "bad\nworse\n", {File: "out/b"}: "TEXT", {File: "/tmp/empty"}: "",
-		{File: "missing"}: none, {File: "in/a"}: none,
+		{File: "in/a"}: none,
 	} {
 		if got := r.readBack("task", output); got != want {
 			t.Errorf("%v is %q; want %q", output, got, want)
@@ -53,7 +53,7 @@ func TestInputGoesInAndEachOutputComesBackApart(t *testing.T) {
 	r.start("holes", holes)
 	r.start("unstored", unstored)
 	r.expectEnd("outside", container.FailedToStart, 127)
-	r.expectEnd("holes", container.OverDisk, 137)
+	r.expectEnd("holes", container.BadOutput, 137)
 	r.expectEnd("unstored", container.FailedToStart, 127)
 }
 

@@ -3,7 +3,6 @@
 package runner
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -13,6 +12,7 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/node/cgroup"
+	"sublet.example/sublet/internal/node/output"
 	"sublet.example/sublet/internal/node/proc"
 )
 
@@ -20,11 +20,8 @@ func (r *Runner) adoptRunning() error {
 	if err := proc.WithholdFiles(); err != nil { // Waiters and holders outlive this process, and must not keep a lock that it was given.
 		return err
 	}
-	if err := cmp.Or(r.at.setMargin(r.cfg.DiskReserve), r.watchDisk()); err != nil {
+	if err := r.openDisk(); err != nil {
 		return err
-	}
-	if exists(filepath.Join(r.at.RunDir, diskStampFile)) { // What has happened to the disk must not count against the next container.
-		_ = r.vouch()
 	}
 	ids, err := listIDs(r.at.containers())
 	var begin []func()
@@ -51,17 +48,17 @@ func (r *Runner) adoptRunning() error {
 		if t.record.Log == "" { // Nothing vouches for its output, and its memory may never have been bounded.
 			t.kill(container.End{Reason: container.NodeFault, Detail: "it was started by a release before 0.3.0, whose containers this one can't adopt"})
 		}
-		log := r.logs.begin(id)
-		if err := log.attach(t, r.cfg.Scratch); err != nil && waiter != nil { // For one that has ended, seal says so.
+		log := r.logs.Begin(id)
+		if err := r.attach(t, log); err != nil && waiter != nil { // For one that has ended, seal says so.
 			t.kill(nodeFault(err))
 		}
 		if !t.settled() {
-			if r.stampScratch(t); log.check() != nil {
-				t.kill(otherDisk)
+			if err := inOrder(func() error { return r.checkScratch(t) }, log.Check); err != nil {
+				t.kill(nodeFault(err))
 			}
 		}
 		if waiter != nil { // Its own may have been killed.
-			if err := errors.Join(t.folder.startHolder(), r.startStamper()); err != nil {
+			if err := errors.Join(t.folder.pipes().StartHolder(), r.disk.StartStamper()); err != nil {
 				r.cfg.Log.Warn("a container would not outlive this agent", "container", id, "cause", err)
 			}
 		}
@@ -96,6 +93,9 @@ func (r *Runner) adoptEnded() error {
 	}
 	return err
 }
+
+// ReleaseOrphans ends the holders of containers whose folders have been removed.
+func (l Layout) ReleaseOrphans() { output.ReleaseOrphans(l.RunDir, containersDir) }
 
 // sweep kills and removes what no container accounts for, as after the loss of the run folder.
 func (r *Runner) sweep() {

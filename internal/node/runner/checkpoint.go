@@ -15,6 +15,7 @@ import (
 	"sublet.example/sublet/internal/base/offload"
 	"sublet.example/sublet/internal/base/store"
 	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/internal/node/scratch"
 	"sublet.example/sublet/mono"
 )
 
@@ -90,7 +91,7 @@ func (r *Runner) announceSave(t *task, end container.End) (stop func()) {
 	quiet := r.cfg.Store.KeepBeating(ctx, t.attempt())
 	go func() {
 		defer cancel()
-		for mono.Sleep(ctx, time.Second) == nil && offload.Within(diskHung, func() { _ = r.vouch() }) {
+		for mono.Sleep(ctx, time.Second) == nil && offload.Within(scratch.HungAfter, func() { _ = r.disk.Vouch() }) {
 		}
 	}()
 	return func() {
@@ -111,7 +112,7 @@ func (r *Runner) saveCheckpoint(t *task, end container.End, announced func()) er
 	}
 	ran := end.Usage.Started != 0 && t.folder.evidence().failure == "" // Or else it may hold a part of the spec's files.
 	err := r.outlastStore(func(ctx context.Context) error {
-		stillSound := r.whileWritesHold() // A file may be dropped from the cache while the save is on its way to it.
+		stillSound := r.disk.WhileWritesHold() // A file may be dropped from the cache while the save is on its way to it.
 		sound := end.Reason != container.OverDisk && ran && r.checkScratch(t) == nil
 		if announced(); !sound { // A save has beats of its own, and none may follow it.
 			return r.cfg.Store.ReleaseCheckpoint(ctx, t.attempt())

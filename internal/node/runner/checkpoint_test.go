@@ -40,11 +40,11 @@ func (s pulseStore) SaveCheckpoint(context.Context, store.Attempt, string, grant
 }
 
 func TestTheNextAttemptWaitsWhileADiskHoldsUpTheSave(t *testing.T) {
-	r, task, _ := exitedTask(t, "text")
+	r, task := exitedTask(t)
 	calls := make(chan string, 10)
-	r.logs, r.removals, r.cfg.Log = idleLogs(t.TempDir()), make(turnstile, 1), slog.New(slog.DiscardHandler)
+	r.removals, r.cfg.Log = make(turnstile, 1), slog.New(slog.DiscardHandler)
 	r.cfg.Store, task.record.Checkpoint = pulseStore{calls: calls}, "/tmp/saved"
-	if err := cmp.Or(os.Mkdir(filepath.Join(r.cfg.scratch("c"), checkpointDir), 0o700), setLength(task.folder.path(storedFile), 0)); err != nil {
+	if err := cmp.Or(os.Mkdir(filepath.Join(r.cfg.scratch("c"), checkpointDir), 0o700), os.WriteFile(task.folder.path(storedFile), nil, 0o600)); err != nil {
 		t.Fatal(err)
 	}
 	seal := sync.OnceValue(func() error { // It stands for all that waits for the disk.
@@ -91,7 +91,7 @@ func TestASaveOutlastsAStoreThatTakesNothing(t *testing.T) {
 		small          time.Duration
 		leaving, saved bool
 	}{"every write": {small: long, saved: true}, "large writes": {}, "a leaving agent's": {small: long, leaving: true}} {
-		r, task, _ := exitedTask(t, "text")
+		r, task := exitedTask(t)
 		if err := os.Mkdir(filepath.Join(r.cfg.scratch("c"), checkpointDir), 0o700); err != nil {
 			t.Fatal(err)
 		}
@@ -102,32 +102,6 @@ func TestASaveOutlastsAStoreThatTakesNothing(t *testing.T) {
 				t.Errorf("while the store refused %s, the save gave %v", name, err)
 			}
 		})
-	}
-}
-
-// duringSave is a store in whose every save something happens.
-type duringSave struct {
-	Store
-	happen func(sound func() error)
-}
-
-func (s duringSave) SaveCheckpoint(_ context.Context, _ store.Attempt, _ string, _ grant.Bytes, sound func() error) error {
-	s.happen(sound)
-	return nil
-}
-
-func TestASaveIsToldOfAWriteThatFailsOnItsWay(t *testing.T) {
-	r, task, _ := exitedTask(t, "text")
-	var before, after error
-	task.record.Checkpoint, r.cfg.Store = "/tmp/saved", duringSave{happen: func(sound func() error) {
-		before = sound()
-		r.writes.failures++
-		after = sound()
-	}}
-	err := os.Mkdir(filepath.Join(r.cfg.scratch("c"), checkpointDir), 0o700)
-	err = errors.Join(err, r.saveCheckpoint(task, container.End{Reason: container.Drained, Usage: container.Usage{Started: 1}}, func() {}), before)
-	if err != nil || !errors.Is(after, errWriteFailed) {
-		t.Errorf("it gave %v, and after the failure %v", err, after)
 	}
 }
 

@@ -3,130 +3,139 @@
 package runner
 
 import (
-	"cmp"
-	"errors"
 	"os"
-	"path/filepath"
+	"sync"
+	"time"
 
 	"sublet.example/sublet/container"
-	"sublet.example/sublet/internal/node/proc"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/base/offload"
+	"sublet.example/sublet/internal/node/scratch"
 )
 
-// A container's record and exit code are in memory, and its results are on a disk, which may have been replaced or put
-// back since it began. A copy has other inodes. A snapshot has the same ones, but lacks what came after it: the end of the
-// log, the latest stamp, or the file that the waiter makes at the exit.
-
-var (
-	errOtherDisk = errors.New("the node's disk has lost some of what it wrote")
-	otherDisk    = nodeFault(errOtherDisk)
-)
-
-// These are in scratch space, out of the command's sight.
-const (
-	exitedFile = "exited"
-	stampFile  = "stamp" // Its length counts the stamps, as does that of its twin in the run folder.
-)
+// blameWithin is how long the count of a short disk may hold up an end.
+const blameWithin = 5 * time.Second
 
 func exists(path string) bool {
 	_, err := os.Stat(path)
 	return err == nil
 }
 
+func (l Layout) scratchConfig(stateDir string) scratch.Config {
+	return scratch.Config{RunDir: l.RunDir, StateDir: stateDir, HasContainers: func() bool {
+		ids, err := listIDs(l.containers())
+		return len(ids) > 0 || err != nil
+	}}
+}
+
+func (r *Runner) openDisk() (err error) {
+	cfg := r.at.scratchConfig(r.cfg.StateDir)
+	cfg.Launcher, cfg.Reserve = r.cfg.Launcher, r.cfg.DiskReserve
+	r.disk, err = scratch.Open(cfg)
+	r.scratch.Disk, r.scratch.Bound = r.disk, r.cfg.Scratch
+	return err
+}
+
 // makeScratch notes in the task's record which folder its scratch space is, and which faults of the disk came before it.
 func (r *Runner) makeScratch(t *task) error {
-	dir, made := r.cfg.scratch(t.record.ID), new(record)
+	made := new(scratch.Space)
 	err := t.unlessKilled(func() (err error) {
-		if err = cmp.Or(os.MkdirAll(dir, 0o755), r.vouch()); err == nil {
-			made.DiskFault, err = r.at.lastDiskFault()
-		}
-		if err == nil {
-			made.Scratch, err = proc.InodeOf(dir)
-		}
-		if err = cmp.Or(err, r.at.checkRoom(dir)); t.doomed.Err() != nil {
-			_ = os.Remove(dir) // The task may have been cleared away first.
+		*made, err = r.disk.Make(t.record.ID)
+		if t.doomed.Err() != nil {
+			_ = os.Remove(r.disk.Path(t.record.ID)) // The task may have been cleared away first.
 		}
 		return err
 	})
 	if err == nil {
-		t.record.DiskFault, t.record.Scratch = made.DiskFault, made.Scratch
+		t.record.DiskFault, t.record.Scratch = made.Fault, made.Inode
 	}
 	return NodeFault(err)
 }
 
-// checkScratch fails if a task's scratch space may not be as the task wrote it.
-func (r *Runner) checkScratch(t *task) error {
-	dir, exited := r.cfg.scratch(t.record.ID), t.folder.evidence().end().Reason == container.Exited
-	if stamps := length(t.folder.path(stampFile)); length(filepath.Join(dir, stampFile)) < stamps {
-		return errOtherDisk
-	}
-	now, err := proc.InodeOf(dir)
-	sound := err == nil && now == t.record.Scratch && (!exited || exists(filepath.Join(dir, exitedFile)))
-	if t.record.Scratch == (proc.Inode{}) { // It never began, or began under 0.1, which leaves only the folders to go by.
-		sound = !exited || err == nil || t.settled() && exists(r.logs.folder(t.record.ID))
-	}
-	if !sound {
-		return errOtherDisk
-	}
-	err = cmp.Or(r.vouch(), r.at.diskFaultSince(t.record.DiskFault))
-	if errors.Is(err, errDiskLow) && !exited { // One that is evicted for a low disk keeps its log and its checkpoint.
-		return nil
-	}
-	return err
+func (t *task) space() scratch.Space {
+	return scratch.Space{Inode: t.record.Scratch, Fault: t.record.DiskFault}
 }
 
-// stampScratch kills a task whose scratch space is not its own, and otherwise makes it differ from every earlier snapshot.
-func (r *Runner) stampScratch(t *task) {
-	if err := r.checkScratch(t); err != nil {
-		t.kill(nodeFault(err))
-		return
-	}
-	twin := t.folder.path(stampFile)
-	if next := length(twin) + 1; setLength(filepath.Join(r.cfg.scratch(t.record.ID), stampFile), next) == nil {
-		_ = setLength(twin, next) // Either failure leaves the last stamp in force.
-	}
-}
-
-func length(path string) int64 {
-	info, err := os.Stat(path)
-	if err != nil {
-		return 0
-	}
-	return info.Size()
-}
-
-func setLength(path string, size int64) error {
-	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Truncate(size), f.Close())
-}
+func (t *task) exited() bool { return t.folder.evidence().end().Reason == container.Exited }
 
 func (t *task) settled() bool {
 	_, ok := t.folder.mark(endFile)
 	return ok
 }
 
-// seal finishes the output of a task whose processes are gone. It returns nil only on proof that all of that is kept:
-//   - each FIFO has been open since before the command began, and has been read to its end;
-//   - each byte that was read is in the log, which is as long as the run folder says;
-//   - scratch space is the folder that was made for it, on a disk that has not been full or put back, or failed a write, since.
-//
-// The manifest then carries that proof to each reader.
-func (r *Runner) seal(t *task, log *containerLog) error {
-	defer log.close()
-	id, drained := t.record.ID, log.drain()
-	if drained == nil {
-		_ = setLength(t.folder.path(drainedFile), 0) // Without it, the next agent takes the output for lost.
+// checkScratch fails if a task's scratch space may not be as the task wrote it.
+func (r *Runner) checkScratch(t *task) error { return r.disk.Check(t.record.ID, t.space(), t.exited()) }
+
+func (r *Runner) scratchUser(t *task) scratch.User {
+	return scratch.User{
+		ID: t.record.ID, Space: t.space(), Exited: t.exited, Kill: t.kill,
+		Unnamed: func() grant.Bytes { return unnamedSize(t, r.disk.Path(t.record.ID)) },
 	}
-	releaseHolder(t.folder.path(holderFile))
-	if t.settled() && exists(r.logs.manifestPath(id)) && r.logs.checkWhole(id) == nil { // An earlier agent has done this.
-		return nil
+}
+
+// CheckScratch is [scratch.Guard.Check]. It also keeps long logs from holding the node closed: no container ends there, so
+// nothing else would drop them.
+func (r *Runner) CheckScratch(free scratch.Room) {
+	if room := r.room.Load(); room != nil && *room < 0 {
+		r.logs.DropLong()
 	}
-	sound := func() error { return cmp.Or(drained, log.check(), r.checkScratch(t)) }
-	if err := sound(); err != nil {
-		return err
+	var users []scratch.User
+	for t := range r.live.all() {
+		users = append(users, r.scratchUser(t))
 	}
-	// The manifest lists what it finds, so the disk must be sound after that too.
-	return cmp.Or(r.collect(t), r.collectMessage(t), r.logs.writeManifest(id), r.syncOutput(t), sound())
+	r.scratch.Check(free, users)
+}
+
+// StampDisk is [scratch.Disk.Step].
+func (r *Runner) StampDisk() { r.disk.Step(r.logs.AnyOpen()) }
+
+// DiskHung says why no container can finish, or is empty. Any goroutine may call it.
+func (r *Runner) DiskHung() string { return r.disk.Stalled(scratch.HungAfter) }
+
+// blamePause gives a gap between stamps its cause, if the node stood still for so long that its lease ran out.
+func (r *Runner) blamePause(t *task, end container.End) container.End {
+	if end.Reason == container.NodeFault && end.Detail == scratch.ErrUnstamped.Error() && r.cfg.Lapsed(t.record.Started) {
+		end.Reason, end.Detail = container.LeaseExpired, "the node stood still until its grant had run out"
+	}
+	return end
+}
+
+// NoteRoom takes how much the disk has free above its reserve, which is negative once it is short. Any goroutine may call it.
+func (r *Runner) NoteRoom(room grant.Bytes) { r.room.Store(&room) }
+
+// NoteShortage starts [scratch.Guard.Filler]. Call it before batch is killed for a short disk. It does not wait for the count,
+// and any goroutine may call it.
+func (r *Runner) NoteShortage(ofFiles bool, margin scratch.Room) {
+	tasks := r.live.all()
+	var users []scratch.User
+	for t := range tasks {
+		users = append(users, r.scratchUser(t))
+	}
+	filler := sync.OnceValue(func() container.ID { return r.scratch.Filler(users, ofFiles, margin) })
+	for t := range tasks {
+		t.filled.Store(new(func() bool { return filler() == t.record.ID }))
+	}
+	go filler()
+}
+
+// blameFill marks the end of the container that NoteShortage found. It must come before the scratch space is removed.
+func (t *task) blameFill(end container.End) container.End {
+	filled := t.filled.Load()
+	if filled == nil || end.Reason != container.NodeFault || end.Cause != 0 {
+		return end
+	}
+	if yes, inTime := new(offload.Call[bool]).Try(blameWithin, *filled); inTime && yes {
+		end.Cause = container.CauseFilledDisk
+		end.Detail = container.Clip("of all containers it held the most of a disk that ran short: " + end.Detail)
+	}
+	return end
+}
+
+// streamLimit bounds each stream of a container that starts now. One that writes without end must fail by its own name,
+// before both its streams have brought the disk to its reserve.
+func (r *Runner) streamLimit() grant.Bytes {
+	if room := r.room.Load(); room != nil {
+		return max(1, min(r.cfg.Scratch, *room/3))
+	}
+	return r.cfg.Scratch
 }

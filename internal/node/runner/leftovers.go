@@ -15,6 +15,7 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/base/tick"
+	"sublet.example/sublet/internal/node/output"
 	"sublet.example/sublet/internal/node/proc"
 )
 
@@ -157,7 +158,7 @@ func (l *leftoverLooker) namedOutputs(pid int) (names map[proc.Inode]string, all
 	names, all = map[proc.Inode]string{}, true
 	for _, name := range slices.Sorted(maps.Keys(l.record.Outputs)) {
 		l.pay()
-		file, err := proc.StatxAs(pid, asSeen(l.record.Outputs[name], l.record.Checkpoint))
+		file, err := proc.StatxAs(pid, output.AsSeen(l.record.Outputs[name], l.record.Checkpoint))
 		if err != nil {
 			all = false
 			continue

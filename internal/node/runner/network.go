@@ -11,6 +11,7 @@ import (
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/proc"
+	"sublet.example/sublet/internal/node/scratch"
 )
 
 // Network gives each container a network of its own. It is safe for concurrent use. It knows a container by the path of
@@ -85,7 +86,7 @@ func (l Layout) besideBatch(suffix string) string {
 
 // RemoveHelpers ends the processes that a Runner has beside batch, and removes their groups.
 func (l Layout) RemoveHelpers() error {
-	l.stopStamper()
+	scratch.StopStamper(l.RunDir)
 	gateway, probe := l.Batch.Child(l.besideBatch(GatewaySuffix)), l.Batch.Leaf(l.besideBatch(ProbeSuffix))
 	return errors.Join(Destroy(gateway, gateway), Destroy(probe, probe))
 }

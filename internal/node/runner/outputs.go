@@ -5,112 +5,36 @@ package runner
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
-	"encoding/hex"
 	"errors"
-	"fmt"
-	"io"
-	"io/fs"
-	"maps"
 	"os"
-	"path/filepath"
-	"slices"
-
-	"golang.org/x/sys/unix"
+	"strings"
+	"time"
 
 	"sublet.example/sublet/container"
-	"sublet.example/sublet/grant"
-	"sublet.example/sublet/internal/base/store"
+	"sublet.example/sublet/internal/base/offload"
+	"sublet.example/sublet/internal/node/output"
 	"sublet.example/sublet/internal/node/proc"
 )
 
-func (s *logStore) filePath(id container.ID, name string) string {
-	sum := sha256.Sum256([]byte(name))
-	return filepath.Join(s.folder(id), "file-"+hex.EncodeToString(sum[:16]))
+// messageWithin is how long a disk that hangs may hold up an end.
+const messageWithin = 2 * time.Second
+
+func (f folder) pipes() output.Pipes { return output.Pipes(f) }
+
+func (r *Runner) attach(t *task, log *output.Log) error {
+	return log.Attach(t.folder.pipes(), t.record.Log, cmp.Or(t.record.StreamLimit, r.cfg.Scratch), t.kill)
 }
 
-// unkeepableError is a named output that the command left in a form which no node could keep.
-type unkeepableError struct{ error }
-
-// collect puts the named files beside the log. It passes over one only if the command would not have found it either.
-func (r *Runner) collect(t *task) error {
-	if len(t.record.Outputs) == 0 {
-		return nil
-	}
-	left, err := openRemains(r.cfg.scratch(t.record.ID), t.record.Checkpoint)
-	if err := cmp.Or(err, r.logs.makeFolder(t.record.ID)); err != nil {
-		return err
-	}
-	succeeded := t.folder.evidence().end() == container.End{Reason: container.Exited}
-	for _, name := range slices.Sorted(maps.Keys(t.record.Outputs)) {
-		err := keepFile(left, t.record.Outputs[name], r.logs.filePath(t.record.ID, name), r.cfg.Scratch)
-		if _, unkeepable := errors.AsType[unkeepableError](err); err != nil && (succeeded || !unkeepable) { // Another end says more.
-			return fmt.Errorf("keeping the output %s: %w", name, err)
-		}
-	}
-	return nil
-}
-
-func keepFile(left *remains, inScratch, as string, limit grant.Bytes) error {
-	path, err := left.find(inScratch)
-	var info fs.FileInfo
-	if err == nil {
-		info, err = os.Lstat(path)
-	}
-	switch {
-	case errors.Is(err, fs.ErrNotExist), errors.Is(err, unix.ENOTDIR):
-		return nil
-	case errors.Is(err, errOutside), errors.Is(err, unix.ELOOP), errors.Is(err, unix.ENAMETOOLONG):
-		return unkeepableError{cmp.Or(errors.Unwrap(err), err)}
-	case err != nil:
-		return err
-	case !info.Mode().IsRegular():
-		return unkeepableError{errors.New("it is not a regular file")}
-	case info.Size() > int64(limit): // Holes hid its length from the bound on scratch space.
-		return unkeepableError{errors.New("it is longer than the scratch space that the node allows")}
-	}
-	switch err := os.Link(path, as); {
-	case errors.Is(err, unix.EXDEV), errors.Is(err, unix.EMLINK): // Scratch space, or the image, has a disk of its own.
-		return copyFile(path, as)
-	case errors.Is(err, fs.ErrExist):
-		return nil
-	default:
-		return err
+func (r *Runner) files(t *task) output.Files {
+	return output.Files{
+		Scratch: r.disk.Path(t.record.ID), Named: t.record.Outputs, Checkpoint: t.record.Checkpoint, Message: t.record.Message, MaxSize: r.cfg.Scratch,
 	}
 }
 
-func copyFile(path, as string) error {
-	from, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer from.Close()
-	to, err := os.Create(as + ".new")
-	if err != nil {
-		return err
-	}
-	_, err = io.Copy(to, from)
-	if err := cmp.Or(err, to.Close()); err != nil {
-		return err
-	}
-	return os.Rename(to.Name(), as)
-}
-
-// syncOutput writes an exit's output through to the disk. A loss of power would otherwise leave the only copy empty, and a write
-// that failed later would leave zeros for the store, with nothing to show for either.
-func (r *Runner) syncOutput(t *task) error {
-	if t.folder.text(exitFile) == "" {
-		return nil
-	}
-	return filepath.WalkDir(r.logs.folder(t.record.ID), func(path string, _ fs.DirEntry, err error) error {
-		if err != nil {
-			return err
-		}
-		f, err := os.Open(path)
-		if err != nil {
-			return err
-		}
-		return cmp.Or(f.Sync(), f.Close())
+// seal is [output.Log.Seal].
+func (r *Runner) seal(t *task, log *output.Log) (output.Defect, error) {
+	return log.Seal(output.Ending{
+		Files: r.files(t), Exited: t.folder.text(exitFile) != "", Settled: t.settled(), CheckScratch: func() error { return r.checkScratch(t) },
 	})
 }
 
@@ -119,29 +43,39 @@ func (r *Runner) upload(ctx context.Context, t *task) error {
 	if r.cfg.Store == nil || exists(t.folder.path(storedFile)) {
 		return nil
 	}
-	if err := r.logs.checkWhole(t.record.ID); err != nil {
+	if err := r.logs.CheckWhole(t.record.ID); err != nil {
 		return err
 	}
 	err := persist(ctx, func(ctx context.Context) error {
-		outputs := []container.Output{{}, {Stderr: true}}
-		if t.record.Message {
-			outputs = append(outputs, container.Output{File: container.MessagePath})
-		}
-		for _, name := range slices.Sorted(maps.Keys(t.record.Outputs)) {
-			outputs = append(outputs, container.Output{File: name})
-		}
-		parts, release, err := r.logs.parts(t.record.ID, outputs)
-		defer release()
-		if err != nil {
-			return store.OwnDiskError{Err: err}
-		}
-		return r.cfg.Store.PutOutput(ctx, t.record.ID, t.record.Pool, parts)
+		return r.logs.Upload(ctx, r.cfg.Store, t.record.ID, t.record.Pool, r.files(t))
 	})
 	if err != nil {
 		return errors.New(culprit(err) + err.Error())
 	}
 	_ = os.WriteFile(t.folder.path(storedFile), nil, 0o600) // Without it, this is done again.
 	return nil
+}
+
+// withDefect fails a container that exited with 0, but left its named outputs wrong. Any other end says more. The exit code is not
+// left at 0, for a client that looks at nothing else.
+func withDefect(end container.End, d output.Defect) container.End {
+	if succeeded(end) && d.Cause != 0 {
+		end.Reason, end.Cause, end.ExitCode, end.Detail = container.BadOutput, d.Cause, killedCode, container.Clip(d.Detail)
+	}
+	return end
+}
+
+// withMessage returns an end that says if the container left a message. A reclaim waits for no disk, and so has none.
+func (r *Runner) withMessage(t *task, end container.End) container.End {
+	if !t.record.Message || !isResult(end) {
+		return end
+	}
+	if left, inTime := new(offload.Call[bool]).Try(messageWithin, r.files(t).HasMessage); inTime && !left {
+		return end
+	}
+	end.LeftMessage = true
+	end.Detail = strings.ToValidUTF8(end.Detail[:min(len(end.Detail), container.MaxDetail-len(container.MessageLeft))], "") + container.MessageLeft
+	return end
 }
 
 // errNoExit is why nothing was kept of a container that did not end by itself.
@@ -181,10 +115,7 @@ func (t *task) liftDeadline() {
 // unkept is the end of a container that exited, but whose output could not be kept. It is never an exit.
 func (t *task) unkept(err error) container.End {
 	end := container.End{Reason: container.NodeFault, Detail: err.Error()}
-	_, unkeepable := errors.AsType[unkeepableError](err)
 	switch why := t.snapshot().End; {
-	case unkeepable:
-		end.Reason, end.Cause = container.BadOutput, container.CauseUnkeepableOutput
 	case why.Reason == container.NodeFault:
 		end = why
 	case t.doomed.Err() != nil:

@@ -15,6 +15,7 @@ import (
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/node/proc"
+	"sublet.example/sublet/internal/node/scratch"
 	"sublet.example/sublet/mono"
 )
 
@@ -32,7 +33,7 @@ func (r *Runner) CantStart() string {
 	if why := r.cantStart.Load(); why != nil {
 		return *why
 	}
-	return r.diskLate(diskSlow)
+	return r.disk.Stalled(scratch.SlowAfter)
 }
 
 // noteStart acts on a start that failed through a fault of the node. Such work is run again, and a node that fails at
@@ -57,21 +58,10 @@ func (r *Runner) noteLogs(end container.End) {
 	if end.Reason != container.NodeFault {
 		return
 	}
-	if err := r.logs.tryWrite(); err != nil {
+	if err := r.logs.TryWrite(); err != nil {
 		r.setCantStart(err)
 		r.doubt()
 	}
-}
-
-func (s *logStore) tryWrite() error {
-	if err := os.MkdirAll(s.dir, 0o700); err != nil {
-		return err
-	}
-	dir, err := os.MkdirTemp(s.dir, probeID)
-	if err != nil {
-		return err
-	}
-	return errors.Join(os.WriteFile(filepath.Join(dir, manifestFile), []byte{0}, 0o600), os.RemoveAll(dir))
 }
 
 // doubt asks for a probe.
@@ -118,7 +108,7 @@ func (r *Runner) probe(ctx context.Context) error {
 	if free, err := r.at.Batch.FreePIDs(); err != nil || free < pidsToStart {
 		return cmp.Or(err, errors.New("batch has no PIDs left"))
 	}
-	if err := r.logs.tryWrite(); err != nil {
+	if err := r.logs.TryWrite(); err != nil {
 		return err
 	}
 	if a := r.cfg.Access; !a.BareCommands && a.Images != nil {

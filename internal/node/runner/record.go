@@ -26,6 +26,7 @@ import (
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/base/store"
 	"sublet.example/sublet/internal/node/cgroup"
+	"sublet.example/sublet/internal/node/output"
 	"sublet.example/sublet/internal/node/proc"
 	"sublet.example/sublet/mono"
 )
@@ -37,7 +38,9 @@ type Layout struct {
 	Dying  cgroup.Group // Of normal weight. Victims go here to die.
 }
 
-func (l Layout) containers() string { return filepath.Join(l.RunDir, "containers") }
+func (l Layout) containers() string { return filepath.Join(l.RunDir, containersDir) }
+
+const containersDir = "containers"
 
 // groupPrefix keeps an id from colliding with one of the kernel's files.
 const groupPrefix = "c-"
@@ -53,12 +56,9 @@ type folder string
 
 // The files of a folder.
 const (
-	recordFile    = "record"    // A record. The command never runs before it is there.
-	outputFile    = "output"    // A FIFO: the command's standard output and error.
-	stderrFile    = "stderr"    // A FIFO: its standard error, if that is kept apart.
-	holderFile    = "holder"    // A FIFO: a line in it ends the holder.
-	drainedFile   = "drained"   // Empty, and there once the output has been read to its end.
-	transitExt    = ".transit"  // After the name of a FIFO: its transit.
+	recordFile    = "record" // A record. The command never runs before it is there.
+	outputFile    = output.StdoutFIFO
+	stderrFile    = output.StderrFIFO
 	usageFile     = "usage"     // A memoryTime.
 	storedFile    = "stored"    // Empty, and there once its output is in the store.
 	exitFile      = "exit"      // The waiter's word: the exit code. Empty while the command runs, and if it was killed.
@@ -109,18 +109,10 @@ type record struct {
 	Pool          string            `json:",omitempty"` // Its node's at its start.
 	StreamLimit   grant.Bytes       `json:",omitempty"` // Zero means the bound on scratch space.
 	PIDsRefused   int64             `json:",omitempty"` // By batch's cap, before it began.
-	Log           logKind           `json:",omitempty"`
+	Log           output.Kind       `json:",omitempty"`
 	DiskFault     string            `json:",omitempty"` // The last that had been noted when its scratch space was made.
 	End           *container.End    `json:",omitempty"` // Only in the copy that is kept on disk once it has ended.
 }
-
-// logKind is how much of a container's output is kept. It is empty only in a record from before 0.3.0.
-type logKind string
-
-const (
-	wholeLog logKind = "whole"
-	tailLog  logKind = "tail"
-)
 
 // mark is an end, and when it was decided.
 type mark struct {

@@ -3,14 +3,13 @@
 package runner
 
 import (
-	"cmp"
-	"os"
 	"reflect"
 	"testing"
 	"time"
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/output"
 	"sublet.example/sublet/internal/node/proc"
 )
 
@@ -36,31 +35,12 @@ func TestTheRecordOfTheSecondReleaseOpensWhole(t *testing.T) {
 	}
 }
 
-func TestALogOfTheSecondReleaseOpensWhole(t *testing.T) {
-	saved := folder(t.TempDir())
-	if err := os.CopyFS(string(saved), os.DirFS("testdata/0.2.0")); err != nil {
-		t.Fatal(err)
-	}
-	logs := &logStore{dir: saved.path("logs")}
-	if chunk, err := logs.read("q-7", container.Output{Stderr: true}, 0); string(chunk.Data) != "e\n" || !chunk.Done || err != nil {
-		t.Errorf("got %+v, %v", chunk, err)
-	}
-	transit, reached, err := openTransit(saved.path(outputFile + transitExt))
-	pending, unread := transit.pending()
-	if err := cmp.Or(err, unread, transit.Close()); err != nil || reached != 4 || string(pending) != "more" {
-		t.Errorf("got %q at %d, %v", pending, reached, err)
-	}
-}
-
-func TestTheRecordAndDiskFaultOfTheThirdReleaseOpenWhole(t *testing.T) {
+func TestTheRecordOfTheThirdReleaseOpensWhole(t *testing.T) {
 	want := record{
 		Version: 1, ID: "q-7", Request: grant.Resources{CPU: 500, Memory: 768 * grant.MiB}, Started: 81234000000, PID: 4711, Birth: "8123",
-		PIDsRefused: 3, Log: wholeLog, DiskFault: "81000000000          the disk was full",
+		PIDsRefused: 3, Log: output.Whole, DiskFault: "81000000000          the disk was full",
 	}
 	if r, err := readRecord("testdata/0.3.0/record"); err != nil || !reflect.DeepEqual(r, want) {
 		t.Errorf("got %+v, %v", r, err)
-	}
-	if fault := (Layout{RunDir: "testdata/0.3.0"}).diskFaultSince(want.DiskFault); fault == nil || fault.Error() != "the disk was put back" {
-		t.Errorf("got %v", fault)
 	}
 }

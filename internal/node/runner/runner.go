@@ -26,7 +26,9 @@ import (
 	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/collapse"
 	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/internal/node/output"
 	"sublet.example/sublet/internal/node/proc"
+	"sublet.example/sublet/internal/node/scratch"
 	"sublet.example/sublet/mono"
 )
 
@@ -73,7 +75,7 @@ type Config struct {
 const (
 	endsDir    = "ends"
 	logsDir    = "logs"
-	scratchDir = "scratch"
+	scratchDir = scratch.Dir
 )
 
 // RemoveState removes all that a Runner keeps on disk.
@@ -96,9 +98,10 @@ func (c *Config) scratch(id container.ID) string {
 type Runner struct {
 	Table
 	cfg     Config
-	logs    *logStore
+	logs    *output.Logs
+	disk    *scratch.Disk
 	oom     *cgroup.OOMWatch // Of batch as a whole.
-	scratch scratchGuard
+	scratch scratch.Guard
 	network Network
 	idmaps  idmaps
 	live    liveSet
@@ -110,10 +113,6 @@ type Runner struct {
 	starting         underWay       // Containers that would not outlive this process yet.
 
 	counts    sync.Map // The keys are the *usageCount that sampleAll reads.
-	watch     diskWatch
-	writes    writeWatch
-	stamp     offload.Call[error]
-	stampLate atomic.Int64 // How long that has been under way.
 	imageRest rest
 	room      atomic.Pointer[grant.Bytes] // See NoteRoom.
 	cantStart atomic.Pointer[string]
@@ -172,7 +171,7 @@ func Open(cfg Config) (*Runner, error) {
 	if r.oom, err = cfg.Batch.WatchOOM(nil); err != nil {
 		return nil, err
 	}
-	if r.logs, err = openLogs(filepath.Join(cfg.StateDir, logsDir), cfg.LogSize, cfg.LogsKept); err != nil {
+	if r.logs, err = output.OpenLogs(filepath.Join(cfg.StateDir, logsDir), cfg.LogSize, cfg.LogsKept); err != nil {
 		return nil, err
 	}
 	r.idmaps.byGID, r.network = map[int]*os.File{}, cmp.Or[Network](cfg.Network, nodeNetwork{})
@@ -180,7 +179,7 @@ func Open(cfg Config) (*Runner, error) {
 	if err := errors.Join(r.adoptRunning(), r.adoptEnded()); err != nil {
 		return nil, err
 	}
-	r.logs.retireOthers()
+	r.logs.RetireOthers()
 	r.LetGo()
 	r.sweep()
 	if err := r.adoptLost(); err != nil { // After the sweep, which kills what they may have left.
@@ -236,13 +235,13 @@ func (r *Runner) Start(id container.ID, spec *container.Spec) error {
 	if r.cfg.Pool != nil {
 		t.record.Pool = r.cfg.Pool()
 	}
-	log := r.logs.begin(id)
+	log := r.logs.Begin(id)
 	r.supervise(t, log, spec.Image != "", func() (*proc.Process, *cgroup.OOMWatch, error) { return r.start(t, log, spec, user) })
 	return nil
 }
 
 // supervise lists a task, and sees it through its life in the background.
-func (r *Runner) supervise(t *task, log *containerLog, image bool, start func() (*proc.Process, *cgroup.OOMWatch, error)) {
+func (r *Runner) supervise(t *task, log *output.Log, image bool, start func() (*proc.Process, *cgroup.OOMWatch, error)) {
 	tidied := make(chan struct{})
 	if t.folder.commandExited() { // It exited while no agent ran.
 		t.liftDeadline()
@@ -263,13 +262,17 @@ func (r *Runner) supervise(t *task, log *containerLog, image bool, start func() 
 		if err == nil {
 			usage = r.countUsage(t)
 		}
-		seal := sync.OnceValue(func() error { return r.seal(t, log) })
+		sealed := sync.OnceValues(func() (output.Defect, error) { return r.seal(t, log) })
+		seal := func() error { _, err := sealed(); return err }
 		err = cmp.Or(r.keepOutput(t, waiter, seal), r.awaitDelivery(t))
 		t.await(r.at, waiter)
 		r.live.remove(t)
 		end := r.release(t, t.weigh(oom))
 		if end.Reason == container.Exited && err != nil {
 			end = t.unkept(err)
+		} else if end.Reason == container.Exited {
+			defect, _ := sealed() // It has returned.
+			end = withDefect(end, defect)
 		}
 		end = t.folder.killedLeftovers().onto(end)
 		end = t.blameFill(r.blamePause(t, end))
@@ -320,16 +323,16 @@ func (r *Runner) tidy(t *task, seal func() error, end container.End) {
 	kept.End = &end
 	r.complain(createJSON(filepath.Join(r.cfg.ends(), string(kept.ID)), kept))
 	if r.complain(seal()); seal() != nil && end.Reason == container.Exited { // A part must not pass for the whole.
-		r.logs.remove(kept.ID)
+		r.logs.Remove(kept.ID)
 	}
-	r.logs.notePool(kept.ID, kept.Pool)
+	r.logs.NotePool(kept.ID, kept.Pool)
 	r.complain(r.saveCheckpoint(t, end, announced))
 	r.complain(r.upload(context.Background(), t))
 	var owedFor time.Duration
-	if end.OutputOnNode && (len(kept.Outputs) > 0 || kept.Log == wholeLog) {
-		owedFor = filesOwedFor
+	if end.OutputOnNode && (len(kept.Outputs) > 0 || kept.Log == output.Whole) {
+		owedFor = output.OwedFor
 	}
-	r.logs.retire(kept.ID, owedFor)
+	r.logs.Retire(kept.ID, owedFor)
 	t.awaitCalm()
 	t.namesDrop.Wait() // Or the kernel would wait for it, holding the lock of all cgroups.
 	r.removals.enter()
@@ -390,12 +393,11 @@ func (r *Runner) Forget(id container.ID) {
 }
 
 // ReadLog returns a piece of a container's output, from offset or from the oldest byte that is kept.
-func (r *Runner) ReadLog(id container.ID, output container.Output, offset int64) (link.LogChunk, error) {
-	chunk, err := r.logs.read(id, output, offset)
-	if err == nil {
-		chunk.Pool = r.logs.poolOf(id)
+func (r *Runner) ReadLog(id container.ID, part container.Output, offset int64) (link.LogChunk, error) {
+	if err := checkID(id); err != nil {
+		return link.LogChunk{}, err
 	}
-	return chunk, err
+	return r.logs.Read(id, part, offset)
 }
 
 // closeWithin is how long Close waits for the starts under way, and then for the store if any container runs on.
@@ -428,11 +430,9 @@ func (r *Runner) Close() (empty bool) {
 	}
 	if empty {
 		r.oom.Close()
-		r.logs.close()
+		r.logs.Close()
 		r.network.Close()
-		r.at.stopStamper()
-		_ = r.watch.watched.Close()
-		r.writes.close()
+		r.disk.Close()
 	}
 	return empty
 }

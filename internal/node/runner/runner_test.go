@@ -58,12 +58,6 @@ func TestSavedFilesOfVersion1Open(t *testing.T) {
 	if err != nil || r.ID != "q-7" || r.Request.Memory != 768*grant.MiB || r.Birth != "8123" || *r.End != want || saved.evidence().end() != want {
 		t.Errorf("got %+v, %v, and the end %+v", r, err, saved.evidence().end())
 	}
-	logs := &logStore{dir: "testdata/logs/v1"}
-	first, _ := logs.read("q-7", container.Output{}, 0)
-	last, err := logs.read("q-7", container.Output{}, first.Offset+int64(len(first.Data)))
-	if first.Offset != 7 || string(first.Data)+string(last.Data) != "second third" || first.Done || !last.Done || err != nil {
-		t.Errorf("got %+v, then %+v, %v", first, last, err)
-	}
 }
 
 func TestANewerRecordIsNotTakenForADamagedOne(t *testing.T) {

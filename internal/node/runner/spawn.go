@@ -18,6 +18,7 @@ import (
 	"sublet.example/sublet/internal/node/collapse"
 	"sublet.example/sublet/internal/node/decoy"
 	"sublet.example/sublet/internal/node/proc"
+	"sublet.example/sublet/internal/node/scratch"
 )
 
 // waiterScript is the first process of each container: $1 is the launcher, $2 its exitedFile, $3 its folder, and the rest
@@ -67,8 +68,8 @@ func Launch(args []string) {
 		os.Exit(0)
 	case len(args) == 2 && args[0] == decoy.Arg:
 		decoy.Main(args[1])
-	case len(args) == 3 && args[0] == StamperArg:
-		runStamper(Layout{RunDir: args[1]}, args[2])
+	case len(args) == 3 && args[0] == scratch.StamperArg:
+		scratch.RunStamper(Layout{RunDir: args[1]}.scratchConfig(args[2]))
 		os.Exit(0)
 	case len(args) > 2 && args[0] == spawnArg:
 		if err := spawnInto(args[1], args[2:]); err != nil {
@@ -81,7 +82,7 @@ func Launch(args []string) {
 
 // startWaiter starts a container's first process, and notes which it is in the task's record.
 func (r *Runner) startWaiter(t *task, files []*os.File) (*proc.Process, error) {
-	argv := []string{"sh", "-c", waiterScript, string(t.record.ID), r.cfg.Launcher, filepath.Join(r.cfg.scratch(t.record.ID), exitedFile), string(t.folder)}
+	argv := []string{"sh", "-c", waiterScript, string(t.record.ID), r.cfg.Launcher, filepath.Join(r.cfg.scratch(t.record.ID), scratch.ExitedFile), string(t.folder)}
 	var err error
 	if t.group.V2 {
 		t.record.PID, t.record.Birth, err = r.runSpawner(t.group.String(), argv, files)

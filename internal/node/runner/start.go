@@ -21,8 +21,11 @@ import (
 	"sublet.example/sublet/grant"
 	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/collapse"
+	"sublet.example/sublet/internal/node/fifo"
 	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/internal/node/output"
 	"sublet.example/sublet/internal/node/proc"
+	"sublet.example/sublet/internal/node/scratch"
 	"sublet.example/sublet/mono"
 )
 
@@ -31,17 +34,17 @@ const leastMemory = 8 * grant.MiB
 
 // The folders in a container's scratch space.
 const (
-	rootDir       = "root"  // Where its root is put together. Empty as the node sees it.
-	tmpDir        = "tmp"   // Its /tmp.
-	upperDir      = "upper" // What it changes in its image.
-	checkpointDir = "checkpoint"
-	workDir       = "work" // The overlay's own.
+	rootDir       = scratch.RootDir
+	tmpDir        = scratch.TmpDir
+	upperDir      = scratch.UpperDir
+	checkpointDir = scratch.CheckpointDir
+	workDir       = scratch.WorkDir
 )
 
 // start runs a container. If it returns a waiter along with an error, the command has not been let go.
-func (r *Runner) start(t *task, log *containerLog, spec *container.Spec, user User) (*proc.Process, *cgroup.OOMWatch, error) {
-	if t.record.Log = wholeLog; spec.Labels[container.LogLabel] == container.LogTail {
-		t.record.Log = tailLog
+func (r *Runner) start(t *task, log *output.Log, spec *container.Spec, user User) (*proc.Process, *cgroup.OOMWatch, error) {
+	if t.record.Log = output.Whole; spec.Labels[container.LogLabel] == container.LogTail {
+		t.record.Log = output.Tail
 	}
 	t.record.KillLeftovers = spec.Labels[container.LeftoversLabel] == container.LeftoversKilled
 	var err error
@@ -60,7 +63,7 @@ func (r *Runner) start(t *task, log *containerLog, spec *container.Spec, user Us
 }
 
 // letGo confines a launcher and gives it its plan. Nothing in a spec can make it fail.
-func (r *Runner) letGo(t *task, log *containerLog, p *plan) (*proc.Process, *cgroup.OOMWatch, error) {
+func (r *Runner) letGo(t *task, log *output.Log, p *plan) (*proc.Process, *cgroup.OOMWatch, error) {
 	r.starts.enter()
 	defer r.starts.leave()
 	r.killIfLapsed(t)
@@ -201,7 +204,7 @@ func (r *Runner) confine(t *task) error {
 }
 
 // spawn starts the waiter. The command runs once a plan is written to gate, and never if gate closes first.
-func (r *Runner) spawn(t *task, log *containerLog, p *plan) (waiter *proc.Process, gate *os.File, err error) {
+func (r *Runner) spawn(t *task, log *output.Log, p *plan) (waiter *proc.Process, gate *os.File, err error) {
 	files, err := t.folder.create()
 	defer func() {
 		for _, f := range files {
@@ -215,14 +218,14 @@ func (r *Runner) spawn(t *task, log *containerLog, p *plan) (waiter *proc.Proces
 		if err := makeFIFO(t.folder.path(stderrFile)); err != nil {
 			return nil, nil, err
 		}
-		first, err := openFIFO(t.folder.path(stderrFile))
+		first, err := fifo.Open(t.folder.path(stderrFile))
 		if err != nil {
 			return nil, nil, err
 		}
 		defer unix.Close(first)
 	}
 	if log != nil { // A probe has none.
-		if err := cmp.Or(log.attach(t, r.cfg.Scratch), t.folder.startHolder(), r.startStamper()); err != nil {
+		if err := inOrder(func() error { return r.attach(t, log) }, t.folder.pipes().StartHolder, r.disk.StartStamper); err != nil {
 			return nil, nil, err
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"sublet.example/sublet/internal/node/cgroup"
 	"sublet.example/sublet/internal/node/collapse"
 	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/internal/node/output"
 	"sublet.example/sublet/internal/node/proc"
 	"sublet.example/sublet/mono"
 )
@@ -128,7 +129,7 @@ func (b *Table) adopt(id container.ID) (*task, *proc.Process, error) {
 // to kill. It also holds each container's output open, in case the holder is killed while no agent runs.
 type Follower struct {
 	Table
-	outputs map[container.ID]heldOutput
+	outputs map[container.ID]output.Held
 	// listed is when the folder of containers had last changed, as of a listing that took in all of them.
 	listed time.Time
 
@@ -146,7 +147,7 @@ type adoption struct {
 
 // Follow returns an empty Follower. Call Refresh.
 func Follow(at Layout) *Follower {
-	return &Follower{Table: newTable(at), outputs: map[container.ID]heldOutput{}}
+	return &Follower{Table: newTable(at), outputs: map[container.ID]output.Held{}}
 }
 
 // Refresh takes in the containers that were started or forgotten since its last call.
@@ -192,7 +193,7 @@ func (f *Follower) openMeters() {
 
 func (f *Follower) unfollow(t *task) {
 	f.drop(t)
-	f.outputs[t.record.ID].close()
+	f.outputs[t.record.ID].Close()
 	delete(f.outputs, t.record.ID)
 }
 
@@ -229,7 +230,7 @@ func (f *Follower) Absent(id container.ID) bool {
 // Idle reports whether every container is Gone, and an agent has read all its output.
 func (f *Follower) Idle() bool {
 	return !f.adopting.Outstanding() && !slices.ContainsFunc(f.tasks, func(t *task) bool {
-		return t.snapshot().Phase != host.Gone || f.outputs[t.record.ID].unread()
+		return t.snapshot().Phase != host.Gone || f.outputs[t.record.ID].Unread()
 	})
 }
 
@@ -249,7 +250,7 @@ func (f *Follower) follow(ids []container.ID) error {
 	for _, a := range adopted {
 		if t := a.task; a.err == nil {
 			f.add(t)
-			f.outputs[t.record.ID], f.unmetered = holdOutput(t.folder), append(f.unmetered, t)
+			f.outputs[t.record.ID], f.unmetered = t.folder.pipes().Hold(), append(f.unmetered, t)
 			go func() {
 				t.await(f.at, a.waiter)
 				t.finish(t.snapshot().End) // Only an agent works out and reports the end.

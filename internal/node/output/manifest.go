@@ -1,6 +1,6 @@
 //go:build linux
 
-package runner
+package output
 
 import (
 	"cmp"
@@ -19,12 +19,12 @@ import (
 // file, so that what a loss of power or an old disk leaves of a log is not taken for all of it. The logs of 0.1 have none.
 const manifestFile = "manifest"
 
-func (s *logStore) manifestPath(id container.ID) string {
+func (s *Logs) manifestPath(id container.ID) string {
 	return filepath.Join(s.folder(id), manifestFile)
 }
 
 // makeFolder comes before anything is put in a log's folder.
-func (s *logStore) makeFolder(id container.ID) error {
+func (s *Logs) makeFolder(id container.ID) error {
 	if err := os.MkdirAll(s.folder(id), 0o700); err != nil {
 		return err
 	}
@@ -35,7 +35,7 @@ func (s *logStore) makeFolder(id container.ID) error {
 	return f.Close()
 }
 
-func (s *logStore) sizes(id container.ID) (map[string]int64, error) {
+func (s *Logs) sizes(id container.ID) (map[string]int64, error) {
 	sizes := map[string]int64{}
 	return sizes, fs.WalkDir(os.DirFS(s.folder(id)), ".", func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() || path == manifestFile {
@@ -49,7 +49,7 @@ func (s *logStore) sizes(id container.ID) (map[string]int64, error) {
 	})
 }
 
-func (s *logStore) writeManifest(id container.ID) error {
+func (s *Logs) writeManifest(id container.ID) error {
 	if err := s.makeFolder(id); err != nil {
 		return err
 	}
@@ -61,8 +61,8 @@ func (s *logStore) writeManifest(id container.ID) error {
 	return os.WriteFile(s.manifestPath(id), text, 0o600)
 }
 
-// checkWhole fails unless all of a finished log is there.
-func (s *logStore) checkWhole(id container.ID) error {
+// CheckWhole fails unless all of a finished log is there.
+func (s *Logs) CheckWhole(id container.ID) error {
 	text, unread := os.ReadFile(s.manifestPath(id))
 	sizes, err := s.sizes(id) // Asked last, as the log may be dropped meanwhile.
 	var want map[string]int64

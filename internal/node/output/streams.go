@@ -1,6 +1,6 @@
 //go:build linux
 
-package runner
+package output
 
 import (
 	"cmp"
@@ -15,6 +15,8 @@ import (
 
 	"sublet.example/sublet/container"
 	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/fifo"
+	"sublet.example/sublet/internal/node/scratch"
 )
 
 // An agent copies each of a container's streams from its FIFO into its log.
@@ -27,15 +29,17 @@ const (
 	pipeSize   = 64 << 10
 )
 
-// containerLog is the log of a container that has not ended.
-type containerLog struct {
+// Log is the log of a container that has not ended.
+type Log struct {
+	logs           *Logs
 	id             container.ID
-	stdout, stderr logFile
+	pipes          Pipes // Once it is attached.
+	stdout, stderr stream
 }
 
-// logFile is one stream of a containerLog.
-type logFile struct {
-	store *logStore
+// stream is one stream of a Log.
+type stream struct {
+	store *Logs
 	id    container.ID
 	dir   string
 
@@ -51,14 +55,14 @@ type logFile struct {
 	lost       error // Why some output could not be written.
 }
 
-func (s *logStore) poll(fd int) error {
+func (s *Logs) poll(fd int) error {
 	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(s.epoll, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(fd)}))
 }
 
-// close ends copyAll. No log may be open.
-func (s *logStore) close() { _, _ = unix.Write(s.closing, []byte{1, 0, 0, 0, 0, 0, 0, 0}) }
+// Close ends the copying. No log may be open.
+func (s *Logs) Close() { _, _ = unix.Write(s.closing, []byte{1, 0, 0, 0, 0, 0, 0, 0}) }
 
-func (s *logStore) copyAll() {
+func (s *Logs) copyAll() {
 	defer unix.Close(s.epoll)
 	defer unix.Close(s.closing)
 	var events [copyAtOnce]unix.EpollEvent
@@ -79,43 +83,57 @@ func (s *logStore) copyAll() {
 	}
 }
 
-// begin lists a log as open. It does not touch the disk.
-func (s *logStore) begin(id container.ID) *containerLog {
+// Begin lists a log as open. It does not touch the disk.
+func (s *Logs) Begin(id container.ID) *Log {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.open[id] = true
-	return &containerLog{id, logFile{store: s, id: id, dir: s.stream(id, false), pipe: -1}, logFile{store: s, id: id, dir: s.stream(id, true), pipe: -1}}
-}
-
-// attach starts copying a task's output, and kills the task if any of that can't be kept. A stream may hold up to most, unless its record says less.
-func (c *containerLog) attach(t *task, most grant.Bytes) error {
-	most = cmp.Or(t.record.StreamLimit, most)
-	var err error
-	if exists(t.folder.path(stderrFile)) {
-		err = c.stderr.attach(t, stderrFile, int64(most))
+	return &Log{
+		logs: s, id: id,
+		stdout: stream{store: s, id: id, dir: s.streamDir(id, false), pipe: -1},
+		stderr: stream{store: s, id: id, dir: s.streamDir(id, true), pipe: -1},
 	}
-	return cmp.Or(err, c.stdout.attach(t, outputFile, int64(most)))
 }
 
-func (l *logFile) attach(t *task, name string, most int64) error {
-	s, fifo := l.store, t.folder.path(name)
+// Kind is how much of a container's streams is kept. Its values are stored.
+type Kind string
+
+// The kinds of log.
+const (
+	Whole Kind = "whole" // A stream that passes its limit ends its container.
+	Tail  Kind = "tail"  // Old output is dropped.
+)
+
+// Attach starts copying from a container's FIFOs, and calls kill if any of that can't be kept. A stream of a Whole log may hold up to limit.
+func (c *Log) Attach(pipes Pipes, kind Kind, limit grant.Bytes, kill func(container.End)) error {
+	c.pipes = pipes
+	var stderr error
+	if exists(pipes.path(StderrFIFO)) {
+		stderr = c.stderr.attach(pipes, StderrFIFO, kind, int64(limit), kill)
+	}
+	stdout := c.stdout.attach(pipes, StdoutFIFO, kind, int64(limit), kill)
+	return cmp.Or(stderr, stdout)
+}
+
+func (l *stream) attach(pipes Pipes, name string, kind Kind, limit int64, kill func(container.End)) error {
+	s, path := l.store, pipes.path(name)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.kill, l.whole, l.segment = t.kill, t.record.Log == wholeLog, max(most, s.tail)
-	switch t.record.Log {
-	case wholeLog:
-	case tailLog:
+	l.kill, l.whole, l.segment = kill, kind != Tail, max(limit, s.tail)
+	if kind == Tail {
 		l.segment = (s.tail + 1) / 2
-	default: // It may be either, so it is not killed, and loses as little as it can.
-		l.segment /= 2
 	}
-	if l.transit, l.end, l.lost = openTransit(fifo + transitExt); l.lost == nil && length(fifo+transitExt) == 0 {
+	l.transit, l.end, l.lost = openTransit(path + transitExt)
+	if l.lost == nil && l.transit.isNew() {
 		l.lost = l.transit.clear(0) // So that a loss can be noted once the run folder is full.
 	}
-	if exists(t.folder.path(drainedFile)) {
+	if exists(pipes.path(drainedFile)) {
 		return l.lost
 	}
-	pipe, err := joinFIFO(fifo)
+	pipe, err := fifo.Join(path)
+	if errors.Is(err, fifo.ErrNotHeld) {
+		err = errNotHeld
+	}
 	if err != nil {
 		l.lost = err
 		return err
@@ -128,7 +146,7 @@ func (l *logFile) attach(t *task, name string, most int64) error {
 }
 
 // copy moves one buffer of output to the disk, and reports whether there was any, and room for it.
-func (l *logFile) copy(buf []byte) bool {
+func (l *stream) copy(buf []byte) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.pipe < 0 {
@@ -149,7 +167,7 @@ func (l *logFile) copy(buf []byte) bool {
 }
 
 // resumeLocked finishes the copy that an earlier agent died in.
-func (l *logFile) resumeLocked() error {
+func (l *stream) resumeLocked() error {
 	_, end, err := l.onDiskLocked()
 	data, unread := l.transit.pending()
 	if err := cmp.Or(err, unread); err != nil {
@@ -159,13 +177,14 @@ func (l *logFile) resumeLocked() error {
 	return l.writeLocked(data)
 }
 
-func (l *logFile) writeLocked(data []byte) error {
+func (l *stream) writeLocked(data []byte) error {
 	for len(data) > 0 {
 		if err := l.makeRoom(); err != nil {
 			return err
 		}
 		wrote, err := l.file.Write(data[:min(int64(len(data)), l.start+l.segment-l.end)])
-		if data, l.end = data[wrote:], l.end+int64(wrote); err != nil {
+		data, l.end = data[wrote:], l.end+int64(wrote)
+		if err != nil {
 			return err
 		}
 	}
@@ -173,7 +192,7 @@ func (l *logFile) writeLocked(data []byte) error {
 }
 
 // commitLocked notes the outcome of a write. A container that has lost output can't succeed, so it need not go on.
-func (l *logFile) commitLocked(err error) {
+func (l *stream) commitLocked(err error) {
 	end := l.end
 	if err != nil || l.lost != nil {
 		end = math.MaxInt64 // No log reaches it, so the next agent knows of the loss too.
@@ -184,19 +203,19 @@ func (l *logFile) commitLocked(err error) {
 		l.kill(container.End{Reason: container.OverDisk, Detail: l.lost.Error()})
 	case err != nil:
 		l.lost = fmt.Errorf("some of its output was lost: %w", err)
-		l.kill(nodeFault(l.lost))
+		l.kill(container.End{Reason: container.NodeFault, Detail: container.Clip(l.lost.Error())})
 	}
 }
 
 var errLogFull = errors.New("it wrote more output than the node keeps of one stream")
 
 // makeRoom sees that there is an open segment with room in it.
-func (l *logFile) makeRoom() error {
+func (l *stream) makeRoom() error {
 	s := l.store
 	if l.file != nil && l.end < l.start+l.segment {
 		return nil
 	}
-	if err := cmp.Or(s.makeFolder(l.id), os.MkdirAll(l.dir, 0o700)); err != nil {
+	if err := errors.Join(s.makeFolder(l.id), os.MkdirAll(l.dir, 0o700)); err != nil {
 		return err
 	}
 	starts, end, err := l.onDiskLocked()
@@ -204,7 +223,8 @@ func (l *logFile) makeRoom() error {
 		return err
 	}
 	if len(starts) > 0 { // Perhaps an earlier agent's.
-		if l.start, l.end = starts[len(starts)-1], end; l.end-l.start >= l.segment {
+		l.start, l.end = starts[len(starts)-1], end
+		if l.end-l.start >= l.segment {
 			if l.whole {
 				return errLogFull
 			}
@@ -220,8 +240,9 @@ func (l *logFile) makeRoom() error {
 }
 
 // onDiskLocked returns the segments, and where the last ends. It fails if that is before the end of what was written.
-func (l *logFile) onDiskLocked() (starts []int64, end int64, err error) {
-	if starts, err = segments(l.dir); len(starts) > 0 {
+func (l *stream) onDiskLocked() (starts []int64, end int64, err error) {
+	starts, err = segments(l.dir)
+	if len(starts) > 0 {
 		last := starts[len(starts)-1]
 		info, err := os.Stat(segmentPath(l.dir, last))
 		if err != nil {
@@ -230,15 +251,20 @@ func (l *logFile) onDiskLocked() (starts []int64, end int64, err error) {
 		end = last + info.Size()
 	}
 	if err == nil && end < l.end {
-		err = errOtherDisk
+		err = scratch.ErrRolledBack
 	}
 	return starts, end, err
 }
 
-// check fails if the disk has less of the log than was written to it.
-func (c *containerLog) check() error { return cmp.Or(c.stdout.check(), c.stderr.check()) }
+// Check fails if the disk has less of the log than was written to it.
+func (c *Log) Check() error {
+	if err := c.stdout.check(); err != nil {
+		return err
+	}
+	return c.stderr.check()
+}
 
-func (l *logFile) check() error {
+func (l *stream) check() error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	_, _, err := l.onDiskLocked()
@@ -246,9 +272,12 @@ func (l *logFile) check() error {
 }
 
 // drain copies the last of the output, once the container's processes are gone. It fails if any output was lost.
-func (c *containerLog) drain() error { return cmp.Or(c.stdout.drain(), c.stderr.drain(), c.check()) }
+func (c *Log) drain() error {
+	stdout, stderr := c.stdout.drain(), c.stderr.drain()
+	return cmp.Or(stdout, stderr, c.Check())
+}
 
-func (l *logFile) drain() error {
+func (l *stream) drain() error {
 	s := l.store
 	var buf [8 << 10]byte
 	for l.copy(buf[:]) { // A pipe's size does not bound this: one that was spliced to holds many pages in each slot.
@@ -269,8 +298,8 @@ func (l *logFile) drain() error {
 }
 
 // close tells readers that nothing more will come.
-func (c *containerLog) close() {
-	s := c.stdout.store
+func (c *Log) close() {
+	s := c.logs
 	_ = s.makeFolder(c.id) // If it is new, it says that the output is lost.
 	s.mu.Lock()
 	defer s.mu.Unlock()

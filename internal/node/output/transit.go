@@ -1,6 +1,6 @@
 //go:build linux
 
-package runner
+package output
 
 import (
 	"cmp"
@@ -20,10 +20,12 @@ type transit struct{ *os.File }
 const transitHeader = 8
 
 func openTransit(path string) (t transit, reached int64, err error) {
-	if t.File, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600); err != nil {
+	t.File, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
 		return t, 0, err
 	}
-	if err = binary.Read(t, binary.LittleEndian, &reached); errors.Is(err, io.EOF) { // It is new.
+	err = binary.Read(t, binary.LittleEndian, &reached)
+	if errors.Is(err, io.EOF) { // It is new.
 		err = nil
 	}
 	return t, reached, err
@@ -41,6 +43,11 @@ func (t transit) take(pipe int, buf []byte) ([]byte, error) {
 	}
 	n, err := t.ReadAt(buf[:moved], transitHeader)
 	return buf[:n], err
+}
+
+func (t transit) isNew() bool {
+	info, err := t.Stat()
+	return err != nil || info.Size() == 0
 }
 
 func (t transit) pending() ([]byte, error) {

@@ -1,6 +1,6 @@
 //go:build linux
 
-package runner
+package output
 
 import (
 	"cmp"
@@ -15,25 +15,26 @@ import (
 	"golang.org/x/sys/unix"
 
 	"sublet.example/sublet/container"
+	"sublet.example/sublet/internal/node/fifo"
 )
 
 func TestNamedFilesOutlastNewerOutputUntilTheyCanBeCopied(t *testing.T) {
-	for owedFor, stays := range map[time.Duration]bool{0: false, filesOwedFor: true} {
-		s := &logStore{dir: t.TempDir(), keep: 1}
+	for owedFor, stays := range map[time.Duration]bool{0: false, OwedFor: true} {
+		s := &Logs{dir: t.TempDir(), keep: 1}
 		for _, id := range []container.ID{"older", "newer"} {
 			if err := errors.Join(os.Mkdir(s.folder(id), 0o700), os.WriteFile(s.filePath(id, "f"), []byte("text"), 0o600)); err != nil {
 				t.Fatal(err)
 			}
-			s.retire(id, owedFor)
+			s.Retire(id, owedFor)
 		}
-		if _, err := s.read("older", container.Output{File: "f"}, 0); (err == nil) != stays {
+		if _, err := s.Read("older", container.Output{File: "f"}, 0); (err == nil) != stays {
 			t.Errorf("owed for %v: %v", owedFor, err)
 		}
 	}
 }
 
 func TestALogThatIsBeingRemovedNeverReadsAsEmpty(t *testing.T) {
-	s := &logStore{dir: t.TempDir()}
+	s := &Logs{dir: t.TempDir()}
 	for range 20 {
 		if err := os.MkdirAll(s.folder("c"), 0o700); err != nil {
 			t.Fatal(err)
@@ -43,8 +44,8 @@ func TestALogThatIsBeingRemovedNeverReadsAsEmpty(t *testing.T) {
 		}
 		_ = os.WriteFile(segmentPath(s.folder("c"), 0), []byte("text"), 0o600)
 		var removing sync.WaitGroup
-		removing.Go(func() { s.remove("c") })
-		for chunk, err := s.read("c", container.Output{}, 0); err == nil; chunk, err = s.read("c", container.Output{}, 0) {
+		removing.Go(func() { s.Remove("c") })
+		for chunk, err := s.Read("c", container.Output{}, 0); err == nil; chunk, err = s.Read("c", container.Output{}, 0) {
 			if string(chunk.Data) != "text" {
 				t.Errorf("it read as %+v", chunk)
 				break
@@ -64,36 +65,51 @@ func TestOnlyAnOpenStreamSaysHowMuchItHasHad(t *testing.T) {
 		if clear(s.open); open {
 			s.open["c"] = true
 		}
-		if chunk, err := s.read("c", container.Output{}, 0); err != nil || chunk.Written != want {
+		if chunk, err := s.Read("c", container.Output{}, 0); err != nil || chunk.Written != want {
 			t.Errorf("open %t: %d, %v", open, chunk.Written, err)
 		}
 	}
 }
 
-func idleLogs(dir string) *logStore {
-	return &logStore{dir: dir, epoll: -1, open: map[container.ID]bool{}, byPipe: map[int32]*logFile{}}
+func TestAShortDiskCostsOnlyTheLongLogsThatAreNotOwed(t *testing.T) {
+	s := &Logs{dir: t.TempDir(), tail: 1 << 10, keep: 1 << 30}
+	for id, l := range map[container.ID]struct {
+		size int
+		owed time.Duration
+	}{"short": {100, 0}, "long": {5000, 0}, "owed": {5000, time.Hour}} {
+		if err := cmp.Or(s.makeFolder(id), os.WriteFile(filepath.Join(s.folder(id), "log"), make([]byte, l.size), 0o600)); err != nil {
+			t.Fatal(err)
+		}
+		s.Retire(id, l.owed)
+	}
+	s.DropLong()
+	if exists(s.folder("long")) || !exists(s.folder("short")) || !exists(s.folder("owed")) {
+		t.Errorf("these are kept: %v", s.retired)
+	}
+}
+
+func idleLogs(dir string) *Logs {
+	return &Logs{dir: dir, epoll: -1, open: map[container.ID]bool{}, byPipe: map[int32]*stream{}}
 }
 
 // newLog attaches a log in dir to the FIFO in run, as each agent does. Nothing copies unless the test does.
-func newLog(t *testing.T, run folder, dir string) (*logStore, *containerLog) {
+func newLog(t *testing.T, run Pipes, dir string) (*Logs, *Log) {
 	s := idleLogs(dir)
-	log := s.begin("c")
-	task := newTask(Layout{}, record{ID: "c", Log: wholeLog})
-	task.folder = run
-	if err := log.attach(task, 8<<20); !errors.Is(err, unix.EBADF) {
+	log := s.Begin("c")
+	if err := log.Attach(run, Whole, 8<<20, func(container.End) {}); !errors.Is(err, unix.EBADF) {
 		t.Fatal(err)
 	}
 	return s, log
 }
 
 // say makes a container's folder, with text in its FIFO.
-func say(t *testing.T, text string) (folder, heldOutput) {
-	run := folder(t.TempDir())
-	err := makeFIFO(run.path(outputFile))
-	first, unopened := openFIFO(run.path(outputFile))
-	held := heldOutput{first}
-	t.Cleanup(held.close)
-	if err := cmp.Or(err, unopened, os.WriteFile(run.path(outputFile), []byte(text), 0)); err != nil {
+func say(t *testing.T, text string) (Pipes, Held) {
+	run := Pipes(t.TempDir())
+	err := fifo.Make(run.path(StdoutFIFO))
+	first, unopened := fifo.Open(run.path(StdoutFIFO))
+	held := Held{first}
+	t.Cleanup(held.Close)
+	if err := cmp.Or(err, unopened, os.WriteFile(run.path(StdoutFIFO), []byte(text), 0)); err != nil {
 		t.Fatal(err)
 	}
 	return run, held
@@ -109,16 +125,16 @@ func TestAnAgentThatDiesInTheMiddleOfACopyLosesAndRepeatsNothing(t *testing.T) {
 		}
 		var copying sync.WaitGroup
 		copying.Go(func() { _ = dying.drain() })
-		for held.unread() {
+		for held.Unread() {
 			time.Sleep(time.Millisecond)
 		}
 
 		s, log := newLog(t, run, t.TempDir())
 		err := cmp.Or(s.makeFolder("c"), os.WriteFile(segmentPath(s.folder("c"), 0), []byte(written), 0o600), log.drain())
-		if chunk, _ := s.read("c", container.Output{}, 0); string(chunk.Data) != "text" || err != nil {
+		if chunk, _ := s.Read("c", container.Output{}, 0); string(chunk.Data) != "text" || err != nil {
 			t.Errorf("with %q on the disk, the log is %q, %v", written, chunk.Data, err)
 		}
-		reader, _ := openFIFO(segment)
+		reader, _ := fifo.Open(segment)
 		copying.Wait()
 		_ = unix.Close(reader)
 	}
@@ -138,19 +154,11 @@ func TestTheNextAgentKnowsThatTheDiskRefusedSomeOutput(t *testing.T) {
 
 func TestAnExitsOutputIsOnTheDiskOnceItIsSealed(t *testing.T) {
 	run, _ := say(t, "text")
-	task := newTask(Layout{}, record{ID: "c", Outputs: map[string]string{"result": "tmp/result"}})
-	r := &Runner{Table: newTable(Layout{RunDir: t.TempDir()}), cfg: Config{StateDir: t.TempDir(), Options: Options{Scratch: 1 << 20}}}
-	task.folder = run
-	var log *containerLog
-	r.logs, log = newLog(t, run, t.TempDir())
-	err := cmp.Or(r.makeScratch(task), os.Mkdir(r.cfg.scratch("c")+"/tmp", 0o700))
-	for _, path := range []string{run.path(exitFile), r.cfg.scratch("c") + "/" + exitedFile, r.cfg.scratch("c") + "/tmp/result"} {
-		err = cmp.Or(err, os.WriteFile(path, []byte("0"), 0o600))
-	}
-	if err := cmp.Or(err, r.seal(task, log)); err != nil {
+	s, log := newLog(t, run, t.TempDir())
+	if _, err := log.Seal(exitWith(t, map[string]string{"result": "0"}, "result")); err != nil {
 		t.Fatal(err)
 	}
-	for _, path := range []string{segmentPath(r.logs.folder("c"), 0), r.logs.filePath("c", "result"), r.logs.manifestPath("c")} {
+	for _, path := range []string{segmentPath(s.folder("c"), 0), s.filePath("c", "result"), s.manifestPath("c")} {
 		f, err := os.Open(path)
 		if err != nil {
 			t.Fatal(err)

@@ -1,6 +1,6 @@
 //go:build linux
 
-package runner
+package output
 
 import (
 	"golang.org/x/sys/unix"
@@ -11,11 +11,12 @@ import (
 // poolAttribute, on a finished log's folder, says who may read it once the ledger has forgotten its container. Without it nobody then may.
 const poolAttribute = "trusted.sublet.pool"
 
-func (s *logStore) notePool(id container.ID, pool string) {
+// NotePool records which pool may read a finished log.
+func (s *Logs) NotePool(id container.ID, pool string) {
 	_ = unix.Setxattr(s.folder(id), poolAttribute, []byte(pool), 0) // The log may have been dropped.
 }
 
-func (s *logStore) poolOf(id container.ID) string {
+func (s *Logs) poolOf(id container.ID) string {
 	var pool [256]byte
 	n, err := unix.Getxattr(s.folder(id), poolAttribute, pool[:])
 	if err != nil {

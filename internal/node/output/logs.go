@@ -1,6 +1,12 @@
 //go:build linux
 
-package runner
+// Package output keeps what a container writes: its standard output and error, its named files and its termination message.
+//
+// Streams pass through FIFOs in the container's run folder, which outlive any agent, and are copied to a log on the node's
+// disk. A log is sealed once the container's processes are gone, and only a sealed log reads as complete.
+//
+// The keeper links this package, so it imports no network code.
+package output
 
 import (
 	"errors"
@@ -23,14 +29,14 @@ import (
 const (
 	// maxLogsKept bounds the number of ended containers whose output is kept.
 	maxLogsKept = 2000
-	// filesOwedFor is how long a scheduler has to copy named files that are in no store, although newer ones pass the bound on bytes.
-	filesOwedFor = 5 * time.Minute
+	// OwedFor is how long a scheduler has to copy named files that are in no store, although newer ones pass the bound on bytes.
+	OwedFor = 5 * time.Minute
 )
 
-// logStore keeps containers' output. A log is a folder of segments, each named by the offset of its first byte.
+// Logs keeps containers' output. A log is a folder of segments, each named by the offset of its first byte.
 // A whole log has one. Of a tail the last two are kept, so offsets stay true while old output is dropped. Standard error, if it is kept apart, is
 // such a folder inside that one, beside the named files. The layout is version 1, which the folder's name says.
-type logStore struct {
+type Logs struct {
 	dir     string
 	tail    int64 // The most that is kept of a stream, if only its tail is.
 	keep    int64
@@ -39,7 +45,7 @@ type logStore struct {
 
 	mu        sync.Mutex
 	open      map[container.ID]bool
-	byPipe    map[int32]*logFile
+	byPipe    map[int32]*stream
 	retired   []retiredLog // Oldest first.
 	keptBytes int64
 }
@@ -50,19 +56,22 @@ type retiredLog struct {
 	owedUntil time.Time // Until then, it stays whatever its size.
 }
 
-func openLogs(dir string, size, keep grant.Bytes) (*logStore, error) {
-	s := &logStore{
+// OpenLogs keeps logs in dir: up to size of each stream of which only the tail is wanted, and up to keep of all that are finished.
+func OpenLogs(dir string, size, keep grant.Bytes) (*Logs, error) {
+	s := &Logs{
 		dir: filepath.Join(dir, "v1"), tail: int64(size), keep: int64(keep),
-		open: map[container.ID]bool{}, byPipe: map[int32]*logFile{},
+		open: map[container.ID]bool{}, byPipe: map[int32]*stream{},
 	}
 	if err := os.MkdirAll(s.dir, 0o700); err != nil {
 		return nil, err
 	}
 	var err error
-	if s.epoll, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
+	s.epoll, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
 		return nil, os.NewSyscallError("epoll_create", err)
 	}
-	if s.closing, err = unix.Eventfd(0, unix.EFD_CLOEXEC); err == nil {
+	s.closing, err = unix.Eventfd(0, unix.EFD_CLOEXEC)
+	if err == nil {
 		err = s.poll(s.closing)
 	}
 	if err != nil {
@@ -72,10 +81,10 @@ func openLogs(dir string, size, keep grant.Bytes) (*logStore, error) {
 	return s, nil
 }
 
-func (s *logStore) folder(id container.ID) string { return filepath.Join(s.dir, string(id)) }
+func (s *Logs) folder(id container.ID) string { return filepath.Join(s.dir, string(id)) }
 
-// stream returns the folder of standard output or standard error.
-func (s *logStore) stream(id container.ID, stderr bool) string {
+// streamDir returns the folder of standard output or standard error.
+func (s *Logs) streamDir(id container.ID, stderr bool) string {
 	if stderr {
 		return filepath.Join(s.folder(id), "stderr")
 	}
@@ -102,9 +111,9 @@ func segmentPath(dir string, start int64) string {
 	return filepath.Join(dir, strconv.FormatInt(start, 10))
 }
 
-// retireOthers takes over the logs of containers that ended under earlier agents.
-func (s *logStore) retireOthers() {
-	entries, _ := os.ReadDir(s.dir) // openLogs has just made the folder.
+// RetireOthers takes over the logs of containers that ended under earlier agents.
+func (s *Logs) RetireOthers() {
+	entries, _ := os.ReadDir(s.dir) // OpenLogs has just made the folder.
 	var infos []fs.FileInfo
 	for _, e := range entries {
 		if info, err := e.Info(); err == nil {
@@ -114,13 +123,13 @@ func (s *logStore) retireOthers() {
 	slices.SortFunc(infos, func(a, b fs.FileInfo) int { return a.ModTime().Compare(b.ModTime()) })
 	for _, info := range infos {
 		if id := container.ID(info.Name()); !s.isOpen(id) {
-			s.retire(id, 0)
+			s.Retire(id, 0)
 		}
 	}
 }
 
-// retire counts a finished log, and removes the oldest ones that are past the bounds.
-func (s *logStore) retire(id container.ID, owedFor time.Duration) {
+// Retire counts a finished log, and removes the oldest ones that are past the bounds. This one stays for owedFor.
+func (s *Logs) Retire(id container.ID, owedFor time.Duration) {
 	var size int64
 	_ = filepath.WalkDir(s.folder(id), func(_ string, entry fs.DirEntry, _ error) error { // What can't be listed counts as empty.
 		if entry != nil && !entry.IsDir() {
@@ -138,12 +147,41 @@ func (s *logStore) retire(id container.ID, owedFor time.Duration) {
 	}
 	s.mu.Unlock()
 	for _, old := range dropped {
-		s.remove(old.id)
+		s.Remove(old.id)
 	}
 }
 
-// remove takes all of a log away at once, since a reader would take one that has lost its segments for empty.
-func (s *logStore) remove(id container.ID) {
+// DropLong removes the finished logs that are longer than a tail, unless they are still owed.
+func (s *Logs) DropLong() {
+	var dropped []retiredLog
+	s.mu.Lock()
+	s.retired = slices.DeleteFunc(s.retired, func(l retiredLog) bool {
+		if l.size <= s.tail || time.Now().Before(l.owedUntil) {
+			return false
+		}
+		dropped, s.keptBytes = append(dropped, l), s.keptBytes-l.size
+		return true
+	})
+	s.mu.Unlock()
+	for _, l := range dropped {
+		s.Remove(l.id)
+	}
+}
+
+// TryWrite fails if the disk would take no log.
+func (s *Logs) TryWrite() error {
+	if err := os.MkdirAll(s.dir, 0o700); err != nil {
+		return err
+	}
+	dir, err := os.MkdirTemp(s.dir, ".probe") // No container's id starts with a dot.
+	if err != nil {
+		return err
+	}
+	return errors.Join(os.WriteFile(filepath.Join(dir, manifestFile), []byte{0}, 0o600), os.RemoveAll(dir))
+}
+
+// Remove takes all of a log away at once, since a reader would take one that has lost its segments for empty.
+func (s *Logs) Remove(id container.ID) {
 	doomed := s.folder("." + id)
 	if os.Rename(s.folder(id), doomed) != nil {
 		doomed = s.folder(id)
@@ -151,28 +189,36 @@ func (s *logStore) remove(id container.ID) {
 	_ = os.RemoveAll(doomed) // The next agent tries again.
 }
 
-func (s *logStore) anyOpen() bool {
+// AnyOpen reports whether some container may still write.
+func (s *Logs) AnyOpen() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return len(s.open) > 0
 }
 
-func (s *logStore) isOpen(id container.ID) bool {
+func (s *Logs) isOpen(id container.ID) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.open[id]
 }
 
-func (s *logStore) read(id container.ID, output container.Output, offset int64) (link.LogChunk, error) {
-	if err := checkID(id); err != nil {
-		return link.LogChunk{}, err
+// Read returns a piece of a container's output, from offset or from the oldest byte that is kept. The id must be a plain file name.
+func (s *Logs) Read(id container.ID, output container.Output, offset int64) (link.LogChunk, error) {
+	chunk, err := s.readChunk(id, output, offset)
+	if err == nil {
+		chunk.Pool = s.poolOf(id)
 	}
+	return chunk, err
+}
+
+func (s *Logs) readChunk(id container.ID, output container.Output, offset int64) (link.LogChunk, error) {
 	open := s.isOpen(id) // Asked first: a log that was finished before the read has nothing after it.
 	chunk, err := link.LogChunk{Offset: max(0, offset)}, error(nil)
 	switch {
 	case output.File == "":
-		if chunk, err = readStream(s.stream(id, output.Stderr), chunk.Offset); open {
-			chunk.Written = written(s.stream(id, output.Stderr))
+		chunk, err = readStream(s.streamDir(id, output.Stderr), chunk.Offset)
+		if open {
+			chunk.Written = written(s.streamDir(id, output.Stderr))
 		}
 	case !open:
 		chunk.Data, err = readAt(s.filePath(id, output.File), chunk.Offset)
@@ -180,8 +226,9 @@ func (s *logStore) read(id container.ID, output container.Output, offset int64) 
 	}
 	chunk.Done = chunk.Done && !open
 	if !open && (chunk.Done || err != nil) { // Asked last, as it may be dropped during the read.
-		if lost := s.checkWhole(id); lost != nil {
-			if chunk.Done = false; len(chunk.Data) > 0 { // The next read fails.
+		if lost := s.CheckWhole(id); lost != nil {
+			chunk.Done = false
+			if len(chunk.Data) > 0 { // The next read fails.
 				return chunk, nil
 			}
 			return chunk, lost
@@ -240,45 +287,4 @@ func readAt(path string, offset int64) ([]byte, error) {
 	}
 	defer f.Close()
 	return io.ReadAll(io.NewSectionReader(f, offset, link.MaxLogChunk))
-}
-
-// parts opens those of a finished log's outputs that are there. Call release, also after an error.
-func (s *logStore) parts(id container.ID, outputs []container.Output) (parts []link.LogPart, release func(), err error) {
-	var files []*os.File
-	release = func() {
-		for _, f := range files {
-			_ = f.Close()
-		}
-	}
-	for _, output := range outputs {
-		part, paths := link.LogPart{Output: output}, []string{s.filePath(id, output.File)}
-		if output.File == "" {
-			starts, err := segments(s.stream(id, output.Stderr))
-			if err != nil {
-				return nil, release, err
-			}
-			paths = nil
-			for _, start := range slices.Backward(starts) {
-				part.Start, paths = start, slices.Insert(paths, 0, segmentPath(s.stream(id, output.Stderr), start))
-			}
-		} else if _, err := os.Stat(paths[0]); errors.Is(err, fs.ErrNotExist) {
-			continue
-		}
-		var pieces []io.Reader
-		for _, path := range paths {
-			f, err := os.Open(path)
-			if err != nil {
-				return nil, release, err
-			}
-			files, pieces = append(files, f), append(pieces, f)
-			info, err := f.Stat()
-			if err != nil {
-				return nil, release, err
-			}
-			part.Size += info.Size()
-		}
-		part.Data = io.MultiReader(pieces...)
-		parts = append(parts, part)
-	}
-	return parts, release, nil
 }

@@ -1,10 +1,9 @@
 //go:build linux
 
-package runner
+package output
 
 import (
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -14,31 +13,9 @@ import (
 
 	securejoin "github.com/cyphar/filepath-securejoin"
 	"golang.org/x/sys/unix"
+
+	"sublet.example/sublet/internal/node/scratch"
 )
-
-// inScratch returns where in scratch space a container's file is, unless a link leads it elsewhere.
-func (p *plan) inScratch(path string) (string, error) {
-	path = p.absolute(path)
-	places := [][2]string{{p.Checkpoint, checkpointDir}}
-	if len(p.Layers) == 0 {
-		places = append(places, [2]string{"/tmp", tmpDir}, [2]string{"/var/tmp", tmpDir})
-	}
-	for _, place := range places {
-		if rest, ok := strings.CutPrefix(path, place[0]+"/"); ok && place[0] != "" {
-			return filepath.Join(place[1], rest), nil
-		}
-	}
-	switch {
-	case len(p.Layers) == 0:
-		return "", fmt.Errorf("outputs: %s is not beneath /tmp, where a command with no image writes", path)
-	case beneath(path, kernelFolders):
-		return "", fmt.Errorf("outputs: %s is in a folder that ends with the command", path)
-	}
-	return filepath.Join(upperDir, path), nil
-}
-
-// kernelFolders are mounted afresh for each container.
-var kernelFolders = []string{"/dev", "/proc", "/sys"}
 
 // errOutside is a path that the command could follow, and that is not in its scratch space or its image.
 var errOutside = errors.New("a link leads it out of the container's scratch space")
@@ -53,17 +30,17 @@ type remains struct {
 
 type mounted struct{ at, from string }
 
-func openRemains(scratch, checkpoint string) (*remains, error) {
+func openRemains(dir, checkpoint string) (*remains, error) {
 	r := &remains{checkpoint: checkpoint}
-	for i, layer := 0, filepath.Join(scratch, upperDir); exists(layer); i++ {
-		r.layers, layer = append(r.layers, layer+"/"), filepath.Join(scratch, strconv.Itoa(i)) // See mountLayers.
+	for i, layer := 0, filepath.Join(dir, scratch.UpperDir); exists(layer); i++ {
+		r.layers, layer = append(r.layers, layer+"/"), filepath.Join(dir, strconv.Itoa(i)) // The launcher leaves a numbered link to each layer.
 	}
 	var mounts []mounted
-	if tmp := filepath.Join(scratch, tmpDir); exists(tmp) {
+	if tmp := filepath.Join(dir, scratch.TmpDir); exists(tmp) {
 		mounts = []mounted{{"/tmp", tmp}, {"/var/tmp", tmp}}
 	}
 	if checkpoint != "" {
-		mounts = append(mounts, mounted{checkpoint, filepath.Join(scratch, checkpointDir)})
+		mounts = append(mounts, mounted{checkpoint, filepath.Join(dir, scratch.CheckpointDir)})
 	}
 	for _, m := range mounts {
 		at, err := securejoin.SecureJoinVFS("/", m.at, r)
@@ -75,39 +52,44 @@ func openRemains(scratch, checkpoint string) (*remains, error) {
 	return r, nil
 }
 
-// find follows the links to a file that [plan.inScratch] has placed, and returns where the node has it.
+// find follows the links to a file, given its path in scratch space, and returns where the node has it.
 func (r *remains) find(inScratch string) (string, error) {
-	path, err := securejoin.SecureJoinVFS("/", asSeen(inScratch, r.checkpoint), r)
+	path, err := securejoin.SecureJoinVFS("/", AsSeen(inScratch, r.checkpoint), r)
 	if err != nil {
 		return "", err
 	}
 	return r.locate(path)
 }
 
-// asSeen undoes [plan.inScratch].
-func asSeen(inScratch, checkpoint string) string {
+// AsSeen returns the path by which a command knows a file in its scratch space, given the one by which it knows its checkpoint.
+func AsSeen(inScratch, checkpoint string) string {
 	place, rest, _ := strings.Cut(inScratch, "/")
-	return map[string]string{tmpDir: "/tmp", checkpointDir: checkpoint}[place] + "/" + rest
+	return map[string]string{scratch.TmpDir: "/tmp", scratch.CheckpointDir: checkpoint}[place] + "/" + rest
 }
 
 // locate takes a path with no link before its last part.
 func (r *remains) locate(path string) (string, error) {
 	for _, m := range r.mounts {
-		if beneath(path, []string{m.at}) {
+		if beneath(path, m.at) {
 			return m.from + strings.TrimPrefix(path, m.at), nil
 		}
 	}
-	if len(r.layers) == 0 || beneath(path, kernelFolders) {
+	if len(r.layers) == 0 || slices.ContainsFunc(scratch.KernelFolders, func(dir string) bool { return beneath(path, dir) }) {
 		return "", errOutside
 	}
 	stack := r.layers
 	for name := range strings.SplitSeq(strings.TrimPrefix(path, "/"), "/") {
 		var err error
-		if stack, err = lookUp(stack, name); err != nil {
+		stack, err = lookUp(stack, name)
+		if err != nil {
 			return "", err
 		}
 	}
 	return stack[0], nil
+}
+
+func beneath(path, dir string) bool {
+	return strings.HasPrefix(path+"/", strings.TrimSuffix(dir, "/")+"/")
 }
 
 // lookUp finds a name in folders that an overlay merges, as filesystems/overlayfs.rst says: a file hides all beneath it,

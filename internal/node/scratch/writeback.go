@@ -1,9 +1,8 @@
 //go:build linux
 
-package runner
+package scratch
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -21,7 +20,8 @@ import (
 // once that is dropped. It tells only whoever syncs, and a sync of the whole disk would hold up the services. But a sync of a
 // volatile overlay writes nothing, and fails if any write beneath it has failed since it was mounted: see filesystems/overlayfs.rst.
 
-var errWriteFailed = errors.New("the node's disk failed a write, so it may have lost some of what it wrote")
+// ErrWriteFailed is a failure of write-back.
+var ErrWriteFailed = errors.New("the node's disk failed a write, so it may have lost some of what it wrote")
 
 // writeWatch is one process's watch for such failures. The zero value is an agent's. Any goroutine may use it, and may block.
 type writeWatch struct {
@@ -37,17 +37,16 @@ type writeWatch struct {
 
 // look notes a fault if a write has failed since the last look, and returns how many this watch has found. It fails only if
 // that could not be noted.
-func (w *writeWatch) look(at Layout, stateDir string) (failures int, _ error) {
+func (w *writeWatch) look(dir string, faults faultLog) (failures int, _ error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	dir := filepath.Join(stateDir, scratchDir)
 	if w.overlay == nil || w.overlay.Sync() == nil {
 		if err := w.cover(dir); !errors.Is(err, unix.EIO) { // After any other error, the next look tries again.
 			return w.failures, nil
 		}
 	}
 	w.failures++
-	if err := at.noteDiskFault(errWriteFailed); err != nil {
+	if err := faults.note(ErrWriteFailed); err != nil {
 		return w.failures, err
 	}
 	w.closeLocked()
@@ -96,7 +95,10 @@ func mountVolatile(dir string) (*os.File, error) {
 	defer layers.Close()
 	for _, layer := range []string{"lowerdir", "upperdir", "workdir"} {
 		path := fmt.Sprintf("/proc/self/fd/%d/%s", layers.Fd(), layer) // The real one may be too long, or have a comma.
-		if err := cmp.Or(os.Mkdir(path, 0o700), unix.FsconfigSetString(config, layer, path)); err != nil {
+		if err := os.Mkdir(path, 0o700); err != nil {
+			return nil, err
+		}
+		if err := unix.FsconfigSetString(config, layer, path); err != nil {
 			return nil, err
 		}
 	}
@@ -138,30 +140,21 @@ func (w *writeWatch) share(start func(overlay *os.File) error) error {
 	return start(w.overlay)
 }
 
-// inheritWriteWatch is a stamper's. If it was given no overlay, its first look mounts one.
-func inheritWriteWatch(fd int, stateDir string) *writeWatch {
-	w := &writeWatch{stampers: true}
+// inherit makes the watch a stamper's. If it was given no overlay, its first look mounts one.
+func (w *writeWatch) inherit(fd int, dir string) {
+	w.stampers = true
 	var given unix.Statfs_t
-	if disk, err := proc.InodeOf(filepath.Join(stateDir, scratchDir)); err == nil && unix.Fstatfs(fd, &given) == nil && given.Type == unix.OVERLAYFS_SUPER_MAGIC {
+	if disk, err := proc.InodeOf(dir); err == nil && unix.Fstatfs(fd, &given) == nil && given.Type == unix.OVERLAYFS_SUPER_MAGIC {
 		w.overlay, w.device = os.NewFile(uintptr(fd), "overlay"), disk.Device
 	}
-	return w
 }
 
-// vouch is a look and a stamp. It fails only if a fault could not be noted.
-func (w *writeWatch) vouch(at Layout, stateDir string) error {
-	_, err := w.look(at, stateDir)
-	return cmp.Or(err, at.StampDisk(stateDir))
-}
-
-func (r *Runner) vouch() error { return r.writes.vouch(r.at, r.cfg.StateDir) }
-
-// whileWritesHold returns a check that fails if the disk has failed a write since this call.
-func (r *Runner) whileWritesHold() func() error {
-	before, _ := r.writes.look(r.at, r.cfg.StateDir) // The count is right either way.
+// WhileWritesHold returns a check that fails if the disk has failed a write since this call.
+func (d *Disk) WhileWritesHold() func() error {
+	before, _ := d.writes.look(d.dir, d.faults) // The count is right either way.
 	return func() error {
-		if now, _ := r.writes.look(r.at, r.cfg.StateDir); now != before {
-			return errWriteFailed
+		if now, _ := d.writes.look(d.dir, d.faults); now != before {
+			return ErrWriteFailed
 		}
 		return nil
 	}

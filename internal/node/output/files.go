@@ -1,0 +1,172 @@
+//go:build linux
+
+package output
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/scratch"
+)
+
+// Files is what a container is to leave, besides its streams.
+type Files struct {
+	Scratch    string            // Its scratch space.
+	Named      map[string]string // Where in there each output of its spec is.
+	Checkpoint string            // The path by which it knows its checkpoint, if it has one.
+	Message    bool              // It may leave a termination message, and need not.
+	MaxSize    grant.Bytes       // Of each file.
+}
+
+// Defect is what is wrong with the named files through the command's own doing, so that no other node would do better.
+// The zero value means that all of them are kept.
+type Defect struct {
+	Cause  container.Cause
+	Detail string
+}
+
+// unkeepableError is a named file in a form that no node could keep.
+type unkeepableError struct{ error }
+
+var errMissing = errors.New("there is no such file")
+
+func (s *Logs) filePath(id container.ID, name string) string {
+	sum := sha256.Sum256([]byte(name))
+	return filepath.Join(s.folder(id), "file-"+hex.EncodeToString(sum[:16]))
+}
+
+// collect puts beside the log each named file that can be kept. An error is the node's fault.
+func (s *Logs) collect(id container.ID, files Files) (Defect, error) {
+	if len(files.Named) == 0 {
+		return Defect{}, nil
+	}
+	left, err := openRemains(files.Scratch, files.Checkpoint)
+	if err != nil {
+		return Defect{}, err
+	}
+	var missing []string
+	var defect Defect
+	for _, name := range slices.Sorted(maps.Keys(files.Named)) {
+		err := keepFile(left, files.Named[name], s.filePath(id, name), files.MaxSize)
+		_, unkeepable := errors.AsType[unkeepableError](err)
+		switch {
+		case errors.Is(err, errMissing):
+			missing = append(missing, name)
+		case unkeepable:
+			defect = cmp.Or(defect, Defect{container.CauseUnkeepableOutput, fmt.Sprintf("keeping the output %s: %v", name, err)})
+		case err != nil:
+			return Defect{}, fmt.Errorf("keeping the output %s: %w", name, err)
+		}
+	}
+	return cmp.Or(defect, missingDefect(missing)), nil
+}
+
+func missingDefect(names []string) Defect {
+	switch len(names) {
+	case 0:
+		return Defect{}
+	case 1:
+		return Defect{container.CauseMissingOutput, "it exited with 0, but did not write the output " + names[0]}
+	}
+	return Defect{container.CauseMissingOutput, fmt.Sprintf("it exited with 0, but did not write %d outputs: %s", len(names), strings.Join(names, ", "))}
+}
+
+// keepFile returns errMissing only if the command would not have found the file either.
+func keepFile(left *remains, inScratch, as string, limit grant.Bytes) error {
+	path, err := left.find(inScratch)
+	var info fs.FileInfo
+	if err == nil {
+		info, err = os.Lstat(path)
+	}
+	switch {
+	case errors.Is(err, fs.ErrNotExist), errors.Is(err, unix.ENOTDIR):
+		return errMissing
+	case errors.Is(err, errOutside), errors.Is(err, unix.ELOOP), errors.Is(err, unix.ENAMETOOLONG):
+		return unkeepableError{cmp.Or(errors.Unwrap(err), err)}
+	case err != nil:
+		return err
+	case info.IsDir():
+		return unkeepableError{errors.New("it is a folder, not a regular file; pack it with tar, or name each file")}
+	case !info.Mode().IsRegular():
+		return unkeepableError{errors.New("it is not a regular file")}
+	case info.Size() > int64(limit): // Holes hid its length from the bound on scratch space.
+		return unkeepableError{errors.New("it is longer than the scratch space that the node allows")}
+	}
+	switch err := os.Link(path, as); {
+	case errors.Is(err, unix.EXDEV), errors.Is(err, unix.EMLINK): // Scratch space, or the image, has a disk of its own.
+		return copyFile(path, as)
+	case errors.Is(err, fs.ErrExist):
+		return nil
+	default:
+		return err
+	}
+}
+
+func copyFile(path, as string) error {
+	from, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer from.Close()
+	to, err := os.Create(as + ".new")
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(to, from)
+	if err := cmp.Or(err, to.Close()); err != nil {
+		return err
+	}
+	return os.Rename(to.Name(), as)
+}
+
+// HasMessage reports whether the container may have left a termination message. It can hang with the disk.
+func (f Files) HasMessage() bool {
+	if !f.Message {
+		return false
+	}
+	info, err := os.Stat(filepath.Join(f.Scratch, scratch.MessageFile))
+	if err != nil {
+		return !errors.Is(err, fs.ErrNotExist) // Its launcher may not have got as far as making the file.
+	}
+	return info.Size() > 0
+}
+
+// collectMessage puts the end of the container's message beside its log, as a kubelet keeps the end.
+func (s *Logs) collectMessage(id container.ID, files Files) error {
+	if !files.HasMessage() {
+		return nil
+	}
+	f, err := os.Open(filepath.Join(files.Scratch, scratch.MessageFile))
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	size, err := f.Seek(0, io.SeekEnd)
+	if err != nil {
+		return err
+	}
+	text, err := io.ReadAll(io.NewSectionReader(f, max(0, size-container.MaxMessage), container.MaxMessage))
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(s.filePath(id, container.MessagePath), text, 0o600)
+}
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
+}

@@ -1,0 +1,152 @@
+//go:build linux
+
+package scratch
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"sublet.example/sublet/container"
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/internal/node/proc"
+)
+
+const (
+	// maxFiles bounds the files and folders in one container's scratch space.
+	maxFiles = 200_000
+	// countEvery is the longest time between two counts, which matters only when others free as much as batch takes.
+	countEvery = time.Minute
+	// countShare keeps counting to one part in so many of the time.
+	countShare = 20
+	// A container with no more scratch space, or files, than these is never named for a short disk.
+	trifleSize  = grant.MiB
+	trifleFiles = 100
+	blockSize   = 512 // The unit of a file's count of blocks.
+)
+
+// Room is an amount of a file system: what is left of it, or what a container holds.
+type Room struct {
+	Bytes grant.Bytes
+	Files int64
+}
+
+// User is a container that has scratch space.
+type User struct {
+	ID    container.ID
+	Space Space
+	// Unnamed returns the size of the files that it has removed, and still holds open or mapped.
+	Unnamed func() grant.Bytes
+	// Exited reports whether its command has ended by itself.
+	Exited func() bool
+	Kill   func(container.End)
+}
+
+// Guard holds each container to a bound on its scratch space. It counts only when the disk has filled by enough for some
+// container to be over that.
+type Guard struct {
+	Disk  *Disk
+	Bound grant.Bytes
+
+	roomiest  Room // Since the last count.
+	fullest   Room // The most that any container held then.
+	countedAt time.Time
+	restUntil time.Time
+}
+
+// Check kills the containers that hold more scratch space than they may, or have lost it. It can be slow. Call it about once
+// a second, from one goroutine, with a fresh reading of the disk.
+func (g *Guard) Check(free Room, users []User) {
+	if began := time.Now(); g.due(free, began) {
+		g.roomiest, g.fullest, g.countedAt = free, Room{}, began
+		for _, u := range users {
+			g.count(u)
+		}
+		g.restUntil = began.Add(countShare * time.Since(began))
+	}
+	last, err := g.Disk.faults.last() // After the count, so that one which filled the disk itself ends by that name.
+	for _, u := range users {
+		if err != nil || last == u.Space.Fault {
+			continue
+		}
+		if fault := g.Disk.faults.since(u.Space.Fault); fault != nil { // It may have begun since last was read.
+			u.Kill(nodeFault(fault))
+		}
+	}
+}
+
+func (g *Guard) due(free Room, now time.Time) bool {
+	g.roomiest = Room{max(g.roomiest.Bytes, free.Bytes), max(g.roomiest.Files, free.Files)}
+	suspect := g.fullest.Bytes+g.roomiest.Bytes-free.Bytes > g.Bound/2 || g.fullest.Files+g.roomiest.Files-free.Files > maxFiles/2
+	return !now.Before(g.restUntil) && (suspect || now.Sub(g.countedAt) >= countEvery)
+}
+
+func (g *Guard) count(u User) {
+	held, err := measureTree(g.Disk.Path(u.ID), u.Unnamed(), g.Bound)
+	if err != nil {
+		u.Kill(container.End{Reason: container.OverDisk, Detail: container.Clip(err.Error())})
+	}
+	if err := g.Disk.Check(u.ID, u.Space, u.Exited()); err != nil {
+		u.Kill(nodeFault(err))
+	}
+	g.fullest = Room{max(g.fullest.Bytes, held.Bytes), max(g.fullest.Files, held.Files)}
+}
+
+func nodeFault(err error) container.End {
+	return container.End{Reason: container.NodeFault, Detail: container.Clip(err.Error())}
+}
+
+// Filler returns the container that holds the most of a disk which has just run short, of inodes or else of space. It returns
+// none if all of them together hold under half of the margin with which the node opens again, since then another program took the rest.
+// It can be slow, and any goroutine may call it.
+func (g *Guard) Filler(users []User, ofFiles bool, margin Room) (filler container.ID) {
+	most, all := Room{trifleSize, trifleFiles}, Room{}
+	for _, u := range users {
+		held, _ := measureTree(g.Disk.Path(u.ID), u.Unnamed(), g.Bound) // Its bound is count enough.
+		all = Room{all.Bytes + held.Bytes, all.Files + held.Files}
+		if ofFiles && held.Files > most.Files || !ofFiles && held.Bytes > most.Bytes {
+			filler, most = u.ID, held
+		}
+	}
+	if ofFiles && 2*all.Files < margin.Files || !ofFiles && 2*all.Bytes < margin.Bytes {
+		return ""
+	}
+	return filler
+}
+
+// measureTree returns the disk space and the files beneath dir, on top of what is unnamed. It stops with an error once
+// either is past its bound.
+func measureTree(dir string, unnamed, bound grant.Bytes) (held Room, err error) {
+	held.Bytes = unnamed
+	seen := map[proc.Inode]bool{} // A file may have several names, or be moved ahead of the count.
+	err = filepath.WalkDir(dir, func(_ string, entry fs.DirEntry, err error) error {
+		var info fs.FileInfo
+		if err == nil {
+			info, err = entry.Info()
+		}
+		if errors.Is(err, syscall.ENAMETOOLONG) {
+			return errors.New("its scratch space has folders nested too deep to measure")
+		} else if err != nil {
+			return nil //nolint:nilerr // The container is changing its files as they are counted.
+		}
+		stat := info.Sys().(*syscall.Stat_t)
+		switch again := seen[proc.InodeIn(stat)]; {
+		case again && info.IsDir():
+			return fs.SkipDir
+		case !again:
+			seen[proc.InodeIn(stat)], held.Bytes = true, held.Bytes+grant.Bytes(stat.Blocks*blockSize)
+		}
+		held.Files++
+		switch {
+		case held.Bytes > bound:
+			return fmt.Errorf("it wrote more than the %v of scratch space that the node allows", bound)
+		case held.Files > maxFiles:
+			return fmt.Errorf("it made more than %d files", maxFiles)
+		}
+		return nil
+	})
+	return held, err
+}

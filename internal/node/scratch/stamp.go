@@ -1,0 +1,134 @@
+//go:build linux
+
+package scratch
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"sublet.example/sublet/grant"
+	"sublet.example/sublet/mono"
+)
+
+const (
+	// stampFile, beside the scratch folders, grows by a byte at each stamp. Its twin in the run folder is as long.
+	stampFile = ".stamp"
+	// stampedFile, in the run folder, is as long as the seconds from the boot to the last stamp.
+	stampedFile = "stamped"
+	// marginFile, in the run folder, has the bytes that each stamp must find free. A writer that fills a disk may clear up at
+	// once, so that is more than could be written before the next stamp.
+	marginFile = "disk-margin"
+	// With less than this left, a file system may have refused a write. Some refuse before they count as full.
+	leastRoom  = 4 * grant.MiB
+	leastFiles = 16
+)
+
+// stamp vouches for the disk, or notes why it can't. It fails only if that could not be noted. Any number of processes may call it at once.
+func (d *Disk) stamp(clock func() mono.Time) error {
+	d.stamping.Lock()
+	defer d.stamping.Unlock()
+	twin := d.inRunDir(stampFile)
+	want := length(twin) // Asked first, since the disk is stamped first.
+	stamps, fault := addStamp(filepath.Join(d.dir, stampFile))
+	if fault == nil && stamps <= want {
+		fault = ErrRolledBack
+	}
+	now := int64(time.Duration(clock()) / time.Second)
+	last := length(d.inRunDir(stampedFile))
+	if fault == nil && last > 0 && time.Duration(now-last)*time.Second > HungAfter {
+		fault = ErrUnstamped
+	}
+	if room := d.checkRoom(); fault == nil || room != nil && !errors.Is(room, errLow) {
+		fault = room
+	}
+	if fault != nil {
+		if err := d.faults.note(fault); err != nil || stamps == 0 {
+			return err
+		}
+	}
+	if now > last {
+		if err := lengthen(d.inRunDir(stampedFile), now); err != nil {
+			return err
+		}
+	}
+	return setLength(twin, stamps)
+}
+
+// lengthen never shortens a file, however long its caller stood still. The file takes one page.
+func lengthen(path string, size int64) error {
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = f.WriteAt([]byte{0}, size-1)
+	_ = unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 0, size-1) // Or else it takes 84 KiB a day.
+	return cmp.Or(err, f.Close())
+}
+
+// setMargin is for a stamper too, which may be older than this agent. An agent gives up its batch at the reserve, so half of that costs nothing.
+func (d *Disk) setMargin(reserve grant.Bytes) error {
+	path := d.inRunDir(marginFile)
+	if err := os.WriteFile(path+".new", fmt.Append(nil, int64(reserve/2)), 0o600); err != nil {
+		return err
+	}
+	return os.Rename(path+".new", path)
+}
+
+// addStamp returns the new count. It appends, since setting a length would hide a snapshot that had just been put back.
+func addStamp(path string) (int64, error) {
+	const freeEvery = 1 << 16
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	if err != nil {
+		return 0, err
+	}
+	defer f.Close()
+	if _, err := f.Write([]byte{0}); err != nil {
+		return 0, err
+	}
+	stamps, err := f.Seek(0, io.SeekCurrent)
+	if stamps%freeEvery == 0 {
+		_ = unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 0, stamps) // Or else it takes about 1 MiB a day.
+	}
+	return stamps, err
+}
+
+// checkRoom leaves out what is kept for root, in which the agent's own writes go on succeeding.
+func (d *Disk) checkRoom() error {
+	text, _ := os.ReadFile(d.inRunDir(marginFile)) // Without one, the least will do.
+	margin, _ := strconv.ParseInt(string(text), 10, 64)
+	var s unix.Statfs_t
+	if err := unix.Statfs(d.dir, &s); err != nil {
+		return &os.PathError{Op: "statfs", Path: d.dir, Err: err}
+	}
+	switch free := grant.Bytes(s.Bavail) * grant.Bytes(s.Bsize); {
+	case s.Blocks > 0 && free < leastRoom, s.Files > 0 && s.Ffree < leastFiles:
+		return errFull
+	case s.Blocks > 0 && free < grant.Bytes(margin):
+		return errLow
+	}
+	return nil
+}
+
+func length(path string) int64 {
+	info, err := os.Stat(path)
+	if err != nil {
+		return 0
+	}
+	return info.Size()
+}
+
+func setLength(path string, size int64) error {
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Truncate(size), f.Close())
+}

@@ -1,0 +1,129 @@
+//go:build linux
+
+package scratch
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"sublet.example/sublet/internal/node/fifo"
+	"sublet.example/sublet/internal/node/host"
+	"sublet.example/sublet/internal/node/proc"
+)
+
+// Stamps vouch for a disk only if they never stopped. So while there are containers, a stamper makes them beside the agent,
+// and outlives any restart of the agent and the keeper. Both hold one FIFO open. An agent that can join
+// it has proof that one of them has been there all along.
+
+// StamperArg is the first argument of a stamper.
+const StamperArg = "stamp"
+
+const (
+	stamperName = "sublet-stamper"
+	stamperFIFO = "stamper" // A FIFO in the run folder: a line in it ends the stamper.
+	watchedFIFO = "watched" // A FIFO in the run folder, which is open for as long as the disk is stamped.
+	// overlayFD is the stamper's file of its agent's writeWatch.
+	overlayFD = 4
+	// stamperStays is how long it outlasts the last container, and stamperLeaves how long it is given to exit.
+	stamperStays, stamperLeaves = 3 * time.Second, 5 * time.Second
+)
+
+var errUnwatched = errors.New("nothing watched the node's disk for a while, since the agent and its stamper were both gone")
+
+// joinWatch opens watchedFIFO. If nothing had that open, the gap is noted against the containers that there are.
+func (d *Disk) joinWatch() error {
+	path := d.inRunDir(watchedFIFO)
+	if err := fifo.Make(path); err != nil {
+		return err
+	}
+	fd, err := fifo.Join(path)
+	if errors.Is(err, fifo.ErrNotHeld) {
+		if d.cfg.HasContainers() {
+			if err := d.faults.note(errUnwatched); err != nil {
+				return err
+			}
+		}
+		fd, err = fifo.Open(path)
+	}
+	if err != nil {
+		return err
+	}
+	d.watched = os.NewFile(uintptr(fd), path)
+	return nil
+}
+
+// StartStamper sees that there is one.
+func (d *Disk) StartStamper() error {
+	d.starting.Lock()
+	defer d.starting.Unlock()
+	path := d.inRunDir(stamperFIFO)
+	if fifo.Held(path) {
+		return nil
+	}
+	if err := fifo.Make(path); err != nil {
+		return err
+	}
+	input, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	defer input.Close()
+	cmd := &exec.Cmd{
+		Path: d.cfg.Launcher, Args: []string{d.cfg.Launcher, StamperArg, d.cfg.RunDir, d.cfg.StateDir}, Dir: "/", Env: []string{"GOMAXPROCS=1", "GOGC=25"},
+		Stdin: input, SysProcAttr: &syscall.SysProcAttr{Setsid: true},
+	}
+	if err := d.writes.share(func(overlay *os.File) error {
+		cmd.ExtraFiles = []*os.File{d.watched, overlay}
+		return proc.Start(cmd)
+	}); err != nil {
+		return err
+	}
+	stamper, err := proc.Open(cmd.Process.Pid)
+	if err == nil {
+		go func() {
+			stamper.Wait()
+			stamper.Close()
+		}()
+	}
+	return errors.Join(err, cmd.Process.Release())
+}
+
+// StopStamper waits for its exit, so that it makes no file in a folder that is being removed.
+func StopStamper(runDir string) {
+	path := filepath.Join(runDir, stamperFIFO)
+	fifo.Release(path)
+	for began := time.Now(); fifo.Held(path) && time.Since(began) < stamperLeaves; {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+// RunStamper is the stamper's program, whose further arguments are RunDir and StateDir. It returns once it is told to, or the node
+// has no containers.
+func RunStamper(cfg Config) {
+	_ = os.WriteFile("/proc/self/comm", []byte(stamperName), 0)
+	over := make(chan struct{}, 2)
+	go func() {
+		_, _ = os.Stdin.Read(make([]byte, 1))
+		over <- struct{}{}
+	}()
+	go func() { // Apart, since it may hang with the disk.
+		d := newDisk(cfg)
+		d.writes.inherit(overlayFD, d.dir)
+		for neededAt := time.Now(); ; time.Sleep(host.Step) {
+			if cfg.HasContainers() {
+				if d.Vouch() != nil {
+					break // A fault that it can't note must leave a gap.
+				}
+				neededAt = time.Now()
+			} else if time.Since(neededAt) >= stamperStays {
+				break
+			}
+		}
+		over <- struct{}{}
+	}()
+	<-over
+}
